@@ -1,0 +1,3 @@
+module lull.example/lull
+
+go 1.26
