@@ -1,0 +1,50 @@
+// Package notify lets goroutines wait for state to change, and give up when a
+// context ends, which sync.Cond cannot.
+package notify
+
+import (
+	"context"
+	"sync"
+)
+
+// A Signal wakes everyone who waits for the next change. Its zero value is ready.
+type Signal struct {
+	mu   sync.Mutex
+	next chan struct{}
+}
+
+// Next returns a channel that the next Broadcast closes. Take it before
+// looking at the state.
+func (s *Signal) Next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next == nil {
+		s.next = make(chan struct{})
+	}
+	return s.next
+}
+
+// Broadcast announces a change.
+func (s *Signal) Broadcast() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next != nil {
+		close(s.next)
+		s.next = nil
+	}
+}
+
+// Until calls done now and after each change, until it returns true or ctx ends.
+func (s *Signal) Until(ctx context.Context, done func() bool) error {
+	for {
+		next := s.Next()
+		if done() {
+			return nil
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
