@@ -8,6 +8,11 @@
 // time counts from the Unix epoch and leaves out every pause.
 package clock
 
+import "fmt"
+
+// MaxRate is the highest rate that a Curve may have.
+const MaxRate = 2
+
 // MaxSegments is the most segments that a Curve may have.
 const MaxSegments = 32
 
@@ -43,4 +48,19 @@ func (c Curve) segmentAt(real int64) Segment {
 		i++
 	}
 	return c.Segments[i]
+}
+
+func (c Curve) check() error {
+	if n := len(c.Segments); n == 0 || n > MaxSegments {
+		return fmt.Errorf("a curve needs 1 to %d segments, not %d", MaxSegments, n)
+	}
+	for i, s := range c.Segments {
+		if !(s.Rate >= 0 && s.Rate <= MaxRate) {
+			return fmt.Errorf("segment %d has rate %v, outside 0 to %d", i, s.Rate, MaxRate)
+		}
+		if i > 0 && s.Real < c.Segments[i-1].Real {
+			return fmt.Errorf("segment %d begins before segment %d", i, i-1)
+		}
+	}
+	return nil
 }

@@ -1,0 +1,125 @@
+package clock
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const atSysinfoEhdr = 33 // the vDSO's key in the auxiliary vector
+
+// A Process is stopped at exec, before it has looked for its vDSO.
+// A *tracee.Tracee is one. Install calls it from its own goroutine only.
+type Process interface {
+	io.ReaderAt
+	io.WriterAt
+	MapAnonymous(near uint64, size, prot int) (uint64, error)
+	MapShared(f *os.File, offset int64, size, prot int, at uint64) (uint64, error)
+	Auxv(key uint64) (uint64, bool)
+	SetAuxv(key, value uint64) error
+}
+
+// A Stub gives addresses in a process that has the clock stub. They hold in its forks too.
+//
+// Other stubs may CALL the entry points, also from a signal handler. They take
+// no arguments, return in RAX, and destroy only the flags, RAX, RCX, RDX, RSI,
+// RDI and R8 to R11. They need 512 bytes of stack below RSP, in any alignment,
+// and never wait for the clock.
+type Stub struct {
+	Start, End uint64 // the stub's code
+
+	Real      uint64 // returns real time
+	HoldUntil uint64 // returns the current curve's HoldUntil
+	Hold      uint64 // as Page.Hold; returns HoldUntil, or 0 if that has passed
+	Ring      uint64 // as Page.Ring
+}
+
+// Contains reports whether pc is in the stub. The stub also calls the kernel's
+// vDSO. In either, a Go thread has left its caller's PC and SP in m.vdsoPC and
+// m.vdsoSP, and the frame pointer means nothing.
+func (s Stub) Contains(pc uint64) bool { return s.Start <= pc && pc < s.End }
+
+// stubData is the stub's first bytes.
+type stubData struct {
+	page             uint64
+	realClockGettime uint64
+}
+
+// routines holds addresses of the routines in stub_linux_amd64.s.
+type routines struct {
+	data                             *byte
+	clockGettime, gettimeofday, time *byte
+	realTime, holdUntil, hold, ring  *byte
+	end                              *byte
+}
+
+// linked is set by the assembly. The linker keeps a file's routines in order,
+// and they refer to each other by relative addresses, so they can move as one.
+var linked routines
+
+func offsetOf(routine *byte) uint64 {
+	return uint64(uintptr(unsafe.Pointer(routine)) - uintptr(unsafe.Pointer(linked.data)))
+}
+
+// Install makes a process take its time from the page. It maps a copy of the
+// vDSO whose clock symbols lead to the stub, and points the auxiliary vector at it.
+func (p *Page) Install(proc Process) (Stub, error) {
+	stub, err := p.install(proc)
+	if err != nil {
+		return Stub{}, fmt.Errorf("install the clock stub: %w", err)
+	}
+	return stub, nil
+}
+
+func (p *Page) install(proc Process) (Stub, error) {
+	original, _ := proc.Auxv(atSysinfoEhdr)
+	if original == 0 {
+		return Stub{}, errors.New("the kernel gives processes no vDSO; boot it without vdso=0")
+	}
+	image, err := readVDSO(proc, original)
+	if err != nil {
+		return Stub{}, err
+	}
+	page, err := p.mapInto(proc)
+	if err != nil {
+		return Stub{}, err
+	}
+	code := slices.Clone(unsafe.Slice(linked.data, offsetOf(linked.end)))
+	binary.LittleEndian.PutUint64(code[unsafe.Offsetof(stubData{}.page):], page)
+	binary.LittleEndian.PutUint64(code[unsafe.Offsetof(stubData{}.realClockGettime):], image.clockGettime)
+
+	base, err := proc.MapAnonymous(0, len(image.bytes)+len(code), unix.PROT_READ|unix.PROT_EXEC)
+	if err != nil {
+		return Stub{}, err
+	}
+	start := base + uint64(len(image.bytes))
+	at := func(routine *byte) uint64 { return start + offsetOf(routine) }
+	image.relink(base, map[string]uint64{
+		"clock_gettime": at(linked.clockGettime),
+		"gettimeofday":  at(linked.gettimeofday),
+		"time":          at(linked.time),
+	})
+	if _, err := proc.WriteAt(append(image.bytes, code...), int64(base)); err != nil {
+		return Stub{}, err
+	}
+	return Stub{
+		Start: start, End: at(linked.end),
+		Real: at(linked.realTime), HoldUntil: at(linked.holdUntil), Hold: at(linked.hold), Ring: at(linked.ring),
+	}, proc.SetAuxv(atSysinfoEhdr, base)
+}
+
+// mapInto opens the file anew: a mapping of our own descriptor would keep our lock after we died.
+func (p *Page) mapInto(proc Process) (uint64, error) {
+	file, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", p.file.Fd()), os.O_RDWR, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return proc.MapShared(file, 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, 0)
+}
