@@ -1,0 +1,66 @@
+package token
+
+import (
+	"bytes"
+	"debug/elf"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"unsafe"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+// ErrNotWoven is returned for a program that was not built by lull build.
+var ErrNotWoven = errors.New("the program has no caller context: build it with `lull build`")
+
+// Binary says where a program keeps its call records.
+type Binary struct {
+	// Core is the link-time address of the symbol runtime.lullCore. Add the
+	// load bias of a position-independent executable.
+	Core uint64
+	// TagOffset is the offset in a g of the uint32 Tag of the request it serves.
+	TagOffset uint64
+}
+
+// Locate finds the call records of an executable. It searches the data section,
+// which is quicker than reading the symbol table and works without one.
+func Locate(exe *elf.File) (Binary, error) {
+	section := exe.Section(".data")
+	if section == nil {
+		return Binary{}, ErrNotWoven
+	}
+	data, err := section.Data()
+	if err != nil {
+		return Binary{}, fmt.Errorf("read the program's data section: %w", err)
+	}
+	at := bytes.Index(data, []byte(abi.LullMagic))
+	if at < 0 {
+		return Binary{}, ErrNotWoven
+	}
+	c, err := readCore(bytes.NewReader(data), uint64(at))
+	if err != nil {
+		return Binary{}, err
+	}
+	return Binary{
+		Core:      section.Addr + uint64(at),
+		TagOffset: c.stateOffset + uint64(unsafe.Offsetof(abi.LullG{}.Tag)),
+	}, nil
+}
+
+// Activate gives a process its incarnation, which turns its hooks on. Call it
+// at the exec stop, with the run-time address of the core.
+func Activate(mem io.WriterAt, core uint64, incarnation Incarnation) error {
+	if incarnation == 0 || incarnation > MaxIncarnation {
+		return fmt.Errorf("incarnation %d does not fit in a token", uint64(incarnation))
+	}
+	return writeWord(mem, core+uint64(unsafe.Offsetof(abi.LullCore{}.Incarnation)), uint64(incarnation))
+}
+
+func writeWord(mem io.WriterAt, addr, value uint64) error {
+	if _, err := mem.WriteAt(binary.LittleEndian.AppendUint64(nil, value), int64(addr)); err != nil {
+		return fmt.Errorf("write call records at %#x: %w", addr, err)
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+package token
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"unsafe"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+// This file decodes the structures of package abi from another process. They
+// hold pointers that mean nothing here, so they are read field by field.
+
+type block []byte
+
+func readBlock(mem io.ReaderAt, addr uint64, size uintptr) (block, error) {
+	b := make(block, size)
+	if _, err := mem.ReadAt(b, int64(addr)); err != nil {
+		return nil, fmt.Errorf("read call records at %#x: %w", addr, err)
+	}
+	return b, nil
+}
+
+func (b block) u64(offset uintptr) uint64 { return binary.LittleEndian.Uint64(b[offset:]) }
+func (b block) u32(offset uintptr) uint32 { return binary.LittleEndian.Uint32(b[offset:]) }
+
+const wordSize = 8
+
+func readWord(mem io.ReaderAt, addr uint64) (uint64, error) {
+	b, err := readBlock(mem, addr, wordSize)
+	if err != nil {
+		return 0, err
+	}
+	return b.u64(0), nil
+}
+
+type core struct {
+	incarnation                                             Incarnation
+	serves                                                  bool
+	stateOffset, goidOffset, parentGoidOffset, statusOffset uint64
+	allGs, allGCount                                        uint64
+}
+
+func readCore(mem io.ReaderAt, addr uint64) (core, error) {
+	var c abi.LullCore
+	b, err := readBlock(mem, addr, unsafe.Sizeof(c))
+	if err != nil {
+		return core{}, err
+	}
+	if string(b[:len(c.Magic)]) != abi.LullMagic {
+		return core{}, ErrNotWoven
+	}
+	if v := b.u64(unsafe.Offsetof(c.Version)); v != abi.LullVersion {
+		return core{}, fmt.Errorf("the program's call records have layout %d and this lull reads %d: rebuild it with this version's `lull build`", v, abi.LullVersion)
+	}
+	found := core{
+		incarnation:      Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
+		serves:           b.u64(unsafe.Offsetof(c.Serves)) != 0,
+		stateOffset:      b.u64(unsafe.Offsetof(c.StateOffset)),
+		goidOffset:       b.u64(unsafe.Offsetof(c.GoidOffset)),
+		parentGoidOffset: b.u64(unsafe.Offsetof(c.ParentGoidOffset)),
+		statusOffset:     b.u64(unsafe.Offsetof(c.StatusOffset)),
+		allGs:            b.u64(unsafe.Offsetof(c.AllGs) + wordSize), // the interface's data word
+		allGCount:        b.u64(unsafe.Offsetof(c.AllGCount)),
+	}
+	// The state is the last field of a g.
+	const maxGSize = 4096
+	if found.stateOffset > maxGSize || max(found.goidOffset, found.parentGoidOffset, found.statusOffset) > found.stateOffset {
+		return core{}, fmt.Errorf("the call records at %#x are damaged", addr)
+	}
+	return found, nil
+}
+
+// record is a goroutine's abi.LullG, with the fields of its g that identify it.
+type record struct {
+	Goroutine
+	alive               bool
+	parentAddr          uint64
+	parentID            uint64
+	serving             uint64
+	handler             bool
+	call, stepped       uint64
+	callServing, stream uint64
+	joins, parentJoins  uint32
+}
+
+// Values of runtime.g.atomicstatus, which are the same in every supported Go.
+const (
+	statusIdle      = 0
+	statusDead      = 6
+	statusDeadExtra = 11
+	statusScanBit   = 0x1000
+)
+
+func (p *Process) readRecord(addr uint64) (record, error) {
+	var s abi.LullG
+	g, err := readBlock(p.mem, addr, uintptr(p.core.stateOffset)+unsafe.Sizeof(s))
+	if err != nil {
+		return record{}, err
+	}
+	state := g[p.core.stateOffset:]
+	call := state[unsafe.Offsetof(s.Call):]
+	status := g.u32(uintptr(p.core.statusOffset)) &^ statusScanBit
+	return record{
+		Goroutine:   Goroutine{Addr: addr, ID: g.u64(uintptr(p.core.goidOffset))},
+		alive:       status != statusIdle && status != statusDead && status != statusDeadExtra,
+		parentAddr:  state.u64(unsafe.Offsetof(s.Parent)),
+		parentID:    g.u64(uintptr(p.core.parentGoidOffset)),
+		serving:     state.u64(unsafe.Offsetof(s.Serving)),
+		handler:     state.u32(unsafe.Offsetof(s.Handler)) != 0,
+		call:        call.u64(unsafe.Offsetof(s.Call.ID)),
+		stepped:     state.u64(unsafe.Offsetof(s.Stepped)),
+		callServing: call.u64(unsafe.Offsetof(s.Call.Serving)),
+		stream:      call.u64(unsafe.Offsetof(s.Call.Stream)),
+		joins:       state.u32(unsafe.Offsetof(s.Joins)),
+		parentJoins: state.u32(unsafe.Offsetof(s.ParentJoins)),
+	}, nil
+}
+
+// inbound is an abi.LullInbound. It is not sealed if the memory holds something else.
+type inbound struct {
+	sealed      bool
+	id, handler uint64
+	token       Token
+}
+
+func (p *Process) readInbound(addr uint64) (inbound, error) {
+	var in abi.LullInbound
+	b, err := readBlock(p.mem, addr, unsafe.Sizeof(in))
+	if err != nil {
+		return inbound{}, err
+	}
+	t := b[unsafe.Offsetof(in.Token):]
+	link := func(offset uintptr) abi.LullLink {
+		return abi.LullLink{Incarnation: t.u64(offset), Call: t.u64(offset + unsafe.Offsetof(in.Token.Caller.Call))}
+	}
+	return inbound{
+		sealed:  b.u64(unsafe.Offsetof(in.Seal)) == addr^abi.LullSeal,
+		id:      b.u64(unsafe.Offsetof(in.ID)),
+		handler: b.u64(unsafe.Offsetof(in.Handler)),
+		token: tokenOf(abi.LullToken{
+			Caller: link(unsafe.Offsetof(in.Token.Caller)),
+			Above:  link(unsafe.Offsetof(in.Token.Above)),
+			Tag:    t.u32(unsafe.Offsetof(in.Token.Tag)),
+			Step:   t[unsafe.Offsetof(in.Token.Step)] != 0,
+		}),
+	}, nil
+}
+
+func (p *Process) streamIsShared(addr uint64) (bool, error) {
+	var s abi.LullStream
+	b, err := readBlock(p.mem, addr, unsafe.Sizeof(s))
+	if err != nil {
+		return false, err
+	}
+	return b.u32(unsafe.Offsetof(s.Shared)) != 0, nil
+}
+
+// table returns the address and length of the runtime's table of goroutines.
+// The length is read first, as the runtime's own lock-free readers do.
+func (p *Process) table() (addr, count uint64, err error) {
+	if count, err = readWord(p.mem, p.core.allGCount); err != nil {
+		return 0, 0, err
+	}
+	addr, err = readWord(p.mem, p.core.allGs)
+	return addr, min(count, 1<<abi.LullRecordBits), err
+}
+
+// records reads the record of every live goroutine.
+func (p *Process) records() ([]record, error) {
+	addr, count, err := p.table()
+	if err != nil || count == 0 {
+		return nil, err
+	}
+	table, err := readBlock(p.mem, addr, uintptr(count*wordSize))
+	if err != nil {
+		return nil, err
+	}
+	var live []record
+	for i := range uintptr(count) {
+		r, err := p.readRecord(table.u64(i * wordSize))
+		if err != nil {
+			return nil, err
+		}
+		if r.alive {
+			live = append(live, r)
+		}
+	}
+	return live, nil
+}

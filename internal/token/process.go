@@ -1,0 +1,295 @@
+package token
+
+import (
+	"errors"
+	"io"
+	"unsafe"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+var (
+	// ErrReturned says that no goroutine waits on the call any more.
+	ErrReturned = errors.New("the call has returned")
+	// ErrShared says that the call is a stream that unrelated requests send on,
+	// so the sender of any one message is unknown.
+	ErrShared = errors.New("the stream is shared by several requests")
+)
+
+// Process reads the call records of one process. It keeps no state between
+// calls, and is safe for concurrent use if its memory is.
+//
+// Answers are exact for a stopped process. For one that runs, ask again after
+// unwinding, and trust the frames only if the answer is the same.
+type Process struct {
+	mem      io.ReaderAt
+	coreAddr uint64
+	core     core
+}
+
+// Open reads a process whose core is at the given run-time address. The process
+// must have begun to run, or at least have been relocated.
+func Open(mem io.ReaderAt, coreAddr uint64) (*Process, error) {
+	c, err := readCore(mem, coreAddr)
+	if err != nil {
+		return nil, err
+	}
+	return &Process{mem: mem, coreAddr: coreAddr, core: c}, nil
+}
+
+// Incarnation returns the incarnation that the process was given.
+func (p *Process) Incarnation() Incarnation { return p.core.incarnation }
+
+// Goroutine names a goroutine by the address of its g, and its id.
+type Goroutine struct {
+	Addr uint64 `json:"addr"`
+	ID   uint64 `json:"id"`
+}
+
+// Origin says what lies above a process's part of a stack.
+type Origin int
+
+const (
+	// Untraced means that there is, or may be, a caller that lull cannot name:
+	// a peer without hooks, or work that was handed over with no context.
+	Untraced Origin = iota
+	// Root means that the work began here.
+	Root
+	// Remote means that the token names the caller.
+	Remote
+)
+
+// Chain is one process's part of a stack.
+type Chain struct {
+	// Goroutines starts with the goroutine asked about, and goes on through
+	// those that wait for it in a fan-out or a pool, up to the handler.
+	Goroutines []Goroutine
+	// Returned says that the handler has returned, so its frames are missing
+	// between the last goroutine and the origin.
+	Returned bool
+	Origin   Origin
+	// Token is what the request came with. Only its Tag is set unless Origin is Remote.
+	Token Token
+	// Request is zero unless a handler is still serving the request.
+	Request Request
+}
+
+// Request names an inbound call whose handler is running.
+type Request struct {
+	ID      uint64
+	Handler Goroutine
+}
+
+// Trace returns the chain of the goroutine whose g is at addr.
+//
+// Contexts are the data words of context.Context values in its frames,
+// innermost first, and may be left out. The first that comes from a request
+// decides which one a pool's worker is serving.
+func (p *Process) Trace(addr uint64, contexts ...uint64) (Chain, error) {
+	r, err := p.readRecord(addr)
+	if err != nil {
+		return Chain{}, err
+	}
+	return p.chain(r, p.requestOf(r, contexts))
+}
+
+// Resolve returns the chain of the goroutine that waits on link. The link may
+// come from the network. It fails with ErrReturned or ErrShared.
+func (p *Process) Resolve(link Link) (Chain, error) {
+	r, err := p.waiter(link)
+	if err != nil {
+		return Chain{}, err
+	}
+	if r.stream != 0 {
+		shared, err := p.streamIsShared(r.stream)
+		if err != nil {
+			return Chain{}, err
+		}
+		if shared {
+			return Chain{}, ErrShared
+		}
+	}
+	return p.chain(r, p.requestOf(r, nil))
+}
+
+func (p *Process) waiter(link Link) (record, error) {
+	call := link.wire().Call
+	if link.Incarnation != p.core.incarnation || call == 0 {
+		return record{}, ErrReturned
+	}
+	table, count, err := p.table()
+	if err != nil {
+		return record{}, err
+	}
+	if uint64(link.Record) >= count {
+		return record{}, ErrReturned
+	}
+	addr, err := readWord(p.mem, table+uint64(link.Record)*wordSize)
+	if err != nil {
+		return record{}, err
+	}
+	if r, err := p.readRecord(addr); err != nil || r.alive && r.call == call {
+		return r, err
+	}
+	// A stream or a response body can be read by any goroutine.
+	all, err := p.records()
+	if err != nil {
+		return record{}, err
+	}
+	for _, r := range all {
+		if r.call == call {
+			return r, nil
+		}
+	}
+	return record{}, ErrReturned
+}
+
+// requestOf returns the address of the inbound call that r works for, or zero.
+func (p *Process) requestOf(r record, contexts []uint64) uint64 {
+	if r.handler {
+		return r.serving
+	}
+	if r.call != 0 {
+		return r.callServing
+	}
+	for _, ctx := range contexts {
+		if in := p.requestInContext(ctx); in != 0 {
+			return in
+		}
+	}
+	return r.serving
+}
+
+// requestInContext walks up a context. The standard contexts, and most others,
+// begin with their parent. Any other ends the walk at memory with no seal.
+func (p *Process) requestInContext(ctx uint64) uint64 {
+	const (
+		maxDepth   = 256
+		parentSize = 2 * wordSize
+	)
+	for range maxDepth {
+		node, err := readBlock(p.mem, ctx, parentSize+wordSize)
+		if err != nil {
+			return 0
+		}
+		if in := ctx + parentSize; node.u64(parentSize) == in^abi.LullSeal {
+			return in
+		}
+		ctx = node.u64(wordSize)
+	}
+	return 0
+}
+
+func (p *Process) chain(r record, request uint64) (Chain, error) {
+	goroutines, err := p.ancestors(r, request)
+	if err != nil {
+		return Chain{}, err
+	}
+	c := Chain{Goroutines: goroutines}
+	if request == 0 {
+		now, err := readCore(p.mem, p.coreAddr)
+		if err == nil && !now.serves {
+			c.Origin = Root
+		}
+		return c, err
+	}
+	in, err := p.readInbound(request)
+	if err != nil || !in.sealed {
+		return c, err
+	}
+	if c.Token = in.token; !in.token.Caller.IsZero() {
+		c.Origin = Remote
+	}
+	var handler record
+	if in.handler != 0 {
+		if handler, err = p.readRecord(in.handler); err != nil {
+			return Chain{}, err
+		}
+	}
+	if c.Returned = handler.serving != request; c.Returned {
+		return c, nil
+	}
+	c.Request = Request{ID: in.id, Handler: handler.Goroutine}
+	if goroutines[len(goroutines)-1] != handler.Goroutine {
+		c.Goroutines = append(goroutines, handler.Goroutine)
+	}
+	return c, nil
+}
+
+// ancestors lists r and the goroutines that started it for the same request.
+func (p *Process) ancestors(r record, request uint64) ([]Goroutine, error) {
+	const maxAncestors = 64
+	list := []Goroutine{r.Goroutine}
+	for !r.handler && r.parentAddr != 0 && r.serving == request && len(list) < maxAncestors {
+		parent, err := p.readRecord(r.parentAddr)
+		if err != nil {
+			return nil, err
+		}
+		if !parent.alive || parent.ID != r.parentID || parent.serving != request {
+			break
+		}
+		// With no request in common, a parent may have moved on to other work,
+		// unless it is in its first WaitGroup.Wait since it started r.
+		if request == 0 && parent.joins != r.parentJoins+1 {
+			break
+		}
+		list = append(list, parent.Goroutine)
+		r = parent
+	}
+	return list, nil
+}
+
+func (p *Process) link(call uint64) Link {
+	return linkOf(abi.LullLink{Incarnation: uint64(p.core.incarnation), Call: call})
+}
+
+func (p *Process) stateField(g Goroutine, offset uintptr) uint64 {
+	return g.Addr + p.core.stateOffset + uint64(offset)
+}
+
+// HoldReply makes the server delay its reply to a request, which keeps the
+// callers where they are, until ReleaseReply or for 20 ms. Only the goroutines
+// that write the reply wait. Both are harmless once the request has ended.
+func (p *Process) HoldReply(mem io.WriterAt, r Request) error { return p.setHold(mem, r, r.ID) }
+
+// ReleaseReply ends a HoldReply.
+func (p *Process) ReleaseReply(mem io.WriterAt, r Request) error {
+	if r == (Request{}) {
+		return nil
+	}
+	held, err := readWord(p.mem, p.stateField(r.Handler, unsafe.Offsetof(abi.LullG{}.Hold)))
+	if err != nil || held != r.ID {
+		return err // the g may serve, and be held for, a later request by now
+	}
+	return p.setHold(mem, r, 0)
+}
+
+func (p *Process) setHold(mem io.WriterAt, r Request, value uint64) error {
+	if r == (Request{}) {
+		return nil
+	}
+	return writeWord(mem, p.stateField(r.Handler, unsafe.Offsetof(abi.LullG{}.Hold)), value)
+}
+
+// MarkStep marks the next call that g makes, so that whichever process gets it
+// calls StepFunction before the handler.
+func (p *Process) MarkStep(mem io.WriterAt, g Goroutine) error {
+	if err := writeWord(mem, p.stateField(g, unsafe.Offsetof(abi.LullG{}.Stepped)), 0); err != nil {
+		return err
+	}
+	return writeWord(mem, p.stateField(g, unsafe.Offsetof(abi.LullG{}.Step)), g.ID)
+}
+
+// UnmarkStep takes back a mark that no call has used.
+func (p *Process) UnmarkStep(mem io.WriterAt, g Goroutine) error {
+	return writeWord(mem, p.stateField(g, unsafe.Offsetof(abi.LullG{}.Step)), 0)
+}
+
+// Stepped returns the call that took g's mark, or the zero Link if none has.
+func (p *Process) Stepped(g Goroutine) (Link, error) {
+	r, err := p.readRecord(g.Addr)
+	if err != nil || r.stepped == 0 {
+		return Link{}, err
+	}
+	return p.link(r.stepped), nil
+}
