@@ -1,0 +1,78 @@
+package freeze
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
+)
+
+// BenchmarkFreeze times a stop and a resume of busy Go processes, by ptrace and,
+// for comparison, by SIGSTOP. Run it with -benchtime 30x. GOMAXPROCS in the
+// environment sets how many threads each process has.
+func BenchmarkFreeze(b *testing.B) {
+	for _, size := range []int{10, 20, 100, 600} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			var pids []int
+			for range size {
+				pids = append(pids, start(b, "serve").pid)
+			}
+			b.Run("sigstop", func(b *testing.B) {
+				measure(b, pids, func() { stopBySignal(pids) }, func() { signalAll(pids, unix.SIGCONT) })
+			})
+			for _, tracers := range []int{1, 4, 8} {
+				b.Run(fmt.Sprint("ptrace", tracers), func(b *testing.B) {
+					f := newFreezer(tracers)
+					defer f.Close()
+					measure(b, pids, func() { freeze(b, f, pids...) }, f.ThawAll)
+				})
+			}
+		})
+	}
+}
+
+func signalAll(pids []int, signal unix.Signal) {
+	for _, pid := range pids {
+		must(0, unix.Kill(pid, signal))
+	}
+}
+
+// stopBySignal confirms with waitid, which is SIGSTOP's best case: only a parent
+// can do that, and an agent is not one.
+func stopBySignal(pids []int) {
+	signalAll(pids, unix.SIGSTOP)
+	for _, pid := range pids {
+		var info unix.Siginfo
+		must(0, unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED, nil))
+	}
+}
+
+func measure(b *testing.B, pids []int, stop, resume func()) {
+	times := map[string][]float64{}
+	timed := func(name string, f func()) {
+		began := time.Now()
+		f()
+		times[name] = append(times[name], time.Since(began).Seconds()*1e3)
+	}
+	for b.Loop() {
+		time.Sleep(30 * time.Millisecond)
+		timed("stop", stop)
+		time.Sleep(10 * time.Millisecond)
+		timed("resume", resume)
+	}
+	threads := 0
+	for _, pid := range pids {
+		threads += must(proc.ThreadCount(pid))
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(threads), "threads")
+	for name, ms := range times {
+		slices.Sort(ms)
+		b.ReportMetric(ms[len(ms)/2], name+"-median-ms")
+		b.ReportMetric(ms[len(ms)-1], name+"-worst-ms")
+	}
+}

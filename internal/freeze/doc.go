@@ -1,0 +1,9 @@
+// Package freeze stops processes for the length of a pause, unseen.
+//
+// Every thread is held in a ptrace stop. Unlike SIGSTOP, that tells no parent or
+// shell, cannot be undone by a stray SIGCONT, and gives access to registers. If
+// the agent dies, the kernel lets every thread go, with its signals intact.
+//
+// The caller must not be waiting for a process as its parent while it is frozen:
+// such a wait takes the ptrace stops.
+package freeze

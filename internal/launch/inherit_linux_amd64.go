@@ -1,0 +1,113 @@
+package launch
+
+import (
+	"bytes"
+	"debug/elf"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/tracee"
+)
+
+// parentDeathSignal belongs to the main thread, which runs initialisers.
+var parentDeathSignal = func() (sig int32) {
+	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&sig)), 0)
+	return sig
+}()
+
+// restoreInheritedState gives the calling thread the settings that an exec would
+// have passed on, had the parent started the service itself. systemd, for one,
+// starts services with SIGPIPE ignored.
+//
+// The Go runtime replaces the signal settings at start-up and has no API for the
+// originals, so they are read as a debugger would. A stripped lull passes on only
+// what any Go program does, which includes an ignored SIGHUP or SIGINT.
+func restoreInheritedState() error {
+	const sigIgnore = 1
+	var (
+		handlers [65]uint64
+		mask     unix.Sigset_t
+	)
+	err := readOwnVariables(map[string]any{"runtime.fwdSig": &handlers, "runtime.initSigmask": &mask.Val[0]})
+	signal.Reset(unix.SIGINT, unix.SIGTERM) // so that they end a launch that is waiting
+	if err == nil {
+		for sig, handler := range handlers {
+			if handler == sigIgnore {
+				signal.Ignore(unix.Signal(sig))
+			}
+		}
+		if err := unix.PthreadSigmask(unix.SIG_SETMASK, &mask, nil); err != nil {
+			return err
+		}
+	}
+	return unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0)
+}
+
+// readOwnVariables copies this program's variables, found by symbol name. It
+// scans the raw table, as elf.File.Symbols would build every symbol at each launch.
+func readOwnVariables(into map[string]any) error {
+	exe, err := os.Open("/proc/self/exe")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = exe.Close() }()
+	file, err := elf.NewFile(exe)
+	if err != nil {
+		return err
+	}
+	table, names := file.Section(".symtab"), file.Section(".strtab")
+	if table == nil || names == nil {
+		return elf.ErrNoSymbols
+	}
+	image, err := unix.Mmap(int(exe.Fd()), 0, int(max(table.Offset+table.Size, names.Offset+names.Size)), unix.PROT_READ, unix.MAP_PRIVATE)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Munmap(image) }()
+	mem, err := os.Open("/proc/self/mem")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = mem.Close() }()
+
+	bias := ownEntry() - file.Entry
+	for name, value := range into {
+		size := binary.Size(value)
+		addr := findVariable(image[table.Offset:][:table.Size], image[names.Offset:][:names.Size], name, size)
+		if addr == 0 {
+			return errors.New("no variable " + name)
+		}
+		if err := binary.Read(io.NewSectionReader(mem, int64(addr+bias), int64(size)), binary.LittleEndian, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findVariable returns the address of the symbol with a name and size, or 0.
+func findVariable(table, names []byte, name string, size int) uint64 {
+	const valueOffset, sizeOffset = 8, 16 // in an elf.Sym64, which begins with the name's offset
+	want, le := []byte(name+"\x00"), binary.LittleEndian
+	for ; len(table) >= elf.Sym64Size; table = table[elf.Sym64Size:] {
+		if le.Uint64(table[sizeOffset:]) == uint64(size) && bytes.HasPrefix(names[le.Uint32(table):], want) {
+			return le.Uint64(table[valueOffset:])
+		}
+	}
+	return 0
+}
+
+func ownEntry() uint64 {
+	auxv, _ := unix.Auxv()
+	for _, pair := range auxv {
+		if pair[0] == tracee.AtEntry {
+			return uint64(pair[1])
+		}
+	}
+	return 0
+}

@@ -1,0 +1,179 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
+	"lull.example/lull/internal/tracee"
+)
+
+// A Process is a service that is being started.
+type Process struct {
+	Request
+	ID proc.ID
+	// Executable is a path by which the agent can open the command before it
+	// runs, to load its symbols early. It is a hint: the command may be a script.
+	Executable string
+}
+
+// Hooks is the agent's part in a launch. For one launch the methods are called in
+// order, from one goroutine. Many launches run at once.
+type Hooks interface {
+	// Admit blocks while services must not start. Its context also ends if the
+	// process goes away. An error is shown to the user, and nothing starts.
+	Admit(ctx context.Context, p Process) error
+	// Prepare puts in the stubs and arms breakpoints. An error is written to
+	// the service's standard error, and it exits. Prepare should be quick,
+	// since the service is killed if the agent dies before Prepare returns.
+	Prepare(ctx context.Context, p Process, t *tracee.Tracee) error
+	// Release blocks if a pause has begun since Admit. The process is still at
+	// its exec stop, and cannot be frozen. If the agent dies now, it runs.
+	Release(ctx context.Context, p Process)
+	// Started reports that the process has been let go.
+	Started(p Process)
+}
+
+// A Server is the agent's side of Exec.
+type Server struct {
+	Hooks Hooks
+	Log   *slog.Logger // nil means the default
+	// Users may start services, besides root and the agent's own user. A
+	// service can stop the whole fleet, so list only trusted ones.
+	Users []int
+}
+
+// Serve handles launches until ctx ends, and closes l. Those that are waiting to
+// be admitted then wait for the next agent.
+func (s *Server) Serve(ctx context.Context, l *net.UnixListener) error {
+	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	for {
+		conn, err := l.AcceptUnix()
+		switch {
+		case err == nil:
+			go s.handle(ctx, conn)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of descriptors or memory, which may pass
+			s.log().Warn("cannot accept a launch", "err", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) log() *slog.Logger { return cmp.Or(s.Log, slog.Default()) }
+
+func (s *Server) handle(ctx context.Context, conn *net.UnixConn) {
+	defer func() { _ = conn.Close() }()
+	// A client that misses the verdict has died, which tracing it reports.
+	reply := func(v verdict) { _ = json.NewEncoder(conn).Encode(v) }
+	p, tid, err := s.readHello(conn)
+	if err == nil {
+		err = s.admit(ctx, conn, p)
+	}
+	if err == nil {
+		err = s.start(ctx, p, tid, func() { reply(verdict{}) })
+	}
+	if err == nil || ctx.Err() != nil || errors.Is(err, io.EOF) || errors.Is(err, tracee.ErrExited) {
+		return
+	}
+	s.log().Warn("a service did not start", "group", p.Group, "pid", p.ID.Pid, "err", err)
+	reply(verdict{Error: err.Error()})
+}
+
+// readHello returns the client, and the thread of it that will exec.
+func (s *Server) readHello(conn *net.UnixConn) (p Process, tid int, err error) {
+	var h hello
+	if err := json.NewDecoder(io.LimitReader(conn, maxHello)).Decode(&h); err != nil {
+		return p, 0, fmt.Errorf("the launch request is malformed or over %d bytes: %w", maxHello, err)
+	}
+	peer, err := peerOf(conn)
+	if err != nil {
+		return p, 0, err
+	}
+	switch uid := int(peer.Uid); {
+	case uid != 0 && uid != os.Geteuid() && !slices.Contains(s.Users, uid):
+		return p, 0, fmt.Errorf("user %d may not start services through the agent of user %d; run as that user, or start the agent as root with --allow-user %d", uid, os.Geteuid(), uid)
+	case h.Version != protocolVersion:
+		return p, 0, errors.New("this lull and the agent are different versions; use the agent's lull binary")
+	case peer.Pid == 0:
+		return p, 0, errors.New("the agent cannot see this process; run the agent in the same PID namespace or an outer one (in Kubernetes, hostPID: true)")
+	}
+	p = Process{Request: h.Request, Executable: proc.Path(int(peer.Pid), "root") + h.Executable}
+	if p.ID, err = proc.Identify(int(peer.Pid)); err != nil {
+		return p, 0, err
+	}
+	tid, err = findThread(p.ID.Pid, h.Thread)
+	return p, tid, err
+}
+
+// findThread translates a thread's ID from its own PID namespace to the agent's.
+func findThread(pid, inner int) (int, error) {
+	tids, err := proc.Threads(pid)
+	if err != nil {
+		return 0, err
+	}
+	for _, tid := range tids {
+		if ids, err := proc.Status(tid, "NSpid"); err == nil && ids[len(ids)-1] == strconv.Itoa(inner) {
+			return tid, nil
+		}
+	}
+	return 0, fmt.Errorf("process %d has no thread %d", pid, inner)
+}
+
+// admit waits for the agent's consent, or returns io.EOF if the client leaves.
+func (s *Server) admit(ctx context.Context, conn net.Conn, p Process) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_, _ = io.Copy(io.Discard, conn)
+		cancel()
+	}()
+	err := s.Hooks.Admit(ctx, p)
+	if ctx.Err() != nil {
+		return io.EOF
+	}
+	return err
+}
+
+// start takes a thread through its exec, and lets the new program run.
+func (s *Server) start(ctx context.Context, p Process, tid int, proceed func()) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	t, err := tracee.Follow(tid, proceed)
+	if errors.Is(err, unix.EPERM) {
+		return fmt.Errorf("the agent may not trace this process: %w", proc.WhyUntraceable(tid))
+	} else if err != nil {
+		return err
+	}
+	// Yama's consent went with the old main thread. Later agents need it too.
+	_, _ = t.Syscall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY)
+	if err = s.Hooks.Prepare(ctx, p, t); err == nil {
+		err = t.Commit()
+	}
+	if err != nil {
+		t.Abort(fmt.Sprintf("lull: cannot start this member of %s: %v\n", p.Group, err), exitFailed)
+		return err
+	}
+	s.Hooks.Release(ctx, p)
+	if err := t.Detach(); err != nil {
+		return err
+	}
+	s.Hooks.Started(p)
+	return nil
+}

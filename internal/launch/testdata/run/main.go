@@ -1,0 +1,15 @@
+// Run is the smallest `lull run`: run SOCKET COMMAND...
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"lull.example/lull/internal/launch"
+)
+
+func main() {
+	err := launch.Exec(os.Args[1], launch.Request{Group: "api"}, os.Args[2:])
+	fmt.Fprintln(os.Stderr, err)
+	os.Exit(launch.ExitCode(err))
+}

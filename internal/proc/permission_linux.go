@@ -1,0 +1,42 @@
+package proc
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// Tracer returns the thread that traces a thread, or 0.
+func Tracer(tid int) int {
+	values, err := Status(tid, "TracerPid")
+	if err != nil {
+		return 0
+	}
+	tracer, _ := strconv.Atoi(values[0])
+	return tracer
+}
+
+// YamaScope returns kernel.yama.ptrace_scope, or 0 on a kernel without Yama.
+func YamaScope() int {
+	text, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")
+	scope, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return scope
+}
+
+// WhyUntraceable gives the likely cause, and its fix, after the kernel has
+// refused to let the caller trace a thread.
+func WhyUntraceable(tid int) error {
+	if tracer := Tracer(tid); tracer != 0 {
+		stat, _ := ReadStat(tracer)
+		return fmt.Errorf("%q (pid %d) is tracing it; detach that first", stat.Command, tracer)
+	}
+	if uids, err := Status(tid, "Uid"); err == nil && os.Geteuid() != 0 && uids[0] != strconv.Itoa(os.Geteuid()) {
+		return fmt.Errorf("it runs as user %s; run the agent as that user, or with CAP_SYS_PTRACE", uids[0])
+	}
+	if scope := YamaScope(); scope > 0 {
+		return fmt.Errorf("kernel.yama.ptrace_scope is %d; lower it, or run the agent with CAP_SYS_PTRACE", scope)
+	}
+	return errors.New("it is not dumpable, or a security policy forbids ptrace; run the agent with CAP_SYS_PTRACE")
+}

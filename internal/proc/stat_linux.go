@@ -1,0 +1,123 @@
+package proc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Stat is the kernel's summary of a process or of one thread.
+type Stat struct {
+	ID
+	Command string // at most 15 bytes, chosen by the process
+	State   byte   // R, S, D, T, t, Z and so on, as in ps
+	Parent  int
+	Threads int
+}
+
+// Exited reports whether nothing but the exit status is left. A main thread that
+// ends before the others does not end the process.
+func (s Stat) Exited() bool { return s.Zombie() && s.Threads <= 1 }
+
+// Zombie reports whether this thread has ended.
+func (s Stat) Zombie() bool { return s.State == 'Z' || s.State == 'X' }
+
+// ReadStat describes a process or a thread, or returns ErrGone.
+func ReadStat(pid int) (Stat, error) {
+	text, err := Read(pid, "task/"+strconv.Itoa(pid)+"/stat") // the process's own file sums over threads
+	if err != nil {
+		return Stat{}, err
+	}
+	return parseStat(pid, text)
+}
+
+func parseStat(pid int, text []byte) (Stat, error) {
+	const state, parent, threads, start = 0, 1, 17, 19 // fields after the command
+	open, end := bytes.IndexByte(text, '('), bytes.LastIndexByte(text, ')')
+	fields := strings.Fields(string(text[end+1:]))
+	if open < 0 || end < open || len(fields) <= start {
+		return Stat{}, fmt.Errorf("cannot parse the stat file of process %d: %q", pid, text)
+	}
+	s := Stat{ID: ID{Pid: pid}, Command: string(text[open+1 : end]), State: fields[state][0]}
+	var errs [3]error
+	s.Parent, errs[0] = strconv.Atoi(fields[parent])
+	s.Threads, errs[1] = strconv.Atoi(fields[threads])
+	s.Start, errs[2] = strconv.ParseUint(fields[start], 10, 64)
+	return s, errors.Join(errs[:]...)
+}
+
+// Identify returns the ID of a live process, or ErrGone.
+func Identify(pid int) (ID, error) {
+	s, err := ReadStat(pid)
+	if err == nil && s.Exited() {
+		return ID{}, ErrGone
+	}
+	return s.ID, err
+}
+
+// Alive reports whether the process has not yet exited.
+func (id ID) Alive() bool {
+	now, err := Identify(id.Pid)
+	return err == nil && now == id
+}
+
+// Status returns the values on one line of a thread's status file, such as
+// "TracerPid" or "NSpid".
+func Status(tid int, key string) ([]string, error) {
+	text, err := Read(tid, "status")
+	if err != nil {
+		return nil, err
+	}
+	_, rest, _ := strings.Cut(string(text), "\n"+key+":")
+	line, _, _ := strings.Cut(rest, "\n")
+	if values := strings.Fields(line); len(values) > 0 {
+		return values, nil
+	}
+	return nil, fmt.Errorf("the status of process %d has no %s", tid, key)
+}
+
+// Threads lists the threads of a process, the main one first.
+func Threads(pid int) ([]int, error) {
+	dir, err := os.Open(Path(pid, "task"))
+	if err != nil {
+		return nil, goneOr(err)
+	}
+	defer func() { _ = dir.Close() }()
+	names, err := dir.Readdirnames(-1)
+	tids := make([]int, 0, len(names))
+	for _, name := range names {
+		if tid, err := strconv.Atoi(name); err == nil {
+			tids = append(tids, tid)
+		}
+	}
+	return tids, goneOr(err)
+}
+
+// ThreadCount is a quick len(Threads(pid)), taken at one instant.
+func ThreadCount(pid int) (int, error) {
+	var st unix.Stat_t
+	err := unix.Stat(Path(pid, "task"), &st)
+	return int(st.Nlink) - 2, goneOr(err)
+}
+
+// Path returns the path of a file that the kernel keeps for a process or thread.
+func Path(pid int, name string) string { return "/proc/" + strconv.Itoa(pid) + "/" + name }
+
+// Read returns such a file's contents, or ErrGone.
+func Read(pid int, name string) ([]byte, error) {
+	text, err := os.ReadFile(Path(pid, name))
+	return text, goneOr(err)
+}
+
+func goneOr(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+		return ErrGone
+	}
+	return err
+}

@@ -1,0 +1,60 @@
+package proc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Watch calls onExit once, from a goroutine of its own, when the process exits,
+// unless ctx ends first. It costs one descriptor and no thread. If the process
+// has already exited, Watch returns ErrGone and never calls onExit.
+func Watch(ctx context.Context, id ID, onExit func()) error {
+	fd, err := id.Open()
+	if err != nil {
+		return err
+	}
+	if err := unix.SetNonblock(fd, true); err != nil { // which puts it on Go's poller
+		return errors.Join(err, unix.Close(fd))
+	}
+	file := os.NewFile(uintptr(fd), "pidfd")
+	conn, err := file.SyscallConn()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	stop := context.AfterFunc(ctx, func() { _ = file.Close() })
+	go func() {
+		err := conn.Read(readable)
+		_ = file.Close()
+		if stop() && err == nil {
+			onExit()
+		}
+	}()
+	return nil
+}
+
+// Open returns a pidfd for the process, which the caller closes, or ErrGone.
+func (id ID) Open() (int, error) {
+	fd, err := unix.PidfdOpen(id.Pid, 0)
+	switch alive := id.Alive(); { // checked second, so the pidfd is not a successor's
+	case err == nil && alive:
+		return fd, nil
+	case err == nil:
+		_ = unix.Close(fd)
+	case alive:
+		return -1, fmt.Errorf("open a pidfd for process %d: %w", id.Pid, err)
+	}
+	return -1, ErrGone
+}
+
+func readable(fd uintptr) bool {
+	for {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		if !errors.Is(err, unix.EINTR) {
+			return n > 0
+		}
+	}
+}
