@@ -1,0 +1,50 @@
+// Package api defines the one API that every front end uses, and the types that
+// the coordinator and the agents share with it. It holds no logic beyond
+// checking its own values.
+//
+// The JSON names here are also what `lull --json` prints, so scripts rely on them.
+package api
+
+import "lull.example/lull/internal/rpc"
+
+// None is the request or reply of a method that needs no data.
+type None struct{}
+
+// Methods that read. Every role may call them.
+var (
+	GetStatus      = rpc.NewMethod[None, Status]("status")
+	WhoAmI         = rpc.NewMethod[None, User]("whoami")
+	Watch          = rpc.NewMethod[WatchRequest, FleetState]("watch")
+	Wait           = rpc.NewMethod[None, FleetState]("wait") // returns once the fleet is stopped
+	GetBreakpoints = rpc.NewMethod[None, BreakpointList]("breakpoints")
+	GetHits        = rpc.NewMethod[HitsRequest, HitList]("hits")
+	GetStack       = rpc.NewMethod[StackRequest, Stack]("stack")
+	GetTree        = rpc.NewMethod[StackRequest, Call]("tree")
+	GetLocals      = rpc.NewMethod[LocalsRequest, VariableList]("locals")
+	Eval           = rpc.NewMethod[EvalRequest, Variable]("eval")
+	EvalGroup      = rpc.NewMethod[EvalGroupRequest, GroupValues]("eval-group")
+	GetGoroutines  = rpc.NewMethod[GoroutinesRequest, GoroutineList]("goroutines")
+	GetSource      = rpc.NewMethod[SourceRequest, Source]("source")
+	GetTimeline    = rpc.NewMethod[None, Timeline]("timeline")
+)
+
+// Methods that change the fleet. They need RoleDebug.
+var (
+	Break    = rpc.NewMethod[BreakpointSpec, Breakpoint]("break") // returns once every member is armed
+	Clear    = rpc.NewMethod[ClearRequest, BreakpointList]("clear")
+	Pause    = rpc.NewMethod[PauseRequest, FleetState]("pause") // takes or extends the caller's hold
+	Continue = rpc.NewMethod[ContinueRequest, FleetState]("continue")
+	Step     = rpc.NewMethod[StepRequest, FleetState]("step") // returns at the new stop
+	Set      = rpc.NewMethod[SetRequest, Variable]("set")
+	// EndSession drops the calling session's holds and breakpoints at once.
+	EndSession = rpc.NewMethod[None, None]("end-session")
+)
+
+// Methods that need RoleAdmin.
+var (
+	Invite   = rpc.NewMethod[InviteRequest, Invitation]("invite")
+	Revoke   = rpc.NewMethod[NameRequest, None]("revoke") // ends every ticket of a user
+	Forget   = rpc.NewMethod[NameRequest, None]("forget") // drops a silent host
+	CatchUp  = rpc.NewMethod[CatchUpRequest, None]("catch-up")
+	GetAudit = rpc.NewMethod[AuditRequest, AuditLog]("audit")
+)

@@ -1,0 +1,112 @@
+package api
+
+import "time"
+
+// AnyGroup as a breakpoint's group means every group whose build has the location.
+const AnyGroup = "*"
+
+// BreakpointSpec is what an engineer asks for.
+type BreakpointSpec struct {
+	Group string `json:"group"`
+	// Location is "file.go:LINE", a function, "panic" or "fatal".
+	Location  string `json:"location"`
+	Condition string `json:"condition,omitempty"`
+	// HitCondition tests the fleet-wide count: "5", "== 5", ">= 5", "< 5", "% 5" and so on.
+	HitCondition string `json:"hit_condition,omitempty"`
+	Capture      bool   `json:"capture,omitempty"`
+	// Log makes a logpoint: a message with {expressions}, and no stack.
+	Log  string `json:"log,omitempty"`
+	Mine bool   `json:"mine,omitempty"` // only requests with the header "Lull-Tag: OWNER"
+	// For is how long the breakpoint lasts. Zero means the default.
+	For time.Duration `json:"for,omitempty"`
+}
+
+// Stops reports whether a hit stops the fleet.
+func (s BreakpointSpec) Stops() bool { return !s.Capture && s.Log == "" }
+
+// A Breakpoint is a spec and what came of it.
+type Breakpoint struct {
+	ID int `json:"id"`
+	BreakpointSpec
+	Owner    string    `json:"owner"`
+	Expires  time.Time `json:"expires"`
+	File     string    `json:"file,omitempty"` // where it resolved
+	Line     int       `json:"line,omitempty"`
+	Function string    `json:"function,omitempty"`
+	Armed    int       `json:"armed"`
+	Pending  bool      `json:"pending,omitempty"` // the group has no members yet
+	Unarmed  []Unarmed `json:"unarmed,omitempty"`
+	Hits     int       `json:"hits"`
+	Skipped  int       `json:"skipped,omitempty"` // hits that a limit left without a stack or a record
+	Warning  string    `json:"warning,omitempty"`
+}
+
+// Unarmed names a member in which a breakpoint could not be set.
+type Unarmed struct {
+	Process string `json:"process"`
+	Reason  string `json:"reason"`
+}
+
+// BreakpointList is a list of breakpoints by rising ID.
+type BreakpointList struct {
+	Breakpoints []Breakpoint `json:"breakpoints"`
+}
+
+// ClearRequest removes one breakpoint, or all of the caller's. The reply lists those removed.
+type ClearRequest struct {
+	ID  int  `json:"id,omitempty"`
+	All bool `json:"all,omitempty"`
+}
+
+// A HitKind says what a hit did to the fleet.
+type HitKind string
+
+// Hit kinds.
+const (
+	HitStop    HitKind = "stop"
+	HitCapture HitKind = "capture"
+	HitLog     HitKind = "log"
+	HitStep    HitKind = "step" // the end of a step; not listed among the hits
+)
+
+// A Hit is one execution of a breakpoint's location.
+type Hit struct {
+	ID         string    `json:"id"`
+	Breakpoint int       `json:"breakpoint"`
+	Process    string    `json:"process"`
+	Group      string    `json:"group"`
+	File       string    `json:"file"`
+	Line       int       `json:"line"`
+	Function   string    `json:"function"`
+	Host       string    `json:"host"`
+	Goroutine  int64     `json:"goroutine,omitempty"`
+	Owner      string    `json:"owner"`
+	Kind       HitKind   `json:"kind"`
+	Time       time.Time `json:"time"`              // fleet time
+	Message    string    `json:"message,omitempty"` // a logpoint's
+	// Note says why the hit did not stop the fleet, or has no stack.
+	Note string `json:"note,omitempty"`
+}
+
+// A Cursor is a place in the list of hits. The zero Cursor is its start.
+type Cursor struct {
+	// Log names the list. A coordinator that lost its disk starts another, in
+	// which a cursor from the old one reads from the start.
+	Log   uint64 `json:"log,string"`
+	Index uint64 `json:"index"`
+}
+
+// HitsRequest reads one page of hits, in order.
+type HitsRequest struct {
+	After  Cursor `json:"after"`
+	Latest int    `json:"latest,omitempty"` // if set, the last so many, in place of After
+	Mine   bool   `json:"mine,omitempty"`   // only hits of the caller's breakpoints
+	Wait   bool   `json:"wait,omitempty"`   // if there are none, wait for WatchPeriod at most
+}
+
+// HitList is one page of hits.
+type HitList struct {
+	Hits []Hit  `json:"hits"`
+	Next Cursor `json:"next"`
+	More bool   `json:"more,omitempty"`
+}

@@ -1,0 +1,125 @@
+package api
+
+import "time"
+
+// A State says whether the fleet's processes run.
+type State string
+
+// The fleet is Paused only once every host has confirmed its stop.
+const (
+	Running State = "running"
+	Paused  State = "paused"
+)
+
+// FleetState is the small part of the status that changes at every stop.
+type FleetState struct {
+	Version uint64 `json:"version"`
+	State   State  `json:"state"`
+	// Stop changes at each new thing to show: a pause, the next queued hit, the end of a step.
+	Stop uint64 `json:"stop"`
+	// Hit is the hit being shown. It is nil while running and after a manual pause.
+	Hit    *Hit   `json:"hit"`
+	Queued int    `json:"queued"` // further hits waiting in this pause
+	Holds  []Hold `json:"holds,omitempty"`
+	// Notice says why the last pause or step ended, if nobody asked for that.
+	Notice string `json:"notice,omitempty"`
+}
+
+// A Hold keeps the fleet paused until its owner continues or it expires.
+type Hold struct {
+	Owner   string    `json:"owner"`
+	Reason  string    `json:"reason"`
+	Expires time.Time `json:"expires"`
+}
+
+// WatchRequest waits until the state's version differs from After, or for
+// WatchPeriod. A session stays alive only while its client keeps watching.
+type WatchRequest struct {
+	After uint64 `json:"after"`
+}
+
+// WatchPeriod is the longest that Watch, or GetHits with Wait, takes to answer.
+const WatchPeriod = 3 * time.Second
+
+// Status describes the whole fleet.
+type Status struct {
+	FleetState
+	Address   string    `json:"address"` // the coordinator's; its web page is at https://ADDRESS/
+	Clock     Clock     `json:"clock"`
+	Hosts     []Host    `json:"hosts"`
+	Processes []Process `json:"processes"`
+}
+
+// Clock describes fleet time.
+type Clock struct {
+	Rate       float64 `json:"rate"`
+	LagSeconds float64 `json:"lag_seconds"`         // behind real time
+	Brake      string  `json:"brake,omitempty"`     // the host that keeps the rate below 1
+	Engaged    bool    `json:"engaged"`             // hits may stop the fleet
+	StopsOff   string  `json:"stops_off,omitempty"` // why they may not, and what to do
+	CatchingUp bool    `json:"catching_up,omitempty"`
+}
+
+// A Host is one agent.
+type Host struct {
+	Name     string `json:"name"`
+	AgentPID int    `json:"agent_pid"`
+	Address  string `json:"address"`
+	Silent   bool   `json:"silent,omitempty"`
+}
+
+// A Process is one member of a group, or a child of one.
+type Process struct {
+	Name        string `json:"name"`
+	Group       string `json:"group"`
+	Host        string `json:"host"`
+	PID         int    `json:"pid"`
+	Incarnation uint64 `json:"incarnation,string"`
+	Executable  string `json:"executable"`
+	// Note says what lull cannot do in this process, such as "stripped".
+	Note string `json:"note,omitempty"`
+}
+
+// Timeline shows how each host stopped in the latest pause.
+type Timeline struct {
+	Hosts []HostStop `json:"hosts"`
+}
+
+// A HostStop is one host's part in a pause.
+type HostStop struct {
+	Host     string  `json:"host"`
+	StopMS   float64 `json:"stop_ms"`   // real time from the start of the pause to its confirmation
+	OffsetMS float64 `json:"offset_ms"` // its held clock, past the earliest one
+}
+
+// PauseRequest takes a hold on the fleet, or extends the caller's.
+type PauseRequest struct {
+	Reason string        `json:"reason,omitempty"`
+	For    time.Duration `json:"for,omitempty"` // zero means the default limit
+}
+
+// ContinueRequest ends the caller's hold. The reply's state is still Paused if
+// another hit was queued or someone else holds the fleet.
+type ContinueRequest struct {
+	Force bool `json:"force,omitempty"` // administrators only: end every hold and skip queued hits
+}
+
+// A StepKind is one of Delve's three ways to step.
+type StepKind string
+
+// Step kinds.
+const (
+	StepOver StepKind = "next"
+	StepInto StepKind = "step"
+	StepOut  StepKind = "stepout"
+)
+
+// StepRequest steps the current hit's request.
+type StepRequest struct {
+	Kind StepKind `json:"kind"`
+}
+
+// CatchUpRequest starts or stops running the fleet's clock slightly fast, until it meets real time.
+type CatchUpRequest struct {
+	On bool `json:"on"`
+}

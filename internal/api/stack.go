@@ -1,0 +1,122 @@
+package api
+
+import "lull.example/lull/internal/token"
+
+// A Gap says why a part of a stack is missing.
+type Gap string
+
+// Gaps.
+const (
+	GapCrashed     Gap = "crashed"     // the caller's process is gone
+	GapReturned    Gap = "returned"    // the caller no longer waits for this call
+	GapUnreachable Gap = "unreachable" // the caller's host did not answer
+	GapUntraced    Gap = "untraced"    // the call came with no caller context
+)
+
+// A Place is one frame of one goroutine. It is valid until the fleet next runs.
+type Place struct {
+	Incarnation uint64 `json:"incarnation,string"`
+	Goroutine   int64  `json:"goroutine"`
+	G           uint64 `json:"g,string"` // the goroutine's address, or 0 if it must be looked up
+	Depth       int    `json:"depth"`
+}
+
+// A Frame is one function call, or a gap.
+type Frame struct {
+	Gap      Gap        `json:"gap,omitempty"`
+	Process  string     `json:"process"`
+	Group    string     `json:"group,omitempty"`
+	Host     string     `json:"host,omitempty"`
+	Function string     `json:"function,omitempty"`
+	File     string     `json:"file,omitempty"`
+	Line     int        `json:"line,omitempty"`
+	Library  bool       `json:"library,omitempty"`
+	Hop      int        `json:"hop"` // network calls between this frame and the innermost one
+	Place    Place      `json:"place,omitzero"`
+	Locals   []Variable `json:"locals,omitzero"` // arguments first
+}
+
+// A Segment is the part of a request's stack that lies in one process,
+// innermost frame first. It ends with a gap frame if its origin is unknown.
+type Segment struct {
+	Frames []Frame    `json:"frames"`
+	Caller token.Link `json:"caller,omitzero"` // the call that it serves; zero at the root
+	Above  token.Link `json:"above,omitzero"`  // the call that the caller serves
+}
+
+// Detail says which frames get their variables.
+type Detail struct {
+	Locals bool `json:"locals,omitempty"` // the innermost frame, and all that are not library frames
+	// Library adds the library frames. It needs a paused fleet.
+	Library bool `json:"library,omitempty"`
+}
+
+// StackRequest names a stack: a hit's, a goroutine's, or by default the current hit's.
+type StackRequest struct {
+	Hit string `json:"hit,omitempty"`
+	// Process and Goroutine start the stack at any goroutine of the paused fleet.
+	Process   string `json:"process,omitempty"`
+	Goroutine int64  `json:"goroutine,omitempty"`
+	Detail
+}
+
+// A Stack runs across services, innermost frame first.
+type Stack struct {
+	Hit    *Hit    `json:"hit,omitempty"`
+	Frames []Frame `json:"frames"`
+	// Live is false for a recording, in which only the recorded variables can be read.
+	Live bool `json:"live"`
+}
+
+// A Call is one node in the tree of a request: the frames that serve one call,
+// and the calls that they have in flight.
+type Call struct {
+	Frames []Frame `json:"frames"`
+	OnPath bool    `json:"on_path,omitempty"` // the stack that was asked about passes through it
+	Calls  []Call  `json:"calls,omitempty"`
+}
+
+// A Scope picks a frame by its index in a stack, gaps included.
+type Scope struct {
+	Hit       string `json:"hit,omitempty"`
+	Process   string `json:"process,omitempty"` // with no Goroutine: only that process's globals
+	Goroutine int64  `json:"goroutine,omitempty"`
+	Frame     int    `json:"frame,omitempty"`
+}
+
+// GoroutinesRequest lists the goroutines of one process, or of all members of a group.
+type GoroutinesRequest struct {
+	Process string `json:"process,omitempty"`
+	Group   string `json:"group,omitempty"`
+}
+
+// GoroutineList holds goroutines merged by equal stacks, the rarest first.
+type GoroutineList struct {
+	Stacks []GoroutineStack `json:"stacks"`
+	Errors []string         `json:"errors,omitempty"` // members that could not be read
+}
+
+// A GoroutineStack is one stack and the goroutines that have it.
+type GoroutineStack struct {
+	State   string         `json:"state"`
+	Frames  []Frame        `json:"frames"` // functions, files and lines only
+	Count   int            `json:"count"`
+	Members []GoroutineIDs `json:"members"`
+}
+
+// GoroutineIDs lists goroutines of one process.
+type GoroutineIDs struct {
+	Process string  `json:"process"`
+	IDs     []int64 `json:"ids"`
+}
+
+// SourceRequest asks a process's host for a source file of its build.
+type SourceRequest struct {
+	Process string `json:"process"`
+	File    string `json:"file"`
+}
+
+// Source is a source file.
+type Source struct {
+	Text string `json:"text"`
+}

@@ -1,0 +1,66 @@
+package api
+
+import "time"
+
+// A Role says what the holder of a ticket may do.
+type Role string
+
+// Each user role includes those before it. RoleHost is for agents alone.
+const (
+	RoleLook  Role = "look"
+	RoleDebug Role = "debug"
+	RoleAdmin Role = "admin"
+	RoleHost  Role = "host"
+)
+
+// Includes reports whether r may do what need may.
+func (r Role) Includes(need Role) bool {
+	switch r {
+	case RoleAdmin:
+		return need != RoleHost
+	case RoleDebug:
+		return need == RoleDebug || need == RoleLook
+	default:
+		return need == r
+	}
+}
+
+// A User is the holder of a ticket.
+type User struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+}
+
+// InviteRequest asks for a ticket. A host's ticket has RoleHost and no name.
+type InviteRequest struct {
+	User
+	Address string `json:"address,omitempty"` // where its holder reaches the coordinator, if not the usual place
+}
+
+// An Invitation holds a ticket.
+type Invitation struct {
+	Ticket string `json:"ticket"`
+}
+
+// NameRequest names a user or a host.
+type NameRequest struct {
+	Name string `json:"name"`
+}
+
+// AuditRequest asks for the last entries of the audit log.
+type AuditRequest struct {
+	Latest int `json:"latest"`
+}
+
+// AuditLog is a list of actions, oldest first.
+type AuditLog struct {
+	Entries []AuditEntry `json:"entries"`
+}
+
+// An AuditEntry records who did what.
+type AuditEntry struct {
+	Time   time.Time `json:"time"`
+	User   string    `json:"user"`
+	Action string    `json:"action"`
+	Detail string    `json:"detail,omitempty"`
+}

@@ -1,0 +1,61 @@
+package api
+
+// A Variable is a value, and some of the values inside it.
+type Variable struct {
+	Name  string `json:"name"`
+	Type  string `json:"type"`
+	Value string `json:"value"` // one line, perhaps shortened
+	// Unavailable is set if the value cannot be read, and Value then says why.
+	Unavailable bool `json:"unavailable,omitempty"`
+	Argument    bool `json:"argument,omitempty"`
+	// Expr evaluates to this value in the same frame. Use it to read more of it.
+	Expr string `json:"expr,omitempty"`
+	// Len counts all of its elements, entries or fields, or a string's bytes.
+	Len int64 `json:"len,omitempty"`
+	// Indexed is set for arrays, slices and maps, whose children come in pages.
+	Indexed bool `json:"indexed,omitempty"`
+	// Nested is set if it has children, whether or not they are loaded.
+	Nested   bool       `json:"nested,omitempty"`
+	Children []Variable `json:"children,omitempty"`
+}
+
+// VariableList holds a frame's arguments and locals.
+type VariableList struct {
+	Variables []Variable `json:"variables"`
+}
+
+// LocalsRequest asks for the variables of one frame.
+type LocalsRequest struct {
+	Scope
+}
+
+// A Page picks children of an array, slice or map. The zero Page is the first one.
+type Page struct {
+	Start int `json:"start,omitempty"`
+	Count int `json:"count,omitempty"`
+}
+
+// EvalRequest evaluates a Go expression. If the result is a string, it comes whole.
+type EvalRequest struct {
+	Scope
+	Expr string `json:"expr"`
+	Page
+}
+
+// SetRequest assigns a value to a variable. The reply is the variable's new value.
+type SetRequest struct {
+	Scope
+	Target string `json:"target"`
+	Value  string `json:"value"`
+}
+
+// EvalGroupRequest evaluates an expression over globals in every member of a group.
+type EvalGroupRequest struct {
+	Group string `json:"group"`
+	Expr  string `json:"expr"`
+}
+
+// GroupValues holds one result for each member. Each is named after its process.
+type GroupValues struct {
+	Values []Variable `json:"values"`
+}

@@ -1,0 +1,93 @@
+// Package home names the files in LULL_HOME, the folder with one machine's
+// state and credentials.
+package home
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/statefile"
+	"lull.example/lull/internal/ticket"
+)
+
+// Variable is the environment variable that names the home.
+const Variable = "LULL_HOME"
+
+// A Home is the absolute path of a home folder.
+type Home string
+
+// Find returns the home that the environment names, or the default one. The
+// folder may not exist yet.
+func Find() (Home, error) {
+	dir := os.Getenv(Variable)
+	if dir == "" {
+		state := os.Getenv("XDG_STATE_HOME")
+		if state == "" {
+			user, err := os.UserHomeDir()
+			if err != nil {
+				return "", fmt.Errorf("%w; set %s", err, Variable)
+			}
+			state = filepath.Join(user, ".local", "state")
+		}
+		dir = filepath.Join(state, "lull")
+	}
+	dir, err := filepath.Abs(dir)
+	return Home(dir), err
+}
+
+// Path returns the path of a file in the home.
+func (h Home) Path(names ...string) string {
+	return filepath.Join(append([]string{string(h)}, names...)...)
+}
+
+// Identity is the coordinator's key: the one file that its agents cannot restore.
+func (h Home) Identity() string { return h.Path("identity.pem") }
+
+// CoordinatorDB holds breakpoints, hits and the audit log.
+func (h Home) CoordinatorDB() string { return h.Path("coordinator.db") }
+
+// AgentDB holds the agent's copy of the breakpoints, and its hits.
+func (h Home) AgentDB() string { return h.Path("agent.db") }
+
+// AgentSocket is where `lull run` finds the agent.
+func (h Home) AgentSocket() string { return h.Path("agent.sock") }
+
+// History holds the prompt's history.
+func (h Home) History() string { return h.Path("history") }
+
+func (h Home) login() string { return h.Path("login") }
+
+// Login makes the home's client commands use a ticket.
+func (h Home) Login(t ticket.Ticket) error {
+	return statefile.Write(h.login(), []byte(t.String()+"\n"))
+}
+
+// Ticket returns the ticket that the home logged in with. A coordinator logs
+// its own home in as the administrator.
+func (h Home) Ticket() (ticket.Ticket, error) {
+	data, err := os.ReadFile(h.login())
+	if errors.Is(err, fs.ErrNotExist) {
+		return ticket.Ticket{}, rpc.Errorf(rpc.Unavailable, "%s knows no fleet; start one with `lull up`, or join one with `lull login TICKET`", h)
+	}
+	if err != nil {
+		return ticket.Ticket{}, err
+	}
+	t, err := ticket.Parse(string(data))
+	if err != nil {
+		return ticket.Ticket{}, fmt.Errorf("%s: %w", h.login(), err)
+	}
+	return t, nil
+}
+
+// Client returns a client for the home's fleet.
+func (h Home) Client() (*rpc.Client, error) {
+	t, err := h.Ticket()
+	if err != nil {
+		return nil, err
+	}
+	return t.Client(), nil
+}

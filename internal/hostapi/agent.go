@@ -1,0 +1,82 @@
+package hostapi
+
+import (
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/token"
+)
+
+// Calls from the coordinator to an agent. Those that name a process that is
+// gone fail with rpc.NotFound.
+var (
+	Ping = rpc.NewMethod[api.None, api.None]("agent/ping")
+	// Apply returns once the orders are on disk and every member is armed.
+	Apply = rpc.NewMethod[ApplyRequest, Inventory]("agent/apply")
+	// Resolve tries a breakpoint on the host's members without arming it.
+	Resolve    = rpc.NewMethod[api.BreakpointSpec, Resolution]("agent/resolve")
+	Segment    = rpc.NewMethod[SegmentRequest, api.Segment]("agent/segment")
+	Locals     = rpc.NewMethod[api.Place, api.VariableList]("agent/locals")
+	Eval       = rpc.NewMethod[EvalRequest, api.Variable]("agent/eval")
+	Set        = rpc.NewMethod[SetRequest, api.Variable]("agent/set")
+	Goroutines = rpc.NewMethod[ProcessRequest, api.GoroutineList]("agent/goroutines")
+	Source     = rpc.NewMethod[SourceRequest, api.Source]("agent/source")
+)
+
+// ApplyRequest carries the parts of the orders that the agent does not have yet.
+type ApplyRequest struct {
+	Version     uint64            `json:"version"` // rises within a session
+	Intents     *Registry[Intent] `json:"intents,omitempty"`
+	Roster      *Registry[Member] `json:"roster,omitempty"`
+	Revocations map[string]int    `json:"revocations,omitempty"`
+}
+
+// A Resolution says where a breakpoint would go. If no member has that place,
+// File is empty and Problem says why.
+type Resolution struct {
+	File     string `json:"file,omitempty"`
+	Line     int    `json:"line,omitempty"`
+	Function string `json:"function,omitempty"`
+	Problem  string `json:"problem,omitempty"`
+	// Specific marks a Problem from a build that has the file or function.
+	Specific bool `json:"specific,omitempty"`
+}
+
+// A Start is where a segment begins: at a parked hit, at a call that waits for
+// its reply, or at a goroutine.
+type Start struct {
+	Incarnation uint64     `json:"incarnation"`
+	Hit         uint64     `json:"hit,omitempty"` // its number in the process
+	Link        token.Link `json:"link,omitzero"`
+	Goroutine   int64      `json:"goroutine,omitempty"`
+}
+
+// SegmentRequest reads one process's part of a stack.
+type SegmentRequest struct {
+	Start
+	api.Detail
+}
+
+// EvalRequest evaluates an expression. A Place with no goroutine has only globals.
+type EvalRequest struct {
+	Place api.Place `json:"place"`
+	Expr  string    `json:"expr"`
+	Page  api.Page  `json:"page"`
+}
+
+// SetRequest assigns to a variable.
+type SetRequest struct {
+	Place  api.Place `json:"place"`
+	Target string    `json:"target"`
+	Value  string    `json:"value"`
+}
+
+// ProcessRequest names a process.
+type ProcessRequest struct {
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// SourceRequest reads a source file of a process's build.
+type SourceRequest struct {
+	ProcessRequest
+	File string `json:"file"`
+}

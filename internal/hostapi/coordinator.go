@@ -1,0 +1,137 @@
+// Package hostapi defines the calls between the coordinator and its agents.
+// Each can be repeated safely, since either side may restart at any moment.
+package hostapi
+
+import (
+	"encoding/json"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/rpc"
+)
+
+// Protocol changes whenever these calls or the clock's datagrams do.
+const Protocol = 1
+
+// MaxRequestBytes limits every request in either direction.
+const MaxRequestBytes = 64 << 20
+
+// Calls from an agent to the coordinator. All but Join are made in the session
+// that Join names, and fail with rpc.Conflict if the coordinator does not know it.
+var (
+	Join = rpc.NewMethod[JoinRequest, Welcome]("host/join")
+	// Linger returns only when the session is over, so each side sees the other go.
+	Linger = rpc.NewMethod[api.None, api.None]("host/linger")
+	Leave  = rpc.NewMethod[api.None, api.None]("host/leave")
+	// Report returns once its hits are on the coordinator's disk.
+	Report = rpc.NewMethod[ReportRequest, api.None]("host/report")
+	// Announce asks what to do with a thread that is parked at a stopping breakpoint.
+	Announce = rpc.NewMethod[Announcement, Ruling]("host/announce")
+	// Record asks for the whole stack of a hit whose request is still in flight.
+	Record = rpc.NewMethod[RecordRequest, Recording]("host/record")
+)
+
+// JoinRequest opens a session.
+type JoinRequest struct {
+	Protocol int    `json:"protocol"`
+	Version  string `json:"version"`
+	Name     string `json:"name"`
+	AnyName  bool   `json:"any_name,omitempty"` // Name is only a suggestion
+	PID      int    `json:"pid"`
+	// Address is where the agent listens. If its host is empty, the coordinator
+	// uses the one that the call came from.
+	Address     string          `json:"address"`
+	Fingerprint rpc.Fingerprint `json:"fingerprint"`
+	// Session names the session, and is the coordinator's secret for calling back.
+	Session string `json:"session"`
+	// Log names the agent's log of hits. It changes only with an empty disk.
+	Log       string    `json:"log"`
+	Orders    Orders    `json:"orders"`
+	Inventory Inventory `json:"inventory"`
+}
+
+// Welcome answers a JoinRequest.
+type Welcome struct {
+	ID        int           `json:"id"`
+	Name      string        `json:"name"`
+	Key       []byte        `json:"key"` // seals the clock's datagrams
+	Tolerance time.Duration `json:"tolerance"`
+	Orders    Orders        `json:"orders"`
+	// HitsThrough is the last entry of the agent's log that the coordinator has.
+	HitsThrough LogMark `json:"hits_through"`
+}
+
+// A LogMark is an entry in an agent's log. The hit's id tells whether the log
+// is still the same, or was brought back from an older disk.
+type LogMark struct {
+	Index uint64 `json:"index"`
+	Hit   string `json:"hit"`
+}
+
+// An Inventory is the state of a host's processes.
+type Inventory struct {
+	Serial    uint64         `json:"serial"` // a higher one is newer
+	Processes []api.Process  `json:"processes"`
+	Arming    map[int]Arming `json:"arming,omitempty"` // by breakpoint
+}
+
+// Arming is the state of one breakpoint on one host.
+type Arming struct {
+	Armed   int           `json:"armed,omitempty"`
+	Unarmed []api.Unarmed `json:"unarmed,omitempty"`
+	Lost    int           `json:"lost,omitempty"` // hits that overflowed a process's ring
+}
+
+// ReportRequest carries whatever changed on a host.
+type ReportRequest struct {
+	Inventory *Inventory  `json:"inventory,omitempty"`
+	Hits      []HitRecord `json:"hits,omitempty"`
+	Through   uint64      `json:"through,omitempty"` // the log index of the last hit
+}
+
+// A Verdict says whether a hit met its breakpoint's hit condition.
+type Verdict uint8
+
+// Only the coordinator can decide, because the count is fleet-wide.
+const (
+	Undecided Verdict = iota
+	Met
+	Unmet
+)
+
+// A HitRecord is a hit as it is stored.
+type HitRecord struct {
+	api.Hit
+	Verdict Verdict `json:"verdict,omitempty"`
+	Skipped bool    `json:"skipped,omitempty"` // a limit left it without its stack or message
+	// Stack is a []api.Frame, which is stored and passed on unread.
+	Stack json.RawMessage `json:"stack,omitempty"`
+}
+
+// An Announcement is a hit, or the end of a step, whose thread is parked.
+type Announcement struct {
+	Hit api.Hit `json:"hit"`
+	At  Start   `json:"at"`
+}
+
+// A Ruling answers an Announcement.
+type Ruling struct {
+	Verdict Verdict `json:"verdict"`
+	// Pause is the number of the pause that shows the hit; the thread stays parked
+	// until that is over. Zero means capture it and let it go, and Note says why.
+	Pause uint64 `json:"pause,omitempty"`
+	Note  string `json:"note,omitempty"`
+}
+
+// RecordRequest names a hit. First is its own process's part of the stack, or
+// nil for a hit that stops the fleet, which is read when the fleet has stopped.
+type RecordRequest struct {
+	Hit   api.Hit      `json:"hit"`
+	First *api.Segment `json:"first,omitempty"`
+}
+
+// A Recording answers a RecordRequest.
+type Recording struct {
+	Verdict Verdict         `json:"verdict"`
+	Stack   json.RawMessage `json:"stack,omitempty"`
+}

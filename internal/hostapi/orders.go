@@ -1,0 +1,92 @@
+package hostapi
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/api"
+)
+
+// Orders are what the coordinator has decided. Every agent keeps a copy on
+// disk, and a coordinator that lost its own rebuilds them with Merge.
+type Orders struct {
+	Intents Registry[Intent] `json:"intents"`
+	Roster  Registry[Member] `json:"roster"`
+	// Revocations counts, for each user, how often their tickets were revoked.
+	Revocations map[string]int `json:"revocations,omitempty"`
+}
+
+// An Intent is a breakpoint, as every present and future member must arm it.
+type Intent struct {
+	api.BreakpointSpec
+	Owner    string    `json:"owner"`
+	Session  string    `json:"session,omitempty"` // it ends with this prompt or editor
+	Expires  time.Time `json:"expires"`
+	File     string    `json:"file,omitempty"`
+	Line     int       `json:"line,omitempty"`
+	Function string    `json:"function,omitempty"`
+}
+
+// Covers reports whether the intent is meant for members of a group.
+func (i Intent) Covers(group string) bool { return i.Group == group || i.Group == api.AnyGroup }
+
+// A Member is a host that every stop must wait for.
+type Member struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// Merge returns the orders that follow from two copies, however old either is.
+// Where the roster differs in a host's address, o wins.
+func (o Orders) Merge(other Orders) Orders {
+	revocations := make(map[string]int)
+	maps.Copy(revocations, o.Revocations)
+	for user, count := range other.Revocations {
+		revocations[user] = max(revocations[user], count)
+	}
+	return Orders{o.Intents.merge(other.Intents), o.Roster.merge(other.Roster), revocations}
+}
+
+// A Registry holds values under ids that are never reused, so an id that is
+// missing and not above LastID was removed. Its methods return changed copies.
+type Registry[V any] struct {
+	LastID int       `json:"last_id"`
+	ByID   map[int]V `json:"by_id,omitempty"`
+}
+
+// With returns the registry with a value set.
+func (r Registry[V]) With(id int, value V) Registry[V] {
+	byID := make(map[int]V, len(r.ByID)+1)
+	maps.Copy(byID, r.ByID)
+	byID[id] = value
+	return Registry[V]{max(r.LastID, id), byID}
+}
+
+// Without returns the registry with some ids removed.
+func (r Registry[V]) Without(ids ...int) Registry[V] {
+	r.ByID = maps.Clone(r.ByID)
+	for _, id := range ids {
+		delete(r.ByID, id)
+	}
+	return r
+}
+
+// IDs returns the ids in rising order.
+func (r Registry[V]) IDs() []int { return slices.SortedFunc(maps.Keys(r.ByID), cmp.Compare) }
+
+func (r Registry[V]) merge(other Registry[V]) Registry[V] {
+	merged := Registry[V]{max(r.LastID, other.LastID), make(map[int]V)}
+	for id, value := range other.ByID {
+		if id > r.LastID {
+			merged.ByID[id] = value
+		}
+	}
+	for id, value := range r.ByID {
+		if _, kept := other.ByID[id]; kept || id > other.LastID {
+			merged.ByID[id] = value
+		}
+	}
+	return merged
+}

@@ -1,0 +1,72 @@
+package rpc
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+// A Fingerprint identifies a server by its public key.
+type Fingerprint [sha256.Size]byte
+
+func fingerprintOf(cert *x509.Certificate) Fingerprint {
+	return sha256.Sum256(cert.RawSubjectPublicKeyInfo)
+}
+
+// An Identity is a server's key, with a certificate signed by that key.
+type Identity struct {
+	Fingerprint Fingerprint
+	certificate tls.Certificate
+}
+
+// NewIdentity makes the identity for a key.
+func NewIdentity(key *ecdsa.PrivateKey) (Identity, error) {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "lull"},
+		NotBefore:   time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC),
+		NotAfter:    time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC),
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return Identity{}, err
+	}
+	leaf, err := x509.ParseCertificate(der)
+	if err != nil {
+		return Identity{}, err
+	}
+	return Identity{fingerprintOf(leaf), tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}}, nil
+}
+
+// Serve answers HTTPS requests on a listener until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, identity Identity, handler http.Handler) error {
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{identity.certificate}},
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 1000,
+			SendPingTimeout:      2 * pingAfter,
+			PingTimeout:          pingTimeout,
+			WriteByteTimeout:     30 * time.Second,
+		},
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	stop := context.AfterFunc(ctx, func() { _ = server.Close() })
+	defer stop()
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

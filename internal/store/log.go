@@ -1,0 +1,68 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+)
+
+// A Log is a Table whose keys are rising numbers, from 1.
+type Log[V any] string
+
+// Get returns the entry with that index, and whether there is one.
+func (l Log[V]) Get(tx *Tx, index uint64) (V, bool, error) { return Table[V](l).Get(tx, Key(index)) }
+
+// Append adds an entry and returns its index. No index is used twice.
+func (l Log[V]) Append(tx *Tx, value V) (uint64, error) {
+	bucket, err := tx.CreateBucketIfNotExists([]byte(l))
+	if err != nil {
+		return 0, err
+	}
+	bucket.FillPercent = 1
+	index, err := bucket.NextSequence()
+	if err != nil {
+		return 0, err
+	}
+	return index, Table[V](l).Put(tx, Key(index), value)
+}
+
+// Last returns the newest index that was used, or 0.
+func (l Log[V]) Last(tx *Tx) uint64 {
+	if bucket := tx.Bucket([]byte(l)); bucket != nil {
+		return bucket.Sequence()
+	}
+	return 0
+}
+
+// Scan visits the entries after an index, in order, until visit returns false.
+func (l Log[V]) Scan(tx *Tx, after uint64, visit func(index uint64, value V) bool) error {
+	bucket := tx.Bucket([]byte(l))
+	if bucket == nil {
+		return nil
+	}
+	cursor := bucket.Cursor()
+	for key, data := cursor.Seek([]byte(Key(after + 1))); key != nil; key, data = cursor.Next() {
+		var value V
+		if err := json.Unmarshal(data, &value); err != nil {
+			return err
+		}
+		if !visit(binary.BigEndian.Uint64(key), value) {
+			break
+		}
+	}
+	return nil
+}
+
+// Trim removes the entries up to an index, that one included.
+func (l Log[V]) Trim(tx *Tx, through uint64) error {
+	bucket := tx.Bucket([]byte(l))
+	if bucket == nil {
+		return nil
+	}
+	cursor := bucket.Cursor()
+	for key, _ := cursor.First(); key != nil && binary.BigEndian.Uint64(key) <= through; key, _ = cursor.First() {
+		if err := cursor.Delete(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
