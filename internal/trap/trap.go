@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"time"
 
+	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/trap/cond"
 )
 
@@ -60,7 +61,8 @@ type Breakpoint struct {
 	Places []Place
 	Mode   Mode
 	// Owner, if not zero, limits hits to requests that carry this owner tag.
-	Owner uint64
+	// The program must have been built by lull build.
+	Owner token.Tag
 	// G, if not zero, limits hits to the goroutine whose runtime.g is there.
 	G uint64
 	// AgentTests says that the agent has a further condition to test. A stopping

@@ -1,0 +1,42 @@
+package trap
+
+import (
+	"debug/elf"
+	"fmt"
+	"io"
+
+	"lull.example/lull/internal/token"
+	"lull.example/lull/internal/trap/cond"
+)
+
+// filter returns the condition that stands for b's Owner and G, or nil.
+func (b Breakpoint) filter(exe io.ReaderAt) (*cond.Expr, error) {
+	var filter *cond.Expr
+	if b.G != 0 {
+		filter = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
+	}
+	if b.Owner == 0 {
+		return filter, nil
+	}
+	f, err := elf.NewFile(exe)
+	if err != nil {
+		return nil, fmt.Errorf("read the program: %w", err)
+	}
+	woven, err := token.Locate(f)
+	if err != nil {
+		return nil, fmt.Errorf("cannot tell whose a request is: %w", err)
+	}
+	tag := cond.Load(cond.Offset(cond.Reg(cond.G), int64(woven.TagOffset)), 4)
+	return both(filter, cond.Equal(tag, cond.Const(uint64(b.Owner)))), nil
+}
+
+// both is x && y, where nil is true.
+func both(x, y *cond.Expr) *cond.Expr {
+	switch {
+	case x == nil:
+		return y
+	case y == nil:
+		return x
+	}
+	return cond.And(x, y)
+}

@@ -1,0 +1,120 @@
+package trap
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/arch/x86/x86asm"
+
+	"lull.example/lull/internal/token"
+	"lull.example/lull/internal/trap/reloc"
+)
+
+// signalPath lists the prefixes of functions that may run with signals blocked,
+// where a trap kills the process: the runtime, what it imports, and fork.
+var signalPath = []string{
+	"runtime.", "runtime/cgo.", "runtime/internal/", "internal/runtime/",
+	"internal/abi.", "internal/bytealg.", "internal/byteorder.", "internal/chacha8rand.", "internal/cpu.",
+	"internal/godebugs.", "internal/strconv.", "internal/stringslite.", "math/bits.",
+	"type:.eq.runtime.", "type:.eq.internal/",
+	"syscall.runtime_", "syscall.forkAndExecInChild", "syscall.raw", "syscall.RawSyscall",
+	"syscall.doCheckClonePidfd", "syscall.formatIDMappings", "syscall.capTo",
+}
+
+// ordinaryRuntime lists the runtime's functions through which a program panics
+// or dies, and the one at which a step enters a server. They run with signals open.
+var ordinaryRuntime = []string{
+	"runtime.gopanic", "runtime.fatalpanic", "runtime.throw", "runtime.fatal", "runtime.fatalthrow",
+	token.StepFunction,
+}
+
+// unsafeToTrap says why a function may have no trap, or returns "".
+func unsafeToTrap(name string) string {
+	if slices.Contains(ordinaryRuntime, name) {
+		return ""
+	}
+	if !strings.Contains(name, ".") {
+		return "it is C or the runtime's assembly, which may run with signals blocked"
+	}
+	if slices.ContainsFunc(signalPath, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+		return "the Go runtime may run it with signals blocked, where a trap is fatal"
+	}
+	return ""
+}
+
+// A function is decoded code, at its address in the process.
+type function struct {
+	name   string
+	start  uint64
+	code   []byte
+	starts []uint64 // of its instructions, as far as they can be decoded
+	body   uint64   // the first address after the stack check
+}
+
+func (f *function) holds(pc uint64) bool { return f != nil && pc-f.start < uint64(len(f.code)) }
+
+func (f *function) refuse(pc uint64, reason string) error {
+	return &RefusedError{PC: pc, Function: f.name, Reason: reason}
+}
+
+func (f *function) decode() {
+	f.body = f.start
+	inCheck, compared := true, false
+	for at := 0; at < len(f.code); {
+		f.starts = append(f.starts, f.start+uint64(at))
+		inst, err := reloc.Decode(f.code[at:])
+		if err != nil {
+			return
+		}
+		at += inst.Len
+		if inCheck && compared && inst.Op == x86asm.JBE {
+			f.body = f.start + uint64(at)
+		}
+		guard, _ := inst.Args[1].(x86asm.Mem)
+		compared = inst.Op == x86asm.CMP && guard.Base == x86asm.R14 && guard.Disp == stackGuardOffset
+		inCheck = inCheck && (compared || inst.Op == x86asm.JB || inst.Args[0] == x86asm.R12 || inst.Args[0] == x86asm.R14)
+	}
+}
+
+// stackGuardOffset is that of stackguard0 in runtime.g. A function's stack check
+// changes only R12 and R14, and ends with a comparison against it and a JBE.
+const stackGuardOffset = 16
+
+// trapAddress returns where the trap for an address goes. The stack check runs
+// again when the stack grows or the goroutine yields, so a trap moves past it.
+func (f *function) trapAddress(pc uint64) (uint64, error) {
+	if reason := unsafeToTrap(f.name); reason != "" {
+		return 0, f.refuse(pc, reason)
+	}
+	if _, ok := slices.BinarySearch(f.starts, pc); !ok {
+		return 0, f.refuse(pc, "no instruction is known to begin there")
+	}
+	return max(pc, f.body), nil
+}
+
+// A codeReader finds the functions of a running program.
+type codeReader struct {
+	*image
+	exe  io.ReaderAt
+	bias uint64
+	last *function
+}
+
+func (r *codeReader) functionAt(pc uint64) (*function, error) {
+	if r.last.holds(pc) {
+		return r.last, nil
+	}
+	s, ok := r.find(pc - r.bias)
+	if !ok {
+		return nil, &RefusedError{PC: pc, Function: "no function", Reason: "it is outside the program's code"}
+	}
+	name, code, err := r.read(r.exe, s)
+	if err != nil {
+		return nil, fmt.Errorf("function at %#x: %w", pc, err)
+	}
+	r.last = &function{name: name, start: s.start + r.bias, code: code}
+	r.last.decode()
+	return r.last, nil
+}

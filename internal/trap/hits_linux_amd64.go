@@ -1,0 +1,68 @@
+package trap
+
+// Head returns the newest sequence number. There are new hits only if it is past
+// the last one seen, so this is all that a scan needs. It is a single load from
+// the process's file.
+func (p *Process) Head() uint64 {
+	if !p.use() {
+		return 0
+	}
+	defer p.done()
+	return p.header.head.Load()
+}
+
+// Hits returns, in order, the hits after a sequence number that have not been
+// acknowledged. It may end short of Head while a thread is writing a hit; that
+// thread rings the bell when it is done.
+func (p *Process) Hits(after uint64) []Hit {
+	if !p.use() {
+		return nil
+	}
+	defer p.done()
+	after = max(after, p.header.acked.Load())
+	head := min(p.header.head.Load(), after+ringEntries)
+	var hits []Hit
+	for seq := after + 1; seq <= head; seq++ {
+		e := &p.ring[seq%ringEntries]
+		if e.seq.Load() != seq {
+			if p.alive() {
+				break
+			}
+			if e.seq.Load() != seq {
+				continue // it died while writing, before the line ran
+			}
+		}
+		hit := Hit{Seq: seq, Breakpoint: e.id, PC: p.sites[e.site%maxSites].pc, Real: e.real, Outcome: Outcome(e.outcome), Park: e.park}
+		if p.header.acked.Load() < seq { // else the entry may have been written over
+			hits = append(hits, hit)
+		}
+	}
+	return hits
+}
+
+// Ack lets the ring reuse the room of all hits up to a sequence number. Call it
+// once they are safe elsewhere: until then, an agent that adopts the file sees
+// them again.
+func (p *Process) Ack(seq uint64) {
+	if !p.use() {
+		return
+	}
+	defer p.done()
+	seq = min(seq, p.header.head.Load())
+	for {
+		old := p.header.acked.Load()
+		if old >= seq || p.header.acked.CompareAndSwap(old, seq) {
+			return
+		}
+	}
+}
+
+// Lost returns how many hits found no room in the ring. They had no number, and
+// did not park.
+func (p *Process) Lost() uint64 {
+	if !p.use() {
+		return 0
+	}
+	defer p.done()
+	return p.header.lost.Load()
+}

@@ -1,0 +1,596 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+#define SIGILL  4
+#define SIGTRAP 5
+#define SIGBUS  7
+#define SIGFPE  8
+#define SIGSEGV 11
+#define SIGURG  23
+
+#define SI_CODE    8    // its offset in siginfo
+#define SI_KERNEL  0x80 // the code of INT3
+#define TRAP_TRACE 2    // the code of a single step
+#define TRAP_FLAG  0x100
+
+#define SYS_rt_sigprocmask 14
+#define SYS_gettid         186
+#define SYS_futex          202
+#define SIG_UNBLOCK        1
+#define FUTEX_WAIT         0
+
+// A held thread looks this often for a HoldUntil that has been brought forward.
+#define LONGEST_WAIT 20000000
+
+#define CLOCK(entry) MOVQ entry(R12), AX; CALL AX
+#define ON(op, label) CMPQ DX, $op; JEQ label
+
+// RING_ENTRY turns a sequence number into the address of its entry.
+#define RING_ENTRY(r) \
+	ANDQ  $(const_ringEntries-1), r \
+	IMULQ $entry__size, r           \
+	LEAQ  sharedFile_ring(R12)(r*1), r
+
+// func stubStart() *byte
+TEXT ·stubStart(SB), NOSPLIT, $0-8
+	LEAQ stub<>(SB), AX
+	MOVQ AX, ret+0(FP)
+	RET
+
+// stub is copied into each process, where every signal for Go passes through it,
+// so it may refer to no symbol. It is a signal handler (DI the signal, SI its
+// siginfo, DX its ucontext) that also gets the shared file in R8.
+TEXT stub<>(SB), NOSPLIT|NOFRAME, $0-0
+	TESTL DI, DI
+	JZ    faulted
+	MOVQ  const_contextPC(DX), R9
+	MOVQ  R9, R10
+	SUBQ  header_slots(R8), R10 // R10 is the offset in the slots
+	CMPL  DI, $SIGTRAP
+	JEQ   sigtrap
+	CMPQ  R10, $(const_maxSites*const_slotBytes)
+	JCS   inSlot
+	SUBQ  header_stub(R8), R9
+	CMPQ  R9, header_stubBytes(R8)
+	JCC   toGo
+	CMPL  SI_CODE(SI), $0
+	JLE   toGo
+
+	// The stub itself has faulted. It comes back in with no signal number.
+	MOVQ header_stub(R8), AX
+	MOVQ AX, const_contextPC(DX)
+	MOVQ $0, (const_contextRegisters+8*8)(DX) // DI
+	RET
+
+inSlot:
+	CMPL DI, $SIGURG
+	JEQ  preempt
+	CMPL SI_CODE(SI), $0
+	JLE  toGo            // a process sent it
+	MOVL $(1<<SIGILL|1<<SIGBUS|1<<SIGFPE|1<<SIGSEGV), AX
+	BTQ  DI, AX
+	JCC  toGo
+
+	// A displaced instruction has faulted. Go makes a panic of that only at the
+	// instruction's own address. Sites are as large as slots.
+	ANDQ $~(const_slotBytes-1), R10
+	MOVQ (sharedFile_sites+site_pc)(R8)(R10*1), AX
+	MOVQ AX, const_contextPC(DX)
+	ANDQ $~TRAP_FLAG, const_contextFlags(DX)
+	JMP  toGo
+
+preempt:
+	// Go cannot preempt outside its own code, and a signal that comes during a trap
+	// is always delivered in the slot. So that a hot loop cannot starve the
+	// collector, single-step out of the slot and repeat the signal there.
+	ORQ $TRAP_FLAG, const_contextFlags(DX)
+
+toGo:
+	MOVQ header_goHandler(R8), AX
+	JMP  AX
+
+stepped:
+	TESTQ $TRAP_FLAG, const_contextFlags(DX)
+	JZ    toGo
+	CMPQ  R10, $(const_maxSites*const_slotBytes)
+	JCC   steppedOut
+	TESTQ $(const_slotBytes-1), R10
+	JNZ   2(PC)
+	ANDQ  $~TRAP_FLAG, const_contextFlags(DX)    // a REP instruction: too many steps
+	RET
+
+steppedOut:
+	ANDQ $~TRAP_FLAG, const_contextFlags(DX)
+	MOVL $SIGURG, DI
+	MOVL DI, (SI)
+	JMP  toGo
+
+sigtrap:
+	CMPL  SI_CODE(SI), $TRAP_TRACE
+	JEQ   stepped
+	CMPL  SI_CODE(SI), $SI_KERNEL
+	JNE   toGo
+	DECQ  R9
+	MOVQ  R9, AX
+	SUBQ  header_text(R8), AX
+	CMPQ  AX, header_textBytes(R8)
+	JCC   toGo
+	MOVL  const_indexAt(R8)(AX*4), AX
+	SUBL  $1, AX
+	JCS   toGo
+
+	// The trap is ours. From here on:
+	//	BX   the ucontext      R13  the site, and later the park
+	//	BP   the frame         R14  the trigger under test, or 0
+	//	R12  the shared file   R15  the number of matches
+	SUBQ $(frame__size|8), SP
+	MOVQ SP, CX
+	MOVQ BX, (frame_saved+0)(CX)
+	MOVQ BP, (frame_saved+8)(CX)
+	MOVQ R12, (frame_saved+16)(CX)
+	MOVQ R13, (frame_saved+24)(CX)
+	MOVQ R14, (frame_saved+32)(CX)
+	MOVQ R15, (frame_saved+40)(CX)
+	MOVQ CX, BP
+	MOVQ DX, BX
+	MOVQ R8, R12
+	MOVQ R9, const_contextPC(BX)
+	MOVL AX, frame_site(BP)
+	IMULQ $site__size, AX
+	LEAQ sharedFile_sites(R12)(AX*1), R13
+	XORL R15, R15
+	MOVQ R15, frame_holdAt(BP)
+	MOVL R15, frame_parkers(BP)
+	MOVL R15, frame_parkName(BP)
+
+	// Let the stub catch its own faults. Returning from the signal undoes this.
+	MOVQ $(1<<(SIGBUS-1)|1<<(SIGSEGV-1)), frame_signals(BP)
+	MOVL $SIG_UNBLOCK, DI
+	LEAQ frame_signals(BP), SI
+	XORL DX, DX
+	MOVL $8, R10
+	MOVL $SYS_rt_sigprocmask, AX
+	SYSCALL
+
+	LOCK; INCL site_readers(R13)
+	MOVL site_triggers(R13), R14
+
+test:
+	TESTL R14, R14
+	JZ    tested
+	ADDQ  R12, R14
+
+	// Run the condition. R8 is the next instruction and CX its argument. AX is the
+	// top of the machine's stack, and R9 points past the rest of it.
+	LEAQ trigger__size(R14), R8
+	LEAQ frame_values(BP), R9
+
+fetch:
+	MOVQ (R8), DX
+	MOVQ 8(R8), CX
+	ADDQ $16, R8
+	CMPQ DX, $const_opAdd
+	JCC  binary
+	ON(const_opEnd, end)
+	ON(const_opLoad, load)
+	ON(const_opAnd, and)
+	ON(const_opOr, or)
+	ON(const_opCompare, compare)
+	MOVQ AX, (R9)
+	ADDQ $8, R9
+	ON(const_opReg, register)
+	ON(const_opText, text)
+	MOVQ CX, AX
+	JMP  fetch
+
+register:
+	MOVQ $const_registerIndexes, AX
+	SHLL $2, CX
+	SHRQ CX, AX
+	ANDL $15, AX
+	MOVQ const_contextRegisters(BX)(AX*8), AX
+	JMP  fetch
+
+text:
+	MOVQ R8, AX
+
+skip:
+	ADDQ CX, R8
+	JMP  fetch
+
+and:
+	TESTQ AX, AX
+	JZ    skip
+	JMP   pop
+
+or:
+	TESTQ AX, AX
+	JNZ   skip
+
+pop:
+	SUBQ $8, R9
+	MOVQ (R9), AX
+	JMP  fetch
+
+load:
+	MOVQ    CX, DX
+	ON(8, load8)
+	ON(4, load4)
+	ON(2, load2)
+	MOVBLZX (AX), AX
+	JMP     fetch
+
+load2:
+	MOVWLZX (AX), AX
+	JMP     fetch
+
+load4:
+	MOVL (AX), AX
+	JMP  fetch
+
+load8:
+	MOVQ (AX), AX
+	JMP  fetch
+
+compare:
+	// The strings are SI, R10 and DI, AX.
+	SUBQ $24, R9
+	MOVQ (R9), SI
+	MOVQ 8(R9), R10
+	MOVQ 16(R9), DI
+	MOVQ R10, R11
+	CMPQ AX, R11
+	CMOVQCS AX, R11
+	XORL CX, CX
+
+compareByte:
+	CMPQ CX, R11
+	JEQ  compareLengths
+	MOVB (SI)(CX*1), DX
+	INCQ CX
+	CMPB DX, -1(DI)(CX*1)
+	JEQ  compareByte
+	JMP  compared
+
+compareLengths:
+	CMPQ R10, AX
+
+compared:
+	SETHI   AX
+	MOVBLZX AX, AX
+	SBBQ    $0, AX
+	JMP     fetch
+
+binary:
+	MOVQ AX, CX
+	SUBQ $8, R9
+	MOVQ (R9), AX
+	ON(const_opAdd, add)
+	ON(const_opEqual, equal)
+	ON(const_opLess, less)
+	ON(const_opLessSigned, lessSigned)
+	ON(const_opShl, shl)
+	ON(const_opShr, shr)
+	ON(const_opSar, sar)
+	ON(const_opSub, sub)
+	ON(const_opMul, mul)
+	ON(const_opRem, rem)
+	ON(const_opRemSigned, remSigned)
+	ON(const_opBitAnd, bitAnd)
+	ON(const_opBitOr, bitOr)
+	ON(const_opBitXor, bitXor)
+	JMP  badCondition
+
+add:    ADDQ CX, AX; JMP fetch
+sub:    SUBQ CX, AX; JMP fetch
+mul:    IMULQ CX, AX; JMP fetch
+bitAnd: ANDQ CX, AX; JMP fetch
+bitOr:  ORQ CX, AX; JMP fetch
+bitXor: XORQ CX, AX; JMP fetch
+shl:    SHLQ CX, AX; JMP fetch
+shr:    SHRQ CX, AX; JMP fetch
+sar:    SARQ CX, AX; JMP fetch
+
+equal:      CMPQ AX, CX; SETEQ AX; MOVBLZX AX, AX; JMP fetch
+less:       CMPQ AX, CX; SETCS AX; MOVBLZX AX, AX; JMP fetch
+lessSigned: CMPQ AX, CX; SETLT AX; MOVBLZX AX, AX; JMP fetch
+
+rem:
+	TESTQ CX, CX
+	JZ    badCondition
+	XORL  DX, DX
+	DIVQ  CX
+	MOVQ  DX, AX
+	JMP   fetch
+
+remSigned:
+	// The divisor's sign does not matter, and -1 could overflow the quotient.
+	TESTQ CX, CX
+	JZ    badCondition
+	JNS   2(PC)
+	NEGQ  CX
+	CQO
+	IDIVQ CX
+	MOVQ  DX, AX
+	JMP   fetch
+
+faulted:
+	TESTQ R14, R14
+	JZ    overflow // the file system has no room for more of the ring
+
+badCondition:
+	LOCK; INCQ trigger_faults(R14)
+	JMP nextTrigger
+
+end:
+	TESTQ AX, AX
+	JZ    nextTrigger
+	TESTL R15, R15
+	JNZ   chooseOutcome
+	CLOCK(header_clockNow)
+	MOVQ  AX, frame_now(BP)
+	CLOCK(header_clockHoldUntil)
+	MOVQ  AX, frame_holdUntil(BP)
+
+chooseOutcome:
+	// DI is the outcome, and SI the time.
+	MOVQ frame_now(BP), SI
+	MOVL $const_Recorded, DI
+	CMPB trigger_mode(R14), $const_Record
+	JEQ  matched
+	CMPB trigger_mode(R14), $const_Stop
+	JNE  noHold
+	CMPQ SI, frame_holdUntil(BP)
+	JGE  noHold
+	MOVL $const_Held, DI
+	CMPB trigger_tests(R14), $0
+	JEQ  setHoldAt
+	CMPQ frame_holdAt(BP), $0
+	JNE  parks
+	ADDQ $const_TestGrace, SI
+
+setHoldAt:
+	MOVQ SI, frame_holdAt(BP)
+	JMP  parks
+
+noHold:
+	MOVL  $const_Overloaded, DI
+	IMUL3Q $const_debtLimits, header_parkLimit(R12), AX
+	ADDQ  SI, AX
+	CMPQ  AX, header_debtEnd(R12)
+	JLT   matched
+	CMPQ  trigger_interval(R14), $0
+	JEQ   admitted
+	MOVL  $const_RateLimited, DI
+
+admit:
+	MOVQ    trigger_due(R14), AX
+	MOVQ    AX, CX
+	SUBQ    SI, CX
+	CMPQ    CX, trigger_burst(R14)
+	JGT     matched
+	MOVQ    AX, CX
+	CMPQ    CX, SI
+	CMOVQLT SI, CX
+	ADDQ    trigger_interval(R14), CX
+	LOCK; CMPXCHGQ CX, trigger_due(R14)
+	JNE     admit
+
+admitted:
+	MOVL $const_Parked, DI
+
+parks:
+	INCL frame_parkers(BP)
+
+matched:
+	MOVL trigger_id(R14), AX
+	MOVL AX, frame_matches(BP)(R15*8)
+	MOVL DI, (frame_matches+4)(BP)(R15*8)
+	INCL R15
+	CMPL R15, $const_MaxSharers
+	JEQ  tested
+
+nextTrigger:
+	MOVL trigger_next(R14), R14
+	JMP  test
+
+tested:
+	LOCK; DECL site_readers(R13)
+	XORL  R14, R14
+	TESTL R15, R15
+	JZ    resume
+	CMPL  frame_parkers(BP), $0
+	JEQ   number
+
+	// Take a park slot before the hits show, so that the agent finds it ready.
+	LEAQ sharedFile_parks(R12), R13
+	XORL DX, DX
+
+takePark:
+	MOVL  $1, AX
+	XCHGL AX, park_taken(R13)
+	TESTL AX, AX
+	JZ    tookPark
+	ADDQ  $park__size, R13
+	INCL  DX
+	CMPL  DX, $const_parkSlots
+	JNE   takePark
+	JMP   number
+
+tookPark:
+	MOVL $SYS_gettid, AX
+	SYSCALL
+	MOVQ AX, park_tid(R13)
+	MOVQ BX, park_context(R13)
+	MOVL frame_parkers(BP), AX
+	MOVL AX, park_sharers(R13)
+	INCL park_uses(R13)
+	MOVL park_uses(R13), AX
+	SHLL $const_parkBits, AX
+	ORL  DX, AX
+	BTSL $31, AX
+	MOVL AX, frame_parkName(BP)
+	MOVL AX, park_state(R13)
+
+number:
+	// Claim the numbers after AX, up to SI. Touch their entries first: once they
+	// are claimed, no fault may leave them empty.
+	MOVQ header_head(R12), AX
+	LEAQ (AX)(R15*1), SI
+	MOVQ SI, CX
+	SUBQ header_acked(R12), CX
+	CMPQ CX, $const_ringEntries
+	JGT  overflow
+	MOVQ SI, CX
+
+touch:
+	MOVQ CX, DX
+	RING_ENTRY(DX)
+	LOCK; ORQ $0, entry_seq(DX)
+	DECQ CX
+	CMPQ CX, AX
+	JNE  touch
+	LOCK; CMPXCHGQ SI, header_head(R12)
+	JNE  number
+
+record:
+	// The last is written first, so that the agent sees all of them or none.
+	MOVQ SI, DX
+	RING_ENTRY(DX)
+	MOVQ frame_now(BP), AX
+	MOVQ AX, entry_real(DX)
+	MOVL frame_site(BP), AX
+	MOVL AX, entry_site(DX)
+	MOVL (frame_matches-8)(BP)(R15*8), AX
+	MOVL AX, entry_id(DX)
+	MOVL (frame_matches-4)(BP)(R15*8), DI
+	XORL AX, AX
+	CMPL DI, $const_Held
+	JEQ  3(PC)
+	CMPL DI, $const_Parked
+	JNE  commit
+	ORL  frame_parkName(BP), AX
+	JNZ  commit
+	MOVL $const_Overloaded, DI // every park slot is taken
+
+commit:
+	MOVL AX, entry_park(DX)
+	MOVL DI, entry_outcome(DX)
+	MOVQ SI, entry_seq(DX)
+	DECQ SI
+	DECL R15
+	JNZ  record
+
+	CMPL frame_parkName(BP), $0
+	JEQ  ringAndResume
+	MOVQ frame_holdAt(BP), AX
+	CMPQ AX, frame_now(BP)
+	JEQ  hold
+	CLOCK(header_clockRing)
+
+	// Wait with no hold: until it is time to hold, or else for the park limit.
+	MOVQ  frame_holdAt(BP), AX
+	TESTQ AX, AX
+	JNZ   3(PC)
+	MOVQ  frame_now(BP), AX
+	ADDQ  header_parkLimit(R12), AX
+	MOVQ  AX, frame_deadline(BP)
+
+wait:
+	// R15 is 1 once the clock is held.
+	MOVL  frame_parkName(BP), AX
+	CMPL  AX, park_state(R13)
+	JNE   released
+	CLOCK(header_clockNow)
+	MOVQ  AX, R14
+	MOVQ  frame_deadline(BP), AX
+	TESTL R15, R15
+	JZ    sleep
+	CLOCK(header_clockHoldUntil) // second, as a freeze may come between the two
+
+sleep:
+	MOVQ    AX, CX
+	SUBQ    R14, CX
+	JLE     expired
+	MOVQ    $LONGEST_WAIT, AX
+	CMPQ    CX, AX
+	CMOVQGT AX, CX
+	MOVQ    $0, frame_timeout(BP)
+	MOVQ    CX, (frame_timeout+8)(BP)
+	LEAQ    park_state(R13), DI
+	MOVL    $FUTEX_WAIT, SI
+	MOVL    frame_parkName(BP), DX
+	LEAQ    frame_timeout(BP), R10
+	MOVL    $SYS_futex, AX
+	SYSCALL
+	JMP     wait
+
+hold:
+	MOVL $1, R15
+	CLOCK(header_clockHold)
+	CLOCK(header_clockRing)
+	JMP  wait
+
+expired:
+	MOVL  $const_expiredCost, R14
+	TESTL R15, R15
+	JNZ   unpark
+	CMPQ  frame_holdAt(BP), $0
+	JNE   hold
+	JMP   charge
+
+released:
+	MOVL $const_releasedCost, R14
+	CMPQ frame_holdAt(BP), $0
+	JNE  unpark
+
+charge:
+	// Add R14 times this park's length to the debt. Time that another thread has
+	// paid for is left out. Threads may race here: the sum need not be exact.
+	CLOCK(header_clockNow)
+	MOVQ    AX, CX
+	XCHGQ   CX, header_lastParkEnd(R12)
+	MOVQ    frame_now(BP), SI
+	CMPQ    CX, SI
+	CMOVQLT SI, CX
+	SUBQ    CX, AX
+	JLE     unpark
+	CMPQ    AX, header_parkLimit(R12)   // longer only if the process was frozen
+	CMOVQGT header_parkLimit(R12), AX
+	IMULQ   R14, AX
+	MOVQ    header_debtEnd(R12), CX
+	CMPQ    CX, SI
+	CMOVQLT SI, CX
+	ADDQ    AX, CX
+	MOVQ    CX, header_debtEnd(R12)
+	JMP     unpark
+
+overflow:
+	LOCK; ADDQ R15, header_lost(R12)
+	CMPL frame_parkName(BP), $0
+	JEQ  ringAndResume
+
+unpark:
+	XORL  AX, AX
+	XCHGL AX, park_state(R13)
+	MOVL  $0, park_taken(R13)
+	JMP   resume
+
+ringAndResume:
+	CLOCK(header_clockRing)
+
+resume:
+	MOVL  frame_site(BP), AX
+	IMULQ $const_slotBytes, AX
+	ADDQ  header_slots(R12), AX
+	MOVQ  AX, const_contextPC(BX)
+	MOVQ  (frame_saved+0)(BP), BX
+	MOVQ  (frame_saved+16)(BP), R12
+	MOVQ  (frame_saved+24)(BP), R13
+	MOVQ  (frame_saved+32)(BP), R14
+	MOVQ  (frame_saved+40)(BP), R15
+	MOVQ  (frame_saved+8)(BP), BP
+	ADDQ  $(frame__size|8), SP
+	RET
+
+	QUAD $const_fileMagic // marks the end

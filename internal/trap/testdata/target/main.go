@@ -1,0 +1,163 @@
+// Command target runs one scenario for each line of its input, and answers each
+// with a line. Tests find places in it by function name.
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+)
+
+var calls atomic.Int64
+
+//go:noinline
+func work(n int) int {
+	calls.Add(1)
+	return n
+}
+
+//go:noinline
+func scale(n int, x float64) float64 { return float64(n) * x }
+
+// probe has an argument in each of the nine registers that Go uses for them.
+//
+//go:noinline
+func probe(a, b, c, d, e, f, g, h, i uint64) uint64 { return a + b + c + d + e + f + g + h + i }
+
+// deep's large frames make the stack grow.
+//
+//go:noinline
+func deep(n int) int {
+	var pad [512]int
+	if pad[n%512] = n; n > 1 {
+		return deep(n-1) + pad[(n+1)%512]
+	}
+	return 0
+}
+
+type shape interface{ area() int }
+
+//go:noinline
+func load(p *int) int { return *p }
+
+//go:noinline
+func divide(a, b int) int { return a / b }
+
+//go:noinline
+func method(s shape) int { return s.area() + 1 }
+
+//go:noinline
+func call(f func() int) int { return f() + 1 }
+
+// panicOf returns f's panic, and the function in which it began.
+func panicOf(f func()) (where string) {
+	defer func() {
+		pcs := make([]uintptr, 16)
+		frames := runtime.CallersFrames(pcs[:runtime.Callers(2, pcs)])
+		for more := true; more && !strings.HasPrefix(where, "main."); {
+			var frame runtime.Frame
+			frame, more = frames.Next()
+			where = fmt.Sprintf("%s:%d", frame.Function, frame.Line)
+		}
+		where += fmt.Sprint(" ", recover(), ";")
+	}()
+	f()
+	return ""
+}
+
+var stop atomic.Bool
+
+// spin makes no calls, so only a signal can preempt it.
+//
+//go:noinline
+func spin() (n int) {
+	for !stop.Load() {
+		n++
+	}
+	return n
+}
+
+var memory = []byte("abcdabceabc\x00\xff\x80\x7fthe quick brown fox jumps over the lazy dog.....")
+
+func each(n int, f func(int)) *sync.WaitGroup {
+	var wg sync.WaitGroup
+	for i := range n {
+		wg.Go(func() { f(i) })
+	}
+	return &wg
+}
+
+var background *sync.WaitGroup
+
+func run(name string, arg []uint64) any {
+	n := int(arg[0])
+	switch name {
+	case "work": // n goroutines make arg[1] calls each
+		each(n, func(int) {
+			for i := range arg[1] {
+				work(int(i))
+			}
+		}).Wait()
+		return calls.Load()
+	case "start":
+		stop.Store(false)
+		background = each(n, func(int) {
+			for i := 0; !stop.Load(); i++ {
+				work(i)
+			}
+		})
+	case "spin":
+		stop.Store(false)
+		background = each(n, func(int) { spin() })
+	case "stop":
+		stop.Store(true)
+		background.Wait()
+		return calls.Load()
+	case "collect":
+		for range n {
+			runtime.GC()
+		}
+	case "profile":
+		return pprof.StartCPUProfile(io.Discard)
+	case "scale":
+		return scale(n, 0.5)
+	case "probe":
+		return probe(arg[0], arg[1], arg[2], arg[3], arg[4], arg[5], arg[6], arg[7], arg[8])
+	case "memory":
+		return uintptr(unsafe.Pointer(&memory[0]))
+	case "deep":
+		each(1, func(int) { deep(n) }).Wait()
+	case "panics":
+		return panicOf(func() { load(nil) }) + panicOf(func() { divide(1, 0) }) +
+			panicOf(func() { method(nil) }) + panicOf(func() { call(nil) })
+	case "breakpoint":
+		runtime.Breakpoint()
+	case "time":
+		start := time.Now()
+		for i := range n {
+			work(i)
+		}
+		return time.Since(start).Nanoseconds()
+	}
+	return "ok"
+}
+
+func main() {
+	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
+		words := strings.Fields(in.Text())
+		args := make([]uint64, 9)
+		for i, word := range words[1:] {
+			args[i], _ = strconv.ParseUint(word, 10, 64)
+		}
+		fmt.Println(run(words[0], args))
+	}
+}
