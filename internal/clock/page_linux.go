@@ -25,6 +25,7 @@ type Page struct {
 	mapping []byte
 	mem     *shared
 	adopted bool
+	real    func() int64
 
 	mu sync.Mutex // the slots have one writer
 }
@@ -37,7 +38,7 @@ func OpenPage(path string) (*Page, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the clock page: %w", err)
 	}
-	p := &Page{file: file}
+	p := &Page{file: file, real: func() int64 { return kernelTime(unix.CLOCK_MONOTONIC) }}
 	if err := p.load(); err != nil {
 		p.Close()
 		return nil, fmt.Errorf("open the clock page %s: %w", path, err)
@@ -120,7 +121,7 @@ func (p *Page) Path() string { return p.file.Name() }
 func (p *Page) Adopted() bool { return p.adopted }
 
 // Real returns the host's real time.
-func (p *Page) Real() int64 { return kernelTime(unix.CLOCK_MONOTONIC) }
+func (p *Page) Real() int64 { return p.real() }
 
 // kernelTime makes a system call, because the caller itself may run under a stub.
 func kernelTime(id uintptr) int64 {

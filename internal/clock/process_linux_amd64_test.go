@@ -1,0 +1,275 @@
+package clock
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/pprof"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/clock/internal/native"
+	"lull.example/lull/internal/tracee"
+)
+
+const roleVariable = "CLOCK_TEST_ROLE"
+
+func TestMain(m *testing.M) {
+	roles := map[string]func(){"reader": readForever, "writer": writeForever, "teller": tellTime, "timer": timeReads}
+	if role := roles[os.Getenv(roleVariable)]; role != nil {
+		role()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// A child is this test program in a role, with the stub unless its page is nil.
+type child struct {
+	*exec.Cmd
+	stub Stub
+	in   io.Writer
+	out  *bufio.Reader
+}
+
+func startChild(t testing.TB, p *Page, role string, args ...string) *child {
+	c := &child{Cmd: exec.Command(must(os.Executable()), args...)}
+	c.Env, c.Stderr = append(os.Environ(), roleVariable+"="+role), os.Stderr
+	c.in, c.out = must(c.StdinPipe()), bufio.NewReader(must(c.StdoutPipe()))
+	err := tracee.Start(c.Cmd, func(process *tracee.Tracee) (err error) {
+		if p != nil {
+			c.stub, err = p.Install(process)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.kill)
+	return c
+}
+
+func (c *child) kill() {
+	_ = c.Process.Kill()
+	_ = c.Wait()
+}
+
+func (c *child) answer() (n int64) {
+	must(fmt.Fscanln(c.out, &n))
+	return n
+}
+
+// A ledger is memory that all readers share.
+type ledger struct {
+	latest   atomic.Int64 // the highest time that any has seen
+	reads    atomic.Int64
+	failures atomic.Int64
+}
+
+func openLedger(path string) *ledger {
+	f := must(os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600))
+	defer f.Close()
+	must(0, f.Truncate(4096))
+	return (*ledger)(must(unix.MmapPtr(int(f.Fd()), 0, nil, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)))
+}
+
+// readForever checks that time rises across all processes, and never faster than
+// real time. The profiler's signal handler reads the clock too.
+func readForever() {
+	l := openLedger(os.Args[1])
+	var hold uint64
+	must(fmt.Scan(&hold))
+	must(0, pprof.StartCPUProfile(io.Discard))
+	for range 2 {
+		go func() {
+			realBefore, last := kernelTime(unix.CLOCK_MONOTONIC), time.Now().UnixNano()
+			for i := 1; ; i++ {
+				seen := l.latest.Load()
+				now := time.Now().UnixNano()
+				if now < seen {
+					l.failures.Add(1)
+					println("time went back by", seen-now)
+				}
+				l.latest.CompareAndSwap(seen, max(seen, now))
+				if i%1000 == 0 {
+					real := kernelTime(unix.CLOCK_MONOTONIC)
+					if jump := now - last - (real - realBefore); jump > rounding {
+						l.failures.Add(1)
+						println("time jumped by", jump)
+					}
+					realBefore, last = real, time.Now().UnixNano()
+					l.reads.Add(1000)
+				}
+				if i%20000 == 0 {
+					native.Call(hold, 0, nil)
+				}
+			}
+		}()
+	}
+	_, _ = io.Copy(io.Discard, os.Stdin)
+}
+
+// writeForever changes the curve as fast as it can. Each curve ends at full rate.
+func writeForever() {
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		os.Exit(0)
+	}()
+	p := must(OpenPage(os.Args[1]))
+	var seed uint64
+	must(fmt.Sscan(os.Args[2], &seed))
+	r := rand.New(rand.NewPCG(seed, 0))
+	fmt.Println(0)
+	short := func() time.Duration { return time.Duration(r.IntN(300_000)) }
+	rate := func() float64 { return []float64{0, 0.01, 0.5, 1}[r.IntN(4)] }
+	for {
+		plan := planOf(10*short(), stretch{short(), rate()}, stretch{short(), rate()}, stretch{Rate: 1})
+		switch r.IntN(8) {
+		case 0:
+			p.Hold()
+		case 1, 2, 3:
+			must(0, p.Update(plan))
+		default:
+			must(p.Release(p.Mark(), plan))
+		}
+		for until := p.Real() + int64(r.IntN(10_000)); p.Real() < until; {
+		}
+	}
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(200 * time.Microsecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting until " + what)
+		}
+	}
+}
+
+func TestReadersSurviveWritersAndHoldersThatStopAndDie(t *testing.T) {
+	dir := t.TempDir()
+	page, ledgerPath := filepath.Join(dir, "clock"), filepath.Join(dir, "ledger")
+	p, l := must(OpenPage(page)), openLedger(ledgerPath)
+	readers := make([]*child, 4)
+	for i := range readers {
+		readers[i] = startChild(t, p, "reader", ledgerPath)
+		fmt.Fprintln(readers[i].in, readers[i].stub.Hold)
+	}
+	p.Close()
+	readersGoOn := func() {
+		before := l.reads.Load()
+		eventually(t, "readers go on", func() bool { return l.reads.Load() > before+20_000 })
+	}
+	r := rand.New(rand.NewPCG(1, 2))
+	for round := range 60 {
+		writer := startChild(t, nil, "writer", page, fmt.Sprint(round))
+		writer.answer()
+		for range 10 {
+			stopped := []*child{writer, readers[r.IntN(len(readers))]}[r.IntN(2)]
+			time.Sleep(time.Duration(r.IntN(2_000_000)))
+			must(0, stopped.Process.Signal(unix.SIGSTOP))
+			readersGoOn()
+			must(0, stopped.Process.Signal(unix.SIGCONT))
+		}
+		time.Sleep(time.Duration(r.IntN(2_000_000)))
+		if writer.kill(); writer.ProcessState.Exited() {
+			t.Fatal("the writer failed")
+		}
+		readersGoOn()
+	}
+	for _, reader := range readers {
+		if reader.kill(); reader.ProcessState.Exited() {
+			t.Error("a reader failed")
+		}
+	}
+	if t.Log(l.reads.Load(), "reads"); l.failures.Load() != 0 {
+		t.Errorf("%d reads were wrong", l.failures.Load())
+	}
+}
+
+// tellTime answers each line with the time.
+func tellTime() {
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		fmt.Println(time.Now().UnixNano())
+	}
+}
+
+func TestBlockedReadersAreWokenOnlyToRun(t *testing.T) {
+	p := newPage(t)
+	c := startChild(t, p, "teller")
+	fmt.Fprintln(c.in)
+	c.answer()
+	still := planOf(0, stretch{time.Hour, 0}, stretch{Rate: 1})
+	must(0, p.Update(still))
+	stoppedAt, _ := p.Now()
+	fmt.Fprintln(c.in)
+	eventually(t, "a reader sleeps", func() bool { return atomic.LoadUint64(&p.mem.control)&sleepers != 0 })
+
+	for i := range 1000 {
+		must(0, p.Update(planOf(0, stretch{time.Minute - time.Duration(i)*time.Millisecond, 0}, stretch{Rate: 1})))
+		if atomic.LoadUint64(&p.mem.control)&sleepers == 0 {
+			t.Fatal("an update that left the clock still woke its readers")
+		}
+	}
+	must(0, p.Update(fullRate))
+	if atomic.LoadUint64(&p.mem.control)&(sleepers|hurry) != 0 {
+		t.Error("the update that restarted the clock woke nobody")
+	}
+	got := c.answer()
+	if now, _ := p.Now(); got <= stoppedAt || got > now {
+		t.Errorf("the reader got %d; the clock went from %d to %d", got, stoppedAt, now)
+	}
+}
+
+func TestLibcProgramSeesFleetTime(t *testing.T) {
+	p := newPage(t)
+	p.Set(time.Date(2001, 2, 3, 0, 0, 0, 0, time.UTC).UnixNano())
+	var out strings.Builder
+	cmd := exec.Command("date", "-u", "+%F")
+	cmd.Stdout = &out
+	must(0, tracee.Start(cmd, func(process *tracee.Tracee) error {
+		_, err := p.Install(process)
+		return err
+	}))
+	if err := cmd.Wait(); err != nil || out.String() != "2001-02-03\n" {
+		t.Errorf("date said %q, %v", out.String(), err)
+	}
+}
+
+// timeReads calls time.Now as often as each line says.
+func timeReads() {
+	for {
+		var n int
+		if _, err := fmt.Scan(&n); err != nil {
+			return
+		}
+		var last time.Time
+		for range n {
+			last = time.Now()
+		}
+		fmt.Println(last.Unix())
+	}
+}
+
+func BenchmarkTimeNow(b *testing.B) {
+	running, armed := newPage(b), newPage(b)
+	must(0, armed.Update(planOf(0, stretch{time.Hour, 0.9}, stretch{time.Second, 0}, stretch{Rate: 1})))
+	time.Sleep(time.Second) // the full-rate path begins on a whole second
+	for _, c := range []struct {
+		name string
+		page *Page
+	}{{"plain", nil}, {"running", running}, {"armed", armed}} {
+		timer := startChild(b, c.page, "timer")
+		b.Run(c.name, func(b *testing.B) {
+			fmt.Fprintln(timer.in, b.N)
+			timer.answer()
+		})
+	}
+}
