@@ -51,6 +51,8 @@ type stubData struct {
 	realClockGettime uint64
 }
 
+type timespec struct{ sec, nsec int64 } //nolint:unused // the assembly uses its offsets
+
 // routines holds addresses of the routines in stub_linux_amd64.s.
 type routines struct {
 	data                             *byte

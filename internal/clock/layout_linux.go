@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // The control word says which slot is current and what is happening to it. Every
@@ -17,9 +19,10 @@ const (
 	pending  = 1 << 1 // the writer is about to publish; readers wait, then cancel
 	sleepers = 1 << 2 // a reader may be in the futex
 	hurry    = 1 << 3 // blocked readers poll, in case the writer dies before it wakes them
+	unsteady = 1 << 4 // no reader has yet seen the curve reach full rate for good
 
-	oneGeneration  = 1 << 4 // the generation's low bit chooses the slot
-	oneHold        = 1 << 40
+	oneGeneration  = 1 << 11 // the generation's low bit is also the current slot's offset
+	oneHold        = 1 << 44
 	generationMask = oneHold - oneGeneration
 )
 
@@ -53,7 +56,10 @@ type shared struct {
 	identity  [32]byte
 	_         [24]byte
 
-	slots [2]slot
+	slots [2]struct {
+		slot
+		_ [oneGeneration - unsafe.Sizeof(slot{})]byte
+	}
 }
 
 // A slot holds one curve. Only heldAt changes while the slot is current.
@@ -63,14 +69,11 @@ type slot struct {
 	heldAt    int64
 	holdUntil int64
 	last      uint64 // index of the last segment
-	// From the real second steadyFrom on, each clock is real time plus steady[id].
-	steadyFrom int64
-	steady     [clockCount]timespec
-	offsets    [clockCount]int64        // each clock less fleet time
-	segments   [MaxSegments + 1]segment // unused ones begin at the end of time
+	// Each clock less real time, in the last segment.
+	steadySec, steadyNsec [clockCount]int64
+	offsets               [clockCount]int64        // each clock less fleet time
+	segments              [MaxSegments + 1]segment // unused ones begin at the end of time
 }
-
-type timespec struct{ sec, nsec int64 }
 
 type segment struct {
 	real, fleet int64
@@ -150,17 +153,9 @@ func (s *slot) fill(c Curve, real, fleet int64) error {
 
 // fillSteady lets the stub skip all multiplication once the clock runs at full rate for good.
 func (s *slot) fillSteady(last segment) {
-	s.steadyFrom = math.MaxInt64
-	if last.rate != unitRate {
-		return
-	}
-	s.steadyFrom = last.real/second + 1
 	for id, offset := range s.offsets {
 		lead := last.fleet + offset - last.real
-		t := timespec{lead / second, lead % second}
-		if t.nsec < 0 {
-			t = timespec{t.sec - 1, t.nsec + second}
-		}
-		s.steady[id] = t
+		t := unix.NsecToTimespec(lead)
+		s.steadySec[id], s.steadyNsec[id] = t.Unix()
 	}
 }

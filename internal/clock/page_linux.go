@@ -156,7 +156,7 @@ func (p *Page) Curve() Curve {
 	return c
 }
 
-func (p *Page) slot(control uint64) *slot { return &p.mem.slots[control/oneGeneration%2] }
+func (p *Page) slot(control uint64) *slot { return &p.mem.slots[control/oneGeneration%2].slot }
 
 // valueAt needs p.mu, and a real time that was read after control.
 func (p *Page) valueAt(control uint64, real int64) (fleet int64, isHeld bool) {

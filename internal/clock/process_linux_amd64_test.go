@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -131,6 +132,9 @@ func writeForever() {
 	rate := func() float64 { return []float64{0, 0.01, 0.5, 1}[r.IntN(4)] }
 	for {
 		plan := planOf(10*short(), stretch{short(), rate()}, stretch{short(), rate()}, stretch{Rate: 1})
+		if r.IntN(4) == 0 {
+			plan = planOf(short(), stretch{Rate: 1})
+		}
 		switch r.IntN(8) {
 		case 0:
 			p.Hold()
@@ -243,33 +247,46 @@ func TestLibcProgramSeesFleetTime(t *testing.T) {
 	}
 }
 
-// timeReads calls time.Now as often as each line says.
+var lastRead time.Time
+
+// timeReads calls time.Now as often as each line says, and tells how long that took.
 func timeReads() {
 	for {
 		var n int
 		if _, err := fmt.Scan(&n); err != nil {
 			return
 		}
-		var last time.Time
+		start := kernelTime(unix.CLOCK_MONOTONIC)
 		for range n {
-			last = time.Now()
+			lastRead = time.Now()
 		}
-		fmt.Println(last.Unix())
+		fmt.Println(kernelTime(unix.CLOCK_MONOTONIC) - start)
 	}
 }
 
+// BenchmarkTimeNow alternates short runs in three processes, so that a busy
+// machine slows them alike. It reports medians.
 func BenchmarkTimeNow(b *testing.B) {
+	const calls = 20_000
 	running, armed := newPage(b), newPage(b)
 	must(0, armed.Update(planOf(0, stretch{time.Hour, 0.9}, stretch{time.Second, 0}, stretch{Rate: 1})))
-	time.Sleep(time.Second) // the full-rate path begins on a whole second
-	for _, c := range []struct {
-		name string
-		page *Page
-	}{{"plain", nil}, {"running", running}, {"armed", armed}} {
-		timer := startChild(b, c.page, "timer")
-		b.Run(c.name, func(b *testing.B) {
-			fmt.Fprintln(timer.in, b.N)
-			timer.answer()
-		})
+	plain := startChild(b, nil, "timer")
+	stubbed := map[string]*child{"running": startChild(b, running, "timer"), "armed": startChild(b, armed, "timer")}
+	cost := func(c *child) float64 {
+		fmt.Fprintln(c.in, calls)
+		return float64(c.answer()) / calls
+	}
+	samples := map[string][]float64{}
+	for b.Loop() {
+		for name, c := range stubbed {
+			base := cost(plain)
+			samples["plain-ns"] = append(samples["plain-ns"], base)
+			samples[name+"-added-ns"] = append(samples[name+"-added-ns"], cost(c)-base)
+		}
+	}
+	b.ReportMetric(0, "ns/op")
+	for unit, values := range samples {
+		slices.Sort(values)
+		b.ReportMetric(values[len(values)/2], unit)
 	}
 }

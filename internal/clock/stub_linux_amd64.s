@@ -24,12 +24,11 @@
 
 // CURRENT loads the control word and its slot. It leaves the page in DI.
 #define CURRENT \
-	MOVQ    PAGE, DI;                        \
-	MOVQ    shared_control(DI), BX;          \
-	LEAQ    shared_slots(DI), R12;           \
-	LEAQ    slot__size(R12), SI;             \
-	TESTB   $const_oneGeneration, BX;        \
-	CMOVQNE SI, R12
+	MOVQ PAGE, DI;                  \
+	MOVQ shared_control(DI), BX;    \
+	MOVL BX, R12;                   \
+	ANDL $const_oneGeneration, R12; \
+	LEAQ shared_slots(DI)(R12*1), R12
 
 // CHANGED compares the control word with BX. The address depends on R13, or the
 // processor could make this load before it reads the time-stamp counter.
@@ -64,6 +63,8 @@ TEXT data<>(SB), BARE, $0
 	QUAD $0
 
 // int clock_gettime(clockid_t, struct timespec *)
+//
+// This is the path that a service pays for all day, so it saves no registers.
 TEXT clockGettime<>(SB), BARE, $0
 	CMPL DI, $const_clockCount
 	JAE  cpuClock
@@ -71,64 +72,56 @@ TEXT clockGettime<>(SB), BARE, $0
 	BTL  DI, AX
 	JCC  cpuClock
 
-	PUSHQ BP
-	SAVE
-	SUBQ  $24, SP
-	MOVL  DI, BP
-	MOVQ  SI, R14
-	CURRENT
-	TESTB $(const_held|const_pending), BX
+	MOVL  DI, DI
+	MOVQ  PAGE, R9
+	MOVQ  shared_control(R9), R8
+	TESTB $(const_held|const_pending|const_unsteady), R8
 	JNE   general
+	PUSHQ DI
+	PUSHQ SI
+	PUSHQ R8
 	MOVL  $CLOCK_MONOTONIC, DI
-	MOVQ  SP, SI
 	MOVQ  REALCLOCK, AX
 	CALL  AX
-	MOVQ  timespec_sec(SP), AX
-	MOVQ  timespec_nsec(SP), R13
-	CMPQ  AX, slot_steadyFrom(R12)
-	JLT   scaled
+	POPQ  R8
+	POPQ  SI
+	POPQ  DI
 
-	LEAQ (BP)(BP*1), DX
-	ADDQ (slot_steady+timespec_sec)(R12)(DX*8), AX
-	MOVQ (slot_steady+timespec_nsec)(R12)(DX*8), CX
-	ADDQ R13, CX
-	CHANGED
+	MOVQ PAGE, R9
+	MOVL R8, R10
+	ANDL $const_oneGeneration, R10
+	LEAQ (R10)(DI*8), R10
+	MOVQ timespec_nsec(SI), CX
+	MOVQ (shared_slots+slot_steadySec)(R9)(R10*1), AX
+	MOVQ (shared_slots+slot_steadyNsec)(R9)(R10*1), DX
+	ADDQ CX, DX
+	SHRQ $63, CX
+	CMPQ shared_control(R9)(CX*1), R8 // as CHANGED
 	JNE  general
-	CMPQ CX, $const_second
-	JLT  normal
-	SUBQ $const_second, CX
-	INCQ AX
-
-normal:
-	MOVQ AX, timespec_sec(R14)
-	MOVQ CX, timespec_nsec(R14)
-
-done:
+	ADDQ AX, timespec_sec(SI)
+	MOVQ DX, timespec_nsec(SI)
 	XORL AX, AX
-	ADDQ $24, SP
-	RESTORE
-	POPQ BP
+	SUBQ $const_second, DX
+	JGE  carry
 	RET
 
-scaled:
-	IMUL3Q $const_second, AX, AX
-	ADDQ   R13, AX
-	CALL   curveAt<>(SB)
-	ADDQ   slot_offsets(R12)(BP*8), AX
-	MOVQ   $const_slowRate, CX
-	CMPQ   DX, CX
-	JCS    general
-	CHANGED
-	JEQ    split
+carry:
+	INCQ timespec_sec(SI)
+	MOVQ DX, timespec_nsec(SI)
+	RET
 
 general:
-	MOVQ R14, (SP)
-	CALL read<>(SB)
-	MOVQ (SP), R14
-
-split:
-	SPLIT(R14)
-	JMP done
+	PUSHQ BP
+	SAVE
+	PUSHQ SI
+	MOVQ  DI, BP
+	CALL  read<>(SB)
+	POPQ  DI
+	SPLIT(DI)
+	RESTORE
+	POPQ  BP
+	XORL  AX, AX
+	RET
 
 cpuClock:
 	MOVQ REALCLOCK, AX
@@ -266,7 +259,7 @@ again:
 	CALL  peek<>(SB)
 	MOVQ  $const_slowRate, SI
 	CMPQ  DX, SI
-	JCC   done
+	JCC   fast
 	TESTQ DX, DX
 	JEQ   block
 	CMPQ  16(SP), $-1
@@ -280,6 +273,22 @@ ticked:
 done:
 	ADDQ $24, SP
 	RET
+
+fast:
+	// If the clock has reached full rate for good, open the short path.
+	MOVQ $const_unitRate, SI
+	CMPQ DX, SI
+	JNE  done
+	INCQ CX // overflows at the end of time
+	JOC  done
+	TESTB $const_held, BX
+	JNE  done
+	MOVQ AX, R14
+	MOVQ BX, SI
+	ANDQ $~const_unsteady, SI
+	SWAP
+	MOVQ R14, AX
+	JMP  done
 
 block:
 	MOVQ BX, SI

@@ -123,7 +123,7 @@ func (p *Page) prepare(control uint64, real int64, plan Planner, keepHold bool) 
 }
 
 func nextGeneration(control uint64) uint64 {
-	return control&^generationMask | (control+oneGeneration)&generationMask
+	return control&^generationMask | (control+oneGeneration)&generationMask | unsteady
 }
 
 func unrecorded(control uint64) int64 { return ^int64(control & generationMask) }
