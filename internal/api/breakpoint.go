@@ -17,6 +17,8 @@ type BreakpointSpec struct {
 	// Log makes a logpoint: a message with {expressions}, and no stack.
 	Log  string `json:"log,omitempty"`
 	Mine bool   `json:"mine,omitempty"` // only requests with the header "Lull-Tag: OWNER"
+	// NewGroup accepts a group that has never had a member even if its name looks like a typing error.
+	NewGroup bool `json:"new_group,omitempty"`
 	// For is how long the breakpoint lasts. Zero means the default.
 	For time.Duration `json:"for,omitempty"`
 }
@@ -90,10 +92,10 @@ type Hit struct {
 
 // A Cursor is a place in the list of hits. The zero Cursor is its start.
 type Cursor struct {
-	// Log names the list. A coordinator that lost its disk starts another, in
-	// which a cursor from the old one reads from the start.
-	Log   uint64 `json:"log,string"`
 	Index uint64 `json:"index"`
+	// Hit is the id at Index. A coordinator that rebuilt its list from the agents
+	// may have another there, and then reads from the start; see HitList.Restarted.
+	Hit string `json:"hit"`
 }
 
 // HitsRequest reads one page of hits, in order.
@@ -109,4 +111,6 @@ type HitList struct {
 	Hits []Hit  `json:"hits"`
 	Next Cursor `json:"next"`
 	More bool   `json:"more,omitempty"`
+	// Restarted says that the cursor was not found, so hits may come again.
+	Restarted bool `json:"restarted,omitempty"`
 }

@@ -4,7 +4,6 @@ package hostapi
 
 import (
 	"encoding/json"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
@@ -52,11 +51,10 @@ type JoinRequest struct {
 
 // Welcome answers a JoinRequest.
 type Welcome struct {
-	ID        int           `json:"id"`
-	Name      string        `json:"name"`
-	Key       []byte        `json:"key"` // seals the clock's datagrams
-	Tolerance time.Duration `json:"tolerance"`
-	Orders    Orders        `json:"orders"`
+	ID     int    `json:"id"`
+	Name   string `json:"name"`
+	Key    []byte `json:"key"` // seals the clock's datagrams
+	Orders Orders `json:"orders"`
 	// HitsThrough is the last entry of the agent's log that the coordinator has.
 	HitsThrough LogMark `json:"hits_through"`
 }
@@ -87,6 +85,7 @@ type ReportRequest struct {
 	Inventory *Inventory  `json:"inventory,omitempty"`
 	Hits      []HitRecord `json:"hits,omitempty"`
 	Through   uint64      `json:"through,omitempty"` // the log index of the last hit
+	More      bool        `json:"more,omitempty"`    // the log has further hits
 }
 
 // A Verdict says whether a hit met its breakpoint's hit condition.
@@ -102,16 +101,17 @@ const (
 // A HitRecord is a hit as it is stored.
 type HitRecord struct {
 	api.Hit
-	Verdict Verdict `json:"verdict,omitempty"`
-	Skipped bool    `json:"skipped,omitempty"` // a limit left it without its stack or message
+	HitCondition string  `json:"hit_condition,omitempty"`
+	Verdict      Verdict `json:"verdict,omitempty"`
+	Skipped      bool    `json:"skipped,omitempty"` // a limit left it without its stack or message
 	// Stack is a []api.Frame, which is stored and passed on unread.
 	Stack json.RawMessage `json:"stack,omitempty"`
 }
 
 // An Announcement is a hit, or the end of a step, whose thread is parked.
 type Announcement struct {
-	Hit api.Hit `json:"hit"`
-	At  Start   `json:"at"`
+	Hit HitRecord `json:"hit"`
+	At  Start     `json:"at"`
 }
 
 // A Ruling answers an Announcement.
@@ -119,14 +119,14 @@ type Ruling struct {
 	Verdict Verdict `json:"verdict"`
 	// Pause is the number of the pause that shows the hit; the thread stays parked
 	// until that is over. Zero means capture it and let it go, and Note says why.
-	Pause uint64 `json:"pause,omitempty"`
+	Pause uint32 `json:"pause,omitempty"`
 	Note  string `json:"note,omitempty"`
 }
 
 // RecordRequest names a hit. First is its own process's part of the stack, or
 // nil for a hit that stops the fleet, which is read when the fleet has stopped.
 type RecordRequest struct {
-	Hit   api.Hit      `json:"hit"`
+	Hit   HitRecord    `json:"hit"`
 	First *api.Segment `json:"first,omitempty"`
 }
 

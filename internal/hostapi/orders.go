@@ -1,8 +1,8 @@
 package hostapi
 
 import (
-	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -12,6 +12,8 @@ import (
 // Orders are what the coordinator has decided. Every agent keeps a copy on
 // disk, and a coordinator that lost its own rebuilds them with Merge.
 type Orders struct {
+	// Fleet tells these orders from another fleet's, whose ids mean something else.
+	Fleet   string           `json:"fleet"`
 	Intents Registry[Intent] `json:"intents"`
 	Roster  Registry[Member] `json:"roster"`
 	// Revocations counts, for each user, how often their tickets were revoked.
@@ -34,11 +36,11 @@ func (i Intent) Covers(group string) bool { return i.Group == group || i.Group =
 
 // A Member is a host that every stop must wait for.
 type Member struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
+	Name    string         `json:"name"`
+	Address netip.AddrPort `json:"address"`
 }
 
-// Merge returns the orders that follow from two copies, however old either is.
+// Merge returns the orders that follow from two copies of one fleet's, however old either is.
 // Where the roster differs in a host's address, o wins.
 func (o Orders) Merge(other Orders) Orders {
 	revocations := make(map[string]int)
@@ -46,12 +48,12 @@ func (o Orders) Merge(other Orders) Orders {
 	for user, count := range other.Revocations {
 		revocations[user] = max(revocations[user], count)
 	}
-	return Orders{o.Intents.merge(other.Intents), o.Roster.merge(other.Roster), revocations}
+	return Orders{o.Fleet, o.Intents.merge(other.Intents), o.Roster.merge(other.Roster), revocations}
 }
 
 // A Registry holds values under ids that are never reused, so an id that is
 // missing and not above LastID was removed. Its methods return changed copies.
-type Registry[V any] struct {
+type Registry[V comparable] struct {
 	LastID int       `json:"last_id"`
 	ByID   map[int]V `json:"by_id,omitempty"`
 }
@@ -74,7 +76,7 @@ func (r Registry[V]) Without(ids ...int) Registry[V] {
 }
 
 // IDs returns the ids in rising order.
-func (r Registry[V]) IDs() []int { return slices.SortedFunc(maps.Keys(r.ByID), cmp.Compare) }
+func (r Registry[V]) IDs() []int { return slices.Sorted(maps.Keys(r.ByID)) }
 
 func (r Registry[V]) merge(other Registry[V]) Registry[V] {
 	merged := Registry[V]{max(r.LastID, other.LastID), make(map[int]V)}
@@ -89,4 +91,18 @@ func (r Registry[V]) merge(other Registry[V]) Registry[V] {
 		}
 	}
 	return merged
+}
+
+// Equal reports whether two registries hold the same.
+func (r Registry[V]) Equal(other Registry[V]) bool {
+	return r.LastID == other.LastID && maps.Equal(r.ByID, other.ByID)
+}
+
+// Addresses returns where each host on the roster listens.
+func (o Orders) Addresses() map[uint16]netip.AddrPort {
+	addresses := make(map[uint16]netip.AddrPort, len(o.Roster.ByID))
+	for id, member := range o.Roster.ByID {
+		addresses[uint16(id)] = member.Address
+	}
+	return addresses
 }

@@ -117,3 +117,15 @@ func (c *Client) unreachable(ctx context.Context, err error) error {
 	}
 	return Errorf(Unavailable, "no answer from %s: %v", c.address, err)
 }
+
+// Protect puts the guard in front of a plain handler.
+func (g Guard) Protect(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, err := g(r)
+		if err != nil {
+			respond(w, nil, err)
+			return
+		}
+		handler.ServeHTTP(w, r.WithContext(ctx))
+	})
+}

@@ -22,7 +22,12 @@ func (l Log[V]) Append(tx *Tx, value V) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return index, Table[V](l).Put(tx, Key(index), value)
+	return index, l.Replace(tx, index, value)
+}
+
+// Replace rewrites an entry.
+func (l Log[V]) Replace(tx *Tx, index uint64, value V) error {
+	return Table[V](l).Put(tx, Key(index), value)
 }
 
 // Last returns the newest index that was used, or 0.
