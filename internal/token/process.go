@@ -200,13 +200,11 @@ func (p *Process) chain(r record, request uint64) (Chain, error) {
 	if c.Token = in.token; !in.token.Caller.IsZero() {
 		c.Origin = Remote
 	}
-	var handler record
-	if in.handler != 0 {
-		if handler, err = p.readRecord(in.handler); err != nil {
-			return Chain{}, err
-		}
+	handler, err := p.readRecord(in.handler)
+	if err != nil {
+		return Chain{}, err
 	}
-	if c.Returned = handler.serving != request; c.Returned {
+	if c.Returned = !handler.handler || handler.serving != request; c.Returned {
 		return c, nil
 	}
 	c.Request = Request{ID: in.id, Handler: handler.Goroutine}

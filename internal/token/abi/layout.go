@@ -32,8 +32,6 @@ type LullG struct {
 	Serving *LullInbound
 	// Call is the outbound call that this goroutine is inside.
 	Call LullCall
-	// Carry is another goroutine's call, whose headers this one is to write.
-	Carry LullCall
 	// Parent is the g that started this one. It may have been reused since.
 	Parent uintptr
 
@@ -52,6 +50,8 @@ type LullG struct {
 	Handler uint32
 	// Handoffs counts the times it may have been given another request's work.
 	Handoffs uint32
+	// Sheltered is non-zero inside library code whose channels hand over no work.
+	Sheltered uint32
 	// Joins is odd while it waits on a WaitGroup. ParentJoins is the parent's
 	// count when this goroutine started.
 	Joins, ParentJoins uint32
@@ -65,6 +65,8 @@ type LullCall struct {
 	Serving *LullInbound
 	// Stream is set if the caller can send more than one message.
 	Stream *LullStream
+	// Step is set if the call took the goroutine's step mark.
+	Step bool
 }
 
 // LullStream tells whether all of a stream's messages belong to one request.
@@ -80,7 +82,7 @@ type LullInbound struct {
 	Seal uintptr
 	// ID is unique within the process, and never zero.
 	ID uint64
-	// Handler is the handler's g, and zero once the handler has returned.
+	// Handler is the handler's g. The handler has returned once that serves something else.
 	Handler uintptr
 	// Token has a zero Caller if the peer sent none.
 	Token LullToken

@@ -1,0 +1,85 @@
+// Package stitch joins the parts of a request that lie in different processes:
+// upward into one stack, and downward into a tree of calls. It does no I/O of
+// its own, so the rules for gaps are tested without a fleet.
+package stitch
+
+import (
+	"context"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/token"
+)
+
+// MaxHops bounds a stack. Links come from the network, so they may lead anywhere.
+const MaxHops = 1000
+
+// Fetch returns the segment that waits on a link. If there is none, it returns a
+// segment that holds only a gap, which [Missing] makes. An error counts as an
+// unreachable gap. Fetch is called concurrently, and must heed its context.
+type Fetch func(context.Context, token.Link) (api.Segment, error)
+
+// Missing returns the segment of a caller that cannot be shown.
+func Missing(gap api.Gap, process string) api.Segment {
+	return api.Segment{Frames: []api.Frame{{Gap: gap, Process: process}}}
+}
+
+// Stack returns the frames of first and of all its callers, with their Hop set.
+// It ends at the root or with a gap.
+func Stack(ctx context.Context, first api.Segment, fetch Fetch) []api.Frame {
+	var frames []api.Frame
+	for hop, h := range climb(ctx, first, fetch) {
+		for _, frame := range h.segment.Frames {
+			frame.Hop = hop
+			frames = append(frames, frame)
+		}
+	}
+	return frames
+}
+
+// A hop is a segment, and the link that it waits on. The first has no link.
+type hop struct {
+	segment api.Segment
+	link    token.Link
+}
+
+func climb(ctx context.Context, first api.Segment, fetch Fetch) []hop {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pending := map[token.Link]chan api.Segment{}
+	start := func(link token.Link) {
+		if link.IsZero() || pending[link] != nil {
+			return
+		}
+		result := make(chan api.Segment, 1)
+		pending[link] = result
+		go func() {
+			segment, err := fetch(ctx, link)
+			if err != nil || len(segment.Frames) == 0 {
+				segment = Missing(api.GapUnreachable, "")
+			}
+			result <- segment
+		}()
+	}
+
+	hops := []hop{{segment: first}}
+	seen := map[token.Link]bool{}
+	for caller, above := first.Caller, first.Above; !caller.IsZero(); {
+		if seen[caller] || len(hops) == MaxHops {
+			return append(hops, hop{segment: Missing(api.GapUntraced, "")})
+		}
+		seen[caller] = true
+		// Each segment names two callers, so two are on their way at a time.
+		start(caller)
+		start(above)
+		segment := <-pending[caller]
+		hops = append(hops, hop{segment, caller})
+		if caller, above = segment.Caller, segment.Above; isMissing(segment) {
+			caller, above = hops[len(hops)-2].segment.Above, token.Link{}
+		}
+	}
+	return hops
+}
+
+func isMissing(s api.Segment) bool {
+	return s.Caller.IsZero() && len(s.Frames) == 1 && s.Frames[0].Gap != ""
+}

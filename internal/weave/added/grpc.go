@@ -1,0 +1,37 @@
+//go:build ignore
+
+package grpc
+
+import "runtime"
+
+// lullStream is the call of a streaming RPC. A unary one lives in invoke's frame.
+type lullStream struct {
+	lullCall
+	users runtime.LullStream
+}
+
+// lullEnter starts an operation on a stream. The first one opens it.
+func (cs *clientStream) lullEnter() runtime.LullCall {
+	s := cs.lull
+	if s != nil {
+		return s.resume()
+	}
+	s = new(lullStream)
+	cs.lull = s
+	if cs.desc.ClientStreams {
+		return s.begin(cs.ctx, &s.users)
+	}
+	return s.begin(cs.ctx, nil)
+}
+
+func (cs *clientStream) lullSend() {
+	if cs.lull != nil {
+		runtime.LullSend(&cs.lull.users)
+	}
+}
+
+func lullServed(served bool) { runtime.LullServed(served) }
+
+func lullShelter() { runtime.LullShelter() }
+
+func lullUnshelter() { runtime.LullUnshelter() }

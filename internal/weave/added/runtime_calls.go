@@ -1,0 +1,183 @@
+//go:build ignore
+
+package runtime
+
+// The life of inbound and outbound calls. The exported functions are for the
+// hooks in other packages. They live here because the runtime alone can reach
+// a g, and because the race detector does not watch it.
+
+import (
+	"internal/runtime/atomic"
+	"unsafe"
+)
+
+// lullCore must stay statically initialised: lull reads it from the executable.
+var lullCore = LullCore{
+	Magic:            [16]byte{'l', 'u', 'l', 'l', ' ', 'c', 'a', 'l', 'l', ' ', 'r', 'e', 'c', 'o', 'r', 'd'},
+	Version:          LullVersion,
+	StateOffset:      uint64(unsafe.Offsetof(g{}.lull)),
+	GoidOffset:       uint64(unsafe.Offsetof(g{}.goid)),
+	ParentGoidOffset: uint64(unsafe.Offsetof(g{}.parentGoid)),
+	StatusOffset:     uint64(unsafe.Offsetof(g{}.atomicstatus)),
+	AllGs:            &allgptr,
+	AllGCount:        &allglen,
+}
+
+const (
+	lullHoldLimit = 20e6 // nanoseconds
+	lullHoldPoll  = 200e3
+)
+
+// LullKey is the context key of a *LullInbound.
+type LullKey struct{}
+
+// LullActive reports whether the process runs under lull.
+func LullActive() bool { return lullCore.Incarnation != 0 }
+
+// LullAccepted notes that work can now come from outside the process.
+func LullAccepted() {
+	if lullCore.Serves == 0 && LullActive() {
+		atomic.Store64(&lullCore.Serves, 1)
+	}
+}
+
+// LullIsHandler reports whether a server has called a handler on this goroutine.
+func LullIsHandler() bool { return getg().lull.Handler != 0 }
+
+// LullServe makes this goroutine the handler of in, which is on the heap.
+func LullServe(in *LullInbound) {
+	LullAccepted()
+	gp := getg()
+	s := &gp.lull
+	s.Requests++
+	in.Seal = uintptr(unsafe.Pointer(in)) ^ LullSeal
+	in.ID = (uint64(s.Record)+1)<<32 | uint64(s.Requests)
+	in.Handler = uintptr(unsafe.Pointer(gp))
+	s.Serving, s.Tag, s.Parent, s.Handler = in, in.Token.Tag, 0, 1
+}
+
+// LullStepIn stops whoever is stepping into the call that this goroutine handles.
+func LullStepIn() {
+	if getg().lull.Serving.Token.Step {
+		lullStepIn()
+	}
+}
+
+// lullStepIn is a place for a breakpoint.
+//
+//go:noinline
+func lullStepIn() {}
+
+// LullServed is deferred with whether LullServe was called.
+func LullServed(served bool) {
+	gp := getg()
+	// A panic ends the goroutine, and a stop on it should still find the callers.
+	if !served || gp._panic != nil {
+		return
+	}
+	LullHold(nil)
+	s := &gp.lull
+	s.Handler, s.Serving, s.Tag = 0, nil, 0
+}
+
+// LullHold delays the reply to in, or to this goroutine's request if in is nil,
+// while the agent reads its callers.
+func LullHold(in *LullInbound) {
+	if in == nil {
+		in = getg().lull.Serving
+	}
+	if in == nil || in.Handler == 0 {
+		return
+	}
+	hold := &(*g)(unsafe.Pointer(in.Handler)).lull.Hold
+	if atomic.Load64(hold) != in.ID {
+		return
+	}
+	for limit := nanotime() + lullHoldLimit - lullHoldPoll; atomic.Load64(hold) == in.ID && nanotime() < limit; {
+		timeSleep(lullHoldPoll)
+	}
+	atomic.Cas64(hold, in.ID, 0)
+}
+
+// LullNeedsContext reports whether a call's context could name a request that
+// matters more than this goroutine's.
+func LullNeedsContext() bool { return lullCore.Serves != 0 && getg().lull.Handler == 0 }
+
+// LullBegin starts an outbound call for request in, or for this goroutine's if
+// in is nil. Its result is for LullEnd.
+func LullBegin(in *LullInbound, stream *LullStream) (outer LullCall) {
+	gp := getg()
+	s := &gp.lull
+	outer = s.Call
+	if !LullActive() || s.Record >= 1<<LullRecordBits {
+		s.Call.ID = 0
+		return outer
+	}
+	if in == nil {
+		in = s.Serving
+	}
+	s.Sequence = s.Sequence%(1<<LullSequenceBits-1) + 1
+	id := uint64(s.Record)<<LullSequenceBits | uint64(s.Sequence)
+	step := s.Step == gp.goid
+	if step {
+		s.Step, s.Stepped = 0, id
+	}
+	if stream != nil {
+		stream.Opener = lullActor(gp)
+	}
+	s.Call = LullCall{ID: id, Serving: in, Stream: stream, Step: step}
+	return outer
+}
+
+// LullCurrent returns the call that this goroutine is inside.
+func LullCurrent() LullCall { return getg().lull.Call }
+
+// LullResume waits again on a call that has begun: a stream or a response body.
+func LullResume(call *LullCall) (outer LullCall) {
+	gp := getg()
+	s := &gp.lull
+	if call.Stream != nil && s.Serving != call.Serving && lullActor(gp) != call.Stream.Opener {
+		atomic.Store(&call.Stream.Shared, 1)
+	}
+	outer, s.Call = s.Call, *call
+	return outer
+}
+
+// LullEnd ends the wait that LullBegin or LullResume started.
+func LullEnd(outer LullCall) { getg().lull.Call = outer }
+
+// LullSend notes who sends a message on a stream.
+func LullSend(stream *LullStream) {
+	actor := lullActor(getg())
+	if atomic.Load64(&stream.Sender) != actor && !atomic.Cas64(&stream.Sender, 0, actor) {
+		atomic.Store(&stream.Shared, 1)
+	}
+}
+
+// lullActor names the piece of work that gp is doing: its request, or else the
+// goroutine itself since it was last handed something.
+func lullActor(gp *g) uint64 {
+	if in := gp.lull.Serving; in != nil {
+		return in.ID
+	}
+	const handoffBits = 20
+	return 1<<63 | gp.goid<<handoffBits | uint64(gp.lull.Handoffs)&(1<<handoffBits-1)
+}
+
+// LullText encodes call's token in buf, which must not change afterwards. It
+// returns "" if there is no call.
+func LullText(call *LullCall, buf *[LullTextLen]byte) string {
+	if call.ID == 0 {
+		return ""
+	}
+	t := LullToken{Caller: LullLink{lullCore.Incarnation, call.ID}, Step: call.Step}
+	if in := call.Serving; in != nil {
+		t.Tag = in.Token.Tag
+		// Other requests may come to use a stream, and only its sender would know.
+		if call.Stream == nil {
+			t.Above = in.Token.Caller
+		}
+	}
+	t.Encode(buf)
+	return unsafe.String(&buf[0], len(buf))
+}

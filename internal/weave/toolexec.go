@@ -1,0 +1,165 @@
+package weave
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+// recipe is everything in this package that decides what a woven package holds.
+//
+//go:embed added hooks.go place.go toolexec.go
+var recipe embed.FS
+
+// Toolexec runs one tool for the go command, which passes its path and arguments.
+// If the tool fails, the error wraps its *exec.ExitError.
+func Toolexec(args []string) error {
+	if len(args) == 0 {
+		return errors.New("this command is run by `lull build`, not by hand")
+	}
+	if strings.TrimSuffix(filepath.Base(args[0]), ".exe") != "compile" {
+		return runTool(args)
+	}
+	if slices.Contains(args, "-V=full") {
+		return printVersion(args)
+	}
+	importPath := flagValue(args, "-p")
+	firstFile := len(args)
+	for firstFile > 1 && strings.HasSuffix(args[firstFile-1], ".go") {
+		firstFile--
+	}
+	p, ok := planFor(importPath, args[firstFile:])
+	if !ok {
+		return runTool(args)
+	}
+	// The go command removes its own work folder, and -trimpath hides it.
+	files, err := p.apply(importPath, args[firstFile:], filepath.Join(filepath.Dir(flagValue(args, "-o")), "lull"))
+	if err == nil {
+		err = runTool(slices.Concat(args[:firstFile], files))
+	}
+	if err != nil {
+		return fmt.Errorf("cannot add caller context to %s in %s: %w\n"+
+			"lull build does not know this version of the package: use Go 1.26 or 1.27 and grpc-go 1.80 or later, or a newer lull. "+
+			"A plain go build still works with lull, without stacks across services",
+			importPath, filepath.Dir(args[len(args)-1]), err)
+	}
+	return nil
+}
+
+func flagValue(args []string, name string) string {
+	if i := slices.Index(args, name); i >= 0 && i+1 < len(args) {
+		return args[i+1]
+	}
+	return ""
+}
+
+func runTool(args []string) error {
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	return cmd.Run()
+}
+
+// printVersion adds the recipe's hash to the compiler's version, which keys the
+// build cache. Without it a warm cache would supply packages with no hooks.
+func printVersion(args []string) error {
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return err
+	}
+	hash := sha256.New()
+	for _, files := range []embed.FS{recipe, abi.Source} {
+		err := fs.WalkDir(files, ".", func(path string, d fs.DirEntry, err error) error {
+			if err != nil || d.IsDir() {
+				return err
+			}
+			text, err := files.ReadFile(path)
+			hash.Write(text)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	// For a development toolchain only the end of the last word counts, so extend that.
+	_, err = fmt.Printf("%s+lull%x\n", bytes.TrimSpace(out), hash.Sum(nil)[:12])
+	return err
+}
+
+// apply writes the changed and added files to dir, and returns the files to compile.
+func (p plan) apply(importPath string, files []string, dir string) ([]string, error) {
+	sources := make([]*source, len(files))
+	for i, file := range files {
+		path, err := filepath.Abs(file)
+		if err != nil {
+			return nil, err
+		}
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		sources[i] = parseSource(path, text)
+	}
+	var errs []error
+	for _, h := range p.hooks {
+		errs = append(errs, h.place(sources))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	added, err := p.addedSources(importPath, sources[0])
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return nil, err
+	}
+	var result []string
+	for _, s := range slices.Concat(sources, added) {
+		path := s.path
+		if len(s.edits) > 0 {
+			path = filepath.Join(dir, filepath.Base(s.path))
+			if err := os.WriteFile(path, s.woven(), 0o666); err != nil {
+				return nil, err
+			}
+		}
+		result = append(result, path)
+	}
+	return result, nil
+}
+
+// addedSources returns the plan's new files, as if they lay beside sibling.
+func (p plan) addedSources(importPath string, sibling *source) ([]*source, error) {
+	var added []*source
+	add := func(files embed.FS, path string) error {
+		text, err := files.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		s := parseSource(filepath.Join(filepath.Dir(sibling.path), "lull_"+filepath.Base(path)), text)
+		name := s.tree.Name
+		s.text = slices.Delete(text, s.offset(name.Pos()), s.offset(name.End()))
+		s.edits = []edit{{s.offset(name.Pos()), sibling.tree.Name.Name}}
+		added = append(added, s)
+		return nil
+	}
+	var errs []error
+	for _, name := range p.added {
+		errs = append(errs, add(recipe, "added/"+name))
+	}
+	if importPath == "runtime" {
+		errs = append(errs, add(abi.Source, "layout.go"), add(abi.Source, "wire.go"))
+	}
+	return added, errors.Join(errs...)
+}
