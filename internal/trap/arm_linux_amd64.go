@@ -97,7 +97,8 @@ func (p *Process) prepare(b Breakpoint, triggers map[uint32]uint32) error {
 	if err != nil {
 		return err
 	}
-	program := &codeReader{image: img, exe: exe, bias: p.header.text - img.text.Addr}
+	program := &codeReader{image: img, exe: exe, bias: p.header.text - img.text.Addr, last: p.lastFunction}
+	defer func() { p.lastFunction = program.last }()
 	filter, err := b.filter(exe)
 	if err != nil {
 		return err

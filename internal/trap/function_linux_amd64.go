@@ -17,10 +17,10 @@ import (
 var signalPath = []string{
 	"runtime.", "runtime/cgo.", "runtime/internal/", "internal/runtime/",
 	"internal/abi.", "internal/bytealg.", "internal/byteorder.", "internal/chacha8rand.", "internal/cpu.",
-	"internal/godebugs.", "internal/strconv.", "internal/stringslite.", "math/bits.",
+	"internal/godebugs.", "internal/strconv.", "internal/stringslite.", "math/bits.", "time.now",
 	"type:.eq.runtime.", "type:.eq.internal/",
 	"syscall.runtime_", "syscall.forkAndExecInChild", "syscall.raw", "syscall.RawSyscall",
-	"syscall.doCheckClonePidfd", "syscall.formatIDMappings", "syscall.capTo",
+	"syscall.doCheckClonePidfd", "syscall.capTo",
 }
 
 // ordinaryRuntime lists the runtime's functions through which a program panics
@@ -31,14 +31,12 @@ var ordinaryRuntime = []string{
 }
 
 // unsafeToTrap says why a function may have no trap, or returns "".
-func unsafeToTrap(name string) string {
-	if slices.Contains(ordinaryRuntime, name) {
-		return ""
-	}
-	if !strings.Contains(name, ".") {
+func (f *function) unsafeToTrap() string {
+	switch {
+	case slices.Contains(ordinaryRuntime, f.name):
+	case !strings.Contains(f.name, "."):
 		return "it is C or the runtime's assembly, which may run with signals blocked"
-	}
-	if slices.ContainsFunc(signalPath, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+	case f.early || slices.ContainsFunc(signalPath, func(prefix string) bool { return strings.HasPrefix(f.name, prefix) }):
 		return "the Go runtime may run it with signals blocked, where a trap is fatal"
 	}
 	return ""
@@ -51,6 +49,9 @@ type function struct {
 	code   []byte
 	starts []uint64 // of its instructions, as far as they can be decoded
 	body   uint64   // the first address after the stack check
+	// early says that it lies before runtime.sigtramp. The linker puts the runtime
+	// first, with the functions that it defines under other packages' names.
+	early bool
 }
 
 func (f *function) holds(pc uint64) bool { return f != nil && pc-f.start < uint64(len(f.code)) }
@@ -85,7 +86,7 @@ const stackGuardOffset = 16
 // trapAddress returns where the trap for an address goes. The stack check runs
 // again when the stack grows or the goroutine yields, so a trap moves past it.
 func (f *function) trapAddress(pc uint64) (uint64, error) {
-	if reason := unsafeToTrap(f.name); reason != "" {
+	if reason := f.unsafeToTrap(); reason != "" {
 		return 0, f.refuse(pc, reason)
 	}
 	if _, ok := slices.BinarySearch(f.starts, pc); !ok {
@@ -114,7 +115,7 @@ func (r *codeReader) functionAt(pc uint64) (*function, error) {
 	if err != nil {
 		return nil, fmt.Errorf("function at %#x: %w", pc, err)
 	}
-	r.last = &function{name: name, start: s.start + r.bias, code: code}
+	r.last = &function{name: name, start: s.start + r.bias, code: code, early: s.start <= r.sigtramp}
 	r.last.decode()
 	return r.last, nil
 }

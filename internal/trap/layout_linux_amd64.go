@@ -113,6 +113,8 @@ type park struct {
 }
 
 // A frame is the stub's local variables, on the signal stack.
+//
+//nolint:unused // the stub uses it
 type frame struct {
 	saved     [6]uint64
 	now       int64 // when the first breakpoint matched
@@ -148,6 +150,8 @@ const (
 )
 
 // The operations of conditions, under names that go_asm.h can show.
+//
+//nolint:unused // the stub uses them
 const (
 	opEnd        = cond.OpEnd
 	opConst      = cond.OpConst

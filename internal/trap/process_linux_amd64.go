@@ -32,11 +32,12 @@ type Process struct {
 	mapping
 	memory *os.File // nil if the process was dead when adopted
 
-	arming      sync.Mutex
-	siteAt      map[uint64]uint32   // by PC
-	armed       map[uint32][]uint32 // each breakpoint's sites
-	heap        allocator
-	trappedPage map[uint64][]uint32 // each page's sites
+	arming       sync.Mutex
+	siteAt       map[uint64]uint32   // by PC
+	armed        map[uint32][]uint32 // each breakpoint's sites
+	heap         allocator
+	trappedPage  map[uint64][]uint32 // each page's sites
+	lastFunction *function           // steps arm one function again and again
 
 	releasing sync.Mutex
 	released  map[uint32]releases // by park slot

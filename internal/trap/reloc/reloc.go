@@ -85,9 +85,9 @@ func (b *builder) refusal() error {
 	}
 	prefixes := b.code[:opcodeOffset(b.code)]
 	_, relative := b.inst.Args[0].(x86asm.Rel)
-	if b.inst.PCRel != 0 && bytes.IndexByte(prefixes, 0x67) >= 0 ||
+	if bytes.IndexByte(prefixes, 0x67) >= 0 ||
 		(relative || b.inst.Op == x86asm.CALL) && bytes.IndexByte(prefixes, 0x66) >= 0 {
-		return errors.New("its instruction cuts the program counter short")
+		return errors.New("its instruction uses 16-bit or 32-bit addresses")
 	}
 	return nil
 }
