@@ -1,0 +1,184 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"lull.example/fernhill/internal/record"
+)
+
+const (
+	// A silence of the whole fleet is a pause if the clocks left it out, or if it
+	// is too long to be a stall of the machine.
+	shortestPause = int64(5 * time.Millisecond)
+	longestStall  = int64(250 * time.Millisecond)
+
+	wakeTime   = int64(100 * time.Millisecond)
+	settleTime = int64(time.Second)
+)
+
+// A gap is two samples in a row of which the second came late.
+type gap struct {
+	process       *record.Process
+	before, after record.Knot
+	jump          Millis // how much more the clock moved than in an ordinary period
+}
+
+func gapsOf(p *record.Process) []gap {
+	var gaps []gap
+	rate := 1.0
+	for i := 1; i < len(p.Trace); i++ {
+		a, b := p.Trace[i-1], p.Trace[i]
+		if !b.Straight && b.Real-a.Real > p.Period+record.MinGap {
+			gaps = append(gaps, gap{p, a, b, millis(max(0, b.Clock-a.Clock-int64(rate*float64(p.Period))))})
+		} else {
+			rate = min(1, float64(b.Clock-a.Clock)/float64(max(1, b.Real-a.Real)))
+		}
+	}
+	return gaps
+}
+
+// silences returns the stretches in which no process took samples, in order.
+func silences(processes []*record.Process, gaps [][]gap) []window {
+	var awake []window
+	for i, p := range processes {
+		if len(p.Trace) == 0 {
+			continue
+		}
+		from := p.Trace[0].Real
+		for _, g := range gaps[i] {
+			awake = append(awake, window{from, g.before.Real})
+			from = g.after.Real
+		}
+		awake = append(awake, window{from, p.Trace[len(p.Trace)-1].Real})
+	}
+	slices.SortFunc(awake, func(a, b window) int { return cmp.Compare(a.from, b.from) })
+	var silent []window
+	var heard int64
+	for i, a := range awake {
+		if i > 0 && a.from-heard >= shortestPause {
+			silent = append(silent, window{heard, a.from})
+		}
+		heard = max(heard, a.to)
+	}
+	return silent
+}
+
+// spanning returns each process's gap across a silence.
+func spanning(gaps [][]gap, silence window) []gap {
+	var across []gap
+	for _, own := range gaps {
+		i := sort.Search(len(own), func(i int) bool { return own[i].after.Real >= silence.to })
+		if i < len(own) && own[i].before.Real <= silence.from {
+			across = append(across, own[i])
+		}
+	}
+	return across
+}
+
+func isPause(silence window, across []gap) bool {
+	length := silence.to - silence.from
+	leftOut := func(g gap) bool { return (g.after.Real-g.before.Real)-(g.after.Clock-g.before.Clock) > length/2 }
+	return len(across) > 0 && (length > longestStall || slices.ContainsFunc(across, leftOut))
+}
+
+func describe(silence window, across []gap, listProcesses bool) Pause {
+	pause := Pause{Hosts: map[string]int64{}, LastStop: silence.from, FirstResume: silence.to}
+	fastest, slowest := int64(0), int64(math.MaxInt64)
+	for _, g := range across {
+		pause.Hosts[g.process.Host] = max(pause.Hosts[g.process.Host], g.before.Real)
+		pause.LastResume = max(pause.LastResume, g.after.Real)
+		pause.WorstJump = max(pause.WorstJump, g.jump)
+		fastest, slowest = max(fastest, g.before.Clock), min(slowest, g.after.Clock)
+		if listProcesses {
+			pause.Processes = append(pause.Processes, Stop{g.process.Name, g.process.Host, g.before.Real, g.after.Real, g.jump})
+		}
+	}
+	pause.HeldSkew = millis(max(0, fastest-slowest))
+	return pause
+}
+
+func (r *Report) measureClocks(processes []*record.Process, w window, listProcesses bool) {
+	gaps := make([][]gap, len(processes))
+	for i, p := range processes {
+		gaps[i] = gapsOf(p)
+	}
+	for _, silence := range silences(processes, gaps) {
+		if across := spanning(gaps, silence); w.contains(silence.from) && isPause(silence, across) {
+			pause := describe(silence, across, listProcesses)
+			r.Pauses = append(r.Pauses, pause)
+			r.WorstSkew = max(r.WorstSkew, pause.HeldSkew)
+		}
+	}
+	r.sortGaps(slices.Concat(gaps...), w)
+	r.measureRate(processes, w)
+	if r.Unsurveyed == 0 {
+		r.WorstSkew = max(r.WorstSkew, worstSkew(processes, w))
+		r.measureSettling(processes, w)
+	}
+	for _, p := range processes {
+		if w.contains(p.Began) && len(p.Trace) > 0 {
+			first := p.Trace[0].Real
+			r.Joiners = append(r.Joiners, Join{p.Name, p.Began, worstSkew(processes, window{first, first}), countsAt(p, w.to).Calls})
+		}
+	}
+}
+
+// nextPause returns the index of the first pause after one knot, and whether it
+// comes before another.
+func (r *Report) nextPause(a, b record.Knot) (index int, between bool) {
+	index = sort.Search(len(r.Pauses), func(i int) bool { return r.Pauses[i].LastStop >= a.Real })
+	return index, index < len(r.Pauses) && b.Real >= r.Pauses[index].FirstResume
+}
+
+// sortGaps tells the gaps at pauses from the rest.
+func (r *Report) sortGaps(gaps []gap, w window) {
+	var jumps, waking, others []Millis
+	for _, g := range gaps {
+		next, acrossPause := r.nextPause(g.before, g.after)
+		switch {
+		case acrossPause:
+			jumps = append(jumps, g.jump)
+		case !w.contains(g.before.Real):
+		case next > 0 && g.before.Real < r.Pauses[next-1].LastResume+wakeTime:
+			waking = append(waking, g.jump)
+		default:
+			others = append(others, g.jump)
+		}
+	}
+	r.Jumps, r.WakeGaps, r.OtherGaps = spreadOf(jumps), spreadOf(waking), spreadOf(others)
+}
+
+func (r *Report) measureSettling(processes []*record.Process, w window) {
+	var skews []Millis
+	for i, pause := range r.Pauses {
+		runsUntil := w.to
+		if i+1 < len(r.Pauses) {
+			runsUntil = r.Pauses[i+1].LastStop
+		}
+		if settled := pause.FirstResume + settleTime; settled+wakeTime < runsUntil {
+			skews = append(skews, worstSkew(processes, window{settled, settled + wakeTime/10}))
+		}
+	}
+	if len(skews) > 0 {
+		r.ResumeSkew = new(slices.Max(skews))
+	}
+}
+
+// measureRate divides the time that the clocks counted by the real time outside pauses.
+func (r *Report) measureRate(processes []*record.Process, w window) {
+	var ticked, passed float64
+	for _, p := range processes {
+		for i := 1; i < len(p.Trace); i++ {
+			a, b := p.Trace[i-1], p.Trace[i]
+			if _, acrossPause := r.nextPause(a, b); w.contains(a.Real) && w.contains(b.Real) && !acrossPause {
+				ticked += float64(b.Clock - a.Clock)
+				passed += float64(b.Real - a.Real)
+			}
+		}
+	}
+	r.ClockRate = ticked / max(1, passed)
+}

@@ -1,0 +1,44 @@
+package record
+
+import (
+	"os"
+	"strings"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// RealTime asks the kernel itself for the time, so that nothing which stands
+// between the process and the kernel can change the answer.
+func RealTime() int64 { return kernelClock(unix.CLOCK_MONOTONIC) }
+
+func kernelUnixTime() int64 { return kernelClock(unix.CLOCK_REALTIME) }
+
+func kernelClock(id uintptr) int64 {
+	var now unix.Timespec
+	unix.RawSyscallNoError(unix.SYS_CLOCK_GETTIME, id, uintptr(unsafe.Pointer(&now)), 0)
+	return now.Nano()
+}
+
+// Machine names the origin of RealTime: this boot of this machine.
+func Machine() (string, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", err
+	}
+	// Machines restored from one snapshot share a boot id, but not a name.
+	name, err := os.Hostname()
+	return name + "/" + strings.TrimSpace(string(id)), err
+}
+
+// newRealTicker returns a file that becomes readable once each period of real time.
+func newRealTicker(period time.Duration) (*os.File, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	every := unix.NsecToTimespec(int64(period))
+	err = unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Interval: every, Value: every}, nil)
+	return os.NewFile(uintptr(fd), "ticker"), os.NewSyscallError("timerfd_settime", err)
+}
