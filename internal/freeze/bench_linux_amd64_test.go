@@ -2,33 +2,42 @@ package freeze
 
 import (
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/proc"
+	"lull.example/lull/internal/tracee"
 )
 
 // BenchmarkFreeze times a stop and a resume of busy Go processes, by ptrace and,
-// for comparison, by SIGSTOP. Run it with -benchtime 30x. GOMAXPROCS in the
+// for comparison, by SIGSTOP, with the clock held.
+// Run it with -benchtime 30x. GOMAXPROCS in the
 // environment sets how many threads each process has.
 func BenchmarkFreeze(b *testing.B) {
 	for _, size := range []int{10, 20, 100, 600} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			page := must(clock.OpenPage(filepath.Join(b.TempDir(), "clock")))
+			withClock := func(cmd *exec.Cmd) error {
+				return tracee.Start(cmd, func(t *tracee.Tracee) error { _, err := page.Install(t); return err })
+			}
 			var pids []int
 			for range size {
-				pids = append(pids, start(b, "serve").pid)
+				pids = append(pids, startWith(b, withClock, "serve").pid)
 			}
 			b.Run("sigstop", func(b *testing.B) {
-				measure(b, pids, func() { stopBySignal(pids) }, func() { signalAll(pids, unix.SIGCONT) })
+				measure(b, page, pids, func() { stopBySignal(pids) }, func() { signalAll(pids, unix.SIGCONT) })
 			})
-			for _, tracers := range []int{1, 4, 8} {
+			for _, tracers := range []int{1, maxTracers} {
 				b.Run(fmt.Sprint("ptrace", tracers), func(b *testing.B) {
 					f := newFreezer(tracers)
 					defer f.Close()
-					measure(b, pids, func() { freeze(b, f, pids...) }, f.ThawAll)
+					measure(b, page, pids, func() { freeze(b, f, pids...) }, f.ThawAll)
 				})
 			}
 		})
@@ -51,18 +60,23 @@ func stopBySignal(pids []int) {
 	}
 }
 
-func measure(b *testing.B, pids []int, stop, resume func()) {
+func measure(b *testing.B, page *clock.Page, pids []int, stop, resume func()) {
 	times := map[string][]float64{}
 	timed := func(name string, f func()) {
 		began := time.Now()
 		f()
 		times[name] = append(times[name], time.Since(began).Seconds()*1e3)
 	}
+	run := func(real, fleet int64) clock.Curve {
+		return clock.Curve{Segments: []clock.Segment{{Real: real, Fleet: fleet, Rate: 1}}, HoldUntil: real + int64(time.Minute)}
+	}
+	must(0, page.Update(run))
 	for b.Loop() {
-		time.Sleep(30 * time.Millisecond)
-		timed("stop", stop)
+		time.Sleep(50 * time.Millisecond)
+		timed("stop", func() { page.Hold(); stop() })
 		time.Sleep(10 * time.Millisecond)
-		timed("resume", resume)
+		timed("thaw", resume)
+		timed("release", func() { must(page.Release(page.Mark(), run)) })
 	}
 	threads := 0
 	for _, pid := range pids {

@@ -188,7 +188,7 @@ func TestOtherTracerIsNamedAndItsDeathThaws(t *testing.T) {
 }
 
 func TestFreezeAfterCloseFails(t *testing.T) {
-	pid := run(t, exec.Command("sleep", "60"))
+	pid := run(t, exec.Command("sleep", "60"), (*exec.Cmd).Start)
 	f := New()
 	f.Close()
 	if err := f.Freeze(t.Context(), pid); err == nil {

@@ -37,6 +37,7 @@ func (e *Error) Error() string {
 func New() *Freezer { return newFreezer(min(runtime.GOMAXPROCS(0), maxTracers)) }
 
 func newFreezer(tracers int) *Freezer {
+	muteStopSignals()
 	f := &Freezer{}
 	for range tracers {
 		f.tracers = append(f.tracers, startTracer())

@@ -54,3 +54,14 @@ func detach(tid int, signal unix.Signal) bool {
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_DETACH, uintptr(tid), 0, uintptr(signal), 0, 0)
 	return errno == 0
 }
+
+// muteStopSignals tells the kernel not to send this process a SIGCHLD for every
+// thread that stops. Exits still send one.
+func muteStopSignals() {
+	const noChildStop, maskSize = 1, 8 // SA_NOCLDSTOP
+	var action struct{ handler, flags, restorer, mask uint64 }
+	if _, _, errno := unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGCHLD), 0, uintptr(unsafe.Pointer(&action)), maskSize, 0, 0); errno == 0 {
+		action.flags |= noChildStop
+		_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGCHLD), uintptr(unsafe.Pointer(&action)), 0, maskSize, 0, 0)
+	}
+}

@@ -102,18 +102,22 @@ type subject struct {
 
 // start runs the test binary in a role, and returns once it has counted.
 func start(t testing.TB, role string, args ...string) subject {
+	return startWith(t, (*exec.Cmd).Start, role, args...)
+}
+
+func startWith(t testing.TB, begin func(*exec.Cmd) error, role string, args ...string) subject {
 	path := filepath.Join(t.TempDir(), "counter")
 	cmd := exec.Command(os.Args[0], args...)
 	cmd.Env = append(os.Environ(), "FREEZE_ROLE="+role, "FREEZE_COUNTER="+path)
-	s := subject{counter: mapCounter(path), pid: run(t, cmd)}
+	s := subject{counter: mapCounter(path), pid: run(t, cmd, begin)}
 	s.awaitProgress(t)
 	return s
 }
 
 // run starts a command, and kills it when the test ends.
-func run(t testing.TB, cmd *exec.Cmd) int {
+func run(t testing.TB, cmd *exec.Cmd, begin func(*exec.Cmd) error) int {
 	cmd.Stderr = os.Stderr
-	must(0, cmd.Start())
+	must(0, begin(cmd))
 	t.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
@@ -125,7 +129,7 @@ func run(t testing.TB, cmd *exec.Cmd) int {
 func shell(t testing.TB, script string, args ...string) (int, func() string) {
 	cmd := exec.Command("sh", append([]string{"-c", script, "sh"}, args...)...)
 	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
-	return run(t, cmd), func() string {
+	return run(t, cmd, (*exec.Cmd).Start), func() string {
 		lines.Scan()
 		return lines.Text()
 	}

@@ -83,20 +83,30 @@ func Status(tid int, key string) ([]string, error) {
 }
 
 // Threads lists the threads of a process, the main one first.
-func Threads(pid int) ([]int, error) {
-	dir, err := os.Open(Path(pid, "task"))
+func Threads(pid int) ([]int, error) { return numbered(Path(pid, "task")) }
+
+// numbered lists the entries of a folder that are numbers. It is on the path of
+// every pause, so it avoids the system calls with which os.Open tries the poller.
+func numbered(dir string) ([]int, error) {
+	fd, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, goneOr(err)
 	}
-	defer func() { _ = dir.Close() }()
-	names, err := dir.Readdirnames(-1)
-	tids := make([]int, 0, len(names))
-	for _, name := range names {
-		if tid, err := strconv.Atoi(name); err == nil {
-			tids = append(tids, tid)
+	defer func() { _ = unix.Close(fd) }()
+	var numbers []int
+	var buf [4096]byte
+	for {
+		size, err := unix.ReadDirent(fd, buf[:])
+		if size <= 0 {
+			return numbers, goneOr(err)
+		}
+		_, _, names := unix.ParseDirent(buf[:size], -1, nil)
+		for _, name := range names {
+			if n, err := strconv.Atoi(name); err == nil {
+				numbers = append(numbers, n)
+			}
 		}
 	}
-	return tids, goneOr(err)
 }
 
 // ThreadCount is a quick len(Threads(pid)), taken at one instant.
