@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+const serviceName = "shapes.Shapes"
+
+type message = wrapperspb.StringValue
+
+var (
+	watchDesc = &grpc.StreamDesc{StreamName: "Watch", ServerStreams: true, Handler: answerStream}
+	chatDesc  = &grpc.StreamDesc{StreamName: "Chat", ServerStreams: true, ClientStreams: true, Handler: answerStream}
+
+	// A member that was built by lull build must never be shown a token.
+	woven     = os.Getenv("SHAPES_PLAIN") == ""
+	errLeaked = errors.New("the token reached the handler")
+)
+
+func newGRPCServer(options ...grpc.ServerOption) *grpc.Server {
+	s := grpc.NewServer(options...)
+	s.RegisterService(&grpc.ServiceDesc{
+		ServiceName: serviceName,
+		Methods:     []grpc.MethodDesc{{MethodName: "Call", Handler: answerUnary}},
+		Streams:     []grpc.StreamDesc{*watchDesc, *chatDesc},
+	}, nil)
+	return s
+}
+
+func serveGRPC() {
+	go newGRPCServer().Serve(listen("grpc"))
+	go newGRPCServer(grpc.Creds(credentials.NewTLS(serverTLS())), grpc.NumStreamWorkers(4)).Serve(listen("grpctls"))
+}
+
+func answerUnary(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	var in message
+	if err := decode(&in); err != nil {
+		return nil, err
+	}
+	if woven && metadata.ValueFromIncomingContext(ctx, "lull") != nil {
+		return nil, errLeaked
+	}
+	return &message{}, receive(ctx, in.Value)
+}
+
+// answerStream reads on a goroutine of its own, as many streaming handlers do.
+func answerStream(_ any, s grpc.ServerStream) error {
+	result := make(chan error, 1)
+	go func() {
+		for {
+			var in, out message
+			if err := s.RecvMsg(&in); err != nil {
+				result <- nil
+				return
+			}
+			time.Sleep(settle)
+			if err := receive(s.Context(), in.Value); err != nil {
+				out.Value = err.Error()
+			}
+			if err := s.SendMsg(&out); err != nil {
+				result <- err
+				return
+			}
+		}
+	}()
+	return <-result
+}
+
+var conns sync.Map // by address
+
+func dial(to card, kind string) *grpc.ClientConn {
+	addr := to.Addrs[kind]
+	connect, _ := conns.LoadOrStore(addr, sync.OnceValue(func() *grpc.ClientConn {
+		creds := credentials.NewTLS(clientTLS())
+		if kind == "grpc" {
+			creds = insecure.NewCredentials()
+		}
+		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(creds))
+		must(err)
+		return conn
+	}))
+	conn := connect.(func() *grpc.ClientConn)()
+	conn.ResetConnectBackoff() // members are killed and come back at once
+	return conn
+}
+
+func unary(kind string) transport {
+	return func(ctx context.Context, _ string, to card, text string) error {
+		return dial(to, kind).Invoke(ctx, "/"+serviceName+"/Call", &message{Value: text}, &message{})
+	}
+}
+
+func open(ctx context.Context, to card, desc *grpc.StreamDesc) (grpc.ClientStream, error) {
+	return dial(to, "grpc").NewStream(ctx, desc, "/"+serviceName+"/"+desc.StreamName)
+}
+
+func exchange(s grpc.ClientStream, text string) error {
+	if err := s.SendMsg(&message{Value: text}); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	var out message
+	if err := s.RecvMsg(&out); err != nil || out.Value == "" {
+		return err
+	}
+	return errors.New(out.Value)
+}
+
+func stream(desc *grpc.StreamDesc) transport {
+	return func(ctx context.Context, _ string, to card, text string) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		s, err := open(ctx, to, desc)
+		if err != nil {
+			return err
+		}
+		return exchange(s, text)
+	}
+}
+
+var idleStreams sync.Map // by address: chan grpc.ClientStream
+
+// sharedStream sends on a stream that some earlier request opened, if one is idle.
+func sharedStream(ctx context.Context, _ string, to card, text string) (err error) {
+	found, _ := idleStreams.LoadOrStore(to.Addrs["grpc"], make(chan grpc.ClientStream, 1024))
+	idle := found.(chan grpc.ClientStream)
+	var s grpc.ClientStream
+	select {
+	case s = <-idle:
+	default:
+		if s, err = open(ctx, to, chatDesc); err != nil {
+			return err
+		}
+	}
+	if err = exchange(s, text); err == nil {
+		idle <- s
+	}
+	return err
+}
