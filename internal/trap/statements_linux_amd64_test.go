@@ -2,6 +2,7 @@ package trap
 
 import (
 	"bytes"
+	"cmp"
 	"debug/dwarf"
 	"debug/elf"
 	"errors"
@@ -38,8 +39,8 @@ func TestEveryStatement(t *testing.T) {
 				cmd.Dir = filepath.Join(build.Default.GOROOT, "src", pkg)
 				total.run(t, cmd, batch)
 			}
-			t.Logf("%d statements armed, %d of them ran; %d refused for their function, %d for their instruction",
-				total.armed, total.ran, total.unsafe, total.immovable)
+			t.Logf("%d statements armed, %d of them ran; %d refused for their function, %d other lines of assembly or C",
+				total.armed, total.ran, total.unsafe, total.notGo)
 			if total.ran < 1000 {
 				t.Error("too few statements ran")
 			}
@@ -47,14 +48,14 @@ func TestEveryStatement(t *testing.T) {
 	}
 }
 
-type tally struct{ armed, ran, unsafe, immovable int }
+type tally struct{ armed, ran, unsafe, notGo int }
 
-func (n *tally) run(t *testing.T, cmd *exec.Cmd, statements []uint64) {
+func (n *tally) run(t *testing.T, cmd *exec.Cmd, statements []statement) {
 	var output bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &output, &output
 	x := must(launch(t, cmd, func(x *target) {
-		for id, pc := range statements {
-			n.count(t, x.Arm(Breakpoint{ID: uint32(id), Places: []Place{{PC: pc}}, Mode: Record}))
+		for id, s := range statements {
+			n.count(t, s, x.Arm(Breakpoint{ID: uint32(id), Places: []Place{{PC: s.pc}}, Mode: Record}))
 		}
 	}))
 	exited := make(chan error)
@@ -78,36 +79,40 @@ func (n *tally) run(t *testing.T, cmd *exec.Cmd, statements []uint64) {
 	n.ran += len(ran)
 }
 
-func (n *tally) count(t *testing.T, err error) {
+func (n *tally) count(t *testing.T, s statement, err error) {
 	var refused *RefusedError
 	switch {
 	case err == nil:
 		n.armed++
 	case errors.As(err, &refused) && strings.Contains(refused.Reason, "signals blocked"):
 		n.unsafe++
-	case refused != nil && strings.Contains(refused.Reason, "cannot run at another address"):
-		n.immovable++
-		t.Log(err)
+	case refused != nil && !s.isGo: // C, a system call, or one of several BYTE lines that spell an instruction
+		n.notGo++
 	default:
 		t.Error(err)
 	}
 }
 
-// statements returns the address of each statement in a program's line table.
-func statements(program string) []uint64 {
+type statement struct {
+	pc   uint64
+	isGo bool
+}
+
+// statements returns each statement in a program's line table.
+func statements(program string) []statement {
 	f := must(elf.Open(program))
 	defer f.Close()
 	data := must(f.DWARF())
-	found := map[uint64]bool{}
+	found := map[uint64]statement{}
 	for units := data.Reader(); ; units.SkipChildren() {
 		unit := must(units.Next())
 		if unit == nil {
-			return slices.Sorted(maps.Keys(found))
+			return slices.SortedFunc(maps.Values(found), func(a, b statement) int { return cmp.Compare(a.pc, b.pc) })
 		}
 		var row dwarf.LineEntry
 		for lines := must(data.LineReader(unit)); lines != nil && lines.Next(&row) == nil; {
 			if row.IsStmt && !row.EndSequence {
-				found[row.Address] = true
+				found[row.Address] = statement{row.Address, filepath.Ext(row.File.Name) == ".go"}
 			}
 		}
 	}
