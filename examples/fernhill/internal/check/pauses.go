@@ -68,24 +68,37 @@ func silences(processes []*record.Process, gaps [][]gap) []window {
 }
 
 // spanning returns each process's gap across a silence.
-func spanning(gaps [][]gap, silence window) []gap {
-	var across []gap
+func spanning(gaps [][]gap, silence window) []*gap {
+	var across []*gap
 	for _, own := range gaps {
 		i := sort.Search(len(own), func(i int) bool { return own[i].after.Real >= silence.to })
 		if i < len(own) && own[i].before.Real <= silence.from {
-			across = append(across, own[i])
+			across = append(across, &own[i])
 		}
 	}
 	return across
 }
 
-func isPause(silence window, across []gap) bool {
+func isPause(silence window, across []*gap) bool {
 	length := silence.to - silence.from
-	leftOut := func(g gap) bool { return (g.after.Real-g.before.Real)-(g.after.Clock-g.before.Clock) > length/2 }
+	leftOut := func(g *gap) bool { return (g.after.Real-g.before.Real)-(g.after.Clock-g.before.Clock) > length/2 }
 	return len(across) > 0 && (length > longestStall || slices.ContainsFunc(across, leftOut))
 }
 
-func describe(silence window, across []gap, listProcesses bool) Pause {
+// sharpenJumps keeps a long sampling period from hiding a jump. A host's clock was
+// held no later than any of its processes next saw it, so what a process first
+// reads beyond that, it missed.
+func sharpenJumps(across []*gap) {
+	held := map[string]int64{}
+	for _, g := range across {
+		held[g.process.Host] = min(g.after.Clock, cmp.Or(held[g.process.Host], math.MaxInt64))
+	}
+	for _, g := range across {
+		g.jump = max(g.jump, millis(g.after.Clock-held[g.process.Host]))
+	}
+}
+
+func describe(silence window, across []*gap, listProcesses bool) Pause {
 	pause := Pause{Hosts: map[string]int64{}, LastStop: silence.from, FirstResume: silence.to}
 	fastest, slowest := int64(0), int64(math.MaxInt64)
 	for _, g := range across {
@@ -108,6 +121,7 @@ func (r *Report) measureClocks(processes []*record.Process, w window, listProces
 	}
 	for _, silence := range silences(processes, gaps) {
 		if across := spanning(gaps, silence); w.contains(silence.from) && isPause(silence, across) {
+			sharpenJumps(across)
 			pause := describe(silence, across, listProcesses)
 			r.Pauses = append(r.Pauses, pause)
 			r.WorstSkew = max(r.WorstSkew, pause.HeldSkew)

@@ -172,8 +172,8 @@ func (p *planner) add(host Host, program, group string, n int, address string, a
 	s.Env = map[string]string{"GOMAXPROCS": "4", "GOGC": "400"}
 	if program == "service" {
 		s.Env["GOMAXPROCS"] = "2"
-		const crowd = 50 // beyond this, sampling every millisecond would be most of the work
-		if p.Size > crowd && p.witnessed[host.Name] {
+		// If all sampled their clocks every millisecond, that would be most of the fleet's work.
+		if p.witnessed[host.Name] && (group != "pricing" || n > 0) {
 			s.Command = append(s.Command, flag("sample", "5ms"))
 		}
 	}

@@ -3,7 +3,6 @@ package record
 import (
 	"log"
 	"math"
-	"os"
 	"time"
 )
 
@@ -16,33 +15,28 @@ const (
 )
 
 // probe samples the clock at each tick of real time.
-func (r *Recorder) probe(ticks *os.File) {
-	var expirations [8]byte
-	latest := time.Now()
-	sampled := latest
-	for {
-		before := RealTime()
-		now := time.Now()
-		after := RealTime()
-		if step := min(now.Sub(latest), wallSince(latest, now)); step < 0 {
-			r.Incident(Backward, "the clock went back by %v", -step)
+func (r *Recorder) probe(ticker realTicker) {
+	var latest, sampled time.Time
+	err := ticker.each(func() {
+		var now time.Time
+		var before, after int64
+		// A reading that was interrupted has no known real time, so take another.
+		for precise := false; !precise; precise = after-before <= precision {
+			before, now, after = RealTime(), time.Now(), RealTime()
+			if step := min(now.Sub(latest), wallSince(latest, now)); step < 0 {
+				r.Incident(Backward, "the clock went back by %v", -step)
+			}
+			latest = now
 		}
-		latest = now
-		if after-before > precision {
-			continue // interrupted: the reading's real time is not known
-		}
-		r.mu.Lock()
-		first := !r.tracer.started
-		r.tracer.add(Knot{Real: (before + after) / 2, Clock: now.UnixNano()})
-		r.mu.Unlock()
-		if step := wallSince(sampled, now) - now.Sub(sampled); !first && step.Abs() > time.Millisecond {
+		if step := wallSince(sampled, now) - now.Sub(sampled); step.Abs() > time.Millisecond {
 			r.Incident(WallStep, "the wall clock moved by %v against the monotonic clock", step)
 		}
 		sampled = now
-		if _, err := ticks.Read(expirations[:]); err != nil {
-			log.Fatalf("wait for the next clock sample: %v", err)
-		}
-	}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.tracer.add(Knot{Real: (before + after) / 2, Clock: now.UnixNano()})
+	})
+	log.Fatalf("wait for the next clock sample: %v", err)
 }
 
 func wallSince(then, now time.Time) time.Duration { return now.Round(0).Sub(then.Round(0)) }

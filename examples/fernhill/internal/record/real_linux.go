@@ -3,6 +3,7 @@ package record
 import (
 	"os"
 	"strings"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -32,13 +33,29 @@ func Machine() (string, error) {
 	return name + "/" + strings.TrimSpace(string(id)), err
 }
 
-// newRealTicker returns a file that becomes readable once each period of real time.
-func newRealTicker(period time.Duration) (*os.File, error) {
+// A realTicker ticks once each period of real time.
+type realTicker struct{ timer syscall.RawConn }
+
+func newRealTicker(period time.Duration) (realTicker, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
-		return nil, os.NewSyscallError("timerfd_create", err)
+		return realTicker{}, os.NewSyscallError("timerfd_create", err)
 	}
 	every := unix.NsecToTimespec(int64(period))
-	err = unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Interval: every, Value: every}, nil)
-	return os.NewFile(uintptr(fd), "ticker"), os.NewSyscallError("timerfd_settime", err)
+	if err := unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Interval: every, Value: every}, nil); err != nil {
+		return realTicker{}, os.NewSyscallError("timerfd_settime", err)
+	}
+	timer, err := os.NewFile(uintptr(fd), "ticker").SyscallConn()
+	return realTicker{timer}, err
+}
+
+// each calls tick now and at every tick. It returns only if the timer fails.
+func (t realTicker) each(tick func()) error {
+	var expirations uint64
+	return t.timer.Read(func(fd uintptr) (done bool) {
+		// An ordinary read would wake the runtime's monitor thread each time.
+		unix.RawSyscallNoError(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&expirations)), unsafe.Sizeof(expirations))
+		tick()
+		return false
+	})
 }
