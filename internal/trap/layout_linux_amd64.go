@@ -23,8 +23,9 @@ const (
 	parkSlots   = 1 << parkBits
 	ringEntries = 1 << 17
 	heapBytes   = 64 << 20
-	// codeBytes fits under a program that is linked at Go's usual 4 MiB.
-	codeBytes = 3 << 20
+	// codeBytes fits between the pages that launch keeps at 1 MiB and a program
+	// that is linked at the usual 4 MiB.
+	codeBytes = 3<<20 - 64<<10
 	slotsAt   = 4096 // in the code mapping, after the stub
 	slotBytes = reloc.SlotSize
 	maxSites  = (codeBytes - slotsAt) / slotBytes
