@@ -66,6 +66,14 @@ func (h Home) Login(t ticket.Ticket) error {
 	return statefile.Write(h.login(), []byte(t.String()+"\n"))
 }
 
+// Logout makes the home know no fleet. Its ticket is kept as login.old.
+func (h Home) Logout() error {
+	if err := os.Rename(h.login(), h.login()+".old"); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // Ticket returns the ticket that the home logged in with. A coordinator logs
 // its own home in as the administrator.
 func (h Home) Ticket() (ticket.Ticket, error) {

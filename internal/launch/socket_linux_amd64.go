@@ -34,8 +34,7 @@ type verdict struct {
 // a dead agent left. Closing the listener leaves the file, from which Exec can
 // tell that an agent may be restarting.
 func Listen(path string) (*net.UnixListener, error) {
-	if conn, err := dial(path); err == nil {
-		_ = conn.Close()
+	if Listening(path) {
 		return nil, fmt.Errorf("another agent is listening on %s; stop it, or use another LULL_HOME", path)
 	}
 	fresh := path + ".new"
@@ -52,6 +51,15 @@ func Listen(path string) (*net.UnixListener, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
+}
+
+// Listening reports whether an agent has its socket open at path.
+func Listening(path string) bool {
+	conn, err := dial(path)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err == nil
 }
 
 func dial(path string) (*net.UnixConn, error) {

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/ticket"
+)
+
+func accessCommands() []*cobra.Command {
+	return []*cobra.Command{inviteCommand(), loginCommand(), revokeCommand(), forgetCommand(), catchUpCommand(), auditCommand()}
+}
+
+func inviteCommand() *cobra.Command {
+	var request api.InviteRequest
+	cmd := &cobra.Command{Use: "invite --host | --user NAME", Short: "Print a ticket that lets a host or a user into the fleet"}
+	host := cmd.Flags().Bool("host", false, "make a ticket for agents")
+	cmd.Flags().StringVar(&request.Name, "user", "", "make a ticket for the user with this `name`")
+	role := cmd.Flags().String("role", string(api.RoleDebug), "what the user may do: look, debug or admin")
+	cmd.Flags().StringVar(&request.Address, "address", "", "the `host:port` at which the ticket's holder reaches the coordinator")
+	cmd.MarkFlagsMutuallyExclusive("host", "role")
+	return asking(cmd, api.Invite, &request, func(*invocation) error {
+		request.Role = api.Role(*role)
+		switch {
+		case *host == (request.Name != ""):
+			return usageError(cmd, "give either --host or --user")
+		case *host:
+			request.Role = api.RoleHost
+		case !slices.Contains([]api.Role{api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role):
+			return usageError(cmd, "there is no role %q; use look, debug or admin", *role)
+		}
+		return nil
+	}, func(in *invocation, invitation api.Invitation) { in.out.Linef("%s", invitation.Ticket) })
+}
+
+func loginCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "login TICKET", Short: "Make this home a user's client", Args: takes(1, 1)}
+	return reporting(cmd, func(in *invocation) (user api.User, err error) {
+		t, err := ticket.Parse(in.args[0])
+		if err != nil {
+			return user, err
+		}
+		in.connection = t.Client()
+		if user, err = call(in, api.WhoAmI, api.None{}); err != nil {
+			return user, fmt.Errorf("not logged in: %w", err)
+		}
+		if user.Role == api.RoleHost {
+			return user, errors.New("that is a host's ticket, for `lull agent --join`; ask for one made by `lull invite --user NAME`")
+		}
+		h, err := home.Find()
+		if err != nil {
+			return user, err
+		}
+		return user, h.Login(t)
+	}, func(in *invocation, user api.User) {
+		in.out.Linef("Logged in to %s as %s, with the role %s.", in.connection.Address(), user.Name, user.Role)
+	})
+}
+
+func revokeCommand() *cobra.Command {
+	var request api.NameRequest
+	return asking(&cobra.Command{Use: "revoke USER", Short: "End every ticket of a user", Args: takes(1, 1)}, api.Revoke, &request,
+		func(in *invocation) error { request.Name = in.args[0]; return nil },
+		func(in *invocation, _ api.None) { in.out.Linef("The tickets of %s no longer work.", request.Name) })
+}
+
+func forgetCommand() *cobra.Command {
+	var request api.NameRequest
+	return asking(&cobra.Command{Use: "forget HOST", Short: "Drop a silent host, so that the fleet can be stopped again", Args: takes(1, 1)}, api.Forget, &request,
+		func(in *invocation) error { request.Name = in.args[0]; return nil },
+		func(in *invocation, _ api.None) { in.out.Linef("Forgot host %s.", request.Name) })
+}
+
+func catchUpCommand() *cobra.Command {
+	var request api.CatchUpRequest
+	cmd := &cobra.Command{Use: "catch-up", Short: "Run the fleet's clock slightly fast until it meets real time"}
+	stop := cmd.Flags().Bool("stop", false, "stop catching up")
+	return asking(cmd, api.CatchUp, &request,
+		func(*invocation) error { request.On = !*stop; return nil },
+		func(in *invocation, _ api.None) {
+			if request.On {
+				in.out.Linef("The fleet's clock is catching up; `lull status` shows how far behind it is.")
+			} else {
+				in.out.Linef("The fleet's clock no longer catches up.")
+			}
+		})
+}
+
+func auditCommand() *cobra.Command {
+	var request api.AuditRequest
+	cmd := &cobra.Command{Use: "audit", Short: "Show who paused, resumed or changed what"}
+	cmd.Flags().IntVar(&request.Latest, "last", 100, "how many entries to show")
+	return asking(cmd, api.GetAudit, &request, nil, func(in *invocation, log api.AuditLog) { in.out.Audit(log.Entries) })
+}

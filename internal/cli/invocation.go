@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/render"
+	"lull.example/lull/internal/rpc"
+)
+
+// An invocation is one run of a client command.
+type invocation struct {
+	ctx  context.Context
+	cmd  *cobra.Command
+	args []string
+	json bool
+	out  *render.Printer
+
+	connection *rpc.Client // made on first use
+}
+
+// reporting completes a command that gets one result and prints it, as text or as JSON.
+func reporting[Result any](cmd *cobra.Command, get func(*invocation) (Result, error), show func(*invocation, Result)) *cobra.Command {
+	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
+	if cmd.Args == nil {
+		cmd.Args = takes(0, 0)
+	}
+	if cmd.ValidArgsFunction == nil {
+		cmd.ValidArgsFunction = cobra.NoFileCompletions
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		stdout := cmd.OutOrStdout()
+		in := &invocation{ctx: cmd.Context(), cmd: cmd, args: args, json: *asJSON, out: render.New(stdout, render.WantsColour(stdout))}
+		defer in.close()
+		result, err := get(in)
+		switch {
+		case err != nil:
+			return advise(err)
+		case in.json:
+			return in.printJSON(&result)
+		}
+		show(in, result)
+		return nil
+	}
+	return cmd
+}
+
+// asking completes a command that makes one call. If the command has
+// arguments, prepare puts them into the request.
+func asking[Request, Reply any](cmd *cobra.Command, method rpc.Method[Request, Reply], request *Request, prepare func(*invocation) error, show func(*invocation, Reply)) *cobra.Command {
+	return reporting(cmd, func(in *invocation) (reply Reply, err error) {
+		if prepare != nil {
+			if err := prepare(in); err != nil {
+				return reply, err
+			}
+		}
+		return call(in, method, *request)
+	}, show)
+}
+
+func call[Request, Reply any](in *invocation, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
+	c, err := in.client()
+	if err != nil {
+		return reply, err
+	}
+	return method.Call(in.ctx, c, request)
+}
+
+func (in *invocation) client() (c *rpc.Client, err error) {
+	if in.connection == nil {
+		in.connection, err = connect()
+	}
+	return in.connection, err
+}
+
+func (in *invocation) close() {
+	if in.connection != nil {
+		in.connection.Close()
+	}
+}
+
+func connect() (*rpc.Client, error) {
+	h, err := home.Find()
+	if err != nil {
+		return nil, err
+	}
+	return h.Client()
+}
+
+// advise adds what to do to the error of a coordinator that did not answer.
+func advise(err error) error {
+	if rpc.CodeOf(err) == rpc.Unavailable && !strings.Contains(err.Error(), "`lull ") {
+		return fmt.Errorf("%w; check that the coordinator runs (`lull up` or `lull coordinator`), and try again", err)
+	}
+	return err
+}
+
+func (in *invocation) printJSON(pointer any) error {
+	fillLists(reflect.ValueOf(pointer))
+	encoder := json.NewEncoder(in.cmd.OutOrStdout())
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(pointer)
+}
+
+// fillLists makes nil lists empty, so that scripts never get null for a list.
+// It leaves those that are omitted when nil.
+func fillLists(v reflect.Value) {
+	switch v.Kind() {
+	case reflect.Pointer, reflect.Interface:
+		fillLists(v.Elem())
+	case reflect.Slice:
+		if v.IsNil() {
+			v.Set(reflect.MakeSlice(v.Type(), 0, 0))
+		}
+		for i := range v.Len() {
+			fillLists(v.Index(i))
+		}
+	case reflect.Struct:
+		for field, value := range v.Fields() {
+			if field.IsExported() && (!value.IsZero() || !strings.Contains(field.Tag.Get("json"), ",omit")) {
+				fillLists(value)
+			}
+		}
+	}
+}

@@ -1,0 +1,64 @@
+// Package client holds what the front ends do alike on top of the API: waiting
+// through a coordinator's restart, reading all hits, keeping a session alive,
+// and finding source files.
+package client
+
+import (
+	"context"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/rpc"
+)
+
+// retryPeriod is the wait between calls to a coordinator that does not answer.
+const retryPeriod = 100 * time.Millisecond
+
+// Retry repeats a call that only reads for as long as the coordinator is
+// unavailable. If ctx ends between tries, it returns the last try's error.
+func Retry[Request, Reply any](ctx context.Context, c *rpc.Client, method rpc.Method[Request, Reply], request Request) (Reply, error) {
+	for {
+		reply, err := method.Call(ctx, c, request)
+		if rpc.CodeOf(err) != rpc.Unavailable || !rest(ctx) {
+			return reply, err
+		}
+	}
+}
+
+// rest waits for retryPeriod, and reports whether ctx outlasted it.
+func rest(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryPeriod):
+		return true
+	}
+}
+
+// Hits passes each hit that a request selects to visit, once and in order.
+// With request.Wait it follows new hits until ctx ends.
+func Hits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit func(api.Hit)) error {
+	follow := request.Wait
+	request.Wait = false // so that the first page shows whether the fleet answers
+	page, err := api.GetHits.Call(ctx, c, request)
+	// A coordinator that lost its disk lists the hits again from the start.
+	seen := map[string]bool{}
+	for err == nil {
+		for _, hit := range page.Hits {
+			if !seen[hit.ID] {
+				seen[hit.ID] = true
+				visit(hit)
+			}
+		}
+		request.After, request.Latest, request.Wait = page.Next, 0, follow
+		switch {
+		case follow:
+			page, err = Retry(ctx, c, api.GetHits, request)
+		case page.More:
+			page, err = api.GetHits.Call(ctx, c, request)
+		default:
+			return nil
+		}
+	}
+	return err
+}

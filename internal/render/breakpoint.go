@@ -1,0 +1,143 @@
+package render
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"lull.example/lull/internal/api"
+)
+
+// Breakpoint reports a breakpoint that was just set.
+func (p *Printer) Breakpoint(b api.Breakpoint) {
+	p.line(strong.of("Breakpoint %d", b.ID), plain.of(" on %s at %s%s: %s.", group(b), location(b), prefixed(" (", terms(b), ")"), armed(b)))
+	p.problems(b)
+}
+
+// Breakpoints writes a table of breakpoints.
+func (p *Printer) Breakpoints(breakpoints []api.Breakpoint) {
+	if len(breakpoints) == 0 {
+		p.Linef("No breakpoints.")
+		return
+	}
+	var rows [][]string
+	for _, b := range breakpoints {
+		members, hits := strconv.Itoa(b.Armed), strconv.Itoa(b.Hits)
+		if b.Pending {
+			members = "pending"
+		}
+		if b.Skipped > 0 {
+			hits += fmt.Sprintf(" (%d skipped)", b.Skipped)
+		}
+		rows = append(rows, []string{strconv.Itoa(b.ID), group(b), location(b), members, hits, b.Owner, until(b.Expires), terms(b)})
+	}
+	p.Table([]string{"ID", "GROUP", "LOCATION", "ARMED", "HITS", "OWNER", "EXPIRES IN", ""}, rows)
+	for _, b := range breakpoints {
+		p.problems(b)
+	}
+}
+
+// Cleared reports breakpoints that were removed.
+func (p *Printer) Cleared(breakpoints []api.Breakpoint) {
+	if len(breakpoints) == 0 {
+		p.Linef("You have no breakpoints.")
+	}
+	for _, b := range breakpoints {
+		p.Linef("Cleared breakpoint %d on %s at %s.", b.ID, group(b), location(b))
+	}
+}
+
+func (p *Printer) problems(b api.Breakpoint) {
+	for _, problem := range Problems(b) {
+		p.Warnf("Breakpoint %d: %s", b.ID, problem)
+	}
+}
+
+// Problems lists a breakpoint's warning, and its unarmed members merged by reason.
+func Problems(b api.Breakpoint) []string {
+	var problems, reasons []string
+	members := map[string][]string{}
+	for _, u := range b.Unarmed {
+		if members[u.Reason] == nil {
+			reasons = append(reasons, u.Reason)
+		}
+		members[u.Reason] = append(members[u.Reason], u.Process)
+	}
+	for _, reason := range reasons {
+		problems = append(problems, fmt.Sprintf("not armed in %s: %s", some(members[reason], 5), reason))
+	}
+	if b.Warning != "" {
+		problems = append(problems, b.Warning)
+	}
+	return problems
+}
+
+func group(b api.Breakpoint) string {
+	if b.Group == api.AnyGroup {
+		return "any group"
+	}
+	return b.Group
+}
+
+func location(b api.Breakpoint) string {
+	if b.File == "" {
+		return b.Location
+	}
+	return Position(b.File, b.Line) + prefixed(" in ", Function(b.Function), "")
+}
+
+func armed(b api.Breakpoint) string {
+	if b.Pending {
+		return "pending until a member starts"
+	}
+	return "armed in " + Count(b.Armed, "process")
+}
+
+func terms(b api.Breakpoint) string {
+	var list []string
+	add := func(applies bool, text string) {
+		if applies {
+			list = append(list, text)
+		}
+	}
+	add(b.Condition != "", "if "+b.Condition)
+	add(b.HitCondition != "", "hit count "+b.HitCondition)
+	add(b.Capture, "capture")
+	add(b.Log != "", "log "+strconv.Quote(b.Log))
+	add(b.Mine, "only requests with Lull-Tag: "+b.Owner)
+	return strings.Join(list, ", ")
+}
+
+// prefixed wraps text, unless it is empty.
+func prefixed(before, text, after string) string {
+	if text == "" {
+		return ""
+	}
+	return before + text + after
+}
+
+// Hit writes a hit on one line.
+func (p *Printer) Hit(h api.Hit) {
+	p.line(faint.of("%s  ", h.Time.Local().Format("15:04:05.000")), strong.of("%s", h.ID),
+		plain.of("  %-7s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", h.Process),
+		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), warning.of("%s", prefixed("  (", h.Note, ")")))
+}
+
+// Audit writes entries of the audit log.
+func (p *Printer) Audit(entries []api.AuditEntry) {
+	var rows [][]string
+	for _, e := range entries {
+		rows = append(rows, []string{e.Time.Local().Format("2006-01-02 15:04:05"), e.User, e.Action, e.Detail})
+	}
+	p.Table([]string{"TIME", "USER", "ACTION", "DETAIL"}, rows)
+}
+
+// Hits writes hits, one a line.
+func (p *Printer) Hits(hits []api.Hit) {
+	if len(hits) == 0 {
+		p.Linef("No hits yet.")
+	}
+	for _, hit := range hits {
+		p.Hit(hit)
+	}
+}

@@ -1,0 +1,115 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"lull.example/lull/internal/api"
+)
+
+// listedProcesses is the most processes that the status lists one by one, unasked.
+const listedProcesses = 40
+
+// State says whether the fleet runs, and where it stopped.
+func (p *Printer) State(s api.FleetState) {
+	if s.Notice != "" {
+		p.Warnf("%s", s.Notice)
+	}
+	switch h := s.Hit; {
+	case s.State != api.Paused:
+		p.Linef("The fleet is running.")
+	case h == nil:
+		p.Linef("The fleet is paused.")
+	default:
+		cause := fmt.Sprintf("Breakpoint %d", h.Breakpoint)
+		if h.Kind == api.HitStep {
+			cause = "Stepped"
+		}
+		p.line(append([]span{marked.of("%s", cause), plain.of(": "), strong.of("%s", Function(h.Function)), plain.of(" at %s in ", Position(h.File, h.Line))},
+			where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host})...)...)
+		if s.Queued > 0 && h.Kind != api.HitStep {
+			p.Linef("%s queued in this pause; `continue` shows the next.", Count(s.Queued, "more hit"))
+		}
+	}
+}
+
+// Holds says who keeps the fleet paused.
+func (p *Printer) Holds(holds []api.Hold) {
+	for _, h := range holds {
+		p.line(faint.of("Held by %s for up to %s%s.", h.Owner, until(h.Expires), prefixed(": ", h.Reason, "")))
+	}
+}
+
+// Status describes the fleet. A large fleet is summed up by group, unless all is set.
+func (p *Printer) Status(s api.Status, all bool) {
+	p.State(s.FleetState)
+	p.Holds(s.Holds)
+	p.clock(s.Clock)
+	var hosts, silent []string
+	for _, h := range s.Hosts {
+		hosts = append(hosts, h.Name)
+		if h.Silent {
+			silent = append(silent, h.Name)
+		}
+	}
+	p.Linef("Coordinator: https://%s/", s.Address)
+	p.Linef("%s on %s%s", Count(len(s.Processes), "process"), Count(len(hosts), "host"), prefixed(": ", some(hosts, 8), ""))
+	if len(silent) > 0 {
+		p.Warnf("Silent: %s", some(silent, 8))
+	}
+	if len(s.Processes) == 0 {
+		return
+	}
+	p.line()
+	if all || len(s.Processes) <= listedProcesses {
+		p.processes(s.Processes)
+	} else {
+		p.groups(s.Processes)
+	}
+}
+
+func (p *Printer) clock(c api.Clock) {
+	lag := time.Duration(c.LagSeconds * float64(time.Second)).Round(time.Millisecond)
+	text := fmt.Sprintf("Clock: %s behind real time, at rate %.3g%s", max(0, lag), c.Rate, prefixed(", slowed by host ", c.Brake, ""))
+	if c.CatchingUp {
+		text += ", catching up"
+	}
+	p.Linef("%s", text)
+	if c.StopsOff != "" {
+		p.Warnf("Stops are off: %s", c.StopsOff)
+	}
+}
+
+func (p *Printer) processes(processes []api.Process) {
+	// Shorter names first puts api-2 before api-10.
+	sorted := slices.SortedFunc(slices.Values(processes), func(a, b api.Process) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
+	})
+	var rows [][]string
+	for _, process := range sorted {
+		rows = append(rows, []string{process.Name, process.Group, process.Host, strconv.Itoa(process.PID), process.Note})
+	}
+	p.Table([]string{"PROCESS", "GROUP", "HOST", "PID", ""}, rows)
+}
+
+func (p *Printer) groups(processes []api.Process) {
+	members := map[string][]api.Process{}
+	for _, process := range processes {
+		members[process.Group] = append(members[process.Group], process)
+	}
+	var rows [][]string
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		hosts, note := map[string]bool{}, ""
+		for _, process := range members[name] {
+			hosts[process.Host] = true
+			note = cmp.Or(note, prefixed(process.Name+": ", process.Note, ""))
+		}
+		rows = append(rows, []string{name, strconv.Itoa(len(members[name])), some(slices.Sorted(maps.Keys(hosts)), 4), note})
+	}
+	p.Table([]string{"GROUP", "PROCESSES", "HOSTS", ""}, rows)
+	p.line(faint.of("`status --all` lists every process."))
+}

@@ -1,0 +1,193 @@
+package render
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/api"
+)
+
+// widestFunction limits how far one long name pushes the other frames' files.
+const widestFunction = 44
+
+// StackOptions say how to show a stack.
+type StackOptions struct {
+	Unfold   bool // list library frames one by one
+	Locals   bool // show the variables that frames have
+	Selected int  // the frame to mark; it is never folded
+}
+
+// Stack writes a stack with a heading for each hop. A frame's number is its
+// index, so the numbers hold whether or not frames are folded.
+func (p *Printer) Stack(stack api.Stack, options StackOptions) {
+	frames := stack.Frames
+	if !stack.Live {
+		p.line(faint.of("A recording: only the variables that were recorded can be read."))
+	}
+	folded := func(i int) bool {
+		return !options.Unfold && i != 0 && i != options.Selected && frames[i].Library && frames[i].Gap == ""
+	}
+	column := 0
+	for i, f := range frames {
+		if n := width(Function(f.Function)); !folded(i) && n <= widestFunction {
+			column = max(column, n)
+		}
+	}
+	for i := 0; i < len(frames); {
+		f, next := frames[i], i+1
+		p.boundary(frames, i)
+		switch {
+		case f.Gap != "":
+			p.line(number(i, options.Selected), warning.of("%s", Gap(f)))
+		case folded(i):
+			for next < len(frames) && folded(next) && sameGoroutine(f, frames[next]) {
+				next++
+			}
+			p.line(faint.of("    …  %s (%s)", Count(next-i, "library frame"), some(packages(frames[i:next]), 3)))
+		default:
+			look := strong
+			if f.Library {
+				look = plain
+			}
+			p.line(number(i, options.Selected), look.of("%-*s", column, Function(f.Function)), faint.of("  %s", Position(f.File, f.Line)))
+			if options.Locals {
+				p.variables("         ", f.Locals)
+			}
+		}
+		i = next
+	}
+}
+
+// SameHop reports whether two neighbouring frames serve the same call.
+func SameHop(a, b api.Frame) bool {
+	return a.Hop == b.Hop && a.Process == b.Process && a.Gap == "" && b.Gap == ""
+}
+
+func sameGoroutine(a, b api.Frame) bool {
+	return SameHop(a, b) && a.Place.Goroutine == b.Place.Goroutine
+}
+
+// boundary writes what lies between frame i and the one before it.
+func (p *Printer) boundary(frames []api.Frame, i int) {
+	f := frames[i]
+	switch {
+	case i == 0:
+		p.line(where(f)...)
+	case sameGoroutine(frames[i-1], f):
+	case SameHop(frames[i-1], f):
+		p.line(faint.of("    ↑  on behalf of goroutine %d", f.Place.Goroutine))
+	case f.Gap != "":
+		p.line()
+	default:
+		p.line()
+		p.line(append([]span{faint.of("called by ")}, where(f)...)...)
+	}
+}
+
+func where(f api.Frame) []span {
+	return []span{service.of("%s", f.Process), plain.of(" (%s on %s)", f.Group, f.Host)}
+}
+
+func number(i, selected int) span {
+	if i == selected {
+		return marked.of("> %3d  ", i)
+	}
+	return plain.of("  %3d  ", i)
+}
+
+// packages lists the packages of frames, each once.
+func packages(frames []api.Frame) []string {
+	var names []string
+	for _, f := range frames {
+		if name, _, _ := strings.Cut(Function(f.Function), "."); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Frame writes one line that says where a frame is.
+func (p *Printer) Frame(i int, f api.Frame) {
+	if f.Gap != "" {
+		p.line(plain.of("Frame %d: ", i), warning.of("%s", Gap(f)))
+		return
+	}
+	p.line(append([]span{plain.of("Frame %d: ", i), strong.of("%s", Function(f.Function)), plain.of(" at %s in ", Position(f.File, f.Line))}, where(f)...)...)
+}
+
+// Tree writes the calls of one request, each as its innermost frame of the service's own code.
+func (p *Printer) Tree(root api.Call) { p.call(root, "", "") }
+
+func (p *Printer) call(c api.Call, branch, indent string) {
+	spans := []span{faint.of("%s", branch)}
+	if len(c.Frames) > 0 {
+		f := c.Frames[max(0, slices.IndexFunc(c.Frames, func(f api.Frame) bool { return !f.Library && f.Gap == "" }))]
+		if f.Gap != "" {
+			spans = append(spans, warning.of("%s", Gap(f)))
+		} else {
+			spans = append(append(spans, where(f)...), strong.of("  %s", Function(f.Function)), faint.of("  %s", Position(f.File, f.Line)))
+		}
+		if c.OnPath && !slices.ContainsFunc(c.Calls, func(c api.Call) bool { return c.OnPath }) {
+			spans = append(spans, marked.of("  ← here"))
+		} else if !c.OnPath && f.Gap == "" {
+			spans = append(spans, faint.of("  goroutine %d", f.Place.Goroutine))
+		}
+	}
+	p.line(spans...)
+	for i, callee := range c.Calls {
+		if i == len(c.Calls)-1 {
+			p.call(callee, indent+"└─ ", indent+"   ")
+		} else {
+			p.call(callee, indent+"├─ ", indent+"│  ")
+		}
+	}
+}
+
+// Goroutines writes merged stacks. Unless told to unfold, it keeps of the
+// library frames only the one that the service's code called.
+func (p *Printer) Goroutines(list api.GoroutineList, unfold bool) {
+	for _, stack := range list.Stacks {
+		var members []string
+		for _, m := range stack.Members {
+			members = append(members, fmt.Sprintf("%s [%s]", m.Process, some(strings.Fields(strings.Trim(fmt.Sprint(m.IDs), "[]")), 5)))
+		}
+		p.line(strong.of("%s, %s", Count(stack.Count, "goroutine"), stack.State), plain.of(": %s", some(members, 4)))
+		for i, f := range stack.Frames {
+			if unfold || telling(stack.Frames, i) {
+				p.line(plain.of("    %s", Function(f.Function)), faint.of("  %s", Position(f.File, f.Line)))
+			}
+		}
+	}
+	for _, problem := range list.Errors {
+		p.Warnf("Not read: %s", problem)
+	}
+}
+
+// telling reports whether frame i helps to recognise a goroutine: it is the
+// service's own, or called by such a frame, or the function that the goroutine began with.
+func telling(frames []api.Frame, i int) bool {
+	if !frames[i].Library {
+		return true
+	}
+	if i+1 == len(frames) {
+		return frames[i].Function != "runtime.goexit"
+	}
+	return !frames[i+1].Library || frames[i+1].Function == "runtime.goexit"
+}
+
+// Source writes the lines within radius of the centre, and marks the current one.
+func (p *Printer) Source(text string, centre, current, radius int) {
+	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
+	if current > len(lines) {
+		p.Warnf("The file has only %s; is it the one that was built?", Count(len(lines), "line"))
+	}
+	for n := max(1, centre-radius); n <= min(len(lines), centre+radius); n++ {
+		code := strings.ReplaceAll(strings.TrimSuffix(lines[n-1], "\r"), "\t", "    ")
+		if n == current {
+			p.line(marked.of("=> %4d  ", n), strong.of("%s", code))
+		} else {
+			p.line(faint.of("   %4d  ", n), plain.of("%s", code))
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package render
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"lull.example/lull/internal/api"
+)
+
+// Escape replaces whatever could steer a terminal with Go escapes: control
+// characters other than tab, direction overrides, and bytes that are not UTF-8.
+func Escape(text string) string {
+	if !strings.ContainsFunc(text, steers) && utf8.ValidString(text) {
+		return text
+	}
+	var b strings.Builder
+	for text != "" {
+		r, size := utf8.DecodeRuneInString(text)
+		if steers(r) || r == utf8.RuneError && size == 1 {
+			b.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))
+		} else {
+			b.WriteString(text[:size])
+		}
+		text = text[size:]
+	}
+	return b.String()
+}
+
+func steers(r rune) bool {
+	return r != '\t' && unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.Is(unicode.Bidi_Control, r)
+}
+
+// Function drops the import path from a function's name, leaving its package.
+func Function(name string) string {
+	path := name
+	if end := strings.IndexAny(name, "(["); end >= 0 {
+		path = name[:end]
+	}
+	return name[strings.LastIndexByte(path, '/')+1:]
+}
+
+// Position names a line by its file and the folder around that.
+func Position(file string, line int) string {
+	parts := strings.Split(file, "/")
+	return fmt.Sprintf("%s:%d", strings.Join(parts[max(0, len(parts)-2):], "/"), line)
+}
+
+// Count writes a number with its noun.
+func Count(n int, noun string) string {
+	switch {
+	case n == 1:
+	case strings.HasSuffix(noun, "s"):
+		noun += "es"
+	default:
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}
+
+// Gap explains a gap frame in words that stand alone.
+func Gap(f api.Frame) string {
+	caller := "the caller"
+	if f.Process != "" {
+		caller += " " + f.Process
+	}
+	switch f.Gap {
+	case api.GapCrashed:
+		return fmt.Sprintf("crashed: %s is gone, and its frames with it", caller)
+	case api.GapReturned:
+		return fmt.Sprintf("returned: %s no longer waits for this call", caller)
+	case api.GapUnreachable:
+		return fmt.Sprintf("unreachable: the host of %s did not answer", caller)
+	case api.GapUntraced:
+		return "untraced: the call came from outside the fleet, or from a program not built with `lull build`"
+	}
+	return string(f.Gap)
+}
+
+// until says how long it is until t.
+func until(t time.Time) string {
+	left := max(0, time.Until(t))
+	if left >= 10*time.Minute {
+		return strings.TrimSuffix(left.Round(time.Minute).String(), "0s")
+	}
+	return left.Round(time.Second).String()
+}
+
+// some joins the first few names, and counts the rest.
+func some(names []string, limit int) string {
+	if len(names) <= limit {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:limit], ", "), len(names)-limit)
+}

@@ -1,0 +1,147 @@
+package up
+
+import (
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
+)
+
+const pollPeriod = 20 * time.Millisecond
+
+// children starts processes and reaps them, and also every orphan below them.
+// It reaps for the whole process, so nothing else there may start a child.
+// It is safe for concurrent use.
+type children struct {
+	mu      sync.Mutex
+	running map[int]*child
+}
+
+// A child is a process that was started here, in a process group of its own.
+type child struct {
+	pid    int
+	exited chan struct{}
+	status syscall.WaitStatus // set before exited is closed
+}
+
+func adoptChildren() (*children, error) {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return nil, fmt.Errorf("become the parent of orphaned services: %w", err)
+	}
+	c := &children{running: map[int]*child{}}
+	deaths := make(chan os.Signal, 1)
+	signal.Notify(deaths, syscall.SIGCHLD)
+	go func() {
+		for range deaths {
+			c.reap()
+		}
+	}()
+	return c, nil
+}
+
+func (c *children) reap() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for {
+		var status syscall.WaitStatus
+		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
+		if pid <= 0 {
+			return
+		}
+		if child := c.running[pid]; child != nil {
+			delete(c.running, pid)
+			child.status = status
+			close(child.exited)
+		}
+	}
+}
+
+// start runs lull itself with these arguments.
+func (c *children) start(args []string, attributes *syscall.ProcAttr) (*child, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	pid, err := syscall.ForkExec(self, append([]string{self}, args...), attributes)
+	if err != nil {
+		return nil, fmt.Errorf("start %s %s: %w", self, args[0], err)
+	}
+	c.running[pid] = &child{pid: pid, exited: make(chan struct{})}
+	return c.running[pid], nil
+}
+
+// signal signals a child, unless it was reaped and its pid may be another's.
+func (c *children) signal(child *child, s syscall.Signal) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running[child.pid] == child {
+		_ = syscall.Kill(child.pid, s)
+	}
+}
+
+// end sends SIGTERM to the process group of each child and orphan that is not
+// spared, and SIGKILL after grace. It returns when they are gone, or have
+// outlasted SIGKILL by as long again.
+func (c *children) end(grace time.Duration, spared func(pid int) bool) {
+	asked := map[int]bool{}
+	for start := time.Now(); time.Since(start) < 2*grace; time.Sleep(pollPeriod) {
+		left := 0
+		c.mu.Lock() // no pid is reaped, and so none is used again
+		for _, pid := range childPIDs() {
+			group, err := syscall.Getpgid(pid)
+			if err != nil || spared(pid) {
+				continue
+			}
+			left++
+			if time.Since(start) > grace {
+				_ = syscall.Kill(-group, syscall.SIGKILL)
+			} else if !asked[group] {
+				asked[group] = true
+				_ = syscall.Kill(-group, syscall.SIGTERM)
+			}
+		}
+		c.mu.Unlock()
+		if left == 0 {
+			return
+		}
+	}
+}
+
+func childPIDs() []int {
+	entries, _ := os.ReadDir("/proc") // nothing in lull works without it
+	var pids []int
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil {
+			if stat, err := proc.ReadStat(pid); err == nil && stat.Parent == os.Getpid() {
+				pids = append(pids, pid)
+			}
+		}
+	}
+	return pids
+}
+
+func (c *child) gone() bool {
+	select {
+	case <-c.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// outcome says how a child ended.
+func (c *child) outcome() string {
+	if c.status.Signaled() {
+		return "was ended by " + unix.SignalName(c.status.Signal())
+	}
+	return fmt.Sprintf("exited with code %d", c.status.ExitStatus())
+}

@@ -1,0 +1,64 @@
+package up
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/render"
+)
+
+const (
+	// longestLine is where a longer line of output is broken.
+	longestLine = 16 << 10
+	// drainTimeout bounds the wait for output that nobody reads.
+	drainTimeout = 2 * time.Second
+)
+
+// output merges what many processes write, line by line. It is safe for concurrent use.
+type output struct {
+	mu     sync.Mutex
+	copies sync.WaitGroup
+}
+
+func (o *output) linef(w io.Writer, format string, args ...any) {
+	text := render.Escape(fmt.Sprintf(format, args...))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	fmt.Fprintln(w, text)
+}
+
+// pipe returns a file whose lines reach w behind a name. The caller closes it.
+func (o *output) pipe(w io.Writer, name string) (*os.File, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	o.copies.Go(func() {
+		defer reader.Close()
+		for lines := bufio.NewReaderSize(reader, longestLine); ; {
+			line, _, err := lines.ReadLine()
+			if err != nil {
+				return
+			}
+			o.linef(w, "%s | %s", name, line)
+		}
+	})
+	return writer, nil
+}
+
+// drain waits for the last lines of processes that have ended.
+func (o *output) drain() {
+	done := make(chan struct{})
+	go func() {
+		o.copies.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(drainTimeout):
+	}
+}

@@ -1,0 +1,193 @@
+package up
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleetfile"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/rpc"
+)
+
+// grace is how long a process has between SIGTERM and SIGKILL.
+const grace = 5 * time.Second
+
+type supervisor struct {
+	Config
+	children *children
+	output   output
+	admin    *rpc.Client // nil until the coordinator answers, and for a lone host
+
+	mu          sync.Mutex
+	coordinator *child
+	agents      []*child
+}
+
+func supervise(ctx context.Context, config Config, children *children) error {
+	s := &supervisor{Config: config, children: children}
+	// A reader of the output that goes away must not kill the supervisor.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	processes, err := s.load()
+	if err != nil {
+		return err
+	}
+	// The supervisor of a guard that was killed may still be ending its fleet.
+	unlock, err := lock(s.Home, "supervisor.lock", 0)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+
+	running, cancel := context.WithCancel(ctx)
+	defer s.shutDown()
+	defer cancel()
+	if s.Host != nil {
+		err = s.runHost(running, processes)
+	} else {
+		err = s.runFleet(running, processes)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (s *supervisor) sayf(format string, args ...any) {
+	s.output.linef(s.Stderr, "lull: "+format, args...)
+}
+
+// spawn runs lull in a home, with its output going to a file that it closes.
+// If both supervisor and guard are killed, the child gets the signal orphaned.
+func (s *supervisor) spawn(h home.Home, args, env []string, dir string, out *os.File, orphaned syscall.Signal) (*child, error) {
+	defer out.Close()
+	nothing, err := os.Open(os.DevNull)
+	if err != nil {
+		return nil, err
+	}
+	defer nothing.Close()
+	return s.children.start(args, &syscall.ProcAttr{
+		Dir:   dir,
+		Env:   environment(append(slices.Clip(env), home.Variable+"="+string(h))),
+		Files: []uintptr{nothing.Fd(), out.Fd(), out.Fd()},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: orphaned},
+	})
+}
+
+// environment returns this process's environment with some variables set. The last setting wins.
+func environment(settings []string) []string {
+	all := append(os.Environ(), settings...)
+	slices.Reverse(all)
+	seen := map[string]bool{}
+	return slices.DeleteFunc(all, func(setting string) bool {
+		name, _, _ := strings.Cut(setting, "=")
+		overridden := seen[name]
+		seen[name] = true
+		return overridden
+	})
+}
+
+func (s *supervisor) startDaemon(name string, h home.Home, args []string, env ...string) (*child, error) {
+	out, err := s.output.pipe(s.Stderr, name)
+	if err != nil {
+		return nil, err
+	}
+	return s.spawn(h, args, env, "", out, syscall.SIGTERM)
+}
+
+func (s *supervisor) startAgent(h home.Home, host Host) (*child, error) {
+	args := append([]string{"agent", "--name", host.Name}, host.Options...)
+	agent, err := s.startDaemon("agent "+host.Name, h, args, TicketVariable+"="+host.Ticket)
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.agents = append(s.agents, agent)
+	}
+	return agent, err
+}
+
+// await polls until ready, and fails if the daemon that it waits for exits.
+func await(ctx context.Context, daemon *child, name string, ready func() bool) error {
+	for !ready() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-daemon.exited:
+			return fmt.Errorf("%s %s; its reason is above", name, daemon.outcome())
+		case <-time.After(pollPeriod):
+		}
+	}
+	return nil
+}
+
+// shutDown ends the services, then the agents, then the coordinator.
+func (s *supervisor) shutDown() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isCoordinator := func(pid int) bool { return s.coordinator != nil && !s.coordinator.gone() && pid == s.coordinator.pid }
+	isDaemon := func(pid int) bool {
+		return isCoordinator(pid) || slices.ContainsFunc(s.agents, func(agent *child) bool { return !agent.gone() && agent.pid == pid })
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var resuming sync.WaitGroup
+	if s.admin != nil {
+		resuming.Go(func() { s.keepRunning(ctx) })
+	}
+	s.children.end(grace, isDaemon)
+	cancel()
+	resuming.Wait()
+	if s.admin != nil {
+		s.clearBreakpoints()
+	}
+	s.children.end(grace, isCoordinator)
+	s.children.end(grace, func(int) bool { return false })
+	s.output.drain()
+}
+
+// keepRunning ends every pause, since a frozen service cannot act on SIGTERM.
+func (s *supervisor) keepRunning(ctx context.Context) {
+	for cleared := false; ; cleared = true {
+		state, err := api.Wait.Call(ctx, s.admin, api.None{})
+		if err != nil || state.State != api.Paused {
+			return
+		}
+		if !cleared {
+			s.clearBreakpoints()
+		}
+		_, _ = api.Continue.Call(ctx, s.admin, api.ContinueRequest{Force: true}) // SIGKILL follows in any case
+	}
+}
+
+// clearBreakpoints keeps this run's breakpoints from stopping the next one.
+func (s *supervisor) clearBreakpoints() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_, _ = api.Clear.Call(ctx, s.admin, api.ClearRequest{All: true}) // they also expire
+}
+
+// runHost runs one agent and its services.
+func (s *supervisor) runHost(ctx context.Context, processes []fleetfile.Process) error {
+	agent, err := s.startAgent(s.Home, *s.Host)
+	if err != nil {
+		return err
+	}
+	if err := await(ctx, agent, "the agent", func() bool { return listens(s.Home) }); err != nil {
+		return err
+	}
+	if _, err := s.startServices(ctx, processes); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-agent.exited:
+		return fmt.Errorf("the agent %s, so its services were ended", agent.outcome())
+	}
+}
