@@ -13,6 +13,8 @@ const (
 	futexWait       = 0
 	futexWake       = 1
 	futexWaitBitset = 9
+
+	everyone = math.MaxInt32
 )
 
 // Bell returns how often the doorbell has rung. Read it, look for work, then
@@ -34,10 +36,12 @@ func (p *Page) WaitBell(seen uint32, timeout time.Duration) uint32 {
 func (p *Page) Ring() {
 	atomic.AddUint32(&p.mem.bell, 1)
 	if atomic.LoadUint32(&p.mem.listeners) != 0 {
-		futexWakeAll(&p.mem.bell)
+		futexWakeSome(&p.mem.bell, everyone)
 	}
 }
 
-func futexWakeAll(word *uint32) {
-	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWake, math.MaxInt32) // cannot fail on a mapped word
+// futexWakeSome wakes at most n waiters, and returns how many it woke.
+func futexWakeSome(word *uint32, n int) int {
+	woken, _, _ := unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(word)), futexWake, uintptr(n)) // cannot fail on a mapped word
+	return int(woken)
 }

@@ -27,8 +27,8 @@ type Process interface {
 
 // A Stub gives addresses in a process that has the clock stub. They hold in its forks too.
 //
-// Other stubs may CALL the entry points, also from a signal handler. They take
-// no arguments, return in RAX, and destroy only the flags, RAX, RCX, RDX, RSI,
+// Other stubs may CALL the entry points, also from a signal handler. They
+// return in RAX, and destroy only the flags, RAX, RCX, RDX, RSI,
 // RDI and R8 to R11. They need 512 bytes of stack below RSP, in any alignment,
 // and never wait for the clock.
 type Stub struct {
@@ -38,7 +38,13 @@ type Stub struct {
 	HoldUntil uint64 // returns the current curve's HoldUntil
 	Hold      uint64 // as Page.Hold; returns HoldUntil, or 0 if that has passed
 	Ring      uint64 // as Page.Ring
+	// Peek returns the clock whose id is in RDI, or -1 if that is not one of the
+	// fleet's. RDX is its rate, from 0 while it stands to FullRate and beyond.
+	Peek uint64
 }
+
+// FullRate is the rate 1, as Stub.Peek gives it.
+const FullRate = unitRate
 
 // Contains reports whether pc is in the stub. The stub also calls the kernel's
 // vDSO. In either, a Go thread has left its caller's PC and SP in m.vdsoPC and
@@ -58,7 +64,7 @@ type routines struct {
 	data                             *byte
 	clockGettime, gettimeofday, time *byte
 	realTime, holdUntil, hold, ring  *byte
-	end                              *byte
+	look, end                        *byte
 }
 
 // linked is set by the assembly. The linker keeps a file's routines in order,
@@ -113,6 +119,7 @@ func (p *Page) install(proc Process) (Stub, error) {
 	return Stub{
 		Start: start, End: at(linked.end),
 		Real: at(linked.realTime), HoldUntil: at(linked.holdUntil), Hold: at(linked.hold), Ring: at(linked.ring),
+		Peek: at(linked.look),
 	}, proc.SetAuxv(atSysinfoEhdr, base)
 }
 

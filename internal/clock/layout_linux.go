@@ -18,7 +18,7 @@ const (
 	held     = 1 << 0 // the clock stands at the slot's heldAt
 	pending  = 1 << 1 // the writer is about to publish; readers wait, then cancel
 	sleepers = 1 << 2 // a reader may be in the futex
-	hurry    = 1 << 3 // blocked readers poll, in case the writer dies before it wakes them
+	hurry    = 1 << 3 // a wake is due: readers poll while blocked, and wake others once not
 	unsteady = 1 << 4 // no reader has yet seen the curve reach full rate for good
 
 	oneGeneration  = 1 << 11 // the generation's low bit is also the current slot's offset
@@ -36,6 +36,10 @@ const (
 
 	longestSleep = second // so that updates about the far future need wake nobody
 	hurriedSleep = int64(time.Millisecond)
+
+	// wakeBatch is how many sleepers one futex call wakes. The kernel first takes
+	// them all off the queue, so they wait for that caller if it is descheduled.
+	wakeBatch = 8
 
 	// rounding is how far a segment may begin from where the one before it ended.
 	rounding = int64(time.Microsecond)

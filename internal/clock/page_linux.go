@@ -72,7 +72,7 @@ func (p *Page) load() error {
 		// Finish whatever the last writer was doing when it died.
 		atomic.StoreUint32(&p.mem.listeners, 0)
 		atomic.AndUint64(&p.mem.control, ^uint64(pending))
-		p.wakeReaders()
+		p.wakeReaders(false)
 		atomic.AndUint64(&p.mem.control, ^uint64(hurry))
 		return nil
 	}

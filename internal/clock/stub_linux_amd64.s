@@ -233,6 +233,25 @@ done:
 	POPQ BP
 	RET
 
+// look is Stub.Peek.
+TEXT look<>(SB), BARE, $0
+	CMPL DI, $const_clockCount
+	JAE  other
+	MOVL $const_fleetClocks, AX
+	BTL  DI, AX
+	JCC  other
+	PUSHQ BP
+	SAVE
+	MOVL DI, BP
+	CALL peek<>(SB)
+	RESTORE
+	POPQ BP
+	RET
+
+other:
+	MOVQ $-1, AX
+	RET
+
 // ring is Stub.Ring.
 TEXT ring<>(SB), BARE, $0
 	MOVQ PAGE, DI
@@ -252,8 +271,9 @@ done:
 // read returns clock BP in AX once it is moving. At a slow rate it waits for a
 // tick, so that no two reads in a row are equal.
 TEXT read<>(SB), BARE, $0
-	SUBQ $24, SP
+	SUBQ $32, SP
 	MOVQ $-1, 16(SP) // the value first seen
+	MOVB $0, 24(SP)  // the hurry flag, once we have slept
 
 again:
 	CALL  peek<>(SB)
@@ -271,7 +291,19 @@ ticked:
 	JEQ  again
 
 done:
-	ADDQ $24, SP
+	// Help to wake the others: the writer may be descheduled, or dead.
+	TESTB BX, 24(SP)
+	JEQ   return
+	MOVQ  AX, R14
+	MOVQ  PAGE, DI
+	MOVL  $const_futexWake, SI
+	MOVL  $const_wakeBatch, DX
+	MOVL  $SYS_futex, AX
+	SYSCALL
+	MOVQ  R14, AX
+
+return:
+	ADDQ $32, SP
 	RET
 
 fast:
@@ -300,6 +332,7 @@ block:
 	MOVQ SI, BX
 
 sleep:
+	MOVB    $const_hurry, 24(SP)
 	MOVL    $const_longestSleep, AX
 	MOVL    $const_hurriedSleep, DX
 	TESTB   $const_hurry, BX
@@ -429,4 +462,5 @@ DATA ·linked+routines_realTime(SB)/8, $realTime<>(SB)
 DATA ·linked+routines_holdUntil(SB)/8, $holdUntil<>(SB)
 DATA ·linked+routines_hold(SB)/8, $hold<>(SB)
 DATA ·linked+routines_ring(SB)/8, $ring<>(SB)
+DATA ·linked+routines_look(SB)/8, $look<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

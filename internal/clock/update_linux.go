@@ -14,6 +14,8 @@ const (
 	firstPatience = int64(25 * time.Microsecond)
 	mostPatience  = int64(2 * time.Millisecond)
 	mostAttempts  = 1000
+	witnesses     = 2
+	mostBatches   = 4096
 )
 
 // A Planner returns the clock's future, given that it reads fleet at real. The
@@ -85,14 +87,14 @@ func (p *Page) publish(plan Planner, release *Mark) (bool, error) {
 			return false, fmt.Errorf("update the clock: %w", err)
 		case wake && control&hurry == 0:
 			// If we died between publishing and waking, the clock would run
-			// away from the sleepers. So first make them poll.
-			if atomic.CompareAndSwapUint64(word, control, control&^(pending|sleepers)|hurry) {
-				p.wakeReaders()
+			// away from the sleepers. So first make a few of them poll.
+			if atomic.CompareAndSwapUint64(word, control, control&^pending|hurry) {
+				futexWakeSome(p.readerQueue(), witnesses)
 			}
 			continue
 		case p.Real()-real <= patience && atomic.CompareAndSwapUint64(word, control, next):
 			if wake {
-				p.wakeReaders()
+				p.wakeReaders(p.slot(next).movesAt(real, next&held != 0) == real)
 			}
 			return true, nil
 		}
@@ -128,4 +130,17 @@ func nextGeneration(control uint64) uint64 {
 
 func unrecorded(control uint64) int64 { return ^int64(control & generationMask) }
 
-func (p *Page) wakeReaders() { futexWakeAll((*uint32)(unsafe.Pointer(&p.mem.control))) }
+func (p *Page) readerQueue() *uint32 { return (*uint32)(unsafe.Pointer(&p.mem.control)) }
+
+// wakeReaders wakes every sleeper. If the clock is moving, it goes batch by
+// batch, and those who wake share the work.
+func (p *Page) wakeReaders(moving bool) {
+	for i := 0; moving && i < mostBatches; i++ {
+		if futexWakeSome(p.readerQueue(), wakeBatch) < wakeBatch {
+			return
+		}
+		// Readers that have blocked again would keep the queue full.
+		moving = atomic.LoadUint64(&p.mem.control)&sleepers == 0
+	}
+	futexWakeSome(p.readerQueue(), everyone)
+}
