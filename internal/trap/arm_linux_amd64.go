@@ -105,6 +105,9 @@ func (p *Process) prepare(b Breakpoint, triggers map[uint32]uint32) error {
 	}
 	for _, place := range b.Places {
 		site, err := p.siteFor(program, place.PC)
+		if place.Optional && errors.As(err, new(*RefusedError)) {
+			continue
+		}
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func BenchmarkFalseCondition(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/sharers=%d", name, sharers), func(b *testing.B) {
 				pc := x.symbol("main.work").Value
 				for id := range sharers {
-					x.arm(Breakpoint{ID: id, Places: []Place{{pc, condition}}})
+					x.arm(Breakpoint{ID: id, Places: []Place{{PC: pc, Condition: condition}}})
 					defer x.Disarm(id) //nolint:errcheck // the next Arm would fail too
 				}
 				b.ResetTimer()

@@ -74,8 +74,8 @@ func stubAgreesWithEval(x *target) func(*rapid.T) {
 		e := conditions{t, memory}.expr(4)
 		want, err := machine.Eval(e)
 		same := cond.Equal(e, cond.Const(want))
-		x.arm(Breakpoint{ID: 1, Mode: Record, Places: []Place{{pc, same}}})
-		x.arm(Breakpoint{ID: 2, Mode: Record, Places: []Place{{pc, cond.Not(same)}}})
+		x.arm(Breakpoint{ID: 1, Mode: Record, Places: []Place{{PC: pc, Condition: same}}})
+		x.arm(Breakpoint{ID: 2, Mode: Record, Places: []Place{{PC: pc, Condition: cond.Not(same)}}})
 		x.ask(request...)
 		hits := x.fresh()
 		if errors.Is(err, cond.ErrFault) {
@@ -106,10 +106,10 @@ func TestConditionsPastTheLimitsAreRefused(t *testing.T) {
 	for range cond.MaxDepth - 1 {
 		deepest = cond.Add(cond.Const(1), deepest)
 	}
-	x.arm(Breakpoint{Mode: Record, Places: []Place{{pc, cond.Equal(deepest, cond.Const(cond.MaxDepth))}}})
+	x.arm(Breakpoint{Mode: Record, Places: []Place{{PC: pc, Condition: cond.Equal(deepest, cond.Const(cond.MaxDepth))}}})
 	long := cond.Literal(string(make([]byte, cond.MaxBytes)))
 	for _, e := range []*cond.Expr{cond.Add(cond.Const(1), deepest), cond.StringEqual(long, long)} {
-		if err := x.Arm(Breakpoint{Places: []Place{{pc, e}}}); !errors.Is(err, cond.ErrTooComplex) {
+		if err := x.Arm(Breakpoint{Places: []Place{{PC: pc, Condition: e}}}); !errors.Is(err, cond.ErrTooComplex) {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -24,10 +24,10 @@ var signalPath = []string{
 }
 
 // ordinaryRuntime lists the runtime's functions through which a program panics
-// or dies, and the one at which a step enters a server. They run with signals open.
+// or dies, and those at which a step can end. They run with signals open.
 var ordinaryRuntime = []string{
 	"runtime.gopanic", "runtime.fatalpanic", "runtime.throw", "runtime.fatal", "runtime.fatalthrow",
-	token.StepFunction,
+	"runtime.goexit", "runtime.main", token.StepFunction,
 }
 
 // unsafeToTrap says why a function may have no trap, or returns "".

@@ -79,6 +79,8 @@ type Place struct {
 	PC uint64
 	// Condition, if not nil, must be true for a hit. A fault makes it false.
 	Condition *cond.Expr
+	// Optional places are left out if they are refused.
+	Optional bool
 }
 
 const (
