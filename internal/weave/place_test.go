@@ -1,0 +1,107 @@
+package weave
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const sample = `package p
+
+type T struct {
+	a int // a comment
+}
+
+func (self *T) Run(first, second int) (n int, ok bool) {
+	func() int { work(); return 0 }()
+	if first > 0 {
+		return 1, false
+	}
+	v := work(
+		second,
+	)
+done:
+	return v, ok
+}
+
+func twice(_ int) { work(); work() }
+`
+
+func TestHooksFindTheirPlaces(t *testing.T) {
+	for _, c := range []struct {
+		hook hook
+		want []string
+	}{
+		{hook{"T", lastField, "b int"}, []string{"a int; b int // a comment"}},
+		{hook{"T.Run", entry, "h($recv, $1, $result)"}, []string{"ok bool) { h(self, second, n);\n"}},
+		{hook{"T.*", before("work"), "h()"}, []string{"\th(); v := work("}},
+		{hook{"T.Run", after("work"), "h($lhs)"}, []string{"\t); h(v)\n"}},
+		{hook{"T.Run", returns, "h($first, $last)"}, []string{"h(1, false); return 1", "h(v, ok); return v", "work(); return 0"}},
+	} {
+		s := parseSource("/src/p.go", []byte(sample))
+		if err := c.hook.place([]*source{s}); err != nil {
+			t.Fatalf("%s: %v", c.hook.code, err)
+		}
+		got, ok := strings.CutPrefix(string(s.woven()), "//line /src/p.go:1:1\n")
+		if !ok || strings.Count(got, "\n") != strings.Count(sample, "\n") {
+			t.Errorf("%s moved lines:\n%s", c.hook.code, got)
+		}
+		for _, want := range c.want {
+			if !strings.Contains(got, want) {
+				t.Errorf("no %q in:\n%s", want, got)
+			}
+		}
+	}
+}
+
+func TestHookWithNoSinglePlaceFails(t *testing.T) {
+	for _, h := range []hook{
+		{"T.Gone", entry, "h()"},
+		{"T.Run", lastField, "b int"},
+		{"T.Run", before("rest"), "h()"},
+		{"twice", before("work"), "h()"},
+		{"twice", entry, "h($0)"},
+	} {
+		if err := h.place([]*source{parseSource("p.go", []byte(sample))}); err == nil || !strings.Contains(err.Error(), h.in) {
+			t.Errorf("%s in %s: %v", h.code, h.in, err)
+		}
+	}
+}
+
+func TestUnknownLibraryVersionFailsTheBuild(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "call.go")
+	if err := os.WriteFile(file, []byte("package grpc\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err := Toolexec([]string{"compile", "-p", "google.golang.org/grpc", file})
+	for _, want := range []string{"google.golang.org/grpc", "Server.handleStream", "a newer lull"} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("no %q in: %v", want, err)
+		}
+	}
+}
+
+func TestBuildFlags(t *testing.T) {
+	usual := goEnv{GOVERSION: "go1.26.8", GOARCH: "amd64"}
+	got, err := buildFlags("/my bin/lull", usual, []string{"-o", "x", "--debug-main", "."})
+	if want := []string{"-toolexec='/my bin/lull' toolexec", "-gcflags=-N -l", "-gcflags=work=-N -l", "-o", "x", "."}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q, %v; want %q", got, err, want)
+	}
+	for _, c := range []struct {
+		env        goEnv
+		args, want string
+	}{
+		{usual, "-toolexec=x", "-toolexec"},
+		{goEnv{"go1.27rc1", "amd64", "--toolexec=x"}, "", "GOFLAGS"},
+		{usual, "-compiler gccgo", "-compiler"},
+		{usual, "--debug-main -gcflags=all=-m", "-N -l"},
+		{goEnv{"go1.24.3", "amd64", ""}, "", "newer Go"},
+		{goEnv{"go1.26.0", "386", ""}, "", "GOARCH=amd64"},
+	} {
+		if _, err := buildFlags("lull", c.env, strings.Fields(c.args)); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%+v %s: %v", c.env, c.args, err)
+		}
+	}
+}
