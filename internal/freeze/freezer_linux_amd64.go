@@ -46,7 +46,8 @@ func newFreezer(tracers int) *Freezer {
 }
 
 // Freeze returns once no thread of the processes can run another instruction. It
-// ignores those that have exited or are already frozen. If some cannot be traced,
+// ignores those that have exited or are already frozen, and does not wait for
+// one that the caller holds at an exec stop. If some cannot be traced,
 // or have not stopped when ctx ends, it returns an *Error. The rest are frozen
 // all the same, and the slow ones stop when they can.
 func (f *Freezer) Freeze(ctx context.Context, pids ...int) error {
@@ -112,7 +113,7 @@ func (f *Freezer) tracerOf(pid int) *tracer {
 const (
 	// eagerInterval applies while a caller waits.
 	eagerInterval = 50 * time.Microsecond
-	// slowInterval applies while some thread is late.
+	// slowInterval applies, and then grows, while some thread is late.
 	slowInterval = time.Millisecond
 	// idleInterval bounds how late a parent learns that a frozen child was killed.
 	idleInterval = 20 * time.Millisecond

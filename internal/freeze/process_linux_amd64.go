@@ -2,9 +2,7 @@ package freeze
 
 import (
 	"errors"
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,14 +22,17 @@ const (
 
 // A process is one that is frozen, or on its way in or out.
 type process struct {
-	pid      int
-	threads  []thread // those that we trace
-	since    time.Time
-	still    bool // no thread can run an instruction
-	frozen   bool // and each is in a ptrace stop
-	thawing  bool // threads are let go as soon as they can be
-	refusals int
-	err      error // why it could not be frozen
+	pid     int
+	threads []thread // those that we trace
+	since   time.Time
+	still   bool // no thread can run an instruction
+	frozen  bool // and each is in a ptrace stop
+	thawing bool // threads are let go as soon as they can be
+	// launching means that another thread of ours has it at an exec stop, and
+	// keeps it there during a pause. We take over if that lets go.
+	launching bool
+	refusals  int
+	err       error // why it could not be frozen
 }
 
 type thread struct {
@@ -49,9 +50,10 @@ func (p *process) begin() {
 	}
 }
 
-// seize interrupts the threads that are not yet ours. It returns how many of the
-// process's threads have ended but stay listed: a main thread that left early.
-func (p *process) seize() (zombies int) {
+// seize interrupts the threads that are not yet ours. It returns how many cannot
+// be, but will not run either: a main thread that left early, or one in a launch.
+func (p *process) seize() (excused int) {
+	p.launching = false
 	tids, err := proc.Threads(p.pid)
 	if err != nil {
 		p.giveUp(err)
@@ -72,20 +74,19 @@ func (p *process) seize() (zombies int) {
 			p.threads = append(p.threads, thread{tid: tid})
 		case errors.Is(err, unix.EPERM):
 			if p.refused(tid) {
-				zombies++
+				excused++
 			}
 		}
 		if p.thawing {
 			break
 		}
 	}
-	return zombies
+	return excused
 }
 
 // refused handles a thread that the kernel would not let us trace, and reports
-// whether it is a main thread that has ended.
+// whether we can do without it.
 func (p *process) refused(tid int) bool {
-	tracer := proc.Tracer(tid)
 	stat, err := proc.ReadStat(tid)
 	switch {
 	case err != nil:
@@ -95,9 +96,10 @@ func (p *process) refused(tid int) bool {
 		}
 		return true
 	case stat.Zombie():
-	case tracer != 0 && unix.Access(proc.Path(os.Getpid(), "task/"+strconv.Itoa(tracer)), unix.F_OK) == nil:
-		// Another thread of ours is launching it, and will let go.
-	case tracer != 0 || p.refusals >= maxRefusals:
+	case proc.TracedByCaller(tid):
+		p.launching = true
+		return true
+	case p.refusals >= maxRefusals:
 		p.giveUp(proc.WhyUntraceable(tid))
 	default:
 		p.refusals++
@@ -145,13 +147,14 @@ func (p *process) settle() {
 	// have them all.
 	held := len(p.threads)
 	if count, err := proc.ThreadCount(p.pid); err != nil || count != held || held == 0 {
-		zombies := p.seize()
-		if p.thawing || len(p.threads) > held || held == 0 || count != held+zombies {
+		excused := p.seize()
+		if p.thawing || len(p.threads) > held || count != held+excused {
 			return
 		}
 	}
 	if !p.checkKilled() {
-		p.still, p.frozen = true, len(late) == 0
+		p.refusals = 0
+		p.still, p.frozen = true, len(late) == 0 && !p.launching
 	}
 }
 

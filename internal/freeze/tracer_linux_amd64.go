@@ -54,7 +54,7 @@ func (t *tracer) run() {
 			_ = unix.Nanosleep(&pause, nil)
 			wake = time.After(0)
 		case late:
-			wake = time.After(slowInterval)
+			wake = time.After(min(slowInterval+time.Since(eagerUntil)/16, idleInterval))
 		case len(t.processes) > 0 || t.closed:
 			wake = time.After(idleInterval)
 		}
@@ -103,7 +103,7 @@ func (w *waiter) answer() bool {
 		return false
 	}
 	for _, p := range w.pending {
-		w.causes[p.pid] = fmt.Errorf("it is starting, or starved of CPU: %w", w.ctx.Err())
+		w.causes[p.pid] = fmt.Errorf("it is starved of CPU: %w", w.ctx.Err())
 	}
 	close(w.done)
 	return true

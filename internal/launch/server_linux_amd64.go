@@ -12,11 +12,12 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/family"
 	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/tracee"
 )
@@ -28,6 +29,11 @@ type Process struct {
 	// Executable is a path by which the agent can open the command before it
 	// runs, to load its symbols early. It is a hint: the command may be a script.
 	Executable string
+	// Inherited means that a member ran this program with a plain exec. It was
+	// not admitted, and has the Request of Root, which `lull run` started.
+	Inherited bool
+	Root      proc.ID
+	Kind      family.Kind // set from Prepare on, if the Server has a Gate
 }
 
 // Hooks is the agent's part in a launch. For one launch the methods are called in
@@ -54,12 +60,20 @@ type Server struct {
 	// Users may start services, besides root and the agent's own user. A
 	// service can stop the whole fleet, so list only trusted ones.
 	Users []int
+	// Gate, if set, keeps every descendant of a service in the fleet: the hooks
+	// but Admit are called again for each program that one of them execs.
+	Gate *family.Gate
+
+	launching sync.Map // IDs of the threads that are traced on behalf of Exec
 }
 
 // Serve handles launches until ctx ends, and closes l. Those that are waiting to
 // be admitted then wait for the next agent.
 func (s *Server) Serve(ctx context.Context, l *net.UnixListener) error {
 	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	if s.Gate != nil {
+		go s.Gate.Serve(ctx, func(k *family.Knock) { s.answer(ctx, k) })
+	}
 	for {
 		conn, err := l.AcceptUnix()
 		switch {
@@ -118,22 +132,9 @@ func (s *Server) readHello(conn *net.UnixConn) (p Process, tid int, err error) {
 	if p.ID, err = proc.Identify(int(peer.Pid)); err != nil {
 		return p, 0, err
 	}
-	tid, err = findThread(p.ID.Pid, h.Thread)
+	p.Root = p.ID
+	tid, err = proc.FindThread(p.ID.Pid, h.Thread)
 	return p, tid, err
-}
-
-// findThread translates a thread's ID from its own PID namespace to the agent's.
-func findThread(pid, inner int) (int, error) {
-	tids, err := proc.Threads(pid)
-	if err != nil {
-		return 0, err
-	}
-	for _, tid := range tids {
-		if ids, err := proc.Status(tid, "NSpid"); err == nil && ids[len(ids)-1] == strconv.Itoa(inner) {
-			return tid, nil
-		}
-	}
-	return 0, fmt.Errorf("process %d has no thread %d", pid, inner)
 }
 
 // admit waits for the agent's consent, or returns io.EOF if the client leaves.
@@ -155,20 +156,38 @@ func (s *Server) admit(ctx context.Context, conn net.Conn, p Process) error {
 func (s *Server) start(ctx context.Context, p Process, tid int, proceed func()) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	s.launching.Store(tid, nil)
 	t, err := tracee.Follow(tid, proceed)
+	s.launching.Delete(tid)
 	if errors.Is(err, unix.EPERM) {
 		return fmt.Errorf("the agent may not trace this process: %w", proc.WhyUntraceable(tid))
 	} else if err != nil {
 		return err
 	}
-	// Yama's consent went with the old main thread. Later agents need it too.
+	if s.Gate != nil {
+		if p.Kind, err = s.Gate.KindOf(p.ID.Pid); err == nil {
+			err = s.Gate.Enrol(t, family.Family{Group: p.Group, Name: p.Name, Root: p.Root})
+		}
+		if err != nil {
+			return abort(t, p, err)
+		}
+	}
+	return s.finish(ctx, p, t)
+}
+
+// finish puts the stubs into a process at its exec stop, and lets it run.
+func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) error {
+	// Yama's consent ends with the old main thread, and later agents need it.
 	_, _ = t.Syscall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY)
-	if err = s.Hooks.Prepare(ctx, p, t); err == nil {
+	err := s.Hooks.Prepare(ctx, p, t)
+	if err == nil && s.Gate != nil {
+		err = s.Gate.Hook(t)
+	}
+	if err == nil {
 		err = t.Commit()
 	}
 	if err != nil {
-		t.Abort(fmt.Sprintf("lull: cannot start this member of %s: %v\n", p.Group, err), exitFailed)
-		return err
+		return abort(t, p, err)
 	}
 	s.Hooks.Release(ctx, p)
 	if err := t.Detach(); err != nil {
@@ -176,4 +195,9 @@ func (s *Server) start(ctx context.Context, p Process, tid int, proceed func()) 
 	}
 	s.Hooks.Started(p)
 	return nil
+}
+
+func abort(t *tracee.Tracee, p Process, err error) error {
+	t.Abort(fmt.Sprintf("lull: cannot start this member of %s: %v\n", p.Group, err), exitFailed)
+	return err
 }

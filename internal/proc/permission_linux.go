@@ -18,6 +18,12 @@ func Tracer(tid int) int {
 	return tracer
 }
 
+// TracedByCaller reports whether some thread of this process traces a thread.
+func TracedByCaller(tid int) bool {
+	_, err := os.Stat(Path(os.Getpid(), "task/"+strconv.Itoa(Tracer(tid))))
+	return err == nil
+}
+
 // YamaScope returns kernel.yama.ptrace_scope, or 0 on a kernel without Yama.
 func YamaScope() int {
 	text, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -81,6 +82,35 @@ func Status(tid int, key string) ([]string, error) {
 	}
 	return nil, fmt.Errorf("the status of process %d has no %s", tid, key)
 }
+
+// InnerID returns a thread's ID in its own PID namespace, or 0 if it has ended.
+func InnerID(tid int) int {
+	ids, err := Status(tid, "NSpid")
+	if err != nil {
+		return 0
+	}
+	inner, _ := strconv.Atoi(ids[len(ids)-1])
+	return inner
+}
+
+// FindThread translates the ID of a process's thread from the process's PID
+// namespace to the caller's.
+func FindThread(pid, inner int) (int, error) {
+	tids, err := Threads(pid)
+	if err != nil {
+		return 0, err
+	}
+	if slices.Contains(tids, inner) && InnerID(inner) == inner {
+		return inner, nil
+	}
+	if i := slices.IndexFunc(tids, func(tid int) bool { return InnerID(tid) == inner }); i >= 0 {
+		return tids[i], nil
+	}
+	return 0, fmt.Errorf("process %d has no thread %d", pid, inner)
+}
+
+// All lists the processes that the caller can see.
+func All() ([]int, error) { return numbered("/proc") }
 
 // Threads lists the threads of a process, the main one first.
 func Threads(pid int) ([]int, error) { return numbered(Path(pid, "task")) }

@@ -86,6 +86,9 @@ func (t *Tracee) findGadget() error {
 // as if at its exec stop. With the address of AT_ENTRY, that is once the dynamic
 // loader has mapped the libraries and run their constructors.
 func (t *Tracee) RunTo(addr uint64) error {
+	if t.regs.Rip == addr {
+		return nil
+	}
 	const int3 = 0xcc
 	var original [1]byte
 	if _, err := t.ReadAt(original[:], int64(addr)); err != nil {

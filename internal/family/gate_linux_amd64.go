@@ -1,0 +1,143 @@
+package family
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
+)
+
+const (
+	futexWait = 0
+	futexWake = 1
+	// beatInterval is well under a hook's patience.
+	beatInterval = time.Second
+)
+
+// A Gate is where a host's members announce an exec: a file that they and the
+// agent map. It outlives the agent. Its methods are safe for concurrent use.
+type Gate struct {
+	file *os.File
+	page *shared
+	name string // of the file, as /proc shows it
+	// hookForks is set where a fork must consent to being traced.
+	hookForks bool
+	sites     siteCache
+	owned     [slotCount]atomic.Bool // a Knock stands for the slot
+}
+
+// Open adopts or creates the gate at path, which should be on a tmpfs. It stays
+// mapped for the life of the process.
+func Open(path string) (*Gate, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	g := &Gate{file: file, hookForks: proc.YamaScope() > 0}
+	var page []byte
+	if g.name, err = os.Readlink(proc.Path(os.Getpid(), "fd/"+strconv.Itoa(int(file.Fd())))); err == nil {
+		err = file.Truncate(pageSize)
+	}
+	if err == nil {
+		page, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), file.Close())
+	}
+	g.page = (*shared)(unsafe.Pointer(&page[0]))
+	g.page.absent.Store(0)
+	return g, nil
+}
+
+// Shut tells members that no agent is coming, so that their execs do not wait
+// for one. Open undoes it.
+func (g *Gate) Shut() {
+	g.page.absent.Store(shut)
+	for i := range g.page.slots {
+		if g.page.slots[i].Load() != 0 {
+			futex(unsafe.Pointer(&g.page.slots[i]), futexWake, math.MaxInt32, nil)
+		}
+	}
+}
+
+// A Knock is a thread that waits to exec. It belongs to one goroutine.
+type Knock struct {
+	gate     *Gate
+	slot     int
+	ids      uint64
+	answered bool
+}
+
+// Answer lets the thread go on. Calls after the first do nothing.
+func (k *Knock) Answer() {
+	if k.answered {
+		return
+	}
+	k.answered = true
+	slot := &k.gate.page.slots[k.slot]
+	slot.CompareAndSwap(k.ids, 0)
+	futex(unsafe.Pointer(slot), futexWake, math.MaxInt32, nil)
+	k.gate.owned[k.slot].Store(false)
+	if slot.Load() != 0 { // filled again, perhaps while Serve passed it over
+		k.gate.ring()
+	}
+}
+
+// Answered reports whether Answer has been called.
+func (k *Knock) Answered() bool { return k.answered }
+
+// IsAt reports whether a stopped thread is the one that knocked.
+func (k *Knock) IsAt(regs *unix.PtraceRegs) bool {
+	slot := gateAddress + unsafe.Offsetof(shared{}.slots) + uintptr(k.slot)*unsafe.Sizeof(k.ids)
+	return regs.Rip-hookAddress < pageSize && regs.R9 == k.ids && regs.R8 == uint64(slot)
+}
+
+// Serve calls handle in a new goroutine for each knock, those that came while
+// there was no agent included, until ctx ends. handle must see that it is answered.
+func (g *Gate) Serve(ctx context.Context, handle func(*Knock)) {
+	defer context.AfterFunc(ctx, g.ring)()
+	timeout := unix.NsecToTimespec(int64(beatInterval))
+	for {
+		bell := g.page.bell.Load()
+		if ctx.Err() != nil {
+			return
+		}
+		g.page.beat.Add(1)
+		g.page.absent.CompareAndSwap(gaveUp, 0)
+		for i := range g.page.slots {
+			g.notice(i, handle)
+		}
+		futex(unsafe.Pointer(&g.page.bell), futexWait, bell, &timeout)
+	}
+}
+
+// notice reads the slot only once no earlier knock owns it, or it might see that
+// one's IDs just before Answer clears them.
+func (g *Gate) notice(slot int, handle func(*Knock)) {
+	if g.owned[slot].Load() {
+		return
+	}
+	if ids := g.page.slots[slot].Load(); ids > reserved {
+		g.owned[slot].Store(true)
+		go handle(&Knock{gate: g, slot: slot, ids: ids})
+	}
+}
+
+func (g *Gate) ring() {
+	g.page.bell.Add(1)
+	futex(unsafe.Pointer(&g.page.bell), futexWake, math.MaxInt32, nil)
+}
+
+// futex ignores errors: every caller checks its condition again.
+func futex(word unsafe.Pointer, op int, value uint32, timeout *unix.Timespec) {
+	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(word), uintptr(op), uintptr(value), uintptr(unsafe.Pointer(timeout)), 0, 0)
+}

@@ -1,0 +1,144 @@
+// The exec hook. It never runs where it is linked: it is copied into each member.
+// Both routines keep every register and the flags, and write only to the stack,
+// so they are safe in a vfork child and in Go code that must not grow its stack.
+
+#include "go_asm.h"
+#include "textflag.h"
+
+#define BARE NOSPLIT|NOFRAME
+
+#define SYS_rt_sigprocmask 14
+#define SYS_getpid         39
+#define SYS_prctl          157
+#define SYS_gettid         186
+#define SYS_futex          202
+
+#define SIG_SETMASK    2
+#define FUTEX_WAIT     0
+#define FUTEX_WAKE     1
+#define PR_SET_PTRACER 0x59616d61
+
+#define SETMASK \
+	MOVL $SIG_SETMASK, DI;        \
+	MOVL $8, R10;                 \
+	MOVL $SYS_rt_sigprocmask, AX; \
+	SYSCALL
+
+// knock returns once the agent traces this thread, or has proved to be absent.
+//	BX  the gate    R8  our slot, or 0    R9  pid<<32 | tid
+//	0(SP) a nap    16(SP) the old signal mask    24(SP) last beat    28(SP) naps left
+TEXT knock<>(SB), BARE, $0
+	PUSHFQ
+	PUSHQ AX; PUSHQ BX; PUSHQ CX; PUSHQ DX; PUSHQ SI; PUSHQ DI
+	PUSHQ R8; PUSHQ R9; PUSHQ R10; PUSHQ R11
+	SUBQ  $32, SP
+	MOVL  $const_gateAddress, BX
+	XORL  R8, R8
+
+	// With no handler running, a thread that holds a slot is always found here.
+	MOVQ $-1, (SP)
+	MOVQ SP, SI
+	LEAQ 16(SP), DX
+	SETMASK
+	CALL consent<>(SB)
+
+	MOVL $SYS_getpid, AX
+	SYSCALL
+	MOVQ AX, R9
+	SHLQ $32, R9
+	MOVL $SYS_gettid, AX
+	SYSCALL
+	ORQ  AX, R9
+	MOVQ $0, (SP)
+	MOVQ $const_napNanoseconds, 8(SP)
+
+hope:
+	MOVL shared_beat(BX), AX
+	MOVL AX, 24(SP)
+	MOVL $const_patientNaps, 28(SP)
+
+again:
+	CMPL  shared_absent(BX), $0
+	JNE   leave
+	TESTQ R8, R8
+	JNE   wait
+	LEAQ  shared_slots(BX), SI
+	MOVL  $const_slotCount, CX
+	MOVL  $const_reserved, DX
+
+claim:
+	XORL AX, AX
+	LOCK
+	CMPXCHGQ DX, (SI)
+	JEQ  ring
+	ADDQ $8, SI
+	DECL CX
+	JNE  claim
+	LEAQ shared_absent(BX), DI // every slot is taken
+	XORL DX, DX
+	JMP  nap
+
+ring:
+	MOVQ SI, R8 // first, for the agent checks it
+	MOVQ R9, (R8)
+	LOCK
+	INCL shared_bell(BX)
+	LEAQ shared_bell(BX), DI
+	MOVL $FUTEX_WAKE, SI
+	MOVL $1, DX
+	MOVL $SYS_futex, AX
+	SYSCALL
+
+wait:
+	CMPQ (R8), R9
+	JNE  done
+	MOVQ R8, DI
+	MOVL R9, DX
+
+nap:
+	MOVL $FUTEX_WAIT, SI
+	MOVQ SP, R10
+	MOVL $SYS_futex, AX
+	SYSCALL
+	MOVL shared_beat(BX), AX
+	CMPL AX, 24(SP)
+	JNE  hope
+	DECL 28(SP)
+	JNE  again
+	MOVL $const_gaveUp, shared_absent(BX) // spare later execs the wait
+
+leave:
+	TESTQ R8, R8
+	JEQ   done
+	MOVQ  R9, AX
+	XORL  CX, CX
+	LOCK
+	CMPXCHGQ CX, (R8)
+
+done:
+	LEAQ 16(SP), SI
+	XORL DX, DX
+	SETMASK
+	ADDQ $32, SP
+	POPQ R11; POPQ R10; POPQ R9; POPQ R8
+	POPQ DI; POPQ SI; POPQ DX; POPQ CX; POPQ BX; POPQ AX
+	POPFQ
+	RET
+
+// consent lets the agent trace this process under Yama. A fork does not inherit that.
+TEXT consent<>(SB), BARE, $0
+	PUSHQ AX; PUSHQ CX; PUSHQ SI; PUSHQ DI; PUSHQ R11
+	MOVL  $PR_SET_PTRACER, DI
+	MOVQ  $-1, SI
+	MOVL  $SYS_prctl, AX
+	SYSCALL
+	POPQ  R11; POPQ DI; POPQ SI; POPQ CX; POPQ AX
+	RET
+
+TEXT end<>(SB), BARE, $0
+	INT $3
+
+GLOBL ·linked(SB), RODATA, $routines__size
+DATA ·linked+routines_knock(SB)/8, $knock<>(SB)
+DATA ·linked+routines_consent(SB)/8, $consent<>(SB)
+DATA ·linked+routines_end(SB)/8, $end<>(SB)
