@@ -1,0 +1,115 @@
+package horizon
+
+import "slices"
+
+const (
+	probePeriod = second
+	firstRetry  = 10 * millisecond
+
+	missedAfter  = 150 * millisecond // without a grant, a host turns to its peers
+	gossipPeriod = 100 * millisecond
+	gossipFanout = 2
+)
+
+// Reconnect makes the host look for the coordinator at once.
+func (h *Host) Reconnect() { h.probeAt, h.retry = h.cfg.Page.Real(), firstRetry }
+
+// SetPeers names the fleet's hosts.
+func (h *Host) SetPeers(ids []HostID) {
+	h.peers = slices.DeleteFunc(slices.Clone(ids), func(id HostID) bool { return id == h.cfg.ID })
+}
+
+// probe is repeated quickly at first, then once a second.
+func (h *Host) probe(now int64) {
+	h.probeAt, h.retry = now+h.retry, min(2*h.retry, probePeriod)
+	fleet, _ := h.cfg.Page.Now()
+	h.out.Probe = Probe{
+		Life: h.cfg.Life, Sent: now, Epoch: h.epoch, Members: h.grant.Members,
+		Busy: h.cfg.Busy, Ramping: now < h.rampEnd, Ahead: fleet - h.cfg.Page.Real() - h.base.offset,
+	}
+	h.send(CoordinatorID, KindProbe, h.base.session)
+}
+
+// receiveAnswer also fences: from now on only this coordinator's grants count.
+func (h *Host) receiveAnswer(session uint64, a Answer) {
+	now := h.cfg.Page.Real()
+	known := session == h.base.session
+	if a.Life != h.cfg.Life || a.Sent <= h.answered || a.Sent > now || session == 0 || !known && a.Epoch <= h.epoch {
+		return
+	}
+	h.epoch, h.answered = max(h.epoch, a.Epoch), a.Sent
+	s := sample{at: now, low: a.Real - now, high: a.Real - a.Sent}
+	if known {
+		h.base.add(s)
+		return
+	}
+	h.base = newTimebase(session, a.Real, s, a.Real-a.Wall+h.cfg.Wall()-h.cfg.Page.Real())
+	h.report, h.batch = Report{Host: h.cfg.ID}, h.batch[:0]
+	h.retry = firstRetry
+	h.probe(now)
+}
+
+// relay passes a grant on to the children that it names.
+func (h *Host) relay(m *Message) {
+	h.flush()
+	h.batchSize = len(m.Children) + 1
+	h.out.Grant = m.Grant
+	for _, child := range m.Children {
+		h.send(child, KindGrant, m.Session)
+	}
+}
+
+// gather passes reports up once the whole group has answered, or else with the next grant.
+func (h *Host) gather(reports ...Report) {
+	for _, r := range reports {
+		i := slices.IndexFunc(h.batch, func(old Report) bool { return old.Host == r.Host })
+		if i < 0 {
+			h.batch = append(h.batch, r)
+		} else if r.follows(&h.batch[i]) {
+			h.batch[i] = r
+		}
+		if len(h.batch) >= h.batchSize {
+			h.flush()
+		}
+	}
+}
+
+func (h *Host) flush() {
+	if len(h.batch) > 0 {
+		h.out.Reports = append(h.out.Reports[:0], h.batch...)
+		h.batch = h.batch[:0]
+		h.send(CoordinatorID, KindReports, h.base.session)
+	}
+}
+
+func (r *Report) follows(old *Report) bool {
+	return r.Echo > old.Echo || r.Echo == old.Echo && r.Count > old.Count
+}
+
+// gossip trades grants with peers, so that hosts which can still talk ramp together.
+func (h *Host) gossip(now int64) {
+	if h.gossipAt = now + gossipPeriod; now >= h.rampEnd || len(h.peers) == 0 {
+		h.gossipAt = never
+		return
+	}
+	for range gossipFanout {
+		h.tell(h.peers[h.random.IntN(len(h.peers))])
+	}
+}
+
+func (h *Host) tell(peer HostID) {
+	h.out.Grant = h.grant
+	h.send(peer, KindGossip, h.session)
+}
+
+// receiveGossip acknowledges nothing, so a pause ends if the coordinator cannot reach a host.
+func (h *Host) receiveGossip(m *Message) {
+	switch {
+	case !h.Synced() || m.Session != h.session || m.From == CoordinatorID:
+	case m.Grant.Start < h.grant.Start:
+		h.tell(m.From)
+	case m.Grant.Start > h.grant.Start:
+		h.take(&m.Grant, m.Session, h.offset)
+		h.gossipAt = min(h.gossipAt, h.cfg.Page.Real()+missedAfter)
+	}
+}

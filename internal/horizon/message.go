@@ -1,0 +1,90 @@
+package horizon
+
+// A Kind says which fields of a Message are in use.
+type Kind uint8
+
+// The kinds of message.
+const (
+	KindGrant   Kind = iota + 1 // coordinator to host, perhaps through a relay
+	KindGossip                  // a grant, between hosts that miss the coordinator
+	KindReports                 // host to coordinator, perhaps through a relay
+	KindProbe                   // host to coordinator
+	KindAnswer                  // coordinator to host
+)
+
+// maxReports is the most reports in a message, and so the size of a relay's group.
+const maxReports = 23
+
+// A Message is one datagram. Each names the session of a coordinator and has a
+// place in an order, so one that is repeated, late or replayed does no harm.
+type Message struct {
+	Kind    Kind
+	From    HostID
+	Session uint64
+
+	Grant    Grant
+	Children []HostID // with a grant: pass it to these hosts, and gather their reports
+	Reports  []Report
+	Probe    Probe
+	Answer   Answer
+}
+
+// A Grant tells every host how its clock goes on. Plan.Start is when it was
+// sent, which also orders the grants of a session.
+type Grant struct {
+	Plan
+	Tolerance int64
+	Period    int64  // until the next grant
+	Members   uint16 // hosts in the fleet
+	Pause     uint32 // the number of the latest pause
+	Paused    bool   // it is not over
+	MayStop   bool   // every host is engaged
+}
+
+// A State is where a host stands in a pause.
+type State uint8
+
+// The states of a host.
+const (
+	Running State = iota
+	Asking        // it has a hit, and wants the pause that its report names
+	Holding       // its clock is held, and its processes are freezing or thawing
+	Frozen
+	Astray // its clock is too far off for it to take the grant
+)
+
+// A Report acknowledges a grant.
+type Report struct {
+	Host  HostID
+	Echo  int64  // the grant's Start
+	Count uint16 // orders the reports on one grant
+	State State
+	Busy  bool // processes use its clock, so it cannot be stepped
+	Pause uint32
+	Clock int64
+	Gap   int64 // how far Clock is behind the reference
+	// Release is the grant's, repeated so that the coordinator needs no history.
+	Release int64
+	// HeldAt and FrozenAt are in microseconds after Echo.
+	HeldAt, FrozenAt int32
+}
+
+// A Probe asks for the coordinator's real time, and tells a new coordinator
+// what the last one left behind.
+type Probe struct {
+	Life    uint64 // tells this run of the agent from others
+	Sent    int64  // on the host's clock
+	Epoch   uint64 // the highest that the host has seen
+	Members uint16
+	Busy    bool
+	Ramping bool  // the clock has yet to reach full rate for good
+	Ahead   int64 // fleet time less the real time of the message's session
+}
+
+// An Answer answers a Probe.
+type Answer struct {
+	Life       uint64
+	Sent       int64
+	Epoch      uint64
+	Real, Wall int64
+}

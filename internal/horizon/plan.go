@@ -1,0 +1,96 @@
+package horizon
+
+import "math"
+
+// The ramp is how a clock gets back to full rate with nobody to guide it. It
+// starts at 1/64 and doubles every three stairs, so two hosts that begin it a
+// little apart run at nearly the same rate, and neither finds the other silent.
+const (
+	stair      = 400 * millisecond
+	stairs     = 18
+	rampLength = stairs * stair
+
+	// lead is how far ahead the coordinator keeps the ramp's start. It is the
+	// longest outage that a pause survives. Add rampLength: still under 10 s.
+	lead = 2600 * millisecond
+)
+
+var stairRates = func() (rates [stairs]float64) {
+	for i := range rates {
+		rates[i] = math.Exp2(float64(i-stairs) / 3)
+	}
+	return rates
+}()
+
+// A Plan is the whole future of the fleet's reference clock, which each host's
+// clock follows. It runs at Rate up to Ceiling, and never slower than the ramp.
+type Plan struct {
+	Start   int64 // real time
+	Fleet   int64 // the clock's value then
+	Rate    float64
+	Ceiling int64
+	// Release is when the ramp begins. Until the real time Switch, the ramp that
+	// began at Before applies instead: a change is announced ahead, so that near
+	// and far hosts make it at the same moment.
+	Release, Before, Switch int64
+}
+
+// A piece is a stretch of a Plan with one rate.
+type piece struct {
+	start, end int64
+	fleet      int64
+	rate       float64
+	fenced     bool // the ramp has not begun, so the ceiling bounds every clock
+}
+
+func (p piece) at(real int64) int64 { return p.fleet + int64(float64(real-p.start)*p.rate) }
+
+// ramp returns the least rate at a real time, and when that next changes.
+func (p *Plan) ramp(real int64) (rate float64, until int64) {
+	release, until := p.Release, never
+	if real < p.Switch {
+		release, until = p.Before, p.Switch
+	}
+	switch {
+	case real < release:
+		return 0, min(until, release)
+	case real >= release+rampLength:
+		return 1, until
+	}
+	i := (real - release) / stair
+	return stairRates[i], min(until, release+(i+1)*stair)
+}
+
+// pieceFrom returns the piece that starts at a point of the plan.
+func (p *Plan) pieceFrom(real, fleet int64) piece {
+	least, end := p.ramp(real)
+	next := piece{start: real, end: end, fleet: fleet, rate: least, fenced: least == 0}
+	if room := p.Ceiling - fleet; room > 0 && p.Rate > least {
+		next.rate = p.Rate
+		if lasts := math.Ceil(float64(room) / p.Rate); lasts < float64(end-real) {
+			next.end = real + int64(lasts)
+		}
+	}
+	return next
+}
+
+func (p *Plan) after(previous piece) piece {
+	return p.pieceFrom(previous.end, previous.at(previous.end))
+}
+
+// pieceAt returns the rest of the piece that contains a real time.
+func (p *Plan) pieceAt(real int64) piece {
+	real = max(real, p.Start)
+	current := p.pieceFrom(p.Start, p.Fleet)
+	for current.end <= real {
+		current = p.after(current)
+	}
+	current.start, current.fleet = real, current.at(real)
+	return current
+}
+
+// At returns the reference clock's value at a real time.
+func (p *Plan) At(real int64) int64 { return p.pieceAt(real).fleet }
+
+// rampEnd returns the real time from which the ramp is at full rate for good.
+func (p *Plan) rampEnd() int64 { return max(p.Switch, p.Release+rampLength) }

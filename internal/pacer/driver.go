@@ -1,0 +1,71 @@
+package pacer
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/horizon"
+)
+
+// A machine is either side of the protocol.
+type machine interface {
+	Receive(*horizon.Message)
+	Tick()
+	Due() int64
+}
+
+// A driver feeds a machine with messages and time, one call at a time.
+type driver struct {
+	link    *link
+	machine machine
+	real    func() int64
+	settled func() // runs under the lock after each change
+
+	mu      sync.Mutex
+	closed  bool
+	timer   *time.Timer
+	armed   int64
+	workers sync.WaitGroup
+}
+
+func (d *driver) start() {
+	d.do(func() {
+		d.armed = math.MaxInt64
+		d.timer = time.AfterFunc(time.Hour, func() { d.do(func() { d.armed = math.MaxInt64 }) })
+	})
+	d.workers.Go(func() {
+		d.link.receive(func(m *horizon.Message) { d.do(func() { d.machine.Receive(m) }) })
+	})
+}
+
+// do runs f on the machine, then whatever is due. It does nothing after close.
+func (d *driver) do(f func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return
+	}
+	f()
+	d.machine.Tick()
+	// A timer that fires early is cheaper than one that is moved with each grant.
+	if due := d.machine.Due(); due < d.armed {
+		d.armed = due
+		d.timer.Reset(time.Duration(due - d.real()))
+	}
+	d.settled()
+}
+
+func (d *driver) close() error {
+	d.mu.Lock()
+	wasClosed := d.closed
+	d.closed = true
+	d.timer.Stop()
+	d.mu.Unlock()
+	if wasClosed {
+		return nil
+	}
+	err := d.link.conn.Close()
+	d.workers.Wait()
+	return err
+}

@@ -1,0 +1,107 @@
+package pacer
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"time"
+
+	"lull.example/lull/internal/horizon"
+)
+
+const (
+	maxDatagram = 1200
+	nonceSize   = 12
+	// socketBuffer takes a burst from every host at once, if the kernel allows that much.
+	socketBuffer = 4 << 20
+)
+
+// A link seals and sends messages, and opens those that arrive. Send and the
+// addresses need the owner's lock; receive runs on its own goroutine.
+type link struct {
+	conn      *net.UDPConn
+	aead      cipher.AEAD
+	log       *slog.Logger
+	addresses Roster
+
+	// The nonce counts from a random 96-bit start, so senders never meet.
+	nonce  [nonceSize]byte
+	buffer []byte
+	warned time.Time
+}
+
+func newLink(conn *net.UDPConn, key Key, log *slog.Logger) (*link, error) {
+	if conn == nil || key == (Key{}) {
+		return nil, errors.New("the clock's link needs a socket and the fleet's key")
+	}
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, fmt.Errorf("use the fleet's key: %w", err)
+	}
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		return nil, fmt.Errorf("use the fleet's key: %w", err)
+	}
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	_ = conn.SetReadBuffer(socketBuffer) // a smaller one only loses more datagrams
+	l := &link{conn: conn, aead: aead, log: log, addresses: Roster{}, buffer: make([]byte, 0, maxDatagram)}
+	rand.Read(l.nonce[:])
+	return l, nil
+}
+
+func (l *link) setAddress(id HostID, address netip.AddrPort) {
+	l.addresses[id] = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// Send implements horizon.Network. A datagram that cannot be sent counts as lost.
+func (l *link) Send(to HostID, m *horizon.Message) {
+	address, known := l.addresses[to]
+	if !known {
+		return
+	}
+	_, err := l.conn.WriteToUDPAddrPort(l.seal(m), address)
+	if err != nil && !errors.Is(err, net.ErrClosed) && time.Since(l.warned) > time.Minute {
+		l.warned = time.Now()
+		l.log.Warn("cannot send clock datagrams", "to", address, "error", err)
+	}
+}
+
+// seal returns a datagram that is valid until the next call.
+func (l *link) seal(m *horizon.Message) []byte {
+	binary.LittleEndian.PutUint64(l.nonce[:], binary.LittleEndian.Uint64(l.nonce[:])+1)
+	plain := m.Append(append(l.buffer[:0], l.nonce[:]...))
+	return l.aead.Seal(plain[:nonceSize], l.nonce[:], plain[nonceSize:], nil)
+}
+
+// open overwrites the datagram.
+func (l *link) open(datagram []byte, m *horizon.Message) bool {
+	if len(datagram) < nonceSize {
+		return false
+	}
+	nonce, sealed := datagram[:nonceSize], datagram[nonceSize:]
+	plain, err := l.aead.Open(sealed[:0], nonce, sealed, nil)
+	return err == nil && m.Decode(plain) == nil
+}
+
+// receive handles each authentic message until the socket is closed.
+func (l *link) receive(handle func(*horizon.Message)) {
+	buffer := make([]byte, maxDatagram)
+	var m horizon.Message
+	for {
+		n, err := l.conn.Read(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil && l.open(buffer[:n], &m) {
+			handle(&m)
+		}
+	}
+}
