@@ -94,7 +94,7 @@ func TestHotLoopCanBePreemptedAndProfiled(t *testing.T) {
 	x := start(t)
 	places := x.instructions("main.spin")
 	for i := range places {
-		places[i].Condition = cond.Load(cond.Const(0), 8)
+		places[i].Condition = cond.Load(cond.Const(1<<47), 8)
 	}
 	x.arm(Breakpoint{Places: places})
 	x.ask("profile")

@@ -55,14 +55,15 @@ func BenchmarkDelve(b *testing.B) {
 		return path
 	}
 	out := file("out", "")
-	dlv := exec.Command("dlv", "exec", buildTarget(b), "--allow-non-terminal-interactive",
+	dlv := exec.Command("dlv", "exec", buildTarget(b, "-gcflags=-N"), "--allow-non-terminal-interactive",
 		"-r", "stdin:"+file("in", fmt.Sprintln("time", calls)), "-r", "stdout:"+out)
 	dlv.Env = append(os.Environ(), "XDG_CONFIG_HOME="+b.TempDir())
 	dlv.Stdin = strings.NewReader("break main.work if n < 0\ncontinue\nexit\n")
-	if said, err := dlv.CombinedOutput(); err != nil {
+	said, _ := dlv.CombinedOutput() // the target's exit counts as a failure
+	total, err := strconv.ParseFloat(strings.TrimSpace(string(must(os.ReadFile(out)))), 64)
+	if err != nil {
 		b.Fatalf("%v: %s", err, said)
 	}
-	total := must(strconv.ParseFloat(strings.TrimSpace(string(must(os.ReadFile(out)))), 64))
 	b.ReportMetric(total/calls, "ns/op")
 }
 

@@ -191,6 +191,7 @@ func mapFile(f *os.File, size int) (mapping, error) {
 	if err != nil {
 		return mapping{}, fmt.Errorf("map %s: %w", f.Name(), err)
 	}
+	_ = unix.Madvise(bytes, unix.MADV_RANDOM) // on a disk, reading ahead would fill the holes
 	return mapping{(*sharedFile)(unsafe.Pointer(&bytes[0])), bytes}, nil
 }
 

@@ -213,6 +213,8 @@ pop:
 	JMP  fetch
 
 load:
+	CMPQ    AX, $4096
+	JCS     badCondition // nil is common, and a real fault costs as much as the trap
 	MOVQ    CX, DX
 	ON(8, load8)
 	ON(4, load4)
