@@ -17,6 +17,8 @@ type Family struct {
 	Group string  `json:"group"`
 	Name  string  `json:"name,omitempty"`
 	Root  proc.ID `json:"root"`
+	// Probes are answered for as long as Root lives.
+	Probes []string `json:"probes,omitempty"`
 }
 
 // A Stray is a process that belongs to a family but runs on real time.

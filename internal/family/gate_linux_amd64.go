@@ -35,8 +35,7 @@ type Gate struct {
 	owned     [slotCount]atomic.Bool // a Knock stands for the slot
 }
 
-// Open adopts or creates the gate at path, which should be on a tmpfs. It stays
-// mapped for the life of the process.
+// Open adopts or creates the gate at path, which should be on a tmpfs.
 func Open(path string) (*Gate, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -56,6 +55,12 @@ func Open(path string) (*Gate, error) {
 	g.page = (*shared)(unsafe.Pointer(&page[0]))
 	g.page.absent.Store(0)
 	return g, nil
+}
+
+// Close unmaps the gate and leaves the file. No other call may be in progress, or follow.
+func (g *Gate) Close() {
+	_ = unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(g.page)), pageSize))
+	_ = g.file.Close()
 }
 
 // Shut tells members that no agent is coming, so that their execs do not wait

@@ -41,7 +41,7 @@ func (g *Gate) Enrol(t *tracee.Tracee, f Family) error {
 }
 
 // Hook makes an enrolled process knock before it execs. A dynamic program that
-// is not in Go first runs to its entry point, so that its C library is mapped.
+// is not in Go runs to its entry point first, if its C library is not yet mapped.
 func (g *Gate) Hook(t *tracee.Tracee) error {
 	p, err := g.programOf(t.Pid())
 	if err != nil {
@@ -55,16 +55,21 @@ func (g *Gate) Hook(t *tracee.Tracee) error {
 	if loader, _ := t.Auxv(tracee.AtBase); loader == 0 {
 		return nil
 	}
-	if err := t.RunTo(entry); err != nil {
-		return err
-	}
-	mappings, err := t.Mappings()
-	for _, m := range mappings {
-		if err == nil && strings.Contains(m.Perms, "x") && isLibc(m.Path) {
-			err = g.hookLibrary(t, m)
+	libc, err := findLibc(t)
+	if err == nil && len(libc) == 0 {
+		if err = t.RunTo(entry); err == nil {
+			libc, err = findLibc(t)
 		}
 	}
+	for _, m := range libc {
+		err = errors.Join(err, g.hookLibrary(t, m))
+	}
 	return err
+}
+
+func findLibc(t *tracee.Tracee) ([]tracee.Mapping, error) {
+	mappings, err := t.Mappings()
+	return slices.DeleteFunc(mappings, func(m tracee.Mapping) bool { return !strings.Contains(m.Perms, "x") || !isLibc(m.Path) }), err
 }
 
 func isLibc(file string) bool {

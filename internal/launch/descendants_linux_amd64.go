@@ -74,7 +74,7 @@ func (s *Server) followExec(ctx context.Context, k *family.Knock, thread family.
 	if err != nil || kind == family.Lull {
 		return errors.Join(err, t.Detach())
 	}
-	return s.finish(ctx, Process{Request: Request{f.Group, f.Name}, ID: id, Root: f.Root, Inherited: true, Kind: kind}, t)
+	return s.finish(ctx, Process{Request: Request{Group: f.Group, Name: f.Name}, ID: id, Root: f.Root, Inherited: true, Kind: kind}, t)
 }
 
 // intercept returns errFrozen if another thread of the agent traces the thread.

@@ -12,10 +12,12 @@ import (
 	"os/exec"
 )
 
-// A Request says what a new service is called.
+// A Request says what a new service is called, and what it needs.
 type Request struct {
 	Group string `json:"group"`
 	Name  string `json:"name,omitempty"`
+	// Probes are those that the agent answers for it, as probe.Parse reads them.
+	Probes []string `json:"probes,omitempty"`
 }
 
 // Exit codes for a service that did not start, as in env(1).

@@ -166,7 +166,7 @@ func (s *Server) start(ctx context.Context, p Process, tid int, proceed func()) 
 	}
 	if s.Gate != nil {
 		if p.Kind, err = s.Gate.KindOf(p.ID.Pid); err == nil {
-			err = s.Gate.Enrol(t, family.Family{Group: p.Group, Name: p.Name, Root: p.Root})
+			err = s.Gate.Enrol(t, family.Family{Group: p.Group, Name: p.Name, Root: p.Root, Probes: p.Probes})
 		}
 		if err != nil {
 			return abort(t, p, err)

@@ -1,0 +1,108 @@
+package doctor
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+)
+
+// maxGroupsNamed keeps a finding to a line or two.
+const maxGroupsNamed = 5
+
+// A place is an address, made unique across machines if it is a local one.
+type place struct {
+	network string
+	netip.AddrPort
+}
+
+func placeOf(network string, address netip.AddrPort) place {
+	if !address.Addr().IsLoopback() {
+		network = ""
+	}
+	return place{network, address}
+}
+
+// A fleetNet knows every socket in the fleet.
+type fleetNet struct {
+	connections map[[2]netip.AddrPort]bool
+	listeners   map[place]bool
+	wildcards   map[string][]uint16     // ports that are open on every address, by network
+	networks    map[netip.Addr][]string // that have an address
+}
+
+func mapNet(sockets []hostapi.Socket) fleetNet {
+	n := fleetNet{map[[2]netip.AddrPort]bool{}, map[place]bool{}, map[string][]uint16{}, map[netip.Addr][]string{}}
+	for _, s := range sockets {
+		switch addr := s.Local.Addr(); {
+		case s.Remote.IsValid():
+			n.connections[[2]netip.AddrPort{s.Local, s.Remote}] = true
+			if !slices.Contains(n.networks[addr], s.Network) {
+				n.networks[addr] = append(n.networks[addr], s.Network)
+			}
+		case addr.IsUnspecified():
+			n.wildcards[s.Network] = append(n.wildcards[s.Network], s.Local.Port())
+		default:
+			n.listeners[placeOf(s.Network, s.Local)] = true
+		}
+	}
+	return n
+}
+
+// serves reports whether a member listens at an address, as seen from a network.
+func (n fleetNet) serves(network string, address netip.AddrPort) bool {
+	networks := n.networks[address.Addr()]
+	if address.Addr().IsLoopback() {
+		networks = []string{network}
+	}
+	return n.listeners[placeOf(network, address)] ||
+		slices.ContainsFunc(networks, func(network string) bool { return slices.Contains(n.wildcards[network], address.Port()) })
+}
+
+// Outside picks, from all the fleet's sockets, the connections whose other end is
+// not among them. A peer behind address translation counts as outside.
+func Outside(sockets []hostapi.Socket) []Crossing {
+	n := mapNet(sockets)
+	var crossings []Crossing
+	for _, s := range sockets {
+		if s.Group != "" && s.Remote.IsValid() && !n.connections[[2]netip.AddrPort{s.Remote, s.Local}] && !n.serves(s.Network, s.Remote) {
+			crossings = append(crossings, Crossing{s, n.serves(s.Network, s.Local)})
+		}
+	}
+	return crossings
+}
+
+// A Crossing is a connection between a member and something outside the fleet.
+type Crossing struct {
+	hostapi.Socket
+	Inbound bool
+}
+
+// Peers describes crossings, with one finding for each outside peer.
+func Peers(crossings []Crossing) []api.Finding {
+	if len(crossings) == 0 {
+		return []api.Finding{Findingf(api.Fine, CheckPeers, "no open TCP connection leaves the fleet")}
+	}
+	groups := map[string][]string{}
+	for _, c := range crossings {
+		peer := "the server at " + c.Remote.String()
+		if c.Inbound {
+			peer = "a client at " + c.Remote.Addr().String()
+		}
+		groups[peer] = append(groups[peer], c.Group)
+	}
+	var findings []api.Finding
+	for _, peer := range slices.Sorted(maps.Keys(groups)) {
+		names := slices.Compact(slices.Sorted(slices.Values(groups[peer])))
+		if extra := len(names) - maxGroupsNamed; extra > 0 {
+			names = append(names[:maxGroupsNamed], fmt.Sprintf("%d more groups", extra))
+		}
+		findings = append(findings, Findingf(api.Warning, CheckPeers,
+			"%s is outside the fleet and will notice a pause (connected to %s); start it with `lull run`, or raise its timeouts", peer, strings.Join(names, ", ")))
+	}
+	return findings
+}

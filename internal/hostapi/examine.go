@@ -1,0 +1,25 @@
+package hostapi
+
+import (
+	"net/netip"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/rpc"
+)
+
+// Examine makes an agent check its host.
+var Examine = rpc.NewMethod[api.DiagnoseRequest, Examination]("agent/examine")
+
+// An Examination is what one host can tell by itself.
+type Examination struct {
+	Findings []api.Finding `json:"findings"`
+	Sockets  []Socket      `json:"sockets"`
+}
+
+// A Socket is one TCP socket in the fleet.
+type Socket struct {
+	Group   string         `json:"group"`   // empty for the agent's own
+	Network string         `json:"network"` // names the machine and the network namespace
+	Local   netip.AddrPort `json:"local"`
+	Remote  netip.AddrPort `json:"remote,omitzero"` // not valid for a listener
+}

@@ -1,0 +1,140 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// pausePoll is how soon a probe in flight notices that a pause has begun.
+	pausePoll = 20 * time.Millisecond
+	// tcpInterval is how often a TCP target is tried, and how long it may take.
+	tcpInterval = 500 * time.Millisecond
+	// bindPatience lets the listener of a service that has just exited close.
+	bindPatience = time.Second
+)
+
+var errPaused = errors.New("the fleet is paused")
+
+// Serve starts answering probes, and goes on until ctx ends, which it should when
+// the service exits. paused must be safe for concurrent use.
+func Serve(ctx context.Context, spec Spec, paused func() bool) error {
+	l, err := net.Listen("tcp", spec.Listen)
+	for began := time.Now(); err != nil && time.Since(began) < bindPatience; {
+		time.Sleep(pausePoll)
+		l, err = net.Listen("tcp", spec.Listen)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot answer probes: %w; choose a free address of this host for --probe", err)
+	}
+	p := &prober{Spec: spec, paused: paused}
+	if spec.Target.Scheme == "tcp" {
+		go p.serveTCP(ctx, l)
+		return nil
+	}
+	p.lastStatus.Store(http.StatusOK) // all that is known is that it lives
+	server := &http.Server{Handler: p, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() { _ = server.Serve(l) }() // it ends only when closed
+	return nil
+}
+
+type prober struct {
+	Spec
+	paused     func() bool
+	lastStatus atomic.Int32
+}
+
+// unlessPaused runs ask, and gives it up with errPaused if a pause begins.
+func (p *prober) unlessPaused(ctx context.Context, ask func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if p.paused() {
+		return errPaused
+	}
+	done := make(chan error, 1)
+	go func() { done <- ask(ctx) }()
+	for tick := time.Tick(pausePoll); ; {
+		select {
+		case err := <-done:
+			return err
+		case <-tick:
+			if p.paused() {
+				return errPaused
+			}
+		}
+	}
+}
+
+// direct ignores proxy settings and, like any prober, connects afresh.
+var direct = &http.Transport{DisableKeepAlives: true}
+
+// ServeHTTP passes on only the status of the one target, whatever was asked, so
+// the probe's port opens no other way into the service.
+func (p *prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	err := p.unlessPaused(r.Context(), func(ctx context.Context) error {
+		request := &http.Request{Method: http.MethodGet, URL: p.Target, Header: http.Header{"User-Agent": {r.UserAgent()}}}
+		response, err := direct.RoundTrip(request.WithContext(ctx))
+		if err != nil {
+			return err
+		}
+		p.lastStatus.Store(int32(response.StatusCode))
+		return response.Body.Close()
+	})
+	if errors.Is(err, errPaused) {
+		w.Header().Set("Lull-Paused", "true")
+	} else if err != nil {
+		p.lastStatus.Store(http.StatusServiceUnavailable)
+	}
+	status := int(p.lastStatus.Load())
+	http.Error(w, http.StatusText(status), status)
+}
+
+// serveTCP listens only while the target does: to a TCP probe, being accepted is
+// the whole answer.
+func (p *prober) serveTCP(ctx context.Context, l net.Listener) {
+	go acceptAll(l)
+	for ctx.Err() == nil {
+		err := p.unlessPaused(ctx, func(ctx context.Context) error {
+			conn, err := (&net.Dialer{Timeout: tcpInterval}).DialContext(ctx, "tcp", p.Target.Host)
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		})
+		switch {
+		case errors.Is(err, errPaused):
+		case err != nil && l != nil:
+			_, l = l.Close(), nil
+		case err == nil && l == nil:
+			if l, err = net.Listen("tcp", p.Listen); err == nil {
+				go acceptAll(l)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(tcpInterval):
+		}
+	}
+	if l != nil {
+		_ = l.Close()
+	}
+}
+
+func acceptAll(l net.Listener) {
+	for {
+		switch conn, err := l.Accept(); {
+		case err == nil:
+			_ = conn.Close()
+		case errors.Is(err, net.ErrClosed):
+			return
+		default: // out of descriptors, which may pass
+			time.Sleep(pausePoll)
+		}
+	}
+}
