@@ -1,0 +1,174 @@
+package inspect
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"go/ast"
+	"go/constant"
+	"go/token"
+	"reflect"
+
+	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/api"
+)
+
+// Limits on the result of Eval.
+const (
+	DefaultPage = 100
+	MaxPage     = 500
+	// MaxString is the most bytes of one string. A longer one says how much is
+	// missing, and can be read in parts as s[from:].
+	MaxString = 4 << 20
+)
+
+// Locals returns the arguments and variables of a frame.
+func (p *Process) Locals(place api.Place) (list []api.Variable, err error) {
+	err = p.inScope(place, func(s *scope) error {
+		list = s.locals(liveChildren)
+		return nil
+	})
+	return list, err
+}
+
+// Eval evaluates a Go expression in a frame, or among the globals for a place
+// with no goroutine. It never changes the process.
+func (p *Process) Eval(place api.Place, source string, page api.Page) (result api.Variable, err error) {
+	if page.Start < 0 || page.Count < 0 || page.Count > MaxPage {
+		return result, fmt.Errorf("a page starts at 0 or later and has at most %d children", MaxPage)
+	}
+	e, err := parseExpression(source)
+	if err != nil {
+		return result, err
+	}
+	err = p.inScope(place, func(s *scope) (err error) {
+		result, err = s.show(e, page)
+		return err
+	})
+	return result, err
+}
+
+func (s *scope) show(e *expression, page api.Page) (api.Variable, error) {
+	load := localLoad
+	load.MaxStructFields, load.MaxArrayValues = -1, cmp.Or(page.Count, DefaultPage)
+	v, err := s.evaluate(e, load)
+	if err != nil {
+		return api.Variable{}, err
+	}
+	r := renderer{mem: s.mem}
+	if v.Unreadable == nil && v.Kind == reflect.String && v.Base != 0 {
+		text := make([]byte, min(v.Len, MaxString))
+		v.Unreadable = s.mem.readExact(text, v.Base)
+		v.Value = constant.MakeString(string(text))
+	}
+	v.Name = e.text(e.root)
+	later := *v
+	result := r.variable(v, e.operand(), 1, 0)
+	if !result.Indexed || page.Start == 0 {
+		return result, nil
+	}
+	result.Children = nil
+	if int64(page.Start) < later.Len {
+		later.Cap = max(later.Cap, later.Len)
+		if v, err = later.LoadResliced(page.Start, load); err == nil {
+			err = v.Unreadable
+		}
+		if err != nil {
+			return api.Variable{}, err
+		}
+		v.Addr = later.Addr
+		result.Children = r.variable(v, e.operand(), 1, page.Start).Children
+	}
+	return result, nil
+}
+
+// Set assigns a value to a variable, field or element of a frozen process, and
+// returns its new value.
+func (p *Process) Set(place api.Place, target, value string) (api.Variable, error) {
+	to, errTarget := parseExpression(target)
+	from, errValue := parseExpression(value)
+	if err := cmp.Or(errTarget, errValue); err != nil {
+		return api.Variable{}, err
+	}
+	if _, err := p.frozenThreads(); err != nil {
+		return api.Variable{}, errors.New("a variable can be set only while the fleet is paused")
+	}
+	if err := p.inScope(place, func(s *scope) error { return s.assign(to, from) }); err != nil {
+		return api.Variable{}, err
+	}
+	return p.Eval(place, target, api.Page{})
+}
+
+func (s *scope) assign(to, from *expression) error {
+	old, err := s.whole(to)
+	if err != nil {
+		return err
+	}
+	value, err := s.whole(from)
+	if err != nil {
+		return err
+	}
+	if old.Addr == 0 || old.Flags&(proc.VariableConstant|proc.VariableCPURegister) != 0 {
+		return fmt.Errorf("%s is not a variable", to.source)
+	}
+	if isInteger := old.Kind == reflect.Int || old.Kind == reflect.Uint; isInteger && value.Value != nil &&
+		value.Value.Kind() == constant.Int && !fits(value.Value, old.RealType.Size(), old.Kind == reflect.Int) {
+		return fmt.Errorf("%v does not fit in a value of type %s", value.Value, old.TypeString())
+	}
+	if root := rootName(ast.Unparen(to.root)); root != nil && s.mayHaveCopies(local(s.EvalScope, root.Name), old) {
+		return fmt.Errorf("the optimiser may keep a second copy of %s here, which would not change: %s", to.source, unoptimiseHint)
+	}
+	s.mem.writable = true
+	if err := s.SetVariable(to.safeSource(to.root), from.safeSource(from.root)); err != nil {
+		return s.reword(err)
+	}
+	return nil
+}
+
+// whole evaluates an expression whose value must have no holes.
+func (s *scope) whole(e *expression) (*proc.Variable, error) {
+	missing, err := s.check(e)
+	if err != nil {
+		return nil, err
+	}
+	if missing != nil {
+		return nil, s.reword(errOptimised)
+	}
+	v, err := s.EvalExpression(e.safeSource(e.root), shallowLoad)
+	if err == nil {
+		err = v.Unreadable
+	}
+	if err != nil {
+		return nil, s.reword(err)
+	}
+	return v, nil
+}
+
+// mayHaveCopies reports whether part of a local is in a stack slot that the
+// running code may also have loaded into a register. The DWARF names only the slot.
+func (s *scope) mayHaveCopies(v, part *proc.Variable) bool {
+	if v == nil || s.inCall || v.Flags&proc.VariableEscaped != 0 || !isOptimised(s.Fn) {
+		return false
+	}
+	if _, fromList := locationOf(v); !fromList {
+		return false
+	}
+	for _, p := range piecesOf(s.EvalScope, v) {
+		if p.inMemory() && (holes{{v.Addr + p.start, v.Addr + p.end}}).overlap(part.Addr, uint64(part.RealType.Size())) {
+			return true
+		}
+	}
+	return false
+}
+
+// fits reports whether an integer is a value of a type of the given size.
+func fits(n constant.Value, size int64, signed bool) bool {
+	one, bits := constant.MakeInt64(1), uint(8*size)
+	low, end := constant.MakeInt64(0), constant.Shift(one, token.SHL, bits)
+	if signed {
+		end = constant.Shift(one, token.SHL, bits-1)
+		low = constant.UnaryOp(token.SUB, end, 0)
+	}
+	return constant.Compare(low, token.LEQ, n) && constant.Compare(n, token.LSS, end)
+}

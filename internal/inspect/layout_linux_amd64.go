@@ -1,0 +1,81 @@
+package inspect
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	"github.com/go-delve/delve/pkg/proc"
+)
+
+// A layout says where one build's runtime keeps what this package reads without
+// Delve. It comes from the DWARF, so a runtime that has changed is refused.
+type layout struct {
+	allGs, moduleData, statusNames, waitNames uint64 // addresses of globals
+
+	gSize uint64
+	g     struct {
+		lo, hi, m, status, id, waitReason, startPC uint64
+		pc, sp, bp                                 uint64
+		syscallPC, syscallSP, syscallBP            uint64
+	}
+	m struct{ signalG, systemG, currentG, vdsoPC, vdsoSP uint64 }
+}
+
+// A layoutReader keeps the first error, so that lookups read as a table.
+type layoutReader struct {
+	scope *proc.EvalScope
+	err   error
+}
+
+func (r *layoutReader) global(name string) *proc.Variable {
+	v, err := r.scope.EvalExpression(name, proc.LoadConfig{MaxVariableRecurse: -1})
+	if err != nil {
+		r.err = fmt.Errorf("%s: %w", name, err)
+		return &proc.Variable{RealType: &godwarf.VoidType{}}
+	}
+	return v
+}
+
+// offset returns the offset of a field, or of a dotted path of fields.
+func (r *layoutReader) offset(typ godwarf.Type, path string) (offset uint64) {
+	for name := range strings.SplitSeq(path, ".") {
+		field := fieldOf(typ, name)
+		if field == nil {
+			r.err = fmt.Errorf("%s has no field %s", typ.Common().Name, name)
+			return 0
+		}
+		typ, offset = field.Type, offset+uint64(field.ByteOffset)
+	}
+	return offset
+}
+
+func fieldOf(typ godwarf.Type, name string) *godwarf.StructField {
+	if s, ok := godwarf.ResolveTypedef(typ).(*godwarf.StructType); ok {
+		for _, field := range s.Field {
+			if field.Name == name {
+				return field
+			}
+		}
+	}
+	return nil
+}
+
+func readLayout(scope *proc.EvalScope) (*layout, error) {
+	r := &layoutReader{scope: scope}
+	l := &layout{allGs: r.global("runtime.allgs").Addr, moduleData: r.global("runtime.firstmoduledata").Addr}
+	l.statusNames, l.waitNames = r.global("runtime.gStatusStrings").Addr, r.global("runtime.waitReasonStrings").Addr
+
+	g := r.global("runtime.g0").RealType
+	l.gSize = uint64(g.Size())
+	l.g.lo, l.g.hi, l.g.m = r.offset(g, "stack.lo"), r.offset(g, "stack.hi"), r.offset(g, "m")
+	l.g.status, l.g.id = r.offset(g, "atomicstatus"), r.offset(g, "goid")
+	l.g.waitReason, l.g.startPC = r.offset(g, "waitreason"), r.offset(g, "startpc")
+	l.g.pc, l.g.sp, l.g.bp = r.offset(g, "sched.pc"), r.offset(g, "sched.sp"), r.offset(g, "sched.bp")
+	l.g.syscallPC, l.g.syscallSP, l.g.syscallBP = r.offset(g, "syscallpc"), r.offset(g, "syscallsp"), r.offset(g, "syscallbp")
+
+	m := r.global("runtime.m0").RealType
+	l.m.signalG, l.m.systemG, l.m.currentG = r.offset(m, "gsignal"), r.offset(m, "g0"), r.offset(m, "curg")
+	l.m.vdsoPC, l.m.vdsoSP = r.offset(m, "vdsoPC"), r.offset(m, "vdsoSP")
+	return l, r.err
+}

@@ -1,0 +1,192 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/locspec"
+	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/suggest"
+	"lull.example/lull/internal/trap"
+)
+
+// A Location is where a breakpoint goes in one process. It is shared: do not
+// change it.
+type Location struct {
+	File     string
+	Line     int
+	Function string
+	// Places has one entry for each generic or inlined copy of the code.
+	Places []trap.Place
+	// AgentTests says that the stub cannot test all of the condition, so each hit
+	// must be passed to Test.
+	AgentTests bool
+
+	tests map[uint64]*test // by place, in the symbols' addresses
+}
+
+type resolveKey struct {
+	location, condition string
+	shift               uint64
+}
+
+// maxResolved bounds the locations that one build remembers.
+const maxResolved = 1024
+
+// deaths are the locations that stop a process that is about to die.
+var deaths = map[string][]string{
+	"panic": {"runtime.fatalpanic"},
+	"fatal": {"runtime.throw", "runtime.fatal"},
+}
+
+// Resolve finds a location: file.go:LINE, a function, function:OFFSET, "panic"
+// for one that nothing recovers, or "fatal". The condition may be empty. It reads
+// nothing from the process, and fails with a *NotFoundError if the build has no
+// such file or function.
+func (p *Process) Resolve(location, condition string) (found *Location, err error) {
+	if len(location) > MaxExpression {
+		return nil, fmt.Errorf("the location has %d bytes, and the limit is %d", len(location), MaxExpression)
+	}
+	s, err := p.symbols()
+	if err != nil {
+		return nil, err
+	}
+	key := resolveKey{strings.TrimSpace(location), strings.TrimSpace(condition), p.shift}
+	err = s.use(zeros{}, func() error {
+		if found = s.resolved[key]; found != nil {
+			return nil
+		}
+		if found, err = s.resolve(key.location, key.condition, p.relocation); err != nil {
+			return err
+		}
+		if len(s.resolved) >= maxResolved {
+			clear(s.resolved)
+		}
+		s.resolved[key] = found
+		return nil
+	})
+	return found, err
+}
+
+func (s *symbols) resolve(location, condition string, to relocation) (*Location, error) {
+	sites, err := s.findSites(location)
+	if err != nil {
+		return nil, err
+	}
+	first := sites[0].frame.Call
+	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), tests: map[uint64]*test{}}
+	var e *expression
+	if condition != "" {
+		if e, err = parseExpression(condition); err != nil {
+			return nil, err
+		}
+	}
+	for _, site := range sites {
+		place := trap.Place{PC: to.toProcess(site.pc)}
+		if e != nil {
+			var rest *test
+			if place.Condition, rest, err = s.compileCondition(e, site, to); err != nil {
+				return nil, fmt.Errorf("condition: %w", err)
+			}
+			if rest != nil {
+				found.tests[site.pc], found.AgentTests = rest, true
+			}
+		}
+		found.Places = append(found.Places, place)
+	}
+	return found, nil
+}
+
+var errLocationForm = errors.New("a location is file.go:LINE, a function such as pkg.Type.Method, panic, or fatal")
+
+// findSites returns at least one site, or an error.
+func (s *symbols) findSites(location string) ([]site, error) {
+	if names, ok := deaths[location]; ok {
+		return s.entrySites(names)
+	}
+	parsed, _ := locspec.Parse(location)
+	spec, ok := parsed.(*locspec.NormalLocationSpec)
+	if !ok {
+		return nil, fmt.Errorf("cannot break at %q: %w", location, errLocationForm)
+	}
+	if strings.HasSuffix(spec.Base, ".go") || strings.HasSuffix(spec.Base, ".s") {
+		if spec.LineOffset < 1 {
+			return nil, fmt.Errorf("%s needs a line: write %s:LINE", location, spec.Base)
+		}
+		file, err := s.findFile(spec.Base)
+		if err != nil {
+			return nil, err
+		}
+		return s.lineSites(file, spec.LineOffset)
+	}
+	names, err := s.findFunctions(spec)
+	if err != nil {
+		return nil, err
+	}
+	sites, err := s.entrySites(names)
+	if err != nil || spec.LineOffset < 1 {
+		return sites, err
+	}
+	return s.lineSites(sites[0].frame.Call.File, s.declarationLine(sites[0])+spec.LineOffset)
+}
+
+var initFunction = regexp.MustCompile(`\.init\.\d+$`)
+
+// findFunctions returns the functions that a name means: one, or the copies of a
+// generic one, or a package's init functions.
+func (s *symbols) findFunctions(spec *locspec.NormalLocationSpec) ([]string, error) {
+	wantInit := spec.FuncBase != nil && spec.FuncBase.BaseName == "init"
+	matches := map[string][]string{} // by the name that a user would write
+	for name, fns := range s.info.LookupFunc() {
+		if spec.FuncBase != nil && !strings.Contains(name, spec.FuncBase.BaseName) || s.function(name) == nil {
+			continue
+		}
+		written := fns[0].NameWithoutTypeParams()
+		if wantInit {
+			if strings.HasSuffix(written, ".init") && fns[0].ReceiverName() == "" {
+				continue // the compiler's own, which sets the package's variables
+			}
+			written = initFunction.ReplaceAllString(written, ".init")
+		}
+		if hasPathSuffix(written, spec.Base) || spec.FuncBase != nil && spec.FuncBase.Match(&proc.Function{Name: written}, s.info.PackageMap) {
+			matches[written] = append(matches[written], name)
+		}
+	}
+	if exact := matches[spec.Base]; exact != nil {
+		return exact, nil
+	}
+	switch names := preferOwn(slices.Collect(maps.Keys(matches)), func(written string) bool { return s.isLibrary(matches[written][0]) }); len(names) {
+	case 0:
+		return nil, &NotFoundError{fmt.Sprintf("the build has no function %s%s", spec.Base, s.hintFunction(spec.Base))}
+	case 1:
+		return matches[names[0]], nil
+	default:
+		return nil, ambiguous(spec.Base, names, "give its package and type")
+	}
+}
+
+func (s *symbols) isLibrary(function string) bool {
+	switch fn := s.function(function); {
+	case fn.Entry != 0:
+		file, _ := s.info.EntryLineForFunc(fn)
+		return s.libraries.contains(file)
+	default:
+		return !s.libraries.ownsPackage(fn.PackageName())
+	}
+}
+
+func (s *symbols) hintFunction(name string) string {
+	var candidates []string
+	for full, fns := range s.info.LookupFunc() {
+		if s.libraries.ownsPackage(fns[0].PackageName()) && s.function(full) != nil {
+			written := fns[0].NameWithoutTypeParams()
+			candidates = append(candidates, written[strings.LastIndex(written, "/")+1:], fns[0].BaseName())
+		}
+	}
+	return suggest.Hint(name[strings.LastIndex(name, "/")+1:], candidates)
+}

@@ -1,0 +1,146 @@
+package inspect
+
+import (
+	"cmp"
+	"debug/dwarf"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/proc"
+)
+
+// A site is an address for a trap, with the innermost frame that a goroutine has
+// there.
+type site struct {
+	pc    uint64
+	frame proc.Stackframe
+}
+
+func (s *symbols) siteAt(pc uint64) (site, error) {
+	frames, err := s.imagineFrames(pc)
+	if err != nil {
+		return site{}, err
+	}
+	return site{pc, frames[0]}, nil
+}
+
+// afterPrologue skips a function's stack check, which runs again if the stack grows.
+func (s *symbols) afterPrologue(fn *proc.Function) (uint64, error) {
+	defer func(mem proc.MemoryReadWriter) { s.backend.memory = mem }(s.backend.memory)
+	s.backend.memory = s.exe
+	return proc.FirstPCAfterPrologue(s.backend, fn, false)
+}
+
+// entrySites returns a site in each copy of the named functions.
+func (s *symbols) entrySites(names []string) (sites []site, err error) {
+	var pcs []uint64
+	for _, name := range names {
+		for _, fn := range s.info.LookupFunc()[name] {
+			if fn.Entry != 0 && !fn.Trampoline {
+				pc, err := s.afterPrologue(fn)
+				if err != nil {
+					return nil, err
+				}
+				pcs = append(pcs, pc)
+			}
+			for _, call := range fn.InlinedCalls {
+				pcs = append(pcs, call.LowPC)
+			}
+		}
+	}
+	slices.Sort(pcs)
+	for _, pc := range slices.Compact(pcs) {
+		site, err := s.siteAt(pc)
+		if err != nil {
+			return nil, err
+		}
+		sites = append(sites, site)
+	}
+	if len(sites) == 0 {
+		return nil, fmt.Errorf("%s has no code of its own left: %s", strings.Join(names, " or "), unoptimiseHint)
+	}
+	return sites, nil
+}
+
+// lineSites returns one site in each copy of a line.
+func (s *symbols) lineSites(file string, line int) ([]site, error) {
+	// Delve's choice covers copies in which the line has no statement mark, but
+	// leaves out those that are inlined into the compiler's wrappers.
+	s.backend.memory = s.exe
+	pcs, _ := proc.FindFileLocation(s.backend, file, line)
+	s.backend.memory = zeros{}
+	pcs = append(pcs, s.info.AllPCsForFileLines(file, []int{line})[line]...)
+	slices.Sort(pcs)
+
+	var sites []site
+	copies := map[uint64]bool{}
+	for _, pc := range slices.Compact(pcs) {
+		fn := s.info.PCToFunc(pc)
+		if fn == nil {
+			continue
+		}
+		body, err := s.afterPrologue(fn)
+		if err != nil {
+			return nil, err
+		}
+		site, err := s.siteAt(max(pc, body))
+		if err != nil {
+			return nil, err
+		}
+		if instance := instanceOf(site.frame.Call.Fn); !copies[instance] && !site.frame.Call.Fn.Trampoline {
+			copies[instance] = true
+			sites = append(sites, site)
+		}
+	}
+	if len(sites) == 0 {
+		return nil, s.noCode(file, line)
+	}
+	return s.outermost(sites, line), nil
+}
+
+// outermost drops the sites in function literals that begin on the line, if the
+// statement around them has sites too. Each run of the line is then one hit.
+func (s *symbols) outermost(sites []site, line int) []site {
+	outer := slices.DeleteFunc(slices.Clone(sites), func(site site) bool { return s.declarationLine(site) == line })
+	if len(outer) > 0 {
+		return outer
+	}
+	return sites
+}
+
+// declarationLine returns the line on which a site's function begins.
+func (s *symbols) declarationLine(site site) int {
+	reader := s.info.Images[0].DwarfReader()
+	offset, ok := dwarf.Offset(instanceOf(site.frame.Call.Fn)), true
+	for ok {
+		reader.Seek(offset)
+		entry, err := reader.Next()
+		if err != nil || entry == nil {
+			break
+		}
+		if line, ok := entry.Val(dwarf.AttrDeclLine).(int64); ok {
+			return int(line)
+		}
+		offset, ok = entry.Val(dwarf.AttrAbstractOrigin).(dwarf.Offset)
+	}
+	return 0
+}
+
+// noCode reports a line with no code, and offers the nearest that has some.
+func (s *symbols) noCode(file string, line int) error {
+	const maxLine = 1 << 16
+	lines := make([]int, maxLine)
+	for i := range lines {
+		lines[i] = i + 1
+	}
+	pcs := s.info.AllPCsForFileLines(file, lines)
+	lines = slices.DeleteFunc(lines, func(n int) bool { return len(pcs[n]) == 0 || n == line })
+	name := path.Base(file)
+	if len(lines) == 0 {
+		return fmt.Errorf("%s has no code in this build", name)
+	}
+	nearest := slices.MinFunc(lines, func(a, b int) int { return cmp.Or(cmp.Compare(max(a-line, line-a), max(b-line, line-b)), b-a) })
+	return fmt.Errorf("%s:%d has no code; did you mean %s:%d?", name, line, name, nearest)
+}

@@ -1,0 +1,125 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/go-delve/delve/pkg/proc"
+)
+
+// symbols is all that is known of one build from its DWARF.
+type symbols struct {
+	exe    *executable
+	layout *layout // immutable, so it needs no lock
+
+	mu        sync.Mutex // Delve's types are for one goroutine at a time
+	backend   *backend
+	info      *proc.BinaryInfo
+	target    *proc.Target
+	threads   int // stand-ins made, each with an ID of its own
+	libraries *libraries
+	root      string // see moduleRoot
+	resolved  map[resolveKey]*Location
+	warm      bool
+}
+
+func loadSymbols(exe *executable) (s *symbols, err error) {
+	defer recoverInto(&err)
+	info := proc.NewBinaryInfo("linux", runtime.GOARCH, true)
+	defer info.Close() // it has read all that it needs
+	s = &symbols{exe: exe, info: info, resolved: map[resolveKey]*Location{}}
+	s.backend = &backend{info: info, entry: exe.entry, breakpoints: proc.NewBreakpointMap(), memory: exe}
+
+	// This path leads to the right file even if it was replaced or is in another
+	// mount namespace.
+	path := fmt.Sprintf("/proc/self/fd/%d", exe.file.Fd())
+	_, addTarget := proc.NewGroup(nil, proc.NewTargetGroupConfig{})
+	if s.target, err = addTarget(s.backend, 0, s.newThread(&position{}), path, proc.StopAttached, ""); err != nil {
+		return nil, fmt.Errorf("reading the binary's debug information: %w", err)
+	}
+	if s.function("runtime.main") == nil {
+		return nil, ErrStripped
+	}
+	if s.layout, err = readLayout(s.globalScope()); err != nil {
+		return nil, fmt.Errorf("%w (%w)", &VersionError{exe.info.GoVersion}, err)
+	}
+	runtimeFile, _ := info.EntryLineForFunc(s.function("runtime.main"))
+	s.libraries = newLibraries(exe.info, runtimeFile)
+	s.root = s.moduleRoot()
+	return s, nil
+}
+
+// recoverInto turns a panic into an error. Delve can panic on memory that makes
+// no sense, and that must not cost a host its agent.
+func recoverInto(err *error) {
+	if r := recover(); r != nil {
+		*err = fmt.Errorf("the debug information or the memory could not be understood: %v", r)
+	}
+}
+
+// use runs f with the symbols to itself, and with Delve reading from mem.
+func (s *symbols) use(mem proc.MemoryReadWriter, f func() error) (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer recoverInto(&err)
+	s.backend.memory = mem
+	defer func() {
+		s.backend.memory = s.exe
+		s.target.ClearCaches()
+	}()
+	return f()
+}
+
+func (s *symbols) function(name string) *proc.Function {
+	for _, fn := range s.info.LookupFunc()[name] {
+		if !fn.Trampoline {
+			return fn
+		}
+	}
+	return nil
+}
+
+func (s *symbols) newThread(at *position) *thread {
+	s.threads++
+	return &thread{backend: s.backend, id: s.threads, at: at}
+}
+
+// globalScope sees the globals, and those of package main with no prefix.
+func (s *symbols) globalScope() *proc.EvalScope {
+	fn := s.function("main.main")
+	if fn == nil {
+		fn = s.function("runtime.main")
+	}
+	return s.functionScope(fn)
+}
+
+// functionScope is a function's scope at no address, so it sees no locals.
+func (s *symbols) functionScope(fn *proc.Function) *proc.EvalScope {
+	frame := proc.Stackframe{Call: proc.Location{Fn: fn}}
+	frame.Regs.StaticBase = s.exe.bias
+	return proc.FrameToScope(s.target, s.backend.memory, nil, 0, frame)
+}
+
+// zeros is memory that holds nothing. It lets Delve work out types and locations
+// with no process.
+type zeros struct{}
+
+func (zeros) ReadMemory(buf []byte, _ uint64) (int, error) { clear(buf); return len(buf), nil }
+func (zeros) WriteMemory(uint64, []byte) (int, error)      { return 0, errReadOnly }
+
+// imaginedSP is the stack pointer of imagined frames.
+const imaginedSP = 0x5ac << 48
+
+// imagineFrames returns the frames, inlined ones first, of a goroutine that is at
+// pc. Delve must be reading from zeros.
+func (s *symbols) imagineFrames(pc uint64) ([]proc.Stackframe, error) {
+	at := savedPosition(0, pc, imaginedSP, 0)
+	at.saved = false
+	frames, err := proc.ThreadStacktrace(s.target, s.newThread(at), 1)
+	if err == nil && (len(frames) == 0 || frames[0].Call.Fn == nil) {
+		err = errors.New("the address is in no function")
+	}
+	return frames, err
+}
