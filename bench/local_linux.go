@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"lull.example/lull/internal/fleettest"
+)
+
+func (o options) measureLocal(ctx context.Context, builds string) (*report, error) {
+	slowness, err := parseSlowness(o.slow)
+	if err != nil {
+		return nil, err
+	}
+	if o.hosts == 0 {
+		if o.hosts = 3; o.slow != "" {
+			o.hosts = 8
+		}
+	}
+	woven, plain := filepath.Join(builds, "woven"), filepath.Join(builds, "plain")
+	if err := fleettest.BuildFernhill(ctx, o.lull, woven); err != nil {
+		return nil, err
+	}
+	r := &report{}
+	if o.stops > 0 {
+		if r.Stops, err = o.measureStops(ctx, woven, slowness); err != nil {
+			return nil, err
+		}
+	}
+	if o.rounds > 0 {
+		if err := fleettest.BuildFernhill(ctx, "go", plain); err != nil {
+			return nil, err
+		}
+		if r.Throughput, err = o.measureThroughput(ctx, plain, woven); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// plan lays out a new Fernhill. The caller passes it to discard.
+func (o options) plan(ctx context.Context, bin string, flags ...string) (fleettest.Fernhill, error) {
+	dir, err := fleettest.TempDir()
+	if err != nil {
+		return fleettest.Fernhill{}, err
+	}
+	fernhill := fleettest.Fernhill{Bin: bin, Dir: dir}
+	flags = append(flags, "--size", strconv.Itoa(o.size), "--rate", strconv.Itoa(o.rate), "--hosts", strconv.Itoa(o.hosts), "--store", o.store)
+	if err := fernhill.Plan(ctx, flags...); err != nil {
+		return fernhill, errors.Join(err, os.RemoveAll(dir))
+	}
+	return fernhill, nil
+}
+
+func (o options) discard(fernhill fleettest.Fernhill) {
+	if o.keep {
+		log.Print("kept ", fernhill.Dir)
+	} else if err := os.RemoveAll(fernhill.Dir); err != nil {
+		log.Print(err)
+	}
+}
+
+func (o options) measureStops(ctx context.Context, bin string, slow slowness) (*stopFigures, error) {
+	fernhill, err := o.plan(ctx, bin, "--launcher", fleettest.Launcher(o.lull))
+	if err != nil {
+		return nil, err
+	}
+	defer o.discard(fernhill)
+	fleet, err := fernhill.RunUnder(ctx, fleettest.Config{Lull: o.lull, Hosts: o.hosts, Proxies: slow.network != fleettest.Conditions{}})
+	if err != nil {
+		return nil, err
+	}
+	defer fleet.Close()
+
+	var hosts []*fleettest.Host
+	if o.slow != "" {
+		if hosts, err = sensitiveHosts(ctx, fleet, fernhill, o.slowHosts); err != nil {
+			return nil, err
+		}
+	}
+	restore, err := slow.apply(ctx, fleet, hosts)
+	if err != nil {
+		return nil, err
+	}
+	s, err := o.drive(ctx, fleet.Client)
+	if err := errors.Join(err, restore()); err != nil {
+		return nil, fmt.Errorf("%w\n%s", err, fleet.Logs())
+	}
+	fleet.Close()
+	figures, err := judge(ctx, fernhill, s)
+	if err != nil {
+		return nil, err
+	}
+	figures.Slow = o.slow
+	for _, h := range hosts {
+		figures.SlowHosts = append(figures.SlowHosts, h.Name)
+	}
+	return figures, nil
+}
+
+// measureThroughput saturates the plain build, and lull's build under lull with
+// nothing armed. They take turns at going first.
+func (o options) measureThroughput(ctx context.Context, plain, woven string) (*throughput, error) {
+	t := &throughput{}
+	for turn := range 2 * o.rounds {
+		underLull := turn%4 == 1 || turn%4 == 2
+		bin, rates := plain, &t.Plain
+		if underLull {
+			bin, rates = woven, &t.Lull
+		}
+		rate, err := o.saturate(ctx, bin, underLull)
+		if err != nil {
+			return nil, err
+		}
+		*rates = append(*rates, rate)
+	}
+	t.Change = spreadOf(t.Lull).Median/spreadOf(t.Plain).Median - 1
+	return t, nil
+}
+
+func (o options) saturate(ctx context.Context, bin string, underLull bool) (float64, error) {
+	const workersPerProcess = 2
+	flags := []string{"--saturate", strconv.Itoa(workersPerProcess * o.size)}
+	if underLull {
+		flags = append(flags, "--launcher", fleettest.Launcher(o.lull))
+	}
+	fernhill, err := o.plan(ctx, bin, flags...)
+	if err != nil {
+		return 0, err
+	}
+	defer o.discard(fernhill)
+	if underLull {
+		fleet, err := fernhill.RunUnder(ctx, fleettest.Config{Lull: o.lull, Hosts: o.hosts})
+		if err != nil {
+			return 0, err
+		}
+		defer fleet.Close()
+	} else {
+		process, err := fernhill.RunPlain(ctx)
+		if err != nil {
+			return 0, err
+		}
+		defer fleettest.Stop(process)
+	}
+	if err := fleettest.Sleep(ctx, o.round); err != nil {
+		return 0, err
+	}
+	verdict, err := fernhill.Check(ctx)
+	return verdict.RequestRate, err
+}

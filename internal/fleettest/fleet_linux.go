@@ -1,0 +1,245 @@
+package fleettest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"lull.example/lull/internal/api"
+)
+
+// CoordinatorName is the coordinator's name in a Network.
+const CoordinatorName = "coordinator"
+
+const startTimeout = time.Minute
+
+// Config describes a fleet.
+type Config struct {
+	Lull      string // the binary
+	Dir       string // for the homes and logs; see TempDir
+	Hosts     int    // named h1, h2 and so on
+	FleetFile string // optional: each agent runs its host's services
+	// Proxies sends all traffic between daemons through Fleet.Network.
+	Proxies         bool
+	CoordinatorArgs []string
+}
+
+// A Fleet is a coordinator and its agents. Its Client is the administrator's.
+// Only one goroutine at a time may start and stop things.
+type Fleet struct {
+	Client
+	Coordinator *Daemon
+	Hosts       []*Host
+	Network     *Network // nil without Config.Proxies
+
+	config  Config
+	members []*Process // see Host.Adopt
+}
+
+// A Daemon is the coordinator, or a host's `lull agent`. Its Client uses its home.
+type Daemon struct {
+	Client
+	*Process
+	Name string
+	args []string
+}
+
+// Start starts a fleet, and returns once every host has joined.
+func Start(ctx context.Context, config Config) (_ *Fleet, err error) {
+	f := &Fleet{config: config}
+	defer func() {
+		if err != nil {
+			f.Close()
+			err = fmt.Errorf("%w\n%s", err, f.Logs())
+		}
+	}()
+	if config.Proxies {
+		f.Network = NewNetwork()
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if f.Coordinator, err = f.startDaemon(CoordinatorName, append([]string{"coordinator"}, config.CoordinatorArgs...)); err != nil {
+		return nil, err
+	}
+	f.Client = f.Coordinator.Client
+	if _, err := f.Until(ctx, func(api.Status) bool { return true }); err != nil {
+		return nil, err
+	}
+	for range config.Hosts {
+		if _, err := f.AddHost(ctx); err != nil {
+			return nil, err
+		}
+	}
+	_, err = f.Until(ctx, func(s api.Status) bool { return len(s.Hosts) == config.Hosts })
+	return f, err
+}
+
+// AddHost starts one more agent, and does not wait for it to join.
+func (f *Fleet) AddHost(ctx context.Context) (*Host, error) {
+	name := fmt.Sprintf("h%d", len(f.Hosts)+1)
+	invite := []string{"invite", "--host"}
+	if f.Network != nil {
+		address, err := f.Network.Open(name, CoordinatorName)
+		if err != nil {
+			return nil, err
+		}
+		invite = append(invite, "--address", address)
+	}
+	ticket, err := f.Run(ctx, invite...)
+	if err != nil {
+		return nil, err
+	}
+	args := []string{"agent", "--join", strings.TrimSpace(ticket), "--name", name}
+	if f.config.FleetFile != "" {
+		args = append(args, "--fleet", f.config.FleetFile)
+	}
+	daemon, err := f.startDaemon(name, args)
+	if err != nil {
+		return nil, err
+	}
+	f.Hosts = append(f.Hosts, &Host{Daemon: daemon, fleet: f})
+	return f.Hosts[len(f.Hosts)-1], nil
+}
+
+func (f *Fleet) startDaemon(name string, args []string) (*Daemon, error) {
+	address, err := freeAddress()
+	if err != nil {
+		return nil, err
+	}
+	d := &Daemon{
+		Client: Client{Binary: f.config.Lull, Home: filepath.Join(f.config.Dir, name)},
+		Name:   name, args: append(args, "--listen", address.String()),
+	}
+	if f.Network != nil {
+		f.Network.Add(name, address)
+		advertised, err := f.Network.Open(CoordinatorName, name) // only the coordinator calls agents
+		if err != nil {
+			return nil, err
+		}
+		d.args = append(d.args, "--advertise", advertised)
+	}
+	if err := d.Restart(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// Restart kills the daemon if it runs, and starts it again on the same port and home.
+func (d *Daemon) Restart() (err error) {
+	if d.Process != nil {
+		d.Crash()
+	}
+	process, err := Background(d.Command(context.Background(), d.args...), d.Home+".log")
+	if err == nil {
+		d.Process = process
+	}
+	return err
+}
+
+// Crash kills the daemon and waits for it. For a host that is the watchdog alone.
+func (d *Daemon) Crash() {
+	_ = d.Kill() // fails only if it has exited
+	d.Wait()
+}
+
+// Host returns the host with a name, or nil.
+func (f *Fleet) Host(name string) *Host {
+	i := slices.IndexFunc(f.Hosts, func(h *Host) bool { return h.Name == name })
+	if i < 0 {
+		return nil
+	}
+	return f.Hosts[i]
+}
+
+// Logs returns the end of each log in the fleet's folder.
+func (f *Fleet) Logs() string {
+	const tail = 4000
+	var all strings.Builder
+	files, _ := filepath.Glob(filepath.Join(f.config.Dir, "*.log"))
+	for _, file := range files {
+		if text, err := os.ReadFile(file); err == nil && len(text) > 0 {
+			fmt.Fprintf(&all, "--- %s\n%s", filepath.Base(file), text[max(0, len(text)-tail):])
+		}
+	}
+	return all.String()
+}
+
+// Close stops the services, then the daemons. It leaves no process behind, and
+// leaves the folder as it is. It may be called again.
+func (f *Fleet) Close() {
+	if f.Network != nil {
+		f.Network.Reset()
+		defer f.Network.Close()
+	}
+	if f.Coordinator == nil {
+		return
+	}
+	// A paused service cannot act on SIGTERM. These fail if the coordinator is gone.
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	_ = f.Coordinator.Signal(syscall.SIGCONT)
+	if status, err := f.Status(ctx); err == nil {
+		_, _ = f.Run(ctx, "clear", "--all")
+		if status.State == api.Paused {
+			_, _ = f.Run(ctx, "continue", "--force")
+		}
+	}
+	agents := slices.Clone(f.members)
+	for _, h := range f.Hosts {
+		agents = append(agents, h.Process)
+	}
+	Stop(agents...)
+	Stop(f.Coordinator.Process)
+	for _, h := range f.Hosts {
+		_ = h.PowerOff() // only what a fault left behind
+	}
+}
+
+// A Host is an agent, its watchdog, and its services.
+type Host struct {
+	*Daemon
+	fleet *Fleet
+}
+
+// Launch starts a service with `lull run`. Its output goes to NAME.log in the fleet's folder.
+func (h *Host) Launch(group, name string, command ...string) (*Process, error) {
+	cmd := h.Command(context.Background(), append([]string{"run", "--group", group, "--name", name, "--"}, command...)...)
+	p, err := Background(cmd, filepath.Join(h.fleet.config.Dir, name+".log"))
+	if err == nil {
+		h.Adopt(p)
+	}
+	return p, err
+}
+
+// Adopt makes a process stop when the fleet's services do.
+func (h *Host) Adopt(p *Process) { h.fleet.members = append(h.fleet.members, p) }
+
+// AgentPID returns the agent's process id, which changes when its watchdog restarts it.
+func (h *Host) AgentPID(ctx context.Context) (int, error) {
+	status, err := h.fleet.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	i := slices.IndexFunc(status.Hosts, func(other api.Host) bool { return other.Name == h.Name })
+	if i < 0 || !slices.Contains(residents(h.Home), status.Hosts[i].AgentPID) {
+		return 0, errors.New(h.Name + " has no live agent")
+	}
+	return status.Hosts[i].AgentPID, nil
+}
+
+// PowerOff kills every process of the host. Restart brings it back.
+func (h *Host) PowerOff() error {
+	for pids := residents(h.Home); len(pids) > 0; pids = residents(h.Home) {
+		// Stop them all first, so that none reacts to another's death.
+		if err := errors.Join(signalAll(pids, syscall.SIGSTOP), signalAll(pids, syscall.SIGKILL)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
