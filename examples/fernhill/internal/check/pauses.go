@@ -188,9 +188,10 @@ func (r *Report) measureRate(processes []*record.Process, w window) {
 	for _, p := range processes {
 		for i := 1; i < len(p.Trace); i++ {
 			a, b := p.Trace[i-1], p.Trace[i]
-			if _, acrossPause := r.nextPause(a, b); w.contains(a.Real) && w.contains(b.Real) && !acrossPause {
-				ticked += float64(b.Clock - a.Clock)
-				passed += float64(b.Real - a.Real)
+			inside := float64(min(b.Real, w.to) - max(a.Real, w.from))
+			if _, acrossPause := r.nextPause(a, b); inside > 0 && !acrossPause {
+				ticked += float64(b.Clock-a.Clock) * (inside / float64(b.Real-a.Real))
+				passed += inside
 			}
 		}
 	}
