@@ -3,7 +3,9 @@ package family
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -17,8 +19,13 @@ var gateMapping = fmt.Sprintf("map_files/%x-%x", gateAddress, gateAddress+pageSi
 // Has reports whether a process is a member that still has its stubs. It costs
 // one system call.
 func (g *Gate) Has(pid int) bool {
+	has, _ := g.look(pid)
+	return has
+}
+
+func (g *Gate) look(pid int) (bool, error) {
 	name, err := os.Readlink(proc.Path(pid, gateMapping))
-	return err == nil && (name == g.name || name == g.name+" (deleted)")
+	return err == nil && (name == g.name || name == g.name+" (deleted)"), err
 }
 
 // FamilyOf reads a member's Family from its memory.
@@ -41,23 +48,27 @@ func (g *Gate) Members(skip func(pid int) bool) []int {
 // fork only to exec, so a fleet of them needs no search.
 func (g *Gate) MayFork() bool { return g.page.forks.Load() != 0 }
 
-// Strays lists the children of members, and those of known, that have lost their
-// stubs. That takes an exec with no agent, of a set-user-ID or 32-bit program,
-// or from a place that has no hook.
-func (g *Gate) Strays(known []int) []Stray {
+// Strays lists the processes that have lost their stubs, among known and among
+// the children of members. That takes an exec with no agent, of a set-user-ID or
+// 32-bit program, or from a place that has no hook. Processes that the agent is
+// following through an exec are not strays.
+func (g *Gate) Strays(known map[int]bool, following func(pid int) bool) []Stray {
 	pids, _ := proc.All()
 	var strays []Stray
 	for _, pid := range pids {
+		has, err := g.look(pid)
+		if has || known[pid] && errors.Is(err, fs.ErrPermission) { // it may only have hidden its memory
+			continue
+		}
 		stat, err := proc.ReadStat(pid)
-		if err != nil || stat.Zombie() || !slices.Contains(known, pid) && !g.Has(stat.Parent) || g.Has(pid) {
+		if err != nil || !known[pid] && !g.Has(stat.Parent) {
 			continue
 		}
-		// Has fails also for one that is in the middle of an exec or an exit.
-		if kind, _ := g.KindOf(pid); kind == Lull || proc.TracedByCaller(pid) || g.Has(pid) || !hasMemory(pid) {
-			continue
+		// In this order, an exec or an exit that is under way cannot slip through.
+		if kind, _ := g.KindOf(pid); kind != Lull && !following(pid) && !g.Has(pid) && hasMemory(pid) {
+			f, _ := g.FamilyOf(stat.Parent)
+			strays = append(strays, Stray{ID: stat.ID, Kind: kind, Family: f})
 		}
-		f, _ := g.FamilyOf(stat.Parent)
-		strays = append(strays, Stray{ID: stat.ID, Command: stat.Command, Family: f})
 	}
 	return strays
 }

@@ -21,9 +21,21 @@ type Family struct {
 	Probes []string `json:"probes,omitempty"`
 }
 
+// A Kind is a sort of program.
+type Kind int
+
+// The kinds of program.
+const (
+	Other Kind = iota
+	Go
+	// Lull is lull's own command. It stays on real time and is never frozen,
+	// so that a member can start services and run client commands.
+	Lull
+)
+
 // A Stray is a process that belongs to a family but runs on real time.
 type Stray struct {
-	ID      proc.ID
-	Command string
-	Family  Family // the zero value if it is not known
+	ID     proc.ID
+	Kind   Kind
+	Family Family // its parent's, if that is a member
 }

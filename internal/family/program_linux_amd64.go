@@ -13,18 +13,6 @@ import (
 
 const lullCommand = "lull.example/lull/cmd/lull"
 
-// A Kind is a sort of program.
-type Kind int
-
-// The kinds of program.
-const (
-	Other Kind = iota
-	Go
-	// Lull is lull's own command. It stays on real time and is never frozen,
-	// so that a member can start services and run client commands.
-	Lull
-)
-
 // A program is what the hook needs to know of an executable or a C library.
 type program struct {
 	kind  Kind

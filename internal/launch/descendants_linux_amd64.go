@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"runtime"
 	"slices"
 	"time"
 
@@ -33,6 +32,9 @@ func (s *Server) answer(ctx context.Context, k *family.Knock) {
 			frozen = frozen || errors.Is(err, errFrozen)
 			if err != nil && !slices.ContainsFunc(routineErrors, func(e error) bool { return errors.Is(err, e) }) {
 				s.log().Warn("cannot follow an exec; the program runs on real time, or not at all", "pid", thread.Pid, "err", err)
+				if s.Lost != nil {
+					s.Lost()
+				}
 			}
 			if k.Answered() {
 				return
@@ -54,8 +56,7 @@ func (s *Server) followExec(ctx context.Context, k *family.Knock, thread family.
 	if err != nil {
 		return err
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	defer s.begin(id.Pid)()
 	var f family.Family
 	t, err := s.intercept(thread.Tid, k, func(regs *unix.PtraceRegs) bool {
 		if !k.IsAt(regs) {

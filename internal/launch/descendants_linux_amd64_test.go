@@ -30,6 +30,7 @@ type host struct {
 	socket, dir string
 	page        *clock.Page
 	gate        *family.Gate
+	server      *Server
 	stop        context.CancelFunc
 }
 
@@ -45,6 +46,7 @@ func (h *host) serve(t testing.TB) {
 	h.gate = must(family.Open(filepath.Join(h.dir, "gate")))
 	ctx, cancel := context.WithCancel(t.Context())
 	server := &Server{Hooks: h, Gate: h.gate, Log: slog.New(slog.DiscardHandler)}
+	h.server = server
 	l := must(Listen(h.socket))
 	h.stop = func() { cancel(); _ = l.Close() }
 	go func() { must(0, server.Serve(ctx, l)) }()
@@ -144,12 +146,12 @@ func TestLostStubIsNoticed(t *testing.T) {
 	h := newHost(t)
 	d := h.talk(t, "sh", "-c", `"$0" wait rawexec wait; :`, buildMember(t))
 	pid := d.pid()
-	if strays := h.gate.Strays(nil); len(strays) != 0 {
+	if strays := h.gate.Strays(nil, h.server.Following); len(strays) != 0 {
 		t.Errorf("before: %+v", strays)
 	}
 	d.proceed()
 	d.pid()
-	if strays := h.gate.Strays(nil); len(strays) != 1 || strays[0].ID.Pid != pid || strays[0].Family.Group != "api" {
+	if strays := h.gate.Strays(nil, h.server.Following); len(strays) != 1 || strays[0].ID.Pid != pid || strays[0].Family.Group != "api" {
 		t.Errorf("after: %+v", strays)
 	}
 }

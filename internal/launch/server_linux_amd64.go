@@ -22,6 +22,8 @@ import (
 	"lull.example/lull/internal/tracee"
 )
 
+const drainPatience = time.Second
+
 // A Process is a service that is being started.
 type Process struct {
 	Request
@@ -63,7 +65,11 @@ type Server struct {
 	// Gate, if set, keeps every descendant of a service in the fleet: the hooks
 	// but Admit are called again for each program that one of them execs.
 	Gate *family.Gate
+	// Lost, if set, is called when an exec could not be followed.
+	Lost func()
 
+	mu        sync.Mutex
+	traced    []int    // pids, once for each goroutine that traces one
 	launching sync.Map // IDs of the threads that are traced on behalf of Exec
 }
 
@@ -80,6 +86,7 @@ func (s *Server) Serve(ctx context.Context, l *net.UnixListener) error {
 		case err == nil:
 			go s.handle(ctx, conn)
 		case ctx.Err() != nil:
+			s.drain()
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -88,6 +95,41 @@ func (s *Server) Serve(ctx context.Context, l *net.UnixListener) error {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
+}
+
+// drain gives execs that are under way time to finish, as an agent that exits
+// kills those that it has not patched.
+func (s *Server) drain() {
+	for began := time.Now(); time.Since(began) < drainPatience; time.Sleep(time.Millisecond) {
+		s.mu.Lock()
+		busy := len(s.traced)
+		s.mu.Unlock()
+		if busy == 0 {
+			return
+		}
+	}
+}
+
+// begin readies the calling goroutine to trace a process, until end is called.
+func (s *Server) begin(pid int) (end func()) {
+	runtime.LockOSThread()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.traced = append(s.traced, pid)
+	return func() {
+		runtime.UnlockOSThread()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		i := slices.Index(s.traced, pid)
+		s.traced = slices.Delete(s.traced, i, i+1)
+	}
+}
+
+// Following reports whether a process is being taken through an exec.
+func (s *Server) Following(pid int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.traced, pid)
 }
 
 func (s *Server) log() *slog.Logger { return cmp.Or(s.Log, slog.Default()) }
@@ -154,8 +196,7 @@ func (s *Server) admit(ctx context.Context, conn net.Conn, p Process) error {
 
 // start takes a thread through its exec, and lets the new program run.
 func (s *Server) start(ctx context.Context, p Process, tid int, proceed func()) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	defer s.begin(p.ID.Pid)()
 	s.launching.Store(tid, nil)
 	t, err := tracee.Follow(tid, proceed)
 	s.launching.Delete(tid)
