@@ -8,8 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/coordinator"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/up"
+	"lull.example/lull/internal/watchdog"
 )
 
 // untilSignal runs a daemon until SIGINT or SIGTERM.
@@ -31,10 +33,23 @@ func runUp(cmd *cobra.Command, config up.Config) error {
 	return err
 }
 
-func runCoordinator(*cobra.Command, home.Home, coordinatorOptions) error {
-	return errors.ErrUnsupported
+func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
+	return untilSignal(cmd, func(ctx context.Context) error {
+		return coordinator.Run(ctx, coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit})
+	})
 }
 
-func runAgent(*cobra.Command, home.Home, agentOptions) error { return errors.ErrUnsupported }
+func runAgent(cmd *cobra.Command, h home.Home, o agentOptions) error {
+	return untilSignal(cmd, func(ctx context.Context) error {
+		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Listen: o.listen, Advertise: o.advertise})
+	})
+}
 
-func hiddenCommands() []*cobra.Command { return nil }
+// hiddenCommands are those that lull runs for itself.
+func hiddenCommands() []*cobra.Command {
+	return []*cobra.Command{{
+		Use:    "agent-child",
+		Hidden: true,
+		RunE:   func(cmd *cobra.Command, _ []string) error { return untilSignal(cmd, watchdog.RunAgent) },
+	}}
+}

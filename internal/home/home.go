@@ -53,6 +53,9 @@ func (h Home) CoordinatorDB() string { return h.Path("coordinator.db") }
 // AgentDB holds the agent's copy of the breakpoints, and its hits.
 func (h Home) AgentDB() string { return h.Path("agent.db") }
 
+// HostTicket holds the ticket with which the agent joined.
+func (h Home) HostTicket() string { return h.Path("host-ticket") }
+
 // AgentSocket is where `lull run` finds the agent.
 func (h Home) AgentSocket() string { return h.Path("agent.sock") }
 

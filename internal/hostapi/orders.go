@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/horizon"
 )
 
 // Orders are what the coordinator has decided. Every agent keeps a copy on
@@ -99,10 +100,10 @@ func (r Registry[V]) Equal(other Registry[V]) bool {
 }
 
 // Addresses returns where each host on the roster listens.
-func (o Orders) Addresses() map[uint16]netip.AddrPort {
-	addresses := make(map[uint16]netip.AddrPort, len(o.Roster.ByID))
+func (o Orders) Addresses() map[horizon.HostID]netip.AddrPort {
+	addresses := make(map[horizon.HostID]netip.AddrPort, len(o.Roster.ByID))
 	for id, member := range o.Roster.ByID {
-		addresses[uint16(id)] = member.Address
+		addresses[horizon.HostID(id)] = member.Address
 	}
 	return addresses
 }

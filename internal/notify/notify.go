@@ -5,6 +5,7 @@ package notify
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // A Signal wakes everyone who waits for the next change. Its zero value is ready.
@@ -46,5 +47,23 @@ func (s *Signal) Until(ctx context.Context, done func() bool) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// Await waits until done is closed or ctx ends.
+func Await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Sleep waits for a while, or until ctx ends.
+func Sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
 	}
 }

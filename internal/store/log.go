@@ -25,6 +25,15 @@ func (l Log[V]) Append(tx *Tx, value V) (uint64, error) {
 	return index, l.Replace(tx, index, value)
 }
 
+// AppendKeeping is Append for a log that keeps only its newest entries.
+func (l Log[V]) AppendKeeping(tx *Tx, value V, keep uint64) (uint64, error) {
+	index, err := l.Append(tx, value)
+	if err != nil || index <= keep {
+		return index, err
+	}
+	return index, l.Trim(tx, index-keep)
+}
+
 // Replace rewrites an entry.
 func (l Log[V]) Replace(tx *Tx, index uint64, value V) error {
 	return Table[V](l).Put(tx, Key(index), value)

@@ -127,6 +127,20 @@ func (t Table[V]) Get(tx *Tx, key string) (value V, ok bool, err error) {
 	return value, true, json.Unmarshal(data, &value)
 }
 
+// Load is Get in a transaction of its own. A missing value is the zero one.
+func (t Table[V]) Load(db *DB, key string) (value V, err error) {
+	err = db.View(func(tx *Tx) (err error) {
+		value, _, err = t.Get(tx, key)
+		return err
+	})
+	return value, err
+}
+
+// Save is Put in a transaction of its own.
+func (t Table[V]) Save(db *DB, key string, value V) error {
+	return db.Update(func(tx *Tx) error { return t.Put(tx, key, value) })
+}
+
 // Put sets the value at key.
 func (t Table[V]) Put(tx *Tx, key string, value V) error {
 	bucket, err := tx.CreateBucketIfNotExists([]byte(t))

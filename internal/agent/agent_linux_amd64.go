@@ -1,0 +1,208 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lull.example/lull/internal/broadcast"
+	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/endpoint"
+	"lull.example/lull/internal/freeze"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/inspect"
+	"lull.example/lull/internal/launch"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/store"
+	"lull.example/lull/internal/ticket"
+)
+
+// Config says how to run an agent. Only Home is required once it has joined.
+type Config struct {
+	Home      home.Home
+	Join      string // a host's ticket
+	Name      string // by default the machine's
+	Listen    string // by default a free port on the interface that leads to the coordinator
+	Advertise string // where others reach it, if not at Listen
+}
+
+// Ways for an agent to end that are not failures.
+var (
+	// ErrRestart asks for a new agent in this one's place.
+	ErrRestart = errors.New("the agent must restart")
+	// ErrAbandoned, as the cause of the context's end, leaves the breakpoints armed for the next agent.
+	ErrAbandoned = errors.New("the agent's watchdog has gone")
+)
+
+type agent struct {
+	ctx      context.Context // ends at shutdown
+	config   Config
+	ticket   ticket.Ticket
+	started  time.Time
+	db       *store.DB
+	dir      runDir
+	port     endpoint.Endpoint
+	identity rpc.Identity
+	page     *clock.Page
+	clock    atomic.Pointer[broadcast.Host] // nil until the host has been given its id
+	freezer  *freeze.Freezer
+	symbols  *inspect.Cache
+	orders   *orderCopy
+	members  members
+	parked   parkedHits
+	outbox   *outbox
+	uplink   uplink
+	limits   captureLimits
+
+	freezing sync.Mutex // orders freezes and thaws
+	frozen   bool
+	scanning sync.Mutex // one reader of the rings at a time
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if err := launch.CheckKernel(); err != nil {
+		return err
+	}
+	db, err := store.Open(config.Home.AgentDB())
+	if errors.Is(err, store.ErrInUse) {
+		return fmt.Errorf("an agent already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
+	}
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+
+	// The work outlasts ctx, so that the agent can say goodbye.
+	working, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	tasks, working := errgroup.WithContext(working)
+	a := &agent{ctx: working, config: config, started: time.Now(), db: db}
+	if err := a.open(); err != nil {
+		return err
+	}
+	defer a.close()
+	socket, err := launch.Listen(config.Home.AgentSocket())
+	if err != nil {
+		return err
+	}
+
+	tasks.Go(func() error { return (&launch.Server{Hooks: launchHooks{a}}).Serve(working, socket) })
+	tasks.Go(func() error { return rpc.Serve(working, a.port.Calls, a.identity, a.routes()) })
+	tasks.Go(func() error { return a.outbox.write(working) })
+	tasks.Go(a.watchRings)
+	tasks.Go(a.stayJoined)
+	go a.armAll()
+	select {
+	case <-working.Done():
+	case <-ctx.Done():
+		a.signOff(context.Cause(ctx))
+	}
+	stop()
+	return tasks.Wait()
+}
+
+// open takes up what the last agent left, and opens the port.
+func (a *agent) open() (err error) {
+	if a.ticket, err = loadTicket(a.config); err != nil {
+		return err
+	}
+	if a.orders, err = openOrderCopy(a.db); err != nil {
+		return err
+	}
+	if a.outbox, err = openOutbox(a.db); err != nil {
+		return err
+	}
+	enrolled, err := enrolments.Load(a.db, enrolmentKey)
+	if err != nil {
+		return err
+	}
+	if a.port, err = a.listen(enrolled.Port); err != nil {
+		return err
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if a.identity, err = rpc.NewIdentity(key); err != nil {
+		return err
+	}
+	if a.dir, err = openRunDir(a.config.Home); err != nil {
+		return err
+	}
+	if a.page, err = clock.OpenPage(a.dir.clockPage()); err != nil {
+		return err
+	}
+	a.freezer, a.symbols = freeze.New(), inspect.NewCache(inspect.DefaultCacheBytes)
+	if err := a.adoptMembers(); err != nil {
+		return err
+	}
+	if enrolled.ID != 0 && enrolled.Coordinator == a.ticket.Coordinator {
+		return a.startClock(enrolled) // the host's peers need it back, coordinator or not
+	}
+	return nil
+}
+
+// listen prefers the last port, which the other hosts already know.
+func (a *agent) listen(lastPort uint16) (endpoint.Endpoint, error) {
+	if a.config.Listen != "" {
+		return endpoint.Listen(a.config.Listen)
+	}
+	route, err := net.Dial("udp", a.ticket.Address) // sends nothing
+	if err != nil {
+		return endpoint.Endpoint{}, fmt.Errorf("cannot find the coordinator that the ticket names: %w", err)
+	}
+	defer route.Close()
+	host := route.LocalAddr().(*net.UDPAddr).IP.String()
+	if port, err := endpoint.Listen(net.JoinHostPort(host, strconv.Itoa(int(lastPort)))); err == nil {
+		return port, nil
+	}
+	return endpoint.Listen(net.JoinHostPort(host, "0"))
+}
+
+// address returns where the coordinator should call this agent.
+func (a *agent) address() string {
+	local := a.port.Address()
+	if local.Addr().IsUnspecified() {
+		return cmp.Or(a.config.Advertise, fmt.Sprintf(":%d", local.Port()))
+	}
+	return cmp.Or(a.config.Advertise, local.String())
+}
+
+// signOff prepares the host to go on with no agent.
+func (a *agent) signOff(cause error) {
+	if !errors.Is(cause, ErrAbandoned) {
+		for _, m := range a.members.all() {
+			m.arm(nil)
+		}
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)
+	defer cancel()
+	a.flushHits(ctx, func(int) bool { return true })
+	if count := len(a.members.living()); count > 0 {
+		slog.Warn("services still run here, so stops stay off until the agent returns or the host is forgotten", "processes", count)
+		return
+	}
+	a.leave(ctx)
+}
+
+func (a *agent) close() {
+	if host := a.clock.Load(); host != nil {
+		_ = host.Close()
+	}
+	a.freezer.Close()
+	a.port.Close()
+	a.dir.removeIfUnused()
+}

@@ -1,0 +1,210 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inspect"
+	"lull.example/lull/internal/token"
+	"lull.example/lull/internal/trap"
+)
+
+// How often one process parks for one breakpoint that does not stop the fleet.
+const (
+	capturesPerSecond = 100
+	logsPerSecond     = 500
+)
+
+// A site is what came of a breakpoint in one member.
+type site struct {
+	location *inspect.Location // nil if it is not armed
+	problem  error
+}
+
+// armAll brings every member's breakpoints in line with the orders.
+func (a *agent) armAll() {
+	var arming sync.WaitGroup
+	for _, m := range a.members.living() {
+		arming.Go(func() {
+			if m.arm(a.orders) {
+				a.uplink.inventoryChanged()
+			}
+		})
+	}
+	arming.Wait()
+	a.warmCallers()
+}
+
+// warmCallers loads symbols ahead of the hit, since any member may turn up in its stack.
+func (a *agent) warmCallers() {
+	if len(a.orders.get().Intents.ByID) == 0 {
+		return
+	}
+	for _, m := range a.members.living() {
+		m.warm()
+	}
+}
+
+// arm brings the member's breakpoints in line with the orders; nil means none.
+// It reports whether anything changed.
+func (m *member) arm(orders *orderCopy) (changed bool) {
+	m.arming.Lock()
+	defer m.arming.Unlock()
+	wanted := map[int]hostapi.Intent{}
+	if orders != nil {
+		maps.Copy(wanted, orders.get().Intents.ByID)
+	}
+	maps.DeleteFunc(wanted, func(_ int, intent hostapi.Intent) bool { return !intent.Covers(m.Group) })
+	m.disarmAllBut(wanted)
+
+	m.mu.Lock()
+	before := len(m.sites)
+	maps.DeleteFunc(m.sites, func(id int, _ site) bool { return wanted[id] == hostapi.Intent{} })
+	changed = len(m.sites) != before
+	m.mu.Unlock()
+	for id, intent := range wanted {
+		if _, tried := m.site(id); tried {
+			continue
+		}
+		location, err := m.armOne(id, intent)
+		m.mu.Lock()
+		if m.sites == nil {
+			m.sites = map[int]site{}
+		}
+		m.sites[id], changed = site{location, err}, true
+		m.mu.Unlock()
+	}
+	return changed
+}
+
+// disarmAllBut asks the process what is armed, since an earlier agent may have done it.
+func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) {
+	if m.traps == nil {
+		return
+	}
+	for _, id := range m.traps.Armed() {
+		if _, keep := wanted[int(id)]; keep || isStep(id) {
+			continue
+		}
+		if err := m.traps.Disarm(id); err != nil && !errors.Is(err, trap.ErrExited) {
+			slog.Warn("cannot clear a breakpoint", "process", m.Name, "breakpoint", id, "error", err)
+		}
+	}
+}
+
+// isStep tells the traps of a step from those of users' breakpoints.
+func isStep(id uint32) bool { return id >= 1<<31 }
+
+func (m *member) site(id int) (site, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, tried := m.sites[id]
+	return s, tried
+}
+
+func (m *member) resolve(spec api.BreakpointSpec) (*inspect.Location, error) {
+	if m.reader == nil {
+		return nil, errors.New(m.Note)
+	}
+	return m.reader.Resolve(spec.Location, spec.Condition)
+}
+
+func (m *member) armOne(id int, intent hostapi.Intent) (*inspect.Location, error) {
+	location, err := m.resolve(intent.BreakpointSpec)
+	if err != nil {
+		return nil, err
+	}
+	breakpoint := trap.Breakpoint{ID: uint32(id), Places: location.Places, AgentTests: location.AgentTests}
+	if intent.Mine {
+		breakpoint.Owner = token.TagOf(intent.Owner)
+	}
+	if !intent.Stops() {
+		breakpoint.Mode = trap.Capture
+	}
+	switch {
+	case location.AgentTests: // a false condition must not use up the limit
+	case intent.Capture:
+		breakpoint.ParksPerSecond = capturesPerSecond
+	case intent.Log != "":
+		breakpoint.ParksPerSecond = logsPerSecond
+	}
+	if err := m.traps.Arm(breakpoint); err != nil {
+		return nil, err
+	}
+	return location, nil
+}
+
+// warm loads a member's symbols, once.
+func (m *member) warm() {
+	if m.reader != nil {
+		m.warming.Do(func() { _ = m.reader.Warm() }) // whoever needs them gets the error
+	}
+}
+
+// lacks reports whether a member simply is not a program with that location.
+func (m *member) lacks(problem error) bool {
+	_, notFound := errors.AsType[*inspect.NotFoundError](problem)
+	return notFound || m.reader == nil
+}
+
+// resolve says where a breakpoint would go on this host.
+func (a *agent) resolve(_ context.Context, spec api.BreakpointSpec) (hostapi.Resolution, error) {
+	candidates := slices.DeleteFunc(a.members.living(), func(m *member) bool { return !hostapi.Intent{BreakpointSpec: spec}.Covers(m.Group) })
+	// The most telling problem comes first: a Go program's, before its wrapper's.
+	slices.SortStableFunc(candidates, func(x, y *member) int { return x.opacity() - y.opacity() })
+	var answer hostapi.Resolution
+	for _, m := range candidates {
+		location, err := m.resolve(spec)
+		if err == nil {
+			return hostapi.Resolution{File: location.File, Line: location.Line, Function: location.Function}, nil
+		}
+		if m.exited.Load() || errors.Is(err, inspect.ErrExited) {
+			continue
+		}
+		if specific := !m.lacks(err); answer.Problem == "" || specific && !answer.Specific {
+			answer = hostapi.Resolution{Problem: m.Name + ": " + err.Error(), Specific: specific}
+		}
+	}
+	return answer, nil
+}
+
+func (m *member) opacity() int {
+	switch {
+	case m.reader != nil:
+		return 0
+	case m.NotGo:
+		return 2
+	}
+	return 1
+}
+
+// inventory describes the living members and their breakpoints.
+func (a *agent) inventory() hostapi.Inventory {
+	inventory := hostapi.Inventory{Serial: a.uplink.inventorySerial(), Arming: map[int]hostapi.Arming{}}
+	living := a.members.living()
+	hasGo := map[string]bool{} // by group
+	for _, m := range living {
+		inventory.Processes = append(inventory.Processes, m.Process)
+		hasGo[m.Group] = hasGo[m.Group] || !m.NotGo
+	}
+	for id, intent := range a.orders.get().Intents.ByID {
+		arming := hostapi.Arming{Lost: a.limits.lostAt(id)}
+		for _, m := range living {
+			switch s, _ := m.site(id); {
+			case s.location != nil:
+				arming.Armed++
+			case s.problem == nil, m.NotGo && hasGo[m.Group], intent.Group == api.AnyGroup && m.lacks(s.problem):
+			default:
+				arming.Unarmed = append(arming.Unarmed, api.Unarmed{Process: m.Name, Reason: s.problem.Error()})
+			}
+		}
+		inventory.Arming[id] = arming
+	}
+	return inventory
+}

@@ -1,0 +1,192 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/store"
+)
+
+const (
+	keptHits   = 1_000_000
+	keptStacks = 10_000
+	// A report carries at most this many hits, and stops at the first to pass this many bytes of stacks.
+	reportHits  = 5_000
+	reportBytes = 4 << 20
+)
+
+var (
+	loggedHits   = store.Log[loggedHit]("hits")
+	loggedStacks = store.Log[json.RawMessage]("stacks")
+	logNames     = store.Table[string]("log-name")
+)
+
+type loggedHit struct {
+	hostapi.HitRecord
+	StackIndex uint64 `json:"stack_index,omitempty"`
+}
+
+// The outbox is the host's log of hits. They stay in it after the coordinator
+// has them, in case the coordinator loses its disk.
+type outbox struct {
+	db      *store.DB
+	name    string
+	changed notify.Signal
+
+	mu       sync.Mutex
+	queue    []queuedHit
+	expected map[int]int // hits that are on their way to the disk, by breakpoint
+	last     uint64      // index of the newest hit on disk
+}
+
+type queuedHit struct {
+	record hostapi.HitRecord
+	saved  func()
+}
+
+func openOutbox(db *store.DB) (*outbox, error) {
+	o := &outbox{db: db, expected: map[int]int{}}
+	return o, db.Update(func(tx *store.Tx) (err error) {
+		o.last = loggedHits.Last(tx)
+		var named bool
+		if o.name, named, err = logNames.Get(tx, "name"); named || err != nil {
+			return err
+		}
+		o.name = rand.Text()
+		return logNames.Put(tx, "name", o.name)
+	})
+}
+
+// expect says that add or cancel will follow for a hit.
+func (o *outbox) expect(breakpoint int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.expected[breakpoint]++
+}
+
+func (o *outbox) cancel(breakpoint int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.expected[breakpoint]--; o.expected[breakpoint] == 0 {
+		delete(o.expected, breakpoint)
+		o.changed.Broadcast()
+	}
+}
+
+// add queues a hit, and calls saved once it is on disk.
+func (o *outbox) add(record hostapi.HitRecord, saved func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.queue = append(o.queue, queuedHit{record, saved}); len(o.queue) == 1 {
+		o.changed.Broadcast()
+	}
+}
+
+// write saves queued hits until ctx ends. If the disk fails, they are still in their rings.
+func (o *outbox) write(ctx context.Context) error {
+	for {
+		var batch []queuedHit
+		if o.changed.Until(ctx, func() bool {
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			batch, o.queue = o.queue, nil
+			return len(batch) > 0
+		}) != nil {
+			return nil
+		}
+		last, err := o.save(batch)
+		if err != nil {
+			return fmt.Errorf("%w: cannot save hits: %w", ErrRestart, err)
+		}
+		o.mu.Lock()
+		o.last = last
+		o.mu.Unlock()
+		for _, hit := range batch {
+			hit.saved()
+			o.cancel(hit.record.Breakpoint)
+		}
+		o.changed.Broadcast()
+	}
+}
+
+func (o *outbox) save(batch []queuedHit) (last uint64, err error) {
+	err = o.db.Update(func(tx *store.Tx) (err error) {
+		for _, hit := range batch {
+			entry := loggedHit{HitRecord: hit.record}
+			if entry.Stack = nil; len(hit.record.Stack) > 0 {
+				if entry.StackIndex, err = loggedStacks.AppendKeeping(tx, hit.record.Stack, keptStacks); err != nil {
+					return err
+				}
+			}
+			if last, err = loggedHits.AppendKeeping(tx, entry, keptHits); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return last, err
+}
+
+func (o *outbox) newest() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.last
+}
+
+// awaitExpected waits until the expected hits of some breakpoints are on disk, and returns the newest index.
+func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) bool) uint64 {
+	_ = o.changed.Until(ctx, func() bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		for breakpoint := range o.expected {
+			if match(breakpoint) {
+				return false
+			}
+		}
+		return true
+	})
+	return o.newest()
+}
+
+// resume returns the index after which the coordinator needs hits: the start,
+// unless its mark is in this log.
+func (o *outbox) resume(mark hostapi.LogMark) (uint64, error) {
+	entry, err := store.Table[loggedHit](loggedHits).Load(o.db, store.Key(mark.Index))
+	if entry.ID != mark.Hit {
+		return 0, err
+	}
+	return mark.Index, err
+}
+
+// read returns the next report of hits after an index.
+func (o *outbox) read(after uint64) (report hostapi.ReportRequest, err error) {
+	err = o.db.View(func(tx *store.Tx) error {
+		var stackErr error
+		size := 0
+		report.Through = loggedHits.Last(tx)
+		scanErr := loggedHits.Scan(tx, after, func(index uint64, entry loggedHit) bool {
+			if report.More = len(report.Hits) == reportHits || size > reportBytes; report.More {
+				return false
+			}
+			entry.Stack, _, stackErr = loggedStacks.Get(tx, entry.StackIndex)
+			size += len(entry.Stack)
+			report.Hits, report.Through = append(report.Hits, entry.HitRecord), index
+			return stackErr == nil
+		})
+		return errors.Join(scanErr, stackErr)
+	})
+	return report, err
+}
+
+// discard drops every hit.
+func (o *outbox) discard() error {
+	return o.db.Update(func(tx *store.Tx) error {
+		return errors.Join(loggedHits.Trim(tx, loggedHits.Last(tx)), loggedStacks.Trim(tx, loggedStacks.Last(tx)))
+	})
+}

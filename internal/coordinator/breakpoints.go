@@ -1,0 +1,239 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inspect"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/suggest"
+)
+
+const (
+	defaultBreakpointLife = 4 * time.Hour
+	maxBreakpointLife     = 7 * 24 * time.Hour
+	maxBreakpointsPerUser = 500
+	maxSpecBytes          = 4096
+	// resolveTimeout allows for loading the symbols of a large program on a busy host.
+	resolveTimeout = time.Minute
+)
+
+func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
+	who := callerOf(ctx)
+	if err := cmp.Or(checkSpec(spec), c.checkGroup(spec), c.checkQuota(who.Name)); err != nil {
+		return api.Breakpoint{}, err
+	}
+	if spec.Stops() {
+		defer c.wantStops()() // the horizon engages while symbols load
+	}
+	place, err := c.resolve(ctx, spec)
+	if err != nil {
+		return api.Breakpoint{}, err
+	}
+	if spec.Stops() {
+		_ = c.awaitEngaged(ctx) // if it cannot be, hits are captured, and the reply warns of that
+	}
+	if ctx.Err() != nil {
+		return api.Breakpoint{}, ctx.Err()
+	}
+	intent := hostapi.Intent{
+		BreakpointSpec: spec,
+		Owner:          who.Name,
+		Session:        who.session,
+		Expires:        time.Now().Add(cmp.Or(spec.For, defaultBreakpointLife)).UTC().Truncate(time.Millisecond),
+		File:           place.File,
+		Line:           place.Line,
+		Function:       place.Function,
+	}
+	var id int
+	version, err := c.orders.change(func(orders *hostapi.Orders) {
+		id = orders.Intents.LastID + 1
+		orders.Intents = orders.Intents.With(id, intent)
+	})
+	if err != nil {
+		return api.Breakpoint{}, err
+	}
+	c.auditAnyway(who.Name, "break", fmt.Sprintf("%d: %s %s", id, spec.Group, spec.Location))
+	c.awaitDelivery(c.ctx, version)
+	breakpoint, err := c.describe(id, intent)
+	if err == nil && breakpoint.Armed == 0 && len(breakpoint.Unarmed) > 0 && c.knowsAllProcesses() {
+		_, _, err = c.removeBreakpoints(func(other int, _ hostapi.Intent) bool { return other == id })
+		err = cmp.Or(err, rpc.Errorf(rpc.Invalid, "%s: %s", breakpoint.Unarmed[0].Process, breakpoint.Unarmed[0].Reason))
+	}
+	return breakpoint, err
+}
+
+func checkSpec(spec api.BreakpointSpec) error {
+	switch {
+	case strings.TrimSpace(spec.Group) == "" || strings.TrimSpace(spec.Location) == "":
+		return rpc.Errorf(rpc.Invalid, "a breakpoint needs a group and a location, such as `lull break pricing quote.go:42`")
+	case len(spec.Group)+len(spec.Location)+len(spec.Condition)+len(spec.Log) > maxSpecBytes:
+		return rpc.Errorf(rpc.TooLarge, "a breakpoint's location, condition and message may have %d bytes in all", maxSpecBytes)
+	case spec.For < 0 || spec.For > maxBreakpointLife:
+		return rpc.Errorf(rpc.Invalid, "a breakpoint lasts at most %v", maxBreakpointLife)
+	case spec.Capture && spec.Log != "":
+		return rpc.Errorf(rpc.Invalid, "a breakpoint either captures or logs; set two for both")
+	}
+	_, err := parseHitCondition(spec.HitCondition)
+	return cmp.Or(err, inspect.CheckLog(spec.Log))
+}
+
+// checkGroup refuses what looks like a mistyped group. Any other unknown group
+// may get its first member later.
+func (c *coordinator) checkGroup(spec api.BreakpointSpec) error {
+	known := c.hosts.knownGroups()
+	if spec.Group == api.AnyGroup || spec.NewGroup || slices.Contains(known, spec.Group) {
+		return nil
+	}
+	if nearest, edits := suggest.Nearest(spec.Group, known); nearest != "" && looksMistyped(spec.Group, nearest, edits) {
+		return rpc.Errorf(rpc.NotFound, "there is no group %q; did you mean %q? If it has yet to start, add --new-group", spec.Group, nearest)
+	}
+	return nil
+}
+
+// looksMistyped tells a slip from a sibling's name, such as shard-b beside shard-a.
+func looksMistyped(name, nearest string, edits int) bool {
+	stem := func(s string) string {
+		if dash := strings.LastIndexAny(s, "-_."); dash >= 0 && dash == len(s)-2 {
+			return s[:dash]
+		}
+		return strings.TrimRight(strings.TrimRightFunc(s, unicode.IsDigit), "-_.")
+	}
+	return stem(name) != stem(nearest) && edits <= min(2, len(nearest)/3)
+}
+
+func (c *coordinator) checkQuota(user string) error {
+	count := 0
+	for _, intent := range c.orders.get().Intents.ByID {
+		if intent.Owner == user {
+			count++
+		}
+	}
+	if count >= maxBreakpointsPerUser {
+		return rpc.Errorf(rpc.Conflict, "you have %d breakpoints, which is the limit; clear some", count)
+	}
+	return nil
+}
+
+// resolve tries a breakpoint on every host with a member, and fails if it fits none of them.
+func (c *coordinator) resolve(ctx context.Context, spec api.BreakpointSpec) (hostapi.Resolution, error) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	var problem hostapi.Resolution
+	for _, answer := range each(c.hosts.running(hostapi.Intent{BreakpointSpec: spec}), func(link *hostLink) hostapi.Resolution {
+		answer, _ := hostapi.Resolve.Call(ctx, link.client, spec) // a host that does not answer has no say
+		return answer
+	}) {
+		if answer.File != "" {
+			return answer, nil
+		}
+		if problem.Problem == "" || answer.Specific && !problem.Specific {
+			problem = answer
+		}
+	}
+	if problem.Problem != "" {
+		return problem, rpc.Errorf(rpc.Invalid, "%s", problem.Problem)
+	}
+	return problem, nil
+}
+
+func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, error) {
+	arming := c.hosts.arming(id, intent)
+	counts, err := c.hits.tallyOf(id)
+	breakpoint := api.Breakpoint{
+		ID: id, BreakpointSpec: intent.BreakpointSpec, Owner: intent.Owner, Expires: intent.Expires,
+		File: intent.File, Line: intent.Line, Function: intent.Function,
+		Armed: arming.Armed, Unarmed: arming.Unarmed, Pending: arming.Armed == 0 && len(arming.Unarmed) == 0,
+		Hits: counts.Hits, Skipped: counts.Skipped + arming.Lost,
+	}
+	if known := c.hosts.knownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {
+		breakpoint.Warning = fmt.Sprintf("no process has joined group %q yet%s", intent.Group, suggest.Hint(intent.Group, known))
+	}
+	if status := c.clock.Status(); intent.Stops() && !status.Engaged {
+		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.stopsOff(status)
+	}
+	return breakpoint, err
+}
+
+func (c *coordinator) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.BreakpointList, error) {
+	list := api.BreakpointList{Breakpoints: []api.Breakpoint{}}
+	for _, id := range intents.IDs() {
+		breakpoint, err := c.describe(id, intents.ByID[id])
+		if err != nil {
+			return list, err
+		}
+		list.Breakpoints = append(list.Breakpoints, breakpoint)
+	}
+	return list, nil
+}
+
+func (c *coordinator) getBreakpoints(context.Context, api.None) (api.BreakpointList, error) {
+	return c.describeAll(c.orders.get().Intents)
+}
+
+func (c *coordinator) clear(ctx context.Context, request api.ClearRequest) (api.BreakpointList, error) {
+	who := callerOf(ctx)
+	match := func(_ int, intent hostapi.Intent) bool { return intent.Owner == who.Name }
+	if !request.All {
+		intent, found := c.orders.get().Intents.ByID[request.ID]
+		if !found {
+			return api.BreakpointList{}, rpc.Errorf(rpc.NotFound, "there is no breakpoint %d; `lull breakpoints` lists them", request.ID)
+		}
+		if intent.Owner != who.Name && !who.Role.Includes(api.RoleAdmin) {
+			return api.BreakpointList{}, rpc.Errorf(rpc.Denied, "breakpoint %d belongs to %s; ask them, or an administrator", request.ID, intent.Owner)
+		}
+		match = func(id int, _ hostapi.Intent) bool { return id == request.ID }
+	}
+	removed, version, err := c.removeBreakpoints(match)
+	if err != nil {
+		return api.BreakpointList{}, err
+	}
+	if len(removed.ByID) > 0 {
+		c.auditAnyway(who.Name, "clear", strings.Trim(fmt.Sprint(removed.IDs()), "[]"))
+	}
+	c.awaitDelivery(ctx, version)
+	list, err := c.describeAll(removed)
+	for i := range list.Breakpoints {
+		list.Breakpoints[i].Unarmed, list.Breakpoints[i].Warning, list.Breakpoints[i].Pending = nil, "", false
+	}
+	return list, err
+}
+
+// removeBreakpoints also takes their hits out of the queue; those stay in the list of hits.
+func (c *coordinator) removeBreakpoints(match func(int, hostapi.Intent) bool) (removed hostapi.Registry[hostapi.Intent], version uint64, err error) {
+	removed.ByID = map[int]hostapi.Intent{}
+	version, err = c.orders.change(func(orders *hostapi.Orders) {
+		for id, intent := range orders.Intents.ByID {
+			if match(id, intent) {
+				removed.ByID[id] = intent
+			}
+		}
+		orders.Intents = orders.Intents.Without(removed.IDs()...)
+	})
+	if err != nil || len(removed.ByID) == 0 {
+		return removed, version, err
+	}
+	c.awaitRecordings(c.ctx)
+	c.floor.dequeue(func(hit *stoppedHit) bool {
+		_, cleared := removed.ByID[hit.Breakpoint]
+		return cleared
+	})
+	c.updateDemand(0)
+	return removed, version, nil
+}
+
+func (c *coordinator) expireBreakpoints() error {
+	now := time.Now()
+	removed, _, err := c.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return now.After(intent.Expires) })
+	for id, intent := range removed.ByID {
+		c.auditAnyway(intent.Owner, "breakpoint expired", fmt.Sprint(id))
+	}
+	return err
+}

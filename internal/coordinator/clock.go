@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/broadcast"
+	"lull.example/lull/internal/endpoint"
+	"lull.example/lull/internal/pacer"
+	"lull.example/lull/internal/rpc"
+)
+
+const (
+	clockKeyPurpose = "clock datagrams"
+	// engageTimeout allows for hosts with a round trip of 600 ms.
+	engageTimeout = 30 * time.Second
+	// tolerancePercent of the tightest timeout is how far clocks may differ. A
+	// node can see twice that as silence, which must fit in half a timeout (a
+	// leader's lease) together with a heartbeat interval.
+	tolerancePercent = 15
+)
+
+func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Duration) error {
+	epoch, err := epochTable.Load(c.db, "epoch")
+	if err != nil {
+		return err
+	}
+	c.clock, err = broadcast.StartCoordinator(pacer.CoordinatorConfig{
+		Conn:      port.Datagrams,
+		Key:       pacer.Key(c.issuer.Key(clockKeyPurpose)),
+		Epoch:     epoch + 1,
+		Tolerance: tightestTimeout * tolerancePercent / 100,
+		Roster:    c.orders.get().Addresses(),
+		Log:       slog.Default(),
+	})
+	return err
+}
+
+// followClock passes each change of the clock's state on to the floor.
+func (c *coordinator) followClock(ctx context.Context) {
+	var epoch uint64
+	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
+		if lapsed := c.floor.follow(status, c.stopsOff); lapsed != "" {
+			go c.auditAnyway("", "resume", lapsed)
+		}
+		c.metrics.observe(status)
+		if status.Epoch != epoch { // it rises if the hosts know a later one
+			epoch = status.Epoch
+			if err := epochTable.Save(c.db, "epoch", epoch); err != nil {
+				slog.Error("cannot store the epoch", "error", err)
+			}
+		}
+		return false
+	})
+}
+
+func (c *coordinator) hostName(id pacer.HostID) string {
+	return c.orders.get().Roster.ByID[int(id)].Name
+}
+
+func (c *coordinator) stopsOff(status pacer.Status) string { return status.StopsOff(c.hostName) }
+
+// demand counts the commands under way that need hits to be able to stop the fleet.
+type demand struct {
+	mu       sync.Mutex
+	commands int
+}
+
+// updateDemand engages the horizon only while something may stop the fleet.
+func (c *coordinator) updateDemand(commands int) {
+	c.demand.mu.Lock()
+	defer c.demand.mu.Unlock()
+	c.demand.commands += commands
+	wanted := c.demand.commands > 0
+	for _, intent := range c.orders.get().Intents.ByID {
+		wanted = wanted || intent.Stops()
+	}
+	c.clock.WantStops(wanted)
+}
+
+// wantStops keeps the horizon engaged until done is called.
+func (c *coordinator) wantStops() (done func()) {
+	c.updateDemand(+1)
+	return func() { c.updateDemand(-1) }
+}
+
+// awaitEngaged waits until the fleet can be stopped, or says why it cannot.
+func (c *coordinator) awaitEngaged(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, engageTimeout)
+	defer cancel()
+	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
+		for _, id := range status.Silent {
+			if !c.hosts.isConnected(int(id)) {
+				return true
+			}
+		}
+		return status.Engaged
+	})
+	if status := c.clock.Status(); !status.Engaged {
+		return rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.stopsOff(status))
+	}
+	return nil
+}
+
+func (c *coordinator) catchUp(ctx context.Context, request api.CatchUpRequest) (api.None, error) {
+	if request.On {
+		return api.None{}, rpc.Errorf(rpc.Invalid, "a fleet that is stopped by broadcast cannot catch up")
+	}
+	detail := "off"
+	if request.On {
+		detail = "on"
+	}
+	return api.None{}, c.audit(callerOf(ctx).Name, "catch-up", detail)
+}

@@ -1,0 +1,168 @@
+// Package coordinator is the fleet's one meeting point. It keeps the breakpoints
+// and the hits, decides who holds the pause, joins the agents' parts of a stack,
+// and serves the API. Losing it only ends a pause: the agents keep a copy of
+// what matters, and give it back when it returns.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/broadcast"
+	"lull.example/lull/internal/endpoint"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/store"
+	"lull.example/lull/internal/ticket"
+)
+
+const (
+	defaultAddress         = "127.0.0.1:7411"
+	defaultHoldLimit       = 15 * time.Minute
+	defaultTightestTimeout = 100 * time.Millisecond
+	// housekeepingPeriod is how often holds, sessions and breakpoints are checked for expiry.
+	housekeepingPeriod = 250 * time.Millisecond
+)
+
+var (
+	addressTable = store.Table[string]("address")
+	epochTable   = store.Table[uint64]("epoch")
+)
+
+// Config says how to run a coordinator. Only Home is required.
+type Config struct {
+	Home      home.Home
+	Listen    string // by default, where it listened last, or a port on loopback
+	Advertise string // where others reach it, if not at Listen
+	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
+	TightestTimeout time.Duration
+	HoldLimit       time.Duration // how long a hold lasts unless it is extended
+}
+
+type coordinator struct {
+	ctx       context.Context // ends at shutdown
+	address   string
+	issuer    *ticket.Issuer
+	db        *store.DB
+	orders    *orderBook
+	hosts     *hostTable
+	hits      *hitLog
+	clock     *broadcast.Coordinator
+	floor     *floor
+	sessions  sessions
+	metrics   *metrics
+	recovered chan struct{} // closed once the agents have said what they know
+	enrolling sync.Mutex    // orders changes of the roster
+	demand    demand
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	db, err := store.Open(config.Home.CoordinatorDB())
+	if errors.Is(err, store.ErrInUse) {
+		return fmt.Errorf("a coordinator already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
+	}
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	port, err := listen(db, config.Listen)
+	if err != nil {
+		return err
+	}
+	defer port.Close()
+
+	_, keyErr := os.Stat(config.Home.Identity())
+	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}, recovered: make(chan struct{})}
+	if err := c.open(config, port); err != nil {
+		return err
+	}
+	defer c.clock.Close()
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	background.Go(func() { c.recover(running, keyErr == nil) })
+	background.Go(func() { c.followClock(running) })
+	background.Go(func() { c.keepHouse(running) })
+	context.AfterFunc(ctx, func() {
+		c.resumeForShutdown()
+		stop()
+	})
+	slog.Info("coordinator listening", "address", c.address)
+	return rpc.Serve(running, port.Calls, c.issuer.Identity, c.routes())
+}
+
+// listen opens the port. Tickets name it, so with no wish it stays the same from run to run.
+func listen(db *store.DB, wish string) (port endpoint.Endpoint, err error) {
+	last, err := addressTable.Load(db, "default")
+	if err != nil {
+		return port, err
+	}
+	port, err = endpoint.Listen(cmp.Or(wish, last, defaultAddress))
+	if wish != "" {
+		return port, err
+	}
+	if last == "" && errors.Is(err, syscall.EADDRINUSE) {
+		port, err = endpoint.Listen("127.0.0.1:0")
+	}
+	if err != nil {
+		return port, err
+	}
+	return port, addressTable.Save(db, "default", port.Address().String())
+}
+
+func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
+	if c.issuer, err = ticket.OpenIssuer(config.Home.Identity()); err != nil {
+		return err
+	}
+	if c.orders, err = openOrderBook(c.db, hex.EncodeToString(c.issuer.Identity.Fingerprint[:8])); err != nil {
+		return err
+	}
+	local, public := port.Address().String(), port.Address().String()
+	if port.Address().Addr().IsUnspecified() {
+		number := strconv.Itoa(int(port.Address().Port()))
+		name, err := os.Hostname()
+		if err != nil {
+			return err
+		}
+		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(name, number)
+	}
+	c.address = cmp.Or(config.Advertise, public)
+	if err := config.Home.Login(c.issuer.Issue(local, ticket.Claim{User: api.User{Name: administrator, Role: api.RoleAdmin}})); err != nil {
+		return err
+	}
+	if err := c.startClock(port, cmp.Or(config.TightestTimeout, defaultTightestTimeout)); err != nil {
+		return err
+	}
+	c.floor = newFloor(c.clock, cmp.Or(config.HoldLimit, defaultHoldLimit))
+	c.metrics = newMetrics(c)
+	return nil
+}
+
+func (c *coordinator) keepHouse(ctx context.Context) {
+	select {
+	case <-c.recovered:
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		c.expireHolds(ctx)
+		if err := errors.Join(c.expireSessions(ctx), c.expireBreakpoints()); err != nil {
+			slog.Error("cannot remove what has expired", "error", err)
+		}
+		notify.Sleep(ctx, housekeepingPeriod)
+	}
+}

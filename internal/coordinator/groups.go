@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inspect"
+	"lull.example/lull/internal/rpc"
+)
+
+// maxParallelCalls bounds the calls to agents that one request has in flight.
+const maxParallelCalls = 256
+
+// each calls do for all items side by side, and returns the results in order.
+func each[Item, Result any](items []Item, do func(Item) Result) []Result {
+	results := make([]Result, len(items))
+	var group errgroup.Group
+	group.SetLimit(maxParallelCalls)
+	for i, item := range items {
+		group.Go(func() error {
+			results[i] = do(item)
+			return nil
+		})
+	}
+	_ = group.Wait() // none of them fails
+	return results
+}
+
+func (c *coordinator) evalGroup(ctx context.Context, request api.EvalGroupRequest) (api.GroupValues, error) {
+	members, err := c.hosts.members(request.Group)
+	if err = cmp.Or(err, c.needPause()); err != nil {
+		return api.GroupValues{}, err
+	}
+	return api.GroupValues{Values: each(members, func(member resident) api.Variable {
+		value, err := ask(ctx, hostapi.Eval, member, hostapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
+		if err != nil {
+			value = api.Variable{Unavailable: true, Value: err.Error()}
+		}
+		value.Name = member.Name
+		return value
+	})}, nil
+}
+
+func (c *coordinator) getGoroutines(ctx context.Context, request api.GoroutinesRequest) (api.GoroutineList, error) {
+	members, err := c.goroutineSources(request)
+	if err = cmp.Or(err, c.needPause()); err != nil {
+		return api.GoroutineList{}, err
+	}
+	var merged api.GoroutineList
+	var stacks [][]api.GoroutineStack
+	for _, list := range each(members, func(member resident) api.GoroutineList {
+		list, err := ask(ctx, hostapi.Goroutines, member, hostapi.ProcessRequest{Incarnation: member.Incarnation})
+		if err != nil {
+			list.Errors = []string{fmt.Sprintf("%s: %v", member.Name, err)}
+		}
+		return list
+	}) {
+		stacks, merged.Errors = append(stacks, list.Stacks), append(merged.Errors, list.Errors...)
+	}
+	if len(merged.Errors) == len(members) {
+		return api.GoroutineList{}, rpc.Errorf(rpc.Failed, "%s", merged.Errors[0])
+	}
+	merged.Stacks = inspect.MergeGoroutines(stacks...)
+	return merged, nil
+}
+
+// goroutineSources returns the processes that a request means: by default, the current hit's.
+func (c *coordinator) goroutineSources(request api.GoroutinesRequest) ([]resident, error) {
+	if request.Group != "" {
+		return c.hosts.members(request.Group)
+	}
+	if request.Process != "" {
+		process, err := c.hosts.named(request.Process)
+		return []resident{process}, err
+	}
+	if current, _ := c.floor.hits(); current != nil {
+		return []resident{c.hosts.find(current.at.Incarnation)}, nil
+	}
+	return nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))
+}

@@ -1,0 +1,242 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/store"
+)
+
+const (
+	keptHits   = 2_000_000
+	keptStacks = 50_000
+	hitsPage   = 10_000
+)
+
+var (
+	hitEntries  = store.Log[hitEntry]("hits")
+	hitsByID    = store.Table[hitPlace]("hit-ids")
+	hitStacks   = store.Log[json.RawMessage]("stacks")
+	hitTallies  = store.Table[tally]("tallies")             // by breakpoint
+	hitLogMarks = store.Table[hostapi.LogMark]("log-marks") // by agent log
+)
+
+// A hitEntry is a hit, or a pass that did not meet the hit condition and is
+// kept only so that it is not counted twice.
+type hitEntry struct {
+	api.Hit
+	Unmet bool `json:"unmet,omitempty"`
+}
+
+type hitPlace struct {
+	Entry uint64 `json:"entry"`
+	Stack uint64 `json:"stack,omitempty"`
+}
+
+// A tally counts what happened at one breakpoint.
+type tally struct {
+	Passes  int `json:"passes"` // what the hit condition tests
+	Hits    int `json:"hits"`
+	Skipped int `json:"skipped"`
+}
+
+// A hitLog lists each hit once, however often it is reported.
+type hitLog struct {
+	db      *store.DB
+	changed notify.Signal
+	added   atomic.Uint64 // hits since the start
+}
+
+// add stores one hit, and says whether it met its breakpoint's hit condition.
+func (l *hitLog) add(record hostapi.HitRecord) (verdict hostapi.Verdict, err error) {
+	defer l.changed.Broadcast()
+	err = l.db.Update(func(tx *store.Tx) (err error) {
+		verdict, err = l.put(tx, record)
+		return err
+	})
+	return verdict, err
+}
+
+// addFromAgent stores the next part of an agent's log.
+func (l *hitLog) addFromAgent(agentLog string, records []hostapi.HitRecord, through uint64) error {
+	defer l.changed.Broadcast()
+	return l.db.Update(func(tx *store.Tx) error {
+		for _, record := range records {
+			if _, err := l.put(tx, record); err != nil {
+				return err
+			}
+		}
+		return hitLogMarks.Put(tx, agentLog, hostapi.LogMark{Index: through, Hit: records[len(records)-1].ID})
+	})
+}
+
+func (l *hitLog) markOf(agentLog string) (hostapi.LogMark, error) {
+	return hitLogMarks.Load(l.db, agentLog)
+}
+
+func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) (hostapi.Verdict, error) {
+	place, seen, err := hitsByID.Get(tx, record.ID)
+	if err != nil {
+		return 0, err
+	}
+	var entry hitEntry
+	if seen {
+		entry, _, err = hitEntries.Get(tx, place.Entry)
+	} else {
+		entry, place.Entry, err = l.appendNew(tx, record)
+	}
+	if err == nil && place.Stack == 0 && len(record.Stack) > 0 {
+		place.Stack, err = putStack(tx, place.Entry, hitEntry{record.Hit, entry.Unmet}, record.Stack)
+	}
+	if err != nil {
+		return 0, err
+	}
+	verdict := hostapi.Met
+	if entry.Unmet {
+		verdict = hostapi.Unmet
+	}
+	return verdict, hitsByID.Put(tx, record.ID, place)
+}
+
+// putStack also rewrites the hit, since more is known of it once it has a stack.
+func putStack(tx *store.Tx, index uint64, entry hitEntry, stack json.RawMessage) (uint64, error) {
+	stackIndex, err := hitStacks.AppendKeeping(tx, stack, keptStacks)
+	return stackIndex, errors.Join(err, hitEntries.Replace(tx, index, entry))
+}
+
+func (l *hitLog) appendNew(tx *store.Tx, record hostapi.HitRecord) (hitEntry, uint64, error) {
+	key := store.Key(uint64(record.Breakpoint))
+	counts, _, err := hitTallies.Get(tx, key)
+	if err != nil {
+		return hitEntry{}, 0, err
+	}
+	counts.Passes++
+	entry := hitEntry{Hit: record.Hit, Unmet: record.Verdict == hostapi.Unmet}
+	if record.Verdict == hostapi.Undecided {
+		met, err := parseHitCondition(record.HitCondition)
+		entry.Unmet = err == nil && !met(counts.Passes)
+	}
+	if !entry.Unmet {
+		counts.Hits++
+		l.added.Add(1)
+		if record.Skipped {
+			counts.Skipped++
+		}
+	}
+	index, err := hitEntries.Append(tx, entry)
+	if err == nil && index > keptHits {
+		err = dropHit(tx, index-keptHits)
+	}
+	return entry, index, errors.Join(err, hitTallies.Put(tx, key, counts))
+}
+
+func dropHit(tx *store.Tx, index uint64) error {
+	entry, found, err := hitEntries.Get(tx, index)
+	if !found || err != nil {
+		return err
+	}
+	return errors.Join(hitsByID.Delete(tx, entry.ID), hitEntries.Trim(tx, index))
+}
+
+func (l *hitLog) tallyOf(breakpoint int) (tally, error) {
+	return hitTallies.Load(l.db, store.Key(uint64(breakpoint)))
+}
+
+// recording returns a hit with the stack that was recorded for it, if any.
+func (l *hitLog) recording(id string) (hit api.Hit, stack json.RawMessage, err error) {
+	err = l.db.View(func(tx *store.Tx) error {
+		place, found, err := hitsByID.Get(tx, id)
+		if err != nil {
+			return err
+		}
+		entry, _, err := hitEntries.Get(tx, place.Entry)
+		if err != nil {
+			return err
+		}
+		if !found || entry.Unmet {
+			return rpc.Errorf(rpc.NotFound, "there is no hit %.80q; `lull hits` lists them", id)
+		}
+		hit = entry.Hit
+		stack, _, err = hitStacks.Get(tx, place.Stack)
+		return err
+	})
+	return hit, stack, err
+}
+
+// page reads hits after a cursor. An owner limits them to that user's breakpoints.
+func (l *hitLog) page(after api.Cursor, owner string) (api.HitList, error) {
+	list := api.HitList{Hits: []api.Hit{}}
+	err := l.db.View(func(tx *store.Tx) error {
+		entry, _, err := hitEntries.Get(tx, after.Index)
+		if err != nil {
+			return err
+		}
+		if list.Restarted = entry.ID != after.Hit; !list.Restarted {
+			list.Next = after
+		}
+		return hitEntries.Scan(tx, list.Next.Index, func(index uint64, entry hitEntry) bool {
+			if list.More = len(list.Hits) == hitsPage; list.More {
+				return false
+			}
+			list.Next.Index, list.Next.Hit = index, entry.ID
+			if entry.isFor(owner) {
+				list.Hits = append(list.Hits, entry.Hit)
+			}
+			return true
+		})
+	})
+	return list, err
+}
+
+// latest reads the last so many hits.
+func (l *hitLog) latest(count int, owner string) (api.HitList, error) {
+	list := api.HitList{Hits: []api.Hit{}}
+	err := l.db.View(func(tx *store.Tx) error {
+		last := hitEntries.Last(tx)
+		for index := last; index > 0 && len(list.Hits) < min(count, hitsPage); index-- {
+			entry, found, err := hitEntries.Get(tx, index)
+			if !found || err != nil {
+				return err
+			}
+			if index == last {
+				list.Next.Index, list.Next.Hit = index, entry.ID
+			}
+			if entry.isFor(owner) {
+				list.Hits = append(list.Hits, entry.Hit)
+			}
+		}
+		return nil
+	})
+	slices.Reverse(list.Hits)
+	return list, err
+}
+
+func (e hitEntry) isFor(owner string) bool { return !e.Unmet && (owner == "" || e.Owner == owner) }
+
+func (c *coordinator) getHits(ctx context.Context, request api.HitsRequest) (list api.HitList, err error) {
+	owner := ""
+	if request.Mine {
+		owner = callerOf(ctx).Name
+	}
+	if request.Latest > 0 {
+		return c.hits.latest(request.Latest, owner)
+	}
+	waiting, cancel := context.WithTimeout(ctx, api.WatchPeriod)
+	defer cancel()
+	list.Next = request.After
+	_ = c.hits.changed.Until(waiting, func() bool {
+		list, err = c.hits.page(list.Next, owner)
+		return err != nil || len(list.Hits) > 0 || list.Restarted || !request.Wait
+	})
+	if err != nil {
+		return api.HitList{}, err
+	}
+	return list, c.checkRevoked(ctx)
+}

@@ -1,0 +1,260 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/suggest"
+)
+
+// rememberedExits is how many exited processes keep their names, for labelling gaps.
+const rememberedExits = 100_000
+
+// A hostLink is one session with one agent.
+type hostLink struct {
+	id      int
+	name    string
+	pid     int
+	log     string
+	session string
+	client  *rpc.Client
+	ctx     context.Context // ends with the session
+	cancel  context.CancelFunc
+	version atomic.Uint64 // of the orders that the agent has applied
+	changed notify.Signal
+	// caughtUp says that the coordinator has every hit that the agent kept for it.
+	caughtUp atomic.Bool
+
+	inventory hostapi.Inventory // guarded by the hostTable; replaced, never edited
+}
+
+func (l *hostLink) end() {
+	l.cancel()
+	l.changed.Broadcast()
+}
+
+// A hostTable knows each host's latest session and its processes. A host whose
+// session has ended keeps its last inventory, since its processes may live on.
+type hostTable struct {
+	mu        sync.RWMutex
+	byID      map[int]*hostLink
+	bySession map[string]*hostLink
+	living    map[uint64]resident
+	exited    map[uint64]api.Process
+	exitOrder []uint64
+	groups    map[string]bool // every group that has had a member
+	changed   notify.Signal   // a session began or caught up, or a host went
+}
+
+// A resident is a process and the way to it.
+type resident struct {
+	api.Process
+	link *hostLink
+}
+
+func newHostTable() *hostTable {
+	return &hostTable{
+		byID:      map[int]*hostLink{},
+		bySession: map[string]*hostLink{},
+		living:    map[uint64]resident{},
+		exited:    map[uint64]api.Process{},
+		groups:    map[string]bool{},
+	}
+}
+
+// add begins a session, and ends the host's earlier one.
+func (t *hostTable) add(link *hostLink, inventory hostapi.Inventory) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old := t.byID[link.id]; old != nil {
+		old.end()
+		delete(t.bySession, old.session)
+		link.inventory = old.inventory
+	}
+	t.byID[link.id], t.bySession[link.session] = link, link
+	t.replaceInventory(link, inventory)
+	t.changed.Broadcast()
+}
+
+func (t *hostTable) remove(id int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if link := t.byID[id]; link != nil {
+		link.end()
+		t.replaceInventory(link, hostapi.Inventory{})
+		delete(t.byID, id)
+		delete(t.bySession, link.session)
+	}
+	t.changed.Broadcast()
+}
+
+// report takes an inventory, unless a newer one came first.
+func (t *hostTable) report(link *hostLink, inventory hostapi.Inventory) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byID[link.id] == link && inventory.Serial > link.inventory.Serial {
+		t.replaceInventory(link, inventory)
+	}
+}
+
+func (t *hostTable) applied(link *hostLink, version uint64, inventory hostapi.Inventory) {
+	t.report(link, inventory)
+	link.version.Store(version)
+	link.changed.Broadcast()
+}
+
+func (t *hostTable) replaceInventory(link *hostLink, inventory hostapi.Inventory) {
+	for _, process := range link.inventory.Processes {
+		delete(t.living, process.Incarnation)
+	}
+	for i := range inventory.Processes {
+		process := &inventory.Processes[i]
+		process.Host = link.name
+		t.living[process.Incarnation] = resident{*process, link}
+		t.groups[process.Group] = true
+	}
+	for _, process := range link.inventory.Processes {
+		if _, lives := t.living[process.Incarnation]; !lives {
+			t.rememberExit(process)
+		}
+	}
+	link.inventory = inventory
+}
+
+func (t *hostTable) rememberExit(process api.Process) {
+	t.exited[process.Incarnation] = process
+	t.exitOrder = append(t.exitOrder, process.Incarnation)
+	if len(t.exitOrder) > rememberedExits {
+		delete(t.exited, t.exitOrder[0])
+		t.exitOrder = t.exitOrder[1:]
+	}
+}
+
+// link returns a host's latest session, or nil.
+func (t *hostTable) link(id int) *hostLink {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byID[id]
+}
+
+func (t *hostTable) isConnected(id int) bool {
+	link := t.link(id)
+	return link != nil && link.ctx.Err() == nil
+}
+
+// calling returns the session in which an agent makes a call.
+func (t *hostTable) calling(ctx context.Context) (*hostLink, error) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	link := t.bySession[callerOf(ctx).session]
+	if link == nil || link.ctx.Err() != nil {
+		return nil, rpc.Errorf(rpc.Conflict, "the session is over; join again")
+	}
+	return link, nil
+}
+
+func (t *hostTable) connected() []*hostLink {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(t.byID)), func(l *hostLink) bool { return l.ctx.Err() != nil })
+}
+
+// find returns a process. If it has exited, it has no link, and a name only if that is remembered.
+func (t *hostTable) find(incarnation uint64) resident {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if process, ok := t.living[incarnation]; ok {
+		return process
+	}
+	return resident{Process: t.exited[incarnation]}
+}
+
+// residents returns the living processes that match, by group and name.
+func (t *hostTable) residents(match func(api.Process) bool) []resident {
+	t.mu.RLock()
+	var found []resident
+	for _, process := range t.living {
+		if match(process.Process) {
+			found = append(found, process)
+		}
+	}
+	t.mu.RUnlock()
+	slices.SortFunc(found, func(a, b resident) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Name, b.Name), cmp.Compare(a.PID, b.PID))
+	})
+	return found
+}
+
+// named returns the process with a name. A wrapper script and the program that
+// it starts share a name, and then the one that can be debugged is meant.
+func (t *hostTable) named(name string) (resident, error) {
+	var names []string
+	found := t.residents(func(p api.Process) bool {
+		names = append(names, p.Name)
+		return p.Name == name
+	})
+	if len(found) == 0 {
+		return resident{}, rpc.Errorf(rpc.NotFound, "no process is named %q%s", name, suggest.Hint(name, names))
+	}
+	return found[max(0, slices.IndexFunc(found, func(r resident) bool { return r.Note == "" }))], nil
+}
+
+// members returns the processes of a group that can be debugged, or all of them if none can.
+func (t *hostTable) members(group string) ([]resident, error) {
+	found := t.residents(func(p api.Process) bool { return p.Group == group })
+	if len(found) == 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "group %q has no members%s", group, suggest.Hint(group, t.knownGroups()))
+	}
+	if slices.ContainsFunc(found, func(r resident) bool { return r.Note == "" }) {
+		found = slices.DeleteFunc(found, func(r resident) bool { return r.Note != "" })
+	}
+	return found, nil
+}
+
+func (t *hostTable) knownGroups() []string {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Collect(maps.Keys(t.groups))
+}
+
+// arming adds up a breakpoint's state over the hosts. Members of a host that has
+// not answered for it count as unarmed.
+func (t *hostTable) arming(id int, intent hostapi.Intent) hostapi.Arming {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	var total hostapi.Arming
+	for _, link := range t.byID {
+		arming, answered := link.inventory.Arming[id]
+		total.Armed += arming.Armed
+		total.Lost += arming.Lost
+		total.Unarmed = append(total.Unarmed, arming.Unarmed...)
+		if answered {
+			continue
+		}
+		for _, process := range link.inventory.Processes {
+			if intent.Covers(process.Group) {
+				total.Unarmed = append(total.Unarmed, api.Unarmed{Process: process.Name, Reason: "its host " + link.name + " has not answered"})
+			}
+		}
+	}
+	slices.SortFunc(total.Unarmed, func(a, b api.Unarmed) int { return cmp.Compare(a.Process, b.Process) })
+	return total
+}
+
+// running returns the connected hosts that have a process which an intent covers.
+func (t *hostTable) running(intent hostapi.Intent) []*hostLink {
+	links := t.connected()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.DeleteFunc(links, func(link *hostLink) bool {
+		return !slices.ContainsFunc(link.inventory.Processes, func(p api.Process) bool { return intent.Covers(p.Group) })
+	})
+}

@@ -1,0 +1,259 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/netip"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/endpoint"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/pacer"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/suggest"
+	"lull.example/lull/internal/version"
+)
+
+const (
+	// recoveryGrace is how long a coordinator that knows no host waits for one
+	// from an earlier run. Agents try several times a second.
+	recoveryGrace = time.Second
+	// recoveryLimit is how long it waits for known hosts before it goes on without them.
+	recoveryLimit = 4 * time.Second
+	pingTimeout   = 2 * time.Second
+)
+
+// recover waits until the agents have brought the orders and hits up to date,
+// since the disk may be old or empty.
+func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
+	defer close(c.recovered)
+	if !ranBefore {
+		return
+	}
+	if len(c.orders.get().Roster.ByID) == 0 {
+		notify.Sleep(ctx, recoveryGrace)
+	}
+	waiting, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	_ = c.hosts.changed.Until(waiting, func() bool {
+		for id := range c.orders.get().Roster.ByID {
+			if link := c.hosts.link(id); link == nil || !link.caughtUp.Load() {
+				return false
+			}
+		}
+		return true
+	})
+	for _, intent := range c.orders.get().Intents.ByID {
+		c.sessions.touch(holderOf(intent))
+	}
+	c.updateDemand(0)
+}
+
+func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (hostapi.Welcome, error) {
+	if request.Protocol != hostapi.Protocol {
+		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "the agent is lull %s (protocol %d) and the coordinator is lull %s (protocol %d); install the same version on both",
+			request.Version, request.Protocol, version.String(), hostapi.Protocol)
+	}
+	if err := checkName("host", request.Name); err != nil {
+		return hostapi.Welcome{}, err
+	}
+	address, err := agentAddress(request.Address, callerOf(ctx).from)
+	if err != nil {
+		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "cannot use the agent's address %q: %v", request.Address, err)
+	}
+	if err := c.changeRoster(func(orders *hostapi.Orders) { learnFrom(orders, request) }); err != nil {
+		return hostapi.Welcome{}, err
+	}
+	if hostID(c.orders.get().Roster, request.Name) == 0 {
+		select { // an id must not be given out before all that are taken are known
+		case <-c.recovered:
+		case <-ctx.Done():
+			return hostapi.Welcome{}, ctx.Err()
+		}
+	}
+	mark, err := c.hits.markOf(request.Log)
+	if err != nil {
+		return hostapi.Welcome{}, err
+	}
+	link, err := c.enroll(ctx, request, address)
+	if err != nil {
+		return hostapi.Welcome{}, err
+	}
+	orders := c.orders.get()
+	go c.deliver(link, orders)
+	c.updateDemand(0)
+	slog.Info("host joined", "host", link.name, "address", address)
+	return hostapi.Welcome{ID: link.id, Name: link.name, Key: pacer.Key(c.issuer.Key(clockKeyPurpose)), Orders: orders.Orders, HitsThrough: mark}, nil
+}
+
+// agentAddress fills in the host of an agent that listens everywhere.
+func agentAddress(advertised, from string) (netip.AddrPort, error) {
+	host, port, err := net.SplitHostPort(advertised)
+	if err == nil && host == "" {
+		host, _, err = net.SplitHostPort(from)
+	}
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return endpoint.Resolve(net.JoinHostPort(host, port))
+}
+
+// learnFrom merges an agent's copy of the orders. A blank coordinator with a
+// new identity takes over the fleet of an agent whose processes still run.
+func learnFrom(orders *hostapi.Orders, request hostapi.JoinRequest) {
+	blank := orders.Roster.LastID == 0 && orders.Intents.LastID == 0
+	if blank && request.Orders.Fleet != "" && len(request.Inventory.Processes) > 0 {
+		orders.Fleet = request.Orders.Fleet
+	}
+	if orders.Fleet == request.Orders.Fleet {
+		*orders = orders.Merge(request.Orders)
+	}
+}
+
+func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
+	for id, member := range roster.ByID {
+		if member.Name == name {
+			return id
+		}
+	}
+	return 0
+}
+
+// enroll puts a host on the roster and begins its session.
+func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hostLink, error) {
+	rival := c.hosts.link(hostID(c.orders.get().Roster, request.Name))
+	if !request.AnyName && rival != nil && rival.log != request.Log && rival.answers(ctx) {
+		return nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", request.Name)
+	}
+	link := &hostLink{name: request.Name, pid: request.PID, log: request.Log, session: request.Session}
+	err := c.changeRoster(func(orders *hostapi.Orders) {
+		for n := 2; request.AnyName && c.isTaken(orders.Roster, link); n++ {
+			link.name = fmt.Sprintf("%s-%d", request.Name, n)
+		}
+		if link.id = hostID(orders.Roster, link.name); link.id == 0 {
+			link.id = orders.Roster.LastID + 1
+		}
+		if link.id <= math.MaxUint16 {
+			orders.Roster = orders.Roster.With(link.id, hostapi.Member{Name: link.name, Address: address})
+		}
+	})
+	if err == nil && link.id > math.MaxUint16 {
+		err = rpc.Errorf(rpc.Invalid, "this fleet has had %d differently named hosts, which is the limit; reuse a name", math.MaxUint16)
+	}
+	if err != nil {
+		return nil, err
+	}
+	link.client = rpc.NewClient(address.String(), request.Fingerprint, request.Session)
+	link.ctx, link.cancel = context.WithCancel(c.ctx)
+	context.AfterFunc(link.ctx, link.client.Close)
+	c.hosts.add(link, request.Inventory)
+	c.clock.Join(pacer.HostID(link.id), address)
+	return link, nil
+}
+
+// isTaken reports whether a name is on the roster for some other agent.
+func (c *coordinator) isTaken(roster hostapi.Registry[hostapi.Member], link *hostLink) bool {
+	id := hostID(roster, link.name)
+	holder := c.hosts.link(id)
+	return id != 0 && (holder == nil || holder.log != link.log)
+}
+
+func (l *hostLink) answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, err := hostapi.Ping.Call(ctx, l.client, api.None{})
+	return err == nil
+}
+
+// changeRoster edits the orders, and tells the clock which hosts came and went.
+func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) error {
+	c.enrolling.Lock()
+	defer c.enrolling.Unlock()
+	before := c.orders.get().Roster.ByID
+	if _, err := c.orders.change(edit); err != nil {
+		return err
+	}
+	after := c.orders.get().Roster.ByID
+	for id, member := range after {
+		if before[id] != member {
+			c.clock.Join(pacer.HostID(id), member.Address)
+		}
+	}
+	for id := range before {
+		if _, stays := after[id]; !stays {
+			c.clock.Forget(pacer.HostID(id))
+			c.hosts.remove(id)
+		}
+	}
+	return nil
+}
+
+func (c *coordinator) removeHost(id int) error {
+	return c.changeRoster(func(orders *hostapi.Orders) { orders.Roster = orders.Roster.Without(id) })
+}
+
+func (c *coordinator) linger(ctx context.Context, _ api.None) (api.None, error) {
+	link, err := c.hosts.calling(ctx)
+	if err != nil {
+		return api.None{}, err
+	}
+	select {
+	case <-link.ctx.Done():
+	case <-ctx.Done():
+		slog.Info("lost the connection to a host", "host", link.name)
+		link.end()
+	}
+	return api.None{}, nil
+}
+
+func (c *coordinator) leave(ctx context.Context, _ api.None) (api.None, error) {
+	link, err := c.hosts.calling(ctx)
+	if err != nil {
+		return api.None{}, err
+	}
+	slog.Info("host left", "host", link.name)
+	return api.None{}, c.removeHost(link.id)
+}
+
+func (c *coordinator) forget(ctx context.Context, request api.NameRequest) (api.None, error) {
+	roster := c.orders.get().Roster
+	id := hostID(roster, request.Name)
+	if id == 0 {
+		var names []string
+		for _, member := range roster.ByID {
+			names = append(names, member.Name)
+		}
+		return api.None{}, rpc.Errorf(rpc.NotFound, "no host is named %q%s", request.Name, suggest.Hint(request.Name, names))
+	}
+	if link := c.hosts.link(id); link != nil && link.answers(ctx) {
+		return api.None{}, rpc.Errorf(rpc.Conflict, "host %s still answers, and would join again; stop its agent first", request.Name)
+	}
+	if err := c.removeHost(id); err != nil {
+		return api.None{}, err
+	}
+	return api.None{}, c.audit(callerOf(ctx).Name, "forget", request.Name)
+}
+
+func (c *coordinator) report(ctx context.Context, request hostapi.ReportRequest) (api.None, error) {
+	link, err := c.hosts.calling(ctx)
+	if err != nil {
+		return api.None{}, err
+	}
+	if request.Inventory != nil {
+		c.hosts.report(link, *request.Inventory)
+	}
+	if len(request.Hits) > 0 {
+		if err := c.hits.addFromAgent(link.log, request.Hits, request.Through); err != nil {
+			return api.None{}, err
+		}
+	}
+	if !request.More && !link.caughtUp.Swap(true) {
+		c.hosts.changed.Broadcast()
+	}
+	return api.None{}, nil
+}

@@ -1,0 +1,134 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/store"
+)
+
+const (
+	// deliveryTimeout is the longest that a command waits for one slow host.
+	deliveryTimeout = 20 * time.Second
+	retryPause      = 100 * time.Millisecond
+)
+
+var ordersTable = store.Table[hostapi.Orders]("orders")
+
+// An orderBook holds the orders. Readers get a snapshot that never changes.
+type orderBook struct {
+	db      *store.DB
+	writing sync.Mutex
+	current atomic.Pointer[versionedOrders]
+	changed notify.Signal
+}
+
+type versionedOrders struct {
+	hostapi.Orders
+	version uint64
+}
+
+// openOrderBook reads the orders, or starts blank ones for a fleet of that name.
+func openOrderBook(db *store.DB, fleet string) (*orderBook, error) {
+	book := &orderBook{db: db}
+	stored, err := ordersTable.Load(db, "orders")
+	book.current.Store(&versionedOrders{hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet)}.Merge(stored), 1})
+	return book, err
+}
+
+func (b *orderBook) get() *versionedOrders { return b.current.Load() }
+
+// change edits a copy of the orders, stores it, and returns its version. The
+// edit must replace any map that it changes.
+func (b *orderBook) change(edit func(*hostapi.Orders)) (uint64, error) {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	old := b.get()
+	next := &versionedOrders{old.Orders, old.version + 1}
+	edit(&next.Orders)
+	if difference(old, next) == (changes{}) {
+		return old.version, nil
+	}
+	if err := ordersTable.Save(b.db, "orders", next.Orders); err != nil {
+		return 0, err
+	}
+	b.current.Store(next)
+	b.changed.Broadcast()
+	return next.version, nil
+}
+
+type changes struct{ intents, roster, revocations bool }
+
+func difference(old, next *versionedOrders) changes {
+	return changes{
+		intents:     !old.Intents.Equal(next.Intents),
+		roster:      !old.Roster.Equal(next.Roster),
+		revocations: !maps.Equal(old.Revocations, next.Revocations),
+	}
+}
+
+// deliver keeps a host's copy of the orders up to date until its session ends.
+func (c *coordinator) deliver(link *hostLink, have *versionedOrders) {
+	sendAll := true // the first call also proves that the agent can be reached
+	for link.ctx.Err() == nil {
+		next := c.orders.changed.Next()
+		want := c.orders.get()
+		if want == have && !sendAll {
+			select {
+			case <-next:
+			case <-link.ctx.Done():
+			}
+			continue
+		}
+		changed := difference(have, want)
+		if changed == (changes{roster: true}) {
+			// Every join changes the roster for every host, so let a wave of them gather.
+			c.awaitOtherChange(link.ctx, want, time.Duration(len(want.Roster.ByID))*2*time.Millisecond)
+			want = c.orders.get()
+			changed = difference(have, want)
+		}
+		inventory, err := hostapi.Apply.Call(link.ctx, link.client, applyRequest(want, changed))
+		if err != nil {
+			slog.Debug("cannot deliver orders", "host", link.name, "error", err)
+			notify.Sleep(link.ctx, retryPause)
+			continue
+		}
+		have, sendAll = want, false
+		c.hosts.applied(link, want.version, inventory)
+	}
+}
+
+// awaitOtherChange waits for a while, or until more than the roster has changed.
+func (c *coordinator) awaitOtherChange(ctx context.Context, since *versionedOrders, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_ = c.orders.changed.Until(ctx, func() bool { return !since.Intents.Equal(c.orders.get().Intents) })
+}
+
+func applyRequest(orders *versionedOrders, changed changes) hostapi.ApplyRequest {
+	request := hostapi.ApplyRequest{Version: orders.version, Revocations: orders.Revocations}
+	if changed.intents {
+		request.Intents = &orders.Intents
+	}
+	if changed.roster {
+		request.Roster = &orders.Roster
+	}
+	return request
+}
+
+// awaitDelivery waits until every connected host has applied a version of the
+// orders, or has taken too long.
+func (c *coordinator) awaitDelivery(ctx context.Context, version uint64) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	for _, link := range c.hosts.connected() {
+		_ = link.changed.Until(ctx, func() bool { return link.ctx.Err() != nil || link.version.Load() >= version })
+	}
+}

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/pacer"
+	"lull.example/lull/internal/rpc"
+)
+
+const (
+	// maxHold is the longest hold that one command can take.
+	maxHold = 4 * time.Hour
+	// maxReason limits the text that everyone is shown with a hold.
+	maxReason     = 200
+	resumeTimeout = 10 * time.Second
+)
+
+func (c *coordinator) watch(ctx context.Context, request api.WatchRequest) (api.FleetState, error) {
+	waiting, cancel := context.WithTimeout(ctx, api.WatchPeriod)
+	defer cancel()
+	state := c.awaitState(waiting, func(state api.FleetState) bool { return state.Version != request.After })
+	return state, c.checkRevoked(ctx)
+}
+
+func (c *coordinator) wait(ctx context.Context, _ api.None) (api.FleetState, error) {
+	state := c.awaitState(ctx, func(state api.FleetState) bool { return state.State == api.Paused })
+	return state, cmp.Or(ctx.Err(), c.checkRevoked(ctx))
+}
+
+// awaitState returns the first state that is wanted, or the last one if ctx ends.
+func (c *coordinator) awaitState(ctx context.Context, wanted func(api.FleetState) bool) (state api.FleetState) {
+	_ = c.floor.changed.Until(ctx, func() bool {
+		state = c.floor.state()
+		return wanted(state)
+	})
+	return state
+}
+
+func (c *coordinator) pause(ctx context.Context, request api.PauseRequest) (api.FleetState, error) {
+	if request.For < 0 || request.For > maxHold {
+		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a hold lasts at most %v at a time; extend it with another `lull pause`", maxHold)
+	}
+	if len(request.Reason) > maxReason {
+		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a reason has at most %d bytes", maxReason)
+	}
+	defer c.wantStops()()
+	if err := c.awaitEngaged(ctx); err != nil {
+		return api.FleetState{}, err
+	}
+	who := callerOf(ctx)
+	pause, err := c.floor.hold(who.holder(), request.Reason, request.For)
+	if err != nil {
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.stopsOff(c.clock.Status()))
+	}
+	c.auditAnyway(who.Name, "pause", request.Reason)
+	if !c.floor.awaitStop(ctx, pause) {
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.floor.state().Notice, "someone resumed it"))
+	}
+	return c.floor.state(), nil
+}
+
+func (c *coordinator) resume(ctx context.Context, request api.ContinueRequest) (api.FleetState, error) {
+	who := callerOf(ctx)
+	isAdmin := who.Role.Includes(api.RoleAdmin)
+	if request.Force && !isAdmin {
+		return api.FleetState{}, denied(who.Role, api.RoleAdmin)
+	}
+	before := c.floor.state()
+	if before.State == api.Running && !request.Force {
+		return before, nil // a hit that nobody has seen yet must not be skipped
+	}
+	holdsIt := holdsFleet(before, who.Name)
+	if !holdsIt && !isAdmin {
+		return api.FleetState{}, notYours(before)
+	}
+	c.awaitRecordings(ctx)
+	if request.Force {
+		c.floor.dequeue(func(*stoppedHit) bool { return true })
+	}
+	everyone, notice := request.Force || !holdsIt, ""
+	if everyone {
+		notice = who.Name + " resumed the fleet as an administrator"
+	}
+	_, resumed := c.floor.release(func(h hold) bool { return everyone || h.user == who.Name }, request.Force, notice)
+	after := c.floor.state()
+	c.auditAnyway(who.Name, "continue", notice)
+	c.awaitRunning(ctx, resumed)
+	return after, nil
+}
+
+func holdsFleet(state api.FleetState, user string) bool {
+	return slices.ContainsFunc(state.Holds, func(h api.Hold) bool { return h.Owner == user })
+}
+
+func notYours(state api.FleetState) error {
+	var holds []string
+	for _, h := range state.Holds {
+		holds = append(holds, fmt.Sprintf("%s (%s, for at most %v more)", h.Owner, h.Reason, time.Until(h.Expires).Round(time.Second)))
+	}
+	return rpc.Errorf(rpc.Denied, "the fleet is held by %s; ask them, or an administrator", strings.Join(holds, " and "))
+}
+
+// awaitRunning waits until every host has left a pause. Zero is no pause.
+func (c *coordinator) awaitRunning(ctx context.Context, pause uint32) {
+	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	_, _ = c.clock.Until(ctx, func(s pacer.Status) bool {
+		return pause == 0 || s.Pause > pause || !s.Paused && (s.Confirmed || len(s.Silent) > 0)
+	})
+}
+
+// dropHolds ends holds whose owners did not ask for it, and skips their queued hits.
+func (c *coordinator) dropHolds(ctx context.Context, why string, match func(hold) bool) {
+	ended, resumed := c.floor.release(match, true, "the hold ended: "+why)
+	for _, h := range ended {
+		c.auditAnyway(h.user, "hold ended", why)
+	}
+	c.awaitRunning(ctx, resumed)
+}
+
+func (c *coordinator) expireHolds(ctx context.Context) {
+	now := time.Now()
+	c.dropHolds(ctx, "its time ran out; `lull pause` extends a hold", func(h hold) bool { return now.After(h.expires) })
+}
+
+// resumeForShutdown spares the fleet the seconds that it would take to resume by itself.
+func (c *coordinator) resumeForShutdown() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	c.floor.dequeue(func(*stoppedHit) bool { return true })
+	c.dropHolds(ctx, "the coordinator was shut down", func(hold) bool { return true })
+}

@@ -1,0 +1,176 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/token"
+)
+
+// hostTimeout is how long one read may take before its host counts as unreachable.
+const hostTimeout = 10 * time.Second
+
+// ask calls the agent of a process.
+func ask[Request, Reply any](ctx context.Context, method rpc.Method[Request, Reply], process resident, request Request) (reply Reply, err error) {
+	if process.link == nil {
+		return reply, rpc.Errorf(rpc.NotFound, "process %s has exited", process.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
+	defer cancel()
+	defer context.AfterFunc(process.link.ctx, cancel)()
+	reply, err = method.Call(ctx, process.link.client, request)
+	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.Unauthenticated || err != nil && ctx.Err() != nil {
+		err = rpc.Errorf(rpc.Unavailable, "host %s, which runs %s, does not answer", process.Host, process.Name)
+	}
+	return reply, err
+}
+
+// readStack reads the stack that begins at a parked hit or a goroutine.
+func (c *coordinator) readStack(ctx context.Context, start hostapi.Start, detail api.Detail) ([]api.Frame, error) {
+	first, err := ask(ctx, hostapi.Segment, c.hosts.find(start.Incarnation), hostapi.SegmentRequest{Start: start, Detail: detail})
+	if err != nil {
+		return nil, err
+	}
+	return c.stitch(ctx, first, detail), nil
+}
+
+// stitch follows a segment's callers across the fleet.
+func (c *coordinator) stitch(ctx context.Context, first api.Segment, detail api.Detail) []api.Frame {
+	return stitch.Stack(ctx, first, func(ctx context.Context, link token.Link) (api.Segment, error) {
+		return c.segmentAt(ctx, link, detail), nil
+	})
+}
+
+// segmentAt reads the frames of the caller that a link names, or the gap that stands for them.
+func (c *coordinator) segmentAt(ctx context.Context, link token.Link, detail api.Detail) api.Segment {
+	process := c.hosts.find(uint64(link.Incarnation))
+	start := hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
+	segment, err := ask(ctx, hostapi.Segment, process, hostapi.SegmentRequest{Start: start, Detail: detail})
+	gap := api.GapUnreachable
+	switch code := rpc.CodeOf(err); {
+	case err == nil:
+		return segment
+	case code == rpc.NotFound && (process.Name != "" || c.knowsAllProcesses()):
+		gap = api.GapCrashed
+	case code == rpc.Failed: // it cannot be read, being stripped for one
+		gap = api.GapUntraced
+	}
+	return stitch.Missing(gap, process.Name)
+}
+
+func (c *coordinator) knowsAllProcesses() bool {
+	return !slices.ContainsFunc(c.orders.get().Roster.IDs(), func(id int) bool { return !c.hosts.isConnected(id) })
+}
+
+func (c *coordinator) getStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
+	stack, err := c.stack(ctx, request)
+	if err == nil && !request.Locals {
+		stack.Frames = slices.Clone(stack.Frames)
+		for i := range stack.Frames {
+			stack.Frames[i].Locals = nil
+		}
+	}
+	return stack, err
+}
+
+// stack returns the stack that a request names. It may have more variables than
+// were asked for, and its frames must not be changed.
+func (c *coordinator) stack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
+	if request.Process != "" {
+		return c.goroutineStack(ctx, request)
+	}
+	hit, err := c.liveHit(request.Hit)
+	if err != nil {
+		return api.Stack{}, err
+	}
+	if hit == nil {
+		return c.recordedStack(request.Hit)
+	}
+	if err := notify.Await(ctx, hit.recorded); err != nil {
+		return api.Stack{}, err
+	}
+	stack := api.Stack{Hit: hit.describe(), Live: true}
+	if frames := hit.frames.Load(); frames != nil && !request.Library && c.allLive(*frames) {
+		stack.Frames = *frames
+		return stack, nil
+	}
+	stack.Frames, err = c.readStack(ctx, hit.at, request.Detail)
+	if rpc.CodeOf(err) == rpc.NotFound && notify.Await(ctx, hit.stored) == nil {
+		return c.recordedStack(hit.ID) // the process that hit has been killed since
+	}
+	return stack, err
+}
+
+// allLive reports whether no process in a stack has exited since it was read.
+func (c *coordinator) allLive(frames []api.Frame) bool {
+	return !slices.ContainsFunc(frames, func(frame api.Frame) bool {
+		return frame.Gap == "" && c.hosts.find(frame.Place.Incarnation).link == nil
+	})
+}
+
+// liveHit returns the parked hit with an id, which is nil if it has moved on. No id means the current hit.
+func (c *coordinator) liveHit(id string) (*stoppedHit, error) {
+	if id != "" {
+		return c.parked(id), nil
+	}
+	if err := c.needPause(); err != nil {
+		return nil, err
+	}
+	current, _ := c.floor.hits()
+	if current == nil {
+		return nil, rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no current hit; pick a goroutine (`lull goroutines`) with --process and --goroutine")
+	}
+	return current, nil
+}
+
+func (c *coordinator) needPause() error {
+	state := c.floor.state()
+	if state.State == api.Paused {
+		return nil
+	}
+	const advice = "wait for a hit (`lull wait`), stop it (`lull pause`), or read an earlier hit with --hit"
+	if state.Notice != "" {
+		return rpc.Errorf(rpc.Conflict, "the fleet is running (%s); %s", state.Notice, advice)
+	}
+	return rpc.Errorf(rpc.Conflict, "the fleet is running; %s", advice)
+}
+
+func (c *coordinator) recordedStack(id string) (api.Stack, error) {
+	hit, recording, err := c.hits.recording(id)
+	if err != nil {
+		return api.Stack{}, err
+	}
+	if recording == nil {
+		return api.Stack{}, rpc.Errorf(rpc.NotFound, "hit %s has no stack: %s", id, cmp.Or(hit.Note, "logpoints have none, and only the newest are kept"))
+	}
+	stack := api.Stack{Hit: &hit}
+	return stack, json.Unmarshal(recording, &stack.Frames)
+}
+
+func (c *coordinator) goroutineStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
+	process, err := c.hosts.named(request.Process)
+	if err = cmp.Or(err, c.needPause()); err != nil {
+		return api.Stack{}, err
+	}
+	if request.Goroutine == 0 {
+		return api.Stack{}, rpc.Errorf(rpc.Invalid, "say which goroutine of %s with --goroutine; `lull goroutines` lists them", process.Name)
+	}
+	frames, err := c.readStack(ctx, hostapi.Start{Incarnation: process.Incarnation, Goroutine: request.Goroutine}, request.Detail)
+	return api.Stack{Frames: frames, Live: true}, err
+}
+
+func (c *coordinator) getSource(ctx context.Context, request api.SourceRequest) (api.Source, error) {
+	process, err := c.hosts.named(request.Process)
+	if err != nil {
+		return api.Source{}, err
+	}
+	return ask(ctx, hostapi.Source, process, hostapi.SourceRequest{ProcessRequest: hostapi.ProcessRequest{Incarnation: process.Incarnation}, File: request.File})
+}

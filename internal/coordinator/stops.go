@@ -1,0 +1,148 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+)
+
+const (
+	// confirmPatience is how long a hit's stack waits for the last host to stop.
+	// After that it is recorded anyway, since a silent host will end the pause.
+	confirmPatience = time.Second
+	recordTimeout   = 15 * time.Second
+)
+
+// A stoppedHit is a hit whose thread is parked until its pause ends.
+type stoppedHit struct {
+	api.Hit
+	holder   holder
+	at       hostapi.Start
+	pause    uint32
+	recorded chan struct{} // closed once its stack has been read for the first time
+	// frames is its stack with variables, or nil if that must be read again.
+	frames atomic.Pointer[[]api.Frame]
+	stored chan struct{} // closed once that first stack is on disk
+}
+
+func newStoppedHit(hit api.Hit, who holder, at hostapi.Start) *stoppedHit {
+	return &stoppedHit{Hit: hit, holder: who, at: at, recorded: make(chan struct{}), stored: make(chan struct{})}
+}
+
+func (s *stoppedHit) describe() *api.Hit {
+	hit := s.Hit
+	return &hit
+}
+
+// announce decides what becomes of a thread that is parked at a stopping breakpoint.
+func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement) (hostapi.Ruling, error) {
+	if _, err := c.hosts.calling(ctx); err != nil {
+		return hostapi.Ruling{}, err
+	}
+	verdict, err := c.hits.add(request.Hit)
+	if err != nil {
+		return hostapi.Ruling{}, err
+	}
+	ruling := hostapi.Ruling{Verdict: verdict}
+	if verdict == hostapi.Met {
+		ruling.Pause, ruling.Note = c.stopFor(request)
+	}
+	if status := c.clock.Status(); ruling.Pause == 0 && status.Paused {
+		c.floor.resumeUnclaimed(status.Pause)
+	}
+	return ruling, nil
+}
+
+// stopFor queues a hit in a pause, or says why it does not stop the fleet.
+func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note string) {
+	intent, stands := c.orders.get().Intents.ByID[request.Hit.Breakpoint]
+	if !stands {
+		return 0, "its breakpoint was being cleared"
+	}
+	hit := newStoppedHit(request.Hit.Hit, holderOf(intent), request.At)
+	pause, isNew, err := c.floor.admit(hit)
+	if err != nil {
+		return 0, "stops were off: " + c.stopsOff(c.clock.Status())
+	}
+	if isNew {
+		go c.recordStop(hit)
+		go c.auditAnyway(hit.Owner, "pause", "hit "+hit.ID)
+	}
+	return pause, ""
+}
+
+// recordStop reads a hit's stack as soon as the fleet has stopped, so that it is
+// ready when asked for and outlives the pause.
+func (c *coordinator) recordStop(hit *stoppedHit) {
+	defer close(hit.stored)
+	patient, cancel := context.WithTimeout(c.ctx, confirmPatience)
+	defer cancel()
+	stopped := c.floor.awaitStop(patient, hit.pause)
+
+	ctx, cancel := context.WithTimeout(c.ctx, recordTimeout)
+	defer cancel()
+	frames, err := c.readStack(ctx, hit.at, api.Detail{Locals: true})
+	if err == nil && stopped && !slices.ContainsFunc(frames, isUnreachable) {
+		hit.frames.Store(&frames)
+	}
+	close(hit.recorded)
+	if err == nil {
+		_, err = c.storeStack(hostapi.HitRecord{Hit: hit.Hit, Verdict: hostapi.Met}, frames)
+	}
+	if err != nil {
+		slog.Warn("cannot record a stack", "hit", hit.ID, "error", err)
+	}
+}
+
+func isUnreachable(frame api.Frame) bool { return frame.Gap == api.GapUnreachable }
+
+func (c *coordinator) storeStack(record hostapi.HitRecord, frames []api.Frame) (recording hostapi.Recording, err error) {
+	if record.Stack, err = json.Marshal(frames); err != nil {
+		return recording, err
+	}
+	verdict, err := c.hits.add(record)
+	return hostapi.Recording{Verdict: verdict, Stack: record.Stack}, err
+}
+
+// awaitRecordings keeps a quick `continue` from outrunning the recording of this pause's stacks.
+func (c *coordinator) awaitRecordings(ctx context.Context) {
+	_, all := c.floor.hits()
+	for _, hit := range all {
+		_ = notify.Await(ctx, hit.recorded)
+	}
+}
+
+// parked returns the hit of this pause with that id, or nil.
+func (c *coordinator) parked(id string) *stoppedHit {
+	_, all := c.floor.hits()
+	if i := slices.IndexFunc(all, func(hit *stoppedHit) bool { return hit.ID == id }); i >= 0 {
+		return all[i]
+	}
+	return nil
+}
+
+// record gives an agent the whole stack of one of its hits, to keep with the hit.
+func (c *coordinator) record(ctx context.Context, request hostapi.RecordRequest) (hostapi.Recording, error) {
+	if _, err := c.hosts.calling(ctx); err != nil {
+		return hostapi.Recording{}, err
+	}
+	if request.First != nil {
+		// The request's reply is being delayed for this, so the disk comes later, with the agent's report.
+		stack, err := json.Marshal(c.stitch(ctx, *request.First, api.Detail{Locals: true}))
+		return hostapi.Recording{Verdict: request.Hit.Verdict, Stack: stack}, err
+	}
+	if hit := c.parked(request.Hit.ID); hit != nil {
+		if err := notify.Await(ctx, hit.stored); err != nil {
+			return hostapi.Recording{}, err
+		}
+	}
+	_, stack, err := c.hits.recording(request.Hit.ID)
+	return hostapi.Recording{Verdict: hostapi.Met, Stack: stack}, err
+}

@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/rpc"
+)
+
+// frameIn returns the frame that a scope picks, and whether it can still be read in its process.
+func (c *coordinator) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame, live bool, err error) {
+	if scope.Process != "" && scope.Goroutine == 0 {
+		process, err := c.hosts.named(scope.Process)
+		return api.Frame{Place: api.Place{Incarnation: process.Incarnation}}, true, cmp.Or(err, c.needPause())
+	}
+	stack, err := c.stack(ctx, api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine})
+	if err != nil {
+		return frame, false, err
+	}
+	if scope.Frame < 0 || scope.Frame >= len(stack.Frames) {
+		return frame, false, rpc.Errorf(rpc.Invalid, "there is no frame %d; the stack has frames 0 to %d", scope.Frame, len(stack.Frames)-1)
+	}
+	frame = stack.Frames[scope.Frame]
+	if frame.Gap != "" {
+		return frame, false, rpc.Errorf(rpc.Invalid, "frame %d is a gap (%s), which has no variables", scope.Frame, frame.Gap)
+	}
+	return frame, stack.Live, nil
+}
+
+func (c *coordinator) getLocals(ctx context.Context, request api.LocalsRequest) (api.VariableList, error) {
+	frame, live, err := c.frameIn(ctx, request.Scope)
+	if err != nil || !live {
+		return api.VariableList{Variables: frame.Locals}, err
+	}
+	return ask(ctx, hostapi.Locals, c.hosts.find(frame.Place.Incarnation), frame.Place)
+}
+
+func (c *coordinator) eval(ctx context.Context, request api.EvalRequest) (api.Variable, error) {
+	frame, live, err := c.frameIn(ctx, request.Scope)
+	if err != nil {
+		return api.Variable{}, err
+	}
+	if !live {
+		return findRecorded(frame.Locals, request.Expr, request.Page)
+	}
+	return ask(ctx, hostapi.Eval, c.hosts.find(frame.Place.Incarnation), hostapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
+}
+
+func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Variable, error) {
+	frame, live, err := c.frameIn(ctx, request.Scope)
+	if err != nil {
+		return api.Variable{}, err
+	}
+	if !live {
+		return api.Variable{}, rpc.Errorf(rpc.Conflict, "that hit is a recording; its request has moved on, so nothing in it can be set")
+	}
+	who := callerOf(ctx)
+	if state := c.floor.state(); !holdsFleet(state, who.Name) && !who.Role.Includes(api.RoleAdmin) {
+		return api.Variable{}, notYours(state)
+	}
+	process := c.hosts.find(frame.Place.Incarnation)
+	// The record comes first, so that no change can be made without one.
+	if err := c.audit(who.Name, "set", fmt.Sprintf("%s = %s in %s %s", request.Target, request.Value, process.Name, frame.Function)); err != nil {
+		return api.Variable{}, err
+	}
+	c.awaitRecordings(ctx)
+	defer c.forgetStacks()
+	return ask(ctx, hostapi.Set, process, hostapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
+}
+
+// forgetStacks makes this pause's stacks be read again, since something in them may have changed.
+func (c *coordinator) forgetStacks() {
+	_, all := c.floor.hits()
+	for _, hit := range all {
+		hit.frames.Store(nil)
+	}
+}
