@@ -99,7 +99,7 @@ func waitCommand() *cobra.Command {
 		case err == nil || ctx.Err() == nil:
 			return state, err
 		case rpc.CodeOf(err) == rpc.Unavailable:
-			return state, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s: %w", *timeout, advise(err))}
+			return state, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s: %w", *timeout, client.Advise(err))}
 		}
 		return state, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s; `lull breakpoints` shows what is armed and what was hit", *timeout)}
 	}, showState)

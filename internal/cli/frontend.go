@@ -8,11 +8,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/client"
+	"lull.example/lull/internal/dap"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/prompt"
+	"lull.example/lull/internal/render"
 )
 
-func frontEndCommands() []*cobra.Command { return []*cobra.Command{debugCommand()} }
+func frontEndCommands() []*cobra.Command { return []*cobra.Command{debugCommand(), dapCommand()} }
 
 func debugCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,7 +41,30 @@ func debugCommand() *cobra.Command {
 		if errors.Is(err, prompt.ErrCommandFailed) {
 			return exitError{code: exitFailure}
 		}
-		return advise(err)
+		return client.Advise(err)
+	})
+	return cmd
+}
+
+func dapCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "dap", Short: "Serve editors over the Debug Adapter Protocol", Args: takes(0, 0)}
+	address := cmd.Flags().String("listen", "", "serve on this `[host:]port`, by default on loopback, and not on standard input and output")
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		if *address == "" {
+			return dap.Serve(ctx, h.Client, cmd.InOrStdin(), cmd.OutOrStdout())
+		}
+		listener, err := dap.Listen(*address)
+		if err != nil {
+			return err
+		}
+		log := render.New(cmd.ErrOrStderr(), false)
+		server := dap.Server{Connect: h.Client, SecretFile: h.Path("dap-secret"), Report: func(err error) { log.Error("lull: ", err) }}
+		// Editors that start an adapter look for Delve's wording.
+		render.New(cmd.OutOrStdout(), false).Linef("DAP server listening at: %s", listener.Addr())
+		log.Linef(`Unless an editor runs as you on this Linux machine, it must attach with "secret" set to the content of %s.`, server.SecretFile)
+		return server.Serve(ctx, listener)
 	})
 	return cmd
 }

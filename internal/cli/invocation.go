@@ -3,12 +3,12 @@ package cli
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"reflect"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/client"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/render"
 	"lull.example/lull/internal/rpc"
@@ -41,7 +41,7 @@ func reporting[Result any](cmd *cobra.Command, get func(*invocation) (Result, er
 		result, err := get(in)
 		switch {
 		case err != nil:
-			return advise(err)
+			return client.Advise(err)
 		case in.json:
 			return in.printJSON(&result)
 		}
@@ -91,14 +91,6 @@ func connect() (*rpc.Client, error) {
 		return nil, err
 	}
 	return h.Client()
-}
-
-// advise adds what to do to the error of a coordinator that did not answer.
-func advise(err error) error {
-	if rpc.CodeOf(err) == rpc.Unavailable && !strings.Contains(err.Error(), "`lull ") {
-		return fmt.Errorf("%w; check that the coordinator runs (`lull up` or `lull coordinator`), and try again", err)
-	}
-	return err
 }
 
 func (in *invocation) printJSON(pointer any) error {

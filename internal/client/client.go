@@ -5,6 +5,8 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -23,6 +25,14 @@ func Retry[Request, Reply any](ctx context.Context, c *rpc.Client, method rpc.Me
 			return reply, err
 		}
 	}
+}
+
+// Advise adds what to do to the error of a coordinator that did not answer.
+func Advise(err error) error {
+	if rpc.CodeOf(err) == rpc.Unavailable && !strings.Contains(err.Error(), "`lull ") {
+		return fmt.Errorf("%w; check that the coordinator runs (`lull up` or `lull coordinator`), and try again", err)
+	}
+	return err
 }
 
 // rest waits for retryPeriod, and reports whether ctx outlasted it.

@@ -52,7 +52,7 @@ func (s *Session) watch(ctx context.Context, changed chan<- struct{}) {
 	var version uint64
 	for ctx.Err() == nil {
 		state, err := api.Watch.Call(ctx, s.Client, api.WatchRequest{After: version})
-		if state.Version != version {
+		if state.Version != version && ctx.Err() == nil {
 			select {
 			case changed <- struct{}{}:
 			default:

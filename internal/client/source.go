@@ -33,20 +33,26 @@ func Source(ctx context.Context, c *rpc.Client, process, file string) (string, e
 // LocalFile finds a file that a build names, for someone who works in dir. The
 // build may have been made in another folder, or with -trimpath.
 func LocalFile(dir, file string) (string, bool) {
-	// The name comes from a service, and must not lead to any other kind of file.
-	if ext := filepath.Ext(file); ext != ".go" && ext != ".s" {
-		return "", false
-	}
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return "", false
 	}
 	for _, path := range candidates(dir, file) {
-		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if IsSource(path) {
 			return path, true
 		}
 	}
 	return "", false
+}
+
+// IsSource reports whether path is a source file on this machine. Paths come
+// from services, and must not lead to any other kind of file.
+func IsSource(path string) bool {
+	if ext := filepath.Ext(path); ext != ".go" && ext != ".s" || strings.HasPrefix(filepath.ToSlash(path), "//") {
+		return false
+	}
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // candidates lists where file may be, the likeliest place first.
