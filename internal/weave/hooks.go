@@ -55,7 +55,7 @@ var runtimePlan = plan{
 		{in: "allgadd", at: before("append"), code: "$0.lull.Record = uint32(len(allgs))"},
 		{in: "newproc1", at: before("gostartcallfn"), code: "lullInherit(newg, $1)"},
 		{in: "gdestroy", at: before("dropg"), code: "lullExit($0)"},
-		{in: "hchan", at: lastField, code: "lullSender uint64"},
+		{in: "hchan", at: afterField("elemsize"), code: "lullSenders uint16"},
 		{in: "chansend", at: entry, code: "lullSending($0)"},
 		{in: "chanrecv", at: returns, code: "if $last { lullReceived($0) }"},
 		{in: "selectgo", at: entry, code: "lullSelecting($0, $3)"},

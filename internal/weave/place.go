@@ -38,16 +38,31 @@ type place struct {
 }
 
 var lastField = locator{"the fields", func(decl ast.Node) []place {
-	spec, ok := decl.(*ast.TypeSpec)
-	if !ok {
-		return nil
+	if list := structFields(decl); len(list) > 0 {
+		return []place{{pos: list[len(list)-1].End(), format: "; %s"}}
 	}
-	st, ok := spec.Type.(*ast.StructType)
-	if !ok || len(st.Fields.List) == 0 {
-		return nil
-	}
-	return []place{{pos: st.Fields.List[len(st.Fields.List)-1].End(), format: "; %s"}}
+	return nil
 }}
+
+func afterField(name string) locator {
+	return locator{"the field " + name, func(decl ast.Node) []place {
+		for _, field := range structFields(decl) {
+			if len(field.Names) == 1 && field.Names[0].Name == name {
+				return []place{{pos: field.End(), format: "; %s"}}
+			}
+		}
+		return nil
+	}}
+}
+
+func structFields(decl ast.Node) []*ast.Field {
+	if spec, ok := decl.(*ast.TypeSpec); ok {
+		if st, ok := spec.Type.(*ast.StructType); ok {
+			return st.Fields.List
+		}
+	}
+	return nil
+}
 
 var entry = locator{"the body", func(decl ast.Node) []place {
 	if fn, ok := decl.(*ast.FuncDecl); ok && fn.Body != nil {

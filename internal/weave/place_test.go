@@ -35,6 +35,7 @@ func TestHooksFindTheirPlaces(t *testing.T) {
 		want []string
 	}{
 		{hook{"T", lastField, "b int"}, []string{"a int; b int // a comment"}},
+		{hook{"T", afterField("a"), "b int"}, []string{"a int; b int // a comment"}},
 		{hook{"T.Run", entry, "h($recv, $1, $result)"}, []string{"ok bool) { h(self, second, n);\n"}},
 		{hook{"T.*", before("work"), "h()"}, []string{"\th(); v := work("}},
 		{hook{"T.Run", after("work"), "h($lhs)"}, []string{"\t); h(v)\n"}},

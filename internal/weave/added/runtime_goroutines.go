@@ -14,7 +14,22 @@ import (
 	"unsafe"
 )
 
-const lullManySenders = ^uint64(0)
+// A channel's senders are none (0), the hash of one request, or many. The 16 bits
+// fit in hchan's padding: a wider field makes every channel 16 bytes larger.
+const lullManySenders = 1<<16 - 1
+
+func lullSenderOf(gp *g) uint32 {
+	if in := gp.lull.Serving; in != nil {
+		return uint32(in.ID*0x9e3779b97f4a7c15>>32)%(lullManySenders-1) + 1
+	}
+	return lullManySenders
+}
+
+// lullSenders returns the aligned word that holds c.lullSenders, and its shift there.
+func lullSenders(c *hchan) (word *uint32, shift uintptr) {
+	const offset = unsafe.Offsetof(hchan{}.lullSenders)
+	return (*uint32)(add(unsafe.Pointer(c), offset&^3)), offset & 3 * 8
+}
 
 func lullInherit(child, parent *g) {
 	// A goroutine started inside a call belongs to the connection.
@@ -34,12 +49,11 @@ func lullSending(c *hchan) {
 	if lullCore.Serves == 0 || c == nil || c.timer != nil {
 		return
 	}
-	sender := lullManySenders
-	if in := getg().lull.Serving; in != nil {
-		sender = in.ID
-	}
-	if old := atomic.Load64(&c.lullSender); old != sender && old != lullManySenders && !atomic.Cas64(&c.lullSender, 0, sender) {
-		atomic.Store64(&c.lullSender, lullManySenders)
+	word, shift := lullSenders(c)
+	old := atomic.Load(word)
+	before, sender := old>>shift&lullManySenders, lullSenderOf(getg())
+	if before != sender && before != lullManySenders && (before != 0 || !atomic.Cas(word, old, old|sender<<shift)) {
+		atomic.Or(word, lullManySenders<<shift)
 	}
 }
 
@@ -54,8 +68,8 @@ func lullCase(cases *scase, i int) *hchan {
 }
 
 func lullReceived(c *hchan) {
-	sender := atomic.Load64(&c.lullSender)
-	if in := getg().lull.Serving; sender != 0 && (in == nil || in.ID != sender) {
+	word, shift := lullSenders(c)
+	if senders := atomic.Load(word) >> shift & lullManySenders; senders == lullManySenders || senders != 0 && senders != lullSenderOf(getg()) {
 		lullHandedWork()
 	}
 }
