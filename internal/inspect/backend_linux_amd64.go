@@ -26,6 +26,7 @@ type backend struct {
 	breakpoints proc.BreakpointMap
 	memory      proc.MemoryReadWriter
 	threads     []proc.Thread
+	planning    bool // a step, whose breakpoints stay in the table
 }
 
 var errNoTraps = errors.New("the reader of a process plants no breakpoints")
@@ -37,8 +38,14 @@ func (b *backend) Memory() proc.MemoryReadWriter          { return b.memory }
 func (b *backend) ThreadList() []proc.Thread              { return b.threads }
 func (b *backend) Valid() (bool, error)                   { return true, nil }
 func (b *backend) SupportsBPF() bool                      { return false }
-func (b *backend) WriteBreakpoint(*proc.Breakpoint) error { return errNoTraps }
-func (b *backend) EraseBreakpoint(*proc.Breakpoint) error { return errNoTraps }
+func (b *backend) EraseBreakpoint(*proc.Breakpoint) error { return nil }
+
+func (b *backend) WriteBreakpoint(*proc.Breakpoint) error {
+	if b.planning {
+		return nil
+	}
+	return errNoTraps
+}
 
 func (b *backend) FindThread(id int) (proc.Thread, bool) {
 	i := slices.IndexFunc(b.threads, func(t proc.Thread) bool { return t.ThreadID() == id })

@@ -18,6 +18,9 @@ type symbols struct {
 	backend   *backend
 	info      *proc.BinaryInfo
 	target    *proc.Target
+	group     *proc.TargetGroup
+	replay    replay
+	own       ownCode
 	threads   int // stand-ins made, each with an ID of its own
 	libraries *libraries
 	root      string // see moduleRoot
@@ -35,7 +38,8 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	// This path leads to the right file even if it was replaced or is in another
 	// mount namespace.
 	path := fmt.Sprintf("/proc/self/fd/%d", exe.file.Fd())
-	_, addTarget := proc.NewGroup(nil, proc.NewTargetGroupConfig{})
+	var addTarget proc.AddTargetFunc
+	s.group, addTarget = proc.NewGroup(&s.replay, proc.NewTargetGroupConfig{})
 	if s.target, err = addTarget(s.backend, 0, s.newThread(&position{}), path, proc.StopAttached, ""); err != nil {
 		return nil, fmt.Errorf("reading the binary's debug information: %w", err)
 	}
