@@ -7,6 +7,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/web"
 )
 
 // maxRequestBytes limits a user's request, and so every expression and name in it.
@@ -14,6 +15,7 @@ const maxRequestBytes = 64 << 10
 
 func (c *coordinator) routes() http.Handler {
 	mux := http.NewServeMux()
+	web.Register(mux)
 	const limit = maxRequestBytes
 
 	look := c.userWith(api.RoleLook)

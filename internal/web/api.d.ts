@@ -1,0 +1,49 @@
+// The parts of internal/api that the page uses.
+
+interface User { name: string; role: string }
+interface Hold { owner: string; reason: string; expires: string }
+interface Hit {
+  id: string; breakpoint: number; process: string; group: string; host: string;
+  file: string; line: number; function: string; owner: string;
+  kind: "stop" | "capture" | "log" | "step"; time: string; message?: string; note?: string;
+}
+interface FleetState {
+  version: number; state: "running" | "paused"; stop: number;
+  hit: Hit | null; queued: number; holds?: Hold[]; notice?: string;
+}
+interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; catching_up?: boolean }
+interface Host { name: string; address: string; silent?: boolean }
+interface Process { name: string; group: string; host: string; pid: number; note?: string }
+interface Status extends FleetState { clock: Clock; hosts: Host[] | null; processes: Process[] | null }
+interface HostStop { host: string; stop_ms: number; offset_ms: number }
+interface Breakpoint {
+  id: number; group: string; location: string; file?: string; line?: number; owner: string;
+  condition?: string; capture?: boolean; log?: string; mine?: boolean;
+  armed: number; pending?: boolean; hits: number; skipped?: number;
+}
+interface Variable {
+  name: string; type: string; value: string; unavailable?: boolean; expr?: string;
+  len?: number; indexed?: boolean; nested?: boolean; children?: Variable[];
+}
+interface Frame {
+  gap?: "crashed" | "returned" | "unreachable" | "untraced";
+  process: string; group: string; host: string; function: string; file: string; line: number;
+  library?: boolean; hop: number;
+}
+interface Call { frames: Frame[] | null; on_path?: boolean; calls?: Call[] }
+interface Scope { hit: string; frame: number }
+
+// Each method's request and reply.
+interface Methods {
+  whoami: [object, User];
+  status: [object, Status];
+  watch: [{ after: number }, FleetState];
+  timeline: [object, { hosts: HostStop[] | null }];
+  breakpoints: [object, { breakpoints: Breakpoint[] }];
+  hits: [{ latest: number; mine: boolean }, { hits: Hit[] | null }];
+  stack: [{ hit: string }, { hit?: Hit; frames: Frame[]; live: boolean }];
+  tree: [{ hit: string }, Call];
+  locals: [Scope, { variables: Variable[] | null }];
+  eval: [Scope & { expr: string; start?: number }, Variable];
+  source: [{ process: string; file: string }, { text: string }];
+}

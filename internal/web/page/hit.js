@@ -1,0 +1,102 @@
+// One hit: its stack across services, a frame's source and variables, and the request's calls.
+
+import { call } from "./api.js";
+import { el, fill, loading, note, panel } from "./dom.js";
+import { clockTime, count, gapText, position, shortFunction } from "./text.js";
+import { variables } from "./variables.js";
+
+/** Lines of source shown on each side of a frame's line. */
+const radius = 200;
+
+/** @param {string} id empty for the hit at which the fleet is stopped */
+export function hitView(id) {
+  return el("div", { id: "hit" }, el("p", "", el("a", { href: "#/" }, "← The fleet")), loading(async () => {
+    const { hit, frames, live } = await call("stack", { hit: id });
+    const [source, values] = [el("div", ""), el("div", "")];
+    /** @param {number} index */
+    const select = (index) => {
+      fill(source, sourcePanel(frames[index]));
+      fill(values, panel("Variables", variables({ hit: id, frame: index })));
+    };
+    const stack = stackList(frames, select);
+    stack.querySelector("input")?.click();
+    const tree = loading(async () => [el("ul", "tree", callItem(await call("tree", { hit: id })))]);
+    return [
+      hit && heading(hit, live),
+      el("div", "columns stacked", el("div", "", panel("Stack", stack)), el("div", "", source, values, panel("Calls of this request", tree))),
+    ];
+  }));
+}
+
+/** @param {Hit} hit @param {boolean} live */
+const heading = (hit, live) => el("div", "heading",
+  el("h1", "", shortFunction(hit.function), el("span", "faint", ` in ${hit.process}`)),
+  el("p", "",
+    el("span", `kind ${hit.kind}`, hit.kind),
+    ` Breakpoint ${hit.breakpoint} of ${hit.owner}, at ${clockTime(hit.time)}. `,
+    live ? "The request is stopped here." : "A recording: the request has moved on. ",
+    hit.note && el("span", "warning", hit.note)));
+
+/** @param {Frame} frame */
+const service = (frame) => [el("b", "service", frame.process), el("span", "faint", ` ${frame.group} on ${frame.host}`)];
+
+/**
+ * @param {Frame[]} frames
+ * @param {(index: number) => void} select
+ */
+function stackList(frames, select) {
+  const list = el("div", { id: "stack" });
+  /** @type {HTMLDetailsElement | undefined} */
+  let fold;
+  frames.forEach((frame, index) => {
+    const before = frames[index - 1];
+    if (frame.gap) {
+      list.append(el("p", "hop warning", gapText(frame)));
+      return;
+    }
+    if (!before || before.gap || before.hop !== frame.hop || before.process !== frame.process) {
+      list.append(el("p", "hop", before && el("span", "faint", "called by "), ...service(frame)));
+      fold = undefined;
+    }
+    const choice = el("input", { type: "radio", name: "frame", onclick: () => select(index) });
+    const row = el("label", { className: "frame", title: `${frame.function}\n${frame.file}:${frame.line}` }, choice,
+      el("span", "number", String(index)), el("code", "name", shortFunction(frame.function)), el("span", "faint", position(frame)));
+    if (!frame.library || index === 0) {
+      list.append(row);
+      fold = undefined;
+      return;
+    }
+    fold ??= list.appendChild(el("details", "", el("summary", "faint")));
+    fold.append(row);
+    fill(fold.children[0], count(fold.children.length - 1, "library frame"));
+  });
+  return list;
+}
+
+/** @param {Frame} frame */
+function sourcePanel(frame) {
+  return panel(`${position(frame)} in ${frame.process}`, loading(async () => {
+    const lines = (await call("source", { process: frame.process, file: frame.file })).text.trimEnd().split("\n");
+    const first = Math.max(1, frame.line - radius);
+    const rows = lines.slice(first - 1, frame.line + radius).map((text, i) =>
+      el("div", first + i === frame.line ? "current" : "", el("span", "number", String(first + i)), text));
+    const listing = el("pre", { id: "source", tabIndex: 0 }, ...rows);
+    requestAnimationFrame(() => {
+      listing.scrollTop = (rows[frame.line - first]?.offsetTop ?? 0) - listing.clientHeight / 2;
+    });
+    return [frame.line > lines.length && note("The file is shorter than the one that was built."), listing];
+  }));
+}
+
+/**
+ * @param {Call} node
+ * @returns {HTMLElement}
+ */
+function callItem({ frames, on_path: onPath, calls = [] }) {
+  const frame = frames?.find((f) => !f.library && !f.gap) ?? frames?.[0];
+  return el("li", onPath ? "on-path" : "",
+    frame && (frame.gap
+      ? el("span", "warning", gapText(frame))
+      : el("span", "", el("b", "service", frame.process), " ", el("code", "", shortFunction(frame.function)), el("span", "faint", ` ${position(frame)}`))),
+    calls.length > 0 && el("ul", "", ...calls.map(callItem)));
+}

@@ -1,0 +1,46 @@
+// How things are worded.
+
+/**
+ * @param {number} n
+ * @param {string} noun
+ */
+export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : noun.endsWith("s") ? "es" : "s"}`;
+
+/** @param {string} name with its import path */
+export const shortFunction = (name) => name.replace(/^[^([]*\//, "");
+
+/** @param {{file: string, line: number}} place */
+export const position = ({ file, line }) => `${file.split("/").slice(-2).join("/")}:${line}`;
+
+/** @param {number} seconds */
+export function duration(seconds) {
+  const whole = Math.max(0, Math.round(seconds));
+  if (seconds < 1) {
+    return `${Math.max(0, Math.round(seconds * 1000))} ms`;
+  }
+  if (whole < 60) {
+    return `${whole} s`;
+  }
+  const minutes = Math.floor(whole / 60);
+  return minutes < 60 ? `${minutes} min ${whole % 60} s` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+/** @param {string} time */
+export const clockTime = (time) => new Date(time).toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3 });
+
+/** @param {Frame} frame */
+export function gapText({ gap, process }) {
+  const caller = process || "the caller";
+  switch (gap) {
+    case "crashed": return `crashed: ${caller} is gone, and its frames with it`;
+    case "returned": return `returned: ${caller} no longer waits for this call`;
+    case "unreachable": return `unreachable: the host of ${caller} did not answer`;
+    default: return "untraced: the call came from outside the fleet, or from a program not built with lull build";
+  }
+}
+
+/** @param {Hit} hit */
+export const hitLink = (hit) => (hit.kind === "step" ? "#/stop" : `#/hit/${encodeURIComponent(hit.id)}`);
+
+/** Orders names so that api-2 comes before api-10. */
+export const byName = new Intl.Collator("en", { numeric: true }).compare;
