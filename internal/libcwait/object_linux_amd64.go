@@ -1,0 +1,117 @@
+package libcwait
+
+import (
+	"debug/elf"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// An object is what Install needs to know of a C library, a dynamic loader or a
+// static program. Addresses are those at link time.
+type object struct {
+	lowest uint64 // where the start of the file is loaded
+	// loaded is the function that glibc's loader calls for debuggers, before and
+	// after it maps libraries. It is 0 in any other object.
+	loaded uint64
+	sites  []site
+	missed []uint64
+}
+
+func readObject(r io.ReaderAt) (*object, error) {
+	file, err := elf.NewFile(r)
+	if err != nil {
+		return nil, err
+	}
+	first := slices.IndexFunc(file.Progs, func(p *elf.Prog) bool { return p.Type == elf.PT_LOAD })
+	if first < 0 {
+		return nil, errors.New("it has nothing to load")
+	}
+	o := &object{lowest: file.Progs[first].Vaddr - file.Progs[first].Off}
+	if file.Section(".go.buildinfo") != nil { // Go's runtime looks at the clock after every wait
+		return o, nil
+	}
+	if names, _ := file.DynString(elf.DT_SONAME); slices.Contains(names, "ld-linux-x86-64.so.2") {
+		symbols, err := file.DynamicSymbols()
+		i := slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == "_dl_debug_state" })
+		if i < 0 {
+			return nil, errors.Join(errors.New("the loader does not export _dl_debug_state"), err)
+		}
+		o.loaded = symbols[i].Value
+		return o, nil
+	}
+	section := file.Section(".text")
+	if section == nil {
+		return nil, errors.New("it has no .text section")
+	}
+	code, err := section.Data()
+	if err != nil {
+		return nil, err
+	}
+	o.sites, o.missed = text{section.Addr, code, functionStarts(file)}.findSites()
+	return o, nil
+}
+
+// functionStarts reads the unwinder's index, which stripping leaves in place.
+func functionStarts(file *elf.File) (starts []uint64) {
+	const (
+		usualEncodings = "\x01\x1b\x03\x3b"
+		headerSize     = 12
+		entrySize      = 8
+	)
+	section := file.Section(".eh_frame_hdr")
+	if section == nil {
+		return nil
+	}
+	index, err := section.Data()
+	if err != nil || len(index) < headerSize || string(index[:len(usualEncodings)]) != usualEncodings {
+		return nil
+	}
+	for entries := index[headerSize:]; len(entries) >= entrySize; entries = entries[entrySize:] {
+		starts = append(starts, section.Addr+uint64(int32(binary.LittleEndian.Uint32(entries))))
+	}
+	slices.Sort(starts)
+	return starts
+}
+
+const mostObjects = 256
+
+type fileVersion struct {
+	device, inode uint64
+	changed       unix.Timespec
+}
+
+// An objectCache reads each file once, however many processes start together.
+type objectCache struct {
+	mu    sync.Mutex
+	known map[fileVersion]func() (*object, error)
+}
+
+func (c *objectCache) read(file *os.File) (*object, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+		return nil, err
+	}
+	version := fileVersion{stat.Dev, stat.Ino, stat.Ctim}
+	c.mu.Lock()
+	if c.known == nil || len(c.known) > mostObjects {
+		c.known = map[fileVersion]func() (*object, error){}
+	}
+	get := c.known[version]
+	if get == nil {
+		get = sync.OnceValues(func() (*object, error) { return readObject(file) })
+		c.known[version] = get
+	}
+	c.mu.Unlock()
+	o, err := get()
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", file.Name(), err)
+	}
+	return o, nil
+}
