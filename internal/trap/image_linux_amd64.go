@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"lull.example/lull/internal/token"
 )
 
 // An image is what traps need to know of one build. Its addresses are the
@@ -19,6 +21,7 @@ type image struct {
 	entry      uint64
 	text       elf.SectionHeader
 	sigtramp   uint64
+	stepEntry  uint64   // token.StepFunction, or 0
 	functions  []symbol // by address
 	namesStart int64    // the string table's offset in the file
 }
@@ -97,6 +100,8 @@ func readImage(exe io.ReaderAt) (*image, error) {
 		img.functions = append(img.functions, s)
 		if bytes.HasPrefix(names[s.name:], []byte("runtime.sigtramp.abi0\x00")) {
 			img.sigtramp = s.start
+		} else if bytes.HasPrefix(names[s.name:], []byte(token.StepFunction+"\x00")) {
+			img.stepEntry = s.start
 		}
 	}
 	if img.sigtramp == 0 {

@@ -56,6 +56,9 @@ func Install(t *tracee.Tracee, path string, hostClock clock.Stub) (*Process, err
 	}
 	h := &p.header
 	h.clockNow, h.clockHoldUntil, h.clockHold, h.clockRing = hostClock.Real, hostClock.HoldUntil, hostClock.Hold, hostClock.Ring
+	if img.stepEntry != 0 {
+		h.stepEntry = img.stepEntry + bias
+	}
 	if err := p.inject(t, f, img.sigtramp+bias); err != nil {
 		return nil, errors.Join(fmt.Errorf("install the trap stub: %w", err), p.Close(), os.Remove(path))
 	}

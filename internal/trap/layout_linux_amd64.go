@@ -54,6 +54,7 @@ type header struct {
 	stub, stubBytes uint64
 	slots           uint64
 	goHandler       uint64 // goes on into runtime.sigtramp
+	stepEntry       uint64
 
 	clockNow, clockHoldUntil, clockHold, clockRing uint64
 

@@ -127,6 +127,16 @@ func (p *Process) SetParkLimit(limit time.Duration) {
 	}
 }
 
+// StepEntry returns the address of token.StepFunction, or 0 if the program has
+// none. Finding it takes no debug information.
+func (p *Process) StepEntry() uint64 {
+	if !p.use() {
+		return 0
+	}
+	defer p.done()
+	return p.header.stepEntry
+}
+
 // Armed returns the IDs of the armed breakpoints, in order.
 func (p *Process) Armed() []uint32 {
 	p.arming.Lock()
