@@ -5,8 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -20,6 +24,9 @@ const (
 	capturesPerSecond = 100
 	logsPerSecond     = 500
 )
+
+// warmPatience is how long setting a breakpoint waits for the symbols of its possible callers.
+const warmPatience = 250 * time.Millisecond
 
 // A site is what came of a breakpoint in one member.
 type site struct {
@@ -38,17 +45,29 @@ func (a *agent) armAll() {
 		})
 	}
 	arming.Wait()
-	a.warmCallers()
+	if len(a.orders.get().Intents.ByID) > 0 {
+		a.warmCallers(warmPatience)
+	}
 }
 
-// warmCallers loads symbols ahead of the hit, since any member may turn up in its stack.
-func (a *agent) warmCallers() {
-	if len(a.orders.get().Intents.ByID) == 0 {
-		return
-	}
-	for _, m := range a.members.living() {
-		m.warm()
-	}
+// warmCallers loads symbols ahead of the hit, since any member may turn up in its
+// stack. It waits for that only so long.
+func (a *agent) warmCallers(patience time.Duration) {
+	ctx, cancel := context.WithTimeout(a.ctx, patience)
+	defer cancel()
+	cold := slices.DeleteFunc(a.members.living(), func(m *member) bool { return m.warmed.Swap(true) })
+	go func() {
+		defer cancel()
+		var warming errgroup.Group
+		warming.SetLimit(max(1, runtime.GOMAXPROCS(0)/4)) // most of the cores are for the services
+		for _, m := range cold {
+			if m.reader != nil {
+				warming.Go(m.reader.Warm)
+			}
+		}
+		_ = warming.Wait() // whoever needs the symbols gets the error
+	}()
+	<-ctx.Done()
 }
 
 // arm brings the member's breakpoints in line with the orders; nil means none.
@@ -140,13 +159,6 @@ func (m *member) armOne(id int, intent hostapi.Intent) (*inspect.Location, error
 	return location, nil
 }
 
-// warm loads a member's symbols, once.
-func (m *member) warm() {
-	if m.reader != nil {
-		m.warming.Do(func() { _ = m.reader.Warm() }) // whoever needs them gets the error
-	}
-}
-
 // lacks reports whether a member simply is not a program with that location.
 func (m *member) lacks(problem error) bool {
 	_, notFound := errors.AsType[*inspect.NotFoundError](problem)
@@ -155,6 +167,7 @@ func (m *member) lacks(problem error) bool {
 
 // resolve says where a breakpoint would go on this host.
 func (a *agent) resolve(_ context.Context, spec api.BreakpointSpec) (hostapi.Resolution, error) {
+	a.warmCallers(0)
 	candidates := slices.DeleteFunc(a.members.living(), func(m *member) bool { return !hostapi.Intent{BreakpointSpec: spec}.Covers(m.Group) })
 	// The most telling problem comes first: a Go program's, before its wrapper's.
 	slices.SortStableFunc(candidates, func(x, y *member) int { return x.opacity() - y.opacity() })

@@ -110,7 +110,7 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 	}
 	m.arm(a.orders)
 	if len(a.orders.get().Intents.ByID) > 0 {
-		go m.warm()
+		a.warmCallers(0)
 	}
 	if serial := a.uplink.inventoryChanged(); m.traps != nil {
 		// Otherwise a stack could name a caller that the coordinator has never heard of.

@@ -31,12 +31,12 @@ type member struct {
 
 	starting atomic.Bool // still at its exec stop
 	exited   atomic.Bool
+	warmed   atomic.Bool // its symbols have been asked for
 	ring     ringProgress
 
-	warming sync.Once
-	arming  sync.Mutex // held for a whole change of breakpoints, which may load symbols
-	mu      sync.Mutex
-	sites   map[int]site // by breakpoint
+	arming sync.Mutex // held for a whole change of breakpoints, which may load symbols
+	mu     sync.Mutex
+	sites  map[int]site // by breakpoint
 }
 
 // openReader prepares to read a member's memory. Symbols are loaded only when needed.

@@ -122,12 +122,13 @@ func (c *coordinator) checkQuota(user string) error {
 	return nil
 }
 
-// resolve tries a breakpoint on every host with a member, and fails if it fits none of them.
+// resolve tries a breakpoint on every member, and fails if it fits none of them.
+// Hosts with no member take it as their cue to load symbols.
 func (c *coordinator) resolve(ctx context.Context, spec api.BreakpointSpec) (hostapi.Resolution, error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	var problem hostapi.Resolution
-	for _, answer := range each(c.hosts.running(hostapi.Intent{BreakpointSpec: spec}), func(link *hostLink) hostapi.Resolution {
+	for _, answer := range each(c.hosts.connected(), func(link *hostLink) hostapi.Resolution {
 		answer, _ := hostapi.Resolve.Call(ctx, link.client, spec) // a host that does not answer has no say
 		return answer
 	}) {

@@ -248,13 +248,3 @@ func (t *hostTable) arming(id int, intent hostapi.Intent) hostapi.Arming {
 	slices.SortFunc(total.Unarmed, func(a, b api.Unarmed) int { return cmp.Compare(a.Process, b.Process) })
 	return total
 }
-
-// running returns the connected hosts that have a process which an intent covers.
-func (t *hostTable) running(intent hostapi.Intent) []*hostLink {
-	links := t.connected()
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return slices.DeleteFunc(links, func(link *hostLink) bool {
-		return !slices.ContainsFunc(link.inventory.Processes, func(p api.Process) bool { return intent.Covers(p.Group) })
-	})
-}

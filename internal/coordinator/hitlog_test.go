@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/store"
+)
+
+func newTestLog(t *testing.T) *hitLog {
+	t.Helper()
+	db, err := store.Open(filepath.Join(t.TempDir(), "db"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = db.Close() })
+	return &hitLog{db: db}
+}
+
+func addHits(t *testing.T, log *hitLog, condition string, ids ...string) {
+	t.Helper()
+	for _, id := range ids {
+		if _, err := log.add(hostapi.HitRecord{Hit: api.Hit{ID: id, Breakpoint: 1, Owner: id[:1]}, HitCondition: condition}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func expectPage(t *testing.T, log *hitLog, after api.Cursor, owner string, want ...string) api.HitList {
+	t.Helper()
+	list, err := log.page(after, owner)
+	var got []string
+	for _, hit := range list.Hits {
+		got = append(got, hit.ID)
+	}
+	if err != nil || !slices.Equal(got, want) {
+		t.Fatalf("got %v, %v, want %v", got, err, want)
+	}
+	return list
+}
+
+func TestRepeatedHitsAreListedAndCountedOnce(t *testing.T) {
+	log := newTestLog(t)
+	addHits(t, log, "% 2", "a1", "a1", "a2", "a1", "b3", "a2", "b4")
+	expectPage(t, log, api.Cursor{}, "", "a2", "b4")
+	expectPage(t, log, api.Cursor{}, "b", "b4")
+	if counts, err := log.tallyOf(1); err != nil || counts != (tally{Passes: 4, Hits: 2}) {
+		t.Errorf("got %+v, %v", counts, err)
+	}
+}
+
+func TestCursorFromAnotherDiskStartsAgain(t *testing.T) {
+	lost, rebuilt := newTestLog(t), newTestLog(t)
+	addHits(t, lost, "", "a1", "b1")
+	cursor := expectPage(t, lost, api.Cursor{}, "", "a1", "b1").Next
+	addHits(t, lost, "", "a2")
+	expectPage(t, lost, cursor, "", "a2")
+
+	addHits(t, rebuilt, "", "a1", "a2", "b1")
+	if !expectPage(t, rebuilt, cursor, "", "a1", "a2", "b1").Restarted {
+		t.Error("the reader was not told that hits come again")
+	}
+}
+
+func TestStackJoinsItsHitLater(t *testing.T) {
+	log := newTestLog(t)
+	addHits(t, log, "", "a1")
+	if _, err := log.add(hostapi.HitRecord{Hit: api.Hit{ID: "a1", Note: "late"}, Stack: json.RawMessage(`[{}]`)}); err != nil {
+		t.Fatal(err)
+	}
+	if hit, stack, err := log.recording("a1"); err != nil || hit.Note != "late" || string(stack) != `[{}]` {
+		t.Errorf("got %+v, %s, %v", hit, stack, err)
+	}
+	expectPage(t, log, api.Cursor{}, "", "a1")
+}

@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/suggest"
+)
+
+func TestHitConditions(t *testing.T) {
+	for text, want := range map[string][]int{
+		"": {1, 2, 3, 4}, "3": {3}, " == 3 ": {3}, "!=3": {1, 2, 4}, "< 3": {1, 2}, "<= 3": {1, 2, 3}, "> 3": {4}, ">= 3": {3, 4}, "% 2": {2, 4},
+		"0": nil, "% 0": nil, "three": nil, "-1": nil,
+	} {
+		var got []int
+		met, err := parseHitCondition(text)
+		for count := 1; err == nil && count <= 4; count++ {
+			if met(count) {
+				got = append(got, count)
+			}
+		}
+		if !slices.Equal(got, want) || (err != nil) != (want == nil) {
+			t.Errorf("%q is met at %v (error %v), want %v", text, got, err, want)
+		}
+	}
+}
+
+func FuzzHitCondition(f *testing.F) {
+	f.Add("% 7", 14)
+	f.Fuzz(func(t *testing.T, text string, count int) {
+		met, err := parseHitCondition(text)
+		if err != nil || text == "" {
+			return
+		}
+		if padded, err := parseHitCondition(" " + text + " "); err != nil || padded(count) != met(count) {
+			t.Errorf("spaces change the meaning of %q", text)
+		}
+	})
+}
+
+func TestMistypedGroups(t *testing.T) {
+	known := []string{"pricing", "api", "shard-a", "svc1", "gateway"}
+	for name, want := range map[string]bool{
+		"pricng": true, "pircing": true, "Pricing": true, "apj": true, "gatewya": true,
+		"shard-b": false, "svc2": false, "pricing2": false, "pricing-2": false, "late": false, "billing": false,
+	} {
+		nearest, edits := suggest.Nearest(name, known)
+		if got := looksMistyped(name, nearest, edits); got != want {
+			t.Errorf("looksMistyped(%q) = %v beside %q", name, got, nearest)
+		}
+	}
+}
+
+func TestFindRecorded(t *testing.T) {
+	locals := []api.Variable{{Name: "order", Children: []api.Variable{
+		{Name: "Items", Children: []api.Variable{{Name: "[0]", Value: "7"}}},
+	}}}
+	for expr, want := range map[string]string{
+		"order.Items[0]":     "7",
+		"(order).Items[ 0 ]": "7",
+		"order.Itms":         `did you mean "Items"?`,
+		"order.Items[0] + 1": "is a recording",
+		"order.":             "not a Go expression",
+	} {
+		found, err := findRecorded(locals, expr, api.Page{})
+		got := found.Value
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%s = %q, want %q", expr, got, want)
+		}
+	}
+}

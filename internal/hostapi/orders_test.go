@@ -1,0 +1,32 @@
+package hostapi
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// Merging any two moments of one history gives the later one, whichever is held by whom.
+func TestMergeGivesTheLaterCopy(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	history := []Orders{{}}
+	for range 100 {
+		next := history[len(history)-1]
+		switch ids := next.Intents.IDs(); {
+		case len(ids) > 0 && random.IntN(3) == 0:
+			next.Intents = next.Intents.Without(ids[random.IntN(len(ids))])
+		case random.IntN(4) == 0:
+			next.Revocations = map[string]int{"ada": next.Revocations["ada"] + 1}
+		default:
+			next.Intents = next.Intents.With(next.Intents.LastID+1, Intent{Line: random.Int()})
+		}
+		history = append(history, next)
+	}
+	for i, x := range history {
+		for j, y := range history {
+			got, want := x.Merge(y), history[max(i, j)]
+			if !got.Intents.Equal(want.Intents) || got.Revocations["ada"] != want.Revocations["ada"] {
+				t.Fatalf("merging moments %d and %d gave %v, want %v", i, j, got, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package ticket
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/api"
+)
+
+var ada = Claim{User: api.User{Name: "ada", Role: api.RoleLook}, Serial: 2}
+
+func open(t testing.TB, dir string) *Issuer {
+	t.Helper()
+	issuer, err := OpenIssuer(filepath.Join(dir, "key"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return issuer
+}
+
+func TestTicketOutlivesItsIssuer(t *testing.T) {
+	dir := t.TempDir()
+	parsed, err := Parse(" " + open(t, dir).Issue("host:1", ada).String() + "\r\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	reopened := open(t, dir)
+	if claim, ok := reopened.Verify(parsed.Secret); !ok || claim != ada {
+		t.Errorf("Verify = %v, %v, want %v", claim, ok, ada)
+	}
+	if parsed.Address != "host:1" || parsed.Coordinator != reopened.Identity.Fingerprint {
+		t.Errorf("the ticket names %s %x", parsed.Address, parsed.Coordinator)
+	}
+}
+
+func TestEditedSecretsAreRefused(t *testing.T) {
+	issuer := open(t, t.TempDir())
+	secret := issuer.Issue("host:1", ada).Secret
+	for _, edited := range []string{
+		"",
+		secret[1:],
+		strings.Replace(secret, ":look:", ":admin:", 1),
+		strings.Replace(secret, ":2:", ":3:", 1),
+		strings.Replace(secret, ":2:", ":02:", 1),
+		secret + "m",
+		open(t, t.TempDir()).Issue("host:1", ada).Secret,
+	} {
+		if claim, ok := issuer.Verify(edited); ok {
+			t.Errorf("%q was accepted as %v", edited, claim)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(open(f, f.TempDir()).Issue("host:1", ada).String())
+	f.Add(prefix)
+	f.Fuzz(func(t *testing.T, text string) {
+		parsed, err := Parse(text)
+		if err != nil {
+			return
+		}
+		if again, err := Parse(parsed.String()); err != nil || again != parsed {
+			t.Errorf("%v reads back as %v, %v", parsed, again, err)
+		}
+	})
+}
