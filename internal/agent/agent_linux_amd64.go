@@ -24,6 +24,7 @@ import (
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/inspect"
 	"lull.example/lull/internal/launch"
+	"lull.example/lull/internal/libcwait"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/store"
 	"lull.example/lull/internal/ticket"
@@ -65,6 +66,7 @@ type agent struct {
 	outbox   *outbox
 	uplink   uplink
 	limits   captureLimits
+	libc     libcwait.Installer
 
 	freezing sync.Mutex // orders freezes and thaws
 	frozen   bool
@@ -104,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() error { return a.outbox.write(working) })
 	tasks.Go(a.watchRings)
 	tasks.Go(a.stayJoined)
+	tasks.Go(a.guardConnections)
 	go a.armAll()
 	select {
 	case <-working.Done():

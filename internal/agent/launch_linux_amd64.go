@@ -63,6 +63,9 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	if m.traps, err = trap.Install(t, a.dir.trapFile(m.Incarnation), stub); err != nil {
 		m.Note, m.NotGo = err.Error(), errors.Is(err, trap.ErrNotGo)
 	}
+	if err := a.hookWaits(m, t, stub); err != nil {
+		return err
+	}
 	a.openReader(m)
 	if err := a.addMember(m); err != nil {
 		return err

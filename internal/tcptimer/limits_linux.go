@@ -1,0 +1,76 @@
+package tcptimer
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A limit is a setting of a socket that makes the kernel give up in real time.
+type limit struct {
+	// pressing reports whether the socket is in a state in which the limit applies.
+	pressing func(s socket, value int) bool
+	// get returns the value, or false if the socket has no such limit.
+	get func(socket) (int, bool)
+	set func(socket, int) error
+	// relaxed is the value for a pause.
+	relaxed int
+	// grace is how much fleet time a socket that is still pressed has after a pause.
+	grace func(value int) time.Duration
+}
+
+// isRelaxed reports whether a value is still the one that replaced the original.
+func (l limit) isRelaxed(value, original int) bool {
+	return value == l.relaxed || l.relaxed == mostBacklog && value > original
+}
+
+const (
+	mostBacklog = math.MaxInt32 // the kernel lowers it to somaxconn
+	mostSYNs    = 127           // the kernel's maximum: four hours of retries
+	// connectTime is how long the usual number of retries takes.
+	connectTime = 127 * time.Second
+	// acceptTime lets a server work off the connections that a pause queued.
+	acceptTime = 10 * time.Second
+)
+
+var limits = map[string]limit{
+	"user timeout": {
+		pressing: func(s socket, _ int) bool {
+			return s.State != unix.BPF_TCP_LISTEN && (s.Notsent_bytes > 0 || s.Unacked > 0)
+		},
+		get:     option(unix.TCP_USER_TIMEOUT),
+		set:     setOption(unix.TCP_USER_TIMEOUT),
+		relaxed: 0,
+		// The kernel counts from the first probe of a closed window, pause and all.
+		grace: func(ms int) time.Duration { return time.Duration(ms) * time.Millisecond },
+	},
+	"connect retries": {
+		pressing: func(s socket, _ int) bool { return s.State == unix.BPF_TCP_SYN_SENT },
+		get:      option(unix.TCP_SYNCNT),
+		set:      setOption(unix.TCP_SYNCNT),
+		relaxed:  mostSYNs,
+		grace:    func(int) time.Duration { return connectTime },
+	},
+	// Retries grow to two minutes apart, which a client would notice after the
+	// pause. With room in the queue, the kernel completes its connect meanwhile.
+	"backlog": {
+		// For a listener, these fields are the queue's length and its limit.
+		pressing: func(s socket, backlog int) bool { return int(s.Unacked) > backlog },
+		get:      func(s socket) (int, bool) { return int(s.Sacked), s.State == unix.BPF_TCP_LISTEN },
+		set:      func(s socket, backlog int) error { return unix.Listen(s.fd, backlog) },
+		relaxed:  mostBacklog,
+		grace:    func(int) time.Duration { return acceptTime },
+	},
+}
+
+func option(name int) func(socket) (int, bool) {
+	return func(s socket) (int, bool) {
+		value, err := unix.GetsockoptInt(s.fd, unix.IPPROTO_TCP, name)
+		return value, err == nil
+	}
+}
+
+func setOption(name int) func(socket, int) error {
+	return func(s socket, value int) error { return unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, name, value) }
+}

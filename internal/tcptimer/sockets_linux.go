@@ -1,0 +1,65 @@
+package tcptimer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
+)
+
+// A socket is a borrowed descriptor of another process's TCP socket.
+type socket struct {
+	*unix.TCPInfo
+	fd     int
+	cookie uint64 // names the socket until the next boot
+}
+
+// eachSocket lends visit each TCP socket of a process. One that has exited has none.
+func eachSocket(id proc.ID, visit func(socket)) error {
+	err := borrowAll(id, visit)
+	if err == nil || !id.Alive() {
+		return nil
+	}
+	return fmt.Errorf("borrow the sockets of process %d: %w", id.Pid, err)
+}
+
+func borrowAll(id proc.ID, visit func(socket)) error {
+	pidfd, err := unix.PidfdOpen(id.Pid, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Close(pidfd) }()
+	if !id.Alive() { // the pid was another process's
+		return nil
+	}
+	dir := proc.Path(id.Pid, "fd/")
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		// Closing a borrowed file would flush it, so borrow only sockets.
+		if target, _ := os.Readlink(dir + entry.Name()); !strings.HasPrefix(target, "socket:") {
+			continue
+		}
+		theirs, _ := strconv.Atoi(entry.Name())
+		fd, err := unix.PidfdGetfd(pidfd, theirs, 0)
+		if errors.Is(err, unix.EBADF) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			if cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE); err == nil {
+				visit(socket{info, fd, cookie})
+			}
+		}
+		_ = unix.Close(fd)
+	}
+	return nil
+}
