@@ -35,22 +35,15 @@ func (p *prompt) complete(ctx context.Context, line string) []string {
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
 	word := lastWord(line)
-	kind, earlier := commandNames, strings.Fields(strings.TrimSuffix(line, word))
-	if len(earlier) > 0 {
-		c, _ := lookUp(earlier[0]) // an unknown command takes nothing
-		if kind = c.takes; kind == locations && slices.Contains(earlier, "if") {
-			kind = expressions
-		}
-	}
 	var words []string
-	switch kind {
+	switch kindOf(line) {
 	case commandNames:
 		words = allNames()
 	case locations:
-		if len(earlier) == 1 {
+		if len(earlierWords(line)) == 1 {
 			words, _ = p.members(ctx)
 		}
-		if word != "" || len(words) == 0 {
+		if !slices.ContainsFunc(words, func(group string) bool { return strings.HasPrefix(group, word) }) {
 			words = append(words, p.locations(ctx)...)
 		}
 	case members:
@@ -66,6 +59,23 @@ func (p *prompt) complete(ctx context.Context, line string) []string {
 	words = slices.DeleteFunc(words, func(w string) bool { return w == "" || !strings.HasPrefix(w, word) })
 	slices.Sort(words)
 	return slices.Compact(words)
+}
+
+// kindOf says what the last word of a line is.
+func kindOf(line string) argumentKind {
+	earlier := earlierWords(line)
+	if len(earlier) == 0 {
+		return commandNames
+	}
+	c, _ := lookUp(earlier[0]) // an unknown command takes nothing
+	if c.takes == locations && slices.Contains(earlier, "if") {
+		return expressions
+	}
+	return c.takes
+}
+
+func earlierWords(line string) []string {
+	return strings.Fields(strings.TrimSuffix(line, lastWord(line)))
 }
 
 // lastWord returns the name, path or selector that ends a line.

@@ -63,7 +63,7 @@ func (p *prompt) stack(ctx context.Context, args string) error {
 		if depth > 0 {
 			stack.Frames = stack.Frames[:min(depth+1, len(stack.Frames))]
 		}
-		p.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Selected: p.scope.Frame})
+		p.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Selected: p.scope.Frame, Address: p.rpc.Address()})
 	})
 }
 

@@ -51,6 +51,7 @@ func (s script) readLine() (string, error) {
 type terminal struct {
 	*term.Terminal
 	in, out int
+	screen  io.Writer
 
 	mu     sync.Mutex
 	cooked *term.State // set while the terminal is raw
@@ -68,7 +69,7 @@ func openTerminal(config Config, completions chan<- completion) (*terminal, bool
 	if !inOK || !outOK || !term.IsTerminal(int(in.Fd())) || !term.IsTerminal(int(out.Fd())) {
 		return nil, false
 	}
-	t := &terminal{in: int(in.Fd()), out: int(out.Fd())}
+	t := &terminal{in: int(in.Fd()), out: int(out.Fd()), screen: out}
 	t.Terminal = term.NewTerminal(struct {
 		io.Reader
 		io.Writer
@@ -95,7 +96,7 @@ func (t *terminal) extend(before string, words []string) string {
 	word := lastWord(before)
 	shared := sharedPrefix(words)
 	switch {
-	case len(words) == 1 && !strings.HasSuffix(shared, ":") && before == word:
+	case len(words) == 1 && !strings.HasSuffix(shared, ":") && kindOf(before) != expressions:
 		shared += " "
 	case len(words) > listed && shared == word:
 		render.New(t, false).Linef("%s … and %d more", strings.Join(words[:listed], "  "), len(words)-listed)
@@ -122,7 +123,11 @@ func (t *terminal) readLine() (string, error) {
 			return "", err
 		}
 	}
-	return t.ReadLine()
+	line, err := t.ReadLine()
+	if errors.Is(err, io.EOF) {
+		fmt.Fprint(t.screen, "\r\n")
+	}
+	return line, err
 }
 
 func (t *terminal) restore() {

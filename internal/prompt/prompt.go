@@ -142,6 +142,7 @@ func (p *prompt) interruptible(ctx context.Context, work func(context.Context) e
 		if err := <-done; !errors.Is(err, context.Canceled) {
 			return err
 		}
+		p.out.Linef("") // after the terminal's ^C
 		return errInterrupted
 	}
 }

@@ -16,9 +16,6 @@ const listedProcesses = 40
 
 // State says whether the fleet runs, and where it stopped.
 func (p *Printer) State(s api.FleetState) {
-	if s.Notice != "" {
-		p.Warnf("%s", s.Notice)
-	}
 	switch h := s.Hit; {
 	case s.State != api.Paused:
 		p.Linef("The fleet is running.")
@@ -34,6 +31,9 @@ func (p *Printer) State(s api.FleetState) {
 		if s.Queued > 0 && h.Kind != api.HitStep {
 			p.Linef("%s queued in this pause; `continue` shows the next.", Count(s.Queued, "more hit"))
 		}
+	}
+	if s.Notice != "" {
+		p.Warnf("Note: %s", s.Notice)
 	}
 }
 

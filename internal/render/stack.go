@@ -2,6 +2,7 @@ package render
 
 import (
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -13,9 +14,10 @@ const widestFunction = 44
 
 // StackOptions say how to show a stack.
 type StackOptions struct {
-	Unfold   bool // list library frames one by one
-	Locals   bool // show the variables that frames have
-	Selected int  // the frame to mark; it is never folded
+	Unfold   bool   // list library frames one by one
+	Locals   bool   // show the variables that frames have
+	Address  string // the coordinator's, for a link to the hit's page
+	Selected int    // the frame to mark; it is never folded
 }
 
 // Stack writes a stack with a heading for each hop. A frame's number is its
@@ -56,6 +58,10 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 			}
 		}
 		i = next
+	}
+	if hit := stack.Hit; hit != nil && hit.Kind != api.HitStep && options.Address != "" {
+		p.line()
+		p.line(faint.of("https://%s/#/hit/%s", options.Address, url.PathEscape(hit.ID)))
 	}
 }
 

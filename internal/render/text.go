@@ -83,8 +83,11 @@ func Gap(f api.Frame) string {
 // until says how long it is until t.
 func until(t time.Time) string {
 	left := max(0, time.Until(t))
-	if left >= 10*time.Minute {
-		return strings.TrimSuffix(left.Round(time.Minute).String(), "0s")
+	switch minutes := left.Round(time.Minute); {
+	case minutes >= time.Hour && minutes%time.Hour == 0:
+		return fmt.Sprintf("%dh", minutes/time.Hour)
+	case minutes >= 10*time.Minute || minutes > 0 && left.Round(time.Second) == minutes:
+		return strings.TrimSuffix(minutes.String(), "0s")
 	}
 	return left.Round(time.Second).String()
 }

@@ -1,8 +1,14 @@
 package render
 
-import "lull.example/lull/internal/api"
+import (
+	"fmt"
+	"unicode/utf8"
 
-// widestValue is the length past which a value is shown one child a line.
+	"lull.example/lull/internal/api"
+)
+
+// widestValue is the length past which a value is cut short in a list, and
+// shown one child a line when it is asked for.
 const widestValue = 100
 
 // Variables writes one line for each variable.
@@ -15,6 +21,9 @@ func (p *Printer) Variables(variables []api.Variable) {
 
 func (p *Printer) variables(indent string, variables []api.Variable) {
 	for _, v := range variables {
+		if !v.Unavailable && utf8.RuneCountInString(v.Value) > widestValue {
+			v.Value = fmt.Sprintf("%.*s…", widestValue, v.Value)
+		}
 		p.line(plain.of("%s%s", indent, v.Name), faint.of(" = "), value(v))
 	}
 }
