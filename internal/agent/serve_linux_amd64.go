@@ -19,6 +19,8 @@ func (a *agent) routes() http.Handler {
 	hostapi.Apply.Handle(mux, limit, a.guard, a.apply)
 	hostapi.Resolve.Handle(mux, limit, a.guard, a.resolve)
 	hostapi.Segment.Handle(mux, limit, a.guard, a.segment)
+	hostapi.Related.Handle(mux, limit, a.guard, a.related)
+	hostapi.Serving.Handle(mux, limit, a.guard, a.serving)
 	hostapi.Locals.Handle(mux, limit, a.guard, a.locals)
 	hostapi.Eval.Handle(mux, limit, a.guard, a.eval)
 	hostapi.Set.Handle(mux, limit, a.guard, a.set)

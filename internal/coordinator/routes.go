@@ -26,6 +26,7 @@ func (c *coordinator) routes() http.Handler {
 	api.GetBreakpoints.Handle(mux, limit, look, c.getBreakpoints)
 	api.GetHits.Handle(mux, limit, look, c.getHits)
 	api.GetStack.Handle(mux, limit, look, c.getStack)
+	api.GetTree.Handle(mux, limit, look, c.getTree)
 	api.GetLocals.Handle(mux, limit, look, c.getLocals)
 	api.Eval.Handle(mux, limit, look, c.eval)
 	api.EvalGroup.Handle(mux, limit, look, c.evalGroup)

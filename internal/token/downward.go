@@ -7,24 +7,15 @@ type Activity struct {
 	Goroutine Goroutine
 	// Call is the outbound call that it waits on, or the zero Link.
 	Call Link
+	// Serves is the inbound call that it works for, if that came with a token.
+	Serves Link
 }
 
-// Serving returns the goroutines that work for the inbound call link, the
-// handler first. It is empty if this process is not serving that call.
-func (p *Process) Serving(link Link) ([]Activity, error) {
-	if link.IsZero() {
-		return nil, nil
-	}
-	callers := map[uint64]Link{0: {}}
-	return p.activities(func(_ record, request uint64) (bool, error) {
-		if _, known := callers[request]; !known {
-			in, err := p.readInbound(request)
-			if err != nil {
-				return false, err
-			}
-			callers[request] = in.token.Caller
-		}
-		return callers[request] == link, nil
+// Serving returns the goroutines that work for any of the inbound calls that
+// links name, handlers first.
+func (p *Process) Serving(links ...Link) ([]Activity, error) {
+	return p.activities(func(_ record, _ uint64, serves Link) (bool, error) {
+		return !serves.IsZero() && slices.Contains(links, serves), nil
 	})
 }
 
@@ -37,9 +28,9 @@ func (p *Process) Related(addr uint64) ([]Activity, error) {
 		return nil, err
 	}
 	if wanted := p.requestOf(start, nil); wanted != 0 {
-		return p.activities(func(_ record, request uint64) (bool, error) { return request == wanted, nil })
+		return p.activities(func(_ record, request uint64, _ Link) (bool, error) { return request == wanted, nil })
 	}
-	return p.activities(func(r record, request uint64) (bool, error) {
+	return p.activities(func(r record, request uint64, _ Link) (bool, error) {
 		if request != 0 {
 			return false, nil
 		}
@@ -51,33 +42,31 @@ func (p *Process) Related(addr uint64) ([]Activity, error) {
 // Calling returns the call that the goroutine at addr waits on, or the zero Link.
 func (p *Process) Calling(addr uint64) (Link, error) {
 	r, err := p.readRecord(addr)
-	if err != nil {
-		return Link{}, err
-	}
-	return p.activity(r).Call, nil
+	return p.link(r.call), err
 }
 
-func (p *Process) activity(r record) Activity {
-	if r.call == 0 {
-		return Activity{Goroutine: r.Goroutine}
-	}
-	return Activity{Goroutine: r.Goroutine, Call: p.link(r.call)}
-}
-
-func (p *Process) activities(wanted func(r record, request uint64) (bool, error)) ([]Activity, error) {
+func (p *Process) activities(wanted func(r record, request uint64, serves Link) (bool, error)) ([]Activity, error) {
 	all, err := p.records()
 	if err != nil {
 		return nil, err
 	}
 	var handlers, others []Activity
 	for _, r := range all {
-		switch ok, err := wanted(r, p.requestOf(r, nil)); {
+		var in inbound
+		request := p.requestOf(r, nil)
+		if request != 0 {
+			if in, err = p.readInbound(request); err != nil {
+				return nil, err
+			}
+		}
+		activity := Activity{Goroutine: r.Goroutine, Call: p.link(r.call), Serves: in.token.Caller}
+		switch ok, err := wanted(r, request, activity.Serves); {
 		case err != nil:
 			return nil, err
 		case ok && r.handler:
-			handlers = append(handlers, p.activity(r))
+			handlers = append(handlers, activity)
 		case ok:
-			others = append(others, p.activity(r))
+			others = append(others, activity)
 		}
 	}
 	return append(handlers, others...), nil

@@ -238,6 +238,9 @@ func (p *Process) ancestors(r record, request uint64) ([]Goroutine, error) {
 }
 
 func (p *Process) link(call uint64) Link {
+	if call == 0 {
+		return Link{}
+	}
 	return linkOf(abi.LullLink{Incarnation: uint64(p.core.incarnation), Call: call})
 }
 
@@ -286,8 +289,5 @@ func (p *Process) UnmarkStep(mem io.WriterAt, g Goroutine) error {
 // Stepped returns the call that took g's mark, or the zero Link if none has.
 func (p *Process) Stepped(g Goroutine) (Link, error) {
 	r, err := p.readRecord(g.Addr)
-	if err != nil || r.stepped == 0 {
-		return Link{}, err
-	}
-	return p.link(r.stepped), nil
+	return p.link(r.stepped), err
 }

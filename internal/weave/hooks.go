@@ -48,6 +48,9 @@ func (p plan) with(more ...hook) plan {
 	return plan{added: p.added, hooks: slices.Concat(p.hooks, more)}
 }
 
+// shelter is for library functions that wait on channels of their own.
+const shelter = "lullShelter(); defer lullUnshelter()"
+
 var runtimePlan = plan{
 	added: []string{"runtime_calls.go", "runtime_goroutines.go"},
 	hooks: []hook{
@@ -76,6 +79,7 @@ var httpPlan = plan{
 	hooks: []hook{
 		{in: "serverHandler.ServeHTTP", at: entry, code: "defer lullServed(LullServe($1))"},
 		{in: "chunkWriter.Write", at: entry, code: "lullHold()"},
+		{in: "Transport.roundTrip", at: entry, code: shelter},
 		{in: "transportRequest", at: lastField, code: "lull lullRequest"},
 		{in: "persistConn.roundTrip", at: entry, code: "defer lullAnswered(lullSend($0), $0, &$result)"},
 		{in: "bodyEOFSignal", at: lastField, code: "lull *lullCall"},
@@ -113,12 +117,13 @@ var grpcPlan = plan{
 	added: []string{"client.go", "grpc.go"},
 	hooks: []hook{
 		{in: "invoke", at: entry, code: "defer lullEnd(lullBegin($0, nil))"},
+		{in: "newClientStream", at: entry, code: shelter},
 		{in: "clientStream", at: lastField, code: "lull *lullStream"},
 		{in: "clientStream.withRetry", at: entry, code: "if $recv.desc != unaryStreamDesc { defer lullEnd($recv.lullEnter()) }"},
 		{in: "clientStream.SendMsg", at: entry, code: "$recv.lullSend()"},
 		{in: "Server.handleStream", at: entry, code: "defer lullServed($1.LullServe())"},
-		{in: "serverStream.SendMsg", at: entry, code: "lullShelter(); defer lullUnshelter()"},
-		{in: "serverStream.RecvMsg", at: entry, code: "lullShelter(); defer lullUnshelter()"},
+		{in: "serverStream.SendMsg", at: entry, code: shelter},
+		{in: "serverStream.RecvMsg", at: entry, code: shelter},
 	},
 }
 

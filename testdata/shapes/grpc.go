@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"sync"
 	"time"
 
@@ -23,8 +22,9 @@ var (
 	watchDesc = &grpc.StreamDesc{StreamName: "Watch", ServerStreams: true, Handler: answerStream}
 	chatDesc  = &grpc.StreamDesc{StreamName: "Chat", ServerStreams: true, ClientStreams: true, Handler: answerStream}
 
-	// A member that was built by lull build must never be shown a token.
-	woven     = os.Getenv("SHAPES_PLAIN") == ""
+	// A handler must never be shown a token, except in the member named "plain",
+	// which tests build without hooks.
+	woven     bool
 	errLeaked = errors.New("the token reached the handler")
 )
 

@@ -44,6 +44,7 @@ func main() {
 	}
 	dir = os.Args[2]
 	name := os.Args[3]
+	woven = name != "plain"
 	// A member that is started again keeps its key and its addresses.
 	var err error
 	if self, err = readCard(name); err != nil {

@@ -35,3 +35,7 @@ func (c *lullCall) begin(ctx context.Context, stream *runtime.LullStream) runtim
 func (c *lullCall) resume() runtime.LullCall { return runtime.LullResume(&c.call) }
 
 func (c *lullCall) token() string { return runtime.LullText(&c.call, &c.text) }
+
+func lullShelter() { runtime.LullShelter() }
+
+func lullUnshelter() { runtime.LullUnshelter() }

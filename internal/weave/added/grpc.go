@@ -31,7 +31,3 @@ func (cs *clientStream) lullSend() {
 }
 
 func lullServed(served bool) { runtime.LullServed(served) }
-
-func lullShelter() { runtime.LullShelter() }
-
-func lullUnshelter() { runtime.LullUnshelter() }

@@ -33,7 +33,7 @@ func lullSenders(c *hchan) (word *uint32, shift uintptr) {
 
 func lullInherit(child, parent *g) {
 	// A goroutine started inside a call belongs to the connection.
-	if p := &parent.lull; p.Call.ID == 0 && LullActive() {
+	if p := &parent.lull; p.Call.ID == 0 && p.Sheltered == 0 && LullActive() {
 		c := &child.lull
 		c.Serving, c.Tag = p.Serving, p.Tag
 		c.Parent, c.ParentJoins = uintptr(unsafe.Pointer(parent)), p.Joins

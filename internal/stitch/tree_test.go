@@ -1,0 +1,73 @@
+package stitch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/token"
+)
+
+type fakeFleet struct {
+	workers []Worker
+	down    error
+}
+
+func (f fakeFleet) Related(_ context.Context, place api.Place) ([]Worker, error) {
+	i := slices.IndexFunc(f.workers, func(w Worker) bool { return w.Frames[0].Place == place })
+	return f.serving(f.workers[i].Serves), nil
+}
+
+func (f fakeFleet) Serving(_ context.Context, links []token.Link) ([]Worker, error) {
+	return f.serving(links...), f.down
+}
+
+func (f fakeFleet) serving(links ...token.Link) []Worker {
+	return slices.DeleteFunc(slices.Clone(f.workers), func(w Worker) bool { return !slices.Contains(links, w.Serves) })
+}
+
+func outline(c api.Call) string {
+	text := c.Frames[0].Function + string(c.Frames[0].Gap)
+	if c.OnPath {
+		text += "*"
+	}
+	var below []string
+	for _, call := range c.Calls {
+		below = append(below, outline(call))
+	}
+	if below != nil {
+		text += "(" + strings.Join(below, " ") + ")"
+	}
+	return text
+}
+
+func TestTreeHasEveryBranch(t *testing.T) {
+	var workers []Worker
+	add := func(name string, hop, serves, calls int) api.Frame {
+		frame := api.Frame{Function: name, Hop: hop, Library: name == "library", Place: api.Place{G: uint64(len(workers) + 1)}}
+		w := Worker{Frames: []api.Frame{frame}, Serves: linkTo(serves)}
+		if calls != 0 {
+			w.Call = linkTo(calls)
+		}
+		workers = append(workers, w)
+		return frame
+	}
+	handler, child, hit := add("handler", 1, 1, 4), add("child", 1, 1, 2), add("hit", 0, 2, 0)
+	add("sibling", 0, 1, 3)
+	add("library", 0, 1, 0)
+	add("callee", 0, 3, 5)
+	add("helper", 0, 3, 0)
+	add("forged", 0, 5, 3)
+
+	for want, down := range map[string]error{
+		"child*(hit* untraced sibling(callee(forged helper)))":    nil,
+		"child*(hit* unreachable sibling(callee(forged helper)))": errors.New("no answer"),
+	} {
+		if got := outline(Tree(t.Context(), []api.Frame{hit, child, handler}, fakeFleet{workers, down})); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
