@@ -63,6 +63,7 @@ type agent struct {
 	orders   *orderCopy
 	members  members
 	parked   parkedHits
+	steps    stepTable
 	outbox   *outbox
 	uplink   uplink
 	limits   captureLimits

@@ -118,7 +118,7 @@ func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) {
 }
 
 // isStep tells the traps of a step from those of users' breakpoints.
-func isStep(id uint32) bool { return id >= 1<<31 }
+func isStep(id uint32) bool { return id >= entryTrap }
 
 func (m *member) site(id int) (site, bool) {
 	m.mu.Lock()

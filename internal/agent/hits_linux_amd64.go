@@ -13,6 +13,10 @@ import (
 
 // dispatch starts on a hit. It must not wait, since all rings wait for it.
 func (a *agent) dispatch(m *member, hit trap.Hit) {
+	if isStep(hit.Breakpoint) {
+		a.dispatchStep(m, hit)
+		return
+	}
 	id := int(hit.Breakpoint)
 	intent, known := a.orders.intent(id)
 	if !known {
@@ -52,6 +56,8 @@ func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *inspect.Lo
 		skip(&record, "its process had gone")
 	case intent.Log != "":
 		a.log(p, intent, &record)
+	case p.Outcome == trap.Held && a.steps.fleetRuns():
+		a.captureInstead(p, &record, "it did not stop the fleet, because "+hostapi.StepNote)
 	case p.Outcome == trap.Held:
 		a.stop(p, &record)
 	default:

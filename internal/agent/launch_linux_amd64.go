@@ -111,6 +111,7 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 	if m == nil {
 		return
 	}
+	m.armStepEntry()
 	m.arm(a.orders)
 	if len(a.orders.get().Intents.ByID) > 0 {
 		a.warmCallers(0)

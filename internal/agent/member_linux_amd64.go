@@ -159,6 +159,7 @@ func (a *agent) adoptMembers() error {
 			}
 		}
 		a.openReader(m)
+		m.armStepEntry()
 		if err := a.addMember(m); err != nil {
 			return err
 		}

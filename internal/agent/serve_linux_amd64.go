@@ -26,6 +26,10 @@ func (a *agent) routes() http.Handler {
 	hostapi.Set.Handle(mux, limit, a.guard, a.set)
 	hostapi.Goroutines.Handle(mux, limit, a.guard, a.goroutines)
 	hostapi.Source.Handle(mux, limit, a.guard, a.source)
+	hostapi.BeginStep.Handle(mux, limit, a.guard, a.beginStep)
+	hostapi.AwaitReturn.Handle(mux, limit, a.guard, a.awaitReturn)
+	hostapi.RunForStep.Handle(mux, limit, a.guard, a.runForStep)
+	hostapi.EndStep.Handle(mux, limit, a.guard, a.endStep)
 	return mux
 }
 

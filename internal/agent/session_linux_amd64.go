@@ -56,6 +56,7 @@ func (a *agent) attend(client *rpc.Client) error {
 		a.uplink.reportedHits = hitsThrough
 	})
 	defer a.parked.orphan()
+	defer a.steps.stopped()
 	defer a.uplink.edit(func() { a.uplink.client = nil })
 
 	ctx, end := context.WithCancelCause(a.ctx)

@@ -62,6 +62,7 @@ func (a *agent) freeze() {
 	a.freezing.Lock()
 	defer a.freezing.Unlock()
 	a.frozen = true
+	a.steps.stopped()
 	var pids []int
 	for _, m := range a.members.living() {
 		if !m.starting.Load() {

@@ -54,12 +54,14 @@ type floor struct {
 	lastTurn  map[string]uint64 // the stop at which each user's hit was last shown
 	rulings   map[string]uint32 // the pause in which each recent hit was queued
 	unclaimed uint32            // the last pause that was seen with no hold
+	step      *step             // under way, or nil
+	steps     uint64            // the number of the last
 }
 
 func newFloor(clock stopper, holdLimit time.Duration) *floor {
 	// Counting from the time keeps a client from mistaking a new coordinator's state for the old one's.
 	start := uint64(time.Now().UnixMicro())
-	return &floor{clock: clock, holdLimit: holdLimit, version: start, stop: start, lastTurn: map[string]uint64{}, rulings: map[string]uint32{}}
+	return &floor{clock: clock, holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, rulings: map[string]uint32{}}
 }
 
 func (f *floor) state() api.FleetState {
@@ -129,6 +131,9 @@ func (f *floor) admit(hit *stoppedHit) (pause uint32, isNew bool, err error) {
 	if pause, ruled := f.rulings[hit.ID]; ruled {
 		return pause, false, nil
 	}
+	if f.checkStep(); f.step != nil && f.step.running {
+		return 0, false, errStepping
+	}
 	defer f.announceChange()
 	if err := f.begin(); err != nil {
 		return 0, false, err
@@ -137,7 +142,9 @@ func (f *floor) admit(hit *stoppedHit) (pause uint32, isNew bool, err error) {
 		clear(f.rulings)
 	}
 	hit.pause, f.rulings[hit.ID] = f.pause, f.pause
-	f.queue = append(f.queue, hit)
+	if !f.current.overtakes(hit) {
+		f.queue = append(f.queue, hit)
+	}
 	if len(f.holds) == 0 {
 		f.showNext()
 	}
@@ -146,7 +153,12 @@ func (f *floor) admit(hit *stoppedHit) (pause uint32, isNew bool, err error) {
 
 // showNext shows the waiting hit whose owner has gone longest without a turn.
 func (f *floor) showNext() {
-	f.current = slices.MinFunc(f.queue, func(a, b *stoppedHit) int { return cmp.Compare(f.lastTurn[a.Owner], f.lastTurn[b.Owner]) })
+	f.show(slices.MinFunc(f.queue, func(a, b *stoppedHit) int { return cmp.Compare(f.lastTurn[a.Owner], f.lastTurn[b.Owner]) }))
+}
+
+// show makes a hit the current one, with a hold for its owner.
+func (f *floor) show(current *stoppedHit) {
+	f.current = current
 	f.queue = slices.DeleteFunc(f.queue, func(hit *stoppedHit) bool { return hit == f.current })
 	f.stop++
 	f.lastTurn[f.current.Owner] = f.stop
@@ -232,7 +244,7 @@ func (f *floor) resumeUnclaimed(pause uint32) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.pause == 0 {
-		f.clock.Resume(pause, pacer.Normal)
+		f.clock.Resume(pause, f.pace())
 	}
 }
 

@@ -41,6 +41,7 @@ func (c *coordinator) routes() http.Handler {
 	api.Clear.Handle(mux, limit, debug, c.clear)
 	api.Pause.Handle(mux, limit, debug, c.pause)
 	api.Continue.Handle(mux, limit, debug, c.resume)
+	api.Step.Handle(mux, limit, debug, c.step)
 	api.Set.Handle(mux, limit, debug, c.set)
 
 	admin := c.userWith(api.RoleAdmin)
@@ -56,6 +57,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Leave.Handle(mux, limit, host, c.leave)
 	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.report)
 	hostapi.Announce.Handle(mux, limit, host, c.announce)
+	hostapi.ReportStep.Handle(mux, limit, host, c.reportStep)
 	hostapi.Record.Handle(mux, hostapi.MaxRequestBytes, host, c.record)
 	return mux
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -68,6 +69,9 @@ func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note 
 	}
 	hit := newStoppedHit(request.Hit.Hit, holderOf(intent), request.At)
 	pause, isNew, err := c.floor.admit(hit)
+	if errors.Is(err, errStepping) {
+		return 0, hostapi.StepNote
+	}
 	if err != nil {
 		return 0, "stops were off: " + c.stopsOff(c.clock.Status())
 	}

@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// warningPatience is how long a step waits for hosts to hear that the fleet
+	// will run for it. One that hears late may stop the fleet for a moment.
+	warningPatience = 5 * time.Millisecond
+	// maxProxies bounds the walk up through callers that have no code of their own.
+	maxProxies = 16
+)
+
+// step moves the current hit's request to its next stop.
+func (c *coordinator) step(ctx context.Context, request api.StepRequest) (api.FleetState, error) {
+	if request.Kind != api.StepOver && request.Kind != api.StepInto && request.Kind != api.StepOut {
+		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a step is next, step or stepout")
+	}
+	defer c.wantStops()()
+	c.awaitRecordings(ctx)
+	who := callerOf(ctx)
+	s, err := c.floor.beginStep(who.User, request.Kind)
+	if err != nil {
+		return api.FleetState{}, err
+	}
+	defer c.endStep(s)
+	go c.auditAnyway(who.Name, string(request.Kind), "from hit "+s.from.ID)
+
+	// The thread may move even if the client leaves, so the answer must be awaited.
+	process := c.hosts.find(s.from.at.Incarnation)
+	s.involve(process.link)
+	begun, err := ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.from.at, Kind: s.kind})
+	if err != nil {
+		return api.FleetState{}, err
+	}
+	if begun.NeedsFleet {
+		c.warnOfStep(s)
+		c.awaitRecordings(ctx)
+		c.floor.runForStep(s)
+	}
+	ctx, cancel := context.WithTimeout(ctx, hostapi.StepLimit)
+	defer cancel()
+	pause, failure := c.floor.awaitStep(ctx, s)
+	if failure != "" {
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the step did not finish: %s", failure)
+	}
+	if !c.floor.awaitStop(ctx, pause) {
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
+	}
+	return c.floor.state(), nil
+}
+
+// warnOfStep tells the hosts that have stopping breakpoints to capture their hits.
+func (c *coordinator) warnOfStep(s *step) {
+	groups, links := map[string]bool{}, map[*hostLink]bool{}
+	for _, intent := range c.orders.get().Intents.ByID {
+		groups[intent.Group] = groups[intent.Group] || intent.Stops()
+	}
+	for _, process := range c.hosts.residents(func(p api.Process) bool { return groups[p.Group] || groups[api.AnyGroup] }) {
+		links[process.link] = true
+	}
+	patient, told := context.WithTimeout(c.ctx, warningPatience)
+	var calls sync.WaitGroup
+	for link := range links {
+		s.involve(link)
+		calls.Go(func() { _, _ = ask(c.ctx, hostapi.RunForStep, resident{link: link}, s.StepID) })
+	}
+	go func() {
+		calls.Wait()
+		told()
+	}()
+	notify.Sleep(patient, warningPatience)
+}
+
+// endStep clears a step's traps. A host that does not hear drops them at the step's limit.
+func (c *coordinator) endStep(s *step) {
+	c.floor.forgetStep(s)
+	s.hosts.Range(func(link, _ any) bool {
+		go func() { _, _ = ask(c.ctx, hostapi.EndStep, resident{link: link.(*hostLink)}, s.StepID) }()
+		return true
+	})
+}
+
+// reportStep rules on what an agent has seen of a step.
+func (c *coordinator) reportStep(ctx context.Context, report hostapi.StepReport) (ruling hostapi.StepRuling, err error) {
+	link, err := c.hosts.calling(ctx)
+	if err != nil {
+		return ruling, err
+	}
+	switch s := c.floor.stepping(); {
+	case report.Arrived != nil:
+		ruling.Pause = c.floor.arrive(report.Step, *report.Arrived)
+	case s == nil:
+	case !report.Entered.IsZero():
+		if s.kind == api.StepInto && uint64(report.Entered.Incarnation) == s.from.at.Incarnation {
+			s.involve(link)
+			ruling.StepID = s.StepID
+		}
+	case report.Step != s.Step:
+	case report.Failed != "":
+		c.floor.failStep(s, report.Failed)
+	case c.returnToCaller(ctx, s, report.Leaving):
+		ruling.StepID = s.StepID
+	}
+	if status := c.clock.Status(); report.Arrived != nil && ruling.Pause == 0 && status.Paused {
+		c.floor.resumeUnclaimed(status.Pause)
+	}
+	return ruling, nil
+}
+
+// returnToCaller makes a step end where a call returns, and reports whether it could.
+func (c *coordinator) returnToCaller(ctx context.Context, s *step, link token.Link) bool {
+	for i := 0; i < maxProxies && !link.IsZero(); i++ {
+		caller := c.hosts.find(uint64(link.Incarnation))
+		s.involve(caller.link)
+		plan, err := ask(ctx, hostapi.AwaitReturn, caller, hostapi.ReturnRequest{StepID: s.StepID, Link: link})
+		if err != nil || plan.Armed {
+			return err == nil
+		}
+		link = plan.Above
+	}
+	return false
+}
