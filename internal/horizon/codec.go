@@ -45,7 +45,7 @@ func (c *codec) message(m *Message) {
 		for i := range m.Children {
 			integer(c, &m.Children[i], 2)
 		}
-	case KindGossip:
+	case KindGossip, KindNews:
 		c.grant(&m.Grant)
 	case KindReports:
 		length(c, &m.Reports, maxReports)

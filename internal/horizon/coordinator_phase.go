@@ -57,8 +57,13 @@ func (c *Coordinator) survey(now int64) view {
 }
 
 // unaligned reports whether a ceiling would hold the host, or the others, for long.
+// In lockstep a far host is always a little behind, since its ceiling is older.
 func (c *Coordinator) unaligned(m *member) bool {
-	return m.report.State == Astray || abs(m.report.Gap) > c.cfg.Tolerance/3
+	most := c.cfg.Tolerance / 3
+	if c.phase.lockstep() {
+		most = c.cfg.Tolerance
+	}
+	return m.report.State == Astray || abs(m.report.Gap) > most
 }
 
 func (c *Coordinator) choosePhase(now int64) {

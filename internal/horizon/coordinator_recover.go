@@ -39,14 +39,21 @@ func (c *Coordinator) receiveProbe(in *Message) {
 // recover lets the last coordinator's ramp finish, then goes on from the hosts' clock.
 func (c *Coordinator) recover(now int64) bool {
 	waited := now - c.changed
+	unmet := c.missesHosts(now)
 	c.scratch = c.scratch[:0]
 	for _, m := range c.members {
 		switch {
-		case !m.met && waited < recoveryPatience, m.met && m.probe.Busy && m.probe.Ramping && waited < grantLife+2*probePeriod:
+		case !m.met:
+			unmet = true
+		case m.probe.Busy && m.probe.Ramping && waited < grantLife+2*probePeriod:
 			return false
-		case m.met && m.probe.Busy:
+		case m.probe.Busy:
 			c.scratch = append(c.scratch, m.probe.Ahead)
 		}
+	}
+	// One host with processes speaks for the rest. Without one, only time tells.
+	if unmet && (waited < recoveryPatience || len(c.scratch) == 0 && now-c.started < grantLife) {
+		return false
 	}
 	g := &c.grant
 	g.Plan = Plan{Start: max(g.Start, now-1), Fleet: c.cfg.Wall(), Release: now - rampLength}

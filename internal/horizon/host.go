@@ -132,7 +132,7 @@ func (h *Host) Receive(m *Message) {
 		h.receiveAnswer(m.Session, m.Answer)
 	case KindGrant:
 		h.receiveGrant(m)
-	case KindGossip:
+	case KindGossip, KindNews:
 		h.receiveGossip(m)
 	case KindReports:
 		if m.Session == h.base.session {

@@ -19,12 +19,13 @@ func (h *Host) SetPeers(ids []HostID) {
 	h.peers = slices.DeleteFunc(slices.Clone(ids), func(id HostID) bool { return id == h.cfg.ID })
 }
 
-// probe is repeated quickly at first, then once a second.
+// probe is repeated quickly at first, then about once a second. Hosts that began
+// together drift apart, or the answers would hold up a grant.
 func (h *Host) probe(now int64) {
-	h.probeAt, h.retry = now+h.retry, min(2*h.retry, probePeriod)
+	h.probeAt, h.retry = now+h.retry/2+h.random.Int64N(h.retry), min(2*h.retry, probePeriod)
 	fleet, _ := h.cfg.Page.Now()
 	h.out.Probe = Probe{
-		Life: h.cfg.Life, Sent: now, Epoch: h.epoch, Members: h.grant.Members,
+		Life: h.cfg.Life, Sent: now, Epoch: h.epoch, Members: max(h.grant.Members, uint16(len(h.peers)+1)),
 		Busy: h.cfg.Busy, Ramping: now < h.rampEnd, Ahead: fleet - h.cfg.Page.Real() - h.base.offset,
 	}
 	h.send(CoordinatorID, KindProbe, h.base.session)
@@ -93,21 +94,21 @@ func (h *Host) gossip(now int64) {
 		return
 	}
 	for range gossipFanout {
-		h.tell(h.peers[h.random.IntN(len(h.peers))])
+		h.tell(h.peers[h.random.IntN(len(h.peers))], KindGossip)
 	}
 }
 
-func (h *Host) tell(peer HostID) {
+func (h *Host) tell(peer HostID, kind Kind) {
 	h.out.Grant = h.grant
-	h.send(peer, KindGossip, h.session)
+	h.send(peer, kind, h.session)
 }
 
 // receiveGossip acknowledges nothing, so a pause ends if the coordinator cannot reach a host.
 func (h *Host) receiveGossip(m *Message) {
 	switch {
 	case !h.Synced() || m.Session != h.session || m.From == CoordinatorID:
-	case m.Grant.Start < h.grant.Start:
-		h.tell(m.From)
+	case m.Grant.Start < h.grant.Start && m.Kind == KindGossip:
+		h.tell(m.From, KindNews)
 	case m.Grant.Start > h.grant.Start:
 		h.take(&m.Grant, m.Session, h.offset)
 		h.gossipAt = min(h.gossipAt, h.cfg.Page.Real()+missedAfter)

@@ -7,6 +7,7 @@ type Kind uint8
 const (
 	KindGrant   Kind = iota + 1 // coordinator to host, perhaps through a relay
 	KindGossip                  // a grant, between hosts that miss the coordinator
+	KindNews                    // a newer grant, in reply to gossip; it gets no reply itself
 	KindReports                 // host to coordinator, perhaps through a relay
 	KindProbe                   // host to coordinator
 	KindAnswer                  // coordinator to host

@@ -3,6 +3,7 @@ package horizon
 const (
 	mostDrift    = 300e-6 // between two real clocks
 	samePath     = 500 * microsecond
+	wallError    = 5 * millisecond // between wall clocks that are kept in step
 	pathPatience = 16
 )
 
@@ -28,10 +29,12 @@ type sample struct{ at, low, high int64 }
 
 func (s sample) middle() int64 { return s.low + (s.high-s.low)/2 }
 
+func (s sample) bound(offset int64) int64 { return min(max(offset, s.low), s.high) }
+
 func newTimebase(session uint64, since int64, s sample, byWall int64) timebase {
 	t := timebase{session: session, since: since, offset: s.middle(), sampled: s.at}
-	if s.low <= byWall && byWall <= s.high {
-		t.offset = byWall
+	if bounded := s.bound(byWall); abs(bounded-byWall) <= min(wallError, (s.high-s.low)/8) {
+		t.offset = bounded
 	}
 	t.learnPath(s)
 	return t
@@ -49,12 +52,10 @@ func (t *timebase) add(s sample) {
 		t.misses++
 	}
 
-	bounded := min(max(t.offset, s.low), s.high)
-	wrong := abs(bounded-t.offset) > drift+samePath
-	if t.offset = bounded; wrong {
-		t.offset = s.middle()
-	}
-	if wrong || !same && (trip < t.path || t.misses >= pathPatience) {
+	bounded := s.bound(t.offset)
+	miss := abs(bounded - t.offset)
+	t.offset = bounded + min(max(s.middle()-bounded, -miss), miss)
+	if miss > 0 || !same && (trip < t.path || t.misses >= pathPatience) {
 		t.learnPath(s)
 	}
 }

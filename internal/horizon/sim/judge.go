@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/horizon"
+)
+
+// A Promise is something that every run must keep.
+type Promise string
+
+// The promises.
+const (
+	Jump       Promise = "no clock steps, goes back, or moves while its processes cannot"
+	Skew       Promise = "engaged clocks are within the tolerance"
+	Silence    Promise = "no host finds another silent for as long as a lease"
+	Abort      Promise = "no lock is held for as long as its timeout"
+	Stuck      Promise = "every clock has a future at full rate within 10 s"
+	Intact     Promise = "a confirmed pause has every process stopped"
+	BadMessage Promise = "every message can be decoded"
+)
+
+const (
+	samplePeriod = time.Millisecond
+	mostJump     = 5 * time.Millisecond
+	// wakeQueue is how long a thread may wait for a core after a thaw.
+	wakeQueue  = 15 * time.Millisecond
+	mostStuck  = 10 * time.Second
+	smallFleet = 12 // up to this, all clocks are compared after every event
+)
+
+// A Violation is a broken promise.
+type Violation struct {
+	Promise Promise
+	At      time.Duration
+	Detail  string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("at %v, broke %q: %s", v.At, v.Promise, v.Detail)
+}
+
+// A Result is what a run measured. Durations with "worst" are in fleet time, others in real time.
+type Result struct {
+	Violation *Violation
+
+	WorstSkew        time.Duration // at any time, failures included
+	WorstEngagedSkew time.Duration
+	WorstSilence     time.Duration
+	WorstLock        time.Duration
+	WorstJump        time.Duration
+	WorstSettledSkew time.Duration // one second after a resume
+	FinalSkew        time.Duration // the least in the last second
+
+	Engaging []time.Duration // from wanting stops to having them
+	Stopping []time.Duration // from a hit to the last confirmation
+	Resuming []time.Duration
+	Pauses   int
+	Lapses   int
+	Messages int
+
+	// Clock is the first host's, at each whole second.
+	Clock  []time.Duration
+	Status horizon.Status // at the end
+}
+
+// Rate returns the fleet clock's mean rate between two whole seconds of the run.
+func (r Result) Rate(from, to int) float64 {
+	return (r.Clock[to] - r.Clock[from]).Seconds() / float64(to-from)
+}
+
+type judge struct {
+	w        *world
+	result   Result
+	clocks   []int64 // by host; 0 for one with no processes
+	services services
+
+	status                    horizon.Status
+	armedAt, hitAt, resumedAt time.Duration
+}
+
+func newJudge(w *world) *judge {
+	j := &judge{w: w, clocks: make([]int64, len(w.hosts)), services: newServices(w)}
+	w.after(0, j.sample)
+	return j
+}
+
+func (j *judge) fail(p Promise, detail string) {
+	if j.result.Violation == nil {
+		j.result.Violation = &Violation{p, j.w.now, detail}
+	}
+}
+
+func (j *judge) afterEvent() {
+	if len(j.w.hosts) <= smallFleet {
+		j.compareClocks()
+	}
+}
+
+func (j *judge) sample() {
+	if skew, r := j.compareClocks(), &j.result; j.w.now <= j.w.script.Length-time.Second || skew < r.FinalSkew {
+		r.FinalSkew = skew
+	}
+	j.services.advance(j)
+	if w := j.w; w.now%time.Second == 0 {
+		j.result.Clock = append(j.result.Clock, time.Duration(j.clocks[0]-wallOrigin))
+	}
+	j.w.after(samplePeriod, j.sample)
+}
+
+func (j *judge) compareClocks() time.Duration {
+	lowest, highest, engaged := int64(math.MaxInt64), int64(0), true
+	for i, h := range j.w.hosts {
+		if !h.busy {
+			j.clocks[i] = 0
+			continue
+		}
+		fleet, _ := h.page.Now()
+		if fleet < j.clocks[i] {
+			j.fail(Jump, fmt.Sprintf("host %d went back by %v", h.id, time.Duration(j.clocks[i]-fleet)))
+		}
+		j.clocks[i], lowest, highest = fleet, min(lowest, fleet), max(highest, fleet)
+		engaged = engaged && h.Real() < h.page.curve.HoldUntil
+	}
+	skew := time.Duration(max(0, highest-lowest))
+	r := &j.result
+	r.WorstSkew = max(r.WorstSkew, skew)
+	if engaged {
+		if r.WorstEngagedSkew = max(r.WorstEngagedSkew, skew); skew > j.w.script.Tolerance {
+			j.fail(Skew, fmt.Sprint(skew))
+		}
+	}
+	return skew
+}
+
+// checkCurve applies the page's own rules, and those that make a grant safe to be the last.
+func (j *judge) checkCurve(h *host, c clock.Curve, real, fleet int64) {
+	if len(c.Segments) > clock.MaxSegments || c.At(real) != fleet {
+		j.fail(Jump, fmt.Sprintf("host %d wrote %+v at %d, %d", h.id, c, real, fleet))
+	}
+	for i, s := range c.Segments {
+		reached := clock.Curve{Segments: c.Segments[max(0, i-1):max(1, i)]}.At(s.Real)
+		if s.Fleet != reached || s.Rate < 0 || s.Rate > 1.3 || s.Rate > 0 && s.Rate < 1e-4 || i > 0 && s.Real <= c.Segments[i-1].Real {
+			j.fail(Jump, fmt.Sprintf("host %d wrote segment %d of %+v", h.id, i, c))
+		}
+	}
+	deadline := real + int64(mostStuck)
+	if c.HoldUntil > deadline || c.RateAt(deadline) < 0.8 || c.Segments[len(c.Segments)-1].Rate != 1 {
+		j.fail(Stuck, fmt.Sprintf("host %d wrote %+v at %d", h.id, c, real))
+	}
+}
+
+// thawed measures the jump that the last thread to get a core would see.
+func (j *judge) thawed(h *host) {
+	page := h.page
+	before, _ := page.Now()
+	j.w.after(wakeQueue, func() {
+		if page != h.page || !h.busy || page.curve.HoldUntil <= h.Real() {
+			return // a ramp is not a resume: its clock was moving before
+		}
+		after, _ := page.Now()
+		jump := time.Duration(after - before)
+		if j.result.WorstJump = max(j.result.WorstJump, jump); jump > mostJump {
+			j.fail(Jump, fmt.Sprintf("host %d moved by %v just after its thaw", h.id, jump))
+		}
+	})
+}
+
+// observe follows the coordinator's status, as an engineer would.
+func (j *judge) observe(s horizon.Status) {
+	r, old, now := &j.result, j.status, j.w.now
+	j.status = s
+	if s.Engaged && !old.Engaged {
+		r.Engaging = append(r.Engaging, now-j.armedAt)
+	}
+	if s.Lapsed > old.Lapsed {
+		r.Lapses++
+	}
+	confirmed := s.Confirmed && (!old.Confirmed || s.Paused != old.Paused)
+	switch {
+	case s.Paused && confirmed:
+		r.Pauses++
+		if j.hitAt > j.resumedAt {
+			r.Stopping = append(r.Stopping, now-j.hitAt)
+		}
+		j.checkIntact()
+	case old.Paused && s.Phase == horizon.Engaged:
+		j.resumedAt = now
+		j.w.after(time.Second, func() {
+			if j.resumedAt == now && j.hitAt < now && j.status.Phase == horizon.Engaged {
+				r.WorstSettledSkew = max(r.WorstSettledSkew, j.compareClocks())
+			}
+		})
+	case confirmed && s.Engaged && j.resumedAt > 0:
+		r.Resuming = append(r.Resuming, now-j.resumedAt)
+	}
+}
+
+func (j *judge) checkIntact() {
+	for _, h := range j.w.hosts {
+		if h.busy && h.page.moving() && h.Real() < h.page.curve.HoldUntil {
+			j.fail(Intact, fmt.Sprintf("the clock of host %d moves", h.id))
+		}
+	}
+}
+
+func (j *judge) finish() Result {
+	j.result.Status = j.w.coordinator.core.Status()
+	return j.result
+}

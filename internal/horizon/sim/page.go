@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/clock"
+)
+
+// A page models clock.Page, and checks each curve that is written to it.
+type page struct {
+	*host
+	curve   clock.Curve
+	held    bool
+	heldAt  int64
+	holds   uint32
+	written time.Duration
+}
+
+func (p *page) Now() (fleet int64, held bool) {
+	real := p.Real()
+	if !p.held {
+		return p.curve.At(real), false
+	}
+	if real < p.curve.HoldUntil {
+		return p.curve.At(p.heldAt), true
+	}
+	return p.curve.At(p.heldAt) + p.curve.At(real) - p.curve.At(p.curve.HoldUntil), false
+}
+
+// moving reports whether a thread that reads the clock gets an answer.
+func (p *page) moving() bool {
+	real := p.Real()
+	return (!p.held || real >= p.curve.HoldUntil) && p.curve.RateAt(real) > 0
+}
+
+func (p *page) Curve() clock.Curve {
+	return clock.Curve{Segments: slices.Clone(p.curve.Segments), HoldUntil: p.curve.HoldUntil}
+}
+
+func (p *page) Set(fleet int64) {
+	if p.busy {
+		p.w.judge.fail(Jump, fmt.Sprintf("host %d was stepped under its processes", p.id))
+	}
+	p.curve, p.held = clock.Curve{Segments: []clock.Segment{{Real: p.Real(), Fleet: fleet, Rate: 1}}}, false
+}
+
+func (p *page) Update(plan func(real, fleet int64) clock.Curve) {
+	fleet, held := p.Now()
+	real := p.Real()
+	c := plan(real, fleet)
+	p.w.judge.checkCurve(p.host, c, real, fleet)
+	p.curve = clock.Curve{Segments: append(p.curve.Segments[:0], c.Segments...), HoldUntil: c.HoldUntil}
+	p.held, p.heldAt, p.written = held && real < c.HoldUntil, real, p.w.now
+}
+
+func (p *page) Hold() bool {
+	if p.Real() >= p.curve.HoldUntil {
+		return false
+	}
+	if p.holds++; !p.held {
+		p.held, p.heldAt = true, p.Real()
+	}
+	return true
+}
+
+func (p *page) Mark() uint32 { return p.holds }
+
+func (p *page) Release(mark uint32, plan func(real, fleet int64) clock.Curve) {
+	if mark == p.holds {
+		p.Update(plan)
+		p.held = false
+	}
+}

@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lull.example/lull/internal/horizon"
+)
+
+const (
+	ms  = time.Millisecond
+	sec = time.Second
+
+	// armedBy is when every fleet in these tests has engaged.
+	armedBy = 14 * sec
+)
+
+// fleet returns an armed fleet in which hosts 2 to 6 are slow.
+func fleet(hosts int, slow Link, length time.Duration, steps ...Step) Script {
+	s := Script{Seed: 1, Hosts: hosts, Links: map[int]Link{}, Thaw: 5 * ms, Length: length}
+	for host := 2; host <= 6; host++ {
+		s.Links[host] = slow
+	}
+	s.Steps = append([]Step{{At: 3 * sec, Op: Arm}}, steps...)
+	return s
+}
+
+func delayed(d time.Duration) Link { return Link{Down: d, Up: d} }
+
+// cycles makes hits on near and far hosts in turn, each followed by a resume.
+func cycles(n int, paused, running time.Duration) []Step {
+	var steps []Step
+	for i := range n {
+		at := armedBy + time.Duration(i)*(paused+running)
+		steps = append(steps, Step{At: at, Op: Hit, Host: 1 + i%3}, Step{At: at + paused, Op: Resume})
+	}
+	return steps
+}
+
+func clean(t *testing.T, s Script) Result {
+	t.Helper()
+	r := Run(s)
+	if r.Violation != nil {
+		t.Fatalf("%v\n%v", r.Violation, s)
+	}
+	return r
+}
+
+func atMost[T time.Duration | float64 | int](t *testing.T, what string, got, limit T) {
+	t.Helper()
+	t.Logf("%s: %v", what, got)
+	if got > limit {
+		t.Errorf("%s is %v, over %v", what, got, limit)
+	}
+}
+
+func TestStopsWithSlowHosts(t *testing.T) {
+	for _, link := range []Link{{}, delayed(30 * ms), delayed(80 * ms), delayed(300 * ms), {Down: 300 * ms}, {Up: 300 * ms}} {
+		link.Loss = 0.05
+		t.Run(fmt.Sprint(link.Down, "+", link.Up), func(t *testing.T) {
+			t.Parallel()
+			steps := append(cycles(12, 1200*ms, 2*sec), Step{At: 53 * sec, Op: Disarm})
+			r := clean(t, fleet(10, link, 66*sec, steps...))
+			if r.Pauses != 12 || r.Lapses != 0 || r.Status.Phase != horizon.Free || r.Rate(64, 65) < 0.999 {
+				t.Errorf("%d pauses, %d lapses, ends %+v", r.Pauses, r.Lapses, r.Status)
+			}
+			atMost(t, "worst skew, engaging and lifting included", r.WorstSkew, horizon.DefaultTolerance)
+			atMost(t, "skew a second after a resume", r.WorstSettledSkew, 2*ms)
+			atMost(t, "jump", r.WorstJump, ms)
+			t.Logf("engaged in %v", r.Engaging)
+		})
+	}
+}
+
+func TestSpeedAtScale(t *testing.T) {
+	for hosts, leastRate := range map[int]float64{30: 0.9, 100: 0.9, 1000: 0.7} {
+		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
+			t.Parallel()
+			r := clean(t, fleet(hosts, Link{}, 5500*ms, Step{At: 5100 * ms, Op: Hit, Host: 9}, Step{At: 5200 * ms, Op: Resume}))
+			atMost(t, "time lost while armed", 1-r.Rate(4, 5), 1-leastRate)
+			atMost(t, "engaging", r.Engaging[0], 300*ms)
+			atMost(t, "hit to last confirmation", r.Stopping[0], 25*ms)
+			atMost(t, "resume to last confirmation", r.Resuming[0], 50*ms)
+			atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
+		})
+	}
+}
+
+func longPause(length time.Duration) Script {
+	steps := []Step{{At: armedBy, Op: Hit, Host: 1}, {At: armedBy + length, Op: Resume}}
+	for at := armedBy; at < armedBy+length; at += 2 * sec {
+		steps = append(steps, Step{At: at, Op: Stall, Host: 2 + int(at/sec)%5, For: 300 * ms})
+	}
+	return fleet(7, Link{Down: 300 * ms, Up: 300 * ms, Loss: 0.05}, armedBy+length+3*sec, steps...)
+}
+
+func TestTenMinutePause(t *testing.T) {
+	t.Parallel()
+	s := longPause(10 * time.Minute)
+	s.Drift = 50e-6
+	r := clean(t, s)
+	if r.Lapses != 0 || r.Clock[15] != r.Clock[614] || r.Clock[616] == r.Clock[614] {
+		t.Errorf("%d lapses; the clock read %v, then %v, then %v", r.Lapses, r.Clock[15], r.Clock[614], r.Clock[616])
+	}
+}
+
+func TestStepsCostLittleFleetTime(t *testing.T) {
+	for _, delay := range []time.Duration{0, 300 * ms} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			t.Parallel()
+			each := 100*ms + 6*delay
+			steps := []Step{{At: armedBy, Op: Hit, Host: 1}}
+			for i := range time.Duration(100) {
+				at := armedBy + 2*sec + i*each
+				steps = append(steps, Step{At: at, Op: StepOver}, Step{At: at + 30*ms + 2*delay, Op: Hit, Host: 1 + int(i%2)})
+			}
+			r := clean(t, fleet(7, delayed(delay), armedBy+4*sec+100*each, steps...))
+			if r.Pauses != 101 {
+				t.Errorf("%d pauses", r.Pauses)
+			}
+			atMost(t, "fleet time for 100 steps", r.Clock[len(r.Clock)-1]-r.Clock[15], 40*ms)
+		})
+	}
+}
+
+// Each way of losing the coordinator, at each stage of a stop.
+func TestLosingTheCoordinator(t *testing.T) {
+	faults := []Step{{Op: Crash}, {Op: Stall}, {Op: Cut}, {Op: CutUp}, {Op: CutDown}, {Op: Cut, Host: 2}, {Op: CutUp, Host: 1}, {Op: CutDown, Host: 2}, {Op: Isolate, Host: 2}}
+	for _, delay := range []time.Duration{0, 300 * ms} {
+		moments := map[string]time.Duration{
+			"engaging": 3020*ms + 10*delay, "running": armedBy - 500*ms, "stopping": armedBy + 200*time.Microsecond + delay,
+			"paused": armedBy + 1500*ms, "resuming": armedBy + 2*sec + 200*time.Microsecond + delay,
+		}
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			t.Parallel()
+			var skew, silence time.Duration
+			for name, at := range moments {
+				for _, fault := range faults {
+					fault.At, fault.For = at, time.Hour
+					end := int((at + 11*sec) / sec)
+					r := clean(t, fleet(7, delayed(delay), time.Duration(end+2)*sec, append(cycles(1, 2*sec, 0), fault)...))
+					if rate := r.Rate(end, end+1); rate < 0.8 || r.Rate(end-6, end-5) == 0 {
+						t.Errorf("%v while %s: the rate is %.2f", fault, name, rate)
+					}
+					if name != "engaging" {
+						skew = max(skew, r.WorstSkew)
+					}
+					silence = max(silence, r.WorstSilence)
+				}
+			}
+			t.Logf("worst skew %v, worst silence %v", skew, silence)
+		})
+	}
+}
+
+func TestRestartedCoordinatorKeepsTheClock(t *testing.T) {
+	for _, op := range []Op{Crash, Amnesia} {
+		r := clean(t, fleet(7, Link{}, 60*sec, Step{At: armedBy, Op: Pause}, Step{At: 40 * sec, Op: op, For: 100 * ms}))
+		if s := r.Status; s.Phase != horizon.Engaged || s.Epoch != 2 || s.Lag < 30*sec || r.Rate(55, 59) < 0.99 {
+			t.Errorf("after %s: %+v", op, s)
+		}
+		atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
+	}
+}
+
+func TestRestartedAgentKeepsThePause(t *testing.T) {
+	for _, op := range []Op{Crash, PowerLoss, Leave} {
+		r := clean(t, fleet(7, Link{}, 25*sec, Step{At: armedBy, Op: Hit, Host: 1}, Step{At: 15 * sec, Op: op, Host: 2, For: 1500 * ms}))
+		if s := r.Status; !s.Paused || !s.Confirmed || s.Pause != 1 || r.Rate(15, 24) != 0 {
+			t.Errorf("after %s: %+v", op, s)
+		}
+	}
+}
+
+func TestSilentHostEndsThePauseAndIsNamed(t *testing.T) {
+	r := clean(t, fleet(7, Link{}, 30*sec, Step{At: armedBy, Op: Pause}, Step{At: 15 * sec, Op: Crash, Host: 4, For: time.Hour}))
+	if s := r.Status; s.Phase != horizon.Free || s.Lapsed != 1 || !slices.Equal(s.Silent, []horizon.HostID{4}) {
+		t.Errorf("%+v", s)
+	}
+	atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
+}
+
+func TestDeadRelayIsReplaced(t *testing.T) {
+	r := clean(t, fleet(64, Link{}, 6*sec, Step{At: 4 * sec, Op: Crash, Host: 9, For: time.Hour}, Step{At: 4100 * ms, Op: Pause}))
+	if s := r.Status; !slices.Equal(s.Silent, []horizon.HostID{9}) || s.Brake != 9 {
+		t.Errorf("only the relay itself should be missed: %+v", s)
+	}
+}
+
+func TestFalseHitsDoNotStopTheFleet(t *testing.T) {
+	var steps []Step
+	for at := 4 * sec; at < 6*sec; at += 2 * ms {
+		steps = append(steps, Step{At: at, Op: FalseHit, Host: 1, For: 100 * time.Microsecond})
+	}
+	r := clean(t, fleet(7, Link{}, 7*sec, steps...))
+	if r.Status.Pause != 0 || r.Rate(4, 6) < 0.99 {
+		t.Errorf("rate %.3f, %+v", r.Rate(4, 6), r.Status)
+	}
+}
+
+func TestHitDuringAThawIsTheNextPause(t *testing.T) {
+	s := fleet(7, Link{}, 16*sec, Step{At: armedBy, Op: Pause}, Step{At: 15 * sec, Op: Resume})
+	for at := 15 * sec; at < 15*sec+5*ms; at += 100 * time.Microsecond {
+		s.Steps = append(s.Steps, Step{At: at, Op: Hit, Host: 3})
+	}
+	if status := clean(t, s).Status; !status.Paused || !status.Confirmed || status.Pause != 2 {
+		t.Errorf("%+v", status)
+	}
+}
+
+func TestIdleFleetIsQuietAndAgrees(t *testing.T) {
+	s := fleet(10, delayed(80*ms), 10*time.Minute)
+	s.Steps, s.Drift = nil, 100e-6
+	r := clean(t, s)
+	atMost(t, "messages a second for each host", r.Messages/600/10, 4)
+	atMost(t, "skew", r.WorstSkew, 2*ms)
+}
+
+func TestCatchUp(t *testing.T) {
+	t.Parallel()
+	r := clean(t, fleet(7, delayed(300*ms), 12*time.Minute, Step{At: armedBy, Op: Disarm}, Step{At: armedBy, Op: CatchUp}))
+	atMost(t, "rate", r.Rate(100, 110), 1.041)
+	atMost(t, "lag at the end", r.Status.Lag.Abs(), 2*ms)
+	atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
+	if r.Status.CatchingUp || r.Rate(100, 110) < 1.039 {
+		t.Errorf("rate %.3f, %+v", r.Rate(100, 110), r.Status)
+	}
+}
