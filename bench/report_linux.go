@@ -19,19 +19,20 @@ type report struct {
 
 // stopFigures join the client's timings with the services' record.
 type stopFigures struct {
-	Count         int               `json:"count"`
-	Unseen        int               `json:"unseen"` // stops at which the record shows no pause of the whole fleet
-	Slow          string            `json:"slow,omitempty"`
-	SlowHosts     []string          `json:"slow_hosts,omitempty"`
-	Services      int               `json:"fewest_services_in_a_stack"`
-	Arming        float64           `json:"arming_ms"`
-	ArmedRate     float64           `json:"clock_rate_while_armed"`
-	HeldSkew      fleettest.Spread  `json:"held_skew"`
-	HitToLastStop fleettest.Spread  `json:"hit_to_last_stop"`
-	HitToStack    fleettest.Spread  `json:"hit_to_stack"`
-	StackAlone    fleettest.Spread  `json:"stack_alone"`
-	ToRunning     fleettest.Spread  `json:"continue_to_all_running"`
-	Verdict       fleettest.Verdict `json:"checker"`
+	Count          int               `json:"count"`
+	Unseen         int               `json:"unseen"` // stops at which the record shows no pause of the whole fleet
+	Slow           string            `json:"slow,omitempty"`
+	SlowHosts      []string          `json:"slow_hosts,omitempty"`
+	Services       int               `json:"fewest_services_in_a_stack"`
+	Arming         float64           `json:"arming_ms"`
+	ArmedRate      float64           `json:"clock_rate_while_armed"`
+	HeldSkew       fleettest.Spread  `json:"held_skew"`
+	HeldSkewAtMost fleettest.Spread  `json:"held_skew_at_most"`
+	HitToLastStop  fleettest.Spread  `json:"hit_to_last_stop"`
+	HitToStack     fleettest.Spread  `json:"hit_to_stack"`
+	StackAlone     fleettest.Spread  `json:"stack_alone"`
+	ToRunning      fleettest.Spread  `json:"continue_to_all_running"`
+	Verdict        fleettest.Verdict `json:"checker"`
 }
 
 // throughput is in front-door requests a second, one figure for each round.
@@ -55,7 +56,7 @@ func judge(ctx context.Context, fernhill fleettest.Fernhill, s session, flags ..
 	if f.Verdict, err = check(s.Began, 0); err != nil {
 		return nil, err
 	}
-	var skews, toLastStop, toStack, stackAlone, toRunning []float64
+	var skews, skewBounds, toLastStop, toStack, stackAlone, toRunning []float64
 	for i, stop := range s.Stops {
 		if i == 0 || stop.Services < f.Services {
 			f.Services = stop.Services
@@ -67,12 +68,13 @@ func judge(ctx context.Context, fernhill fleettest.Fernhill, s session, flags ..
 			f.Unseen++
 			continue
 		}
-		skews = append(skews, pause.HeldSkew)
+		skews, skewBounds = append(skews, pause.HeldSkew), append(skewBounds, pause.HeldSkewAtMost)
 		toLastStop = append(toLastStop, millis(pause.LastStop.Sub(hit)))
 		toStack = append(toStack, millis(stop.Stacked.Sub(hit)))
 		toRunning = append(toRunning, millis(pause.LastResume.Sub(stop.Continued)))
 	}
-	f.HeldSkew, f.HitToLastStop, f.HitToStack = spreadOf(skews), spreadOf(toLastStop), spreadOf(toStack)
+	f.HeldSkew, f.HeldSkewAtMost = spreadOf(skews), spreadOf(skewBounds)
+	f.HitToLastStop, f.HitToStack = spreadOf(toLastStop), spreadOf(toStack)
 	f.StackAlone, f.ToRunning = spreadOf(stackAlone), spreadOf(toRunning)
 	f.Verdict.Pauses = nil
 	return f, nil
@@ -117,7 +119,8 @@ func (f *stopFigures) print(w io.Writer) {
 		name string
 		fleettest.Spread
 	}{
-		{"skew of held clocks", f.HeldSkew},
+		{"skew of held clocks, at least", f.HeldSkew},
+		{"skew of held clocks, at most", f.HeldSkewAtMost},
 		{"hit to last stop", f.HitToLastStop},
 		{"hit to full stack", f.HitToStack},
 		{"`lull stack --locals` alone", f.StackAlone},

@@ -132,11 +132,12 @@ type Spread struct {
 
 // A Pause is a stretch in which none of Fernhill's processes ran.
 type Pause struct {
-	HostsStopped map[string]Moment `json:"hosts_stopped"`
-	LastStop     Moment            `json:"last_stop"`
-	FirstResume  Moment            `json:"first_resume"`
-	LastResume   Moment            `json:"last_resume"`
-	HeldSkew     float64           `json:"held_skew_ms"`
+	HostsStopped   map[string]Moment `json:"hosts_stopped"`
+	LastStop       Moment            `json:"last_stop"`
+	FirstResume    Moment            `json:"first_resume"`
+	LastResume     Moment            `json:"last_resume"`
+	HeldSkew       float64           `json:"held_skew_ms"`
+	HeldSkewAtMost float64           `json:"held_skew_at_most_ms"`
 }
 
 // A Moment is real time, in nanoseconds since the Unix epoch.

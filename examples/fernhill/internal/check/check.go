@@ -43,10 +43,10 @@ func Run(processes []*record.Process, o Options) (*Report, error) {
 	}
 	r.From, r.To = w.from, w.to
 
+	r.measureClocks(processes, w, o.Processes)
 	r.countWork(processes, w)
 	r.countIncidents(processes, w)
 	r.checkWrites(processes)
-	r.measureClocks(processes, w, o.Processes)
 	if r.WorstSkew > millis(int64(o.MaxSkew)) {
 		r.problem("clocks differed by %v, over the limit of %v", r.WorstSkew, o.MaxSkew)
 	}
@@ -131,7 +131,7 @@ func (r *Report) countWork(processes []*record.Process, w window) {
 		}
 	}
 	r.Processes, r.Hosts = len(processes), len(hosts)
-	seconds := time.Duration(w.to - w.from).Seconds()
+	seconds := time.Duration(w.to - w.from - r.paused()).Seconds()
 	r.RequestRate, r.CallRate = float64(r.Requests)/seconds, float64(calls)/seconds
 	if r.Requests == 0 {
 		r.problem("no request was answered")

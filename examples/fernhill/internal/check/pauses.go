@@ -85,32 +85,35 @@ func isPause(silence window, across []*gap) bool {
 	return len(across) > 0 && (length > longestStall || slices.ContainsFunc(across, leftOut))
 }
 
-// sharpenJumps keeps a long sampling period from hiding a jump. A host's clock was
-// held no later than any of its processes next saw it, so what a process first
-// reads beyond that, it missed.
-func sharpenJumps(across []*gap) {
-	held := map[string]int64{}
-	for _, g := range across {
-		held[g.process.Host] = min(g.after.Clock, cmp.Or(held[g.process.Host], math.MaxInt64))
-	}
-	for _, g := range across {
-		g.jump = max(g.jump, millis(g.after.Clock-held[g.process.Host]))
-	}
-}
+// A held is the range in which a host's clock stood during a pause: no lower than
+// any of its processes saw it before, and no higher than any saw it after.
+type held struct{ low, high int64 }
 
+// describe sums up a pause. It also keeps a long sampling period from hiding a
+// jump: what a process first reads beyond its host's held clock, it missed.
 func describe(silence window, across []*gap, listProcesses bool) Pause {
 	pause := Pause{Hosts: map[string]int64{}, LastStop: silence.from, FirstResume: silence.to}
-	fastest, slowest := int64(0), int64(math.MaxInt64)
+	hosts := map[string]held{}
 	for _, g := range across {
-		pause.Hosts[g.process.Host] = max(pause.Hosts[g.process.Host], g.before.Real)
+		host := g.process.Host
+		hosts[host] = held{max(hosts[host].low, g.before.Clock), min(cmp.Or(hosts[host].high, math.MaxInt64), g.after.Clock)}
+		pause.Hosts[host] = max(pause.Hosts[host], g.before.Real)
 		pause.LastResume = max(pause.LastResume, g.after.Real)
+	}
+	for _, g := range across {
+		g.jump = max(g.jump, millis(g.after.Clock-hosts[g.process.Host].high))
 		pause.WorstJump = max(pause.WorstJump, g.jump)
-		fastest, slowest = max(fastest, g.before.Clock), min(slowest, g.after.Clock)
 		if listProcesses {
 			pause.Processes = append(pause.Processes, Stop{g.process.Name, g.process.Host, g.before.Real, g.after.Real, g.jump})
 		}
 	}
-	pause.HeldSkew = millis(max(0, fastest-slowest))
+	fastest, slowest := held{}, held{math.MaxInt64, math.MaxInt64}
+	for _, h := range hosts {
+		fastest = held{max(fastest.low, h.low), max(fastest.high, h.high)}
+		slowest = held{min(slowest.low, h.low), min(slowest.high, h.high)}
+	}
+	pause.HeldSkew = millis(max(0, fastest.low-slowest.high))
+	pause.HeldSkewAtMost = max(pause.HeldSkew, millis(fastest.high-slowest.low))
 	return pause
 }
 
@@ -121,7 +124,6 @@ func (r *Report) measureClocks(processes []*record.Process, w window, listProces
 	}
 	for _, silence := range silences(processes, gaps) {
 		if across := spanning(gaps, silence); w.contains(silence.from) && isPause(silence, across) {
-			sharpenJumps(across)
 			pause := describe(silence, across, listProcesses)
 			r.Pauses = append(r.Pauses, pause)
 			r.WorstSkew = max(r.WorstSkew, pause.HeldSkew)

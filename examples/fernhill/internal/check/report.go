@@ -35,7 +35,7 @@ type Report struct {
 	Unsurveyed int `json:"unsurveyed_machines"`
 
 	Requests    int64   `json:"requests"`
-	RequestRate float64 `json:"requests_per_second"` // of real time
+	RequestRate float64 `json:"requests_per_second"` // of real time outside pauses
 	CallRate    float64 `json:"calls_per_second"`
 	MeanDepth   float64 `json:"mean_depth"`
 
@@ -58,13 +58,14 @@ type Report struct {
 // A Pause is a stretch of real time in which no process ran.
 type Pause struct {
 	// Hosts has the moment of each host's last sample.
-	Hosts       map[string]int64 `json:"hosts_stopped"`
-	LastStop    int64            `json:"last_stop"`
-	FirstResume int64            `json:"first_resume"`
-	LastResume  int64            `json:"last_resume"`
-	HeldSkew    Millis           `json:"held_skew_ms"` // needs no agreement on real time
-	WorstJump   Millis           `json:"worst_jump_ms"`
-	Processes   []Stop           `json:"processes,omitempty"`
+	Hosts          map[string]int64 `json:"hosts_stopped"`
+	LastStop       int64            `json:"last_stop"`
+	FirstResume    int64            `json:"first_resume"`
+	LastResume     int64            `json:"last_resume"`
+	HeldSkew       Millis           `json:"held_skew_ms"` // at least; needs no agreement on real time
+	HeldSkewAtMost Millis           `json:"held_skew_at_most_ms"`
+	WorstJump      Millis           `json:"worst_jump_ms"`
+	Processes      []Stop           `json:"processes,omitempty"`
 }
 
 // A Stop is one process's part in a pause: its last sample before, and its first after.
@@ -133,11 +134,7 @@ func (r *Report) Print(out io.Writer) {
 	for _, i := range incidentNames {
 		fmt.Fprintf(w, "%s\t%d\n", i.name, r.Incidents[i.kind])
 	}
-	var paused int64
-	for _, p := range r.Pauses {
-		paused += p.FirstResume - p.LastStop
-	}
-	fmt.Fprintf(w, "pauses\t%d, %v in all\n", len(r.Pauses), rounded(paused))
+	fmt.Fprintf(w, "pauses\t%d, %v in all\n", len(r.Pauses), rounded(r.paused()))
 	fmt.Fprintf(w, "worst skew\t%v\n", r.WorstSkew)
 	if r.ResumeSkew != nil {
 		fmt.Fprintf(w, "skew 1 s after a resume\t%v\n", *r.ResumeSkew)
@@ -158,6 +155,13 @@ func (r *Report) Print(out io.Writer) {
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, "FAILED:", problem)
 	}
+}
+
+func (r *Report) paused() (total int64) {
+	for _, p := range r.Pauses {
+		total += min(p.FirstResume, r.To) - p.LastStop
+	}
+	return total
 }
 
 func rounded(nanoseconds int64) time.Duration {
