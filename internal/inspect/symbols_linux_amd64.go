@@ -14,18 +14,18 @@ type symbols struct {
 	exe    *executable
 	layout *layout // immutable, so it needs no lock
 
-	mu        sync.Mutex // Delve's types are for one goroutine at a time
-	backend   *backend
-	info      *proc.BinaryInfo
-	target    *proc.Target
-	group     *proc.TargetGroup
-	replay    replay
-	own       ownCode
-	threads   int // stand-ins made, each with an ID of its own
-	libraries *libraries
-	root      string // see moduleRoot
-	resolved  map[resolveKey]*Location
-	warm      bool
+	mu         sync.Mutex // Delve's types are for one goroutine at a time
+	backend    *backend
+	info       *proc.BinaryInfo
+	target     *proc.Target
+	group      *proc.TargetGroup
+	replay     replay
+	handlerPCs []uint64 // nil until they have been looked for
+	threads    int      // stand-ins made, each with an ID of its own
+	libraries  *libraries
+	root       string // see moduleRoot
+	resolved   map[resolveKey]*Location
+	warm       bool
 }
 
 func loadSymbols(exe *executable) (s *symbols, err error) {
