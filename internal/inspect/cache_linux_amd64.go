@@ -59,7 +59,7 @@ func (c *Cache) bytes() (total int64) {
 }
 
 // symbolBytes estimates the heap that the build's symbols take once warm.
-func (b *build) symbolBytes() int64 { return 4 * b.debugBytes }
+func (b *build) symbolBytes() int64 { return 3 * b.debugBytes }
 
 // acquire returns the build in an open file, and takes over the file.
 func (c *Cache) acquire(file *os.File) (b *build, err error) {

@@ -55,7 +55,7 @@ func (v value) part(typ godwarf.Type, at int64) value {
 // A compiler turns Go expressions at one site into the stub's language.
 type compiler struct {
 	*expression
-	scope *proc.EvalScope
+	scope *scope
 	to    relocation
 }
 
@@ -68,7 +68,7 @@ func (c *compiler) compile(node ast.Expr) (value, error) {
 	case *ast.Ident:
 		return c.name(node.Name)
 	case *ast.SelectorExpr:
-		if pkg, ok := node.X.(*ast.Ident); ok && local(c.scope, pkg.Name) == nil {
+		if pkg, ok := node.X.(*ast.Ident); ok && c.scope.local(pkg.Name) == nil {
 			if _, err := c.global(pkg.Name); err != nil {
 				return c.global(c.text(node))
 			}
@@ -112,7 +112,9 @@ func (c *compiler) both(left, right ast.Expr, f func(x, y value) (value, error))
 }
 
 func (c *compiler) name(name string) (value, error) {
-	if v := local(c.scope, name); v != nil {
+	// In a range-over-func body, the function around the loop may still have a
+	// variable that the body has lost.
+	if v, captured := c.scope.lookUp(name); v != nil && (!captured || v.Unreadable == nil) {
 		return c.local(v)
 	}
 	switch {
@@ -143,7 +145,7 @@ func (c *compiler) local(v *proc.Variable) (value, error) {
 	if v.LocationExpr == nil && v.Unreadable == nil {
 		return value{}, errNotInStub // Delve finds it through the closure
 	}
-	pieces := piecesOf(c.scope, v)
+	pieces := piecesOf(c.scope.EvalScope, v)
 	read := func(offset, size int64) (*cond.Expr, error) {
 		for _, p := range pieces {
 			switch inside := uint64(offset) - p.start; {
@@ -260,14 +262,14 @@ func index(x, i value) (value, error) {
 }
 
 func unary(operator token.Token, x value) (value, error) {
-	switch {
-	case operator == token.NOT:
+	switch operator {
+	case token.NOT:
 		word, err := truth(x)
 		if err != nil {
 			return value{}, err
 		}
 		return computed(boolType, cond.Not(word)), nil
-	case operator == token.SUB:
+	case token.SUB:
 		return operate(token.SUB, value{constant: constant.MakeInt64(0)}, x)
 	}
 	return value{}, errNotInStub

@@ -28,7 +28,7 @@ type test struct {
 // compileCondition splits a condition at its outer && into the terms that the stub
 // can test and the rest. Either may be nil.
 func (s *symbols) compileCondition(e *expression, at site, to relocation) (inStub *cond.Expr, rest *test, err error) {
-	c := &compiler{e, proc.FrameToScope(s.target, zeros{}, nil, 0, at.frame), to}
+	c := &compiler{e, s.frameScope(at.frame, nil), to}
 	for _, term := range terms(e.root) {
 		code, err := c.term(term, inStub)
 		if err == nil {
@@ -103,7 +103,7 @@ func (c *compiler) plan(node ast.Expr) (*test, error) {
 		return nil, err
 	}
 	// With no process, only some of Delve's complaints are sure to be mistakes.
-	v, err := (&scope{EvalScope: c.scope}).evaluate(leaf, shallowLoad)
+	v, err := c.scope.evaluate(leaf, shallowLoad)
 	switch {
 	case err == nil && v.Unreadable == nil && v.Kind != reflect.Bool && !isShape(v.DwarfType):
 		return nil, fmt.Errorf("%s: %w", c.text(node), errNotBool)
@@ -154,7 +154,7 @@ func (c *compiler) replacement(part ast.Expr) (string, error) {
 	case *ast.SelectorExpr:
 		name, _ = part.X.(*ast.Ident)
 	}
-	if name == nil || local(c.scope, name.Name) != nil || c.aroundLoop(name.Name) {
+	if name == nil || c.scope.local(name.Name) != nil || c.aroundLoop(name.Name) {
 		return "", nil
 	}
 	if _, err := c.scope.EvalExpression(name.Name, shallowLoad); err == nil && part != ast.Expr(name) {
@@ -163,7 +163,7 @@ func (c *compiler) replacement(part ast.Expr) (string, error) {
 	v, err := c.scope.EvalExpression(c.text(part), shallowLoad)
 	switch {
 	case err != nil && c.text(part) != "runtime.curg":
-		return "", unknownName(c.scope, c.text(part))
+		return "", unknownName(c.scope.EvalScope, c.text(part))
 	case err != nil:
 	case v.Flags&proc.VariableConstant != 0 && v.Kind == reflect.Bool:
 		return map[bool]string{true: "(0 == 0)", false: "(0 != 0)"}[constant.BoolVal(v.Value)], nil
@@ -184,7 +184,7 @@ func (c *compiler) aroundLoop(name string) bool {
 	parent := rangeParent(c.scope.Fn.Name)
 	for i := range c.scope.BinInfo.Functions {
 		if fn := &c.scope.BinInfo.Functions[i]; strings.HasPrefix(fn.Name, parent) && rangeParent(fn.Name) == parent {
-			around := *c.scope
+			around := *c.scope.EvalScope
 			around.Fn = fn
 			if vars, _ := around.Locals(allLocals, name); len(vars) > 0 {
 				return true

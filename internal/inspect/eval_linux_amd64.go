@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"go/ast"
 	"go/constant"
 	"go/token"
 	"reflect"
@@ -116,11 +115,14 @@ func (s *scope) assign(to, from *expression) error {
 		value.Value.Kind() == constant.Int && !fits(value.Value, old.RealType.Size(), old.Kind == reflect.Int) {
 		return fmt.Errorf("%v does not fit in a value of type %s", value.Value, old.TypeString())
 	}
-	if root := rootName(ast.Unparen(to.root)); root != nil && s.mayHaveCopies(local(s.EvalScope, root.Name), old) {
-		return fmt.Errorf("the optimiser may keep a second copy of %s here, which would not change: %s", to.source, unoptimiseHint)
-	}
 	s.mem.writable = true
-	if err := s.SetVariable(to.safeSource(to.root), from.safeSource(from.root)); err != nil {
+	write := func() error { return s.SetVariable(s.source(to), s.source(from)) }
+	if s.still == nil {
+		err = write()
+	} else {
+		err = s.still.keepingCopies(write)
+	}
+	if err != nil {
 		return s.reword(err)
 	}
 	return nil
@@ -133,9 +135,9 @@ func (s *scope) whole(e *expression) (*proc.Variable, error) {
 		return nil, err
 	}
 	if missing != nil {
-		return nil, s.reword(errOptimised)
+		return nil, missingValue(e.text(e.root), missing[0].why)
 	}
-	v, err := s.EvalExpression(e.safeSource(e.root), shallowLoad)
+	v, err := s.EvalExpression(s.source(e), shallowLoad)
 	if err == nil {
 		err = v.Unreadable
 	}
@@ -143,23 +145,6 @@ func (s *scope) whole(e *expression) (*proc.Variable, error) {
 		return nil, s.reword(err)
 	}
 	return v, nil
-}
-
-// mayHaveCopies reports whether part of a local is in a stack slot that the
-// running code may also have loaded into a register. The DWARF names only the slot.
-func (s *scope) mayHaveCopies(v, part *proc.Variable) bool {
-	if v == nil || s.inCall || v.Flags&proc.VariableEscaped != 0 || !isOptimised(s.Fn) {
-		return false
-	}
-	if _, fromList := locationOf(v); !fromList {
-		return false
-	}
-	for _, p := range piecesOf(s.EvalScope, v) {
-		if p.inMemory() && (holes{{v.Addr + p.start, v.Addr + p.end}}).overlap(part.Addr, uint64(part.RealType.Size())) {
-			return true
-		}
-	}
-	return false
 }
 
 // fits reports whether an integer is a value of a type of the given size.

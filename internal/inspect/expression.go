@@ -6,7 +6,6 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/scanner"
-	"go/token"
 	"strconv"
 	"strings"
 )
@@ -120,21 +119,6 @@ func (e *expression) rewrite(node ast.Expr, replace func(ast.Expr) string) strin
 		return text == ""
 	})
 	return out.String() + e.source[copied-1:node.End()-1]
-}
-
-// safeSource is the text to hand to Delve, which would load all of s[:1000000000]
-// if the bound were a bare number.
-func (e *expression) safeSource(node ast.Expr) string {
-	bounds := map[ast.Expr]bool{}
-	return e.rewrite(node, func(part ast.Expr) string {
-		if slice, ok := part.(*ast.SliceExpr); ok {
-			bounds[slice.High] = true
-		}
-		if number, ok := part.(*ast.BasicLit); ok && bounds[part] && number.Kind == token.INT {
-			return "(" + number.Value + ")"
-		}
-		return ""
-	})
 }
 
 // rootName returns v for a path such as v or v.a.b, and otherwise nil.

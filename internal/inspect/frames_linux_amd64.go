@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-delve/delve/pkg/dwarf/op"
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
@@ -62,6 +61,7 @@ func (p *Process) stillOf(s *symbols, addr uint64, id int64) (*still, error) {
 	}
 	mem.unchanged = func() bool {
 		now, err := s.layout.readGoroutine(p.file, addr)
+		now.waitSince = g.waitSince // only the collector has been by
 		return err == nil && now == g
 	}
 	st.at, err = p.locate(s.layout, mem, g)
@@ -74,7 +74,7 @@ func (st *still) copyAhead() error {
 	if err != nil || !g.stack.contains(st.at.SP()) {
 		return err
 	}
-	st.mem.copyAhead(span{st.at.SP(), g.stack.end}, append([]uint64{st.layout.moduleData}, st.at.regs.General[:]...))
+	st.mem.copyAhead(span{st.at.SP(), g.stack.end}, append([]uint64{st.layout.moduleData, st.layout.moduleData + 2*aheadObject, st.layout.anError}, st.at.regs.General[:]...))
 	return nil
 }
 
@@ -181,23 +181,40 @@ func (st *still) scope(depth int) *scope {
 	if depth > 0 && isRangeBody(f.Call.Fn) {
 		g = st.goroutineFrom(depth)
 	}
-	eval := proc.FrameToScope(st.target, st.mem, g, 0, f)
-	// Delve looks up locations at the return address, which after a call that
-	// never returns belongs to unrelated code.
-	if !st.interruptedAt(depth) {
-		eval.Regs.AddReg(eval.Regs.PCRegNum, op.DwarfRegisterFromUint64(eval.PC))
+	s := st.frameScope(f, g)
+	s.mem, s.still = st.mem, st
+	st.loadModuleData()
+	if owner, err := st.layout.readGoroutine(st.mem, st.at.g); err == nil && owner.id != 0 {
+		s.heap = &heap{&st.layout.heap, st.mem, owner}
 	}
-	innermost := !st.at.saved && f.Regs.CFA == st.frames[0].Regs.CFA
-	return &scope{EvalScope: eval, mem: st.mem, inCall: !innermost}
+	if s.closure != nil {
+		s.closure.mem, s.closure.heap = s.mem, s.heap
+	}
+	return s
 }
 
-// interruptedAt reports whether a frame's PC is where a signal found it.
-func (st *still) interruptedAt(depth int) bool {
-	cfa := st.frames[depth].Regs.CFA
-	for depth >= 0 && st.frames[depth].Regs.CFA == cfa {
-		depth--
+func (s *symbols) frameScope(f proc.Stackframe, g *proc.G) *scope {
+	own := &scope{EvalScope: proc.FrameToScope(s.target, s.backend.memory, g, 0, f)}
+	if closure := s.closures[f.Call.Fn.Entry]; closure != nil && !f.Inlined {
+		view := *own.EvalScope
+		view.Fn = closure
+		own.closure = &scope{EvalScope: &view}
 	}
-	return depth >= 0 && st.frames[depth].Current.Fn != nil && st.frames[depth].Current.Fn.Name == "runtime.asyncPreempt"
+	return own
+}
+
+// rangeBodiesAsClosures returns copies of the range-over-func bodies under names
+// that Delve does not know them by. It must run before Delve has looked at them.
+func rangeBodiesAsClosures(info *proc.BinaryInfo) map[uint64]*proc.Function {
+	closures := map[uint64]*proc.Function{}
+	for i := range info.Functions {
+		if isRangeBody(&info.Functions[i]) {
+			fn := info.Functions[i]
+			fn.Name = rangeParent(fn.Name) + ".body"
+			closures[fn.Entry] = &fn
+		}
+	}
+	return closures
 }
 
 func isRangeBody(fn *proc.Function) bool {
@@ -206,8 +223,11 @@ func isRangeBody(fn *proc.Function) bool {
 
 // rangeParent returns the function that a range-over-func body was written in.
 func rangeParent(name string) string {
-	parent, _, _ := strings.Cut(name, "-range")
-	return parent
+	inPackage := strings.LastIndex(name, "/") + 1
+	if at := strings.Index(name[inPackage:], "-range"); at >= 0 {
+		return name[:inPackage+at]
+	}
+	return name
 }
 
 // goroutineFrom returns the goroutine as if the frame at depth were its innermost.

@@ -31,6 +31,7 @@ type goroutine struct {
 	id               int64
 	status           uint64
 	waitReason       uint8
+	waitSince        uint64
 	stack            span
 	pc, sp, bp       uint64 // where it last left its own stack
 }
@@ -49,9 +50,9 @@ func (l *layout) readGoroutine(mem io.ReaderAt, addr uint64) (goroutine, error) 
 	g := goroutine{
 		addr: addr, m: word(l.g.m), startPC: word(l.g.startPC), id: int64(word(l.g.id)),
 		status:     uint64(binary.LittleEndian.Uint32(data[l.g.status:]) &^ statusScanBit),
-		waitReason: data[l.g.waitReason],
-		stack:      span{word(l.g.lo), word(l.g.hi)},
-		pc:         word(l.g.pc), sp: word(l.g.sp), bp: word(l.g.bp),
+		waitReason: data[l.g.waitReason], waitSince: word(l.g.waitSince),
+		stack: span{word(l.g.lo), word(l.g.hi)},
+		pc:    word(l.g.pc), sp: word(l.g.sp), bp: word(l.g.bp),
 	}
 	if g.status == proc.Gsyscall {
 		g.pc, g.sp, g.bp = word(l.g.syscallPC), word(l.g.syscallSP), word(l.g.syscallBP)

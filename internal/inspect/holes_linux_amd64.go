@@ -109,27 +109,74 @@ func splitWords(typ godwarf.Type, offset uint64) (words []span) {
 	return words
 }
 
-// holes are the addresses of a variable, as Delve sees them, that hold nothing.
-type holes []span
+// wordOf returns the word at an offset of a variable that is in the given pieces.
+func (s *scope) wordOf(pieces []piece, offset uint64) (word uint64, ok bool) {
+	for _, p := range pieces {
+		switch {
+		case !p.contains(offset):
+		case p.inMemory():
+			word, err := s.mem.word(p.Val + offset - p.start)
+			return word, err == nil
+		default:
+			return s.Regs.Uint64Val(p.Val), s.Regs.Reg(p.Val) != nil
+		}
+	}
+	return 0, false
+}
 
-func holesOf(scope *proc.EvalScope, v *proc.Variable) (h holes) {
-	if _, fromList := locationOf(v); !fromList || v.Flags&proc.VariableEscaped != 0 || v.Addr == 0 {
+// A hole is a range of a variable's addresses, as Delve sees them, that holds
+// nothing of use.
+type hole struct {
+	span
+	why error
+}
+
+type holes []hole
+
+func (s *scope) holesOf(v *proc.Variable) (h holes) {
+	if v.LocationExpr == nil || v.Addr == 0 {
+		return nil
+	}
+	pieces, size := piecesOf(s.EvalScope, v), uint64(v.RealType.Size())
+	stale := func(offset uint64) bool {
+		if s.heap == nil {
+			return false
+		}
+		pointer, ok := s.wordOf(pieces, offset)
+		return ok && s.heap.isStale(pointer)
+	}
+	if v.Flags&proc.VariableEscaped != 0 {
+		if stale(0) {
+			return holes{{span{v.Addr, v.Addr + size}, errStale}}
+		}
 		return nil
 	}
 	var known uint64
-	size := uint64(v.RealType.Size())
-	for _, p := range append(piecesOf(scope, v), piece{span: span{size, size}}) {
+	for _, p := range append(pieces, piece{span: span{size, size}}) {
 		if p.start > known {
-			h = append(h, span{v.Addr + known, v.Addr + p.start})
+			h = append(h, hole{span{v.Addr + known, v.Addr + p.start}, errOptimised})
 		}
 		known = p.end
+	}
+	for _, offset := range pointerWords(v.RealType, 0) {
+		if stale(offset) {
+			h = append(h, hole{span{v.Addr + offset, v.Addr + offset + wordSize}, errStale})
+		}
 	}
 	return h
 }
 
-func (h holes) overlap(addr, size uint64) bool {
-	return slices.ContainsFunc(h, span{addr, addr + size}.overlaps)
+// why returns the reason that some of a range is missing, or nil.
+func (h holes) why(addr, size uint64) error {
+	for _, hole := range h {
+		if hole.overlaps(span{addr, addr + size}) {
+			return hole.why
+		}
+	}
+	return nil
 }
+
+func (h holes) overlap(addr, size uint64) bool { return h.why(addr, size) != nil }
 
 // touch reports whether any of a value, padding apart, is missing.
 func (h holes) touch(addr uint64, typ godwarf.Type) bool {
@@ -157,12 +204,12 @@ func (h holes) mask(v *proc.Variable) {
 			h.mask(&v.Children[i])
 		}
 	default:
-		v.Unreadable = errOptimised
+		v.Unreadable = h.why(v.Addr, uint64(v.RealType.Size()))
 	}
 }
 
 func (h holes) cover(v *proc.Variable) bool {
-	return slices.ContainsFunc(h, func(s span) bool { return s.start <= v.Addr && v.Addr+uint64(v.RealType.Size()) <= s.end })
+	return slices.ContainsFunc(h, func(s hole) bool { return s.start <= v.Addr && v.Addr+uint64(v.RealType.Size()) <= s.end })
 }
 
 // explain puts Delve's ways of saying that a value has no location into one.

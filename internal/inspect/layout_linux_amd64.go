@@ -11,13 +11,14 @@ import (
 // A layout says where one build's runtime keeps what this package reads without
 // Delve. It comes from the DWARF, so a runtime that has changed is refused.
 type layout struct {
-	allGs, moduleData, statusNames, waitNames uint64 // addresses of globals
+	allGs, moduleData, anError, statusNames, waitNames uint64 // addresses of globals
 
+	heap  heapLayout
 	gSize uint64
 	g     struct {
-		lo, hi, m, status, id, waitReason, startPC uint64
-		pc, sp, bp                                 uint64
-		syscallPC, syscallSP, syscallBP            uint64
+		lo, hi, m, status, id, waitReason, waitSince, startPC uint64
+		pc, sp, bp                                            uint64
+		syscallPC, syscallSP, syscallBP                       uint64
 	}
 	m struct{ signalG, systemG, currentG, vdsoPC, vdsoSP uint64 }
 }
@@ -64,6 +65,7 @@ func fieldOf(typ godwarf.Type, name string) *godwarf.StructField {
 func readLayout(scope *proc.EvalScope) (*layout, error) {
 	r := &layoutReader{scope: scope}
 	l := &layout{allGs: r.global("runtime.allgs").Addr, moduleData: r.global("runtime.firstmoduledata").Addr}
+	l.anError = r.global("runtime.divideError").Addr
 	l.statusNames, l.waitNames = r.global("runtime.gStatusStrings").Addr, r.global("runtime.waitReasonStrings").Addr
 
 	g := r.global("runtime.g0").RealType
@@ -71,11 +73,13 @@ func readLayout(scope *proc.EvalScope) (*layout, error) {
 	l.g.lo, l.g.hi, l.g.m = r.offset(g, "stack.lo"), r.offset(g, "stack.hi"), r.offset(g, "m")
 	l.g.status, l.g.id = r.offset(g, "atomicstatus"), r.offset(g, "goid")
 	l.g.waitReason, l.g.startPC = r.offset(g, "waitreason"), r.offset(g, "startpc")
+	l.g.waitSince = r.offset(g, "waitsince")
 	l.g.pc, l.g.sp, l.g.bp = r.offset(g, "sched.pc"), r.offset(g, "sched.sp"), r.offset(g, "sched.bp")
 	l.g.syscallPC, l.g.syscallSP, l.g.syscallBP = r.offset(g, "syscallpc"), r.offset(g, "syscallsp"), r.offset(g, "syscallbp")
 
 	m := r.global("runtime.m0").RealType
 	l.m.signalG, l.m.systemG, l.m.currentG = r.offset(m, "gsignal"), r.offset(m, "g0"), r.offset(m, "curg")
 	l.m.vdsoPC, l.m.vdsoSP = r.offset(m, "vdsoPC"), r.offset(m, "vdsoSP")
+	l.heap = r.heapLayout()
 	return l, r.err
 }

@@ -109,6 +109,13 @@ func operate(operator token.Token, x, y value) (value, error) {
 	case typeName(x.typ) != typeName(y.typ):
 		return value{}, errNotInStub // Delve knows what generic types stand for, and has the words for a mistake
 	}
+	if _, isFloat := x.underlying().(*godwarf.FloatType); isFloat {
+		for _, v := range []value{x, y} {
+			if v.isNil || v.constant != nil && constant.ToFloat(v.constant).Kind() != constant.Float {
+				return value{}, notOfType(v)
+			}
+		}
+	}
 	if operator.Precedence() == token.EQL.Precedence() {
 		word, err := compare(operator, x, y)
 		return computed(boolType, word), err

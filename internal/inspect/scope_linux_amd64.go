@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-delve/delve/pkg/dwarf/op"
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
@@ -20,8 +21,13 @@ import (
 // its symbols are held.
 type scope struct {
 	*proc.EvalScope
-	mem    *memory
-	inCall bool // the frame waits for a call, so none of it is in registers
+	mem   *memory
+	still *still // nil, like heap, if there is no goroutine
+	heap  *heap
+	// closure, if not nil, is a range-over-func body seen as an ordinary closure.
+	// Delve looks for what a body captures only in the frame around the loop, where
+	// the optimiser often leaves no trace of it.
+	closure *scope
 }
 
 var (
@@ -41,9 +47,16 @@ func (s *scope) locals(children int) []api.Variable {
 	if err = errors.Join(err, otherErr); err != nil {
 		return []api.Variable{{Name: "(variables)", Value: unavailable(firstLine(err).Error()), Unavailable: true}}
 	}
+	vars := append(arguments, others...)
+	for _, v := range vars {
+		s.holesOf(v).mask(v)
+	}
+	if s.closure != nil {
+		vars = s.closure.addCaptured(vars)
+	}
 	r := renderer{mem: s.mem, budget: maxGrandchildren}
 	list := []api.Variable{}
-	for _, v := range append(arguments, others...) {
+	for _, v := range vars {
 		if !token.IsIdentifier(v.Name) || v.Name == "_" {
 			continue // the compiler's own
 		}
@@ -51,20 +64,47 @@ func (s *scope) locals(children int) []api.Variable {
 		if v.Flags&proc.VariableShadowed != 0 {
 			v.Name, expr = "("+v.Name+")", ""
 		}
-		holesOf(s.EvalScope, v).mask(v)
 		list = append(list, r.variable(v, expr, children, 0))
 	}
 	return list
 }
 
-// local returns the variable that a name means in a frame, not yet loaded, or nil.
-func local(scope *proc.EvalScope, name string) *proc.Variable {
-	vars, _ := scope.Locals(visibleLocals, name)
-	i := slices.IndexFunc(vars, func(v *proc.Variable) bool { return v.Flags&proc.VariableShadowed == 0 })
-	if i < 0 {
-		return nil
+// addCaptured fills in, from a closure's own view, the variables that vars lacks.
+func (s *scope) addCaptured(vars []*proc.Variable) []*proc.Variable {
+	own, _ := s.LocalVariables(localLoad)
+	for _, v := range own {
+		s.holesOf(v).mask(v)
+		switch i := slices.IndexFunc(vars, func(other *proc.Variable) bool {
+			return other.Name == v.Name && other.Flags&proc.VariableShadowed == 0
+		}); {
+		case v.Flags&proc.VariableShadowed != 0:
+		case i < 0:
+			vars = append(vars, v)
+		case vars[i].Unreadable != nil:
+			vars[i] = v
+		}
 	}
-	return vars[i]
+	return vars
+}
+
+// local returns the variable that a name means in the frame, not yet loaded, or nil.
+func (s *scope) local(name string) *proc.Variable {
+	v, _ := s.lookUp(name)
+	return v
+}
+
+// lookUp also reports whether the variable is known only as one that the frame captured.
+func (s *scope) lookUp(name string) (v *proc.Variable, captured bool) {
+	vars, _ := s.Locals(visibleLocals, name)
+	if i := slices.IndexFunc(vars, func(v *proc.Variable) bool { return v.Flags&proc.VariableShadowed == 0 }); i >= 0 {
+		v = vars[i]
+	}
+	if s.closure != nil && (v == nil || v.Unreadable != nil) {
+		if other := s.closure.local(name); other != nil && (v == nil || other.Unreadable == nil) {
+			return other, true
+		}
+	}
+	return v, false
 }
 
 // contexts returns the data words of the frame's context.Context variables,
@@ -72,16 +112,41 @@ func local(scope *proc.EvalScope, name string) *proc.Variable {
 func (s *scope) contexts() (words []uint64) {
 	vars, _ := s.Locals(visibleLocals, "")
 	for _, v := range slices.Backward(vars) {
-		if v.Unreadable != nil || v.TypeString() != "context.Context" || holesOf(s.EvalScope, v).overlap(v.Addr+wordSize, wordSize) {
+		if v.Unreadable != nil || v.TypeString() != "context.Context" || s.holesOf(v).overlap(v.Addr+wordSize, wordSize) {
 			continue
 		}
-		data, err := s.EvalExpression(exprAt("uintptr", v.Addr+wordSize), shallowLoad)
-		if err == nil && data.Unreadable == nil {
-			word, _ := constant.Uint64Val(data.Value)
+		pieces := []piece{{span{0, 2 * wordSize}, op.Piece{Kind: op.AddrPiece, Val: v.Addr}}}
+		if v.Flags&proc.VariableFakeAddress != 0 {
+			pieces = piecesOf(s.EvalScope, v)
+		}
+		if word, ok := s.wordOf(pieces, wordSize); ok {
 			words = append(words, s.mem.toProcess(word))
 		}
 	}
 	return words
+}
+
+// source is the text to hand to Delve for an expression.
+func (s *scope) source(e *expression) string {
+	bounds := map[ast.Expr]bool{}
+	return e.rewrite(e.root, func(part ast.Expr) string {
+		switch part := part.(type) {
+		case *ast.SliceExpr:
+			bounds[part.High] = true
+		case *ast.BasicLit:
+			if bounds[part] { // Delve would load all of s[:1000000000] if the bound were a bare number
+				return "(" + part.Value + ")"
+			}
+		case *ast.Ident:
+			if s.closure == nil {
+				break
+			}
+			if v, captured := s.lookUp(part.Name); captured && v.Unreadable == nil {
+				return exprAt(v.TypeString(), v.Addr)
+			}
+		}
+		return ""
+	})
 }
 
 // evaluate returns the value of an expression, which never rests on a part of a
@@ -91,7 +156,7 @@ func (s *scope) evaluate(e *expression, load proc.LoadConfig) (*proc.Variable, e
 	if err != nil {
 		return nil, err
 	}
-	v, err := s.EvalExpression(e.safeSource(e.root), load)
+	v, err := s.EvalExpression(s.source(e), load)
 	if err != nil {
 		return nil, s.reword(err)
 	}
@@ -113,7 +178,9 @@ func (s *scope) check(e *expression) (missing holes, err error) {
 			err = s.checkShift(e.part(shift.Y))
 		}
 		if root := rootName(node); root != nil {
-			if v := local(s.EvalScope, root.Name); v != nil {
+			if v, captured := s.lookUp(root.Name); captured && v.Unreadable != nil {
+				err = missingValue(root.Name, explain(v.Unreadable))
+			} else if v != nil {
 				missing, err = s.checkHoles(e, node, v)
 			}
 			return false
@@ -133,7 +200,7 @@ func (s *scope) checkShift(count *expression) error {
 
 // checkHoles follows a path such as v.a.b for as long as it stays inside v.
 func (s *scope) checkHoles(e *expression, path ast.Expr, v *proc.Variable) (holes, error) {
-	h := holesOf(s.EvalScope, v)
+	h := s.holesOf(v)
 	addr, typ := v.Addr, v.RealType
 	fields := fieldNames(path)
 	for len(fields) > 0 && h.touch(addr, typ) {
@@ -151,7 +218,7 @@ func (s *scope) checkHoles(e *expression, path ast.Expr, v *proc.Variable) (hole
 	case len(fields) == 0 && h.onlyCap(&proc.Variable{Addr: addr, Kind: typ.Common().ReflectKind}) && !strings.Contains(e.text(e.root), "cap("):
 		return nil, nil
 	}
-	return nil, fmt.Errorf("%s is %w here: %s", e.text(path), errOptimised, unoptimiseHint)
+	return nil, missingValue(e.text(path), h.why(addr, uint64(typ.Size())))
 }
 
 // reword makes one of Delve's errors say what to do.
@@ -160,13 +227,20 @@ func (s *scope) reword(err error) error {
 	text := err.Error()
 	switch {
 	case errors.Is(explain(err), errOptimised):
-		return fmt.Errorf("a value is %w here: %s", errOptimised, unoptimiseHint)
-	case strings.Contains(text, "function calls not allowed"):
+		return missingValue("a value", errOptimised)
+	case strings.Contains(text, "not allowed without using 'call'"):
 		return errCall
 	case strings.HasPrefix(text, "could not find symbol"):
 		return unknownName(s.EvalScope, text[strings.LastIndex(text, " ")+1:])
 	}
 	return err
+}
+
+func missingValue(name string, why error) error {
+	if errors.Is(why, errOptimised) {
+		return fmt.Errorf("%s is %w here: %s", name, why, unoptimiseHint)
+	}
+	return fmt.Errorf("%s is %w", name, why)
 }
 
 var errCall = errors.New("lull calls no functions and allocates nothing in a service, as that would change it: use fields and existing values")

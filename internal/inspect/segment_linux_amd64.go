@@ -203,9 +203,12 @@ func (p *Process) framesOf(s *symbols, g token.Goroutine, detail api.Detail, chi
 	if err != nil {
 		return nil, err
 	}
+	// All or nothing will do here, so one check at the end replaces one for each page.
+	unchanged := st.mem.unchanged
+	st.mem.unchanged = nil
 	frames, err := st.allFrames(detail, children)
-	if err == nil && st.mem.refused > 0 {
-		err = errMovedOn
+	if unchanged != nil && !unchanged() {
+		return nil, errMovedOn
 	}
 	return frames, err
 }

@@ -14,18 +14,20 @@ type symbols struct {
 	exe    *executable
 	layout *layout // immutable, so it needs no lock
 
-	mu         sync.Mutex // Delve's types are for one goroutine at a time
-	backend    *backend
-	info       *proc.BinaryInfo
-	target     *proc.Target
-	group      *proc.TargetGroup
-	replay     replay
-	handlerPCs []uint64 // nil until they have been looked for
-	threads    int      // stand-ins made, each with an ID of its own
-	libraries  *libraries
-	root       string // see moduleRoot
-	resolved   map[resolveKey]*Location
-	warm       bool
+	mu            sync.Mutex // Delve's types are for one goroutine at a time
+	backend       *backend
+	info          *proc.BinaryInfo
+	target        *proc.Target
+	group         *proc.TargetGroup
+	replay        replay
+	handlerPCs    []uint64 // nil until they have been looked for
+	threads       int      // stand-ins made, each with an ID of its own
+	libraries     *libraries
+	closures      map[uint64]*proc.Function // see rangeBodiesAsClosures
+	root          string                    // see moduleRoot
+	resolved      map[resolveKey]*Location
+	hasModuleData bool
+	warming       sync.Once
 }
 
 func loadSymbols(exe *executable) (s *symbols, err error) {
@@ -51,15 +53,17 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	}
 	runtimeFile, _ := info.EntryLineForFunc(s.function("runtime.main"))
 	s.libraries = newLibraries(exe.info, runtimeFile)
-	s.root = s.moduleRoot()
+	s.root, s.closures = s.moduleRoot(), rangeBodiesAsClosures(info)
 	return s, nil
 }
+
+var errPanicked = errors.New("the debug information or the memory could not be understood")
 
 // recoverInto turns a panic into an error. Delve can panic on memory that makes
 // no sense, and that must not cost a host its agent.
 func recoverInto(err *error) {
 	if r := recover(); r != nil {
-		*err = fmt.Errorf("the debug information or the memory could not be understood: %v", r)
+		*err = fmt.Errorf("%w: %v", errPanicked, r)
 	}
 }
 
@@ -72,8 +76,18 @@ func (s *symbols) use(mem proc.MemoryReadWriter, f func() error) (err error) {
 	defer func() {
 		s.backend.memory = s.exe
 		s.target.ClearCaches()
+		s.hasModuleData = false
 	}()
 	return f()
+}
+
+// loadModuleData makes Delve read where the program's types are. It would do so
+// for the first interface that it meets, and fail if that one is in registers.
+func (s *symbols) loadModuleData() {
+	if !s.hasModuleData {
+		_, _ = s.globalScope().EvalExpression(exprAt("error", s.layout.anError), shallowLoad) // a failure shows in each interface
+		s.hasModuleData = true
+	}
 }
 
 func (s *symbols) function(name string) *proc.Function {

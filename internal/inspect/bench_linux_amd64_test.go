@@ -1,0 +1,97 @@
+package inspect
+
+import (
+	"flag"
+	"runtime"
+	"testing"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/trap"
+)
+
+var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad, which must wait for input or else keep running")
+
+// BenchmarkLoad measures the symbols of one build, against the cache's estimate.
+func BenchmarkLoad(b *testing.B) {
+	path := *benchProgram
+	if path == "" {
+		path = buildSubject(b, woven)
+	}
+	heap := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc) / (1 << 20)
+	}
+	pid := running(b, path)
+	for b.Loop() {
+		b.StopTimer()
+		cache, before := NewCache(DefaultCacheBytes), heap()
+		b.StartTimer()
+		p := must(cache.Open(pid, Config{}))
+		must(p.Resolve("main.main", ""))
+		b.StopTimer()
+		check(b, p.Warm())
+		b.ReportMetric(heap()-before, "MiB")
+		b.ReportMetric(float64(cache.Bytes())/(1<<20), "estimated-MiB")
+		p.Close()
+		b.StartTimer()
+	}
+}
+
+// BenchmarkStack reads ten hops with variables from a frozen process.
+func BenchmarkStack(b *testing.B) {
+	x := start(b, woven)
+	hit := x.stopAt(mark("work"), "request", 8)
+	read := func() { x.callers(must(x.AtHit(hit, api.Detail{Locals: true}))) }
+	b.Run("first", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			x.Close()
+			x.Process = must(NewCache(DefaultCacheBytes).Open(x.pid, x.config))
+			must(x.Resolve(mark("work"), ""))
+			check(b, x.Warm())
+			runtime.GC()
+			b.StartTimer()
+			read()
+		}
+	})
+	b.Run("later", func(b *testing.B) {
+		for b.Loop() {
+			read()
+		}
+	})
+}
+
+// BenchmarkParked measures what keeps a thread parked.
+func BenchmarkParked(b *testing.B) {
+	x := start(b, woven)
+	const condition = "home.Zip/2 == 21 && ctx != nil || limit == 0"
+	_, found := x.arm(trap.Capture, mark("work"), condition)
+	x.traps.SetParkLimit(time.Hour)
+	x.send("request", 0)
+	hit, _ := x.next()
+	b.Run("capture", func(b *testing.B) {
+		for b.Loop() {
+			_, done, err := x.Capture(hit)
+			check(b, err)
+			done()
+		}
+	})
+	b.Run("condition", func(b *testing.B) {
+		for b.Loop() {
+			equal(b, condition, must(x.Test(found, hit)), true)
+		}
+	})
+}
+
+func BenchmarkGoroutines(b *testing.B) {
+	x := start(b, optimised)
+	x.run("idle", 2000)
+	time.Sleep(100 * time.Millisecond)
+	x.freeze()
+	for b.Loop() {
+		must(x.Goroutines())
+	}
+}

@@ -1,0 +1,241 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/trap"
+)
+
+// callers follows the links of a segment, all of which lead back into the subject.
+func (x *subject) callers(segment api.Segment) []api.Frame {
+	x.t.Helper()
+	frames := segment.Frames
+	for !segment.Caller.IsZero() {
+		var err error
+		segment, err = x.AtLink(segment.Caller, api.Detail{Locals: true})
+		check(x.t, err)
+		frames = append(frames, segment.Frames...)
+	}
+	return frames
+}
+
+func secrets(frames []api.Frame) (list []string) {
+	for _, f := range frames {
+		if f.Function == "main.call" {
+			list = append(list, variable(f.Locals, "secret").Value)
+		}
+	}
+	return list
+}
+
+const threeCalls = "work serve call serve call serve call request main <untraced>"
+
+func TestLinksLeadToCallers(t *testing.T) {
+	t.Parallel()
+	x := start(t, woven)
+	hit := x.stopAt(mark("work"), "request", 2)
+	segment := must(x.AtHit(hit, api.Detail{Locals: true}))
+	frames := x.callers(segment)
+	equal(t, "stack", outline(frames), threeCalls)
+	equal(t, "secrets", fmt.Sprint(secrets(frames)), "[1000 1001 1002]")
+	caller := frameOf(t, frames, "main.call")
+	equal(t, "line", caller.Line, lineOf("call"))
+	equal(t, "an expression in a caller", x.eval(caller, "secret*2").Value, "2000")
+	caller.Place.G = 0
+	equal(t, "the same, found by number", x.eval(caller, "secret*2").Value, "2000")
+	if library := frameOf(t, frames, "net/http.(*conn).serve"); !library.Library || library.Locals != nil {
+		t.Errorf("got %+v, want a library frame with no locals", library)
+	}
+
+	other := segment.Caller
+	other.Sequence++
+	equal(t, "another call of that record", outline(must(x.AtLink(other, api.Detail{})).Frames), "<returned>")
+	x.release(hit)
+	x.answer()
+	equal(t, "a call that has ended", outline(must(x.AtLink(segment.Caller, api.Detail{})).Frames), "<returned>")
+	if _, err := x.AtHit(hit, api.Detail{}); !errors.Is(err, trap.ErrNotParked) {
+		t.Errorf("a released hit: %v", err)
+	}
+	x.kill()
+	if _, err := x.AtLink(segment.Caller, api.Detail{}); !errors.Is(err, ErrExited) {
+		t.Errorf("a process that has exited: %v", err)
+	}
+}
+
+func TestWaitingGoroutinesAreShown(t *testing.T) {
+	t.Parallel()
+	for command, want := range map[string]string{
+		"fanout": "work serve.func1 serve call fanout main <untraced>",
+		"pool":   "work listen.func1 serve call pool main <untraced>",
+	} {
+		x := start(t, woven)
+		x.arm(trap.Capture, mark("work"), "")
+		x.send(command)
+		hit, _ := x.next()
+		segment, done, err := x.Capture(hit)
+		check(t, err)
+		equal(t, command, outline(x.callers(segment)), want)
+		done()
+		x.freeze()
+		equal(t, command+", frozen", outline(x.callers(must(x.AtHit(hit, api.Detail{})))), want)
+	}
+}
+
+func TestPlainBuildEndsInAGap(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		frames := x.frames(x.stopAt(mark("work"), "fanout"))
+		equal(t, "stack", outline(frames), "work serve.func1 <untraced>")
+		equal(t, "the dependency is a library", frameOf(t, frames, "golang.org/x/sync/errgroup.(*Group).Go.func1").Library, true)
+	}, optimised, trimmed, pie)
+}
+
+// slowTraps lets a hit's thread go on after its park has been asked about so often.
+type slowTraps struct {
+	*trap.Process
+	left *int
+}
+
+func (s slowTraps) IsParked(hit trap.Hit) bool {
+	if *s.left--; *s.left == 0 {
+		s.Release(hit)
+		time.Sleep(5 * time.Millisecond)
+	}
+	return s.Process.IsParked(hit)
+}
+
+// Whenever the park ends, a capture is right, says what it missed, or fails.
+func TestCaptureOfAThreadThatGoesOn(t *testing.T) {
+	t.Parallel()
+	x := start(t, woven)
+	var left int
+	reader := must(testCache.Open(x.cmd.Process.Pid, Config{Traps: slowTraps{x.traps, &left}}))
+	defer reader.Close()
+	x.arm(trap.Capture, mark("work"), "")
+	failed, whole := 0, 0
+	for asks := 1; left <= 0; asks++ {
+		left = asks
+		x.send("request", 0)
+		hit, _ := x.next()
+		segment, done, err := reader.Capture(hit)
+		done()
+		x.traps.Release(hit)
+		x.answer()
+		if errors.Is(err, trap.ErrNotParked) {
+			failed++
+			continue
+		}
+		check(t, err)
+		equal(t, "stack", outline(segment.Frames), "work serve")
+		if home := variable(segment.Frames[0].Locals, "home"); home.Value == `*main.Address {City: "fresh", Zip: 42}` {
+			whole++
+		} else if !strings.Contains(home.Value, errMovedOn.Error()) {
+			t.Errorf("home is %s", home.Value)
+		}
+	}
+	t.Logf("%d failed, %d whole", failed, whole)
+	if failed == 0 || whole < failed {
+		t.Errorf("%d captures failed and %d were whole: the early copy should save most", failed, whole)
+	}
+}
+
+// A running goroutine may be frozen in its own code, in the clock stub, in the trap
+// stub, in Go's signal handler, or in the slot of a displaced instruction.
+func TestRunningGoroutinesUnwind(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		const spinners = 3
+		x.run("spin", spinners)
+		for round := range 150 {
+			if round == 50 {
+				x.arm(trap.Stop, mark("tick"), "limit < 0")
+			}
+			time.Sleep(time.Duration(round) * time.Microsecond)
+			x.freeze()
+			found := 0
+			for _, stack := range must(x.Goroutines()) {
+				if len(stack.Frames) == 0 {
+					t.Fatalf("goroutines %v have no frames", stack.Members)
+				}
+				names := outline(stack.Frames)
+				if !slices.Contains([]string{"main", "spinner", "tick spinner", "use[...] spinner", "use[...] tick spinner", ""}, names) {
+					t.Fatalf("got %s: %+v", names, stack.Frames)
+				}
+				if strings.HasSuffix(names, "spinner") || strings.Contains(stack.Frames[0].Function, "gowrap") {
+					found += stack.Count
+				}
+				if strings.HasSuffix(names, "tick spinner") {
+					frame := frameOf(t, must(x.AtGoroutine(stack.Members[0].IDs[0], api.Detail{Locals: true})).Frames, "main.spinner")
+					equal(t, "line", frame.Line, lineOf("spinner"))
+					equal(t, "secret", variable(frame.Locals, "secret").Value, "77")
+				}
+			}
+			equal(t, "spinners", found, spinners)
+			x.thaw()
+		}
+	}, optimised, pie)
+}
+
+func TestGoroutinesAreMerged(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	x.run("idle", 2000)
+	var stacks []api.GoroutineStack
+	describe := func() string {
+		var parts []string
+		for _, s := range stacks {
+			parts = append(parts, fmt.Sprint(s.State, " ", s.Count, " ", outline(s.Frames)))
+		}
+		slices.Sort(parts)
+		return strings.Join(parts, ", ")
+	}
+	want := "chan receive 2000 receive, sleep 1 , syscall 1 blockInKernel, syscall 1 main"
+	for deadline := time.Now().Add(patience); describe() != want && time.Now().Before(deadline); x.thaw() {
+		time.Sleep(10 * time.Millisecond)
+		x.freeze()
+		stacks = must(x.Goroutines())
+	}
+	equal(t, "stacks", describe(), want)
+	equal(t, "the commonest comes last", len(stacks[len(stacks)-1].Members[0].IDs), 2000)
+
+	second := slices.Clone(stacks[len(stacks)-1:])
+	second[0].Members = []api.GoroutineIDs{{Process: "other", IDs: second[0].Members[0].IDs}}
+	merged := MergeGoroutines(second, stacks)
+	equal(t, "stacks in two processes", len(merged), len(stacks))
+	equal(t, "their commonest", fmt.Sprint(merged[len(merged)-1].Count, len(merged[len(merged)-1].Members)), "4000 2")
+}
+
+func TestDeepStackIsCut(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	frames := x.frames(x.stopAt(mark("deep"), "deep", 5000))
+	equal(t, "frames", len(frames), MaxFrames+1)
+	equal(t, "the last", frames[MaxFrames].Function, "(outer frames are not shown)")
+}
+
+func TestFreedMemoryIsNotShown(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		zips := func(frames []api.Frame) (list []string) {
+			frame := frameOf(t, frames, "main.stale")
+			for _, name := range []string{"onStack", "onHeap", "kept"} {
+				v := variable(frame.Locals, name)
+				if _, err := x.Eval(frame.Place, name+".Zip", api.Page{}); v.Unavailable && errors.Is(err, errStale) {
+					list = append(list, "stale")
+				} else {
+					list = append(list, variable(v.Children, "Zip").Value)
+				}
+			}
+			return list
+		}
+		hit := x.stopAt(mark("churned"), "stale", 1)
+		equal(t, "before a collection", fmt.Sprint(zips(x.frames(hit))), "[1 1 1]")
+		x.release(hit)
+		x.answer()
+		x.stopAt(mark("collected"), "stale", 2)
+		equal(t, "after one", fmt.Sprint(zips(must(x.AtGoroutine(1, api.Detail{Locals: true})).Frames)), "[stale stale 2]")
+	}, optimised, unoptimised)
+}

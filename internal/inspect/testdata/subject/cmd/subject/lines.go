@@ -1,0 +1,134 @@
+package main
+
+import (
+	"slices"
+	"sync"
+)
+
+// Each line here that has a comment "runs N" runs N times in one call of lines.
+
+func tiny(n int) int {
+	return n*3 + started // runs 9
+}
+
+func clamp(n int) int {
+	if n > 2 { // runs 10
+		return 2 + started // runs 4
+	}
+	return pass(n) // runs 6
+}
+
+func larger[T int | float64 | string](a, b T) T {
+	if a > b { // runs 4
+		return pass(a) // runs 1
+	}
+	return pass(b) // runs 3
+}
+
+type box[T any] struct{ items []T }
+
+func (b *box[T]) add(item T) {
+	b.items = append(b.items, item) // runs 7
+}
+
+type meters struct{ n, scale int }
+
+func (m meters) size() int {
+	return m.n*m.scale + started // runs 3
+}
+
+type sizer interface{ size() int }
+
+func finish(wg *sync.WaitGroup) {
+	wg.Done() // runs 2
+}
+
+var lock sync.Mutex
+
+//go:noinline
+func guarded(n int) (result int) {
+	lock.Lock()         // runs 4
+	defer lock.Unlock() // runs 4
+	if n%2 == 0 {       // runs 4
+		return n // runs 2
+	}
+	defer func() { result++ }() // runs 2
+	return -n                   // runs 2
+}
+
+//go:noinline
+func branches(n int, words []string) (total int) {
+	if n > 1 && words[n%2] == "a" || n == 0 { // runs 6
+		total = pass(1) // runs 3
+	} else if n == 3 { // runs 3
+		total = pass(2) // runs 1
+	}
+	switch n { // runs 6
+	case 0, 1:
+		total += pass(3) // runs 2
+	case 5:
+		total += pass(4) // runs 1
+	default:
+		total += pass(5) // runs 3
+	}
+	words = append(words, "c")        // runs 6
+	found := n > 2 && len(words) == n // runs 6
+	use(found)                        // runs 6
+	return total + len(words)         // runs 6
+}
+
+//go:noinline
+func lines() {
+	total := tiny(pass(1)) + tiny(pass(2)) // runs 1
+	for i := range 5 {
+		total += tiny(i)                 // runs 5
+		total += clamp(i) + clamp(4-i%5) // runs 5
+	}
+	total += pass(tiny)(3) + pass(tiny)(4) // runs 1
+	use(larger(pass(1), 2))                // runs 1
+	use(larger(pass(2.5), 1))              // runs 1
+	use(larger(pass("a"), "b"))            // runs 1
+	use(pass(larger[int])(1, 2))           // runs 1
+
+	var numbers box[int]
+	var words box[string]
+	for i := range 3 {
+		numbers.add(i) // runs 3
+		words.add("w") // runs 3
+	}
+	pass(numbers.add)(4) // runs 1
+
+	m := meters{pass(2), 3}
+	total += m.size() + pass[sizer](m).size() + pass[sizer](&m).size() // runs 1
+
+	var wg sync.WaitGroup
+	wg.Add(2)      // runs 1
+	go finish(&wg) // runs 1
+	finish(&wg)    // runs 1
+	wg.Wait()      // runs 1
+	wg.Go(func() { // runs 1
+		use(1) // runs 1
+	})
+	wg.Wait()
+
+	slices.SortFunc(numbers.items, func(a, b int) int { return b - a }) // runs 1
+	for i := range 4 {
+		total += guarded(i) // runs 4
+	}
+	for i := range count(3) { // runs 1
+		total += pass(i) // runs 3
+	}
+	for _, n := range slices.All([]int{1, 2}) {
+		total += pass(n) // runs 2
+	}
+	for i := range 6 {
+		total += branches(i, []string{"a", "b"}) // runs 6
+	}
+	for i := 0; i < pass(6); i++ {
+		if i%3 == 0 { // runs 6
+			continue
+		}
+		total += pass(i) // runs 4
+	}
+	sink(total, words) // runs 1
+}
