@@ -37,6 +37,7 @@ type Config struct {
 	Name      string // by default the machine's
 	Listen    string // by default a free port on the interface that leads to the coordinator
 	Advertise string // where others reach it, if not at Listen
+	Users     []int  // who may start services, besides its own user and root
 }
 
 // Ways for an agent to end that are not failures.
@@ -68,6 +69,9 @@ type agent struct {
 	uplink   uplink
 	limits   captureLimits
 	libc     libcwait.Installer
+
+	launcher  *launch.Server
+	strayHint chan struct{} // asks for a search for lost stubs
 
 	freezing sync.Mutex // orders freezes and thaws
 	frozen   bool
@@ -102,7 +106,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
-	tasks.Go(func() error { return (&launch.Server{Hooks: launchHooks{a}}).Serve(working, socket) })
+	a.adoptProbes()
+	tasks.Go(func() error { return a.launcher.Serve(working, socket) })
+	tasks.Go(func() error { return a.watchStrays(working) })
 	tasks.Go(func() error { return rpc.Serve(working, a.port.Calls, a.identity, a.routes()) })
 	tasks.Go(func() error { return a.outbox.write(working) })
 	tasks.Go(a.watchRings)
@@ -150,6 +156,9 @@ func (a *agent) open() (err error) {
 		return err
 	}
 	a.freezer, a.symbols = freeze.New(), inspect.NewCache(inspect.DefaultCacheBytes)
+	if err := a.openFamilies(); err != nil {
+		return err
+	}
 	if err := a.adoptMembers(); err != nil {
 		return err
 	}
@@ -188,6 +197,7 @@ func (a *agent) address() string {
 // signOff prepares the host to go on with no agent.
 func (a *agent) signOff(cause error) {
 	if !errors.Is(cause, ErrAbandoned) {
+		a.launcher.Gate.Shut()
 		for _, m := range a.members.all() {
 			m.arm(nil)
 		}

@@ -41,7 +41,10 @@ func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
 	if host := a.clock.Load(); host != nil {
 		_ = notify.Await(patient, host.Synced())
 	}
-	return a.awaitRunning(ctx)
+	if err := a.awaitRunning(ctx); err != nil {
+		return err
+	}
+	return a.answerProbes(p.ID, p.Probes)
 }
 
 func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
@@ -71,17 +74,6 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 		return err
 	}
 	return a.dir.save(m.memberRecord)
-}
-
-// nameFor keeps a process's name across an exec, and makes one up if none was given.
-func (a launchHooks) nameFor(p launch.Process, incarnation token.Incarnation) string {
-	if p.Name != "" {
-		return p.Name
-	}
-	if earlier := a.members.withID(p.ID); earlier != nil && earlier.Group == p.Group {
-		return earlier.Name
-	}
-	return fmt.Sprintf("%s-%05x", p.Group, uint64(incarnation)&0xfffff)
 }
 
 // activateCallerContext turns on the hooks of a program from `lull build`.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -32,6 +33,7 @@ type member struct {
 	starting atomic.Bool // still at its exec stop
 	exited   atomic.Bool
 	warmed   atomic.Bool // its symbols have been asked for
+	unwatch  func()      // stops waiting for its exit
 	ring     ringProgress
 
 	arming sync.Mutex // held for a whole change of breakpoints, which may load symbols
@@ -104,15 +106,33 @@ func (a *agent) editMembers(edit func([]*member) []*member) {
 }
 
 // addMember lists a process, in place of the program that it ran before.
-func (a *agent) addMember(m *member) error {
-	if earlier := a.members.withID(m.ID); earlier != nil {
+func (a *agent) addMember(m *member) error { return a.addMemberIf(m, func() bool { return true }) }
+
+var errOvertaken = errors.New("the process has run another program")
+
+// addMemberIf is addMember, if a condition on the list still holds.
+func (a *agent) addMemberIf(m *member, wanted func() bool) error {
+	var earlier *member
+	var added bool
+	watching, unwatch := context.WithCancel(a.ctx)
+	m.unwatch = unwatch
+	a.editMembers(func(list []*member) []*member {
+		if earlier, added = a.members.withID(m.ID), wanted(); added {
+			list = append(list, m)
+		}
+		return list
+	})
+	if !added {
+		unwatch()
+		return errOvertaken
+	}
+	if earlier != nil {
 		a.markExited(earlier)
 	}
-	a.editMembers(func(list []*member) []*member { return append(list, m) })
 	a.uplink.inventoryChanged()
-	err := proc.Watch(a.ctx, m.ID, func() { a.markExited(m) })
+	err := proc.Watch(watching, m.ID, func() { a.noteExit(m) })
 	if err != nil {
-		a.markExited(m)
+		a.noteExit(m)
 	}
 	if errors.Is(err, proc.ErrGone) {
 		return nil
@@ -122,6 +142,7 @@ func (a *agent) addMember(m *member) error {
 
 func (a *agent) markExited(m *member) {
 	if !m.exited.Swap(true) {
+		m.unwatch()
 		a.uplink.inventoryChanged()
 		a.page.Ring() // the next scan takes its last hits
 	}

@@ -30,6 +30,7 @@ func (a *agent) routes() http.Handler {
 	hostapi.AwaitReturn.Handle(mux, limit, a.guard, a.awaitReturn)
 	hostapi.RunForStep.Handle(mux, limit, a.guard, a.runForStep)
 	hostapi.EndStep.Handle(mux, limit, a.guard, a.endStep)
+	hostapi.Examine.Handle(mux, limit, a.guard, a.examine)
 	return mux
 }
 

@@ -70,6 +70,7 @@ func (a *agent) freeze() {
 		}
 	}
 	a.freezeProcesses(pids...)
+	a.freezeForks()
 }
 
 func (a *agent) freezeProcesses(pids ...int) {

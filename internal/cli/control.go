@@ -40,7 +40,12 @@ func breakCommand() *cobra.Command {
 	}
 	client.BreakpointFlags(cmd.Flags(), &spec)
 	return asking(cmd, api.Break, &spec,
-		func(in *invocation) error { spec.Group, spec.Location = in.args[0], in.args[1]; return nil },
+		func(in *invocation) error {
+			if spec.Group, spec.Location = in.args[0], in.args[1]; !spec.Stops() {
+				return nil
+			}
+			return warnOfPause(in)
+		},
 		func(in *invocation, b api.Breakpoint) { in.out.Breakpoint(b) })
 }
 
@@ -115,7 +120,7 @@ func pauseCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "pause", Short: "Stop the fleet, or extend your hold on it"}
 	cmd.Flags().DurationVar(&request.For, "for", 0, "how long to hold the fleet at most (default: the coordinator's hold limit)")
 	cmd.Flags().StringVar(&request.Reason, "reason", "", "what others see in the status")
-	return asking(cmd, api.Pause, &request, nil, showState)
+	return asking(cmd, api.Pause, &request, warnOfPause, showState)
 }
 
 func continueCommand() *cobra.Command {

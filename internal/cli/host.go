@@ -14,7 +14,7 @@ import (
 )
 
 func hostCommands() []*cobra.Command {
-	return append([]*cobra.Command{upCommand(), coordinatorCommand(), agentCommand(), runCommand(), buildCommand(), toolexecCommand()}, hiddenCommands()...)
+	return append([]*cobra.Command{upCommand(), coordinatorCommand(), agentCommand(), runCommand(), buildCommand(), doctorCommand(), toolexecCommand()}, hiddenCommands()...)
 }
 
 // inHome adapts a command that works in the home.
@@ -79,7 +79,10 @@ func coordinatorCommand() *cobra.Command {
 	return cmd
 }
 
-type agentOptions struct{ join, name, listen, advertise string }
+type agentOptions struct {
+	join, name, listen, advertise string
+	users                         []int
+}
 
 func agentCommand() *cobra.Command {
 	var options agentOptions
@@ -88,6 +91,7 @@ func agentCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.name, "name", "", "this host's name in the fleet (default: the machine's)")
 	cmd.Flags().StringVar(&options.listen, "listen", "", "the agent's `host:port`, for TCP and UDP")
 	cmd.Flags().StringVar(&options.advertise, "advertise", "", "the `host:port` at which others reach the agent, if that differs")
+	cmd.Flags().IntSliceVar(&options.users, "allow-user", nil, "let this `uid` use \"lull run\" too; the agent then needs root or CAP_SYS_PTRACE")
 	fleet := cmd.Flags().String("fleet", "", "also run this host's services from a fleet `file`")
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
@@ -103,6 +107,9 @@ func agentCommand() *cobra.Command {
 			return usageError(cmd, "--fleet needs --name, to pick this host's services")
 		}
 		host := up.Host{Name: options.name, Ticket: options.join, Options: passOn(cmd.Flags(), "listen", "advertise")}
+		for _, uid := range options.users {
+			host.Options = append(host.Options, fmt.Sprint("--allow-user=", uid))
+		}
 		return runUp(cmd, up.Config{Home: h, Fleet: *fleet, Logs: *logs, Host: &host})
 	})
 	return cmd
@@ -119,6 +126,7 @@ func runCommand() *cobra.Command {
 	cmd.Flags().SetInterspersed(false)
 	cmd.Flags().StringVar(&request.Group, "group", "", "the group that the service belongs to")
 	cmd.Flags().StringVar(&request.Name, "name", "", "the process's name (default: the group and a number)")
+	cmd.Flags().StringArrayVar(&request.Probes, "probe", nil, "have the agent answer probes, also during a pause: `LISTEN=TARGET`, as in :9090=http://127.0.0.1:8080/healthz or :9091=tcp://127.0.0.1:5432")
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
 		if request.Group == "" {
 			return usageError(cmd, "name the service's group with --group")

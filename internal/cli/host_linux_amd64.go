@@ -41,7 +41,7 @@ func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error
 
 func runAgent(cmd *cobra.Command, h home.Home, o agentOptions) error {
 	return untilSignal(cmd, func(ctx context.Context) error {
-		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Listen: o.listen, Advertise: o.advertise})
+		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Users: o.users, Listen: o.listen, Advertise: o.advertise})
 	})
 }
 

@@ -66,6 +66,7 @@ type coordinator struct {
 	recovered chan struct{} // closed once the agents have said what they know
 	enrolling sync.Mutex    // orders changes of the roster
 	demand    demand
+	warned    sync.Map // users who were told what will notice a pause
 }
 
 // Run serves until ctx ends.

@@ -33,6 +33,7 @@ func (c *coordinator) routes() http.Handler {
 	api.GetGoroutines.Handle(mux, limit, look, c.getGoroutines)
 	api.GetSource.Handle(mux, limit, look, c.getSource)
 	api.GetTimeline.Handle(mux, limit, look, c.getTimeline)
+	api.Diagnose.Handle(mux, limit, look, c.diagnose)
 	api.EndSession.Handle(mux, limit, look, c.endSession)
 	mux.Handle("GET /metrics", look.Protect(c.metrics.handler()))
 

@@ -28,6 +28,7 @@ type Config struct {
 	// Proxies sends all traffic between daemons through Fleet.Network.
 	Proxies         bool
 	CoordinatorArgs []string
+	AgentArgs       []string
 }
 
 // A Fleet is a coordinator and its agents. Its Client is the administrator's.
@@ -95,7 +96,7 @@ func (f *Fleet) AddHost(ctx context.Context) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	args := []string{"agent", "--join", strings.TrimSpace(ticket), "--name", name}
+	args := append([]string{"agent", "--join", strings.TrimSpace(ticket), "--name", name}, f.config.AgentArgs...)
 	if f.config.FleetFile != "" {
 		args = append(args, "--fleet", f.config.FleetFile)
 	}

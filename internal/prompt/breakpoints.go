@@ -58,6 +58,9 @@ func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.Breakp
 		}
 		spec.Location = frame.File + ":" + strconv.Itoa(line)
 	}
+	if spec.Stops() {
+		p.out.Findings(client.PauseWarnings(ctx, p.rpc))
+	}
 	b, err := api.Break.Call(ctx, p.rpc, spec)
 	if err == nil {
 		p.out.Breakpoint(b)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/client"
 	"lull.example/lull/internal/rpc"
 )
 
@@ -119,6 +120,7 @@ func (p *prompt) hold(ctx context.Context, args string) error {
 	if limit, err := time.ParseDuration(word); err == nil {
 		request = api.PauseRequest{For: limit, Reason: rest}
 	}
+	p.out.Findings(client.PauseWarnings(ctx, p.rpc))
 	return show(ctx, p, api.Pause, request, func(state api.FleetState) {
 		news := p.isNews(state)
 		if news {
