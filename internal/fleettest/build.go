@@ -39,8 +39,11 @@ func Build(ctx context.Context, tool, folder string, args ...string) error {
 // TempDir makes a folder for a fleet. It prefers memory, since a busy disk alone
 // can cause elections, and has a short path, since homes hold Unix sockets.
 func TempDir() (string, error) {
-	if dir, err := os.MkdirTemp("/dev/shm", "fleet"); err == nil {
-		return dir, nil
+	dir, err := os.MkdirTemp("/dev/shm", "fleet")
+	if err != nil {
+		if dir, err = os.MkdirTemp("", "fleet"); err != nil {
+			return "", err
+		}
 	}
-	return os.MkdirTemp("", "fleet")
+	return dir, os.Chmod(dir, 0o711) // services may run as other users
 }
