@@ -2,6 +2,7 @@
 
 The first lull that did the whole job told every host to stop with one datagram, repeated every 50 ms (`internal/broadcast`).
 Each host held its clock when it heard, went on from its own held value, and steered back to the others at up to 10%.
+It is commit `dd55bb7789`, and the figures below were taken a few minutes before it, at `00d3ead`.
 It is kept in history as the measure for later versions: `go run ./bench --lull PATH` takes a binary from any commit.
 
 ## Figures

@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lull.example/lull/internal/broadcast"
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/freeze"
@@ -25,6 +24,7 @@ import (
 	"lull.example/lull/internal/inspect"
 	"lull.example/lull/internal/launch"
 	"lull.example/lull/internal/libcwait"
+	"lull.example/lull/internal/pacer"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/store"
 	"lull.example/lull/internal/ticket"
@@ -58,7 +58,7 @@ type agent struct {
 	port     endpoint.Endpoint
 	identity rpc.Identity
 	page     *clock.Page
-	clock    atomic.Pointer[broadcast.Host] // nil until the host has been given its id
+	clock    atomic.Pointer[pacer.Host] // nil until the host has been given its id
 	freezer  *freeze.Freezer
 	symbols  *inspect.Cache
 	orders   *orderCopy

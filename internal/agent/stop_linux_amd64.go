@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"lull.example/lull/internal/broadcast"
 	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/pacer"
 )
@@ -24,7 +23,7 @@ func (a *agent) startClock(enrolled enrolment) error {
 	defer a.members.mu.Unlock()
 	a.freezing.Lock()
 	defer a.freezing.Unlock()
-	host, err := broadcast.StartHost(pacer.HostConfig{
+	host, err := pacer.StartHost(pacer.HostConfig{
 		Conn:        a.port.Datagrams,
 		Key:         enrolled.Key,
 		ID:          pacer.HostID(enrolled.ID),

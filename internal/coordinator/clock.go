@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/broadcast"
 	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/pacer"
 	"lull.example/lull/internal/rpc"
@@ -28,7 +27,7 @@ func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Du
 	if err != nil {
 		return err
 	}
-	c.clock, err = broadcast.StartCoordinator(pacer.CoordinatorConfig{
+	c.clock, err = pacer.StartCoordinator(pacer.CoordinatorConfig{
 		Conn:      port.Datagrams,
 		Key:       pacer.Key(c.issuer.Key(clockKeyPurpose)),
 		Epoch:     epoch + 1,
@@ -106,9 +105,7 @@ func (c *coordinator) awaitEngaged(ctx context.Context) error {
 }
 
 func (c *coordinator) catchUp(ctx context.Context, request api.CatchUpRequest) (api.None, error) {
-	if request.On {
-		return api.None{}, rpc.Errorf(rpc.Invalid, "a fleet that is stopped by broadcast cannot catch up")
-	}
+	c.clock.CatchUp(request.On)
 	detail := "off"
 	if request.On {
 		detail = "on"

@@ -19,10 +19,10 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/broadcast"
 	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/pacer"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/store"
 	"lull.example/lull/internal/ticket"
@@ -59,7 +59,7 @@ type coordinator struct {
 	orders    *orderBook
 	hosts     *hostTable
 	hits      *hitLog
-	clock     *broadcast.Coordinator
+	clock     *pacer.Coordinator
 	floor     *floor
 	sessions  sessions
 	metrics   *metrics
