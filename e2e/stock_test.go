@@ -104,9 +104,13 @@ func (f stockFleet) command(name string) {
 	require(f.t, err)
 }
 
-func (f stockFleet) pause() {
+// pause pauses the fleet, and makes any checks just before it continues.
+func (f stockFleet) pause(checks ...func()) {
 	f.command("pause")
 	time.Sleep(*stockPause)
+	for _, check := range checks {
+		check()
+	}
 	f.command("continue")
 }
 
@@ -140,21 +144,30 @@ func (f stockFleet) awaitLines(service, pattern string, n int) (found [][]string
 
 // waits runs a program's one-second waits across a pause, and again after it.
 func (f stockFleet) waits(command ...string) {
-	for _, name := range []string{"across", "after"} {
+	const done = `^done (\S+) (\d+)\n`
+	run := func(name string, meanwhile func()) {
 		f.launch(0, name, append(command, "1000")...)
 		count, _ := strconv.Atoi(f.awaitLines(name, `^count (\d+)\n`, 1)[0][1])
-		if f.awaitLines(name, "^start", count); name == "across" {
-			f.pause()
-		}
+		f.awaitLines(name, "^start", count)
+		meanwhile()
 		var longest time.Duration
-		for _, done := range f.awaitLines(name, `^done (\S+) (\d+)\n`, count) {
-			took, _ := time.ParseDuration(done[2] + "ns")
+		for _, wait := range f.awaitLines(name, done, count) {
+			took, _ := time.ParseDuration(wait[2] + "ns")
 			if longest = max(longest, took); took < time.Second || took >= *stockPause {
-				f.t.Errorf("%s the pause, %s took %v", name, done[1], took)
+				f.t.Errorf("%s: %s took %v", name, wait[1], took)
 			}
 		}
-		f.t.Logf("%s the pause, the longest of %d waits took %v", name, count, longest)
+		f.t.Logf("%s: the longest of %d waits took %v", name, count, longest)
 	}
+	// On a busy machine, a pause may come too late to catch the waits.
+	for attempt, caught := 1, false; !caught; attempt++ {
+		if attempt > 3 {
+			f.t.Fatal("the waits always end before the pause does")
+		}
+		name := fmt.Sprint("across", attempt)
+		run(name, func() { f.pause(func() { caught = f.lines(name, done) == nil }) })
+	}
+	run("after", func() {})
 }
 
 const (
