@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +20,7 @@ const atSysinfoEhdr = 33 // the vDSO's key in the auxiliary vector
 type Process interface {
 	io.ReaderAt
 	io.WriterAt
+	Pid() int
 	MapAnonymous(near uint64, size, prot int) (uint64, error)
 	MapShared(f *os.File, offset int64, size, prot int, at uint64) (uint64, error)
 	Auxv(key uint64) (uint64, bool)
@@ -89,6 +91,9 @@ func (p *Page) install(proc Process) (Stub, error) {
 	original, _ := proc.Auxv(atSysinfoEhdr)
 	if original == 0 {
 		return Stub{}, errors.New("the kernel gives processes no vDSO; boot it without vdso=0")
+	}
+	if theirs := timeNamespace(strconv.Itoa(proc.Pid())); theirs != "" && theirs != timeNamespace("self") {
+		return Stub{}, errors.New("the process's time namespace differs from the agent's; run an agent in that namespace")
 	}
 	image, err := readVDSO(proc, original)
 	if err != nil {

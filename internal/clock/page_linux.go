@@ -99,8 +99,13 @@ func pageIdentity() ([32]byte, error) {
 	if err != nil {
 		return [32]byte{}, err
 	}
-	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // absent without time namespaces
-	return sha256.Sum256(fmt.Append(nil, layoutVersion, boot, offsets)), nil
+	return sha256.Sum256(fmt.Append(nil, layoutVersion, boot, timeNamespace("self"))), nil
+}
+
+// timeNamespace describes how far a process's real clock is from the host's.
+func timeNamespace(pid string) string {
+	offsets, _ := os.ReadFile("/proc/" + pid + "/timens_offsets") // absent from some kernels
+	return string(offsets)
 }
 
 // Close unmaps the page and leaves the file, so services keep their clock. No

@@ -247,6 +247,29 @@ func TestLibcProgramSeesFleetTime(t *testing.T) {
 	}
 }
 
+// elsewhere is this process's memory with another's pid.
+type elsewhere struct {
+	self
+	pid int
+}
+
+func (e elsewhere) Pid() int { return e.pid }
+
+func TestAnotherTimeNamespaceIsRefused(t *testing.T) {
+	cmd := exec.Command("unshare", "--map-root-user", "--time", "--monotonic", "100", "sh", "-c", "echo; read line")
+	in, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
+	if err := cmd.Start(); err != nil {
+		t.Skip(err)
+	}
+	defer func() { in.Close(); _ = cmd.Wait() }()
+	if _, err := out.Read(make([]byte, 1)); err != nil {
+		t.Skip("time namespaces are not allowed here")
+	}
+	if _, err := newPage(t).Install(elsewhere{pid: cmd.Process.Pid}); err == nil || !strings.Contains(err.Error(), "time namespace") {
+		t.Errorf("got %v", err)
+	}
+}
+
 var lastRead time.Time
 
 // timeReads calls time.Now as often as each line says, and tells how long that took.

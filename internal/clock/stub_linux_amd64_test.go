@@ -50,6 +50,8 @@ func (self) Auxv(key uint64) (uint64, bool) {
 	return 0, false
 }
 
+func (self) Pid() int { return os.Getpid() }
+
 func (self) SetAuxv(_, _ uint64) error { return nil }
 
 // installHere puts the stub in this process, with the given real clock unless that is 0.

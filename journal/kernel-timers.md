@@ -1,0 +1,62 @@
+# Timeouts that the kernel keeps
+
+The clock stub changes what a program reads, not what the kernel measures. Figures are from a shared
+32-core AMD EPYC virtual machine, Linux 7.3, glibc 2.36, with other work running.
+
+## Where to intercept waits
+
+| Option | Verdict |
+|---|---|
+| `LD_PRELOAD` | Needs C, changes the environment, and misses static programs and libc's own futex calls |
+| seccomp notification | Prototype: 9 to 65 µs a call, and glibc aborts if the agent dies |
+| Syscall user dispatch | Not built: it needs SIGSYS, which programs block |
+| Fix up blocked threads at each thaw | Not built: does nothing for a slow clock, or for absolute deadlines after the pause |
+| **Detour the `SYSCALL` sites in libc** | Chosen: needs no agent, and `poll` went from 630–840 to 750–940 ns |
+
+The hook waits for the fleet time that is left, as if it were real time, and repeats. It does not
+divide by a low rate, because the rate can rise at any moment, and a late timeout is a wrong one too.
+It never blocks on a held clock, which would swallow a signal's `EINTR`.
+
+Where it can, a jump replaces the instructions before a `SYSCALL`, and calls that have no timeout
+come back to the original instruction. musl cancels threads by that address, and unwinders need it.
+Sites are found by decoding only the functions that contain the opcode: 84 sites in 33 pages of
+glibc, found in 28 ms, once for each file. musl has no unwind index, so all of it is decoded: 160 ms.
+A test checks the sites against objdump.
+
+The patch goes in when the loader calls `_dl_debug_state`. The program's entry point is too late:
+constructors have run by then, and may have started threads or blocked on a held clock. The stops
+and the patch add 1.3 to 2.9 ms to a start (`go test -run '^$' -bench . ./internal/libcwait`).
+
+`select` clears its sets on a timeout, so the hook keeps a copy. Some callers pass a count far larger
+than their sets. Above 1,024, the count is believed only if that last descriptor is open.
+
+A small C program, built five ways (glibc shared, static and static PIE; musl shared and static),
+waited correctly at rate 0.5, and could cancel its threads. That check is not in the test suite.
+
+## Timers
+
+| Option | Verdict |
+|---|---|
+| Arm the kernel's timer, and push it back after a pause | It fires during the freeze, and early on a slow clock |
+| Drop early signals in a wrapper round the handler | Misses `sigwait`, signalfd, default actions, and a timerfd's readiness |
+| The agent fires timers | A dead agent would stop every timer on the host |
+| **A thread in the process fires the kernel's timer when fleet time is up** | Chosen: delivery is still the kernel's. `setitimer` went from 0.7 to 2.8 µs |
+
+libc does not know of that thread, which brought three cases to handle. A fork must forget the table
+(`MADV_WIPEONFORK`). `setuid` must replace the thread, or it would keep its privileges. And an alarm
+must survive an exec, so the kernel's timer is set centuries ahead, with the deadline as its interval.
+
+## TCP
+
+The guard could run from the freeze, but it watches the clock instead, ten times a second. So a stop
+never waits for it, a restarted agent needs no special case, and a clock that only crawls is covered.
+A scan takes 10 ms for 1,000 sockets, and scans are held to a tenth of a core.
+
+The kernel counts `TCP_USER_TIMEOUT` from the first probe of a closed window, pause included. Putting
+it back at the resume would abort the connection at the next probe. So it goes back once the data has
+gone, or once the timeout has passed in fleet time; a peer that is really stuck is still given up.
+
+More SYN retries keep a connect alive, but they grow to two minutes apart, and the client's own
+deadline would pass after the pause. Raising the listener's backlog lets the connect finish during it.
+
+Not solved: a socket closed with data unsent has no descriptor to borrow.
