@@ -11,7 +11,7 @@ The clock stub changes what a program reads, not what the kernel measures. Figur
 | seccomp notification | Prototype: 9 to 65 µs a call, and glibc aborts if the agent dies |
 | Syscall user dispatch | Not built: it needs SIGSYS, which programs block |
 | Fix up blocked threads at each thaw | Not built: does nothing for a slow clock, or for absolute deadlines after the pause |
-| **Detour the `SYSCALL` sites in libc** | Chosen: needs no agent, and `poll` went from 630–840 to 750–940 ns |
+| **Detour the `SYSCALL` sites in libc** | Chosen: needs no agent, and a `poll` from Python went from about 820 to 965 ns |
 
 The hook waits for the fleet time that is left, as if it were real time, and repeats. It does not
 divide by a low rate, because the rate can rise at any moment, and a late timeout is a wrong one too.
@@ -26,6 +26,10 @@ A test checks the sites against objdump.
 The patch goes in when the loader calls `_dl_debug_state`. The program's entry point is too late:
 constructors have run by then, and may have started threads or blocked on a held clock. The stops
 and the patch add 1.3 to 2.9 ms to a start (`go test -run '^$' -bench . ./internal/libcwait`).
+
+A freeze makes `epoll_wait` and `sigtimedwait` return `EINTR`. Python, Java and Node try again, which
+hid this until a test called libc directly. The hook now clears the stack where a signal frame would
+go; if it is still clear after an `EINTR`, no handler ran, and the wait goes on.
 
 `select` clears its sets on a timeout, so the hook keeps a copy. Some callers pass a count far larger
 than their sets. Above 1,024, the count is believed only if that last descriptor is open.

@@ -1,10 +1,16 @@
 // Go assembly, included by hook_linux_amd64.s: calls that wait.
 
 #define SYS_fcntl         72
+#define SYS_sigaltstack   131
 #define SYS_clock_gettime 228
 
 #define F_GETFD    1
 #define FD_SETSIZE 1024
+#define SS_DISABLE 2
+
+// To run a handler, the kernel writes a magic number within these words, which end at the red zone.
+#define SIGNAL_WORDS 10
+#define SIGNAL_FRAME (-128-8*SIGNAL_WORDS)(SP)
 
 #define FUTEX_CLOCK_REALTIME 256
 #define FUTEX_WAIT           0
@@ -182,8 +188,33 @@ roundUp:
 
 call:
 	MOVQ    AX, frame_passed(BP)(R14*8)
+	LEAQ    SIGNAL_FRAME, DI
+	MOVL    $SIGNAL_WORDS, CX
+	XORL    AX, AX
+	REP
+	STOSQ
 	CALL_KERNEL(frame_passed)
 	MOVQ    AX, frame_result(BP)
+	CMPQ    AX, $-EINTR
+	JNE     returned
+
+	// A freeze interrupts epoll_wait and a few others. If no handler has run,
+	// on this stack or another, that counts as the end of a slice.
+	LEAQ    SIGNAL_FRAME, DI
+	MOVL    $SIGNAL_WORDS, CX
+	XORL    AX, AX
+	REP
+	SCASQ
+	JNE     finish
+	XORL    DI, DI
+	LEAQ    frame_setting(BP), SI
+	SYS(SYS_sigaltstack)
+	TESTL   $SS_DISABLE, 8(SI)
+	JEQ     finish
+	MOVBQSX rule_timedOut(BX), AX
+	MOVQ    AX, frame_result(BP)
+
+returned:
 	MOVBQSX rule_timedOut(BX), CX
 	CMPQ    AX, CX
 	JNE     finish

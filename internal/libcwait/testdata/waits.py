@@ -54,6 +54,10 @@ def sleep_until_boottime(): expect(libc.clock_nanosleep(BOOTTIME, ABSTIME, at(BO
 @wait
 def poll(): expect(libc.poll(None, 0, MS), 0)
 @wait
+def epoll(): expect(libc.epoll_wait(libc.epoll_create(1), buffer(), 1, MS), 0)
+@wait
+def sigtimedwait(): expect(libc.sigtimedwait(buffer(), None, ts(NS)), -1, errno.EAGAIN)
+@wait
 def ppoll(): expect(libc.ppoll(None, 0, ts(NS), None), 0)
 @wait
 def futex(): expect(libc.syscall(202, buffer(), 0, 0, ts(NS)), -1, errno.ETIMEDOUT)
@@ -86,6 +90,27 @@ def interrupted_sleep():
     signal.setitimer(signal.ITIMER_REAL, MS / 1000, 1)
     expect(libc.nanosleep(ts(100 * 10**9), left), -1, errno.EINTR)
     assert 100 * 10**9 - (time.monotonic_ns() - began) <= left[0] * 10**9 + left[1] < 100 * 10**9, list(left)
+
+
+def interrupt_epoll():
+    signal.signal(signal.SIGALRM, lambda *_: None)  # Python asks for SA_ONSTACK
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])
+    began = time.monotonic_ns()
+    signal.setitimer(signal.ITIMER_REAL, MS / 1000, 1)
+    while time.monotonic_ns() - began < NS:
+        expect(libc.epoll_wait(libc.epoll_create(1), buffer(), 1, 100_000), -1, errno.EINTR)
+
+
+@wait
+def interrupted_epoll(): interrupt_epoll()
+
+
+@wait
+def interrupted_epoll_on_another_stack():
+    stack = c.create_string_buffer(1 << 17)
+    expect(libc.sigaltstack((c.c_long * 3)(c.addressof(stack), 0, len(stack)), None), 0)
+    interrupt_epoll()
+    expect(libc.sigaltstack((c.c_long * 3)(0, 2, 0), None), 0)
 
 
 @wait
