@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -36,6 +37,7 @@ func TestFernhill(t *testing.T) {
 	t.Run("MainJob", s.mainJob)
 	t.Run("ControlFails", s.controlFails)
 	t.Run("SurgeMidPause", s.surgeMidPause)
+	t.Run("Postgres", s.postgres)
 }
 
 type fernhillSuite struct{ lull, bin string }
@@ -246,4 +248,23 @@ func (s fernhillSuite) surgeMidPause(t *testing.T) {
 	if calls == 0 {
 		t.Error("the new members served no calls")
 	}
+}
+
+// postgres pauses the fleet with PostgreSQL as its store. The stocktake holds a
+// row lock most of the time, under a timeout of 200 ms.
+func (s fernhillSuite) postgres(t *testing.T) {
+	debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb")
+	if _, err := exec.LookPath("initdb"); err != nil && len(debian) == 0 {
+		t.Skip("PostgreSQL is not installed")
+	}
+	r := s.start(t, "--store", "postgres")
+	var paused fleettest.Moment
+	for _, length := range []time.Duration{fernhillPause / 8, fernhillPause / 8, fernhillPause} {
+		time.Sleep(100 * time.Millisecond)
+		askFernhill[api.FleetState](r, "pause")
+		paused = fleettest.Now()
+		time.Sleep(length)
+		r.resume()
+	}
+	r.expectClean(paused)
 }
