@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"runtime"
 	"strings"
 	"time"
 
@@ -155,7 +154,6 @@ func viaProxy(ctx context.Context, m string, to card, text string) error {
 
 //go:noinline
 func proxy(mark string, w http.ResponseWriter, r *http.Request) {
-	defer runtime.KeepAlive(&mark)
 	(&httputil.ReverseProxy{
 		Transport: plainClient.Transport,
 		Rewrite: func(p *httputil.ProxyRequest) {
@@ -163,4 +161,5 @@ func proxy(mark string, w http.ResponseWriter, r *http.Request) {
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) { fmt.Fprint(w, err) },
 	}).ServeHTTP(w, r)
+	must(keep(nil, mark))
 }

@@ -17,11 +17,11 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -137,10 +137,9 @@ func receive(ctx context.Context, text string) error {
 
 //go:noinline
 func handle(ctx context.Context, mark string, r request) error {
-	defer runtime.KeepAlive(&mark)
 	if len(r.steps) == 0 {
 		leaf(mark)
-		return nil
+		return keep(nil, mark)
 	}
 	step := strings.Split(r.steps[0], "/")
 	if len(step) != 3 || patterns[step[0]] == nil || transports[step[1]] == nil {
@@ -150,19 +149,24 @@ func handle(ctx context.Context, mark string, r request) error {
 	if err != nil {
 		return err
 	}
-	return patterns[step[0]](ctx, mark, call{
+	return keep(patterns[step[0]](ctx, mark, call{
 		send: transports[step[1]],
 		to:   peer,
 		text: fmt.Sprintf("%s %d %s", r.id, r.depth+1, strings.Join(r.steps[1:], " ")),
-	})
+	}), mark)
+}
+
+// keep makes a mark outlive a call, so that an optimised build still has it.
+//
+//go:noinline
+func keep(err error, mark string) error {
+	if mark == "" {
+		return errors.New("no mark")
+	}
+	return err
 }
 
 // leaf is where every route ends, and where tests put their breakpoint.
 //
 //go:noinline
-func leaf(mark string) {
-	if mark == "" {
-		log.Print("no mark")
-	}
-	runtime.KeepAlive(&mark)
-}
+func leaf(mark string) { must(keep(nil, mark)) }

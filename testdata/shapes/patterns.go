@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -66,8 +65,7 @@ func init() {
 
 //go:noinline
 func direct(ctx context.Context, mark string, c call) error {
-	defer runtime.KeepAlive(&mark)
-	return c.send(ctx, mark, c.to, c.text)
+	return keep(c.send(ctx, mark, c.to, c.text), mark)
 }
 
 // here ends the route on this goroutine.
@@ -82,8 +80,7 @@ func dropped(_ context.Context, m string, c call) error { return direct(context.
 //
 //go:noinline
 func await(mark string, start func() error) error {
-	defer runtime.KeepAlive(&mark)
-	return start()
+	return keep(start(), mark)
 }
 
 // fanOut makes the call beside two others that last as long.
@@ -152,12 +149,12 @@ func forget(ctx context.Context, m string, c call) error {
 
 type job struct {
 	ctx    context.Context
-	text   string // the mark, which only direct's frame should show under that name
+	mark   string
 	call   call
 	result chan error
 }
 
-func (j job) run() { j.result <- direct(j.ctx, j.text, j.call) }
+func (j job) run() { j.result <- direct(j.ctx, j.mark, j.call) }
 
 func work(from chan job) {
 	for j := range from {
