@@ -218,13 +218,19 @@ func (f *shapesFleet) follow(route shapeRoute) (whole bool) {
 	f.stopped()
 	whole = f.verify(f.stack(""), always)
 	f.resume()
+	f.succeeded()
+	return whole
+}
+
+// succeeded waits for a request to end well.
+func (f *shapesFleet) succeeded() {
+	f.t.Helper()
 	select {
 	case outcome := <-f.outcomes:
 		if outcome != "<nil>" {
-			f.t.Errorf("route %v: %s", route, outcome)
+			f.t.Errorf("a request failed: %s", outcome)
 		}
 	case <-f.patient().Done():
-		f.t.Fatalf("route %v did not end", route)
+		f.t.Fatal("a request did not end")
 	}
-	return whole
 }

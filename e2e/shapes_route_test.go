@@ -15,10 +15,10 @@ import (
 )
 
 var (
-	shapePatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "pooldrop", "lazypool", "condpool", "forget"}
+	shapePatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "timer", "orphan", "pooldrop", "lazypool", "condpool", "forget"}
 	shapeTransports = []string{"http1", "https", "h2", "h2c", "xnet", "proxy", "grpc", "grpctls", "grpchttp", "body1", "body2", "watch", "chat", "shared", "abandon"}
 	// Those that come first never leave a gap.
-	gaplessPatterns, gaplessTransports = shapePatterns[:8], shapeTransports[:9]
+	gaplessPatterns, gaplessTransports = shapePatterns[:9], shapeTransports[:9]
 )
 
 const (
@@ -84,8 +84,18 @@ func (r shapeRoute) trueFrames() []trueFrame {
 		switch step.pattern {
 		case "pooldrop", "lazypool", "condpool":
 			parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, step.pattern == "pooldrop"
+		case "pool", "timer": // a stream's handler has a goroutine that may have handed the job over
+			if depth > 0 && slices.Contains([]string{"watch", "chat", "shared"}, r[depth-1].transport) {
+				parent.gaps = []api.Gap{api.GapUntraced}
+			}
+		case "orphan":
+			parent.gaps = []api.Gap{api.GapReturned}
 		case "forget":
 			parent.gaps, parent.passing = []api.Gap{api.GapReturned}, true
+		}
+		// An earlier message may have cost the stream's goroutine its link to the stream.
+		if depth > 0 && r[depth-1].transport == "shared" {
+			parent.gaps = append(parent.gaps, api.GapUntraced)
 		}
 		caller := add(depth, "direct")
 		switch step.transport {

@@ -64,16 +64,33 @@ func (s shapesSuite) eachShape(t *testing.T) {
 	if f.follow(shapeRoute{enter, {"direct", "shared", "m2"}}) {
 		t.Error("the second request on a stream was traced")
 	}
+	f.overtakeOnStream()
 	for _, pattern := range shapePatterns {
 		for _, transport := range []string{"http1", "grpc", "here"} {
 			f.follow(shapeRoute{enter, {pattern, transport, "m1"}})
 		}
+		f.follow(shapeRoute{{"direct", "chat", "m1"}, {pattern, "grpc", "m2"}})
 	}
 	for _, transport := range []string{"http1", "h2", "grpc"} {
 		f.follow(shapeRoute{enter, {"direct", transport, plainMember}, {"direct", transport, "m2"}})
 	}
 	members := []string{"m1", "m2"}
 	f.follow(randomRoute(rand.New(rand.NewPCG(*shapesSeed, 0)), 50, gaplessPatterns, gaplessTransports, members, members))
+}
+
+// overtakeOnStream makes one message's goroutine hit while the goroutine that
+// started it is serving the stream's next message.
+func (f *shapesFleet) overtakeOnStream() {
+	f.send(shapeRoute{{"direct", "shared", "m1"}, {"forget", "here", "m1"}})
+	time.Sleep(15 * time.Millisecond) // for the reply, which frees the stream
+	f.send(shapeRoute{{"direct", "shared", "m1"}, {"direct", "body1", "m2"}, {"direct", "body1", "m2"}})
+	for range 2 {
+		f.stopped()
+		f.verify(f.stack(""), always)
+		f.resume()
+	}
+	f.succeeded()
+	f.succeeded()
 }
 
 // load keeps random requests in flight, and kills members, until the test ends.
@@ -287,7 +304,7 @@ func (s shapesSuite) tree(t *testing.T) {
 	for try := 0; try < 10 && (try == 0 || outline(got) != want); try++ {
 		if try > 0 {
 			f.resume()
-			<-f.outcomes
+			f.succeeded()
 		}
 		f.send(route)
 		f.stopped()

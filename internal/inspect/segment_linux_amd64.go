@@ -303,6 +303,13 @@ func assemble(frames []api.Frame, chain token.Chain, framesOf func(token.Gorouti
 		}
 	}
 	for _, g := range chain.Goroutines[min(1, len(chain.Goroutines)):] {
+		if g == chain.Request.Handler {
+			if chain.Orphaned {
+				gap(api.GapReturned)
+			} else if runsOwnCode(chain.Between, framesOf) {
+				gap(api.GapUntraced)
+			}
+		}
 		more, err := framesOf(g)
 		switch {
 		case err == nil:
@@ -320,4 +327,12 @@ func assemble(frames []api.Frame, chain token.Chain, framesOf func(token.Gorouti
 		gap(api.GapUntraced)
 	}
 	return api.Segment{Frames: frames, Caller: chain.Token.Caller, Above: chain.Token.Above}, nil
+}
+
+// runsOwnCode reports whether any of the goroutines may be in the service's own code.
+func runsOwnCode(goroutines []token.Goroutine, framesOf func(token.Goroutine) ([]api.Frame, error)) bool {
+	return slices.ContainsFunc(goroutines, func(g token.Goroutine) bool {
+		frames, err := framesOf(g)
+		return err != nil || slices.ContainsFunc(frames, func(f api.Frame) bool { return !f.Library })
+	})
 }

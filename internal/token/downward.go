@@ -35,7 +35,7 @@ func (p *Process) Related(addr uint64) ([]Activity, error) {
 			return false, nil
 		}
 		ancestors, err := p.ancestors(r, 0)
-		return slices.Contains(ancestors, start.Goroutine), err
+		return slices.ContainsFunc(ancestors, func(a record) bool { return a.Goroutine == start.Goroutine }), err
 	})
 }
 

@@ -75,14 +75,15 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 // record is a goroutine's abi.LullG, with the fields of its g that identify it.
 type record struct {
 	Goroutine
-	alive               bool
-	parentAddr          uint64
-	parentID            uint64
-	serving             uint64
-	handler             bool
-	call, stepped       uint64
-	callServing, stream uint64
-	joins, parentJoins  uint32
+	alive                    bool
+	parentAddr               uint64
+	parentID                 uint64
+	serving, born            uint64
+	handler, spawned         bool
+	call, stepped            uint64
+	callServing, stream      uint64
+	joins, parentJoins       uint32
+	messages, parentMessages uint32
 }
 
 // Values of runtime.g.atomicstatus, which are the same in every supported Go.
@@ -103,18 +104,22 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 	call := state[unsafe.Offsetof(s.Call):]
 	status := g.u32(uintptr(p.core.statusOffset)) &^ statusScanBit
 	return record{
-		Goroutine:   Goroutine{Addr: addr, ID: g.u64(uintptr(p.core.goidOffset))},
-		alive:       status != statusIdle && status != statusDead && status != statusDeadExtra,
-		parentAddr:  state.u64(unsafe.Offsetof(s.Parent)),
-		parentID:    g.u64(uintptr(p.core.parentGoidOffset)),
-		serving:     state.u64(unsafe.Offsetof(s.Serving)),
-		handler:     state.u32(unsafe.Offsetof(s.Handler)) != 0,
-		call:        call.u64(unsafe.Offsetof(s.Call.ID)),
-		stepped:     state.u64(unsafe.Offsetof(s.Stepped)),
-		callServing: call.u64(unsafe.Offsetof(s.Call.Serving)),
-		stream:      call.u64(unsafe.Offsetof(s.Call.Stream)),
-		joins:       state.u32(unsafe.Offsetof(s.Joins)),
-		parentJoins: state.u32(unsafe.Offsetof(s.ParentJoins)),
+		Goroutine:      Goroutine{Addr: addr, ID: g.u64(uintptr(p.core.goidOffset))},
+		alive:          status != statusIdle && status != statusDead && status != statusDeadExtra,
+		parentAddr:     state.u64(unsafe.Offsetof(s.Parent)),
+		parentID:       g.u64(uintptr(p.core.parentGoidOffset)),
+		serving:        state.u64(unsafe.Offsetof(s.Serving)),
+		handler:        state.u32(unsafe.Offsetof(s.Handler)) != 0,
+		born:           state.u64(unsafe.Offsetof(s.Born)),
+		spawned:        state.u32(unsafe.Offsetof(s.Spawned)) != 0,
+		call:           call.u64(unsafe.Offsetof(s.Call.ID)),
+		stepped:        state.u64(unsafe.Offsetof(s.Stepped)),
+		callServing:    call.u64(unsafe.Offsetof(s.Call.Serving)),
+		stream:         call.u64(unsafe.Offsetof(s.Call.Stream)),
+		joins:          state.u32(unsafe.Offsetof(s.Joins)),
+		messages:       state.u32(unsafe.Offsetof(s.Messages)),
+		parentMessages: state.u32(unsafe.Offsetof(s.ParentMessages)),
+		parentJoins:    state.u32(unsafe.Offsetof(s.ParentJoins)),
 	}, nil
 }
 

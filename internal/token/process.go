@@ -3,6 +3,7 @@ package token
 import (
 	"errors"
 	"io"
+	"slices"
 	"unsafe"
 
 	"lull.example/lull/internal/token/abi"
@@ -64,8 +65,14 @@ type Chain struct {
 	// Goroutines starts with the goroutine asked about, and goes on through
 	// those that wait for it in a fan-out or a pool, up to the handler.
 	Goroutines []Goroutine
-	// Returned says that the handler has returned, so its frames are missing
-	// between the last goroutine and the origin.
+	// Orphaned says that a goroutine which led from the handler, the last of
+	// Goroutines, to the one before it has ended or moved on.
+	Orphaned bool
+	// Between is set if only a context leads to the handler. It lists the request's
+	// goroutines that are not in a call, any of which may have handed the work over.
+	Between []Goroutine
+	// Returned says that the handler has returned, or gone on to other messages,
+	// so its frames are missing between the last goroutine and the origin.
 	Returned bool
 	Origin   Origin
 	// Token is what the request came with. Only its Tag is set unless Origin is Remote.
@@ -181,11 +188,14 @@ func (p *Process) requestInContext(ctx uint64) uint64 {
 }
 
 func (p *Process) chain(r record, request uint64) (Chain, error) {
-	goroutines, err := p.ancestors(r, request)
+	line, err := p.ancestors(r, request)
 	if err != nil {
 		return Chain{}, err
 	}
-	c := Chain{Goroutines: goroutines}
+	var c Chain
+	for _, r := range line {
+		c.Goroutines = append(c.Goroutines, r.Goroutine)
+	}
 	if request == 0 {
 		now, err := readCore(p.mem, p.coreAddr)
 		if err == nil && !now.serves {
@@ -208,22 +218,50 @@ func (p *Process) chain(r record, request uint64) (Chain, error) {
 		return c, nil
 	}
 	c.Request = Request{ID: in.id, Handler: handler.Goroutine}
-	if goroutines[len(goroutines)-1] != handler.Goroutine {
-		c.Goroutines = append(goroutines, handler.Goroutine)
+	top := line[len(line)-1]
+	if top.Goroutine == handler.Goroutine {
+		return c, nil
 	}
-	return c, nil
+	if c.Returned = handler.messages > 1 || top.serving == request && top.parentID == handler.ID; c.Returned {
+		return c, nil
+	}
+	c.Goroutines = append(c.Goroutines, handler.Goroutine)
+	if top.serving == request {
+		var parent record
+		parent, err = p.readRecord(top.parentAddr)
+		c.Orphaned = !parent.isStillParentOf(top)
+	}
+	if err == nil && !c.Orphaned && handler.spawned {
+		c.Between, err = p.idleChildren(in.id, c.Goroutines)
+	}
+	return c, err
+}
+
+func (r record) isStillParentOf(child record) bool {
+	return r.alive && r.ID == child.parentID && r.messages == child.parentMessages
+}
+
+// idleChildren lists the goroutines that a request started and that are not in a call.
+func (p *Process) idleChildren(request uint64, except []Goroutine) (idle []Goroutine, _ error) {
+	all, err := p.records()
+	for _, r := range all {
+		if r.born == request && r.call == 0 && !slices.Contains(except, r.Goroutine) {
+			idle = append(idle, r.Goroutine)
+		}
+	}
+	return idle, err
 }
 
 // ancestors lists r and the goroutines that started it for the same request.
-func (p *Process) ancestors(r record, request uint64) ([]Goroutine, error) {
+func (p *Process) ancestors(r record, request uint64) ([]record, error) {
 	const maxAncestors = 64
-	list := []Goroutine{r.Goroutine}
+	list := []record{r}
 	for !r.handler && r.parentAddr != 0 && r.serving == request && len(list) < maxAncestors {
 		parent, err := p.readRecord(r.parentAddr)
 		if err != nil {
 			return nil, err
 		}
-		if !parent.alive || parent.ID != r.parentID || parent.serving != request {
+		if !parent.isStillParentOf(r) || parent.serving != request {
 			break
 		}
 		// With no request in common, a parent may have moved on to other work,
@@ -231,7 +269,7 @@ func (p *Process) ancestors(r record, request uint64) ([]Goroutine, error) {
 		if request == 0 && parent.joins != r.parentJoins+1 {
 			break
 		}
-		list = append(list, parent.Goroutine)
+		list = append(list, parent)
 		r = parent
 	}
 	return list, nil

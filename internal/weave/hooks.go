@@ -48,7 +48,7 @@ func (p plan) with(more ...hook) plan {
 	return plan{added: p.added, hooks: slices.Concat(p.hooks, more)}
 }
 
-// shelter is for library functions that wait on channels of their own.
+// shelter is for library functions with channels or goroutines of their own.
 const shelter = "lullShelter(); defer lullUnshelter()"
 
 var runtimePlan = plan{
@@ -80,6 +80,7 @@ var httpPlan = plan{
 		{in: "serverHandler.ServeHTTP", at: entry, code: "defer lullServed(LullServe($1))"},
 		{in: "chunkWriter.Write", at: entry, code: "lullHold()"},
 		{in: "Transport.roundTrip", at: entry, code: shelter},
+		{in: "connReader.startBackgroundRead", at: entry, code: shelter},
 		{in: "transportRequest", at: lastField, code: "lull lullRequest"},
 		{in: "persistConn.roundTrip", at: entry, code: "defer lullAnswered(lullSend($0), $0, &$result)"},
 		{in: "bodyEOFSignal", at: lastField, code: "lull *lullCall"},
@@ -123,7 +124,7 @@ var grpcPlan = plan{
 		{in: "clientStream.SendMsg", at: entry, code: "$recv.lullSend()"},
 		{in: "Server.handleStream", at: entry, code: "defer lullServed($1.LullServe())"},
 		{in: "serverStream.SendMsg", at: entry, code: shelter},
-		{in: "serverStream.RecvMsg", at: entry, code: shelter},
+		{in: "serverStream.RecvMsg", at: entry, code: shelter + "; defer lullReadMessage()"},
 	},
 }
 

@@ -69,7 +69,7 @@ func TestRecordsLeadToTheRequest(t *testing.T) {
 		{"fanout", 2, token.Remote},
 		{"spawn", 2, token.Remote},
 		{"ownpool", 2, token.Remote},
-		{"hedge", 2, token.Remote},
+		{"timer", 2, token.Remote},
 		{"pool", 2, token.Remote},
 		{"pooldrop", 1, token.Untraced},
 	} {

@@ -41,6 +41,8 @@ func init() {
 		"pooldrop": pooled(false, func(j job) { jobs <- j }),
 		"lazypool": pooled(false, submitLazily),
 		"condpool": pooled(false, submitToQueue),
+		"timer":    pooled(true, func(j job) { time.AfterFunc(0, j.run) }),
+		"orphan":   orphan,
 		"forget":   forget,
 	}
 	transports = map[string]transport{
@@ -132,8 +134,20 @@ func hedge(ctx context.Context, m string, c call) error {
 	defer cancel()
 	return await(m, func() error {
 		go decoy(first, c, "stall")
+		<-time.After(time.Millisecond)
 		result := make(chan error)
-		time.AfterFunc(time.Millisecond, func() { result <- direct(ctx, m, c) })
+		go func() { result <- direct(ctx, m, c) }()
+		return <-result
+	})
+}
+
+// orphan makes the call on a goroutine whose parent has ended, or soon will.
+func orphan(_ context.Context, m string, c call) error {
+	return await(m, func() error {
+		result := make(chan error)
+		go func() {
+			go func() { result <- direct(context.Background(), m, c) }()
+		}()
 		return <-result
 	})
 }

@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 1
+	LullVersion = 2
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -34,6 +34,8 @@ type LullG struct {
 	Call LullCall
 	// Parent is the g that started this one. It may have been reused since.
 	Parent uintptr
+	// Born is the ID of the request that started it, even if it has lost that since.
+	Born uint64
 
 	// Hold is set by the agent to Serving.ID, to delay that request's reply.
 	Hold uint64
@@ -48,6 +50,8 @@ type LullG struct {
 	Tag uint32
 	// Handler is 1 if the server called Serving's handler on this goroutine.
 	Handler uint32
+	// Spawned is 1 if that handler has started a goroutine.
+	Spawned uint32
 	// Handoffs counts the times it may have been given another request's work.
 	Handoffs uint32
 	// Sheltered is non-zero inside library code whose channels hand over no work.
@@ -55,6 +59,9 @@ type LullG struct {
 	// Joins is odd while it waits on a WaitGroup. ParentJoins is the parent's
 	// count when this goroutine started.
 	Joins, ParentJoins uint32
+	// Messages counts those it has read from a server's stream, each of which may
+	// be a different request. ParentMessages is like ParentJoins.
+	Messages, ParentMessages uint32
 }
 
 // LullCall is an outbound call.

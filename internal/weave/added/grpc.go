@@ -31,3 +31,5 @@ func (cs *clientStream) lullSend() {
 }
 
 func lullServed(served bool) { runtime.LullServed(served) }
+
+func lullReadMessage() { runtime.LullReadMessage() }

@@ -53,7 +53,8 @@ func LullServe(in *LullInbound) {
 	in.Seal = uintptr(unsafe.Pointer(in)) ^ LullSeal
 	in.ID = (uint64(s.Record)+1)<<32 | uint64(s.Requests)
 	in.Handler = uintptr(unsafe.Pointer(gp))
-	s.Serving, s.Tag, s.Parent, s.Handler = in, in.Token.Tag, 0, 1
+	s.Serving, s.Tag, s.Handler = in, in.Token.Tag, 1
+	s.Parent, s.Born, s.Spawned, s.Messages = 0, 0, 0, 0
 }
 
 // LullStepIn stops whoever is stepping into the call that this goroutine handles.

@@ -36,13 +36,16 @@ func lullInherit(child, parent *g) {
 	if p := &parent.lull; p.Call.ID == 0 && p.Sheltered == 0 && LullActive() {
 		c := &child.lull
 		c.Serving, c.Tag = p.Serving, p.Tag
-		c.Parent, c.ParentJoins = uintptr(unsafe.Pointer(parent)), p.Joins
+		c.Parent, c.ParentJoins, c.ParentMessages = uintptr(unsafe.Pointer(parent)), p.Joins, p.Messages
+		if p.Serving != nil {
+			c.Born, p.Spawned = p.Serving.ID, 1
+		}
 	}
 }
 
 func lullExit(gp *g) {
 	s := &gp.lull
-	s.Serving, s.Tag, s.Parent, s.Handler, s.Call = nil, 0, 0, 0, LullCall{}
+	s.Serving, s.Tag, s.Parent, s.Born, s.Handler, s.Call = nil, 0, 0, 0, 0, LullCall{}
 }
 
 func lullSending(c *hchan) {
@@ -86,3 +89,6 @@ func LullShelter() { getg().lull.Sheltered++ }
 
 // LullUnshelter ends it.
 func LullUnshelter() { getg().lull.Sheltered-- }
+
+// LullReadMessage notes that this goroutine has gone on to a stream's next message.
+func LullReadMessage() { getg().lull.Messages++ }
