@@ -45,7 +45,10 @@ type Coordinator struct {
 	phase   Phase
 	grant   Grant
 	view    view
+	entered int64 // when the phase began
 	changed int64 // when the phase or Release last changed
+	unacked int   // members that have yet to acknowledge that
+	lap     int64 // how long the change before it took
 	acked   int64 // the earliest Release that any host may hold
 	limit   int64 // the latest that any host may be given
 	pace    pace
@@ -170,7 +173,7 @@ func (c *Coordinator) leavePause(next Phase, how Pace, now int64) {
 }
 
 func (c *Coordinator) enter(phase Phase, now int64) {
-	c.phase, c.changed, c.ending = phase, now, false
+	c.phase, c.entered, c.changed, c.lap, c.ending = phase, now, now, 0, false
 	c.hurry()
 }
 
@@ -216,6 +219,11 @@ func (c *Coordinator) receiveReport(r *Report) {
 	m := c.byID[r.Host]
 	if m == nil || !r.follows(&m.report) || r.Echo > c.grant.Start {
 		return
+	}
+	if (c.phase == Engaging || c.phase == Lifting) && m.report.Echo < c.changed && r.Echo >= c.changed {
+		if c.unacked--; c.unacked == 0 { // the next move need not wait for the period
+			c.due = min(c.due, c.grant.Switch)
+		}
 	}
 	m.report, m.owed = *r, 0
 	if m.silent {
@@ -267,6 +275,9 @@ func (c *Coordinator) Tick() {
 		c.planFree(now)
 	} else {
 		c.planLockstep(now)
+	}
+	if c.changed == now {
+		c.unacked = len(c.members)
 	}
 	g.Members = uint16(len(c.members))
 	g.Paused = c.phase == Paused

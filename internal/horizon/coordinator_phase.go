@@ -1,15 +1,21 @@
 package horizon
 
 const (
-	// Release moves by at most a round plus stride beyond what every host has
+	// Release moves by at most a round plus a stride beyond what every host has
 	// acknowledged, and never by more than longestStep, one doubling of the ramp.
-	stride      = 600 * millisecond
-	leastStride = 8 * millisecond
-	longestStep = 3 * stair
+	// A failure can leave clocks a step apart, so strides are as short as time
+	// allows: a multiple of a lap, the time that the last move took. When engaging
+	// the multiple grows with each haste, so a quick network needs about 150 ms.
+	shortestStride = 3 * millisecond
+	longestStride  = 600 * millisecond
+	liftingLaps    = 24
+	engagingLaps   = 40
+	haste          = 100 * millisecond
+	longestStep    = 3 * stair
 	// longestRound leaves each step something to gain on the passing of time.
 	longestRound = longestStep - 100*millisecond
 
-	engagedLead = second           // hits may stop once no ramp can begin sooner than this
+	engagedLead = second           // the least with which hits may begin to stop the fleet
 	endingLead  = second           // the notice that a pause is about to lapse
 	lapseLead   = 50 * millisecond // so that the coordinator knows before any host ramps
 	lingering   = second
@@ -79,7 +85,7 @@ func (c *Coordinator) choosePhase(now int64) {
 		switch {
 		case !wanted || v.silent > 0 || v.astray:
 			c.enter(Lifting, now)
-		case v.release >= now+engagedLead && v.highest <= g.Ceiling && v.unaligned == 0:
+		case v.release >= now+max(engagedLead, lead-3*(c.pace.round+g.Period)) && v.highest <= g.Ceiling && v.unaligned == 0:
 			c.enter(Engaged, now)
 		}
 	case Engaged:
@@ -118,41 +124,48 @@ func (c *Coordinator) beginLockstep(now int64) {
 // moveRelease keeps the invariant: hosts' ramps are never more than a step apart.
 func (c *Coordinator) moveRelease(now int64) {
 	v, g := &c.view, &c.grant
-	round := c.pace.round
 	advanced := v.release > c.acked
 	c.acked = v.release
 	switch {
+	case c.phase == Engaged || c.phase == Paused:
+		c.extendRelease(now, advanced)
+	case v.echo < c.changed || now < g.Switch: // some host has yet to make the last move
 	case c.phase == Lifting:
 		if !v.stopped {
-			c.switchRelease(now, g.Release-min(round+stride, longestStep))
+			c.switchRelease(now, g.Release-c.step(now))
 		}
-	case c.phase == Engaging && (v.unaligned > 0 || round > longestRound):
-	case c.phase == Engaging && v.release <= now+round:
-		from := max(g.Release, now+c.notice()-rampLength)
-		c.switchRelease(now, from+min(round+stride, longestStep))
-	default:
-		// No ramp is near, so moves need no notice and may overlap. In a healthy
-		// fleet they are tiny, and so is the skew that a failure leaves.
-		if advanced || c.limit <= v.release {
-			behind := now + lead - v.release - round
-			c.limit = v.release + min(round+min(max(behind/2, leastStride), stride), longestStep)
-		}
-		if release := min(c.limit, v.release+longestStep, now+lead); release > g.Release {
-			g.Release, g.Before = release, release
-			if c.phase == Engaging {
-				c.changed = now
-			}
-		}
+	case v.unaligned == 0 && c.pace.round <= longestRound:
+		c.switchRelease(now, max(g.Release, now+c.notice()-rampLength)+c.step(now))
 	}
 }
 
-// switchRelease makes one move, once every host has made the last.
+// extendRelease needs no notice, since no ramp is near, so its moves may overlap.
+func (c *Coordinator) extendRelease(now int64, advanced bool) {
+	g, round := &c.grant, c.pace.round
+	if advanced || c.limit <= c.acked {
+		behind := now + lead - c.acked - round
+		c.limit = c.acked + min(round+max(min(behind/2, 2*round, longestStride), shortestStride), longestStep)
+	}
+	if release := min(c.limit, c.acked+longestStep, now+lead); release > g.Release {
+		g.Release, g.Before = release, release
+	}
+}
+
+// step goes by the quicker of the last two laps, so that one stall does not lengthen it.
+func (c *Coordinator) step(now int64) int64 {
+	lap := min(c.lap, now-c.changed)
+	c.lap = now - c.changed
+	laps := int64(liftingLaps)
+	if c.phase == Engaging {
+		laps = engagingLaps + engagingLaps*min(now-c.entered, second)/haste
+	}
+	return min(lap+min(max(laps*lap, shortestStride), longestStride), longestStep)
+}
+
 func (c *Coordinator) switchRelease(now, release int64) {
 	g := &c.grant
-	if c.view.echo >= c.changed && now >= g.Switch {
-		g.Before, g.Release, g.Switch = g.Release, min(release, now+lead), now+c.notice()
-		c.changed, c.limit = now, g.Release
-	}
+	g.Before, g.Release, g.Switch = g.Release, min(release, now+lead), now+c.notice()
+	c.changed, c.limit = now, g.Release
 }
 
 // notice is how far ahead a change of the ramp is announced.

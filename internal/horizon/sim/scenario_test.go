@@ -144,15 +144,23 @@ func TestLosingTheCoordinator(t *testing.T) {
 					if rate := r.Rate(end, end+1); rate < 0.8 || r.Rate(end-6, end-5) == 0 {
 						t.Errorf("%v while %s: the rate is %.2f", fault, name, rate)
 					}
-					if name != "engaging" {
-						skew = max(skew, r.WorstSkew)
-					}
-					silence = max(silence, r.WorstSilence)
+					skew, silence = max(skew, r.WorstSkew), max(silence, r.WorstSilence)
 				}
 			}
 			t.Logf("worst skew %v, worst silence %v", skew, silence)
 		})
 	}
+}
+
+func TestStallWhileEngagingOrLifting(t *testing.T) {
+	var skew time.Duration
+	for _, change := range []time.Duration{3 * sec, 6 * sec} { // lifting begins a second after it is asked for
+		for at := change; at < change+500*ms; at += 17 * ms {
+			stall := Step{At: at, Op: Stall, Host: 2, For: 300 * ms}
+			skew = max(skew, clean(t, fleet(7, Link{}, 7*sec, Step{At: 5 * sec, Op: Disarm}, stall)).WorstSkew)
+		}
+	}
+	atMost(t, "skew", skew, horizon.DefaultTolerance)
 }
 
 func TestRestartedCoordinatorKeepsTheClock(t *testing.T) {
