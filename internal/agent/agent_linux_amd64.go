@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -205,7 +206,7 @@ func (a *agent) signOff(cause error) {
 	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)
 	defer cancel()
 	a.flushHits(ctx, func(int) bool { return true })
-	if count := len(a.members.living()); count > 0 {
+	if count := len(slices.DeleteFunc(a.members.living(), func(m *member) bool { return !m.ID.Alive() })); count > 0 {
 		slog.Warn("services still run here, so stops stay off until the agent returns or the host is forgotten", "processes", count)
 		return
 	}

@@ -1,0 +1,72 @@
+// Package sharing tests a fleet with several users, and a coordinator that loses its disk.
+package sharing
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/token"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+// counters is a fleet with one member of the group "counter" on each of two hosts.
+type counters struct {
+	rig.Fleet
+	addresses []string
+}
+
+func startCounters(t *testing.T) counters {
+	t.Helper()
+	t.Parallel()
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 2})}
+	for _, host := range c.Hosts {
+		file := filepath.Join(c.Dir, host.Name+".address")
+		rig.Must(host.Launch("counter", "counter-"+host.Name, rig.Program(rig.Lull(), "e2e/sharing/testdata/counter", "--debug-main"), file))
+		var address []byte
+		rig.Until(t, "the counter listens", func() bool {
+			address, _ = os.ReadFile(file)
+			return len(address) > 0
+		})
+		c.addresses = append(c.addresses, string(address))
+	}
+	return c
+}
+
+// send makes a request, tagged as a user's unless tag is empty. The channel gets its reply, or its error.
+func (c counters) send(member int, word, tag string) <-chan string {
+	reply := make(chan string, 1)
+	go func() {
+		request := rig.Must(http.NewRequest(http.MethodGet, "http://"+c.addresses[member]+"/?"+word, nil))
+		if tag != "" {
+			request.Header.Set(token.TagHeader, tag)
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			reply <- err.Error()
+			return
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		reply <- string(body)
+	}()
+	return reply
+}
+
+// awaitHits returns the hits once there are at least so many.
+func awaitHits(user rig.User, count int, flags ...string) (hits []api.Hit) {
+	user.T.Helper()
+	rig.Until(user.T, "the hits are listed", func() bool {
+		hits = rig.Ask[api.HitList](user, "hits", flags...).Hits
+		return len(hits) >= count
+	})
+	return hits
+}
+
+func stateOf(user rig.User) api.FleetState { return rig.Ask[api.Status](user, "status").FleetState }

@@ -1,0 +1,72 @@
+package sharing
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/home"
+)
+
+// The coordinator is killed in a pause, and comes back with each kind of disk.
+func TestCoordinatorRecovers(t *testing.T) {
+	for disk, damage := range map[string]func(file string, old []byte) error{
+		"own":   func(string, []byte) error { return nil },
+		"old":   func(file string, old []byte) error { return os.WriteFile(file, old, 0o600) },
+		"empty": func(file string, _ []byte) error { return os.Remove(file) },
+	} {
+		t.Run(disk, func(t *testing.T) {
+			c := startCounters(t)
+			file := home.Home(c.Coordinator.Home).CoordinatorDB()
+			ada := c.Invite("ada", api.RoleDebug)
+			c.Admin.Do("break", "counter", "main.serve", "--log", "cleared later")
+			old := rig.Must(os.ReadFile(file))
+
+			c.Admin.Do("clear", "--all")
+			c.Admin.Do("revoke", "ada")
+			c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", `word != "stop"`)
+			c.Admin.Do("break", "counter", "main.serve", "--if", `word == "stop"`)
+			<-c.send(0, "first", "")
+			<-c.send(1, "second", "")
+			awaitHits(c.Admin, 2)
+			stopped := c.send(0, "stop", "")
+			c.Admin.Wait()
+			c.Admin.Do("stack")
+
+			c.Coordinator.Crash()
+			if got := <-stopped; got != "stop" {
+				t.Fatalf("the stopped request got %q", got)
+			}
+			<-c.send(1, "meanwhile", "")
+			rig.Check(t, damage(file, old))
+			rig.Check(t, c.Coordinator.Restart())
+			rig.Must(c.Until(t.Context(), func(api.Status) bool { return true }))
+
+			// Its very first answers must be complete.
+			ada.Refused("revoked", "status")
+			var ids []int
+			for _, breakpoint := range rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints {
+				ids = append(ids, breakpoint.ID)
+			}
+			var words []string
+			for _, hit := range rig.Ask[api.HitList](c.Admin, "hits").Hits {
+				words = append(words, strings.Trim(c.Admin.Print("word", "--hit", hit.ID), `"`))
+			}
+			slices.Sort(words)
+			if !slices.Equal(ids, []int{2, 3}) || strings.Join(words, " ") != "first meanwhile second stop" {
+				t.Errorf("it came back with breakpoints %v and hits %q", ids, words)
+			}
+
+			rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
+			stopped = c.send(1, "stop", "")
+			c.Admin.Wait()
+			c.Admin.Finish()
+			if got := <-stopped; got != "stop" {
+				t.Errorf("the next stopped request got %q", got)
+			}
+		})
+	}
+}

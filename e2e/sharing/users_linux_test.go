@@ -1,0 +1,145 @@
+package sharing
+
+import (
+	"crypto/tls"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/rpc"
+)
+
+func TestRolesAndRevocation(t *testing.T) {
+	c := startCounters(t)
+	looker, ada := c.Invite("looker", api.RoleLook), c.Invite("ada", api.RoleDebug)
+	looker.Do("status")
+	looker.Refused(`needs "debug"`, "break", "counter", "main.serve")
+	looker.Refused(`needs "debug"`, "pause")
+	ada.Refused(`needs "admin"`, "invite", "--user", "friend")
+	if _, err := hostapi.Join.Call(t.Context(), ada.API(), hostapi.JoinRequest{}); rpc.CodeOf(err) != rpc.Denied {
+		t.Errorf("a user joined as a host: %v", err)
+	}
+	ada.Refused("larger than the limit", "print", strings.Repeat("x", 100_000))
+
+	ada.Do("break", "counter", "main.serve")
+	reply := c.send(0, "one", "")
+	ada.Wait()
+	c.Admin.Do("revoke", "ada")
+	ada.Refused("revoked", "status")
+	if got := <-reply; got != "one" || len(rig.Ask[api.BreakpointList](looker, "breakpoints").Breakpoints) != 0 {
+		t.Errorf("a revoked user's hold or breakpoint stayed; the request got %q", got)
+	}
+	c.Invite("ada", api.RoleDebug).Do("status")
+}
+
+func TestStrangersGetNothing(t *testing.T) {
+	c := startCounters(t)
+	status := rig.Ask[api.Status](c.Admin, "status")
+	stranger := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	for url, method := range map[string]string{
+		status.Address + "/api/status":                 http.MethodPost,
+		status.Address + "/api/host/join":              http.MethodPost,
+		status.Address + "/metrics":                    http.MethodGet,
+		status.Hosts[0].Address + "/api/agent/segment": http.MethodPost,
+	} {
+		response := rig.Must(stranger.Do(rig.Must(http.NewRequest(method, "https://"+url, strings.NewReader("{}")))))
+		if _ = response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
+			t.Errorf("%s answered %s", url, response.Status)
+		}
+	}
+}
+
+func TestOnlyHoldersResume(t *testing.T) {
+	c := startCounters(t)
+	ada, bo := c.Invite("ada", api.RoleDebug), c.Invite("bo", api.RoleDebug)
+	ada.Do("break", "counter", "main.serve")
+	reply := c.send(1, "one", "")
+	ada.Wait()
+	if got := bo.Print("word"); got != `"one"` {
+		t.Errorf("another user reads %s", got)
+	}
+	bo.Refused("held by ada", "continue")
+	bo.Refused("held by ada", "set", `word = ""`)
+	bo.Refused("belongs to ada", "clear", "1")
+	bo.Do("pause", "--reason", "still looking")
+	ada.Do("set", "word = word[:1]")
+	ada.Finish()
+	if state := stateOf(ada); state.State != api.Paused || len(state.Holds) != 1 || state.Holds[0].Reason != "still looking" {
+		t.Fatalf("with one hold left, the state is %+v", state)
+	}
+	c.Admin.Do("continue")
+	if got := <-reply; got != "o" {
+		t.Errorf("the request got %q", got)
+	}
+	var actions []string
+	for _, entry := range rig.Ask[api.AuditLog](c.Admin, "audit").Entries {
+		actions = append(actions, entry.User+" "+entry.Action)
+	}
+	for _, want := range []string{"ada pause", "bo pause", "ada set", "ada continue", "admin continue"} {
+		if !slices.Contains(actions, want) {
+			t.Errorf("the audit log lacks %q: %q", want, actions)
+		}
+	}
+}
+
+func TestHoldsAndBreakpointsExpire(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--for", "1s")
+	c.Admin.Do("pause", "--for", "2s")
+	rig.Until(t, "both expire", func() bool {
+		return stateOf(c.Admin).State == api.Running && len(rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints) == 0
+	})
+}
+
+func TestVanishedPromptLosesItsHold(t *testing.T) {
+	c := startCounters(t)
+	prompt := c.Invite("ada", api.RoleDebug).Command(t.Context(), "debug")
+	keyboard := rig.Must(prompt.StdinPipe())
+	rig.Check(t, prompt.Start())
+	rig.Must(keyboard.Write([]byte("break counter main.serve\n")))
+	rig.Until(t, "it is armed", func() bool {
+		list := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints
+		return len(list) == 1 && list[0].Armed == 2
+	})
+	reply := c.send(0, "one", "")
+	c.Admin.Wait()
+	time.Sleep(11 * time.Second)
+	if state := stateOf(c.Admin); state.State != api.Paused {
+		t.Fatalf("a living prompt lost its hold: %+v", state)
+	}
+	rig.Check(t, prompt.Process.Kill())
+	killed := time.Now()
+	_ = prompt.Wait()
+	if got := <-reply; got != "one" || time.Since(killed) > 10*time.Second {
+		t.Errorf("the request got %q, %v after the prompt was killed", got, time.Since(killed))
+	}
+	if got := <-c.send(0, "two", ""); got != "two" {
+		t.Errorf("the next request got %q", got)
+	}
+}
+
+func TestEachUserGetsTheirOwnRequests(t *testing.T) {
+	c := startCounters(t)
+	ada, bo := c.Invite("ada", api.RoleDebug), c.Invite("bo", api.RoleDebug)
+	ada.Do("break", "counter", "main.serve", "--mine", "--capture")
+	bo.Do("break", "counter", "main.serve", "--mine", "--log", "got {word}")
+	for i, tag := range []string{"", "ada", "stranger", "bo"} {
+		<-c.send(i%2, "from-"+tag, tag)
+	}
+	ada.Do("clear", "--all")
+	bo.Do("clear", "--all")
+	if hits := awaitHits(ada, 1, "--mine"); len(hits) != 1 || ada.Print("word", "--hit", hits[0].ID) != `"from-ada"` {
+		t.Errorf("ada has %+v", hits)
+	}
+	if hits := awaitHits(bo, 1, "--mine"); len(hits) != 1 || !strings.Contains(hits[0].Message, "from-bo") {
+		t.Errorf("bo has %+v", hits)
+	}
+	if status := rig.Ask[api.Status](ada, "status"); status.Clock.Engaged {
+		t.Errorf("breakpoints that stop nobody engaged the horizon: %+v", status.Clock)
+	}
+}
