@@ -156,6 +156,21 @@ func TestLostStubIsNoticed(t *testing.T) {
 	}
 }
 
+func TestSetUserIDProgramIsNotSilentlyWeakened(t *testing.T) {
+	if os.Geteuid() == 0 {
+		t.Skip("root can trace such programs")
+	}
+	h, program := newHost(t), filepath.Join(t.TempDir(), "grep")
+	must(0, os.WriteFile(program, must(os.ReadFile(must(exec.LookPath("grep")))), 0o700))
+	must(0, os.Chmod(program, 0o700|os.ModeSetuid))
+	if out, code := result(underShell("", lullRun(h.socket, program)...)); code != exitFailed || !strings.Contains(out, "set-user-ID") {
+		t.Errorf("as a service: exit code %d, %q", code, out)
+	}
+	if out, _ := result(underShell("", lullRun(h.socket, "sh", "-c", `"$0" -c gate /proc/self/maps`, program)...)); out != "0\n" {
+		t.Errorf("as a child it should run untouched, but printed %q", out)
+	}
+}
+
 func TestExecWithNoAgent(t *testing.T) {
 	realYear := strconv.Itoa(time.Now().Year())
 	for name, c := range map[string]struct {

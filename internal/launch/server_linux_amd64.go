@@ -174,6 +174,9 @@ func (s *Server) readHello(conn *net.UnixConn) (p Process, tid int, err error) {
 	if p.ID, err = proc.Identify(int(peer.Pid)); err != nil {
 		return p, 0, err
 	}
+	if tracee.IsPrivileged(p.Executable) {
+		return p, 0, tracee.ErrPrivileged
+	}
 	p.Root = p.ID
 	tid, err = proc.FindThread(p.ID.Pid, h.Thread)
 	return p, tid, err

@@ -2,20 +2,17 @@ package tracee
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path"
 
 	"golang.org/x/sys/unix"
-
-	"lull.example/lull/internal/proc"
 )
 
 // Reasons why Intercept let a thread go.
 var (
 	ErrWrongThread = errors.New("the thread is not the one that was expected")
 	ErrNoExec      = errors.New("the exec failed")
-	ErrPrivileged  = errors.New("the program is set-user-ID or unreadable, and would not work if traced by this user")
+	ErrPrivileged  = errors.New("the program is set-user-ID, has file capabilities or is unreadable, so only an agent that runs as root can start it")
 )
 
 // maxDetourStops bounds how long a signal handler may put off the exec.
@@ -99,7 +96,7 @@ func (t *Tracee) stepThroughExec() error {
 			entered = false
 		case entered, stops > maxDetourStops:
 			return ErrNoExec
-		case regs.Orig_rax == unix.SYS_EXECVE && os.Geteuid() != 0 && t.isPrivileged(regs.Rdi):
+		case regs.Orig_rax == unix.SYS_EXECVE && IsPrivileged(t.pathAt(regs.Rdi)):
 			return ErrPrivileged
 		default:
 			entered = isExec
@@ -107,13 +104,12 @@ func (t *Tracee) stepThroughExec() error {
 	}
 }
 
-// isPrivileged reports whether the file whose name is at addr is one that the
-// kernel treats differently under a tracer with no privileges.
-func (t *Tracee) isPrivileged(addr uint64) bool {
+// pathAt returns the tracer's path to the file whose name is at addr.
+func (t *Tracee) pathAt(addr uint64) string {
 	buf := make([]byte, unix.PathMax)
 	mem, err := os.Open(t.proc("mem"))
 	if err != nil {
-		return false
+		return ""
 	}
 	defer func() { _ = mem.Close() }()
 	_, _ = mem.ReadAt(buf, int64(addr)) // a short read still has the name
@@ -121,9 +117,14 @@ func (t *Tracee) isPrivileged(addr uint64) bool {
 	if path.IsAbs(name) {
 		from = "root"
 	}
-	name = fmt.Sprintf("%s/%s", proc.Path(t.pid, from), name)
+	return t.proc(from) + "/" + name
+}
+
+// IsPrivileged reports whether a program would lose privileges, or be unreadable,
+// if the caller traced its exec.
+func IsPrivileged(name string) bool {
 	var st unix.Stat_t
-	if unix.Stat(name, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || unix.Access(name, unix.X_OK) != nil {
+	if os.Geteuid() == 0 || unix.Stat(name, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || unix.Access(name, unix.X_OK) != nil {
 		return false
 	}
 	_, noCapabilities := unix.Getxattr(name, "security.capability", nil)

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
 )
 
 // ErrExited reports that the process ended while it was traced.
@@ -201,7 +203,7 @@ func (t *Tracee) failed(action string, err error) error {
 	return fmt.Errorf("%s in process %d: %w", action, t.pid, err)
 }
 
-func (t *Tracee) proc(name string) string { return fmt.Sprintf("/proc/%d/%s", t.pid, name) }
+func (t *Tracee) proc(name string) string { return proc.Path(t.pid, name) }
 
 // event returns the PTRACE_EVENT of a stop, or 0 for a signal or a system call.
 func event(status unix.WaitStatus) int { return int(status >> 16) }
