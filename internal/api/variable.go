@@ -29,6 +29,9 @@ type LocalsRequest struct {
 	Scope
 }
 
+// MaxPage is the most children that one page may ask for.
+const MaxPage = 500
+
 // A Page picks children of an array, slice or map. The zero Page is the first one.
 type Page struct {
 	Start int `json:"start,omitempty"`

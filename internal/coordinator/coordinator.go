@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -107,23 +108,24 @@ func Run(ctx context.Context, config Config) error {
 	return rpc.Serve(running, port.Calls, c.issuer.Identity, c.routes())
 }
 
-// listen opens the port. Tickets name it, so with no wish it stays the same from run to run.
+// listen opens the port. Tickets name it, so unless the wish does, it stays the same from run to run.
 func listen(db *store.DB, wish string) (port endpoint.Endpoint, err error) {
-	last, err := addressTable.Load(db, "default")
+	if wish != "" && !strings.HasSuffix(wish, ":0") {
+		return endpoint.Listen(wish)
+	}
+	key := cmp.Or(wish, "default")
+	last, err := addressTable.Load(db, key)
 	if err != nil {
 		return port, err
 	}
-	port, err = endpoint.Listen(cmp.Or(wish, last, defaultAddress))
-	if wish != "" {
-		return port, err
-	}
-	if last == "" && errors.Is(err, syscall.EADDRINUSE) {
-		port, err = endpoint.Listen("127.0.0.1:0")
+	port, err = endpoint.Listen(cmp.Or(last, wish, defaultAddress))
+	if (last == "" || wish != "") && errors.Is(err, syscall.EADDRINUSE) {
+		port, err = endpoint.Listen(cmp.Or(wish, "127.0.0.1:0"))
 	}
 	if err != nil {
 		return port, err
 	}
-	return port, addressTable.Save(db, "default", port.Address().String())
+	return port, addressTable.Save(db, key, port.Address().String())
 }
 
 func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {

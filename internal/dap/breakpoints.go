@@ -68,7 +68,8 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 		spec.Group, spec.Mine = a.options.Group, a.options.Mine
 		var b *breakpoint
 		if i := slices.IndexFunc(old, func(b *breakpoint) bool { return b.fleetID != 0 && a.same(b, spec) }); i >= 0 {
-			b, old = old[i], slices.Delete(old, i, i+1)
+			b = old[i]
+			old = slices.Delete(old, i, i+1)
 		} else {
 			b = a.arm(ctx, spec)
 		}
@@ -98,6 +99,9 @@ func (a *adapter) same(b *breakpoint, spec api.BreakpointSpec) bool {
 
 func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint {
 	b := &breakpoint{spec: spec, view: protocol.Breakpoint{Id: a.newID()}}
+	if spec.Stops() {
+		a.warnOfPause(ctx)
+	}
 	set, err := api.Break.Call(ctx, a.session.Client, spec)
 	if err != nil {
 		b.view.Message = render.Escape(err.Error())
@@ -155,10 +159,9 @@ func (a *adapter) armed() []*breakpoint {
 
 // reportHit shows a hit that did not stop the fleet.
 func (a *adapter) reportHit(hit api.Hit) {
-	at := fmt.Sprintf("%s %s", hit.Process, render.Position(hit.File, hit.Line))
-	if hit.Kind == api.HitLog {
-		a.sayf("%s: %s", at, hit.Message)
-		return
+	text := hit.Message
+	if hit.Kind != api.HitLog {
+		text = fmt.Sprintf("captured; see `lull stack --hit %s`.", hit.ID)
 	}
-	a.sayf("%s: captured; see `lull stack --hit %s`. %s", at, hit.ID, hit.Note)
+	a.sayf("%s %s: %s", hit.Process, render.Position(hit.File, hit.Line), strings.TrimSpace(text+" "+hit.Note))
 }

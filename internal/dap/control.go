@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	protocol "github.com/google/go-dap"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/client"
 	"lull.example/lull/internal/render"
 )
 
@@ -93,14 +95,23 @@ func (a *adapter) resume(ctx context.Context, _ anything) (any, error) {
 func (a *adapter) pause(ctx context.Context, _ anything) (any, error) {
 	if a.stepping != nil {
 		a.stepping.cancel()
-		<-a.stepping.result
+		if err := <-a.stepping.result; err != nil && !errors.Is(err, context.Canceled) {
+			a.sayf("%v", err)
+		}
 		a.stepping = nil
 	}
+	a.warnOfPause(ctx)
 	if _, err := api.Pause.Call(ctx, a.session.Client, api.PauseRequest{Reason: "paused from an editor"}); err != nil {
 		return nil, err
 	}
 	a.afterwards(func() { a.followFleet(ctx) })
 	return nil, nil
+}
+
+func (a *adapter) warnOfPause(ctx context.Context) {
+	for _, finding := range client.PauseWarnings(ctx, a.session.Client) {
+		a.sayf("Before you pause: %s", strings.TrimPrefix(finding.Host+": "+finding.Text, ": "))
+	}
 }
 
 // A stepping is a step on its way. It may wait long, so the editor is served meanwhile.

@@ -14,6 +14,9 @@ func isOwn(conn net.Conn) bool {
 	return found && uid == os.Geteuid()
 }
 
+// peerUser takes a list that cannot be read as empty.
+//
+//nolint:staticcheck // netlink is faster, but needs a kernel module, and this runs once for each editor
 func peerUser(conn net.Conn) (uid int, found bool) {
 	here, hereOK := conn.LocalAddr().(*net.TCPAddr)
 	there, thereOK := conn.RemoteAddr().(*net.TCPAddr)
@@ -23,7 +26,7 @@ func peerUser(conn net.Conn) (uid int, found bool) {
 	}
 	// The kernel's list can skip a socket while others come and go.
 	for range 3 {
-		v4, _ := proc.NetTCP() // a list that cannot be read holds no one
+		v4, _ := proc.NetTCP()
 		v6, _ := proc.NetTCP6()
 		for _, s := range slices.Concat(v4, v6) {
 			// A socket that was closed has no inode, and is listed as root's.

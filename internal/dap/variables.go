@@ -91,7 +91,7 @@ func (a *adapter) children(ctx context.Context, c *container, page api.Page) ([]
 	}
 	var children []api.Variable
 	for { // the fleet may answer with less than was asked for
-		rest := api.Page{Start: page.Start + len(children), Count: page.Count - len(children)}
+		rest := api.Page{Start: page.Start + len(children), Count: min(page.Count-len(children), api.MaxPage)}
 		v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: c.scope, Expr: c.value.Expr, Page: rest})
 		children = append(children, v.Children...)
 		if err != nil || len(v.Children) == 0 || len(children) >= page.Count || int64(page.Start+len(children)) >= v.Len {

@@ -28,6 +28,7 @@ type Process struct {
 	Host    string   // empty for the default host
 	Command []string // a program with a folder in its name is absolute
 	Env     []string // KEY=value
+	Probes  []string // as for `lull run --probe`
 	Dir     string   // absolute
 	Source  string   // the service's place, as FILE:LINE
 }
@@ -103,8 +104,19 @@ func (p *parser) syntaxError(err error, data []byte) error {
 	} else if strings.Contains(text, "anchor") {
 		return fmt.Errorf("%s: %s; put quotes around a value that starts with *", p.path, text)
 	}
-	if tab := regexp.MustCompile(`(?m)^ *\t+ *[^\s#]`).FindIndex(data); tab != nil {
-		return fmt.Errorf("%s:%d: this line is indented with a tab; YAML needs spaces", p.path, 1+bytes.Count(data[:tab[0]], []byte("\n")))
+	for _, slip := range slips {
+		if at := regexp.MustCompile(slip.pattern).FindIndex(data); at != nil {
+			return fmt.Errorf("%s:%d: %s", p.path, 1+bytes.Count(data[:at[0]], []byte("\n")), slip.advice)
+		}
 	}
 	return fmt.Errorf("%s:%s: not valid YAML: %s", p.path, line, text)
+}
+
+const noBreakAdvice = "this line has a no-break space, as text copied from a page may; type an ordinary space"
+
+// slips are causes of syntax errors that are hard to see, or to tell from the library's message.
+var slips = []struct{ pattern, advice string }{
+	{`(?m)^ *\t+ *[^\s#]`, "this line is indented with a tab; YAML needs spaces"},
+	{`(?m)^[^#\n]*\x{a0}`, noBreakAdvice},
+	{"(?m)^```", "this line is a Markdown fence; remove it"},
 }

@@ -38,6 +38,11 @@ func (p *parser) text(node *yaml.Node, what string) (string, error) {
 	if strings.ContainsRune(value.Value, 0) {
 		return "", p.errorAt(node, "%s has a zero byte, which cannot be passed to a program", what)
 	}
+	if unquoted := value.Style == 0; unquoted && strings.ContainsRune(value.Value, '\u00a0') {
+		return "", p.errorAt(node, noBreakAdvice)
+	} else if unquoted && strings.IndexAny(value.Value, "“‘") == 0 {
+		return "", p.errorAt(node, `%s starts with a curly quote; use straight ones (")`, what)
+	}
 	return value.Value, p.count(node)
 }
 

@@ -67,7 +67,7 @@ func nameTheRest(processes []Process, taken map[string]int) {
 }
 
 func (p *parser) service(node *yaml.Node) (service Process, replicas int, err error) {
-	fields, err := p.fields(node, "a service", "group", "command", "name", "replicas", "env", "dir", "host")
+	fields, err := p.fields(node, "a service", "group", "command", "name", "replicas", "env", "dir", "host", "probes")
 	if err != nil {
 		return service, 0, err
 	}
@@ -84,6 +84,8 @@ func (p *parser) service(node *yaml.Node) (service Process, replicas int, err er
 			service.Command, err = p.command(value)
 		case "env":
 			service.Env, err = p.env(value)
+		case "probes":
+			service.Probes, err = p.list(value, "`probes`")
 		case "dir":
 			service.Dir, err = p.text(value, "`dir`")
 			service.Dir = p.absolute(service.Dir)

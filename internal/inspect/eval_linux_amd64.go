@@ -16,7 +16,7 @@ import (
 // Limits on the result of Eval.
 const (
 	DefaultPage = 100
-	MaxPage     = 500
+	MaxPage     = api.MaxPage
 	// MaxString is the most bytes of one string. A longer one says how much is
 	// missing, and can be read in parts as s[from:].
 	MaxString = 4 << 20

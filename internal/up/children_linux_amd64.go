@@ -91,7 +91,7 @@ func (c *children) signal(child *child, s syscall.Signal) {
 // end sends SIGTERM to the process group of each child and orphan that is not
 // spared, and SIGKILL after grace. It returns when they are gone, or have
 // outlasted SIGKILL by as long again.
-func (c *children) end(grace time.Duration, spared func(pid int) bool) {
+func (c *children) end(spared func(pid int) bool) {
 	asked := map[int]bool{}
 	for start := time.Now(); time.Since(start) < 2*grace; time.Sleep(pollPeriod) {
 		left := 0

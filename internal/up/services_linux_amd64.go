@@ -93,7 +93,11 @@ func (s *supervisor) startServices(ctx context.Context, processes []fleetfile.Pr
 		if err != nil {
 			return nil, err
 		}
-		args := append([]string{"run", "--group", process.Group, "--name", process.Name, "--"}, process.Command...)
+		args := []string{"run", "--group", process.Group, "--name", process.Name}
+		for _, probe := range process.Probes {
+			args = append(args, "--probe="+probe)
+		}
+		args = append(append(args, "--"), process.Command...)
 		env := append([]string{"PWD=" + process.Dir}, process.Env...)
 		service, err := s.spawn(s.homeOf(process.Host), args, env, process.Dir, out, syscall.SIGKILL)
 		if err != nil {

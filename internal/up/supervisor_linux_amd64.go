@@ -140,14 +140,14 @@ func (s *supervisor) shutDown() {
 	if s.admin != nil {
 		resuming.Go(func() { s.keepRunning(ctx) })
 	}
-	s.children.end(grace, isDaemon)
+	s.children.end(isDaemon)
 	cancel()
 	resuming.Wait()
 	if s.admin != nil {
 		s.clearBreakpoints()
 	}
-	s.children.end(grace, isCoordinator)
-	s.children.end(grace, func(int) bool { return false })
+	s.children.end(isCoordinator)
+	s.children.end(func(int) bool { return false })
 	s.output.drain()
 }
 

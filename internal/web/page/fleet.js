@@ -94,7 +94,7 @@ export function fleetPanels() {
         clock.stops_off && el("p", "warning", `Stops are off: ${clock.stops_off}`));
       groups.draw([...byGroup].map(([name, members]) => {
         const lost = members.filter((process) => silent.has(process.host)).length;
-        return { name, processes: members.length, look: lost > 0 ? "lost" : state, remark: "" };
+        return { name, processes: members.length, look: lost > 0 ? "lost" : state, remark: lost > 0 ? `${lost} on silent hosts` : "" };
       }), byGroup);
       hosts.draw(allHosts.map(({ name }) => ({
         name,
