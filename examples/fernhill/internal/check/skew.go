@@ -32,8 +32,8 @@ func newSweep(processes []*record.Process, from int64) sweep {
 	return s
 }
 
-// skew returns the difference that the record proves between the fastest and
-// the slowest clock. The true one can be larger by up to a sampling period at each end.
+// skew returns the least difference between the fastest and the slowest clock
+// that fits the record. Around a gap, the true one can be a sampling period larger.
 func (s sweep) skew(real int64) int64 {
 	fastest, slowest := int64(0), int64(math.MaxInt64)
 	for i, trace := range s {

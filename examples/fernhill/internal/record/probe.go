@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// precision bounds both the real time that one sample may take and a
-	// sample's distance from the trace.
-	precision = int64(100 * time.Microsecond)
+	// slowestSample bounds the real time that one sample may take.
+	slowestSample = int64(100 * time.Microsecond)
+	// precision bounds a sample's distance from the trace.
+	precision = int64(25 * time.Microsecond)
 	// MinGap is how late a sample must be for the trace to show the gap before it.
 	MinGap = int64(3 * time.Millisecond)
 )
@@ -21,7 +22,7 @@ func (r *Recorder) probe(ticker realTicker) {
 		var now time.Time
 		var before, after int64
 		// A reading that was interrupted has no known real time, so take another.
-		for precise := false; !precise; precise = after-before <= precision {
+		for precise := false; !precise; precise = after-before <= slowestSample {
 			before, now, after = RealTime(), time.Now(), RealTime()
 			if step := min(now.Sub(latest), wallSince(latest, now)); step < 0 {
 				r.Incident(Backward, "the clock went back by %v", -step)
