@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"lull.example/lull/internal/api"
@@ -50,13 +51,26 @@ type tally struct {
 // A hitLog lists each hit once, however often it is reported.
 type hitLog struct {
 	db      *store.DB
-	changed notify.Signal
+	readers sync.Map      // of *notify.Signal, by owner, so that a hit wakes only those who want it
 	added   atomic.Uint64 // hits since the start
+}
+
+// signalFor announces new hits of one owner, or of anyone for "".
+func (l *hitLog) signalFor(owner string) *notify.Signal {
+	signal, _ := l.readers.LoadOrStore(owner, new(notify.Signal))
+	return signal.(*notify.Signal)
+}
+
+func (l *hitLog) wake(records ...hostapi.HitRecord) {
+	l.signalFor("").Broadcast()
+	for _, record := range records {
+		l.signalFor(record.Owner).Broadcast()
+	}
 }
 
 // add stores one hit, and says whether it met its breakpoint's hit condition.
 func (l *hitLog) add(record hostapi.HitRecord) (verdict hostapi.Verdict, err error) {
-	defer l.changed.Broadcast()
+	defer l.wake(record)
 	err = l.db.Update(func(tx *store.Tx) (err error) {
 		verdict, err = l.put(tx, record)
 		return err
@@ -66,7 +80,7 @@ func (l *hitLog) add(record hostapi.HitRecord) (verdict hostapi.Verdict, err err
 
 // addFromAgent stores the next part of an agent's log.
 func (l *hitLog) addFromAgent(agentLog string, records []hostapi.HitRecord, through uint64) error {
-	defer l.changed.Broadcast()
+	defer l.wake(records...)
 	return l.db.Update(func(tx *store.Tx) error {
 		for _, record := range records {
 			if _, err := l.put(tx, record); err != nil {
@@ -231,7 +245,7 @@ func (c *coordinator) getHits(ctx context.Context, request api.HitsRequest) (lis
 	waiting, cancel := context.WithTimeout(ctx, api.WatchPeriod)
 	defer cancel()
 	list.Next = request.After
-	_ = c.hits.changed.Until(waiting, func() bool {
+	_ = c.hits.signalFor(owner).Until(waiting, func() bool {
 		list, err = c.hits.page(list.Next, owner)
 		return err != nil || len(list.Hits) > 0 || list.Restarted || !request.Wait
 	})
