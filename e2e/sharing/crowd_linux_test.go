@@ -51,9 +51,9 @@ func TestCrowd(t *testing.T) {
 	}
 	working.Wait()
 
-	sent := 0
+	sent, whole := 0, 0
 	for _, e := range engineers {
-		sent += len(e.sent)
+		sent, whole = sent+len(e.sent), whole+e.whole
 		rig.Must(api.Clear.Call(t.Context(), e.session.Client, api.ClearRequest{All: true}))
 		var listed []string
 		rig.Check(t, client.Hits(t.Context(), e.session.Client, api.HitsRequest{Mine: true}, func(hit api.Hit) { listed = append(listed, hit.ID) }))
@@ -65,7 +65,7 @@ func TestCrowd(t *testing.T) {
 	if !verdict.Clean {
 		t.Errorf("the services noticed: %q", verdict.Problems)
 	}
-	t.Logf("%d engineers, %d hits, %d pauses; stack %v; print %v", len(engineers), sent, len(verdict.Pauses), &stack, &print)
+	t.Logf("%d engineers, %d hits (%d with all ten services), %d pauses; stack %v; print %v", len(engineers), sent, whole, len(verdict.Pauses), &stack, &print)
 }
 
 // An engineer has a connection, a session and a breakpoint of their own.
@@ -78,6 +78,7 @@ type engineer struct {
 	sent    []string // orders
 	seen    []string // the order in each hit
 	hits    []string
+	whole   int // stacks that reached the front door
 }
 
 // arrive gives engineers breakpoints. Unless stopperEvery is 1, some of them stop the fleet.
@@ -132,12 +133,16 @@ func (e *engineer) examine(stackTimes, printTimes *timings) error {
 	if err != nil {
 		return err
 	}
-	// The outermost service has the order as it was sent.
-	frame := slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.Function, ".acceptFreight") })
-	if frame < 0 {
-		return fmt.Errorf("the stack of %s ends early, with %+v", hit.ID, stack.Frames[len(stack.Frames)-1])
+	// The outermost service has the order as it was sent. On a busy machine a capture
+	// may not get that far before its request has to go on, and then it ends in a gap.
+	request := api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: "parcel.Order"}
+	if frame := slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.Function, ".acceptFreight") }); frame >= 0 {
+		request.Frame, request.Expr = frame, "order.ID"
+		e.whole++
+	} else if last := stack.Frames[len(stack.Frames)-1]; hit.Kind == api.HitStop || last.Gap != api.GapReturned {
+		return fmt.Errorf("the stack of %s ends early, with %+v", hit.ID, last)
 	}
-	order, err := timed(ctx, printTimes, api.Eval, e.session.Client, api.EvalRequest{Scope: api.Scope{Hit: hit.ID, Frame: frame}, Expr: "order.ID"})
+	order, err := timed(ctx, printTimes, api.Eval, e.session.Client, request)
 	e.seen = append(e.seen, order.Value)
 	return err
 }
