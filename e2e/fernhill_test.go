@@ -25,6 +25,17 @@ const fernhillPause = 4 * time.Second
 // TestFernhill builds once for its subtests. They run one at a time, since a
 // fleet needs about two cores to keep its own timeouts.
 func TestFernhill(t *testing.T) {
+	s := buildFernhill(t)
+	t.Run("MainJob", s.mainJob)
+	t.Run("ControlFails", s.controlFails)
+	t.Run("SurgeMidPause", s.surgeMidPause)
+	t.Run("Postgres", s.postgres)
+}
+
+type fernhillSuite struct{ lull, bin string }
+
+func buildFernhill(t *testing.T) fernhillSuite {
+	t.Helper()
 	bin := t.TempDir()
 	lull, err := fleettest.BuildLull(t.Context(), bin)
 	if err != nil {
@@ -33,14 +44,8 @@ func TestFernhill(t *testing.T) {
 	if err := fleettest.BuildFernhill(t.Context(), lull, bin, "--debug-main"); err != nil {
 		t.Fatal(err)
 	}
-	s := fernhillSuite{lull: lull, bin: bin}
-	t.Run("MainJob", s.mainJob)
-	t.Run("ControlFails", s.controlFails)
-	t.Run("SurgeMidPause", s.surgeMidPause)
-	t.Run("Postgres", s.postgres)
+	return fernhillSuite{lull: lull, bin: bin}
 }
-
-type fernhillSuite struct{ lull, bin string }
 
 // A fernhillRun is Fernhill under lull, with methods that end the test on an error.
 type fernhillRun struct {
@@ -65,8 +70,14 @@ func (s fernhillSuite) plan(t *testing.T, flags ...string) fleettest.Fernhill {
 
 func (s fernhillSuite) start(t *testing.T, flags ...string) fernhillRun {
 	t.Helper()
+	return s.startWith(t, fleettest.Config{Hosts: 3}, flags...)
+}
+
+func (s fernhillSuite) startWith(t *testing.T, config fleettest.Config, flags ...string) fernhillRun {
+	t.Helper()
+	config.Lull = s.lull
 	fernhill := s.plan(t, append(flags, "--launcher", fleettest.Launcher(s.lull))...)
-	fleet, err := fernhill.RunUnder(t.Context(), fleettest.Config{Lull: s.lull, Hosts: 3})
+	fleet, err := fernhill.RunUnder(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,8 +107,8 @@ func (r fernhillRun) resume() {
 	}
 }
 
-// expectClean lets the fleet run on, stops it, and returns the pause that was on at a moment.
-func (r fernhillRun) expectClean(paused fleettest.Moment) (fleettest.Verdict, fleettest.Pause) {
+// finish lets the fleet run on, stops it, and fails the test if the services noticed anything.
+func (r fernhillRun) finish() fleettest.Verdict {
 	r.t.Helper()
 	time.Sleep(3 * time.Second) // long enough for a lease to expire
 	r.fleet.Close()
@@ -108,6 +119,13 @@ func (r fernhillRun) expectClean(paused fleettest.Moment) (fleettest.Verdict, fl
 	if !verdict.Clean {
 		r.t.Errorf("the services noticed:\n%s", strings.Join(verdict.Problems, "\n"))
 	}
+	return verdict
+}
+
+// expectClean finishes the run, and returns the pause that was on at a moment.
+func (r fernhillRun) expectClean(paused fleettest.Moment) (fleettest.Verdict, fleettest.Pause) {
+	r.t.Helper()
+	verdict := r.finish()
 	pause, ok := verdict.PauseAt(paused)
 	if !ok || pause.FirstResume.Sub(pause.LastStop) < fernhillPause || len(pause.HostsStopped) != 3 {
 		r.t.Fatalf("the record shows no pause of three hosts for %v: %+v", fernhillPause, verdict.Pauses)

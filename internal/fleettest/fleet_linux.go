@@ -21,10 +21,11 @@ const startTimeout = time.Minute
 
 // Config describes a fleet.
 type Config struct {
-	Lull      string // the binary
-	Dir       string // for the homes and logs; see TempDir
-	Hosts     int    // named h1, h2 and so on
-	FleetFile string // optional: each agent runs its host's services
+	Lull       string // the binary
+	Dir        string // for the homes and logs; see TempDir
+	Hosts      int    // named h1, h2 and so on
+	FleetFile  string // optional: each agent runs its host's services
+	SpareHosts int    // further hosts, which get no fleet file
 	// Proxies sends all traffic between daemons through Fleet.Network.
 	Proxies         bool
 	CoordinatorArgs []string
@@ -72,12 +73,12 @@ func Start(ctx context.Context, config Config) (_ *Fleet, err error) {
 	if _, err := f.Until(ctx, func(api.Status) bool { return true }); err != nil {
 		return nil, err
 	}
-	for range config.Hosts {
+	for range config.Hosts + config.SpareHosts {
 		if _, err := f.AddHost(ctx); err != nil {
 			return nil, err
 		}
 	}
-	_, err = f.Until(ctx, func(s api.Status) bool { return len(s.Hosts) == config.Hosts })
+	_, err = f.Until(ctx, func(s api.Status) bool { return len(s.Hosts) == len(f.Hosts) })
 	return f, err
 }
 
@@ -97,7 +98,7 @@ func (f *Fleet) AddHost(ctx context.Context) (*Host, error) {
 		return nil, err
 	}
 	args := append([]string{"agent", "--join", strings.TrimSpace(ticket), "--name", name}, f.config.AgentArgs...)
-	if f.config.FleetFile != "" {
+	if spare := f.config.SpareHosts > 0 && len(f.Hosts) >= f.config.Hosts; f.config.FleetFile != "" && !spare {
 		args = append(args, "--fleet", f.config.FleetFile)
 	}
 	daemon, err := f.startDaemon(name, args)
