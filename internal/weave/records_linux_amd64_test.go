@@ -99,6 +99,24 @@ func TestRecordsLeadToTheRequest(t *testing.T) {
 	}
 }
 
+// With no request in common, only a wait for the child ties a parent to it.
+func TestRootShowsOnlyAParentThatJoins(t *testing.T) {
+	dir := t.TempDir()
+	callee, driver := startCallee(t, dir), startMember(t, "drive", dir, "driver", true)
+	for pattern, want := range map[string]int{"fanout": 2, "spawn": 1} {
+		driver.send(t, pattern+"/http1/callee")
+		link := callee.next(t).Caller
+		for deadline := time.Now().Add(time.Minute); len(driver.resolve(t, link).Goroutines) < want && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+		if chain := driver.resolve(t, link); len(chain.Goroutines) != want || chain.Origin != token.Root {
+			t.Errorf("%s: %+v", pattern, chain)
+		}
+		callee.answer()
+		driver.succeeds(t)
+	}
+}
+
 func wantReturned(t *testing.T, m *member, links ...token.Link) {
 	t.Helper()
 	for _, link := range links {

@@ -1,6 +1,6 @@
 //go:build linux
 
-package e2e
+package shapes
 
 import (
 	"bufio"
@@ -20,40 +20,30 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 )
 
 var (
-	shapesStacks = flag.Int("shapes.stacks", 200, "how many stacks TestShapes checks under load")
-	shapesSeed   = flag.Uint64("shapes.seed", 1, "the seed of its routes")
+	stacks = flag.Int("stacks", 200, "how many stacks to check under load")
+	seed   = flag.Uint64("seed", 1, "the seed of the random routes")
 
 	steadyMembers = []string{"m1", "m2", "m3", "m4"}
 	doomedMembers = []string{"doomed1", "doomed2"}
 )
 
-func TestShapes(t *testing.T) {
-	bin := t.TempDir()
-	s := shapesSuite{woven: filepath.Join(bin, "woven"), plain: filepath.Join(bin, "plain")}
-	s.lull = orFail(fleettest.BuildLull(t.Context(), bin))(t)
-	failOn(t, fleettest.Build(t.Context(), s.lull, "testdata/shapes", "--debug-main", "-o", s.woven))
-	failOn(t, fleettest.Build(t.Context(), "go", "testdata/shapes", "-o", s.plain))
-	t.Run("EachShape", s.eachShape)
-	t.Run("StopsUnderLoad", s.stopsUnderLoad)
-	t.Run("CapturesUnderLoad", s.capturesUnderLoad)
-	t.Run("CrashDuringPause", s.crashDuringPause)
-	t.Run("CrashBeforePause", s.crashBeforePause)
-	t.Run("Tree", s.tree)
-}
+func TestEachShape(t *testing.T) { debugBuild().eachShape(t) }
 
-func (s shapesSuite) eachShape(t *testing.T) {
+func (s build) eachShape(t *testing.T) {
 	f := s.start(t, "m1", "m2", plainMember)
 	f.breakAtLeaf(false)
-	enter := shapeStep{"direct", "grpc", "m1"}
-	for _, transport := range shapeTransports {
-		route := shapeRoute{enter, {"direct", transport, "m2"}}
+	enter := routeStep{"direct", "grpc", "m1"}
+	for _, transport := range allTransports {
+		route := requestRoute{enter, {"direct", transport, "m2"}}
 		// A caller that is caught between two reads is a gap, but seldom.
-		whole := transport == "abandon"
+		// Only a stream's first request can be whole, so that gets no second try.
+		whole := transport == "abandon" || transport == "shared"
 		for try := 0; try < 5 && (try == 0 || !whole); try++ {
 			whole = f.follow(route) || whole
 		}
@@ -61,29 +51,29 @@ func (s shapesSuite) eachShape(t *testing.T) {
 			t.Errorf("route %v never gave a whole stack", route)
 		}
 	}
-	if f.follow(shapeRoute{enter, {"direct", "shared", "m2"}}) {
+	if f.follow(requestRoute{enter, {"direct", "shared", "m2"}}) {
 		t.Error("the second request on a stream was traced")
 	}
 	f.overtakeOnStream()
-	for _, pattern := range shapePatterns {
+	for _, pattern := range allPatterns {
 		for _, transport := range []string{"http1", "grpc", "here"} {
-			f.follow(shapeRoute{enter, {pattern, transport, "m1"}})
+			f.follow(requestRoute{enter, {pattern, transport, "m1"}})
 		}
-		f.follow(shapeRoute{{"direct", "chat", "m1"}, {pattern, "grpc", "m2"}})
+		f.follow(requestRoute{{"direct", "chat", "m1"}, {pattern, "grpc", "m2"}})
 	}
 	for _, transport := range []string{"http1", "h2", "grpc"} {
-		f.follow(shapeRoute{enter, {"direct", transport, plainMember}, {"direct", transport, "m2"}})
+		f.follow(requestRoute{enter, {"direct", transport, plainMember}, {"direct", transport, "m2"}})
 	}
 	members := []string{"m1", "m2"}
-	f.follow(randomRoute(rand.New(rand.NewPCG(*shapesSeed, 0)), 50, gaplessPatterns, gaplessTransports, members, members))
+	f.follow(randomRoute(rand.New(rand.NewPCG(*seed, 0)), 50, gaplessPatterns, gaplessTransports, members, members))
 }
 
 // overtakeOnStream makes one message's goroutine hit while the goroutine that
 // started it is serving the stream's next message.
-func (f *shapesFleet) overtakeOnStream() {
-	f.send(shapeRoute{{"direct", "shared", "m1"}, {"forget", "here", "m1"}})
+func (f *fleet) overtakeOnStream() {
+	f.send(requestRoute{{"direct", "shared", "m1"}, {"forget", "here", "m1"}})
 	time.Sleep(15 * time.Millisecond) // for the reply, which frees the stream
-	f.send(shapeRoute{{"direct", "shared", "m1"}, {"direct", "body1", "m2"}, {"direct", "body1", "m2"}})
+	f.send(requestRoute{{"direct", "shared", "m1"}, {"direct", "body1", "m2"}, {"direct", "body1", "m2"}})
 	for range 2 {
 		f.stopped()
 		f.verify(f.stack(""), always)
@@ -94,12 +84,12 @@ func (f *shapesFleet) overtakeOnStream() {
 }
 
 // load keeps random requests in flight, and kills members, until the test ends.
-func (f *shapesFleet) load(inFlight int, gap time.Duration) {
+func (f *fleet) load(inFlight int, gap time.Duration) {
 	var running sync.WaitGroup
 	f.t.Cleanup(running.Wait)
 	ctx := f.t.Context()
 	running.Go(func() {
-		random := rand.New(rand.NewPCG(*shapesSeed, 1))
+		random := rand.New(rand.NewPCG(*seed, 1))
 		for sent := 0; fleettest.Sleep(ctx, gap) == nil; sent++ {
 			if sent >= inFlight {
 				select {
@@ -108,7 +98,7 @@ func (f *shapesFleet) load(inFlight int, gap time.Duration) {
 					return
 				}
 			}
-			depth, patterns, transports, through := 1+random.IntN(8), shapePatterns, shapeTransports, steadyMembers
+			depth, patterns, transports, through := 1+random.IntN(8), allPatterns, allTransports, steadyMembers
 			if random.IntN(2) == 0 {
 				patterns, transports = gaplessPatterns, gaplessTransports
 			}
@@ -133,7 +123,7 @@ func (f *shapesFleet) load(inFlight int, gap time.Duration) {
 	})
 }
 
-func avoidsDoomed(r shapeRoute) bool { return !strings.Contains(r.String(), "doomed") }
+func avoidsDoomed(r requestRoute) bool { return !strings.Contains(r.String(), "doomed") }
 
 // A stackTally counts the stacks with no gap, and the gaps of the rest.
 type stackTally map[api.Gap]int
@@ -149,34 +139,34 @@ func (tally stackTally) add(frames []api.Frame, whole bool) {
 	}
 }
 
-func (s shapesSuite) startAll(t *testing.T) *shapesFleet {
-	return s.start(t, slices.Concat(steadyMembers, doomedMembers, []string{plainMember})...)
+func startAll(t *testing.T) *fleet {
+	return debugBuild().start(t, slices.Concat(steadyMembers, doomedMembers, []string{plainMember})...)
 }
 
-func (s shapesSuite) stopsUnderLoad(t *testing.T) {
-	f := s.startAll(t)
+func TestStopsUnderLoad(t *testing.T) {
+	f := startAll(t)
 	f.breakAtLeaf(false)
 	f.load(32, 0)
 	tally := stackTally{}
-	for i := 0; i < *shapesStacks && !t.Failed(); i++ {
+	for i := 0; i < *stacks && !t.Failed(); i++ {
 		f.stopped()
 		frames := f.stack("")
 		tally.add(frames, f.verify(frames, avoidsDoomed))
 		f.resume()
 	}
-	t.Logf("%d stacks: %v", *shapesStacks, tally)
+	t.Logf("%d stacks: %v", *stacks, tally)
 }
 
 // A capture has a time limit, so any frame may be a gap. None may be wrong.
-func (s shapesSuite) capturesUnderLoad(t *testing.T) {
-	s.marksMayBeUnread = true
-	f := s.startAll(t)
+func TestCapturesUnderLoad(t *testing.T) {
+	f := startAll(t)
+	f.marksMayBeUnread = true
 	f.breakAtLeaf(true)
 	f.load(32, 10*time.Millisecond)
 	tally := stackTally{}
 	request := api.HitsRequest{Wait: true}
-	for seen := 0; seen < *shapesStacks && !t.Failed(); {
-		list := orFail(api.GetHits.Call(f.patient(), f.api, request))(t)
+	for seen := 0; seen < *stacks && !t.Failed(); {
+		list := call(f, api.GetHits, request)
 		for _, hit := range list.Hits {
 			seen++
 			if hit.Note != "" {
@@ -188,7 +178,7 @@ func (s shapesSuite) capturesUnderLoad(t *testing.T) {
 				tally["late"]++
 				continue
 			}
-			tally.add(frames, f.verify(frames, func(shapeRoute) bool { return false }))
+			tally.add(frames, f.verify(frames, func(requestRoute) bool { return false }))
 		}
 		request.After = list.Next
 	}
@@ -198,7 +188,7 @@ func (s shapesSuite) capturesUnderLoad(t *testing.T) {
 }
 
 // wantCrashed checks the current stack of a route through m1, doomed1 and m2.
-func (f *shapesFleet) wantCrashed() {
+func (f *fleet) wantCrashed() {
 	f.t.Helper()
 	frames := f.stack("")
 	f.verify(frames, avoidsDoomed)
@@ -206,34 +196,34 @@ func (f *shapesFleet) wantCrashed() {
 	for _, frame := range frames {
 		got = append(got, frame.Process+string(frame.Gap))
 	}
-	if want := []string{"m2", "doomed1crashed", "m1", shapeDriver}; !slices.Equal(slices.Compact(got), want) {
+	if want := []string{"m2", "doomed1crashed", "m1", driverName}; !slices.Equal(slices.Compact(got), want) {
 		f.t.Errorf("want %v:%s", want, describeFrames(frames))
 	}
 }
 
-func (s shapesSuite) crashDuringPause(t *testing.T) {
-	f := s.start(t, "m1", "m2", "doomed1")
+func TestCrashDuringPause(t *testing.T) {
+	f := debugBuild().start(t, "m1", "m2", "doomed1")
 	f.breakAtLeaf(false)
-	f.send(shapeRoute{{"direct", "grpc", "m1"}, {"fanout", "http1", "doomed1"}, {"direct", "grpc", "m2"}})
+	f.send(requestRoute{{"direct", "grpc", "m1"}, {"fanout", "http1", "doomed1"}, {"direct", "grpc", "m2"}})
 	f.stopped()
 	if !f.verify(f.stack(""), always) {
 		t.Error("the stack has a gap before the crash")
 	}
-	failOn(t, f.kill("doomed1"))
-	orFail(f.Until(f.patient(), func(s api.Status) bool {
-		return !slices.ContainsFunc(s.Processes, func(p api.Process) bool { return p.Name == "doomed1" })
-	}))(t)
+	rig.Check(t, f.kill("doomed1"))
+	rig.Until(t, "the change of members is seen", func() bool {
+		return !slices.ContainsFunc(call(f, api.GetStatus, api.None{}).Processes, func(p api.Process) bool { return p.Name == "doomed1" })
+	})
 	f.wantCrashed()
 }
 
 // relay publishes a way to a member that shows neither side when the other hangs
 // up, as when a machine loses power. It passes nothing on until open is closed.
-func (f *shapesFleet) relay(name, to string, open <-chan struct{}) (accepted <-chan struct{}) {
-	l := orFail(net.Listen("tcp", "127.0.0.1:0"))(f.t)
-	server := orFail(net.Dial("tcp", f.card(to).Addrs["http"]))(f.t)
+func (f *fleet) relay(name, to string, open <-chan struct{}) (accepted <-chan struct{}) {
+	l := rig.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := rig.Must(net.Dial("tcp", f.card(to).Addrs["http"]))
 	f.t.Cleanup(func() { l.Close(); server.Close() })
-	card := orFail(json.Marshal(shapeCard{f.card(to).Key, map[string]string{"http": l.Addr().String()}}))(f.t)
-	failOn(f.t, os.WriteFile(filepath.Join(f.dir, name+".json"), card, 0o600))
+	card := rig.Must(json.Marshal(memberCard{f.card(to).Key, map[string]string{"http": l.Addr().String()}}))
+	rig.Check(f.t, os.WriteFile(filepath.Join(f.Dir, name+".json"), card, 0o600))
 	arrived := make(chan struct{})
 	go func() {
 		client, err := l.Accept()
@@ -255,24 +245,24 @@ func (f *shapesFleet) relay(name, to string, open <-chan struct{}) (accepted <-c
 }
 
 // The caller dies, and another process takes its address, before its call arrives.
-func (s shapesSuite) crashBeforePause(t *testing.T) {
-	f := s.start(t, "m1", "m2", "doomed1")
+func TestCrashBeforePause(t *testing.T) {
+	f := debugBuild().start(t, "m1", "m2", "doomed1")
 	f.breakAtLeaf(false)
 	now, later := make(chan struct{}), make(chan struct{})
 	close(now)
 	f.relay("to-doomed1", "doomed1", now)
 	sent := f.relay("to-m2", "m2", later)
-	f.send(shapeRoute{{"direct", "grpc", "m1"}, {"direct", "http1", "to-doomed1"}, {"direct", "http1", "to-m2"}})
+	f.send(requestRoute{{"direct", "grpc", "m1"}, {"direct", "http1", "to-doomed1"}, {"direct", "http1", "to-m2"}})
 	f.routes[0][1].to, f.routes[0][2].to = "doomed1", "m2"
 	select {
 	case <-sent:
 	case <-f.patient().Done():
 		t.Fatal("the call was not made")
 	}
-	failOn(t, errors.Join(f.kill("doomed1"), f.launch("doomed1")))
-	orFail(f.Until(f.patient(), func(s api.Status) bool {
-		return slices.ContainsFunc(s.Processes, func(p api.Process) bool { return p.PID == f.members["doomed1"].Pid })
-	}))(t)
+	rig.Check(t, errors.Join(f.kill("doomed1"), f.launch("doomed1")))
+	rig.Until(t, "the change of members is seen", func() bool {
+		return slices.ContainsFunc(call(f, api.GetStatus, api.None{}).Processes, func(p api.Process) bool { return p.PID == f.members["doomed1"].Pid })
+	})
 	close(later)
 	f.stopped()
 	f.wantCrashed()
@@ -285,8 +275,8 @@ func outline(c api.Call) string {
 		text += "*"
 	}
 	var below []string
-	for _, call := range c.Calls {
-		below = append(below, outline(call))
+	for _, callee := range c.Calls {
+		below = append(below, outline(callee))
 	}
 	if below != nil {
 		text += "(" + strings.Join(below, " ") + ")"
@@ -294,11 +284,11 @@ func outline(c api.Call) string {
 	return text
 }
 
-func (s shapesSuite) tree(t *testing.T) {
-	f := s.start(t, "m1", "m2", "m3")
+func TestTree(t *testing.T) {
+	f := debugBuild().start(t, "m1", "m2", "m3")
 	f.breakAtLeaf(false)
 	// The reply of a flushed call waits a moment, in which the fan-out's two other calls arrive.
-	route := shapeRoute{{"direct", "grpc", "m1"}, {"fanout", "grpc", "m2"}, {"direct", "body1", "m3"}}
+	route := requestRoute{{"direct", "grpc", "m1"}, {"fanout", "grpc", "m2"}, {"direct", "body1", "m3"}}
 	const want, wantFromTop = "driver*(m1*(m2*(m3*) m1(m2) m1(m2)))", "driver*(m1(m1(m2(m3)) m1(m2) m1(m2)))"
 	var got api.Call
 	for try := 0; try < 10 && (try == 0 || outline(got) != want); try++ {
@@ -308,13 +298,13 @@ func (s shapesSuite) tree(t *testing.T) {
 		}
 		f.send(route)
 		f.stopped()
-		got = orFail(fleettest.Ask[api.Call](f.patient(), f.Client, "tree"))(t)
+		got = rig.Ask[api.Call](f.Admin, "tree")
 	}
 	if outline(got) != want {
 		t.Fatalf("got %s, want %s", outline(got), want)
 	}
 	// From the top, the whole path is found by looking downward.
-	got = orFail(api.GetTree.Call(f.patient(), f.api, api.StackRequest{Process: shapeDriver, Goroutine: got.Frames[0].Place.Goroutine}))(t)
+	got = call(f, api.GetTree, api.StackRequest{Process: driverName, Goroutine: got.Frames[0].Place.Goroutine})
 	slices.SortFunc(got.Calls[0].Calls, func(a, b api.Call) int { return len(outline(b)) - len(outline(a)) })
 	if outline(got) != wantFromTop {
 		t.Errorf("got %s, want %s", outline(got), wantFromTop)

@@ -1,6 +1,6 @@
 //go:build linux
 
-package e2e
+package shapes
 
 import (
 	"flag"
@@ -10,13 +10,13 @@ import (
 	"strings"
 	"testing"
 
-	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/e2e/rig"
 )
 
-var shapesBuilds = flag.Bool("shapes.builds", false, "run TestShapesBuilds, which compiles the standard library several times")
+var allBuilds = flag.Bool("builds", false, "run TestBuilds, which compiles the standard library several times")
 
-// A shapesBuild is one way to build a copy of the test fleet.
-type shapesBuild struct {
+// A recipe is one way to build a copy of the test fleet.
+type recipe struct {
 	name string
 	env  string
 	// fetch is a go command that needs a download. The build is skipped if it fails.
@@ -27,21 +27,20 @@ type shapesBuild struct {
 	file    string // added to the main package
 }
 
-func grpcBuild(version string) shapesBuild {
-	return shapesBuild{name: "grpc-" + version, fetch: "get google.golang.org/grpc@" + version}
+func withGRPC(version string) recipe {
+	return recipe{name: "grpc-" + version, fetch: "get google.golang.org/grpc@" + version}
 }
 
-func TestShapesBuilds(t *testing.T) {
-	if !*shapesBuilds {
-		t.Skip("run with -shapes.builds")
+func TestBuilds(t *testing.T) {
+	if !*allBuilds {
+		t.Skip("run with -builds")
 	}
-	lull := orFail(fleettest.BuildLull(t.Context(), t.TempDir()))(t)
-	plain := filepath.Join(t.TempDir(), "plain")
-	failOn(t, fleettest.Build(t.Context(), "go", "testdata/shapes", "-o", plain))
-	for _, b := range []shapesBuild{
+	rig.Program("go", source) // before any build changes the environment
+	lull := rig.Lull()
+	for _, b := range []recipe{
 		{name: "default"},
 		{name: "go1.27", env: "GOTOOLCHAIN=go1.27.3", fetch: "version"},
-		grpcBuild("v1.80.0"), grpcBuild("v1.81.1"), grpcBuild("v1.82.1"), grpcBuild("v1.83.2"), grpcBuild("v1.84.0"), grpcBuild("v1.86.0"),
+		withGRPC("v1.80.0"), withGRPC("v1.81.1"), withGRPC("v1.82.1"), withGRPC("v1.83.2"), withGRPC("v1.84.0"), withGRPC("v1.86.0"),
 		{name: "vendor", prepare: "mod vendor"},
 		{name: "workspace", prepare: "work init ."},
 		{name: "trimpath", flags: "-trimpath"},
@@ -53,19 +52,19 @@ func TestShapesBuilds(t *testing.T) {
 		{name: "cgo", file: "package main\n\n// #include <unistd.h>\nimport \"C\"\n\nvar pid = C.getpid()\n"},
 	} {
 		t.Run(b.name, func(t *testing.T) {
-			shapesSuite{lull: lull, woven: b.build(t, lull), plain: plain, marksMayBeUnread: true}.eachShape(t)
+			build{woven: b.run(t, lull), marksMayBeUnread: true}.eachShape(t)
 		})
 	}
 }
 
-func (b shapesBuild) build(t *testing.T, lull string) string {
+func (b recipe) run(t *testing.T, lull string) string {
 	dir := t.TempDir()
-	failOn(t, os.CopyFS(dir, os.DirFS("../testdata/shapes")))
+	rig.Check(t, os.CopyFS(dir, os.DirFS("../../"+source)))
 	if name, value, ok := strings.Cut(b.env, "="); ok {
 		t.Setenv(name, value)
 	}
 	if b.file != "" {
-		failOn(t, os.WriteFile(filepath.Join(dir, "added.go"), []byte(b.file), 0o600))
+		rig.Check(t, os.WriteFile(filepath.Join(dir, "added.go"), []byte(b.file), 0o600))
 	}
 	run := func(onError func(string, ...any), tool, args string) {
 		cmd := exec.CommandContext(t.Context(), tool, strings.Fields(args)...)
@@ -81,9 +80,9 @@ func (b shapesBuild) build(t *testing.T, lull string) string {
 	if b.prepare != "" {
 		run(t.Fatalf, "go", b.prepare)
 	}
-	before := orFail(os.ReadFile(filepath.Join(dir, "go.mod")))(t)
+	before := rig.Must(os.ReadFile(filepath.Join(dir, "go.mod")))
 	run(t.Fatalf, lull, "build -o woven "+b.flags)
-	if after := orFail(os.ReadFile(filepath.Join(dir, "go.mod")))(t); string(after) != string(before) {
+	if after := rig.Must(os.ReadFile(filepath.Join(dir, "go.mod"))); string(after) != string(before) {
 		t.Errorf("lull build changed go.mod to:\n%s", after)
 	}
 	return filepath.Join(dir, "woven")

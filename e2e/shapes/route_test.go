@@ -1,6 +1,6 @@
 //go:build linux
 
-package e2e
+package shapes
 
 // Routes for the fleet in testdata/shapes, and the stacks that they must give.
 
@@ -15,23 +15,23 @@ import (
 )
 
 var (
-	shapePatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "timer", "orphan", "pooldrop", "lazypool", "condpool", "forget"}
-	shapeTransports = []string{"http1", "https", "h2", "h2c", "xnet", "proxy", "grpc", "grpctls", "grpchttp", "body1", "body2", "watch", "chat", "shared", "abandon"}
+	allPatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "timer", "orphan", "pooldrop", "lazypool", "condpool", "forget"}
+	allTransports = []string{"http1", "https", "h2", "h2c", "xnet", "proxy", "grpc", "grpctls", "grpchttp", "body1", "body2", "watch", "chat", "shared", "abandon"}
 	// Those that come first never leave a gap.
-	gaplessPatterns, gaplessTransports = shapePatterns[:9], shapeTransports[:9]
+	gaplessPatterns, gaplessTransports = allPatterns[:9], allTransports[:9]
 )
 
 const (
-	shapeDriver = "driver" // a pure client, and so the root
+	driverName  = "driver" // a pure client, and so the root
 	plainMember = "plain"  // built without hooks
 )
 
-// A shapeStep is how a member makes its call. The transport "here" ends the route.
-type shapeStep struct{ pattern, transport, to string }
+// A routeStep is how a member makes its call. The transport "here" ends the route.
+type routeStep struct{ pattern, transport, to string }
 
-type shapeRoute []shapeStep
+type requestRoute []routeStep
 
-func (r shapeRoute) String() string {
+func (r requestRoute) String() string {
 	var words []string
 	for _, s := range r {
 		words = append(words, s.pattern+"/"+s.transport+"/"+s.to)
@@ -39,20 +39,20 @@ func (r shapeRoute) String() string {
 	return strings.Join(words, " ")
 }
 
-func pickShape(random *rand.Rand, from []string) string { return from[random.IntN(len(from))] }
+func pick(random *rand.Rand, from []string) string { return from[random.IntN(len(from))] }
 
 // randomRoute passes through any of the members in through, and ends at one of ends.
-func randomRoute(random *rand.Rand, depth int, patterns, transports, through, ends []string) shapeRoute {
-	route := make(shapeRoute, depth)
+func randomRoute(random *rand.Rand, depth int, patterns, transports, through, ends []string) requestRoute {
+	route := make(requestRoute, depth)
 	for i := range route {
-		route[i] = shapeStep{pickShape(random, patterns), pickShape(random, transports), pickShape(random, through)}
+		route[i] = routeStep{pick(random, patterns), pick(random, transports), pick(random, through)}
 	}
-	route[0].pattern, route[depth-1].to = "direct", pickShape(random, ends)
+	route[0].pattern, route[depth-1].to = "direct", pick(random, ends)
 	if route[0].transport == "proxy" { // the driver has no server
 		route[0].transport = "http1"
 	}
 	if random.IntN(3) == 0 {
-		route = append(route, shapeStep{pickShape(random, patterns), "here", route[depth-1].to})
+		route = append(route, routeStep{pick(random, patterns), "here", route[depth-1].to})
 	}
 	return route
 }
@@ -68,10 +68,11 @@ type trueFrame struct {
 	passing bool
 }
 
-// trueFrames lists a route's frames, innermost first.
-func (r shapeRoute) trueFrames() []trueFrame {
+// trueFrames lists a route's frames, innermost first. If variables may be
+// unavailable, so may the context that ties a hit in a pool to its request.
+func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 	var frames []trueFrame
-	member, ended := shapeDriver, false
+	member, ended := driverName, false
 	add := func(depth int, function string) *trueFrame {
 		frames = append(frames, trueFrame{member: member, function: function, depth: depth})
 		return &frames[len(frames)-1]
@@ -85,7 +86,8 @@ func (r shapeRoute) trueFrames() []trueFrame {
 		case "pooldrop", "lazypool", "condpool":
 			parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, step.pattern == "pooldrop"
 		case "pool", "timer": // a stream's handler has a goroutine that may have handed the job over
-			if depth > 0 && slices.Contains([]string{"watch", "chat", "shared"}, r[depth-1].transport) {
+			onStream := depth > 0 && slices.Contains([]string{"watch", "chat", "shared"}, r[depth-1].transport)
+			if onStream || variablesMayBeUnread && step.transport == "here" {
 				parent.gaps = []api.Gap{api.GapUntraced}
 			}
 		case "orphan":
