@@ -26,6 +26,7 @@ func TestSteps(t *testing.T) {
 		{"AcrossServices", acrossServices},
 		{"ThroughProxy", throughProxy},
 		{"OffTheEndOfAHandler", offTheEndOfAHandler},
+		{"Middleware", middleware},
 		{"OnlyMine", onlyMine},
 		{"Refusals", refusals},
 		{"NeverArrives", neverArrives},
@@ -39,17 +40,40 @@ func TestSteps(t *testing.T) {
 }
 
 func TestStepsInAnOptimisedBuild(t *testing.T) {
-	for _, flag := range []string{"-trimpath", "-buildmode=pie"} {
-		t.Run(flag, func(t *testing.T) {
-			w := startWalk(t, flag)
-			w.breakAt("front", "call")
-			answer := w.get("/front?via=back&", 1)
-			from := w.wait()
-			w.expect(api.StepInto, "back", "handler", "handler-1")
-			if back := w.expect(api.StepOut, "front", "call", "called"); back.Goroutine != from.Goroutine {
-				t.Errorf("left goroutine %d, and came back to %d", from.Goroutine, back.Goroutine)
-			}
-			w.finish(answer, "back1")
+	w := startWalk(t, "-trimpath", "-buildmode=pie")
+	w.breakAt("front", "call")
+	answer := w.get("/front?via=back&", 1)
+	from := w.wait()
+	w.expect(api.StepInto, "back", "handler", "handler-1")
+	if back := w.expect(api.StepOut, "front", "call", "called"); back.Goroutine != from.Goroutine {
+		t.Errorf("left goroutine %d, and came back to %d", from.Goroutine, back.Goroutine)
+	}
+	w.finish(answer, "back1")
+
+	w.breakAt("front", "call")
+	answer = w.get("/front?via=back&to=/tiny&", 2)
+	w.wait()
+	w.expect(api.StepInto, "back", "tiny")
+	w.expect(api.StepOver, "front", "call", "called")
+	w.finish(answer, "")
+}
+
+// A step goes through protoc's code on both sides, and past an interceptor.
+func TestStepsThroughGeneratedCode(t *testing.T) {
+	for name, flags := range map[string][]string{"unoptimised": {"--debug-main"}, "optimised": nil} {
+		t.Run(name, func(t *testing.T) {
+			w := startProgram(t, "testdata/shapes/generated", []string{"client", "server"}, flags...)
+			w.breakAt("client", "check")
+			w.wait()
+			w.expect(api.StepInto, "server", "unary", "unary-1")
+			w.expectValue("req.Service", `"x"`)
+			w.expect(api.StepOut, "client", "check", "checked")
+			w.resume()
+
+			w.breakAt("client", "watch")
+			w.wait()
+			w.expect(api.StepInto, "server", "stream", "stream-1")
+			w.resume()
 		})
 	}
 }
@@ -152,6 +176,14 @@ func offTheEndOfAHandler(w walk) {
 	w.expect(api.StepOver, "back", "handler-end")
 	w.expect(api.StepOver, "front", "call")
 	w.finish(answer, "back6")
+}
+
+func middleware(w walk) {
+	w.breakAt("front", "handler-2")
+	answer := w.get("/wrapped?", 3)
+	w.wait()
+	w.expect(api.StepOut, "front", "middleware", "middleware-end")
+	w.finish(answer, "front3")
 }
 
 func onlyMine(w walk) {

@@ -109,30 +109,40 @@ func (d debugger) resume() {
 	}
 }
 
-// A walk is testdata/walker: front on one host, and a proxy and two backs on another.
+// A walk is a fleet of one program, whose lines have names.
 type walk struct {
 	debugger
-	dir   string
-	lines map[string]int
+	dir, file string
+	lines     map[string]int
+}
+
+// startProgram builds the main package in a folder of the checkout, and starts it
+// in each role: the first on one host, and the rest on another.
+func startProgram(t testing.TB, folder string, roles []string, flags ...string) walk {
+	t.Helper()
+	program := filepath.Join(t.TempDir(), "program")
+	check(t, fleettest.Build(t.Context(), lull(), folder, append(flags, "-o", program, ".")...))
+	w := walk{dir: tempDir(t), file: filepath.Base(folder) + "/main.go", lines: map[string]int{}}
+	fleet, err := fleettest.Start(t.Context(), fleettest.Config{Lull: lull(), Dir: w.dir, Hosts: 2})
+	w.debugger = debug(t, fleet, err)
+	for i, role := range roles {
+		must(fleet.Hosts[min(i, 1)].Launch(role, fmt.Sprint(role, i), program, w.dir, role))
+	}
+	must(fleet.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == len(roles) }))
+	for i, line := range strings.Split(string(must(os.ReadFile(filepath.Join("../..", folder, "main.go")))), "\n") {
+		if _, name, ok := strings.Cut(line, "// at "); ok {
+			w.lines[name] = i + 1
+		}
+	}
+	return w
 }
 
 func startWalk(t testing.TB, flags ...string) walk {
 	t.Helper()
-	program := filepath.Join(bin, "walker"+strings.Join(flags, ""))
-	check(t, fleettest.Build(t.Context(), lull(), "e2e/stepping", append(flags, "-o", program, "./testdata/walker")...))
-	w := walk{dir: tempDir(t), lines: map[string]int{}}
-	fleet, err := fleettest.Start(t.Context(), fleettest.Config{Lull: lull(), Dir: w.dir, Hosts: 2})
-	w.debugger = debug(t, fleet, err)
-	for i, role := range []string{"front", "back", "back", "proxy"} {
-		must(fleet.Hosts[min(i, 1)].Launch(role, fmt.Sprint(role, i), program, w.dir, role))
-	}
-	for len(must(filepath.Glob(filepath.Join(w.dir, "*@*")))) < 4 {
+	roles := []string{"front", "back", "back", "proxy"}
+	w := startProgram(t, "e2e/stepping/testdata/walker", roles, flags...)
+	for len(must(filepath.Glob(filepath.Join(w.dir, "*@*")))) < len(roles) {
 		check(t, fleettest.Sleep(t.Context(), 10*time.Millisecond))
-	}
-	for i, line := range strings.Split(string(must(os.ReadFile("testdata/walker/main.go"))), "\n") {
-		if _, name, ok := strings.Cut(line, "// at "); ok {
-			w.lines[name] = i + 1
-		}
 	}
 	return w
 }
@@ -179,7 +189,7 @@ func (w walk) load(path string) {
 
 func (w walk) breakAt(group, name string, flags ...string) {
 	w.t.Helper()
-	cli[api.Breakpoint](w.debugger, "break", append([]string{group, "main.go:" + strconv.Itoa(w.lines[name])}, flags...)...)
+	cli[api.Breakpoint](w.debugger, "break", append([]string{group, w.file + ":" + strconv.Itoa(w.lines[name])}, flags...)...)
 }
 
 // expect takes a step, which must end on one of the named lines.
@@ -187,7 +197,7 @@ func (w walk) expect(kind api.StepKind, group string, names ...string) *api.Hit 
 	w.t.Helper()
 	hit := w.step(kind)
 	for _, name := range names {
-		if hit.Group == group && hit.Line == w.lines[name] && strings.HasSuffix(hit.File, "walker/main.go") {
+		if hit.Group == group && hit.Line == w.lines[name] && strings.HasSuffix(hit.File, w.file) {
 			return hit
 		}
 	}

@@ -103,10 +103,22 @@ func (s *Step) Close() {
 	}
 }
 
-// arrive says what it means that Delve's step has ended.
+// arrive says what it means that Delve's step has ended. One that returns from
+// the program's own code to an RPC library goes on to the next of its own.
 func (s *Step) arrive(st *still) (Progress, error) {
-	if !s.start.underOwnCode || st.firstOwnFrame() >= 0 {
+	if own := st.firstOwnFrame(); !s.start.inOwnCode || own == 0 || own > 0 && st.frames[own].FrameOffset() <= s.start.returnsAbove {
 		return Arrived, nil
+	}
+	entries := st.info.Images[0].DwarfReader()
+	above := slices.IndexFunc(st.frames, func(f proc.Stackframe) bool {
+		return f.Call.Fn != nil && st.isOwn(f.Call.File) && !isInterceptor(parameters(entries, f.Call.Fn))
+	})
+	if above >= 0 {
+		if !isRPC(st.frames[0].Call.File) && !isPlumbing(st.frames[0]) || st.frames[above].Regs.CFA == st.frames[0].Regs.CFA {
+			return Arrived, nil
+		}
+		s.awaitReturn(st, above)
+		return Going, nil
 	}
 	chain, err := st.trace(nil)
 	if err != nil || chain.Origin != token.Remote || chain.Request.Handler.Addr != st.at.g {

@@ -42,8 +42,12 @@ func (r *replay) ContinueOnce(*proc.ContinueOnceContext) (proc.Thread, proc.Stop
 type stepStart struct {
 	goroutine     int64
 	frameOffset   int64 // from the top of the stack, as Delve counts
-	underOwnCode  bool
+	returnsAbove  int64 // the same, but it stays when Delve moves into a loop's body
+	inOwnCode     bool
 	overLibraries bool // the line may make a remote call
+	// exit is the return of the function that the frame is inlined in, if it is.
+	// Delve counts on that having a later statement, but a wrapper has none.
+	exit []trap.Place
 	// tooDeep, if not 0, is a depth of stack from which on frames are known to be
 	// callees. It keeps a recursive call from waking the agent at every line.
 	tooDeep uint64
@@ -58,11 +62,15 @@ func (s *Step) begin(st *still, kind api.StepKind) error {
 		return fmt.Errorf("%q is not a kind of step", kind)
 	}
 	s.breakpoints, s.advance = proc.NewBreakpointMap(), s.advanceDelve
-	s.start = stepStart{goroutine: st.g.ID, frameOffset: st.frames[0].FrameOffset(), underOwnCode: st.firstOwnFrame() >= 0}
+	frame := st.frames[0].FrameOffset()
+	s.start = stepStart{goroutine: st.g.ID, frameOffset: frame, returnsAbove: frame, inOwnCode: st.firstOwnFrame() == 0}
+	if caller := slices.IndexFunc(st.frames, func(f proc.Stackframe) bool { return f.FrameOffset() != frame }); st.frames[0].Inlined && caller > 0 {
+		s.start.exit = st.returnTo(caller)
+	}
 	if _, err := s.drive(st, st.newThread(st.at), command); err != nil {
 		return err
 	}
-	s.start.overLibraries = kind == api.StepInto && st.firstOwnFrame() == 0 && s.mayCallRemotely()
+	s.start.overLibraries = kind == api.StepInto && s.start.inOwnCode && s.mayCallRemotely()
 	if s.listPlaces(); len(s.places) == 0 {
 		return errors.New("the goroutine has no further line to stop at; use continue")
 	}
@@ -85,6 +93,9 @@ func (s *Step) drive(st *still, t *thread, command func() error) (ended bool, er
 }
 
 func (s *Step) advanceDelve(st *still) (Progress, error) {
+	if exit := s.start.exit; exit != nil && exit[0].PC == s.process.toProcess(st.at.PC()) && st.frames[0].FrameOffset() > s.start.returnsAbove {
+		return s.arrive(st)
+	}
 	t := st.newThread(st.at)
 	if t.breakpoint.Breakpoint = s.breakpoints.M[st.at.PC()]; t.breakpoint.Breakpoint == nil {
 		return Going, nil
@@ -138,7 +149,7 @@ func isRPC(file string) bool {
 // isReturn reports whether a breaklet waits for the step's frame to return.
 func (s *Step) isReturn(b *proc.Breaklet) bool {
 	frame, ok := required(b.Cond, "frameoff")
-	return ok && frame > s.start.frameOffset
+	return ok && frame > s.start.returnsAbove
 }
 
 // listPlaces turns Delve's table into traps.
@@ -160,6 +171,7 @@ func (s *Step) listPlaces() {
 			s.places = append(s.places, trap.Place{PC: s.process.toProcess(pc), Condition: condition, Optional: true})
 		}
 	}
+	s.places = append(s.places, s.start.exit...)
 }
 
 // filter returns the part of a breaklet's condition that the stub tests, or nil

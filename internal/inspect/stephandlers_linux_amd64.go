@@ -37,30 +37,40 @@ func (s *symbols) handlers() []uint64 {
 	entries := s.info.Images[0].DwarfReader()
 	for i := range s.info.Functions {
 		fn := &s.info.Functions[i]
-		if !s.inOwnPackage(fn) || fn.Trampoline || !isHandler(parameters(entries, fn)) {
+		if fn.Entry == 0 || !s.inOwnPackage(fn) || !isHandler(parameters(entries, fn)) {
 			continue
 		}
-		var starts []uint64
-		if pc, err := proc.FirstPCAfterPrologue(s.target, fn, false); err == nil && fn.Entry != 0 {
-			starts = append(starts, pc)
-		}
-		for _, call := range fn.InlinedCalls { // as in the wrapper of a method value
-			starts = append(starts, call.LowPC)
-		}
-		for _, pc := range starts {
-			if file, _, _ := s.info.PCToLine(pc); s.isOwn(file) {
-				s.handlerPCs = append(s.handlerPCs, pc)
-			}
+		if pc := s.firstOwnAddress(fn); pc != 0 {
+			s.handlerPCs = append(s.handlerPCs, pc)
 		}
 	}
 	return s.handlerPCs
 }
 
+// firstOwnAddress returns where a function's own code begins, or 0 if it has none.
+// A wrapper that the compiler made has some if the method is inlined in it.
+func (s *symbols) firstOwnAddress(fn *proc.Function) uint64 {
+	if file, _ := s.info.EntryLineForFunc(fn); s.isOwn(file) {
+		pc, _ := proc.FirstPCAfterPrologue(s.target, fn, false) // on an error, it is the entry
+		return pc
+	}
+	code, _ := proc.Disassemble(s.exe, nil, s.target.Breakpoints(), s.info, fn.Entry, fn.End)
+	if i := slices.IndexFunc(code, func(inst proc.AsmInstruction) bool { return s.isOwn(inst.Loc.File) }); i >= 0 {
+		return code[i].Loc.PC
+	}
+	return 0
+}
+
+const grpc = "google.golang.org/grpc."
+
+func isInterceptor(types []string) bool {
+	return slices.Contains(types, grpc+"UnaryHandler") || slices.Contains(types, grpc+"StreamHandler")
+}
+
 // isHandler takes the names of the types of a function's receiver and parameters.
 func isHandler(types []string) bool {
-	const grpc = "google.golang.org/grpc."
 	has := func(name string) bool { return slices.Contains(types, name) }
-	if len(types) == 0 || has(grpc+"UnaryHandler") || has(grpc+"StreamHandler") {
+	if len(types) == 0 || isInterceptor(types) {
 		return false
 	}
 	last := types[len(types)-1]

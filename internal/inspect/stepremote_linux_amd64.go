@@ -58,7 +58,6 @@ func (p *Process) StepToCaller(link token.Link) (s *Step, above token.Link, err 
 		return nil, above, err
 	}
 	s = &Step{process: p, symbols: symbols, link: link}
-	s.advance = s.surface
 	err = retry(func() error {
 		chain, err := records.Resolve(link)
 		if err != nil {
@@ -68,7 +67,7 @@ func (p *Process) StepToCaller(link token.Link) (s *Step, above token.Link, err 
 		for _, g := range chain.Goroutines {
 			st, err := p.stillOf(symbols, g.Addr, int64(g.ID))
 			if err == nil {
-				err = st.read(MaxFrames, func() error { return s.awaitReturn(st) })
+				err = st.read(MaxFrames, func() error { return s.awaitReply(st) })
 			}
 			if !errors.Is(err, ErrNoOwnCaller) {
 				return err
@@ -79,20 +78,27 @@ func (p *Process) StepToCaller(link token.Link) (s *Step, above token.Link, err 
 	return s, above, err
 }
 
-// awaitReturn plans a trap for the moment when a waiting goroutine's library
-// frames have returned.
-func (s *Step) awaitReturn(st *still) error {
-	depth := st.firstOwnFrame()
-	if depth < 0 {
+func (s *Step) awaitReply(st *still) error {
+	switch depth := st.firstOwnFrame(); {
+	case depth < 0:
 		return ErrNoOwnCaller
-	}
-	f := st.frames[depth]
-	if depth == 0 || st.g == nil {
+	case depth == 0 || st.g == nil:
 		return errMovedOn
+	default:
+		s.awaitReturn(st, depth)
+		return nil
 	}
-	sameFrame := cond.Equal(st.layout.stackDepth(), cond.Const(depthOf(f)))
-	s.places = []trap.Place{{PC: s.process.toProcess(f.Current.PC), Condition: cond.And(st.layout.isGoroutine(st.g.ID), sameFrame)}}
-	return nil
+}
+
+// awaitReturn plans a trap for the moment when the frames below one have returned.
+func (s *Step) awaitReturn(st *still, depth int) {
+	s.places, s.advance = st.returnTo(depth), s.surface
+}
+
+func (st *still) returnTo(depth int) []trap.Place {
+	f := st.frames[depth]
+	sameFrame := cond.And(st.layout.isGoroutine(st.g.ID), cond.Equal(st.layout.stackDepth(), cond.Const(depthOf(f))))
+	return []trap.Place{{PC: st.process.toProcess(f.Current.PC), Condition: sameFrame, Optional: true}}
 }
 
 // depthOf returns how far a frame's stack pointer is from the top of its stack.

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
@@ -41,7 +42,7 @@ func idOf(r *http.Request) int {
 
 func front(w http.ResponseWriter, r *http.Request) {
 	id := idOf(r)
-	target := fmt.Sprint(address(r.FormValue("via"), id), "/back?id=", id)
+	target := fmt.Sprint(address(r.FormValue("via"), id), cmp.Or(r.FormValue("to"), "/back"), "?id=", id)
 	resp, err := http.Get(target) // at call
 	if err != nil {               // at called
 		return
@@ -56,6 +57,17 @@ func (b *backend) serve(w http.ResponseWriter, r *http.Request) { // at handler
 	id := idOf(r)             // at handler-1
 	fmt.Fprint(w, b.name, id) // at handler-2
 } // at handler-end
+
+// tiny is small enough to be inlined into the wrapper of its method value.
+func (b *backend) tiny(w http.ResponseWriter, _ *http.Request) {
+	w.WriteHeader(http.StatusNoContent) // at tiny
+}
+
+func wrap(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r) // at middleware
+	} // at middleware-end
+}
 
 type doubler interface{ double(int) int }
 
@@ -123,6 +135,8 @@ func main() {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/front", front)
 	mux.HandleFunc("/back", (&backend{role}).serve)
+	mux.HandleFunc("/wrapped", wrap(http.HandlerFunc((&backend{role}).serve)))
+	mux.HandleFunc("/tiny", (&backend{role}).tiny)
 	mux.HandleFunc("/shapes", shapes)
 	mux.HandleFunc("/loop", loop)
 	mux.HandleFunc("/stuck", stuck)

@@ -1,0 +1,60 @@
+//go:build linux
+
+package stepping
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+// thinkingTime is short for a person, but two such pauses outlast the store's lock.
+const thinkingTime = 110 * time.Millisecond
+
+// TestHundredStepsInsideALock steps down through gRPC and HTTP calls while the
+// request holds one of the store's 200 ms locks, in a fleet under load.
+func TestHundredStepsInsideALock(t *testing.T) {
+	fernhill := fleettest.Fernhill{Bin: t.TempDir(), Dir: tempDir(t)}
+	check(t, fleettest.BuildFernhill(t.Context(), lull(), fernhill.Bin, "--debug-main"))
+	check(t, fernhill.Plan(t.Context(), "--hosts", "3", "--launcher", fleettest.Launcher(lull())))
+	fleet, err := fernhill.RunUnder(t.Context(), fleettest.Config{Lull: lull(), Hosts: 3})
+	d := debug(t, fleet, err)
+
+	source := must(os.ReadFile("../../examples/fernhill/internal/shipping/writes.go"))
+	before, _, _ := strings.Cut(string(source), `s.ask(ctx, "quotes"`)
+	cli[api.Breakpoint](d, "break", "booking", fmt.Sprint("writes.go:", strings.Count(before, "\n")+1))
+	first := d.wait()
+
+	hit, crossings := first, 0
+	for range 100 {
+		time.Sleep(thinkingTime)
+		kind := api.StepInto
+		if !strings.Contains(hit.File, "/fernhill/") {
+			kind = api.StepOut
+		}
+		last := hit
+		if hit = d.step(kind); hit.Process != last.Process {
+			crossings++
+		}
+	}
+	stack := cli[api.Stack](d, "stack").Frames
+	if !slices.ContainsFunc(stack, func(f api.Frame) bool {
+		return strings.HasSuffix(f.Function, ".withSlot") && f.Process == first.Process && f.Place.Goroutine == first.Goroutine
+	}) || crossings == 0 {
+		t.Errorf("the steps left the lock, or stayed in one process (%d crossings)", crossings)
+	}
+	t.Logf("100 steps, %d of them across services, took %v of fleet time", crossings, hit.Time.Sub(first.Time))
+
+	d.resume()
+	time.Sleep(3 * time.Second) // long enough for a lease to expire
+	fleet.Close()
+	if verdict := must(fernhill.Check(t.Context())); !verdict.Clean {
+		t.Errorf("the services noticed:\n%s", strings.Join(verdict.Problems, "\n"))
+	}
+}
