@@ -31,25 +31,30 @@ func TestHundredStepsInsideALock(t *testing.T) {
 	cli[api.Breakpoint](d, "break", "booking", fmt.Sprint("writes.go:", strings.Count(before, "\n")+1))
 	first := d.wait()
 
-	hit, crossings := first, 0
+	hit := first
+	var local, across []time.Duration
 	for range 100 {
 		time.Sleep(thinkingTime)
 		kind := api.StepInto
 		if !strings.Contains(hit.File, "/fernhill/") {
 			kind = api.StepOut
 		}
-		last := hit
-		if hit = d.step(kind); hit.Process != last.Process {
-			crossings++
+		last, began := hit, time.Now()
+		if hit = d.step(kind); hit.Process == last.Process {
+			local = append(local, time.Since(began))
+		} else {
+			across = append(across, time.Since(began))
 		}
 	}
 	stack := cli[api.Stack](d, "stack").Frames
 	if !slices.ContainsFunc(stack, func(f api.Frame) bool {
 		return strings.HasSuffix(f.Function, ".withSlot") && f.Process == first.Process && f.Place.Goroutine == first.Goroutine
-	}) || crossings == 0 {
-		t.Errorf("the steps left the lock, or stayed in one process (%d crossings)", crossings)
+	}) || len(across) == 0 {
+		t.Errorf("the steps left the lock, or stayed in one process (%d crossings)", len(across))
 	}
-	t.Logf("100 steps, %d of them across services, took %v of fleet time", crossings, hit.Time.Sub(first.Time))
+	slices.Sort(local)
+	t.Logf("100 steps took %v of fleet time; local ones %v at the median and %v at most; those across services %v",
+		hit.Time.Sub(first.Time), local[len(local)/2], local[len(local)-1], across)
 
 	d.resume()
 	time.Sleep(3 * time.Second) // long enough for a lease to expire

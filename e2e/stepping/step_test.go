@@ -244,7 +244,9 @@ func neverArrives(w walk) {
 	ctx, interrupt := context.WithCancel(w.t.Context())
 	ended = w.stepForEver(ctx)
 	interrupt()
-	<-ended
+	if err := <-ended; err == nil {
+		w.t.Error("an interrupted step arrived")
+	}
 	must(w.fleet.Until(w.t.Context(), func(s api.Status) bool { return strings.Contains(s.Notice, "interrupted") }))
 	for w.get("/stuck?", 2); must(w.fleet.Status(w.t.Context())).State != api.Paused; w.get("/stuck?", 2) {
 		time.Sleep(100 * time.Millisecond) // until the host has heard that the step is over

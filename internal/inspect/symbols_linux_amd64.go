@@ -53,6 +53,7 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	}
 	runtimeFile, _ := info.EntryLineForFunc(s.function("runtime.main"))
 	s.libraries = newLibraries(exe.info, runtimeFile)
+	s.mendWrappers()
 	s.root, s.closures = s.moduleRoot(), rangeBodiesAsClosures(info)
 	return s, nil
 }
