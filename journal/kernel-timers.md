@@ -64,3 +64,17 @@ More SYN retries keep a connect alive, but they grow to two minutes apart, and t
 deadline would pass after the pause. Raising the listener's backlog lets the connect finish during it.
 
 Not solved: a socket closed with data unsent has no descriptor to borrow.
+
+## Whole-system check
+
+`go test ./e2e/stock -timeout 20m -pause 10m -database-timeout 200ms`, two agents on one machine,
+one run, before the stream test also killed an agent:
+
+| Program | After a 10-minute pause |
+|---|---|
+| PostgreSQL 15, a row lock held and awaited, three timeouts of 200 ms | Both transactions commit; a real overrun then aborts |
+| Redis, `PX 200` | The key is there, and then expires |
+| 1 s waits: Python (30 kinds), Java 17 (5), Node 20 (2), static Go (4) | None early; the longest took 1.005, 1.006, 1.004 and 1.001 s |
+| A gRPC stream with full buffers and a user timeout of 3 s | Every message arrives in order; under SIGSTOP alone, it breaks |
+
+Connects in flight are tested only on a stopped clock page, for a few seconds, in `internal/tcptimer`.
