@@ -99,6 +99,9 @@ func (p *Process) prepare(b Breakpoint, triggers map[uint32]uint32) error {
 	}
 	program := &codeReader{image: img, exe: exe, bias: p.header.text - img.text.Addr, last: p.lastFunction}
 	defer func() { p.lastFunction = program.last }()
+	if b.HoldsReply {
+		b.HoldsReply = p.locateHolds(exe)
+	}
 	filter, err := b.filter(exe)
 	if err != nil {
 		return err
@@ -132,7 +135,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[uint32]uint32) error {
 }
 
 func (b Breakpoint) describe(t *trigger) {
-	t.id, t.mode, t.tests = b.ID, uint8(b.Mode), b.AgentTests
+	t.id, t.mode, t.tests, t.holdsReply = b.ID, uint8(b.Mode), b.AgentTests, b.HoldsReply
 	if b.ParksPerSecond > 0 {
 		const longest = float64(24 * time.Hour)
 		t.interval = int64(min(longest, float64(time.Second)/b.ParksPerSecond))

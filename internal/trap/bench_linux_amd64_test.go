@@ -114,3 +114,16 @@ func BenchmarkHead(b *testing.B) {
 		x.Head()
 	}
 }
+
+// BenchmarkCopy is a hit whose thread copies itself and goes on.
+func BenchmarkCopy(b *testing.B) {
+	x := start(b)
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+	x.SetParkLimit(0)
+	var spent float64
+	for b.Loop() {
+		spent += must(strconv.ParseFloat(x.ask("time", 1), 64))
+		x.fresh()
+	}
+	b.ReportMetric(spent/float64(b.N), "ns/op")
+}

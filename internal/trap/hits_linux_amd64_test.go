@@ -137,7 +137,7 @@ func TestParksWithNoAgentDoNotAddUp(t *testing.T) {
 		count := outcomes(hits)
 		elapsed := time.Duration(hits[len(hits)-1].Real - hits[0].Real)
 		parked := time.Duration(count[Parked]) * DefaultParkLimit
-		if count[Parked] == 0 || count[Parked]+count[Overloaded] != 100_000 || parked > elapsed/expiredCost+2*DefaultParkLimit {
+		if count[Parked] == 0 || count[Parked]+count[Copied]+count[Overloaded] != 100_000 || parked > elapsed/expiredCost+2*DefaultParkLimit {
 			t.Errorf("mode %d: outcomes %v in %v", mode, count, elapsed)
 		}
 		if x.page.Mark() != 0 {
@@ -244,5 +244,39 @@ func TestAdoptedHitCanBeReleased(t *testing.T) {
 	x.allowHolds(time.Hour)
 	if x.answer(); x.Head() != 1 {
 		t.Errorf("%d hits", x.Head())
+	}
+}
+
+func TestLateAgentFindsACopy(t *testing.T) {
+	x := start(t)
+	x.arm(Breakpoint{Places: x.entry("main.consume"), Mode: Capture, HoldsReply: true})
+	const calls = copySlots + 4
+	for i := range calls {
+		x.ask("consume", 100+i)
+	}
+	hits := x.fresh()
+	if count := outcomes(hits); count[Parked]+count[Copied] != calls {
+		t.Fatalf("outcomes: %v", count)
+	}
+	for i, hit := range hits {
+		thread, err := x.Thread(hit)
+		if i < calls-copySlots {
+			if !errors.Is(err, ErrNotParked) {
+				t.Errorf("hit %d, whose copy was replaced, gave %v", i, err)
+			}
+			continue
+		}
+		check(t, err)
+		word := func(addr uint64) uint64 {
+			var page [pageBytes]byte
+			if !x.ReadCopy(hit, &page, addr&^(pageBytes-1)) {
+				t.Fatalf("the copy of hit %d lacks %#x", i, addr)
+			}
+			return binary.LittleEndian.Uint64(page[addr%pageBytes:])
+		}
+		caller, value := x.symbol("main.run"), word(word(word(thread.General[0]+8)+8))
+		if thread.PC != hit.PC || word(thread.SP())-caller.Value >= caller.Size || value != uint64(100+i) || x.IsParked(hit) {
+			t.Errorf("hit %d has value %d and thread %+v", i, value, thread)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/token/abi"
 	"lull.example/lull/internal/trap/cond"
 	"lull.example/lull/internal/trap/reloc"
 )
@@ -17,11 +18,13 @@ import (
 // types and constants through go_asm.h.
 
 const (
-	fileMagic = 0x3170_6172_746c_6c6c // changes with the layout
+	fileMagic = 0x3270_6172_746c_6c6c // changes with the layout
 
 	parkBits    = 9
 	parkSlots   = 1 << parkBits
 	ringEntries = 1 << 17
+	copySlots   = 16
+	copyPages   = 96
 	heapBytes   = 64 << 20
 	// codeBytes fits between the pages that launch keeps at 1 MiB and a program
 	// that is linked at the usual 4 MiB.
@@ -40,6 +43,7 @@ type sharedFile struct {
 	ring   [ringEntries]entry
 	sites  [maxSites]site
 	heap   [heapBytes]byte // triggers
+	copies [copySlots]threadCopy
 }
 
 const indexAt = unsafe.Sizeof(sharedFile{})
@@ -58,6 +62,9 @@ type header struct {
 
 	clockNow, clockHoldUntil, clockHold, clockRing uint64
 
+	// Offsets in a g, of the request that it serves and of the hold on its reply.
+	gServing, gHold uint64
+
 	parkLimit atomic.Int64
 	siteCount atomic.Uint32
 	heapUsed  uint32
@@ -68,6 +75,7 @@ type header struct {
 	lost  atomic.Uint64
 	// Parks without a hold run up a debt of real time, which is paid at debtEnd.
 	debtEnd, lastParkEnd int64
+	copiesMade           atomic.Uint32
 }
 
 // A site is an address that has ever had a trap. It stays for good, since a
@@ -81,15 +89,16 @@ type site struct {
 
 // A trigger is one breakpoint at one site. Its condition's bytecode follows it.
 type trigger struct {
-	next     atomic.Uint32
-	id       uint32
-	size     uint32 // of its block of the heap
-	mode     uint8
-	tests    bool
-	interval int64 // between parks; 0 for no limit
-	burst    int64 // how far due may be ahead of real time
-	due      int64
-	faults   atomic.Uint64
+	next       atomic.Uint32
+	id         uint32
+	size       uint32 // of its block of the heap
+	mode       uint8
+	tests      bool
+	holdsReply bool
+	interval   int64 // between parks; 0 for no limit
+	burst      int64 // how far due may be ahead of real time
+	due        int64
+	faults     atomic.Uint64
 }
 
 // An entry is a hit in the ring. The stub writes seq last.
@@ -114,22 +123,59 @@ type park struct {
 	context atomic.Uint64 // the address of the thread's ucontext
 }
 
+// A threadCopy keeps what a thread was at a hit, if the agent did not come in time:
+// its registers, and the pages that are fewest pointers away from them.
+type threadCopy struct {
+	park    atomic.Uint32 // the wait that it stands for; 0 while it is written
+	taken   uint32
+	count   uint64
+	tid     uint64
+	context [contextFloat + 8]byte
+	float   [512]byte
+	addrs   [copyPages]uint64
+	pages   [copyPages][pageBytes]byte
+}
+
+// Limits on what the stub copies.
+const (
+	copyStackBytes  = 32 << 10
+	copyObjectBytes = 768 // are copied at each pointer, which covers a g
+	scanObjectBytes = 128 // of those are searched for further pointers
+	copyObjects     = 512
+	arenaBits       = 40 // the Go heap lies within a terabyte of its stacks
+)
+
+// Offsets in the runtime's g, and in the record of an inbound call.
+const (
+	gStackEnd      = 8
+	inboundSeal    = unsafe.Offsetof(abi.LullInbound{}.Seal)
+	inboundID      = unsafe.Offsetof(abi.LullInbound{}.ID)
+	inboundHandler = unsafe.Offsetof(abi.LullInbound{}.Handler)
+	sealMask       = abi.LullSeal
+)
+
 // A frame is the stub's local variables, on the signal stack.
 //
 //nolint:unused // the stub uses it
 type frame struct {
-	saved     [6]uint64
-	now       int64 // when the first breakpoint matched
-	holdUntil int64
-	holdAt    int64 // when to hold the clock; 0 for never
-	deadline  int64 // when the wait without a hold ends
-	timeout   unix.Timespec
-	signals   uint64
-	site      uint32
-	parkers   uint32
-	parkName  uint32
-	values    [cond.MaxDepth + 1]uint64
-	matches   [MaxSharers]uint64 // an id, and an outcome above it
+	saved             [6]uint64
+	now               int64 // when the first breakpoint matched
+	holdUntil         int64
+	holdAt            int64 // when to hold the clock; 0 for never
+	deadline          int64 // when the wait without a hold ends
+	timeout           unix.Timespec
+	signals           uint64
+	site              uint32
+	parkers           uint32
+	parkName          uint32
+	waits             bool // some hit wants the thread to wait with no hold
+	holdsReply        bool
+	copying           bool
+	queued, scanned   uint64 // objects
+	stackAt, stackEnd uint64 // the part that is copied
+	values            [cond.MaxDepth + 1]uint64
+	matches           [MaxSharers]uint64 // an id, and an outcome above it
+	objects           [copyObjects]uint64
 }
 
 // Offsets in the kernel's ucontext, and the index there of each DWARF register,
@@ -143,12 +189,14 @@ const (
 )
 
 // A park without a hold adds a multiple of its length to the debt, and none
-// begins while the debt is over debtLimits park limits. So such parks take at
-// most a quarter of a process's time, or a tenth if the agent answers none.
+// waits while the debt is over debtLimits park limits. The thread is then only
+// copied, up to copyDebtLimits. So such hits take at most a quarter of a process's
+// time, or a tenth if the agent answers none.
 const (
-	releasedCost = 4
-	expiredCost  = 10
-	debtLimits   = 10
+	releasedCost   = 4
+	expiredCost    = 10
+	debtLimits     = 10
+	copyDebtLimits = 30
 )
 
 // The operations of conditions, under names that go_asm.h can show.

@@ -126,12 +126,31 @@ func registerOffset(dwarf int) int {
 	return contextRegisters + 8*int(uint64(registerIndexes)>>(4*dwarf)&15)
 }
 
-// Thread returns the thread that is parked at a hit, or ErrNotParked.
+func (c *context) decode(r *Registers) {
+	for i := range r.General {
+		r.General[i] = c.get(registerOffset(i))
+	}
+	r.PC, r.Flags = c.get(contextPC), c.get(contextFlags)
+}
+
+// Thread returns the thread of a hit as it was there, if it is still parked or
+// has been copied. Otherwise it fails with ErrNotParked.
 func (p *Process) Thread(hit Hit) (Thread, error) {
 	if !p.use() {
 		return Thread{}, ErrExited
 	}
 	defer p.done()
+	t, err := p.parkedThread(hit)
+	if errors.Is(err, ErrNotParked) {
+		t, err = p.copiedThread(hit)
+	}
+	if err == nil {
+		t.ID, err = p.hostThread(t.ID)
+	}
+	return t, err
+}
+
+func (p *Process) parkedThread(hit Hit) (Thread, error) {
 	slot := p.parkOf(hit)
 	if slot == nil {
 		return Thread{}, ErrNotParked
@@ -142,16 +161,10 @@ func (p *Process) Thread(hit Hit) (Thread, error) {
 	if err == nil {
 		err = p.read(t.Float[:], c.get(contextFloat))
 	}
-	if err == nil {
-		t.ID, err = p.hostThread(t.ID)
-	}
 	if p.parkOf(hit) == nil {
 		return Thread{}, ErrNotParked
 	}
-	for i := range t.General {
-		t.General[i] = c.get(registerOffset(i))
-	}
-	t.PC, t.Flags = c.get(contextPC), c.get(contextFlags)
+	c.decode(&t.Registers)
 	return t, err
 }
 

@@ -25,6 +25,16 @@
 #define CLOCK(entry) MOVQ entry(R12), AX; CALL AX
 #define ON(op, label) CMPQ DX, $op; JEQ label
 
+#define COPY(from, to, bytes) MOVQ from, SI; LEAQ to, DI; MOVL $(bytes), CX; REP; MOVSB
+#define CONTEXT_G  (const_contextRegisters+6*8)
+#define CONTEXT_SP (const_contextRegisters+15*8)
+
+// The parts of copying a thread.
+#define TAKING    0
+#define REGISTERS 1
+#define HOLDING   2
+#define COPYING   3
+
 // RING_ENTRY turns a sequence number into the address of its entry.
 #define RING_ENTRY(r) \
 	ANDQ  $(const_ringEntries-1), r \
@@ -142,6 +152,9 @@ sigtrap:
 	MOVQ R15, frame_holdAt(BP)
 	MOVL R15, frame_parkers(BP)
 	MOVL R15, frame_parkName(BP)
+	MOVB R15, frame_waits(BP)
+	MOVB R15, frame_holdsReply(BP)
+	MOVB R15, frame_copying(BP)
 
 	// Let the stub catch its own faults. Returning from the signal undoes this.
 	MOVQ $(1<<(SIGBUS-1)|1<<(SIGSEGV-1)), frame_signals(BP)
@@ -317,6 +330,8 @@ remSigned:
 	JMP   fetch
 
 faulted:
+	CMPB  frame_copying(BP), $0
+	JNE   copyFaulted
 	TESTQ R14, R14
 	JZ    overflow // the file system has no room for more of the ring
 
@@ -357,7 +372,7 @@ setHoldAt:
 
 noHold:
 	MOVL  $const_Overloaded, DI
-	IMUL3Q $const_debtLimits, header_parkLimit(R12), AX
+	IMUL3Q $const_copyDebtLimits, header_parkLimit(R12), AX
 	ADDQ  SI, AX
 	CMPQ  AX, header_debtEnd(R12)
 	JLT   matched
@@ -379,7 +394,15 @@ admit:
 	JNE     admit
 
 admitted:
-	MOVL $const_Parked, DI
+	MOVB   trigger_holdsReply(R14), AX
+	ORB    AX, frame_holdsReply(BP)
+	MOVL   $const_Copied, DI
+	IMUL3Q $const_debtLimits, header_parkLimit(R12), AX
+	ADDQ   SI, AX
+	CMPQ   AX, header_debtEnd(R12)
+	JLT    parks
+	MOVL   $const_Parked, DI
+	MOVB   $1, frame_waits(BP)
 
 parks:
 	INCL frame_parkers(BP)
@@ -467,10 +490,9 @@ record:
 	MOVL AX, entry_id(DX)
 	MOVL (frame_matches-4)(BP)(R15*8), DI
 	XORL AX, AX
-	CMPL DI, $const_Held
-	JEQ  3(PC)
-	CMPL DI, $const_Parked
-	JNE  commit
+	MOVL $(1<<const_Held|1<<const_Parked|1<<const_Copied), CX
+	BTL  DI, CX
+	JCC  commit
 	ORL  frame_parkName(BP), AX
 	JNZ  commit
 	MOVL $const_Overloaded, DI // every park slot is taken
@@ -493,8 +515,10 @@ commit:
 	// Wait with no hold: until it is time to hold, or else for the park limit.
 	MOVQ  frame_holdAt(BP), AX
 	TESTQ AX, AX
-	JNZ   3(PC)
+	JNZ   5(PC)
 	MOVQ  frame_now(BP), AX
+	CMPB  frame_waits(BP), $0
+	JEQ   2(PC)
 	ADDQ  header_parkLimit(R12), AX
 	MOVQ  AX, frame_deadline(BP)
 
@@ -534,12 +558,172 @@ hold:
 	JMP  wait
 
 expired:
-	MOVL  $const_expiredCost, R14
 	TESTL R15, R15
 	JNZ   unpark
 	CMPQ  frame_holdAt(BP), $0
 	JNE   hold
-	JMP   charge
+
+	// The agent has not come, so leave it a copy of the thread, at R15. The oldest
+	// copy gives way. R14 is the part of the work that a fault skips.
+	MOVL  $1, AX
+	LOCK; XADDL AX, header_copiesMade(R12)
+	ANDL  $(const_copySlots-1), AX
+	IMULQ $threadCopy__size, AX
+	LEAQ  sharedFile_copies(R12)(AX*1), R15
+	MOVB  $1, frame_copying(BP)
+	MOVL  $TAKING, R14
+	MOVL  $1, AX
+	XCHGL AX, threadCopy_taken(R15)
+	TESTL AX, AX
+	JNZ   copied
+	MOVL  $0, threadCopy_park(R15)
+	MOVL  $REGISTERS, R14
+	MOVQ  $0, threadCopy_count(R15)
+	MOVQ  park_tid(R13), AX
+	MOVQ  AX, threadCopy_tid(R15)
+	COPY(BX, threadCopy_context(R15), const_contextFloat+8)
+	COPY(const_contextFloat(BX), threadCopy_float(R15), 512)
+	ORQ   $0, (threadCopy_pages-8)(R15) // all but the pages now has memory
+
+	MOVQ CONTEXT_G(BX), R8
+	MOVQ R8, frame_objects(BP)
+	MOVQ $1, frame_queued(BP)
+	MOVQ $0, frame_scanned(BP)
+	MOVL $HOLDING, R14
+
+	CMPB frame_holdsReply(BP), $0
+	JEQ  copyStack
+	MOVQ header_gServing(R12), CX
+	MOVQ (R8)(CX*1), SI
+	TESTQ SI, SI
+	JZ   copyStack
+	MOVQ const_inboundSeal(SI), AX
+	XORQ $const_sealMask, AX
+	CMPQ AX, SI
+	JNE  copyStack
+	MOVQ const_inboundHandler(SI), DI
+	CMPQ SI, (DI)(CX*1)
+	JNE  copyStack
+	MOVQ const_inboundID(SI), AX
+	MOVQ header_gHold(R12), CX
+	MOVQ AX, (DI)(CX*1)
+
+copyStack:
+	// The ranges are the g, the registers, the stack, and then the queued objects.
+	MOVL $COPYING, R14
+	MOVQ $0, frame_stackAt(BP)
+	MOVQ $0, frame_stackEnd(BP)
+
+nextRange:
+	// R8 to R9 is copied, and R8 to R10 is scanned.
+	MOVQ frame_scanned(BP), CX
+	INCQ frame_scanned(BP)
+	MOVQ CONTEXT_G(BX), R8
+	LEAQ const_copyObjectBytes(R8), R9
+	MOVQ R9, R10
+	CMPQ CX, $1
+	JCS  copyRange
+	LEAQ const_contextRegisters(BX), R8
+	LEAQ const_contextPC(BX), R10
+	JEQ  scan
+	SUBQ $2, CX
+	JNZ  nextObject
+	MOVQ CONTEXT_G(BX), AX
+	MOVQ CONTEXT_SP(BX), R8
+	LEAQ const_copyStackBytes(R8), R9
+	CMPQ R9, const_gStackEnd(AX)
+	CMOVQHI const_gStackEnd(AX), R9
+	MOVQ R9, R10
+	MOVQ R8, frame_stackAt(BP)
+	MOVQ R9, frame_stackEnd(BP)
+	JMP  copyRange
+
+nextObject:
+	CMPQ CX, frame_queued(BP)
+	JCC  publishCopy
+	MOVQ frame_objects(BP)(CX*8), R8
+	LEAQ const_copyObjectBytes(R8), R9
+	LEAQ const_scanObjectBytes(R8), R10
+
+copyRange:
+	MOVQ R8, R11
+	ANDQ $~(const_pageBytes-1), R11
+
+copyPage:
+	CMPQ R11, R9
+	JCC  scan
+	MOVQ threadCopy_count(R15), DX
+	XORL CX, CX
+
+findPage:
+	CMPQ CX, DX
+	JEQ  addPage
+	INCQ CX
+	CMPQ R11, (threadCopy_addrs-8)(R15)(CX*8)
+	JNE  findPage
+	JMP  nextPage
+
+addPage:
+	CMPQ  DX, $const_copyPages
+	JEQ   publishCopy
+	IMUL3Q $const_pageBytes, DX, AX
+	COPY(R11, threadCopy_pages(R15)(AX*1), const_pageBytes)
+	MOVQ  R11, threadCopy_addrs(R15)(DX*8)
+	INCQ  threadCopy_count(R15)
+
+nextPage:
+	ADDQ $const_pageBytes, R11
+	JMP  copyPage
+
+scan:
+	// Queue each word that could point into the heap, unless it is queued already.
+	CMPQ R8, R10
+	JCC  nextRange
+	MOVQ (R8), AX
+	ADDQ $8, R8
+	ANDQ $~7, AX
+	MOVQ AX, CX
+	XORQ CONTEXT_SP(BX), CX
+	SHRQ $const_arenaBits, CX
+	JNZ  scan
+	CMPQ AX, frame_stackAt(BP)
+	JCS  3(PC)
+	CMPQ AX, frame_stackEnd(BP)
+	JCS  scan
+	MOVQ frame_queued(BP), DX
+	CMPQ DX, $const_copyObjects
+	JEQ  nextRange
+	MOVQ DX, CX
+
+findObject:
+	CMPQ AX, (frame_objects-8)(BP)(CX*8)
+	JEQ  scan
+	DECQ CX
+	JNZ  findObject
+	MOVQ AX, frame_objects(BP)(DX*8)
+	INCQ frame_queued(BP)
+	JMP  scan
+
+copyFaulted:
+	CMPL R14, $COPYING
+	JEQ  nextRange
+	CMPL R14, $HOLDING
+	JEQ  copyStack
+	CMPL R14, $TAKING
+	JEQ  copied
+	JMP  leaveCopy
+
+publishCopy:
+	MOVL frame_parkName(BP), AX
+	MOVL AX, threadCopy_park(R15)
+
+leaveCopy:
+	MOVL $0, threadCopy_taken(R15)
+
+copied:
+	MOVB $0, frame_copying(BP)
+	MOVL $const_expiredCost, R14
+	JMP  charge
 
 released:
 	MOVL $const_releasedCost, R14

@@ -69,6 +69,9 @@ type Breakpoint struct {
 	// hit then parks for TestGrace before it holds the clock, so that a prompt
 	// Release stops nobody.
 	AgentTests bool
+	// HoldsReply makes a thread that is copied also delay the reply to its request,
+	// as token.Process.HoldReply does, so that a late agent still finds the callers.
+	HoldsReply bool
 	// ParksPerSecond, if not zero, limits how often a Capture parks at each place,
 	// in bursts of up to a second's worth. Hits past the limit are still recorded.
 	ParksPerSecond float64
@@ -101,16 +104,19 @@ const (
 	// Held hits parked and hold the host's clock (after TestGrace, for AgentTests).
 	Held
 	// Parked hits parked with no hold, for at most the park limit.
+	// If that runs out, the thread is copied: see ReadCopy.
 	Parked
+	// Copied hits are Parked ones that did not wait, because the process has
+	// lately spent much of its time parked without a hold.
+	Copied
 	// RateLimited hits did not park, because of ParksPerSecond.
 	RateLimited
-	// Overloaded hits did not park, because the process has lately spent too much
-	// of its time parked without a hold.
+	// Overloaded hits were not even copied, because it has spent far too much.
 	Overloaded
 )
 
 // Parks reports whether the hit parked its thread, and so needs a Release.
-func (o Outcome) Parks() bool { return o == Held || o == Parked }
+func (o Outcome) Parks() bool { return o == Held || o == Parked || o == Copied }
 
 // A Hit is one pass of one thread through one breakpoint. It is plain data, and
 // stays good for a Process that a later agent adopts.

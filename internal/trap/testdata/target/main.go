@@ -44,6 +44,18 @@ func deep(n int) int {
 	return 0
 }
 
+type node struct {
+	value uint64
+	next  *node
+}
+
+// consume changes what it is given, at the end of a list on the heap.
+//
+//go:noinline
+func consume(n *node) { n.next.next.value = 0 }
+
+var list *node
+
 type shape interface{ area() int }
 
 //go:noinline
@@ -134,6 +146,9 @@ func run(name string, arg []uint64) any {
 		return probe(arg[0], arg[1], arg[2], arg[3], arg[4], arg[5], arg[6], arg[7], arg[8])
 	case "memory":
 		return uintptr(unsafe.Pointer(&memory[0]))
+	case "consume":
+		list = &node{next: &node{next: &node{value: arg[0]}}}
+		consume(list)
 	case "deep":
 		each(1, func(int) { deep(n) }).Wait()
 	case "panics":
