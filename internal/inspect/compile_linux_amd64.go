@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
-	"github.com/go-delve/delve/pkg/dwarf/op"
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/suggest"
@@ -57,6 +56,7 @@ type compiler struct {
 	*expression
 	scope *scope
 	to    relocation
+	at    site
 }
 
 func (c *compiler) compile(node ast.Expr) (value, error) {
@@ -114,11 +114,11 @@ func (c *compiler) both(left, right ast.Expr, f func(x, y value) (value, error))
 func (c *compiler) name(name string) (value, error) {
 	// In a range-over-func body, the function around the loop may still have a
 	// variable that the body has lost.
-	if v, captured := c.scope.lookUp(name); v != nil && (!captured || v.Unreadable == nil) {
-		return c.local(v)
+	if v := c.scope.local(name); v != nil && (!v.captured || v.found() || !c.at.inLoopBody()) {
+		return inFrame(v.binding)
 	}
 	switch {
-	case isRangeBody(c.scope.Fn) && name != "nil" && name != "true" && name != "false":
+	case c.at.inLoopBody() && name != "nil" && name != "true" && name != "false":
 		return value{}, errNotInStub // it may be in the frame of the function around the loop
 	case name == "nil":
 		return value{isNil: true}, nil
@@ -129,7 +129,7 @@ func (c *compiler) name(name string) (value, error) {
 }
 
 func (c *compiler) global(name string) (value, error) {
-	v, err := c.scope.EvalExpression(name, shallowLoad)
+	v, err := c.scope.globals.EvalExpression(name, shallowLoad)
 	switch {
 	case err != nil:
 		return value{}, errNotInStub
@@ -141,34 +141,17 @@ func (c *compiler) global(name string) (value, error) {
 	return value{}, errNotInStub
 }
 
-func (c *compiler) local(v *proc.Variable) (value, error) {
-	if v.LocationExpr == nil && v.Unreadable == nil {
-		return value{}, errNotInStub // Delve finds it through the closure
+func inFrame(b *binding) (value, error) {
+	switch {
+	case b.addr != 0:
+		return value{}, errNotInStub
+	case !b.found():
+		return value{}, missingValue(b.name, errOptimised)
+	case b.escaped:
+		addr, err := b.code(0, wordSize)
+		return inMemory(b.typ, addr), err
 	}
-	pieces := piecesOf(c.scope.EvalScope, v)
-	read := func(offset, size int64) (*cond.Expr, error) {
-		for _, p := range pieces {
-			switch inside := uint64(offset) - p.start; {
-			case !p.contains(uint64(offset)) || !p.contains(uint64(offset+size-1)):
-			case p.inMemory():
-				return cond.Load(cond.Frame(int64(p.Val+inside-imaginedSP)), int(size)), nil
-			case p.Kind == op.RegPiece && p.Val < cond.Registers && inside == 0:
-				return cond.Reg(cond.Register(p.Val)), nil
-			default:
-				return nil, errNotInStub
-			}
-		}
-		return nil, fmt.Errorf("%s is %w on this line: choose another line, or %s", v.Name, errOptimised, unoptimiseHint)
-	}
-	if len(pieces) == 0 {
-		_, err := read(0, 1)
-		return value{}, err
-	}
-	if v.Flags&proc.VariableEscaped == 0 {
-		return value{typ: v.DwarfType, read: read}, nil
-	}
-	addr, err := read(0, wordSize)
-	return inMemory(v.DwarfType, addr), err
+	return value{typ: b.typ, read: b.code}, nil
 }
 
 // isShape reports whether a type only stands for those that generic code is used with.

@@ -27,8 +27,8 @@ type test struct {
 
 // compileCondition splits a condition at its outer && into the terms that the stub
 // can test and the rest. Either may be nil.
-func (s *symbols) compileCondition(e *expression, at site, to relocation) (inStub *cond.Expr, rest *test, err error) {
-	c := &compiler{e, s.frameScope(at.frame, nil), to}
+func (p *Process) compileCondition(s *symbols, e *expression, at site) (inStub *cond.Expr, rest *test, err error) {
+	c := &compiler{e, p.scopeAt(s, at), p.relocation, at}
 	for _, term := range terms(e.root) {
 		code, err := c.term(term, inStub)
 		if err == nil {
@@ -48,6 +48,11 @@ func (s *symbols) compileCondition(e *expression, at site, to relocation) (inStu
 		rest.operands = append(rest.operands, t)
 	}
 	return inStub, rest, nil
+}
+
+// scopeAt returns the scope that a goroutine would have at a site.
+func (p *Process) scopeAt(s *symbols, at site) *scope {
+	return p.newScope(s, nil, at.frame.Regs.CFA, at.frame)
 }
 
 func terms(node ast.Expr) []ast.Expr {
@@ -146,7 +151,7 @@ func (c *compiler) replacement(part ast.Expr) (string, error) {
 	var name *ast.Ident
 	switch part := part.(type) {
 	case *ast.CallExpr:
-		if _, err := c.scope.EvalExpression("(*"+c.text(part.Fun)+")(0)", shallowLoad); err != nil && !slices.Contains(builtins, c.text(part.Fun)) {
+		if _, err := c.scope.globals.EvalExpression("(*"+c.text(part.Fun)+")(0)", shallowLoad); err != nil && !slices.Contains(builtins, c.text(part.Fun)) {
 			return "", fmt.Errorf("%s: %w", c.text(part), errCall)
 		}
 	case *ast.Ident:
@@ -157,13 +162,13 @@ func (c *compiler) replacement(part ast.Expr) (string, error) {
 	if name == nil || c.scope.local(name.Name) != nil || c.aroundLoop(name.Name) {
 		return "", nil
 	}
-	if _, err := c.scope.EvalExpression(name.Name, shallowLoad); err == nil && part != ast.Expr(name) {
+	if _, err := c.scope.globals.EvalExpression(name.Name, shallowLoad); err == nil && part != ast.Expr(name) {
 		return "", nil // a field of a global, which is replaced by itself
 	}
-	v, err := c.scope.EvalExpression(c.text(part), shallowLoad)
+	v, err := c.scope.globals.EvalExpression(c.text(part), shallowLoad)
 	switch {
 	case err != nil && c.text(part) != "runtime.curg":
-		return "", unknownName(c.scope.EvalScope, c.text(part))
+		return "", c.scope.unknownName(c.text(part))
 	case err != nil:
 	case v.Flags&proc.VariableConstant != 0 && v.Kind == reflect.Bool:
 		return map[bool]string{true: "(0 == 0)", false: "(0 != 0)"}[constant.BoolVal(v.Value)], nil
@@ -178,13 +183,13 @@ func (c *compiler) replacement(part ast.Expr) (string, error) {
 // aroundLoop reports whether the site is in a range-over-func body, and a function
 // around it has a variable of the name.
 func (c *compiler) aroundLoop(name string) bool {
-	if !isRangeBody(c.scope.Fn) {
+	if !c.at.inLoopBody() {
 		return false
 	}
-	parent := rangeParent(c.scope.Fn.Name)
-	for i := range c.scope.BinInfo.Functions {
-		if fn := &c.scope.BinInfo.Functions[i]; strings.HasPrefix(fn.Name, parent) && rangeParent(fn.Name) == parent {
-			around := *c.scope.EvalScope
+	parent := rangeParent(c.at.frame.Call.Fn.Name)
+	for i := range c.scope.globals.BinInfo.Functions {
+		if fn := &c.scope.globals.BinInfo.Functions[i]; strings.HasPrefix(fn.Name, parent) && rangeParent(fn.Name) == parent {
+			around := *c.scope.globals
 			around.Fn = fn
 			if vars, _ := around.Locals(allLocals, name); len(vars) > 0 {
 				return true
@@ -250,4 +255,16 @@ func (t *test) run(s *scope) (bool, error) {
 		return false, errNotBool
 	}
 	return constant.BoolVal(v.Value), nil
+}
+
+func isNil(v *proc.Variable) (bool, error) {
+	switch v.Kind {
+	case reflect.Pointer, reflect.UnsafePointer:
+		return v.Children[0].Addr == 0, nil
+	case reflect.Interface:
+		return v.Children[0].Addr == 0 && v.Children[0].Kind == reflect.Invalid, nil
+	case reflect.Slice, reflect.Map, reflect.Func, reflect.Chan:
+		return v.Base == 0, nil
+	}
+	return false, fmt.Errorf("a value of type %s cannot be nil", v.TypeString())
 }

@@ -91,8 +91,8 @@ func TestBadConditionsAreRefusedWhenSet(t *testing.T) {
 		_, err := x.Resolve(mark("price"), condition)
 		wantError(t, err, want)
 	}
-	_, err := x.Resolve(fmt.Sprint("values.go:", lineOf("splitEnd")), "text == `x`")
-	wantError(t, err, "optimised away", "-N -l")
+	_, err := x.Resolve(fmt.Sprint("values.go:", lineOf("splitEnd")), "both.a == 1")
+	wantError(t, err, "optimised away", "--debug-main")
 }
 
 func TestConditionInARangeBody(t *testing.T) {

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"debug/dwarf"
 	"reflect"
 
 	"github.com/go-delve/delve/pkg/proc"
@@ -9,26 +10,45 @@ import (
 // This file reads the few unexported fields of Delve's types that lull needs.
 // Tests of real programs fail if a new release of Delve renames one.
 
-// locationOf returns the DWARF expression that placed a variable, if any did, and
-// whether it holds for only a part of the function.
-func locationOf(v *proc.Variable) (expression []byte, fromList bool) {
-	if v.LocationExpr == nil {
-		return nil, false
+func field(of any, path ...string) reflect.Value {
+	v := reflect.ValueOf(of)
+	for _, name := range path {
+		v = v.Elem().FieldByName(name)
 	}
-	location := reflect.ValueOf(v.LocationExpr).Elem()
-	return location.FieldByName("instr").Bytes(), !location.FieldByName("isBlock").Bool()
+	return v
 }
 
 // instanceOf tells apart the inlined copies of a function.
-func instanceOf(fn *proc.Function) uint64 {
-	return reflect.ValueOf(fn).Elem().FieldByName("offset").Uint()
-}
+func instanceOf(fn *proc.Function) dwarf.Offset { return dwarf.Offset(field(fn, "offset").Uint()) }
 
 // isOptimised reports whether a function was compiled without -N. Delve's own
 // method also counts inlining.
 func isOptimised(fn *proc.Function) bool {
 	const optimisedFlag = 2
-	return reflect.ValueOf(fn).Elem().FieldByName("cu").Elem().FieldByName("optimized").Uint()&optimisedFlag != 0
+	return field(fn, "cu", "optimized").Uint()&optimisedFlag != 0
+}
+
+func dwarfOf(info *proc.BinaryInfo) *dwarf.Data {
+	return (*dwarf.Data)(field(info.Images[0], "dwarf").UnsafePointer())
+}
+
+// locationListsOf returns nil unless the DWARF is version 5.
+func locationListsOf(info *proc.BinaryInfo) []byte {
+	if field(info.Images[0], "loclist5").IsNil() {
+		return nil
+	}
+	return field(info.Images[0], "loclist5", "data").Bytes()
+}
+
+// framesAroundLoop returns the frames of the functions and loop bodies around the
+// range-over-func body that a scope is in, innermost first.
+func framesAroundLoop(scope *proc.EvalScope) (frames []proc.Stackframe) {
+	_, _ = scope.Locals(visibleLocals, "") // which finds them, if they can be found
+	all := *(*[]proc.Stackframe)(field(scope, "rangeFrames").Addr().UnsafePointer())
+	for i := 0; i < len(all); i += 2 { // each is followed by its caller
+		frames = append(frames, all[i])
+	}
+	return frames
 }
 
 // Flags of EvalScope.Locals, whose type is not exported.

@@ -25,7 +25,7 @@ const (
 // Locals returns the arguments and variables of a frame.
 func (p *Process) Locals(place api.Place) (list []api.Variable, err error) {
 	err = p.inScope(place, func(s *scope) error {
-		list = s.locals(liveChildren)
+		list = s.locals(localsChildren)
 		return nil
 	})
 	return list, err
@@ -55,7 +55,7 @@ func (s *scope) show(e *expression, page api.Page) (api.Variable, error) {
 	if err != nil {
 		return api.Variable{}, err
 	}
-	r := renderer{mem: s.mem}
+	r := renderer{mem: s.mem, width: maxLine}
 	if v.Unreadable == nil && v.Kind == reflect.String && v.Base != 0 {
 		text := make([]byte, min(v.Len, MaxString))
 		v.Unreadable = s.mem.readExact(text, v.Base)
@@ -90,7 +90,7 @@ func (p *Process) Set(place api.Place, target, value string) (api.Variable, erro
 	if err := cmp.Or(errTarget, errValue); err != nil {
 		return api.Variable{}, err
 	}
-	if _, err := p.frozenThreads(); err != nil {
+	if !p.isFrozen() {
 		return api.Variable{}, errors.New("a variable can be set only while the fleet is paused")
 	}
 	if err := p.inScope(place, func(s *scope) error { return s.assign(to, from) }); err != nil {
@@ -116,17 +116,43 @@ func (s *scope) assign(to, from *expression) error {
 		return fmt.Errorf("%v does not fit in a value of type %s", value.Value, old.TypeString())
 	}
 	s.mem.writable = true
-	write := func() error { return s.SetVariable(s.source(to), s.source(from)) }
-	if s.still == nil {
-		err = write()
-	} else {
-		err = s.still.keepingCopies(write)
-	}
-	if err != nil {
+	if err := s.globals.SetVariable(s.source(to), s.source(from)); err != nil {
 		return s.reword(err)
 	}
-	return nil
+	if s.still == nil {
+		return nil
+	}
+	return s.still.updateCopies()
 }
+
+// updateCopies gives the registers that hold copies of stack slots the values that
+// have just been written to those slots.
+func (st *still) updateCopies() error {
+	if st.at.saved || st.frames[0].Current.Fn == nil {
+		return nil
+	}
+	fn, err := st.analyse(st.frames[0].Current.Fn)
+	if err != nil || fn.code == nil {
+		return err
+	}
+	top := st.scope(0).frames[0]
+	for _, written := range st.mem.written {
+		if !(span{st.at.SP(), top.address(cell{slot, maxArgumentBytes})}).overlaps(written) {
+			continue
+		}
+		for addr := written.start; addr < written.end; addr += wordSize {
+			changed, value := cell{slot, int64(addr) - top.Regs.CFA}, make([]byte, min(written.end-addr, wordSize))
+			err = errors.Join(err, top.read(changed, value))
+			for _, c := range fn.code.copiesOf(changed, int64(len(value)), fn.code.find(st.at.PC())) {
+				err = errors.Join(err, top.write(st.mem, c, value))
+			}
+		}
+	}
+	return err
+}
+
+// maxArgumentBytes is how far above a frame its arguments are looked for.
+const maxArgumentBytes = 4096
 
 // whole evaluates an expression whose value must have no holes.
 func (s *scope) whole(e *expression) (*proc.Variable, error) {
@@ -137,7 +163,7 @@ func (s *scope) whole(e *expression) (*proc.Variable, error) {
 	if missing != nil {
 		return nil, missingValue(e.text(e.root), missing[0].why)
 	}
-	v, err := s.EvalExpression(s.source(e), shallowLoad)
+	v, err := s.globals.EvalExpression(s.source(e), shallowLoad)
 	if err == nil {
 		err = v.Unreadable
 	}

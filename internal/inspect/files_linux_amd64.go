@@ -191,6 +191,10 @@ func (p *Process) Source(file string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return readSource(file, places)
+}
+
+func readSource(file string, places []string) (string, error) {
 	if extension := path.Ext(file); extension == ".go" || extension == ".s" {
 		for _, place := range places {
 			if text, err := readText(place); err == nil {

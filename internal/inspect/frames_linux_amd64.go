@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -74,7 +75,7 @@ func (st *still) copyAhead() error {
 	if err != nil || !g.stack.contains(st.at.SP()) {
 		return err
 	}
-	st.mem.copyAhead(span{st.at.SP(), g.stack.end}, append([]uint64{st.layout.moduleData, st.layout.moduleData + 2*aheadObject, st.layout.anError}, st.at.regs.General[:]...))
+	st.mem.copyAhead(span{st.at.SP(), g.stack.end}, append([]uint64{st.layout.moduleData, st.layout.moduleData + 2*aheadObject}, st.at.regs.General[:]...))
 	return nil
 }
 
@@ -177,34 +178,45 @@ func displayName(fn *proc.Function) string {
 // scope returns the scope of one of the unwound frames.
 func (st *still) scope(depth int) *scope {
 	f := st.frames[depth]
-	g := st.g
-	if depth > 0 && isRangeBody(f.Call.Fn) {
-		g = st.goroutineFrom(depth)
+	frames := []proc.Stackframe{f}
+	if isRangeBody(f.Call.Fn) {
+		frames = append(frames, framesAroundLoop(proc.FrameToScope(st.target, st.mem, st.goroutineFrom(depth), 0, f))...)
 	}
-	s := st.frameScope(f, g)
+	innermost := st.frames[0].Regs.CFA
+	if st.at.saved {
+		innermost = 0
+	}
+	s := st.process.newScope(st.symbols, st.g, innermost, frames...)
 	s.mem, s.still = st.mem, st
-	st.loadModuleData()
 	if owner, err := st.layout.readGoroutine(st.mem, st.at.g); err == nil && owner.id != 0 {
 		s.heap = &heap{&st.layout.heap, st.mem, owner}
-	}
-	if s.closure != nil {
-		s.closure.mem, s.closure.heap = s.mem, s.heap
 	}
 	return s
 }
 
-func (s *symbols) frameScope(f proc.Stackframe, g *proc.G) *scope {
-	own := &scope{EvalScope: proc.FrameToScope(s.target, s.backend.memory, g, 0, f)}
-	if closure := s.closures[f.Call.Fn.Entry]; closure != nil && !f.Inlined {
-		view := *own.EvalScope
-		view.Fn = closure
-		own.closure = &scope{EvalScope: &view}
+// newScope returns the scope of a frame, which the frames around a loop may follow.
+// Only those whose CFA is innermost have their registers.
+func (p *Process) newScope(s *symbols, g *proc.G, innermost int64, frames ...proc.Stackframe) *scope {
+	own := &scope{named: map[string]*located{}}
+	for _, f := range frames {
+		view := proc.FrameToScope(s.target, s.backend.memory, nil, 0, f)
+		if closure := s.closures[f.Call.Fn.Entry]; closure != nil && !f.Inlined {
+			view.Fn = closure
+		}
+		own.frames = append(own.frames, &frame{view, p, s, f.Current.Fn, f.Regs.CFA != innermost})
 	}
+	fn := frames[0].Call.Fn
+	if isRangeBody(fn) {
+		fn = cmp.Or(s.function(rangeParent(fn.Name)), fn)
+	}
+	own.globals = s.scopeOfGlobals(fn, g)
 	return own
 }
 
 // rangeBodiesAsClosures returns copies of the range-over-func bodies under names
-// that Delve does not know them by. It must run before Delve has looked at them.
+// that Delve takes for ordinary closures. It would look for what a body captures
+// only in the frame around the loop, where the optimiser often leaves no trace of
+// it. This must run before Delve has looked at them.
 func rangeBodiesAsClosures(info *proc.BinaryInfo) map[uint64]*proc.Function {
 	closures := map[uint64]*proc.Function{}
 	for i := range info.Functions {
@@ -234,6 +246,9 @@ func rangeParent(name string) string {
 // Delve finds the variables around a range-over-func body only from there.
 func (st *still) goroutineFrom(depth int) *proc.G {
 	f := st.frames[depth]
+	if depth == 0 {
+		return st.g
+	}
 	if st.g == nil || st.frames[depth-1].Regs.CFA == f.Regs.CFA {
 		return nil // it has an inlined callee, which would be the innermost
 	}
@@ -251,7 +266,7 @@ func (p *Process) inScope(place api.Place, f func(*scope) error) error {
 	}
 	if place.G == 0 && place.Goroutine == 0 {
 		mem := p.newMemory()
-		err := s.use(mem, func() error { return f(&scope{EvalScope: s.globalScope(), mem: mem}) })
+		err := s.use(mem, func() error { return f(&scope{globals: s.globalScope(), mem: mem}) })
 		if mem.failure != nil {
 			return mem.failure
 		}

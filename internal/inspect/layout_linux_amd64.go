@@ -11,7 +11,7 @@ import (
 // A layout says where one build's runtime keeps what this package reads without
 // Delve. It comes from the DWARF, so a runtime that has changed is refused.
 type layout struct {
-	allGs, moduleData, anError, statusNames, waitNames uint64 // addresses of globals
+	allGs, moduleData, statusNames, waitNames uint64 // addresses of globals
 
 	heap  heapLayout
 	gSize uint64
@@ -65,7 +65,6 @@ func fieldOf(typ godwarf.Type, name string) *godwarf.StructField {
 func readLayout(scope *proc.EvalScope) (*layout, error) {
 	r := &layoutReader{scope: scope}
 	l := &layout{allGs: r.global("runtime.allgs").Addr, moduleData: r.global("runtime.firstmoduledata").Addr}
-	l.anError = r.global("runtime.divideError").Addr
 	l.statusNames, l.waitNames = r.global("runtime.gStatusStrings").Addr, r.global("runtime.waitReasonStrings").Addr
 
 	g := r.global("runtime.g0").RealType

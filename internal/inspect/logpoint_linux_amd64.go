@@ -31,7 +31,7 @@ func (p *Process) Log(hit trap.Hit, message string) (string, error) {
 			if v, err := s.evaluate(part.expr, localLoad); err != nil {
 				out.WriteString(unavailable(err.Error()))
 			} else {
-				out.WriteString((&renderer{mem: st.mem}).variable(v, "", 0, 0).Value)
+				out.WriteString((&renderer{mem: st.mem, width: maxLine}).variable(v, "", 0, 0).Value)
 			}
 		}
 		return nil

@@ -8,6 +8,7 @@ import (
 	"go/token"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	delve "github.com/go-delve/delve/service/api"
 
 	"lull.example/lull/internal/trap/cond"
 )
@@ -70,7 +71,7 @@ func typeName(typ godwarf.Type) string {
 	if typ == intType {
 		return "int"
 	}
-	return typ.Common().Name
+	return delve.PrettyTypeName(typ)
 }
 
 func text(v value) (cond.String, error) {

@@ -131,6 +131,11 @@ func (p *Process) parkedHits() []trap.Hit {
 	return p.config.Traps.Parked()
 }
 
+func (p *Process) isFrozen() bool {
+	_, err := p.frozenThreads()
+	return err == nil
+}
+
 func (p *Process) frozenThreads() ([]freeze.Thread, error) {
 	if p.config.Freezer == nil {
 		return nil, freeze.ErrNotFrozen

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"go/constant"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,12 +18,14 @@ import (
 // Limits on the one-line form of a value that is not a string.
 const (
 	maxLine      = 1000
-	maxChildLine = 200
+	maxLocalLine = 240
+	maxChildLine = 160
 )
 
 // A renderer turns Delve's variables into the API's.
 type renderer struct {
-	mem *memory
+	mem   *memory
+	width int // of the outermost value
 	// budget is how many more grandchildren may be listed.
 	budget int
 }
@@ -31,18 +34,25 @@ type renderer struct {
 // array, slice or map are numbered from first.
 func (r *renderer) variable(v *proc.Variable, expr string, depth, first int) api.Variable {
 	r.correct(v)
-	described := r.describe(delve.ConvertVar(v), v.Name, expr, depth, first, maxLine)
+	described := r.describe(delve.ConvertVar(v), v.Name, expr, depth, first, r.width)
 	described.Type = v.TypeString()
-	described.Argument = v.Flags&proc.VariableArgument != 0
 	return described
 }
 
-// correct rewords errors, and undoes the relocation of a position-independent
-// program's addresses.
+// protobufFields are in every generated message, and say nothing about it.
+var protobufFields = []string{"state", "sizeCache", "unknownFields"}
+
+// correct drops what is of no use, and undoes the relocation of a
+// position-independent program's addresses.
 func (r *renderer) correct(v *proc.Variable) {
 	if v.Unreadable != nil {
-		v.Unreadable, v.Children = explain(v.Unreadable), nil
+		v.Children = nil
 		return
+	}
+	if v.Kind == reflect.Struct && len(v.Children) > 0 && strings.HasSuffix(v.Children[0].TypeString(), ".MessageState") {
+		v.Len -= int64(len(v.Children))
+		v.Children = slices.DeleteFunc(v.Children, func(field proc.Variable) bool { return slices.Contains(protobufFields, field.Name) })
+		v.Len += int64(len(v.Children))
 	}
 	for i := range v.Children {
 		r.correct(&v.Children[i])
@@ -90,7 +100,7 @@ func (r *renderer) describe(v *delve.Variable, name, expr string, depth, first, 
 	case reflect.Pointer, reflect.Interface:
 		out.Nested = len(v.Children) == 1 && v.Children[0].Addr != 0
 	}
-	if top := width == maxLine; out.Nested && depth > 0 && (top || r.budget > 0) {
+	if top := width == r.width; out.Nested && depth > 0 && (top || r.budget > 0) {
 		out.Children = r.children(v, expr, depth-1, first)
 		r.budget -= len(out.Children)
 	}

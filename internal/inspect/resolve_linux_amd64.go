@@ -61,7 +61,7 @@ func (p *Process) Resolve(location, condition string) (found *Location, err erro
 		if found = s.resolved[key]; found != nil {
 			return nil
 		}
-		if found, err = s.resolve(key.location, key.condition, p.relocation); err != nil {
+		if found, err = p.resolve(s, key.location, key.condition); err != nil {
 			return err
 		}
 		if len(s.resolved) >= maxResolved {
@@ -73,7 +73,7 @@ func (p *Process) Resolve(location, condition string) (found *Location, err erro
 	return found, err
 }
 
-func (s *symbols) resolve(location, condition string, to relocation) (*Location, error) {
+func (p *Process) resolve(s *symbols, location, condition string) (*Location, error) {
 	sites, err := s.findSites(location)
 	if err != nil {
 		return nil, err
@@ -86,11 +86,15 @@ func (s *symbols) resolve(location, condition string, to relocation) (*Location,
 			return nil, err
 		}
 	}
-	for _, site := range sites {
-		place := trap.Place{PC: to.toProcess(site.pc)}
+	for i, site := range sites {
+		const maxWarmed = 16
+		if i < maxWarmed {
+			p.scopeAt(s, site).bindings("") // so that the first hit finds them located
+		}
+		place := trap.Place{PC: p.toProcess(site.pc)}
 		if e != nil {
 			var rest *test
-			if place.Condition, rest, err = s.compileCondition(e, site, to); err != nil {
+			if place.Condition, rest, err = p.compileCondition(s, e, site); err != nil {
 				return nil, fmt.Errorf("condition: %w", err)
 			}
 			if rest != nil {

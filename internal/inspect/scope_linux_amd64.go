@@ -6,125 +6,75 @@ import (
 	"go/ast"
 	"go/constant"
 	"go/token"
-	"reflect"
 	"slices"
 	"strings"
 
-	"github.com/go-delve/delve/pkg/dwarf/op"
 	"github.com/go-delve/delve/pkg/proc"
 
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/suggest"
 )
 
-// A scope is the variables of one frame, or the globals. It is good only while
-// its symbols are held.
+// A scope is the variables of one frame, and the globals. Delve evaluates in it with
+// each local's name replaced by its address. It is good only while its symbols are held.
 type scope struct {
-	*proc.EvalScope
-	mem   *memory
-	still *still // nil, like heap, if there is no goroutine
-	heap  *heap
-	// closure, if not nil, is a range-over-func body seen as an ordinary closure.
-	// Delve looks for what a body captures only in the frame around the loop, where
-	// the optimiser often leaves no trace of it.
-	closure *scope
+	globals *proc.EvalScope
+	// frames has the frame itself, then those around it if it is a range-over-func body.
+	frames []*frame
+	mem    *memory // nil if there is no process
+	still  *still  // nil, like heap, if there is no goroutine
+	heap   *heap
+
+	named map[string]*located
 }
 
-var (
-	// localLoad is how much of each of a frame's variables is read.
-	localLoad = proc.LoadConfig{FollowPointers: true, MaxVariableRecurse: 1, MaxStringLen: 256, MaxArrayValues: 16, MaxStructFields: 64}
-	// shallowLoad reads a value but nothing that it points to.
-	shallowLoad = proc.LoadConfig{MaxVariableRecurse: -1}
-)
+// shallowLoad reads a value but nothing that it points to.
+var shallowLoad = proc.LoadConfig{MaxVariableRecurse: -1}
 
-// maxGrandchildren is how many are listed in one frame.
-const maxGrandchildren = 256
-
-// locals returns the frame's arguments, then its other variables.
-func (s *scope) locals(children int) []api.Variable {
-	arguments, err := s.FunctionArguments(localLoad)
-	others, otherErr := s.LocalVariables(localLoad)
-	if err = errors.Join(err, otherErr); err != nil {
-		return []api.Variable{{Name: "(variables)", Value: unavailable(firstLine(err).Error()), Unavailable: true}}
-	}
-	vars := append(arguments, others...)
-	for _, v := range vars {
-		s.holesOf(v).mask(v)
-	}
-	if s.closure != nil {
-		vars = s.closure.addCaptured(vars)
-	}
-	r := renderer{mem: s.mem, budget: maxGrandchildren}
-	list := []api.Variable{}
-	for _, v := range vars {
-		if !token.IsIdentifier(v.Name) || v.Name == "_" {
-			continue // the compiler's own
+// bindings returns the variables of one name, or all, outermost first.
+func (s *scope) bindings(name string) (list []*binding) {
+	for _, f := range slices.Backward(s.frames) {
+		for _, b := range f.bindings(name) {
+			i := slices.IndexFunc(list, func(other *binding) bool { return other.name == b.name && !other.shadowed })
+			switch {
+			case i < 0:
+			case b.captured && list[i].frame != f: // the same variable, as the loop's body sees it
+				if !list[i].found() {
+					list[i] = b
+				}
+				continue
+			default:
+				list[i].shadowed = true
+			}
+			list = append(list, b)
 		}
-		expr := v.Name
-		if v.Flags&proc.VariableShadowed != 0 {
-			v.Name, expr = "("+v.Name+")", ""
-		}
-		list = append(list, r.variable(v, expr, children, 0))
 	}
 	return list
 }
 
-// addCaptured fills in, from a closure's own view, the variables that vars lacks.
-func (s *scope) addCaptured(vars []*proc.Variable) []*proc.Variable {
-	own, _ := s.LocalVariables(localLoad)
-	for _, v := range own {
-		s.holesOf(v).mask(v)
-		switch i := slices.IndexFunc(vars, func(other *proc.Variable) bool {
-			return other.Name == v.Name && other.Flags&proc.VariableShadowed == 0
-		}); {
-		case v.Flags&proc.VariableShadowed != 0:
-		case i < 0:
-			vars = append(vars, v)
-		case vars[i].Unreadable != nil:
-			vars[i] = v
+// local returns the variable that a name means in the frame, or nil.
+func (s *scope) local(name string) *located {
+	v, known := s.named[name]
+	if !known && len(s.frames) > 0 {
+		if list := s.bindings(name); len(list) > 0 {
+			v = new(s.locate(list[len(list)-1]))
 		}
+		s.named[name] = v
 	}
-	return vars
-}
-
-// local returns the variable that a name means in the frame, not yet loaded, or nil.
-func (s *scope) local(name string) *proc.Variable {
-	v, _ := s.lookUp(name)
 	return v
-}
-
-// lookUp also reports whether the variable is known only as one that the frame captured.
-func (s *scope) lookUp(name string) (v *proc.Variable, captured bool) {
-	vars, _ := s.Locals(visibleLocals, name)
-	if i := slices.IndexFunc(vars, func(v *proc.Variable) bool { return v.Flags&proc.VariableShadowed == 0 }); i >= 0 {
-		v = vars[i]
-	}
-	if s.closure != nil && (v == nil || v.Unreadable != nil) {
-		if other := s.closure.local(name); other != nil && (v == nil || other.Unreadable == nil) {
-			return other, true
-		}
-	}
-	return v, false
 }
 
 // contexts returns the data words of the frame's context.Context variables,
 // innermost first.
 func (s *scope) contexts() (words []uint64) {
-	vars, _ := s.Locals(visibleLocals, "")
-	for _, v := range slices.Backward(vars) {
-		if v.Unreadable != nil || v.TypeString() != "context.Context" || s.holesOf(v).overlap(v.Addr+wordSize, wordSize) {
-			continue
-		}
-		pieces := []piece{{span{0, 2 * wordSize}, op.Piece{Kind: op.AddrPiece, Val: v.Addr}}}
-		if v.Flags&proc.VariableFakeAddress != 0 {
-			pieces = piecesOf(s.EvalScope, v)
-		}
-		if word, ok := s.wordOf(pieces, wordSize); ok {
+	for _, b := range slices.Backward(s.frames[0].bindingsOfType(contextType)) {
+		if word, ok := s.word(s.locate(b), wordSize); ok && typeName(b.typ) == contextType {
 			words = append(words, s.mem.toProcess(word))
 		}
 	}
 	return words
 }
+
+const contextType = "context.Context"
 
 // source is the text to hand to Delve for an expression.
 func (s *scope) source(e *expression) string {
@@ -138,11 +88,8 @@ func (s *scope) source(e *expression) string {
 				return "(" + part.Value + ")"
 			}
 		case *ast.Ident:
-			if s.closure == nil {
-				break
-			}
-			if v, captured := s.lookUp(part.Name); captured && v.Unreadable == nil {
-				return exprAt(v.TypeString(), v.Addr)
+			if v := s.local(part.Name); v != nil {
+				return v.expr()
 			}
 		}
 		return ""
@@ -156,7 +103,7 @@ func (s *scope) evaluate(e *expression, load proc.LoadConfig) (*proc.Variable, e
 	if err != nil {
 		return nil, err
 	}
-	v, err := s.EvalExpression(s.source(e), load)
+	v, err := s.globals.EvalExpression(s.source(e), load)
 	if err != nil {
 		return nil, s.reword(err)
 	}
@@ -177,11 +124,12 @@ func (s *scope) check(e *expression) (missing holes, err error) {
 		if shift, ok := node.(*ast.BinaryExpr); ok && shift.Op == token.SHL {
 			err = s.checkShift(e.part(shift.Y))
 		}
+		if call, ok := node.(*ast.CallExpr); ok && rootName(call.Fun) != nil && s.local(rootName(call.Fun).Name) != nil {
+			err = errCall
+		}
 		if root := rootName(node); root != nil {
-			if v, captured := s.lookUp(root.Name); captured && v.Unreadable != nil {
-				err = missingValue(root.Name, explain(v.Unreadable))
-			} else if v != nil {
-				missing, err = s.checkHoles(e, node, v)
+			if v := s.local(root.Name); v != nil {
+				missing, err = checkHoles(e, node, v)
 			}
 			return false
 		}
@@ -199,9 +147,8 @@ func (s *scope) checkShift(count *expression) error {
 }
 
 // checkHoles follows a path such as v.a.b for as long as it stays inside v.
-func (s *scope) checkHoles(e *expression, path ast.Expr, v *proc.Variable) (holes, error) {
-	h := s.holesOf(v)
-	addr, typ := v.Addr, v.RealType
+func checkHoles(e *expression, path ast.Expr, v *located) (holes, error) {
+	h, addr, typ := v.holes, v.addr, v.typ
 	fields := fieldNames(path)
 	for len(fields) > 0 && h.touch(addr, typ) {
 		field := fieldOf(typ, fields[0])
@@ -210,69 +157,42 @@ func (s *scope) checkHoles(e *expression, path ast.Expr, v *proc.Variable) (hole
 		}
 		addr, typ, fields = addr+uint64(field.ByteOffset), field.Type, fields[1:]
 	}
+	whole := e.text(e.root)
 	switch {
 	case !h.touch(addr, typ):
 		return nil, nil
 	case len(fields) == 0 && path == ast.Unparen(e.root):
 		return h, nil
-	case len(fields) == 0 && h.onlyCap(&proc.Variable{Addr: addr, Kind: typ.Common().ReflectKind}) && !strings.Contains(e.text(e.root), "cap("):
+	case len(fields) == 0 && h.onlyCap(addr, typ) && !strings.Contains(whole, "cap(") && !strings.Contains(whole, ":"):
 		return nil, nil
 	}
 	return nil, missingValue(e.text(path), h.why(addr, uint64(typ.Size())))
 }
 
-// reword makes one of Delve's errors say what to do.
+// reword makes one of Delve's errors say what to do, in the user's own names.
 func (s *scope) reword(err error) error {
-	err = firstLine(err)
-	text := err.Error()
+	text, _, _ := strings.Cut(err.Error(), "\n") // Delve adds a trace to the message of a panic
 	switch {
-	case errors.Is(explain(err), errOptimised):
-		return missingValue("a value", errOptimised)
 	case strings.Contains(text, "not allowed without using 'call'"):
 		return errCall
 	case strings.HasPrefix(text, "could not find symbol"):
-		return unknownName(s.EvalScope, text[strings.LastIndex(text, " ")+1:])
+		return s.unknownName(text[strings.LastIndex(text, " ")+1:])
 	}
-	return err
-}
-
-func missingValue(name string, why error) error {
-	if errors.Is(why, errOptimised) {
-		return fmt.Errorf("%s is %w here: %s", name, why, unoptimiseHint)
+	for name, v := range s.named {
+		if v != nil {
+			text = strings.NewReplacer(v.expr(), name, strings.ReplaceAll(v.expr(), `"`, `\"`), name).Replace(text)
+		}
 	}
-	return fmt.Errorf("%s is %w", name, why)
+	return errors.New(text)
 }
 
 var errCall = errors.New("lull calls no functions and allocates nothing in a service, as that would change it: use fields and existing values")
 
-// firstLine drops the trace that Delve adds to the message of a panic.
-func firstLine(err error) error {
-	if first, _, cut := strings.Cut(err.Error(), "\n"); cut {
-		return errors.New(first)
-	}
-	return err
-}
-
-func isNil(v *proc.Variable) (bool, error) {
-	switch v.Kind {
-	case reflect.Pointer, reflect.UnsafePointer:
-		return v.Children[0].Addr == 0, nil
-	case reflect.Interface:
-		return v.Children[0].Addr == 0 && v.Children[0].Kind == reflect.Invalid, nil
-	case reflect.Slice, reflect.Map, reflect.Func, reflect.Chan:
-		return v.Base == 0, nil
-	}
-	return false, fmt.Errorf("a value of type %s cannot be nil", v.TypeString())
-}
-
 // unknownName reports a name that is not in scope, and offers a local that is.
-func unknownName(scope *proc.EvalScope, name string) error {
-	vars, _ := scope.Locals(visibleLocals, "")
+func (s *scope) unknownName(name string) error {
 	var names []string
-	for _, v := range vars {
-		if token.IsIdentifier(v.Name) {
-			names = append(names, v.Name)
-		}
+	for _, b := range s.bindings("") {
+		names = append(names, b.name)
 	}
 	root, _, _ := strings.Cut(name, ".")
 	return fmt.Errorf("there is no variable %s here%s", name, suggest.Hint(root, names))

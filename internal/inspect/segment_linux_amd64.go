@@ -10,13 +10,6 @@ import (
 	"lull.example/lull/internal/trap"
 )
 
-// How deep the children of a frame's variables go. A recording cannot be asked
-// for more later.
-const (
-	liveChildren     = 1
-	recordedChildren = 2
-)
-
 // A goroutine of a running process may be busy for a moment before it settles
 // into the wait for a reply.
 const (
@@ -44,7 +37,7 @@ func (p *Process) AtHit(hit trap.Hit, detail api.Detail) (api.Segment, error) {
 	if err != nil {
 		return api.Segment{}, err
 	}
-	segment, _, err := st.segment(detail, liveChildren, nil)
+	segment, _, err := st.segment(detail, stackChildren, nil)
 	return segment, parkError(err)
 }
 
@@ -112,7 +105,7 @@ func (p *Process) AtGoroutine(id int64, detail api.Detail) (segment api.Segment,
 	err = retry(func() error {
 		st, err := p.stillOf(s, addr, id)
 		if err == nil {
-			segment, _, err = st.segment(detail, liveChildren, nil)
+			segment, _, err = st.segment(detail, stackChildren, nil)
 		}
 		return err
 	})
@@ -126,8 +119,8 @@ func (p *Process) AtLink(link token.Link, detail api.Detail) (segment api.Segmen
 	if err != nil {
 		return segment, err
 	}
-	children := liveChildren
-	if _, err := p.frozenThreads(); err != nil {
+	children := stackChildren
+	if detail.Locals && !p.isFrozen() {
 		children = recordedChildren
 	}
 	err = retry(func() (err error) {
@@ -187,7 +180,7 @@ func (p *Process) Frames(g token.Goroutine, detail api.Detail) ([]api.Frame, err
 	if err != nil {
 		return nil, err
 	}
-	return p.waitingFrames(s, g, detail, liveChildren)
+	return p.waitingFrames(s, g, detail, stackChildren)
 }
 
 func (p *Process) waitingFrames(s *symbols, g token.Goroutine, detail api.Detail, children int) (frames []api.Frame, err error) {

@@ -222,7 +222,7 @@ func TestFreedMemoryIsNotShown(t *testing.T) {
 		zips := func(frames []api.Frame) (list []string) {
 			frame := frameOf(t, frames, "main.stale")
 			for _, name := range []string{"onStack", "onHeap", "kept"} {
-				v := variable(frame.Locals, name)
+				v := variable(must(x.Locals(frame.Place)), name)
 				if _, err := x.Eval(frame.Place, name+".Zip", api.Page{}); v.Unavailable && errors.Is(err, errStale) {
 					list = append(list, "stale")
 				} else {

@@ -18,6 +18,8 @@ type site struct {
 	frame proc.Stackframe
 }
 
+func (at site) inLoopBody() bool { return isRangeBody(at.frame.Call.Fn) }
+
 func (s *symbols) siteAt(pc uint64) (site, error) {
 	frames, err := s.imagineFrames(pc)
 	if err != nil {
@@ -75,7 +77,7 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 	slices.Sort(pcs)
 
 	var sites []site
-	copies := map[uint64]bool{}
+	copies := map[dwarf.Offset]bool{}
 	for _, pc := range slices.Compact(pcs) {
 		fn := s.info.PCToFunc(pc)
 		if fn == nil {
@@ -113,7 +115,7 @@ func (s *symbols) outermost(sites []site, line int) []site {
 // declarationLine returns the line on which a site's function begins.
 func (s *symbols) declarationLine(site site) int {
 	reader := s.info.Images[0].DwarfReader()
-	offset, ok := dwarf.Offset(instanceOf(site.frame.Call.Fn)), true
+	offset, ok := instanceOf(site.frame.Call.Fn), true
 	for ok {
 		reader.Seek(offset)
 		entry, err := reader.Next()

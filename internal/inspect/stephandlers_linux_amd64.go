@@ -97,7 +97,7 @@ func parameters(entries *reader.Reader, fn *proc.Function) (types []string) {
 		return &dwarf.Entry{}
 	}
 	var found []*dwarf.Entry
-	for more := read(dwarf.Offset(instanceOf(fn))).Children; more; entries.SkipChildren() {
+	for more := read(instanceOf(fn)).Children; more; entries.SkipChildren() {
 		e, _ := entries.Next()
 		if more = e != nil && e.Tag != 0; more && e.Tag == dwarf.TagFormalParameter {
 			found = append(found, e)

@@ -14,20 +14,21 @@ type symbols struct {
 	exe    *executable
 	layout *layout // immutable, so it needs no lock
 
-	mu            sync.Mutex // Delve's types are for one goroutine at a time
-	backend       *backend
-	info          *proc.BinaryInfo
-	target        *proc.Target
-	group         *proc.TargetGroup
-	replay        replay
-	handlerPCs    []uint64 // nil until they have been looked for
-	threads       int      // stand-ins made, each with an ID of its own
-	libraries     *libraries
-	closures      map[uint64]*proc.Function // see rangeBodiesAsClosures
-	root          string                    // see moduleRoot
-	resolved      map[resolveKey]*Location
-	hasModuleData bool
-	warming       sync.Once
+	mu          sync.Mutex // Delve's types are for one goroutine at a time
+	backend     *backend
+	info        *proc.BinaryInfo
+	target      *proc.Target
+	group       *proc.TargetGroup
+	replay      replay
+	handlerPCs  []uint64 // nil until they have been looked for
+	threads     int      // stand-ins made, each with an ID of its own
+	libraries   *libraries
+	closures    map[uint64]*proc.Function // see rangeBodiesAsClosures
+	root        string                    // see moduleRoot
+	resolved    map[resolveKey]*Location
+	functions   map[uint64]*function
+	assignments map[string]map[string][]assignment // by file and name
+	warming     sync.Once
 }
 
 func loadSymbols(exe *executable) (s *symbols, err error) {
@@ -35,6 +36,7 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	info := proc.NewBinaryInfo("linux", runtime.GOARCH, true)
 	defer info.Close() // it has read all that it needs
 	s = &symbols{exe: exe, info: info, resolved: map[resolveKey]*Location{}}
+	s.functions, s.assignments = map[uint64]*function{}, map[string]map[string][]assignment{}
 	s.backend = &backend{info: info, entry: exe.entry, breakpoints: proc.NewBreakpointMap(), memory: exe}
 
 	// This path leads to the right file even if it was replaced or is in another
@@ -77,18 +79,8 @@ func (s *symbols) use(mem proc.MemoryReadWriter, f func() error) (err error) {
 	defer func() {
 		s.backend.memory = s.exe
 		s.target.ClearCaches()
-		s.hasModuleData = false
 	}()
 	return f()
-}
-
-// loadModuleData makes Delve read where the program's types are. It would do so
-// for the first interface that it meets, and fail if that one is in registers.
-func (s *symbols) loadModuleData() {
-	if !s.hasModuleData {
-		_, _ = s.globalScope().EvalExpression(exprAt("error", s.layout.anError), shallowLoad) // a failure shows in each interface
-		s.hasModuleData = true
-	}
 }
 
 func (s *symbols) function(name string) *proc.Function {
@@ -111,14 +103,14 @@ func (s *symbols) globalScope() *proc.EvalScope {
 	if fn == nil {
 		fn = s.function("runtime.main")
 	}
-	return s.functionScope(fn)
+	return s.scopeOfGlobals(fn, nil)
 }
 
-// functionScope is a function's scope at no address, so it sees no locals.
-func (s *symbols) functionScope(fn *proc.Function) *proc.EvalScope {
+// scopeOfGlobals is a function's scope at no address, so it sees no locals.
+func (s *symbols) scopeOfGlobals(fn *proc.Function, g *proc.G) *proc.EvalScope {
 	frame := proc.Stackframe{Call: proc.Location{Fn: fn}}
 	frame.Regs.StaticBase = s.exe.bias
-	return proc.FrameToScope(s.target, s.backend.memory, nil, 0, frame)
+	return proc.FrameToScope(s.target, s.backend.memory, g, 0, frame)
 }
 
 // zeros is memory that holds nothing. It lets Delve work out types and locations

@@ -110,6 +110,9 @@ func TestOptimisedValuesAreRightOrUnavailable(t *testing.T) {
 			case !known:
 			case v.Unavailable:
 				missing++
+				if x.how == unoptimised {
+					t.Errorf("line %d: %s is %s", frame.Line, expr, v.Value)
+				}
 			case v.Value == want:
 				right++
 			default:
@@ -122,7 +125,7 @@ func TestOptimisedValuesAreRightOrUnavailable(t *testing.T) {
 				if !strings.HasPrefix(frame.Function, "main.split") {
 					continue
 				}
-				for _, v := range frame.Locals {
+				for _, v := range must(x.Locals(frame.Place)) {
 					for _, part := range append(v.Children, v) {
 						judge(frame, part.Expr, part)
 					}
@@ -136,7 +139,7 @@ func TestOptimisedValuesAreRightOrUnavailable(t *testing.T) {
 			x.release(hit)
 		}
 		t.Logf("%d right, %d unavailable", right, missing)
-		if right < 150 || x.how == unoptimised && missing > 0 {
+		if right < 150 {
 			t.Errorf("%d values were right and %d unavailable", right, missing)
 		}
 	}, optimised, unoptimised)
@@ -150,7 +153,7 @@ func TestLargeValuesComeWholeOrInPages(t *testing.T) {
 	x := start(t, optimised)
 	top := x.frames(x.stopAt(mark("big"), "big", entries))[0]
 	for _, v := range top.Locals {
-		if len(v.Value) > maxLine+3 || len(v.Children) > 16 {
+		if len(v.Value) > maxLocalLine+50 || len(v.Children) > 16 {
 			t.Errorf("the local %s has %d bytes and %d children", v.Name, len(v.Value), len(v.Children))
 		}
 	}

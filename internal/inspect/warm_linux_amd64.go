@@ -1,5 +1,7 @@
 package inspect
 
+import "github.com/go-delve/delve/pkg/proc"
+
 // commonFrames are the library functions that most stacks of requests pass
 // through. Delve finds a function's lines by replaying its whole package's, and
 // these packages are large. A name that a build lacks costs nothing.
@@ -49,7 +51,7 @@ func (s *symbols) touch(name string) error {
 	}
 	at, err := s.siteAt(fn.Entry)
 	if err == nil {
-		_, err = s.frameScope(at.frame, nil).Locals(allLocals, "")
+		_, err = proc.FrameToScope(s.target, zeros{}, nil, 0, at.frame).Locals(allLocals, "")
 	}
 	return err
 }

@@ -1,0 +1,64 @@
+package inspect
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/api"
+)
+
+// How deep the children of a frame's variables go.
+const (
+	stackChildren    = 0 // a client asks for those that it wants
+	localsChildren   = 1
+	recordedChildren = 2 // a recording cannot be asked for more later
+)
+
+// maxGrandchildren is how many are listed in one frame.
+const maxGrandchildren = 128
+
+// localLoad is how much of each of a frame's variables is read.
+var localLoad = proc.LoadConfig{FollowPointers: true, MaxVariableRecurse: 1, MaxStringLen: 200, MaxArrayValues: 16, MaxStructFields: 64}
+
+// locals returns the frame's arguments, then its other variables.
+func (s *scope) locals(children int) []api.Variable {
+	r := renderer{mem: s.mem, budget: maxGrandchildren, width: maxLocalLine}
+	list := []api.Variable{}
+	bindings := s.bindings("")
+	rank := map[bool]int{true: 0, false: 1}
+	slices.SortStableFunc(bindings, func(a, b *binding) int { return rank[a.argument] - rank[b.argument] })
+	for _, b := range bindings {
+		load, depth := localLoad, children
+		switch {
+		case typeName(b.typ) == contextType:
+			load, depth = shallowLoad, 0
+		case b.frame.symbols.libraries.ownsType(b.typ):
+		default: // the insides of a library are large, and seldom of interest
+			load.MaxVariableRecurse, depth = 0, min(depth, localsChildren)
+		}
+		at, expr := s.locate(b), b.name
+		if b.shadowed {
+			expr = ""
+		}
+		v, err := s.globals.EvalExpression(at.expr(), load)
+		if err != nil {
+			v = &proc.Variable{DwarfType: b.typ, Unreadable: s.reword(err)}
+		}
+		at.holes.mask(v)
+		described := r.variable(v, expr, depth, 0)
+		described.Name, described.Argument = cmp.Or(expr, "("+b.name+")"), b.argument
+		list = append(list, described)
+	}
+	return list
+}
+
+// ownsType reports whether a type is made of basic types and the program's own.
+func (l *libraries) ownsType(typ godwarf.Type) bool {
+	name, _, _ := strings.Cut(strings.TrimLeft(typeName(typ), "*[]0123456789"), "[")
+	dot := strings.LastIndex(name, ".")
+	return dot < 0 || l.ownsPackage(name[:dot])
+}
