@@ -9,6 +9,8 @@ const (
 	// pacedShare is how much of the tolerance a round may use up. The rest absorbs jitter.
 	pacedShare = 0.8
 
+	longestWaking = 60 * millisecond
+
 	stepShare    = 1.0 / 256
 	stepDoubling = 100 * millisecond
 
@@ -25,7 +27,9 @@ type pace struct {
 	round   int64 // the sustained time for a grant to be acknowledged by all; 0 if unknown
 
 	rate     float64
-	raisedAt int64
+	fleet    int64 // the reference at the last grant
+	adjusted int64
+	waking   int64 // how long hosts took to confirm the last resume
 	stepping bool
 }
 
@@ -46,8 +50,10 @@ func (p *pace) measure(now, oldestEcho int64) {
 	p.round = sorted[len(sorted)*3/4]
 }
 
+func startingRate(paced float64) float64 { return min(wakeRate, paced/8) }
+
 func (p *pace) restart(how Pace, paced float64, now int64) {
-	p.rate, p.raisedAt, p.stepping = min(wakeRate, paced/8), now, how == Step
+	p.rate, p.adjusted, p.waking, p.stepping = startingRate(paced), now, 0, how == Step
 	if p.stepping {
 		p.rate = paced * stepShare
 	}
@@ -55,20 +61,29 @@ func (p *pace) restart(how Pace, paced float64, now int64) {
 
 // approach lowers the rate at once, but raises it by at most a doubling in a
 // round: far hosts hear of a rise late, and fall behind meanwhile.
-func (p *pace) approach(paced float64, now int64, mayRise bool) {
-	doubling := max(wakeDoubling, p.round)
+func (p *pace) approach(paced float64, now int64, awake, stalled bool) {
+	elapsed := now - p.adjusted
+	doubling := max(wakeDoubling, p.round, p.waking)
 	if p.stepping {
 		doubling = max(stepDoubling, 2*p.round)
 	}
-	if mayRise {
-		p.rate = doubled(p.rate, now-p.raisedAt, doubling)
+	switch {
+	case !awake: // a host that is slow to thaw is crowded, and its threads will queue
+		p.waking = min(p.waking+elapsed, longestWaking)
+	case stalled: // threads pile up at the ceiling as they do in a pause
+		p.rate = max(doubled(p.rate, -elapsed, doubling), min(p.rate, startingRate(paced)))
+	default:
+		p.rate = doubled(p.rate, elapsed, doubling)
 	}
-	p.stepping = p.stepping && p.rate < paced
-	p.rate, p.raisedAt = max(min(p.rate, paced), leastRate), now
+	if p.rate >= paced {
+		p.waking, p.stepping = 0, false
+	}
+	p.rate, p.adjusted = max(min(p.rate, paced), leastRate), now
 }
 
-// reach is how far the ceiling is above the slowest clock: a little under the tolerance.
-func (c *Coordinator) reach() int64 { return c.cfg.Tolerance - c.cfg.Tolerance/50 }
+// reach is how far the ceiling is above the slowest clock. It is a little under
+// the tolerance, since services cannot compare clocks in no time.
+func (c *Coordinator) reach() int64 { return c.cfg.Tolerance - c.cfg.Tolerance/15 }
 
 func (c *Coordinator) lockstepPeriod() int64 {
 	return c.cfg.Tolerance/5 + int64(len(c.members))*microsecond
@@ -90,10 +105,13 @@ func (c *Coordinator) planLockstep(now int64) {
 		c.holdReference(*v, now)
 		return
 	}
-	if least, _ := g.ramp(now); least == 0 {
+	least, _ := g.ramp(now)
+	if least == 0 {
 		g.Fleet = max(g.Fleet, v.lowest)
 	}
-	c.pace.approach(c.pacedRate(), now, c.awaited == 0)
+	stalled := least == 0 && g.Fleet == c.pace.fleet
+	c.pace.fleet = g.Fleet
+	c.pace.approach(c.pacedRate(), now, c.awaited == 0, stalled)
 	g.Rate = c.pace.rate
 }
 

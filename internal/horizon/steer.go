@@ -77,7 +77,9 @@ func (s steering) rate(p piece, gap int64) float64 {
 		return max(p.rate-push, p.rate/openRatio)
 	case gap > 0:
 		push := max(min(float64(gap)/float64(fencedClosing), s.push), leastPush)
-		return min(p.rate+push, fencedFastest)
+		// The plan's rate counts even while the reference waits at the ceiling. Else
+		// this clock would stay behind, which keeps the ceiling low, and so on.
+		return min(s.plan.Rate+push, fencedFastest)
 	}
 	// A clock that is ahead must not reach the ceiling before the reference does.
 	room := s.plan.Ceiling - p.fleet
