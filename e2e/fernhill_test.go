@@ -25,17 +25,6 @@ const fernhillPause = 4 * time.Second
 // TestFernhill builds once for its subtests. They run one at a time, since a
 // fleet needs about two cores to keep its own timeouts.
 func TestFernhill(t *testing.T) {
-	s := buildFernhill(t)
-	t.Run("MainJob", s.mainJob)
-	t.Run("ControlFails", s.controlFails)
-	t.Run("SurgeMidPause", s.surgeMidPause)
-	t.Run("Postgres", s.postgres)
-}
-
-type fernhillSuite struct{ lull, bin string }
-
-func buildFernhill(t *testing.T) fernhillSuite {
-	t.Helper()
 	bin := t.TempDir()
 	lull, err := fleettest.BuildLull(t.Context(), bin)
 	if err != nil {
@@ -44,8 +33,14 @@ func buildFernhill(t *testing.T) fernhillSuite {
 	if err := fleettest.BuildFernhill(t.Context(), lull, bin, "--debug-main"); err != nil {
 		t.Fatal(err)
 	}
-	return fernhillSuite{lull: lull, bin: bin}
+	s := fernhillSuite{lull: lull, bin: bin}
+	t.Run("MainJob", s.mainJob)
+	t.Run("ControlFails", s.controlFails)
+	t.Run("SurgeMidPause", s.surgeMidPause)
+	t.Run("Postgres", s.postgres)
 }
+
+type fernhillSuite struct{ lull, bin string }
 
 // A fernhillRun is Fernhill under lull, with methods that end the test on an error.
 type fernhillRun struct {
@@ -70,14 +65,8 @@ func (s fernhillSuite) plan(t *testing.T, flags ...string) fleettest.Fernhill {
 
 func (s fernhillSuite) start(t *testing.T, flags ...string) fernhillRun {
 	t.Helper()
-	return s.startWith(t, fleettest.Config{Hosts: 3}, flags...)
-}
-
-func (s fernhillSuite) startWith(t *testing.T, config fleettest.Config, flags ...string) fernhillRun {
-	t.Helper()
-	config.Lull = s.lull
 	fernhill := s.plan(t, append(flags, "--launcher", fleettest.Launcher(s.lull))...)
-	fleet, err := fernhill.RunUnder(t.Context(), config)
+	fleet, err := fernhill.RunUnder(t.Context(), fleettest.Config{Lull: s.lull, Hosts: 3})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -107,8 +96,8 @@ func (r fernhillRun) resume() {
 	}
 }
 
-// finish lets the fleet run on, stops it, and fails the test if the services noticed anything.
-func (r fernhillRun) finish() fleettest.Verdict {
+// expectClean lets the fleet run on, stops it, and returns the pause that was on at a moment.
+func (r fernhillRun) expectClean(paused fleettest.Moment) (fleettest.Verdict, fleettest.Pause) {
 	r.t.Helper()
 	time.Sleep(3 * time.Second) // long enough for a lease to expire
 	r.fleet.Close()
@@ -119,13 +108,6 @@ func (r fernhillRun) finish() fleettest.Verdict {
 	if !verdict.Clean {
 		r.t.Errorf("the services noticed:\n%s", strings.Join(verdict.Problems, "\n"))
 	}
-	return verdict
-}
-
-// expectClean finishes the run, and returns the pause that was on at a moment.
-func (r fernhillRun) expectClean(paused fleettest.Moment) (fleettest.Verdict, fleettest.Pause) {
-	r.t.Helper()
-	verdict := r.finish()
 	pause, ok := verdict.PauseAt(paused)
 	if !ok || pause.FirstResume.Sub(pause.LastStop) < fernhillPause || len(pause.HostsStopped) != 3 {
 		r.t.Fatalf("the record shows no pause of three hosts for %v: %+v", fernhillPause, verdict.Pauses)

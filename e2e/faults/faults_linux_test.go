@@ -1,6 +1,5 @@
-//go:build linux
-
-package e2e
+// Package faults breaks lull itself under Fernhill, and lets Fernhill's checker judge.
+package faults
 
 import (
 	"context"
@@ -14,12 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 )
 
 var (
-	allFaults = flag.Bool("all-faults", false, "try every fault at every stage, with relays too; takes about 15 minutes")
+	allFaults = flag.Bool("all-faults", false, "try every fault at every stage, with relays too; takes about 10 minutes")
 	faultSeed = flag.Uint64("fault-seed", 1, "chooses the moments of faults")
 )
 
@@ -44,71 +44,62 @@ const (
 
 var stages = []stage{whileRunning, whileEngaging, whileStopping, whilePaused, whileResuming}
 
-// TestFaults breaks lull itself under Fernhill, and lets Fernhill's checker judge.
-func TestFaults(t *testing.T) {
-	s := buildFernhill(t)
-	t.Run("SlowHosts", s.slowHosts)
-	t.Run("Coordinator", s.coordinatorFaults)
-	t.Run("Agent", func(t *testing.T) { s.agentFaults(t, 3) })
-	t.Run("PowerLoss", s.powerLoss)
-	if *allFaults {
-		t.Run("Relay", func(t *testing.T) { s.agentFaults(t, relayHosts) })
+func TestMain(m *testing.M) { rig.Main(m) }
+
+// A run is Fernhill on three hosts, with lull's traffic going through proxies.
+type run struct {
+	rig.Fleet
+	fernhill fleettest.Fernhill
+	random   *rand.Rand
+}
+
+func start(t *testing.T, spareHosts int) run {
+	fleet, fernhill := rig.StartFernhill(t, fleettest.Config{Hosts: 3, SpareHosts: spareHosts, Proxies: true})
+	return run{fleet, fernhill, rand.New(rand.NewPCG(*faultSeed, 0))}
+}
+
+// resume continues past any queued hits.
+func (r run) resume() {
+	r.T.Helper()
+	for rig.Ask[api.FleetState](r.Admin, "continue").State == api.Paused {
 	}
 }
 
-// A faultRun is Fernhill on the first three hosts, with lull's traffic going through proxies.
-type faultRun struct {
-	fernhillRun
-	random *rand.Rand
-}
-
-func (s fernhillSuite) startFaulty(t *testing.T, hosts int) faultRun {
-	r := s.startWith(t, fleettest.Config{Hosts: 3, SpareHosts: hosts - 3, Proxies: true})
-	return faultRun{r, rand.New(rand.NewPCG(*faultSeed, uint64(hosts)))}
-}
-
-func (r faultRun) must(err error) {
-	r.t.Helper()
-	if err != nil {
-		r.t.Fatal(err)
-	}
-}
-
-func (r faultRun) until(what string, done func(api.Status) bool) api.Status {
-	r.t.Helper()
-	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
+func (r run) until(what string, done func(api.Status) bool) api.Status {
+	r.T.Helper()
+	ctx, cancel := context.WithTimeout(r.T.Context(), rig.Patience)
 	defer cancel()
-	status, err := r.fleet.Until(ctx, done)
+	status, err := r.Until(ctx, done)
 	if err != nil {
-		r.t.Fatalf("the fleet was never %s: %v\n%+v", what, err, status)
+		r.T.Fatalf("the fleet was never %s: %v\n%+v", what, err, status)
 	}
 	return status
 }
 
 // neverTrue arms a breakpoint that engages the horizon and stops nothing.
-var neverTrue = []string{"pricing", fleettest.FreightFunction, "--if", "parcel.Lane < 0"}
+var neverTrue = []string{"break", "pricing", fleettest.FreightFunction, "--if", "parcel.Lane < 0"}
 
-func (r faultRun) hit() {
-	r.t.Helper()
-	b := askFernhill[api.Breakpoint](r.fernhillRun, "break", "pricing", fleettest.FreightFunction)
-	askFernhill[api.FleetState](r.fernhillRun, "wait", "--timeout", "2m")
-	askFernhill[api.BreakpointList](r.fernhillRun, "clear", strconv.Itoa(b.ID))
+func (r run) hit() {
+	r.T.Helper()
+	b := rig.Ask[api.Breakpoint](r.Admin, "break", "pricing", fleettest.FreightFunction)
+	r.Admin.Wait()
+	r.Admin.Do("clear", strconv.Itoa(b.ID))
 }
 
 // at brings the fleet to a random moment of a stage, calls fault, and then puts everything right.
-func (r faultRun) at(now stage, fault func()) {
-	r.t.Helper()
+func (r run) at(now stage, fault func()) {
+	r.T.Helper()
 	var commands sync.WaitGroup
-	ctx, cancel := context.WithCancel(r.t.Context())
+	ctx, cancel := context.WithCancel(r.T.Context())
 	defer cancel()
 	during := func(window time.Duration, args ...string) {
-		commands.Go(func() { _, _ = r.fleet.Run(ctx, args...) }) // the fault may fail it
+		commands.Go(func() { _, _ = r.Run(ctx, args...) }) // the fault may fail it
 		time.Sleep(10*time.Millisecond + time.Duration(r.random.Int64N(int64(window))))
 	}
 	// A far host makes stopping and resuming last long enough to aim at.
 	const far = 20 * time.Millisecond
 	if now != whileEngaging {
-		askFernhill[api.Breakpoint](r.fernhillRun, "break", neverTrue...)
+		r.Admin.Do(neverTrue...)
 		r.until("engaged", func(s api.Status) bool { return s.Clock.Engaged })
 	}
 	switch now {
@@ -117,13 +108,13 @@ func (r faultRun) at(now stage, fault func()) {
 		time.Sleep(time.Second)
 		during(150*time.Millisecond, "pause")
 	case whileStopping:
-		r.fleet.Network.Set("h3", fleettest.Conditions{Delay: far})
+		r.Network.Set("h3", fleettest.Conditions{Delay: far})
 		during(4*far, "pause")
 	case whilePaused:
 		r.hit()
 	case whileResuming:
-		askFernhill[api.FleetState](r.fernhillRun, "pause")
-		r.fleet.Network.Set("h3", fleettest.Conditions{Delay: far})
+		r.Admin.Do("pause")
+		r.Network.Set("h3", fleettest.Conditions{Delay: far})
 		during(2*far, "continue")
 	}
 
@@ -131,77 +122,83 @@ func (r faultRun) at(now stage, fault func()) {
 
 	cancel()
 	commands.Wait()
-	r.fleet.Network.Reset()
+	r.Network.Reset()
 	r.until("whole again", func(s api.Status) bool {
 		for _, h := range s.Hosts {
 			if h.Silent {
 				return false
 			}
 		}
-		return len(s.Hosts) == len(r.fleet.Hosts)
+		return len(s.Hosts) == len(r.Hosts)
 	})
+	r.Admin.Do("clear", "--all")
 	r.resume()
 }
 
 // verdict ends the run, and fails the test if the services noticed anything.
-func (r faultRun) verdict() fleettest.Verdict {
-	r.t.Helper()
-	v := r.finish()
-	r.t.Logf("%d pauses, worst skew %.1f ms, jumps %+v", len(v.Pauses), v.WorstSkew, v.Jumps)
+func (r run) verdict() fleettest.Verdict {
+	r.T.Helper()
+	time.Sleep(3 * time.Second) // long enough for a lease to expire
+	r.Close()
+	v, err := r.fernhill.Check(r.T.Context())
+	if rig.Check(r.T, err); !v.Clean {
+		r.T.Errorf("the services noticed:\n%s", strings.Join(v.Problems, "\n"))
+	}
+	r.T.Logf("%d pauses, worst skew %.1f ms, jumps %+v", len(v.Pauses), v.WorstSkew, v.Jumps)
 	return v
 }
 
 // expectRunning checks in the record that clocks were at about full rate by the promised time.
-func (r faultRun) expectRunning(what string, v fleettest.Verdict, lost fleettest.Moment) {
-	r.t.Helper()
+func (r run) expectRunning(what string, v fleettest.Verdict, lost fleettest.Moment) {
+	r.T.Helper()
 	deadline := lost + fleettest.Moment(resumeWithin)
 	for _, p := range v.Pauses {
 		if p.LastStop < deadline && p.LastResume > lost {
-			if r.t.Logf("%s: all ran after %v", what, p.LastResume.Sub(lost)); p.LastResume > deadline {
-				r.t.Errorf("%s: too late", what)
+			if r.T.Logf("%s: all ran after %v", what, p.LastResume.Sub(lost)); p.LastResume > deadline {
+				r.T.Errorf("%s: too late", what)
 			}
 		}
 	}
-	then, err := r.fernhill.Check(r.t.Context(), fmt.Sprint("--since=", deadline), fmt.Sprint("--until=", deadline+fleettest.Moment(observed)))
-	if r.must(err); then.ClockRate < 0.75 {
-		r.t.Errorf("%s: the clock rate was %.2f after %v", what, then.ClockRate, resumeWithin)
+	then, err := r.fernhill.Check(r.T.Context(), fmt.Sprint("--since=", deadline), fmt.Sprint("--until=", deadline+fleettest.Moment(observed)))
+	if rig.Check(r.T, err); then.ClockRate < 0.75 {
+		r.T.Errorf("%s: the clock rate was %.2f after %v", what, then.ClockRate, resumeWithin)
 	}
 }
 
 // observed is how long a fault lasts beyond resumeWithin.
 const observed = 300 * time.Millisecond
 
-func (s fernhillSuite) slowHosts(t *testing.T) {
+func TestSlowHosts(t *testing.T) {
 	const stops = 5
-	r := s.startFaulty(t, 3)
-	askFernhill[api.Breakpoint](r.fernhillRun, "break", neverTrue...)
-	r.fleet.Network.Set("h1", fleettest.Conditions{Delay: 80 * time.Millisecond})
-	r.fleet.Network.Set("h2", fleettest.Conditions{Delay: 30 * time.Millisecond, Loss: 0.05})
+	r := start(t, 0)
+	r.Admin.Do(neverTrue...)
+	r.Network.Set("h1", fleettest.Conditions{Delay: 80 * time.Millisecond})
+	r.Network.Set("h2", fleettest.Conditions{Delay: 30 * time.Millisecond, Loss: 0.05})
 	r.until("braked by h1", func(s api.Status) bool { return s.Clock.Brake == "h1" && s.Clock.Rate < 0.1 })
 	for range stops {
 		r.hit()
-		for askFernhill[api.FleetState](r.fernhillRun, "continue").State == api.Paused {
-		}
-		r.must(r.fleet.Host("h3").Hiccup(t.Context(), 300*time.Millisecond))
+		r.resume()
+		rig.Check(r.T, r.Host("h3").Hiccup(t.Context(), 300*time.Millisecond))
 	}
-	r.fleet.Network.Reset()
+	r.Network.Reset()
+	r.Admin.Do("clear", "--all")
 	r.resume()
 	if v := r.verdict(); v.WorstSkew > tolerance || len(v.Pauses) < stops {
 		t.Errorf("worst skew %.1f ms in %d pauses", v.WorstSkew, len(v.Pauses))
 	}
 }
 
-func (s fernhillSuite) coordinatorFaults(t *testing.T) {
+func TestLostCoordinator(t *testing.T) {
 	const name = fleettest.CoordinatorName
-	r := s.startFaulty(t, 3)
-	network, coordinator := r.fleet.Network, r.fleet.Coordinator
-	signal := func(sig syscall.Signal) func() { return func() { r.must(coordinator.Signal(sig)) } }
+	r := start(t, 0)
+	network, coordinator := r.Network, r.Coordinator
+	signal := func(sig syscall.Signal) func() { return func() { rig.Check(r.T, coordinator.Signal(sig)) } }
 	faults := []struct {
 		name       string
 		begin, end func()
 		quick      stage // the one stage to try by default, if any
 	}{
-		{"killed", coordinator.Crash, func() { r.must(coordinator.Restart()) }, whilePaused},
+		{"killed", coordinator.Crash, func() { rig.Check(r.T, coordinator.Restart()) }, whilePaused},
 		{"stopped", signal(syscall.SIGSTOP), signal(syscall.SIGCONT), ""},
 		{"cut off from all", func() { network.Isolate(name) }, network.Heal, ""},
 		{"cut off from some", func() { network.Isolate(name, "h2") }, network.Heal, whileStopping},
@@ -232,19 +229,28 @@ func (s fernhillSuite) coordinatorFaults(t *testing.T) {
 	}
 }
 
-// agentFaults kills or hangs the agent of h1, which joined first and so is a relay in a large fleet.
-func (s fernhillSuite) agentFaults(t *testing.T, hosts int) {
-	r := s.startFaulty(t, hosts)
-	host := r.fleet.Host("h1")
+func TestLostAgent(t *testing.T) { loseAgents(t, 0) }
+
+func TestLostRelay(t *testing.T) {
+	if !*allFaults {
+		t.Skip("it needs 50 agents; run with -all-faults")
+	}
+	loseAgents(t, relayHosts-3)
+}
+
+// loseAgents kills or hangs the agent of h1, which joined first and so is a relay in a large fleet.
+func loseAgents(t *testing.T, spareHosts int) {
+	r := start(t, spareHosts)
+	host := r.Host("h1")
 	for _, sig := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 		for _, now := range stages {
 			if !*allFaults && sig == syscall.SIGSTOP && now != whilePaused {
 				continue
 			}
 			old, err := host.AgentPID(t.Context())
-			r.must(err)
+			rig.Check(r.T, err)
 			r.at(now, func() {
-				r.must(syscall.Kill(old, sig))
+				rig.Check(r.T, syscall.Kill(old, sig))
 				status := r.until("given a new agent", func(api.Status) bool {
 					pid, err := host.AgentPID(t.Context())
 					return err == nil && pid != old
@@ -260,26 +266,26 @@ func (s fernhillSuite) agentFaults(t *testing.T, hosts int) {
 	r.verdict()
 }
 
-func (s fernhillSuite) powerLoss(t *testing.T) {
-	r := s.startFaulty(t, 4)
-	victim := r.fleet.Host("h4")
-	before := len(askFernhill[api.Status](r.fernhillRun, "status").Processes)
+func TestPowerLossMidPause(t *testing.T) {
+	r := start(t, 1)
+	victim := r.Host("h4")
+	before := len(rig.Ask[api.Status](r.Admin, "status").Processes)
 	_, err := victim.Launch("idle", "idle", "sleep", "1000")
-	r.must(err)
+	rig.Check(r.T, err)
 	r.until("joined by h4's service", func(s api.Status) bool { return len(s.Processes) > before })
-	askFernhill[api.Breakpoint](r.fernhillRun, "break", neverTrue...)
+	r.Admin.Do(neverTrue...)
 	r.hit()
-	r.must(victim.PowerOff())
+	rig.Check(r.T, victim.PowerOff())
 	lost := fleettest.Now()
 	time.Sleep(resumeWithin + observed)
 
-	status := askFernhill[api.Status](r.fernhillRun, "status")
+	status := rig.Ask[api.Status](r.Admin, "status")
 	if status.State != api.Running || !strings.Contains(status.Clock.StopsOff, "lull forget h4") {
 		t.Fatalf("state %s; stops are off because %q", status.State, status.Clock.StopsOff)
 	}
-	_, err = r.fleet.Run(t.Context(), "forget", "h4")
-	r.must(err)
+	r.Admin.Do("forget", "h4")
 	r.hit()
+	r.Admin.Do("clear", "--all")
 	r.resume()
 	r.expectRunning("power loss", r.verdict(), lost)
 }
