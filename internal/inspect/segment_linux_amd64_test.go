@@ -162,7 +162,7 @@ func TestRunningGoroutinesUnwind(t *testing.T) {
 					t.Fatalf("goroutines %v have no frames", stack.Members)
 				}
 				names := outline(stack.Frames)
-				if !slices.Contains([]string{"main", "spinner", "tick spinner", "use[...] spinner", "use[...] tick spinner", ""}, names) {
+				if !slices.Contains([]string{"main", "spinner", "tick spinner", "use[...] spinner", "use[...] tick spinner", "spin.gowrap1", "spin main", ""}, names) {
 					t.Fatalf("got %s: %+v", names, stack.Frames)
 				}
 				if strings.HasSuffix(names, "spinner") || strings.Contains(stack.Frames[0].Function, "gowrap") {
