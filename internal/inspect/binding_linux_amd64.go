@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"debug/dwarf"
 	"errors"
 	"go/token"
 	"slices"
@@ -37,18 +38,38 @@ type binding struct {
 	addr uint64
 }
 
-// bindings returns the frame's variables of one name, or all, outermost first.
-func (f *frame) bindings(name string) []*binding {
-	vars, _ := f.Locals(visibleLocals, name)
-	return f.bind(vars)
+type boundKey struct {
+	pc       uint64
+	instance dwarf.Offset
+	inCall   bool
 }
 
-func (f *frame) bindingsOfType(name string) []*binding {
-	vars, _ := f.Locals(visibleLocals, "")
-	return f.bind(slices.DeleteFunc(vars, func(v *proc.Variable) bool { return strings.TrimPrefix(v.TypeString(), "*") != name }))
+// bindings returns the frame's variables that are wanted, outermost first.
+func (f *frame) bindings(wanted func(*binding) bool) (list []*binding) {
+	key := boundKey{f.PC, instanceOf(f.Fn), f.inCall}
+	all, known := f.symbols.bound[key]
+	if !known {
+		vars, _ := f.Locals(visibleLocals, "")
+		all = f.bind(vars)
+		// The types in generic code, and a closure's address, differ from call to call.
+		dictionary, _ := f.Locals(allLocals, ".dict")
+		if len(dictionary) == 0 && !slices.ContainsFunc(all, func(b binding) bool { return b.addr != 0 }) {
+			if len(f.symbols.bound) >= maxCallSites {
+				clear(f.symbols.bound)
+			}
+			f.symbols.bound[key] = all
+		}
+	}
+	for _, b := range all {
+		if wanted(&b) {
+			b.frame = f
+			list = append(list, new(b))
+		}
+	}
+	return list
 }
 
-func (f *frame) bind(vars []*proc.Variable) (list []*binding) {
+func (f *frame) bind(vars []*proc.Variable) (list []binding) {
 	vars = slices.DeleteFunc(vars, func(v *proc.Variable) bool { return !token.IsIdentifier(v.Name) || v.Name == "_" }) // the compiler's own
 	if len(vars) == 0 {
 		return nil
@@ -60,7 +81,7 @@ func (f *frame) bind(vars []*proc.Variable) (list []*binding) {
 	instance := fn.instances[instanceOf(f.Fn)]
 	entries := declarations(instance)
 	for _, v := range vars {
-		b := &binding{name: v.Name, typ: v.DwarfType, line: int(v.DeclLine), frame: f, argument: v.Flags&proc.VariableArgument != 0}
+		b := &binding{name: v.Name, typ: v.DwarfType, line: int(v.DeclLine), argument: v.Flags&proc.VariableArgument != 0}
 		b.escaped = v.Flags&proc.VariableEscaped != 0
 		if pointer, ok := v.RealType.(*godwarf.PtrType); ok && b.escaped && v.Unreadable != nil && !strings.Contains(v.Unreadable.Error(), "escaped") {
 			b.typ = pointer.Type // Delve did not get as far as following it
@@ -75,7 +96,7 @@ func (f *frame) bind(vars []*proc.Variable) (list []*binding) {
 		} else if i >= 0 {
 			b.pieces = f.usable(fn.locate(f.query(b, instance, entries[i])))
 		}
-		list = append(list, b)
+		list = append(list, *b)
 	}
 	return list
 }

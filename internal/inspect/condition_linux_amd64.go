@@ -211,7 +211,11 @@ func (p *Process) Test(location *Location, hit trap.Hit) (met bool, err error) {
 	if t == nil {
 		return true, nil
 	}
-	err = st.read(1, func() (err error) {
+	read := st.readFrames
+	if location.needsG {
+		read = st.read
+	}
+	err = read(0, func() (err error) {
 		met, err = t.run(st.scope(0))
 		return err
 	})

@@ -3,12 +3,14 @@ package inspect
 import (
 	"debug/dwarf"
 	"reflect"
+	_ "unsafe" // for go:linkname
 
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/proc"
 )
 
-// This file reads the few unexported fields of Delve's types that lull needs.
-// Tests of real programs fail if a new release of Delve renames one.
+// This file reaches the few unexported parts of Delve that lull needs.
+// Tests of real programs fail if a new release of Delve changes one.
 
 func field(of any, path ...string) reflect.Value {
 	v := reflect.ValueOf(of)
@@ -50,6 +52,20 @@ func framesAroundLoop(scope *proc.EvalScope) (frames []proc.Stackframe) {
 	}
 	return frames
 }
+
+// clearCaches makes Delve forget a process, but not where the build's types are.
+func clearCaches(target *proc.Target) {
+	modules := (*[]proc.ModuleData)(field(target.BinInfo(), "moduleDataCache").Addr().UnsafePointer())
+	kept := *modules
+	target.ClearCaches()
+	*modules = kept
+}
+
+//go:linkname newVariable github.com/go-delve/delve/pkg/proc.newVariable
+func newVariable(name string, addr uint64, typ godwarf.Type, info *proc.BinaryInfo, mem proc.MemoryReadWriter) *proc.Variable
+
+//go:linkname loadValue github.com/go-delve/delve/pkg/proc.(*Variable).loadValue
+func loadValue(v *proc.Variable, load proc.LoadConfig)
 
 // Flags of EvalScope.Locals, whose type is not exported.
 const (

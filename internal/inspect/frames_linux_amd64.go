@@ -25,6 +25,7 @@ type still struct {
 	at      *position
 
 	// Set by unwind, and good only until the symbols are let go.
+	id     int64
 	g      *proc.G
 	frames []proc.Stackframe
 }
@@ -80,10 +81,17 @@ func (st *still) copyAhead() error {
 }
 
 // read unwinds up to limit frames, then calls f while it has the symbols.
-func (st *still) read(limit int, f func() error) error {
+func (st *still) read(limit int, f func() error) error { return st.readBy(st.unwind, limit, f) }
+
+// readFrames is read for an f that needs neither st.g nor the frames' offsets.
+func (st *still) readFrames(limit int, f func() error) error {
+	return st.readBy(st.unwindEither, limit, f)
+}
+
+func (st *still) readBy(unwind func(int) error, limit int, f func() error) error {
 	return st.use(st.mem, func() error {
 		st.mem.deadline = time.Now().Add(MaxReadTime)
-		err := st.unwind(limit)
+		err := unwind(limit)
 		if err == nil {
 			err = f()
 		}
@@ -94,33 +102,8 @@ func (st *still) read(limit int, f func() error) error {
 	})
 }
 
-func (st *still) unwind(limit int) (err error) {
-	refused := st.mem.refused
-	thread := st.newThread(st.at)
-	st.g, _ = proc.GetG(thread) // a system stack may have no goroutine
-	// Delve allocates for as many frames as it is asked for.
-	for depth := min(limit, 40); ; depth = min(limit, 8*depth) {
-		if st.g == nil {
-			st.frames, err = proc.ThreadStacktrace(st.target, thread, depth)
-		} else {
-			st.frames, err = proc.GoroutineStacktrace(st.target, st.g, depth, 0)
-		}
-		if err != nil || len(st.frames) <= depth || depth == limit {
-			break
-		}
-	}
-	if st.mem.refused > refused {
-		return errMovedOn
-	}
-	return err
-}
-
 func (st *still) place(depth int) api.Place {
-	place := api.Place{Incarnation: st.process.config.Incarnation, G: st.at.g, Depth: depth}
-	if st.g != nil {
-		place.Goroutine = st.g.ID
-	}
-	return place
+	return api.Place{Incarnation: st.process.config.Incarnation, Goroutine: st.id, G: st.at.g, Depth: depth}
 }
 
 // listFrames describes the unwound frames. It shows children of variables down
@@ -245,16 +228,15 @@ func rangeParent(name string) string {
 // goroutineFrom returns the goroutine as if the frame at depth were its innermost.
 // Delve finds the variables around a range-over-func body only from there.
 func (st *still) goroutineFrom(depth int) *proc.G {
-	f := st.frames[depth]
-	if depth == 0 {
-		return st.g
+	f, at := st.frames[depth], st.at
+	if depth > 0 {
+		if st.frames[depth-1].Regs.CFA == f.Regs.CFA {
+			return nil // it has an inlined callee, which would be the innermost
+		}
+		at = savedPosition(st.at.g, f.Current.PC-1, f.Regs.SP(), f.Regs.BP())
 	}
-	if st.g == nil || st.frames[depth-1].Regs.CFA == f.Regs.CFA {
-		return nil // it has an inlined callee, which would be the innermost
-	}
-	g := *st.g
-	g.Thread = st.newThread(savedPosition(st.at.g, f.Current.PC-1, f.Regs.SP(), f.Regs.BP()))
-	return &g
+	g, _ := proc.GetG(st.newThread(at))
+	return g
 }
 
 // inScope calls f with the scope of a frame, or of the globals for a place with

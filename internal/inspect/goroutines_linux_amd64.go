@@ -50,7 +50,7 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 		err := s.use(mem, func() error {
 			listed = !s.startsInRuntime(p.toSymbols(set.first.startPC))
 			stack.State = s.state(set.first)
-			if st := (&still{symbols: s, process: p, mem: mem, at: set.at}); listed && st.at != nil && st.unwind(ListedFrames) == nil {
+			if st := (&still{symbols: s, process: p, mem: mem, at: set.at}); listed && st.at != nil && st.unwindEither(ListedFrames) == nil {
 				st.frames = st.frames[:min(len(st.frames), ListedFrames)]
 				stack.Frames = st.listFrames(api.Detail{}, 0)
 			}

@@ -34,7 +34,7 @@ func (s *scope) locals(children int) []api.Variable {
 	for _, b := range bindings {
 		load, depth := localLoad, children
 		switch {
-		case typeName(b.typ) == contextType:
+		case isContext(b):
 			load, depth = shallowLoad, 0
 		case b.frame.symbols.libraries.ownsType(b.typ):
 		default: // the insides of a library are large, and seldom of interest
@@ -44,10 +44,8 @@ func (s *scope) locals(children int) []api.Variable {
 		if b.shadowed {
 			expr = ""
 		}
-		v, err := s.globals.EvalExpression(at.expr(), load)
-		if err != nil {
-			v = &proc.Variable{DwarfType: b.typ, Unreadable: s.reword(err)}
-		}
+		v := newVariable(b.name, at.addr, b.typ, s.globals.BinInfo, s.mem)
+		loadValue(v, load)
 		at.holes.mask(v)
 		described := r.variable(v, expr, depth, 0)
 		described.Name, described.Argument = cmp.Or(expr, "("+b.name+")"), b.argument

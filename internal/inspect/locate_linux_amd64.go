@@ -23,16 +23,10 @@ type function struct {
 	code      code // nil if it could not be decoded
 	instances map[dwarf.Offset]*godwarf.Tree
 	lines     map[dwarf.Offset][]int // by instance
-	located   map[locateKey][]piece
 }
 
-type locateKey struct {
-	variable dwarf.Offset
-	pc       uint64
-}
-
-// Bounds on what one build remembers.
-const maxFunctions, maxLocated = 512, 1024
+// maxFunctions bounds those that one build remembers.
+const maxFunctions = 512
 
 func (s *symbols) analyse(fn *proc.Function) (*function, error) {
 	if f := s.functions[fn.Entry]; f != nil {
@@ -46,7 +40,7 @@ func (s *symbols) analyse(fn *proc.Function) (*function, error) {
 	if _, err := s.exe.ReadMemory(bytes, fn.Entry); err != nil {
 		return nil, err
 	}
-	f := &function{fn, s, decodeFunction(bytes, fn.Entry), map[dwarf.Offset]*godwarf.Tree{}, map[dwarf.Offset][]int{}, map[locateKey][]piece{}}
+	f := &function{fn, s, decodeFunction(bytes, fn.Entry), map[dwarf.Offset]*godwarf.Tree{}, map[dwarf.Offset][]int{}}
 	var visit func(*godwarf.Tree)
 	visit = func(node *godwarf.Tree) {
 		if node.Tag == dwarf.TagSubprogram || node.Tag == dwarf.TagInlinedSubroutine {
@@ -95,20 +89,7 @@ type query struct {
 }
 
 // locate returns the pieces of a variable that can be found.
-func (f *function) locate(q query) []piece {
-	key := locateKey{q.entry.Offset, q.pc}
-	pieces, ok := f.located[key]
-	if !ok {
-		if len(f.located) >= maxLocated {
-			clear(f.located)
-		}
-		pieces = f.find(q)
-		f.located[key] = pieces
-	}
-	return pieces
-}
-
-func (f *function) find(q query) (pieces []piece) {
+func (f *function) locate(q query) (pieces []piece) {
 	form := shape{size: uint64(q.typ.Size())}
 	lists := locationListsOf(f.symbols.info)
 	var claims []claim

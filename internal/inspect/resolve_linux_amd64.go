@@ -27,7 +27,8 @@ type Location struct {
 	// must be passed to Test.
 	AgentTests bool
 
-	tests map[uint64]*test // by place, in the symbols' addresses
+	tests  map[uint64]*test // by place, in the symbols' addresses
+	needsG bool             // as runtime.curg.goid does
 }
 
 type resolveKey struct {
@@ -80,6 +81,7 @@ func (p *Process) resolve(s *symbols, location, condition string) (*Location, er
 	}
 	first := sites[0].frame.Call
 	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), tests: map[uint64]*test{}}
+	found.needsG = strings.Contains(condition, "runtime.")
 	var e *expression
 	if condition != "" {
 		if e, err = parseExpression(condition); err != nil {

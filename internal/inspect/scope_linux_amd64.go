@@ -33,7 +33,7 @@ var shallowLoad = proc.LoadConfig{MaxVariableRecurse: -1}
 // bindings returns the variables of one name, or all, outermost first.
 func (s *scope) bindings(name string) (list []*binding) {
 	for _, f := range slices.Backward(s.frames) {
-		for _, b := range f.bindings(name) {
+		for _, b := range f.bindings(func(b *binding) bool { return name == "" || b.name == name }) {
 			i := slices.IndexFunc(list, func(other *binding) bool { return other.name == b.name && !other.shadowed })
 			switch {
 			case i < 0:
@@ -66,15 +66,15 @@ func (s *scope) local(name string) *located {
 // contexts returns the data words of the frame's context.Context variables,
 // innermost first.
 func (s *scope) contexts() (words []uint64) {
-	for _, b := range slices.Backward(s.frames[0].bindingsOfType(contextType)) {
-		if word, ok := s.word(s.locate(b), wordSize); ok && typeName(b.typ) == contextType {
+	for _, b := range slices.Backward(s.frames[0].bindings(isContext)) {
+		if word, ok := s.word(s.locate(b), wordSize); ok {
 			words = append(words, s.mem.toProcess(word))
 		}
 	}
 	return words
 }
 
-const contextType = "context.Context"
+func isContext(b *binding) bool { return typeName(b.typ) == "context.Context" }
 
 // source is the text to hand to Delve for an expression.
 func (s *scope) source(e *expression) string {

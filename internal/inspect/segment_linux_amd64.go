@@ -207,7 +207,7 @@ func (p *Process) framesOf(s *symbols, g token.Goroutine, detail api.Detail, chi
 }
 
 func (st *still) allFrames(detail api.Detail, children int) (frames []api.Frame, err error) {
-	err = st.read(MaxFrames, func() error {
+	err = st.readFrames(MaxFrames, func() error {
 		frames = st.listFrames(detail, children)
 		return nil
 	})
@@ -219,7 +219,7 @@ func (st *still) allFrames(detail api.Detail, children int) (frames []api.Frame,
 func (st *still) segment(detail api.Detail, children int, stills map[token.Goroutine]*still) (api.Segment, token.Chain, error) {
 	var frames []api.Frame
 	var chain token.Chain
-	err := st.read(MaxFrames, func() (err error) {
+	err := st.readFrames(MaxFrames, func() (err error) {
 		if chain, err = st.trace(st.contexts); err == nil {
 			frames = st.listFrames(detail, children)
 		}

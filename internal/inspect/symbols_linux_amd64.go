@@ -26,6 +26,8 @@ type symbols struct {
 	closures    map[uint64]*proc.Function // see rangeBodiesAsClosures
 	root        string                    // see moduleRoot
 	resolved    map[resolveKey]*Location
+	callSites   map[uint64][]proc.Stackframe // see framesAt
+	bound       map[boundKey][]binding       // see frame.bindings
 	functions   map[uint64]*function
 	assignments map[string]map[string][]assignment // by file and name
 	warming     sync.Once
@@ -36,6 +38,7 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	info := proc.NewBinaryInfo("linux", runtime.GOARCH, true)
 	defer info.Close() // it has read all that it needs
 	s = &symbols{exe: exe, info: info, resolved: map[resolveKey]*Location{}}
+	s.callSites, s.bound = map[uint64][]proc.Stackframe{}, map[boundKey][]binding{}
 	s.functions, s.assignments = map[uint64]*function{}, map[string]map[string][]assignment{}
 	s.backend = &backend{info: info, entry: exe.entry, breakpoints: proc.NewBreakpointMap(), memory: exe}
 
@@ -78,7 +81,7 @@ func (s *symbols) use(mem proc.MemoryReadWriter, f func() error) (err error) {
 	s.backend.memory = mem
 	defer func() {
 		s.backend.memory = s.exe
-		s.target.ClearCaches()
+		clearCaches(s.target)
 	}()
 	return f()
 }
@@ -128,7 +131,8 @@ const imaginedSP = 0x5ac << 48
 func (s *symbols) imagineFrames(pc uint64) ([]proc.Stackframe, error) {
 	at := savedPosition(0, pc, imaginedSP, 0)
 	at.saved = false
-	frames, err := proc.ThreadStacktrace(s.target, s.newThread(at), 1)
+	const maxInlined = 24
+	frames, err := proc.ThreadStacktrace(s.target, s.newThread(at), maxInlined)
 	if err == nil && (len(frames) == 0 || frames[0].Call.Fn == nil) {
 		err = errors.New("the address is in no function")
 	}
