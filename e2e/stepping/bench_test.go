@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 )
 
@@ -24,12 +25,12 @@ func BenchmarkSteps(b *testing.B) {
 	}
 	for id := 0; b.Loop(); id++ {
 		answer := w.get("/front?via=back&", id)
-		w.wait()
+		w.Wait()
 		timed("into-remote", api.StepInto, "back", "handler")
 		timed("local", api.StepOver, "back", "handler-1")
 		timed("local", api.StepOver, "back", "handler-2")
 		timed("out-to-remote", api.StepOut, "front", "call")
-		cli[api.FleetState](w.debugger, "continue")
+		rig.Ask[api.FleetState](w.User, "continue")
 		<-answer
 	}
 	b.ReportMetric(0, "ns/op")

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 )
@@ -20,16 +21,13 @@ const thinkingTime = 110 * time.Millisecond
 // TestHundredStepsInsideALock steps down through gRPC and HTTP calls while the
 // request holds one of the store's 200 ms locks, in a fleet under load.
 func TestHundredStepsInsideALock(t *testing.T) {
-	fernhill := fleettest.Fernhill{Bin: t.TempDir(), Dir: tempDir(t)}
-	check(t, fleettest.BuildFernhill(t.Context(), lull(), fernhill.Bin, "--debug-main"))
-	check(t, fernhill.Plan(t.Context(), "--hosts", "3", "--launcher", fleettest.Launcher(lull())))
-	fleet, err := fernhill.RunUnder(t.Context(), fleettest.Config{Lull: lull(), Hosts: 3})
-	d := debug(t, fleet, err)
+	fleet, fernhill := rig.StartFernhill(t, fleettest.Config{Hosts: 3})
+	d := debug(fleet)
 
-	source := must(os.ReadFile("../../examples/fernhill/internal/shipping/writes.go"))
+	source := rig.Must(os.ReadFile("../../examples/fernhill/internal/shipping/writes.go"))
 	before, _, _ := strings.Cut(string(source), `s.ask(ctx, "quotes"`)
-	cli[api.Breakpoint](d, "break", "booking", fmt.Sprint("writes.go:", strings.Count(before, "\n")+1))
-	first := d.wait()
+	rig.Ask[api.Breakpoint](d.User, "break", "booking", fmt.Sprint("writes.go:", strings.Count(before, "\n")+1))
+	first := d.Wait()
 
 	hit := first
 	var local, across []time.Duration
@@ -46,7 +44,7 @@ func TestHundredStepsInsideALock(t *testing.T) {
 			across = append(across, time.Since(began))
 		}
 	}
-	stack := cli[api.Stack](d, "stack").Frames
+	stack := rig.Ask[api.Stack](d.User, "stack").Frames
 	if !slices.ContainsFunc(stack, func(f api.Frame) bool {
 		return strings.HasSuffix(f.Function, ".withSlot") && f.Process == first.Process && f.Place.Goroutine == first.Goroutine
 	}) || len(across) == 0 {
@@ -56,10 +54,10 @@ func TestHundredStepsInsideALock(t *testing.T) {
 	t.Logf("100 steps took %v of fleet time; local ones %v at the median and %v at most; those across services %v",
 		hit.Time.Sub(first.Time), local[len(local)/2], local[len(local)-1], across)
 
-	d.resume()
+	d.Finish()
 	time.Sleep(3 * time.Second) // long enough for a lease to expire
 	fleet.Close()
-	if verdict := must(fernhill.Check(t.Context())); !verdict.Clean {
+	if verdict := rig.Must(fernhill.Check(t.Context())); !verdict.Clean {
 		t.Errorf("the services noticed:\n%s", strings.Join(verdict.Problems, "\n"))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/token"
 )
@@ -43,7 +44,7 @@ func TestStepsInAnOptimisedBuild(t *testing.T) {
 	w := startWalk(t, "-trimpath", "-buildmode=pie")
 	w.breakAt("front", "call")
 	answer := w.get("/front?via=back&", 1)
-	from := w.wait()
+	from := w.Wait()
 	w.expect(api.StepInto, "back", "handler", "handler-1")
 	if back := w.expect(api.StepOut, "front", "call", "called"); back.Goroutine != from.Goroutine {
 		t.Errorf("left goroutine %d, and came back to %d", from.Goroutine, back.Goroutine)
@@ -52,7 +53,7 @@ func TestStepsInAnOptimisedBuild(t *testing.T) {
 
 	w.breakAt("front", "call")
 	answer = w.get("/front?via=back&to=/tiny&", 2)
-	w.wait()
+	w.Wait()
 	w.expect(api.StepInto, "back", "tiny")
 	w.expect(api.StepOver, "front", "call", "called")
 	w.finish(answer, "")
@@ -64,16 +65,16 @@ func TestStepsThroughGeneratedCode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := startProgram(t, "testdata/shapes/generated", []string{"client", "server"}, flags...)
 			w.breakAt("client", "check")
-			w.wait()
+			w.Wait()
 			w.expect(api.StepInto, "server", "unary", "unary-1")
 			w.expectValue("req.Service", `"x"`)
 			w.expect(api.StepOut, "client", "check", "checked")
-			w.resume()
+			w.Finish()
 
 			w.breakAt("client", "watch")
-			w.wait()
+			w.Wait()
 			w.expect(api.StepInto, "server", "stream", "stream-1")
-			w.resume()
+			w.Finish()
 		})
 	}
 }
@@ -81,7 +82,7 @@ func TestStepsThroughGeneratedCode(t *testing.T) {
 func shapes(w walk) {
 	w.breakAt("front", "indirect")
 	answer := w.get("/shapes?", 21)
-	w.wait()
+	w.Wait()
 	w.expect(api.StepInto, "front", "double")
 	w.expect(api.StepOver, "front", "double-1")
 	w.expectValue("n", "21")
@@ -93,14 +94,14 @@ func shapes(w walk) {
 	var seen []string
 	for hit := w.step(api.StepOver); hit.Line != w.lines["sleep"]; hit = w.step(api.StepOver) {
 		if hit.Line < w.lines["range"] || hit.Line > w.lines["range-end"] {
-			w.t.Fatalf("next left the loop for %s:%d", hit.File, hit.Line)
+			w.T.Fatalf("next left the loop for %s:%d", hit.File, hit.Line)
 		}
 		if hit.Line == w.lines["body-2"] {
-			seen = append(seen, w.print("i")+" "+w.print("sum"))
+			seen = append(seen, w.Print("i")+" "+w.Print("sum"))
 		}
 	}
 	if want := []string{"0 20042", "1 20043", "2 20045"}; !slices.Equal(seen, want) {
-		w.t.Errorf("the loop showed %q, want %q", seen, want)
+		w.T.Errorf("the loop showed %q, want %q", seen, want)
 	}
 	w.expect(api.StepOver, "front", "slept")
 	w.finish(answer, "20045 21")
@@ -110,7 +111,7 @@ func shapes(w walk) {
 func recursion(w walk) {
 	w.breakAt("front", "recurse", "--if", "n == 19999")
 	answer := w.get("/shapes?", 0)
-	w.wait()
+	w.Wait()
 	w.expect(api.StepOver, "front", "recursed")
 	w.expectValue("below", "19998")
 	w.expect(api.StepOut, "front", "recurse")
@@ -122,18 +123,18 @@ func recursion(w walk) {
 func staysWithOneRequest(w walk) {
 	w.load("/loop?")
 	w.breakAt("front", "loop", "--if", "i == 0")
-	from := w.wait()
-	id := w.print("id")
+	from := w.Wait()
+	id := w.Print("id")
 	for range 50 {
 		if hit := w.step(api.StepOver); hit.Goroutine != from.Goroutine || hit.Function != from.Function {
-			w.t.Fatalf("a step from %+v ended at %+v", from, hit)
+			w.T.Fatalf("a step from %+v ended at %+v", from, hit)
 		}
 		w.expectValue("id", id)
 	}
-	if slices.ContainsFunc(cli[api.HitList](w.debugger, "hits").Hits, func(hit api.Hit) bool { return hit.Kind == api.HitStep }) {
-		w.t.Error("steps are listed as hits")
+	if slices.ContainsFunc(rig.Ask[api.HitList](w.User, "hits").Hits, func(hit api.Hit) bool { return hit.Kind == api.HitStep }) {
+		w.T.Error("steps are listed as hits")
 	}
-	w.resume()
+	w.Finish()
 }
 
 func acrossServices(w walk) {
@@ -142,13 +143,13 @@ func acrossServices(w walk) {
 	for id, answer := range []string{"back0", "back1"} {
 		w.breakAt("front", "call", "--if", "id == "+answer[4:])
 		answered := w.get("/front?via=back&", id)
-		w.wait()
+		w.Wait()
 		members[w.expect(api.StepInto, "back", "handler").Process] = true
 		w.expect(api.StepOver, "back", "handler-1")
 		w.expect(api.StepOver, "back", "handler-2")
 		w.expectValue("id", answer[4:])
-		if !slices.ContainsFunc(cli[api.Stack](w.debugger, "stack").Frames, func(f api.Frame) bool { return f.Function == "main.front" }) {
-			w.t.Error("the stack lacks the remote caller")
+		if !slices.ContainsFunc(rig.Ask[api.Stack](w.User, "stack").Frames, func(f api.Frame) bool { return f.Function == "main.front" }) {
+			w.T.Error("the stack lacks the remote caller")
 		}
 		w.expect(api.StepOut, "front", "call")
 		w.expectValue("id", answer[4:])
@@ -156,7 +157,7 @@ func acrossServices(w walk) {
 		w.finish(answered, answer)
 	}
 	if len(members) != 2 {
-		w.t.Errorf("the steps went to %v, not to both members", members)
+		w.T.Errorf("the steps went to %v, not to both members", members)
 	}
 }
 
@@ -164,7 +165,7 @@ func acrossServices(w walk) {
 func throughProxy(w walk) {
 	w.breakAt("back", "handler-1")
 	answer := w.get("/front?via=proxy&", 5)
-	w.wait()
+	w.Wait()
 	w.expect(api.StepOut, "front", "call")
 	w.finish(answer, "back5")
 }
@@ -172,7 +173,7 @@ func throughProxy(w walk) {
 func offTheEndOfAHandler(w walk) {
 	w.breakAt("back", "handler-2")
 	answer := w.get("/front?via=back&", 6)
-	w.wait()
+	w.Wait()
 	w.expect(api.StepOver, "back", "handler-end")
 	w.expect(api.StepOver, "front", "call")
 	w.finish(answer, "back6")
@@ -181,7 +182,7 @@ func offTheEndOfAHandler(w walk) {
 func middleware(w walk) {
 	w.breakAt("front", "handler-2")
 	answer := w.get("/wrapped?", 3)
-	w.wait()
+	w.Wait()
 	w.expect(api.StepOut, "front", "middleware", "middleware-end")
 	w.finish(answer, "front3")
 }
@@ -190,80 +191,80 @@ func onlyMine(w walk) {
 	w.load("/front?via=back&")
 	w.breakAt("back", "handler-2", "--mine")
 	<-w.get("/front?via=back&", 7, token.TagHeader, "someone else")
-	answer := w.get("/front?via=back&", 8, token.TagHeader, must(api.WhoAmI.Call(w.t.Context(), w.client, api.None{})).Name)
-	w.wait()
+	answer := w.get("/front?via=back&", 8, token.TagHeader, rig.Must(api.WhoAmI.Call(w.T.Context(), w.client, api.None{})).Name)
+	w.Wait()
 	w.expectValue("id", "8")
 	w.finish(answer, "back8")
 }
 
 func (w walk) expectRefusal(kind api.StepKind, want string) {
-	w.t.Helper()
+	w.T.Helper()
 	if state, err := w.try(kind); err == nil || !strings.Contains(err.Error(), want) {
-		w.t.Fatalf("%s gave %+v and %v, want an error about %q", kind, state, err, want)
+		w.T.Fatalf("%s gave %+v and %v, want an error about %q", kind, state, err, want)
 	}
 }
 
 func refusals(w walk) {
 	w.expectRefusal(api.StepOver, "the fleet is running")
-	cli[api.FleetState](w.debugger, "pause")
+	rig.Ask[api.FleetState](w.User, "pause")
 	w.expectRefusal(api.StepOver, "paused by hand")
-	w.resume()
+	w.Finish()
 
 	w.breakAt("front", "last")
 	w.get("/stuck?", 1)
-	w.wait()
+	w.Wait()
 	w.expectRefusal("leap", "next, step or stepout")
 	w.step(api.StepOut)
 	w.expectRefusal(api.StepOver, "the goroutine is ending")
-	w.wait() // it is still paused
-	w.resume()
+	w.Wait() // it is still paused
+	w.Finish()
 }
 
 // stepForEver begins a step that cannot arrive, and returns once the fleet runs for it.
 func (w walk) stepForEver(ctx context.Context) <-chan error {
 	w.breakAt("front", "stuck")
 	w.get("/stuck?", 1)
-	w.wait()
+	w.Wait()
 	ended := make(chan error, 1)
 	go func() {
 		_, err := api.Step.Call(ctx, w.client, api.StepRequest{Kind: api.StepOver})
 		ended <- err
 	}()
-	must(w.fleet.Until(w.t.Context(), func(s api.Status) bool { return s.State == api.Running }))
+	rig.Must(w.fleet.Until(w.T.Context(), func(s api.Status) bool { return s.State == api.Running }))
 	return ended
 }
 
 func neverArrives(w walk) {
-	ended := w.stepForEver(w.t.Context())
-	cli[api.FleetState](w.debugger, "pause")
+	ended := w.stepForEver(w.T.Context())
+	rig.Ask[api.FleetState](w.User, "pause")
 	if err := <-ended; err == nil || !strings.Contains(err.Error(), "paused the fleet") {
-		w.t.Errorf("a pause ended the step with %v", err)
+		w.T.Errorf("a pause ended the step with %v", err)
 	}
-	w.resume()
+	w.Finish()
 
-	ctx, interrupt := context.WithCancel(w.t.Context())
+	ctx, interrupt := context.WithCancel(w.T.Context())
 	ended = w.stepForEver(ctx)
 	interrupt()
 	if err := <-ended; err == nil {
-		w.t.Error("an interrupted step arrived")
+		w.T.Error("an interrupted step arrived")
 	}
-	must(w.fleet.Until(w.t.Context(), func(s api.Status) bool { return strings.Contains(s.Notice, "interrupted") }))
-	for w.get("/stuck?", 2); must(w.fleet.Status(w.t.Context())).State != api.Paused; w.get("/stuck?", 2) {
+	rig.Must(w.fleet.Until(w.T.Context(), func(s api.Status) bool { return strings.Contains(s.Notice, "interrupted") }))
+	for w.get("/stuck?", 2); rig.Must(w.fleet.Status(w.T.Context())).State != api.Paused; w.get("/stuck?", 2) {
 		time.Sleep(100 * time.Millisecond) // until the host has heard that the step is over
 	}
-	w.resume()
+	w.Finish()
 }
 
 // agentRestarts kills the agent while the end of a step is on show.
 func agentRestarts(w walk) {
 	w.breakAt("front", "deep")
 	answer := w.get("/shapes?", 1)
-	w.wait()
+	w.Wait()
 	w.expect(api.StepOver, "front", "range")
 	host := w.fleet.Hosts[0]
-	old := must(host.AgentPID(w.t.Context()))
-	check(w.t, syscall.Kill(old, syscall.SIGKILL))
-	for pid, err := old, error(nil); pid == old || err != nil; pid, err = host.AgentPID(w.t.Context()) {
+	old := rig.Must(host.AgentPID(w.T.Context()))
+	rig.Check(w.T, syscall.Kill(old, syscall.SIGKILL))
+	for pid, err := old, error(nil); pid == old || err != nil; pid, err = host.AgentPID(w.T.Context()) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	w.expectValue("sum", "20002")
@@ -271,13 +272,13 @@ func agentRestarts(w walk) {
 }
 
 func processDies(w walk) {
-	ended := w.stepForEver(w.t.Context())
-	for _, p := range must(w.fleet.Status(w.t.Context())).Processes {
+	ended := w.stepForEver(w.T.Context())
+	for _, p := range rig.Must(w.fleet.Status(w.T.Context())).Processes {
 		if p.Group == "front" {
-			check(w.t, syscall.Kill(p.PID, syscall.SIGKILL))
+			rig.Check(w.T, syscall.Kill(p.PID, syscall.SIGKILL))
 		}
 	}
 	if err := <-ended; err == nil || !strings.Contains(err.Error(), "exited") {
-		w.t.Errorf("the step ended with %v", err)
+		w.T.Errorf("the step ended with %v", err)
 	}
 }

@@ -143,6 +143,7 @@ func (m *member) armOne(id int, intent hostapi.Intent) (*inspect.Location, error
 	if intent.Mine {
 		breakpoint.Owner = token.TagOf(intent.Owner)
 	}
+	breakpoint.HoldsReply = intent.Log == "" && !location.AgentTests
 	if !intent.Stops() {
 		breakpoint.Mode = trap.Capture
 	}

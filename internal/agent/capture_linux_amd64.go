@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,45 +33,69 @@ func (a *agent) capture(p *parkedHit, record *hostapi.HitRecord) {
 		skip(record, "it came too soon after others of its breakpoint")
 		return
 	}
-	first, releaseReply, err := p.member.reader.Capture(p.Hit)
+	// The callers are read while this process is.
+	var early hostapi.CallersRequest
+	var callers []hostapi.Caller
+	var asking sync.WaitGroup
+	first, releaseReply, err := p.member.reader.Capture(p.Hit, func(t token.Token) {
+		early = hostapi.CallersRequest{Caller: t.Caller, Above: t.Above}
+		asking.Go(func() { callers = a.askForCallers(early) })
+	})
 	p.release()
-	if err != nil {
-		skip(record, err.Error())
-		return
+	asking.Wait()
+	if err == nil && first.Caller != early.Caller { // only a context led to the request
+		callers = a.askForCallers(hostapi.CallersRequest{Caller: first.Caller, Above: first.Above})
 	}
-	defer releaseReply()
-	a.label(p.member, first.Frames)
-	locate(record, first)
-	if record.Stack, err = a.completeStack(*record, first); err == nil {
-		record.Stack, err = shorten(record.Stack)
+	releaseReply()
+	if err == nil {
+		a.label(p.member, first.Frames)
+		locate(record, first)
+		record.Stack, err = joinStack(first, callers)
 	}
 	if err != nil {
 		skip(record, err.Error())
 	}
 }
 
-// completeStack adds the callers in other processes, or a gap if the coordinator cannot be asked for them.
-func (a *agent) completeStack(record hostapi.HitRecord, first api.Segment) (json.RawMessage, error) {
+// askForCallers returns none if the coordinator cannot be asked.
+func (a *agent) askForCallers(request hostapi.CallersRequest) []hostapi.Caller {
+	if request.Caller.IsZero() {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(a.ctx, capturePatience)
 	defer cancel()
-	if !first.Caller.IsZero() {
-		if recording, err := call(ctx, &a.uplink, hostapi.Record, hostapi.RecordRequest{Hit: record, First: &first}); err == nil {
-			return recording.Stack, nil
-		}
-	}
-	return json.Marshal(stitch.Stack(a.ctx, first, func(context.Context, token.Link) (api.Segment, error) {
-		return stitch.Missing(api.GapUnreachable, ""), nil
-	}))
+	callers, _ := call(ctx, &a.uplink, hostapi.Callers, request)
+	return callers
 }
 
-func shorten(stack json.RawMessage) (json.RawMessage, error) {
-	if len(stack) <= maxStackBytes {
-		return stack, nil
+// joinStack returns a stack as it is stored. A caller that is not listed is unreachable.
+func joinStack(first api.Segment, callers []hostapi.Caller) (json.RawMessage, error) {
+	frames := stitch.Stack(context.Background(), first, func(_ context.Context, link token.Link) (segment api.Segment, err error) {
+		if i := slices.IndexFunc(callers, func(c hostapi.Caller) bool { return c.Link == link }); i >= 0 {
+			err = json.Unmarshal(callers[i].Segment, &segment)
+		}
+		return segment, err
+	})
+	stack, err := json.Marshal(frames)
+	if err != nil || len(stack) <= maxStackBytes {
+		return stack, err
 	}
-	var frames []api.Frame
-	if err := json.Unmarshal(stack, &frames); err != nil {
-		return nil, err
-	}
+	return shorten(frames)
+}
+
+// links answers for one step of a walk up a request's callers.
+func (a *agent) links(_ context.Context, link token.Link) (api.Segment, error) {
+	return reading(a, uint64(link.Incarnation), func(m *member) (api.Segment, error) {
+		records, err := m.reader.CallRecords()
+		if err != nil {
+			return api.Segment{}, err
+		}
+		chain, err := records.Resolve(link)
+		return api.Segment{Frames: []api.Frame{{}}, Caller: chain.Token.Caller, Above: chain.Token.Above}, err
+	})
+}
+
+func shorten(frames []api.Frame) (json.RawMessage, error) {
 	room := maxStackBytes
 	for i := range frames {
 		locals, err := json.Marshal(frames[i].Locals)

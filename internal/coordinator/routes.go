@@ -59,6 +59,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.report)
 	hostapi.Announce.Handle(mux, limit, host, c.announce)
 	hostapi.ReportStep.Handle(mux, limit, host, c.reportStep)
+	hostapi.Callers.Handle(mux, limit, host, c.callers)
 	hostapi.Record.Handle(mux, hostapi.MaxRequestBytes, host, c.record)
 	return mux
 }

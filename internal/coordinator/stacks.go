@@ -54,10 +54,16 @@ func (c *coordinator) segmentAt(ctx context.Context, link token.Link, detail api
 	process := c.hosts.find(uint64(link.Incarnation))
 	start := hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
 	segment, err := ask(ctx, hostapi.Segment, process, hostapi.SegmentRequest{Start: start, Detail: detail})
+	if err != nil {
+		return c.missing(process, err)
+	}
+	return segment
+}
+
+// missing returns the gap that stands for a caller which could not be read.
+func (c *coordinator) missing(process resident, err error) api.Segment {
 	gap := api.GapUnreachable
 	switch code := rpc.CodeOf(err); {
-	case err == nil:
-		return segment
 	case code == rpc.NotFound && (process.Name != "" || c.knowsAllProcesses()):
 		gap = api.GapCrashed
 	case code == rpc.Failed: // it cannot be read, being stripped for one

@@ -137,11 +137,6 @@ func (c *coordinator) record(ctx context.Context, request hostapi.RecordRequest)
 	if _, err := c.hosts.calling(ctx); err != nil {
 		return hostapi.Recording{}, err
 	}
-	if request.First != nil {
-		// The request's reply is being delayed for this, so the disk comes later, with the agent's report.
-		stack, err := json.Marshal(c.stitch(ctx, *request.First, api.Detail{Locals: true}))
-		return hostapi.Recording{Verdict: request.Hit.Verdict, Stack: stack}, err
-	}
 	if hit := c.parked(request.Hit.ID); hit != nil {
 		if err := notify.Await(ctx, hit.stored); err != nil {
 			return hostapi.Recording{}, err

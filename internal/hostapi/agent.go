@@ -1,6 +1,8 @@
 package hostapi
 
 import (
+	"encoding/json"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/token"
@@ -13,8 +15,12 @@ var (
 	// Apply returns once the orders are on disk and every member is armed.
 	Apply = rpc.NewMethod[ApplyRequest, Inventory]("agent/apply")
 	// Resolve tries a breakpoint on the host's members without arming it.
-	Resolve    = rpc.NewMethod[api.BreakpointSpec, Resolution]("agent/resolve")
-	Segment    = rpc.NewMethod[SegmentRequest, api.Segment]("agent/segment")
+	Resolve = rpc.NewMethod[api.BreakpointSpec, Resolution]("agent/resolve")
+	Segment = rpc.NewMethod[SegmentRequest, api.Segment]("agent/segment")
+	// RawSegment is Segment for a reply that is passed on unread.
+	RawSegment = rpc.NewMethod[SegmentRequest, json.RawMessage]("agent/segment")
+	// Links is Segment with no frames, but for one if the call is still in flight. It needs no symbols.
+	Links      = rpc.NewMethod[token.Link, api.Segment]("agent/links")
 	Locals     = rpc.NewMethod[api.Place, api.VariableList]("agent/locals")
 	Eval       = rpc.NewMethod[EvalRequest, api.Variable]("agent/eval")
 	Set        = rpc.NewMethod[SetRequest, api.Variable]("agent/set")

@@ -7,6 +7,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/token"
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
@@ -26,7 +27,9 @@ var (
 	Report = rpc.NewMethod[ReportRequest, api.None]("host/report")
 	// Announce asks what to do with a thread that is parked at a stopping breakpoint.
 	Announce = rpc.NewMethod[Announcement, Ruling]("host/announce")
-	// Record asks for the whole stack of a hit whose request is still in flight.
+	// Callers reads, with their variables, the callers of a request that is still in flight.
+	Callers = rpc.NewMethod[CallersRequest, []Caller]("host/callers")
+	// Record asks for the whole stack of a hit that stopped the fleet.
 	Record = rpc.NewMethod[RecordRequest, Recording]("host/record")
 )
 
@@ -123,11 +126,21 @@ type Ruling struct {
 	Note  string `json:"note,omitempty"`
 }
 
-// RecordRequest names a hit. First is its own process's part of the stack, or
-// nil for a hit that stops the fleet, which is read when the fleet has stopped.
+// CallersRequest names the two nearest calls above a request.
+type CallersRequest struct {
+	Caller token.Link `json:"caller"`
+	Above  token.Link `json:"above,omitzero"`
+}
+
+// A Caller is the api.Segment that waits on a call.
+type Caller struct {
+	Link    token.Link      `json:"link"`
+	Segment json.RawMessage `json:"segment"`
+}
+
+// RecordRequest names a hit, whose stack is read when the fleet has stopped.
 type RecordRequest struct {
-	Hit   HitRecord    `json:"hit"`
-	First *api.Segment `json:"first,omitempty"`
+	Hit HitRecord `json:"hit"`
 }
 
 // A Recording answers a RecordRequest.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/trap"
 )
 
@@ -74,7 +75,7 @@ func BenchmarkParked(b *testing.B) {
 	hit, _ := x.next()
 	b.Run("capture", func(b *testing.B) {
 		for b.Loop() {
-			_, done, err := x.Capture(hit)
+			_, done, err := x.Capture(hit, func(token.Token) {})
 			check(b, err)
 			done()
 		}

@@ -16,6 +16,9 @@ import (
 // MaxFrames is the most frames that are shown of one goroutine.
 const MaxFrames = 1000
 
+// settledBytes covers runtime.moduledata.
+const settledBytes = 640
+
 // A still is one goroutine at one moment. Its memory refuses to read further once
 // the goroutine has moved, so all that it gives belongs to that moment.
 type still struct {
@@ -42,6 +45,11 @@ func (p *Process) stillAtHit(hit trap.Hit) (*still, error) {
 	}
 	mem := p.newMemory()
 	mem.unchanged = func() bool { return p.config.Traps.IsParked(hit) }
+	mem.recall = func(page *[pageSize]byte, addr uint64) bool {
+		// These two records of the runtime's are settled before any breakpoint is hit.
+		holds := func(record uint64) bool { return p.toProcess(record)+settledBytes-addr < pageSize+settledBytes }
+		return holds(s.layout.moduleData) || holds(p.build.callRecords) || p.config.Traps.ReadCopy(hit, page, addr)
+	}
 	return &still{symbols: s, process: p, mem: mem, at: at}, nil
 }
 

@@ -17,9 +17,6 @@ func (p *Process) Log(hit trap.Hit, message string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := st.copyAhead(); err != nil {
-		return "", parkError(err)
-	}
 	var out strings.Builder
 	err = st.read(1, func() error {
 		s := st.scope(0)

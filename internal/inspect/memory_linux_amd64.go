@@ -46,6 +46,9 @@ type memory struct {
 	// moment of interest. A page that is first read after that is refused.
 	unchanged func() bool
 	refused   int // how many were
+	// recall, if set, is asked before a page is refused. It gets the page as it is
+	// now, and reports whether it could make it as it was.
+	recall func(page *[pageSize]byte, addr uint64) bool
 	// failure is why all further reads fail.
 	failure error
 
@@ -126,8 +129,10 @@ func (m *memory) fetch(addr uint64) (*[pageSize]byte, error) {
 		m.failure = ErrExited
 		return nil, ErrExited
 	case m.unchanged != nil && !m.exe.isConstant(m.toSymbols(addr)) && !m.unchanged():
-		m.refused++
-		return nil, errMovedOn
+		if m.recall == nil || !m.recall(page, start) {
+			m.refused++
+			return nil, errMovedOn
+		}
 	case err != nil:
 		return nil, fmt.Errorf("there is no memory at %#x", addr)
 	}

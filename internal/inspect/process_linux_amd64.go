@@ -19,6 +19,7 @@ import (
 type Traps interface {
 	Parked() []trap.Hit
 	IsParked(trap.Hit) bool
+	ReadCopy(hit trap.Hit, page *[pageSize]byte, addr uint64) bool
 	Thread(trap.Hit) (trap.Thread, error)
 	SetRegisters(trap.Hit, trap.Registers) error
 	Original(pc, sp uint64) (uint64, uint64)

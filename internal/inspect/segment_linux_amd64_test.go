@@ -3,6 +3,7 @@ package inspect
 import (
 	"errors"
 	"fmt"
+	"go/token"
 	"slices"
 	"strings"
 	"testing"
@@ -78,7 +79,7 @@ func TestWaitingGoroutinesAreShown(t *testing.T) {
 		x.arm(trap.Capture, mark("work"), "")
 		x.send(command)
 		hit, _ := x.next()
-		segment, done, err := x.Capture(hit)
+		segment, done, err := x.Capture(hit, func(token.Token) {})
 		check(t, err)
 		equal(t, command, outline(x.callers(segment)), want)
 		done()
@@ -95,21 +96,20 @@ func TestPlainBuildEndsInAGap(t *testing.T) {
 	}, optimised, trimmed, pie)
 }
 
-// slowTraps lets a hit's thread go on after its park has been asked about so often.
+// slowTraps lets a hit's park run out after it has been asked about so often.
 type slowTraps struct {
 	*trap.Process
 	left *int
 }
 
 func (s slowTraps) IsParked(hit trap.Hit) bool {
-	if *s.left--; *s.left == 0 {
-		s.Release(hit)
-		time.Sleep(5 * time.Millisecond)
+	for *s.left--; *s.left == 0 && s.Process.IsParked(hit); {
+		time.Sleep(time.Millisecond)
 	}
 	return s.Process.IsParked(hit)
 }
 
-// Whenever the park ends, a capture is right, says what it missed, or fails.
+// Whenever the park runs out, a capture is whole.
 func TestCaptureOfAThreadThatGoesOn(t *testing.T) {
 	t.Parallel()
 	x := start(t, woven)
@@ -117,30 +117,19 @@ func TestCaptureOfAThreadThatGoesOn(t *testing.T) {
 	reader := must(testCache.Open(x.cmd.Process.Pid, Config{Traps: slowTraps{x.traps, &left}}))
 	defer reader.Close()
 	x.arm(trap.Capture, mark("work"), "")
-	failed, whole := 0, 0
+	x.traps.SetParkLimit(trap.DefaultParkLimit)
 	for asks := 1; left <= 0; asks++ {
 		left = asks
+		time.Sleep(12 * trap.DefaultParkLimit) // the stub's budget for parks recovers
 		x.send("request", 0)
 		hit, _ := x.next()
-		segment, done, err := reader.Capture(hit)
+		segment, done, err := reader.Capture(hit, func(token.Token) {})
 		done()
 		x.traps.Release(hit)
 		x.answer()
-		if errors.Is(err, trap.ErrNotParked) {
-			failed++
-			continue
-		}
 		check(t, err)
 		equal(t, "stack", outline(segment.Frames), "work serve")
-		if home := variable(segment.Frames[0].Locals, "home"); home.Value == `*main.Address {City: "fresh", Zip: 42}` {
-			whole++
-		} else if !strings.Contains(home.Value, errMovedOn.Error()) {
-			t.Errorf("home is %s", home.Value)
-		}
-	}
-	t.Logf("%d failed, %d whole", failed, whole)
-	if failed == 0 || whole < failed {
-		t.Errorf("%d captures failed and %d were whole: the early copy should save most", failed, whole)
+		equal(t, "home", variable(segment.Frames[0].Locals, "home").Value, `*main.Address {City: "fresh", Zip: 42}`)
 	}
 }
 
