@@ -89,7 +89,6 @@ func (c *codec) report(r *Report) {
 	integer(c, &r.State, 1)
 	integer(c, &r.Pause, 4)
 	c.flag(&r.Busy)
-	c.flag(&r.Ahead)
 	c.times(&r.Echo, &r.Clock, &r.Gap, &r.Release)
 	integer(c, &r.HeldAt, 4)
 	integer(c, &r.FrozenAt, 4)

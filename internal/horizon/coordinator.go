@@ -52,7 +52,6 @@ type Coordinator struct {
 	acked   int64 // the earliest Release that any host may hold
 	limit   int64 // the latest that any host may be given
 	pace    pace
-	near    pace
 	scratch []int64
 	wanted  bool
 	linger  int64 // stay engaged until then, even if not wanted

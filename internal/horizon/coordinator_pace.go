@@ -90,14 +90,12 @@ func (c *Coordinator) lockstepPeriod() int64 {
 }
 
 func (c *Coordinator) pacedRate() float64 {
-	return min(1, pacedShare*float64(c.cfg.Tolerance)/float64(c.near.round+c.lockstepPeriod()),
-		pacedShare*float64(aheadSlack)/float64(c.pace.round+c.lockstepPeriod()))
+	return min(1, pacedShare*float64(c.cfg.Tolerance)/float64(c.pace.round+c.lockstepPeriod()))
 }
 
 func (c *Coordinator) planLockstep(now int64) {
 	v, g := &c.view, &c.grant
 	g.Period = c.lockstepPeriod()
-	c.near.measure(now, v.nearEcho)
 	if c.pace.measure(now, v.echo); c.pace.round == 0 {
 		return
 	}

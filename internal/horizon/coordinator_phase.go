@@ -28,7 +28,6 @@ const (
 type view struct {
 	lowest, highest int64 // clocks
 	echo            int64 // the oldest
-	nearEcho        int64 // the oldest from a host that may not run ahead
 	laggard         HostID
 	release         int64 // the earliest
 	silent          int
@@ -39,19 +38,16 @@ type view struct {
 func (c *Coordinator) survey(now int64) view {
 	if len(c.members) == 0 {
 		g := &c.grant
-		return view{lowest: g.Fleet, highest: g.Fleet, echo: now, nearEcho: now, release: g.Release}
+		return view{lowest: g.Fleet, highest: g.Fleet, echo: now, release: g.Release}
 	}
 	patience := silentWhenFree
 	if c.phase.lockstep() {
 		patience = silentInLockstep
 	}
-	v := view{lowest: never, highest: -never, echo: never, nearEcho: now, release: never}
+	v := view{lowest: never, highest: -never, echo: never, release: never}
 	for _, m := range c.members {
 		r := &m.report
-		v.lowest, v.release = min(v.lowest, r.Clock), min(v.release, r.Release)
-		if !r.Ahead {
-			v.highest, v.nearEcho = max(v.highest, r.Clock), min(v.nearEcho, r.Echo)
-		}
+		v.lowest, v.highest, v.release = min(v.lowest, r.Clock), max(v.highest, r.Clock), min(v.release, r.Release)
 		if r.Echo < v.echo {
 			v.echo, v.laggard = r.Echo, m.id
 		}
@@ -117,7 +113,7 @@ func (c *Coordinator) choosePhase(now int64) {
 
 func (c *Coordinator) beginLockstep(now int64) {
 	c.enter(Engaging, now)
-	c.pace, c.near = pace{since: now}, pace{since: now}
+	c.pace = pace{since: now}
 	c.grant.Rate, c.grant.Ceiling = 0, 0
 	c.acked, c.limit = c.grant.Release, c.grant.Release
 	for _, m := range c.members {

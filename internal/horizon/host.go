@@ -27,9 +27,6 @@ type HostConfig struct {
 	Network Network
 	Wall    func() int64
 	Busy    bool // processes already use the page
-	// Ahead lets a far host with long timeouts run on by up to aheadSlack after
-	// the others have stopped. It never stops first, so its hits are captured.
-	Ahead bool
 }
 
 const (
@@ -37,7 +34,6 @@ const (
 	agreeable = 100 * microsecond
 	// strayTolerances is how far off a clock must be to have been outside the horizon.
 	strayTolerances = 3
-	aheadSlack      = 250 * millisecond
 )
 
 // A Host follows grants on one host's clock page, and relays them if asked to.
@@ -189,9 +185,6 @@ func (h *Host) take(g *Grant, session uint64, offset int64) (gap int64, taken bo
 	}
 	h.grant, h.session, h.offset = *g, session, offset
 	h.rampStart, h.rampEnd = g.Release-offset, g.rampEnd()-offset
-	if h.cfg.Ahead {
-		h.grant.Ceiling, h.grant.MayStop = max(g.Ceiling, g.Fleet)+aheadSlack, g.Paused
-	}
 	h.obey(first)
 	if stepped || !h.steady || now < h.rampEnd || g.Rate > 1 || abs(gap) > agreeable {
 		h.setHoldUntil()
@@ -206,7 +199,7 @@ func (h *Host) take(g *Grant, session uint64, offset int64) (gap int64, taken bo
 // strays reports whether the host must keep to its present curve for now.
 func (h *Host) strays(g *Grant, session uint64, theirs, now, gap int64) bool {
 	switch {
-	case !h.cfg.Busy || h.cfg.Ahead:
+	case !h.cfg.Busy:
 		return false
 	case h.Synced() && session != h.session && now < h.rampEnd:
 		// The last coordinator's hosts finish their ramp together.
@@ -230,7 +223,7 @@ func (h *Host) setHoldUntil() {
 func (h *Host) curve(real, fleet int64) clock.Curve {
 	if h.Synced() {
 		push := doubled(wakeRate, real-h.stop.thawedAt, wakeDoubling)
-		h.segments = steering{&h.grant.Plan, h.offset, push, h.cfg.Ahead}.follow(h.segments[:0], real, fleet)
+		h.segments = steering{&h.grant.Plan, h.offset, push}.follow(h.segments[:0], real, fleet)
 	} else {
 		lost := h.inherited.At(real) - fleet
 		h.segments = append(h.segments[:0], h.inherited.Segments...)
@@ -248,9 +241,6 @@ func (h *Host) nextReport() Report {
 	r.Count++
 	r.Busy = h.cfg.Busy
 	r.Clock, _ = h.cfg.Page.Now()
-	if r.Ahead = h.cfg.Ahead; r.Ahead { // the others may go as far as this host is sure to
-		r.Clock, r.Gap = h.grant.Ceiling-h.grant.Tolerance, 0
-	}
 	if r.State != Astray {
 		h.describeStop(r)
 	}

@@ -99,9 +99,6 @@ func (h *Host) gossip(now int64) {
 }
 
 func (h *Host) tell(peer HostID, kind Kind) {
-	if h.cfg.Ahead {
-		return
-	}
 	h.out.Grant = h.grant
 	h.send(peer, kind, h.session)
 }

@@ -14,7 +14,7 @@ const (
 )
 
 // maxReports is the most reports in a message, and so the size of a relay's group.
-const maxReports = 22
+const maxReports = 23
 
 // A Message is one datagram. Each names the session of a coordinator and has a
 // place in an order, so one that is repeated, late or replayed does no harm.
@@ -61,7 +61,6 @@ type Report struct {
 	Count uint16 // orders the reports on one grant
 	State State
 	Busy  bool // processes use its clock, so it cannot be stepped
-	Ahead bool // it may run ahead, so it does not set the pace
 	Pause uint32
 	Clock int64
 	Gap   int64 // how far Clock is behind the reference

@@ -30,7 +30,6 @@ type steering struct {
 	plan   *Plan
 	offset int64   // the coordinator's real time less the host's
 	push   float64 // the most that may be added to the plan's rate under a ceiling
-	ahead  bool
 }
 
 func doubled(rate float64, elapsed, doubling int64) float64 {
@@ -70,7 +69,7 @@ func (s steering) rate(p piece, gap int64) float64 {
 	switch {
 	case abs(gap) < microsecond:
 		return p.rate
-	case !p.fenced || s.ahead:
+	case !p.fenced:
 		push := max(float64(abs(gap))/float64(openClosing), leastPush)
 		if gap > 0 {
 			return min(p.rate+push, p.rate*openRatio)

@@ -7,10 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/horizon"
@@ -61,7 +58,6 @@ func StartHost(cfg HostConfig) (*Host, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &Host{synced: make(chan struct{}), cancel: cancel, core: horizon.NewHost(horizon.HostConfig{
 		ID: cfg.ID, Life: unique(), Page: page{cfg.Page, l.log}, Network: l, Wall: wall, Busy: cfg.Busy,
-		Ahead: slices.Contains(strings.Fields(os.Getenv("LULL_RUN_AHEAD")), filepath.Base(os.Getenv("LULL_HOME"))),
 	})}
 	h.driver = driver{link: l, machine: h.core, real: cfg.Page.Real, settled: h.announce}
 	h.start()

@@ -211,10 +211,10 @@ func TestFleetOutlivesItsCoordinator(t *testing.T) {
 func TestOnlySealedDatagramsAreOpened(t *testing.T) {
 	conn, _ := listen(t, anyPort)
 	ours, theirs := must[*link](t)(newLink(conn, testKey, nil)), must[*link](t)(newLink(conn, Key{2}, nil))
-	sent := &horizon.Message{Kind: horizon.KindReports, Reports: make([]horizon.Report, 22)}
+	sent := &horizon.Message{Kind: horizon.KindReports, Reports: make([]horizon.Report, 23)}
 	datagram := slices.Clone(ours.seal(sent))
 	var got horizon.Message
-	if len(datagram) > maxDatagram || !ours.open(slices.Clone(datagram), &got) || len(got.Reports) != 22 {
+	if len(datagram) > maxDatagram || !ours.open(slices.Clone(datagram), &got) || len(got.Reports) != 23 {
 		t.Fatalf("%d bytes opened as %+v", len(datagram), got)
 	}
 	if theirs.open(slices.Clone(datagram), &got) || slices.Equal(datagram, ours.seal(sent)) {

@@ -106,7 +106,7 @@ func (h *host) start() {
 		h.page.Set(h.wall())
 	}
 	h.core = horizon.NewHost(horizon.HostConfig{
-		ID: h.id, Life: h.w.random.Uint64(), Page: h.page, Network: h, Wall: h.wall, Busy: h.busy, Ahead: h.link.Ahead,
+		ID: h.id, Life: h.w.random.Uint64(), Page: h.page, Network: h, Wall: h.wall, Busy: h.busy,
 	})
 	peers := make([]horizon.HostID, len(h.w.hosts))
 	for i, peer := range h.w.hosts {

@@ -47,14 +47,13 @@ func (v *Violation) Error() string {
 type Result struct {
 	Violation *Violation
 
-	WorstSkew                   time.Duration // at any time, failures included
-	WorstEngagedSkew            time.Duration
-	WorstSilence                time.Duration
-	WorstAhead, WorstFarSilence time.Duration
-	WorstLock                   time.Duration
-	WorstJump                   time.Duration
-	WorstSettledSkew            time.Duration // one second after a resume
-	FinalSkew                   time.Duration // the least in the last second
+	WorstSkew        time.Duration // at any time, failures included
+	WorstEngagedSkew time.Duration
+	WorstSilence     time.Duration
+	WorstLock        time.Duration
+	WorstJump        time.Duration
+	WorstSettledSkew time.Duration // one second after a resume
+	FinalSkew        time.Duration // the least in the last second
 
 	Engaging []time.Duration // from wanting stops to having them
 	Stopping []time.Duration // from a hit to the last confirmation
@@ -123,14 +122,7 @@ func (j *judge) compareClocks() time.Duration {
 		if fleet < j.clocks[i] {
 			j.fail(Jump, fmt.Sprintf("host %d went back by %v", h.id, time.Duration(j.clocks[i]-fleet)))
 		}
-		j.clocks[i] = fleet
-		if h.link.Ahead {
-			if j.clocks[0] != 0 {
-				j.result.WorstAhead = max(j.result.WorstAhead, time.Duration(fleet-j.clocks[0]).Abs())
-			}
-			continue
-		}
-		lowest, highest = min(lowest, fleet), max(highest, fleet)
+		j.clocks[i], lowest, highest = fleet, min(lowest, fleet), max(highest, fleet)
 		engaged = engaged && h.Real() < h.page.curve.HoldUntil
 	}
 	skew := time.Duration(max(0, highest-lowest))
@@ -209,7 +201,7 @@ func (j *judge) observe(s horizon.Status) {
 
 func (j *judge) checkIntact() {
 	for _, h := range j.w.hosts {
-		if !h.link.Ahead && h.busy && h.page.moving() && h.Real() < h.page.curve.HoldUntil {
+		if h.busy && h.page.moving() && h.Real() < h.page.curve.HoldUntil {
 			j.fail(Intact, fmt.Sprintf("the clock of host %d moves", h.id))
 		}
 	}

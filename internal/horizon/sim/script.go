@@ -60,7 +60,6 @@ func (s Step) String() string {
 // A Link is what one host's clock traffic meets, on top of the local network.
 type Link struct {
 	Down, Up, Jitter time.Duration
-	Ahead            bool // the host may run ahead
 	Loss, Repeat     float64
 }
 

@@ -58,19 +58,13 @@ func (s *services) advance(j *judge) {
 		} else if hosts[watcher].serves() {
 			s.watch(j, watcher)
 		}
-		if !hosts[watcher].link.Ahead { // a store has a tight timeout
-			s.transact(j, watcher, (watcher+1)%len(hosts))
-		}
+		s.transact(j, watcher, (watcher+1)%len(hosts))
 	}
 }
 
 func (s *services) watch(j *judge, watcher int) {
 	for sender, at := range s.heard[watcher] {
-		if j.w.hosts[watcher].link.Ahead || j.w.hosts[sender].link.Ahead {
-			if at != 0 {
-				j.result.WorstFarSilence = max(j.result.WorstFarSilence, time.Duration(j.clocks[watcher]-at))
-			}
-		} else if silence := time.Duration(j.clocks[watcher] - at); at != 0 && silence > j.result.WorstSilence {
+		if silence := time.Duration(j.clocks[watcher] - at); at != 0 && silence > j.result.WorstSilence {
 			if j.result.WorstSilence = silence; silence >= lease {
 				j.fail(Silence, fmt.Sprintf("host %d has not heard host %d for %v", watcher+1, sender+1, silence))
 			}
