@@ -3,13 +3,13 @@ package inspect
 import (
 	"errors"
 	"fmt"
-	"go/token"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/trap"
 )
 
