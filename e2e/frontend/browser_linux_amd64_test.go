@@ -11,13 +11,15 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"lull.example/lull/e2e/rig"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder for pictures of the page")
 
 // A browser is one tab of headless Chromium.
 type browser struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 
@@ -31,7 +33,7 @@ func openBrowser(t *testing.T) browser {
 	// The certificate is self-signed.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors, chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 3*rig.Patience)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
 	t.Cleanup(cancel)
@@ -49,9 +51,7 @@ func openBrowser(t *testing.T) browser {
 
 func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	if err := chromedp.Do(b.ctx, steps...); err != nil {
-		b.t.Fatal(err)
-	}
+	rig.Check(b.t, chromedp.Do(b.ctx, steps...))
 }
 
 func (b browser) text(selector string) string {
@@ -60,13 +60,13 @@ func (b browser) text(selector string) string {
 }
 
 func (b browser) count(selector string) int {
-	return must(chromedp.Run(b.ctx, chromedp.Evaluate[int](fmt.Sprintf("document.querySelectorAll(%q).length", selector))))(b.t)
+	return rig.Must(chromedp.Run(b.ctx, chromedp.Evaluate[int](fmt.Sprintf("document.querySelectorAll(%q).length", selector))))
 }
 
 func (b browser) shows(selector string, parts ...string) {
 	b.t.Helper()
 	for _, part := range parts {
-		eventually(b.t, fmt.Sprintf("%s shows %q", selector, part), func() bool { return strings.Contains(b.text(selector), part) })
+		rig.Until(b.t, fmt.Sprintf("%s shows %q", selector, part), func() bool { return strings.Contains(b.text(selector), part) })
 	}
 }
 
@@ -74,7 +74,7 @@ func (b browser) shows(selector string, parts ...string) {
 func (b browser) click(selector, text string) {
 	b.t.Helper()
 	script := fmt.Sprintf("(e => (e?.click(), Boolean(e)))([...document.querySelectorAll(%q)].find(e => e.innerText.includes(%q)))", selector, text)
-	eventually(b.t, fmt.Sprintf("%s %q can be clicked", selector, text), func() bool { return must(chromedp.Run(b.ctx, chromedp.Evaluate[bool](script)))(b.t) })
+	rig.Until(b.t, fmt.Sprintf("%s %q can be clicked", selector, text), func() bool { return rig.Must(chromedp.Run(b.ctx, chromedp.Evaluate[bool](script))) })
 }
 
 func (b browser) enter(selector, text string) {
@@ -86,7 +86,5 @@ func (b browser) picture(name string) {
 	if *screenshots == "" {
 		return
 	}
-	if err := os.WriteFile(filepath.Join(*screenshots, name+".png"), must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))(b.t), 0o644); err != nil {
-		b.t.Fatal(err)
-	}
+	rig.Check(b.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), rig.Must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644))
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 )
 
@@ -16,10 +17,10 @@ import (
 type object = map[string]any
 
 func (u user) json(args ...string) (result object) {
-	u.t.Helper()
-	text := u.run(append(args, "--json")...)
+	u.T.Helper()
+	text := u.Do(append(args, "--json")...)
 	if err := json.Unmarshal([]byte(text), &result); err != nil {
-		u.t.Fatalf("lull %s printed %q: %v", args[0], text, err)
+		u.T.Fatalf("lull %s printed %q: %v", args[0], text, err)
 	}
 	return result
 }
@@ -55,7 +56,7 @@ func TestScriptsGetTheirFields(t *testing.T) {
 	if host["agent_pid"].(float64) < 1 || pricing["pid"].(float64) < 1 {
 		t.Fatalf("no pids in %v and %v", host, pricing)
 	}
-	equal(t, "an empty list of hits", s.run("hits", "--json"), `{"hits":[]}`+"\n")
+	equal(t, "an empty list of hits", s.Do("hits", "--json"), `{"hits":[]}`+"\n")
 	code, _, _ := s.try("", "wait", "--timeout", "50ms")
 	equal(t, "the exit code of a wait that times out", code, 3)
 
@@ -75,36 +76,36 @@ func TestScriptsGetTheirFields(t *testing.T) {
 	find(t, frames, "gap", "untraced")
 	has(t, s.json("print", "o.Quantity", "*", "2", "--frame", strconv.Itoa(caller)), object{"type": "int", "value": "12"})
 
-	s.run("set", "squares[1]", "=", "59")
+	s.Do("set", "squares[1]", "=", "59")
 	has(t, s.json("next")["hit"], object{"line": quoteLine + 1})
-	s.run("clear", "--all")
+	s.Do("clear", "--all")
 	has(t, s.json("continue"), object{"state": "running"})
 	equal(t, "the price after it was changed", price(), "101")
 	equal(t, "the only hit", fmt.Sprint(s.json("hits")["hits"].([]any)[0].(object)["id"]), fmt.Sprint(hit.(object)["id"]))
 
-	s.run("pause")
+	s.Do("pause")
 	has(t, s.json("wait"), object{"hit": nil})
 }
 
 func TestPeopleGetReadableText(t *testing.T) {
 	s := startShop(t)
-	inOrder(t, s.run("break", "pricing", quoteLocation), "Breakpoint 1 on pricing at shop/"+quoteLocation, "armed in 1 process.")
+	inOrder(t, s.Do("break", "pricing", quoteLocation), "Breakpoint 1 on pricing at shop/"+quoteLocation, "armed in 1 process.")
 	price := s.order(6)
-	inOrder(t, s.run("wait"), "main.quote", "pricing-1 (pricing on h2)", "Held by admin")
-	stack := s.run("stack", "--locals")
+	inOrder(t, s.Do("wait"), "main.quote", "pricing-1 (pricing on h2)", "Held by admin")
+	stack := s.Do("stack", "--locals")
 	inOrder(t, stack, "pricing-1 (pricing on h2)", "main.quote", "cents = 42", "library frames", "called by checkout-1 (checkout on local)", "main.checkout", `\x1b[31m`, "untraced: ", "/#/hit/")
 	if strings.ContainsRune(stack, '\x1b') {
 		t.Fatalf("a terminal escape is in:\n%q", stack)
 	}
-	inOrder(t, s.run("stack", "--all"), "main.price", "http.(*conn).serve", "called by")
-	inOrder(t, s.run("list"), "=>", "// QUOTE")
-	inOrder(t, s.run("print", "squares", "--start", "500", "--count", "2"), "length 1000", "[500] = 250000", "[501] = 251001", "498 more", "--start 502")
-	inOrder(t, s.run("print", "main.role", "--group", "checkout"), `checkout-1 = "checkout"`)
-	inOrder(t, s.run("tree"), "checkout-1", "main.checkout", "└─ pricing-1", "← here")
-	inOrder(t, s.run("goroutines"), "pricing-1 [", "main.quote")
-	s.run("continue")
+	inOrder(t, s.Do("stack", "--all"), "main.price", "http.(*conn).serve", "called by")
+	inOrder(t, s.Do("list"), "=>", "// QUOTE")
+	inOrder(t, s.Do("print", "squares", "--start", "500", "--count", "2"), "length 1000", "[500] = 250000", "[501] = 251001", "498 more", "--start 502")
+	inOrder(t, s.Do("print", "main.role", "--group", "checkout"), `checkout-1 = "checkout"`)
+	inOrder(t, s.Do("tree"), "checkout-1", "main.checkout", "└─ pricing-1", "← here")
+	inOrder(t, s.Do("goroutines"), "pricing-1 [", "main.quote")
+	s.Do("continue")
 	equal(t, "the price", price(), "43")
-	inOrder(t, s.run("audit"), "admin", "break", "admin", "continue")
+	inOrder(t, s.Do("audit"), "admin", "break", "admin", "continue")
 }
 
 func TestRolesAndRecordings(t *testing.T) {
@@ -112,10 +113,10 @@ func TestRolesAndRecordings(t *testing.T) {
 	debugger, onlooker := s.invite("dana", "debug"), s.invite("olga", "look")
 	onlooker.fails([]string{"pause"}, "role")
 	debugger.background("follow.log", "hits", "--follow", "--mine")
-	debugger.run("break", "pricing", quoteLocation, "--log", "costs {cents}")
-	debugger.run("break", "pricing", "main.quote", "--capture")
+	debugger.Do("break", "pricing", quoteLocation, "--log", "costs {cents}")
+	debugger.Do("break", "pricing", "main.quote", "--capture")
 	// A request waits only a few milliseconds for a busy agent, so a hit may go unread.
-	eventually(t, "a message and a whole capture are listed", func() bool {
+	rig.Until(t, "a message and a whole capture are listed", func() bool {
 		equal(t, "the price", s.order(2)(), "15")
 		for _, hit := range onlooker.json("hits", "--last", "2")["hits"].([]any) {
 			if _, stack, _ := onlooker.try("", "stack", "--hit", hit.(object)["id"].(string)); strings.Contains(stack, "main.checkout") {
@@ -125,16 +126,16 @@ func TestRolesAndRecordings(t *testing.T) {
 		}
 		return false
 	})
-	equal(t, "the onlooker's own hits", onlooker.run("hits", "--mine"), "No hits yet.\n")
-	s.run("revoke", "olga")
+	equal(t, "the onlooker's own hits", onlooker.Do("hits", "--mine"), "No hits yet.\n")
+	s.Do("revoke", "olga")
 	onlooker.fails([]string{"status"}, "revoked")
 }
 
 func TestBadInputGetsOneClearError(t *testing.T) {
 	s := startShop(t)
-	s.background("stripped.log", "run", "--group", "bare", "--", strippedBinary, "unused", s.dir)
-	eventually(t, "the stripped service has joined", func() bool { return len(s.status().Processes) == 3 })
-	ticket := strings.TrimSpace(s.run("invite", "--user", "dana"))
+	s.background("stripped.log", "run", "--group", "bare", "--", rig.Program("go", shopFolder, "-ldflags=-s -w"), "unused", s.dir)
+	rig.Until(t, "the stripped service has joined", func() bool { return len(s.status().Processes) == 3 })
+	ticket := strings.TrimSpace(s.Do("invite", "--user", "dana"))
 	for line, parts := range map[string][]string{
 		"break pricng " + quoteLocation:            {`did you mean "pricing"`},
 		"break pricing shpo.go:10":                 {"shpo.go", "shop.go"},
@@ -164,7 +165,7 @@ func TestBadInputGetsOneClearError(t *testing.T) {
 	equal(t, "the state", status.State, api.Running)
 	equal(t, "the number of processes", len(status.Processes), 3)
 	equal(t, "the price", s.order(1)(), "8")
-	inOrder(t, s.run("break", "shipping", "ship.go:3"), "pending")
+	inOrder(t, s.Do("break", "shipping", "ship.go:3"), "pending")
 }
 
 func TestAHomeWithNoFleet(t *testing.T) {
@@ -176,9 +177,9 @@ func TestAHomeWithNoFleet(t *testing.T) {
 	u.fails([]string{"agent"}, "--join")
 	u.fails([]string{"up", u.write("bad.yaml", "services:\n  - group: a\n    comand: [x]\n")}, "bad.yaml:3", `did you mean "command"`)
 	u.fails([]string{"up", u.write("gone.yaml", "services:\n\n  - {group: a, command: [bin/a]}\n")}, "gone.yaml:3", "bin/a", "build it")
-	busy := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	busy := rig.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer busy.Close()
 	u.fails([]string{"up", "--listen", busy.Addr().String()}, busy.Addr().String(), "--listen")
 	u.fails([]string{"dap", "--listen", busy.Addr().String()}, busy.Addr().String(), "--listen")
-	inOrder(t, u.run("completion", "bash"), "__lull_")
+	inOrder(t, u.Do("completion", "bash"), "__lull_")
 }

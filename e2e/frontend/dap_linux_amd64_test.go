@@ -16,12 +16,13 @@ import (
 
 	"github.com/google/go-dap"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 )
 
 // An editor speaks the Debug Adapter Protocol.
 type editor struct {
-	t      *testing.T
+	t      testing.TB
 	in     *bufio.Reader
 	out    io.Writer
 	seq    int
@@ -32,12 +33,10 @@ type editor struct {
 func (e *editor) send(command string, arguments any) dap.Message {
 	e.t.Helper()
 	e.seq++
-	data := must(json.Marshal(object{"seq": e.seq, "type": "request", "command": command, "arguments": arguments}))(e.t)
-	if err := dap.WriteBaseMessage(e.out, data); err != nil {
-		e.t.Fatal(err)
-	}
+	data := rig.Must(json.Marshal(object{"seq": e.seq, "type": "request", "command": command, "arguments": arguments}))
+	rig.Check(e.t, dap.WriteBaseMessage(e.out, data))
 	for {
-		message := must(dap.ReadProtocolMessage(e.in))(e.t)
+		message := rig.Must(dap.ReadProtocolMessage(e.in))
 		if response, ok := message.(dap.ResponseMessage); ok {
 			equal(e.t, "the request that is answered", response.GetResponse().RequestSeq, e.seq)
 			return message
@@ -61,7 +60,7 @@ func await[Event dap.Message](e *editor) Event {
 	e.t.Helper()
 	for {
 		if len(e.events) == 0 {
-			e.events = append(e.events, must(dap.ReadProtocolMessage(e.in))(e.t))
+			e.events = append(e.events, rig.Must(dap.ReadProtocolMessage(e.in)))
 		}
 		event, ok := e.events[0].(Event)
 		if e.events = e.events[1:]; ok {
@@ -108,15 +107,13 @@ func (e *editor) localsOf(frame dap.StackFrame) dap.VariablesArguments {
 func (u user) openEditor() *editor {
 	cmd := u.command("dap")
 	cmd.Dir = u.dir
-	in := must(cmd.StdinPipe())(u.t)
-	e := &editor{t: u.t, out: in, in: bufio.NewReader(must(cmd.StdoutPipe())(u.t))}
-	if err := cmd.Start(); err != nil {
-		u.t.Fatal(err)
-	}
-	u.t.Cleanup(func() {
+	in := rig.Must(cmd.StdinPipe())
+	e := &editor{t: u.T, out: in, in: bufio.NewReader(rig.Must(cmd.StdoutPipe()))}
+	rig.Check(u.T, cmd.Start())
+	u.T.Cleanup(func() {
 		_ = in.Close()
 		if err := cmd.Wait(); err != nil {
-			u.t.Error(err)
+			u.T.Error(err)
 		}
 	})
 	return e
@@ -174,7 +171,7 @@ func TestAnEditorDebugsAcrossServices(t *testing.T) {
 
 	request[*dap.PauseResponse](e, "pause", object{"threadId": 1})
 	equal(t, "the reason", await[*dap.StoppedEvent](e).Body.Reason, "pause")
-	s.run("continue")
+	s.Do("continue")
 	await[*dap.ContinuedEvent](e)
 
 	price = s.order(6)
@@ -192,9 +189,9 @@ func TestAnEditorOnAnotherMachine(t *testing.T) {
 	equal(t, "whether the breakpoint holds", e.setBreakpoints(path, dap.SourceBreakpoint{Line: quoteLine, HitCondition: "2"})[0].Verified, true)
 	request[*dap.ConfigurationDoneResponse](e, "configurationDone", nil)
 
-	s.run("pause", "--reason", "not dana's")
+	s.Do("pause", "--reason", "not dana's")
 	e.awaitLine("held by admin: not dana's")
-	s.run("continue")
+	s.Do("continue")
 	equal(t, "the first price", s.order(1)(), "8")
 	price := s.order(2)
 	equal(t, "the first stop", await[*dap.StoppedEvent](e).Body.Reason, "breakpoint")
@@ -209,7 +206,7 @@ func TestAnEditorOnAnotherMachine(t *testing.T) {
 // listenForEditors starts an adapter on a port, and returns that.
 func (u user) listenForEditors() (port string) {
 	u.background("dap.log", "dap", "--listen", "0")
-	eventually(u.t, "the adapter listens on loopback", func() bool {
+	rig.Until(u.T, "the adapter listens on loopback", func() bool {
 		match := regexp.MustCompile(`at: 127\.0\.0\.1:(\d+)\n`).FindStringSubmatch(u.read("dap.log"))
 		if match != nil {
 			port = match[1]
@@ -222,7 +219,7 @@ func (u user) listenForEditors() (port string) {
 func TestOnlyItsOwnerMayUseTheAdaptersPort(t *testing.T) {
 	s := startShop(t)
 	port := s.listenForEditors()
-	conn := must(net.Dial("tcp", "127.0.0.1:"+port))(t)
+	conn := rig.Must(net.Dial("tcp", "127.0.0.1:"+port))
 	defer conn.Close()
 	(&editor{t: t, in: bufio.NewReader(conn), out: conn}).attach(nil)
 
@@ -232,10 +229,8 @@ func TestOnlyItsOwnerMayUseTheAdaptersPort(t *testing.T) {
 	stranger := func() *editor {
 		cmd := exec.CommandContext(t.Context(), "bash", "-c", "exec 3<>/dev/tcp/127.0.0.1/"+port+" 4<&0; cat <&4 >&3 & exec cat <&3")
 		cmd.Dir, cmd.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
-		e := &editor{t: t, out: must(cmd.StdinPipe())(t), in: bufio.NewReader(must(cmd.StdoutPipe())(t))}
-		if err := cmd.Start(); err != nil {
-			t.Fatal(err)
-		}
+		e := &editor{t: t, out: rig.Must(cmd.StdinPipe()), in: bufio.NewReader(rig.Must(cmd.StdoutPipe()))}
+		rig.Check(t, cmd.Start())
 		t.Cleanup(func() { _ = cmd.Wait() })
 		return e
 	}
@@ -257,9 +252,7 @@ func TestEmacsDebugsAcrossServices(t *testing.T) {
 	emacs.Env = append(os.Environ(), "HOME="+s.dir, "PORT="+s.listenForEditors(), "SOURCE="+shopSource, fmt.Sprint("LINE=", quoteLine))
 	var output strings.Builder
 	emacs.Stdout, emacs.Stderr = &output, &output
-	if err := emacs.Start(); err != nil {
-		t.Fatal(err)
-	}
+	rig.Check(t, emacs.Start())
 	s.awaitBreakpoints(1)
 	price := s.order(6)
 	if err := emacs.Wait(); err != nil {

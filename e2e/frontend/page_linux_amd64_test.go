@@ -11,6 +11,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/ticket"
@@ -20,18 +21,18 @@ import (
 func TestThePageShowsAHitToAColleague(t *testing.T) {
 	s := startShop(t)
 	b := openBrowser(t)
-	s.run("break", "pricing", quoteLocation)
+	s.Do("break", "pricing", quoteLocation)
 	price := s.order(6)
-	s.run("wait")
-	words := strings.Fields(s.run("stack"))
+	s.Do("wait")
+	words := strings.Fields(s.Do("stack"))
 	b.do(chromedp.Navigate(words[len(words)-1]))
 
 	b.enter("#ticket", "nonsense")
 	b.shows("form", "not a whole ticket")
 	b.enter("#ticket", ticket.Ticket{Address: "a:1", Secret: "made-up"}.String())
 	b.shows("form", "lull invite")
-	eventually(t, "the made-up ticket is refused", func() bool { return b.count("form .warning") == 1 && !strings.Contains(b.text("form"), "not a whole") })
-	b.enter("#ticket", strings.TrimSpace(s.run("invite", "--user", "olga", "--role", "look")))
+	rig.Until(t, "the made-up ticket is refused", func() bool { return b.count("form .warning") == 1 && !strings.Contains(b.text("form"), "not a whole") })
+	b.enter("#ticket", strings.TrimSpace(s.Do("invite", "--user", "olga", "--role", "look")))
 
 	b.shows("header", "Paused", "held by admin", " min ", "olga (look)")
 	b.shows("#stack", "pricing-1", "main.quote", "called by checkout-1", "library frames", "untraced")
@@ -42,7 +43,7 @@ func TestThePageShowsAHitToAColleague(t *testing.T) {
 	b.shows("#variables", "[9] = 81")
 	shown := b.count(".variable")
 	b.click("#variables button", "more")
-	eventually(t, "the next page is shown", func() bool { return b.count(".variable") > shown })
+	rig.Until(t, "the next page is shown", func() bool { return b.count(".variable") > shown })
 
 	b.click(".frame", "main.checkout")
 	b.shows("#source .current", "// CALL")
@@ -54,13 +55,13 @@ func TestThePageShowsAHitToAColleague(t *testing.T) {
 	b.shows("#timeline", "h2", "local")
 	b.click("#groups button", "pricing")
 	b.shows("#group-processes", "pricing-1")
-	s.run("continue")
+	s.Do("continue")
 	equal(t, "the price", price(), "43")
 	b.shows("header", "Running")
 	b.click("#hits a", quoteLocation)
 	b.shows("#hit", "A recording", "cents = 42")
 
-	s.run("revoke", "olga")
+	s.Do("revoke", "olga")
 	b.shows("form", "revoked")
 	equal(t, "whether any of the fleet is still shown", strings.Contains(b.text("body"), "pricing"), false)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/creack/pty"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 )
 
@@ -49,7 +50,7 @@ p unreached
 
 // A screen is a prompt on a pseudo-terminal.
 type screen struct {
-	t        *testing.T
+	t        testing.TB
 	cmd      *exec.Cmd
 	terminal *os.File
 
@@ -58,15 +59,15 @@ type screen struct {
 }
 
 func (u user) openPrompt() *screen {
-	s := &screen{t: u.t, cmd: u.command("debug")}
+	s := &screen{t: u.T, cmd: u.command("debug")}
 	s.cmd.Env = append(s.cmd.Env, "TERM=xterm", "NO_COLOR=1")
-	s.terminal = must(pty.StartWithSize(s.cmd, &pty.Winsize{Rows: 50, Cols: 200}))(u.t)
+	s.terminal = rig.Must(pty.StartWithSize(s.cmd, &pty.Winsize{Rows: 50, Cols: 200}))
 	go func() { _, _ = io.Copy(s, s.terminal) }() // until the prompt exits
-	u.t.Cleanup(func() {
+	u.T.Cleanup(func() {
 		_ = s.terminal.Close()
 		_ = s.cmd.Wait()
-		if u.t.Failed() {
-			u.t.Logf("on the screen: %q", s.unread)
+		if u.T.Failed() {
+			u.T.Logf("on the screen: %q", s.unread)
 		}
 	})
 	s.shows("(lull) ")
@@ -83,14 +84,14 @@ func (s *screen) Write(p []byte) (int, error) {
 // press types keys, and waits for what they should bring.
 func (s *screen) press(keys string, parts ...string) {
 	s.t.Helper()
-	must(s.terminal.WriteString(keys))(s.t)
+	rig.Must(s.terminal.WriteString(keys))
 	s.shows(parts...)
 }
 
 func (s *screen) shows(parts ...string) {
 	s.t.Helper()
 	for _, part := range parts {
-		eventually(s.t, fmt.Sprintf("%q is shown", part), func() bool {
+		rig.Until(s.t, fmt.Sprintf("%q is shown", part), func() bool {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			_, rest, found := strings.Cut(s.unread, part)
@@ -119,17 +120,13 @@ func TestPromptOnATerminal(t *testing.T) {
 	p.press(ctrlC, "The fleet is paused.", ready)
 	p.press("resume\r", "The fleet is running.", ready)
 	p.press(ctrlD)
-	if err := p.cmd.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	rig.Check(t, p.cmd.Wait())
 	s.awaitBreakpoints(0)
 
 	// The next prompt has the history, and its hold ends when it is killed.
 	p = s.openPrompt()
 	p.press(upArrow, "resume")
 	p.press(ctrlC+"hold 5m lunch\r", "Held by admin", "lunch")
-	if err := p.cmd.Process.Kill(); err != nil {
-		t.Fatal(err)
-	}
-	eventually(t, "the fleet runs", func() bool { return s.status().State == api.Running })
+	rig.Check(t, p.cmd.Process.Kill())
+	rig.Until(t, "the fleet runs", func() bool { return s.status().State == api.Running })
 }

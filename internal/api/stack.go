@@ -72,6 +72,7 @@ type Stack struct {
 // and the calls that they have in flight.
 type Call struct {
 	Frames []Frame `json:"frames"`
+	Title  int     `json:"title"`             // the index of the frame that best says what the call does
 	OnPath bool    `json:"on_path,omitempty"` // the stack that was asked about passes through it
 	Calls  []Call  `json:"calls,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lull.example/lull/internal/render"
+	"lull.example/lull/internal/suggest"
 	"lull.example/lull/internal/version"
 )
 
@@ -59,6 +60,20 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			return nil
+		}
+		var names []string
+		for _, command := range cmd.Commands() {
+			if !command.Hidden {
+				names = append(names, command.Name())
+			}
+		}
+		return exitError{exitUsage, fmt.Errorf("there is no command %.40q%s (`lull --help` lists them)", args[0], suggest.Hint(args[0], names))}
+	}
+	root.FParseErrWhitelist.UnknownFlags = true // so that a mistyped command is named, and not its options
+	root.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, "%v", err) })
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})

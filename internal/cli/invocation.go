@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"reflect"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,9 @@ import (
 	"lull.example/lull/internal/render"
 	"lull.example/lull/internal/rpc"
 )
+
+// clientGCPercent lets most commands end before their first collection.
+const clientGCPercent = 1000
 
 // An invocation is one run of a client command.
 type invocation struct {
@@ -34,7 +38,14 @@ func reporting[Result any](cmd *cobra.Command, get func(*invocation) (Result, er
 	if cmd.ValidArgsFunction == nil {
 		cmd.ValidArgsFunction = cobra.NoFileCompletions
 	}
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.ValidateFlagGroups() != nil {
+			return usageError(cmd, "those options cannot be combined")
+		}
+		return nil
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		debug.SetGCPercent(clientGCPercent)
 		stdout := cmd.OutOrStdout()
 		in := &invocation{ctx: cmd.Context(), cmd: cmd, args: args, json: *asJSON, out: render.New(stdout, render.WantsColour(stdout))}
 		defer in.close()

@@ -108,7 +108,7 @@ func (p *Printer) groups(processes []api.Process) {
 			hosts[process.Host] = true
 			note = cmp.Or(note, prefixed(process.Name+": ", process.Note, ""))
 		}
-		rows = append(rows, []string{name, strconv.Itoa(len(members[name])), some(slices.Sorted(maps.Keys(hosts)), 4), note})
+		rows = append(rows, []string{name, strconv.Itoa(len(members[name])), strconv.Itoa(len(hosts)), note})
 	}
 	p.Table([]string{"GROUP", "PROCESSES", "HOSTS", ""}, rows)
 	p.line(faint.of("`status --all` lists every process."))

@@ -122,13 +122,13 @@ func (p *Printer) Frame(i int, f api.Frame) {
 	p.line(append([]span{plain.of("Frame %d: ", i), strong.of("%s", Function(f.Function)), plain.of(" at %s in ", Position(f.File, f.Line))}, where(f)...)...)
 }
 
-// Tree writes the calls of one request, each as its innermost frame of the service's own code.
+// Tree writes the calls of one request, one a line.
 func (p *Printer) Tree(root api.Call) { p.call(root, "", "") }
 
 func (p *Printer) call(c api.Call, branch, indent string) {
 	spans := []span{faint.of("%s", branch)}
-	if len(c.Frames) > 0 {
-		f := c.Frames[max(0, slices.IndexFunc(c.Frames, func(f api.Frame) bool { return !f.Library && f.Gap == "" }))]
+	if c.Title < len(c.Frames) {
+		f := c.Frames[c.Title]
 		if f.Gap != "" {
 			spans = append(spans, warning.of("%s", Gap(f)))
 		} else {
@@ -150,8 +150,8 @@ func (p *Printer) call(c api.Call, branch, indent string) {
 	}
 }
 
-// Goroutines writes merged stacks. Unless told to unfold, it keeps of the
-// library frames only the one that the service's code called.
+// Goroutines writes merged stacks. Unless told to unfold, it leaves out most
+// library frames.
 func (p *Printer) Goroutines(list api.GoroutineList, unfold bool) {
 	for _, stack := range list.Stacks {
 		var members []string
@@ -171,9 +171,12 @@ func (p *Printer) Goroutines(list api.GoroutineList, unfold bool) {
 }
 
 // telling reports whether frame i helps to recognise a goroutine: it is the
-// service's own, or called by such a frame, or the function that the goroutine began with.
+// service's own, or called by such a frame, or the first or last outside the runtime.
 func telling(frames []api.Frame, i int) bool {
-	if !frames[i].Library {
+	outsideRuntime := func(f api.Frame) bool {
+		return !strings.HasPrefix(f.Function, "runtime.") && !strings.HasPrefix(f.Function, "internal/")
+	}
+	if !frames[i].Library || i == slices.IndexFunc(frames, outsideRuntime) {
 		return true
 	}
 	if i+1 == len(frames) {

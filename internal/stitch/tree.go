@@ -47,6 +47,7 @@ func Tree(ctx context.Context, stack []api.Frame, fleet Fleet) api.Call {
 		node.Calls = append(node.Calls, callees.branches(sides[hop])...)
 		root = node
 	}
+	pickTitles(&root)
 	return root
 }
 

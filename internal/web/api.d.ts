@@ -30,7 +30,7 @@ interface Frame {
   process: string; group: string; host: string; function: string; file: string; line: number;
   library?: boolean; hop: number;
 }
-interface Call { frames: Frame[] | null; on_path?: boolean; calls?: Call[] }
+interface Call { frames: Frame[] | null; title: number; on_path?: boolean; calls?: Call[] }
 interface Scope { hit: string; frame: number }
 
 // Each method's request and reply.

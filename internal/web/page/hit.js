@@ -92,8 +92,8 @@ function sourcePanel(frame) {
  * @param {Call} node
  * @returns {HTMLElement}
  */
-function callItem({ frames, on_path: onPath, calls = [] }) {
-  const frame = frames?.find((f) => !f.library && !f.gap) ?? frames?.[0];
+function callItem({ frames, title, on_path: onPath, calls = [] }) {
+  const frame = frames?.[title];
   return el("li", onPath ? "on-path" : "",
     frame && (frame.gap
       ? el("span", "warning", gapText(frame))

@@ -38,7 +38,7 @@ function hitsPanel(signal) {
   const mine = el("input", { type: "checkbox", onchange: refresh });
   const older = el("button", { onclick: () => { latest = Math.min(mostHits, latest * 4); refresh(); } }, "Show older hits");
   const draw = redrawer(list, (/** @type {Hit[]} */ hits) => hits.length === 0 ? [note("No hits yet.")] : [
-    table(["Fleet time", "Kind", "Process", "Where", "Owner"], hits.toReversed().map(hitRow)),
+    table(["Fleet time", "Kind", "Process", "Where", "Owner"], hits.toSorted((a, b) => Date.parse(b.time) - Date.parse(a.time)).map(hitRow)),
     hits.length === latest && (latest < mostHits ? older : note("For older hits, run: lull hits")),
   ]);
   async function refresh() {
@@ -55,7 +55,7 @@ const hitRow = (hit) => [
   el("span", `kind ${hit.kind}`, hit.kind),
   hit.process,
   el("span", "",
-    el("a", { href: hitLink(hit) }, position(hit)),
+    hit.kind === "log" ? position(hit) : el("a", { href: hitLink(hit) }, position(hit)), // a logpoint has no stack to open
     hit.message && el("code", "aside", hit.message),
     hit.note && el("span", "aside warning", hit.note)),
   hit.owner,
