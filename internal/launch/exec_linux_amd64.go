@@ -25,7 +25,8 @@ const (
 
 // Exec replaces the calling process with a service, in the fleet of the agent at
 // socket. While the fleet is paused, it waits. It returns only on failure, after
-// which the caller must exit; ExitCode gives the code.
+// which the caller must exit; ExitCode gives the code. The caller should not be
+// catching signals, so that they can end the wait.
 func Exec(socket string, request Request, argv []string) error {
 	if len(argv) == 0 {
 		return errors.New("no command given; put it after --")

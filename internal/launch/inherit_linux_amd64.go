@@ -35,7 +35,6 @@ func restoreInheritedState() error {
 		mask     unix.Sigset_t
 	)
 	err := readOwnVariables(map[string]any{"runtime.fwdSig": &handlers, "runtime.initSigmask": &mask.Val[0]})
-	signal.Reset(unix.SIGINT, unix.SIGTERM) // so that they end a launch that is waiting
 	if err == nil {
 		for sig, handler := range handlers {
 			if handler == sigIgnore {

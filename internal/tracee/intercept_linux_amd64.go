@@ -64,7 +64,7 @@ func signalIn(status unix.WaitStatus) unix.Signal {
 
 // abandon detaches from a stopped thread, or collects it if it has been killed.
 func (t *Tracee) abandon(signal unix.Signal) {
-	t.closeMemory()
+	t.closeOwn()
 	if t.stopSent {
 		signal = unix.SIGSTOP
 	}

@@ -2,7 +2,6 @@ package tracee
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -84,7 +83,7 @@ func gapsNear(mappings []Mapping, near, size uint64) []uint64 {
 
 // MapShared maps size bytes of f, from offset, shared and with the given
 // protection. If at is not 0, the mapping replaces what is at that address:
-// reserve it with MapAnonymous. The process keeps no descriptor of the file.
+// reserve it with MapAnonymous. The program finds no descriptor of the file.
 func (t *Tracee) MapShared(f *os.File, offset int64, size, prot int, at uint64) (uint64, error) {
 	fd, err := t.sendFile(f)
 	if err != nil {
@@ -101,75 +100,6 @@ func (t *Tracee) MapShared(f *os.File, offset int64, size, prot int, at uint64) 
 func (t *Tracee) mmap(addr uint64, size, prot, flags int, fd, offset uint64) (uint64, error) {
 	addr, err := t.Syscall(unix.SYS_MMAP, addr, uint64(size), uint64(prot), uint64(flags), fd, offset)
 	return addr, t.failed("map memory", err)
-}
-
-// close closes one of the process's descriptors. That fails only if the process
-// has died, which the next operation reports.
-func (t *Tracee) close(fd uint64) { _, _ = t.Syscall(unix.SYS_CLOSE, fd) }
-
-// fileMessage is the process's side of sendFile, laid out as the kernel wants.
-type fileMessage struct {
-	Header struct{ Name, NameLen, Iov, IovLen, Control, ControlLen, Flags uint64 }
-	Rights struct {
-		unix.Cmsghdr
-		FD, _ int32
-	}
-	Pair [2]int32
-}
-
-// sendFile gives the process a descriptor of f over a socket pair that it is
-// made to create. The message is built in unused stack, which is put back.
-func (t *Tracee) sendFile(f *os.File) (uint64, error) {
-	const redZone = 128
-	var m fileMessage
-	saved := make([]byte, binary.Size(m))
-	addr := (t.regs.Rsp - redZone - uint64(len(saved))) &^ 15
-	m.Header.Control = addr + uint64(binary.Size(m.Header))
-	m.Header.ControlLen = uint64(binary.Size(m.Rights))
-	if _, err := t.ReadAt(saved, int64(addr)); err != nil {
-		return 0, err
-	}
-	defer func() { _, _ = t.WriteAt(saved, int64(addr)) }()
-	if err := binary.Write(io.NewOffsetWriter(t, int64(addr)), binary.LittleEndian, &m); err != nil {
-		return 0, err
-	}
-	call := func(number uintptr, args ...uint64) error {
-		if _, err := t.Syscall(number, args...); err != nil {
-			return err
-		}
-		return binary.Read(io.NewSectionReader(t, int64(addr), int64(len(saved))), binary.LittleEndian, &m)
-	}
-
-	if err := call(unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_DGRAM, 0, m.Header.Control+m.Header.ControlLen); err != nil {
-		return 0, err
-	}
-	defer t.close(uint64(m.Pair[0]))
-	defer t.close(uint64(m.Pair[1]))
-	if err := t.sendThrough(int(m.Pair[0]), f); err != nil {
-		return 0, err
-	}
-	if err := call(unix.SYS_RECVMSG, uint64(m.Pair[1]), addr, unix.MSG_DONTWAIT); err != nil {
-		return 0, err
-	}
-	if m.Rights.Type != unix.SCM_RIGHTS {
-		return 0, errors.New("it has no descriptor to spare; raise its limit on open files")
-	}
-	return uint64(m.Rights.FD), nil
-}
-
-// sendThrough sends f through one of the process's own sockets.
-func (t *Tracee) sendThrough(socket int, f *os.File) error {
-	pidfd, err := unix.PidfdOpen(t.pid, 0)
-	if err != nil {
-		return t.failed("open a pidfd", err)
-	}
-	defer func() { _ = unix.Close(pidfd) }()
-	fd, err := unix.PidfdGetfd(pidfd, socket, 0)
-	if err != nil {
-		return t.failed("borrow a socket", err)
-	}
-	defer func() { _ = unix.Close(fd) }()
-	return unix.Sendmsg(fd, nil, unix.UnixRights(int(f.Fd())), nil, 0)
 }
 
 // A Mapping is one range of a process's address space.

@@ -40,6 +40,7 @@ type Tracee struct {
 	regs     unix.PtraceRegs // what the program resumes with
 	mask     uint64          // the program's own blocked signals
 	auxv     []auxEntry
+	channel  *channel
 	gadget   uint64 // address of a SYSCALL instruction
 	stopSent bool   // a SIGSTOP arrived, and is owed to the program
 }
@@ -101,6 +102,7 @@ func (t *Tracee) suspend() error {
 }
 
 func (t *Tracee) restore() error {
+	t.closeChannel()
 	return t.failed("restore state", errors.Join(
 		unix.PtraceSetRegs(t.pid, &t.regs),
 		t.sigmask(unix.PTRACE_SETSIGMASK, &t.mask)))
@@ -138,13 +140,13 @@ func (t *Tracee) Detach() error {
 	if err != nil {
 		t.Kill()
 	}
-	t.closeMemory()
+	t.closeOwn()
 	return err
 }
 
 // Kill ends the process and hands it back to its parent.
 func (t *Tracee) Kill() {
-	t.closeMemory()
+	t.closeOwn()
 	// Once its exit has been collected, the pid may be another process's.
 	var info unix.Siginfo
 	if unix.Waitid(unix.P_PID, t.pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|waitTracees, nil) != nil {
@@ -158,7 +160,12 @@ func (t *Tracee) Kill() {
 	}
 }
 
-func (t *Tracee) closeMemory() {
+// closeOwn closes the tracer's descriptors.
+func (t *Tracee) closeOwn() {
+	if t.channel != nil {
+		_ = unix.Close(t.channel.ours)
+		t.channel = nil
+	}
 	if t.mem != nil {
 		_ = t.mem.Close()
 	}
