@@ -162,7 +162,7 @@ func (f *fleet) resume() {
 // names, and reports whether it has no gap.
 func (f *fleet) verify(frames []api.Frame, exact func(requestRoute) bool) (whole bool) {
 	f.t.Helper()
-	mark, _ := markIn(frames[0])
+	mark := markIn(frames[0])
 	idText, _, _ := strings.Cut(mark, "/")
 	id, err := strconv.Atoi(idText)
 	if err != nil {

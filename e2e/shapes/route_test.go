@@ -125,12 +125,12 @@ func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 	return frames
 }
 
-func markIn(f api.Frame) (string, bool) {
+func markIn(f api.Frame) string {
 	i := slices.IndexFunc(f.Locals, func(v api.Variable) bool { return v.Name == "mark" })
 	if i < 0 {
-		return "", false
+		return ""
 	}
-	return strings.Trim(f.Locals[i].Value, `"`), true
+	return strings.Trim(f.Locals[i].Value, `"`)
 }
 
 func hasUnreadMark(f api.Frame) bool {
@@ -147,7 +147,7 @@ func markedFrames(frames []api.Frame) []api.Frame {
 func describeFrames(frames []api.Frame) string {
 	var text strings.Builder
 	for _, f := range markedFrames(frames) {
-		mark, _ := markIn(f)
+		mark := markIn(f)
 		fmt.Fprintf(&text, "\n\t%s %s %s", f.Process, cmp.Or(f.Function, "("+string(f.Gap)+")"), mark)
 	}
 	return text.String()
@@ -167,7 +167,7 @@ func checkStack(frames []api.Frame, truth []trueFrame, markOf func(trueFrame) st
 			whole, afterGap = false, true
 			continue
 		}
-		mark, _ := markIn(f)
+		mark := markIn(f)
 		i := slices.IndexFunc(truth, func(want trueFrame) bool {
 			return f.Process == want.member && f.Function == "main."+want.function && (mark == markOf(want) || hasUnreadMark(f))
 		})

@@ -39,12 +39,6 @@ func (p *Process) Related(addr uint64) ([]Activity, error) {
 	})
 }
 
-// Calling returns the call that the goroutine at addr waits on, or the zero Link.
-func (p *Process) Calling(addr uint64) (Link, error) {
-	r, err := p.readRecord(addr)
-	return p.link(r.call), err
-}
-
 func (p *Process) activities(wanted func(r record, request uint64, serves Link) (bool, error)) ([]Activity, error) {
 	all, err := p.records()
 	if err != nil {

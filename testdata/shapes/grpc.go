@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -39,8 +40,8 @@ func newGRPCServer(options ...grpc.ServerOption) *grpc.Server {
 }
 
 func serveGRPC() {
-	go newGRPCServer().Serve(listen("grpc"))
-	go newGRPCServer(grpc.Creds(credentials.NewTLS(serverTLS())), grpc.NumStreamWorkers(4)).Serve(listen("grpctls"))
+	serve("grpc", newGRPCServer().Serve)
+	serve("grpctls", newGRPCServer(grpc.Creds(credentials.NewTLS(serverTLS())), grpc.NumStreamWorkers(4)).Serve)
 }
 
 func answerUnary(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
@@ -86,13 +87,13 @@ func dial(to card, kind string) *grpc.ClientConn {
 		if kind == "grpc" {
 			creds = insecure.NewCredentials()
 		}
-		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(creds))
+		// Members are killed and come back at once.
+		eager := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: settle, Multiplier: 1, MaxDelay: settle}, MinConnectTimeout: time.Minute}
+		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(creds), grpc.WithConnectParams(eager))
 		must(err)
 		return conn
 	}))
-	conn := connect.(func() *grpc.ClientConn)()
-	conn.ResetConnectBackoff() // members are killed and come back at once
-	return conn
+	return connect.(func() *grpc.ClientConn)()
 }
 
 func unary(kind string) transport {

@@ -53,7 +53,8 @@ var (
 	tlsClient   = client((*http.Protocols).SetHTTP1)
 	h2Client    = client((*http.Protocols).SetHTTP2)
 	h2cClient   = client((*http.Protocols).SetUnencryptedHTTP2)
-	xnetClient  = &http.Client{Transport: &http2.Transport{
+	//nolint:staticcheck // services still use it
+	xnetClient = &http.Client{Transport: &http2.Transport{
 		AllowHTTP: true,
 		DialTLSContext: func(ctx context.Context, network, addr string, _ *tls.Config) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, network, addr)
@@ -61,11 +62,11 @@ var (
 	}}
 )
 
-func listen(kind string) net.Listener {
+func serve(kind string, server func(net.Listener) error) {
 	l, err := net.Listen("tcp", cmp.Or(self.Addrs[kind], "127.0.0.1:0"))
 	must(err)
 	self.Addrs[kind] = l.Addr().String()
-	return l
+	go func() { must(server(l)) }()
 }
 
 func serveHTTP() {
@@ -86,15 +87,19 @@ func serveHTTP() {
 	mux.Handle("/"+serviceName+"/", newGRPCServer())
 
 	all := protocols((*http.Protocols).SetHTTP1, (*http.Protocols).SetHTTP2, (*http.Protocols).SetUnencryptedHTTP2)
-	go (&http.Server{Handler: mux, Protocols: all}).Serve(listen("http"))
-	go (&http.Server{Handler: mux, TLSConfig: serverTLS()}).ServeTLS(listen("https"), "", "")
-	go func(l net.Listener) {
+	serve("http", (&http.Server{Handler: mux, Protocols: all}).Serve)
+	serve("https", func(l net.Listener) error {
+		return (&http.Server{Handler: mux, TLSConfig: serverTLS()}).ServeTLS(l, "", "")
+	})
+	serve("xnet", func(l net.Listener) error {
 		for {
 			conn, err := l.Accept()
-			must(err)
-			go new(http2.Server).ServeConn(conn, &http2.ServeConnOpts{Handler: mux})
+			if err != nil {
+				return err
+			}
+			go new(http2.Server).ServeConn(conn, &http2.ServeConnOpts{Handler: mux}) //nolint:staticcheck // services still use it
 		}
-	}(listen("xnet"))
+	})
 }
 
 func answer(first http.HandlerFunc) http.HandlerFunc {

@@ -60,7 +60,7 @@ func must(err error) {
 }
 
 func startHTTP(l net.Listener) func() error {
-	go http.Serve(l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	go func() { must(http.Serve(l, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))) }()
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: callers}}
 	url := "http://" + l.Addr().String()
 	return func() error {
@@ -81,7 +81,7 @@ func startGRPC(l net.Listener) func() error {
 			return in, decode(in)
 		},
 	}}}, nil)
-	go s.Serve(l)
+	go func() { must(s.Serve(l)) }()
 	conn, err := grpc.NewClient("passthrough:///"+l.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	must(err)
 	return func() error {
