@@ -3,10 +3,13 @@ package cli
 import (
 	"errors"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/inspect"
 	"lull.example/lull/internal/weave"
 )
 
@@ -35,7 +38,15 @@ func toolexecCommand() *cobra.Command {
 		Use:                weave.ToolexecCommand,
 		Hidden:             true,
 		DisableFlagParsing: true,
-		RunE:               func(_ *cobra.Command, args []string) error { return passExit(weave.Toolexec(args)) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := weave.Toolexec(args); err != nil {
+				return passExit(err)
+			}
+			if output := slices.Index(args, "-o"); output > 0 && strings.TrimSuffix(filepath.Base(args[0]), ".exe") == "link" {
+				return inspect.Annotate(args[output+1])
+			}
+			return nil
+		},
 	}
 }
 

@@ -29,6 +29,7 @@ type binding struct {
 	typ                godwarf.Type
 	line               int
 	argument, shadowed bool
+	entering           bool // captured, and on the closure's first line, where it may not be in the frame yet
 	captured           bool // by a closure, from the function around it
 	escaped            bool // then the pieces are those of a pointer to it
 	pieces             []piece
@@ -53,7 +54,7 @@ func (f *frame) bindings(wanted func(*binding) bool) (list []*binding) {
 		all = f.bind(vars)
 		// The types in generic code, and a closure's address, differ from call to call.
 		dictionary, _ := f.Locals(allLocals, ".dict")
-		if len(dictionary) == 0 && !slices.ContainsFunc(all, func(b binding) bool { return b.addr != 0 }) {
+		if len(dictionary) == 0 && !slices.ContainsFunc(all, func(b binding) bool { return b.addr != 0 || b.entering }) {
 			if len(f.symbols.bound) >= maxCallSites {
 				clear(f.symbols.bound)
 			}
@@ -91,6 +92,7 @@ func (f *frame) bind(vars []*proc.Variable) (list []binding) {
 			return strings.TrimPrefix(name, "&") == b.name && (line == b.line || v.DeclLine == 0)
 		})
 		b.captured = i >= 0 && entries[i].Val(godwarf.AttrGoClosureOffset) != nil
+		b.entering = b.captured && b.line == f.Line
 		if v.LocationExpr == nil && v.Unreadable == nil {
 			b.addr = v.Addr
 		} else if i >= 0 {
@@ -112,7 +114,7 @@ func (f *frame) query(b *binding, instance, entry *godwarf.Tree) query {
 		_, isStruct := godwarf.ResolveTypedef(b.typ).(*godwarf.StructType)
 		_, isArray := godwarf.ResolveTypedef(b.typ).(*godwarf.ArrayType)
 		return slices.DeleteFunc(slices.Clone(f.process.assignmentsIn(f.symbols, f.File)[b.name]), func(a assignment) bool {
-			return b.escaped || a.toPart && !isStruct && !isArray
+			return b.escaped || a.ToPart && !isStruct && !isArray
 		})
 	}
 	return q

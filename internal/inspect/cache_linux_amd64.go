@@ -111,6 +111,8 @@ func (c *Cache) release(b *build) {
 // Readers that hold the symbols may go on using them.
 func (c *Cache) drop(b *build) {
 	b.symbols = nil
+	b.pages.Clear()
+	b.pageCount.Store(0)
 	c.recent = slices.DeleteFunc(c.recent, func(other *build) bool { return other == b })
 	if b.users == 0 {
 		delete(c.builds, b.key)

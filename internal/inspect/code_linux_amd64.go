@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
 	"golang.org/x/arch/x86/x86asm"
@@ -33,10 +34,11 @@ type instruction struct {
 	reached bool  // from the function's entry
 	joins   bool  // from more than one instruction
 
-	to, from cell   // what it writes, and what it copies there if it is a plain move
-	size     int64  // of its slot
-	spoils   uint64 // a bit for each other register that it changes
-	isCall   bool
+	to, from           cell   // what it writes, and what it copies there if it is a plain move
+	size               int64  // of its slot
+	spoils             uint64 // a bit for each other register that it changes
+	setsFlags, selects bool   // it is a comparison; it is a conditional move
+	isCall             bool
 
 	uses  uint64 // a bit for each register that it may read
 	loads cell   // the slot that it reads
@@ -121,9 +123,11 @@ func (c code) successors(insts []reloc.Inst, i int) (next []int) {
 func (in *instruction) describe(inst reloc.Inst, depth int64) int64 {
 	const all, ax, cx, dx, si, di = ^uint64(0), 1 << regnum.AMD64_Rax, 1 << regnum.AMD64_Rcx, 1 << regnum.AMD64_Rdx, 1 << regnum.AMD64_Rsi, 1 << regnum.AMD64_Rdi
 	to, from := cellOf(inst.Args[0], depth), cellOf(inst.Args[1], depth)
-	in.size = int64(inst.MemBytes)
+	in.size, in.selects = int64(inst.MemBytes), strings.HasPrefix(inst.Op.String(), "CMOV")
 	switch amount, _ := inst.Args[1].(x86asm.Imm); inst.Op {
-	case x86asm.CMP, x86asm.TEST, x86asm.BT, x86asm.UCOMISD, x86asm.UCOMISS, x86asm.NOP, x86asm.JMP:
+	case x86asm.CMP, x86asm.TEST, x86asm.BT, x86asm.UCOMISD, x86asm.UCOMISS:
+		in.setsFlags = true
+	case x86asm.NOP, x86asm.JMP:
 	case x86asm.PUSH:
 		return depth + wordSize
 	case x86asm.POP:

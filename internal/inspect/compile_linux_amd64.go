@@ -143,7 +143,7 @@ func (c *compiler) global(name string) (value, error) {
 
 func inFrame(b *binding) (value, error) {
 	switch {
-	case b.addr != 0:
+	case b.entering:
 		return value{}, errNotInStub
 	case !b.found():
 		return value{}, missingValue(b.name, errOptimised)

@@ -58,7 +58,9 @@ func clearCaches(target *proc.Target) {
 	modules := (*[]proc.ModuleData)(field(target.BinInfo(), "moduleDataCache").Addr().UnsafePointer())
 	kept := *modules
 	target.ClearCaches()
-	*modules = kept
+	if len(kept) > 0 && field(&kept[0], "types").Uint() != 0 { // it was read from a process, not from zeros
+		*modules = kept
+	}
 }
 
 //go:linkname newVariable github.com/go-delve/delve/pkg/proc.newVariable

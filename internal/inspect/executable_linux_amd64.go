@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/go-delve/delve/pkg/goversion"
@@ -62,6 +64,9 @@ type executable struct {
 	codeOffset  int64
 	debugBytes  int64  // of DWARF, uncompressed
 	callRecords uint64 // zero unless it was built by lull build
+
+	pages     sync.Map // see memory.fetchShared
+	pageCount atomic.Int64
 }
 
 // identify returns a key that is equal for copies of one build.

@@ -2,18 +2,13 @@ package inspect
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
-
-	"golang.org/x/mod/modfile"
 
 	"lull.example/lull/internal/suggest"
 )
@@ -127,16 +122,6 @@ func moduleOf(file string) (module, inModule string) {
 	return module, strings.TrimPrefix(file, root+"/")
 }
 
-// findModule looks for a go.mod in a folder and those above it.
-func findModule(folder string) (root, module string) {
-	for ; len(folder) > 1; folder = path.Dir(folder) {
-		if text, err := readText(path.Join(folder, "go.mod")); err == nil {
-			return folder, modfile.ModulePath([]byte(text))
-		}
-	}
-	return "", ""
-}
-
 // preferOwn drops the library's matches if the program has any of its own.
 func preferOwn[T any](matches []T, library func(T) bool) []T {
 	if own := slices.DeleteFunc(slices.Clone(matches), library); len(own) > 0 {
@@ -171,9 +156,6 @@ func (s *symbols) hintFile(name string, namesakes []string) string {
 	}
 	return suggest.Hint(lastParts(name), candidates)
 }
-
-// MaxSource is the most bytes in a source file.
-const MaxSource = 4 << 20
 
 // Source returns the text of a source file of the build, if this host has it.
 func (p *Process) Source(file string) (string, error) {
@@ -239,15 +221,23 @@ func libraryPlaces(file, goVersion string) []string {
 	return []string{path.Join(goroot, "src", file)}
 }
 
-func readText(name string) (string, error) {
-	file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0) // a pipe must not block
-	if err != nil {
-		return "", err
+// maxSourceFiles bounds the files whose assignments one build remembers.
+const maxSourceFiles = 256
+
+// assignmentsIn finds none in a library, nor in a file of a plain build that this
+// host lacks.
+func (p *Process) assignmentsIn(s *symbols, file string) map[string][]assignment {
+	found, ok := s.assignments[file]
+	if ok || s.libraries.contains(file) {
+		return found
 	}
-	defer file.Close()
-	if stat, err := file.Stat(); err != nil || !stat.Mode().IsRegular() || stat.Size() > MaxSource {
-		return "", errors.New("not a source file")
+	if found, ok = annotation(s.annotations, file); !ok {
+		text, _ := readSource(file, p.sourcePlaces(s, file)) // no text has no assignments
+		found = findAssignments(text)
 	}
-	text, err := io.ReadAll(io.LimitReader(file, MaxSource))
-	return string(text), err
+	if len(s.assignments) >= maxSourceFiles {
+		clear(s.assignments)
+	}
+	s.assignments[file] = found
+	return found
 }

@@ -13,8 +13,8 @@ import (
 // goes on naming a slot after another value has taken it, or after the variable has
 // been given a new value, and it often misses the slot that does hold an argument.
 // So this file takes from the DWARF only where each value appears, and follows the
-// value from there through the machine code. The source, if this host has it, says
-// which assignments have left no trace in that code.
+// value from there through the machine code. The source, or what Annotate kept of it,
+// says which assignments have left no trace in that code.
 
 // A function is one compiled function, with all that is inlined into it.
 type function struct {

@@ -107,7 +107,7 @@ func (m *memory) readExact(buf []byte, addr uint64) error {
 		page := m.pages[addr&^(pageSize-1)]
 		if page == nil {
 			var err error
-			if page, err = m.fetch(addr); err != nil {
+			if page, err = m.fetchShared(addr); err != nil {
 				return err
 			}
 		}
@@ -115,6 +115,24 @@ func (m *memory) readExact(buf []byte, addr uint64) error {
 		buf, addr = buf[n:], addr+uint64(n)
 	}
 	return nil
+}
+
+// fetchShared reads the pages of constant data, such as types and string literals,
+// once for all processes that have them at the same address.
+func (m *memory) fetchShared(addr uint64) (*[pageSize]byte, error) {
+	const maxSharedPages = 512
+	start := addr &^ (pageSize - 1)
+	if m.shift != 0 || !m.exe.isConstant(start) || !m.exe.isConstant(start+pageSize-1) || m.exe.code.overlaps(span{start, start + pageSize}) {
+		return m.fetch(addr)
+	}
+	if page, ok := m.exe.pages.Load(start); ok {
+		return page.(*[pageSize]byte), nil
+	}
+	page, err := m.fetch(addr)
+	if err == nil && m.exe.pageCount.Add(1) <= maxSharedPages {
+		m.exe.pages.Store(start, page)
+	}
+	return page, err
 }
 
 func (m *memory) fetch(addr uint64) (*[pageSize]byte, error) {

@@ -83,6 +83,7 @@ func TestBadLocationsSayWhatToDo(t *testing.T) {
 		{"Twin", "subject/right.Twin", false},
 		{"left/twin.go:2", "did you mean twin.go:", false},
 		{"left/twin.go:999999", "did you mean twin.go:8", false},
+		{mark("surcharge"), "whether or not the condition", false},
 		{"values.go", "needs a line", false},
 		{"values.go:0", "needs a line", false},
 		{"", "file.go:LINE", false},

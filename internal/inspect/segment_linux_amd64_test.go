@@ -3,6 +3,7 @@ package inspect
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -196,6 +197,31 @@ func TestGoroutinesAreMerged(t *testing.T) {
 	merged := MergeGoroutines(second, stacks)
 	equal(t, "stacks in two processes", len(merged), len(stacks))
 	equal(t, "their commonest", fmt.Sprint(merged[len(merged)-1].Count, len(merged[len(merged)-1].Members)), "4000 2")
+}
+
+func TestBothUnwindersAgree(t *testing.T) {
+	t.Parallel()
+	x := start(t, woven)
+	x.run("idle", 1)
+	x.stopAt(mark("work"), "request", 2)
+	s, compared := must(x.symbols()), 0
+	check(t, s.layout.eachGoroutine(x.newMemory(), func(g goroutine) bool {
+		st := must(x.stillOf(s, g.addr, g.id))
+		check(t, st.read(MaxFrames, func() error {
+			want := st.listFrames(api.Detail{Locals: true, Library: true}, 1)
+			if st.unwindQuickly(MaxFrames) {
+				compared++
+				if got := st.listFrames(api.Detail{Locals: true, Library: true}, 1); !reflect.DeepEqual(got, want) {
+					t.Errorf("goroutine %d: got %+v, want %+v", g.id, got, want)
+				}
+			}
+			return nil
+		}))
+		return true
+	}))
+	if compared < 15 {
+		t.Errorf("only %d goroutines could be unwound quickly", compared)
+	}
 }
 
 func TestDeepStackIsCut(t *testing.T) {

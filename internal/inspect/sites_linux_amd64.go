@@ -99,7 +99,45 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 	if len(sites) == 0 {
 		return nil, s.noCode(file, line)
 	}
+	for _, site := range sites {
+		if test := s.speculated(site); test != 0 {
+			return nil, fmt.Errorf("the optimiser runs %s:%d whether or not the condition on line %d holds: break there with --if, or %s",
+				path.Base(file), line, test, unoptimiseHint)
+		}
+	}
 	return s.outermost(sites, line), nil
+}
+
+// speculated returns the line of the test that should decide whether a site runs, if
+// the compiler instead always runs it, and then picks its result or drops it.
+func (s *symbols) speculated(at site) (testLine int) {
+	fn, err := s.analyse(at.frame.Current.Fn)
+	if err != nil || fn.code == nil || !isOptimised(fn.Function) {
+		return 0
+	}
+	first := fn.code.find(at.pc)
+	for first > 0 && !fn.code[first].joins && len(fn.code[first-1].next) == 1 && !fn.code[first-1].isCall && fn.code[first-1].next[0] == first {
+		first--
+	}
+	var results uint64 // the registers that the site's line has computed
+	for i := first; i < len(fn.code) && len(fn.code[i].next) == 1 && !fn.code[i].isCall && (i == first || !fn.code[i].joins); i++ {
+		in := &fn.code[i]
+		file, line, _ := s.info.PCToLine(in.pc)
+		switch here := file == at.frame.Call.File; {
+		case in.selects:
+			if in.uses&results != 0 && testLine != 0 && testLine < at.frame.Call.Line {
+				return testLine
+			}
+			results &^= 1 << in.to.at
+		case in.setsFlags && here:
+			testLine = line
+		case in.to.kind == register && (here && line == at.frame.Call.Line || in.from.kind == register && results>>in.from.at&1 != 0):
+			results |= 1 << in.to.at
+		case in.to.kind == register:
+			results &^= 1 << in.to.at
+		}
+	}
+	return 0
 }
 
 // outermost drops the sites in function literals that begin on the line, if the

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"archive/zip"
 	"errors"
 	"fmt"
 	"runtime"
@@ -26,6 +27,7 @@ type symbols struct {
 	closures    map[uint64]*proc.Function // see rangeBodiesAsClosures
 	root        string                    // see moduleRoot
 	resolved    map[resolveKey]*Location
+	annotations *zip.Reader                  // nil unless lull build made the program
 	callSites   map[uint64][]proc.Stackframe // see framesAt
 	bound       map[boundKey][]binding       // see frame.bindings
 	functions   map[uint64]*function
@@ -38,6 +40,9 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	info := proc.NewBinaryInfo("linux", runtime.GOARCH, true)
 	defer info.Close() // it has read all that it needs
 	s = &symbols{exe: exe, info: info, resolved: map[resolveKey]*Location{}}
+	if stat, err := exe.file.Stat(); err == nil {
+		s.annotations, _ = zip.NewReader(exe.file, stat.Size())
+	}
 	s.callSites, s.bound = map[uint64][]proc.Stackframe{}, map[boundKey][]binding{}
 	s.functions, s.assignments = map[uint64]*function{}, map[string]map[string][]assignment{}
 	s.backend = &backend{info: info, entry: exe.entry, breakpoints: proc.NewBreakpointMap(), memory: exe}

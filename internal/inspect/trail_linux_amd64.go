@@ -42,7 +42,7 @@ func (t *trail) follow(goal int) []cell {
 		// The optimiser drops an assignment whose value nothing uses. So if one may
 		// have run, the code must still use the value, and must have kept them all.
 		if !slices.ContainsFunc(cells, func(c cell) bool { return t.code.willRead(c, goal) }) ||
-			!t.joined && slices.ContainsFunc(t.assignments, func(a assignment) bool { return !t.seen[a.first] }) {
+			!t.joined && slices.ContainsFunc(t.assignments, func(a assignment) bool { return !t.seen[a.First] }) {
 			return nil
 		}
 	}
@@ -63,7 +63,7 @@ func (t *trail) step(i, j int, before tracking) tracking {
 	case now.kind == register:
 		appears = now != t.claimed[i] || in.writes(now, t.size) && (!in.isCall || t.fresh[j])
 	case now.kind == slot:
-		appears = now != t.claimed[i] && s.lost&bit == 0 || in.to == now && from != nil && from.alone
+		appears = now != t.claimed[i] && s.lost&bit == 0 || in.to == now && from != nil && from.Alone
 	}
 	if !appears {
 		return s
@@ -76,7 +76,7 @@ func (t *trail) step(i, j int, before tracking) tracking {
 	switch {
 	case t.constant:
 	case from != nil:
-		s.outdated, t.seen[from.first] = false, true
+		s.outdated, t.seen[from.First] = false, true
 	case t.lines[i] == t.declared:
 		s.outdated = t.latest != 0
 	case !t.code[j].joins && (before.held != 0 || !in.isCall && in.from == cell{} && in.to == now):

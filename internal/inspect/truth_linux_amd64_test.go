@@ -19,7 +19,7 @@ import (
 
 var (
 	truthSeed      = flag.Uint64("truth.seed", 1, "the seed of the random program")
-	truthSource    = flag.Bool("truth.source", true, "let lull read the source")
+	truthAnnotate  = flag.Bool("truth.annotate", true, "annotate the programs, as lull build does")
 	truthFunctions = flag.Int("truth.functions", 25, "the functions in the random program")
 )
 
@@ -124,10 +124,11 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 	build := exec.Command("go", "build", "-gcflags="+flags, "-o", program, "main.go")
 	build.Dir, build.Stderr = dir, os.Stderr
 	check(t, build.Run())
-	if !*truthSource {
-		check(t, os.Rename(dir, dir+"-hidden"))
-		defer func() { check(t, os.Rename(dir+"-hidden", dir)) }()
+	if *truthAnnotate {
+		check(t, Annotate(program))
 	}
+	check(t, os.Rename(dir, dir+"-hidden")) // as on a host that has no source
+	defer func() { check(t, os.Rename(dir+"-hidden", dir)) }()
 	x := startProgram(t, program, "")
 	x.arm(trap.Stop, "main.probe", "")
 	for i, line := range lines {

@@ -78,7 +78,16 @@ func branches(n int, words []string) (total int) {
 }
 
 //go:noinline
+func surcharge(cents, kilos int) int {
+	if kilos > 1000 {
+		cents += 2500 // @surcharge
+	}
+	return cents // runs 2
+}
+
+//go:noinline
 func lines() {
+	use(surcharge(1, 1) + surcharge(1, 2000))
 	total := tiny(pass(1)) + tiny(pass(2)) // runs 1
 	for i := range 5 {
 		total += tiny(i)                 // runs 5

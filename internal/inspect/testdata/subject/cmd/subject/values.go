@@ -249,6 +249,7 @@ func tally(n int) {
 		use(n)
 		if total > i {
 			total += i // @tally
+			use(total)
 		}
 	}
 	fmt.Println(total)
