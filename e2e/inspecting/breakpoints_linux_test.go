@@ -1,0 +1,173 @@
+package inspecting
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+)
+
+func TestHundredGoroutinesHitOneLineAtOnce(t *testing.T) {
+	t.Parallel()
+	d := start(t, woven())
+	d.arm(mark("sit"))
+	seats, ids := map[string]int{}, map[string]bool{}
+	d.eachStop(d.members[0].send("crowd", 100), func(hit *api.Hit) {
+		seats[d.Print("seat")]++
+		ids[hit.ID] = true
+	})
+	for seat := range 100 {
+		equal(t, fmt.Sprint("stops for seat ", seat), seats[fmt.Sprint(seat)], 1)
+	}
+	hits := d.hits()
+	equal(t, "hits listed", len(hits), 100)
+	equal(t, "those not shown", len(slices.DeleteFunc(hits, func(hit api.Hit) bool { return ids[hit.ID] })), 0)
+}
+
+func TestConditions(t *testing.T) {
+	eachBuild(t, func(t *testing.T, d *depots) {
+		for condition, want := range map[string]string{
+			`parcel.City == "Bern" && parcel.ID > rate`: "5 7",   // in the stub
+			"parcel.Kilos > 2.7 || parcel.ID == 0":      "0 6 7", // in the agent
+		} {
+			d.arm(mark("quote"), "--if", condition)
+			done := make(chan string)
+			go func() {
+				for n := range 8 {
+					d.members[n%2].get("quote", n)
+				}
+				close(done)
+			}()
+			equal(t, condition, d.valuesAtStops(done, "parcel.ID"), want)
+			d.Do("clear", "--all")
+		}
+		d.Refused(`did you mean "parcel"`, "break", group, mark("quote"), "--if", "parcle.ID == 1")
+		d.Refused("not a Go expression", "break", group, mark("quote"), "--if", "parcel.ID =")
+		d.Refused("signals blocked", "break", group, "runtime.sighandler")
+		equal(t, "breakpoints left", len(rig.Ask[api.BreakpointList](d.User, "breakpoints").Breakpoints), 0)
+	})
+}
+
+func TestFalseConditionNeverStopsTheFleet(t *testing.T) {
+	t.Parallel()
+	d := start(t, woven())
+	for condition, passes := range map[string]int{"i < 0": 200_000, "float64(i) < 0": 2_000} {
+		d.arm(mark("tally"), "--if", condition)
+		equal(t, "the sum", d.members[0].get("tally", passes), fmt.Sprint(passes*(passes-1)/2))
+		equal(t, condition+": stops", rig.Ask[api.Status](d.User, "status").Stop, 0)
+		equal(t, condition+": hits", len(d.hits()), 0)
+		d.Do("clear", "--all")
+	}
+	d.arm(mark("tally"), "--if", "i == 54321")
+	equal(t, "the control", d.valuesAtStops(d.members[0].send("tally", 100_000), "i"), "54321")
+}
+
+func TestHitCountsAreFleetWide(t *testing.T) {
+	t.Parallel()
+	d := start(t, woven(), woven())
+	for test, want := range map[string]string{"3": "3", ">= 7": "7 8", "% 3": "3 6", "< 3": "1 2"} {
+		d.arm(mark("quote"), "--hit-count", test)
+		done := make(chan string)
+		go func() {
+			for n := 1; n <= 8; n++ {
+				d.members[n%2].get("quote", n)
+			}
+			close(done)
+		}()
+		equal(t, test, d.valuesAtStops(done, "parcel.ID"), want)
+		d.Do("clear", "--all")
+	}
+}
+
+func TestEditorPathsBind(t *testing.T) {
+	t.Parallel()
+	d := start(t, woven("-trimpath"), plain("-buildmode=pie"))
+	for _, checkout := range []string{rig.Must(filepath.Abs("../..")), "/home/someone/src/lull"} {
+		equal(t, "armed", d.arm(fmt.Sprintf("%s/%s/main.go:%d", checkout, folder, lineOf("quote"))).Armed, 2)
+		for _, m := range d.members {
+			equal(t, "the parcel in "+m.name, d.valuesAtStops(m.send("quote", 4), "parcel.City"), `"Oslo"`)
+		}
+		d.Do("clear", "--all")
+	}
+	d.Refused("has no file", "break", group, fmt.Sprintf("/home/someone/src/lull/other/main.go:%d", lineOf("quote")))
+}
+
+func TestStrippedBinaryPausesAndNamesTheFix(t *testing.T) {
+	t.Parallel()
+	for _, flags := range []string{"-ldflags=-s -w", "-ldflags=-w"} {
+		d := start(t, plain(flags))
+		d.Refused("without -ldflags=-s and -w", "break", group, "main.quote")
+		d.Do("pause")
+		reply := d.members[0].send("quote", 1)
+		d.Refused("without -ldflags=-s and -w", "print", "rate", "--process", d.members[0].name)
+		equal(t, "replies during the pause", len(reply), 0)
+		d.Do("continue")
+		equal(t, "the reply", <-reply, "13")
+	}
+}
+
+func TestStrippedCallerIsAGap(t *testing.T) {
+	t.Parallel()
+	d := start(t, woven(), woven("-ldflags=-w"))
+	d.arm(mark("quote"))
+	d.eachStop(d.members[1].send("via/"+d.members[0].address+"/quote", 1), func(*api.Hit) {
+		frames := d.frames()
+		equal(t, "the end of the stack", frames[len(frames)-1].Gap, api.GapUntraced)
+	})
+	equal(t, "hits", len(d.hits()), 1)
+}
+
+func TestEveryCopyOfALineHits(t *testing.T) {
+	eachBuild(t, func(t *testing.T, d *depots) {
+		for _, location := range []string{mark("twice"), "main.twice"} {
+			id := d.arm(location).ID
+			stops := 0
+			answer := d.eachStop(d.members[0].send("copies", 1), func(hit *api.Hit) {
+				stops++
+				equal(t, "breakpoint", hit.Breakpoint, id)
+				equal(t, "function", d.frames()[0].Function, "main.twice[...]")
+			})
+			equal(t, "stops at "+location, stops, 4)
+			equal(t, "the reply", answer, "2 4 ss 6")
+			d.Do("clear", "--all")
+		}
+	})
+}
+
+func TestGroupWithTwoBuilds(t *testing.T) {
+	t.Parallel()
+	d := start(t, woven(), plain("-tags=extra", "-gcflags=-N -l"))
+	equal(t, "armed", d.arm(mark("quote")).Armed, 2)
+	for _, m := range d.members {
+		equal(t, "the parcel in "+m.name, d.valuesAtStops(m.send("quote", 7), "parcel.ID"), "7")
+	}
+	partly := d.arm("main.extra")
+	if partly.Armed != 1 || len(partly.Unarmed) != 1 || partly.Unarmed[0].Process != d.members[0].name ||
+		!strings.Contains(partly.Unarmed[0].Reason, "no function main.extra") {
+		t.Errorf("got %+v, want one member armed and the other named", partly)
+	}
+	equal(t, "the member that has it", d.valuesAtStops(d.members[1].send("extra", 9), "n"), "9")
+}
+
+func TestDeathShowsTheStackAcrossServices(t *testing.T) {
+	t.Parallel()
+	for _, death := range []string{"panic", "fatal"} {
+		d := start(t, woven(), woven())
+		caller, victim := d.members[0], d.members[1]
+		d.arm(death)
+		var lines []string
+		answer := d.eachStop(caller.send("via/"+victim.address+"/"+death, 5), func(*api.Hit) {
+			for _, frame := range d.frames() {
+				if frame.Line == lineOf(death) || frame.Function == "main.forward" {
+					lines = append(lines, fmt.Sprint(frame.Process, ":", frame.Line))
+				}
+			}
+		})
+		equal(t, death, strings.Join(lines, " "), fmt.Sprintf("%s:%d %s:%d", victim.name, lineOf(death), caller.name, lineOf("forward")))
+		equal(t, "the reply, once it has died", answer, "failed")
+	}
+}
