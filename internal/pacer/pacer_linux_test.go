@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -241,6 +242,30 @@ func BenchmarkStopAndResume(b *testing.B) {
 				f.paused(pause)
 				f.resume(pause)
 			}
+		})
+	}
+}
+
+// BenchmarkCPU reports the cost for each host, its share of the coordinator's included.
+func BenchmarkCPU(b *testing.B) {
+	const size = 10
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			b.Fatal(err)
+		}
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	for _, phase := range []Phase{Free, Engaged} {
+		b.Run(phase.String(), func(b *testing.B) {
+			f := startFleet(b, size)
+			f.WantStops(phase == Engaged)
+			f.until(phase.String(), func(s Status) bool { return s.Phase == phase })
+			before := used()
+			for b.Loop() {
+				time.Sleep(time.Second)
+			}
+			b.ReportMetric(100*float64(used()-before)/float64(b.Elapsed())/size, "%core/host")
 		})
 	}
 }

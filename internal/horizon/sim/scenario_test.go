@@ -236,3 +236,23 @@ func TestCatchUp(t *testing.T) {
 		t.Errorf("rate %.3f, %+v", r.Rate(100, 110), r.Status)
 	}
 }
+
+func TestOtherTolerances(t *testing.T) {
+	for _, tolerance := range []time.Duration{2 * ms, 150 * ms, sec} {
+		s := fleet(7, Link{}, 30*sec, cycles(3, sec, 3*sec)...)
+		s.Tolerance, s.Persist = tolerance, true // the services' lease suits only the default
+		r := Run(s)
+		if r.Pauses != 3 || r.Lapses != 0 || r.WorstEngagedSkew > tolerance || r.Rate(28, 29) < 0.5 {
+			t.Errorf("at %v: %d pauses, skew %v, rate %.2f, %+v", tolerance, r.Pauses, r.WorstEngagedSkew, r.Rate(28, 29), r.Status)
+		}
+	}
+}
+
+func TestLastHostLeavesAndReturns(t *testing.T) {
+	r := clean(t, Script{Hosts: 1, Length: 8 * sec, Steps: []Step{
+		{At: sec, Op: Leave, Host: 1, For: 3 * sec}, {At: 2 * sec, Op: Arm}, {At: 3 * sec, Op: Pause},
+	}})
+	if s := r.Status; !s.Paused || !s.Confirmed {
+		t.Errorf("%+v", s)
+	}
+}
