@@ -19,6 +19,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/home"
@@ -67,7 +69,8 @@ type coordinator struct {
 	recovered chan struct{} // closed once the agents have said what they know
 	enrolling sync.Mutex    // orders changes of the roster
 	demand    demand
-	warned    sync.Map // users who were told what will notice a pause
+	refusals  rate.Sometimes // logs hosts of another version
+	warned    sync.Map       // users who were told what will notice a pause
 }
 
 // Run serves until ctx ends.
@@ -88,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}, recovered: make(chan struct{})}
+	c.refusals.Interval = refusalLogPeriod
 	if err := c.open(config, port); err != nil {
 		return err
 	}

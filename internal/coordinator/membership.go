@@ -26,6 +26,8 @@ const (
 	// recoveryLimit is how long it waits for known hosts before it goes on without them.
 	recoveryLimit = 4 * time.Second
 	pingTimeout   = 2 * time.Second
+	// refusalLogPeriod keeps the agents that try again and again from filling the log.
+	refusalLogPeriod = 10 * time.Second
 )
 
 // recover waits until the agents have brought the orders and hits up to date,
@@ -55,9 +57,8 @@ func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
 }
 
 func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (hostapi.Welcome, error) {
-	if request.Protocol != hostapi.Protocol {
-		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "the agent is lull %s (protocol %d) and the coordinator is lull %s (protocol %d); install the same version on both",
-			request.Version, request.Protocol, version.String(), hostapi.Protocol)
+	if err := c.checkVersion(request); err != nil {
+		return hostapi.Welcome{}, err
 	}
 	if err := checkName("host", request.Name); err != nil {
 		return hostapi.Welcome{}, err
@@ -89,6 +90,19 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	c.updateDemand(0)
 	slog.Info("host joined", "host", link.name, "address", address)
 	return hostapi.Welcome{ID: link.id, Name: link.name, Key: pacer.Key(c.issuer.Key(clockKeyPurpose)), Orders: orders.Orders, HitsThrough: mark}, nil
+}
+
+// checkVersion refuses an agent of another release.
+func (c *coordinator) checkVersion(request hostapi.JoinRequest) error {
+	ours, theirs := version.String(), request.Version
+	if request.Protocol != hostapi.Protocol {
+		ours, theirs = fmt.Sprintf("%s (protocol %d)", ours, hostapi.Protocol), fmt.Sprintf("%s (protocol %d)", theirs, request.Protocol)
+	} else if !version.Differ(ours, theirs) {
+		return nil
+	}
+	err := rpc.Errorf(rpc.Invalid, "the agent is lull %s and the coordinator is lull %s; install the same version on both", theirs, ours)
+	c.refusals.Do(func() { slog.Warn("refused a host", "host", request.Name, "error", err) })
+	return err
 }
 
 // agentAddress fills in the host of an agent that listens everywhere.
