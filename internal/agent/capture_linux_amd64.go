@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )
 
@@ -19,9 +17,7 @@ const (
 	// hostCapturesPerSecond limits each breakpoint on each host, in bursts of hostCaptureBurst.
 	hostCapturesPerSecond = 50
 	hostCaptureBurst      = 200
-	// maxStackBytes limits one recording. A larger one loses the variables of its outer frames.
-	maxStackBytes   = 1 << 20
-	capturePatience = 5 * time.Second
+	capturePatience       = 5 * time.Second
 )
 
 // capture records a hit's stack across services and lets its request go on.
@@ -50,7 +46,7 @@ func (a *agent) capture(p *parkedHit, record *hostapi.HitRecord) {
 	if err == nil {
 		a.label(p.member, first.Frames)
 		locate(record, first)
-		record.Stack, err = joinStack(first, callers)
+		record.Stack, err = json.Marshal(hostapi.StoredStack{First: hostapi.Pack(first), Callers: callers})
 	}
 	if err != nil {
 		skip(record, err.Error())
@@ -68,19 +64,10 @@ func (a *agent) askForCallers(request hostapi.CallersRequest) []hostapi.Caller {
 	return callers
 }
 
-// joinStack returns a stack as it is stored. A caller that is not listed is unreachable.
-func joinStack(first api.Segment, callers []hostapi.Caller) (json.RawMessage, error) {
-	frames := stitch.Stack(context.Background(), first, func(_ context.Context, link token.Link) (segment api.Segment, err error) {
-		if i := slices.IndexFunc(callers, func(c hostapi.Caller) bool { return c.Link == link }); i >= 0 {
-			err = json.Unmarshal(callers[i].Segment, &segment)
-		}
-		return segment, err
-	})
-	stack, err := json.Marshal(frames)
-	if err != nil || len(stack) <= maxStackBytes {
-		return stack, err
-	}
-	return shorten(frames)
+func (a *agent) packCaller(ctx context.Context, link token.Link) (hostapi.PackedSegment, error) {
+	start := hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
+	segment, err := a.segment(ctx, hostapi.SegmentRequest{Start: start, Detail: api.Detail{Locals: true}})
+	return hostapi.Pack(segment), err
 }
 
 // links answers for one step of a walk up a request's callers.
@@ -93,23 +80,6 @@ func (a *agent) links(_ context.Context, link token.Link) (api.Segment, error) {
 		chain, err := records.Resolve(link)
 		return api.Segment{Frames: []api.Frame{{}}, Caller: chain.Token.Caller, Above: chain.Token.Above}, err
 	})
-}
-
-func shorten(frames []api.Frame) (json.RawMessage, error) {
-	room := maxStackBytes
-	for i := range frames {
-		locals, err := json.Marshal(frames[i].Locals)
-		if err != nil {
-			return nil, err
-		}
-		if room -= len(locals); room >= 0 {
-			continue
-		}
-		for j, local := range frames[i].Locals {
-			frames[i].Locals[j] = api.Variable{Name: local.Name, Type: local.Type, Unavailable: true, Value: "not recorded: the stack is too large"}
-		}
-	}
-	return json.Marshal(frames)
 }
 
 // captureLimits rations captures, and counts the hits that could not even be recorded.

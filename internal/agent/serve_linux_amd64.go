@@ -21,6 +21,7 @@ func (a *agent) routes() http.Handler {
 	hostapi.Segment.Handle(mux, limit, a.guard, a.segment)
 	hostapi.Related.Handle(mux, limit, a.guard, a.related)
 	hostapi.Serving.Handle(mux, limit, a.guard, a.serving)
+	hostapi.PackCaller.Handle(mux, limit, a.guard, a.packCaller)
 	hostapi.Links.Handle(mux, limit, a.guard, a.links)
 	hostapi.Locals.Handle(mux, limit, a.guard, a.locals)
 	hostapi.Eval.Handle(mux, limit, a.guard, a.eval)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 
 	"lull.example/lull/internal/api"
@@ -18,28 +17,27 @@ func (c *coordinator) callers(ctx context.Context, request hostapi.CallersReques
 	if _, err := c.hosts.calling(ctx); err != nil {
 		return nil, err
 	}
-	var reads sync.Map // of func() json.RawMessage, by link
+	var reads sync.Map // of func() hostapi.PackedSegment, by link
 	first := api.Segment{Caller: request.Caller, Above: request.Above}
 	stitch.Stack(ctx, first, func(walking context.Context, link token.Link) (api.Segment, error) {
 		process := c.hosts.find(uint64(link.Incarnation))
-		read := sync.OnceValue(func() json.RawMessage { return c.readCaller(ctx, process, link) })
+		read := sync.OnceValue(func() hostapi.PackedSegment { return c.readCaller(ctx, process, link) })
 		reads.Store(link, read)
 		go read()
 		return ask(walking, hostapi.Links, process, link)
 	})
 	var callers []hostapi.Caller
 	reads.Range(func(link, read any) bool {
-		callers = append(callers, hostapi.Caller{Link: link.(token.Link), Segment: read.(func() json.RawMessage)()})
+		callers = append(callers, hostapi.Caller{Link: link.(token.Link), Segment: read.(func() hostapi.PackedSegment)()})
 		return true
 	})
 	return callers, nil
 }
 
-func (c *coordinator) readCaller(ctx context.Context, process resident, link token.Link) json.RawMessage {
-	start := hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
-	segment, err := ask(ctx, hostapi.RawSegment, process, hostapi.SegmentRequest{Start: start, Detail: api.Detail{Locals: true}})
+func (c *coordinator) readCaller(ctx context.Context, process resident, link token.Link) hostapi.PackedSegment {
+	segment, err := ask(ctx, hostapi.PackCaller, process, link)
 	if err != nil {
-		segment, _ = json.Marshal(c.missing(process, err)) // a gap always encodes
+		return hostapi.Pack(c.missing(process, err))
 	}
 	return segment
 }

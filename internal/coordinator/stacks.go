@@ -157,8 +157,12 @@ func (c *coordinator) recordedStack(id string) (api.Stack, error) {
 	if recording == nil {
 		return api.Stack{}, rpc.Errorf(rpc.NotFound, "hit %s has no stack: %s", id, cmp.Or(hit.Note, "logpoints have none, and only the newest are kept"))
 	}
-	stack := api.Stack{Hit: &hit}
-	return stack, json.Unmarshal(recording, &stack.Frames)
+	var stored hostapi.StoredStack
+	if err := json.Unmarshal(recording, &stored); err != nil {
+		return api.Stack{}, err
+	}
+	frames, err := stored.Join(c.ctx)
+	return api.Stack{Hit: &hit, Frames: frames}, err
 }
 
 func (c *coordinator) goroutineStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {

@@ -108,7 +108,7 @@ func (c *coordinator) recordStop(hit *stoppedHit) {
 func isUnreachable(frame api.Frame) bool { return frame.Gap == api.GapUnreachable }
 
 func (c *coordinator) storeStack(record hostapi.HitRecord, frames []api.Frame) (recording hostapi.Recording, err error) {
-	if record.Stack, err = json.Marshal(frames); err != nil {
+	if record.Stack, err = json.Marshal(hostapi.StoredStack{Frames: frames}); err != nil {
 		return recording, err
 	}
 	verdict, err := c.hits.add(record)

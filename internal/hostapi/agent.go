@@ -1,8 +1,6 @@
 package hostapi
 
 import (
-	"encoding/json"
-
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/token"
@@ -17,8 +15,8 @@ var (
 	// Resolve tries a breakpoint on the host's members without arming it.
 	Resolve = rpc.NewMethod[api.BreakpointSpec, Resolution]("agent/resolve")
 	Segment = rpc.NewMethod[SegmentRequest, api.Segment]("agent/segment")
-	// RawSegment is Segment for a reply that is passed on unread.
-	RawSegment = rpc.NewMethod[SegmentRequest, json.RawMessage]("agent/segment")
+	// PackCaller is Segment for a capture: the caller that waits on a link, with its variables.
+	PackCaller = rpc.NewMethod[token.Link, PackedSegment]("agent/caller")
 	// Links is Segment with no frames, but for one if the call is still in flight. It needs no symbols.
 	Links      = rpc.NewMethod[token.Link, api.Segment]("agent/links")
 	Locals     = rpc.NewMethod[api.Place, api.VariableList]("agent/locals")

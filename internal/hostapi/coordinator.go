@@ -107,7 +107,7 @@ type HitRecord struct {
 	HitCondition string  `json:"hit_condition,omitempty"`
 	Verdict      Verdict `json:"verdict,omitempty"`
 	Skipped      bool    `json:"skipped,omitempty"` // a limit left it without its stack or message
-	// Stack is a []api.Frame, which is stored and passed on unread.
+	// Stack is a StoredStack, which is stored and passed on unread.
 	Stack json.RawMessage `json:"stack,omitempty"`
 }
 
@@ -130,12 +130,6 @@ type Ruling struct {
 type CallersRequest struct {
 	Caller token.Link `json:"caller"`
 	Above  token.Link `json:"above,omitzero"`
-}
-
-// A Caller is the api.Segment that waits on a call.
-type Caller struct {
-	Link    token.Link      `json:"link"`
-	Segment json.RawMessage `json:"segment"`
 }
 
 // RecordRequest names a hit, whose stack is read when the fleet has stopped.

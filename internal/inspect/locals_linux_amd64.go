@@ -33,10 +33,11 @@ func (s *scope) locals(children int) []api.Variable {
 	slices.SortStableFunc(bindings, func(a, b *binding) int { return rank[a.argument] - rank[b.argument] })
 	for _, b := range bindings {
 		load, depth := localLoad, children
+		brief := children == recordedChildren && b.frame.inCall
 		switch {
 		case isContext(b):
 			load, depth = shallowLoad, 0
-		case b.frame.symbols.libraries.ownsType(b.typ):
+		case b.frame.symbols.libraries.ownsType(b.typ) && !(brief && isMachinery(b.typ, machineryLevels)):
 		default: // the insides of a library are large, and seldom of interest
 			load.MaxVariableRecurse, depth = 0, min(depth, localsChildren)
 		}
@@ -47,6 +48,9 @@ func (s *scope) locals(children int) []api.Variable {
 		v := newVariable(b.name, at.addr, b.typ, s.globals.BinInfo, s.mem)
 		loadValue(v, load)
 		at.holes.mask(v)
+		if brief {
+			dropMachinery(v)
+		}
 		described := r.variable(v, expr, depth, 0)
 		described.Name, described.Argument = cmp.Or(expr, "("+b.name+")"), b.argument
 		list = append(list, described)
