@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -14,103 +13,55 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/proc"
 )
 
 const (
-	patience = time.Minute
 	// pauseLength is the least lag that a pause leaves on the fleet's clock.
 	pauseLength = time.Second
 	nobody      = 65534
 )
 
-// The binaries, in a folder that every user can read.
-var lull, service string
+func TestMain(m *testing.M) { rig.Main(m) }
 
-func TestMain(m *testing.M) {
-	dir := must(os.MkdirTemp("", "adopt"))
-	defer func() { _ = os.RemoveAll(dir) }()
-	must(0, os.Chmod(dir, 0o755))
-	ctx := context.Background()
-	lull, service = must(fleettest.BuildLull(ctx, dir)), filepath.Join(dir, "service")
-	must(0, fleettest.Build(ctx, "go", ".", "-o", service, "./e2e/adopt/testdata/service"))
-	m.Run()
+func service() string { return rig.Program("go", "e2e/adopt/testdata/service") }
+
+// A site is a fleet of one host.
+type site struct {
+	rig.Fleet
+	host *fleettest.Host
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-// A rig is a fleet of one host.
-type rig struct {
-	*testing.T
-	fleet *fleettest.Fleet
-	host  *fleettest.Host
-	dir   string
-}
-
-func newRig(t *testing.T, agentArgs ...string) rig {
+func newSite(t *testing.T, agentArgs ...string) site {
 	t.Parallel()
-	dir := must(fleettest.TempDir())
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	fleet, err := fleettest.Start(t.Context(), fleettest.Config{Lull: lull, Dir: dir, Hosts: 1, AgentArgs: agentArgs})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() {
-		if fleet.Close(); t.Failed() {
-			t.Log(fleet.Logs())
-		}
-	})
-	return rig{t, fleet, fleet.Hosts[0], dir}
+	fleet := rig.Start(t, fleettest.Config{Hosts: 1, AgentArgs: agentArgs})
+	return site{fleet, fleet.Hosts[0]}
 }
 
 // start runs a command with the host's home. prefix comes before `lull run`, and
 // args after its group and name.
-func (r rig) start(prefix []string, args ...string) {
+func (r site) start(prefix []string, args ...string) {
 	cmd := r.host.Command(context.Background(), append([]string{"run", "--group", "api", "--name", "api1"}, args...)...)
 	if prefix != nil {
 		cmd.Path, cmd.Args = prefix[0], append(prefix, cmd.Args...)
 	}
-	r.host.Adopt(must(fleettest.Background(cmd, filepath.Join(r.dir, "api1.log"))))
-	r.Cleanup(func() { // wrappers do not pass signals on
-		status, _ := r.fleet.Status(context.Background())
+	r.host.Adopt(rig.Must(fleettest.Background(cmd, filepath.Join(r.Dir, "api1.log"))))
+	r.T.Cleanup(func() { // wrappers do not pass signals on
+		status, _ := r.Status(context.Background())
 		for _, p := range status.Processes {
 			_ = unix.Kill(p.PID, unix.SIGKILL)
 		}
 	})
 }
 
-func ask[Result any](r rig, command string, args ...string) Result {
-	r.Helper()
-	result, err := fleettest.Ask[Result](r.Context(), r.fleet.Client, command, args...)
-	if err != nil {
-		r.Fatal(err)
-	}
-	return result
-}
-
-func (r rig) do(command string, args ...string) { r.Helper(); ask[struct{}](r, command, args...) }
-
-func (r rig) until(what string, ok func() bool) {
-	r.Helper()
-	for deadline := time.Now().Add(patience); !ok(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			r.Fatal("never happened: ", what)
-		}
-	}
-}
-
 // process waits for the status to list a process that matches.
-func (r rig) process(match func(api.Process) bool) (found api.Process) {
-	r.Helper()
-	r.until("the process is listed", func() bool {
-		processes := ask[api.Status](r, "status").Processes
+func (r site) process(match func(api.Process) bool) (found api.Process) {
+	r.T.Helper()
+	rig.Until(r.T, "the process is listed", func() bool {
+		processes := rig.Ask[api.Status](r.Admin, "status").Processes
 		i := slices.IndexFunc(processes, match)
 		if i >= 0 {
 			found = processes[i]
@@ -120,17 +71,17 @@ func (r rig) process(match func(api.Process) bool) (found api.Process) {
 	return found
 }
 
-func isService(p api.Process) bool { return p.Executable == service }
+func isService(p api.Process) bool { return p.Executable == service() }
 
 // pause checks that each process is stopped during a pause.
-func (r rig) pause(pids ...int) {
-	r.Helper()
-	r.do("pause")
+func (r site) pause(pids ...int) {
+	r.T.Helper()
+	r.Admin.Do("pause")
 	for _, pid := range pids {
-		r.until("process "+strconv.Itoa(pid)+" is frozen", func() bool { return isFrozen(pid) })
+		rig.Until(r.T, "process "+strconv.Itoa(pid)+" is frozen", func() bool { return isFrozen(pid) })
 	}
 	time.Sleep(pauseLength)
-	r.do("continue")
+	r.Admin.Do("continue")
 }
 
 func isFrozen(pid int) bool {
@@ -139,9 +90,9 @@ func isFrozen(pid int) bool {
 }
 
 // lag waits for a service to answer, and returns how far its clock is behind at least.
-func (r rig) lag(address string) (lag time.Duration) {
-	r.Helper()
-	r.until(address+" answers", func() bool {
+func (r site) lag(address string) (lag time.Duration) {
+	r.T.Helper()
+	rig.Until(r.T, address+" answers", func() bool {
 		asked := time.Now()
 		nanos, err := strconv.ParseInt(get(address, "/now"), 10, 64)
 		lag = asked.Sub(time.Unix(0, nanos))
@@ -150,35 +101,35 @@ func (r rig) lag(address string) (lag time.Duration) {
 	return lag
 }
 
-func (r rig) wantFleetTime(address string) {
-	r.Helper()
+func (r site) wantFleetTime(address string) {
+	r.T.Helper()
 	if lag := r.lag(address); lag < pauseLength/2 {
-		r.Errorf("the service at %s is only %v behind real time after a pause", address, lag)
+		r.T.Errorf("the service at %s is only %v behind real time after a pause", address, lag)
 	}
 }
 
 // debug breaks on a request to a service, and reads its argument.
-func (r rig) debug(address, name string, members int) {
-	r.Helper()
-	if b := ask[api.Breakpoint](r, "break", "api", "main.quote"); b.Armed != members || len(b.Unarmed) > 0 {
-		r.Errorf("breakpoint %+v, want %d armed", b, members)
+func (r site) debug(address, name string, members int) {
+	r.T.Helper()
+	if b := rig.Ask[api.Breakpoint](r.Admin, "break", "api", "main.quote"); b.Armed != members || len(b.Unarmed) > 0 {
+		r.T.Errorf("breakpoint %+v, want %d armed", b, members)
 	}
 	reply := make(chan string, 1)
 	go func() { reply <- get(address, "/quote?crate") }()
-	if hit := ask[api.FleetState](r, "wait").Hit; hit == nil || hit.Process != name {
-		r.Fatalf("hit %+v, want one in %s", hit, name)
+	if hit := rig.Ask[api.FleetState](r.Admin, "wait").Hit; hit == nil || hit.Process != name {
+		r.T.Fatalf("hit %+v, want one in %s", hit, name)
 	}
-	if v := ask[api.Variable](r, "print", "sku"); v.Value != `"crate"` {
-		r.Errorf("sku is %+v", v)
+	if v := rig.Ask[api.Variable](r.Admin, "print", "sku"); v.Value != `"crate"` {
+		r.T.Errorf("sku is %+v", v)
 	}
-	r.do("clear", "--all")
-	r.do("continue")
+	r.Admin.Do("clear", "--all")
+	r.Admin.Do("continue")
 	if got := <-reply; got != "quote crate" {
-		r.Errorf("the request got %q", got)
+		r.T.Errorf("the request got %q", got)
 	}
 }
 
-var client = http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
+var client = http.Client{Timeout: rig.Patience, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // get returns the body of a reply, or the error.
 func get(address, path string) string {
@@ -192,7 +143,7 @@ func get(address, path string) string {
 }
 
 func freeAddress() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := rig.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer func() { _ = l.Close() }()
 	return l.Addr().String()
 }

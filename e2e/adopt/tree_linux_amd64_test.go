@@ -13,21 +13,22 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/proc"
 )
 
 func TestWrapperChildAndReexec(t *testing.T) {
-	r := newRig(t)
+	r := newSite(t)
 	first, child, reborn := freeAddress(), freeAddress(), freeAddress()
-	r.do("break", "api", "main.boot")
-	r.start(nil, "--", "sh", "-c", `"$@"; echo done`, "wrapper", service, first)
+	r.Admin.Do("break", "api", "main.boot")
+	r.start(nil, "--", "sh", "-c", `"$@"; echo done`, "wrapper", service(), first)
 	wantArmedAtBirth := func(address string) {
 		t.Helper()
-		if hit := ask[api.FleetState](r, "wait").Hit; hit == nil || hit.Group != "api" {
+		if hit := rig.Ask[api.FleetState](r.Admin, "wait").Hit; hit == nil || hit.Group != "api" {
 			t.Fatalf("hit %+v", hit)
 		}
-		r.do("continue")
+		r.Admin.Do("continue")
 		r.lag(address)
 	}
 	wantArmedAtBirth(first)
@@ -36,12 +37,12 @@ func TestWrapperChildAndReexec(t *testing.T) {
 	wantArmedAtBirth(child)
 	go get(child, "/exec?"+reborn)
 	wantArmedAtBirth(reborn)
-	r.do("clear", "--all")
+	r.Admin.Do("clear", "--all")
 	r.wantFleetTime(first)
 	r.wantFleetTime(reborn)
 
 	var pids []int
-	for _, p := range ask[api.Status](r, "status").Processes {
+	for _, p := range rig.Ask[api.Status](r.Admin, "status").Processes {
 		pids = append(pids, p.PID)
 	}
 	if len(pids) != 3 {
@@ -52,45 +53,45 @@ func TestWrapperChildAndReexec(t *testing.T) {
 }
 
 func TestExecsAreFollowedByARestartedAgent(t *testing.T) {
-	r := newRig(t)
+	r := newSite(t)
 	first, reborn := freeAddress(), freeAddress()
-	r.start(nil, "--", service, first)
+	r.start(nil, "--", service(), first)
 	r.lag(first)
 	r.pause()
-	must(0, unix.Kill(must(r.host.AgentPID(t.Context())), unix.SIGKILL))
+	rig.Check(t, unix.Kill(rig.Must(r.host.AgentPID(t.Context())), unix.SIGKILL))
 	get(first, "/exec?"+reborn)
 	r.wantFleetTime(reborn)
 }
 
 func TestServiceThatStartsAnotherWithLullRun(t *testing.T) {
-	r := newRig(t)
+	r := newSite(t)
 	address := freeAddress()
-	r.start(nil, "--", "sh", "-c", `"$@"; :`, "scaler", lull, "run", "--group", "extra", "--", service, address)
+	r.start(nil, "--", "sh", "-c", `"$@"; :`, "scaler", rig.Lull(), "run", "--group", "extra", "--", service(), address)
 	p := r.process(isService)
 	r.lag(address)
 	r.pause(p.PID)
 	r.wantFleetTime(address)
-	if processes := ask[api.Status](r, "status").Processes; p.Group != "extra" || len(processes) != 2 {
+	if processes := rig.Ask[api.Status](r.Admin, "status").Processes; p.Group != "extra" || len(processes) != 2 {
 		t.Errorf("processes %+v", processes)
 	}
 }
 
 func TestDaemonIsListedAndFrozen(t *testing.T) {
-	r := newRig(t)
-	fifo := filepath.Join(r.dir, "fifo")
-	must(0, unix.Mkfifo(fifo, 0o600))
+	r := newSite(t)
+	fifo := filepath.Join(r.Dir, "fifo")
+	rig.Check(t, unix.Mkfifo(fifo, 0o600))
 	r.start(nil, "--", "sh", "-c", `(read line <"$0") &`, fifo)
 	r.pause(r.process(func(p api.Process) bool { return p.Name == "api1" && strings.Contains(p.Note, "fork") }).PID)
 }
 
 func TestLostStubIsNamed(t *testing.T) {
-	r := newRig(t)
+	r := newSite(t)
 	first, escaped := freeAddress(), freeAddress()
-	r.start(nil, "--", service, first)
+	r.start(nil, "--", service(), first)
 	r.lag(first)
 	get(first, "/escape?"+escaped)
 	r.lag(escaped)
-	if !slices.ContainsFunc(ask[api.Diagnosis](r, "doctor").Findings, func(f api.Finding) bool { return strings.Contains(f.Text, "on real time") }) {
+	if !slices.ContainsFunc(rig.Ask[api.Diagnosis](r.Admin, "doctor").Findings, func(f api.Finding) bool { return strings.Contains(f.Text, "on real time") }) {
 		t.Error("the doctor does not name it")
 	}
 	r.process(func(p api.Process) bool { return p.Name == "api1" && strings.Contains(p.Note, "on real time") })
@@ -113,10 +114,10 @@ func TestContainersAndOtherUsers(t *testing.T) {
 			if out, err := exec.Command(wrapper[0], wrapper[1:]...).CombinedOutput(); err != nil {
 				t.Skipf("not allowed here: %v %s", err, out)
 			}
-			r, address := newRig(t, fmt.Sprint("--allow-user=", nobody)), freeAddress()
-			must(0, os.Chmod(r.dir, 0o711))
-			must(0, os.Chmod(r.host.Home, 0o711))
-			r.start(c.outside, slices.Concat([]string{"--"}, c.inside, []string{service, address})...)
+			r, address := newSite(t, fmt.Sprint("--allow-user=", nobody)), freeAddress()
+			rig.Check(t, os.Chmod(r.Dir, 0o711))
+			rig.Check(t, os.Chmod(r.host.Home, 0o711))
+			r.start(c.outside, slices.Concat([]string{"--"}, c.inside, []string{service(), address})...)
 			r.lag(address)
 			r.pause(r.process(isService).PID)
 			r.wantFleetTime(address)
@@ -129,15 +130,15 @@ func TestUnlistedUserIsRefused(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs a second user")
 	}
-	r := newRig(t)
+	r := newSite(t)
 	for _, want := range []string{"may not reach the agent", "--allow-user " + strconv.Itoa(nobody)} {
 		cmd := r.host.Command(t.Context(), "run", "--group", "api", "--", "true")
 		cmd.SysProcAttr = asUser(nobody)
 		if out, err := cmd.CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
 			t.Errorf("got %q, %v; want %q", out, err, want)
 		}
-		must(0, os.Chmod(r.dir, 0o711))
-		must(0, os.Chmod(r.host.Home, 0o711))
+		rig.Check(t, os.Chmod(r.Dir, 0o711))
+		rig.Check(t, os.Chmod(r.host.Home, 0o711))
 	}
 }
 
@@ -150,20 +151,20 @@ func TestEveryPostgresProcessIsFrozen(t *testing.T) {
 	if len(bins) == 0 {
 		t.Skip("PostgreSQL is not installed")
 	}
-	r := newRig(t)
-	data := filepath.Join(r.dir, "pg")
-	must(0, os.Mkdir(data, 0o700))
+	r := newSite(t)
+	data := filepath.Join(r.Dir, "pg")
+	rig.Check(t, os.Mkdir(data, 0o700))
 	args := []string{"--", "sh", "-c", `cd "$1" && $0/initdb -N db >/dev/null && $0/pg_ctl -D db -o "-h '' -k $1" start && touch ready`, bins[0], data}
 	if os.Geteuid() == 0 { // which PostgreSQL refuses
-		must(0, os.Chmod(r.dir, 0o711))
-		must(0, os.Chown(data, nobody, nobody))
+		rig.Check(t, os.Chmod(r.Dir, 0o711))
+		rig.Check(t, os.Chown(data, nobody, nobody))
 		args = slices.Insert(args, 1, "setpriv", fmt.Sprint("--reuid=", nobody))
 	}
 	r.start(nil, args...)
-	r.until("the server starts", func() bool { _, err := os.Stat(filepath.Join(data, "ready")); return err == nil })
+	rig.Until(r.T, "the server starts", func() bool { _, err := os.Stat(filepath.Join(data, "ready")); return err == nil })
 	server := r.process(func(p api.Process) bool { return filepath.Base(p.Executable) == "postgres" }).PID
 	pids := []int{server}
-	for _, pid := range must(proc.All()) {
+	for _, pid := range rig.Must(proc.All()) {
 		if stat, _ := proc.ReadStat(pid); stat.Parent == server && stat.Command == "postgres" {
 			if title, _ := proc.Read(pid, "cmdline"); strings.Contains(string(title), "writer") || strings.Contains(string(title), "checkpointer") {
 				pids = append(pids, pid)
@@ -174,6 +175,6 @@ func TestEveryPostgresProcessIsFrozen(t *testing.T) {
 		t.Fatalf("found only %v", pids)
 	}
 	r.pause(pids...)
-	must(0, unix.Kill(server, unix.SIGQUIT))
-	r.until("the server ends", func() bool { _, err := proc.Identify(server); return err != nil })
+	rig.Check(t, unix.Kill(server, unix.SIGQUIT))
+	rig.Until(r.T, "the server ends", func() bool { _, err := proc.Identify(server); return err != nil })
 }
