@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"crypto/tls"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,9 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/rpc"
 )
+
+// unpinned is a client that is not lull.
+var unpinned = http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 
 func TestRolesAndRevocation(t *testing.T) {
 	c := startCounters(t)
@@ -40,14 +44,13 @@ func TestRolesAndRevocation(t *testing.T) {
 func TestStrangersGetNothing(t *testing.T) {
 	c := startCounters(t)
 	status := rig.Ask[api.Status](c.Admin, "status")
-	stranger := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	for url, method := range map[string]string{
 		status.Address + "/api/status":                 http.MethodPost,
 		status.Address + "/api/host/join":              http.MethodPost,
 		status.Address + "/metrics":                    http.MethodGet,
 		status.Hosts[0].Address + "/api/agent/segment": http.MethodPost,
 	} {
-		response := rig.Must(stranger.Do(rig.Must(http.NewRequest(method, "https://"+url, strings.NewReader("{}")))))
+		response := rig.Must(unpinned.Do(rig.Must(http.NewRequest(method, "https://"+url, strings.NewReader("{}")))))
 		if _ = response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
 			t.Errorf("%s answered %s", url, response.Status)
 		}
@@ -141,5 +144,25 @@ func TestEachUserGetsTheirOwnRequests(t *testing.T) {
 	}
 	if status := rig.Ask[api.Status](ada, "status"); status.Clock.Engaged {
 		t.Errorf("breakpoints that stop nobody engaged the horizon: %+v", status.Clock)
+	}
+}
+
+func TestMetrics(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve")
+	reply := c.send(0, "one", "")
+	c.Admin.Wait()
+	c.Admin.Finish()
+	<-reply
+	request := rig.Must(http.NewRequest(http.MethodGet, "https://"+rig.Ask[api.Status](c.Admin, "status").Address+"/metrics", nil))
+	request.Header.Set("Authorization", "Bearer "+rig.Ask[api.Invitation](c.Admin, "invite", "--user", "prometheus", "--role", "look").Ticket)
+	response, err := unpinned.Do(request)
+	rig.Check(t, err)
+	defer response.Body.Close()
+	page := string(rig.Must(io.ReadAll(response.Body)))
+	for _, want := range []string{"lull_hits_total 1\n", "lull_skew_seconds_count 1\n", "lull_stop_seconds_count 1\n", "lull_hosts 2\n", "lull_clock_rate "} {
+		if !strings.Contains(page, want) {
+			t.Errorf("no %q in:\n%s", want, page)
+		}
 	}
 }

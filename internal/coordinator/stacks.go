@@ -78,10 +78,13 @@ func (c *coordinator) knowsAllProcesses() bool {
 
 func (c *coordinator) getStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
 	stack, err := c.stack(ctx, request)
-	if err == nil && !request.Locals {
-		stack.Frames = slices.Clone(stack.Frames)
-		for i := range stack.Frames {
+	stack.Frames = slices.Clone(stack.Frames)
+	for i, frame := range stack.Frames {
+		switch {
+		case !request.Locals:
 			stack.Frames[i].Locals = nil
+		case frame.Locals == nil && frame.Gap == "":
+			stack.Frames[i].Locals = []api.Variable{} // scripts get the field in every frame
 		}
 	}
 	return stack, err
@@ -104,11 +107,11 @@ func (c *coordinator) stack(ctx context.Context, request api.StackRequest) (api.
 		return api.Stack{}, err
 	}
 	stack := api.Stack{Hit: hit.describe(), Live: true}
-	if frames := hit.frames.Load(); frames != nil && !request.Library && c.allLive(*frames) {
-		stack.Frames = *frames
-		return stack, nil
+	if request.Locals && request.Library {
+		stack.Frames, err = c.readStack(ctx, hit.at, request.Detail)
+	} else {
+		stack.Frames, err = c.liveFrames(ctx, hit)
 	}
-	stack.Frames, err = c.readStack(ctx, hit.at, request.Detail)
 	if rpc.CodeOf(err) == rpc.NotFound && notify.Await(ctx, hit.stored) == nil {
 		return c.recordedStack(hit.ID) // the process that hit has been killed since
 	}

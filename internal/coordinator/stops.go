@@ -28,9 +28,9 @@ type stoppedHit struct {
 	at       hostapi.Start
 	pause    uint32
 	recorded chan struct{} // closed once its stack has been read for the first time
-	// frames is its stack with variables, or nil if that must be read again.
+	stored   chan struct{} // closed once that first stack is on disk
+	// frames is its stack with variables. It is nil, or empty, if that must be read again.
 	frames atomic.Pointer[[]api.Frame]
-	stored chan struct{} // closed once that first stack is on disk
 }
 
 func newStoppedHit(hit api.Hit, who holder, at hostapi.Start) *stoppedHit {
@@ -88,20 +88,40 @@ func (c *coordinator) recordStop(hit *stoppedHit) {
 	defer close(hit.stored)
 	patient, cancel := context.WithTimeout(c.ctx, confirmPatience)
 	defer cancel()
-	stopped := c.floor.awaitStop(patient, hit.pause)
+	c.floor.awaitStop(patient, hit.pause)
 
 	ctx, cancel := context.WithTimeout(c.ctx, recordTimeout)
 	defer cancel()
-	frames, err := c.readStack(ctx, hit.at, api.Detail{Locals: true})
-	if err == nil && stopped && !slices.ContainsFunc(frames, isUnreachable) {
-		hit.frames.Store(&frames)
-	}
+	frames, err := c.liveFrames(ctx, hit)
 	close(hit.recorded)
 	if err == nil {
 		_, err = c.storeStack(hostapi.HitRecord{Hit: hit.Hit, Verdict: hostapi.Met}, frames)
 	}
 	if err != nil {
 		slog.Warn("cannot record a stack", "hit", hit.ID, "error", err)
+	}
+}
+
+// liveFrames returns a parked hit's stack with its variables. What is read from
+// a stopped fleet is kept until something changes.
+func (c *coordinator) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Frame, error) {
+	kept := hit.frames.Load()
+	if kept != nil && len(*kept) > 0 && c.allLive(*kept) {
+		return *kept, nil
+	}
+	stopped := c.floor.state().State == api.Paused
+	frames, err := c.readStack(ctx, hit.at, api.Detail{Locals: true})
+	if err == nil && stopped && !slices.ContainsFunc(frames, isUnreachable) {
+		hit.frames.CompareAndSwap(kept, &frames)
+	}
+	return frames, err
+}
+
+// forgetStacks makes this pause's stacks be read again, even those that are being read now.
+func (c *coordinator) forgetStacks() {
+	_, all := c.floor.hits()
+	for _, hit := range all {
+		hit.frames.Store(new([]api.Frame))
 	}
 }
 

@@ -70,11 +70,3 @@ func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Vari
 	defer c.forgetStacks()
 	return ask(ctx, hostapi.Set, process, hostapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
 }
-
-// forgetStacks makes this pause's stacks be read again, since something in them may have changed.
-func (c *coordinator) forgetStacks() {
-	_, all := c.floor.hits()
-	for _, hit := range all {
-		hit.frames.Store(nil)
-	}
-}

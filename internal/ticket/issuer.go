@@ -86,8 +86,12 @@ func (i *Issuer) secret(claim Claim) string {
 	return base64.RawURLEncoding.EncodeToString(i.Key("ticket " + text)[:24]) + ":" + text
 }
 
-// Verify returns the claim of a secret that this issuer made.
+// Verify returns the claim of a secret that this issuer made. Other programs,
+// which cannot take the secret out of a ticket, may offer the whole one.
 func (i *Issuer) Verify(secret string) (Claim, bool) {
+	if whole, err := Parse(secret); err == nil {
+		secret = whole.Secret
+	}
 	parts := strings.SplitN(secret, ":", 4)
 	if len(parts) != 4 {
 		return Claim{}, false
