@@ -134,11 +134,13 @@ func (e *engineer) examine(stackTimes, printTimes *timings) error {
 		return err
 	}
 	// The outermost service has the order as it was sent. On a busy machine a capture
-	// may not get that far before its request has to go on, and then it ends in a gap.
+	// may not get that far before its request has to go on, and then it says so.
 	request := api.EvalRequest{Scope: api.Scope{Hit: hit.ID}, Expr: "parcel.Order"}
 	if frame := slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.Function, ".acceptFreight") }); frame >= 0 {
-		request.Frame, request.Expr = frame, "order.ID"
-		e.whole++
+		if hit.Kind == api.HitStop || !slices.ContainsFunc(stack.Frames[frame].Locals, func(v api.Variable) bool { return v.Name == "order" && v.Unavailable }) {
+			request.Frame, request.Expr = frame, "order.ID"
+			e.whole++
+		}
 	} else if last := stack.Frames[len(stack.Frames)-1]; hit.Kind == api.HitStop || last.Gap != api.GapReturned {
 		return fmt.Errorf("the stack of %s ends early, with %+v", hit.ID, last)
 	}

@@ -47,7 +47,7 @@ func findByExpr(variables []api.Variable, expr string) (api.Variable, bool) {
 func followPath(locals []api.Variable, expr ast.Expr) (api.Variable, error) {
 	inside := func(parent ast.Expr, name string) (api.Variable, error) {
 		variable, err := followPath(locals, parent)
-		if err != nil {
+		if err != nil || variable.Unavailable { // then so is all inside it, for the same reason
 			return variable, err
 		}
 		return pickRecorded(variable.Children, name, expr)
