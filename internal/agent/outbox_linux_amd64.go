@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	keptHits   = 1_000_000
-	keptStacks = 10_000
+	keptHits       = 1_000_000
+	keptStackBytes = 256 << 20
 	// A report carries at most this many hits, and stops at the first to pass this many bytes of stacks.
 	reportHits  = 5_000
 	reportBytes = 4 << 20
@@ -120,7 +120,7 @@ func (o *outbox) save(batch []queuedHit) (last uint64, err error) {
 		for _, hit := range batch {
 			entry := loggedHit{HitRecord: hit.record}
 			if entry.Stack = nil; len(hit.record.Stack) > 0 {
-				if entry.StackIndex, err = loggedStacks.AppendKeeping(tx, hit.record.Stack, keptStacks); err != nil {
+				if entry.StackIndex, err = loggedStacks.AppendWithin(tx, hit.record.Stack, keptStackBytes); err != nil {
 					return err
 				}
 			}

@@ -9,7 +9,10 @@ import (
 	"lull.example/lull/internal/store"
 )
 
-const maxAuditPage = 10_000
+const (
+	maxAuditPage   = 10_000
+	keptAuditBytes = 256 << 20 // a few million entries
+)
 
 var auditLog = store.Log[api.AuditEntry]("audit")
 
@@ -17,7 +20,7 @@ var auditLog = store.Log[api.AuditEntry]("audit")
 func (c *coordinator) audit(user, action, detail string) error {
 	entry := api.AuditEntry{Time: time.Now(), User: user, Action: action, Detail: detail}
 	return c.db.Update(func(tx *store.Tx) error {
-		_, err := auditLog.Append(tx, entry)
+		_, err := auditLog.AppendWithin(tx, entry, keptAuditBytes)
 		return err
 	})
 }

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	keptHits   = 2_000_000
-	keptStacks = 50_000
-	hitsPage   = 10_000
+	keptHits       = 2_000_000
+	keptStackBytes = 1 << 30
+	hitsPage       = 10_000
 )
 
 var (
@@ -121,7 +121,7 @@ func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) (hostapi.Verdict, e
 
 // putStack also rewrites the hit, since more is known of it once it has a stack.
 func putStack(tx *store.Tx, index uint64, entry hitEntry, stack json.RawMessage) (uint64, error) {
-	stackIndex, err := hitStacks.AppendKeeping(tx, stack, keptStacks)
+	stackIndex, err := hitStacks.AppendWithin(tx, stack, keptStackBytes)
 	return stackIndex, errors.Join(err, hitEntries.Replace(tx, index, entry))
 }
 

@@ -20,6 +20,9 @@ import (
 // type that old files do not decode into needs a new number and a migration.
 const format = 1
 
+// lockPatience outlasts a daemon that is on its way out, such as the agent of a killed watchdog.
+const lockPatience = 4 * time.Second
+
 var formatTable = Table[int]("format")
 
 // ErrInUse means that another process has the file open.
@@ -46,7 +49,7 @@ func Open(path string) (*DB, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	file, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
+	file, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockPatience, FreelistType: bolt.FreelistMapType})
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		err = ErrInUse
 	}

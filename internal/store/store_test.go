@@ -81,3 +81,32 @@ func TestOpenRefuses(t *testing.T) {
 		t.Errorf("a newer format gave %v", err)
 	}
 }
+
+func TestLogStaysWithinItsBudget(t *testing.T) {
+	db := open(t, filepath.Join(t.TempDir(), "db"))
+	const budget = 6 // bytes of JSON, which is digits
+	for _, step := range []struct {
+		add       int
+		trimFirst bool
+		want      []int
+	}{
+		{add: 11, want: []int{11}},
+		{add: 2222, want: []int{11, 2222}},
+		{add: 3, want: []int{2222, 3}},
+		{add: 4444444, want: []int{4444444}},
+		{add: 55555, want: []int{55555}},
+		{add: 666, trimFirst: true, want: []int{666}},
+		{add: 777, want: []int{666, 777}},
+	} {
+		err := db.Update(func(tx *Tx) (err error) {
+			if step.trimFirst {
+				err = numbers.Trim(tx, numbers.Last(tx))
+			}
+			_, appendErr := numbers.AppendWithin(tx, step.add, budget)
+			return errors.Join(err, appendErr)
+		})
+		if got := readAll(t, db); err != nil || !slices.Equal(got, step.want) {
+			t.Fatalf("after adding %d the log is %v (error: %v), want %v", step.add, got, err, step.want)
+		}
+	}
+}
