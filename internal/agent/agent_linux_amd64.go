@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -205,8 +204,17 @@ func (a *agent) signOff(cause error) {
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)
 	defer cancel()
-	a.flushHits(ctx, func(int) bool { return true })
-	if count := len(slices.DeleteFunc(a.members.living(), func(m *member) bool { return !m.ID.Alive() })); count > 0 {
+	every := func(int) bool { return true }
+	a.flushHits(ctx, every)
+	// Services are often ended together with the agent, which must not leave their files behind.
+	for _, m := range a.members.living() {
+		if !m.ID.Alive() {
+			a.noteExit(m)
+		}
+	}
+	a.flushHits(ctx, every)
+	a.scanRings()
+	if count := len(a.members.living()); count > 0 {
 		slog.Warn("services still run here, so stops stay off until the agent returns or the host is forgotten", "processes", count)
 		return
 	}

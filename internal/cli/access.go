@@ -24,7 +24,7 @@ func inviteCommand() *cobra.Command {
 	role := cmd.Flags().String("role", string(api.RoleDebug), "what the user may do: look, debug or admin")
 	cmd.Flags().StringVar(&request.Address, "address", "", "the `host:port` at which the ticket's holder reaches the coordinator")
 	cmd.MarkFlagsMutuallyExclusive("host", "role")
-	return asking(cmd, api.Invite, &request, func(*invocation) error {
+	return asking(cmd, api.Invite, &request, func(in *invocation) error {
 		request.Role = api.Role(*role)
 		switch {
 		case *host == (request.Name != ""):
@@ -34,6 +34,7 @@ func inviteCommand() *cobra.Command {
 		case !slices.Contains([]api.Role{api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role):
 			return usageError(cmd, "there is no role %q; use look, debug or admin", *role)
 		}
+		in.awaitFleet()
 		return nil
 	}, func(in *invocation, invitation api.Invitation) { in.out.Linef("%s", invitation.Ticket) })
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,9 @@ func (e exitError) Error() string { return fmt.Sprint(e.err) }
 // Main runs one command line and returns its exit code.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := rootCommand()
+	if len(args) > 1 && args[0] == "--json" { // it is the command's flag
+		args = slices.Concat(args[1:2], args[:1], args[2:])
+	}
 	root.SetArgs(args)
 	root.SetIn(stdin)
 	root.SetOut(stdout)

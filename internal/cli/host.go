@@ -95,9 +95,10 @@ func agentCommand() *cobra.Command {
 	fleet := cmd.Flags().String("fleet", "", "also run this host's services from a fleet `file`")
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
-		if options.join == "" {
-			options.join = os.Getenv(up.TicketVariable)
+		if options.join != "" {
+			return hideTicket(cmd, options.join)
 		}
+		options.join = os.Getenv(up.TicketVariable)
 		switch {
 		case *fleet == "" && *logs != "":
 			return usageError(cmd, "--logs is for the services of --fleet")
@@ -125,7 +126,7 @@ func runCommand() *cobra.Command {
 	}
 	cmd.Flags().SetInterspersed(false)
 	cmd.Flags().StringVar(&request.Group, "group", "", "the group that the service belongs to")
-	cmd.Flags().StringVar(&request.Name, "name", "", "the process's name (default: the group and a number)")
+	cmd.Flags().StringVar(&request.Name, "name", "", "the process's name (default: the group and a random suffix)")
 	cmd.Flags().StringArrayVar(&request.Probes, "probe", nil, "have the agent answer probes, also during a pause: `LISTEN=TARGET`, as in :9090=http://127.0.0.1:8080/healthz or :9091=tcp://127.0.0.1:5432")
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
 		if request.Group == "" {

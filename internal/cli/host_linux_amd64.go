@@ -3,7 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -37,6 +40,27 @@ func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error
 	return untilSignal(cmd, func(ctx context.Context) error {
 		return coordinator.Run(ctx, coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit})
 	})
+}
+
+// hideTicket runs the same command again in this process, with the ticket in
+// the environment. Every user of a machine can read a process's arguments.
+func hideTicket(_ *cobra.Command, ticket string) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	var args []string
+	for i := 0; i < len(os.Args); i++ {
+		if arg := os.Args[i]; arg == "--join" {
+			i++
+		} else if !strings.HasPrefix(arg, "--join=") {
+			args = append(args, arg)
+		}
+	}
+	if err := os.Setenv(up.TicketVariable, ticket); err != nil {
+		return err
+	}
+	return fmt.Errorf("run %s again: %w", self, syscall.Exec(self, args, os.Environ()))
 }
 
 func runAgent(cmd *cobra.Command, h home.Home, o agentOptions) error {

@@ -22,6 +22,8 @@ func runCoordinator(cmd *cobra.Command, _ home.Home, _ coordinatorOptions) error
 	return unsupported(cmd)
 }
 
+func hideTicket(cmd *cobra.Command, _ string) error { return unsupported(cmd) }
+
 func runAgent(cmd *cobra.Command, _ home.Home, _ agentOptions) error { return unsupported(cmd) }
 
 func hiddenCommands() []*cobra.Command { return nil }

@@ -6,11 +6,14 @@ import (
 	"reflect"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/client"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/render"
 	"lull.example/lull/internal/rpc"
 )
@@ -88,6 +91,25 @@ func (in *invocation) client() (c *rpc.Client, err error) {
 		in.connection, err = connect()
 	}
 	return in.connection, err
+}
+
+// startPatience is how long a command that scripts run right after starting a coordinator waits for it.
+const startPatience = 3 * time.Second
+
+// awaitFleet gives the home's fleet a moment to start. The next call says if it has not.
+func (in *invocation) awaitFleet() {
+	ctx, cancel := context.WithTimeout(in.ctx, startPatience)
+	defer cancel()
+	for ; ctx.Err() == nil; notify.Sleep(ctx, 20*time.Millisecond) {
+		c, err := connect() // anew, since a coordinator that starts rewrites the home's ticket
+		if err == nil {
+			_, err = api.WhoAmI.Call(ctx, c, api.None{})
+			c.Close()
+		}
+		if rpc.CodeOf(err) != rpc.Unavailable {
+			return
+		}
+	}
 }
 
 func (in *invocation) close() {

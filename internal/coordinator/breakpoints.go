@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inspect"
+	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/suggest"
 )
@@ -23,6 +24,8 @@ const (
 	maxSpecBytes          = 4096
 	// resolveTimeout allows for loading the symbols of a large program on a busy host.
 	resolveTimeout = time.Minute
+	// wrapperPatience is how long a wrapper script gets to start its program.
+	wrapperPatience = 2 * time.Second
 )
 
 func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
@@ -33,6 +36,7 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 	if spec.Stops() {
 		defer c.wantStops()() // the horizon engages while symbols load
 	}
+	c.awaitProgram(ctx, spec.Group)
 	place, err := c.resolve(ctx, spec)
 	if err != nil {
 		return api.Breakpoint{}, err
@@ -120,6 +124,18 @@ func (c *coordinator) checkQuota(user string) error {
 		return rpc.Errorf(rpc.Conflict, "you have %d breakpoints, which is the limit; clear some", count)
 	}
 	return nil
+}
+
+// awaitProgram waits a little if no member of a group can be debugged, since a
+// wrapper script is a member before its program is.
+func (c *coordinator) awaitProgram(ctx context.Context, group string) {
+	ctx, cancel := context.WithTimeout(ctx, wrapperPatience)
+	defer cancel()
+	for ; ctx.Err() == nil; notify.Sleep(ctx, 20*time.Millisecond) {
+		if members, err := c.hosts.members(group); err != nil || members[0].Note == "" {
+			return
+		}
+	}
 }
 
 // resolve tries a breakpoint on every member, and fails if it fits none of them.

@@ -82,6 +82,9 @@ func (h Home) Logout() error {
 func (h Home) Ticket() (ticket.Ticket, error) {
 	data, err := os.ReadFile(h.login())
 	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(h.HostTicket()); err == nil {
+			return ticket.Ticket{}, rpc.Errorf(rpc.Unavailable, "%s has an agent but no user; wait if `lull up` is starting there, run `lull login TICKET` with a ticket from `lull invite --user NAME`, or set %s to the coordinator's home", h, Variable)
+		}
 		return ticket.Ticket{}, rpc.Errorf(rpc.Unavailable, "%s knows no fleet; start one with `lull up`, or join one with `lull login TICKET`", h)
 	}
 	if err != nil {

@@ -18,8 +18,9 @@ import (
 const (
 	// restartPatience is how long Exec waits for an agent that has been here.
 	restartPatience = 10 * time.Second
-	// startPatience is how long it waits where no agent has ever listened.
-	startPatience = 2 * time.Second
+	// startPatience is how long it waits where no agent has ever listened. One
+	// that was started at the same moment must first sync its disk.
+	startPatience = 5 * time.Second
 	retryInterval = 10 * time.Millisecond
 )
 
