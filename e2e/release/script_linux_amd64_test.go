@@ -1,0 +1,99 @@
+package release
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/proc"
+)
+
+func TestJSONFlagMayComeFirst(t *testing.T) {
+	t.Parallel()
+	var reply struct{ Version string }
+	rig.Check(t, json.Unmarshal([]byte(run(t, "/", nil, rig.Lull(), "--json", "version")), &reply))
+	if reply.Version == "" {
+		t.Error("it printed no version")
+	}
+}
+
+func TestTicketLeavesTheArguments(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, rig.Lull())
+	_, ticket := d.startCoordinator()
+	agents := []int{d.start("h1", "agent", "--join", ticket, "--name", "h1").Pid, d.start("h2", "agent", "--name=h2", "--join="+ticket).Pid}
+	d.await("both join", func(s api.Status) bool {
+		return len(s.Hosts) == 2 && s.Hosts[0].Name == "h1" && s.Hosts[1].Name == "h2"
+	})
+	for _, pid := range agents {
+		if args := string(rig.Must(os.ReadFile(proc.Path(pid, "cmdline")))); strings.Contains(args, ticket) {
+			t.Errorf("every user can read %q", args)
+		}
+	}
+	d.user("h1").Refused("has an agent but no user", "status")
+}
+
+func TestBreakWaitsForAWrappersProgram(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, rig.Lull())
+	shop := d.buildShop()
+	_, ticket := d.startCoordinator()
+	d.start("host", "agent", "--join", ticket)
+	d.start("host", "run", "--group", "pricing", "--", "sh", "-c", `until [ -e go ]; do sleep 0.3; done; exec "$@"`, "wrapper", shop, "pricing", d.dir)
+	d.await("the wrapper joins", hasGroup("pricing"))
+	d.user("admin").Refused("need a Go program", "break", "pricing", "main.quote")
+	rig.Check(t, os.WriteFile(filepath.Join(d.dir, "go"), nil, 0o644))
+	if armed := rig.Ask[api.Breakpoint](d.user("admin"), "break", "pricing", "main.quote").Armed; armed != 1 {
+		t.Errorf("armed in %d processes, want 1", armed)
+	}
+}
+
+// The killed watchdog's agent lingers while it tries to reach the coordinator.
+func TestAgentRestartsAtOnceWithACoordinatorThatHangs(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, rig.Lull())
+	coordinator, ticket := d.startCoordinator()
+	first := d.start("host", "agent", "--join", ticket)
+	d.await("the host joins", func(s api.Status) bool { return len(s.Hosts) == 1 })
+	socket := filepath.Join(d.dir, "host", "agent.sock")
+	oldSocket := rig.Must(os.Stat(socket))
+	rig.Check(t, coordinator.Signal(syscall.SIGSTOP))
+	rig.Check(t, first.Kill())
+	second := d.start("host", "agent")
+	rig.Until(t, "the second agent takes over or gives up", func() bool {
+		return hasExited(second) || !os.SameFile(oldSocket, rig.Must(os.Stat(socket)))
+	})
+	if hasExited(second) {
+		t.Error("the second agent gave up")
+	}
+}
+
+func TestKillingEverythingLeavesNoSharedMemory(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, rig.Lull())
+	shop := d.buildShop()
+	coordinator, ticket := d.startCoordinator()
+	agent := d.start("host", "agent", "--join", ticket)
+	service := d.start("host", "run", "--group", "pricing", "--", shop, "pricing", d.dir)
+	d.addressOf("pricing")
+	d.user("admin").Do("pause")
+	inUse := func() bool {
+		return slices.ContainsFunc(rig.Must(filepath.Glob("/dev/shm/lull-*/home")), func(link string) bool {
+			home, _ := os.Readlink(link)
+			return strings.HasPrefix(home, d.dir)
+		})
+	}
+	if !inUse() {
+		t.Fatal("the agent has no folder in /dev/shm")
+	}
+	for _, pid := range []int{service.Pid, coordinator.Pid, agent.Pid} {
+		rig.Check(t, syscall.Kill(-pid, syscall.SIGKILL))
+	}
+	rig.Until(t, "the agent's folder in /dev/shm goes", func() bool { return !inUse() })
+}
