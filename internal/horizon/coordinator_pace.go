@@ -9,6 +9,8 @@ const (
 	// pacedShare is how much of the tolerance a round may use up. The rest absorbs jitter.
 	pacedShare = 0.8
 
+	// After a long stall, as after a pause, the clock restarts slowly.
+	longStall     = 40 * millisecond
 	longestWaking = 60 * millisecond
 
 	stepShare    = 1.0 / 256
@@ -22,21 +24,25 @@ const (
 // would run in bursts at different moments, and each call would cost a tolerance.
 type pace struct {
 	since   int64 // when lockstep began
+	echo    int64 // the oldest at the last sample
 	samples [32]int64
 	next    int
 	round   int64 // the sustained time for a grant to be acknowledged by all; 0 if unknown
 
 	rate     float64
 	fleet    int64 // the reference at the last grant
+	moved    int64 // when it last differed from the one before
 	adjusted int64
 	waking   int64 // how long hosts took to confirm the last resume
 	stepping bool
 }
 
+// measure counts a stall once, however long it is: it says little about the next round.
 func (p *pace) measure(now, oldestEcho int64) {
-	if oldestEcho < p.since {
+	if oldestEcho < p.since || oldestEcho <= p.echo {
 		return
 	}
+	p.echo = oldestEcho
 	age := max(now-oldestEcho, 1)
 	if p.round == 0 {
 		for i := range p.samples {
@@ -109,9 +115,10 @@ func (c *Coordinator) planLockstep(now int64) {
 	if least == 0 {
 		g.Fleet = max(g.Fleet, v.lowest)
 	}
-	stalled := least == 0 && g.Fleet == c.pace.fleet
-	c.pace.fleet = g.Fleet
-	c.pace.approach(c.pacedRate(), now, c.awaited == 0, stalled)
+	if g.Fleet != c.pace.fleet {
+		c.pace.fleet, c.pace.moved = g.Fleet, now
+	}
+	c.pace.approach(c.pacedRate(), now, c.awaited == 0, least == 0 && now-c.pace.moved > longStall)
 	g.Rate = c.pace.rate
 }
 

@@ -144,7 +144,7 @@ func (c *Coordinator) extendRelease(now int64, advanced bool) {
 	g, round := &c.grant, c.pace.round
 	if advanced || c.limit <= c.acked {
 		behind := now + lead - c.acked - round
-		c.limit = c.acked + min(round+max(min(behind/2, 2*round, longestStride), shortestStride), longestStep)
+		c.limit = c.acked + min(round+max(min(behind/2, max(2*round, behind-lead/4), longestStride), shortestStride), longestStep)
 	}
 	if release := min(c.limit, c.acked+longestStep, now+lead); release > g.Release {
 		g.Release, g.Before = release, release

@@ -60,7 +60,7 @@ func (c *Coordinator) Status() Status {
 	}
 	if c.phase.lockstep() {
 		s.Round = time.Duration(c.pace.round)
-		if c.pacedRate() < 1 {
+		if c.pacedRate() < 1 || now-c.view.echo > c.cfg.Tolerance && len(c.members) > 0 {
 			s.Brake = c.view.laggard
 		}
 	}

@@ -256,3 +256,18 @@ func TestLastHostLeavesAndReturns(t *testing.T) {
 		t.Errorf("%+v", s)
 	}
 }
+
+// On shared machines, some host is always late. Each stall must cost its length
+// less the tolerance, and should cost little more.
+func TestStallsCostLittleMoreThanTheyMust(t *testing.T) {
+	s := fleet(30, Link{}, 25*sec)
+	var unavoidable time.Duration
+	for i := range 100 {
+		length := time.Duration(10+i*37%50) * ms
+		s.Steps = append(s.Steps, Step{At: 4*sec + time.Duration(i)*200*ms, Op: Stall, Host: 1 + i%30, For: length})
+		unavoidable += max(0, length-horizon.DefaultTolerance)
+	}
+	r := clean(t, s)
+	t.Logf("rate %.2f", r.Rate(4, 24))
+	atMost(t, "time lost", 20*sec-(r.Clock[24]-r.Clock[4]), unavoidable*3/2)
+}
