@@ -55,15 +55,16 @@ func TestConditions(t *testing.T) {
 func TestFalseConditionNeverStopsTheFleet(t *testing.T) {
 	t.Parallel()
 	d := start(t, woven())
+	before := rig.Ask[api.Status](d.User, "status").Stop
 	for condition, passes := range map[string]int{"i < 0": 200_000, "float64(i) < 0": 2_000} {
 		d.arm(mark("tally"), "--if", condition)
 		equal(t, "the sum", d.members[0].get("tally", passes), fmt.Sprint(passes*(passes-1)/2))
-		equal(t, condition+": stops", rig.Ask[api.Status](d.User, "status").Stop, 0)
+		equal(t, condition+": stops", rig.Ask[api.Status](d.User, "status").Stop, before)
 		equal(t, condition+": hits", len(d.hits()), 0)
 		d.Do("clear", "--all")
 	}
 	d.arm(mark("tally"), "--if", "i == 54321")
-	equal(t, "the control", d.valuesAtStops(d.members[0].send("tally", 100_000), "i"), "54321")
+	equal(t, "the control", d.valuesAtStops(d.members[0].send("tally", 100_000), "i"), "54321") // in the line's frame, not the inlined Add's
 }
 
 func TestHitCountsAreFleetWide(t *testing.T) {

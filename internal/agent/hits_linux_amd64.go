@@ -71,16 +71,15 @@ func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *inspect.Lo
 
 const stopsWereOff = "it did not stop the fleet, because stops were off; see `lull status`"
 
-// meetsCondition tests what the stub could not. A pass that can no longer be
+// meetsCondition tests what the stub could not. A pass that cannot be
 // tested is not known to be a hit, so it is only counted.
 func (a *agent) meetsCondition(p *parkedHit, intent hostapi.Intent, location *inspect.Location) bool {
 	if intent.Condition == "" || location != nil && !location.AgentTests {
 		return true
 	}
 	if location != nil && p.Outcome.Parks() {
-		met, err := p.member.reader.Test(location, p.Hit)
-		if err == nil || p.member.traps.IsParked(p.Hit) {
-			return met && err == nil
+		if met, err := p.member.reader.Test(location, p.Hit); err == nil {
+			return met
 		}
 	}
 	a.loseHits(int(p.Breakpoint), 1)

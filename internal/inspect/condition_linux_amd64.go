@@ -207,7 +207,7 @@ func (p *Process) Test(location *Location, hit trap.Hit) (met bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	t := location.tests[st.at.PC()]
+	t, depth := location.tests[st.at.PC()], location.depths[st.at.PC()]
 	if t == nil {
 		return true, nil
 	}
@@ -215,8 +215,8 @@ func (p *Process) Test(location *Location, hit trap.Hit) (met bool, err error) {
 	if location.needsG {
 		read = st.read
 	}
-	err = read(0, func() (err error) {
-		met, err = t.run(st.scope(0))
+	err = read(depth, func() (err error) {
+		met, err = t.run(st.scope(depth))
 		return err
 	})
 	switch {

@@ -6,6 +6,7 @@ import (
 	_ "unsafe" // for go:linkname
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	"github.com/go-delve/delve/pkg/dwarf/line"
 	"github.com/go-delve/delve/pkg/proc"
 )
 
@@ -51,6 +52,26 @@ func framesAroundLoop(scope *proc.EvalScope) (frames []proc.Stackframe) {
 		frames = append(frames, all[i])
 	}
 	return frames
+}
+
+// rowsOf returns the rows of the line tables that are on a line.
+func rowsOf(info *proc.BinaryInfo, file string, number int) (rows []line.PCStmt) {
+	for _, unit := range field(info.Images[0], "compileUnits").Seq2() {
+		if table := (*line.DebugLineInfo)(unit.Elem().FieldByName("lineInfo").UnsafePointer()); table != nil && table.Lookup[file] != nil {
+			rows = append(rows, table.LineToPCs(file, number)...)
+		}
+	}
+	return rows
+}
+
+// inlinedCallsOn returns where the calls begin that are written on a line and inlined.
+func inlinedCallsOn(info *proc.BinaryInfo, file string, number int) []uint64 {
+	type fileLine struct {
+		file string
+		line int
+	}
+	calls := *(*map[fileLine][]uint64)(field(info, "inlinedCallLines").Addr().UnsafePointer())
+	return calls[fileLine{file, number}]
 }
 
 // clearCaches makes Delve forget a process, but not where the build's types are.

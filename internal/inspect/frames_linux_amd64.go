@@ -26,6 +26,7 @@ type still struct {
 	process *Process
 	mem     *memory
 	at      *position
+	top     int // the depth of the first frame to show
 
 	// Set by unwind, and good only until the symbols are let go.
 	id     int64
@@ -50,7 +51,7 @@ func (p *Process) stillAtHit(hit trap.Hit) (*still, error) {
 		holds := func(record uint64) bool { return p.toProcess(record)+settledBytes-addr < pageSize+settledBytes }
 		return holds(s.layout.moduleData) || holds(p.build.callRecords) || p.config.Traps.ReadCopy(hit, page, addr)
 	}
-	return &still{symbols: s, process: p, mem: mem, at: at}, nil
+	return &still{symbols: s, process: p, mem: mem, at: at, top: p.depthOfHit(hit.Breakpoint, at.PC())}, nil
 }
 
 // stillOf takes a still of the goroutine whose g is at addr.
@@ -122,7 +123,7 @@ func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 		if f.Err != nil || depth == MaxFrames {
 			return append(frames, api.Frame{Function: "(outer frames are not shown)", Library: true})
 		}
-		if depth > 0 && isPlumbing(f) {
+		if depth < st.top || depth > st.top && isPlumbing(f) {
 			continue
 		}
 		frame := api.Frame{File: f.Call.File, Line: max(f.Call.Line, 0), Library: st.libraries.contains(f.Call.File), Place: st.place(depth)}
@@ -130,7 +131,7 @@ func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 			frame.Function = fmt.Sprintf("(code at %#x)", st.process.toProcess(f.Call.PC))
 		} else {
 			frame.Function = displayName(f.Call.Fn)
-			if detail.Locals && (detail.Library || !frame.Library || st.at.store != nil && depth == 0) {
+			if detail.Locals && (detail.Library || !frame.Library || st.at.store != nil && depth == st.top) {
 				frame.Locals = st.scope(depth).locals(children)
 			}
 		}

@@ -18,8 +18,8 @@ func (p *Process) Log(hit trap.Hit, message string) (string, error) {
 		return "", err
 	}
 	var out strings.Builder
-	err = st.read(1, func() error {
-		s := st.scope(0)
+	err = st.read(st.top, func() error {
+		s := st.scope(st.top)
 		for _, part := range parts {
 			out.WriteString(part.text)
 			if part.expr == nil {

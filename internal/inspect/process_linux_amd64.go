@@ -45,6 +45,7 @@ type Process struct {
 	file   *os.File // /proc/PID/mem, which stays with this run even if the pid is reused
 	relocation
 
+	bound   sync.Map // of *Location, by breakpoint
 	closing sync.Once
 }
 

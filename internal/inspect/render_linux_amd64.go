@@ -86,7 +86,7 @@ func (r *renderer) describe(v *delve.Variable, name, expr string, depth, first, 
 		out.Value, out.Unavailable = unavailable(v.Unreadable), true
 		return out
 	}
-	out.Value = line(v, width)
+	out.Value = oneLine(v, width)
 	if inner, innerExpr := structInside(v, expr); inner != nil {
 		v, expr = inner, innerExpr
 	}
@@ -109,7 +109,7 @@ func (r *renderer) describe(v *delve.Variable, name, expr string, depth, first, 
 
 var unknownCapText = fmt.Sprintf("cap: %d", int64(unknownCap))
 
-func line(v *delve.Variable, width int) string {
+func oneLine(v *delve.Variable, width int) string {
 	text := v.StringWithOptions("", "", delve.PrettyShortenType)
 	if v.Kind == reflect.String {
 		return text
@@ -155,7 +155,7 @@ func (r *renderer) children(v *delve.Variable, expr string, depth, first int) (l
 			key := child
 			i++
 			child = &v.Children[i]
-			name, childExpr = "["+line(key, maxChildLine)+"]", entryExpr(v, key, child, expr)
+			name, childExpr = "["+oneLine(key, maxChildLine)+"]", entryExpr(v, key, child, expr)
 		case reflect.Pointer:
 			name, childExpr = "*", extend(expr, "(*%s)")
 		case reflect.Interface:

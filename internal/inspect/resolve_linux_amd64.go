@@ -27,8 +27,11 @@ type Location struct {
 	// must be passed to Test.
 	AgentTests bool
 
-	tests  map[uint64]*test // by place, in the symbols' addresses
-	needsG bool             // as runtime.curg.goid does
+	// By place, in the symbols' addresses.
+	tests  map[uint64]*test
+	depths map[uint64]int // see site
+
+	needsG bool // as runtime.curg.goid does
 }
 
 type resolveKey struct {
@@ -74,13 +77,32 @@ func (p *Process) Resolve(location, condition string) (found *Location, err erro
 	return found, err
 }
 
+// Bind says which location a breakpoint was armed at, or with nil that it is gone.
+// Its hits then start at the frame of that line, even if they are at the first
+// instruction of a call that is inlined there.
+func (p *Process) Bind(breakpoint uint32, location *Location) {
+	if location == nil {
+		p.bound.Delete(breakpoint)
+	} else {
+		p.bound.Store(breakpoint, location)
+	}
+}
+
+// depthOfHit returns the depth of the frame that a breakpoint's user asked to stop in.
+func (p *Process) depthOfHit(breakpoint uint32, pc uint64) int {
+	if location, ok := p.bound.Load(breakpoint); ok {
+		return location.(*Location).depths[pc]
+	}
+	return 0
+}
+
 func (p *Process) resolve(s *symbols, location, condition string) (*Location, error) {
 	sites, err := s.findSites(location)
 	if err != nil {
 		return nil, err
 	}
 	first := sites[0].frame.Call
-	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), tests: map[uint64]*test{}}
+	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), tests: map[uint64]*test{}, depths: map[uint64]int{}}
 	found.needsG = strings.Contains(condition, "runtime.")
 	var e *expression
 	if condition != "" {
@@ -93,6 +115,7 @@ func (p *Process) resolve(s *symbols, location, condition string) (*Location, er
 		if i < maxWarmed {
 			p.scopeAt(s, site).bindings("") // so that the first hit finds them located
 		}
+		found.depths[site.pc] = site.depth
 		place := trap.Place{PC: p.toProcess(site.pc)}
 		if e != nil {
 			var rest *test

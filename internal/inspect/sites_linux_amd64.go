@@ -11,21 +11,29 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 )
 
-// A site is an address for a trap, with the innermost frame that a goroutine has
-// there.
+// A site is an address for a trap, with the frame that the user asked to stop in.
 type site struct {
 	pc    uint64
 	frame proc.Stackframe
+	// depth is that of the frame. It is not zero if the site's first instruction
+	// belongs to a call that is inlined there.
+	depth int
 }
 
 func (at site) inLoopBody() bool { return isRangeBody(at.frame.Call.Fn) }
 
-func (s *symbols) siteAt(pc uint64) (site, error) {
-	frames, err := s.imagineFrames(pc)
-	if err != nil {
-		return site{}, err
+// siteAt returns the site of the innermost frame at pc that is wanted, if there is one.
+func (s *symbols) siteAt(pc uint64, wanted func(proc.Location) bool) (site, bool) {
+	frames, _ := s.imagineFrames(pc) // an address in no function has no site
+	for depth, f := range frames {
+		if f.Call.Fn != nil && wanted(f.Call) {
+			return site{pc, f, depth}, true
+		}
+		if !f.Inlined {
+			break
+		}
 	}
-	return site{pc, frames[0]}, nil
+	return site{}, false
 }
 
 // afterPrologue skips a function's stack check, which runs again if the stack grows.
@@ -54,11 +62,9 @@ func (s *symbols) entrySites(names []string) (sites []site, err error) {
 	}
 	slices.Sort(pcs)
 	for _, pc := range slices.Compact(pcs) {
-		site, err := s.siteAt(pc)
-		if err != nil {
-			return nil, err
+		if site, ok := s.siteAt(pc, func(at proc.Location) bool { return slices.Contains(names, at.Fn.Name) }); ok {
+			sites = append(sites, site)
 		}
-		sites = append(sites, site)
 	}
 	if len(sites) == 0 {
 		return nil, fmt.Errorf("%s has no code of its own left: %s", strings.Join(names, " or "), unoptimiseHint)
@@ -66,19 +72,25 @@ func (s *symbols) entrySites(names []string) (sites []site, err error) {
 	return sites, nil
 }
 
-// lineSites returns one site in each copy of a line.
+// lineSites returns one site in each copy of a line: at its first statement mark, or
+// else at its first instruction. Delve's own search leaves out the copies that are
+// inlined into the compiler's wrappers, or that consist only of an inlined call.
 func (s *symbols) lineSites(file string, line int) ([]site, error) {
-	// Delve's choice covers copies in which the line has no statement mark, but
-	// leaves out those that are inlined into the compiler's wrappers.
-	s.backend.memory = s.exe
-	pcs, _ := proc.FindFileLocation(s.backend, file, line)
-	s.backend.memory = zeros{}
-	pcs = append(pcs, s.info.AllPCsForFileLines(file, []int{line})[line]...)
-	slices.Sort(pcs)
+	var marked, others []uint64
+	for _, row := range rowsOf(s.info, file, line) {
+		if row.Stmt {
+			marked = append(marked, row.PC)
+		} else {
+			others = append(others, row.PC)
+		}
+	}
+	others = slices.Concat(others, inlinedCallsOn(s.info, file, line), s.copiesWithin(slices.Concat(marked, others), file, line))
+	slices.Sort(marked)
+	slices.Sort(others)
 
 	var sites []site
 	copies := map[dwarf.Offset]bool{}
-	for _, pc := range slices.Compact(pcs) {
+	for _, pc := range append(marked, others...) {
 		fn := s.info.PCToFunc(pc)
 		if fn == nil {
 			continue
@@ -87,12 +99,11 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 		if err != nil {
 			return nil, err
 		}
-		site, err := s.siteAt(max(pc, body))
-		if err != nil {
-			return nil, err
-		}
-		if instance := instanceOf(site.frame.Call.Fn); !copies[instance] && !site.frame.Call.Fn.Trampoline {
-			copies[instance] = true
+		site, ok := s.siteAt(max(pc, body), func(at proc.Location) bool {
+			return at.File == file && at.Line == line || pc < body && at.Fn == fn
+		})
+		if ok && !copies[instanceOf(site.frame.Call.Fn)] && !site.frame.Call.Fn.Trampoline {
+			copies[instanceOf(site.frame.Call.Fn)] = true
 			sites = append(sites, site)
 		}
 	}
@@ -106,6 +117,31 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 		}
 	}
 	return s.outermost(sites, line), nil
+}
+
+// copiesWithin returns where inlined copies of a line begin or resume, in the functions
+// that hold some addresses. Copies that follow one another share a row of the line table.
+func (s *symbols) copiesWithin(pcs []uint64, file string, line int) (starts []uint64) {
+	seen := map[*proc.Function]bool{nil: true}
+	for _, pc := range pcs {
+		compiled := s.info.PCToFunc(pc)
+		if seen[compiled] {
+			continue
+		}
+		seen[compiled] = true
+		fn, err := s.analyse(compiled)
+		if err != nil {
+			continue
+		}
+		for _, instance := range fn.instances {
+			for _, addresses := range instance.Ranges {
+				if f, n, _ := s.info.PCToLine(addresses[0]); f == file && n == line {
+					starts = append(starts, addresses[0])
+				}
+			}
+		}
+	}
+	return starts
 }
 
 // speculated returns the line of the test that should decide whether a site runs, if

@@ -238,6 +238,7 @@ func (x *subject) arm(mode trap.Mode, location, condition string) (uint32, *Loca
 	found, err := x.Resolve(location, condition)
 	check(x.t, err)
 	x.ids++
+	x.Bind(x.ids, found)
 	check(x.t, x.traps.Arm(trap.Breakpoint{ID: x.ids, Places: found.Places, Mode: mode}))
 	return x.ids, found
 }

@@ -49,9 +49,10 @@ func (s *symbols) touch(name string) error {
 	if fn == nil || fn.Entry == 0 {
 		return nil
 	}
-	at, err := s.siteAt(fn.Entry)
-	if err == nil {
-		_, err = proc.FrameToScope(s.target, zeros{}, nil, 0, at.frame).Locals(allLocals, "")
+	frames := s.framesAt(fn.Entry)
+	if len(frames) == 0 {
+		return nil
 	}
+	_, err := proc.FrameToScope(s.target, zeros{}, nil, 0, frames[0]).Locals(allLocals, "")
 	return err
 }

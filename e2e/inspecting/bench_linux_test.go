@@ -1,0 +1,64 @@
+package inspecting
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+)
+
+// BenchmarkArming times `lull break` on 40 members: first with no symbols loaded, and
+// then again. Both must engage the horizon. Run it with -benchtime=5x.
+func BenchmarkArming(b *testing.B) {
+	var cold, warm []time.Duration
+	for b.Loop() {
+		d := start(b, slices.Repeat([]string{woven()}, 40)...)
+		timed := func() time.Duration {
+			began := time.Now()
+			equal(b, "armed", d.arm(mark("quote")).Armed, 40)
+			defer d.Do("clear", "--all")
+			return time.Since(began)
+		}
+		cold = append(cold, timed())
+		d.awaitFreeClock()
+		warm = append(warm, timed())
+		d.Close()
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(median(cold), "cold-ms")
+	b.ReportMetric(median(warm), "warm-ms")
+}
+
+func (d *depots) awaitFreeClock() {
+	if _, err := d.Fleet.Until(d.t.Context(), func(s api.Status) bool { return !s.Clock.Engaged }); err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+func median(times []time.Duration) float64 {
+	return slices.Sorted(slices.Values(times))[len(times)/2].Seconds() * 1000
+}
+
+// BenchmarkFalseCondition measures what one pass of a false condition costs the service.
+func BenchmarkFalseCondition(b *testing.B) {
+	for name, condition := range map[string]string{"stub": "i < 0", "agent": "float64(i) < 0"} {
+		b.Run(name, func(b *testing.B) {
+			const passes = 2000
+			d := start(b, woven())
+			d.arm(mark("tally"), "--if", condition)
+			for b.Loop() {
+				equal(b, "the sum", d.members[0].get("tally", passes), fmt.Sprint(passes*(passes-1)/2))
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(b.Elapsed().Seconds()*1e6/passes/float64(b.N), "us/pass")
+			b.ReportMetric(float64(d.breakpoint().Skipped)*100/passes/float64(b.N), "%untested")
+		})
+	}
+}
+
+func (d *depots) breakpoint() api.Breakpoint {
+	return rig.Ask[api.BreakpointList](d.User, "breakpoints").Breakpoints[0]
+}
