@@ -6,30 +6,40 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // BenchmarkEcho compares the throughput of empty calls with the plain build's.
-// Each iteration runs the plain build, the woven one, and the plain one again as
-// a control, in rotating order. Run it with -benchtime=100x.
+// Each iteration runs the plain build, the woven one, and the plain one again as a
+// control. They take turns on one core, so that whatever else the machine does
+// slows all three alike. Run it with -benchtime=30x.
 func BenchmarkEcho(b *testing.B) {
-	plain := filepath.Join(b.TempDir(), "echo")
-	if out, err := exec.Command("go", "build", "-C", shapesModule, "-o", plain, "./echo").CombinedOutput(); err != nil {
-		b.Fatalf("%v: %s", err, out)
+	// The control has a file of its own, since processes that share one also share the CPU's caches.
+	buildPlain := func() string {
+		path := filepath.Join(b.TempDir(), "echo")
+		if out, err := exec.Command("go", "build", "-C", shapesModule, "-o", path, "./echo").CombinedOutput(); err != nil {
+			b.Fatalf("%v: %s", err, out)
+		}
+		return path
 	}
-	programs := []string{plain, woven(b, "echo"), plain}
+	programs := []string{buildPlain(), woven(b, "echo"), buildPlain()}
 	for _, protocol := range []string{"grpc", "http"} {
 		b.Run(protocol, func(b *testing.B) {
+			pinToOneCore(b)
 			var base, change, control []float64
 			for round := 0; b.Loop(); round++ {
-				var rates [3]float64
+				var waits [3]func() float64
 				for i := range programs {
 					i = (i + round) % len(programs)
-					rates[i] = echoRate(b, programs[i], protocol, i == 1)
+					waits[i] = startEcho(b, programs[i], protocol, i == 1)
 				}
+				rates := [...]float64{waits[0](), waits[1](), waits[2]()}
 				base = append(base, rates[0])
 				change = append(change, 100*(rates[1]/rates[0]-1))
 				control = append(control, 100*(rates[2]/rates[0]-1))
@@ -48,18 +58,32 @@ func quantile(values []float64, q float64) float64 {
 	return slices.Sorted(slices.Values(values))[int(q*float64(len(values)))]
 }
 
-func echoRate(b *testing.B, program, protocol string, active bool) float64 {
+// pinToOneCore pins the calling goroutine's thread, and so the processes that it starts.
+func pinToOneCore(b *testing.B) {
+	runtime.LockOSThread() // and never unlocked, so the thread ends with the benchmark
+	var allowed, one unix.CPUSet
+	must(b, unix.SchedGetaffinity(0, &allowed))
+	for cpu := 0; one.Count() == 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			one.Set(cpu)
+		}
+	}
+	must(b, unix.SchedSetaffinity(0, &one))
+}
+
+func startEcho(b *testing.B, program, protocol string, active bool) (rate func() float64) {
 	var out bytes.Buffer
-	cmd := exec.Command(program, protocol, "200ms")
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1") // so that the one core is the limit
+	cmd := exec.Command(program, protocol, "1s")
 	cmd.Stdout, cmd.Stderr = &out, os.Stderr
 	if active {
 		startActive(b, cmd)
 	} else {
 		must(b, cmd.Start())
 	}
-	must(b, cmd.Wait())
-	rate, err := strconv.ParseFloat(strings.TrimSpace(out.String()), 64)
-	must(b, err)
-	return rate
+	return func() float64 {
+		must(b, cmd.Wait())
+		rate, err := strconv.ParseFloat(strings.TrimSpace(out.String()), 64)
+		must(b, err)
+		return rate
+	}
 }

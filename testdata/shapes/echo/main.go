@@ -1,5 +1,6 @@
 // Echo makes empty calls to itself over loopback, as fast as it can, and prints
-// how many it made a second. Nothing is worse for the hooks' share of the cost.
+// how many it made for each second of CPU. Nothing is worse for the hooks' share
+// of the cost.
 //
 //	echo grpc|http DURATION
 package main
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,7 +23,7 @@ import (
 
 const (
 	callers = 64
-	warmUp  = 100 * time.Millisecond
+	warmUp  = 300 * time.Millisecond
 )
 
 func main() {
@@ -48,9 +50,15 @@ func main() {
 		}()
 	}
 	time.Sleep(warmUp)
-	before, began := calls.Load(), time.Now()
+	before, began := calls.Load(), cpuTime()
 	time.Sleep(length)
-	fmt.Println(float64(calls.Load()-before) / time.Since(began).Seconds())
+	fmt.Println(float64(calls.Load()-before) / (cpuTime() - began).Seconds())
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	must(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func must(err error) {
