@@ -1,0 +1,31 @@
+package sharing
+
+import (
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+)
+
+// The requests are answered while the agent is stopped, so all that it can read
+// is what their threads copied.
+func TestCaptureOutlivesAnAbsentAgent(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	rig.Check(t, syscall.Kill(rig.Must(c.Hosts[0].AgentPID(t.Context())), syscall.SIGSTOP)) // its watchdog replaces it
+	words := []string{"one", "two", "three", "four", "five"}
+	for _, word := range words {
+		if got := <-c.send(0, word, ""); got != word {
+			t.Errorf("%s was answered with %q", word, got)
+		}
+	}
+	seen := map[string]bool{}
+	for _, hit := range awaitHits(c.Admin, len(words)) {
+		seen[c.Admin.Print("word", "--hit", hit.ID)] = true
+	}
+	for _, word := range words {
+		if !seen[`"`+word+`"`] {
+			t.Errorf("no capture has %s: %v", word, seen)
+		}
+	}
+}
