@@ -64,10 +64,12 @@ func (a *agent) askForCallers(request hostapi.CallersRequest) []hostapi.Caller {
 	return callers
 }
 
-func (a *agent) packCaller(ctx context.Context, link token.Link) (hostapi.PackedSegment, error) {
-	start := hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
-	segment, err := a.segment(ctx, hostapi.SegmentRequest{Start: start, Detail: api.Detail{Locals: true}})
-	return hostapi.Pack(segment), err
+func (a *agent) packCaller(_ context.Context, link token.Link) (hostapi.PackedSegment, error) {
+	return reading(a, uint64(link.Incarnation), func(m *member) (hostapi.PackedSegment, error) {
+		segment, err := m.reader.CaptureCaller(link)
+		a.label(m, segment.Frames)
+		return hostapi.Pack(segment), err
+	})
 }
 
 // links answers for one step of a walk up a request's callers.

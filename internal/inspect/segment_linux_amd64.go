@@ -70,14 +70,14 @@ func (p *Process) AtGoroutine(id int64, detail api.Detail) (segment api.Segment,
 
 // AtLink returns the segment that starts at the goroutine that waits on a call.
 // If none does, the segment is one gap. The process may be running.
-func (p *Process) AtLink(link token.Link, detail api.Detail) (segment api.Segment, err error) {
+func (p *Process) AtLink(link token.Link, detail api.Detail) (api.Segment, error) {
+	return p.atLink(link, detail, stackChildren)
+}
+
+func (p *Process) atLink(link token.Link, detail api.Detail, children int) (segment api.Segment, err error) {
 	s, err := p.symbols()
 	if err != nil {
 		return segment, err
-	}
-	children := stackChildren
-	if detail.Locals && !p.isFrozen() {
-		children = recordedChildren
 	}
 	err = retry(func() (err error) {
 		segment, err = p.readCaller(s, link, detail, children)
