@@ -3,6 +3,7 @@ package release
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/proc"
 )
 
@@ -96,4 +98,52 @@ func TestKillingEverythingLeavesNoSharedMemory(t *testing.T) {
 		rig.Check(t, syscall.Kill(-pid, syscall.SIGKILL))
 	}
 	rig.Until(t, "the agent's folder in /dev/shm goes", func() bool { return !inUse() })
+}
+
+func TestAgentReturnsAfterLeaving(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, rig.Lull())
+	_, ticket := d.startCoordinator()
+	for range 2 {
+		agent := d.start("host", "agent", "--join", ticket)
+		d.await("the host joins", func(s api.Status) bool { return len(s.Hosts) == 1 })
+		d.user("admin").Do("pause")
+		d.user("admin").Do("continue")
+		fleettest.Stop(agent)
+		d.await("the host leaves", func(s api.Status) bool { return len(s.Hosts) == 0 })
+	}
+	if strings.Contains(d.log("host"), "WARN") {
+		t.Error("the agent met a problem")
+	}
+}
+
+func TestTwinsAreNotConfused(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, rig.Lull())
+	shop := d.buildShop()
+	_, ticket := d.startCoordinator()
+	d.start("host", "agent", "--join", ticket)
+	for _, role := range []string{"pricing", "checkout"} {
+		d.start("host", "run", "--group", role, "--name", "shop", "--", shop, role, d.dir)
+		d.addressOf(role)
+	}
+	d.user("admin").Do("pause")
+	d.user("admin").Refused(`2 processes are named "shop"`, "print", "main.role", "--process", "shop")
+}
+
+// In a network of its own, the machine has only loopback, and a name that cannot be looked up.
+func TestListenEverywhereWithAnUnknownHostName(t *testing.T) {
+	t.Parallel()
+	need(t, "unshare", "ip", "hostname")
+	isolate := []string{"unshare", "--map-root-user", "--uts", "--net"}
+	if err := exec.Command(isolate[0], append(isolate[1:], "true")...).Run(); err != nil {
+		t.Skip("cannot make namespaces: ", err)
+	}
+	const script = `set -e
+		hostname lull-test.invalid
+		ip link set lo up
+		"$0" coordinator --listen :7411 >/dev/null 2>&1 &
+		trap 'kill $!; wait' EXIT
+		"$0" login "$("$0" invite --user ada)"`
+	run(t, "/", []string{"LULL_HOME=" + rig.Dir(t)}, append(isolate, "sh", "-c", script, rig.Lull())...)
 }

@@ -22,6 +22,14 @@ func TestMain(m *testing.M) { rig.Main(m) }
 
 const nobody = 65534
 
+// asUser makes a process that root starts run as nobody.
+func asUser() *syscall.SysProcAttr {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	return &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+}
+
 // A desk is a folder with a space in its name, in which someone who is not root runs one lull binary.
 type desk struct {
 	t    *testing.T
@@ -48,10 +56,7 @@ func (d desk) user(home string) rig.User {
 func (d desk) start(home string, args ...string) *fleettest.Process {
 	d.t.Helper()
 	cmd := d.user(home).Command(context.Background(), args...)
-	cmd.Dir = d.dir
-	if os.Geteuid() == 0 {
-		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
-	}
+	cmd.Dir, cmd.SysProcAttr = d.dir, asUser()
 	process, err := fleettest.Background(cmd, filepath.Join(d.dir, home+".log"))
 	rig.Check(d.t, err)
 	d.t.Cleanup(func() {
@@ -160,5 +165,12 @@ func doMainJob(t *testing.T, lull string) {
 	admin.Finish()
 	if got := <-reply; got != "43" {
 		t.Errorf("the reply is %q, want 43", got)
+	}
+	// This needs lull's own symbol table, so a stripped build fails it.
+	const ignoringPipe = `trap '' PIPE; "$0" run --group brief -- sh -c 'kill -PIPE $$; echo survived'`
+	cmd := exec.CommandContext(t.Context(), "sh", "-c", ignoringPipe, lull)
+	cmd.Env, cmd.SysProcAttr = append(os.Environ(), "LULL_HOME="+d.user("pricing").Home), asUser()
+	if got, err := cmd.CombinedOutput(); string(got) != "survived\n" {
+		t.Errorf("a service that inherits an ignored signal printed %q (error: %v)", got, err)
 	}
 }

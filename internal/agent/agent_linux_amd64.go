@@ -83,6 +83,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := launch.CheckKernel(); err != nil {
 		return err
 	}
+	if err := config.Home.Create(); err != nil {
+		return err
+	}
 	db, err := store.Open(config.Home.AgentDB())
 	if errors.Is(err, store.ErrInUse) {
 		return fmt.Errorf("an agent already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"sync"
 	"time"
 
@@ -101,6 +102,15 @@ func (l *captureLimits) allow(breakpoint int) bool {
 		l.limiters[breakpoint] = rate.NewLimiter(hostCapturesPerSecond, hostCaptureBurst)
 	}
 	return l.limiters[breakpoint].Allow()
+}
+
+// keepOnly forgets all other breakpoints.
+func (l *captureLimits) keepOnly(intents map[int]hostapi.Intent) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	gone := func(id int) bool { _, stands := intents[id]; return !stands }
+	maps.DeleteFunc(l.limiters, func(id int, _ *rate.Limiter) bool { return gone(id) })
+	maps.DeleteFunc(l.lost, func(id, _ int) bool { return gone(id) })
 }
 
 func (l *captureLimits) lostAt(breakpoint int) int {

@@ -79,6 +79,7 @@ func (a *agent) takeOrders(orders hostapi.Orders) error {
 		for _, m := range a.members.all() {
 			m.arm(nil)
 		}
+		a.limits.keepOnly(nil)
 		if err := a.outbox.discard(); err != nil {
 			return err
 		}
@@ -90,6 +91,7 @@ func (a *agent) adoptOrders(orders hostapi.Orders) error {
 	if err := a.orders.set(orders); err != nil {
 		return err
 	}
+	a.limits.keepOnly(orders.Intents.ByID)
 	if host := a.clock.Load(); host != nil {
 		host.SetRoster(orders.Addresses())
 	}

@@ -160,5 +160,14 @@ func (a *agent) leave(ctx context.Context) {
 	a.uplink.edit(func() { a.uplink.leaving = true })
 	if _, err := call(ctx, &a.uplink, hostapi.Leave, api.None{}); err != nil {
 		slog.Warn("could not tell the coordinator that this host is leaving", "error", err)
+		return
+	}
+	// The next agent will be given another id, and would have to restart if it began with this one.
+	enrolled, err := enrolments.Load(a.db, enrolmentKey)
+	if enrolled.ID = 0; err == nil {
+		err = enrolments.Save(a.db, enrolmentKey, enrolled)
+	}
+	if err != nil {
+		slog.Warn("could not note that this host has left", "error", err)
 	}
 }

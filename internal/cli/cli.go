@@ -78,7 +78,12 @@ func rootCommand() *cobra.Command {
 	}
 	root.FParseErrWhitelist.UnknownFlags = true // so that a mistyped command is named, and not its options
 	root.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usageError(cmd, "%v", err) })
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
+			return usageError(cmd, "%v; put -- before an argument that starts with a minus", err)
+		}
+		return usageError(cmd, "%v", err)
+	})
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 		for _, command := range commands {

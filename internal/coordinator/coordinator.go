@@ -75,6 +75,9 @@ type coordinator struct {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
+	if err := config.Home.Create(); err != nil {
+		return err
+	}
 	db, err := store.Open(config.Home.CoordinatorDB())
 	if errors.Is(err, store.ErrInUse) {
 		return fmt.Errorf("a coordinator already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
@@ -142,11 +145,7 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 	local, public := port.Address().String(), port.Address().String()
 	if port.Address().Addr().IsUnspecified() {
 		number := strconv.Itoa(int(port.Address().Port()))
-		name, err := os.Hostname()
-		if err != nil {
-			return err
-		}
-		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(name, number)
+		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(endpoint.PublicHost(c.ctx), number)
 	}
 	c.address = cmp.Or(config.Advertise, public)
 	if err := config.Home.Login(c.issuer.Issue(local, ticket.Claim{User: api.User{Name: administrator, Role: api.RoleAdmin}})); err != nil {

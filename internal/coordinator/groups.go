@@ -75,7 +75,7 @@ func (c *coordinator) goroutineSources(request api.GoroutinesRequest) ([]residen
 		return c.hosts.members(request.Group)
 	}
 	if request.Process != "" {
-		process, err := c.hosts.named(request.Process)
+		process, err := c.hosts.only(request.Process)
 		return []resident{process}, err
 	}
 	if current, _ := c.floor.hits(); current != nil {

@@ -207,6 +207,15 @@ func (t *hostTable) named(name string) (resident, error) {
 	return found[max(0, slices.IndexFunc(found, func(r resident) bool { return r.Note == "" }))], nil
 }
 
+// only is named for a caller that must not get the wrong process, where two were given one name.
+func (t *hostTable) only(name string) (resident, error) {
+	if twins := t.residents(func(p api.Process) bool { return p.Name == name && p.Note == "" }); len(twins) > 1 {
+		return resident{}, rpc.Errorf(rpc.Conflict, "%d processes are named %q, among them pid %d on %s and pid %d on %s; give each its own `lull run --name`, or none",
+			len(twins), name, twins[0].PID, twins[0].Host, twins[1].PID, twins[1].Host)
+	}
+	return t.named(name)
+}
+
 // members returns the processes of a group that can be debugged, or all of them if none can.
 func (t *hostTable) members(group string) ([]resident, error) {
 	found := t.residents(func(p api.Process) bool { return p.Group == group })

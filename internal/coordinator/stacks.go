@@ -169,7 +169,7 @@ func (c *coordinator) recordedStack(id string) (api.Stack, error) {
 }
 
 func (c *coordinator) goroutineStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
-	process, err := c.hosts.named(request.Process)
+	process, err := c.hosts.only(request.Process)
 	if err = cmp.Or(err, c.needPause()); err != nil {
 		return api.Stack{}, err
 	}

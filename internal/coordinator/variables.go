@@ -13,7 +13,7 @@ import (
 // frameIn returns the frame that a scope picks, and whether it can still be read in its process.
 func (c *coordinator) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame, live bool, err error) {
 	if scope.Process != "" && scope.Goroutine == 0 {
-		process, err := c.hosts.named(scope.Process)
+		process, err := c.hosts.only(scope.Process)
 		return api.Frame{Place: api.Place{Incarnation: process.Incarnation}}, true, cmp.Or(err, c.needPause())
 	}
 	stack, err := c.stack(ctx, api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine})

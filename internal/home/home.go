@@ -39,6 +39,14 @@ func Find() (Home, error) {
 	return Home(dir), err
 }
 
+// Create makes the folder, if it is missing.
+func (h Home) Create() error {
+	if err := os.MkdirAll(string(h), 0o700); err != nil {
+		return fmt.Errorf("%w; set %s to a folder that you may write to", err, Variable)
+	}
+	return nil
+}
+
 // Path returns the path of a file in the home.
 func (h Home) Path(names ...string) string {
 	return filepath.Join(append([]string{string(h)}, names...)...)

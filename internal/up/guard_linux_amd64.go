@@ -69,8 +69,8 @@ func guard(ctx context.Context, h home.Home, children *children) error {
 
 // lock takes an exclusive lock on a file in the home.
 func lock(h home.Home, name string, flags int) (unlock func(), err error) {
-	if err := os.MkdirAll(h.Path(), 0o700); err != nil {
-		return nil, fmt.Errorf("%w; set %s to a folder that you may write to", err, home.Variable)
+	if err := h.Create(); err != nil {
+		return nil, err
 	}
 	file, err := os.OpenFile(h.Path(name), os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {

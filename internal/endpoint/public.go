@@ -1,0 +1,27 @@
+package endpoint
+
+import (
+	"context"
+	"net"
+	"os"
+	"time"
+)
+
+// PublicHost guesses how others reach this machine: by its name or, since
+// containers often have names that nobody can look up, by an address.
+func PublicHost(ctx context.Context) string {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if name, err := os.Hostname(); err == nil {
+		if _, err := net.DefaultResolver.LookupHost(ctx, name); err == nil {
+			return name
+		}
+	}
+	addresses, _ := net.InterfaceAddrs() // with none, loopback is all there is
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && network.IP.To4() != nil && network.IP.IsGlobalUnicast() {
+			return network.IP.String()
+		}
+	}
+	return "127.0.0.1"
+}
