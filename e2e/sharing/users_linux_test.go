@@ -50,7 +50,8 @@ func TestStrangersGetNothing(t *testing.T) {
 		status.Address + "/metrics":                    http.MethodGet,
 		status.Hosts[0].Address + "/api/agent/segment": http.MethodPost,
 	} {
-		response := rig.Must(unpinned.Do(rig.Must(http.NewRequest(method, "https://"+url, strings.NewReader("{}")))))
+		response, err := unpinned.Do(rig.Must(http.NewRequest(method, "https://"+url, strings.NewReader("{}"))))
+		rig.Check(t, err)
 		if _ = response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
 			t.Errorf("%s answered %s", url, response.Status)
 		}

@@ -37,7 +37,7 @@ func (s *scope) locals(children int) []api.Variable {
 		switch {
 		case isContext(b):
 			load, depth = shallowLoad, 0
-		case b.frame.symbols.libraries.ownsType(b.typ) && !(brief && isMachinery(b.typ, machineryLevels)):
+		case b.frame.symbols.libraries.ownsType(b.typ) && (!brief || !isMachinery(b.typ, machineryLevels)):
 		default: // the insides of a library are large, and seldom of interest
 			load.MaxVariableRecurse, depth = 0, min(depth, localsChildren)
 		}
