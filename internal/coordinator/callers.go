@@ -24,7 +24,11 @@ func (c *coordinator) callers(ctx context.Context, request hostapi.CallersReques
 		read := sync.OnceValue(func() hostapi.PackedSegment { return c.readCaller(ctx, process, link) })
 		reads.Store(link, read)
 		go read()
-		return ask(walking, hostapi.Links, process, link)
+		links, err := ask(walking, hostapi.Links, process, link)
+		if err != nil && walking.Err() == nil { // the read may still have been in time
+			return read().Unpack()
+		}
+		return links, err
 	})
 	var callers []hostapi.Caller
 	reads.Range(func(link, read any) bool {

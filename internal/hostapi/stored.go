@@ -76,8 +76,10 @@ func shorten(segment api.Segment) api.Segment {
 	return segment
 }
 
-func (p PackedSegment) unpack() (segment api.Segment, err error) {
-	return segment, json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(p)), MaxRequestBytes)).Decode(&segment)
+// Unpack undoes Pack.
+func (p PackedSegment) Unpack() (segment api.Segment, err error) {
+	err = json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(p)), MaxRequestBytes)).Decode(&segment)
+	return segment, err
 }
 
 // Join returns the stack's frames. A caller that was not stored is unreachable.
@@ -85,13 +87,13 @@ func (s StoredStack) Join(ctx context.Context) ([]api.Frame, error) {
 	if s.First == nil {
 		return s.Frames, nil
 	}
-	first, err := s.First.unpack()
+	first, err := s.First.Unpack()
 	if err != nil {
 		return nil, err
 	}
 	return stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {
 		if i := slices.IndexFunc(s.Callers, func(c Caller) bool { return c.Link == link }); i >= 0 {
-			return s.Callers[i].Segment.unpack()
+			return s.Callers[i].Segment.Unpack()
 		}
 		return stitch.Missing(api.GapUnreachable, ""), nil
 	}), nil
