@@ -1,0 +1,4 @@
+// Nothing exits at once.
+package main
+
+func main() {}

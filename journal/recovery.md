@@ -1,0 +1,40 @@
+# One coordinator, and what happens when it loses its disk
+
+## The problem
+
+Confirmed breakpoints, hits and revocations must survive a coordinator that comes back with an old disk or none. It must not
+answer from stale state meanwhile: an old disk would bring back a revoked ticket, and give out breakpoint ids twice.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Replicate the coordinator (Raft) | Three more processes to run, to protect something whose loss only ends a pause. Not built. |
+| Version the orders, and take the highest version that any agent has | A coordinator with an old disk that makes a change before it hears from the newest agent overwrites that agent's copy. Rejected on paper. |
+| Orders that merge | Chosen. |
+
+Breakpoints and hosts have ids that are never reused, and each copy carries the last id given out. An id that is missing and
+not above that number was removed, so two copies merge with no tombstones and no versions. Revocations are counters, and merge
+by their maximum. `TestMergeGivesTheLaterCopy` checks every pair of moments in a random history.
+
+The coordinator holds back users' calls until every host on the merged roster has rejoined and sent its backlog of hits, or
+for 4 s. With an empty roster it first waits 1 s for any agent to call.
+
+## Things that turned out to matter
+
+- **The key cannot be recovered from the agents.** If it could, any host could pose as the coordinator and read every other
+  host's memory. So it is a file of its own, and tickets are signed claims that need no database. With a new key, agents need
+  new tickets, and a blank coordinator takes over the orders of the first agent that has services running.
+- **Orders name their fleet.** Without that, an agent whose home had served another fleet would have deleted this one's
+  breakpoints by merging, since its ids mean something else.
+- **A position in a log is not enough.** A cursor of (log id, index) fails with an *old* disk, which has the same id and other
+  hits at that index. Cursors, and the marks of how far each agent has been read, carry the hit's id and start again if it differs.
+- **Agents keep whole stacks.** At first the plan was for an agent to keep only its own process's frames, which would have
+  lost the rest of each capture with the coordinator's disk. Now the stack goes back to the agent of the hit, and is reported from there.
+- **bbolt's `Batch` waits for a timer** (10 ms by default), which is on the path from a hit to the screen. `store.Update` commits
+  at once, and whoever arrives during a commit shares the next.
+
+## What is not covered
+
+The audit log has one copy. If a coordinator has an empty disk *and* no agent reaches it within a second, it starts a
+new history, and breakpoint ids can then collide with those that the agents bring later; its own win.
