@@ -2,6 +2,8 @@ package release
 
 import (
 	"encoding/json"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -83,8 +85,11 @@ func TestKillingEverythingLeavesNoSharedMemory(t *testing.T) {
 	coordinator, ticket := d.startCoordinator()
 	agent := d.start("host", "agent", "--join", ticket)
 	service := d.start("host", "run", "--group", "pricing", "--", shop, "pricing", d.dir)
-	d.addressOf("pricing")
-	d.user("admin").Do("pause")
+	d.user("admin").Do("break", "pricing", "main.quote")
+	request := rig.Must(net.Dial("tcp", d.addressOf("pricing")))
+	defer request.Close()
+	rig.Must(io.WriteString(request, "GET / HTTP/1.0\r\n\r\n"))
+	d.user("admin").Wait()
 	inUse := func() bool {
 		return slices.ContainsFunc(rig.Must(filepath.Glob("/dev/shm/lull-*/home")), func(link string) bool {
 			home, _ := os.Readlink(link)
@@ -94,7 +99,7 @@ func TestKillingEverythingLeavesNoSharedMemory(t *testing.T) {
 	if !inUse() {
 		t.Fatal("the agent has no folder in /dev/shm")
 	}
-	for _, pid := range []int{service.Pid, coordinator.Pid, agent.Pid} {
+	for _, pid := range []int{coordinator.Pid, service.Pid, agent.Pid} {
 		rig.Check(t, syscall.Kill(-pid, syscall.SIGKILL))
 	}
 	rig.Until(t, "the agent's folder in /dev/shm goes", func() bool { return !inUse() })
@@ -146,4 +151,22 @@ func TestListenEverywhereWithAnUnknownHostName(t *testing.T) {
 		trap 'kill $!; wait' EXIT
 		"$0" login "$("$0" invite --user ada)"`
 	run(t, "/", []string{"LULL_HOME=" + rig.Dir(t)}, append(isolate, "sh", "-c", script, rig.Lull())...)
+}
+
+func TestBreakWaitsForAnAgentThatRestarts(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, rig.Lull())
+	shop := d.buildShop()
+	_, ticket := d.startCoordinator()
+	d.start("host", "agent", "--join", ticket)
+	d.start("host", "run", "--group", "pricing", "--", shop, "pricing", d.dir)
+	d.addressOf("pricing")
+	admin := d.user("admin")
+	for range 5 {
+		rig.Check(t, syscall.Kill(rig.Ask[api.Status](admin, "status").Hosts[0].AgentPID, syscall.SIGKILL))
+		if breakpoint := rig.Ask[api.Breakpoint](admin, "break", "pricing", "main.quote"); breakpoint.Armed != 1 {
+			t.Fatalf("break returned before it was armed: %+v", breakpoint)
+		}
+		admin.Do("clear", "--all")
+	}
 }

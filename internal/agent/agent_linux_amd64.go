@@ -216,10 +216,14 @@ func (a *agent) signOff(cause error) {
 		}
 	}
 	a.flushHits(ctx, every)
-	a.scanRings()
 	if count := len(a.members.living()); count > 0 {
 		slog.Warn("services still run here, so stops stay off until the agent returns or the host is forgotten", "processes", count)
 		return
+	}
+	if ctx.Err() == nil { // their hits are on disk, even those that still waited for a pause to end
+		for _, m := range a.members.all() {
+			a.dir.drop(m.Incarnation)
+		}
 	}
 	a.leave(ctx)
 }

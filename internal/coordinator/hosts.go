@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -17,6 +18,9 @@ import (
 
 // rememberedExits is how many exited processes keep their names, for labelling gaps.
 const rememberedExits = 100_000
+
+// restartGrace is how long after a session's end the host's agent may be only restarting.
+const restartGrace = 2 * time.Second
 
 // A hostLink is one session with one agent.
 type hostLink struct {
@@ -32,11 +36,13 @@ type hostLink struct {
 	changed notify.Signal
 	// caughtUp says that the coordinator has every hit that the agent kept for it.
 	caughtUp atomic.Bool
+	ended    atomic.Pointer[time.Time]
 
 	inventory hostapi.Inventory // guarded by the hostTable; replaced, never edited
 }
 
 func (l *hostLink) end() {
+	l.ended.CompareAndSwap(nil, new(time.Now()))
 	l.cancel()
 	l.changed.Broadcast()
 }
@@ -161,10 +167,28 @@ func (t *hostTable) calling(ctx context.Context) (*hostLink, error) {
 	return link, nil
 }
 
-func (t *hostTable) connected() []*hostLink {
+// latest returns each host's latest session, ended or not.
+func (t *hostTable) latest() []*hostLink {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(t.byID)), func(l *hostLink) bool { return l.ctx.Err() != nil })
+	return slices.Collect(maps.Values(t.byID))
+}
+
+func (t *hostTable) connected() []*hostLink {
+	return slices.DeleteFunc(t.latest(), func(l *hostLink) bool { return l.ctx.Err() != nil })
+}
+
+// successor returns the session that follows one that has ended, or nil if none comes soon after.
+func (t *hostTable) successor(ctx context.Context, link *hostLink) *hostLink {
+	if ended := link.ended.Load(); ended != nil {
+		ctx, cancel := context.WithDeadline(ctx, ended.Add(restartGrace))
+		defer cancel()
+		_ = t.changed.Until(ctx, func() bool { return t.link(link.id) != link })
+	}
+	if next := t.link(link.id); next != link {
+		return next
+	}
+	return nil
 }
 
 // find returns a process. If it has exited, it has no link, and a name only if that is remembered.

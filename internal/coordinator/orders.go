@@ -123,12 +123,17 @@ func applyRequest(orders *versionedOrders, changed changes) hostapi.ApplyRequest
 	return request
 }
 
-// awaitDelivery waits until every connected host has applied a version of the
-// orders, or has taken too long.
+// awaitDelivery waits until every host that is connected, or is about to be again,
+// has applied a version of the orders, or has taken too long.
 func (c *coordinator) awaitDelivery(ctx context.Context, version uint64) {
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
-	for _, link := range c.hosts.connected() {
-		_ = link.changed.Until(ctx, func() bool { return link.ctx.Err() != nil || link.version.Load() >= version })
+	for _, link := range c.hosts.latest() {
+		for ; link != nil; link = c.hosts.successor(ctx, link) {
+			_ = link.changed.Until(ctx, func() bool { return link.ctx.Err() != nil || link.version.Load() >= version })
+			if link.version.Load() >= version || ctx.Err() != nil {
+				break
+			}
+		}
 	}
 }
