@@ -34,6 +34,12 @@ for 4 s. With an empty roster it first waits 1 s for any agent to call.
 - **bbolt's `Batch` waits for a timer** (10 ms by default), which is on the path from a hit to the screen. `store.Update` commits
   at once, and whoever arrives during a commit shares the next.
 
+## Found by the independent check
+
+An agent that came back with an empty disk adopted its processes' rings, did not know the breakpoints that their hits named,
+and dropped those hits. It also disarmed everything until it had rejoined. The mistake was to keep something that describes
+running processes only in a place that can be lost without them. The orders now also lie in the run folder (`TestAgentRecovers`).
+
 ## What is not covered
 
 The audit log has one copy. If a coordinator has an empty disk *and* no agent reaches it within a second, it starts a

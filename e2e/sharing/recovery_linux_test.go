@@ -9,15 +9,19 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/proc"
 )
+
+// damages are what may happen to a database while its daemon is down.
+var damages = map[string]func(file string, old []byte) error{
+	"own":   func(string, []byte) error { return nil },
+	"old":   func(file string, old []byte) error { return os.WriteFile(file, old, 0o600) },
+	"empty": func(file string, _ []byte) error { return os.Remove(file) },
+}
 
 // The coordinator is killed in a pause, and comes back with each kind of disk.
 func TestCoordinatorRecovers(t *testing.T) {
-	for disk, damage := range map[string]func(file string, old []byte) error{
-		"own":   func(string, []byte) error { return nil },
-		"old":   func(file string, old []byte) error { return os.WriteFile(file, old, 0o600) },
-		"empty": func(file string, _ []byte) error { return os.Remove(file) },
-	} {
+	for disk, damage := range damages {
 		t.Run(disk, func(t *testing.T) {
 			c := startCounters(t)
 			file := home.Home(c.Coordinator.Home).CoordinatorDB()
@@ -66,6 +70,42 @@ func TestCoordinatorRecovers(t *testing.T) {
 			c.Admin.Finish()
 			if got := <-stopped; got != "stop" {
 				t.Errorf("the next stopped request got %q", got)
+			}
+		})
+	}
+}
+
+// A host's agent is away while its service hits, and comes back with each kind of disk.
+func TestAgentRecovers(t *testing.T) {
+	for disk, damage := range damages {
+		t.Run(disk, func(t *testing.T) {
+			c := startCounters(t)
+			host := c.Hosts[0]
+			file := home.Home(host.Home).AgentDB()
+			old := rig.Must(os.ReadFile(file))
+			c.Admin.Do("break", "counter", "main.serve", "--capture")
+			<-c.send(0, "before", "")
+			awaitHits(c.Admin, 1)
+
+			agent := rig.Must(proc.Identify(rig.Must(host.AgentPID(t.Context()))))
+			host.Crash()
+			rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
+			<-c.send(0, "meanwhile", "")
+			c.Admin.Do("clear", "--all")
+			c.Admin.Do("break", "counter", "main.serve", "--capture")
+			<-c.send(0, "unheard", "")
+			rig.Check(t, damage(file, old))
+			rig.Check(t, host.Restart())
+			rig.Until(t, "both members are armed", func() bool { return rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0].Armed == 2 })
+			<-c.send(0, "after", "")
+			c.Admin.Do("clear", "--all")
+
+			var breakpoints []int
+			for _, hit := range awaitHits(c.Admin, 4) {
+				breakpoints = append(breakpoints, hit.Breakpoint)
+			}
+			if slices.Sort(breakpoints); !slices.Equal(breakpoints, []int{1, 1, 1, 2}) {
+				t.Errorf("the hits are of breakpoints %v", breakpoints)
 			}
 		})
 	}

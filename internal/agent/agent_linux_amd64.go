@@ -132,7 +132,10 @@ func (a *agent) open() (err error) {
 	if a.ticket, err = loadTicket(a.config); err != nil {
 		return err
 	}
-	if a.orders, err = openOrderCopy(a.db); err != nil {
+	if a.dir, err = openRunDir(a.config.Home); err != nil {
+		return err
+	}
+	if a.orders, err = openOrderCopy(a.db, a.dir); err != nil {
 		return err
 	}
 	if a.outbox, err = openOutbox(a.db); err != nil {
@@ -142,6 +145,7 @@ func (a *agent) open() (err error) {
 	if err != nil {
 		return err
 	}
+	a.uplink.name = cmp.Or(a.config.Name, enrolled.Name)
 	if a.port, err = a.listen(enrolled.Port); err != nil {
 		return err
 	}
@@ -150,9 +154,6 @@ func (a *agent) open() (err error) {
 		return err
 	}
 	if a.identity, err = rpc.NewIdentity(key); err != nil {
-		return err
-	}
-	if a.dir, err = openRunDir(a.config.Home); err != nil {
 		return err
 	}
 	if a.page, err = clock.OpenPage(a.dir.clockPage()); err != nil {

@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,60 +16,65 @@ import (
 
 const (
 	// keptIntents is how many past breakpoints are remembered, for hits that are read late.
-	keptIntents = 10_000
+	keptIntents = 500
 	// flushPatience is how long clearing a breakpoint waits for its last hits to be reported.
 	flushPatience = 2 * time.Second
 )
 
-var (
-	ordersTable = store.Table[hostapi.Orders]("orders")
-	pastIntents = store.Log[hostapi.Intent]("intents")
-)
+var ordersTable = store.Table[hostapi.Orders]("orders")
 
-// An orderCopy is the agent's copy of the coordinator's orders.
+// An orderCopy is the agent's copy of the coordinator's orders. It is kept on
+// disk, and also beside the running processes, whose traps and hits must still
+// make sense to an agent that comes back with an old or empty disk.
 type orderCopy struct {
 	db      *store.DB
-	current atomic.Pointer[hostapi.Orders]
+	dir     runDir
+	current atomic.Pointer[knownOrders]
 
 	applying sync.Mutex
 	version  uint64 // the last one applied in this session
 }
 
-func openOrderCopy(db *store.DB) (*orderCopy, error) {
-	orders, err := ordersTable.Load(db, "orders")
-	copied := &orderCopy{db: db}
-	copied.current.Store(&orders)
+type knownOrders struct {
+	hostapi.Orders
+	Cleared map[int]hostapi.Intent `json:"cleared,omitempty"` // for hits that are read late
+}
+
+func openOrderCopy(db *store.DB, dir runDir) (*orderCopy, error) {
+	var known knownOrders
+	err := readJSON(dir.ordersFile(), &known)
+	if errors.Is(err, fs.ErrNotExist) {
+		known.Orders, err = ordersTable.Load(db, "orders")
+	}
+	copied := &orderCopy{db: db, dir: dir}
+	copied.current.Store(&known)
 	return copied, err
 }
 
-func (o *orderCopy) get() *hostapi.Orders { return o.current.Load() }
+func (o *orderCopy) get() *hostapi.Orders { return &o.current.Load().Orders }
 
 func (o *orderCopy) set(orders hostapi.Orders) error {
-	old := o.get()
-	err := o.db.Update(func(tx *store.Tx) error {
-		for id, intent := range orders.Intents.ByID {
-			if old.Intents.ByID[id] != intent {
-				if err := pastIntents.Replace(tx, uint64(id), intent); err != nil {
-					return err
-				}
-			}
-		}
-		oldest := uint64(max(0, orders.Intents.LastID-keptIntents))
-		return errors.Join(pastIntents.Trim(tx, oldest), ordersTable.Put(tx, "orders", orders))
-	})
-	if err == nil {
-		o.current.Store(&orders)
+	next := knownOrders{orders, map[int]hostapi.Intent{}}
+	if old := o.current.Load(); old.Fleet == orders.Fleet {
+		maps.Copy(next.Cleared, old.Cleared)
+		maps.DeleteFunc(next.Cleared, func(id int, _ hostapi.Intent) bool { return id <= orders.Intents.LastID-keptIntents })
+		maps.Copy(next.Cleared, old.Intents.Without(orders.Intents.IDs()...).ByID)
 	}
-	return err
+	if err := cmp.Or(writeJSON(o.dir.ordersFile(), next), ordersTable.Save(o.db, "orders", orders)); err != nil {
+		return err
+	}
+	o.current.Store(&next)
+	return nil
 }
 
 // intent returns a breakpoint, even one that has been cleared.
 func (o *orderCopy) intent(id int) (hostapi.Intent, bool) {
-	if intent, stands := o.get().Intents.ByID[id]; stands {
+	known := o.current.Load()
+	if intent, stands := known.Intents.ByID[id]; stands {
 		return intent, true
 	}
-	intent, err := store.Table[hostapi.Intent](pastIntents).Load(o.db, store.Key(uint64(id)))
-	return intent, err == nil && intent.Location != ""
+	intent, found := known.Cleared[id]
+	return intent, found
 }
 
 // takeOrders begins a session with the coordinator's whole orders.

@@ -83,16 +83,10 @@ func (d runDir) recordFile(incarnation uint64) string {
 	return d.path(fmt.Sprintf("%x.json", incarnation))
 }
 
+func (d runDir) ordersFile() string { return d.path("orders") }
+
 func (d runDir) save(record memberRecord) error {
-	data, err := json.Marshal(record)
-	if err != nil {
-		return err
-	}
-	unfinished := d.recordFile(record.Incarnation) + ".new"
-	if err := os.WriteFile(unfinished, data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(unfinished, d.recordFile(record.Incarnation))
+	return writeJSON(d.recordFile(record.Incarnation), record)
 }
 
 func (d runDir) drop(incarnation uint64) {
@@ -104,13 +98,31 @@ func (d runDir) records() ([]memberRecord, error) {
 	paths, err := filepath.Glob(d.path("*.json"))
 	records := make([]memberRecord, len(paths))
 	for i, path := range paths {
-		data, err := os.ReadFile(path)
-		if err == nil {
-			err = json.Unmarshal(data, &records[i])
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+		if err := readJSON(path, &records[i]); err != nil {
+			return nil, err
 		}
 	}
 	return records, err
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+func readJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, value)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
