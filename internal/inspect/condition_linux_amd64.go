@@ -216,7 +216,9 @@ func (p *Process) Test(location *Location, hit trap.Hit) (met bool, err error) {
 		read = st.read
 	}
 	err = read(depth, func() (err error) {
-		met, err = t.run(st.scope(depth))
+		s := st.scope(depth)
+		s.heap = nil // as in the stub, pointers are taken as they are: checking them would double the time
+		met, err = t.run(s)
 		return err
 	})
 	switch {

@@ -1,10 +1,15 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/trap"
@@ -143,6 +148,52 @@ func TestOptimisedValuesAreRightOrUnavailable(t *testing.T) {
 			t.Errorf("%d values were right and %d unavailable", right, missing)
 		}
 	}, optimised, unoptimised)
+}
+
+// Expressions reach a local through its type's name, and the analysis must cope with
+// whatever the compiler emits. This tries both on a sample of the libraries.
+func TestEveryFunctionCanBeAnalysed(t *testing.T) {
+	t.Parallel()
+	path := cmp.Or(*benchProgram, buildSubject(t, optimised))
+	p := open(t, NewCache(DefaultCacheBytes), path)
+	s := must(p.symbols())
+	found, listed, checked := 0, 0, map[godwarf.Type]bool{}
+	for i := range s.info.Functions {
+		fn := &s.info.Functions[i]
+		if file, _ := s.info.EntryLineForFunc(fn); fn.Entry == 0 || !strings.HasSuffix(file, ".go") || i%5 != 0 && *benchProgram == "" {
+			continue
+		}
+		check(t, s.use(zeros{}, func() error {
+			code := must(s.analyse(fn)).code
+			if code == nil {
+				t.Errorf("%s cannot be decoded", fn.Name)
+			}
+			last := slices.IndexFunc(code[len(code)/2:], func(in instruction) bool { return in.isCall })
+			at, ok := s.siteAt(code[len(code)/2+max(last, 0)].pc, func(proc.Location) bool { return true })
+			if !ok {
+				return nil
+			}
+			scope := p.scopeAt(s, at)
+			for _, b := range scope.bindings("") {
+				if listed++; b.found() {
+					found++
+				}
+				if checked[b.typ] {
+					continue
+				}
+				checked[b.typ] = true
+				v, err := scope.globals.EvalExpression(exprAt(typeName(b.typ), imaginedSP), shallowLoad)
+				if err != nil || v.RealType.Size() != b.typ.Size() || v.TypeString() != typeName(b.typ) {
+					t.Errorf("%s in %s: its type %s cannot be named: %v", b.name, fn.Name, typeName(b.typ), err)
+				}
+			}
+			return nil
+		}))
+	}
+	t.Logf("found %d of %d variables, of %d types", found, listed, len(checked))
+	if found < listed/2 {
+		t.Fail()
+	}
 }
 
 func exists[T any](_ T, err error) bool { return err == nil }
