@@ -63,6 +63,7 @@ type coordinator struct {
 	hosts     *hostTable
 	hits      *hitLog
 	clock     *pacer.Coordinator
+	joined    joinedStacks
 	floor     *floor
 	sessions  sessions
 	metrics   *metrics

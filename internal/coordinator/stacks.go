@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -160,11 +159,7 @@ func (c *coordinator) recordedStack(id string) (api.Stack, error) {
 	if recording == nil {
 		return api.Stack{}, rpc.Errorf(rpc.NotFound, "hit %s has no stack: %s", id, cmp.Or(hit.Note, "logpoints have none, and only the newest are kept"))
 	}
-	var stored hostapi.StoredStack
-	if err := json.Unmarshal(recording, &stored); err != nil {
-		return api.Stack{}, err
-	}
-	frames, err := stored.Join(c.ctx)
+	frames, err := c.joined.frames(c.ctx, id, recording)
 	return api.Stack{Hit: &hit, Frames: frames}, err
 }
 
