@@ -39,6 +39,7 @@ type core struct {
 	incarnation                                             Incarnation
 	serves                                                  bool
 	stateOffset, goidOffset, parentGoidOffset, statusOffset uint64
+	gSize                                                   uint64 // of the part that is read
 	allGs, allGCount                                        uint64
 }
 
@@ -64,17 +65,18 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 		allGs:            b.u64(unsafe.Offsetof(c.AllGs) + wordSize), // the interface's data word
 		allGCount:        b.u64(unsafe.Offsetof(c.AllGCount)),
 	}
-	// The state is the last field of a g.
 	const maxGSize = 4096
-	if found.stateOffset > maxGSize || max(found.goidOffset, found.parentGoidOffset, found.statusOffset) > found.stateOffset {
+	if found.gSize = max(found.stateOffset, found.goidOffset, found.parentGoidOffset, found.statusOffset); found.gSize > maxGSize {
 		return core{}, fmt.Errorf("the call records at %#x are damaged", addr)
 	}
+	found.gSize = max(found.gSize+wordSize, found.stateOffset+uint64(unsafe.Sizeof(abi.LullG{})))
 	return found, nil
 }
 
-// record is a goroutine's abi.LullG, with the fields of its g that identify it.
+// record is a goroutine's abi.LullG and abi.LullRecord, with the fields of its g that identify it.
 type record struct {
 	Goroutine
+	addr                     uint64
 	alive                    bool
 	parentAddr               uint64
 	parentID                 uint64
@@ -95,12 +97,18 @@ const (
 )
 
 func (p *Process) readRecord(addr uint64) (record, error) {
-	var s abi.LullG
-	g, err := readBlock(p.mem, addr, uintptr(p.core.stateOffset)+unsafe.Sizeof(s))
+	g, err := readBlock(p.mem, addr, uintptr(p.core.gSize))
 	if err != nil {
 		return record{}, err
 	}
-	state := g[p.core.stateOffset:]
+	var s abi.LullRecord
+	inG := g[p.core.stateOffset:]
+	state, stateAddr := make(block, unsafe.Sizeof(s)), inG.u64(unsafe.Offsetof(abi.LullG{}.Record))
+	if stateAddr != 0 {
+		if state, err = readBlock(p.mem, stateAddr, unsafe.Sizeof(s)); err != nil {
+			return record{}, err
+		}
+	}
 	call := state[unsafe.Offsetof(s.Call):]
 	status := g.u32(uintptr(p.core.statusOffset)) &^ statusScanBit
 	return record{
@@ -108,7 +116,8 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 		alive:          status != statusIdle && status != statusDead && status != statusDeadExtra,
 		parentAddr:     state.u64(unsafe.Offsetof(s.Parent)),
 		parentID:       g.u64(uintptr(p.core.parentGoidOffset)),
-		serving:        state.u64(unsafe.Offsetof(s.Serving)),
+		serving:        inG.u64(unsafe.Offsetof(abi.LullG{}.Serving)),
+		addr:           stateAddr,
 		handler:        state.u32(unsafe.Offsetof(s.Handler)) != 0,
 		born:           state.u64(unsafe.Offsetof(s.Born)),
 		spawned:        state.u32(unsafe.Offsetof(s.Spawned)) != 0,

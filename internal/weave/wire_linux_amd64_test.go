@@ -60,7 +60,9 @@ func (p *tap) takeHeaderBytes() int {
 	for len(frames) >= frameHeaderSize {
 		size := int(frames[0])<<16 | int(frames[1])<<8 | int(frames[2])
 		if frames[3] == headersFrame {
-			return size
+			// This comes first or not at all, depending on when the server's settings arrive.
+			const tableSizeUpdate = "\x3f\xe1\x1f"
+			return len(bytes.TrimPrefix(frames[frameHeaderSize:][:size], []byte(tableSizeUpdate)))
 		}
 		frames = frames[frameHeaderSize+size:]
 	}

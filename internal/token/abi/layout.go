@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 2
+	LullVersion = 3
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -25,37 +25,47 @@ type LullCore struct {
 	AllGCount *uintptr
 }
 
-// LullG is the state kept in every goroutine. It is also the call record: a
-// goroutine waits on one call at a time, and the runtime never frees a g.
+// LullG is the part of a goroutine's state that lies in its g: what the trap stub
+// and channel operations need. A g of over 512 bytes is much slower to collect.
 type LullG struct {
 	// Serving is the request that this goroutine handles, or inherited on go.
 	Serving *LullInbound
+	// Hold is set by the agent to Serving.ID, to delay that request's reply.
+	Hold uint64
+	// Tag is the owner tag of Serving, and Sender is a hash of its ID.
+	Tag    uint32
+	Sender uint16
+	// Sheltered is non-zero inside library code, whose channels hand over no work.
+	Sheltered uint16
+	// Record is nil for a system stack.
+	Record *LullRecord
+}
+
+// LullRecord is the rest, and the call record: a goroutine waits on one call at a
+// time, and the runtime never frees a g.
+type LullRecord struct {
 	// Call is the outbound call that this goroutine is inside.
 	Call LullCall
+	// Carried is a call of another goroutine, whose headers this one writes.
+	Carried *LullCall
 	// Parent is the g that started this one. It may have been reused since.
 	Parent uintptr
 	// Born is the ID of the request that started it, even if it has lost that since.
 	Born uint64
 
-	// Hold is set by the agent to Serving.ID, to delay that request's reply.
-	Hold uint64
 	// Step is set by the agent to this goroutine's id, to mark its next call.
 	// Stepped is then that call's ID.
 	Step, Stepped uint64
 
-	// Record is this g's index in the table. Sequence counts its calls and
+	// Index is this g's place in the table. Sequence counts its calls and
 	// Requests the ones it has served; both go on counting when the g is reused.
-	Record, Sequence, Requests uint32
-	// Tag is the owner tag of Serving, here so that the trap stub needs one load.
-	Tag uint32
+	Index, Sequence, Requests uint32
 	// Handler is 1 if the server called Serving's handler on this goroutine.
 	Handler uint32
 	// Spawned is 1 if that handler has started a goroutine.
 	Spawned uint32
 	// Handoffs counts the times it may have been given another request's work.
 	Handoffs uint32
-	// Sheltered is non-zero inside library code whose channels hand over no work.
-	Sheltered uint32
 	// Joins is odd while it waits on a WaitGroup. ParentJoins is the parent's
 	// count when this goroutine started.
 	Joins, ParentJoins uint32

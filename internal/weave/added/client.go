@@ -10,11 +10,7 @@ import (
 	"runtime"
 )
 
-// lullCall is an outbound call and room for its token.
-type lullCall struct {
-	call runtime.LullCall
-	text [runtime.LullTextLen]byte
-}
+type lullCall struct{ call runtime.LullCall }
 
 func lullBegin(ctx context.Context, stream *runtime.LullStream) runtime.LullCall {
 	var in *runtime.LullInbound
@@ -33,8 +29,6 @@ func (c *lullCall) begin(ctx context.Context, stream *runtime.LullStream) runtim
 }
 
 func (c *lullCall) resume() runtime.LullCall { return runtime.LullResume(&c.call) }
-
-func (c *lullCall) token() string { return runtime.LullText(&c.call, &c.text) }
 
 func lullShelter() { runtime.LullShelter() }
 

@@ -10,6 +10,17 @@ type lullStream struct {
 	users runtime.LullStream
 }
 
+// lullOutside reports whether this goroutine has yet to enter the stream's call.
+func (cs *clientStream) lullOutside() bool {
+	return cs.lull == nil || runtime.LullCurrent().ID != cs.lull.call.ID
+}
+
+// lullWithRetry is apart from withRetry, where a defer would slow unary calls.
+func (cs *clientStream) lullWithRetry(op func(*csAttempt) error, onSuccess func()) error {
+	defer lullEnd(cs.lullEnter())
+	return cs.withRetry(op, onSuccess)
+}
+
 // lullEnter starts an operation on a stream. The first one opens it.
 func (cs *clientStream) lullEnter() runtime.LullCall {
 	s := cs.lull

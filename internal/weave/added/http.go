@@ -3,6 +3,8 @@
 package http
 
 import (
+	"bufio"
+	"io"
 	"runtime"
 	"strings"
 )
@@ -43,19 +45,18 @@ func (h lullHandler) ServeHTTP(w ResponseWriter, req *Request) {
 	h.Handler.ServeHTTP(w, req)
 }
 
-// lullRequest is one attempt at an HTTP/1 request.
-type lullRequest struct {
-	lullCall
-	values [1]string
-}
+func lullCarry(req *transportRequest) { runtime.LullCarry(&req.lull.call) }
 
-func lullSend(req *transportRequest) runtime.LullCall {
-	r := &req.lull
-	outer := r.begin(req.Context(), nil)
-	if r.values[0] = r.token(); r.values[0] != "" {
-		req.extraHeaders()[runtime.LullHeader] = r.values[:]
+// lullWriteToken writes the header of the call that this goroutine carries. The
+// writer keeps any error, and the next header's write returns it.
+func lullWriteToken(w io.Writer) {
+	call := runtime.LullCarried()
+	if buffered, ok := w.(*bufio.Writer); ok && call != nil && call.ID != 0 {
+		var text [runtime.LullTextLen]byte
+		line := append(buffered.AvailableBuffer(), runtime.LullHeader+": "...)
+		line = append(line, runtime.LullText(call, &text)...)
+		buffered.Write(append(line, "\r\n"...))
 	}
-	return outer
 }
 
 // lullAnswered lets whoever reads the body go on waiting on the same call.
@@ -66,8 +67,8 @@ func lullAnswered(outer runtime.LullCall, req *transportRequest, resp **Response
 	}
 	switch body := (*resp).Body.(type) {
 	case *bodyEOFSignal:
-		body.lull = &req.lull.lullCall
+		body.lull = &req.lull
 	case *gzipReader:
-		body.body.lull = &req.lull.lullCall
+		body.body.lull = &req.lull
 	}
 }

@@ -7,8 +7,8 @@ package http2
 import "runtime"
 
 func (c *lullCall) writeToken(writeHeader func(name, value string)) {
-	if text := c.token(); text != "" {
-		writeHeader(runtime.LullField, text)
+	if c.call.ID != 0 {
+		writeHeader(runtime.LullField, runtime.LullText(&c.call, new([runtime.LullTextLen]byte)))
 	}
 }
 

@@ -42,19 +42,19 @@ func LullAccepted() {
 }
 
 // LullIsHandler reports whether a server has called a handler on this goroutine.
-func LullIsHandler() bool { return getg().lull.Handler != 0 }
+func LullIsHandler() bool { return getg().lull.Record.Handler != 0 }
 
 // LullServe makes this goroutine the handler of in, which is on the heap.
 func LullServe(in *LullInbound) {
 	LullAccepted()
 	gp := getg()
-	s := &gp.lull
-	s.Requests++
+	r := gp.lull.Record
+	r.Requests++
 	in.Seal = uintptr(unsafe.Pointer(in)) ^ LullSeal
-	in.ID = (uint64(s.Record)+1)<<32 | uint64(s.Requests)
+	in.ID = (uint64(r.Index)+1)<<32 | uint64(r.Requests)
 	in.Handler = uintptr(unsafe.Pointer(gp))
-	s.Serving, s.Tag, s.Handler = in, in.Token.Tag, 1
-	s.Parent, s.Born, s.Spawned, s.Messages = 0, 0, 0, 0
+	gp.lull.Serving, gp.lull.Tag, gp.lull.Sender, gp.lull.Sheltered = in, in.Token.Tag, lullSenderOf(in), 0
+	r.Handler, r.Parent, r.Born, r.Spawned, r.Messages = 1, 0, 0, 0, 0
 }
 
 // LullStepIn stops whoever is stepping into the call that this goroutine handles.
@@ -77,8 +77,8 @@ func LullServed(served bool) {
 		return
 	}
 	LullHold(nil)
-	s := &gp.lull
-	s.Handler, s.Serving, s.Tag = 0, nil, 0
+	gp.lull.Record.Handler = 0
+	lullLoseRequest(gp)
 }
 
 // LullHold delays the reply to in, or to this goroutine's request if in is nil,
@@ -102,23 +102,24 @@ func LullHold(in *LullInbound) {
 
 // LullNeedsContext reports whether a call's context could name a request that
 // matters more than this goroutine's.
-func LullNeedsContext() bool { return lullCore.Serves != 0 && getg().lull.Handler == 0 }
+func LullNeedsContext() bool { return lullCore.Serves != 0 && getg().lull.Record.Handler == 0 }
 
 // LullBegin starts an outbound call for request in, or for this goroutine's if
 // in is nil. Its result is for LullEnd.
 func LullBegin(in *LullInbound, stream *LullStream) (outer LullCall) {
 	gp := getg()
-	s := &gp.lull
+	gp.lull.Sheltered++
+	s := gp.lull.Record
 	outer = s.Call
-	if !LullActive() || s.Record >= 1<<LullRecordBits {
+	if !LullActive() || s.Index >= 1<<LullRecordBits {
 		s.Call.ID = 0
 		return outer
 	}
 	if in == nil {
-		in = s.Serving
+		in = gp.lull.Serving
 	}
 	s.Sequence = s.Sequence%(1<<LullSequenceBits-1) + 1
-	id := uint64(s.Record)<<LullSequenceBits | uint64(s.Sequence)
+	id := uint64(s.Index)<<LullSequenceBits | uint64(s.Sequence)
 	step := s.Step == gp.goid
 	if step {
 		s.Step, s.Stepped = 0, id
@@ -131,21 +132,36 @@ func LullBegin(in *LullInbound, stream *LullStream) (outer LullCall) {
 }
 
 // LullCurrent returns the call that this goroutine is inside.
-func LullCurrent() LullCall { return getg().lull.Call }
+func LullCurrent() LullCall { return getg().lull.Record.Call }
 
 // LullResume waits again on a call that has begun: a stream or a response body.
 func LullResume(call *LullCall) (outer LullCall) {
 	gp := getg()
-	s := &gp.lull
-	if call.Stream != nil && s.Serving != call.Serving && lullActor(gp) != call.Stream.Opener {
+	gp.lull.Sheltered++
+	s := gp.lull.Record
+	if call.Stream != nil && gp.lull.Serving != call.Serving && lullActor(gp) != call.Stream.Opener {
 		atomic.Store(&call.Stream.Shared, 1)
 	}
 	outer, s.Call = s.Call, *call
 	return outer
 }
 
+// LullCarry gives this goroutine another's call, whose headers it is about to write.
+func LullCarry(call *LullCall) { getg().lull.Record.Carried = call }
+
+// LullCarried takes that call, which is nil if there is none.
+func LullCarried() (call *LullCall) {
+	r := getg().lull.Record
+	call, r.Carried = r.Carried, nil
+	return call
+}
+
 // LullEnd ends the wait that LullBegin or LullResume started.
-func LullEnd(outer LullCall) { getg().lull.Call = outer }
+func LullEnd(outer LullCall) {
+	gp := getg()
+	gp.lull.Record.Call = outer
+	gp.lull.Sheltered--
+}
 
 // LullSend notes who sends a message on a stream.
 func LullSend(stream *LullStream) {
@@ -162,15 +178,11 @@ func lullActor(gp *g) uint64 {
 		return in.ID
 	}
 	const handoffBits = 20
-	return 1<<63 | gp.goid<<handoffBits | uint64(gp.lull.Handoffs)&(1<<handoffBits-1)
+	return 1<<63 | gp.goid<<handoffBits | uint64(gp.lull.Record.Handoffs)&(1<<handoffBits-1)
 }
 
-// LullText encodes call's token in buf, which must not change afterwards. It
-// returns "" if there is no call.
+// LullText encodes call's token in buf, which must not change afterwards.
 func LullText(call *LullCall, buf *[LullTextLen]byte) string {
-	if call.ID == 0 {
-		return ""
-	}
 	t := LullToken{Caller: LullLink{lullCore.Incarnation, call.ID}, Step: call.Step}
 	if in := call.Serving; in != nil {
 		t.Tag = in.Token.Tag

@@ -18,11 +18,8 @@ import (
 // fit in hchan's padding: a wider field makes every channel 16 bytes larger.
 const lullManySenders = 1<<16 - 1
 
-func lullSenderOf(gp *g) uint32 {
-	if in := gp.lull.Serving; in != nil {
-		return uint32(in.ID*0x9e3779b97f4a7c15>>32)%(lullManySenders-1) + 1
-	}
-	return lullManySenders
+func lullSenderOf(in *LullInbound) uint16 {
+	return uint16(in.ID*0x9e3779b97f4a7c15>>32%(lullManySenders-1)) + 1
 }
 
 // lullSenders returns the aligned word that holds c.lullSenders, and its shift there.
@@ -32,29 +29,42 @@ func lullSenders(c *hchan) (word *uint32, shift uintptr) {
 }
 
 func lullInherit(child, parent *g) {
-	// A goroutine started inside a call belongs to the connection.
-	if p := &parent.lull; p.Call.ID == 0 && p.Sheltered == 0 && LullActive() {
-		c := &child.lull
-		c.Serving, c.Tag = p.Serving, p.Tag
-		c.Parent, c.ParentJoins, c.ParentMessages = uintptr(unsafe.Pointer(parent)), p.Joins, p.Messages
-		if p.Serving != nil {
-			c.Born, p.Spawned = p.Serving.ID, 1
-		}
+	p, c := &parent.lull, &child.lull
+	// A goroutine that a library starts for itself belongs to a connection, and stays sheltered.
+	if c.Sheltered = min(p.Sheltered, 1); p.Sheltered != 0 || p.Record == nil || !LullActive() {
+		return
 	}
+	c.Serving, c.Tag, c.Sender = p.Serving, p.Tag, p.Sender
+	c.Record.Parent, c.Record.ParentJoins, c.Record.ParentMessages = uintptr(unsafe.Pointer(parent)), p.Record.Joins, p.Record.Messages
+	if p.Serving != nil {
+		c.Record.Born, p.Record.Spawned = p.Serving.ID, 1
+	}
+}
+
+func lullLoseRequest(gp *g) {
+	gp.lull.Serving, gp.lull.Tag, gp.lull.Sender, gp.lull.Record.Parent = nil, 0, 0, 0
 }
 
 func lullExit(gp *g) {
-	s := &gp.lull
-	s.Serving, s.Tag, s.Parent, s.Born, s.Handler, s.Call = nil, 0, 0, 0, 0, LullCall{}
+	lullLoseRequest(gp)
+	r := gp.lull.Record
+	r.Born, r.Handler, r.Call, r.Carried = 0, 0, LullCall{}, nil
 }
 
+// lullWatched is the quick test in front of each hook on a channel.
+func lullWatched() bool { return getg().lull.Sheltered == 0 && lullCore.Serves != 0 }
+
 func lullSending(c *hchan) {
-	if lullCore.Serves == 0 || c == nil || c.timer != nil {
+	if c == nil || c.timer != nil {
 		return
+	}
+	sender := uint32(getg().lull.Sender)
+	if sender == 0 {
+		sender = lullManySenders
 	}
 	word, shift := lullSenders(c)
 	old := atomic.Load(word)
-	before, sender := old>>shift&lullManySenders, lullSenderOf(getg())
+	before := old >> shift & lullManySenders
 	if before != sender && before != lullManySenders && (before != 0 || !atomic.Cas(word, old, old|sender<<shift)) {
 		atomic.Or(word, lullManySenders<<shift)
 	}
@@ -72,15 +82,16 @@ func lullCase(cases *scase, i int) *hchan {
 
 func lullReceived(c *hchan) {
 	word, shift := lullSenders(c)
-	if senders := atomic.Load(word) >> shift & lullManySenders; senders == lullManySenders || senders != 0 && senders != lullSenderOf(getg()) {
+	if senders := uint16(atomic.Load(word) >> shift); senders != 0 && senders != getg().lull.Sender {
 		lullHandedWork()
 	}
 }
 
 func lullHandedWork() {
-	if s := &getg().lull; s.Handler == 0 && s.Call.ID == 0 && s.Sheltered == 0 && lullCore.Serves != 0 {
-		s.Serving, s.Tag, s.Parent = nil, 0, 0
-		s.Handoffs++
+	gp := getg()
+	if r := gp.lull.Record; r != nil && r.Handler == 0 {
+		lullLoseRequest(gp)
+		r.Handoffs++
 	}
 }
 
@@ -91,4 +102,4 @@ func LullShelter() { getg().lull.Sheltered++ }
 func LullUnshelter() { getg().lull.Sheltered-- }
 
 // LullReadMessage notes that this goroutine has gone on to a stream's next message.
-func LullReadMessage() { getg().lull.Messages++ }
+func LullReadMessage() { getg().lull.Record.Messages++ }
