@@ -1,0 +1,150 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"lull.example/lull/verify/layout"
+	"lull.example/lull/verify/record"
+)
+
+// clocks returns the witnesses' reports from the judged part of the run.
+func (r *run) clocks() (found []record.Event) {
+	for _, e := range r.events {
+		if e.Clock != nil && r.judged(e.At) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+func (r *run) checkBackward(f *finding) {
+	for _, e := range r.clocks() {
+		if f.Checked++; e.Clock.Back > 0 {
+			f.violate(e.At, "%s's clock went back by %v", e.Process, e.Clock.Back)
+		}
+	}
+}
+
+// checkJumps judges how far a clock moved across each stop. The gaps elsewhere are what the
+// machine does by itself, and are reported beside it.
+func (r *run) checkJumps(f *finding) {
+	var jumps, elsewhere []time.Duration
+	for _, e := range r.clocks() {
+		switch {
+		case r.struck(e.Clock.Since, e.At, harms(e.Host)):
+		case e.Clock.Stopped:
+			jumps = append(jumps, e.Clock.Gap)
+			if f.Checked++; e.Clock.Gap > r.Jump {
+				f.violate(e.At, "%s's clock moved %v across a stop of %v", e.Process, e.Clock.Gap, e.At.Sub(e.Clock.Since))
+			}
+		default:
+			elsewhere = append(elsewhere, e.Clock.Gap)
+		}
+	}
+	f.Summary = fmt.Sprintf("across stops: %s; each 100 ms elsewhere: %s", spread(jumps), spread(elsewhere))
+}
+
+// checkSkew judges the tolerance, which holds while nothing has failed.
+func (r *run) checkSkew(f *finding) {
+	var healthy, failing []time.Duration
+	for _, e := range r.clocks() {
+		if r.struck(e.Clock.Since, e.At, failure) {
+			failing = append(failing, e.Clock.Behind)
+			continue
+		}
+		healthy = append(healthy, e.Clock.Behind)
+		if f.Checked++; e.Clock.Behind > r.Skew {
+			f.violate(e.At, "%s got a message %v before it was sent", e.Process, e.Clock.Behind)
+		}
+	}
+	f.Summary = fmt.Sprintf("at least: %s; around failures: %s", spread(healthy), spread(failing))
+}
+
+// A span is a stretch of real time.
+type span struct{ from, to record.Time }
+
+// pauses returns the times from a user's learning of a stop to that user's next move.
+func (r *run) pauses() (spans []span) {
+	since := map[string]record.Time{}
+	for _, e := range r.commands {
+		c := e.Command
+		switch c.Args[0] {
+		case "pause", "wait":
+			if c.Exit == 0 && (c.Args[0] == "pause" || c.Reply.Hit != nil && c.Reply.Hit.Kind == "stop") {
+				since[c.User] = e.At
+			}
+		case "continue", "next", "step", "stepout", "clear":
+			if from, paused := since[c.User]; paused && !r.struck(from, c.Sent, failure) {
+				spans = append(spans, span{from, c.Sent})
+			}
+			delete(since, c.User)
+		}
+	}
+	return spans
+}
+
+// checkStopped makes sure that no service does anything while lull says that the fleet is stopped.
+func (r *run) checkStopped(f *finding) {
+	for _, pause := range r.pauses() {
+		f.Checked++
+		first, _ := slices.BinarySearchFunc(r.events, pause.from.Add(slack), func(e record.Event, t record.Time) int { return int(e.At - t) })
+		for _, e := range r.events[first:] {
+			if e.At > pause.to.Add(-slack) {
+				break
+			}
+			if e.Group != "" {
+				f.violate(e.At, "%s ran %v into a pause", e.Process, e.At.Sub(pause.from))
+				break
+			}
+		}
+	}
+}
+
+// checkResume judges the stops that were on when the coordinator was lost.
+func (r *run) checkResume(f *finding) {
+	var waits []time.Duration
+	for _, fault := range r.faults {
+		if fault.Fault.Effect != record.Coordinator || fault.Fault.For < promisedResume {
+			continue
+		}
+		for _, e := range r.clocks() {
+			if !e.Clock.Stopped || e.At < fault.At || e.Clock.Since > fault.At.Add(fault.Fault.For-promisedResume) {
+				continue
+			}
+			wait := e.At.Sub(max(fault.At, e.Clock.Since))
+			waits = append(waits, wait)
+			if f.Checked++; wait > promisedResume {
+				f.violate(e.At, "%s resumed only after %v", e.Process, wait)
+			}
+		}
+	}
+	f.Summary = spread(waits)
+}
+
+// checkMidPause compares the first clock reading of members that were started in a pause with
+// their host's witness. checkStopped sees to it that they did not run before the resume.
+func (r *run) checkMidPause(f *finding) {
+	clocks := r.clocks()
+	for _, start := range r.events {
+		if start.Start == nil || start.Group != layout.Late {
+			continue
+		}
+		var before, after int64
+		for _, e := range clocks {
+			if e.Host == start.Host && e.At < start.At {
+				before = e.Clock.Now
+			} else if e.Host == start.Host {
+				after = e.Clock.Now
+				break
+			}
+		}
+		if before == 0 || after == 0 {
+			continue
+		}
+		if f.Checked++; start.Start.Clock > after || start.Start.Clock < before-int64(slack) {
+			f.violate(start.At, "%s began with a clock %v from its host's", start.Process, time.Duration(start.Start.Clock-after))
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/verify/layout"
+	"lull.example/lull/verify/record"
+)
+
+// checkElections blames lull for any change of role, unless a store's own host was harmed.
+func (r *run) checkElections(f *finding) {
+	var stores []string
+	for _, start := range r.starts {
+		if start.Group == layout.Store {
+			stores = append(stores, start.Host)
+		}
+	}
+	harmsStore := func(fault *record.Fault) bool {
+		return slices.ContainsFunc(stores, func(host string) bool { return harms(host)(fault) })
+	}
+	excused := 0
+	for _, e := range r.events {
+		if e.Role == nil || !r.judged(e.At) {
+			continue
+		}
+		if r.struck(e.At, e.At, harmsStore) {
+			excused++
+		} else {
+			f.violate(e.At, "%s became %s", e.Process, e.Role.State)
+		}
+	}
+	f.Checked = len(stores)
+	f.Summary = fmt.Sprintf("%d changes of role while a store's own host was harmed", excused)
+}
+
+// checkAborts blames lull for any failed request, unless some services were harmed.
+func (r *run) checkAborts(f *finding) {
+	excused := 0
+	for _, e := range r.events {
+		if e.Op == nil || !r.judged(e.Op.Sent) || !r.judged(e.At) {
+			continue
+		}
+		if f.Checked++; e.Op.Error == "" {
+			continue
+		}
+		if r.struck(e.Op.Sent, e.At, harmsServices) {
+			excused++
+		} else {
+			f.violate(e.At, "%s", e.Op.Error)
+		}
+	}
+	f.Summary = fmt.Sprintf("%d failed while services were harmed", excused)
+}
+
+// checkSurvival wants every witness and client at work until the end. The death of any other
+// service but a follower shows as failed requests.
+func (r *run) checkSurvival(f *finding) {
+	last := map[string]record.Time{}
+	for _, e := range r.events {
+		last[e.Process] = e.At
+	}
+	for name, start := range r.starts {
+		if start.Group != layout.Witness && start.Group != layout.Client {
+			continue
+		}
+		if f.Checked++; last[name] < r.end.Add(-time.Second) {
+			f.violate(last[name], "%s is not heard of again", name)
+		}
+	}
+}
+
+func (r *run) checkContext(f *finding) {
+	var most record.Context
+	for _, e := range r.events {
+		if e.Context == nil {
+			continue
+		}
+		most = record.Context{Depth: max(most.Depth, e.Context.Depth), Bytes: max(most.Bytes, e.Context.Bytes)}
+		if f.Checked++; e.Context.Bytes == 0 || e.Context.Bytes >= promisedContext {
+			f.violate(e.At, "a call at depth %d carried %d bytes of context", e.Context.Depth, e.Context.Bytes)
+		}
+	}
+	f.Summary = fmt.Sprintf("at most %d bytes, at depths up to %d", most.Bytes, most.Depth)
+}
+
+// checkCommands wants lull to do what it is asked while nothing has failed.
+func (r *run) checkCommands(f *finding) {
+	const timedOut = 3
+	excused := 0
+	var stacks []time.Duration
+	for _, e := range r.commands {
+		c := e.Command
+		f.Checked++
+		switch {
+		case c.Exit == 0 && c.Args[0] == "stack":
+			stacks = append(stacks, e.At.Sub(c.Sent))
+		case c.Exit == 0 || c.Args[0] == "wait" && c.Exit == timedOut:
+		case c.Args[0] == "continue" && strings.Contains(c.Error, "held by"): // another user's pause
+		case r.struck(c.Sent, e.At, failure) && c.Exit > 0:
+			excused++
+		default:
+			f.violate(e.At, "%s's %v failed: %s", c.User, c.Args, c.Error)
+		}
+	}
+	f.Summary = fmt.Sprintf("%d refused around failures; a stack with variables: %s", excused, spread(stacks))
+}

@@ -1,0 +1,106 @@
+// Package drive plays four engineers who share the fleet, through the lull command line alone:
+// one stops and steps, one captures, one pauses and starts members meanwhile, one keeps count.
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/verify/layout"
+	"lull.example/lull/verify/record"
+)
+
+// Users are the engineers' names. Each has a home of that name, which is logged in.
+var Users = []string{"stopper", "capturer", "pauser", "counter"}
+
+// Config says what to drive. The driver runs on the layout's first host.
+type Config struct {
+	Layout   layout.Layout
+	Host     fleettest.Client // the first host's agent
+	Tally    string           // the workload's program
+	Homes    string           // the folder of the users' homes
+	Starters int              // members to start in each pause
+	Seed     uint64
+}
+
+// A Driver's methods are called in order: Arm, Begin, Work, End.
+type Driver struct {
+	Config
+	record                             *record.Writer
+	stopper, capturer, pauser, counter *user
+	floor                              sync.Mutex // lull refuses a step while another user holds the fleet
+	started                            int
+}
+
+// New starts the driver's record.
+func New(config Config) (*Driver, error) {
+	w, err := record.Create(config.Layout.Records, record.Start{Process: "driver", Host: config.Layout.Hosts[0]})
+	if err != nil {
+		return nil, err
+	}
+	d := &Driver{Config: config, record: w}
+	for i, u := range []**user{&d.stopper, &d.capturer, &d.pauser, &d.counter} {
+		client := fleettest.Client{Binary: config.Host.Binary, Home: filepath.Join(config.Homes, Users[i])}
+		*u = &user{name: Users[i], client: client, record: w}
+	}
+	return d, nil
+}
+
+// Arm sets the logpoints that last the whole run, best before any service starts.
+func (d *Driver) Arm() error {
+	for _, group := range []string{layout.Gate, layout.Router, layout.Store, layout.Late} {
+		if _, ok := d.counter.watch(record.Watch{Group: group, Modulus: 1}, "--new-group", "--log", "{ticket}"); !ok {
+			return fmt.Errorf("cannot set a logpoint in %s; the driver's record has the error", group)
+		}
+	}
+	return nil
+}
+
+// Begin waits until the clients get steady answers. What follows is judged.
+func (d *Driver) Begin(ctx context.Context) error {
+	for {
+		events, err := record.Read(d.Layout.Records)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(events, func(e record.Event) bool { return e.Milestone == record.Steady }) {
+			d.record.Write(record.Event{Milestone: record.Begin})
+			return nil
+		}
+		if err := fleettest.Sleep(ctx, 500*time.Millisecond); err != nil {
+			return fmt.Errorf("the workload never became steady: %w", err)
+		}
+	}
+}
+
+// Work plays the engineers until ctx ends. Each then finishes its round.
+func (d *Driver) Work(ctx context.Context) {
+	var all sync.WaitGroup
+	for i, round := range []func(context.Context, *rand.Rand){d.stopRound, d.captureRound, d.pauseRound, d.countRound} {
+		all.Go(func() {
+			for random := rand.New(rand.NewPCG(d.Seed, uint64(i))); ctx.Err() == nil; {
+				round(ctx, random)
+			}
+		})
+	}
+	all.Wait()
+}
+
+// End clears the logpoints, and lists the hits once the last have had time to arrive.
+func (d *Driver) End() error {
+	defer d.record.Close()
+	d.record.Write(record.Event{Milestone: record.End})
+	cleared := d.counter.clearAll()
+	time.Sleep(3 * time.Second)
+	if !cleared || !d.counter.listHits() {
+		return errors.New("lull did not answer at the end of the run; the driver's record has the error")
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package drive
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/verify/layout"
+	"lull.example/lull/verify/record"
+	"lull.example/lull/verify/tally"
+)
+
+// idle waits for a random time, or until ctx ends.
+func idle(ctx context.Context, random *rand.Rand, least, most time.Duration) {
+	_ = fleettest.Sleep(ctx, least+time.Duration(random.Int64N(int64(most-least))))
+}
+
+func someGroup(random *rand.Rand) string {
+	return []string{layout.Store, layout.Store, layout.Router, layout.Gate}[random.IntN(4)]
+}
+
+func (d *Driver) stopRound(ctx context.Context, random *rand.Rand) {
+	u := d.stopper
+	if _, ok := u.watch(record.Watch{Group: someGroup(random), Modulus: 8 * tally.WatchedEvery}); ok {
+		for stops := 0; stops < 5 && ctx.Err() == nil; stops++ {
+			if reply, _ := u.ask(record.Intent{}, "wait", "--timeout", "3s"); reply.Hit != nil {
+				d.examine(reply.Hit, random)
+				idle(ctx, random, 0, 700*time.Millisecond)
+				u.ask(record.Intent{}, "continue")
+			} else {
+				idle(ctx, random, 200*time.Millisecond, 400*time.Millisecond)
+			}
+		}
+	}
+	u.clearAll()
+	for range 100 { // hits may be queued
+		if reply, _ := u.ask(record.Intent{}, "continue"); reply.Hit == nil {
+			break
+		}
+		idle(context.Background(), random, 100*time.Millisecond, 200*time.Millisecond)
+	}
+	idle(ctx, random, 300*time.Millisecond, 2500*time.Millisecond)
+}
+
+// examine reads a stop, and walks the request some way back toward its client.
+func (d *Driver) examine(hit *record.Hit, random *rand.Rand) {
+	u, about := d.stopper, record.Intent{About: hit}
+	if hit.Kind != "stop" {
+		return
+	}
+	u.ask(about, "stack", "--locals", "--hit", hit.ID)
+	u.ask(about, "print", "ticket", "--hit", hit.ID)
+	if random.IntN(2) == 0 || !d.floor.TryLock() {
+		return
+	}
+	defer d.floor.Unlock()
+	if reply, _ := u.ask(record.Intent{}, "status"); reply.Hit == nil || reply.Hit.ID != hit.ID {
+		return
+	}
+	about.Stepped = true
+	for _, step := range []string{"next", "step", "stepout", "stepout", "stepout", "stepout"}[:1+random.IntN(6)] {
+		if _, ok := u.ask(about, step); !ok {
+			return
+		}
+	}
+	u.ask(about, "stack", "--locals")
+}
+
+func (d *Driver) captureRound(ctx context.Context, random *rand.Rand) {
+	u := d.capturer
+	id, ok := u.watch(record.Watch{Group: someGroup(random), Modulus: 4 * tally.WatchedEvery, Remainder: tally.WatchedEvery}, "--capture")
+	idle(ctx, random, 2*time.Second, 5*time.Second)
+	u.clearAll()
+	if !ok {
+		return
+	}
+	var reply struct{ Hits []record.Hit }
+	if c, output := u.run(record.Intent{}, "hits", "--mine", "--last", "8"); c.Exit != 0 || json.Unmarshal(output, &reply) != nil {
+		return
+	}
+	for _, hit := range reply.Hits {
+		if hit.Breakpoint == id {
+			u.ask(record.Intent{About: &hit}, "stack", "--locals", "--hit", hit.ID)
+		}
+	}
+}
+
+func (d *Driver) pauseRound(ctx context.Context, random *rand.Rand) {
+	idle(ctx, random, 3*time.Second, 9*time.Second)
+	d.floor.Lock()
+	var members sync.WaitGroup
+	if _, ok := d.pauser.ask(record.Intent{}, "pause"); ok {
+		for range d.Starters {
+			d.started++
+			member := layout.Member(layout.Late, d.Layout.Hosts[0], d.started)
+			members.Go(func() { d.start(member) })
+		}
+		idle(context.Background(), random, time.Second, 3*time.Second)
+	}
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+		if c, _ := d.pauser.run(record.Intent{}, "continue"); c.Exit == 0 {
+			break
+		} else if _, answers := d.pauser.ask(record.Intent{}, "status"); answers {
+			d.pauser.ask(record.Intent{}, "continue")
+			break
+		}
+	}
+	d.floor.Unlock()
+	members.Wait()
+}
+
+// start runs a member that passes the watched line and exits.
+func (d *Driver) start(member layout.Service) {
+	ctx, cancel := context.WithTimeout(context.Background(), commandLimit)
+	defer cancel()
+	c := record.Command{User: d.pauser.name, Args: []string{"run", member.Name}, Sent: record.Now()}
+	if _, err := d.Host.Run(ctx, RunArgs(d.Layout, d.Tally, member)...); err != nil {
+		c.Exit, c.Error = 1, err.Error()
+	}
+	d.record.Write(record.Event{Command: &c})
+}
+
+// RunArgs returns the arguments with which lull runs a service.
+func RunArgs(l layout.Layout, program string, s layout.Service) []string {
+	return append([]string{"run", "--group", s.Group, "--name", s.Name, "--", program}, l.Args(s)...)
+}
+
+func (d *Driver) countRound(ctx context.Context, random *rand.Rand) {
+	for range 8 {
+		d.counter.ask(record.Intent{}, "breakpoints")
+		idle(ctx, random, 200*time.Millisecond, 600*time.Millisecond)
+	}
+	d.counter.listHits()
+}

@@ -1,0 +1,252 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/verify/record"
+)
+
+// longOutage outlasts the 10 s in which a paused fleet must resume.
+const longOutage = 11 * time.Second
+
+// A fault strikes, and returns once it has been undone.
+type fault struct {
+	effect record.Effect
+	strike func(s scene) error
+}
+
+// A scene is one fault's surroundings.
+type scene struct {
+	*run
+	ctx    context.Context
+	victim int // a host; never the first, and a store's only if the name says so or its services are spared
+}
+
+var faults = map[string]fault{
+	"kill-coordinator":  {record.Coordinator, func(s scene) error { return s.restartCoordinator(longOutage, keepDisk) }},
+	"old-coordinator":   {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.oldDisk) }},
+	"empty-coordinator": {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, emptyDisk) }},
+	"new-coordinator":   {record.Coordinator, scene.replaceCoordinator},
+	"stop-coordinator":  {record.Coordinator, func(s scene) error { return s.suspend(s.fleet.Coordinator.Pid, longOutage) }},
+	"cut-coordinator":   {record.Coordinator, func(s scene) error { return s.cut(fleettest.CoordinatorName, longOutage) }},
+	"kill-agents":       {record.Daemon, scene.killAgents},
+	"stop-agent":        {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGSTOP) }},
+	"cut-agent":         {record.Daemon, func(s scene) error { return s.cut(s.host().Name, 6*time.Second) }},
+	"empty-agent":       {record.Daemon, func(s scene) error { return s.restartAgent(emptyDisk) }},
+	"old-agent":         {record.Daemon, func(s scene) error { return s.restartAgent(s.oldDisk) }},
+	"slow-agent":        {record.Slow, scene.slow},
+	"empty-host":        {record.PowerLoss, func(s scene) error { return s.powerCycle(emptyDisk) }},
+	"old-store-host":    {record.PowerLoss, func(s scene) error { return s.powerCycle(s.oldDisk) }},
+}
+
+// FaultNames lists the faults. The coordinator with a new identity comes last, since the hosts
+// that it invites no longer talk through the proxies.
+func FaultNames() []string {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return name == "new-coordinator" })
+	return append(names, "new-coordinator")
+}
+
+func checkFaults(names []string) error {
+	for _, name := range names {
+		if _, ok := faults[name]; !ok {
+			return fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultNames(), ", "))
+		}
+	}
+	return nil
+}
+
+func (r *run) injectAll(ctx context.Context) error {
+	if err := r.backUp(); err != nil {
+		return err
+	}
+	random := rand.New(rand.NewPCG(r.Seed, 0xfa17))
+	for _, name := range r.Faults {
+		if err := fleettest.Sleep(ctx, r.Calm); err != nil {
+			return err
+		}
+		f, among := faults[name], r.layout.Hosts[1:]
+		if strings.Contains(name, "store") {
+			among = r.layout.StoreHosts()
+		} else if f.effect == record.PowerLoss {
+			among = r.layout.TierHosts()
+		}
+		host := among[random.IntN(len(among))]
+		if f.effect != record.Slow { // the worst moment is in a pause; the fault ends it
+			if _, err := r.fleet.Run(ctx, "pause", "--for", "15s"); err != nil {
+				fmt.Fprintf(os.Stderr, "no pause before %s: %v\n", name, err)
+			}
+		}
+		began := record.Now()
+		err := f.strike(scene{r, ctx, slices.Index(r.layout.Hosts, host)})
+		r.notes.Write(record.Event{At: began, Fault: &record.Fault{Name: name, Effect: f.effect, Hosts: []string{host}, For: record.Now().Sub(began)}})
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		_, _ = r.fleet.Run(ctx, "continue") // refused if the fault ended the pause
+	}
+	return fleettest.Sleep(ctx, r.Calm)
+}
+
+func (s scene) host() *fleettest.Host { return s.fleet.Hosts[s.victim] }
+
+// A disk changes the home of a daemon that is down.
+type disk func(home string) error
+
+func keepDisk(string) error { return nil }
+
+// emptyDisk spares the coordinator's credential.
+func emptyDisk(home string) error {
+	entries, err := os.ReadDir(home)
+	for _, entry := range entries {
+		if entry.Name() != "identity.pem" {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(home, entry.Name())))
+		}
+	}
+	return err
+}
+
+func (r *run) oldDisk(home string) error {
+	return errors.Join(emptyDisk(home), copyFiles(r.backupOf(home), home))
+}
+
+func (r *run) backupOf(home string) string {
+	return filepath.Join(r.Dir, "backup", filepath.Base(home))
+}
+
+// backUp copies each home while its daemon is stopped, as a snapshot of its disk would.
+func (r *run) backUp() error {
+	homes := map[string]int{r.fleet.Coordinator.Home: r.fleet.Coordinator.Pid}
+	for _, host := range r.fleet.Hosts {
+		pid, err := host.AgentPID(context.Background())
+		if err != nil {
+			return err
+		}
+		homes[host.Home] = pid
+	}
+	for home, pid := range homes {
+		if err := errors.Join(syscall.Kill(pid, syscall.SIGSTOP), copyFiles(home, r.backupOf(home)), syscall.Kill(pid, syscall.SIGCONT)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyFiles leaves out sockets.
+func copyFiles(from, to string) error {
+	return fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		data, err := os.ReadFile(filepath.Join(from, path))
+		target := filepath.Join(to, path)
+		return errors.Join(err, os.MkdirAll(filepath.Dir(target), 0o700), os.WriteFile(target, data, 0o600))
+	})
+}
+
+func (s scene) restartCoordinator(after time.Duration, change disk) error {
+	c := s.fleet.Coordinator
+	c.Crash()
+	return errors.Join(fleettest.Sleep(s.ctx, after), change(c.Home), c.Restart())
+}
+
+// replaceCoordinator loses the whole home, and invites everyone again.
+func (s scene) replaceCoordinator() error {
+	if err := s.restartCoordinator(time.Second, os.RemoveAll); err != nil {
+		return err
+	}
+	ticket, err := s.fleet.Run(s.ctx, "invite", "--host")
+	for tries := 0; err != nil && tries < 60; tries++ {
+		time.Sleep(500 * time.Millisecond)
+		ticket, err = s.fleet.Run(s.ctx, "invite", "--host")
+	}
+	if err != nil {
+		return err
+	}
+	for _, host := range s.fleet.Hosts {
+		if err := killDaemons(host); err != nil {
+			return err
+		}
+		cmd := host.Command(context.WithoutCancel(s.ctx), "agent", "--join", strings.TrimSpace(ticket), "--name", host.Name)
+		if host.Process, err = fleettest.Background(cmd, filepath.Join(s.Dir, host.Name+"-invited.log")); err != nil {
+			return err
+		}
+	}
+	return s.logIn(s.ctx)
+}
+
+// killDaemons kills a host's watchdog and the agent that is its child.
+func killDaemons(host *fleettest.Host) error {
+	lists, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", host.Pid))
+	var children []int
+	for _, list := range lists {
+		text, _ := os.ReadFile(list) // a thread may have ended
+		for word := range strings.FieldsSeq(string(text)) {
+			var pid int
+			if _, err := fmt.Sscan(word, &pid); err == nil {
+				children = append(children, pid)
+			}
+		}
+	}
+	host.Crash()
+	for _, pid := range children {
+		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have died with its parent
+	}
+	return err
+}
+
+func (s scene) suspend(pid int, length time.Duration) error {
+	return errors.Join(syscall.Kill(pid, syscall.SIGSTOP), fleettest.Sleep(s.ctx, length), syscall.Kill(pid, syscall.SIGCONT))
+}
+
+func (s scene) cut(node string, length time.Duration) error {
+	s.fleet.Network.Isolate(node)
+	defer s.fleet.Network.Heal()
+	return fleettest.Sleep(s.ctx, length)
+}
+
+func (s scene) slow() error {
+	s.fleet.Network.Set(s.host().Name, fleettest.Conditions{Delay: 40 * time.Millisecond, Loss: 0.03})
+	defer s.fleet.Network.Reset()
+	return fleettest.Sleep(s.ctx, 8*time.Second)
+}
+
+func (s scene) signalAgent(host *fleettest.Host, signal syscall.Signal) error {
+	pid, err := host.AgentPID(s.ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syscall.Kill(pid, signal), fleettest.Sleep(s.ctx, 500*time.Millisecond))
+}
+
+// killAgents kills every agent in turn, and so every relay.
+func (s scene) killAgents() (err error) {
+	for _, host := range s.fleet.Hosts {
+		err = errors.Join(err, s.signalAgent(host, syscall.SIGKILL))
+	}
+	return err
+}
+
+// restartAgent leaves the host's services running.
+func (s scene) restartAgent(change disk) error {
+	return errors.Join(killDaemons(s.host()), fleettest.Sleep(s.ctx, 4*time.Second), change(s.host().Home), s.host().Restart())
+}
+
+func (s scene) powerCycle(change disk) error {
+	host := s.host()
+	if err := errors.Join(host.PowerOff(), fleettest.Sleep(s.ctx, 3*time.Second), change(host.Home), host.Restart()); err != nil {
+		return err
+	}
+	return errors.Join(fleettest.Sleep(s.ctx, time.Second), s.launch(s.victim))
+}

@@ -1,0 +1,185 @@
+// Package local runs the whole check on one machine: each host is a home and a loopback address.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/verify/drive"
+	"lull.example/lull/verify/layout"
+	"lull.example/lull/verify/record"
+)
+
+// A Mode is the real run, or one of its controls.
+type Mode string
+
+// The modes.
+const (
+	Debugged Mode = "debugged" // engineers at work, and faults
+	Idle     Mode = "idle"     // no lull, and no stops: what the machine does by itself
+	Signals  Mode = "signals"  // no lull, and stops by SIGSTOP: this must fail
+)
+
+// Config describes a run.
+type Config struct {
+	Mode     Mode
+	Dir      string // for programs, homes, logs and the record
+	Lull     string // a lull binary; by default the checkout's is built
+	Hosts    int
+	Faults   []string      // from FaultNames, in order
+	Calm     time.Duration // before the first fault, and after each
+	Election time.Duration
+	Think    time.Duration
+	Starters int
+	Seed     uint64
+}
+
+// Records returns the folder in which a run leaves its record.
+func (c Config) Records() string { return filepath.Join(c.Dir, "records") }
+
+type run struct {
+	Config
+	layout layout.Layout
+	tally  string
+	fleet  *fleettest.Fleet
+	notes  *record.Writer
+}
+
+// Run builds the programs, runs the fleet, and leaves no process behind.
+func Run(ctx context.Context, config Config) (err error) {
+	r := &run{Config: config, tally: filepath.Join(config.Dir, "tally")}
+	r.layout = layout.Layout{Election: r.Election, Think: r.Think, Records: r.Records(), Data: filepath.Join(r.Dir, "data")}
+	for i := range r.Hosts { // the process id keeps runs on one machine apart
+		r.layout.Hosts = append(r.layout.Hosts, fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()/256%250, os.Getpid()%256, i+1))
+	}
+	if err := errors.Join(r.layout.Validate(), checkFaults(r.Faults)); err != nil {
+		return err
+	}
+	if r.Lull == "" {
+		if r.Lull, err = fleettest.BuildLull(ctx, r.Dir); err != nil {
+			return err
+		}
+	}
+	if err := fleettest.Build(ctx, r.Lull, "verify", "-o", r.tally, "./cmd/tally"); err != nil {
+		return err
+	}
+	if r.notes, err = record.Create(r.Records(), record.Start{Process: "faults"}); err != nil {
+		return err
+	}
+	defer r.notes.Close()
+	switch r.Mode {
+	case Debugged:
+		return r.debugged(ctx)
+	case Idle, Signals:
+		return r.control(ctx)
+	}
+	return fmt.Errorf("there is no mode %q", r.Mode)
+}
+
+func (r *run) debugged(ctx context.Context) (err error) {
+	if r.fleet, err = fleettest.Start(ctx, fleettest.Config{Lull: r.Lull, Dir: r.Dir, Hosts: r.Hosts, Proxies: true}); err != nil {
+		return err
+	}
+	defer r.fleet.Close()
+	if err := r.logIn(ctx); err != nil {
+		return err
+	}
+	driver, err := drive.New(drive.Config{
+		Layout: r.layout, Host: r.fleet.Hosts[0].Client, Tally: r.tally, Homes: r.Dir, Starters: r.Starters, Seed: r.Seed,
+	})
+	if err != nil {
+		return err
+	}
+	if err := driver.Arm(); err != nil {
+		return err
+	}
+	for i := range r.Hosts {
+		if err := r.launch(i); err != nil {
+			return err
+		}
+	}
+	if err := begin(ctx, driver); err != nil {
+		return err
+	}
+	working, finish := context.WithCancelCause(ctx)
+	go func() { finish(r.injectAll(ctx)) }()
+	driver.Work(working)
+	if err := context.Cause(working); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return errors.Join(ctx.Err(), driver.End())
+}
+
+func begin(ctx context.Context, driver *drive.Driver) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return driver.Begin(ctx)
+}
+
+func (r *run) logIn(ctx context.Context) error {
+	for _, name := range drive.Users {
+		ticket, err := r.fleet.Run(ctx, "invite", "--user", name)
+		if err != nil {
+			return err
+		}
+		user := fleettest.Client{Binary: r.Lull, Home: filepath.Join(r.Dir, name)}
+		if _, err := user.Run(ctx, "login", strings.TrimSpace(ticket)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// launch starts a host's services.
+func (r *run) launch(host int) error {
+	for _, s := range r.layout.Services(r.layout.Hosts[host]) {
+		if _, err := r.fleet.Hosts[host].Launch(s.Group, s.Name, append([]string{r.tally}, r.layout.Args(s)...)...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// control runs the workload without lull, for three calm spells.
+func (r *run) control(ctx context.Context) error {
+	var processes []*fleettest.Process
+	defer func() { fleettest.Stop(processes...) }()
+	for _, host := range r.layout.Hosts {
+		for _, s := range r.layout.Services(host) {
+			p, err := fleettest.Background(exec.Command(r.tally, r.layout.Args(s)...), filepath.Join(r.Dir, s.Name+".log"))
+			if err != nil {
+				return err
+			}
+			processes = append(processes, p)
+		}
+	}
+	driver, err := drive.New(drive.Config{Layout: r.layout})
+	if err != nil {
+		return err
+	}
+	err = begin(ctx, driver)
+	for spell := 0; spell < 3 && err == nil; spell++ {
+		if r.Mode == Signals && spell > 0 {
+			err = signalAll(processes, syscall.SIGSTOP)
+			err = errors.Join(err, fleettest.Sleep(ctx, 6*r.Election), signalAll(processes, syscall.SIGCONT))
+		}
+		err = errors.Join(err, fleettest.Sleep(ctx, r.Calm))
+	}
+	r.notes.Write(record.Event{Milestone: record.End})
+	return err
+}
+
+func signalAll(processes []*fleettest.Process, signal syscall.Signal) (err error) {
+	for _, p := range processes {
+		err = errors.Join(err, p.Signal(signal))
+	}
+	return err
+}

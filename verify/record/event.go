@@ -1,0 +1,174 @@
+// Package record holds what a run leaves behind: every process appends events to a file of its
+// own, so that the records of many machines are merged by copying them into one folder.
+package record
+
+import "time"
+
+// A Time is real time in nanoseconds since the Unix epoch, on the machine that read it.
+type Time int64
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// An Event has exactly one of its pointers set, or a Milestone.
+type Event struct {
+	At      Time   `json:"at"`
+	Process string `json:"-"`
+	Host    string `json:"-"`
+	Group   string `json:"-"`
+
+	Milestone Milestone `json:"milestone,omitempty"`
+	Start     *Start    `json:"start,omitempty"`
+	Op        *Op       `json:"op,omitempty"`
+	Pass      *Pass     `json:"pass,omitempty"`
+	Role      *Role     `json:"role,omitempty"`
+	Clock     *Clock    `json:"clock,omitempty"`
+	Context   *Context  `json:"context,omitempty"`
+	Command   *Command  `json:"command,omitempty"`
+	Listing   *Listing  `json:"listing,omitempty"`
+	Fault     *Fault    `json:"fault,omitempty"`
+}
+
+// A Milestone marks a stage of the run.
+type Milestone string
+
+// Only what happens between Begin and End is judged.
+const (
+	Steady Milestone = "steady" // a client has had a run of answers
+	Begin  Milestone = "begin"
+	End    Milestone = "end"
+)
+
+// Start is the first event of each file, and says whose the others are.
+type Start struct {
+	Process, Host, Group string
+	Clock                int64 // the process's first reading of its wall clock
+}
+
+// An Op is one request of the store's clients. It ended at its event's time.
+type Op struct {
+	Sent   Time   `json:"sent"`
+	Ticket uint64 `json:"ticket"` // unique; a swap stores it
+	Key    int    `json:"key"`
+	Swap   bool   `json:"swap,omitempty"`
+	Got    uint64 `json:"got,omitempty"` // the key's value before the request
+	Error  string `json:"error,omitempty"`
+}
+
+// A Pass is written just before a request runs the watched line, and again just after.
+type Pass struct {
+	Ticket uint64   `json:"ticket"`
+	Trail  []string `json:"trail,omitempty"` // the processes that the request came through, this one last
+	Done   bool     `json:"done,omitempty"`
+}
+
+// Role is a store member's change of role.
+type Role struct{ State string }
+
+// Clock is what a witness saw since its previous event, which was at Since.
+type Clock struct {
+	Since Time          `json:"since"`
+	Now   int64         `json:"now"`            // the wall clock
+	Back  time.Duration `json:"back,omitempty"` // the largest step backward
+	// Gap is the most that the clock moved between two readings, less the sleep between them
+	// and the time spent waiting for a core.
+	Gap time.Duration `json:"gap,omitempty"`
+	// Stopped means that this event spans two readings only, with a stop between them.
+	Stopped bool `json:"stopped,omitempty"`
+	// Behind is the most by which a message's send time lay ahead of its arrival: a proven skew.
+	Behind time.Duration `json:"behind,omitempty"`
+}
+
+// Context is the size on the wire of the headers that a call had and its code did not set.
+type Context struct{ Depth, Bytes int }
+
+// A Command is one run of the lull command line. It ended at its event's time.
+type Command struct {
+	User  string   `json:"user"`
+	Args  []string `json:"args"`
+	Sent  Time     `json:"sent"`
+	Exit  int      `json:"exit,omitempty"`
+	Error string   `json:"error,omitempty"`
+	Reply Reply    `json:"reply"`
+	Intent
+}
+
+// Intent is what the user knew when sending a command.
+type Intent struct {
+	Watch   *Watch `json:"watch,omitempty"`   // for break
+	About   *Hit   `json:"about,omitempty"`   // for stack, print and steps
+	Stepped bool   `json:"stepped,omitempty"` // the request has left the hit
+}
+
+// A Watch says which passes a breakpoint is for: those in Group with ticket%Modulus == Remainder.
+type Watch struct {
+	Group              string
+	Modulus, Remainder uint64
+}
+
+// Reply has the fields of lull's JSON that are judged.
+type Reply struct {
+	ID          int          `json:"id,omitempty"`
+	Hit         *Hit         `json:"hit,omitempty"`
+	Frames      []Frame      `json:"frames,omitempty"`
+	Value       string       `json:"value,omitempty"`
+	Breakpoints []Breakpoint `json:"breakpoints,omitempty"`
+}
+
+// Breakpoint is an entry of `lull breakpoints`.
+type Breakpoint struct {
+	ID int `json:"id"`
+}
+
+// Hit is lull's description of a hit.
+type Hit struct {
+	ID         string `json:"id"`
+	Breakpoint int    `json:"breakpoint"`
+	Process    string `json:"process"`
+	Goroutine  int    `json:"goroutine,omitempty"`
+	Kind       string `json:"kind,omitempty"`
+	Message    string `json:"message,omitempty"`
+}
+
+// Frame is a frame or a gap of `lull stack`.
+type Frame struct {
+	Process  string     `json:"process,omitempty"`
+	Function string     `json:"function,omitempty"`
+	Gap      string     `json:"gap,omitempty"`
+	Locals   []Variable `json:"locals,omitempty"`
+}
+
+// Variable is a local variable of a frame.
+type Variable struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
+
+// A Listing is an answer of `lull hits`: the first Keep hits of the previous one, then Rest.
+type Listing struct {
+	Keep int
+	Rest []Hit
+}
+
+// A Fault began at its event's time.
+type Fault struct {
+	Name   string
+	Effect Effect
+	Hosts  []string
+	For    time.Duration
+}
+
+// An Effect says what a fault does by itself, and so what it may excuse.
+type Effect string
+
+// The effects.
+const (
+	Slow        Effect = "slow"        // delay or loss; it excuses nothing that services see
+	Daemon      Effect = "daemon"      // only lull's processes, links or disks fail
+	Coordinator Effect = "coordinator" // the same, and no host can reach the coordinator
+	Outage      Effect = "outage"      // the hosts' services are stopped or cut off too
+	PowerLoss   Effect = "power-loss"  // the hosts' services die too
+)

@@ -1,0 +1,91 @@
+package tally
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/verify/layout"
+	"lull.example/lull/verify/record"
+)
+
+const (
+	workers     = 8
+	steadyAfter = 150 // answers in a row
+	maxDetours  = 7
+)
+
+type client struct {
+	*service
+	http    *http.Client
+	tickets atomic.Uint64
+	streak  atomic.Int64
+}
+
+func runClient(s *service) error {
+	c := &client{service: s, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: workers}}}
+	c.tickets.Store(uint64(s.Number) * 1e12)
+	for worker := range uint64(workers) {
+		go c.work(rand.New(rand.NewPCG(uint64(s.Number), worker)))
+	}
+	select {}
+}
+
+func (c *client) work(random *rand.Rand) {
+	hotKeys := rand.NewZipf(random, 1.2, 1, keys-1)
+	depths := rand.NewZipf(random, 1.5, 1, maxDetours)
+	for {
+		time.Sleep(time.Duration(random.Int64N(2*int64(c.layout.Think) + 1)))
+		r := request{Ticket: c.tickets.Add(1), Key: int(hotKeys.Uint64()), Swap: random.IntN(2) == 0, Detours: int(depths.Uint64())}
+		op := record.Op{Sent: record.Now(), Ticket: r.Ticket, Key: r.Key, Swap: r.Swap}
+		answer, err := c.handle(r.Ticket, r)
+		if op.Got = answer.Value; err != nil {
+			op.Error = err.Error()
+			c.streak.Store(0)
+		} else if c.streak.Add(1) == steadyAfter {
+			c.record.Write(record.Event{Milestone: record.Steady})
+		}
+		c.record.Write(record.Event{Op: &op})
+	}
+}
+
+func (c *client) handle(ticket uint64, r request) (reply, error) {
+	deadline := time.Now().Add(5 * c.layout.Election)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	r.Deadline = deadline.UnixNano()
+	answer, err := c.post(ctx, c.arrive(r))
+	return answer, c.blame(ticket, err)
+}
+
+func (c *client) post(ctx context.Context, r request) (answer reply, err error) {
+	body, err := json.Marshal(r)
+	if err != nil {
+		return answer, err
+	}
+	gates := c.layout.TierHosts()
+	url := "http://" + layout.Address(gates[scatter(r)%uint64(len(gates))], layout.GatePort)
+	out, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return answer, err
+	}
+	response, err := c.http.Do(out)
+	if err != nil {
+		return answer, err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return answer, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return answer, errors.New(string(bytes.TrimSpace(body)))
+	}
+	err = json.Unmarshal(body, &answer)
+	return answer, err
+}

@@ -1,0 +1,93 @@
+// Package tally is the workload under which lull's promises are checked: a replicated store of
+// registers whose leader answers reads from a lease, behind HTTP gates and chains of gRPC routers.
+// It knows nothing of lull, and writes down the truth that lull's answers are compared with.
+package tally
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"lull.example/lull/verify/layout"
+	"lull.example/lull/verify/record"
+)
+
+// WatchedEvery is how many requests there are for each that runs the watched line.
+const WatchedEvery = 16
+
+// WatchedFunction holds the watched line.
+const WatchedFunction = "tally.checkpoint"
+
+// HandlerSuffix ends the name of the one function that a request has in each process.
+const HandlerSuffix = ".handle"
+
+// A request travels from a client to the store's leader.
+type request struct {
+	Ticket   uint64
+	Key      int
+	Swap     bool
+	Detours  int   // further routers to visit
+	Deadline int64 // wall clock; the store aborts a later request
+	Trail    []string
+}
+
+type reply struct {
+	Value     uint64
+	NotLeader bool // nothing was done, so another member may be asked
+}
+
+// A service is what all roles share.
+type service struct {
+	layout.Service
+	layout layout.Layout
+	record *record.Writer
+}
+
+// Run runs a service until it fails, or its work is done.
+func Run(l layout.Layout, member layout.Service) error {
+	w, err := record.Create(l.Records, record.Start{Process: member.Name, Host: member.Host, Group: member.Group})
+	if err != nil {
+		return err
+	}
+	s := &service{member, l, w}
+	switch s.Group {
+	case layout.Client:
+		return runClient(s)
+	case layout.Gate:
+		return runGate(s)
+	case layout.Router:
+		return runRouter(s)
+	case layout.Store:
+		return runStore(s)
+	case layout.Witness:
+		return runWitness(s)
+	case layout.Late:
+		s.pass(uint64(s.Number)*WatchedEvery, []string{s.Name})
+		return nil
+	}
+	return fmt.Errorf("there is no group %q", s.Group)
+}
+
+// arrive adds this process to a request's trail.
+func (s *service) arrive(r request) request {
+	r.Trail = append(slices.Clip(r.Trail), s.Name)
+	return r
+}
+
+// pass runs the watched line for some requests, and counts that in the record.
+func (s *service) pass(ticket uint64, trail []string) {
+	if ticket%WatchedEvery != 0 {
+		return
+	}
+	s.record.Write(record.Event{Pass: &record.Pass{Ticket: ticket, Trail: trail}})
+	checkpoint(ticket)
+	s.record.Write(record.Event{Pass: &record.Pass{Ticket: ticket, Done: true}})
+}
+
+var checksum atomic.Uint64
+
+//go:noinline
+func checkpoint(ticket uint64) {
+	checksum.Add(ticket)
+	checksum.Add(ticket >> 8)
+}
