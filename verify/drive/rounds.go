@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,7 +62,7 @@ func (d *Driver) examine(hit *record.Hit, random *rand.Rand) {
 		return
 	}
 	about.Stepped = true
-	for _, step := range []string{"next", "step", "stepout", "stepout", "stepout", "stepout"}[:1+random.IntN(6)] {
+	for _, step := range append([]string{"next", "step"}, slices.Repeat([]string{"stepout"}, random.IntN(7))...) {
 		if _, ok := u.ask(about, step); !ok {
 			return
 		}

@@ -174,7 +174,7 @@ func (r *run) control(ctx context.Context) error {
 		err = errors.Join(err, fleettest.Sleep(ctx, r.Calm))
 	}
 	r.notes.Write(record.Event{Milestone: record.End})
-	return err
+	return errors.Join(err, fleettest.Sleep(ctx, 5*r.Election)) // requests in flight belong in the history
 }
 
 func signalAll(processes []*fleettest.Process, signal syscall.Signal) (err error) {

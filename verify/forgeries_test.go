@@ -1,0 +1,140 @@
+package verify
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/verify/layout"
+	"lull.example/lull/verify/record"
+)
+
+// A forgery spoils a good record in the way that one kind of fault in lull would.
+type forgery = func([]record.Event) []record.Event
+
+// forgeries has some for each check.
+var forgeries = map[string]map[string]forgery{
+	"backward": {"a step back": clocks(func(c *record.Clock) { c.Back = 1 })},
+	"jumps":    {"a leaked pause": clocks(func(c *record.Clock) { c.Gap = 2 * limit })},
+	"skew":     {"a clock ahead": clocks(func(c *record.Clock) { c.Behind = 2 * limit })},
+	"stopped": {"work in a pause": func(events []record.Event) []record.Event {
+		var work []record.Event
+		for at := events[0].At; at < events[len(events)-1].At; at = at.Add(100 * time.Millisecond) {
+			work = append(work, record.Event{At: at, Group: layout.Gate})
+		}
+		events = append(events, work...)
+		slices.SortStableFunc(events, func(a, b record.Event) int { return int(a.At - b.At) })
+		return events
+	}},
+	"resume": {"a late resume": each(func(e *record.Event) {
+		if e.Clock != nil && e.Clock.Stopped {
+			e.At = e.At.Add(10 * time.Second)
+		}
+	})},
+	"mid-pause": {"a starter on real time": each(func(e *record.Event) {
+		if e.Start != nil && e.Group == layout.Late {
+			e.Start.Clock = int64(e.At)
+		}
+	})},
+	"hits": {
+		"a lost hit": lastHits(func(hits []record.Hit) []record.Hit {
+			i := slices.IndexFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })
+			return slices.Delete(hits, i, i+1)
+		}),
+		"a hit under two ids": lastHits(func(hits []record.Hit) []record.Hit {
+			again := hits[slices.IndexFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })]
+			again.ID += "0"
+			return append(hits, again)
+		}),
+	},
+	"armed": {"unarmed starters": lastHits(func(hits []record.Hit) []record.Hit {
+		return slices.DeleteFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })
+	})},
+	"hits-kept": {
+		"a forgotten hit":    lastHits(func(hits []record.Hit) []record.Hit { return hits[1:] }),
+		"a hit listed twice": lastHits(func(hits []record.Hit) []record.Hit { return append(hits, hits[0]) }),
+	},
+	"breakpoints": {"a forgotten breakpoint": commands(func(c *record.Command) {
+		c.Reply.Breakpoints = slices.DeleteFunc(c.Reply.Breakpoints, func(b record.Breakpoint) bool { return b.ID == 1 })
+	})},
+	"stacks": {
+		"frames out of order": commands(func(c *record.Command) { slices.Reverse(c.Reply.Frames) }),
+		"a gap that looks like the root": commands(func(c *record.Command) {
+			c.Reply.Frames = slices.DeleteFunc(c.Reply.Frames, func(f record.Frame) bool { return strings.HasPrefix(f.Process, layout.Client) })
+		}),
+		"a crash that never was": commands(func(c *record.Command) { c.Reply.Frames = append(c.Reply.Frames, record.Frame{Gap: "crashed"}) }),
+		"a wrong value":          commands(func(c *record.Command) { c.Reply.Value = "7" }),
+	},
+	"steps": {"a step to another request": commands(func(c *record.Command) {
+		if c.Args[0] == "next" && c.Reply.Hit != nil {
+			c.Reply.Hit.Goroutine++
+		}
+	})},
+	"commands": {"a needless refusal": commands(func(c *record.Command) { c.Exit = 1 })},
+	"context": {"context that grows": each(func(e *record.Event) {
+		if e.Context != nil {
+			e.Context.Bytes *= e.Context.Depth
+		}
+	})},
+	"elections": {"an election": each(func(e *record.Event) {
+		if e.Pass != nil {
+			e.Role = &record.Role{State: "Candidate"}
+		}
+	})},
+	"aborts": {"an abort": each(func(e *record.Event) {
+		if e.Op != nil && e.Op.Ticket%100 == 0 {
+			e.Op.Error = "aborted"
+		}
+	})},
+	"survival": {"a dead service": func(events []record.Event) []record.Event {
+		return slices.DeleteFunc(events, func(e record.Event) bool { return e.Process == "witness2" && e.Start == nil })
+	}},
+	"history": {"a lost write": func(events []record.Event) []record.Event {
+		lost := events[slices.IndexFunc(events, func(e record.Event) bool { return e.Op != nil && e.Op.Swap && e.Op.Key == 0 && e.Op.Error == "" })].Op
+		return each(func(e *record.Event) {
+			if e.Op != nil && e.Op.Got == lost.Ticket {
+				e.Op.Got = lost.Got
+			}
+		})(events)
+	}},
+}
+
+func each(change func(*record.Event)) forgery {
+	return func(events []record.Event) []record.Event {
+		for i := range events {
+			change(&events[i])
+		}
+		return events
+	}
+}
+
+func clocks(change func(*record.Clock)) forgery {
+	return each(func(e *record.Event) {
+		if e.Clock != nil {
+			change(e.Clock)
+		}
+	})
+}
+
+func commands(change func(*record.Command)) forgery {
+	return each(func(e *record.Event) {
+		if e.Command != nil {
+			change(e.Command)
+		}
+	})
+}
+
+// lastHits changes the last answer of `lull hits`.
+func lastHits(change func([]record.Hit) []record.Hit) forgery {
+	return func(events []record.Event) []record.Event {
+		var hits []record.Hit
+		var last *record.Listing
+		for _, e := range events {
+			if e.Listing != nil {
+				hits, last = append(hits[:e.Listing.Keep], e.Listing.Rest...), e.Listing
+			}
+		}
+		*last = record.Listing{Rest: change(hits)}
+		return events
+	}
+}
