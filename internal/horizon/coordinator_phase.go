@@ -10,6 +10,7 @@ const (
 	longestStride  = 600 * millisecond
 	liftingLaps    = 24
 	engagingLaps   = 40
+	topTolerances  = 3
 	haste          = 100 * millisecond
 	longestStep    = 3 * stair
 	// longestRound leaves each step something to gain on the passing of time.
@@ -159,7 +160,12 @@ func (c *Coordinator) step(now int64) int64 {
 	if c.phase == Engaging {
 		laps = engagingLaps + engagingLaps*min(now-c.entered, second)/haste
 	}
-	return min(lap+min(max(laps*lap, shortestStride), longestStride), longestStep)
+	stride := min(max(laps*lap, shortestStride), longestStride)
+	// Near the top of the ramp, a host that stalls a step away soon drifts off.
+	if rate, _ := c.grant.ramp(now); rate > 0 {
+		stride = min(stride, int64(float64(max(topTolerances*c.cfg.Tolerance, 2*lap))/rate))
+	}
+	return min(lap+stride, longestStep)
 }
 
 func (c *Coordinator) switchRelease(now, release int64) {

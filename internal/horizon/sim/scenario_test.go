@@ -153,11 +153,20 @@ func TestLosingTheCoordinator(t *testing.T) {
 }
 
 func TestStallWhileEngagingOrLifting(t *testing.T) {
+	for _, link := range []Link{{}, {Jitter: 4 * ms, Loss: 0.05}} {
+		t.Run(fmt.Sprint(link.Jitter), func(t *testing.T) {
+			t.Parallel()
+			stallWhileChanging(t, link)
+		})
+	}
+}
+
+func stallWhileChanging(t *testing.T, link Link) {
 	var skew time.Duration
 	for _, change := range []time.Duration{3 * sec, 6 * sec} { // lifting begins a second after it is asked for
 		for at := change; at < change+500*ms; at += 17 * ms {
 			stall := Step{At: at, Op: Stall, Host: 2, For: 300 * ms}
-			skew = max(skew, clean(t, fleet(7, Link{}, 7*sec, Step{At: 5 * sec, Op: Disarm}, stall)).WorstSkew)
+			skew = max(skew, clean(t, fleet(7, link, 8*sec, Step{At: 5 * sec, Op: Disarm}, stall)).WorstSkew)
 		}
 	}
 	atMost(t, "skew", skew, horizon.DefaultTolerance)
