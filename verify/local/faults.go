@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/verify/record"
 )
@@ -51,8 +52,8 @@ var faults = map[string]fault{
 	"old-store-host":    {record.PowerLoss, func(s scene) error { return s.powerCycle(s.oldDisk) }},
 }
 
-// FaultNames lists the faults. The coordinator with a new identity comes last, since the hosts
-// that it invites no longer talk through the proxies.
+// FaultNames lists the faults. The coordinator with a new identity comes last, since the other
+// faults restart agents with their first tickets.
 func FaultNames() []string {
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return name == "new-coordinator" })
 	return append(names, "new-coordinator")
@@ -166,24 +167,35 @@ func (s scene) replaceCoordinator() error {
 	if err := s.restartCoordinator(time.Second, os.RemoveAll); err != nil {
 		return err
 	}
-	ticket, err := s.fleet.Run(s.ctx, "invite", "--host")
-	for tries := 0; err != nil && tries < 60; tries++ {
-		time.Sleep(500 * time.Millisecond)
-		ticket, err = s.fleet.Run(s.ctx, "invite", "--host")
-	}
-	if err != nil {
+	if _, err := s.fleet.Until(s.ctx, func(api.Status) bool { return true }); err != nil {
 		return err
 	}
 	for _, host := range s.fleet.Hosts {
-		if err := killDaemons(host); err != nil {
-			return err
-		}
-		cmd := host.Command(context.WithoutCancel(s.ctx), "agent", "--join", strings.TrimSpace(ticket), "--name", host.Name)
-		if host.Process, err = fleettest.Background(cmd, filepath.Join(s.Dir, host.Name+"-invited.log")); err != nil {
+		if err := s.inviteAgain(host); err != nil {
 			return err
 		}
 	}
 	return s.logIn(s.ctx)
+}
+
+// inviteAgain restarts an agent with a new ticket, and its other arguments as they were.
+func (s scene) inviteAgain(host *fleettest.Host) error {
+	address, err := s.fleet.Network.Open(host.Name, fleettest.CoordinatorName)
+	if err != nil {
+		return err
+	}
+	ticket, err := s.fleet.Run(s.ctx, "invite", "--host", "--address", address)
+	if err != nil {
+		return err
+	}
+	line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", host.Pid))
+	if err := errors.Join(err, killDaemons(host)); err != nil {
+		return err
+	}
+	args := strings.Split(strings.TrimRight(string(line), "\x00"), "\x00")[1:]
+	cmd := host.Command(context.WithoutCancel(s.ctx), append(args, "--join", strings.TrimSpace(ticket))...)
+	host.Process, err = fleettest.Background(cmd, filepath.Join(s.Dir, host.Name+".log"))
+	return err
 }
 
 // killDaemons kills a host's watchdog and the agent that is its child.

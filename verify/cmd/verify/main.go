@@ -55,7 +55,7 @@ func runLocal(flags *flag.FlagSet) func(context.Context) error {
 	flags.StringVar((*string)(&c.Mode), "mode", string(local.Debugged), "debugged, or a control without lull: idle or signals")
 	flags.StringVar(&c.Lull, "lull", "", "the lull `binary` (default: build the checkout's)")
 	flags.IntVar(&c.Hosts, "hosts", 9, "the number of hosts")
-	flags.DurationVar(&c.Calm, "calm", 12*time.Second, "the time between faults")
+	flags.DurationVar(&c.Calm, "calm", 15*time.Second, "the time between faults")
 	flags.DurationVar(&c.Election, "election", 100*time.Millisecond, "the store's election timeout")
 	flags.DurationVar(&c.Think, "think", 20*time.Millisecond, "a client's wait between requests")
 	flags.IntVar(&c.Starters, "starters", 30, "members to start in each manual pause")
