@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
 )
 
 // BenchmarkArming times `lull break` on 40 members: first with no symbols loaded, and
@@ -61,4 +62,37 @@ func BenchmarkFalseCondition(b *testing.B) {
 
 func (d *depots) breakpoint() api.Breakpoint {
 	return rig.Ask[api.BreakpointList](d.User, "breakpoints").Breakpoints[0]
+}
+
+// BenchmarkStack times ten services' stack with variables: from the news of a stop to
+// the stack, on an open connection, and then the command beside one that does nothing.
+// Run it with -benchtime=30x.
+func BenchmarkStack(b *testing.B) {
+	fleet, _ := rig.StartFernhill(b, fleettest.Config{Hosts: 3})
+	connection := fleet.Admin.API()
+	times := map[string][]time.Duration{}
+	timed := func(name string, f func()) {
+		began := time.Now()
+		f()
+		times[name] = append(times[name], time.Since(began))
+	}
+	read := func() {
+		rig.Must(api.GetStack.Call(b.Context(), connection, api.StackRequest{Detail: api.Detail{Locals: true}}))
+	}
+	for b.Loop() {
+		fleet.Admin.Do("break", "pricing", fleettest.FreightFunction)
+		rig.Must(api.Wait.Call(b.Context(), connection, api.None{}))
+		timed("stop-to-stack", read)
+		timed("again", read)
+		timed("command", func() { b.ReportMetric(float64(len(fleet.Admin.Do("stack", "--locals", "--json"))), "bytes") })
+		timed("small-command", func() { fleet.Admin.Do("breakpoints") })
+		timed("version-command", func() { fleet.Admin.Do("version") })
+		fleet.Admin.Do("clear", "--all")
+		fleet.Admin.Do("continue", "--force")
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(median(times["stop-to-stack"][:1]), "first-stop-to-stack-ms")
+	for name, list := range times {
+		b.ReportMetric(median(list), name+"-ms")
+	}
 }
