@@ -55,7 +55,7 @@ would have no gap between them, but no room for the time. The reader waits at an
 process lives, and skips it afterwards, when the line is known not to have run.
 
 **A budget for parks.** A limit on each park is not enough: with a dead agent, one 4 ms park follows
-another. Parks without a hold run up a debt, and none begins while that is too large.
+another. Parks without a hold run up a debt, and none waits while that is too large.
 
 **Finding a site** is an index with four bytes for each byte of text, in a sparse file. It needs no
 hashing or resizing under running readers. On ext4, reading ahead filled the holes and made installing

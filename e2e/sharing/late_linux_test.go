@@ -3,6 +3,7 @@ package sharing
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 )
@@ -15,8 +16,13 @@ func TestCaptureOutlivesAnAbsentAgent(t *testing.T) {
 	rig.Check(t, syscall.Kill(rig.Must(c.Hosts[0].AgentPID(t.Context())), syscall.SIGSTOP)) // its watchdog replaces it
 	words := []string{"one", "two", "three", "four", "five"}
 	for _, word := range words {
+		sent := time.Now()
 		if got := <-c.send(0, word, ""); got != word {
 			t.Errorf("%s was answered with %q", word, got)
+		}
+		// A park is at most 4 ms, so only the stub's hold on the reply can make it this long.
+		if took := time.Since(sent); word == words[0] && took < 15*time.Millisecond {
+			t.Errorf("the reply did not wait for the agent: it came after %v", took)
 		}
 	}
 	seen := map[string]bool{}

@@ -137,6 +137,8 @@ type threadCopy struct {
 }
 
 // Limits on what the stub copies.
+//
+//nolint:unused // the stub uses them
 const (
 	copyStackBytes  = 32 << 10
 	copyObjectBytes = 768 // are copied at each pointer, which covers a g
@@ -146,6 +148,8 @@ const (
 )
 
 // Offsets in the runtime's g, and in the record of an inbound call.
+//
+//nolint:unused // the stub uses them
 const (
 	gStackEnd      = 8
 	inboundSeal    = unsafe.Offsetof(abi.LullInbound{}.Seal)
