@@ -53,6 +53,7 @@ type Coordinator struct {
 	limit   int64 // the latest that any host may be given
 	pace    pace
 	scratch []int64
+	turn    int // of the laggards
 	wanted  bool
 	linger  int64 // stay engaged until then, even if not wanted
 	catchUp bool
@@ -72,6 +73,7 @@ type member struct {
 	silent    bool
 	confirmed bool
 	direct    int64 // no relay until then
+	served    int64 // the last grant that it was sent directly
 	stop      HostStop
 }
 

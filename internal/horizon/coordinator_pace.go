@@ -92,7 +92,11 @@ func (p *pace) approach(paced float64, now int64, awake, stalled bool) {
 func (c *Coordinator) reach() int64 { return c.cfg.Tolerance - c.cfg.Tolerance/15 }
 
 func (c *Coordinator) lockstepPeriod() int64 {
-	return c.cfg.Tolerance/5 + int64(len(c.members))*microsecond
+	period := c.cfg.Tolerance/5 + int64(len(c.members))*microsecond
+	if len(c.members) > mostDirect { // more grants in flight would only lengthen the round
+		period = max(period, min(c.pace.round/4, 5*period))
+	}
+	return period
 }
 
 func (c *Coordinator) pacedRate() float64 {

@@ -10,28 +10,43 @@ const (
 	mostDirect = 48
 	// directFor is how long a host that fell behind stays off the relays.
 	directFor = second
+	// mostLaggards is how many of those get each grant directly.
+	mostLaggards = 16
 )
 
 // broadcast sends the grant to every host. In a large fleet, the first prompt
-// host of each group relays it to the other prompt ones. The choice is made anew
-// for each grant, so a relay that fails is replaced as soon as it falls behind.
+// host of each group relays it to the others. The choice is made anew for each
+// grant, so a relay that fails is replaced as soon as it falls behind.
 func (c *Coordinator) broadcast(now int64) {
-	c.out.Grant = c.grant
-	n := len(c.members)
-	relayed := n > mostDirect && c.phase.lockstep()
-	if relayed {
-		c.markLaggards(now)
-		for group := range slices.Chunk(c.members, min(int(math.Ceil(math.Sqrt(float64(n)))), maxReports)) {
-			c.sendThroughRelay(group, now)
-		}
-	}
-	c.out.Children = c.out.Children[:0]
+	c.out.Grant, c.out.Children = c.grant, c.out.Children[:0]
 	for _, m := range c.members {
 		if m.owed == 0 {
 			m.owed = now
 		}
-		if !relayed || m.direct > now {
+	}
+	n := len(c.members)
+	if n <= mostDirect || !c.phase.lockstep() {
+		for _, m := range c.members {
 			c.send(m.id, KindGrant)
+		}
+		return
+	}
+	c.markLaggards(now)
+	c.sendToLaggards(now)
+	for group := range slices.Chunk(c.members, min(int(math.Ceil(math.Sqrt(float64(n)))), maxReports)) {
+		c.sendThroughRelay(group, now)
+	}
+}
+
+// sendToLaggards serves a few of them directly, in turn. Serving all would add
+// traffic just when too much traffic has made them late.
+func (c *Coordinator) sendToLaggards(now int64) {
+	for seen, sent := 0, 0; seen < len(c.members) && sent < mostLaggards; seen++ {
+		c.turn++
+		if m := c.members[c.turn%len(c.members)]; m.direct > now {
+			m.served = now
+			c.send(m.id, KindGrant)
+			sent++
 		}
 	}
 }
@@ -51,19 +66,21 @@ func (c *Coordinator) markLaggards(now int64) {
 }
 
 func (c *Coordinator) sendThroughRelay(group []*member, now int64) {
-	relay := CoordinatorID
 	c.out.Children = c.out.Children[:0]
+	var relay *member
 	for _, m := range group {
-		switch {
-		case m.direct > now:
-		case relay == CoordinatorID:
-			relay = m.id
-		default:
-			c.out.Children = append(c.out.Children, m.id)
+		if m.served == now {
+			continue
+		}
+		c.out.Children = append(c.out.Children, m.id)
+		// Failing a prompt host, the one that was heard from last.
+		if relay == nil || relay.direct > now && (m.direct <= now || m.report.Echo > relay.report.Echo) {
+			relay = m
 		}
 	}
-	if relay != CoordinatorID {
-		c.send(relay, KindGrant)
+	if relay != nil {
+		c.out.Children = slices.DeleteFunc(c.out.Children, func(id HostID) bool { return id == relay.id })
+		c.send(relay.id, KindGrant)
 	}
 }
 

@@ -206,6 +206,25 @@ func TestDeadRelayIsReplaced(t *testing.T) {
 	}
 }
 
+func TestLateHostsDoNotAddTraffic(t *testing.T) {
+	const hosts = 144
+	s := fleet(hosts, Link{}, 9*sec, Step{At: 8 * sec, Op: Pause})
+	for host := 2; host <= hosts; host += 3 {
+		s.Links[host] = delayed(30 * ms)
+	}
+	sent, most := map[int64]int{}, 0
+	s.Flaw = func(_ horizon.HostID, m *horizon.Message) { // only watches
+		if m.From == horizon.CoordinatorID && m.Kind == horizon.KindGrant && m.Grant.MayStop {
+			sent[m.Grant.Start]++
+			most = max(most, sent[m.Grant.Start])
+		}
+	}
+	if r := clean(t, s); r.Pauses != 1 || most == 0 {
+		t.Fatalf("%d pauses, %d grants", r.Pauses, len(sent))
+	}
+	atMost(t, "datagrams for one grant", most, hosts/4)
+}
+
 func TestFalseHitsDoNotStopTheFleet(t *testing.T) {
 	var steps []Step
 	for at := 4 * sec; at < 6*sec; at += 2 * ms {
