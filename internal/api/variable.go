@@ -62,3 +62,12 @@ type EvalGroupRequest struct {
 type GroupValues struct {
 	Values []Variable `json:"values"`
 }
+
+// PageOf returns the items that a page picks. A count of zero means all the rest.
+func PageOf[Item any](items []Item, page Page) []Item {
+	items = items[min(max(0, page.Start), len(items)):]
+	if page.Count > 0 {
+		return items[:min(page.Count, len(items))]
+	}
+	return items
+}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"go/ast"
 	"go/parser"
 	"go/types"
@@ -24,11 +23,7 @@ func findRecorded(locals []api.Variable, expr string, page api.Page) (api.Variab
 			return api.Variable{}, err
 		}
 	}
-	if page != (api.Page{}) {
-		start := min(max(0, page.Start), len(found.Children))
-		found.Children = found.Children[start:]
-		found.Children = found.Children[:min(len(found.Children), cmp.Or(max(0, page.Count), len(found.Children)))]
-	}
+	found.Children = api.PageOf(found.Children, page)
 	return found, nil
 }
 

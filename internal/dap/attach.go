@@ -23,12 +23,16 @@ type options struct {
 
 // editorTraits are the arguments of initialize, whose defaults are not zero.
 type editorTraits struct {
-	LinesStartAt1 *bool `json:"linesStartAt1"`
+	LinesStartAt1   *bool `json:"linesStartAt1"`
+	ColumnsStartAt1 *bool `json:"columnsStartAt1"`
 }
 
 func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error) {
 	if traits.LinesStartAt1 != nil && !*traits.LinesStartAt1 {
 		a.firstLine = 0
+	}
+	if traits.ColumnsStartAt1 != nil && !*traits.ColumnsStartAt1 {
+		a.firstColumn = 0
 	}
 	return protocol.Capabilities{
 		SupportsConfigurationDoneRequest:  true,

@@ -35,12 +35,13 @@ type adapter struct {
 	seq     int
 	later   []func() // what must follow the response to the current request
 
-	session    *client.Session // nil until attach
-	options    options
-	firstLine  int // what the editor calls a file's first line
-	paths      paths
-	configured bool
-	done       bool
+	session     *client.Session // nil until attach
+	options     options
+	firstLine   int // what the editor calls a file's first line
+	firstColumn int
+	paths       paths
+	configured  bool
+	done        bool
 
 	breakpoints map[string][]*breakpoint // by the request that sets them together
 	stop        *stop                    // nil while the editor takes the fleet to be running
@@ -55,7 +56,7 @@ func Serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer) er
 }
 
 func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, admit func(string) error) error {
-	a := &adapter{connect: connect, admit: admit, out: out, firstLine: 1, breakpoints: map[string][]*breakpoint{}}
+	a := &adapter{connect: connect, admit: admit, out: out, firstLine: 1, firstColumn: 1, breakpoints: map[string][]*breakpoint{}}
 	defer func() {
 		if a.session != nil {
 			a.session.Close()
@@ -179,6 +180,10 @@ func (a *adapter) handlerOf(command string) (handler, error) {
 	return nil, fmt.Errorf("lull has no request %.40q", command)
 }
 
+// isRead names the requests whose failure an editor shows in place. They also
+// fail when they cross a resume, which is not worth a dialog.
+var isRead = map[string]bool{"evaluate": true, "stackTrace": true, "scopes": true, "variables": true}
+
 func (a *adapter) answer(ctx context.Context, r request) {
 	var body any
 	h, err := a.handlerOf(r.Command)
@@ -190,7 +195,7 @@ func (a *adapter) answer(ctx context.Context, r request) {
 		response.Message = render.Escape(err.Error())
 		// The text goes in as a variable, since braces in the format have a meaning.
 		body = protocol.ErrorResponseBody{Error: &protocol.ErrorMessage{
-			Id: int(rpc.CodeOf(err)), Format: "{_text}", Variables: map[string]string{"_text": response.Message}, ShowUser: r.Command != "evaluate",
+			Id: int(rpc.CodeOf(err)), Format: "{_text}", Variables: map[string]string{"_text": response.Message}, ShowUser: !isRead[r.Command],
 		}}
 	}
 	a.send(struct {

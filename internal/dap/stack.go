@@ -23,9 +23,7 @@ func (a *adapter) stackTrace(ctx context.Context, arguments protocol.StackTraceA
 		}
 	}
 	all := a.stop.frames
-	page := all[min(max(0, arguments.StartFrame), len(all)):]
-	page = page[:min(cmp.Or(max(0, arguments.Levels), len(page)), len(page))]
-	return protocol.StackTraceResponseBody{StackFrames: page, TotalFrames: len(all)}, nil
+	return protocol.StackTraceResponseBody{StackFrames: api.PageOf(all, api.Page{Start: arguments.StartFrame, Count: arguments.Levels}), TotalFrames: len(all)}, nil
 }
 
 // loadFrames lays out the stack, with a label for each hop and gap. Not every
@@ -39,7 +37,8 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 		label("the fleet is paused by hand; `lull goroutines` shows what it was doing")
 		return nil
 	}
-	stack, err := api.GetStack.Call(ctx, a.session.Client, api.StackRequest{})
+	hit := a.stop.state.Hit.ID // named, since the fleet may move to another before the editor hears
+	stack, err := api.GetStack.Call(ctx, a.session.Client, api.StackRequest{Hit: hit})
 	if err != nil {
 		return err
 	}
@@ -56,12 +55,12 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 		}
 		frame := protocol.StackFrame{
 			Id: a.newID(), Name: render.Escape(fmt.Sprintf("%s [%s]", render.Function(f.Function), f.Process)),
-			Source: a.sourceOf(f), Line: a.toEditor(f.Line), Column: 1,
+			Source: a.sourceOf(f), Line: a.toEditor(f.Line), Column: a.firstColumn,
 		}
 		if f.Library {
 			frame.PresentationHint = "subtle"
 		}
-		a.stop.frames, a.stop.scopes[frame.Id] = append(a.stop.frames, frame), api.Scope{Frame: i}
+		a.stop.frames, a.stop.scopes[frame.Id] = append(a.stop.frames, frame), api.Scope{Hit: hit, Frame: i}
 	}
 	return nil
 }

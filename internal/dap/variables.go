@@ -85,7 +85,7 @@ func (a *adapter) children(ctx context.Context, c *container, page api.Page) ([]
 		list, err := api.GetLocals.Call(ctx, a.session.Client, api.LocalsRequest{Scope: c.scope})
 		return list.Variables, err
 	case c.value.Expr == "":
-		return c.value.Children[min(page.Start, len(c.value.Children)):], nil
+		return api.PageOf(c.value.Children, page), nil
 	case !c.value.Indexed:
 		page = api.Page{}
 	}
@@ -118,6 +118,9 @@ func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArgum
 	scope, ok := a.stop.scopes[arguments.FrameId]
 	if !ok && arguments.FrameId != 0 {
 		return nil, errors.New("select a function's frame to evaluate in")
+	}
+	if hit := a.stop.state.Hit; hit != nil {
+		scope.Hit = hit.ID
 	}
 	v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: arguments.Expression})
 	if err != nil {
