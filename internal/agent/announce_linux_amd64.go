@@ -78,6 +78,9 @@ func (a *agent) captureInstead(p *parkedHit, record *hostapi.HitRecord, note str
 
 // locate takes a hit's place from its innermost frame, which knows which copy of the code ran.
 func locate(record *hostapi.HitRecord, segment api.Segment) {
+	if len(segment.Frames) == 0 {
+		return
+	}
 	top := segment.Frames[0]
 	record.File, record.Line, record.Function, record.Goroutine = top.File, top.Line, top.Function, top.Place.Goroutine
 }

@@ -109,6 +109,9 @@ func (a *agent) adoptOrders(orders hostapi.Orders) error {
 func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (hostapi.Inventory, error) {
 	a.orders.applying.Lock()
 	defer a.orders.applying.Unlock()
+	if err := ctx.Err(); err != nil { // its session may be over, and the next one counts versions afresh
+		return hostapi.Inventory{}, err
+	}
 	old := a.orders.get()
 	orders := *old
 	if request.Version > a.orders.version { // a call that was given up on may arrive late

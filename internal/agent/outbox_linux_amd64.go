@@ -16,7 +16,7 @@ import (
 const (
 	keptHits       = 1_000_000
 	keptStackBytes = 256 << 20
-	// A report carries at most this many hits, and stops at the first to pass this many bytes of stacks.
+	// A report carries at most this many hits, and stops at the first to pass this many bytes of stacks and messages.
 	reportHits  = 5_000
 	reportBytes = 4 << 20
 )
@@ -175,7 +175,10 @@ func (o *outbox) read(after uint64) (report hostapi.ReportRequest, err error) {
 				return false
 			}
 			entry.Stack, _, stackErr = loggedStacks.Get(tx, entry.StackIndex)
-			size += len(entry.Stack)
+			if len(entry.Stack) > hostapi.MaxRequestBytes/2 { // a report that is refused would hold up all later hits
+				entry.Stack = nil
+			}
+			size += len(entry.Stack) + len(entry.Message)
 			report.Hits, report.Through = append(report.Hits, entry.HitRecord), index
 			return stackErr == nil
 		})

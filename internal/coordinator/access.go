@@ -19,6 +19,8 @@ const administrator = "admin"
 
 const maxSessionID = 64
 
+const revokedNote = "its ticket was revoked"
+
 // A caller is whoever makes the request that a handler serves.
 type caller struct {
 	ticket.Claim
@@ -133,7 +135,7 @@ func (c *coordinator) revoke(ctx context.Context, request api.NameRequest) (api.
 	if err != nil {
 		return api.None{}, err
 	}
-	if err := c.evict(ctx, "its ticket was revoked", func(who holder) bool { return who.user == request.Name }); err != nil {
+	if err := c.evict(ctx, revokedNote, func(who holder) bool { return who.user == request.Name }); err != nil {
 		return api.None{}, err
 	}
 	c.awaitDelivery(ctx, version)

@@ -56,11 +56,7 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 		Line:           place.Line,
 		Function:       place.Function,
 	}
-	var id int
-	version, err := c.orders.change(func(orders *hostapi.Orders) {
-		id = orders.Intents.LastID + 1
-		orders.Intents = orders.Intents.With(id, intent)
-	})
+	id, version, err := c.addIntent(ctx, intent)
 	if err != nil {
 		return api.Breakpoint{}, err
 	}
@@ -72,6 +68,18 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 		err = cmp.Or(err, rpc.Errorf(rpc.Invalid, "%s: %s", breakpoint.Unarmed[0].Process, breakpoint.Unarmed[0].Reason))
 	}
 	return breakpoint, err
+}
+
+// addIntent stores a breakpoint, unless its owner was revoked or reached the quota while it was resolved.
+func (c *coordinator) addIntent(ctx context.Context, intent hostapi.Intent) (id int, version uint64, err error) {
+	var refusal error
+	version, err = c.orders.change(func(orders *hostapi.Orders) {
+		if refusal = cmp.Or(c.checkRevoked(ctx), c.checkQuota(intent.Owner)); refusal == nil {
+			id = orders.Intents.LastID + 1
+			orders.Intents = orders.Intents.With(id, intent)
+		}
+	})
+	return id, version, cmp.Or(refusal, err)
 }
 
 func checkSpec(spec api.BreakpointSpec) error {
@@ -189,6 +197,11 @@ func (c *coordinator) describeAll(intents hostapi.Registry[hostapi.Intent]) (api
 		list.Breakpoints = append(list.Breakpoints, breakpoint)
 	}
 	return list, nil
+}
+
+func (c *coordinator) stands(breakpoint int) bool {
+	_, found := c.orders.get().Intents.ByID[breakpoint]
+	return found
 }
 
 func (c *coordinator) getBreakpoints(context.Context, api.None) (api.BreakpointList, error) {

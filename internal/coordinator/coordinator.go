@@ -64,6 +64,7 @@ type coordinator struct {
 	hits      *hitLog
 	clock     *pacer.Coordinator
 	joined    joinedStacks
+	storing   sync.Map // of *stoppedHit, by id, until its stack is on disk
 	floor     *floor
 	sessions  sessions
 	metrics   *metrics
@@ -155,7 +156,7 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 	if err := c.startClock(port, cmp.Or(config.TightestTimeout, defaultTightestTimeout)); err != nil {
 		return err
 	}
-	c.floor = newFloor(c.clock, cmp.Or(config.HoldLimit, defaultHoldLimit))
+	c.floor = newFloor(c.clock, cmp.Or(config.HoldLimit, defaultHoldLimit), c.stands)
 	c.metrics = newMetrics(c)
 	return nil
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	// rememberedRulings bounds the hits for which a repeated announcement gets the same answer.
 	rememberedRulings = 10_000
 )
+
+var errCleared = errors.New("its breakpoint was being cleared")
 
 // A stopper stops and resumes the fleet's clock.
 type stopper interface {
@@ -40,6 +43,7 @@ type hold struct {
 type floor struct {
 	clock     stopper
 	holdLimit time.Duration
+	stands    func(breakpoint int) bool
 	changed   notify.Signal
 
 	mu        sync.Mutex
@@ -58,10 +62,10 @@ type floor struct {
 	steps     uint64            // the number of the last
 }
 
-func newFloor(clock stopper, holdLimit time.Duration) *floor {
+func newFloor(clock stopper, holdLimit time.Duration, stands func(breakpoint int) bool) *floor {
 	// Counting from the time keeps a client from mistaking a new coordinator's state for the old one's.
 	start := uint64(time.Now().UnixMicro())
-	return &floor{clock: clock, holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, rulings: map[string]uint32{}}
+	return &floor{clock: clock, holdLimit: holdLimit, stands: stands, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, rulings: map[string]uint32{}}
 }
 
 func (f *floor) state() api.FleetState {
@@ -130,6 +134,9 @@ func (f *floor) admit(hit *stoppedHit) (pause uint32, isNew bool, err error) {
 	defer f.mu.Unlock()
 	if pause, ruled := f.rulings[hit.ID]; ruled {
 		return pause, false, nil
+	}
+	if !f.stands(hit.Breakpoint) { // asked under the lock, so that a clearing either finds the hit or keeps it out
+		return 0, false, errCleared
 	}
 	if f.checkStep(); f.step != nil && f.step.running {
 		return 0, false, errStepping

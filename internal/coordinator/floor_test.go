@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -26,11 +27,13 @@ func (c *instantClock) Resume(pause uint32, _ pacer.Pace) {
 
 func (c *instantClock) Status() pacer.Status { return c.status }
 
+const clearedBreakpoint = 7
+
 // floorWith admits hits whose owners are the first letters of their ids.
 func floorWith(t *testing.T, ids ...string) (*floor, *instantClock) {
 	t.Helper()
 	clock := &instantClock{}
-	f := newFloor(clock, time.Minute)
+	f := newFloor(clock, time.Minute, func(breakpoint int) bool { return breakpoint != clearedBreakpoint })
 	for _, id := range ids {
 		if _, _, err := f.admit(newStoppedHit(api.Hit{ID: id, Owner: id[:1]}, holder{user: id[:1]}, hostapi.Start{})); err != nil {
 			t.Fatal(err)
@@ -81,5 +84,30 @@ func TestLapsedPauseDropsItsHolds(t *testing.T) {
 	f.follow(pacer.Status{Pause: 1, Lapsed: 1}, func(pacer.Status) string { return "no answer from h2" })
 	if state := f.state(); state.State != api.Running || !strings.Contains(state.Notice, "h2") {
 		t.Errorf("got %+v", state)
+	}
+}
+
+func TestClearedBreakpointStopsNobody(t *testing.T) {
+	f, clock := floorWith(t)
+	_, _, err := f.admit(newStoppedHit(api.Hit{ID: "a1", Breakpoint: clearedBreakpoint}, holder{user: "a"}, hostapi.Start{}))
+	if !errors.Is(err, errCleared) || clock.status.Paused {
+		t.Errorf("got %v, and paused = %v", err, clock.status.Paused)
+	}
+}
+
+func TestFailedStepsHoldDoesNotEndAnothersHit(t *testing.T) {
+	f, _ := floorWith(t, "a1", "b1")
+	s, err := f.beginStep(api.User{Name: "a"}, api.StepOver)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.failStep(s, "its process exited")
+	if _, err := f.hold(holder{user: "c"}, "", 0); err != nil {
+		t.Fatal(err)
+	}
+	f.release(ownedBy("c"), false, "")
+	f.release(ownedBy("a"), false, "")
+	if hit := f.state().Hit; hit == nil || hit.ID != "b1" {
+		t.Errorf("b holds the fleet, and is shown %+v", hit)
 	}
 }

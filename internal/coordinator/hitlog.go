@@ -109,6 +109,9 @@ func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) (hostapi.Verdict, e
 	if err == nil && place.Stack == 0 && len(record.Stack) > 0 {
 		place.Stack, err = putStack(tx, place.Entry, hitEntry{record.Hit, entry.Unmet}, record.Stack)
 	}
+	if err == nil && place.Stack == 0 && entry.Kind == api.HitStop && record.Kind == api.HitCapture {
+		err = hitEntries.Replace(tx, place.Entry, hitEntry{record.Hit, entry.Unmet}) // it was announced, and then did not stop
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -77,3 +77,15 @@ func TestStackJoinsItsHitLater(t *testing.T) {
 	}
 	expectPage(t, log, api.Cursor{}, "", "a1")
 }
+
+func TestAnnouncedHitThatDidNotStopSaysWhy(t *testing.T) {
+	log := newTestLog(t)
+	for _, hit := range []api.Hit{{ID: "a1", Kind: api.HitStop}, {ID: "a1", Kind: api.HitCapture, Note: "not read"}} {
+		if _, err := log.add(hostapi.HitRecord{Hit: hit}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if hit := expectPage(t, log, api.Cursor{}, "", "a1").Hits[0]; hit.Kind != api.HitCapture || hit.Note != "not read" {
+		t.Errorf("got %+v", hit)
+	}
+}

@@ -35,8 +35,9 @@ type hostLink struct {
 	version atomic.Uint64 // of the orders that the agent has applied
 	changed notify.Signal
 	// caughtUp says that the coordinator has every hit that the agent kept for it.
-	caughtUp atomic.Bool
-	ended    atomic.Pointer[time.Time]
+	caughtUp  atomic.Bool
+	lingering atomic.Bool // the agent has made the call whose end ends the session
+	ended     atomic.Pointer[time.Time]
 
 	inventory hostapi.Inventory // guarded by the hostTable; replaced, never edited
 }
@@ -45,6 +46,13 @@ func (l *hostLink) end() {
 	l.ended.CompareAndSwap(nil, new(time.Now()))
 	l.cancel()
 	l.changed.Broadcast()
+}
+
+// endUnlessLingering ends a session whose host was lost just after it joined, which nothing else would notice.
+func (l *hostLink) endUnlessLingering() {
+	if !l.lingering.Load() {
+		l.end()
+	}
 }
 
 // A hostTable knows each host's latest session and its processes. A host whose

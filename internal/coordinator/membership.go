@@ -26,6 +26,8 @@ const (
 	// recoveryLimit is how long it waits for known hosts before it goes on without them.
 	recoveryLimit = 4 * time.Second
 	pingTimeout   = 2 * time.Second
+	// lingerPatience is how long a welcomed agent may take to begin its session.
+	lingerPatience = 15 * time.Second
 	// refusalLogPeriod keeps the agents that try again and again from filling the log.
 	refusalLogPeriod = 10 * time.Second
 )
@@ -87,6 +89,7 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	}
 	orders := c.orders.get()
 	go c.deliver(link, orders)
+	time.AfterFunc(lingerPatience, link.endUnlessLingering)
 	c.updateDemand(0)
 	slog.Info("host joined", "host", link.name, "address", address)
 	return hostapi.Welcome{ID: link.id, Name: link.name, Key: pacer.Key(c.issuer.Key(clockKeyPurpose)), Orders: orders.Orders, HitsThrough: mark}, nil
@@ -216,6 +219,7 @@ func (c *coordinator) linger(ctx context.Context, _ api.None) (api.None, error) 
 	if err != nil {
 		return api.None{}, err
 	}
+	link.lingering.Store(true)
 	select {
 	case <-link.ctx.Done():
 	case <-ctx.Done():

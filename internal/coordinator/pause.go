@@ -59,6 +59,10 @@ func (c *coordinator) pause(ctx context.Context, request api.PauseRequest) (api.
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.stopsOff(c.clock.Status()))
 	}
 	c.auditAnyway(who.Name, "pause", request.Reason)
+	if err := c.checkRevoked(ctx); err != nil { // the revocation may have come too early to end this hold
+		c.dropHolds(ctx, revokedNote, func(h hold) bool { return h.user == who.Name })
+		return api.FleetState{}, err
+	}
 	if !c.floor.awaitStop(ctx, pause) {
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.floor.state().Notice, "someone resumed it"))
 	}

@@ -100,7 +100,7 @@ func (c *coordinator) stack(ctx context.Context, request api.StackRequest) (api.
 		return api.Stack{}, err
 	}
 	if hit == nil {
-		return c.recordedStack(request.Hit)
+		return c.recordedStack(ctx, request.Hit)
 	}
 	if err := notify.Await(ctx, hit.recorded); err != nil {
 		return api.Stack{}, err
@@ -111,8 +111,8 @@ func (c *coordinator) stack(ctx context.Context, request api.StackRequest) (api.
 	} else {
 		stack.Frames, err = c.liveFrames(ctx, hit)
 	}
-	if rpc.CodeOf(err) == rpc.NotFound && notify.Await(ctx, hit.stored) == nil {
-		return c.recordedStack(hit.ID) // the process that hit has been killed since
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return c.recordedStack(ctx, hit.ID) // the process that hit has been killed since
 	}
 	return stack, err
 }
@@ -151,8 +151,8 @@ func (c *coordinator) needPause() error {
 	return rpc.Errorf(rpc.Conflict, "the fleet is running; %s", advice)
 }
 
-func (c *coordinator) recordedStack(id string) (api.Stack, error) {
-	hit, recording, err := c.hits.recording(id)
+func (c *coordinator) recordedStack(ctx context.Context, id string) (api.Stack, error) {
+	hit, recording, err := c.recording(ctx, id)
 	if err != nil {
 		return api.Stack{}, err
 	}

@@ -121,7 +121,6 @@ func (f *floor) arrive(id uint64, at hostapi.Announcement) uint32 {
 	at.Hit.Breakpoint, at.Hit.Owner = s.from.Breakpoint, s.from.Owner
 	hit := newStoppedHit(at.Hit.Hit, s.from.holder, at.At)
 	close(hit.recorded) // its stack is read when someone asks, and is not kept
-	close(hit.stored)
 	hit.pause, s.pause, f.rulings[hit.ID], f.step = f.pause, f.pause, f.pause, nil
 	f.queue = slices.DeleteFunc(f.queue, hit.overtakes)
 	f.show(hit)
@@ -149,6 +148,9 @@ func (f *floor) dropStep(s *step, why string) {
 		why += "; the fleet is running"
 	}
 	f.step, f.current, s.failure, f.notice = nil, nil, why, "a step did not finish: "+why
+	for i := range f.holds {
+		f.holds[i].forHit = false
+	}
 	f.stop++
 	f.announceChange()
 }

@@ -63,19 +63,17 @@ func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement
 
 // stopFor queues a hit in a pause, or says why it does not stop the fleet.
 func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note string) {
-	intent, stands := c.orders.get().Intents.ByID[request.Hit.Breakpoint]
-	if !stands {
-		return 0, "its breakpoint was being cleared"
-	}
+	intent := c.orders.get().Intents.ByID[request.Hit.Breakpoint]
 	hit := newStoppedHit(request.Hit.Hit, holderOf(intent), request.At)
 	pause, isNew, err := c.floor.admit(hit)
-	if errors.Is(err, errStepping) {
-		return 0, hostapi.StepNote
+	if errors.Is(err, errStepping) || errors.Is(err, errCleared) {
+		return 0, err.Error()
 	}
 	if err != nil {
 		return 0, "stops were off: " + c.stopsOff(c.clock.Status())
 	}
 	if isNew {
+		c.storing.Store(hit.ID, hit)
 		go c.recordStop(hit)
 		go c.auditAnyway(hit.Owner, "pause", "hit "+hit.ID)
 	}
@@ -85,6 +83,7 @@ func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note 
 // recordStop reads a hit's stack as soon as the fleet has stopped, so that it is
 // ready when asked for and outlives the pause.
 func (c *coordinator) recordStop(hit *stoppedHit) {
+	defer c.storing.Delete(hit.ID)
 	defer close(hit.stored)
 	patient, cancel := context.WithTimeout(c.ctx, confirmPatience)
 	defer cancel()
@@ -143,6 +142,16 @@ func (c *coordinator) awaitRecordings(ctx context.Context) {
 	}
 }
 
+// recording returns a stored hit. A stop's stack is waited for, as its pause may end before it is on disk.
+func (c *coordinator) recording(ctx context.Context, id string) (api.Hit, json.RawMessage, error) {
+	if hit, found := c.storing.Load(id); found {
+		if err := notify.Await(ctx, hit.(*stoppedHit).stored); err != nil {
+			return api.Hit{}, nil, err
+		}
+	}
+	return c.hits.recording(id)
+}
+
 // parked returns the hit of this pause with that id, or nil.
 func (c *coordinator) parked(id string) *stoppedHit {
 	_, all := c.floor.hits()
@@ -157,11 +166,6 @@ func (c *coordinator) record(ctx context.Context, request hostapi.RecordRequest)
 	if _, err := c.hosts.calling(ctx); err != nil {
 		return hostapi.Recording{}, err
 	}
-	if hit := c.parked(request.Hit.ID); hit != nil {
-		if err := notify.Await(ctx, hit.stored); err != nil {
-			return hostapi.Recording{}, err
-		}
-	}
-	_, stack, err := c.hits.recording(request.Hit.ID)
+	_, stack, err := c.recording(ctx, request.Hit.ID)
 	return hostapi.Recording{Verdict: hostapi.Met, Stack: stack}, err
 }

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/ticket"
+)
+
+func TestRevocationOvertakesABreakpoint(t *testing.T) {
+	orders, err := openOrderBook(newTestLog(t).db, "fleet")
+	if err == nil {
+		_, err = orders.change(func(o *hostapi.Orders) { o.Revocations = map[string]int{"ada": 1} })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &coordinator{orders: orders}
+	admitted := context.WithValue(t.Context(), callerKey{}, caller{Claim: ticket.Claim{User: api.User{Name: "ada"}}})
+	if _, _, err := c.addIntent(admitted, hostapi.Intent{Owner: "ada"}); rpc.CodeOf(err) != rpc.Unauthenticated || c.stands(1) {
+		t.Errorf("got %v, and the breakpoints %v", err, orders.get().Intents)
+	}
+}
+
+func TestReaderOvertakesTheStoringOfAStack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &coordinator{ctx: t.Context(), hits: newTestLog(t)}
+		addHits(t, c.hits, "", "a1")
+		hit := newStoppedHit(api.Hit{ID: "a1"}, holder{}, hostapi.Start{})
+		c.storing.Store(hit.ID, hit)
+		go func() {
+			synctest.Wait()
+			defer close(hit.stored)
+			if _, err := c.storeStack(hostapi.HitRecord{Hit: hit.Hit}, []api.Frame{{Function: "main.serve"}}); err != nil {
+				t.Error(err)
+			}
+		}()
+		if stack, err := c.recordedStack(t.Context(), hit.ID); err != nil || len(stack.Frames) != 1 {
+			t.Errorf("got %+v, %v", stack, err)
+		}
+	})
+}
