@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -41,11 +42,21 @@ func (c *coordinator) readStack(ctx context.Context, start hostapi.Start, detail
 	return c.stitch(ctx, first, detail), nil
 }
 
-// stitch follows a segment's callers across the fleet.
+// stitch follows a segment's callers across the fleet. A quick walk up the links
+// runs ahead, so that the callers' frames are read side by side.
 func (c *coordinator) stitch(ctx context.Context, first api.Segment, detail api.Detail) []api.Frame {
-	return stitch.Stack(ctx, first, func(ctx context.Context, link token.Link) (api.Segment, error) {
-		return c.segmentAt(ctx, link, detail), nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var reads sync.Map // of func() api.Segment, by link
+	read := func(link token.Link) api.Segment {
+		once, _ := reads.LoadOrStore(link, sync.OnceValue(func() api.Segment { return c.segmentAt(ctx, link, detail) }))
+		return once.(func() api.Segment)()
+	}
+	go stitch.Stack(ctx, first, func(ctx context.Context, link token.Link) (api.Segment, error) {
+		go read(link)
+		return ask(ctx, hostapi.Links, c.hosts.find(uint64(link.Incarnation)), link)
 	})
+	return stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) { return read(link), nil })
 }
 
 // segmentAt reads the frames of the caller that a link names, or the gap that stands for them.

@@ -73,7 +73,7 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 func pathKey(mem *memory, g goroutine, at *position) string {
 	key := []byte{byte(g.status), g.waitReason}
 	add := func(word uint64) { key = binary.LittleEndian.AppendUint64(key, word) }
-	add(g.startPC)
+	add(mem.toSymbols(g.startPC))
 	if at == nil {
 		return string(key)
 	}

@@ -32,15 +32,8 @@ func (s *scope) locals(children int) []api.Variable {
 	rank := map[bool]int{true: 0, false: 1}
 	slices.SortStableFunc(bindings, func(a, b *binding) int { return rank[a.argument] - rank[b.argument] })
 	for _, b := range bindings {
-		load, depth := localLoad, children
-		brief := children == recordedChildren && b.frame.inCall
-		switch {
-		case isContext(b):
-			load, depth = shallowLoad, 0
-		case b.frame.symbols.libraries.ownsType(b.typ) && (!brief || !isMachinery(b.typ, machineryLevels)):
-		default: // the insides of a library are large, and seldom of interest
-			load.MaxVariableRecurse, depth = 0, min(depth, localsChildren)
-		}
+		brief := children != localsChildren && b.frame.inCall
+		load, depth := b.extent(children, brief)
 		at, expr := s.locate(b), b.name
 		if b.shadowed {
 			expr = ""
@@ -56,6 +49,22 @@ func (s *scope) locals(children int) []api.Variable {
 		list = append(list, described)
 	}
 	return list
+}
+
+// extent says how much of a variable to read, and how deep to list its children. A
+// caller's variables are brief in a stack or a recording, which has many callers.
+func (b *binding) extent(children int, brief bool) (proc.LoadConfig, int) {
+	load, own := localLoad, b.frame.symbols.libraries.ownsType(b.typ)
+	_, isInterface := godwarf.ResolveTypedef(b.typ).(*godwarf.InterfaceType)
+	machinery := brief && isMachinery(b.typ, machineryLevels)
+	switch {
+	case isContext(b), brief && children == stackChildren && !own && (machinery || isInterface):
+		return shallowLoad, 0
+	case !own || machinery: // the insides of a library are large, and seldom of interest
+		load.MaxVariableRecurse = 0
+		return load, min(children, localsChildren)
+	}
+	return load, children
 }
 
 // ownsType reports whether a type is made of basic types and the program's own.

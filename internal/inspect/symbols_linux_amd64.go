@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/go-delve/delve/pkg/proc"
 )
@@ -14,6 +15,10 @@ import (
 type symbols struct {
 	exe    *executable
 	layout *layout // immutable, so it needs no lock
+
+	warming    sync.Once
+	rehearsed  sync.Map // by pathKey
+	rehearsals atomic.Int64
 
 	mu          sync.Mutex // Delve's types are for one goroutine at a time
 	backend     *backend
@@ -32,7 +37,6 @@ type symbols struct {
 	bound       map[boundKey][]binding       // see frame.bindings
 	functions   map[uint64]*function
 	assignments map[string]map[string][]assignment // by file and name
-	warming     sync.Once
 }
 
 func loadSymbols(exe *executable) (s *symbols, err error) {

@@ -1,6 +1,11 @@
 package inspect
 
-import "github.com/go-delve/delve/pkg/proc"
+import (
+	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/token"
+)
 
 // commonFrames are the library functions that most stacks of requests pass
 // through. Delve finds a function's lines by replaying its whole package's, and
@@ -40,7 +45,24 @@ func (p *Process) Warm() error {
 			}
 		}
 	})
+	p.rehearse(s)
 	return nil
+}
+
+// rehearse reads the stacks that are waiting now, and drops the result. They are the
+// best guess at the program's own functions and types that a hit will need.
+func (p *Process) rehearse(s *symbols) {
+	const maxScanned, maxRehearsed = 4096, 256 // in one process, and in one build
+	mem, scanned := p.newMemory(), 0
+	_ = s.layout.eachGoroutine(mem, func(g goroutine) bool { // a running process may give nonsense, which does no harm
+		if scanned++; g.status == proc.Gwaiting {
+			key := pathKey(mem, g, p.insideCall(g, g.pc, g.sp, g.bp))
+			if _, done := s.rehearsed.LoadOrStore(key, true); !done && s.rehearsals.Add(1) <= maxRehearsed {
+				_, _ = p.framesOf(s, token.Goroutine{Addr: g.addr, ID: uint64(g.id)}, api.Detail{Locals: true}, stackChildren)
+			}
+		}
+		return scanned < maxScanned && s.rehearsals.Load() < maxRehearsed
+	})
 }
 
 // touch fills Delve's caches with a function's lines, blocks and types.
