@@ -130,6 +130,10 @@ func (c *Cache) symbolsOf(b *build) (*symbols, error) {
 	if s := c.touch(b, nil); s != nil {
 		return s, nil
 	}
+	if !c.retain(b) {
+		return nil, ErrExited
+	}
+	defer c.release(b)
 	c.loading <- struct{}{}
 	s, err := loadSymbols(b.executable)
 	<-c.loading
@@ -137,6 +141,17 @@ func (c *Cache) symbolsOf(b *build) (*symbols, error) {
 		return nil, err
 	}
 	return c.touch(b, s), nil
+}
+
+// retain keeps a build's file open, and reports whether it still was.
+func (c *Cache) retain(b *build) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.builds[b.key] != b {
+		return false
+	}
+	b.users++
+	return true
 }
 
 // touch marks a build as just used, and returns its symbols, if it has any.

@@ -74,4 +74,7 @@ func TestCacheKeepsToItsCap(t *testing.T) {
 	}
 	second.Close()
 	equal(t, "builds", len(cache.builds), 1)
+	if err := second.Warm(); !errors.Is(err, ErrExited) {
+		t.Errorf("a closed process: %v", err)
+	}
 }

@@ -2,11 +2,21 @@
 // debugger attached.
 //
 // Delve's pkg/proc does the DWARF, the unwinding and the expressions. This
-// package is its backend, and differs from Delve's own in three ways. Symbols
+// package is its backend, and differs from Delve's own in four ways. Symbols
 // and Delve's target are shared by all processes of one build, so a process
 // costs one file descriptor. A goroutine is found by its address, never by a
-// scan. And the process may be running: what is read counts only if the
-// goroutine stayed where it was.
+// scan. The process may be running: what is read counts only if the goroutine
+// stayed where it was. And the variables of optimised code are located here, from
+// the machine code, because Go's DWARF for them is often wrong.
+//
+// The files, by job:
+//
+//	symbols      cache, executable, symbols, layout, backend, delve, warm
+//	breakpoints  resolve, files, sites; condition, compile, operators
+//	stacks       goroutine, unwind, frames, segment, capture, goroutines
+//	variables    binding, locate, claims, trail, tracker, code, history, heap
+//	values       scope, eval, locals, holes, render
+//	steps        step*
 //
 // Open a Process from a Cache. All exported methods are safe for concurrent use;
 // those that use the symbols of one build take turns.

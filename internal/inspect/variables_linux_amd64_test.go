@@ -213,6 +213,8 @@ func TestLargeValuesComeWholeOrInPages(t *testing.T) {
 	}
 	equal(t, "children of a huge range", len(x.eval(top, "list[0:1000000]").Children), DefaultPage)
 
+	equal(t, "an entry by its key", x.eval(top, "table[999999]").Value, "-999999")
+
 	keys := map[string]bool{}
 	for _, start := range []int{0, 300, 600, entries / 2, entries - 100, entries} {
 		page := api.Page{Start: start, Count: 300}
