@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/x86"
 )
 
 const atSysinfoEhdr = 33 // the vDSO's key in the auxiliary vector
@@ -69,13 +71,10 @@ type routines struct {
 	look, end                        *byte
 }
 
-// linked is set by the assembly. The linker keeps a file's routines in order,
-// and they refer to each other by relative addresses, so they can move as one.
+// linked is set by the assembly.
 var linked routines
 
-func offsetOf(routine *byte) uint64 {
-	return uint64(uintptr(unsafe.Pointer(routine)) - uintptr(unsafe.Pointer(linked.data)))
-}
+func offsetOf(routine *byte) uint64 { return uint64(len(x86.Between(linked.data, routine))) }
 
 // Install makes a process take its time from the page. It maps a copy of the
 // vDSO whose clock symbols lead to the stub, and points the auxiliary vector at it.
@@ -103,7 +102,7 @@ func (p *Page) install(proc Process) (Stub, error) {
 	if err != nil {
 		return Stub{}, err
 	}
-	code := slices.Clone(unsafe.Slice(linked.data, offsetOf(linked.end)))
+	code := slices.Clone(x86.Between(linked.data, linked.end))
 	binary.LittleEndian.PutUint64(code[unsafe.Offsetof(stubData{}.page):], page)
 	binary.LittleEndian.PutUint64(code[unsafe.Offsetof(stubData{}.realClockGettime):], image.clockGettime)
 

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/futex"
 )
 
 const (
@@ -89,7 +91,7 @@ func (p *Page) publish(plan Planner, release *Mark) (bool, error) {
 			// If we died between publishing and waking, the clock would run
 			// away from the sleepers. So first make a few of them poll.
 			if atomic.CompareAndSwapUint64(word, control, control&^pending|hurry) {
-				futexWakeSome(p.readerQueue(), witnesses)
+				futex.Wake(p.readerQueue(), witnesses)
 			}
 			continue
 		case p.Real()-real <= patience && atomic.CompareAndSwapUint64(word, control, next):
@@ -136,11 +138,11 @@ func (p *Page) readerQueue() *uint32 { return (*uint32)(unsafe.Pointer(&p.mem.co
 // batch, and those who wake share the work.
 func (p *Page) wakeReaders(moving bool) {
 	for i := 0; moving && i < mostBatches; i++ {
-		if futexWakeSome(p.readerQueue(), wakeBatch) < wakeBatch {
+		if futex.Wake(p.readerQueue(), wakeBatch) < wakeBatch {
 			return
 		}
 		// Readers that have blocked again would keep the queue full.
 		moving = atomic.LoadUint64(&p.mem.control)&sleepers == 0
 	}
-	futexWakeSome(p.readerQueue(), everyone)
+	futex.Wake(p.readerQueue(), futex.Everyone)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
 	"golang.org/x/arch/x86/x86asm"
 
-	"lull.example/lull/internal/trap/reloc"
+	"lull.example/lull/internal/x86"
 )
 
 // A cell is a register or a place in the frame. The zero cell is neither.
@@ -57,9 +57,9 @@ type code []instruction
 
 // decodeFunction returns nil if it cannot decode all of the function.
 func decodeFunction(bytes []byte, entry uint64) (c code) {
-	var insts []reloc.Inst
+	var insts []x86.Inst
 	for at := 0; at < len(bytes); at += insts[len(insts)-1].Len {
-		inst, err := reloc.Decode(bytes[at:])
+		inst, err := x86.Decode(bytes[at:])
 		if err != nil {
 			return nil
 		}
@@ -95,8 +95,8 @@ func (c code) find(pc uint64) int {
 	return i - 1
 }
 
-func (c code) successors(insts []reloc.Inst, i int) (next []int) {
-	ends := func(inst reloc.Inst) bool {
+func (c code) successors(insts []x86.Inst, i int) (next []int) {
+	ends := func(inst x86.Inst) bool {
 		return inst.Op == x86asm.JMP || inst.Op == x86asm.RET || inst.Op == x86asm.INT
 	}
 	inst := insts[i]
@@ -120,7 +120,7 @@ func (c code) successors(insts []reloc.Inst, i int) (next []int) {
 }
 
 // describe fills in the instruction's effects, and returns the stack's depth after it.
-func (in *instruction) describe(inst reloc.Inst, depth int64) int64 {
+func (in *instruction) describe(inst x86.Inst, depth int64) int64 {
 	const all, ax, cx, dx, si, di = ^uint64(0), 1 << regnum.AMD64_Rax, 1 << regnum.AMD64_Rcx, 1 << regnum.AMD64_Rdx, 1 << regnum.AMD64_Rsi, 1 << regnum.AMD64_Rdi
 	to, from := cellOf(inst.Args[0], depth), cellOf(inst.Args[1], depth)
 	in.size, in.selects = int64(inst.MemBytes), strings.HasPrefix(inst.Op.String(), "CMOV")
@@ -162,7 +162,7 @@ func (in *instruction) describe(inst reloc.Inst, depth int64) int64 {
 	return depth
 }
 
-func (in *instruction) noteReads(inst reloc.Inst, depth int64) {
+func (in *instruction) noteReads(inst x86.Inst, depth int64) {
 	replaces := in.from != cell{} || inst.Op == x86asm.LEA || inst.Op == x86asm.MOV || inst.Args[0] == inst.Args[1] && inst.Op == x86asm.XOR
 	for i, arg := range inst.Args {
 		operands := []cell{cellOf(arg, depth)}

@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"bytes"
 	"debug/elf"
 	"encoding/binary"
 	"errors"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/symtab"
 	"lull.example/lull/internal/tracee"
 )
 
@@ -48,8 +48,7 @@ func restoreInheritedState() error {
 	return unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0)
 }
 
-// readOwnVariables copies this program's variables, found by symbol name. It
-// scans the raw table, as elf.File.Symbols would build every symbol at each launch.
+// readOwnVariables copies this program's variables, found by symbol name.
 func readOwnVariables(into map[string]any) error {
 	exe, err := os.Open("/proc/self/exe")
 	if err != nil {
@@ -60,9 +59,9 @@ func readOwnVariables(into map[string]any) error {
 	if err != nil {
 		return err
 	}
-	table, names := file.Section(".symtab"), file.Section(".strtab")
-	if table == nil || names == nil {
-		return elf.ErrNoSymbols
+	table, names, err := symtab.Sections(file)
+	if err != nil {
+		return err
 	}
 	image, err := unix.Mmap(int(exe.Fd()), 0, int(max(table.Offset+table.Size, names.Offset+names.Size)), unix.PROT_READ, unix.MAP_PRIVATE)
 	if err != nil {
@@ -75,10 +74,11 @@ func readOwnVariables(into map[string]any) error {
 	}
 	defer func() { _ = mem.Close() }()
 
+	symbols := symtab.Table{Symbols: image[table.Offset:][:table.Size], Names: image[names.Offset:][:names.Size]}
 	bias := ownEntry() - file.Entry
 	for name, value := range into {
 		size := binary.Size(value)
-		addr := findVariable(image[table.Offset:][:table.Size], image[names.Offset:][:names.Size], name, size)
+		addr := findVariable(symbols, name, size)
 		if addr == 0 {
 			return errors.New("no variable " + name)
 		}
@@ -90,12 +90,10 @@ func readOwnVariables(into map[string]any) error {
 }
 
 // findVariable returns the address of the symbol with a name and size, or 0.
-func findVariable(table, names []byte, name string, size int) uint64 {
-	const valueOffset, sizeOffset = 8, 16 // in an elf.Sym64, which begins with the name's offset
-	want, le := []byte(name+"\x00"), binary.LittleEndian
-	for ; len(table) >= elf.Sym64Size; table = table[elf.Sym64Size:] {
-		if le.Uint64(table[sizeOffset:]) == uint64(size) && bytes.HasPrefix(names[le.Uint32(table):], want) {
-			return le.Uint64(table[valueOffset:])
+func findVariable(table symtab.Table, name string, size int) uint64 {
+	for symbol := range table.All() {
+		if symbol.Size == uint64(size) && table.IsNamed(symbol, name) {
+			return symbol.Value
 		}
 	}
 	return 0

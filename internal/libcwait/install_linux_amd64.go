@@ -14,8 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/memo"
 	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/tracee"
+	"lull.example/lull/internal/x86"
 )
 
 // libraryName matches the files of glibc that make system calls. Before 2.34,
@@ -30,7 +32,7 @@ const wordSize = 8
 // An Installer hooks processes, and remembers what it has learnt of their
 // libraries. The zero value is ready, and safe for concurrent use.
 type Installer struct {
-	objects objectCache
+	objects memo.Cache[*object]
 }
 
 // Install hooks a process at its exec stop, which has the clock stub. A program
@@ -129,9 +131,9 @@ func (in *Installer) place(m tracee.Mapping, open func() (*os.File, error)) (pla
 		return placed{}, err
 	}
 	defer file.Close()
-	o, err := in.objects.read(file)
+	o, err := in.objects.OfFile(file, readObject)
 	if err != nil {
-		return placed{}, err
+		return placed{}, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
 	return placed{o, m.Path, m.Start - m.Offset - o.lowest}, nil
 }
@@ -194,7 +196,7 @@ func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
 		}
 	}
 	image := slices.Concat(
-		unsafe.Slice(linked.data, offsetOf(linked.end)),
+		x86.Between(linked.data, linked.end),
 		unsafe.Slice((*byte)(unsafe.Pointer(&rules)), unsafe.Sizeof(rules)))
 	size := len(image)
 	for _, s := range p.sites {
@@ -217,7 +219,7 @@ func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
 		return 0, err
 	}
 	for i, s := range p.sites {
-		if _, err := t.WriteAt(branch(p.bias+s.address, detours[i], 0xe9), int64(p.bias+s.address)); err != nil {
+		if _, err := t.WriteAt(x86.Jump(p.bias+s.address, detours[i]), int64(p.bias+s.address)); err != nil {
 			return 0, err
 		}
 	}

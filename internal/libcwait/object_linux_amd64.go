@@ -4,13 +4,8 @@ import (
 	"debug/elf"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"os"
 	"slices"
-	"sync"
-
-	"golang.org/x/sys/unix"
 )
 
 // An object is what Install needs to know of a C library, a dynamic loader or a
@@ -78,40 +73,4 @@ func functionStarts(file *elf.File) (starts []uint64) {
 	}
 	slices.Sort(starts)
 	return starts
-}
-
-const mostObjects = 256
-
-type fileVersion struct {
-	device, inode uint64
-	changed       unix.Timespec
-}
-
-// An objectCache reads each file once, however many processes start together.
-type objectCache struct {
-	mu    sync.Mutex
-	known map[fileVersion]func() (*object, error)
-}
-
-func (c *objectCache) read(file *os.File) (*object, error) {
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
-		return nil, err
-	}
-	version := fileVersion{stat.Dev, stat.Ino, stat.Ctim}
-	c.mu.Lock()
-	if c.known == nil || len(c.known) > mostObjects {
-		c.known = map[fileVersion]func() (*object, error){}
-	}
-	get := c.known[version]
-	if get == nil {
-		get = sync.OnceValues(func() (*object, error) { return readObject(file) })
-		c.known[version] = get
-	}
-	c.mu.Unlock()
-	o, err := get()
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", file.Name(), err)
-	}
-	return o, nil
 }

@@ -2,11 +2,11 @@ package libcwait
 
 import (
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/x86"
 )
 
 // A rule tells the hook what to do with one system call.
@@ -47,9 +47,7 @@ type routines struct {
 // linked is set by the assembly, whose routines can be moved as one.
 var linked routines
 
-func offsetOf(routine *byte) uint16 {
-	return uint16(uintptr(unsafe.Pointer(routine)) - uintptr(unsafe.Pointer(linked.data)))
-}
+func offsetOf(routine *byte) uint16 { return uint16(len(x86.Between(linked.data, routine))) }
 
 var rules = func() (table [callCount]rule) {
 	wait := func(number int, handler *byte, unit uint16, arg uint8, rest int8, timedOut unix.Errno) {

@@ -8,15 +8,12 @@ import (
 	"golang.org/x/arch/x86/x86asm"
 	"golang.org/x/sys/unix"
 
-	"lull.example/lull/internal/trap/reloc"
+	"lull.example/lull/internal/x86"
 )
 
-const (
-	jumpSize = 5
-	// cleanRun is how many plausible instructions must precede a SYSCALL, if its
-	// function has that many. Hand-written assembly keeps tables among its code.
-	cleanRun = 64
-)
+// cleanRun is how many plausible instructions must precede a SYSCALL, if its
+// function has that many. Hand-written assembly keeps tables among its code.
+const cleanRun = 64
 
 var syscallBytes = []byte{0x0f, 0x05}
 
@@ -38,7 +35,7 @@ type text struct {
 }
 
 type instruction struct {
-	reloc.Inst
+	x86.Inst
 	at int
 }
 
@@ -72,9 +69,9 @@ func (t text) findSites() (sites []site, missed []uint64) {
 // covers jumps from a function's cold part without decoding the whole text.
 func (t text) farTargets() []bool {
 	targets := make([]bool, len(t.code)+1)
-	for i := 1; i+jumpSize <= len(t.code); i++ {
+	for i := 1; i+x86.JumpSize <= len(t.code); i++ {
 		if op := t.code[i]; op == 0xe9 || op&0xf0 == 0x80 && t.code[i-1] == 0x0f {
-			mark(targets, i+jumpSize+int(int32(binary.LittleEndian.Uint32(t.code[i+1:]))))
+			mark(targets, i+x86.JumpSize+int(int32(binary.LittleEndian.Uint32(t.code[i+1:]))))
 		}
 	}
 	return targets
@@ -102,11 +99,11 @@ func (t text) functionAround(at int) (from, to int) {
 // no instruction becomes an INTO.
 func (t text) decode(from, to int, targets []bool) (function []instruction) {
 	for at := from; at < to; {
-		inst, err := reloc.Decode(t.code[at:to])
+		inst, err := x86.Decode(t.code[at:to])
 		if bytes.HasPrefix(t.code[at:to], endBranch) {
-			inst, targets[at] = reloc.Inst{Op: x86asm.NOP, Len: len(endBranch)}, true
+			inst, targets[at] = x86.Inst{Op: x86asm.NOP, Len: len(endBranch)}, true
 		} else if err != nil {
-			inst = reloc.Inst{Op: x86asm.INTO, Len: 1}
+			inst = x86.Inst{Op: x86asm.INTO, Len: 1}
 		}
 		function = append(function, instruction{inst, at})
 		at += inst.Len
@@ -164,7 +161,7 @@ func constantIn(block []instruction, targets []bool, names ...x86asm.Reg) (int64
 
 // isPlain reports whether an instruction goes on to the next, and writes no
 // register but its first operand, the stack pointer and the flags.
-func isPlain(inst reloc.Inst) bool {
+func isPlain(inst x86.Inst) bool {
 	switch inst.Op {
 	case x86asm.MOV, x86asm.MOVSXD, x86asm.MOVSX, x86asm.MOVZX, x86asm.MOVUPS, x86asm.MOVAPS, x86asm.LEA,
 		x86asm.XOR, x86asm.OR, x86asm.AND, x86asm.ADD, x86asm.SUB, x86asm.NEG, x86asm.SHL,
@@ -179,10 +176,10 @@ func (t text) siteAt(function []instruction, i int, targets []bool) (site, bool)
 	movable := func(inst instruction) bool { return isPlain(inst.Inst) && inst.PCRel == 0 }
 	call := function[i].at
 	from, to := call, call
-	for j := i - 1; to-from < jumpSize && j >= 0 && !targets[from] && movable(function[j]); j-- {
+	for j := i - 1; to-from < x86.JumpSize && j >= 0 && !targets[from] && movable(function[j]); j-- {
 		from = function[j].at
 	}
-	for j := i; to-from < jumpSize; j++ {
+	for j := i; to-from < x86.JumpSize; j++ {
 		if j > i && (j == len(function) || targets[to] || !movable(function[j])) {
 			return site{}, false
 		}
@@ -195,20 +192,15 @@ func (t text) siteAt(function []instruction, i int, targets []bool) (site, bool)
 func (s site) detour(from, addr, hook uint64) []byte {
 	code := slices.Clone(s.code[:s.call])
 	here := func() uint64 { return addr + uint64(len(code)) }
-	code = append(code, 0x48, 0x8d, 0x64, 0x24, 0x80) // LEAQ -128(SP), SP: step over the red zone
-	code = append(code, branch(here(), hook, 0xe8)...)
-	code = append(code, 0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0) // LEAQ 128(SP), SP
+	code = append(code, x86.SkipRedZone...)
+	code = append(code, x86.Branch(here(), hook, 0xe8)...)
+	code = append(code, x86.UnskipRedZone...)
 	resume := from + uint64(len(s.code))
 	if s.call == len(s.code) {
-		code = append(code, branch(here(), resume+uint64(len(syscallBytes)), 0x0f, 0x84)...) // JEQ
+		code = append(code, x86.Branch(here(), resume+uint64(len(syscallBytes)), 0x0f, 0x84)...) // JEQ
 	} else {
 		code = append(code, 0x74, byte(len(syscallBytes))) // JEQ
 		code = append(code, s.code[s.call:]...)
 	}
-	return append(code, branch(here(), resume, 0xe9)...)
-}
-
-// branch encodes a jump or call with a 32-bit displacement.
-func branch(from, to uint64, opcode ...byte) []byte {
-	return binary.LittleEndian.AppendUint32(opcode, uint32(to-from-uint64(len(opcode))-4))
+	return append(code, x86.Jump(here(), resume)...)
 }

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"testing"
 
-	"lull.example/lull/internal/trap/reloc"
+	"lull.example/lull/internal/x86"
 )
 
 // TestSitesAgreeWithObjdump checks real libraries against another disassembler.
@@ -65,8 +65,8 @@ func FuzzFindSites(f *testing.F) {
 		sites, _ := text{code: code, starts: []uint64{uint64(len(code) / 2)}}.findSites()
 		var end uint64
 		for _, s := range sites {
-			call := must(reloc.Decode(code[s.address+uint64(s.call):]))
-			if s.address < end || len(s.code) < jumpSize || !slices.Equal(code[s.address+uint64(s.call):][:call.Len], syscallBytes) {
+			call := must(x86.Decode(code[s.address+uint64(s.call):]))
+			if s.address < end || len(s.code) < x86.JumpSize || !slices.Equal(code[s.address+uint64(s.call):][:call.Len], syscallBytes) {
 				t.Fatalf("bad site %+v", s)
 			}
 			end = s.address + uint64(max(len(s.code), s.call+call.Len))

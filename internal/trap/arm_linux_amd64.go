@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/trap/cond"
 	"lull.example/lull/internal/trap/reloc"
 )
@@ -88,7 +89,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[uint32]uint32) error {
 	if !p.alive() {
 		return ErrExited
 	}
-	exe, err := os.Open(fmt.Sprintf("/proc/%d/exe", p.pid))
+	exe, err := os.Open(proc.Path(p.pid, "exe"))
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/arch/x86/x86asm"
 
 	"lull.example/lull/internal/token"
-	"lull.example/lull/internal/trap/reloc"
+	"lull.example/lull/internal/x86"
 )
 
 // signalPath lists the prefixes of functions that may run with signals blocked,
@@ -65,7 +65,7 @@ func (f *function) decode() {
 	inCheck, compared := true, false
 	for at := 0; at < len(f.code); {
 		f.starts = append(f.starts, f.start+uint64(at))
-		inst, err := reloc.Decode(f.code[at:])
+		inst, err := x86.Decode(f.code[at:])
 		if err != nil {
 			return
 		}

@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"debug/elf"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
 	"slices"
-	"sync"
-	"syscall"
 
+	"lull.example/lull/internal/memo"
+	"lull.example/lull/internal/symtab"
 	"lull.example/lull/internal/token"
 )
 
@@ -31,77 +30,41 @@ type symbol struct {
 	size, name uint32
 }
 
-type buildKey struct {
-	device, inode uint64
-	size          int64
-	changed       syscall.Timespec
-}
+var images memo.Cache[*image]
 
-// images caches a loader for each build, so that members which start together
-// read their symbols once.
-var images = struct {
-	sync.Mutex
-	byBuild map[buildKey]func() (*image, error)
-}{byBuild: map[buildKey]func() (*image, error){}}
-
-const maxImages = 256
-
-func imageOf(exe *os.File) (*image, error) {
-	var st syscall.Stat_t
-	if err := syscall.Fstat(int(exe.Fd()), &st); err != nil {
-		return nil, fmt.Errorf("stat %s: %w", exe.Name(), err)
-	}
-	key := buildKey{st.Dev, st.Ino, st.Size, st.Ctim}
-	images.Lock()
-	load := images.byBuild[key]
-	if load == nil {
-		if len(images.byBuild) == maxImages {
-			clear(images.byBuild)
-		}
-		load = sync.OnceValues(func() (*image, error) { return readImage(exe) })
-		images.byBuild[key] = load
-	}
-	images.Unlock()
-	img, err := load()
-	if err != nil { // it may pass, so it is not kept
-		images.Lock()
-		delete(images.byBuild, key)
-		images.Unlock()
-	}
-	return img, err
-}
+func imageOf(exe *os.File) (*image, error) { return images.OfFile(exe, readImage) }
 
 func readImage(exe io.ReaderAt) (*image, error) {
 	f, err := elf.NewFile(exe)
 	if err != nil {
 		return nil, fmt.Errorf("read the program: %w", err)
 	}
-	text, table := f.Section(".text"), f.SectionByType(elf.SHT_SYMTAB)
+	text := f.Section(".text")
 	if text == nil || f.Section(".go.buildinfo") == nil {
 		return nil, ErrNotGo
 	}
-	if table == nil || int(table.Link) >= len(f.Sections) {
+	symbols, names, err := symtab.Sections(f)
+	if err != nil {
 		return nil, ErrStripped
 	}
-	// debug/elf would make a string of every name, which takes ten times as long.
-	symbols, errSymbols := table.Data()
-	names, errNames := f.Sections[table.Link].Data()
-	if err := cmp.Or(errSymbols, errNames); err != nil {
+	var table symtab.Table
+	if table.Symbols, err = symbols.Data(); err == nil {
+		table.Names, err = names.Data()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read the program's symbols: %w", err)
 	}
-	img := &image{entry: f.Entry, text: text.SectionHeader, namesStart: int64(f.Sections[table.Link].Offset)}
-	le := binary.LittleEndian
-	for ; len(symbols) >= elf.Sym64Size; symbols = symbols[elf.Sym64Size:] {
-		s := symbol{start: le.Uint64(symbols[8:]), size: le.Uint32(symbols[16:]), name: le.Uint32(symbols)}
-		if elf.ST_TYPE(symbols[4]) != elf.STT_FUNC || s.size == 0 || int(s.name) >= len(names) ||
-			s.start < text.Addr || s.start+uint64(s.size) > text.Addr+text.Size {
+	img := &image{entry: f.Entry, text: text.SectionHeader, namesStart: int64(names.Offset)}
+	for s := range table.All() {
+		if elf.ST_TYPE(s.Info) != elf.STT_FUNC || s.Size == 0 || int(s.Name) >= len(table.Names) ||
+			s.Value < text.Addr || s.Value+s.Size > text.Addr+text.Size {
 			continue
 		}
-		img.functions = append(img.functions, s)
-		if bytes.HasPrefix(names[s.name:], []byte("runtime.sigtramp.abi0\x00")) {
-			img.sigtramp = s.start
-		} else if bytes.HasPrefix(names[s.name:], []byte(token.StepFunction+"\x00")) {
-			img.stepEntry = s.start
+		img.functions = append(img.functions, symbol{start: s.Value, size: uint32(s.Size), name: s.Name})
+		if table.IsNamed(s, "runtime.sigtramp.abi0") {
+			img.sigtramp = s.Value
+		} else if table.IsNamed(s, token.StepFunction) {
+			img.stepEntry = s.Value
 		}
 	}
 	if img.sigtramp == 0 {

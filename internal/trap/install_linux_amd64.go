@@ -13,7 +13,7 @@ import (
 
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/tracee"
-	"lull.example/lull/internal/trap/reloc"
+	"lull.example/lull/internal/x86"
 )
 
 func stubStart() *byte
@@ -94,7 +94,6 @@ func create(pid int, f *os.File, text, textBytes uint64) (*Process, error) {
 const (
 	goHandlerAt = 32
 	stubAt      = 128
-	jumpBytes   = 5
 )
 
 func (p *Process) inject(t *tracee.Tracee, f *os.File, sigtramp uint64) (err error) {
@@ -115,37 +114,31 @@ func (p *Process) inject(t *tracee.Tracee, f *os.File, sigtramp uint64) (err err
 	}
 	entry := binary.LittleEndian.AppendUint64([]byte{0x49, 0xB8}, h.base) // MOVQ $base, R8
 	code := make([]byte, stubAt, slotsAt)
-	copy(code, appendJump(entry, at, h.stub))
+	copy(code, append(entry, x86.Jump(at+uint64(len(entry)), h.stub)...))
 	copy(code[goHandlerAt:], prologue)
 	_, errCode := t.WriteAt(append(code, stub...), int64(at))
 	if errCode != nil {
 		return errCode
 	}
-	_, err = t.WriteAt(appendJump(nil, sigtramp, at), int64(sigtramp))
+	_, err = t.WriteAt(x86.Jump(sigtramp, at), int64(sigtramp))
 	return err
 }
 
 // displacePrologue returns code for address to that stands in for the first
-// jumpBytes of a function.
+// bytes of a function, which a jump overwrites.
 func displacePrologue(t *tracee.Tracee, function, to uint64) ([]byte, error) {
-	code := make([]byte, jumpBytes+reloc.MaxLen)
+	code := make([]byte, x86.JumpSize+x86.MaxLen)
 	if _, err := t.ReadAt(code, int64(function)); err != nil {
 		return nil, err
 	}
 	n := 0
-	for n < jumpBytes {
-		inst, err := reloc.Decode(code[n:])
+	for n < x86.JumpSize {
+		inst, err := x86.Decode(code[n:])
 		if err != nil || inst.PCRel != 0 {
 			return nil, fmt.Errorf("runtime.sigtramp of this Go version is not supported: %w",
 				cmp.Or(err, errors.New("it begins with a relative address")))
 		}
 		n += inst.Len
 	}
-	return appendJump(code[:n], to, function+uint64(n)), nil
-}
-
-// appendJump appends a jump to code that begins at an address.
-func appendJump(code []byte, at, target uint64) []byte {
-	end := at + uint64(len(code)) + jumpBytes
-	return binary.LittleEndian.AppendUint32(append(code, 0xE9), uint32(target-end))
+	return append(code[:n], x86.Jump(to+uint64(n), function+uint64(n))...), nil
 }

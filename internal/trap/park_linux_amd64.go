@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"strconv"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"lull.example/lull/internal/futex"
+	"lull.example/lull/internal/proc"
 )
 
 // releases lists the hits of one park that have been released.
@@ -107,8 +106,7 @@ func (s *park) end(name uint32) bool {
 	if !s.state.CompareAndSwap(name, 0) {
 		return false
 	}
-	const futexWake = 1
-	_, _, _ = unix.Syscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&s.state)), futexWake, 1)
+	futex.Wake(&s.state, 1)
 	return true
 }
 
@@ -198,7 +196,7 @@ func (p *Process) SetRegisters(hit Hit, r Registers) error {
 
 // hostThread turns a thread's ID in its own PID namespace into its ID in ours.
 func (p *Process) hostThread(tid int) (int, error) {
-	tasks := fmt.Sprintf("/proc/%d/task/", p.pid)
+	tasks := proc.Path(p.pid, "task/")
 	if !p.nestedNamespace() {
 		return tid, nil
 	}

@@ -15,7 +15,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/trap/reloc"
+	"lull.example/lull/internal/x86"
 )
 
 // A Process is the agent's side of the stub in one process. Only one Process
@@ -46,7 +48,7 @@ type Process struct {
 func newProcess(pid int, m mapping) *Process {
 	return &Process{
 		pid: pid, mapping: m,
-		nestedNamespace: sync.OnceValue(func() bool { return len(namespaceIDs(fmt.Sprintf("/proc/%d", pid))) > 1 }),
+		nestedNamespace: sync.OnceValue(func() bool { return len(namespaceIDs(proc.Path(pid, "."))) > 1 }),
 		siteAt:          map[uint64]uint32{},
 		armed:           map[uint32][]uint32{},
 		trappedPage:     map[uint64][]uint32{},
@@ -155,7 +157,7 @@ func (p *Process) Original(pc, sp uint64) (uint64, uint64) {
 	p.arming.Lock()
 	defer p.arming.Unlock()
 	if n, ok := p.siteAt[pc-1]; ok {
-		if inst, err := reloc.Decode(p.sites[n].original[:]); err == nil && inst.Len > 1 {
+		if inst, err := x86.Decode(p.sites[n].original[:]); err == nil && inst.Len > 1 {
 			return pc - 1, sp
 		}
 	}
@@ -194,7 +196,7 @@ func (p *Process) Unpatch(addr uint64, code []byte) {
 func (p *Process) slotOf(site uint32) uint64 { return p.header.slots + uint64(site)*slotBytes }
 
 func openMemory(pid int) (*os.File, error) {
-	f, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", pid), os.O_RDWR, 0)
+	f, err := os.OpenFile(proc.Path(pid, "mem"), os.O_RDWR, 0)
 	return f, exitedIfGone(err)
 }
 

@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/arch/x86/x86asm"
 
-	"lull.example/lull/internal/trap/reloc"
+	"lull.example/lull/internal/x86"
 )
 
 var packages = flag.String("packages", "crypto/sha512,text/template",
@@ -160,7 +160,7 @@ func TestSignalPathIsRefused(t *testing.T) {
 
 func (f *function) callees() (targets []uint64) {
 	for _, pc := range f.starts {
-		inst, _ := reloc.Decode(f.code[pc-f.start:])
+		inst, _ := x86.Decode(f.code[pc-f.start:])
 		if rel, ok := inst.Args[0].(x86asm.Rel); ok {
 			if target := pc + uint64(inst.Len) + uint64(rel); !f.holds(target) {
 				targets = append(targets, target)

@@ -15,7 +15,7 @@ import (
 
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/tracee"
-	"lull.example/lull/internal/trap/reloc"
+	"lull.example/lull/internal/x86"
 )
 
 // patience is how long a test waits for what must happen.
@@ -165,7 +165,7 @@ func (x *target) instructions(names ...string) (places []Place) {
 		code := make([]byte, s.Size)
 		check(x.t, x.read(code, s.Value))
 		x.Unpatch(s.Value, code)
-		for at := 0; at < len(code); at += must(reloc.Decode(code[at:])).Len {
+		for at := 0; at < len(code); at += must(x86.Decode(code[at:])).Len {
 			if code[at] != int3 {
 				places = append(places, Place{PC: s.Value + uint64(at)})
 			}

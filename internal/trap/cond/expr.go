@@ -138,9 +138,6 @@ func Literal(s string) String {
 	return String{&Expr{op: OpText, text: s}, Const(uint64(len(s)))}
 }
 
-// StringAt is the string whose header is at an address.
-func StringAt(addr *Expr) String { return String{Load(addr, 8), Load(Offset(addr, 8), 8)} }
-
 // Compare is -1, 0 or 1, as strings.Compare.
 func Compare(x, y String) *Expr {
 	return &Expr{op: OpCompare, in: []*Expr{x.Data, x.Len, y.Data, y.Len}}

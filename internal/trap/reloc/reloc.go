@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"golang.org/x/arch/x86/x86asm"
+
+	"lull.example/lull/internal/x86"
 )
 
 // SlotSize is the most bytes that a relocated instruction takes.
@@ -36,7 +38,7 @@ var errTooFar = errors.New("the instruction refers to an address too far from it
 
 // Relocate moves the instruction at the start of code from one address to another.
 func Relocate(code []byte, from, to uint64) (Slot, error) {
-	inst, err := Decode(code)
+	inst, err := x86.Decode(code)
 	if err != nil {
 		return Slot{}, err
 	}
@@ -69,7 +71,7 @@ func Relocate(code []byte, from, to uint64) (Slot, error) {
 
 type builder struct {
 	Slot
-	inst     Inst
+	inst     x86.Inst
 	code     []byte
 	from, to uint64
 	tooFar   bool
@@ -83,7 +85,7 @@ func (b *builder) refusal() error {
 		// These expose their own address or the trap flag, or are traps themselves.
 		return fmt.Errorf("its instruction, %v, cannot run at another address", b.inst.Op)
 	}
-	prefixes := b.code[:opcodeOffset(b.code)]
+	prefixes := b.code[:x86.OpcodeOffset(b.code)]
 	_, relative := b.inst.Args[0].(x86asm.Rel)
 	if bytes.IndexByte(prefixes, 0x67) >= 0 ||
 		(relative || b.inst.Op == x86asm.CALL) && bytes.IndexByte(prefixes, 0x66) >= 0 {
@@ -151,7 +153,7 @@ func (b *builder) directCall() {
 // fault leaves the thread as the real call would.
 func (b *builder) indirectCall() {
 	push := b.rebased()
-	push[opcodeOffset(push)+1] |= 0x20 // CALL is FF /2, and PUSH is FF /6
+	push[x86.OpcodeOffset(push)+1] |= 0x20 // CALL is FF /2, and PUSH is FF /6
 	b.add(push, b.from, 0)
 	b.add([]byte{0xFF, 0x34, 0x24}, b.from, 8) // PUSH (SP)
 	for half := range uint64(2) {

@@ -14,6 +14,8 @@ import (
 	"testing"
 
 	"golang.org/x/arch/x86/x86asm"
+
+	"lull.example/lull/internal/x86"
 )
 
 const from, to = 0x50_0000, 0x10_0000
@@ -55,7 +57,7 @@ func TestExamples(t *testing.T) {
 }
 
 // reference returns the address that an instruction's relative field refers to.
-func reference(inst Inst, code []byte, at uint64) uint64 {
+func reference(inst x86.Inst, code []byte, at uint64) uint64 {
 	if rel, ok := inst.Args[0].(x86asm.Rel); ok {
 		return at + uint64(inst.Len) + uint64(rel)
 	}
@@ -73,11 +75,11 @@ func FuzzRelocate(f *testing.F) {
 		if err != nil {
 			return
 		}
-		original, _ := Decode(code)
+		original, _ := x86.Decode(code)
 		var refs []uint64
 		end := 0
 		for _, stop := range slot.Stops {
-			inst, err := Decode(slot.Code[stop.Offset:])
+			inst, err := x86.Decode(slot.Code[stop.Offset:])
 			if err != nil || stop.Offset != end {
 				t.Fatalf("% x has no instruction at %d: %v", slot.Code, stop.Offset, err)
 			}
@@ -138,7 +140,7 @@ func TestDecodeAgreesWithObjdump(t *testing.T) {
 		}
 		pc, _ := strconv.ParseUint(string(line[1]), 16, 64)
 		code := text[pc-section.Addr:]
-		inst, err := Decode(code)
+		inst, err := x86.Decode(code)
 		if err != nil || inst.Len != len(unhex(string(line[2]))) {
 			t.Errorf("%s: length %d, %v", line[0], inst.Len, err)
 			continue

@@ -1,4 +1,4 @@
-package reloc
+package x86
 
 import (
 	"errors"
@@ -19,7 +19,7 @@ type Inst = x86asm.Inst
 // Decode decodes the instruction at the start of code.
 func Decode(code []byte) (Inst, error) {
 	code = code[:min(len(code), MaxLen)]
-	at := opcodeOffset(code)
+	at := OpcodeOffset(code)
 	if at >= len(code) {
 		return Inst{}, errTruncated
 	}
@@ -44,8 +44,8 @@ func Decode(code []byte) (Inst, error) {
 	return inst, nil
 }
 
-// opcodeOffset skips the legacy and REX prefixes.
-func opcodeOffset(code []byte) int {
+// OpcodeOffset returns the length of an instruction's legacy and REX prefixes.
+func OpcodeOffset(code []byte) int {
 	for i, b := range code {
 		switch b {
 		case 0x26, 0x2E, 0x36, 0x3E, 0x64, 0x65, 0x66, 0x67, 0xF0, 0xF2, 0xF3:
