@@ -1,16 +1,10 @@
 package agent
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"maps"
-	"runtime"
-	"slices"
 	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -24,9 +18,6 @@ const (
 	capturesPerSecond = 100
 	logsPerSecond     = 500
 )
-
-// warmPatience is how long setting a breakpoint waits for the symbols of its possible callers.
-const warmPatience = 250 * time.Millisecond
 
 // A site is what came of a breakpoint in one member.
 type site struct {
@@ -48,26 +39,6 @@ func (a *agent) armAll() {
 	if len(a.orders.get().Intents.ByID) > 0 {
 		a.warmCallers(warmPatience)
 	}
-}
-
-// warmCallers loads symbols ahead of the hit, since any member may turn up in its
-// stack. It waits for that only so long.
-func (a *agent) warmCallers(patience time.Duration) {
-	ctx, cancel := context.WithTimeout(a.ctx, patience)
-	defer cancel()
-	cold := slices.DeleteFunc(a.members.living(), func(m *member) bool { return m.warmed.Swap(true) })
-	go func() {
-		defer cancel()
-		var warming errgroup.Group
-		warming.SetLimit(max(1, runtime.GOMAXPROCS(0)/4)) // most of the cores are for the services
-		for _, m := range cold {
-			if m.reader != nil {
-				warming.Go(m.reader.Warm)
-			}
-		}
-		_ = warming.Wait() // whoever needs the symbols gets the error
-	}()
-	<-ctx.Done()
 }
 
 // arm brings the member's breakpoints in line with the orders; nil means none.
@@ -130,13 +101,6 @@ func (m *member) site(id int) (site, bool) {
 	return s, tried
 }
 
-func (m *member) resolve(spec api.BreakpointSpec) (*inspect.Location, error) {
-	if m.reader == nil {
-		return nil, errors.New(m.Note)
-	}
-	return m.reader.Resolve(spec.Location, spec.Condition)
-}
-
 func (m *member) armOne(id int, intent hostapi.Intent) (*inspect.Location, error) {
 	location, err := m.resolve(intent.BreakpointSpec)
 	if err != nil {
@@ -162,44 +126,6 @@ func (m *member) armOne(id int, intent hostapi.Intent) (*inspect.Location, error
 		return nil, err
 	}
 	return location, nil
-}
-
-// lacks reports whether a member simply is not a program with that location.
-func (m *member) lacks(problem error) bool {
-	_, notFound := errors.AsType[*inspect.NotFoundError](problem)
-	return notFound || m.reader == nil
-}
-
-// resolve says where a breakpoint would go on this host.
-func (a *agent) resolve(_ context.Context, spec api.BreakpointSpec) (hostapi.Resolution, error) {
-	a.warmCallers(0)
-	candidates := slices.DeleteFunc(a.members.living(), func(m *member) bool { return !hostapi.Intent{BreakpointSpec: spec}.Covers(m.Group) })
-	// The most telling problem comes first: a Go program's, before its wrapper's.
-	slices.SortStableFunc(candidates, func(x, y *member) int { return x.opacity() - y.opacity() })
-	var answer hostapi.Resolution
-	for _, m := range candidates {
-		location, err := m.resolve(spec)
-		if err == nil {
-			return hostapi.Resolution{File: location.File, Line: location.Line, Function: location.Function}, nil
-		}
-		if m.exited.Load() || errors.Is(err, inspect.ErrExited) {
-			continue
-		}
-		if specific := !m.lacks(err); answer.Problem == "" || specific && !answer.Specific {
-			answer = hostapi.Resolution{Problem: m.Name + ": " + err.Error(), Specific: specific}
-		}
-	}
-	return answer, nil
-}
-
-func (m *member) opacity() int {
-	switch {
-	case m.reader != nil:
-		return 0
-	case m.NotGo:
-		return 2
-	}
-	return 1
 }
 
 // inventory describes the living members and their breakpoints.

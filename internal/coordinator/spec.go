@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/inspect"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/suggest"
+)
+
+const (
+	maxBreakpointLife     = 7 * 24 * time.Hour
+	maxBreakpointsPerUser = 500
+	maxSpecBytes          = 4096
+)
+
+func checkSpec(spec api.BreakpointSpec) error {
+	switch {
+	case strings.TrimSpace(spec.Group) == "" || strings.TrimSpace(spec.Location) == "":
+		return rpc.Errorf(rpc.Invalid, "a breakpoint needs a group and a location, such as `lull break pricing quote.go:42`")
+	case len(spec.Group)+len(spec.Location)+len(spec.Condition)+len(spec.Log) > maxSpecBytes:
+		return rpc.Errorf(rpc.TooLarge, "a breakpoint's location, condition and message may have %d bytes in all", maxSpecBytes)
+	case spec.For < 0 || spec.For > maxBreakpointLife:
+		return rpc.Errorf(rpc.Invalid, "a breakpoint lasts at most %v", maxBreakpointLife)
+	case spec.Capture && spec.Log != "":
+		return rpc.Errorf(rpc.Invalid, "a breakpoint either captures or logs; set two for both")
+	}
+	_, err := parseHitCondition(spec.HitCondition)
+	return cmp.Or(err, inspect.CheckLog(spec.Log))
+}
+
+// checkGroup refuses what looks like a mistyped group. Any other unknown group
+// may get its first member later.
+func (c *coordinator) checkGroup(spec api.BreakpointSpec) error {
+	known := c.hosts.knownGroups()
+	if spec.Group == api.AnyGroup || spec.NewGroup || slices.Contains(known, spec.Group) {
+		return nil
+	}
+	if nearest, edits := suggest.Nearest(spec.Group, known); nearest != "" && looksMistyped(spec.Group, nearest, edits) {
+		return rpc.Errorf(rpc.NotFound, "there is no group %q; did you mean %q? If it has yet to start, add --new-group", spec.Group, nearest)
+	}
+	return nil
+}
+
+// looksMistyped tells a slip from a sibling's name, such as shard-b beside shard-a.
+func looksMistyped(name, nearest string, edits int) bool {
+	stem := func(s string) string {
+		if dash := strings.LastIndexAny(s, "-_."); dash >= 0 && dash == len(s)-2 {
+			return s[:dash]
+		}
+		return strings.TrimRight(strings.TrimRightFunc(s, unicode.IsDigit), "-_.")
+	}
+	return stem(name) != stem(nearest) && edits <= min(2, len(nearest)/3)
+}
+
+func (c *coordinator) checkQuota(user string) error {
+	count := 0
+	for _, intent := range c.orders.get().Intents.ByID {
+		if intent.Owner == user {
+			count++
+		}
+	}
+	if count >= maxBreakpointsPerUser {
+		return rpc.Errorf(rpc.Conflict, "you have %d breakpoints, which is the limit; clear some", count)
+	}
+	return nil
+}
