@@ -71,6 +71,7 @@ type agent struct {
 	libc     libcwait.Installer
 
 	launcher  *launch.Server
+	probed    sync.Map      // of proc.ID: services whose probes are being answered
 	strayHint chan struct{} // asks for a search for lost stubs
 
 	freezing sync.Mutex // orders freezes and thaws

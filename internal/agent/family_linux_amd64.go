@@ -29,7 +29,7 @@ const (
 // openFamilies prepares to follow the services' forks and execs.
 func (a *agent) openFamilies() (err error) {
 	a.strayHint = make(chan struct{}, 1)
-	a.launcher = &launch.Server{Hooks: launchHooks{a}, Users: a.config.Users, Lost: a.suspectStrays}
+	a.launcher = &launch.Server{Hooks: launchHooks{a}, Dir: string(a.dir), Users: a.config.Users, Lost: a.suspectStrays}
 	a.launcher.Gate, err = family.Open(a.dir.path("gate"))
 	return err
 }

@@ -73,6 +73,7 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	if err := a.addMember(m); err != nil {
 		return err
 	}
+	m.listedIn = a.uplink.inventorySerial()
 	return a.dir.save(m.memberRecord)
 }
 
@@ -104,11 +105,14 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 		return
 	}
 	m.armStepEntry()
-	m.arm(a.orders)
+	serial := m.listedIn
+	if m.arm(a.orders) {
+		serial = a.uplink.inventoryChanged()
+	}
 	if len(a.orders.get().Intents.ByID) > 0 {
 		a.warmCallers(0)
 	}
-	if serial := a.uplink.inventoryChanged(); m.traps != nil {
+	if m.traps != nil {
 		// Otherwise a stack could name a caller that the coordinator has never heard of.
 		patient, cancel := context.WithTimeout(ctx, reportPatience)
 		defer cancel()

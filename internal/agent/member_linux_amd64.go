@@ -31,6 +31,7 @@ type member struct {
 	reader *inspect.Process // nil if it cannot be read; Note then says why
 
 	starting atomic.Bool // still at its exec stop
+	listedIn uint64      // the serial of an inventory that has it
 	exited   atomic.Bool
 	warmed   atomic.Bool // its symbols have been asked for
 	unwatch  func()      // stops waiting for its exit
@@ -166,6 +167,7 @@ func (a *agent) retire(m *member) {
 
 // adoptMembers takes over the processes of the last agent.
 func (a *agent) adoptMembers() error {
+	a.dir.dropUnrecorded()
 	records, err := a.dir.records()
 	if err != nil {
 		return err

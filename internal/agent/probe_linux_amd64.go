@@ -13,7 +13,11 @@ func (a *agent) answerProbes(service proc.ID, probes []string) error {
 	if len(probes) == 0 {
 		return nil
 	}
+	if _, already := a.probed.LoadOrStore(service, nil); already { // a launch can be admitted twice
+		return nil
+	}
 	ctx, exited := context.WithCancel(a.ctx)
+	context.AfterFunc(ctx, func() { a.probed.Delete(service) })
 	err := proc.Watch(ctx, service, exited)
 	for i := 0; err == nil && i < len(probes); i++ {
 		var spec probe.Spec

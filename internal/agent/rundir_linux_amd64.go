@@ -9,9 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/launch"
 )
 
 // sharedMemory is a tmpfs, where a service's write to a mapped page never waits for a disk.
@@ -59,6 +61,9 @@ func sweepRunDirs(prefix string) {
 		if _, err := os.Stat(target); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
+		if launch.HasUnfinished(path) {
+			continue
+		}
 		if records, err := dir.records(); err == nil && !slices.ContainsFunc(records, func(r memberRecord) bool { return r.ID.Alive() }) {
 			_ = os.RemoveAll(path)
 		}
@@ -66,7 +71,7 @@ func sweepRunDirs(prefix string) {
 }
 
 func (d runDir) removeIfUnused() {
-	if records, err := d.records(); err == nil && len(records) == 0 {
+	if records, err := d.records(); err == nil && len(records) == 0 && !launch.HasUnfinished(string(d)) {
 		_ = os.RemoveAll(string(d))
 	}
 }
@@ -92,6 +97,16 @@ func (d runDir) save(record memberRecord) error {
 func (d runDir) drop(incarnation uint64) {
 	_ = os.Remove(d.trapFile(incarnation)) // only Go programs have one
 	_ = os.Remove(d.recordFile(incarnation))
+}
+
+// dropUnrecorded removes the trap files of launches that the last agent did not get to record.
+func (d runDir) dropUnrecorded() {
+	paths, _ := filepath.Glob(d.path("*.trap"))
+	for _, path := range paths {
+		if _, err := os.Stat(strings.TrimSuffix(path, ".trap") + ".json"); errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(path)
+		}
+	}
 }
 
 func (d runDir) records() ([]memberRecord, error) {

@@ -41,7 +41,11 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	err := root.Execute()
+	return report(stderr, root.Execute())
+}
+
+// report prints a command's error, if any, and returns its exit code.
+func report(stderr io.Writer, err error) int {
 	if err == nil {
 		return 0
 	}

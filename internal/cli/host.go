@@ -132,8 +132,10 @@ func runCommand() *cobra.Command {
 		if request.Group == "" {
 			return usageError(cmd, "name the service's group with --group")
 		}
-		err := launch.Exec(h.AgentSocket(), request, args)
-		return exitError{launch.ExitCode(err), err}
+		launch.Exec(h.AgentSocket(), request, args, func(err error) {
+			os.Exit(report(cmd.ErrOrStderr(), exitError{launch.ExitCode(err), err}))
+		})
+		return nil
 	})
 	return cmd
 }

@@ -38,6 +38,7 @@ func readVDSO(memory io.ReaderAt, base uint64) (*vdso, error) {
 	if _, err := image.ReadAt(v.bytes[:size], 0); err != nil {
 		return nil, fmt.Errorf("read the vDSO: %w", err)
 	}
+	clear(v.bytes[min(header.Shoff, size):min(header.Shoff+uint64(header.Shentsize), size)]) // the null section, which package tracee borrows
 	if err := v.findFunctions(base); err != nil {
 		return nil, fmt.Errorf("parse the vDSO: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/proc"
+	"lull.example/lull/internal/tracee"
 )
 
 const (
@@ -104,6 +105,17 @@ func (k *Knock) Answered() bool { return k.answered }
 func (k *Knock) IsAt(regs *unix.PtraceRegs) bool {
 	slot := gateAddress + unsafe.Offsetof(shared{}.slots) + uintptr(k.slot)*unsafe.Sizeof(k.ids)
 	return regs.Rip-hookAddress < pageSize && regs.R9 == k.ids && regs.R8 == uint64(slot)
+}
+
+// Exec returns what the thread wants to do, given registers for which IsAt holds.
+func (k *Knock) Exec(regs *unix.PtraceRegs) tracee.Exec {
+	return tracee.Exec{Number: regs.R12, Mask: regs.R13}
+}
+
+// Divert answers a seized thread, and readies it for Follow.
+func (k *Knock) Divert(t *tracee.Tracee) {
+	t.Divert(hookAddress + offsetOf(linked.divert))
+	k.Answer()
 }
 
 // Serve calls handle in a new goroutine for each knock, those that came while

@@ -1,5 +1,5 @@
 // The exec hook. It never runs where it is linked: it is copied into each member.
-// Both routines keep every register and the flags, and write only to the stack,
+// The routines keep every register and the flags, and write only to the stack,
 // so they are safe in a vfork child and in Go code that must not grow its stack.
 
 #include "go_asm.h"
@@ -8,6 +8,7 @@
 #define BARE NOSPLIT|NOFRAME
 
 #define SYS_rt_sigprocmask 14
+#define SYS_pause          34
 #define SYS_getpid         39
 #define SYS_prctl          157
 #define SYS_gettid         186
@@ -24,14 +25,23 @@
 	MOVL $SYS_rt_sigprocmask, AX; \
 	SYSCALL
 
-// knock returns once the agent traces this thread, or has proved to be absent.
+#define RESTORE \
+	ADDQ $32, SP;                                \
+	POPQ R13; POPQ R12; POPQ R11; POPQ R10;      \
+	POPQ R9; POPQ R8; POPQ DI; POPQ SI; POPQ DX; \
+	POPQ CX; POPQ BX
+
+// knock takes the number of the exec in AX. It returns if the agent cannot follow
+// this thread, or has proved to be absent. Otherwise the agent sends it to divert.
 //	BX  the gate    R8  our slot, or 0    R9  pid<<32 | tid
+//	R12 the exec's number    R13 the old signal mask
 //	0(SP) a nap    16(SP) the old signal mask    24(SP) last beat    28(SP) naps left
 TEXT knock<>(SB), BARE, $0
 	PUSHFQ
 	PUSHQ AX; PUSHQ BX; PUSHQ CX; PUSHQ DX; PUSHQ SI; PUSHQ DI
-	PUSHQ R8; PUSHQ R9; PUSHQ R10; PUSHQ R11
+	PUSHQ R8; PUSHQ R9; PUSHQ R10; PUSHQ R11; PUSHQ R12; PUSHQ R13
 	SUBQ  $32, SP
+	MOVL  AX, R12
 	MOVL  $const_gateAddress, BX
 	XORL  R8, R8
 
@@ -40,6 +50,7 @@ TEXT knock<>(SB), BARE, $0
 	MOVQ SP, SI
 	LEAQ 16(SP), DX
 	SETMASK
+	MOVQ 16(SP), R13
 	CALL consent<>(SB)
 
 	MOVL $SYS_getpid, AX
@@ -116,14 +127,24 @@ leave:
 	CMPXCHGQ CX, (R8)
 
 done:
+	XORL R9, R9 // too late to be diverted
 	LEAQ 16(SP), SI
 	XORL DX, DX
 	SETMASK
-	ADDQ $32, SP
-	POPQ R11; POPQ R10; POPQ R9; POPQ R8
-	POPQ DI; POPQ SI; POPQ DX; POPQ CX; POPQ BX; POPQ AX
+	RESTORE
+	POPQ AX
 	POPFQ
 	RET
+
+// divert returns from knock with signals still blocked, so that the thread makes a
+// tracee.Placeholder in place of its exec.
+TEXT divert<>(SB), BARE, $0
+	XORL R9, R9
+	RESTORE
+	POPQ AX
+	MOVL $SYS_pause, AX
+	POPFQ
+	BYTE $0xc3 // RET, which the assembler refuses after more pops than pushes
 
 // consent lets the agent trace this process under Yama. A fork does not inherit that.
 TEXT consent<>(SB), BARE, $0
@@ -140,5 +161,6 @@ TEXT end<>(SB), BARE, $0
 
 GLOBL ·linked(SB), RODATA, $routines__size
 DATA ·linked+routines_knock(SB)/8, $knock<>(SB)
+DATA ·linked+routines_divert(SB)/8, $divert<>(SB)
 DATA ·linked+routines_consent(SB)/8, $consent<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

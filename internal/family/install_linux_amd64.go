@@ -135,7 +135,7 @@ const maxDetour = 64
 
 // detour returns the code, to be put at addr, that stands in for the site at from.
 func detour(s site, from, addr uint64) []byte {
-	code, resume := slices.Concat(call(linked.knock), s.bytes()), from+siteSize
+	code, resume := slices.Concat(s.bytes(), call(linked.knock)), from+siteSize
 	if s.isFork() { // parent and child both consent; only the child needs to
 		code, resume = slices.Concat(s.bytes(), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
 	}

@@ -46,7 +46,7 @@ type shared struct {
 }
 
 // routines holds the addresses of the routines in hook_linux_amd64.s.
-type routines struct{ knock, consent, end *byte }
+type routines struct{ knock, divert, consent, end *byte }
 
 // linked is set by the assembly. The linker keeps a file's routines in order.
 var linked routines

@@ -4,6 +4,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
 )
 
 type threadState int
@@ -14,40 +16,26 @@ const (
 	gone
 )
 
-// childInfo is siginfo_t as waitid fills it in.
-type childInfo struct {
-	_, _, code, _  int32
-	pid, _, status int32
-	_              [100]byte
-}
-
-const cldTrapped = 4
-
 // peek returns the state of a traced thread, and the signal that it was about to
 // take, if that is how it stopped. It collects a thread that has ended.
 //
 // It leaves a stop unconsumed. The kernel then still knows the signal, and
 // delivers it if we die. A breakpoint's lost SIGTRAP would crash the service.
 func peek(tid, flags int) (threadState, unix.Signal) {
-	flags |= unix.WEXITED | unix.WSTOPPED | unix.WNOHANG | unix.WCLONE
-	info, ok := waitid(tid, flags|unix.WNOWAIT)
+	flags |= unix.WNOHANG | unix.WCLONE
+	info, err := proc.Wait(tid, flags|unix.WNOWAIT)
 	switch {
-	case !ok:
+	case err != nil:
 		return gone, 0
-	case info.pid == 0:
+	case info.Pid == 0:
 		return running, 0
-	case info.code != cldTrapped:
-		waitid(tid, flags)
+	case !info.Trapped():
+		_, _ = proc.Wait(tid, flags)
 		return gone, 0
-	case info.status>>8 != 0: // our interrupt, or job control
+	case info.Status>>8 != 0: // our interrupt, or job control
 		return stopped, 0
 	}
-	return stopped, unix.Signal(info.status)
-}
-
-func waitid(tid, flags int) (info childInfo, ok bool) {
-	_, _, errno := unix.RawSyscall6(unix.SYS_WAITID, unix.P_PID, uintptr(tid), uintptr(unsafe.Pointer(&info)), uintptr(flags), 0, 0)
-	return info, errno == 0
+	return stopped, unix.Signal(info.Status)
 }
 
 func detach(tid int, signal unix.Signal) bool {

@@ -19,8 +19,9 @@ import (
 const maxFrozenRetry = 50 * time.Millisecond
 
 var (
-	errFrozen     = errors.New("the thread is frozen")
-	routineErrors = []error{errFrozen, tracee.ErrWrongThread, tracee.ErrNoExec, tracee.ErrExited, proc.ErrGone, fs.ErrNotExist}
+	errFrozen      = errors.New("the thread is frozen")
+	errUntraceable = errors.New("the agent may not trace this process")
+	routineErrors  = []error{errFrozen, tracee.ErrWrongThread, tracee.ErrNoExec, tracee.ErrExited, proc.ErrGone, fs.ErrNotExist}
 )
 
 // answer takes a member through the exec that it has announced.
@@ -30,11 +31,8 @@ func (s *Server) answer(ctx context.Context, k *family.Knock) {
 		for thread := range k.Suspects {
 			err := s.followExec(ctx, k, thread)
 			frozen = frozen || errors.Is(err, errFrozen)
-			if err != nil && !slices.ContainsFunc(routineErrors, func(e error) bool { return errors.Is(err, e) }) {
-				s.log().Warn("cannot follow an exec; the program runs on real time, or not at all", "pid", thread.Pid, "err", err)
-				if s.Lost != nil {
-					s.Lost()
-				}
+			if !isRoutine(err) {
+				s.lose(thread.Pid, err)
 			}
 			if k.Answered() {
 				return
@@ -49,40 +47,39 @@ func (s *Server) answer(ctx context.Context, k *family.Knock) {
 }
 
 func (s *Server) followExec(ctx context.Context, k *family.Knock, thread family.Thread) error {
-	if _, launching := s.launching.Load(thread.Tid); launching {
-		return nil // through Exec, so it is traced already
-	}
 	id, err := proc.Identify(thread.Pid)
 	if err != nil {
 		return err
 	}
 	defer s.begin(id.Pid)()
-	var f family.Family
-	t, err := s.intercept(thread.Tid, k, func(regs *unix.PtraceRegs) bool {
-		if !k.IsAt(regs) {
-			return false
-		}
-		f, err = s.Gate.FamilyOf(thread.Pid)
-		return err == nil
-	})
+	t, err := seize(id.Pid, thread.Tid)
 	if err != nil {
 		return err
 	}
-	kind, err := s.Gate.KindOf(id.Pid)
-	if err == nil && kind != family.Lull {
-		err = s.Gate.Enrol(t, f)
+	if !k.IsAt(t.Registers()) {
+		t.Leave()
+		return tracee.ErrWrongThread
 	}
-	if err != nil || kind == family.Lull {
-		return errors.Join(err, t.Detach())
+	f, err := s.Gate.FamilyOf(id.Pid)
+	if err != nil {
+		t.Leave()
+		return err
 	}
-	return s.finish(ctx, Process{Request: Request{Group: f.Group, Name: f.Name}, ID: id, Root: f.Root, Inherited: true, Kind: kind}, t)
+	r := &record{Thread: thread.Tid, Exec: k.Exec(t.Registers())}
+	r.Process = Process{Request: Request{Group: f.Group, Name: f.Name}, ID: id, Root: f.Root, Inherited: true}
+	defer s.keep(r)()
+	k.Divert(t)
+	if err := t.Follow(r.Exec); err != nil {
+		return err
+	}
+	return s.finish(ctx, r.Process, t)
 }
 
-// intercept returns errFrozen if another thread of the agent traces the thread.
-func (s *Server) intercept(tid int, k *family.Knock, expected func(*unix.PtraceRegs) bool) (*tracee.Tracee, error) {
+// seize returns errFrozen if another thread of the agent traces the thread.
+func seize(pid, tid int) (*tracee.Tracee, error) {
 	const tries = 3 // a thaw may come between the refusal and the check
 	for range tries {
-		t, err := tracee.Intercept(tid, expected, k.Answer)
+		t, err := tracee.Seize(pid, tid)
 		if !errors.Is(err, unix.EPERM) {
 			return t, err
 		}
@@ -93,5 +90,17 @@ func (s *Server) intercept(tid int, k *family.Knock, expected func(*unix.PtraceR
 	if stat, err := proc.ReadStat(tid); err != nil || stat.Zombie() {
 		return nil, proc.ErrGone
 	}
-	return nil, fmt.Errorf("the agent may not trace it: %w", proc.WhyUntraceable(tid))
+	return nil, fmt.Errorf("%w: %w", errUntraceable, proc.WhyUntraceable(tid))
+}
+
+// isRoutine reports whether an error means only that there is nothing to do now.
+func isRoutine(err error) bool {
+	return err == nil || slices.ContainsFunc(routineErrors, func(e error) bool { return errors.Is(err, e) })
+}
+
+func (s *Server) lose(pid int, err error) {
+	s.log().Warn("cannot follow an exec; the program runs on real time, or not at all", "pid", pid, "err", err)
+	if s.Lost != nil {
+		s.Lost()
+	}
 }

@@ -36,16 +36,21 @@ type host struct {
 
 func newHost(t testing.TB) *host {
 	h := &host{socket: socketPath(t), dir: t.TempDir()}
-	h.page = must(clock.OpenPage(filepath.Join(h.dir, "clock")))
-	h.page.Set(time.Date(2001, 6, 1, 0, 0, 0, 0, time.UTC).UnixNano())
+	h.page = pageInThePast(h.dir)
 	h.serve(t)
 	return h
+}
+
+func pageInThePast(dir string) *clock.Page {
+	page := must(clock.OpenPage(filepath.Join(dir, "clock")))
+	page.Set(time.Date(2001, 6, 1, 0, 0, 0, 0, time.UTC).UnixNano())
+	return page
 }
 
 func (h *host) serve(t testing.TB) {
 	h.gate = must(family.Open(filepath.Join(h.dir, "gate")))
 	ctx, cancel := context.WithCancel(t.Context())
-	server := &Server{Hooks: h, Gate: h.gate, Log: slog.New(slog.DiscardHandler)}
+	server := &Server{Hooks: h, Dir: h.dir, Gate: h.gate, Log: slog.New(slog.DiscardHandler)}
 	h.server = server
 	l := must(Listen(h.socket))
 	h.stop = func() { cancel(); _ = l.Close() }

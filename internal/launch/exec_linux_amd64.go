@@ -1,18 +1,24 @@
 package launch
 
 import (
+	"bytes"
+	"debug/elf"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/tracee"
 )
 
 const (
@@ -25,10 +31,16 @@ const (
 )
 
 // Exec replaces the calling process with a service, in the fleet of the agent at
-// socket. While the fleet is paused, it waits. It returns only on failure, after
-// which the caller must exit; ExitCode gives the code. The caller should not be
-// catching signals, so that they can end the wait.
-func Exec(socket string, request Request, argv []string) error {
+// socket. While the fleet is paused, it waits. On failure it calls exit, perhaps
+// from another goroutine, which must end the process; ExitCode gives the code.
+//
+// The caller should not be catching signals, so that they can end the wait. It
+// should be on the main thread, which alone keeps Yama's consent across an exec.
+func Exec(socket string, request Request, argv []string, exit func(error)) {
+	exit(awaitExec(socket, request, argv, exit))
+}
+
+func awaitExec(socket string, request Request, argv []string, exit func(error)) error {
 	if len(argv) == 0 {
 		return errors.New("no command given; put it after --")
 	}
@@ -43,23 +55,48 @@ func Exec(socket string, request Request, argv []string) error {
 	if err != nil {
 		return err
 	}
+	switch head := readHead(path); {
+	case bytes.HasPrefix(head, []byte(elf.ELFMAG+"\x01")):
+		return commandError{fmt.Errorf("cannot run %s: %w", path, tracee.ErrNotAMD64)}
+	case head != nil && !bytes.HasPrefix(head, []byte("#!")) && !bytes.Contains(head, []byte{0}):
+		path, argv = "/bin/sh", append([]string{"sh", path}, argv[1:]...)
+	}
 	runtime.LockOSThread() // the agent traces this thread alone
 	if err := restoreInheritedState(); err != nil {
 		return fmt.Errorf("restore signal settings: %w", err)
 	}
 	// Without Yama this fails, and is not needed.
 	_ = unix.Prctl(unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY, 0, 0, 0)
-	if err := askToBeTraced(socket, hello{protocolVersion, request, unix.Gettid(), absolute}); err != nil {
-		return err
-	}
-	err = syscall.Exec(path, argv, os.Environ())
-	if errors.Is(err, unix.ENOEXEC) && isText(path) { // a script with no #! line
-		err = syscall.Exec("/bin/sh", append([]string{"sh", path}, argv[1:]...), os.Environ())
-	}
+	// A failed exec is the one way to undo Go's raising of the limit on open files.
+	_ = syscall.Exec("", nil, nil)
+	err = placeholder(path, argv, func(mask uint64) {
+		h := hello{protocolVersion, request, unix.Gettid(), absolute, mask}
+		go func() { exit(askToBeTraced(socket, h)) }()
+	})
 	if errors.Is(err, unix.ENOENT) {
 		err = fmt.Errorf("its interpreter or loader is missing: %w", err)
 	}
 	return commandError{fmt.Errorf("cannot run %s: %w", path, err)}
+}
+
+// placeholder sleeps until an agent turns the sleep into an exec, and returns why
+// that failed. It first calls announce with the signals that were blocked.
+func placeholder(path string, argv []string, announce func(mask uint64)) error {
+	var vectors [3][]*byte
+	for i, words := range [][]string{{path}, argv, os.Environ()} {
+		var err error
+		if vectors[i], err = syscall.SlicePtrFromStrings(words); err != nil {
+			return err
+		}
+	}
+	var all, old unix.Sigset_t
+	all.Val[0] = math.MaxUint64
+	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &all, &old); err != nil {
+		return err
+	}
+	announce(old.Val[0])
+	_, _, errno := unix.Syscall(tracee.Placeholder, uintptr(unsafe.Pointer(vectors[0][0])), uintptr(unsafe.Pointer(&vectors[1][0])), uintptr(unsafe.Pointer(&vectors[2][0])))
+	return errno
 }
 
 func findCommand(name string) (string, error) {
@@ -77,15 +114,17 @@ func findCommand(name string) (string, error) {
 	return "", commandError{err}
 }
 
-func isText(path string) bool {
+// readHead returns a file's first bytes, which tell a script with no #! line from
+// a program, or nil if it is unreadable.
+func readHead(path string) []byte {
 	f, err := os.Open(path)
 	if err != nil {
-		return false
+		return nil
 	}
 	defer func() { _ = f.Close() }()
-	var head [80]byte
-	n, _ := f.Read(head[:])
-	return len(unix.ByteSliceToString(head[:n])) == n
+	head := make([]byte, 80)
+	n, _ := f.Read(head)
+	return head[:n]
 }
 
 // CheckKernel reports whether this kernel has the system calls that lull uses.
@@ -96,21 +135,19 @@ func CheckKernel() error {
 	return nil
 }
 
-// askToBeTraced returns nil once the agent traces this thread. If the agent goes
-// away first, it asks the next one.
+// askToBeTraced returns only why the service cannot start. If the agent goes
+// away, it asks the next one.
 func askToBeTraced(socket string, h hello) error {
 	for lastSeen := time.Now(); ; time.Sleep(retryInterval) {
 		conn, err := dial(socket)
 		if err == nil {
-			var v verdict
-			if err = json.NewEncoder(conn).Encode(h); err == nil {
-				err = json.NewDecoder(conn).Decode(&v)
+			var v refusal
+			if json.NewEncoder(conn).Encode(h) == nil {
+				_ = json.NewDecoder(conn).Decode(&v)
 			}
 			_ = conn.Close()
 			if v.Error != "" {
 				return errors.New(v.Error)
-			} else if err == nil {
-				return nil
 			}
 			lastSeen = time.Now()
 			continue

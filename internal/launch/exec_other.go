@@ -8,6 +8,6 @@ import (
 )
 
 // Exec fails: services run only on Linux on amd64.
-func Exec(string, Request, []string) error {
-	return fmt.Errorf("lull runs services on linux/amd64 only, and this is %s/%s; start the service on such a host and debug it from here", runtime.GOOS, runtime.GOARCH)
+func Exec(_ string, _ Request, _ []string, exit func(error)) {
+	exit(fmt.Errorf("lull runs services on linux/amd64 only, and this is %s/%s; start the service on such a host and debug it from here", runtime.GOOS, runtime.GOARCH))
 }

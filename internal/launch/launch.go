@@ -1,7 +1,7 @@
 // Package launch starts a service in the fleet without staying between it and
 // its parent.
 //
-// Exec asks the host's agent to trace the calling thread and then execs the
+// Exec asks the host's agent to trace the calling thread and make it exec the
 // service, so the service keeps the pid, descriptors and parent of `lull run`.
 // The agent's Server puts in the stubs at the exec stop and lets go.
 package launch

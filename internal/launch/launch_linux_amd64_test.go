@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,12 +23,9 @@ import (
 // runner is testdata/run. Test binaries have no symbols, so this one cannot play it.
 var runner string
 
-// TestMain lets the test binary play an agent that dies at a given stage.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 2 && os.Args[1] == "agent" {
-		die := func() error { return unix.Kill(os.Getpid(), unix.SIGKILL) }
-		server := Server{Hooks: &hooks{on: map[string]func() error{os.Args[3]: die}}}
-		must(0, server.Serve(context.Background(), must(Listen(os.Args[2]))))
+	if len(os.Args) > 3 && os.Args[1] == "agent" {
+		playAgent(os.Args[2], os.Args[3])
 	}
 	dir := must(os.MkdirTemp("", "launch"))
 	defer func() { _ = os.RemoveAll(dir) }()
@@ -100,7 +96,9 @@ func socketPath(t testing.TB) string {
 
 func serve(t testing.TB, socket string, h *hooks) string {
 	l := must(Listen(socket))
-	go func() { must(0, (&Server{Hooks: h, Log: slog.New(slog.DiscardHandler)}).Serve(t.Context(), l)) }()
+	go func() {
+		must(0, (&Server{Hooks: h, Dir: filepath.Dir(socket), Log: slog.New(slog.DiscardHandler)}).Serve(t.Context(), l))
+	}()
 	return socket
 }
 
@@ -181,25 +179,6 @@ func TestThirtyWaitOutAPause(t *testing.T) {
 				if _, err := os.Stat(filepath.Join(dir, fmt.Sprint(p.ID.Pid))); err != nil || p.Group != "api" {
 					t.Errorf("%+v: %v", p, err)
 				}
-			}
-		})
-	}
-}
-
-func TestAgentDiesDuringALaunch(t *testing.T) {
-	for stage, want := range map[string]string{"admit": "1\n", "prepare": "Killed\n", "release": "1\n"} {
-		t.Run(stage, func(t *testing.T) {
-			socket := socketPath(t)
-			var out bytes.Buffer
-			service := underShell("", lullRun(socket, printMark...)...)
-			service.Stdout, service.Stderr = &out, &out
-			must(0, must(Listen(socket)).Close()) // an agent has been here
-			must(0, service.Start())
-			result(exec.Command(os.Args[0], "agent", socket, stage))
-			serve(t, socket, &hooks{})
-			_ = service.Wait()
-			if out.String() != want {
-				t.Fatalf("got %q, want %q", &out, want)
 			}
 		})
 	}

@@ -39,17 +39,17 @@ type Process struct {
 }
 
 // Hooks is the agent's part in a launch. For one launch the methods are called in
-// order, from one goroutine. Many launches run at once.
+// order, from one goroutine. Many launches run at once. If the agent dies before
+// Started, the next one loads the program afresh and calls them all again.
 type Hooks interface {
 	// Admit blocks while services must not start. Its context also ends if the
 	// process goes away. An error is shown to the user, and nothing starts.
 	Admit(ctx context.Context, p Process) error
-	// Prepare puts in the stubs and arms breakpoints. An error is written to
-	// the service's standard error, and it exits. Prepare should be quick,
-	// since the service is killed if the agent dies before Prepare returns.
+	// Prepare puts in the stubs. An error is written to
+	// the service's standard error, and it exits.
 	Prepare(ctx context.Context, p Process, t *tracee.Tracee) error
-	// Release blocks if a pause has begun since Admit. The process is still at
-	// its exec stop, and cannot be frozen. If the agent dies now, it runs.
+	// Release arms breakpoints, and blocks if a pause has begun since Admit. The
+	// process is still at its exec stop, and cannot be frozen.
 	Release(ctx context.Context, p Process)
 	// Started reports that the process has been let go.
 	Started(p Process)
@@ -59,6 +59,8 @@ type Hooks interface {
 type Server struct {
 	Hooks Hooks
 	Log   *slog.Logger // nil means the default
+	// Dir holds a record of each launch that is under way, for the next agent.
+	Dir string
 	// Users may start services, besides root and the agent's own user. A
 	// service can stop the whole fleet, so list only trusted ones.
 	Users []int
@@ -68,15 +70,17 @@ type Server struct {
 	// Lost, if set, is called when an exec could not be followed.
 	Lost func()
 
-	mu        sync.Mutex
-	traced    []int    // pids, once for each goroutine that traces one
-	launching sync.Map // IDs of the threads that are traced on behalf of Exec
+	mu     sync.Mutex
+	traced []int // pids, once for each goroutine that traces one
 }
 
 // Serve handles launches until ctx ends, and closes l. Those that are waiting to
 // be admitted then wait for the next agent.
 func (s *Server) Serve(ctx context.Context, l *net.UnixListener) error {
 	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	for _, r := range unfinished(s.Dir) {
+		go s.recover(ctx, r)
+	}
 	if s.Gate != nil {
 		go s.Gate.Serve(ctx, func(k *family.Knock) { s.answer(ctx, k) })
 	}
@@ -97,8 +101,8 @@ func (s *Server) Serve(ctx context.Context, l *net.UnixListener) error {
 	}
 }
 
-// drain gives execs that are under way time to finish, as an agent that exits
-// kills those that it has not patched.
+// drain gives execs that are under way time to finish, as those that an agent leaves
+// wait for the next one.
 func (s *Server) drain() {
 	for began := time.Now(); time.Since(began) < drainPatience; time.Sleep(time.Millisecond) {
 		s.mu.Lock()
@@ -136,50 +140,49 @@ func (s *Server) log() *slog.Logger { return cmp.Or(s.Log, slog.Default()) }
 
 func (s *Server) handle(ctx context.Context, conn *net.UnixConn) {
 	defer func() { _ = conn.Close() }()
-	// A client that misses the verdict has died, which tracing it reports.
-	reply := func(v verdict) { _ = json.NewEncoder(conn).Encode(v) }
-	p, tid, err := s.readHello(conn)
+	r, err := s.readHello(conn)
 	if err == nil {
-		err = s.admit(ctx, conn, p)
+		err = s.admit(ctx, conn, r.Process)
 	}
 	if err == nil {
-		err = s.start(ctx, p, tid, func() { reply(verdict{}) })
+		err = s.start(ctx, r)
 	}
-	if err == nil || ctx.Err() != nil || errors.Is(err, io.EOF) || errors.Is(err, tracee.ErrExited) {
-		return
+	if isRoutine(err) || ctx.Err() != nil || errors.Is(err, io.EOF) {
+		return // a client that is still waiting asks again
 	}
-	s.log().Warn("a service did not start", "group", p.Group, "pid", p.ID.Pid, "err", err)
-	reply(verdict{Error: err.Error()})
+	s.log().Warn("a service did not start", "group", r.Process.Group, "pid", r.Process.ID.Pid, "err", err)
+	_ = json.NewEncoder(conn).Encode(refusal{err.Error()}) // it may have died
 }
 
-// readHello returns the client, and the thread of it that will exec.
-func (s *Server) readHello(conn *net.UnixConn) (p Process, tid int, err error) {
+func (s *Server) readHello(conn *net.UnixConn) (*record, error) {
+	r := &record{}
+	p := &r.Process
 	var h hello
 	if err := json.NewDecoder(io.LimitReader(conn, maxHello)).Decode(&h); err != nil {
-		return p, 0, fmt.Errorf("the launch request is malformed or over %d bytes: %w", maxHello, err)
+		return r, fmt.Errorf("the launch request is malformed or over %d bytes: %w", maxHello, err)
 	}
 	peer, err := peerOf(conn)
 	if err != nil {
-		return p, 0, err
+		return r, err
 	}
 	switch uid := int(peer.Uid); {
 	case uid != 0 && uid != os.Geteuid() && !slices.Contains(s.Users, uid):
-		return p, 0, fmt.Errorf("user %d may not start services through the agent of user %d; run as that user, or start the agent as root with --allow-user %d", uid, os.Geteuid(), uid)
+		return r, fmt.Errorf("user %d may not start services through the agent of user %d; run as that user, or start the agent as root with --allow-user %d", uid, os.Geteuid(), uid)
 	case h.Version != protocolVersion:
-		return p, 0, errors.New("this lull and the agent are different versions; use the agent's lull binary")
+		return r, errors.New("this lull and the agent are different versions; use the agent's lull binary")
 	case peer.Pid == 0:
-		return p, 0, errors.New("the agent cannot see this process; run the agent in the same PID namespace or an outer one (in Kubernetes, hostPID: true)")
+		return r, errors.New("the agent cannot see this process; run the agent in the same PID namespace or an outer one (in Kubernetes, hostPID: true)")
 	}
-	p = Process{Request: h.Request, Executable: proc.Path(int(peer.Pid), "root") + h.Executable}
+	*p = Process{Request: h.Request, Executable: proc.Path(int(peer.Pid), "root") + h.Executable}
 	if p.ID, err = proc.Identify(int(peer.Pid)); err != nil {
-		return p, 0, err
+		return r, err
 	}
 	if tracee.IsPrivileged(p.Executable) {
-		return p, 0, tracee.ErrPrivileged
+		return r, tracee.ErrPrivileged
 	}
-	p.Root = p.ID
-	tid, err = proc.FindThread(p.ID.Pid, h.Thread)
-	return p, tid, err
+	p.Root, r.Exec = p.ID, tracee.Exec{Number: unix.SYS_EXECVE, Mask: h.Mask}
+	r.Thread, err = proc.FindThread(p.ID.Pid, h.Thread)
+	return r, err
 }
 
 // admit waits for the agent's consent, or returns io.EOF if the client leaves.
@@ -198,37 +201,39 @@ func (s *Server) admit(ctx context.Context, conn net.Conn, p Process) error {
 }
 
 // start takes a thread through its exec, and lets the new program run.
-func (s *Server) start(ctx context.Context, p Process, tid int, proceed func()) error {
-	defer s.begin(p.ID.Pid)()
-	s.launching.Store(tid, nil)
-	t, err := tracee.Follow(tid, proceed)
-	s.launching.Delete(tid)
-	if errors.Is(err, unix.EPERM) {
-		return fmt.Errorf("the agent may not trace this process: %w", proc.WhyUntraceable(tid))
-	} else if err != nil {
+func (s *Server) start(ctx context.Context, r *record) error {
+	defer s.begin(r.Process.ID.Pid)()
+	t, err := seize(r.Process.ID.Pid, r.Thread)
+	if err != nil {
 		return err
 	}
-	if s.Gate != nil {
-		if p.Kind, err = s.Gate.KindOf(p.ID.Pid); err == nil {
-			err = s.Gate.Enrol(t, family.Family{Group: p.Group, Name: p.Name, Root: p.Root, Probes: p.Probes})
-		}
-		if err != nil {
-			return abort(t, p, err)
-		}
+	defer s.keep(r)()
+	if err := t.Follow(r.Exec); err != nil {
+		return err
 	}
-	return s.finish(ctx, p, t)
+	return s.finish(ctx, r.Process, t)
 }
 
 // finish puts the stubs into a process at its exec stop, and lets it run.
-func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) error {
+func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) (err error) {
+	if s.Gate != nil {
+		if p.Kind, err = s.Gate.KindOf(p.ID.Pid); err == nil && p.Inherited && p.Kind == family.Lull {
+			return t.Detach()
+		}
+		if err == nil {
+			err = s.Gate.Enrol(t, family.Family{Group: p.Group, Name: p.Name, Root: p.Root, Probes: p.Probes})
+		}
+		if err != nil && p.Inherited {
+			return errors.Join(err, t.Detach())
+		} else if err != nil {
+			return abort(t, p, err)
+		}
+	}
 	// Yama's consent ends with the old main thread, and later agents need it.
 	_, _ = t.Syscall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY)
-	err := s.Hooks.Prepare(ctx, p, t)
+	err = s.Hooks.Prepare(ctx, p, t)
 	if err == nil && s.Gate != nil {
 		err = s.Gate.Hook(t)
-	}
-	if err == nil {
-		err = t.Commit()
 	}
 	if err != nil {
 		return abort(t, p, err)

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// protocolVersion changes when hello or verdict does.
-const protocolVersion = 1
+// protocolVersion changes when hello or refusal does.
+const protocolVersion = 2
 
 // maxHello bounds what the agent reads from a client.
 const maxHello = 64 << 10
@@ -21,12 +21,13 @@ const maxHello = 64 << 10
 type hello struct {
 	Version    int     `json:"version"`
 	Request    Request `json:"request"`
-	Thread     int     `json:"thread"`     // the one that will exec, in its own PID namespace
+	Thread     int     `json:"thread"`     // the one that waits to exec, in its own PID namespace
 	Executable string  `json:"executable"` // absolute, in its own mount namespace
+	Mask       uint64  `json:"mask"`       // the signals that the service is to have blocked
 }
 
-// A verdict is the one reply. With no Error, the thread is traced and may exec.
-type verdict struct {
+// A refusal is the only reply: success replaces the client with the service.
+type refusal struct {
 	Error string `json:"error,omitempty"`
 }
 

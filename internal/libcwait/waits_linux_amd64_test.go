@@ -160,19 +160,23 @@ func TestAlarmOutlivesExec(t *testing.T) {
 	t.Parallel()
 	page := newPage(t, 0)
 	must(0, page.Update(atRate(0.5)))
-	cmd := command(t, "python3", "-c", `import os, signal, sys, time
+	cmd := command(t, "python3", "-c", `import ctypes, signal, time
+syscall, sigprocmask, placeholder = ctypes.CDLL(None).syscall, 14, 34
 print(time.time_ns(), flush=True)
 signal.setitimer(signal.ITIMER_REAL, 1)
-sys.stdin.readline()
-os.execv("/bin/sleep", ["sleep", "1000"])`)
-	in := must(cmd.StdinPipe())
+syscall(sigprocmask, 0, b"\xff" * 8, None, 8)
+syscall(placeholder, b"/bin/sleep", (ctypes.c_char_p * 3)(b"sleep", b"1000"), None)`)
 	lines := start(t, page, cmd, true)
 	lines.Scan()
 	began := must(strconv.ParseInt(lines.Text(), 10, 64))
 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	process := must(tracee.Follow(cmd.Process.Pid, func() { fmt.Fprintln(in) }))
+	process := must(tracee.Seize(cmd.Process.Pid, cmd.Process.Pid))
+	for process.Follow(tracee.Exec{Number: unix.SYS_EXECVE}) != nil { // until it has got there
+		time.Sleep(time.Millisecond)
+		process = must(tracee.Seize(cmd.Process.Pid, cmd.Process.Pid))
+	}
 	must(0, installer.Install(process, must(page.Install(process))))
 	must(0, process.Detach())
 	lines.Scan()

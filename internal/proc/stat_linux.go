@@ -20,6 +20,7 @@ type Stat struct {
 	State   byte   // R, S, D, T, t, Z and so on, as in ps
 	Parent  int
 	Threads int
+	Stack   uint64 // the address of argc; 0 unless the caller may trace it
 }
 
 // Exited reports whether nothing but the exit status is left. A main thread that
@@ -39,17 +40,18 @@ func ReadStat(pid int) (Stat, error) {
 }
 
 func parseStat(pid int, text []byte) (Stat, error) {
-	const state, parent, threads, start = 0, 1, 17, 19 // fields after the command
+	const state, parent, threads, start, stack = 0, 1, 17, 19, 25 // fields after the command
 	open, end := bytes.IndexByte(text, '('), bytes.LastIndexByte(text, ')')
 	fields := strings.Fields(string(text[end+1:]))
-	if open < 0 || end < open || len(fields) <= start {
+	if open < 0 || end < open || len(fields) <= stack {
 		return Stat{}, fmt.Errorf("cannot parse the stat file of process %d: %q", pid, text)
 	}
 	s := Stat{ID: ID{Pid: pid}, Command: string(text[open+1 : end]), State: fields[state][0]}
-	var errs [3]error
+	var errs [4]error
 	s.Parent, errs[0] = strconv.Atoi(fields[parent])
 	s.Threads, errs[1] = strconv.Atoi(fields[threads])
 	s.Start, errs[2] = strconv.ParseUint(fields[start], 10, 64)
+	s.Stack, errs[3] = strconv.ParseUint(fields[stack], 10, 64)
 	return s, errors.Join(errs[:]...)
 }
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+
+	"lull.example/lull/internal/proc"
 )
 
 // Keys of the auxiliary vector.
@@ -13,12 +15,14 @@ const (
 	AtPhdr        = 3  // the program's headers
 	AtBase        = 7  // the dynamic loader; 0 in a static program
 	AtEntry       = 9  // the program's entry point
+	atExecFn      = 31 // the name that was passed to execve
 	AtSysinfoEhdr = 33 // the vDSO
 )
 
+const wordSize = 8
+
 type auxEntry struct {
 	key, value uint64
-	initial    uint64 // the value that the kernel gave
 	addr       uint64 // of the value, on the stack
 }
 
@@ -51,34 +55,30 @@ func (t *Tracee) aux(key uint64) *auxEntry {
 	return nil
 }
 
-func (t *Tracee) kernelVDSO() uint64 {
-	if e := t.aux(AtSysinfoEhdr); e != nil {
-		return e.initial
+// readAuxv reads the kernel's copy.
+func (t *Tracee) readAuxv() error {
+	pairs, err := proc.Read(t.pid, "auxv")
+	for t.auxv = nil; len(pairs) >= 2*wordSize; pairs = pairs[2*wordSize:] {
+		t.auxv = append(t.auxv, auxEntry{key: binary.LittleEndian.Uint64(pairs), value: binary.LittleEndian.Uint64(pairs[wordSize:])})
 	}
-	return 0
+	return t.failed("read the auxiliary vector", err)
 }
 
-// readAuxv walks the first stack: argc, argv, 0, envp, 0, then pairs up to key 0.
-func (t *Tracee) readAuxv() (err error) {
-	addr := t.regs.Rsp
-	stack := bufio.NewReader(io.NewSectionReader(t.mem, int64(addr), math.MaxInt32))
-	next := func() (word uint64) {
-		if err == nil {
-			err = binary.Read(stack, binary.LittleEndian, &word)
+// locateAuxv finds the program's copy on the first stack, after argc, argv, 0, envp and 0.
+func (t *Tracee) locateAuxv() error {
+	addr := t.regs.Rsp + wordSize
+	stack := bufio.NewReader(io.NewSectionReader(t, int64(addr), math.MaxInt32))
+	for zeros := 0; zeros < 2; addr += wordSize {
+		var word [wordSize]byte
+		if _, err := io.ReadFull(stack, word[:]); err != nil {
+			return err
 		}
-		addr += 8
-		return word
-	}
-	next()
-	for zeros := 0; zeros < 2; {
-		if next() == 0 {
+		if binary.LittleEndian.Uint64(word[:]) == 0 {
 			zeros++
 		}
 	}
-	for key := next(); key != 0; key = next() {
-		at := addr
-		value := next()
-		t.auxv = append(t.auxv, auxEntry{key: key, value: value, initial: value, addr: at})
+	for i := range t.auxv {
+		t.auxv[i].addr = addr + uint64(2*i+1)*wordSize
 	}
-	return t.failed("read the auxiliary vector", err)
+	return nil
 }

@@ -36,7 +36,7 @@ func (t *Tracee) sendFile(f *os.File) (uint64, error) {
 	var m fileMessage
 	addr := t.scratch()
 	m.Header.Control, m.Header.ControlLen = addr+uint64(binary.Size(m.Header)), uint64(binary.Size(m.Rights))
-	if err := t.syscallWith(&m, unix.SYS_RECVMSG, uint64(t.channel.theirs[1]), addr, unix.MSG_DONTWAIT); err != nil {
+	if err := t.syscallWith(&m, unix.SYS_RECVMSG, uint64(t.channel.theirs[1]), addr, unix.MSG_DONTWAIT|unix.MSG_CMSG_CLOEXEC); err != nil {
 		return 0, err
 	}
 	if m.Rights.Type != unix.SCM_RIGHTS {
@@ -55,7 +55,7 @@ func (t *Tracee) openChannel() (err error) {
 	}
 	defer func() { _ = unix.Close(pidfd) }()
 	c := &channel{}
-	if err := t.syscallWith(&c.theirs, unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_DGRAM, 0, t.scratch()); err != nil {
+	if err := t.syscallWith(&c.theirs, unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0, t.scratch()); err != nil {
 		return err
 	}
 	t.channel = c

@@ -1,39 +1,32 @@
 package tracee
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
 )
 
-var syscallInstruction = []byte{0x0f, 0x05}
-
-const maxErrno = 4095
+const (
+	maxErrno    = 4095
+	syscallSize = 2
+	// noSyscall, in Orig_rax, keeps the kernel from restarting an interrupted call.
+	noSyscall = ^uint64(0)
+)
 
 // Syscall makes the process run a system call with up to six arguments. If the
 // call itself fails, the error is a unix.Errno.
 func (t *Tracee) Syscall(number uintptr, args ...uint64) (uint64, error) {
-	if err := t.findGadget(); err != nil {
+	if err := t.aim(callAndTrap, number, args...); err != nil {
 		return 0, err
 	}
-	regs := t.regs
-	regs.Rip, regs.Rax, regs.Orig_rax = t.gadget, uint64(number), ^uint64(0)
-	slots := []*uint64{&regs.Rdi, &regs.Rsi, &regs.Rdx, &regs.R10, &regs.R8, &regs.R9}
-	for i, arg := range args {
-		*slots[i] = arg
-	}
-	if err := unix.PtraceSetRegs(t.pid, &regs); err != nil {
-		return 0, t.failed("set registers", err)
-	}
-	for range 2 { // into the call, and out of it
-		if err := t.nextSyscallStop(); err != nil {
+	var regs unix.PtraceRegs
+	for regs.Rip != t.parking+afterTrap {
+		if err := t.runUntil(unix.PtraceCont, unix.SIGTRAP); err != nil {
 			return 0, err
 		}
-	}
-	if err := unix.PtraceGetRegs(t.pid, &regs); err != nil {
-		return 0, t.failed("read registers", err)
+		if err := unix.PtraceGetRegs(t.pid, &regs); err != nil {
+			return 0, t.failed("read registers", err)
+		}
 	}
 	if errno := -regs.Rax; errno >= 1 && errno <= maxErrno {
 		return 0, unix.Errno(errno)
@@ -41,45 +34,39 @@ func (t *Tracee) Syscall(number uintptr, args ...uint64) (uint64, error) {
 	return regs.Rax, nil
 }
 
-// nextSyscallStop runs the process, whose signals are blocked, to the next edge
-// of a system call.
-func (t *Tracee) nextSyscallStop() error {
+// aim readies the process to make a system call at an offset in the parking code.
+func (t *Tracee) aim(offset uint64, number uintptr, args ...uint64) error {
+	regs := t.regs
+	regs.Rip, regs.Rax, regs.Orig_rax = t.parking+offset, uint64(number), noSyscall
+	slots := []*uint64{&regs.Rdi, &regs.Rsi, &regs.Rdx, &regs.R10, &regs.R8, &regs.R9}
+	for i, arg := range args {
+		*slots[i] = arg
+	}
+	t.signal = 0
+	return t.failed("set registers", unix.PtraceSetRegs(t.pid, &regs))
+}
+
+func (t *Tracee) nextSyscallStop() error { return t.runUntil(unix.PtraceSyscall, syscallStop) }
+
+// runUntil runs the process, whose signals are blocked, to a stop of some kind.
+func (t *Tracee) runUntil(resume func(pid, signal int) error, stop unix.Signal) error {
 	for {
-		if err := unix.PtraceSyscall(t.pid, 0); err != nil {
+		if err := resume(t.pid, 0); err != nil {
 			return t.failed("run a system call", err)
 		}
 		status, err := t.wait()
 		switch {
 		case err != nil:
 			return err
-		case status.StopSignal() == syscallStop:
-			return nil
 		case event(status) != 0: // job control, which the kernel reapplies on detach
+		case status.StopSignal() == stop:
+			return nil
 		case status.StopSignal() == unix.SIGSTOP:
-			t.stopSent = true
+			t.stopSent = t.stopSent || t.signal != 0
 		default:
 			return fmt.Errorf("process %d got %s in an injected system call", t.pid, unix.SignalName(status.StopSignal()))
 		}
 	}
-}
-
-// findGadget finds a SYSCALL instruction in the kernel's vDSO, so that injecting
-// a call changes none of the program's code.
-func (t *Tracee) findGadget() error {
-	if t.gadget != 0 {
-		return nil
-	}
-	page := make([]byte, pageSize)
-	for addr := t.kernelVDSO(); addr != 0; addr += pageSize {
-		if _, err := t.ReadAt(page, int64(addr)); err != nil {
-			return err
-		}
-		if i := bytes.Index(page, syscallInstruction); i >= 0 {
-			t.gadget = addr + uint64(i)
-			return nil
-		}
-	}
-	return errors.New("the kernel gives processes no vDSO; boot it without vdso=0")
 }
 
 // RunTo runs the program until its first thread reaches addr, and stops it there
@@ -97,22 +84,27 @@ func (t *Tracee) RunTo(addr uint64) error {
 	if _, err := t.WriteAt([]byte{int3}, int64(addr)); err != nil {
 		return err
 	}
-	if err := t.restore(); err != nil {
+	t.closeChannel()
+	if err := t.resumeWith(t.mask &^ trapBit); err != nil {
 		return err
 	}
 	if err := t.runToTrap(addr); err != nil {
 		return err
 	}
-	if err := t.suspend(); err != nil {
+	blockedTrap := t.mask & trapBit
+	if err := t.sigmask(unix.PTRACE_GETSIGMASK, &t.mask); err != nil {
+		return t.failed("read the signal mask", err)
+	}
+	t.regs.Rip, t.mask = addr, t.mask|blockedTrap
+	if err := t.setMask(allSignals &^ trapBit); err != nil {
 		return err
 	}
-	t.regs.Rip = addr
 	_, err := t.WriteAt(original[:], int64(addr))
 	return err
 }
 
 func (t *Tracee) runToTrap(addr uint64) error {
-	for signal := unix.Signal(0); ; {
+	for signal := unix.Signal(0); ; signal = t.signal {
 		if err := unix.PtraceCont(t.pid, int(signal)); err != nil {
 			return t.failed("continue", err)
 		}
@@ -120,17 +112,16 @@ func (t *Tracee) runToTrap(addr uint64) error {
 		if err != nil {
 			return err
 		}
-		var regs unix.PtraceRegs
-		if err := unix.PtraceGetRegs(t.pid, &regs); err != nil {
+		if err := unix.PtraceGetRegs(t.pid, &t.regs); err != nil {
 			return t.failed("read registers", err)
 		}
-		switch signal = status.StopSignal(); {
+		switch {
 		case event(status) == unix.PTRACE_EVENT_EXEC:
 			return fmt.Errorf("process %d ran another program before reaching %#x", t.pid, addr)
-		case event(status) != 0:
-			signal = 0
-		case signal == unix.SIGTRAP && regs.Rip == addr+1:
+		case t.signal == unix.SIGTRAP && t.regs.Rip == addr+1:
 			return nil
+		case t.signal == unix.SIGTRAP:
+			t.signal = 0 // it would park
 		}
 	}
 }

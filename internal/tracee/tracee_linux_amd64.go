@@ -32,17 +32,19 @@ const (
 // the goroutine that was given it, which is locked to that thread. The
 // exceptions are Pid, ReadAt, WriteAt, Mappings and OpenExecutable.
 //
-// Until Commit, the kernel kills the process if its tracer dies, so that it
-// never runs half-patched.
+// If its tracer dies before Detach, the process parks: it never runs half-patched.
 type Tracee struct {
-	pid      int
-	mem      *os.File
-	regs     unix.PtraceRegs // what the program resumes with
-	mask     uint64          // the program's own blocked signals
-	auxv     []auxEntry
-	channel  *channel
-	gadget   uint64 // address of a SYSCALL instruction
-	stopSent bool   // a SIGSTOP arrived, and is owed to the program
+	pid        int
+	mem        *os.File
+	regs       unix.PtraceRegs // what the program resumes with
+	mask       uint64          // the program's own blocked signals
+	trapAction sigaction       // and its own action for SIGTRAP
+	auxv       []auxEntry
+	channel    *channel
+	parking    uint64      // address of parkingCode
+	signal     unix.Signal // the one that it is stopped on its way to take
+	stopQueued bool        // a SIGSTOP of ours is pending
+	stopSent   bool        // another SIGSTOP arrived, and is owed to the program
 }
 
 // Start starts cmd, calls prepare at its exec stop, and lets it run. If prepare
@@ -60,6 +62,9 @@ func Start(cmd *exec.Cmd, prepare func(*Tracee) error) error {
 	}
 	t := &Tracee{pid: cmd.Process.Pid}
 	_, err := t.wait()
+	if err == nil { // nobody would recover it
+		err = t.failed("set ptrace options", unix.PtraceSetOptions(t.pid, baseOptions|unix.PTRACE_O_EXITKILL))
+	}
 	if err == nil {
 		err = t.open()
 	}
@@ -75,37 +80,47 @@ func Start(cmd *exec.Cmd, prepare func(*Tracee) error) error {
 }
 
 // open takes over a process that is stopped on its way out of execve.
-func (t *Tracee) open() (err error) {
-	if err = unix.PtraceSetOptions(t.pid, baseOptions|unix.PTRACE_O_EXITKILL); err != nil {
-		return t.failed("set ptrace options", err)
+func (t *Tracee) open() error {
+	if err := errors.Join(unix.PtraceGetRegs(t.pid, &t.regs), t.sigmask(unix.PTRACE_GETSIGMASK, &t.mask)); err != nil {
+		return t.failed("save state", err)
 	}
-	if t.mem, err = os.OpenFile(t.proc("mem"), os.O_RDWR, 0); err != nil {
+	t.regs.Orig_rax = noSyscall // so that Recover can tell that it has been seen to
+	if err := t.attach(); err != nil {
 		return err
 	}
-	if err = t.suspend(); err != nil {
+	if err := t.locateAuxv(); err != nil {
 		return err
 	}
+	return t.secure()
+}
+
+// attach opens the memory of the program that the process now has.
+func (t *Tracee) attach() (err error) {
 	if t.regs.Cs != userCS64 {
 		return ErrNotAMD64
 	}
-	return t.readAuxv()
+	t.closeOwn()
+	if t.mem, err = os.OpenFile(t.proc("mem"), os.O_RDWR, 0); err != nil {
+		return err
+	}
+	if err := t.readAuxv(); err != nil {
+		return err
+	}
+	vdso, _ := t.Auxv(AtSysinfoEhdr)
+	return t.findParking(vdso)
 }
 
-// suspend saves the program's registers and blocks its signals, which then stay
-// pending while system calls are injected.
-func (t *Tracee) suspend() error {
-	all := ^uint64(0)
-	return t.failed("save state", errors.Join(
-		unix.PtraceGetRegs(t.pid, &t.regs),
-		t.sigmask(unix.PTRACE_GETSIGMASK, &t.mask),
-		t.sigmask(unix.PTRACE_SETSIGMASK, &all)))
+// resumeWith gives the thread t.regs and a signal mask. The registers come last,
+// as they are what frees it to run.
+func (t *Tracee) resumeWith(mask uint64) error {
+	if err := t.setMask(mask); err != nil {
+		return err
+	}
+	return t.failed("set registers", unix.PtraceSetRegs(t.pid, &t.regs))
 }
 
-func (t *Tracee) restore() error {
-	t.closeChannel()
-	return t.failed("restore state", errors.Join(
-		unix.PtraceSetRegs(t.pid, &t.regs),
-		t.sigmask(unix.PTRACE_SETSIGMASK, &t.mask)))
+func (t *Tracee) setMask(mask uint64) error {
+	return t.failed("set the signal mask", t.sigmask(unix.PTRACE_SETSIGMASK, &mask))
 }
 
 // Pid returns the process's ID in the tracer's PID namespace.
@@ -119,18 +134,9 @@ func (t *Tracee) Registers() *unix.PtraceRegs { return &t.regs }
 // another mount namespace. For a script, that is the interpreter.
 func (t *Tracee) OpenExecutable() (*os.File, error) { return os.Open(t.proc("exe")) }
 
-// Commit declares the process fit to run: if the tracer dies from now on, the
-// process starts. Only Detach, Kill and memory access may follow.
-func (t *Tracee) Commit() error {
-	if err := t.restore(); err != nil {
-		return err
-	}
-	return t.failed("set ptrace options", unix.PtraceSetOptions(t.pid, baseOptions))
-}
-
 // Detach lets the program run. If it cannot, the process is killed.
 func (t *Tracee) Detach() error {
-	err := t.Commit()
+	err := t.commit()
 	if err == nil && t.stopSent {
 		err = t.failed("pass on SIGSTOP", unix.Kill(t.pid, unix.SIGSTOP))
 	}
@@ -142,6 +148,18 @@ func (t *Tracee) Detach() error {
 	}
 	t.closeOwn()
 	return err
+}
+
+// Abort makes the process write a message to its standard error and exit with a
+// code, having run none of its program.
+func (t *Tracee) Abort(message string, code int) {
+	if addr, err := t.MapAnonymous(0, len(message), unix.PROT_READ); err == nil {
+		if _, err := t.WriteAt([]byte(message), int64(addr)); err == nil {
+			_, _ = t.Syscall(unix.SYS_WRITE, 2, addr, uint64(len(message)))
+		}
+	}
+	_, _ = t.Syscall(unix.SYS_EXIT_GROUP, uint64(code))
+	t.Kill()
 }
 
 // Kill ends the process and hands it back to its parent.
@@ -176,18 +194,32 @@ const waitTracees = unix.WCLONE | unix.WNOTHREAD
 
 // wait returns the next stop of the calling thread's one tracee. It does not
 // name the tracee, because a thread that execs takes on its leader's ID.
+//
+// The stop is left unconsumed, so that the kernel delivers its signal if we die.
 func (t *Tracee) wait() (unix.WaitStatus, error) {
 	for {
-		var status unix.WaitStatus
-		pid, err := unix.Wait4(-1, &status, waitTracees, nil)
+		child, err := proc.Wait(0, unix.WNOWAIT|waitTracees)
 		switch {
 		case errors.Is(err, unix.EINTR):
-		case err != nil || !status.Stopped():
-			return status, ErrExited
-		default:
-			t.pid = pid
-			return status, nil
+			continue
+		case err != nil:
+			return 0, ErrExited
+		case !child.Trapped():
+			_, _ = proc.Wait(int(child.Pid), waitTracees)
+			return 0, ErrExited
 		}
+		const stopped = 0x7f
+		status := unix.WaitStatus(child.Status<<8 | stopped)
+		t.pid, t.signal = int(child.Pid), status.StopSignal()
+		if event(status) == unix.PTRACE_EVENT_EXEC { // until it is consumed, a renumbered thread takes no requests
+			_, _ = proc.Wait(t.pid, unix.WNOHANG|waitTracees)
+		}
+		if event(status) != 0 || t.signal == syscallStop {
+			t.signal = 0
+		} else if t.signal == unix.SIGSTOP && t.stopQueued {
+			t.signal, t.stopQueued = 0, false
+		}
+		return status, nil
 	}
 }
 

@@ -44,7 +44,7 @@ func TestSharedFileCrossesNamespacesAndLeavesNoDescriptor(t *testing.T) {
 				if string(seen) != "from the agent" || string(back) != name {
 					t.Errorf("the process saw %q and the file has %q", seen, back)
 				}
-				must(0, p.Commit())
+				p.closeChannel()
 				if after := len(must(os.ReadDir(p.proc("fd")))); after != before {
 					t.Errorf("%d descriptors became %d", before, after)
 				}

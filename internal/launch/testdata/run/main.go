@@ -9,7 +9,8 @@ import (
 )
 
 func main() {
-	err := launch.Exec(os.Args[1], launch.Request{Group: "api"}, os.Args[2:])
-	fmt.Fprintln(os.Stderr, err)
-	os.Exit(launch.ExitCode(err))
+	launch.Exec(os.Args[1], launch.Request{Group: "api"}, os.Args[2:], func(err error) {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(launch.ExitCode(err))
+	})
 }
