@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"strconv"
 	"sync/atomic"
@@ -13,16 +12,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/futex"
+	"lull.example/lull/internal/memo"
 	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/tracee"
 )
 
-const (
-	futexWait = 0
-	futexWake = 1
-	// beatInterval is well under a hook's patience.
-	beatInterval = time.Second
-)
+// beatInterval is well under a hook's patience.
+const beatInterval = time.Second
 
 // A Gate is where a host's members announce an exec: a file that they and the
 // agent map. It outlives the agent. Its methods are safe for concurrent use.
@@ -32,7 +29,7 @@ type Gate struct {
 	name string // of the file, as /proc shows it
 	// hookForks is set where a fork must consent to being traced.
 	hookForks bool
-	sites     siteCache
+	sites     memo.Cache[*program]
 	owned     [slotCount]atomic.Bool // a Knock stands for the slot
 }
 
@@ -70,7 +67,7 @@ func (g *Gate) Shut() {
 	g.page.absent.Store(shut)
 	for i := range g.page.slots {
 		if g.page.slots[i].Load() != 0 {
-			futex(unsafe.Pointer(&g.page.slots[i]), futexWake, math.MaxInt32, nil)
+			futex.Wake(&g.page.slots[i], futex.Everyone)
 		}
 	}
 }
@@ -91,7 +88,7 @@ func (k *Knock) Answer() {
 	k.answered = true
 	slot := &k.gate.page.slots[k.slot]
 	slot.CompareAndSwap(k.ids, 0)
-	futex(unsafe.Pointer(slot), futexWake, math.MaxInt32, nil)
+	futex.Wake(slot, futex.Everyone)
 	k.gate.owned[k.slot].Store(false)
 	if slot.Load() != 0 { // filled again, perhaps while Serve passed it over
 		k.gate.ring()
@@ -122,7 +119,6 @@ func (k *Knock) Divert(t *tracee.Tracee) {
 // there was no agent included, until ctx ends. handle must see that it is answered.
 func (g *Gate) Serve(ctx context.Context, handle func(*Knock)) {
 	defer context.AfterFunc(ctx, g.ring)()
-	timeout := unix.NsecToTimespec(int64(beatInterval))
 	for {
 		bell := g.page.bell.Load()
 		if ctx.Err() != nil {
@@ -133,7 +129,7 @@ func (g *Gate) Serve(ctx context.Context, handle func(*Knock)) {
 		for i := range g.page.slots {
 			g.notice(i, handle)
 		}
-		futex(unsafe.Pointer(&g.page.bell), futexWait, bell, &timeout)
+		futex.Wait(&g.page.bell, bell, beatInterval)
 	}
 }
 
@@ -151,10 +147,5 @@ func (g *Gate) notice(slot int, handle func(*Knock)) {
 
 func (g *Gate) ring() {
 	g.page.bell.Add(1)
-	futex(unsafe.Pointer(&g.page.bell), futexWake, math.MaxInt32, nil)
-}
-
-// futex ignores errors: every caller checks its condition again.
-func futex(word unsafe.Pointer, op int, value uint32, timeout *unix.Timespec) {
-	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(word), uintptr(op), uintptr(value), uintptr(unsafe.Pointer(timeout)), 0, 0)
+	futex.Wake(&g.page.bell, futex.Everyone)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/tracee"
+	"lull.example/lull/internal/x86"
 )
 
 var errCodeChanged = errors.New("the program's code is not what its file has")
@@ -84,7 +85,7 @@ func (g *Gate) hookLibrary(t *tracee.Tracee, m tracee.Mapping) (err error) {
 	key := tracee.Mapping{Path: m.Path, Offset: m.Offset, End: m.End - m.Start}
 	for range 2 {
 		var library *program
-		library, err = g.sites.get(key, func() (*program, error) {
+		library, err = g.sites.Get(key, func() (*program, error) {
 			code := make([]byte, m.End-m.Start)
 			_, err := t.ReadAt(code, int64(m.Start))
 			return &program{sites: findSites(code, false)}, err
@@ -95,7 +96,7 @@ func (g *Gate) hookLibrary(t *tracee.Tracee, m tracee.Mapping) (err error) {
 		if !errors.Is(err, errCodeChanged) {
 			break
 		}
-		g.sites.forget(key)
+		g.sites.Forget(key)
 	}
 	return err
 }
@@ -123,7 +124,7 @@ func (g *Gate) patch(t *tracee.Tracee, base uint64, sites []site) error {
 	for _, s := range sites {
 		from, to := base+s.offset, start+uint64(len(detours))
 		detours = append(detours, detour(s, from, to)...)
-		if _, err := t.WriteAt(jump(from, to), int64(from)); err != nil {
+		if _, err := t.WriteAt(x86.Jump(from, to), int64(from)); err != nil {
 			return err
 		}
 	}
@@ -139,19 +140,15 @@ func detour(s site, from, addr uint64) []byte {
 	if s.isFork() { // parent and child both consent; only the child needs to
 		code, resume = slices.Concat(s.bytes(), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
 	}
-	return append(code, jump(addr+uint64(len(code)), resume)...)
+	return append(code, x86.Jump(addr+uint64(len(code)), resume)...)
 }
 
 // call returns code that calls a routine of the hook from below the red zone.
 func call(routine *byte) []byte {
 	return slices.Concat(
-		[]byte{0x48, 0x8d, 0x64, 0x24, 0x80}, // LEAQ -128(SP), SP
-		[]byte{0xff, 0x15, 2, 0, 0, 0},       // CALL *address
-		[]byte{0xeb, 8},                      // JMP past the address
+		[]byte(x86.SkipRedZone),
+		[]byte{0xff, 0x15, 2, 0, 0, 0}, // CALL *address
+		[]byte{0xeb, 8},                // JMP past the address
 		binary.LittleEndian.AppendUint64(nil, hookAddress+offsetOf(routine)),
-		[]byte{0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0}) // LEAQ 128(SP), SP
-}
-
-func jump(from, to uint64) []byte {
-	return binary.LittleEndian.AppendUint32([]byte{0xe9}, uint32(to-from-siteSize))
+		[]byte(x86.UnskipRedZone))
 }

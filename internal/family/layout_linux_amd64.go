@@ -2,7 +2,8 @@ package family
 
 import (
 	"sync/atomic"
-	"unsafe"
+
+	"lull.example/lull/internal/x86"
 )
 
 // Every member has three pages, below the lowest address at which linkers put
@@ -48,11 +49,9 @@ type shared struct {
 // routines holds the addresses of the routines in hook_linux_amd64.s.
 type routines struct{ knock, divert, consent, end *byte }
 
-// linked is set by the assembly. The linker keeps a file's routines in order.
+// linked is set by the assembly.
 var linked routines
 
-func offsetOf(routine *byte) uint64 {
-	return uint64(uintptr(unsafe.Pointer(routine)) - uintptr(unsafe.Pointer(linked.knock)))
-}
+func offsetOf(routine *byte) uint64 { return uint64(len(x86.Between(linked.knock, routine))) }
 
-func hookCode() []byte { return unsafe.Slice(linked.knock, offsetOf(linked.end)) }
+func hookCode() []byte { return x86.Between(linked.knock, linked.end) }

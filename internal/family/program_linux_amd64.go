@@ -4,6 +4,7 @@ import (
 	"debug/buildinfo"
 	"debug/elf"
 	"fmt"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -18,11 +19,6 @@ type program struct {
 	kind  Kind
 	entry uint64
 	sites []site // an executable's are at link-time addresses
-}
-
-type fileKey struct {
-	device, inode uint64
-	changed       unix.Timespec
 }
 
 // KindOf tells what sort of program a process runs.
@@ -40,14 +36,15 @@ func (g *Gate) programOf(pid int) (*program, error) {
 		return nil, err
 	}
 	defer func() { _ = exe.Close() }()
-	var st unix.Stat_t
-	if err := unix.Fstat(int(exe.Fd()), &st); err != nil {
-		return nil, err
-	}
-	return g.sites.get(fileKey{st.Dev, st.Ino, st.Ctim}, func() (*program, error) { return readProgram(exe, uint64(st.Size)) })
+	return g.sites.OfFile(exe, func(io.ReaderAt) (*program, error) { return readProgram(exe) })
 }
 
-func readProgram(exe *os.File, size uint64) (*program, error) {
+func readProgram(exe *os.File) (*program, error) {
+	info, err := exe.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := uint64(info.Size())
 	file, err := elf.NewFile(exe)
 	if err != nil {
 		return nil, fmt.Errorf("read the program: %w", err)

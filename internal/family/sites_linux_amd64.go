@@ -3,10 +3,11 @@ package family
 import (
 	"bytes"
 	"encoding/binary"
-	"sync"
 
 	"golang.org/x/arch/x86/x86asm"
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/x86"
 )
 
 // A site is an instruction `MOV EAX, number` that leads to a system call. It is
@@ -17,7 +18,7 @@ type site struct {
 }
 
 const (
-	siteSize = 5
+	siteSize = x86.JumpSize
 	movEAX   = 0xb8
 	rexB     = 0x41 // before movEAX, it makes the instruction load R8
 )
@@ -64,7 +65,7 @@ func leadsToSyscall(code []byte, pc int, isGo bool) bool {
 		budget = 100 // enough for an unoptimised build
 	}
 	for ; budget > 0 && pc >= 0 && pc < len(code); budget-- {
-		inst, err := x86asm.Decode(code[pc:], 64)
+		inst, err := x86.Decode(code[pc:])
 		if err != nil {
 			return false
 		}
@@ -88,39 +89,4 @@ func leadsToSyscall(code []byte, pc int, isGo bool) bool {
 		}
 	}
 	return false
-}
-
-// A siteCache spares a search of files that many members run.
-type siteCache struct {
-	mu    sync.Mutex
-	byKey map[any]*program
-}
-
-const maxCached = 1024
-
-// get returns what is known under key, or else calls load and keeps its result.
-func (c *siteCache) get(key any, load func() (*program, error)) (*program, error) {
-	c.mu.Lock()
-	p := c.byKey[key]
-	c.mu.Unlock()
-	if p != nil {
-		return p, nil
-	}
-	p, err := load()
-	if err != nil {
-		return nil, err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.byKey == nil || len(c.byKey) >= maxCached {
-		c.byKey = map[any]*program{}
-	}
-	c.byKey[key] = p
-	return p, nil
-}
-
-func (c *siteCache) forget(key any) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.byKey, key)
 }

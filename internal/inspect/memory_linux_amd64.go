@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"time"
+
+	"lull.example/lull/internal/trap"
 )
 
 const (
@@ -21,7 +23,7 @@ const (
 const MaxReadTime = 5 * time.Second
 
 // ErrExited says that the process has exited, or runs another program now.
-var ErrExited = errors.New("the process has exited")
+var ErrExited = trap.ErrExited
 
 var (
 	errNilPointer = errors.New("nil pointer dereference")

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
 )
 
 const (
@@ -115,7 +117,7 @@ func (t *Tracee) Mappings() ([]Mapping, error) { return Mappings(t.pid) }
 
 // Mappings lists the address space of any process that the caller may trace.
 func Mappings(pid int) ([]Mapping, error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	text, err := os.ReadFile(proc.Path(pid, "maps"))
 	if err != nil {
 		return nil, err
 	}
