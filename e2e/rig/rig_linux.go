@@ -10,16 +10,16 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/rpc"
 )
 
 // Patience is how long a test waits for something that should happen soon, on any machine.
-const Patience = time.Minute
+const Patience = must.Patience
 
 var (
 	bin    string
@@ -35,19 +35,12 @@ func Main(m *testing.M) {
 }
 
 // Must returns a value that there is no going on without.
-func Must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+func Must[T any](value T, err error) T { return must.Get(value, err) }
 
 // Check ends the test on an error.
 func Check(t testing.TB, err error) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.Succeed(t, err)
 }
 
 // once runs build the first time that key is asked for, in a folder of its own.
@@ -93,11 +86,7 @@ func Dir(t testing.TB) string {
 // Until waits for something to become true.
 func Until(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Patience); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never happened: ", what)
-		}
-	}
+	must.Happen(t, what, done)
 }
 
 // A Fleet runs until its test ends, and shows its logs if that fails.

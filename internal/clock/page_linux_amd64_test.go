@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"lull.example/lull/internal/clock/internal/native"
+	"lull.example/lull/internal/must"
 )
 
 var fullRate = planOf(time.Hour, stretch{Rate: 1})
 
 func TestAdoptionKeepsCurveAndHoldButNotAnEarlierBoot(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "clock")
-	p := must(OpenPage(path))
+	p := must.Get(OpenPage(path))
 	p.Set(12345)
 	if p.Adopted() || p.Update(fullRate) != nil || !p.Hold() {
 		t.Fatal("could not hold a new page")
@@ -23,7 +24,7 @@ func TestAdoptionKeepsCurveAndHoldButNotAnEarlierBoot(t *testing.T) {
 	installHere(p, 0) // a service's mapping must not keep the lock
 	p.Close()
 
-	p = must(OpenPage(path))
+	p = must.Get(OpenPage(path))
 	if got, isHeld := p.Now(); !p.Adopted() || !isHeld || got != want {
 		t.Errorf("adopted %v, held %v at %d; want it held at %d", p.Adopted(), isHeld, got, want)
 	}
@@ -34,7 +35,7 @@ func TestAdoptionKeepsCurveAndHoldButNotAnEarlierBoot(t *testing.T) {
 	p.Close()
 
 	before := time.Now().UnixNano()
-	p = must(OpenPage(path))
+	p = must.Get(OpenPage(path))
 	defer p.Close()
 	if got, isHeld := p.Now(); p.Adopted() || isHeld || got < before {
 		t.Errorf("a stale page was adopted %v, held %v at %d", p.Adopted(), isHeld, got)
@@ -55,7 +56,7 @@ func TestReleaseYieldsToALaterHold(t *testing.T) {
 			return p.Release(m, func(real, fleet int64) Curve { hold(); return fullRate(real, fleet) })
 		},
 	} {
-		released := must(release(p.Mark()))
+		released := must.Get(release(p.Mark()))
 		if _, isHeld := p.Now(); released || !isHeld {
 			t.Errorf("with a hold %s: released %v, held %v", name, released, isHeld)
 		}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/clock/internal/native"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/tracee"
 )
 
@@ -41,9 +42,9 @@ type child struct {
 }
 
 func startChild(t testing.TB, p *Page, role string, args ...string) *child {
-	c := &child{Cmd: exec.Command(must(os.Executable()), args...)}
+	c := &child{Cmd: exec.Command(must.Get(os.Executable()), args...)}
 	c.Env, c.Stderr = append(os.Environ(), roleVariable+"="+role), os.Stderr
-	c.in, c.out = must(c.StdinPipe()), bufio.NewReader(must(c.StdoutPipe()))
+	c.in, c.out = must.Get(c.StdinPipe()), bufio.NewReader(must.Get(c.StdoutPipe()))
 	err := tracee.Start(c.Cmd, func(process *tracee.Tracee) (err error) {
 		if p != nil {
 			c.stub, err = p.Install(process)
@@ -63,7 +64,7 @@ func (c *child) kill() {
 }
 
 func (c *child) answer() (n int64) {
-	must(fmt.Fscanln(c.out, &n))
+	must.Get(fmt.Fscanln(c.out, &n))
 	return n
 }
 
@@ -75,10 +76,10 @@ type ledger struct {
 }
 
 func openLedger(path string) *ledger {
-	f := must(os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600))
+	f := must.Get(os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600))
 	defer f.Close()
-	must(0, f.Truncate(4096))
-	return (*ledger)(must(unix.MmapPtr(int(f.Fd()), 0, nil, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)))
+	must.Get(0, f.Truncate(4096))
+	return (*ledger)(must.Get(unix.MmapPtr(int(f.Fd()), 0, nil, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)))
 }
 
 // readForever checks that time rises across all processes, and never faster than
@@ -86,8 +87,8 @@ func openLedger(path string) *ledger {
 func readForever() {
 	l := openLedger(os.Args[1])
 	var hold uint64
-	must(fmt.Scan(&hold))
-	must(0, pprof.StartCPUProfile(io.Discard))
+	must.Get(fmt.Scan(&hold))
+	must.Get(0, pprof.StartCPUProfile(io.Discard))
 	for range 2 {
 		go func() {
 			realBefore, last := kernelTime(unix.CLOCK_MONOTONIC), time.Now().UnixNano()
@@ -123,9 +124,9 @@ func writeForever() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(0)
 	}()
-	p := must(OpenPage(os.Args[1]))
+	p := must.Get(OpenPage(os.Args[1]))
 	var seed uint64
-	must(fmt.Sscan(os.Args[2], &seed))
+	must.Get(fmt.Sscan(os.Args[2], &seed))
 	r := rand.New(rand.NewPCG(seed, 0))
 	fmt.Println(0)
 	short := func() time.Duration { return time.Duration(r.IntN(300_000)) }
@@ -139,20 +140,11 @@ func writeForever() {
 		case 0:
 			p.Hold()
 		case 1, 2, 3:
-			must(0, p.Update(plan))
+			must.Get(0, p.Update(plan))
 		default:
-			must(p.Release(p.Mark(), plan))
+			must.Get(p.Release(p.Mark(), plan))
 		}
 		for until := p.Real() + int64(r.IntN(10_000)); p.Real() < until; {
-		}
-	}
-}
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(200 * time.Microsecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting until " + what)
 		}
 	}
 }
@@ -160,7 +152,7 @@ func eventually(t *testing.T, what string, done func() bool) {
 func TestReadersSurviveWritersAndHoldersThatStopAndDie(t *testing.T) {
 	dir := t.TempDir()
 	page, ledgerPath := filepath.Join(dir, "clock"), filepath.Join(dir, "ledger")
-	p, l := must(OpenPage(page)), openLedger(ledgerPath)
+	p, l := must.Get(OpenPage(page)), openLedger(ledgerPath)
 	readers := make([]*child, 4)
 	for i := range readers {
 		readers[i] = startChild(t, p, "reader", ledgerPath)
@@ -169,7 +161,7 @@ func TestReadersSurviveWritersAndHoldersThatStopAndDie(t *testing.T) {
 	p.Close()
 	readersGoOn := func() {
 		before := l.reads.Load()
-		eventually(t, "readers go on", func() bool { return l.reads.Load() > before+20_000 })
+		must.Happen(t, "readers go on", func() bool { return l.reads.Load() > before+20_000 })
 	}
 	r := rand.New(rand.NewPCG(1, 2))
 	for round := range 60 {
@@ -178,9 +170,9 @@ func TestReadersSurviveWritersAndHoldersThatStopAndDie(t *testing.T) {
 		for range 10 {
 			stopped := []*child{writer, readers[r.IntN(len(readers))]}[r.IntN(2)]
 			time.Sleep(time.Duration(r.IntN(2_000_000)))
-			must(0, stopped.Process.Signal(unix.SIGSTOP))
+			must.Get(0, stopped.Process.Signal(unix.SIGSTOP))
 			readersGoOn()
-			must(0, stopped.Process.Signal(unix.SIGCONT))
+			must.Get(0, stopped.Process.Signal(unix.SIGCONT))
 		}
 		time.Sleep(time.Duration(r.IntN(2_000_000)))
 		if writer.kill(); writer.ProcessState.Exited() {
@@ -211,18 +203,18 @@ func TestBlockedReadersAreWokenOnlyToRun(t *testing.T) {
 	fmt.Fprintln(c.in)
 	c.answer()
 	still := planOf(0, stretch{time.Hour, 0}, stretch{Rate: 1})
-	must(0, p.Update(still))
+	must.Get(0, p.Update(still))
 	stoppedAt, _ := p.Now()
 	fmt.Fprintln(c.in)
-	eventually(t, "a reader sleeps", func() bool { return atomic.LoadUint64(&p.mem.control)&sleepers != 0 })
+	must.Happen(t, "a reader sleeps", func() bool { return atomic.LoadUint64(&p.mem.control)&sleepers != 0 })
 
 	for i := range 1000 {
-		must(0, p.Update(planOf(0, stretch{time.Minute - time.Duration(i)*time.Millisecond, 0}, stretch{Rate: 1})))
+		must.Get(0, p.Update(planOf(0, stretch{time.Minute - time.Duration(i)*time.Millisecond, 0}, stretch{Rate: 1})))
 		if atomic.LoadUint64(&p.mem.control)&sleepers == 0 {
 			t.Fatal("an update that left the clock still woke its readers")
 		}
 	}
-	must(0, p.Update(fullRate))
+	must.Get(0, p.Update(fullRate))
 	if atomic.LoadUint64(&p.mem.control)&(sleepers|hurry) != 0 {
 		t.Error("the update that restarted the clock woke nobody")
 	}
@@ -238,7 +230,7 @@ func TestLibcProgramSeesFleetTime(t *testing.T) {
 	var out strings.Builder
 	cmd := exec.Command("date", "-u", "+%F")
 	cmd.Stdout = &out
-	must(0, tracee.Start(cmd, func(process *tracee.Tracee) error {
+	must.Get(0, tracee.Start(cmd, func(process *tracee.Tracee) error {
 		_, err := p.Install(process)
 		return err
 	}))
@@ -257,7 +249,7 @@ func (e elsewhere) Pid() int { return e.pid }
 
 func TestAnotherTimeNamespaceIsRefused(t *testing.T) {
 	cmd := exec.Command("unshare", "--map-root-user", "--time", "--monotonic", "100", "sh", "-c", "echo; read line")
-	in, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
+	in, out := must.Get(cmd.StdinPipe()), must.Get(cmd.StdoutPipe())
 	if err := cmd.Start(); err != nil {
 		t.Skip(err)
 	}
@@ -292,7 +284,7 @@ func timeReads() {
 func BenchmarkTimeNow(b *testing.B) {
 	const calls = 20_000
 	running, armed := newPage(b), newPage(b)
-	must(0, armed.Update(planOf(0, stretch{time.Hour, 0.9}, stretch{time.Second, 0}, stretch{Rate: 1})))
+	must.Get(0, armed.Update(planOf(0, stretch{time.Hour, 0.9}, stretch{time.Second, 0}, stretch{Rate: 1})))
 	plain := startChild(b, nil, "timer")
 	stubbed := map[string]*child{"running": startChild(b, running, "timer"), "armed": startChild(b, armed, "timer")}
 	cost := func(c *child) float64 {

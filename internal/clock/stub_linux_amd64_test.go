@@ -13,17 +13,11 @@ import (
 	"pgregory.net/rapid"
 
 	"lull.example/lull/internal/clock/internal/native"
+	"lull.example/lull/internal/must"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func newPage(t testing.TB) *Page {
-	p := must(OpenPage(filepath.Join(t.TempDir(), "clock")))
+	p := must.Get(OpenPage(filepath.Join(t.TempDir(), "clock")))
 	t.Cleanup(func() { p.Close() })
 	return p
 }
@@ -42,7 +36,7 @@ func (self) MapShared(f *os.File, offset int64, size, prot int, _ uint64) (uint6
 }
 
 func (self) Auxv(key uint64) (uint64, bool) {
-	for _, pair := range must(unix.Auxv()) {
+	for _, pair := range must.Get(unix.Auxv()) {
 		if uint64(pair[0]) == key {
 			return uint64(pair[1]), true
 		}
@@ -56,12 +50,12 @@ func (self) SetAuxv(_, _ uint64) error { return nil }
 
 // installHere puts the stub in this process, with the given real clock unless that is 0.
 func installHere(p *Page, realClock uint64) Stub {
-	memory := self{must(os.OpenFile("/proc/self/mem", os.O_RDWR, 0))}
+	memory := self{must.Get(os.OpenFile("/proc/self/mem", os.O_RDWR, 0))}
 	defer memory.Close()
-	stub := must(p.Install(memory))
+	stub := must.Get(p.Install(memory))
 	if realClock != 0 {
 		at := stub.Start + uint64(unsafe.Offsetof(stubData{}.realClockGettime))
-		must(memory.WriteAt(binary.LittleEndian.AppendUint64(nil, realClock), int64(at)))
+		must.Get(memory.WriteAt(binary.LittleEndian.AppendUint64(nil, realClock), int64(at)))
 	}
 	return stub
 }
@@ -161,7 +155,7 @@ func TestStubAgreesWithGoAndWithNaiveModel(t *testing.T) {
 				m.advance(m.real)
 			},
 			"release": func(t *rapid.T) {
-				if m.held = false; !must(p.Release(p.Mark(), plan(t))) {
+				if m.held = false; !must.Get(p.Release(p.Mark(), plan(t))) {
 					t.Fatal("nobody held the clock since the mark")
 				}
 			},

@@ -10,18 +10,11 @@ import (
 	"time"
 
 	"lull.example/lull/internal/endpoint"
+	"lull.example/lull/internal/must"
 )
 
 // quiet is how long nothing must arrive for a packet to count as held back.
 const quiet = 100 * time.Millisecond
-
-func must[T any](t *testing.T, value T, err error) T {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return value
-}
 
 // threeNodes returns a network of a, b and c, and an address of c that a is to call.
 func threeNodes(t *testing.T) (*Network, map[string]endpoint.Endpoint, netip.AddrPort) {
@@ -30,12 +23,12 @@ func threeNodes(t *testing.T) (*Network, map[string]endpoint.Endpoint, netip.Add
 	nodes := map[string]endpoint.Endpoint{}
 	for _, name := range []string{"a", "b", "c"} {
 		node, err := endpoint.Listen("127.0.0.1:0")
-		nodes[name] = must(t, node, err)
+		nodes[name] = must.Get(node, err)
 		t.Cleanup(node.Close)
 		network.Add(name, node.Address())
 	}
 	address, err := network.Open("a", "c")
-	return network, nodes, netip.MustParseAddrPort(must(t, address, err))
+	return network, nodes, netip.MustParseAddrPort(must.Get(address, err))
 }
 
 // arrives reports whether a byte can be read in time.
@@ -55,7 +48,7 @@ func TestDatagramsMeetTheirSendersFate(t *testing.T) {
 	network, nodes, toC := threeNodes(t)
 	passes := func(from string, within time.Duration) bool {
 		n, err := nodes[from].Datagrams.WriteToUDPAddrPort([]byte{1}, toC)
-		must(t, n, err)
+		must.Get(n, err)
 		return arrives(t, nodes["c"].Datagrams, within)
 	}
 	network.Cut("b")
@@ -77,14 +70,14 @@ func TestDatagramsMeetTheirSendersFate(t *testing.T) {
 func TestOneWayCutHoldsAStreamUntilHealed(t *testing.T) {
 	network, nodes, toC := threeNodes(t)
 	caller, err := net.Dial("tcp", toC.String())
-	defer must(t, caller, err).Close()
+	defer must.Get(caller, err).Close()
 	callee, err := nodes["c"].Calls.Accept()
-	defer must(t, callee, err).Close()
+	defer must.Get(callee, err).Close()
 
 	network.Cut("a", "c")
 	for _, conn := range []net.Conn{caller, callee} {
 		n, err := conn.Write([]byte{1})
-		must(t, n, err)
+		must.Get(n, err)
 	}
 	if !arrives(t, caller, time.Minute) || arrives(t, callee, quiet) {
 		t.Fatal("the cut did not stop exactly the way from a to c")

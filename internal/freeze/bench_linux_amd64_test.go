@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/tracee"
 )
@@ -22,7 +23,7 @@ import (
 func BenchmarkFreeze(b *testing.B) {
 	for _, size := range []int{10, 20, 100, 600} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			page := must(clock.OpenPage(filepath.Join(b.TempDir(), "clock")))
+			page := must.Get(clock.OpenPage(filepath.Join(b.TempDir(), "clock")))
 			withClock := func(cmd *exec.Cmd) error {
 				return tracee.Start(cmd, func(t *tracee.Tracee) error { _, err := page.Install(t); return err })
 			}
@@ -46,7 +47,7 @@ func BenchmarkFreeze(b *testing.B) {
 
 func signalAll(pids []int, signal unix.Signal) {
 	for _, pid := range pids {
-		must(0, unix.Kill(pid, signal))
+		must.Get(0, unix.Kill(pid, signal))
 	}
 }
 
@@ -56,7 +57,7 @@ func stopBySignal(pids []int) {
 	signalAll(pids, unix.SIGSTOP)
 	for _, pid := range pids {
 		var info unix.Siginfo
-		must(0, unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED, nil))
+		must.Get(0, unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED, nil))
 	}
 }
 
@@ -70,17 +71,17 @@ func measure(b *testing.B, page *clock.Page, pids []int, stop, resume func()) {
 	run := func(real, fleet int64) clock.Curve {
 		return clock.Curve{Segments: []clock.Segment{{Real: real, Fleet: fleet, Rate: 1}}, HoldUntil: real + int64(time.Minute)}
 	}
-	must(0, page.Update(run))
+	must.Get(0, page.Update(run))
 	for b.Loop() {
 		time.Sleep(50 * time.Millisecond)
 		timed("stop", func() { page.Hold(); stop() })
 		time.Sleep(10 * time.Millisecond)
 		timed("thaw", resume)
-		timed("release", func() { must(page.Release(page.Mark(), run)) })
+		timed("release", func() { must.Get(page.Release(page.Mark(), run)) })
 	}
 	threads := 0
 	for _, pid := range pids {
-		threads += must(proc.ThreadCount(pid))
+		threads += must.Get(proc.ThreadCount(pid))
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(threads), "threads")

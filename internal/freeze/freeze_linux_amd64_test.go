@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/proc"
 )
 
@@ -39,7 +40,7 @@ func TestNothingRunsWhileFrozen(t *testing.T) {
 				if now := s.counter.Load(); now != at {
 					t.Fatalf("round %d: counted from %d to %d while frozen", round, at, now)
 				}
-				eventually(t, "every thread is in a ptrace stop", func() bool { c := states(s.pid); return len(c) == 1 && c['t'] > 0 })
+				must.Happen(t, "every thread is in a ptrace stop", func() bool { c := states(s.pid); return len(c) == 1 && c['t'] > 0 })
 				f.ThawAll()
 				s.awaitProgress(t)
 			}
@@ -59,13 +60,13 @@ func TestThawOneAndReadAnother(t *testing.T) {
 	if _, err := f.Threads(a.pid); !errors.Is(err, ErrNotFrozen) {
 		t.Errorf("threads of a running process: %v", err)
 	}
-	threads := must(f.Threads(b.pid))
-	if want := must(proc.ThreadCount(b.pid)); len(threads) != want {
+	threads := must.Get(f.Threads(b.pid))
+	if want := must.Get(proc.ThreadCount(b.pid)); len(threads) != want {
 		t.Fatalf("got %d threads, want %d", len(threads), want)
 	}
 	for _, th := range threads {
 		const mxcsr, masked = 24, 0x80 // every exception is masked in Go
-		if state := must(f.XState(b.pid, th.TID)); th.Regs.Rip == 0 || state[mxcsr]&masked == 0 {
+		if state := must.Get(f.XState(b.pid, th.TID)); th.Regs.Rip == 0 || state[mxcsr]&masked == 0 {
 			t.Errorf("thread %d: rip %#x, mxcsr %#x", th.TID, th.Regs.Rip, state[mxcsr])
 		}
 	}
@@ -80,7 +81,7 @@ func TestNoSignalIsLost(t *testing.T) {
 		go func() {
 			for spin := time.Now(); time.Since(spin) < time.Duration(round%200)*time.Microsecond; {
 			}
-			must(0, unix.Kill(pid, unix.SIGUSR1))
+			must.Get(0, unix.Kill(pid, unix.SIGUSR1))
 		}()
 		freeze(t, f, pid)
 		f.Thaw(pid)
@@ -94,8 +95,8 @@ func TestSignalInHandSurvivesThawAndTracerDeath(t *testing.T) {
 			pid, line := shell(t, `trap 'echo got' USR1; echo ready; while :; do :; done`)
 			line()
 			onDoomedThread(func() {
-				must(0, unix.PtraceSeize(pid))
-				must(0, unix.Kill(pid, unix.SIGUSR1))
+				must.Get(0, unix.PtraceSeize(pid))
+				must.Get(0, unix.Kill(pid, unix.SIGUSR1))
 				p := &process{pid: pid, threads: []thread{{tid: pid}}, since: time.Now().Add(time.Hour)}
 				for !p.frozen {
 					p.settle()
@@ -115,11 +116,11 @@ func TestSignalInHandSurvivesThawAndTracerDeath(t *testing.T) {
 func TestParentSeesAFrozenChildKilled(t *testing.T) {
 	counter := filepath.Join(t.TempDir(), "counter")
 	_, line := shell(t, `FREEZE_ROLE=serve FREEZE_COUNTER=$2 "$1" & echo $!; wait $! 2>/dev/null; echo $?`, os.Args[0], counter)
-	s := subject{pid: must(strconv.Atoi(line())), counter: mapCounter(counter)}
+	s := subject{pid: must.Get(strconv.Atoi(line())), counter: mapCounter(counter)}
 	s.awaitProgress(t)
 	f := freezer(t)
 	freeze(t, f, s.pid)
-	must(0, unix.Kill(s.pid, unix.SIGKILL))
+	must.Get(0, unix.Kill(s.pid, unix.SIGKILL))
 	if status := line(); status != "137" {
 		t.Fatalf("the parent saw status %q", status)
 	}
@@ -129,15 +130,15 @@ func TestParentSeesAFrozenChildKilled(t *testing.T) {
 func TestJobControlStopOutlastsAPause(t *testing.T) {
 	s, f := start(t, "serve"), freezer(t)
 	userStopped := func() bool { c := states(s.pid); return len(c) == 1 && c['T'] > 0 }
-	must(0, unix.Kill(s.pid, unix.SIGSTOP))
-	eventually(t, "stops", userStopped)
+	must.Get(0, unix.Kill(s.pid, unix.SIGSTOP))
+	must.Happen(t, "stops", userStopped)
 	at := s.counter.Load()
 	freeze(t, f, s.pid)
 	f.ThawAll()
-	eventually(t, "stays stopped", userStopped)
+	must.Happen(t, "stays stopped", userStopped)
 
 	freeze(t, f, s.pid)
-	must(0, unix.Kill(s.pid, unix.SIGCONT))
+	must.Get(0, unix.Kill(s.pid, unix.SIGCONT))
 	time.Sleep(20 * time.Millisecond)
 	if s.counter.Load() != at {
 		t.Fatal("it ran")
@@ -148,7 +149,7 @@ func TestJobControlStopOutlastsAPause(t *testing.T) {
 
 func TestThreadBlockedInTheKernelHoldsNothingUp(t *testing.T) {
 	fifo := filepath.Join(t.TempDir(), "fifo")
-	must(0, unix.Mkfifo(fifo, 0o600))
+	must.Get(0, unix.Mkfifo(fifo, 0o600))
 	s, f := start(t, "vfork", fifo), freezer(t)
 	unblock := func() {
 		if file, err := os.OpenFile(fifo, os.O_WRONLY|unix.O_NONBLOCK, 0); err == nil {
@@ -156,18 +157,18 @@ func TestThreadBlockedInTheKernelHoldsNothingUp(t *testing.T) {
 		}
 	}
 	defer unblock()
-	eventually(t, "a thread waits for its vfork child", func() bool { return states(s.pid)['D'] == 1 })
+	must.Happen(t, "a thread waits for its vfork child", func() bool { return states(s.pid)['D'] == 1 })
 	for range 3 {
 		freeze(t, f, s.pid)
-		if !slices.ContainsFunc(must(f.Threads(s.pid)), func(th Thread) bool { return th.InKernel && th.Regs.Rsp != 0 }) {
+		if !slices.ContainsFunc(must.Get(f.Threads(s.pid)), func(th Thread) bool { return th.InKernel && th.Regs.Rsp != 0 }) {
 			t.Error("the blocked thread is not shown")
 		}
 		f.ThawAll()
 		s.awaitProgress(t)
 	}
-	eventually(t, "the late thread is let go", func() bool {
+	must.Happen(t, "the late thread is let go", func() bool {
 		unblock()
-		return !slices.ContainsFunc(must(proc.Threads(s.pid)), func(tid int) bool { return proc.Tracer(tid) != 0 })
+		return !slices.ContainsFunc(must.Get(proc.Threads(s.pid)), func(tid int) bool { return proc.Tracer(tid) != 0 })
 	})
 }
 
@@ -182,8 +183,8 @@ func TestOtherTracerIsNamedAndItsDeathThaws(t *testing.T) {
 	if err := f.Freeze(t.Context(), taken.pid, free.pid); !errors.As(err, &failed) || len(failed.Causes) != 1 || !strings.Contains(err.Error(), "is tracing it") {
 		t.Fatalf("got %v", err)
 	}
-	must(f.Threads(free.pid))
-	must(0, unix.Kill(other.pid, unix.SIGKILL))
+	must.Get(f.Threads(free.pid))
+	must.Get(0, unix.Kill(other.pid, unix.SIGKILL))
 	taken.awaitProgress(t)
 }
 

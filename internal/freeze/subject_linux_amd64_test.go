@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/proc"
 )
 
@@ -73,7 +74,7 @@ func TestMain(m *testing.M) {
 // vforkAndOpen blocks until the child, which has its own memory, has opened the
 // FIFO named by the first argument.
 func vforkAndOpen() {
-	fifo := must(unix.BytePtrFromString(os.Args[1]))
+	fifo := must.Get(unix.BytePtrFromString(os.Args[1]))
 	const flags = unix.CLONE_VFORK | uintptr(unix.SIGCHLD)
 	if pid, _, _ := syscall.RawSyscall(unix.SYS_CLONE, flags, 0, 0); pid == 0 {
 		_, _, _ = syscall.RawSyscall(unix.SYS_OPEN, uintptr(unsafe.Pointer(fifo)), unix.O_RDONLY, 0)
@@ -82,17 +83,10 @@ func vforkAndOpen() {
 }
 
 func mapCounter(path string) *atomic.Int64 {
-	f := must(os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600))
+	f := must.Get(os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600))
 	defer func() { _ = f.Close() }()
-	must(0, f.Truncate(8))
-	return (*atomic.Int64)(unsafe.Pointer(&must(unix.Mmap(int(f.Fd()), 0, 8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))[0]))
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
+	must.Get(0, f.Truncate(8))
+	return (*atomic.Int64)(unsafe.Pointer(&must.Get(unix.Mmap(int(f.Fd()), 0, 8, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))[0]))
 }
 
 type subject struct {
@@ -117,7 +111,7 @@ func startWith(t testing.TB, begin func(*exec.Cmd) error, role string, args ...s
 // run starts a command, and kills it when the test ends.
 func run(t testing.TB, cmd *exec.Cmd, begin func(*exec.Cmd) error) int {
 	cmd.Stderr = os.Stderr
-	must(0, begin(cmd))
+	must.Get(0, begin(cmd))
 	t.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
@@ -128,7 +122,7 @@ func run(t testing.TB, cmd *exec.Cmd, begin func(*exec.Cmd) error) int {
 // shell runs a script, and returns its pid and a reader of its lines.
 func shell(t testing.TB, script string, args ...string) (int, func() string) {
 	cmd := exec.Command("sh", append([]string{"-c", script, "sh"}, args...)...)
-	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
+	lines := bufio.NewScanner(must.Get(cmd.StdoutPipe()))
 	return run(t, cmd, (*exec.Cmd).Start), func() string {
 		lines.Scan()
 		return lines.Text()
@@ -138,16 +132,7 @@ func shell(t testing.TB, script string, args ...string) (int, func() string) {
 func (s subject) awaitProgress(t testing.TB) {
 	t.Helper()
 	from := s.counter.Load()
-	eventually(t, fmt.Sprint("process ", s.pid, " runs"), func() bool { return s.counter.Load() > from })
-}
-
-func eventually(t testing.TB, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !ok(); time.Sleep(200 * time.Microsecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never happened: ", what)
-		}
-	}
+	must.Happen(t, fmt.Sprint("process ", s.pid, " runs"), func() bool { return s.counter.Load() > from })
 }
 
 // states counts a process's threads by their state letters.

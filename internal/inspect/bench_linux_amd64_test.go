@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/trap"
 )
@@ -30,10 +31,10 @@ func BenchmarkLoad(b *testing.B) {
 		b.StopTimer()
 		cache, before := NewCache(DefaultCacheBytes), heap()
 		b.StartTimer()
-		p := must(cache.Open(pid, Config{}))
-		must(p.Resolve("main.main", ""))
+		p := must.Get(cache.Open(pid, Config{}))
+		must.Get(p.Resolve("main.main", ""))
 		b.StopTimer()
-		check(b, p.Warm())
+		must.Succeed(b, p.Warm())
 		b.ReportMetric(heap()-before, "MiB")
 		b.ReportMetric(float64(cache.Bytes())/(1<<20), "estimated-MiB")
 		p.Close()
@@ -45,14 +46,14 @@ func BenchmarkLoad(b *testing.B) {
 func BenchmarkStack(b *testing.B) {
 	x := start(b, woven)
 	hit := x.stopAt(mark("work"), "request", 8)
-	read := func() { x.callers(must(x.AtHit(hit, api.Detail{Locals: true}))) }
+	read := func() { x.callers(must.Get(x.AtHit(hit, api.Detail{Locals: true}))) }
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()
 			x.Close()
-			x.Process = must(NewCache(DefaultCacheBytes).Open(x.pid, x.config))
-			must(x.Resolve(mark("work"), ""))
-			check(b, x.Warm())
+			x.Process = must.Get(NewCache(DefaultCacheBytes).Open(x.pid, x.config))
+			must.Get(x.Resolve(mark("work"), ""))
+			must.Succeed(b, x.Warm())
 			runtime.GC()
 			b.StartTimer()
 			read()
@@ -76,13 +77,13 @@ func BenchmarkParked(b *testing.B) {
 	b.Run("capture", func(b *testing.B) {
 		for b.Loop() {
 			_, done, err := x.Capture(hit, func(token.Token) {})
-			check(b, err)
+			must.Succeed(b, err)
 			done()
 		}
 	})
 	b.Run("condition", func(b *testing.B) {
 		for b.Loop() {
-			equal(b, condition, must(x.Test(found, hit)), true)
+			equal(b, condition, must.Get(x.Test(found, hit)), true)
 		}
 	})
 }
@@ -93,6 +94,6 @@ func BenchmarkGoroutines(b *testing.B) {
 	time.Sleep(100 * time.Millisecond)
 	x.freeze()
 	for b.Loop() {
-		must(x.Goroutines())
+		must.Get(x.Goroutines())
 	}
 }

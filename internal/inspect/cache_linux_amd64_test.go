@@ -7,14 +7,16 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"lull.example/lull/internal/must"
 )
 
 // running starts a program that waits for input, with no stubs.
 func running(t testing.TB, path string) int {
 	t.Helper()
 	cmd := exec.Command(path)
-	must(cmd.StdinPipe())
-	check(t, cmd.Start())
+	must.Get(cmd.StdinPipe())
+	must.Succeed(t, cmd.Start())
 	t.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
@@ -25,7 +27,7 @@ func running(t testing.TB, path string) int {
 func open(t testing.TB, cache *Cache, path string) *Process {
 	t.Helper()
 	p, err := cache.Open(running(t, path), Config{})
-	check(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(p.Close)
 	return p
 }
@@ -39,7 +41,7 @@ func TestUnreadableProgramsSayWhy(t *testing.T) {
 	}
 	wantError(t, checkVersion("go1.19.3"), "go1.19.3", "Go 1.25 to")
 	wantError(t, checkVersion("go1.99"), "go1.99")
-	check(t, checkVersion("go1.26.1-X:nodwarf5"))
+	must.Succeed(t, checkVersion("go1.26.1-X:nodwarf5"))
 }
 
 func TestOneBuildIsLoadedOnce(t *testing.T) {
@@ -47,9 +49,9 @@ func TestOneBuildIsLoadedOnce(t *testing.T) {
 	cache := NewCache(DefaultCacheBytes)
 	original := buildSubject(t, pie)
 	copied := filepath.Join(t.TempDir(), "copy")
-	check(t, exec.Command("cp", original, copied).Run())
+	must.Succeed(t, exec.Command("cp", original, copied).Run())
 	processes := []*Process{open(t, cache, original), open(t, cache, original), open(t, cache, copied)}
-	check(t, os.Remove(copied)) // as a deployment does
+	must.Succeed(t, os.Remove(copied)) // as a deployment does
 
 	var wg sync.WaitGroup
 	for _, p := range processes {
@@ -69,7 +71,7 @@ func TestCacheKeepsToItsCap(t *testing.T) {
 	cache := NewCache(1)
 	first, second := open(t, cache, buildSubject(t, optimised)), open(t, cache, buildSubject(t, unoptimised))
 	for _, p := range []*Process{first, second, first} {
-		equal(t, "line", must(p.Resolve(mark("price"), "")).Line, lineOf("price"))
+		equal(t, "line", must.Get(p.Resolve(mark("price"), "")).Line, lineOf("price"))
 		equal(t, "bytes", cache.Bytes(), p.build.symbolBytes())
 	}
 	second.Close()

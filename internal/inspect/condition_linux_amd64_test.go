@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/trap"
 	"lull.example/lull/internal/trap/cond"
 )
@@ -17,15 +18,15 @@ import (
 // and how many hits the stub let through.
 func (x *subject) matching(condition string) (met []int, hits int, found *Location) {
 	id, found := x.arm(trap.Stop, mark("price"), condition)
-	defer func() { check(x.t, x.traps.Disarm(id)) }()
+	defer func() { must.Succeed(x.t, x.traps.Disarm(id)) }()
 	x.send("orders", 12)
 	for hit, ok := x.next(); ok; hit, ok = x.next() {
 		hits++
 		passes, err := x.Test(found, hit)
-		check(x.t, err)
+		must.Succeed(x.t, err)
 		if passes {
 			var n int
-			must(fmt.Sscan(variable(x.frames(hit)[0].Locals, "n").Value, &n))
+			must.Get(fmt.Sscan(variable(x.frames(hit)[0].Locals, "n").Value, &n))
 			met = append(met, n)
 		}
 		x.release(hit)
@@ -101,7 +102,7 @@ func TestConditionInARangeBody(t *testing.T) {
 		x.send("loop", 5)
 		var met []string
 		for hit, ok := x.next(); ok; hit, ok = x.next() {
-			if must(x.Test(found, hit)) {
+			if must.Get(x.Test(found, hit)) {
 				met = append(met, variable(x.frames(hit)[0].Locals, "i").Value)
 			}
 			x.release(hit)
@@ -148,7 +149,7 @@ func (x *subject) agree(t *testing.T, hit trap.Hit, place api.Place, condition s
 	if err != nil || found.AgentTests {
 		return false
 	}
-	machine := cond.Machine{Registers: must(x.traps.Thread(hit)).General, Memory: x.file}
+	machine := cond.Machine{Registers: must.Get(x.traps.Thread(hit)).General, Memory: x.file}
 	word, fault := machine.Eval(found.Places[0].Condition)
 	v, err := x.Eval(place, condition, api.Page{})
 	if err != nil && !isFault(err.Error()) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/trap"
 )
 
@@ -21,7 +22,7 @@ func TestEachRunOfALineIsOneHit(t *testing.T) {
 		}
 		sourceLines(func(file string, line int, text string) {
 			if _, runs, ok := strings.Cut(text, "// runs "); ok {
-				expect(fmt.Sprintf("%s:%d", file, line), must(strconv.Atoi(runs)))
+				expect(fmt.Sprintf("%s:%d", file, line), must.Get(strconv.Atoi(runs)))
 			}
 		})
 		for function, runs := range map[string]int{
@@ -54,14 +55,14 @@ func TestFilesAreFoundByAnyPath(t *testing.T) {
 			}
 		}
 		// The program's main.go and the library's server.go each have namesakes.
-		equal(t, "function", must(x.Resolve(fmt.Sprint("main.go:", lineOf("command")), "")).Function, "main.main")
-		serve := must(x.Resolve("http.HandlerFunc.ServeHTTP", ""))
-		equal(t, "function", must(x.Resolve(fmt.Sprint("/opt/go/src/net/http/server.go:", serve.Line), "")).Function, serve.Function)
+		equal(t, "function", must.Get(x.Resolve(fmt.Sprint("main.go:", lineOf("command")), "")).Function, "main.main")
+		serve := must.Get(x.Resolve("http.HandlerFunc.ServeHTTP", ""))
+		equal(t, "function", must.Get(x.Resolve(fmt.Sprint("/opt/go/src/net/http/server.go:", serve.Line), "")).Function, serve.Function)
 
 		other := filepath.Join(t.TempDir(), "left", "twin.go")
-		check(t, os.Mkdir(filepath.Dir(other), 0o700))
-		check(t, os.WriteFile(other, nil, 0o600))
-		check(t, os.WriteFile(filepath.Join(other, "../../go.mod"), []byte("module other\n"), 0o600))
+		must.Succeed(t, os.Mkdir(filepath.Dir(other), 0o700))
+		must.Succeed(t, os.WriteFile(other, nil, 0o600))
+		must.Succeed(t, os.WriteFile(filepath.Join(other, "../../go.mod"), []byte("module other\n"), 0o600))
 		for _, path := range []string{"/home/someone/checkout/middle/twin.go", other} {
 			if _, err := x.Resolve(path+line, ""); !errors.As(err, new(*NotFoundError)) {
 				t.Errorf("%s: got %v, want a NotFoundError", path, err)
@@ -124,7 +125,7 @@ func TestSource(t *testing.T) {
 			_, err := x.Source("left/twin.go")
 			wantError(t, err, "not on the process's host")
 		} else {
-			equal(t, "source", must(x.Source("left/twin.go")), string(must(os.ReadFile(subjectDir+"/left/twin.go"))))
+			equal(t, "source", must.Get(x.Source("left/twin.go")), string(must.Get(os.ReadFile(subjectDir+"/left/twin.go"))))
 		}
 		for file, want := range map[string]string{"errgroup/errgroup.go": "package errgroup", "net/http/server.go": "package http"} {
 			if text, err := x.Source(file); !strings.Contains(text, want) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/trap"
 )
@@ -21,7 +22,7 @@ func (x *subject) callers(segment api.Segment) []api.Frame {
 	for !segment.Caller.IsZero() {
 		var err error
 		segment, err = x.AtLink(segment.Caller, api.Detail{Locals: true})
-		check(x.t, err)
+		must.Succeed(x.t, err)
 		frames = append(frames, segment.Frames...)
 	}
 	return frames
@@ -42,7 +43,7 @@ func TestLinksLeadToCallers(t *testing.T) {
 	t.Parallel()
 	x := start(t, woven)
 	hit := x.stopAt(mark("work"), "request", 2)
-	segment := must(x.AtHit(hit, api.Detail{Locals: true}))
+	segment := must.Get(x.AtHit(hit, api.Detail{Locals: true}))
 	frames := x.callers(segment)
 	equal(t, "stack", outline(frames), threeCalls)
 	equal(t, "secrets", fmt.Sprint(secrets(frames)), "[1000 1001 1002]")
@@ -57,10 +58,10 @@ func TestLinksLeadToCallers(t *testing.T) {
 
 	other := segment.Caller
 	other.Sequence++
-	equal(t, "another call of that record", outline(must(x.AtLink(other, api.Detail{})).Frames), "<returned>")
+	equal(t, "another call of that record", outline(must.Get(x.AtLink(other, api.Detail{})).Frames), "<returned>")
 	x.release(hit)
 	x.answer()
-	equal(t, "a call that has ended", outline(must(x.AtLink(segment.Caller, api.Detail{})).Frames), "<returned>")
+	equal(t, "a call that has ended", outline(must.Get(x.AtLink(segment.Caller, api.Detail{})).Frames), "<returned>")
 	if _, err := x.AtHit(hit, api.Detail{}); !errors.Is(err, trap.ErrNotParked) {
 		t.Errorf("a released hit: %v", err)
 	}
@@ -81,11 +82,11 @@ func TestWaitingGoroutinesAreShown(t *testing.T) {
 		x.send(command)
 		hit, _ := x.next()
 		segment, done, err := x.Capture(hit, func(token.Token) {})
-		check(t, err)
+		must.Succeed(t, err)
 		equal(t, command, outline(x.callers(segment)), want)
 		done()
 		x.freeze()
-		equal(t, command+", frozen", outline(x.callers(must(x.AtHit(hit, api.Detail{})))), want)
+		equal(t, command+", frozen", outline(x.callers(must.Get(x.AtHit(hit, api.Detail{})))), want)
 	}
 }
 
@@ -115,7 +116,7 @@ func TestCaptureOfAThreadThatGoesOn(t *testing.T) {
 	t.Parallel()
 	x := start(t, woven)
 	var left int
-	reader := must(testCache.Open(x.cmd.Process.Pid, Config{Traps: slowTraps{x.traps, &left}}))
+	reader := must.Get(testCache.Open(x.cmd.Process.Pid, Config{Traps: slowTraps{x.traps, &left}}))
 	defer reader.Close()
 	x.arm(trap.Capture, mark("work"), "")
 	x.traps.SetParkLimit(trap.DefaultParkLimit)
@@ -128,7 +129,7 @@ func TestCaptureOfAThreadThatGoesOn(t *testing.T) {
 		done()
 		x.traps.Release(hit)
 		x.answer()
-		check(t, err)
+		must.Succeed(t, err)
 		equal(t, "stack", outline(segment.Frames), "work serve")
 		equal(t, "home", variable(segment.Frames[0].Locals, "home").Value, `*main.Address {City: "fresh", Zip: 42}`)
 	}
@@ -147,7 +148,7 @@ func TestRunningGoroutinesUnwind(t *testing.T) {
 			time.Sleep(time.Duration(round) * time.Microsecond)
 			x.freeze()
 			found := 0
-			for _, stack := range must(x.Goroutines()) {
+			for _, stack := range must.Get(x.Goroutines()) {
 				if len(stack.Frames) == 0 {
 					t.Fatalf("goroutines %v have no frames", stack.Members)
 				}
@@ -159,7 +160,7 @@ func TestRunningGoroutinesUnwind(t *testing.T) {
 					found += stack.Count
 				}
 				if strings.HasSuffix(names, "tick spinner") {
-					frame := frameOf(t, must(x.AtGoroutine(stack.Members[0].IDs[0], api.Detail{Locals: true})).Frames, "main.spinner")
+					frame := frameOf(t, must.Get(x.AtGoroutine(stack.Members[0].IDs[0], api.Detail{Locals: true})).Frames, "main.spinner")
 					equal(t, "line", frame.Line, lineOf("spinner"))
 					equal(t, "secret", variable(frame.Locals, "secret").Value, "77")
 				}
@@ -187,7 +188,7 @@ func TestGoroutinesAreMerged(t *testing.T) {
 	for deadline := time.Now().Add(patience); describe() != want && time.Now().Before(deadline); x.thaw() {
 		time.Sleep(10 * time.Millisecond)
 		x.freeze()
-		stacks = must(x.Goroutines())
+		stacks = must.Get(x.Goroutines())
 	}
 	equal(t, "stacks", describe(), want)
 	equal(t, "the commonest comes last", len(stacks[len(stacks)-1].Members[0].IDs), 2000)
@@ -204,10 +205,10 @@ func TestBothUnwindersAgree(t *testing.T) {
 	x := start(t, woven)
 	x.run("idle", 1)
 	x.stopAt(mark("work"), "request", 2)
-	s, compared := must(x.symbols()), 0
-	check(t, s.layout.eachGoroutine(x.newMemory(), func(g goroutine) bool {
-		st := must(x.stillOf(s, g.addr, g.id))
-		check(t, st.read(MaxFrames, func() error {
+	s, compared := must.Get(x.symbols()), 0
+	must.Succeed(t, s.layout.eachGoroutine(x.newMemory(), func(g goroutine) bool {
+		st := must.Get(x.stillOf(s, g.addr, g.id))
+		must.Succeed(t, st.read(MaxFrames, func() error {
 			want := st.listFrames(api.Detail{Locals: true, Library: true}, 1)
 			if st.unwindQuickly(MaxFrames) {
 				compared++
@@ -237,7 +238,7 @@ func TestFreedMemoryIsNotShown(t *testing.T) {
 		zips := func(frames []api.Frame) (list []string) {
 			frame := frameOf(t, frames, "main.stale")
 			for _, name := range []string{"onStack", "onHeap", "kept"} {
-				v := variable(must(x.Locals(frame.Place)), name)
+				v := variable(must.Get(x.Locals(frame.Place)), name)
 				if _, err := x.Eval(frame.Place, name+".Zip", api.Page{}); v.Unavailable && errors.Is(err, errStale) {
 					list = append(list, "stale")
 				} else {
@@ -251,6 +252,6 @@ func TestFreedMemoryIsNotShown(t *testing.T) {
 		x.release(hit)
 		x.answer()
 		x.stopAt(mark("collected"), "stale", 2)
-		equal(t, "after one", fmt.Sprint(zips(must(x.AtGoroutine(1, api.Detail{Locals: true})).Frames)), "[stale stale 2]")
+		equal(t, "after one", fmt.Sprint(zips(must.Get(x.AtGoroutine(1, api.Detail{Locals: true})).Frames)), "[stale stale 2]")
 	}, optimised, unoptimised)
 }

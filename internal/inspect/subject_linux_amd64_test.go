@@ -18,6 +18,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/freeze"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/tracee"
 	"lull.example/lull/internal/trap"
@@ -38,7 +39,7 @@ const (
 )
 
 var (
-	subjectDir = must(filepath.Abs("testdata/subject"))
+	subjectDir = must.Get(filepath.Abs("testdata/subject"))
 	buildDir   string
 	builds     sync.Map
 	testCache  = NewCache(DefaultCacheBytes)
@@ -52,23 +53,9 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	buildDir = must(os.MkdirTemp("", "inspect"))
+	buildDir = must.Get(os.MkdirTemp("", "inspect"))
 	defer os.RemoveAll(buildDir)
 	m.Run()
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func wantError(t testing.TB, err error, parts ...string) {
@@ -83,7 +70,7 @@ func wantError(t testing.TB, err error, parts ...string) {
 func buildSubject(t testing.TB, how string) string {
 	t.Helper()
 	once, _ := builds.LoadOrStore(how, sync.OnceValues(func() (string, error) {
-		path := filepath.Join(must(os.MkdirTemp(buildDir, "")), "subject")
+		path := filepath.Join(must.Get(os.MkdirTemp(buildDir, "")), "subject")
 		args := []string{"-C", subjectDir, "-buildvcs=false", "-o", path, how, "./cmd/subject"}
 		args = slices.DeleteFunc(args, func(arg string) bool { return arg == optimised || arg == woven })
 		if how == woven {
@@ -94,7 +81,7 @@ func buildSubject(t testing.TB, how string) string {
 		return path, build.Run()
 	}))
 	path, err := once.(func() (string, error))()
-	check(t, err)
+	must.Succeed(t, err)
 	return path
 }
 
@@ -112,8 +99,8 @@ func eachBuild(t *testing.T, test func(*testing.T, *subject), hows ...string) {
 // sourceLines calls f with each line of the subject's source.
 func sourceLines(f func(file string, line int, text string)) {
 	for _, pattern := range []string{"cmd/subject/*.go", "*/twin.go"} {
-		for _, file := range must(filepath.Glob(filepath.Join(subjectDir, pattern))) {
-			for i, text := range strings.Split(string(must(os.ReadFile(file))), "\n") {
+		for _, file := range must.Get(filepath.Glob(filepath.Join(subjectDir, pattern))) {
+			for i, text := range strings.Split(string(must.Get(os.ReadFile(file))), "\n") {
 				f(strings.TrimPrefix(file, subjectDir+"/"), i+1, text)
 			}
 		}
@@ -163,13 +150,13 @@ func start(t testing.TB, how string, atExec ...func(*subject)) *subject {
 func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *subject {
 	t.Helper()
 	dir := t.TempDir()
-	x := &subject{t: t, how: how, cmd: exec.Command(path), page: must(clock.OpenPage(filepath.Join(dir, "clock"))), out: make(chan string, 1<<10)}
-	x.in = must(x.cmd.StdinPipe())
-	lines := bufio.NewScanner(must(x.cmd.StdoutPipe()))
+	x := &subject{t: t, how: how, cmd: exec.Command(path), page: must.Get(clock.OpenPage(filepath.Join(dir, "clock"))), out: make(chan string, 1<<10)}
+	x.in = must.Get(x.cmd.StdinPipe())
+	lines := bufio.NewScanner(must.Get(x.cmd.StdoutPipe()))
 	x.page.Release(x.page.Mark(), runFreely) //nolint:errcheck // a failure shows as a subject that hangs
-	check(t, tracee.Start(x.cmd, func(tr *tracee.Tracee) (err error) {
+	must.Succeed(t, tracee.Start(x.cmd, func(tr *tracee.Tracee) (err error) {
 		incarnation := token.NewIncarnation()
-		x.traps = must(trap.Install(tr, filepath.Join(dir, "traps"), must(x.page.Install(tr))))
+		x.traps = must.Get(trap.Install(tr, filepath.Join(dir, "traps"), must.Get(x.page.Install(tr))))
 		if x.Process, err = testCache.Open(tr.Pid(), Config{uint64(incarnation), x.traps, freezer()}); err != nil {
 			return err
 		}
@@ -177,9 +164,9 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 			f(x)
 		}
 		if how == woven {
-			exe := must(elf.Open(path))
+			exe := must.Get(elf.Open(path))
 			defer exe.Close()
-			return token.Activate(tr, must(token.Locate(exe)).Core, incarnation)
+			return token.Activate(tr, must.Get(token.Locate(exe)).Core, incarnation)
 		}
 		return nil
 	}))
@@ -192,8 +179,8 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 	t.Cleanup(func() {
 		x.kill()
 		x.Close()
-		check(t, x.traps.Close())
-		check(t, x.page.Close())
+		must.Succeed(t, x.traps.Close())
+		must.Succeed(t, x.page.Close())
 	})
 	x.traps.SetParkLimit(patience)
 	return x
@@ -209,8 +196,10 @@ func (x *subject) kill() {
 	_ = x.cmd.Wait()
 }
 
-func (x *subject) freeze() { check(x.t, freezer().Freeze(context.Background(), x.cmd.Process.Pid)) }
-func (x *subject) thaw()   { freezer().Thaw(x.cmd.Process.Pid) }
+func (x *subject) freeze() {
+	must.Succeed(x.t, freezer().Freeze(context.Background(), x.cmd.Process.Pid))
+}
+func (x *subject) thaw() { freezer().Thaw(x.cmd.Process.Pid) }
 
 func (x *subject) send(words ...any) { fmt.Fprintln(x.in, words...) }
 
@@ -236,10 +225,10 @@ func (x *subject) run(words ...any) {
 func (x *subject) arm(mode trap.Mode, location, condition string) (uint32, *Location) {
 	x.t.Helper()
 	found, err := x.Resolve(location, condition)
-	check(x.t, err)
+	must.Succeed(x.t, err)
 	x.ids++
 	x.Bind(x.ids, found)
-	check(x.t, x.traps.Arm(trap.Breakpoint{ID: x.ids, Places: found.Places, Mode: mode}))
+	must.Succeed(x.t, x.traps.Arm(trap.Breakpoint{ID: x.ids, Places: found.Places, Mode: mode}))
 	return x.ids, found
 }
 
@@ -279,7 +268,7 @@ func (x *subject) release(hit trap.Hit) {
 	}
 	// The stub may hold the clock just after its release.
 	for _, held := x.page.Now(); held || len(x.traps.Parked()) > 0 && x.traps.IsParked(hit); _, held = x.page.Now() {
-		must(x.page.Release(x.page.Mark(), runFreely))
+		must.Get(x.page.Release(x.page.Mark(), runFreely))
 	}
 }
 
@@ -299,7 +288,7 @@ func (x *subject) stopAt(location string, command ...any) trap.Hit {
 func (x *subject) frames(hit trap.Hit) []api.Frame {
 	x.t.Helper()
 	segment, err := x.AtHit(hit, api.Detail{Locals: true})
-	check(x.t, err)
+	must.Succeed(x.t, err)
 	return segment.Frames
 }
 

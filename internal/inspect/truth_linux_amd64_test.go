@@ -14,6 +14,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/trap"
 )
 
@@ -123,12 +124,12 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 	program := filepath.Join(t.TempDir(), "random")
 	build := exec.Command("go", "build", "-gcflags="+flags, "-o", program, "main.go")
 	build.Dir, build.Stderr = dir, os.Stderr
-	check(t, build.Run())
+	must.Succeed(t, build.Run())
 	if *truthAnnotate {
-		check(t, Annotate(program))
+		must.Succeed(t, Annotate(program))
 	}
-	check(t, os.Rename(dir, dir+"-hidden")) // as on a host that has no source
-	defer func() { check(t, os.Rename(dir+"-hidden", dir)) }()
+	must.Succeed(t, os.Rename(dir, dir+"-hidden")) // as on a host that has no source
+	defer func() { must.Succeed(t, os.Rename(dir+"-hidden", dir)) }()
 	x := startProgram(t, program, "")
 	x.arm(trap.Stop, "main.probe", "")
 	for i, line := range lines {
@@ -138,17 +139,17 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 	}
 	x.send()
 	for hit, ok := x.next(); ok; hit, ok = x.next() {
-		frames := must(x.AtHit(hit, api.Detail{})).Frames
+		frames := must.Get(x.AtHit(hit, api.Detail{})).Frames
 		frame := frames[slices.IndexFunc(frames, func(f api.Frame) bool { return f.Function != "main.probe" })]
 		r := reading{frame.Line, map[string]string{}, map[string]string{}}
-		check(t, x.inScope(frame.Place, func(s *scope) error {
+		must.Succeed(t, x.inScope(frame.Place, func(s *scope) error {
 			flatten(s.locals(localsChildren), r.lull)
 			st := s.still
 			for _, list := range []func(proc.LoadConfig) ([]*proc.Variable, error){
 				proc.FrameToScope(st.target, st.mem, nil, 0, st.frames[frame.Place.Depth]).FunctionArguments,
 				proc.FrameToScope(st.target, st.mem, nil, 0, st.frames[frame.Place.Depth]).LocalVariables,
 			} {
-				for _, v := range must(list(localLoad)) {
+				for _, v := range must.Get(list(localLoad)) {
 					flatten([]api.Variable{(&renderer{mem: st.mem, width: maxLine}).variable(v, v.Name, 1, 0)}, r.delve)
 				}
 			}
@@ -173,7 +174,7 @@ func flatten(list []api.Variable, into map[string]string) {
 func TestOptimisedValuesMatchTheUnoptimisedBuild(t *testing.T) {
 	t.Parallel()
 	dir, lines := t.TempDir(), randomProgram(*truthSeed, *truthFunctions)
-	check(t, os.WriteFile(filepath.Join(dir, "main.go"), []byte(strings.Join(lines, "\n")), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, "main.go"), []byte(strings.Join(lines, "\n")), 0o600))
 	truth, got := probeAll(t, dir, lines, "-N -l"), probeAll(t, dir, lines, "")
 	if len(got) != len(truth) {
 		t.Fatalf("%d hits in the optimised build, and %d in the other", len(got), len(truth))

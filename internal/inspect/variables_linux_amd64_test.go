@@ -12,6 +12,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/trap"
 )
 
@@ -39,9 +40,9 @@ func TestLocalsAndExpressions(t *testing.T) {
 		equal(t, "the type of a constant", x.eval(top, "1 < 2").Type, "bool")
 
 		// The address of a global is the process's own, also in a position-independent build.
-		address := must(strconv.ParseInt(x.eval(top, "uintptr(pointer)").Value, 10, 64))
+		address := must.Get(strconv.ParseInt(x.eval(top, "uintptr(pointer)").Value, 10, 64))
 		var word [1]byte
-		must(x.file.ReadAt(word[:], address))
+		must.Get(x.file.ReadAt(word[:], address))
 		equal(t, "the global's memory", word[0], 7)
 
 		// Every child can be asked for by its expression.
@@ -59,7 +60,7 @@ func TestLocalsAndExpressions(t *testing.T) {
 				visit(child, depth-1)
 			}
 		}
-		for _, v := range must(x.Locals(top.Place)) {
+		for _, v := range must.Get(x.Locals(top.Place)) {
 			visit(v, 4)
 		}
 	}, optimised, unoptimised, pie)
@@ -130,7 +131,7 @@ func TestOptimisedValuesAreRightOrUnavailable(t *testing.T) {
 				if !strings.HasPrefix(frame.Function, "main.split") {
 					continue
 				}
-				for _, v := range must(x.Locals(frame.Place)) {
+				for _, v := range must.Get(x.Locals(frame.Place)) {
 					for _, part := range append(v.Children, v) {
 						judge(frame, part.Expr, part)
 					}
@@ -156,15 +157,15 @@ func TestEveryFunctionCanBeAnalysed(t *testing.T) {
 	t.Parallel()
 	path := cmp.Or(*benchProgram, buildSubject(t, optimised))
 	p := open(t, NewCache(DefaultCacheBytes), path)
-	s := must(p.symbols())
+	s := must.Get(p.symbols())
 	found, listed, checked := 0, 0, map[godwarf.Type]bool{}
 	for i := range s.info.Functions {
 		fn := &s.info.Functions[i]
 		if file, _ := s.info.EntryLineForFunc(fn); fn.Entry == 0 || !strings.HasSuffix(file, ".go") || i%5 != 0 && *benchProgram == "" {
 			continue
 		}
-		check(t, s.use(zeros{}, func() error {
-			code := must(s.analyse(fn)).code
+		must.Succeed(t, s.use(zeros{}, func() error {
+			code := must.Get(s.analyse(fn)).code
 			if code == nil {
 				t.Errorf("%s cannot be decoded", fn.Name)
 			}
@@ -218,12 +219,12 @@ func TestLargeValuesComeWholeOrInPages(t *testing.T) {
 	keys := map[string]bool{}
 	for _, start := range []int{0, 300, 600, entries / 2, entries - 100, entries} {
 		page := api.Page{Start: start, Count: 300}
-		table, list := must(x.Eval(top.Place, "table", page)), must(x.Eval(top.Place, "list", page))
+		table, list := must.Get(x.Eval(top.Place, "table", page)), must.Get(x.Eval(top.Place, "list", page))
 		equal(t, "entries", table.Len, entries)
 		equal(t, "entries in the page", len(table.Children), min(page.Count, entries-start))
 		equal(t, "elements in the page", len(list.Children), len(table.Children))
 		for i, entry := range table.Children {
-			key := must(strconv.Atoi(strings.Trim(entry.Name, "[]")))
+			key := must.Get(strconv.Atoi(strings.Trim(entry.Name, "[]")))
 			if entry.Value != strconv.Itoa(-key) || keys[entry.Name] || i == 0 && x.eval(top, entry.Expr).Value != entry.Value {
 				t.Fatalf("entry %+v is wrong or repeated", entry)
 			}
@@ -262,7 +263,7 @@ func TestSet(t *testing.T) {
 			{1, "order.Rush", "true", "true"}, {1, "limit", "-1", "-1"},
 		} {
 			v, err := x.Set(frames[c.frame].Place, c.target, c.value)
-			check(t, err)
+			must.Succeed(t, err)
 			equal(t, c.target, v.Value, c.want)
 		}
 		for _, c := range [][3]string{
@@ -287,7 +288,7 @@ func TestSetReachesCopiesInRegisters(t *testing.T) {
 		place := x.frames(hit)[0].Place
 		for target, value := range map[string]string{"i": "7", "total": "1000"} {
 			_, err := x.Set(place, target, value)
-			check(t, err)
+			must.Succeed(t, err)
 		}
 		x.release(hit)
 		equal(t, "what the program saw", x.answer(), "1007")
@@ -298,7 +299,7 @@ func TestLog(t *testing.T) {
 	t.Parallel()
 	x := start(t, optimised)
 	hit := x.stopAt(mark("values"), "values", 42)
-	equal(t, "message", must(x.Log(hit, "{{id} {order.ID} to {order.To.City}: {nope.x}")),
+	equal(t, "message", must.Get(x.Log(hit, "{{id} {order.ID} to {order.To.City}: {nope.x}")),
 		`{id} 42 to "Oslo": (unavailable: there is no variable nope.x here; did you mean "name"?)`)
 	wantError(t, CheckLog("a {b"), "no }")
 	wantError(t, CheckLog("a {b +}"), "not a Go expression")

@@ -18,6 +18,7 @@ import (
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/family"
 	"lull.example/lull/internal/freeze"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/tracee"
 )
 
@@ -42,19 +43,19 @@ func newHost(t testing.TB) *host {
 }
 
 func pageInThePast(dir string) *clock.Page {
-	page := must(clock.OpenPage(filepath.Join(dir, "clock")))
+	page := must.Get(clock.OpenPage(filepath.Join(dir, "clock")))
 	page.Set(time.Date(2001, 6, 1, 0, 0, 0, 0, time.UTC).UnixNano())
 	return page
 }
 
 func (h *host) serve(t testing.TB) {
-	h.gate = must(family.Open(filepath.Join(h.dir, "gate")))
+	h.gate = must.Get(family.Open(filepath.Join(h.dir, "gate")))
 	ctx, cancel := context.WithCancel(t.Context())
 	server := &Server{Hooks: h, Dir: h.dir, Gate: h.gate, Log: slog.New(slog.DiscardHandler)}
 	h.server = server
-	l := must(Listen(h.socket))
+	l := must.Get(Listen(h.socket))
 	h.stop = func() { cancel(); _ = l.Close() }
-	go func() { must(0, server.Serve(ctx, l)) }()
+	go func() { must.Get(0, server.Serve(ctx, l)) }()
 }
 
 func (h *host) Prepare(_ context.Context, _ Process, t *tracee.Tracee) error {
@@ -70,16 +71,16 @@ type dialogue struct {
 
 func (h *host) talk(t *testing.T, argv ...string) dialogue {
 	cmd := underShell("", lullRun(h.socket, argv...)...)
-	in, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
+	in, out := must.Get(cmd.StdinPipe()), must.Get(cmd.StdoutPipe())
 	cmd.Stderr = os.Stderr
-	must(0, cmd.Start())
+	must.Get(0, cmd.Start())
 	t.Cleanup(func() { _ = in.Close(); _ = cmd.Wait() })
 	return dialogue{in, bufio.NewScanner(out)}
 }
 
 func (d dialogue) line() string { d.out.Scan(); return d.out.Text() }
-func (d dialogue) pid() int     { return must(strconv.Atoi(d.line())) }
-func (d dialogue) proceed()     { must(fmt.Fprintln(d.in)) }
+func (d dialogue) pid() int     { return must.Get(strconv.Atoi(d.line())) }
+func (d dialogue) proceed()     { must.Get(fmt.Fprintln(d.in)) }
 
 func buildMember(t testing.TB, flags ...string) string {
 	path := filepath.Join(t.TempDir(), "member")
@@ -142,7 +143,7 @@ func TestOrphanedForkIsFound(t *testing.T) {
 	for !slices.Equal(h.gate.Members(nil), []int{orphan}) { // once its parents have gone
 		time.Sleep(time.Millisecond)
 	}
-	if f := must(h.gate.FamilyOf(orphan)); f.Group != "api" || !h.gate.MayFork() {
+	if f := must.Get(h.gate.FamilyOf(orphan)); f.Group != "api" || !h.gate.MayFork() {
 		t.Errorf("family %+v", f)
 	}
 }
@@ -166,8 +167,8 @@ func TestSetUserIDProgramIsNotSilentlyWeakened(t *testing.T) {
 		t.Skip("root can trace such programs")
 	}
 	h, program := newHost(t), filepath.Join(t.TempDir(), "grep")
-	must(0, os.WriteFile(program, must(os.ReadFile(must(exec.LookPath("grep")))), 0o700))
-	must(0, os.Chmod(program, 0o700|os.ModeSetuid))
+	must.Get(0, os.WriteFile(program, must.Get(os.ReadFile(must.Get(exec.LookPath("grep")))), 0o700))
+	must.Get(0, os.Chmod(program, 0o700|os.ModeSetuid))
 	if out, code := result(underShell("", lullRun(h.socket, program)...)); code != exitFailed || !strings.Contains(out, "set-user-ID") {
 		t.Errorf("as a service: exit code %d, %q", code, out)
 	}
@@ -243,7 +244,7 @@ func BenchmarkExec(b *testing.B) {
 	for name, prefix := range map[string][]string{"alone": nil, "followed": lullRun(h.socket)} {
 		b.Run(name, func(b *testing.B) {
 			script := fmt.Sprintf("for i in $(seq %d); do /bin/true; done", b.N)
-			must(0, underShell("", append(prefix, "sh", "-c", script)...).Run())
+			must.Get(0, underShell("", append(prefix, "sh", "-c", script)...).Run())
 		})
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/tracee"
 )
@@ -27,20 +28,13 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 3 && os.Args[1] == "agent" {
 		playAgent(os.Args[2], os.Args[3])
 	}
-	dir := must(os.MkdirTemp("", "launch"))
+	dir := must.Get(os.MkdirTemp("", "launch"))
 	defer func() { _ = os.RemoveAll(dir) }()
 	runner = filepath.Join(dir, "run")
 	if out, code := result(exec.Command("go", "build", "-o", runner, "./testdata/run")); code != 0 {
 		panic(out)
 	}
 	m.Run()
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 // hooks marks each process with a mapping, as the stubs do.
@@ -90,14 +84,14 @@ func (h *hooks) await(count int) []Process {
 // socketPath is too long for a socket address.
 func socketPath(t testing.TB) string {
 	dir := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
-	must(0, os.Mkdir(dir, 0o700))
+	must.Get(0, os.Mkdir(dir, 0o700))
 	return filepath.Join(dir, "launch.sock")
 }
 
 func serve(t testing.TB, socket string, h *hooks) string {
-	l := must(Listen(socket))
+	l := must.Get(Listen(socket))
 	go func() {
-		must(0, (&Server{Hooks: h, Dir: filepath.Dir(socket), Log: slog.New(slog.DiscardHandler)}).Serve(t.Context(), l))
+		must.Get(0, (&Server{Hooks: h, Dir: filepath.Dir(socket), Log: slog.New(slog.DiscardHandler)}).Serve(t.Context(), l))
 	}()
 	return socket
 }
@@ -170,7 +164,7 @@ func TestThirtyWaitOutAPause(t *testing.T) {
 				done.Go(func() { result(underShell("", lullRun(socket, "sh", "-c", `: >"$0/$$"`, dir)...)) })
 			}
 			waiting.Wait()
-			if ran := must(os.ReadDir(dir)); len(ran) > 0 {
+			if ran := must.Get(os.ReadDir(dir)); len(ran) > 0 {
 				t.Errorf("%d ran during the pause", len(ran))
 			}
 			close(resume)
@@ -204,10 +198,10 @@ func TestSignalEndsAWaitingLaunch(t *testing.T) {
 	h := &hooks{on: map[string]func() error{"admit": func() error { close(arrived); <-t.Context().Done(); return nil }}}
 	argv := lullRun(serve(t, socketPath(t), h), "true")
 	cmd := exec.Command(argv[0], argv[1:]...)
-	must(0, cmd.Start())
+	must.Get(0, cmd.Start())
 	<-arrived
-	id := must(proc.Identify(cmd.Process.Pid))
-	must(0, cmd.Process.Signal(unix.SIGTERM))
+	id := must.Get(proc.Identify(cmd.Process.Pid))
+	must.Get(0, cmd.Process.Signal(unix.SIGTERM))
 	_ = cmd.Wait()
 	if cmd.ProcessState.Sys().(syscall.WaitStatus).Signal() != unix.SIGTERM || id.Alive() {
 		t.Fatal(cmd.ProcessState)
@@ -217,7 +211,7 @@ func TestSignalEndsAWaitingLaunch(t *testing.T) {
 func TestFailuresNameTheirCause(t *testing.T) {
 	file := func(text string, mode os.FileMode) string {
 		path := filepath.Join(t.TempDir(), "service")
-		must(0, os.WriteFile(path, []byte(text), mode))
+		must.Get(0, os.WriteFile(path, []byte(text), mode))
 		return path
 	}
 	failing := func(stage string) string {
@@ -254,7 +248,7 @@ func BenchmarkStart(b *testing.B) {
 	for name, argv := range map[string][]string{"alone": {"/bin/true"}, "launched": lullRun(socket, "/bin/true")} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				must(0, underShell("", argv...).Run())
+				must.Get(0, underShell("", argv...).Run())
 			}
 		})
 	}

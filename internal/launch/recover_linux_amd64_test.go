@@ -18,6 +18,7 @@ import (
 
 	"lull.example/lull/internal/family"
 	"lull.example/lull/internal/libcwait"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/tracee"
 )
 
@@ -41,10 +42,10 @@ func playAgent(dir, fatalStage string) {
 	m := &mortal{}
 	m.on = map[string]func() error{fatalStage: func() error { _ = unix.Kill(os.Getpid(), unix.SIGKILL); select {} }}
 	m.page = pageInThePast(dir)
-	server := Server{Hooks: m, Dir: dir, Gate: must(family.Open(filepath.Join(dir, "gate")))}
-	l := must(Listen(filepath.Join(dir, "sock")))
+	server := Server{Hooks: m, Dir: dir, Gate: must.Get(family.Open(filepath.Join(dir, "gate")))}
+	l := must.Get(Listen(filepath.Join(dir, "sock")))
 	fmt.Println("listening")
-	must(0, server.Serve(context.Background(), l))
+	must.Get(0, server.Serve(context.Background(), l))
 }
 
 // A succession is a host whose agents die.
@@ -61,9 +62,9 @@ func newSuccession(t *testing.T) succession {
 func (s succession) agent(fatalStage string) *exec.Cmd {
 	cmd := exec.CommandContext(s.t.Context(), os.Args[0], "agent", s.dir, fatalStage)
 	cmd.Stderr = os.Stderr
-	out := must(cmd.StdoutPipe())
-	must(0, cmd.Start())
-	must(out.Read(make([]byte, 16)))
+	out := must.Get(cmd.StdoutPipe())
+	must.Get(0, cmd.Start())
+	must.Get(out.Read(make([]byte, 16)))
 	s.t.Cleanup(func() { _ = cmd.Wait() })
 	return cmd
 }
@@ -71,7 +72,7 @@ func (s succession) agent(fatalStage string) *exec.Cmd {
 // witness is a script that shows what it was started with.
 func witness(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "witness")
-	must(0, os.WriteFile(path, []byte(`#!/bin/bash -u
+	must.Get(0, os.WriteFile(path, []byte(`#!/bin/bash -u
 echo "$0|$#|$*|$ODD" $(</proc/$$/comm) /proc/self/fd/*
 grep '^Sig[BI]' /proc/self/status
 printf '%(%Y)T\n'
@@ -98,7 +99,7 @@ func TestLaunchOutlivesThreeAgents(t *testing.T) {
 				var out bytes.Buffer
 				service := underShell(oddSetup, lullRun(s.socket, argv...)...)
 				service.Stdout, service.Stderr = &out, &out
-				must(0, service.Start())
+				must.Get(0, service.Start())
 				for range 3 {
 					_ = s.agent(stage).Wait()
 				}
@@ -116,7 +117,7 @@ func TestDeletedProgramStillStarts(t *testing.T) {
 	output := make(chan string)
 	go func() { out, _ := result(underShell("", lullRun(s.socket, program, "year")...)); output <- out }()
 	_ = s.agent("release").Wait()
-	must(0, os.Remove(program))
+	must.Get(0, os.Remove(program))
 	s.agent("never")
 	if out := <-output; out != fleetYear+"\n" {
 		t.Fatal(out)
@@ -127,9 +128,9 @@ func TestSignalEndsAParkedLaunch(t *testing.T) {
 	s := newSuccession(t)
 	argv := lullRun(s.socket, "true")
 	service := exec.Command(argv[0], argv[1:]...)
-	must(0, service.Start())
+	must.Get(0, service.Start())
 	_ = s.agent("prepare").Wait()
-	must(0, service.Process.Signal(unix.SIGTERM))
+	must.Get(0, service.Process.Signal(unix.SIGTERM))
 	if err := service.Wait(); err == nil || !strings.Contains(err.Error(), "terminated") {
 		t.Fatalf("ended with %v, want SIGTERM", err)
 	}
@@ -157,7 +158,7 @@ func TestAgentsDieAtRandom(t *testing.T) {
 	for range deaths {
 		agent := s.agent("never")
 		time.Sleep(time.Duration(random.Int64N(int64(40 * time.Millisecond))))
-		must(0, agent.Process.Kill())
+		must.Get(0, agent.Process.Kill())
 		_ = agent.Wait()
 	}
 	spare()

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"testing"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/x86"
 )
 
@@ -21,7 +22,7 @@ func TestSitesAgreeWithObjdump(t *testing.T) {
 			if err != nil || !bytes.HasPrefix(image, []byte("\x7fELF")) {
 				t.Skip("not on this system")
 			}
-			o := must(readObject(bytes.NewReader(image)))
+			o := must.Get(readObject(bytes.NewReader(image)))
 			if len(o.sites) == 0 || len(o.missed) > 0 {
 				t.Fatalf("%d sites, and missed %x", len(o.sites), o.missed)
 			}
@@ -30,8 +31,8 @@ func TestSitesAgreeWithObjdump(t *testing.T) {
 				hooked[s.address+uint64(s.call)] = true
 			}
 			ops, targets, last := map[uint64]string{}, map[uint64]bool{}, ""
-			for _, m := range line.FindAllStringSubmatch(string(must(command(t, "objdump", "-d", "--no-show-raw-insn", path).Output())), -1) {
-				address := must(strconv.ParseUint(m[1], 16, 64))
+			for _, m := range line.FindAllStringSubmatch(string(must.Get(command(t, "objdump", "-d", "--no-show-raw-insn", path).Output())), -1) {
+				address := must.Get(strconv.ParseUint(m[1], 16, 64))
 				ops[address] = m[2]
 				if target, err := strconv.ParseUint(m[3], 16, 64); err == nil {
 					targets[target] = true
@@ -65,7 +66,7 @@ func FuzzFindSites(f *testing.F) {
 		sites, _ := text{code: code, starts: []uint64{uint64(len(code) / 2)}}.findSites()
 		var end uint64
 		for _, s := range sites {
-			call := must(x86.Decode(code[s.address+uint64(s.call):]))
+			call := must.Get(x86.Decode(code[s.address+uint64(s.call):]))
 			if s.address < end || len(s.code) < x86.JumpSize || !slices.Equal(code[s.address+uint64(s.call):][:call.Len], syscallBytes) {
 				t.Fatalf("bad site %+v", s)
 			}

@@ -18,17 +18,11 @@ import (
 
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/freeze"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/tracee"
 )
 
 const waitFor = 500 * time.Millisecond
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func atRate(rate float64) clock.Planner {
 	return func(real, fleet int64) clock.Curve {
@@ -37,10 +31,10 @@ func atRate(rate float64) clock.Planner {
 }
 
 func newPage(t testing.TB, ahead time.Duration) *clock.Page {
-	page := must(clock.OpenPage(filepath.Join(t.TempDir(), "clock")))
+	page := must.Get(clock.OpenPage(filepath.Join(t.TempDir(), "clock")))
 	t.Cleanup(func() { page.Close() })
 	page.Set(time.Now().Add(ahead).UnixNano())
-	must(0, page.Update(atRate(1)))
+	must.Get(0, page.Update(atRate(1)))
 	return page
 }
 
@@ -60,9 +54,9 @@ func command(t testing.TB, name string, args ...string) *exec.Cmd {
 // start runs a command on the page's time. It and its children are killed after a minute.
 func start(t testing.TB, page *clock.Page, cmd *exec.Cmd, hooked bool) *bufio.Scanner {
 	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setsid: true}
-	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
-	must(0, tracee.Start(cmd, func(process *tracee.Tracee) error {
-		if stub := must(page.Install(process)); hooked {
+	lines := bufio.NewScanner(must.Get(cmd.StdoutPipe()))
+	must.Get(0, tracee.Start(cmd, func(process *tracee.Tracee) error {
+		if stub := must.Get(page.Install(process)); hooked {
 			return installer.Install(process, stub)
 		}
 		return nil
@@ -85,13 +79,13 @@ func runWaits(t *testing.T, page *clock.Page, cmd *exec.Cmd, meanwhile func(pids
 	for lines := start(t, page, cmd, true); len(took) != count && lines.Scan(); {
 		switch words := strings.Fields(lines.Text()); words[0] {
 		case "count":
-			count = must(strconv.Atoi(words[1]))
+			count = must.Get(strconv.Atoi(words[1]))
 		case "start":
-			if pids = append(pids, must(strconv.Atoi(words[2]))); len(pids) == count {
+			if pids = append(pids, must.Get(strconv.Atoi(words[2]))); len(pids) == count {
 				meanwhile(pids)
 			}
 		case "done":
-			took[words[1]] = time.Duration(must(strconv.Atoi(words[2])))
+			took[words[1]] = time.Duration(must.Get(strconv.Atoi(words[2])))
 		default:
 			t.Fatal(lines.Text())
 		}
@@ -106,16 +100,16 @@ func pause(page *clock.Page, pids ...int) {
 	f := freeze.New()
 	defer f.Close()
 	page.Hold()
-	must(0, f.Freeze(context.Background(), pids...))
+	must.Get(0, f.Freeze(context.Background(), pids...))
 	time.Sleep(2 * waitFor)
 	f.ThawAll()
-	must(page.Release(page.Mark(), atRate(1)))
+	must.Get(page.Release(page.Mark(), atRate(1)))
 }
 
 func TestWaitsTakeFleetTime(t *testing.T) {
 	ms := fmt.Sprint(waitFor.Milliseconds())
 	nothing := func(*clock.Page, ...int) {}
-	slow := func(page *clock.Page, _ ...int) { must(0, page.Update(atRate(0.25))) }
+	slow := func(page *clock.Page, _ ...int) { must.Get(0, page.Update(atRate(0.25))) }
 	for name, script := range map[string]string{"python3": "waits.py", "node": "waits.js", "java": "Waits.java"} {
 		for scenario, s := range map[string]struct {
 			ahead          time.Duration
@@ -148,7 +142,7 @@ func TestWaitsTakeFleetTime(t *testing.T) {
 func TestControlWithoutTheHookEndsWaitsEarly(t *testing.T) {
 	t.Parallel()
 	page := newPage(t, 0)
-	must(0, page.Update(atRate(0.001)))
+	must.Get(0, page.Update(atRate(0.001)))
 	before, _ := page.Now()
 	start(t, page, command(t, "sleep", "0.5"), false).Scan()
 	if after, _ := page.Now(); time.Duration(after-before) >= waitFor {
@@ -159,7 +153,7 @@ func TestControlWithoutTheHookEndsWaitsEarly(t *testing.T) {
 func TestAlarmOutlivesExec(t *testing.T) {
 	t.Parallel()
 	page := newPage(t, 0)
-	must(0, page.Update(atRate(0.5)))
+	must.Get(0, page.Update(atRate(0.5)))
 	cmd := command(t, "python3", "-c", `import ctypes, signal, time
 syscall, sigprocmask, placeholder = ctypes.CDLL(None).syscall, 14, 34
 print(time.time_ns(), flush=True)
@@ -168,21 +162,21 @@ syscall(sigprocmask, 0, b"\xff" * 8, None, 8)
 syscall(placeholder, b"/bin/sleep", (ctypes.c_char_p * 3)(b"sleep", b"1000"), None)`)
 	lines := start(t, page, cmd, true)
 	lines.Scan()
-	began := must(strconv.ParseInt(lines.Text(), 10, 64))
+	began := must.Get(strconv.ParseInt(lines.Text(), 10, 64))
 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	process := must(tracee.Seize(cmd.Process.Pid, cmd.Process.Pid))
+	process := must.Get(tracee.Seize(cmd.Process.Pid, cmd.Process.Pid))
 	for process.Follow(tracee.Exec{Number: unix.SYS_EXECVE}) != nil { // until it has got there
 		time.Sleep(time.Millisecond)
-		process = must(tracee.Seize(cmd.Process.Pid, cmd.Process.Pid))
+		process = must.Get(tracee.Seize(cmd.Process.Pid, cmd.Process.Pid))
 	}
-	must(0, installer.Install(process, must(page.Install(process))))
-	must(0, process.Detach())
+	must.Get(0, installer.Install(process, must.Get(page.Install(process))))
+	must.Get(0, process.Detach())
 	lines.Scan()
 	ended, _ := page.Now()
 	var info unix.WaitStatus
-	must(unix.Wait4(cmd.Process.Pid, &info, 0, nil))
+	must.Get(unix.Wait4(cmd.Process.Pid, &info, 0, nil))
 	if took := time.Duration(ended - began); info.Signal() != unix.SIGALRM || took < time.Second {
 		t.Errorf("sleep ended by %v after %v of fleet time", info.Signal(), took)
 	}

@@ -14,22 +14,13 @@ import (
 
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/horizon"
+	"lull.example/lull/internal/must"
 )
 
 var testKey = Key{1}
 
-func must[T any](t testing.TB) func(T, error) T {
-	return func(value T, err error) T {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-		return value
-	}
-}
-
 func listen(t testing.TB, address netip.AddrPort) (*net.UDPConn, netip.AddrPort) {
-	conn := must[*net.UDPConn](t)(net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)))
+	conn := must.Get(net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)))
 	t.Cleanup(func() { conn.Close() })
 	return conn, conn.LocalAddr().(*net.UDPAddr).AddrPort()
 }
@@ -55,7 +46,7 @@ func startFleet(t testing.TB, size int) *testFleet {
 	f := &testFleet{t: t, address: anyPort, roster: Roster{}}
 	f.startCoordinator()
 	for i := range size {
-		h := &testHost{page: must[*clock.Page](t)(clock.OpenPage(filepath.Join(t.TempDir(), "page")))}
+		h := &testHost{page: must.Get(clock.OpenPage(filepath.Join(t.TempDir(), "page")))}
 		t.Cleanup(func() { h.page.Close() })
 		f.hosts, f.roster[HostID(i+1)] = append(f.hosts, h), anyPort
 		f.startHost(HostID(i+1), false)
@@ -73,7 +64,7 @@ func startFleet(t testing.TB, size int) *testFleet {
 func (f *testFleet) startCoordinator() {
 	var conn *net.UDPConn
 	conn, f.address = listen(f.t, f.address)
-	c := must[*Coordinator](f.t)(StartCoordinator(CoordinatorConfig{Conn: conn, Key: testKey}))
+	c := must.Get(StartCoordinator(CoordinatorConfig{Conn: conn, Key: testKey}))
 	f.Coordinator = c
 	f.t.Cleanup(func() { c.Close() })
 }
@@ -85,7 +76,7 @@ func (f *testFleet) startHost(id HostID, busy bool) {
 	started := make(chan struct{})
 	defer close(started)
 	f.Join(id, address)
-	host := must[*Host](f.t)(StartHost(HostConfig{
+	host := must.Get(StartHost(HostConfig{
 		Conn: conn, Key: testKey, ID: id, Page: h.page, Coordinator: f.address, Busy: busy,
 		Freeze: func() { h.frozen.Store(true) },
 		Thaw: func() {
@@ -163,7 +154,7 @@ func TestHitsStopTheFleetWithinTheTolerance(t *testing.T) {
 
 func TestQueuedHitKeepsItsHostHeld(t *testing.T) {
 	f := startFleet(t, 3)
-	f.paused(must[uint32](t)(f.Pause()))
+	f.paused(must.Get(f.Pause()))
 	before := f.heldClocks()
 	f.hosts[1].queued.Store(true)
 	f.Resume(1, Normal)
@@ -175,7 +166,7 @@ func TestQueuedHitKeepsItsHostHeld(t *testing.T) {
 
 func TestRestartedHostRejoinsThePause(t *testing.T) {
 	f := startFleet(t, 3)
-	f.paused(must[uint32](t)(f.Pause()))
+	f.paused(must.Get(f.Pause()))
 	before := f.heldClocks()
 	h := f.hosts[0]
 	h.Close()
@@ -191,7 +182,7 @@ func TestRestartedHostRejoinsThePause(t *testing.T) {
 func TestFleetOutlivesItsCoordinator(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 3)
-	f.paused(must[uint32](t)(f.Pause()))
+	f.paused(must.Get(f.Pause()))
 	f.Close()
 	for _, h := range f.hosts {
 		if err := h.WaitRunning(t.Context()); err != nil || h.frozen.Load() || h.Stop() {
@@ -211,7 +202,7 @@ func TestFleetOutlivesItsCoordinator(t *testing.T) {
 
 func TestOnlySealedDatagramsAreOpened(t *testing.T) {
 	conn, _ := listen(t, anyPort)
-	ours, theirs := must[*link](t)(newLink(conn, testKey, nil)), must[*link](t)(newLink(conn, Key{2}, nil))
+	ours, theirs := must.Get(newLink(conn, testKey, nil)), must.Get(newLink(conn, Key{2}, nil))
 	sent := &horizon.Message{Kind: horizon.KindReports, Reports: make([]horizon.Report, 23)}
 	datagram := slices.Clone(ours.seal(sent))
 	var got horizon.Message

@@ -15,17 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/proc"
 )
 
 const userTimeout = 2000 // ms
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // A host guards this process's own sockets, so the tests cannot run in parallel.
 type host struct {
@@ -36,13 +30,13 @@ type host struct {
 
 func newHost(t testing.TB) *host {
 	dir := t.TempDir()
-	h := &host{t, must(clock.OpenPage(filepath.Join(dir, "clock"))), filepath.Join(dir, "tcp")}
+	h := &host{t, must.Get(clock.OpenPage(filepath.Join(dir, "clock"))), filepath.Join(dir, "tcp")}
 	t.Cleanup(func() { h.page.Close() })
 	return h
 }
 
 func (h *host) guard() *Guard {
-	self := must(proc.Identify(os.Getpid()))
+	self := must.Get(proc.Identify(os.Getpid()))
 	return &Guard{Clock: h.page, Members: func() []proc.ID { return []proc.ID{self} }, Path: h.path, Log: slog.Default()}
 }
 
@@ -56,54 +50,45 @@ func (h *host) startGuard() (stop func()) {
 }
 
 func (h *host) setRate(rate float64) {
-	must(0, h.page.Update(func(real, fleet int64) clock.Curve {
+	must.Get(0, h.page.Update(func(real, fleet int64) clock.Curve {
 		return clock.Curve{Segments: []clock.Segment{{Real: real, Fleet: fleet, Rate: rate}}}
 	}))
 }
 
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(40 * time.Second); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting until " + what)
-		}
-	}
-}
-
 func newSocket(t testing.TB, flags int) int {
-	fd := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|flags, 0))
+	fd := must.Get(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|flags, 0))
 	t.Cleanup(func() { _ = unix.Close(fd) })
 	return fd
 }
 
-func tcpOption(fd, name int) int { return must(unix.GetsockoptInt(fd, unix.IPPROTO_TCP, name)) }
+func tcpOption(fd, name int) int { return must.Get(unix.GetsockoptInt(fd, unix.IPPROTO_TCP, name)) }
 func info(fd int) *unix.TCPInfo {
-	return must(unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO))
+	return must.Get(unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO))
 }
 func isOpen(fd int) bool { return info(fd).State != unix.BPF_TCP_CLOSE }
 
 // fullStream returns a sender that has written until its buffers were full.
 func fullStream(t *testing.T) (sender int, receiver net.Conn, sent int64) {
-	listener := must(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	listener := must.Get(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer listener.Close()
 	sender = newSocket(t, 0)
-	must(0, unix.Connect(sender, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: listener.Addr().(*net.TCPAddr).Port}))
-	must(0, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeout))
-	receiver = must(listener.Accept())
+	must.Get(0, unix.Connect(sender, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: listener.Addr().(*net.TCPAddr).Port}))
+	must.Get(0, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeout))
+	receiver = must.Get(listener.Accept())
 	t.Cleanup(func() { receiver.Close() })
 	for {
 		n, err := unix.SendmsgN(sender, make([]byte, 1<<16), nil, nil, unix.MSG_DONTWAIT)
 		if errors.Is(err, unix.EAGAIN) {
 			return sender, receiver, sent
 		}
-		sent += int64(must(n, err))
+		sent += int64(must.Get(n, err))
 	}
 }
 
 func TestControlFullStreamDiesWhileTheClockRuns(t *testing.T) {
 	newHost(t).startGuard()
 	sender, _, _ := fullStream(t)
-	eventually(t, "the kernel gives up", func() bool { return !isOpen(sender) })
+	must.Happen(t, "the kernel gives up", func() bool { return !isOpen(sender) })
 }
 
 func TestFullStreamOutlastsAPauseAndARestart(t *testing.T) {
@@ -122,27 +107,27 @@ func TestFullStreamOutlastsAPauseAndARestart(t *testing.T) {
 	}
 
 	h.setRate(1)
-	must(io.CopyN(io.Discard, receiver, sent))
-	eventually(t, "the timeout is back", func() bool { return tcpOption(sender, unix.TCP_USER_TIMEOUT) == userTimeout })
-	must(0, unix.SetsockoptInt(changed, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 99_000))
-	eventually(t, "a peer that never reads is given up", func() bool { return !isOpen(stuck) })
+	must.Get(io.CopyN(io.Discard, receiver, sent))
+	must.Happen(t, "the timeout is back", func() bool { return tcpOption(sender, unix.TCP_USER_TIMEOUT) == userTimeout })
+	must.Get(0, unix.SetsockoptInt(changed, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 99_000))
+	must.Happen(t, "a peer that never reads is given up", func() bool { return !isOpen(stuck) })
 	if got := tcpOption(changed, unix.TCP_USER_TIMEOUT); got != 99_000 || !isOpen(sender) {
 		t.Errorf("a timeout that the service changed is now %d; the drained stream is open: %v", got, isOpen(sender))
 	}
-	eventually(t, "nothing is owed", func() bool { return string(must(os.ReadFile(h.path))) == "{}" })
+	must.Happen(t, "nothing is owed", func() bool { return string(must.Get(os.ReadFile(h.path))) == "{}" })
 }
 
 func TestConnectsToAFullListenerCompleteInThePause(t *testing.T) {
 	h := newHost(t)
 	h.startGuard()
 	listener := newSocket(t, 0)
-	must(0, unix.Bind(listener, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
-	must(0, unix.Listen(listener, 1))
+	must.Get(0, unix.Bind(listener, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	must.Get(0, unix.Listen(listener, 1))
 	clients := make([]int, 6)
 	for i := range clients {
 		clients[i] = newSocket(t, unix.SOCK_NONBLOCK)
-		must(0, unix.SetsockoptInt(clients[i], unix.IPPROTO_TCP, unix.TCP_SYNCNT, 3))
-		if err := unix.Connect(clients[i], must(unix.Getsockname(listener))); !errors.Is(err, unix.EINPROGRESS) {
+		must.Get(0, unix.SetsockoptInt(clients[i], unix.IPPROTO_TCP, unix.TCP_SYNCNT, 3))
+		if err := unix.Connect(clients[i], must.Get(unix.Getsockname(listener))); !errors.Is(err, unix.EINPROGRESS) {
 			t.Fatal(err)
 		}
 	}
@@ -151,15 +136,15 @@ func TestConnectsToAFullListenerCompleteInThePause(t *testing.T) {
 		t.Fatal("the listener's queue is not full")
 	}
 	h.setRate(0)
-	eventually(t, "the connect may go on", func() bool { return tcpOption(last, unix.TCP_SYNCNT) == mostSYNs })
-	eventually(t, "all are queued", func() bool { return int(info(listener).Unacked) == len(clients) })
+	must.Happen(t, "the connect may go on", func() bool { return tcpOption(last, unix.TCP_SYNCNT) == mostSYNs })
+	must.Happen(t, "all are queued", func() bool { return int(info(listener).Unacked) == len(clients) })
 
 	h.setRate(1)
 	for range clients {
 		fd, _, err := unix.Accept(listener)
-		must(0, errors.Join(err, unix.Close(fd)))
+		must.Get(0, errors.Join(err, unix.Close(fd)))
 	}
-	eventually(t, "the limits are back", func() bool {
+	must.Happen(t, "the limits are back", func() bool {
 		return info(listener).Sacked == 1 && tcpOption(last, unix.TCP_SYNCNT) == 3
 	})
 }
@@ -170,6 +155,6 @@ func BenchmarkScan1000Sockets(b *testing.B) {
 	}
 	g := newHost(b).guard()
 	for b.Loop() {
-		must(0, g.relax())
+		must.Get(0, g.relax())
 	}
 }

@@ -11,18 +11,13 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/must"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func TestSharedFileCrossesNamespacesAndLeavesNoDescriptor(t *testing.T) {
-	f := must(os.Create(filepath.Join(t.TempDir(), "page")))
-	must(f.WriteAt(append([]byte("from the agent"), make([]byte, 200)...), pageSize))
+	f := must.Get(os.Create(filepath.Join(t.TempDir(), "page")))
+	must.Get(f.WriteAt(append([]byte("from the agent"), make([]byte, 200)...), pageSize))
 	if err := os.Remove(f.Name()); err != nil { // no path leads to it
 		t.Fatal(err)
 	}
@@ -35,17 +30,17 @@ func TestSharedFileCrossesNamespacesAndLeavesNoDescriptor(t *testing.T) {
 			cmd := exec.Command("/bin/true")
 			cmd.SysProcAttr = attr
 			err := Start(cmd, func(p *Tracee) error {
-				before := len(must(os.ReadDir(p.proc("fd"))))
-				addr := must(p.MapShared(f, pageSize, pageSize, unix.PROT_READ|unix.PROT_WRITE, 0))
+				before := len(must.Get(os.ReadDir(p.proc("fd"))))
+				addr := must.Get(p.MapShared(f, pageSize, pageSize, unix.PROT_READ|unix.PROT_WRITE, 0))
 				seen, back := make([]byte, 14), make([]byte, len(name))
-				must(p.ReadAt(seen, int64(addr)))
-				must(p.WriteAt([]byte(name), int64(addr)+100))
-				must(f.ReadAt(back, pageSize+100))
+				must.Get(p.ReadAt(seen, int64(addr)))
+				must.Get(p.WriteAt([]byte(name), int64(addr)+100))
+				must.Get(f.ReadAt(back, pageSize+100))
 				if string(seen) != "from the agent" || string(back) != name {
 					t.Errorf("the process saw %q and the file has %q", seen, back)
 				}
 				p.closeChannel()
-				if after := len(must(os.ReadDir(p.proc("fd")))); after != before {
+				if after := len(must.Get(os.ReadDir(p.proc("fd")))); after != before {
 					t.Errorf("%d descriptors became %d", before, after)
 				}
 				return nil
@@ -66,7 +61,7 @@ func TestInjectsAtExecAndOnceLibrariesAreMapped(t *testing.T) {
 	cmd.Stdout = &out
 	err := Start(cmd, func(p *Tracee) error {
 		entry, _ := p.Auxv(AtEntry)
-		addr := must(p.MapAnonymous(entry, 3*pageSize, unix.PROT_READ|unix.PROT_EXEC))
+		addr := must.Get(p.MapAnonymous(entry, 3*pageSize, unix.PROT_READ|unix.PROT_EXEC))
 		if max(addr, entry)-min(addr, entry) > nearLimit {
 			t.Errorf("%#x is not near %#x", addr, entry)
 		}
@@ -76,10 +71,10 @@ func TestInjectsAtExecAndOnceLibrariesAreMapped(t *testing.T) {
 		if err := p.RunTo(entry); err != nil {
 			return err
 		}
-		if !strings.Contains(string(must(os.ReadFile(p.proc("maps")))), "libc") {
+		if !strings.Contains(string(must.Get(os.ReadFile(p.proc("maps")))), "libc") {
 			t.Error("libc is not mapped at the entry point")
 		}
-		if pid := must(p.Syscall(unix.SYS_GETPID)); int(pid) != p.Pid() {
+		if pid := must.Get(p.Syscall(unix.SYS_GETPID)); int(pid) != p.Pid() {
 			t.Errorf("getpid = %d, want %d", pid, p.Pid())
 		}
 		return nil
@@ -93,7 +88,7 @@ func TestSignalSentWhileStoppedArrivesAfterwards(t *testing.T) {
 	cmd := exec.Command("sleep", "60")
 	err := Start(cmd, func(p *Tracee) error {
 		_, err := p.Syscall(unix.SYS_KILL, uint64(p.Pid()), uint64(unix.SIGTERM))
-		must(p.Syscall(unix.SYS_GETPID))
+		must.Get(p.Syscall(unix.SYS_GETPID))
 		return err
 	})
 	if err != nil {

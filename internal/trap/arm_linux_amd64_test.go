@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/trap/cond"
 )
@@ -24,10 +25,10 @@ func TestProgramsThatCannotHaveTrapsStillRun(t *testing.T) {
 }
 
 func TestArmedBeforeTheFirstInstruction(t *testing.T) {
-	x := must(launch(t, exec.Command(buildTarget(t)), func(x *target) {
+	x := must.Get(launch(t, exec.Command(buildTarget(t)), func(x *target) {
 		x.arm(Breakpoint{Places: append(x.entry("os.init"), x.entry("main.main")...), Mode: Record})
 	}))
-	check(t, x.cmd.Wait())
+	must.Succeed(t, x.cmd.Wait())
 	if hits := x.fresh(); len(hits) != 2 {
 		t.Errorf("init and main gave %v", hits)
 	}
@@ -63,7 +64,7 @@ func TestForeignTrapReachesGo(t *testing.T) {
 	var stderr bytes.Buffer
 	cmd := exec.Command(buildTarget(t))
 	cmd.Stderr = &stderr
-	x := must(converse(t, cmd))
+	x := must.Get(converse(t, cmd))
 	x.send("breakpoint")
 	if err := cmd.Wait(); err == nil || !strings.Contains(stderr.String(), "SIGTRAP: trace trap") {
 		t.Errorf("runtime.Breakpoint gave %v: %s", err, &stderr)
@@ -99,7 +100,7 @@ func TestHotLoopCanBePreemptedAndProfiled(t *testing.T) {
 	x.arm(Breakpoint{Places: places})
 	x.ask("profile")
 	x.ask("spin", 2)
-	eventually(t, "the loop runs", func() bool { return x.Faults(0) > 1000 })
+	must.Happen(t, "the loop runs", func() bool { return x.Faults(0) > 1000 })
 	x.ask("collect", 200)
 	x.ask("stop")
 	if x.Head() != 0 {
@@ -128,15 +129,15 @@ func TestChurnUnderLoadKeepsCountsExact(t *testing.T) {
 		x.arm(steady)
 		drain()
 		if i%2 == 0 { // the agent dies with the breakpoint armed
-			check(t, x.Close())
-			x.Process = must(Adopt(x.cmd.Process.Pid, x.file))
+			must.Succeed(t, x.Close())
+			x.Process = must.Get(Adopt(x.cmd.Process.Pid, x.file))
 		}
 		if i%50 == 0 {
 			x.ask("collect", 1)
 		}
-		check(t, x.Disarm(churned.ID))
+		must.Succeed(t, x.Disarm(churned.ID))
 	}
-	calls := must(strconv.Atoi(x.ask("stop")))
+	calls := must.Get(strconv.Atoi(x.ask("stop")))
 	drain()
 	if lost := int(x.Lost()); counted > calls || counted+lost < calls || counted == 0 {
 		t.Errorf("%d calls gave %d hits, and %d lost", calls, counted, lost)
@@ -148,7 +149,7 @@ func TestHeapIsReused(t *testing.T) {
 	b := Breakpoint{Places: x.entry("main.work")}
 	for range 1000 {
 		x.arm(b)
-		check(t, x.Disarm(b.ID))
+		must.Succeed(t, x.Disarm(b.ID))
 	}
 	if x.header.heapUsed > 1024 {
 		t.Errorf("one breakpoint at a time took %d bytes", x.header.heapUsed)

@@ -11,18 +11,19 @@ import (
 	"time"
 
 	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/tracee"
 	"lull.example/lull/internal/trap/cond"
 )
 
 // report gives the time of one call of work, as the target measured it.
 func report(b *testing.B, nanoseconds string) {
-	b.ReportMetric(must(strconv.ParseFloat(nanoseconds, 64))/float64(b.N), "ns/op")
+	b.ReportMetric(must.Get(strconv.ParseFloat(nanoseconds, 64))/float64(b.N), "ns/op")
 }
 
 func BenchmarkFalseCondition(b *testing.B) {
 	x := start(b)
-	text := cond.String{Data: cond.Const(must(strconv.ParseUint(x.ask("memory"), 10, 64))), Len: cond.Const(8)}
+	text := cond.String{Data: cond.Const(must.Get(strconv.ParseUint(x.ask("memory"), 10, 64))), Len: cond.Const(8)}
 	for name, condition := range map[string]*cond.Expr{
 		"integer": cond.Less(cond.Reg(0), cond.Const(0), true),
 		"string":  cond.StringEqual(text, cond.Literal("abcdabcX")),
@@ -51,7 +52,7 @@ func BenchmarkDelve(b *testing.B) {
 	const calls = 2000
 	file := func(name, text string) string {
 		path := filepath.Join(b.TempDir(), name)
-		check(b, os.WriteFile(path, []byte(text), 0o600))
+		must.Succeed(b, os.WriteFile(path, []byte(text), 0o600))
 		return path
 	}
 	out := file("out", "")
@@ -60,7 +61,7 @@ func BenchmarkDelve(b *testing.B) {
 	dlv.Env = append(os.Environ(), "XDG_CONFIG_HOME="+b.TempDir())
 	dlv.Stdin = strings.NewReader("break main.work if n < 0\ncontinue\nexit\n")
 	said, _ := dlv.CombinedOutput() // the target's exit counts as a failure
-	total, err := strconv.ParseFloat(strings.TrimSpace(string(must(os.ReadFile(out)))), 64)
+	total, err := strconv.ParseFloat(strings.TrimSpace(string(must.Get(os.ReadFile(out)))), 64)
 	if err != nil {
 		b.Fatalf("%v: %s", err, said)
 	}
@@ -77,7 +78,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 	for x.seen < uint64(b.N) {
 		bell := x.page.Bell()
 		for _, hit := range x.fresh() {
-			must(x.Thread(hit))
+			must.Get(x.Thread(hit))
 			x.Release(hit)
 		}
 		if x.clockHeld() {
@@ -91,19 +92,19 @@ func BenchmarkRoundTrip(b *testing.B) {
 
 func BenchmarkInstall(b *testing.B) {
 	program, dir := buildTarget(b), b.TempDir()
-	page := must(clock.OpenPage(filepath.Join(dir, "clock")))
+	page := must.Get(clock.OpenPage(filepath.Join(dir, "clock")))
 	defer page.Close()
 	var spent time.Duration
 	for b.Loop() {
 		cmd := exec.Command(program)
-		check(b, tracee.Start(cmd, func(t *tracee.Tracee) error {
-			stub := must(page.Install(t))
+		must.Succeed(b, tracee.Start(cmd, func(t *tracee.Tracee) error {
+			stub := must.Get(page.Install(t))
 			began := time.Now()
-			p := must(Install(t, filepath.Join(dir, "traps"), stub))
+			p := must.Get(Install(t, filepath.Join(dir, "traps"), stub))
 			spent += time.Since(began)
 			return p.Close()
 		}))
-		check(b, cmd.Wait())
+		must.Succeed(b, cmd.Wait())
 	}
 	b.ReportMetric(float64(spent)/float64(b.N), "ns/op")
 }
@@ -122,7 +123,7 @@ func BenchmarkCopy(b *testing.B) {
 	x.SetParkLimit(0)
 	var spent float64
 	for b.Loop() {
-		spent += must(strconv.ParseFloat(x.ask("time", 1), 64))
+		spent += must.Get(strconv.ParseFloat(x.ask("time", 1), 64))
 		x.fresh()
 	}
 	b.ReportMetric(spent/float64(b.N), "ns/op")

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/trap/cond"
 )
 
@@ -64,7 +65,7 @@ func (c conditions) expr(depth int) *cond.Expr {
 // the stub gets the value that Eval got, and the other if it gets any other.
 func stubAgreesWithEval(x *target) func(*rapid.T) {
 	pc := x.symbol("main.probe").Value
-	memory := must(strconv.ParseUint(x.ask("memory"), 10, 64))
+	memory := must.Get(strconv.ParseUint(x.ask("memory"), 10, 64))
 	return func(t *rapid.T) {
 		machine, request := cond.Machine{Memory: x.memory}, []any{"probe"}
 		for _, r := range argumentRegisters {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"lull.example/lull/internal/must"
 )
 
 // The test runs itself again in namespaces of its own, where it may mount a tmpfs.
@@ -33,7 +35,7 @@ func TestFullFileSystemKillsNobody(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(buildDir, syscall.MNT_DETACH); _ = os.Remove(buildDir) })
 	t.Setenv("TMPDIR", buildDir)
-	x := must(converse(t, exec.Command(os.Getenv(targetVariable))))
+	x := must.Get(converse(t, exec.Command(os.Getenv(targetVariable))))
 	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
 	x.ask("work", 4, 5000)
 	if kept := uint64(len(x.fresh())); x.Lost() == 0 || kept+x.Lost() != 20_000 || len(x.Parked()) != 0 {

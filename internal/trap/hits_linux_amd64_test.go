@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lull.example/lull/internal/must"
 )
 
 func TestStopHoldsTheClockAndShowsRegisters(t *testing.T) {
@@ -29,7 +31,7 @@ func TestStopHoldsTheClockAndShowsRegisters(t *testing.T) {
 		if err := trial.Run(); err != nil {
 			t.Skipf("not allowed here: %v", err)
 		}
-		checkStop(t, must(converse(t, cmd)))
+		checkStop(t, must.Get(converse(t, cmd)))
 	})
 }
 
@@ -38,21 +40,21 @@ func checkStop(t *testing.T, x *target) {
 	x.arm(Breakpoint{ID: 7, Places: x.entry("main.scale")})
 	x.send("scale", 6)
 	hit := x.await()[0]
-	eventually(t, "the clock is held", x.clockHeld)
+	must.Happen(t, "the clock is held", x.clockHeld)
 	time.Sleep(3 * DefaultParkLimit)
 
-	thread := must(x.Thread(hit))
+	thread := must.Get(x.Thread(hit))
 	x0 := thread.Float[160:]
 	if hit.Breakpoint != 7 || hit.Outcome != Held || hit.PC != x.symbol("main.scale").Value || thread.PC != hit.PC ||
 		thread.General[0] != 6 || math.Float64frombits(binary.LittleEndian.Uint64(x0)) != 0.5 {
 		t.Fatalf("hit %+v has thread %+v", hit, thread)
 	}
 	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", x.pid, thread.ID))
-	check(t, err)
+	must.Succeed(t, err)
 
 	thread.General[0] = 10
 	binary.LittleEndian.PutUint64(x0, math.Float64bits(1.5))
-	check(t, x.SetRegisters(hit, thread.Registers))
+	must.Succeed(t, x.SetRegisters(hit, thread.Registers))
 	if !x.Release(hit) || x.Release(hit) {
 		t.Error("only the first release should find the thread parked")
 	}
@@ -106,7 +108,7 @@ func TestAgentTestedHitHoldsOnlyIfNotReleased(t *testing.T) {
 	x.arm(Breakpoint{Places: x.entry("main.work"), AgentTests: true})
 	x.send("work", 1, 1)
 	hit := x.await()[0]
-	eventually(t, "the clock is held", x.clockHeld)
+	must.Happen(t, "the clock is held", x.clockHeld)
 	if waited := x.page.Real() - hit.Real; waited < int64(TestGrace) || !x.Release(hit) {
 		t.Errorf("held after %d ns, or not parked", waited)
 	}
@@ -117,7 +119,7 @@ func TestAgentTestedHitHoldsOnlyIfNotReleased(t *testing.T) {
 		mark := x.page.Mark()
 		x.send("work", 1, 1)
 		x.Release(x.await()[0])
-		eventually(t, "the thread has left", func() bool { x.allowHolds(time.Hour); return x.parks[0].taken == 0 })
+		must.Happen(t, "the thread has left", func() bool { x.allowHolds(time.Hour); return x.parks[0].taken == 0 })
 		x.allowHolds(time.Hour)
 		if x.answer(); x.page.Mark() == mark {
 			return
@@ -172,7 +174,7 @@ func TestManyBreakpointsShareAnAddress(t *testing.T) {
 	if err := x.Arm(Breakpoint{ID: MaxSharers, Places: places}); !errors.As(err, &refused) {
 		t.Errorf("one too many gave %v", err)
 	}
-	check(t, x.Disarm(100))
+	must.Succeed(t, x.Disarm(100))
 	x.send("work", 1, 1)
 	hits := x.await()
 	var ids []uint32
@@ -194,7 +196,7 @@ func TestGoroutineFilter(t *testing.T) {
 	x.arm(Breakpoint{Places: x.entry("main.scale"), Mode: Capture})
 	x.send("scale")
 	hit := x.await()[0]
-	main := must(x.Thread(hit))
+	main := must.Get(x.Thread(hit))
 	x.Release(hit)
 	x.answer()
 	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Record, G: main.G()})
@@ -211,11 +213,11 @@ func TestFullRingCountsWhatItLosesAndOutlivesTheProcess(t *testing.T) {
 	x.ask("work", 4, 1000)
 	x.fresh()
 	x.ask("work", 4, ringEntries/4+25)
-	check(t, x.Close())
-	check(t, x.in.Close())
-	check(t, x.cmd.Wait())
+	must.Succeed(t, x.Close())
+	must.Succeed(t, x.in.Close())
+	must.Succeed(t, x.cmd.Wait())
 
-	x.Process = must(Adopt(x.cmd.Process.Pid, x.file))
+	x.Process = must.Get(Adopt(x.cmd.Process.Pid, x.file))
 	x.seen = 4000
 	if kept := len(x.Hits(0)); kept != ringEntries || len(x.fresh()) != kept || x.Lost() != 100 {
 		t.Errorf("%d hits were kept and %d lost", kept, x.Lost())
@@ -231,15 +233,15 @@ func TestAdoptedHitCanBeReleased(t *testing.T) {
 	x.allowHolds(time.Hour)
 	x.arm(Breakpoint{ID: 5, Places: x.entry("main.work")})
 	x.send("work", 1, 2)
-	eventually(t, "the clock is held", x.clockHeld)
-	check(t, x.Close())
+	must.Happen(t, "the clock is held", x.clockHeld)
+	must.Succeed(t, x.Close())
 
-	x.Process = must(Adopt(x.cmd.Process.Pid, x.file))
+	x.Process = must.Get(Adopt(x.cmd.Process.Pid, x.file))
 	hits := x.fresh()
 	if !slices.Equal(x.Armed(), []uint32{5}) || len(hits) != 1 || len(x.Parked()) != 1 {
 		t.Fatalf("adopted breakpoints %v and hits %v", x.Armed(), hits)
 	}
-	check(t, x.Disarm(5))
+	must.Succeed(t, x.Disarm(5))
 	x.Release(hits[0])
 	x.allowHolds(time.Hour)
 	if x.answer(); x.Head() != 1 {
@@ -266,7 +268,7 @@ func TestLateAgentFindsACopy(t *testing.T) {
 			}
 			continue
 		}
-		check(t, err)
+		must.Succeed(t, err)
 		word := func(addr uint64) uint64 {
 			var page [pageBytes]byte
 			if !x.ReadCopy(hit, &page, addr&^(pageBytes-1)) {

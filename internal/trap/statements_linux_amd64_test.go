@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/arch/x86/x86asm"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/x86"
 )
 
@@ -53,7 +54,7 @@ type tally struct{ armed, ran, unsafe, notGo int }
 func (n *tally) run(t *testing.T, cmd *exec.Cmd, statements []statement) {
 	var output bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &output, &output
-	x := must(launch(t, cmd, func(x *target) {
+	x := must.Get(launch(t, cmd, func(x *target) {
 		for id, s := range statements {
 			n.count(t, s, x.Arm(Breakpoint{ID: uint32(id), Places: []Place{{PC: s.pc}}, Mode: Record}))
 		}
@@ -72,7 +73,7 @@ func (n *tally) run(t *testing.T, cmd *exec.Cmd, statements []statement) {
 		for _, hit := range x.fresh() {
 			if !ran[hit.Breakpoint] {
 				ran[hit.Breakpoint] = true
-				check(t, x.Disarm(hit.Breakpoint))
+				must.Succeed(t, x.Disarm(hit.Breakpoint))
 			}
 		}
 	}
@@ -100,17 +101,17 @@ type statement struct {
 
 // statements returns each statement in a program's line table.
 func statements(program string) []statement {
-	f := must(elf.Open(program))
+	f := must.Get(elf.Open(program))
 	defer f.Close()
-	data := must(f.DWARF())
+	data := must.Get(f.DWARF())
 	found := map[uint64]statement{}
 	for units := data.Reader(); ; units.SkipChildren() {
-		unit := must(units.Next())
+		unit := must.Get(units.Next())
 		if unit == nil {
 			return slices.SortedFunc(maps.Values(found), func(a, b statement) int { return cmp.Compare(a.pc, b.pc) })
 		}
 		var row dwarf.LineEntry
-		for lines := must(data.LineReader(unit)); lines != nil && lines.Next(&row) == nil; {
+		for lines := must.Get(data.LineReader(unit)); lines != nil && lines.Next(&row) == nil; {
 			if row.IsStmt && !row.EndSequence {
 				found[row.Address] = statement{row.Address, filepath.Ext(row.File.Name) == ".go"}
 			}
@@ -125,14 +126,14 @@ var beforeFork = []string{"syscall.Pipe2", "syscall.forkExecPipe", "syscall.form
 // version, by following direct calls from the code that runs with signals blocked.
 func TestSignalPathIsRefused(t *testing.T) {
 	for _, flags := range []string{"-gcflags=", "-gcflags=all=-N -l"} {
-		exe := must(os.Open(goBuild(t, "test", "-c", flags, "os/exec")))
+		exe := must.Get(os.Open(goBuild(t, "test", "-c", flags, "os/exec")))
 		defer exe.Close()
-		program := &codeReader{image: must(readImage(exe)), exe: exe}
+		program := &codeReader{image: must.Get(readImage(exe)), exe: exe}
 		var queue []*function
-		for _, s := range must(must(elf.NewFile(exe)).Symbols()) {
+		for _, s := range must.Get(must.Get(elf.NewFile(exe)).Symbols()) {
 			switch strings.TrimSuffix(s.Name, ".abi0") {
 			case "runtime.sigtramp", "runtime.newosproc", "runtime.minit", "runtime.needm", "runtime.rt0_go", "syscall.forkAndExecInChild1":
-				queue = append(queue, must(program.functionAt(s.Value)))
+				queue = append(queue, must.Get(program.functionAt(s.Value)))
 			}
 		}
 		seen := map[uint64]bool{}
@@ -142,7 +143,7 @@ func TestSignalPathIsRefused(t *testing.T) {
 					continue
 				}
 				seen[pc] = true
-				switch callee := must(program.functionAt(pc)); {
+				switch callee := must.Get(program.functionAt(pc)); {
 				case slices.Contains(ordinaryRuntime, callee.name): // the process is dying already
 				case slices.ContainsFunc(beforeFork, func(s string) bool { return strings.HasPrefix(callee.name, s) }):
 				case callee.unsafeToTrap() == "":

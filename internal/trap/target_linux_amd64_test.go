@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/tracee"
 	"lull.example/lull/internal/x86"
 )
@@ -24,23 +25,9 @@ const patience = 30 * time.Second
 var buildDir string
 
 func TestMain(m *testing.M) {
-	buildDir = must(os.MkdirTemp("", "trap"))
+	buildDir = must.Get(os.MkdirTemp("", "trap"))
 	defer os.RemoveAll(buildDir)
 	m.Run()
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 var builds sync.Map
@@ -49,7 +36,7 @@ var builds sync.Map
 func goBuild(t testing.TB, command string, args ...string) string {
 	t.Helper()
 	once, _ := builds.LoadOrStore(fmt.Sprint(command, args), sync.OnceValues(func() (string, error) {
-		path := filepath.Join(must(os.MkdirTemp(buildDir, "")), "program")
+		path := filepath.Join(must.Get(os.MkdirTemp(buildDir, "")), "program")
 		out, err := exec.Command("go", append([]string{command, "-o", path}, args...)...).CombinedOutput()
 		if err != nil {
 			return "", fmt.Errorf("%w: %s", err, out)
@@ -57,7 +44,7 @@ func goBuild(t testing.TB, command string, args ...string) string {
 		return path, nil
 	}))
 	path, err := once.(func() (string, error))()
-	check(t, err)
+	must.Succeed(t, err)
 	return path
 }
 
@@ -82,9 +69,9 @@ type target struct {
 func launch(t testing.TB, cmd *exec.Cmd, atExec func(*target)) (*target, error) {
 	t.Helper()
 	dir := t.TempDir()
-	x := &target{t: t, cmd: cmd, file: filepath.Join(dir, "traps"), page: must(clock.OpenPage(filepath.Join(dir, "clock")))}
+	x := &target{t: t, cmd: cmd, file: filepath.Join(dir, "traps"), page: must.Get(clock.OpenPage(filepath.Join(dir, "clock")))}
 	var installErr error
-	check(t, tracee.Start(cmd, func(tr *tracee.Tracee) error {
+	must.Succeed(t, tracee.Start(cmd, func(tr *tracee.Tracee) error {
 		stub, err := x.page.Install(tr)
 		if err != nil {
 			return err
@@ -98,9 +85,9 @@ func launch(t testing.TB, cmd *exec.Cmd, atExec func(*target)) (*target, error) 
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
 		if x.Process != nil {
-			check(t, x.Close())
+			must.Succeed(t, x.Close())
 		}
-		check(t, x.page.Close())
+		must.Succeed(t, x.page.Close())
 	})
 	return x, installErr
 }
@@ -110,13 +97,13 @@ func start(t testing.TB, flags ...string) *target {
 	cmd := exec.Command(buildTarget(t, flags...))
 	cmd.Stderr = os.Stderr
 	x, err := converse(t, cmd)
-	check(t, err)
+	must.Succeed(t, err)
 	return x
 }
 
 func converse(t testing.TB, cmd *exec.Cmd) (*target, error) {
 	t.Helper()
-	in, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
+	in, out := must.Get(cmd.StdinPipe()), must.Get(cmd.StdoutPipe())
 	x, err := launch(t, cmd, nil)
 	x.in, x.out = in, bufio.NewReader(out)
 	return x, err
@@ -144,9 +131,9 @@ func (x *target) ask(words ...any) string {
 // symbol returns a function, at its address in the process.
 func (x *target) symbol(name string) elf.Symbol {
 	x.t.Helper()
-	f := must(elf.Open(x.cmd.Path))
+	f := must.Get(elf.Open(x.cmd.Path))
 	defer f.Close()
-	for _, s := range must(f.Symbols()) {
+	for _, s := range must.Get(f.Symbols()) {
 		if s.Name == name {
 			s.Value += x.header.text - f.Section(".text").Addr
 			return s
@@ -163,9 +150,9 @@ func (x *target) instructions(names ...string) (places []Place) {
 	for _, name := range names {
 		s := x.symbol(name)
 		code := make([]byte, s.Size)
-		check(x.t, x.read(code, s.Value))
+		must.Succeed(x.t, x.read(code, s.Value))
 		x.Unpatch(s.Value, code)
-		for at := 0; at < len(code); at += must(x86.Decode(code[at:])).Len {
+		for at := 0; at < len(code); at += must.Get(x86.Decode(code[at:])).Len {
 			if code[at] != int3 {
 				places = append(places, Place{PC: s.Value + uint64(at)})
 			}
@@ -176,13 +163,13 @@ func (x *target) instructions(names ...string) (places []Place) {
 
 func (x *target) arm(b Breakpoint) {
 	x.t.Helper()
-	check(x.t, x.Arm(b))
+	must.Succeed(x.t, x.Arm(b))
 }
 
 // allowHolds lets hits hold the clock for a while, and ends any hold.
 func (x *target) allowHolds(d time.Duration) {
 	x.t.Helper()
-	for !must(x.page.Release(x.page.Mark(), func(real, fleet int64) clock.Curve {
+	for !must.Get(x.page.Release(x.page.Mark(), func(real, fleet int64) clock.Curve {
 		return clock.Curve{Segments: []clock.Segment{{Real: real, Fleet: fleet, Rate: 1}}, HoldUntil: real + int64(d)}
 	})) {
 	}
@@ -216,15 +203,6 @@ func (x *target) await() []Hit {
 		}
 		if began := time.Now(); x.page.WaitBell(bell, patience) == bell && time.Since(began) >= patience {
 			x.t.Fatal("the bell did not ring")
-		}
-	}
-}
-
-func eventually(t testing.TB, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !ok(); time.Sleep(100 * time.Microsecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("it never came true that %s", what)
 		}
 	}
 }
