@@ -100,6 +100,21 @@ func TestHoldsAndBreakpointsExpire(t *testing.T) {
 	})
 }
 
+func TestForgottenBreakpointStopsTheFleetOnlyOnce(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve")
+	reply := c.send(0, "one", "")
+	c.Admin.Wait()
+	c.Admin.Do("pause", "--for", "1s")
+	<-reply
+	if left := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints; len(left) != 0 {
+		t.Errorf("the next request would stop at %+v", left)
+	}
+	if notice := stateOf(c.Admin).Notice; !strings.Contains(notice, "breakpoint 1 was cleared") {
+		t.Errorf("the notice is %q", notice)
+	}
+}
+
 func TestVanishedPromptLosesItsHold(t *testing.T) {
 	c := startCounters(t)
 	prompt := c.Invite("ada", api.RoleDebug).Command(t.Context(), "debug")

@@ -167,8 +167,7 @@ func (c *coordinator) keepHouse(ctx context.Context) {
 	case <-ctx.Done():
 	}
 	for ctx.Err() == nil {
-		c.expireHolds(ctx)
-		if err := errors.Join(c.expireSessions(ctx), c.expireBreakpoints()); err != nil {
+		if err := errors.Join(c.expireHolds(ctx), c.expireSessions(ctx), c.expireBreakpoints()); err != nil {
 			slog.Error("cannot remove what has expired", "error", err)
 		}
 		notify.Sleep(ctx, housekeepingPeriod)

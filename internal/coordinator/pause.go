@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/pacer"
 	"lull.example/lull/internal/rpc"
 )
@@ -128,9 +129,20 @@ func (c *coordinator) dropHolds(ctx context.Context, why string, match func(hold
 	c.awaitRunning(ctx, resumed)
 }
 
-func (c *coordinator) expireHolds(ctx context.Context) {
+// expireHolds also clears the breakpoint of a hit that was left on show. Its
+// owner is away, and its next hit would stop the fleet for as long again.
+func (c *coordinator) expireHolds(ctx context.Context) (err error) {
 	now := time.Now()
-	c.dropHolds(ctx, "its time ran out; `lull pause` extends a hold", func(h hold) bool { return now.After(h.expires) })
+	why := "its time ran out; `lull pause` extends a hold"
+	state := c.floor.state()
+	if hit := state.Hit; hit != nil && slices.ContainsFunc(state.Holds, func(h api.Hold) bool { return h.Owner == hit.Owner && now.After(h.Expires) }) {
+		var removed hostapi.Registry[hostapi.Intent]
+		if removed, _, err = c.removeBreakpoints(func(id int, _ hostapi.Intent) bool { return id == hit.Breakpoint }); len(removed.ByID) > 0 && err == nil {
+			why = fmt.Sprintf("its time ran out, so breakpoint %d was cleared; `lull pause` extends a hold", hit.Breakpoint)
+		}
+	}
+	c.dropHolds(ctx, why, func(h hold) bool { return now.After(h.expires) })
+	return err
 }
 
 // resumeForShutdown spares the fleet the seconds that it would take to resume by itself.
