@@ -40,32 +40,55 @@ sudo. The hook was chosen, with a search for what it misses.
 - Polling for each injected system call, in place of a blocking wait, gained nothing on 32 busy
   cores (7.9-11.4 against 8.6-10.3 ms an exec) and lost on one (4.3-5.3 against 3.7-4.5 ms).
 
+## An agent that dies during an exec
+
+At first `PTRACE_O_EXITKILL` was set until the stubs were in, so that nothing ran half-patched. With
+the agent killed in the middle of 30 starts, 20 times over on an overloaded machine, that killed 41
+of the 600. Now, wherever a process is stopped, all that it would do without its tracer is wait:
+
+| From | What holds it |
+|---|---|
+| Asking to exec | It calls `pause` with the exec's arguments. Only a tracer makes that an `execve`. |
+| Entering `execve` | A pending SIGSTOP, which outlasts the exec. A live agent swallows it. |
+| The first injected call | A sleep that follows the injected `SYSCALL`, in an unused header of the vDSO. |
+| Running the dynamic loader | That same code, as the handler of the `INT3` that ends the run. |
+
+One `PTRACE_SETREGS`, after breakpoints are armed, frees the process. The next agent finds a record
+of the launch in the run folder. It does not work out how far patching got: it makes the process
+exec the same name again, or `/proc/self/exe` if the name has gone.
+
+Ideas that were dropped:
+
+- **SIGSTOP throughout.** A pending one is used up by each injected call, and a real stop would be
+  seen by the parent on every launch, not only after a death.
+- **Telling the thread to exec once it is traced.** If the agent then dies, it execs unseen.
+- **A pipe that sends SIGSTOP when the agent's end closes** (`F_SETSIG`). The kernel lets a thread's
+  tracees go when that thread ends, but closes files only with the last thread.
+
+`TestAgentsDieAtRandom` kills 150 agents under 8 shells that exec without pause, and compares each
+program's arguments, descriptors, signal settings and clock. 20 runs had no difference.
+`TestSurgesOutliveTheirAgents` does it with the whole product; the old design failed 3 runs of 3.
+
+Not tried: an exec from FUSE, which a pending signal can fail (it is retried without the SIGSTOP),
+and recovery under Yama. There, an exec by a thread other than the main one loses consent, so a
+death inside it leaves a program that only root could trace. It is let run, and named as on real time.
+
 ## What a start costs
 
-The target is 20 ms, and it is missed here. These are from a 32-core virtual machine that was shared
-with other work and slow to wake a core; no quiet run was possible. Means of 60, three runs:
+The target is 20 ms. These are medians of 150 interleaved runs on a 32-core virtual machine that was
+shared with other work (load average near 50). A small Go program alone took 4.5 ms.
 
-| Command | Milliseconds |
-|---|---|
-| A small Go program | 4.2 to 4.6 |
-| `lull version` | 13.1 to 13.5 |
-| The program under `lull run` | 29.3 to 30.4, so 25 are added |
-| The same, everything on one core | 21 to 24, against 2 alone |
-| `/bin/true` from a shell, alone and in the fleet | 1.8 and 12 to 14 |
+| Milliseconds | `lull version` | Added by `lull run` |
+|---|---|---|
+| At first | 13.3 | 23.8 |
+| Now | 11.5 | 20.7 |
+| Now, without cgo, as releases are built | 11.5 | 19.2 |
 
-Of the 25 ms, half is starting lull's own binary: about 1,000 page faults, and its libraries'
-initialisers. About 6 ms is injected system calls, two thread wake-ups each, and 3.6 ms is waiting
-until the coordinator knows of the process. A small separate launcher would remove most of the
-first part (with one, and no stubs, `BenchmarkStart` added 5 to 8 ms), but lull is one binary.
+- Prometheus's client brought in protobuf, and their initialisers cost about 2 ms. VictoriaMetrics'
+  library costs 0.4 ms and makes the binary 3 MB smaller. It prints no help texts.
+- An injected call ends in an `INT3`, so it takes one stop in place of two.
+- With no breakpoint to arm, the coordinator gets one report of the new process, not two.
 
-## Still open: an agent that dies during an exec
-
-From the exec until the stubs are in, `PTRACE_O_EXITKILL` is set, so the process dies with the
-agent. Before and after that it carries on with the next agent. With the agent killed in the middle
-of 30 starts, 20 times over on an overloaded machine, 41 of the 600 were killed before their first
-instruction and the rest started.
-
-Closing the gap needs a process that parks itself if its tracer goes: a SIGSTOP left pending across
-the exec, parking code after each injected call, and a next agent that makes it exec again. It was
-not built. A pending signal can fail an exec from a FUSE file system, with no fault at all, and a
-process would stay stopped if no agent came back.
+Of what is left, about 7 ms is starting lull's own binary, much of it Delve's dependencies. The exec
+takes 2 ms, patching 4 and the coordinator's acknowledgement 1.4. A small separate launcher would
+remove most of the first part, but lull is one binary.

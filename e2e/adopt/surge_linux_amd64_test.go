@@ -17,12 +17,12 @@ import (
 )
 
 // Each surge loses two agents: one while it starts services, and the next while
-// it finishes what the first left.
+// it finishes what the first left. Every other surge is cut short by a pause too.
 func TestSurgesOutliveTheirAgents(t *testing.T) {
-	const surges, size = 5, 30
+	const surges, size = 6, 30
 	r, random := newSite(t), rand.New(rand.NewPCG(3, 4))
 	wrappers := [][]string{nil, {"sh", "-c", `exec "$@"`, "sh"}, {"env", "PATH=/none:/usr/bin:/bin", "env"}}
-	program := service()
+	program, control := service(), r.Admin.API()
 	r.start(nil, "--", program, "127.0.0.1:0") // an idle host takes no part in a pause
 	r.process(isService)
 	r.pause()
@@ -38,10 +38,18 @@ func TestSurgesOutliveTheirAgents(t *testing.T) {
 			addresses[name] = address
 			members = append(members, rig.Must(r.host.Launch("api", name, slices.Concat(wrappers[i%len(wrappers)], []string{program, address})...)))
 		}
+		paused := surge%2 == 1
+		if paused {
+			rig.Must(api.Pause.Call(t.Context(), control, api.PauseRequest{}))
+		}
 		for range 2 {
 			time.Sleep(time.Duration(random.Int64N(int64(30 * time.Millisecond))))
 			rig.Check(t, unix.Kill(agent, unix.SIGKILL))
 			agent = r.agentAfter(agent)
+		}
+		if paused {
+			rig.Until(t, "the new agent has joined", func() bool { pid, _ := r.host.AgentPID(t.Context()); return pid == agent })
+			r.Admin.Do("continue")
 		}
 		for name, address := range addresses {
 			r.wantFleetTime(address)

@@ -181,6 +181,19 @@ func TestAnEditorDebugsAcrossServices(t *testing.T) {
 	s.awaitBreakpoints(0)
 }
 
+func TestAnEditorIsWarnedOfOutsidePeers(t *testing.T) {
+	s := startShop(t)
+	outsider := rig.Must(net.Dial("tcp", s.read("checkout.address")))
+	defer outsider.Close()
+	rig.Until(t, "the connection is accepted", func() bool {
+		return slices.ContainsFunc(rig.Ask[api.Diagnosis](s.User, "doctor").Findings, func(f api.Finding) bool { return f.Check == "peers" && f.Level == api.Warning })
+	})
+	e := s.openEditor()
+	e.attach(object{})
+	e.setBreakpoints(shopSource, dap.SourceBreakpoint{Line: quoteLine})
+	e.awaitLine("Before you pause: ")
+}
+
 func TestAnEditorOnAnotherMachine(t *testing.T) {
 	s := startShop(t)
 	e := s.invite("dana", "debug").openEditor()

@@ -83,10 +83,10 @@ func (c *coordinator) whoAmI(ctx context.Context, _ api.None) (api.User, error) 
 	return callerOf(ctx).User, nil
 }
 
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
 
 func checkName(kind, name string) error {
-	if !validName.MatchString(name) {
+	if len(name) > 64 || !validName.MatchString(name) {
 		return rpc.Errorf(rpc.Invalid, "%.80q cannot be a %s's name: use up to 64 letters, digits and . _ @ -", name, kind)
 	}
 	return nil

@@ -1,11 +1,10 @@
 package coordinator
 
 import (
+	"io"
 	"net/http"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	exposition "github.com/VictoriaMetrics/metrics"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/pacer"
@@ -13,36 +12,33 @@ import (
 
 // metrics is what Prometheus scrapes.
 type metrics struct {
-	registry *prometheus.Registry
-	skew     prometheus.Histogram
-	stopTime prometheus.Histogram
+	set      *exposition.Set
+	skew     *exposition.PrometheusHistogram
+	stopTime *exposition.PrometheusHistogram
 	timeline func() api.Timeline
 	observed uint32 // the last pause in the histograms
 }
 
 func newMetrics(c *coordinator) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry(), timeline: c.timeline}
-	with := promauto.With(m.registry)
-	histogram := func(name, help string) prometheus.Histogram {
-		return with.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: []float64{.001, .002, .005, .01, .015, .025, .05, .1, .25, 1}})
-	}
-	gauge := func(name, help string, value func() float64) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
-	}
-	m.skew = histogram("lull_skew_seconds", "Largest difference between the hosts' clocks in each pause.")
-	m.stopTime = histogram("lull_stop_seconds", "Real time from the first host's stop to the last one's confirmation.")
-	gauge("lull_clock_rate", "Fleet time for each second of real time.", func() float64 { return c.clock.Status().Rate })
-	gauge("lull_clock_lag_seconds", "How far fleet time is behind real time.", func() float64 { return c.clock.Status().Lag.Seconds() })
-	gauge("lull_hosts", "Hosts on the roster.", func() float64 { return float64(len(c.orders.get().Roster.ByID)) })
-	gauge("lull_silent_hosts", "Hosts that do not answer, and so keep stops off.", func() float64 { return float64(len(c.clock.Status().Silent)) })
-	gauge("lull_breakpoints", "Breakpoints that are set.", func() float64 { return float64(len(c.orders.get().Intents.ByID)) })
-	with.NewCounterFunc(prometheus.CounterOpts{Name: "lull_hits_total", Help: "Hits stored since the coordinator started."},
-		func() float64 { return float64(c.hits.added.Load()) })
+	exposition.ExposeMetadata(true)
+	m := &metrics{set: exposition.NewSet(), timeline: c.timeline}
+	buckets := []float64{.001, .002, .005, .01, .015, .025, .05, .1, .25, 1}
+	m.skew = m.set.NewPrometheusHistogramExt("lull_skew_seconds", buckets)
+	m.stopTime = m.set.NewPrometheusHistogramExt("lull_stop_seconds", buckets)
+	m.set.NewGauge("lull_clock_rate", func() float64 { return c.clock.Status().Rate })
+	m.set.NewGauge("lull_clock_lag_seconds", func() float64 { return c.clock.Status().Lag.Seconds() })
+	m.set.NewGauge("lull_hosts", func() float64 { return float64(len(c.orders.get().Roster.ByID)) })
+	m.set.NewGauge("lull_silent_hosts", func() float64 { return float64(len(c.clock.Status().Silent)) })
+	m.set.NewGauge("lull_breakpoints", func() float64 { return float64(len(c.orders.get().Intents.ByID)) })
+	m.set.RegisterMetricsWriter(func(w io.Writer) { exposition.WriteCounterUint64(w, "lull_hits_total", uint64(c.hits.added.Load())) })
 	return m
 }
 
 func (m *metrics) handler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		m.set.WritePrometheus(w)
+	})
 }
 
 // observe takes in each pause once it is confirmed. Only one goroutine calls it.
@@ -51,8 +47,8 @@ func (m *metrics) observe(status pacer.Status) {
 		return
 	}
 	m.observed = status.Pause
-	m.skew.Observe(status.Skew.Seconds())
+	m.skew.Update(status.Skew.Seconds())
 	if hosts := m.timeline().Hosts; len(hosts) > 0 {
-		m.stopTime.Observe(hosts[len(hosts)-1].StopMS / 1000)
+		m.stopTime.Update(hosts[len(hosts)-1].StopMS / 1000)
 	}
 }
