@@ -170,8 +170,8 @@ func (s scene) replaceCoordinator() error {
 	if _, err := s.fleet.Until(s.ctx, func(api.Status) bool { return true }); err != nil {
 		return err
 	}
-	for _, host := range s.fleet.Hosts {
-		if err := s.inviteAgain(host); err != nil {
+	for _, host := range slices.Backward(s.fleet.Hosts) { // the one without services first
+		if err := errors.Join(s.inviteAgain(host), fleettest.Sleep(s.ctx, 200*time.Millisecond)); err != nil {
 			return err
 		}
 	}

@@ -85,7 +85,8 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (r *run) debugged(ctx context.Context) (err error) {
-	if r.fleet, err = fleettest.Start(ctx, fleettest.Config{Lull: r.Lull, Dir: r.Dir, Hosts: r.Hosts, Proxies: true}); err != nil {
+	config := fleettest.Config{Lull: r.Lull, Dir: r.Dir, Hosts: r.Hosts + 1, Proxies: true} // the last has no services
+	if r.fleet, err = fleettest.Start(ctx, config); err != nil {
 		return err
 	}
 	defer r.fleet.Close()
