@@ -198,10 +198,12 @@ func (l *hitLog) page(after api.Cursor, owner string) (api.HitList, error) {
 		if list.Restarted = entry.ID != after.Hit; !list.Restarted {
 			list.Next = after
 		}
+		scanned := 0 // others' hits count too, since a long read can hold up the writers
 		return hitEntries.Scan(tx, list.Next.Index, func(index uint64, entry hitEntry) bool {
-			if list.More = len(list.Hits) == hitsPage; list.More {
+			if list.More = scanned == hitsPage; list.More {
 				return false
 			}
+			scanned++
 			list.Next.Index, list.Next.Hit = index, entry.ID
 			if entry.isFor(owner) {
 				list.Hits = append(list.Hits, entry.Hit)
@@ -250,7 +252,7 @@ func (c *coordinator) getHits(ctx context.Context, request api.HitsRequest) (lis
 	list.Next = request.After
 	_ = c.hits.signalFor(owner).Until(waiting, func() bool {
 		list, err = c.hits.page(list.Next, owner)
-		return err != nil || len(list.Hits) > 0 || list.Restarted || !request.Wait
+		return err != nil || len(list.Hits) > 0 || list.More || list.Restarted || !request.Wait
 	})
 	if err != nil {
 		return api.HitList{}, err

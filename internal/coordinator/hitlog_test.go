@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 
 	"lull.example/lull/internal/api"
@@ -87,5 +88,21 @@ func TestAnnouncedHitThatDidNotStopSaysWhy(t *testing.T) {
 	}
 	if hit := expectPage(t, log, api.Cursor{}, "", "a1").Hits[0]; hit.Kind != api.HitCapture || hit.Note != "not read" {
 		t.Errorf("got %+v", hit)
+	}
+}
+
+func TestPageEndsAmongOthersHits(t *testing.T) {
+	log := newTestLog(t)
+	records := make([]hostapi.HitRecord, hitsPage)
+	for i := range records {
+		records[i].Hit = api.Hit{ID: "a" + strconv.Itoa(i), Owner: "a"}
+	}
+	if err := log.addFromAgent("log", records, hitsPage); err != nil {
+		t.Fatal(err)
+	}
+	addHits(t, log, "", "b1")
+	first := expectPage(t, log, api.Cursor{}, "b")
+	if second := expectPage(t, log, first.Next, "b", "b1"); !first.More || second.More {
+		t.Errorf("the pages say that more follow: %v, %v", first.More, second.More)
 	}
 }

@@ -99,7 +99,7 @@ func (st *still) readFrames(limit int, f func() error) error {
 
 func (st *still) readBy(unwind func(int) error, limit int, f func() error) error {
 	return st.use(st.mem, func() error {
-		st.mem.deadline = time.Now().Add(MaxReadTime)
+		st.mem.deadline = time.Now().Add(maxReadTime)
 		err := unwind(limit)
 		if err == nil {
 			err = f()

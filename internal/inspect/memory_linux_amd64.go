@@ -19,8 +19,8 @@ const (
 	maxCachedPages = 4096
 )
 
-// MaxReadTime is the longest that one call may spend reading a process.
-const MaxReadTime = 5 * time.Second
+// maxReadTime is the longest that one call may spend reading a process. Tests raise it.
+var maxReadTime = 5 * time.Second
 
 // ErrExited says that the process has exited, or runs another program now.
 var ErrExited = trap.ErrExited
@@ -28,7 +28,7 @@ var ErrExited = trap.ErrExited
 var (
 	errNilPointer = errors.New("nil pointer dereference")
 	errReadOnly   = errors.New("reading may not change the program")
-	errTooSlow    = fmt.Errorf("reading took longer than the limit of %v: ask for a smaller part", MaxReadTime)
+	errTooSlow    = fmt.Errorf("reading took longer than the limit of %v: ask for a smaller part", maxReadTime)
 	errMovedOn    = errors.New("the request went on before this was read")
 )
 

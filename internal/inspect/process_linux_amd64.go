@@ -102,7 +102,7 @@ func (p *Process) newMemory() *memory {
 		exe:        p.build.executable,
 		relocation: p.relocation,
 		pages:      map[uint64]*[pageSize]byte{},
-		deadline:   time.Now().Add(MaxReadTime),
+		deadline:   time.Now().Add(maxReadTime),
 	}
 }
 

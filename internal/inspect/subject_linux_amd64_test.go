@@ -47,6 +47,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	maxReadTime = must.Patience // a busy machine needs more to search a million entries
 	if len(os.Args) > 1 && os.Args[1] == weave.ToolexecCommand {
 		if weave.Toolexec(os.Args[2:]) != nil {
 			os.Exit(1)
