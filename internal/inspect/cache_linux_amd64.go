@@ -8,8 +8,7 @@ import (
 	"sync"
 )
 
-// DefaultCacheBytes is the default cap on symbols in memory: about fifteen
-// builds of an ordinary gRPC service.
+// DefaultCacheBytes is the default cap on symbols in memory.
 const DefaultCacheBytes = 512 << 20
 
 // A Cache holds the symbols of the builds that run on one host. Past its cap it

@@ -1,0 +1,125 @@
+# Reading stacks and variables
+
+Times are from a 32-core AMD EPYC virtual machine that other work shared (load average 30 to 70),
+with Go 1.26.8 and Delve 1.27.2. Each can be a factor of two off on a quiet one.
+
+## One Delve target for each build
+
+The prototype added a target for each process: 37 ms each, nearly all of it a scan of the DWARF.
+Instead there is one target for each build, and each read points its backend at a process's memory.
+A process costs one file descriptor. The price is that reads of one build on one host take turns.
+
+Position-independent processes each have their own base, which Delve bakes into its tables.
+
+| Option | Why not, or why |
+|---|---|
+| Symbols for each process | 0.3 s and 14 MiB each, for a small HTTP server |
+| Turn off address randomisation | Changes the service |
+| **Load at an impossible base, and convert each word that points into the image as it is read** | Shared like any other build. Numbers and strings are converted back for display. |
+
+Symbols took 14 MiB and 0.22 to 0.33 s for a build with 5 MiB of DWARF, hence the cache's estimate of
+three times the DWARF. That was checked on this one build only.
+
+## Optimised variables
+
+The first version trusted Delve, and only hid the words of a split value that the DWARF leaves out,
+which Delve shows as zero or in the wrong field. Then the sample fleet showed a URL field holding a
+header's name. Go's location lists are right about registers, but:
+
+- they go on naming a stack slot after another value has taken it;
+- they go on naming the old value's slot after an assignment;
+- they miss the slot that holds an argument, so callers' arguments were often unavailable.
+
+To measure this, a test writes random programs and reads every variable at the same points in the
+optimised and the `-N -l` build. Ten programs of 100 functions gave 259,865 values. They assign far
+more, and use far less, than real code does.
+
+    go test ./internal/inspect -run MatchTheUnoptimised -v -truth.functions 100 -truth.seed N
+
+| Reader | Right | Wrong | Unavailable |
+|---|---|---|---|
+| Delve | 113,835 | 44,057 (28% of those shown) | 101,973 |
+| Follow each value through the machine code (`-truth.annotate=false`) | 111,637 | 11,777 (9.5%) | 136,451 |
+| **The same, knowing the lines that assign to it** | 101,277 | 70 (0.07%) | 158,518 |
+
+No variable that is assigned only once was wrong in either of lull's rows. Those of the last 70 that were looked
+at came from an assignment that the compiler dropped, delayed or shared with another expression, while
+an old value stayed in use. Hiding every variable that may have been reassigned would remove most, and
+every loop's accumulator with them.
+
+What failed on the way:
+
+- Ending a value's life at the instructions of an assignment's line. A dropped or constant assignment
+  has none. What works is the source's order: a value must have appeared since the last assignment that
+  is sure to have run, and if others may have run, the code must still use it.
+- Looking locations up inside the call instruction, not at the return address. For Delve's lookup that
+  lost arguments, since the list switches to the slot only after the call.
+- Relying on the source. A staging host has none, so `lull build` appends the assignments' lines to the
+  binary: 3.6 KB compressed for the sample fleet's service.
+
+The runtime's stack maps were not used. They cover only pointers, and would hide every dead argument,
+such as the request in most callers.
+
+### Dead pointers
+
+Even `-N` code does not keep a dead pointer's object alive, or adjust it when the stack moves. So lull asks
+the allocator about each pointer in a frame. It is stale if it leads to a free span or slot, to another
+stack, or to an object newer than a collection that found the goroutine waiting. A place that was freed and
+refilled by an object that has since survived a collection cannot be told from the original.
+
+### Setting a variable
+
+Setting an argument in an unoptimised function had no effect: the code had stored it, and went on using
+the register. The same analysis finds such copies, and they are changed too.
+
+## One hit for each run of a line
+
+A test marks about 50 lines with how often they run, and checks three builds. It and the end-to-end
+tests led to these departures from Delve's choice of addresses:
+
+| Case | Now |
+|---|---|
+| A copy inlined into a wrapper (method value, generic instance) | Armed; Delve skips wrappers |
+| Two inlined copies in a row share one row of the line table | Each copy's ranges are searched too |
+| The line is only an inlined call | The hit starts at the line's frame, not the callee's |
+| The line also opens a function literal | Only the statement |
+| The body of an `if` became a conditional move, so it runs on every pass | Refused. Testing the flags at the move would work, but shows another line. |
+
+`go test ./e2e/inspecting -long`, run once: hits equalled the line's counter for 101,180 captures through 123
+kills of agents and the coordinator, and for 100,940 logpoint hits through 84. 1,000 new members each hit on
+their first request. No service died in 1,000 rounds of arming, killing its agent and clearing, under load.
+
+## Speed
+
+Ten hops with variables in one frozen process (`go test ./internal/inspect -bench Stack`):
+
+| Change | ms |
+|---|---|
+| Delve's unwinder, and all variables one level deep | 12.8 |
+| Remember the frames and the variables' places for each call site; keep Delve's module data | 7.9 |
+| Share the pages of constant data between reads | 6.3 |
+| Do not load the servers, clients and contexts that a summary cuts off anyway | 1.5 |
+
+The sample fleet, from the news of a stop to ten services' stack with variables, on an open connection
+(`go test ./e2e/inspecting -bench Stack -benchtime 20x`; three alternating runs):
+
+| | Median, ms | First hit, ms |
+|---|---|---|
+| Callers read two at a time; common library functions warmed | 36.8, 34.5, 31.0 | 70, 61, 85 |
+| **All read side by side behind a walk up the links; lighter summaries; stacks in flight rehearsed at arming** | 21.8, 23.7, 16.9 | 24, 35, 23 |
+
+Asking again takes 6 ms, for 118 KB of JSON. The command `lull stack --locals --json` takes 25 ms, of which
+13 is starting the binary and 6 more is what any call to the coordinator costs.
+
+| | Measured | Aim |
+|---|---|---|
+| Arming 40 members of one build on two hosts, cold | 421 and 584 ms | 1 s |
+| The same with symbols loaded | 73 and 79 ms | 300 ms |
+| A false condition in the stub | 4.0 and 6.4 µs | 5 µs |
+| A false condition in the agent | 410 to 530 µs | 300 µs: **missed** |
+| Listing 2,000 goroutines | 14 ms | |
+
+Of the agent's pass, evaluation is 75 µs. Delve scans every global for any name that is not a local,
+even `nil`. So globals are replaced by their addresses when the
+breakpoint is set, and the logic is done outside Delve. The rest is probably threads waking one another; yielding
+to the handler on the thread that took the bell made no clear difference.
