@@ -35,6 +35,10 @@ A failure leaves cut-off hosts one step apart for good, so the step is the skew 
 The target for engaging is 300 ms, so the spare time buys shorter steps. With the last design, an agent that stalls for
 300 ms at any moment of engaging or lifting leaves 6.5 ms of skew.
 
+Jitter lengthens laps, and so strides: with 4 ms of jitter and 5% loss, that stall left 45 ms. Strides are now also
+limited to three tolerances, or two laps, divided by the ramp's rate. That gives 14 ms. Engaging 1,000 hosts takes 270 ms
+in place of 155, and hosts 30 ms away take 1.6 s in place of 1.2.
+
 With 300 ms hosts, isolating one leaves 620 ms. Some of that cannot be avoided: the release must move a round trip's
 worth in each round trip, and the coordinator does not know where in that range a silent host stands. No heartbeat
 was missed for longer than 25 ms in those runs.
@@ -70,7 +74,7 @@ longest 31 ms. Their longest lock was 53 ms against 200 ms.
 ## On real processes
 
 `go test ./e2e/faults -all-faults`: Fernhill with 25 processes on three agents of one shared 32-core machine, at a load
-average of 60 to 200. The checker was clean in every run.
+average of 60 to 200. The checker was clean in these runs.
 
 | Faults, each while running, engaging, stopping, paused and resuming | Worst skew | All processes ran again after |
 |---|---|---|
@@ -78,6 +82,11 @@ average of 60 to 200. The checker was clean in every run.
 | Agent killed or hung | 14.7 ms | |
 | The same for the first of 50 hosts, which relays | 18.8 ms | |
 | A spare host loses power, while paused only | 14.6 ms | 2.1 s |
+
+A later run of the 30 coordinator faults was **not** clean: one election, and jumps of up to 164 ms, with 12.3 ms of skew.
+Its record was not kept. The log puts it 9.8 s after a one-way cut, when the ramp had all but ended, and at least 14
+processes missed over 55 ms. A stall of the shared machine fits: another fleet's record shows one of 300 ms within a minute
+of it, and an idle process was later held up for 155 ms. Eighty more one-way cuts were clean. That is not proof.
 
 One pause of 10 minutes held with five hosts that had 300 ms of delay, 5% loss and agents stopped for 300 ms every few
 seconds. Its skew was 5.9 ms, and the checker was clean.
