@@ -114,6 +114,9 @@ var hpackPlan = plan{
 	hooks: []hook{{
 		in: "Encoder.WriteField", at: before("searchTable"),
 		code: fmt.Sprintf("if len($0.Value) == %d && $0.Name == %q { return $recv.lullWrite($0) }", abi.LullTextLen, abi.LullField),
+	}, {
+		in: "Decoder.parseHeaderFieldRepr", at: entry,
+		code: fmt.Sprintf("if $recv.lullIsNext(%[1]q, %[2]d) { return $recv.lullRead(%[1]q, %[2]d) }", abi.LullField, abi.LullTextLen),
 	}},
 }
 
@@ -121,21 +124,24 @@ var grpcPlan = plan{
 	added: []string{"client.go", "grpc.go"},
 	hooks: []hook{
 		{in: "invoke", at: entry, code: "defer lullEnd(lullBegin($0, nil))"},
-		{in: "newClientStream", at: entry, code: shelter},
+		{in: "newClientStream", at: entry, code: "if $1 != unaryStreamDesc { " + shelter + " }"},
 		{in: "clientStream", at: lastField, code: "lull *lullStream"},
 		{in: "clientStream.withRetry", at: entry, code: "if $recv.desc != unaryStreamDesc && $recv.lullOutside() { return $recv.lullWithRetry($0, $1) }"},
 		{in: "clientStream.SendMsg", at: entry, code: "$recv.lullSend()"},
-		{in: "Server.handleStream", at: entry, code: "defer lullServed($1.LullServe())"},
-		{in: "serverStream.SendMsg", at: entry, code: shelter},
-		{in: "serverStream.RecvMsg", at: entry, code: shelter + "; defer lullReadMessage()"},
+		// Only a stream worker outlives its request.
+		{in: "Server.handleStream", at: entry, code: "if $1.LullServe() && $recv.opts.numServerWorkers > 0 { defer lullServed(true) }"},
+		{in: "serverStream.RecvMsg", at: entry, code: "if !lullReadFirstMessage() { defer lullReadMessage() }"},
 	},
 }
 
 var grpcTransportPlan = plan{
-	added: []string{"server.go", "grpc_transport.go"},
+	added: []string{"client.go", "server.go", "grpc_transport.go"},
 	hooks: []hook{
 		{in: "http2Client.createHeaderFields", at: before("make"), code: "hfLen++"},
 		{in: "http2Client.*", at: after("createHeaderFields"), code: "$lhs = lullAddToken($lhs)"},
+		{in: "NewServerTransport", at: entry, code: shelter},
+		{in: "http2Server.HandleStreams", at: entry, code: shelter},
+		{in: "serverHandlerTransport.HandleStreams", at: entry, code: shelter},
 		{in: "ServerStream", at: lastField, code: "lull lullContext"},
 		{in: "http2Server.operateHeaders", at: after("ServerStream"), code: "$1.Fields = $lhs.lullTakeToken($1.Fields)"},
 		{in: "ServerStream.Write", at: entry, code: "$recv.lullHold()"},

@@ -44,3 +44,5 @@ func (cs *clientStream) lullSend() {
 func lullServed(served bool) { runtime.LullServed(served) }
 
 func lullReadMessage() { runtime.LullReadMessage() }
+
+func lullReadFirstMessage() bool { return runtime.LullReadFirstMessage() }

@@ -103,3 +103,14 @@ func LullUnshelter() { getg().lull.Sheltered-- }
 
 // LullReadMessage notes that this goroutine has gone on to a stream's next message.
 func LullReadMessage() { getg().lull.Record.Messages++ }
+
+// LullReadFirstMessage counts a handler's first message ahead of time, which spares
+// unary calls a defer. It reports whether this one is that.
+func LullReadFirstMessage() bool {
+	r := getg().lull.Record
+	if r.Handler == 0 || r.Messages != 0 {
+		return false
+	}
+	r.Messages = 1
+	return true
+}
