@@ -148,13 +148,14 @@ func TestStopsUnderLoad(t *testing.T) {
 	f.breakAtLeaf(false)
 	f.load(32, 0)
 	tally := stackTally{}
-	for i := 0; i < *stacks && !t.Failed(); i++ {
+	seen := 0
+	for ; seen < *stacks && !t.Failed(); seen++ {
 		f.stopped()
 		frames := f.stack("")
 		tally.add(frames, f.verify(frames, avoidsDoomed))
 		f.resume()
 	}
-	t.Logf("%d stacks: %v", *stacks, tally)
+	t.Logf("%d stacks: %v", seen, tally)
 }
 
 // A capture has a time limit, so any frame may be a gap. None may be wrong.

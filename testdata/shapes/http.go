@@ -63,7 +63,9 @@ var (
 )
 
 func serve(kind string, server func(net.Listener) error) {
-	l, err := net.Listen("tcp", cmp.Or(self.Addrs[kind], "127.0.0.1:0"))
+	// On a loopback address of its own, no outgoing connection takes the port while the member is down.
+	own := fmt.Sprintf("127.%d.%d.%d:0", self.Key[0], self.Key[1], self.Key[2])
+	l, err := net.Listen("tcp", cmp.Or(self.Addrs[kind], own))
 	must(err)
 	self.Addrs[kind] = l.Addr().String()
 	go func() { must(server(l)) }()
