@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/must"
 )
 
 // BenchmarkEcho compares the throughput of empty calls with the plain build's.
@@ -62,13 +64,13 @@ func quantile(values []float64, q float64) float64 {
 func pinToOneCore(b *testing.B) {
 	runtime.LockOSThread() // and never unlocked, so the thread ends with the benchmark
 	var allowed, one unix.CPUSet
-	must(b, unix.SchedGetaffinity(0, &allowed))
+	must.Succeed(b, unix.SchedGetaffinity(0, &allowed))
 	for cpu := 0; one.Count() == 0; cpu++ {
 		if allowed.IsSet(cpu) {
 			one.Set(cpu)
 		}
 	}
-	must(b, unix.SchedSetaffinity(0, &one))
+	must.Succeed(b, unix.SchedSetaffinity(0, &one))
 }
 
 func startEcho(b *testing.B, program, protocol string, active bool) (rate func() float64) {
@@ -78,12 +80,12 @@ func startEcho(b *testing.B, program, protocol string, active bool) (rate func()
 	if active {
 		startActive(b, cmd)
 	} else {
-		must(b, cmd.Start())
+		must.Succeed(b, cmd.Start())
 	}
 	return func() float64 {
-		must(b, cmd.Wait())
+		must.Succeed(b, cmd.Wait())
 		rate, err := strconv.ParseFloat(strings.TrimSpace(out.String()), 64)
-		must(b, err)
+		must.Succeed(b, err)
 		return rate
 	}
 }

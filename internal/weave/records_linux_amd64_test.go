@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/token"
 )
 
@@ -52,7 +53,7 @@ func (c callee) answer() { c.release <- struct{}{} }
 func (m *member) resolve(t *testing.T, link token.Link) token.Chain {
 	t.Helper()
 	chain, err := m.Resolve(link)
-	must(t, err)
+	must.Succeed(t, err)
 	return chain
 }
 
@@ -148,7 +149,7 @@ func TestWorkerDoesNotKeepTheRequestThatStartedIt(t *testing.T) {
 // enter sends a request to a member's front door, and returns a wait for the answer.
 func (m *member) enter(t *testing.T, header http.Header, steps string) (wait func()) {
 	req, err := http.NewRequest(http.MethodPost, "http://"+m.addrs["http"], strings.NewReader("r 0 "+steps))
-	must(t, err)
+	must.Succeed(t, err)
 	req.Header = header
 	done := make(chan error, 1)
 	go func() {
@@ -161,7 +162,7 @@ func (m *member) enter(t *testing.T, header http.Header, steps string) (wait fun
 		}
 		done <- err
 	}()
-	return func() { t.Helper(); must(t, <-done) }
+	return func() { t.Helper(); must.Succeed(t, <-done) }
 }
 
 func TestTagTravelsFromTheFrontDoor(t *testing.T) {
@@ -172,7 +173,7 @@ func TestTagTravelsFromTheFrontDoor(t *testing.T) {
 		sent := callee.next(t)
 		var inG [4]byte
 		_, err := middle.mem.ReadAt(inG[:], int64(middle.resolve(t, sent.Caller).Goroutines[0].Addr+middle.binary.TagOffset))
-		must(t, err)
+		must.Succeed(t, err)
 		if want := token.TagOf(name); sent.Tag != want || token.Tag(binary.LittleEndian.Uint32(inG[:])) != want {
 			t.Errorf("%q: tag %v on the wire and %v in the goroutine, want %v", name, sent.Tag, inG, want)
 		}
@@ -207,7 +208,7 @@ func TestHeldReplyWaitsAndThenGoes(t *testing.T) {
 	callee, middle, driver := startCallee(t, dir), startMember(t, "serve", dir, "middle", true), startMember(t, "drive", dir, "driver", true)
 	for _, transport := range []string{"http1", "h2", "xnet", "grpc", "chat"} {
 		driver.send(t, "direct/"+transport+"/middle", "direct/http1/callee")
-		must(t, middle.HoldReply(middle.mem, middle.resolve(t, callee.next(t).Caller).Request))
+		must.Succeed(t, middle.HoldReply(middle.mem, middle.resolve(t, callee.next(t).Caller).Request))
 		began := time.Now()
 		callee.answer()
 		driver.succeeds(t)
@@ -222,7 +223,7 @@ func TestStepMarksOnlyTheNextCall(t *testing.T) {
 	callee, driver := startCallee(t, dir), startMember(t, "drive", dir, "driver", true)
 	driver.send(t, "pool/http1/callee")
 	worker := driver.resolve(t, callee.next(t).Caller).Goroutines[0]
-	must(t, driver.MarkStep(driver.mem, worker))
+	must.Succeed(t, driver.MarkStep(driver.mem, worker))
 	callee.answer()
 	driver.succeeds(t)
 	for calls := 0; calls < 2; {
@@ -233,7 +234,7 @@ func TestStepMarksOnlyTheNextCall(t *testing.T) {
 			calls++
 		}
 		stepped, err := driver.Stepped(worker)
-		must(t, err)
+		must.Succeed(t, err)
 		if want := mine && calls == 1; sent.Step != want || (stepped == sent.Caller) != want {
 			t.Fatalf("the worker's call %d: %+v, stepped %v", calls, sent, stepped)
 		}

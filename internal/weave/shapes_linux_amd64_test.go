@@ -16,6 +16,7 @@ import (
 	"sync"
 	"testing"
 
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/tracee"
 )
@@ -45,30 +46,23 @@ var buildShapes = sync.OnceValue(func() error {
 })
 
 func woven(t testing.TB, program string) string {
-	must(t, buildShapes())
+	must.Succeed(t, buildShapes())
 	return filepath.Join(binDir, program)
-}
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func locate(t testing.TB, path string) token.Binary {
 	exe, err := elf.Open(path)
-	must(t, err)
+	must.Succeed(t, err)
 	defer exe.Close()
 	b, err := token.Locate(exe)
-	must(t, err)
+	must.Succeed(t, err)
 	return b
 }
 
 // startActive starts cmd with an incarnation, as an agent would.
 func startActive(t testing.TB, cmd *exec.Cmd) {
 	core := locate(t, cmd.Path).Core
-	must(t, tracee.Start(cmd, func(p *tracee.Tracee) error { return token.Activate(p, core, token.NewIncarnation()) }))
+	must.Succeed(t, tracee.Start(cmd, func(p *tracee.Tracee) error { return token.Activate(p, core, token.NewIncarnation()) }))
 }
 
 type member struct {
@@ -84,13 +78,13 @@ func startMember(t *testing.T, mode, dir, name string, active bool) *member {
 	cmd := exec.Command(woven(t, "shapes"), mode, dir, name)
 	cmd.Stderr = os.Stderr
 	stdin, err := cmd.StdinPipe()
-	must(t, err)
+	must.Succeed(t, err)
 	stdout, err := cmd.StdoutPipe()
-	must(t, err)
+	must.Succeed(t, err)
 	if active {
 		startActive(t, cmd)
 	} else {
-		must(t, cmd.Start())
+		must.Succeed(t, cmd.Start())
 	}
 	t.Cleanup(func() { _ = cmd.Process.Kill(); _ = cmd.Wait() })
 	m := &member{binary: locate(t, cmd.Path), stdin: stdin, stdout: bufio.NewScanner(stdout)}
@@ -98,15 +92,15 @@ func startMember(t *testing.T, mode, dir, name string, active bool) *member {
 		t.Fatalf("%s did not start", name)
 	}
 	m.mem, err = os.OpenFile(fmt.Sprintf("/proc/%d/mem", cmd.Process.Pid), os.O_RDWR, 0)
-	must(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { m.mem.Close() })
 	m.Process, err = token.Open(m.mem, m.binary.Core)
-	must(t, err)
+	must.Succeed(t, err)
 
 	var card struct{ Addrs map[string]string }
 	text, err := os.ReadFile(filepath.Join(dir, name+".json"))
-	must(t, err)
-	must(t, json.Unmarshal(text, &card))
+	must.Succeed(t, err)
+	must.Succeed(t, json.Unmarshal(text, &card))
 	m.addrs = card.Addrs
 	return m
 }
@@ -114,12 +108,12 @@ func startMember(t *testing.T, mode, dir, name string, active bool) *member {
 // publish makes addr a member that serves every protocol.
 func publish(t *testing.T, dir, name, addr string) {
 	card := fmt.Sprintf(`{"addrs": {"http": %[1]q, "grpc": %[1]q, "xnet": %[1]q}}`, addr)
-	must(t, os.WriteFile(filepath.Join(dir, name+".json"), []byte(card), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, name+".json"), []byte(card), 0o600))
 }
 
 func (m *member) send(t *testing.T, steps ...string) {
 	_, err := fmt.Fprintln(m.stdin, "r 0", strings.Join(steps, " "))
-	must(t, err)
+	must.Succeed(t, err)
 }
 
 func (m *member) succeeds(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"lull.example/lull/internal/must"
 )
 
 // A tap relays connections, and keeps what clients send.
@@ -25,7 +27,7 @@ func (p *tap) Write(b []byte) (int, error) {
 
 func startTap(t *testing.T, to string) *tap {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { l.Close() })
 	p := &tap{addr: l.Addr().String()}
 	go func() {
