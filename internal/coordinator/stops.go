@@ -94,7 +94,7 @@ func (c *coordinator) recordStop(hit *stoppedHit) {
 	frames, err := c.liveFrames(ctx, hit)
 	close(hit.recorded)
 	if err == nil {
-		_, err = c.storeStack(hostapi.HitRecord{Hit: hit.Hit, Verdict: hostapi.Met}, frames)
+		err = c.storeStack(hit.Hit, frames)
 	}
 	if err != nil {
 		slog.Warn("cannot record a stack", "hit", hit.ID, "error", err)
@@ -126,12 +126,12 @@ func (c *coordinator) forgetStacks() {
 
 func isUnreachable(frame api.Frame) bool { return frame.Gap == api.GapUnreachable }
 
-func (c *coordinator) storeStack(record hostapi.HitRecord, frames []api.Frame) (recording hostapi.Recording, err error) {
-	if record.Stack, err = json.Marshal(hostapi.StoredStack{Frames: frames}); err != nil {
-		return recording, err
+func (c *coordinator) storeStack(hit api.Hit, frames []api.Frame) error {
+	stack, err := json.Marshal(hostapi.StoredStack{Frames: frames})
+	if err == nil {
+		_, err = c.hits.add(hostapi.HitRecord{Hit: hit, Verdict: hostapi.Met, Stack: stack})
 	}
-	verdict, err := c.hits.add(record)
-	return hostapi.Recording{Verdict: verdict, Stack: record.Stack}, err
+	return err
 }
 
 // awaitRecordings keeps a quick `continue` from outrunning the recording of this pause's stacks.
