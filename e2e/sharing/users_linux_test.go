@@ -182,3 +182,15 @@ func TestMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopCanBeReadAfterItsPause(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve")
+	reply := c.send(0, "one", "")
+	hit := c.Admin.Wait()
+	c.Admin.Finish()
+	<-reply
+	if got := c.Admin.Print("r.Method", "--hit", hit.ID, "--frame", "1"); got != `"GET"` {
+		t.Errorf("r.Method was recorded as %s", got)
+	}
+}

@@ -59,7 +59,7 @@ func (a *agent) askForCallers(request hostapi.CallersRequest) []hostapi.Caller {
 
 func (a *agent) packCaller(_ context.Context, link token.Link) (hostapi.PackedSegment, error) {
 	return reading(a, uint64(link.Incarnation), func(m *member) (hostapi.PackedSegment, error) {
-		segment, err := m.reader.CaptureCaller(link)
+		segment, err := m.reader.AtLink(link, api.Detail{Locals: true, Fields: true})
 		a.label(m, segment.Frames)
 		return hostapi.Pack(segment), err
 	})

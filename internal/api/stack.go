@@ -49,6 +49,8 @@ type Detail struct {
 	Locals bool `json:"locals,omitempty"` // the innermost frame, and all that are not library frames
 	// Library adds the library frames. It needs a paused fleet.
 	Library bool `json:"library,omitempty"`
+	// Fields adds as much of what is inside each variable as a recording keeps.
+	Fields bool `json:"fields,omitempty"`
 }
 
 // StackRequest names a stack: a hit's, a goroutine's, or by default the current hit's.

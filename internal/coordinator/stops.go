@@ -94,11 +94,21 @@ func (c *coordinator) recordStop(hit *stoppedHit) {
 	frames, err := c.liveFrames(ctx, hit)
 	close(hit.recorded)
 	if err == nil {
-		err = c.storeStack(hit.Hit, frames)
+		err = c.storeStack(hit.Hit, c.withFields(ctx, hit, frames))
 	}
 	if err != nil {
 		slog.Warn("cannot record a stack", "hit", hit.ID, "error", err)
 	}
+}
+
+// withFields reads a stack again with what lies inside its variables, since a
+// recording cannot be asked for that later. It keeps frames if the request has moved on.
+func (c *coordinator) withFields(ctx context.Context, hit *stoppedHit, frames []api.Frame) []api.Frame {
+	fuller, err := c.readStack(ctx, hit.at, api.Detail{Locals: true, Fields: true})
+	if err != nil || !slices.EqualFunc(fuller, frames, func(a, b api.Frame) bool { return a.Place == b.Place }) {
+		return frames
+	}
+	return fuller
 }
 
 // liveFrames returns a parked hit's stack with its variables. What is read from
@@ -138,7 +148,7 @@ func (c *coordinator) storeStack(hit api.Hit, frames []api.Frame) error {
 func (c *coordinator) awaitRecordings(ctx context.Context) {
 	_, all := c.floor.hits()
 	for _, hit := range all {
-		_ = notify.Await(ctx, hit.recorded)
+		_ = notify.Await(ctx, hit.stored)
 	}
 }
 

@@ -39,11 +39,6 @@ func (p *Process) Capture(hit trap.Hit, found func(token.Token)) (segment api.Se
 	return segment, done, parkError(err)
 }
 
-// CaptureCaller is AtLink with as much of each variable as a recording keeps.
-func (p *Process) CaptureCaller(link token.Link) (api.Segment, error) {
-	return p.atLink(link, api.Detail{Locals: true}, recordedChildren)
-}
-
 // stillsOf copies the goroutines that wait for a parked one, while they do.
 func (p *Process) stillsOf(parked *still, chain token.Chain) map[token.Goroutine]*still {
 	stills := map[token.Goroutine]*still{}

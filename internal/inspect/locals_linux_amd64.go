@@ -18,6 +18,13 @@ const (
 	recordedChildren = 2 // a recording cannot be asked for more later
 )
 
+func childrenFor(detail api.Detail) int {
+	if detail.Fields {
+		return recordedChildren
+	}
+	return stackChildren
+}
+
 // maxGrandchildren is how many are listed in one frame.
 const maxGrandchildren = 128
 

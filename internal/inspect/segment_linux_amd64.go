@@ -37,7 +37,7 @@ func (p *Process) AtHit(hit trap.Hit, detail api.Detail) (api.Segment, error) {
 	if err != nil {
 		return api.Segment{}, err
 	}
-	segment, _, err := st.segment(detail, stackChildren, nil)
+	segment, _, err := st.segment(detail, childrenFor(detail), nil)
 	return segment, parkError(err)
 }
 
@@ -71,7 +71,7 @@ func (p *Process) AtGoroutine(id int64, detail api.Detail) (segment api.Segment,
 // AtLink returns the segment that starts at the goroutine that waits on a call.
 // If none does, the segment is one gap. The process may be running.
 func (p *Process) AtLink(link token.Link, detail api.Detail) (api.Segment, error) {
-	return p.atLink(link, detail, stackChildren)
+	return p.atLink(link, detail, childrenFor(detail))
 }
 
 func (p *Process) atLink(link token.Link, detail api.Detail, children int) (segment api.Segment, err error) {
