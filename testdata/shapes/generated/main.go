@@ -44,7 +44,7 @@ func call(client pb.HealthClient) {
 // watch opens a stream and waits on it in one line, and so in one step.
 //
 //go:noinline
-func watch(ctx context.Context, c pb.HealthClient) { s, _ := c.Watch(ctx, nil); s.Recv() } // at watch
+func watch(ctx context.Context, c pb.HealthClient) { s, _ := c.Watch(ctx, nil); _, _ = s.Recv() } // at watch
 
 func main() {
 	socket := filepath.Join(os.Args[1], "grpc.sock")
