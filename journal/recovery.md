@@ -24,7 +24,7 @@ for 4 s. With an empty roster it first waits 1 s for any agent to call.
 
 - **The key cannot be recovered from the agents.** If it could, any host could pose as the coordinator and read every other
   host's memory. So it is a file of its own, and tickets are signed claims that need no database. With a new key, agents need
-  new tickets, and a blank coordinator takes over the orders of the first agent that has services running.
+  new tickets, and a coordinator that has had no breakpoint takes over the orders of the first agent that has services running.
 - **Orders name their fleet.** Without that, an agent whose home had served another fleet would have deleted this one's
   breakpoints by merging, since its ids mean something else.
 - **A position in a log is not enough.** A cursor of (log id, index) fails with an *old* disk, which has the same id and other
@@ -40,7 +40,16 @@ An agent that came back with an empty disk adopted its processes' rings, did not
 and dropped those hits. It also disarmed everything until it had rejoined. The mistake was to keep something that describes
 running processes only in a place that can be lost without them. The orders now also lie in the run folder (`TestAgentRecovers`).
 
+A coordinator with a new identity took over only from the very first agent. If that one had no services, every agent dropped
+its hits. Now the takeover can come later, and an agent keeps another fleet's hits until its new one has had a breakpoint
+(`TestNewIdentityTakesOverAfterAnIdleHost`).
+
+A host's lost disk left its hits with one copy, which a later loss of the coordinator's disk then destroyed. An agent whose log
+is not the one that the coordinator last read now reclaims its hits (`TestHitsOutliveOneLostDiskAfterAnother`).
+
 ## What is not covered
+
+The hits of a host that never returns, or returns under another name, have one copy.
 
 The audit log has one copy. If a coordinator has an empty disk *and* no agent reaches it within a second, it starts a
 new history, and breakpoint ids can then collide with those that the agents bring later; its own win.

@@ -36,6 +36,8 @@ All were found by reading; none had been seen in a run.
 | Orders from an ended session could make an agent ignore the next coordinator's. | None |
 | An editor's frames were read from whichever hit was current, not from the one it was showing. It also ignored `columnsStartAt1` and some page counts. | The existing editor tests pass; none shows the fault |
 
+Two losses of hits that the independent check found were fixed too: see [recovery.md](recovery.md).
+
 ## Layout
 
 `x86`, `futex`, `memo`, `symtab` and `must` each replace several copies. `cmd/lull/layers_test.go` reads the table in
@@ -43,6 +45,8 @@ All were found by reading; none had been seen in a run.
 
 ## Found and left
 
+- `verify local --election 1s --hosts 6 --calm 12s --faults new-coordinator` breaks the skew promise: 541 ms with these fixes, and
+  361 and 471 ms without them. Its agents get new keys while their clocks still ramp out of a pause.
 - A prompt or editor shows a user's earlier captures again if the coordinator loses its disk, and remembers the id of each hit that it shows.
 - `continue` does not name the stop that it ends. Two sent at once by one user can end two stops.
 - A step starts its hold afresh, at the default length, even if the user had extended it.

@@ -1,13 +1,17 @@
 package sharing
 
 import (
+	"bytes"
+	"context"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/proc"
 )
@@ -87,9 +91,7 @@ func TestAgentRecovers(t *testing.T) {
 			<-c.send(0, "before", "")
 			awaitHits(c.Admin, 1)
 
-			agent := rig.Must(proc.Identify(rig.Must(host.AgentPID(t.Context()))))
-			host.Crash()
-			rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
+			crashAgent(t, host)
 			<-c.send(0, "meanwhile", "")
 			c.Admin.Do("clear", "--all")
 			c.Admin.Do("break", "counter", "main.serve", "--capture")
@@ -109,4 +111,79 @@ func TestAgentRecovers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// crashAgent returns once a host's agent has gone, and its services run on.
+func crashAgent(t *testing.T, host *fleettest.Host) {
+	agent := rig.Must(proc.Identify(rig.Must(host.AgentPID(t.Context()))))
+	host.Crash()
+	rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
+}
+
+func TestHitsOutliveOneLostDiskAfterAnother(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			c := startCounters(t)
+			host := c.Hosts[0]
+			file := home.Home(host.Home).AgentDB()
+			old := rig.Must(os.ReadFile(file))
+			c.Admin.Do("break", "counter", "main.serve", "--capture")
+			<-c.send(0, "precious", "")
+			id := awaitHits(c.Admin, 1)[0].ID
+
+			crashAgent(t, host)
+			rig.Check(t, damages[disk](file, old))
+			rig.Check(t, host.Restart())
+			rig.Until(t, "the hit is on the agent's disk again", func() bool {
+				data, _ := os.ReadFile(file)
+				return bytes.Contains(data, []byte(id))
+			})
+			c.Coordinator.Crash()
+			rig.Check(t, os.Remove(home.Home(c.Coordinator.Home).CoordinatorDB()))
+			rig.Check(t, c.Coordinator.Restart())
+			rig.Must(c.Until(t.Context(), func(api.Status) bool { return true }))
+			if hits := awaitHits(c.Admin, 1); len(hits) != 1 || c.Admin.Print("word", "--hit", id) != `"precious"` {
+				t.Errorf("it came back with %+v", hits)
+			}
+		})
+	}
+}
+
+// The first agent to get a new ticket has hits, but no service left.
+func TestNewIdentityTakesOverAfterAnIdleHost(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	<-c.send(0, "first", "")
+	<-c.send(1, "second", "")
+	awaitHits(c.Admin, 2)
+	for _, process := range rig.Ask[api.Status](c.Admin, "status").Processes {
+		if process.Host == c.Hosts[0].Name {
+			rig.Check(t, syscall.Kill(process.PID, syscall.SIGKILL))
+		}
+	}
+	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return len(status.Processes) == 1 }))
+	for _, host := range c.Hosts {
+		crashAgent(t, host)
+	}
+	c.Coordinator.Crash()
+	rig.Check(t, os.RemoveAll(c.Coordinator.Home))
+	rig.Check(t, c.Coordinator.Restart())
+
+	for _, host := range c.Hosts {
+		ticket := rig.Ask[api.Invitation](c.Admin, "invite", "--host").Ticket
+		host.Process = rig.Must(fleettest.Background(host.Command(context.Background(), "agent", "--join", ticket, "--name", host.Name), host.Home+".log"))
+		rig.Until(t, "the agent has its welcome", func() bool {
+			stored, _ := os.ReadFile(home.Home(host.Home).HostTicket())
+			return bytes.Contains(stored, []byte(ticket))
+		})
+	}
+	awaitHits(c.Admin, 2)
+	if list := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints; len(list) != 1 || list[0].Hits != 2 {
+		t.Errorf("it came back with %+v", list)
+	}
+	rig.Must(c.Until(t.Context(), func(status api.Status) bool {
+		return len(status.Hosts) == 2 && !status.Hosts[0].Silent && !status.Hosts[1].Silent
+	}))
+	c.Admin.Do("pause")
+	c.Admin.Finish()
 }

@@ -142,6 +142,9 @@ func (a *agent) open() (err error) {
 	if a.outbox, err = openOutbox(a.db); err != nil {
 		return err
 	}
+	if err := a.outbox.giveTo(*a.orders.get()); err != nil {
+		return err
+	}
 	enrolled, err := enrolments.Load(a.db, enrolmentKey)
 	if err != nil {
 		return err

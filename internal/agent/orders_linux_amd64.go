@@ -83,19 +83,19 @@ func (a *agent) takeOrders(orders hostapi.Orders) error {
 	defer a.orders.applying.Unlock()
 	a.orders.version = 0
 	if old := a.orders.get(); old.Fleet != orders.Fleet {
-		// Another fleet's breakpoints and hits have ids that mean something else here.
+		// Another fleet's breakpoints have ids that mean something else here.
 		for _, m := range a.members.all() {
 			m.arm(nil)
 		}
 		a.limits.keepOnly(nil)
-		if err := a.outbox.discard(); err != nil {
-			return err
-		}
 	}
 	return a.adoptOrders(orders)
 }
 
 func (a *agent) adoptOrders(orders hostapi.Orders) error {
+	if err := a.outbox.giveTo(orders); err != nil {
+		return err
+	}
 	if err := a.orders.set(orders); err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ type outbox struct {
 	queue    []queuedHit
 	expected map[int]int // hits that are on their way to the disk, by breakpoint
 	last     uint64      // index of the newest hit on disk
+	fleet    string      // whose hits they are
 }
 
 type queuedHit struct {
@@ -54,6 +55,9 @@ func openOutbox(db *store.DB) (*outbox, error) {
 	o := &outbox{db: db, expected: map[int]int{}}
 	return o, db.Update(func(tx *store.Tx) (err error) {
 		o.last = loggedHits.Last(tx)
+		if o.fleet, _, err = logNames.Get(tx, "fleet"); err != nil {
+			return err
+		}
 		var named bool
 		if o.name, named, err = logNames.Get(tx, "name"); named || err != nil {
 			return err
@@ -187,9 +191,26 @@ func (o *outbox) read(after uint64) (report hostapi.ReportRequest, err error) {
 	return report, err
 }
 
-// discard drops every hit.
-func (o *outbox) discard() error {
-	return o.db.Update(func(tx *store.Tx) error {
-		return errors.Join(loggedHits.Trim(tx, loggedHits.Last(tx)), loggedStacks.Trim(tx, loggedStacks.Last(tx)))
+func (o *outbox) belongsTo(fleet string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.fleet == fleet
+}
+
+// giveTo drops the hits of another fleet, whose breakpoints' ids mean something
+// else. They stay until this one has had a breakpoint, since until then its
+// coordinator may yet take that fleet over.
+func (o *outbox) giveTo(orders hostapi.Orders) error {
+	if orders.Intents.LastID == 0 || o.belongsTo(orders.Fleet) {
+		return nil
+	}
+	err := o.db.Update(func(tx *store.Tx) error {
+		return errors.Join(loggedHits.Trim(tx, loggedHits.Last(tx)), loggedStacks.Trim(tx, loggedStacks.Last(tx)), logNames.Put(tx, "fleet", orders.Fleet))
 	})
+	if err == nil {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.fleet = orders.Fleet
+	}
+	return err
 }

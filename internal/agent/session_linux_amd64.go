@@ -65,6 +65,11 @@ func (a *agent) attend(client *rpc.Client) error {
 		_, err := hostapi.Linger.Call(ctx, client, api.None{})
 		end(cmp.Or(err, errors.New("the coordinator ended the session")))
 	}()
+	go func() {
+		if err := a.reclaimHits(ctx, client); err != nil {
+			end(err)
+		}
+	}()
 	end(a.report(ctx, client, hitsThrough))
 	return context.Cause(ctx)
 }
@@ -100,7 +105,7 @@ func (a *agent) join(client *rpc.Client, secret string) (hitsThrough uint64, err
 	}
 	a.uplink.edit(func() { a.uplink.name, a.uplink.secret = welcome.Name, secret })
 	slog.Info("joined the fleet", "host", welcome.Name, "coordinator", a.ticket.Address)
-	return a.outbox.resume(welcome.HitsThrough)
+	return a.resumeHits(welcome)
 }
 
 func (a *agent) rejoinClock(old, enrolled enrolment) error {

@@ -7,7 +7,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -141,7 +140,7 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 	if c.issuer, err = ticket.OpenIssuer(config.Home.Identity()); err != nil {
 		return err
 	}
-	if c.orders, err = openOrderBook(c.db, hex.EncodeToString(c.issuer.Identity.Fingerprint[:8])); err != nil {
+	if c.orders, err = openOrderBook(c.db, c.ownFleet()); err != nil {
 		return err
 	}
 	local, public := port.Address().String(), port.Address().String()

@@ -36,6 +36,13 @@ type hitEntry struct {
 	Unmet bool `json:"unmet,omitempty"`
 }
 
+func (e hitEntry) verdict() hostapi.Verdict {
+	if e.Unmet {
+		return hostapi.Unmet
+	}
+	return hostapi.Met
+}
+
 type hitPlace struct {
 	Entry uint64 `json:"entry"`
 	Stack uint64 `json:"stack,omitempty"`
@@ -87,7 +94,8 @@ func (l *hitLog) addFromAgent(agentLog string, records []hostapi.HitRecord, thro
 				return err
 			}
 		}
-		return hitLogMarks.Put(tx, agentLog, hostapi.LogMark{Index: through, Hit: records[len(records)-1].ID})
+		last := records[len(records)-1]
+		return errors.Join(hitLogMarks.Put(tx, agentLog, hostapi.LogMark{Index: through, Hit: last.ID}), noteHost(tx, last.Host))
 	})
 }
 
@@ -115,11 +123,7 @@ func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) (hostapi.Verdict, e
 	if err != nil {
 		return 0, err
 	}
-	verdict := hostapi.Met
-	if entry.Unmet {
-		verdict = hostapi.Unmet
-	}
-	return verdict, hitsByID.Put(tx, record.ID, place)
+	return entry.verdict(), hitsByID.Put(tx, record.ID, place)
 }
 
 // putStack also rewrites the hit, since more is known of it once it has a stack.

@@ -12,7 +12,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/pacer"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/suggest"
@@ -20,43 +19,12 @@ import (
 )
 
 const (
-	// recoveryGrace is how long a coordinator that knows no host waits for one
-	// from an earlier run. Agents try several times a second.
-	recoveryGrace = time.Second
-	// recoveryLimit is how long it waits for known hosts before it goes on without them.
-	recoveryLimit = 4 * time.Second
-	pingTimeout   = 2 * time.Second
+	pingTimeout = 2 * time.Second
 	// lingerPatience is how long a welcomed agent may take to begin its session.
 	lingerPatience = 15 * time.Second
 	// refusalLogPeriod keeps the agents that try again and again from filling the log.
 	refusalLogPeriod = 10 * time.Second
 )
-
-// recover waits until the agents have brought the orders and hits up to date,
-// since the disk may be old or empty.
-func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
-	defer close(c.recovered)
-	if !ranBefore {
-		return
-	}
-	if len(c.orders.get().Roster.ByID) == 0 {
-		notify.Sleep(ctx, recoveryGrace)
-	}
-	waiting, cancel := context.WithTimeout(ctx, recoveryLimit)
-	defer cancel()
-	_ = c.hosts.changed.Until(waiting, func() bool {
-		for id := range c.orders.get().Roster.ByID {
-			if link := c.hosts.link(id); link == nil || !link.caughtUp.Load() {
-				return false
-			}
-		}
-		return true
-	})
-	for _, intent := range c.orders.get().Intents.ByID {
-		c.sessions.touch(holderOf(intent))
-	}
-	c.updateDemand(0)
-}
 
 func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (hostapi.Welcome, error) {
 	if err := c.checkVersion(request); err != nil {
@@ -69,7 +37,7 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	if err != nil {
 		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "cannot use the agent's address %q: %v", request.Address, err)
 	}
-	if err := c.changeRoster(func(orders *hostapi.Orders) { learnFrom(orders, request) }); err != nil {
+	if err := c.learnFrom(request); err != nil {
 		return hostapi.Welcome{}, err
 	}
 	if hostID(c.orders.get().Roster, request.Name) == 0 {
@@ -83,16 +51,24 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	if err != nil {
 		return hostapi.Welcome{}, err
 	}
+	held, err := c.hits.rangeOf(request.Name)
+	if err != nil {
+		return hostapi.Welcome{}, err
+	}
 	link, err := c.enroll(ctx, request, address)
 	if err != nil {
 		return hostapi.Welcome{}, err
 	}
 	orders := c.orders.get()
+	if orders.Roster.ByID[link.id].Name != link.name { // a takeover came in between
+		link.end()
+		return hostapi.Welcome{}, rpc.Errorf(rpc.Conflict, "the roster has changed; join again")
+	}
 	go c.deliver(link, orders)
 	time.AfterFunc(lingerPatience, link.endUnlessLingering)
 	c.updateDemand(0)
 	slog.Info("host joined", "host", link.name, "address", address)
-	return hostapi.Welcome{ID: link.id, Name: link.name, Key: pacer.Key(c.issuer.Key(clockKeyPurpose)), Orders: orders.Orders, HitsThrough: mark}, nil
+	return hostapi.Welcome{ID: link.id, Name: link.name, Key: pacer.Key(c.issuer.Key(clockKeyPurpose)), Orders: orders.Orders, HitsThrough: mark, HitsHeld: held}, nil
 }
 
 // checkVersion refuses an agent of another release.
@@ -118,18 +94,6 @@ func agentAddress(advertised, from string) (netip.AddrPort, error) {
 		return netip.AddrPort{}, err
 	}
 	return endpoint.Resolve(net.JoinHostPort(host, port))
-}
-
-// learnFrom merges an agent's copy of the orders. A blank coordinator with a
-// new identity takes over the fleet of an agent whose processes still run.
-func learnFrom(orders *hostapi.Orders, request hostapi.JoinRequest) {
-	blank := orders.Roster.LastID == 0 && orders.Intents.LastID == 0
-	if blank && request.Orders.Fleet != "" && len(request.Inventory.Processes) > 0 {
-		orders.Fleet = request.Orders.Fleet
-	}
-	if orders.Fleet == request.Orders.Fleet {
-		*orders = orders.Merge(request.Orders)
-	}
 }
 
 func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
@@ -191,20 +155,21 @@ func (l *hostLink) answers(ctx context.Context) bool {
 func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) error {
 	c.enrolling.Lock()
 	defer c.enrolling.Unlock()
-	before := c.orders.get().Roster.ByID
+	before := c.orders.get()
 	if _, err := c.orders.change(edit); err != nil {
 		return err
 	}
-	after := c.orders.get().Roster.ByID
-	for id, member := range after {
-		if before[id] != member {
-			c.clock.Join(pacer.HostID(id), member.Address)
-		}
-	}
-	for id := range before {
-		if _, stays := after[id]; !stays {
+	after := c.orders.get()
+	sameFleet := before.Fleet == after.Fleet
+	for id := range before.Roster.ByID {
+		if _, stays := after.Roster.ByID[id]; !stays || !sameFleet {
 			c.clock.Forget(pacer.HostID(id))
 			c.hosts.remove(id)
+		}
+	}
+	for id, member := range after.Roster.ByID {
+		if before.Roster.ByID[id] != member || !sameFleet {
+			c.clock.Join(pacer.HostID(id), member.Address)
 		}
 	}
 	return nil

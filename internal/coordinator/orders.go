@@ -53,7 +53,7 @@ func (b *orderBook) change(edit func(*hostapi.Orders)) (uint64, error) {
 	old := b.get()
 	next := &versionedOrders{old.Orders, old.version + 1}
 	edit(&next.Orders)
-	if difference(old, next) == (changes{}) {
+	if difference(old, next) == (changes{}) && old.Fleet == next.Fleet {
 		return old.version, nil
 	}
 	if err := ordersTable.Save(b.db, "orders", next.Orders); err != nil {

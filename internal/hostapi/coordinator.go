@@ -31,6 +31,8 @@ var (
 	Callers = rpc.NewMethod[CallersRequest, []Caller]("host/callers")
 	// Record asks for the whole stack of a hit that stopped the fleet.
 	Record = rpc.NewMethod[RecordRequest, Recording]("host/record")
+	// Reclaim returns the next of the host's own hits, for an agent whose disk lost them.
+	Reclaim = rpc.NewMethod[LogRange, Reclaimed]("host/reclaim")
 )
 
 // JoinRequest opens a session.
@@ -60,6 +62,23 @@ type Welcome struct {
 	Orders Orders   `json:"orders"`
 	// HitsThrough is the last entry of the agent's log that the coordinator has.
 	HitsThrough LogMark `json:"hits_through"`
+	// HitsHeld is the part of the coordinator's log that may have hits of this host.
+	HitsHeld LogRange `json:"hits_held"`
+}
+
+// A LogRange is a part of the coordinator's log of hits. The zero value is empty.
+type LogRange struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+}
+
+// IsEmpty reports whether the range has no entry.
+func (r LogRange) IsEmpty() bool { return r.After >= r.Through }
+
+// Reclaimed is a host's hits from the start of a range, and the rest of that range.
+type Reclaimed struct {
+	Hits []HitRecord `json:"hits,omitempty"`
+	Rest LogRange    `json:"rest"`
 }
 
 // A LogMark is an entry in an agent's log. The hit's id tells whether the log

@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/notify"
+)
+
+const (
+	// recoveryGrace is how long a coordinator that knows no host waits for one
+	// from an earlier run. Agents try several times a second.
+	recoveryGrace = time.Second
+	// recoveryLimit is how long it waits for known hosts before it goes on without them.
+	recoveryLimit = 4 * time.Second
+)
+
+// recover waits until the agents have brought the orders and hits up to date,
+// since the disk may be old or empty.
+func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
+	defer close(c.recovered)
+	if !ranBefore {
+		return
+	}
+	if len(c.orders.get().Roster.ByID) == 0 {
+		notify.Sleep(ctx, recoveryGrace)
+	}
+	waiting, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	_ = c.hosts.changed.Until(waiting, func() bool {
+		for id := range c.orders.get().Roster.ByID {
+			if link := c.hosts.link(id); link == nil || !link.caughtUp.Load() {
+				return false
+			}
+		}
+		return true
+	})
+	for _, intent := range c.orders.get().Intents.ByID {
+		c.sessions.touch(holderOf(intent))
+	}
+	c.updateDemand(0)
+}
+
+// learnFrom merges an agent's copy of the orders, if they are this fleet's.
+func (c *coordinator) learnFrom(request hostapi.JoinRequest) error {
+	return c.changeRoster(func(orders *hostapi.Orders) {
+		if c.shouldTakeOver(*orders, request) {
+			// Hosts that came first have ids that mean others in that fleet. They will join again.
+			*orders = hostapi.Orders{Fleet: request.Orders.Fleet, Revocations: orders.Revocations}
+		}
+		if orders.Fleet == request.Orders.Fleet {
+			*orders = orders.Merge(request.Orders)
+		}
+	})
+}
+
+// shouldTakeOver reports whether this coordinator, having a new identity and no
+// breakpoint yet, replaces the one of an agent whose processes still run.
+func (c *coordinator) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinRequest) bool {
+	isNew := orders.Fleet == c.ownFleet() && orders.Intents.LastID == 0
+	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && len(request.Inventory.Processes) > 0
+}
+
+// ownFleet is the name of a fleet that began with this identity.
+func (c *coordinator) ownFleet() string { return hex.EncodeToString(c.issuer.Identity.Fingerprint[:8]) }
