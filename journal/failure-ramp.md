@@ -86,7 +86,8 @@ average of 60 to 200. The checker was clean in these runs.
 A later run of the 30 coordinator faults was **not** clean: one election, and jumps of up to 164 ms, with 12.3 ms of skew.
 Its record was not kept. The log puts it 9.8 s after a one-way cut, when the ramp had all but ended, and at least 14
 processes missed over 55 ms. A stall of the shared machine fits: another fleet's record shows one of 300 ms within a minute
-of it, and an idle process was later held up for 155 ms. Eighty more one-way cuts were clean. That is not proof.
+of it, and an idle process was later held up for 155 ms. Eighty more one-way cuts were clean, and so was a third run of all 30.
+That is not proof.
 
 One pause of 10 minutes held with five hosts that had 300 ms of delay, 5% loss and agents stopped for 300 ms every few
 seconds. Its skew was 5.9 ms, and the checker was clean.

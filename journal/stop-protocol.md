@@ -66,19 +66,23 @@ to 0.70. The rate was preferred.
 
 ## What is not met
 
-**Jumps.** The aim is none over 5 ms, and a p99 of 1 ms. It held with far hosts, where the rate is low: p99 0.3 ms and
-worst 1.1 ms. Elsewhere it did not, on this busy machine:
+**Jumps on starved hosts.** The aim is none over 5 ms, and a p99 of 1 ms. It holds while there are cores to spare, also
+on a crowded host, and with far hosts (p99 0.3 ms, worst 1.1 ms). It does not where processes queue for a core.
 
-| Run | Jumps: p99, worst | Scheduling gaps away from any pause: p99, worst |
-|---|---|---|
-| No slow host, 100 stops | 1.8, 7.7 ms | 8.3, 12.8 ms |
-| Agents stopped for 300 ms | 1.8, 10.1 ms | 7.2, 18.2 ms |
-| Starved hosts | 3.2, 13.9 ms | 6.3, 10.9 ms |
-| 5% loss | 2.3, 25.7 ms | 6.4, 15.7 ms |
+| Load average | Run | Jumps: p99, worst | Scheduling gaps away from any pause: p99, worst |
+|---|---|---|---|
+| About 15 | No slow host, 100 stops | 0.12, 2.5 ms | 8.0, 9.8 ms |
+| | 100 processes on one host, 60 stops | 0.02, 0.34 ms | 5.7, 5.7 ms |
+| | 5% loss, 60 stops | 0.21, 2.1 ms | 5.0, 8.9 ms |
+| | Starved hosts, 50 stops | 3.0, 7.7 ms | 7.9, 10.0 ms |
+| 45 to 100 | No slow host | 1.8, 7.7 ms | 8.3, 12.8 ms |
+| | Agents stopped for 300 ms | 1.8, 10.1 ms | 7.2, 18.2 ms |
+| | Starved hosts | 3.2, 13.9 ms | 6.3, 10.9 ms |
+| | 5% loss | 2.3, 25.7 ms | 6.4, 15.7 ms |
 
 The checker counts each wait at the ceiling as a pause, and includes the time that a process was off its core just before
-the clock stopped. The 25.7 ms came when processes on five hosts were off their cores for 100 to 300 ms. No run separates
-lull's share from the machine's.
+the clock stopped. The 25.7 ms came when processes on five hosts were off their cores for 100 to 300 ms.
 
-**Agreement a second after a resume.** The aim is 2 ms. Runs gave 0.2 to 6 ms. Clocks have met long before that second,
+**Agreement a second after a resume.** The aim is 2 ms. Calm runs gave 0.3 ms, 5% loss 2.9 ms, and the busy machine up to 6 ms.
+Clocks have met long before that second,
 but any late grant leaves a host at an older ceiling for a moment. Only a lower rate would prevent that.
