@@ -44,3 +44,15 @@ func TestReaderOvertakesTheStoringOfAStack(t *testing.T) {
 		}
 	})
 }
+
+// In a bubble, a wait that nothing can end fails the test.
+func TestNobodyWaitsForTheRecordingOfAStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := floorWith(t, "a1")
+		s, err := f.beginStep(api.User{Name: "a"}, api.StepOver)
+		if err != nil || f.arrive(s.Step, hostapi.Announcement{Hit: hostapi.HitRecord{Hit: api.Hit{ID: "a2"}}}) == 0 {
+			t.Fatal("the step did not arrive: ", err)
+		}
+		(&coordinator{floor: f}).awaitRecordings(t.Context())
+	})
+}
