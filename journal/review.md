@@ -38,6 +38,9 @@ All were found by reading; none had been seen in a run.
 
 Two losses of hits that the independent check found were fixed too: see [recovery.md](recovery.md).
 
+The review made one fault of its own. It stopped marking a step's stack as stored, just as another change began to wait for
+that, so every command after a step hung. The independent check showed it (`TestNobodyWaitsForTheRecordingOfAStep`).
+
 ## Layout
 
 `x86`, `futex`, `memo`, `symtab` and `must` each replace several copies. `cmd/lull/layers_test.go` reads the table in
@@ -46,7 +49,8 @@ Two losses of hits that the independent check found were fixed too: see [recover
 ## Found and left
 
 - `verify local --election 1s --hosts 6 --calm 12s --faults new-coordinator` breaks the skew promise: 541 ms with these fixes, and
-  361 and 471 ms without them. Its agents get new keys while their clocks still ramp out of a pause.
+  361 and 471 ms without them. Its agents get new keys while their clocks still ramp out of a pause. With 10 s between
+  the loss and the new coordinator, two runs kept every promise.
 - A prompt or editor shows a user's earlier captures again if the coordinator loses its disk, and remembers the id of each hit that it shows.
 - `continue` does not name the stop that it ends. Two sent at once by one user can end two stops.
 - A step starts its hold afresh, at the default length, even if the user had extended it.
