@@ -37,3 +37,5 @@ require (
 	golang.org/x/net v0.63.0 // indirect
 	golang.org/x/telemetry v0.0.0-20261116191925-e77a43154acb // indirect
 )
+
+ignore ./internal/web/node_modules

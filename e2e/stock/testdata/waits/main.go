@@ -33,8 +33,8 @@ func main() {
 			if err != nil {
 				panic(err)
 			}
-			conn.SetDeadline(time.Now().Add(length))
-			conn.ReadFrom(make([]byte, 1))
+			_ = conn.SetDeadline(time.Now().Add(length))
+			_, _, _ = conn.ReadFrom(make([]byte, 1))
 		},
 	}
 	fmt.Println("count", len(waits))

@@ -20,7 +20,7 @@ import (
 var calls atomic.Int64
 
 //go:noinline
-func work(n int) int {
+func work(n int) int { //nolint:unparam // the tests break on its return
 	calls.Add(1)
 	return n
 }
@@ -152,7 +152,7 @@ func run(name string, arg []uint64) any {
 	case "deep":
 		each(1, func(int) { deep(n) }).Wait()
 	case "panics":
-		return panicOf(func() { load(nil) }) + panicOf(func() { divide(1, 0) }) +
+		return panicOf(func() { load(nil) }) + panicOf(func() { divide(1, 0) }) + //nolint:staticcheck // it is called for its panic
 			panicOf(func() { method(nil) }) + panicOf(func() { call(nil) })
 	case "breakpoint":
 		runtime.Breakpoint()

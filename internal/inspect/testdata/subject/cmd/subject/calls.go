@@ -27,7 +27,7 @@ func listen() string {
 	if err != nil {
 		panic(err)
 	}
-	go http.Serve(listener, http.HandlerFunc(serve))
+	go http.Serve(listener, http.HandlerFunc(serve)) //nolint:errcheck // it serves until the test ends
 	go func() {
 		for j := range jobs {
 			work(j.ctx)
@@ -44,7 +44,7 @@ func call(ctx context.Context, path string, secret int) {
 	if err != nil {
 		panic(err)
 	}
-	io.Copy(io.Discard, reply.Body)
+	_, _ = io.Copy(io.Discard, reply.Body)
 	reply.Body.Close()
 	use(secret)
 }
@@ -62,7 +62,7 @@ func serve(_ http.ResponseWriter, r *http.Request) {
 			work(r.Context())
 			return nil
 		})
-		group.Wait() // @wait
+		_ = group.Wait() // @wait
 	case r.URL.Path == "/pool":
 		j := job{r.Context(), make(chan struct{})}
 		jobs <- j
@@ -100,8 +100,8 @@ func receive(c chan int) {
 //go:noinline
 func blockInKernel() {
 	var pipe [2]int
-	syscall.Pipe(pipe[:])
-	syscall.Read(pipe[0], make([]byte, 1)) // @kernel
+	_ = syscall.Pipe(pipe[:])
+	_, _ = syscall.Read(pipe[0], make([]byte, 1)) // @kernel
 }
 
 // spin leaves n goroutines that read the clock and never wait.

@@ -41,10 +41,10 @@ type Order struct {
 var (
 	limit   = 7
 	region  = "north"
-	current *Order
+	current *Order //nolint:unused // read by the debugger
 )
 
-const maxCount = 5
+const maxCount = 5 //nolint:unused // read by the debugger
 
 //go:noinline
 func values(n int) (total int) {
@@ -140,7 +140,7 @@ func newAddress(n int) *Address { return &Address{"fresh", uint16(n)} }
 //go:noinline
 func churn(collect int) {
 	if collect > 1 {
-		grow(2000)
+		_ = grow(2000)
 		done := make(chan bool)
 		go func() {
 			time.Sleep(10 * time.Millisecond) // its parent starts to wait
