@@ -19,6 +19,8 @@ busy with builds (load average 20 to 40). Times are median / worst, in ms.
 | `continue` to all running | 17 / 25 | 18 | 14 / 18 | 97 / 109 |
 | Checker | clean | clean | clean | 6 election events, 1 failed request |
 
+The baseline beside later commits, on a quiet machine, is in [performance](../docs/performance.md).
+
 ## What it showed
 
 - With no slow host a broadcast is good enough most of the time, but nothing bounds it: one late host out of five real ones

@@ -40,3 +40,8 @@ unwind behind the walk, at the price of a release for each hop. It was not built
 With 250 breakpoints armed and 50 captures a second, `-bench CaptureThroughput -benchtime 3x` measured a gain of 2%, which is noise.
 The machine had spare cores; a capture costs the agents about 25 ms of CPU in all. In the test with 250 clients,
 90% of stacks were whole at load 70, and 28% at load 150. The rest ended in a `returned` gap.
+
+That 2% was misleading. Pinned to eight threads, so that the fleet really was saturated, the same benchmark lost 59 to 62% in
+three runs. `perf` showed the agents using 2.1 threads and the coordinator 0.75, so a capture costs about 57 ms in all. A third of
+the agents' share was context switches, and no other function had over 4% of it. The aim of 5% needs either a fleet of 60
+cores or more, or captures that copy memory and render nothing until someone reads them. That was not built.

@@ -20,7 +20,7 @@ func planCommand(flags *flag.FlagSet) func(context.Context) error {
 	flags.StringVar(&o.Bin, "bin", "", "the `folder` of Fernhill's programs (default: this program's)")
 	flags.StringVar(&o.Data, "data", "", "the `folder` for the stores (default: data, beside the fleet file)")
 	flags.StringVar(&o.Records, "records", "", "the `folder` for the record (default: records, beside the fleet file)")
-	hosts := flags.String("hosts", "1", "a number of loopback hosts, or a `list` such as node0,node1 or h1=10.0.0.1,h2=10.0.0.2")
+	hosts := flags.String("hosts", "1", "a number of loopback hosts, or a `list` such as alpha,beta or h1=10.0.0.1,h2=10.0.0.2")
 	store := flags.String("store", "bbolt", "bbolt or postgres")
 	fleetFile := flags.String("fleet", "fleet.yaml", "the fleet `file` to write")
 

@@ -55,7 +55,7 @@ func TestTraceFollowsEverySample(t *testing.T) {
 
 func TestRecordOfAKilledProcessIsReadable(t *testing.T) {
 	dir := t.TempDir()
-	r, err := Open(filepath.Join(dir, "node1"), "store-1", "store", "h1", time.Millisecond)
+	r, err := Open(filepath.Join(dir, "beta"), "store-1", "store", "h1", time.Millisecond)
 	if err != nil {
 		t.Fatal(err)
 	}
