@@ -47,6 +47,12 @@ its hits. Now the takeover can come later, and an agent keeps another fleet's hi
 A host's lost disk left its hits with one copy, which a later loss of the coordinator's disk then destroyed. An agent whose log
 is not the one that the coordinator last read now reclaims its hits (`TestHitsOutliveOneLostDiskAfterAnother`).
 
+A coordinator with a new identity believes that it starts a new fleet, so it granted at once. Hosts that were still ramping out
+of the old coordinator's pause then left that ramp one by one as they rejoined: 366 ms of skew and an election on 21 machines,
+and 361 to 541 ms on one. It also listed hits before the agents had sent theirs. The first answer was a line in the manual, to wait
+10 s. The right one was that taking over a fleet puts the coordinator back where a returning one starts: it learns the clock
+again, and holds back users' calls. `verify local --faults new-coordinator` then gave 5.5 to 9.8 ms in four runs.
+
 ## What is not covered
 
 The hits of a host that never returns, or returns under another name, have one copy.

@@ -51,12 +51,10 @@ func (c *coordinator) needs(role api.Role) rpc.Guard {
 			return ctx, nil
 		}
 		// Until the agents have answered, even the list of revoked tickets may be out of date.
-		select {
-		case <-c.recovered:
-			return ctx, c.checkRevoked(ctx)
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := c.recoveries.await(ctx); err != nil {
+			return nil, err
 		}
+		return ctx, c.checkRevoked(ctx)
 	}
 }
 

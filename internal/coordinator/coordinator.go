@@ -54,24 +54,24 @@ type Config struct {
 }
 
 type coordinator struct {
-	ctx       context.Context // ends at shutdown
-	address   string
-	issuer    *ticket.Issuer
-	db        *store.DB
-	orders    *orderBook
-	hosts     *hostTable
-	hits      *hitLog
-	clock     *pacer.Coordinator
-	joined    joinedStacks
-	storing   sync.Map // of *stoppedHit, by id, until its stack is on disk
-	floor     *floor
-	sessions  sessions
-	metrics   *metrics
-	recovered chan struct{} // closed once the agents have said what they know
-	enrolling sync.Mutex    // orders changes of the roster
-	demand    demand
-	refusals  rate.Sometimes // logs hosts of another version
-	warned    sync.Map       // users who were told what will notice a pause
+	ctx        context.Context // ends at shutdown
+	address    string
+	issuer     *ticket.Issuer
+	db         *store.DB
+	orders     *orderBook
+	hosts      *hostTable
+	hits       *hitLog
+	clock      *pacer.Coordinator
+	joined     joinedStacks
+	storing    sync.Map // of *stoppedHit, by id, until its stack is on disk
+	floor      *floor
+	sessions   sessions
+	metrics    *metrics
+	recoveries recoveries
+	enrolling  sync.Mutex // orders changes of the roster
+	demand     demand
+	refusals   rate.Sometimes // logs hosts of another version
+	warned     sync.Map       // users who were told what will notice a pause
 }
 
 // Run serves until ctx ends.
@@ -94,7 +94,8 @@ func Run(ctx context.Context, config Config) error {
 	defer port.Close()
 
 	_, keyErr := os.Stat(config.Home.Identity())
-	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}, recovered: make(chan struct{})}
+	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}}
+	c.recoveries.begin()
 	c.refusals.Interval = refusalLogPeriod
 	if err := c.open(config, port); err != nil {
 		return err
@@ -161,10 +162,7 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 }
 
 func (c *coordinator) keepHouse(ctx context.Context) {
-	select {
-	case <-c.recovered:
-	case <-ctx.Done():
-	}
+	_ = c.recoveries.await(ctx) // the loop sees the end of ctx
 	for ctx.Err() == nil {
 		if err := errors.Join(c.expireHolds(ctx), c.expireSessions(ctx), c.expireBreakpoints()); err != nil {
 			slog.Error("cannot remove what has expired", "error", err)

@@ -41,10 +41,9 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 		return hostapi.Welcome{}, err
 	}
 	if hostID(c.orders.get().Roster, request.Name) == 0 {
-		select { // an id must not be given out before all that are taken are known
-		case <-c.recovered:
-		case <-ctx.Done():
-			return hostapi.Welcome{}, ctx.Err()
+		// an id must not be given out before all that are taken are known
+		if err := c.recoveries.await(ctx); err != nil {
+			return hostapi.Welcome{}, err
 		}
 	}
 	mark, err := c.hits.markOf(request.Log)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/hex"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/hostapi"
@@ -17,10 +18,28 @@ const (
 	recoveryLimit = 4 * time.Second
 )
 
+// recoveries counts the reasons to doubt that the orders and hits are complete.
+type recoveries struct {
+	pending atomic.Int32
+	changed notify.Signal
+}
+
+func (r *recoveries) begin() { r.pending.Add(1) }
+
+func (r *recoveries) end() {
+	r.pending.Add(-1)
+	r.changed.Broadcast()
+}
+
+// await waits until the agents have said what they know.
+func (r *recoveries) await(ctx context.Context) error {
+	return r.changed.Until(ctx, func() bool { return r.pending.Load() == 0 })
+}
+
 // recover waits until the agents have brought the orders and hits up to date,
-// since the disk may be old or empty.
+// since the disk may be old or empty. It ends a recovery that its caller began.
 func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
-	defer close(c.recovered)
+	defer c.recoveries.end()
 	if !ranBefore {
 		return
 	}
@@ -45,8 +64,10 @@ func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
 
 // learnFrom merges an agent's copy of the orders, if they are this fleet's.
 func (c *coordinator) learnFrom(request hostapi.JoinRequest) error {
-	return c.changeRoster(func(orders *hostapi.Orders) {
-		if c.shouldTakeOver(*orders, request) {
+	var tookOver bool
+	err := c.changeRoster(func(orders *hostapi.Orders) {
+		if tookOver = c.shouldTakeOver(*orders, request); tookOver {
+			c.recoveries.begin()
 			// Hosts that came first have ids that mean others in that fleet. They will join again.
 			*orders = hostapi.Orders{Fleet: request.Orders.Fleet, Revocations: orders.Revocations}
 		}
@@ -54,6 +75,11 @@ func (c *coordinator) learnFrom(request hostapi.JoinRequest) error {
 			*orders = orders.Merge(request.Orders)
 		}
 	})
+	if tookOver { // it started as a new fleet's coordinator, and must now start as a returning one
+		c.clock.Relearn()
+		go c.recover(c.ctx, true)
+	}
+	return err
 }
 
 // shouldTakeOver reports whether this coordinator, having a new identity and no

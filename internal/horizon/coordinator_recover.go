@@ -36,6 +36,14 @@ func (c *Coordinator) receiveProbe(in *Message) {
 	c.send(m.id, KindAnswer)
 }
 
+// Relearn stops granting and learns the hosts' clock again, as a coordinator
+// must that finds itself in the place of another.
+func (c *Coordinator) Relearn() {
+	c.started = c.cfg.Real()
+	c.enter(Recovering, c.started)
+	c.version++
+}
+
 // recover lets the last coordinator's ramp finish, then goes on from the hosts' clock.
 func (c *Coordinator) recover(now int64) bool {
 	waited := now - c.changed

@@ -90,6 +90,9 @@ func (c *Coordinator) Forget(id HostID) {
 	})
 }
 
+// Relearn makes it learn the clock from its hosts again, before it grants any more.
+func (c *Coordinator) Relearn() { c.do(c.core.Relearn) }
+
 // WantStops engages the horizon, or lifts it after a second. It never ends a pause.
 func (c *Coordinator) WantStops(wanted bool) { c.do(func() { c.core.WantStops(wanted) }) }
 
