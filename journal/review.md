@@ -50,7 +50,7 @@ that, so every command after a step hung. The independent check showed it (`Test
 
 - `verify local --election 1s --hosts 6 --calm 12s --faults new-coordinator` breaks the skew promise: 541 ms with these fixes, and
   361 and 471 ms without them. Its agents get new keys while their clocks still ramp out of a pause. With 10 s between
-  the loss and the new coordinator, two runs kept every promise.
+  the loss and the new coordinator, two runs kept every promise. It was fixed afterwards: see [recovery.md](recovery.md).
 - A prompt or editor shows a user's earlier captures again if the coordinator loses its disk, and remembers the id of each hit that it shows.
 - `continue` does not name the stop that it ends. Two sent at once by one user can end two stops.
 - A step starts its hold afresh, at the default length, even if the user had extended it.
