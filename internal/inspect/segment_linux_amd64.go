@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -78,6 +79,9 @@ func (p *Process) atLink(link token.Link, detail api.Detail, children int) (segm
 	s, err := p.symbols()
 	if err != nil {
 		return segment, err
+	}
+	if _, err := os.Readlink(p.procPath("exe")); errors.Is(err, os.ErrNotExist) {
+		return segment, ErrExited // the memory of a young process can outlive it for a moment
 	}
 	err = retry(func() (err error) {
 		segment, err = p.readCaller(s, link, detail, children)
