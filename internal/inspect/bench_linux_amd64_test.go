@@ -12,7 +12,7 @@ import (
 	"lull.example/lull/internal/trap"
 )
 
-var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad and TestEveryFunctionCanBeAnalysed, which must wait for input or else keep running")
+var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad, TestSymbolsMatchDelves and TestEveryFunctionCanBeAnalysed, which must wait for input or else keep running")
 
 // BenchmarkLoad measures the symbols of one build, against the cache's estimate.
 func BenchmarkLoad(b *testing.B) {

@@ -58,7 +58,7 @@ func (c *Cache) bytes() (total int64) {
 }
 
 // symbolBytes estimates the heap that the build's symbols take once warm.
-func (b *build) symbolBytes() int64 { return 3 * b.debugBytes }
+func (b *build) symbolBytes() int64 { return 3 * b.symbols.debugBytes }
 
 // acquire returns the build in an open file, and takes over the file.
 func (c *Cache) acquire(file *os.File) (b *build, err error) {

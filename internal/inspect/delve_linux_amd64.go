@@ -2,8 +2,11 @@ package inspect
 
 import (
 	"debug/dwarf"
+	"encoding/binary"
 	"reflect"
-	_ "unsafe" // for go:linkname
+	"strings"
+	"sync"
+	"unsafe"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/dwarf/line"
@@ -19,6 +22,41 @@ func field(of any, path ...string) reflect.Value {
 		v = v.Elem().FieldByName(name)
 	}
 	return v
+}
+
+// exposed returns a field in a form that can be read and set.
+func exposed(v reflect.Value) reflect.Value {
+	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem()
+}
+
+func set(of any, name string, to any) { exposed(field(of, name)).Set(reflect.ValueOf(to)) }
+
+// setGoroutineList says where runtime.allgs and runtime.allglen are.
+func setGoroutineList(target *proc.Target, list, length uint64) {
+	cache := field(target, "gcache")
+	exposed(cache.FieldByName("allgentryAddr")).SetUint(list)
+	exposed(cache.FieldByName("allglenAddr")).SetUint(length)
+}
+
+// globalsOf returns the entries of the globals whose names have a prefix.
+func globalsOf(info *proc.BinaryInfo, prefix string) map[string]dwarf.Offset {
+	found, all := map[string]dwarf.Offset{}, field(info, "packageVars")
+	name, _ := all.Type().Elem().FieldByName("name")
+	for _, global := range all.Seq2() {
+		if name := global.Field(name.Index[0]).String(); strings.HasPrefix(name, prefix) {
+			found[name] = dwarf.Offset(global.FieldByName("offset").Uint())
+		}
+	}
+	return found
+}
+
+func lineTableOf(fn *proc.Function) *line.DebugLineInfo {
+	return (*line.DebugLineInfo)(field(fn, "cu", "lineInfo").UnsafePointer())
+}
+
+// lineStarts is where Delve begins its searches of a table, by the entry of each function.
+func lineStarts(table *line.DebugLineInfo) map[uint64]*line.StateMachine {
+	return exposed(field(table, "stateMachineCache")).Interface().(map[uint64]*line.StateMachine)
 }
 
 // instanceOf tells apart the inlined copies of a function.
@@ -64,14 +102,13 @@ func rowsOf(info *proc.BinaryInfo, file string, number int) (rows []line.PCStmt)
 	return rows
 }
 
-// inlinedCallsOn returns where the calls begin that are written on a line and inlined.
-func inlinedCallsOn(info *proc.BinaryInfo, file string, number int) []uint64 {
-	type fileLine struct {
-		file string
-		line int
-	}
-	calls := *(*map[fileLine][]uint64)(field(info, "inlinedCallLines").Addr().UnsafePointer())
-	return calls[fileLine{file, number}]
+type fileLine struct {
+	file string
+	line int
+}
+
+func inlinedCallLines(info *proc.BinaryInfo) map[fileLine][]uint64 {
+	return *(*map[fileLine][]uint64)(field(info, "inlinedCallLines").Addr().UnsafePointer())
 }
 
 // clearCaches makes Delve forget a process, but not where the build's types are.
@@ -89,6 +126,19 @@ func newVariable(name string, addr uint64, typ godwarf.Type, info *proc.BinaryIn
 
 //go:linkname loadValue github.com/go-delve/delve/pkg/proc.(*Variable).loadValue
 func loadValue(v *proc.Variable, load proc.LoadConfig)
+
+//go:linkname loadDebugInfoMaps github.com/go-delve/delve/pkg/proc.(*BinaryInfo).loadDebugInfoMaps
+func loadDebugInfoMaps(info *proc.BinaryInfo, image *proc.Image, entries, lines []byte, done *sync.WaitGroup, then func())
+
+//go:linkname parseDebugFrame github.com/go-delve/delve/pkg/proc.(*BinaryInfo).parseDebugFrameGeneral
+func parseDebugFrame(info *proc.BinaryInfo, image *proc.Image, frames []byte, name string, absent error,
+	ehFrames []byte, ehAddr uint64, ehName string, order binary.ByteOrder)
+
+//go:linkname unitAt github.com/go-delve/delve/pkg/proc.(*Image).findCompileUnitForOffset
+func unitAt(image *proc.Image, offset dwarf.Offset) (unit unsafe.Pointer)
+
+//go:linkname unitFilePath github.com/go-delve/delve/pkg/proc.(*compileUnit).filePath
+func unitFilePath(unit unsafe.Pointer, index int, entry *dwarf.Entry) (string, error)
 
 // Flags of EvalScope.Locals, whose type is not exported.
 const (

@@ -11,7 +11,7 @@
 //
 // The files, by job:
 //
-//	symbols      cache, executable, symbols, layout, backend, delve, warm
+//	symbols      cache, executable, symbols, image, inlined, lines, layout, backend, delve, warm
 //	breakpoints  resolve, files, sites; condition, compile, operators
 //	stacks       goroutine, unwind, frames, segment, capture, goroutines
 //	variables    binding, locate, claims, trail, tracker, code, history, heap

@@ -62,7 +62,6 @@ type executable struct {
 	constant    []span // what never changes once the program runs
 	code        span
 	codeOffset  int64
-	debugBytes  int64  // of DWARF, uncompressed
 	callRecords uint64 // zero unless it was built by lull build
 
 	pages     sync.Map // see memory.fetchShared
@@ -113,11 +112,6 @@ func readExecutable(file *os.File, headers *elf.File) (*executable, error) {
 		}
 		if load && s.contains(e.entry) {
 			e.code, e.codeOffset = s, int64(prog.Off)
-		}
-	}
-	for _, section := range headers.Sections {
-		if strings.Contains(section.Name, "debug_") {
-			e.debugBytes += int64(section.Size)
 		}
 	}
 	switch woven, err := token.Locate(headers); {

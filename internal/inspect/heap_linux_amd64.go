@@ -26,11 +26,11 @@ type heapLayout struct {
 
 func (r *layoutReader) heapLayout() (h heapLayout) {
 	heap, work := r.global("runtime.mheap_"), r.global("runtime.work")
-	h.arenas, h.sweepGen = heap.Addr+r.offset(heap.RealType, "arenas"), heap.Addr+r.offset(heap.RealType, "sweepgen")
-	h.phase, h.lastMarked = r.global("runtime.gcphase").Addr, work.Addr+r.offset(work.RealType, "tstart")
-	h.arenaSpans = r.offset(r.global(exprAt("runtime.heapArena", wordSize)).RealType, "spans")
+	h.arenas, h.sweepGen = heap.addr+r.offset(heap.typ, "arenas"), heap.addr+r.offset(heap.typ, "sweepgen")
+	h.phase, h.lastMarked = r.global("runtime.gcphase").addr, work.addr+r.offset(work.typ, "tstart")
+	h.arenaSpans = r.offset(r.check(r.symbols.info.FindType("runtime.heapArena")), "spans")
 
-	s := r.global("runtime.emptymspan").RealType
+	s := r.global("runtime.emptymspan").typ
 	h.spanSize = uint64(s.Size())
 	h.span.start, h.span.limit, h.span.state = r.offset(s, "startAddr"), r.offset(s, "limit"), r.offset(s, "state")
 	h.span.objectSize, h.span.freeIndex = r.offset(s, "elemsize"), r.offset(s, "freeindex")

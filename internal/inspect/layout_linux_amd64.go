@@ -1,17 +1,19 @@
 package inspect
 
 import (
+	"debug/dwarf"
+	"encoding/binary"
 	"fmt"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
-	"github.com/go-delve/delve/pkg/proc"
+	"github.com/go-delve/delve/pkg/dwarf/op"
 )
 
 // A layout says where one build's runtime keeps what this package reads without
 // Delve. It comes from the DWARF, so a runtime that has changed is refused.
 type layout struct {
-	allGs, moduleData, statusNames, waitNames uint64 // addresses of globals
+	allGs, allGsLength, moduleData, statusNames, waitNames uint64 // addresses of globals
 
 	heap  heapLayout
 	gSize uint64
@@ -25,17 +27,34 @@ type layout struct {
 
 // A layoutReader keeps the first error, so that lookups read as a table.
 type layoutReader struct {
-	scope *proc.EvalScope
-	err   error
+	symbols *symbols
+	globals map[string]dwarf.Offset
+	err     error
 }
 
-func (r *layoutReader) global(name string) *proc.Variable {
-	v, err := r.scope.EvalExpression(name, proc.LoadConfig{MaxVariableRecurse: -1})
-	if err != nil {
-		r.err = fmt.Errorf("%s: %w", name, err)
-		return &proc.Variable{RealType: &godwarf.VoidType{}}
+type global struct {
+	addr uint64
+	typ  godwarf.Type
+}
+
+// global does not ask Delve, which would search all of the program's for each.
+func (r *layoutReader) global(name string) global {
+	entry := r.symbols.entryAt(r.globals[name])
+	location, _ := entry.Val(dwarf.AttrLocation).([]byte)
+	typeAt, _ := entry.Val(dwarf.AttrType).(dwarf.Offset)
+	if len(location) != 1+wordSize || op.Opcode(location[0]) != op.DW_OP_addr {
+		r.err = fmt.Errorf("there is no %s", name)
+		return global{typ: &godwarf.VoidType{}}
 	}
-	return v
+	return global{binary.LittleEndian.Uint64(location[1:]) + r.symbols.exe.bias, r.check(r.symbols.info.Images[0].Type(typeAt))}
+}
+
+func (r *layoutReader) check(typ godwarf.Type, err error) godwarf.Type {
+	if err != nil {
+		r.err = err
+		return &godwarf.VoidType{}
+	}
+	return typ
 }
 
 // offset returns the offset of a field, or of a dotted path of fields.
@@ -62,12 +81,13 @@ func fieldOf(typ godwarf.Type, name string) *godwarf.StructField {
 	return nil
 }
 
-func readLayout(scope *proc.EvalScope) (*layout, error) {
-	r := &layoutReader{scope: scope}
-	l := &layout{allGs: r.global("runtime.allgs").Addr, moduleData: r.global("runtime.firstmoduledata").Addr}
-	l.statusNames, l.waitNames = r.global("runtime.gStatusStrings").Addr, r.global("runtime.waitReasonStrings").Addr
+func (s *symbols) readLayout() (*layout, error) {
+	r := &layoutReader{symbols: s, globals: globalsOf(s.info, "runtime.")}
+	l := &layout{allGs: r.global("runtime.allgs").addr, moduleData: r.global("runtime.firstmoduledata").addr}
+	l.allGsLength = r.global("runtime.allglen").addr
+	l.statusNames, l.waitNames = r.global("runtime.gStatusStrings").addr, r.global("runtime.waitReasonStrings").addr
 
-	g := r.global("runtime.g0").RealType
+	g := r.global("runtime.g0").typ
 	l.gSize = uint64(g.Size())
 	l.g.lo, l.g.hi, l.g.m = r.offset(g, "stack.lo"), r.offset(g, "stack.hi"), r.offset(g, "m")
 	l.g.status, l.g.id = r.offset(g, "atomicstatus"), r.offset(g, "goid")
@@ -76,7 +96,7 @@ func readLayout(scope *proc.EvalScope) (*layout, error) {
 	l.g.pc, l.g.sp, l.g.bp = r.offset(g, "sched.pc"), r.offset(g, "sched.sp"), r.offset(g, "sched.bp")
 	l.g.syscallPC, l.g.syscallSP, l.g.syscallBP = r.offset(g, "syscallpc"), r.offset(g, "syscallsp"), r.offset(g, "syscallbp")
 
-	m := r.global("runtime.m0").RealType
+	m := r.global("runtime.m0").typ
 	l.m.signalG, l.m.systemG, l.m.currentG = r.offset(m, "gsignal"), r.offset(m, "g0"), r.offset(m, "curg")
 	l.m.vdsoPC, l.m.vdsoSP = r.offset(m, "vdsoPC"), r.offset(m, "vdsoSP")
 	l.heap = r.heapLayout()

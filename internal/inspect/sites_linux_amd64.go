@@ -40,6 +40,7 @@ func (s *symbols) siteAt(pc uint64, wanted func(proc.Location) bool) (site, bool
 func (s *symbols) afterPrologue(fn *proc.Function) (uint64, error) {
 	defer func(mem proc.MemoryReadWriter) { s.backend.memory = mem }(s.backend.memory)
 	s.backend.memory = s.exe
+	s.findLines(fn)
 	return proc.FirstPCAfterPrologue(s.backend, fn, false)
 }
 
@@ -55,9 +56,7 @@ func (s *symbols) entrySites(names []string) (sites []site, err error) {
 				}
 				pcs = append(pcs, pc)
 			}
-			for _, call := range fn.InlinedCalls {
-				pcs = append(pcs, call.LowPC)
-			}
+			pcs = append(pcs, s.inlinedCallsTo(fn)...)
 		}
 	}
 	slices.Sort(pcs)
@@ -84,7 +83,7 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 			others = append(others, row.PC)
 		}
 	}
-	others = slices.Concat(others, inlinedCallsOn(s.info, file, line), s.copiesWithin(slices.Concat(marked, others), file, line))
+	others = slices.Concat(others, s.inlinedCallsOn(file, line), s.copiesWithin(slices.Concat(marked, others), file, line))
 	slices.Sort(marked)
 	slices.Sort(others)
 
@@ -129,6 +128,7 @@ func (s *symbols) copiesWithin(pcs []uint64, file string, line int) (starts []ui
 			continue
 		}
 		seen[compiled] = true
+		s.findLines(compiled)
 		fn, err := s.analyse(compiled)
 		if err != nil {
 			continue
@@ -188,14 +188,9 @@ func (s *symbols) outermost(sites []site, line int) []site {
 
 // declarationLine returns the line on which a site's function begins.
 func (s *symbols) declarationLine(site site) int {
-	reader := s.info.Images[0].DwarfReader()
 	offset, ok := instanceOf(site.frame.Call.Fn), true
 	for ok {
-		reader.Seek(offset)
-		entry, err := reader.Next()
-		if err != nil || entry == nil {
-			break
-		}
+		entry := s.entryAt(offset)
 		if line, ok := entry.Val(dwarf.AttrDeclLine).(int64); ok {
 			return int(line)
 		}

@@ -9,12 +9,15 @@ import (
 	"sync/atomic"
 
 	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/debuginfo"
 )
 
 // symbols is all that is known of one build from its DWARF.
 type symbols struct {
-	exe    *executable
-	layout *layout // immutable, so it needs no lock
+	exe        *executable
+	layout     *layout // immutable, so it needs no lock
+	debugBytes int64   // of DWARF, uncompressed
 
 	warming    sync.Once
 	rehearsed  sync.Map // by pathKey
@@ -26,6 +29,7 @@ type symbols struct {
 	target      *proc.Target
 	group       *proc.TargetGroup
 	replay      replay
+	inlined     []debuginfo.InlinedCall
 	handlerPCs  []uint64 // nil until they have been looked for
 	threads     int      // stand-ins made, each with an ID of its own
 	libraries   *libraries
@@ -42,7 +46,6 @@ type symbols struct {
 func loadSymbols(exe *executable) (s *symbols, err error) {
 	defer recoverInto(&err)
 	info := proc.NewBinaryInfo("linux", runtime.GOARCH, true)
-	defer info.Close() // it has read all that it needs
 	s = &symbols{exe: exe, info: info, resolved: map[resolveKey]*Location{}}
 	if stat, err := exe.file.Stat(); err == nil {
 		s.annotations, _ = zip.NewReader(exe.file, stat.Size())
@@ -51,20 +54,17 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	s.functions, s.assignments = map[uint64]*function{}, map[string]map[string][]assignment{}
 	s.backend = &backend{info: info, entry: exe.entry, breakpoints: proc.NewBreakpointMap(), memory: exe}
 
-	// This path leads to the right file even if it was replaced or is in another
-	// mount namespace.
-	path := fmt.Sprintf("/proc/self/fd/%d", exe.file.Fd())
-	var addTarget proc.AddTargetFunc
-	s.group, addTarget = proc.NewGroup(&s.replay, proc.NewTargetGroupConfig{})
-	if s.target, err = addTarget(s.backend, 0, s.newThread(&position{}), path, proc.StopAttached, ""); err != nil {
+	if err := s.loadImage(); err != nil {
 		return nil, fmt.Errorf("reading the binary's debug information: %w", err)
 	}
 	if s.function("runtime.main") == nil {
 		return nil, ErrStripped
 	}
-	if s.layout, err = readLayout(s.globalScope()); err != nil {
+	if s.layout, err = s.readLayout(); err != nil {
 		return nil, fmt.Errorf("%w (%w)", &VersionError{exe.info.GoVersion}, err)
 	}
+	setGoroutineList(s.target, s.layout.allGs, s.layout.allGsLength)
+	s.findLines(s.function("runtime.main"))
 	runtimeFile, _ := info.EntryLineForFunc(s.function("runtime.main"))
 	s.libraries = newLibraries(exe.info, runtimeFile)
 	s.mendWrappers()
@@ -138,6 +138,7 @@ const imaginedSP = 0x5ac << 48
 // imagineFrames returns the frames, inlined ones first, of a goroutine that is at
 // pc. Delve must be reading from zeros.
 func (s *symbols) imagineFrames(pc uint64) ([]proc.Stackframe, error) {
+	s.findLines(s.info.PCToFunc(pc))
 	at := savedPosition(0, pc, imaginedSP, 0)
 	at.saved = false
 	const maxInlined = 24

@@ -1,0 +1,68 @@
+package inspect
+
+import (
+	"debug/dwarf"
+	"slices"
+
+	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/debuginfo"
+)
+
+// Only a breakpoint needs to find inlined calls, and only a few. So those of Go code are
+// decoded when they are asked for, and Delve's tables have just those of C.
+
+// inlinedCallsTo returns where each inlined copy of a function begins.
+func (s *symbols) inlinedCallsTo(fn *proc.Function) (pcs []uint64) {
+	for _, call := range fn.InlinedCalls {
+		pcs = append(pcs, call.LowPC)
+	}
+	abstract := instanceOf(fn)
+	if origin, ok := s.entryAt(abstract).Val(dwarf.AttrAbstractOrigin).(dwarf.Offset); ok {
+		abstract = origin
+	}
+	for _, call := range s.inlined {
+		if call.Callee == abstract {
+			if pc, _, ok := s.decodeCall(call); ok {
+				pcs = append(pcs, pc)
+			}
+		}
+	}
+	return pcs
+}
+
+// inlinedCallsOn returns where the calls begin that are written on a line and inlined.
+func (s *symbols) inlinedCallsOn(file string, line int) []uint64 {
+	pcs := slices.Clone(inlinedCallLines(s.info)[fileLine{file, line}])
+	for _, call := range s.inlined {
+		if int(call.Line) == line {
+			if pc, in, ok := s.decodeCall(call); ok && in == file {
+				pcs = append(pcs, pc)
+			}
+		}
+	}
+	return pcs
+}
+
+// decodeCall returns where a call begins and the file that it is written in, unless
+// none of its code is left.
+func (s *symbols) decodeCall(call debuginfo.InlinedCall) (pc uint64, file string, ok bool) {
+	entry := s.entryAt(call.Entry)
+	ranges, _ := dwarfOf(s.info).Ranges(entry)
+	index, ok := entry.Val(dwarf.AttrCallFile).(int64)
+	if !ok || len(ranges) == 0 {
+		return 0, "", false
+	}
+	file, err := unitFilePath(unitAt(s.info.Images[0], call.Entry), int(index), entry)
+	return ranges[0][0] + s.exe.bias, file, err == nil
+}
+
+// entryAt returns an entry with no attributes if there is none at offset.
+func (s *symbols) entryAt(offset dwarf.Offset) *dwarf.Entry {
+	reader := dwarfOf(s.info).Reader()
+	reader.Seek(offset)
+	if entry, err := reader.Next(); err == nil && entry != nil {
+		return entry
+	}
+	return &dwarf.Entry{}
+}
