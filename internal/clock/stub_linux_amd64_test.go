@@ -26,7 +26,8 @@ func newPage(t testing.TB) *Page {
 type self struct{ *os.File }
 
 func (self) MapAnonymous(_ uint64, size, prot int) (uint64, error) {
-	addr, err := unix.MmapPtr(-1, 0, nil, uintptr(size), prot, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	// Some kernels let no process write its own read-only memory.
+	addr, err := unix.MmapPtr(-1, 0, nil, uintptr(size), prot|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	return uint64(uintptr(addr)), err
 }
 

@@ -32,6 +32,9 @@ func (t *Tracee) ReadAt(p []byte, addr int64) (int, error) {
 // WriteAt writes the process's memory at an address, read-only code included.
 func (t *Tracee) WriteAt(p []byte, addr int64) (int, error) {
 	n, err := t.mem.WriteAt(p, addr)
+	if errors.Is(err, unix.EIO) { // with proc_mem.force_override=never, only ptrace writes read-only memory
+		n, err = unix.PtracePokeData(t.pid, uintptr(addr), p)
+	}
 	return n, t.memoryError("write", addr, err)
 }
 

@@ -30,7 +30,7 @@ const (
 //
 // The kernel ties a tracee to one thread. So its methods may be called only by
 // the goroutine that was given it, which is locked to that thread. The
-// exceptions are Pid, ReadAt, WriteAt, Mappings and OpenExecutable.
+// exceptions are Pid, ReadAt, Mappings and OpenExecutable.
 //
 // If its tracer dies before Detach, the process parks: it never runs half-patched.
 type Tracee struct {

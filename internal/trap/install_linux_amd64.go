@@ -107,6 +107,9 @@ func (p *Process) inject(t *tracee.Tracee, f *os.File, sigtramp uint64) (err err
 	}
 	stub := stubCode()
 	h.goHandler, h.stub, h.stubBytes, h.slots = at+goHandlerAt, at+stubAt, uint64(len(stub)), at+slotsAt
+	if err := p.allowArming(t); err != nil {
+		return err
+	}
 
 	prologue, err := displacePrologue(t, sigtramp, h.goHandler)
 	if err != nil {
