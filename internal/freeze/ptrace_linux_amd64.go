@@ -39,6 +39,7 @@ func peek(tid, flags int) (threadState, unix.Signal) {
 }
 
 func detach(tid int, signal unix.Signal) bool {
+	hideInterruption(tid)
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_DETACH, uintptr(tid), 0, uintptr(signal), 0, 0)
 	return errno == 0
 }

@@ -24,6 +24,9 @@ import (
 // TestMain lets the test binary play the processes that the tests freeze. Each
 // shows that it is running by adding to a counter in a shared file.
 func TestMain(m *testing.M) {
+	if call := os.Getenv("FREEZE_BLOCK"); call != "" {
+		block(call)
+	}
 	role := os.Getenv("FREEZE_ROLE")
 	if role == "" {
 		os.Exit(m.Run())
