@@ -180,7 +180,7 @@ func (s *Server) readHello(conn *net.UnixConn) (*record, error) {
 	if tracee.IsPrivileged(p.Executable) {
 		return r, tracee.ErrPrivileged
 	}
-	p.Root, r.Exec = p.ID, tracee.Exec{Number: unix.SYS_EXECVE, Mask: h.Mask}
+	p.Root, r.Exec = p.ID, tracee.Exec{Number: unix.SYS_EXECVE, Mask: h.Mask, Strict: true}
 	r.Thread, err = proc.FindThread(p.ID.Pid, h.Thread)
 	return r, err
 }

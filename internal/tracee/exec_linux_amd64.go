@@ -24,6 +24,8 @@ const Placeholder = unix.SYS_PAUSE
 type Exec struct {
 	Number uint64 `json:"number"` // of the system call
 	Mask   uint64 `json:"mask"`   // the signals that the thread had blocked
+	// Strict kills a new program that cannot be taken over. Otherwise it runs as it is.
+	Strict bool `json:"strict,omitempty"`
 }
 
 // maxDetourStops bounds how long a signal handler may put off an exec's retry.
@@ -70,7 +72,8 @@ func (t *Tracee) Divert(addr uint64) {
 }
 
 // Follow makes the exec of a seized thread whose next system call is a Placeholder,
-// and leaves the process at its exec stop. On an error the thread is let go unharmed.
+// and leaves the process at its exec stop. On an error the thread is let go unharmed,
+// unless e is Strict and the exec has happened.
 //
 // If the tracer dies at any point until Detach, the process waits for Recover.
 func (t *Tracee) Follow(e Exec) error {
@@ -78,16 +81,18 @@ func (t *Tracee) Follow(e Exec) error {
 	if err == nil {
 		err = t.exec(e)
 	}
-	return t.enter(err)
+	return t.enter(e, err)
 }
 
 // enter takes over the new program after an exec, or lets go after an error.
-func (t *Tracee) enter(err error) error {
+func (t *Tracee) enter(e Exec, err error) error {
 	if err == nil {
-		err = t.open()
-	}
-	if err == nil {
-		return nil
+		if err = t.open(); err == nil {
+			return nil
+		} else if e.Strict {
+			t.Kill()
+			return err
+		}
 	}
 	for t.stopQueued { // take it back; a SIGCONT may have done so already
 		if status, err := t.step(); err != nil || status.StopSignal() == syscallStop {

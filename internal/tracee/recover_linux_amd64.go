@@ -30,10 +30,10 @@ func (t *Tracee) Recover(e Exec) error {
 		if errors.Is(err, ErrNoExec) {
 			return ErrLostProgram
 		}
-		return t.enter(err)
+		return t.enter(e, err)
 	case inExec: // it failed, or the program is not one that can be patched
 		t.wake()
-		return t.enter(errors.Join(ErrNoExec, t.setMask(e.Mask)))
+		return t.enter(e, errors.Join(ErrNoExec, t.setMask(e.Mask)))
 	case t.mask == allSignals:
 		t.wake()
 	}
