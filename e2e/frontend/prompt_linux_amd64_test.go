@@ -48,6 +48,17 @@ p unreached
 	s.awaitBreakpoints(0)
 }
 
+func TestPromptTakesDelvesOffsetsAndOptions(t *testing.T) {
+	s := startShop(t)
+	go func() {
+		s.awaitBreakpoints(1)
+		s.order(6)()
+	}()
+	code, stdout, stderr := s.try(fmt.Sprintf("b pricing %s\nc\nb +1\nargs -v\nlist +1\n", quoteLocation), "debug")
+	equal(t, "the exit code and errors", fmt.Sprint(code, stderr), "0")
+	inOrder(t, stdout, "// QUOTE", fmt.Sprintf("Breakpoint 2 on pricing at shop/shop.go:%d ", quoteLine+1), "quantity = 6\n", "// QUOTE")
+}
+
 // A screen is a prompt on a pseudo-terminal.
 type screen struct {
 	t        testing.TB

@@ -45,14 +45,12 @@ func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.Breakp
 		spec.Group, words = words[0], words[1:]
 	}
 	spec.Location = strings.Join(words, "")
-	if line, err := number(spec.Location, 0); err == nil { // in the selected frame's file
+	if _, err := lineNear(spec.Location, 0); err == nil { // in the selected frame's file
 		frame, err := p.selected(ctx)
 		if err != nil {
 			return fmt.Errorf("name a file or a function, since no frame is selected: %w", err)
 		}
-		if line == 0 {
-			line = frame.Line
-		}
+		line, _ := lineNear(spec.Location, frame.Line)
 		if spec.Group == api.AnyGroup {
 			spec.Group = frame.Group
 		}

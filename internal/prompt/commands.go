@@ -210,10 +210,19 @@ func number(text string, fallback int) (int, error) {
 		return fallback, nil
 	}
 	n, err := strconv.Atoi(text)
-	if err != nil || n < 0 {
+	if err != nil || n < 0 || text[0] == '+' {
 		return 0, errUsage
 	}
 	return n, nil
+}
+
+// lineNear reads a line number, or as in Delve, +N for so many lines after another.
+func lineNear(text string, current int) (int, error) {
+	if offset, relative := strings.CutPrefix(text, "+"); relative {
+		n, err := number(offset, required)
+		return current + n, err
+	}
+	return number(text, current)
 }
 
 // required, as the fallback of a number, means that it must be given.

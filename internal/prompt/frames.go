@@ -131,7 +131,7 @@ func (p *prompt) list(ctx context.Context, args string) error {
 		}
 		centre.Line, err = number(line, required)
 	case args != "":
-		centre.Line, err = number(args, required)
+		centre.Line, err = lineNear(args, at.Line)
 	case p.listed.File != "":
 		centre = p.listed
 		centre.Line += 2*radius + 1

@@ -41,6 +41,9 @@ func (p *prompt) locals(ctx context.Context, filter string) error {
 }
 
 func (p *prompt) variables(ctx context.Context, filter string, arguments bool) error {
+	if word, rest := cutWord(filter); word == "-v" { // Delve's option, which as a filter would hide them all
+		filter = rest
+	}
 	names, err := regexp.Compile(filter)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUsage, err)
