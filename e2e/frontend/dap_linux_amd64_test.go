@@ -181,6 +181,35 @@ func TestAnEditorDebugsAcrossServices(t *testing.T) {
 	s.awaitBreakpoints(0)
 }
 
+// The requests are those that nvim-dap makes, and the checks are what it does with the answers.
+func TestNeovimsExpectations(t *testing.T) {
+	s := startShop(t)
+	e := s.openEditor()
+	e.attach(object{"name": "lull", "type": "lull", "request": "attach"})
+	set := e.setBreakpoints(shopSource, dap.SourceBreakpoint{Line: 9999})
+	equal(t, "the line of a refused breakpoint", fmt.Sprint(set[0].Verified, set[0].Line), "false 9999")
+	request[*dap.ConfigurationDoneResponse](e, "configurationDone", object{})
+
+	for _, command := range []string{"pause", "pause", "next"} { // a fleet that was paused by hand cannot step
+		if failure, failed := e.send(command, object{"threadId": 1}).(*dap.ErrorResponse); failed {
+			equal(t, "the error's format, in which _ marks text as fit for telemetry", failure.Body.Error.Format, "{text}")
+		}
+		equal(t, "the stop after "+command, await[*dap.StoppedEvent](e).Body.Reason, "pause")
+	}
+	request[*dap.DisconnectResponse](e, "disconnect", object{"restart": false})
+
+	e = s.openEditor() // it has not learnt where the source is
+	e.attach(object{})
+	request[*dap.SetFunctionBreakpointsResponse](e, "setFunctionBreakpoints", object{"breakpoints": []object{{"name": "main.quote"}}})
+	request[*dap.ConfigurationDoneResponse](e, "configurationDone", object{})
+	price := s.order(6)
+	await[*dap.StoppedEvent](e)
+	buffer := fmt.Sprintf("dap-src://1/%d/", e.frames()[0].Source.SourceReference)
+	equal(t, "whether a breakpoint in a fetched file holds", e.setBreakpoints(buffer, dap.SourceBreakpoint{Line: quoteLine + 1})[0].Verified, true)
+	request[*dap.DisconnectResponse](e, "disconnect", object{"restart": false})
+	equal(t, "the price", price(), "43")
+}
+
 func TestAnEditorIsWarnedOfOutsidePeers(t *testing.T) {
 	s := startShop(t)
 	outsider := rig.Must(net.Dial("tcp", s.read("checkout.address")))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	protocol "github.com/google/go-dap"
@@ -22,10 +23,7 @@ type breakpoint struct {
 
 func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBreakpointsArguments) (any, error) {
 	source := arguments.Source
-	file := a.paths.toBuild(source.Path)
-	if remote, ok := a.paths.remote(source.SourceReference); ok {
-		file = remote.File
-	}
+	file, fetched := a.paths.fileOf(source)
 	var specs []api.BreakpointSpec
 	for _, b := range arguments.Breakpoints {
 		specs = append(specs, api.BreakpointSpec{
@@ -35,7 +33,7 @@ func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBrea
 	key := "file " + file
 	body, err := a.replace(ctx, key, specs)
 	for _, b := range a.breakpoints[key] {
-		if source.SourceReference == 0 && b.file != "" {
+		if !fetched && b.file != "" {
 			a.paths.learn(source.Path, b.file)
 		}
 	}
@@ -99,6 +97,9 @@ func (a *adapter) same(b *breakpoint, spec api.BreakpointSpec) bool {
 
 func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint {
 	b := &breakpoint{spec: spec, view: protocol.Breakpoint{Id: a.newID()}}
+	if line, err := strconv.Atoi(spec.Location[strings.LastIndexByte(spec.Location, ':')+1:]); err == nil {
+		b.view.Line = a.toEditor(line) // nvim-dap takes an answer with no line to be about the whole file
+	}
 	if spec.Stops() {
 		a.warnOfPause(ctx)
 	}

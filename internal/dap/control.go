@@ -104,8 +104,19 @@ func (a *adapter) pause(ctx context.Context, _ anything) (any, error) {
 	if _, err := api.Pause.Call(ctx, a.session.Client, api.PauseRequest{Reason: "paused from an editor"}); err != nil {
 		return nil, err
 	}
-	a.afterwards(func() { a.followFleet(ctx) })
+	a.stopAgain(ctx)
 	return nil, nil
+}
+
+// stopAgain follows the response with a stopped event, even for a stop that the editor was shown.
+// A pause is owed one, and nvim-dap takes a thread to run once it has asked for that, whatever the answer.
+func (a *adapter) stopAgain(ctx context.Context) {
+	a.afterwards(func() {
+		shown := a.stop
+		if a.followFleet(ctx); shown != nil && a.stop == shown {
+			a.event("stopped", a.describeStop(shown.state))
+		}
+	})
 }
 
 func (a *adapter) warnOfPause(ctx context.Context) {
@@ -126,6 +137,7 @@ func step(kind api.StepKind) handler {
 		case a.stop == nil:
 			return nil, errRunning
 		case a.stop.state.Hit == nil:
+			a.stopAgain(ctx)
 			return nil, errors.New("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
 		}
 		ctx, cancel := context.WithCancel(ctx)

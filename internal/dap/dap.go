@@ -194,8 +194,9 @@ func (a *adapter) answer(ctx context.Context, r request) {
 	if err != nil {
 		response.Message = render.Escape(err.Error())
 		// The text goes in as a variable, since braces in the format have a meaning.
+		// A name that began with an underscore would declare it fit for telemetry.
 		body = protocol.ErrorResponseBody{Error: &protocol.ErrorMessage{
-			Id: int(rpc.CodeOf(err)), Format: "{_text}", Variables: map[string]string{"_text": response.Message}, ShowUser: !isRead[r.Command],
+			Id: int(rpc.CodeOf(err)), Format: "{text}", Variables: map[string]string{"text": response.Message}, ShowUser: !isRead[r.Command],
 		}}
 	}
 	a.send(struct {

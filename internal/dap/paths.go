@@ -2,8 +2,12 @@ package dap
 
 import (
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+
+	protocol "github.com/google/go-dap"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/client"
@@ -21,6 +25,20 @@ type paths struct {
 	given   []substitution
 	learnt  []substitution      // from where breakpoints bound
 	remotes []api.SourceRequest // files that only hosts have, by source reference from 1
+}
+
+// neovimBuffer matches nvim-dap's name for a file that it has fetched. It sends that in place of the source reference.
+var neovimBuffer = regexp.MustCompile(`^dap-src://\d+/(\d+)/`)
+
+// fileOf returns the build's name for an editor's source, and whether that was fetched from a host.
+func (p *paths) fileOf(source protocol.Source) (file string, fetched bool) {
+	if match := neovimBuffer.FindStringSubmatch(source.Path); match != nil {
+		source.SourceReference, _ = strconv.Atoi(match[1]) // one that is too large is unknown
+	}
+	if remote, ok := p.remote(source.SourceReference); ok {
+		return remote.File, true
+	}
+	return p.toBuild(source.Path), source.SourceReference != 0
 }
 
 func (p *paths) toBuild(path string) string {
