@@ -1,70 +1,88 @@
 package rpc
 
 import (
+	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"net/http"
 	"strings"
-	"time"
 )
 
 // sessionHeader names the prompt or editor on whose behalf a call is made.
 const sessionHeader = "Lull-Session"
 
-const (
-	connectTimeout = 5 * time.Second
-	// A connection that has been quiet for pingAfter is pinged, and closed if
-	// that takes longer than pingTimeout.
-	pingAfter   = 5 * time.Second
-	pingTimeout = 5 * time.Second
-)
-
 var errWrongKey = errors.New("the server has another key")
 
 // A Client calls one server. It is safe for concurrent use.
 type Client struct {
-	address string
-	header  http.Header
-	http    *http.Client
+	line            *line
+	secret, session string
 }
 
 // NewClient returns a client for the server at address that holds the key with
 // that fingerprint. The secret is sent to no other server.
 func NewClient(address string, server Fingerprint, secret string) *Client {
-	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSHandshakeTimeout: connectTimeout,
-		ForceAttemptHTTP2:   true,
-		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
-		TLSClientConfig: &tls.Config{
-			MinVersion:         tls.VersionTLS13,
-			InsecureSkipVerify: true, // the pinned key takes the place of a certificate chain
-			VerifyConnection: func(state tls.ConnectionState) error {
-				if fingerprintOf(state.PeerCertificates[0]) != server {
-					return errWrongKey
-				}
-				return nil
-			},
+	return &Client{secret: secret, line: &line{address: address, config: &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{protocol, "http/1.1"}, // the second only tells an old server from a wrong one
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // the pinned key takes the place of a certificate chain
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if fingerprintOf(state.PeerCertificates[0]) != server {
+				return errWrongKey
+			}
+			return nil
 		},
-	}
-	header := http.Header{"Authorization": {"Bearer " + secret}, "Content-Type": {"application/json"}}
-	return &Client{address: address, header: header, http: &http.Client{Transport: transport}}
+	}}}
 }
 
 // Address returns the server's address.
-func (c *Client) Address() string { return c.address }
+func (c *Client) Address() string { return c.line.address }
 
 // InSession returns a client whose calls belong to the session with that id.
 func (c *Client) InSession(id string) *Client {
-	header := c.header.Clone()
-	header.Set(sessionHeader, id)
-	return &Client{address: c.address, header: header, http: c.http}
+	return &Client{line: c.line, secret: c.secret, session: id}
 }
 
-// Close closes idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+// Close closes the connection once no call is in flight. Later calls each make their own.
+func (c *Client) Close() { c.line.close() }
+
+func (c *Client) call(ctx context.Context, path string, request, reply any) error {
+	var message bytes.Buffer
+	if err := errors.Join(compact.write(&message, requestHead{Path: path, Secret: c.secret, Session: c.session}), compact.write(&message, request)); err != nil {
+		return err
+	}
+	answer, err := c.line.exchange(ctx, message.Bytes())
+	if err != nil {
+		return c.unreachable(ctx, err)
+	}
+	var status int
+	body, err := decoding.UnmarshalFirst(answer, &status)
+	if err != nil {
+		return err
+	}
+	if status == http.StatusOK {
+		return compact.unmarshal(body, reply)
+	}
+	failure := &Error{Code: Code(status)}
+	if compact.unmarshal(body, failure) != nil {
+		return Errorf(failure.Code, "%s answered %s with %q; do both run the same version of lull?", c.Address(), path, http.StatusText(status))
+	}
+	return failure
+}
+
+func (c *Client) unreachable(ctx context.Context, err error) error {
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case errors.Is(err, errWrongKey):
+		return Errorf(Unauthenticated, "the server at %s is not the one that this ticket names; ask for a new ticket (`lull invite`)", c.Address())
+	case errors.Is(err, errOldServer):
+		return Errorf(Invalid, "the lull at %s is older than this one; install the same version on both", c.Address())
+	}
+	return Errorf(Unavailable, "no answer from %s: %v", c.Address(), err)
+}
 
 // Credentials returns the secret and the session that a request carries.
 func Credentials(r *http.Request) (secret, session string) {

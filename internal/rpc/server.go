@@ -47,19 +47,31 @@ func NewIdentity(key *ecdsa.PrivateKey) (Identity, error) {
 	return Identity{fingerprintOf(leaf), tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}}, nil
 }
 
-// Serve answers HTTPS requests on a listener until ctx ends.
+// Serve answers calls and HTTPS requests on a listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, identity Identity, handler http.Handler) error {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	server := &http.Server{
-		Handler:           handler,
-		TLSConfig:         &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{identity.certificate}},
+		Handler: handler,
+		TLSConfig: &tls.Config{
+			MinVersion:                  tls.VersionTLS13,
+			Certificates:                []tls.Certificate{identity.certificate},
+			NextProtos:                  []string{protocol},
+			DynamicRecordSizingDisabled: true,
+		},
+		Protocols: &protocols,
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { serveFrames(conn, handler) },
+		},
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 1000,
-			SendPingTimeout:      2 * pingAfter,
-			PingTimeout:          pingTimeout,
-			WriteByteTimeout:     30 * time.Second,
+			MaxConcurrentStreams: maxCalls,
+			SendPingTimeout:      clientSilence - beatPeriod,
+			PingTimeout:          beatPeriod,
+			WriteByteTimeout:     writeTimeout,
 		},
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
