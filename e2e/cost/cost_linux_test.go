@@ -18,10 +18,12 @@ import (
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
+func counter() string { return rig.Program(rig.Lull(), "e2e/sharing/testdata/counter", "--debug-main") }
+
 // startMembers starts one host with idle HTTP servers in the group "counter".
 func startMembers(b *testing.B, count int) rig.Fleet {
 	fleet := rig.Start(b, fleettest.Config{Hosts: 1})
-	program := rig.Program(rig.Lull(), "e2e/sharing/testdata/counter", "--debug-main")
+	program := counter()
 	for n := range count {
 		rig.Must(fleet.Hosts[0].Launch("counter", fmt.Sprint("counter", n), program, filepath.Join(fleet.Dir, strconv.Itoa(n))))
 	}
