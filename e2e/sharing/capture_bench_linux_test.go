@@ -6,20 +6,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/client"
 	"lull.example/lull/internal/fleettest"
 )
 
-const capturePeriod = 20 * time.Millisecond
+const (
+	capturePeriod = 20 * time.Millisecond
+	roundLength   = 5 * time.Second
+	symbolsLoad   = 3 * time.Second
+)
 
 // BenchmarkCaptureDelay times a request that is captured ten services deep, beside one that is not.
 func BenchmarkCaptureDelay(b *testing.B) {
 	fleet, _ := rig.StartFernhill(b, fleettest.Config{Hosts: 3})
 	door, e := frontDoor(fleet), arrive(fleet, 1, 1)[0]
-	time.Sleep(3 * time.Second) // symbols load
+	time.Sleep(symbolsLoad)
 	var captured, plain timings
+	spent := watchCPU(fleet)
 	for b.Loop() {
 		for tag, times := range map[string]*timings{e.name: &captured, "nobody": &plain} {
 			start := time.Now()
@@ -28,18 +35,41 @@ func BenchmarkCaptureDelay(b *testing.B) {
 			time.Sleep(capturePeriod)
 		}
 	}
-	whole := 0
-	rig.Check(b, client.Hits(b.Context(), e.session.Client, api.HitsRequest{Mine: true}, func(hit api.Hit) {
-		stack, err := api.GetStack.Call(b.Context(), e.session.Client, api.StackRequest{Hit: hit.ID})
-		if err == nil && stack.Frames[len(stack.Frames)-1].Hop >= len(fleettest.FreightRoute)-1 {
-			whole++
-		}
-	}))
+	b.ReportMetric(1000*spent()/float64(b.N), "cpu-ms/capture")
 	b.ReportMetric(captured.quantile(.5), "captured-p50-ms")
 	b.ReportMetric(captured.quantile(.99), "captured-p99-ms")
 	b.ReportMetric(plain.quantile(.5), "plain-p50-ms")
 	b.ReportMetric(plain.quantile(.99), "plain-p99-ms")
-	b.ReportMetric(100*float64(whole)/float64(b.N), "whole-stacks-%")
+	b.ReportMetric(wholePercent(fleet), "whole-stacks-%")
+}
+
+// wholePercent says how many of the fleet's hits have a stack that reaches the front door.
+func wholePercent(fleet rig.Fleet) float64 {
+	ctx, admin := fleet.T.Context(), fleet.Admin.API()
+	var whole, all float64
+	rig.Check(fleet.T, client.Hits(ctx, admin, api.HitsRequest{}, func(hit api.Hit) {
+		stack, err := api.GetStack.Call(ctx, admin, api.StackRequest{Hit: hit.ID})
+		if all++; err == nil && stack.Frames[len(stack.Frames)-1].Hop >= len(fleettest.FreightRoute)-1 {
+			whole++
+		}
+	}))
+	return 100 * whole / all
+}
+
+// watchCPU returns a function that gives the seconds of CPU which the daemons have used since.
+func watchCPU(fleet rig.Fleet) func() float64 {
+	pids := []int{fleet.Coordinator.Pid}
+	for _, host := range fleet.Hosts {
+		pids = append(pids, rig.Must(host.AgentPID(fleet.T.Context())))
+	}
+	total := func() (seconds float64) {
+		for _, pid := range pids {
+			seconds += rig.Must(rig.Must(procfs.NewProc(pid)).Stat()).CPUTime()
+		}
+		return seconds
+	}
+	before := total()
+	return func() float64 { return total() - before }
 }
 
 // BenchmarkCaptureThroughput saturates the ten-deep route, and alternates between
@@ -47,25 +77,32 @@ func BenchmarkCaptureDelay(b *testing.B) {
 func BenchmarkCaptureThroughput(b *testing.B) {
 	fleet, _ := rig.StartFernhill(b, fleettest.Config{Hosts: 3})
 	door := frontDoor(fleet)
-	var idle, armed float64
+	first := arrive(fleet, 1, 1)[0]
+	time.Sleep(symbolsLoad)
+	first.session.Close()
+	var idle, armed, cpu float64
 	for b.Loop() {
 		idle += saturate(b, door, nil)
 		engineers := arrive(fleet, 250, 1)
+		spent := watchCPU(fleet)
 		armed += saturate(b, door, engineers)
+		cpu += spent()
 		for _, e := range engineers {
 			e.session.Close()
 		}
 	}
 	b.ReportMetric(idle/float64(b.N), "idle-requests/s")
 	b.ReportMetric(100*(1-armed/idle), "lost-%")
+	b.ReportMetric(1000*cpu/float64(b.N)/float64(roundLength/capturePeriod), "cpu-ms/capture")
+	b.ReportMetric(wholePercent(fleet), "whole-stacks-%")
 }
 
 // saturate returns the requests a second of some closed loops, while the engineers take turns to send one each.
 func saturate(b *testing.B, door string, engineers []*engineer) float64 {
-	const loops, length = 64, 5 * time.Second
+	const loops = 64
 	var requests atomic.Int64
 	var senders sync.WaitGroup
-	until := time.Now().Add(length)
+	until := time.Now().Add(roundLength)
 	send := func(tag string) {
 		if err := sendFreight(door, tag, 1); err != nil {
 			b.Error(err)
@@ -84,5 +121,5 @@ func saturate(b *testing.B, door string, engineers []*engineer) float64 {
 		senders.Go(func() { send(engineers[turn%len(engineers)].name) })
 	}
 	senders.Wait()
-	return float64(requests.Load()) / length.Seconds()
+	return float64(requests.Load()) / roundLength.Seconds()
 }
