@@ -31,7 +31,7 @@ func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
 	}
 	locate(record, segment)
 	record.Kind = api.HitStop
-	ruling, err := a.announce(p, *record)
+	ruling, err := a.announce(p, *record, hostapi.OriginOf(segment))
 	record.Verdict = ruling.Verdict
 	switch {
 	case err != nil:
@@ -46,11 +46,11 @@ func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
 	}
 }
 
-func (a *agent) announce(p *parkedHit, record hostapi.HitRecord) (hostapi.Ruling, error) {
+func (a *agent) announce(p *parkedHit, record hostapi.HitRecord, origin hostapi.Origin) (hostapi.Ruling, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, announcePatience)
 	defer cancel()
 	at := hostapi.Start{Incarnation: p.member.Incarnation, Hit: p.Seq}
-	return insist(ctx, &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: record, At: at})
+	return insist(ctx, &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: record, At: at, Origin: origin})
 }
 
 // keepForPause leaves a thread parked until a pause is over, which it may be already.

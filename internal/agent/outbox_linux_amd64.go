@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -23,7 +22,7 @@ const (
 
 var (
 	loggedHits   = store.Log[loggedHit]("hits")
-	loggedStacks = store.Log[json.RawMessage]("stacks")
+	loggedStacks = store.Log[[]byte]("stacks")
 	logNames     = store.Table[string]("log-name")
 )
 

@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inspect"
 	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/token"
 )
 
 func (a *agent) routes() http.Handler {
@@ -21,7 +22,6 @@ func (a *agent) routes() http.Handler {
 	hostapi.Segment.Handle(mux, limit, a.guard, a.segment)
 	hostapi.Related.Handle(mux, limit, a.guard, a.related)
 	hostapi.Serving.Handle(mux, limit, a.guard, a.serving)
-	hostapi.PackCaller.Handle(mux, limit, a.guard, a.packCaller)
 	hostapi.Links.Handle(mux, limit, a.guard, a.links)
 	hostapi.Locals.Handle(mux, limit, a.guard, a.locals)
 	hostapi.Eval.Handle(mux, limit, a.guard, a.eval)
@@ -70,13 +70,14 @@ func reading[Reply any](a *agent, incarnation uint64, read func(*member) (Reply,
 	return reply, err
 }
 
-func (a *agent) segment(_ context.Context, request hostapi.SegmentRequest) (api.Segment, error) {
-	return reading(a, request.Incarnation, func(m *member) (segment api.Segment, err error) {
+func (a *agent) segment(_ context.Context, request hostapi.SegmentRequest) (hostapi.Part, error) {
+	return reading(a, request.Incarnation, func(m *member) (_ hostapi.Part, err error) {
+		var segment api.Segment
 		switch {
 		case request.Hit != 0:
 			p := a.parked.find(m, request.Hit)
 			if p == nil {
-				return segment, rpc.Errorf(rpc.NotFound, "the hit's thread has gone on")
+				return hostapi.Part{}, rpc.Errorf(rpc.NotFound, "the hit's thread has gone on")
 			}
 			segment, err = m.reader.AtHit(p.Hit, request.Detail)
 		case request.Goroutine != 0:
@@ -85,7 +86,22 @@ func (a *agent) segment(_ context.Context, request hostapi.SegmentRequest) (api.
 			segment, err = m.reader.AtLink(request.Link, request.Detail)
 		}
 		a.label(m, segment.Frames)
-		return segment, err
+		if request.Capture != 0 {
+			return hostapi.PartOf(segment, hostapi.PackCaptured), err
+		}
+		return hostapi.PartOf(segment, hostapi.Pack), err
+	})
+}
+
+// links answers for one step of a walk up a request's callers.
+func (a *agent) links(_ context.Context, link token.Link) (hostapi.Origin, error) {
+	return reading(a, uint64(link.Incarnation), func(m *member) (hostapi.Origin, error) {
+		records, err := m.reader.CallRecords()
+		if err != nil {
+			return hostapi.Origin{}, err
+		}
+		chain, err := records.Resolve(link)
+		return hostapi.Origin{Caller: chain.Token.Caller, Above: chain.Token.Above}, err
 	})
 }
 

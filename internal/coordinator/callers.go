@@ -10,38 +10,91 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// callers reads the callers of a captured request, whose reply waits for this. So
-// the walk up the links waits for no frames: each caller is read beside it, and is
-// passed on unparsed.
-func (c *coordinator) callers(ctx context.Context, request hostapi.CallersRequest) ([]hostapi.Caller, error) {
-	if _, err := c.hosts.calling(ctx); err != nil {
-		return nil, err
-	}
-	var reads sync.Map // of func() hostapi.PackedSegment, by link
-	first := api.Segment{Caller: request.Caller, Above: request.Above}
-	stitch.Stack(ctx, first, func(walking context.Context, link token.Link) (api.Segment, error) {
-		process := c.hosts.find(uint64(link.Incarnation))
-		read := sync.OnceValue(func() hostapi.PackedSegment { return c.readCaller(ctx, process, link) })
-		reads.Store(link, read)
-		go read()
-		links, err := ask(walking, hostapi.Links, process, link)
-		if err != nil && walking.Err() == nil { // the read may still have been in time
-			return read().Unpack()
-		}
-		return links, err
-	})
-	var callers []hostapi.Caller
-	reads.Range(func(link, read any) bool {
-		callers = append(callers, hostapi.Caller{Link: link.(token.Link), Segment: read.(func() hostapi.PackedSegment)()})
-		return true
-	})
-	return callers, nil
+// So many captures may scout. Ordinary use, in which the callers' symbols may be
+// cold, stays within this. In heavy use, half the calls matter more.
+const (
+	scoutsPerSecond = 5
+	scoutBurst      = 50
+)
+
+// A walk reads the callers of one request, and passes them on unparsed.
+type walk struct {
+	c *coordinator
+	// read asks for the caller that waits on a link.
+	read func(token.Link) hostapi.Part
+
+	reads sync.Map // of func() hostapi.Part, by link
 }
 
-func (c *coordinator) readCaller(ctx context.Context, process resident, link token.Link) hostapi.PackedSegment {
-	segment, err := ask(ctx, hostapi.PackCaller, process, link)
-	if err != nil {
-		return hostapi.Pack(c.missing(process, err))
+func (w *walk) partAt(link token.Link) hostapi.Part {
+	once, _ := w.reads.LoadOrStore(link, sync.OnceValue(func() hostapi.Part { return w.read(link) }))
+	return once.(func() hostapi.Part)()
+}
+
+// scout runs up the links alone, and starts to read each caller that it finds. So
+// no read waits for another, at the price of a second call for each.
+func (w *walk) scout(ctx context.Context, from hostapi.Origin) {
+	stitch.Callers(ctx, from.Outline(), func(ctx context.Context, link token.Link) (api.Segment, error) {
+		go w.partAt(link)
+		origin, err := ask(ctx, hostapi.Links, w.c.hosts.find(uint64(link.Incarnation)), link)
+		return origin.Outline(), err
+	})
+}
+
+// callers returns the callers above a segment, innermost first.
+func (w *walk) callers(ctx context.Context, from hostapi.Origin) (callers []hostapi.Caller) {
+	links := stitch.Callers(ctx, from.Outline(), func(_ context.Context, link token.Link) (api.Segment, error) {
+		return w.partAt(link).Outline(), nil
+	})
+	for _, link := range links {
+		callers = append(callers, hostapi.Caller{Link: link, Segment: w.partAt(link).Segment})
 	}
-	return segment
+	return callers
+}
+
+// readCaller reads the caller that a link names, or makes the gap that stands for it.
+func (c *coordinator) readCaller(ctx context.Context, link token.Link, request hostapi.SegmentRequest) hostapi.Part {
+	request.Start = hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
+	process := c.hosts.find(request.Incarnation)
+	part, err := ask(ctx, hostapi.Segment, process, request)
+	if err != nil {
+		return hostapi.PartOf(c.missing(process, err), hostapi.Pack)
+	}
+	return part
+}
+
+// readParts reads the stack that begins at a parked hit or a goroutine. It reads no
+// variable before ready returns, but follows the links meanwhile if the first are known.
+func (c *coordinator) readParts(ctx context.Context, request hostapi.SegmentRequest, known hostapi.Origin, ready func()) (hostapi.StoredStack, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w := &walk{c: c, read: func(link token.Link) hostapi.Part {
+		ready()
+		return c.readCaller(ctx, link, request)
+	}}
+	go w.scout(ctx, known)
+	ready()
+	first, err := ask(ctx, hostapi.Segment, c.hosts.find(request.Incarnation), request)
+	if err != nil {
+		return hostapi.StoredStack{}, err
+	}
+	if first.Caller != known.Caller {
+		go w.scout(ctx, first.Origin)
+	}
+	return hostapi.StoredStack{First: first.Segment, Callers: w.callers(ctx, first.Origin)}, nil
+}
+
+// callers reads the callers of a captured request, whose reply waits for this.
+func (c *coordinator) callers(ctx context.Context, request hostapi.CallersRequest) (hostapi.CallerList, error) {
+	if _, err := c.hosts.calling(ctx); err != nil {
+		return hostapi.CallerList{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	each := hostapi.SegmentRequest{Detail: api.Detail{Locals: true, Fields: true}, Capture: request.Breakpoint}
+	w := &walk{c: c, read: func(link token.Link) hostapi.Part { return c.readCaller(ctx, link, each) }}
+	if c.scouts.Allow() {
+		go w.scout(ctx, request.Origin)
+	}
+	return hostapi.CallerList{Callers: w.callers(ctx, request.Origin)}, nil
 }

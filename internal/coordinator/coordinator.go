@@ -63,6 +63,7 @@ type coordinator struct {
 	hits       *hitLog
 	clock      *pacer.Coordinator
 	joined     joinedStacks
+	scouts     *rate.Limiter
 	storing    sync.Map // of *stoppedHit, by id, until its stack is on disk
 	floor      *floor
 	sessions   sessions
@@ -95,6 +96,7 @@ func Run(ctx context.Context, config Config) error {
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}}
+	c.scouts = rate.NewLimiter(scoutsPerSecond, scoutBurst)
 	c.recoveries.begin()
 	c.refusals.Interval = refusalLogPeriod
 	if err := c.open(config, port); err != nil {

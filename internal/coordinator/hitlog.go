@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
@@ -24,7 +23,7 @@ const (
 var (
 	hitEntries  = store.Log[hitEntry]("hits")
 	hitsByID    = store.Table[hitPlace]("hit-ids")
-	hitStacks   = store.Log[json.RawMessage]("stacks")
+	hitStacks   = store.Log[[]byte]("stacks")
 	hitTallies  = store.Table[tally]("tallies")             // by breakpoint
 	hitLogMarks = store.Table[hostapi.LogMark]("log-marks") // by agent log
 )
@@ -127,7 +126,7 @@ func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) (hostapi.Verdict, e
 }
 
 // putStack also rewrites the hit, since more is known of it once it has a stack.
-func putStack(tx *store.Tx, index uint64, entry hitEntry, stack json.RawMessage) (uint64, error) {
+func putStack(tx *store.Tx, index uint64, entry hitEntry, stack []byte) (uint64, error) {
 	stackIndex, err := hitStacks.AppendWithin(tx, stack, keptStackBytes)
 	return stackIndex, errors.Join(err, hitEntries.Replace(tx, index, entry))
 }
@@ -171,7 +170,7 @@ func (l *hitLog) tallyOf(breakpoint int) (tally, error) {
 }
 
 // recording returns a hit with the stack that was recorded for it, if any.
-func (l *hitLog) recording(id string) (hit api.Hit, stack json.RawMessage, err error) {
+func (l *hitLog) recording(id string) (hit api.Hit, stack []byte, err error) {
 	err = l.db.View(func(tx *store.Tx) error {
 		place, found, err := hitsByID.Get(tx, id)
 		if err != nil {

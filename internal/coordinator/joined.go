@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 
@@ -25,16 +24,12 @@ type joinedStack struct {
 }
 
 // frames returns the frames of a hit's recording, which must not be changed.
-func (j *joinedStacks) frames(ctx context.Context, hit string, recording json.RawMessage) ([]api.Frame, error) {
+func (j *joinedStacks) frames(ctx context.Context, hit string, recording []byte) ([]api.Frame, error) {
 	j.mu.Lock()
 	i := slices.IndexFunc(j.recent, func(s joinedStack) bool { return s.hit == hit })
 	if i < 0 {
 		j.recent = append(j.recent[max(0, len(j.recent)+1-keptJoinedStacks):], joinedStack{hit, sync.OnceValues(func() ([]api.Frame, error) {
-			var stored hostapi.StoredStack
-			if err := json.Unmarshal(recording, &stored); err != nil {
-				return nil, err
-			}
-			return stored.Join(ctx)
+			return hostapi.JoinStored(ctx, recording)
 		})})
 		i = len(j.recent) - 1
 	}

@@ -35,7 +35,7 @@ func TestReaderOvertakesTheStoringOfAStack(t *testing.T) {
 		go func() {
 			synctest.Wait()
 			defer close(hit.stored)
-			if err := c.storeStack(hit.Hit, []api.Frame{{Function: "main.serve"}}); err != nil {
+			if err := c.storeStack(hit.Hit, hostapi.StoredStack{First: hostapi.Pack(api.Segment{Frames: []api.Frame{{Function: "main.serve"}}})}); err != nil {
 				t.Error(err)
 			}
 		}()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -12,7 +11,6 @@ import (
 	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/stitch"
-	"lull.example/lull/internal/token"
 )
 
 // hostTimeout is how long one read may take before its host counts as unreachable.
@@ -35,39 +33,11 @@ func ask[Request, Reply any](ctx context.Context, method rpc.Method[Request, Rep
 
 // readStack reads the stack that begins at a parked hit or a goroutine.
 func (c *coordinator) readStack(ctx context.Context, start hostapi.Start, detail api.Detail) ([]api.Frame, error) {
-	first, err := ask(ctx, hostapi.Segment, c.hosts.find(start.Incarnation), hostapi.SegmentRequest{Start: start, Detail: detail})
+	parts, err := c.readParts(ctx, hostapi.SegmentRequest{Start: start, Detail: detail}, hostapi.Origin{}, func() {})
 	if err != nil {
 		return nil, err
 	}
-	return c.stitch(ctx, first, detail), nil
-}
-
-// stitch follows a segment's callers across the fleet. A quick walk up the links
-// runs ahead, so that the callers' frames are read side by side.
-func (c *coordinator) stitch(ctx context.Context, first api.Segment, detail api.Detail) []api.Frame {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var reads sync.Map // of func() api.Segment, by link
-	read := func(link token.Link) api.Segment {
-		once, _ := reads.LoadOrStore(link, sync.OnceValue(func() api.Segment { return c.segmentAt(ctx, link, detail) }))
-		return once.(func() api.Segment)()
-	}
-	go stitch.Stack(ctx, first, func(ctx context.Context, link token.Link) (api.Segment, error) {
-		go read(link)
-		return ask(ctx, hostapi.Links, c.hosts.find(uint64(link.Incarnation)), link)
-	})
-	return stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) { return read(link), nil })
-}
-
-// segmentAt reads the frames of the caller that a link names, or the gap that stands for them.
-func (c *coordinator) segmentAt(ctx context.Context, link token.Link, detail api.Detail) api.Segment {
-	process := c.hosts.find(uint64(link.Incarnation))
-	start := hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
-	segment, err := ask(ctx, hostapi.Segment, process, hostapi.SegmentRequest{Start: start, Detail: detail})
-	if err != nil {
-		return c.missing(process, err)
-	}
-	return segment
+	return parts.Join(ctx)
 }
 
 // missing returns the gap that stands for a caller which could not be read.

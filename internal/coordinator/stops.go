@@ -2,10 +2,10 @@ package coordinator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,7 +74,7 @@ func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note 
 	}
 	if isNew {
 		c.storing.Store(hit.ID, hit)
-		go c.recordStop(hit)
+		go c.recordStop(hit, request.Origin)
 		go c.auditAnyway(hit.Owner, "pause", "hit "+hit.ID)
 	}
 	return pause, ""
@@ -82,47 +82,56 @@ func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note 
 
 // recordStop reads a hit's stack as soon as the fleet has stopped, so that it is
 // ready when asked for and outlives the pause.
-func (c *coordinator) recordStop(hit *stoppedHit) {
+func (c *coordinator) recordStop(hit *stoppedHit, origin hostapi.Origin) {
 	defer c.storing.Delete(hit.ID)
 	defer close(hit.stored)
-	patient, cancel := context.WithTimeout(c.ctx, confirmPatience)
+	ctx, cancel := context.WithTimeout(c.ctx, confirmPatience+recordTimeout)
 	defer cancel()
-	c.floor.awaitStop(patient, hit.pause)
-
-	ctx, cancel := context.WithTimeout(c.ctx, recordTimeout)
-	defer cancel()
-	frames, err := c.liveFrames(ctx, hit)
+	stack, _, err := c.readStop(ctx, hit, origin, func() {
+		patient, cancel := context.WithTimeout(ctx, confirmPatience)
+		defer cancel()
+		c.floor.awaitStop(patient, hit.pause)
+	})
 	close(hit.recorded)
 	if err == nil {
-		err = c.storeStack(hit.Hit, c.withFields(ctx, hit, frames))
+		err = c.storeStack(hit.Hit, stack)
 	}
 	if err != nil {
 		slog.Warn("cannot record a stack", "hit", hit.ID, "error", err)
 	}
 }
 
-// withFields reads a stack again with what lies inside its variables, since a
-// recording cannot be asked for that later. It keeps frames if the request has moved on.
-func (c *coordinator) withFields(ctx context.Context, hit *stoppedHit, frames []api.Frame) []api.Frame {
-	fuller, err := c.readStack(ctx, hit.at, api.Detail{Locals: true, Fields: true})
-	if err != nil || !slices.EqualFunc(fuller, frames, func(a, b api.Frame) bool { return a.Place == b.Place }) {
-		return frames
+// readStop reads a parked hit's stack once await has returned, for the recording and
+// the screen alike. What is read from a stopped fleet is kept until something changes.
+func (c *coordinator) readStop(ctx context.Context, hit *stoppedHit, origin hostapi.Origin, await func()) (hostapi.StoredStack, []api.Frame, error) {
+	var kept *[]api.Frame
+	var stopped bool
+	request := hostapi.SegmentRequest{Start: hit.at, Detail: api.Detail{Locals: true, Fields: true}}
+	stack, err := c.readParts(ctx, request, origin, sync.OnceFunc(func() {
+		await()
+		kept, stopped = hit.frames.Load(), c.floor.state().State == api.Paused
+	}))
+	if err != nil {
+		return stack, nil, err
 	}
-	return fuller
-}
-
-// liveFrames returns a parked hit's stack with its variables. What is read from
-// a stopped fleet is kept until something changes.
-func (c *coordinator) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Frame, error) {
-	kept := hit.frames.Load()
-	if kept != nil && len(*kept) > 0 && c.allLive(*kept) {
-		return *kept, nil
+	frames, err := stack.Join(ctx)
+	for _, frame := range frames {
+		for i := range frame.Locals {
+			frame.Locals[i].Children = nil // a client asks for those that it wants
+		}
 	}
-	stopped := c.floor.state().State == api.Paused
-	frames, err := c.readStack(ctx, hit.at, api.Detail{Locals: true})
 	if err == nil && stopped && !slices.ContainsFunc(frames, isUnreachable) {
 		hit.frames.CompareAndSwap(kept, &frames)
 	}
+	return stack, frames, err
+}
+
+// liveFrames returns a parked hit's stack with its variables.
+func (c *coordinator) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Frame, error) {
+	if kept := hit.frames.Load(); kept != nil && len(*kept) > 0 && c.allLive(*kept) {
+		return *kept, nil
+	}
+	_, frames, err := c.readStop(ctx, hit, hostapi.Origin{}, func() {})
 	return frames, err
 }
 
@@ -136,11 +145,8 @@ func (c *coordinator) forgetStacks() {
 
 func isUnreachable(frame api.Frame) bool { return frame.Gap == api.GapUnreachable }
 
-func (c *coordinator) storeStack(hit api.Hit, frames []api.Frame) error {
-	stack, err := json.Marshal(hostapi.StoredStack{Frames: frames})
-	if err == nil {
-		_, err = c.hits.add(hostapi.HitRecord{Hit: hit, Verdict: hostapi.Met, Stack: stack})
-	}
+func (c *coordinator) storeStack(hit api.Hit, stack hostapi.StoredStack) error {
+	_, err := c.hits.add(hostapi.HitRecord{Hit: hit, Verdict: hostapi.Met, Stack: stack.Bytes()})
 	return err
 }
 
@@ -153,7 +159,7 @@ func (c *coordinator) awaitRecordings(ctx context.Context) {
 }
 
 // recording returns a stored hit. A stop's stack is waited for, as its pause may end before it is on disk.
-func (c *coordinator) recording(ctx context.Context, id string) (api.Hit, json.RawMessage, error) {
+func (c *coordinator) recording(ctx context.Context, id string) (api.Hit, []byte, error) {
 	if hit, found := c.storing.Load(id); found {
 		if err := notify.Await(ctx, hit.(*stoppedHit).stored); err != nil {
 			return api.Hit{}, nil, err

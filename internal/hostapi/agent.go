@@ -3,6 +3,7 @@ package hostapi
 import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )
 
@@ -14,11 +15,10 @@ var (
 	Apply = rpc.NewMethod[ApplyRequest, Inventory]("agent/apply")
 	// Resolve tries a breakpoint on the host's members without arming it.
 	Resolve = rpc.NewMethod[api.BreakpointSpec, Resolution]("agent/resolve")
-	Segment = rpc.NewMethod[SegmentRequest, api.Segment]("agent/segment")
-	// PackCaller is Segment for a capture: the caller that waits on a link, with its variables.
-	PackCaller = rpc.NewMethod[token.Link, PackedSegment]("agent/caller")
-	// Links is Segment with no frames, but for one if the call is still in flight. It needs no symbols.
-	Links      = rpc.NewMethod[token.Link, api.Segment]("agent/links")
+	// Segment reads one process's part of a stack.
+	Segment = rpc.NewMethod[SegmentRequest, Part]("agent/segment")
+	// Links says where the caller that waits on a link was called from. It needs no symbols.
+	Links      = rpc.NewMethod[token.Link, Origin]("agent/links")
 	Locals     = rpc.NewMethod[api.Place, api.VariableList]("agent/locals")
 	Eval       = rpc.NewMethod[EvalRequest, api.Variable]("agent/eval")
 	Set        = rpc.NewMethod[SetRequest, api.Variable]("agent/set")
@@ -58,6 +58,40 @@ type Start struct {
 type SegmentRequest struct {
 	Start
 	api.Detail
+	// Capture is the breakpoint whose capture this is part of, or 0.
+	Capture int `json:"capture,omitempty"`
+}
+
+// An Origin says how a stack goes on above a segment.
+type Origin struct {
+	Caller token.Link `json:"caller,omitzero"`
+	Above  token.Link `json:"above,omitzero"`
+	// Missing marks a segment that only stands for a caller, and so knows neither link.
+	Missing bool `json:"missing,omitempty"`
+}
+
+// OriginOf returns a segment's origin.
+func OriginOf(segment api.Segment) Origin {
+	return Origin{Caller: segment.Caller, Above: segment.Above, Missing: stitch.IsMissing(segment)}
+}
+
+// Outline returns as much of the segment as stitch.Callers needs.
+func (o Origin) Outline() api.Segment {
+	if o.Missing {
+		return stitch.Missing(api.GapUnreachable, "")
+	}
+	return api.Segment{Frames: make([]api.Frame, 1), Caller: o.Caller, Above: o.Above}
+}
+
+// A Part is a segment that can be followed without being unpacked.
+type Part struct {
+	Origin
+	Segment PackedSegment `json:"segment"`
+}
+
+// PartOf makes a Part with Pack or PackCaptured.
+func PartOf(segment api.Segment, pack func(api.Segment) PackedSegment) Part {
+	return Part{Origin: OriginOf(segment), Segment: pack(segment)}
 }
 
 // EvalRequest evaluates an expression. A Place with no goroutine has only globals.

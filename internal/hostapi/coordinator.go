@@ -3,11 +3,8 @@
 package hostapi
 
 import (
-	"encoding/json"
-
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/token"
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
@@ -28,7 +25,7 @@ var (
 	// Announce asks what to do with a thread that is parked at a stopping breakpoint.
 	Announce = rpc.NewMethod[Announcement, Ruling]("host/announce")
 	// Callers reads, with their variables, the callers of a request that is still in flight.
-	Callers = rpc.NewMethod[CallersRequest, []Caller]("host/callers")
+	Callers = rpc.NewMethod[CallersRequest, CallerList]("host/callers")
 	// Record asks for the whole stack of a hit that stopped the fleet.
 	Record = rpc.NewMethod[RecordRequest, Recording]("host/record")
 	// Reclaim returns the next of the host's own hits, for an agent whose disk lost them.
@@ -127,13 +124,15 @@ type HitRecord struct {
 	Verdict      Verdict `json:"verdict,omitempty"`
 	Skipped      bool    `json:"skipped,omitempty"` // a limit left it without its stack or message
 	// Stack is a StoredStack, which is stored and passed on unread.
-	Stack json.RawMessage `json:"stack,omitempty"`
+	Stack []byte `json:"stack,omitempty"`
 }
 
 // An Announcement is a hit, or the end of a step, whose thread is parked.
 type Announcement struct {
 	Hit HitRecord `json:"hit"`
 	At  Start     `json:"at"`
+	// Origin, if it is given, lets the callers be found while the fleet is still stopping.
+	Origin Origin `json:"origin,omitzero"`
 }
 
 // A Ruling answers an Announcement.
@@ -145,10 +144,15 @@ type Ruling struct {
 	Note  string `json:"note,omitempty"`
 }
 
-// CallersRequest names the two nearest calls above a request.
+// CallersRequest names the calls above a request that a breakpoint captures.
 type CallersRequest struct {
-	Caller token.Link `json:"caller"`
-	Above  token.Link `json:"above,omitzero"`
+	Breakpoint int    `json:"breakpoint"`
+	Origin     Origin `json:"origin"`
+}
+
+// A CallerList answers a CallersRequest.
+type CallerList struct {
+	Callers []Caller `json:"callers,omitempty"`
 }
 
 // RecordRequest names a hit, whose stack is read when the fleet has stopped.
@@ -158,6 +162,6 @@ type RecordRequest struct {
 
 // A Recording answers a RecordRequest.
 type Recording struct {
-	Verdict Verdict         `json:"verdict"`
-	Stack   json.RawMessage `json:"stack,omitempty"`
+	Verdict Verdict `json:"verdict"`
+	Stack   []byte  `json:"stack,omitempty"`
 }

@@ -2,12 +2,14 @@ package hostapi
 
 import (
 	"bytes"
-	"compress/flate"
 	"context"
-	"encoding/json"
-	"io"
+	"fmt"
+	"math"
 	"slices"
 	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/snappy"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/stitch"
@@ -17,11 +19,10 @@ import (
 // A stack passes through several daemons and two disks, and is seldom read. So
 // each part is packed where it is made, and the parts are joined by the reader.
 
-// maxSegmentBytes limits a PackedSegment before compression. A larger one loses
-// the variables of its outer frames.
-const maxSegmentBytes = 512 << 10
+// maxCapturedBytes limits a captured segment before compression.
+const maxCapturedBytes = 512 << 10
 
-// A PackedSegment is an api.Segment, as compressed JSON.
+// A PackedSegment is an api.Segment, as CBOR in a Snappy block.
 type PackedSegment []byte
 
 // A Caller is the segment that waits on a call.
@@ -30,71 +31,104 @@ type Caller struct {
 	Segment PackedSegment `json:"segment"`
 }
 
-// A StoredStack is a hit's stack. With no First, it is already joined, in Frames.
+// A StoredStack is a hit's stack.
 type StoredStack struct {
 	First   PackedSegment `json:"first,omitempty"`
 	Callers []Caller      `json:"callers,omitempty"`
-	Frames  []api.Frame   `json:"frames,omitempty"`
 }
 
-// A compressor is over a megabyte, so they are reused.
-var compressors = sync.Pool{New: func() any {
-	w, _ := flate.NewWriter(nil, flate.BestSpeed) // only a bad level is an error
-	return w
-}}
+// A program's names and strings need not be UTF-8. Only a bad option is an error.
+var (
+	packing, _   = cbor.EncOptions{}.UserBufferEncMode()
+	unpacking, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
+	buffers      = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
 
-// Pack packs a segment.
-func Pack(segment api.Segment) PackedSegment {
-	// Nothing here can fail: a segment always encodes, and a buffer takes all.
-	text, _ := json.Marshal(segment)
-	if len(text) > maxSegmentBytes {
-		text, _ = json.Marshal(shorten(segment))
+// Pack packs a whole segment.
+func Pack(segment api.Segment) PackedSegment { return packWithin(segment, math.MaxInt) }
+
+// PackCaptured is Pack for a capture. A large segment loses the values of its outer frames.
+func PackCaptured(segment api.Segment) PackedSegment { return packWithin(segment, maxCapturedBytes) }
+
+func packWithin(segment api.Segment, room int) PackedSegment {
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(buffer)
+	encode := func(value any) []byte {
+		buffer.Reset()
+		_ = packing.MarshalToBuffer(value, buffer) // a segment always encodes
+		return buffer.Bytes()
 	}
-	var packed bytes.Buffer
-	w := compressors.Get().(*flate.Writer)
-	defer compressors.Put(w)
-	w.Reset(&packed)
-	_, _ = w.Write(text)
-	_ = w.Close()
-	return packed.Bytes()
+	data := encode(segment)
+	if len(data) > room {
+		segment.Frames = slices.Clone(segment.Frames)
+		for i, frame := range segment.Frames {
+			if room -= len(encode(frame.Locals)); room < 0 {
+				segment.Frames[i].Locals = withoutValues(frame.Locals)
+			}
+		}
+		data = encode(segment)
+	}
+	buffer.Grow(snappy.MaxEncodedLen(len(data)))
+	return bytes.Clone(snappy.Encode(buffer.AvailableBuffer(), data))
 }
 
-func shorten(segment api.Segment) api.Segment {
-	segment.Frames = slices.Clone(segment.Frames)
-	room := maxSegmentBytes
-	for i, frame := range segment.Frames {
-		text, _ := json.Marshal(frame.Locals)
-		if room -= len(text); room >= 0 {
-			continue
-		}
-		segment.Frames[i].Locals = nil
-		for _, local := range frame.Locals {
-			left := api.Variable{Name: local.Name, Type: local.Type, Unavailable: true, Value: "not recorded: the stack is too large"}
-			segment.Frames[i].Locals = append(segment.Frames[i].Locals, left)
-		}
+func withoutValues(locals []api.Variable) (left []api.Variable) {
+	for _, local := range locals {
+		left = append(left, api.Variable{Name: local.Name, Type: local.Type, Unavailable: true, Value: "not recorded: the stack is too large"})
 	}
-	return segment
+	return left
 }
 
 // Unpack undoes Pack.
 func (p PackedSegment) Unpack() (segment api.Segment, err error) {
-	err = json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(p)), MaxRequestBytes)).Decode(&segment)
+	if size, _ := snappy.DecodedLen(p); size > MaxRequestBytes {
+		return segment, fmt.Errorf("a part of the stack is larger than the limit of %d bytes", MaxRequestBytes)
+	}
+	data, err := snappy.Decode(nil, p)
+	if err == nil {
+		err = unpacking.Unmarshal(data, &segment)
+	}
 	return segment, err
+}
+
+// Bytes returns the stack as it is stored.
+func (s StoredStack) Bytes() []byte {
+	data, _ := packing.Marshal(s) // it always encodes
+	return data
 }
 
 // Join returns the stack's frames. A caller that was not stored is unreachable.
 func (s StoredStack) Join(ctx context.Context) ([]api.Frame, error) {
-	if s.First == nil {
-		return s.Frames, nil
+	return s.join(ctx, PackedSegment.Unpack)
+}
+
+func (s StoredStack) join(ctx context.Context, unpack func(PackedSegment) (api.Segment, error)) ([]api.Frame, error) {
+	callers := map[token.Link]func() (api.Segment, error){}
+	for _, caller := range s.Callers {
+		segment := sync.OnceValues(func() (api.Segment, error) { return unpack(caller.Segment) })
+		callers[caller.Link] = segment
+		go segment() //nolint:errcheck // the walk gets the error
 	}
-	first, err := s.First.Unpack()
+	first, err := unpack(s.First)
 	if err != nil {
 		return nil, err
 	}
 	return stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {
-		if i := slices.IndexFunc(s.Callers, func(c Caller) bool { return c.Link == link }); i >= 0 {
-			return s.Callers[i].Segment.Unpack()
+		if segment := callers[link]; segment != nil {
+			return segment()
 		}
 		return stitch.Missing(api.GapUnreachable, ""), nil
 	}), nil
+}
+
+// JoinStored returns the frames of a stack as it is stored, in any format.
+func JoinStored(ctx context.Context, data []byte) ([]api.Frame, error) {
+	if bytes.HasPrefix(data, []byte("{")) {
+		return joinFormat1(ctx, data)
+	}
+	var stored StoredStack
+	if err := unpacking.Unmarshal(data, &stored); err != nil {
+		return nil, err
+	}
+	return stored.Join(ctx)
 }

@@ -1,26 +1,25 @@
 package hostapi
 
 import (
-	"encoding/json"
+	"bytes"
+	"os"
+	"reflect"
 	"strings"
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/token"
 )
 
 func TestStoredStackJoinsWhatItHasAndShortensWhatIsTooLarge(t *testing.T) {
 	near, far := token.Link{Incarnation: 1, Sequence: 1}, token.Link{Incarnation: 2, Sequence: 1}
-	large := []api.Variable{{Name: "text", Value: strings.Repeat("x", maxSegmentBytes*2/3)}}
-	text, err := json.Marshal(StoredStack{
-		First:   Pack(api.Segment{Frames: []api.Frame{{Function: "inner", Locals: large}, {Function: "outer", Locals: large}}, Caller: near}),
+	large := []api.Variable{{Name: "text", Value: strings.Repeat("x", maxCapturedBytes*2/3)}}
+	stored := StoredStack{
+		First:   PackCaptured(api.Segment{Frames: []api.Frame{{Function: "inner", Locals: large}, {Function: "outer", Locals: large}}, Caller: near}),
 		Callers: []Caller{{near, Pack(api.Segment{Frames: []api.Frame{{Function: "caller"}}, Caller: far})}},
-	})
-	var stored StoredStack
-	if err != nil || json.Unmarshal(text, &stored) != nil {
-		t.Fatal(err, string(text))
 	}
-	frames, err := stored.Join(t.Context())
+	frames, err := JoinStored(t.Context(), stored.Bytes())
 	if err != nil || len(frames) != 4 {
 		t.Fatalf("%d frames, %v", len(frames), err)
 	}
@@ -32,5 +31,27 @@ func TestStoredStackJoinsWhatItHasAndShortensWhatIsTooLarge(t *testing.T) {
 	}
 	if _, err := (StoredStack{First: PackedSegment("damaged")}).Join(t.Context()); err == nil {
 		t.Error("a damaged stack was read")
+	}
+}
+
+// The file has one stack as a capture and as a stop, written by the first release.
+func TestStacksOfFormat1Open(t *testing.T) {
+	order := api.Variable{Name: "order", Value: "{ID: 4}", Children: []api.Variable{{Name: "ID", Value: "4"}}}
+	want := []api.Frame{
+		{Function: "inner", Place: api.Place{Incarnation: 7, G: 9}, Locals: []api.Variable{order}},
+		{Function: "caller", Hop: 1},
+	}
+	for stack := range bytes.Lines(must.Get(os.ReadFile("testdata/format1-stacks.jsonl"))) {
+		if got, err := JoinStored(t.Context(), stack); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s gave %+v, %v", stack, got, err)
+		}
+	}
+}
+
+func TestPackKeepsAllOfALargeSegment(t *testing.T) {
+	locals := []api.Variable{{Name: "text", Value: "\xff" + strings.Repeat("x", 2*maxCapturedBytes)}}
+	want := api.Segment{Frames: []api.Frame{{Locals: locals}, {Locals: []api.Variable{}}, {}}}
+	if got, err := Pack(want).Unpack(); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("it came back changed, with error %v", err)
 	}
 }

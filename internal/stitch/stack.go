@@ -36,6 +36,17 @@ func Stack(ctx context.Context, first api.Segment, fetch Fetch) []api.Frame {
 	return frames
 }
 
+// Callers returns the links of the callers that Stack would show. Of each segment
+// it needs only the links, and a first frame that says whether it is missing.
+func Callers(ctx context.Context, first api.Segment, fetch Fetch) (links []token.Link) {
+	for _, h := range climb(ctx, first, fetch) {
+		if !h.link.IsZero() {
+			links = append(links, h.link)
+		}
+	}
+	return links
+}
+
 // A hop is a segment, and the link that it waits on. The first has no link.
 type hop struct {
 	segment api.Segment
@@ -73,13 +84,14 @@ func climb(ctx context.Context, first api.Segment, fetch Fetch) []hop {
 		start(above)
 		segment := <-pending[caller]
 		hops = append(hops, hop{segment, caller})
-		if caller, above = segment.Caller, segment.Above; isMissing(segment) {
+		if caller, above = segment.Caller, segment.Above; IsMissing(segment) {
 			caller, above = hops[len(hops)-2].segment.Above, token.Link{}
 		}
 	}
 	return hops
 }
 
-func isMissing(s api.Segment) bool {
+// IsMissing reports whether a segment only stands for a caller.
+func IsMissing(s api.Segment) bool {
 	return s.Caller.IsZero() && len(s.Frames) == 1 && s.Frames[0].Gap != ""
 }

@@ -1,9 +1,6 @@
 package store
 
-import (
-	"encoding/binary"
-	"encoding/json"
-)
+import "encoding/binary"
 
 // A Log is a Table whose keys are rising numbers, from 1.
 type Log[V any] string
@@ -78,7 +75,7 @@ func (l Log[V]) Scan(tx *Tx, after uint64, visit func(index uint64, value V) boo
 	cursor := bucket.Cursor()
 	for key, data := cursor.Seek([]byte(Key(after + 1))); key != nil; key, data = cursor.Next() {
 		var value V
-		if err := json.Unmarshal(data, &value); err != nil {
+		if err := decode(data, &value); err != nil {
 			return err
 		}
 		if !visit(binary.BigEndian.Uint64(key), value) {

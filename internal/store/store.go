@@ -1,8 +1,9 @@
-// Package store is the daemons' disk: a bbolt file of JSON values, in which
-// writes that arrive together share one sync.
+// Package store is the daemons' disk: a bbolt file in which writes that arrive
+// together share one sync. Values are JSON, but for those of type []byte.
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -18,7 +19,8 @@ import (
 
 // format is the version of everything that lull stores. A change to a stored
 // type that old files do not decode into needs a new number and a migration.
-const format = 1
+// Format 2 added a new form of stacks, so files of format 1 are read as they are.
+const format = 2
 
 // lockPatience outlasts a daemon that is on its way out, such as the agent of a killed watchdog.
 const lockPatience = 4 * time.Second
@@ -65,7 +67,7 @@ func Open(path string) (*DB, error) {
 
 func checkFormat(tx *Tx) error {
 	found, ok, err := formatTable.Get(tx, "version")
-	if err == nil && ok && found != format {
+	if err == nil && ok && found > format {
 		err = fmt.Errorf("it has format %d, and this lull reads format %d; upgrade lull", found, format)
 	}
 	if err != nil {
@@ -127,7 +129,22 @@ func (t Table[V]) Get(tx *Tx, key string) (value V, ok bool, err error) {
 	if data == nil {
 		return value, false, nil
 	}
-	return value, true, json.Unmarshal(data, &value)
+	return value, true, decode(data, &value)
+}
+
+func decode(data []byte, value any) error {
+	if raw, ok := value.(*[]byte); ok {
+		*raw = bytes.Clone(data) // data lasts only as long as the transaction
+		return nil
+	}
+	return json.Unmarshal(data, value)
+}
+
+func encode(value any) ([]byte, error) {
+	if raw, ok := value.([]byte); ok {
+		return raw, nil
+	}
+	return json.Marshal(value)
 }
 
 // Load is Get in a transaction of its own. A missing value is the zero one.
@@ -150,7 +167,7 @@ func (t Table[V]) Put(tx *Tx, key string, value V) error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(value)
+	data, err := encode(value)
 	if err != nil {
 		return err
 	}

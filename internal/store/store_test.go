@@ -110,3 +110,20 @@ func TestLogStaysWithinItsBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesOfFormat1AreReadAsBytes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "db")
+	db := open(t, path)
+	if err := errors.Join(Table[[]int]("t").Save(db, "old", []int{1}), formatTable.Save(db, "version", 1), db.Close()); err != nil {
+		t.Fatal(err)
+	}
+	db, table := open(t, path), Table[[]byte]("t")
+	if err := table.Save(db, "new", []byte("\xff")); err != nil {
+		t.Fatal(err)
+	}
+	for key, want := range map[string]string{"old": "[1]", "new": "\xff"} {
+		if got, err := table.Load(db, key); err != nil || string(got) != want {
+			t.Errorf("%s is %q, %v", key, got, err)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package hostapi
+
+import (
+	"bytes"
+	"compress/flate"
+	"context"
+	"encoding/json"
+	"io"
+
+	"lull.example/lull/internal/api"
+)
+
+// joinFormat1 reads a stack that was stored in format 1, which is JSON. A stop's
+// is joined already, and the parts of a capture's are deflated JSON.
+func joinFormat1(ctx context.Context, data []byte) ([]api.Frame, error) {
+	var stored struct {
+		StoredStack
+		Frames []api.Frame `json:"frames"`
+	}
+	if err := json.Unmarshal(data, &stored); err != nil || stored.First == nil {
+		return stored.Frames, err
+	}
+	return stored.join(ctx, func(p PackedSegment) (segment api.Segment, err error) {
+		err = json.NewDecoder(io.LimitReader(flate.NewReader(bytes.NewReader(p)), MaxRequestBytes)).Decode(&segment)
+		return segment, err
+	})
+}
