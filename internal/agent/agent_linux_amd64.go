@@ -25,6 +25,7 @@ import (
 	"lull.example/lull/internal/launch"
 	"lull.example/lull/internal/libcwait"
 	"lull.example/lull/internal/pacer"
+	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/store"
 	"lull.example/lull/internal/ticket"
@@ -84,6 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := launch.CheckKernel(); err != nil {
 		return err
 	}
+	proc.WakePromptly() // the whole fleet's clock waits for an agent that is late
 	if err := config.Home.Create(); err != nil {
 		return err
 	}
@@ -164,6 +166,7 @@ func (a *agent) open() (err error) {
 		return err
 	}
 	a.freezer, a.symbols = freeze.New(), inspect.NewCache(inspect.DefaultCacheBytes)
+	a.symbols.Brake = a.brake
 	if err := a.openFamilies(); err != nil {
 		return err
 	}

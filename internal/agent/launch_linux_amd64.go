@@ -41,7 +41,7 @@ func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
 	if host := a.clock.Load(); host != nil {
 		_ = notify.Await(patient, host.Synced())
 	}
-	if err := a.awaitRunning(ctx); err != nil {
+	if err := a.awaitTurnToStart(ctx); err != nil {
 		return err
 	}
 	return a.answerProbes(p.ID, p.Probes)
@@ -118,7 +118,7 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 		defer cancel()
 		a.uplink.awaitReported(patient, serial, 0)
 	}
-	_ = a.awaitRunning(ctx)
+	_ = a.awaitTurnToStart(ctx)
 }
 
 func (a launchHooks) Started(p launch.Process) {

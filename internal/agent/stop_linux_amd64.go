@@ -42,14 +42,6 @@ func (a *agent) startClock(enrolled enrolment) error {
 	return nil
 }
 
-// awaitRunning waits out any pause.
-func (a *agent) awaitRunning(ctx context.Context) error {
-	if host := a.clock.Load(); host != nil {
-		return host.WaitRunning(ctx)
-	}
-	return nil
-}
-
 // stopFleet begins a pause, or joins one. It reports false if stops are off.
 func (a *agent) stopFleet() bool {
 	host := a.clock.Load()

@@ -58,8 +58,7 @@ func (c *codec) message(m *Message) {
 		integer(c, &p.Epoch, 8)
 		integer(c, &p.Members, 2)
 		c.times(&p.Sent, &p.Ahead)
-		c.flag(&p.Busy)
-		c.flag(&p.Ramping)
+		c.flags(&p.Busy, &p.Ramping)
 	case KindAnswer:
 		a := &m.Answer
 		integer(c, &a.Life, 8)
@@ -77,8 +76,7 @@ func (c *codec) grant(g *Grant) {
 	g.Rate = math.Float64frombits(bits)
 	integer(c, &g.Members, 2)
 	integer(c, &g.Pause, 4)
-	c.flag(&g.Paused)
-	c.flag(&g.MayStop)
+	c.flags(&g.Paused, &g.MayStop, &g.NoBrake)
 	c.require(g.Rate >= 0 && g.Rate <= fencedFastest && g.Tolerance > 0 && g.Period > 0)
 	c.require(max(g.Release, g.Switch) <= g.Start+lead) // else the clock could stay held for too long
 }
@@ -88,7 +86,7 @@ func (c *codec) report(r *Report) {
 	integer(c, &r.Count, 2)
 	integer(c, &r.State, 1)
 	integer(c, &r.Pause, 4)
-	c.flag(&r.Busy)
+	c.flags(&r.Busy, &r.Brake)
 	c.times(&r.Echo, &r.Clock, &r.Gap, &r.Release)
 	integer(c, &r.HeldAt, 4)
 	integer(c, &r.FrozenAt, 4)
@@ -105,14 +103,19 @@ func (c *codec) times(values ...*int64) {
 	}
 }
 
-func (c *codec) flag(v *bool) {
-	var b uint8
-	if *v {
-		b = 1
+// flags packs up to eight into a byte.
+func (c *codec) flags(values ...*bool) {
+	var bits uint8
+	for i, v := range values {
+		if *v {
+			bits |= 1 << i
+		}
 	}
-	integer(c, &b, 1)
-	c.require(b <= 1)
-	*v = b == 1
+	integer(c, &bits, 1)
+	c.require(bits>>len(values) == 0)
+	for i, v := range values {
+		*v = bits>>i&1 == 1
+	}
 }
 
 func length[T any](c *codec, list *[]T, most int) {

@@ -227,6 +227,9 @@ func (c *Coordinator) receiveReport(r *Report) {
 			c.due = min(c.due, c.grant.Switch)
 		}
 	}
+	if r.Brake && !m.report.Brake && !c.phase.lockstep() {
+		c.due = min(c.due, c.cfg.Real())
+	}
 	m.report, m.owed = *r, 0
 	if m.silent {
 		m.silent = false

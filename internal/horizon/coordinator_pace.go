@@ -100,7 +100,7 @@ func (c *Coordinator) lockstepPeriod() int64 {
 }
 
 func (c *Coordinator) pacedRate() float64 {
-	return min(1, pacedShare*float64(c.cfg.Tolerance)/float64(c.pace.round+c.lockstepPeriod()))
+	return min(c.topRate(), pacedShare*float64(c.cfg.Tolerance)/float64(c.pace.round+c.lockstepPeriod()))
 }
 
 func (c *Coordinator) planLockstep(now int64) {

@@ -30,7 +30,8 @@ type view struct {
 	lowest, highest int64 // clocks
 	echo            int64 // the oldest
 	laggard         HostID
-	release         int64 // the earliest
+	braker          HostID // one that has the brake on, if any
+	release         int64  // the earliest
 	silent          int
 	unaligned       int
 	astray, stopped bool
@@ -57,6 +58,9 @@ func (c *Coordinator) survey(now int64) view {
 		} else if c.unaligned(m) {
 			v.unaligned++
 		}
+		if r.Brake && !m.silent {
+			v.braker = m.id
+		}
 		v.astray = v.astray || r.State == Astray
 		v.stopped = v.stopped || r.State != Running && r.State != Astray
 	}
@@ -75,8 +79,15 @@ func (c *Coordinator) unaligned(m *member) bool {
 
 func (c *Coordinator) choosePhase(now int64) {
 	v, g := &c.view, &c.grant
+	if v.braker != 0 {
+		c.linger = now + lingering
+	}
 	wanted := c.wanted || now < c.linger
-	ready := c.wanted && v.silent == 0 && v.unaligned == 0 && !c.missesHosts(now)
+	able := v.silent == 0 && v.unaligned == 0 && !c.missesHosts(now)
+	ready := able && (c.wanted || v.braker != 0)
+	if g.NoBrake = !able; c.phase.lockstep() {
+		g.NoBrake = v.silent > 0 || c.pace.round > longestRound
+	}
 	switch c.phase {
 	case Free:
 		if ready {

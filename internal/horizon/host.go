@@ -66,8 +66,9 @@ type Host struct {
 	segments  []clock.Segment
 	planner   func(real, fleet int64) clock.Curve
 
-	report Report // the last one sent
-	stop   stop
+	report  Report // the last one sent
+	stop    stop
+	braking bool
 }
 
 // NewHost takes over a page as it stands, in the middle of a pause too.
@@ -239,7 +240,7 @@ func (h *Host) curve(real, fleet int64) clock.Curve {
 func (h *Host) nextReport() Report {
 	r := &h.report
 	r.Count++
-	r.Busy = h.cfg.Busy
+	r.Busy, r.Brake = h.cfg.Busy, h.braking
 	r.Clock, _ = h.cfg.Page.Now()
 	if r.State != Astray {
 		h.describeStop(r)

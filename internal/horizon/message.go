@@ -40,6 +40,7 @@ type Grant struct {
 	Pause     uint32 // the number of the latest pause
 	Paused    bool   // it is not over
 	MayStop   bool   // every host is engaged
+	NoBrake   bool   // some host keeps the fleet from engaging, so asking for the brake is in vain
 }
 
 // A State is where a host stands in a pause.
@@ -61,6 +62,7 @@ type Report struct {
 	Count uint16 // orders the reports on one grant
 	State State
 	Busy  bool // processes use its clock, so it cannot be stepped
+	Brake bool // it has work that its services must not feel, and wants the fleet's clock slowed
 	Pause uint32
 	Clock int64
 	Gap   int64 // how far Clock is behind the reference

@@ -8,7 +8,7 @@ import (
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
-const Protocol = 1
+const Protocol = 2
 
 // MaxRequestBytes limits every request in either direction.
 const MaxRequestBytes = 64 << 20

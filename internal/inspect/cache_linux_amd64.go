@@ -14,6 +14,10 @@ const DefaultCacheBytes = 512 << 20
 // A Cache holds the symbols of the builds that run on one host. Past its cap it
 // drops those that were used longest ago, and loads them again when asked.
 type Cache struct {
+	// Brake is called before each long stretch of work, and its result after.
+	// Set it before the first Open.
+	Brake func() (release func())
+
 	limit   int64
 	loading chan struct{} // bounds the CPU and the passing memory that loads take
 
@@ -37,6 +41,7 @@ type build struct {
 // is larger than that is kept alone.
 func NewCache(limit int64) *Cache {
 	return &Cache{
+		Brake:   func() func() { return func() {} },
 		limit:   limit,
 		loading: make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0)/2, 8))),
 		builds:  map[string]*build{},
@@ -133,6 +138,7 @@ func (c *Cache) symbolsOf(b *build) (*symbols, error) {
 		return nil, ErrExited
 	}
 	defer c.release(b)
+	defer c.Brake()()
 	c.loading <- struct{}{}
 	s, err := loadSymbols(b.executable)
 	<-c.loading

@@ -38,6 +38,7 @@ func (p *Process) Warm() error {
 		return err
 	}
 	s.warming.Do(func() {
+		defer p.cache.Brake()()
 		for pkg, names := range commonFrames {
 			for _, name := range names {
 				// The symbols are let go in between, for a hit that cannot wait.

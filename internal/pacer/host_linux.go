@@ -38,6 +38,8 @@ type Host struct {
 	core *horizon.Host
 
 	running  bool
+	awaiting bool // the brake
+	brakes   int
 	task     horizon.Task
 	changed  notify.Signal
 	synced   chan struct{}
@@ -70,8 +72,9 @@ func (h *Host) announce() {
 		h.isSynced = true
 		close(h.synced)
 	}
-	if running, task := h.core.Running(), h.core.Task(); running != h.running || task != h.task {
-		h.running, h.task = running, task
+	running, awaiting, task := h.core.Running(), h.core.AwaitsBrake(), h.core.Task()
+	if running != h.running || awaiting != h.awaiting || task != h.task {
+		h.running, h.awaiting, h.task = running, awaiting, task
 		h.changed.Broadcast()
 	}
 }
@@ -142,6 +145,24 @@ func (h *Host) Over() uint32 {
 
 // WaitRunning waits until a process may start.
 func (h *Host) WaitRunning(ctx context.Context) error { return h.changed.Until(ctx, h.Running) }
+
+// Brake slows the fleet's clock until release is called. It returns once the clock
+// is slow, or cannot be slowed, or ctx ends.
+func (h *Host) Brake(ctx context.Context) (release func()) {
+	add := func(n int) {
+		h.do(func() {
+			h.brakes += n
+			h.core.SetBrake(h.brakes > 0)
+		})
+	}
+	add(+1)
+	_ = h.changed.Until(ctx, func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return !h.awaiting
+	})
+	return func() { add(-1) }
+}
 
 // Stop holds the clock for a hit and asks for a pause, or joins the present one.
 // It returns false if stops are off; the hit must then be let go.

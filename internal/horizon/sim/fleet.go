@@ -177,6 +177,9 @@ func (h *host) apply(s Step) {
 			}
 			w.after(bellDelay+s.For, func() { h.do(h.answerBell) })
 		}
+	case Brake:
+		h.do(func() { h.core.SetBrake(true) })
+		w.after(s.For, func() { h.do(func() { h.core.SetBrake(false) }) })
 	case Crash, PowerLoss, Leave:
 		h.machine, h.frozen = nil, false // a dead tracer thaws its processes
 		if s.Op != Crash {

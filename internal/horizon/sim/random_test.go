@@ -14,7 +14,9 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first random script")
 )
 
-func TestRandomScripts(t *testing.T) {
+func TestRandomScripts(t *testing.T) { checkRandomScripts(t, func(s Script) Script { return s }) }
+
+func checkRandomScripts(t *testing.T, alter func(Script) Script) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -22,7 +24,7 @@ func TestRandomScripts(t *testing.T) {
 			if seed%20 == 0 {
 				hosts = 60 // enough for relays
 			}
-			script := Random(seed, hosts)
+			script := alter(Random(seed, hosts))
 			r := Run(script)
 			if r.Violation != nil {
 				short := Shrink(script)

@@ -21,6 +21,7 @@ const (
 	Resume   Op = "resume"
 	StepOver Op = "step" // resume at the pace of a step
 	CatchUp  Op = "catch-up"
+	Brake    Op = "brake" // the agent wants the clock slowed, for For
 )
 
 // Faults. Each lasts For. Host 0 is the coordinator.

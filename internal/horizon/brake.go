@@ -1,0 +1,30 @@
+package horizon
+
+// BrakeRate is the fleet clock's rate while a host has the brake on. The fleet's own
+// load falls to that share, and its timeouts stretch to match, so that work of
+// lull's that fills a host's cores costs real time and no fleet time.
+const BrakeRate = 0.25
+
+// SetBrake asks for the fleet's clock to be slowed, or ends that. The request is
+// part of every report, so it ends with the agent.
+func (h *Host) SetBrake(on bool) {
+	if h.braking != on {
+		h.braking = on
+		h.sendReport(CoordinatorID)
+	}
+}
+
+// AwaitsBrake reports whether the host has asked for the brake, and may yet get it.
+func (h *Host) AwaitsBrake() bool {
+	g := &h.grant
+	least, _ := g.ramp(h.cfg.Page.Real() + h.offset)
+	return h.braking && h.Synced() && !g.NoBrake && max(least, g.Rate) > BrakeRate
+}
+
+// topRate is the most that the clock may run at under the horizon.
+func (c *Coordinator) topRate() float64 {
+	if c.view.braker != 0 {
+		return BrakeRate
+	}
+	return 1
+}

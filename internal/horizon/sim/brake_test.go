@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"lull.example/lull/internal/horizon"
+)
+
+// unarmed returns a fleet with no breakpoint.
+func unarmed(hosts int, length time.Duration, steps ...Step) Script {
+	return Script{Seed: 1, Hosts: hosts, Thaw: 5 * ms, Length: length, Steps: steps}
+}
+
+func wantRate(t *testing.T, r Result, from, to int, rate float64) {
+	t.Helper()
+	if got := r.Rate(from, to); math.Abs(got-rate) > 0.02 {
+		t.Errorf("from %d s to %d s the rate is %.3f, want %.3f", from, to, got, rate)
+	}
+}
+
+func TestBrakeSlowsTheFleetAndLetsGo(t *testing.T) {
+	for _, hosts := range []int{1, 10, 100} {
+		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
+			t.Parallel()
+			r := clean(t, unarmed(hosts, 10*sec, Step{At: 3800 * ms, Op: Brake, Host: hosts, For: 2200 * ms}))
+			wantRate(t, r, 2, 3, 1)
+			wantRate(t, r, 4, 6, horizon.BrakeRate)
+			wantRate(t, r, 7, 9, 1)
+			atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
+			if r.Status.Phase != horizon.Free {
+				t.Errorf("the horizon is still there: %+v", r.Status)
+			}
+		})
+	}
+}
+
+func TestBrakeOutlastsAResume(t *testing.T) {
+	r := clean(t, fleet(7, Link{}, 10*sec,
+		Step{At: 4 * sec, Op: Pause}, Step{At: 4500 * ms, Op: Brake, Host: 3, For: 3 * sec},
+		Step{At: 4600 * ms, Op: Disarm}, Step{At: 5 * sec, Op: Resume}))
+	wantRate(t, r, 6, 7, horizon.BrakeRate)
+	wantRate(t, r, 8, 9, 1)
+}
+
+func TestBrakeEndsWithItsHost(t *testing.T) {
+	for _, fault := range []Step{{Op: Crash, For: 300 * ms}, {Op: PowerLoss, For: time.Hour}, {Op: Isolate, For: time.Hour}} {
+		t.Run(string(fault.Op), func(t *testing.T) {
+			t.Parallel()
+			fault.At, fault.Host = 5*sec, 3
+			r := clean(t, unarmed(7, 18*sec, Step{At: 3 * sec, Op: Brake, Host: 3, For: time.Hour}, fault))
+			wantRate(t, r, 4, 5, horizon.BrakeRate)
+			wantRate(t, r, 15, 17, 1)
+		})
+	}
+}
+
+// The random scripts again, with hosts braking at any moment.
+func TestRandomScriptsWithBrakes(t *testing.T) {
+	checkRandomScripts(t, func(s Script) Script {
+		r := rand.New(rand.NewPCG(s.Seed, 2))
+		for range 6 {
+			s.Steps = append(s.Steps, Step{
+				At: time.Duration(r.Int64N(int64(turmoil))), Op: Brake, Host: 1 + r.IntN(s.Hosts), For: time.Duration(r.Int64N(int64(3 * sec))),
+			})
+		}
+		slices.SortStableFunc(s.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+		return s
+	})
+}

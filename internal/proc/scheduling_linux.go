@@ -1,0 +1,42 @@
+package proc
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// SpareCores estimates how many of the cores that this process may use are idle. It
+// errs low: the load of the whole machine counts against them.
+func SpareCores() float64 {
+	text, _ := os.ReadFile("/proc/loadavg")
+	var lastMinute, longer, now float64
+	if _, err := fmt.Sscanf(string(text), "%f %f %f %f/", &lastMinute, &longer, &longer, &now); err != nil {
+		return 0
+	}
+	return float64(runtime.GOMAXPROCS(0)) - max(lastMinute, now-1) // the caller is running too
+}
+
+// shortSlice is the least that the kernel allows.
+const shortSlice = 100 * time.Microsecond
+
+// WakePromptly gives this process's threads short turns on a core, and so the first
+// turn when they wake. It gains no larger share and needs no privilege. Threads and
+// children that are made later inherit it. Kernels before 6.12 ignore it.
+func WakePromptly() {
+	// A second pass finds the threads that were made during the first.
+	for range 2 {
+		tasks, _ := os.ReadDir("/proc/self/task")
+		for _, task := range tasks {
+			tid, _ := strconv.Atoi(task.Name())
+			if attr, err := unix.SchedGetAttr(tid, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+				attr.Runtime = uint64(shortSlice)
+				_ = unix.SchedSetAttr(tid, attr, 0) // it works without, only less promptly
+			}
+		}
+	}
+}
