@@ -144,6 +144,9 @@ func TestSurgeMidPause(t *testing.T) {
 	if records, _ := filepath.Glob(filepath.Join(r.fernhill.Records(), "*surge*")); len(records) > 0 {
 		t.Errorf("these ran during the pause: %v", records)
 	}
+	if clock := r.clock(); clock.Brake == "" {
+		t.Errorf("no host has the brake on for the surge: %+v", clock)
+	}
 	r.resume()
 	rig.Until(t, "the surge joined", func() bool {
 		return len(rig.Ask[api.Status](r.Admin, "status").Processes) == len(before.Processes)+surge

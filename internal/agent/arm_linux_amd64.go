@@ -37,7 +37,7 @@ func (a *agent) armAll() {
 	}
 	arming.Wait()
 	if len(a.orders.get().Intents.ByID) > 0 {
-		a.warmCallers(warmPatience)
+		a.warmCallers()()
 	}
 }
 

@@ -110,7 +110,7 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 		serial = a.uplink.inventoryChanged()
 	}
 	if len(a.orders.get().Intents.ByID) > 0 {
-		a.warmCallers(0)
+		a.warmCallers()
 	}
 	if m.traps != nil {
 		// Otherwise a stack could name a caller that the coordinator has never heard of.

@@ -16,7 +16,7 @@ import (
 
 // resolve says where a breakpoint would go on this host.
 func (a *agent) resolve(_ context.Context, spec api.BreakpointSpec) (hostapi.Resolution, error) {
-	a.warmCallers(0)
+	defer a.warmCallers()() // so that the first hit's stack is whole and quick
 	candidates := slices.DeleteFunc(a.members.living(), func(m *member) bool { return !hostapi.Intent{BreakpointSpec: spec}.Covers(m.Group) })
 	// The most telling problem comes first: a Go program's, before its wrapper's.
 	slices.SortStableFunc(candidates, func(x, y *member) int { return x.opacity() - y.opacity() })
@@ -60,18 +60,17 @@ func (m *member) opacity() int {
 }
 
 // warmPatience is how long setting a breakpoint waits for the symbols of its possible callers.
-const warmPatience = 250 * time.Millisecond
+const warmPatience = time.Second
 
-// warmCallers loads symbols ahead of the hit, since any member may turn up in its
-// stack. It waits for that only so long.
-func (a *agent) warmCallers(patience time.Duration) {
-	ctx, cancel := context.WithTimeout(a.ctx, patience)
-	defer cancel()
+// warmCallers starts to load symbols ahead of the hit, since any member may turn up
+// in its stack. Its result waits for that, but only so long.
+func (a *agent) warmCallers() (await func()) {
+	ctx, cancel := context.WithTimeout(a.ctx, warmPatience)
 	cold := slices.DeleteFunc(a.members.living(), func(m *member) bool { return m.warmed.Swap(true) })
 	go func() {
 		defer cancel()
 		var warming errgroup.Group
-		warming.SetLimit(max(1, runtime.GOMAXPROCS(0)/4)) // most of the cores are for the services
+		warming.SetLimit(runtime.GOMAXPROCS(0))
 		for _, m := range cold {
 			if m.reader != nil {
 				warming.Go(m.reader.Warm)
@@ -79,5 +78,5 @@ func (a *agent) warmCallers(patience time.Duration) {
 		}
 		_ = warming.Wait() // whoever needs the symbols gets the error
 	}()
-	<-ctx.Done()
+	return func() { <-ctx.Done() }
 }

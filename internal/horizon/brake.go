@@ -5,6 +5,9 @@ package horizon
 // lull's that fills a host's cores costs real time and no fleet time.
 const BrakeRate = 0.25
 
+// brakeDoubling has the clock back at full rate just as the horizon stops lingering.
+const brakeDoubling = lingering / 2
+
 // SetBrake asks for the fleet's clock to be slowed, or ends that. The request is
 // part of every report, so it ends with the agent.
 func (h *Host) SetBrake(on bool) {
@@ -21,10 +24,11 @@ func (h *Host) AwaitsBrake() bool {
 	return h.braking && h.Synced() && !g.NoBrake && max(least, g.Rate) > BrakeRate
 }
 
-// topRate is the most that the clock may run at under the horizon.
+// topRate is the most that the clock may run at under the horizon. After the brake
+// it rises gently, since a sudden load finds pools small and caches cold.
 func (c *Coordinator) topRate() float64 {
-	if c.view.braker != 0 {
-		return BrakeRate
+	if c.braked == 0 {
+		return 1
 	}
-	return 1
+	return min(1, doubled(BrakeRate, c.grant.Start-c.braked, brakeDoubling))
 }

@@ -56,6 +56,7 @@ type Coordinator struct {
 	turn    int // of the laggards
 	wanted  bool
 	linger  int64 // stay engaged until then, even if not wanted
+	braked  int64 // when some host last had the brake on
 	catchUp bool
 	ending  bool
 	lapsed  uint32

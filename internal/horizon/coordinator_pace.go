@@ -16,6 +16,9 @@ const (
 	stepShare    = 1.0 / 256
 	stepDoubling = 100 * millisecond
 
+	hostsPerStretch = 100
+	mostStretch     = 5
+
 	catchUpRate = 1.04
 	catchUpRise = 0.002 // with each grant, so that far hosts are never left behind
 )
@@ -93,10 +96,9 @@ func (c *Coordinator) reach() int64 { return c.cfg.Tolerance - c.cfg.Tolerance/1
 
 func (c *Coordinator) lockstepPeriod() int64 {
 	period := c.cfg.Tolerance/5 + int64(len(c.members))*microsecond
-	if len(c.members) > mostDirect { // more grants in flight would only lengthen the round
-		period = max(period, min(c.pace.round/4, 5*period))
-	}
-	return period
+	// In a large fleet, more grants in flight would only lengthen the round.
+	stretch := min(1+int64(len(c.members))/hostsPerStretch, mostStretch)
+	return max(period, min(c.pace.round/4, stretch*period))
 }
 
 func (c *Coordinator) pacedRate() float64 {

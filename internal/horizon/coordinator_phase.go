@@ -80,7 +80,7 @@ func (c *Coordinator) unaligned(m *member) bool {
 func (c *Coordinator) choosePhase(now int64) {
 	v, g := &c.view, &c.grant
 	if v.braker != 0 {
-		c.linger = now + lingering
+		c.braked, c.linger = now, now+lingering
 	}
 	wanted := c.wanted || now < c.linger
 	able := v.silent == 0 && v.unaligned == 0 && !c.missesHosts(now)

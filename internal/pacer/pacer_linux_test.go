@@ -132,6 +132,28 @@ func (f *testFleet) heldClocks() []int64 {
 	return clocks
 }
 
+func TestBrakeIsOnBeforeTheWorkBegins(t *testing.T) {
+	f := startFleet(t, 3)
+	f.WantStops(false)
+	f.until("free", func(s Status) bool { return s.Phase == Free })
+	page := f.hosts[0].page
+	first, second := f.hosts[0].Brake(t.Context()), f.hosts[0].Brake(t.Context())
+	first()
+	fleet, _ := page.Now()
+	real := page.Real()
+	time.Sleep(time.Second)
+	later, _ := page.Now()
+	if rate := float64(later-fleet) / float64(page.Real()-real); rate > 1.1*horizon.BrakeRate {
+		t.Errorf("under the brake the clock ran at %.2f", rate)
+	}
+	second()
+	f.until("free again", func(s Status) bool { return s.Phase == Free })
+
+	// A silent host keeps the fleet from slowing, and the work must not wait for ever.
+	f.hosts[2].Close()
+	f.hosts[0].Brake(t.Context())()
+}
+
 func TestHitsStopTheFleetWithinTheTolerance(t *testing.T) {
 	for _, size := range []int{3, 60} { // the larger has relays
 		f := startFleet(t, size)

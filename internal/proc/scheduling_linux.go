@@ -18,7 +18,7 @@ func SpareCores() float64 {
 	if _, err := fmt.Sscanf(string(text), "%f %f %f %f/", &lastMinute, &longer, &longer, &now); err != nil {
 		return 0
 	}
-	return float64(runtime.GOMAXPROCS(0)) - max(lastMinute, now-1) // the caller is running too
+	return float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())) - max(lastMinute, now-1) // the caller is running too
 }
 
 // shortSlice is the least that the kernel allows.

@@ -31,6 +31,9 @@ func TestBrakeSlowsTheFleetAndLetsGo(t *testing.T) {
 			r := clean(t, unarmed(hosts, 10*sec, Step{At: 3800 * ms, Op: Brake, Host: hosts, For: 2200 * ms}))
 			wantRate(t, r, 2, 3, 1)
 			wantRate(t, r, 4, 6, horizon.BrakeRate)
+			if rising := r.Rate(6, 7); rising < 0.4 || rising > 0.7 {
+				t.Errorf("in the second after the brake the rate is %.3f", rising)
+			}
 			wantRate(t, r, 7, 9, 1)
 			atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
 			if r.Status.Phase != horizon.Free {
@@ -42,7 +45,7 @@ func TestBrakeSlowsTheFleetAndLetsGo(t *testing.T) {
 
 func TestBrakeOutlastsAResume(t *testing.T) {
 	r := clean(t, fleet(7, Link{}, 10*sec,
-		Step{At: 4 * sec, Op: Pause}, Step{At: 4500 * ms, Op: Brake, Host: 3, For: 3 * sec},
+		Step{At: 4 * sec, Op: Pause}, Step{At: 4500 * ms, Op: Brake, Host: 3, For: 2500 * ms},
 		Step{At: 4600 * ms, Op: Disarm}, Step{At: 5 * sec, Op: Resume}))
 	wantRate(t, r, 6, 7, horizon.BrakeRate)
 	wantRate(t, r, 8, 9, 1)
