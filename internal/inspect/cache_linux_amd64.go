@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 )
 
 // DefaultCacheBytes is the default cap on symbols in memory.
@@ -21,9 +22,10 @@ type Cache struct {
 	limit   int64
 	loading chan struct{} // bounds the CPU and the passing memory that loads take
 
-	mu     sync.Mutex
-	builds map[string]*build
-	recent []*build // those with symbols, the most recently used last
+	mu      sync.Mutex
+	builds  map[string]*build
+	recent  []*build    // those with symbols, the most recently used last
+	tidying *time.Timer // see fitCollector
 }
 
 // A build is one binary, shared by all processes that run it.
@@ -34,6 +36,7 @@ type build struct {
 
 	// Guarded by Cache.mu.
 	users   int
+	copies  map[fileID]*fileCopy
 	symbols *symbols
 }
 
@@ -62,11 +65,12 @@ func (c *Cache) bytes() (total int64) {
 	return total
 }
 
-// symbolBytes estimates the heap that the build's symbols take once warm.
+// symbolBytes estimates the heap that the build's symbols take once warm, which is 2.4
+// times their DWARF, and the collector's leastRoom.
 func (b *build) symbolBytes() int64 { return 3 * b.symbols.debugBytes }
 
-// acquire returns the build in an open file, and takes over the file.
-func (c *Cache) acquire(file *os.File) (b *build, err error) {
+// acquire returns the build in an open file, and takes over the file. Call leave to undo it.
+func (c *Cache) acquire(file *os.File) (b *build, used *fileCopy, err error) {
 	defer func() {
 		if b == nil || b.file != file {
 			file.Close()
@@ -74,24 +78,34 @@ func (c *Cache) acquire(file *os.File) (b *build, err error) {
 	}()
 	headers, err := elf.NewFile(file)
 	if err != nil {
-		return nil, ErrNotGo
+		return nil, nil, ErrNotGo
 	}
 	key, err := identify(file, headers)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if b = c.builds[key]; b == nil {
 		exe, err := readExecutable(file, headers)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		b = &build{executable: exe, key: key}
-		c.builds[key] = b
+		b = &build{executable: exe, key: key, copies: map[fileID]*fileCopy{}}
 	}
+	if used, err = b.useCopy(file); err != nil {
+		return nil, nil, err
+	}
+	c.builds[key] = b
 	b.users++
-	return b, nil
+	return b, used, nil
+}
+
+func (c *Cache) leave(b *build, used *fileCopy) {
+	c.mu.Lock()
+	b.leaveCopy(used)
+	c.mu.Unlock()
+	c.release(b)
 }
 
 // maxUnused is how many builds with no process keep their symbols, in case their
@@ -108,6 +122,7 @@ func (c *Cache) release(b *build) {
 	unused := slices.DeleteFunc(slices.Clone(c.recent), func(b *build) bool { return b.users > 0 })
 	for _, b := range unused[:max(0, len(unused)-maxUnused)] {
 		c.drop(b)
+		c.fitCollector()
 	}
 }
 
@@ -172,6 +187,9 @@ func (c *Cache) touch(b *build, loaded *symbols) *symbols {
 	c.recent = append(slices.DeleteFunc(c.recent, func(other *build) bool { return other == b }), b)
 	for loaded != nil && len(c.recent) > 1 && c.bytes() > c.limit {
 		c.drop(c.recent[0])
+	}
+	if loaded != nil {
+		c.fitCollector()
 	}
 	return b.symbols
 }

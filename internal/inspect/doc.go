@@ -11,7 +11,8 @@
 //
 // The files, by job:
 //
-//	symbols      cache, executable, symbols, image, inlined, lines, layout, backend, delve, warm
+//	symbols      cache, collector, copies, executable, warm
+//	loading      symbols, image, inlined, lines, layout, backend, delve
 //	breakpoints  resolve, files, sites; condition, compile, operators
 //	stacks       goroutine, unwind, frames, segment, capture, goroutines
 //	variables    binding, locate, claims, trail, tracker, code, history, heap

@@ -42,6 +42,7 @@ type Process struct {
 	pid    int
 	cache  *Cache
 	build  *build
+	binary *fileCopy
 	file   *os.File // /proc/PID/mem, which stays with this run even if the pid is reused
 	relocation
 
@@ -69,7 +70,7 @@ func (c *Cache) Open(pid int, config Config) (_ *Process, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.build, err = c.acquire(exe); err != nil {
+	if p.build, p.binary, err = c.acquire(exe); err != nil {
 		return nil, err
 	}
 	auxv, err := os.ReadFile(p.procPath("auxv"))
@@ -89,7 +90,7 @@ func (p *Process) Close() {
 			p.file.Close()
 		}
 		if p.build != nil {
-			p.cache.release(p.build)
+			p.cache.leave(p.build, p.binary)
 		}
 	})
 }

@@ -31,8 +31,12 @@ var commonFrames = map[string][]string{
 }
 
 // Warm loads the symbols of the process's build, and does ahead of time the work
-// that the first stack would otherwise wait for.
+// that the first stack would otherwise wait for. A plain build is left until it is
+// needed: it can be nobody's caller.
 func (p *Process) Warm() error {
+	if p.build.callRecords == 0 && p.cache.touch(p.build, nil) == nil {
+		return nil
+	}
 	s, err := p.symbols()
 	if err != nil {
 		return err
