@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -43,6 +44,7 @@ func toolexecCommand() *cobra.Command {
 				return passExit(err)
 			}
 			if output := slices.Index(args, "-o"); output > 0 && strings.TrimSuffix(filepath.Base(args[0]), ".exe") == "link" {
+				debug.SetGCPercent(400) // it parses every file of the program, and keeps little
 				return inspect.Annotate(args[output+1])
 			}
 			return nil

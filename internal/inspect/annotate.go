@@ -2,26 +2,31 @@ package inspect
 
 import (
 	"archive/zip"
+	"cmp"
 	"debug/buildinfo"
 	"debug/elf"
 	"debug/gosym"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
 	"golang.org/x/mod/modfile"
+	"golang.org/x/sync/errgroup"
 )
 
-// Annotate appends to a newly linked program the lines on which its own code assigns
-// to each variable, for hosts that do not have the source. Without them an optimised
-// variable can show an earlier value. They go in a zip archive, which the loader
-// ignores, and hold no source text but the variables' names.
+// Annotate appends to a newly linked program a digest of each of its files, for
+// hosts that do not have the source. Without it an optimised variable is unsure. They go
+// in a zip archive, which the loader ignores, and hold no source text but the names of
+// variables and fields.
 //
 // It must run in the program's module, and does nothing to a binary that lull cannot read.
 func Annotate(binary string) error {
@@ -30,7 +35,7 @@ func Annotate(binary string) error {
 		return err
 	}
 	defer file.Close()
-	sources := ownSources(file)
+	sources := sourcesOf(file)
 	if len(sources) == 0 {
 		return nil
 	}
@@ -40,14 +45,35 @@ func Annotate(binary string) error {
 	}
 	archive := zip.NewWriter(file)
 	archive.SetOffset(end)
-	for _, name := range slices.Sorted(maps.Keys(sources)) {
-		text, err := os.ReadFile(sources[name])
-		if err != nil {
-			continue // generated in a folder that has gone, or named by a //line comment
+	names := slices.Sorted(maps.Keys(sources))
+	encoded := make([]chan []byte, len(names))
+	for i := range encoded {
+		encoded[i] = make(chan []byte, 1)
+	}
+	go func() { // beside the compression, and in its order
+		var parsers errgroup.Group
+		parsers.SetLimit(runtime.GOMAXPROCS(0))
+		for i, name := range names {
+			parsers.Go(func() error {
+				defer close(encoded[i])
+				// A file may be generated in a folder that has gone, or named by a //line comment.
+				text, _ := readSource(name, sources[name])
+				if found := digestOf(text); found.Variables != nil {
+					data, _ := json.Marshal(found)
+					encoded[i] <- data
+				}
+				return nil
+			})
+		}
+	}()
+	for i, name := range names {
+		data := <-encoded[i]
+		if data == nil {
+			continue
 		}
 		entry, err := archive.Create(annotationName(name))
 		if err == nil {
-			err = json.NewEncoder(entry).Encode(findAssignments(string(text)))
+			_, err = entry.Write(data)
 		}
 		if err != nil {
 			return err
@@ -56,10 +82,10 @@ func Annotate(binary string) error {
 	return errors.Join(archive.Close(), file.Close())
 }
 
-func annotationName(file string) string { return path.Join("assignments", file) }
+func annotationName(file string) string { return path.Join("digests", file) }
 
-// ownSources maps the names of a program's own Go files to their paths.
-func ownSources(file *os.File) map[string]string {
+// sourcesOf maps the names of a program's Go files to where they may be.
+func sourcesOf(file *os.File) map[string][]string {
 	headers, err := elf.NewFile(file)
 	if err != nil || headers.Section(".debug_info") == nil || headers.Section(".gopclntab") == nil {
 		return nil
@@ -74,27 +100,33 @@ func ownSources(file *os.File) map[string]string {
 	libraries := newLibraries(info, runtimeFile)
 	folder, _ := os.Getwd()
 	root, module := findModule(filepath.ToSlash(folder))
-	sources := map[string]string{}
+	sources := map[string][]string{}
 	for name := range table.Files {
-		if path.Ext(name) != ".go" || libraries.contains(name) {
-			continue
-		}
-		sources[name] = name
-		if inModule, trimmed := strings.CutPrefix(name, module+"/"); trimmed && module != "" {
-			sources[name] = path.Join(root, inModule)
+		dependency, inDependency, _ := strings.Cut(name, "@")
+		_, inDependency, _ = strings.Cut(inDependency, "/")
+		switch inModule, trimmed := strings.CutPrefix(name, module+"/"); {
+		case path.Ext(name) != ".go":
+		case path.IsAbs(name):
+			sources[name] = []string{name}
+		case libraries.contains(name):
+			sources[name] = append(libraryPlaces(name, info.GoVersion), path.Join(root, "vendor", dependency, inDependency))
+		case trimmed && module != "":
+			sources[name] = []string{path.Join(root, inModule)}
+		default:
+			sources[name] = []string{name}
 		}
 	}
 	return sources
 }
 
 // annotation returns what Annotate recorded of a file, if it did.
-func annotation(archive *zip.Reader, file string) (found map[string][]assignment, ok bool) {
+func annotation(archive *zip.Reader, file string) (found digest, ok bool) {
 	if archive == nil {
-		return nil, false
+		return found, false
 	}
 	entry, err := archive.Open(annotationName(file))
 	if err != nil {
-		return nil, false
+		return found, false
 	}
 	defer entry.Close()
 	const maxBytes = 16 << 20
@@ -121,4 +153,30 @@ func readText(name string) (string, error) {
 	}
 	text, err := os.ReadFile(name)
 	return string(text), err
+}
+
+func readSource(file string, places []string) (string, error) {
+	if extension := path.Ext(file); extension == ".go" || extension == ".s" {
+		for _, place := range places {
+			if text, err := readText(place); err == nil {
+				return text, nil
+			}
+		}
+	}
+	return "", fmt.Errorf("the source of %s is not on the process's host, or is over %d MiB", file, MaxSource>>20)
+}
+
+func libraryPlaces(file, goVersion string) []string {
+	if module, rest, ok := strings.Cut(file, "@"); ok {
+		home, _ := os.UserHomeDir()
+		cache := cmp.Or(os.Getenv("GOMODCACHE"), path.Join(cmp.Or(os.Getenv("GOPATH"), path.Join(home, "go")), "pkg/mod"))
+		return []string{path.Join(cache, escapeModule(module)+"@"+rest)}
+	}
+	tool, _ := exec.LookPath("go")
+	tool, _ = filepath.EvalSymlinks(tool)
+	goroot := path.Dir(path.Dir(tool))
+	if version, _ := readText(path.Join(goroot, "VERSION")); !strings.HasPrefix(version, goVersion+"\n") {
+		return nil // its lines would not match
+	}
+	return []string{path.Join(goroot, "src", file)}
 }

@@ -1,85 +1,301 @@
 package inspect
 
 import (
+	"cmp"
 	"go/ast"
-	"go/parser"
 	"go/token"
+	"slices"
+	"strings"
 )
 
-// lines is a range of source lines, with both its ends.
-type lines struct{ First, Last int }
+// A part names what an assignment changes, as far as that shows without types: the
+// whole variable, a field, or, with a dot after the field, something inside that.
+type part string
 
-func (l lines) contain(line int) bool { return l.First <= line && line <= l.Last }
+const (
+	wholePart   part = ""
+	elementPart part = "[]"
+	// startPart is the pointer of a string or slice, which v = v[:n] leaves alone.
+	startPart part = "&"
+)
 
-// An assignment is a statement that changes a variable, or a part of one. Annotate
-// stores it as JSON.
+func (p part) inside() part { return p + "." }
+
+// An assignment is a statement that declares or changes a variable, or a part of one.
 type assignment struct {
-	lines
-	Within lines   // its function
-	Block  lines   // the innermost around it
-	Loops  []lines // all around it
-	Alone  bool    // it changes nothing else
-	ToPart bool    // as v.field or v[i] does, which leaves v alone if v is a pointer
+	version
+	node       ast.Node
+	part       part
+	keepsStart bool
 }
 
-// findAssignments lists a file's assignments, in order, by the name of their
-// variable. It takes no notice of scopes, so some belong to a namesake.
-func findAssignments(source string) map[string][]assignment {
-	found := map[string][]assignment{}
-	files := token.NewFileSet()
-	file, err := parser.ParseFile(files, "", source, parser.SkipObjectResolution)
-	if err != nil {
-		return found
+func (a *assignment) changes(p part) bool {
+	return a.part == wholePart && (p != startPart || !a.keepsStart) || a.part == p || a.part.inside() == p
+}
+
+// A sourceVariable is one declaration's variable.
+type sourceVariable struct {
+	history
+	name        string
+	declaredOn  []int // the variable of a type switch is declared again by each case
+	owner       *functionSource
+	assignments []*assignment
+	isPointer   bool // as far as its declaration shows
+}
+
+// changingParts lists the parts that may need a timeline.
+func (v *sourceVariable) changingParts() (parts []part) {
+	for _, a := range v.assignments[1:] {
+		if a.keepsStart {
+			parts = append(parts, startPart)
+		}
+		parts = append(parts, a.part)
 	}
-	linesOf := func(node ast.Node) lines {
-		return lines{files.PositionFor(node.Pos(), false).Line, files.PositionFor(node.End(), false).Line}
+	slices.Sort(parts)
+	return slices.Compact(parts)
+}
+
+// A functionSource is a declared function or a literal, without the literals in it.
+type functionSource struct {
+	files     *token.FileSet
+	signature *ast.FuncType
+	body      *ast.BlockStmt
+	variables []*sourceVariable
+	results   []*ast.Ident
+}
+
+func (fn *functionSource) lineOf(at token.Pos) int { return fn.files.PositionFor(at, false).Line }
+
+func (fn *functionSource) linesOf(node ast.Node) lines {
+	return lines{fn.lineOf(node.Pos()), fn.lineOf(max(node.Pos(), node.End()-1))}
+}
+
+// An assignmentFinder collects the variables of one file.
+type assignmentFinder struct {
+	files     *token.FileSet
+	functions []*functionSource
+	variables map[any]*sourceVariable // by what the parser resolves their names to
+}
+
+func findFunctionSources(files *token.FileSet, file *ast.File) []*functionSource {
+	finder := assignmentFinder{files: files, variables: map[any]*sourceVariable{}}
+	finder.search(nil, file)
+	return finder.functions
+}
+
+func (f *assignmentFinder) enter(receiver *ast.FieldList, signature *ast.FuncType, body *ast.BlockStmt) {
+	if body == nil {
+		return
 	}
-	ast.PreorderStack(file, nil, func(node ast.Node, around []ast.Node) bool {
-		targets := targetsOf(node, around)
-		for _, target := range targets {
-			a := assignment{lines: linesOf(node), Alone: len(targets) == 1}
-			for _, outer := range around {
-				switch outer.(type) {
-				case *ast.FuncDecl:
-					a.Within = linesOf(outer)
-				case *ast.ForStmt, *ast.RangeStmt:
-					a.Loops = append(a.Loops, linesOf(outer))
-				case *ast.BlockStmt, *ast.CaseClause, *ast.CommClause:
-					a.Block = linesOf(outer)
+	fn := &functionSource{files: f.files, signature: signature, body: body}
+	f.functions = append(f.functions, fn)
+	for _, list := range []*ast.FieldList{receiver, signature.Params, signature.Results} {
+		for _, field := range cmp.Or(list, &ast.FieldList{}).List {
+			for _, name := range field.Names {
+				a := &assignment{node: signature, version: version{lines: fn.linesOf(signature), Kind: passed}}
+				if list == signature.Results {
+					a.Kind, fn.results = literal, append(fn.results, name)
 				}
+				f.declare(fn, name, field.Type, a)
 			}
-			if loop, ok := around[len(around)-1].(*ast.ForStmt); ok && loop.Post == node {
-				a.Block = lines{} // it comes before the loop's body, but does not always run before it
-			}
-			if element, ok := ast.Unparen(target).(*ast.IndexExpr); ok {
-				target, a.ToPart = element.X, true
-			}
-			if name := rootName(ast.Unparen(target)); name != nil {
-				a.ToPart = a.ToPart || name != target
-				found[name.Name] = append(found[name.Name], a)
-			}
+		}
+	}
+	f.search(fn, body)
+}
+
+func (f *assignmentFinder) search(fn *functionSource, root ast.Node) {
+	ast.PreorderStack(root, nil, func(node ast.Node, around []ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.FuncDecl:
+			f.enter(node.Recv, node.Type, node.Body)
+			return false
+		case *ast.FuncLit:
+			f.enter(nil, node.Type, node.Body)
+			return false
+		}
+		if fn != nil {
+			spellOut(node)
+			f.note(fn, node, around)
 		}
 		return true
 	})
-	return found
 }
 
-// targetsOf returns what a statement may assign to.
-func targetsOf(node ast.Node, around []ast.Node) []ast.Expr {
-	switch node := node.(type) {
-	case *ast.IncDecStmt:
-		return []ast.Expr{node.X}
-	case *ast.AssignStmt:
-		if node.Tok != token.DEFINE {
-			return node.Lhs
-		}
-		// In the head of an if, for or switch, or with one name, := only declares.
-		switch around[len(around)-1].(type) {
-		case *ast.BlockStmt, *ast.CaseClause, *ast.CommClause:
-			if len(node.Lhs) > 1 {
-				return node.Lhs
+// spellOut rewrites a statement so that its graph has a node for each assignment
+// and jump, at the point where that happens.
+func spellOut(node ast.Node) {
+	markJump := func(list []ast.Stmt) []ast.Stmt {
+		if last := len(list) - 1; last >= 0 {
+			if jump, ok := list[last].(*ast.BranchStmt); ok {
+				return slices.Insert(list, last, ast.Stmt(&ast.EmptyStmt{Semicolon: jump.Pos()}))
 			}
 		}
+		return list
 	}
-	return nil
+	switch node := node.(type) {
+	case *ast.BlockStmt:
+		node.List = markJump(node.List)
+	case *ast.CaseClause:
+		node.Body = markJump(node.Body)
+	case *ast.CommClause:
+		if receive, ok := node.Comm.(*ast.AssignStmt); ok {
+			node.Comm, node.Body = &ast.ExprStmt{X: receive.Rhs[0]}, slices.Insert(node.Body, 0, node.Comm)
+		}
+		node.Body = markJump(node.Body)
+	case *ast.RangeStmt:
+		if targets := slices.DeleteFunc([]ast.Expr{node.Key, node.Value}, func(e ast.Expr) bool { return e == nil }); len(targets) > 0 {
+			next := &ast.AssignStmt{Lhs: targets, Tok: node.Tok, Rhs: []ast.Expr{&ast.BadExpr{From: node.X.Pos(), To: node.X.End()}}}
+			node.Body.List = slices.Insert(node.Body.List, 0, ast.Stmt(next))
+		}
+	}
+}
+
+// note records the assignments that one node makes.
+func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.Node) {
+	var targets, values []ast.Expr
+	var typ ast.Expr
+	kind, declares := copied, false
+	switch node := node.(type) {
+	case *ast.IncDecStmt:
+		targets, kind = []ast.Expr{node.X}, calculated
+	case *ast.AssignStmt:
+		targets, values, declares = node.Lhs, node.Rhs, node.Tok == token.DEFINE
+		if !declares && node.Tok != token.ASSIGN {
+			values, kind = nil, calculated
+		}
+	case *ast.ValueSpec:
+		targets, values, typ, declares = expressions(node.Names), node.Values, node.Type, true
+		if values == nil {
+			kind = literal
+		}
+	case *ast.ReturnStmt:
+		if values = node.Results; values != nil {
+			targets = expressions(fn.results)
+		}
+	}
+	for i, target := range targets {
+		a := &assignment{node: node, version: version{lines: fn.linesOf(node), Kind: kind, Several: len(targets) > 1}}
+		switch around[len(around)-1].(type) {
+		case *ast.IfStmt, *ast.ForStmt, *ast.SwitchStmt, *ast.TypeSwitchStmt:
+			a.Crowded = true
+		}
+		var name *ast.Ident
+		if name, a.part = partOf(target); name == nil {
+			continue
+		}
+		var value ast.Expr
+		if len(values) == 1 && len(targets) > 1 {
+			a.Kind = kindOf(values[0])
+		} else if len(values) == len(targets) {
+			value = ast.Unparen(values[i])
+			slice, _ := value.(*ast.SliceExpr)
+			if a.Kind = kindOf(value); slice != nil && a.part == wholePart && sameVariable(slice.X, name) {
+				a.Kind, a.keepsStart = calculated, slice.Low == nil
+			}
+		}
+		switch v := f.variables[name.Obj]; {
+		case v == nil && declares:
+			v = f.declare(fn, name, cmp.Or(typ, value), a)
+			if cases, ok := around[len(around)-1].(*ast.TypeSwitchStmt); ok && cases.Assign == node && v != nil {
+				for _, clause := range cases.Body.List {
+					v.declaredOn = append(v.declaredOn, fn.lineOf(clause.Pos()), fn.lineOf(clause.(*ast.CaseClause).Colon))
+				}
+				v.declaredOn = slices.Compact(v.declaredOn)
+			}
+		case v == nil, v.isPointer && a.part != wholePart, a.part == wholePart && sameVariable(value, name):
+		case v.owner != fn && a.part == wholePart:
+			v.Opaque = true
+		case v.owner != fn: // its place in the order is unknown, so nothing can stand for that part
+			a.node, a.part = nil, unordered
+			fallthrough
+		default:
+			v.assignments = append(v.assignments, a)
+		}
+	}
+}
+
+// unordered is any part that a closure changes.
+const unordered part = "?"
+
+// declare returns nil for a name that is no variable. Its form is its type, or else its first value.
+func (f *assignmentFinder) declare(fn *functionSource, name *ast.Ident, form ast.Expr, first *assignment) *sourceVariable {
+	if name.Obj == nil || name.Name == "_" {
+		return nil
+	}
+	v := &sourceVariable{name: name.Name, declaredOn: []int{fn.lineOf(name.Pos())}, owner: fn, assignments: []*assignment{first}}
+	switch form := form.(type) {
+	case *ast.StarExpr:
+		_, isStatement := first.node.(*ast.AssignStmt)
+		spec, _ := first.node.(*ast.ValueSpec)
+		v.isPointer = !isStatement && (spec == nil || spec.Type != nil) // and not a value that is read through one
+	case *ast.UnaryExpr:
+		v.isPointer = form.Op == token.AND
+	case *ast.MapType:
+		v.isPointer = true
+	case *ast.ArrayType:
+		v.isPointer = form.Len == nil
+	case *ast.CallExpr:
+		v.isPointer = isBuiltin(form.Fun, "new") || isBuiltin(form.Fun, "make")
+	}
+	f.variables[name.Obj], fn.variables = v, append(fn.variables, v)
+	return v
+}
+
+func expressions(names []*ast.Ident) (list []ast.Expr) {
+	for _, name := range names {
+		list = append(list, name)
+	}
+	return list
+}
+
+// partOf returns the variable that a target may lie in, or nil.
+func partOf(target ast.Expr) (*ast.Ident, part) {
+	var outer ast.Expr
+	var step part
+	switch target := ast.Unparen(target).(type) {
+	case *ast.Ident:
+		return target, wholePart
+	case *ast.SelectorExpr:
+		outer, step = target.X, part(target.Sel.Name)
+	case *ast.IndexExpr:
+		outer, step = target.X, elementPart
+	default:
+		return nil, wholePart
+	}
+	name, first := partOf(outer)
+	if first == wholePart {
+		return name, step
+	}
+	return name, first.field().inside()
+}
+
+func (p part) field() part { return part(strings.TrimSuffix(string(p), ".")) }
+
+func kindOf(value ast.Expr) versionKind {
+	switch value := value.(type) {
+	case *ast.BasicLit:
+		return literal
+	case *ast.BinaryExpr:
+		return calculated
+	case *ast.CallExpr:
+		return called
+	case *ast.UnaryExpr:
+		if _, ok := value.X.(*ast.BasicLit); ok {
+			return literal
+		}
+	}
+	if isBuiltin(value, "nil") || isBuiltin(value, "true") || isBuiltin(value, "false") {
+		return literal
+	}
+	return copied
+}
+
+func isBuiltin(e ast.Expr, name string) bool {
+	id, ok := e.(*ast.Ident)
+	return ok && id.Name == name && id.Obj == nil
+}
+
+func sameVariable(e ast.Expr, name *ast.Ident) bool {
+	id, ok := e.(*ast.Ident)
+	return ok && id.Obj == name.Obj
 }

@@ -32,6 +32,7 @@ type binding struct {
 	entering           bool // captured, and on the closure's first line, where it may not be in the frame yet
 	captured           bool // by a closure, from the function around it
 	escaped            bool // then the pieces are those of a pointer to it
+	unsure             bool // see function.locate
 	pieces             []piece
 	frame              *frame
 	// addr, if not zero, is where it is in the closure of a function that has
@@ -96,7 +97,8 @@ func (f *frame) bind(vars []*proc.Variable) (list []binding) {
 		if v.LocationExpr == nil && v.Unreadable == nil {
 			b.addr = v.Addr
 		} else if i >= 0 {
-			b.pieces = f.usable(fn.locate(f.query(b, instance, entries[i])))
+			b.pieces, b.unsure = fn.locate(f.query(b, instance, entries[i]))
+			b.pieces = f.usable(b.pieces)
 		}
 		list = append(list, *b)
 	}
@@ -106,16 +108,19 @@ func (f *frame) bind(vars []*proc.Variable) (list []binding) {
 var wordType = godwarf.FakeBasicType("uint", 64)
 
 func (f *frame) query(b *binding, instance, entry *godwarf.Tree) query {
-	q := query{instance: instance, entry: entry, typ: b.typ, pc: f.PC, line: f.Line, inCall: f.inCall}
+	q := query{instance: instance, entry: entry, typ: b.typ, pc: f.PC, line: f.Line, inCall: f.inCall, escaped: b.escaped}
 	if b.escaped {
 		q.typ = wordType
 	}
-	q.assignments = func() []assignment {
-		_, isStruct := godwarf.ResolveTypedef(b.typ).(*godwarf.StructType)
-		_, isArray := godwarf.ResolveTypedef(b.typ).(*godwarf.ArrayType)
-		return slices.DeleteFunc(slices.Clone(f.process.assignmentsIn(f.symbols, f.File)[b.name]), func(a assignment) bool {
-			return b.escaped || a.ToPart && !isStruct && !isArray
-		})
+	q.history = func() *history {
+		if b.escaped || b.captured { // what the frame has of it is never assigned
+			return &history{}
+		}
+		all := f.process.digest(f.symbols, f.File).Variables
+		if _, line := declaredAs(instance); b.line == 0 { // a parameter of an inlined call
+			return all.firstFrom(b.name, line)
+		}
+		return all.find(b.name, b.line)
 	}
 	return q
 }

@@ -1,6 +1,8 @@
 package inspect
 
 import (
+	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -39,6 +41,12 @@ type instruction struct {
 	spoils             uint64 // a bit for each other register that it changes
 	setsFlags, selects bool   // it is a comparison; it is a conditional move
 	isCall             bool
+	width              int64 // the bytes that it copies or loads
+	onlyMoves          bool  // among registers and slots, or on to another instruction
+	isFixed            bool  // it loads a number, or an address, that is the same each time
+	fixed              int64
+	alternative        cell // what a conditional move may copy
+	exposes            cell // the slot whose address it takes
 
 	uses  uint64 // a bit for each register that it may read
 	loads cell   // the slot that it reads
@@ -55,8 +63,24 @@ func (in *instruction) writes(c cell, size int64) bool {
 // code is one function's instructions.
 type code []instruction
 
+// surroundings is what decoding needs from the rest of the program.
+type surroundings interface {
+	pointerAt(addr uint64) uint64
+	functionAt(pc uint64) string
+}
+
+var panics = regexp.MustCompile(`^runtime\.(gopanic|throw|block|goPanic\w+|panic(Bounds|divide|dottype.|nildottype|shift|wrap|rangestate|makeslice(len|cap)|unsafe\w+|Index.?|Slice\w+))$`)
+
+// callee returns the name of the function that an instruction calls directly, if any.
+func (c code) callee(inst x86.Inst, i int, around surroundings) string {
+	if distance, direct := inst.Args[0].(x86asm.Rel); direct && inst.Op == x86asm.CALL {
+		return around.functionAt(c[i].pc + uint64(inst.Len+int(distance)))
+	}
+	return ""
+}
+
 // decodeFunction returns nil if it cannot decode all of the function.
-func decodeFunction(bytes []byte, entry uint64) (c code) {
+func decodeFunction(bytes []byte, entry uint64, around surroundings) (c code) {
 	var insts []x86.Inst
 	for at := 0; at < len(bytes); at += insts[len(insts)-1].Len {
 		inst, err := x86.Decode(bytes[at:])
@@ -75,8 +99,12 @@ func decodeFunction(bytes []byte, entry uint64) (c code) {
 		if in := &c[v.index]; in.reached {
 			in.joins = true
 		} else {
-			in.reached, in.next = true, c.successors(insts, v.index)
+			in.reached, in.next = true, c.successors(insts, v.index, around)
 			depth := in.describe(insts[v.index], v.depth)
+			if strings.HasPrefix(c.callee(insts[v.index], v.index, around), "runtime.gcWriteBarrier") {
+				in.isCall, in.spoils = false, 1<<regnum.AMD64_R11|^(uint64(1)<<regnum.AMD64_XMM0-1) // it keeps the other integers
+			}
+			in.noteSource(insts[v.index], v.depth)
 			in.noteReads(insts[v.index], v.depth)
 			for _, next := range in.next {
 				work = append(work, visit{next, depth})
@@ -95,11 +123,14 @@ func (c code) find(pc uint64) int {
 	return i - 1
 }
 
-func (c code) successors(insts []x86.Inst, i int) (next []int) {
+func (c code) successors(insts []x86.Inst, i int, around surroundings) (next []int) {
 	ends := func(inst x86.Inst) bool {
 		return inst.Op == x86asm.JMP || inst.Op == x86asm.RET || inst.Op == x86asm.INT
 	}
 	inst := insts[i]
+	if panics.MatchString(c.callee(inst, i, around)) {
+		return nil
+	}
 	if !ends(inst) && i+1 < len(c) {
 		next = append(next, i+1)
 	}
@@ -109,14 +140,42 @@ func (c code) successors(insts []x86.Inst, i int) (next []int) {
 		if j := c.find(target); j > 0 && c[j].pc == target {
 			next = append(next, j)
 		}
-	} else if inst.Op == x86asm.JMP { // through a table, to cases that nothing falls into
+	} else if inst.Op == x86asm.JMP {
+		if next = c.cases(insts, i, around); next != nil {
+			return next
+		}
+		// Failing that, any code that nothing falls into.
 		for j := 1; j < len(insts); j++ {
-			if ends(insts[j-1]) {
+			if ends(insts[j-1]) || insts[j-1].Op == x86asm.CALL && c.successors(insts, j-1, around) == nil {
 				next = append(next, j)
 			}
 		}
 	}
 	return next
+}
+
+// cases returns where a jump through a table leads, or nil if the table cannot be read.
+func (c code) cases(insts []x86.Inst, jump int, around surroundings) (next []int) {
+	const fewestCases = 8 // for which the compiler makes a table
+	through, _ := insts[jump].Args[0].(x86asm.Mem)
+	load := jump - 1
+	for load > 0 && insts[load].Args[0] != through.Base {
+		load--
+	}
+	table, _ := insts[max(load, 0)].Args[1].(x86asm.Mem)
+	if load <= 0 || insts[load].Op != x86asm.LEA || table.Base != x86asm.RIP {
+		return nil
+	}
+	for at := c[load+1].pc + uint64(int32(table.Disp)); ; at += wordSize {
+		target := around.pointerAt(at)
+		if j := c.find(target); j > 0 && c[j].pc == target {
+			next = append(next, j)
+		} else if len(next) < fewestCases {
+			return nil
+		} else {
+			return slices.Compact(slices.Sorted(slices.Values(next)))
+		}
+	}
 }
 
 // describe fills in the instruction's effects, and returns the stack's depth after it.
@@ -160,6 +219,44 @@ func (in *instruction) describe(inst x86.Inst, depth int64) int64 {
 		}
 	}
 	return depth
+}
+
+// noteSource fills in where a move or a load takes its value from.
+func (in *instruction) noteSource(inst x86.Inst, depth int64) {
+	const frameAddresses = 1 << 62 // apart from the numbers that code loads
+	source := cellOf(inst.Args[1], depth)
+	number, isNumber := inst.Args[1].(x86asm.Imm)
+	switch mem, _ := inst.Args[1].(x86asm.Mem); {
+	case in.selects:
+		in.alternative = source
+	case in.from != cell{}:
+		in.width = cmp.Or(in.size, widthOf(inst.Args[1]))
+	case inst.Op == x86asm.MOV && isNumber:
+		in.isFixed, in.fixed, in.width = true, int64(number), cmp.Or(in.size, wordSize)
+		if widthOf(inst.Args[0]) == 4 {
+			in.fixed = int64(uint32(number))
+		}
+	case (inst.Op == x86asm.XOR || inst.Op == x86asm.XORPS) && inst.Args[0] == inst.Args[1]:
+		in.isFixed, in.width = true, wordSize
+	case inst.Op == x86asm.LEA && mem.Base == x86asm.RIP:
+		in.isFixed, in.fixed, in.width = true, int64(in.pc)+int64(inst.Len)+int64(int32(mem.Disp)), wordSize
+	case inst.Op == x86asm.LEA && source.kind == slot:
+		in.isFixed, in.fixed, in.width, in.exposes = true, frameAddresses+source.at, wordSize, source
+	}
+	in.onlyMoves = in.width > 0 && in.to != cell{} || inst.Op == x86asm.NOP || inst.Op == x86asm.JMP
+}
+
+// widthOf returns a register's size in bytes, up to a word.
+func widthOf(arg x86asm.Arg) int64 {
+	switch r, _ := arg.(x86asm.Reg); {
+	case r == 0 || r >= x86asm.RAX:
+		return wordSize
+	case r >= x86asm.EAX:
+		return 4
+	case r >= x86asm.AX:
+		return 2
+	}
+	return 1
 }
 
 func (in *instruction) noteReads(inst x86.Inst, depth int64) {

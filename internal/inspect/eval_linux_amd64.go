@@ -42,7 +42,9 @@ func (p *Process) Eval(place api.Place, source string, page api.Page) (result ap
 		return result, err
 	}
 	err = p.inScope(place, func(s *scope) (err error) {
-		result, err = s.show(e, page)
+		if result, err = s.show(e, page); s.isUnsure(e) {
+			doubt(&result)
+		}
 		return err
 	})
 	return result, err
@@ -143,7 +145,7 @@ func (st *still) updateCopies() error {
 		for addr := written.start; addr < written.end; addr += wordSize {
 			changed, value := cell{slot, int64(addr) - top.Regs.CFA}, make([]byte, min(written.end-addr, wordSize))
 			err = errors.Join(err, top.read(changed, value))
-			for _, c := range fn.code.copiesOf(changed, int64(len(value)), fn.code.find(st.at.PC())) {
+			for _, c := range fn.copiesOf(changed, int64(len(value)), fn.code.find(st.at.PC())) {
 				err = errors.Join(err, top.write(st.mem, c, value))
 			}
 		}

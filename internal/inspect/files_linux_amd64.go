@@ -1,12 +1,9 @@
 package inspect
 
 import (
-	"cmp"
 	"fmt"
 	"os"
-	"os/exec"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -176,17 +173,6 @@ func (p *Process) Source(file string) (string, error) {
 	return readSource(file, places)
 }
 
-func readSource(file string, places []string) (string, error) {
-	if extension := path.Ext(file); extension == ".go" || extension == ".s" {
-		for _, place := range places {
-			if text, err := readText(place); err == nil {
-				return text, nil
-			}
-		}
-	}
-	return "", fmt.Errorf("the source of %s is not on the process's host, or is over %d MiB", file, MaxSource>>20)
-}
-
 // sourcePlaces lists where a file may be: where it was built, in a checkout around
 // the process or its binary, or in this host's Go installation.
 func (p *Process) sourcePlaces(s *symbols, file string) (places []string) {
@@ -206,38 +192,22 @@ func (p *Process) sourcePlaces(s *symbols, file string) (places []string) {
 	return places
 }
 
-func libraryPlaces(file, goVersion string) []string {
-	if module, rest, ok := strings.Cut(file, "@"); ok {
-		home, _ := os.UserHomeDir()
-		cache := cmp.Or(os.Getenv("GOMODCACHE"), path.Join(cmp.Or(os.Getenv("GOPATH"), path.Join(home, "go")), "pkg/mod"))
-		return []string{path.Join(cache, escapeModule(module)+"@"+rest)}
-	}
-	tool, _ := exec.LookPath("go")
-	tool, _ = filepath.EvalSymlinks(tool)
-	goroot := path.Dir(path.Dir(tool))
-	if version, _ := readText(path.Join(goroot, "VERSION")); !strings.HasPrefix(version, goVersion+"\n") {
-		return nil // its lines would not match
-	}
-	return []string{path.Join(goroot, "src", file)}
-}
-
-// maxSourceFiles bounds the files whose assignments one build remembers.
+// maxSourceFiles bounds the files whose digests one build remembers.
 const maxSourceFiles = 256
 
-// assignmentsIn finds none in a library, nor in a file of a plain build that this
-// host lacks.
-func (p *Process) assignmentsIn(s *symbols, file string) map[string][]assignment {
-	found, ok := s.assignments[file]
-	if ok || s.libraries.contains(file) {
+// digest is empty for a file of a plain build that this host lacks.
+func (p *Process) digest(s *symbols, file string) digest {
+	found, ok := s.digests[file]
+	if ok {
 		return found
 	}
 	if found, ok = annotation(s.annotations, file); !ok {
-		text, _ := readSource(file, p.sourcePlaces(s, file)) // no text has no assignments
-		found = findAssignments(text)
+		text, _ := readSource(file, p.sourcePlaces(s, file)) // no text has no variables
+		found = digestOf(text)
 	}
-	if len(s.assignments) >= maxSourceFiles {
-		clear(s.assignments)
+	if len(s.digests) >= maxSourceFiles {
+		clear(s.digests)
 	}
-	s.assignments[file] = found
+	s.digests[file] = found
 	return found
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/api"
 )
 
 var errOptimised = errors.New("optimised away")
@@ -91,4 +93,17 @@ func (h holes) mask(v *proc.Variable) {
 
 func (h holes) cover(v *proc.Variable) bool {
 	return slices.ContainsFunc(h, func(s hole) bool { return s.start <= v.Addr && v.Addr+uint64(v.RealType.Size()) <= s.end })
+}
+
+// unsureMark comes before a value that its variable may have had earlier, or have later.
+const unsureMark = "(unsure) "
+
+// doubt marks a value, and all that was read through it.
+func doubt(v *api.Variable) {
+	if !v.Unavailable {
+		v.Value = unsureMark + v.Value
+	}
+	for i := range v.Children {
+		doubt(&v.Children[i])
+	}
 }

@@ -52,6 +52,9 @@ func (s *scope) locals(children int) []api.Variable {
 			dropMachinery(v)
 		}
 		described := r.variable(v, expr, depth, 0)
+		if b.unsure {
+			doubt(&described)
+		}
 		described.Name, described.Argument = cmp.Or(expr, "("+b.name+")"), b.argument
 		list = append(list, described)
 	}

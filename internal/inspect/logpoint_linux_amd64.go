@@ -28,6 +28,9 @@ func (p *Process) Log(hit trap.Hit, message string) (string, error) {
 			if v, err := s.evaluate(part.expr, localLoad); err != nil {
 				out.WriteString(unavailable(err.Error()))
 			} else {
+				if s.isUnsure(part.expr) {
+					out.WriteString(unsureMark)
+				}
 				out.WriteString((&renderer{mem: st.mem, width: maxLine}).variable(v, "", 0, 0).Value)
 			}
 		}

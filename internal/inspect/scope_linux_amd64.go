@@ -111,6 +111,18 @@ func (s *scope) evaluate(e *expression, load proc.LoadConfig) (*proc.Variable, e
 	return v, nil
 }
 
+// isUnsure reports whether an expression rests on a variable that is.
+func (s *scope) isUnsure(e *expression) (unsure bool) {
+	e.walk(e.root, func(node ast.Expr) bool {
+		root := rootName(node)
+		if root != nil && s.local(root.Name) != nil {
+			unsure = unsure || s.local(root.Name).unsure
+		}
+		return root == nil
+	})
+	return unsure
+}
+
 // maxShift keeps a constant such as 1 << n from filling the agent's memory.
 const maxShift = 1 << 10
 

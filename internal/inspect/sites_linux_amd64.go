@@ -98,7 +98,7 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 		if err != nil {
 			return nil, err
 		}
-		site, ok := s.siteAt(max(pc, body), func(at proc.Location) bool {
+		site, ok := s.siteAt(s.pastEdge(fn, max(pc, body)), func(at proc.Location) bool {
 			return at.File == file && at.Line == line || pc < body && at.Fn == fn
 		})
 		if ok && !copies[instanceOf(site.frame.Call.Fn)] && !site.frame.Call.Fn.Trampoline {
@@ -116,6 +116,30 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 		}
 	}
 	return s.outermost(sites, line), nil
+}
+
+// pastEdge moves an address on to where paths join, if all up to there is on its line
+// and does nothing of its own. The compiler gives the moves and jumps on one of the ways
+// into a line that line's number.
+func (s *symbols) pastEdge(compiled *proc.Function, pc uint64) uint64 {
+	fn, err := s.analyse(compiled)
+	if err != nil || fn.code == nil {
+		return pc
+	}
+	file, line, _ := s.info.PCToLine(pc)
+	for i := fn.code.find(pc); len(fn.code[i].next) == 1 && fn.code[i].onlyMoves; {
+		i = fn.code[i].next[0]
+		if f, n, _ := s.info.PCToLine(fn.code[i].pc); f != file || n != line {
+			break
+		}
+		if fn.code[i].joins {
+			if fn.blockFlow().startsLoop(fn.flow.blocks[i]) {
+				break
+			}
+			return fn.code[i].pc
+		}
+	}
+	return pc
 }
 
 // copiesWithin returns where inlined copies of a line begin or resume, in the functions

@@ -40,7 +40,7 @@ type symbols struct {
 	callSites   map[uint64][]proc.Stackframe // see framesAt
 	bound       map[boundKey][]binding       // see frame.bindings
 	functions   map[uint64]*function
-	assignments map[string]map[string][]assignment // by file and name
+	digests     map[string]digest // by file
 }
 
 func loadSymbols(exe *executable) (s *symbols, err error) {
@@ -51,7 +51,7 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 		s.annotations, _ = zip.NewReader(exe.file, stat.Size())
 	}
 	s.callSites, s.bound = map[uint64][]proc.Stackframe{}, map[boundKey][]binding{}
-	s.functions, s.assignments = map[uint64]*function{}, map[string]map[string][]assignment{}
+	s.functions, s.digests = map[uint64]*function{}, map[string]digest{}
 	s.backend = &backend{info: info, entry: exe.entry, breakpoints: proc.NewBreakpointMap(), memory: exe}
 
 	if err := s.loadImage(); err != nil {

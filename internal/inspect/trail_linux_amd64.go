@@ -1,86 +1,285 @@
 package inspect
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
-// A trail follows one part of one variable.
+// A trail matches the versions of one part of a variable with values in the machine code.
+//
+// The DWARF says only that a value is the variable's at some time. An assignment may
+// have been dropped, moved or shared with another, so neither the order of those values
+// nor their ranges can be trusted. A value is shown only if it is the very one that the
+// line's version was compiled to.
 type trail struct {
-	tracker
-	code    code
-	claimed []cell // at each instruction
-	fresh   []bool // where a claim begins
-	history
-	lines    []int // of each instruction, unless the variable is constant
-	declared int
+	*numbering
+	named  []datum // those that the DWARF gives to the part, in the order of the code
+	lineAt func(instruction int) int
 
-	seen   map[int]bool // assignments, by line, whose value has appeared
-	joined bool         // a value has appeared where paths join, as that of x in: if c { x = 1 }
+	versions []version
+	own      map[int]datum // by version: what each assignment computes, if that was found
 }
 
-func newTrail(c code, part span, claims []claim) *trail {
-	t := &trail{tracker: tracker{size: int64(part.end - part.start)}, code: c, claimed: make([]cell, len(c)), fresh: make([]bool, len(c)), seen: map[int]bool{}}
+func newTrail(n *numbering, part span, claims []claim) *trail {
+	t, claimed := &trail{numbering: n}, make([]cell, len(n.code))
 	for _, claim := range claims {
 		if i := slices.IndexFunc(claim.pieces, func(p piece) bool { return p.span == part }); i >= 0 {
-			where, first := claim.pieces[i].cells[0], c.find(claim.start)
-			t.list(where)
-			t.fresh[first] = true
-			for j := first; j < len(c) && c[j].pc < claim.end; j++ {
-				t.claimed[j] = where
+			for j := n.code.find(claim.start); j < len(n.code) && n.code[j].pc < claim.end; j++ {
+				claimed[j] = claim.pieces[i].cells[0]
 			}
 		}
+	}
+	for _, block := range n.order {
+		t.name(block, claimed)
 	}
 	return t
 }
 
-// follow returns the cells that hold the part before instruction goal.
-func (t *trail) follow(goal int) []cell {
-	end := t.code.solve(tracking{held: t.bit(t.claimed[0]), outdated: t.latest != 0}, goal, t.step)
-	cells := t.cells(end.held)
-	if end.outdated {
-		return nil
-	}
-	if t.varies {
-		// The optimiser drops an assignment whose value nothing uses. So if one may
-		// have run, the code must still use the value, and must have kept them all.
-		if !slices.ContainsFunc(cells, func(c cell) bool { return t.code.willRead(c, goal) }) ||
-			!t.joined && slices.ContainsFunc(t.assignments, func(a assignment) bool { return !t.seen[a.First] }) {
-			return nil
+// name takes in the claims on one block. A claim goes on after its slot has been reused,
+// and into the next block in memory, whatever that does with its register. So it counts
+// where it begins with a new value, and where one takes over a register from a named one.
+func (t *trail) name(block int, claimed []cell) {
+	first, state := t.firsts[block], slices.Clone(t.starts[block])
+	holds := false // the claim on the instruction before was true
+	for i := first; i <= t.last(block); i++ {
+		where := claimed[i]
+		if where == (cell{}) {
+			t.run(state, i, i+1)
+			continue
 		}
+		v, begins := state[t.placeOf(where)], i == 0 || claimed[i-1] != where
+		switch {
+		case t.isNamed(v):
+		case i == 0:
+			t.named = append(t.named, v)
+		case i == first:
+			rounds := slices.Contains(t.previous[block], block-1) && t.loopsBack(block-1, block) // the end of its loop is laid out first
+			if v.kind == merged && v.at == int64(i) && (begins || where.kind == register && (rounds || slices.ContainsFunc(t.choices(v), t.isNamed))) {
+				t.named = append(t.named, v)
+			}
+		case begins && (where.kind == register || t.code[i-1].to == where), holds && where.kind == register && t.code[i-1].to == where && t.code[i-1].width == 0:
+			t.named = append(t.named, v)
+		}
+		holds = t.isNamed(v)
+		t.run(state, i, i+1)
 	}
-	return cells
 }
 
-// step returns what holds before instruction j, if control comes there from i.
-func (t *trail) step(i, j int, before tracking) tracking {
-	in, now := &t.code[i], t.claimed[j]
-	s := t.execute(in, before)
-	var from *assignment
-	if !t.constant {
-		from = t.gave(t.lines[i])
+func (t *trail) isNamed(v datum) bool { return slices.Contains(t.named, v) }
+
+// soleValue returns the value of a part that is assigned once.
+func (t *trail) soleValue() datum {
+	if len(t.named) == 0 {
+		return datum{}
 	}
-	appears := false
-	switch bit := t.bit(now); {
-	case s.held&bit != 0:
-	case now.kind == register:
-		appears = now != t.claimed[i] || in.writes(now, t.size) && (!in.isCall || t.fresh[j])
-	case now.kind == slot:
-		appears = now != t.claimed[i] && s.lost&bit == 0 || in.to == now && from != nil && from.Alone
+	return t.named[0]
+}
+
+// newest guesses, with no source, which named value in a state is the part's now.
+func (t *trail) newest(state []datum) datum {
+	for _, v := range slices.Backward(t.named) {
+		if slices.Contains(state, v) && t.isUsed(v) {
+			return v
+		}
 	}
-	if !appears {
-		return s
+	return datum{}
+}
+
+// isUsed reports whether the code reads a merged value, or may pass it on as it is.
+func (t *trail) isUsed(v datum) bool {
+	return v.kind != merged || slices.ContainsFunc(t.cellsOf(v, t.starts[t.blocks[v.at]]), func(c cell) bool { return t.code.willRead(c, int(v.at)) })
+}
+
+// isCarried reports whether a value comes round a loop.
+func (t *trail) isCarried(v datum) bool {
+	return v.kind == merged && t.startsLoop(t.blocks[v.at]) && t.isUsed(v) && !slices.ContainsFunc(t.choices(v), func(c datum) bool { return !t.isNamed(c) })
+}
+
+// valueOf returns the value of a version, or none.
+func (t *trail) valueOf(versions []version, index int) datum {
+	t.versions, t.own = versions, map[int]datum{}
+	for i, v := range versions {
+		if v.isAssignment() {
+			if own := t.computedBy(i); own != (datum{}) {
+				t.own[i] = own
+			}
+		}
 	}
-	s.held, s.lost = t.bit(now), (s.lost|s.held&^registerBits)&^t.bit(now)
-	if in.to == now && in.from.kind == register {
-		s.held |= t.bit(in.from)
+	// After v = w, w's value is named v too. So it cannot be told from v's own if one call gave both.
+	for _, later := range t.unmatched(t.mayCopy) {
+		maps.DeleteFunc(t.own, func(i int, _ datum) bool { return (versions[i].Several || versions[i].Kind == passed) && i < later })
 	}
-	t.joined = t.joined || t.code[j].joins
-	switch {
-	case t.constant:
-	case from != nil:
-		s.outdated, t.seen[from.First] = false, true
-	case t.lines[i] == t.declared:
-		s.outdated = t.latest != 0
-	case !t.code[j].joins && (before.held != 0 || !in.isCall && in.from == cell{} && in.to == now):
-		s.outdated = true // or else early: it will be assigned, but has not been yet
+	if !versions[index].isAssignment() {
+		return only(t.named, func(v datum) bool { return t.standsFor(v, versions[index]) })
 	}
-	return s
+	if own, ok := t.own[index]; ok {
+		return own
+	}
+	// A value that no assignment computes belongs to one that has none of its own.
+	return only(t.named, func(v datum) bool {
+		if v.kind == merged || t.isSelected(v) || v.kind == produced && slices.ContainsFunc(versions, func(a version) bool { return a.isAssignment() && a.contain(t.lineAt(int(v.at))) }) {
+			return false
+		}
+		return !t.isOwn(v) && slices.Equal(t.unmatched(func(a version) bool { return a.Kind != literal || v.kind == fixed }), []int{index})
+	})
+}
+
+// only returns the one value that is wanted, and none if there are more.
+func only(values []datum, wanted func(datum) bool) datum {
+	if values = slices.DeleteFunc(slices.Clone(values), func(v datum) bool { return !wanted(v) }); len(values) == 1 {
+		return values[0]
+	}
+	return datum{}
+}
+
+func (t *trail) isOwn(v datum) bool {
+	for _, own := range t.own {
+		if own == v {
+			return true
+		}
+	}
+	return false
+}
+
+// unmatched lists the wanted assignments for which no value was found.
+func (t *trail) unmatched(wanted func(version) bool) (indexes []int) {
+	for i, v := range t.versions {
+		if _, ok := t.own[i]; !ok && v.isAssignment() && wanted(v) {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// computedBy returns the last named value that an assignment's own code computes.
+func (t *trail) computedBy(index int) datum {
+	a := t.versions[index]
+	for i, other := range t.versions {
+		if i != index && other.isAssignment() && other.First <= a.Last && a.First <= other.Last {
+			return datum{} // lines cannot tell them apart
+		}
+	}
+	if a.Kind == passed {
+		return only(t.named, func(v datum) bool { return v.kind == entered })
+	}
+	found := slices.DeleteFunc(slices.Clone(t.named), func(v datum) bool {
+		switch {
+		case v.kind == merged:
+			return !t.endsStatement(v, a) || !t.isUsed(v)
+		case t.isSelected(v):
+			return !t.endsStatement(v, a)
+		case v.kind != produced || !a.contain(t.lineAt(int(v.at))):
+			return true
+		}
+		next := t.nextLandmark(int(v.at) + 1)
+		return !a.Crowded && next >= 0 && t.code[next].isCall && a.contain(t.lineAt(next))
+	})
+	if len(found) == 0 {
+		return datum{}
+	}
+	last := slices.MaxFunc(found, func(a, b datum) int { return t.age(a) - t.age(b) })
+	return only(found, func(v datum) bool { return t.age(v) == t.age(last) })
+}
+
+// standsFor reports whether a value is that of a joined or looped version.
+func (t *trail) standsFor(v datum, ver version) bool {
+	loops := v.kind == merged && t.startsLoop(t.blocks[v.at])
+	if v.kind != merged && !t.isSelected(v) || loops != (ver.Kind == looped) || !t.endsStatement(v, ver) || !t.isUsed(v) {
+		return false
+	}
+	origins, matched := map[datum]bool{}, 0
+	t.findOrigins(v, origins)
+	for i, own := range t.own {
+		if origins[own] != slices.Contains(ver.Merges, i) {
+			return false
+		}
+		if origins[own] {
+			matched++
+		}
+	}
+	// A later copy gives the variable's name to what another variable has here.
+	return matched > 0 || len(t.unmatched(func(a version) bool { return (a.First > ver.Last || loops && a.First > ver.First) && t.mayCopy(a) })) == 0
+}
+
+// mayCopy reports whether an assignment may give its variable a value that was there before.
+func (t *trail) mayCopy(a version) bool {
+	if a.Kind != called {
+		return a.Kind == copied
+	}
+	for i := range t.code {
+		if t.code[i].isCall && t.code[i].reached && a.contain(t.lineAt(i)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *trail) findOrigins(v datum, found map[datum]bool) {
+	for _, choice := range t.choices(v) {
+		if !found[choice] {
+			if found[choice] = true; !t.isOwn(choice) {
+				t.findOrigins(choice, found)
+			}
+		}
+	}
+}
+
+// endsStatement reports whether a value is chosen by the last decisions of a statement:
+// for a loop, those that lead back to its top.
+func (t *trail) endsStatement(v datum, statement version) bool {
+	inside := func(i int) bool { return i >= 0 && statement.contain(t.lineAt(i)) }
+	block := t.blocks[v.at]
+	if v.kind == produced {
+		test := int(v.at)
+		for test > t.firsts[block] && !t.code[test].setsFlags {
+			test--
+		}
+		return t.code[test].setsFlags && inside(test)
+	}
+	loops := t.startsLoop(block)
+	work := slices.DeleteFunc(slices.Clone(t.previous[block]), func(from int) bool { return loops && !t.loopsBack(from, block) })
+	for i := 0; i < len(work); i++ {
+		if landmark := t.lastLandmark(work[i]); landmark >= 0 || work[i] == 0 {
+			if !inside(landmark) {
+				return false
+			}
+			continue
+		}
+		for _, from := range t.previous[work[i]] {
+			if !slices.Contains(work, from) {
+				work = append(work, from)
+			}
+		}
+	}
+	if loops {
+		return inside(t.nextLandmark(int(v.at)))
+	}
+	return statement.Crowded || !inside(t.nextLandmark(int(v.at)))
+}
+
+// isLandmark reports whether an instruction keeps its place among the source's statements.
+func (in *instruction) isLandmark() bool { return in.isCall || len(in.next) > 1 }
+
+// lastLandmark returns -1 if a block has none.
+func (t *trail) lastLandmark(block int) int {
+	for i := t.last(block); i >= t.firsts[block]; i-- {
+		if t.code[i].isLandmark() {
+			return i
+		}
+	}
+	return -1
+}
+
+// nextLandmark returns the first that runs from an instruction on, or -1.
+func (t *trail) nextLandmark(i int) int {
+	for range t.code {
+		switch {
+		case i >= len(t.code) || len(t.code[i].next) == 0:
+			return -1
+		case t.code[i].isLandmark():
+			return i
+		}
+		i = t.code[i].next[0]
+	}
+	return -1
 }

@@ -29,12 +29,13 @@ type writer struct {
 	*rand.Rand
 	lines []string
 	names int
+	wide  bool // it also writes what wideStatement does
 }
 
 type variables map[string][]string // by type
 
 func (w *writer) line(format string, args ...any) {
-	w.lines = append(w.lines, fmt.Sprintf(format, args...))
+	w.lines = append(w.lines, strings.Split(fmt.Sprintf(format, args...), "\n")...)
 }
 
 func (w *writer) pick(choices []string) string { return choices[w.IntN(len(choices))] }
@@ -55,6 +56,10 @@ func (w *writer) block(outer variables, depth, length int) {
 	}
 	for range length {
 		typ := w.pick([]string{"int", "int", "string", "item"})
+		if w.wide && w.IntN(5) < 2 {
+			w.wideStatement(vars, typ, depth)
+			continue
+		}
 		switch kind := w.IntN(12); {
 		case kind < 3:
 			w.names++
@@ -80,10 +85,59 @@ func (w *writer) block(outer variables, depth, length int) {
 	}
 }
 
+// wideStatement writes copies, counters, jumps and the other forms of assignment.
+func (w *writer) wideStatement(vars variables, typ string, depth int) {
+	v, other, n := w.pick(vars[typ]), w.pick(vars[typ]), w.pick(vars["int"])
+	w.names++
+	name := fmt.Sprint("v", w.names)
+	simple := []string{
+		v + " = " + other, v + ", " + other + " = " + other + ", " + v, n + "++", n + " -= " + w.pick(vars["int"]),
+		n + " = larger(" + n + ", " + w.pick(vars["int"]) + ")", n + ", " + w.pick(vars["string"]) + " = pair(" + n + ")",
+		w.pick(vars["item"]) + ".count = " + w.value("int", vars), "use(&" + w.pick(vars["item"]) + ".flag)",
+	}
+	nest := func(format string, args ...any) {
+		w.line(format, args...)
+		w.block(vars, depth-1, 3)
+	}
+	switch kind := w.IntN(16); {
+	case kind < 2:
+		w.line("%s := %s", name, other)
+		w.line("_ = %s", name)
+		vars[typ] = append(vars[typ], name)
+	case kind < 4:
+		w.line("if %s%%3 == 1 {", n)
+		w.line("%s = %s", v, w.pick([]string{other, w.value(typ, vars)}))
+		w.line("}")
+	case kind < 10 || depth == 0:
+		w.line("%s", w.pick(simple))
+	case kind == 10:
+		nest("if %s = number(%s); %[1]s%%2 == 0 {", n, w.pick(vars["int"]))
+		nest("} else {")
+		w.line("}")
+	case kind == 11:
+		nest("switch %s %% 3 {\ncase 0:", n)
+		nest("case 1:")
+		w.line("}")
+	case kind == 12:
+		nest("for %s := range turns {\n_ = %[1]s", name)
+		w.line("}")
+	default:
+		nest(w.pick([]string{"for %s := 0; %[1]s < turns; %[1]s++ {", "for %s := 2; %[1]s > turns-3; %[1]s-- {"}), name)
+		if w.IntN(2) == 0 {
+			nest("if (%s+%s)%%3 == 0 {\n%s\n}", name, n, w.pick([]string{"break", "continue"}))
+		}
+		w.line("}")
+	}
+}
+
 const randomPrelude = `package main
 import ("fmt"; "strconv")
 type item struct { flag bool; count int }
+var turns = 3
 func inlined(n int) int { return n ^ 21 }
+func larger(a, b int) int { if a > b { return a }; return number(b) }
+//go:noinline
+func pair(n int) (int, string) { return n%50 + 3, word(n) }
 //go:noinline
 func number(n int) int { return n*7%1000 + 2 }
 //go:noinline
@@ -100,8 +154,8 @@ for i, f := range functions { f(i+1, 100+i, word(i), makeItem(i)) }
 fmt.Println("ok")
 }`
 
-func randomProgram(seed uint64, functions int) []string {
-	w := &writer{Rand: rand.New(rand.NewPCG(seed, 0)), lines: strings.Split(randomPrelude, "\n")}
+func randomProgram(seed uint64, functions int, wide bool) []string {
+	w := &writer{wide: wide, Rand: rand.New(rand.NewPCG(seed, 0)), lines: strings.Split(randomPrelude, "\n")}
 	var names []string
 	for i := range functions {
 		names = append(names, fmt.Sprint("f", i))
@@ -115,33 +169,43 @@ func randomProgram(seed uint64, functions int) []string {
 
 // A reading is the variables that a function has at a probe, by expression.
 type reading struct {
+	function    string
 	line        int
 	lull, delve map[string]string
 }
 
-// probeAll reads each function just before each probe, and again from inside it.
-func probeAll(t *testing.T, dir string, lines []string, flags string) (readings []reading) {
-	program := filepath.Join(t.TempDir(), "random")
-	build := exec.Command("go", "build", "-gcflags="+flags, "-o", program, "main.go")
+func buildTruth(t *testing.T, dir string, flags ...string) string {
+	program := filepath.Join(t.TempDir(), "program")
+	build := exec.Command("go", slices.Concat([]string{"build", "-o", program}, flags, []string{"main.go"})...)
 	build.Dir, build.Stderr = dir, os.Stderr
 	must.Succeed(t, build.Run())
 	if *truthAnnotate {
 		must.Succeed(t, Annotate(program))
 	}
+	return program
+}
+
+// probeAll reads each function just before each probe, and again from inside it.
+func probeAll(t *testing.T, dir string, lines []string, flags string) (readings []reading) {
+	program := buildTruth(t, dir, "-gcflags="+flags)
 	must.Succeed(t, os.Rename(dir, dir+"-hidden")) // as on a host that has no source
 	defer func() { must.Succeed(t, os.Rename(dir+"-hidden", dir)) }()
 	x := startProgram(t, program, "")
 	x.arm(trap.Stop, "main.probe", "")
 	for i, line := range lines {
-		if line == "probe()" {
-			x.arm(trap.Stop, fmt.Sprint("main.go:", i+1), "")
+		location := fmt.Sprint("main.go:", i+1)
+		if line != "probe()" {
+			continue
+		}
+		if _, err := x.Resolve(location, ""); err == nil { // one that can never run may have no code
+			x.arm(trap.Stop, location, "")
 		}
 	}
 	x.send()
 	for hit, ok := x.next(); ok; hit, ok = x.next() {
 		frames := must.Get(x.AtHit(hit, api.Detail{})).Frames
 		frame := frames[slices.IndexFunc(frames, func(f api.Frame) bool { return f.Function != "main.probe" })]
-		r := reading{frame.Line, map[string]string{}, map[string]string{}}
+		r := reading{frame.Function, frame.Line, map[string]string{}, map[string]string{}}
 		must.Succeed(t, x.inScope(frame.Place, func(s *scope) error {
 			flatten(s.locals(localsChildren), r.lull)
 			st := s.still
@@ -173,31 +237,46 @@ func flatten(list []api.Variable, into map[string]string) {
 // Delve's own reading of the optimised build is the control.
 func TestOptimisedValuesMatchTheUnoptimisedBuild(t *testing.T) {
 	t.Parallel()
-	dir, lines := t.TempDir(), randomProgram(*truthSeed, *truthFunctions)
+	t.Run("narrow", func(t *testing.T) { compareBuilds(t, randomProgram(*truthSeed, *truthFunctions, false)) })
+	t.Run("wide", func(t *testing.T) { compareBuilds(t, randomProgram(*truthSeed, *truthFunctions, true)) })
+}
+
+func compareBuilds(t *testing.T, lines []string) {
+	dir := t.TempDir()
 	must.Succeed(t, os.WriteFile(filepath.Join(dir, "main.go"), []byte(strings.Join(lines, "\n")), 0o600))
 	truth, got := probeAll(t, dir, lines, "-N -l"), probeAll(t, dir, lines, "")
-	if len(got) != len(truth) {
-		t.Fatalf("%d hits in the optimised build, and %d in the other", len(got), len(truth))
-	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			must.Succeed(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "main.go"), []byte(strings.Join(lines, "\n")), 0o600))
+		}
+	})
+	equal(t, "hits", len(got), len(truth))
 	var lull, delve score
 	for i, want := range truth {
-		equal(t, "line", got[i].line, want.line)
+		if i >= len(got) || got[i].line != want.line {
+			t.Fatalf("hit %d is not on line %d: %v", i, want.line, got[min(i, len(got)-1)].line)
+		}
 		for expr, value := range want.delve {
 			equal(t, "unoptimised "+expr, want.lull[expr], value)
-			delve.add(got[i].delve, expr, value)
-			if name, _, _ := strings.Cut(expr, "."); lull.add(got[i].lull, expr, value) && !reassigned(lines, want.line, name) {
+			if delve.add(got[i].delve, expr, value); lull.add(got[i].lull, expr, value) {
 				t.Errorf("line %d: %s is %s, want %s", want.line, expr, got[i].lull[expr], value)
 			}
 		}
 	}
 	t.Logf("lull: %+v; Delve: %+v", lull, delve)
-	// An assignment that the optimiser has dropped can still, rarely, go unnoticed.
-	if delve.wrong == 0 || lull.wrong > lull.right/500 || lull.right < delve.right*2/3 {
+	if delve.wrong == 0 || lull.right+lull.doubtedRight < delve.right*2/3 {
 		t.Fail()
 	}
 }
 
-type score struct{ right, wrong, unavailable int }
+type score struct{ right, wrong, doubtedRight, doubtedWrong, unavailable int }
+
+func doubtOf(value string) string {
+	if strings.HasPrefix(value, unsureMark) {
+		return unsureMark
+	}
+	return ""
+}
 
 func (s *score) add(shown map[string]string, expr, want string) (wrong bool) {
 	switch value, ok := shown[expr]; {
@@ -205,22 +284,13 @@ func (s *score) add(shown map[string]string, expr, want string) (wrong bool) {
 		s.unavailable++
 	case value == want:
 		s.right++
+	case value == unsureMark+want:
+		s.doubtedRight++
+	case doubtOf(value) != "":
+		s.doubtedWrong++
 	default:
 		s.wrong++
 		return true
-	}
-	return false
-}
-
-// reassigned reports whether the function around a line assigns to a variable.
-func reassigned(lines []string, line int, name string) bool {
-	for !strings.HasPrefix(lines[line], "func ") {
-		line--
-	}
-	for _, text := range lines[line+1:] {
-		if strings.HasPrefix(text, "func ") || strings.HasPrefix(text, name+" = ") {
-			return !strings.HasPrefix(text, "func ")
-		}
 	}
 	return false
 }

@@ -1,0 +1,321 @@
+package inspect
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"slices"
+
+	"golang.org/x/tools/go/cfg"
+)
+
+// lines is a range of source lines, with both its ends.
+type lines struct {
+	First int `json:"f"`
+	Last  int `json:"l"`
+}
+
+func (l lines) contain(line int) bool { return l.First <= line && line <= l.Last }
+
+// A digest is what lull needs to know of a source file. Annotate stores it as JSON.
+type digest struct {
+	Variables histories `json:"variables"`
+	Polls     []lines   `json:"polls,omitempty"` // see findPolls
+}
+
+// digestOf returns an empty one if the source cannot be parsed.
+func digestOf(source string) digest {
+	files := token.NewFileSet()
+	file, err := parser.ParseFile(files, "", source, 0)
+	if err != nil {
+		return digest{}
+	}
+	polls := findPolls(files, file) // first, since findHistories changes the tree
+	return digest{findHistories(files, file), polls}
+}
+
+// histories holds a file's variables, by name.
+type histories map[string][]history
+
+// A history is what the source says about the values of one variable.
+type history struct {
+	Declared int `json:"d"`
+	// Timelines has one for each part of the variable that is assigned again.
+	Timelines map[part]*timeline `json:"t,omitempty"`
+	// Opaque says that its assignments cannot be put in order, as when a closure makes some.
+	Opaque bool `json:"o,omitempty"`
+}
+
+func (h histories) find(name string, declared int) *history {
+	if i := slices.IndexFunc(h[name], func(v history) bool { return v.Declared == declared }); i >= 0 {
+		return &h[name][i]
+	}
+	return nil
+}
+
+// firstFrom returns the first variable of a name that is declared on a line or after it.
+func (h histories) firstFrom(name string, line int) (first *history) {
+	for i, v := range h[name] {
+		if v.Declared >= line && line > 0 && (first == nil || v.Declared < first.Declared) {
+			first = &h[name][i]
+		}
+	}
+	return first
+}
+
+// A timeline says which version of a variable each line sees.
+type timeline struct {
+	Versions []version `json:"v"`
+	Spells   []spell   `json:"s"`
+}
+
+// A version is a variable's value from one assignment, or from the end of a statement
+// through which several can reach it.
+type version struct {
+	lines
+	Kind versionKind `json:"k,omitempty"`
+	// Merges lists the assignments, by index, from which a joined or looped one may come.
+	Merges []int `json:"m,omitempty"`
+	// Several says that the statement also assigns to something else.
+	Several bool `json:"s,omitempty"`
+	// Crowded says that more follows the statement on its line.
+	Crowded bool `json:"c,omitempty"`
+}
+
+type versionKind int
+
+const (
+	copied     versionKind = iota // assigned a value that another variable may have had first
+	called                        // assigned the result of a call, which may be inlined, or of a conversion
+	calculated                    // assigned the result of an operator
+	literal                       // assigned a literal, or its type's zero
+	passed                        // an argument
+	joined                        // where the paths through a statement meet
+	looped                        // at the top of a loop
+)
+
+func (v version) isAssignment() bool { return v.Kind < joined }
+
+// A spell is some lines that see the same versions: the first line and the last, the
+// version at a line's start, and that in its calls.
+type spell [4]int
+
+const (
+	noVersion = -1
+	unseen    = -2 // a line with no statement
+)
+
+func (t *timeline) versionAt(line int, inCall bool) int {
+	switch i := slices.IndexFunc(t.Spells, func(s spell) bool { return s[0] <= line && line <= s[1] }); {
+	case i < 0:
+		return noVersion
+	case inCall:
+		return t.Spells[i][3]
+	default:
+		return t.Spells[i][2]
+	}
+}
+
+func findHistories(files *token.FileSet, file *ast.File) histories {
+	found := histories{}
+	for _, fn := range findFunctionSources(files, file) {
+		fn.trace()
+		for _, v := range fn.variables {
+			for _, line := range v.declaredOn {
+				if namesake := found.find(v.name, line); namesake != nil {
+					namesake.Opaque = namesake.Opaque || v.Opaque || namesake.Timelines != nil || v.Timelines != nil
+				} else {
+					found[v.name] = append(found[v.name], history{line, v.Timelines, v.Opaque})
+				}
+			}
+		}
+	}
+	return found
+}
+
+// A track is one part of one variable, while its timeline is worked out.
+type track struct {
+	*sourceVariable
+	part part
+}
+
+// A cause is the assignment that gave a track its value, or else the block where several meet.
+type cause struct {
+	assignment *assignment
+	block      int
+}
+
+// trace gives the function's variables their timelines.
+func (fn *functionSource) trace() {
+	var tracks []track
+	for _, v := range fn.variables {
+		for _, p := range v.changingParts() {
+			tracks = append(tracks, track{v, p})
+		}
+	}
+	if len(tracks) == 0 {
+		return
+	}
+	blocks := cfg.New(fn.body, func(call *ast.CallExpr) bool { return !isBuiltin(call.Fun, "panic") }).Blocks
+	blocks[0].Nodes = slices.Insert(blocks[0].Nodes, 0, ast.Node(fn.signature))
+	paths := newFlow(len(blocks), func(block int) (next []int) {
+		for _, after := range blocks[block].Succs {
+			next = append(next, int(after.Index))
+		}
+		return next
+	})
+	starts, ends := propagate(paths, make([]cause, len(tracks)), func(block int, state []cause) {
+		for _, node := range blocks[block].Nodes {
+			for i, t := range tracks {
+				if a := t.assignedBy(node); a != nil {
+					state[i] = cause{assignment: a}
+				}
+			}
+		}
+	}, func(block, _ int) cause { return cause{block: block} })
+	c := chronicle{fn: fn, blocks: blocks, paths: paths, nodeLines: make([][]lines, len(blocks))}
+	c.extent = lines{fn.linesOf(fn.signature).First, fn.linesOf(fn.body).Last}
+	for i, block := range blocks {
+		for _, node := range block.Nodes {
+			on := fn.linesOf(node)
+			c.nodeLines[i] = append(c.nodeLines[i], lines{on.First, min(on.Last, c.extent.Last)})
+		}
+	}
+	for i, t := range tracks {
+		if starts == nil {
+			t.Opaque = true
+			continue
+		}
+		if t.Timelines == nil {
+			t.Timelines = map[part]*timeline{}
+		}
+		c.timeline, c.track, c.indexes = timeline{}, t, map[cause]int{}
+		c.start, c.end = func(block int) cause { return starts[block][i] }, func(block int) cause { return ends[block][i] }
+		t.Timelines[t.part] = c.write()
+	}
+}
+
+func (t track) assignedBy(node ast.Node) *assignment {
+	for _, a := range t.assignments {
+		if a.node == node && a.changes(t.part) {
+			return a
+		}
+	}
+	return nil
+}
+
+// A chronicle turns the causes of one track into its timeline.
+type chronicle struct {
+	timeline
+	fn         *functionSource
+	track      track
+	blocks     []*cfg.Block
+	paths      flow
+	start, end func(block int) cause
+	indexes    map[cause]int
+	extent     lines     // of the function
+	nodeLines  [][]lines // by block
+	seen       []spell   // one for each line
+}
+
+func (c *chronicle) write() *timeline {
+	for _, a := range c.track.assignments {
+		if a.changes(c.track.part) {
+			c.indexes[cause{assignment: a}] = len(c.Versions)
+			c.Versions = append(c.Versions, a.version)
+		}
+	}
+	c.seen = c.seen[:0]
+	for line := c.extent.First; line <= c.extent.Last; line++ {
+		c.seen = append(c.seen, spell{line, line, unseen, unseen})
+	}
+	for _, block := range c.paths.order {
+		index := c.indexOf(c.start(block))
+		for i, node := range c.blocks[block].Nodes {
+			on := c.nodeLines[block][i]
+			for line := on.First; line <= on.Last; line++ {
+				s := &c.seen[line-c.extent.First]
+				if s[3] = index; s[2] == unseen {
+					s[2] = index
+				}
+			}
+			if a := c.track.assignedBy(node); a != nil {
+				index = c.indexOf(cause{assignment: a})
+			}
+		}
+	}
+	for _, block := range c.paths.order {
+		c.mendLoopHead(block)
+	}
+	for _, s := range c.seen {
+		switch last := len(c.Spells) - 1; {
+		case s[2] == unseen:
+		case last >= 0 && [2]int(c.Spells[last][2:]) == [2]int(s[2:]):
+			c.Spells[last][1] = s[1]
+		default:
+			c.Spells = append(c.Spells, s)
+		}
+	}
+	c.Spells = slices.DeleteFunc(c.Spells, func(s spell) bool { return s[2] == noVersion && s[3] == noVersion })
+	return new(c.timeline)
+}
+
+// mendLoopHead deals with the first line of a loop, whose code runs both before and
+// after each turn. Only a counter that the body leaves alone has one version there.
+func (c *chronicle) mendLoopHead(block int) {
+	top, index := cause{block: block}, noVersion
+	if c.start(block) != top || !c.paths.startsLoop(block) {
+		return
+	}
+	var body *ast.BlockStmt
+	switch loop := c.blocks[block].Stmt.(type) {
+	case *ast.RangeStmt:
+		body = loop.Body
+	case *ast.ForStmt:
+		body = loop.Body
+		if from := c.paths.previous[block][len(c.paths.previous[block])-1]; c.blocks[from].Kind == cfg.KindForPost && c.start(from) == top {
+			index = c.indexOf(top)
+		}
+	default:
+		return
+	}
+	for line := c.fn.lineOf(c.blocks[block].Stmt.Pos()); line <= c.fn.lineOf(body.Lbrace); line++ {
+		c.seen[line-c.extent.First] = spell{line, line, index, index}
+	}
+}
+
+func (c *chronicle) indexOf(from cause) int {
+	if from == (cause{}) {
+		return noVersion
+	}
+	index, known := c.indexes[from]
+	if known {
+		return index
+	}
+	index = noVersion
+	if statement := c.blocks[from.block].Stmt; statement != nil {
+		v := version{lines: c.fn.linesOf(statement), Kind: joined}
+		if c.paths.startsLoop(from.block) {
+			v.Kind = looped
+		}
+		if v.Merges = c.assignmentsBehind(from, map[cause]bool{}); !slices.Contains(v.Merges, noVersion) {
+			index, c.Versions = len(c.Versions), append(c.Versions, v)
+		}
+	}
+	c.indexes[from] = index
+	return index
+}
+
+// assignmentsBehind includes noVersion if the variable is not declared on every path.
+func (c *chronicle) assignmentsBehind(from cause, seen map[cause]bool) (indexes []int) {
+	if seen[from] {
+		return nil
+	}
+	if seen[from] = true; from.block == 0 {
+		return []int{c.indexOf(from)}
+	}
+	for _, block := range c.paths.previous[from.block] {
+		indexes = append(indexes, c.assignmentsBehind(c.end(block), seen)...)
+	}
+	return indexes
+}
