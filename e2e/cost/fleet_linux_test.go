@@ -61,8 +61,10 @@ func startLargeFleet(b *testing.B) rig.Fleet {
 				rig.Must(host.Launch(fmt.Sprint("idle", n), name, "sleep", "1d"))
 			}
 		}
+		if h%10 == 9 || h == *hosts-1 { // thousands of launches at once would starve the coordinator
+			rig.Must(fleet.Until(b.Context(), func(status api.Status) bool { return len(status.Processes) == 10*(h+1) }))
+		}
 	}
-	rig.Must(fleet.Until(b.Context(), func(status api.Status) bool { return len(status.Processes) == 10**hosts }))
 	time.Sleep(5 * time.Second) // the last changes of the roster reach every host
 	return fleet
 }

@@ -78,10 +78,10 @@ func (o *orderCopy) intent(id int) (hostapi.Intent, bool) {
 }
 
 // takeOrders begins a session with the coordinator's whole orders.
-func (a *agent) takeOrders(orders hostapi.Orders) error {
+func (a *agent) takeOrders(orders hostapi.Orders, version uint64) error {
 	a.orders.applying.Lock()
 	defer a.orders.applying.Unlock()
-	a.orders.version = 0
+	a.orders.version = version
 	if old := a.orders.get(); old.Fleet != orders.Fleet {
 		// Another fleet's breakpoints have ids that mean something else here.
 		for _, m := range a.members.all() {
@@ -89,10 +89,10 @@ func (a *agent) takeOrders(orders hostapi.Orders) error {
 		}
 		a.limits.keepOnly(nil)
 	}
-	return a.adoptOrders(orders)
+	return a.adoptOrders(orders, true)
 }
 
-func (a *agent) adoptOrders(orders hostapi.Orders) error {
+func (a *agent) adoptOrders(orders hostapi.Orders, newRoster bool) error {
 	if err := a.outbox.giveTo(orders); err != nil {
 		return err
 	}
@@ -100,30 +100,25 @@ func (a *agent) adoptOrders(orders hostapi.Orders) error {
 		return err
 	}
 	a.limits.keepOnly(orders.Intents.ByID)
-	if host := a.clock.Load(); host != nil {
+	if host := a.clock.Load(); host != nil && newRoster {
 		host.SetRoster(orders.Addresses())
 	}
 	return nil
 }
 
-func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (hostapi.Inventory, error) {
+func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hostapi.Inventory, error) {
 	a.orders.applying.Lock()
 	defer a.orders.applying.Unlock()
 	if err := ctx.Err(); err != nil { // its session may be over, and the next one counts versions afresh
-		return hostapi.Inventory{}, err
+		return nil, err
 	}
 	old := a.orders.get()
 	orders := *old
 	if request.Version > a.orders.version { // a call that was given up on may arrive late
 		orders.Revocations = request.Revocations
-		if request.Intents != nil {
-			orders.Intents = *request.Intents
-		}
-		if request.Roster != nil {
-			orders.Roster = *request.Roster
-		}
-		if err := a.adoptOrders(orders); err != nil {
-			return hostapi.Inventory{}, err
+		orders.Intents, orders.Roster = orders.Intents.Patched(request.Intents), orders.Roster.Patched(request.Roster)
+		if err := a.adoptOrders(orders, request.Roster != nil); err != nil {
+			return nil, err
 		}
 		a.orders.version = request.Version
 	}
@@ -133,5 +128,8 @@ func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (hostap
 		defer cancel()
 		a.flushHits(ctx, func(id int) bool { return cleared.ByID[id] != hostapi.Intent{} })
 	}
-	return a.inventory(), nil
+	if a.uplink.inventorySerial() <= request.Serial {
+		return nil, nil
+	}
+	return new(a.inventory()), nil
 }

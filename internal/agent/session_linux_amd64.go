@@ -97,7 +97,7 @@ func (a *agent) join(client *rpc.Client, secret string) (hitsThrough uint64, err
 		return 0, err
 	}
 	enrolled := enrolment{Coordinator: a.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key, Port: a.port.Address().Port()}
-	if err := cmp.Or(a.enrol(old, enrolled), a.takeOrders(welcome.Orders)); err != nil {
+	if err := cmp.Or(a.enrol(old, enrolled), a.takeOrders(welcome.Orders, welcome.Version)); err != nil {
 		return 0, err
 	}
 	if err := a.rejoinClock(old, enrolled); err != nil {

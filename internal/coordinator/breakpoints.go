@@ -95,7 +95,7 @@ func (c *coordinator) resolve(ctx context.Context, spec api.BreakpointSpec) (hos
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	var problem hostapi.Resolution
-	for _, answer := range each(c.hosts.connected(), func(link *hostLink) hostapi.Resolution {
+	for _, answer := range each(c.hosts.cue(hostapi.Intent{BreakpointSpec: spec}), func(link *hostLink) hostapi.Resolution {
 		answer, _ := hostapi.Resolve.Call(ctx, link.client, spec) // a host that does not answer has no say
 		return answer
 	}) {

@@ -36,6 +36,7 @@ type hostLink struct {
 	caughtUp  atomic.Bool
 	lingering atomic.Bool // the agent has made the call whose end ends the session
 	ended     atomic.Pointer[time.Time]
+	cued      atomic.Bool // it has been told to load symbols since it last gained a process
 
 	inventory hostapi.Inventory // guarded by the hostTable; replaced, never edited
 }
@@ -111,13 +112,24 @@ func (t *hostTable) report(link *hostLink, inventory hostapi.Inventory) {
 	}
 }
 
-func (t *hostTable) applied(link *hostLink, version uint64, inventory hostapi.Inventory) {
-	t.report(link, inventory)
+func (t *hostTable) serialOf(link *hostLink) uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return link.inventory.Serial
+}
+
+func (t *hostTable) applied(link *hostLink, version uint64, inventory *hostapi.Inventory) {
+	if inventory != nil {
+		t.report(link, *inventory)
+	}
 	link.version.Store(version)
 	link.changed.Broadcast()
 }
 
 func (t *hostTable) replaceInventory(link *hostLink, inventory hostapi.Inventory) {
+	if slices.ContainsFunc(inventory.Processes, func(p api.Process) bool { return t.living[p.Incarnation].link != link }) {
+		link.cued.Store(false)
+	}
 	for _, process := range link.inventory.Processes {
 		delete(t.living, process.Incarnation)
 	}
@@ -176,6 +188,17 @@ func (t *hostTable) latest() []*hostLink {
 
 func (t *hostTable) connected() []*hostLink {
 	return slices.DeleteFunc(t.latest(), func(l *hostLink) bool { return l.ctx.Err() != nil })
+}
+
+// cue returns the hosts that must hear of a breakpoint before it is set: those
+// with a member that it covers, and those that may have symbols to load.
+func (t *hostTable) cue(intent hostapi.Intent) []*hostLink {
+	links := t.connected()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.DeleteFunc(links, func(l *hostLink) bool {
+		return l.cued.Swap(true) && !slices.ContainsFunc(l.inventory.Processes, func(p api.Process) bool { return intent.Covers(p.Group) })
+	})
 }
 
 // successor returns the session that follows one that has ended, or nil if none comes soon after.

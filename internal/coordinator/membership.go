@@ -67,7 +67,7 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	time.AfterFunc(lingerPatience, link.endUnlessLingering)
 	c.updateDemand(0)
 	slog.Info("host joined", "host", link.name, "address", address)
-	return hostapi.Welcome{ID: link.id, Name: link.name, Key: pacer.Key(c.issuer.Key(clockKeyPurpose)), Orders: orders.Orders, HitsThrough: mark, HitsHeld: held}, nil
+	return hostapi.Welcome{ID: link.id, Name: link.name, Key: pacer.Key(c.issuer.Key(clockKeyPurpose)), Orders: orders.Orders, Version: orders.version, HitsThrough: mark, HitsHeld: held}, nil
 }
 
 // checkVersion refuses an agent of another release.

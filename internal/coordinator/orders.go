@@ -33,13 +33,15 @@ type orderBook struct {
 type versionedOrders struct {
 	hostapi.Orders
 	version uint64
+	// The versions in which the parts last changed.
+	intentsAt, rosterAt, revocationsAt uint64
 }
 
 // openOrderBook reads the orders, or starts blank ones for a fleet of that name.
 func openOrderBook(db *store.DB, fleet string) (*orderBook, error) {
 	book := &orderBook{db: db}
 	stored, err := ordersTable.Load(db, "orders")
-	book.current.Store(&versionedOrders{hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet)}.Merge(stored), 1})
+	book.current.Store(&versionedOrders{Orders: hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet)}.Merge(stored), version: 1})
 	return book, err
 }
 
@@ -51,8 +53,9 @@ func (b *orderBook) change(edit func(*hostapi.Orders)) (uint64, error) {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	old := b.get()
-	next := &versionedOrders{old.Orders, old.version + 1}
+	next := new(*old)
 	edit(&next.Orders)
+	next.follow(old)
 	if difference(old, next) == (changes{}) && old.Fleet == next.Fleet {
 		return old.version, nil
 	}
@@ -64,19 +67,30 @@ func (b *orderBook) change(edit func(*hostapi.Orders)) (uint64, error) {
 	return next.version, nil
 }
 
+// follow makes these orders the version after old.
+func (o *versionedOrders) follow(old *versionedOrders) {
+	o.version = old.version + 1
+	if !o.Intents.Equal(old.Intents) {
+		o.intentsAt = o.version
+	}
+	if !o.Roster.Equal(old.Roster) {
+		o.rosterAt = o.version
+	}
+	if !maps.Equal(o.Revocations, old.Revocations) {
+		o.revocationsAt = o.version
+	}
+}
+
 type changes struct{ intents, roster, revocations bool }
 
 func difference(old, next *versionedOrders) changes {
-	return changes{
-		intents:     !old.Intents.Equal(next.Intents),
-		roster:      !old.Roster.Equal(next.Roster),
-		revocations: !maps.Equal(old.Revocations, next.Revocations),
-	}
+	return changes{intents: next.intentsAt > old.version, roster: next.rosterAt > old.version, revocations: next.revocationsAt > old.version}
 }
 
 // deliver keeps a host's copy of the orders up to date until its session ends.
 func (c *coordinator) deliver(link *hostLink, have *versionedOrders) {
 	sendAll := true // the first call also proves that the agent can be reached
+	unsure := false // a call that failed may have been applied
 	for link.ctx.Err() == nil {
 		next := c.orders.changed.Next()
 		want := c.orders.get()
@@ -87,15 +101,15 @@ func (c *coordinator) deliver(link *hostLink, have *versionedOrders) {
 			}
 			continue
 		}
-		changed := difference(have, want)
-		if changed == (changes{roster: true}) {
+		if difference(have, want) == (changes{roster: true}) {
 			// Every join changes the roster for every host, so let a wave of them gather.
 			c.awaitOtherChange(link.ctx, want, time.Duration(len(want.Roster.ByID))*2*time.Millisecond)
 			want = c.orders.get()
-			changed = difference(have, want)
 		}
-		inventory, err := hostapi.Apply.Call(link.ctx, link.client, applyRequest(want, changed))
-		if err != nil {
+		request := applyRequest(have, want, unsure)
+		request.Serial = c.hosts.serialOf(link)
+		inventory, err := hostapi.Apply.Call(link.ctx, link.client, request)
+		if unsure = err != nil; unsure {
 			slog.Debug("cannot deliver orders", "host", link.name, "error", err)
 			notify.Sleep(link.ctx, retryPause)
 			continue
@@ -109,16 +123,17 @@ func (c *coordinator) deliver(link *hostLink, have *versionedOrders) {
 func (c *coordinator) awaitOtherChange(ctx context.Context, since *versionedOrders, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	_ = c.orders.changed.Until(ctx, func() bool { return !since.Intents.Equal(c.orders.get().Intents) })
+	_ = c.orders.changed.Until(ctx, func() bool { return difference(since, c.orders.get()).intents })
 }
 
-func applyRequest(orders *versionedOrders, changed changes) hostapi.ApplyRequest {
+func applyRequest(have, orders *versionedOrders, whole bool) hostapi.ApplyRequest {
+	changed := difference(have, orders)
 	request := hostapi.ApplyRequest{Version: orders.version, Revocations: orders.Revocations}
 	if changed.intents {
-		request.Intents = &orders.Intents
+		request.Intents = orders.Intents.PatchFrom(have.Intents, whole)
 	}
 	if changed.roster {
-		request.Roster = &orders.Roster
+		request.Roster = orders.Roster.PatchFrom(have.Roster, whole)
 	}
 	return request
 }

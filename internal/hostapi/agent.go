@@ -11,8 +11,9 @@ import (
 // gone fail with rpc.NotFound.
 var (
 	Ping = rpc.NewMethod[api.None, api.None]("agent/ping")
-	// Apply returns once the orders are on disk and every member is armed.
-	Apply = rpc.NewMethod[ApplyRequest, Inventory]("agent/apply")
+	// Apply returns once the orders are on disk and every member is armed. It gives
+	// the inventory, if that is newer than the coordinator's.
+	Apply = rpc.NewMethod[ApplyRequest, *Inventory]("agent/apply")
 	// Resolve tries a breakpoint on the host's members without arming it.
 	Resolve = rpc.NewMethod[api.BreakpointSpec, Resolution]("agent/resolve")
 	// Segment reads one process's part of a stack.
@@ -28,10 +29,11 @@ var (
 
 // ApplyRequest carries the parts of the orders that the agent does not have yet.
 type ApplyRequest struct {
-	Version     uint64            `json:"version"` // rises within a session
-	Intents     *Registry[Intent] `json:"intents,omitempty"`
-	Roster      *Registry[Member] `json:"roster,omitempty"`
-	Revocations map[string]int    `json:"revocations,omitempty"`
+	Version     uint64         `json:"version"` // rises within a session, from the Welcome's
+	Serial      uint64         `json:"serial"`  // of the inventory that the coordinator has
+	Intents     *Patch[Intent] `json:"intents,omitempty"`
+	Roster      *Patch[Member] `json:"roster,omitempty"`
+	Revocations map[string]int `json:"revocations,omitempty"`
 }
 
 // A Resolution says where a breakpoint would go. If no member has that place,

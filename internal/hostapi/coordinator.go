@@ -53,10 +53,11 @@ type JoinRequest struct {
 
 // Welcome answers a JoinRequest.
 type Welcome struct {
-	ID     int      `json:"id"`
-	Name   string   `json:"name"`
-	Key    [32]byte `json:"key"` // seals the clock's datagrams
-	Orders Orders   `json:"orders"`
+	ID      int      `json:"id"`
+	Name    string   `json:"name"`
+	Key     [32]byte `json:"key"` // seals the clock's datagrams
+	Orders  Orders   `json:"orders"`
+	Version uint64   `json:"version"` // of the orders
 	// HitsThrough is the last entry of the agent's log that the coordinator has.
 	HitsThrough LogMark `json:"hits_through"`
 	// HitsHeld is the part of the coordinator's log that may have hits of this host.

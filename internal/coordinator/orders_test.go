@@ -1,0 +1,88 @@
+package coordinator
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/ticket"
+)
+
+// forgetfulAgent keeps a copy of the orders, and loses every third reply after it has applied the call.
+type forgetfulAgent struct {
+	mu             sync.Mutex
+	orders         hostapi.Orders
+	calls, patches int
+	meanwhile      func() // changes the orders while a call is under way
+}
+
+func (a *forgetfulAgent) apply(_ context.Context, request hostapi.ApplyRequest) (*hostapi.Inventory, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.orders.Intents, a.orders.Roster = a.orders.Intents.Patched(request.Intents), a.orders.Roster.Patched(request.Roster)
+	if request.Intents != nil && !request.Intents.Whole {
+		a.patches++
+	}
+	if a.calls++; a.calls < 12 {
+		a.meanwhile()
+	}
+	if a.calls%3 == 0 {
+		return nil, rpc.Errorf(rpc.Unavailable, "the reply was lost")
+	}
+	return &hostapi.Inventory{}, nil
+}
+
+func TestOrdersArriveWholeThoughRepliesAreLost(t *testing.T) {
+	c := &coordinator{orders: must.Get(openOrderBook(newTestLog(t).db, "fleet")), hosts: newHostTable()}
+	c.issuer = must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem")))
+	agent := &forgetfulAgent{meanwhile: func() {
+		must.Get(c.orders.change(func(o *hostapi.Orders) {
+			o.Intents = o.Intents.Without(o.Intents.LastID).With(o.Intents.LastID+1, hostapi.Intent{Line: rand.Int()})
+			o.Roster = o.Roster.With(1+rand.IntN(2), hostapi.Member{Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(rand.IntN(2)))})
+		}))
+	}}
+	mux, listener := http.NewServeMux(), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	hostapi.Apply.Handle(mux, hostapi.MaxRequestBytes, func(r *http.Request) (context.Context, error) { return r.Context(), nil }, agent.apply)
+	go func() { _ = rpc.Serve(t.Context(), listener, c.issuer.Identity, mux) }()
+	link := &hostLink{ctx: t.Context(), client: rpc.NewClient(listener.Addr().String(), c.issuer.Identity.Fingerprint, "")}
+	go c.deliver(link, c.orders.get())
+
+	must.Happen(t, "the last change to be applied", func() bool { return link.version.Load() == 12 })
+	agent.mu.Lock()
+	defer agent.mu.Unlock()
+	if want := c.orders.get(); !agent.orders.Intents.Equal(want.Intents) || !agent.orders.Roster.Equal(want.Roster) || agent.patches == 0 {
+		t.Errorf("after %d patches the agent has %v, want %v", agent.patches, agent.orders, want.Orders)
+	}
+}
+
+func TestABreakpointIsResolvedOnlyWhereThereIsWork(t *testing.T) {
+	hosts := newHostTable()
+	pricing, other := &hostLink{id: 1, name: "pricing", ctx: t.Context()}, &hostLink{id: 2, name: "other", ctx: t.Context()}
+	hosts.add(pricing, hostapi.Inventory{Processes: []api.Process{{Incarnation: 1, Group: "pricing"}}})
+	hosts.add(other, hostapi.Inventory{Processes: []api.Process{{Incarnation: 2, Group: "api"}}})
+	asks := func(when, group string, want ...string) {
+		var got []string
+		for _, link := range hosts.cue(hostapi.Intent{BreakpointSpec: api.BreakpointSpec{Group: group}}) {
+			got = append(got, link.name)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("%s: asked %v, want %v", when, got, want)
+		}
+	}
+	asks("at first", "pricing", "other", "pricing")
+	hosts.report(other, hostapi.Inventory{Serial: 1, Processes: []api.Process{{Incarnation: 2, Group: "api"}}})
+	asks("with symbols loaded", "pricing", "pricing")
+	asks("for every group", api.AnyGroup, "other", "pricing")
+	hosts.report(other, hostapi.Inventory{Serial: 2, Processes: []api.Process{{Incarnation: 3, Group: "api"}}})
+	asks("after a new process", "pricing", "other", "pricing")
+}
