@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/notify"
 )
 
 // layoutVersion changes whenever a running stub could not read a new page.
@@ -27,7 +29,8 @@ type Page struct {
 	adopted bool
 	real    func() int64
 
-	mu sync.Mutex // the slots have one writer
+	mu      sync.Mutex // the slots have one writer
+	written notify.Signal
 }
 
 // OpenPage adopts the page at path, with its curve and any hold. If there is
@@ -160,6 +163,9 @@ func (p *Page) Curve() Curve {
 	}
 	return c
 }
+
+// Written returns a channel that is closed when the next curve is written.
+func (p *Page) Written() <-chan struct{} { return p.written.Next() }
 
 func (p *Page) slot(control uint64) *slot { return &p.mem.slots[control/oneGeneration%2].slot }
 

@@ -66,6 +66,7 @@ func (p *Page) Release(mark Mark, plan Planner) (bool, error) {
 // keeps readers from passing that value meanwhile, which matters when the new
 // rate is lower. Readers that lose patience clear the flag, and we try again.
 func (p *Page) publish(plan Planner, release *Mark) (bool, error) {
+	defer p.written.Broadcast()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	word := &p.mem.control

@@ -8,8 +8,11 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
+	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/statefile"
 )
@@ -27,6 +30,8 @@ const (
 type Clock interface {
 	Real() int64
 	Now() (fleet int64, held bool)
+	Curve() clock.Curve
+	Written() <-chan struct{}
 }
 
 // A Guard looks after the sockets of one host's services. Set its fields, then call Run once.
@@ -54,16 +59,16 @@ func key(s socket, limit string) string { return fmt.Sprint(s.cookie, " ", limit
 // restores them afterwards. It returns when ctx ends.
 func (g *Guard) Run(ctx context.Context) {
 	g.report(g.load())
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
 	real := g.Clock.Real()
 	fleet, _ := g.Clock.Now()
 	wasSlow, resumed, nextScan := false, fleet, real
 	for {
-		select {
-		case <-ctx.Done():
+		if len(g.debts) == 0 && g.sleepWhileFree(ctx) {
+			real = g.Clock.Real()
+			fleet, _ = g.Clock.Now()
+		}
+		if notify.Sleep(ctx, tick); ctx.Err() != nil {
 			return
-		case <-ticker.C:
 		}
 		realBefore, fleetBefore := real, fleet
 		real = g.Clock.Real()
@@ -82,6 +87,17 @@ func (g *Guard) Run(ctx context.Context) {
 			g.report(g.restore(time.Duration(fleet - resumed)))
 		}
 		nextScan = real + max(int64(scanGap), scanShare*(g.Clock.Real()-real))
+	}
+}
+
+// sleepWhileFree waits until the clock has a curve on which it can be slow, and reports whether it had to.
+func (g *Guard) sleepWhileFree(ctx context.Context) (slept bool) {
+	for ; ; slept = true {
+		written, curve := g.Clock.Written(), g.Clock.Curve()
+		maySlow := curve.HoldUntil > g.Clock.Real() || slices.ContainsFunc(curve.Segments, func(s clock.Segment) bool { return s.Rate < 0.5 })
+		if maySlow || notify.Await(ctx, written) != nil {
+			return slept
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,10 +41,12 @@ func (h *host) guard() *Guard {
 	return &Guard{Clock: h.page, Members: func() []proc.ID { return []proc.ID{self} }, Path: h.path, Log: slog.Default()}
 }
 
-func (h *host) startGuard() (stop func()) {
+func (h *host) startGuard() (stop func()) { return h.start(h.guard()) }
+
+func (h *host) start(guard *Guard) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { h.guard().Run(ctx) })
+	running.Go(func() { guard.Run(ctx) })
 	stop = func() { cancel(); running.Wait() }
 	h.t.Cleanup(stop)
 	return stop
@@ -147,6 +150,35 @@ func TestConnectsToAFullListenerCompleteInThePause(t *testing.T) {
 	must.Happen(t, "the limits are back", func() bool {
 		return info(listener).Sacked == 1 && tcpOption(last, unix.TCP_SYNCNT) == 3
 	})
+}
+
+// watchedClock counts how often the guard reads the time.
+type watchedClock struct {
+	*clock.Page
+	reads atomic.Int32
+}
+
+func (c *watchedClock) Now() (int64, bool) {
+	c.reads.Add(1)
+	return c.Page.Now()
+}
+
+func TestTheGuardSleepsUntilTheClockCanBeHeld(t *testing.T) {
+	h := newHost(t)
+	watched, guard := &watchedClock{Page: h.page}, h.guard()
+	guard.Clock = watched
+	h.start(guard)
+	sender, _, _ := fullStream(t)
+	h.setRate(1)
+	time.Sleep(4 * tick)
+	if reads := watched.reads.Load(); reads > 1 {
+		t.Errorf("the guard read a free clock %d times", reads)
+	}
+	must.Get(0, h.page.Update(func(real, fleet int64) clock.Curve {
+		return clock.Curve{Segments: []clock.Segment{{Real: real, Fleet: fleet, Rate: 1}}, HoldUntil: real + int64(time.Hour)}
+	}))
+	h.page.Hold()
+	must.Happen(t, "the timeout is lifted", func() bool { return tcpOption(sender, unix.TCP_USER_TIMEOUT) != userTimeout })
 }
 
 func BenchmarkScan1000Sockets(b *testing.B) {
