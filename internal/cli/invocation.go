@@ -147,8 +147,12 @@ func fillLists(v reflect.Value) {
 			fillLists(v.Index(i))
 		}
 	case reflect.Struct:
-		for field, value := range v.Fields() {
-			if field.IsExported() && (!value.IsZero() || !strings.Contains(field.Tag.Get("json"), ",omit")) {
+		for i := range v.NumField() {
+			value := v.Field(i)
+			if kind := value.Kind(); kind < reflect.Array || kind == reflect.String { // tags are slow to read, and most fields are these
+				continue
+			}
+			if field := v.Type().Field(i); field.IsExported() && (!value.IsZero() || !strings.Contains(field.Tag.Get("json"), ",omit")) {
 				fillLists(value)
 			}
 		}
