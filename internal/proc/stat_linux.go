@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -151,9 +152,16 @@ func ThreadCount(pid int) (int, error) {
 // Path returns the path of a file that the kernel keeps for a process or thread.
 func Path(pid int, name string) string { return "/proc/" + strconv.Itoa(pid) + "/" + name }
 
-// Read returns such a file's contents, or ErrGone.
+// Read returns such a file's contents, or ErrGone. Like numbered, it keeps clear of the poller.
 func Read(pid int, name string) ([]byte, error) {
-	text, err := os.ReadFile(Path(pid, name))
+	path := Path(pid, name)
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, goneOr(&fs.PathError{Op: "open", Path: path, Err: err})
+	}
+	file := os.NewFile(uintptr(fd), path)
+	defer func() { _ = file.Close() }()
+	text, err := io.ReadAll(file)
 	return text, goneOr(err)
 }
 

@@ -83,10 +83,14 @@ func watchOne(ctx context.Context, config Config) error {
 func listen(notes *os.File, child *os.Process) (fatal error) {
 	lines := bufio.NewReader(notes)
 	for missed := 0; ; {
-		_ = notes.SetReadDeadline(time.Now().Add(beatPeriod)) // a pipe has deadlines
+		beats := 1
+		if missed == 0 { // a wait of one period would end just before each beat, and wake us twice
+			beats = 2
+		}
+		_ = notes.SetReadDeadline(time.Now().Add(time.Duration(beats) * beatPeriod)) // a pipe has deadlines
 		line, err := lines.ReadBytes('\n')
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			if missed++; missed == missedBeats {
+			if missed += beats; missed == missedBeats {
 				slog.Warn("the agent is hung; killing it", "pid", child.Pid)
 				_ = child.Kill()
 			}
