@@ -16,7 +16,7 @@ import (
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
-// counters is a fleet with one member of the group "counter" on each of two hosts.
+// counters is a fleet with one member of the group "counter" on each host.
 type counters struct {
 	rig.Fleet
 	addresses []string
@@ -25,7 +25,12 @@ type counters struct {
 func startCounters(t *testing.T) counters {
 	t.Helper()
 	t.Parallel()
-	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 2})}
+	return countersOn(t, 2)
+}
+
+func countersOn(t testing.TB, hosts int) counters {
+	t.Helper()
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: hosts})}
 	for _, host := range c.Hosts {
 		file := filepath.Join(c.Dir, host.Name+".address")
 		rig.Must(host.Launch("counter", "counter-"+host.Name, rig.Program(rig.Lull(), "e2e/sharing/testdata/counter", "--debug-main"), file))

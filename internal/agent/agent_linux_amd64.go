@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/freeze"
@@ -69,6 +71,7 @@ type agent struct {
 	outbox   *outbox
 	uplink   uplink
 	limits   captureLimits
+	budget   *budget.Budget // for reading while the services run
 	libc     libcwait.Installer
 
 	launcher  *launch.Server
@@ -77,7 +80,8 @@ type agent struct {
 
 	freezing sync.Mutex // orders freezes and thaws
 	frozen   bool
-	scanning sync.Mutex // one reader of the rings at a time
+	scanning sync.Mutex   // one reader of the rings at a time
+	lastHits atomic.Int64 // when a ring last had hits, in real time
 }
 
 // Run serves until ctx ends.
@@ -102,7 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	tasks, working := errgroup.WithContext(working)
-	a := &agent{ctx: working, config: config, started: time.Now(), db: db}
+	a := &agent{ctx: working, config: config, started: time.Now(), db: db, budget: budget.New(runtime.GOMAXPROCS(0))}
 	if err := a.open(); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
 )
@@ -16,41 +17,52 @@ const capturePatience = 5 * time.Second
 // where they are because the reply is delayed.
 func (a *agent) capture(p *parkedHit, record *hostapi.HitRecord) {
 	defer p.release()
-	if !a.limits.allow(record.Breakpoint) {
-		skip(record, "it came too soon after others of its breakpoint")
+	var early hostapi.Origin
+	var above hostapi.CallerList
+	var asking sync.WaitGroup
+	var first api.Segment
+	var stack hostapi.StoredStack
+	var releaseReply func()
+	var err error
+	if !a.limits.allow(record.Breakpoint) || !a.onBudget(p, func() {
+		first, releaseReply, err = p.member.reader.Capture(p.Hit, func(t token.Token) {
+			early = hostapi.Origin{Caller: t.Caller, Above: t.Above}
+			asking.Go(func() { above = a.askForCallers(p, early) }) // they are read while this process is
+		})
+		p.release()
+		a.label(p.member, first.Frames)
+		stack.First = hostapi.PackCaptured(first)
+	}) {
+		skip(record, tooMany)
 		return
 	}
-	// The callers are read while this process is.
-	var early hostapi.Origin
-	var callers []hostapi.Caller
-	var asking sync.WaitGroup
-	first, releaseReply, err := p.member.reader.Capture(p.Hit, func(t token.Token) {
-		early = hostapi.Origin{Caller: t.Caller, Above: t.Above}
-		asking.Go(func() { callers = a.askForCallers(record.Breakpoint, early) })
-	})
-	p.release()
 	asking.Wait()
 	if err == nil && first.Caller != early.Caller { // only a context led to the request
-		callers = a.askForCallers(record.Breakpoint, hostapi.OriginOf(first))
+		above = a.askForCallers(p, hostapi.OriginOf(first))
 	}
 	releaseReply()
-	if err == nil {
-		a.label(p.member, first.Frames)
-		locate(record, first)
-		record.Stack = hostapi.StoredStack{First: hostapi.PackCaptured(first), Callers: callers}.Bytes()
-	}
 	if err != nil {
 		skip(record, err.Error())
+		return
+	}
+	locate(record, first)
+	stack.Callers = above.Callers
+	if record.Stack = stack.Bytes(); above.Refused && record.Note == "" {
+		record.Note = "not all callers were read: " + tooMany
 	}
 }
 
 // askForCallers returns none if the coordinator cannot be asked.
-func (a *agent) askForCallers(breakpoint int, origin hostapi.Origin) []hostapi.Caller {
+func (a *agent) askForCallers(p *parkedHit, origin hostapi.Origin) (list hostapi.CallerList) {
 	if origin.Caller.IsZero() {
-		return nil
+		return list
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, capturePatience)
 	defer cancel()
-	list, _ := call(ctx, &a.uplink, hostapi.Callers, hostapi.CallersRequest{Breakpoint: breakpoint, Origin: origin})
-	return list.Callers
+	list, _ = call(ctx, &a.uplink, hostapi.Callers, hostapi.CallersRequest{Breakpoint: int(p.Breakpoint), Origin: origin})
+	if list.Wait > 0 {
+		a.budget.Postpone(int(p.Breakpoint), list.Wait)
+		a.passOnWait(p)
+	}
+	return list
 }

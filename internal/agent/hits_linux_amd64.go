@@ -48,7 +48,7 @@ func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *inspect.Lo
 	record := a.describe(p, intent, location)
 	switch {
 	case p.Outcome == trap.RateLimited:
-		skip(&record, "it came too soon after others of its breakpoint")
+		skip(&record, tooMany)
 	case !p.Outcome.Parks():
 		skip(&record, "its process was being delayed too much by other hits")
 	case p.member.reader == nil:
@@ -69,7 +69,10 @@ func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *inspect.Lo
 	a.outbox.add(record, func() { p.afterRelease(func() { a.settle(p.member, p.Hit) }) })
 }
 
-const stopsWereOff = "it did not stop the fleet, because stops were off; see `lull status`"
+const (
+	stopsWereOff = "it did not stop the fleet, because stops were off; see `lull status`"
+	tooMany      = "hits came too fast for the CPU that can be spared; narrow the breakpoint with --if or --mine"
+)
 
 // meetsCondition tests what the stub could not. A pass that cannot be
 // tested is not known to be a hit, so it is only counted.
@@ -78,12 +81,29 @@ func (a *agent) meetsCondition(p *parkedHit, intent hostapi.Intent, location *in
 		return true
 	}
 	if location != nil && p.Outcome.Parks() {
-		if met, err := p.member.reader.Test(location, p.Hit); err == nil {
+		if met, tested := a.test(p, location); tested {
 			return met
 		}
 	}
 	a.loseHits(int(p.Breakpoint), 1)
 	return false
+}
+
+// test runs a condition if the budget allows. A pass that may stop the fleet is always
+// tested. Past the budget the clock is held for that, so the services lose no time to it.
+func (a *agent) test(p *parkedHit, location *inspect.Location) (met, tested bool) {
+	test := func() {
+		var err error
+		met, err = p.member.reader.Test(location, p.Hit)
+		tested = err == nil
+	}
+	afforded := a.onBudget(p, test)
+	if p.Outcome == trap.Held {
+		if p.member.traps.SetTestGrace(p.Breakpoint, afforded); !afforded {
+			test()
+		}
+	}
+	return met, tested
 }
 
 func (a *agent) describe(p *parkedHit, intent hostapi.Intent, location *inspect.Location) hostapi.HitRecord {
@@ -119,9 +139,13 @@ func skip(record *hostapi.HitRecord, why string) {
 
 func (a *agent) log(p *parkedHit, intent hostapi.Intent, record *hostapi.HitRecord) {
 	defer p.release()
-	var err error
-	if record.Message, err = p.member.reader.Log(p.Hit, intent.Log); err != nil {
-		skip(record, err.Error())
+	if !a.onBudget(p, func() {
+		var err error
+		if record.Message, err = p.member.reader.Log(p.Hit, intent.Log); err != nil {
+			skip(record, err.Error())
+		}
+	}) {
+		skip(record, tooMany)
 	}
 }
 

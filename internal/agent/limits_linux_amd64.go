@@ -3,6 +3,7 @@ package agent
 import (
 	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -20,6 +21,7 @@ type captureLimits struct {
 	mu       sync.Mutex
 	limiters map[int]*rate.Limiter // by breakpoint
 	lost     map[int]int
+	untold   bool // lost has changed, and a report of it is due
 }
 
 func (l *captureLimits) allow(breakpoint int) bool {
@@ -56,5 +58,18 @@ func (a *agent) loseHits(breakpoint, count int) {
 		a.limits.lost = map[int]int{}
 	}
 	a.limits.lost[breakpoint] += count
+	if !a.limits.untold {
+		a.limits.untold = true
+		time.AfterFunc(lossDelay, a.reportLosses)
+	}
+}
+
+// lossDelay lets losses gather, since each report of them carries the whole inventory.
+const lossDelay = 100 * time.Millisecond
+
+func (a *agent) reportLosses() {
+	a.limits.mu.Lock()
+	defer a.limits.mu.Unlock()
+	a.limits.untold = false
 	a.uplink.inventoryChanged()
 }

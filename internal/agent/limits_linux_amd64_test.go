@@ -2,7 +2,9 @@ package agent
 
 import (
 	"testing"
+	"testing/synctest"
 
+	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -14,4 +16,21 @@ func TestLimitsForgetClearedBreakpoints(t *testing.T) {
 	if len(limits.limiters) != 1 || limits.lostAt(1) != 0 || limits.lostAt(2) != 7 {
 		t.Errorf("kept %v and %v, want only those of breakpoint 2", limits.limiters, limits.lost)
 	}
+}
+
+func TestCallersHostAsksForAWaitBeforeItRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, warned := &agent{budget: budget.New(1)}, false
+		for range 10_000 {
+			part, _ := a.segment(t.Context(), hostapi.SegmentRequest{Capture: 1})
+			if part.Refused {
+				if stop, _ := a.segment(t.Context(), hostapi.SegmentRequest{}); !warned || !part.Missing || stop.Refused {
+					t.Errorf("warned %v; a capture got %+v, and a stop %+v", warned, part, stop)
+				}
+				return
+			}
+			warned = part.Wait > 0
+		}
+		t.Error("it never refused")
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/store"
@@ -18,6 +20,9 @@ const (
 	// A report carries at most this many hits, and stops at the first to pass this many bytes of stacks and messages.
 	reportHits  = 5_000
 	reportBytes = 4 << 20
+	// Each write costs far more than a hit in it, here and at the coordinator, so frequent hits share one.
+	writesPerSecond = 40
+	writeBurst      = 200
 )
 
 var (
@@ -93,7 +98,7 @@ func (o *outbox) add(record hostapi.HitRecord, saved func()) {
 
 // write saves queued hits until ctx ends. If the disk fails, they are still in their rings.
 func (o *outbox) write(ctx context.Context) error {
-	for {
+	for pace := rate.NewLimiter(writesPerSecond, writeBurst); pace.Wait(ctx) == nil; {
 		var batch []queuedHit
 		if o.changed.Until(ctx, func() bool {
 			o.mu.Lock()
@@ -116,6 +121,7 @@ func (o *outbox) write(ctx context.Context) error {
 		}
 		o.changed.Broadcast()
 	}
+	return nil
 }
 
 func (o *outbox) save(batch []queuedHit) (last uint64, err error) {

@@ -15,7 +15,7 @@ const idleScan = time.Second
 func (a *agent) watchRings() error {
 	defer context.AfterFunc(a.ctx, a.page.Ring)()
 	for {
-		bell, mark := a.page.Bell(), a.page.Mark()
+		bell, mark, began := a.page.Bell(), a.page.Mark(), a.page.Real()
 		if a.ctx.Err() != nil {
 			return nil
 		}
@@ -25,7 +25,11 @@ func (a *agent) watchRings() error {
 				host.Release(mark)
 			}
 		}
-		a.page.WaitBell(bell, idleScan)
+		wait := idleScan
+		if began-a.lastHits.Load() < int64(2*trap.HushTime) { // twice, for a thread that was slow to write its hit
+			wait = trap.HushTime
+		}
+		a.page.WaitBell(bell, wait)
 	}
 }
 
@@ -35,6 +39,7 @@ func (a *agent) scanRings() {
 	for _, m := range a.members.all() {
 		exited := m.exited.Load() // read first: if so, the ring has its last hit
 		if m.traps != nil && m.traps.Head() > m.ring.taken {
+			a.hush(m)
 			for _, hit := range m.traps.Hits(m.ring.taken) {
 				m.ring.take(hit.Seq)
 				a.dispatch(m, hit)
@@ -44,6 +49,14 @@ func (a *agent) scanRings() {
 		if exited && m.ring.isSettled() {
 			a.retire(m)
 		}
+	}
+}
+
+// hush saves a wake-up for each hit of a hot line. Those that park still ring at once.
+func (a *agent) hush(m *member) {
+	now := a.page.Real()
+	if now-a.lastHits.Swap(now) < int64(trap.HushTime) {
+		m.traps.Hush(now)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inspect"
 	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )
 
@@ -70,7 +71,21 @@ func reading[Reply any](a *agent, incarnation uint64, read func(*member) (Reply,
 	return reply, err
 }
 
-func (a *agent) segment(_ context.Context, request hostapi.SegmentRequest) (hostapi.Part, error) {
+func (a *agent) segment(_ context.Context, request hostapi.SegmentRequest) (part hostapi.Part, err error) {
+	if request.Capture == 0 {
+		return a.readPart(request, hostapi.Pack)
+	}
+	if loan := a.budget.Continue(request.Capture); loan != nil {
+		spend(loan, func() { part, err = a.readPart(request, hostapi.PackCaptured) })
+	} else {
+		part = hostapi.PartOf(stitch.Missing(api.GapUnreachable, ""), hostapi.Pack)
+		part.Refused = true
+	}
+	part.Wait = a.budget.Wait(request.Capture)
+	return part, err
+}
+
+func (a *agent) readPart(request hostapi.SegmentRequest, pack func(api.Segment) hostapi.PackedSegment) (hostapi.Part, error) {
 	return reading(a, request.Incarnation, func(m *member) (_ hostapi.Part, err error) {
 		var segment api.Segment
 		switch {
@@ -86,10 +101,7 @@ func (a *agent) segment(_ context.Context, request hostapi.SegmentRequest) (host
 			segment, err = m.reader.AtLink(request.Link, request.Detail)
 		}
 		a.label(m, segment.Frames)
-		if request.Capture != 0 {
-			return hostapi.PartOf(segment, hostapi.PackCaptured), err
-		}
-		return hostapi.PartOf(segment, hostapi.Pack), err
+		return hostapi.PartOf(segment, pack), err
 	})
 }
 

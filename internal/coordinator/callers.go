@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -16,6 +17,9 @@ const (
 	scoutsPerSecond = 5
 	scoutBurst      = 50
 )
+
+// costOfPart is about the CPU that the coordinator takes to fetch and store one part of a capture.
+const costOfPart = 200 * time.Microsecond
 
 // A walk reads the callers of one request, and passes them on unparsed.
 type walk struct {
@@ -42,14 +46,16 @@ func (w *walk) scout(ctx context.Context, from hostapi.Origin) {
 }
 
 // callers returns the callers above a segment, innermost first.
-func (w *walk) callers(ctx context.Context, from hostapi.Origin) (callers []hostapi.Caller) {
+func (w *walk) callers(ctx context.Context, from hostapi.Origin) (list hostapi.CallerList) {
 	links := stitch.Callers(ctx, from.Outline(), func(_ context.Context, link token.Link) (api.Segment, error) {
 		return w.partAt(link).Outline(), nil
 	})
 	for _, link := range links {
-		callers = append(callers, hostapi.Caller{Link: link, Segment: w.partAt(link).Segment})
+		part := w.partAt(link)
+		list.Callers = append(list.Callers, hostapi.Caller{Link: link, Segment: part.Segment})
+		list.Strain = list.With(part.Strain)
 	}
-	return callers
+	return list
 }
 
 // readCaller reads the caller that a link names, or makes the gap that stands for it.
@@ -81,13 +87,17 @@ func (c *coordinator) readParts(ctx context.Context, request hostapi.SegmentRequ
 	if first.Caller != known.Caller {
 		go w.scout(ctx, first.Origin)
 	}
-	return hostapi.StoredStack{First: first.Segment, Callers: w.callers(ctx, first.Origin)}, nil
+	return hostapi.StoredStack{First: first.Segment, Callers: w.callers(ctx, first.Origin).Callers}, nil
 }
 
 // callers reads the callers of a captured request, whose reply waits for this.
 func (c *coordinator) callers(ctx context.Context, request hostapi.CallersRequest) (hostapi.CallerList, error) {
 	if _, err := c.hosts.calling(ctx); err != nil {
 		return hostapi.CallerList{}, err
+	}
+	loan := c.budget.Begin(request.Breakpoint)
+	if loan == nil {
+		return hostapi.CallerList{Strain: hostapi.Strain{Wait: c.budget.Wait(request.Breakpoint), Refused: true}}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -96,5 +106,10 @@ func (c *coordinator) callers(ctx context.Context, request hostapi.CallersReques
 	if c.scouts.Allow() {
 		go w.scout(ctx, request.Origin)
 	}
-	return hostapi.CallerList{Callers: w.callers(ctx, request.Origin)}, nil
+	list := w.callers(ctx, request.Origin)
+	loan.Repay(costOfPart * time.Duration(1+len(list.Callers)))
+	// The breakpoint's other hosts have the same callers, and learn of the wait when they next ask.
+	c.budget.Postpone(request.Breakpoint, list.Wait)
+	list.Wait = c.budget.Wait(request.Breakpoint)
+	return list, nil
 }

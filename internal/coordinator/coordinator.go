@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/notify"
@@ -64,7 +66,8 @@ type coordinator struct {
 	clock      *pacer.Coordinator
 	joined     joinedStacks
 	scouts     *rate.Limiter
-	storing    sync.Map // of *stoppedHit, by id, until its stack is on disk
+	budget     *budget.Budget // for captures
+	storing    sync.Map       // of *stoppedHit, by id, until its stack is on disk
 	floor      *floor
 	sessions   sessions
 	metrics    *metrics
@@ -96,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}}
-	c.scouts = rate.NewLimiter(scoutsPerSecond, scoutBurst)
+	c.scouts, c.budget = rate.NewLimiter(scoutsPerSecond, scoutBurst), budget.New(runtime.GOMAXPROCS(0))
 	c.recoveries.begin()
 	c.refusals.Interval = refusalLogPeriod
 	if err := c.open(config, port); err != nil {

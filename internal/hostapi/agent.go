@@ -1,6 +1,8 @@
 package hostapi
 
 import (
+	"time"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/stitch"
@@ -60,7 +62,7 @@ type Start struct {
 type SegmentRequest struct {
 	Start
 	api.Detail
-	// Capture is the breakpoint whose capture this is part of, or 0.
+	// Capture is the breakpoint whose capture this is part of, and whose budget pays for it, or 0.
 	Capture int `json:"capture,omitempty"`
 }
 
@@ -89,6 +91,18 @@ func (o Origin) Outline() api.Segment {
 type Part struct {
 	Origin
 	Segment PackedSegment `json:"segment"`
+	Strain
+}
+
+// Strain says that a capture met a machine which has little CPU left for its breakpoint.
+type Strain struct {
+	Wait    time.Duration `json:"wait,omitempty"`    // before the next capture
+	Refused bool          `json:"refused,omitempty"` // so a caller is missing from this one
+}
+
+// With returns the worse of two strains.
+func (s Strain) With(other Strain) Strain {
+	return Strain{max(s.Wait, other.Wait), s.Refused || other.Refused}
 }
 
 // PartOf makes a Part with Pack or PackCaptured.

@@ -154,6 +154,7 @@ type CallersRequest struct {
 // A CallerList answers a CallersRequest.
 type CallerList struct {
 	Callers []Caller `json:"callers,omitempty"`
+	Strain
 }
 
 // RecordRequest names a hit, whose stack is read when the fleet has stopped.

@@ -67,17 +67,7 @@ func (p *Process) Disarm(id uint32) error {
 // Faults returns how often a breakpoint's condition has read a bad address or
 // divided by zero, and so been false, since it was last armed.
 func (p *Process) Faults(id uint32) (n uint64) {
-	if !p.use() {
-		return 0
-	}
-	defer p.done()
-	p.arming.Lock()
-	defer p.arming.Unlock()
-	for _, site := range p.armed[id] {
-		if _, t, _ := p.find(site, id); t != nil {
-			n += t.faults.Load()
-		}
-	}
+	p.eachTrigger(id, func(t *trigger) { n += t.faults.Load() })
 	return n
 }
 
@@ -137,11 +127,12 @@ func (p *Process) prepare(b Breakpoint, triggers map[uint32]uint32) error {
 
 func (b Breakpoint) describe(t *trigger) {
 	t.id, t.mode, t.tests, t.holdsReply = b.ID, uint8(b.Mode), b.AgentTests, b.HoldsReply
+	t.interval = 1 // which is no limit, but lets Postpone work
 	if b.ParksPerSecond > 0 {
 		const longest = float64(24 * time.Hour)
 		t.interval = int64(min(longest, float64(time.Second)/b.ParksPerSecond))
-		t.burst = max(0, int64(time.Second)-t.interval)
 	}
+	t.burst = max(0, int64(time.Second)-t.interval)
 }
 
 // siteFor returns the site that traps an address, which it makes if need be.

@@ -163,6 +163,24 @@ func TestCapturesPastTheirRateAreRecorded(t *testing.T) {
 	}
 }
 
+func TestPostponedHitsNeitherParkNorRingWhileHushed(t *testing.T) {
+	x := start(t)
+	x.SetParkLimit(time.Hour)
+	x.arm(Breakpoint{ID: 1, Places: x.entry("main.work"), Mode: Capture})
+	later, bell := x.page.Real()+int64(time.Hour), x.page.Bell()
+	x.Postpone(1, later)
+	x.Hush(later)
+	x.ask("work", 1, 50)
+	if count := outcomes(x.fresh()); count[RateLimited] != 50 || x.page.Bell() != bell {
+		t.Errorf("the hits were %v, and rang %d times", count, x.page.Bell()-bell)
+	}
+	x.arm(Breakpoint{ID: 2, Places: x.entry("main.work"), Mode: Capture})
+	x.send("work", 1, 1)
+	must.Happen(t, "a hit that parks rings", func() bool { return x.page.Bell() != bell })
+	x.ReleaseAll()
+	x.answer()
+}
+
 func TestManyBreakpointsShareAnAddress(t *testing.T) {
 	x := start(t)
 	x.SetParkLimit(time.Hour)

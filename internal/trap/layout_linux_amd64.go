@@ -76,6 +76,7 @@ type header struct {
 	// Parks without a hold run up a debt of real time, which is paid at debtEnd.
 	debtEnd, lastParkEnd int64
 	copiesMade           atomic.Uint32
+	hushedUntil          atomic.Int64 // see Hush
 }
 
 // A site is an address that has ever had a trap. It stays for good, since a
@@ -95,7 +96,7 @@ type trigger struct {
 	mode       uint8
 	tests      bool
 	holdsReply bool
-	interval   int64 // between parks; 0 for no limit
+	interval   int64 // between parks
 	burst      int64 // how far due may be ahead of real time
 	due        int64
 	faults     atomic.Uint64

@@ -376,8 +376,6 @@ noHold:
 	ADDQ  SI, AX
 	CMPQ  AX, header_debtEnd(R12)
 	JLT   matched
-	CMPQ  trigger_interval(R14), $0
-	JEQ   admitted
 	MOVL  $const_RateLimited, DI
 
 admit:
@@ -393,7 +391,6 @@ admit:
 	LOCK; CMPXCHGQ CX, trigger_due(R14)
 	JNE     admit
 
-admitted:
 	MOVB   trigger_holdsReply(R14), AX
 	ORB    AX, frame_holdsReply(BP)
 	MOVL   $const_Copied, DI
@@ -763,6 +760,9 @@ unpark:
 	JMP   resume
 
 ringAndResume:
+	MOVQ  frame_now(BP), AX
+	CMPQ  AX, header_hushedUntil(R12)
+	JLT   resume
 	CLOCK(header_clockRing)
 
 resume:

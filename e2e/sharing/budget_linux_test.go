@@ -1,0 +1,99 @@
+package sharing
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/client"
+)
+
+func (c counters) breakMany(count int, spec api.BreakpointSpec) {
+	spec.Group, spec.Location = "counter", "main.serve"
+	for range count {
+		rig.Must(api.Break.Call(c.T.Context(), c.Admin.API(), spec))
+	}
+}
+
+// No one breakpoint is past its own rate, so only the host's budget can cut these.
+func TestHitsPastTheHostsBudgetAreListedOnce(t *testing.T) {
+	const breakpoints, requests = 60, 50
+	t.Setenv("GOMAXPROCS", "1") // the size of the host
+	c := countersOn(t, 1)
+	c.breakMany(breakpoints, api.BreakpointSpec{Capture: true})
+	for range requests {
+		if got := <-c.send(0, "word", ""); got != "word" {
+			t.Fatalf("the answer was %q", got)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	listed, read, cut := map[int]int{}, map[int]string{}, 0
+	for _, hit := range awaitHits(c.Admin, breakpoints*requests) {
+		listed[hit.Breakpoint]++
+		if hit.Note == "" {
+			read[hit.Breakpoint] = hit.ID
+		} else if strings.Contains(hit.Note, "CPU") {
+			cut++
+		}
+	}
+	if cut == 0 {
+		t.Error("the budget cut no hit")
+	}
+	for id := 1; id <= breakpoints; id++ {
+		if listed[id] != requests || read[id] == "" {
+			t.Fatalf("breakpoint %d has %d hits, and this one with a stack: %q", id, listed[id], read[id])
+		}
+	}
+	if got := c.Admin.Print("word", "--hit", read[breakpoints]); got != `"word"` {
+		t.Errorf("the word is %s", got)
+	}
+}
+
+// BenchmarkHotLine sends 1,000 requests a second through breakpoints on one line, and reports
+// the daemons' share of the cores. Pin it to one or two, and run it with -benchtime=10x.
+func BenchmarkHotLine(b *testing.B) {
+	const never = "float64(len(word)) < 0" // which the agent must test
+	for _, kind := range []struct {
+		name string
+		spec api.BreakpointSpec
+	}{
+		{"capture", api.BreakpointSpec{Capture: true}},
+		{"log", api.BreakpointSpec{Log: "{word}"}},
+		{"capture-if", api.BreakpointSpec{Capture: true, Condition: never}},
+		{"stop-if", api.BreakpointSpec{Condition: never}},
+	} {
+		for _, count := range []int{1, 10, 250} {
+			b.Run(fmt.Sprintf("%s/%d", kind.name, count), func(b *testing.B) {
+				const perSecond = 1000
+				c := countersOn(b, 1)
+				c.breakMany(count, kind.spec)
+				var replies timings
+				var senders sync.WaitGroup
+				spent := watchCPU(c.Fleet)
+				for b.Loop() {
+					for began, i := time.Now(), time.Duration(0); i < perSecond; i++ {
+						time.Sleep(time.Until(began.Add(i * time.Second / perSecond)))
+						senders.Go(func() {
+							defer replies.since(time.Now())
+							<-c.send(0, "word", "")
+						})
+					}
+				}
+				b.ReportMetric(100*spent()/b.Elapsed().Seconds()/float64(runtime.NumCPU()), "daemons-%")
+				senders.Wait()
+				b.ReportMetric(replies.quantile(.99), "reply-p99-ms")
+				if kind.spec.Condition == "" {
+					listed := 0
+					rig.Must(api.Clear.Call(b.Context(), c.Admin.API(), api.ClearRequest{All: true}))
+					rig.Check(b, client.Hits(b.Context(), c.Admin.API(), api.HitsRequest{}, func(api.Hit) { listed++ }))
+					b.ReportMetric(100*float64(listed)/float64(count*perSecond*b.N), "listed-%")
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package trap
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// The stub knows only its own process. These let the agent, which knows the whole
+// host, make hits cheaper for a while. Times are those of Hit.Real.
+
+// Postpone makes a breakpoint's hits RateLimited until a time, unless they are Held.
+func (p *Process) Postpone(id uint32, until int64) {
+	p.eachTrigger(id, func(t *trigger) {
+		if due := until + t.burst; due > atomic.LoadInt64(&t.due) {
+			atomic.StoreInt64(&t.due, due)
+		}
+	})
+}
+
+// SetTestGrace says whether a breakpoint with AgentTests waits before it holds the clock.
+func (p *Process) SetTestGrace(id uint32, grace bool) {
+	p.eachTrigger(id, func(t *trigger) { t.tests = grace })
+}
+
+// HushTime is how long Hush lasts.
+const HushTime = 10 * time.Millisecond
+
+// Hush keeps hits that do not park from ringing the bell. Look for them when it is over.
+func (p *Process) Hush(now int64) {
+	if p.use() {
+		defer p.done()
+		p.header.hushedUntil.Store(now + int64(HushTime))
+	}
+}
+
+func (p *Process) eachTrigger(id uint32, visit func(*trigger)) {
+	if !p.use() {
+		return
+	}
+	defer p.done()
+	p.arming.Lock()
+	defer p.arming.Unlock()
+	for _, site := range p.armed[id] {
+		if _, t, _ := p.find(site, id); t != nil {
+			visit(t)
+		}
+	}
+}
