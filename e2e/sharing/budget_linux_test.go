@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/client"
+	"lull.example/lull/internal/horizon"
 )
 
 func (c counters) breakMany(count int, spec api.BreakpointSpec) {
@@ -51,6 +52,29 @@ func TestHitsPastTheHostsBudgetAreListedOnce(t *testing.T) {
 	}
 	if got := c.Admin.Print("word", "--hit", read[breakpoints]); got != `"word"` {
 		t.Errorf("the word is %s", got)
+	}
+}
+
+func TestFloodOfHitsSlowsTheClockWhileItLasts(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "1")
+	c := countersOn(t, 1)
+	c.breakMany(100, api.BreakpointSpec{Log: "{word}"})
+	braked := func() bool {
+		clock := rig.Must(c.Fleet.Status(t.Context())).Clock
+		return clock.Engaged && clock.Rate <= horizon.BrakeRate
+	}
+	rig.Until(t, "the symbols are loaded", func() bool { return !rig.Must(c.Fleet.Status(t.Context())).Clock.Engaged })
+	sent := 0
+	rig.Until(t, "the brake is on", func() bool {
+		for range 10 {
+			<-c.send(0, "word", "")
+			sent++
+		}
+		return braked()
+	})
+	rig.Until(t, "the brake is off", func() bool { return !braked() })
+	if listed := len(awaitHits(c.Admin, 100*sent)); listed != 100*sent {
+		t.Errorf("%d hits of %d", listed, 100*sent)
 	}
 }
 

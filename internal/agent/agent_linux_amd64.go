@@ -72,6 +72,8 @@ type agent struct {
 	uplink   uplink
 	limits   captureLimits
 	budget   *budget.Budget // for reading while the services run
+	captures sync.Map       // of *sharedCapture, by captureKey, while each is read
+	flood    floodGauge
 	libc     libcwait.Installer
 
 	launcher  *launch.Server

@@ -45,6 +45,7 @@ func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *inspect.Lo
 		a.settle(p.member, p.Hit)
 		return
 	}
+	a.noteUnrefusable(listingCost)
 	record := a.describe(p, intent, location)
 	switch {
 	case p.Outcome == trap.RateLimited:
@@ -85,6 +86,7 @@ func (a *agent) meetsCondition(p *parkedHit, intent hostapi.Intent, location *in
 			return met
 		}
 	}
+	a.noteUnrefusable(countingCost)
 	a.loseHits(int(p.Breakpoint), 1)
 	return false
 }
