@@ -10,7 +10,6 @@ import (
 // others too, so their units are left as they are.
 const (
 	formAddr      = 0x01
-	formBlock4    = 0x04
 	formData2     = 0x05
 	formData4     = 0x06
 	formData8     = 0x07
@@ -89,18 +88,16 @@ type attribute struct {
 // An abbreviations is a table of them, by code less one. Go numbers them in order.
 type abbreviations []abbreviation
 
-// readAbbreviations returns the table that begins data, and its length without the
-// final zero. The table is nil unless it is like Go's.
-func readAbbreviations(data []byte) (table abbreviations, length int) {
+// readAbbreviations returns the table that begins data, or nil unless it is like Go's.
+func readAbbreviations(data []byte) (table abbreviations) {
 	c, sample := cursor{data: data}, make([]byte, 8)
 	for {
-		length = c.at
 		switch code := c.varint(); code {
 		case 0:
-			return table, length
+			return table
 		case uint64(len(table) + 1):
 		default:
-			return nil, 0
+			return nil
 		}
 		a := abbreviation{tag: dwarf.Tag(c.varint()), hasChildren: c.next(1)[0] != 0}
 		for {
@@ -109,10 +106,44 @@ func readAbbreviations(data []byte) (table abbreviations, length int) {
 				break
 			}
 			if _, known := (&cursor{data: sample}).attribute(form); !known {
-				return nil, 0
+				return nil
 			}
 			a.attributes = append(a.attributes, attribute{name, form})
 		}
 		table = append(table, a)
 	}
+}
+
+// isCovered reports whether an outline hides the children of such an entry.
+func (a *abbreviation) isCovered() bool {
+	switch a.tag {
+	case dwarf.TagSubprogram, dwarf.TagStructType, dwarf.TagSubroutineType, dwarf.TagArrayType:
+		return a.hasChildren
+	}
+	return false
+}
+
+// appendOutlined encodes the table for an outline, in which what is covered is no longer
+// children but one last attribute: a block, of a name that means nothing to Delve.
+func (table abbreviations) appendOutlined(data []byte) []byte {
+	put := func(numbers ...uint64) {
+		for _, n := range numbers {
+			data = binary.AppendUvarint(data, n)
+		}
+	}
+	for i, a := range table {
+		var children uint64
+		if a.hasChildren && !a.isCovered() {
+			children = 1
+		}
+		put(uint64(i+1), uint64(a.tag), children)
+		for _, attribute := range a.attributes {
+			put(uint64(attribute.name), attribute.form)
+		}
+		if a.isCovered() {
+			put(uint64(dwarf.AttrDescription), formBlock)
+		}
+		put(0, 0)
+	}
+	return append(data, 0)
 }

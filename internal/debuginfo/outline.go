@@ -9,14 +9,14 @@ import (
 )
 
 // An Outline is the DWARF without the insides of its functions and types. Each
-// inside is covered by one entry that a reader passes in a step, so all other
+// inside has become one attribute that a reader passes in a step, so all other
 // entries keep their offsets, and an index of the outline is one of the whole.
 type Outline struct {
 	Sections
 	// Calls are the inlined calls that were covered, by offset.
 	Calls []InlinedCall
-	// Functions counts those that are covered, a compiled and an abstract one as one.
-	Functions int
+	// Functions and Types say about how large an index will be.
+	Functions, Types int
 }
 
 // An InlinedCall is enough of one to choose it by. Its entry has the rest.
@@ -27,11 +27,10 @@ type InlinedCall struct {
 	Line   uint32       // on which the call is written
 }
 
-// A dialect is a table of abbreviations, and its copy that also has the cover's.
+// A dialect is a table of abbreviations, and where the outline has its copy.
 type dialect struct {
 	table  abbreviations
 	copyAt uint32
-	cover  []byte // the code
 }
 
 // Outline leaves the sections as they are. A unit that is not like Go's stays whole.
@@ -44,7 +43,7 @@ func (s Sections) Outline() (o *Outline, err error) {
 	o = &Outline{Sections: maps.Clone(s)}
 	info := slices.Clone(s["info"])
 	o.Sections["info"], o.Sections["abbrev"] = info, slices.Clip(s["abbrev"])
-	dialects := map[uint32]*dialect{}
+	dialects := map[uint32]dialect{}
 	for c := (cursor{data: info}); c.at < len(info); {
 		const dwarf64 = 0xffffffff
 		length := int(binary.LittleEndian.Uint32(c.next(4)))
@@ -58,12 +57,14 @@ func (s Sections) Outline() (o *Outline, err error) {
 			continue
 		}
 		offset := binary.LittleEndian.Uint32(tableAt)
-		if dialects[offset] == nil {
-			dialects[offset] = o.addDialect(s["abbrev"][offset:])
+		d, known := dialects[offset]
+		if !known {
+			d = dialect{readAbbreviations(s["abbrev"][offset:]), uint32(len(o.Sections["abbrev"]))}
+			dialects[offset], o.Sections["abbrev"] = d, d.table.appendOutlined(o.Sections["abbrev"])
 		}
-		if d := dialects[offset]; d.table != nil {
+		if d.table != nil {
 			binary.LittleEndian.PutUint32(tableAt, d.copyAt)
-			o.coverUnit(&unit, d)
+			o.coverUnit(&unit, d.table)
 		}
 	}
 	return o, nil
@@ -89,38 +90,38 @@ func unitHeader(c *cursor) (tableAt []byte) {
 	return nil
 }
 
-func (o *Outline) addDialect(data []byte) *dialect {
-	table, length := readAbbreviations(data)
-	d := &dialect{table: table, copyAt: uint32(len(o.Sections["abbrev"])), cover: binary.AppendUvarint(nil, uint64(len(table)+1))}
-	if table != nil {
-		const noChildren = 0
-		cover := []byte{byte(dwarf.TagDwarfProcedure), noChildren, byte(dwarf.AttrLocation), formBlock4, 0, 0}
-		o.Sections["abbrev"] = slices.Concat(o.Sections["abbrev"], data[:length], d.cover, cover, []byte{0})
-	}
-	return d
-}
-
 // coverUnit covers the children of each function and type in a unit.
-func (o *Outline) coverUnit(c *cursor, d *dialect) {
+func (o *Outline) coverUnit(c *cursor, table abbreviations) {
 	for c.at < len(c.data) {
-		entry := dwarf.Offset(c.at)
-		shape, refers := d.table.entry(c)
-		if shape != nil && shape.tag == dwarf.TagSubprogram && refers.Callee == 0 {
-			o.Functions++
-		}
-		if shape == nil || !shape.hasChildren {
+		shape, entry := table.entry(c)
+		if shape == nil {
 			continue
 		}
 		switch shape.tag {
-		case dwarf.TagSubprogram, dwarf.TagStructType, dwarf.TagSubroutineType, dwarf.TagArrayType:
-			first := c.at
-			o.passChildren(c, d.table, entry)
-			inside := c.data[first : c.at-1] // the zero that ends them stays
-			if rest := len(inside) - len(d.cover) - 4; rest >= 0 {
-				binary.LittleEndian.PutUint32(inside[copy(inside, d.cover):], uint32(rest))
+		case dwarf.TagSubprogram:
+			if entry.Callee == 0 { // or else it is the compiled form of an abstract one
+				o.Functions++
 			}
+		case dwarf.TagStructType, dwarf.TagPointerType, dwarf.TagTypedef:
+			o.Types++
+		}
+		if shape.isCovered() {
+			first := c.at
+			o.passChildren(c, table, entry.Entry)
+			makeBlock(c.data[first:c.at])
 		}
 	}
+}
+
+// makeBlock writes at the start of data the length of the rest. It pads the number, which
+// has to count itself out.
+func makeBlock(data []byte) {
+	digits := min(len(data), binary.MaxVarintLen32)
+	rest := len(data) - digits
+	for i := range digits {
+		data[i] = byte(rest>>(7*i)) | 0x80
+	}
+	data[digits-1] &^= 0x80
 }
 
 // passChildren moves past the children of an entry, and notes the inlined calls.

@@ -31,6 +31,10 @@ func exposed(v reflect.Value) reflect.Value {
 
 func set(of any, name string, to any) { exposed(field(of, name)).Set(reflect.ValueOf(to)) }
 
+func makeMap(of any, name string, size int) {
+	set(of, name, reflect.MakeMapWithSize(field(of, name).Type(), size).Interface())
+}
+
 // setGoroutineList says where runtime.allgs and runtime.allglen are.
 func setGoroutineList(target *proc.Target, list, length uint64) {
 	cache := field(target, "gcache")

@@ -45,10 +45,12 @@ func (s *symbols) loadImage() error {
 	set(image, "debugLineStr", sections["line_str"])
 
 	s.info.Functions = make([]proc.Function, 0, outline.Functions)
+	makeMap(s.info, "types", outline.Types)
 	set(image, "dwarf", outlined)
 	loadDebugInfoMaps(s.info, image, outline.Sections["info"], sections["line"], nil, nil)
 	set(image, "dwarf", whole)
 	set(image, "dwarfReader", whole.Reader())
+	set(s.info, "lookupFunc", functionsByName(s.info.Functions))
 
 	var ehFrame []byte // C's
 	var ehAddr uint64
@@ -74,4 +76,19 @@ func (s *symbols) addEmptyImage() (*proc.Image, error) {
 	const noFile = "" // Delve takes it for a further image, which has none
 	s.target, err = addTarget(s.backend, 0, s.newThread(&position{}), noFile, proc.StopAttached, "")
 	return s.info.Images[0], err
+}
+
+// functionsByName makes the map of Delve's LookupFunc with no growing.
+func functionsByName(functions []proc.Function) map[string][]*proc.Function {
+	byName, pointers := make(map[string][]*proc.Function, len(functions)), make([]*proc.Function, len(functions))
+	for i := range functions {
+		fn := &functions[i]
+		pointers[i] = fn
+		if namesakes := byName[fn.Name]; namesakes != nil {
+			byName[fn.Name] = append(namesakes, fn)
+		} else {
+			byName[fn.Name] = pointers[i : i+1 : i+1]
+		}
+	}
+	return byName
 }
