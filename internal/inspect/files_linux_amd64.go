@@ -24,8 +24,7 @@ func (s *symbols) moduleRoot() string {
 	if main == nil || !ok || s.exe.info.Main.Path == "" {
 		return ""
 	}
-	file, _ := s.info.EntryLineForFunc(main)
-	root, ok := strings.CutSuffix(path.Dir(file), inModule)
+	root, ok := strings.CutSuffix(path.Dir(s.fileOf(main)), inModule)
 	if !ok {
 		return ""
 	}

@@ -59,6 +59,9 @@ func TestSymbolsMatchDelves(t *testing.T) {
 				return []any{fn.Name, fn.Entry, fn.End, fn.Trampoline, instanceOf(fn), fn.CompilationUnitName(), isOptimised(fn)}
 			}
 			same("a function", describe(fn), describe(theirs[i]))
+			if found := s.info.LookupFunc()[fn.Name]; !slices.Contains(found, fn) || len(found) != len(delve.LookupFunc()[fn.Name]) {
+				t.Fatalf("%s is looked up as %v", fn.Name, found)
+			}
 			if len(theirs[i].InlinedCalls) > 0 || i%sample == 0 {
 				var want []uint64
 				for _, call := range theirs[i].InlinedCalls {

@@ -38,6 +38,13 @@ func (s *symbols) findLines(fn *proc.Function) {
 	}
 }
 
+// fileOf returns the file in which a compiled function begins.
+func (s *symbols) fileOf(fn *proc.Function) string {
+	s.findLines(fn)
+	file, _ := s.info.EntryLineForFunc(fn)
+	return file
+}
+
 // mendWrappers lets Delve find the lines of the program's own code where that is
 // inlined in a wrapper, as a small handler is in its method value.
 func (s *symbols) mendWrappers() {

@@ -202,8 +202,7 @@ func (s *symbols) findFunctions(spec *locspec.NormalLocationSpec) ([]string, err
 func (s *symbols) isLibrary(function string) bool {
 	switch fn := s.function(function); {
 	case fn.Entry != 0:
-		file, _ := s.info.EntryLineForFunc(fn)
-		return s.libraries.contains(file)
+		return s.libraries.contains(s.fileOf(fn))
 	default:
 		return !s.libraries.ownsPackage(fn.PackageName())
 	}

@@ -50,7 +50,7 @@ func (s *symbols) handlers() []uint64 {
 // firstOwnAddress returns where a function's own code begins, or 0 if it has none.
 // A wrapper that the compiler made has some if the method is inlined in it.
 func (s *symbols) firstOwnAddress(fn *proc.Function) uint64 {
-	if file, _ := s.info.EntryLineForFunc(fn); !fn.Trampoline && s.isOwn(file) {
+	if !fn.Trampoline && s.isOwn(s.fileOf(fn)) {
 		pc, _ := proc.FirstPCAfterPrologue(s.target, fn, false) // on an error, it is the entry
 		return pc
 	}

@@ -64,9 +64,7 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 		return nil, fmt.Errorf("%w (%w)", &VersionError{exe.info.GoVersion}, err)
 	}
 	setGoroutineList(s.target, s.layout.allGs, s.layout.allGsLength)
-	s.findLines(s.function("runtime.main"))
-	runtimeFile, _ := info.EntryLineForFunc(s.function("runtime.main"))
-	s.libraries = newLibraries(exe.info, runtimeFile)
+	s.libraries = newLibraries(exe.info, s.fileOf(s.function("runtime.main")))
 	s.mendWrappers()
 	s.root, s.closures = s.moduleRoot(), rangeBodiesAsClosures(info)
 	return s, nil
