@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"flag"
+	"os"
 	"runtime"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"lull.example/lull/internal/trap"
 )
 
-var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad, TestSymbolsMatchDelves and TestEveryFunctionCanBeAnalysed, which must wait for input or else keep running")
+var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad, TestSymbolsMatchDelves and TestEveryFunctionCanBeAnalysed; for the last it must keep running")
 
 // BenchmarkLoad measures the symbols of one build, against the cache's estimate.
 func BenchmarkLoad(b *testing.B) {
@@ -26,15 +27,16 @@ func BenchmarkLoad(b *testing.B) {
 		runtime.ReadMemStats(&stats)
 		return float64(stats.HeapAlloc) / (1 << 20)
 	}
-	pid := running(b, path)
 	for b.Loop() {
 		b.StopTimer()
 		cache, before := NewCache(DefaultCacheBytes), heap()
 		b.StartTimer()
-		p := must.Get(cache.Open(pid, Config{}))
+		build, binary, err := cache.acquire(must.Get(os.Open(path)))
+		must.Succeed(b, err)
+		p := &Process{cache: cache, build: build, binary: binary, file: must.Get(os.Open(os.DevNull))} // with no memory
 		must.Get(p.Resolve("main.main", ""))
-		b.StopTimer()
 		must.Succeed(b, p.Warm())
+		b.StopTimer()
 		b.ReportMetric(heap()-before, "MiB")
 		b.ReportMetric(float64(cache.Bytes())/(1<<20), "estimated-MiB")
 		p.Close()

@@ -46,14 +46,17 @@ func (s *symbols) fixedPart(file string) string {
 	if inModule, ok := strings.CutPrefix(file, s.root); ok && s.root != "" && !library {
 		return inModule
 	}
-	if at := strings.LastIndex(file, "@v"); at >= 0 {
+	// A toolchain that the go command fetched is in the module cache, but is no module.
+	inGoroot, standard := strings.CutPrefix(file, s.libraries.goroot)
+	if at := strings.LastIndex(inGoroot, "@v"); at >= 0 {
+		at += len(file) - len(inGoroot)
 		if library {
 			return file[strings.LastIndex(file[:at], "/")+1:]
 		}
 		_, inModule, _ := strings.Cut(file[at:], "/")
 		return inModule
 	}
-	if inGoroot, ok := strings.CutPrefix(file, s.libraries.goroot); ok && library {
+	if standard && library {
 		return "src/" + inGoroot
 	}
 	return path.Join(path.Base(path.Dir(file)), path.Base(file))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"testing"
@@ -135,4 +136,10 @@ func TestSource(t *testing.T) {
 		_, err := x.Source(subjectDir + "/go.mod")
 		wantError(t, err, "the build has no file")
 	}, optimised, trimmed)
+}
+
+func TestFilesOfAFetchedToolchainAreFoundByAnyPath(t *testing.T) {
+	const goroot = "/go/pkg/mod/golang.org/toolchain@v0.0.1-go1.27.3.linux-amd64/src/"
+	s := &symbols{libraries: newLibraries(&debug.BuildInfo{}, goroot+"runtime/proc.go")}
+	equal(t, "the fixed part", s.fixedPart(goroot+"net/http/server.go"), "src/net/http/server.go")
 }
