@@ -2,7 +2,8 @@
 //
 // It starts Fernhill under lull on this machine, stops it at a breakpoint again
 // and again, and prints skew, jumps, stop times and the checker's verdict. Then
-// it compares throughput at saturation with the plain build's.
+// it compares throughput at saturation with the plain build's. Those two fleets
+// run at once, and swap halves of the cores ten times a second.
 //
 // For a fleet that already runs on real machines, run it twice on the plan's
 // first host. With --home and --log it drives that fleet. With --log and
@@ -35,7 +36,7 @@ type options struct {
 	slowHosts                     int
 	rounds                        int
 	round                         time.Duration
-	json, keep                    bool
+	control, json, keep           bool
 }
 
 func main() {
@@ -53,8 +54,9 @@ func main() {
 	flag.DurationVar(&o.run, "run", 300*time.Millisecond, "how long the fleet runs between stops, at least")
 	flag.StringVar(&o.slow, "slow", "", "`kinds` of slowness, with commas: "+slowKinds)
 	flag.IntVar(&o.slowHosts, "slow-hosts", 5, "how many hosts are slow; the leaders' and the store's come first")
-	flag.IntVar(&o.rounds, "rounds", 3, "throughput rounds for each build; 0 skips them")
+	flag.IntVar(&o.rounds, "rounds", 6, "throughput rounds, each with a new pair of fleets; 0 skips them")
 	flag.DurationVar(&o.round, "round", 5*time.Second, "the length of a throughput round")
+	flag.BoolVar(&o.control, "control", false, "compare the plain build's throughput with its own")
 	flag.BoolVar(&o.json, "json", false, "print one JSON object")
 	flag.BoolVar(&o.keep, "keep", false, "keep the fleet's logs and record")
 	flag.StringVar(&o.home, "home", "", "drive the running fleet of this LULL_HOME `folder`, and start none")

@@ -35,13 +35,6 @@ type stopFigures struct {
 	Verdict        fleettest.Verdict `json:"checker"`
 }
 
-// throughput is in front-door requests a second, one figure for each round.
-type throughput struct {
-	Plain  []float64 `json:"plain"`
-	Lull   []float64 `json:"lull"`
-	Change float64   `json:"change"` // of the median; -0.02 is 2% lost
-}
-
 // judge runs the checker, and finds each of the session's stops in its report.
 // A hit stops its own host at once, so that host's last clock sample dates it.
 func judge(ctx context.Context, fernhill fleettest.Fernhill, s session, flags ...string) (*stopFigures, error) {
@@ -97,8 +90,8 @@ func (r *report) print(out io.Writer) {
 	if r.Stops != nil {
 		r.Stops.print(w)
 	}
-	if t := r.Throughput; t != nil {
-		fmt.Fprintf(w, "throughput against the plain build\t%+.1f%% (requests/s: plain %.0f, lull %.0f)\n", 100*t.Change, t.Plain, t.Lull)
+	if r.Throughput != nil {
+		r.Throughput.print(w)
 	}
 }
 
