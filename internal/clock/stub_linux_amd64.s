@@ -64,15 +64,13 @@ TEXT data<>(SB), BARE, $0
 
 // int clock_gettime(clockid_t, struct timespec *)
 //
-// This is the path that a service pays for all day, so it saves no registers.
+// This is the path that a service pays for all day, so it saves no registers, and
+// CLOCK_REALTIME and CLOCK_MONOTONIC pass one test. The top half of DI is undefined.
 TEXT clockGettime<>(SB), BARE, $0
-	CMPL DI, $const_clockCount
-	JAE  cpuClock
-	MOVL $const_fleetClocks, AX
-	BTL  DI, AX
-	JCC  cpuClock
+	CMPL DI, $CLOCK_MONOTONIC
+	JA   rareClock
 
-	MOVL  DI, DI
+fleetClock:
 	MOVQ  PAGE, R9
 	MOVQ  shared_control(R9), R8
 	TESTB $(const_held|const_pending|const_unsteady), R8
@@ -90,7 +88,7 @@ TEXT clockGettime<>(SB), BARE, $0
 	MOVQ PAGE, R9
 	MOVL R8, R10
 	ANDL $const_oneGeneration, R10
-	LEAQ (R10)(DI*8), R10
+	LEAL (R10)(DI*8), R10
 	MOVQ timespec_nsec(SI), CX
 	MOVQ (shared_slots+slot_steadySec)(R9)(R10*1), AX
 	MOVQ (shared_slots+slot_steadyNsec)(R9)(R10*1), DX
@@ -114,7 +112,7 @@ general:
 	PUSHQ BP
 	SAVE
 	PUSHQ SI
-	MOVQ  DI, BP
+	MOVL  DI, BP
 	CALL  read<>(SB)
 	POPQ  DI
 	SPLIT(DI)
@@ -122,6 +120,13 @@ general:
 	POPQ  BP
 	XORL  AX, AX
 	RET
+
+rareClock:
+	CMPL DI, $const_clockCount
+	JAE  cpuClock
+	MOVL $const_fleetClocks, AX
+	BTL  DI, AX
+	JCS  fleetClock
 
 cpuClock:
 	MOVQ REALCLOCK, AX
