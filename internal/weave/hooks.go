@@ -48,14 +48,16 @@ func (p plan) with(more ...hook) plan {
 	return plan{added: p.added, hooks: slices.Concat(p.hooks, more)}
 }
 
-// shelter is for library functions with channels or goroutines of their own.
+// shelter is for library functions with channels or goroutines of their own. Mind
+// where a defer goes: the compiler makes all of a function's defers slow once their
+// number times that of its returns passes 15.
 const shelter = "lullShelter(); defer lullUnshelter()"
 
 var runtimePlan = plan{
 	added: []string{"runtime_calls.go", "runtime_goroutines.go"},
 	hooks: []hook{
 		{in: "g", at: afterField("goid"), code: "lull LullG"}, // a line of the cache that is hot anyway
-		{in: "allgadd", at: entry, code: "$0.lull.Record = new(LullRecord)"},
+		{in: "allgadd", at: entry, code: "$0.lull.Record = lullNewRecord()"},
 		{in: "allgadd", at: before("append"), code: "$0.lull.Record.Index = uint32(len(allgs))"},
 		{in: "newproc1", at: before("gostartcallfn"), code: "lullInherit(newg, $1)"},
 		{in: "gdestroy", at: before("dropg"), code: "lullExit($0)"},
@@ -78,9 +80,11 @@ var netPlan = plan{
 var httpPlan = plan{
 	added: []string{"client.go", "server.go", "http.go", "http2.go"},
 	hooks: []hook{
-		{in: "serverHandler.ServeHTTP", at: entry, code: "defer lullServed(LullServe($1))"},
+		{in: "serverHandler.ServeHTTP", at: entry, code: "defer lullServed(lullServeOn($0, $1))"},
+		{in: "conn", at: lastField, code: "lull lullToken"},
+		{in: "conn.readRequest", at: entry, code: "$recv.lull = lullCutToken($recv.bufr)"},
 		{in: "chunkWriter.Write", at: entry, code: "lullHold()"},
-		{in: "Transport.roundTrip", at: entry, code: shelter},
+		{in: "Transport.RoundTrip", at: entry, code: shelter},
 		{in: "connReader.startBackgroundRead", at: entry, code: shelter},
 		{in: "transportRequest", at: lastField, code: "lull lullCall"},
 		{in: "persistConn.writeLoop", at: before("write"), code: "lullCarry(wr.req)"},
@@ -112,6 +116,10 @@ var xnetPlan = plan{
 var hpackPlan = plan{
 	added: []string{"hpack.go"},
 	hooks: []hook{{
+		in: "Decoder", at: lastField, code: fmt.Sprintf("lull lullAside; lullText [%d]byte", abi.LullTextLen),
+	}, {
+		in: "Decoder.Close", at: entry, code: "$recv.lull.endBlock()",
+	}, {
 		in: "Encoder.WriteField", at: before("searchTable"),
 		code: fmt.Sprintf("if len($0.Value) == %d && $0.Name == %q { return $recv.lullWrite($0) }", abi.LullTextLen, abi.LullField),
 	}, {
@@ -124,13 +132,13 @@ var grpcPlan = plan{
 	added: []string{"client.go", "grpc.go"},
 	hooks: []hook{
 		{in: "invoke", at: entry, code: "defer lullEnd(lullBegin($0, nil))"},
-		{in: "newClientStream", at: entry, code: "if $1 != unaryStreamDesc { " + shelter + " }"},
+		{in: "newClientStream", at: entry, code: "if $1 != unaryStreamDesc && !lullSheltered() { return lullNewStream($0, $1, $2, $3, $4) }"},
 		{in: "clientStream", at: lastField, code: "lull *lullStream"},
 		{in: "clientStream.withRetry", at: entry, code: "if $recv.desc != unaryStreamDesc && $recv.lullOutside() { return $recv.lullWithRetry($0, $1) }"},
 		{in: "clientStream.SendMsg", at: entry, code: "$recv.lullSend()"},
 		// Only a stream worker outlives its request.
 		{in: "Server.handleStream", at: entry, code: "if $1.LullServe() && $recv.opts.numServerWorkers > 0 { defer lullServed(true) }"},
-		{in: "serverStream.RecvMsg", at: entry, code: "if !lullReadFirstMessage() { defer lullReadMessage() }"},
+		{in: "serverStream.RecvMsg", at: returns, code: "lullReadMessage()"},
 	},
 }
 
@@ -138,12 +146,13 @@ var grpcTransportPlan = plan{
 	added: []string{"client.go", "server.go", "grpc_transport.go"},
 	hooks: []hook{
 		{in: "http2Client.createHeaderFields", at: before("make"), code: "hfLen++"},
-		{in: "http2Client.*", at: after("createHeaderFields"), code: "$lhs = lullAddToken($lhs)"},
+		{in: "ClientStream", at: lastField, code: "lull lullText"},
+		{in: "http2Client.NewStream", at: after("newStream"), code: "headerFields = lullAddToken(headerFields, &$lhs.lull)"},
 		{in: "NewServerTransport", at: entry, code: shelter},
-		{in: "http2Server.HandleStreams", at: entry, code: shelter},
+		{in: "http2Server.HandleStreams", at: entry, code: shelter + "; $recv.framer.fr.ReadMetaHeaders.LullSetTokensAside()"},
 		{in: "serverHandlerTransport.HandleStreams", at: entry, code: shelter},
-		{in: "ServerStream", at: lastField, code: "lull lullContext"},
-		{in: "http2Server.operateHeaders", at: after("ServerStream"), code: "$1.Fields = $lhs.lullTakeToken($1.Fields)"},
+		{in: "ServerStream", at: lastField, code: "lull *lullContext"},
+		{in: "http2Server.operateHeaders", at: after("ServerStream"), code: "$1.Fields = $lhs.lullTakeToken($recv.framer.fr.ReadMetaHeaders, $1.Fields)"},
 		{in: "ServerStream.Write", at: entry, code: "$recv.lullHold()"},
 		{in: "ServerStream.WriteStatus", at: entry, code: "$recv.lullHold()"},
 	},

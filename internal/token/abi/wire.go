@@ -16,7 +16,6 @@ const (
 	LullSequenceBits    = 24
 
 	lullWireVersion = 1
-	lullAlphabet    = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_"
 	lullWordChars   = 8 // a token is five words of 48 bits
 )
 
@@ -37,10 +36,9 @@ func (t *LullToken) Encode(text *[LullTextLen]byte) {
 		head |= 1 << 32
 	}
 	for i, word := range [...]uint64{head, t.Caller.Incarnation, t.Caller.Call, t.Above.Incarnation, t.Above.Call} {
-		for j := lullWordChars - 1; j >= 0; j-- {
-			text[i*lullWordChars+j] = lullAlphabet[word&63]
-			word >>= 6
-		}
+		c, to := lullSpell(word), text[i*lullWordChars:][:lullWordChars]
+		to[0], to[1], to[2], to[3] = byte(c>>56), byte(c>>48), byte(c>>40), byte(c>>32)
+		to[4], to[5], to[6], to[7] = byte(c>>24), byte(c>>16), byte(c>>8), byte(c)
 	}
 }
 
@@ -51,35 +49,52 @@ func (t *LullToken) Decode(text string) bool {
 	}
 	var words [LullTextLen / lullWordChars]uint64
 	for i := range words {
-		var word uint64
-		for j := 0; j < lullWordChars; j++ {
-			digit := lullDigits[text[i*lullWordChars+j]]
-			if digit == 0 {
-				return false
-			}
-			word = word<<6 | uint64(digit-1)
+		from := text[i*lullWordChars:][:lullWordChars]
+		word, ok := lullUnspell(uint64(from[0])<<56 | uint64(from[1])<<48 | uint64(from[2])<<40 | uint64(from[3])<<32 |
+			uint64(from[4])<<24 | uint64(from[5])<<16 | uint64(from[6])<<8 | uint64(from[7]))
+		if !ok {
+			return false
 		}
 		words[i] = word
 	}
 	if words[0]>>33 != lullWireVersion<<7 || words[1] == 0 || words[2] == 0 || (words[3] == 0) != (words[4] == 0) {
 		return false
 	}
-	*t = LullToken{
-		Caller: LullLink{words[1], words[2]},
-		Above:  LullLink{words[3], words[4]},
-		Tag:    uint32(words[0]),
-		Step:   words[0]>>32&1 != 0,
-	}
+	// Field by field, since copying a value that was just put together stalls the processor.
+	t.Caller.Incarnation, t.Caller.Call, t.Above.Incarnation, t.Above.Call = words[1], words[2], words[3], words[4]
+	t.Tag, t.Step = uint32(words[0]), words[0]>>32&1 != 0
 	return true
 }
 
-// lullDigits maps a character to its value plus one, and to zero if it has none.
-var lullDigits = func() (digits [256]byte) {
-	for i := 0; i < len(lullAlphabet); i++ {
-		digits[lullAlphabet[i]] = byte(i + 1)
-	}
-	return digits
-}()
+// The codec works on eight characters at once, one in each byte of a word. It has
+// no table, which a service that is woken for one call would find out of cache.
+const lullEachByte = 0x0101010101010101
+
+// lullFrom has a 1 in each byte of x that is at least low. All must be under 128.
+func lullFrom(x, low uint64) uint64 { return (x + (128-low)*lullEachByte) >> 7 & lullEachByte }
+
+func lullWithin(x, low, high uint64) uint64 { return lullFrom(x, low) &^ lullFrom(x, high+1) }
+
+// lullSpell turns 48 bits into base64url.
+func lullSpell(x uint64) uint64 {
+	x = x&0xffffff000000<<8 | x&0xffffff
+	x = x&0x00fff00000fff000<<4 | x&0x00000fff00000fff
+	x = x&0x0fc00fc00fc00fc0<<2 | x&0x003f003f003f003f
+	// Each term steps over the gap between two runs of the alphabet.
+	return x + 'A'*lullEachByte + ('a'-'Z'-1)*lullFrom(x, 26) - ('z'+1-'0')*lullFrom(x, 52) -
+		('9'+1-'-')*lullFrom(x, 62) + ('_'-'-'-1)*lullFrom(x, 63)
+}
+
+// lullUnspell undoes lullSpell, and reports whether all of x is in the alphabet.
+func lullUnspell(x uint64) (uint64, bool) {
+	upper, lower, digit := lullWithin(x, 'A', 'Z'), lullWithin(x, 'a', 'z'), lullWithin(x, '0', '9')
+	dash, underscore := lullWithin(x, '-', '-'), lullWithin(x, '_', '_')
+	ok := x&(128*lullEachByte) == 0 && upper|lower|digit|dash|underscore == lullEachByte
+	x = x - 'A'*upper - ('a'-26)*lower + (52-'0')*digit + (62-'-')*dash - ('_'-63)*underscore
+	x = x&0x3f003f003f003f00>>2 | x&0x003f003f003f003f
+	x = x&0x0fff00000fff0000>>4 | x&0x00000fff00000fff
+	return x>>32<<24 | x&0xffffff, ok
+}
 
 // LullTagOf hashes a user's name (FNV-1a). Only the empty name gives zero.
 func LullTagOf(name string) uint32 {

@@ -2,7 +2,19 @@
 
 package grpc
 
-import "runtime"
+import (
+	"context"
+	"runtime"
+)
+
+func lullSheltered() bool { return runtime.LullSheltered() }
+
+// lullNewStream is apart from newClientStream, where a defer would slow unary calls.
+func lullNewStream(ctx context.Context, desc *StreamDesc, cc *ClientConn, method string, opts []CallOption) (ClientStream, error) {
+	lullShelter()
+	defer lullUnshelter()
+	return newClientStream(ctx, desc, cc, method, opts...)
+}
 
 // lullStream is the call of a streaming RPC. A unary one lives in invoke's frame.
 type lullStream struct {
@@ -44,5 +56,3 @@ func (cs *clientStream) lullSend() {
 func lullServed(served bool) { runtime.LullServed(served) }
 
 func lullReadMessage() { runtime.LullReadMessage() }
-
-func lullReadFirstMessage() bool { return runtime.LullReadFirstMessage() }

@@ -23,5 +23,27 @@ func (d *Decoder) lullIsNext(name string, size int) bool {
 func (d *Decoder) lullRead(name string, size int) error {
 	rest := d.buf[3+len(name):]
 	d.buf = rest[size:]
+	if d.lull.wanted && !d.lull.inThisBlock {
+		copy(d.lullText[:], rest)
+		d.lull.inThisBlock = true
+		return nil
+	}
 	return d.callEmit(HeaderField{Name: name, Value: string(rest[:size]), Sensitive: true})
+}
+
+// lullAside tells which block of headers the decoder's lullText is from.
+type lullAside struct{ wanted, inThisBlock, inLastBlock bool }
+
+func (a *lullAside) endBlock() { a.inLastBlock, a.inThisBlock = a.inThisBlock, false }
+
+// LullSetTokensAside makes the decoder keep a block's token for LullToken, in place
+// of emitting it. A token that a proxy has encoded anew is still emitted.
+func (d *Decoder) LullSetTokensAside() { d.lull.wanted = true }
+
+// LullToken returns the text that was set aside from the last whole block, if any.
+func (d *Decoder) LullToken() []byte {
+	if !d.lull.inLastBlock {
+		return nil
+	}
+	return d.lullText[:]
 }

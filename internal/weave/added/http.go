@@ -4,14 +4,54 @@ package http
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"runtime"
 	"strings"
 )
 
+type lullToken = runtime.LullToken
+
+// lullCutToken takes the token out of a request's buffered bytes, which spares the
+// parser a header. It looks only where lullWriteToken writes, and leaves a token in
+// any other place or form to lullServe.
+func lullCutToken(r *bufio.Reader) (token lullToken) {
+	const name = runtime.LullHeader + ": "
+	const size = len(name) + runtime.LullTextLen + len("\r\n")
+	const linesBefore = 3 // the request, Host and User-Agent
+	head, _ := r.Peek(r.Buffered())
+	rest := head
+	for range linesBefore {
+		end := bytes.IndexByte(rest, '\n')
+		if end <= 0 || rest[0] == '\r' { // the headers have ended, or the request has not begun
+			break
+		}
+		if rest = rest[end+1:]; len(rest) <= size {
+			break
+		}
+		folded := rest[size] == ' ' || rest[size] == '\t'
+		if string(rest[:len(name)]) == name && string(rest[size-2:size]) == "\r\n" && !folded && runtime.LullDecode(&token, rest[len(name):size-2]) {
+			copy(head[size:], head[:len(head)-len(rest)])
+			r.Discard(size)
+			break
+		}
+	}
+	return token
+}
+
+// lullServeOn is LullServe, with any token that was cut from w's connection.
+func lullServeOn(w ResponseWriter, req *Request) bool {
+	if w, ok := w.(*response); ok {
+		return lullServe(req, &w.conn.lull)
+	}
+	return LullServe(req)
+}
+
 // LullServe strips a request's token and makes this goroutine its handler. Its
 // result is for runtime.LullServed.
-func LullServe(req *Request) bool {
+func LullServe(req *Request) bool { return lullServe(req, &lullToken{}) }
+
+func lullServe(req *Request, cut *lullToken) bool {
 	text := req.Header[runtime.LullHeader]
 	if text != nil {
 		delete(req.Header, runtime.LullHeader)
@@ -20,7 +60,7 @@ func LullServe(req *Request) bool {
 		return false
 	}
 	ctx := &lullContext{Context: req.Context()}
-	if len(text) > 0 {
+	if ctx.in.Token = *cut; cut.Caller.Call == 0 && len(text) > 0 {
 		ctx.in.Token.Decode(text[0])
 	}
 	if owner := req.Header[runtime.LullTagHeader]; len(owner) > 0 {

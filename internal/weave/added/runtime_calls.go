@@ -28,6 +28,15 @@ const (
 	lullHoldPoll  = 200e3
 )
 
+// lullNewRecord pads a record so that it shares no line of the cache with another.
+func lullNewRecord() *LullRecord {
+	const line = 64
+	return &new(struct {
+		record LullRecord
+		_      [(line - unsafe.Sizeof(LullRecord{})%line) % line]byte
+	}).record
+}
+
 // LullKey is the context key of a *LullInbound.
 type LullKey struct{}
 
@@ -127,7 +136,7 @@ func LullBegin(in *LullInbound, stream *LullStream) (outer LullCall) {
 	if stream != nil {
 		stream.Opener = lullActor(gp)
 	}
-	s.Call = LullCall{ID: id, Serving: in, Stream: stream, Step: step}
+	s.Call.ID, s.Call.Serving, s.Call.Stream, s.Call.Step = id, in, stream, step
 	return outer
 }
 
@@ -181,9 +190,15 @@ func lullActor(gp *g) uint64 {
 	return 1<<63 | gp.goid<<handoffBits | uint64(gp.lull.Record.Handoffs)&(1<<handoffBits-1)
 }
 
+// LullDecode is t.Decode for text in a buffer.
+func LullDecode(t *LullToken, text []byte) bool {
+	return t.Decode(unsafe.String(unsafe.SliceData(text), len(text)))
+}
+
 // LullText encodes call's token in buf, which must not change afterwards.
 func LullText(call *LullCall, buf *[LullTextLen]byte) string {
-	t := LullToken{Caller: LullLink{lullCore.Incarnation, call.ID}, Step: call.Step}
+	var t LullToken
+	t.Caller.Incarnation, t.Caller.Call, t.Step = lullCore.Incarnation, call.ID, call.Step
 	if in := call.Serving; in != nil {
 		t.Tag = in.Token.Tag
 		// Other requests may come to use a stream, and only its sender would know.

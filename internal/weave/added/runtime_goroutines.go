@@ -101,16 +101,8 @@ func LullShelter() { getg().lull.Sheltered++ }
 // LullUnshelter ends it.
 func LullUnshelter() { getg().lull.Sheltered-- }
 
+// LullSheltered reports whether this goroutine is in such a stretch.
+func LullSheltered() bool { return getg().lull.Sheltered != 0 }
+
 // LullReadMessage notes that this goroutine has gone on to a stream's next message.
 func LullReadMessage() { getg().lull.Record.Messages++ }
-
-// LullReadFirstMessage counts a handler's first message ahead of time, which spares
-// unary calls a defer. It reports whether this one is that.
-func LullReadFirstMessage() bool {
-	r := getg().lull.Record
-	if r.Handler == 0 || r.Messages != 0 {
-		return false
-	}
-	r.Messages = 1
-	return true
-}
