@@ -2,7 +2,6 @@ package sharing
 
 import (
 	"bytes"
-	"context"
 	"os"
 	"slices"
 	"strings"
@@ -170,12 +169,7 @@ func TestNewIdentityTakesOverAfterAnIdleHost(t *testing.T) {
 	rig.Check(t, c.Coordinator.Restart())
 
 	for _, host := range c.Hosts {
-		ticket := rig.Ask[api.Invitation](c.Admin, "invite", "--host").Ticket
-		host.Process = rig.Must(fleettest.Background(host.Command(context.Background(), "agent", "--join", ticket, "--name", host.Name), host.Home+".log"))
-		rig.Until(t, "the agent has its welcome", func() bool {
-			stored, _ := os.ReadFile(home.Home(host.Home).HostTicket())
-			return bytes.Contains(stored, []byte(ticket))
-		})
+		c.rejoin(host)
 	}
 	awaitHits(c.Admin, 2)
 	if list := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints; len(list) != 1 || list[0].Hits != 2 {

@@ -53,3 +53,18 @@ func (a *agent) enrol(old, next enrolment) error {
 	}
 	return enrolments.Save(a.db, enrolmentKey, next)
 }
+
+// takeKey changes the clock's key, unless the new one is zero.
+func (a *agent) takeKey(key [32]byte) error {
+	enrolled, host := enrolment{}, a.clock.Load()
+	if key == enrolled.Key || host == nil {
+		return nil
+	}
+	host.SetKey(key)
+	enrolled, err := enrolments.Load(a.db, enrolmentKey)
+	if err != nil || enrolled.Key == key {
+		return err
+	}
+	enrolled.Key = key
+	return enrolments.Save(a.db, enrolmentKey, enrolled)
+}

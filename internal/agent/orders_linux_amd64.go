@@ -115,6 +115,9 @@ func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 	old := a.orders.get()
 	orders := *old
 	if request.Version > a.orders.version { // a call that was given up on may arrive late
+		if err := a.takeKey(request.Key); err != nil {
+			return nil, err
+		}
 		orders.Revocations = request.Revocations
 		orders.Intents, orders.Roster = orders.Intents.Patched(request.Intents), orders.Roster.Patched(request.Roster)
 		if err := a.adoptOrders(orders, request.Roster != nil); err != nil {

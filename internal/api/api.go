@@ -43,7 +43,7 @@ var (
 // Methods that need RoleAdmin.
 var (
 	Invite   = rpc.NewMethod[InviteRequest, Invitation]("invite")
-	Revoke   = rpc.NewMethod[NameRequest, None]("revoke") // ends every ticket of a user
+	Revoke   = rpc.NewMethod[User, Revocation]("revoke")  // ends every ticket of a user, or hosts' tickets with a label
 	Forget   = rpc.NewMethod[NameRequest, None]("forget") // drops a silent host
 	CatchUp  = rpc.NewMethod[CatchUpRequest, None]("catch-up")
 	GetAudit = rpc.NewMethod[AuditRequest, AuditLog]("audit")

@@ -31,7 +31,7 @@ type User struct {
 	Role Role   `json:"role"`
 }
 
-// InviteRequest asks for a ticket. A host's ticket has RoleHost and no name.
+// InviteRequest asks for a ticket. A host's ticket has RoleHost, and its name is an optional label.
 type InviteRequest struct {
 	User
 	Address string `json:"address,omitempty"` // where its holder reaches the coordinator, if not the usual place
@@ -42,7 +42,12 @@ type Invitation struct {
 	Ticket string `json:"ticket"`
 }
 
-// NameRequest names a user or a host.
+// A Revocation lists the hosts that it has cut off.
+type Revocation struct {
+	Hosts []string `json:"hosts"`
+}
+
+// NameRequest names a host.
 type NameRequest struct {
 	Name string `json:"name"`
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,14 +24,16 @@ func inviteCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.Name, "user", "", "make a ticket for the user with this `name`")
 	role := cmd.Flags().String("role", string(api.RoleDebug), "what the user may do: look, debug or admin")
 	cmd.Flags().StringVar(&request.Address, "address", "", "the `host:port` at which the ticket's holder reaches the coordinator")
+	label := cmd.Flags().String("label", "", "with --host, a `word` by which to revoke these tickets and no others")
 	cmd.MarkFlagsMutuallyExclusive("host", "role")
+	cmd.MarkFlagsMutuallyExclusive("user", "label")
 	return asking(cmd, api.Invite, &request, func(in *invocation) error {
 		request.Role = api.Role(*role)
 		switch {
 		case *host == (request.Name != ""):
 			return usageError(cmd, "give either --host or --user")
 		case *host:
-			request.Role = api.RoleHost
+			request.User = api.User{Role: api.RoleHost, Name: *label}
 		case !slices.Contains([]api.Role{api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role):
 			return usageError(cmd, "there is no role %q; use look, debug or admin", *role)
 		}
@@ -64,10 +67,31 @@ func loginCommand() *cobra.Command {
 }
 
 func revokeCommand() *cobra.Command {
-	var request api.NameRequest
-	return asking(&cobra.Command{Use: "revoke USER", Short: "End every ticket of a user", Args: takes(1, 1)}, api.Revoke, &request,
-		func(in *invocation) error { request.Name = in.args[0]; return nil },
-		func(in *invocation, _ api.None) { in.out.Linef("The tickets of %s no longer work.", request.Name) })
+	var request api.User
+	cmd := &cobra.Command{Use: "revoke USER | --host", Short: "End every ticket of a user, or hosts' tickets", Args: takes(0, 1)}
+	host := cmd.Flags().Bool("host", false, "end the hosts' tickets that have no label")
+	label := cmd.Flags().String("label", "", "with --host, end those that were made with this `word` instead")
+	return asking(cmd, api.Revoke, &request, func(in *invocation) error {
+		switch {
+		case *host && len(in.args) == 0:
+			request = api.User{Role: api.RoleHost, Name: *label}
+		case !*host && len(in.args) == 1 && *label == "":
+			request.Name = in.args[0]
+		default:
+			return usageError(cmd, "give either a user or --host; hosts' tickets go by --label, not by a host's name")
+		}
+		return nil
+	}, func(in *invocation, revoked api.Revocation) {
+		switch {
+		case !*host:
+			in.out.Linef("The tickets of %s no longer work.", request.Name)
+		case len(revoked.Hosts) == 0:
+			in.out.Linef("Those tickets no longer work. No connected host had one; `lull audit` shows the labels that were given out.")
+		default:
+			in.out.Linef("Those tickets no longer work, which cuts off %s.", strings.Join(revoked.Hosts, ", "))
+			in.out.Linef("Stops are off until each has joined with a new ticket. If its services no longer matter, use `lull forget HOST`.")
+		}
+	})
 }
 
 func forgetCommand() *cobra.Command {

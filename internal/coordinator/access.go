@@ -2,14 +2,13 @@ package coordinator
 
 import (
 	"context"
-	"maps"
 	"net"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/ticket"
 )
@@ -18,8 +17,6 @@ import (
 const administrator = "admin"
 
 const maxSessionID = 64
-
-const revokedNote = "its ticket was revoked"
 
 // A caller is whoever makes the request that a handler serves.
 type caller struct {
@@ -47,12 +44,11 @@ func (c *coordinator) needs(role api.Role) rpc.Guard {
 			return nil, rpc.Errorf(rpc.Invalid, "a session id has at most %d bytes", maxSessionID)
 		}
 		ctx := context.WithValue(r.Context(), callerKey{}, caller{claim, session, r.RemoteAddr})
-		if role == api.RoleHost {
-			return ctx, nil
-		}
 		// Until the agents have answered, even the list of revoked tickets may be out of date.
-		if err := c.recoveries.await(ctx); err != nil {
-			return nil, err
+		if role != api.RoleHost {
+			if err := c.recoveries.await(ctx); err != nil {
+				return nil, err
+			}
 		}
 		return ctx, c.checkRevoked(ctx)
 	}
@@ -68,15 +64,6 @@ func denied(have, need api.Role) error {
 	return rpc.Errorf(rpc.Denied, "your ticket has the role %q, and this needs %q; ask an administrator for another", have, need)
 }
 
-// checkRevoked is also called after a long wait, which a revocation may have overtaken.
-func (c *coordinator) checkRevoked(ctx context.Context) error {
-	who := callerOf(ctx)
-	if who.Serial < c.orders.get().Revocations[who.Name] {
-		return rpc.Errorf(rpc.Unauthenticated, "your ticket was revoked; ask an administrator for a new one")
-	}
-	return nil
-}
-
 func (c *coordinator) whoAmI(ctx context.Context, _ api.None) (api.User, error) {
 	return callerOf(ctx).User, nil
 }
@@ -90,26 +77,27 @@ func checkName(kind, name string) error {
 	return nil
 }
 
-func checkUserName(name string) error {
-	if strings.EqualFold(name, administrator) {
-		return rpc.Errorf(rpc.Invalid, "%q is the coordinator's own user; choose another name", name)
+// checkHolder checks the name in a ticket, which for hosts is an optional label.
+func checkHolder(owner api.User) error {
+	switch {
+	case owner.Role == api.RoleHost && owner.Name == "":
+		return nil
+	case owner.Role == api.RoleHost:
+		return checkName("label", owner.Name)
+	case strings.EqualFold(owner.Name, administrator):
+		return rpc.Errorf(rpc.Invalid, "%q is the coordinator's own user; choose another name", owner.Name)
 	}
-	return checkName("user", name)
+	return checkName("user", owner.Name)
 }
 
 func (c *coordinator) invite(ctx context.Context, request api.InviteRequest) (api.Invitation, error) {
-	claim := ticket.Claim{User: request.User}
-	switch request.Role {
-	case api.RoleHost:
-		claim.Name = ""
-	case api.RoleLook, api.RoleDebug, api.RoleAdmin:
-		if err := checkUserName(request.Name); err != nil {
-			return api.Invitation{}, err
-		}
-		claim.Serial = c.orders.get().Revocations[request.Name]
-	default:
+	if !slices.Contains([]api.Role{api.RoleHost, api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role) {
 		return api.Invitation{}, rpc.Errorf(rpc.Invalid, "there is no role %q; use look, debug or admin", request.Role)
 	}
+	if err := checkHolder(request.User); err != nil {
+		return api.Invitation{}, err
+	}
+	claim := ticket.Claim{User: request.User, Serial: c.orders.get().Revocations[c.revocationName(request.User)]}
 	address := c.address
 	if request.Address != "" {
 		address = request.Address
@@ -119,23 +107,4 @@ func (c *coordinator) invite(ctx context.Context, request api.InviteRequest) (ap
 	}
 	err := c.audit(callerOf(ctx).Name, "invite", strings.TrimSpace(string(claim.Role)+" "+claim.Name))
 	return api.Invitation{Ticket: c.issuer.Issue(address, claim).String()}, err
-}
-
-// revoke ends a user's tickets, breakpoints and holds.
-func (c *coordinator) revoke(ctx context.Context, request api.NameRequest) (api.None, error) {
-	if err := checkUserName(request.Name); err != nil {
-		return api.None{}, err
-	}
-	version, err := c.orders.change(func(orders *hostapi.Orders) {
-		orders.Revocations = maps.Clone(orders.Revocations)
-		orders.Revocations[request.Name]++
-	})
-	if err != nil {
-		return api.None{}, err
-	}
-	if err := c.evict(ctx, revokedNote, func(who holder) bool { return who.user == request.Name }); err != nil {
-		return api.None{}, err
-	}
-	c.awaitDelivery(ctx, version)
-	return api.None{}, c.audit(callerOf(ctx).Name, "revoke", request.Name)
 }

@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	clockKeyPurpose = "clock datagrams"
 	// engageTimeout allows for hosts with a round trip of 600 ms.
 	engageTimeout = 30 * time.Second
 	// tolerancePercent of the tightest timeout is how far clocks may differ. A
@@ -29,7 +28,7 @@ func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Du
 	}
 	c.clock, err = pacer.StartCoordinator(pacer.CoordinatorConfig{
 		Conn:      port.Datagrams,
-		Key:       pacer.Key(c.issuer.Key(clockKeyPurpose)),
+		Key:       c.clockKey(c.orders.get()),
 		Epoch:     epoch + 1,
 		Tolerance: tightestTimeout * tolerancePercent / 100,
 		Roster:    c.orders.get().Addresses(),

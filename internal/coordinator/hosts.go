@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/ticket"
 )
 
 // rememberedExits is how many exited processes keep their names, for labelling gaps.
@@ -27,6 +28,7 @@ type hostLink struct {
 	pid     int
 	log     string
 	session string
+	ticket  ticket.Claim
 	client  *rpc.Client
 	ctx     context.Context // ends with the session
 	cancel  context.CancelFunc

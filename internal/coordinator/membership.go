@@ -63,11 +63,15 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 		link.end()
 		return hostapi.Welcome{}, rpc.Errorf(rpc.Conflict, "the roster has changed; join again")
 	}
+	if err := c.refuseRevoked(link.ticket, orders); err != nil { // or a revocation
+		link.end()
+		return hostapi.Welcome{}, err
+	}
 	go c.deliver(link, orders)
 	time.AfterFunc(lingerPatience, link.endUnlessLingering)
 	c.updateDemand(0)
 	slog.Info("host joined", "host", link.name, "address", address)
-	return hostapi.Welcome{ID: link.id, Name: link.name, Key: pacer.Key(c.issuer.Key(clockKeyPurpose)), Orders: orders.Orders, Version: orders.version, HitsThrough: mark, HitsHeld: held}, nil
+	return hostapi.Welcome{ID: link.id, Name: link.name, Key: c.clockKey(orders), Orders: orders.Orders, Version: orders.version, HitsThrough: mark, HitsHeld: held}, nil
 }
 
 // checkVersion refuses an agent of another release.
@@ -107,10 +111,10 @@ func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
 // enroll puts a host on the roster and begins its session.
 func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hostLink, error) {
 	rival := c.hosts.link(hostID(c.orders.get().Roster, request.Name))
-	if !request.AnyName && rival != nil && rival.log != request.Log && rival.answers(ctx) {
+	if !request.AnyName && rival != nil && rival.log != request.Log && c.answers(ctx, rival) {
 		return nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", request.Name)
 	}
-	link := &hostLink{name: request.Name, pid: request.PID, log: request.Log, session: request.Session}
+	link := &hostLink{name: request.Name, pid: request.PID, log: request.Log, session: request.Session, ticket: callerOf(ctx).Claim}
 	err := c.changeRoster(func(orders *hostapi.Orders) {
 		for n := 2; request.AnyName && c.isTaken(orders.Roster, link); n++ {
 			link.name = fmt.Sprintf("%s-%d", request.Name, n)
@@ -143,7 +147,11 @@ func (c *coordinator) isTaken(roster hostapi.Registry[hostapi.Member], link *hos
 	return id != 0 && (holder == nil || holder.log != link.log)
 }
 
-func (l *hostLink) answers(ctx context.Context) bool {
+// answers reports whether a session's agent is still there, with a ticket that would let it join again.
+func (c *coordinator) answers(ctx context.Context, l *hostLink) bool {
+	if c.refuseRevoked(l.ticket, c.orders.get()) != nil {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	_, err := hostapi.Ping.Call(ctx, l.client, api.None{})
@@ -159,6 +167,9 @@ func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) error {
 		return err
 	}
 	after := c.orders.get()
+	if difference(before, after).revocations {
+		c.shutOutRevoked(after)
+	}
 	sameFleet := before.Fleet == after.Fleet
 	for id := range before.Roster.ByID {
 		if _, stays := after.Roster.ByID[id]; !stays || !sameFleet {
@@ -212,7 +223,7 @@ func (c *coordinator) forget(ctx context.Context, request api.NameRequest) (api.
 		}
 		return api.None{}, rpc.Errorf(rpc.NotFound, "no host is named %q%s", request.Name, suggest.Hint(request.Name, names))
 	}
-	if link := c.hosts.link(id); link != nil && link.answers(ctx) {
+	if link := c.hosts.link(id); link != nil && c.answers(ctx, link) {
 		return api.None{}, rpc.Errorf(rpc.Conflict, "host %s still answers, and would join again; stop its agent first", request.Name)
 	}
 	if err := c.removeHost(id); err != nil {

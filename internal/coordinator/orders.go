@@ -106,7 +106,11 @@ func (c *coordinator) deliver(link *hostLink, have *versionedOrders) {
 			c.awaitOtherChange(link.ctx, want, time.Duration(len(want.Roster.ByID))*2*time.Millisecond)
 			want = c.orders.get()
 		}
-		request := applyRequest(have, want, unsure)
+		if c.refuseRevoked(link.ticket, want) != nil { // it must not learn the next key
+			link.end()
+			return
+		}
+		request := c.applyRequest(have, want, unsure)
 		request.Serial = c.hosts.serialOf(link)
 		inventory, err := hostapi.Apply.Call(link.ctx, link.client, request)
 		if unsure = err != nil; unsure {
@@ -123,12 +127,18 @@ func (c *coordinator) deliver(link *hostLink, have *versionedOrders) {
 func (c *coordinator) awaitOtherChange(ctx context.Context, since *versionedOrders, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	_ = c.orders.changed.Until(ctx, func() bool { return difference(since, c.orders.get()).intents })
+	_ = c.orders.changed.Until(ctx, func() bool {
+		changed := difference(since, c.orders.get())
+		return changed.intents || changed.revocations
+	})
 }
 
-func applyRequest(have, orders *versionedOrders, whole bool) hostapi.ApplyRequest {
+func (c *coordinator) applyRequest(have, orders *versionedOrders, whole bool) hostapi.ApplyRequest {
 	changed := difference(have, orders)
 	request := hostapi.ApplyRequest{Version: orders.version, Revocations: orders.Revocations}
+	if changed.revocations {
+		request.Key = c.clockKey(orders)
+	}
 	if changed.intents {
 		request.Intents = orders.Intents.PatchFrom(have.Intents, whole)
 	}

@@ -36,6 +36,7 @@ type ApplyRequest struct {
 	Intents     *Patch[Intent] `json:"intents,omitempty"`
 	Roster      *Patch[Member] `json:"roster,omitempty"`
 	Revocations map[string]int `json:"revocations,omitempty"`
+	Key         [32]byte       `json:"key,omitzero"` // the clock's, if it may have changed
 }
 
 // A Resolution says where a breakpoint would go. If no member has that place,

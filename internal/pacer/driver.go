@@ -56,6 +56,9 @@ func (d *driver) do(f func()) {
 	d.settled()
 }
 
+// SetKey changes the fleet's key. Until the others have changed theirs, datagrams count as lost.
+func (d *driver) SetKey(key Key) { d.link.setKey(key) }
+
 func (d *driver) close() error {
 	d.mu.Lock()
 	wasClosed := d.closed

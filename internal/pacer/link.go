@@ -6,10 +6,10 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/horizon"
@@ -26,7 +26,7 @@ const (
 // addresses need the owner's lock; receive runs on its own goroutine.
 type link struct {
 	conn      *net.UDPConn
-	aead      cipher.AEAD
+	aead      atomic.Pointer[cipher.AEAD]
 	log       *slog.Logger
 	addresses Roster
 
@@ -40,21 +40,20 @@ func newLink(conn *net.UDPConn, key Key, log *slog.Logger) (*link, error) {
 	if conn == nil || key == (Key{}) {
 		return nil, errors.New("the clock's link needs a socket and the fleet's key")
 	}
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		return nil, fmt.Errorf("use the fleet's key: %w", err)
-	}
-	aead, err := cipher.NewGCM(block)
-	if err != nil {
-		return nil, fmt.Errorf("use the fleet's key: %w", err)
-	}
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
 	_ = conn.SetReadBuffer(socketBuffer) // a smaller one only loses more datagrams
-	l := &link{conn: conn, aead: aead, log: log, addresses: Roster{}, buffer: make([]byte, 0, maxDatagram)}
+	l := &link{conn: conn, log: log, addresses: Roster{}, buffer: make([]byte, 0, maxDatagram)}
 	rand.Read(l.nonce[:])
+	l.setKey(key)
 	return l, nil
+}
+
+func (l *link) setKey(key Key) {
+	block, _ := aes.NewCipher(key[:]) // only a wrong size is an error, here and below
+	aead, _ := cipher.NewGCM(block)
+	l.aead.Store(&aead)
 }
 
 func (l *link) setAddress(id HostID, address netip.AddrPort) {
@@ -78,7 +77,7 @@ func (l *link) Send(to HostID, m *horizon.Message) {
 func (l *link) seal(m *horizon.Message) []byte {
 	binary.LittleEndian.PutUint64(l.nonce[:], binary.LittleEndian.Uint64(l.nonce[:])+1)
 	plain := m.Append(append(l.buffer[:0], l.nonce[:]...))
-	return l.aead.Seal(plain[:nonceSize], l.nonce[:], plain[nonceSize:], nil)
+	return (*l.aead.Load()).Seal(plain[:nonceSize], l.nonce[:], plain[nonceSize:], nil)
 }
 
 // open overwrites the datagram.
@@ -87,7 +86,7 @@ func (l *link) open(datagram []byte, m *horizon.Message) bool {
 		return false
 	}
 	nonce, sealed := datagram[:nonceSize], datagram[nonceSize:]
-	plain, err := l.aead.Open(sealed[:0], nonce, sealed, nil)
+	plain, err := (*l.aead.Load()).Open(sealed[:0], nonce, sealed, nil)
 	return err == nil && m.Decode(plain) == nil
 }
 

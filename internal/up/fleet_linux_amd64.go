@@ -115,9 +115,12 @@ func (s *supervisor) keepCoordinator(ctx context.Context, coordinator *child) {
 	}
 }
 
+// ticketLabel keeps our own agents in the fleet when the tickets of others are revoked.
+const ticketLabel = "lull-up"
+
 // startHosts starts the agents, and returns when all have joined.
 func (s *supervisor) startHosts(ctx context.Context, hosts []string) error {
-	invitation, err := api.Invite.Call(ctx, s.admin, api.InviteRequest{User: api.User{Role: api.RoleHost}})
+	invitation, err := api.Invite.Call(ctx, s.admin, api.InviteRequest{User: api.User{Role: api.RoleHost, Name: ticketLabel}})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,76 @@
+package sharing
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/ticket"
+)
+
+// rejoin starts a host's agent, which has ended, with a new ticket, and returns once that is accepted.
+func (c counters) rejoin(host *fleettest.Host, inviteFlags ...string) {
+	ticket := rig.Ask[api.Invitation](c.Admin, "invite", append(inviteFlags, "--host")...).Ticket
+	host.Process = rig.Must(fleettest.Background(host.Command(context.Background(), "agent", "--join", ticket, "--name", host.Name), host.Home+".log"))
+	rig.Until(c.Admin.T, "the agent has its welcome", func() bool {
+		stored, _ := os.ReadFile(home.Home(host.Home).HostTicket())
+		return bytes.Contains(stored, []byte(ticket))
+	})
+}
+
+func TestHostTicketsAreRevoked(t *testing.T) {
+	c := startCounters(t)
+	kept, cut := c.Hosts[0], c.Hosts[1]
+	old := rig.Must(ticket.Parse(string(rig.Must(os.ReadFile(home.Home(cut.Home).HostTicket()))))).Client()
+	defer old.Close()
+	checkRefused := func() {
+		t.Helper()
+		_, err := hostapi.Join.Call(t.Context(), old, hostapi.JoinRequest{})
+		if rpc.CodeOf(err) != rpc.Unauthenticated || !strings.Contains(err.Error(), "revoked") {
+			t.Errorf("a join with the revoked ticket got %v", err)
+		}
+	}
+	crashAgent(t, kept)
+	c.rejoin(kept, "--label", "new")
+	agent := rig.Must(kept.AgentPID(t.Context()))
+
+	c.Admin.Refused("not by a host's name", "revoke", "--host", cut.Name)
+	if got := rig.Ask[api.Revocation](c.Admin, "revoke", "--host").Hosts; len(got) != 1 || got[0] != cut.Name {
+		t.Errorf("it cut off %q", got)
+	}
+	checkRefused()
+	// Its agent still runs, so this shows that its key for the clock is worthless too.
+	c.Admin.Refused(cut.Name, "pause")
+	if got := <-c.send(1, "alive", ""); got != "alive" {
+		t.Errorf("a service on the revoked host answered %q", got)
+	}
+
+	crashAgent(t, cut)
+	c.rejoin(cut)
+	c.Admin.Do("break", "counter", "main.serve")
+	reply := c.send(1, "one", "")
+	c.Admin.Wait()
+	c.Admin.Finish()
+	if got := <-reply; got != "one" {
+		t.Errorf("the stopped request got %q", got)
+	}
+	if now := rig.Must(kept.AgentPID(t.Context())); now != agent {
+		t.Error("the other host's agent restarted")
+	}
+
+	c.Admin.Do("revoke", "--host")
+	c.Admin.Do("forget", cut.Name)
+	c.Coordinator.Crash()
+	rig.Check(t, os.Remove(home.Home(c.Coordinator.Home).CoordinatorDB()))
+	rig.Check(t, c.Coordinator.Restart())
+	rig.Until(t, "the other host has joined", func() bool { pid, _ := kept.AgentPID(t.Context()); return pid == agent })
+	checkRefused()
+}
