@@ -8,8 +8,10 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/trap"
 )
@@ -118,6 +120,24 @@ func TestDeathsStop(t *testing.T) {
 			equal(t, "line", frame.Line, lineOf("unlock"))
 		}
 	}
+}
+
+// A signal handler blocks SIGTRAP, and the kernel kills a thread that traps then.
+func TestThrowInASignalHandlerStopsAndThenDiesAsUsual(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	x.run("twins")
+	x.freeze()
+	must.Get(x.Set(api.Place{}, "runtime.sig.wanted[0]", fmt.Sprint(1<<syscall.SIGUSR1)))
+	must.Get(x.Set(api.Place{}, "runtime.sig.state.value", "77")) // at which the handler throws
+	x.thaw()
+	x.arm(trap.Stop, "fatal", "")
+	must.Succeed(t, x.cmd.Process.Signal(syscall.SIGUSR1))
+	hit, _ := x.next()
+	x.freeze()
+	frameOf(t, x.frames(hit), "runtime.sigsend")
+	x.release(hit)
+	wantError(t, x.cmd.Wait(), "exit status 2")
 }
 
 func TestSource(t *testing.T) {

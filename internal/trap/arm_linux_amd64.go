@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/proc"
 	"lull.example/lull/internal/trap/cond"
@@ -143,6 +146,9 @@ func (p *Process) siteFor(program *codeReader, pc uint64) (uint32, error) {
 	}
 	if pc, err = f.trapAddress(pc); err != nil {
 		return 0, err
+	}
+	if slices.Contains(fatalRuntime, f.name) {
+		p.header.openSignals.Store(1 << (unix.SIGTRAP - 1))
 	}
 	if n, ok := p.siteAt[pc]; ok {
 		return n, nil

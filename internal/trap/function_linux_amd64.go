@@ -25,10 +25,11 @@ var signalPath = []string{
 
 // ordinaryRuntime lists the runtime's functions through which a program panics
 // or dies, and those at which a step can end. They run with signals open.
-var ordinaryRuntime = []string{
-	"runtime.gopanic", "runtime.fatalpanic", "runtime.throw", "runtime.fatal", "runtime.fatalthrow",
-	"runtime.goexit", "runtime.main", token.StepFunction,
-}
+var ordinaryRuntime = append([]string{"runtime.gopanic", "runtime.fatalpanic", "runtime.goexit", "runtime.main", token.StepFunction}, fatalRuntime...)
+
+// fatalRuntime lists those that a signal handler may call too. Once one has a trap,
+// the stub opens SIGTRAP for the handler.
+var fatalRuntime = []string{"runtime.throw", "runtime.fatal", "runtime.fatalthrow"}
 
 // unsafeToTrap says why a function may have no trap, or returns "".
 func (f *function) unsafeToTrap() string {

@@ -77,6 +77,9 @@ type header struct {
 	debtEnd, lastParkEnd int64
 	copiesMade           atomic.Uint32
 	hushedUntil          atomic.Int64 // see Hush
+
+	// openSignals, unless zero, is the set that the stub unblocks for Go's handler.
+	openSignals atomic.Uint64
 }
 
 // A site is an address that has ever had a trap. It stays for good, since a

@@ -96,6 +96,23 @@ preempt:
 	ORQ $TRAP_FLAG, const_contextFlags(DX)
 
 toGo:
+	// Go's handler runs with every signal blocked, and may throw. Returning from it undoes this.
+	CMPQ  header_openSignals(R8), $0
+	JEQ   enterGo
+	PUSHQ DI
+	PUSHQ SI
+	PUSHQ DX
+	MOVL  $SIG_UNBLOCK, DI
+	LEAQ  header_openSignals(R8), SI
+	XORL  DX, DX
+	MOVL  $8, R10
+	MOVL  $SYS_rt_sigprocmask, AX
+	SYSCALL
+	POPQ  DX
+	POPQ  SI
+	POPQ  DI
+
+enterGo:
 	MOVQ header_goHandler(R8), AX
 	JMP  AX
 
