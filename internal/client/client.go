@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
 )
 
@@ -43,32 +42,4 @@ func rest(ctx context.Context) bool {
 	case <-time.After(retryPeriod):
 		return true
 	}
-}
-
-// Hits passes each hit that a request selects to visit, once and in order.
-// With request.Wait it follows new hits until ctx ends.
-func Hits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit func(api.Hit)) error {
-	follow := request.Wait
-	request.Wait = false // so that the first page shows whether the fleet answers
-	page, err := api.GetHits.Call(ctx, c, request)
-	// A coordinator that lost its disk lists the hits again from the start.
-	seen := map[string]bool{}
-	for err == nil {
-		for _, hit := range page.Hits {
-			if !seen[hit.ID] {
-				seen[hit.ID] = true
-				visit(hit)
-			}
-		}
-		request.After, request.Latest, request.Wait = page.Next, 0, follow
-		switch {
-		case follow:
-			page, err = Retry(ctx, c, api.GetHits, request)
-		case page.More:
-			page, err = api.GetHits.Call(ctx, c, request)
-		default:
-			return nil
-		}
-	}
-	return err
 }

@@ -14,6 +14,9 @@ import (
 // endTimeout bounds the goodbye. A coordinator that misses it ends the session by itself.
 const endTimeout = 3 * time.Second
 
+// lastHits is enough to hold the newest hit, though hosts report theirs out of turn.
+const lastHits = 200
+
 // A Session is the stay of one prompt or editor. The coordinator drops its
 // breakpoints and holds when it ends or vanishes.
 type Session struct {
@@ -35,7 +38,7 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	past, err := api.GetHits.Call(ctx, c, api.HitsRequest{Latest: 1})
+	past, err := api.GetHits.Call(ctx, c, api.HitsRequest{Latest: lastHits})
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +46,7 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 	s := &Session{Client: c, User: user, Changed: changed, Hits: hits}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.workers.Go(func() { s.watch(ctx, changed) })
-	s.workers.Go(func() { s.follow(ctx, past.Next, hits) })
+	s.workers.Go(func() { s.follow(ctx, past, hits) })
 	return s, nil
 }
 
@@ -65,7 +68,13 @@ func (s *Session) watch(ctx context.Context, changed chan<- struct{}) {
 	}
 }
 
-func (s *Session) follow(ctx context.Context, after api.Cursor, hits chan<- api.Hit) {
+func (s *Session) follow(ctx context.Context, past api.HitList, hits chan<- api.Hit) {
+	shown := newSieve(rememberedHits, time.Time{})
+	for _, hit := range past.Hits {
+		if hit.Time.After(shown.start) {
+			shown.start = hit.Time
+		}
+	}
 	visit := func(hit api.Hit) {
 		if hit.Kind != api.HitStop {
 			select {
@@ -76,7 +85,7 @@ func (s *Session) follow(ctx context.Context, after api.Cursor, hits chan<- api.
 	}
 	// Only the first page can find the coordinator unavailable. Other failures
 	// also reach the user through State.
-	for rpc.CodeOf(Hits(ctx, s.Client, api.HitsRequest{After: after, Mine: true, Wait: true}, visit)) == rpc.Unavailable && rest(ctx) {
+	for rpc.CodeOf(shown.list(ctx, s.Client, api.HitsRequest{After: past.Next, Mine: true, Wait: true}, visit)) == rpc.Unavailable && rest(ctx) {
 	}
 }
 
