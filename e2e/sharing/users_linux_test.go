@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -89,6 +90,24 @@ func TestOnlyHoldersResume(t *testing.T) {
 			t.Errorf("the audit log lacks %q: %q", want, actions)
 		}
 	}
+}
+
+func TestTwoContinuesEndOneStop(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve")
+	first := c.send(0, "one", "")
+	c.Admin.Wait()
+	stop := fmt.Sprint(stateOf(c.Admin).Stop)
+	c.Admin.Do("continue", "--stop", stop)
+	<-first
+	second := c.send(0, "two", "")
+	c.Admin.Wait()
+	c.Admin.Do("continue", "--stop", stop)
+	if got := c.Admin.Print("word"); got != `"two"` {
+		t.Errorf("after a late continue, the stop has %s", got)
+	}
+	c.Admin.Do("continue", "--stop", fmt.Sprint(stateOf(c.Admin).Stop))
+	<-second
 }
 
 func TestHoldsAndBreakpointsExpire(t *testing.T) {

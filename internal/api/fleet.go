@@ -101,7 +101,9 @@ type PauseRequest struct {
 // ContinueRequest ends the caller's hold. The reply's state is still Paused if
 // another hit was queued or someone else holds the fleet.
 type ContinueRequest struct {
-	Force bool `json:"force,omitempty"` // administrators only: end every hold and skip queued hits
+	// Stop is the FleetState.Stop to end. A hold that began after it stays. Zero is the present one.
+	Stop  uint64 `json:"stop,omitempty"`
+	Force bool   `json:"force,omitempty"` // administrators only: end every hold and skip queued hits
 }
 
 // A StepKind is one of Delve's three ways to step.

@@ -126,6 +126,7 @@ func pauseCommand() *cobra.Command {
 func continueCommand() *cobra.Command {
 	var request api.ContinueRequest
 	cmd := &cobra.Command{Use: "continue", Short: "Resume the fleet, or move to the next queued hit"}
+	cmd.Flags().Uint64Var(&request.Stop, "stop", 0, "end only the stop with this `number`, the \"stop\" of wait --json")
 	cmd.Flags().BoolVar(&request.Force, "force", false, "end everyone's holds and skip queued hits (administrators only)")
 	return asking(cmd, api.Continue, &request, nil, showState)
 }

@@ -35,7 +35,8 @@ type hold struct {
 	holder
 	reason  string
 	expires time.Time
-	forHit  bool // it came with the hit being shown
+	since   uint64 // the stop at which it began
+	forHit  bool   // it came with the hit being shown
 }
 
 // The floor decides who has the stopped fleet: it keeps the holds, shows waiting
@@ -122,7 +123,7 @@ func (f *floor) hold(who holder, reason string, length time.Duration) (uint32, e
 	if i := slices.IndexFunc(f.holds, func(h hold) bool { return h.user == who.user }); i >= 0 {
 		f.holds[i].reason, f.holds[i].expires = cmp.Or(reason, f.holds[i].reason), expires
 	} else {
-		f.holds = append(f.holds, hold{holder: who, reason: cmp.Or(reason, "paused by hand"), expires: expires})
+		f.holds = append(f.holds, hold{holder: who, reason: cmp.Or(reason, "paused by hand"), expires: expires, since: f.stop})
 	}
 	return f.pause, nil
 }
@@ -160,11 +161,16 @@ func (f *floor) admit(hit *stoppedHit) (pause uint32, isNew bool, err error) {
 
 // showNext shows the waiting hit whose owner has gone longest without a turn.
 func (f *floor) showNext() {
-	f.show(slices.MinFunc(f.queue, func(a, b *stoppedHit) int { return cmp.Compare(f.lastTurn[a.Owner], f.lastTurn[b.Owner]) }))
+	f.show(slices.MinFunc(f.queue, func(a, b *stoppedHit) int { return cmp.Compare(f.lastTurn[a.Owner], f.lastTurn[b.Owner]) }), time.Time{})
 }
 
-// show makes a hit the current one, with a hold for its owner.
-func (f *floor) show(current *stoppedHit) {
+// show makes a hit the current one, with a hold for its owner. That lasts the usual
+// time, unless it was extended to later than that, or the owner's present hold is.
+func (f *floor) show(current *stoppedHit, extended time.Time) {
+	ends := []time.Time{time.Now().Add(f.holdLimit), extended}
+	if i := slices.IndexFunc(f.holds, func(h hold) bool { return h.user == current.Owner }); i >= 0 {
+		ends = append(ends, f.holds[i].expires)
+	}
 	f.current = current
 	f.queue = slices.DeleteFunc(f.queue, func(hit *stoppedHit) bool { return hit == f.current })
 	f.stop++
@@ -173,7 +179,8 @@ func (f *floor) show(current *stoppedHit) {
 	f.holds = append(f.holds, hold{
 		holder:  f.current.holder,
 		reason:  fmt.Sprintf("breakpoint %d in %s", f.current.Breakpoint, f.current.Process),
-		expires: time.Now().Add(f.holdLimit),
+		expires: slices.MaxFunc(ends, time.Time.Compare),
+		since:   f.stop,
 		forHit:  true,
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/pacer"
 )
 
@@ -109,5 +110,21 @@ func TestFailedStepsHoldDoesNotEndAnothersHit(t *testing.T) {
 	f.release(ownedBy("a"), false, "")
 	if hit := f.state().Hit; hit == nil || hit.ID != "b1" {
 		t.Errorf("b holds the fleet, and is shown %+v", hit)
+	}
+}
+
+func TestStepKeepsAnExtendedHold(t *testing.T) {
+	for _, runsFleet := range []bool{false, true} {
+		f, _ := floorWith(t, "a1")
+		must.Get(f.hold(holder{user: "a"}, "", time.Hour))
+		want := f.state().Holds[0].Expires
+		s := must.Get(f.beginStep(api.User{Name: "a"}, api.StepOver))
+		if runsFleet {
+			f.runForStep(s)
+		}
+		f.arrive(s.Step, hostapi.Announcement{Hit: hostapi.HitRecord{Hit: api.Hit{ID: "a2"}}})
+		if state := f.state(); state.Hit.ID != "a2" || !state.Holds[0].Expires.Equal(want) {
+			t.Errorf("the fleet ran: %v; got %+v, want a hold until %v", runsFleet, state, want)
+		}
 	}
 }

@@ -80,6 +80,10 @@ func (c *coordinator) resume(ctx context.Context, request api.ContinueRequest) (
 	if before.State == api.Running && !request.Force {
 		return before, nil // a hit that nobody has seen yet must not be skipped
 	}
+	stop := cmp.Or(request.Stop, before.Stop)
+	if stop != before.Stop && !request.Force && !holdsFleet(before, who.Name) {
+		return before, nil // that stop has ended, and the fleet is someone else's now
+	}
 	holdsIt := holdsFleet(before, who.Name)
 	if !holdsIt && !isAdmin {
 		return api.FleetState{}, notYours(before)
@@ -92,9 +96,13 @@ func (c *coordinator) resume(ctx context.Context, request api.ContinueRequest) (
 	if everyone {
 		notice = who.Name + " resumed the fleet as an administrator"
 	}
-	_, resumed := c.floor.release(func(h hold) bool { return everyone || h.user == who.Name }, request.Force, notice)
+	ended, resumed := c.floor.release(func(h hold) bool {
+		return request.Force || (everyone || h.user == who.Name) && h.since <= stop
+	}, request.Force, notice)
 	after := c.floor.state()
-	c.auditAnyway(who.Name, "continue", notice)
+	if len(ended) > 0 || request.Force {
+		c.auditAnyway(who.Name, "continue", notice)
+	}
 	c.awaitRunning(ctx, resumed)
 	return after, nil
 }

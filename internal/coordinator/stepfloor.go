@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -27,6 +28,7 @@ type step struct {
 	running bool   // the fleet runs for it
 	pause   uint32 // the pause that shows its arrival
 	failure string
+	held    time.Time // when the hold that it gave up to run the fleet would have ended
 }
 
 func (s *step) involve(link *hostLink) {
@@ -87,6 +89,7 @@ func (f *floor) runForStep(s *step) {
 		return
 	}
 	pause := f.pause
+	s.held = f.holds[0].expires
 	f.clear()
 	s.running = true
 	f.clock.Resume(pause, pacer.Step)
@@ -124,7 +127,7 @@ func (f *floor) arrive(id uint64, at hostapi.Announcement) uint32 {
 	close(hit.stored)
 	hit.pause, s.pause, f.rulings[hit.ID], f.step = f.pause, f.pause, f.pause, nil
 	f.queue = slices.DeleteFunc(f.queue, hit.overtakes)
-	f.show(hit)
+	f.show(hit, s.held)
 	return f.pause
 }
 

@@ -83,7 +83,7 @@ func (a *adapter) threads(context.Context, anything) (any, error) {
 // resume ends only a stop that the editor was shown.
 func (a *adapter) resume(ctx context.Context, _ anything) (any, error) {
 	if a.stop != nil {
-		if _, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{}); err != nil {
+		if _, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: a.stop.state.Stop}); err != nil {
 			return nil, err
 		}
 		a.stop = nil

@@ -58,7 +58,7 @@ func (p *prompt) continueAndWait(ctx context.Context, _ string) error {
 		return err
 	}
 	if p.session.Holds(state) && !p.isNews(state) {
-		if state, err = api.Continue.Call(ctx, p.rpc, api.ContinueRequest{}); err != nil {
+		if state, err = api.Continue.Call(ctx, p.rpc, api.ContinueRequest{Stop: state.Stop}); err != nil {
 			return err
 		}
 	}
