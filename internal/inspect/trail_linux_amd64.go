@@ -197,8 +197,17 @@ func (t *trail) standsFor(v datum, ver version) bool {
 			matched++
 		}
 	}
-	// A later copy gives the variable's name to what another variable has here.
-	return matched > 0 || len(t.unmatched(func(a version) bool { return (a.First > ver.Last || loops && a.First > ver.First) && t.mayCopy(a) })) == 0
+	// A later copy gives the variable's name to what another variable has here. Then
+	// all that the value can be must be known as this one's.
+	if len(t.unmatched(func(a version) bool { return (a.First > ver.Last || loops && a.First > ver.First) && t.mayCopy(a) })) == 0 {
+		return true
+	}
+	for origin := range origins {
+		if !t.isOwn(origin) && origin.kind != fixed && t.choices(origin) == nil {
+			return false
+		}
+	}
+	return matched > 0 && !slices.ContainsFunc(t.unmatched(t.mayCopy), func(i int) bool { return slices.Contains(ver.Merges, i) })
 }
 
 // mayCopy reports whether an assignment may give its variable a value that was there before.
