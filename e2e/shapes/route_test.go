@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	allPatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "timer", "orphan", "pooldrop", "lazypool", "condpool", "forget"}
+	allPatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "timer", "orphan", "pooldrop", "lazypool", "condpool", "forget", "pollpool"}
 	allTransports = []string{"http1", "https", "h2", "h2c", "xnet", "proxy", "grpc", "grpctls", "grpchttp", "body1", "body2", "watch", "chat", "shared", "abandon"}
 	// Those that come first never leave a gap.
 	gaplessPatterns, gaplessTransports = allPatterns[:9], allTransports[:9]
@@ -83,8 +83,8 @@ func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 			parent = add(depth, "await")
 		}
 		switch step.pattern {
-		case "pooldrop", "lazypool", "condpool":
-			parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, step.pattern == "pooldrop"
+		case "pooldrop", "lazypool", "condpool", "pollpool":
+			parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, step.pattern == "pooldrop" || step.pattern == "pollpool"
 		case "pool", "timer": // a stream's handler has a goroutine that may have handed the job over
 			onStream := depth > 0 && slices.Contains([]string{"watch", "chat", "shared"}, r[depth-1].transport)
 			if onStream || variablesMayBeUnread && step.transport == "here" {

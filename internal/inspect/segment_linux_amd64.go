@@ -120,7 +120,7 @@ func (p *Process) readCaller(s *symbols, link token.Link, detail api.Detail, chi
 	if err != nil {
 		return api.Segment{}, err
 	}
-	segment, err := assemble(frames, chain, func(g token.Goroutine) ([]api.Frame, error) {
+	segment, err := p.assemble(frames, chain, func(g token.Goroutine) ([]api.Frame, error) {
 		return p.waitingFrames(s, g, detail, children)
 	})
 	if err != nil {
@@ -188,7 +188,7 @@ func (st *still) segment(detail api.Detail, children int, stills map[token.Gorou
 	if err != nil {
 		return api.Segment{}, chain, err
 	}
-	segment, err := assemble(frames, chain, func(g token.Goroutine) ([]api.Frame, error) {
+	segment, err := st.process.assemble(frames, chain, func(g token.Goroutine) ([]api.Frame, error) {
 		if copied := stills[g]; copied != nil {
 			return copied.allFrames(detail, children)
 		}
@@ -249,21 +249,31 @@ func (st *still) contexts() (words []uint64) {
 
 // assemble adds to a goroutine's frames those of the goroutines that wait for it,
 // and what lies above them all.
-func assemble(frames []api.Frame, chain token.Chain, framesOf func(token.Goroutine) ([]api.Frame, error)) (api.Segment, error) {
+func (p *Process) assemble(frames []api.Frame, chain token.Chain, framesOf func(token.Goroutine) ([]api.Frame, error)) (api.Segment, error) {
 	gap := func(kind api.Gap) {
 		if len(frames) == 0 || frames[len(frames)-1].Gap != kind {
 			frames = append(frames, api.Frame{Gap: kind})
 		}
 	}
+	// An heir that polls may be doing any request's job. So may its children.
+	heir, kept := frames, len(frames)
+	strays := func(parent []api.Frame) bool { return chain.Inherited && !isJoined(heir, parent) && p.Polls(heir) }
+	untraced := func() api.Segment {
+		return api.Segment{Frames: append(frames[:kept], api.Frame{Gap: api.GapUntraced})}
+	}
 	for _, g := range chain.Goroutines[min(1, len(chain.Goroutines)):] {
-		if g == chain.Request.Handler {
+		more, err := framesOf(g)
+		if strays(more) {
+			return untraced(), nil
+		}
+		if heir, kept = more, len(frames); g == chain.Request.Handler {
+			heir = nil
 			if chain.Orphaned {
 				gap(api.GapReturned)
 			} else if runsOwnCode(chain.Between, framesOf) {
 				gap(api.GapUntraced)
 			}
 		}
-		more, err := framesOf(g)
 		switch {
 		case err == nil:
 			frames = append(frames, more...)
@@ -272,6 +282,9 @@ func assemble(frames []api.Frame, chain token.Chain, framesOf func(token.Gorouti
 		default:
 			return api.Segment{}, err
 		}
+	}
+	if strays(nil) {
+		return untraced(), nil
 	}
 	if chain.Returned {
 		gap(api.GapReturned)

@@ -75,6 +75,8 @@ func TestWaitingGoroutinesAreShown(t *testing.T) {
 	t.Parallel()
 	for command, want := range map[string]string{
 		"fanout": "work serve.func1 serve call fanout main <untraced>",
+		"poller": "work poll <untraced>",
+		"loops":  "work serve.func2 serve call loops main <untraced>",
 		"pool":   "work listen.func1 serve call pool main <untraced>",
 	} {
 		x := start(t, woven)

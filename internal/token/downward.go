@@ -9,6 +9,8 @@ type Activity struct {
 	Call Link
 	// Serves is the inbound call that it works for, if that came with a token.
 	Serves Link
+	// Inherited is as in a Chain.
+	Inherited bool
 }
 
 // Serving returns the goroutines that work for any of the inbound calls that
@@ -27,7 +29,7 @@ func (p *Process) Related(addr uint64) ([]Activity, error) {
 	if err != nil {
 		return nil, err
 	}
-	if wanted := p.requestOf(start, nil); wanted != 0 {
+	if wanted, _ := p.requestOf(start, nil); wanted != 0 {
 		return p.activities(func(_ record, request uint64, _ Link) (bool, error) { return request == wanted, nil })
 	}
 	return p.activities(func(r record, request uint64, _ Link) (bool, error) {
@@ -47,13 +49,13 @@ func (p *Process) activities(wanted func(r record, request uint64, serves Link) 
 	var handlers, others []Activity
 	for _, r := range all {
 		var in inbound
-		request := p.requestOf(r, nil)
+		request, inherited := p.requestOf(r, nil)
 		if request != 0 {
 			if in, err = p.readInbound(request); err != nil {
 				return nil, err
 			}
 		}
-		activity := Activity{Goroutine: r.Goroutine, Call: p.link(r.call), Serves: in.token.Caller}
+		activity := Activity{Goroutine: r.Goroutine, Call: p.link(r.call), Serves: in.token.Caller, Inherited: inherited}
 		switch ok, err := wanted(r, request, activity.Serves); {
 		case err != nil:
 			return nil, err

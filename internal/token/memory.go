@@ -81,7 +81,7 @@ type record struct {
 	parentAddr               uint64
 	parentID                 uint64
 	serving, born            uint64
-	handler, spawned         bool
+	handler, spawned, sure   bool
 	call, stepped            uint64
 	callServing, stream      uint64
 	joins, parentJoins       uint32
@@ -122,6 +122,7 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 		born:           state.u64(unsafe.Offsetof(s.Born)),
 		spawned:        state.u32(unsafe.Offsetof(s.Spawned)) != 0,
 		call:           call.u64(unsafe.Offsetof(s.Call.ID)),
+		sure:           call[unsafe.Offsetof(s.Call.Sure)] != 0,
 		stepped:        state.u64(unsafe.Offsetof(s.Stepped)),
 		callServing:    call.u64(unsafe.Offsetof(s.Call.Serving)),
 		stream:         call.u64(unsafe.Offsetof(s.Call.Stream)),

@@ -74,7 +74,10 @@ type Chain struct {
 	// Returned says that the handler has returned, or gone on to other messages,
 	// so its frames are missing between the last goroutine and the origin.
 	Returned bool
-	Origin   Origin
+	// Inherited says that only go statements tie the first goroutine to its request.
+	// That is wrong if one of them has since taken others' work from shared memory.
+	Inherited bool
+	Origin    Origin
 	// Token is what the request came with. Only its Tag is set unless Origin is Remote.
 	Token Token
 	// Request is zero unless a handler is still serving the request.
@@ -97,7 +100,7 @@ func (p *Process) Trace(addr uint64, contexts ...uint64) (Chain, error) {
 	if err != nil {
 		return Chain{}, err
 	}
-	return p.chain(r, p.requestOf(r, contexts))
+	return p.chain(r, contexts)
 }
 
 // Resolve returns the chain of the goroutine that waits on link. The link may
@@ -116,7 +119,7 @@ func (p *Process) Resolve(link Link) (Chain, error) {
 			return Chain{}, ErrShared
 		}
 	}
-	return p.chain(r, p.requestOf(r, nil))
+	return p.chain(r, nil)
 }
 
 func (p *Process) waiter(link Link) (record, error) {
@@ -152,19 +155,19 @@ func (p *Process) waiter(link Link) (record, error) {
 }
 
 // requestOf returns the address of the inbound call that r works for, or zero.
-func (p *Process) requestOf(r record, contexts []uint64) uint64 {
+func (p *Process) requestOf(r record, contexts []uint64) (request uint64, inherited bool) {
 	if r.handler {
-		return r.serving
+		return r.serving, false
 	}
 	if r.call != 0 {
-		return r.callServing
+		return r.callServing, r.callServing != 0 && !r.sure
 	}
 	for _, ctx := range contexts {
 		if in := p.requestInContext(ctx); in != 0 {
-			return in
+			return in, false
 		}
 	}
-	return r.serving
+	return r.serving, r.serving != 0
 }
 
 // requestInContext walks up a context. The standard contexts, and most others,
@@ -187,12 +190,13 @@ func (p *Process) requestInContext(ctx uint64) uint64 {
 	return 0
 }
 
-func (p *Process) chain(r record, request uint64) (Chain, error) {
+func (p *Process) chain(r record, contexts []uint64) (Chain, error) {
+	request, inherited := p.requestOf(r, contexts)
 	line, err := p.ancestors(r, request)
 	if err != nil {
 		return Chain{}, err
 	}
-	var c Chain
+	c := Chain{Inherited: inherited}
 	for _, r := range line {
 		c.Goroutines = append(c.Goroutines, r.Goroutine)
 	}

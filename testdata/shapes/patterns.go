@@ -41,6 +41,7 @@ func init() {
 		"pooldrop": pooled(false, func(j job) { jobs <- j }),
 		"lazypool": pooled(false, submitLazily),
 		"condpool": pooled(false, submitToQueue),
+		"pollpool": pooled(false, submitToPoller),
 		"timer":    pooled(true, func(j job) { time.AfterFunc(0, j.run) }),
 		"orphan":   orphan,
 		"forget":   forget,
@@ -244,4 +245,38 @@ func submitToQueue(j job) {
 			queue.Unlock()
 		}
 	}()
+}
+
+var polled struct {
+	sync.Mutex
+	jobs []job
+	idle int
+}
+
+// submitToPoller is submitToQueue with workers that look for jobs, and are never woken.
+func submitToPoller(j job) {
+	polled.Lock()
+	defer polled.Unlock()
+	if polled.jobs = append(polled.jobs, j); polled.idle < len(polled.jobs) {
+		polled.idle++
+		go poll()
+	}
+}
+
+func poll() {
+	for {
+		polled.Lock()
+		if len(polled.jobs) == 0 {
+			polled.Unlock()
+			time.Sleep(5 * time.Millisecond)
+			continue
+		}
+		j := polled.jobs[0]
+		polled.jobs, polled.idle = polled.jobs[1:], polled.idle-1
+		polled.Unlock()
+		j.run()
+		polled.Lock()
+		polled.idle++
+		polled.Unlock()
+	}
 }

@@ -84,6 +84,8 @@ type LullCall struct {
 	Stream *LullStream
 	// Step is set if the call took the goroutine's step mark.
 	Step bool
+	// Sure is set if a handler or a context named Serving, and not only a go statement.
+	Sure bool
 }
 
 // LullStream tells whether all of a stream's messages belong to one request.

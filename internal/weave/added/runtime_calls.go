@@ -124,6 +124,7 @@ func LullBegin(in *LullInbound, stream *LullStream) (outer LullCall) {
 		s.Call.ID = 0
 		return outer
 	}
+	sure := in != nil || s.Handler != 0
 	if in == nil {
 		in = gp.lull.Serving
 	}
@@ -136,7 +137,7 @@ func LullBegin(in *LullInbound, stream *LullStream) (outer LullCall) {
 	if stream != nil {
 		stream.Opener = lullActor(gp)
 	}
-	s.Call.ID, s.Call.Serving, s.Call.Stream, s.Call.Step = id, in, stream, step
+	s.Call.ID, s.Call.Serving, s.Call.Stream, s.Call.Step, s.Call.Sure = id, in, stream, step, sure
 	return outer
 }
 
@@ -202,7 +203,8 @@ func LullText(call *LullCall, buf *[LullTextLen]byte) string {
 	if in := call.Serving; in != nil {
 		t.Tag = in.Token.Tag
 		// Other requests may come to use a stream, and only its sender would know.
-		if call.Stream == nil {
+		// Only a reader of its frames can tell whether an heir still works for in.
+		if call.Stream == nil && call.Sure {
 			t.Above = in.Token.Caller
 		}
 	}

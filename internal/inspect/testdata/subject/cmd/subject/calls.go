@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -53,6 +54,22 @@ func request(depth int) { call(context.Background(), strconv.Itoa(depth), 1000+d
 func fanout(int)        { call(context.Background(), "fanout", 1) }
 func pool(int)          { call(context.Background(), "pool", 2) }
 
+func poller(int) { call(context.Background(), "poller", 3) }
+func loops(int)  { call(context.Background(), "loops", 4) }
+
+var polled atomic.Pointer[chan struct{}]
+
+//go:noinline
+func poll() {
+	for {
+		if done := polled.Swap(nil); done != nil {
+			work(context.Background())
+			close(*done)
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func serve(_ http.ResponseWriter, r *http.Request) {
 	switch depth, _ := strconv.Atoi(r.URL.Path[1:]); {
 	case r.URL.Path == "/fanout":
@@ -67,6 +84,24 @@ func serve(_ http.ResponseWriter, r *http.Request) {
 		j := job{r.Context(), make(chan struct{})}
 		jobs <- j
 		<-j.done // @submit
+	case r.URL.Path == "/poller": // it starts a worker, and waits while that does the next request's job
+		go poll()
+		call(r.Context(), "polled", 3)
+	case r.URL.Path == "/polled":
+		done := make(chan struct{})
+		polled.Store(&done)
+		<-done
+	case r.URL.Path == "/loops":
+		var group errgroup.Group
+		group.Go(func() error {
+			for waited := false; ; waited = true {
+				if time.Sleep(10 * time.Millisecond); waited {
+					work(context.Background())
+					return nil
+				}
+			}
+		})
+		_ = group.Wait()
 	case depth > 0:
 		call(r.Context(), strconv.Itoa(depth-1), 1000+depth-1)
 	default:

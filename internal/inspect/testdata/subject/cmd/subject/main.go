@@ -38,6 +38,8 @@ var commands = map[string]func(n int){
 	"request": request,
 	"fanout":  fanout,
 	"pool":    pool,
+	"poller":  poller,
+	"loops":   loops,
 	"idle":    idle,
 	"spin":    spin,
 	"deep":    func(n int) { deep(n) },
