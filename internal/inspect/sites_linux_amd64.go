@@ -118,7 +118,7 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 	return s.outermost(sites, line), nil
 }
 
-// pastEdge moves an address on to where paths join, if all up to there is on its line
+// pastEdge moves an address on to where paths last join, if all up to there is on its line
 // and does nothing of its own. The compiler gives the moves and jumps on one of the ways
 // into a line that line's number.
 func (s *symbols) pastEdge(compiled *proc.Function, pc uint64) uint64 {
@@ -136,7 +136,7 @@ func (s *symbols) pastEdge(compiled *proc.Function, pc uint64) uint64 {
 			if fn.blockFlow().startsLoop(fn.flow.blocks[i]) {
 				break
 			}
-			return fn.code[i].pc
+			pc = fn.code[i].pc
 		}
 	}
 	return pc
