@@ -7,7 +7,7 @@ import (
 
 // findPolls returns the loops of a file that may take work from elsewhere on each turn,
 // with nothing to tell the hooks so. Others have their turns counted out beforehand,
-// or wait for a value on a channel, which the hooks see.
+// or wait for a value on a channel or a gRPC stream, which the hooks see.
 func findPolls(files *token.FileSet, file *ast.File) (polls []lines) {
 	add := func(from, to token.Pos) {
 		polls = append(polls, lines{files.PositionFor(from, false).Line, files.PositionFor(to, false).Line})
@@ -33,8 +33,8 @@ func findPolls(files *token.FileSet, file *ast.File) (polls []lines) {
 	return polls
 }
 
-// awaitsValue reports whether each turn of a loop waits for a value from a channel,
-// unless it leaves the loop.
+// awaitsValue reports whether each turn of a loop waits for a value from a channel
+// or a stream, unless it leaves the loop.
 func awaitsValue(body *ast.BlockStmt) bool {
 	for _, statement := range body.List {
 		if receivesValue(statement) {
@@ -54,9 +54,16 @@ func awaitsValue(body *ast.BlockStmt) bool {
 }
 
 func receivesValue(statement ast.Stmt) bool {
+	if test, ok := statement.(*ast.IfStmt); ok {
+		statement = test.Init
+	}
 	assign, ok := statement.(*ast.AssignStmt)
 	if !ok {
 		return false
+	}
+	if call, ok := assign.Rhs[0].(*ast.CallExpr); ok {
+		method, ok := call.Fun.(*ast.SelectorExpr)
+		return ok && (method.Sel.Name == "Recv" || method.Sel.Name == "RecvMsg")
 	}
 	receive, ok := assign.Rhs[0].(*ast.UnaryExpr)
 	return ok && receive.Op == token.ARROW && !isTimer(receive.X)

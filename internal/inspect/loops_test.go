@@ -15,6 +15,7 @@ func TestPollsAreToldFromOtherLoops(t *testing.T) {
 		"for _, j := range jobs { j.run() }":                                    false,
 		"for j := range c { j.run() }":                                          false,
 		"for try := 0; try < 3; try++ { j.run() }":                              false,
+		"for { if err := s.RecvMsg(&j); err == nil { j.run() } }":               false,
 		"for range 3 { j.run() }":                                               false,
 		"for { j := <-c; j.run() }":                                             false,
 		"for { select { case j := <-c: j.run(); case <-done: return } }":        false,

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -61,6 +62,10 @@ func takeTour(t *testing.T, program string, locations []string) tour {
 	const readHits, countedHits, readFrames = 4, 200, 3
 	x, seen, armed := startProgram(t, program, ""), tour{map[string]int{}, map[visit]reading{}}, map[uint32]string{}
 	for _, location := range locations {
+		file, line, _ := strings.Cut(location, ":")
+		if len(rowsOf(must.Get(x.symbols()).info, file, must.Get(strconv.Atoi(line)))) == 0 {
+			continue // it would be refused, after a slow search for a hint
+		}
 		if found, err := x.Resolve(location, ""); err == nil {
 			x.ids++
 			x.Bind(x.ids, found)

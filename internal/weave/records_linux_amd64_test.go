@@ -77,14 +77,19 @@ func TestRecordsLeadToTheRequest(t *testing.T) {
 		driver.send(t, "direct/grpc/middle", c.pattern+"/http1/callee")
 		sent := callee.next(t)
 		chain := middle.resolve(t, sent.Caller)
-		if len(chain.Goroutines) != c.goroutines || chain.Origin != c.origin || chain.Returned || chain.Token.Caller != sent.Above {
+		// A goroutine with no context may be doing another's job, so it vouches for no caller's caller.
+		above, inherited := chain.Token.Caller, c.pattern == "spawn" || c.pattern == "ownpool"
+		if inherited {
+			above = token.Link{}
+		}
+		if len(chain.Goroutines) != c.goroutines || chain.Origin != c.origin || chain.Returned || chain.Inherited != inherited || sent.Above != above {
 			t.Errorf("%s: %+v after token %+v", c.pattern, chain, sent)
 		}
 		if c.origin == token.Remote {
-			if top := driver.resolve(t, sent.Above); top.Origin != token.Root {
+			if top := driver.resolve(t, chain.Token.Caller); top.Origin != token.Root {
 				t.Errorf("%s: the driver has %+v", c.pattern, top)
 			}
-			serving, err := middle.Serving(sent.Above)
+			serving, err := middle.Serving(chain.Token.Caller)
 			if err != nil || len(serving) == 0 || serving[0].Goroutine != chain.Request.Handler {
 				t.Errorf("%s: served by %+v, %v", c.pattern, serving, err)
 			}
