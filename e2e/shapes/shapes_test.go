@@ -4,7 +4,6 @@ package shapes
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -22,6 +21,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/api/apitest"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -271,18 +271,7 @@ func TestCrashBeforePause(t *testing.T) {
 
 // outline writes each call as its process, or its gap, and stars those on the path.
 func outline(c api.Call) string {
-	text := cmp.Or(string(c.Frames[0].Gap), c.Frames[0].Process)
-	if c.OnPath {
-		text += "*"
-	}
-	var below []string
-	for _, callee := range c.Calls {
-		below = append(below, outline(callee))
-	}
-	if below != nil {
-		text += "(" + strings.Join(below, " ") + ")"
-	}
-	return text
+	return apitest.Outline(c, func(f api.Frame) string { return f.Process })
 }
 
 func TestTree(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/api/apitest"
 	"lull.example/lull/internal/token"
 )
 
@@ -30,18 +30,7 @@ func (f fakeFleet) serving(links ...token.Link) []Worker {
 }
 
 func outline(c api.Call) string {
-	text := c.Frames[0].Function + string(c.Frames[0].Gap)
-	if c.OnPath {
-		text += "*"
-	}
-	var below []string
-	for _, call := range c.Calls {
-		below = append(below, outline(call))
-	}
-	if below != nil {
-		text += "(" + strings.Join(below, " ") + ")"
-	}
-	return text
+	return apitest.Outline(c, func(f api.Frame) string { return f.Function })
 }
 
 func TestTreeHasEveryBranch(t *testing.T) {
