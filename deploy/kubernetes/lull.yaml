@@ -30,7 +30,8 @@ spec:
           volumeMounts: [{name: home, mountPath: /lull}]
   volumeClaimTemplates:
     - metadata: {name: home}
-      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
+      # The limits on hits, stacks and the audit log add up to well over 1 GiB.
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 8Gi}}}
 ---
 apiVersion: apps/v1
 kind: Deployment
