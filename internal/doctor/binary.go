@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/inspect"
 	"lull.example/lull/internal/token"
 )
 
@@ -31,6 +32,9 @@ func Binary(path, name string) api.Finding {
 	info, err := buildinfo.Read(exe)
 	if err != nil {
 		return say(api.Fine, "not in Go: it pauses with the fleet, and shows as a gap in stacks")
+	}
+	if err := inspect.CheckVersion(info.GoVersion); err != nil {
+		return say(api.Warning, "it pauses, but takes no breakpoints: "+err.Error())
 	}
 	if file.Section(".symtab") == nil || file.Section(".debug_info") == nil && file.Section(".zdebug_info") == nil {
 		return say(api.Warning, "stripped: it pauses, but takes no breakpoints; build it with `lull build`, without -s or -w")

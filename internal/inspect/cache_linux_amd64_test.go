@@ -47,9 +47,9 @@ func TestUnreadableProgramsSayWhy(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", path, err, want)
 		}
 	}
-	wantError(t, checkVersion("go1.19.3"), "go1.19.3", "Go 1.25 to")
-	wantError(t, checkVersion("go1.99"), "go1.99")
-	must.Succeed(t, checkVersion("go1.26.1-X:nodwarf5"))
+	wantError(t, CheckVersion("go1.19.3"), "go1.19.3", "Go 1.25 to")
+	wantError(t, CheckVersion("go1.99"), "go1.99")
+	must.Succeed(t, CheckVersion("go1.26.1-X:nodwarf5"))
 }
 
 func TestOneBuildIsLoadedOnce(t *testing.T) {

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/go-delve/delve/pkg/goversion"
-
 	"lull.example/lull/internal/token"
 )
 
@@ -23,22 +21,6 @@ var (
 	ErrNotGo    = errors.New("the process is not a Go program, so it has no breakpoints, stacks or variables")
 	ErrStripped = errors.New("the binary is stripped of its debug information: rebuild it without -ldflags=-s and -w, and do not run strip on it")
 )
-
-// A VersionError says that a binary's Go release cannot be read.
-type VersionError struct{ Version string }
-
-func (e *VersionError) Error() string {
-	return fmt.Sprintf("the binary was built with %s, which lull cannot read: rebuild it with Go 1.%d to 1.%d",
-		e.Version, goversion.MinSupportedVersionOfGoMinor, goversion.MaxSupportedVersionOfGoMinor)
-}
-
-func checkVersion(version string) error {
-	v, ok := goversion.Parse(version)
-	if !ok || v.Major != 1 || v.Minor < goversion.MinSupportedVersionOfGoMinor || v.Minor > goversion.MaxSupportedVersionOfGoMinor {
-		return &VersionError{version}
-	}
-	return nil
-}
 
 // A span is a range of addresses, without its end.
 type span struct{ start, end uint64 }
@@ -90,7 +72,7 @@ func readExecutable(file *os.File, headers *elf.File) (*executable, error) {
 	if err != nil || headers.Machine != elf.EM_X86_64 {
 		return nil, ErrNotGo
 	}
-	if err := checkVersion(info.GoVersion); err != nil {
+	if err := CheckVersion(info.GoVersion); err != nil {
 		return nil, err
 	}
 	if headers.Section(".debug_info") == nil && headers.Section(".zdebug_info") == nil {
