@@ -6,13 +6,19 @@ A language model read the code below and made these changes. No person has check
 
 | Code | Against | Result |
 |---|---|---|
-| `agent`, `coordinator`, `rpc`, `store`, `ticket` | Lock order, wake-ups, processes and hosts that vanish, roles, growth | The faults below |
-| `dap` | go-dap's types, and the model's knowledge of VS Code and nvim-dap; neither was run | The faults below |
+| `agent`, `coordinator`, `rpc`, `store`, `ticket`, and a first pass over `dap` | Lock order, wake-ups, processes and hosts that vanish, roles, growth | The faults below |
 | The stubs of `clock` and `trap` | Go 1.26: vDSO look-up and calls, `sigtramp` and `cgoSigtramp`, what the runtime imports | No mismatch found |
-| `freeze`, `libcwait` (not its timer thread) | The model's knowledge of ptrace(2) and futex(2); no kernel source | No mismatch found |
 | The hooks of `weave` | `hchan`'s padding, `_panic`, `Request.write`; the call sites in grpc-go 1.86 | No mismatch found |
+| `tracee`, `family`, and how `trap` writes | Linux 6.12: `fs/proc/base.c` (`mem`, `map_files`), Yama, the waits of `kernel/exit.c`, forced signals. A newer `security/Kconfig`, seen as a patch's context | `/proc/PID/mem` may refuse code |
+| `launch` | Go 1.26: `syscall.Exec` and the limit on open files, `fwdSig`, `initSigmask`, both calls of `execve` | A service could run with no stubs |
+| `freeze` | Linux 6.12: the restart of calls in `arch/x86/kernel/signal.c`; `EINTR` in sockets, epoll, semaphores and AIO. Go's `netpoll` | A pause failed blocked calls |
+| `libcwait` | Linux 6.12: `fs/timerfd.c`, `kernel/time/itimer.c`. Its waits were read from the model's knowledge of their manual pages, and no C library's source was opened | No mismatch found |
+| `tcptimer` | Linux 6.12: `tcp_timer.c`, `listen`, `TCP_INFO`, `TCP_SYNCNT`. grpc-go 1.86's `TCP_USER_TIMEOUT` | No mismatch found |
+| `dap`, and the settings in `docs/editors.md` | The protocol's schema as go-dap ships it; `session.lua` and `breakpoints.lua` from an old nvim-dap and from recent copies of it; `goDebugConfiguration.ts` and `goDebugFactory.ts` of VS Code's Go extension. Neither editor was run: Debian and conda-forge have no nvim-dap | Five mismatches |
+| `prompt` | Delve's command table and `locspec.md` | Two mismatches |
 
-`horizon`, `inspect`, `launch`, `tracee` and `prompt` were read only in part, or not at all.
+`horizon` and `inspect` were read only in part. The first review knew the kernel and the editors only from memory, and found
+nothing in `freeze`. The second, which opened the sources, is under "Mismatches with the sources".
 
 lull was also built with `-race` and run through `e2e/{stepping,inspecting,frontend,sharing}`, with no report of a race.
 The first three passed. In `sharing` the slowed agents lost stacks in `TestCrowd`, and the run was cut off at 150 s.
@@ -40,6 +46,43 @@ Two losses of hits that the independent check found were fixed too: see [recover
 
 The review made one fault of its own. It stopped marking a step's stack as stored, just as another change began to wait for
 that, so every command after a step hung. The independent check showed it (`TestNobodyWaitsForTheRecordingOfAStep`).
+
+## Mismatches with the sources
+
+| Fault | Test |
+|---|---|
+| Since Linux 6.12, `proc_mem.force_override` can keep `/proc/PID/mem` from writing code, and newer kernels default to `ptrace`. No trap could then be set in a running process, while `lull doctor` found nothing wrong. With `never`, no stub went in. | `TestCodeIsWritableOnlyWhereTheKernelNeedsThat`, and the run below |
+| A service whose exec succeeded, but which could take no stubs, ran on real time and was listed nowhere. | `TestServiceThatTakesNoStubsDoesNotRun` |
+| A pause ended a read on a socket with a timeout, or an untimed `epoll_wait`, with `EINTR`. The manual had it as a limit. | `TestPauseDoesNotEndABlockedCall` |
+| A refused breakpoint had no line, which nvim-dap takes to mean every breakpoint in the file. It names a fetched file `dap-src://…` and sends no reference. After a refused step, or a second pause, no `stopped` came. Errors were in a variable whose name declared them fit for telemetry. | `TestNeovimsExpectations` |
+| The manual said that VS Code needs no `dlv`. Its Go extension starts no session without it. | None |
+| `break +3` stopped at line 3, and `locals -v` listed nothing. | `TestPromptTakesDelvesOffsetsAndOptions` |
+| `lull doctor` did not name a Go release that lull cannot read. | `TestUnsupportedGoPausesAndSaysWhyItTakesNoBreakpoints` |
+
+**Writing code.** Debian's Linux 6.12 was booted in QEMU, with Yama at 1 and a user who is not root. With
+`proc_mem.force_override=ptrace`, a breakpoint that was armed at exec fired, and `next` failed with `EIO`. With `never`, the service ran
+with no stubs. Now `break`, `print`, `next` and `continue` work under all three values. The other way was to attach for each write,
+which keeps the code read-only. But the kernel accepts the write only from the tracing thread, which in a pause is the freezer's and at
+exec the launcher's, and detaching needs a stop. It was not built.
+
+**Repeating calls.** The thaw turns `EINTR` into `ERESTARTNOHAND`, so a real signal still interrupts. Calls that take a timeout are
+left alone: repeating Go's `epoll_wait` with its whole timeout would make every timer late.
+
+## Revoking hosts' tickets
+
+All hosts' tickets were one secret, and only a new identity ended it. Refusing the ticket is not enough, since whoever has joined
+knows the key of the clock's datagrams.
+
+| Option | Why not, or why |
+|---|---|
+| One ticket for each host | Pods and autoscaled machines share a secret, and their names are not known ahead. |
+| Revoke all hosts' tickets at once | No host could be moved to a new ticket first, so every rotation would turn stops off. |
+| A label on the ticket, and a key that derives from the revocations | Chosen. The counts already merge from the agents, so the key survives a lost disk with no new stored state. |
+
+The counts are named with the coordinator's identity. Otherwise a new identity would learn the old counts from its first agent, and
+revoke the tickets that it had just made. Eight changes of key during one pause, on one host, left the pause standing
+(`TestHostTicketsAreRevoked` covers the rest). One gap is left: a coordinator with an empty disk admits a revoked host until another has joined,
+and meanwhile takes its orders and its clock.
 
 ## Layout
 
