@@ -31,6 +31,7 @@ func (p *Process) Capture(hit trap.Hit, found func(token.Token)) (segment api.Se
 	if err != nil {
 		return segment, done, err
 	}
+	defer st.mem.forget()
 	chain, _ := st.trace(nil) // if this fails, so will the trace that counts
 	hold(chain.Request)
 	found(chain.Token)

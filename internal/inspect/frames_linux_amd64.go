@@ -119,6 +119,7 @@ func (st *still) place(depth int) api.Place {
 // to the given depth.
 func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 	frames := make([]api.Frame, 0, len(st.frames))
+	seen := sightings{}
 	for depth, f := range st.frames {
 		if f.Err != nil || depth == MaxFrames {
 			return append(frames, api.Frame{Function: "(outer frames are not shown)", Library: true})
@@ -132,7 +133,7 @@ func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 		} else {
 			frame.Function = displayName(f.Call.Fn)
 			if detail.Locals && (detail.Library || !frame.Library || st.at.store != nil && depth == st.top) {
-				frame.Locals = st.scope(depth).locals(children)
+				frame.Locals = st.scope(depth).localsAfter(seen, children)
 			}
 		}
 		frames = append(frames, frame)

@@ -103,6 +103,7 @@ func doubt(v *api.Variable) {
 	if !v.Unavailable {
 		v.Value = unsureMark + v.Value
 	}
+	v.Children = slices.Clone(v.Children) // another frame may have them too
 	for i := range v.Children {
 		doubt(&v.Children[i])
 	}

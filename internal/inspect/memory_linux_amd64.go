@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/trap"
@@ -133,6 +134,7 @@ func (m *memory) fetchShared(addr uint64) (*[pageSize]byte, error) {
 	page, err := m.fetch(addr)
 	if err == nil && m.exe.pageCount.Add(1) <= maxSharedPages {
 		m.exe.pages.Store(start, page)
+		delete(m.pages, start) // so that it is never reused
 	}
 	return page, err
 }
@@ -142,7 +144,7 @@ func (m *memory) fetch(addr uint64) (*[pageSize]byte, error) {
 	if start == 0 {
 		return nil, errNilPointer
 	}
-	page := new([pageSize]byte)
+	page := sparePages.Get().(*[pageSize]byte)
 	_, err := m.file.ReadAt(page[:], int64(min(start, math.MaxInt64)))
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, os.ErrClosed):
@@ -172,7 +174,15 @@ func (m *memory) ReadAt(buf []byte, addr int64) (int, error) {
 }
 
 // forget makes later reads see the process as it is then.
-func (m *memory) forget() { clear(m.pages) }
+func (m *memory) forget() {
+	for _, page := range m.pages {
+		sparePages.Put(page)
+	}
+	clear(m.pages)
+}
+
+// Pages would be a third of all that the read of a stack allocates.
+var sparePages = sync.Pool{New: func() any { return new([pageSize]byte) }}
 
 func (m *memory) word(addr uint64) (uint64, error) {
 	var buf [wordSize]byte

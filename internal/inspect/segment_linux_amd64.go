@@ -156,6 +156,7 @@ func (p *Process) framesOf(s *symbols, g token.Goroutine, detail api.Detail, chi
 	if err != nil {
 		return nil, err
 	}
+	defer st.mem.forget()
 	// All or nothing will do here, so one check at the end replaces one for each page.
 	unchanged := st.mem.unchanged
 	st.mem.unchanged = nil

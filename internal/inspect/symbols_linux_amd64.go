@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/debuginfo"
@@ -39,6 +40,7 @@ type symbols struct {
 	annotations *zip.Reader                  // nil unless lull build made the program
 	callSites   map[uint64][]proc.Stackframe // see framesAt
 	bound       map[boundKey][]binding       // see frame.bindings
+	typeFacts   map[godwarf.Type]*typeFacts  // see factsOf
 	functions   map[uint64]*function
 	digests     map[string]digest // by file
 }
