@@ -80,6 +80,9 @@ func BenchmarkCaptureThroughput(b *testing.B) {
 	first := arrive(fleet, 1, 1)[0]
 	time.Sleep(symbolsLoad)
 	first.session.Close()
+	for range 2 { // a fresh fleet is faster at first, which would count against the captures
+		saturate(b, door, nil)
+	}
 	var idle, armed, cpu float64
 	for b.Loop() {
 		idle += saturate(b, door, nil)

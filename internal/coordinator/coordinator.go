@@ -38,6 +38,7 @@ const (
 	defaultTightestTimeout = 100 * time.Millisecond
 	// housekeepingPeriod is how often holds, sessions and breakpoints are checked for expiry.
 	housekeepingPeriod = 250 * time.Millisecond
+	ballastBytes       = 16 << 20
 )
 
 var (
@@ -96,6 +97,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer port.Close()
+
+	// The heap is small and stacks pass through it, so the collector would run for
+	// every few of them. This is never touched, and only spaces the collections out.
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}}
