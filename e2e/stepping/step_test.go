@@ -79,6 +79,17 @@ func TestStepsThroughGeneratedCode(t *testing.T) {
 	}
 }
 
+func TestStepEntersADependencysService(t *testing.T) {
+	w := startProgram(t, "testdata/shapes/generated", []string{"client", "stock"})
+	w.breakAt("client", "check")
+	w.Wait()
+	if hit := w.step(api.StepInto); hit.Group != "stock" || hit.Function != "google.golang.org/grpc/health.(*Server).Check" {
+		t.Fatalf("the step ended at %+v", hit)
+	}
+	w.expectValue("in.Service", `"x"`)
+	w.Finish()
+}
+
 func shapes(w walk) {
 	w.breakAt("front", "indirect")
 	answer := w.get("/shapes?", 21)

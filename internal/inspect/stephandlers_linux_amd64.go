@@ -28,23 +28,50 @@ func (s *symbols) inOwnPackage(fn *proc.Function) bool {
 
 // handlers returns where each of the program's own functions that could handle a
 // request begins. They are known by their parameters: the first of its own code
-// to run for a request may well be a codec or an interceptor.
+// to run for a request may well be a codec or an interceptor. A
+// dependency's methods are included if protoc's code may call them.
 func (s *symbols) handlers() []uint64 {
 	if s.handlerPCs != nil {
 		return s.handlerPCs
 	}
 	s.handlerPCs = []uint64{}
 	entries := s.info.Images[0].DwarfReader()
+	served := s.servedMethods()
 	for i := range s.info.Functions {
 		fn := &s.info.Functions[i]
-		if fn.Entry == 0 || !s.inOwnPackage(fn) || !isHandler(parameters(entries, fn)) {
+		own := s.inOwnPackage(fn)
+		if fn.Entry == 0 || !own && (fn.Trampoline || !served[fn.BaseName()]) || !isHandler(parameters(entries, fn)) {
 			continue
 		}
-		if pc := s.firstOwnAddress(fn); pc != 0 {
+		var pc uint64
+		if own {
+			pc = s.firstOwnAddress(fn)
+		} else if !isGenerated(s.fileOf(fn)) {
+			pc, _ = proc.FirstPCAfterPrologue(s.target, fn, false)
+		}
+		if pc != 0 {
 			s.handlerPCs = append(s.handlerPCs, pc)
 		}
 	}
 	return s.handlerPCs
+}
+
+// servedMethods returns the names of the gRPC methods for which protoc made a _Service_Method_Handler.
+func (s *symbols) servedMethods() map[string]bool {
+	methods := map[string]bool{}
+	for i := range s.info.Functions {
+		if name, ok := strings.CutSuffix(s.info.Functions[i].Name, "_Handler"); ok {
+			methods[name[strings.LastIndex(name, "_")+1:]] = true
+		}
+	}
+	return methods
+}
+
+// inHandler reports whether a goroutine at one of the handlers' addresses has reached
+// its request's. A dependency's method is that only if protoc's code has called it.
+func (st *still) inHandler() bool {
+	frames := slices.DeleteFunc(slices.Clone(st.frames), isPlumbing)
+	return st.firstOwnFrame() == 0 || len(frames) > 1 && isGenerated(frames[1].Call.File)
 }
 
 // firstOwnAddress returns where a function's own code begins, or 0 if it has none.

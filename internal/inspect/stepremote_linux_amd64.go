@@ -12,7 +12,7 @@ import (
 )
 
 // StepToHandler plans the rest of a step that has come in by a remote call, from
-// a hit at token.StepFunction to the first handler in the program's own code.
+// a hit at token.StepFunction to the first handler.
 func (p *Process) StepToHandler(hit trap.Hit) (*Step, error) {
 	st, err := p.stillAtHit(hit)
 	if err != nil {
@@ -40,7 +40,7 @@ func (p *Process) StepToHandler(hit trap.Hit) (*Step, error) {
 // advanceToHandler passes over the later requests that the goroutine may serve.
 func (s *Step) advanceToHandler(st *still) (Progress, error) {
 	chain, err := st.trace(nil)
-	if err != nil || chain.Token.Caller != s.link {
+	if err != nil || chain.Token.Caller != s.link || !st.inHandler() {
 		return Going, err
 	}
 	return Arrived, nil

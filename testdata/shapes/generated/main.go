@@ -1,7 +1,7 @@
 // Command generated calls and serves a gRPC service through protoc's code, for
 // tests of stepping. They find lines by their comments.
 //
-//	generated DIR client|server
+//	generated DIR client|server|stock
 package main
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
 	pb "google.golang.org/grpc/health/grpc_health_v1"
 )
 
@@ -48,13 +49,19 @@ func watch(ctx context.Context, c pb.HealthClient) { s, _ := c.Watch(ctx, nil); 
 
 func main() {
 	socket := filepath.Join(os.Args[1], "grpc.sock")
-	if os.Args[2] == "server" {
+	if os.Args[2] != "client" {
 		l, err := net.Listen("unix", socket)
 		if err != nil {
 			log.Fatal(err)
 		}
 		s := grpc.NewServer(grpc.UnaryInterceptor(intercept))
-		pb.RegisterHealthServer(s, &server{})
+		var service pb.HealthServer = &server{}
+		if os.Args[2] == "stock" {
+			stock := health.NewServer()
+			stock.SetServingStatus("x", pb.HealthCheckResponse_SERVING)
+			service = stock
+		}
+		pb.RegisterHealthServer(s, service)
 		log.Fatal(s.Serve(l))
 	}
 	conn, err := grpc.NewClient("unix://"+socket,
