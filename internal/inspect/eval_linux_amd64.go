@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"go/constant"
@@ -95,13 +96,13 @@ func (p *Process) Set(place api.Place, target, value string) (api.Variable, erro
 	if !p.isFrozen() {
 		return api.Variable{}, errors.New("a variable can be set only while the fleet is paused")
 	}
-	if err := p.inScope(place, func(s *scope) error { return s.assign(to, from) }); err != nil {
+	if err := p.inScope(place, func(s *scope) error { return s.assign(to, from, p.config.Traps) }); err != nil {
 		return api.Variable{}, err
 	}
 	return p.Eval(place, target, api.Page{})
 }
 
-func (s *scope) assign(to, from *expression) error {
+func (s *scope) assign(to, from *expression, traps Traps) error {
 	old, err := s.whole(to)
 	if err != nil {
 		return err
@@ -117,14 +118,41 @@ func (s *scope) assign(to, from *expression) error {
 		value.Value.Kind() == constant.Int && !fits(value.Value, old.RealType.Size(), old.Kind == reflect.Int) {
 		return fmt.Errorf("%v does not fit in a value of type %s", value.Value, old.TypeString())
 	}
+	source := s.source(from)
+	if old.Kind == reflect.String && value.Kind == reflect.String && value.Base == 0 && value.Len > 0 {
+		header, err := s.keepString(from, traps)
+		if err != nil {
+			return err
+		}
+		source = exprAt(typeName(old.DwarfType), header)
+	}
 	s.mem.writable = true
-	if err := s.globals.SetVariable(s.source(to), s.source(from)); err != nil {
+	if err := s.globals.SetVariable(s.source(to), source); err != nil {
 		return s.reword(err)
 	}
 	if s.still == nil {
 		return nil
 	}
 	return s.still.updateCopies()
+}
+
+// maxNewString bounds a string that Set puts in a process, where it stays for good.
+const maxNewString = 64 << 10
+
+// keepString puts a string that the process does not have into it, and returns the
+// address of an imagined string variable that holds it.
+func (s *scope) keepString(e *expression, traps Traps) (uint64, error) {
+	v, err := s.evaluate(e, proc.LoadConfig{MaxStringLen: maxNewString, MaxArrayValues: maxNewString})
+	switch {
+	case err != nil:
+		return 0, err
+	case traps == nil:
+		return 0, errCall
+	case v.Value == nil || v.Len > maxNewString || int64(len(constant.StringVal(v.Value))) != v.Len:
+		return 0, fmt.Errorf("a new string may have at most %d bytes", maxNewString)
+	}
+	text, err := traps.Keep(constant.StringVal(v.Value))
+	return s.mem.imagine(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, text), uint64(v.Len)), nil), err
 }
 
 // updateCopies gives the registers that hold copies of stack slots the values that
@@ -164,6 +192,9 @@ func (s *scope) whole(e *expression) (*proc.Variable, error) {
 	}
 	if missing != nil {
 		return nil, missingValue(e.text(e.root), missing[0].why)
+	}
+	if s.isUnsure(e) {
+		return nil, fmt.Errorf("%s is unsure, since this host lacks its source: build with `lull build`", e.text(e.root))
 	}
 	v, err := s.globals.EvalExpression(s.source(e), shallowLoad)
 	if err == nil {

@@ -22,6 +22,7 @@ type Traps interface {
 	ReadCopy(hit trap.Hit, page *[pageSize]byte, addr uint64) bool
 	Thread(trap.Hit) (trap.Thread, error)
 	SetRegisters(trap.Hit, trap.Registers) error
+	Keep(text string) (addr uint64, err error)
 	Original(pc, sp uint64) (uint64, uint64)
 }
 

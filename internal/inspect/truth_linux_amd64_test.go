@@ -294,3 +294,18 @@ func (s *score) add(shown map[string]string, expr, want string) (wrong bool) {
 	}
 	return false
 }
+
+func TestValuesWithNoSourceSayThatTheyAreUnsure(t *testing.T) {
+	t.Parallel()
+	x := start(t, trimmed) // and not annotated
+	top := x.frames(x.stopAt(mark("values"), "values", 42))[0]
+	equal(t, "in a stack", variable(top.Locals, "ratio").Value, unsureMark+"10.5")
+	equal(t, "in an expression", x.eval(top, "ratio * 2").Value, unsureMark+"21")
+	equal(t, "a global", x.eval(top, "limit").Value, "7")
+	_, err := x.Set(top.Place, "ratio", "1")
+	wantError(t, err, "unsure")
+
+	x = start(t, trimmed)
+	top = x.frames(x.stopAt("main.values", "values", 42))[0]
+	equal(t, "an argument, on entry", variable(top.Locals, "n").Value, "42")
+}

@@ -260,7 +260,8 @@ func TestSet(t *testing.T) {
 			target, value, want string
 		}{
 			{0, "n", "n + 5", "10"}, {0, "f", "2.5", "2.5"}, {1, "order.ID", "9", "9"}, {1, "order.SKU", "region", `"north"`},
-			{1, "order.Rush", "true", "true"}, {1, "limit", "-1", "-1"},
+			{1, "order.Rush", "true", "true"}, {1, "limit", "-1", "-1"}, {1, "order.SKU", `"néw"`, `"néw"`},
+			{1, "order.SKU", `order.SKU + "-" + region`, `"néw-north"`},
 		} {
 			v, err := x.Set(frames[c.frame].Place, c.target, c.value)
 			must.Succeed(t, err)
@@ -268,7 +269,7 @@ func TestSet(t *testing.T) {
 		}
 		for _, c := range [][3]string{
 			{"order.Small", "300", "does not fit"}, {"order.ID", "true", "can not convert"}, {"maxCount", "1", "not a variable"},
-			{"order.SKU", `"new"`, "allocates nothing"}, {"region[0]", "65", "constant of the program"},
+			{"order.SKU", "left.Twin()", "calls no functions"}, {"region[0]", "65", "constant of the program"},
 		} {
 			_, err := x.Set(frames[1].Place, c[0], c[1])
 			wantError(t, err, c[2])
@@ -277,7 +278,7 @@ func TestSet(t *testing.T) {
 		_, err := x.Set(frames[1].Place, "limit", "1")
 		wantError(t, err, "paused")
 		x.release(hit)
-		equal(t, "what the program saw", x.answer(), "50 9 north true -1")
+		equal(t, "what the program saw", x.answer(), "50 9 néw-north true -1")
 	}, optimised, unoptimised, pie)
 }
 

@@ -38,18 +38,44 @@ func (p *Process) newTrigger(code []byte) (uint32, error) {
 	if free := p.heap.free[size]; len(free) > 0 {
 		at, p.heap.free[size] = free[len(free)-1], free[:len(free)-1]
 	} else {
-		if p.header.heapUsed > heapBytes-size {
-			return 0, errors.New("the process has no room for more breakpoints; clear some")
-		}
-		at = heapAt + p.header.heapUsed
-		if err := p.reserve(unsafe.Pointer(p.triggerAt(at)), uintptr(size)); err != nil {
+		var err error
+		if at, err = p.grow(size); err != nil {
 			return 0, err
 		}
-		p.header.heapUsed += size
 	}
 	*p.triggerAt(at) = trigger{size: size}
 	copy(p.bytes[int(at)+triggerBytes:], code)
 	return at, nil
+}
+
+// grow returns the offset of a block that has never been used.
+func (p *Process) grow(size uint32) (uint32, error) {
+	if size > heapBytes || p.header.heapUsed > heapBytes-size {
+		return 0, errors.New("the process has no room for more breakpoints or strings; clear some, or restart it")
+	}
+	at := heapAt + p.header.heapUsed
+	if err := p.reserve(unsafe.Pointer(&p.bytes[at]), uintptr(size)); err != nil {
+		return 0, err
+	}
+	p.header.heapUsed += size
+	return at, nil
+}
+
+// Keep copies text into the process for as long as that lives, and returns its
+// address there. That is outside Go's heap, like a string literal's.
+func (p *Process) Keep(text string) (uint64, error) {
+	if !p.use() {
+		return 0, ErrExited
+	}
+	defer p.done()
+	p.arming.Lock()
+	defer p.arming.Unlock()
+	at, err := p.grow(uint32(min(len(text), heapBytes)/8+1) * 8)
+	if err != nil {
+		return 0, err
+	}
+	copy(p.bytes[at:], text)
+	return p.header.base + uint64(at), nil
 }
 
 func (p *Process) freeTrigger(at uint32) {
