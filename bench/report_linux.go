@@ -119,6 +119,7 @@ func (f *stopFigures) print(w io.Writer) {
 		{"`lull stack --locals` alone", f.StackAlone},
 		{"continue to all running", f.ToRunning},
 		{"jumps at pauses", v.Jumps},
+		{"jumps since the hold", v.SinceHold},
 		{"gaps just after a resume", v.WakeGaps},
 		{"scheduling gaps elsewhere", v.OtherGaps},
 	} {

@@ -111,6 +111,7 @@ type Verdict struct {
 	ResumeSkew  *float64          `json:"skew_after_resume_ms"`
 	ClockRate   float64           `json:"clock_rate"`
 	Jumps       Spread            `json:"jumps"`
+	SinceHold   Spread            `json:"jumps_since_hold"`
 	WakeGaps    Spread            `json:"gaps_after_resume"`
 	OtherGaps   Spread            `json:"gaps_elsewhere"`
 	Pauses      []Pause           `json:"pauses"`

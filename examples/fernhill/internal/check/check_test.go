@@ -120,6 +120,18 @@ func TestOneStalledProcessIsNeitherPauseNorSkew(t *testing.T) {
 	}
 }
 
+func TestWaitBeforeAPauseIsToldFromOneAfterIt(t *testing.T) {
+	for _, c := range []struct{ before, after, sinceHold int64 }{{21 * ms, 0, 0}, {0, 21 * ms, 21 * ms}} {
+		r := newRun()
+		r.store.Host = r.load.Host
+		r.store.Trace[1] = record.Knot{Real: 5*second - c.before, Clock: 5*second - c.before, Straight: true}
+		r.store.Trace[2] = record.Knot{Real: 10*second + c.after, Clock: 5*second + c.after}
+		if report := r.check(t); report.Jumps.Max < 20 || report.SinceHold.Max != millis(c.sinceHold) {
+			t.Errorf("%+v gave jumps %v, and since the hold %v", c, report.Jumps, report.SinceHold)
+		}
+	}
+}
+
 func TestSkewBetweenPausesIsFound(t *testing.T) {
 	r := newRun()
 	r.store.Trace = slices.Insert(r.store.Trace, 3, record.Knot{Real: 11 * second, Clock: 6*second - 7*ms, Straight: true})

@@ -25,6 +25,7 @@ type gap struct {
 	process       *record.Process
 	before, after record.Knot
 	jump          Millis // how much more the clock moved than in an ordinary period
+	sinceHold     Millis // across a pause, how far it had moved beyond the last reading on its host
 }
 
 func gapsOf(p *record.Process) []gap {
@@ -33,7 +34,7 @@ func gapsOf(p *record.Process) []gap {
 	for i := 1; i < len(p.Trace); i++ {
 		a, b := p.Trace[i-1], p.Trace[i]
 		if !b.Straight && b.Real-a.Real > p.Period+record.MinGap {
-			gaps = append(gaps, gap{p, a, b, millis(max(0, b.Clock-a.Clock-int64(rate*float64(p.Period))))})
+			gaps = append(gaps, gap{process: p, before: a, after: b, jump: millis(max(0, b.Clock-a.Clock-int64(rate*float64(p.Period))))})
 		} else {
 			rate = min(1, float64(b.Clock-a.Clock)/float64(max(1, b.Real-a.Real)))
 		}
@@ -102,6 +103,7 @@ func describe(silence window, across []*gap, listProcesses bool) Pause {
 	}
 	for _, g := range across {
 		g.jump = max(g.jump, millis(g.after.Clock-hosts[g.process.Host].high))
+		g.sinceHold = millis(g.after.Clock - hosts[g.process.Host].low)
 		pause.WorstJump = max(pause.WorstJump, g.jump)
 		if listProcesses {
 			pause.Processes = append(pause.Processes, Stop{g.process.Name, g.process.Host, g.before.Real, g.after.Real, g.jump})
@@ -152,12 +154,12 @@ func (r *Report) nextPause(a, b record.Knot) (index int, between bool) {
 
 // sortGaps tells the gaps at pauses from the rest.
 func (r *Report) sortGaps(gaps []gap, w window) {
-	var jumps, waking, others []Millis
+	var jumps, sinceHold, waking, others []Millis
 	for _, g := range gaps {
 		next, acrossPause := r.nextPause(g.before, g.after)
 		switch {
 		case acrossPause:
-			jumps = append(jumps, g.jump)
+			jumps, sinceHold = append(jumps, g.jump), append(sinceHold, g.sinceHold)
 		case !w.contains(g.before.Real):
 		case next > 0 && g.before.Real < r.Pauses[next-1].LastResume+wakeTime:
 			waking = append(waking, g.jump)
@@ -165,7 +167,7 @@ func (r *Report) sortGaps(gaps []gap, w window) {
 			others = append(others, g.jump)
 		}
 	}
-	r.Jumps, r.WakeGaps, r.OtherGaps = spreadOf(jumps), spreadOf(waking), spreadOf(others)
+	r.Jumps, r.SinceHold, r.WakeGaps, r.OtherGaps = spreadOf(jumps), spreadOf(sinceHold), spreadOf(waking), spreadOf(others)
 }
 
 func (r *Report) measureSettling(processes []*record.Process, w window) {

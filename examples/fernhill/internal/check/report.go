@@ -49,6 +49,7 @@ type Report struct {
 	ResumeSkew *Millis `json:"skew_after_resume_ms"`
 	ClockRate  float64 `json:"clock_rate"`        // outside pauses
 	Jumps      Spread  `json:"jumps"`             // across pauses, one for each process and pause
+	SinceHold  Spread  `json:"jumps_since_hold"`  // the same, less any wait for a core before the pause
 	WakeGaps   Spread  `json:"gaps_after_resume"` // late samples in the first 100 ms after a resume
 	OtherGaps  Spread  `json:"gaps_elsewhere"`    // ordinary scheduling
 	Pauses     []Pause `json:"pauses"`
@@ -142,7 +143,8 @@ func (r *Report) Print(out io.Writer) {
 	if r.SurveyError > 0 || r.Unsurveyed > 0 {
 		fmt.Fprintf(w, "real time across machines\twithin %v; %d not surveyed\n", r.SurveyError, r.Unsurveyed)
 	}
-	fmt.Fprintf(w, "jumps at pauses\t%v\ngaps just after a resume\t%v\nscheduling gaps elsewhere\t%v\n", r.Jumps, r.WakeGaps, r.OtherGaps)
+	fmt.Fprintf(w, "jumps at pauses\t%v\njumps since the hold\t%v\n", r.Jumps, r.SinceHold)
+	fmt.Fprintf(w, "gaps just after a resume\t%v\nscheduling gaps elsewhere\t%v\n", r.WakeGaps, r.OtherGaps)
 	fmt.Fprintf(w, "clock rate outside pauses\t%.2f\n", r.ClockRate)
 	for i, p := range r.Pauses {
 		for _, s := range p.Processes {
