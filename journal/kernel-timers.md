@@ -63,7 +63,10 @@ gone, or once the timeout has passed in fleet time; a peer that is really stuck 
 More SYN retries keep a connect alive, but they grow to two minutes apart, and the client's own
 deadline would pass after the pause. Raising the listener's backlog lets the connect finish during it.
 
-Not solved: a socket closed with data unsent has no descriptor to borrow.
+A socket closed with data unsent has no descriptor to borrow, and `tcp_probe_timer` resets it once its probes are two minutes apart.
+Its peer does have one. `SO_RCVBUF` there stops at `rmem_max` and ends the kernel's tuning, but raising `SO_RCVLOWAT` for an instant
+grows the buffer and leaves the tuning on. A Python service wrote 3,910,656 bytes to itself, closed the sender, and was paused for
+8 minutes, once each way: it read 128,512 bytes and a reset before the change, and everything after it.
 
 ## Whole-system check
 

@@ -13,7 +13,7 @@ A language model read the code below and made these changes. No person has check
 | `launch` | Go 1.26: `syscall.Exec` and the limit on open files, `fwdSig`, `initSigmask`, both calls of `execve` | A service could run with no stubs |
 | `freeze` | Linux 6.12: the restart of calls in `arch/x86/kernel/signal.c`; `EINTR` in sockets, epoll, semaphores and AIO. Go's `netpoll` | A pause failed blocked calls |
 | `libcwait` | Linux 6.12: `fs/timerfd.c`, `kernel/time/itimer.c`. Its waits were read from the model's knowledge of their manual pages, and no C library's source was opened | No mismatch found |
-| `tcptimer` | Linux 6.12: `tcp_timer.c`, `listen`, `TCP_INFO`, `TCP_SYNCNT`. grpc-go 1.86's `TCP_USER_TIMEOUT` | No mismatch found |
+| `tcptimer` | Linux 6.12: `tcp_timer.c`, `listen`, `TCP_INFO`, `TCP_SYNCNT`. grpc-go 1.86's `TCP_USER_TIMEOUT` | No mismatch. `tcp_set_rcvlowat` gave a way to save a closed socket's last data: see [kernel-timers.md](kernel-timers.md) |
 | `dap`, and the settings in `docs/editors.md` | The protocol's schema as go-dap ships it; `session.lua` and `breakpoints.lua` from an old nvim-dap and from recent copies of it; `goDebugConfiguration.ts` and `goDebugFactory.ts` of VS Code's Go extension. Neither editor was run: Debian and conda-forge have no nvim-dap | Five mismatches |
 | `prompt` | Delve's command table and `locspec.md` | Two mismatches |
 

@@ -24,6 +24,8 @@ const (
 	// Scans are at least scanGap apart, and take at most one part in scanShare of a core.
 	scanGap   = 300 * time.Millisecond
 	scanShare = 10
+	// longPause is how long the clock must stand before buffers are grown, which cannot be undone.
+	longPause = 5 * time.Second
 )
 
 // A Clock is a host's clock. A *clock.Page is one.
@@ -44,6 +46,7 @@ type Guard struct {
 	Log  *slog.Logger
 
 	debts    map[string]debt // by key
+	stood    time.Duration   // for how long the clock has not moved
 	reported string
 }
 
@@ -73,6 +76,9 @@ func (g *Guard) Run(ctx context.Context) {
 		realBefore, fleetBefore := real, fleet
 		real = g.Clock.Real()
 		fleet, _ = g.Clock.Now()
+		if g.stood += time.Duration(real - realBefore); fleet != fleetBefore {
+			g.stood = 0
+		}
 		slow := 2*(fleet-fleetBefore) < real-realBefore
 		if slow {
 			resumed = fleet
@@ -107,7 +113,7 @@ func (g *Guard) relax() (err error) {
 	changed, pressed := false, map[proc.ID]bool{}
 	for _, id := range g.Members() {
 		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, value int) {
-			if value == l.relaxed || !l.pressing(s, value) {
+			if value == l.relaxed || l.brief && g.stood < longPause || !l.pressing(s, value) {
 				return
 			}
 			pressed[id] = true
@@ -120,9 +126,14 @@ func (g *Guard) relax() (err error) {
 		err = errors.Join(err, g.save()) // a lost limit is better than a lost connection
 	}
 	for id := range pressed {
-		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, _ int) {
-			if _, owed := g.debts[key]; owed {
-				_ = l.set(s, l.relaxed) // fails only for a socket that has just closed
+		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, value int) {
+			d, owed := g.debts[key]
+			if !owed || l.brief && g.stood < longPause {
+				return
+			}
+			_ = l.set(s, l.relaxed) // fails only for a socket that has just closed
+			if l.brief {
+				_ = l.set(s, min(value, d.Value)) // the service may have lowered it since the last pause
 			}
 		}))
 	}

@@ -120,6 +120,32 @@ func TestFullStreamOutlastsAPauseAndARestart(t *testing.T) {
 	must.Happen(t, "nothing is owed", func() bool { return string(must.Get(os.ReadFile(h.path))) == "{}" })
 }
 
+// The sender has shut down, not closed, only so that the test can watch it. The guard does nothing for it.
+func TestLastDataOfAStreamArrivesInALongPause(t *testing.T) {
+	h := newHost(t)
+	h.startGuard()
+	sender, receiver, sent := fullStream(t)
+	must.Succeed(t, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0))
+	must.Succeed(t, unix.Shutdown(sender, unix.SHUT_WR))
+	h.setRate(0)
+	time.Sleep(longPause / 2)
+	if info(sender).Notsent_bytes == 0 {
+		t.Fatal("the data arrived in a short pause, or needed no room")
+	}
+	must.Happen(t, "the peer has all the data", func() bool { return info(sender).State == unix.BPF_TCP_FIN_WAIT2 })
+	raw := must.Get(receiver.(*net.TCPConn).SyscallConn())
+	must.Happen(t, "the mark is back", func() (back bool) {
+		must.Succeed(t, raw.Control(func(fd uintptr) { back = must.Get(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)) == 1 }))
+		return back
+	})
+
+	h.setRate(1)
+	if got := must.Get(io.Copy(io.Discard, receiver)); got != sent {
+		t.Errorf("%d of %d bytes arrived", got, sent)
+	}
+	must.Happen(t, "nothing is owed", func() bool { return string(must.Get(os.ReadFile(h.path))) == "{}" })
+}
+
 func TestConnectsToAFullListenerCompleteInThePause(t *testing.T) {
 	h := newHost(t)
 	h.startGuard()

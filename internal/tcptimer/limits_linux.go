@@ -16,18 +16,24 @@ type limit struct {
 	set func(socket, int) error
 	// relaxed is the value for a pause.
 	relaxed int
+	// capped means that the kernel lowers relaxed to a maximum of its own.
+	capped bool
+	// brief means that setting it does the work, so it is put back at once. That waits for a long pause.
+	brief bool
 	// grace is how much fleet time a socket that is still pressed has after a pause.
 	grace func(value int) time.Duration
 }
 
 // isRelaxed reports whether a value is still the one that replaced the original.
 func (l limit) isRelaxed(value, original int) bool {
-	return value == l.relaxed || l.relaxed == mostBacklog && value > original
+	return value == l.relaxed || l.capped && value > original
 }
 
 const (
 	mostBacklog = math.MaxInt32 // the kernel lowers it to somaxconn
 	mostSYNs    = 127           // the kernel's maximum: four hours of retries
+	// mostUnsent is twice the usual limit of a send buffer.
+	mostUnsent = 8 << 20
 	// connectTime is how long the usual number of retries takes.
 	connectTime = 127 * time.Second
 	// acceptTime lets a server work off the connections that a pause queued.
@@ -39,16 +45,16 @@ var limits = map[string]limit{
 		pressing: func(s socket, _ int) bool {
 			return s.State != unix.BPF_TCP_LISTEN && (s.Notsent_bytes > 0 || s.Unacked > 0)
 		},
-		get:     option(unix.TCP_USER_TIMEOUT),
-		set:     setOption(unix.TCP_USER_TIMEOUT),
+		get:     option(unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT),
+		set:     setOption(unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT),
 		relaxed: 0,
 		// The kernel counts from the first probe of a closed window, pause and all.
 		grace: func(ms int) time.Duration { return time.Duration(ms) * time.Millisecond },
 	},
 	"connect retries": {
 		pressing: func(s socket, _ int) bool { return s.State == unix.BPF_TCP_SYN_SENT },
-		get:      option(unix.TCP_SYNCNT),
-		set:      setOption(unix.TCP_SYNCNT),
+		get:      option(unix.IPPROTO_TCP, unix.TCP_SYNCNT),
+		set:      setOption(unix.IPPROTO_TCP, unix.TCP_SYNCNT),
 		relaxed:  mostSYNs,
 		grace:    func(int) time.Duration { return connectTime },
 	},
@@ -60,17 +66,34 @@ var limits = map[string]limit{
 		get:      func(s socket) (int, bool) { return int(s.Sacked), s.State == unix.BPF_TCP_LISTEN },
 		set:      func(s socket, backlog int) error { return unix.Listen(s.fd, backlog) },
 		relaxed:  mostBacklog,
+		capped:   true,
 		grace:    func(int) time.Duration { return acceptTime },
+	},
+	// A socket that was closed with data unsent is reset after minutes of a closed window, and
+	// has no descriptor to borrow. So its peer makes room for the data. Raising this mark grows
+	// the buffer as the kernel's own tuning would; SO_RCVBUF would end that tuning, and has a low maximum.
+	"receive mark": {
+		pressing: func(s socket, _ int) bool {
+			memory, err := unix.GetsockoptUint64(s.fd, unix.SOL_SOCKET, unix.SO_MEMINFO)
+			used, size := uint32(memory), uint32(memory>>32)
+			return err == nil && used >= size/2
+		},
+		get:     option(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
+		set:     setOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
+		relaxed: mostUnsent,
+		capped:  true,
+		brief:   true,
+		grace:   func(int) time.Duration { return 0 },
 	},
 }
 
-func option(name int) func(socket) (int, bool) {
+func option(level, name int) func(socket) (int, bool) {
 	return func(s socket) (int, bool) {
-		value, err := unix.GetsockoptInt(s.fd, unix.IPPROTO_TCP, name)
+		value, err := unix.GetsockoptInt(s.fd, level, name)
 		return value, err == nil
 	}
 }
 
-func setOption(name int) func(socket, int) error {
-	return func(s socket, value int) error { return unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, name, value) }
+func setOption(level, name int) func(socket, int) error {
+	return func(s socket, value int) error { return unix.SetsockoptInt(s.fd, level, name, value) }
 }
