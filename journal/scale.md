@@ -47,34 +47,56 @@ largest part, so frames were capped at 16 KB. The heap fell to 52 MB and the pro
 
 ## Loading symbols on busy hosts
 
-This one is open. The first breakpoint makes every agent load symbols. On 4 idle cores that takes 2.1 s of CPU in 1 s, as
-Delve and the garbage collector spread out. On API hosts that were 70% busy, requests queued and locks ran out.
-
-| First breakpoint, 53 hosts at 20,000 requests/s | Arming | Aborts |
-|---|---|---|
-| None (control) | | 0 |
-| Stopping, three runs | 1.5 to 2.0 s | 0 |
-| Stopping, in the baseline, which has no horizon; three runs | 1.9 to 2.2 s | 19 to 68 |
-| Capturing | 1.9 s | 22 |
-| Capturing, with the agent's threads kept to one core while it loads; two runs | 2.8 to 3.0 s | 31 and 38 |
-
-One core is all that these hosts had to spare, so confinement only made the queue last longer, and it was dropped. With
-`GOGC=off` the load took 1.7 s of CPU, but 420 MB in place of 146 MB. A lower priority would suit, but an agent without
-root cannot raise it again, and its clock work must stay prompt. Not tried: loading in a child process of idle priority, a few
-hosts at a time, or slowing the clock on purpose meanwhile.
+The first breakpoint took 2.1 s of CPU on every host. With API hosts 70% busy, a capturing one caused 22 aborts, and the baseline's
+stopping ones 19 to 68. [The brake](brake.md) and [cheaper loading](symbol-loading.md) answer that.
 
 ## Aborts as the clock returns to full rate
 
-This is open too. Three runs with far hosts had their first aborts as the horizon lifted: 17 with delay on services' traffic
-(below), 355 after a dense surge, and one after a sparse one. Skew was within the tolerance each time. Runs with 30 and 80 ms
-and no surge were clean. A guess: the real load rises up to fifty-fold in a few seconds, on connection pools that the slow
-clock left small. Fernhill aborts in the same way when it starts.
+Three runs with far hosts had their first aborts as the horizon lifted: 17 with 30 ms of delay on five hosts' service traffic, 355 after a
+dense surge, and one after a sparse one. The first guess was that the real load rose fifty-fold, on connection pools that the slow clock
+had left small. The only control had lasted 6 s.
+
+For the delay, that guess was wrong. One fleet of 53 hosts went three times through 14 s with nothing armed, 18 s armed, a pause and a lift:
+
+| Stretch | Length in all | Aborts |
+|---|---|---|
+| Nothing armed, long after any lift | 42 s | 4 |
+| Armed, at a rate of 0.23 | 54 s | 0 |
+| From the resume and the lift on | 36 s | 3, the first after 5.5 s |
+
+A booking that crosses delayed hosts several times can hold its lock for 200 ms by itself. The slow clock had only hidden that.
+
+The surge is partly the same: ten more processes overload a busy host, and a control with no pause aborts too. But lull did add to it,
+by starting them all in one instant of fleet time. They now start under [the brake](brake.md).
+
+## Late agents
+
+An agent that wakes behind busy threads holds up the whole fleet's clock. Since Linux 6.12 a thread may ask for a short slice, which
+puts it first among equals. Three runs each, in turn:
+
+| | Rate while armed | Hit to last stop, worst | `continue`, worst |
+|---|---|---|---|
+| One agent of three beside 8 busy loops, default slice | 0.87, 0.89, 0.99 | 7.6, 16.0, 2.5 ms | 41, 56, 39 ms |
+| The same with 100 µs | 0.93, 0.99, 1.00 | 1.8, 4.8, 1.7 ms | 32, 22, 22 ms |
+| 100 machines, 91 of one core and mostly idle, default slice | 0.98, 0.99, 0.98 | 5.2, 5.4, 7.5 ms | 36, 25, 24 ms |
+| The same with 100 µs | 0.99, 0.98, 0.98 | 8.0, 7.6, 12.3 ms | 66, 27, 24 ms |
+
+It helps a starved agent. On machines with idle cores it gave nothing, and the worst stops were somewhat later. It was kept for the first case.
+
+## Jumps that are not lull's
+
+Jumps of 12 to 20 ms appeared on 100 machines. For each of the largest, the process had already been waiting for a core when its host's clock was held.
+No process first read more than 0.4 ms beyond the lowest first reading on its host. The checker now reports the part since the hold beside the whole.
+
+## Grants too far apart
+
+Spacing grants by a quarter of a round was meant for 1,000 hosts, but applied from 49. With five of 53 hosts delayed by 30 ms, it made
+the period 11 ms, which pacing then paid for. The spacing now grows with the fleet's size.
 
 ## Pitfalls in the tests
 
-- **Delay on all of a host's traffic.** With 30 ms added to five API hosts, 20 stops were clean, and 17 transactions aborted just
-  after the horizon lifted. A control with that delay and nothing armed was clean, though it lasted only 6 s, on
-  another fleet. So the delay alone does not explain them.
+- **Packets of 1,500 bytes.** With those, six runs on 100 machines had three lone aborts, and one etcd member missed its leader for 230 ms. One abort and
+  that lapse came with the horizon lifted, and no host saw a gap at the others. A lost TCP segment, whose retry takes 200 ms, would explain them, but retries were not counted.
 - **Delay that relays go round.** Above 48 hosts, a host with a slow link to the coordinator but a quick one to its peers gets
   its grants from a relay. With 80 ms on eight of 53 hosts, the rate was 0.73 and the last stop came after 7 ms. That is welcome,
   but it is no test of slow hosts, so those figures come from 48 hosts.

@@ -43,6 +43,23 @@ included the gateway, pricing and booking, which holds locks. There were 20 paus
 | One tolerance | 0.07 | 12 ms | 0 |
 | Run ahead | 1.00 | 228 ms | 0 |
 
+Last, on 30 virtual machines with 200 processes at 4,000 requests/s. Five hosts of API and pricing services were 80 ms from the
+coordinator. The designs took turns, three runs each, with 12 stops a run. One tolerance was commit 37fdaa2.
+
+| Design | Rate | Worst skew | Elections, aborts, deadline errors |
+|---|---|---|---|
+| One tolerance | 0.07, 0.07, 0.07 | 11.9, 10.4, 12.7 ms | 0 |
+| Run ahead | 0.99, 0.96, 0.96 | 434, 889, 941 ms | 0 |
+
+That skew is well past the 250 ms that the design allows itself. The cause was not sought.
+
+## No design can have both
+
+A hit stops its thread at once, and a host 80 ms away cannot know for 80 ms. At rate r, that host sees the hit's process fall silent
+for r × 80 ms of fleet time. Holding the hit's clock makes this skew, and letting it run makes it a stall of the hit's request. So a bound
+of 15 ms allows a rate of 0.19 at most, even on a network that loses nothing. To be safe against a lost message, the far host must wait
+for a round trip, which halves that. lull reaches 0.07 of this 0.09.
+
 ## Why one tolerance stays
 
 Running ahead meets the aim, and caused no election or abort. It is still not adopted:

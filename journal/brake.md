@@ -1,0 +1,52 @@
+# The brake
+
+## The problem
+
+lull promises to cause no abort, and it did. The first breakpoint made every agent load symbols. On hosts that were 70% busy,
+requests queued behind that work and locks ran out. It showed only with a capturing breakpoint, or in the baseline. A stopping one
+engages the horizon, and an agent that is busy loading answers late, which slowed the clock by accident.
+
+## Options
+
+The first three rows are from 53 hosts at 20,000 requests/s, with API hosts 70% busy.
+
+| Option | Result |
+|---|---|
+| Load as fast as possible | Armed in 1.9 s, with 22 aborts |
+| Keep the agent to one core meanwhile | 2.8 to 3.0 s, with 31 and 38 aborts. One core was all that the hosts had to spare. |
+| Turn the collector off meanwhile | 1.7 s of CPU in place of 2.1, but 420 MB in place of 146 |
+| Load at idle priority | Not built. An agent without root cannot raise its priority again. One idle thread can hold up the whole Go runtime, and with it the clock. Delve's tables cannot be handed over from a child process. |
+| Load on the coordinator alone | Not built. Conditions, logpoints and new members need symbols on the host, also while the coordinator is away. |
+| [Make loading cheaper](symbol-loading.md) | Done. It shortens the overload, but a larger program brings it back. |
+| Slow the clock on purpose | Chosen |
+
+## The design
+
+A host sets a flag in its reports. The coordinator then engages the horizon and paces the clock at 1/4. Load from inside the fleet
+falls to a quarter, and every timeout lasts four times as long. The host starts its work once it sees that rate. The flag is in every
+report, so it ends with its agent, and the rest of the protocol is unchanged. 400 random scripts with brakes kept every promise in the simulator.
+
+A host with more than four idle cores skips it, so a roomy machine pays nothing. The estimate is the load average, which errs toward braking.
+
+The same brake covers the processes that were started in a pause, which all begin in one instant of fleet time, and [floods of hits](captures.md).
+
+## What it gave
+
+The machines of these runs were quicker than before: 20,000 requests/s left API hosts 37% busy, and nothing aborted with or without
+the brake. So the load was raised to 45,000, at which they were 65% busy. That is past what this fleet carries cleanly: its control had
+one abort in 18 s. One run each, before loading was made cheaper:
+
+| | First capturing breakpoint, and the next 7 s | Surge of 30 on three hosts in a pause, and the next 18 s |
+|---|---|---|
+| Commit abfdf2d | 285 aborts, 998 deadline errors | 30 aborts |
+| The brake built, but switched off | 6 aborts | 72 aborts |
+| The brake on | 6 aborts, all 0.4 s after it was let go | none |
+| The same surge with no pause and nothing armed | | 11 aborts |
+
+The first version let go within 24 ms, and those six aborts followed. The rate now takes a second to return. [Scale](../docs/scale.md) has the later runs.
+
+## The price
+
+Each use puts the fleet's wall clock behind by three quarters of the work's length, and about half a second more. A cold `break` waits for the
+clock to slow, which took 0.4 s on 53 busy hosts and takes seconds with far ones. While a host is silent or the coordinator is away, the fleet cannot be slowed,
+and the work goes ahead without.
