@@ -17,14 +17,17 @@ import (
 
 var (
 	hosts    = flag.Int("hosts", 100, "how many hosts BenchmarkLargeFleet starts; each needs about 30 MB")
-	standing = flag.Int("standing", 0, "how many other breakpoints BenchmarkLargeFleet sets first")
+	standing = flag.Int("standing", 0, "how many other breakpoints are set first")
 )
 
 // BenchmarkLargeFleet sets and clears a breakpoint among many hosts with ten idle
 // processes each. Every tenth host has a member of the group. The breakpoint
 // captures, since one machine cannot keep so many hosts' clocks in step.
-func BenchmarkLargeFleet(b *testing.B) {
-	fleet := startLargeFleet(b)
+func BenchmarkLargeFleet(b *testing.B) { measureBreaks(b, startLargeFleet(b), (*hosts+9)/10) }
+
+// measureBreaks reports what a warm breakpoint on the group "counter" costs the user and the coordinator.
+func measureBreaks(b *testing.B, fleet rig.Fleet, members int) {
+	time.Sleep(5 * time.Second) // the last changes of the roster reach every host
 	coordinator := rig.Must(procfs.NewProc(fleet.Coordinator.Pid))
 	idle := rig.Must(coordinator.NewStatus())
 
@@ -39,7 +42,7 @@ func BenchmarkLargeFleet(b *testing.B) {
 		began := time.Now()
 		breakpoint := rig.Must(api.Break.Call(b.Context(), connection, spec))
 		times = append(times, time.Since(began))
-		if members := (*hosts + 9) / 10; breakpoint.Armed != members {
+		if breakpoint.Armed != members {
 			b.Fatalf("%d of %d members are armed", breakpoint.Armed, members)
 		}
 		rig.Must(api.Clear.Call(b.Context(), connection, api.ClearRequest{All: true}))
@@ -65,6 +68,5 @@ func startLargeFleet(b *testing.B) rig.Fleet {
 			rig.Must(fleet.Until(b.Context(), func(status api.Status) bool { return len(status.Processes) == 10*(h+1) }))
 		}
 	}
-	time.Sleep(5 * time.Second) // the last changes of the roster reach every host
 	return fleet
 }
