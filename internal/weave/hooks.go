@@ -56,7 +56,8 @@ const shelter = "lullShelter(); defer lullUnshelter()"
 var runtimePlan = plan{
 	added: []string{"runtime_calls.go", "runtime_goroutines.go"},
 	hooks: []hook{
-		{in: "g", at: afterField("goid"), code: "lull LullG"}, // a line of the cache that is hot anyway
+		{in: "g", at: afterField("goid"), code: "lull LullG"}, // these two are in lines of the cache that are hot anyway
+		{in: "g", at: afterField("bubble"), code: "lullCarried *LullCall"},
 		{in: "allgadd", at: entry, code: "$0.lull.Record = lullNewRecord()"},
 		{in: "allgadd", at: before("append"), code: "$0.lull.Record.Index = uint32(len(allgs))"},
 		{in: "newproc1", at: before("gostartcallfn"), code: "lullInherit(newg, $1)"},

@@ -46,8 +46,7 @@ type LullG struct {
 type LullRecord struct {
 	// Call is the outbound call that this goroutine is inside.
 	Call LullCall
-	// Carried is a call of another goroutine, whose headers this one writes.
-	Carried *LullCall
+	_    uint64
 	// Parent is the g that started this one. It may have been reused since.
 	Parent uintptr
 	// Born is the ID of the request that started it, even if it has lost that since.

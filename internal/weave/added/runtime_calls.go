@@ -157,12 +157,12 @@ func LullResume(call *LullCall) (outer LullCall) {
 }
 
 // LullCarry gives this goroutine another's call, whose headers it is about to write.
-func LullCarry(call *LullCall) { getg().lull.Record.Carried = call }
+func LullCarry(call *LullCall) { getg().lullCarried = call }
 
 // LullCarried takes that call, which is nil if there is none.
 func LullCarried() (call *LullCall) {
-	r := getg().lull.Record
-	call, r.Carried = r.Carried, nil
+	gp := getg()
+	call, gp.lullCarried = gp.lullCarried, nil
 	return call
 }
 

@@ -46,9 +46,14 @@ func lullLoseRequest(gp *g) {
 }
 
 func lullExit(gp *g) {
+	gp.lullCarried = nil
+	// One that was sheltered all its life has left nothing in its record, which is out of cache.
+	if gp.lull.Sheltered != 0 && gp.lull.Serving == nil {
+		return
+	}
 	lullLoseRequest(gp)
 	r := gp.lull.Record
-	r.Born, r.Handler, r.Call, r.Carried = 0, 0, LullCall{}, nil
+	r.Born, r.Handler, r.Call = 0, 0, LullCall{}
 }
 
 // lullWatched is the quick test in front of each hook on a channel.
