@@ -166,6 +166,8 @@ func TestEachUserGetsTheirOwnRequests(t *testing.T) {
 	ada, bo := c.Invite("ada", api.RoleDebug), c.Invite("bo", api.RoleDebug)
 	ada.Do("break", "counter", "main.serve", "--mine", "--capture")
 	bo.Do("break", "counter", "main.serve", "--mine", "--log", "got {word}")
+	// A small host loads symbols under the brake. After that, these two must need no horizon.
+	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return !status.Clock.Engaged }))
 	for i, tag := range []string{"", "ada", "stranger", "bo"} {
 		<-c.send(i%2, "from-"+tag, tag)
 	}
