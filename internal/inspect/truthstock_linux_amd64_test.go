@@ -90,7 +90,11 @@ func takeTour(t *testing.T, program string, locations []string) tour {
 			must.Succeed(t, x.traps.Disarm(hit.Breakpoint))
 			seen.hits[location] = -countedHits // so that it is not compared
 		}
-		x.release(hit)
+		if len(x.queue) > 0 && x.queue[0].Park == hit.Park { // two lines begin at one instruction
+			x.traps.Release(hit)
+		} else {
+			x.release(hit)
+		}
 	}
 	return seen
 }
