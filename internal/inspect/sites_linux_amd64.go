@@ -98,7 +98,7 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 		if err != nil {
 			return nil, err
 		}
-		site, ok := s.siteAt(s.pastEdge(fn, max(pc, body)), func(at proc.Location) bool {
+		site, ok := s.siteAt(s.pastEdge(fn, s.pastStray(fn, max(pc, body))), func(at proc.Location) bool {
 			return at.File == file && at.Line == line || pc < body && at.Fn == fn
 		})
 		if ok && !copies[instanceOf(site.frame.Call.Fn)] && !site.frame.Call.Fn.Trampoline {
@@ -116,6 +116,49 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 		}
 	}
 	return s.outermost(sites, line), nil
+}
+
+// pastStray moves an address on to its line's first real work, if it is only a move that
+// the compiler made ahead of time, on one of the ways to an earlier line.
+func (s *symbols) pastStray(compiled *proc.Function, pc uint64) uint64 {
+	fn, err := s.analyse(compiled)
+	if err != nil || fn.code == nil || !isOptimised(compiled) {
+		return pc
+	}
+	file, line, _ := s.info.PCToLine(pc)
+	works := func(i int) bool {
+		f, n, _ := s.info.PCToLine(fn.code[i].pc)
+		return f == file && n == line && !fn.code[i].onlyMoves
+	}
+	i := fn.code.find(pc)
+	for first := i; i == first || !fn.code[i].joins; i = fn.code[i].next[0] {
+		if works(i) || len(fn.code[i].next) != 1 || fn.code[i].isCall {
+			return pc
+		}
+	}
+	flow := fn.blockFlow()
+	if flow.startsLoop(flow.blocks[i]) {
+		return pc
+	}
+	const maxBlocks = 8 // it is loaded ahead only for a line close by
+	for _, block := range flow.order[flow.rank[flow.blocks[i]]:min(len(flow.order), flow.rank[flow.blocks[i]]+maxBlocks)] {
+		for j := flow.firsts[block]; j <= flow.last(block); j++ {
+			if works(j) && fn.sameInstances(pc, fn.code[j].pc) {
+				return fn.code[j].pc
+			}
+		}
+	}
+	return pc
+}
+
+// sameInstances reports whether two addresses are in the same inlined calls.
+func (f *function) sameInstances(a, b uint64) bool {
+	for _, instance := range f.instances {
+		if instance.ContainsPC(a) != instance.ContainsPC(b) {
+			return false
+		}
+	}
+	return true
 }
 
 // pastEdge moves an address on to where paths last join, if all up to there is on its line

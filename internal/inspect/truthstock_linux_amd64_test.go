@@ -49,6 +49,7 @@ func statementLines(packages string) (locations []string) {
 // A visit is one frame at one of the first hits of a line.
 type visit struct {
 	location   string
+	path       string // the lines of the whole stack, which tell apart the hits of a recursion
 	hit, depth int
 }
 
@@ -79,11 +80,15 @@ func takeTour(t *testing.T, program string, locations []string) tour {
 		switch seen.hits[location]++; {
 		case seen.hits[location] <= readHits:
 			frames := must.Get(x.AtHit(hit, api.Detail{})).Frames
+			var path strings.Builder
+			for _, frame := range frames {
+				fmt.Fprint(&path, frame.Line, " ")
+			}
 			for depth, frame := range frames[:min(len(frames), readFrames)] {
 				if frame.Gap == "" {
 					r := reading{line: frame.Line, function: frame.Function, lull: map[string]string{}}
 					flattenPortable(must.Get(x.Locals(frame.Place)), r.lull)
-					seen.frames[visit{location, seen.hits[location], depth}] = r
+					seen.frames[visit{location, path.String(), seen.hits[location], depth}] = r
 				}
 			}
 		case seen.hits[location] == countedHits:
@@ -137,11 +142,17 @@ func TestLibraryValuesMatchTheUnoptimisedBuild(t *testing.T) {
 		}
 		for expr, value := range want.lull {
 			if again.frames[at].lull[expr] == value && lull.add(frame.lull, expr, value) {
-				t.Errorf("%s:%d, at %v: %s is %s, want %s", want.function, want.line, at, expr, frame.lull[expr], value)
+				t.Errorf("%s:%d, at hit %d of %s: %s is %s, want %s", want.function, want.line, at.hit, at.location, expr, frame.lull[expr], value)
 			}
 		}
 	}
-	if t.Logf("lull: %+v", lull); lull.right < lull.unavailable {
+	miscounted := 0
+	for location, hits := range got.hits {
+		if hits != truth.hits[location] {
+			miscounted++
+		}
+	}
+	if t.Logf("lull: %+v; %d of %d lines have other counts", lull, miscounted, len(got.hits)); lull.right < lull.unavailable {
 		t.Fail()
 	}
 }
