@@ -167,7 +167,7 @@ func TestEachUserGetsTheirOwnRequests(t *testing.T) {
 	ada.Do("break", "counter", "main.serve", "--mine", "--capture")
 	bo.Do("break", "counter", "main.serve", "--mine", "--log", "got {word}")
 	// A small host loads symbols under the brake. After that, these two must need no horizon.
-	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return !status.Clock.Engaged }))
+	rig.Must(c.Until(t.Context(), func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.Rate == 1 }))
 	for i, tag := range []string{"", "ada", "stranger", "bo"} {
 		<-c.send(i%2, "from-"+tag, tag)
 	}
