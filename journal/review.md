@@ -15,6 +15,7 @@ A language model read the code below and made these changes. No person has check
 | `libcwait` | Linux 6.12: `fs/timerfd.c`, `kernel/time/itimer.c`. Its waits were read from the model's knowledge of their manual pages, and no C library's source was opened | No mismatch found |
 | `tcptimer` | Linux 6.12: `tcp_timer.c`, `listen`, `TCP_INFO`, `TCP_SYNCNT`. grpc-go 1.86's `TCP_USER_TIMEOUT` | No mismatch. `tcp_set_rcvlowat` gave a way to save a closed socket's last data: see [kernel-timers.md](kernel-timers.md) |
 | `dap`, and the settings in `docs/editors.md` | The protocol's schema as go-dap ships it; `session.lua` and `breakpoints.lua` from an old nvim-dap and from recent copies of it; `goDebugConfiguration.ts` and `goDebugFactory.ts` of VS Code's Go extension. Neither editor was run: Debian and conda-forge have no nvim-dap | Five mismatches |
+| How `inspect` unwinds | Delve 1.27's `pkg/proc/stack.go` | A frame could be skipped |
 | `prompt` | Delve's command table and `locspec.md` | Two mismatches |
 
 `horizon` and `inspect` were read only in part. The first review knew the kernel and the editors only from memory, and found
@@ -57,6 +58,7 @@ that, so every command after a step hung. The independent check showed it (`Test
 | A refused breakpoint had no line, which nvim-dap takes to mean every breakpoint in the file. It names a fetched file `dap-src://…` and sends no reference. After a refused step, or a second pause, no `stopped` came. Errors were in a variable whose name declared them fit for telemetry. | `TestNeovimsExpectations` |
 | The manual said that VS Code needs no `dlv`. Its Go extension starts no session without it. | None |
 | `break +3` stopped at line 3, and `locals -v` listed nothing. | `TestPromptTakesDelvesOffsetsAndOptions` |
+| Delve follows frame pointers past `sigpanic` and `asyncPreempt`. So a nil dereference in a function with no frame lost that function's caller, and so did a preemption there. It showed when the suite ran on 2 cores, where `TestRunningGoroutinesUnwind` failed in 6 runs of 25. | `TestFaultInAFunctionWithNoFrameKeepsItsCaller` |
 | `lull doctor` did not name a Go release that lull cannot read. | `TestUnsupportedGoPausesAndSaysWhyItTakesNoBreakpoints` |
 
 **Writing code.** Debian's Linux 6.12 was booted in QEMU, with Yama at 1 and a user who is not root. With

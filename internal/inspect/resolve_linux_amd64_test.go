@@ -122,6 +122,16 @@ func TestDeathsStop(t *testing.T) {
 	}
 }
 
+func TestFaultInAFunctionWithNoFrameKeepsItsCaller(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	frames := x.frames(x.stopAt("panic", "fault", 3))
+	equal(t, "stack", outline(frames), "peek fault main")
+	caller := frameOf(t, frames, "main.fault")
+	equal(t, "line", caller.Line, lineOf("fault"))
+	equal(t, "n", variable(caller.Locals, "n").Value, "3")
+}
+
 // A signal handler blocks SIGTRAP, and the kernel kills a thread that traps then.
 func TestThrowInASignalHandlerStopsAndThenDiesAsUsual(t *testing.T) {
 	t.Parallel()

@@ -17,9 +17,12 @@ import (
 const maxCallSites = 4096
 
 // irregular lists the functions whose callers take more than a return address to find.
-var irregular = []string{
-	"runtime.sigpanic", "runtime.systemstack_switch", "runtime.asmcgocall", "runtime.cgocallback", "runtime.debugCallV2",
-}
+var irregular = append([]string{
+	"runtime.systemstack_switch", "runtime.asmcgocall", "runtime.cgocallback", "runtime.debugCallV2",
+}, injected...)
+
+// injected lists the functions that a signal handler makes a goroutine call, from any instruction.
+var injected = []string{"runtime.sigpanic", "runtime.asyncPreempt"}
 
 // framesAt returns the frames at an address, inlined ones first, as they would be with
 // the stack pointer at imaginedSP. It returns nil if they need Delve's unwinder.
@@ -93,19 +96,37 @@ func (st *still) unwind(limit int) (err error) {
 	if st.g, _ = proc.GetG(thread); st.g != nil { // a system stack may have no goroutine
 		st.id = st.g.ID
 	}
-	// Delve allocates for as many frames as it is asked for.
-	for depth := min(limit, 40); ; depth = min(limit, 8*depth) {
-		if st.g == nil {
-			st.frames, err = proc.ThreadStacktrace(st.target, thread, depth)
-		} else {
-			st.frames, err = proc.GoroutineStacktrace(st.target, st.g, depth, 0)
+	st.frames, err = st.askDelve(thread, st.g, limit)
+	// Delve follows frame pointers past an injected call. That skips the caller of a
+	// function that has no frame, or has yet to make it. So start afresh from there.
+	for i := 0; err == nil && st.g != nil && i < min(limit, len(st.frames)-1); i++ {
+		if f := &st.frames[i]; f.Inlined || f.Current.Fn == nil || !slices.Contains(injected, f.Current.Fn.Name) || st.frames[i+1].Current.Fn == nil {
+			continue
 		}
-		if err != nil || len(st.frames) <= depth || depth == limit {
-			break
-		}
+		regs := &st.frames[i+1].Regs
+		thread := st.newThread(savedPosition(st.at.g, regs.PC(), regs.SP(), regs.BP()))
+		g, _ := proc.GetG(thread)
+		var rest []proc.Stackframe
+		rest, err = st.askDelve(thread, g, limit-i-1)
+		st.frames = append(st.frames[:i+1], rest...)
 	}
 	if st.mem.refused > refused {
 		return errMovedOn
 	}
 	return err
+}
+
+// askDelve unwinds a thread, and its goroutine unless that is nil.
+func (st *still) askDelve(thread proc.Thread, g *proc.G, limit int) (frames []proc.Stackframe, err error) {
+	// Delve allocates for as many frames as it is asked for.
+	for depth := min(limit, 40); ; depth = min(limit, 8*depth) {
+		if g == nil {
+			frames, err = proc.ThreadStacktrace(st.target, thread, depth)
+		} else {
+			frames, err = proc.GoroutineStacktrace(st.target, g, depth, 0)
+		}
+		if err != nil || len(frames) <= depth || depth == limit {
+			return frames, err
+		}
+	}
 }

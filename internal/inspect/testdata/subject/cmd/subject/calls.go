@@ -175,6 +175,17 @@ func crash(n int) {
 }
 
 //go:noinline
+func fault(n int) {
+	use(peek(nil)) // @fault
+	use(n)
+}
+
+// peek has no frame of its own.
+//
+//go:noinline
+func peek(p *int) int { return *p }
+
+//go:noinline
 func unlockTwice() {
 	lock.Unlock() // @unlock
 }

@@ -44,6 +44,7 @@ var commands = map[string]func(n int){
 	"spin":    spin,
 	"deep":    func(n int) { deep(n) },
 	"panic":   func(n int) { crash(n) },
+	"fault":   fault,
 	"fatal":   func(int) { unlockTwice() },
 }
 
