@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/adler32"
 	"io"
 	"strings"
 	"sync"
@@ -84,8 +85,14 @@ func readSection(file io.ReaderAt, section *elf.Section) ([]byte, error) {
 		return nil, errors.New("its size is impossible")
 	}
 	data := make([]byte, section.Size)
-	_, err := io.ReadFull(flate.NewReader(bytes.NewReader(stored[headers:])), data)
-	return data, err
+	if _, err := io.ReadFull(flate.NewReader(bytes.NewReader(stored[headers:])), data); err != nil {
+		return nil, err
+	}
+	// Most damage still inflates, to other bytes. zlib's stream ends with their sum.
+	if adler32.Checksum(data) != binary.BigEndian.Uint32(stored[len(stored)-adler32.Size:]) {
+		return nil, errors.New("its checksum is wrong")
+	}
+	return data, nil
 }
 
 // Data returns a reader of the sections, which shares their memory.
