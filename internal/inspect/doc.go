@@ -14,8 +14,10 @@
 //	symbols      cache, collector, copies, executable, warm
 //	loading      symbols, image, inlined, lines, layout, backend, delve
 //	breakpoints  resolve, files, sites; condition, compile, operators
-//	stacks       goroutine, unwind, frames, segment, capture, goroutines
-//	variables    binding, locate, claims, trail, tracker, code, history, heap
+//	stacks       goroutine, unwind, frames, segment, capture, goroutines, heirs
+//	variables    binding, locate, claims, follow, trail, heap
+//	code         code, datum, flow
+//	source       annotate, assignments, history, loops
 //	values       scope, eval, locals, holes, render
 //	steps        step*
 //
