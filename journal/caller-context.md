@@ -43,6 +43,21 @@ connections and replies.
 A goroutine with no request is a root only in a process that has never accepted a connection. Anything
 finer would call a polling worker a root.
 
+### Workers that poll
+
+A worker that takes jobs from a slice under a lock passes no hook, and was shown with the frames of the request that started it.
+
+| Option | Why not, or why |
+|---|---|
+| Lose the request on a lock | A hook on the hottest path there is, and most children take locks |
+| Lose it on a sleep or a timer | A worker with a backlog never sleeps, and a child that backs off does |
+| Doubt every goroutine that is in a loop | Hides a child that ranges over its own items |
+| **Doubt it in a loop that neither counts, ranges over values, nor waits for a value** | Chosen. The reader finds the loop from the frames' lines, so the hooks only note whether a context or a handler named a call's request: one byte stored. |
+
+The first rule took a stream's `for { RecvMsg }` for a poll, which `e2e/shapes` caught. A call that only inherits
+its request no longer names its caller's caller, since no frames can be checked once its process has crashed.
+A batch that is taken once looks like a request's own items, and is still shown as its starter's.
+
 ## What the test fleet found
 
 `testdata/shapes` keeps a value in each frame that is never sent, and `e2e/shapes` knows each request's

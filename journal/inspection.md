@@ -60,6 +60,45 @@ What failed on the way:
 The runtime's stack maps were not used. They cover only pointers, and would hide every dead argument,
 such as the request in most callers.
 
+### Matching versions
+
+The 70 wrong values, and the 9.5% in every library frame, had one cause: the tracker believed the order in which
+values appear in the machine code. Two harder tests showed more. A wider generator adds copies, swaps, counters, `switch`,
+`break` and fields. The other arms every simple line of some standard packages, and reads three frames at each.
+
+The tracker was replaced. The source's graph (`x/tools/go/cfg`) gives each line one *version* of a variable: an assignment,
+the end of a statement, or the top of a loop. The machine code's values are numbered in the same way. A value is shown if the DWARF
+names it, and it is computed on that assignment's lines, or chosen by that statement's last branches from the right assignments.
+
+Seeds 11 to 15 and these eight packages were not looked at while it was written. The commands are in `docs/inspecting.md`.
+
+| | Before: right, wrong, shown | After |
+|---|---|---|
+| The first generator | 50,431, 26, 41.2% | 47,353, 0, 38.7% |
+| The wider one | 22,508, 259, 34.7% (two seeds; the others' hits did not line up) | 82,372, 0, 48.6% |
+| Standard packages | 38,266, 602, 60.7% | 36,591, 0, 55.2% |
+| Both generators, with no source (seeds 11 and 12) | See above | 11,624, 0, and 61,307 marked unsure, of which 10,388 were wrong |
+
+With no source, a dropped `x = 5` leaves no trace at all, so no rule could be sure. Hiding those values would leave
+a stock binary with almost nothing, so they are marked. A condition may still use one, since refusing would end `--if` on such binaries.
+
+What was wrong on the way:
+
+- "The DWARF is right about registers." A range runs on into the next block in memory, and over a move into its register.
+  In `flate`'s `writeBlock`, `eof` was said to be in RSI for 579 bytes that use it for other things.
+- After `a = b`, or a swap in a loop, each value has both names. A value is now refused if a later copy could explain it. That cost 3 to 5% of the wider generator's values.
+- Calls that panic were taken to return, jump tables to lead anywhere, and write barriers to spoil every register. Each made false joins, which hid right values.
+- An enclosing loop's value passed for that of an inner loop which ended it.
+- Some wrong values were wrong hits. The first statement mark of a line can be on a jump, or an early load, on only one way into it.
+  Moving past those cut the lines with other counts than in the unoptimised build from 50 of 1,925 to 29 of 1,944. The rest were not studied.
+
+In `go/printer`, two readings of one variable in memory still differ between the builds. The line that is armed has its code after
+calls that change the variable, so each reading is true of its moment.
+
+The digest of every file adds about 1 MB to the sample fleet's service, and 0.45 s on four cores to its link.
+Reading ten hops took 0.89 to 1.26 ms before and 0.94 to 1.09 ms after, and the first time 0.95 to 1.28 ms and 1.05 to 1.72 ms
+(`go test ./internal/inspect -run xxx -bench Stack -benchtime 30x`, three alternating runs on four shared cores).
+
 ### Dead pointers
 
 Even `-N` code does not keep a dead pointer's object alive, or adjust it when the stack moves. So lull asks
@@ -71,6 +110,9 @@ refilled by an object that has since survived a collection cannot be told from t
 
 Setting an argument in an unoptimised function had no effect: the code had stored it, and went on using
 the register. The same analysis finds such copies, and they are changed too.
+
+A new string goes in the file that the trap stub shares with the process. The collector ignores pointers outside its heap,
+as it does a literal's. Delve had set a string made with `+` to a nil pointer with a length, which crashed the service.
 
 ## One hit for each run of a line
 

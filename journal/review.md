@@ -96,7 +96,14 @@ and meanwhile takes its orders and its clock.
 - `verify local --election 1s --hosts 6 --calm 12s --faults new-coordinator` breaks the skew promise: 541 ms with these fixes, and
   361 and 471 ms without them. Its agents get new keys while their clocks still ramp out of a pause. With 10 s between
   the loss and the new coordinator, two runs kept every promise. It was fixed afterwards: see [recovery.md](recovery.md).
-- A prompt or editor shows a user's earlier captures again if the coordinator loses its disk, and remembers the id of each hit that it shows.
-- `continue` does not name the stop that it ends. Two sent at once by one user can end two stops.
-- A step starts its hold afresh, at the default length, even if the user had extended it.
-- A breakpoint on fatal errors turns a throw inside a signal handler into a death by SIGTRAP, with no traceback.
+
+Four more were fixed later:
+
+| Fault | Fix | Test |
+|---|---|---|
+| A prompt or editor showed a user's earlier captures again if the coordinator lost its disk, and remembered the id of each hit that it showed. | It keeps the last 10,000 ids. After a rebuilt list it also passes over hits from before its start, and those older than a forgotten one of the same host. One time for the fleet would drop unseen hits, since hosts restore theirs in turn. | `TestHitsAreNotShownAgainAfterALostDisk` |
+| `continue` did not name the stop that it ends, so two sent at once by one user could end two stops. | A hold knows the stop at which it began, and `continue` ends none that began after the stop that it names, or after the one at which it arrived. Asking for an equal stop would have ignored a user whose own hold had not changed. | `TestTwoContinuesEndOneStop` |
+| A step started its hold afresh, at the default length, even if the user had extended it. | The later end is kept. | `TestStepKeepsAnExtendedHold` |
+| A breakpoint on fatal errors turned a throw inside a signal handler into a death by SIGTRAP, with no traceback. | Once that trap is set, the stub unblocks SIGTRAP before Go's handler, for one system call on each signal. | `TestThrowInASignalHandlerStopsAndThenDiesAsUsual` |
+
+Still left: the runtime also blocks signals while it starts or ends a thread, and around a fork. A throw there still dies at the trap.
