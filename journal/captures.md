@@ -45,3 +45,70 @@ That 2% was misleading. Pinned to eight threads, so that the fleet really was sa
 three runs. `perf` showed the agents using 2.1 threads and the coordinator 0.75, so a capture costs about 57 ms in all. A third of
 the agents' share was context switches, and no other function had over 4% of it. The aim of 5% needs either a fleet of 60
 cores or more, or captures that copy memory and render nothing until someone reads them. That was not built.
+
+## Making a stack cheaper
+
+Figures from here on are from six threads of the same machine, while other work kept the rest busy. That work slowed
+these threads by up to half from one minute to the next, so the release and the new code ran alternately, three times each.
+
+A profile of the release gave the agents three quarters of a capture's CPU. Of theirs, a quarter was reading variables, 7% was
+JSON and deflate, and most of the rest was 19 HTTP/2 calls with their wake-ups. Nearly half of the coordinator's went to collecting a small heap.
+
+| Change | Why |
+|---|---|
+| One walk, with one call a hop | The second call, for the links alone, lets reads run side by side. That matters when symbols are cold, so stops and the first 5 captures a second keep it. |
+| A stop follows the links before the fleet has stopped | Links need no stopped process. Variables are still read only after the last host confirms. |
+| A stop is read once, with fields | The screen gets the same read without the children. Its values are a little fuller: 120 KB against 117. |
+| CBOR in Snappy, stored as bytes | Deflated JSON, in base64 inside JSON, was parsed about a dozen times. S2 was tried first, and its authors have deprecated it. |
+| A value that repeats down the frames is described once; machinery's fields are not read; pages are reused | Variables went only from 44% to 39% of the agents' profile. What is left is flat: Delve's loading 14%, printing 11%, `pread` 7%. |
+
+| | Release | Now |
+|---|---|---|
+| CPU for a capture, threads to spare | 37 to 52 ms | 21 to 24 ms |
+| The same, saturated | 28 to 38 ms | 24 to 27 ms |
+| Delay at p99, less the plain p99 | 22 to 25 ms | 15 to 17 ms |
+| Throughput lost | 40 to 59% | 36 to 57% |
+| Stop to stack, on an open connection | 11 to 15 ms | 5 to 7 ms |
+| Hit to stack by commands, median (`go run ./bench --rounds 0`) | 22 to 25 ms | 19 to 23 ms |
+
+"Now" also has the new framing of calls, so not all of the gain is from the changes above.
+
+**The aim of 5% is still missed by far, and the loss did not measurably fall.** The daemons take about a fifth of the threads, and the
+rest of the loss is not explained. Part of the earlier figure was the benchmark: it counted the loading of symbols, and a fresh fleet served
+3,985 requests a second where it later served 2,700. It now warms up first.
+
+Two designs were thought through and not built. Copying pages and rendering on demand needs the binary for as long as the recording is
+kept. Keeping rendered values from one capture to the next, checked against the bytes that they were read from, could save at most the quarter of the
+agents' time that loading and printing take, and much of that only because the benchmark sends the same order each time.
+
+## A budget for each host
+
+The limits were counts for each breakpoint. In `BenchmarkHotLine`, ten captures on a line that runs 1,000 times a second took 61 to 65% of a
+two-core host. With 250 on a Fernhill that was 90% busy, one of the daemons did not last the run.
+
+- **What is counted.** The thread's CPU time around each read, half as much again, and 200 µs. A read counts as at most 10 ms or four times the
+  usual, since loading symbols once must not cost the next seconds their stacks.
+- **Two limits.** One burst that is large enough for ordinary use would itself overload a busy host, so a second limit spreads it out.
+- **Fairness.** With one pool, 250 hot breakpoints take each bit of credit as it comes. So half is kept for those within an equal share.
+- **The stub must know.** A refusal still costs a park, so the agent moves the breakpoint's next turn in each member, with the rate limit that the stub had.
+- **Callers.** A refusal in mid-stack wastes the rest, so a caller's host first asks the hit's host to wait, and refuses only when all its credit is gone.
+- **Stopping conditions** cannot be skipped. Past the budget they hold the clock at once, so testing them takes no fleet time.
+
+The wrong guess was that reading was the cost. With the budget alone, ten captures still took 35%: listing a hit costs about 20 µs at the agent and as much
+at the coordinator, and each hit had its own wake-up and write. Hits that do not park now share those. Pacing the listing was rejected, since a full ring loses hits, and
+those of other breakpoints too. A flood puts the brake on instead.
+
+Fernhill on one two-core host, with breakpoints on a line of the gateway that runs about 350 times a second, for 10 s, once each. The checker looked from after the arming.
+
+| Breakpoints | Release: host busy, daemons | Now: host busy, daemons | Clock rate now | Checker, both |
+|---|---|---|---|---|
+| None | 68%, 0% | 60%, 0% | 1 | clean |
+| 1 capture | 90%, 36% | 76%, 17% | 1 | clean |
+| 10 captures | 97%, 55% | 63%, 25% | 0.25 | clean |
+| 250 captures | not run | 89%, 51% | 0.25 | clean |
+| 250 logpoints | not run | 76%, 41% | 0.25 | clean |
+| 250 conditions | not run | 27%, 13% | 0.59 | clean |
+
+An earlier run, on a host that was 90% busy with no breakpoint, had aborts and elections with 250 breakpoints under the budget too. The first
+came about the time of the arming, which the budget does not cover, and the release's control was not clean either. Load from outside the fleet does not slow with the brake: at
+250,000 hits a second, listing fills both cores and the ring overflows, as it did before.
