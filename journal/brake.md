@@ -28,7 +28,7 @@ report, so it ends with its agent, and the rest of the protocol is unchanged. 40
 
 A host with more than four idle cores skips it, so a roomy machine pays nothing. The estimate is the load average, which errs toward braking.
 
-The same brake covers the processes that were started in a pause, which all begin in one instant of fleet time, and [floods of hits](captures.md).
+The same brake covers the processes that were started in a pause, which all begin in one instant of fleet time, and [floods of hits](captures.md) or of changes to breakpoints.
 
 ## What it gave
 

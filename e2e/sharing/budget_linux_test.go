@@ -21,6 +21,19 @@ func (c counters) breakMany(count int, spec api.BreakpointSpec) {
 	}
 }
 
+func (c counters) braked() bool {
+	clock := rig.Must(c.Fleet.Status(c.T.Context())).Clock
+	return clock.Engaged && clock.Rate <= horizon.BrakeRate
+}
+
+// awaitFreeClock waits out the brake under which a small host loads symbols.
+func (c counters) awaitFreeClock() {
+	rig.Until(c.T, "the clock runs freely", func() bool {
+		clock := rig.Must(c.Fleet.Status(c.T.Context())).Clock
+		return !clock.Engaged && clock.Rate == 1
+	})
+}
+
 // No one breakpoint is past its own rate, so only the host's budget can cut these.
 func TestHitsPastTheHostsBudgetAreListedOnce(t *testing.T) {
 	const breakpoints, requests = 60, 50
@@ -59,23 +72,32 @@ func TestFloodOfHitsSlowsTheClockWhileItLasts(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "1")
 	c := countersOn(t, 1)
 	c.breakMany(100, api.BreakpointSpec{Log: "{word}"})
-	braked := func() bool {
-		clock := rig.Must(c.Fleet.Status(t.Context())).Clock
-		return clock.Engaged && clock.Rate <= horizon.BrakeRate
-	}
-	rig.Until(t, "the symbols are loaded", func() bool { return !rig.Must(c.Fleet.Status(t.Context())).Clock.Engaged })
+	c.awaitFreeClock()
 	sent := 0
 	rig.Until(t, "the brake is on", func() bool {
 		for range 10 {
 			<-c.send(0, "word", "")
 			sent++
 		}
-		return braked()
+		return c.braked()
 	})
-	rig.Until(t, "the brake is off", func() bool { return !braked() })
+	rig.Until(t, "the brake is off", func() bool { return !c.braked() })
 	if listed := len(awaitHits(c.Admin, 100*sent)); listed != 100*sent {
 		t.Errorf("%d hits of %d", listed, 100*sent)
 	}
+}
+
+func TestFloodOfBreakpointsSlowsTheClock(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "1")
+	c := countersOn(t, 1)
+	c.breakMany(1, api.BreakpointSpec{Capture: true})
+	c.awaitFreeClock()
+	rig.Until(t, "the brake is on", func() bool {
+		c.breakMany(20, api.BreakpointSpec{Capture: true})
+		c.Admin.Do("clear", "--all")
+		return c.braked()
+	})
+	c.awaitFreeClock()
 }
 
 // BenchmarkHotLine sends 1,000 requests a second through breakpoints on one line, and reports

@@ -166,8 +166,7 @@ func TestEachUserGetsTheirOwnRequests(t *testing.T) {
 	ada, bo := c.Invite("ada", api.RoleDebug), c.Invite("bo", api.RoleDebug)
 	ada.Do("break", "counter", "main.serve", "--mine", "--capture")
 	bo.Do("break", "counter", "main.serve", "--mine", "--log", "got {word}")
-	// A small host loads symbols under the brake. After that, these two must need no horizon.
-	rig.Must(c.Until(t.Context(), func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.Rate == 1 }))
+	c.awaitFreeClock() // with both still set
 	for i, tag := range []string{"", "ada", "stranger", "bo"} {
 		<-c.send(i%2, "from-"+tag, tag)
 	}

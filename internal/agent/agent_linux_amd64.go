@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/clock"
@@ -109,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	tasks, working := errgroup.WithContext(working)
 	a := &agent{ctx: working, config: config, started: time.Now(), db: db, budget: budget.New(runtime.GOMAXPROCS(0))}
+	a.flood.orders = rate.NewLimiter(usualOrdersPerSecond, usualOrderBurst)
 	if err := a.open(); err != nil {
 		return err
 	}

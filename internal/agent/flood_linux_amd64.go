@@ -5,24 +5,37 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/notify"
 )
 
-// The budget can refuse to read a hit, but every hit must be listed. So a flood of
-// them puts the brake on, and costs the fleet real time instead of its deadlines.
+// The budget can refuse to read a hit, but every hit must be listed, and every
+// breakpoint armed. So a flood of either puts the brake on, and costs the fleet
+// real time instead of its deadlines.
 const (
 	listingCost  = 25 * time.Microsecond
-	countingCost = time.Microsecond // of a pass whose condition was not tested
+	countingCost = time.Microsecond     // of a pass whose condition was not tested
+	orderCost    = 3 * time.Millisecond // of a change to the breakpoints
+	// Changes count only beyond what a few people make.
+	usualOrdersPerSecond, usualOrderBurst = 10, 20
 	// floodShare is the part of the cores, in fleet time, from which that work is a flood.
 	floodShare  = 0.05
 	floodPeriod = 100 * time.Millisecond
 )
 
-// A floodGauge adds up work that cannot be refused. Its zero value is ready.
+// A floodGauge adds up work that cannot be refused.
 type floodGauge struct {
+	orders  *rate.Limiter
 	cost    atomic.Int64
 	watched atomic.Bool
+}
+
+func (a *agent) noteOrder() {
+	if !a.flood.orders.Allow() {
+		a.noteUnrefusable(orderCost)
+	}
 }
 
 func (a *agent) noteUnrefusable(cost time.Duration) {
@@ -31,7 +44,7 @@ func (a *agent) noteUnrefusable(cost time.Duration) {
 	}
 }
 
-// watchFlood keeps the brake on during a flood. It returns once the hits have ended.
+// watchFlood keeps the brake on during a flood. It returns once that has ended.
 func (a *agent) watchFlood() {
 	defer a.flood.watched.Store(false)
 	release, share := func() {}, floodShare

@@ -123,7 +123,9 @@ func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 		if err := a.adoptOrders(orders, request.Roster != nil); err != nil {
 			return nil, err
 		}
-		a.orders.version = request.Version
+		if a.orders.version = request.Version; request.Intents != nil {
+			a.noteOrder()
+		}
 	}
 	a.armAll()
 	if cleared := old.Intents.Without(orders.Intents.IDs()...); len(cleared.ByID) > 0 {
