@@ -38,7 +38,7 @@ func (f *function) follow(q query, parts []span, claims []claim) (pieces []piece
 		case q.escaped && slices.ContainsFunc(t.named, t.isCarried): // a loop's variable, which is new in each turn
 			v = only(t.named, func(v datum) bool { return t.isCarried(v) && slices.Contains(state, v) })
 		case line == nil:
-			v = t.soleValue()
+			v = t.soleValue(source)
 		case line.versionAt(q.line, q.inCall) != noVersion:
 			v = t.valueOf(line.Versions, line.versionAt(q.line, q.inCall))
 		}

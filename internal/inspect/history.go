@@ -40,6 +40,9 @@ type histories map[string][]history
 // A history is what the source says about the values of one variable.
 type history struct {
 	Declared int `json:"d"`
+	// Ends is the last line of its declaration, and Literal says that this gives it a literal.
+	Ends    int  `json:"e,omitempty"`
+	Literal bool `json:"l,omitempty"`
 	// Timelines has one for each part of the variable that is assigned again.
 	Timelines map[part]*timeline `json:"t,omitempty"`
 	// Opaque says that its assignments cannot be put in order, as when a closure makes some.
@@ -121,11 +124,13 @@ func findHistories(files *token.FileSet, file *ast.File) histories {
 	for _, fn := range findFunctionSources(files, file) {
 		fn.trace()
 		for _, v := range fn.variables {
+			first := v.assignments[0]
 			for _, line := range v.declaredOn {
 				if namesake := found.find(v.name, line); namesake != nil {
+					namesake.Ends, namesake.Literal = max(namesake.Ends, first.Last), false
 					namesake.Opaque = namesake.Opaque || v.Opaque || namesake.Timelines != nil || v.Timelines != nil
 				} else {
-					found[v.name] = append(found[v.name], history{line, v.Timelines, v.Opaque})
+					found[v.name] = append(found[v.name], history{line, max(line, first.Last), first.Kind == literal, v.Timelines, v.Opaque})
 				}
 			}
 		}

@@ -67,12 +67,18 @@ func (t *trail) name(block int, claimed []cell) {
 
 func (t *trail) isNamed(v datum) bool { return slices.Contains(t.named, v) }
 
-// soleValue returns the value of a part that is assigned once.
-func (t *trail) soleValue() datum {
+// soleValue returns the value of a part that is assigned once. The name of a value that
+// the compiler has dropped can pass to an unrelated one, so it must fit the declaration.
+func (t *trail) soleValue(source *history) datum {
 	if len(t.named) == 0 {
 		return datum{}
 	}
-	return t.named[0]
+	v := t.named[0]
+	late := source.Ends != 0 && v.kind == produced && !t.isSelected(v) && t.code[v.at].width == 0 && t.lineAt(int(v.at)) > source.Ends
+	if late || source.Literal && v.kind != fixed {
+		return datum{}
+	}
+	return v
 }
 
 // newest guesses, with no source, which named value in a state is the part's now.
@@ -169,6 +175,8 @@ func (t *trail) computedBy(index int) datum {
 		case t.isSelected(v):
 			return !t.endsStatement(v, a)
 		case v.kind != produced || !a.contain(t.lineAt(int(v.at))):
+			return true
+		case t.code[v.at].from.kind == slot && a.Kind != copied: // an operand, which a copy elsewhere has named
 			return true
 		}
 		next := t.nextLandmark(int(v.at) + 1)

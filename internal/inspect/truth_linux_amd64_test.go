@@ -241,6 +241,14 @@ func TestOptimisedValuesMatchTheUnoptimisedBuild(t *testing.T) {
 	t.Run("wide", func(t *testing.T) { compareBuilds(t, randomProgram(*truthSeed, *truthFunctions, true)) })
 }
 
+// Each of these functions once showed a wrong value.
+func TestValuesThatWereOnceWrong(t *testing.T) {
+	t.Parallel()
+	const reused, reloaded = 22, 42 // a dropped literal's name passes to a string; an operand is named by a later copy
+	t.Run("reused", func(t *testing.T) { compareBuilds(t, randomProgram(reused, 1, true)) })
+	t.Run("reloaded", func(t *testing.T) { compareBuilds(t, randomProgram(reloaded, 8, true)) })
+}
+
 func compareBuilds(t *testing.T, lines []string) {
 	dir := t.TempDir()
 	must.Succeed(t, os.WriteFile(filepath.Join(dir, "main.go"), []byte(strings.Join(lines, "\n")), 0o600))

@@ -18,6 +18,7 @@ import (
 	"net/netip"
 	"net/url"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"text/template"
@@ -41,6 +42,7 @@ func (t *T[K]) f(s ...string) (n int, err error) {
 
 func main() {
 	debug.SetGCPercent(-1) // an unoptimised build would lose its dead pointers
+	runtime.GOMAXPROCS(1)  // so that a sync.Pool gives the same in each run
 	fmt.Scanln()
 	first := order{7, "a <b> \"é\"\n", []int{1, -20, 300}}
 	var again order
