@@ -70,7 +70,7 @@ The tracker was replaced. The source's graph (`x/tools/go/cfg`) gives each line 
 the end of a statement, or the top of a loop. The machine code's values are numbered in the same way. A value is shown if the DWARF
 names it, and it is computed on that assignment's lines, or chosen by that statement's last branches from the right assignments.
 
-Seeds 11 to 15 and these eight packages were not looked at while it was written. The commands are in `docs/inspecting.md`.
+Seeds 11 to 15 and these eight packages led to no change in it. The commands are in `docs/inspecting.md`.
 
 | | Before: right, wrong, shown | After |
 |---|---|---|
