@@ -76,7 +76,7 @@ Seeds 11 to 15 and these eight packages led to no change in it. The commands are
 |---|---|---|
 | The first generator | 50,431, 26, 41.2% | 47,353, 0, 38.7% |
 | The wider one | 22,508, 259, 34.7% (two seeds; the others' hits did not line up) | 82,372, 0, 48.6% |
-| Standard packages | 38,266, 602, 60.7% | 36,591, 0, 55.2% |
+| Standard packages | 38,266, 602, 60.7% | 36,576, 0, 55.2% |
 | Both generators, with no source (seeds 11 and 12) | See above | 11,624, 0, and 61,307 marked unsure, of which 10,388 were wrong |
 
 With no source, a dropped `x = 5` leaves no trace at all, so no rule could be sure. Hiding those values would leave
@@ -90,7 +90,11 @@ What was wrong on the way:
 - Calls that panic were taken to return, jump tables to lead anywhere, and write barriers to spoil every register. Each made false joins, which hid right values.
 - An enclosing loop's value passed for that of an inner loop which ended it.
 - Some wrong values were wrong hits. The first statement mark of a line can be on a jump, or an early load, on only one way into it.
-  Moving past those cut the lines with other counts than in the unoptimised build from 50 of 1,925 to 29 of 1,944. The rest were not studied.
+  Moving past those cut the lines with other counts than in the unoptimised build from 50 of 1,925 to 28 of 1,943. The rest were not studied.
+
+Twelve more wide programs then showed two more faults, 11 wrong values in 199,014 shown: a dropped literal's name had passed to an
+unrelated value, and a reloaded operand was taken for its line's result. After those were fixed, 16 new ones (seeds 51 to 54, 61 to 64,
+71 to 74 and 81 to 84) had none in 264,262. Rarer faults of this kind are likely.
 
 In `go/printer`, two readings of one variable in memory still differ between the builds. The line that is armed has its code after
 calls that change the variable, so each reading is true of its moment.
@@ -98,6 +102,8 @@ calls that change the variable, so each reading is true of its moment.
 The digest of every file adds about 1 MB to the sample fleet's service, and 0.45 s on four cores to its link.
 Reading ten hops took 0.89 to 1.26 ms before and 0.94 to 1.09 ms after, and the first time 0.95 to 1.28 ms and 1.05 to 1.72 ms
 (`go test ./internal/inspect -run xxx -bench Stack -benchtime 30x`, three alternating runs on four shared cores).
+In the sample fleet, from a stop to the stack took 8.5 to 13.4 ms before and 10.9 to 12.1 ms after, and the first time 14.7 to 30.6 ms and 13.5 to 27.9 ms
+(`go test ./e2e/inspecting -run xxx -bench Stack -benchtime 10x`, likewise).
 
 ### Dead pointers
 
