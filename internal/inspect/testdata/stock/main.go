@@ -43,31 +43,31 @@ func (t *T[K]) f(s ...string) (n int, err error) {
 func main() {
 	debug.SetGCPercent(-1) // an unoptimised build would lose its dead pointers
 	runtime.GOMAXPROCS(1)  // so that a sync.Pool gives the same in each run
-	fmt.Scanln()
+	_, _ = fmt.Scanln()
 	first := order{7, "a <b> \"é\"\n", []int{1, -20, 300}}
 	var again order
 	var out bytes.Buffer
 
 	text, _ := json.MarshalIndent(first, "", " ")
-	json.Unmarshal(text, &again)
+	_ = json.Unmarshal(text, &again)
 	text, _ = xml.Marshal(first)
-	xml.Unmarshal(text, &again)
+	_ = xml.Unmarshal(text, &again)
 	text, _ = asn1.Marshal(first)
-	asn1.Unmarshal(text, &again)
-	csv.NewReader(strings.NewReader("a,\"b \"\"c\"\"\",d\n1,2,3\r\n")).ReadAll()
-	format.Source([]byte(source))
+	_, _ = asn1.Unmarshal(text, &again)
+	_, _ = csv.NewReader(strings.NewReader("a,\"b \"\"c\"\"\",d\n1,2,3\r\n")).ReadAll()
+	_, _ = format.Source([]byte(source))
 	regexp.MustCompile(`(?i)^(\w+)@([a-f0-9]{2,4}|x.*?)\.(com|co|org)$`).ReplaceAllString("Kim@beef.org", "$2-$1")
-	template.Must(template.New("t").Parse(`{{range $i, $x := .Items}}{{if gt $x 0}}{{$i}}={{printf "%5.2f|%x" 1.5 $x}}{{end}}{{end}}`)).Execute(&out, first)
+	_ = template.Must(template.New("t").Parse(`{{range $i, $x := .Items}}{{if gt $x 0}}{{$i}}={{printf "%5.2f|%x" 1.5 $x}}{{end}}{{end}}`)).Execute(&out, first)
 
 	packer, _ := flate.NewWriter(&out, flate.DefaultCompression)
 	out.Reset()
-	io.WriteString(packer, source)
+	_, _ = io.WriteString(packer, source)
 	packer.Close()
-	io.ReadAll(flate.NewReader(&out))
+	_, _ = io.ReadAll(flate.NewReader(&out))
 	archive := tar.NewWriter(&out)
-	archive.WriteHeader(&tar.Header{Name: "é/quote.txt", Mode: 0o644})
+	_ = archive.WriteHeader(&tar.Header{Name: "é/quote.txt", Mode: 0o644})
 	archive.Close()
-	tar.NewReader(&out).Next()
+	_, _ = tar.NewReader(&out).Next()
 
 	n, _ := new(big.Int).SetString("123456789012345678901234567890123456789", 10)
 	fmt.Fprint(&out, new(big.Int).GCD(nil, nil, new(big.Int).Mul(n, n), new(big.Int).Sqrt(n)), new(big.Float).SetInt(n))
@@ -79,6 +79,6 @@ func main() {
 	request, _ := http.ReadRequest(bufio.NewReader(strings.NewReader(
 		"POST /q?a=1 HTTP/1.1\r\nhost: shop\r\nCookie: a=b; c=\"d\"\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\n")))
 	request.Cookies()
-	request.Write(&out)
+	_ = request.Write(&out)
 	fmt.Println("ok")
 }
