@@ -83,6 +83,10 @@ puts it first among equals. Three runs each, in turn:
 
 It helps a starved agent. On machines with idle cores it gave nothing, and the worst stops were somewhat later. It was kept for the first case.
 
+On a host of one core, Go ran one goroutine of the agent at a time, so a grant could wait 10 ms behind a symbol load. Such an agent now runs two, and the kernel
+shares the core. With eight hosts pinned to a core each, three runs in turn: worst skew fell from 9.3, 13.7 and 12.8 ms to 5.2, 3.5 and 4.0.
+The median time to a stack rose from 21 to 24 ms to about 25.
+
 ## Jumps that are not lull's
 
 Jumps of 12 to 20 ms appeared on 100 machines. For each of the largest, the process had already been waiting for a core when its host's clock was held.

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 
 	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/notify"
+	"lull.example/lull/internal/proc"
 )
 
 // The budget can refuse to read a hit, but every hit must be listed, and every
@@ -57,7 +57,7 @@ func (a *agent) watchFlood() {
 		now, _ := a.page.Now()
 		length := max(float64(now-began), float64(floodPeriod)*horizon.BrakeRate) // a pause is no flood
 		releaseLast := release
-		if cost = a.flood.cost.Load(); float64(cost) > share*length*float64(runtime.GOMAXPROCS(0)) {
+		if cost = a.flood.cost.Load(); float64(cost) > share*length*float64(proc.Cores) {
 			release, share = a.brake(), floodShare/2
 		} else {
 			release, share = func() {}, floodShare

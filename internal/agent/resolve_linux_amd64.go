@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inspect"
+	"lull.example/lull/internal/proc"
 )
 
 // resolve says where a breakpoint would go on this host.
@@ -70,7 +70,7 @@ func (a *agent) warmCallers() (await func()) {
 	go func() {
 		defer cancel()
 		var warming errgroup.Group
-		warming.SetLimit(runtime.GOMAXPROCS(0))
+		warming.SetLimit(proc.Cores)
 		for _, m := range cold {
 			if m.reader != nil {
 				warming.Go(m.reader.Warm)

@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Cores is how many this process could use when it started.
+var Cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+
 // SpareCores estimates how many of the cores that this process may use are idle. It
 // errs low: the load of the whole machine counts against them.
 func SpareCores() float64 {
@@ -18,7 +21,7 @@ func SpareCores() float64 {
 	if _, err := fmt.Sscanf(string(text), "%f %f %f %f/", &lastMinute, &longer, &longer, &now); err != nil {
 		return 0
 	}
-	return float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())) - max(lastMinute, now-1) // the caller is running too
+	return float64(Cores) - max(lastMinute, now-1) // the caller is running too
 }
 
 // shortSlice is the least that the kernel allows.
@@ -28,6 +31,9 @@ const shortSlice = 100 * time.Microsecond
 // turn when they wake. It gains no larger share and needs no privilege. Threads and
 // children that are made later inherit it. Kernels before 6.12 ignore it.
 func WakePromptly() {
+	if Cores == 1 { // else a goroutine that wakes waits up to 10 ms for the one that runs
+		runtime.GOMAXPROCS(2)
+	}
 	// A second pass finds the threads that were made during the first.
 	for range 2 {
 		tasks, _ := os.ReadDir("/proc/self/task")
