@@ -36,6 +36,12 @@ var forgeries = map[string]map[string]forgery{
 			e.Start.Clock = int64(e.At)
 		}
 	})},
+	"full-rate": {"a brake that stays on": clocks(func(c *record.Clock) { c.Now /= 4 })},
+	"unread": {"a message lost in silence": lastHits(func(hits []record.Hit) []record.Hit {
+		i := slices.IndexFunc(hits, func(h record.Hit) bool { return h.Kind == "log" })
+		hits[i].Message, hits[i].Note = "", ""
+		return hits
+	})},
 	"hits": {
 		"a lost hit": lastHits(func(hits []record.Hit) []record.Hit {
 			i := slices.IndexFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })
@@ -70,7 +76,24 @@ var forgeries = map[string]map[string]forgery{
 			c.Reply.Hit.Goroutine++
 		}
 	})},
-	"commands": {"a needless refusal": commands(func(c *record.Command) { c.Exit = 1 })},
+	"late": {
+		"a late continue that ends the next stop": commands(func(c *record.Command) {
+			if c.Late {
+				c.Reply.Hit, c.Reply.Holds = nil, nil
+			}
+		}),
+		"stops that share a number": commands(func(c *record.Command) { c.Reply.Stop = 1 }),
+	},
+	"revoked": {"a revoked host that gets in": commands(func(c *record.Command) { c.Exit = 0 })},
+	"commands": {
+		"a needless refusal":                       commands(func(c *record.Command) { c.Exit = 1 }),
+		"a step refused for a hold that never was": refusedStep("next", "ada"),
+		"a step refused for a hold that has ended": refusedStep("next", "ada", by("ada", "pause"), by("ada", "continue")),
+		"a step refused for a hold that ran out":   refusedStep("next", "ada", by("ada", "pause", "--for", "10ms")),
+		"a step refused for the wrong holder":      refusedStep("next", "ada", by("bo", "pause")),
+		"a step refused for its own hold":          refusedStep("next", "stopper", by("stopper", "pause")),
+		"a read refused for a hold":                refusedStep("print", "ada", by("ada", "pause")),
+	},
 	"context": {"context that grows": each(func(e *record.Event) {
 		if e.Context != nil {
 			e.Context.Bytes *= e.Context.Depth
@@ -97,6 +120,23 @@ var forgeries = map[string]map[string]forgery{
 			}
 		})(events)
 	}},
+}
+
+func by(user string, args ...string) record.Command { return record.Command{User: user, Args: args} }
+
+// refusedStep adds some commands long after the run, and then one that is refused for a hold.
+func refusedStep(step, holder string, before ...record.Command) forgery {
+	refused := by("stopper", step)
+	refused.Exit, refused.Error = 1, "lull: the fleet is held by "+holder+" (paused by hand)"
+	return func(events []record.Event) []record.Event {
+		at := events[len(events)-1].At.Add(time.Hour)
+		for _, c := range append(slices.Clip(before), refused) {
+			at = at.Add(time.Second)
+			c.Sent = at
+			events = append(events, record.Event{At: at, Command: &c})
+		}
+		return events
+	}
 }
 
 func each(change func(*record.Event)) forgery {

@@ -57,7 +57,7 @@ func untouched(events []record.Event) []record.Event { return events }
 
 func TestPromisesHold(t *testing.T) {
 	records := run(t, local.Config{
-		Mode: local.Debugged, Election: election, Calm: 8 * time.Second, Faults: []string{"kill-coordinator", "kill-agents"},
+		Mode: local.Debugged, Election: election, Calm: 8 * time.Second, Faults: []string{"revoke-host", "kill-coordinator", "kill-agents"},
 	})
 	options := check.Options{Jump: limit, Skew: limit}
 	report := judge(t, records, options, untouched)
@@ -79,6 +79,9 @@ func TestPromisesHold(t *testing.T) {
 				}
 			}
 		})
+	}
+	if broken := judge(t, records, options, refusedStep("next", "ada", by("ada", "pause"))).Broken(); slices.Contains(broken, "commands") {
+		t.Error("a step must be refused while another user holds the fleet, yet that is flagged")
 	}
 }
 

@@ -81,6 +81,7 @@ type run struct {
 	Options
 	events     []record.Event
 	begin, end record.Time
+	rest       record.Time
 	faults     []record.Event
 	commands   []record.Event
 	starts     map[string]record.Event // each process's first, by name
@@ -116,12 +117,16 @@ var checks = []struct {
 	{"stopped", true, (*run).checkStopped},
 	{"resume", true, (*run).checkResume},
 	{"mid-pause", true, (*run).checkMidPause},
+	{"full-rate", true, (*run).checkFullRate},
 	{"hits", true, (*run).checkHits},
+	{"unread", true, (*run).checkUnread},
 	{"armed", true, (*run).checkArmed},
 	{"hits-kept", true, (*run).checkHitsKept},
 	{"breakpoints", true, (*run).checkBreakpoints},
 	{"stacks", true, (*run).checkStacks},
 	{"steps", true, (*run).checkSteps},
+	{"late", true, (*run).checkLateContinues},
+	{"revoked", true, (*run).checkRevoked},
 	{"commands", true, (*run).checkCommands},
 	{"context", true, (*run).checkContext},
 	{"elections", false, (*run).checkElections},
@@ -139,6 +144,8 @@ func Check(events []record.Event, options Options) (Report, error) {
 		switch {
 		case e.Milestone == record.Begin:
 			r.begin = e.At
+		case e.Milestone == record.Rest:
+			r.rest = e.At
 		case e.Milestone == record.End:
 			r.end = e.At
 		case e.Fault != nil:

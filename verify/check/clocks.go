@@ -70,6 +70,9 @@ func (r *run) pauses() (spans []span) {
 	since := map[string]record.Time{}
 	for _, e := range r.commands {
 		c := e.Command
+		if c.Late {
+			continue
+		}
 		switch c.Args[0] {
 		case "pause", "wait":
 			if c.Exit == 0 && (c.Args[0] == "pause" || c.Reply.Hit != nil && c.Reply.Hit.Kind == "stop") {
@@ -121,6 +124,30 @@ func (r *run) checkResume(f *finding) {
 		}
 	}
 	f.Summary = spread(waits)
+}
+
+// checkFullRate wants the brake off, and the horizon lifted, while only logpoints are set.
+func (r *run) checkFullRate(f *finding) {
+	const least, most = 0.95, 1.05 // a clock that corrects for drift is within these
+	first, last := map[string]record.Event{}, map[string]record.Event{}
+	for _, e := range r.clocks() {
+		if r.rest == 0 || e.At < r.rest {
+			continue
+		}
+		if last[e.Process] = e; first[e.Process].Clock == nil {
+			first[e.Process] = e
+		}
+	}
+	slowest := most
+	for name, from := range first {
+		to := last[name]
+		rate := float64(to.Clock.Now-from.Clock.Now) / float64(max(to.At-from.At, 1))
+		if f.Checked++; rate < least || rate > most {
+			f.violate(to.At, "%s's clock runs at %.2f, with nothing to slow it", name, rate)
+		}
+		slowest = min(slowest, rate)
+	}
+	f.Summary = fmt.Sprintf("the slowest clock ran at %.3f", slowest)
 }
 
 // checkMidPause compares the first clock reading of members that were started in a pause with

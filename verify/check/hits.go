@@ -169,6 +169,23 @@ func (r *run) checkHits(f *finding) {
 	f.Summary = fmt.Sprintf("%d were due by the lines' own counters; %d name their ticket", due, named)
 }
 
+// checkUnread wants each hit of a logpoint to have its message, or to say why not.
+func (r *run) checkUnread(f *finding) {
+	unread := 0
+	for _, hit := range r.listings(func(record.Time, []record.Hit) {}) {
+		if hit.Kind != "log" {
+			continue
+		}
+		if f.Checked++; hit.Message != "" {
+			continue
+		}
+		if unread++; hit.Note == "" {
+			f.violate(r.end, "hit %s has no message, and does not say why", hit.ID)
+		}
+	}
+	f.Summary = fmt.Sprintf("%d logpoint hits had no message", unread)
+}
+
 // checkArmed looks at the first pass of each process that started after a breakpoint was confirmed.
 func (r *run) checkArmed(f *finding) {
 	starts := map[string][]record.Time{}
@@ -198,7 +215,7 @@ func (r *run) checkHitsKept(f *finding) {
 	current := ""
 	for _, e := range r.answered("wait", "continue") {
 		switch hit := e.Command.Reply.Hit; {
-		case e.Command.Args[0] == "continue" && e.Command.User == "stopper":
+		case e.Command.Args[0] == "continue" && e.Command.User == "stopper" && !e.Command.Late:
 			continued[current] = true
 		case e.Command.Args[0] == "wait" && hit != nil && hit.Kind == "stop":
 			if current = hit.ID; continued[hit.ID] && !r.heldByOther(e) {

@@ -89,7 +89,7 @@ func (r *run) checkContext(f *finding) {
 // checkCommands wants lull to do what it is asked while nothing has failed.
 func (r *run) checkCommands(f *finding) {
 	const timedOut = 3
-	excused := 0
+	excused, held := 0, 0
 	var stacks []time.Duration
 	for _, e := range r.commands {
 		c := e.Command
@@ -99,11 +99,14 @@ func (r *run) checkCommands(f *finding) {
 			stacks = append(stacks, e.At.Sub(c.Sent))
 		case c.Exit == 0 || c.Args[0] == "wait" && c.Exit == timedOut:
 		case c.Args[0] == "continue" && strings.Contains(c.Error, "held by"): // another user's pause
+		case c.Args[0] == "agent": // checkRevoked wants it refused
+		case r.stepsOnAHold(e):
+			held++
 		case r.struck(c.Sent, e.At, failure) && c.Exit > 0:
 			excused++
 		default:
 			f.violate(e.At, "%s's %v failed: %s", c.User, c.Args, c.Error)
 		}
 	}
-	f.Summary = fmt.Sprintf("%d refused around failures; a stack with variables: %s", excused, spread(stacks))
+	f.Summary = fmt.Sprintf("%d refused around failures, %d steps for another's hold; a stack with variables: %s", excused, held, spread(stacks))
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
@@ -37,6 +38,7 @@ type Driver struct {
 	stopper, capturer, pauser, counter *user
 	floor                              sync.Mutex // lull refuses a step while another user holds the fleet
 	started                            int
+	lastStop                           uint64 // the number that the stopper saw last
 }
 
 // New starts the driver's record.
@@ -82,6 +84,8 @@ func (d *Driver) Begin(ctx context.Context) error {
 
 // Work plays the engineers until ctx ends. Each then finishes its round.
 func (d *Driver) Work(ctx context.Context) {
+	status, _ := d.stopper.ask(record.Intent{}, "status")
+	d.lastStop = status.Stop
 	var all sync.WaitGroup
 	for i, round := range []func(context.Context, *rand.Rand){d.stopRound, d.captureRound, d.pauseRound, d.countRound} {
 		all.Go(func() {
@@ -93,9 +97,34 @@ func (d *Driver) Work(ctx context.Context) {
 	all.Wait()
 }
 
-// End clears the logpoints, and lists the hits once the last have had time to arrive.
+// flood sets more on the store's line than a host may read.
+func (d *Driver) flood() {
+	const logpoints, length = 40, 3 * time.Second
+	every := record.Watch{Group: layout.Store, Modulus: 1}
+	d.capturer.watch(every, "--capture")
+	for range logpoints {
+		d.capturer.watch(every, "--log", "{ticket}")
+	}
+	time.Sleep(length)
+	d.capturer.clearAll()
+}
+
+// rest lets the witnesses measure the clock's rate once lull says that it is free, or should have.
+func (d *Driver) rest() {
+	const patience, length = 10 * time.Second, 1500 * time.Millisecond
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_, _ = d.counter.client.Until(ctx, func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.Rate == 1 })
+	d.record.Write(record.Event{Milestone: record.Rest})
+	time.Sleep(length)
+}
+
+// End floods the fleet with hits and lets it rest. Then it clears the logpoints, and lists the hits
+// once the last have had time to arrive.
 func (d *Driver) End() error {
 	defer d.record.Close()
+	d.flood()
+	d.rest()
 	d.record.Write(record.Event{Milestone: record.End})
 	cleared := d.counter.clearAll()
 	time.Sleep(3 * time.Second)

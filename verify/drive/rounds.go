@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -28,6 +29,7 @@ func (d *Driver) stopRound(ctx context.Context, random *rand.Rand) {
 	if _, ok := u.watch(record.Watch{Group: someGroup(random), Modulus: 8 * tally.WatchedEvery}); ok {
 		for stops := 0; stops < 5 && ctx.Err() == nil; stops++ {
 			if reply, _ := u.ask(record.Intent{}, "wait", "--timeout", "3s"); reply.Hit != nil {
+				d.continueLate(reply)
 				d.examine(reply.Hit, random)
 				idle(ctx, random, 0, 700*time.Millisecond)
 				u.ask(record.Intent{}, "continue")
@@ -44,6 +46,17 @@ func (d *Driver) stopRound(ctx context.Context, random *rand.Rand) {
 		idle(context.Background(), random, 100*time.Millisecond, 200*time.Millisecond)
 	}
 	idle(ctx, random, 300*time.Millisecond, 2500*time.Millisecond)
+}
+
+// continueLate names the stop before this one, as a script whose continue was delayed would.
+func (d *Driver) continueLate(now record.Reply) {
+	before := d.lastStop
+	if d.lastStop = now.Stop; before == now.Stop || !slices.Contains(now.Holds, record.Hold{Owner: d.stopper.name}) {
+		return
+	}
+	late := record.Intent{About: now.Hit, Late: true}
+	d.stopper.ask(late, "continue", "--stop", strconv.FormatUint(before, 10))
+	d.stopper.ask(late, "status")
 }
 
 // examine reads a stop, and walks the request some way back toward its client.

@@ -47,16 +47,18 @@ var faults = map[string]fault{
 	"cut-agent":         {record.Daemon, func(s scene) error { return s.cut(s.host().Name, 6*time.Second) }},
 	"empty-agent":       {record.Daemon, func(s scene) error { return s.restartAgent(emptyDisk) }},
 	"old-agent":         {record.Daemon, func(s scene) error { return s.restartAgent(s.oldDisk) }},
+	"revoke-host":       {record.Daemon, scene.revokeHost},
 	"slow-agent":        {record.Slow, scene.slow},
 	"empty-host":        {record.PowerLoss, func(s scene) error { return s.powerCycle(emptyDisk) }},
 	"old-store-host":    {record.PowerLoss, func(s scene) error { return s.powerCycle(s.oldDisk) }},
 }
 
-// FaultNames lists the faults. The coordinator with a new identity comes last, since the other
-// faults restart agents with their first tickets.
+// FaultNames lists the faults. The revocation comes first, so that it must outlive the lost disks. The
+// coordinator with a new identity comes last, since the other faults restart agents with their first tickets.
 func FaultNames() []string {
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return name == "new-coordinator" })
-	return append(names, "new-coordinator")
+	const first, last = "revoke-host", "new-coordinator"
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return name == first || name == last })
+	return slices.Concat([]string{first}, names, []string{last})
 }
 
 func checkFaults(names []string) error {
@@ -77,6 +79,11 @@ func (r *run) injectAll(ctx context.Context) error {
 		if err := fleettest.Sleep(ctx, r.Calm); err != nil {
 			return err
 		}
+		if r.revoked != "" {
+			if err := r.admin.Knock(r.revoked); err != nil {
+				return err
+			}
+		}
 		f, among := faults[name], r.layout.Hosts[1:]
 		if strings.Contains(name, "store") {
 			among = r.layout.StoreHosts()
@@ -85,9 +92,7 @@ func (r *run) injectAll(ctx context.Context) error {
 		}
 		host := among[random.IntN(len(among))]
 		if f.effect != record.Slow { // the worst moment is in a pause; the fault ends it
-			if _, err := r.fleet.Run(ctx, "pause", "--for", "15s"); err != nil {
-				fmt.Fprintf(os.Stderr, "no pause before %s: %v\n", name, err)
-			}
+			r.admin.Do("pause", "--for", "15s")
 		}
 		began := record.Now()
 		err := f.strike(scene{r, ctx, slices.Index(r.layout.Hosts, host)})
@@ -95,7 +100,9 @@ func (r *run) injectAll(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		_, _ = r.fleet.Run(ctx, "continue") // refused if the fault ended the pause
+		if f.effect != record.Slow {
+			r.admin.Do("continue")
+		}
 	}
 	return fleettest.Sleep(ctx, r.Calm)
 }
@@ -171,31 +178,48 @@ func (s scene) replaceCoordinator() error {
 		return err
 	}
 	for _, host := range slices.Backward(s.fleet.Hosts) { // the one without services first
-		if err := errors.Join(s.inviteAgain(host), fleettest.Sleep(s.ctx, 200*time.Millisecond)); err != nil {
+		_, err := s.inviteAgain(host)
+		if err := errors.Join(err, fleettest.Sleep(s.ctx, 200*time.Millisecond)); err != nil {
 			return err
 		}
 	}
+	s.revoked = "" // it names the old identity
 	return s.logIn(s.ctx)
 }
 
+// revokeHost gives a host a ticket of its own and revokes that, which changes every host's key.
+func (s scene) revokeHost() (err error) {
+	const label = "leaked"
+	if s.revoked, err = s.inviteAgain(s.host(), "--label", label); err != nil {
+		return err
+	}
+	if err := fleettest.Sleep(s.ctx, time.Second); err != nil {
+		return err
+	}
+	if _, err := s.fleet.Run(s.ctx, "revoke", "--host", "--label", label); err != nil {
+		return err
+	}
+	return errors.Join(fleettest.Sleep(s.ctx, 4*time.Second), killDaemons(s.host()), s.host().Restart())
+}
+
 // inviteAgain restarts an agent with a new ticket, and its other arguments as they were.
-func (s scene) inviteAgain(host *fleettest.Host) error {
+func (s scene) inviteAgain(host *fleettest.Host, flags ...string) (ticket string, err error) {
 	address, err := s.fleet.Network.Open(host.Name, fleettest.CoordinatorName)
 	if err != nil {
-		return err
+		return "", err
 	}
-	ticket, err := s.fleet.Run(s.ctx, "invite", "--host", "--address", address)
-	if err != nil {
-		return err
+	if ticket, err = s.fleet.Run(s.ctx, append([]string{"invite", "--host", "--address", address}, flags...)...); err != nil {
+		return "", err
 	}
+	ticket = strings.TrimSpace(ticket)
 	line, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", host.Pid))
 	if err := errors.Join(err, killDaemons(host)); err != nil {
-		return err
+		return "", err
 	}
 	args := strings.Split(strings.TrimRight(string(line), "\x00"), "\x00")[1:]
-	cmd := host.Command(context.WithoutCancel(s.ctx), append(args, "--join", strings.TrimSpace(ticket))...)
+	cmd := host.Command(context.WithoutCancel(s.ctx), append(args, "--join", ticket)...)
 	host.Process, err = fleettest.Background(cmd, filepath.Join(s.Dir, host.Name+".log"))
-	return err
+	return ticket, err
 }
 
 // killDaemons kills a host's watchdog and the agent that is its child.

@@ -51,6 +51,9 @@ type run struct {
 	tally  string
 	fleet  *fleettest.Fleet
 	notes  *record.Writer
+	admin  *drive.Admin
+	// revoked is a host ticket that no longer works, if there is one yet.
+	revoked string
 }
 
 // Run builds the programs, runs the fleet, and leaves no process behind.
@@ -90,6 +93,7 @@ func (r *run) debugged(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.fleet.Close()
+	r.admin = drive.NewAdmin(r.fleet.Client, r.notes)
 	if err := r.logIn(ctx); err != nil {
 		return err
 	}

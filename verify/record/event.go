@@ -39,6 +39,7 @@ type Milestone string
 const (
 	Steady Milestone = "steady" // a client has had a run of answers
 	Begin  Milestone = "begin"
+	Rest   Milestone = "rest" // from here on only logpoints are set, and lull has had time to settle
 	End    Milestone = "end"
 )
 
@@ -101,6 +102,7 @@ type Intent struct {
 	Watch   *Watch `json:"watch,omitempty"`   // for break
 	About   *Hit   `json:"about,omitempty"`   // for stack, print and steps
 	Stepped bool   `json:"stepped,omitempty"` // the request has left the hit
+	Late    bool   `json:"late,omitempty"`    // for a continue that names a stop before About's, and the status after it
 }
 
 // A Watch says which passes a breakpoint is for: those in Group with ticket%Modulus == Remainder.
@@ -112,10 +114,17 @@ type Watch struct {
 // Reply has the fields of lull's JSON that are judged.
 type Reply struct {
 	ID          int          `json:"id,omitempty"`
+	Stop        uint64       `json:"stop,omitempty"`
+	Holds       []Hold       `json:"holds,omitempty"`
 	Hit         *Hit         `json:"hit,omitempty"`
 	Frames      []Frame      `json:"frames,omitempty"`
 	Value       string       `json:"value,omitempty"`
 	Breakpoints []Breakpoint `json:"breakpoints,omitempty"`
+}
+
+// A Hold keeps the fleet paused.
+type Hold struct {
+	Owner string `json:"owner"`
 }
 
 // Breakpoint is an entry of `lull breakpoints`.
@@ -131,6 +140,7 @@ type Hit struct {
 	Goroutine  int    `json:"goroutine,omitempty"`
 	Kind       string `json:"kind,omitempty"`
 	Message    string `json:"message,omitempty"`
+	Note       string `json:"note,omitempty"`
 }
 
 // Frame is a frame or a gap of `lull stack`.

@@ -27,13 +27,19 @@ const usage = `usage: verify COMMAND [flags]
   host    run one host's services, beside its agent
   drive   play the engineers, on the first host
   note    record a fault that is injected from outside
+  admin   run and record a lull command of the administrator's
+  knock   record whether an agent gets in with a revoked ticket
   check   check a record`
 
 // A command declares its flags, and returns what to do once they are parsed.
 type command func(flags *flag.FlagSet) func(context.Context) error
 
 func main() {
-	commands := map[string]command{"local": runLocal, "host": runHost, "drive": runDrive, "note": runNote, "check": runCheck}
+	commands := map[string]command{
+		"local": runLocal, "host": runHost, "drive": runDrive, "note": runNote, "check": runCheck,
+		"admin": asAdmin(func(a *drive.Admin, args []string) error { a.Do(args...); return nil }),
+		"knock": asAdmin(func(a *drive.Admin, args []string) error { return a.Knock(args[0]) }),
+	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
 		os.Exit(2)
@@ -150,6 +156,25 @@ func runNote(flags *flag.FlagSet) func(context.Context) error {
 		f.Hosts = strings.Split(*hosts, ",")
 		w.Write(record.Event{Fault: &f})
 		return w.Close()
+	}
+}
+
+// asAdmin makes a command that acts through the coordinator of $LULL_HOME.
+func asAdmin(act func(admin *drive.Admin, args []string) error) command {
+	return func(flags *flag.FlagSet) func(context.Context) error {
+		client := fleettest.Client{Home: os.Getenv("LULL_HOME")}
+		flags.StringVar(&client.Binary, "lull", "lull", "the lull `binary`")
+		records := flags.String("records", "records", "the `folder` for the record")
+		return func(context.Context) error {
+			if flags.NArg() == 0 {
+				return errors.New("admin takes a lull command, and knock a ticket")
+			}
+			w, err := record.Create(*records, record.Start{Process: "admin"})
+			if err != nil {
+				return err
+			}
+			return errors.Join(act(drive.NewAdmin(client, w), flags.Args()), w.Close())
+		}
 	}
 }
 
