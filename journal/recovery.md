@@ -59,3 +59,10 @@ The hits of a host that never returns, or returns under another name, have one c
 
 The audit log has one copy. If a coordinator has an empty disk *and* no agent reaches it within a second, it starts a
 new history, and breakpoint ids can then collide with those that the agents bring later; its own win.
+
+## Hosts that return after the coordinator has given up on them
+
+The independent check restarted a coordinator, and cut its hosts off in mid-ramp. It ended its recovery on their old readings, and began to engage
+before any had answered. Only a free fleet can correct the reference, so the hosts had to close 3.7 s by rate, and stops stayed off for 18 s.
+It now engages only once every host has answered. The simulator then showed a second fault: the reference moved for any gap over the tolerance,
+which a host closes between two grants, so the two chased each other for ever. It now moves only for a gap of over 300 ms.

@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"strings"
@@ -28,10 +29,10 @@ func (c counters) braked() bool {
 
 // awaitFreeClock waits out the brake under which a small host loads symbols.
 func (c counters) awaitFreeClock() {
-	rig.Until(c.T, "the clock runs freely", func() bool {
-		clock := rig.Must(c.Fleet.Status(c.T.Context())).Clock
-		return !clock.Engaged && clock.Rate == 1
-	})
+	ctx, cancel := context.WithTimeout(c.T.Context(), 5*time.Second)
+	defer cancel()
+	_, err := c.Until(ctx, func(s api.Status) bool { return !s.Clock.Engaged && s.Clock.Rate == 1 })
+	rig.Check(c.T, err)
 }
 
 // No one breakpoint is past its own rate, so only the host's budget can cut these.

@@ -67,7 +67,12 @@ func TestCoordinatorRecovers(t *testing.T) {
 				t.Errorf("it came back with breakpoints %v and hits %q", ids, words)
 			}
 
-			rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
+			rig.Must(c.Until(t.Context(), func(status api.Status) bool {
+				if clock := status.Clock; clock.Learning && clock.StopsOff == "" || clock.Rate == 1 && clock.LagSeconds < 0.001 && !clock.Learning {
+					t.Errorf("after a pause that lapsed, the clock is shown as %+v", clock)
+				}
+				return status.Clock.Engaged
+			}))
 			stopped = c.send(1, "stop", "")
 			c.Admin.Wait()
 			c.Admin.Finish()

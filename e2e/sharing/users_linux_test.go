@@ -166,10 +166,10 @@ func TestEachUserGetsTheirOwnRequests(t *testing.T) {
 	ada, bo := c.Invite("ada", api.RoleDebug), c.Invite("bo", api.RoleDebug)
 	ada.Do("break", "counter", "main.serve", "--mine", "--capture")
 	bo.Do("break", "counter", "main.serve", "--mine", "--log", "got {word}")
-	c.awaitFreeClock() // with both still set
 	for i, tag := range []string{"", "ada", "stranger", "bo"} {
 		<-c.send(i%2, "from-"+tag, tag)
 	}
+	c.awaitFreeClock() // with both still set
 	ada.Do("clear", "--all")
 	bo.Do("clear", "--all")
 	if hits := awaitHits(ada, 1, "--mine"); len(hits) != 1 || ada.Print("word", "--hit", hits[0].ID) != `"from-ada"` {

@@ -224,12 +224,7 @@ func (a *agent) signOff(cause error) {
 	defer cancel()
 	every := func(int) bool { return true }
 	a.flushHits(ctx, every)
-	// Services are often ended together with the agent, which must not leave their files behind.
-	for _, m := range a.members.living() {
-		if !m.ID.Alive() {
-			a.noteExit(m)
-		}
-	}
+	a.awaitDying()
 	a.flushHits(ctx, every)
 	if count := len(a.members.living()); count > 0 {
 		slog.Warn("services still run here, so stops stay off until the agent returns or the host is forgotten", "processes", count)
@@ -241,6 +236,19 @@ func (a *agent) signOff(cause error) {
 		}
 	}
 	a.leave(ctx)
+}
+
+// awaitDying gives services that were ended together with the agent a moment to
+// go, since the agent must not leave their files behind.
+func (a *agent) awaitDying() {
+	const patience = 200 * time.Millisecond
+	for began := time.Now(); len(a.members.living()) > 0 && time.Since(began) < patience; time.Sleep(patience / 40) {
+		for _, m := range a.members.living() {
+			if !m.ID.Alive() {
+				a.noteExit(m)
+			}
+		}
+	}
 }
 
 func (a *agent) close() {

@@ -57,6 +57,7 @@ type Clock struct {
 	Brake      string  `json:"brake,omitempty"`     // the host that keeps the rate below 1
 	Engaged    bool    `json:"engaged"`             // hits may stop the fleet
 	StopsOff   string  `json:"stops_off,omitempty"` // why they may not, and what to do
+	Learning   bool    `json:"learning,omitempty"`  // the coordinator has just started, and Rate and LagSeconds mean nothing yet
 	CatchingUp bool    `json:"catching_up,omitempty"`
 }
 

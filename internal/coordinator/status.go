@@ -20,12 +20,13 @@ func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
 			LagSeconds: clock.Lag.Seconds(),
 			Brake:      c.hostName(clock.Brake),
 			Engaged:    clock.Engaged,
+			Learning:   clock.Phase == pacer.Recovering,
 			CatchingUp: clock.CatchingUp,
 		},
 		Hosts:     []api.Host{},
 		Processes: []api.Process{},
 	}
-	if len(clock.Silent)+len(clock.Unaligned) > 0 {
+	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned) > 0 {
 		status.Clock.StopsOff = c.stopsOff(clock)
 	}
 	for id, member := range c.orders.get().Roster.ByID {

@@ -141,7 +141,7 @@ func (c *Coordinator) holdReference(v view, now int64) {
 func (c *Coordinator) planFree(now int64) {
 	g := &c.grant
 	g.Period = idlePeriod
-	if c.wanted || c.catchUp || c.view.unaligned > 0 || c.awaited > 0 {
+	if c.wanted || c.view.braker != 0 || c.catchUp || c.view.unaligned > 0 || c.awaited > 0 {
 		g.Period = watchPeriod
 	}
 	c.followHosts(now)

@@ -90,7 +90,7 @@ func (c *Coordinator) choosePhase(now int64) {
 	}
 	switch c.phase {
 	case Free:
-		if ready {
+		if ready && v.echo >= c.entered { // only here can the hosts correct a wrong reference
 			c.beginLockstep(now)
 		}
 	case Engaging:

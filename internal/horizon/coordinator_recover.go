@@ -7,6 +7,9 @@ const (
 	recoveryPatience = 2 * second
 	// By then, everything that the last coordinator granted has run out.
 	grantLife = lead + rampLength
+	// farOff is more than a host can close by rate in the longest round. Moving the
+	// reference for less would chase hosts that are themselves moving toward it.
+	farOff = 300 * millisecond
 )
 
 func (c *Coordinator) receiveProbe(in *Message) {
@@ -85,7 +88,7 @@ func (c *Coordinator) followHosts(now int64) {
 	for _, m := range c.members {
 		switch r := &m.report; {
 		case !r.Busy || m.silent || r.State == Astray:
-		case r.Echo < c.changed || abs(r.Gap) <= c.cfg.Tolerance:
+		case r.Echo < c.changed || abs(r.Gap) <= farOff:
 			return
 		default:
 			c.scratch = append(c.scratch, r.Gap)

@@ -75,6 +75,9 @@ func (p *Printer) Status(s api.Status, all bool) {
 func (p *Printer) clock(c api.Clock) {
 	lag := time.Duration(c.LagSeconds * float64(time.Second)).Round(time.Millisecond)
 	text := fmt.Sprintf("Clock: %s behind real time, at rate %.3g%s", max(0, lag), c.Rate, prefixed(", slowed by host ", c.Brake, ""))
+	if c.Learning {
+		text = "Clock: not known yet"
+	}
 	if c.CatchingUp {
 		text += ", catching up"
 	}

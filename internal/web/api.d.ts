@@ -11,7 +11,7 @@ interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
   hit: Hit | null; queued: number; holds?: Hold[]; notice?: string;
 }
-interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; catching_up?: boolean }
+interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean }
 interface Host { name: string; address: string; silent?: boolean }
 interface Process { name: string; group: string; host: string; pid: number; note?: string }
 interface Status extends FleetState { clock: Clock; hosts: Host[] | null; processes: Process[] | null }

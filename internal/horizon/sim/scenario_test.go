@@ -299,3 +299,14 @@ func TestStallsCostLittleMoreThanTheyMust(t *testing.T) {
 	t.Logf("rate %.2f", r.Rate(4, 24))
 	atMost(t, "time lost", 20*sec-(r.Clock[24]-r.Clock[4]), unavoidable*3/2)
 }
+
+// The hosts fall silent in mid-ramp, so the new coordinator has only old news of their clock.
+func TestHostsThatReturnLateCorrectTheCoordinator(t *testing.T) {
+	steps := []Step{{At: 5 * sec, Op: Crash, For: sec}}
+	for host := 1; host <= 3; host++ {
+		steps = append(steps, Step{At: 10 * sec, Op: Isolate, Host: host, For: 8 * sec})
+	}
+	if r := clean(t, fleet(3, Link{}, 22*sec, steps...)); r.Status.Phase != horizon.Engaged {
+		t.Errorf("4 s after the hosts came back: %+v", r.Status)
+	}
+}

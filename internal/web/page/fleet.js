@@ -89,8 +89,8 @@ export function fleetPanels() {
         figure(processes.length.toLocaleString("en"), "processes"),
         figure(byGroup.size.toLocaleString("en"), "groups"),
         figure(allHosts.length.toLocaleString("en"), "hosts"),
-        figure(duration(clock.lag_seconds), clock.catching_up ? "behind real time, catching up" : "behind real time"),
-        state === "running" && figure(`${Number(clock.rate.toPrecision(3))}×`, "clock rate"),
+        !clock.learning && figure(duration(clock.lag_seconds), clock.catching_up ? "behind real time, catching up" : "behind real time"),
+        state === "running" && !clock.learning && figure(`${Number(clock.rate.toPrecision(3))}×`, "clock rate"),
         clock.stops_off && el("p", "warning", `Stops are off: ${clock.stops_off}`));
       groups.draw([...byGroup].map(([name, members]) => {
         const lost = members.filter((process) => silent.has(process.host)).length;
