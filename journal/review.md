@@ -83,8 +83,20 @@ knows the key of the clock's datagrams.
 
 The counts are named with the coordinator's identity. Otherwise a new identity would learn the old counts from its first agent, and
 revoke the tickets that it had just made. Eight changes of key during one pause, on one host, left the pause standing
-(`TestHostTicketsAreRevoked` covers the rest). One gap is left: a coordinator with an empty disk admits a revoked host until another has joined,
-and meanwhile takes its orders and its clock.
+(`TestHostTicketsAreRevoked` covers the rest).
+
+At first a coordinator with an empty disk admitted a revoked host until another had joined. A revoked user got in too, if no agent called.
+
+| Option | Why not, or why |
+|---|---|
+| Admit nobody until an administrator says so | No fleet would come back from a lost disk by itself. |
+| Wait for every host on the roster | The only roster is the one that the revoked host brings. |
+| Store the counts in the key's file | Chosen. A ticket is worthless without that file, so the two are lost together. |
+| Keep known hosts waiting for the first second too | Chosen, for a key restored from an earlier backup. Agents call every 150 ms. |
+
+`TestRevokedTicketsDoNotGetIntoAnEmptyCoordinator` has a case for each, and both failed before. With an earlier backup and no other agent in reach,
+nothing that the coordinator can see differs from a fleet with no revocation. A waiting host's orders are still merged before it is refused:
+holding them back would also keep the roster from the clock's recovery.
 
 ## Layout
 

@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/store"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -73,4 +74,56 @@ func TestHostTicketsAreRevoked(t *testing.T) {
 	rig.Check(t, c.Coordinator.Restart())
 	rig.Until(t, "the other host has joined", func() bool { pid, _ := kept.AgentPID(t.Context()); return pid == agent })
 	checkRefused()
+}
+
+// loseDatabase restarts the coordinator with nothing but its key's file.
+func (c counters) loseDatabase(keyFile []byte) {
+	t, h := c.Admin.T, home.Home(c.Coordinator.Home)
+	c.Coordinator.Crash()
+	rig.Check(t, os.Remove(h.CoordinatorDB()))
+	rig.Check(t, os.WriteFile(h.Identity(), keyFile, 0o600))
+	rig.Check(t, c.Coordinator.Restart())
+}
+
+// joinAs asks to join as a host whose agent has ended, with its ticket and its
+// orders, from the moment that the coordinator answers.
+func joinAs(t *testing.T, host *fleettest.Host) (err error) {
+	h := home.Home(host.Home)
+	db := rig.Must(store.Open(h.AgentDB()))
+	defer db.Close()
+	orders := rig.Must(store.Table[hostapi.Orders]("orders").Load(db, "orders"))
+	client := rig.Must(ticket.Parse(string(rig.Must(os.ReadFile(h.HostTicket()))))).Client()
+	defer client.Close()
+	request := hostapi.JoinRequest{Protocol: hostapi.Protocol, Name: host.Name, Address: "127.0.0.1:1", Log: "log", Orders: orders}
+	rig.Until(t, "the coordinator answers", func() bool {
+		_, err = hostapi.Join.Call(t.Context(), client, request)
+		return rpc.CodeOf(err) != rpc.Unavailable
+	})
+	return err
+}
+
+func TestRevokedTicketsDoNotGetIntoAnEmptyCoordinator(t *testing.T) {
+	for _, witness := range []string{"the key's file", "an agent"} {
+		t.Run(witness, func(t *testing.T) {
+			c := startCounters(t)
+			kept, cut := c.Hosts[0], c.Hosts[1]
+			crashAgent(t, kept)
+			c.rejoin(kept, "--label", "new")
+			crashAgent(t, cut)
+			ada := c.Invite("ada", api.RoleDebug)
+			keyFile := rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).Identity()))
+			c.Admin.Do("revoke", "--host")
+			c.Admin.Do("revoke", "ada")
+			if witness == "the key's file" {
+				keyFile = rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).Identity()))
+				crashAgent(t, kept)
+			}
+
+			c.loseDatabase(keyFile)
+			if err := joinAs(t, cut); rpc.CodeOf(err) != rpc.Unauthenticated || !strings.Contains(err.Error(), "revoked") {
+				t.Errorf("a join with the revoked ticket got %v", err)
+			}
+			ada.Refused("revoked", "status")
+		})
+	}
 }

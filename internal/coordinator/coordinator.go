@@ -73,6 +73,7 @@ type coordinator struct {
 	sessions   sessions
 	metrics    *metrics
 	recoveries recoveries
+	graceEnds  time.Time  // of recoveryGrace, if it started with a key and no host
 	enrolling  sync.Mutex // orders changes of the roster
 	demand     demand
 	refusals   rate.Sometimes // logs hosts of another version
@@ -111,6 +112,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer c.clock.Close()
+	if keyErr == nil && len(c.orders.get().Roster.ByID) == 0 {
+		c.graceEnds = time.Now().Add(recoveryGrace)
+	}
 
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -152,6 +156,9 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 		return err
 	}
 	if c.orders, err = openOrderBook(c.db, c.ownFleet()); err != nil {
+		return err
+	}
+	if err := c.recallRevocations(); err != nil {
 		return err
 	}
 	local, public := port.Address().String(), port.Address().String()

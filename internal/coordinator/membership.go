@@ -40,11 +40,8 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	if err := c.learnFrom(request); err != nil {
 		return hostapi.Welcome{}, err
 	}
-	if hostID(c.orders.get().Roster, request.Name) == 0 {
-		// an id must not be given out before all that are taken are known
-		if err := c.recoveries.await(ctx); err != nil {
-			return hostapi.Welcome{}, err
-		}
+	if err := c.awaitAdmission(ctx, request.Name); err != nil {
+		return hostapi.Welcome{}, err
 	}
 	mark, err := c.hits.markOf(request.Log)
 	if err != nil {
@@ -169,6 +166,7 @@ func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) error {
 	after := c.orders.get()
 	if difference(before, after).revocations {
 		c.shutOutRevoked(after)
+		c.storeRevocations()
 	}
 	sameFleet := before.Fleet == after.Fleet
 	for id := range before.Roster.ByID {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"sync/atomic"
@@ -60,6 +61,18 @@ func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
 		c.sessions.touch(holderOf(intent))
 	}
 	c.updateDemand(0)
+}
+
+// awaitAdmission keeps a host waiting while others may still bring news: that its
+// ticket was revoked, or, if it is new, which ids are taken.
+func (c *coordinator) awaitAdmission(ctx context.Context, name string) error {
+	notify.Sleep(ctx, time.Until(c.graceEnds))
+	if hostID(c.orders.get().Roster, name) == 0 {
+		if err := c.recoveries.await(ctx); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(ctx.Err(), c.checkRevoked(ctx))
 }
 
 // learnFrom merges an agent's copy of the orders, if they are this fleet's.

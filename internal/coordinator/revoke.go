@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -37,6 +38,25 @@ func (c *coordinator) refuseRevoked(claim ticket.Claim, orders *versionedOrders)
 // checkRevoked is also called after a long wait, which a revocation may have overtaken.
 func (c *coordinator) checkRevoked(ctx context.Context) error {
 	return c.refuseRevoked(callerOf(ctx).Claim, c.orders.get())
+}
+
+// recallRevocations adds those in the key's file to a database that may be old or empty.
+func (c *coordinator) recallRevocations() error {
+	_, err := c.orders.change(func(orders *hostapi.Orders) {
+		*orders = orders.Merge(hostapi.Orders{Revocations: c.issuer.Revocations()})
+	})
+	if err == nil {
+		c.storeRevocations()
+	}
+	return err
+}
+
+// storeRevocations copies them to the key's file. A fleet can do without, since
+// the database and the agents have them too.
+func (c *coordinator) storeRevocations() {
+	if err := c.issuer.StoreRevocations(c.orders.get().Revocations); err != nil {
+		slog.Error("cannot store the revocations with the key", "error", err)
+	}
 }
 
 // clockKey seals the clock's datagrams. Whoever has had it could stop the fleet,

@@ -1,24 +1,15 @@
 package ticket
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/base64"
-	"encoding/pem"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"strconv"
 	"strings"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/statefile"
 )
 
 // An Issuer is a coordinator's identity. Every secret derives from its one key,
@@ -26,6 +17,9 @@ import (
 type Issuer struct {
 	Identity rpc.Identity
 	root     []byte
+
+	path        string
+	revocations map[string]int // as in the file
 }
 
 // A Claim is what a ticket's secret proves.
@@ -33,40 +27,6 @@ type Claim struct {
 	api.User
 	// Serial counts the user's revocations before the ticket was made.
 	Serial int
-}
-
-// OpenIssuer reads the key at path, and creates it if there is none.
-func OpenIssuer(path string) (*Issuer, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		data, err = createKey(path)
-	}
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(data)
-	if block == nil {
-		return nil, fmt.Errorf("%s holds no key; restore it, or remove it and invite everyone again", path)
-	}
-	key, err := x509.ParseECPrivateKey(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	identity, err := rpc.NewIdentity(key)
-	return &Issuer{Identity: identity, root: block.Bytes}, err
-}
-
-func createKey(path string) ([]byte, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	der, err := x509.MarshalECPrivateKey(key)
-	if err != nil {
-		return nil, err
-	}
-	data := pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: der})
-	return data, statefile.Write(path, data)
 }
 
 // Key derives a 32-byte key for one purpose.

@@ -1,6 +1,8 @@
 package ticket
 
 import (
+	"maps"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -64,4 +66,20 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("%v reads back as %v, %v", parsed, again, err)
 		}
 	})
+}
+
+func TestRevocationsAreStoredWithTheKey(t *testing.T) {
+	dir, linked := t.TempDir(), t.TempDir()
+	secret := open(t, dir).Issue("host:1", ada).Secret
+	if err := os.Symlink(filepath.Join(dir, "key"), filepath.Join(linked, "key")); err != nil {
+		t.Skip(err)
+	}
+	want := map[string]int{"ada": 2}
+	if err := open(t, linked).StoreRevocations(want); err != nil {
+		t.Fatal(err)
+	}
+	reopened := open(t, dir)
+	if _, ok := reopened.Verify(secret); !ok || !maps.Equal(reopened.Revocations(), want) {
+		t.Errorf("the key is the same: %v; revocations are %v, want %v", ok, reopened.Revocations(), want)
+	}
 }
