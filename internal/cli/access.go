@@ -37,7 +37,7 @@ func inviteCommand() *cobra.Command {
 		case !slices.Contains([]api.Role{api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role):
 			return usageError(cmd, "there is no role %q; use look, debug or admin", *role)
 		}
-		in.awaitFleet()
+		awaitFleet(in.ctx)
 		return nil
 	}, func(in *invocation, invitation api.Invitation) { in.out.Linef("%s", invitation.Ticket) })
 }

@@ -25,6 +25,7 @@ func debugCommand() *cobra.Command {
 		Args:  takes(0, 0),
 	}
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
+		awaitFleet(cmd.Context())
 		c, err := h.Client()
 		if err != nil {
 			return err

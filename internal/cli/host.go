@@ -89,7 +89,7 @@ func agentCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "agent --join TICKET", Short: "Run a host's agent", Args: takes(0, 0)}
 	cmd.Flags().StringVar(&options.join, "join", "", "a `ticket` from \"lull invite --host\" (default: $"+up.TicketVariable+", or the one that this home last joined with)")
 	cmd.Flags().StringVar(&options.name, "name", "", "this host's name in the fleet (default: the machine's)")
-	cmd.Flags().StringVar(&options.listen, "listen", "", "the agent's `host:port`, for TCP and UDP")
+	cmd.Flags().StringVar(&options.listen, "listen", "", "the agent's `host:port`, for TCP and UDP (default: a free port on the interface that leads to the coordinator)")
 	cmd.Flags().StringVar(&options.advertise, "advertise", "", "the `host:port` at which others reach the agent, if that differs")
 	cmd.Flags().IntSliceVar(&options.users, "allow-user", nil, "let this `uid` use \"lull run\" too; the agent then needs root or CAP_SYS_PTRACE")
 	fleet := cmd.Flags().String("fleet", "", "also run this host's services from a fleet `file`")

@@ -97,8 +97,8 @@ func (in *invocation) client() (c *rpc.Client, err error) {
 const startPatience = 3 * time.Second
 
 // awaitFleet gives the home's fleet a moment to start. The next call says if it has not.
-func (in *invocation) awaitFleet() {
-	ctx, cancel := context.WithTimeout(in.ctx, startPatience)
+func awaitFleet(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	for ; ctx.Err() == nil; notify.Sleep(ctx, 20*time.Millisecond) {
 		c, err := connect() // anew, since a coordinator that starts rewrites the home's ticket

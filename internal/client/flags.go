@@ -14,7 +14,7 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.StringVar(&spec.Log, "log", spec.Log, "record only this `message`, with its {expressions} filled in")
 	flags.StringVar(&spec.HitCondition, "hit-count", "", "fire only when the fleet-wide count passes this `test`: 5, '>= 5', '% 5'")
 	flags.BoolVar(&spec.NewGroup, "new-group", false, "accept a group with no members whose name looks like a typing error")
-	flags.DurationVar(&spec.For, "for", 0, "how long the breakpoint lasts (default: the coordinator's limit)")
+	flags.DurationVar(&spec.For, "for", 0, "how long the breakpoint lasts (default 4h, and at most 168h)")
 }
 
 // PageFlags defines the options that pick a page of a value's elements.

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -43,8 +44,30 @@ func ReadAll(dir string) ([]*Process, error) {
 			return err
 		})
 	}
-	err = readers.Wait()
-	return slices.DeleteFunc(processes, func(p *Process) bool { return p == nil }), err
+	if err := readers.Wait(); err != nil {
+		return nil, err
+	}
+	processes = slices.DeleteFunc(processes, func(p *Process) bool { return p == nil })
+	if holdsTwoRuns(processes) {
+		return nil, fmt.Errorf("%s holds more than one run: stop the fleet, empty its data and record folders, and start it again", dir)
+	}
+	return processes, nil
+}
+
+// holdsTwoRuns reports whether a process began again after every record had ended.
+func holdsTwoRuns(processes []*Process) bool {
+	began := func(p *Process) int64 { return p.Epoch + p.Began }
+	seen, ended := map[string]bool{}, int64(0)
+	for _, p := range slices.SortedFunc(slices.Values(processes), func(a, b *Process) int { return cmp.Compare(began(a), began(b)) }) {
+		if seen[p.Name] && began(p) > ended+int64(2*flushPeriod) {
+			return true
+		}
+		seen[p.Name], ended = true, max(ended, began(p))
+		if n := len(p.Entries); n > 0 {
+			ended = max(ended, p.Epoch+p.Entries[n-1].Real)
+		}
+	}
+	return false
 }
 
 // read returns nil for a record that has no whole line yet.

@@ -80,3 +80,16 @@ func TestRecordOfAKilledProcessIsReadable(t *testing.T) {
 		t.Errorf("got %d aborts in %+v", aborts, p.Start)
 	}
 }
+
+func TestASecondRunIsToldFromARestart(t *testing.T) {
+	lived := func(name string, from, to time.Duration) *Process {
+		return &Process{Start: Start{Name: name}, Began: int64(from), Entries: []Entry{{Real: int64(to)}}}
+	}
+	again, first := lived("store", 20*time.Second, 30*time.Second), lived("store", 0, 10*time.Second)
+	if !holdsTwoRuns([]*Process{again, first, lived("load", time.Second, 10*time.Second)}) {
+		t.Error("two runs passed for one")
+	}
+	if holdsTwoRuns([]*Process{again, first, lived("load", time.Second, 30*time.Second)}) {
+		t.Error("one process that restarted passed for a second run")
+	}
+}
