@@ -57,6 +57,10 @@ A worker that takes jobs from a slice under a lock passes no hook, and was shown
 The first rule took a stream's `for { RecvMsg }` for a poll, which `e2e/shapes` caught. A call that only inherits
 its request no longer names its caller's caller, since no frames can be checked once its process has crashed.
 A batch that is taken once looks like a request's own items, and is still shown as its starter's.
+No sound rule was found for it. Doubting every loop would hide each child that ranges over its own items, and still miss
+`go func() { queue.pop().run() }()`, which has none. Doubting every heir would end the stack at each `go` that drops its context.
+What was false was the stack's heading, "on behalf of goroutine 6". It now says "started by, or working for".
+With two requests in one batch, the second one's call showed the first one's handler; with the context in the job, it showed its own.
 
 ## What the test fleet found
 

@@ -82,7 +82,7 @@ func (p *Printer) boundary(frames []api.Frame, i int) {
 		p.line(where(f)...)
 	case sameGoroutine(frames[i-1], f):
 	case SameHop(frames[i-1], f):
-		p.line(faint.of("    ↑  on behalf of goroutine %d", f.Place.Goroutine))
+		p.line(faint.of("    ↑  started by, or working for, goroutine %d", f.Place.Goroutine))
 	case f.Gap != "":
 		p.line()
 	default:

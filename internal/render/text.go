@@ -75,7 +75,7 @@ func Gap(f api.Frame) string {
 	case api.GapUnreachable:
 		return fmt.Sprintf("unreachable: the host of %s did not answer", caller)
 	case api.GapUntraced:
-		return "untraced: the call came from outside the fleet, or from a program not built with `lull build`"
+		return "untraced: a caller outside the fleet or not built with `lull build`, or work handed over with no context"
 	}
 	return string(f.Gap)
 }

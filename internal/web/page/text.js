@@ -35,7 +35,7 @@ export function gapText({ gap, process }) {
     case "crashed": return `crashed: ${caller} is gone, and its frames with it`;
     case "returned": return `returned: ${caller} no longer waits for this call`;
     case "unreachable": return `unreachable: the host of ${caller} did not answer`;
-    default: return "untraced: the call came from outside the fleet, or from a program not built with lull build";
+    default: return "untraced: a caller outside the fleet or not built with lull build, or work handed over with no context";
   }
 }
 
