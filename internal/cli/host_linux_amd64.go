@@ -72,7 +72,7 @@ func runAgent(cmd *cobra.Command, h home.Home, o agentOptions) error {
 // hiddenCommands are those that lull runs for itself.
 func hiddenCommands() []*cobra.Command {
 	return []*cobra.Command{{
-		Use:    "agent-child",
+		Use:    watchdog.ChildCommand,
 		Hidden: true,
 		RunE:   func(cmd *cobra.Command, _ []string) error { return untilSignal(cmd, watchdog.RunAgent) },
 	}}

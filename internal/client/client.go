@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/rpc"
 )
 
@@ -36,10 +37,6 @@ func Advise(err error) error {
 
 // rest waits for retryPeriod, and reports whether ctx outlasted it.
 func rest(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(retryPeriod):
-		return true
-	}
+	notify.Sleep(ctx, retryPeriod)
+	return ctx.Err() == nil
 }

@@ -10,8 +10,8 @@ package clock
 
 import "fmt"
 
-// MaxRate is the highest rate that a Curve may have.
-const MaxRate = 2
+// maxRate is the highest rate that a Curve may have.
+const maxRate = 2
 
 // MaxSegments is the most segments that a Curve may have.
 const MaxSegments = 32
@@ -55,8 +55,8 @@ func (c Curve) check() error {
 		return fmt.Errorf("a curve needs 1 to %d segments, not %d", MaxSegments, n)
 	}
 	for i, s := range c.Segments {
-		if !(s.Rate >= 0 && s.Rate <= MaxRate) {
-			return fmt.Errorf("segment %d has rate %v, outside 0 to %d", i, s.Rate, MaxRate)
+		if !(s.Rate >= 0 && s.Rate <= maxRate) {
+			return fmt.Errorf("segment %d has rate %v, outside 0 to %d", i, s.Rate, maxRate)
 		}
 		if i > 0 && s.Real < c.Segments[i-1].Real {
 			return fmt.Errorf("segment %d begins before segment %d", i, i-1)

@@ -26,7 +26,6 @@ type Page struct {
 	file    *os.File
 	mapping []byte
 	mem     *shared
-	adopted bool
 	real    func() int64
 
 	mu      sync.Mutex // the slots have one writer
@@ -71,7 +70,7 @@ func (p *Page) load() error {
 	}
 	p.mem = (*shared)(unsafe.Pointer(&p.mapping[0]))
 
-	if p.adopted = p.mem.identity == identity; p.adopted {
+	if p.mem.identity == identity {
 		// Finish whatever the last writer was doing when it died.
 		atomic.StoreUint32(&p.mem.listeners, 0)
 		atomic.AndUint64(&p.mem.control, ^uint64(pending))
@@ -124,9 +123,6 @@ func (p *Page) Close() error {
 
 // Path returns the name of the page's file.
 func (p *Page) Path() string { return p.file.Name() }
-
-// Adopted reports whether the page was there before OpenPage.
-func (p *Page) Adopted() bool { return p.adopted }
 
 // Real returns the host's real time.
 func (p *Page) Real() int64 { return p.real() }

@@ -17,7 +17,7 @@ func TestAdoptionKeepsCurveAndHoldButNotAnEarlierBoot(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "clock")
 	p := must.Get(OpenPage(path))
 	p.Set(12345)
-	if p.Adopted() || p.Update(fullRate) != nil || !p.Hold() {
+	if p.Update(fullRate) != nil || !p.Hold() {
 		t.Fatal("could not hold a new page")
 	}
 	want, _ := p.Now()
@@ -25,8 +25,8 @@ func TestAdoptionKeepsCurveAndHoldButNotAnEarlierBoot(t *testing.T) {
 	p.Close()
 
 	p = must.Get(OpenPage(path))
-	if got, isHeld := p.Now(); !p.Adopted() || !isHeld || got != want {
-		t.Errorf("adopted %v, held %v at %d; want it held at %d", p.Adopted(), isHeld, got, want)
+	if got, isHeld := p.Now(); !isHeld || got != want {
+		t.Errorf("held %v at %d; want it held at %d", isHeld, got, want)
 	}
 	if _, err := OpenPage(path); err == nil || !strings.Contains(err.Error(), "another agent") {
 		t.Errorf("a second writer got %v", err)
@@ -37,8 +37,8 @@ func TestAdoptionKeepsCurveAndHoldButNotAnEarlierBoot(t *testing.T) {
 	before := time.Now().UnixNano()
 	p = must.Get(OpenPage(path))
 	defer p.Close()
-	if got, isHeld := p.Now(); p.Adopted() || isHeld || got < before {
-		t.Errorf("a stale page was adopted %v, held %v at %d", p.Adopted(), isHeld, got)
+	if got, isHeld := p.Now(); isHeld || got < before {
+		t.Errorf("a stale page was adopted: held %v at %d", isHeld, got)
 	}
 }
 

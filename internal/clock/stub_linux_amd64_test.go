@@ -112,7 +112,7 @@ func TestStubAgreesWithGoAndWithNaiveModel(t *testing.T) {
 	p := newPage(t)
 	p.real = func() int64 { return native.Real }
 	stub := installHere(p, native.FakeClock())
-	moving := rapid.OneOf(rapid.Just(1.0), rapid.Float64Range(0.001, MaxRate))
+	moving := rapid.OneOf(rapid.Just(1.0), rapid.Float64Range(0.001, maxRate))
 	length := rapid.Map(rapid.Int64Range(0, 5e6), func(n int64) time.Duration { return time.Duration(n) })
 	stretches := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) stretch {
 		return stretch{length.Draw(t, "length"), rapid.OneOf(rapid.Just(0.0), moving).Draw(t, "rate")}

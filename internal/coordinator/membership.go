@@ -2,99 +2,14 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"math"
-	"net"
-	"net/netip"
-	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/pacer"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/suggest"
-	"lull.example/lull/internal/version"
 )
-
-const (
-	pingTimeout = 2 * time.Second
-	// lingerPatience is how long a welcomed agent may take to begin its session.
-	lingerPatience = 15 * time.Second
-	// refusalLogPeriod keeps the agents that try again and again from filling the log.
-	refusalLogPeriod = 10 * time.Second
-)
-
-func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (hostapi.Welcome, error) {
-	if err := c.checkVersion(request); err != nil {
-		return hostapi.Welcome{}, err
-	}
-	if err := checkName("host", request.Name); err != nil {
-		return hostapi.Welcome{}, err
-	}
-	address, err := agentAddress(request.Address, callerOf(ctx).from)
-	if err != nil {
-		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "cannot use the agent's address %q: %v", request.Address, err)
-	}
-	if err := c.learnFrom(request); err != nil {
-		return hostapi.Welcome{}, err
-	}
-	if err := c.awaitAdmission(ctx, request.Name); err != nil {
-		return hostapi.Welcome{}, err
-	}
-	mark, err := c.hits.markOf(request.Log)
-	if err != nil {
-		return hostapi.Welcome{}, err
-	}
-	held, err := c.hits.rangeOf(request.Name)
-	if err != nil {
-		return hostapi.Welcome{}, err
-	}
-	link, err := c.enroll(ctx, request, address)
-	if err != nil {
-		return hostapi.Welcome{}, err
-	}
-	orders := c.orders.get()
-	if orders.Roster.ByID[link.id].Name != link.name { // a takeover came in between
-		link.end()
-		return hostapi.Welcome{}, rpc.Errorf(rpc.Conflict, "the roster has changed; join again")
-	}
-	if err := c.refuseRevoked(link.ticket, orders); err != nil { // or a revocation
-		link.end()
-		return hostapi.Welcome{}, err
-	}
-	go c.deliver(link, orders)
-	time.AfterFunc(lingerPatience, link.endUnlessLingering)
-	c.updateDemand(0)
-	slog.Info("host joined", "host", link.name, "address", address)
-	return hostapi.Welcome{ID: link.id, Name: link.name, Key: c.clockKey(orders), Orders: orders.Orders, Version: orders.version, HitsThrough: mark, HitsHeld: held}, nil
-}
-
-// checkVersion refuses an agent of another release.
-func (c *coordinator) checkVersion(request hostapi.JoinRequest) error {
-	ours, theirs := version.String(), request.Version
-	if request.Protocol != hostapi.Protocol {
-		ours, theirs = fmt.Sprintf("%s (protocol %d)", ours, hostapi.Protocol), fmt.Sprintf("%s (protocol %d)", theirs, request.Protocol)
-	} else if !version.Differ(ours, theirs) {
-		return nil
-	}
-	err := rpc.Errorf(rpc.Invalid, "the agent is lull %s and the coordinator is lull %s; install the same version on both", theirs, ours)
-	c.refusals.Do(func() { slog.Warn("refused a host", "host", request.Name, "error", err) })
-	return err
-}
-
-// agentAddress fills in the host of an agent that listens everywhere.
-func agentAddress(advertised, from string) (netip.AddrPort, error) {
-	host, port, err := net.SplitHostPort(advertised)
-	if err == nil && host == "" {
-		host, _, err = net.SplitHostPort(from)
-	}
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	return endpoint.Resolve(net.JoinHostPort(host, port))
-}
 
 func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
 	for id, member := range roster.ByID {
@@ -103,56 +18,6 @@ func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
 		}
 	}
 	return 0
-}
-
-// enroll puts a host on the roster and begins its session.
-func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hostLink, error) {
-	rival := c.hosts.link(hostID(c.orders.get().Roster, request.Name))
-	if !request.AnyName && rival != nil && rival.log != request.Log && c.answers(ctx, rival) {
-		return nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", request.Name)
-	}
-	link := &hostLink{name: request.Name, pid: request.PID, log: request.Log, session: request.Session, ticket: callerOf(ctx).Claim}
-	err := c.changeRoster(func(orders *hostapi.Orders) {
-		for n := 2; request.AnyName && c.isTaken(orders.Roster, link); n++ {
-			link.name = fmt.Sprintf("%s-%d", request.Name, n)
-		}
-		if link.id = hostID(orders.Roster, link.name); link.id == 0 {
-			link.id = orders.Roster.LastID + 1
-		}
-		if link.id <= math.MaxUint16 {
-			orders.Roster = orders.Roster.With(link.id, hostapi.Member{Name: link.name, Address: address})
-		}
-	})
-	if err == nil && link.id > math.MaxUint16 {
-		err = rpc.Errorf(rpc.Invalid, "this fleet has had %d differently named hosts, which is the limit; reuse a name", math.MaxUint16)
-	}
-	if err != nil {
-		return nil, err
-	}
-	link.client = rpc.NewClient(address.String(), request.Fingerprint, request.Session)
-	link.ctx, link.cancel = context.WithCancel(c.ctx)
-	context.AfterFunc(link.ctx, link.client.Close)
-	c.hosts.add(link, request.Inventory)
-	c.clock.Join(pacer.HostID(link.id), address)
-	return link, nil
-}
-
-// isTaken reports whether a name is on the roster for some other agent.
-func (c *coordinator) isTaken(roster hostapi.Registry[hostapi.Member], link *hostLink) bool {
-	id := hostID(roster, link.name)
-	holder := c.hosts.link(id)
-	return id != 0 && (holder == nil || holder.log != link.log)
-}
-
-// answers reports whether a session's agent is still there, with a ticket that would let it join again.
-func (c *coordinator) answers(ctx context.Context, l *hostLink) bool {
-	if c.refuseRevoked(l.ticket, c.orders.get()) != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	_, err := hostapi.Ping.Call(ctx, l.client, api.None{})
-	return err == nil
 }
 
 // changeRoster edits the orders, and tells the clock which hosts came and went.

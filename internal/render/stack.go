@@ -1,7 +1,6 @@
 package render
 
 import (
-	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -120,83 +119,4 @@ func (p *Printer) Frame(i int, f api.Frame) {
 		return
 	}
 	p.line(append([]span{plain.of("Frame %d: ", i), strong.of("%s", Function(f.Function)), plain.of(" at %s in ", Position(f.File, f.Line))}, where(f)...)...)
-}
-
-// Tree writes the calls of one request, one a line.
-func (p *Printer) Tree(root api.Call) { p.call(root, "", "") }
-
-func (p *Printer) call(c api.Call, branch, indent string) {
-	spans := []span{faint.of("%s", branch)}
-	if c.Title < len(c.Frames) {
-		f := c.Frames[c.Title]
-		if f.Gap != "" {
-			spans = append(spans, warning.of("%s", Gap(f)))
-		} else {
-			spans = append(append(spans, where(f)...), strong.of("  %s", Function(f.Function)), faint.of("  %s", Position(f.File, f.Line)))
-		}
-		if c.OnPath && !slices.ContainsFunc(c.Calls, func(c api.Call) bool { return c.OnPath }) {
-			spans = append(spans, marked.of("  ← here"))
-		} else if !c.OnPath && f.Gap == "" {
-			spans = append(spans, faint.of("  goroutine %d", f.Place.Goroutine))
-		}
-	}
-	p.line(spans...)
-	for i, callee := range c.Calls {
-		if i == len(c.Calls)-1 {
-			p.call(callee, indent+"└─ ", indent+"   ")
-		} else {
-			p.call(callee, indent+"├─ ", indent+"│  ")
-		}
-	}
-}
-
-// Goroutines writes merged stacks. Unless told to unfold, it leaves out most
-// library frames.
-func (p *Printer) Goroutines(list api.GoroutineList, unfold bool) {
-	for _, stack := range list.Stacks {
-		var members []string
-		for _, m := range stack.Members {
-			members = append(members, fmt.Sprintf("%s [%s]", m.Process, some(strings.Fields(strings.Trim(fmt.Sprint(m.IDs), "[]")), 5)))
-		}
-		p.line(strong.of("%s, %s", Count(stack.Count, "goroutine"), stack.State), plain.of(": %s", some(members, 4)))
-		for i, f := range stack.Frames {
-			if unfold || telling(stack.Frames, i) {
-				p.line(plain.of("    %s", Function(f.Function)), faint.of("  %s", Position(f.File, f.Line)))
-			}
-		}
-	}
-	for _, problem := range list.Errors {
-		p.Warnf("Not read: %s", problem)
-	}
-}
-
-// telling reports whether frame i helps to recognise a goroutine: it is the
-// service's own, or called by such a frame, or the first or last outside the runtime.
-func telling(frames []api.Frame, i int) bool {
-	outsideRuntime := func(f api.Frame) bool {
-		return !strings.HasPrefix(f.Function, "runtime.") && !strings.HasPrefix(f.Function, "internal/")
-	}
-	if !frames[i].Library || i == slices.IndexFunc(frames, outsideRuntime) {
-		return true
-	}
-	if i+1 == len(frames) {
-		return frames[i].Function != "runtime.goexit"
-	}
-	return !frames[i+1].Library || frames[i+1].Function == "runtime.goexit"
-}
-
-// Source writes the lines within radius of the centre, and marks the current one.
-func (p *Printer) Source(text string, centre, current, radius int) {
-	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
-	if current > len(lines) {
-		p.Warnf("The file has only %s; is it the one that was built?", Count(len(lines), "line"))
-	}
-	for n := max(1, centre-radius); n <= min(len(lines), centre+radius); n++ {
-		code := strings.ReplaceAll(strings.TrimSuffix(lines[n-1], "\r"), "\t", "    ")
-		if n == current {
-			p.line(marked.of("=> %4d  ", n), strong.of("%s", code))
-		} else {
-			p.line(faint.of("   %4d  ", n), plain.of("%s", code))
-		}
-	}
 }

@@ -10,8 +10,8 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// MaxHops bounds a stack. Links come from the network, so they may lead anywhere.
-const MaxHops = 1000
+// maxHops bounds a stack. Links come from the network, so they may lead anywhere.
+const maxHops = 1000
 
 // Fetch returns the segment that waits on a link. If there is none, it returns a
 // segment that holds only a gap, which [Missing] makes. An error counts as an
@@ -75,7 +75,7 @@ func climb(ctx context.Context, first api.Segment, fetch Fetch) []hop {
 	hops := []hop{{segment: first}}
 	seen := map[token.Link]bool{}
 	for caller, above := first.Caller, first.Above; !caller.IsZero(); {
-		if seen[caller] || len(hops) == MaxHops {
+		if seen[caller] || len(hops) == maxHops {
 			return append(hops, hop{segment: Missing(api.GapUntraced, "")})
 		}
 		seen[caller] = true

@@ -74,7 +74,7 @@ func TestEndlessChainsEndInAGap(t *testing.T) {
 		frames := Stack(t.Context(), chainSegment(0, 1), func(_ context.Context, l token.Link) (api.Segment, error) {
 			return api.Segment{Frames: []api.Frame{{Function: "f"}}, Caller: next(l)}, nil
 		})
-		if len(frames) > MaxHops+1 || frames[len(frames)-1].Gap != api.GapUntraced {
+		if len(frames) > maxHops+1 || frames[len(frames)-1].Gap != api.GapUntraced {
 			t.Errorf("%s: %d frames, the last %+v", name, len(frames), frames[len(frames)-1])
 		}
 	}

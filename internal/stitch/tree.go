@@ -98,7 +98,7 @@ type callees map[token.Link][]Worker
 // findCallees asks the fleet once for each level of the tree.
 func findCallees(ctx context.Context, level []Worker, fleet Fleet) callees {
 	found := callees{}
-	for range MaxHops {
+	for range maxHops {
 		var links []token.Link
 		for _, w := range level {
 			if !w.Call.IsZero() && found[w.Call] == nil {

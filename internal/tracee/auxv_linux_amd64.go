@@ -12,7 +12,6 @@ import (
 
 // Keys of the auxiliary vector.
 const (
-	AtPhdr        = 3  // the program's headers
 	AtBase        = 7  // the dynamic loader; 0 in a static program
 	AtEntry       = 9  // the program's entry point
 	atExecFn      = 31 // the name that was passed to execve

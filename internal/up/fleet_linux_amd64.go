@@ -47,7 +47,7 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 	}
 	go s.keepCoordinator(ctx, coordinator)
 
-	hosts := hostsOf(append(slices.Clip(processes), fleetfile.Process{Host: DefaultHost}))
+	hosts := hostsOf(append(slices.Clip(processes), fleetfile.Process{Host: defaultHost}))
 	if err := s.startHosts(ctx, hosts); err != nil {
 		return err
 	}

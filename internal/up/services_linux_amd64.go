@@ -27,7 +27,7 @@ func (s *supervisor) load() ([]fleetfile.Process, error) {
 		return nil, err
 	}
 	for i := range processes {
-		processes[i].Host = cmp.Or(processes[i].Host, DefaultHost)
+		processes[i].Host = cmp.Or(processes[i].Host, defaultHost)
 	}
 	if s.Host != nil {
 		all := hostsOf(processes)
@@ -74,7 +74,7 @@ func hostsOf(processes []fleetfile.Process) []string {
 
 // homeOf returns the home of a host's agent.
 func (s *supervisor) homeOf(host string) home.Home {
-	if s.Host != nil || host == DefaultHost {
+	if s.Host != nil || host == defaultHost {
 		return s.Home
 	}
 	return home.Home(s.Home.Path(hostsFolder, host))

@@ -11,8 +11,8 @@ import (
 	"lull.example/lull/internal/home"
 )
 
-// DefaultHost names the host of services that name none. Its agent has the fleet's own home.
-const DefaultHost = "local"
+// defaultHost names the host of services that name none. Its agent has the fleet's own home.
+const defaultHost = "local"
 
 // Config says what to run.
 type Config struct {

@@ -1,0 +1,21 @@
+package render
+
+import (
+	"strings"
+)
+
+// Source writes the lines within radius of the centre, and marks the current one.
+func (p *Printer) Source(text string, centre, current, radius int) {
+	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
+	if current > len(lines) {
+		p.Warnf("The file has only %s; is it the one that was built?", Count(len(lines), "line"))
+	}
+	for n := max(1, centre-radius); n <= min(len(lines), centre+radius); n++ {
+		code := strings.ReplaceAll(strings.TrimSuffix(lines[n-1], "\r"), "\t", "    ")
+		if n == current {
+			p.line(marked.of("=> %4d  ", n), strong.of("%s", code))
+		} else {
+			p.line(faint.of("   %4d  ", n), plain.of("%s", code))
+		}
+	}
+}
