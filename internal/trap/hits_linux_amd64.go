@@ -42,19 +42,20 @@ func (p *Process) Hits(after uint64) []Hit {
 
 // Ack lets the ring reuse the room of all hits up to a sequence number. Call it
 // once they are safe elsewhere: until then, an agent that adopts the file sees
-// them again.
+// them again. It stops short of a hit whose thread is still parked for another,
+// since that agent would have to release both.
 func (p *Process) Ack(seq uint64) {
 	if !p.use() {
 		return
 	}
 	defer p.done()
-	seq = min(seq, p.header.head.Load())
-	for {
-		old := p.header.acked.Load()
-		if old >= seq || p.header.acked.CompareAndSwap(old, seq) {
-			return
-		}
+	p.releasing.Lock()
+	defer p.releasing.Unlock()
+	acked, seq := p.header.acked.Load(), min(seq, p.header.head.Load())
+	for acked < seq && p.parkOf(Hit{Park: p.ring[(acked+1)%ringEntries].park}) == nil {
+		acked++
 	}
+	p.header.acked.Store(acked)
 }
 
 // Lost returns how many hits found no room in the ring. They had no number, and

@@ -245,25 +245,33 @@ func TestFullRingCountsWhatItLosesAndOutlivesTheProcess(t *testing.T) {
 	}
 }
 
-func TestAdoptedHitCanBeReleased(t *testing.T) {
+// The first agent is done with one of the thread's two hits.
+func TestAdoptedHitsCanBeReleased(t *testing.T) {
 	x := start(t)
 	x.ask("ready")
 	x.allowHolds(time.Hour)
+	x.arm(Breakpoint{ID: 4, Places: x.entry("main.work"), Mode: Capture})
 	x.arm(Breakpoint{ID: 5, Places: x.entry("main.work")})
 	x.send("work", 1, 2)
 	must.Happen(t, "the clock is held", x.clockHeld)
+	first := x.Hits(0)[0]
+	x.Release(first)
+	x.Ack(first.Seq)
 	must.Succeed(t, x.Close())
 
 	x.Process = must.Get(Adopt(x.cmd.Process.Pid, x.file))
 	hits := x.fresh()
-	if !slices.Equal(x.Armed(), []uint32{5}) || len(hits) != 1 || len(x.Parked()) != 1 {
+	if !slices.Equal(x.Armed(), []uint32{4, 5}) || len(hits) != 2 || len(x.Parked()) != 1 {
 		t.Fatalf("adopted breakpoints %v and hits %v", x.Armed(), hits)
 	}
-	must.Succeed(t, x.Disarm(5))
-	x.Release(hits[0])
+	for _, hit := range hits {
+		must.Succeed(t, x.Disarm(hit.Breakpoint))
+		x.Release(hit)
+	}
 	x.allowHolds(time.Hour)
-	if x.answer(); x.Head() != 1 {
-		t.Errorf("%d hits", x.Head())
+	x.answer()
+	if x.Ack(2); x.Head() != 2 || len(x.Hits(0)) != 0 {
+		t.Errorf("of %d hits, these are left: %v", x.Head(), x.Hits(0))
 	}
 }
 
