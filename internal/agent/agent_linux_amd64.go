@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	tasks, working := errgroup.WithContext(working)
-	a := &agent{ctx: working, config: config, started: time.Now(), db: db, budget: budget.New(proc.Cores, budget.IdleMeter())}
+	a := &agent{ctx: working, config: config, started: time.Now(), db: db, budget: budget.New(proc.Cores)}
 	a.flood.orders = rate.NewLimiter(usualOrdersPerSecond, usualOrderBurst)
 	if err := a.open(); err != nil {
 		return err

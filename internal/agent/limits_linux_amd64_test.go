@@ -20,7 +20,7 @@ func TestLimitsForgetClearedBreakpoints(t *testing.T) {
 
 func TestCallersHostAsksForAWaitBeforeItRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a, warned := &agent{budget: budget.New(1, func() float64 { return 1 })}, false
+		a, warned := &agent{budget: budget.New(1)}, false
 		for range 10_000 {
 			part, _ := a.segment(t.Context(), hostapi.SegmentRequest{Capture: 1})
 			if part.Refused {

@@ -18,7 +18,8 @@ type limit struct {
 	credit time.Duration
 }
 
-// The first limit is for the long run. The second spreads a burst out.
+// The first limit is for the long run. The second spreads a burst out, so that even that
+// fits on a machine which is 70% busy.
 var limits = [...]limit{{0.08, 10 * time.Second}, {0.15, time.Second}}
 
 const (
@@ -37,7 +38,6 @@ type Budget struct {
 	cores float64
 
 	mu       sync.Mutex
-	clock    pacer // every time below is by this
 	paidAt   [len(limits)]time.Time
 	accounts map[int]*account // of the breakpoints that have lately asked
 	swept    time.Time
@@ -50,10 +50,8 @@ type account struct {
 	notBefore time.Time
 }
 
-// New returns the budget of a machine with so many cores. IdleMeter makes the function.
-func New(cores int, idle func() float64) *Budget {
-	return &Budget{cores: float64(cores), clock: newPacer(idle), accounts: map[int]*account{}}
-}
+// New returns the budget of a machine with so many cores.
+func New(cores int) *Budget { return &Budget{cores: float64(cores), accounts: map[int]*account{}} }
 
 // A Loan is leave to do one piece of work. Repay it once.
 type Loan struct {
@@ -77,7 +75,7 @@ func (b *Budget) Continue(breakpoint int) *Loan {
 func (b *Budget) lend(breakpoint int, may func(*account, time.Time) bool) *Loan {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := b.clock.now()
+	now := time.Now()
 	a := b.account(breakpoint, now)
 	if !may(a, now) {
 		return nil
@@ -93,7 +91,7 @@ func (l *Loan) Repay(cost time.Duration) {
 	defer l.budget.mu.Unlock()
 	cost = min(cost, max(alwaysCounted, 4*l.account.estimate))
 	l.account.estimate += (cost - l.account.estimate) / 4
-	l.charge(cost-l.reserved, l.budget.clock.now())
+	l.charge(cost-l.reserved, time.Now())
 }
 
 func (l *Loan) charge(cost time.Duration, now time.Time) {
@@ -113,16 +111,15 @@ func (l *Loan) charge(cost time.Duration, now time.Time) {
 func (b *Budget) Wait(breakpoint int) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := b.clock.now()
-	return b.clock.real(b.wait(b.account(breakpoint, now), now))
+	now := time.Now()
+	return b.wait(b.account(breakpoint, now), now)
 }
 
 // Postpone makes a breakpoint wait, because another machine has asked for that.
 func (b *Budget) Postpone(breakpoint int, wait time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := b.clock.now()
-	wait = b.clock.paced(wait)
+	now := time.Now()
 	if a := b.account(breakpoint, now); wait > a.notBefore.Sub(now) {
 		a.notBefore = now.Add(min(wait, limits[0].credit))
 	}

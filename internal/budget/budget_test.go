@@ -10,8 +10,6 @@ import (
 
 const cost = 3 * time.Millisecond
 
-func allIdle() float64 { return 1 }
-
 func try(b *Budget, breakpoint int, cost time.Duration) bool {
 	loan := b.Begin(breakpoint)
 	if loan != nil {
@@ -26,7 +24,7 @@ func TestHotBreakpointsShareALimit(t *testing.T) {
 		t.Run(fmt.Sprint(hot), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const cores, length, quiet = 2, 2 * time.Minute, -1
-				b, began := New(cores, allIdle), time.Now()
+				b, began := New(cores), time.Now()
 				done, comesAt := make([]int, hot), make([]time.Duration, hot)
 				perSecond, total := make([]time.Duration, length/time.Second), time.Duration(0)
 				for now := time.Duration(0); now < length; now = time.Since(began) {
@@ -62,7 +60,7 @@ func TestHotBreakpointsShareALimit(t *testing.T) {
 
 func TestOrdinaryUseIsNotCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := New(1, allIdle)
+		b := New(1)
 		if !try(b, 1, time.Second) { // symbols load
 			t.Fatal("the first was refused")
 		}
@@ -80,7 +78,7 @@ func TestOrdinaryUseIsNotCut(t *testing.T) {
 func TestWorkThatIsAlwaysSlowCountsInFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slow, length = 200 * time.Millisecond, 10 * time.Minute
-		b, total := New(1, allIdle), time.Duration(0)
+		b, total := New(1), time.Duration(0)
 		for range length / slow {
 			if try(b, 1, slow) {
 				total += slow
@@ -95,7 +93,7 @@ func TestWorkThatIsAlwaysSlowCountsInFull(t *testing.T) {
 
 func TestWorkUnderWayCounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, begun, continued := New(1, allIdle), 0, 0
+		b, begun, continued := New(1), 0, 0
 		for range 1000 {
 			if b.Begin(1) != nil {
 				begun++
@@ -114,7 +112,7 @@ func TestWorkUnderWayCounts(t *testing.T) {
 
 func TestPostponingIsForOneBreakpointAndIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := New(1, allIdle)
+		b := New(1)
 		b.Postpone(1, time.Second)
 		if try(b, 1, cost) || b.Wait(1) != time.Second || !try(b, 2, cost) {
 			t.Error("only breakpoint 1 should wait")
@@ -124,21 +122,4 @@ func TestPostponingIsForOneBreakpointAndIsForgotten(t *testing.T) {
 			t.Errorf("a minute later there are %d accounts", len(b.accounts))
 		}
 	})
-}
-
-func TestCrowdedMachinesGiveLess(t *testing.T) {
-	for idle, want := range map[float64]float64{0.6: 0.08, 0.2: 0.04, 0: 0.02} {
-		synctest.Test(t, func(t *testing.T) {
-			const length = 10 * time.Minute
-			b, total := New(1, func() float64 { return idle }), time.Duration(0)
-			for began := time.Now(); time.Since(began) < length; time.Sleep(max(b.Wait(1), time.Millisecond)) {
-				if try(b, 1, cost) {
-					total += cost
-				}
-			}
-			if share := float64(total) / float64(length); share < want*0.9 || share > want*1.1 {
-				t.Errorf("with %v idle it took %.3f, not %v", idle, share, want)
-			}
-		})
-	}
 }

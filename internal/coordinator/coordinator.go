@@ -105,7 +105,7 @@ func Run(ctx context.Context, config Config) error {
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}}
-	c.scouts, c.budget = rate.NewLimiter(scoutsPerSecond, scoutBurst), budget.New(runtime.GOMAXPROCS(0), budget.IdleMeter())
+	c.scouts, c.budget = rate.NewLimiter(scoutsPerSecond, scoutBurst), budget.New(runtime.GOMAXPROCS(0))
 	c.recoveries.begin()
 	c.refusals.Interval = refusalLogPeriod
 	if err := c.open(config, port); err != nil {
