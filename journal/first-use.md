@@ -20,3 +20,16 @@ Only the protocol number kept versions apart, and nothing makes anyone raise it.
 On a shared 32-core machine at a load of 60 to 110, client commands took 15 to 60 ms, the first `break` 0.5 to 0.8 s,
 and the first `stack --locals` 0.3 to 0.4 s. `lull build` took 24 s with an empty cache, and 0.4 s with a full one.
 After the coordinator was killed in a pause and restarted, hits were captured for 8 to 11 s before one could stop the fleet.
+
+## Following the README again
+
+From a fresh clone as `nobody`: the tour, Fernhill's commands, and a new module with gRPC and net/http through the prompt, DAP and the page.
+
+| Found | Chosen |
+|---|---|
+| `lull` was not on the `PATH` after `go install` | The README puts it there |
+| `lull debug` right after `lull up &` knew no fleet | It waits 3 s, as `invite` does |
+| Fernhill's commands built it optimised, where the walk-through's line is refused | They use `--debug-main` |
+| A second run in the same folders was judged with the first: 120 processes, and its start-up counted as 5 election events | `check` and `wait` refuse such a record. Refusing in `plan` would miss a second `lull up`. |
+
+The tour was clean once on two threads and twice on four. The manual asks for four free cores, for slack.
