@@ -57,13 +57,13 @@ func (c *codec) message(m *Message) {
 		integer(c, &p.Life, 8)
 		integer(c, &p.Epoch, 8)
 		integer(c, &p.Members, 2)
-		c.times(&p.Sent, &p.Ahead)
+		c.times(&p.Sent, &p.Ahead, &p.WallOff)
 		c.flags(&p.Busy, &p.Ramping)
 	case KindAnswer:
 		a := &m.Answer
 		integer(c, &a.Life, 8)
 		integer(c, &a.Epoch, 8)
-		c.times(&a.Sent, &a.Real, &a.Wall)
+		c.times(&a.Sent, &a.Real, &a.Wall, &a.WallScatter)
 	default:
 		c.failed = true
 	}

@@ -20,8 +20,8 @@ func sampleMessages() []Message {
 		{Kind: KindGrant, Session: 1, Grant: grant, Children: []HostID{2, 999}},
 		{Kind: KindGossip, From: 3, Session: 1, Grant: grant},
 		{Kind: KindReports, From: 3, Session: math.MaxUint64, Reports: reports},
-		{Kind: KindProbe, Probe: Probe{Life: 1, Sent: 2, Epoch: 3, Members: 4, Busy: true, Ramping: true, Ahead: -5}},
-		{Kind: KindAnswer, Answer: Answer{Life: 1, Sent: 2, Epoch: 3, Real: 4, Wall: 5}},
+		{Kind: KindProbe, Probe: Probe{Life: 1, Sent: 2, Epoch: 3, Members: 4, Busy: true, Ramping: true, Ahead: -5, WallOff: 6}},
+		{Kind: KindAnswer, Answer: Answer{Life: 1, Sent: 2, Epoch: 3, Real: 4, Wall: 5, WallScatter: 6}},
 	}
 }
 

@@ -62,6 +62,8 @@ type Coordinator struct {
 	lapsed  uint32
 	awaited int // members that have not confirmed the pause or the resume
 	skew    int64
+
+	scatter, scatterAt int64 // of the wall clocks, and when to work it out again
 }
 
 // A member is a host in the acknowledging set.

@@ -35,7 +35,7 @@ func (c *Coordinator) receiveProbe(in *Message) {
 			c.due = min(c.due, max(now, c.grant.Start+c.lockstepPeriod()*int64(1+len(c.members)/32)))
 		}
 	}
-	c.out.Answer = Answer{Life: p.Life, Sent: p.Sent, Epoch: c.cfg.Epoch, Real: now, Wall: c.cfg.Wall()}
+	c.out.Answer = Answer{Life: p.Life, Sent: p.Sent, Epoch: c.cfg.Epoch, Real: now, Wall: c.cfg.Wall(), WallScatter: c.wallScatter(now)}
 	c.send(m.id, KindAnswer)
 }
 

@@ -26,7 +26,7 @@ func (h *Host) probe(now int64) {
 	fleet, _ := h.cfg.Page.Now()
 	h.out.Probe = Probe{
 		Life: h.cfg.Life, Sent: now, Epoch: h.epoch, Members: max(h.grant.Members, uint16(len(h.peers)+1)),
-		Busy: h.cfg.Busy, Ramping: now < h.rampEnd, Ahead: fleet - h.cfg.Page.Real() - h.base.offset,
+		Busy: h.cfg.Busy, Ramping: now < h.rampEnd, Ahead: fleet - h.cfg.Page.Real() - h.base.offset, WallOff: h.base.wallOff,
 	}
 	h.send(CoordinatorID, KindProbe, h.base.session)
 }
@@ -39,12 +39,13 @@ func (h *Host) receiveAnswer(session uint64, a Answer) {
 		return
 	}
 	h.epoch, h.answered = max(h.epoch, a.Epoch), a.Sent
-	s := sample{at: now, low: a.Real - now, high: a.Real - a.Sent}
-	if known {
-		h.base.add(s)
+	if !known {
+		h.base = timebase{session: session, since: a.Real}
+	}
+	byWall := a.Real - a.Wall + h.cfg.Wall() - h.cfg.Page.Real()
+	if h.base.add(sample{at: now, low: a.Real - now, high: a.Real - a.Sent}, byWall, a.WallScatter); known {
 		return
 	}
-	h.base = newTimebase(session, a.Real, s, a.Real-a.Wall+h.cfg.Wall()-h.cfg.Page.Real())
 	h.report, h.batch = Report{Host: h.cfg.ID}, h.batch[:0]
 	h.retry = firstRetry
 	h.probe(now)

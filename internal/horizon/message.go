@@ -82,6 +82,7 @@ type Probe struct {
 	Busy    bool
 	Ramping bool  // the clock has yet to reach full rate for good
 	Ahead   int64 // fleet time less the real time of the message's session
+	WallOff int64 // how far its wall clock is from the coordinator's, at least
 }
 
 // An Answer answers a Probe.
@@ -90,4 +91,6 @@ type Answer struct {
 	Sent       int64
 	Epoch      uint64
 	Real, Wall int64
+	// WallScatter is how far off a wall clock in this fleet may be.
+	WallScatter int64
 }
