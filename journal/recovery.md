@@ -66,3 +66,20 @@ The independent check restarted a coordinator, and cut its hosts off in mid-ramp
 before any had answered. Only a free fleet can correct the reference, so the hosts had to close 3.7 s by rate, and stops stayed off for 18 s.
 It now engages only once every host has answered. The simulator then showed a second fault: the reference moved for any gap over the tolerance,
 which a host closes between two grants, so the two chased each other for ever. It now moves only for a gap of over 300 ms.
+
+## Hit counts were decided on one disk
+
+The independent check removed `coordinator.db` under five breakpoints with `--hit-count`, and four came back with other hits. Agents
+kept each pass but not its verdict, so the coordinator tested them again, host by host. Only a stop's verdict went back to its agent.
+
+| Option | Why not, or why |
+|---|---|
+| Sort the restored passes by fleet time | They were numbered in the order in which they arrived, which is another. |
+| Send the verdict back in the reply to a report | The hit is on a screen before its verdict is on a second disk. |
+| Number a pass in a call of its own, and list it when the agent reports it with that number | Chosen. The coordinator's log still only grows, and other breakpoints take no new step. |
+
+The count is the highest number restored. The 4 s limit on recovery cannot apply to it, since the host that is missing may have
+the fifth pass of `--hit-count 5`. So passes wait without limit, each breakpoint's apart, and a breakpoint set since the start does not wait.
+
+An agent of the first release has passes with no verdicts. It asks for them once after the upgrade; if the coordinator's disk is lost
+before that, or its log no longer reaches back so far, they are numbered afresh.

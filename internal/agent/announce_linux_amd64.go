@@ -31,8 +31,7 @@ func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
 	}
 	locate(record, segment)
 	record.Kind = api.HitStop
-	ruling, err := a.announce(p, *record, hostapi.OriginOf(segment))
-	record.Verdict = ruling.Verdict
+	ruling, err := a.announce(p, record, hostapi.OriginOf(segment))
 	switch {
 	case err != nil:
 		a.captureInstead(p, record, "it did not stop the fleet, because the coordinator did not answer")
@@ -46,11 +45,25 @@ func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
 	}
 }
 
-func (a *agent) announce(p *parkedHit, record hostapi.HitRecord, origin hostapi.Origin) (hostapi.Ruling, error) {
+// announce asks twice about a pass that meets a hit condition, since its verdict must be on disk before anyone sees it.
+func (a *agent) announce(p *parkedHit, record *hostapi.HitRecord, origin hostapi.Origin) (hostapi.Ruling, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, announcePatience)
 	defer cancel()
 	at := hostapi.Start{Incarnation: p.member.Incarnation, Hit: p.Seq}
-	return insist(ctx, &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: record, At: at, Origin: origin})
+	ask := func() (hostapi.Ruling, error) {
+		return insist(ctx, &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: *record, At: at, Origin: origin})
+	}
+	ruling, err := ask()
+	if err != nil || !record.AwaitsVerdict() {
+		return ruling, err
+	}
+	if record.Judgement = ruling.Judgement; record.Verdict == hostapi.Unmet {
+		return ruling, nil
+	}
+	if err := a.outbox.addAndWait(ctx, *record); err != nil {
+		return ruling, err
+	}
+	return ask()
 }
 
 // keepForPause leaves a thread parked until a pause is over, which it may be already.

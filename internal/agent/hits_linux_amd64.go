@@ -154,5 +154,7 @@ func (a *agent) log(p *parkedHit, intent hostapi.Intent, record *hostapi.HitReco
 // flushHits waits until the coordinator has every hit so far of some breakpoints.
 func (a *agent) flushHits(ctx context.Context, match func(breakpoint int) bool) {
 	a.scanRings()
-	a.uplink.awaitReported(ctx, 0, a.outbox.awaitExpected(ctx, match))
+	a.outbox.awaitExpected(ctx, match)
+	a.awaitJudged(ctx, match)
+	a.uplink.awaitReported(ctx, 0, a.outbox.newest())
 }

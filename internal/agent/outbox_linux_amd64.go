@@ -39,15 +39,17 @@ type loggedHit struct {
 // The outbox is the host's log of hits. They stay in it after the coordinator
 // has them, in case the coordinator loses its disk.
 type outbox struct {
-	db      *store.DB
-	name    string
-	changed notify.Signal
+	db            *store.DB
+	name          string
+	changed       notify.Signal
+	passesChanged notify.Signal // of those that await their verdicts
 
-	mu       sync.Mutex
-	queue    []queuedHit
-	expected map[int]int // hits that are on their way to the disk, by breakpoint
-	last     uint64      // index of the newest hit on disk
-	fleet    string      // whose hits they are
+	mu             sync.Mutex
+	queue          []queuedHit
+	expected       map[int]int // hits that are on their way to the disk, by breakpoint
+	added, written uint64      // hits that have joined the queue, and that have reached the disk
+	last           uint64      // index of the newest hit on disk
+	fleet          string      // whose hits they are
 }
 
 type queuedHit struct {
@@ -60,6 +62,9 @@ func openOutbox(db *store.DB) (*outbox, error) {
 	return o, db.Update(func(tx *store.Tx) (err error) {
 		o.last = loggedHits.Last(tx)
 		if o.fleet, _, err = logNames.Get(tx, "fleet"); err != nil {
+			return err
+		}
+		if err := findOldPasses(tx); err != nil {
 			return err
 		}
 		var named bool
@@ -91,9 +96,31 @@ func (o *outbox) cancel(breakpoint int) {
 func (o *outbox) add(record hostapi.HitRecord, saved func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.added++
 	if o.queue = append(o.queue, queuedHit{record, saved}); len(o.queue) == 1 {
 		o.changed.Broadcast()
 	}
+}
+
+// addAndWait returns once some hits are on disk.
+func (o *outbox) addAndWait(ctx context.Context, records ...hostapi.HitRecord) error {
+	for _, record := range records {
+		o.expect(record.Breakpoint)
+		o.add(record, func() {})
+	}
+	return o.flush(ctx)
+}
+
+// flush waits until the hits that are queued now are on disk.
+func (o *outbox) flush(ctx context.Context) error {
+	o.mu.Lock()
+	added := o.added
+	o.mu.Unlock()
+	return o.changed.Until(ctx, func() bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		return o.written >= added
+	})
 }
 
 // write saves queued hits until ctx ends. If the disk fails, they are still in their rings.
@@ -113,7 +140,7 @@ func (o *outbox) write(ctx context.Context) error {
 			return fmt.Errorf("%w: cannot save hits: %w", ErrRestart, err)
 		}
 		o.mu.Lock()
-		o.last = last
+		o.last, o.written = max(o.last, last), o.written+uint64(len(batch))
 		o.mu.Unlock()
 		for _, hit := range batch {
 			hit.saved()
@@ -125,6 +152,7 @@ func (o *outbox) write(ctx context.Context) error {
 }
 
 func (o *outbox) save(batch []queuedHit) (last uint64, err error) {
+	passes := map[int][]loggedHit{}
 	err = o.db.Update(func(tx *store.Tx) (err error) {
 		for _, hit := range batch {
 			entry := loggedHit{HitRecord: hit.record}
@@ -133,12 +161,17 @@ func (o *outbox) save(batch []queuedHit) (last uint64, err error) {
 					return err
 				}
 			}
-			if last, err = loggedHits.AppendKeeping(tx, entry, keptHits); err != nil {
+			if entry.AwaitsVerdict() {
+				passes[entry.Breakpoint] = append(passes[entry.Breakpoint], entry)
+			} else if last, err = loggedHits.AppendKeeping(tx, entry, keptHits); err != nil {
 				return err
 			}
 		}
-		return nil
+		return putPasses(tx, passes)
 	})
+	if len(passes) > 0 {
+		o.passesChanged.Broadcast()
+	}
 	return last, err
 }
 
@@ -148,8 +181,8 @@ func (o *outbox) newest() uint64 {
 	return o.last
 }
 
-// awaitExpected waits until the expected hits of some breakpoints are on disk, and returns the newest index.
-func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) bool) uint64 {
+// awaitExpected waits until the expected hits of some breakpoints are on disk.
+func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) bool) {
 	_ = o.changed.Until(ctx, func() bool {
 		o.mu.Lock()
 		defer o.mu.Unlock()
@@ -160,7 +193,6 @@ func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) b
 		}
 		return true
 	})
-	return o.newest()
 }
 
 // resume returns the index after which the coordinator needs hits: the start,
@@ -210,7 +242,7 @@ func (o *outbox) giveTo(orders hostapi.Orders) error {
 		return nil
 	}
 	err := o.db.Update(func(tx *store.Tx) error {
-		return errors.Join(loggedHits.Trim(tx, loggedHits.Last(tx)), loggedStacks.Trim(tx, loggedStacks.Last(tx)), logNames.Put(tx, "fleet", orders.Fleet))
+		return errors.Join(dropAllPasses(tx), loggedHits.Trim(tx, loggedHits.Last(tx)), loggedStacks.Trim(tx, loggedStacks.Last(tx)), logNames.Put(tx, "fleet", orders.Fleet))
 	})
 	if err == nil {
 		o.mu.Lock()

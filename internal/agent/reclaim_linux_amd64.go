@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/notify"
 	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/store"
 )
@@ -35,15 +34,8 @@ func (a *agent) reclaimHits(ctx context.Context, client *rpc.Client) error {
 		if page, err = hostapi.Reclaim.Call(ctx, client, rest); err != nil {
 			return err
 		}
-		saved := make(chan struct{}, len(page.Hits))
-		for _, record := range page.Hits {
-			a.outbox.expect(record.Breakpoint)
-			a.outbox.add(record, func() { saved <- struct{}{} })
-		}
-		for range page.Hits {
-			if err := notify.Await(ctx, saved); err != nil {
-				return err
-			}
+		if err := a.outbox.addAndWait(ctx, page.Hits...); err != nil {
+			return err
 		}
 		rest = page.Rest
 		err = toReclaim.Save(a.db, reclaimKey, rest)

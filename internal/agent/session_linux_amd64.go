@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -47,6 +48,9 @@ func (a *agent) stayJoined() error {
 func (a *agent) attend(client *rpc.Client) error {
 	secret := rand.Text()
 	client = client.InSession(secret)
+	if err := a.outbox.flush(a.ctx); err != nil { // the last session's verdicts must be in the backlog
+		return err
+	}
 	hitsThrough, err := a.join(client, secret)
 	if err != nil {
 		return err
@@ -57,10 +61,14 @@ func (a *agent) attend(client *rpc.Client) error {
 	})
 	defer a.parked.orphan()
 	defer a.steps.stopped()
+	defer a.outbox.passesChanged.Broadcast() // awaitJudged ends with the session
 	defer a.uplink.edit(func() { a.uplink.client = nil })
 
+	var judging sync.WaitGroup
+	defer judging.Wait()
 	ctx, end := context.WithCancelCause(a.ctx)
 	defer end(nil)
+	judging.Go(func() { end(a.judgePasses(ctx, client)) })
 	go func() {
 		_, err := hostapi.Linger.Call(ctx, client, api.None{})
 		end(cmp.Or(err, errors.New("the coordinator ended the session")))

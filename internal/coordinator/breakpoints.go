@@ -72,6 +72,9 @@ func (c *coordinator) addIntent(ctx context.Context, intent hostapi.Intent) (id 
 		if refusal = cmp.Or(c.checkRevoked(ctx), c.checkQuota(intent.Owner)); refusal == nil {
 			id = orders.Intents.LastID + 1
 			orders.Intents = orders.Intents.With(id, intent)
+			if intent.HitCondition != "" {
+				c.counted.Store(id, true)
+			}
 		}
 	})
 	return id, version, cmp.Or(refusal, err)
@@ -126,6 +129,11 @@ func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, e
 	}
 	if status := c.clock.Status(); intent.Stops() && !status.Engaged {
 		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.stopsOff(status)
+	}
+	if intent.HitCondition != "" {
+		if hosts := c.countAwaits(id); len(hosts) > 0 {
+			breakpoint.Warning = fmt.Sprintf("new passes wait to be counted until host %s is back; if it is gone, run `lull forget %[1]s`", slices.Min(hosts))
+		}
 	}
 	return breakpoint, err
 }

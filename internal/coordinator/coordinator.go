@@ -69,6 +69,7 @@ type coordinator struct {
 	scouts     *rate.Limiter
 	budget     *budget.Budget // for captures
 	storing    sync.Map       // of *stoppedHit, by id, until its stack is on disk
+	counted    sync.Map       // breakpoints whose counts are known to be whole
 	floor      *floor
 	sessions   sessions
 	metrics    *metrics

@@ -32,15 +32,12 @@ var (
 // kept only so that it is not counted twice.
 type hitEntry struct {
 	api.Hit
-	Unmet bool `json:"unmet,omitempty"`
+	Unmet   bool `json:"unmet,omitempty"`
+	Pass    int  `json:"pass,omitempty"`
+	Skipped bool `json:"skipped,omitempty"`
 }
 
-func (e hitEntry) verdict() hostapi.Verdict {
-	if e.Unmet {
-		return hostapi.Unmet
-	}
-	return hostapi.Met
-}
+func (e hitEntry) judgement() hostapi.Judgement { return judgementOf(e.Pass, !e.Unmet) }
 
 type hitPlace struct {
 	Entry uint64 `json:"entry"`
@@ -49,9 +46,10 @@ type hitPlace struct {
 
 // A tally counts what happened at one breakpoint.
 type tally struct {
-	Passes  int `json:"passes"` // what the hit condition tests
-	Hits    int `json:"hits"`
-	Skipped int `json:"skipped"`
+	Passes   int `json:"passes"`             // in the log
+	Numbered int `json:"numbered,omitempty"` // the highest number that a pass was given
+	Hits     int `json:"hits"`
+	Skipped  int `json:"skipped"`
 }
 
 // A hitLog lists each hit once, however often it is reported.
@@ -74,14 +72,10 @@ func (l *hitLog) wake(records ...hostapi.HitRecord) {
 	}
 }
 
-// add stores one hit, and says whether it met its breakpoint's hit condition.
-func (l *hitLog) add(record hostapi.HitRecord) (verdict hostapi.Verdict, err error) {
+// add stores one hit.
+func (l *hitLog) add(record hostapi.HitRecord) error {
 	defer l.wake(record)
-	err = l.db.Update(func(tx *store.Tx) (err error) {
-		verdict, err = l.put(tx, record)
-		return err
-	})
-	return verdict, err
+	return l.db.Update(func(tx *store.Tx) error { return l.put(tx, record) })
 }
 
 // addFromAgent stores the next part of an agent's log.
@@ -89,7 +83,7 @@ func (l *hitLog) addFromAgent(agentLog string, records []hostapi.HitRecord, thro
 	defer l.wake(records...)
 	return l.db.Update(func(tx *store.Tx) error {
 		for _, record := range records {
-			if _, err := l.put(tx, record); err != nil {
+			if err := l.put(tx, record); err != nil {
 				return err
 			}
 		}
@@ -102,10 +96,13 @@ func (l *hitLog) markOf(agentLog string) (hostapi.LogMark, error) {
 	return hitLogMarks.Load(l.db, agentLog)
 }
 
-func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) (hostapi.Verdict, error) {
+func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) error {
+	if record.AwaitsVerdict() { // from a log of format 1; its agent will send it again once it is judged
+		return nil
+	}
 	place, seen, err := hitsByID.Get(tx, record.ID)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	var entry hitEntry
 	if seen {
@@ -113,48 +110,60 @@ func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) (hostapi.Verdict, e
 	} else {
 		entry, place.Entry, err = l.appendNew(tx, record)
 	}
-	if err == nil && place.Stack == 0 && len(record.Stack) > 0 {
-		place.Stack, err = putStack(tx, place.Entry, hitEntry{record.Hit, entry.Unmet}, record.Stack)
-	}
-	if err == nil && place.Stack == 0 && entry.Kind == api.HitStop && record.Kind == api.HitCapture {
-		err = hitEntries.Replace(tx, place.Entry, hitEntry{record.Hit, entry.Unmet}) // it was announced, and then did not stop
+	if err == nil && place.Stack == 0 {
+		place.Stack, err = amend(tx, place.Entry, entry, record)
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return entry.verdict(), hitsByID.Put(tx, record.ID, place)
+	return hitsByID.Put(tx, record.ID, place)
 }
 
-// putStack also rewrites the hit, since more is known of it once it has a stack.
-func putStack(tx *store.Tx, index uint64, entry hitEntry, stack []byte) (uint64, error) {
-	stackIndex, err := hitStacks.AppendWithin(tx, stack, keptStackBytes)
+// amend rewrites a hit that has no stack, if a record has one, or says that it was announced and then did not stop.
+func amend(tx *store.Tx, index uint64, entry hitEntry, record hostapi.HitRecord) (stackIndex uint64, err error) {
+	switch {
+	case len(record.Stack) > 0:
+		stackIndex, err = hitStacks.AppendWithin(tx, record.Stack, keptStackBytes)
+	case entry.Kind != api.HitStop || record.Kind != api.HitCapture:
+		return 0, nil
+	case record.Skipped && !entry.Unmet:
+		entry.Skipped = true
+		err = changeTally(tx, record.Breakpoint, func(counts *tally) { counts.Skipped++ })
+	}
+	entry.Hit = record.Hit
 	return stackIndex, errors.Join(err, hitEntries.Replace(tx, index, entry))
 }
 
 func (l *hitLog) appendNew(tx *store.Tx, record hostapi.HitRecord) (hitEntry, uint64, error) {
-	key := store.Key(uint64(record.Breakpoint))
-	counts, _, err := hitTallies.Get(tx, key)
-	if err != nil {
-		return hitEntry{}, 0, err
-	}
-	counts.Passes++
-	entry := hitEntry{Hit: record.Hit, Unmet: record.Verdict == hostapi.Unmet}
-	if record.Verdict == hostapi.Undecided {
-		met, err := parseHitCondition(record.HitCondition)
-		entry.Unmet = err == nil && !met(counts.Passes)
-	}
-	if !entry.Unmet {
-		counts.Hits++
-		l.added.Add(1)
-		if record.Skipped {
-			counts.Skipped++
-		}
-	}
+	entry := hitEntry{Hit: record.Hit, Unmet: record.Verdict == hostapi.Unmet, Pass: record.Pass, Skipped: record.Skipped}
 	index, err := hitEntries.Append(tx, entry)
 	if err == nil && index > keptHits {
 		err = dropHit(tx, index-keptHits)
 	}
-	return entry, index, errors.Join(err, hitTallies.Put(tx, key, counts))
+	if err == nil && entry.Pass > 0 {
+		err = unlistedPasses.Delete(tx, entry.ID)
+	}
+	return entry, index, errors.Join(err, changeTally(tx, entry.Breakpoint, func(counts *tally) {
+		counts.Passes++
+		counts.Numbered = max(counts.Numbered, entry.Pass)
+		if !entry.Unmet {
+			counts.Hits++
+			l.added.Add(1)
+			if entry.Skipped {
+				counts.Skipped++
+			}
+		}
+	}))
+}
+
+func changeTally(tx *store.Tx, breakpoint int, change func(*tally)) error {
+	key := store.Key(uint64(breakpoint))
+	counts, _, err := hitTallies.Get(tx, key)
+	if err != nil {
+		return err
+	}
+	change(&counts)
+	return hitTallies.Put(tx, key, counts)
 }
 
 func dropHit(tx *store.Tx, index uint64) error {

@@ -25,7 +25,11 @@ func newTestLog(t *testing.T) *hitLog {
 func addHits(t *testing.T, log *hitLog, condition string, ids ...string) {
 	t.Helper()
 	for _, id := range ids {
-		if _, err := log.add(hostapi.HitRecord{Hit: api.Hit{ID: id, Breakpoint: 1, Owner: id[:1]}, HitCondition: condition}); err != nil {
+		record := hostapi.HitRecord{Hit: api.Hit{ID: id, Breakpoint: 1, Owner: id[:1]}, HitCondition: condition}
+		if record.AwaitsVerdict() {
+			record.Judgement = judgePass(t, log, condition, id)
+		}
+		if err := log.add(record); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -49,7 +53,7 @@ func TestRepeatedHitsAreListedAndCountedOnce(t *testing.T) {
 	addHits(t, log, "% 2", "a1", "a1", "a2", "a1", "b3", "a2", "b4")
 	expectPage(t, log, api.Cursor{}, "", "a2", "b4")
 	expectPage(t, log, api.Cursor{}, "b", "b4")
-	if counts, err := log.tallyOf(1); err != nil || counts != (tally{Passes: 4, Hits: 2}) {
+	if counts, err := log.tallyOf(1); err != nil || counts != (tally{Passes: 4, Numbered: 4, Hits: 2}) {
 		t.Errorf("got %+v, %v", counts, err)
 	}
 }
@@ -70,7 +74,7 @@ func TestCursorFromAnotherDiskStartsAgain(t *testing.T) {
 func TestStackJoinsItsHitLater(t *testing.T) {
 	log := newTestLog(t)
 	addHits(t, log, "", "a1")
-	if _, err := log.add(hostapi.HitRecord{Hit: api.Hit{ID: "a1", Note: "late"}, Stack: json.RawMessage(`[{}]`)}); err != nil {
+	if err := log.add(hostapi.HitRecord{Hit: api.Hit{ID: "a1", Note: "late"}, Stack: json.RawMessage(`[{}]`)}); err != nil {
 		t.Fatal(err)
 	}
 	if hit, stack, err := log.recording("a1"); err != nil || hit.Note != "late" || string(stack) != `[{}]` {
@@ -82,12 +86,15 @@ func TestStackJoinsItsHitLater(t *testing.T) {
 func TestAnnouncedHitThatDidNotStopSaysWhy(t *testing.T) {
 	log := newTestLog(t)
 	for _, hit := range []api.Hit{{ID: "a1", Kind: api.HitStop}, {ID: "a1", Kind: api.HitCapture, Note: "not read"}} {
-		if _, err := log.add(hostapi.HitRecord{Hit: hit}); err != nil {
+		if err := log.add(hostapi.HitRecord{Hit: hit, Skipped: hit.Note != ""}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if hit := expectPage(t, log, api.Cursor{}, "", "a1").Hits[0]; hit.Kind != api.HitCapture || hit.Note != "not read" {
 		t.Errorf("got %+v", hit)
+	}
+	if counts, err := log.tallyOf(0); err != nil || counts.Skipped != 1 {
+		t.Errorf("got %+v, %v", counts, err)
 	}
 }
 

@@ -48,7 +48,7 @@ func (l *hitLog) ofHost(host string, within hostapi.LogRange) (page hostapi.Recl
 			if entry.Host != host {
 				return true
 			}
-			record := hostapi.HitRecord{Hit: entry.Hit, Verdict: entry.verdict()}
+			record := hostapi.HitRecord{Hit: entry.Hit, Judgement: entry.judgement(), Skipped: entry.Skipped}
 			var place hitPlace
 			if place, _, failure = hitsByID.Get(tx, entry.ID); failure == nil {
 				record.Stack, _, failure = hitStacks.Get(tx, place.Stack)

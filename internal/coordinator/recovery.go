@@ -49,18 +49,21 @@ func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
 	}
 	waiting, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	_ = c.hosts.changed.Until(waiting, func() bool {
-		for id := range c.orders.get().Roster.ByID {
-			if link := c.hosts.link(id); link == nil || !link.caughtUp.Load() {
-				return false
-			}
-		}
-		return true
-	})
+	_ = c.hosts.changed.Until(waiting, func() bool { return len(c.hostsBehind()) == 0 })
 	for _, intent := range c.orders.get().Intents.ByID {
 		c.sessions.touch(holderOf(intent))
 	}
 	c.updateDemand(0)
+}
+
+// hostsBehind names the hosts that may have hits which this coordinator has not.
+func (c *coordinator) hostsBehind() (names []string) {
+	for id, member := range c.orders.get().Roster.ByID {
+		if link := c.hosts.link(id); link == nil || !link.caughtUp.Load() {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }
 
 // awaitAdmission keeps a host waiting while others may still bring news: that its

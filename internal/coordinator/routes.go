@@ -57,6 +57,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Linger.Handle(mux, limit, host, c.linger)
 	hostapi.Leave.Handle(mux, limit, host, c.leave)
 	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.report)
+	hostapi.Judge.Handle(mux, hostapi.MaxRequestBytes, host, c.judge)
 	hostapi.Announce.Handle(mux, limit, host, c.announce)
 	hostapi.ReportStep.Handle(mux, limit, host, c.reportStep)
 	hostapi.Callers.Handle(mux, limit, host, c.callers)

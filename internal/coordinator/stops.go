@@ -47,12 +47,19 @@ func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement
 	if _, err := c.hosts.calling(ctx); err != nil {
 		return hostapi.Ruling{}, err
 	}
-	verdict, err := c.hits.add(request.Hit)
-	if err != nil {
-		return hostapi.Ruling{}, err
-	}
-	ruling := hostapi.Ruling{Verdict: verdict}
-	if verdict == hostapi.Met {
+	var ruling hostapi.Ruling
+	if hit := request.Hit; hit.AwaitsVerdict() {
+		judged, err := c.judge(ctx, hostapi.JudgeRequest{Breakpoint: hit.Breakpoint, HitCondition: hit.HitCondition, IDs: []string{hit.ID}})
+		if err != nil {
+			return ruling, err
+		}
+		if ruling.Judgement = judged.Passes[0]; ruling.Verdict == hostapi.Met {
+			return ruling, nil // it comes again once the verdict is on its agent's disk
+		}
+	} else {
+		if err := c.hits.add(hit); err != nil {
+			return ruling, err
+		}
 		ruling.Pause, ruling.Note = c.stopFor(request)
 	}
 	if status := c.clock.Status(); ruling.Pause == 0 && status.Paused {
@@ -146,8 +153,7 @@ func (c *coordinator) forgetStacks() {
 func isUnreachable(frame api.Frame) bool { return frame.Gap == api.GapUnreachable }
 
 func (c *coordinator) storeStack(hit api.Hit, stack hostapi.StoredStack) error {
-	_, err := c.hits.add(hostapi.HitRecord{Hit: hit, Verdict: hostapi.Met, Stack: stack.Bytes()})
-	return err
+	return c.hits.add(hostapi.HitRecord{Hit: hit, Stack: stack.Bytes()})
 }
 
 // awaitRecordings keeps a quick `continue` from outrunning the recording of this pause's stacks.

@@ -8,7 +8,7 @@ import (
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
-const Protocol = 2
+const Protocol = 3
 
 // MaxRequestBytes limits every request in either direction.
 const MaxRequestBytes = 64 << 20
@@ -22,7 +22,11 @@ var (
 	Leave  = rpc.NewMethod[api.None, api.None]("host/leave")
 	// Report returns once its hits are on the coordinator's disk.
 	Report = rpc.NewMethod[ReportRequest, api.None]("host/report")
+	// Judge numbers passes of a breakpoint that has a hit condition. It lists none: that
+	// is left to Report, so that a user sees no verdict that is on one disk only.
+	Judge = rpc.NewMethod[JudgeRequest, Judgements]("host/judge")
 	// Announce asks what to do with a thread that is parked at a stopping breakpoint.
+	// A hit that awaits its verdict is only judged; if it is Met, save it and announce it again.
 	Announce = rpc.NewMethod[Announcement, Ruling]("host/announce")
 	// Callers reads, with their variables, the callers of a request that is still in flight.
 	Callers = rpc.NewMethod[CallersRequest, CallerList]("host/callers")
@@ -118,15 +122,36 @@ const (
 	Unmet
 )
 
+// A Judgement is a pass's verdict, and the number that it follows from.
+type Judgement struct {
+	Verdict Verdict `json:"verdict,omitempty"`
+	Pass    int     `json:"pass,omitempty"` // in the fleet-wide count; 0 in files of format 1
+}
+
+// JudgeRequest names passes of one breakpoint, oldest first.
+type JudgeRequest struct {
+	Breakpoint   int      `json:"breakpoint"`
+	HitCondition string   `json:"hit_condition"`
+	IDs          []string `json:"ids"`
+}
+
+// Judgements answers a JudgeRequest, with one for each pass.
+type Judgements struct {
+	Passes []Judgement `json:"passes"`
+}
+
 // A HitRecord is a hit as it is stored.
 type HitRecord struct {
 	api.Hit
-	HitCondition string  `json:"hit_condition,omitempty"`
-	Verdict      Verdict `json:"verdict,omitempty"`
-	Skipped      bool    `json:"skipped,omitempty"` // a limit left it without its stack or message
+	Judgement
+	HitCondition string `json:"hit_condition,omitempty"`
+	Skipped      bool   `json:"skipped,omitempty"` // a limit left it without its stack or message
 	// Stack is a StoredStack, which is stored and passed on unread.
 	Stack []byte `json:"stack,omitempty"`
 }
+
+// AwaitsVerdict reports whether the record is a pass that is not yet known to be a hit.
+func (r *HitRecord) AwaitsVerdict() bool { return r.HitCondition != "" && r.Verdict == Undecided }
 
 // An Announcement is a hit, or the end of a step, whose thread is parked.
 type Announcement struct {
@@ -138,7 +163,7 @@ type Announcement struct {
 
 // A Ruling answers an Announcement.
 type Ruling struct {
-	Verdict Verdict `json:"verdict"`
+	Judgement
 	// Pause is the number of the pause that shows the hit; the thread stays parked
 	// until that is over. Zero means capture it and let it go, and Note says why.
 	Pause uint32 `json:"pause,omitempty"`
