@@ -111,6 +111,7 @@ func BenchmarkHotLine(b *testing.B) {
 	}{
 		{"capture", api.BreakpointSpec{Capture: true}},
 		{"log", api.BreakpointSpec{Log: "{word}"}},
+		{"log-count", api.BreakpointSpec{Log: "{word}", HitCondition: ">= 1"}},
 		{"capture-if", api.BreakpointSpec{Capture: true, Condition: never}},
 		{"stop-if", api.BreakpointSpec{Condition: never}},
 	} {
