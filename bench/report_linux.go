@@ -45,7 +45,7 @@ func judge(ctx context.Context, fernhill fleettest.Fernhill, s session, flags ..
 	if err != nil {
 		return nil, err
 	}
-	f := &stopFigures{Count: len(s.Stops), Arming: millis(s.Armed.Sub(s.Began)), ArmedRate: armed.ClockRate}
+	f := &stopFigures{Count: len(s.Stops), Arming: millis(s.Armed.Sub(s.Began)), ArmedRate: armed.OverallRate}
 	if f.Verdict, err = check(s.Began, 0); err != nil {
 		return nil, err
 	}

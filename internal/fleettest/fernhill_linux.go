@@ -110,6 +110,7 @@ type Verdict struct {
 	WorstSkew   float64           `json:"worst_skew_ms"`
 	ResumeSkew  *float64          `json:"skew_after_resume_ms"`
 	ClockRate   float64           `json:"clock_rate"`
+	OverallRate float64           `json:"overall_clock_rate"`
 	Jumps       Spread            `json:"jumps"`
 	SinceHold   Spread            `json:"jumps_since_hold"`
 	WakeGaps    Spread            `json:"gaps_after_resume"`

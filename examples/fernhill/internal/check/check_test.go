@@ -73,6 +73,9 @@ func TestErasedPauseIsClean(t *testing.T) {
 	if !report.Clean || report.WorstSkew != 0 || report.Jumps.Max != 0 || report.ClockRate != 1 || report.ReadBack != 3 {
 		t.Errorf("got %+v", report)
 	}
+	if report.OverallRate < 0.5 || report.OverallRate > 0.7 {
+		t.Errorf("with the pause, the rate was %v", report.OverallRate)
+	}
 	if len(report.Pauses) != 1 || report.Pauses[0].LastStop != 5*second || report.Pauses[0].LastResume != 10*second {
 		t.Errorf("got pauses %+v", report.Pauses)
 	}

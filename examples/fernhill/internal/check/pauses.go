@@ -188,16 +188,20 @@ func (r *Report) measureSettling(processes []*record.Process, w window) {
 
 // measureRate divides the time that the clocks counted by the real time outside pauses.
 func (r *Report) measureRate(processes []*record.Process, w window) {
-	var ticked, passed float64
+	var ticked, passed, allTicked, allPassed float64
 	for _, p := range processes {
 		for i := 1; i < len(p.Trace); i++ {
 			a, b := p.Trace[i-1], p.Trace[i]
 			inside := float64(min(b.Real, w.to) - max(a.Real, w.from))
-			if _, acrossPause := r.nextPause(a, b); inside > 0 && !acrossPause {
-				ticked += float64(b.Clock-a.Clock) * (inside / float64(b.Real-a.Real))
-				passed += inside
+			if inside <= 0 {
+				continue
+			}
+			gained := float64(b.Clock-a.Clock) * (inside / float64(b.Real-a.Real))
+			allTicked, allPassed = allTicked+gained, allPassed+inside
+			if _, acrossPause := r.nextPause(a, b); !acrossPause {
+				ticked, passed = ticked+gained, passed+inside
 			}
 		}
 	}
-	r.ClockRate = ticked / max(1, passed)
+	r.ClockRate, r.OverallRate = ticked/max(1, passed), allTicked/max(1, allPassed)
 }

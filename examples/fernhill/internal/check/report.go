@@ -46,14 +46,15 @@ type Report struct {
 
 	WorstSkew Millis `json:"worst_skew_ms"`
 	// ResumeSkew is the worst skew one second after a resume; null if no resume was followed by a second of running.
-	ResumeSkew *Millis `json:"skew_after_resume_ms"`
-	ClockRate  float64 `json:"clock_rate"`        // outside pauses
-	Jumps      Spread  `json:"jumps"`             // across pauses, one for each process and pause
-	SinceHold  Spread  `json:"jumps_since_hold"`  // the same, less any wait for a core before the pause
-	WakeGaps   Spread  `json:"gaps_after_resume"` // late samples in the first 100 ms after a resume
-	OtherGaps  Spread  `json:"gaps_elsewhere"`    // ordinary scheduling
-	Pauses     []Pause `json:"pauses"`
-	Joiners    []Join  `json:"joiners"`
+	ResumeSkew  *Millis `json:"skew_after_resume_ms"`
+	ClockRate   float64 `json:"clock_rate"` // outside pauses
+	OverallRate float64 `json:"overall_clock_rate"`
+	Jumps       Spread  `json:"jumps"`             // across pauses, one for each process and pause
+	SinceHold   Spread  `json:"jumps_since_hold"`  // the same, less any wait for a core before the pause
+	WakeGaps    Spread  `json:"gaps_after_resume"` // late samples in the first 100 ms after a resume
+	OtherGaps   Spread  `json:"gaps_elsewhere"`    // ordinary scheduling
+	Pauses      []Pause `json:"pauses"`
+	Joiners     []Join  `json:"joiners"`
 }
 
 // A Pause is a stretch of real time in which no process ran.
