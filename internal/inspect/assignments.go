@@ -154,14 +154,14 @@ func spellOut(node ast.Node) {
 func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.Node) {
 	var targets, values []ast.Expr
 	var typ ast.Expr
-	kind, declares := copied, false
+	kind, declares, subtracts := copied, false, false
 	switch node := node.(type) {
 	case *ast.IncDecStmt:
-		targets, kind = []ast.Expr{node.X}, calculated
+		targets, kind, subtracts = []ast.Expr{node.X}, calculated, node.Tok == token.DEC
 	case *ast.AssignStmt:
 		targets, values, declares = node.Lhs, node.Rhs, node.Tok == token.DEFINE
 		if !declares && node.Tok != token.ASSIGN {
-			values, kind = nil, calculated
+			values, kind, subtracts = nil, calculated, node.Tok == token.SUB_ASSIGN
 		}
 	case *ast.ValueSpec:
 		targets, values, typ, declares = expressions(node.Names), node.Values, node.Type, true
@@ -174,7 +174,7 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 		}
 	}
 	for i, target := range targets {
-		a := &assignment{node: node, version: version{lines: fn.linesOf(node), Kind: kind, Several: len(targets) > 1}}
+		a := &assignment{node: node, version: version{lines: fn.linesOf(node), Kind: kind, Several: len(targets) > 1, Subtracts: subtracts}}
 		switch around[len(around)-1].(type) {
 		case *ast.IfStmt, *ast.ForStmt, *ast.SwitchStmt, *ast.TypeSwitchStmt:
 			a.Crowded = true
@@ -188,6 +188,9 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 			a.Kind = kindOf(values[0])
 		} else if len(values) == len(targets) {
 			value = ast.Unparen(values[i])
+			if operation, ok := value.(*ast.BinaryExpr); ok {
+				a.Subtracts = operation.Op == token.SUB
+			}
 			slice, _ := value.(*ast.SliceExpr)
 			if a.Kind = kindOf(value); slice != nil && a.part == wholePart && sameVariable(slice.X, name) {
 				a.Kind, a.keepsStart = calculated, slice.Low == nil

@@ -45,6 +45,7 @@ type instruction struct {
 	onlyMoves          bool  // among registers and slots, or on to another instruction
 	isFixed            bool  // it loads a number, or an address, that is the same each time
 	fixed              int64
+	lowers             bool // it takes a constant away from a register's value
 	alternative        cell // what a conditional move may copy
 	exposes            cell // the slot whose address it takes
 
@@ -105,6 +106,7 @@ func decodeFunction(bytes []byte, entry uint64, around surroundings) (c code) {
 				in.isCall, in.spoils = false, 1<<regnum.AMD64_R11|^(uint64(1)<<regnum.AMD64_XMM0-1) // it keeps the other integers
 			}
 			in.noteSource(insts[v.index], v.depth)
+			in.lowers = lowers(insts[v.index])
 			in.noteReads(insts[v.index], v.depth)
 			for _, next := range in.next {
 				work = append(work, visit{next, depth})

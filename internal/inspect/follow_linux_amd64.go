@@ -30,6 +30,7 @@ func (f *function) follow(q query, parts []span, claims []claim) (pieces []piece
 			}
 		}
 		var v datum
+		subtracts := source == nil || source.Subtracts
 		switch line, known := source.timelineOf(q.typ, part); {
 		case source == nil:
 			v = t.newest(state)
@@ -40,7 +41,11 @@ func (f *function) follow(q query, parts []span, claims []claim) (pieces []piece
 		case line == nil:
 			v = t.soleValue(source)
 		case line.versionAt(q.line, q.inCall) != noVersion:
-			v = t.valueOf(line.Versions, line.versionAt(q.line, q.inCall))
+			index := line.versionAt(q.line, q.inCall)
+			v, subtracts = t.valueOf(line.Versions, index), line.Versions[index].Subtracts
+		}
+		if !subtracts && mayCount(q.typ) && t.countsDown(v) {
+			continue
 		}
 		if cells := slices.DeleteFunc(t.cellsOf(v, state), f.isExposed); len(cells) > 0 {
 			pieces = append(pieces, piece{part, cells})

@@ -43,6 +43,8 @@ type history struct {
 	// Ends is the last line of its declaration, and Literal says that this gives it a literal.
 	Ends    int  `json:"e,omitempty"`
 	Literal bool `json:"l,omitempty"`
+	// Subtracts is that of its declaration.
+	Subtracts bool `json:"u,omitempty"`
 	// Timelines has one for each part of the variable that is assigned again.
 	Timelines map[part]*timeline `json:"t,omitempty"`
 	// Opaque says that its assignments cannot be put in order, as when a closure makes some.
@@ -83,6 +85,8 @@ type version struct {
 	Several bool `json:"s,omitempty"`
 	// Crowded says that more follows the statement on its line.
 	Crowded bool `json:"c,omitempty"`
+	// Subtracts says that the value is a difference, or comes round its loop as one.
+	Subtracts bool `json:"u,omitempty"`
 }
 
 type versionKind int
@@ -130,7 +134,7 @@ func findHistories(files *token.FileSet, file *ast.File) histories {
 					namesake.Ends, namesake.Literal = max(namesake.Ends, first.Last), false
 					namesake.Opaque = namesake.Opaque || v.Opaque || namesake.Timelines != nil || v.Timelines != nil
 				} else {
-					found[v.name] = append(found[v.name], history{line, max(line, first.Last), first.Kind == literal, v.Timelines, v.Opaque})
+					found[v.name] = append(found[v.name], history{line, max(line, first.Last), first.Kind == literal, first.Subtracts, v.Timelines, v.Opaque})
 				}
 			}
 		}
@@ -304,6 +308,7 @@ func (c *chronicle) indexOf(from cause) int {
 			v.Kind = looped
 		}
 		if v.Merges = c.assignmentsBehind(from, map[cause]bool{}); !slices.Contains(v.Merges, noVersion) {
+			v.Subtracts = slices.ContainsFunc(v.Merges, func(i int) bool { return c.Versions[i].Subtracts && v.contain(c.Versions[i].First) })
 			index, c.Versions = len(c.Versions), append(c.Versions, v)
 		}
 	}

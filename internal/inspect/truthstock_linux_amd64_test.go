@@ -147,9 +147,10 @@ func TestLibraryValuesMatchTheUnoptimisedBuild(t *testing.T) {
 		}
 	}
 	miscounted := 0
-	for location, hits := range got.hits {
-		if hits != truth.hits[location] {
+	for _, location := range locations {
+		if hits := got.hits[location]; hits != 0 && hits != truth.hits[location] {
 			miscounted++
+			t.Logf("%s has %d hits, and %d unoptimised", location, hits, truth.hits[location])
 		}
 	}
 	if t.Logf("lull: %+v; %d of %d lines have other counts", lull, miscounted, len(got.hits)); lull.right < lull.unavailable {

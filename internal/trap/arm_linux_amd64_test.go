@@ -40,7 +40,7 @@ func TestRefusalChangesNothing(t *testing.T) {
 	x.arm(Breakpoint{Places: good, Mode: Record})
 	for want, pc := range map[string]uint64{
 		"runtime.sighandler":         x.symbol("runtime.sighandler").Value,
-		"aeshashbody":                x.symbol("aeshashbody").Value,
+		"gogo":                       x.symbol("gogo").Value,
 		"main.deep: no instruction":  x.symbol("main.deep").Value + 1,
 		"outside the program's code": 8,
 	} {
