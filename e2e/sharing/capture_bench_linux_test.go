@@ -40,20 +40,23 @@ func BenchmarkCaptureDelay(b *testing.B) {
 	b.ReportMetric(captured.quantile(.99), "captured-p99-ms")
 	b.ReportMetric(plain.quantile(.5), "plain-p50-ms")
 	b.ReportMetric(plain.quantile(.99), "plain-p99-ms")
-	b.ReportMetric(wholePercent(fleet), "whole-stacks-%")
+	b.ReportMetric(wholePercent(fleet, b.N), "whole-stacks-%")
 }
 
-// wholePercent says how many of the fleet's hits have a stack that reaches the front door.
-func wholePercent(fleet rig.Fleet) float64 {
+// wholePercent says how many of the tagged requests that were sent have a stack that reaches the front door.
+func wholePercent(fleet rig.Fleet, sent int) float64 {
 	ctx, admin := fleet.T.Context(), fleet.Admin.API()
-	var whole, all float64
+	var whole, listed int
 	rig.Check(fleet.T, client.Hits(ctx, admin, api.HitsRequest{}, func(hit api.Hit) {
 		stack, err := api.GetStack.Call(ctx, admin, api.StackRequest{Hit: hit.ID})
-		if all++; err == nil && stack.Frames[len(stack.Frames)-1].Hop >= len(fleettest.FreightRoute)-1 {
+		if listed++; err == nil && stack.Frames[len(stack.Frames)-1].Hop >= len(fleettest.FreightRoute)-1 {
 			whole++
 		}
 	}))
-	return 100 * whole / all
+	if listed > sent {
+		fleet.T.Errorf("%d hits are listed for %d requests", listed, sent)
+	}
+	return 100 * float64(whole) / float64(sent)
 }
 
 // watchCPU returns a function that gives the seconds of CPU which the daemons have used since.
@@ -84,11 +87,14 @@ func BenchmarkCaptureThroughput(b *testing.B) {
 		saturate(b, door, nil)
 	}
 	var idle, armed, cpu float64
+	var sent int
 	for b.Loop() {
-		idle += saturate(b, door, nil)
+		rate, _ := saturate(b, door, nil)
+		idle += rate
 		engineers := arrive(fleet, 250, 1)
 		spent := watchCPU(fleet)
-		armed += saturate(b, door, engineers)
+		rate, tagged := saturate(b, door, engineers)
+		armed, sent = armed+rate, sent+tagged
 		cpu += spent()
 		for _, e := range engineers {
 			e.session.Close()
@@ -97,11 +103,12 @@ func BenchmarkCaptureThroughput(b *testing.B) {
 	b.ReportMetric(idle/float64(b.N), "idle-requests/s")
 	b.ReportMetric(100*(1-armed/idle), "lost-%")
 	b.ReportMetric(1000*cpu/float64(b.N)/float64(roundLength/capturePeriod), "cpu-ms/capture")
-	b.ReportMetric(wholePercent(fleet), "whole-stacks-%")
+	b.ReportMetric(wholePercent(fleet, sent), "whole-stacks-%")
 }
 
-// saturate returns the requests a second of some closed loops, while the engineers take turns to send one each.
-func saturate(b *testing.B, door string, engineers []*engineer) float64 {
+// saturate returns the requests a second of some closed loops, while the engineers
+// take turns to send one each, and how many they sent.
+func saturate(b *testing.B, door string, engineers []*engineer) (rate float64, tagged int) {
 	const loops = 64
 	var requests atomic.Int64
 	var senders sync.WaitGroup
@@ -120,9 +127,10 @@ func saturate(b *testing.B, door string, engineers []*engineer) float64 {
 		})
 	}
 	ticks := time.Tick(capturePeriod)
-	for turn := 0; len(engineers) > 0 && (<-ticks).Before(until); turn++ {
-		senders.Go(func() { send(engineers[turn%len(engineers)].name) })
+	for ; len(engineers) > 0 && (<-ticks).Before(until); tagged++ {
+		name := engineers[tagged%len(engineers)].name
+		senders.Go(func() { send(name) })
 	}
 	senders.Wait()
-	return float64(requests.Load()) / roundLength.Seconds()
+	return float64(requests.Load()) / roundLength.Seconds(), tagged
 }
