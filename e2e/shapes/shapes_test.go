@@ -188,8 +188,9 @@ func TestCapturesUnderLoad(t *testing.T) {
 	}
 }
 
-// wantCrashed checks the current stack of a route through m1, doomed1 and m2.
-func (f *fleet) wantCrashed() {
+// wantCrashed checks the current stack of a route through m1, doomed1 and m2,
+// and which processes it has above the crash.
+func (f *fleet) wantCrashed(above ...string) {
 	f.t.Helper()
 	frames := f.stack("")
 	f.verify(frames, avoidsDoomed)
@@ -197,15 +198,22 @@ func (f *fleet) wantCrashed() {
 	for _, frame := range frames {
 		got = append(got, frame.Process+string(frame.Gap))
 	}
-	if want := []string{"m2", "doomed1crashed", "m1", driverName}; !slices.Equal(slices.Compact(got), want) {
+	if want := append([]string{"m2", "doomed1crashed"}, above...); !slices.Equal(slices.Compact(got), want) {
 		f.t.Errorf("want %v:%s", want, describeFrames(frames))
 	}
 }
 
 func TestCrashDuringPause(t *testing.T) {
+	t.Run("with a context", func(t *testing.T) { crashDuringPause(t, "fanout").wantCrashed("m1", driverName) })
+	// Only its frames could show that such a goroutine has not gone on to others' jobs.
+	t.Run("with none", func(t *testing.T) { crashDuringPause(t, "spawn").wantCrashed() })
+	t.Run("in its own pool", func(t *testing.T) { crashDuringPause(t, "ownpool").wantCrashed() })
+}
+
+func crashDuringPause(t *testing.T, pattern string) *fleet {
 	f := debugBuild().start(t, "m1", "m2", "doomed1")
 	f.breakAtLeaf(false)
-	f.send(requestRoute{{"direct", "grpc", "m1"}, {"fanout", "http1", "doomed1"}, {"direct", "grpc", "m2"}})
+	f.send(requestRoute{{"direct", "grpc", "m1"}, {"direct", "http1", "doomed1"}, {pattern, "grpc", "m2"}})
 	f.stopped()
 	if !f.verify(f.stack(""), always) {
 		t.Error("the stack has a gap before the crash")
@@ -214,7 +222,7 @@ func TestCrashDuringPause(t *testing.T) {
 	rig.Until(t, "the change of members is seen", func() bool {
 		return !slices.ContainsFunc(call(f, api.GetStatus, api.None{}).Processes, func(p api.Process) bool { return p.Name == "doomed1" })
 	})
-	f.wantCrashed()
+	return f
 }
 
 // relay publishes a way to a member that shows neither side when the other hangs
@@ -266,7 +274,7 @@ func TestCrashBeforePause(t *testing.T) {
 	})
 	close(later)
 	f.stopped()
-	f.wantCrashed()
+	f.wantCrashed("m1", driverName)
 }
 
 // outline writes each call as its process, or its gap, and stars those on the path.
