@@ -192,12 +192,15 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 	defer func() { must.Succeed(t, os.Rename(dir+"-hidden", dir)) }()
 	x := startProgram(t, program, "")
 	x.arm(trap.Stop, "main.probe", "")
+	codeless := map[int]bool{} // as a line may be if it can never run
 	for i, line := range lines {
 		location := fmt.Sprint("main.go:", i+1)
 		if line != "probe()" {
 			continue
 		}
-		if _, err := x.Resolve(location, ""); err == nil { // one that can never run may have no code
+		if _, err := x.Resolve(location, ""); err != nil && strings.Contains(err.Error(), location+" has no code") {
+			codeless[i+1] = true
+		} else {
 			x.arm(trap.Stop, location, "")
 		}
 	}
@@ -205,6 +208,9 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 	for hit, ok := x.next(); ok; hit, ok = x.next() {
 		frames := must.Get(x.AtHit(hit, api.Detail{})).Frames
 		frame := frames[slices.IndexFunc(frames, func(f api.Frame) bool { return f.Function != "main.probe" })]
+		if codeless[frame.Line] {
+			t.Errorf("line %d runs, and was said to have no code", frame.Line)
+		}
 		r := reading{frame.Function, frame.Line, map[string]string{}, map[string]string{}}
 		must.Succeed(t, x.inScope(frame.Place, func(s *scope) error {
 			flatten(s.locals(localsChildren), r.lull)
@@ -272,6 +278,9 @@ func compareBuilds(t *testing.T, lines []string) {
 		}
 	}
 	t.Logf("lull: %+v; Delve: %+v", lull, delve)
+	if *truthAnnotate {
+		equal(t, "unsure values", lull.doubtedRight+lull.doubtedWrong, 0)
+	}
 	if delve.wrong == 0 || lull.right+lull.doubtedRight < delve.right*2/3 {
 		t.Fail()
 	}
