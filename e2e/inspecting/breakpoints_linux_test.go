@@ -52,6 +52,18 @@ func TestConditions(t *testing.T) {
 	})
 }
 
+func TestConditionOnAnUnsureVariableWarns(t *testing.T) {
+	program, location := plain("-trimpath"), mark("quote")
+	rig.Lull()           // which is built from here
+	t.Chdir(t.TempDir()) // so that the source cannot be found
+	d := start(t, program)
+	set := d.arm(location, "--if", "parcel.ID == 4")
+	if !strings.Contains(set.Warning, "unsure") || !strings.Contains(set.Warning, "lull build") {
+		t.Errorf("the warning is %q", set.Warning)
+	}
+	equal(t, "the parcel", d.valuesAtStops(d.members[0].send("quote", 4), "parcel.ID"), "(unsure) 4")
+}
+
 func TestFalseConditionNeverStopsTheFleet(t *testing.T) {
 	t.Parallel()
 	d := start(t, woven())

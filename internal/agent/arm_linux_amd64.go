@@ -143,6 +143,7 @@ func (a *agent) inventory() hostapi.Inventory {
 			switch s, _ := m.site(id); {
 			case s.location != nil:
 				arming.Armed++
+				arming.Warning = max(arming.Warning, s.location.Warning)
 			case s.problem == nil, m.NotGo && hasGo[m.Group], intent.Group == api.AnyGroup && m.lacks(s.problem):
 			default:
 				arming.Unarmed = append(arming.Unarmed, api.Unarmed{Process: m.Name, Reason: s.problem.Error()})

@@ -135,6 +135,10 @@ func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, e
 			breakpoint.Warning = fmt.Sprintf("new passes wait to be counted until host %s is back; if it is gone, run `lull forget %[1]s`", slices.Min(hosts))
 		}
 	}
+	if breakpoint.Warning != "" && arming.Warning != "" {
+		breakpoint.Warning += "; "
+	}
+	breakpoint.Warning += arming.Warning
 	return breakpoint, err
 }
 

@@ -94,6 +94,7 @@ func (t *hostTable) arming(id int, intent hostapi.Intent) hostapi.Arming {
 		arming, answered := link.inventory.Arming[id]
 		total.Armed += arming.Armed
 		total.Lost += arming.Lost
+		total.Warning = max(total.Warning, arming.Warning) // the same one, in any order
 		total.Unarmed = append(total.Unarmed, arming.Unarmed...)
 		if answered {
 			continue

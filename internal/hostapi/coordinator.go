@@ -101,7 +101,8 @@ type Inventory struct {
 type Arming struct {
 	Armed   int           `json:"armed,omitempty"`
 	Unarmed []api.Unarmed `json:"unarmed,omitempty"`
-	Lost    int           `json:"lost,omitempty"` // hits that overflowed a process's ring
+	Lost    int           `json:"lost,omitempty"`    // hits that overflowed a process's ring
+	Warning string        `json:"warning,omitempty"` // why some member's hits may be wrong
 }
 
 // ReportRequest carries whatever changed on a host.

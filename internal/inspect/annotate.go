@@ -58,7 +58,7 @@ func Annotate(binary string) error {
 				defer close(encoded[i])
 				// A file may be generated in a folder that has gone, or named by a //line comment.
 				text, _ := readSource(name, sources[name])
-				if found := digestOf(text); found.Variables != nil {
+				if found := digestOf(text); !found.isMissing() {
 					data, _ := json.Marshal(found)
 					encoded[i] <- data
 				}

@@ -41,6 +41,9 @@ type instruction struct {
 	spoils             uint64 // a bit for each other register that it changes
 	setsFlags, selects bool   // it is a comparison; it is a conditional move
 	isCall             bool
+	isBarrier          bool  // it calls the collector's write barrier
+	isCheck            bool  // it panics for a check that the compiler added
+	stores             bool  // outside the frame
 	width              int64 // the bytes that it copies or loads
 	onlyMoves          bool  // among registers and slots, or on to another instruction
 	isFixed            bool  // it loads a number, or an address, that is the same each time
@@ -102,8 +105,13 @@ func decodeFunction(bytes []byte, entry uint64, around surroundings) (c code) {
 		} else {
 			in.reached, in.next = true, c.successors(insts, v.index, around)
 			depth := in.describe(insts[v.index], v.depth)
-			if strings.HasPrefix(c.callee(insts[v.index], v.index, around), "runtime.gcWriteBarrier") {
-				in.isCall, in.spoils = false, 1<<regnum.AMD64_R11|^(uint64(1)<<regnum.AMD64_XMM0-1) // it keeps the other integers
+			switch callee := c.callee(insts[v.index], v.index, around); {
+			case strings.HasPrefix(callee, "runtime.gcWriteBarrier"):
+				in.isBarrier, in.isCall, in.spoils = true, false, 1<<regnum.AMD64_R11|^(uint64(1)<<regnum.AMD64_XMM0-1) // it keeps the other integers
+			case callee == "runtime.wbMove", callee == "runtime.wbZero":
+				in.isBarrier = true
+			case in.next == nil:
+				in.isCheck = strings.HasPrefix(callee, "runtime.panic") || strings.HasPrefix(callee, "runtime.goPanic")
 			}
 			in.noteSource(insts[v.index], v.depth)
 			in.lowers = lowers(insts[v.index])
@@ -245,6 +253,8 @@ func (in *instruction) noteSource(inst x86.Inst, depth int64) {
 	case inst.Op == x86asm.LEA && source.kind == slot:
 		in.isFixed, in.fixed, in.width, in.exposes = true, frameAddresses+source.at, wordSize, source
 	}
+	_, toMemory := inst.Args[0].(x86asm.Mem)
+	in.stores = toMemory && in.to == cell{} && !in.setsFlags && inst.Op != x86asm.NOP
 	in.onlyMoves = in.width > 0 && in.to != cell{} || inst.Op == x86asm.NOP || inst.Op == x86asm.JMP
 }
 

@@ -27,16 +27,15 @@ type test struct {
 
 // compileCondition splits a condition at its outer && into the terms that the stub
 // can test and the rest. Either may be nil.
-func (p *Process) compileCondition(s *symbols, e *expression, at site) (inStub *cond.Expr, rest *test, err error) {
-	c := &compiler{e, p.scopeAt(s, at), p.relocation, at}
-	for _, term := range terms(e.root) {
+func (c *compiler) compileCondition() (inStub *cond.Expr, rest *test, err error) {
+	for _, term := range terms(c.root) {
 		code, err := c.term(term, inStub)
 		if err == nil {
 			inStub = code
 			continue
 		}
 		if !errors.Is(err, errNotInStub) {
-			return nil, nil, fmt.Errorf("%s: %w", e.text(term), err)
+			return nil, nil, fmt.Errorf("%s: %w", c.text(term), err)
 		}
 		t, err := c.plan(term)
 		if err != nil {
@@ -178,6 +177,20 @@ func (c *compiler) replacement(part ast.Expr) (string, error) {
 		return exprAt(v.TypeString(), v.Addr), nil
 	}
 	return c.text(part), nil
+}
+
+// isUnsure reports whether the condition uses a variable that is unsure, or may prove
+// so: those around a range-over-func body are found only at a hit.
+func (c *compiler) isUnsure(source digest) bool {
+	unsure := c.scope.isUnsure(c.expression)
+	if source.isMissing() && isOptimised(c.at.frame.Current.Fn) {
+		c.walk(c.root, func(node ast.Expr) bool {
+			root := rootName(node)
+			unsure = unsure || root != nil && c.aroundLoop(root.Name)
+			return root == nil
+		})
+	}
+	return unsure
 }
 
 // aroundLoop reports whether the site is in a range-over-func body, and a function

@@ -63,6 +63,11 @@ func lineStarts(table *line.DebugLineInfo) map[uint64]*line.StateMachine {
 	return exposed(field(table, "stateMachineCache")).Interface().(map[uint64]*line.StateMachine)
 }
 
+// lineSearches has where the last search in each function ended.
+func lineSearches(table *line.DebugLineInfo) map[uint64]*line.StateMachine {
+	return exposed(field(table, "lastMachineCache")).Interface().(map[uint64]*line.StateMachine)
+}
+
 // instanceOf tells apart the inlined copies of a function.
 func instanceOf(fn *proc.Function) dwarf.Offset { return dwarf.Offset(field(fn, "offset").Uint()) }
 

@@ -21,7 +21,10 @@ func (l lines) contain(line int) bool { return l.First <= line && line <= l.Last
 type digest struct {
 	Variables histories `json:"variables"`
 	Polls     []lines   `json:"polls,omitempty"` // see findPolls
+	placings
 }
+
+func (d digest) isMissing() bool { return d.Variables == nil }
 
 // digestOf returns an empty one if the source cannot be parsed.
 func digestOf(source string) digest {
@@ -30,8 +33,8 @@ func digestOf(source string) digest {
 	if err != nil {
 		return digest{}
 	}
-	polls := findPolls(files, file) // first, since findHistories changes the tree
-	return digest{findHistories(files, file), polls}
+	polls, marks := findPolls(files, file), findPlacings(files, file) // first, since findHistories changes the tree
+	return digest{findHistories(files, file), polls, marks}
 }
 
 // histories holds a file's variables, by name.
@@ -45,6 +48,8 @@ type history struct {
 	Literal bool `json:"l,omitempty"`
 	// Subtracts is that of its declaration.
 	Subtracts bool `json:"u,omitempty"`
+	// Until is the last line of its scope, if that is less than its function.
+	Until int `json:"n,omitempty"`
 	// Timelines has one for each part of the variable that is assigned again.
 	Timelines map[part]*timeline `json:"t,omitempty"`
 	// Opaque says that its assignments cannot be put in order, as when a closure makes some.
@@ -134,7 +139,7 @@ func findHistories(files *token.FileSet, file *ast.File) histories {
 					namesake.Ends, namesake.Literal = max(namesake.Ends, first.Last), false
 					namesake.Opaque = namesake.Opaque || v.Opaque || namesake.Timelines != nil || v.Timelines != nil
 				} else {
-					found[v.name] = append(found[v.name], history{line, max(line, first.Last), first.Kind == literal, first.Subtracts, v.Timelines, v.Opaque})
+					found[v.name] = append(found[v.name], history{line, max(line, first.Last), first.Kind == literal, first.Subtracts, v.Until, v.Timelines, v.Opaque})
 				}
 			}
 		}

@@ -15,7 +15,9 @@ import (
 
 var errOptimised = errors.New("optimised away")
 
-const unoptimiseHint = "build with `lull build --debug-main` to keep every variable"
+const debugMain = "build with `lull build --debug-main`"
+
+const unoptimiseHint = debugMain + " to keep every variable"
 
 func missingValue(name string, why error) error {
 	if errors.Is(why, errOptimised) {

@@ -17,10 +17,7 @@ func (s *symbols) inlinedCallsTo(fn *proc.Function) (pcs []uint64) {
 	for _, call := range fn.InlinedCalls {
 		pcs = append(pcs, call.LowPC)
 	}
-	abstract := instanceOf(fn)
-	if origin, ok := s.entryAt(abstract).Val(dwarf.AttrAbstractOrigin).(dwarf.Offset); ok {
-		abstract = origin
-	}
+	abstract := s.originOf(fn)
 	for _, call := range s.inlined {
 		if call.Callee == abstract {
 			if pc, _, ok := s.decodeCall(call); ok {
@@ -29,6 +26,26 @@ func (s *symbols) inlinedCallsTo(fn *proc.Function) (pcs []uint64) {
 		}
 	}
 	return pcs
+}
+
+// originOf returns the entry to which the inlined copies of a function refer.
+func (s *symbols) originOf(fn *proc.Function) dwarf.Offset {
+	if origin, ok := s.entryAt(instanceOf(fn)).Val(dwarf.AttrAbstractOrigin).(dwarf.Offset); ok {
+		return origin
+	}
+	return instanceOf(fn)
+}
+
+// lacksCopies reports whether the sites' function is inlined somewhere that has none of them.
+func (s *symbols) lacksCopies(sites []site) bool {
+	copies, origins := map[dwarf.Offset]bool{}, map[dwarf.Offset]bool{}
+	for _, at := range sites {
+		copies[instanceOf(at.frame.Call.Fn)] = true
+		for _, fn := range s.info.LookupFunc()[at.frame.Call.Fn.Name] {
+			origins[s.originOf(fn)] = true
+		}
+	}
+	return slices.ContainsFunc(s.inlined, func(call debuginfo.InlinedCall) bool { return origins[call.Callee] && !copies[call.Entry] })
 }
 
 // inlinedCallsOn returns where the calls begin that are written on a line and inlined.

@@ -1,9 +1,11 @@
 package inspect
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,6 +28,8 @@ type Location struct {
 	// AgentTests says that the stub cannot test all of the condition, so each hit
 	// must be passed to Test.
 	AgentTests bool
+	// Warning, if not empty, says why the hits may not be those that were asked for.
+	Warning string
 
 	// By place, in the symbols' addresses.
 	tests  map[uint64]*test
@@ -97,7 +101,7 @@ func (p *Process) depthOfHit(breakpoint uint32, pc uint64) int {
 }
 
 func (p *Process) resolve(s *symbols, location, condition string) (*Location, error) {
-	sites, err := s.findSites(location)
+	sites, err := s.findSites(location, func(file string) digest { return p.digest(s, file) })
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +114,10 @@ func (p *Process) resolve(s *symbols, location, condition string) (*Location, er
 			return nil, err
 		}
 	}
+	var doubt string
+	unsure := false
 	for i, site := range sites {
+		doubt = cmp.Or(doubt, site.doubt)
 		const maxWarmed = 16
 		if i < maxWarmed {
 			p.scopeAt(s, site).bindings("") // so that the first hit finds them located
@@ -119,22 +126,36 @@ func (p *Process) resolve(s *symbols, location, condition string) (*Location, er
 		place := trap.Place{PC: p.toProcess(site.pc)}
 		if e != nil {
 			var rest *test
-			if place.Condition, rest, err = p.compileCondition(s, e, site); err != nil {
+			c := &compiler{e, p.scopeAt(s, site), p.relocation, site}
+			if place.Condition, rest, err = c.compileCondition(); err != nil {
 				return nil, fmt.Errorf("condition: %w", err)
 			}
+			unsure = unsure || c.isUnsure(p.digest(s, site.frame.Call.File))
 			if rest != nil {
 				found.tests[site.pc], found.AgentTests = rest, true
 			}
 		}
 		found.Places = append(found.Places, place)
 	}
+	var warnings []string
+	if doubt != "" {
+		warnings = append(warnings, fmt.Sprintf("hits may be missed, false or late, since the compiled %s:%d %s: break on a line near it that makes a call, or %s",
+			path.Base(found.File), found.Line, doubt, debugMain))
+	}
+	if unsure {
+		warnings = append(warnings, unsureCondition)
+	}
+	found.Warning = strings.Join(warnings, "; ")
 	return found, nil
 }
+
+const unsureCondition = "the condition uses a variable that is unsure, since its host lacks the source. " +
+	"If that is assigned more than once, hits may be missed or false: build with `lull build`"
 
 var errLocationForm = errors.New("a location is file.go:LINE, a function such as pkg.Type.Method, panic, or fatal")
 
 // findSites returns at least one site, or an error.
-func (s *symbols) findSites(location string) ([]site, error) {
+func (s *symbols) findSites(location string, source func(file string) digest) ([]site, error) {
 	if names, ok := deaths[location]; ok {
 		return s.entrySites(names)
 	}
@@ -151,7 +172,7 @@ func (s *symbols) findSites(location string) ([]site, error) {
 		if err != nil {
 			return nil, err
 		}
-		return s.lineSites(file, spec.LineOffset)
+		return s.lineSites(file, spec.LineOffset, source(file))
 	}
 	names, err := s.findFunctions(spec)
 	if err != nil {
@@ -161,7 +182,8 @@ func (s *symbols) findSites(location string) ([]site, error) {
 	if err != nil || spec.LineOffset < 1 {
 		return sites, err
 	}
-	return s.lineSites(sites[0].frame.Call.File, s.declarationLine(sites[0])+spec.LineOffset)
+	file := sites[0].frame.Call.File
+	return s.lineSites(file, s.declarationLine(sites[0])+spec.LineOffset, source(file))
 }
 
 var initFunction = regexp.MustCompile(`\.init\.\d+$`)

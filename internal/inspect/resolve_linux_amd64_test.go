@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,8 +21,10 @@ func TestEachRunOfALineIsOneHit(t *testing.T) {
 	eachBuild(t, func(t *testing.T, x *subject) {
 		want, names := map[uint32]int{}, map[uint32]string{}
 		expect := func(location string, runs int) {
-			id, _ := x.arm(trap.Record, location, "")
-			want[id], names[id] = runs, location
+			id, found := x.arm(trap.Record, location, "")
+			if x.how != trimmed || !strings.Contains(found.Warning, "lacks the source") {
+				want[id], names[id] = runs, location
+			}
 		}
 		sourceLines(func(file string, line int, text string) {
 			if _, runs, ok := strings.Cut(text, "// runs "); ok {
@@ -34,6 +37,8 @@ func TestEachRunOfALineIsOneHit(t *testing.T) {
 		} {
 			expect(function, runs)
 		}
+		less := must.Get(x.Resolve("sort.IntSlice.Less", ""))
+		expect(fmt.Sprint(less.File, ":", less.Line), 1)
 		x.run("lines")
 		got := map[uint32]int{}
 		for _, hit := range x.fresh() {
@@ -42,7 +47,30 @@ func TestEachRunOfALineIsOneHit(t *testing.T) {
 		for id := range want {
 			equal(t, "hits at "+names[id], got[id], want[id])
 		}
-	}, optimised, unoptimised, pie)
+	}, optimised, unoptimised, pie, trimmed)
+}
+
+func TestDoubtfulBreakpointsSaySo(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		for _, c := range []struct {
+			location, condition, want string
+			in                        []string
+		}{
+			{mark("threaded"), "", "more than one place", []string{optimised, trimmed}},
+			{mark("putOff"), "", "moved", []string{optimised, trimmed}},
+			{mark("values"), "", "", nil},
+			{mark("loop"), "outer == `outer`", "unsure", []string{trimmed}},  // from around a range-over-func body
+			{mark("values"), "name == `sku-1`", "unsure", []string{trimmed}}, // which has no source
+			{mark("values"), "limit == 7 && ratio > 2.5", "unsure", []string{trimmed}},
+			{mark("values"), "limit == 7", "", nil},
+			{"main.values", "n == 42", "", nil},
+		} {
+			warning := must.Get(x.Resolve(c.location, c.condition)).Warning
+			if (warning != "") != slices.Contains(c.in, x.how) || warning != "" && !strings.Contains(warning, c.want) {
+				t.Errorf("%s if %q: the warning is %q", c.location, c.condition, warning)
+			}
+		}
+	}, optimised, unoptimised, trimmed)
 }
 
 func TestFilesAreFoundByAnyPath(t *testing.T) {
@@ -88,6 +116,7 @@ func TestBadLocationsSayWhatToDo(t *testing.T) {
 		{"left/twin.go:2", "did you mean twin.go:", false},
 		{"left/twin.go:999999", "did you mean twin.go:8", false},
 		{mark("surcharge"), "whether or not the condition", false},
+		{mark("padding"), "whether or not the condition", false},
 		{"values.go", "needs a line", false},
 		{"values.go:0", "needs a line", false},
 		{"", "file.go:LINE", false},

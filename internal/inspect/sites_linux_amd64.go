@@ -18,6 +18,8 @@ type site struct {
 	// depth is that of the frame. It is not zero if the site's first instruction
 	// belongs to a call that is inlined there.
 	depth int
+	// doubt, if not empty, says why its hits may not be the runs of its line.
+	doubt string
 }
 
 func (at site) inLoopBody() bool { return isRangeBody(at.frame.Call.Fn) }
@@ -27,7 +29,7 @@ func (s *symbols) siteAt(pc uint64, wanted func(proc.Location) bool) (site, bool
 	frames, _ := s.imagineFrames(pc) // an address in no function has no site
 	for depth, f := range frames {
 		if f.Call.Fn != nil && wanted(f.Call) {
-			return site{pc, f, depth}, true
+			return site{pc: pc, frame: f, depth: depth}, true
 		}
 		if !f.Inlined {
 			break
@@ -61,6 +63,7 @@ func (s *symbols) entrySites(names []string) (sites []site, err error) {
 	}
 	slices.Sort(pcs)
 	for _, pc := range slices.Compact(pcs) {
+		s.mendWrapper(s.info.PCToFunc(pc))
 		if site, ok := s.siteAt(pc, func(at proc.Location) bool { return slices.Contains(names, at.Fn.Name) }); ok {
 			sites = append(sites, site)
 		}
@@ -74,7 +77,7 @@ func (s *symbols) entrySites(names []string) (sites []site, err error) {
 // lineSites returns one site in each copy of a line: at its first statement mark, or
 // else at its first instruction. Delve's own search leaves out the copies that are
 // inlined into the compiler's wrappers, or that consist only of an inlined call.
-func (s *symbols) lineSites(file string, line int) ([]site, error) {
+func (s *symbols) lineSites(file string, line int, source digest) ([]site, error) {
 	var marked, others []uint64
 	for _, row := range rowsOf(s.info, file, line) {
 		if row.Stmt {
@@ -89,20 +92,27 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 
 	var sites []site
 	copies := map[dwarf.Offset]bool{}
-	for _, pc := range append(marked, others...) {
+	for i, pc := range append(marked, others...) {
 		fn := s.info.PCToFunc(pc)
 		if fn == nil {
 			continue
 		}
+		s.mendWrapper(fn)
 		body, err := s.afterPrologue(fn)
 		if err != nil {
 			return nil, err
 		}
-		site, ok := s.siteAt(s.pastEdge(fn, s.pastStray(fn, max(pc, body))), func(at proc.Location) bool {
-			return at.File == file && at.Line == line || pc < body && at.Fn == fn
-		})
+		onLine := func(at proc.Location) bool { return at.File == file && at.Line == line || pc < body && at.Fn == fn }
+		start, loopTop := s.pastEdge(fn, max(pc, body))
+		if loopTop != 0 && slices.Contains(source.Tops, line) {
+			start = loopTop
+		}
+		site, ok := s.siteAt(start, onLine)
 		if ok && !copies[instanceOf(site.frame.Call.Fn)] && !site.frame.Call.Fn.Trampoline {
 			copies[instanceOf(site.frame.Call.Fn)] = true
+			if site = s.atStartOfRun(site, body, i < len(marked), source); loopTop != 0 && site.pc == start && source.isMissing() {
+				site.doubt = "may be in the loop that it leads into, and its host lacks the source that would tell"
+			}
 			sites = append(sites, site)
 		}
 	}
@@ -110,64 +120,25 @@ func (s *symbols) lineSites(file string, line int) ([]site, error) {
 		return nil, s.noCode(file, line)
 	}
 	for _, site := range sites {
-		if test := s.speculated(site); test != 0 {
+		if test := s.speculated(site, source.guardOf(line)); test != 0 {
 			return nil, fmt.Errorf("the optimiser runs %s:%d whether or not the condition on line %d holds: break there with --if, or %s",
 				path.Base(file), line, test, unoptimiseHint)
 		}
 	}
-	return s.outermost(sites, line), nil
-}
-
-// pastStray moves an address on to its line's first real work, if it is only a move that
-// the compiler made ahead of time, on one of the ways to an earlier line.
-func (s *symbols) pastStray(compiled *proc.Function, pc uint64) uint64 {
-	fn, err := s.analyse(compiled)
-	if err != nil || fn.code == nil || !isOptimised(compiled) {
-		return pc
+	sites = s.outermost(sites, line)
+	if sites[0].doubt == "" && s.lacksCopies(sites) {
+		sites[0].doubt = "has no code in some of the places where it is inlined"
 	}
-	file, line, _ := s.info.PCToLine(pc)
-	works := func(i int) bool {
-		f, n, _ := s.info.PCToLine(fn.code[i].pc)
-		return f == file && n == line && !fn.code[i].onlyMoves
-	}
-	i := fn.code.find(pc)
-	for first := i; i == first || !fn.code[i].joins; i = fn.code[i].next[0] {
-		if works(i) || len(fn.code[i].next) != 1 || fn.code[i].isCall {
-			return pc
-		}
-	}
-	flow := fn.blockFlow()
-	if flow.startsLoop(flow.blocks[i]) {
-		return pc
-	}
-	const maxBlocks = 8 // it is loaded ahead only for a line close by
-	for _, block := range flow.order[flow.rank[flow.blocks[i]]:min(len(flow.order), flow.rank[flow.blocks[i]]+maxBlocks)] {
-		for j := flow.firsts[block]; j <= flow.last(block); j++ {
-			if works(j) && fn.sameInstances(pc, fn.code[j].pc) {
-				return fn.code[j].pc
-			}
-		}
-	}
-	return pc
-}
-
-// sameInstances reports whether two addresses are in the same inlined calls.
-func (f *function) sameInstances(a, b uint64) bool {
-	for _, instance := range f.instances {
-		if instance.ContainsPC(a) != instance.ContainsPC(b) {
-			return false
-		}
-	}
-	return true
+	return sites, nil
 }
 
 // pastEdge moves an address on to where paths last join, if all up to there is on its line
 // and does nothing of its own. The compiler gives the moves and jumps on one of the ways
-// into a line that line's number.
-func (s *symbols) pastEdge(compiled *proc.Function, pc uint64) uint64 {
+// into a line that line's number. If that leads to a loop's top, it stops short and returns the top too.
+func (s *symbols) pastEdge(compiled *proc.Function, pc uint64) (start, loopTop uint64) {
 	fn, err := s.analyse(compiled)
 	if err != nil || fn.code == nil {
-		return pc
+		return pc, 0
 	}
 	file, line, _ := s.info.PCToLine(pc)
 	for i := fn.code.find(pc); len(fn.code[i].next) == 1 && fn.code[i].onlyMoves; {
@@ -177,12 +148,12 @@ func (s *symbols) pastEdge(compiled *proc.Function, pc uint64) uint64 {
 		}
 		if fn.code[i].joins {
 			if fn.blockFlow().startsLoop(fn.flow.blocks[i]) {
-				break
+				return pc, fn.code[i].pc
 			}
 			pc = fn.code[i].pc
 		}
 	}
-	return pc
+	return pc, 0
 }
 
 // copiesWithin returns where inlined copies of a line begin or resume, in the functions
@@ -195,6 +166,7 @@ func (s *symbols) copiesWithin(pcs []uint64, file string, line int) (starts []ui
 			continue
 		}
 		seen[compiled] = true
+		s.mendWrapper(compiled)
 		s.findLines(compiled)
 		fn, err := s.analyse(compiled)
 		if err != nil {
@@ -212,8 +184,9 @@ func (s *symbols) copiesWithin(pcs []uint64, file string, line int) (starts []ui
 }
 
 // speculated returns the line of the test that should decide whether a site runs, if
-// the compiler instead always runs it, and then picks its result or drops it.
-func (s *symbols) speculated(at site) (testLine int) {
+// the compiler instead always runs it, and then picks its result or drops it. The guard is
+// that line as the source has it, or zero: the test itself may bear a later line's number.
+func (s *symbols) speculated(at site, guard int) (testLine int) {
 	fn, err := s.analyse(at.frame.Current.Fn)
 	if err != nil || fn.code == nil || !isOptimised(fn.Function) {
 		return 0
@@ -228,6 +201,9 @@ func (s *symbols) speculated(at site) (testLine int) {
 		file, line, _ := s.info.PCToLine(in.pc)
 		switch here := file == at.frame.Call.File; {
 		case in.selects:
+			if in.uses&results != 0 && guard != 0 && testLine != at.frame.Call.Line {
+				return guard
+			}
 			if in.uses&results != 0 && testLine != 0 && testLine < at.frame.Call.Line {
 				return testLine
 			}

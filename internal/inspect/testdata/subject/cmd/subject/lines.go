@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"sort"
 	"sync"
 )
 
@@ -85,8 +86,107 @@ func surcharge(cents, kilos int) int {
 	return cents // runs 2
 }
 
+func isBlank(c byte) bool { return c == ' ' || c == '\t' || c == '\n' }
+
+type shelf struct {
+	items       []int
+	left, right *shelf
+}
+
+func (s *shelf) put(n int) { s.items = append(s.items, n) }
+
+func hasBlank(text string) bool {
+	for i := range len(text) {
+		if text[i] == ' ' {
+			return true
+		}
+	}
+	return false
+}
+
+// strays has lines whose statement marks are where only some of their runs pass.
+//
+//go:noinline
+func strays(s *shelf, text string) {
+	for i := range len(text) {
+		c := pass(text[i])
+		if isBlank(c) { // runs 5
+			use(i) // runs 2
+		}
+		s.put(i) // runs 5
+	}
+	s.left = nil // runs 1
+	s.right = s  // runs 1
+	if len(text) > 9 {
+		text = pass(text[1:])
+	}
+	n := 0
+	if hasBlank(text) { // runs 1
+		use(text) // runs 1
+	}
+	for {
+		n = pass(n + 1) // runs 3
+		if n == 3 {     // runs 3
+			return
+		}
+	}
+}
+
+//go:noinline
+func threaded(upper bool, c byte) {
+	if upper && c > 'a' {
+		use(1)
+	} else if !upper && c < 'Z' { // @threaded
+		use(2)
+	}
+}
+
+//go:noinline
+func putOff(n int, wanted bool) int {
+	count := n*3 + 7 // @putOff
+	if !wanted {
+		return 0
+	}
+	return pass(count)
+}
+
+func indexOf(words []string, word string) int {
+	for i, other := range words {
+		if other == word { // @indexOf
+			return i
+		}
+	}
+	return -1
+}
+
+//go:noinline
+func shadows(word string, words []string) string {
+	if word := pass(word + "s"); word != "" {
+		if i := indexOf(words, word); i >= 0 {
+			use(word)
+		}
+	}
+	return word
+}
+
+//go:noinline
+func padding(n int, signed bool) []byte {
+	size := pass(n) + 1
+	if signed {
+		size++ // @padding
+	}
+	return make([]byte, size)
+}
+
 //go:noinline
 func lines() {
+	strays(new(shelf), "ab c\t")
+	threaded(pass(true), 'B')
+	use(padding(1, false))
+	use(putOff(1, false))
+	use(shadows("cat", []string{"cats"}))
+	// The library's method is inlined in the wrapper that an interface calls.
+	use(pass[sort.Interface](sort.IntSlice{2, 1}).Less(0, 1))
 	use(surcharge(1, 1) + surcharge(1, 2000))
 	total := tiny(pass(1)) + tiny(pass(2)) // runs 1
 	for i := range 5 {

@@ -21,6 +21,8 @@ type Address struct {
 	Zip  uint16
 }
 
+type stop struct{ at int }
+
 type Audit struct{ Author string }
 
 type Order struct {
@@ -58,10 +60,12 @@ func values(n int) (total int) {
 	pointer := pass(&limit)
 	evil := pass("\x1b[2J\n<b>")
 	wait := pass(time.Duration(n))
+	var stops [2]stop
+	stops[n%2].at = n
 	for n := range pass(1) {
 		total += pass(n) // @values
 	}
-	sink(n, name, order, ratio, err, anything, callback, pointer, evil, wait, region)
+	sink(n, name, order, ratio, err, anything, callback, pointer, evil, wait, stops[n%2].at, region)
 	return total
 }
 
