@@ -204,6 +204,8 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 					v.declaredOn = append(v.declaredOn, fn.lineOf(clause.Pos()), fn.lineOf(clause.(*ast.CaseClause).Colon))
 				}
 				v.declaredOn = slices.Compact(v.declaredOn)
+			} else if scope := innermostScope(around); v != nil && scope != ast.Node(fn.body) {
+				v.Until = fn.linesOf(scope).Last
 			}
 		case v == nil, v.isPointer && a.part != wholePart, a.part == wholePart && sameVariable(value, name):
 		case v.owner != fn && a.part == wholePart:
@@ -215,6 +217,18 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 			v.assignments = append(v.assignments, a)
 		}
 	}
+}
+
+// innermostScope picks it from the nodes around a declaration.
+func innermostScope(around []ast.Node) ast.Node {
+	for _, node := range slices.Backward(around) {
+		switch node.(type) {
+		case *ast.GenDecl, *ast.DeclStmt, *ast.LabeledStmt:
+		default:
+			return node
+		}
+	}
+	return nil
 }
 
 // unordered is any part that a closure changes.

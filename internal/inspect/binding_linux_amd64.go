@@ -102,6 +102,44 @@ func (f *frame) bind(vars []*proc.Variable) (list []binding) {
 		}
 		list = append(list, *b)
 	}
+	if isOptimised(f.compiled) {
+		list = f.withOverlooked(list, fn, instance)
+	}
+	return list
+}
+
+// withOverlooked adds the variables that are in scope by the source, and not by the DWARF. A block's
+// addresses can leave out some of its code, where a name would then mean an outer variable.
+func (f *frame) withOverlooked(list []binding, fn *function, instance *godwarf.Tree) []binding {
+	for _, entry := range declarations(instance) {
+		name, line := declaredAs(entry)
+		b := &binding{line: line}
+		b.name, b.escaped = strings.CutPrefix(name, "&")
+		if line >= f.Line || entry.Val(godwarf.AttrGoClosureOffset) != nil ||
+			slices.ContainsFunc(list, func(other binding) bool { return other.name == b.name && other.line == line }) {
+			continue
+		}
+		source := f.process.digest(f.symbols, f.File).Variables.find(b.name, line)
+		if source == nil || f.Line <= source.Ends || f.Line > source.Until {
+			continue
+		}
+		offset, _ := entry.Val(dwarf.AttrType).(dwarf.Offset)
+		typ, err := f.BinInfo.Images[0].Type(offset)
+		if err != nil {
+			continue
+		}
+		if pointer, ok := typ.(*godwarf.PtrType); ok && b.escaped {
+			typ = pointer.Type
+		}
+		b.typ = typ
+		b.pieces, b.unsure = fn.locate(f.query(b, instance, entry))
+		b.pieces = f.usable(b.pieces)
+		place := len(list)
+		for place > 0 && list[place-1].line > line {
+			place--
+		}
+		list = slices.Insert(list, place, *b)
+	}
 	return list
 }
 

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/proc"
 	delve "github.com/go-delve/delve/service/api"
 
@@ -45,6 +46,7 @@ var protobufFields = []string{"state", "sizeCache", "unknownFields"}
 // correct drops what is of no use, and undoes the relocation of a
 // position-independent program's addresses.
 func (r *renderer) correct(v *proc.Variable) {
+	renameArray(v.DwarfType)
 	if v.Unreadable != nil {
 		v.Children = nil
 		return
@@ -77,6 +79,14 @@ func (r *renderer) correct(v *proc.Variable) {
 		} else if v.Kind == reflect.Uint && r.mem.readExact(word[:size], v.Addr) == nil {
 			v.Value = constant.MakeUint64(binary.LittleEndian.Uint64(word[:]))
 		}
+	}
+}
+
+// renameArray mends the name of an array type that Delve has made up for a conversion,
+// which is "[2]struct main.T" for [2]main.T.
+func renameArray(typ godwarf.Type) {
+	if array, ok := typ.(*godwarf.ArrayType); ok && array.Offset == 0 {
+		array.Name = fmt.Sprintf("[%d]%s", array.Count, typeName(array.Type))
 	}
 }
 

@@ -37,6 +37,7 @@ func TestLocalsAndExpressions(t *testing.T) {
 			equal(t, expr, x.eval(top, expr).Value, want)
 		}
 		equal(t, "a global with no frame", x.eval(api.Frame{}, "current.SKU").Value, `"sku-42"`)
+		equal(t, "the type of an array", x.eval(top, "stops").Type, "[2]main.stop")
 		equal(t, "the type of a constant", x.eval(top, "1 < 2").Type, "bool")
 
 		// The address of a global is the process's own, also in a position-independent build.
@@ -184,7 +185,7 @@ func TestEveryFunctionCanBeAnalysed(t *testing.T) {
 				}
 				checked[b.typ] = true
 				v, err := scope.globals.EvalExpression(exprAt(typeName(b.typ), imaginedSP), shallowLoad)
-				if err != nil || v.RealType.Size() != b.typ.Size() || v.TypeString() != typeName(b.typ) {
+				if err != nil || v.RealType.Size() != b.typ.Size() || (&renderer{mem: &memory{}}).variable(v, "", 0, 0).Type != typeName(b.typ) {
 					t.Errorf("%s in %s: its type %s cannot be named: %v", b.name, fn.Name, typeName(b.typ), err)
 				}
 			}
@@ -304,4 +305,12 @@ func TestLog(t *testing.T) {
 		`{id} 42 to "Oslo": (unavailable: there is no variable nope.x here; did you mean "name"?)`)
 	wantError(t, CheckLog("a {b"), "no }")
 	wantError(t, CheckLog("a {b +}"), "not a Go expression")
+}
+
+// The DWARF's addresses for a block leave out the calls that are inlined in it.
+func TestBlocksKeepTheirVariablesInAnInlinedCall(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		caller := x.frames(x.stopAt(mark("indexOf"), "lines", 0))[1]
+		equal(t, "the inner word", x.eval(caller, "word").Value, `"cats"`)
+	}, optimised, unoptimised)
 }
