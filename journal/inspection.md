@@ -137,6 +137,46 @@ tests led to these departures from Delve's choice of addresses:
 kills of agents and the coordinator, and for 100,940 logpoint hits through 84. 1,000 new members each hit on
 their first request. No service died in 1,000 rounds of arming, killing its agent and clearing, under load.
 
+### Lines that the optimiser moves
+
+28 of 1,943 lines had other counts than in the unoptimised build, and that left out those with no hits at all in the optimised one.
+A statement mark can be on the last test of an inlined call, in a write barrier, on a load made long before, or on a failed bounds check.
+Calls, branches and stores keep their order, so a trap now goes before a line's first one. A line with none has no sure place.
+
+| For such a line | Why not, or why |
+|---|---|
+| Refuse it | Four in five of the doubtful lines count rightly, and breakpoints that worked would stop working |
+| Trap where the source's order would put it | That instruction is another line's, and so is the frame |
+| **Warn if it is out of order with other lines' calls and branches, inlined, or has no code** | Chosen |
+
+A condition on an unsure variable gets a warning too. Refusing it would end `--if` on plain builds that are away from their source.
+
+| Packages | Go | Equal | Equal, warned | Different, warned | Different, silent | Refused |
+|---|---|---|---|---|---|---|
+| The eight in `docs/inspecting.md` | 1.26.8 | 1,831 | 125 | 44 | 0 | 195 |
+| | 1.27.3 | 1,843 | 124 | 43 | 0 | 196 |
+| `encoding/json,encoding/xml,compress/flate,regexp/syntax,bufio` | 1.26.8 | 1,825 | 88 | 22 | 0 | 193 |
+| | 1.27.3 | 1,431 | 88 | 26 | 0 | 164 |
+| `go/parser,go/scanner,go/printer,go/token,go/ast,text/tabwriter,time` | 1.26.8 | 1,707 | 177 | 34 | 0 | 210 |
+| | 1.27.3 | 1,691 | 179 | 29 | 0 | 215 |
+| `strconv,strings,bytes,sort,path,io,net/url,encoding/csv,go/format,mime,context` | 1.26.8 | 635 | 45 | 9 | 0 | 52 |
+| | 1.27.3 | 640 | 41 | 10 | 0 | 56 |
+
+Rules that left none silent in the first list left 8 in the next two with Go 1.26.8, and 11 with 1.27.3. Most were calculations put off past a
+later branch. The rules for those were made before the last list was run, though two of its packages are the test's default.
+Three packages were tried and left out, since they differ between runs or builds: `text/template` ranges over maps, `reflect` searches the
+binary's own types, and `fmt` is still running when the program says that it is done.
+
+At lines with a warning, 3 values of about 7,400 differed with each release of Go, in `bufio` and `go/printer`. The trap was at another moment, and
+they were in memory. The test counts those apart.
+
+The wider runs found two wrong values, which are fixed:
+
+- Go 1.27 counts a loop down if its body does not use the counter, and the DWARF gives that count the counter's name. A value that
+  counts down is now believed only where the source subtracts.
+- The DWARF's addresses for a block can leave out a call that is inlined in it. The block's variables were then missing, and in
+  `time.LoadLocationFromTZData`, `name` showed the argument that it shadows. The source now says where each scope ends.
+
 ## Speed
 
 Ten hops with variables in one frozen process (`go test ./internal/inspect -bench Stack`):
