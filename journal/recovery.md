@@ -81,5 +81,7 @@ kept each pass but not its verdict, so the coordinator tested them again, host b
 The count is the highest number restored. The 4 s limit on recovery cannot apply to it, since the host that is missing may have
 the fifth pass of `--hit-count 5`. So passes wait without limit, each breakpoint's apart, and a breakpoint set since the start does not wait.
 
+The count of passes that were skipped and never listed was only in each agent's memory. It is now in the run folder before it is shown.
+
 An agent of the first release has passes with no verdicts. It asks for them once after the upgrade; if the coordinator's disk is lost
 before that, or its log no longer reaches back so far, they are numbered afresh.

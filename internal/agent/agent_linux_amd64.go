@@ -68,6 +68,7 @@ type agent struct {
 	members  members
 	parked   parkedHits
 	steps    stepTable
+	losses   *losses
 	outbox   *outbox
 	uplink   uplink
 	limits   captureLimits
@@ -146,6 +147,9 @@ func (a *agent) open() (err error) {
 		return err
 	}
 	if a.orders, err = openOrderCopy(a.db, a.dir); err != nil {
+		return err
+	}
+	if a.losses, err = openLosses(a.dir, *a.orders.get(), func() { a.uplink.inventoryChanged() }); err != nil {
 		return err
 	}
 	if a.outbox, err = openOutbox(a.db); err != nil {

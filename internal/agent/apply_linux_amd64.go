@@ -33,6 +33,7 @@ func (a *agent) adoptOrders(orders hostapi.Orders, newRoster bool) error {
 		return err
 	}
 	a.limits.keepOnly(orders.Intents.ByID)
+	a.losses.keepOnly(orders)
 	if host := a.clock.Load(); host != nil && newRoster {
 		host.SetRoster(orders.Addresses())
 	}

@@ -138,7 +138,7 @@ func (a *agent) inventory() hostapi.Inventory {
 		hasGo[m.Group] = hasGo[m.Group] || !m.NotGo
 	}
 	for id, intent := range a.orders.get().Intents.ByID {
-		arming := hostapi.Arming{Lost: a.limits.lostAt(id)}
+		arming := hostapi.Arming{Lost: a.losses.at(id)}
 		for _, m := range living {
 			switch s, _ := m.site(id); {
 			case s.location != nil:

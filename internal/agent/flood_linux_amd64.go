@@ -16,8 +16,9 @@ import (
 // real time instead of its deadlines.
 const (
 	listingCost  = 25 * time.Microsecond
-	countingCost = time.Microsecond     // of a pass whose condition was not tested
-	orderCost    = 3 * time.Millisecond // of a change to the breakpoints
+	judgingCost  = 10 * time.Microsecond // more, for a pass of a breakpoint with a hit condition
+	countingCost = time.Microsecond      // of a pass whose condition was not tested
+	orderCost    = 3 * time.Millisecond  // of a change to the breakpoints
 	// Changes count only beyond what a few people make.
 	usualOrdersPerSecond, usualOrderBurst = 10, 20
 	// floodShare is the part of the cores, in fleet time, from which that work is a flood.

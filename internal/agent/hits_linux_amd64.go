@@ -87,7 +87,7 @@ func (a *agent) meetsCondition(p *parkedHit, intent hostapi.Intent, location *in
 		}
 	}
 	a.noteUnrefusable(countingCost)
-	a.loseHits(int(p.Breakpoint), 1)
+	a.losses.add(int(p.Breakpoint))
 	return false
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,6 +53,7 @@ func (a *agent) judge(ctx context.Context, client *rpc.Client, breakpoint int) e
 	if len(judged.Passes) != len(d.passes) {
 		return errors.New("the coordinator did not judge every pass")
 	}
+	a.noteUnrefusable(time.Duration(len(d.passes)) * judgingCost)
 	if err := a.outbox.logJudged(d, judged.Passes); err != nil {
 		return fmt.Errorf("%w: cannot save verdicts: %w", ErrRestart, err)
 	}

@@ -3,7 +3,6 @@ package agent
 import (
 	"maps"
 	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -16,12 +15,10 @@ const (
 	hostCaptureBurst      = 200
 )
 
-// captureLimits rations captures, and counts the hits that could not even be recorded.
+// captureLimits rations captures.
 type captureLimits struct {
 	mu       sync.Mutex
 	limiters map[int]*rate.Limiter // by breakpoint
-	lost     map[int]int
-	untold   bool // lost has changed, and a report of it is due
 }
 
 func (l *captureLimits) allow(breakpoint int) bool {
@@ -40,36 +37,5 @@ func (l *captureLimits) allow(breakpoint int) bool {
 func (l *captureLimits) keepOnly(intents map[int]hostapi.Intent) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	gone := func(id int) bool { _, stands := intents[id]; return !stands }
-	maps.DeleteFunc(l.limiters, func(id int, _ *rate.Limiter) bool { return gone(id) })
-	maps.DeleteFunc(l.lost, func(id, _ int) bool { return gone(id) })
-}
-
-func (l *captureLimits) lostAt(breakpoint int) int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.lost[breakpoint]
-}
-
-func (a *agent) loseHits(breakpoint, count int) {
-	a.limits.mu.Lock()
-	defer a.limits.mu.Unlock()
-	if a.limits.lost == nil {
-		a.limits.lost = map[int]int{}
-	}
-	a.limits.lost[breakpoint] += count
-	if !a.limits.untold {
-		a.limits.untold = true
-		time.AfterFunc(lossDelay, a.reportLosses)
-	}
-}
-
-// lossDelay lets losses gather, since each report of them carries the whole inventory.
-const lossDelay = 100 * time.Millisecond
-
-func (a *agent) reportLosses() {
-	a.limits.mu.Lock()
-	defer a.limits.mu.Unlock()
-	a.limits.untold = false
-	a.uplink.inventoryChanged()
+	maps.DeleteFunc(l.limiters, func(id int, _ *rate.Limiter) bool { _, stands := intents[id]; return !stands })
 }

@@ -9,12 +9,12 @@ import (
 )
 
 func TestLimitsForgetClearedBreakpoints(t *testing.T) {
-	limits := captureLimits{lost: map[int]int{1: 5, 2: 7}}
+	var limits captureLimits
 	limits.allow(1)
 	limits.allow(2)
 	limits.keepOnly(map[int]hostapi.Intent{2: {}})
-	if len(limits.limiters) != 1 || limits.lostAt(1) != 0 || limits.lostAt(2) != 7 {
-		t.Errorf("kept %v and %v, want only those of breakpoint 2", limits.limiters, limits.lost)
+	if len(limits.limiters) != 1 || limits.limiters[2] == nil {
+		t.Errorf("kept %v, want only that of breakpoint 2", limits.limiters)
 	}
 }
 

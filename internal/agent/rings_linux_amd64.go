@@ -63,7 +63,7 @@ func (a *agent) hush(m *member) {
 // countOverflow charges hits that found the ring full to the breakpoint that filled it.
 func (a *agent) countOverflow(m *member) {
 	if lost := m.traps.Lost(); lost > m.ring.lost {
-		a.loseHits(m.ring.lastBreakpoint, int(lost-m.ring.lost))
+		a.losses.overflowed(m.Incarnation, lost, m.ring.lastBreakpoint)
 		m.ring.lost = lost
 	}
 }

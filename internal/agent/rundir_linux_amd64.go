@@ -90,6 +90,8 @@ func (d runDir) recordFile(incarnation uint64) string {
 
 func (d runDir) ordersFile() string { return d.path("orders") }
 
+func (d runDir) lossesFile() string { return d.path("losses") }
+
 func (d runDir) save(record memberRecord) error {
 	return writeJSON(d.recordFile(record.Incarnation), record)
 }

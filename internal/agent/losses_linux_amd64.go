@@ -1,0 +1,100 @@
+package agent
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/hostapi"
+)
+
+// lossDelay lets losses gather, since each report of them carries the whole inventory.
+const lossDelay = 100 * time.Millisecond
+
+// losses counts the passes that could not even be listed. A count is told only
+// once it is in the run folder, so that the next agent goes on from it.
+type losses struct {
+	dir  runDir
+	tell func()
+
+	mu     sync.Mutex
+	counts lossCounts
+	saved  map[int]int // by breakpoint
+	due    bool        // counts has changed, and will be saved
+}
+
+type lossCounts struct {
+	Fleet        string            `json:"fleet"`
+	ByBreakpoint map[int]int       `json:"by_breakpoint"`
+	ByRing       map[uint64]uint64 `json:"by_ring"` // how much of each process's overflow is counted
+}
+
+func openLosses(dir runDir, orders hostapi.Orders, tell func()) (*losses, error) {
+	l := &losses{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]uint64{}}}
+	if err := readJSON(dir.lossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	l.keepOnly(orders)
+	l.saved = maps.Clone(l.counts.ByBreakpoint)
+	return l, nil
+}
+
+// keepOnly forgets the breakpoints that are not in some orders.
+func (l *losses) keepOnly(orders hostapi.Orders) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	gone := func(id, _ int) bool {
+		_, stands := orders.Intents.ByID[id]
+		return !stands || orders.Fleet != l.counts.Fleet
+	}
+	maps.DeleteFunc(l.counts.ByBreakpoint, gone)
+	maps.DeleteFunc(l.saved, gone)
+	l.counts.Fleet = orders.Fleet
+}
+
+func (l *losses) at(breakpoint int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.saved[breakpoint]
+}
+
+func (l *losses) add(breakpoint int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.charge(breakpoint, 1)
+}
+
+// overflowed charges a breakpoint with what is new in the total that a process's ring has lost.
+func (l *losses) overflowed(incarnation, total uint64, breakpoint int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if counted := l.counts.ByRing[incarnation]; total > counted {
+		l.counts.ByRing[incarnation] = total
+		l.charge(breakpoint, int(total-counted))
+	}
+}
+
+func (l *losses) charge(breakpoint, count int) {
+	if l.counts.ByBreakpoint[breakpoint] += count; !l.due {
+		l.due = true
+		time.AfterFunc(lossDelay, l.save)
+	}
+}
+
+func (l *losses) save() {
+	defer l.tell()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.counts.ByRing, func(incarnation, _ uint64) bool {
+		_, err := os.Stat(l.dir.trapFile(incarnation))
+		return errors.Is(err, fs.ErrNotExist)
+	})
+	if err := writeJSON(l.dir.lossesFile(), l.counts); err != nil {
+		slog.Warn("cannot save the counts of skipped passes, so a restart would lower them", "error", err)
+	}
+	l.saved, l.due = maps.Clone(l.counts.ByBreakpoint), false
+}
