@@ -112,3 +112,17 @@ Fernhill on one two-core host, with breakpoints on a line of the gateway that ru
 An earlier run, on a host that was 90% busy with no breakpoint, had aborts and elections with 250 breakpoints under the budget too. The first
 came about the time of the arming, which the budget does not cover, and the release's control was not clean either. Load from outside the fleet does not slow with the brake: at
 250,000 hits a second, listing fills both cores and the ring overflows, as it did before.
+
+## A smaller budget for crowded hosts
+
+On 40 real hosts, of which the busiest were 75 to 85% busy, a capture on a line that ran 400 to 480 times a second took 6 to 11% of those.
+Transactions aborted in 6 of 12 stretches of 7 s, and in 2 of 15 controls. So the budget was made to refill more slowly when few cores are idle (commit 7c6a254).
+Three runs each, in turn with the plain budget:
+
+| Refill | Load | Runs with aborts: plain, changed | Agent's share of the busiest hosts | Hits left unread |
+|---|---|---|---|---|
+| In proportion below 40% idle, to a quarter | 24,000 requests/s | 2, 1 | not measured | not measured |
+| From full at 45% idle to 0.15 at 25% | 19,000 requests/s | 0, 1 | from 4 to 7% down to 2 to 4% | from 5% up to 44 to 58% |
+
+Each row had a control that aborted too. Half the stacks was a high price for no measurable gain, so both were dropped. A fleet that
+misses a deadline now and then by itself will do so more often under a hot capture.

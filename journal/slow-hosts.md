@@ -70,3 +70,17 @@ Running ahead meets the aim, and caused no election or abort. It is still not ad
 - Breakpoints on far hosts can no longer stop the fleet, and those hosts run the services that people debug.
 
 Capturing breakpoints already give full rate at the last of those prices, with no skew.
+
+## Wall clocks that had drifted
+
+With five hosts 30 ms away, three runs on real machines had a skew of 50 to 58 ms, all of it while the horizon was lifted. Earlier runs had 6.6 ms.
+These machines had been up for 25 minutes with no time service, and their wall clocks had drifted 70 ms apart. A far host believed its wall clock
+whenever its round trip allowed that, which had been meant for lopsided links. The simulator's wall clocks all started equal, so it never saw this.
+
+| Option | Why not |
+|---|---|
+| Always take the middle of the round trip | A link with 300 ms in one direction is then 150 ms off, even with a time service |
+| Ask the kernel whether its clock is synchronised | It says no in containers and virtual machines whose clocks agree well |
+| Let near hosts say how wrong their wall clocks are | Chosen. A far host distrusts its own by three times their third quartile. |
+
+In the simulator the skew fell from 40 ms to 0.3 ms (`TestFarHostsAgreeThoughWallClocksDoNot`). [Scale](../docs/scale.md) has the real runs since.
