@@ -2,15 +2,20 @@ package verify
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
+	"lull.example/lull/verify/tally"
 )
 
 // A forgery spoils a good record in the way that one kind of fault in lull would.
 type forgery = func([]record.Event) []record.Event
+
+// The ids of the logpoints with --mine and with --hit-count.
+const tagged, counted = 5, 6
 
 // forgeries has some for each check.
 var forgeries = map[string]map[string]forgery{
@@ -31,6 +36,9 @@ var forgeries = map[string]map[string]forgery{
 			e.At = e.At.Add(10 * time.Second)
 		}
 	})},
+	"released": {"a thread left at the line": func(events []record.Event) []record.Event {
+		return slices.DeleteFunc(events, func(e record.Event) bool { return e.Pass != nil && e.Pass.Done && e.Group == layout.Store })
+	}},
 	"mid-pause": {"a starter on real time": each(func(e *record.Event) {
 		if e.Start != nil && e.Group == layout.Late {
 			e.Start.Clock = int64(e.At)
@@ -52,6 +60,27 @@ var forgeries = map[string]map[string]forgery{
 			again.ID += "0"
 			return append(hits, again)
 		}),
+		"a hit for another's request": lastHits(func(hits []record.Hit) []record.Hit {
+			other := hits[slices.IndexFunc(hits, func(h record.Hit) bool {
+				ticket, err := strconv.ParseUint(h.Message, 10, 64)
+				return err == nil && ticket%tally.TaggedEvery != 0 && strings.HasPrefix(h.Process, layout.Store)
+			})]
+			other.ID, other.Breakpoint = other.ID+"0", tagged
+			return append(hits, other)
+		}),
+	},
+	"hit-count": {
+		"a count that stalled": lastHits(func(hits []record.Hit) []record.Hit {
+			return slices.DeleteFunc(hits, func(h record.Hit) bool { return h.Breakpoint == counted && h.Process == "gate4" })
+		}),
+		"a count that was ignored": lastHits(func(hits []record.Hit) []record.Hit {
+			for i := range hits {
+				if hits[i].Breakpoint == 1 {
+					hits[i].Breakpoint = counted
+				}
+			}
+			return hits
+		}),
 	},
 	"armed": {"unarmed starters": lastHits(func(hits []record.Hit) []record.Hit {
 		return slices.DeleteFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })
@@ -71,6 +100,11 @@ var forgeries = map[string]map[string]forgery{
 		"a crash that never was": commands(func(c *record.Command) { c.Reply.Frames = append(c.Reply.Frames, record.Frame{Gap: "crashed"}) }),
 		"a wrong value":          commands(func(c *record.Command) { c.Reply.Value = "7" }),
 	},
+	"recordings": {
+		"a lost stack":        readAgain(func(c *record.Command) { c.Exit, c.Reply.Frames = 1, nil }),
+		"a stack cut short":   readAgain(func(c *record.Command) { c.Reply.Frames = c.Reply.Frames[:1] }),
+		"another hit's value": readAgain(func(c *record.Command) { c.Reply.Value = "7" }),
+	},
 	"steps": {"a step to another request": commands(func(c *record.Command) {
 		if c.Args[0] == "next" && c.Reply.Hit != nil {
 			c.Reply.Hit.Goroutine++
@@ -84,7 +118,7 @@ var forgeries = map[string]map[string]forgery{
 		}),
 		"stops that share a number": commands(func(c *record.Command) { c.Reply.Stop = 1 }),
 	},
-	"revoked": {"a revoked host that gets in": commands(func(c *record.Command) { c.Exit = 0 })},
+	"revoked": {"a revoked host that gets in": admitted("agent"), "a revoked user who gets in": admitted("login")},
 	"commands": {
 		"a needless refusal":                       commands(func(c *record.Command) { c.Exit = 1 }),
 		"a step refused for a hold that never was": refusedStep("next", "ada"),
@@ -120,6 +154,22 @@ var forgeries = map[string]map[string]forgery{
 			}
 		})(events)
 	}},
+}
+
+func readAgain(change func(*record.Command)) forgery {
+	return commands(func(c *record.Command) {
+		if c.Again && c.Exit == 0 {
+			change(c)
+		}
+	})
+}
+
+func admitted(command string) forgery {
+	return commands(func(c *record.Command) {
+		if c.Args[0] == command {
+			c.Exit = 0
+		}
+	})
 }
 
 func by(user string, args ...string) record.Command { return record.Command{User: user, Args: args} }

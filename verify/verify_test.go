@@ -57,9 +57,9 @@ func untouched(events []record.Event) []record.Event { return events }
 
 func TestPromisesHold(t *testing.T) {
 	records := run(t, local.Config{
-		Mode: local.Debugged, Election: election, Calm: 8 * time.Second, Faults: []string{"revoke-host", "kill-coordinator", "kill-agents"},
+		Mode: local.Debugged, Election: election, Calm: 8 * time.Second, Faults: []string{"revoke-host", "kill-coordinator", "kill-agents", "kill-agent-at-hit"},
 	})
-	options := check.Options{Jump: limit, Skew: limit}
+	options := check.Options{Jump: limit, Skew: limit, Wait: limit}
 	report := judge(t, records, options, untouched)
 	t.Log(report)
 	for _, result := range report.Results {

@@ -15,6 +15,7 @@ import (
 const (
 	PromisedJump    = 5 * time.Millisecond
 	PromisedSkew    = 15 * time.Millisecond
+	PromisedWait    = 50 * time.Millisecond // a thread that waits can silence its process, and this is a leader's lease
 	promisedResume  = 10 * time.Second
 	promisedContext = 64
 )
@@ -30,8 +31,8 @@ const (
 
 // Options adapt the checks to a run.
 type Options struct {
-	Control    bool // the run had no lull: skip what only lull's answers can show
-	Jump, Skew time.Duration
+	Control          bool // the run had no lull: skip what only lull's answers can show
+	Jump, Skew, Wait time.Duration
 }
 
 // A Result is one promise's outcome.
@@ -116,14 +117,17 @@ var checks = []struct {
 	{"skew", true, (*run).checkSkew},
 	{"stopped", true, (*run).checkStopped},
 	{"resume", true, (*run).checkResume},
+	{"released", true, (*run).checkReleased},
 	{"mid-pause", true, (*run).checkMidPause},
 	{"full-rate", true, (*run).checkFullRate},
 	{"hits", true, (*run).checkHits},
+	{"hit-count", true, (*run).checkHitCounts},
 	{"unread", true, (*run).checkUnread},
 	{"armed", true, (*run).checkArmed},
 	{"hits-kept", true, (*run).checkHitsKept},
 	{"breakpoints", true, (*run).checkBreakpoints},
 	{"stacks", true, (*run).checkStacks},
+	{"recordings", true, (*run).checkRecordings},
 	{"steps", true, (*run).checkSteps},
 	{"late", true, (*run).checkLateContinues},
 	{"revoked", true, (*run).checkRevoked},

@@ -2,7 +2,7 @@ package check
 
 import (
 	"fmt"
-	"slices"
+	"sort"
 	"time"
 
 	"lull.example/lull/verify/layout"
@@ -92,11 +92,7 @@ func (r *run) pauses() (spans []span) {
 func (r *run) checkStopped(f *finding) {
 	for _, pause := range r.pauses() {
 		f.Checked++
-		first, _ := slices.BinarySearchFunc(r.events, pause.from.Add(slack), func(e record.Event, t record.Time) int { return int(e.At - t) })
-		for _, e := range r.events[first:] {
-			if e.At > pause.to.Add(-slack) {
-				break
-			}
+		for _, e := range between(r.events, pause.from.Add(slack), pause.to.Add(-slack)) {
 			if e.Group != "" {
 				f.violate(e.At, "%s ran %v into a pause", e.Process, e.At.Sub(pause.from))
 				break
@@ -124,6 +120,40 @@ func (r *run) checkResume(f *finding) {
 		}
 	}
 	f.Summary = spread(waits)
+}
+
+// checkReleased wants no thread to be left at the watched line while its host's clock runs. It takes
+// the witness's first and last report inside each pass, so the wait that it finds is a lower bound.
+func (r *run) checkReleased(f *finding) {
+	reports := map[string][]record.Event{}
+	for _, e := range r.clocks() {
+		reports[e.Host] = append(reports[e.Host], e)
+	}
+	var longest time.Duration
+	for _, p := range r.passes {
+		if !r.judged(p.from) || r.struck(p.from, min(p.to, p.from.Add(recovery)), harms(p.host)) {
+			continue
+		}
+		f.Checked++
+		inside := between(reports[p.host], p.from, p.to)
+		if len(inside) == 0 {
+			continue
+		}
+		wait := time.Duration(inside[len(inside)-1].Clock.Now - inside[0].Clock.Now)
+		if wait > r.Wait {
+			f.violate(p.from, "ticket %d stayed at the line in %s for %v of the fleet's time", p.ticket, p.process, wait)
+		}
+		longest = max(longest, wait)
+	}
+	f.Summary = fmt.Sprintf("the longest wait took at least %v", longest)
+}
+
+// between returns the events of a span, from a list in order of time.
+func between(events []record.Event, from, to record.Time) []record.Event {
+	index := func(t record.Time) int {
+		return sort.Search(len(events), func(i int) bool { return events[i].At >= t })
+	}
+	return events[index(from):index(max(from, to))]
 }
 
 // checkFullRate wants the brake off, and the horizon lifted, while only logpoints are set.

@@ -151,8 +151,10 @@ func (r *run) checkHits(f *finding) {
 	due, named := 0, 0
 	for key, l := range r.ledgers() {
 		b := key.breakpoint
-		f.Checked, due, named = f.Checked+l.hits, due+len(l.due), named+len(l.tickets)
-		if passes, shortfall := l.missing(); shortfall > 0 {
+		if f.Checked, named = f.Checked+l.hits, named+len(l.tickets); b.Every == 0 {
+			due += len(l.due)
+		}
+		if passes, shortfall := l.missing(); shortfall > 0 && b.Every == 0 {
 			f.violate(passes[0].from, "breakpoint %d lacks %d of %d hits in %s, such as ticket %d", b.id, shortfall, len(l.due), key.process, passes[0].ticket)
 		}
 		if l.hits > l.possible {
@@ -161,12 +163,31 @@ func (r *run) checkHits(f *finding) {
 		for ticket, n := range l.tickets {
 			if p := r.passes[passKey{key.process, ticket}]; p == nil {
 				f.violate(b.certain.from, "a hit in %s names ticket %d, which never passed there", key.process, ticket)
+			} else if ticket%b.Modulus != b.Remainder {
+				f.violate(p.from, "breakpoint %d has a hit for ticket %d, which it is not for", b.id, ticket)
 			} else if n > 1 {
 				f.violate(p.from, "ticket %d in %s is reported %d times", ticket, key.process, n)
 			}
 		}
 	}
 	f.Summary = fmt.Sprintf("%d were due by the lines' own counters; %d name their ticket", due, named)
+}
+
+// checkHitCounts wants a breakpoint that takes every nth pass to have that share of the whole fleet's.
+func (r *run) checkHitCounts(f *finding) {
+	type total struct{ due, possible, hits int }
+	totals := map[*breakpoint]total{}
+	for key, l := range r.ledgers() {
+		if t := totals[key.breakpoint]; key.breakpoint.Every > 0 {
+			totals[key.breakpoint] = total{t.due + len(l.due), t.possible + l.possible, t.hits + l.hits}
+		}
+	}
+	for b, t := range totals {
+		if f.Checked += t.hits; t.hits < t.due/b.Every || t.hits > t.possible/b.Every {
+			f.violate(r.end, "breakpoint %d has %d hits, for one in %d of %d to %d passes", b.id, t.hits, b.Every, t.due, t.possible)
+		}
+		f.Summary = fmt.Sprintf("one in %d of %d to %d passes", b.Every, t.due, t.possible)
+	}
 }
 
 // checkUnread wants each hit of a logpoint to have its message, or to say why not.
@@ -198,7 +219,7 @@ func (r *run) checkArmed(f *finding) {
 		missing, shortfall := l.missing()
 		for _, start := range starts[key.process] {
 			first := slices.IndexFunc(l.due, func(p *pass) bool { return p.from > start })
-			if start < key.breakpoint.certain.from || first < 0 {
+			if start < key.breakpoint.certain.from || first < 0 || key.breakpoint.Every > 0 {
 				continue
 			}
 			if f.Checked++; shortfall > 0 && slices.Contains(missing, l.due[first]) {

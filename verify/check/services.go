@@ -99,7 +99,7 @@ func (r *run) checkCommands(f *finding) {
 			stacks = append(stacks, e.At.Sub(c.Sent))
 		case c.Exit == 0 || c.Args[0] == "wait" && c.Exit == timedOut:
 		case c.Args[0] == "continue" && strings.Contains(c.Error, "held by"): // another user's pause
-		case c.Args[0] == "agent": // checkRevoked wants it refused
+		case c.User == record.Revoked: // checkRevoked wants it refused
 		case r.stepsOnAHold(e):
 			held++
 		case r.struck(c.Sent, e.At, failure) && c.Exit > 0:

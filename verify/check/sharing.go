@@ -54,12 +54,12 @@ func (r *run) checkLateContinues(f *finding) {
 	}
 }
 
-// checkRevoked wants each agent that came with a revoked ticket to be turned away for that reason.
+// checkRevoked wants each agent and user that came with a revoked ticket to be turned away for that reason.
 func (r *run) checkRevoked(f *finding) {
 	for _, e := range r.commands {
-		if c := e.Command; c.Args[0] == "agent" {
+		if c := e.Command; c.User == record.Revoked {
 			if f.Checked++; c.Exit <= 0 || !strings.Contains(c.Error, "ticket was revoked") {
-				f.violate(e.At, "an agent with a revoked ticket ended with code %d: %s", c.Exit, c.Error)
+				f.violate(e.At, "lull %s with a revoked ticket ended with code %d: %s", c.Args[0], c.Exit, c.Error)
 			}
 		}
 	}

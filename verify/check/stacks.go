@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"lull.example/lull/verify/record"
 	"lull.example/lull/verify/tally"
@@ -14,7 +15,7 @@ import (
 func (r *run) tickets() map[string][]uint64 {
 	shown := map[string][]uint64{}
 	for _, e := range r.answered("stack", "print") {
-		if c := e.Command; !c.Stepped {
+		if c := e.Command; !c.Stepped && !c.Again {
 			shown[c.About.ID] = addTickets(shown[c.About.ID], c.Reply)
 		}
 	}
@@ -43,7 +44,7 @@ func (r *run) checkStacks(f *finding) {
 	for _, e := range r.answered("stack") {
 		c := e.Command
 		shown := tickets[c.About.ID]
-		if c.Stepped || len(shown) == 0 && len(c.Reply.Frames) == 0 {
+		if c.Stepped || c.Again || len(shown) == 0 && len(c.Reply.Frames) == 0 {
 			continue
 		}
 		f.Checked++
@@ -74,6 +75,37 @@ func (r *run) checkStacks(f *finding) {
 		}
 	}
 	f.Summary = fmt.Sprintf("%d whole, the deepest of %d processes; gaps: %v", whole, deepest, gaps)
+}
+
+// checkRecordings wants a stack that a user has seen to read the same later, whatever disks were lost
+// meanwhile. The stack of a stop that a failure struck may have been recorded with other gaps.
+func (r *run) checkRecordings(f *finding) {
+	first := map[string]record.Event{}
+	for _, e := range r.commands {
+		c := e.Command
+		if c.Args[0] != "stack" || c.Stepped {
+			continue
+		}
+		seen, known := first[c.About.ID]
+		if !known && c.Exit == 0 && len(c.Reply.Frames) > 0 {
+			first[c.About.ID] = e
+		}
+		if !c.Again || !known || c.Exit != 0 && e.At < r.end { // checkCommands judges such a refusal
+			continue
+		}
+		f.Checked++
+		was, now := seen.Command.Reply, c.Reply
+		same := slices.Equal(hops(was.Frames), hops(now.Frames))
+		if tickets := addTickets(nil, was); !same && len(tickets) == 1 && c.About.Kind == "stop" && r.struck(seen.At, seen.At.Add(time.Second), failure) {
+			p := r.passes[passKey{c.About.Process, tickets[0]}]
+			same = p != nil && follows(now.Frames, p.trail, false)
+		}
+		if !same || !slices.Equal(addTickets(nil, was), addTickets(nil, now)) {
+			f.violate(e.At, "%s %s showed %v with the tickets %v, and now %v with %v %s", c.About.Kind, c.About.ID,
+				hops(was.Frames), addTickets(nil, was), hops(now.Frames), addTickets(nil, now), c.Error)
+		}
+	}
+	f.Summary = fmt.Sprintf("of %d stacks", len(first))
 }
 
 // explains reports whether a gap's label can be true.

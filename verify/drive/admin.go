@@ -25,6 +25,13 @@ func (a *Admin) Do(args ...string) { a.ask(record.Intent{}, args...) }
 
 // Knock starts a new host's agent with a ticket that was revoked, and records how that ends.
 func (a *Admin) Knock(ticket string) error {
+	return a.knock("agent", "--join", ticket, "--name", "revoked")
+}
+
+// KnockAsUser logs in with a user's ticket that was revoked, and records how that ends.
+func (a *Admin) KnockAsUser(ticket string) error { return a.knock("login", ticket) }
+
+func (a *Admin) knock(args ...string) error {
 	const admittedAfter = 5 * time.Second
 	home, err := fleettest.TempDir()
 	if err != nil {
@@ -32,9 +39,9 @@ func (a *Admin) Knock(ticket string) error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), admittedAfter)
 	defer cancel()
-	cmd := fleettest.Client{Binary: a.client.Binary, Home: home}.Command(ctx, "agent", "--join", ticket, "--name", "revoked")
+	cmd := fleettest.Client{Binary: a.client.Binary, Home: home}.Command(ctx, args...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // so that it leaves the fleet
-	c := record.Command{User: "revoked", Args: []string{"agent"}, Sent: record.Now()}
+	c := record.Command{User: record.Revoked, Args: args[:1], Sent: record.Now()}
 	output, err := cmd.CombinedOutput()
 	if cmd.ProcessState == nil {
 		return errors.Join(err, os.RemoveAll(home))

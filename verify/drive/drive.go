@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
+	"lull.example/lull/verify/tally"
 )
 
 // Users are the engineers' names. Each has a home of that name, which is logged in.
@@ -57,9 +58,13 @@ func New(config Config) (*Driver, error) {
 
 // Arm sets the logpoints that last the whole run, best before any service starts.
 func (d *Driver) Arm() error {
-	for _, group := range []string{layout.Gate, layout.Router, layout.Store, layout.Late} {
-		if _, ok := d.counter.watch(record.Watch{Group: group, Modulus: 1}, "--new-group", "--log", "{ticket}"); !ok {
-			return fmt.Errorf("cannot set a logpoint in %s; the driver's record has the error", group)
+	for _, w := range []record.Watch{
+		{Group: layout.Gate, Modulus: 1}, {Group: layout.Router, Modulus: 1}, {Group: layout.Store, Modulus: 1}, {Group: layout.Late, Modulus: 1},
+		{Group: layout.Store, Modulus: tally.TaggedEvery, Tagged: true},
+		{Group: layout.Gate, Modulus: 1, Every: 3},
+	} {
+		if _, ok := d.counter.watch(w, "--new-group", "--log", "{ticket}"); !ok {
+			return fmt.Errorf("cannot set a logpoint in %s; the driver's record has the error", w.Group)
 		}
 	}
 	return nil
@@ -120,7 +125,7 @@ func (d *Driver) rest() {
 }
 
 // End floods the fleet with hits and lets it rest. Then it clears the logpoints, and lists the hits
-// once the last have had time to arrive.
+// once the last have had time to arrive. Last, each stack that a user has seen is read again.
 func (d *Driver) End() error {
 	defer d.record.Close()
 	d.flood()
@@ -131,5 +136,7 @@ func (d *Driver) End() error {
 	if !cleared || !d.counter.listHits() {
 		return errors.New("lull did not answer at the end of the run; the driver's record has the error")
 	}
+	d.stopper.readAgain(d.stopper.read...)
+	d.capturer.readAgain(d.capturer.read...)
 	return nil
 }

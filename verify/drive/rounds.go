@@ -65,7 +65,7 @@ func (d *Driver) examine(hit *record.Hit, random *rand.Rand) {
 	if hit.Kind != "stop" {
 		return
 	}
-	u.ask(about, "stack", "--locals", "--hit", hit.ID)
+	u.readStack(*hit)
 	u.ask(about, "print", "ticket", "--hit", hit.ID)
 	if random.IntN(2) == 0 || !d.floor.TryLock() {
 		return
@@ -97,8 +97,11 @@ func (d *Driver) captureRound(ctx context.Context, random *rand.Rand) {
 	}
 	for _, hit := range reply.Hits {
 		if hit.Breakpoint == id {
-			u.ask(record.Intent{About: &hit}, "stack", "--locals", "--hit", hit.ID)
+			u.readStack(hit)
 		}
+	}
+	for range min(len(u.read), 3) {
+		u.readAgain(u.read[random.IntN(len(u.read))])
 	}
 }
 

@@ -23,6 +23,7 @@ type user struct {
 	client fleettest.Client
 	record *record.Writer
 	listed []record.Hit // the latest answer of `lull hits`
+	read   []record.Hit // the hits whose stacks it has seen
 }
 
 // ask reports whether the command succeeded.
@@ -54,6 +55,20 @@ func (u *user) run(intent record.Intent, args ...string) (record.Command, []byte
 	return c, output
 }
 
+// readStack reads a hit's stack for the first time.
+func (u *user) readStack(hit record.Hit) {
+	if reply, ok := u.ask(record.Intent{About: &hit}, "stack", "--locals", "--hit", hit.ID); ok && len(reply.Frames) > 0 {
+		u.read = append(u.read, hit)
+	}
+}
+
+// readAgain reads stacks that the user has seen before.
+func (u *user) readAgain(hits ...record.Hit) {
+	for _, hit := range hits {
+		u.ask(record.Intent{About: &hit, Again: true}, "stack", "--locals", "--hit", hit.ID)
+	}
+}
+
 // judgedFrames keeps the gaps, and Tally's own frames with their tickets.
 func judgedFrames(frames []record.Frame) []record.Frame {
 	frames = slices.DeleteFunc(frames, func(f record.Frame) bool { return f.Gap == "" && !strings.Contains(f.Function, "tally.") })
@@ -77,7 +92,12 @@ func (u *user) insist(intent record.Intent, args ...string) bool {
 // watch sets a breakpoint on the watched line.
 func (u *user) watch(w record.Watch, flags ...string) (id int, ok bool) {
 	args := append([]string{"break", w.Group, tally.WatchedFunction}, flags...)
-	if w.Modulus > 1 {
+	if w.Every > 0 {
+		args = append(args, "--hit-count", "% "+strconv.Itoa(w.Every))
+	}
+	if w.Tagged {
+		args = append(args, "--mine")
+	} else if w.Modulus > 1 {
 		args = append(args, "--if", "ticket % "+strconv.FormatUint(w.Modulus, 10)+" == "+strconv.FormatUint(w.Remainder, 10))
 	}
 	reply, ok := u.ask(record.Intent{Watch: &w}, args...)

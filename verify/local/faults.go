@@ -43,6 +43,7 @@ var faults = map[string]fault{
 	"stop-coordinator":  {record.Coordinator, func(s scene) error { return s.suspend(s.fleet.Coordinator.Pid, longOutage) }},
 	"cut-coordinator":   {record.Coordinator, func(s scene) error { return s.cut(fleettest.CoordinatorName, longOutage) }},
 	"kill-agents":       {record.Daemon, scene.killAgents},
+	"kill-agent-at-hit": {record.Daemon, scene.killAgentAtHit},
 	"stop-agent":        {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGSTOP) }},
 	"cut-agent":         {record.Daemon, func(s scene) error { return s.cut(s.host().Name, 6*time.Second) }},
 	"empty-agent":       {record.Daemon, func(s scene) error { return s.restartAgent(emptyDisk) }},
@@ -80,7 +81,7 @@ func (r *run) injectAll(ctx context.Context) error {
 			return err
 		}
 		if r.revoked != "" {
-			if err := r.admin.Knock(r.revoked); err != nil {
+			if err := errors.Join(r.admin.Knock(r.revoked), r.admin.KnockAsUser(r.revokedUser)); err != nil {
 				return err
 			}
 		}
@@ -188,8 +189,17 @@ func (s scene) replaceCoordinator() error {
 }
 
 // revokeHost gives a host a ticket of its own and revokes that, which changes every host's key.
+// It revokes a user too.
 func (s scene) revokeHost() (err error) {
-	const label = "leaked"
+	const label, user = "leaked", "leaver"
+	ticket, err := s.fleet.Run(s.ctx, "invite", "--user", user)
+	if err != nil {
+		return err
+	}
+	s.revokedUser = strings.TrimSpace(ticket)
+	if _, err := s.fleet.Run(s.ctx, "revoke", user); err != nil {
+		return err
+	}
 	if s.revoked, err = s.inviteAgain(s.host(), "--label", label); err != nil {
 		return err
 	}
@@ -272,6 +282,23 @@ func (s scene) killAgents() (err error) {
 		err = errors.Join(err, s.signalAgent(host, syscall.SIGKILL))
 	}
 	return err
+}
+
+// killAgentAtHit kills the agent that has a thread parked, while the administrator keeps up the pause.
+func (s scene) killAgentAtHit() error {
+	ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+	defer cancel()
+	for ctx.Err() == nil {
+		s.admin.Do("continue")
+		if _, err := s.fleet.Until(ctx, func(status api.Status) bool { return status.Hit != nil }); err != nil {
+			return err
+		}
+		s.admin.Do("pause", "--for", "15s")
+		if status, err := s.fleet.Status(ctx); err == nil && status.Hit != nil && status.Hit.Kind == "stop" {
+			return s.signalAgent(s.fleet.Host(status.Hit.Host), syscall.SIGKILL)
+		}
+	}
+	return ctx.Err()
 }
 
 // restartAgent leaves the host's services running.

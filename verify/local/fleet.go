@@ -52,8 +52,8 @@ type run struct {
 	fleet  *fleettest.Fleet
 	notes  *record.Writer
 	admin  *drive.Admin
-	// revoked is a host ticket that no longer works, if there is one yet.
-	revoked string
+	// A host's and a user's ticket that no longer work, if there are any yet.
+	revoked, revokedUser string
 }
 
 // Run builds the programs, runs the fleet, and leaves no process behind.

@@ -97,18 +97,24 @@ type Command struct {
 	Intent
 }
 
+// Revoked is the user of the commands that come with a revoked ticket.
+const Revoked = "revoked"
+
 // Intent is what the user knew when sending a command.
 type Intent struct {
 	Watch   *Watch `json:"watch,omitempty"`   // for break
 	About   *Hit   `json:"about,omitempty"`   // for stack, print and steps
 	Stepped bool   `json:"stepped,omitempty"` // the request has left the hit
 	Late    bool   `json:"late,omitempty"`    // for a continue that names a stop before About's, and the status after it
+	Again   bool   `json:"again,omitempty"`   // for a stack that was read before, and is now a recording
 }
 
 // A Watch says which passes a breakpoint is for: those in Group with ticket%Modulus == Remainder.
 type Watch struct {
 	Group              string
 	Modulus, Remainder uint64
+	Tagged             bool // it picks them by their tag, and not by a condition
+	Every              int  // if set, only every so many of them, counted across the fleet, are hits
 }
 
 // Reply has the fields of lull's JSON that are judged.

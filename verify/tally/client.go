@@ -75,6 +75,9 @@ func (c *client) post(ctx context.Context, r request) (answer reply, err error) 
 	if err != nil {
 		return answer, err
 	}
+	if r.Ticket%TaggedEvery == 0 {
+		out.Header.Set("Lull-Tag", Tag)
+	}
 	response, err := c.http.Do(out)
 	if err != nil {
 		return answer, err

@@ -1,6 +1,6 @@
 // Package tally is the workload under which lull's promises are checked: a replicated store of
 // registers whose leader answers reads from a lease, behind HTTP gates and chains of gRPC routers.
-// It knows nothing of lull, and writes down the truth that lull's answers are compared with.
+// It knows nothing of lull but the tag's header, and writes down the truth that lull's answers are compared with.
 package tally
 
 import (
@@ -14,6 +14,12 @@ import (
 
 // WatchedEvery is how many requests there are for each that runs the watched line.
 const WatchedEvery = 16
+
+// One request in TaggedEvery is sent with Tag, as that user's own would be.
+const (
+	TaggedEvery = 3 * WatchedEvery
+	Tag         = "counter"
+)
 
 // WatchedFunction holds the watched line.
 const WatchedFunction = "tally.checkpoint"

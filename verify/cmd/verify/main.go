@@ -29,6 +29,7 @@ const usage = `usage: verify COMMAND [flags]
   note    record a fault that is injected from outside
   admin   run and record a lull command of the administrator's
   knock   record whether an agent gets in with a revoked ticket
+  login   record whether a user does
   check   check a record`
 
 // A command declares its flags, and returns what to do once they are parsed.
@@ -39,6 +40,7 @@ func main() {
 		"local": runLocal, "host": runHost, "drive": runDrive, "note": runNote, "check": runCheck,
 		"admin": asAdmin(func(a *drive.Admin, args []string) error { a.Do(args...); return nil }),
 		"knock": asAdmin(func(a *drive.Admin, args []string) error { return a.Knock(args[0]) }),
+		"login": asAdmin(func(a *drive.Admin, args []string) error { return a.KnockAsUser(args[0]) }),
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
@@ -167,7 +169,7 @@ func asAdmin(act func(admin *drive.Admin, args []string) error) command {
 		records := flags.String("records", "records", "the `folder` for the record")
 		return func(context.Context) error {
 			if flags.NArg() == 0 {
-				return errors.New("admin takes a lull command, and knock a ticket")
+				return errors.New("admin takes a lull command, and knock and login a ticket")
 			}
 			w, err := record.Create(*records, record.Start{Process: "admin"})
 			if err != nil {
@@ -189,7 +191,7 @@ func judge(records string, control bool) error {
 	if err != nil {
 		return err
 	}
-	report, err := check.Check(events, check.Options{Control: control, Jump: check.PromisedJump, Skew: check.PromisedSkew})
+	report, err := check.Check(events, check.Options{Control: control, Jump: check.PromisedJump, Skew: check.PromisedSkew, Wait: check.PromisedWait})
 	if err != nil {
 		return err
 	}
