@@ -67,3 +67,43 @@ Starving a host pins its agent, or all of it, to one core beside busy loops.
 
 The throughput comparison is weak on a shared machine. In five alternating rounds the plain build ranged from 8,900 to 11,900
 requests/s, far more than the 2% in question. The benchmark prints every round for that reason.
+
+
+## Today's benchmarks on the baseline
+
+`go run ./bench --lull BINARY` uses only the command line, so it drives the baseline as it is. The Go benchmarks and the crowd test
+also call the API, whose wire format has changed since. So they were compiled in a checkout of the baseline, with these folders
+copied from commit 571bd6a: `e2e/rig`, `e2e/cost`, `e2e/inspecting`, `e2e/sharing`, `internal/must`, `internal/fleettest` and
+`examples/fernhill`. None is part of the `lull` binary. Three things had to change:
+
+- `BenchmarkArming` does not wait for the horizon to lift, since the baseline has none.
+- A stand-in host answers every order with its whole inventory, as the baseline's agents do.
+- Of the tests in `e2e/sharing`, only the crowd test and its helpers are kept.
+
+The baseline fails the crowd test: 174, 183 and 179 of 250 engineers met an error and gave up. The errors that were read say "the thread is
+no longer parked at the breakpoint". Its times are thus for half the load. It is better in one row: a warm `break` takes 14 to 17 ms
+against 55 to 78, with no horizon to engage.
+
+## Every run against the baseline
+
+Each cell has the three runs in order. Each run of the baseline came just before that of the new lull. Four fleets ran at once, on eight
+threads each. "CPU taken" is what the machine's own host took from those eight threads. Times are in ms.
+
+Commit 169d914:
+
+| Slowness | lull | CPU taken, s | Worst skew | Election events | Hit to last stop, p99 | Hit to stack, median | Worst jump | Skew 1 s after a resume |
+|---|---|---|---|---|---|---|---|---|
+| None | baseline | 3 / 3 / 0 | 11.6 / 2.2 / 5.6 | 0 / 0 / 0 | 1.8 / 1.2 / 2.1 | 68.7 / 61.9 / 60.5 | 0.7 / 0.3 / 0.6 | 0.2 / 0.1 / 0.1 |
+|  | new | 58 / 0 / 0 | 8.4 / 1.6 / 1.7 | 0 / 0 / 0 | 8.0 / 1.6 / 1.3 | 34.1 / 23.5 / 22.5 | 6.0 / 0.4 / 0.4 | 0.2 / 0.1 / 0.2 |
+| 30 ms | baseline | 43 / 51 / 1 | 219 / 216 / 180 | 0 / 0 / 0 | 64.9 / 65.1 / 64.6 | 467 / 449 / 439 | 5.4 / 4.3 / 2.0 | 130 / 140 / 87.3 |
+|  | new | 190 / 13 / 1 | 12.5 / 12.7 / 12.9 | 0 / 0 / 0 | 69.0 / 63.4 / 64.3 | 351 / 345 / 329 | 1.7 / 0.6 / 0.2 | 1.2 / 0.2 / 0.1 |
+| 80 ms | baseline | 33 / 42 / 0 | 254 / 253 / 250 | 6 / 3 / 3 | 168 / 162 / 163 | 1066 / 1043 / 1036 | 1.8 / 5.2 / 13.2 | 179 / 82.2 / 81.3 |
+|  | new | 101 / 12 / 1 | 13.4 / 13.0 / 13.0 | 0 / 0 / 0 | 174 / 163 / 163 | 898 / 899 / 825 | 0.6 / 0.1 / 0.0 | 3.9 / 3.0 / 0.1 |
+| 300 ms | baseline | 26 / 40 / 0 | 319 / 333 / 319 | 45 / 45 / 45 | 305 / 307 / 303 | 3710 / 3696 / 3677 | 19.5 / 16.8 / 23.5 | 302 / 304 / 302 |
+|  | new | 59 / 13 / 1 | 13.5 / 13.2 / 12.6 | 0 / 0 / 0 | 604 / 603 / 602 | 3212 / 3172 / 3173 | 0.0 / 0.0 / 0.0 | 0.4 / 0.2 / 0.2 |
+| 5% loss | baseline | 50 / 61 / 0 | 88.5 / 105 / 124 | 0 / 3 / 0 | 78.1 / 88.2 / 54.6 | 339 / 327 / 444 | 4.9 / 6.2 / 0.9 | 17.5 / 11.3 / 1.1 |
+|  | new | 38 / 11 / 1 | 12.7 / 11.2 / 7.6 | 0 / 0 / 0 | 6.1 / 8.0 / 5.7 | 236 / 233 / 230 | 14.2 / 5.5 / 2.7 | 1.3 / 3.2 / 4.1 |
+| Starved agent | baseline | 1 / 0 / 0 | 47.1 / 31.4 / 23.1 | 0 / 0 / 0 | 31.8 / 25.2 / 15.1 | 96.8 / 74.6 / 70.5 | 4.2 / 1.0 / 2.1 | 1.7 / 1.2 / 0.7 |
+|  | new | 83 / 0 / 0 | 13.5 / 13.7 / 11.7 | 0 / 0 / 0 | 26.2 / 12.9 / 14.3 | 64.0 / 30.2 / 32.1 | 13.7 / 4.9 / 5.0 | none / 1.6 / 0.4 |
+| Stopped agent | baseline | 9 / 10 / 0 | 547 / 343 / 951 | 43 / 53 / 25 | 292 / 253 / 456 | 80.1 / 65.9 / 65.2 | 1.1 / 1.0 / 1.4 | 465 / 249 / 861 |
+|  | new | 179 / 0 / 0 | 14.0 / 14.0 / 14.0 | 0 / 0 / 0 | 13.3 / 299 / 3.0 | 35.5 / 22.7 / 23.4 | 19.8 / 1.4 / 2.6 | 0.3 / 0.2 / 0.3 |
