@@ -43,7 +43,18 @@ one abort in 18 s. One run each, before loading was made cheaper:
 | The brake on | 6 aborts, all 0.4 s after it was let go | none |
 | The same surge with no pause and nothing armed | | 11 aborts |
 
-The first version let go within 24 ms, and those six aborts followed. The rate now takes a second to return. [Scale](../docs/scale.md) has the later runs.
+The first version let go within 24 ms, and those six aborts followed. The rate now takes a second to return.
+
+Then 40 hosts at 24,000 requests/s, the busiest over 80% busy, with the old and the new code in turn. The capture stayed on a line that ran 480 times a second.
+Each cell has the aborts of three runs.
+
+| | Until `break` returned | The next 7 s | The 13 s after a surge |
+|---|---|---|---|
+| Commit abfdf2d | 21, 0, 2 | 615, 2, 49; and 3,306 deadline errors in the first | 159, 11, 0 |
+| Commit 169d914 | none | 0, 0, 17 | 0, 10, 0 |
+
+In nine more runs of the new code, nothing aborted until `break` had returned. What follows it is [the cost of the captures](captures.md#a-smaller-budget-for-crowded-hosts),
+and of ten more processes on a full host.
 
 ## The price
 

@@ -116,7 +116,7 @@ came about the time of the arming, which the budget does not cover, and the rele
 ## A smaller budget for crowded hosts
 
 On 40 real hosts, of which the busiest were 75 to 85% busy, a capture on a line that ran 400 to 480 times a second took 6 to 11% of those.
-Transactions aborted in 6 of 12 stretches of 7 s, and in 2 of 15 controls. So the budget was made to refill more slowly when few cores are idle (commit 7c6a254).
+Transactions aborted in about half of the runs, and in few controls. So the budget was made to refill more slowly when few cores are idle (commit 7c6a254).
 Three runs each, in turn with the plain budget:
 
 | Refill | Load | Runs with aborts: plain, changed | Agent's share of the busiest hosts | Hits left unread |

@@ -29,8 +29,8 @@ With nothing armed, the 10,000 processes saw about 490 gaps of over 3 ms each se
 a host that is L ms late costs the fleet L - 14 ms. So the rate fell with size: 0.90 on 100 hosts and 0.37 on 999, where
 the simulator gave over 0.7. The worst stop times, about 100 ms, match such gaps.
 
-Commit d775014 stopped pacing from charging a stall twice. It came after the large run. On 53 busy hosts the rate is still
-0.67 to 0.79. What is left is the price of the bound on skew; [far hosts](slow-hosts.md) has the design that gives it up.
+Commit d775014 stopped pacing from charging a stall twice. It came after the large run. On 53 busy hosts the rate was still
+0.67 to 0.79, and on 40 with later changes it is 0.96 or more. What is left is the price of the bound on skew; [far hosts](slow-hosts.md) has the design that gives it up.
 
 ## Skew of 20.6 ms, once
 
@@ -44,6 +44,7 @@ seeds reach 14.5 ms, or 15.0 ms with rarer stalls. That is the likely cause, but
 It was 364 MB with 999 idle hosts, and up to 569 MB under repeated stops. A heap profile with 500 idle agents shows 56 MB
 of heap and 22 MB of stacks in a process of 162 MB, mostly for two HTTP/2 connections to each host. Frame buffers were the
 largest part, so frames were capped at 16 KB. The heap fell to 52 MB and the process to 161 MB, so the change was dropped.
+[Calls that left HTTP/2](plumbing-costs.md) halved it later.
 
 ## Loading symbols on busy hosts
 
@@ -116,3 +117,23 @@ These used commits aff7436 and 624ba3b. Times are median / worst, in ms.
 | 39, of 2 to 4 cores | 600 | 19,060 | 13.9 | 5.4 / 12.7 | 78 / 107 | 20 / 279 | 0.78 | clean |
 | The same, 121 stops amid 11 faults | 600 | | 14.1 | | | | | clean |
 | 100, 91 of 1 core | 1,000 | 1,712 | 13.8 | 5.7 / 14.9 | 82 / 155 | 24 / 45 | 0.90 | clean |
+
+These used commit e1eb5e8, or 6a5f071 for 48 hosts, at 600 processes and 20,000 requests/s, with API hosts 70% busy. Eight hosts were slow. Every run was clean.
+
+| Hosts | Slowness | Skew | Hit to last stop | Hit to stack | `continue` | Rate armed |
+|---|---|---|---|---|---|---|
+| 53 | None, three runs | 11.9 to 13.5 | 6.8 to 8.9 / 15 | 52 to 56 / 73 | 28 / 44 | 0.67 to 0.79 |
+| 48 | 5% loss | 12.9 | 8.5 / 14 | | 45 / 65 | 0.83 |
+| 53 | 300 ms each way | 11.0 | 302 / 302 | | 319 / 319 | 0.02 |
+| 53 | Agents stop for 300 ms, every 3 s or so | 15.2 | 8.5 / 304 | | 161 / 319 | 0.47 |
+
+The main job at that commit was not clean. Its surge was followed by 355 aborts and 8,078 deadline errors, against 11 aborts for a surge with nothing armed.
+
+## Runs that are not in the manual
+
+- Six runs against the baseline, and one whole main job, lost part of their record to a mistake in the scripts that gathered it. They were repeated.
+  What was left of that main job had one abort before the host failures, 25 s after the resume and with nothing armed.
+- The first three runs with hosts 30 ms away showed [a skew of 58 ms](slow-hosts.md#wall-clocks-that-had-drifted). One also had seven aborts: one as
+  the first breakpoint was set, on a host that was already stalling, and six 9 s after the last was cleared.
+- One trial on 40 hosts came before the comparison. It was clean, with a worst stop of 11.9 ms.
+- A start of 1,000 machines and one of 501 were refused for want of machines, so the largest run has not been repeated.
