@@ -89,7 +89,8 @@ against 55 to 78, with no horizon to engage.
 Each cell has the three runs in order. Each run of the baseline came just before that of the new lull. Four fleets ran at once, on eight
 threads each. "CPU taken" is what the machine's own host took from those eight threads. Times are in ms.
 
-Commit 169d914:
+The first set, at commit 169d914, had no incident. It showed a fault in the benchmark: the checker took the fleet's waits at the horizon
+for pauses (850 or more in a run of 110 stops), and left them out of the rate while armed.
 
 | Slowness | lull | CPU taken, s | Worst skew | Election events | Hit to last stop, p99 | Hit to stack, median | Worst jump | Skew 1 s after a resume |
 |---|---|---|---|---|---|---|---|---|
@@ -107,3 +108,32 @@ Commit 169d914:
 |  | new | 83 / 0 / 0 | 13.5 / 13.7 / 11.7 | 0 / 0 / 0 | 26.2 / 12.9 / 14.3 | 64.0 / 30.2 / 32.1 | 13.7 / 4.9 / 5.0 | none / 1.6 / 0.4 |
 | Stopped agent | baseline | 9 / 10 / 0 | 547 / 343 / 951 | 43 / 53 / 25 | 292 / 253 / 456 | 80.1 / 65.9 / 65.2 | 1.1 / 1.0 / 1.4 | 465 / 249 / 861 |
 |  | new | 179 / 0 / 0 | 14.0 / 14.0 / 14.0 | 0 / 0 / 0 | 13.3 / 299 / 3.0 | 35.5 / 22.7 / 23.4 | 19.8 / 1.4 / 2.6 | 0.3 / 0.2 / 0.3 |
+
+The rate was corrected, and the hosts' time base changed too, so everything ran again at commit 1677895. The manual gives this set.
+
+| Slowness | lull | CPU taken, s | Worst skew | Election events | Hit to last stop, p99 | Hit to stack, median | Worst jump | Skew 1 s after a resume |
+|---|---|---|---|---|---|---|---|---|
+| None | baseline | 0 / 0 / 1 | 15.1 / 6.0 / 5.4 | 0 / 0 / 0 | 1.2 / 2.5 / 1.5 | 68.1 / 66.8 / 67.3 | 0.4 / 0.7 / 0.9 | 0.2 / 0.2 / 0.1 |
+|  | new | 1 / 0 / 0 | 2.5 / 2.0 / 2.5 | 0 / 0 / 0 | 1.6 / 2.3 / 1.4 | 24.8 / 23.6 / 24.5 | 0.6 / 0.5 / 0.6 | 0.2 / 0.1 / 0.2 |
+| 30 ms | baseline | 1 / 2 / 3 | 881 / 214 / 240 | 0 / 0 / 0 | 64.6 / 64.1 / 64.7 | 470 / 449 / 442 | 0.5 / 1.6 / 0.8 | 784 / 128 / 147 |
+|  | new | 268 / 1 / 1 | 14.0 / 12.4 / 13.1 | 0 / 0 / 0 | 79.3 / 63.5 / 63.0 | 353 / 327 / 332 | 7.0 / 0.6 / 0.1 | 4.4 / 0.1 / 0.1 |
+| 80 ms | baseline | 1 / 2 / 2 | 251 / 250 / 290 | 3 / 3 / 6 | 163 / 162 / 164 | 1049 / 1039 / 1039 | 2.4 / 28.8 / 0.9 | 81.4 / 81.3 / 102 |
+|  | new | 257 / 1 / 1 | 13.5 / 13.0 / 13.1 | 0 / 0 / 0 | 185 / 164 / 163 | 901 / 897 / 826 | 6.0 / 0.1 / 0.0 | 1.2 / 3.6 / 0.1 |
+| 300 ms | baseline | 1 / 1 / 1 | 321 / 320 / 318 | 45 / 45 / 45 | 304 / 304 / 304 | 3697 / 3678 / 3674 | 8.0 / 18.8 / 4.2 | 302 / 302 / 301 |
+|  | new | 250 / 1 / 1 | 13.6 / 13.6 / 12.7 | 3 / 0 / 0 | 609 / 603 / 603 | 3251 / 3321 / 3029 | 0.2 / 0.0 / 0.0 | 0.4 / 0.4 / 0.2 |
+| 5% loss | baseline | 1 / 2 / 3 | 62.2 / 72.3 / 99.2 | 0 / 3 / 0 | 51.8 / 69.4 / 47.1 | 323 / 333 / 439 | 1.2 / 1.0 / 0.9 | 2.6 / 3.9 / 23.9 |
+|  | new | 235 / 0 / 1 | 13.9 / 9.3 / 7.9 | 0 / 0 / 0 | 36.3 / 9.5 / 7.9 | 238 / 230 / 231 | 30.3 / 4.4 / 2.9 | 3.7 / 1.2 / 2.8 |
+| Starved agent | baseline | 19 / 0 / 0 | 40.3 / 33.5 / 34.1 | 0 / 0 / 0 | 27.1 / 17.0 / 17.5 | 88.7 / 73.8 / 86.2 | 3.8 / 0.9 / 3.2 | 2.5 / 1.2 / 2.0 |
+|  | new | 1 / 0 / 0 | 13.7 / 13.4 / 11.1 | 0 / 0 / 0 | 21.8 / 12.9 / 11.6 | 48.0 / 34.7 / 32.8 | 5.9 / 4.7 / 3.8 | none / 1.2 / 1.4 |
+| Stopped agent | baseline | 0 / 0 / 2 | 713 / 811 / 591 | 37 / 32 / 74 | 291 / 371 / 287 | 67.7 / 69.6 / 72.0 | 1.0 / 30.9 / 1.3 | 648 / 619 / 433 |
+|  | new | 1 / 1 / 0 | 14.0 / 14.0 / 14.0 | 0 / 0 / 0 | 299 / 4.5 / 296 | 27.2 / 26.8 / 26.4 | 2.3 / 3.6 / 1.0 | 0.3 / 0.2 / 0.2 |
+
+**The first run at 300 ms had incidents,** and lost no write. The first, a lock held for 202 ms, came about half a second into the first
+`break`, and the election 1.7 s into it. In the second before the first, processes missed up to 188 ms of clock time in as much real time, so
+the brake was not on. The cause is not settled, and the record was not kept. There are two candidates:
+
+- The machine's host. The three fleets beside it saw gaps of 40 to 140 ms, without incident; this one saw 439 ms.
+- Loading symbols. An agent skips the brake if it sees over four idle cores, and here eight agents see the same eight threads.
+
+An earlier comparison, at commit fad0e18, had 34 deadline errors in this same row, also while the host took CPU. In both sets above the
+host took most from the new lull's first run. We do not know whether that is chance.
