@@ -133,7 +133,8 @@ The rate was corrected, and the hosts' time base changed too, so everything ran 
 the brake was not on. The cause is not settled, and the record was not kept. There are two candidates:
 
 - The machine's host. The three fleets beside it saw gaps of 40 to 140 ms, without incident; this one saw 439 ms.
-- Loading symbols. An agent skips the brake if it sees over four idle cores, and here eight agents see the same eight threads.
+- Loading symbols with no brake, in eight agents on the same eight threads. This is less likely. An agent skips the brake only if
+  the machine's load is more than four below its own cores, and three other fleets were running. Otherwise it waits for the brake before it loads.
 
 An earlier comparison, at commit fad0e18, had 34 deadline errors in this same row, also while the host took CPU. In both sets above the
 host took most from the new lull's first run. We do not know whether that is chance.
