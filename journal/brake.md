@@ -61,3 +61,12 @@ and of ten more processes on a full host.
 Each use puts the fleet's wall clock behind by three quarters of the work's length, and about half a second more. A cold `break` waits for the
 clock to slow, which took 0.4 s on 53 busy hosts and takes seconds with far ones. While a host is silent or the coordinator is away, the fleet cannot be slowed,
 and the work goes ahead without.
+
+## Where it was skipped
+
+The independent checker saw elections at a first `break` with 50 agents on one machine, with the clock at full rate. A benchmark with hosts 300 ms away saw
+the same once, while its machine was also starved by its own host. Neither cause was proven, but reading the code found two gaps, and both were closed:
+
+- Every agent of a machine counted the same idle cores as its own, in the same instant. It now wants two for each agent at its address.
+- Work gave up on the brake whenever the fleet could not engage at that moment, though a clock that is a few milliseconds off, or a host that is on its way
+  back, is a matter of a second. It now gives up only for a silent host or a clock that is far off.

@@ -204,16 +204,17 @@ func (f *fleet) wantCrashed(above ...string) {
 }
 
 func TestCrashDuringPause(t *testing.T) {
-	t.Run("with a context", func(t *testing.T) { crashDuringPause(t, "fanout").wantCrashed("m1", driverName) })
+	t.Run("below a child", func(t *testing.T) { crashDuringPause(t, "fanout", "direct").wantCrashed("m1", driverName) })
+	t.Run("with a context", func(t *testing.T) { crashDuringPause(t, "direct", "fanout").wantCrashed("m1", driverName) })
 	// Only its frames could show that such a goroutine has not gone on to others' jobs.
-	t.Run("with none", func(t *testing.T) { crashDuringPause(t, "spawn").wantCrashed() })
-	t.Run("in its own pool", func(t *testing.T) { crashDuringPause(t, "ownpool").wantCrashed() })
+	t.Run("with none", func(t *testing.T) { crashDuringPause(t, "direct", "spawn").wantCrashed() })
+	t.Run("in its own pool", func(t *testing.T) { crashDuringPause(t, "direct", "ownpool").wantCrashed() })
 }
 
-func crashDuringPause(t *testing.T, pattern string) *fleet {
+func crashDuringPause(t *testing.T, above, pattern string) *fleet {
 	f := debugBuild().start(t, "m1", "m2", "doomed1")
 	f.breakAtLeaf(false)
-	f.send(requestRoute{{"direct", "grpc", "m1"}, {"direct", "http1", "doomed1"}, {pattern, "grpc", "m2"}})
+	f.send(requestRoute{{"direct", "grpc", "m1"}, {above, "http1", "doomed1"}, {pattern, "grpc", "m2"}})
 	f.stopped()
 	if !f.verify(f.stack(""), always) {
 		t.Error("the stack has a gap before the crash")

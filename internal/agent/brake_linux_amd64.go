@@ -10,6 +10,8 @@ import (
 const (
 	// spareCoresNeeded is what loading symbols, or a wave of starts, can keep busy.
 	spareCoresNeeded = 4
+	// coresPerAgent counts instead where many agents share a machine, since they all begin at once.
+	coresPerAgent = 2
 	// brakePatience allows for engaging hosts that are 300 ms away.
 	brakePatience = 10 * time.Second
 	// startingTime is how long a new process is taken to be busy starting.
@@ -20,7 +22,7 @@ const (
 // spare. Work that lull causes would otherwise make its services miss their deadlines.
 func (a *agent) brake() (release func()) {
 	host := a.clock.Load()
-	if host == nil || host.Running() && proc.SpareCores() > spareCoresNeeded { // a paused host only looks idle
+	if host == nil || host.Running() && proc.SpareCores() > a.coresNeeded() { // a paused host only looks idle
 		return func() {}
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, brakePatience)
@@ -29,6 +31,10 @@ func (a *agent) brake() (release func()) {
 		cancel()
 	}
 	return host.Brake(ctx)
+}
+
+func (a *agent) coresNeeded() float64 {
+	return float64(max(spareCoresNeeded, coresPerAgent*a.orders.get().OnMachineOf(a.uplink.hostName())))
 }
 
 // awaitTurnToStart waits out any pause. Processes that were started at any time in

@@ -35,6 +35,7 @@ type view struct {
 	silent          int
 	unaligned       int
 	astray, stopped bool
+	farOff          bool // some host will be unaligned for seconds
 }
 
 func (c *Coordinator) survey(now int64) view {
@@ -57,6 +58,7 @@ func (c *Coordinator) survey(now int64) view {
 			v.silent++
 		} else if c.unaligned(m) {
 			v.unaligned++
+			v.farOff = v.farOff || r.State == Astray || abs(r.Gap) > farOff
 		}
 		if r.Brake && !m.silent {
 			v.braker = m.id
@@ -85,7 +87,7 @@ func (c *Coordinator) choosePhase(now int64) {
 	wanted := c.wanted || now < c.linger
 	able := v.silent == 0 && v.unaligned == 0 && !c.missesHosts(now)
 	ready := able && (c.wanted || v.braker != 0)
-	if g.NoBrake = !able; c.phase.lockstep() {
+	if g.NoBrake = v.silent > 0 || v.farOff; c.phase.lockstep() { // any other obstacle soon passes
 		g.NoBrake = v.silent > 0 || c.pace.round > longestRound
 	}
 	switch c.phase {

@@ -99,6 +99,18 @@ func (r Registry[V]) Equal(other Registry[V]) bool {
 	return r.LastID == other.LastID && maps.Equal(r.ByID, other.ByID)
 }
 
+// OnMachineOf counts the hosts that share a host's IP address, itself included.
+func (o Orders) OnMachineOf(name string) int {
+	var own netip.Addr
+	hosts := map[netip.Addr]int{}
+	for _, member := range o.Roster.ByID {
+		if hosts[member.Address.Addr()]++; member.Name == name {
+			own = member.Address.Addr()
+		}
+	}
+	return hosts[own]
+}
+
 // Addresses returns where each host on the roster listens.
 func (o Orders) Addresses() map[horizon.HostID]netip.AddrPort {
 	addresses := make(map[horizon.HostID]netip.AddrPort, len(o.Roster.ByID))

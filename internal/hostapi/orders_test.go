@@ -2,6 +2,7 @@ package hostapi
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 )
 
@@ -28,5 +29,16 @@ func TestMergeGivesTheLaterCopy(t *testing.T) {
 				t.Fatalf("merging moments %d and %d gave %v, want %v", i, j, got, want)
 			}
 		}
+	}
+}
+
+func TestHostsOfOneMachineAreCounted(t *testing.T) {
+	var o Orders
+	o.Roster.ByID = map[int]Member{}
+	for id, address := range []string{"10.0.0.1:1", "10.0.0.1:2", "10.0.0.2:1"} {
+		o.Roster.ByID[id] = Member{Name: address, Address: netip.MustParseAddrPort(address)}
+	}
+	if two, one, none := o.OnMachineOf("10.0.0.1:2"), o.OnMachineOf("10.0.0.2:1"), o.OnMachineOf("stranger"); two != 2 || one != 1 || none != 0 {
+		t.Errorf("they have %d, %d and %d", two, one, none)
 	}
 }

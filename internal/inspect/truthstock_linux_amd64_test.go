@@ -145,9 +145,11 @@ func TestLibraryValuesMatchTheUnoptimisedBuild(t *testing.T) {
 			if again.frames[at].lull[expr] != value {
 				continue
 			}
-			if got.warned[at.location] != "" { // its hits may be at other moments
-				warned.add(frame.lull, expr, value)
-			} else if lull.add(frame.lull, expr, value) {
+			tally, excused := &lull, false
+			if got.warned[at.location] != "" { // its hits may be at other moments, though none is in the usual packages
+				tally, excused = &warned, *truthPackages != flag.Lookup("truth.packages").DefValue
+			}
+			if tally.add(frame.lull, expr, value) && !excused {
 				t.Errorf("%s:%d, at hit %d of %s: %s is %s, want %s", want.function, want.line, at.hit, at.location, expr, frame.lull[expr], value)
 			}
 		}

@@ -63,6 +63,22 @@ func TestBrakeEndsWithItsHost(t *testing.T) {
 	}
 }
 
+// Far hosts are a little off while they settle, and work that did not wait for them would go unbraked.
+func TestHostsWaitForTheBrakeUnlessOneIsSilent(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		s, refused := withDriftedWalls(30*ms), false
+		if silent {
+			s.Steps = append(s.Steps, Step{At: 5 * sec, Op: PowerLoss, Host: 9, For: time.Hour})
+		}
+		s.Flaw = func(_ horizon.HostID, m *horizon.Message) {
+			refused = refused || m.Kind == horizon.KindGrant && m.Grant.NoBrake
+		}
+		if clean(t, s); refused != silent {
+			t.Errorf("a host is silent: %v; the brake was refused: %v", silent, refused)
+		}
+	}
+}
+
 // The random scripts again, with hosts braking at any moment.
 func TestRandomScriptsWithBrakes(t *testing.T) {
 	checkRandomScripts(t, func(s Script) Script {

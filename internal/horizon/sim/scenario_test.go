@@ -254,15 +254,20 @@ func TestIdleFleetIsQuietAndAgrees(t *testing.T) {
 	atMost(t, "skew", r.WorstSkew, 2*ms)
 }
 
-// With no time service, a far host's wall clock is often wrong by less than its round trip shows.
+// withDriftedWalls returns an unarmed fleet that has no time service.
+func withDriftedWalls(delay time.Duration) Script {
+	s := fleet(12, delayed(delay), 30*sec)
+	s.Steps = nil
+	for host := 1; host <= s.Hosts; host++ {
+		s.Steps = append(s.Steps, Step{Op: StepWall, Host: host, By: time.Duration(host*37%57-28) * ms})
+	}
+	return s
+}
+
+// A far host's wall clock is often wrong by less than its round trip shows.
 func TestFarHostsAgreeThoughWallClocksDoNot(t *testing.T) {
 	for _, delay := range []time.Duration{30 * ms, 80 * ms} {
-		s := fleet(12, delayed(delay), 30*sec)
-		s.Steps = nil
-		for host := 1; host <= s.Hosts; host++ {
-			s.Steps = append(s.Steps, Step{Op: StepWall, Host: host, By: time.Duration(host*37%57-28) * ms})
-		}
-		atMost(t, "skew", clean(t, s).FinalSkew, 2*ms)
+		atMost(t, "skew", clean(t, withDriftedWalls(delay)).FinalSkew, 2*ms)
 	}
 }
 
