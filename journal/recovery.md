@@ -53,6 +53,14 @@ and 361 to 541 ms on one. It also listed hits before the agents had sent theirs.
 10 s. The right one was that taking over a fleet puts the coordinator back where a returning one starts: it learns the clock
 again, and holds back users' calls. `verify local --faults new-coordinator` then gave 5.5 to 9.8 ms in four runs.
 
+The coordinator kept a mark for each disk of a host. An old `coordinator.db` and an old `agent.db` of the same moment then agreed, although
+a second disk had reported more since: 324 of 366 hits were lost with the next disk. There is now one mark for a host, and it says that both
+sides have the same hits, so none is set until a reclaim is over. It names the agent's run, since two copies of a disk can have the same hit
+at one index after different ones (`TestOldDisksOfOneMomentCatchUp`).
+
+A stop's stack was copied to its agent in one try, which failed if the coordinator was stopped just then. The coordinator now notes each stop as
+uncopied until the agent reports it with its stack. The agent asks for those after a failed try, and in each session (`TestStackReachesItsAgentLate`).
+
 ## What is not covered
 
 The hits of a host that never returns, or returns under another name, have one copy.

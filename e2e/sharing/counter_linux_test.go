@@ -46,9 +46,13 @@ func countersOn(t testing.TB, hosts int) counters {
 
 // send makes a request, tagged as a user's unless tag is empty. The channel gets its reply, or its error.
 func (c counters) send(member int, word, tag string) <-chan string {
+	return sendTo(c.addresses[member]+"/", word, tag)
+}
+
+func sendTo(address, word, tag string) <-chan string {
 	reply := make(chan string, 1)
 	go func() {
-		request := rig.Must(http.NewRequest(http.MethodGet, "http://"+c.addresses[member]+"/?"+word, nil))
+		request := rig.Must(http.NewRequest(http.MethodGet, "http://"+address+"?"+word, nil))
 		if tag != "" {
 			request.Header.Set(token.TagHeader, tag)
 		}

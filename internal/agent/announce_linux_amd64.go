@@ -11,7 +11,8 @@ import (
 const (
 	// announcePatience is how long a stopping hit waits for the coordinator, before it is captured instead.
 	announcePatience = 3 * time.Second
-	recordPatience   = 20 * time.Second
+	// recordPatience is how long a stop waits for its stack, before it is saved without and that is fetched later.
+	recordPatience = 3 * time.Second
 )
 
 // stop handles a hit that holds the host's clock.
@@ -35,6 +36,7 @@ func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
 	switch {
 	case err != nil:
 		a.captureInstead(p, record, "it did not stop the fleet, because the coordinator did not answer")
+		a.uplink.missedStack() // it may have heard
 	case ruling.Verdict == hostapi.Unmet:
 		p.release()
 	case ruling.Pause == 0:
@@ -80,6 +82,8 @@ func (a *agent) keepStack(record *hostapi.HitRecord) {
 	defer cancel()
 	if recording, err := call(ctx, &a.uplink, hostapi.Record, hostapi.RecordRequest{Hit: *record}); err == nil {
 		record.Stack = recording.Stack
+	} else {
+		a.uplink.missedStack()
 	}
 }
 

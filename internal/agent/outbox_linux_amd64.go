@@ -29,6 +29,7 @@ var (
 	loggedHits   = store.Log[loggedHit]("hits")
 	loggedStacks = store.Log[[]byte]("stacks")
 	logNames     = store.Table[string]("log-name")
+	runEnds      = store.Table[uint64]("run-ends") // the last index of each earlier run on this disk
 )
 
 type loggedHit struct {
@@ -41,6 +42,7 @@ type loggedHit struct {
 type outbox struct {
 	db            *store.DB
 	name          string
+	run           string // names this start of the agent
 	changed       notify.Signal
 	passesChanged notify.Signal // of those that await their verdicts
 
@@ -58,13 +60,13 @@ type queuedHit struct {
 }
 
 func openOutbox(db *store.DB) (*outbox, error) {
-	o := &outbox{db: db, expected: map[int]int{}}
+	o := &outbox{db: db, run: rand.Text(), expected: map[int]int{}}
 	return o, db.Update(func(tx *store.Tx) (err error) {
 		o.last = loggedHits.Last(tx)
 		if o.fleet, _, err = logNames.Get(tx, "fleet"); err != nil {
 			return err
 		}
-		if err := findOldPasses(tx); err != nil {
+		if err := errors.Join(findOldPasses(tx), o.beginRun(tx)); err != nil {
 			return err
 		}
 		var named bool
@@ -74,6 +76,14 @@ func openOutbox(db *store.DB) (*outbox, error) {
 		o.name = rand.Text()
 		return logNames.Put(tx, "name", o.name)
 	})
+}
+
+func (o *outbox) beginRun(tx *store.Tx) error {
+	previous, found, err := logNames.Get(tx, "run")
+	if found && err == nil {
+		err = runEnds.Put(tx, previous, o.last)
+	}
+	return errors.Join(err, logNames.Put(tx, "run", o.run))
 }
 
 // expect says that add or cancel will follow for a hit.
@@ -199,10 +209,30 @@ func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) b
 // unless its mark is in this log.
 func (o *outbox) resume(mark hostapi.LogMark) (uint64, error) {
 	entry, err := store.Table[loggedHit](loggedHits).Load(o.db, store.Key(mark.Index))
-	if entry.ID != mark.Hit {
+	if entry.ID == "" || err != nil {
 		return 0, err
 	}
-	return mark.Index, err
+	if end, err := runEnds.Load(o.db, mark.Run); mark.Run != o.run && mark.Index > end || err != nil {
+		return 0, err
+	}
+	return mark.Index, nil
+}
+
+// contents returns the id of each hit in the log, and whether it came with a stack.
+func (o *outbox) contents(ctx context.Context) (hasStack map[string]bool, err error) {
+	hasStack = map[string]bool{}
+	for after, more := uint64(0), true; more && err == nil; { // in parts, since a long read can hold up the writer
+		more = false
+		end := after + reportHits
+		err = o.db.View(func(tx *store.Tx) error {
+			return errors.Join(ctx.Err(), loggedHits.Scan(tx, after, func(index uint64, entry loggedHit) bool {
+				hasStack[entry.ID] = hasStack[entry.ID] || entry.StackIndex > 0
+				after, more = index, index >= end
+				return !more
+			}))
+		})
+	}
+	return hasStack, err
 }
 
 // read returns the next report of hits after an index.
@@ -216,7 +246,7 @@ func (o *outbox) read(after uint64) (report hostapi.ReportRequest, err error) {
 				return false
 			}
 			entry.Stack, _, stackErr = loggedStacks.Get(tx, entry.StackIndex)
-			if len(entry.Stack) > hostapi.MaxRequestBytes/2 { // a report that is refused would hold up all later hits
+			if len(entry.Stack) > hostapi.MaxReportedStack {
 				entry.Stack = nil
 			}
 			size += len(entry.Stack) + len(entry.Message)

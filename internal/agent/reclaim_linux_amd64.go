@@ -2,43 +2,85 @@ package agent
 
 import (
 	"context"
+	"math"
+	"slices"
+	"sync/atomic"
 
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/store"
 )
 
-const reclaimKey = "rest"
-
-// toReclaim is the part of the coordinator's log that has yet to be searched for
-// hits that this host's disk lost. It is stored, so that a restart goes on with it.
-var toReclaim = store.Table[hostapi.LogRange]("reclaim")
-
-// resumeHits returns the index in the outbox after which the coordinator needs hits.
-func (a *agent) resumeHits(welcome hostapi.Welcome) (uint64, error) {
-	if !a.outbox.belongsTo(welcome.Orders.Fleet) {
-		return a.outbox.newest(), nil
-	}
-	through, err := a.outbox.resume(welcome.HitsThrough)
-	if err == nil && through == 0 && !welcome.HitsHeld.IsEmpty() { // it has hits from a log that this is not
-		err = toReclaim.Save(a.db, reclaimKey, welcome.HitsHeld)
-	}
-	return through, err
+// A catchUp is what a session must do before the outbox and the coordinator have the same hits.
+// Until it is done reports set no mark, so the next session starts it again, whatever disks meet then.
+type catchUp struct {
+	sendAfter uint64           // the index in the outbox after which the coordinator needs hits
+	reclaim   hostapi.LogRange // the part of the coordinator's log that may have hits which the outbox lacks
+	wholeFrom atomic.Uint64    // the first index in the outbox that may be a mark
 }
 
-// reclaimHits puts back in the outbox what only the coordinator still has.
-func (a *agent) reclaimHits(ctx context.Context, client *rpc.Client) error {
-	rest, err := toReclaim.Load(a.db, reclaimKey)
+func (a *agent) planCatchUp(welcome hostapi.Welcome) (plan *catchUp, err error) {
+	plan = new(catchUp)
+	if !a.outbox.belongsTo(welcome.Orders.Fleet) {
+		plan.sendAfter = a.outbox.newest()
+		plan.wholeFrom.Store(plan.sendAfter + 1)
+		return plan, nil
+	}
+	plan.sendAfter, err = a.outbox.resume(welcome.HitsThrough)
+	if plan.sendAfter == 0 && !welcome.HitsHeld.IsEmpty() { // it has hits from a log that this is not
+		plan.reclaim = welcome.HitsHeld
+		plan.wholeFrom.Store(math.MaxUint64)
+	}
+	return plan, err
+}
+
+// reclaimHits puts in the outbox what only the coordinator has, until the session ends.
+func (a *agent) reclaimHits(ctx context.Context, client *rpc.Client, plan *catchUp) error {
+	if !plan.reclaim.IsEmpty() {
+		if err := a.reclaimRange(ctx, client, plan.reclaim); err != nil {
+			return err
+		}
+		plan.wholeFrom.Store(a.outbox.newest())
+		a.uplink.inventoryChanged() // for a report with the mark
+	}
+	for {
+		missed := peek(&a.uplink, &a.uplink.missedStacks)
+		if err := a.reclaimStops(ctx, client); err != nil {
+			return err
+		}
+		if err := a.uplink.await(ctx, func() bool { return a.uplink.missedStacks > missed }); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *agent) reclaimRange(ctx context.Context, client *rpc.Client, rest hostapi.LogRange) error {
+	kept, err := a.outbox.contents(ctx)
 	for err == nil && !rest.IsEmpty() {
 		var page hostapi.Reclaimed
 		if page, err = hostapi.Reclaim.Call(ctx, client, rest); err != nil {
 			return err
 		}
+		lacking := slices.DeleteFunc(page.Hits, func(record hostapi.HitRecord) bool {
+			hasStack, found := kept[record.ID]
+			return hasStack || found && len(record.Stack) == 0
+		})
+		rest, err = page.Rest, a.outbox.addAndWait(ctx, lacking...)
+	}
+	return err
+}
+
+// reclaimStops fetches the stops and stacks that keepStack did not get.
+func (a *agent) reclaimStops(ctx context.Context, client *rpc.Client) error {
+	var request hostapi.UncopiedRequest
+	for a.outbox.belongsTo(a.orders.get().Fleet) {
+		page, err := hostapi.Uncopied.Call(ctx, client, request)
+		if len(page.Hits) == 0 || err != nil {
+			return err
+		}
 		if err := a.outbox.addAndWait(ctx, page.Hits...); err != nil {
 			return err
 		}
-		rest = page.Rest
-		err = toReclaim.Save(a.db, reclaimKey, rest)
+		request.After = page.Hits[len(page.Hits)-1].ID
 	}
-	return err
+	return nil
 }

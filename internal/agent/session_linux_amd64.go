@@ -51,13 +51,13 @@ func (a *agent) attend(client *rpc.Client) error {
 	if err := a.outbox.flush(a.ctx); err != nil { // the last session's verdicts must be in the backlog
 		return err
 	}
-	hitsThrough, err := a.join(client, secret)
+	plan, err := a.join(client, secret)
 	if err != nil {
 		return err
 	}
 	a.uplink.edit(func() {
 		a.uplink.client, a.uplink.welcomed = client, true
-		a.uplink.reportedHits = hitsThrough
+		a.uplink.reportedHits = plan.sendAfter
 	})
 	defer a.parked.orphan()
 	defer a.steps.stopped()
@@ -73,24 +73,20 @@ func (a *agent) attend(client *rpc.Client) error {
 		_, err := hostapi.Linger.Call(ctx, client, api.None{})
 		end(cmp.Or(err, errors.New("the coordinator ended the session")))
 	}()
-	go func() {
-		if err := a.reclaimHits(ctx, client); err != nil {
-			end(err)
-		}
-	}()
-	end(a.report(ctx, client, hitsThrough))
+	go func() { end(a.reclaimHits(ctx, client, plan)) }()
+	end(a.report(ctx, client, plan))
 	return context.Cause(ctx)
 }
 
-// join begins a session, and returns how much of the log of hits the coordinator has.
-func (a *agent) join(client *rpc.Client, secret string) (hitsThrough uint64, err error) {
+// join begins a session, and returns which hits either side may lack.
+func (a *agent) join(client *rpc.Client, secret string) (*catchUp, error) {
 	old, err := enrolments.Load(a.db, enrolmentKey)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	machine, err := os.Hostname()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	name := cmp.Or(a.config.Name, old.Name, machine)
 	a.uplink.edit(func() { a.uplink.name, a.uplink.joining = name, secret })
@@ -102,18 +98,18 @@ func (a *agent) join(client *rpc.Client, secret string) (hitsThrough uint64, err
 		Log: a.outbox.name, Orders: *a.orders.get(), Inventory: a.inventory(),
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	enrolled := enrolment{Coordinator: a.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key, Port: a.port.Address().Port()}
 	if err := cmp.Or(a.enrol(old, enrolled), a.takeOrders(welcome.Orders, welcome.Version)); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if err := a.rejoinClock(old, enrolled); err != nil {
-		return 0, err
+		return nil, err
 	}
 	a.uplink.edit(func() { a.uplink.name, a.uplink.secret = welcome.Name, secret })
 	slog.Info("joined the fleet", "host", welcome.Name, "coordinator", a.ticket.Address)
-	return a.resumeHits(welcome)
+	return a.planCatchUp(welcome)
 }
 
 func (a *agent) rejoinClock(old, enrolled enrolment) error {
@@ -132,7 +128,8 @@ func (a *agent) rejoinClock(old, enrolled enrolment) error {
 }
 
 // report sends each change of the inventory and each new hit, until a call fails.
-func (a *agent) report(ctx context.Context, client *rpc.Client, hitsThrough uint64) error {
+func (a *agent) report(ctx context.Context, client *rpc.Client, plan *catchUp) error {
+	hitsThrough := plan.sendAfter
 	var serial uint64
 	a.uplink.inventoryChanged() // it may have changed since the join, and one report must follow that
 	for {
@@ -151,6 +148,9 @@ func (a *agent) report(ctx context.Context, client *rpc.Client, hitsThrough uint
 		request, err := a.outbox.read(hitsThrough)
 		if err != nil {
 			return err
+		}
+		if request.Through >= plan.wholeFrom.Load() {
+			request.Run = a.outbox.run
 		}
 		if newInventory {
 			inventory := a.inventory()

@@ -16,14 +16,15 @@ const retryPause = 150 * time.Millisecond
 type uplink struct {
 	changed notify.Signal
 
-	mu       sync.Mutex
-	client   *rpc.Client // nil between sessions
-	secret   string      // what the coordinator calls back with
-	joining  string      // the secret of a session that is being opened
-	name     string
-	welcomed bool   // some session has begun since the agent started
-	leaving  bool   // no other session should
-	serial   uint64 // counts changes of the inventory
+	mu           sync.Mutex
+	client       *rpc.Client // nil between sessions
+	secret       string      // what the coordinator calls back with
+	joining      string      // the secret of a session that is being opened
+	name         string
+	welcomed     bool   // some session has begun since the agent started
+	leaving      bool   // no other session should
+	serial       uint64 // counts changes of the inventory
+	missedStacks uint64 // counts the stops whose stacks only the coordinator may have
 	// What the coordinator has confirmed.
 	reportedSerial uint64
 	reportedHits   uint64
@@ -65,6 +66,9 @@ func (u *uplink) inventoryChanged() (serial uint64) {
 	})
 	return serial
 }
+
+// missedStack has a stop's stack fetched as soon as the coordinator answers.
+func (u *uplink) missedStack() { u.edit(func() { u.missedStacks++ }) }
 
 func (u *uplink) awaitFirstWelcome(ctx context.Context) error {
 	return u.await(ctx, func() bool { return u.welcomed })

@@ -24,8 +24,8 @@ var (
 	hitEntries  = store.Log[hitEntry]("hits")
 	hitsByID    = store.Table[hitPlace]("hit-ids")
 	hitStacks   = store.Log[[]byte]("stacks")
-	hitTallies  = store.Table[tally]("tallies")             // by breakpoint
-	hitLogMarks = store.Table[hostapi.LogMark]("log-marks") // by agent log
+	hitTallies  = store.Table[tally]("tallies")              // by breakpoint
+	hitLogMarks = store.Table[hostapi.LogMark]("host-marks") // by host, so that each of its disks replaces the mark of the last
 )
 
 // A hitEntry is a hit, or a pass that did not meet the hit condition and is
@@ -72,28 +72,38 @@ func (l *hitLog) wake(records ...hostapi.HitRecord) {
 	}
 }
 
-// add stores one hit.
+// add stores a hit, or its stack, that did not come from its agent's log.
 func (l *hitLog) add(record hostapi.HitRecord) error {
 	defer l.wake(record)
-	return l.db.Update(func(tx *store.Tx) error { return l.put(tx, record) })
+	return l.db.Update(func(tx *store.Tx) error { return errors.Join(l.put(tx, record), noteUncopied(tx, record)) })
 }
 
-// addFromAgent stores the next part of an agent's log.
-func (l *hitLog) addFromAgent(agentLog string, records []hostapi.HitRecord, through uint64) error {
-	defer l.wake(records...)
-	return l.db.Update(func(tx *store.Tx) error {
-		for _, record := range records {
+// addFromAgent stores the next part of a host's log, unless the session has ended: the next one was not told of it.
+func (l *hitLog) addFromAgent(session context.Context, host string, report hostapi.ReportRequest) error {
+	var mark hostapi.LogMark
+	if report.Run != "" && report.Through > 0 {
+		mark = hostapi.LogMark{Index: report.Through, Run: report.Run}
+	}
+	if len(report.Hits) == 0 {
+		if old, err := hitLogMarks.Load(l.db, host); mark.Index == 0 || mark == old || err != nil {
+			return err
+		}
+	}
+	defer l.wake(report.Hits...)
+	err := l.db.Update(func(tx *store.Tx) error {
+		select {
+		case <-session.Done():
+			return nil
+		default:
+		}
+		for _, record := range report.Hits {
 			if err := l.put(tx, record); err != nil {
 				return err
 			}
 		}
-		last := records[len(records)-1]
-		return errors.Join(hitLogMarks.Put(tx, agentLog, hostapi.LogMark{Index: through, Hit: last.ID}), noteHost(tx, last.Host))
+		return errors.Join(hitLogMarks.Put(tx, host, mark), noteHost(tx, host), noteCopied(tx, host, report.Hits))
 	})
-}
-
-func (l *hitLog) markOf(agentLog string) (hostapi.LogMark, error) {
-	return hitLogMarks.Load(l.db, agentLog)
+	return errors.Join(err, session.Err())
 }
 
 func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) error {

@@ -104,7 +104,7 @@ func TestPageEndsAmongOthersHits(t *testing.T) {
 	for i := range records {
 		records[i].Hit = api.Hit{ID: "a" + strconv.Itoa(i), Owner: "a"}
 	}
-	if err := log.addFromAgent("log", records, hitsPage); err != nil {
+	if err := log.addFromAgent(t.Context(), "host", hostapi.ReportRequest{Hits: records}); err != nil {
 		t.Fatal(err)
 	}
 	addHits(t, log, "", "b1")

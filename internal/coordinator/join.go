@@ -42,16 +42,13 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	if err := c.awaitAdmission(ctx, request.Name); err != nil {
 		return hostapi.Welcome{}, err
 	}
-	mark, err := c.hits.markOf(request.Log)
-	if err != nil {
-		return hostapi.Welcome{}, err
-	}
-	held, err := c.hits.rangeOf(request.Name)
-	if err != nil {
-		return hostapi.Welcome{}, err
-	}
 	link, err := c.enroll(ctx, request, address)
 	if err != nil {
+		return hostapi.Welcome{}, err
+	}
+	mark, held, err := c.hits.heldOf(link.name)
+	if err != nil {
+		link.end()
 		return hostapi.Welcome{}, err
 	}
 	orders := c.orders.get()

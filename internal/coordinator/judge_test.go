@@ -32,11 +32,11 @@ func TestCountGoesOnFromRestoredPasses(t *testing.T) {
 		"format 1": {0, 0, 3},
 	} {
 		log := newTestLog(t)
-		if err := log.addFromAgent("log", []hostapi.HitRecord{
+		if err := log.addFromAgent(t.Context(), "host", hostapi.ReportRequest{Hits: []hostapi.HitRecord{
 			{Hit: api.Hit{ID: "a1", Breakpoint: 1}, Judgement: judgementOf(test.first, false)},
 			{Hit: api.Hit{ID: "a2", Breakpoint: 1}, Judgement: judgementOf(test.second, true)},
 			{Hit: api.Hit{ID: "a3", Breakpoint: 1}, HitCondition: "> 0"},
-		}, 3); err != nil {
+		}}); err != nil {
 			t.Fatal(err)
 		}
 		expectPage(t, log, api.Cursor{}, "", "a2")

@@ -103,10 +103,8 @@ func (c *coordinator) report(ctx context.Context, request hostapi.ReportRequest)
 	if request.Inventory != nil {
 		c.hosts.report(link, *request.Inventory)
 	}
-	if len(request.Hits) > 0 {
-		if err := c.hits.addFromAgent(link.log, request.Hits, request.Through); err != nil {
-			return api.None{}, err
-		}
+	if err := c.hits.addFromAgent(link.ctx, link.name, request); err != nil {
+		return api.None{}, err
 	}
 	if !request.More && !link.caughtUp.Swap(true) {
 		c.hosts.changed.Broadcast()

@@ -18,22 +18,26 @@ const reclaimBytes = 4 << 20
 var hostsWithHits = store.Table[bool]("hosts-with-hits")
 
 func noteHost(tx *store.Tx, host string) error {
-	if _, noted, err := hostsWithHits.Get(tx, host); noted || host == "" || err != nil {
+	if _, noted, err := hostsWithHits.Get(tx, host); noted || err != nil {
 		return err
 	}
 	return hostsWithHits.Put(tx, host, true)
 }
 
-// rangeOf returns the part of the log that may have a host's hits.
-func (l *hitLog) rangeOf(host string) (held hostapi.LogRange, err error) {
-	err = l.db.View(func(tx *store.Tx) error {
+// heldOf returns a host's mark, and the part of the log that may have its hits.
+// It queues as a write does, to come after any report of the host's last session.
+func (l *hitLog) heldOf(host string) (mark hostapi.LogMark, held hostapi.LogRange, err error) {
+	err = l.db.Update(func(tx *store.Tx) (err error) {
+		if mark, _, err = hitLogMarks.Get(tx, host); err != nil {
+			return err
+		}
 		_, hasHits, err := hostsWithHits.Get(tx, host)
 		if hasHits {
 			held.Through = hitEntries.Last(tx)
 		}
 		return err
 	})
-	return held, err
+	return mark, held, err
 }
 
 // ofHost reads a host's hits, with their stacks, from the start of a range.
@@ -48,17 +52,24 @@ func (l *hitLog) ofHost(host string, within hostapi.LogRange) (page hostapi.Recl
 			if entry.Host != host {
 				return true
 			}
-			record := hostapi.HitRecord{Hit: entry.Hit, Judgement: entry.judgement(), Skipped: entry.Skipped}
-			var place hitPlace
-			if place, _, failure = hitsByID.Get(tx, entry.ID); failure == nil {
-				record.Stack, _, failure = hitStacks.Get(tx, place.Stack)
-			}
+			var record hostapi.HitRecord
+			record, failure = recordOf(tx, entry)
 			page.Hits, size = append(page.Hits, record), size+len(record.Stack)+len(record.Message)
 			return failure == nil
 		})
 		return errors.Join(err, failure)
 	})
 	return page, err
+}
+
+// recordOf returns an entry as its agent keeps it.
+func recordOf(tx *store.Tx, entry hitEntry) (hostapi.HitRecord, error) {
+	record := hostapi.HitRecord{Hit: entry.Hit, Judgement: entry.judgement(), Skipped: entry.Skipped}
+	place, _, err := hitsByID.Get(tx, entry.ID)
+	if err == nil {
+		record.Stack, _, err = hitStacks.Get(tx, place.Stack)
+	}
+	return record, err
 }
 
 func (c *coordinator) reclaim(ctx context.Context, within hostapi.LogRange) (hostapi.Reclaimed, error) {

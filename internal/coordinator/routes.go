@@ -62,6 +62,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.ReportStep.Handle(mux, limit, host, c.reportStep)
 	hostapi.Callers.Handle(mux, limit, host, c.callers)
 	hostapi.Reclaim.Handle(mux, limit, host, c.reclaim)
+	hostapi.Uncopied.Handle(mux, limit, host, c.uncopied)
 	hostapi.Record.Handle(mux, hostapi.MaxRequestBytes, host, c.record)
 	return mux
 }

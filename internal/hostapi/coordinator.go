@@ -8,7 +8,7 @@ import (
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
-const Protocol = 3
+const Protocol = 4
 
 // MaxRequestBytes limits every request in either direction.
 const MaxRequestBytes = 64 << 20
@@ -34,6 +34,8 @@ var (
 	Record = rpc.NewMethod[RecordRequest, Recording]("host/record")
 	// Reclaim returns the next of the host's own hits, for an agent whose disk lost them.
 	Reclaim = rpc.NewMethod[LogRange, Reclaimed]("host/reclaim")
+	// Uncopied returns the next of the host's stops that its reports have lacked, or lacked the stack of.
+	Uncopied = rpc.NewMethod[UncopiedRequest, UncopiedStops]("host/uncopied")
 )
 
 // JoinRequest opens a session.
@@ -62,7 +64,7 @@ type Welcome struct {
 	Key     [32]byte `json:"key"` // seals the clock's datagrams
 	Orders  Orders   `json:"orders"`
 	Version uint64   `json:"version"` // of the orders
-	// HitsThrough is the last entry of the agent's log that the coordinator has.
+	// HitsThrough is the mark of the last report from a host of this name, whichever disk it had.
 	HitsThrough LogMark `json:"hits_through"`
 	// HitsHeld is the part of the coordinator's log that may have hits of this host.
 	HitsHeld LogRange `json:"hits_held"`
@@ -83,12 +85,26 @@ type Reclaimed struct {
 	Rest LogRange    `json:"rest"`
 }
 
-// A LogMark is an entry in an agent's log. The hit's id tells whether the log
-// is still the same, or was brought back from an older disk.
+// UncopiedRequest asks for stops in the order of their ids.
+type UncopiedRequest struct {
+	After string `json:"after,omitempty"`
+}
+
+// UncopiedStops answers an UncopiedRequest. It is empty if there are no more.
+type UncopiedStops struct {
+	Hits []HitRecord `json:"hits,omitempty"`
+}
+
+// A LogMark is an entry in an agent's log, up to which that log has the same hits of its host
+// as the coordinator, but for uncopied stops. The zero value promises nothing.
 type LogMark struct {
 	Index uint64 `json:"index"`
-	Hit   string `json:"hit"`
+	// Run names one start of the agent, since copies of a disk may go on with different hits.
+	Run string `json:"run"`
 }
+
+// MaxReportedStack is the size of the largest stack that a report carries. One that was refused would hold up all later hits.
+const MaxReportedStack = MaxRequestBytes / 2
 
 // An Inventory is the state of a host's processes.
 type Inventory struct {
@@ -111,6 +127,8 @@ type ReportRequest struct {
 	Hits      []HitRecord `json:"hits,omitempty"`
 	Through   uint64      `json:"through,omitempty"` // the log index of the last hit
 	More      bool        `json:"more,omitempty"`    // the log has further hits
+	// Run makes Through a LogMark. It is empty while the log may lack hits that the coordinator has.
+	Run string `json:"run,omitempty"`
 }
 
 // A Verdict says whether a hit met its breakpoint's hit condition.

@@ -18,10 +18,25 @@ func main() {
 		log.Fatal(err)
 	}
 	log.Fatal(http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if next := r.URL.Path[1:]; next != "" {
+			relay(w, r, next)
+			return
+		}
 		_, _ = io.WriteString(w, serve(r.URL.RawQuery))
 	})))
 }
 
 func serve(word string) string {
 	return word
+}
+
+// relay passes a request on to the counter whose address is its path.
+func relay(w http.ResponseWriter, r *http.Request, next string) {
+	response, err := http.Get("http://" + next + "/?" + r.URL.RawQuery)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(w, response.Body)
 }

@@ -1,0 +1,89 @@
+package sharing
+
+import (
+	"bytes"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/home"
+)
+
+func awaitOnDisk(t *testing.T, file, text string) {
+	t.Helper()
+	rig.Until(t, "the agent's disk has "+text, func() bool {
+		data, _ := os.ReadFile(file)
+		return bytes.Contains(data, []byte(text))
+	})
+}
+
+// Both backups are of one moment, so they agree with each other about a log that has gone on since.
+func TestOldDisksOfOneMomentCatchUp(t *testing.T) {
+	c := startCounters(t)
+	host := c.Hosts[0]
+	agentFile, coordinatorFile := home.Home(host.Home).AgentDB(), home.Home(c.Coordinator.Home).CoordinatorDB()
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	<-c.send(0, "early", "")
+	awaitHits(c.Admin, 1)
+	oldAgent, oldCoordinator := rig.Must(os.ReadFile(agentFile)), rig.Must(os.ReadFile(coordinatorFile))
+	<-c.send(0, "precious", "")
+	id := awaitHits(c.Admin, 2)[1].ID
+
+	restartAgent := func(disk string) {
+		crashAgent(t, host)
+		rig.Check(t, damages[disk](agentFile, oldAgent))
+		rig.Check(t, host.Restart())
+		awaitOnDisk(t, agentFile, id)
+	}
+	restartCoordinator := func(disk string) {
+		c.Coordinator.Crash()
+		rig.Check(t, damages[disk](coordinatorFile, oldCoordinator))
+		rig.Check(t, c.Coordinator.Restart())
+		rig.Must(c.Until(t.Context(), func(api.Status) bool { return true }))
+		awaitHits(c.Admin, 2)
+	}
+	restartAgent("empty")
+	restartCoordinator("old")
+	restartAgent("old")
+	restartCoordinator("empty")
+	if got := c.Admin.Print("word", "--hit", id); got != `"precious"` {
+		t.Errorf("the hit came back with %s", got)
+	}
+}
+
+// The coordinator is frozen while it waits for a stop's caller, until the agent has saved the stop without one.
+func TestStackReachesItsAgentLate(t *testing.T) {
+	c := startCounters(t)
+	agentFile := home.Home(c.Hosts[0].Home).AgentDB()
+	c.Admin.Do("break", "counter", "main.serve")
+	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
+	signal := func(signal syscall.Signal, pids ...int) {
+		for _, pid := range pids {
+			rig.Check(t, syscall.Kill(pid, signal))
+		}
+	}
+	callersHost := []int{c.Hosts[1].Pid, rig.Must(c.Hosts[1].AgentPID(t.Context()))}
+	signal(syscall.SIGSTOP, callersHost...)
+	sendTo(c.addresses[1]+"/"+c.addresses[0], "precious", "")
+	hit := awaitHits(c.Admin, 1)[0]
+	time.Sleep(2 * time.Second) // it waits 1 s for the silent host to stop, and then reads the hit's own process
+	signal(syscall.SIGSTOP, c.Coordinator.Pid)
+	awaitOnDisk(t, agentFile, hit.ID)
+	signal(syscall.SIGCONT, append(callersHost, c.Coordinator.Pid)...)
+	if hit.Kind != api.HitStop {
+		t.Fatalf("it did not stop: %+v", hit)
+	}
+	awaitOnDisk(t, agentFile, "precious")
+
+	c.Coordinator.Crash()
+	rig.Check(t, os.Remove(home.Home(c.Coordinator.Home).CoordinatorDB()))
+	rig.Check(t, c.Coordinator.Restart())
+	rig.Must(c.Until(t.Context(), func(api.Status) bool { return true }))
+	awaitHits(c.Admin, 1)
+	if got := c.Admin.Print("word", "--hit", hit.ID); got != `"precious"` {
+		t.Errorf("the stop came back with %s", got)
+	}
+}
