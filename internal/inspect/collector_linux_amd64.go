@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"math/rand/v2"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -28,7 +29,8 @@ func (c *Cache) fitCollector() {
 		debug.SetGCPercent(int(min(usualRoom, max(leastRoom, 100*(c.limit-live)/live))))
 	}
 	// A load makes twice its size in garbage, and an idle agent would keep the pages.
-	const afterLastLoad = 2 * time.Second
+	// Agents load together, and those that share a machine must not all tidy together.
+	afterLastLoad := 2*time.Second + rand.N(3*time.Second)
 	if c.tidying == nil {
 		c.tidying = time.AfterFunc(afterLastLoad, debug.FreeOSMemory)
 	}
