@@ -136,4 +136,4 @@ The main job at that commit was not clean. Its surge was followed by 355 aborts 
 - The first three runs with hosts 30 ms away showed [a skew of 58 ms](slow-hosts.md#wall-clocks-that-had-drifted). One also had seven aborts: one as
   the first breakpoint was set, on a host that was already stalling, and six 9 s after the last was cleared.
 - One trial on 40 hosts came before the comparison. It was clean, with a worst stop of 11.9 ms.
-- A start of 1,000 machines and one of 501 were refused for want of machines, so the largest run has not been repeated.
+- A start of 1,000 machines and one of 501 were refused for want of machines, so the largest run has not been repeated. One of 251 was granted.
