@@ -70,3 +70,15 @@ the same once, while its machine was also starved by its own host. Neither cause
 - Every agent of a machine counted the same idle cores as its own, in the same instant. It now wants two for each agent at its address.
 - Work gave up on the brake whenever the fleet could not engage at that moment, though a clock that is a few milliseconds off, or a host that is on its way
   back, is a matter of a second. It now gives up only for a silent host or a clock that is far off.
+
+Neither was the cause on that machine: a log of every use showed the brake working. Sampling each process's CPU did show it. Two seconds after the last load,
+every agent collected its garbage and returned the pages, all in one instant and after the brake had ended. Fifty of them filled 22 threads for a quarter of a second,
+which happened to be when the checker set its first breakpoint. Each now waits 2 to 5 s, at random.
+
+| `verify local --hosts 50`, one run each | Changes of role | Failed requests |
+|---|---|---|
+| Before | 16, at the start and after the coordinator's return | 94 |
+| After | 3, all after the coordinator's return | 21 |
+
+**That second case is not fixed.** Every agent had been killed, and then the coordinator. The election came 0.8 s after it returned. The guess, not tested, is that
+fifty agents rejoining at once, each comparing its log of hits with the coordinator's, fill the machine, and the brake does not cover that work. Runs on 21 machines have not shown it.
