@@ -81,4 +81,4 @@ which happened to be when the checker set its first breakpoint. Each now waits 2
 | After | 3, all after the coordinator's return | 21 |
 
 **That second case is not fixed.** Every agent had been killed, and then the coordinator. The election came 0.8 s after it returned. The guess, not tested, is that
-fifty agents rejoining at once, each comparing its log of hits with the coordinator's, fill the machine, and the brake does not cover that work. Runs on 21 machines have not shown it.
+fifty agents rejoining at once fill the machine, and the brake does not cover that work. It should not be a comparison of their logs, which a restart with the same disks skips. Runs on 21 machines have not shown it.

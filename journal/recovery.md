@@ -93,3 +93,10 @@ The count of passes that were skipped and never listed was only in each agent's 
 
 An agent of the first release has passes with no verdicts. It asks for them once after the upgrade; if the coordinator's disk is lost
 before that, or its log no longer reaches back so far, they are numbered afresh.
+
+## A thread that stayed parked
+
+A thread with several hits goes on once all are released, and the agent counted those releases in memory. The independent checker killed an agent after it had
+acknowledged a logpoint's hit, while a stop on the same line still held the thread. The next agent never saw the first hit, so the thread stayed for 17 s and
+silenced a leader. Counting releases in shared memory would leave a moment between the count and the acknowledgement. Instead, no hit is acknowledged while its
+thread is parked, so the next agent sees them all again, as it does any unfinished hit.

@@ -186,7 +186,7 @@ func (r *Report) measureSettling(processes []*record.Process, w window) {
 	}
 }
 
-// measureRate divides the time that the clocks counted by the real time outside pauses.
+// measureRate divides the time that the clocks counted by the real time: outside pauses, and overall.
 func (r *Report) measureRate(processes []*record.Process, w window) {
 	var ticked, passed, allTicked, allPassed float64
 	for _, p := range processes {
