@@ -3,7 +3,6 @@ package adopt
 import (
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -142,8 +141,4 @@ func get(address, path string) string {
 	return string(body)
 }
 
-func freeAddress() string {
-	l := rig.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer func() { _ = l.Close() }()
-	return l.Addr().String()
-}
+func freeAddress() string { return rig.Must(fleettest.FreeAddress()).String() }

@@ -2,6 +2,8 @@ package adopt
 
 import (
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +41,26 @@ func TestProbesPassDuringAPauseAndFailOnDeath(t *testing.T) {
 	if state := rig.Ask[api.Status](r.Admin, "status").State; state != api.Paused {
 		t.Errorf("the fleet is %s", state)
 	}
+}
+
+func TestProbeWaitsForAPortThatWasTakenBetweenAgents(t *testing.T) {
+	r := newSite(t)
+	address, taken, spared := freeAddress(), freeAddress(), freeAddress()
+	r.start(nil, "--probe", taken+"=http://"+address+"/now", "--probe", spared+"=http://"+address+"/now", "--", service(), address)
+	rig.Until(t, "the probes pass", func() bool { return get(taken, "/") == "OK\n" && get(spared, "/") == "OK\n" })
+
+	watchdog := r.host.Pid // it would start the next agent at once
+	rig.Check(t, unix.Kill(watchdog, unix.SIGSTOP))
+	rig.Check(t, unix.Kill(rig.Must(r.host.AgentPID(t.Context())), unix.SIGKILL))
+	var squatter net.Listener
+	rig.Until(t, "the port is free", func() bool { squatter, _ = net.Listen("tcp", taken); return squatter != nil })
+	rig.Check(t, unix.Kill(watchdog, unix.SIGCONT))
+	rig.Until(t, "the next agent complains", func() bool {
+		return strings.Contains(string(rig.Must(os.ReadFile(filepath.Join(r.Dir, r.host.Name+".log")))), "address already in use")
+	})
+	rig.Until(t, "the other probe passes", func() bool { return get(spared, "/") == "OK\n" })
+	rig.Check(t, squatter.Close())
+	rig.Until(t, "the probe passes again", func() bool { return get(taken, "/") == "OK\n" })
 }
 
 func TestBadProbeStartsNothing(t *testing.T) {

@@ -3,7 +3,6 @@ package adopt
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"testing"
 	"time"
@@ -33,8 +32,7 @@ func TestSurgesOutliveTheirAgents(t *testing.T) {
 		addresses := map[string]string{} // by name
 		var members []*fleettest.Process
 		for i := range size {
-			// Ports that were free a moment ago may be taken by now, but these addresses are ours.
-			name, address := fmt.Sprintf("api-%d-%d", surge, i), fmt.Sprintf("127.0.%d.%d:%s", surge+1, i+1, freePort())
+			name, address := fmt.Sprintf("api-%d-%d", surge, i), freeAddress()
 			addresses[name] = address
 			members = append(members, rig.Must(r.host.Launch("api", name, slices.Concat(wrappers[i%len(wrappers)], []string{program, address})...)))
 		}
@@ -82,9 +80,4 @@ func (r site) agentAfter(old int) (pid int) {
 		return pid != old
 	})
 	return pid
-}
-
-func freePort() string {
-	_, port, _ := net.SplitHostPort(freeAddress())
-	return port
 }

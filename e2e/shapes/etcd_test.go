@@ -3,7 +3,6 @@
 package shapes
 
 import (
-	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -14,11 +13,7 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
-func freeURL() string {
-	l := rig.Must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return "http://" + l.Addr().String()
-}
+func freeURL() string { return "http://" + rig.Must(fleettest.FreeAddress()).String() }
 
 // etcd's own main package, with no edit, shows a stack from Put into a client.
 func TestEtcd(t *testing.T) {

@@ -8,8 +8,13 @@ import (
 	"lull.example/lull/internal/proc"
 )
 
-// answerProbes answers a service's probes for as long as it lives.
+// answerProbes answers a new service's probes, or says why it cannot.
 func (a *agent) answerProbes(service proc.ID, probes []string) error {
+	return a.forEachProbe(service, probes, func(ctx context.Context, spec probe.Spec) error { return probe.Serve(ctx, spec, a.isPaused) })
+}
+
+// forEachProbe calls serve with a context that lasts as long as the service, unless one call fails.
+func (a *agent) forEachProbe(service proc.ID, probes []string, serve func(context.Context, probe.Spec) error) error {
 	if len(probes) == 0 {
 		return nil
 	}
@@ -22,7 +27,7 @@ func (a *agent) answerProbes(service proc.ID, probes []string) error {
 	for i := 0; err == nil && i < len(probes); i++ {
 		var spec probe.Spec
 		if spec, err = probe.Parse(probes[i]); err == nil {
-			err = probe.Serve(ctx, spec, a.isPaused)
+			err = serve(ctx, spec)
 		}
 	}
 	if err != nil {
@@ -34,10 +39,17 @@ func (a *agent) answerProbes(service proc.ID, probes []string) error {
 // adoptProbes takes over the last agent's probes, which each service remembers.
 func (a *agent) adoptProbes() {
 	for _, m := range a.members.living() {
-		if f, err := a.launcher.Gate.FamilyOf(m.PID); err == nil && f.Root == m.ID {
-			if err := a.answerProbes(m.ID, f.Probes); err != nil {
-				slog.Warn("a service's probes will fail", "process", m.Name, "error", err)
-			}
+		f, err := a.launcher.Gate.FamilyOf(m.PID)
+		if err != nil || f.Root != m.ID {
+			continue
+		}
+		warn := func(err error) { slog.Warn("a service's probe is failing", "process", m.Name, "error", err) }
+		err = a.forEachProbe(m.ID, f.Probes, func(ctx context.Context, spec probe.Spec) error {
+			probe.TakeOver(ctx, spec, a.isPaused, warn)
+			return nil
+		})
+		if err != nil {
+			warn(err)
 		}
 	}
 }

@@ -109,7 +109,7 @@ func (f *Fleet) AddHost(ctx context.Context) (*Host, error) {
 }
 
 func (f *Fleet) startDaemon(name string, args []string) (*Daemon, error) {
-	address, err := freeAddress()
+	address, err := FreeAddress()
 	if err != nil {
 		return nil, err
 	}

@@ -2,12 +2,9 @@ package fleettest
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/endpoint"
@@ -136,21 +133,4 @@ func (n *Network) nameOf(address netip.AddrPort) (string, bool) {
 	defer n.mu.Unlock()
 	name, ok := n.names[address]
 	return name, ok
-}
-
-var portsTried atomic.Int64
-
-// freeAddress picks a port below the range that the kernel hands out, so that no
-// connection takes it while its daemon is down. Each process starts at another place.
-func freeAddress() (address netip.AddrPort, err error) {
-	const firstPort, ports, portsPerProcess = 10_000, 10_000, 211
-	for range ports {
-		var port endpoint.Endpoint
-		number := firstPort + (int64(os.Getpid())*portsPerProcess+portsTried.Add(1))%ports
-		if port, err = endpoint.Listen(fmt.Sprintf("127.0.0.1:%d", number)); err == nil {
-			defer port.Close()
-			return port.Address(), nil
-		}
-	}
-	return address, err
 }

@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/must"
 )
 
 func FuzzParse(f *testing.F) {
@@ -32,9 +35,7 @@ func FuzzParse(f *testing.F) {
 
 // start serves probes of target, and returns their address and a way to end them.
 func start(t *testing.T, target string, paused *atomic.Bool) (string, func()) {
-	unused := httptest.NewServer(nil)
-	unused.Close()
-	spec, err := Parse(unused.Listener.Addr().String() + "=" + target)
+	spec, err := Parse(must.Get(fleettest.FreeAddress()).String() + "=" + target)
 	ctx, exit := context.WithCancel(t.Context())
 	if err == nil {
 		err = Serve(ctx, spec, paused.Load)
@@ -97,12 +98,12 @@ func TestHTTPRepeatsTheLastAnswerWhilePaused(t *testing.T) {
 
 func TestTCPFollowsTheTargetUnlessPaused(t *testing.T) {
 	var paused atomic.Bool
-	service := httptest.NewServer(nil)
-	target := service.Listener.Addr().String()
+	target := must.Get(fleettest.FreeAddress()).String()
+	service := must.Get(net.Listen("tcp", target))
 	address, _ := start(t, "tcp://"+target, &paused)
 	paused.Store(true)
 	time.Sleep(tcpInterval) // any try in flight ends
-	service.Close()
+	_ = service.Close()
 	time.Sleep(2 * tcpInterval)
 	if !listening(address) {
 		t.Error("the probe failed during the pause")

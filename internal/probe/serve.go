@@ -44,6 +44,20 @@ func Serve(ctx context.Context, spec Spec, paused func() bool) error {
 	return nil
 }
 
+// TakeOver is Serve for a service that already runs, and returns at once. Another socket may
+// have taken the port since the last agent, so it goes on trying, and tells warn once.
+func TakeOver(ctx context.Context, spec Spec, paused func() bool, warn func(error)) {
+	go func() {
+		err := Serve(ctx, spec, paused)
+		if err != nil {
+			warn(err)
+		}
+		for err != nil && ctx.Err() == nil {
+			err = Serve(ctx, spec, paused)
+		}
+	}()
+}
+
 type prober struct {
 	Spec
 	paused     func() bool

@@ -1,0 +1,27 @@
+package fleettest
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"sync/atomic"
+
+	"lull.example/lull/internal/endpoint"
+)
+
+var portsTried atomic.Int64
+
+// FreeAddress picks a port below the range that the kernel hands out, so that no
+// other socket takes it while its server is down. Each process starts at another place.
+func FreeAddress() (address netip.AddrPort, err error) {
+	const firstPort, ports, portsPerProcess = 10_000, 10_000, 211
+	for range ports {
+		var port endpoint.Endpoint
+		number := firstPort + (int64(os.Getpid())*portsPerProcess+portsTried.Add(1))%ports
+		if port, err = endpoint.Listen(fmt.Sprintf("127.0.0.1:%d", number)); err == nil {
+			defer port.Close()
+			return port.Address(), nil
+		}
+	}
+	return address, err
+}
