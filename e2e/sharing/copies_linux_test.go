@@ -3,6 +3,7 @@ package sharing
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -14,10 +15,12 @@ import (
 
 func awaitOnDisk(t *testing.T, file, text string) {
 	t.Helper()
-	rig.Until(t, "the agent's disk has "+text, func() bool {
-		data, _ := os.ReadFile(file)
-		return bytes.Contains(data, []byte(text))
-	})
+	rig.Until(t, "the agent's disk has "+text, func() bool { return fileHas(file, text) })
+}
+
+func fileHas(file, text string) bool {
+	data, _ := os.ReadFile(file)
+	return bytes.Contains(data, []byte(text))
 }
 
 // Both backups are of one moment, so they agree with each other about a log that has gone on since.
@@ -60,30 +63,58 @@ func TestStackReachesItsAgentLate(t *testing.T) {
 	agentFile := home.Home(c.Hosts[0].Home).AgentDB()
 	c.Admin.Do("break", "counter", "main.serve")
 	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
-	signal := func(signal syscall.Signal, pids ...int) {
-		for _, pid := range pids {
-			rig.Check(t, syscall.Kill(pid, signal))
-		}
-	}
 	callersHost := []int{c.Hosts[1].Pid, rig.Must(c.Hosts[1].AgentPID(t.Context()))}
-	signal(syscall.SIGSTOP, callersHost...)
+	signal(t, syscall.SIGSTOP, callersHost...)
 	sendTo(c.addresses[1]+"/"+c.addresses[0], "precious", "")
 	hit := awaitHits(c.Admin, 1)[0]
 	time.Sleep(2 * time.Second) // it waits 1 s for the silent host to stop, and then reads the hit's own process
-	signal(syscall.SIGSTOP, c.Coordinator.Pid)
+	signal(t, syscall.SIGSTOP, c.Coordinator.Pid)
 	awaitOnDisk(t, agentFile, hit.ID)
-	signal(syscall.SIGCONT, append(callersHost, c.Coordinator.Pid)...)
+	signal(t, syscall.SIGCONT, append(callersHost, c.Coordinator.Pid)...)
 	if hit.Kind != api.HitStop {
 		t.Fatalf("it did not stop: %+v", hit)
 	}
 	awaitOnDisk(t, agentFile, "precious")
 
+	c.expectStopFromAgent(hit.ID)
+}
+
+// The agent dies while the coordinator waits for the caller's host to stop, which is before it reads the stack.
+func TestStackIsRecordedThoughItsAgentRestarts(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve")
+	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
+	watchdog, agent := c.Hosts[0].Pid, rig.Must(c.Hosts[0].AgentPID(t.Context()))
+	callersHost := []int{c.Hosts[1].Pid, rig.Must(c.Hosts[1].AgentPID(t.Context()))}
+	signal(t, syscall.SIGSTOP, append(callersHost, watchdog)...)
+	sendTo(c.addresses[1]+"/"+c.addresses[0], "precious", "")
+	hit := awaitHits(c.Admin, 1)[0]
+	signal(t, syscall.SIGKILL, agent)
+	signal(t, syscall.SIGCONT, callersHost...)
+	rig.Until(t, "the coordinator has tried to read it", func() bool { // on a slow machine, the kill may come too late
+		return fileHas(filepath.Join(c.Dir, "coordinator.log"), "cannot record") || fileHas(home.Home(c.Coordinator.Home).CoordinatorDB(), "precious")
+	})
+	signal(t, syscall.SIGCONT, watchdog)
+	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), "precious")
+	c.Admin.Do("continue")
+	c.expectStopFromAgent(hit.ID)
+}
+
+func signal(t *testing.T, signal syscall.Signal, pids ...int) {
+	for _, pid := range pids {
+		rig.Check(t, syscall.Kill(pid, signal))
+	}
+}
+
+// expectStopFromAgent takes the coordinator's disk away, and reads a stop that had the word "precious".
+func (c counters) expectStopFromAgent(id string) {
+	t := c.T
 	c.Coordinator.Crash()
 	rig.Check(t, os.Remove(home.Home(c.Coordinator.Home).CoordinatorDB()))
 	rig.Check(t, c.Coordinator.Restart())
 	rig.Must(c.Until(t.Context(), func(api.Status) bool { return true }))
 	awaitHits(c.Admin, 1)
-	if got := c.Admin.Print("word", "--hit", hit.ID); got != `"precious"` {
+	if got := c.Admin.Print("word", "--hit", id); got != `"precious"` {
 		t.Errorf("the stop came back with %s", got)
 	}
 }

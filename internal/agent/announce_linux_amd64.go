@@ -81,7 +81,7 @@ func (a *agent) keepStack(record *hostapi.HitRecord) {
 	ctx, cancel := context.WithTimeout(a.ctx, recordPatience)
 	defer cancel()
 	if recording, err := call(ctx, &a.uplink, hostapi.Record, hostapi.RecordRequest{Hit: *record}); err == nil {
-		record.Stack = recording.Stack
+		record.Stack, record.Revision = recording.Stack, recording.Revision
 	} else {
 		a.uplink.missedStack()
 	}

@@ -218,21 +218,21 @@ func (o *outbox) resume(mark hostapi.LogMark) (uint64, error) {
 	return mark.Index, nil
 }
 
-// contents returns the id of each hit in the log, and whether it came with a stack.
-func (o *outbox) contents(ctx context.Context) (hasStack map[string]bool, err error) {
-	hasStack = map[string]bool{}
+// contents returns the best rank of each hit in the log, by id.
+func (o *outbox) contents(ctx context.Context) (ranks map[string]int, err error) {
+	ranks = map[string]int{}
 	for after, more := uint64(0), true; more && err == nil; { // in parts, since a long read can hold up the writer
 		more = false
 		end := after + reportHits
 		err = o.db.View(func(tx *store.Tx) error {
 			return errors.Join(ctx.Err(), loggedHits.Scan(tx, after, func(index uint64, entry loggedHit) bool {
-				hasStack[entry.ID] = hasStack[entry.ID] || entry.StackIndex > 0
+				ranks[entry.ID] = max(ranks[entry.ID], hostapi.RankOf(entry.StackIndex > 0, entry.Revision))
 				after, more = index, index >= end
 				return !more
 			}))
 		})
 	}
-	return hasStack, err
+	return ranks, err
 }
 
 // read returns the next report of hits after an index.

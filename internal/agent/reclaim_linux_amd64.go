@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/rpc"
 )
@@ -61,12 +62,17 @@ func (a *agent) reclaimRange(ctx context.Context, client *rpc.Client, rest hosta
 			return err
 		}
 		lacking := slices.DeleteFunc(page.Hits, func(record hostapi.HitRecord) bool {
-			hasStack, found := kept[record.ID]
-			return hasStack || found && len(record.Stack) == 0
+			rank, found := kept[record.ID]
+			return found && rank >= record.Rank()
 		})
 		rest, err = page.Rest, a.outbox.addAndWait(ctx, lacking...)
 	}
 	return err
+}
+
+func (a *agent) fetchStops(context.Context, api.None) (api.None, error) {
+	a.uplink.missedStack()
+	return api.None{}, nil
 }
 
 // reclaimStops fetches the stops and stacks that keepStack did not get.

@@ -40,8 +40,9 @@ type hitEntry struct {
 func (e hitEntry) judgement() hostapi.Judgement { return judgementOf(e.Pass, !e.Unmet) }
 
 type hitPlace struct {
-	Entry uint64 `json:"entry"`
-	Stack uint64 `json:"stack,omitempty"`
+	Entry    uint64 `json:"entry"`
+	Stack    uint64 `json:"stack,omitempty"`
+	Revision int    `json:"revision,omitempty"` // of that stack
 }
 
 // A tally counts what happened at one breakpoint.
@@ -120,7 +121,8 @@ func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) error {
 	} else {
 		entry, place.Entry, err = l.appendNew(tx, record)
 	}
-	if err == nil && place.Stack == 0 {
+	if err == nil && (place.Stack == 0 || record.Rank() > hostapi.RankOf(true, place.Revision)) {
+		place.Revision = record.Revision
 		place.Stack, err = amend(tx, place.Entry, entry, record)
 	}
 	if err != nil {
@@ -129,7 +131,7 @@ func (l *hitLog) put(tx *store.Tx, record hostapi.HitRecord) error {
 	return hitsByID.Put(tx, record.ID, place)
 }
 
-// amend rewrites a hit that has no stack, if a record has one, or says that it was announced and then did not stop.
+// amend rewrites a hit if a record has a stack for it, or says that it was announced and then did not stop.
 func amend(tx *store.Tx, index uint64, entry hitEntry, record hostapi.HitRecord) (stackIndex uint64, err error) {
 	switch {
 	case len(record.Stack) > 0:
@@ -189,24 +191,24 @@ func (l *hitLog) tallyOf(breakpoint int) (tally, error) {
 }
 
 // recording returns a hit with the stack that was recorded for it, if any.
-func (l *hitLog) recording(id string) (hit api.Hit, stack []byte, err error) {
-	err = l.db.View(func(tx *store.Tx) error {
-		place, found, err := hitsByID.Get(tx, id)
-		if err != nil {
-			return err
-		}
-		entry, _, err := hitEntries.Get(tx, place.Entry)
-		if err != nil {
-			return err
-		}
-		if !found || entry.Unmet {
-			return rpc.Errorf(rpc.NotFound, "there is no hit %.80q; `lull hits` lists them", id)
-		}
-		hit = entry.Hit
-		stack, _, err = hitStacks.Get(tx, place.Stack)
+func (l *hitLog) recording(id string) (record hostapi.HitRecord, err error) {
+	err = l.db.View(func(tx *store.Tx) (err error) {
+		record, err = recordOf(tx, id)
 		return err
 	})
-	return hit, stack, err
+	if err == nil && (record.ID == "" || record.Verdict == hostapi.Unmet) {
+		err = rpc.Errorf(rpc.NotFound, "there is no hit %.80q; `lull hits` lists them", id)
+	}
+	return record, err
+}
+
+// recordOf returns a hit as its agent keeps it, or one with no id if the log lacks it.
+func recordOf(tx *store.Tx, id string) (hostapi.HitRecord, error) {
+	place, _, err := hitsByID.Get(tx, id)
+	entry, _, entryErr := hitEntries.Get(tx, place.Entry)
+	stack, _, stackErr := hitStacks.Get(tx, place.Stack)
+	record := hostapi.HitRecord{Hit: entry.Hit, Judgement: entry.judgement(), Skipped: entry.Skipped, Stack: stack, Revision: place.Revision}
+	return record, errors.Join(err, entryErr, stackErr)
 }
 
 // page reads hits after a cursor. An owner limits them to that user's breakpoints.

@@ -77,8 +77,8 @@ func TestStackJoinsItsHitLater(t *testing.T) {
 	if err := log.add(hostapi.HitRecord{Hit: api.Hit{ID: "a1", Note: "late"}, Stack: json.RawMessage(`[{}]`)}); err != nil {
 		t.Fatal(err)
 	}
-	if hit, stack, err := log.recording("a1"); err != nil || hit.Note != "late" || string(stack) != `[{}]` {
-		t.Errorf("got %+v, %s, %v", hit, stack, err)
+	if hit, err := log.recording("a1"); err != nil || hit.Note != "late" || string(hit.Stack) != `[{}]` {
+		t.Errorf("got %+v, %v", hit, err)
 	}
 	expectPage(t, log, api.Cursor{}, "", "a1")
 }

@@ -19,17 +19,18 @@ type joinedStacks struct {
 }
 
 type joinedStack struct {
-	hit    string
-	frames func() ([]api.Frame, error)
+	hit      string
+	revision int
+	frames   func() ([]api.Frame, error)
 }
 
 // frames returns the frames of a hit's recording, which must not be changed.
-func (j *joinedStacks) frames(ctx context.Context, hit string, recording []byte) ([]api.Frame, error) {
+func (j *joinedStacks) frames(ctx context.Context, record hostapi.HitRecord) ([]api.Frame, error) {
 	j.mu.Lock()
-	i := slices.IndexFunc(j.recent, func(s joinedStack) bool { return s.hit == hit })
+	i := slices.IndexFunc(j.recent, func(s joinedStack) bool { return s.hit == record.ID && s.revision == record.Revision })
 	if i < 0 {
-		j.recent = append(j.recent[max(0, len(j.recent)+1-keptJoinedStacks):], joinedStack{hit, sync.OnceValues(func() ([]api.Frame, error) {
-			return hostapi.JoinStored(ctx, recording)
+		j.recent = append(j.recent[max(0, len(j.recent)+1-keptJoinedStacks):], joinedStack{record.ID, record.Revision, sync.OnceValues(func() ([]api.Frame, error) {
+			return hostapi.JoinStored(ctx, record.Stack)
 		})})
 		i = len(j.recent) - 1
 	}

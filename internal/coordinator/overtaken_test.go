@@ -35,9 +35,8 @@ func TestReaderOvertakesTheStoringOfAStack(t *testing.T) {
 		go func() {
 			synctest.Wait()
 			defer close(hit.stored)
-			if err := c.storeStack(hit.Hit, hostapi.StoredStack{First: hostapi.Pack(api.Segment{Frames: []api.Frame{{Function: "main.serve"}}})}); err != nil {
-				t.Error(err)
-			}
+			frames := []api.Frame{{Function: "main.serve"}}
+			c.storeStack(hit, hostapi.StoredStack{First: hostapi.Pack(api.Segment{Frames: frames})}, frames)
 		}()
 		if stack, err := c.recordedStack(t.Context(), hit.ID); err != nil || len(stack.Frames) != 1 {
 			t.Errorf("got %+v, %v", stack, err)

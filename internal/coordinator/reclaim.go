@@ -53,23 +53,13 @@ func (l *hitLog) ofHost(host string, within hostapi.LogRange) (page hostapi.Recl
 				return true
 			}
 			var record hostapi.HitRecord
-			record, failure = recordOf(tx, entry)
+			record, failure = recordOf(tx, entry.ID)
 			page.Hits, size = append(page.Hits, record), size+len(record.Stack)+len(record.Message)
 			return failure == nil
 		})
 		return errors.Join(err, failure)
 	})
 	return page, err
-}
-
-// recordOf returns an entry as its agent keeps it.
-func recordOf(tx *store.Tx, entry hitEntry) (hostapi.HitRecord, error) {
-	record := hostapi.HitRecord{Hit: entry.Hit, Judgement: entry.judgement(), Skipped: entry.Skipped}
-	place, _, err := hitsByID.Get(tx, entry.ID)
-	if err == nil {
-		record.Stack, _, err = hitStacks.Get(tx, place.Stack)
-	}
-	return record, err
 }
 
 func (c *coordinator) reclaim(ctx context.Context, within hostapi.LogRange) (hostapi.Reclaimed, error) {

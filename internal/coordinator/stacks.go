@@ -87,10 +87,9 @@ func (c *coordinator) stack(ctx context.Context, request api.StackRequest) (api.
 		return api.Stack{}, err
 	}
 	stack := api.Stack{Hit: hit.describe(), Live: true}
-	if request.Locals && request.Library {
+	stack.Frames, err = c.liveFrames(ctx, hit) // even if it is not the one shown, so that it is recorded
+	if err == nil && request.Locals && request.Library {
 		stack.Frames, err = c.readStack(ctx, hit.at, request.Detail)
-	} else {
-		stack.Frames, err = c.liveFrames(ctx, hit)
 	}
 	if rpc.CodeOf(err) == rpc.NotFound {
 		return c.recordedStack(ctx, hit.ID) // the process that hit has been killed since
@@ -130,18 +129,6 @@ func (c *coordinator) needPause() error {
 		return rpc.Errorf(rpc.Conflict, "the fleet is running (%s); %s", state.Notice, advice)
 	}
 	return rpc.Errorf(rpc.Conflict, "the fleet is running; %s", advice)
-}
-
-func (c *coordinator) recordedStack(ctx context.Context, id string) (api.Stack, error) {
-	hit, recording, err := c.recording(ctx, id)
-	if err != nil {
-		return api.Stack{}, err
-	}
-	if recording == nil {
-		return api.Stack{}, rpc.Errorf(rpc.NotFound, "hit %s has no stack: %s", id, cmp.Or(hit.Note, "logpoints have none, and only the newest are kept"))
-	}
-	frames, err := c.joined.frames(c.ctx, id, recording)
-	return api.Stack{Hit: &hit, Frames: frames}, err
 }
 
 func (c *coordinator) goroutineStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {

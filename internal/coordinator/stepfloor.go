@@ -125,6 +125,7 @@ func (f *floor) arrive(id uint64, at hostapi.Announcement) uint32 {
 	hit := newStoppedHit(at.Hit.Hit, s.from.holder, at.At)
 	close(hit.recorded) // its stack is read when someone asks, and is not kept
 	close(hit.stored)
+	hit.onDisk.final = true
 	hit.pause, s.pause, f.rulings[hit.ID], f.step = f.pause, f.pause, f.pause, nil
 	f.queue = slices.DeleteFunc(f.queue, hit.overtakes)
 	f.show(hit, s.held)

@@ -3,22 +3,12 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/notify"
-)
-
-const (
-	// confirmPatience is how long a hit's stack waits for the last host to stop.
-	// After that it is recorded anyway, since a silent host will end the pause.
-	confirmPatience = time.Second
-	recordTimeout   = 15 * time.Second
 )
 
 // A stoppedHit is a hit whose thread is parked until its pause ends.
@@ -31,6 +21,7 @@ type stoppedHit struct {
 	stored   chan struct{} // closed once that first stack is on disk
 	// frames is its stack with variables. It is nil, or empty, if that must be read again.
 	frames atomic.Pointer[[]api.Frame]
+	onDisk storedReading
 }
 
 func newStoppedHit(hit api.Hit, who holder, at hostapi.Start) *stoppedHit {
@@ -83,29 +74,10 @@ func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note 
 		c.storing.Store(hit.ID, hit)
 		go c.recordStop(hit, request.Origin)
 		go c.auditAnyway(hit.Owner, "pause", "hit "+hit.ID)
+	} else if parked := c.parked(hit.ID); parked != nil {
+		go c.recordAgain(parked)
 	}
 	return pause, ""
-}
-
-// recordStop reads a hit's stack as soon as the fleet has stopped, so that it is
-// ready when asked for and outlives the pause.
-func (c *coordinator) recordStop(hit *stoppedHit, origin hostapi.Origin) {
-	defer c.storing.Delete(hit.ID)
-	defer close(hit.stored)
-	ctx, cancel := context.WithTimeout(c.ctx, confirmPatience+recordTimeout)
-	defer cancel()
-	stack, _, err := c.readStop(ctx, hit, origin, func() {
-		patient, cancel := context.WithTimeout(ctx, confirmPatience)
-		defer cancel()
-		c.floor.awaitStop(patient, hit.pause)
-	})
-	close(hit.recorded)
-	if err == nil {
-		err = c.storeStack(hit.Hit, stack)
-	}
-	if err != nil {
-		slog.Warn("cannot record a stack", "hit", hit.ID, "error", err)
-	}
 }
 
 // readStop reads a parked hit's stack once await has returned, for the recording and
@@ -138,7 +110,10 @@ func (c *coordinator) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Fr
 	if kept := hit.frames.Load(); kept != nil && len(*kept) > 0 && c.allLive(*kept) {
 		return *kept, nil
 	}
-	_, frames, err := c.readStop(ctx, hit, hostapi.Origin{}, func() {})
+	stack, frames, err := c.readStop(ctx, hit, hostapi.Origin{}, func() {})
+	if err == nil && c.parked(hit.ID) != nil {
+		c.reviseRecording(hit, stack, frames)
+	}
 	return frames, err
 }
 
@@ -152,28 +127,6 @@ func (c *coordinator) forgetStacks() {
 
 func isUnreachable(frame api.Frame) bool { return frame.Gap == api.GapUnreachable }
 
-func (c *coordinator) storeStack(hit api.Hit, stack hostapi.StoredStack) error {
-	return c.hits.add(hostapi.HitRecord{Hit: hit, Stack: stack.Bytes()})
-}
-
-// awaitRecordings keeps a quick `continue` from outrunning the recording of this pause's stacks.
-func (c *coordinator) awaitRecordings(ctx context.Context) {
-	_, all := c.floor.hits()
-	for _, hit := range all {
-		_ = notify.Await(ctx, hit.stored)
-	}
-}
-
-// recording returns a stored hit. A stop's stack is waited for, as its pause may end before it is on disk.
-func (c *coordinator) recording(ctx context.Context, id string) (api.Hit, []byte, error) {
-	if hit, found := c.storing.Load(id); found {
-		if err := notify.Await(ctx, hit.(*stoppedHit).stored); err != nil {
-			return api.Hit{}, nil, err
-		}
-	}
-	return c.hits.recording(id)
-}
-
 // parked returns the hit of this pause with that id, or nil.
 func (c *coordinator) parked(id string) *stoppedHit {
 	_, all := c.floor.hits()
@@ -181,13 +134,4 @@ func (c *coordinator) parked(id string) *stoppedHit {
 		return all[i]
 	}
 	return nil
-}
-
-// record gives an agent the whole stack of one of its hits, to keep with the hit.
-func (c *coordinator) record(ctx context.Context, request hostapi.RecordRequest) (hostapi.Recording, error) {
-	if _, err := c.hosts.calling(ctx); err != nil {
-		return hostapi.Recording{}, err
-	}
-	_, stack, err := c.recording(ctx, request.Hit.ID)
-	return hostapi.Recording{Verdict: hostapi.Met, Stack: stack}, err
 }

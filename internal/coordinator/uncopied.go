@@ -13,8 +13,8 @@ import (
 // A stop and its stack are on the coordinator's disk first. They count as
 // uncopied until their agent has reported them from its own.
 
-// uncopiedStops has, for each host, the ids of such stops and whether each has a stack.
-var uncopiedStops = store.Table[map[string]bool]("uncopied-stops")
+// uncopiedStops has, for each host, the rank that each such stop must be reported with, by id.
+var uncopiedStops = store.Table[map[string]int]("uncopied-stops")
 
 func noteUncopied(tx *store.Tx, record hostapi.HitRecord) error {
 	if record.Host == "" {
@@ -25,9 +25,12 @@ func noteUncopied(tx *store.Tx, record hostapi.HitRecord) error {
 		return err
 	}
 	if !found {
-		stops = map[string]bool{}
+		stops = map[string]int{}
 	}
-	stops[record.ID] = stops[record.ID] || len(record.Stack) > 0 && len(record.Stack) <= hostapi.MaxReportedStack
+	if len(record.Stack) > hostapi.MaxReportedStack {
+		record.Stack = nil
+	}
+	stops[record.ID] = max(stops[record.ID], record.Rank())
 	return uncopiedStops.Put(tx, record.Host, stops)
 }
 
@@ -37,7 +40,7 @@ func noteCopied(tx *store.Tx, host string, reported []hostapi.HitRecord) error {
 		return err
 	}
 	for _, record := range reported {
-		if len(record.Stack) > 0 || !stops[record.ID] {
+		if record.Rank() >= stops[record.ID] {
 			delete(stops, record.ID)
 		}
 	}
@@ -56,19 +59,11 @@ func (l *hitLog) uncopiedOf(host, after string) (page hostapi.UncopiedStops, err
 			if id <= after || size > reclaimBytes {
 				continue
 			}
-			place, _, err := hitsByID.Get(tx, id)
+			record, err := recordOf(tx, id)
 			if err != nil {
 				return err
 			}
-			entry, found, err := hitEntries.Get(tx, place.Entry)
-			if err != nil {
-				return err
-			}
-			record, err := recordOf(tx, entry)
-			if err != nil {
-				return err
-			}
-			if found && (len(record.Stack) > 0 || !stops[id]) {
+			if record.ID != "" && record.Rank() >= stops[id] {
 				page.Hits, size = append(page.Hits, record), size+len(record.Stack)
 			}
 		}

@@ -167,6 +167,19 @@ type HitRecord struct {
 	Skipped      bool   `json:"skipped,omitempty"` // a limit left it without its stack or message
 	// Stack is a StoredStack, which is stored and passed on unread.
 	Stack []byte `json:"stack,omitempty"`
+	// Revision counts the stacks with fewer frames that this one replaces.
+	Revision int `json:"revision,omitempty"`
+}
+
+// Rank orders the copies of one hit. The first of the highest rank is kept.
+func (r *HitRecord) Rank() int { return RankOf(len(r.Stack) > 0, r.Revision) }
+
+// RankOf is Rank for a record whose stack is kept apart.
+func RankOf(hasStack bool, revision int) int {
+	if !hasStack {
+		return 0
+	}
+	return 1 + revision
 }
 
 // AwaitsVerdict reports whether the record is a pass that is not yet known to be a hit.
@@ -208,6 +221,7 @@ type RecordRequest struct {
 
 // A Recording answers a RecordRequest.
 type Recording struct {
-	Verdict Verdict `json:"verdict"`
-	Stack   []byte  `json:"stack,omitempty"`
+	Verdict  Verdict `json:"verdict"`
+	Stack    []byte  `json:"stack,omitempty"`
+	Revision int     `json:"revision,omitempty"`
 }

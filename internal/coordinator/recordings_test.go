@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/ticket"
+	"lull.example/lull/internal/token"
+)
+
+const calleeIncarnation, callerIncarnation = 1, 2
+
+// A patchyAgent runs a callee and its caller, and does not answer for one of them.
+type patchyAgent struct {
+	away    atomic.Uint64 // its incarnation
+	fetched atomic.Bool
+}
+
+func (a *patchyAgent) segment(_ context.Context, request hostapi.SegmentRequest) (hostapi.Part, error) {
+	segment := api.Segment{Frames: []api.Frame{{Function: "main.call"}}}
+	switch request.Incarnation {
+	case a.away.Load():
+		return hostapi.Part{}, rpc.Errorf(rpc.Unavailable, "restarting")
+	case calleeIncarnation:
+		segment = api.Segment{Frames: []api.Frame{{Function: "main.serve"}}, Caller: token.Link{Incarnation: callerIncarnation}}
+	}
+	for i := range segment.Frames {
+		segment.Frames[i].Place.Incarnation = request.Incarnation
+	}
+	return hostapi.PartOf(segment, hostapi.Pack), nil
+}
+
+func (a *patchyAgent) link(t *testing.T) *hostLink {
+	identity := must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem"))).Identity
+	mux, listener := http.NewServeMux(), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	admit := func(r *http.Request) (context.Context, error) { return r.Context(), nil }
+	hostapi.Segment.Handle(mux, hostapi.MaxRequestBytes, admit, a.segment)
+	hostapi.FetchStops.Handle(mux, hostapi.MaxRequestBytes, admit, func(context.Context, api.None) (api.None, error) {
+		a.fetched.Store(true)
+		return api.None{}, nil
+	})
+	go func() { _ = rpc.Serve(t.Context(), listener, identity, mux) }()
+	return &hostLink{id: 1, name: "h1", ctx: t.Context(), client: rpc.NewClient(listener.Addr().String(), identity.Fingerprint, "")}
+}
+
+func TestRecordingIsMendedOnceAnAgentIsBack(t *testing.T) {
+	show := func(c *coordinator, hit *stoppedHit) { must.Get(c.stack(c.ctx, api.StackRequest{Hit: hit.ID})) }
+	for name, test := range map[string]struct {
+		away uint64
+		then func(*coordinator, *stoppedHit)
+	}{
+		"the hit's, and it is shown":     {calleeIncarnation, show},
+		"the hit's, and it is announced": {calleeIncarnation, (*coordinator).recordAgain},
+		"the caller's, and it is shown":  {callerIncarnation, show},
+	} {
+		t.Run(name, func(t *testing.T) {
+			agent := new(patchyAgent)
+			floor, _ := floorWith(t)
+			c := &coordinator{ctx: t.Context(), hits: newTestLog(t), hosts: newHostTable(), floor: floor}
+			c.hosts.add(agent.link(t), hostapi.Inventory{Processes: []api.Process{{Incarnation: calleeIncarnation}, {Incarnation: callerIncarnation}}})
+			hit := newStoppedHit(api.Hit{ID: "a1", Host: "h1", Kind: api.HitStop}, holder{user: "a"}, hostapi.Start{Incarnation: calleeIncarnation})
+			if _, _, err := floor.admit(hit); err != nil || c.hits.add(hostapi.HitRecord{Hit: hit.Hit}) != nil {
+				t.Fatal("cannot announce the hit: ", err)
+			}
+			agent.away.Store(test.away)
+			c.recordStop(hit, hostapi.Origin{})
+			_, _ = c.recordedStack(c.ctx, hit.ID) // so that the first stack is cached, if there is one
+			first := must.Get(c.hits.recording(hit.ID))
+			report(t, c.hits, first)
+
+			agent.away.Store(0)
+			test.then(c, hit)
+			floor.release(ownedBy("a"), false, "")
+			expectWhole(t, c)
+			must.Happen(t, "the agent to be told", agent.fetched.Load)
+			copies := must.Get(c.hits.uncopiedOf("h1", "")).Hits
+			if len(copies) != 1 {
+				t.Fatalf("the agent is given %+v", copies)
+			}
+			if report(t, c.hits, copies[0]); len(must.Get(c.hits.uncopiedOf("h1", "")).Hits) > 0 {
+				t.Error("the agent is given it again")
+			}
+
+			afterLostDisk := &coordinator{ctx: t.Context(), hits: newTestLog(t)}
+			report(t, afterLostDisk.hits, first, copies[0], first)
+			expectWhole(t, afterLostDisk)
+		})
+	}
+}
+
+func report(t *testing.T, log *hitLog, records ...hostapi.HitRecord) {
+	t.Helper()
+	if err := log.addFromAgent(t.Context(), "h1", hostapi.ReportRequest{Hits: records}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectWhole(t *testing.T, c *coordinator) {
+	t.Helper()
+	stack, err := c.recordedStack(c.ctx, "a1")
+	var functions []string
+	for _, frame := range stack.Frames {
+		functions = append(functions, frame.Function)
+	}
+	if err != nil || !slices.Equal(functions, []string{"main.serve", "main.call"}) {
+		t.Errorf("the recording has %+v, %v", stack.Frames, err)
+	}
+}
