@@ -171,7 +171,7 @@ func (e *engineer) nextHit(ctx context.Context) (api.Hit, error) {
 func frontDoor(fleet rig.Fleet) string {
 	processes := rig.Ask[api.Status](fleet.Admin, "status").Processes
 	gateway := processes[slices.IndexFunc(processes, func(p api.Process) bool { return p.Group == "gateway" })]
-	for _, socket := range doctor.Sockets(map[int]string{gateway.PID: gateway.Group}) {
+	for _, socket := range rig.Must(doctor.Sockets(map[int]string{gateway.PID: gateway.Group})) {
 		if !socket.Remote.IsValid() || socket.Remote.Port() == 0 {
 			return socket.Local.String()
 		}

@@ -14,7 +14,7 @@ import (
 func (a *agent) examine(_ context.Context, request api.DiagnoseRequest) (e hostapi.Examination, _ error) {
 	if !request.BeforePause {
 		e.Findings = doctor.Host()
-		a.listStrays()
+		a.listStrays(map[int]bool{})
 	}
 	groups := map[int]string{os.Getpid(): ""}
 	programs := map[string]bool{}
@@ -36,6 +36,10 @@ func (a *agent) examine(_ context.Context, request api.DiagnoseRequest) (e hosta
 			groups[pid] = f.Group
 		}
 	}
-	e.Sockets = doctor.Sockets(groups)
+	var err error
+	if e.Sockets, err = doctor.Sockets(groups); err != nil {
+		e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckPermissions,
+			"cannot %v; its connections may time out in a long pause, and show as outside the fleet; give the agent CAP_SYS_PTRACE", err))
+	}
 	return e, nil
 }

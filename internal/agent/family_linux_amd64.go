@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -17,10 +18,10 @@ import (
 )
 
 const (
-	// strayPeriod is the longest time between searches for lost stubs.
+	// strayPeriod is the longest time between searches of every process for lost stubs.
 	strayPeriod = 30 * time.Second
 	// strayDelay keeps a search out of the way of the pause or exec that caused it.
-	strayDelay = 200 * time.Millisecond
+	strayDelay = 400 * time.Millisecond
 
 	forkNote  = "a fork that outlived its parent"
 	strayNote = "on real time: it was started with no agent, is set-user-ID or 32-bit, or its exec has no hook; restart it with `lull run`"
@@ -129,20 +130,26 @@ func (a *agent) suspectStrays() {
 // watchStrays searches at the start, since execs may have found no agent, and
 // then on suspicion and now and then.
 func (a *agent) watchStrays(ctx context.Context) error {
+	strangers, afresh := map[int]bool{}, time.NewTimer(jittered(strayPeriod))
 	for ctx.Err() == nil {
-		notify.Sleep(ctx, strayDelay)
-		a.listStrays()
+		notify.Sleep(ctx, jittered(strayDelay))
+		a.listStrays(strangers)
 		select {
 		case <-ctx.Done():
 		case <-a.strayHint:
-		case <-time.After(strayPeriod):
+		case <-afresh.C:
+			clear(strangers)
+			afresh.Reset(jittered(strayPeriod))
 		}
 	}
 	return nil
 }
 
+// jittered keeps agents that share a machine from all searching at once.
+func jittered(most time.Duration) time.Duration { return most - rand.N(most/2) }
+
 // listStrays shows each process that has lost its stubs in the status and the log.
-func (a *agent) listStrays() {
+func (a *agent) listStrays(strangers map[int]bool) {
 	living := map[proc.ID]*member{}
 	for _, m := range a.members.living() {
 		living[m.ID] = m
@@ -150,7 +157,7 @@ func (a *agent) listStrays() {
 	if len(living) == 0 {
 		return
 	}
-	for _, stray := range a.launcher.Gate.Strays(a.livingPids(), a.launcher.Following) {
+	for _, stray := range a.launcher.Gate.Strays(a.livingPids(), strangers, a.launcher.Following) {
 		earlier := living[stray.ID]
 		kin := cmp.Or(earlier, living[stray.Family.Root])
 		record := memberRecord{ID: stray.ID, NotGo: stray.Kind != family.Go}

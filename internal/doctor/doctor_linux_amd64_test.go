@@ -62,7 +62,10 @@ func TestSocketsOfARealProcess(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = conn.Close() }()
-	sockets := Sockets(map[int]string{os.Getpid(): "test"})
+	sockets, err := Sockets(map[int]string{os.Getpid(): "test"})
+	if err != nil {
+		t.Fatal(err)
+	}
 	if len(sockets) != 2 || len(Outside(sockets)) != 0 {
 		t.Fatalf("sockets %+v, outside %+v", sockets, Outside(sockets))
 	}

@@ -1,65 +1,48 @@
 package doctor
 
 import (
-	"net"
+	"cmp"
+	"maps"
 	"net/netip"
 	"os"
-	"strconv"
+	"slices"
 	"strings"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/proc"
 )
 
-// Sockets lists the listening and connected TCP sockets of processes, given as
-// a map from pid to group. Those that exit meanwhile are passed over.
-func Sockets(groups map[int]string) []hostapi.Socket {
+// Sockets lists the listening and connected TCP sockets of processes, given as a map from
+// pid to group. Those that exit meanwhile are passed over. With an error, it has the others' sockets.
+func Sockets(groups map[int]string) (_ []hostapi.Socket, failure error) {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	owners := map[uint64]string{} // by inode
-	networks := map[string]int{}  // a process in each namespace
+	sockets := map[uint64]hostapi.Socket{} // by cookie, since forks share them
 	for pid, group := range groups {
-		p, err := procfs.NewProc(pid)
+		id, err := proc.Identify(pid)
 		if err != nil {
 			continue
 		}
-		targets, _ := p.FileDescriptorTargets()
-		for _, target := range targets {
-			if inode, ok := strings.CutPrefix(target, "socket:["); ok {
-				number, _ := strconv.ParseUint(strings.TrimSuffix(inode, "]"), 10, 64)
-				owners[number] = group
+		namespace, _ := os.Readlink(proc.Path(pid, "ns/net")) // whatever fails this fails the listing too
+		network := strings.TrimSpace(string(boot)) + namespace
+		failure = cmp.Or(failure, proc.EachSocket(id, func(s proc.Socket) {
+			local, remote := endpoint(unix.Getsockname(s.FD)), endpoint(unix.Getpeername(s.FD))
+			if s.State == unix.BPF_TCP_LISTEN || s.State == unix.BPF_TCP_ESTABLISHED && remote.IsValid() {
+				sockets[s.Cookie] = hostapi.Socket{Group: group, Network: network, Local: local, Remote: remote}
 			}
-		}
-		if namespace, err := os.Readlink(proc.Path(pid, "ns/net")); err == nil {
-			networks[strings.TrimSpace(string(boot))+namespace] = pid
-		}
+		}))
 	}
-	var sockets []hostapi.Socket
-	for network, pid := range networks {
-		fs, err := procfs.NewFS(proc.Path(pid, ""))
-		if err != nil {
-			continue
-		}
-		v4, _ := fs.NetTCP()  //nolint:staticcheck // netlink would see only our own namespace
-		v6, _ := fs.NetTCP6() //nolint:staticcheck // netlink would see only our own namespace
-		for _, line := range append(v4, v6...) {
-			group, owned := owners[line.Inode]
-			if !owned || line.St != unix.BPF_TCP_LISTEN && line.St != unix.BPF_TCP_ESTABLISHED {
-				continue
-			}
-			s := hostapi.Socket{Group: group, Network: network, Local: endpoint(line.LocalAddr, line.LocalPort)}
-			if line.St == unix.BPF_TCP_ESTABLISHED {
-				s.Remote = endpoint(line.RemAddr, line.RemPort)
-			}
-			sockets = append(sockets, s)
-		}
-	}
-	return sockets
+	return slices.Collect(maps.Values(sockets)), failure
 }
 
-func endpoint(ip net.IP, port uint64) netip.AddrPort {
-	addr, _ := netip.AddrFromSlice(ip)
-	return netip.AddrPortFrom(addr.Unmap(), uint16(port))
+// endpoint returns an address that is not valid if the socket has no such end.
+func endpoint(address unix.Sockaddr, _ error) netip.AddrPort {
+	switch a := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
+	}
+	return netip.AddrPort{}
 }

@@ -52,16 +52,23 @@ func (g *Gate) MayFork() bool { return g.page.forks.Load() != 0 }
 // the children of members. That takes an exec with no agent, of a set-user-ID or
 // 32-bit program, or from a place that has no hook. Processes that the agent is
 // following through an exec are not strays.
-func (g *Gate) Strays(known map[int]bool, following func(pid int) bool) []Stray {
+//
+// Most of a machine's processes have nothing to do with the fleet. It adds those to
+// strangers, and passes over them next time, so clear that now and then: pids are used again.
+func (g *Gate) Strays(known, strangers map[int]bool, following func(pid int) bool) []Stray {
 	pids, _ := proc.All()
 	var strays []Stray
 	for _, pid := range pids {
+		if strangers[pid] && !known[pid] {
+			continue
+		}
 		has, err := g.look(pid)
 		if has || known[pid] && errors.Is(err, fs.ErrPermission) { // it may only have hidden its memory
 			continue
 		}
 		stat, err := proc.ReadStat(pid)
 		if err != nil || !known[pid] && !g.Has(stat.Parent) {
+			strangers[pid] = true
 			continue
 		}
 		// In this order, an exec or an exit that is under way cannot slip through.

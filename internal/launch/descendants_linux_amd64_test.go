@@ -152,13 +152,21 @@ func TestLostStubIsNoticed(t *testing.T) {
 	h := newHost(t)
 	d := h.talk(t, "sh", "-c", `"$0" wait rawexec wait; :`, buildMember(t))
 	pid := d.pid()
-	if strays := h.gate.Strays(nil, h.server.Following); len(strays) != 0 {
-		t.Errorf("before: %+v", strays)
+	strangers := map[int]bool{}
+	if strays := h.gate.Strays(nil, strangers, h.server.Following); len(strays) != 0 || !strangers[os.Getpid()] {
+		t.Errorf("before: %+v, with the strangers %v", strays, strangers)
 	}
 	d.proceed()
 	d.pid()
-	if strays := h.gate.Strays(nil, h.server.Following); len(strays) != 1 || strays[0].ID.Pid != pid || strays[0].Family.Group != "api" {
+	if strays := h.gate.Strays(nil, strangers, h.server.Following); len(strays) != 1 || strays[0].ID.Pid != pid || strays[0].Family.Group != "api" {
 		t.Errorf("after: %+v", strays)
+	}
+	strangers[pid] = true
+	if strays := h.gate.Strays(nil, strangers, h.server.Following); len(strays) != 0 {
+		t.Errorf("a stranger was looked at again: %+v", strays)
+	}
+	if strays := h.gate.Strays(map[int]bool{pid: true}, strangers, h.server.Following); len(strays) != 1 {
+		t.Errorf("a stranger that has joined since: %+v", strays)
 	}
 }
 

@@ -56,7 +56,7 @@ type debt struct {
 	Value   int     `json:"value"`
 }
 
-func key(s socket, limit string) string { return fmt.Sprint(s.cookie, " ", limit) }
+func key(s socket, limit string) string { return fmt.Sprint(s.Cookie, " ", limit) }
 
 // Run relaxes limits whenever the clock runs at less than half its rate, and
 // restores them afterwards. It returns when ctx ends.
@@ -167,7 +167,7 @@ func (g *Guard) restore(since time.Duration) (err error) {
 }
 
 func eachLimit(id proc.ID, visit func(s socket, l limit, key string, value int)) error {
-	return eachSocket(id, func(s socket) {
+	return proc.EachSocket(id, func(s socket) {
 		for name, l := range limits {
 			if value, ok := l.get(s); ok {
 				visit(s, l, key(s, name), value)

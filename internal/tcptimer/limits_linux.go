@@ -5,7 +5,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/proc"
 )
+
+type socket = proc.Socket
 
 // A limit is a setting of a socket that makes the kernel give up in real time.
 type limit struct {
@@ -64,7 +68,7 @@ var limits = map[string]limit{
 		// For a listener, these fields are the queue's length and its limit.
 		pressing: func(s socket, backlog int) bool { return int(s.Unacked) > backlog },
 		get:      func(s socket) (int, bool) { return int(s.Sacked), s.State == unix.BPF_TCP_LISTEN },
-		set:      func(s socket, backlog int) error { return unix.Listen(s.fd, backlog) },
+		set:      func(s socket, backlog int) error { return unix.Listen(s.FD, backlog) },
 		relaxed:  mostBacklog,
 		capped:   true,
 		grace:    func(int) time.Duration { return acceptTime },
@@ -74,7 +78,7 @@ var limits = map[string]limit{
 	// the buffer as the kernel's own tuning would; SO_RCVBUF would end that tuning, and has a low maximum.
 	"receive mark": {
 		pressing: func(s socket, _ int) bool {
-			memory, err := unix.GetsockoptUint64(s.fd, unix.SOL_SOCKET, unix.SO_MEMINFO)
+			memory, err := unix.GetsockoptUint64(s.FD, unix.SOL_SOCKET, unix.SO_MEMINFO)
 			used, size := uint32(memory), uint32(memory>>32)
 			return err == nil && used >= size/2
 		},
@@ -89,11 +93,11 @@ var limits = map[string]limit{
 
 func option(level, name int) func(socket) (int, bool) {
 	return func(s socket) (int, bool) {
-		value, err := unix.GetsockoptInt(s.fd, level, name)
+		value, err := unix.GetsockoptInt(s.FD, level, name)
 		return value, err == nil
 	}
 }
 
 func setOption(level, name int) func(socket, int) error {
-	return func(s socket, value int) error { return unix.SetsockoptInt(s.fd, level, name, value) }
+	return func(s socket, value int) error { return unix.SetsockoptInt(s.FD, level, name, value) }
 }

@@ -1,4 +1,4 @@
-package tcptimer
+package proc
 
 import (
 	"errors"
@@ -8,19 +8,18 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"lull.example/lull/internal/proc"
 )
 
-// A socket is a borrowed descriptor of another process's TCP socket.
-type socket struct {
+// A Socket is a borrowed descriptor of another process's TCP socket.
+type Socket struct {
 	*unix.TCPInfo
-	fd     int
-	cookie uint64 // names the socket until the next boot
+	FD     int
+	Cookie uint64 // names the socket until the next boot
 }
 
-// eachSocket lends visit each TCP socket of a process. One that has exited has none.
-func eachSocket(id proc.ID, visit func(socket)) error {
+// EachSocket lends visit each TCP socket of a process. One that has exited has none.
+// Unlike /proc/net/tcp, it costs nothing for the machine's other sockets.
+func EachSocket(id ID, visit func(Socket)) error {
 	err := borrowAll(id, visit)
 	if err == nil || !id.Alive() {
 		return nil
@@ -28,7 +27,7 @@ func eachSocket(id proc.ID, visit func(socket)) error {
 	return fmt.Errorf("borrow the sockets of process %d: %w", id.Pid, err)
 }
 
-func borrowAll(id proc.ID, visit func(socket)) error {
+func borrowAll(id ID, visit func(Socket)) error {
 	pidfd, err := unix.PidfdOpen(id.Pid, 0)
 	if err != nil {
 		return err
@@ -37,7 +36,7 @@ func borrowAll(id proc.ID, visit func(socket)) error {
 	if !id.Alive() { // the pid was another process's
 		return nil
 	}
-	dir := proc.Path(id.Pid, "fd/")
+	dir := Path(id.Pid, "fd/")
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
@@ -56,7 +55,7 @@ func borrowAll(id proc.ID, visit func(socket)) error {
 		}
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			if cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE); err == nil {
-				visit(socket{info, fd, cookie})
+				visit(Socket{info, fd, cookie})
 			}
 		}
 		_ = unix.Close(fd)
