@@ -1,12 +1,17 @@
 package doctor
 
 import (
+	"errors"
+	"io/fs"
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -72,5 +77,19 @@ func TestSocketsOfARealProcess(t *testing.T) {
 	withoutListener := slices.DeleteFunc(sockets, func(s hostapi.Socket) bool { return !s.Remote.IsValid() })
 	if out := Outside(withoutListener); len(out) != 1 || out[0].Remote.String() != l.Addr().String() {
 		t.Fatalf("outside %+v", out)
+	}
+}
+
+func TestSocketsThatCannotBeListedAreAnError(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can be sure of being refused, by becoming another user")
+	}
+	const nobody = 65534
+	runtime.LockOSThread() // for good, so that the thread ends with the test
+	if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, nobody, nobody, nobody); errno != 0 {
+		t.Fatal(errno)
+	}
+	if sockets, err := Sockets(map[int]string{os.Getppid(): "test"}); !errors.Is(err, fs.ErrPermission) {
+		t.Errorf("got %v, %v", sockets, err)
 	}
 }
