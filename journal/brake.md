@@ -80,5 +80,31 @@ which happened to be when the checker set its first breakpoint. Each now waits 2
 | Before | 16, at the start and after the coordinator's return | 94 |
 | After | 3, all after the coordinator's return | 21 |
 
-**That second case is not fixed.** Every agent had been killed, and then the coordinator. The election came 0.8 s after it returned. The guess, not tested, is that
-fifty agents rejoining at once fill the machine, and the brake does not cover that work. It should not be a comparison of their logs, which a restart with the same disks skips. Runs on 21 machines have not shown it.
+That diagnosis was mostly wrong, and so was the next guess, that fifty agents rejoining at once filled the machine. The next run had its election at the first `break` again.
+One run each had been taken for a result.
+
+## Two searches outside the brake
+
+`perf record -a -g`, cut into slices of 50 ms, ended the guessing. In 85 s, the daemons filled over 13 of 22 threads in 108 slices, which took 97 s of CPU.
+
+| Work | CPU in those slices | When |
+|---|---|---|
+| The search for processes that have lost their stubs, which looked at every process of the machine | 41 s | 200 ms after every stop, on every agent |
+| The list of connections that leave the fleet, which parsed all of `/proc/net/tcp` | 16 s | Before each user's first pause. A restarted coordinator forgets whom it has warned, which explains both places of the elections. |
+| Collecting garbage | 4 s | |
+
+Each cost as much as the whole machine, so fifty agents on one paid fifty times. Real hosts paid once, and never showed it.
+
+| Option | Result |
+|---|---|
+| Brake for both | Not built. Every stop would put the clock further behind, and a warning that waits for the brake misses its second. |
+| List members' children from `/proc/PID/task/*/children` | Not built. It is a file for each thread, which is more than the machine has processes. |
+| Remember the processes that are strangers, and forget them every 15 to 30 s | Chosen. The search fell from 53 s to 10 s of CPU in the same run. |
+| Ask each member's own sockets, by `pidfd_getfd` | Chosen. The TCP guard already did. An agent in a container needs `CAP_SYS_PTRACE` for it, and says so. |
+
+| `verify local --hosts 50` | Runs | With an election | Worst gap in a running clock |
+|---|---|---|---|
+| Before, with `--faults kill-agents,kill-coordinator` | 2 | 2 | 26 and 39 ms |
+| After, the same | 1 | 0 | 6 ms |
+| After, all 16 faults | 2 | 0 | 10 and 8 ms |
+| After, every agent killed 12 times, on 32 threads | 1 | 0 | 3 ms |

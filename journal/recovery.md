@@ -100,3 +100,15 @@ A thread with several hits goes on once all are released, and the agent counted 
 acknowledged a logpoint's hit, while a stop on the same line still held the thread. The next agent never saw the first hit, so the thread stayed for 17 s and
 silenced a leader. Counting releases in shared memory would leave a moment between the count and the acknowledgement. Instead, no hit is acknowledged while its
 thread is parked, so the next agent sees them all again, as it does any unfinished hit.
+
+## A stack that was shown and never stored
+
+A stop's stack was read for the disk once. The checker killed an agent between its announcement and that read. The next agent had the thread, so the user saw the whole
+stack, and the recording had none. A caller's agent could leave a gap in the same way.
+
+| Option | Result |
+|---|---|
+| Wait for the agent before the first read | `stack` and `continue` would hang for as long as a dead host keeps the pause. |
+| Store only a whole stack, or the best at the pause's end | A coordinator that dies meanwhile loses what was shown. |
+| Let the longer stack win | It needs no new field, but could replace a stop's stack with a late capture's. |
+| Store the first, and replace it under a revision number | Chosen. Any order of reports from either disk ends with the same stack. |
