@@ -76,7 +76,7 @@ func (d desk) log(home string) string {
 // startCoordinator returns a host's ticket too.
 func (d desk) startCoordinator() (*fleettest.Process, string) {
 	d.t.Helper()
-	return d.start("admin", "coordinator", "--listen", rig.Must(fleettest.FreeAddress()).String()), strings.TrimSpace(d.user("admin").Do("invite", "--host"))
+	return d.start("admin", "coordinator", "--listen", "127.0.0.1:0"), strings.TrimSpace(d.user("admin").Do("invite", "--host"))
 }
 
 // await waits until the fleet's status passes a test.
