@@ -37,8 +37,9 @@ func (r *run) checkElections(f *finding) {
 }
 
 // checkAborts blames lull for any failed request, unless some services were harmed.
+// Retransmissions are told as a hint at the cause, and excuse nothing.
 func (r *run) checkAborts(f *finding) {
-	excused := 0
+	excused, clocks := 0, r.clocks()
 	for _, e := range r.events {
 		if e.Op == nil || !r.judged(e.Op.Sent) || !r.judged(e.At) {
 			continue
@@ -49,10 +50,22 @@ func (r *run) checkAborts(f *finding) {
 		if r.struck(e.Op.Sent, e.At, harmsServices) {
 			excused++
 		} else {
-			f.violate(e.At, "%s", e.Op.Error)
+			f.violate(e.At, "%s; the hosts retransmitted %d TCP segments around it",
+				e.Op.Error, retransmits(clocks, e.Op.Sent.Add(-slack), e.At.Add(slack)))
 		}
 	}
-	f.Summary = fmt.Sprintf("%d failed while services were harmed", excused)
+	f.Summary = fmt.Sprintf("%d failed while services were harmed; the hosts retransmitted %d TCP segments in all",
+		excused, retransmits(clocks, r.begin, r.end))
+}
+
+// retransmits adds up the witnesses' periods that overlap a span.
+func retransmits(clocks []record.Event, from, to record.Time) (segments int64) {
+	for _, e := range clocks {
+		if e.Clock.Since <= to && from <= e.At {
+			segments += e.Clock.Retransmits
+		}
+	}
+	return segments
 }
 
 // checkSurvival wants every witness and client at work until the end. The death of any other

@@ -81,6 +81,8 @@ type Clock struct {
 	Stopped bool `json:"stopped,omitempty"`
 	// Behind is the most by which a message's send time lay ahead of its arrival: a proven skew.
 	Behind time.Duration `json:"behind,omitempty"`
+	// Retransmits is how many TCP segments the machine sent again, for any of its programs.
+	Retransmits int64 `json:"retransmits,omitempty"`
 }
 
 // Context is the size on the wire of the headers that a call had and its code did not set.

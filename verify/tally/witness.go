@@ -27,9 +27,10 @@ const (
 // A witness watches its host's clock, and sends its readings to the other witnesses.
 type witness struct {
 	*service
-	conn   *net.UDPConn
-	others []*net.UDPAddr
-	behind atomic.Int64
+	conn        *net.UDPConn
+	others      []*net.UDPAddr
+	behind      atomic.Int64
+	retransmits atomic.Int64
 }
 
 type reading struct {
@@ -48,6 +49,12 @@ func runWitness(s *service) (err error) {
 		if host != s.Host {
 			w.others = append(w.others, address)
 		} else if w.conn, err = net.ListenUDP("udp", address); err != nil {
+			return err
+		}
+	}
+	// Hosts on loopback addresses share one machine, which the first of them counts.
+	if s.Host == s.layout.Hosts[0] || !w.conn.LocalAddr().(*net.UDPAddr).IP.IsLoopback() {
+		if err := countRetransmits(&w.retransmits); err != nil {
 			return err
 		}
 	}
@@ -82,6 +89,7 @@ func (w *witness) watch() error {
 	seen := record.Clock{Since: last.real}
 	report := func(r reading) {
 		seen.Now, seen.Behind = r.clock.UnixNano(), time.Duration(w.behind.Swap(0))
+		seen.Retransmits = w.retransmits.Swap(0)
 		w.record.Write(record.Event{At: r.real, Clock: &seen})
 		seen = record.Clock{Since: r.real}
 	}
