@@ -1,15 +1,12 @@
 package tally
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"log"
-	"os"
-	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // retransmitsEvery is how late a retransmission can be counted, and so put in the next period.
@@ -36,25 +33,16 @@ func countRetransmits(count *atomic.Int64) error {
 }
 
 func readRetransmits() (int64, error) {
-	snmp, err := os.ReadFile("/proc/net/snmp")
+	self, err := procfs.Self()
 	if err != nil {
-		return 0, fmt.Errorf("count retransmissions: %w", err)
+		return 0, err
 	}
-	return parseRetransmits(snmp)
-}
-
-// parseRetransmits reads the two lines for TCP: one of names, then one of values.
-func parseRetransmits(snmp []byte) (int64, error) {
-	column := -1
-	for line := range bytes.Lines(snmp) {
-		if !bytes.HasPrefix(line, []byte("Tcp:")) {
-			continue
-		}
-		fields := bytes.Fields(line)
-		if 0 <= column && column < len(fields) {
-			return strconv.ParseInt(string(fields[column]), 10, 64)
-		}
-		column = slices.IndexFunc(fields, func(name []byte) bool { return string(name) == "RetransSegs" })
+	snmp, err := self.Snmp()
+	if err != nil {
+		return 0, err
 	}
-	return 0, errors.New("/proc/net/snmp has no RetransSegs")
+	if snmp.RetransSegs == nil {
+		return 0, errors.New("/proc/net/snmp has no RetransSegs")
+	}
+	return int64(*snmp.RetransSegs), nil
 }
