@@ -106,5 +106,5 @@ Each cost as much as the whole machine, so fifty agents on one paid fifty times.
 |---|---|---|---|
 | Before, with `--faults kill-agents,kill-coordinator` | 2 | 2 | 26 and 39 ms |
 | After, the same | 1 | 0 | 6 ms |
-| After, all 16 faults | 2 | 0 | 10 and 8 ms |
+| After, all 16 faults | 3 | 0 | 10, 8 and 11 ms |
 | After, every agent killed 12 times, on 32 threads | 1 | 0 | 3 ms |
