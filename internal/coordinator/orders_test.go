@@ -42,6 +42,16 @@ func (a *forgetfulAgent) apply(_ context.Context, request hostapi.ApplyRequest) 
 	return &hostapi.Inventory{}, nil
 }
 
+func admitAll(r *http.Request) (context.Context, error) { return r.Context(), nil }
+
+// serveAgent answers a stand-in agent's calls until the test ends, and returns a client of it.
+func serveAgent(t *testing.T, routes http.Handler) *rpc.Client {
+	identity := must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem"))).Identity
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = rpc.Serve(t.Context(), listener, identity, routes) }()
+	return rpc.NewClient(listener.Addr().String(), identity.Fingerprint, "")
+}
+
 func TestOrdersArriveWholeThoughRepliesAreLost(t *testing.T) {
 	c := &coordinator{orders: must.Get(openOrderBook(newTestLog(t).db, "fleet")), hosts: newHostTable()}
 	c.issuer = must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem")))
@@ -51,10 +61,9 @@ func TestOrdersArriveWholeThoughRepliesAreLost(t *testing.T) {
 			o.Roster = o.Roster.With(1+rand.IntN(2), hostapi.Member{Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(rand.IntN(2)))})
 		}))
 	}}
-	mux, listener := http.NewServeMux(), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	hostapi.Apply.Handle(mux, hostapi.MaxRequestBytes, func(r *http.Request) (context.Context, error) { return r.Context(), nil }, agent.apply)
-	go func() { _ = rpc.Serve(t.Context(), listener, c.issuer.Identity, mux) }()
-	link := &hostLink{ctx: t.Context(), client: rpc.NewClient(listener.Addr().String(), c.issuer.Identity.Fingerprint, "")}
+	mux := http.NewServeMux()
+	hostapi.Apply.Handle(mux, hostapi.MaxRequestBytes, admitAll, agent.apply)
+	link := &hostLink{ctx: t.Context(), client: serveAgent(t, mux)}
 	go c.deliver(link, c.orders.get())
 
 	must.Happen(t, "the last change to be applied", func() bool { return link.version.Load() == 12 })

@@ -36,7 +36,9 @@ func TestReaderOvertakesTheStoringOfAStack(t *testing.T) {
 			synctest.Wait()
 			defer close(hit.stored)
 			frames := []api.Frame{{Function: "main.serve"}}
-			c.storeStack(hit, hostapi.StoredStack{First: hostapi.Pack(api.Segment{Frames: frames})}, frames)
+			if !c.storeStack(hit, hostapi.StoredStack{First: hostapi.Pack(api.Segment{Frames: frames})}, frames) {
+				t.Error("the stack was not stored")
+			}
 		}()
 		if stack, err := c.recordedStack(t.Context(), hit.ID); err != nil || len(stack.Frames) != 1 {
 			t.Errorf("got %+v, %v", stack, err)

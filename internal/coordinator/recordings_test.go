@@ -2,9 +2,7 @@ package coordinator
 
 import (
 	"context"
-	"net"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,7 +11,6 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/must"
 	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/ticket"
 	"lull.example/lull/internal/token"
 )
 
@@ -40,16 +37,13 @@ func (a *patchyAgent) segment(_ context.Context, request hostapi.SegmentRequest)
 }
 
 func (a *patchyAgent) link(t *testing.T) *hostLink {
-	identity := must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem"))).Identity
-	mux, listener := http.NewServeMux(), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	admit := func(r *http.Request) (context.Context, error) { return r.Context(), nil }
-	hostapi.Segment.Handle(mux, hostapi.MaxRequestBytes, admit, a.segment)
-	hostapi.FetchStops.Handle(mux, hostapi.MaxRequestBytes, admit, func(context.Context, api.None) (api.None, error) {
+	mux := http.NewServeMux()
+	hostapi.Segment.Handle(mux, hostapi.MaxRequestBytes, admitAll, a.segment)
+	hostapi.FetchStops.Handle(mux, hostapi.MaxRequestBytes, admitAll, func(context.Context, api.None) (api.None, error) {
 		a.fetched.Store(true)
 		return api.None{}, nil
 	})
-	go func() { _ = rpc.Serve(t.Context(), listener, identity, mux) }()
-	return &hostLink{id: 1, name: "h1", ctx: t.Context(), client: rpc.NewClient(listener.Addr().String(), identity.Fingerprint, "")}
+	return &hostLink{id: 1, name: "h1", ctx: t.Context(), client: serveAgent(t, mux)}
 }
 
 func TestRecordingIsMendedOnceAnAgentIsBack(t *testing.T) {
