@@ -41,4 +41,4 @@ require (
 	golang.org/x/telemetry v0.0.0-20261116191925-e77a43154acb // indirect
 )
 
-ignore ./internal/web/node_modules
+ignore ./internal/front/web/node_modules

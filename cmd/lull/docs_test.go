@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"lull.example/lull/internal/cli"
-	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/front/cli"
 )
 
 // pages returns the text of each Markdown file that matches a pattern.
@@ -80,7 +80,7 @@ func TestCommandsInTheManualExist(t *testing.T) {
 }
 
 func TestFilesInTheArchitectureExist(t *testing.T) {
-	for _, pattern := range matches("`(\\w+/[\\w*]+\\.go)`", pages("docs/architecture.md")["docs/architecture.md"]) {
+	for _, pattern := range matches("`([\\w/]+/[\\w*]+\\.go)`", pages("docs/architecture.md")["docs/architecture.md"]) {
 		if len(must.Get(fs.Glob(repository, "internal/"+pattern))) == 0 {
 			t.Errorf("docs/architecture.md names %s, which is gone", pattern)
 		}

@@ -13,7 +13,7 @@ import (
 
 var (
 	repository  = os.DirFS("../..")
-	packageName = regexp.MustCompile("`([a-z0-9]+)`")
+	packageName = regexp.MustCompile("`([a-z0-9/]+)`")
 )
 
 // documentedLayers returns each package's row in the architecture's table.
@@ -36,6 +36,14 @@ func documentedLayers(t *testing.T) map[string]int {
 	return layers
 }
 
+// layerOf returns the row of the nearest folder that the table names.
+func layerOf(layers map[string]int, name string) (row int, documented bool) {
+	for ; name != "." && !documented; name = path.Dir(name) {
+		row, documented = layers[name]
+	}
+	return row, documented
+}
+
 // It parses the files, so that those for other systems count too.
 func TestImportsPointDown(t *testing.T) {
 	layers := documentedLayers(t)
@@ -48,7 +56,7 @@ func TestImportsPointDown(t *testing.T) {
 		case path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go"):
 			return nil
 		}
-		layer, documented := layers[strings.Split(file, "/")[1]]
+		layer, documented := layerOf(layers, strings.TrimPrefix(file, "internal/"))
 		if !documented {
 			t.Errorf("%s is in no layer of docs/architecture.md", file)
 		}
@@ -58,7 +66,7 @@ func TestImportsPointDown(t *testing.T) {
 		}
 		for _, spec := range source.Imports {
 			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), "lull.example/lull/internal/")
-			if above, known := layers[strings.Split(imported, "/")[0]]; ours && known && above < layer {
+			if above, known := layerOf(layers, imported); ours && known && above < layer {
 				t.Errorf("%s imports %s, which docs/architecture.md puts above it", file, imported)
 			}
 		}

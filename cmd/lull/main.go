@@ -6,7 +6,7 @@ package main
 import (
 	"os"
 
-	"lull.example/lull/internal/cli"
+	"lull.example/lull/internal/front/cli"
 )
 
 func main() { os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr)) }

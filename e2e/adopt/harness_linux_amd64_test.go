@@ -14,8 +14,8 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
-	"lull.example/lull/internal/proc"
 )
 
 const (

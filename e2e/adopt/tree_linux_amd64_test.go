@@ -15,7 +15,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/proc"
+	"lull.example/lull/internal/base/proc"
 )
 
 func TestWrapperChildAndReexec(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/endpoint"
+	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/version"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/ticket"
-	"lull.example/lull/internal/version"
 )
 
 // BenchmarkCoordinator is BenchmarkLargeFleet for 1,000 hosts, 640 of which have a member.

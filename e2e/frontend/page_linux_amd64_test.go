@@ -13,9 +13,9 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/web"
 	"lull.example/lull/internal/ticket"
-	"lull.example/lull/internal/web"
 )
 
 func TestThePageShowsAHitToAColleague(t *testing.T) {

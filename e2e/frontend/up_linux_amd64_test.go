@@ -12,7 +12,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/proc"
+	"lull.example/lull/internal/base/proc"
 )
 
 // running returns the command line of each live process whose home is the user's, or lies inside it.

@@ -13,10 +13,10 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/must"
-	"lull.example/lull/internal/rpc"
 )
 
 // Patience is how long a test waits for something that should happen soon, on any machine.

@@ -11,7 +11,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/client"
+	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/horizon"
 )
 

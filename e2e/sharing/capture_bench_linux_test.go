@@ -10,8 +10,8 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/client"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/front/client"
 )
 
 const (

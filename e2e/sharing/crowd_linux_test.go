@@ -17,10 +17,10 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/client"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/doctor"
 	"lull.example/lull/internal/fleettest"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/ticket"
 	"lull.example/lull/internal/token"
 )

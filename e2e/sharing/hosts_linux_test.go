@@ -9,11 +9,11 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/store"
 	"lull.example/lull/internal/ticket"
 )
 

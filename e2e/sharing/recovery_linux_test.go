@@ -10,9 +10,9 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/proc"
 )
 
 // damages are what may happen to a database while its daemon is down.

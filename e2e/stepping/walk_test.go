@@ -16,8 +16,8 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleettest"
-	"lull.example/lull/internal/rpc"
 )
 
 func TestMain(m *testing.M) { rig.Main(m) }

@@ -30,7 +30,7 @@ var (
 	databaseTimeout = flag.Duration("database-timeout", 3*time.Second, "the databases' timeouts; 200ms needs a quiet machine")
 )
 
-const scripts = "../../internal/libcwait/testdata/"
+const scripts = "../../internal/inject/libcwait/testdata/"
 
 func TestMain(m *testing.M) { rig.Main(m) }
 

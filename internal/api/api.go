@@ -5,7 +5,7 @@
 // The JSON names here are also what `lull --json` prints, so scripts rely on them.
 package api
 
-import "lull.example/lull/internal/rpc"
+import "lull.example/lull/internal/base/rpc"
 
 // None is the request or reply of a method that needs no data.
 type None struct{}

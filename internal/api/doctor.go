@@ -1,6 +1,6 @@
 package api
 
-import "lull.example/lull/internal/rpc"
+import "lull.example/lull/internal/base/rpc"
 
 // Diagnose checks every host. Every role may call it.
 var Diagnose = rpc.NewMethod[DiagnoseRequest, Diagnosis]("diagnose")

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/ticket"
 )
 

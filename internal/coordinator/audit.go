@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/store"
+	"lull.example/lull/internal/base/store"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/endpoint"
-	"lull.example/lull/internal/pacer"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/horizon/pacer"
 )
 
 const (

@@ -22,13 +22,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/budget"
-	"lull.example/lull/internal/endpoint"
 	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/notify"
-	"lull.example/lull/internal/pacer"
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/store"
+	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/ticket"
 )
 

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/notify"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/notify"
-	"lull.example/lull/internal/pacer"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/horizon/pacer"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/must"
-	"lull.example/lull/internal/pacer"
 )
 
 // An instantClock stops and resumes at once.

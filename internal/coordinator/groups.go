@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/inspect"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/reader/inspect"
 )
 
 // maxParallelCalls bounds the calls to agents that one request has in flight.

@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"strconv"
 
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
 )
 
 var hitConditionSyntax = regexp.MustCompile(`^\s*(==|!=|<=|>=|<|>|%|=)?\s*([0-9]{1,18})\s*$`)

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/notify"
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/store"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/store"
 )
 
 func newTestLog(t *testing.T) *hitLog {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/suggest"
+	"lull.example/lull/internal/base/suggest"
 )
 
 func TestHitConditions(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/store"
 )
 
 // unlistedPasses holds the number of each pass that was judged and is not yet in the log, by its id.

@@ -5,10 +5,10 @@ import (
 	"log/slog"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/pacer"
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/suggest"
 )
 
 func hostID(roster hostapi.Registry[hostapi.Member], name string) int {

@@ -7,7 +7,7 @@ import (
 	exposition "github.com/VictoriaMetrics/metrics"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/pacer"
+	"lull.example/lull/internal/horizon/pacer"
 )
 
 // metrics is what Prometheus scrapes.

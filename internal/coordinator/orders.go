@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/notify"
-	"lull.example/lull/internal/store"
 )
 
 var ordersTable = store.Table[hostapi.Orders]("orders")

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/ticket"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/suggest"
 )
 
 // A resident is a process and the way to it.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/store"
 )
 
 // Each hit is on two disks: the coordinator's, and its agent's. An agent that

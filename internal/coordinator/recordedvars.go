@@ -6,8 +6,8 @@ import (
 	"go/types"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/suggest"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/suggest"
 )
 
 // findRecorded looks an expression up among the variables recorded for a frame.

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/must"
-	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/token"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/notify"
 )
 
 const (

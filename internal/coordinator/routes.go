@@ -5,9 +5,9 @@ import (
 	"net/http"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/web"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/web"
 )
 
 // maxRequestBytes limits a user's request, and so every expression and name in it.

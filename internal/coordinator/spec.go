@@ -8,9 +8,9 @@ import (
 	"unicode"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/inspect"
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/suggest"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/reader/inspect"
 )
 
 const (

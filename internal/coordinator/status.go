@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/pacer"
+	"lull.example/lull/internal/horizon/pacer"
 )
 
 func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/pacer"
-	"lull.example/lull/internal/rpc"
 )
 
 var errStepping = errors.New(hostapi.StepNote)

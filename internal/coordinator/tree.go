@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/rpc"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/notify"
-	"lull.example/lull/internal/store"
 )
 
 // A stop and its stack are on the coordinator's disk first. They count as

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/rpc"
 )
 
 // frameIn returns the frame that a scope picks, and whether it can still be read in its process.

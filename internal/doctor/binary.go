@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/inspect"
+	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/token"
 )
 

@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/family"
-	"lull.example/lull/internal/launch"
-	"lull.example/lull/internal/proc"
-	"lull.example/lull/internal/tracee"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/family"
+	"lull.example/lull/internal/inject/launch"
+	"lull.example/lull/internal/inject/tracee"
 )
 
 // Host checks whether this machine can run services, as the calling user.

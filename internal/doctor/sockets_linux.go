@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/proc"
 )
 
 // Sockets lists the listening and connected TCP sockets of processes, given as a map from

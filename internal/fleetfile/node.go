@@ -7,7 +7,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"lull.example/lull/internal/suggest"
+	"lull.example/lull/internal/base/suggest"
 )
 
 // maxValues bounds the work of a small file whose aliases repeat large parts.

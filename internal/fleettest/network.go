@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"lull.example/lull/internal/endpoint"
+	"lull.example/lull/internal/base/endpoint"
 )
 
 // Conditions apply to all that a node sends and all that it receives. Between

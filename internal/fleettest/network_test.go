@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"lull.example/lull/internal/endpoint"
-	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/must"
 )
 
 // quiet is how long nothing must arrive for a packet to count as held back.

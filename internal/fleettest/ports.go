@@ -6,7 +6,7 @@ import (
 	"os"
 	"sync/atomic"
 
-	"lull.example/lull/internal/endpoint"
+	"lull.example/lull/internal/base/endpoint"
 )
 
 var portsTried atomic.Int64

@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/statefile"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/ticket"
 )
 

@@ -3,7 +3,7 @@ package horizon
 import (
 	"math/rand/v2"
 
-	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/inject/clock"
 )
 
 // A Page is a host's clock; clock.Page describes the methods. A trap stub may

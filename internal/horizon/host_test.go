@@ -3,7 +3,7 @@ package horizon
 import (
 	"testing"
 
-	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/inject/clock"
 )
 
 // A bench is a host's surroundings. Its time stands still, and it counts what the host does.

@@ -3,7 +3,7 @@ package horizon
 import (
 	"math"
 
-	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/inject/clock"
 )
 
 const (

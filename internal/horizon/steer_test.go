@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/inject/clock"
 )
 
 func randomPlan(r *rand.Rand) Plan {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )

@@ -4,7 +4,7 @@ package hostapi
 
 import (
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.

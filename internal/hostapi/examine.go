@@ -4,7 +4,7 @@ import (
 	"net/netip"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
 )
 
 // Examine makes an agent check its host.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/token"
 )
 

@@ -2,7 +2,7 @@ package hostapi
 
 import (
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
 )
 
 // An Issuer is a coordinator's identity. Every secret derives from its one key,

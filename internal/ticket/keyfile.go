@@ -14,8 +14,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"lull.example/lull/internal/rpc"
-	"lull.example/lull/internal/statefile"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/statefile"
 )
 
 // The file has the key, and then the counts of revocations if there are any.

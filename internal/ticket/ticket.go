@@ -8,7 +8,7 @@ import (
 	"errors"
 	"strings"
 
-	"lull.example/lull/internal/rpc"
+	"lull.example/lull/internal/base/rpc"
 )
 
 const prefix = "lull1_"

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lull.example/lull/internal/proc"
+	"lull.example/lull/internal/base/proc"
 )
 
 const pollPeriod = 20 * time.Millisecond

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleetfile"
+	"lull.example/lull/internal/front/render"
 	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/render"
-	"lull.example/lull/internal/rpc"
 )
 
 // Folders in the fleet's home. The coordinator has a home of its own, so that

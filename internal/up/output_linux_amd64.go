@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"lull.example/lull/internal/render"
+	"lull.example/lull/internal/front/render"
 )
 
 const (

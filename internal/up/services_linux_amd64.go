@@ -11,10 +11,10 @@ import (
 	"strings"
 	"syscall"
 
+	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/fleetfile"
 	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/launch"
-	"lull.example/lull/internal/suggest"
+	"lull.example/lull/internal/inject/launch"
 )
 
 // load returns the processes to run here. It checks them before anything starts.

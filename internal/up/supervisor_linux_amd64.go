@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleetfile"
 	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/rpc"
 )
 
 // grace is how long a process has between SIGTERM and SIGKILL.

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/base/must"
 )
 
 // BenchmarkEcho compares the throughput of empty calls with the plain build's.

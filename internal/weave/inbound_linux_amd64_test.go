@@ -12,7 +12,7 @@ import (
 	"net/http"
 	"testing"
 
-	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/token"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/token"
 )
 

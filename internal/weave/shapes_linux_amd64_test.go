@@ -16,9 +16,9 @@ import (
 	"sync"
 	"testing"
 
-	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/token"
-	"lull.example/lull/internal/tracee"
 )
 
 const shapesModule = "../../testdata/shapes"

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"lull.example/lull/internal/must"
+	"lull.example/lull/internal/base/must"
 )
 
 // A tap relays connections, and keeps what clients send.

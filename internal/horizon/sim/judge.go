@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"lull.example/lull/internal/clock"
 	"lull.example/lull/internal/horizon"
+	"lull.example/lull/internal/inject/clock"
 )
 
 // A Promise is something that every run must keep.

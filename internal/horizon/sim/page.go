@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"lull.example/lull/internal/clock"
+	"lull.example/lull/internal/inject/clock"
 )
 
 // A page models clock.Page, and checks each curve that is written to it.

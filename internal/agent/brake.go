@@ -1,0 +1,50 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"lull.example/lull/internal/base/proc"
+)
+
+const (
+	// spareCoresNeeded is what loading symbols, or a wave of starts, can keep busy.
+	spareCoresNeeded = 4
+	// coresPerAgent counts instead where many agents share a machine, since they all begin at once.
+	coresPerAgent = 2
+	// brakePatience allows for engaging hosts that are 300 ms away.
+	brakePatience = 10 * time.Second
+	// startingTime is how long a new process is taken to be busy starting.
+	startingTime = time.Second
+)
+
+// brake slows the fleet's clock until release is called, unless the host has cores to
+// spare. Work that lull causes would otherwise make its services miss their deadlines.
+func (a *agent) brake() (release func()) {
+	host := a.clock.Load()
+	if host == nil || host.Running() && proc.SpareCores() > a.coresNeeded() { // a paused host only looks idle
+		return func() {}
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, brakePatience)
+	defer cancel()
+	if peek(&a.uplink, &a.uplink.client) == nil { // with no coordinator, there is nothing to wait for
+		cancel()
+	}
+	return host.Brake(ctx)
+}
+
+func (a *agent) coresNeeded() float64 {
+	return float64(max(spareCoresNeeded, coresPerAgent*a.orders.get().OnMachineOf(a.uplink.hostName())))
+}
+
+// awaitTurnToStart waits out any pause. Processes that were started at any time in
+// it all begin in one instant of fleet time, so they do that under the brake.
+func (a *agent) awaitTurnToStart(ctx context.Context) error {
+	host := a.clock.Load()
+	if host == nil || host.Running() {
+		return nil
+	}
+	release := a.brake()
+	defer func() { time.AfterFunc(startingTime, release) }()
+	return host.WaitRunning(ctx)
+}

@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"context"
+	"os"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/doctor"
+	"lull.example/lull/internal/hostapi"
+)
+
+// examine is this host's part of `lull doctor`.
+func (a *agent) examine(_ context.Context, request api.DiagnoseRequest) (e hostapi.Examination, _ error) {
+	if !request.BeforePause {
+		e.Findings = doctor.Host()
+		a.listStrays(map[int]bool{})
+	}
+	groups := map[int]string{os.Getpid(): ""}
+	programs := map[string]bool{}
+	for _, m := range a.members.living() {
+		if m.Note == strayNote {
+			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckClock, "%s (pid %d, %s) runs %s", m.Name, m.PID, m.Executable, m.Note))
+			continue
+		}
+		groups[m.PID] = m.Group
+		if !request.BeforePause && !m.NotGo && !programs[m.Executable] {
+			if f := doctor.Binary(proc.Path(m.PID, "exe"), m.Executable); m.ID.Alive() {
+				e.Findings, programs[m.Executable] = append(e.Findings, f), true
+			}
+		}
+	}
+	if gate := a.launcher.Gate; gate.MayFork() {
+		for _, pid := range gate.Members(func(pid int) bool { return groups[pid] != "" }) {
+			f, _ := gate.FamilyOf(pid) // with no group, its sockets still count as the fleet's
+			groups[pid] = f.Group
+		}
+	}
+	var err error
+	if e.Sockets, err = doctor.Sockets(groups); err != nil {
+		e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckPermissions,
+			"cannot %v; its connections may time out in a long pause, and show as outside the fleet; give the agent CAP_SYS_PTRACE", err))
+	}
+	return e, nil
+}

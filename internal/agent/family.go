@@ -1,0 +1,173 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/family"
+	"lull.example/lull/internal/inject/launch"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// strayPeriod is the longest time between searches of every process for lost stubs.
+	strayPeriod = 30 * time.Second
+	// strayDelay keeps a search out of the way of the pause or exec that caused it.
+	strayDelay = 400 * time.Millisecond
+
+	forkNote  = "a fork that outlived its parent"
+	strayNote = "on real time: it was started with no agent, is set-user-ID or 32-bit, or its exec has no hook; restart it with `lull run`"
+)
+
+// openFamilies prepares to follow the services' forks and execs.
+func (a *agent) openFamilies() (err error) {
+	a.strayHint = make(chan struct{}, 1)
+	a.launcher = &launch.Server{Hooks: launchHooks{a}, Dir: string(a.dir), Users: a.config.Users, Lost: a.suspectStrays}
+	a.launcher.Gate, err = family.Open(a.dir.path("gate"))
+	return err
+}
+
+// nameFor keeps a process's name across an exec, and makes one up if none was
+// given. Wrappers share a name with the Go program that they start.
+func (a *agent) nameFor(p launch.Process, incarnation token.Incarnation) string {
+	earlier := a.members.withID(p.ID)
+	if earlier != nil && earlier.Group == p.Group && (p.Name == "" || p.Inherited && !earlier.NotGo) {
+		return earlier.Name
+	}
+	name := p.Name
+	if root := a.members.withID(p.Root); p.Inherited && root != nil {
+		name = cmp.Or(name, root.Name)
+	}
+	if name == "" {
+		return fmt.Sprintf("%s-%05x", p.Group, uint64(incarnation)&0xfffff)
+	}
+	taken := func(m *member) bool { return m.Name == name && !m.NotGo }
+	if p.Inherited && p.Kind == family.Go && a.members.find(taken) != nil {
+		return fmt.Sprintf("%s.%d", name, p.ID.Pid)
+	}
+	return name
+}
+
+// livingPids returns the set of the living members' pids.
+func (a *agent) livingPids() map[int]bool {
+	pids := map[int]bool{}
+	for _, m := range a.members.living() {
+		pids[m.PID] = true
+	}
+	return pids
+}
+
+// freezeForks freezes the processes that came of a fork with no exec. One may
+// fork again before it stops, so the search goes on until it finds nothing.
+func (a *agent) freezeForks() {
+	defer a.suspectStrays()
+	if !a.launcher.Gate.MayFork() {
+		return
+	}
+	seen := a.livingPids()
+	for began := time.Now(); time.Since(began) < freezeTimeout; {
+		forks := a.launcher.Gate.Members(func(pid int) bool { return seen[pid] })
+		if len(forks) == 0 {
+			return
+		}
+		a.freezeProcesses(forks...)
+		for _, pid := range forks {
+			seen[pid] = true
+		}
+	}
+}
+
+// noteExit handles the end of a member's process. A server that daemonises leaves
+// only a fork, which must be listed first, or the host would seem idle.
+func (a *agent) noteExit(m *member) {
+	survivor := func(other *member) bool { return other.Group == m.Group && other != m && other.ID.Alive() }
+	if m.NotGo && !m.exited.Load() && a.members.find(survivor) == nil {
+		known := a.livingPids()
+		for _, pid := range a.launcher.Gate.Members(func(pid int) bool { return known[pid] }) {
+			id, err := proc.Identify(pid)
+			if f, _ := a.launcher.Gate.FamilyOf(pid); err == nil && f.Group == m.Group {
+				a.addUnlaunched(memberRecord{Process: api.Process{Name: cmp.Or(f.Name, m.Name), Group: f.Group, Note: forkNote}, ID: id, NotGo: true}, nil)
+			}
+		}
+	}
+	a.markExited(m)
+}
+
+// addUnlaunched lists a process that did not pass through Prepare, in place of
+// earlier, unless an exec has listed it meanwhile.
+func (a *agent) addUnlaunched(record memberRecord, earlier *member) {
+	record.PID, record.Incarnation, record.Began = record.ID.Pid, uint64(token.NewIncarnation()), a.page.Real()
+	record.Executable, _ = os.Readlink(proc.Path(record.PID, "exe")) // only for show
+	m := &member{memberRecord: record}
+	err := a.dir.save(record)
+	if err == nil {
+		err = a.addMemberIf(m, func() bool { return a.members.withID(m.ID) == earlier })
+	}
+	if err != nil {
+		a.dir.drop(m.Incarnation)
+		return
+	}
+	m.arm(a.orders) // so that breakpoints name it as unarmed
+	a.uplink.inventoryChanged()
+}
+
+// suspectStrays asks for a search soon.
+func (a *agent) suspectStrays() {
+	select {
+	case a.strayHint <- struct{}{}:
+	default:
+	}
+}
+
+// watchStrays searches at the start, since execs may have found no agent, and
+// then on suspicion and now and then.
+func (a *agent) watchStrays(ctx context.Context) error {
+	strangers, afresh := map[int]bool{}, time.NewTimer(jittered(strayPeriod))
+	for ctx.Err() == nil {
+		notify.Sleep(ctx, jittered(strayDelay))
+		a.listStrays(strangers)
+		select {
+		case <-ctx.Done():
+		case <-a.strayHint:
+		case <-afresh.C:
+			clear(strangers)
+			afresh.Reset(jittered(strayPeriod))
+		}
+	}
+	return nil
+}
+
+// jittered keeps agents that share a machine from all searching at once.
+func jittered(most time.Duration) time.Duration { return most - rand.N(most/2) }
+
+// listStrays shows each process that has lost its stubs in the status and the log.
+func (a *agent) listStrays(strangers map[int]bool) {
+	living := map[proc.ID]*member{}
+	for _, m := range a.members.living() {
+		living[m.ID] = m
+	}
+	if len(living) == 0 {
+		return
+	}
+	for _, stray := range a.launcher.Gate.Strays(a.livingPids(), strangers, a.launcher.Following) {
+		earlier := living[stray.ID]
+		kin := cmp.Or(earlier, living[stray.Family.Root])
+		record := memberRecord{ID: stray.ID, NotGo: stray.Kind != family.Go}
+		record.Name, record.Group, record.Note = cmp.Or(stray.Family.Name, stray.Family.Group), stray.Family.Group, strayNote
+		if kin != nil {
+			record.Name, record.Group = kin.Name, kin.Group
+		}
+		if record.Group != "" && (earlier == nil || earlier.Note != strayNote) {
+			slog.Warn("a process runs "+strayNote, "process", record.Name, "pid", stray.ID.Pid)
+			a.addUnlaunched(record, earlier)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package agent
+
+import (
+	"errors"
+	"log/slog"
+
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/tcptimer"
+	"lull.example/lull/internal/inject/tracee"
+)
+
+// hookWaits makes a new member's C library wait in fleet time. A member whose
+// library cannot be hooked still starts.
+func (a *agent) hookWaits(m *member, t *tracee.Tracee, stub clock.Stub) error {
+	err := a.libc.Install(t, stub)
+	if err == nil || errors.Is(err, tracee.ErrExited) {
+		return err
+	}
+	slog.Warn("a pause may cut this process's waits short", "process", m.Name, "error", err)
+	return nil
+}
+
+// guardConnections keeps the kernel from timing out members' connections in a pause.
+func (a *agent) guardConnections() error {
+	guard := tcptimer.Guard{Clock: a.page, Path: a.dir.path("tcp-limits"), Log: slog.Default()}
+	guard.Members = func() (ids []proc.ID) {
+		for _, m := range a.members.living() {
+			ids = append(ids, m.ID)
+		}
+		return ids
+	}
+	guard.Run(a.ctx)
+	return nil
+}

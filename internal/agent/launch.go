@@ -1,0 +1,135 @@
+package agent
+
+import (
+	"context"
+	"debug/elf"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/launch"
+	"lull.example/lull/internal/inject/tracee"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// joinPatience is how long after the agent's start services wait for the
+	// fleet's breakpoints and clock. After that they start with what the host has.
+	joinPatience = 10 * time.Second
+	// reportPatience is how long a new process waits for the coordinator to hear of it.
+	reportPatience = time.Second
+)
+
+// launchHooks is the agent's part in `lull run`.
+type launchHooks struct{ *agent }
+
+func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
+	if p.Group == api.AnyGroup {
+		return fmt.Errorf("%q stands for every group; choose another name", p.Group)
+	}
+	patient, cancel := context.WithDeadline(ctx, a.started.Add(joinPatience))
+	defer cancel()
+	if err := a.uplink.awaitFirstWelcome(patient); err != nil && ctx.Err() == nil {
+		slog.Warn("starting a service without word from the coordinator; it may lack breakpoints", "group", p.Group)
+	}
+	if host := a.clock.Load(); host != nil {
+		_ = notify.Await(patient, host.Synced())
+	}
+	if err := a.awaitTurnToStart(ctx); err != nil {
+		return err
+	}
+	return a.answerProbes(p.ID, p.Probes)
+}
+
+func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
+	incarnation := token.NewIncarnation()
+	m := &member{memberRecord: memberRecord{
+		Process: api.Process{Name: a.nameFor(p, incarnation), Group: p.Group, PID: p.ID.Pid, Incarnation: uint64(incarnation)},
+		ID:      p.ID,
+		Began:   a.page.Real(),
+	}}
+	m.Executable, _ = os.Readlink(proc.Path(m.PID, "exe")) // only for show
+	m.starting.Store(true)
+	stub, err := a.page.Install(t)
+	if err != nil {
+		return err
+	}
+	if err := activateCallerContext(t, incarnation); err != nil {
+		return err
+	}
+	if m.traps, err = trap.Install(t, a.dir.trapFile(m.Incarnation), stub); err != nil {
+		m.Note, m.NotGo = err.Error(), errors.Is(err, trap.ErrNotGo)
+	}
+	if err := a.hookWaits(m, t, stub); err != nil {
+		return err
+	}
+	a.openReader(m)
+	if err := a.addMember(m); err != nil {
+		return err
+	}
+	m.listedIn = a.uplink.inventorySerial()
+	return a.dir.save(m.memberRecord)
+}
+
+// activateCallerContext turns on the hooks of a program from `lull build`.
+func activateCallerContext(t *tracee.Tracee, incarnation token.Incarnation) error {
+	file, err := t.OpenExecutable()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	program, err := elf.NewFile(file)
+	if err != nil {
+		return err
+	}
+	binary, err := token.Locate(program)
+	if errors.Is(err, token.ErrNotWoven) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	entry, _ := t.Auxv(tracee.AtEntry)
+	return token.Activate(t, binary.Core+entry-program.Entry, incarnation)
+}
+
+func (a launchHooks) Release(ctx context.Context, p launch.Process) {
+	m := a.members.withID(p.ID)
+	if m == nil {
+		return
+	}
+	m.armStepEntry()
+	serial := m.listedIn
+	if m.arm(a.orders) {
+		serial = a.uplink.inventoryChanged()
+	}
+	if len(a.orders.get().Intents.ByID) > 0 {
+		a.warmCallers()
+	}
+	if m.traps != nil {
+		// Otherwise a stack could name a caller that the coordinator has never heard of.
+		patient, cancel := context.WithTimeout(ctx, reportPatience)
+		defer cancel()
+		a.uplink.awaitReported(patient, serial, 0)
+	}
+	_ = a.awaitTurnToStart(ctx)
+}
+
+func (a launchHooks) Started(p launch.Process) {
+	m := a.members.withID(p.ID)
+	if m == nil {
+		return
+	}
+	a.freezing.Lock()
+	defer a.freezing.Unlock()
+	m.starting.Store(false)
+	if a.frozen {
+		a.freezeProcesses(m.PID)
+	}
+}

@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"os"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/hostapi"
+)
+
+func TestNextAgentGoesOnFromTheLossesThatWereTold(t *testing.T) {
+	const process = 9
+	dir, told := runDir(t.TempDir()), make(chan bool, 8)
+	must.Succeed(t, os.WriteFile(dir.trapFile(process), nil, 0o600))
+	orders := hostapi.Orders{Fleet: "ours"}
+	orders.Intents = orders.Intents.With(1, hostapi.Intent{}).With(2, hostapi.Intent{})
+	open := func() *losses { return must.Get(openLosses(dir, orders, func() { told <- true })) }
+
+	first := open()
+	first.add(1)
+	first.overflowed(process, 40, 2)
+	for first.at(2) == 0 {
+		<-told
+	}
+	next := open()
+	next.overflowed(process, 45, 2) // the ring's total includes the 40
+	for next.at(2) == 40 {
+		<-told
+	}
+	if next.at(1) != 1 || next.at(2) != 45 {
+		t.Errorf("the counts are %v", next.saved)
+	}
+
+	orders.Intents = orders.Intents.Without(1)
+	if next.keepOnly(orders); next.at(1) != 0 || next.at(2) != 45 {
+		t.Errorf("after a clear the counts are %v", next.saved)
+	}
+	orders.Fleet = "another"
+	if saved := open().saved; len(saved) > 0 {
+		t.Errorf("another fleet has the counts %v", saved)
+	}
+}

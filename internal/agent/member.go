@@ -1,0 +1,191 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/inspect"
+)
+
+// A memberRecord is what the next agent needs in order to adopt a process.
+type memberRecord struct {
+	api.Process
+	ID proc.ID `json:"id"`
+	// Began orders the programs that one process has run, of which only the last lives.
+	Began int64 `json:"began"`
+	// NotGo marks a program that was never meant to be debugged, such as a wrapper script.
+	NotGo bool `json:"not_go,omitempty"`
+}
+
+// A member is one program in one process.
+type member struct {
+	memberRecord
+	traps  *trap.Process    // nil if it cannot have breakpoints
+	reader *inspect.Process // nil if it cannot be read; Note then says why
+
+	starting atomic.Bool // still at its exec stop
+	listedIn uint64      // the serial of an inventory that has it
+	exited   atomic.Bool
+	warmed   atomic.Bool // its symbols have been asked for
+	unwatch  func()      // stops waiting for its exit
+	ring     ringProgress
+
+	arming sync.Mutex // held for a whole change of breakpoints, which may load symbols
+	mu     sync.Mutex
+	sites  map[int]site // by breakpoint
+}
+
+// openReader prepares to read a member's memory. Symbols are loaded only when needed.
+func (a *agent) openReader(m *member) {
+	if m.traps == nil {
+		return
+	}
+	reader, err := a.symbols.Open(m.PID, inspect.Config{Incarnation: m.Incarnation, Traps: m.traps, Freezer: a.freezer})
+	if err != nil {
+		m.Note = err.Error()
+		return
+	}
+	m.reader = reader
+}
+
+// label says where frames were read.
+func (a *agent) label(m *member, frames []api.Frame) {
+	host := a.uplink.hostName()
+	for i := range frames {
+		if frames[i].Gap == "" {
+			frames[i].Process, frames[i].Group, frames[i].Host = m.Name, m.Group, host
+		}
+	}
+}
+
+// members lists the host's processes. One that has exited stays until its last hit is safe.
+type members struct {
+	mu   sync.Mutex
+	list atomic.Pointer[[]*member] // replaced, never edited, so that a scan takes no lock
+}
+
+func (t *members) all() []*member {
+	if list := t.list.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+func (t *members) living() []*member {
+	return slices.DeleteFunc(slices.Clone(t.all()), func(m *member) bool { return m.exited.Load() })
+}
+
+// find returns the living member that matches, or nil.
+func (t *members) find(match func(*member) bool) *member {
+	for _, m := range t.all() {
+		if !m.exited.Load() && match(m) {
+			return m
+		}
+	}
+	return nil
+}
+
+func (t *members) withID(id proc.ID) *member {
+	return t.find(func(m *member) bool { return m.ID == id })
+}
+
+func (a *agent) editMembers(edit func([]*member) []*member) {
+	a.members.mu.Lock()
+	defer a.members.mu.Unlock()
+	list := edit(slices.Clone(a.members.all()))
+	a.members.list.Store(&list)
+	if host := a.clock.Load(); host != nil {
+		host.SetBusy(len(list) > 0)
+	}
+}
+
+// addMember lists a process, in place of the program that it ran before.
+func (a *agent) addMember(m *member) error { return a.addMemberIf(m, func() bool { return true }) }
+
+var errOvertaken = errors.New("the process has run another program")
+
+// addMemberIf is addMember, if a condition on the list still holds.
+func (a *agent) addMemberIf(m *member, wanted func() bool) error {
+	var earlier *member
+	var added bool
+	watching, unwatch := context.WithCancel(a.ctx)
+	m.unwatch = unwatch
+	a.editMembers(func(list []*member) []*member {
+		if earlier, added = a.members.withID(m.ID), wanted(); added {
+			list = append(list, m)
+		}
+		return list
+	})
+	if !added {
+		unwatch()
+		return errOvertaken
+	}
+	if earlier != nil {
+		a.markExited(earlier)
+	}
+	a.uplink.inventoryChanged()
+	err := proc.Watch(watching, m.ID, func() { a.noteExit(m) })
+	if err != nil {
+		a.noteExit(m)
+	}
+	if errors.Is(err, proc.ErrGone) {
+		return nil
+	}
+	return err
+}
+
+func (a *agent) markExited(m *member) {
+	if !m.exited.Swap(true) {
+		m.unwatch()
+		a.uplink.inventoryChanged()
+		a.page.Ring() // the next scan takes its last hits
+	}
+}
+
+// retire forgets a member that has exited and whose hits are all safe.
+func (a *agent) retire(m *member) {
+	a.editMembers(func(list []*member) []*member {
+		return slices.DeleteFunc(list, func(other *member) bool { return other == m })
+	})
+	a.dir.drop(m.Incarnation)
+	go func() { // a reader may be busy with it
+		if m.reader != nil {
+			m.reader.Close()
+		}
+		if m.traps != nil {
+			_ = m.traps.Close()
+		}
+	}()
+}
+
+// adoptMembers takes over the processes of the last agent.
+func (a *agent) adoptMembers() error {
+	a.dir.dropUnrecorded()
+	records, err := a.dir.records()
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(records, func(x, y memberRecord) int { return int(x.Began - y.Began) })
+	for _, record := range records {
+		m := &member{memberRecord: record}
+		if m.Note == "" {
+			if m.traps, err = trap.Adopt(m.PID, a.dir.trapFile(m.Incarnation)); err != nil {
+				m.Note = "the restarted agent could not take it over: " + err.Error()
+				slog.Warn("cannot adopt a process's breakpoints", "process", m.Name, "error", err)
+			}
+		}
+		a.openReader(m)
+		m.armStepEntry()
+		if err := a.addMember(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package agent
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"net/http"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/token"
+)
+
+func (a *agent) routes() http.Handler {
+	mux := http.NewServeMux()
+	const limit = hostapi.MaxRequestBytes
+	hostapi.Ping.Handle(mux, limit, a.guard, func(context.Context, api.None) (api.None, error) { return api.None{}, nil })
+	hostapi.FetchStops.Handle(mux, limit, a.guard, a.fetchStops)
+	hostapi.Apply.Handle(mux, limit, a.guard, a.apply)
+	hostapi.Resolve.Handle(mux, limit, a.guard, a.resolve)
+	hostapi.Segment.Handle(mux, limit, a.guard, a.segment)
+	hostapi.Related.Handle(mux, limit, a.guard, a.related)
+	hostapi.Serving.Handle(mux, limit, a.guard, a.serving)
+	hostapi.Links.Handle(mux, limit, a.guard, a.links)
+	hostapi.Locals.Handle(mux, limit, a.guard, a.locals)
+	hostapi.Eval.Handle(mux, limit, a.guard, a.eval)
+	hostapi.Set.Handle(mux, limit, a.guard, a.set)
+	hostapi.Goroutines.Handle(mux, limit, a.guard, a.goroutines)
+	hostapi.Source.Handle(mux, limit, a.guard, a.source)
+	hostapi.BeginStep.Handle(mux, limit, a.guard, a.beginStep)
+	hostapi.AwaitReturn.Handle(mux, limit, a.guard, a.awaitReturn)
+	hostapi.RunForStep.Handle(mux, limit, a.guard, a.runForStep)
+	hostapi.EndStep.Handle(mux, limit, a.guard, a.endStep)
+	hostapi.Examine.Handle(mux, limit, a.guard, a.examine)
+	return mux
+}
+
+// guard admits only the coordinator of the latest session. Its first call may
+// overtake its welcome, and then waits for that.
+func (a *agent) guard(r *http.Request) (context.Context, error) {
+	offered, _ := rpc.Credentials(r)
+	matches := func(secret string) bool {
+		return secret != "" && subtle.ConstantTimeCompare([]byte(offered), []byte(secret)) == 1
+	}
+	var admitted bool
+	err := a.uplink.await(r.Context(), func() bool {
+		admitted = matches(a.uplink.secret)
+		return admitted || !matches(a.uplink.joining)
+	})
+	if err != nil || !admitted {
+		return nil, rpc.Errorf(rpc.Unauthenticated, "this agent answers only its coordinator")
+	}
+	return r.Context(), nil
+}
+
+// reading runs read on a member that can be read.
+func reading[Reply any](a *agent, incarnation uint64, read func(*member) (Reply, error)) (reply Reply, err error) {
+	m := a.members.find(func(m *member) bool { return m.Incarnation == incarnation })
+	if m == nil {
+		return reply, rpc.Errorf(rpc.NotFound, "the process has exited")
+	}
+	if m.reader == nil {
+		return reply, rpc.Errorf(rpc.Failed, "%s: %s", m.Name, m.Note)
+	}
+	reply, err = read(m)
+	if errors.Is(err, inspect.ErrExited) || err != nil && !m.ID.Alive() {
+		err = rpc.Errorf(rpc.NotFound, "process %s has exited", m.Name)
+	}
+	return reply, err
+}
+
+func (a *agent) segment(_ context.Context, request hostapi.SegmentRequest) (part hostapi.Part, err error) {
+	if request.Capture == 0 {
+		return a.readPart(request, hostapi.Pack)
+	}
+	if loan := a.budget.Continue(request.Capture); loan != nil {
+		spend(loan, func() { part, err = a.readPart(request, hostapi.PackCaptured) })
+	} else {
+		part = hostapi.PartOf(stitch.Missing(api.GapUnreachable, ""), hostapi.Pack)
+		part.Refused = true
+	}
+	part.Wait = a.budget.Wait(request.Capture)
+	return part, err
+}
+
+func (a *agent) readPart(request hostapi.SegmentRequest, pack func(api.Segment) hostapi.PackedSegment) (hostapi.Part, error) {
+	return reading(a, request.Incarnation, func(m *member) (_ hostapi.Part, err error) {
+		var segment api.Segment
+		switch {
+		case request.Hit != 0:
+			p := a.parked.find(m, request.Hit)
+			if p == nil {
+				return hostapi.Part{}, rpc.Errorf(rpc.NotFound, "the hit's thread has gone on")
+			}
+			segment, err = m.reader.AtHit(p.Hit, request.Detail)
+		case request.Goroutine != 0:
+			segment, err = m.reader.AtGoroutine(request.Goroutine, request.Detail)
+		default:
+			segment, err = m.reader.AtLink(request.Link, request.Detail)
+		}
+		a.label(m, segment.Frames)
+		return hostapi.PartOf(segment, pack), err
+	})
+}
+
+// links answers for one step of a walk up a request's callers.
+func (a *agent) links(_ context.Context, link token.Link) (hostapi.Origin, error) {
+	return reading(a, uint64(link.Incarnation), func(m *member) (hostapi.Origin, error) {
+		records, err := m.reader.CallRecords()
+		if err != nil {
+			return hostapi.Origin{}, err
+		}
+		chain, err := records.Resolve(link)
+		return hostapi.Origin{Caller: chain.Token.Caller, Above: chain.Token.Above}, err
+	})
+}
+
+func (a *agent) locals(_ context.Context, place api.Place) (api.VariableList, error) {
+	return reading(a, place.Incarnation, func(m *member) (api.VariableList, error) {
+		variables, err := m.reader.Locals(place)
+		return api.VariableList{Variables: variables}, err
+	})
+}
+
+func (a *agent) eval(_ context.Context, request hostapi.EvalRequest) (api.Variable, error) {
+	return reading(a, request.Place.Incarnation, func(m *member) (api.Variable, error) {
+		return m.reader.Eval(request.Place, request.Expr, request.Page)
+	})
+}
+
+func (a *agent) set(_ context.Context, request hostapi.SetRequest) (api.Variable, error) {
+	return reading(a, request.Place.Incarnation, func(m *member) (api.Variable, error) {
+		a.freezing.Lock()
+		defer a.freezing.Unlock()
+		if !a.frozen {
+			return api.Variable{}, rpc.Errorf(rpc.Conflict, "the fleet is running again")
+		}
+		return m.reader.Set(request.Place, request.Target, request.Value)
+	})
+}
+
+func (a *agent) goroutines(_ context.Context, request hostapi.ProcessRequest) (api.GoroutineList, error) {
+	return reading(a, request.Incarnation, func(m *member) (api.GoroutineList, error) {
+		stacks, err := m.reader.Goroutines()
+		for _, stack := range stacks {
+			stack.Members[0].Process = m.Name
+		}
+		return api.GoroutineList{Stacks: stacks}, err
+	})
+}
+
+func (a *agent) source(_ context.Context, request hostapi.SourceRequest) (api.Source, error) {
+	return reading(a, request.Incarnation, func(m *member) (api.Source, error) {
+		text, err := m.reader.Source(request.File)
+		return api.Source{Text: text}, err
+	})
+}

@@ -1,0 +1,186 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/version"
+	"lull.example/lull/internal/hostapi"
+)
+
+// stayJoined keeps a session with the coordinator. It gives up only if its very
+// first one is refused, since then nothing depends on this agent yet.
+func (a *agent) stayJoined() error {
+	client := a.ticket.Client()
+	defer client.Close()
+	var lastProblem string
+	for a.ctx.Err() == nil {
+		err := a.attend(client)
+		if a.ctx.Err() != nil || peek(&a.uplink, &a.uplink.leaving) {
+			break
+		}
+		code := rpc.CodeOf(err)
+		refused := code == rpc.Invalid || code == rpc.Unauthenticated || code == rpc.Denied
+		if errors.Is(err, ErrRestart) || refused && !peek(&a.uplink, &a.uplink.welcomed) && len(a.members.all()) == 0 {
+			return err
+		}
+		if err.Error() != lastProblem {
+			lastProblem = err.Error()
+			slog.Warn("not joined to the coordinator; trying again", "error", err)
+		}
+		notify.Sleep(a.ctx, retryPause)
+	}
+	return nil
+}
+
+// attend runs one session, and returns why it ended.
+func (a *agent) attend(client *rpc.Client) error {
+	secret := rand.Text()
+	client = client.InSession(secret)
+	if err := a.outbox.flush(a.ctx); err != nil { // the last session's verdicts must be in the backlog
+		return err
+	}
+	plan, err := a.join(client, secret)
+	if err != nil {
+		return err
+	}
+	a.uplink.edit(func() {
+		a.uplink.client, a.uplink.welcomed = client, true
+		a.uplink.reportedHits = plan.sendAfter
+	})
+	defer a.parked.orphan()
+	defer a.steps.stopped()
+	defer a.outbox.passesChanged.Broadcast() // awaitJudged ends with the session
+	defer a.uplink.edit(func() { a.uplink.client = nil })
+
+	var judging sync.WaitGroup
+	defer judging.Wait()
+	ctx, end := context.WithCancelCause(a.ctx)
+	defer end(nil)
+	judging.Go(func() { end(a.judgePasses(ctx, client)) })
+	go func() {
+		_, err := hostapi.Linger.Call(ctx, client, api.None{})
+		end(cmp.Or(err, errors.New("the coordinator ended the session")))
+	}()
+	go func() { end(a.reclaimHits(ctx, client, plan)) }()
+	end(a.report(ctx, client, plan))
+	return context.Cause(ctx)
+}
+
+// join begins a session, and returns which hits either side may lack.
+func (a *agent) join(client *rpc.Client, secret string) (*catchUp, error) {
+	old, err := enrolments.Load(a.db, enrolmentKey)
+	if err != nil {
+		return nil, err
+	}
+	machine, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	name := cmp.Or(a.config.Name, old.Name, machine)
+	a.uplink.edit(func() { a.uplink.name, a.uplink.joining = name, secret })
+	defer a.uplink.edit(func() { a.uplink.joining = "" })
+	welcome, err := hostapi.Join.Call(a.ctx, client, hostapi.JoinRequest{
+		Protocol: hostapi.Protocol, Version: version.String(),
+		Name: name, AnyName: a.config.Name == "" && old.Name == "",
+		PID: os.Getpid(), Address: a.address(), Fingerprint: a.identity.Fingerprint, Session: secret,
+		Log: a.outbox.name, Orders: *a.orders.get(), Inventory: a.inventory(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	enrolled := enrolment{Coordinator: a.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key, Port: a.port.Address().Port()}
+	if err := cmp.Or(a.enrol(old, enrolled), a.takeOrders(welcome.Orders, welcome.Version)); err != nil {
+		return nil, err
+	}
+	if err := a.rejoinClock(old, enrolled); err != nil {
+		return nil, err
+	}
+	a.uplink.edit(func() { a.uplink.name, a.uplink.secret = welcome.Name, secret })
+	slog.Info("joined the fleet", "host", welcome.Name, "coordinator", a.ticket.Address)
+	return a.planCatchUp(welcome)
+}
+
+func (a *agent) rejoinClock(old, enrolled enrolment) error {
+	host := a.clock.Load()
+	if host == nil {
+		return a.startClock(enrolled)
+	}
+	if old.ID != enrolled.ID || old.Key != enrolled.Key {
+		return fmt.Errorf("%w: the host has a new place on the roster", ErrRestart)
+	}
+	coordinator, err := endpoint.Resolve(a.ticket.Address)
+	if err == nil {
+		host.SetCoordinator(coordinator)
+	}
+	return err
+}
+
+// report sends each change of the inventory and each new hit, until a call fails.
+func (a *agent) report(ctx context.Context, client *rpc.Client, plan *catchUp) error {
+	hitsThrough := plan.sendAfter
+	var serial uint64
+	a.uplink.inventoryChanged() // it may have changed since the join, and one report must follow that
+	for {
+		uplinkChanged, outboxChanged := a.uplink.changed.Next(), a.outbox.changed.Next()
+		newInventory := a.uplink.inventorySerial() > serial
+		if !newInventory && a.outbox.newest() <= hitsThrough {
+			select {
+			case <-uplinkChanged:
+			case <-outboxChanged:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			continue
+		}
+		began := time.Now()
+		request, err := a.outbox.read(hitsThrough)
+		if err != nil {
+			return err
+		}
+		if request.Through >= plan.wholeFrom.Load() {
+			request.Run = a.outbox.run
+		}
+		if newInventory {
+			inventory := a.inventory()
+			request.Inventory, serial = &inventory, inventory.Serial
+		}
+		if _, err := hostapi.Report.Call(ctx, client, request); err != nil {
+			return err
+		}
+		hitsThrough = request.Through
+		a.uplink.edit(func() { a.uplink.reportedSerial, a.uplink.reportedHits = serial, hitsThrough })
+		notify.Sleep(ctx, minReportInterval-time.Since(began))
+	}
+}
+
+// minReportInterval lets changes gather when they come in a flood.
+const minReportInterval = 2 * time.Millisecond
+
+// leave takes a host with no processes off the roster.
+func (a *agent) leave(ctx context.Context) {
+	a.uplink.edit(func() { a.uplink.leaving = true })
+	if _, err := call(ctx, &a.uplink, hostapi.Leave, api.None{}); err != nil {
+		slog.Warn("could not tell the coordinator that this host is leaving", "error", err)
+		return
+	}
+	// The next agent will be given another id, and would have to restart if it began with this one.
+	enrolled, err := enrolments.Load(a.db, enrolmentKey)
+	if enrolled.ID = 0; err == nil {
+		err = enrolments.Save(a.db, enrolmentKey, enrolled)
+	}
+	if err != nil {
+		slog.Warn("could not note that this host has left", "error", err)
+	}
+}

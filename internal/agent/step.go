@@ -1,0 +1,224 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/inspect"
+)
+
+// alonePatience is how long a step's process runs alone, with the clock held,
+// since it began or last made progress. Most lines need no more.
+const alonePatience = 2 * time.Millisecond
+
+// armStepEntry lets a marked call stop in a member. No other call passes that
+// trap, so it stays for good, and a step need not arm every process that could
+// get its call. It also clears the steps of an earlier agent.
+func (m *member) armStepEntry() {
+	if m.traps == nil {
+		return
+	}
+	var err error
+	for _, id := range m.traps.Armed() {
+		if id > entryTrap {
+			err = errors.Join(err, m.traps.Disarm(id))
+		}
+	}
+	if pc := m.traps.StepEntry(); pc != 0 {
+		err = errors.Join(err, m.traps.Arm(trap.Breakpoint{ID: entryTrap, Places: []trap.Place{{PC: pc}}, AgentTests: true}))
+	}
+	if err != nil && !errors.Is(err, trap.ErrExited) {
+		slog.Warn("steps will not enter this process", "process", m.Name, "error", err)
+	}
+}
+
+func (a *agent) beginStep(ctx context.Context, request hostapi.BeginStepRequest) (hostapi.StepBegun, error) {
+	a.steps.end(request.Step - 1)
+	return reading(a, request.At.Incarnation, func(m *member) (begun hostapi.StepBegun, err error) {
+		from := a.parked.find(m, request.At.Hit)
+		if from == nil {
+			return begun, rpc.Errorf(rpc.Conflict, "the hit's thread has gone on")
+		}
+		plan, err := m.reader.Step(from.Hit, request.Kind)
+		if err != nil {
+			return begun, err
+		}
+		l, err := a.startLeg(request.Step, m, plan, true)
+		if err != nil {
+			return begun, err
+		}
+		m.traps.Resume(from.Hit) // other users' hits may share the thread
+		from.release()
+		return hostapi.StepBegun{NeedsFleet: !a.runAlone(ctx, l)}, nil
+	})
+}
+
+// runAlone thaws a leg's process for a moment, and reports whether the leg ended.
+func (a *agent) runAlone(ctx context.Context, l *leg) (ended bool) {
+	a.freezing.Lock()
+	a.freezer.Thaw(l.member.PID)
+	a.freezing.Unlock()
+	defer a.refreeze(l.member)
+	for {
+		select {
+		case <-l.progressed:
+		case <-l.ended:
+			return l.finished.Load()
+		case <-ctx.Done():
+			return false
+		case <-time.After(alonePatience):
+			if !l.busy.Load() {
+				return false
+			}
+		}
+	}
+}
+
+// refreeze stops a process that ran alone, unless the pause has ended meanwhile.
+func (a *agent) refreeze(m *member) {
+	a.freezing.Lock()
+	defer a.freezing.Unlock()
+	if a.frozen {
+		a.freezeProcesses(m.PID)
+	}
+}
+
+func (a *agent) awaitReturn(_ context.Context, request hostapi.ReturnRequest) (hostapi.ReturnPlan, error) {
+	return reading(a, uint64(request.Link.Incarnation), func(m *member) (hostapi.ReturnPlan, error) {
+		plan, above, err := m.reader.StepToCaller(request.Link)
+		if errors.Is(err, inspect.ErrNoOwnCaller) {
+			return hostapi.ReturnPlan{Above: above}, nil
+		}
+		if err == nil {
+			_, err = a.startLeg(request.Step, m, plan, true)
+		}
+		return hostapi.ReturnPlan{Armed: err == nil}, err
+	})
+}
+
+func (a *agent) runForStep(_ context.Context, id hostapi.StepID) (api.None, error) {
+	a.steps.runFor(id.Step)
+	return api.None{}, nil
+}
+
+func (a *agent) endStep(_ context.Context, id hostapi.StepID) (api.None, error) {
+	a.steps.end(id.Step)
+	return api.None{}, nil
+}
+
+// startLeg arms a plan. If the leg is vital, the step fails with its process.
+func (a *agent) startLeg(step uint64, m *member, plan *inspect.Step, vital bool) (*leg, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, hostapi.StepLimit)
+	l := &leg{step: step, member: m, plan: plan, ended: ctx.Done(), cancel: cancel, progressed: make(chan struct{}, 1)}
+	a.steps.add(l)
+	context.AfterFunc(ctx, func() { a.steps.remove(l) })
+	err := l.arm()
+	if err == nil && vital {
+		err = proc.Watch(ctx, m.ID, func() { a.failStep(l, "process "+m.Name+" exited") })
+	}
+	if err != nil {
+		a.steps.remove(l)
+	}
+	return l, err
+}
+
+func (a *agent) reportStep(report hostapi.StepReport) hostapi.StepRuling {
+	ctx, cancel := context.WithTimeout(a.ctx, announcePatience)
+	defer cancel()
+	ruling, _ := insist(ctx, &a.uplink, hostapi.ReportStep, report) // with no answer, the step is over
+	return ruling
+}
+
+func (a *agent) failStep(l *leg, why string) {
+	l.finished.Store(true)
+	a.steps.remove(l)
+	a.reportStep(hostapi.StepReport{StepID: hostapi.StepID{Step: l.step}, Failed: why})
+}
+
+// dispatchStep starts on a hit of a step's trap. It must not wait.
+func (a *agent) dispatchStep(m *member, hit trap.Hit) {
+	p := a.parked.add(m, hit, a.page.Ring)
+	p.afterRelease(func() { a.settle(m, hit) })
+	switch l := a.steps.find(hit.Breakpoint); {
+	case l != nil && l.member == m:
+		l.busy.Store(true)
+		go a.advance(l, p)
+	case m.reader == nil || !m.traps.IsParked(hit):
+		p.release()
+	case hit.Breakpoint == entryTrap:
+		go a.enter(p)
+	default: // the last agent may have left it on show
+		go a.arrive(0, p)
+	}
+}
+
+// enter follows a marked call to its handler, if a step made it.
+func (a *agent) enter(p *parkedHit) {
+	defer p.release()
+	plan, err := p.member.reader.StepToHandler(p.Hit)
+	if err == nil {
+		if ruling := a.reportStep(hostapi.StepReport{Entered: plan.Link()}); ruling.Step != 0 {
+			_, err = a.startLeg(ruling.Step, p.member, plan, false)
+		}
+	}
+	if err != nil { // the caller's own traps will end the step
+		slog.Warn("cannot step into a call", "process", p.member.Name, "error", err)
+	}
+}
+
+// advance takes a leg past a hit of its traps.
+func (a *agent) advance(l *leg, p *parkedHit) {
+	progress, err := l.advance(p.Hit)
+	id := hostapi.StepID{Step: l.step}
+	switch {
+	case errors.Is(err, errLegOver):
+	case errors.Is(err, trap.ErrNotParked):
+		a.failStep(l, "its goroutine ran on, because stops were off; see `lull status`")
+	case err != nil:
+		a.failStep(l, err.Error())
+	case progress == inspect.Going:
+	case progress == inspect.Leaving && a.reportStep(hostapi.StepReport{StepID: id, Leaving: l.plan.Link()}).Step != 0:
+		a.steps.remove(l)
+	default:
+		if p.setStopping(true, 0); !a.stopFleet() {
+			a.failStep(l, "the fleet could not be stopped; see `lull status`")
+			break
+		}
+		l.finished.Store(true)
+		a.steps.remove(l)
+		a.refreeze(l.member)
+		a.arrive(l.step, p)
+		return
+	}
+	l.busy.Store(false)
+	select {
+	case l.progressed <- struct{}{}:
+	default:
+	}
+	p.release()
+}
+
+// arrive offers a parked thread as the end of a step.
+func (a *agent) arrive(step uint64, p *parkedHit) {
+	report := hostapi.StepReport{StepID: hostapi.StepID{Step: step}}
+	if segment, err := p.member.reader.AtHit(p.Hit, api.Detail{}); err != nil {
+		report.Failed = err.Error()
+	} else {
+		record := a.describe(p, hostapi.Intent{}, nil)
+		record.Kind = api.HitStep
+		locate(&record, segment)
+		report.Arrived = &hostapi.Announcement{Hit: record, At: hostapi.Start{Incarnation: p.member.Incarnation, Hit: p.Seq}}
+	}
+	if pause := a.reportStep(report).Pause; pause != 0 {
+		a.keepForPause(p, pause)
+	} else {
+		p.release()
+	}
+}

@@ -1,0 +1,150 @@
+package agent
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/inspect"
+)
+
+// entryTrap is where marked calls come in. Legs have the trap IDs above it.
+const entryTrap = 1 << 31
+
+var errLegOver = errors.New("the step is over")
+
+// A leg is the part of a step that one goroutine makes.
+type leg struct {
+	step   uint64
+	trapID uint32
+	member *member
+
+	ended      <-chan struct{}
+	cancel     func()
+	progressed chan struct{} // a hit has been let go
+	busy       atomic.Bool   // a hit is being looked at
+	finished   atomic.Bool   // its end is the end of the step
+
+	mu   sync.Mutex
+	plan *inspect.Step
+	over bool
+}
+
+func (l *leg) arm() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.armLocked()
+}
+
+func (l *leg) armLocked() error {
+	if l.over {
+		return errLegOver
+	}
+	return l.member.traps.Arm(trap.Breakpoint{ID: l.trapID, Places: l.plan.Places(), AgentTests: true})
+}
+
+func (l *leg) advance(hit trap.Hit) (inspect.Progress, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.over {
+		return inspect.Going, errLegOver
+	}
+	progress, err := l.plan.Advance(hit)
+	if err == nil && progress == inspect.Going {
+		err = l.armLocked()
+	}
+	return progress, err
+}
+
+func (l *leg) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.over {
+		l.over = true
+		l.plan.Close()
+		_ = l.member.traps.Disarm(l.trapID) // a trap that stays has its hits let go
+		l.cancel()
+	}
+}
+
+// stepTable holds the legs that are armed on a host. Its zero value is ready.
+type stepTable struct {
+	mu       sync.Mutex
+	legs     map[uint32]*leg // by trap ID
+	made     uint32
+	lastOver uint64    // steps up to this one have ended
+	running  time.Time // until then, the fleet runs for a step
+}
+
+// add gives a leg its trap ID. The leg of a step that has ended is closed at once.
+func (t *stepTable) add(l *leg) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.legs == nil {
+		t.legs = map[uint32]*leg{}
+		t.made = uint32(time.Now().UnixMilli()) // unlike the IDs in an earlier agent's hits
+	}
+	t.made++
+	l.trapID = entryTrap + 1 + t.made%(1<<30)
+	if l.step <= t.lastOver {
+		l.close()
+		return
+	}
+	t.legs[l.trapID] = l
+}
+
+func (t *stepTable) find(trapID uint32) *leg {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.legs[trapID]
+}
+
+func (t *stepTable) remove(l *leg) {
+	l.close()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.legs, l.trapID)
+}
+
+// end removes the legs of all steps up to one.
+func (t *stepTable) end(step uint64) {
+	t.mu.Lock()
+	if step > t.lastOver {
+		t.lastOver, t.running = step, time.Time{}
+	}
+	legs := slices.Collect(maps.Values(t.legs))
+	t.mu.Unlock()
+	for _, l := range legs {
+		if l.step <= step {
+			t.remove(l)
+		}
+	}
+}
+
+// runFor notes that the fleet runs for a step, until that ends or the fleet stops.
+func (t *stepTable) runFor(step uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if step > t.lastOver {
+		t.lastOver, t.running = step-1, time.Now().Add(hostapi.StepLimit)
+	}
+}
+
+// stopped notes that the fleet has stopped, or that the coordinator has gone.
+func (t *stepTable) stopped() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.running = time.Time{}
+}
+
+// fleetRuns reports whether the fleet runs only for a step, so that no other hit may stop it.
+func (t *stepTable) fleetRuns() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Now().Before(t.running)
+}

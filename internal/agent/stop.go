@@ -1,0 +1,88 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/horizon/pacer"
+)
+
+// freezeTimeout is how long a stop waits for a thread that is stuck in the kernel.
+const freezeTimeout = 2 * time.Second
+
+// startClock joins the clock protocol.
+func (a *agent) startClock(enrolled enrolment) error {
+	coordinator, err := endpoint.Resolve(a.ticket.Address)
+	if err != nil {
+		return err
+	}
+	// Holding these keeps a new member and the first callback waiting until the clock is in place.
+	a.members.mu.Lock()
+	defer a.members.mu.Unlock()
+	a.freezing.Lock()
+	defer a.freezing.Unlock()
+	host, err := pacer.StartHost(pacer.HostConfig{
+		Conn:        a.port.Datagrams,
+		Key:         enrolled.Key,
+		ID:          pacer.HostID(enrolled.ID),
+		Page:        a.page,
+		Coordinator: coordinator,
+		Busy:        len(a.members.all()) > 0,
+		Freeze:      a.freeze,
+		Thaw:        a.thaw,
+		Log:         slog.Default(),
+	})
+	if err != nil {
+		return err
+	}
+	host.SetRoster(a.orders.get().Addresses())
+	a.clock.Store(host)
+	return nil
+}
+
+// stopFleet begins a pause, or joins one. It reports false if stops are off.
+func (a *agent) stopFleet() bool {
+	host := a.clock.Load()
+	return host != nil && host.Stop()
+}
+
+// freeze completes a stop. The host's clock is already held.
+func (a *agent) freeze() {
+	a.freezing.Lock()
+	defer a.freezing.Unlock()
+	a.frozen = true
+	a.steps.stopped()
+	var pids []int
+	for _, m := range a.members.living() {
+		if !m.starting.Load() {
+			pids = append(pids, m.PID)
+		}
+	}
+	a.freezeProcesses(pids...)
+	a.freezeForks()
+}
+
+func (a *agent) freezeProcesses(pids ...int) {
+	ctx, cancel := context.WithTimeout(a.ctx, freezeTimeout)
+	defer cancel()
+	if err := a.freezer.Freeze(ctx, pids...); err != nil {
+		slog.Warn("some processes will stop only when they next read the clock", "error", err)
+	}
+}
+
+// thaw lets the processes go at the end of a pause, while the clock is still
+// held. A hit that has yet to be shown becomes the next pause instead.
+func (a *agent) thaw() {
+	a.freezing.Lock()
+	defer a.freezing.Unlock()
+	if unshown := a.parked.dismiss(a.clock.Load().Over()); unshown {
+		if a.stopFleet() {
+			return
+		}
+		a.parked.dismissAll()
+	}
+	a.frozen = false
+	a.freezer.ThawAll()
+}

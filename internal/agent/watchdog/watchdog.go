@@ -1,0 +1,130 @@
+package watchdog
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"lull.example/lull/internal/agent"
+	"lull.example/lull/internal/base/notify"
+)
+
+// ChildCommand is the subcommand of lull that must call RunAgent.
+const ChildCommand = "agent-child"
+
+const (
+	beatPeriod = 250 * time.Millisecond
+	// missedBeats make an agent hung. Counting them, not the time, spares an
+	// agent that was only stopped together with its watchdog.
+	missedBeats = 6
+	// An agent that dies sooner than steadyAfter is restarted only after restartPause.
+	steadyAfter  = 100 * time.Millisecond
+	restartPause = 200 * time.Millisecond
+)
+
+// Config says how to run the agent.
+type Config = agent.Config
+
+// A note is one line from the agent to the watchdog: a heartbeat, or the error that ends both.
+type note struct {
+	Fatal string `json:"fatal,omitempty"`
+}
+
+// Run keeps an agent running until ctx ends, or until the agent says that it cannot work.
+func Run(ctx context.Context, config Config) error {
+	for ctx.Err() == nil {
+		began := time.Now()
+		if err := watchOne(ctx, config); err != nil {
+			return err
+		}
+		if time.Since(began) < steadyAfter {
+			notify.Sleep(ctx, restartPause)
+		}
+	}
+	return nil
+}
+
+// watchOne runs one agent to its end.
+func watchOne(ctx context.Context, config Config) error {
+	settings, err := json.Marshal(config)
+	if err != nil {
+		return err
+	}
+	notes, writeEnd, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer notes.Close()
+	child := exec.CommandContext(ctx, "/proc/self/exe", ChildCommand)
+	child.Args[0] = os.Args[0]
+	child.Stdin, child.Stderr, child.ExtraFiles = bytes.NewReader(settings), os.Stderr, []*os.File{writeEnd}
+	// In a session of its own, Ctrl-Z cannot stop the agent while it has processes frozen.
+	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
+	child.WaitDelay = 5 * time.Second
+	if err := errors.Join(child.Start(), writeEnd.Close()); err != nil {
+		return err
+	}
+	fatal := listen(notes, child.Process)
+	if err := child.Wait(); fatal == nil && ctx.Err() == nil {
+		slog.Warn("the agent ended; starting another", "status", err)
+	}
+	return fatal
+}
+
+// listen reads an agent's notes until it ends, and kills it if they stop coming.
+func listen(notes *os.File, child *os.Process) (fatal error) {
+	lines := bufio.NewReader(notes)
+	for missed := 0; ; {
+		beats := 1
+		if missed == 0 { // a wait of one period would end just before each beat, and wake us twice
+			beats = 2
+		}
+		_ = notes.SetReadDeadline(time.Now().Add(time.Duration(beats) * beatPeriod)) // a pipe has deadlines
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			if missed += beats; missed == missedBeats {
+				slog.Warn("the agent is hung; killing it", "pid", child.Pid)
+				_ = child.Kill()
+			}
+			continue
+		}
+		var n note
+		if err != nil || json.Unmarshal(line, &n) != nil {
+			return fatal
+		}
+		if missed = 0; n.Fatal != "" {
+			fatal = errors.New(n.Fatal)
+		}
+	}
+}
+
+// RunAgent is the watchdog's child. It ends when the watchdog does.
+func RunAgent(ctx context.Context) error {
+	var config Config
+	if err := json.NewDecoder(os.Stdin).Decode(&config); err != nil {
+		return errors.New("this command is only for `lull agent` to run")
+	}
+	watchdog := os.NewFile(3, "watchdog")
+	tell := func(n note) error { return json.NewEncoder(watchdog).Encode(n) }
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for tell(note{}) == nil {
+			time.Sleep(beatPeriod)
+		}
+		stop(agent.ErrAbandoned)
+	}()
+	err := agent.Run(ctx, config)
+	if err == nil || errors.Is(err, agent.ErrRestart) {
+		return err
+	}
+	return tell(note{Fatal: err.Error()})
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/client"
+)
+
+// completionTimeout keeps a shell responsive when the fleet is not.
+const completionTimeout = time.Second
+
+func controlCommands() []*cobra.Command {
+	return []*cobra.Command{
+		breakCommand(), breakpointsCommand(), clearCommand(), waitCommand(), pauseCommand(), continueCommand(),
+		stepCommand(api.StepOver, "Run the current hit's request to its next line"),
+		stepCommand(api.StepInto, "Step into a call, in this service or a remote one"),
+		stepCommand(api.StepOut, "Step out to the caller, in this service or a remote one"),
+	}
+}
+
+func breakCommand() *cobra.Command {
+	var spec api.BreakpointSpec
+	cmd := &cobra.Command{
+		Use:   "break GROUP LOCATION",
+		Short: "Set a breakpoint in every member of a group, later ones too",
+		Long:  "Set a breakpoint in every member of a group, later ones too.\n\nLOCATION is file.go:LINE (any unambiguous end of the path), a function, panic or\nfatal. The GROUP '*' means every group whose build has the location.",
+		Example: `  lull break pricing quote.go:42 --if 'sku == 7'
+  lull break pricing main.quote --capture --mine
+  lull break api handler.go:80 --log 'order {order.ID} costs {total}'`,
+		Args:              takes(2, 2),
+		ValidArgsFunction: completeGroup,
+	}
+	client.BreakpointFlags(cmd.Flags(), &spec)
+	return asking(cmd, api.Break, &spec,
+		func(in *invocation) error {
+			if spec.Group, spec.Location = in.args[0], in.args[1]; !spec.Stops() {
+				return nil
+			}
+			return warnOfPause(in)
+		},
+		func(in *invocation, b api.Breakpoint) { in.out.Breakpoint(b) })
+}
+
+func completeGroup(cmd *cobra.Command, args []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	var groups []string
+	if c, err := connect(); err == nil && len(args) == 0 {
+		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
+		defer cancel()
+		status, _ := api.GetStatus.Call(ctx, c, api.None{}) // no fleet, no completions
+		for _, process := range status.Processes {
+			groups = append(groups, process.Group)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups), cobra.ShellCompDirectiveNoFileComp
+}
+
+func breakpointsCommand() *cobra.Command {
+	return asking(&cobra.Command{Use: "breakpoints", Short: "List everyone's breakpoints"}, api.GetBreakpoints, &api.None{}, nil,
+		func(in *invocation, list api.BreakpointList) { in.out.Breakpoints(list.Breakpoints) })
+}
+
+func clearCommand() *cobra.Command {
+	var request api.ClearRequest
+	cmd := &cobra.Command{Use: "clear ID | --all", Short: "Remove your breakpoints", Args: takes(0, 1)}
+	cmd.Flags().BoolVar(&request.All, "all", false, "remove all of your breakpoints")
+	return asking(cmd, api.Clear, &request, func(in *invocation) (err error) {
+		if request.All == (len(in.args) == 1) {
+			return usageError(cmd, "give either a breakpoint's number or --all")
+		}
+		if !request.All {
+			if request.ID, err = strconv.Atoi(in.args[0]); err != nil {
+				return usageError(cmd, "%q is not a breakpoint's number; `lull breakpoints` lists them", in.args[0])
+			}
+		}
+		return nil
+	}, func(in *invocation, list api.BreakpointList) { in.out.Cleared(list.Breakpoints) })
+}
+
+func waitCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "wait", Short: "Wait until the fleet is stopped; exit with 3 on time-out"}
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait; 0 means for ever")
+	return reporting(cmd, func(in *invocation) (api.FleetState, error) {
+		c, err := in.client()
+		if err != nil {
+			return api.FleetState{}, err
+		}
+		ctx := in.ctx
+		if *timeout != 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
+		state, err := client.Retry(ctx, c, api.Wait, api.None{})
+		switch {
+		case err == nil || ctx.Err() == nil:
+			return state, err
+		case rpc.CodeOf(err) == rpc.Unavailable:
+			return state, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s: %w", *timeout, client.Advise(err))}
+		}
+		return state, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s; `lull breakpoints` shows what is armed and what was hit", *timeout)}
+	}, showState)
+}
+
+func showState(in *invocation, state api.FleetState) {
+	in.out.State(state)
+	in.out.Holds(state.Holds)
+}
+
+func pauseCommand() *cobra.Command {
+	var request api.PauseRequest
+	cmd := &cobra.Command{Use: "pause", Short: "Stop the fleet, or extend your hold on it"}
+	cmd.Flags().DurationVar(&request.For, "for", 0, "how long to hold the fleet at most (default: the coordinator's hold limit)")
+	cmd.Flags().StringVar(&request.Reason, "reason", "", "what others see in the status")
+	return asking(cmd, api.Pause, &request, warnOfPause, showState)
+}
+
+func continueCommand() *cobra.Command {
+	var request api.ContinueRequest
+	cmd := &cobra.Command{Use: "continue", Short: "Resume the fleet, or move to the next queued hit"}
+	cmd.Flags().Uint64Var(&request.Stop, "stop", 0, "end only the stop with this `number`, the \"stop\" of wait --json")
+	cmd.Flags().BoolVar(&request.Force, "force", false, "end everyone's holds and skip queued hits (administrators only)")
+	return asking(cmd, api.Continue, &request, nil, showState)
+}
+
+func stepCommand(kind api.StepKind, summary string) *cobra.Command {
+	return asking(&cobra.Command{Use: string(kind), Short: summary}, api.Step, &api.StepRequest{Kind: kind}, nil,
+		func(in *invocation, state api.FleetState) {
+			in.out.State(state)
+			if hit := state.Hit; hit != nil {
+				// The step is done, with or without its source.
+				if text, err := client.Source(in.ctx, in.connection, hit.Process, hit.File); err == nil {
+					in.out.Source(text, hit.Line, hit.Line, 2)
+				}
+			}
+		})
+}

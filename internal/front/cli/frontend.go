@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/dap"
+	"lull.example/lull/internal/front/prompt"
+	"lull.example/lull/internal/front/render"
+	"lull.example/lull/internal/home"
+)
+
+func frontEndCommands() []*cobra.Command { return []*cobra.Command{debugCommand(), dapCommand()} }
+
+func debugCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "debug",
+		Short: "Open the interactive prompt, with Delve's command names",
+		Long:  "Open the interactive prompt, with Delve's command names. It also reads commands from\na pipe. Its breakpoints and its hold on the fleet end with it.",
+		Args:  takes(0, 0),
+	}
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
+		awaitFleet(cmd.Context())
+		c, err := h.Client()
+		if err != nil {
+			return err
+		}
+		ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		interrupts := make(chan os.Signal, 1)
+		signal.Notify(interrupts, os.Interrupt)
+		defer signal.Stop(interrupts)
+		err = prompt.Run(ctx, prompt.Config{
+			Client: c, History: h.History(), Interrupts: interrupts,
+			Stdin: cmd.InOrStdin(), Stdout: cmd.OutOrStdout(), Stderr: cmd.ErrOrStderr(),
+		})
+		if errors.Is(err, prompt.ErrCommandFailed) {
+			return exitError{code: exitFailure}
+		}
+		return client.Advise(err)
+	})
+	return cmd
+}
+
+func dapCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "dap", Short: "Serve editors over the Debug Adapter Protocol", Args: takes(0, 0)}
+	address := cmd.Flags().String("listen", "", "serve on this `[host:]port`, by default on loopback, and not on standard input and output")
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		if *address == "" {
+			return dap.Serve(ctx, h.Client, cmd.InOrStdin(), cmd.OutOrStdout())
+		}
+		listener, err := dap.Listen(*address)
+		if err != nil {
+			return err
+		}
+		log := render.New(cmd.ErrOrStderr(), false)
+		server := dap.Server{Connect: h.Client, SecretFile: h.Path("dap-secret"), Report: func(err error) { log.Error("lull: ", err) }}
+		// Editors that start an adapter look for Delve's wording.
+		render.New(cmd.OutOrStdout(), false).Linef("DAP server listening at: %s", listener.Addr())
+		log.Linef(`Unless an editor runs as you on this Linux machine, it must attach with "secret" set to the content of %s.`, server.SecretFile)
+		return server.Serve(ctx, listener)
+	})
+	return cmd
+}

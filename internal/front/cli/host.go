@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/inject/launch"
+	"lull.example/lull/internal/up"
+)
+
+func hostCommands() []*cobra.Command {
+	return append([]*cobra.Command{upCommand(), coordinatorCommand(), agentCommand(), runCommand(), buildCommand(), doctorCommand(), toolexecCommand()}, hiddenCommands()...)
+}
+
+// inHome adapts a command that works in the home.
+func inHome(run func(cmd *cobra.Command, h home.Home, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		h, err := home.Find()
+		if err != nil {
+			return err
+		}
+		return run(cmd, h, args)
+	}
+}
+
+type coordinatorOptions struct {
+	listen, advertise          string
+	tightestTimeout, holdLimit time.Duration
+}
+
+func (o *coordinatorOptions) flags() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("coordinator", pflag.ContinueOnError)
+	flags.StringVar(&o.listen, "listen", "", "the coordinator's `host:port`, for TCP and UDP (default: on loopback)")
+	flags.StringVar(&o.advertise, "advertise", "", "the `host:port` at which others reach the coordinator, if that differs")
+	flags.DurationVar(&o.tightestTimeout, "tightest-timeout", 0, "the shortest timeout in any service, which sets how far clocks may differ (default 100ms)")
+	flags.DurationVar(&o.holdLimit, "hold-limit", 0, "how long a pause lasts unless it is extended (default 15m)")
+	return flags
+}
+
+// passOn writes the flags that were given, of those named, for another command.
+func passOn(flags *pflag.FlagSet, names ...string) []string {
+	var args []string
+	for _, name := range names {
+		if flag := flags.Lookup(name); flag.Changed {
+			args = append(args, fmt.Sprintf("--%s=%s", name, flag.Value))
+		}
+	}
+	return args
+}
+
+func logsFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("logs", "", "write each service's output to NAME.log in this `folder`")
+}
+
+func upCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "up [FLEET.yaml]", Short: "Run a coordinator, an agent and a file's services in the foreground", Args: takes(0, 1)}
+	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
+	logs := logsFlag(cmd)
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tightest-timeout", "hold-limit")}
+		if len(args) > 0 {
+			config.Fleet = args[0]
+		}
+		return runUp(cmd, config)
+	})
+	return cmd
+}
+
+func coordinatorCommand() *cobra.Command {
+	var options coordinatorOptions
+	cmd := &cobra.Command{Use: "coordinator", Short: "Run a coordinator alone; clients with its home administer the fleet", Args: takes(0, 0)}
+	cmd.Flags().AddFlagSet(options.flags())
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error { return runCoordinator(cmd, h, options) })
+	return cmd
+}
+
+type agentOptions struct {
+	join, name, listen, advertise string
+	users                         []int
+}
+
+func agentCommand() *cobra.Command {
+	var options agentOptions
+	cmd := &cobra.Command{Use: "agent --join TICKET", Short: "Run a host's agent", Args: takes(0, 0)}
+	cmd.Flags().StringVar(&options.join, "join", "", "a `ticket` from \"lull invite --host\" (default: $"+up.TicketVariable+", or the one that this home last joined with)")
+	cmd.Flags().StringVar(&options.name, "name", "", "this host's name in the fleet (default: the machine's)")
+	cmd.Flags().StringVar(&options.listen, "listen", "", "the agent's `host:port`, for TCP and UDP (default: a free port on the interface that leads to the coordinator)")
+	cmd.Flags().StringVar(&options.advertise, "advertise", "", "the `host:port` at which others reach the agent, if that differs")
+	cmd.Flags().IntSliceVar(&options.users, "allow-user", nil, "let this `uid` use \"lull run\" too; the agent then needs root or CAP_SYS_PTRACE")
+	fleet := cmd.Flags().String("fleet", "", "also run this host's services from a fleet `file`")
+	logs := logsFlag(cmd)
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
+		if options.join != "" {
+			return hideTicket(cmd, options.join)
+		}
+		options.join = os.Getenv(up.TicketVariable)
+		switch {
+		case *fleet == "" && *logs != "":
+			return usageError(cmd, "--logs is for the services of --fleet")
+		case *fleet == "":
+			return runAgent(cmd, h, options)
+		case options.name == "":
+			return usageError(cmd, "--fleet needs --name, to pick this host's services")
+		}
+		host := up.Host{Name: options.name, Ticket: options.join, Options: passOn(cmd.Flags(), "listen", "advertise")}
+		for _, uid := range options.users {
+			host.Options = append(host.Options, fmt.Sprint("--allow-user=", uid))
+		}
+		return runUp(cmd, up.Config{Home: h, Fleet: *fleet, Logs: *logs, Host: &host})
+	})
+	return cmd
+}
+
+func runCommand() *cobra.Command {
+	var request launch.Request
+	cmd := &cobra.Command{
+		Use:   "run --group GROUP [--name NAME] -- COMMAND...",
+		Short: "Start a service in the fleet",
+		Long:  "Start a service in the fleet. It takes the place of this process, so its arguments,\nenvironment, input, output, signals and exit code are its own.",
+		Args:  takes(1, many),
+	}
+	cmd.Flags().SetInterspersed(false)
+	cmd.Flags().StringVar(&request.Group, "group", "", "the group that the service belongs to")
+	cmd.Flags().StringVar(&request.Name, "name", "", "the process's name (default: the group and a random suffix)")
+	cmd.Flags().StringArrayVar(&request.Probes, "probe", nil, "have the agent answer probes, also during a pause: `LISTEN=TARGET`, as in :9090=http://127.0.0.1:8080/healthz or :9091=tcp://127.0.0.1:5432")
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
+		if request.Group == "" {
+			return usageError(cmd, "name the service's group with --group")
+		}
+		launch.Exec(h.AgentSocket(), request, args, func(err error) {
+			os.Exit(report(cmd.ErrOrStderr(), exitError{launch.ExitCode(err), err}))
+		})
+		return nil
+	})
+	return cmd
+}

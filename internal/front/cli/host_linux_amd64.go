@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"lull.example/lull/internal/agent/watchdog"
+	"lull.example/lull/internal/coordinator"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/up"
+)
+
+// untilSignal runs a daemon until SIGINT or SIGTERM.
+func untilSignal(cmd *cobra.Command, run func(context.Context) error) error {
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func runUp(cmd *cobra.Command, config up.Config) error {
+	config.Stdout, config.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+	err := untilSignal(cmd, func(ctx context.Context) error { return up.Run(ctx, config) })
+	if errors.Is(err, up.ErrReported) {
+		return exitError{code: exitFailure}
+	}
+	return err
+}
+
+func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
+	return untilSignal(cmd, func(ctx context.Context) error {
+		return coordinator.Run(ctx, coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit})
+	})
+}
+
+// hideTicket runs the same command again in this process, with the ticket in
+// the environment. Every user of a machine can read a process's arguments.
+func hideTicket(_ *cobra.Command, ticket string) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	var args []string
+	for i := 0; i < len(os.Args); i++ {
+		if arg := os.Args[i]; arg == "--join" {
+			i++
+		} else if !strings.HasPrefix(arg, "--join=") {
+			args = append(args, arg)
+		}
+	}
+	if err := os.Setenv(up.TicketVariable, ticket); err != nil {
+		return err
+	}
+	return fmt.Errorf("run %s again: %w", self, syscall.Exec(self, args, os.Environ()))
+}
+
+func runAgent(cmd *cobra.Command, h home.Home, o agentOptions) error {
+	return untilSignal(cmd, func(ctx context.Context) error {
+		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Users: o.users, Listen: o.listen, Advertise: o.advertise})
+	})
+}
+
+// hiddenCommands are those that lull runs for itself.
+func hiddenCommands() []*cobra.Command {
+	return []*cobra.Command{{
+		Use:    watchdog.ChildCommand,
+		Hidden: true,
+		RunE:   func(cmd *cobra.Command, _ []string) error { return untilSignal(cmd, watchdog.RunAgent) },
+	}}
+}

@@ -1,0 +1,202 @@
+package cli
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/render"
+)
+
+func readCommands() []*cobra.Command {
+	return []*cobra.Command{
+		statusCommand(), stackCommand(), treeCommand(), printCommand(), localsCommand(), setCommand(),
+		listCommand(), goroutinesCommand(), hitsCommand(),
+	}
+}
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show the fleet's state, clock, hosts and processes"}
+	all := cmd.Flags().Bool("all", false, "list every process, even in a large fleet")
+	return asking(cmd, api.GetStatus, &api.None{}, nil, func(in *invocation, status api.Status) { in.out.Status(status, *all) })
+}
+
+// stackFlags defines the options that pick a stack.
+func stackFlags(cmd *cobra.Command, hit, process *string, goroutine *int64) {
+	cmd.Flags().StringVar(hit, "hit", "", "use the hit with this `id` (default: the current one)")
+	cmd.Flags().StringVar(process, "process", "", "use the process with this `name`, in the paused fleet")
+	cmd.Flags().Int64Var(goroutine, "goroutine", 0, "with --process, use the goroutine with this `id`")
+}
+
+// scopeFlags defines the options that pick a frame.
+func scopeFlags(cmd *cobra.Command, scope *api.Scope) {
+	stackFlags(cmd, &scope.Hit, &scope.Process, &scope.Goroutine)
+	cmd.Flags().IntVar(&scope.Frame, "frame", 0, "use the frame with this `number` in the stack")
+}
+
+func stackCommand() *cobra.Command {
+	var request api.StackRequest
+	cmd := &cobra.Command{Use: "stack", Aliases: []string{"bt"}, Short: "Show the stack across services, innermost frame first"}
+	stackFlags(cmd, &request.Hit, &request.Process, &request.Goroutine)
+	cmd.Flags().BoolVar(&request.Locals, "locals", false, "show each frame's arguments and variables")
+	all := cmd.Flags().Bool("all", false, "unfold library frames")
+	return reporting(cmd, func(in *invocation) (api.Stack, error) {
+		request.Library = *all && request.Locals
+		stack, err := call(in, api.GetStack, request)
+		for i, frame := range stack.Frames {
+			switch {
+			case !request.Locals: // a recording comes with its variables
+				stack.Frames[i].Locals = nil
+			case frame.Gap == "" && frame.Locals == nil:
+				stack.Frames[i].Locals = []api.Variable{}
+			}
+		}
+		return stack, err
+	}, func(in *invocation, stack api.Stack) {
+		in.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Address: in.connection.Address()})
+	})
+}
+
+func treeCommand() *cobra.Command {
+	var request api.StackRequest
+	cmd := &cobra.Command{Use: "tree", Short: "Show every call that the request has in flight"}
+	stackFlags(cmd, &request.Hit, &request.Process, &request.Goroutine)
+	return asking(cmd, api.GetTree, &request, nil, func(in *invocation, root api.Call) { in.out.Tree(root) })
+}
+
+func printCommand() *cobra.Command {
+	var request api.EvalRequest
+	cmd := &cobra.Command{
+		Use:   "print EXPRESSION",
+		Short: "Evaluate a Go expression in any frame, remote ones too",
+		Example: `  lull print 'order.Items[0]' --frame 12
+  lull print cache --start 100 --count 50
+  lull print main.config.Region --group pricing`,
+		Args: takes(1, many),
+	}
+	scopeFlags(cmd, &request.Scope)
+	client.PageFlags(cmd.Flags(), &request.Page)
+	group := cmd.Flags().String("group", "", "evaluate over globals in every member of the group with this `name`")
+	for _, other := range []string{"hit", "process", "goroutine", "frame", "start", "count"} {
+		cmd.MarkFlagsMutuallyExclusive("group", other)
+	}
+	return reporting(cmd, func(in *invocation) (any, error) {
+		request.Expr = strings.Join(in.args, " ")
+		if *group != "" {
+			values, err := call(in, api.EvalGroup, api.EvalGroupRequest{Group: *group, Expr: request.Expr})
+			return &values, err
+		}
+		value, err := call(in, api.Eval, request)
+		return &value, err
+	}, func(in *invocation, result any) {
+		switch result := result.(type) {
+		case *api.GroupValues:
+			in.out.Variables(result.Values)
+		case *api.Variable:
+			in.out.Value(*result, request.Page)
+		}
+	})
+}
+
+func localsCommand() *cobra.Command {
+	var request api.LocalsRequest
+	cmd := &cobra.Command{Use: "locals", Short: "Show a frame's arguments and variables"}
+	scopeFlags(cmd, &request.Scope)
+	return asking(cmd, api.GetLocals, &request, nil, func(in *invocation, list api.VariableList) { in.out.Variables(list.Variables) })
+}
+
+func setCommand() *cobra.Command {
+	var request api.SetRequest
+	cmd := &cobra.Command{Use: "set VARIABLE = VALUE", Short: "Change a variable in the paused fleet", Example: "  lull set 'discount = -5' --frame 3", Args: takes(1, many)}
+	scopeFlags(cmd, &request.Scope)
+	return asking(cmd, api.Set, &request, func(in *invocation) error {
+		var ok bool
+		if request.Target, request.Value, ok = client.SplitAssignment(strings.Join(in.args, " ")); ok {
+			return nil
+		}
+		if len(in.args) != 2 {
+			return usageError(cmd, "that is not an assignment")
+		}
+		request.Target, request.Value = in.args[0], in.args[1]
+		return nil
+	}, func(in *invocation, v api.Variable) { in.out.Linef("%s = %s", request.Target, v.Value) })
+}
+
+func listCommand() *cobra.Command {
+	type listing struct {
+		api.Frame
+		api.Source
+	}
+	var scope api.Scope
+	cmd := &cobra.Command{Use: "list", Short: "Show the source around a frame"}
+	scopeFlags(cmd, &scope)
+	radius := cmd.Flags().Int("lines", 5, "how many lines to show on each side")
+	return reporting(cmd, func(in *invocation) (l listing, err error) {
+		c, err := in.client()
+		if err != nil {
+			return l, err
+		}
+		if l.Frame, err = client.Frame(in.ctx, c, scope); err != nil {
+			return l, err
+		}
+		l.Text, err = client.Source(in.ctx, c, l.Process, l.File)
+		return l, err
+	}, func(in *invocation, l listing) {
+		in.out.Frame(scope.Frame, l.Frame)
+		in.out.Source(l.Text, l.Line, l.Line, *radius)
+	})
+}
+
+func goroutinesCommand() *cobra.Command {
+	var request api.GoroutinesRequest
+	cmd := &cobra.Command{Use: "goroutines", Short: "List goroutines, merged by equal stacks, the rarest first"}
+	cmd.Flags().StringVar(&request.Process, "process", "", "list those of the process with this `name` (default: the current hit's)")
+	cmd.Flags().StringVar(&request.Group, "group", "", "list those of every member of the group with this `name`")
+	cmd.MarkFlagsMutuallyExclusive("process", "group")
+	all := cmd.Flags().Bool("all", false, "unfold library frames")
+	return asking(cmd, api.GetGoroutines, &request, func(in *invocation) error {
+		if request != (api.GoroutinesRequest{}) {
+			return nil
+		}
+		status, err := call(in, api.GetStatus, api.None{})
+		if err != nil {
+			return err
+		}
+		if status.Hit == nil {
+			return errors.New("the fleet is not stopped at a hit; name a --process or a --group")
+		}
+		request.Process = status.Hit.Process
+		return nil
+	}, func(in *invocation, list api.GoroutineList) { in.out.Goroutines(list, *all) })
+}
+
+func hitsCommand() *cobra.Command {
+	type hitList struct {
+		Hits []api.Hit `json:"hits"`
+	}
+	var request api.HitsRequest
+	cmd := &cobra.Command{Use: "hits", Short: "List every hit so far, in order"}
+	cmd.Flags().BoolVar(&request.Mine, "mine", false, "list only hits of your breakpoints")
+	cmd.Flags().IntVar(&request.Latest, "last", 0, "list only the last so many")
+	cmd.Flags().BoolVar(&request.Wait, "follow", false, "go on listing new hits; with --json, one object for each")
+	return reporting(cmd, func(in *invocation) (list hitList, err error) {
+		c, err := in.client()
+		if err != nil {
+			return list, err
+		}
+		err = client.Hits(in.ctx, c, request, func(hit api.Hit) {
+			switch {
+			case !request.Wait:
+				list.Hits = append(list.Hits, hit)
+			case in.json:
+				_ = in.printJSON(&hit) // a closed pipe ends the process by its signal
+			default:
+				in.out.Hit(hit)
+			}
+		})
+		return list, err
+	}, func(in *invocation, list hitList) { in.out.Hits(list.Hits) })
+}

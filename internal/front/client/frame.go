@@ -1,0 +1,29 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/render"
+)
+
+// StackOf names the stack that a scope lies in.
+func StackOf(scope api.Scope) api.StackRequest {
+	return api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine}
+}
+
+// Frame returns a scope's frame. A gap is an error.
+func Frame(ctx context.Context, c *rpc.Client, scope api.Scope) (api.Frame, error) {
+	stack, err := api.GetStack.Call(ctx, c, StackOf(scope))
+	switch {
+	case err != nil:
+		return api.Frame{}, err
+	case scope.Frame < 0 || scope.Frame >= len(stack.Frames):
+		return api.Frame{}, fmt.Errorf("there is no frame %d; the stack has frames 0 to %d", scope.Frame, len(stack.Frames)-1)
+	case stack.Frames[scope.Frame].Gap != "":
+		return api.Frame{}, fmt.Errorf("frame %d is a gap (%s)", scope.Frame, render.Gap(stack.Frames[scope.Frame]))
+	}
+	return stack.Frames[scope.Frame], nil
+}

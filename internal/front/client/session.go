@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+)
+
+// endTimeout bounds the goodbye. A coordinator that misses it ends the session by itself.
+const endTimeout = 3 * time.Second
+
+// lastHits is enough to hold the newest hit, though hosts report theirs out of turn.
+const lastHits = 200
+
+// A Session is the stay of one prompt or editor. The coordinator drops its
+// breakpoints and holds when it ends or vanishes.
+type Session struct {
+	Client *rpc.Client
+	User   api.User
+	// Changed gets a value when the fleet's state or the link to it may have changed.
+	Changed <-chan struct{}
+	// Hits brings the user's hits that did not stop the fleet, from the session's start on.
+	Hits <-chan api.Hit
+
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// Open starts a session, and keeps it alive until Close.
+func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
+	c = c.InSession(rand.Text())
+	user, err := api.WhoAmI.Call(ctx, c, api.None{})
+	if err != nil {
+		return nil, err
+	}
+	past, err := api.GetHits.Call(ctx, c, api.HitsRequest{Latest: lastHits})
+	if err != nil {
+		return nil, err
+	}
+	changed, hits := make(chan struct{}, 1), make(chan api.Hit)
+	s := &Session{Client: c, User: user, Changed: changed, Hits: hits}
+	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
+	s.workers.Go(func() { s.watch(ctx, changed) })
+	s.workers.Go(func() { s.follow(ctx, past, hits) })
+	return s, nil
+}
+
+// watch never waits for the session's owner, whose slowness must not end the session.
+func (s *Session) watch(ctx context.Context, changed chan<- struct{}) {
+	var version uint64
+	for ctx.Err() == nil {
+		state, err := api.Watch.Call(ctx, s.Client, api.WatchRequest{After: version})
+		if state.Version != version && ctx.Err() == nil {
+			select {
+			case changed <- struct{}{}:
+			default:
+			}
+		}
+		version = state.Version
+		if err != nil || version == 0 {
+			rest(ctx)
+		}
+	}
+}
+
+func (s *Session) follow(ctx context.Context, past api.HitList, hits chan<- api.Hit) {
+	shown := newSieve(rememberedHits, time.Time{})
+	for _, hit := range past.Hits {
+		if hit.Time.After(shown.start) {
+			shown.start = hit.Time
+		}
+	}
+	visit := func(hit api.Hit) {
+		if hit.Kind != api.HitStop {
+			select {
+			case hits <- hit:
+			case <-ctx.Done():
+			}
+		}
+	}
+	// Only the first page can find the coordinator unavailable. Other failures
+	// also reach the user through State.
+	for rpc.CodeOf(shown.list(ctx, s.Client, api.HitsRequest{After: past.Next, Mine: true, Wait: true}, visit)) == rpc.Unavailable && rest(ctx) {
+	}
+}
+
+// State asks for the fleet's state. Unlike a state that was pushed, it cannot
+// be older than the reply to an earlier call.
+func (s *Session) State(ctx context.Context) (api.FleetState, error) {
+	return api.Watch.Call(ctx, s.Client, api.WatchRequest{After: ^uint64(0)})
+}
+
+// Holds reports whether the fleet is paused for the session's user, and not only for others.
+func (s *Session) Holds(state api.FleetState) bool {
+	return state.State == api.Paused && slices.ContainsFunc(state.Holds, func(h api.Hold) bool { return h.Owner == s.User.Name })
+}
+
+// Close ends the session.
+func (s *Session) Close() {
+	s.stop()
+	s.workers.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), endTimeout)
+	defer cancel()
+	_, _ = api.EndSession.Call(ctx, s.Client, api.None{}) // see endTimeout
+	s.Client.Close()
+}

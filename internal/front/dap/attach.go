@@ -1,0 +1,98 @@
+package dap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	protocol "github.com/google/go-dap"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+)
+
+// options are the fields of an attach request that lull knows. It ignores the rest.
+type options struct {
+	Group             string         `json:"group"`
+	Mine              bool           `json:"mine"`
+	ShowLibraryFrames bool           `json:"showLibraryFrames"`
+	SubstitutePath    []substitution `json:"substitutePath"`
+	Cwd               string         `json:"cwd"`
+	Secret            string         `json:"secret"`
+}
+
+// editorTraits are the arguments of initialize, whose defaults are not zero.
+type editorTraits struct {
+	LinesStartAt1   *bool `json:"linesStartAt1"`
+	ColumnsStartAt1 *bool `json:"columnsStartAt1"`
+}
+
+func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error) {
+	if traits.LinesStartAt1 != nil && !*traits.LinesStartAt1 {
+		a.firstLine = 0
+	}
+	if traits.ColumnsStartAt1 != nil && !*traits.ColumnsStartAt1 {
+		a.firstColumn = 0
+	}
+	return protocol.Capabilities{
+		SupportsConfigurationDoneRequest:  true,
+		SupportsFunctionBreakpoints:       true,
+		SupportsConditionalBreakpoints:    true,
+		SupportsHitConditionalBreakpoints: true,
+		SupportsLogPoints:                 true,
+		SupportsEvaluateForHovers:         true,
+		SupportsClipboardContext:          true,
+		SupportsSetVariable:               true,
+		ExceptionBreakpointFilters: []protocol.ExceptionBreakpointsFilter{
+			{Filter: "panic", Label: "Panics"},
+			{Filter: "fatal", Label: "Fatal errors"},
+		},
+	}, nil
+}
+
+func (a *adapter) attach(ctx context.Context, o options) (any, error) {
+	if a.session != nil {
+		return nil, errors.New("this editor is attached already")
+	}
+	if err := a.admit(o.Secret); err != nil {
+		a.done = true
+		return nil, err
+	}
+	c, err := a.connect()
+	if err != nil {
+		return nil, err
+	}
+	if a.session, err = client.Open(ctx, c); err != nil {
+		return nil, client.Advise(err)
+	}
+	o.Group = cmp.Or(o.Group, api.AnyGroup)
+	a.options, a.paths = o, paths{dir: cmp.Or(o.Cwd, "."), given: o.SubstitutePath}
+	a.sayf("Attached to the fleet at %s as %s.", c.Address(), a.session.User.Name)
+	// Breakpoints come after this event, and need the options.
+	a.afterwards(func() { a.event("initialized", nil) })
+	return nil, nil
+}
+
+func (a *adapter) configurationDone(ctx context.Context, _ anything) (any, error) {
+	a.configured = true
+	a.afterwards(func() { a.followFleet(ctx) })
+	return nil, nil
+}
+
+// disconnect never ends a service. By its response, the editor's breakpoints and hold are gone.
+func (a *adapter) disconnect(context.Context, anything) (any, error) {
+	if a.stepping != nil {
+		a.stepping.cancel()
+	}
+	if a.session != nil {
+		a.session.Close()
+		a.event("terminated", nil)
+	}
+	a.session, a.done = nil, true
+	return nil, nil
+}
+
+// toEditor and fromEditor convert line numbers.
+func (a *adapter) toEditor(line int) int { return line - 1 + a.firstLine }
+
+func (a *adapter) fromEditor(line int) int { return line + 1 - a.firstLine }

@@ -1,0 +1,168 @@
+package dap
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	protocol "github.com/google/go-dap"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/render"
+)
+
+// A breakpoint is one that the editor asked for.
+type breakpoint struct {
+	spec    api.BreakpointSpec
+	fleetID int    // zero if the fleet does not have it
+	file    string // as the build names it
+	view    protocol.Breakpoint
+}
+
+func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBreakpointsArguments) (any, error) {
+	source := arguments.Source
+	file, fetched := a.paths.fileOf(source)
+	var specs []api.BreakpointSpec
+	for _, b := range arguments.Breakpoints {
+		specs = append(specs, api.BreakpointSpec{
+			Location: fmt.Sprintf("%s:%d", file, a.fromEditor(b.Line)), Condition: b.Condition, HitCondition: b.HitCondition, Log: b.LogMessage,
+		})
+	}
+	key := "file " + file
+	body, err := a.replace(ctx, key, specs)
+	for _, b := range a.breakpoints[key] {
+		if !fetched && b.file != "" {
+			a.paths.learn(source.Path, b.file)
+		}
+	}
+	return body, err
+}
+
+func (a *adapter) setFunctionBreakpoints(ctx context.Context, arguments protocol.SetFunctionBreakpointsArguments) (any, error) {
+	var specs []api.BreakpointSpec
+	for _, b := range arguments.Breakpoints {
+		specs = append(specs, api.BreakpointSpec{Location: b.Name, Condition: b.Condition, HitCondition: b.HitCondition})
+	}
+	return a.replace(ctx, "functions", specs)
+}
+
+func (a *adapter) setExceptionBreakpoints(ctx context.Context, arguments protocol.SetExceptionBreakpointsArguments) (any, error) {
+	var specs []api.BreakpointSpec
+	for _, filter := range arguments.Filters {
+		specs = append(specs, api.BreakpointSpec{Location: filter})
+	}
+	return a.replace(ctx, "exceptions", specs)
+}
+
+// replace makes specs the breakpoints under a key. Those that are unchanged
+// stay armed throughout, and keep their counts.
+func (a *adapter) replace(ctx context.Context, key string, specs []api.BreakpointSpec) (any, error) {
+	old := a.breakpoints[key]
+	var current []*breakpoint
+	views := []protocol.Breakpoint{}
+	for _, spec := range specs {
+		spec.Group, spec.Mine = a.options.Group, a.options.Mine
+		var b *breakpoint
+		if i := slices.IndexFunc(old, func(b *breakpoint) bool { return b.fleetID != 0 && a.same(b, spec) }); i >= 0 {
+			b = old[i]
+			old = slices.Delete(old, i, i+1)
+		} else {
+			b = a.arm(ctx, spec)
+		}
+		current, views = append(current, b), append(views, b.view)
+	}
+	for _, b := range old {
+		if b.fleetID == 0 {
+			continue
+		}
+		if _, err := api.Clear.Call(ctx, a.session.Client, api.ClearRequest{ID: b.fleetID}); err != nil {
+			a.sayf("Breakpoint %d was not cleared: %v", b.fleetID, err)
+			current = append(current, b) // so that the next change tries again
+		}
+	}
+	a.breakpoints[key] = current
+	return protocol.SetBreakpointsResponseBody{Breakpoints: views}, nil
+}
+
+// same reports whether spec asks for b. An editor may name the line that b was moved to.
+func (a *adapter) same(b *breakpoint, spec api.BreakpointSpec) bool {
+	moved := b.spec
+	if colon := strings.LastIndexByte(moved.Location, ':'); colon >= 0 {
+		moved.Location = fmt.Sprintf("%s:%d", moved.Location[:colon], a.fromEditor(b.view.Line))
+	}
+	return spec == b.spec || spec == moved
+}
+
+func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint {
+	b := &breakpoint{spec: spec, view: protocol.Breakpoint{Id: a.newID()}}
+	if line, err := strconv.Atoi(spec.Location[strings.LastIndexByte(spec.Location, ':')+1:]); err == nil {
+		b.view.Line = a.toEditor(line) // nvim-dap takes an answer with no line to be about the whole file
+	}
+	if spec.Stops() {
+		a.warnOfPause(ctx)
+	}
+	set, err := api.Break.Call(ctx, a.session.Client, spec)
+	if err != nil {
+		b.view.Message = render.Escape(err.Error())
+	} else {
+		a.describe(b, set)
+	}
+	if b.view.Message != "" { // not every editor shows it by the line
+		a.sayf("Breakpoint at %s: %s", spec.Location, b.view.Message)
+	}
+	return b
+}
+
+func (a *adapter) describe(b *breakpoint, set api.Breakpoint) {
+	problems := render.Problems(set)
+	if set.Pending {
+		problems = append(problems, "pending until a member starts")
+	}
+	b.fleetID, b.file = set.ID, set.File
+	b.view.Verified, b.view.Message = set.Armed > 0, render.Escape(strings.Join(problems, "; "))
+	if set.Line != 0 && strings.Contains(b.spec.Location, ":") {
+		b.view.Line = a.toEditor(set.Line)
+	}
+}
+
+// recheckBreakpoints tells the editor of breakpoints that have changed by themselves.
+func (a *adapter) recheckBreakpoints(ctx context.Context) {
+	if len(a.breakpoints) == 0 {
+		return
+	}
+	list, err := api.GetBreakpoints.Call(ctx, a.session.Client, api.None{})
+	if err != nil {
+		return // the next period tries again
+	}
+	for _, b := range a.armed() {
+		before := b.view
+		if i := slices.IndexFunc(list.Breakpoints, func(set api.Breakpoint) bool { return set.ID == b.fleetID }); i >= 0 {
+			a.describe(b, list.Breakpoints[i])
+		} else {
+			b.fleetID, b.view.Verified, b.view.Message = 0, false, "it expired or was cleared; set it again"
+		}
+		if b.view != before {
+			a.event("breakpoint", protocol.BreakpointEventBody{Reason: "changed", Breakpoint: b.view})
+		}
+	}
+}
+
+// armed lists the editor's breakpoints that the fleet has.
+func (a *adapter) armed() []*breakpoint {
+	var all []*breakpoint
+	for _, set := range a.breakpoints {
+		all = append(all, set...)
+	}
+	return slices.DeleteFunc(all, func(b *breakpoint) bool { return b.fleetID == 0 })
+}
+
+// reportHit shows a hit that did not stop the fleet.
+func (a *adapter) reportHit(hit api.Hit) {
+	text := hit.Message
+	if hit.Kind != api.HitLog {
+		text = fmt.Sprintf("captured; see `lull stack --hit %s`.", hit.ID)
+	}
+	a.sayf("%s %s: %s", hit.Process, render.Position(hit.File, hit.Line), strings.TrimSpace(text+" "+hit.Note))
+}

@@ -1,0 +1,164 @@
+package dap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	protocol "github.com/google/go-dap"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/render"
+)
+
+// thread is the editor's one thread. Some editors resume by themselves when a
+// second one stops, so hits that coincide are shown on it in turn.
+const thread = 1
+
+var errRunning = errors.New("the fleet is running")
+
+// A stop is what the editor knows of the fleet while that is stopped for its user.
+type stop struct {
+	state      api.FleetState
+	frames     []protocol.StackFrame // nil until asked for
+	scopes     map[int]api.Scope     // by frame id; labels have none
+	containers map[int]*container    // by variables reference
+}
+
+// followFleet tells the editor if the fleet has stopped for its user, or resumed.
+func (a *adapter) followFleet(ctx context.Context) {
+	state, err := a.session.State(ctx)
+	if err != nil {
+		a.sayf("The coordinator was lost, which ends any pause: %v", err)
+	}
+	switch {
+	case !a.session.Holds(state):
+		if a.stop != nil {
+			a.stop = nil
+			a.event("continued", protocol.ContinuedEventBody{ThreadId: thread, AllThreadsContinued: true})
+			if state.Notice != "" {
+				a.sayf("%s", state.Notice)
+			}
+		}
+		if len(state.Holds) > 0 && state.Stop != a.foreignStop {
+			a.foreignStop = state.Stop
+			a.sayf("The fleet is held by %s: %s", state.Holds[0].Owner, state.Holds[0].Reason)
+		}
+	case a.stop == nil || a.stop.state.Stop != state.Stop:
+		a.stop = &stop{state: state, scopes: map[int]api.Scope{}, containers: map[int]*container{}}
+		a.event("stopped", a.describeStop(state))
+	}
+}
+
+func (a *adapter) describeStop(state api.FleetState) protocol.StoppedEventBody {
+	body := protocol.StoppedEventBody{Reason: "pause", ThreadId: thread, AllThreadsStopped: true}
+	switch hit := state.Hit; {
+	case hit == nil:
+	case hit.Kind == api.HitStep:
+		body.Reason = "step"
+	default:
+		body.Reason = "breakpoint"
+		if state.Queued > 0 {
+			body.Description = fmt.Sprintf("Paused on breakpoint; %s queued", render.Count(state.Queued, "more hit"))
+		}
+		armed := a.armed()
+		if i := slices.IndexFunc(armed, func(b *breakpoint) bool { return b.fleetID == hit.Breakpoint }); i >= 0 {
+			body.HitBreakpointIds = []int{armed[i].view.Id}
+		}
+	}
+	return body
+}
+
+func (a *adapter) threads(context.Context, anything) (any, error) {
+	name := "fleet"
+	if a.stop != nil && a.stop.state.Hit != nil {
+		name = "request in " + render.Escape(a.stop.state.Hit.Process)
+	}
+	return protocol.ThreadsResponseBody{Threads: []protocol.Thread{{Id: thread, Name: name}}}, nil
+}
+
+// resume ends only a stop that the editor was shown.
+func (a *adapter) resume(ctx context.Context, _ anything) (any, error) {
+	if a.stop != nil {
+		if _, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: a.stop.state.Stop}); err != nil {
+			return nil, err
+		}
+		a.stop = nil
+		a.afterwards(func() { a.followFleet(ctx) })
+	}
+	return protocol.ContinueResponseBody{AllThreadsContinued: true}, nil
+}
+
+func (a *adapter) pause(ctx context.Context, _ anything) (any, error) {
+	if a.stepping != nil {
+		a.stepping.cancel()
+		if err := <-a.stepping.result; err != nil && !errors.Is(err, context.Canceled) {
+			a.sayf("%v", err)
+		}
+		a.stepping = nil
+	}
+	a.warnOfPause(ctx)
+	if _, err := api.Pause.Call(ctx, a.session.Client, api.PauseRequest{Reason: "paused from an editor"}); err != nil {
+		return nil, err
+	}
+	a.stopAgain(ctx)
+	return nil, nil
+}
+
+// stopAgain follows the response with a stopped event, even for a stop that the editor was shown.
+// A pause is owed one, and nvim-dap takes a thread to run once it has asked for that, whatever the answer.
+func (a *adapter) stopAgain(ctx context.Context) {
+	a.afterwards(func() {
+		shown := a.stop
+		if a.followFleet(ctx); shown != nil && a.stop == shown {
+			a.event("stopped", a.describeStop(shown.state))
+		}
+	})
+}
+
+func (a *adapter) warnOfPause(ctx context.Context) {
+	for _, finding := range client.PauseWarnings(ctx, a.session.Client) {
+		a.sayf("Before you pause: %s", strings.TrimPrefix(finding.Host+": "+finding.Text, ": "))
+	}
+}
+
+// A stepping is a step on its way. It may wait long, so the editor is served meanwhile.
+type stepping struct {
+	result chan error
+	cancel context.CancelFunc
+}
+
+func step(kind api.StepKind) handler {
+	return func(a *adapter, ctx context.Context, _ anything) (any, error) {
+		switch {
+		case a.stop == nil:
+			return nil, errRunning
+		case a.stop.state.Hit == nil:
+			a.stopAgain(ctx)
+			return nil, errors.New("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		result, c := make(chan error, 1), a.session.Client
+		a.stop, a.stepping = nil, &stepping{result, cancel}
+		go func() {
+			defer cancel()
+			state, err := api.Step.Call(ctx, c, api.StepRequest{Kind: kind})
+			if err == nil && state.Notice != "" {
+				err = errors.New(state.Notice)
+			}
+			result <- err
+		}()
+		return nil, nil
+	}
+}
+
+func (a *adapter) endStep(ctx context.Context, err error) {
+	a.stepping = nil
+	if err != nil {
+		a.sayf("%v", err)
+	}
+	a.followFleet(ctx)
+}

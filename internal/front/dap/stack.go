@@ -1,0 +1,89 @@
+package dap
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+
+	protocol "github.com/google/go-dap"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/render"
+)
+
+func (a *adapter) stackTrace(ctx context.Context, arguments protocol.StackTraceArguments) (any, error) {
+	if a.stop == nil {
+		return nil, errRunning
+	}
+	if a.stop.frames == nil {
+		if err := a.loadFrames(ctx); err != nil {
+			return nil, err
+		}
+	}
+	all := a.stop.frames
+	return protocol.StackTraceResponseBody{StackFrames: api.PageOf(all, api.Page{Start: arguments.StartFrame, Count: arguments.Levels}), TotalFrames: len(all)}, nil
+}
+
+// loadFrames lays out the stack, with a label for each hop and gap. Not every
+// editor styles labels, so their text stands alone.
+func (a *adapter) loadFrames(ctx context.Context) error {
+	label := func(format string, args ...any) {
+		name := "── " + render.Escape(fmt.Sprintf(format, args...)) + " ──"
+		a.stop.frames = append(a.stop.frames, protocol.StackFrame{Id: a.newID(), Name: name, PresentationHint: "label"})
+	}
+	if a.stop.state.Hit == nil {
+		label("the fleet is paused by hand; `lull goroutines` shows what it was doing")
+		return nil
+	}
+	hit := a.stop.state.Hit.ID // named, since the fleet may move to another before the editor hears
+	stack, err := api.GetStack.Call(ctx, a.session.Client, api.StackRequest{Hit: hit})
+	if err != nil {
+		return err
+	}
+	for i, f := range stack.Frames {
+		if f.Gap != "" {
+			label("%s", render.Gap(f))
+			continue
+		}
+		if i > 0 && !render.SameHop(stack.Frames[i-1], f) {
+			label("called by %s (%s on %s)", f.Process, f.Group, f.Host)
+		}
+		if f.Library && i > 0 && !a.options.ShowLibraryFrames {
+			continue
+		}
+		frame := protocol.StackFrame{
+			Id: a.newID(), Name: render.Escape(fmt.Sprintf("%s [%s]", render.Function(f.Function), f.Process)),
+			Source: a.sourceOf(f), Line: a.toEditor(f.Line), Column: a.firstColumn,
+		}
+		if f.Library {
+			frame.PresentationHint = "subtle"
+		}
+		a.stop.frames, a.stop.scopes[frame.Id] = append(a.stop.frames, frame), api.Scope{Hit: hit, Frame: i}
+	}
+	return nil
+}
+
+func (a *adapter) sourceOf(f api.Frame) *protocol.Source {
+	source := &protocol.Source{Name: render.Escape(path.Base(f.File))}
+	if local, ok := a.paths.toEditor(f.File); ok {
+		source.Path = local
+	} else {
+		source.SourceReference = a.paths.refer(api.SourceRequest{Process: f.Process, File: f.File})
+		source.Origin = "from the service's host"
+	}
+	return source
+}
+
+func (a *adapter) source(ctx context.Context, arguments protocol.SourceArguments) (any, error) {
+	if arguments.Source != nil {
+		arguments.SourceReference = cmp.Or(arguments.Source.SourceReference, arguments.SourceReference)
+	}
+	remote, ok := a.paths.remote(arguments.SourceReference)
+	if !ok {
+		return nil, fmt.Errorf("there is no source %d", arguments.SourceReference)
+	}
+	text, err := client.Source(ctx, a.session.Client, remote.Process, remote.File)
+	return protocol.SourceResponseBody{Content: text, MimeType: "text/x-go"}, err
+}

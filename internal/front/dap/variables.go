@@ -1,0 +1,152 @@
+package dap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	protocol "github.com/google/go-dap"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/render"
+)
+
+const (
+	// largestPage limits the elements that one request reads.
+	largestPage = 10_000
+	// longestHover limits a value that is only pointed at.
+	longestHover = 4096
+)
+
+// A container is what a variables reference stands for: a frame, or a value with children.
+type container struct {
+	scope api.Scope
+	value *api.Variable     // nil for a frame
+	start int               // the first element, if it stands for the rest of a long value
+	exprs map[string]string // of the children that were listed, by name
+}
+
+func (a *adapter) contain(c container) int {
+	c.exprs = map[string]string{}
+	reference := a.newID()
+	a.stop.containers[reference] = &c
+	return reference
+}
+
+func (a *adapter) containerAt(reference int) (*container, error) {
+	if a.stop == nil || a.stop.containers[reference] == nil {
+		return nil, errors.New("that variable is from an earlier stop")
+	}
+	return a.stop.containers[reference], nil
+}
+
+func (a *adapter) scopes(_ context.Context, arguments protocol.ScopesArguments) (any, error) {
+	if a.stop == nil {
+		return nil, errRunning
+	}
+	scopes := []protocol.Scope{}
+	if scope, ok := a.stop.scopes[arguments.FrameId]; ok {
+		scopes = append(scopes, protocol.Scope{Name: "Locals", PresentationHint: "locals", VariablesReference: a.contain(container{scope: scope})})
+	}
+	return protocol.ScopesResponseBody{Scopes: scopes}, nil
+}
+
+func (a *adapter) variables(ctx context.Context, arguments protocol.VariablesArguments) (any, error) {
+	c, err := a.containerAt(arguments.VariablesReference)
+	if err != nil {
+		return nil, err
+	}
+	views := []protocol.Variable{}
+	indexed := c.value != nil && c.value.Indexed
+	if arguments.Filter != "" && (arguments.Filter == "indexed") != indexed && c.start == 0 {
+		return protocol.VariablesResponseBody{Variables: views}, nil
+	}
+	page := api.Page{Start: c.start + max(0, arguments.Start), Count: min(max(0, arguments.Count), largestPage)}
+	children, err := a.children(ctx, c, page)
+	if err != nil {
+		return nil, err
+	}
+	for _, child := range children {
+		view := a.view(c.scope, child)
+		views, c.exprs[view.Name] = append(views, view), child.Expr
+	}
+	// An editor that does not page opens the rest like a child.
+	if end := page.Start + len(children); indexed && page.Count == 0 && len(children) > 0 && int64(end) < c.value.Len {
+		rest := container{scope: c.scope, value: c.value, start: end}
+		views = append(views, protocol.Variable{Name: "…", Value: fmt.Sprintf("%d more", c.value.Len-int64(end)), VariablesReference: a.contain(rest)})
+	}
+	return protocol.VariablesResponseBody{Variables: views}, nil
+}
+
+func (a *adapter) children(ctx context.Context, c *container, page api.Page) ([]api.Variable, error) {
+	switch {
+	case c.value == nil:
+		list, err := api.GetLocals.Call(ctx, a.session.Client, api.LocalsRequest{Scope: c.scope})
+		return list.Variables, err
+	case c.value.Expr == "":
+		return api.PageOf(c.value.Children, page), nil
+	case !c.value.Indexed:
+		page = api.Page{}
+	}
+	var children []api.Variable
+	for { // the fleet may answer with less than was asked for
+		rest := api.Page{Start: page.Start + len(children), Count: min(page.Count-len(children), api.MaxPage)}
+		v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: c.scope, Expr: c.value.Expr, Page: rest})
+		children = append(children, v.Children...)
+		if err != nil || len(v.Children) == 0 || len(children) >= page.Count || int64(page.Start+len(children)) >= v.Len {
+			return children, err
+		}
+	}
+}
+
+func (a *adapter) view(scope api.Scope, v api.Variable) protocol.Variable {
+	view := protocol.Variable{Name: render.Escape(v.Name), Value: render.Escape(v.Value), Type: render.Escape(v.Type), EvaluateName: v.Expr}
+	if v.Nested {
+		view.VariablesReference = a.contain(container{scope: scope, value: &v})
+		if v.Indexed {
+			view.IndexedVariables = int(v.Len)
+		}
+	}
+	return view
+}
+
+func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArguments) (any, error) {
+	if a.stop == nil {
+		return nil, errRunning
+	}
+	scope, ok := a.stop.scopes[arguments.FrameId]
+	if !ok && arguments.FrameId != 0 {
+		return nil, errors.New("select a function's frame to evaluate in")
+	}
+	if hit := a.stop.state.Hit; hit != nil {
+		scope.Hit = hit.ID
+	}
+	v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: arguments.Expression})
+	if err != nil {
+		return nil, err
+	}
+	v.Expr = cmp.Or(v.Expr, arguments.Expression)
+	view := a.view(scope, v)
+	if arguments.Context == "hover" && len(view.Value) > longestHover {
+		view.Value = fmt.Sprintf("%.*s…", longestHover, view.Value)
+	}
+	return protocol.EvaluateResponseBody{Result: view.Value, Type: view.Type, VariablesReference: view.VariablesReference, IndexedVariables: view.IndexedVariables}, nil
+}
+
+func (a *adapter) setVariable(ctx context.Context, arguments protocol.SetVariableArguments) (any, error) {
+	c, err := a.containerAt(arguments.VariablesReference)
+	if err != nil {
+		return nil, err
+	}
+	target := c.exprs[arguments.Name]
+	if target == "" {
+		return nil, fmt.Errorf("%s cannot be set", arguments.Name)
+	}
+	v, err := api.Set.Call(ctx, a.session.Client, api.SetRequest{Scope: c.scope, Target: target, Value: arguments.Value})
+	if err != nil {
+		return nil, err
+	}
+	view := a.view(c.scope, v)
+	return protocol.SetVariableResponseBody{Value: view.Value, Type: view.Type, VariablesReference: view.VariablesReference, IndexedVariables: view.IndexedVariables}, nil
+}

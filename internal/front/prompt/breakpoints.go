@@ -1,0 +1,144 @@
+package prompt
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+)
+
+func breakpointFlags(spec *api.BreakpointSpec) *pflag.FlagSet {
+	flags := newFlags()
+	client.BreakpointFlags(flags, spec)
+	return flags
+}
+
+func (p *prompt) breakpoint(ctx context.Context, args string) error {
+	return p.setBreakpoint(ctx, args, api.BreakpointSpec{})
+}
+
+func (p *prompt) capture(ctx context.Context, args string) error {
+	return p.setBreakpoint(ctx, args, api.BreakpointSpec{Capture: true})
+}
+
+func (p *prompt) trace(ctx context.Context, args string) error {
+	return p.setBreakpoint(ctx, args, api.BreakpointSpec{Log: "reached"})
+}
+
+func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.BreakpointSpec) error {
+	args, condition := cutCondition(args)
+	words, err := parse(breakpointFlags(&spec), args, 2)
+	if err != nil {
+		return err
+	}
+	if condition != "" {
+		spec.Condition = condition
+	}
+	spec.Group = api.AnyGroup
+	if len(words) == 2 {
+		spec.Group, words = words[0], words[1:]
+	}
+	spec.Location = strings.Join(words, "")
+	if _, err := lineNear(spec.Location, 0); err == nil { // in the selected frame's file
+		frame, err := p.selected(ctx)
+		if err != nil {
+			return fmt.Errorf("name a file or a function, since no frame is selected: %w", err)
+		}
+		line, _ := lineNear(spec.Location, frame.Line)
+		if spec.Group == api.AnyGroup {
+			spec.Group = frame.Group
+		}
+		spec.Location = frame.File + ":" + strconv.Itoa(line)
+	}
+	if spec.Stops() {
+		p.out.Findings(client.PauseWarnings(ctx, p.rpc))
+	}
+	b, err := api.Break.Call(ctx, p.rpc, spec)
+	if err == nil {
+		p.out.Breakpoint(b)
+	}
+	return err
+}
+
+// cutCondition splits args at the word "if", outside quotes.
+func cutCondition(args string) (before, condition string) {
+	var quote rune
+	for i, r := range args {
+		switch {
+		case quote == 0 && (r == '"' || r == '\''):
+			quote = r
+		case r == quote:
+			quote = 0
+		case quote == 0 && (i == 0 || args[i-1] == ' ') && strings.HasPrefix(args[i:], "if "):
+			return args[:i], strings.TrimSpace(args[i+len("if "):])
+		}
+	}
+	return args, ""
+}
+
+// condition replaces a breakpoint, since one cannot be changed.
+func (p *prompt) condition(ctx context.Context, args string) error {
+	option := ""
+	if strings.HasPrefix(args, "-") {
+		option, args = cutWord(strings.TrimLeft(args, "-"))
+	}
+	word, text := cutWord(args)
+	id, err := number(word, required)
+	if err != nil || !slices.Contains([]string{"", "hitcount", "clear"}, option) || (text == "") != (option == "clear") {
+		return errUsage
+	}
+	own, err := p.ownBreakpoints(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(own, func(b api.Breakpoint) bool { return b.ID == id })
+	if i < 0 {
+		return fmt.Errorf("you have no breakpoint %d; `breakpoints` lists them", id)
+	}
+	spec := own[i].BreakpointSpec
+	if option == "hitcount" {
+		spec.HitCondition = text
+	} else {
+		spec.Condition = text
+	}
+	b, err := api.Break.Call(ctx, p.rpc, spec)
+	if err != nil {
+		return err
+	}
+	p.out.Breakpoint(b)
+	if _, err = api.Clear.Call(ctx, p.rpc, api.ClearRequest{ID: id}); err == nil {
+		p.out.Linef("It replaces breakpoint %d.", id)
+	}
+	return err
+}
+
+func (p *prompt) ownBreakpoints(ctx context.Context) ([]api.Breakpoint, error) {
+	list, err := api.GetBreakpoints.Call(ctx, p.rpc, api.None{})
+	return slices.DeleteFunc(list.Breakpoints, func(b api.Breakpoint) bool { return b.Owner != p.session.User.Name }), err
+}
+
+func (p *prompt) breakpoints(ctx context.Context, _ string) error {
+	return show(ctx, p, api.GetBreakpoints, api.None{}, func(list api.BreakpointList) { p.out.Breakpoints(list.Breakpoints) })
+}
+
+func (p *prompt) clear(ctx context.Context, args string) error {
+	id, err := number(args, required)
+	if err != nil {
+		return err
+	}
+	return p.remove(ctx, api.ClearRequest{ID: id})
+}
+
+func (p *prompt) clearAll(ctx context.Context, _ string) error {
+	return p.remove(ctx, api.ClearRequest{All: true})
+}
+
+func (p *prompt) remove(ctx context.Context, request api.ClearRequest) error {
+	return show(ctx, p, api.Clear, request, func(list api.BreakpointList) { p.out.Cleared(list.Breakpoints) })
+}

@@ -1,0 +1,151 @@
+package prompt
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/client"
+)
+
+// show makes a call and shows its reply.
+func show[Request, Reply any](ctx context.Context, p *prompt, method rpc.Method[Request, Reply], request Request, view func(Reply)) error {
+	reply, err := method.Call(ctx, p.rpc, request)
+	if err == nil {
+		view(reply)
+	}
+	return err
+}
+
+// isNews reports whether a state differs from the one that the user last saw.
+func (p *prompt) isNews(state api.FleetState) bool {
+	return state.State != p.shown.State || state.State == api.Paused && (state.Stop != p.shown.Stop || p.session.Holds(state) != p.session.Holds(p.shown))
+}
+
+// catchUp shows the fleet's state if it is news.
+func (p *prompt) catchUp(ctx context.Context) {
+	state, err := p.session.State(ctx)
+	switch {
+	case err != nil && ctx.Err() == nil:
+		p.errs.Error("The coordinator was lost, which ends any pause: ", err)
+	case err == nil && p.isNews(state):
+		p.arrive(ctx, state)
+	}
+}
+
+// arrive shows a state, and selects its innermost frame unless the user is reading a recording.
+func (p *prompt) arrive(ctx context.Context, state api.FleetState) {
+	own := p.session.Holds(state)
+	if p.shown = state; own || p.scope.Hit == "" {
+		p.choose(api.Scope{})
+	}
+	p.out.State(state)
+	if !own || state.Hit == nil {
+		p.out.Holds(state.Holds)
+		return
+	}
+	// A file that cannot be found is reported by `list`, not at every step.
+	_ = p.source(ctx, api.Frame{Process: state.Hit.Process, File: state.Hit.File, Line: state.Hit.Line})
+}
+
+// continueAndWait is Delve's continue. The fleet may have stopped since the
+// user last looked; that stop is shown, not skipped.
+func (p *prompt) continueAndWait(ctx context.Context, _ string) error {
+	state, err := p.session.State(ctx)
+	if err != nil {
+		return err
+	}
+	if p.session.Holds(state) && !p.isNews(state) {
+		if state, err = api.Continue.Call(ctx, p.rpc, api.ContinueRequest{Stop: state.Stop}); err != nil {
+			return err
+		}
+	}
+	if !p.session.Holds(state) {
+		own, err := p.ownBreakpoints(ctx)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(own, api.Breakpoint.Stops) {
+			p.arrive(ctx, state)
+			return p.wait(ctx, "")
+		}
+	}
+	p.arrive(ctx, state)
+	return nil
+}
+
+func (p *prompt) resumeOnly(ctx context.Context, _ string) error {
+	return show(ctx, p, api.Continue, api.ContinueRequest{}, func(state api.FleetState) { p.arrive(ctx, state) })
+}
+
+// wait returns when the fleet is stopped for the user. It outlasts a coordinator's restart.
+func (p *prompt) wait(ctx context.Context, _ string) error {
+	for {
+		state, err := p.session.State(ctx)
+		switch {
+		case err != nil && rpc.CodeOf(err) != rpc.Unavailable:
+			return err
+		case err == nil && (p.session.Holds(state) || p.isNews(state)):
+			p.arrive(ctx, state)
+			if p.session.Holds(state) {
+				return nil
+			}
+		}
+		select {
+		case <-p.session.Changed:
+		case hit := <-p.session.Hits:
+			p.out.Hit(hit)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error {
+	count, err := number(args, 1)
+	for ; err == nil && count > 0; count-- {
+		err = show(ctx, p, api.Step, api.StepRequest{Kind: kind}, func(state api.FleetState) { p.arrive(ctx, state) })
+		if p.shown.Hit == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (p *prompt) hold(ctx context.Context, args string) error {
+	request := api.PauseRequest{Reason: args}
+	word, rest := cutWord(args)
+	if limit, err := time.ParseDuration(word); err == nil {
+		request = api.PauseRequest{For: limit, Reason: rest}
+	}
+	p.out.Findings(client.PauseWarnings(ctx, p.rpc))
+	return show(ctx, p, api.Pause, request, func(state api.FleetState) {
+		news := p.isNews(state)
+		if news {
+			p.arrive(ctx, state)
+		}
+		if !news || state.Hit != nil {
+			p.out.Holds(state.Holds)
+		}
+	})
+}
+
+func (p *prompt) status(ctx context.Context, args string) error {
+	flags := newFlags()
+	all := flags.Bool("all", false, "")
+	if _, err := parse(flags, args, 0); err != nil {
+		return err
+	}
+	return show(ctx, p, api.GetStatus, api.None{}, func(status api.Status) { p.out.Status(status, *all) })
+}
+
+func (p *prompt) hits(ctx context.Context, args string) error {
+	const usual = 20
+	count, err := number(args, usual)
+	if err != nil {
+		return err
+	}
+	return show(ctx, p, api.GetHits, api.HitsRequest{Latest: max(1, count)}, func(list api.HitList) { p.out.Hits(list.Hits) })
+}

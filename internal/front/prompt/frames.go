@@ -1,0 +1,225 @@
+package prompt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/render"
+)
+
+// radius is how many lines a listing shows on each side.
+const radius = 5
+
+func (p *prompt) choose(scope api.Scope) { p.scope, p.listed = scope, api.Frame{} }
+
+// selected returns the selected frame, unless it is a gap.
+func (p *prompt) selected(ctx context.Context) (api.Frame, error) {
+	return client.Frame(ctx, p.rpc, p.scope)
+}
+
+// visit selects a frame and shows it.
+func (p *prompt) visit(ctx context.Context, scope api.Scope) error {
+	frame, err := client.Frame(ctx, p.rpc, scope)
+	if err != nil {
+		return err
+	}
+	p.choose(scope)
+	p.out.Frame(scope.Frame, frame)
+	if err := p.source(ctx, frame); err != nil {
+		p.out.Warnf("%v", err)
+	}
+	return nil
+}
+
+func (p *prompt) source(ctx context.Context, at api.Frame) error {
+	text, err := client.Source(ctx, p.rpc, at.Process, at.File)
+	if err == nil {
+		p.out.Source(text, at.Line, at.Line, radius)
+	}
+	return err
+}
+
+func (p *prompt) stack(ctx context.Context, args string) error {
+	flags := newFlags()
+	full, locals, all := flags.Bool("full", false, ""), flags.Bool("locals", false, ""), flags.Bool("all", false, "")
+	words, err := parse(flags, args, 1)
+	if err != nil {
+		return err
+	}
+	depth, err := number(strings.Join(words, ""), 0)
+	if err != nil {
+		return err
+	}
+	request := client.StackOf(p.scope)
+	request.Locals = *full || *locals
+	request.Library = request.Locals && *all
+	return show(ctx, p, api.GetStack, request, func(stack api.Stack) {
+		if depth > 0 {
+			stack.Frames = stack.Frames[:min(depth+1, len(stack.Frames))]
+		}
+		p.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Selected: p.scope.Frame, Address: p.rpc.Address()})
+	})
+}
+
+func (p *prompt) tree(ctx context.Context, _ string) error {
+	return show(ctx, p, api.GetTree, client.StackOf(p.scope), p.out.Tree)
+}
+
+func (p *prompt) frame(ctx context.Context, args string) (err error) {
+	word, line := cutWord(args)
+	scope := p.scope
+	if scope.Frame, err = number(word, scope.Frame); err != nil {
+		return err
+	}
+	if line == "" {
+		return p.visit(ctx, scope)
+	}
+	before, stop := p.scope, p.shown.Stop
+	p.choose(scope)
+	err = p.dispatch(ctx, line)
+	if p.repeat = ""; p.scope == scope && p.shown.Stop == stop {
+		p.choose(before)
+	}
+	return err
+}
+
+func (p *prompt) up(ctx context.Context, args string) error { return p.move(ctx, args, 1) }
+
+func (p *prompt) down(ctx context.Context, args string) error { return p.move(ctx, args, -1) }
+
+// move selects a frame of the services' own code, further out or in.
+func (p *prompt) move(ctx context.Context, args string, direction int) error {
+	count, err := number(args, 1)
+	if err != nil {
+		return err
+	}
+	stack, err := api.GetStack.Call(ctx, p.rpc, client.StackOf(p.scope))
+	if err != nil {
+		return err
+	}
+	scope := p.scope
+	for i := scope.Frame + direction; count > 0 && i >= 0 && i < len(stack.Frames); i += direction {
+		if f := stack.Frames[i]; f.Gap != "" {
+			p.out.Frame(i, f)
+		} else if !f.Library || i == 0 {
+			scope.Frame = i
+			count--
+		}
+	}
+	if scope == p.scope && count > 0 {
+		return errors.New("no frame of the services' own code lies that way; `stack -all` and `frame N` reach library frames")
+	}
+	return p.visit(ctx, scope)
+}
+
+func (p *prompt) list(ctx context.Context, args string) error {
+	at, err := p.selected(ctx)
+	if err != nil {
+		return err
+	}
+	centre, marked := at, at.Line
+	switch file, line, hasFile := strings.Cut(args, ":"); {
+	case hasFile:
+		if !strings.HasSuffix("/"+at.File, "/"+file) {
+			centre.File = p.knownFile(ctx, file)
+		}
+		centre.Line, err = number(line, required)
+	case args != "":
+		centre.Line, err = lineNear(args, at.Line)
+	case p.listed.File != "":
+		centre = p.listed
+		centre.Line += 2*radius + 1
+	}
+	if err != nil {
+		return err
+	}
+	text, err := client.Source(ctx, p.rpc, centre.Process, centre.File)
+	if err != nil {
+		return err
+	}
+	if centre.File != at.File {
+		marked = 0
+	}
+	if lines := strings.Count(text, "\n"); centre.Line-radius > lines {
+		p.listed = api.Frame{}
+		return fmt.Errorf("the file ends at line %d", lines)
+	}
+	p.listed = centre
+	p.out.Source(text, centre.Line, marked, radius)
+	return nil
+}
+
+// knownFile returns the file of the stack that ends in suffix, or else suffix.
+func (p *prompt) knownFile(ctx context.Context, suffix string) string {
+	stack, _ := api.GetStack.Call(ctx, p.rpc, client.StackOf(p.scope)) // with no stack, none is known
+	if i := slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.File, "/"+suffix) }); i >= 0 {
+		return stack.Frames[i].File
+	}
+	return suffix
+}
+
+// process returns the name of the process that is being looked at.
+func (p *prompt) process(ctx context.Context) (string, error) {
+	if p.scope.Process != "" && p.scope.Goroutine == 0 {
+		return p.scope.Process, nil
+	}
+	frame, err := p.selected(ctx)
+	if err != nil {
+		return "", fmt.Errorf("name a process, since no frame is selected: %w", err)
+	}
+	return frame.Process, nil
+}
+
+func (p *prompt) goroutines(ctx context.Context, args string) error {
+	flags := newFlags()
+	all := flags.Bool("all", false, "")
+	words, err := parse(flags, args, 1)
+	if err != nil {
+		return err
+	}
+	request := api.GoroutinesRequest{Process: strings.Join(words, "")}
+	if request.Process == "" {
+		if request.Process, err = p.process(ctx); err != nil {
+			return err
+		}
+	} else if groups, _ := p.members(ctx); slices.Contains(groups, request.Process) {
+		request = api.GoroutinesRequest{Group: request.Process}
+	}
+	return show(ctx, p, api.GetGoroutines, request, func(list api.GoroutineList) { p.out.Goroutines(list, *all) })
+}
+
+func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
+	if args == "" {
+		return p.visit(ctx, api.Scope{})
+	}
+	process, id := cutWord(args)
+	if _, notNumber := strconv.Atoi(args); notNumber == nil {
+		id = args
+		if process, err = p.process(ctx); err != nil {
+			return err
+		}
+	}
+	if id == "" {
+		if _, processes := p.members(ctx); !slices.Contains(processes, process) {
+			return fmt.Errorf("there is no process %q; `status` lists them", process)
+		}
+		p.choose(api.Scope{Process: process})
+		p.out.Linef("`print` now reads the globals of %s.", process)
+		return nil
+	}
+	n, err := number(id, required)
+	if err != nil {
+		return err
+	}
+	return p.visit(ctx, api.Scope{Process: process, Goroutine: int64(n)})
+}
+
+func (p *prompt) hit(ctx context.Context, id string) error {
+	return p.visit(ctx, api.Scope{Hit: id})
+}

@@ -1,0 +1,205 @@
+package clock
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/notify"
+)
+
+// layoutVersion changes whenever a running stub could not read a new page.
+const layoutVersion = "lull clock page 1"
+
+// A Page is a host's clock: a file that the agent and all the host's services
+// map. It outlives the agent. Only one Page has a file open at a time.
+//
+// All methods but Close are safe for concurrent use.
+type Page struct {
+	file    *os.File
+	mapping []byte
+	mem     *shared
+	real    func() int64
+
+	mu      sync.Mutex // the slots have one writer
+	written notify.Signal
+}
+
+// OpenPage adopts the page at path, with its curve and any hold. If there is
+// none, or it dates from an earlier boot, OpenPage creates one that shows the
+// host's wall clock. The file should be on a tmpfs, where a write never waits.
+func OpenPage(path string) (*Page, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open the clock page: %w", err)
+	}
+	p := &Page{file: file, real: func() int64 { return kernelTime(unix.CLOCK_MONOTONIC) }}
+	if err := p.load(); err != nil {
+		p.Close()
+		return nil, fmt.Errorf("open the clock page %s: %w", path, err)
+	}
+	return p, nil
+}
+
+func (p *Page) load() error {
+	identity, err := pageIdentity()
+	if err != nil {
+		return err
+	}
+	fd := int(p.file.Fd())
+	if err := lock(fd); err != nil {
+		return err
+	}
+	if err := p.file.Truncate(int64(pageSize)); err != nil {
+		return err
+	}
+	// A full file system must fail here, not as a SIGBUS later.
+	if err := unix.Fallocate(fd, 0, 0, int64(pageSize)); err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
+		return err
+	}
+	p.mapping, err = unix.Mmap(fd, 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	p.mem = (*shared)(unsafe.Pointer(&p.mapping[0]))
+
+	if p.mem.identity == identity {
+		// Finish whatever the last writer was doing when it died.
+		atomic.StoreUint32(&p.mem.listeners, 0)
+		atomic.AndUint64(&p.mem.control, ^uint64(pending))
+		p.wakeReaders(false)
+		atomic.AndUint64(&p.mem.control, ^uint64(hurry))
+		return nil
+	}
+	clear(p.mapping)
+	p.Set(kernelTime(unix.CLOCK_REALTIME))
+	p.mem.identity = identity
+	return nil
+}
+
+// lock allows a moment for a previous agent to finish dying.
+func lock(fd int) error {
+	for range 200 {
+		if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return errors.New("another agent is using it; stop that agent, or give this one its own LULL_HOME")
+}
+
+// pageIdentity names the layout, and the real clock that a page's times refer to.
+func pageIdentity() ([32]byte, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return sha256.Sum256(fmt.Append(nil, layoutVersion, boot, timeNamespace("self"))), nil
+}
+
+// timeNamespace describes how far a process's real clock is from the host's.
+func timeNamespace(pid string) string {
+	offsets, _ := os.ReadFile("/proc/" + pid + "/timens_offsets") // absent from some kernels
+	return string(offsets)
+}
+
+// Close unmaps the page and leaves the file, so services keep their clock. No
+// other call may be in progress, or follow.
+func (p *Page) Close() error {
+	var err error
+	if p.mapping != nil {
+		err = unix.Munmap(p.mapping)
+		p.mapping, p.mem = nil, nil
+	}
+	return errors.Join(err, p.file.Close())
+}
+
+// Path returns the name of the page's file.
+func (p *Page) Path() string { return p.file.Name() }
+
+// Real returns the host's real time.
+func (p *Page) Real() int64 { return p.real() }
+
+// kernelTime makes a system call, because the caller itself may run under a stub.
+func kernelTime(id uintptr) int64 {
+	var t unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, id, uintptr(unsafe.Pointer(&t)), 0) // known ids cannot fail
+	return t.Nano()
+}
+
+// Now returns the fleet time, and whether the clock is held. It never waits for the clock.
+func (p *Page) Now() (fleet int64, isHeld bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for {
+		control := atomic.LoadUint64(&p.mem.control)
+		fleet, isHeld = p.valueAt(control, p.Real())
+		if atomic.LoadUint64(&p.mem.control) == control {
+			return fleet, isHeld
+		}
+	}
+}
+
+// Curve returns the curve that was last written, from the time of writing on.
+// A hold puts the clock behind it.
+func (p *Page) Curve() Curve {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := p.slot(atomic.LoadUint64(&p.mem.control))
+	c := Curve{HoldUntil: s.holdUntil}
+	for _, seg := range s.segments[:min(s.last+1, MaxSegments)] {
+		c.Segments = append(c.Segments, Segment{seg.real, seg.fleet, float64(seg.rate) / unitRate})
+	}
+	return c
+}
+
+// Written returns a channel that is closed when the next curve is written.
+func (p *Page) Written() <-chan struct{} { return p.written.Next() }
+
+func (p *Page) slot(control uint64) *slot { return &p.mem.slots[control/oneGeneration%2].slot }
+
+// valueAt needs p.mu, and a real time that was read after control.
+func (p *Page) valueAt(control uint64, real int64) (fleet int64, isHeld bool) {
+	s := p.slot(control)
+	if control&held == 0 {
+		return s.at(real), false
+	}
+	if unset := atomic.LoadInt64(&s.heldAt); unset < 0 {
+		atomic.CompareAndSwapInt64(&s.heldAt, unset, real)
+	}
+	return s.heldValue(atomic.LoadInt64(&s.heldAt), real), real < s.holdUntil
+}
+
+// Hold stops the clock at once, until Release or the curve's HoldUntil. It does
+// nothing and returns false if HoldUntil has passed.
+func (p *Page) Hold() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for {
+		control := atomic.LoadUint64(&p.mem.control)
+		if p.Real() >= p.slot(control).holdUntil {
+			return false
+		}
+		// The flag comes first: no reader can then return a time later than the one recorded.
+		if atomic.CompareAndSwapUint64(&p.mem.control, control, (control|held)+oneHold) {
+			p.valueAt(control|held, p.Real())
+			return true
+		}
+	}
+}
+
+// A Mark counts the holds that have been granted, to anyone.
+type Mark uint32
+
+// Mark returns the count for Release. Take it before looking for the reasons to
+// keep the hold: a stub publishes its hit first, and holds the clock second.
+func (p *Page) Mark() Mark { return markOf(atomic.LoadUint64(&p.mem.control)) }
+
+func markOf(control uint64) Mark { return Mark(control / oneHold) }

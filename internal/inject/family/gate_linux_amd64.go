@@ -1,0 +1,151 @@
+package family
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/futex"
+	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/tracee"
+)
+
+// beatInterval is well under a hook's patience.
+const beatInterval = time.Second
+
+// A Gate is where a host's members announce an exec: a file that they and the
+// agent map. It outlives the agent. Its methods are safe for concurrent use.
+type Gate struct {
+	file *os.File
+	page *shared
+	name string // of the file, as /proc shows it
+	// hookForks is set where a fork must consent to being traced.
+	hookForks bool
+	sites     memo.Cache[*program]
+	owned     [slotCount]atomic.Bool // a Knock stands for the slot
+}
+
+// Open adopts or creates the gate at path, which should be on a tmpfs.
+func Open(path string) (*Gate, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	g := &Gate{file: file, hookForks: proc.YamaScope() > 0}
+	var page []byte
+	if g.name, err = os.Readlink(proc.Path(os.Getpid(), "fd/"+strconv.Itoa(int(file.Fd())))); err == nil {
+		err = file.Truncate(pageSize)
+	}
+	if err == nil {
+		page, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), file.Close())
+	}
+	g.page = (*shared)(unsafe.Pointer(&page[0]))
+	g.page.absent.Store(0)
+	return g, nil
+}
+
+// Close unmaps the gate and leaves the file. No other call may be in progress, or follow.
+func (g *Gate) Close() {
+	_ = unix.Munmap(unsafe.Slice((*byte)(unsafe.Pointer(g.page)), pageSize))
+	_ = g.file.Close()
+}
+
+// Shut tells members that no agent is coming, so that their execs do not wait
+// for one. Open undoes it.
+func (g *Gate) Shut() {
+	g.page.absent.Store(shut)
+	for i := range g.page.slots {
+		if g.page.slots[i].Load() != 0 {
+			futex.Wake(&g.page.slots[i], futex.Everyone)
+		}
+	}
+}
+
+// A Knock is a thread that waits to exec. It belongs to one goroutine.
+type Knock struct {
+	gate     *Gate
+	slot     int
+	ids      uint64
+	answered bool
+}
+
+// Answer lets the thread go on. Calls after the first do nothing.
+func (k *Knock) Answer() {
+	if k.answered {
+		return
+	}
+	k.answered = true
+	slot := &k.gate.page.slots[k.slot]
+	slot.CompareAndSwap(k.ids, 0)
+	futex.Wake(slot, futex.Everyone)
+	k.gate.owned[k.slot].Store(false)
+	if slot.Load() != 0 { // filled again, perhaps while Serve passed it over
+		k.gate.ring()
+	}
+}
+
+// Answered reports whether Answer has been called.
+func (k *Knock) Answered() bool { return k.answered }
+
+// IsAt reports whether a stopped thread is the one that knocked.
+func (k *Knock) IsAt(regs *unix.PtraceRegs) bool {
+	slot := gateAddress + unsafe.Offsetof(shared{}.slots) + uintptr(k.slot)*unsafe.Sizeof(k.ids)
+	return regs.Rip-hookAddress < pageSize && regs.R9 == k.ids && regs.R8 == uint64(slot)
+}
+
+// Exec returns what the thread wants to do, given registers for which IsAt holds.
+func (k *Knock) Exec(regs *unix.PtraceRegs) tracee.Exec {
+	return tracee.Exec{Number: regs.R12, Mask: regs.R13}
+}
+
+// Divert answers a seized thread, and readies it for Follow.
+func (k *Knock) Divert(t *tracee.Tracee) {
+	t.Divert(hookAddress + offsetOf(linked.divert))
+	k.Answer()
+}
+
+// Serve calls handle in a new goroutine for each knock, those that came while
+// there was no agent included, until ctx ends. handle must see that it is answered.
+func (g *Gate) Serve(ctx context.Context, handle func(*Knock)) {
+	defer context.AfterFunc(ctx, g.ring)()
+	for {
+		bell := g.page.bell.Load()
+		if ctx.Err() != nil {
+			return
+		}
+		g.page.beat.Add(1)
+		g.page.absent.CompareAndSwap(gaveUp, 0)
+		for i := range g.page.slots {
+			g.notice(i, handle)
+		}
+		futex.Wait(&g.page.bell, bell, beatInterval)
+	}
+}
+
+// notice reads the slot only once no earlier knock owns it, or it might see that
+// one's IDs just before Answer clears them.
+func (g *Gate) notice(slot int, handle func(*Knock)) {
+	if g.owned[slot].Load() {
+		return
+	}
+	if ids := g.page.slots[slot].Load(); ids > reserved {
+		g.owned[slot].Store(true)
+		go handle(&Knock{gate: g, slot: slot, ids: ids})
+	}
+}
+
+func (g *Gate) ring() {
+	g.page.bell.Add(1)
+	futex.Wake(&g.page.bell, futex.Everyone)
+}

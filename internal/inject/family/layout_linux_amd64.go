@@ -1,0 +1,57 @@
+package family
+
+import (
+	"sync/atomic"
+
+	"lull.example/lull/internal/inject/x86"
+)
+
+// Every member has three pages, below the lowest address at which linkers put
+// programs: the shared gate, the hook's code, and the Family as JSON.
+const (
+	pageSize      = 4096
+	gateAddress   = 0x100000
+	hookAddress   = gateAddress + pageSize
+	familyAddress = hookAddress + pageSize
+)
+
+// A hook gives up after this many naps with no sign of life from an agent. It
+// counts naps, not time, so that being frozen costs it only one.
+//
+//nolint:unused // the assembly uses them
+const (
+	napNanoseconds = 100_000_000
+	patientNaps    = 50
+)
+
+const (
+	slotCount = 500
+	reserved  = 1 // in a slot that is about to be filled
+)
+
+// Why no agent is expected.
+const (
+	gaveUp = 1 + iota // a hook waited in vain
+	shut              // the agent said so
+)
+
+// shared is the gate's page.
+type shared struct {
+	bell   atomic.Uint32 // a futex, raised after a slot is filled
+	beat   atomic.Uint32 // raised every second by a live agent
+	absent atomic.Uint32 // gaveUp or shut: hooks do not wait
+	forks  atomic.Uint32 // some member may fork without an exec
+	// A waiting thread has pid<<32 | tid in a slot, in its own PID namespace.
+	// The low half is a futex.
+	slots [slotCount]atomic.Uint64
+}
+
+// routines holds the addresses of the routines in hook_linux_amd64.s.
+type routines struct{ knock, divert, consent, end *byte }
+
+// linked is set by the assembly.
+var linked routines
+
+func offsetOf(routine *byte) uint64 { return uint64(len(x86.Between(linked.knock, routine))) }
+
+func hookCode() []byte { return x86.Between(linked.knock, linked.end) }

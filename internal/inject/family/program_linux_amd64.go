@@ -1,0 +1,75 @@
+package family
+
+import (
+	"debug/buildinfo"
+	"debug/elf"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/proc"
+)
+
+const lullCommand = "lull.example/lull/cmd/lull"
+
+// A program is what the hook needs to know of an executable or a C library.
+type program struct {
+	kind  Kind
+	entry uint64
+	sites []site // an executable's are at link-time addresses
+}
+
+// KindOf tells what sort of program a process runs.
+func (g *Gate) KindOf(pid int) (Kind, error) {
+	p, err := g.programOf(pid)
+	if err != nil {
+		return Other, err
+	}
+	return p.kind, nil
+}
+
+func (g *Gate) programOf(pid int) (*program, error) {
+	exe, err := os.Open(proc.Path(pid, "exe"))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = exe.Close() }()
+	return g.sites.OfFile(exe, func(io.ReaderAt) (*program, error) { return readProgram(exe) })
+}
+
+func readProgram(exe *os.File) (*program, error) {
+	info, err := exe.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := uint64(info.Size())
+	file, err := elf.NewFile(exe)
+	if err != nil {
+		return nil, fmt.Errorf("read the program: %w", err)
+	}
+	p := &program{entry: file.Entry}
+	if file.Section(".go.buildinfo") != nil { // or buildinfo would search all the data
+		p.kind = Go
+		if info, err := buildinfo.Read(exe); err == nil && info.Path == lullCommand {
+			return &program{kind: Lull}, nil
+		}
+	}
+	// Mapping is quicker than reading, and safe: a running program cannot be truncated.
+	image, err := unix.Mmap(int(exe.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, fmt.Errorf("map the program: %w", err)
+	}
+	defer func() { _ = unix.Munmap(image) }()
+	for _, segment := range file.Progs {
+		if segment.Type != elf.PT_LOAD || segment.Flags&elf.PF_X == 0 || segment.Off > size {
+			continue
+		}
+		code := image[segment.Off:][:min(segment.Filesz, size-segment.Off)]
+		for _, s := range findSites(code, p.kind == Go) {
+			p.sites = append(p.sites, site{segment.Vaddr + s.offset, s.number})
+		}
+	}
+	return p, nil
+}

@@ -1,0 +1,92 @@
+package family
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"golang.org/x/arch/x86/x86asm"
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/inject/x86"
+)
+
+// A site is an instruction `MOV EAX, number` that leads to a system call. It is
+// as long as the jump that replaces it.
+type site struct {
+	offset uint64 // in the code that was searched
+	number uint32
+}
+
+const (
+	siteSize = x86.JumpSize
+	movEAX   = 0xb8
+	rexB     = 0x41 // before movEAX, it makes the instruction load R8
+)
+
+var syscallInstruction = []byte{0x0f, 0x05}
+
+func (s site) bytes() []byte { return binary.LittleEndian.AppendUint32([]byte{movEAX}, s.number) }
+
+func (s site) isFork() bool { return s.number == unix.SYS_CLONE || s.number == unix.SYS_FORK }
+
+// findSites searches machine code, and needs no symbols. C libraries load the
+// number just before SYSCALL. Go passes it to syscall.RawSyscall, from where a
+// straight line of calls leads to SYSCALL.
+func findSites(code []byte, isGo bool) []site {
+	numbers := []uint32{unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_CLONE, unix.SYS_FORK}
+	if isGo {
+		numbers = numbers[:1]
+	}
+	var sites []site
+	for _, number := range numbers {
+		s := site{number: number}
+		for at, pattern := 0, s.bytes(); ; at += siteSize {
+			skip := bytes.Index(code[at:], pattern)
+			if skip < 0 {
+				break
+			}
+			at += skip
+			if at > 0 && code[at-1] == rexB {
+				continue
+			}
+			if bytes.HasPrefix(code[at+siteSize:], syscallInstruction) || !s.isFork() && leadsToSyscall(code, at+siteSize, isGo) {
+				sites = append(sites, site{uint64(at), number})
+			}
+		}
+	}
+	return sites
+}
+
+// leadsToSyscall reports whether the code at pc reaches SYSCALL soon, with no
+// branch and no other constant in RAX.
+func leadsToSyscall(code []byte, pc int, isGo bool) bool {
+	budget := 4
+	if isGo {
+		budget = 100 // enough for an unoptimised build
+	}
+	for ; budget > 0 && pc >= 0 && pc < len(code); budget-- {
+		inst, err := x86.Decode(code[pc:])
+		if err != nil {
+			return false
+		}
+		pc += inst.Len
+		switch inst.Op {
+		case x86asm.SYSCALL:
+			return true
+		case x86asm.CALL:
+			target, direct := inst.Args[0].(x86asm.Rel)
+			if !direct || !isGo {
+				return false
+			}
+			pc += int(target)
+		case x86asm.MOV:
+			if _, constant := inst.Args[1].(x86asm.Imm); constant && (inst.Args[0] == x86asm.EAX || inst.Args[0] == x86asm.RAX) {
+				return false
+			}
+		case x86asm.LEA, x86asm.NOP, x86asm.XOR, x86asm.PUSH, x86asm.ADD, x86asm.SUB, x86asm.MOVSXD, x86asm.MOVUPS, x86asm.MOVQ, x86asm.XCHG:
+		default:
+			return false
+		}
+	}
+	return false
+}

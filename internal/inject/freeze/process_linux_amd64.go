@@ -1,0 +1,226 @@
+package freeze
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/proc"
+)
+
+const (
+	// kernelGrace is how long threads get to stop before each late one is
+	// checked for being blocked in the kernel.
+	kernelGrace = 2 * time.Millisecond
+	// execGrace is how long seizing may take before an exec is suspected.
+	execGrace = 5 * time.Millisecond
+	// maxRefusals allows for those that pass, as when a launch has just let go.
+	maxRefusals = 3
+)
+
+// A process is one that is frozen, or on its way in or out.
+type process struct {
+	pid     int
+	threads []thread // those that we trace
+	since   time.Time
+	still   bool // no thread can run an instruction
+	frozen  bool // and each is in a ptrace stop
+	thawing bool // threads are let go as soon as they can be
+	// launching means that another thread of ours has it at an exec stop, and
+	// keeps it there during a pause. We take over if that lets go.
+	launching bool
+	refusals  int
+	err       error // why it could not be frozen
+}
+
+type thread struct {
+	tid     int
+	stopped bool
+}
+
+func (p *process) finished() bool { return p.thawing && len(p.threads) == 0 }
+
+// begin tells every thread to stop.
+func (p *process) begin() {
+	if p.thawing || p.since.IsZero() {
+		*p = process{pid: p.pid, threads: p.threads, since: time.Now()}
+		p.seize()
+	}
+}
+
+// seize interrupts the threads that are not yet ours. It returns how many cannot
+// be, but will not run either: a main thread that left early, or one in a launch.
+func (p *process) seize() (excused int) {
+	p.launching = false
+	tids, err := proc.Threads(p.pid)
+	if err != nil {
+		p.giveUp(err)
+		return 0
+	}
+	defer reapDuringExec(tids)()
+	known := make(map[int]bool, len(p.threads))
+	for _, th := range p.threads {
+		known[th.tid] = true
+	}
+	for _, tid := range tids {
+		if known[tid] {
+			continue
+		}
+		switch err := unix.PtraceSeize(tid); {
+		case err == nil, errors.Is(err, unix.EPERM) && proc.Tracer(tid) == unix.Gettid(): // an exec renumbered it
+			_ = unix.PtraceInterrupt(tid) // if it has died, peek says so
+			p.threads = append(p.threads, thread{tid: tid})
+		case errors.Is(err, unix.EPERM):
+			if p.refused(tid) {
+				excused++
+			}
+		}
+		if p.thawing {
+			break
+		}
+	}
+	return excused
+}
+
+// refused handles a thread that the kernel would not let us trace, and reports
+// whether we can do without it.
+func (p *process) refused(tid int) bool {
+	stat, err := proc.ReadStat(tid)
+	switch {
+	case err != nil:
+	case stat.Zombie() && tid == p.pid:
+		if stat.Exited() {
+			p.giveUp(proc.ErrGone)
+		}
+		return true
+	case stat.Zombie():
+	case proc.TracedByCaller(tid):
+		p.launching = true
+		return true
+	case p.refusals >= maxRefusals:
+		p.giveUp(proc.WhyUntraceable(tid))
+	default:
+		p.refusals++
+	}
+	return false
+}
+
+func (p *process) giveUp(err error) {
+	if !errors.Is(err, proc.ErrGone) {
+		p.err = err
+	}
+	p.release()
+}
+
+// reapDuringExec prevents a deadlock until stop is called. A thread that execs
+// kills the others and waits for their tracer to collect them, while it holds a
+// lock that PTRACE_SEIZE waits for. So if seizing is slow, another thread collects.
+func reapDuringExec(tids []int) (stop func()) {
+	stopped := make(chan struct{})
+	timer := time.AfterFunc(execGrace, func() {
+		for {
+			for _, tid := range tids[min(1, len(tids)):] { // exec disposes of the main thread
+				_, _ = peek(tid, 0)
+			}
+			select {
+			case <-stopped:
+				return
+			case <-time.After(execGrace):
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		close(stopped)
+	}
+}
+
+// settle notes which threads have stopped, and seizes any that were born meanwhile.
+func (p *process) settle() {
+	late := p.collect()
+	if len(late) > 0 && (time.Since(p.since) < kernelGrace || slices.ContainsFunc(late, mayRun)) {
+		return
+	}
+	// No thread of ours can start another now, so equal counts mean that we
+	// have them all.
+	held := len(p.threads)
+	if count, err := proc.ThreadCount(p.pid); err != nil || count != held || held == 0 {
+		excused := p.seize()
+		if p.thawing || len(p.threads) > held || count != held+excused {
+			return
+		}
+	}
+	if !p.checkKilled() {
+		p.refusals = 0
+		p.still, p.frozen = true, len(late) == 0 && !p.launching
+	}
+}
+
+// collect drops the threads that have ended and returns those yet to stop.
+func (p *process) collect() (late []int) {
+	kept := p.threads[:0]
+	for _, th := range p.threads {
+		if !th.stopped {
+			switch state, _ := peek(th.tid, unix.WNOTHREAD); state {
+			case gone:
+				continue
+			case running:
+				late = append(late, th.tid)
+			case stopped:
+				th.stopped = true
+			}
+		}
+		kept = append(kept, th)
+	}
+	p.threads = kept
+	if len(late) > 0 && time.Since(p.since) >= execGrace {
+		// An exec may be waiting for us to collect the other threads, or may
+		// have renumbered its own before we interrupted it.
+		p.checkKilled()
+		for _, tid := range late {
+			_ = unix.PtraceInterrupt(tid)
+		}
+	}
+	return late
+}
+
+// mayRun reports whether an interrupted thread might still run an instruction.
+// One that waits for a disk, or for a vfork child, stops on leaving the kernel.
+func mayRun(tid int) bool {
+	stat, err := proc.ReadStat(tid)
+	return err != nil || (stat.State != 'D' && !stat.Zombie())
+}
+
+// checkKilled makes settle look at every thread again if one has left its stop,
+// which only death can cause. Until we collect them, the parent hears nothing.
+func (p *process) checkKilled() (killed bool) {
+	for _, th := range p.threads {
+		if th.stopped {
+			_, err := unix.PtraceGetEventMsg(th.tid)
+			killed = err != nil
+			break
+		}
+	}
+	if killed {
+		p.frozen = false
+		for i := range p.threads {
+			p.threads[i].stopped = false
+		}
+	}
+	return killed
+}
+
+// release lets go of the threads that have stopped. The kernel cannot detach the
+// others until they do.
+func (p *process) release() {
+	p.thawing, p.still, p.frozen = true, false, false
+	p.threads = slices.DeleteFunc(p.threads, func(th thread) bool {
+		state, signal := peek(th.tid, unix.WNOTHREAD)
+		return state == gone || state == stopped && detach(th.tid, signal)
+	})
+	for i := range p.threads {
+		p.threads[i].stopped = false
+	}
+}

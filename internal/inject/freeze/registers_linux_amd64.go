@@ -1,0 +1,93 @@
+package freeze
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/proc"
+)
+
+// ErrNotFrozen reports a process that is running or has exited.
+var ErrNotFrozen = errors.New("the process is not frozen")
+
+// maxXState is room for the largest XSAVE area, AMX included.
+const maxXState = 16 << 10
+
+// A Thread is one thread of a frozen process.
+type Thread struct {
+	TID  int
+	Regs unix.PtraceRegs
+	// Signal is one that the thread was about to take. After a breakpoint's
+	// SIGTRAP, Regs.Rip is one past the trap.
+	Signal unix.Signal
+	// InKernel means that the thread is blocked where it cannot be stopped, as
+	// in fsync. Of its registers, only Rip and Rsp are known.
+	InKernel bool
+}
+
+// Threads returns the threads of a frozen process.
+func (f *Freezer) Threads(pid int) (threads []Thread, err error) {
+	err = f.withFrozen(pid, func(p *process) error {
+		for _, th := range p.threads {
+			if thread, ok := describe(th.tid); ok {
+				threads = append(threads, thread)
+			}
+		}
+		if len(threads) == 0 {
+			return ErrNotFrozen
+		}
+		return nil
+	})
+	return threads, err
+}
+
+func describe(tid int) (Thread, bool) {
+	th := Thread{TID: tid}
+	if state, signal := peek(tid, unix.WNOTHREAD); state != running {
+		th.Signal = signal
+		return th, unix.PtraceGetRegs(tid, &th.Regs) == nil
+	}
+	// The file ends with the stack pointer and the program counter.
+	text, _ := proc.Read(tid, "syscall")
+	fields := strings.Fields(string(text))
+	if len(fields) < 3 {
+		return th, unix.PtraceGetRegs(tid, &th.Regs) == nil
+	}
+	th.InKernel = true
+	th.Regs.Rsp, _ = strconv.ParseUint(fields[len(fields)-2], 0, 64)
+	th.Regs.Rip, _ = strconv.ParseUint(fields[len(fields)-1], 0, 64)
+	return th, th.Regs.Rip != 0
+}
+
+// XState returns a frozen thread's floating-point and vector registers, in the
+// layout of XSAVE. The first 512 bytes are those of FXSAVE.
+func (f *Freezer) XState(pid, tid int) ([]byte, error) {
+	state := make([]byte, maxXState)
+	iov := unix.Iovec{Base: &state[0], Len: maxXState}
+	err := f.withFrozen(pid, func(*process) error {
+		_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETREGSET, uintptr(tid), unix.NT_X86_XSTATE, uintptr(unsafe.Pointer(&iov)), 0, 0)
+		if errno != 0 {
+			return fmt.Errorf("read the vector registers of thread %d: %w", tid, errno)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return state[:iov.Len], nil
+}
+
+func (f *Freezer) withFrozen(pid int, read func(*process) error) error {
+	t, err := f.tracerOf(pid), ErrNotFrozen
+	t.do(func() {
+		if p := t.processes[pid]; p != nil && p.still {
+			err = read(p)
+		}
+	})
+	return err
+}

@@ -1,0 +1,227 @@
+package libcwait
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/tracee"
+	"lull.example/lull/internal/inject/x86"
+)
+
+// libraryName matches the files of glibc that make system calls. Before 2.34,
+// threads and timers had libraries of their own.
+var libraryName = regexp.MustCompile(`^(libc|libpthread|librt)(\.so\.\d+|-[\d.]+\.so)$`)
+
+// mostLoaderCalls bounds the wait for libc. It takes two, and more with LD_AUDIT.
+const mostLoaderCalls = 16
+
+const wordSize = 8
+
+// An Installer hooks processes, and remembers what it has learnt of their
+// libraries. The zero value is ready, and safe for concurrent use.
+type Installer struct {
+	objects memo.Cache[*object]
+}
+
+// Install hooks a process at its exec stop, which has the clock stub. A program
+// on glibc first runs until the loader has mapped its libraries; none of its own
+// code runs, and nothing reads the clock. After an error the process can still
+// run, but some of its waits count real time.
+func (in *Installer) Install(t *tracee.Tracee, stub clock.Stub) error {
+	if err := in.install(t, stub); err != nil {
+		return fmt.Errorf("hook the C library's waits: %w", err)
+	}
+	return nil
+}
+
+func (in *Installer) install(t *tracee.Tracee, stub clock.Stub) error {
+	// The first instruction is in the loader, or else in a static program.
+	first, err := in.objectAt(t, t.Registers().Rip)
+	if err != nil {
+		return err
+	}
+	objects := []placed{first} // musl's loader is its C library
+	if first.loaded != 0 {
+		if objects, err = in.runLoader(t, first.bias+first.loaded); err != nil {
+			return err
+		}
+	}
+	objects = slices.DeleteFunc(objects, func(p placed) bool { return len(p.sites) == 0 })
+	if len(objects) == 0 {
+		return nil
+	}
+	timers, err := mapTimers(t)
+	if err != nil {
+		return err
+	}
+	var hook uint64
+	var missed error
+	for _, p := range objects {
+		if hook, err = p.patch(t, hookData{Peek: stub.Peek, Timers: timers}); err != nil {
+			return err
+		}
+		if len(p.missed) > 0 {
+			missed = fmt.Errorf("%s has %d system calls that cannot be hooked, the first at %#x", p.path, len(p.missed), p.missed[0])
+		}
+	}
+	return errors.Join(missed, callFirst(t, hook+uint64(offsetOf(linked.start))))
+}
+
+// callFirst makes the process call a routine when it goes on.
+func callFirst(t *tracee.Tracee, routine uint64) error {
+	regs := t.Registers()
+	if _, err := t.WriteAt(binary.LittleEndian.AppendUint64(nil, regs.Rip), int64(regs.Rsp-wordSize)); err != nil {
+		return err
+	}
+	regs.Rip, regs.Rsp = routine, regs.Rsp-wordSize
+	return nil
+}
+
+// A placed is an object in a process.
+type placed struct {
+	*object
+	path string
+	bias uint64
+}
+
+func (in *Installer) objectAt(t *tracee.Tracee, addr uint64) (placed, error) {
+	mappings, err := t.Mappings()
+	if err != nil {
+		return placed{}, err
+	}
+	at := slices.IndexFunc(mappings, func(m tracee.Mapping) bool { return m.Start <= addr && addr < m.End })
+	if at < 0 {
+		return placed{}, fmt.Errorf("nothing is mapped at %#x", addr)
+	}
+	start := mappings[slices.IndexFunc(mappings, func(m tracee.Mapping) bool { return m.Path == mappings[at].Path })]
+	if loader, _ := t.Auxv(tracee.AtBase); loader == 0 {
+		return in.place(start, t.OpenExecutable)
+	}
+	return in.place(start, libraryOpener(t, start))
+}
+
+// libraryOpener looks in the process's root, then in ours: a path in maps is
+// the process's own if it has another mount namespace, but ours after a chroot.
+func libraryOpener(t *tracee.Tracee, m tracee.Mapping) func() (*os.File, error) {
+	return func() (*os.File, error) {
+		file, err := os.Open(proc.Path(t.Pid(), "root") + m.Path)
+		if errors.Is(err, os.ErrNotExist) {
+			return os.Open(m.Path)
+		}
+		return file, err
+	}
+}
+
+// place reads the object whose first mapping is m.
+func (in *Installer) place(m tracee.Mapping, open func() (*os.File, error)) (placed, error) {
+	file, err := open()
+	if err != nil {
+		return placed{}, err
+	}
+	defer file.Close()
+	o, err := in.objects.OfFile(file, readObject)
+	if err != nil {
+		return placed{}, fmt.Errorf("read %s: %w", file.Name(), err)
+	}
+	return placed{o, m.Path, m.Start - m.Offset - o.lowest}, nil
+}
+
+// runLoader runs to the calls of the loader's function for debuggers, until libc is there.
+func (in *Installer) runLoader(t *tracee.Tracee, loaded uint64) (libraries []placed, err error) {
+	for range mostLoaderCalls {
+		var returnAddress [wordSize]byte
+		if err := t.RunTo(loaded); err != nil {
+			return nil, err
+		}
+		// The function is empty. Returning from it here saves a stop.
+		regs := t.Registers()
+		if _, err := t.ReadAt(returnAddress[:], int64(regs.Rsp)); err != nil {
+			return nil, err
+		}
+		regs.Rip, regs.Rsp = binary.LittleEndian.Uint64(returnAddress[:]), regs.Rsp+wordSize
+
+		mappings, err := t.Mappings()
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range mappings {
+			if m.Offset != 0 || !libraryName.MatchString(path.Base(m.Path)) {
+				continue
+			}
+			library, err := in.place(m, libraryOpener(t, m))
+			if err != nil {
+				return nil, err
+			}
+			libraries = append(libraries, library)
+		}
+		if libraries != nil {
+			break
+		}
+	}
+	return libraries, nil
+}
+
+func mapTimers(t *tracee.Tracee) (uint64, error) {
+	const size = unsafe.Sizeof(timerTable{})
+	addr, err := t.MapAnonymous(0, int(size), unix.PROT_READ|unix.PROT_WRITE)
+	if err != nil {
+		return 0, err
+	}
+	_, err = t.Syscall(unix.SYS_MADVISE, addr, uint64(size), unix.MADV_WIPEONFORK)
+	return addr, err
+}
+
+// patch puts the hook and its detours near the object, then sends each site
+// there. It returns the hook's address.
+func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
+	for _, s := range p.sites {
+		found := make([]byte, len(s.code))
+		if _, err := t.ReadAt(found, int64(p.bias+s.address)); err != nil {
+			return 0, err
+		}
+		if !bytes.Equal(found, s.code) {
+			return 0, fmt.Errorf("%s is not the file that was loaded; start the service again", p.path)
+		}
+	}
+	image := slices.Concat(
+		x86.Between(linked.data, linked.end),
+		unsafe.Slice((*byte)(unsafe.Pointer(&rules)), unsafe.Sizeof(rules)))
+	size := len(image)
+	for _, s := range p.sites {
+		size += len(s.detour(0, 0, 0))
+	}
+	base, err := t.MapAnonymous(p.bias+p.sites[0].address, size, unix.PROT_READ|unix.PROT_EXEC)
+	if err != nil {
+		return 0, err
+	}
+	data.Rules = base + uint64(offsetOf(linked.end))
+	if _, err := binary.Encode(image, binary.LittleEndian, data); err != nil {
+		return 0, err
+	}
+	detours := make([]uint64, len(p.sites))
+	for i, s := range p.sites {
+		detours[i] = base + uint64(len(image))
+		image = append(image, s.detour(p.bias+s.address, detours[i], base+uint64(offsetOf(linked.hook)))...)
+	}
+	if _, err := t.WriteAt(image, int64(base)); err != nil {
+		return 0, err
+	}
+	for i, s := range p.sites {
+		if _, err := t.WriteAt(x86.Jump(p.bias+s.address, detours[i]), int64(p.bias+s.address)); err != nil {
+			return 0, err
+		}
+	}
+	return base, nil
+}

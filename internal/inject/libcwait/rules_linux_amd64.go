@@ -1,0 +1,150 @@
+package libcwait
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/x86"
+)
+
+// A rule tells the hook what to do with one system call.
+type rule struct {
+	handler  uint16 // offset in the hook's code; 0 leaves the call alone
+	unit     uint16 // nanoseconds in the second field of a time, or milliseconds
+	arg      uint8  // which argument is the timeout, or the timer's new setting
+	rest     int8   // which argument receives the time that is left, or none
+	timedOut int8   // what the call returns when the time is up
+	timer    uint8  // the kind of timer
+}
+
+const (
+	milliseconds = 0 // the time is an int, not a pointer
+	timespecUnit = 1
+	timevalUnit  = 1000
+
+	none = -1
+
+	alarmTimer = 1
+	posixTimer = 2
+	fdTimer    = 3
+
+	// inheritCall is no system call: the hook's start routine uses the number.
+	inheritCall = 400
+	callCount   = unix.SYS_FUTEX_WAITV + 1
+)
+
+// routines holds addresses of routines in hook_linux_amd64.s, in their order there.
+type routines struct {
+	data, hook, start                                        *byte
+	relative, wallDeadline, selectSets                       *byte
+	sleep, futex, futexVector                                *byte
+	create, remove, set, get, alarm, inherit, changeIdentity *byte
+	end                                                      *byte
+}
+
+// linked is set by the assembly, whose routines can be moved as one.
+var linked routines
+
+func offsetOf(routine *byte) uint16 { return uint16(len(x86.Between(linked.data, routine))) }
+
+var rules = func() (table [callCount]rule) {
+	wait := func(number int, handler *byte, unit uint16, arg uint8, rest int8, timedOut unix.Errno) {
+		table[number] = rule{handler: offsetOf(handler), unit: unit, arg: arg, rest: rest, timedOut: -int8(timedOut)}
+	}
+	wait(unix.SYS_POLL, linked.relative, milliseconds, 2, none, 0)
+	wait(unix.SYS_PPOLL, linked.relative, timespecUnit, 2, 2, 0)
+	wait(unix.SYS_SELECT, linked.selectSets, timevalUnit, 4, 4, 0)
+	wait(unix.SYS_PSELECT6, linked.selectSets, timespecUnit, 4, 4, 0)
+	wait(unix.SYS_EPOLL_WAIT, linked.relative, milliseconds, 3, none, 0)
+	wait(unix.SYS_EPOLL_PWAIT, linked.relative, milliseconds, 3, none, 0)
+	wait(unix.SYS_EPOLL_PWAIT2, linked.relative, timespecUnit, 3, none, 0)
+	wait(unix.SYS_IO_GETEVENTS, linked.relative, timespecUnit, 4, none, 0)
+	wait(unix.SYS_NANOSLEEP, linked.relative, timespecUnit, 0, 1, 0)
+	wait(unix.SYS_CLOCK_NANOSLEEP, linked.sleep, timespecUnit, 2, 3, 0)
+	wait(unix.SYS_FUTEX, linked.futex, timespecUnit, 3, none, unix.ETIMEDOUT)
+	wait(unix.SYS_FUTEX_WAITV, linked.futexVector, timespecUnit, 3, none, unix.ETIMEDOUT)
+	wait(unix.SYS_RT_SIGTIMEDWAIT, linked.relative, timespecUnit, 2, none, unix.EAGAIN)
+	wait(unix.SYS_SEMTIMEDOP, linked.relative, timespecUnit, 3, none, unix.EAGAIN)
+	wait(unix.SYS_MQ_TIMEDSEND, linked.wallDeadline, timespecUnit, 4, none, unix.ETIMEDOUT)
+	wait(unix.SYS_MQ_TIMEDRECEIVE, linked.wallDeadline, timespecUnit, 4, none, unix.ETIMEDOUT)
+
+	timer := func(number int, handler *byte, kind uint8, unit uint16, arg uint8) {
+		table[number] = rule{handler: offsetOf(handler), unit: unit, arg: arg, timer: kind}
+	}
+	timer(unix.SYS_ALARM, linked.alarm, alarmTimer, timevalUnit, 0)
+	timer(inheritCall, linked.inherit, alarmTimer, timevalUnit, 0)
+	timer(unix.SYS_SETITIMER, linked.set, alarmTimer, timevalUnit, 1)
+	timer(unix.SYS_GETITIMER, linked.get, alarmTimer, timevalUnit, 0)
+	timer(unix.SYS_TIMER_CREATE, linked.create, posixTimer, timespecUnit, 0)
+	timer(unix.SYS_TIMER_DELETE, linked.remove, posixTimer, timespecUnit, 0)
+	timer(unix.SYS_TIMER_SETTIME, linked.set, posixTimer, timespecUnit, 2)
+	timer(unix.SYS_TIMER_GETTIME, linked.get, posixTimer, timespecUnit, 0)
+	timer(unix.SYS_TIMERFD_CREATE, linked.create, fdTimer, timespecUnit, 0)
+	timer(unix.SYS_TIMERFD_SETTIME, linked.set, fdTimer, timespecUnit, 2)
+	timer(unix.SYS_TIMERFD_GETTIME, linked.get, fdTimer, timespecUnit, 0)
+
+	for _, number := range []int{unix.SYS_SETUID, unix.SYS_SETREUID, unix.SYS_SETRESUID} {
+		table[number] = rule{handler: offsetOf(linked.changeIdentity)}
+	}
+	return table
+}()
+
+// What follows is shared with the assembly through go_asm.h.
+
+//nolint:unused // the assembly uses these
+const (
+	second   = int64(time.Second)
+	fullRate = clock.FullRate
+	// A wait is cut into slices. These are the shortest while the clock is
+	// off its full rate, and while it stands; a wait can end that much late.
+	shortestSlice = int64(100 * time.Microsecond)
+	standingSlice = int64(2 * time.Millisecond)
+	mostSeconds   = 1 << 32 // longer times would overflow
+	// A deadline past this is a date. No host has been up for 30 years.
+	earliestDate = 1e9 * second
+
+	mostTimers  = 1 << 16
+	keeperStack = 1 << 14
+	keeperFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
+)
+
+// hookData is the hook's first bytes.
+type hookData struct {
+	Peek, Rules, Timers uint64
+}
+
+// A frame holds the hook's variables for one call.
+//
+//nolint:unused // the assembly uses its offsets
+type frame struct {
+	given, passed    [6]uint64 // the arguments
+	number, result   int64
+	absolute         int64
+	value, interval  int64    // a timer's new setting
+	setting          [4]int64 // a time or a timer's setting, as the kernel has it
+	sets, setWords   uint64   // the saved descriptor sets of a select
+	signals, oldMask uint64
+}
+
+// timerTable is in memory that a fork wipes, as it does the kernel's timers.
+//
+//nolint:unused // the assembly uses its offsets
+type timerTable struct {
+	lock    uint32
+	changes uint32 // the keeper's futex
+	owner   uint64 // a pid; the child of a vfork sees another's table
+	keeper  uint64 // the stack of the thread that fires timers, if there is one
+	used    uint64 // bytes of timers
+	timers  [mostTimers]timer
+}
+
+//nolint:unused // the assembly uses its offsets
+type timer struct {
+	key      uint64 // kind<<32 | id; 0 is free
+	clock    int64
+	deadline int64 // on that clock; 0 is disarmed
+	interval int64
+	unread   uint64 // expirations that a timerfd has been given since it was last read
+}

@@ -1,0 +1,103 @@
+package tcptimer
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/proc"
+)
+
+type socket = proc.Socket
+
+// A limit is a setting of a socket that makes the kernel give up in real time.
+type limit struct {
+	// pressing reports whether the socket is in a state in which the limit applies.
+	pressing func(s socket, value int) bool
+	// get returns the value, or false if the socket has no such limit.
+	get func(socket) (int, bool)
+	set func(socket, int) error
+	// relaxed is the value for a pause.
+	relaxed int
+	// capped means that the kernel lowers relaxed to a maximum of its own.
+	capped bool
+	// brief means that setting it does the work, so it is put back at once. That waits for a long pause.
+	brief bool
+	// grace is how much fleet time a socket that is still pressed has after a pause.
+	grace func(value int) time.Duration
+}
+
+// isRelaxed reports whether a value is still the one that replaced the original.
+func (l limit) isRelaxed(value, original int) bool {
+	return value == l.relaxed || l.capped && value > original
+}
+
+const (
+	mostBacklog = math.MaxInt32 // the kernel lowers it to somaxconn
+	mostSYNs    = 127           // the kernel's maximum: four hours of retries
+	// mostUnsent is twice the usual limit of a send buffer.
+	mostUnsent = 8 << 20
+	// connectTime is how long the usual number of retries takes.
+	connectTime = 127 * time.Second
+	// acceptTime lets a server work off the connections that a pause queued.
+	acceptTime = 10 * time.Second
+)
+
+var limits = map[string]limit{
+	"user timeout": {
+		pressing: func(s socket, _ int) bool {
+			return s.State != unix.BPF_TCP_LISTEN && (s.Notsent_bytes > 0 || s.Unacked > 0)
+		},
+		get:     option(unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT),
+		set:     setOption(unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT),
+		relaxed: 0,
+		// The kernel counts from the first probe of a closed window, pause and all.
+		grace: func(ms int) time.Duration { return time.Duration(ms) * time.Millisecond },
+	},
+	"connect retries": {
+		pressing: func(s socket, _ int) bool { return s.State == unix.BPF_TCP_SYN_SENT },
+		get:      option(unix.IPPROTO_TCP, unix.TCP_SYNCNT),
+		set:      setOption(unix.IPPROTO_TCP, unix.TCP_SYNCNT),
+		relaxed:  mostSYNs,
+		grace:    func(int) time.Duration { return connectTime },
+	},
+	// Retries grow to two minutes apart, which a client would notice after the
+	// pause. With room in the queue, the kernel completes its connect meanwhile.
+	"backlog": {
+		// For a listener, these fields are the queue's length and its limit.
+		pressing: func(s socket, backlog int) bool { return int(s.Unacked) > backlog },
+		get:      func(s socket) (int, bool) { return int(s.Sacked), s.State == unix.BPF_TCP_LISTEN },
+		set:      func(s socket, backlog int) error { return unix.Listen(s.FD, backlog) },
+		relaxed:  mostBacklog,
+		capped:   true,
+		grace:    func(int) time.Duration { return acceptTime },
+	},
+	// A socket that was closed with data unsent is reset after minutes of a closed window, and
+	// has no descriptor to borrow. So its peer makes room for the data. Raising this mark grows
+	// the buffer as the kernel's own tuning would; SO_RCVBUF would end that tuning, and has a low maximum.
+	"receive mark": {
+		pressing: func(s socket, _ int) bool {
+			memory, err := unix.GetsockoptUint64(s.FD, unix.SOL_SOCKET, unix.SO_MEMINFO)
+			used, size := uint32(memory), uint32(memory>>32)
+			return err == nil && used >= size/2
+		},
+		get:     option(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
+		set:     setOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
+		relaxed: mostUnsent,
+		capped:  true,
+		brief:   true,
+		grace:   func(int) time.Duration { return 0 },
+	},
+}
+
+func option(level, name int) func(socket) (int, bool) {
+	return func(s socket) (int, bool) {
+		value, err := unix.GetsockoptInt(s.FD, level, name)
+		return value, err == nil
+	}
+}
+
+func setOption(level, name int) func(socket, int) error {
+	return func(s socket, value int) error { return unix.SetsockoptInt(s.FD, level, name, value) }
+}

@@ -1,0 +1,47 @@
+package trap
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+)
+
+// The test runs itself again in namespaces of its own, where it may mount a tmpfs.
+func TestFullFileSystemKillsNobody(t *testing.T) {
+	const targetVariable = "LULL_TEST_TARGET"
+	if os.Getenv(targetVariable) == "" {
+		cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(cmd.Environ(), targetVariable+"="+buildTarget(t))
+		cmd.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+		}
+		out, err := cmd.CombinedOutput()
+		if cmd.Process == nil || strings.Contains(string(out), "--- SKIP") {
+			t.Skipf("cannot mount here: %v %s", err, out)
+		}
+		if err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	if err := syscall.Mount("tmpfs", buildDir, "tmpfs", 0, "size=128k"); err != nil {
+		t.Skip(err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(buildDir, syscall.MNT_DETACH); _ = os.Remove(buildDir) })
+	t.Setenv("TMPDIR", buildDir)
+	x := must.Get(converse(t, exec.Command(os.Getenv(targetVariable))))
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+	x.ask("work", 4, 5000)
+	if kept := uint64(len(x.fresh())); x.Lost() == 0 || kept+x.Lost() != 20_000 || len(x.Parked()) != 0 {
+		t.Errorf("%d hits were kept and %d lost", kept, x.Lost())
+	}
+	if err := x.Arm(Breakpoint{ID: 1, Places: x.entry("os.init")}); err == nil || !strings.Contains(err.Error(), "no room") {
+		t.Errorf("arming gave %v", err)
+	}
+}

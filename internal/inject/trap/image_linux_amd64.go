@@ -1,0 +1,97 @@
+package trap
+
+import (
+	"bytes"
+	"cmp"
+	"debug/elf"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/base/symtab"
+	"lull.example/lull/internal/token"
+)
+
+// An image is what traps need to know of one build. Its addresses are the
+// file's: a process adds its load bias. It holds no names, to stay small.
+type image struct {
+	entry      uint64
+	text       elf.SectionHeader
+	sigtramp   uint64
+	stepEntry  uint64   // token.StepFunction, or 0
+	functions  []symbol // by address
+	namesStart int64    // the string table's offset in the file
+}
+
+type symbol struct {
+	start      uint64
+	size, name uint32
+}
+
+var images memo.Cache[*image]
+
+func imageOf(exe *os.File) (*image, error) { return images.OfFile(exe, readImage) }
+
+func readImage(exe io.ReaderAt) (*image, error) {
+	f, err := elf.NewFile(exe)
+	if err != nil {
+		return nil, fmt.Errorf("read the program: %w", err)
+	}
+	text := f.Section(".text")
+	if text == nil || f.Section(".go.buildinfo") == nil {
+		return nil, ErrNotGo
+	}
+	symbols, names, err := symtab.Sections(f)
+	if err != nil {
+		return nil, ErrStripped
+	}
+	var table symtab.Table
+	if table.Symbols, err = symbols.Data(); err == nil {
+		table.Names, err = names.Data()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the program's symbols: %w", err)
+	}
+	img := &image{entry: f.Entry, text: text.SectionHeader, namesStart: int64(names.Offset)}
+	for s := range table.All() {
+		if elf.ST_TYPE(s.Info) != elf.STT_FUNC || s.Size == 0 || int(s.Name) >= len(table.Names) ||
+			s.Value < text.Addr || s.Value+s.Size > text.Addr+text.Size {
+			continue
+		}
+		img.functions = append(img.functions, symbol{start: s.Value, size: uint32(s.Size), name: s.Name})
+		if table.IsNamed(s, "runtime.sigtramp.abi0") {
+			img.sigtramp = s.Value
+		} else if table.IsNamed(s, token.StepFunction) {
+			img.stepEntry = s.Value
+		}
+	}
+	if img.sigtramp == 0 {
+		return nil, ErrStripped
+	}
+	slices.SortFunc(img.functions, func(a, b symbol) int { return cmp.Compare(a.start, b.start) })
+	return img, nil
+}
+
+// find returns the function that holds an address.
+func (img *image) find(addr uint64) (symbol, bool) {
+	i, _ := slices.BinarySearchFunc(img.functions, addr+1, func(s symbol, addr uint64) int { return cmp.Compare(s.start, addr) })
+	if i == 0 || addr-img.functions[i-1].start >= uint64(img.functions[i-1].size) {
+		return symbol{}, false
+	}
+	return img.functions[i-1], true
+}
+
+// read returns a function's name, which may be cut short, and its code.
+func (img *image) read(exe io.ReaderAt, s symbol) (string, []byte, error) {
+	name, code := make([]byte, 256), make([]byte, s.size)
+	if n, err := exe.ReadAt(name, img.namesStart+int64(s.name)); n == 0 {
+		return "", nil, fmt.Errorf("read the program's symbols: %w", err)
+	}
+	if _, err := exe.ReadAt(code, int64(s.start-img.text.Addr+img.text.Offset)); err != nil {
+		return "", nil, fmt.Errorf("read the program's code: %w", err)
+	}
+	name, _, _ = bytes.Cut(name, []byte{0})
+	return string(bytes.TrimSuffix(name, []byte(".abi0"))), code, nil
+}

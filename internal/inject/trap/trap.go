@@ -1,0 +1,154 @@
+// Package trap puts breakpoints in a Go process with no tracer attached.
+//
+// A stub in front of Go's signal handler catches each trap, tests its
+// conditions, records the hit in a file that the process shares with the agent,
+// parks the thread if asked to, and runs the displaced instruction out of line.
+// Every wait in the stub ends by itself, so a dead agent leaves harmless traps.
+//
+// Install puts the stub in at a process's exec stop. The Process that it returns
+// is the agent's side: Arm and Disarm, then Hits, Registers, Release and Ack.
+package trap
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/token"
+)
+
+// Errors from Install. After either, the process is untouched and runs as usual.
+var (
+	ErrNotGo    = errors.New("breakpoints need a Go program, and this is not one")
+	ErrStripped = errors.New("the binary has no symbols: rebuild it without -ldflags=-s and -w, and do not strip it")
+)
+
+// Errors from a Process.
+var (
+	ErrExited    = errors.New("the process has exited")
+	ErrNotParked = errors.New("the thread is no longer parked at the breakpoint")
+)
+
+// A RefusedError says that a trap at some address would not be safe.
+type RefusedError struct {
+	PC       uint64
+	Function string
+	Reason   string
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("cannot break at %#x in %s: %s; choose another line", e.PC, e.Function, e.Reason)
+}
+
+// A Mode says what a thread does at a hit, besides recording it.
+type Mode uint8
+
+const (
+	// Stop parks the thread and holds the host's clock, until Release or the
+	// clock's HoldUntil. When holds are not allowed it acts as Capture does.
+	Stop Mode = iota
+	// Capture parks the thread with no hold, until Release or the park limit.
+	Capture
+	// Record lets the thread go on at once.
+	Record
+)
+
+// A Breakpoint is one logical breakpoint in one process. Any number of them, up
+// to MaxSharers, may share an address.
+type Breakpoint struct {
+	ID     uint32
+	Places []Place
+	Mode   Mode
+	// Owner, if not zero, limits hits to requests that carry this owner tag.
+	// The program must have been built by lull build.
+	Owner token.Tag
+	// G, if not zero, limits hits to the goroutine whose runtime.g is there.
+	G uint64
+	// AgentTests says that the agent has a further condition to test. A stopping
+	// hit then parks for TestGrace before it holds the clock, so that a prompt
+	// Release stops nobody.
+	AgentTests bool
+	// HoldsReply makes a thread that is copied also delay the reply to its request,
+	// as token.Process.HoldReply does, so that a late agent still finds the callers.
+	HoldsReply bool
+	// ParksPerSecond, if not zero, limits how often a Capture parks at each place,
+	// in bursts of up to a second's worth. Hits past the limit are still recorded.
+	ParksPerSecond float64
+}
+
+// A Place is the address of an instruction in the running process.
+type Place struct {
+	PC uint64
+	// Condition, if not nil, must be true for a hit. A fault makes it false.
+	Condition *cond.Expr
+	// Optional places are left out if they are refused.
+	Optional bool
+}
+
+const (
+	// MaxSharers is the most breakpoints at one address.
+	MaxSharers = 512
+	// DefaultParkLimit is the longest park without a hold, until SetParkLimit.
+	DefaultParkLimit = 4 * time.Millisecond
+	// TestGrace is how long the agent has to test a condition before a hold.
+	TestGrace = 500 * time.Microsecond
+)
+
+// An Outcome says what the thread did about a hit.
+type Outcome uint8
+
+const (
+	// Recorded hits did not ask to park.
+	Recorded Outcome = iota
+	// Held hits parked and hold the host's clock (after TestGrace, for AgentTests).
+	Held
+	// Parked hits parked with no hold, for at most the park limit.
+	// If that runs out, the thread is copied: see ReadCopy.
+	Parked
+	// Copied hits are Parked ones that did not wait, because the process has
+	// lately spent much of its time parked without a hold.
+	Copied
+	// RateLimited hits did not park, because of ParksPerSecond.
+	RateLimited
+	// Overloaded hits were not even copied, because it has spent far too much.
+	Overloaded
+)
+
+// Parks reports whether the hit parked its thread, and so needs a Release.
+func (o Outcome) Parks() bool { return o == Held || o == Parked || o == Copied }
+
+// A Hit is one pass of one thread through one breakpoint. It is plain data, and
+// stays good for a Process that a later agent adopts.
+type Hit struct {
+	Seq        uint64 // counts from 1 in each process, with no gaps while it lives
+	Breakpoint uint32
+	PC         uint64
+	Real       int64 // the host's CLOCK_MONOTONIC, in nanoseconds
+	Outcome    Outcome
+	// Park names the wait of the thread. Breakpoints that share an address hit
+	// together and have the same Park. It is zero unless Outcome.Parks.
+	Park uint32
+}
+
+// Registers is the state of a thread just before a breakpoint's instruction.
+type Registers struct {
+	// General is in DWARF order: AX, DX, CX, BX, SI, DI, BP, SP, R8 to R15.
+	General [cond.Registers]uint64
+	PC      uint64
+	Flags   uint64
+	// Float is the FXSAVE area; X0 to X15 are the 16-byte words from offset 160.
+	Float [512]byte
+}
+
+// SP returns the stack pointer.
+func (r *Registers) SP() uint64 { return r.General[cond.SP] }
+
+// G returns the address of the goroutine's runtime.g.
+func (r *Registers) G() uint64 { return r.General[cond.G] }
+
+// A Thread is a thread that is parked at a breakpoint.
+type Thread struct {
+	ID int // in the agent's PID namespace
+	Registers
+}

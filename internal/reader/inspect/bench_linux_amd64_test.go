@@ -1,0 +1,101 @@
+package inspect
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
+)
+
+var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad, TestSymbolsMatchDelves and TestEveryFunctionCanBeAnalysed; for the last it must keep running")
+
+// BenchmarkLoad measures the symbols of one build, against the cache's estimate.
+func BenchmarkLoad(b *testing.B) {
+	path := *benchProgram
+	if path == "" {
+		path = buildSubject(b, woven)
+	}
+	heap := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc) / (1 << 20)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		cache, before := NewCache(DefaultCacheBytes), heap()
+		b.StartTimer()
+		build, binary, err := cache.acquire(must.Get(os.Open(path)))
+		must.Succeed(b, err)
+		p := &Process{cache: cache, build: build, binary: binary, file: must.Get(os.Open(os.DevNull))} // with no memory
+		must.Get(p.Resolve("main.main", ""))
+		must.Succeed(b, p.Warm())
+		b.StopTimer()
+		b.ReportMetric(heap()-before, "MiB")
+		b.ReportMetric(float64(cache.Bytes())/(1<<20), "estimated-MiB")
+		p.Close()
+		b.StartTimer()
+	}
+}
+
+// BenchmarkStack reads ten hops with variables from a frozen process.
+func BenchmarkStack(b *testing.B) {
+	x := start(b, woven)
+	hit := x.stopAt(mark("work"), "request", 8)
+	read := func() { x.callers(must.Get(x.AtHit(hit, api.Detail{Locals: true}))) }
+	b.Run("first", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			x.Close()
+			x.Process = must.Get(NewCache(DefaultCacheBytes).Open(x.pid, x.config))
+			must.Get(x.Resolve(mark("work"), ""))
+			must.Succeed(b, x.Warm())
+			runtime.GC()
+			b.StartTimer()
+			read()
+		}
+	})
+	b.Run("later", func(b *testing.B) {
+		for b.Loop() {
+			read()
+		}
+	})
+}
+
+// BenchmarkParked measures what keeps a thread parked.
+func BenchmarkParked(b *testing.B) {
+	x := start(b, woven)
+	const condition = "home.Zip/2 == 21 && ctx != nil || limit == 0"
+	_, found := x.arm(trap.Capture, mark("work"), condition)
+	x.traps.SetParkLimit(time.Hour)
+	x.send("request", 0)
+	hit, _ := x.next()
+	b.Run("capture", func(b *testing.B) {
+		for b.Loop() {
+			_, done, err := x.Capture(hit, func(token.Token) {})
+			must.Succeed(b, err)
+			done()
+		}
+	})
+	b.Run("condition", func(b *testing.B) {
+		for b.Loop() {
+			equal(b, condition, must.Get(x.Test(found, hit)), true)
+		}
+	})
+}
+
+func BenchmarkGoroutines(b *testing.B) {
+	x := start(b, optimised)
+	x.run("idle", 2000)
+	time.Sleep(100 * time.Millisecond)
+	x.freeze()
+	for b.Loop() {
+		must.Get(x.Goroutines())
+	}
+}

@@ -1,0 +1,204 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/trap"
+)
+
+func TestEachRunOfALineIsOneHit(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		want, names := map[uint32]int{}, map[uint32]string{}
+		expect := func(location string, runs int) {
+			id, found := x.arm(trap.Record, location, "")
+			if x.how != trimmed || !strings.Contains(found.Warning, "lacks the source") {
+				want[id], names[id] = runs, location
+			}
+		}
+		sourceLines(func(file string, line int, text string) {
+			if _, runs, ok := strings.Cut(text, "// runs "); ok {
+				expect(fmt.Sprintf("%s:%d", file, line), must.Get(strconv.Atoi(runs)))
+			}
+		})
+		for function, runs := range map[string]int{
+			"tiny": 9, "main.clamp": 10, "larger": 4, "box.add": 7, "main.(*box).add": 7, "meters.size": 3,
+			"finish": 2, "guarded": 4, "guarded:4": 2, "main.guarded.func1": 2,
+		} {
+			expect(function, runs)
+		}
+		less := must.Get(x.Resolve("sort.IntSlice.Less", ""))
+		expect(fmt.Sprint(less.File, ":", less.Line), 1)
+		x.run("lines")
+		got := map[uint32]int{}
+		for _, hit := range x.fresh() {
+			got[hit.Breakpoint]++
+		}
+		for id := range want {
+			equal(t, "hits at "+names[id], got[id], want[id])
+		}
+	}, optimised, unoptimised, pie, trimmed)
+}
+
+func TestDoubtfulBreakpointsSaySo(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		for _, c := range []struct {
+			location, condition, want string
+			in                        []string
+		}{
+			{mark("threaded"), "", "more than one place", []string{optimised, trimmed}},
+			{mark("putOff"), "", "moved", []string{optimised, trimmed}},
+			{mark("values"), "", "", nil},
+			{mark("loop"), "outer == `outer`", "unsure", []string{trimmed}},  // from around a range-over-func body
+			{mark("values"), "name == `sku-1`", "unsure", []string{trimmed}}, // which has no source
+			{mark("values"), "limit == 7 && ratio > 2.5", "unsure", []string{trimmed}},
+			{mark("values"), "limit == 7", "", nil},
+			{"main.values", "n == 42", "", nil},
+		} {
+			warning := must.Get(x.Resolve(c.location, c.condition)).Warning
+			if (warning != "") != slices.Contains(c.in, x.how) || warning != "" && !strings.Contains(warning, c.want) {
+				t.Errorf("%s if %q: the warning is %q", c.location, c.condition, warning)
+			}
+		}
+	}, optimised, unoptimised, trimmed)
+}
+
+func TestFilesAreFoundByAnyPath(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		line := fmt.Sprint(":", lineOf("left"))
+		for _, path := range []string{
+			"left/twin.go", "./left/twin.go", "subject/left/twin.go", subjectDir + "/left/twin.go",
+			"/home/someone/checkout/left/twin.go", `C:\work\checkout\left\twin.go`,
+		} {
+			found, err := x.Resolve(path+line, "")
+			if err != nil || found.Function != "subject/left.Twin" || found.Line != lineOf("left") {
+				t.Errorf("%s: got %+v, %v", path, found, err)
+			}
+		}
+		// The program's main.go and the library's server.go each have namesakes.
+		equal(t, "function", must.Get(x.Resolve(fmt.Sprint("main.go:", lineOf("command")), "")).Function, "main.main")
+		serve := must.Get(x.Resolve("http.HandlerFunc.ServeHTTP", ""))
+		equal(t, "function", must.Get(x.Resolve(fmt.Sprint("/opt/go/src/net/http/server.go:", serve.Line), "")).Function, serve.Function)
+
+		other := filepath.Join(t.TempDir(), "left", "twin.go")
+		must.Succeed(t, os.Mkdir(filepath.Dir(other), 0o700))
+		must.Succeed(t, os.WriteFile(other, nil, 0o600))
+		must.Succeed(t, os.WriteFile(filepath.Join(other, "../../go.mod"), []byte("module other\n"), 0o600))
+		for _, path := range []string{"/home/someone/checkout/middle/twin.go", other} {
+			if _, err := x.Resolve(path+line, ""); !errors.As(err, new(*NotFoundError)) {
+				t.Errorf("%s: got %v, want a NotFoundError", path, err)
+			}
+		}
+	}, optimised, trimmed)
+}
+
+func TestBadLocationsSayWhatToDo(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	for _, c := range []struct {
+		location, want string
+		notFound       bool
+	}{
+		{"valeus.go:10", `did you mean "values.go"`, true},
+		{"main.prise", `did you mean "main.price"`, true},
+		{"twin.go:8", "left/twin.go", false},
+		{"Twin", "subject/right.Twin", false},
+		{"left/twin.go:2", "did you mean twin.go:", false},
+		{"left/twin.go:999999", "did you mean twin.go:8", false},
+		{mark("surcharge"), "whether or not the condition", false},
+		{mark("padding"), "whether or not the condition", false},
+		{"values.go", "needs a line", false},
+		{"values.go:0", "needs a line", false},
+		{"", "file.go:LINE", false},
+		{"17", "file.go:LINE", false},
+		{"values.go:x", "file.go:LINE", false},
+		{strings.Repeat("x", MaxExpression+1), "limit", false},
+	} {
+		_, err := x.Resolve(c.location, "")
+		wantError(t, err, c.want)
+		equal(t, c.location+" is a NotFoundError", errors.As(err, new(*NotFoundError)), c.notFound)
+	}
+}
+
+func TestInitIsArmedAtTheExecStop(t *testing.T) {
+	t.Parallel()
+	x := start(t, pie, func(x *subject) { x.arm(trap.Record, "main.init", "") })
+	x.run("twins")
+	equal(t, "hits in the two init functions", len(x.fresh()), 2)
+}
+
+func TestDeathsStop(t *testing.T) {
+	t.Parallel()
+	for location, function := range map[string]string{"panic": "crash", "fatal": "unlockTwice"} {
+		x := start(t, optimised)
+		frame := frameOf(t, x.frames(x.stopAt(location, location, 3)), "main."+function)
+		if location == "panic" {
+			equal(t, "line", frame.Line, lineOf("crash"))
+			equal(t, "n", variable(frame.Locals, "n").Value, "3")
+		} else {
+			equal(t, "line", frame.Line, lineOf("unlock"))
+		}
+	}
+}
+
+func TestFaultInAFunctionWithNoFrameKeepsItsCaller(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	frames := x.frames(x.stopAt("panic", "fault", 3))
+	equal(t, "stack", outline(frames), "peek fault main")
+	caller := frameOf(t, frames, "main.fault")
+	equal(t, "line", caller.Line, lineOf("fault"))
+	equal(t, "n", variable(caller.Locals, "n").Value, "3")
+}
+
+// A signal handler blocks SIGTRAP, and the kernel kills a thread that traps then.
+func TestThrowInASignalHandlerStopsAndThenDiesAsUsual(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	x.run("twins")
+	x.freeze()
+	must.Get(x.Set(api.Place{}, "runtime.sig.wanted[0]", fmt.Sprint(1<<syscall.SIGUSR1)))
+	must.Get(x.Set(api.Place{}, "runtime.sig.state.value", "77")) // at which the handler throws
+	x.thaw()
+	x.arm(trap.Stop, "fatal", "")
+	must.Succeed(t, x.cmd.Process.Signal(syscall.SIGUSR1))
+	hit, _ := x.next()
+	x.freeze()
+	frameOf(t, x.frames(hit), "runtime.sigsend")
+	x.release(hit)
+	wantError(t, x.cmd.Wait(), "exit status 2")
+}
+
+func TestSource(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		if x.how == trimmed { // only a checkout around the process can have it
+			_, err := x.Source("left/twin.go")
+			wantError(t, err, "not on the process's host")
+		} else {
+			equal(t, "source", must.Get(x.Source("left/twin.go")), string(must.Get(os.ReadFile(subjectDir+"/left/twin.go"))))
+		}
+		for file, want := range map[string]string{"errgroup/errgroup.go": "package errgroup", "net/http/server.go": "package http"} {
+			if text, err := x.Source(file); !strings.Contains(text, want) {
+				t.Errorf("%s: %v", file, err)
+			}
+		}
+		_, err := x.Source(subjectDir + "/go.mod")
+		wantError(t, err, "the build has no file")
+	}, optimised, trimmed)
+}
+
+func TestFilesOfAFetchedToolchainAreFoundByAnyPath(t *testing.T) {
+	const goroot = "/go/pkg/mod/golang.org/toolchain@v0.0.1-go1.27.3.linux-amd64/src/"
+	s := &symbols{libraries: newLibraries(&debug.BuildInfo{}, goroot+"runtime/proc.go")}
+	equal(t, "the fixed part", s.fixedPart(goroot+"net/http/server.go"), "src/net/http/server.go")
+}

@@ -1,0 +1,142 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
+)
+
+// A Step takes one goroutine from one stop to the next, within its process. It
+// only plans: the caller arms Places, lets the goroutine run, and gives each hit
+// to Advance. No symbols are locked meanwhile. A Step is for one goroutine at a time.
+type Step struct {
+	process *Process
+	symbols *symbols
+	places  []trap.Place
+	advance func(*still) (Progress, error)
+	marked  token.Goroutine // its next call will stop in the callee
+	link    token.Link
+
+	// What Delve needs to go on with a step of its own.
+	breakpoints proc.BreakpointMap
+	start       stepStart
+}
+
+// Progress is what a hit means for a step.
+type Progress int
+
+const (
+	// Going means that the thread must go on, once Places is armed again.
+	Going Progress = iota
+	// Arrived means that the step ends at the hit.
+	Arrived
+	// Leaving means that a handler has returned, so the step should end in the
+	// remote caller, which Link names. Failing that, it can end at the hit.
+	Leaving
+)
+
+// ErrNoOwnCaller says that a caller has only library frames, as a proxy has.
+var ErrNoOwnCaller = errors.New("the caller is in library code")
+
+// Step plans a step from a parked hit. A step into a line also marks the next
+// remote call that the goroutine makes, until Close.
+func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
+	st, err := p.stillAtHit(hit)
+	if err != nil {
+		return nil, err
+	}
+	s := &Step{process: p, symbols: st.symbols}
+	err = st.read(MaxFrames, func() error {
+		if st.g == nil || st.g.ID == 0 || st.frames[0].Current.Fn == nil {
+			return errors.New("the thread is in the runtime's own code, which cannot be stepped; use continue")
+		}
+		if strings.HasPrefix(st.frames[0].Current.Fn.Name, "runtime.") {
+			return errors.New("the goroutine is ending, or is inside the runtime, so it cannot be stepped; use continue")
+		}
+		return s.begin(st, kind)
+	})
+	if err != nil {
+		return nil, parkError(err)
+	}
+	if records, err := p.CallRecords(); err == nil && kind == api.StepInto {
+		s.marked = token.Goroutine{Addr: st.at.g, ID: uint64(s.start.goroutine)}
+		if err := records.MarkStep(p, s.marked); err != nil {
+			return nil, fmt.Errorf("marking the goroutine's next call: %w", err)
+		}
+	}
+	return s, nil
+}
+
+// Places returns where the step needs traps. They fire only for its goroutine.
+func (s *Step) Places() []trap.Place { return s.places }
+
+// Link returns the remote call that the step has come in by, or is leaving by.
+func (s *Step) Link() token.Link { return s.link }
+
+// Advance takes in a hit of one of the step's traps.
+func (s *Step) Advance(hit trap.Hit) (progress Progress, err error) {
+	st, err := s.process.stillAtHit(hit)
+	if err != nil {
+		return Going, err
+	}
+	st.symbols = s.symbols // Delve's plan refers to them, even if the cache has let them go
+	err = st.read(MaxFrames, func() error {
+		if st.g != nil {
+			progress, err = s.advance(st)
+		}
+		return err
+	})
+	return progress, parkError(err)
+}
+
+// Close takes back a mark that no call has used.
+func (s *Step) Close() {
+	if records, err := s.process.CallRecords(); err == nil && s.marked.Addr != 0 {
+		_ = records.UnmarkStep(s.process, s.marked) // it fails only if the goroutine is gone
+	}
+}
+
+// arrive says what it means that Delve's step has ended. One that returns from
+// the program's own code to an RPC library goes on to the next of its own.
+func (s *Step) arrive(st *still) (Progress, error) {
+	if own := st.firstOwnFrame(); !s.start.inOwnCode || own == 0 || own > 0 && st.frames[own].FrameOffset() <= s.start.returnsAbove {
+		return Arrived, nil
+	}
+	entries := st.info.Images[0].DwarfReader()
+	above := slices.IndexFunc(st.frames, func(f proc.Stackframe) bool {
+		return f.Call.Fn != nil && st.isOwn(f.Call.File) && !isInterceptor(parameters(entries, f.Call.Fn))
+	})
+	if above >= 0 {
+		if !isRPC(st.frames[0].Call.File) && !isPlumbing(st.frames[0]) || st.frames[above].Regs.CFA == st.frames[0].Regs.CFA {
+			return Arrived, nil
+		}
+		s.awaitReturn(st, above)
+		return Going, nil
+	}
+	chain, err := st.trace(nil)
+	if err != nil || chain.Origin != token.Remote || chain.Request.Handler.Addr != st.at.g {
+		return Arrived, err
+	}
+	s.link = chain.Token.Caller
+	return Leaving, nil
+}
+
+// firstOwnFrame returns the depth of the innermost frame of the program's own
+// code, or -1.
+func (st *still) firstOwnFrame() int {
+	return slices.IndexFunc(st.frames, func(f proc.Stackframe) bool { return f.Call.Fn != nil && st.isOwn(f.Call.File) })
+}
+
+// isOwn reports whether a file is neither a library's nor generated for RPCs.
+func (s *symbols) isOwn(file string) bool { return !s.libraries.contains(file) && !isGenerated(file) }
+
+func isGenerated(file string) bool {
+	return strings.HasSuffix(file, ".pb.go") || strings.HasSuffix(file, ".pb.gw.go")
+}

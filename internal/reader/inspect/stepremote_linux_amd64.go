@@ -1,0 +1,121 @@
+package inspect
+
+import (
+	"errors"
+
+	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/token"
+)
+
+// StepToHandler plans the rest of a step that has come in by a remote call, from
+// a hit at token.StepFunction to the first handler.
+func (p *Process) StepToHandler(hit trap.Hit) (*Step, error) {
+	st, err := p.stillAtHit(hit)
+	if err != nil {
+		return nil, err
+	}
+	s := &Step{process: p, symbols: st.symbols}
+	s.advance = s.advanceToHandler
+	err = st.read(1, func() error {
+		chain, err := st.trace(nil)
+		if err != nil {
+			return err
+		}
+		if s.link = chain.Token.Caller; st.g == nil || s.link.IsZero() {
+			return errors.New("the call has no caller")
+		}
+		sameGoroutine := st.layout.isGoroutine(st.g.ID)
+		for _, pc := range st.handlers() {
+			s.places = append(s.places, trap.Place{PC: p.toProcess(pc), Condition: sameGoroutine, Optional: true})
+		}
+		return nil
+	})
+	return s, parkError(err)
+}
+
+// advanceToHandler passes over the later requests that the goroutine may serve.
+func (s *Step) advanceToHandler(st *still) (Progress, error) {
+	chain, err := st.trace(nil)
+	if err != nil || chain.Token.Caller != s.link || !st.inHandler() {
+		return Going, err
+	}
+	return Arrived, nil
+}
+
+// StepToCaller plans a step that ends when a remote call returns to the
+// program's own code. With ErrNoOwnCaller comes the call above, if there is one.
+func (p *Process) StepToCaller(link token.Link) (s *Step, above token.Link, err error) {
+	symbols, err := p.symbols()
+	if err != nil {
+		return nil, above, err
+	}
+	records, err := p.CallRecords()
+	if err != nil {
+		return nil, above, err
+	}
+	s = &Step{process: p, symbols: symbols, link: link}
+	err = retry(func() error {
+		chain, err := records.Resolve(link)
+		if err != nil {
+			return err
+		}
+		above = chain.Token.Caller
+		for _, g := range chain.Goroutines {
+			st, err := p.stillOf(symbols, g.Addr, int64(g.ID))
+			if err == nil {
+				err = st.read(MaxFrames, func() error { return s.awaitReply(st) })
+			}
+			if !errors.Is(err, ErrNoOwnCaller) {
+				return err
+			}
+		}
+		return ErrNoOwnCaller
+	})
+	return s, above, err
+}
+
+func (s *Step) awaitReply(st *still) error {
+	switch depth := st.firstOwnFrame(); {
+	case depth < 0:
+		return ErrNoOwnCaller
+	case depth == 0 || st.g == nil:
+		return errMovedOn
+	default:
+		s.awaitReturn(st, depth)
+		return nil
+	}
+}
+
+// awaitReturn plans a trap for the moment when the frames below one have returned.
+func (s *Step) awaitReturn(st *still, depth int) {
+	s.places, s.advance = st.returnTo(depth), s.surface
+}
+
+func (st *still) returnTo(depth int) []trap.Place {
+	f := st.frames[depth]
+	sameFrame := cond.And(st.layout.isGoroutine(st.g.ID), cond.Equal(st.layout.stackDepth(), cond.Const(depthOf(f))))
+	return []trap.Place{{PC: st.process.toProcess(f.Current.PC), Condition: sameFrame, Optional: true}}
+}
+
+// depthOf returns how far a frame's stack pointer is from the top of its stack.
+func depthOf(f proc.Stackframe) uint64 { return uint64(f.Regs.CFA-f.FrameOffset()) - f.Regs.SP() }
+
+// surface ends the step, once it is out of any library code that was inlined.
+func (s *Step) surface(st *still) (Progress, error) {
+	if !st.frames[0].Inlined || st.firstOwnFrame() == 0 {
+		return Arrived, nil
+	}
+	err := s.begin(st, api.StepOut)
+	s.advance = func(st *still) (Progress, error) {
+		progress, err := s.advanceDelve(st)
+		if progress != Arrived {
+			return progress, err
+		}
+		return s.surface(st)
+	}
+	return Going, err
+}
