@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -128,8 +127,8 @@ func TestMainJob(t *testing.T) {
 
 // TestSurgeMidPause starts 30 members while the fleet is stopped.
 func TestSurgeMidPause(t *testing.T) {
+	const surge = 30
 	r := start(t)
-	surge := len(r.Hosts) * min(10, runtime.NumCPU()) // a small machine cannot carry 30 more
 	before := rig.Ask[api.Status](r.Admin, "status")
 	r.Admin.Do("pause")
 	paused := fleettest.Now()

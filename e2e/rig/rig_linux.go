@@ -6,7 +6,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -73,9 +72,6 @@ func Fernhill(t testing.TB, planFlags ...string) fleettest.Fernhill {
 	fernhill := fleettest.Fernhill{Dir: Dir(t), Bin: once("fernhill", func(dir string) string {
 		return Must(dir, fleettest.BuildFernhill(context.Background(), Lull(), dir, "--debug-main"))
 	})}
-	if _, isTest := t.(*testing.T); isTest && runtime.NumCPU() < 4 { // the usual load leaves two cores too little to spare
-		planFlags = append([]string{"--rate", "50"}, planFlags...)
-	}
 	Check(t, fernhill.Plan(t.Context(), planFlags...))
 	return fernhill
 }
