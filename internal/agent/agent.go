@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
@@ -64,6 +65,7 @@ type agent struct {
 	clock    atomic.Pointer[pacer.Host] // nil until the host has been given its id
 	freezer  *freeze.Freezer
 	symbols  *inspect.Cache
+	builds   memo.Cache[*inspect.Build]
 	orders   *orderCopy
 	members  members
 	parked   parkedHits

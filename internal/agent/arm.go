@@ -82,9 +82,6 @@ func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) {
 		if _, keep := wanted[int(id)]; keep || isStep(id) {
 			continue
 		}
-		if m.reader != nil {
-			m.reader.Bind(id, nil)
-		}
 		if err := m.traps.Disarm(id); err != nil && !errors.Is(err, trap.ErrExited) {
 			slog.Warn("cannot clear a breakpoint", "process", m.Name, "breakpoint", id, "error", err)
 		}
@@ -121,7 +118,6 @@ func (m *member) armOne(id int, intent hostapi.Intent) (*inspect.Location, error
 	case intent.Log != "":
 		breakpoint.ParksPerSecond = logsPerSecond
 	}
-	m.reader.Bind(breakpoint.ID, location)
 	if err := m.traps.Arm(breakpoint); err != nil {
 		return nil, err
 	}

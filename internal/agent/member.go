@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/target"
 )
 
 // A memberRecord is what the next agent needs in order to adopt a process.
@@ -28,6 +29,7 @@ type memberRecord struct {
 type member struct {
 	memberRecord
 	traps  *trap.Process    // nil if it cannot have breakpoints
+	local  *target.Local    // nil if it cannot be read
 	reader *inspect.Process // nil if it cannot be read; Note then says why
 
 	starting atomic.Bool // still at its exec stop
@@ -47,12 +49,30 @@ func (a *agent) openReader(m *member) {
 	if m.traps == nil {
 		return
 	}
-	reader, err := a.symbols.Open(m.PID, inspect.Config{Incarnation: m.Incarnation, Traps: m.traps, Freezer: a.freezer})
+	local, err := target.Open(m.PID, m.Incarnation, m.traps, a.freezer)
 	if err != nil {
 		m.Note = err.Error()
 		return
 	}
-	m.reader = reader
+	local.Depth = func(hit trap.Hit) int {
+		if s, _ := m.site(int(hit.Breakpoint)); s.location != nil {
+			return s.location.Depths[hit.PC]
+		}
+		return 0
+	}
+	build, err := a.builds.Get(local.Identity().Build, func() (*inspect.Build, error) {
+		file, err := local.OpenBinary()
+		if err != nil {
+			return nil, err
+		}
+		return a.symbols.Open(file)
+	})
+	if err != nil {
+		local.Close()
+		m.Note = err.Error()
+		return
+	}
+	m.local, m.reader = local, build.Open(local)
 }
 
 // label says where frames were read.
@@ -157,7 +177,7 @@ func (a *agent) retire(m *member) {
 	a.dir.drop(m.Incarnation)
 	go func() { // a reader may be busy with it
 		if m.reader != nil {
-			m.reader.Close()
+			m.local.Close()
 		}
 		if m.traps != nil {
 			_ = m.traps.Close()

@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -33,7 +33,7 @@ func Binary(path, name string) api.Finding {
 	if err != nil {
 		return say(api.Fine, "not in Go: it pauses with the fleet, and shows as a gap in stacks")
 	}
-	if err := inspect.CheckVersion(info.GoVersion); err != nil {
+	if err := target.CheckVersion(info.GoVersion); err != nil {
 		return say(api.Warning, "it pauses, but takes no breakpoints: "+err.Error())
 	}
 	if file.Section(".symtab") == nil || file.Section(".debug_info") == nil && file.Section(".zdebug_info") == nil {

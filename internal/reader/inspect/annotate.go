@@ -2,25 +2,23 @@ package inspect
 
 import (
 	"archive/zip"
-	"cmp"
 	"debug/buildinfo"
 	"debug/elf"
 	"debug/gosym"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
-	"os/exec"
 	"path"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 
-	"golang.org/x/mod/modfile"
 	"golang.org/x/sync/errgroup"
+
+	"lull.example/lull/internal/target"
 )
 
 // Annotate appends to a newly linked program a digest of each of its files, for
@@ -57,7 +55,7 @@ func Annotate(binary string) error {
 			parsers.Go(func() error {
 				defer close(encoded[i])
 				// A file may be generated in a folder that has gone, or named by a //line comment.
-				text, _ := readSource(name, sources[name])
+				text, _ := target.ReadSource(name, sources[name])
 				if found := digestOf(text); !found.isMissing() {
 					data, _ := json.Marshal(found)
 					encoded[i] <- data
@@ -99,7 +97,7 @@ func sourcesOf(file *os.File) map[string][]string {
 	runtimeFile, _, _ := table.PCToLine(table.LookupFunc("runtime.main").Entry)
 	libraries := newLibraries(info, runtimeFile)
 	folder, _ := os.Getwd()
-	root, module := findModule(filepath.ToSlash(folder))
+	root, module := target.FindModule(filepath.ToSlash(folder))
 	sources := map[string][]string{}
 	for name := range table.Files {
 		dependency, inDependency, _ := strings.Cut(name, "@")
@@ -109,7 +107,7 @@ func sourcesOf(file *os.File) map[string][]string {
 		case path.IsAbs(name):
 			sources[name] = []string{name}
 		case libraries.contains(name):
-			sources[name] = append(libraryPlaces(name, info.GoVersion), path.Join(root, "vendor", dependency, inDependency))
+			sources[name] = append(target.LibraryPlaces(name, info.GoVersion), path.Join(root, "vendor", dependency, inDependency))
 		case trimmed && module != "":
 			sources[name] = []string{path.Join(root, inModule)}
 		default:
@@ -132,51 +130,4 @@ func annotation(archive *zip.Reader, file string) (found digest, ok bool) {
 	const maxBytes = 16 << 20
 	err = json.NewDecoder(io.LimitReader(entry, maxBytes)).Decode(&found)
 	return found, err == nil
-}
-
-// findModule looks for a go.mod in a folder and those above it.
-func findModule(folder string) (root, module string) {
-	for ; folder != path.Dir(folder); folder = path.Dir(folder) {
-		if text, err := readText(path.Join(folder, "go.mod")); err == nil {
-			return folder, modfile.ModulePath([]byte(text))
-		}
-	}
-	return "", ""
-}
-
-// MaxSource is the most bytes in a source file.
-const MaxSource = 4 << 20
-
-func readText(name string) (string, error) {
-	if stat, err := os.Stat(name); err != nil || !stat.Mode().IsRegular() || stat.Size() > MaxSource {
-		return "", errors.New("not a source file")
-	}
-	text, err := os.ReadFile(name)
-	return string(text), err
-}
-
-func readSource(file string, places []string) (string, error) {
-	if extension := path.Ext(file); extension == ".go" || extension == ".s" {
-		for _, place := range places {
-			if text, err := readText(place); err == nil {
-				return text, nil
-			}
-		}
-	}
-	return "", fmt.Errorf("the source of %s is not on the process's host, or is over %d MiB", file, MaxSource>>20)
-}
-
-func libraryPlaces(file, goVersion string) []string {
-	if module, rest, ok := strings.Cut(file, "@"); ok {
-		home, _ := os.UserHomeDir()
-		cache := cmp.Or(os.Getenv("GOMODCACHE"), path.Join(cmp.Or(os.Getenv("GOPATH"), path.Join(home, "go")), "pkg/mod"))
-		return []string{path.Join(cache, escapeModule(module)+"@"+rest)}
-	}
-	tool, _ := exec.LookPath("go")
-	tool, _ = filepath.EvalSymlinks(tool)
-	goroot := path.Dir(path.Dir(tool))
-	if version, _ := readText(path.Join(goroot, "VERSION")); !strings.HasPrefix(version, goVersion+"\n") {
-		return nil // its lines would not match
-	}
-	return []string{path.Join(goroot, "src", file)}
 }

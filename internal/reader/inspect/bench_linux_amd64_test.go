@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -31,15 +32,13 @@ func BenchmarkLoad(b *testing.B) {
 		b.StopTimer()
 		cache, before := NewCache(DefaultCacheBytes), heap()
 		b.StartTimer()
-		build, binary, err := cache.acquire(must.Get(os.Open(path)))
-		must.Succeed(b, err)
-		p := &Process{cache: cache, build: build, binary: binary, file: must.Get(os.Open(os.DevNull))} // with no memory
+		build := must.Get(cache.Open(must.Get(os.Open(path))))
+		p := &Process{build: build, target: new(target.Local)} // with no memory
 		must.Get(p.Resolve("main.main", ""))
 		must.Succeed(b, p.Warm())
 		b.StopTimer()
 		b.ReportMetric(heap()-before, "MiB")
 		b.ReportMetric(float64(cache.Bytes())/(1<<20), "estimated-MiB")
-		p.Close()
 		b.StartTimer()
 	}
 }
@@ -52,8 +51,7 @@ func BenchmarkStack(b *testing.B) {
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()
-			x.Close()
-			x.Process = must.Get(NewCache(DefaultCacheBytes).Open(x.pid, x.config))
+			x.Process = must.Get(NewCache(DefaultCacheBytes).Open(must.Get(x.file.OpenBinary()))).Open(x.file)
 			must.Get(x.Resolve(mark("work"), ""))
 			must.Succeed(b, x.Warm())
 			runtime.GC()

@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"debug/elf"
 	"os"
 	"runtime"
 	"slices"
@@ -12,8 +11,8 @@ import (
 // DefaultCacheBytes is the default cap on symbols in memory.
 const DefaultCacheBytes = 512 << 20
 
-// A Cache holds the symbols of the builds that run on one host. Past its cap it
-// drops those that were used longest ago, and loads them again when asked.
+// A Cache holds the symbols of builds. Past its cap it drops those that were used
+// longest ago, and loads them again when asked.
 type Cache struct {
 	// Brake is called before each long stretch of work, and its result after.
 	// Set it before the first Open.
@@ -22,22 +21,17 @@ type Cache struct {
 	limit   int64
 	loading chan struct{} // bounds the CPU and the passing memory that loads take
 
-	mu      sync.Mutex
-	builds  map[string]*build
-	recent  []*build    // those with symbols, the most recently used last
+	mu      sync.Mutex  // taken after Build.loading
+	recent  []*Build    // those with symbols, the most recently used last
 	tidying *time.Timer // see fitCollector
 }
 
-// A build is one binary, shared by all processes that run it.
-type build struct {
+// A Build is one binary, shared by all processes that run it.
+type Build struct {
 	*executable
-	key  string
-	load sync.Mutex // held while its symbols load
-
-	// Guarded by Cache.mu.
-	users   int
-	copies  map[fileID]*fileCopy
-	symbols *symbols
+	cache   *Cache
+	loading sync.Mutex // held while its symbols load
+	symbols *symbols   // guarded by Cache.mu
 }
 
 // NewCache returns a cache that keeps about limit bytes of symbols. A build that
@@ -47,8 +41,17 @@ func NewCache(limit int64) *Cache {
 		Brake:   func() func() { return func() {} },
 		limit:   limit,
 		loading: make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0)/2, 8))),
-		builds:  map[string]*build{},
 	}
+}
+
+// Open takes over the file of a binary, which must not change. It loads no symbols yet.
+func (c *Cache) Open(file *os.File) (*Build, error) {
+	exe, err := readExecutable(file)
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &Build{executable: exe, cache: c}, nil
 }
 
 // Bytes estimates the memory that the loaded symbols take.
@@ -67,92 +70,32 @@ func (c *Cache) bytes() (total int64) {
 
 // symbolBytes estimates the heap that the build's symbols take once warm, which is 2.4
 // times their DWARF, and the collector's leastRoom.
-func (b *build) symbolBytes() int64 { return 3 * b.symbols.debugBytes }
+func (b *Build) symbolBytes() int64 { return 3 * b.symbols.debugBytes }
 
-// acquire returns the build in an open file, and takes over the file. Call leave to undo it.
-func (c *Cache) acquire(file *os.File) (b *build, used *fileCopy, err error) {
-	defer func() {
-		if b == nil || b.file != file {
-			file.Close()
-		}
-	}()
-	headers, err := elf.NewFile(file)
-	if err != nil {
-		return nil, nil, ErrNotGo
-	}
-	key, err := identify(file, headers)
-	if err != nil {
-		return nil, nil, err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if b = c.builds[key]; b == nil {
-		exe, err := readExecutable(file, headers)
-		if err != nil {
-			return nil, nil, err
-		}
-		b = &build{executable: exe, key: key, copies: map[fileID]*fileCopy{}}
-	}
-	if used, err = b.useCopy(file); err != nil {
-		return nil, nil, err
-	}
-	c.builds[key] = b
-	b.users++
-	return b, used, nil
+// Unload lets go of the build's symbols. Those who are using them may go on.
+func (b *Build) Unload() {
+	b.cache.mu.Lock()
+	defer b.cache.mu.Unlock()
+	b.cache.drop(b)
+	b.cache.fitCollector()
 }
 
-func (c *Cache) leave(b *build, used *fileCopy) {
-	c.mu.Lock()
-	b.leaveCopy(used)
-	c.mu.Unlock()
-	c.release(b)
-}
-
-// maxUnused is how many builds with no process keep their symbols, in case their
-// service is only restarting. Each also keeps its binary on disk.
-const maxUnused = 2
-
-func (c *Cache) release(b *build) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	b.users--
-	if b.symbols == nil {
-		c.drop(b)
-	}
-	unused := slices.DeleteFunc(slices.Clone(c.recent), func(b *build) bool { return b.users > 0 })
-	for _, b := range unused[:max(0, len(unused)-maxUnused)] {
-		c.drop(b)
-		c.fitCollector()
-	}
-}
-
-// drop lets go of a build's symbols, and of the build if it has no process.
-// Readers that hold the symbols may go on using them.
-func (c *Cache) drop(b *build) {
+func (c *Cache) drop(b *Build) {
 	b.symbols = nil
-	b.pages.Clear()
-	b.pageCount.Store(0)
-	c.recent = slices.DeleteFunc(c.recent, func(other *build) bool { return other == b })
-	if b.users == 0 {
-		delete(c.builds, b.key)
-		b.file.Close()
-	}
+	c.recent = slices.DeleteFunc(c.recent, func(other *Build) bool { return other == b })
 }
 
-// symbolsOf returns a build's symbols, and loads them if it must.
-func (c *Cache) symbolsOf(b *build) (*symbols, error) {
+// load returns the build's symbols, and loads them if it must.
+func (b *Build) load() (*symbols, error) {
+	c := b.cache
 	if s := c.touch(b, nil); s != nil {
 		return s, nil
 	}
-	b.load.Lock()
-	defer b.load.Unlock()
+	b.loading.Lock()
+	defer b.loading.Unlock()
 	if s := c.touch(b, nil); s != nil {
 		return s, nil
 	}
-	if !c.retain(b) {
-		return nil, ErrExited
-	}
-	defer c.release(b)
 	defer c.Brake()()
 	c.loading <- struct{}{}
 	s, err := loadSymbols(b.executable)
@@ -163,19 +106,8 @@ func (c *Cache) symbolsOf(b *build) (*symbols, error) {
 	return c.touch(b, s), nil
 }
 
-// retain keeps a build's file open, and reports whether it still was.
-func (c *Cache) retain(b *build) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.builds[b.key] != b {
-		return false
-	}
-	b.users++
-	return true
-}
-
 // touch marks a build as just used, and returns its symbols, if it has any.
-func (c *Cache) touch(b *build, loaded *symbols) *symbols {
+func (c *Cache) touch(b *Build, loaded *symbols) *symbols {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if loaded != nil {
@@ -184,7 +116,7 @@ func (c *Cache) touch(b *build, loaded *symbols) *symbols {
 	if b.symbols == nil {
 		return nil
 	}
-	c.recent = append(slices.DeleteFunc(c.recent, func(other *build) bool { return other == b }), b)
+	c.recent = append(slices.DeleteFunc(c.recent, func(other *Build) bool { return other == b }), b)
 	for loaded != nil && len(c.recent) > 1 && c.bytes() > c.limit {
 		c.drop(c.recent[0])
 	}

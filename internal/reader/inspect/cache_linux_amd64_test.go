@@ -9,10 +9,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"testing"
 
+	"github.com/go-delve/delve/pkg/goversion"
+
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/target"
 )
 
 // running starts a program that waits for input, with no stubs.
@@ -34,44 +36,58 @@ func running(t testing.TB, path string) int {
 
 func open(t testing.TB, cache *Cache, path string) *Process {
 	t.Helper()
-	p, err := cache.Open(running(t, path), Config{})
+	p, err := target.Open(running(t, path), 0, nil, nil)
 	must.Succeed(t, err)
 	t.Cleanup(p.Close)
-	return p
+	return must.Get(cache.Open(must.Get(p.OpenBinary()))).Open(p)
 }
 
 func TestUnreadableProgramsSayWhy(t *testing.T) {
 	t.Parallel()
-	for path, want := range map[string]error{buildSubject(t, stripped): ErrStripped, "cat": ErrNotGo} {
-		if _, err := testCache.Open(running(t, path), Config{}); !errors.Is(err, want) {
+	for path, want := range map[string]error{buildSubject(t, stripped): target.ErrStripped, "cat": target.ErrNotGo} {
+		if _, err := target.Open(running(t, path), 0, nil, nil); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %v", path, err, want)
 		}
 	}
-	wantError(t, CheckVersion("go1.19.3"), "go1.19.3", "Go 1.25 to")
-	wantError(t, CheckVersion("go1.99"), "go1.99")
-	must.Succeed(t, CheckVersion("go1.26.1-X:nodwarf5"))
+	wantError(t, target.CheckVersion("go1.19.3"), "go1.19.3", "Go 1.25 to")
+	wantError(t, target.CheckVersion("go1.99"), "go1.99")
+	must.Succeed(t, target.CheckVersion("go1.26.1-X:nodwarf5"))
+	equal(t, "oldest Go", target.OldestGo, fmt.Sprint("go1.", goversion.MinSupportedVersionOfGoMinor))
+	equal(t, "newest Go", target.NewestGo, fmt.Sprint("go1.", goversion.MaxSupportedVersionOfGoMinor))
 }
 
-func TestOneBuildIsLoadedOnce(t *testing.T) {
+func TestCopiesOfABuildHaveOneID(t *testing.T) {
 	t.Parallel()
-	cache := NewCache(DefaultCacheBytes)
+	id := func(path string) target.BuildID { return open(t, testCache, path).target.Identity().Build }
 	original := buildSubject(t, pie)
 	copied := filepath.Join(t.TempDir(), "copy")
 	must.Succeed(t, exec.Command("cp", original, copied).Run())
-	processes := []*Process{open(t, cache, original), open(t, cache, original), open(t, cache, copied)}
-	must.Succeed(t, os.Remove(copied)) // as a deployment does
-
-	var wg sync.WaitGroup
-	for _, p := range processes {
-		wg.Go(func() {
-			found, err := p.Resolve("main.price", "")
-			if code := make([]byte, 1); err != nil || !exists(p.file.ReadAt(code, int64(found.Places[0].PC))) {
-				t.Errorf("got %+v, %v", found, err)
-			}
-		})
+	equal(t, "id", id(copied), id(original))
+	if id(buildSubject(t, optimised)) == id(original) {
+		t.Error("two builds have one id")
 	}
-	wg.Wait()
-	equal(t, "bytes", cache.Bytes(), processes[0].build.symbolBytes())
+}
+
+func TestConstantsAreAsTheProcessHasThem(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		x.run("request", 0)
+		compared := 0
+		for _, segment := range x.build.constant {
+			const size = 61 // so that reads begin and end inside words
+			for addr := segment.start; addr+size < segment.end && !x.build.code.contains(addr); addr += 5 * size {
+				got, want := make([]byte, size), make([]byte, size)
+				if x.build.readConstant(got, addr, x.shift) {
+					must.Get(x.file.ReadAt(want, int64(x.toProcess(addr))))
+					if compared++; string(got) != string(want) {
+						t.Fatalf("at %#x: got %x, want %x", addr, got, want)
+					}
+				}
+			}
+		}
+		if compared < 1000 {
+			t.Errorf("only %d reads came from the binary", compared)
+		}
+	}, optimised, pie)
 }
 
 func TestCacheKeepsToItsCap(t *testing.T) {
@@ -82,11 +98,8 @@ func TestCacheKeepsToItsCap(t *testing.T) {
 		equal(t, "line", must.Get(p.Resolve(mark("price"), "")).Line, lineOf("price"))
 		equal(t, "bytes", cache.Bytes(), p.build.symbolBytes())
 	}
-	second.Close()
-	equal(t, "builds", len(cache.builds), 1)
-	if _, err := second.Resolve(mark("price"), ""); !errors.Is(err, ErrExited) {
-		t.Errorf("a closed process: %v", err)
-	}
+	first.build.Unload()
+	equal(t, "bytes", cache.Bytes(), 0)
 }
 
 func TestOnlyPossibleCallersAreWarmed(t *testing.T) {
@@ -95,35 +108,6 @@ func TestOnlyPossibleCallersAreWarmed(t *testing.T) {
 		cache := NewCache(DefaultCacheBytes)
 		must.Succeed(t, open(t, cache, buildSubject(t, how)).Warm())
 		equal(t, "loaded, for build "+how, cache.Bytes() > 0, want)
-	}
-}
-
-// A rolling deployment stops one member, and copies a new build over its file.
-func TestAFileMayBeOverwrittenOnceItsProcessEnds(t *testing.T) {
-	t.Parallel()
-	original := buildSubject(t, optimised)
-	want := must.Get(open(t, testCache, original).Resolve("main.price", "")).Places[0].PC
-	for _, staying := range []string{"starts first", "starts later"} {
-		cache, copied := NewCache(DefaultCacheBytes), filepath.Join(t.TempDir(), "copy")
-		must.Succeed(t, exec.Command("cp", original, copied).Run())
-		var p *Process
-		t.Run(staying, func(member *testing.T) {
-			leaving := open(member, cache, copied)
-			if staying == "starts first" {
-				p = open(t, cache, original)
-			} else {
-				must.Get(leaving.symbols()) // which keeps the build
-			}
-		})
-		must.Happen(t, "the kernel to allow writing", func() bool { return exec.Command("cp", buildSubject(t, unoptimised), copied).Run() == nil })
-		if p == nil {
-			p = open(t, cache, original)
-		}
-		equal(t, "address", must.Get(p.Resolve("main.price", "")).Places[0].PC, want)
-		got, real := make([]byte, 64), make([]byte, 64)
-		must.Get(p.build.ReadMemory(got, want))
-		must.Get(p.file.ReadAt(real, int64(want)))
-		equal(t, "code", string(got), string(real))
 	}
 }
 

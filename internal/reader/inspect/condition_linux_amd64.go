@@ -220,7 +220,7 @@ func (p *Process) Test(location *Location, hit trap.Hit) (met bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	t, depth := location.tests[st.at.PC()], location.depths[st.at.PC()]
+	t, depth := location.tests[st.at.PC()], location.Depths[p.toProcess(st.at.PC())]
 	if t == nil {
 		return true, nil
 	}

@@ -11,7 +11,7 @@
 //
 // The files, by job:
 //
-//	symbols      cache, collector, copies, executable, warm
+//	symbols      cache, collector, executable, constants, warm
 //	loading      symbols, image, inlined, lines, layout, backend, delve
 //	breakpoints  resolve, files, sites; condition, compile, operators
 //	stacks       goroutine, unwind, frames, segment, capture, goroutines, heirs
@@ -21,6 +21,6 @@
 //	values       scope, eval, locals, holes, render
 //	steps        step*
 //
-// Open a Process from a Cache. All exported methods are safe for concurrent use;
+// Open a Build from a Cache, and a Process from that. All exported methods are safe for concurrent use;
 // those that use the symbols of one build take turns.
 package inspect

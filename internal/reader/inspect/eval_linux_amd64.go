@@ -12,6 +12,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/inject/trap"
 )
 
 // Limits on the result of Eval.
@@ -96,13 +97,13 @@ func (p *Process) Set(place api.Place, target, value string) (api.Variable, erro
 	if !p.isFrozen() {
 		return api.Variable{}, errors.New("a variable can be set only while the fleet is paused")
 	}
-	if err := p.inScope(place, func(s *scope) error { return s.assign(to, from, p.config.Traps) }); err != nil {
+	if err := p.inScope(place, func(s *scope) error { return s.assign(to, from, p.local.Traps) }); err != nil {
 		return api.Variable{}, err
 	}
 	return p.Eval(place, target, api.Page{})
 }
 
-func (s *scope) assign(to, from *expression, traps Traps) error {
+func (s *scope) assign(to, from *expression, traps *trap.Process) error {
 	old, err := s.whole(to)
 	if err != nil {
 		return err
@@ -141,7 +142,7 @@ const maxNewString = 64 << 10
 
 // keepString puts a string that the process does not have into it, and returns the
 // address of an imagined string variable that holds it.
-func (s *scope) keepString(e *expression, traps Traps) (uint64, error) {
+func (s *scope) keepString(e *expression, traps *trap.Process) (uint64, error) {
 	v, err := s.evaluate(e, proc.LoadConfig{MaxStringLen: maxNewString, MaxArrayValues: maxNewString})
 	switch {
 	case err != nil:

@@ -6,20 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"strings"
+	"runtime"
 	"sync"
-	"sync/atomic"
-	"syscall"
 
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
-)
-
-// Errors from Open. Such a process still pauses with the fleet.
-var (
-	ErrNotGo    = errors.New("the process is not a Go program, so it has no breakpoints, stacks or variables")
-	ErrStripped = errors.New("the binary is stripped of its debug information: rebuild it without -ldflags=-s and -w, and do not run strip on it")
 )
 
 // A span is a range of addresses, without its end.
@@ -40,45 +34,32 @@ type executable struct {
 	info        *buildinfo.BuildInfo
 	bias        uint64
 	entry       uint64
-	image       span   // all that is loaded
-	constant    []span // what never changes once the program runs
+	image       span // all that is loaded
+	constant    []constantSegment
+	fixups      func() []fixup
 	code        span
 	codeOffset  int64
 	callRecords uint64 // zero unless it was built by lull build
-
-	pages     sync.Map // see memory.fetchShared
-	pageCount atomic.Int64
 }
 
-// identify returns a key that is equal for copies of one build.
-func identify(file *os.File, headers *elf.File) (string, error) {
-	stat, err := file.Stat()
+func readExecutable(file *os.File) (*executable, error) {
+	headers, info, err := target.CheckBuild(file)
 	if err != nil {
-		return "", err
-	}
-	const noteHeader, shortestHash = 16, 40
-	if note := headers.Section(".note.go.buildid"); note != nil && note.Size >= noteHeader+shortestHash {
-		if id, err := note.Data(); err == nil && strings.Count(string(id[noteHeader:]), "/") == 3 {
-			return fmt.Sprintf("%d %s", stat.Size(), id[noteHeader:]), nil
-		}
-	}
-	// The ID was set by hand, as reproducible builds do, and proves nothing.
-	sys := stat.Sys().(*syscall.Stat_t)
-	return fmt.Sprint(sys.Dev, sys.Ino, stat.Size(), sys.Ctim), nil
-}
-
-func readExecutable(file *os.File, headers *elf.File) (*executable, error) {
-	info, err := buildinfo.Read(file)
-	if err != nil || headers.Machine != elf.EM_X86_64 {
-		return nil, ErrNotGo
-	}
-	if err := CheckVersion(info.GoVersion); err != nil {
 		return nil, err
 	}
-	if headers.Section(".debug_info") == nil && headers.Section(".zdebug_info") == nil {
-		return nil, ErrStripped
+	stat, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	mapped, err := unix.Mmap(int(file.Fd()), 0, int(stat.Size()), unix.PROT_READ, unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, fmt.Errorf("mapping the binary: %w", err)
 	}
 	e := &executable{file: file, info: info, image: span{start: ^uint64(0)}}
+	runtime.AddCleanup(e, func(mapped []byte) { _ = unix.Munmap(mapped) }, mapped)
+	e.fixups = sync.OnceValue(func() []fixup { return e.readFixups(headers) })
+	// Packed relocations are rare enough to leave what they touch to the process.
+	packed := headers.Section(".relr.dyn") != nil
 	if headers.Type == elf.ET_DYN {
 		e.bias = pieBias
 	}
@@ -90,7 +71,11 @@ func readExecutable(file *os.File, headers *elf.File) (*executable, error) {
 			e.image = span{min(e.image.start, s.start), max(e.image.end, s.end)}
 		}
 		if load && prog.Flags&elf.PF_W == 0 || prog.Type == elf.PT_GNU_RELRO {
-			e.constant = append(e.constant, s)
+			segment := constantSegment{span: s}
+			if end := prog.Off + prog.Filesz; prog.Off <= end && end <= uint64(len(mapped)) && (load || !packed) {
+				segment.data = mapped[prog.Off:end]
+			}
+			e.constant = append(e.constant, segment)
 		}
 		if load && s.contains(e.entry) {
 			e.code, e.codeOffset = s, int64(prog.Off)
@@ -105,20 +90,14 @@ func readExecutable(file *os.File, headers *elf.File) (*executable, error) {
 	return e, nil
 }
 
-func (e *executable) isConstant(addr uint64) bool {
-	for _, s := range e.constant {
-		if s.contains(addr) {
-			return true
-		}
-	}
-	return false
-}
-
 // ReadMemory reads code from the file, where there are no traps. With it, an
 // executable stands in for a process when only its code matters.
 func (e *executable) ReadMemory(buf []byte, addr uint64) (int, error) {
 	if !e.code.contains(addr) {
 		return 0, fmt.Errorf("address %#x is not code", addr)
+	}
+	if e.readConstant(buf, addr, 0) {
+		return len(buf), nil
 	}
 	return e.file.ReadAt(buf, e.codeOffset+int64(addr-e.code.start))
 }
@@ -155,16 +134,4 @@ func (r relocation) convert(data []byte, addr uint64, conversion func(uint64) ui
 	for i := int(-addr % wordSize); i+wordSize <= len(data); i += wordSize {
 		binary.LittleEndian.PutUint64(data[i:], conversion(binary.LittleEndian.Uint64(data[i:])))
 	}
-}
-
-// locate finds where a process has loaded the executable.
-func (e *executable) locate(auxv io.Reader) (relocation, error) {
-	const atEntry = 9
-	var entry struct{ Tag, Value uint64 }
-	for entry.Tag != atEntry {
-		if err := binary.Read(auxv, binary.LittleEndian, &entry); err != nil {
-			return relocation{}, fmt.Errorf("finding the program's entry point: %w", err)
-		}
-	}
-	return relocation{e.image, entry.Value - e.entry}, nil
 }

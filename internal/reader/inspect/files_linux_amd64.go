@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/target"
 )
 
 // A NotFoundError says that a build has no such file or function. Another build
@@ -117,7 +118,7 @@ func moduleOf(file string) (module, inModule string) {
 	if _, err := os.Stat(file); err != nil || !path.IsAbs(file) {
 		return "", ""
 	}
-	root, module := findModule(path.Dir(file))
+	root, module := target.FindModule(path.Dir(file))
 	return module, strings.TrimPrefix(file, root+"/")
 }
 
@@ -162,36 +163,24 @@ func (p *Process) Source(file string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	var places []string
+	var query target.SourceQuery
 	err = s.use(s.exe, func() (err error) {
 		if file, err = s.findFile(file); err == nil {
-			places = p.sourcePlaces(s, file)
+			query = s.sourceQuery(file)
 		}
 		return err
 	})
 	if err != nil {
 		return "", err
 	}
-	return readSource(file, places)
+	return p.target.Source(query)
 }
 
-// sourcePlaces lists where a file may be: where it was built, in a checkout around
-// the process or its binary, or in this host's Go installation.
-func (p *Process) sourcePlaces(s *symbols, file string) (places []string) {
-	if path.IsAbs(file) {
-		places = append(places, p.procPath("root")+file, file)
+func (s *symbols) sourceQuery(file string) target.SourceQuery {
+	if s.libraries.contains(file) {
+		return target.SourceQuery{File: file, GoVersion: s.exe.info.GoVersion}
 	}
-	if !s.libraries.contains(file) {
-		for _, link := range []string{"cwd", "exe"} {
-			near, _ := os.Readlink(p.procPath(link))
-			if root, module := findModule(near); module != "" && module == s.exe.info.Main.Path {
-				places = append(places, path.Join(root, s.fixedPart(file)))
-			}
-		}
-	} else if !path.IsAbs(file) {
-		places = append(places, libraryPlaces(file, s.exe.info.GoVersion)...)
-	}
-	return places
+	return target.SourceQuery{File: file, Module: s.exe.info.Main.Path, InModule: s.fixedPart(file)}
 }
 
 // maxSourceFiles bounds the files whose digests one build remembers.
@@ -204,7 +193,7 @@ func (p *Process) digest(s *symbols, file string) digest {
 		return found
 	}
 	if found, ok = annotation(s.annotations, file); !ok {
-		text, _ := readSource(file, p.sourcePlaces(s, file)) // no text has no variables
+		text, _ := p.target.Source(s.sourceQuery(file)) // no text has no variables
 		found = digestOf(text)
 	}
 	if len(s.digests) >= maxSourceFiles {

@@ -40,18 +40,22 @@ func (p *Process) stillAtHit(hit trap.Hit) (*still, error) {
 	if err != nil {
 		return nil, err
 	}
-	at, err := p.hitPosition(hit)
+	thread, err := p.target.Thread(hit)
 	if err != nil {
 		return nil, err
 	}
 	mem := p.newMemory()
-	mem.unchanged = func() bool { return p.config.Traps.IsParked(hit) }
+	st := &still{symbols: s, process: p, mem: mem, at: p.hitPosition(thread), top: thread.Depth}
+	if p.local == nil {
+		return st, nil
+	}
+	mem.unchanged = func() bool { return p.local.Traps.IsParked(hit) }
 	mem.recall = func(page *[pageSize]byte, addr uint64) bool {
 		// These two records of the runtime's are settled before any breakpoint is hit.
 		holds := func(record uint64) bool { return p.toProcess(record)+settledBytes-addr < pageSize+settledBytes }
-		return holds(s.layout.moduleData) || holds(p.build.callRecords) || p.config.Traps.ReadCopy(hit, page, addr)
+		return holds(s.layout.moduleData) || holds(p.build.callRecords) || p.local.Traps.ReadCopy(hit, page, addr)
 	}
-	return &still{symbols: s, process: p, mem: mem, at: at, top: p.depthOfHit(hit.Breakpoint, at.PC())}, nil
+	return st, nil
 }
 
 // stillOf takes a still of the goroutine whose g is at addr.
@@ -71,7 +75,7 @@ func (p *Process) stillOf(s *symbols, addr uint64, id int64) (*still, error) {
 		return nil, noGoroutine(id)
 	}
 	mem.unchanged = func() bool {
-		now, err := s.layout.readGoroutine(p.file, addr)
+		now, err := s.layout.readGoroutine(p.target, addr)
 		now.waitSince = g.waitSince // only the collector has been by
 		return err == nil && now == g
 	}
@@ -112,7 +116,7 @@ func (st *still) readBy(unwind func(int) error, limit int, f func() error) error
 }
 
 func (st *still) place(depth int) api.Place {
-	return api.Place{Incarnation: st.process.config.Incarnation, Goroutine: st.id, G: st.at.g, Depth: depth}
+	return api.Place{Incarnation: st.process.target.Identity().Incarnation, Goroutine: st.id, G: st.at.g, Depth: depth}
 }
 
 // listFrames describes the unwound frames. It shows children of variables down

@@ -8,11 +8,10 @@ import (
 	"slices"
 
 	"github.com/go-delve/delve/pkg/proc"
-	"golang.org/x/sys/unix"
 
-	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/target"
 )
 
 // Values of runtime.g.atomicstatus that Delve does not name.
@@ -22,7 +21,7 @@ const (
 	statusScanBit   = 0x1000
 )
 
-var errRunning = errors.New("the goroutine is running: pause the fleet to read it")
+var errRunning = target.ErrRunning
 
 // A goroutine is a copy of the parts of a runtime.g that say where it is. While
 // two copies are equal and it is not running, its stack stays as it is.
@@ -116,24 +115,17 @@ func (l *layout) stackOf(mem *memory, field uint64) span {
 }
 
 // hitPosition returns the position of a thread that is parked at a breakpoint.
-func (p *Process) hitPosition(hit trap.Hit) (*position, error) {
-	if p.config.Traps == nil {
-		return nil, trap.ErrNotParked
-	}
-	parked, err := p.config.Traps.Thread(hit)
-	if err != nil {
-		return nil, err
-	}
-	regs := convertRegisters(parked.Registers, p.toSymbols)
+func (p *Process) hitPosition(thread target.Thread) *position {
+	regs := convertRegisters(thread.Registers, p.toSymbols)
 	return &position{g: regs.G(), regs: regs, store: func(regs trap.Registers) error {
-		return p.config.Traps.SetRegisters(hit, convertRegisters(regs, p.toProcess))
-	}}, nil
+		return p.local.Traps.SetRegisters(thread.Hit, convertRegisters(regs, p.toProcess))
+	}}
 }
 
 // parkedAt returns the position of the goroutine at addr if it is at a breakpoint.
 func (p *Process) parkedAt(addr uint64) *position {
-	for _, hit := range p.parkedHits() {
-		if at, err := p.hitPosition(hit); err == nil && at.g == addr {
+	for _, thread := range p.target.Parked() {
+		if at := p.hitPosition(thread); at.g == addr {
 			return at
 		}
 	}
@@ -171,23 +163,23 @@ func (p *Process) locate(l *layout, mem *memory, g goroutine) (*position, error)
 // locateRunning returns nil if the goroutine's thread is on its system stack, in
 // which case the goroutine has saved its position.
 func (p *Process) locateRunning(l *layout, mem *memory, g goroutine) (*position, error) {
-	threads, err := p.frozenThreads()
+	threads, err := p.target.Frozen()
 	if err != nil {
-		return nil, errRunning
+		return nil, err
 	}
 	// Threads are matched by stack, as their IDs differ between PID namespaces.
 	signalStack := l.stackOf(mem, g.m+l.m.signalG)
-	i := slices.IndexFunc(threads, func(t freeze.Thread) bool {
-		return g.stack.contains(t.Regs.Rsp) || signalStack.contains(t.Regs.Rsp)
+	i := slices.IndexFunc(threads, func(t target.Frozen) bool {
+		return g.stack.contains(t.Registers.SP()) || signalStack.contains(t.Registers.SP())
 	})
 	var regs trap.Registers
 	if i >= 0 {
-		if regs, err = p.threadRegisters(mem, threads[i], signalStack); err != nil {
-			return nil, err
+		if regs = threads[i].Registers; signalStack.contains(regs.SP()) {
+			if regs, err = interruptedRegisters(mem, signalStack); err != nil {
+				return nil, err
+			}
 		}
-		if p.config.Traps != nil {
-			regs.PC, regs.General[cond.SP] = p.config.Traps.Original(regs.PC, regs.SP())
-		}
+		regs.PC, regs.General[cond.SP] = p.target.Original(regs.PC, regs.SP())
 		regs = convertRegisters(regs, p.toSymbols)
 	}
 	if g.stack.contains(regs.SP()) && p.build.code.contains(regs.PC) {
@@ -199,34 +191,6 @@ func (p *Process) locateRunning(l *layout, mem *memory, g goroutine) (*position,
 		return p.insideCall(g, pc, sp, 0), err
 	}
 	return nil, nil
-}
-
-// threadRegisters returns the registers of the code that a thread is running or,
-// if it is in a signal handler, of the code that the signal interrupted.
-func (p *Process) threadRegisters(mem *memory, t freeze.Thread, signalStack span) (trap.Registers, error) {
-	if signalStack.contains(t.Regs.Rsp) {
-		return interruptedRegisters(mem, signalStack)
-	}
-	r := t.Regs
-	regs := trap.Registers{PC: r.Rip, General: [...]uint64{
-		r.Rax, r.Rdx, r.Rcx, r.Rbx, r.Rsi, r.Rdi, r.Rbp, r.Rsp, r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15,
-	}}
-	if t.Signal == unix.SIGTRAP && p.trapBefore(mem, regs.PC) {
-		regs.PC--
-	}
-	if t.InKernel {
-		return regs, nil
-	}
-	state, err := p.config.Freezer.XState(p.pid, t.TID)
-	copy(regs.Float[:], state)
-	return regs, err
-}
-
-// trapBefore reports whether a trap's one byte ends at pc.
-func (p *Process) trapBefore(mem *memory, pc uint64) bool {
-	const int3 = 0xcc
-	var code [1]byte
-	return mem.readExact(code[:], pc-1) == nil && code[0] == int3
 }
 
 // interruptedRegisters reads the ucontext that the kernel put near the top of a

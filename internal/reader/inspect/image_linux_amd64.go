@@ -10,6 +10,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/reader/debuginfo"
+	"lull.example/lull/internal/target"
 )
 
 // loadImage stands in for Delve's loader of ELF files, and leaves the same tables but
@@ -58,7 +59,7 @@ func (s *symbols) loadImage() error {
 		ehFrame, _ = section.Data()
 		ehAddr = section.Addr
 	}
-	parseDebugFrame(s.info, image, sections["frame"], ".debug_frame", ErrStripped, ehFrame, ehAddr, ".eh_frame", binary.LittleEndian)
+	parseDebugFrame(s.info, image, sections["frame"], ".debug_frame", target.ErrStripped, ehFrame, ehAddr, ".eh_frame", binary.LittleEndian)
 	return image.LoadError()
 }
 

@@ -20,7 +20,7 @@ import (
 
 func loadFile(path string) (*symbols, error) {
 	file := must.Get(os.Open(path))
-	return loadSymbols(must.Get(readExecutable(file, must.Get(elf.NewFile(file)))))
+	return loadSymbols(must.Get(readExecutable(file)))
 }
 
 // TestSymbolsMatchDelves checks the quick way of loading against Delve's own.

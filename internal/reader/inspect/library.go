@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/mod/module"
+	"lull.example/lull/internal/target"
 )
 
 // libraries tells a build's own source files from those of the standard library
@@ -35,17 +35,9 @@ func newLibraries(info *debug.BuildInfo, runtimeFile string) *libraries {
 			l.own = append(l.own, dep.Path)
 			continue
 		}
-		l.markers = append(l.markers, "/vendor/"+dep.Path+"/", "/"+dep.Path+"@", "/"+escapeModule(source.Path)+"@")
+		l.markers = append(l.markers, "/vendor/"+dep.Path+"/", "/"+dep.Path+"@", "/"+target.EscapeModule(source.Path)+"@")
 	}
 	return l
-}
-
-// escapeModule spells a module's path as the module cache does.
-func escapeModule(name string) string {
-	if escaped, err := module.EscapePath(name); err == nil {
-		return escaped
-	}
-	return name
 }
 
 func (l *libraries) contains(file string) bool {

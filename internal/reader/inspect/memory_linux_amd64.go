@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"os"
 	"sync"
 	"time"
 
-	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/target"
 )
 
 const (
@@ -24,7 +22,7 @@ const (
 var maxReadTime = 5 * time.Second
 
 // ErrExited says that the process has exited, or runs another program now.
-var ErrExited = trap.ErrExited
+var ErrExited = target.ErrExited
 
 var (
 	errNilPointer = errors.New("nil pointer dereference")
@@ -36,8 +34,9 @@ var (
 // A memory is a process's memory as one call sees it: each page is read once.
 // It speaks the addresses of the build's symbols. It is for one goroutine.
 type memory struct {
-	file *os.File // /proc/PID/mem
-	exe  *executable
+	target  target.Process
+	running bool // so it is read by the page, and each page once
+	exe     *executable
 	relocation
 
 	pages    map[uint64]*[pageSize]byte // by the process's address
@@ -106,11 +105,19 @@ func (m *memory) readExact(buf []byte, addr uint64) error {
 		return m.failure
 	}
 	addr = m.toProcess(addr)
+	switch {
+	case addr < pageSize:
+		return errNilPointer
+	case m.exe.readConstant(buf, m.toSymbols(addr), m.shift):
+		return nil
+	case !m.running:
+		return m.readTarget(buf, addr)
+	}
 	for len(buf) > 0 {
 		page := m.pages[addr&^(pageSize-1)]
 		if page == nil {
 			var err error
-			if page, err = m.fetchShared(addr); err != nil {
+			if page, err = m.fetch(addr); err != nil {
 				return err
 			}
 		}
@@ -120,43 +127,30 @@ func (m *memory) readExact(buf []byte, addr uint64) error {
 	return nil
 }
 
-// fetchShared reads the pages of constant data, such as types and string literals,
-// once for all processes that have them at the same address.
-func (m *memory) fetchShared(addr uint64) (*[pageSize]byte, error) {
-	const maxSharedPages = 512
-	start := addr &^ (pageSize - 1)
-	if m.shift != 0 || !m.exe.isConstant(start) || !m.exe.isConstant(start+pageSize-1) || m.exe.code.overlaps(span{start, start + pageSize}) {
-		return m.fetch(addr)
+// readTarget makes every failure final but those that concern one address.
+func (m *memory) readTarget(buf []byte, addr uint64) error {
+	_, err := m.target.ReadAt(buf, int64(addr))
+	if errors.Is(err, target.ErrNotCaptured) {
+		m.refused++
+	} else if err != nil && !errors.Is(err, target.ErrUnmapped) {
+		m.failure = err
 	}
-	if page, ok := m.exe.pages.Load(start); ok {
-		return page.(*[pageSize]byte), nil
-	}
-	page, err := m.fetch(addr)
-	if err == nil && m.exe.pageCount.Add(1) <= maxSharedPages {
-		m.exe.pages.Store(start, page)
-		delete(m.pages, start) // so that it is never reused
-	}
-	return page, err
+	return err
 }
 
 func (m *memory) fetch(addr uint64) (*[pageSize]byte, error) {
 	start := addr &^ (pageSize - 1)
-	if start == 0 {
-		return nil, errNilPointer
-	}
 	page := sparePages.Get().(*[pageSize]byte)
-	_, err := m.file.ReadAt(page[:], int64(min(start, math.MaxInt64)))
-	switch {
-	case errors.Is(err, io.EOF), errors.Is(err, os.ErrClosed):
-		m.failure = ErrExited
-		return nil, ErrExited
+	switch err := m.readTarget(page[:], start); {
+	case m.failure != nil:
+		return nil, err
 	case m.unchanged != nil && !m.exe.isConstant(m.toSymbols(addr)) && !m.unchanged():
 		if m.recall == nil || !m.recall(page, start) {
 			m.refused++
 			return nil, errMovedOn
 		}
 	case err != nil:
-		return nil, fmt.Errorf("there is no memory at %#x", addr)
+		return nil, target.Unmapped(addr)
 	}
 	if len(m.pages) >= maxCachedPages {
 		m.forget()
@@ -205,7 +199,7 @@ func (m *memory) WriteMemory(addr uint64, data []byte) (int, error) {
 	data = append([]byte(nil), data...)
 	m.convert(data, addr, m.toProcess)
 	m.forget()
-	return m.file.WriteAt(data, int64(m.toProcess(addr)))
+	return m.target.(io.WriterAt).WriteAt(data, int64(m.toProcess(addr)))
 }
 
 // Limits on what copyAhead copies.

@@ -31,9 +31,10 @@ type Location struct {
 	// Warning, if not empty, says why the hits may not be those that were asked for.
 	Warning string
 
-	// By place, in the symbols' addresses.
-	tests  map[uint64]*test
-	depths map[uint64]int // see site
+	// Depths has, for the address of each place, the depth of the frame that was asked for: see target.Thread.
+	Depths map[uint64]int
+
+	tests map[uint64]*test // by place, in the symbols' addresses
 
 	needsG bool // as runtime.curg.goid does
 }
@@ -81,32 +82,13 @@ func (p *Process) Resolve(location, condition string) (found *Location, err erro
 	return found, err
 }
 
-// Bind says which location a breakpoint was armed at, or with nil that it is gone.
-// Its hits then start at the frame of that line, even if they are at the first
-// instruction of a call that is inlined there.
-func (p *Process) Bind(breakpoint uint32, location *Location) {
-	if location == nil {
-		p.bound.Delete(breakpoint)
-	} else {
-		p.bound.Store(breakpoint, location)
-	}
-}
-
-// depthOfHit returns the depth of the frame that a breakpoint's user asked to stop in.
-func (p *Process) depthOfHit(breakpoint uint32, pc uint64) int {
-	if location, ok := p.bound.Load(breakpoint); ok {
-		return location.(*Location).depths[pc]
-	}
-	return 0
-}
-
 func (p *Process) resolve(s *symbols, location, condition string) (*Location, error) {
 	sites, err := s.findSites(location, func(file string) digest { return p.digest(s, file) })
 	if err != nil {
 		return nil, err
 	}
 	first := sites[0].frame.Call
-	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), tests: map[uint64]*test{}, depths: map[uint64]int{}}
+	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), tests: map[uint64]*test{}, Depths: map[uint64]int{}}
 	found.needsG = strings.Contains(condition, "runtime.")
 	var e *expression
 	if condition != "" {
@@ -122,7 +104,7 @@ func (p *Process) resolve(s *symbols, location, condition string) (*Location, er
 		if i < maxWarmed {
 			p.scopeAt(s, site).bindings("") // so that the first hit finds them located
 		}
-		found.depths[site.pc] = site.depth
+		found.Depths[p.toProcess(site.pc)] = site.depth
 		place := trap.Place{PC: p.toProcess(site.pc)}
 		if e != nil {
 			var rest *test

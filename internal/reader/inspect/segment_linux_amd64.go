@@ -2,7 +2,6 @@ package inspect
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"time"
 
@@ -80,8 +79,8 @@ func (p *Process) atLink(link token.Link, detail api.Detail, children int) (segm
 	if err != nil {
 		return segment, err
 	}
-	if _, err := os.Readlink(p.procPath("exe")); errors.Is(err, os.ErrNotExist) {
-		return segment, ErrExited // the memory of a young process can outlive it for a moment
+	if p.exited() {
+		return segment, ErrExited
 	}
 	err = retry(func() (err error) {
 		segment, err = p.readCaller(s, link, detail, children)
@@ -98,10 +97,7 @@ func (p *Process) atLink(link token.Link, detail api.Detail, children int) (segm
 	return segment, err
 }
 
-func (p *Process) exited() bool {
-	_, err := p.newMemory().fetch(p.toProcess(p.build.entry))
-	return errors.Is(err, ErrExited)
-}
+func (p *Process) exited() bool { return p.local != nil && p.local.Exited() }
 
 func (p *Process) readCaller(s *symbols, link token.Link, detail api.Detail, children int) (api.Segment, error) {
 	records, err := p.CallRecords()

@@ -100,34 +100,18 @@ func TestPlainBuildEndsInAGap(t *testing.T) {
 	}, optimised, trimmed, pie)
 }
 
-// slowTraps lets a hit's park run out after it has been asked about so often.
-type slowTraps struct {
-	*trap.Process
-	left *int
-}
-
-func (s slowTraps) IsParked(hit trap.Hit) bool {
-	for *s.left--; *s.left == 0 && s.Process.IsParked(hit); {
-		time.Sleep(time.Millisecond)
-	}
-	return s.Process.IsParked(hit)
-}
-
 // Whenever the park runs out, a capture is whole.
 func TestCaptureOfAThreadThatGoesOn(t *testing.T) {
 	t.Parallel()
 	x := start(t, woven)
-	var left int
-	reader := must.Get(testCache.Open(x.cmd.Process.Pid, Config{Traps: slowTraps{x.traps, &left}}))
-	defer reader.Close()
 	x.arm(trap.Capture, mark("work"), "")
 	x.traps.SetParkLimit(trap.DefaultParkLimit)
-	for asks := 1; left <= 0; asks++ {
-		left = asks
+	for wait := time.Duration(0); wait < 2*trap.DefaultParkLimit; wait += trap.DefaultParkLimit / 16 {
 		time.Sleep(12 * trap.DefaultParkLimit) // the stub's budget for parks recovers
 		x.send("request", 0)
 		hit, _ := x.next()
-		segment, done, err := reader.Capture(hit, func(token.Token) {})
+		time.Sleep(wait)
+		segment, done, err := x.Capture(hit, func(token.Token) {})
 		done()
 		x.traps.Release(hit)
 		x.answer()

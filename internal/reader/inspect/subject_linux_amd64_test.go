@@ -16,11 +16,13 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/weave"
 )
@@ -131,6 +133,8 @@ func mark(name string) string {
 // A subject is a real process with both stubs.
 type subject struct {
 	*Process
+	file  *target.Local
+	bound sync.Map // of *Location, by breakpoint
 	t     testing.TB
 	how   string
 	cmd   *exec.Cmd
@@ -158,9 +162,16 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 	must.Succeed(t, tracee.Start(x.cmd, func(tr *tracee.Tracee) (err error) {
 		incarnation := token.NewIncarnation()
 		x.traps = must.Get(trap.Install(tr, filepath.Join(dir, "traps"), must.Get(x.page.Install(tr))))
-		if x.Process, err = testCache.Open(tr.Pid(), Config{uint64(incarnation), x.traps, freezer()}); err != nil {
+		if x.file, err = target.Open(tr.Pid(), uint64(incarnation), x.traps, freezer()); err != nil {
 			return err
 		}
+		x.file.Depth = func(hit trap.Hit) int {
+			if location, ok := x.bound.Load(hit.Breakpoint); ok {
+				return location.(*Location).Depths[hit.PC]
+			}
+			return 0
+		}
+		x.Process = testBuild(x.file).Open(x.file)
 		for _, f := range atExec {
 			f(x)
 		}
@@ -179,13 +190,22 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 	}()
 	t.Cleanup(func() {
 		x.kill()
-		x.Close()
+		x.file.Close()
 		must.Succeed(t, x.traps.Close())
 		must.Succeed(t, x.page.Close())
 	})
 	x.traps.SetParkLimit(patience)
 	return x
 }
+
+var testBuilds memo.Cache[*Build]
+
+func testBuild(p *target.Local) *Build {
+	return must.Get(testBuilds.Get(p.Identity().Build, func() (*Build, error) { return testCache.Open(must.Get(p.OpenBinary())) }))
+}
+
+// Bind says where a breakpoint was armed.
+func (x *subject) Bind(breakpoint uint32, location *Location) { x.bound.Store(breakpoint, location) }
 
 func runFreely(real, fleet int64) clock.Curve {
 	return clock.Curve{Segments: []clock.Segment{{Real: real, Fleet: fleet, Rate: 1}}, HoldUntil: real + int64(time.Hour)}

@@ -12,6 +12,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/reader/debuginfo"
+	"lull.example/lull/internal/target"
 )
 
 // symbols is all that is known of one build from its DWARF.
@@ -60,10 +61,10 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 		return nil, fmt.Errorf("reading the binary's debug information: %w", err)
 	}
 	if s.function("runtime.main") == nil {
-		return nil, ErrStripped
+		return nil, target.ErrStripped
 	}
 	if s.layout, err = s.readLayout(); err != nil {
-		return nil, fmt.Errorf("%w (%w)", &VersionError{exe.info.GoVersion}, err)
+		return nil, fmt.Errorf("%w (%w)", &target.VersionError{Version: exe.info.GoVersion}, err)
 	}
 	setGoroutineList(s.target, s.layout.allGs, s.layout.allGsLength)
 	s.libraries = newLibraries(exe.info, s.fileOf(s.function("runtime.main")))

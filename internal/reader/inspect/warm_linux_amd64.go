@@ -34,7 +34,7 @@ var commonFrames = map[string][]string{
 // that the first stack would otherwise wait for. A plain build is left until it is
 // needed: it can be nobody's caller.
 func (p *Process) Warm() error {
-	if p.build.callRecords == 0 && p.cache.touch(p.build, nil) == nil {
+	if p.build.callRecords == 0 && p.build.cache.touch(p.build, nil) == nil {
 		return nil
 	}
 	s, err := p.symbols()
@@ -42,7 +42,7 @@ func (p *Process) Warm() error {
 		return err
 	}
 	s.warming.Do(func() {
-		defer p.cache.Brake()()
+		defer p.build.cache.Brake()()
 		for pkg, names := range commonFrames {
 			for _, name := range names {
 				// The symbols are let go in between, for a hit that cannot wait.

@@ -1,0 +1,77 @@
+package inspect
+
+import (
+	"cmp"
+	"debug/elf"
+	"encoding/binary"
+	"slices"
+)
+
+// Types, string literals and the like are read from the binary. So they cost no
+// trip to the process's host, and a copy of a process need not hold them.
+
+// A constant segment never changes once the program runs.
+type constantSegment struct {
+	span
+	data []byte // its part of the file, which may be shorter
+}
+
+// A fixup is a word that the loader writes.
+type fixup struct {
+	addr, value uint64
+	foreign     bool // only the process has its value
+}
+
+// readFixups returns the words of constant data that the loader writes, in order.
+func (e *executable) readFixups(headers *elf.File) (fixups []fixup) {
+	const entrySize = 3 * wordSize
+	for _, section := range headers.Sections {
+		for at := uint64(0); section.Type == elf.SHT_DYNAMIC && at < section.Size; at += wordSize {
+			fixups = append(fixups, fixup{addr: section.Addr + e.bias + at, foreign: true})
+		}
+		if section.Type != elf.SHT_RELA || section.Flags&elf.SHF_ALLOC == 0 {
+			continue
+		}
+		data, _ := section.Data()
+		for ; len(data) >= entrySize; data = data[entrySize:] {
+			addr, kind := binary.LittleEndian.Uint64(data)+e.bias, elf.R_X86_64(binary.LittleEndian.Uint32(data[wordSize:]))
+			if e.isConstant(addr) {
+				fixups = append(fixups, fixup{addr, binary.LittleEndian.Uint64(data[2*wordSize:]) + e.bias, kind != elf.R_X86_64_RELATIVE})
+			}
+		}
+	}
+	slices.SortFunc(fixups, func(a, b fixup) int { return cmp.Compare(a.addr, b.addr) })
+	return fixups
+}
+
+func (e *executable) isConstant(addr uint64) bool {
+	return slices.ContainsFunc(e.constant, func(s constantSegment) bool { return s.contains(addr) })
+}
+
+// readConstant reads bytes as a process has them whose addresses are shifted from
+// the symbols'. It reports false if the binary does not have them all.
+func (e *executable) readConstant(buf []byte, addr, shift uint64) bool {
+	if !e.image.contains(addr) {
+		return false
+	}
+	i := slices.IndexFunc(e.constant, func(s constantSegment) bool { return s.contains(addr) })
+	if i < 0 || addr-e.constant[i].start+uint64(len(buf)) > uint64(len(e.constant[i].data)) {
+		return false
+	}
+	copy(buf, e.constant[i].data[addr-e.constant[i].start:])
+	fixups := e.fixups()
+	first, _ := slices.BinarySearchFunc(fixups, addr-wordSize+1, func(f fixup, addr uint64) int { return cmp.Compare(f.addr, addr) })
+	for _, f := range fixups[first:] {
+		if f.addr >= addr+uint64(len(buf)) {
+			break
+		}
+		if f.foreign {
+			return false
+		}
+		var word [wordSize]byte
+		binary.LittleEndian.PutUint64(word[:], f.value+shift)
+		start := max(f.addr, addr)
+		copy(buf[start-addr:], word[start-f.addr:])
+	}
+	return true
+}

@@ -1,0 +1,194 @@
+package target
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"syscall"
+
+	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/freeze"
+	"lull.example/lull/internal/inject/trap"
+)
+
+// A Local is a process on this host. After an exec it reports ErrExited, and the
+// new program must be opened afresh.
+type Local struct {
+	// Depth, if it is set, gives each Thread its depth.
+	Depth func(trap.Hit) int
+	Traps *trap.Process // nil if the process can have no breakpoints
+
+	identity Identity
+	pid      int
+	memory   *os.File // /proc/PID/mem, which stays with this run even if the pid is reused
+	freezer  *freeze.Freezer
+}
+
+var buildIDs memo.Cache[BuildID]
+
+// Open prepares to read a process, which may be running, frozen, or at its exec stop.
+// It fails as CheckBuild does if the program cannot be read.
+func Open(pid int, incarnation uint64, traps *trap.Process, freezer *freeze.Freezer) (_ *Local, err error) {
+	p := &Local{Traps: traps, identity: Identity{Incarnation: incarnation}, pid: pid, freezer: freezer}
+	defer func() {
+		if err != nil {
+			p.Close()
+		}
+	}()
+	if p.memory, err = os.OpenFile(proc.Path(pid, "mem"), os.O_RDWR, 0); err != nil {
+		return nil, exitError(err)
+	}
+	exe, err := os.Open(proc.Path(pid, "exe"))
+	if err != nil {
+		return nil, exitError(err)
+	}
+	defer exe.Close()
+	if p.identity.Build, err = buildIDs.OfFile(exe, Identify); err != nil {
+		return nil, err
+	}
+	auxv, err := os.ReadFile(proc.Path(pid, "auxv"))
+	if err != nil {
+		return nil, exitError(err)
+	}
+	const atEntry = 9
+	var entry struct{ Tag, Value uint64 }
+	for vector := bytes.NewReader(auxv); entry.Tag != atEntry; {
+		if err := binary.Read(vector, binary.LittleEndian, &entry); err != nil {
+			return nil, fmt.Errorf("finding the program's entry point: %w", err)
+		}
+	}
+	p.identity.Entry = entry.Value
+	return p, nil
+}
+
+func exitError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESRCH) || errors.Is(err, io.EOF) || errors.Is(err, os.ErrClosed) {
+		return ErrExited
+	}
+	return err
+}
+
+// Close lets go of the process. Calls that are under way may fail.
+func (p *Local) Close() { p.memory.Close() }
+
+// Identity implements Process.
+func (p *Local) Identity() Identity { return p.identity }
+
+// OpenBinary opens the file that the process runs.
+func (p *Local) OpenBinary() (*os.File, error) {
+	exe, err := os.Open(proc.Path(p.pid, "exe"))
+	if err != nil {
+		return nil, exitError(err)
+	}
+	if id, _ := buildIDs.OfFile(exe, Identify); id != p.identity.Build {
+		exe.Close()
+		return nil, ErrExited
+	}
+	return exe, nil
+}
+
+// Exited reports whether the program has ended. The memory of a young process can outlive it for a moment.
+func (p *Local) Exited() bool {
+	_, errLink := os.Readlink(proc.Path(p.pid, "exe"))
+	_, errRead := p.ReadAt(make([]byte, 1), int64(p.identity.Entry))
+	return errors.Is(errLink, fs.ErrNotExist) || errors.Is(errRead, ErrExited)
+}
+
+// ReadAt implements Process.
+func (p *Local) ReadAt(buf []byte, addr int64) (int, error) {
+	n, err := p.memory.ReadAt(buf, int64(min(uint64(addr), math.MaxInt64)))
+	if err = exitError(err); err != nil && !errors.Is(err, ErrExited) {
+		err = Unmapped(uint64(addr) + uint64(n))
+	}
+	return n, err
+}
+
+// Unmapped returns the error for an address with no memory.
+func Unmapped(addr uint64) error { return fmt.Errorf("%w at %#x", ErrUnmapped, addr) }
+
+// WriteAt writes the process's memory.
+func (p *Local) WriteAt(data []byte, addr int64) (int, error) { return p.memory.WriteAt(data, addr) }
+
+// Prefetch implements Process.
+func (*Local) Prefetch([]Range) {}
+
+// Thread implements Process.
+func (p *Local) Thread(hit trap.Hit) (Thread, error) {
+	if p.Traps == nil {
+		return Thread{}, trap.ErrNotParked
+	}
+	parked, err := p.Traps.Thread(hit)
+	thread := Thread{Hit: hit, Registers: parked.Registers}
+	if p.Depth != nil {
+		thread.Depth = p.Depth(hit)
+	}
+	return thread, err
+}
+
+// Parked implements Process.
+func (p *Local) Parked() (threads []Thread) {
+	if p.Traps == nil {
+		return nil
+	}
+	for _, hit := range p.Traps.Parked() {
+		if thread, err := p.Thread(hit); err == nil {
+			threads = append(threads, thread)
+		}
+	}
+	return threads
+}
+
+// Frozen implements Process.
+func (p *Local) Frozen() ([]Frozen, error) {
+	if p.freezer == nil {
+		return nil, ErrRunning
+	}
+	threads, err := p.freezer.Threads(p.pid)
+	if err != nil {
+		return nil, ErrRunning
+	}
+	frozen := make([]Frozen, len(threads))
+	for i, t := range threads {
+		r := t.Regs
+		regs := trap.Registers{PC: r.Rip, General: [...]uint64{
+			r.Rax, r.Rdx, r.Rcx, r.Rbx, r.Rsi, r.Rdi, r.Rbp, r.Rsp, r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15,
+		}}
+		if t.Signal == syscall.SIGTRAP && p.trapBefore(regs.PC) {
+			regs.PC--
+		}
+		if !t.InKernel {
+			state, err := p.freezer.XState(p.pid, t.TID)
+			if err != nil {
+				return nil, err
+			}
+			copy(regs.Float[:], state)
+		}
+		frozen[i] = Frozen{regs, t.InKernel}
+	}
+	return frozen, nil
+}
+
+// trapBefore reports whether a trap's one byte ends at pc.
+func (p *Local) trapBefore(pc uint64) bool {
+	const int3 = 0xcc
+	var code [1]byte
+	_, err := p.ReadAt(code[:], int64(pc-1))
+	return err == nil && code[0] == int3
+}
+
+// Original implements Process.
+func (p *Local) Original(pc, sp uint64) (uint64, uint64) {
+	if p.Traps == nil {
+		return pc, sp
+	}
+	return p.Traps.Original(pc, sp)
+}
+
+// Source implements Process.
+func (p *Local) Source(query SourceQuery) (string, error) { return query.Find(p.pid) }

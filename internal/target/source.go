@@ -1,0 +1,104 @@
+package target
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/mod/modfile"
+	"golang.org/x/mod/module"
+)
+
+// MaxSource is the most bytes in a source file.
+const MaxSource = 4 << 20
+
+// A SourceQuery says what is known of where a build's source file may be.
+type SourceQuery struct {
+	File string `json:"file"` // as the build names it
+	// For a file of the main module, that module and the path in it.
+	Module   string `json:"module,omitempty"`
+	InModule string `json:"in_module,omitempty"`
+	// For a library's file, the Go release of the build.
+	GoVersion string `json:"go_version,omitempty"`
+}
+
+// places lists where a file may be: where it was built, in a checkout around
+// a process or its binary, or in this host's Go installation.
+func (q SourceQuery) places(pid int) (places []string) {
+	process := fmt.Sprintf("/proc/%d/", pid)
+	if path.IsAbs(q.File) {
+		places = append(places, process+"root"+q.File, q.File)
+	} else if q.GoVersion != "" {
+		places = LibraryPlaces(q.File, q.GoVersion)
+	}
+	for _, link := range []string{"cwd", "exe"} {
+		if near, _ := os.Readlink(process + link); q.Module != "" {
+			if root, module := FindModule(near); module == q.Module {
+				places = append(places, path.Join(root, q.InModule))
+			}
+		}
+	}
+	return places
+}
+
+// Find returns the text of the file, if this host has it near a process.
+func (q SourceQuery) Find(pid int) (string, error) { return ReadSource(q.File, q.places(pid)) }
+
+// FindModule looks for a go.mod in a folder and those above it.
+func FindModule(folder string) (root, module string) {
+	for ; folder != path.Dir(folder); folder = path.Dir(folder) {
+		if text, err := readText(path.Join(folder, "go.mod")); err == nil {
+			return folder, modfile.ModulePath([]byte(text))
+		}
+	}
+	return "", ""
+}
+
+func readText(name string) (string, error) {
+	if stat, err := os.Stat(name); err != nil || !stat.Mode().IsRegular() || stat.Size() > MaxSource {
+		return "", errors.New("not a source file")
+	}
+	text, err := os.ReadFile(name)
+	return string(text), err
+}
+
+// ReadSource returns the text of a source file from the first place that has it.
+func ReadSource(file string, places []string) (string, error) {
+	if extension := path.Ext(file); extension == ".go" || extension == ".s" {
+		for _, place := range places {
+			if text, err := readText(place); err == nil {
+				return text, nil
+			}
+		}
+	}
+	return "", fmt.Errorf("the source of %s is not on the process's host, or is over %d MiB", file, MaxSource>>20)
+}
+
+// LibraryPlaces lists where this host may have a library's file that a -trimpath build names.
+func LibraryPlaces(file, goVersion string) []string {
+	if module, rest, ok := strings.Cut(file, "@"); ok {
+		home, _ := os.UserHomeDir()
+		cache := cmp.Or(os.Getenv("GOMODCACHE"), path.Join(cmp.Or(os.Getenv("GOPATH"), path.Join(home, "go")), "pkg/mod"))
+		return []string{path.Join(cache, EscapeModule(module)+"@"+rest)}
+	}
+	tool, _ := exec.LookPath("go")
+	tool, _ = filepath.EvalSymlinks(tool)
+	goroot := path.Dir(path.Dir(tool))
+	if version, _ := readText(path.Join(goroot, "VERSION")); !strings.HasPrefix(version, goVersion+"\n") {
+		return nil // its lines would not match
+	}
+	return []string{path.Join(goroot, "src", file)}
+}
+
+// EscapeModule spells a module's path as the module cache does.
+func EscapeModule(name string) string {
+	if escaped, err := module.EscapePath(name); err == nil {
+		return escaped
+	}
+	return name
+}
