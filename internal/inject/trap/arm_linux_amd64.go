@@ -67,11 +67,15 @@ func (p *Process) Disarm(id uint32) error {
 	return nil
 }
 
-// Faults returns how often a breakpoint's condition has read a bad address or
-// divided by zero, and so been false, since it was last armed.
-func (p *Process) Faults(id uint32) (n uint64) {
-	p.eachTrigger(id, func(t *trigger) { n += t.faults.Load() })
-	return n
+// Faults counts, by cond.Fault, the passes on which a breakpoint's condition has
+// had no value since it was last armed.
+func (p *Process) Faults(id uint32) (counts [cond.Faults]uint64) {
+	p.eachTrigger(id, func(t *trigger) {
+		for fault := range counts {
+			counts[fault] += t.faults[fault].Load()
+		}
+	})
+	return counts
 }
 
 // prepare makes the sites and triggers of a breakpoint, but links none in.
@@ -114,7 +118,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[uint32]uint32) error {
 		if _, old, n := p.find(site, b.ID); old == nil && n >= MaxSharers {
 			return program.last.refuse(place.PC, fmt.Sprintf("it has %d breakpoints already", n))
 		}
-		code, err := cond.Compile(cmp.Or(both(filter, place.Condition), cond.Const(1)))
+		code, err := cond.Compile(cmp.Or(both(filter, place.Condition), cond.Const(1)), program.bias)
 		if err != nil {
 			return err
 		}

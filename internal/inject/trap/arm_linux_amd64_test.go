@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -100,7 +101,7 @@ func TestHotLoopCanBePreemptedAndProfiled(t *testing.T) {
 	x.arm(Breakpoint{Places: places})
 	x.ask("profile")
 	x.ask("spin", 2)
-	must.Happen(t, "the loop runs", func() bool { return x.Faults(0) > 1000 })
+	must.Happen(t, "the loop runs", func() bool { return slices.Max(new(x.Faults(0))[:]) > 1000 })
 	x.ask("collect", 200)
 	x.ask("stop")
 	if x.Head() != 0 {

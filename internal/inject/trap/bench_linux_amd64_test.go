@@ -24,10 +24,15 @@ func report(b *testing.B, nanoseconds string) {
 func BenchmarkFalseCondition(b *testing.B) {
 	x := start(b)
 	text := cond.String{Data: cond.Const(must.Get(strconv.ParseUint(x.ask("memory"), 10, 64))), Len: cond.Const(8)}
+	byNumber, byName := x.maps(1_000_000)
 	for name, condition := range map[string]*cond.Expr{
-		"integer": cond.Less(cond.Reg(0), cond.Const(0), true),
-		"string":  cond.StringEqual(text, cond.Literal("abcdabcX")),
-		"nil":     cond.Load(cond.Const(0), 8),
+		"integer":  cond.Less(cond.Reg(0), cond.Const(0), true),
+		"string":   cond.StringEqual(text, cond.Literal("abcdabcX")),
+		"float":    cond.FloatLess(cond.IntToFloat(cond.Reg(0), true, 8), cond.Const(0), 8),
+		"contains": cond.Contains(cond.String{Data: text.Data, Len: cond.Const(64)}, cond.Literal("cat")),
+		"map":      cond.Equal(byNumber(cond.Reg(0)), cond.Const(1)),
+		"names":    cond.Not(byName(cond.Literal("key 77"))),
+		"nil":      cond.Load(cond.Const(0), 8),
 	} {
 		for _, sharers := range []uint32{1, 250} {
 			b.Run(fmt.Sprintf("%s/sharers=%d", name, sharers), func(b *testing.B) {

@@ -21,7 +21,7 @@ func (p *Process) copiedThread(hit Hit) (Thread, error) {
 	if c == nil {
 		return Thread{}, ErrNotParked
 	}
-	t := Thread{ID: int(c.tid), Registers: Registers{Float: c.float}}
+	t := Thread{ID: int(c.tid), Registers: Registers{Float: c.float, Goroutine: c.g}}
 	(&context{bytes: c.context}).decode(&t.Registers)
 	if c.park.Load() != hit.Park {
 		return Thread{}, ErrNotParked

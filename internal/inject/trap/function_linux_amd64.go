@@ -18,7 +18,7 @@ var signalPath = []string{
 	"runtime.", "runtime/cgo.", "runtime/internal/", "internal/runtime/",
 	"internal/abi.", "internal/bytealg.", "internal/byteorder.", "internal/chacha8rand.", "internal/cpu.",
 	"internal/godebugs.", "internal/strconv.", "internal/stringslite.", "math/bits.", "time.now",
-	"type:.eq.runtime.", "type:.eq.internal/",
+	"type:.hash.", "type:.eq.runtime.", "type:.eq.internal/",
 	"syscall.runtime_", "syscall.forkAndExecInChild", "syscall.raw", "syscall.RawSyscall",
 	"syscall.doCheckClonePidfd", "syscall.capTo",
 }

@@ -20,6 +20,7 @@ type image struct {
 	entry      uint64
 	text       elf.SectionHeader
 	sigtramp   uint64
+	gAt        int64    // where a thread keeps its g, from its FS base
 	stepEntry  uint64   // token.StepFunction, or 0
 	functions  []symbol // by address
 	namesStart int64    // the string table's offset in the file
@@ -55,7 +56,11 @@ func readImage(exe io.ReaderAt) (*image, error) {
 		return nil, fmt.Errorf("read the program's symbols: %w", err)
 	}
 	img := &image{entry: f.Entry, text: text.SectionHeader, namesStart: int64(names.Offset)}
+	img.gAt = -8 // unless the system's linker has laid out the thread's storage
 	for s := range table.All() {
+		if elf.ST_TYPE(s.Info) == elf.STT_TLS && table.IsNamed(s, "runtime.tlsg") {
+			img.gAt = threadOffset(f, s.Value)
+		}
 		if elf.ST_TYPE(s.Info) != elf.STT_FUNC || s.Size == 0 || int(s.Name) >= len(table.Names) ||
 			s.Value < text.Addr || s.Value+s.Size > text.Addr+text.Size {
 			continue
@@ -72,6 +77,16 @@ func readImage(exe io.ReaderAt) (*image, error) {
 	}
 	slices.SortFunc(img.functions, func(a, b symbol) int { return cmp.Compare(a.start, b.start) })
 	return img, nil
+}
+
+// threadOffset places a variable of the program's thread storage, which ends at the FS base.
+func threadOffset(f *elf.File, variable uint64) int64 {
+	for _, p := range f.Progs {
+		if p.Type == elf.PT_TLS {
+			return int64(variable - p.Memsz - (-p.Vaddr-p.Memsz)&(max(p.Align, 1)-1))
+		}
+	}
+	return -8
 }
 
 // find returns the function that holds an address.

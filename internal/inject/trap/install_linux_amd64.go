@@ -56,6 +56,7 @@ func Install(t *tracee.Tracee, path string, hostClock clock.Stub) (*Process, err
 	}
 	h := &p.header
 	h.clockNow, h.clockHoldUntil, h.clockHold, h.clockRing = hostClock.Real, hostClock.HoldUntil, hostClock.Hold, hostClock.Ring
+	h.gAt = img.gAt
 	if img.stepEntry != 0 {
 		h.stepEntry = img.stepEntry + bias
 	}

@@ -18,7 +18,7 @@ import (
 // types and constants through go_asm.h.
 
 const (
-	fileMagic = 0x3270_6172_746c_6c6c // changes with the layout
+	fileMagic = 0x3370_6172_746c_6c6c // changes with the layout
 
 	parkBits    = 9
 	parkSlots   = 1 << parkBits
@@ -59,6 +59,7 @@ type header struct {
 	slots           uint64
 	goHandler       uint64 // goes on into runtime.sigtramp
 	stepEntry       uint64
+	gAt             int64 // where a thread keeps its g, from its FS base
 
 	clockNow, clockHoldUntil, clockHold, clockRing uint64
 
@@ -102,7 +103,7 @@ type trigger struct {
 	interval   int64 // between parks
 	burst      int64 // how far due may be ahead of real time
 	due        int64
-	faults     atomic.Uint64
+	faults     [cond.Faults]atomic.Uint64
 }
 
 // An entry is a hit in the ring. The stub writes seq last.
@@ -125,6 +126,7 @@ type park struct {
 	sharers atomic.Uint32 // hits that wait here
 	tid     atomic.Uint64
 	context atomic.Uint64 // the address of the thread's ucontext
+	g       atomic.Uint64
 }
 
 // A threadCopy keeps what a thread was at a hit, if the agent did not come in time:
@@ -133,7 +135,7 @@ type threadCopy struct {
 	park    atomic.Uint32 // the wait that it stands for; 0 while it is written
 	taken   uint32
 	count   uint64
-	tid     uint64
+	tid, g  uint64
 	context [contextFloat + 8]byte
 	float   [512]byte
 	addrs   [copyPages]uint64
@@ -166,6 +168,13 @@ const (
 //
 //nolint:unused // the stub uses it
 type frame struct {
+	// While a hasher runs, these are the start of its g, and the stub's registers.
+	mark, _, stackGuard uint64
+	kept                [7]uint64
+
+	g                 uint64
+	catch             uint64 // where a fault leads: a word of the stack, and above it an offset in the file
+	steps             int64  // that the condition has left
 	saved             [6]uint64
 	now               int64 // when the first breakpoint matched
 	holdUntil         int64
@@ -193,6 +202,7 @@ const (
 	contextPC        = contextRegisters + 16*8
 	contextFlags     = contextRegisters + 17*8
 	contextFloat     = contextRegisters + 23*8
+	floatX0          = 160 // in the FXSAVE area
 	registerIndexes  = 0x76543210_FA89BECD
 )
 
@@ -205,34 +215,6 @@ const (
 	expiredCost    = 10
 	debtLimits     = 10
 	copyDebtLimits = 30
-)
-
-// The operations of conditions, under names that go_asm.h can show.
-//
-//nolint:unused // the stub uses them
-const (
-	opEnd        = cond.OpEnd
-	opConst      = cond.OpConst
-	opReg        = cond.OpReg
-	opText       = cond.OpText
-	opLoad       = cond.OpLoad
-	opAnd        = cond.OpAnd
-	opOr         = cond.OpOr
-	opCompare    = cond.OpCompare
-	opAdd        = cond.OpAdd
-	opSub        = cond.OpSub
-	opMul        = cond.OpMul
-	opRem        = cond.OpRem
-	opRemSigned  = cond.OpRemSigned
-	opBitAnd     = cond.OpBitAnd
-	opBitOr      = cond.OpBitOr
-	opBitXor     = cond.OpBitXor
-	opShl        = cond.OpShl
-	opShr        = cond.OpShr
-	opSar        = cond.OpSar
-	opEqual      = cond.OpEqual
-	opLess       = cond.OpLess
-	opLessSigned = cond.OpLessSigned
 )
 
 // A mapping is the agent's view of the file.

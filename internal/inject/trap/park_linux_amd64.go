@@ -153,7 +153,7 @@ func (p *Process) parkedThread(hit Hit) (Thread, error) {
 	if slot == nil {
 		return Thread{}, ErrNotParked
 	}
-	t := Thread{ID: int(slot.tid.Load())}
+	t := Thread{ID: int(slot.tid.Load()), Registers: Registers{Goroutine: slot.g.Load()}}
 	c := context{addr: slot.context.Load()}
 	err := p.read(c.bytes[:], c.addr)
 	if err == nil {
@@ -190,7 +190,7 @@ func (p *Process) SetRegisters(hit Hit, r Registers) error {
 	if err := p.write(c.bytes[:], c.addr); err != nil {
 		return err
 	}
-	const firstX, endX = 160, 160 + 16*16
+	const firstX, endX = floatX0, floatX0 + 16*16
 	return p.write(r.Float[firstX:endX], c.get(contextFloat)+firstX)
 }
 

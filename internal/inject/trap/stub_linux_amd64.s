@@ -23,10 +23,9 @@
 #define LONGEST_WAIT 20000000
 
 #define CLOCK(entry) MOVQ entry(R12), AX; CALL AX
-#define ON(op, label) CMPQ DX, $op; JEQ label
 
 #define COPY(from, to, bytes) MOVQ from, SI; LEAQ to, DI; MOVL $(bytes), CX; REP; MOVSB
-#define CONTEXT_G  (const_contextRegisters+6*8)
+#define CONTEXT_R14 (const_contextRegisters+6*8)
 #define CONTEXT_SP (const_contextRegisters+15*8)
 
 // The parts of copying a thread.
@@ -53,6 +52,7 @@ TEXT ·stubStart(SB), NOSPLIT, $0-8
 TEXT stub<>(SB), NOSPLIT|NOFRAME, $0-0
 	TESTL DI, DI
 	JZ    faulted
+	JS    hashFaulted
 	MOVQ  const_contextPC(DX), R9
 	MOVQ  R9, R10
 	SUBQ  header_slots(R8), R10 // R10 is the offset in the slots
@@ -60,16 +60,33 @@ TEXT stub<>(SB), NOSPLIT|NOFRAME, $0-0
 	JEQ   sigtrap
 	CMPQ  R10, $(const_maxSites*const_slotBytes)
 	JCS   inSlot
-	SUBQ  header_stub(R8), R9
-	CMPQ  R9, header_stubBytes(R8)
-	JCC   toGo
 	CMPL  SI_CODE(SI), $0
 	JLE   toGo
+	XORL  CX, CX
+	SUBQ  header_stub(R8), R9
+	CMPQ  R9, header_stubBytes(R8)
+	JCS   ownFault
 
-	// The stub itself has faulted. It comes back in with no signal number.
+	// If a hasher has faulted, R14 is a marked frame on this same stack.
+	MOVQ CONTEXT_R14(DX), AX
+	MOVQ AX, CX
+	SUBQ CONTEXT_SP(DX), CX
+	CMPQ CX, $const_hasherStackBytes
+	JCC  toGo
+	MOVQ AX, CX
+	SUBQ DX, CX
+	CMPQ CX, $const_largestSignalFrame
+	JCC  toGo
+	MOVQ frame_mark(AX), AX
+	CMPQ AX, header_nonce(R8)
+	JNE  toGo
+	MOVQ $-1, CX
+
+ownFault:
+	// The stub comes back in with CX for a signal's number.
 	MOVQ header_stub(R8), AX
 	MOVQ AX, const_contextPC(DX)
-	MOVQ $0, (const_contextRegisters+8*8)(DX) // DI
+	MOVQ CX, (const_contextRegisters+8*8)(DX) // DI
 	RET
 
 inSlot:
@@ -165,6 +182,9 @@ sigtrap:
 	MOVL AX, frame_site(BP)
 	IMULQ $site__size, AX
 	LEAQ sharedFile_sites(R12)(AX*1), R13
+	MOVQ header_gAt(R12), AX
+	MOVQ (AX)(FS), AX
+	MOVQ AX, frame_g(BP)
 	XORL R15, R15
 	MOVQ R15, frame_holdAt(BP)
 	MOVL R15, frame_parkers(BP)
@@ -190,170 +210,17 @@ test:
 	JZ    tested
 	ADDQ  R12, R14
 
-	// Run the condition. R8 is the next instruction and CX its argument. AX is the
-	// top of the machine's stack, and R9 points past the rest of it.
-	LEAQ trigger__size(R14), R8
-	LEAQ frame_values(BP), R9
-
-fetch:
-	MOVQ (R8), DX
-	MOVQ 8(R8), CX
-	ADDQ $16, R8
-	CMPQ DX, $const_opAdd
-	JCC  binary
-	ON(const_opEnd, end)
-	ON(const_opLoad, load)
-	ON(const_opAnd, and)
-	ON(const_opOr, or)
-	ON(const_opCompare, compare)
-	MOVQ AX, (R9)
-	ADDQ $8, R9
-	ON(const_opReg, register)
-	ON(const_opText, text)
-	MOVQ CX, AX
-	JMP  fetch
-
-register:
-	MOVQ $const_registerIndexes, AX
-	SHLL $2, CX
-	SHRQ CX, AX
-	ANDL $15, AX
-	MOVQ const_contextRegisters(BX)(AX*8), AX
-	JMP  fetch
-
-text:
-	MOVQ R8, AX
-
-skip:
-	ADDQ CX, R8
-	JMP  fetch
-
-and:
-	TESTQ AX, AX
-	JZ    skip
-	JMP   pop
-
-or:
-	TESTQ AX, AX
-	JNZ   skip
-
-pop:
-	SUBQ $8, R9
-	MOVQ (R9), AX
-	JMP  fetch
-
-load:
-	CMPQ    AX, $4096
-	JCS     badCondition // nil is common, and a real fault costs as much as the trap
-	MOVQ    CX, DX
-	ON(8, load8)
-	ON(4, load4)
-	ON(2, load2)
-	MOVBLZX (AX), AX
-	JMP     fetch
-
-load2:
-	MOVWLZX (AX), AX
-	JMP     fetch
-
-load4:
-	MOVL (AX), AX
-	JMP  fetch
-
-load8:
-	MOVQ (AX), AX
-	JMP  fetch
-
-compare:
-	// The strings are SI, R10 and DI, AX.
-	SUBQ $24, R9
-	MOVQ (R9), SI
-	MOVQ 8(R9), R10
-	MOVQ 16(R9), DI
-	MOVQ R10, R11
-	CMPQ AX, R11
-	CMOVQCS AX, R11
-	XORL CX, CX
-
-compareByte:
-	CMPQ CX, R11
-	JEQ  compareLengths
-	MOVB (SI)(CX*1), DX
-	INCQ CX
-	CMPB DX, -1(DI)(CX*1)
-	JEQ  compareByte
-	JMP  compared
-
-compareLengths:
-	CMPQ R10, AX
-
-compared:
-	SETHI   AX
-	MOVBLZX AX, AX
-	SBBQ    $0, AX
-	JMP     fetch
-
-binary:
-	MOVQ AX, CX
-	SUBQ $8, R9
-	MOVQ (R9), AX
-	ON(const_opAdd, add)
-	ON(const_opEqual, equal)
-	ON(const_opLess, less)
-	ON(const_opLessSigned, lessSigned)
-	ON(const_opShl, shl)
-	ON(const_opShr, shr)
-	ON(const_opSar, sar)
-	ON(const_opSub, sub)
-	ON(const_opMul, mul)
-	ON(const_opRem, rem)
-	ON(const_opRemSigned, remSigned)
-	ON(const_opBitAnd, bitAnd)
-	ON(const_opBitOr, bitOr)
-	ON(const_opBitXor, bitXor)
-	JMP  badCondition
-
-add:    ADDQ CX, AX; JMP fetch
-sub:    SUBQ CX, AX; JMP fetch
-mul:    IMULQ CX, AX; JMP fetch
-bitAnd: ANDQ CX, AX; JMP fetch
-bitOr:  ORQ CX, AX; JMP fetch
-bitXor: XORQ CX, AX; JMP fetch
-shl:    SHLQ CX, AX; JMP fetch
-shr:    SHRQ CX, AX; JMP fetch
-sar:    SARQ CX, AX; JMP fetch
-
-equal:      CMPQ AX, CX; SETEQ AX; MOVBLZX AX, AX; JMP fetch
-less:       CMPQ AX, CX; SETCS AX; MOVBLZX AX, AX; JMP fetch
-lessSigned: CMPQ AX, CX; SETLT AX; MOVBLZX AX, AX; JMP fetch
-
-rem:
-	TESTQ CX, CX
-	JZ    badCondition
-	XORL  DX, DX
-	DIVQ  CX
-	MOVQ  DX, AX
-	JMP   fetch
-
-remSigned:
-	// The divisor's sign does not matter, and -1 could overflow the quotient.
-	TESTQ CX, CX
-	JZ    badCondition
-	JNS   2(PC)
-	NEGQ  CX
-	CQO
-	IDIVQ CX
-	MOVQ  DX, AX
-	JMP   fetch
+#include "machine_amd64.h"
 
 faulted:
 	CMPB  frame_copying(BP), $0
 	JNE   copyFaulted
 	TESTQ R14, R14
-	JZ    overflow // the file system has no room for more of the ring
+	JNZ   badAddress
+	JMP   overflow // the file system has no room for more of the ring
 
-badCondition:
-	LOCK; INCQ trigger_faults(R14)
+noValue:
+	LOCK; INCQ trigger_faults(R14)(CX*8)
 	JMP nextTrigger
 
 end:
@@ -461,6 +328,8 @@ tookPark:
 	SYSCALL
 	MOVQ AX, park_tid(R13)
 	MOVQ BX, park_context(R13)
+	MOVQ frame_g(BP), AX
+	MOVQ AX, park_g(R13)
 	MOVL frame_parkers(BP), AX
 	MOVL AX, park_sharers(R13)
 	INCL park_uses(R13)
@@ -595,11 +464,13 @@ expired:
 	MOVQ  $0, threadCopy_count(R15)
 	MOVQ  park_tid(R13), AX
 	MOVQ  AX, threadCopy_tid(R15)
+	MOVQ  frame_g(BP), AX
+	MOVQ  AX, threadCopy_g(R15)
 	COPY(BX, threadCopy_context(R15), const_contextFloat+8)
 	COPY(const_contextFloat(BX), threadCopy_float(R15), 512)
 	ORQ   $0, (threadCopy_pages-8)(R15) // all but the pages now has memory
 
-	MOVQ CONTEXT_G(BX), R8
+	MOVQ frame_g(BP), R8
 	MOVQ R8, frame_objects(BP)
 	MOVQ $1, frame_queued(BP)
 	MOVQ $0, frame_scanned(BP)
@@ -632,7 +503,7 @@ nextRange:
 	// R8 to R9 is copied, and R8 to R10 is scanned.
 	MOVQ frame_scanned(BP), CX
 	INCQ frame_scanned(BP)
-	MOVQ CONTEXT_G(BX), R8
+	MOVQ frame_g(BP), R8
 	LEAQ const_copyObjectBytes(R8), R9
 	MOVQ R9, R10
 	CMPQ CX, $1
@@ -642,7 +513,7 @@ nextRange:
 	JEQ  scan
 	SUBQ $2, CX
 	JNZ  nextObject
-	MOVQ CONTEXT_G(BX), AX
+	MOVQ frame_g(BP), AX
 	MOVQ CONTEXT_SP(BX), R8
 	LEAQ const_copyStackBytes(R8), R9
 	CMPQ R9, const_gStackEnd(AX)

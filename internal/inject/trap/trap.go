@@ -10,6 +10,7 @@
 package trap
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -80,7 +81,7 @@ type Breakpoint struct {
 // A Place is the address of an instruction in the running process.
 type Place struct {
 	PC uint64
-	// Condition, if not nil, must be true for a hit. A fault makes it false.
+	// Condition, if not nil, must be true for a hit. See Process.Faults.
 	Condition *cond.Expr
 	// Optional places are left out if they are refused.
 	Optional bool
@@ -139,13 +140,16 @@ type Registers struct {
 	Flags   uint64
 	// Float is the FXSAVE area; X0 to X15 are the 16-byte words from offset 160.
 	Float [512]byte
+	// Goroutine is the address of the thread's runtime.g, which assembly need not
+	// keep in R14. If it is zero, R14 stands for it.
+	Goroutine uint64
 }
 
 // SP returns the stack pointer.
 func (r *Registers) SP() uint64 { return r.General[cond.SP] }
 
 // G returns the address of the goroutine's runtime.g.
-func (r *Registers) G() uint64 { return r.General[cond.G] }
+func (r *Registers) G() uint64 { return cmp.Or(r.Goroutine, r.General[14]) }
 
 // A Thread is a thread that is parked at a breakpoint.
 type Thread struct {

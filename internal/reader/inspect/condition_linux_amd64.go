@@ -74,7 +74,7 @@ func (c *compiler) term(node ast.Expr, before *cond.Expr) (*cond.Expr, error) {
 	if before != nil {
 		code = cond.And(before, code)
 	}
-	if _, err := cond.Compile(code); err != nil {
+	if _, err := cond.Compile(code, 0); err != nil {
 		return nil, errNotInStub
 	}
 	return code, nil

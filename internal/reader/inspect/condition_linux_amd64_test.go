@@ -149,13 +149,14 @@ func (x *subject) agree(t *testing.T, hit trap.Hit, place api.Place, condition s
 	if err != nil || found.AgentTests {
 		return false
 	}
-	machine := cond.Machine{Registers: must.Get(x.traps.Thread(hit)).General, Memory: x.file}
+	machine := cond.Machine{Memory: x.file}
+	copy(machine.Registers[:], new(must.Get(x.traps.Thread(hit)).General)[:])
 	word, fault := machine.Eval(found.Places[0].Condition)
 	v, err := x.Eval(place, condition, api.Page{})
 	if err != nil && !isFault(err.Error()) {
 		return false // Delve is stricter about types than the stub needs to be
 	}
-	if got, want := fault == nil && word != 0, err == nil && v.Value == "true"; got != want || fault != nil && !errors.Is(fault, cond.ErrFault) {
+	if got, want := fault == nil && word != 0, err == nil && v.Value == "true"; got != want || fault != nil && !errors.As(fault, new(cond.Fault)) {
 		t.Errorf("%s: the stub says %v (%v), and Delve %q (%v)", condition, got, fault, v.Value, err)
 	}
 	return true

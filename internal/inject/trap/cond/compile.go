@@ -1,30 +1,41 @@
 package cond
 
 import (
+	"cmp"
 	endian "encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // An Op is an operation of the stub's stack machine. An instruction is two
-// little-endian words: the Op and its argument.
+// little-endian words: the Op and its argument. Stored plans hold these numbers.
 type Op uint64
 
-// The operations. Those from OpAdd on replace the top two words with one.
+// The operations.
 const (
-	OpEnd     Op = iota // the top word is the result
-	OpConst             // push the argument
-	OpReg               // push the register that the argument names
-	OpText              // push the address of the next byte of code, then skip argument bytes
-	OpLoad              // replace an address with the argument bytes that it points to
-	OpAnd               // if the top word is zero skip argument bytes, else pop it
-	OpOr                // if the top word is not zero skip argument bytes, else pop it
-	OpCompare           // replace two strings, four words, with their order
+	OpEnd Op = iota // the top word is the result
+
+	// These push a word.
+	OpConst
+	OpGlobal // Compile makes it a constant
+	OpReg
+	OpName // the word of the stack that the argument counts to
+	OpText // the address of the next byte of code; then skip argument bytes
+	OpFail
+
+	// These replace the top word.
+	OpLoad
+	OpWiden
+	OpNarrow
+	OpToFloat // of argument bytes
+	OpToInt
+
+	// These replace the top two words.
+	OpLet // with the upper one
 	OpAdd
 	OpSub
 	OpMul
-	OpRem
-	OpRemSigned
 	OpBitAnd
 	OpBitOr
 	OpBitXor
@@ -34,23 +45,66 @@ const (
 	OpEqual
 	OpLess
 	OpLessSigned
+	OpQuo
+	OpQuoSigned
+	OpRem
+	OpRemSigned
+	OpFloatAdd
+	OpFloatSub
+	OpFloatMul
+	OpFloatQuo
+	OpFloatEqual
+	OpFloatLess
+
+	OpAnd      // if the top word is zero skip argument bytes, else pop it
+	OpOr       // if the top word is not zero skip argument bytes, else pop it
+	OpFind     // if the top word is not below the next, replace both with zero and skip argument bytes
+	OpTry      // push where a fault has led so far, and lead it argument bytes on
+	OpIf       // pop a word, and if it is zero skip argument bytes
+	OpCompare  // replace two strings, four words, with their order
+	OpContains // replace two strings with whether the first holds the second
+	OpHash     // replace a hasher, a seed and argument words of key with their hash
+
+	// Only bytecode has these.
+	OpJump  // skip argument bytes
+	OpTried // drop what OpTry pushed, from below the top word, and skip argument bytes
+	OpNext  // if the top word is not zero drop the two below it; else pop it, add 1 to the next, and skip
 )
+
+func (op Op) operands(arg uint64) int {
+	switch {
+	case op < OpLoad:
+		return 0
+	case op < OpLet:
+		return 1
+	case op < OpIf:
+		return 2
+	case op == OpIf:
+		return 3
+	case op == OpHash:
+		return 2 + int(arg)
+	}
+	return 4
+}
 
 // Limits on one condition.
 const (
-	MaxDepth = 32       // words on the machine's stack
-	MaxBytes = 16 << 10 // of bytecode, literals included
+	MaxDepth   = 64       // words on the machine's stack
+	MaxBytes   = 16 << 10 // of bytecode, literals included
+	MaxSteps   = 1 << 20  // of searching in one pass, each about a nanosecond; then it fails with TooLong
+	RoundSteps = 32
 )
 
 const instructionBytes = 16
 
-// ErrTooComplex says that a condition is past the stub's limits, so the agent
-// must test it instead.
+// ErrTooComplex says that a condition is past the stub's limits, so it must be
+// tested outside the process.
 var ErrTooComplex = errors.New("the condition is too large to test inside the process")
 
-// Compile returns the bytecode of a condition.
-func Compile(e *Expr) ([]byte, error) {
-	var c compiler
+// Compile returns the bytecode of a condition, for a process whose program lies
+// bias bytes above the addresses in its file.
+func Compile(e *Expr, bias uint64) ([]byte, error) {
+	c := compiler{bias: bias}
 	if err := c.expr(e, 1); err != nil {
 		return nil, err
 	}
@@ -61,11 +115,34 @@ func Compile(e *Expr) ([]byte, error) {
 	return c.code, nil
 }
 
-type compiler struct{ code []byte }
+type compiler struct {
+	code  []byte
+	bias  uint64
+	scope []binding
+}
 
-func (c *compiler) emit(op Op, arg uint64) {
+// A binding gives a name its value: to Compile a word's number in the stack, and to Eval the word.
+type binding struct{ name, value uint64 }
+
+func lookUp(scope []binding, name uint64) (uint64, error) {
+	for _, b := range slices.Backward(scope) {
+		if b.name == name {
+			return b.value, nil
+		}
+	}
+	return 0, errors.New("the condition uses a name outside its Let or Find")
+}
+
+// emit returns the end of the instruction.
+func (c *compiler) emit(op Op, arg uint64) int {
 	c.code = endian.LittleEndian.AppendUint64(c.code, uint64(op))
 	c.code = endian.LittleEndian.AppendUint64(c.code, arg)
+	return len(c.code)
+}
+
+// land makes the instruction that ends at from skip to the next one emitted.
+func (c *compiler) land(from int) {
+	endian.LittleEndian.PutUint64(c.code[from-8:], uint64(len(c.code)-from))
 }
 
 // expr emits code that leaves e's value as word number depth of the stack.
@@ -73,46 +150,90 @@ func (c *compiler) expr(e *Expr, depth int) error {
 	if depth > MaxDepth || len(c.code)+len(e.text) > MaxBytes {
 		return ErrTooComplex
 	}
+	if err := e.check(); err != nil {
+		return err
+	}
 	switch e.op {
-	case OpAnd, OpOr:
-		return c.shortCircuit(e, depth)
+	case OpAnd, OpOr, OpIf:
+		return c.branch(e, depth)
+	case OpLet, OpFind:
+		return c.bind(e, depth)
+	case OpTry:
+		return c.try(e, depth)
+	case OpGlobal:
+		c.emit(OpConst, e.arg+c.bias)
+	case OpName:
+		word, err := lookUp(c.scope, e.arg)
+		c.emit(OpName, word)
+		return err
 	case OpText:
-		return errors.New("the address of a string literal can only be compared as a string")
-	case OpReg:
-		if e.arg >= Registers {
-			return fmt.Errorf("register %d is not a general-purpose register", e.arg)
+		padding := -len(e.text) & (instructionBytes - 1)
+		c.emit(OpText, uint64(len(e.text)+padding))
+		c.code = append(append(c.code, e.text...), make([]byte, padding)...)
+	default:
+		for i, operand := range e.in {
+			if err := c.expr(operand, depth+i); err != nil {
+				return err
+			}
 		}
-	case OpLoad:
-		if e.arg != 1 && e.arg != 2 && e.arg != 4 && e.arg != 8 {
-			return fmt.Errorf("cannot load %d bytes at once", e.arg)
-		}
+		c.emit(e.op, e.arg)
 	}
-	for i, operand := range e.in {
-		if e.op == OpCompare && operand.op == OpText && i%2 == 0 {
-			c.literal(operand.text) // its length comes next, and checks the limits
-		} else if err := c.expr(operand, depth+i); err != nil {
-			return err
-		}
-	}
-	c.emit(e.op, e.arg)
 	return nil
 }
 
-func (c *compiler) literal(s string) {
-	padding := -len(s) & (instructionBytes - 1)
-	c.emit(OpText, uint64(len(s)+padding))
-	c.code = append(append(c.code, s...), make([]byte, padding)...)
+func (e *Expr) check() error {
+	switch {
+	case e.op == OpEnd, e.op == OpFail && e.arg >= Faults, e.op == OpToFloat && e.arg != 4 && e.arg != 8:
+		return errDamaged
+	case e.op == OpReg && (e.arg == Registers || e.arg > uint64(G)):
+		return fmt.Errorf("register %d is not a general-purpose or X register", e.arg)
+	case e.op == OpLoad && e.arg != 1 && e.arg != 2 && e.arg != 4 && e.arg != 8:
+		return fmt.Errorf("cannot load %d bytes at once", e.arg)
+	}
+	return nil
 }
 
-func (c *compiler) shortCircuit(e *Expr, depth int) error {
+func (c *compiler) branch(e *Expr, depth int) error {
+	errTest := c.expr(e.in[0], depth)
+	skip := c.emit(e.op, 0)
+	err := cmp.Or(errTest, c.expr(e.in[1], depth))
+	if e.op == OpIf {
+		end := c.emit(OpJump, 0)
+		c.land(skip)
+		skip, err = end, cmp.Or(err, c.expr(e.in[2], depth))
+	}
+	c.land(skip)
+	return err
+}
+
+func (c *compiler) try(e *Expr, depth int) error {
+	fault := c.emit(OpTry, 0)
+	err := c.expr(e.in[0], depth+1)
+	end := c.emit(OpTried, 0)
+	c.land(fault)
+	err = cmp.Or(err, c.expr(e.in[1], depth))
+	c.land(end)
+	return err
+}
+
+func (c *compiler) bind(e *Expr, depth int) error {
 	if err := c.expr(e.in[0], depth); err != nil {
 		return err
 	}
-	c.emit(e.op, 0)
-	right := len(c.code)
-	if err := c.expr(e.in[1], depth); err != nil {
-		return err
+	var loop int
+	if e.op == OpFind {
+		depth++
+		c.emit(OpConst, 0)
+		loop = c.emit(OpFind, 0)
 	}
-	endian.LittleEndian.PutUint64(c.code[right-8:], uint64(len(c.code)-right))
-	return nil
+	c.scope = append(c.scope, binding{e.arg, uint64(depth)})
+	err := c.expr(e.in[1], depth+1)
+	c.scope = c.scope[:len(c.scope)-1]
+	if e.op == OpFind {
+		c.emit(OpNext, uint64(loop-len(c.code)-2*instructionBytes))
+		c.land(loop)
+	} else {
+		c.emit(OpLet, 0)
+	}
+	return err
 }

@@ -4,7 +4,8 @@
 // A condition is a tree of 64-bit words over the trapped thread's registers and
 // memory. Compile turns it into bytecode for the stub, and Eval is the plain Go
 // meaning of the tree, against which the stub is tested. Values in this package
-// are immutable, and may be shared between goroutines.
+// are immutable, and may be shared between goroutines. An *Expr marshals itself,
+// as text and as binary.
 package cond
 
 // An Expr is a 64-bit word. As a truth value, zero is false and all else is
@@ -14,26 +15,46 @@ type Expr struct {
 	arg  uint64
 	text string
 	in   []*Expr
+	// names is the highest name that is bound inside. See bind.
+	names uint64
 }
 
-// A Register is a general-purpose register, by its DWARF number.
+func node(op Op, arg uint64, in ...*Expr) *Expr {
+	e := &Expr{op: op, arg: arg, in: in}
+	if op == OpLet || op == OpFind {
+		e.names = arg
+	}
+	for _, operand := range in {
+		e.names = max(e.names, operand.names)
+	}
+	return e
+}
+
+// A Register is a register, by its DWARF number.
 type Register uint8
 
-// The registers that have a fixed use in Go code.
+// The registers.
 const (
 	SP Register = 7
-	G  Register = 14 // the running goroutine's runtime.g
+	// X0 is the first of 16 registers for floats. Reg gives the low half of one.
+	X0 Register = 17
+	// G is the running goroutine's runtime.g. It comes from the thread's own
+	// storage, since assembly may use R14 for something else.
+	G Register = X0 + 16
 
-	// Registers is the number of registers.
+	// Registers is the number of general-purpose registers.
 	Registers = 16
 )
 
 // Const is a constant. Pass a negative number as uint64(n).
-func Const(v uint64) *Expr { return &Expr{op: OpConst, arg: v} }
+func Const(v uint64) *Expr { return node(OpConst, v) }
+
+// Global is an address in the program's file, moved to where a process has it.
+func Global(addr uint64) *Expr { return node(OpGlobal, addr) }
 
 // Reg is a register's value. Go leaves rubbish above a value that is narrower
 // than its register: see Extend.
-func Reg(r Register) *Expr { return &Expr{op: OpReg, arg: uint64(r)} }
+func Reg(r Register) *Expr { return node(OpReg, uint64(r)) }
 
 // Frame is the address that lies offset bytes above the stack pointer.
 func Frame(offset int64) *Expr { return Offset(Reg(SP), offset) }
@@ -47,12 +68,11 @@ func Offset(addr *Expr, offset int64) *Expr {
 }
 
 // Load reads size bytes (1, 2, 4 or 8) and extends them with zeros. If the
-// address cannot be read, the whole condition is false.
-func Load(addr *Expr, size int) *Expr {
-	return &Expr{op: OpLoad, arg: uint64(size), in: []*Expr{addr}}
-}
+// address cannot be read, the condition fails with NilPointer or BadAddress.
+func Load(addr *Expr, size int) *Expr { return node(OpLoad, uint64(size), addr) }
 
-// Extend widens the low size bytes of x to a word.
+// Extend widens the low size bytes of x to a word. Applied to the result of an
+// operation on extended words, it gives the arithmetic of a narrower integer.
 func Extend(x *Expr, size int, signed bool) *Expr {
 	if size >= 8 {
 		return x
@@ -64,7 +84,7 @@ func Extend(x *Expr, size int, signed bool) *Expr {
 	return Shr(Shl(x, unused), unused)
 }
 
-func binary(op Op, x, y *Expr) *Expr { return &Expr{op: op, in: []*Expr{x, y}} }
+func binary(op Op, x, y *Expr) *Expr { return node(op, 0, x, y) }
 
 // Add is x + y. Like Sub and Mul, it wraps at 64 bits.
 func Add(x, y *Expr) *Expr { return binary(OpAdd, x, y) }
@@ -75,7 +95,15 @@ func Sub(x, y *Expr) *Expr { return binary(OpSub, x, y) }
 // Mul is x * y.
 func Mul(x, y *Expr) *Expr { return binary(OpMul, x, y) }
 
-// Rem is x % y. If y is zero, the whole condition is false.
+// Quo is x / y. Like Rem, it fails with DivideByZero.
+func Quo(x, y *Expr, signed bool) *Expr {
+	if signed {
+		return binary(OpQuoSigned, x, y)
+	}
+	return binary(OpQuo, x, y)
+}
+
+// Rem is x % y.
 func Rem(x, y *Expr, signed bool) *Expr {
 	if signed {
 		return binary(OpRemSigned, x, y)
@@ -101,6 +129,23 @@ func Shr(x, y *Expr) *Expr { return binary(OpShr, x, y) }
 // Sar is x >> (y % 64), for signed x.
 func Sar(x, y *Expr) *Expr { return binary(OpSar, x, y) }
 
+// ShiftLeft is Go's x << y, for an unsigned y of any size.
+func ShiftLeft(x, y *Expr) *Expr { return shift(OpShl, x, y) }
+
+// ShiftRight is Go's x >> y, for an unsigned y of any size.
+func ShiftRight(x, y *Expr, signed bool) *Expr {
+	if signed {
+		return Sar(x, Let(y, func(y *Expr) *Expr { return If(Less(y, Const(64), false), y, Const(63)) }))
+	}
+	return shift(OpShr, x, y)
+}
+
+func shift(op Op, x, y *Expr) *Expr {
+	return Let(x, func(x *Expr) *Expr {
+		return Let(y, func(y *Expr) *Expr { return Mul(binary(op, x, y), Less(y, Const(64), false)) })
+	})
+}
+
 // Equal is x == y.
 func Equal(x, y *Expr) *Expr { return binary(OpEqual, x, y) }
 
@@ -124,27 +169,8 @@ func Or(x, y *Expr) *Expr { return binary(OpOr, truth(x), truth(y)) }
 // truth narrows x to 0 or 1.
 func truth(x *Expr) *Expr {
 	switch x.op {
-	case OpEqual, OpLess, OpLessSigned, OpAnd, OpOr:
+	case OpEqual, OpLess, OpLessSigned, OpAnd, OpOr, OpFloatEqual, OpFloatLess, OpContains:
 		return x
 	}
 	return Less(Const(0), x, false)
 }
-
-// A String is the two words of a Go string.
-type String struct{ Data, Len *Expr }
-
-// Literal is a constant string. Its Data may only be compared, as a String.
-func Literal(s string) String {
-	return String{&Expr{op: OpText, text: s}, Const(uint64(len(s)))}
-}
-
-// Compare is -1, 0 or 1, as strings.Compare.
-func Compare(x, y String) *Expr {
-	return &Expr{op: OpCompare, in: []*Expr{x.Data, x.Len, y.Data, y.Len}}
-}
-
-// StringEqual is x == y. It reads no bytes of strings that differ in length.
-func StringEqual(x, y String) *Expr { return And(Equal(x.Len, y.Len), Not(Compare(x, y))) }
-
-// StringLess is x < y.
-func StringLess(x, y String) *Expr { return Less(Compare(x, y), Const(0), true) }

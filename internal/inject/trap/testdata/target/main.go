@@ -4,8 +4,10 @@ package main
 
 import (
 	"bufio"
+	"crypto/md5"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"runtime"
 	"runtime/pprof"
@@ -32,6 +34,20 @@ func scale(n int, x float64) float64 { return float64(n) * x }
 //
 //go:noinline
 func probe(a, b, c, d, e, f, g, h, i uint64) uint64 { return a + b + c + d + e + f + g + h + i }
+
+//go:noinline
+func floats(x, y float64) float64 { return x + y }
+
+var (
+	byNumber map[uint64]uint64
+	byName   map[string]uint64
+)
+
+func mapAndHasher(m any) string {
+	const hasherAt = 72 // in abi.MapType
+	words := (*[2]unsafe.Pointer)(unsafe.Pointer(&m))
+	return fmt.Sprint(uintptr(words[1]), *(*uintptr)(unsafe.Add(words[0], hasherAt)))
+}
 
 // deep's large frames make the stack grow.
 //
@@ -144,6 +160,20 @@ func run(name string, arg []uint64) any {
 		return scale(n, 0.5)
 	case "probe":
 		return probe(arg[0], arg[1], arg[2], arg[3], arg[4], arg[5], arg[6], arg[7], arg[8])
+	case "floats":
+		return floats(math.Float64frombits(arg[0]), math.Float64frombits(arg[1]))
+	case "maps": // of n keys each; it answers with where they and their hashers are
+		byNumber, byName = map[uint64]uint64{}, map[string]uint64{}
+		for i := range arg[0] + arg[0]/2 {
+			byNumber[i], byName[fmt.Sprint("key ", i)] = 3*i, 3*i
+		}
+		for i := arg[0]; i < 2*arg[0]; i++ {
+			delete(byNumber, i)
+			delete(byName, fmt.Sprint("key ", i))
+		}
+		return fmt.Sprint(mapAndHasher(byNumber), " ", mapAndHasher(byName))
+	case "digest":
+		md5.Sum(make([]byte, 64*n))
 	case "memory":
 		return uintptr(unsafe.Pointer(&memory[0]))
 	case "consume":
