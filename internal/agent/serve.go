@@ -154,7 +154,6 @@ func (a *agent) goroutines(_ context.Context, request hostapi.ProcessRequest) (a
 
 func (a *agent) source(_ context.Context, request hostapi.SourceRequest) (api.Source, error) {
 	return reading(a, request.Incarnation, func(m *member) (api.Source, error) {
-		text, err := m.reader.Source(request.File)
-		return api.Source{Text: text}, err
+		return m.reader.Source(api.SourceRequest{File: request.File, MarksOnly: request.MarksOnly})
 	})
 }

@@ -11,6 +11,8 @@ type BreakpointSpec struct {
 	// Location is "file.go:LINE", a function, "panic" or "fatal".
 	Location  string `json:"location"`
 	Condition string `json:"condition,omitempty"`
+	// InModule is the location's file as its module's path and its path in that, if the client has the file.
+	InModule string `json:"in_module,omitempty"`
 	// HitCondition tests the fleet-wide count: "5", "== 5", ">= 5", "< 5", "% 5" and so on.
 	HitCondition string `json:"hit_condition,omitempty"`
 	Capture      bool   `json:"capture,omitempty"`

@@ -112,14 +112,3 @@ type GoroutineIDs struct {
 	Process string  `json:"process"`
 	IDs     []int64 `json:"ids"`
 }
-
-// SourceRequest asks a process's host for a source file of its build.
-type SourceRequest struct {
-	Process string `json:"process"`
-	File    string `json:"file"`
-}
-
-// Source is a source file.
-type Source struct {
-	Text string `json:"text"`
-}

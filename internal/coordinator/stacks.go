@@ -148,5 +148,5 @@ func (c *coordinator) getSource(ctx context.Context, request api.SourceRequest) 
 	if err != nil {
 		return api.Source{}, err
 	}
-	return ask(ctx, hostapi.Source, process, hostapi.SourceRequest{ProcessRequest: hostapi.ProcessRequest{Incarnation: process.Incarnation}, File: request.File})
+	return ask(ctx, hostapi.Source, process, hostapi.SourceRequest{ProcessRequest: hostapi.ProcessRequest{Incarnation: process.Incarnation}, File: request.File, MarksOnly: request.MarksOnly})
 }

@@ -135,5 +135,6 @@ type ProcessRequest struct {
 // SourceRequest reads a source file of a process's build.
 type SourceRequest struct {
 	ProcessRequest
-	File string `json:"file"`
+	File      string `json:"file"`
+	MarksOnly bool   `json:"marks_only,omitempty"`
 }

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/mod/modfile"
 	"golang.org/x/mod/module"
+
+	"lull.example/lull/internal/api"
 )
 
 // MaxSource is the most bytes in a source file.
@@ -25,6 +27,8 @@ type SourceQuery struct {
 	InModule string `json:"in_module,omitempty"`
 	// For a library's file, the Go release of the build.
 	GoVersion string `json:"go_version,omitempty"`
+	// Sum, if the build has it, is the api.SourceSum of the file.
+	Sum string `json:"sum,omitempty"`
 }
 
 // places lists where a file may be: where it was built, in a checkout around
@@ -46,8 +50,18 @@ func (q SourceQuery) places(pid int) (places []string) {
 	return places
 }
 
-// Find returns the text of the file, if this host has it near a process.
-func (q SourceQuery) Find(pid int) (string, error) { return ReadSource(q.File, q.places(pid)) }
+// Find returns the text of the file, if this host has it near a process. A build can name any
+// file of the host, so one that is neither Go nor assembly is read only if the build has its sum.
+func (q SourceQuery) Find(pid int) (string, error) {
+	places := q.places(pid)
+	if text, ok := FirstText(places, func(text string) bool { return api.SourceSum(text) == q.Sum }); ok {
+		return text, nil
+	}
+	if text, ok := FirstText(places, func(string) bool { return path.Ext(q.File) == ".go" || path.Ext(q.File) == ".s" }); ok {
+		return text, nil
+	}
+	return "", fmt.Errorf("the source of %s is not on the process's host, or is over %d MiB", q.File, MaxSource>>20)
+}
 
 // FindModule looks for a go.mod in a folder and those above it.
 func FindModule(folder string) (root, module string) {
@@ -67,16 +81,14 @@ func readText(name string) (string, error) {
 	return string(text), err
 }
 
-// ReadSource returns the text of a source file from the first place that has it.
-func ReadSource(file string, places []string) (string, error) {
-	if extension := path.Ext(file); extension == ".go" || extension == ".s" {
-		for _, place := range places {
-			if text, err := readText(place); err == nil {
-				return text, nil
-			}
+// FirstText returns the text from the first place that has one which is wanted.
+func FirstText(places []string, wanted func(text string) bool) (string, bool) {
+	for _, place := range places {
+		if text, err := readText(place); err == nil && wanted(text) {
+			return text, true
 		}
 	}
-	return "", fmt.Errorf("the source of %s is not on the process's host, or is over %d MiB", file, MaxSource>>20)
+	return "", false
 }
 
 // LibraryPlaces lists where this host may have a library's file that a -trimpath build names.

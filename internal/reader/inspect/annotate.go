@@ -23,8 +23,7 @@ import (
 
 // Annotate appends to a newly linked program a digest of each of its files, for
 // hosts that do not have the source. Without it an optimised variable is unsure. They go
-// in a zip archive, which the loader ignores, and hold no source text but the names of
-// variables and fields.
+// in a zip archive, which the loader ignores, and hold no source text but names and hashes.
 //
 // It must run in the program's module, and does nothing to a binary that lull cannot read.
 func Annotate(binary string) error {
@@ -54,9 +53,12 @@ func Annotate(binary string) error {
 		for i, name := range names {
 			parsers.Go(func() error {
 				defer close(encoded[i])
-				// A file may be generated in a folder that has gone, or named by a //line comment.
-				text, _ := target.ReadSource(name, sources[name])
-				if found := digestOf(text); !found.isMissing() {
+				// A file may be generated in a folder that has gone.
+				if text, ok := target.FirstText(sources[name].places, func(string) bool { return true }); ok {
+					found := digestOf(text)
+					if sources[name].library {
+						found.Lines, found.Declarations = nil, nil
+					}
 					data, _ := json.Marshal(found)
 					encoded[i] <- data
 				}
@@ -82,8 +84,14 @@ func Annotate(binary string) error {
 
 func annotationName(file string) string { return path.Join("digests", file) }
 
-// sourcesOf maps the names of a program's Go files to where they may be.
-func sourcesOf(file *os.File) map[string][]string {
+// A sourceFile is where one of a program's files may be.
+type sourceFile struct {
+	places  []string
+	library bool
+}
+
+// sourcesOf returns a program's files, by the names that it has for them.
+func sourcesOf(file *os.File) map[string]sourceFile {
 	headers, err := elf.NewFile(file)
 	if err != nil || headers.Section(".debug_info") == nil || headers.Section(".gopclntab") == nil {
 		return nil
@@ -98,21 +106,19 @@ func sourcesOf(file *os.File) map[string][]string {
 	libraries := newLibraries(info, runtimeFile)
 	folder, _ := os.Getwd()
 	root, module := target.FindModule(filepath.ToSlash(folder))
-	sources := map[string][]string{}
+	sources := map[string]sourceFile{}
 	for name := range table.Files {
 		dependency, inDependency, _ := strings.Cut(name, "@")
 		_, inDependency, _ = strings.Cut(inDependency, "/")
+		places := []string{name}
 		switch inModule, trimmed := strings.CutPrefix(name, module+"/"); {
-		case path.Ext(name) != ".go":
 		case path.IsAbs(name):
-			sources[name] = []string{name}
 		case libraries.contains(name):
-			sources[name] = append(target.LibraryPlaces(name, info.GoVersion), path.Join(root, "vendor", dependency, inDependency))
+			places = append(target.LibraryPlaces(name, info.GoVersion), path.Join(root, "vendor", dependency, inDependency))
 		case trimmed && module != "":
-			sources[name] = []string{path.Join(root, inModule)}
-		default:
-			sources[name] = []string{name}
+			places = []string{path.Join(root, inModule)}
 		}
+		sources[name] = sourceFile{places, libraries.contains(name)}
 	}
 	return sources
 }

@@ -101,14 +101,14 @@ func framesAroundLoop(scope *proc.EvalScope) (frames []proc.Stackframe) {
 	return frames
 }
 
-// rowsOf returns the rows of the line tables that are on a line.
-func rowsOf(info *proc.BinaryInfo, file string, number int) (rows []line.PCStmt) {
+// unitsWith returns the entries of the compile units whose line tables name a file.
+func unitsWith(info *proc.BinaryInfo, file string) (units []*dwarf.Entry) {
 	for _, unit := range field(info.Images[0], "compileUnits").Seq2() {
 		if table := (*line.DebugLineInfo)(unit.Elem().FieldByName("lineInfo").UnsafePointer()); table != nil && table.Lookup[file] != nil {
-			rows = append(rows, table.LineToPCs(file, number)...)
+			units = append(units, (*dwarf.Entry)(unit.Elem().FieldByName("entry").UnsafePointer()))
 		}
 	}
-	return rows
+	return units
 }
 
 type fileLine struct {

@@ -2,20 +2,13 @@ package inspect
 
 import (
 	"fmt"
-	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
 	"lull.example/lull/internal/base/suggest"
-	"lull.example/lull/internal/target"
 )
-
-// A NotFoundError says that a build has no such file or function. Another build
-// may well have it.
-type NotFoundError struct{ message string }
-
-func (e *NotFoundError) Error() string { return e.message }
 
 // moduleRoot returns the folder, with its last slash, that the main module's
 // files are named under. It is empty if that cannot be told.
@@ -65,9 +58,33 @@ func (s *symbols) fixedPart(file string) string {
 
 func hasPathSuffix(file, suffix string) bool { return strings.HasSuffix("/"+file, "/"+suffix) }
 
-// findFile returns the build's name for the file that a user means.
-func (s *symbols) findFile(name string) (string, error) {
-	name = path.Clean(strings.ReplaceAll(name, `\`, "/"))
+var moduleVersion = regexp.MustCompile(`@v[^/]*`)
+
+// bareName leaves out what differs between versions of a file: a dependency's version, and the module cache's spelling.
+func (s *symbols) bareName(file string) string {
+	name := moduleVersion.ReplaceAllString(s.importName(file), "")
+	return escapedCapital.ReplaceAllStringFunc(name, func(escaped string) string { return strings.ToUpper(escaped[1:]) })
+}
+
+// lastingName is a file's name in every build that has it.
+func (s *symbols) lastingName(file string) string {
+	if s.libraries.contains(file) {
+		return moduleVersion.ReplaceAllString(s.fixedPart(file), "")
+	}
+	return s.bareName(file)
+}
+
+var escapedCapital = regexp.MustCompile(`![a-z]`)
+
+func cleanPath(name string) string { return path.Clean(strings.ReplaceAll(name, `\`, "/")) }
+
+// isFullPath also knows those of Windows, where an editor may be.
+func isFullPath(name string) bool { return path.IsAbs(name) || strings.Index(name, ":/") == 1 }
+
+// findFile returns the build's name for the file that a user means. If that is in a module on
+// the user's machine, inModule is its import path.
+func (s *symbols) findFile(name, inModule string) (string, error) {
+	name = cleanPath(name)
 	var namesakes []string
 	for _, file := range s.info.Sources {
 		if file == name {
@@ -78,10 +95,12 @@ func (s *symbols) findFile(name string) (string, error) {
 		}
 	}
 	matches := slices.DeleteFunc(slices.Clone(namesakes), func(file string) bool {
-		return !hasPathSuffix(file, name) && !hasPathSuffix(s.importName(file), name)
+		bare := s.bareName(file)
+		return !hasPathSuffix(file, name) && !hasPathSuffix(s.importName(file), name) && !hasPathSuffix(bare, name) &&
+			(inModule == "" || !hasPathSuffix(bare, inModule))
 	})
 	if len(matches) == 0 {
-		matches = s.builtElsewhere(name, namesakes)
+		matches = s.builtElsewhere(name, inModule, namesakes)
 	}
 	switch matches = preferOwn(matches, s.libraries.contains); len(matches) {
 	case 0:
@@ -93,16 +112,15 @@ func (s *symbols) findFile(name string) (string, error) {
 }
 
 // builtElsewhere matches a path from another checkout, such as an editor's.
-func (s *symbols) builtElsewhere(name string, files []string) (matches []string) {
-	module, inModule := moduleOf(name)
+func (s *symbols) builtElsewhere(name, inModule string, files []string) (matches []string) {
 	longest := 0
 	for _, file := range files {
 		fixed := s.fixedPart(file)
 		if !hasPathSuffix(name, fixed) || len(fixed) < longest {
 			continue
 		}
-		// Many modules have a main.go. If the checkout is on this host, it says which is meant.
-		if s.importName(file) == s.exe.info.Main.Path+"/"+fixed && module != "" && (module != s.exe.info.Main.Path || inModule != fixed) {
+		// Many modules have a main.go, and the user's is known to be in another.
+		if inModule != "" && s.importName(file) == s.exe.info.Main.Path+"/"+fixed {
 			continue
 		}
 		if len(fixed) > longest {
@@ -113,13 +131,21 @@ func (s *symbols) builtElsewhere(name string, files []string) (matches []string)
 	return matches
 }
 
-// moduleOf returns the module that a local file is in, and its path inside that.
-func moduleOf(file string) (module, inModule string) {
-	if _, err := os.Stat(file); err != nil || !path.IsAbs(file) {
-		return "", ""
+// closeness counts the parts at the end of a path that a file's own path, or its import path,
+// ends in too. It is zero if the path has no more than that, and so may mean a file of each service.
+func (s *symbols) closeness(name, file string) (parts int) {
+	name = cleanPath(name)
+	for _, spelling := range []string{file, s.importName(file), s.bareName(file)} {
+		if !isFullPath(name) && hasPathSuffix(spelling, name) {
+			return 0
+		}
+		shared := 0
+		for a, b := name, spelling; path.Base(a) == path.Base(b) && a != path.Dir(a); a, b = path.Dir(a), path.Dir(b) {
+			shared++
+		}
+		parts = max(parts, shared)
 	}
-	root, module := target.FindModule(path.Dir(file))
-	return module, strings.TrimPrefix(file, root+"/")
+	return parts
 }
 
 // preferOwn drops the library's matches if the program has any of its own.
@@ -128,16 +154,6 @@ func preferOwn[T any](matches []T, library func(T) bool) []T {
 		return own
 	}
 	return matches
-}
-
-func ambiguous(name string, matches []string, advice string) error {
-	const maxListed = 5
-	slices.Sort(matches)
-	list := strings.Join(matches[:min(len(matches), maxListed)], ", ")
-	if len(matches) > maxListed {
-		list += fmt.Sprintf(" and %d more", len(matches)-maxListed)
-	}
-	return fmt.Errorf("%s is ambiguous: it may be %s; %s", name, list, advice)
 }
 
 // hintFile offers the nearest file, cut to as many folders as the user gave.
@@ -155,50 +171,4 @@ func (s *symbols) hintFile(name string, namesakes []string) string {
 		candidates = append(candidates, lastParts(file))
 	}
 	return suggest.Hint(lastParts(name), candidates)
-}
-
-// Source returns the text of a source file of the build, if this host has it.
-func (p *Process) Source(file string) (string, error) {
-	s, err := p.symbols()
-	if err != nil {
-		return "", err
-	}
-	var query target.SourceQuery
-	err = s.use(s.exe, func() (err error) {
-		if file, err = s.findFile(file); err == nil {
-			query = s.sourceQuery(file)
-		}
-		return err
-	})
-	if err != nil {
-		return "", err
-	}
-	return p.target.Source(query)
-}
-
-func (s *symbols) sourceQuery(file string) target.SourceQuery {
-	if s.libraries.contains(file) {
-		return target.SourceQuery{File: file, GoVersion: s.exe.info.GoVersion}
-	}
-	return target.SourceQuery{File: file, Module: s.exe.info.Main.Path, InModule: s.fixedPart(file)}
-}
-
-// maxSourceFiles bounds the files whose digests one build remembers.
-const maxSourceFiles = 256
-
-// digest is empty for a file of a plain build that this host lacks.
-func (p *Process) digest(s *symbols, file string) digest {
-	found, ok := s.digests[file]
-	if ok {
-		return found
-	}
-	if found, ok = annotation(s.annotations, file); !ok {
-		text, _ := p.target.Source(s.sourceQuery(file)) // no text has no variables
-		found = digestOf(text)
-	}
-	if len(s.digests) >= maxSourceFiles {
-		clear(s.digests)
-	}
-	s.digests[file] = found
-	return found
 }

@@ -22,19 +22,20 @@ type digest struct {
 	Variables histories `json:"variables"`
 	Polls     []lines   `json:"polls,omitempty"` // see findPolls
 	placings
+	wording
 }
 
 func (d digest) isMissing() bool { return d.Variables == nil }
 
-// digestOf returns an empty one if the source cannot be parsed.
+// digestOf returns only the wording if the source cannot be parsed.
 func digestOf(source string) digest {
 	files := token.NewFileSet()
 	file, err := parser.ParseFile(files, "", source, 0)
 	if err != nil {
-		return digest{}
+		return digest{wording: wordingOf(source, nil, nil)}
 	}
-	polls, marks := findPolls(files, file), findPlacings(files, file) // first, since findHistories changes the tree
-	return digest{findHistories(files, file), polls, marks}
+	polls, marks, words := findPolls(files, file), findPlacings(files, file), wordingOf(source, files, file) // first, since findHistories changes the tree
+	return digest{findHistories(files, file), polls, marks, words}
 }
 
 // histories holds a file's variables, by name.

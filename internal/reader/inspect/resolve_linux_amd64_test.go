@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -90,12 +89,9 @@ func TestFilesAreFoundByAnyPath(t *testing.T) {
 		serve := must.Get(x.Resolve("http.HandlerFunc.ServeHTTP", ""))
 		equal(t, "function", must.Get(x.Resolve(fmt.Sprint("/opt/go/src/net/http/server.go:", serve.Line), "")).Function, serve.Function)
 
-		other := filepath.Join(t.TempDir(), "left", "twin.go")
-		must.Succeed(t, os.Mkdir(filepath.Dir(other), 0o700))
-		must.Succeed(t, os.WriteFile(other, nil, 0o600))
-		must.Succeed(t, os.WriteFile(filepath.Join(other, "../../go.mod"), []byte("module other\n"), 0o600))
-		for _, path := range []string{"/home/someone/checkout/middle/twin.go", other} {
-			if _, err := x.Resolve(path+line, ""); !errors.As(err, new(*NotFoundError)) {
+		other := Pinned(api.BreakpointSpec{Location: "/home/someone/checkout/left/twin.go" + line, InModule: "other/left/twin.go"}, "")
+		for _, path := range []string{"/home/someone/checkout/middle/twin.go" + line, other} {
+			if _, err := x.Resolve(path, ""); !errors.As(err, new(*NotFoundError)) {
 				t.Errorf("%s: got %v, want a NotFoundError", path, err)
 			}
 		}
@@ -182,17 +178,17 @@ func TestThrowInASignalHandlerStopsAndThenDiesAsUsual(t *testing.T) {
 func TestSource(t *testing.T) {
 	eachBuild(t, func(t *testing.T, x *subject) {
 		if x.how == trimmed { // only a checkout around the process can have it
-			_, err := x.Source("left/twin.go")
+			_, err := x.Source(api.SourceRequest{File: "left/twin.go"})
 			wantError(t, err, "not on the process's host")
 		} else {
-			equal(t, "source", must.Get(x.Source("left/twin.go")), string(must.Get(os.ReadFile(subjectDir+"/left/twin.go"))))
+			equal(t, "source", must.Get(x.Source(api.SourceRequest{File: "left/twin.go"})).Text, string(must.Get(os.ReadFile(subjectDir+"/left/twin.go"))))
 		}
 		for file, want := range map[string]string{"errgroup/errgroup.go": "package errgroup", "net/http/server.go": "package http"} {
-			if text, err := x.Source(file); !strings.Contains(text, want) {
+			if text, err := x.Source(api.SourceRequest{File: file}); !strings.Contains(text.Text, want) {
 				t.Errorf("%s: %v", file, err)
 			}
 		}
-		_, err := x.Source(subjectDir + "/go.mod")
+		_, err := x.Source(api.SourceRequest{File: subjectDir + "/go.mod"})
 		wantError(t, err, "the build has no file")
 	}, optimised, trimmed)
 }

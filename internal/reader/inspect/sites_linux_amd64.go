@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"debug/dwarf"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -79,11 +80,11 @@ func (s *symbols) entrySites(names []string) (sites []site, err error) {
 // inlined into the compiler's wrappers, or that consist only of an inlined call.
 func (s *symbols) lineSites(file string, line int, source digest) ([]site, error) {
 	var marked, others []uint64
-	for _, row := range rowsOf(s.info, file, line) {
-		if row.Stmt {
-			marked = append(marked, row.PC)
+	for _, row := range s.rowsIn(file)[line] {
+		if row.marked {
+			marked = append(marked, row.pc)
 		} else {
-			others = append(others, row.PC)
+			others = append(others, row.pc)
 		}
 	}
 	others = slices.Concat(others, s.inlinedCallsOn(file, line), s.copiesWithin(slices.Concat(marked, others), file, line))
@@ -222,17 +223,16 @@ func (s *symbols) speculated(at site, guard int) (testLine int) {
 // outermost drops the sites in function literals that begin on the line, if the
 // statement around them has sites too. Each run of the line is then one hit.
 func (s *symbols) outermost(sites []site, line int) []site {
-	outer := slices.DeleteFunc(slices.Clone(sites), func(site site) bool { return s.declarationLine(site) == line })
+	outer := slices.DeleteFunc(slices.Clone(sites), func(site site) bool { return s.declarationLine(instanceOf(site.frame.Call.Fn)) == line })
 	if len(outer) > 0 {
 		return outer
 	}
 	return sites
 }
 
-// declarationLine returns the line on which a site's function begins.
-func (s *symbols) declarationLine(site site) int {
-	offset, ok := instanceOf(site.frame.Call.Fn), true
-	for ok {
+// declarationLine returns the line on which a function, or a copy of one, begins.
+func (s *symbols) declarationLine(offset dwarf.Offset) int {
+	for ok := true; ok; {
 		entry := s.entryAt(offset)
 		if line, ok := entry.Val(dwarf.AttrDeclLine).(int64); ok {
 			return int(line)
@@ -244,17 +244,30 @@ func (s *symbols) declarationLine(site site) int {
 
 // noCode reports a line with no code, and offers the nearest that has some.
 func (s *symbols) noCode(file string, line int) error {
-	const maxLine = 1 << 16
-	lines := make([]int, maxLine)
-	for i := range lines {
-		lines[i] = i + 1
-	}
-	pcs := s.info.AllPCsForFileLines(file, lines)
-	lines = slices.DeleteFunc(lines, func(n int) bool { return len(pcs[n]) == 0 || n == line })
+	lines := slices.DeleteFunc(slices.Collect(maps.Keys(s.rowsIn(file))), func(n int) bool { return n == line })
 	name := path.Base(file)
 	if len(lines) == 0 {
 		return fmt.Errorf("%s has no code in this build", name)
 	}
 	nearest := slices.MinFunc(lines, func(a, b int) int { return cmp.Or(cmp.Compare(max(a-line, line-a), max(b-line, line-b)), b-a) })
 	return fmt.Errorf("%s:%d has no code; did you mean %s:%d?", name, line, name, nearest)
+}
+
+func (f finder) placeLine(file string, line int) (placement, error) {
+	sites, err := f.lineSites(file, line, f.source(file))
+	found := placement{sites: sites}
+	for _, at := range sites {
+		if at.doubt != "" {
+			found.note = fmt.Sprintf("hits may be missed, false or late, since the compiled %s:%d %s", path.Base(file), line, at.doubt)
+		}
+	}
+	return found, err
+}
+
+func (f finder) declarationOf(names []string) (file string, line int, err error) {
+	sites, err := f.entrySites(names)
+	if err != nil {
+		return "", 0, err
+	}
+	return sites[0].frame.Call.File, f.declarationLine(instanceOf(sites[0].frame.Call.Fn)), nil
 }

@@ -43,7 +43,8 @@ type symbols struct {
 	bound       map[boundKey][]binding       // see frame.bindings
 	typeFacts   map[godwarf.Type]*typeFacts  // see factsOf
 	functions   map[uint64]*function
-	digests     map[string]digest // by file
+	digests     map[string]digest        // by file
+	rows        map[string]map[int][]row // see rowsIn
 }
 
 func loadSymbols(exe *executable) (s *symbols, err error) {

@@ -65,7 +65,7 @@ func takeTour(t *testing.T, program string, locations []string) tour {
 	x, seen, armed := startProgram(t, program, ""), tour{map[string]int{}, map[visit]reading{}, map[string]string{}}, map[uint32]string{}
 	for _, location := range locations {
 		file, number, _ := strings.Cut(location, ":")
-		if s, line := must.Get(x.symbols()), must.Get(strconv.Atoi(number)); len(rowsOf(s.info, file, line))+len(s.inlinedCallsOn(file, line)) == 0 {
+		if s, line := must.Get(x.symbols()), must.Get(strconv.Atoi(number)); len(s.rowsIn(file)[line])+len(s.inlinedCallsOn(file, line)) == 0 {
 			continue // it would be refused, after a slow search for a hint
 		}
 		if found, err := x.Resolve(location, ""); err == nil {

@@ -1,0 +1,168 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/locspec"
+	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/base/suggest"
+)
+
+// A finder turns a location into sites.
+type finder struct {
+	*symbols
+	source func(file string) digest
+}
+
+// A placement is the sites of a location, of which there is at least one.
+type placement struct {
+	sites     []site
+	statement string // see Location.Statement
+	note      string // says why they are not on the line that was asked for
+}
+
+// deaths are the locations that stop a process that is about to die.
+var deaths = map[string][]string{
+	"panic": {"runtime.fatalpanic"},
+	"fatal": {"runtime.throw", "runtime.fatal"},
+}
+
+var errLocationForm = errors.New("a location is file.go:LINE, a function such as pkg.Type.Method, panic, or fatal")
+
+// find takes a location as its user wrote it, or as Pinned returned it.
+func (f finder) find(pinned string) (placement, error) {
+	location, pin := unpin(pinned)
+	if len(location) > MaxExpression {
+		return placement{}, fmt.Errorf("the location has %d bytes, and the limit is %d", len(location), MaxExpression)
+	}
+	if names, ok := deaths[location]; ok {
+		sites, err := f.entrySites(names)
+		return placement{sites: sites}, err
+	}
+	parsed, _ := locspec.Parse(location)
+	spec, ok := parsed.(*locspec.NormalLocationSpec)
+	if at := strings.LastIndex(location, ":"); !ok && at > 0 { // Delve takes a leading slash for a pattern
+		if parsed, _ = locspec.Parse("file" + location[at:]); parsed != nil {
+			if spec, ok = parsed.(*locspec.NormalLocationSpec); ok {
+				spec.Base, spec.FuncBase = location[:at], nil
+			}
+		}
+	}
+	if !ok {
+		return placement{}, fmt.Errorf("cannot break at %q: %w", location, errLocationForm)
+	}
+	if f.namesFile(spec.Base) {
+		if spec.LineOffset < 1 {
+			return placement{}, fmt.Errorf("%s needs a line: write %s:LINE", location, spec.Base)
+		}
+		file, err := f.findFile(spec.Base, pin.InModule)
+		if err != nil {
+			return placement{}, err
+		}
+		return f.findLine(file, spec.LineOffset, pin, f.closeness(spec.Base, file))
+	}
+	names, err := f.findFunctions(spec)
+	if err != nil {
+		return placement{}, err
+	}
+	if spec.LineOffset < 1 {
+		sites, err := f.entrySites(names)
+		return placement{sites: sites}, err
+	}
+	file, line, err := f.declarationOf(names)
+	if err != nil {
+		return placement{}, err
+	}
+	return f.findLine(file, line+spec.LineOffset, pin, 0)
+}
+
+// namesFile tells a file from a function. A //line comment can give a file any name.
+func (f finder) namesFile(name string) bool {
+	base := path.Base(strings.ReplaceAll(name, `\`, "/"))
+	return strings.HasSuffix(name, ".go") || strings.HasSuffix(name, ".s") || strings.HasPrefix(name, "/") ||
+		f.function(name) == nil && slices.ContainsFunc(f.info.Sources, func(file string) bool { return path.Base(file) == base })
+}
+
+// findLine places a line, or the statement that was on it when the breakpoint was set.
+func (f finder) findLine(file string, line int, pin pin, closeness int) (found placement, err error) {
+	known, err := pin.in(f.lastingName(file), closeness)
+	if known != nil {
+		line, err = f.follow(*known, file)
+	}
+	if err != nil {
+		return found, err
+	}
+	if found, err = f.placeLine(file, line); err != nil {
+		return found, err
+	}
+	if known == nil {
+		known = new(f.statementAt(file, line, found.sites[0]))
+		known.Closeness = closeness
+	} else if line != known.Line {
+		found.note = strings.TrimSuffix(fmt.Sprintf("its statement has moved from line %d to %d; %s", known.Line, line, found.note), "; ")
+	}
+	found.statement = encodeStatements(*known)
+	return found, nil
+}
+
+var initFunction = regexp.MustCompile(`\.init\.\d+$`)
+
+// findFunctions returns the functions that a name means: one, or the copies of a
+// generic one, or a package's init functions.
+func (s *symbols) findFunctions(spec *locspec.NormalLocationSpec) ([]string, error) {
+	wantInit := spec.FuncBase != nil && spec.FuncBase.BaseName == "init"
+	matches := map[string][]string{} // by the name that a user would write
+	for name, fns := range s.info.LookupFunc() {
+		if spec.FuncBase != nil && !strings.Contains(name, spec.FuncBase.BaseName) || s.function(name) == nil {
+			continue
+		}
+		written := fns[0].NameWithoutTypeParams()
+		if wantInit {
+			if strings.HasSuffix(written, ".init") && fns[0].ReceiverName() == "" {
+				continue // the compiler's own, which sets the package's variables
+			}
+			written = initFunction.ReplaceAllString(written, ".init")
+		}
+		if hasPathSuffix(written, spec.Base) || spec.FuncBase != nil && spec.FuncBase.Match(&proc.Function{Name: written}, s.info.PackageMap) {
+			matches[written] = append(matches[written], name)
+		}
+	}
+	if exact := matches[spec.Base]; exact != nil {
+		return exact, nil
+	}
+	switch names := preferOwn(slices.Collect(maps.Keys(matches)), func(written string) bool { return s.isLibrary(matches[written][0]) }); len(names) {
+	case 0:
+		return nil, &NotFoundError{fmt.Sprintf("the build has no function %s%s", spec.Base, s.hintFunction(spec.Base))}
+	case 1:
+		return matches[names[0]], nil
+	default:
+		return nil, ambiguous(spec.Base, names, "give its package and type")
+	}
+}
+
+func (s *symbols) isLibrary(function string) bool {
+	switch fn := s.function(function); {
+	case fn.Entry != 0:
+		return s.libraries.contains(s.fileOf(fn))
+	default:
+		return !s.libraries.ownsPackage(fn.PackageName())
+	}
+}
+
+func (s *symbols) hintFunction(name string) string {
+	var candidates []string
+	for full, fns := range s.info.LookupFunc() {
+		if s.libraries.ownsPackage(fns[0].PackageName()) && s.function(full) != nil {
+			written := fns[0].NameWithoutTypeParams()
+			candidates = append(candidates, written[strings.LastIndex(written, "/")+1:], fns[0].BaseName())
+		}
+	}
+	return suggest.Hint(name[strings.LastIndex(name, "/")+1:], candidates)
+}

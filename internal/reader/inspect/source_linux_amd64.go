@@ -1,0 +1,62 @@
+package inspect
+
+import (
+	"fmt"
+	"path"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/target"
+)
+
+// Source returns a source file of the build, if the process's host has it, with a notice if it is not the one that was built.
+func (p *Process) Source(request api.SourceRequest) (found api.Source, err error) {
+	s, err := p.symbols()
+	if err != nil {
+		return found, err
+	}
+	var query target.SourceQuery
+	err = s.use(s.exe, func() error {
+		file, err := s.findFile(request.File, "")
+		if err == nil {
+			query, found.Marks = s.sourceQuery(file), s.marksOf(file)
+		}
+		return err
+	})
+	if err != nil || request.MarksOnly {
+		return found, err
+	}
+	query.Sum = found.Marks.Sum
+	if found.Text, err = p.target.Source(query); err == nil && !found.Marks.Fit(found.Text) {
+		found.Notice = fmt.Sprintf("%s has changed since the program was built, so these may not be the lines that it runs", path.Base(query.File))
+	}
+	return found, err
+}
+
+func (s *symbols) sourceQuery(file string) target.SourceQuery {
+	if s.libraries.contains(file) {
+		return target.SourceQuery{File: file, GoVersion: s.exe.info.GoVersion}
+	}
+	return target.SourceQuery{File: file, Module: s.exe.info.Main.Path, InModule: s.fixedPart(file)}
+}
+
+// maxSourceFiles bounds the files whose digests one build remembers.
+const maxSourceFiles = 256
+
+// digest is empty for a file of a plain build that its host lacks, or has another version of.
+func (p *Process) digest(s *symbols, file string) digest {
+	found, ok := s.digests[file]
+	if ok {
+		return found
+	}
+	if found, ok = annotation(s.annotations, file); !ok {
+		// A library's version is in its path.
+		if text, err := p.target.Source(s.sourceQuery(file)); err == nil && (s.libraries.contains(file) || s.marksOf(file).Fit(text)) {
+			found = digestOf(text)
+		}
+	}
+	if len(s.digests) >= maxSourceFiles {
+		clear(s.digests)
+	}
+	s.digests[file] = found
+	return found
+}
