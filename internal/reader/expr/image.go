@@ -1,0 +1,187 @@
+package expr
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"go/types"
+)
+
+// Memory is a process's memory, or a copy of some of it.
+type Memory interface {
+	// Read fills buf from an address of the process, or fails.
+	Read(buf []byte, addr uint64) error
+}
+
+// ErrNotCaptured is what a Memory's error wraps if its copy lacks the bytes.
+var ErrNotCaptured = errors.New("not captured")
+
+// A Panic says that Go would have panicked.
+type Panic struct{ Reason string }
+
+func (p *Panic) Error() string { return p.Reason }
+
+func panics(format string, args ...any) error { return &Panic{fmt.Sprintf(format, args...)} }
+
+// ErrNilPointer is the Panic of a nil pointer that is followed.
+var ErrNilPointer error = &Panic{"nil pointer dereference"}
+
+// Temporaries lie at even steps from an address that no process can have.
+const temporaryBase, temporaryStep = 0x3ea3 << 48, 1 << 26
+
+// MaxTemporaries bounds the bytes of all the values that one Image makes.
+const MaxTemporaries = 32 << 20
+
+var errTooLarge = fmt.Errorf("the expression needs over %d MiB for its own values: ask for a smaller part", MaxTemporaries>>20)
+
+// IsTemporary reports whether an address is one that an Image has made up.
+func IsTemporary(addr uint64) bool { return addr>>48 == temporaryBase>>48 }
+
+// An Image is a program at one moment: its memory, and the temporary values of
+// expressions over it.
+type Image struct {
+	*Program
+	memory Memory
+	shift  uint64
+
+	temporaries [][]byte
+	spent       uint64
+	holes       []hole
+	invented    map[uint64]types.Type // stand-ins for runtime types that the build lacks
+	modules     []module
+}
+
+// A hole is a range of addresses that holds nothing of use.
+type hole struct {
+	start, end uint64
+	why        error
+}
+
+// NewImage takes the distance from a symbol's address to the process's.
+func NewImage(program *Program, memory Memory, shift uint64) *Image {
+	return &Image{Program: program, memory: memory, shift: shift, invented: map[uint64]types.Type{}}
+}
+
+// At is the value at an address.
+func (im *Image) At(typ types.Type, addr uint64) Value {
+	return Value{Image: im, Type: typ, Addr: addr}
+}
+
+// Temporary gives an address to bytes that have none in the process. It keeps data.
+func (im *Image) Temporary(typ types.Type, data []byte) Value {
+	im.temporaries = append(im.temporaries, data)
+	return im.At(typ, temporaryBase+uint64(len(im.temporaries)-1)*temporaryStep)
+}
+
+// Words makes a temporary value of some words. A smaller type has the low bytes.
+func (im *Image) Words(typ types.Type, words ...uint64) Value {
+	data := make([]byte, 0, wordSize*len(words))
+	for _, word := range words {
+		data = binary.LittleEndian.AppendUint64(data, word)
+	}
+	return im.Temporary(typ, data)
+}
+
+// allocate returns bytes for a temporary, within the limit.
+func (im *Image) allocate(size uint64) ([]byte, error) {
+	if size > MaxTemporaries-im.spent {
+		return nil, errTooLarge
+	}
+	im.spent += size
+	return make([]byte, size), nil
+}
+
+func (im *Image) zero(typ types.Type) (Value, error) {
+	data, err := im.allocate(im.Size(typ))
+	return im.Temporary(typ, data), err
+}
+
+// Hide makes every read of a range fail with a reason.
+func (im *Image) Hide(addr, size uint64, why error) {
+	im.holes = append(im.holes, hole{addr, addr + size, why})
+}
+
+// Hidden returns the reason why some of a range is hidden, or nil.
+func (im *Image) Hidden(addr, size uint64) error {
+	for _, h := range im.holes {
+		if size > 0 && h.start < addr+size && addr < h.end {
+			return h.why
+		}
+	}
+	return nil
+}
+
+// Read fills buf from the process or a temporary.
+func (im *Image) Read(buf []byte, addr uint64) error {
+	if err := im.Hidden(addr, uint64(len(buf))); err != nil {
+		return err
+	}
+	return im.readAll(buf, addr)
+}
+
+// readAll reads holes too.
+func (im *Image) readAll(buf []byte, addr uint64) error {
+	if len(buf) == 0 {
+		return nil
+	}
+	if !IsTemporary(addr) {
+		return im.memory.Read(buf, addr)
+	}
+	data := im.temporary(addr)
+	if len(data) < len(buf) {
+		return fmt.Errorf("there is no memory at %#x", addr)
+	}
+	copy(buf, data)
+	return nil
+}
+
+// temporary returns the bytes from an address to the end of its temporary.
+func (im *Image) temporary(addr uint64) []byte {
+	i, offset := (addr-temporaryBase)/temporaryStep, addr%temporaryStep
+	if i >= uint64(len(im.temporaries)) || offset > uint64(len(im.temporaries[i])) {
+		return nil
+	}
+	return im.temporaries[i][offset:]
+}
+
+// store copies a value into a temporary, with its holes.
+func (im *Image) store(addr uint64, v Value) error {
+	size := v.Size()
+	for _, h := range im.holes {
+		if start, end := max(h.start, v.Addr), min(h.end, v.Addr+size); start < end {
+			im.Hide(addr+start-v.Addr, end-start, h.why)
+			if end-start == size {
+				return nil
+			}
+		}
+	}
+	return im.readAll(im.temporary(addr)[:size], v.Addr)
+}
+
+// Word reads eight bytes.
+func (im *Image) Word(addr uint64) (uint64, error) { return im.number(addr, wordSize) }
+
+func (im *Image) number(addr, size uint64) (uint64, error) {
+	var buf [wordSize]byte
+	err := im.Read(buf[:size], addr)
+	return binary.LittleEndian.Uint64(buf[:]), err
+}
+
+// member reads a word of one of the runtime's structs.
+func (im *Image) member(addr uint64, typeName, field string) (uint64, error) {
+	offset, err := im.offset(typeName, field)
+	if err != nil {
+		return 0, err
+	}
+	return im.Word(addr + offset)
+}
+
+// Global returns the first of some variables that the build has, by the linker's names.
+func (im *Image) Global(names ...string) (Value, error) {
+	for _, name := range names {
+		if typ, addr := im.build.Global(name); typ != nil {
+			return im.At(im.TypeOf(typ), addr+im.shift), nil
+		}
+	}
+	return Value{}, fmt.Errorf("the build has no variable %s", names[0])
+}

@@ -1,0 +1,146 @@
+package expr
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"go/types"
+	"math"
+	"slices"
+	"strings"
+)
+
+// A libraryFunction is one of the standard library's, repeated here over values in memory.
+type libraryFunction struct {
+	params []types.Type
+	result types.Type
+	run    func(im *Image, in []Value) (Value, error)
+}
+
+var library = map[string]libraryFunction{}
+
+func init() {
+	for name, test := range map[string]func(a, b []byte) bool{
+		"HasPrefix": bytes.HasPrefix, "HasSuffix": bytes.HasSuffix, "Contains": bytes.Contains, "EqualFold": bytes.EqualFold, "Equal": bytes.Equal,
+	} {
+		run := func(im *Image, in []Value) (Value, error) {
+			whole, err := narrowed(name, in[0], in[1])
+			if err != nil {
+				return Value{}, err
+			}
+			a, errA := whole.text()
+			b, errB := in[1].text()
+			return im.boolean(boolType, test(a, b)), firstError(errA, errB)
+		}
+		library["bytes."+name] = libraryFunction{slices.Repeat([]types.Type{types.NewSlice(byteType)}, 2), boolType, run}
+		if name != "Equal" {
+			library["strings."+name] = libraryFunction{[]types.Type{stringType, stringType}, boolType, run}
+		}
+	}
+	for name, change := range map[string]func([]byte) []byte{"ToLower": bytes.ToLower, "ToUpper": bytes.ToUpper, "TrimSpace": bytes.TrimSpace} {
+		library["strings."+name] = libraryFunction{[]types.Type{stringType}, stringType, func(im *Image, in []Value) (Value, error) {
+			text, err := in[0].text()
+			text = change(text)
+			return im.sequence(stringType, text, len(text)), err
+		}}
+	}
+	float := types.Typ[types.Float64]
+	library["math.Abs"] = libraryFunction{[]types.Type{float}, float, func(im *Image, in []Value) (Value, error) {
+		f, err := in[0].Float()
+		return im.float(float, math.Abs(f)), err
+	}}
+	library["math.IsNaN"] = libraryFunction{[]types.Type{float}, boolType, func(im *Image, in []Value) (Value, error) {
+		f, err := in[0].Float()
+		return im.boolean(boolType, math.IsNaN(f)), err
+	}}
+	library["errors.Is"] = libraryFunction{[]types.Type{errorType, errorType}, boolType, func(im *Image, in []Value) (Value, error) {
+		budget := maxErrors
+		found, err := errorIs(in[0], in[1], &budget)
+		return im.boolean(boolType, found), err
+	}}
+}
+
+// narrowed leaves out the bytes of a text that a test for a prefix or a suffix does not need.
+func narrowed(test string, whole, part Value) (Value, error) {
+	first, count, errWhole := whole.Elements()
+	needed, errPart := part.Len()
+	if err := firstError(errWhole, errPart); err != nil || needed > count || !strings.HasPrefix(test, "Has") {
+		return whole, err
+	}
+	if test == "HasSuffix" {
+		first = first.Next(count - needed)
+	}
+	return whole.Image.Words(stringType, first.Addr, uint64(needed)), nil
+}
+
+// libraryGetters say what some methods return, where their source takes locks or calls assembly.
+var libraryGetters = map[string]Declaration{
+	"context.cancelCtx.Err":    stated("*c", "error", "c.err.v == nil", "nil", "c.err.v.(error)"),
+	"sync/atomic.Value.Load":   stated("*v", "any", "v.v"),
+	"sync/atomic.Bool.Load":    stated("*x", "bool", "x.v != 0"),
+	"sync/atomic.Int32.Load":   stated("*x", "int32", "x.v"),
+	"sync/atomic.Int64.Load":   stated("*x", "int64", "x.v"),
+	"sync/atomic.Uint32.Load":  stated("*x", "uint32", "x.v"),
+	"sync/atomic.Uint64.Load":  stated("*x", "uint64", "x.v"),
+	"sync/atomic.Uintptr.Load": stated("*x", "uintptr", "x.v"),
+	"time.Duration.Seconds":    stated("d", "float64", "float64(d/Second) + float64(d%Second)/1e9"),
+}
+
+// maxErrors bounds the tree that errors.Is searches.
+const maxErrors = 1000
+
+// errorIs is errors.Is. It fails if it meets an Is method, or an Unwrap that is not a getter.
+func errorIs(err, target Value, budget *int) (bool, error) {
+	im := err.Image
+	if *budget--; *budget < 0 {
+		return false, errTooDeep
+	}
+	inner, errInner := err.Dynamic()
+	wanted, errWanted := target.Dynamic()
+	if failure := firstError(errInner, errWanted); failure != nil || inner.Type == nil || wanted.Type == nil {
+		return failure == nil && inner.Type == nil && wanted.Type == nil, failure
+	}
+	if types.Comparable(wanted.Type) {
+		if same, failure := equal(err, target, 0); same || failure != nil {
+			return same, failure
+		}
+	}
+	descriptor, failure := err.typeWord()
+	if failure != nil {
+		return false, failure
+	}
+	methods, failure := im.methods(descriptor)
+	declares := func(name string) bool {
+		return slices.ContainsFunc(methods, func(m method) bool { return m.name == name })
+	}
+	switch {
+	case failure != nil:
+		return false, failure
+	case declares("Is") && !(linkName(inner.Type) == "syscall.Errno" && types.Identical(inner.Type, wanted.Type)):
+		return false, fmt.Errorf("%s has an Is method: %w", TypeName(inner.Type), ErrCall)
+	case !declares("Unwrap"):
+		return false, nil
+	}
+	c := &checker{Scope: &Scope{Program: im.Program, Image: im}, shared: &shared{expr: &Expr{}}}
+	n, failure := c.method(&node{kind: known, typ: inner.Type, value: inner}, "Unwrap", 0)
+	if errors.Is(failure, ErrCall) {
+		return false, fmt.Errorf("the Unwrap method of %s: %w", TypeName(inner.Type), ErrCall)
+	} else if failure != nil {
+		return false, failure
+	}
+	wrapped, failure := im.eval(n)
+	if failure != nil {
+		return false, failure
+	}
+	first, count := wrapped, int64(1)
+	if is[*types.Slice](wrapped.Type) {
+		first, count, failure = wrapped.Elements()
+	}
+	for i := int64(0); i < count && failure == nil && first.Type == errorType; i++ {
+		var found bool
+		if found, failure = errorIs(first.Next(i), target, budget); found {
+			return true, nil
+		}
+	}
+	return false, failure
+}

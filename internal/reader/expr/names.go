@@ -1,0 +1,333 @@
+package expr
+
+import (
+	"fmt"
+	"go/ast"
+	"go/constant"
+	"go/token"
+	"go/types"
+	"slices"
+	"strconv"
+	"strings"
+
+	"lull.example/lull/internal/base/suggest"
+)
+
+// A meaning is what a name stands for: a value, a type, or nothing.
+type meaning struct {
+	value *node
+	typ   types.Type
+	// generic is the linker's name for a type that needs type arguments.
+	generic string
+}
+
+func (m meaning) exists() bool { return m != meaning{} }
+
+// variable finds a local that no constant or type of the function hides.
+func (c *checker) variable(name string) *Variable {
+	if c.Frame == nil {
+		return nil
+	}
+	v := c.Frame.Variable(name)
+	if d := c.localDeclaration(name); v != nil && d != nil && d.From > v.Line {
+		return nil
+	}
+	return v
+}
+
+func (c *checker) localDeclaration(name string) (found *Declaration) {
+	if c.File == nil {
+		return nil
+	}
+	for i, d := range c.File.Declarations {
+		if d.Name == name && d.From < c.Line && c.Line <= d.To && (found == nil || d.From > found.From) {
+			found = &c.File.Declarations[i]
+		}
+	}
+	return found
+}
+
+func (c *checker) use(v *Variable) (*node, error) {
+	if !slices.Contains(c.expr.Variables, v) {
+		c.expr.Variables = append(c.expr.Variables, v)
+	}
+	if v.Type == nil {
+		return nil, errNeedsValues
+	}
+	return &node{kind: local, typ: v.Type, variable: v}, nil
+}
+
+// lookup finds a name that has no package before it, as Go does.
+func (c *checker) lookup(name string, instance string) (meaning, error) {
+	if n := c.bound[name]; n != nil {
+		return meaning{value: n}, nil
+	}
+	if v := c.variable(name); v != nil {
+		n, err := c.use(v)
+		return meaning{value: n}, err
+	}
+	if d := c.localDeclaration(name); d != nil {
+		if d.Value == "" {
+			return c.localType(name)
+		}
+		return c.declared(d, &Scope{Program: c.Program, Package: c.Package, File: c.File, Line: d.From})
+	}
+	paths := []string{c.Package}
+	for _, imported := range c.imports() {
+		if imported.Name == "." {
+			paths = append(paths, c.linked(imported.Path))
+		}
+	}
+	for _, path := range paths {
+		if found, err := c.member(path, name, instance); err != nil || found.exists() {
+			return found, err
+		}
+	}
+	switch object := types.Universe.Lookup(name).(type) {
+	case *types.TypeName:
+		return meaning{typ: map[string]types.Type{"error": errorType, "any": emptyInterface}[name]}.or(object), nil
+	case *types.Const:
+		if name != "iota" {
+			return meaning{value: &node{typ: object.Type(), constant: object.Val()}}, nil
+		}
+	}
+	return meaning{}, nil
+}
+
+func (m meaning) or(object *types.TypeName) meaning {
+	if basic, ok := object.Type().(*types.Basic); ok {
+		m.typ = basic
+	}
+	return m
+}
+
+// localType finds a type that is declared in a function. The linker tells those of one
+// name apart by a number, so it is sought among the types of the frame's variables.
+func (c *checker) localType(name string) (meaning, error) {
+	const maxLocalTypes = 500
+	var all, used []types.Type
+	for i := 1; i <= maxLocalTypes; i++ {
+		if entry := c.Program.build.Type(fmt.Sprint(symbol(c.Package, name), "·", i)); entry != nil {
+			all = append(all, c.Program.TypeOf(entry))
+		}
+	}
+	for _, typ := range all {
+		if c.Frame != nil && slices.ContainsFunc(c.Frame.Names(), func(local string) bool {
+			v := c.Frame.Variable(local)
+			return v != nil && v.Type != nil && strings.HasSuffix(linkName(v.Type), linkName(typ))
+		}) {
+			used = append(used, typ)
+		}
+	}
+	switch {
+	case len(used) == 1:
+		return meaning{typ: used[0]}, nil
+	case len(all) == 1:
+		return meaning{typ: all[0]}, nil
+	}
+	return meaning{}, fmt.Errorf("the build has %d types named %s in functions, and does not say which is this one's", len(all), name)
+}
+
+func (c *checker) imports() []Import {
+	if c.File == nil {
+		return nil
+	}
+	return c.File.Imports
+}
+
+// linked returns the path under which an imported package is in the build.
+func (c *checker) linked(path string) string {
+	packages := c.Program.build.Packages()
+	if first, _, _ := strings.Cut(c.Package, "/"); !strings.Contains(first, ".") && c.Package != "main" && packages["vendor/"+path] != "" {
+		return "vendor/" + path // the standard library's own copy
+	}
+	return path
+}
+
+// declaration finds one at a package's top level, and the scope that it is in.
+func (p *Program) declaration(path, name string) (*Declaration, *Scope) {
+	files := p.build.Source(path)
+	for i := range files {
+		for j := range files[i].Declarations {
+			if d := &files[i].Declarations[j]; d.Name == name {
+				return d, &Scope{Program: p, Package: path, File: &files[i]}
+			}
+		}
+	}
+	return nil, nil
+}
+
+// member finds a name at a package's top level. The instance is the type arguments that follow it, if any.
+func (c *checker) member(path, name, instance string) (meaning, error) {
+	build, full := c.Program.build, symbol(path, name)
+	if path == "unsafe" && name == "Pointer" {
+		return meaning{typ: types.Typ[types.UnsafePointer]}, nil
+	}
+	if typ, addr := build.Global(full); typ != nil {
+		return meaning{value: &node{kind: global, typ: c.Program.TypeOf(typ), addr: addr}}, nil
+	}
+	if typ := build.Type(full); typ != nil {
+		return meaning{typ: c.Program.TypeOf(typ)}, nil
+	}
+	if instance != "" && build.Type(full+instance) != nil {
+		return meaning{generic: full}, nil
+	}
+	if entry, params, results := build.Function(full); entry != 0 {
+		return meaning{value: &node{kind: function, typ: c.Program.signature(params, results, false), addr: entry}}, nil
+	}
+	var compiled *node
+	if entry, value := build.Constant(full); entry != nil {
+		compiled = integerNode(c.Program.TypeOf(entry), value)
+		if has(compiled.typ, types.IsUnsigned) {
+			compiled.constant = constant.MakeUint64(c.Program.wrap(uint64(value), compiled.typ))
+		}
+		if compiled.typ != intType {
+			return meaning{value: compiled}, nil
+		}
+		compiled.typ, compiled.doubtful = types.Typ[types.UntypedInt], true
+	}
+	if d, scope := c.Program.declaration(path, name); d != nil {
+		found, err := c.declared(d, scope)
+		if compiled == nil || err == nil && found.value != nil && constant.Compare(found.value.constant, token.EQL, compiled.constant) {
+			return found, err
+		}
+	}
+	return meaning{value: compiled}, nil
+}
+
+// within returns a checker for source from another scope.
+func (c *checker) within(scope *Scope, bound map[string]*node) *checker {
+	return &checker{Scope: scope, shared: c.shared, bound: bound}
+}
+
+// declared works out a constant or an alias from its source.
+func (c *checker) declared(d *Declaration, scope *Scope) (found meaning, err error) {
+	inner := c.within(scope, map[string]*node{"iota": integerNode(types.Typ[types.UntypedInt], int64(d.Iota))})
+	source := d.Value
+	switch {
+	case d.Value == tooLong:
+		return found, fmt.Errorf("the declaration of %s is too long to be kept in the build", d.Name)
+	case d.Kind == token.TYPE:
+		found.typ, err = inner.parsedType(source)
+		return found, err
+	case d.Type != "":
+		source = "(" + d.Type + ")(" + source + ")"
+	}
+	found.value, err = inner.parsed(source, func(root ast.Expr) (*node, error) {
+		rewritten, err := inner.rewrite(root)
+		if err != nil {
+			return nil, err
+		}
+		info, err := inner.infer(rewritten)
+		if err != nil || info.Types[rewritten].Value == nil {
+			return nil, firstError(err, errNeedsValues)
+		}
+		return &node{typ: info.Types[rewritten].Type, constant: info.Types[rewritten].Value}, nil
+	})
+	if err != nil {
+		return meaning{}, fmt.Errorf("the constant %s cannot be worked out: %s", d.Name, err.Error())
+	}
+	return found, nil
+}
+
+// packagesNamed returns the paths that the left side of a selector may mean: none if it is not a package.
+func (c *checker) packagesNamed(e ast.Expr) (paths []string, imported bool) {
+	packages := c.Program.build.Packages()
+	if quoted, ok := e.(*ast.BasicLit); ok && quoted.Kind == token.STRING {
+		path, _ := strconv.Unquote(quoted.Value)
+		return []string{c.linked(Unescape(path))}, true
+	}
+	name, ok := e.(*ast.Ident)
+	if !ok || c.bound[name.Name] != nil || c.variable(name.Name) != nil || c.localDeclaration(name.Name) != nil {
+		return nil, false
+	}
+	for _, spec := range c.imports() {
+		path := c.linked(spec.Path)
+		if spec.Name == name.Name || spec.Name == "" && (packages[path] == name.Name || packages[path] == "" && GuessName(path) == name.Name) {
+			return []string{path}, true
+		}
+	}
+	if found, err := c.member(c.Package, name.Name, ""); err != nil || found.exists() {
+		return nil, false
+	}
+	if name.Name == "unsafe" {
+		return []string{"unsafe"}, true
+	}
+	for path, packageName := range packages {
+		if packageName == name.Name {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return paths, false
+}
+
+// qualified finds package.Name. It reports false if the left side is not a package.
+func (c *checker) qualified(e *ast.SelectorExpr, instance string) (found meaning, isPackage bool, err error) {
+	paths, imported := c.packagesNamed(e.X)
+	if len(paths) == 0 {
+		return found, false, nil
+	}
+	if c.text(e) == "runtime.curg" && c.variable("runtime.curg") != nil {
+		found.value, err = c.use(c.variable("runtime.curg"))
+		return found, true, err
+	}
+	var having []string
+	for _, path := range paths {
+		m, failure := c.member(path, e.Sel.Name, instance)
+		if failure != nil || m.exists() {
+			found, err, having = m, failure, append(having, path)
+		}
+	}
+	if !imported && c.Frame != nil && c.File == nil && len(having) > 0 {
+		// The file may import one whose member of this name has left no trace in the build.
+		if possible := slices.DeleteFunc(paths, func(path string) bool { return !mayImport(c.Package, path) }); len(possible) > 1 || len(having) > 1 && len(possible) == 0 {
+			having = slices.Compact(slices.Sorted(slices.Values(append(possible, having...))))
+		} else if len(possible) == 1 && slices.Contains(having, possible[0]) {
+			found, err = c.member(possible[0], e.Sel.Name, instance)
+			having = possible
+		}
+	}
+	if len(having) > 1 {
+		return meaning{}, true, fmt.Errorf("%s is ambiguous, since %s may be %s: write %q.%s",
+			c.text(e), c.text(e.X), strings.Join(having, " or "), having[0], e.Sel.Name)
+	}
+	return found, true, err
+}
+
+// mayImport applies Go's rule for internal packages. The path of main is not known.
+func mayImport(importer, path string) bool {
+	owner, _, internal := strings.Cut("/"+path+"/", "/internal/")
+	first, _, _ := strings.Cut(path, "/")
+	isStandard := first == "internal" || first == "vendor" || first == "crypto" || first == "runtime" || first == "net"
+	if importer == "main" {
+		return !isStandard || !internal && first != "vendor"
+	}
+	return !internal || strings.HasPrefix("/"+importer+"/", owner+"/") && (owner != "" || !strings.Contains(importer, "."))
+}
+
+// named resolves an identifier that must be a value.
+func (c *checker) named(name *ast.Ident) (*node, error) {
+	found, err := c.lookup(name.Name, "")
+	return c.valueOf(name, found, err)
+}
+
+func (c *checker) valueOf(e ast.Expr, found meaning, err error) (*node, error) {
+	switch {
+	case err != nil || found.value != nil:
+		return found.value, err
+	case found.exists():
+		return nil, fmt.Errorf("%s is a type, not a value", c.text(e))
+	}
+	return nil, c.unknown(e)
+}
+
+// unknown reports a name that is not in scope, and offers a local that is.
+func (c *checker) unknown(e ast.Expr) error {
+	var names []string
+	if c.Frame != nil {
+		names = c.Frame.Names()
+	}
+	root, _, _ := strings.Cut(c.text(e), ".")
+	return fmt.Errorf("there is no variable %s here%s", c.text(e), suggest.Hint(root, names))
+}
