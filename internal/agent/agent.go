@@ -186,6 +186,7 @@ func (a *agent) open() (err error) {
 	if err := a.adoptMembers(); err != nil {
 		return err
 	}
+	a.adoptUnrecorded()
 	if enrolled.ID != 0 && enrolled.Coordinator == a.ticket.Coordinator {
 		return a.startClock(enrolled) // the host's peers need it back, coordinator or not
 	}

@@ -130,7 +130,7 @@ func (a *agent) inventory() hostapi.Inventory {
 	living := a.members.living()
 	hasGo := map[string]bool{} // by group
 	for _, m := range living {
-		inventory.Processes = append(inventory.Processes, m.Process)
+		inventory.Processes = append(inventory.Processes, m.describe())
 		hasGo[m.Group] = hasGo[m.Group] || !m.NotGo
 	}
 	for id, intent := range a.orders.get().Intents.ByID {

@@ -13,7 +13,7 @@ import (
 // examine is this host's part of `lull doctor`.
 func (a *agent) examine(_ context.Context, request api.DiagnoseRequest) (e hostapi.Examination, _ error) {
 	if !request.BeforePause {
-		e.Findings = doctor.Host()
+		e.Findings = doctor.Host(a.config.Users...)
 		a.listStrays(map[int]bool{})
 	}
 	groups := map[int]string{os.Getpid(): ""}
@@ -23,6 +23,15 @@ func (a *agent) examine(_ context.Context, request api.DiagnoseRequest) (e hosta
 			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckClock, "%s (pid %d, %s) runs %s", m.Name, m.PID, m.Executable, m.Note))
 			continue
 		}
+		if m.Severed {
+			e.Findings = append(e.Findings, doctor.Findingf(api.Failure, doctor.CheckClock, "%s (pid %d): %s", m.Name, m.PID, m.Note))
+		} else if warning := m.describe().Warning; warning != "" {
+			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckClock, "%s (pid %d): %s", m.Name, m.PID, warning))
+		} else if err := proc.CheckMemory(m.PID); err != nil && m.ID.Alive() {
+			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckPermissions,
+				"%s (pid %d) is paused with SIGSTOP if at all, and the programs that it runs are on real time: %v", m.Name, m.PID, err))
+			continue
+		}
 		groups[m.PID] = m.Group
 		if !request.BeforePause && !m.NotGo && !programs[m.Executable] {
 			if f := doctor.Binary(proc.Path(m.PID, "exe"), m.Executable); m.ID.Alive() {
@@ -30,11 +39,9 @@ func (a *agent) examine(_ context.Context, request api.DiagnoseRequest) (e hosta
 			}
 		}
 	}
-	if gate := a.launcher.Gate; gate.MayFork() {
-		for _, pid := range gate.Members(func(pid int) bool { return groups[pid] != "" }) {
-			f, _ := gate.FamilyOf(pid) // with no group, its sockets still count as the fleet's
-			groups[pid] = f.Group
-		}
+	for _, pid := range a.forks(a.livingPids()) {
+		f, _ := a.launcher.Gate.FamilyOf(pid) // with no group, its sockets still count as the fleet's
+		groups[pid] = f.Group
 	}
 	var err error
 	if e.Sockets, err = doctor.Sockets(groups); err != nil {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
@@ -23,16 +25,68 @@ const (
 	// strayDelay keeps a search out of the way of the pause or exec that caused it.
 	strayDelay = 400 * time.Millisecond
 
-	forkNote  = "a fork that outlived its parent"
-	strayNote = "on real time: it was started with no agent, is set-user-ID or 32-bit, or its exec has no hook; restart it with `lull run`"
+	forkNote       = "a fork"
+	orphanNote     = "a fork that outlived its parent"
+	unrecordedNote = "the agent restarted and found no record of it, so it pauses but takes no breakpoints; restart it"
+	severedNote    = "its clock is out of the agent's reach, since the agent's files in " + sharedMemory + " were removed; restart it, and see that nothing removes them (RemoveIPC in logind.conf)"
+	strayNote      = "on real time: it was started with no agent, is set-user-ID or 32-bit, or its exec has no hook; restart it with `lull run`"
 )
 
 // openFamilies prepares to follow the services' forks and execs.
 func (a *agent) openFamilies() (err error) {
 	a.strayHint = make(chan struct{}, 1)
 	a.launcher = &launch.Server{Hooks: launchHooks{a}, Dir: string(a.dir), Users: a.config.Users, Lost: a.suspectStrays}
-	a.launcher.Gate, err = family.Open(a.dir.path("gate"))
+	if a.launcher.Gate, err = family.Open(a.dir.gate()); err != nil {
+		return err
+	}
+	var folder unix.Stat_t
+	err = unix.Stat(string(a.config.Home), &folder)
+	a.launcher.Gate.Home = fmt.Sprintf("%x:%x", folder.Dev, folder.Ino)
 	return err
+}
+
+// adoptUnrecorded lists the last agent's processes that its files no longer describe.
+func (a *agent) adoptUnrecorded() {
+	for _, pid := range a.launcher.Gate.Members(a.livingPids()) {
+		if stat, err := proc.ReadStat(pid); err == nil && !stat.IsFork() && !launch.IsUnfinished(string(a.dir), stat.ID) {
+			a.listFork(pid, unrecordedNote)
+		}
+	}
+	a.listSevered()
+}
+
+func isSevered(m *member) bool { return m.Severed }
+
+func (a *agent) listSevered() {
+	for pid, f := range a.launcher.Gate.Severed() {
+		id, err := proc.Identify(pid)
+		if earlier := a.members.withID(id); err == nil && (earlier == nil || !earlier.Severed) {
+			slog.Warn("stops are off for a process: "+severedNote, "group", f.Group, "pid", pid)
+			a.addUnlaunched(memberRecord{Process: api.Process{Name: cmp.Or(f.Name, f.Group), Group: f.Group, Note: severedNote, Severed: true}, ID: id}, earlier)
+		}
+	}
+}
+
+// listFork lists a process that has the stubs and no record, under its family's name.
+func (a *agent) listFork(pid int, note string) {
+	stat, err := proc.ReadStat(pid)
+	if err != nil {
+		return
+	}
+	f, _ := a.launcher.Gate.FamilyOf(pid) // without it, the parent names it
+	record := memberRecord{Process: api.Process{Name: cmp.Or(f.Name, f.Group, stat.Command), Group: f.Group, Note: note}, ID: stat.ID, NotGo: stat.IsFork()}
+	if kin := a.members.find(func(m *member) bool { return m.ID == f.Root || m.PID == stat.Parent }); kin != nil {
+		record.Name, record.Group = kin.Name, kin.Group
+	}
+	a.addUnlaunched(record, nil)
+}
+
+// forks lists the processes that came of a fork with no exec, and are not members in their own right.
+func (a *agent) forks(known map[int]bool) []int {
+	if !a.launcher.Gate.MayFork() {
+		return nil
+	}
+	return a.launcher.Gate.Members(known)
 }
 
 // nameFor keeps a process's name across an exec, and makes one up if none was
@@ -65,36 +119,34 @@ func (a *agent) livingPids() map[int]bool {
 	return pids
 }
 
-// freezeForks freezes the processes that came of a fork with no exec. One may
-// fork again before it stops, so the search goes on until it finds nothing.
-func (a *agent) freezeForks() {
+// freezeForks reports whether all forks stopped. One may fork again before it stops,
+// so the search goes on until it finds nothing.
+func (a *agent) freezeForks() bool {
 	defer a.suspectStrays()
-	if !a.launcher.Gate.MayFork() {
-		return
-	}
-	seen := a.livingPids()
+	seen, all := a.livingPids(), true
 	for began := time.Now(); time.Since(began) < freezeTimeout; {
-		forks := a.launcher.Gate.Members(func(pid int) bool { return seen[pid] })
+		forks := a.forks(seen)
 		if len(forks) == 0 {
-			return
+			return all
 		}
-		a.freezeProcesses(forks...)
+		all = a.freezeProcesses(forks...) && all
 		for _, pid := range forks {
 			seen[pid] = true
 		}
 	}
+	return false
 }
 
 // noteExit handles the end of a member's process. A server that daemonises leaves
 // only a fork, which must be listed first, or the host would seem idle.
 func (a *agent) noteExit(m *member) {
 	survivor := func(other *member) bool { return other.Group == m.Group && other != m && other.ID.Alive() }
-	if m.NotGo && !m.exited.Load() && a.members.find(survivor) == nil {
-		known := a.livingPids()
-		for _, pid := range a.launcher.Gate.Members(func(pid int) bool { return known[pid] }) {
-			id, err := proc.Identify(pid)
-			if f, _ := a.launcher.Gate.FamilyOf(pid); err == nil && f.Group == m.Group {
-				a.addUnlaunched(memberRecord{Process: api.Process{Name: cmp.Or(f.Name, m.Name), Group: f.Group, Note: forkNote}, ID: id, NotGo: true}, nil)
+	if m.Severed && !m.exited.Load() {
+		a.listSevered() // it may leave forks
+	} else if m.NotGo && !m.exited.Load() && a.members.find(survivor) == nil {
+		for _, pid := range a.forks(a.livingPids()) {
+			if f, _ := a.launcher.Gate.FamilyOf(pid); f.Group == m.Group {
+				a.listFork(pid, orphanNote)
 			}
 		}
 	}
@@ -107,11 +159,8 @@ func (a *agent) addUnlaunched(record memberRecord, earlier *member) {
 	record.PID, record.Incarnation, record.Began = record.ID.Pid, uint64(token.NewIncarnation()), a.page.Real()
 	record.Executable, _ = os.Readlink(proc.Path(record.PID, "exe")) // only for show
 	m := &member{memberRecord: record}
-	err := a.dir.save(record)
-	if err == nil {
-		err = a.addMemberIf(m, func() bool { return a.members.withID(m.ID) == earlier })
-	}
-	if err != nil {
+	a.dir.save(record)
+	if err := a.addMemberIf(m, func() bool { return a.members.withID(m.ID) == earlier }); err != nil {
 		a.dir.drop(m.Incarnation)
 		return
 	}
@@ -159,7 +208,7 @@ func (a *agent) listStrays(strangers map[int]bool) {
 	}
 	for _, stray := range a.launcher.Gate.Strays(a.livingPids(), strangers, a.launcher.Following) {
 		earlier := living[stray.ID]
-		kin := cmp.Or(earlier, living[stray.Family.Root])
+		kin := cmp.Or(earlier, living[stray.Family.Root], a.members.find(func(m *member) bool { return m.PID == stray.Parent }))
 		record := memberRecord{ID: stray.ID, NotGo: stray.Kind != family.Go}
 		record.Name, record.Group, record.Note = cmp.Or(stray.Family.Name, stray.Family.Group), stray.Family.Group, strayNote
 		if kin != nil {

@@ -28,6 +28,11 @@ func (a *agent) guardConnections() error {
 		for _, m := range a.members.living() {
 			ids = append(ids, m.ID)
 		}
+		for _, pid := range a.forks(a.livingPids()) {
+			if id, err := proc.Identify(pid); err == nil {
+				ids = append(ids, id)
+			}
+		}
 		return ids
 	}
 	guard.Run(a.ctx)

@@ -56,6 +56,7 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	}}
 	m.Executable, _ = os.Readlink(proc.Path(m.PID, "exe")) // only for show
 	m.starting.Store(true)
+	_ = a.dir.create() // in case it has been removed; what needs it says so
 	stub, err := a.page.Install(t)
 	if err != nil {
 		return err
@@ -74,7 +75,8 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 		return err
 	}
 	m.listedIn = a.uplink.inventorySerial()
-	return a.dir.save(m.memberRecord)
+	a.dir.save(m.memberRecord)
+	return nil
 }
 
 // activateCallerContext turns on the hooks of a program from `lull build`.

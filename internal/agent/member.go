@@ -32,12 +32,13 @@ type member struct {
 	local  *target.Local    // nil if it cannot be read
 	reader *inspect.Process // nil if it cannot be read; Note then says why
 
-	starting atomic.Bool // still at its exec stop
-	listedIn uint64      // the serial of an inventory that has it
-	exited   atomic.Bool
-	warmed   atomic.Bool // its symbols have been asked for
-	unwatch  func()      // stops waiting for its exit
-	ring     ringProgress
+	starting  atomic.Bool // still at its exec stop
+	listedIn  uint64      // the serial of an inventory that has it
+	exited    atomic.Bool
+	unstopped atomic.Pointer[string] // why the latest pause could not stop it
+	warmed    atomic.Bool            // its symbols have been asked for
+	unwatch   func()                 // stops waiting for its exit
+	ring      ringProgress
 
 	arming sync.Mutex // held for a whole change of breakpoints, which may load symbols
 	mu     sync.Mutex
@@ -123,6 +124,7 @@ func (a *agent) editMembers(edit func([]*member) []*member) {
 	a.members.list.Store(&list)
 	if host := a.clock.Load(); host != nil {
 		host.SetBusy(len(list) > 0)
+		host.SetSevered(slices.ContainsFunc(list, isSevered))
 	}
 }
 

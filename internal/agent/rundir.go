@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"syscall"
 
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/launch"
 )
 
@@ -32,16 +34,29 @@ func openRunDir(h home.Home) (runDir, error) {
 	}
 	sum := sha256.Sum256([]byte(real))
 	dir := runDir(fmt.Sprintf("%s%x", prefix, sum[:8]))
-	if err := os.Mkdir(string(dir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := dir.create(); err != nil {
 		return "", err
 	}
-	if !dir.isPrivate() {
-		return "", fmt.Errorf("%s is not a private folder of this user; remove it", dir)
+	if _, err := os.Stat(dir.clockPage()); err != nil {
+		_ = os.Remove(dir.gate()) // the processes that have it read another clock
 	}
 	if err := os.Symlink(real, dir.path("home")); !errors.Is(err, fs.ErrExist) {
 		return dir, err
 	}
 	return dir, nil
+}
+
+func (d runDir) create() error {
+	if d.isPrivate() {
+		return nil
+	}
+	if err := os.Mkdir(string(d), 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if !d.isPrivate() {
+		return fmt.Errorf("%s is not a private folder of this user; remove it", d)
+	}
+	return nil
 }
 
 func (d runDir) isPrivate() bool {
@@ -61,7 +76,7 @@ func sweepRunDirs(prefix string) {
 		if _, err := os.Stat(target); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if launch.HasUnfinished(path) {
+		if clock.InUse(dir.clockPage()) || launch.HasUnfinished(path) { // its agent may have other mounts and pids
 			continue
 		}
 		if records, err := dir.records(); err == nil && !slices.ContainsFunc(records, func(r memberRecord) bool { return r.ID.Alive() }) {
@@ -80,6 +95,8 @@ func (d runDir) path(name string) string { return filepath.Join(string(d), name)
 
 func (d runDir) clockPage() string { return d.path("clock") }
 
+func (d runDir) gate() string { return d.path("gate") }
+
 func (d runDir) trapFile(incarnation uint64) string {
 	return d.path(fmt.Sprintf("%x.trap", incarnation))
 }
@@ -92,8 +109,11 @@ func (d runDir) ordersFile() string { return d.path("orders") }
 
 func (d runDir) lossesFile() string { return d.path("losses") }
 
-func (d runDir) save(record memberRecord) error {
-	return writeJSON(d.recordFile(record.Incarnation), record)
+// save lets a process go on after a failure, since only the next agent needs the record.
+func (d runDir) save(record memberRecord) {
+	if err := writeJSON(d.recordFile(record.Incarnation), record); err != nil {
+		slog.Warn("cannot record a process; if the agent restarts, it will take no breakpoints", "process", record.Name, "error", err)
+	}
 }
 
 func (d runDir) drop(incarnation uint64) {
@@ -127,7 +147,11 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
+	if err := runDir(filepath.Dir(path)).create(); err != nil { // it may have been removed
+		return err
+	}
 	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+		_ = os.Remove(path + ".new")
 		return err
 	}
 	return os.Rename(path+".new", path)

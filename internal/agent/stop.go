@@ -2,11 +2,15 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/inject/freeze"
 )
 
 // freezeTimeout is how long a stop waits for a thread that is stuck in the kernel.
@@ -30,6 +34,7 @@ func (a *agent) startClock(enrolled enrolment) error {
 		Page:        a.page,
 		Coordinator: coordinator,
 		Busy:        len(a.members.all()) > 0,
+		Severed:     slices.ContainsFunc(a.members.all(), isSevered),
 		Freeze:      a.freeze,
 		Thaw:        a.thaw,
 		Log:         slog.Default(),
@@ -60,16 +65,51 @@ func (a *agent) freeze() {
 			pids = append(pids, m.PID)
 		}
 	}
-	a.freezeProcesses(pids...)
-	a.freezeForks()
+	if members, forks := a.freezeProcesses(pids...), a.freezeForks(); members && forks {
+		a.page.Pin()
+	}
 }
 
-func (a *agent) freezeProcesses(pids ...int) {
+// freezeProcesses reports whether all stopped. The coordinator hears of the others before it hears of the stop.
+func (a *agent) freezeProcesses(pids ...int) bool {
 	ctx, cancel := context.WithTimeout(a.ctx, freezeTimeout)
 	defer cancel()
-	if err := a.freezer.Freeze(ctx, pids...); err != nil {
-		slog.Warn("some processes will stop only when they next read the clock", "error", err)
+	var causes map[int]error
+	if failed, ok := errors.AsType[*freeze.Error](a.freezer.Freeze(ctx, pids...)); ok {
+		slog.Warn("some processes will stop only when they next read the clock", "error", failed)
+		causes = failed.Causes
 	}
+	known := a.livingPids()
+	for pid := range causes {
+		if !known[pid] {
+			a.listFork(pid, forkNote)
+		}
+	}
+	changed := false
+	for _, m := range a.members.living() {
+		if cause := causes[m.PID]; cause != nil {
+			m.unstopped.Store(new("the pause did not stop it: " + cause.Error()))
+			changed = true
+		} else if m.unstopped.Load() != nil && slices.Contains(pids, m.PID) {
+			m.unstopped.Store(nil)
+			changed = true
+		}
+	}
+	if changed {
+		patient, cancel := context.WithTimeout(a.ctx, reportPatience)
+		defer cancel()
+		a.uplink.awaitReported(patient, a.uplink.inventoryChanged(), 0)
+	}
+	return len(causes) == 0
+}
+
+// describe returns a member as the status shows it.
+func (m *member) describe() api.Process {
+	p := m.Process
+	if why := m.unstopped.Load(); why != nil {
+		p.Unstopped, p.Warning = true, *why
+	}
+	return p
 }
 
 // thaw lets the processes go at the end of a pause, while the clock is still
@@ -84,5 +124,6 @@ func (a *agent) thaw() {
 		a.parked.dismissAll()
 	}
 	a.frozen = false
+	a.page.Unpin()
 	a.freezer.ThawAll()
 }

@@ -79,6 +79,12 @@ type Process struct {
 	Executable  string `json:"executable"`
 	// Note says what lull cannot do in this process, such as "stripped".
 	Note string `json:"note,omitempty"`
+	// Warning says how the process may notice a pause, or miss one.
+	Warning string `json:"warning,omitempty"`
+	// Unstopped means that the latest pause could not stop it.
+	Unstopped bool `json:"unstopped,omitempty"`
+	// Severed means that its agent cannot reach its clock. Stops are off while it lives.
+	Severed bool `json:"severed,omitempty"`
 }
 
 // Timeline shows how each host stopped in the latest pause.

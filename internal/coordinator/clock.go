@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -59,7 +61,32 @@ func (c *coordinator) hostName(id pacer.HostID) string {
 	return c.orders.get().Roster.ByID[int(id)].Name
 }
 
-func (c *coordinator) stopsOff(status pacer.Status) string { return status.StopsOff(c.hostName) }
+func (c *coordinator) stopsOff(status pacer.Status) string {
+	if len(status.Unaligned) > 0 {
+		if severed := c.hosts.residents(func(p api.Process) bool { return p.Severed }); len(severed) > 0 {
+			return nameFirst(severed) + ": " + severed[0].Note
+		}
+	}
+	return status.StopsOff(c.hostName)
+}
+
+// withUnstopped adds to the notice of a pause the processes that run on through it.
+func (c *coordinator) withUnstopped(state api.FleetState) api.FleetState {
+	if state.State == api.Paused {
+		if running := c.hosts.residents(func(p api.Process) bool { return p.Unstopped }); len(running) > 0 {
+			state.Notice = strings.TrimPrefix(state.Notice+"; "+nameFirst(running)+": "+running[0].Warning, "; ")
+		}
+	}
+	return state
+}
+
+func nameFirst(processes []resident) string {
+	name := fmt.Sprintf("%s (pid %d on %s)", processes[0].Name, processes[0].PID, processes[0].Host)
+	if len(processes) > 1 {
+		name += fmt.Sprintf(" and %d more", len(processes)-1)
+	}
+	return name
+}
 
 // demand counts the commands under way that need hits to be able to stop the fleet.
 type demand struct {

@@ -40,7 +40,7 @@ func (c *coordinator) awaitState(ctx context.Context, wanted func(api.FleetState
 		state = c.floor.state()
 		return wanted(state)
 	})
-	return state
+	return c.withUnstopped(state)
 }
 
 func (c *coordinator) pause(ctx context.Context, request api.PauseRequest) (api.FleetState, error) {
@@ -67,7 +67,7 @@ func (c *coordinator) pause(ctx context.Context, request api.PauseRequest) (api.
 	if !c.floor.awaitStop(ctx, pause) {
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.floor.state().Notice, "someone resumed it"))
 	}
-	return c.floor.state(), nil
+	return c.withUnstopped(c.floor.state()), nil
 }
 
 func (c *coordinator) resume(ctx context.Context, request api.ContinueRequest) (api.FleetState, error) {

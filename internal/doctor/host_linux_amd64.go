@@ -4,7 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"strconv"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -15,23 +15,30 @@ import (
 	"lull.example/lull/internal/inject/tracee"
 )
 
-// Host checks whether this machine can run services, as the calling user.
-func Host() []api.Finding {
+// Host checks whether this machine can run services, as the calling user and as the given ones.
+func Host(users ...int) []api.Finding {
 	var name unix.Utsname
 	_ = unix.Uname(&name) // only for the message
 	kernel := Findingf(api.Fine, CheckKernel, "Linux %s", unix.ByteSliceToString(name.Release[:]))
 	if err := launch.CheckKernel(); err != nil {
 		return []api.Finding{Findingf(api.Failure, CheckKernel, "%v", err)}
 	}
-	return []api.Finding{kernel, permissions()}
+	return []api.Finding{kernel, permissions(users)}
 }
 
-func permissions() api.Finding {
+func permissions(users []int) api.Finding {
 	if err := rehearse(); err != nil {
 		return Findingf(api.Failure, CheckPermissions, "cannot put a stub into a process: %v; lull needs ptrace (kernel.yama.ptrace_scope 0 or 1, or CAP_SYS_PTRACE) and executable memory", err)
 	}
-	if mayTraceAll() {
+	mayTrace, mayOpen := proc.HasCapability(unix.CAP_SYS_PTRACE), proc.HasCapability(unix.CAP_DAC_OVERRIDE)
+	const fix = "give the agent both CAP_SYS_PTRACE and CAP_DAC_OVERRIDE"
+	switch other := slices.IndexFunc(users, func(uid int) bool { return uid != os.Geteuid() }); {
+	case mayTrace && mayOpen:
 		return Findingf(api.Fine, CheckPermissions, "may debug services of any user")
+	case other >= 0:
+		return Findingf(api.Failure, CheckPermissions, "user %d is allowed, but its services cannot start; %s", users[other], fix)
+	case mayTrace:
+		return Findingf(api.Warning, CheckPermissions, "may debug services of user %d only; for other users', %s", os.Geteuid(), fix)
 	}
 	return Findingf(api.Fine, CheckPermissions, "may debug services of user %d", os.Geteuid())
 }
@@ -63,13 +70,4 @@ func rehearse() error {
 		return nil
 	}
 	return err
-}
-
-func mayTraceAll() bool {
-	caps, err := proc.Status(os.Getpid(), "CapEff")
-	if err != nil {
-		return false
-	}
-	bits, _ := strconv.ParseUint(caps[0], 16, 64)
-	return bits&(1<<unix.CAP_SYS_PTRACE) != 0
 }

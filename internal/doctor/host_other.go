@@ -9,6 +9,6 @@ import (
 )
 
 // Host checks whether this machine can run services.
-func Host() []api.Finding {
+func Host(...int) []api.Finding {
 	return []api.Finding{Findingf(api.Fine, CheckKernel, "%s/%s can debug a fleet; its services need linux/amd64", runtime.GOOS, runtime.GOARCH)}
 }

@@ -69,6 +69,7 @@ type Host struct {
 	report  Report // the last one sent
 	stop    stop
 	braking bool
+	severed bool
 }
 
 // NewHost takes over a page as it stands, in the middle of a pause too.
@@ -102,6 +103,10 @@ func (h *Host) Synced() bool { return h.session != 0 }
 
 // SetBusy says whether any process uses the clock. Only an unused clock is ever stepped.
 func (h *Host) SetBusy(busy bool) { h.cfg.Busy = busy }
+
+// SetSevered says whether the host has processes that read some other clock. No pause
+// could be erased for them, so the host reports that it is astray.
+func (h *Host) SetSevered(severed bool) { h.severed = severed }
 
 // Due returns the host's real time at which Tick has work to do.
 func (h *Host) Due() int64 {
@@ -153,7 +158,7 @@ func (h *Host) receiveGrant(m *Message) {
 		g = &h.grant // gossip was quicker
 	}
 	var taken bool
-	if h.report.Gap, taken = h.take(g, m.Session, h.base.offset); !taken {
+	if h.report.Gap, taken = h.take(g, m.Session, h.base.offset); !taken || h.severed {
 		h.report.State = Astray
 	}
 	h.gossipAt = h.cfg.Page.Real() + max(4*g.Period, missedAfter)
@@ -226,11 +231,7 @@ func (h *Host) curve(real, fleet int64) clock.Curve {
 		push := doubled(wakeRate, real-h.stop.thawedAt, wakeDoubling)
 		h.segments = steering{&h.grant.Plan, h.offset, push}.follow(h.segments[:0], real, fleet)
 	} else {
-		lost := h.inherited.At(real) - fleet
-		h.segments = append(h.segments[:0], h.inherited.Segments...)
-		for i := range h.segments {
-			h.segments[i].Fleet -= lost
-		}
+		h.segments = h.inherited.Through(real, fleet).Segments
 	}
 	last := h.segments[len(h.segments)-1]
 	h.steady = last.Real <= real

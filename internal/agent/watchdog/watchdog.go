@@ -87,8 +87,14 @@ func listen(notes *os.File, child *os.Process) (fatal error) {
 		if missed == 0 { // a wait of one period would end just before each beat, and wake us twice
 			beats = 2
 		}
-		_ = notes.SetReadDeadline(time.Now().Add(time.Duration(beats) * beatPeriod)) // a pipe has deadlines
+		deadline := time.Now().Add(time.Duration(beats) * beatPeriod)
+		_ = notes.SetReadDeadline(deadline) // a pipe has deadlines
 		line, err := lines.ReadBytes('\n')
+		if time.Since(deadline) > beatPeriod {
+			// We were stopped, and perhaps the agent too. Only it knows where its frozen processes' clock stood.
+			_ = child.Signal(syscall.SIGCONT)
+			missed = 0
+		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			if missed += beats; missed == missedBeats {
 				slog.Warn("the agent is hung; killing it", "pid", child.Pid)

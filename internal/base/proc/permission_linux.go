@@ -6,6 +6,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // Tracer returns the thread that traces a thread, or 0.
@@ -31,6 +33,28 @@ func YamaScope() int {
 	return scope
 }
 
+// CheckMemory reports why the caller may not open a process's memory. For another
+// user's, the right to trace it is not enough.
+func CheckMemory(pid int) error {
+	fd, err := unix.Open(Path(pid, "mem"), unix.O_RDWR|unix.O_CLOEXEC, 0)
+	switch {
+	case err == nil:
+		return unix.Close(fd)
+	case !errors.Is(err, os.ErrPermission):
+		return goneOr(err)
+	case HasCapability(unix.CAP_SYS_PTRACE) && !HasCapability(unix.CAP_DAC_OVERRIDE):
+		return errors.New("the agent may not open this process's memory; give the agent CAP_DAC_OVERRIDE as well as CAP_SYS_PTRACE")
+	}
+	return fmt.Errorf("the agent may not open this process's memory: %w", WhyUntraceable(pid))
+}
+
+// HasCapability reports whether the caller has a capability in effect.
+func HasCapability(capability int) bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[capability/32].Effective&(1<<(capability%32)) != 0
+}
+
 // WhyUntraceable gives the likely cause, and its fix, after the kernel has
 // refused to let the caller trace a thread.
 func WhyUntraceable(tid int) error {
@@ -39,7 +63,7 @@ func WhyUntraceable(tid int) error {
 		return fmt.Errorf("%q (pid %d) is tracing it; detach that first", stat.Command, tracer)
 	}
 	if uids, err := Status(tid, "Uid"); err == nil && os.Geteuid() != 0 && uids[0] != strconv.Itoa(os.Geteuid()) {
-		return fmt.Errorf("it runs as user %s; run the agent as that user, or with CAP_SYS_PTRACE", uids[0])
+		return fmt.Errorf("it runs as user %s; run the agent as that user, or with CAP_SYS_PTRACE and CAP_DAC_OVERRIDE", uids[0])
 	}
 	if scope := YamaScope(); scope > 0 {
 		return fmt.Errorf("kernel.yama.ptrace_scope is %d; lower it, or run the agent with CAP_SYS_PTRACE", scope)

@@ -21,6 +21,7 @@ type Stat struct {
 	State   byte   // R, S, D, T, t, Z and so on, as in ps
 	Parent  int
 	Threads int
+	Flags   uint64 // the kernel's PF_ bits
 	Stack   uint64 // the address of argc; 0 unless the caller may trace it
 }
 
@@ -30,6 +31,18 @@ func (s Stat) Exited() bool { return s.Zombie() && s.Threads <= 1 }
 
 // Zombie reports whether this thread has ended.
 func (s Stat) Zombie() bool { return s.State == 'Z' || s.State == 'X' }
+
+// IsFork reports whether the process still runs the program that its parent had.
+func (s Stat) IsFork() bool {
+	const forkedAndNoExec = 0x40 // PF_FORKNOEXEC
+	return s.Flags&forkedAndNoExec != 0
+}
+
+// IsIOWorker reports whether this is a thread of io_uring's, which never leaves the kernel.
+func (s Stat) IsIOWorker() bool {
+	const ioWorker = 0x10 // PF_IO_WORKER
+	return s.Flags&ioWorker != 0
+}
 
 // ReadStat describes a process or a thread, or returns ErrGone.
 func ReadStat(pid int) (Stat, error) {
@@ -41,18 +54,19 @@ func ReadStat(pid int) (Stat, error) {
 }
 
 func parseStat(pid int, text []byte) (Stat, error) {
-	const state, parent, threads, start, stack = 0, 1, 17, 19, 25 // fields after the command
+	const state, parent, flags, threads, start, stack = 0, 1, 6, 17, 19, 25 // fields after the command
 	open, end := bytes.IndexByte(text, '('), bytes.LastIndexByte(text, ')')
 	fields := strings.Fields(string(text[end+1:]))
 	if open < 0 || end < open || len(fields) <= stack {
 		return Stat{}, fmt.Errorf("cannot parse the stat file of process %d: %q", pid, text)
 	}
 	s := Stat{ID: ID{Pid: pid}, Command: string(text[open+1 : end]), State: fields[state][0]}
-	var errs [4]error
+	var errs [5]error
 	s.Parent, errs[0] = strconv.Atoi(fields[parent])
 	s.Threads, errs[1] = strconv.Atoi(fields[threads])
 	s.Start, errs[2] = strconv.ParseUint(fields[start], 10, 64)
 	s.Stack, errs[3] = strconv.ParseUint(fields[stack], 10, 64)
+	s.Flags, errs[4] = strconv.ParseUint(fields[flags], 10, 64)
 	return s, errors.Join(errs[:]...)
 }
 

@@ -94,9 +94,16 @@ func (p *Printer) processes(processes []api.Process) {
 	})
 	var rows [][]string
 	for _, process := range sorted {
-		rows = append(rows, []string{process.Name, process.Group, process.Host, strconv.Itoa(process.PID), process.Note})
+		rows = append(rows, []string{process.Name, process.Group, process.Host, strconv.Itoa(process.PID), remark(process)})
 	}
 	p.Table([]string{"PROCESS", "GROUP", "HOST", "PID", ""}, rows)
+}
+
+func remark(process api.Process) string {
+	if process.Note == "" {
+		return process.Warning
+	}
+	return process.Note + prefixed("; ", process.Warning, "")
 }
 
 func (p *Printer) groups(processes []api.Process) {
@@ -109,7 +116,7 @@ func (p *Printer) groups(processes []api.Process) {
 		hosts, note := map[string]bool{}, ""
 		for _, process := range members[name] {
 			hosts[process.Host] = true
-			note = cmp.Or(note, prefixed(process.Name+": ", process.Note, ""))
+			note = cmp.Or(note, prefixed(process.Name+": ", remark(process), ""))
 		}
 		rows = append(rows, []string{name, strconv.Itoa(len(members[name])), strconv.Itoa(len(hosts)), note})
 	}

@@ -22,6 +22,7 @@ type HostConfig struct {
 	Page        *clock.Page // only the Host may write it
 	Coordinator netip.AddrPort
 	Busy        bool // processes already use the page
+	Severed     bool // see SetSevered
 	Log         *slog.Logger
 
 	// Freeze and Thaw act on the host's processes while the clock is held, and
@@ -61,6 +62,7 @@ func StartHost(cfg HostConfig) (*Host, error) {
 	h := &Host{synced: make(chan struct{}), cancel: cancel, core: horizon.NewHost(horizon.HostConfig{
 		ID: cfg.ID, Life: unique(), Page: page{cfg.Page, l.log}, Network: l, Wall: wall, Busy: cfg.Busy,
 	})}
+	h.core.SetSevered(cfg.Severed)
 	h.driver = driver{link: l, machine: h.core, real: cfg.Page.Real, settled: h.announce}
 	h.start()
 	h.workers.Go(func() { h.work(ctx, cfg.Freeze, cfg.Thaw) })
@@ -128,6 +130,9 @@ func (h *Host) Synced() <-chan struct{} { return h.synced }
 // SetBusy says whether any process uses the page. It must be set before the
 // first one does, because the clock of a host that is not busy may be stepped.
 func (h *Host) SetBusy(busy bool) { h.do(func() { h.core.SetBusy(busy) }) }
+
+// SetSevered says whether the host has processes on another clock, which turns stops off.
+func (h *Host) SetSevered(severed bool) { h.do(func() { h.core.SetSevered(severed) }) }
 
 // Running reports whether a process may start now.
 func (h *Host) Running() bool {

@@ -8,7 +8,10 @@
 // time counts from the Unix epoch and leaves out every pause.
 package clock
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // maxRate is the highest rate that a Curve may have.
 const maxRate = 2
@@ -37,6 +40,16 @@ type Curve struct {
 func (c Curve) At(real int64) int64 {
 	s := c.segmentAt(real)
 	return s.Fleet + int64(float64(max(0, real-s.Real))*s.Rate)
+}
+
+// Through returns the curve with the same rates that passes through a point.
+func (c Curve) Through(real, fleet int64) Curve {
+	lost := c.At(real) - fleet
+	c.Segments = slices.Clone(c.Segments)
+	for i := range c.Segments {
+		c.Segments[i].Fleet -= lost
+	}
+	return c
 }
 
 // RateAt returns the clock's rate at a real time.

@@ -29,6 +29,7 @@ type Page struct {
 	real    func() int64
 
 	mu      sync.Mutex // the slots have one writer
+	pinned  bool
 	written notify.Signal
 }
 
@@ -82,6 +83,16 @@ func (p *Page) load() error {
 	p.Set(kernelTime(unix.CLOCK_REALTIME))
 	p.mem.identity = identity
 	return nil
+}
+
+// InUse reports whether some agent has the page at path open.
+func InUse(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil
 }
 
 // lock allows a moment for a previous agent to finish dying.
@@ -174,7 +185,35 @@ func (p *Page) valueAt(control uint64, real int64) (fleet int64, isHeld bool) {
 	if unset := atomic.LoadInt64(&s.heldAt); unset < 0 {
 		atomic.CompareAndSwapInt64(&s.heldAt, unset, real)
 	}
+	if p.pinned {
+		real = min(real, s.holdUntil-1)
+	}
 	return s.heldValue(atomic.LoadInt64(&s.heldAt), real), real < s.holdUntil
+}
+
+// Pin says that no process can read the held clock until Unpin, as all are frozen.
+// The hold then outlasts HoldUntil, however long the caller is kept from thawing them.
+// If the caller dies, the hold ends as the curve says.
+func (p *Page) Pin() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	control := atomic.LoadUint64(&p.mem.control)
+	if _, isHeld := p.valueAt(control, p.Real()); isHeld {
+		p.pinned = true
+	}
+}
+
+// Unpin makes the clock go on from where it stood. Call it before any process can read it.
+func (p *Page) Unpin() {
+	p.mu.Lock()
+	pinned := p.pinned
+	p.mu.Unlock()
+	if c := p.Curve(); pinned && p.Real() >= c.HoldUntil {
+		_ = p.Update(c.Through) // the page has taken this curve before
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pinned = false
 }
 
 // Hold stops the clock at once, until Release or the curve's HoldUntil. It does

@@ -2,30 +2,61 @@ package family
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/tracee"
 )
 
 var gateMapping = fmt.Sprintf("map_files/%x-%x", gateAddress, gateAddress+pageSize)
 
-// Has reports whether a process is a member that still has its stubs. It costs
-// one system call.
+// Has reports whether a process is a member that still has its stubs. For most that
+// are not, it costs one system call.
 func (g *Gate) Has(pid int) bool {
-	has, _ := g.look(pid)
-	return has
+	m, _ := gateOf(pid)
+	return g.is(m)
 }
 
-func (g *Gate) look(pid int) (bool, error) {
-	name, err := os.Readlink(proc.Path(pid, gateMapping))
-	return err == nil && (name == g.name || name == g.name+" (deleted)"), err
+func (g *Gate) is(m tracee.Mapping) bool {
+	return m.Inode == g.mapping.Inode && m.Device == g.mapping.Device
+}
+
+// gateOf returns what a process has mapped in the gate's place.
+func gateOf(pid int) (tracee.Mapping, error) {
+	if _, err := os.Readlink(proc.Path(pid, gateMapping)); errors.Is(err, fs.ErrNotExist) {
+		return tracee.Mapping{}, nil
+	}
+	return tracee.MappingAt(pid, gateAddress)
+}
+
+// Severed lists the processes of this home that have an earlier gate, since its file
+// was removed or is out of sight. No agent can reach the clock that they read.
+func (g *Gate) Severed() map[int]Family {
+	// Once a mount namespace has gone, its files' paths begin at their file system.
+	folderAndName := func(m tracee.Mapping) string {
+		folder, name := path.Split(strings.TrimSuffix(m.Path, " (deleted)"))
+		return path.Join(path.Base(folder), name)
+	}
+	pids, _ := proc.All()
+	severed := map[int]Family{}
+	for _, pid := range pids {
+		if m, _ := gateOf(pid); !g.is(m) && folderAndName(m) == folderAndName(g.mapping) {
+			if f, err := g.FamilyOf(pid); err == nil && cmp.Or(f.Home, g.Home) == g.Home {
+				severed[pid] = f
+			}
+		}
+	}
+	return severed
 }
 
 // FamilyOf reads a member's Family from its memory.
@@ -38,10 +69,34 @@ func (g *Gate) FamilyOf(pid int) (f Family, err error) {
 	return f, json.Unmarshal(record, &f)
 }
 
-// Members lists the members on this host, but for those that skip reports.
-func (g *Gate) Members(skip func(pid int) bool) []int {
+// Members lists the members on this host, but for those that are known. One that the
+// agent may not look at, as when it is not dumpable, counts if it is a member's fork.
+func (g *Gate) Members(known map[int]bool) (found []int) {
 	pids, _ := proc.All() // without /proc, nothing could have been started
-	return slices.DeleteFunc(pids, func(pid int) bool { return skip != nil && skip(pid) || !g.Has(pid) })
+	var hidden []proc.Stat
+	for _, pid := range pids {
+		if known[pid] {
+			continue
+		}
+		if m, err := gateOf(pid); g.is(m) {
+			found = append(found, pid)
+		} else if errors.Is(err, fs.ErrPermission) {
+			if stat, err := proc.ReadStat(pid); err == nil && stat.IsFork() && !stat.Exited() {
+				hidden = append(hidden, stat)
+			}
+		}
+	}
+	for before := -1; before != len(hidden); { // a generation at a time
+		before = len(hidden)
+		hidden = slices.DeleteFunc(hidden, func(stat proc.Stat) bool {
+			isKin := known[stat.Parent] || slices.Contains(found, stat.Parent)
+			if isKin {
+				found = append(found, stat.Pid)
+			}
+			return isKin
+		})
+	}
+	return found
 }
 
 // MayFork reports whether there may be members that never knocked. Go programs
@@ -62,19 +117,23 @@ func (g *Gate) Strays(known, strangers map[int]bool, following func(pid int) boo
 		if strangers[pid] && !known[pid] {
 			continue
 		}
-		has, err := g.look(pid)
-		if has || known[pid] && errors.Is(err, fs.ErrPermission) { // it may only have hidden its memory
+		m, err := gateOf(pid)
+		hidden := errors.Is(err, fs.ErrPermission)
+		if m.Inode != "" && m.Inode != "0" || known[pid] && hidden { // it has some gate, or may only have hidden its memory
 			continue
 		}
 		stat, err := proc.ReadStat(pid)
-		if err != nil || !known[pid] && !g.Has(stat.Parent) {
+		if err != nil || !known[pid] && !known[stat.Parent] && !g.Has(stat.Parent) {
 			strangers[pid] = true
+			continue
+		}
+		if hidden && stat.IsFork() {
 			continue
 		}
 		// In this order, an exec or an exit that is under way cannot slip through.
 		if kind, _ := g.KindOf(pid); kind != Lull && !following(pid) && !g.Has(pid) && hasMemory(pid) {
 			f, _ := g.FamilyOf(stat.Parent)
-			strays = append(strays, Stray{ID: stat.ID, Kind: kind, Family: f})
+			strays = append(strays, Stray{ID: stat.ID, Kind: kind, Family: f, Parent: stat.Parent})
 		}
 	}
 	return strays
@@ -99,7 +158,7 @@ func (k *Knock) Suspects(yield func(Thread) bool) {
 	if k.gate.Has(innerPid) && !try(innerPid) {
 		return
 	}
-	for _, pid := range k.gate.Members(func(pid int) bool { return pid == innerPid }) {
+	for _, pid := range k.gate.Members(map[int]bool{innerPid: true}) {
 		if proc.InnerID(pid) == innerPid && !try(pid) {
 			return
 		}

@@ -17,6 +17,7 @@ type Family struct {
 	Group string  `json:"group"`
 	Name  string  `json:"name,omitempty"`
 	Root  proc.ID `json:"root"`
+	Home  string  `json:"home,omitempty"` // the Gate's
 	// Probes are answered for as long as Root lives.
 	Probes []string `json:"probes,omitempty"`
 }
@@ -38,4 +39,5 @@ type Stray struct {
 	ID     proc.ID
 	Kind   Kind
 	Family Family // its parent's, if that is a member
+	Parent int
 }

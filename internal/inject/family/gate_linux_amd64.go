@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -24,9 +23,11 @@ const beatInterval = time.Second
 // A Gate is where a host's members announce an exec: a file that they and the
 // agent map. It outlives the agent. Its methods are safe for concurrent use.
 type Gate struct {
-	file *os.File
-	page *shared
-	name string // of the file, as /proc shows it
+	file    *os.File
+	page    *shared
+	mapping tracee.Mapping // the page in this process
+	// Home tells this host's families from those of another agent whose gate has the same path.
+	Home string
 	// hookForks is set where a fork must consent to being traced.
 	hookForks bool
 	sites     memo.Cache[*program]
@@ -41,11 +42,11 @@ func Open(path string) (*Gate, error) {
 	}
 	g := &Gate{file: file, hookForks: proc.YamaScope() > 0}
 	var page []byte
-	if g.name, err = os.Readlink(proc.Path(os.Getpid(), "fd/"+strconv.Itoa(int(file.Fd())))); err == nil {
-		err = file.Truncate(pageSize)
+	if err = unix.Fallocate(int(file.Fd()), 0, 0, pageSize); err == nil { // or a full file system would be a SIGBUS later
+		page, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	if err == nil {
-		page, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		g.mapping, err = tracee.MappingAt(os.Getpid(), uint64(uintptr(unsafe.Pointer(&page[0]))))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), file.Close())

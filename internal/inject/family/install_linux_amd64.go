@@ -21,6 +21,7 @@ var errCodeChanged = errors.New("the program's code is not what its file has")
 // Enrol marks a process at its exec stop as one of a family. It changes nothing
 // that the program uses, so after a failure the program can still run.
 func (g *Gate) Enrol(t *tracee.Tracee, f Family) error {
+	f.Home = g.Home
 	record, err := json.Marshal(f)
 	if err != nil {
 		return err
@@ -39,6 +40,11 @@ func (g *Gate) Enrol(t *tracee.Tracee, f Family) error {
 	}
 	_, err = t.MapShared(g.file, 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, gateAddress)
 	return err
+}
+
+// Expel undoes Enrol, before Hook.
+func (g *Gate) Expel(t *tracee.Tracee) {
+	_, _ = t.Syscall(unix.SYS_MUNMAP, gateAddress, pageSize) // if it has died, the next operation says so
 }
 
 // Hook makes an enrolled process knock before it execs. A dynamic program that

@@ -4,6 +4,8 @@
 // shell, cannot be undone by a stray SIGCONT, and gives access to registers. If
 // the agent dies, the kernel lets every thread go, with its signals intact.
 //
+// Only a process that may not be traced gets a SIGSTOP, which also ends with the agent.
+//
 // The caller must not be waiting for a process as its parent while it is frozen:
 // such a wait takes the ptrace stops.
 package freeze

@@ -47,7 +47,7 @@ func newFreezer(tracers int) *Freezer {
 
 // Freeze returns once no thread of the processes can run another instruction. It
 // ignores those that have exited or are already frozen, and does not wait for
-// one that the caller holds at an exec stop. If some cannot be traced,
+// one that the caller holds at an exec stop. If some can be neither traced nor signalled,
 // or have not stopped when ctx ends, it returns an *Error. The rest are frozen
 // all the same, and the slow ones stop when they can.
 func (f *Freezer) Freeze(ctx context.Context, pids ...int) error {

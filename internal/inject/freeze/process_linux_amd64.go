@@ -32,7 +32,8 @@ type process struct {
 	// keeps it there during a pause. We take over if that lets go.
 	launching bool
 	refusals  int
-	err       error // why it could not be frozen
+	signalled *signalStop // in place of ptrace
+	err       error       // why it could not be frozen
 }
 
 type thread struct {
@@ -77,7 +78,7 @@ func (p *process) seize() (excused int) {
 				excused++
 			}
 		}
-		if p.thawing {
+		if p.thawing || p.signalled != nil {
 			break
 		}
 	}
@@ -99,12 +100,33 @@ func (p *process) refused(tid int) bool {
 	case proc.TracedByCaller(tid):
 		p.launching = true
 		return true
-	case p.refusals >= maxRefusals:
+	case p.refusals < maxRefusals:
+		p.refusals++
+	case proc.Tracer(tid) != 0: // which would get the signal
 		p.giveUp(proc.WhyUntraceable(tid))
 	default:
-		p.refusals++
+		p.signal(proc.WhyUntraceable(tid))
 	}
 	return false
+}
+
+// signal stops a process that may not be traced.
+func (p *process) signal(untraceable error) {
+	var err error
+	if p.signalled, err = newSignalStop(p.pid); errors.Is(err, proc.ErrGone) || errors.Is(err, unix.ESRCH) {
+		p.giveUp(proc.ErrGone)
+	} else if err != nil {
+		p.giveUp(untraceable)
+	}
+}
+
+// hasTakenSignal reports whether no thread of a signalled process can run.
+func (p *process) hasTakenSignal() bool {
+	tids, _ := proc.Threads(p.pid)
+	return !slices.ContainsFunc(tids, func(tid int) bool {
+		stat, err := proc.ReadStat(tid)
+		return err == nil && (stat.State == 'R' || stat.State == 'S')
+	})
 }
 
 func (p *process) giveUp(err error) {
@@ -140,6 +162,11 @@ func reapDuringExec(tids []int) (stop func()) {
 // settle notes which threads have stopped, and seizes any that were born meanwhile.
 func (p *process) settle() {
 	late := p.collect()
+	if p.signalled != nil {
+		p.still = p.hasTakenSignal()
+		p.frozen = p.still
+		return
+	}
 	if len(late) > 0 && (time.Since(p.since) < kernelGrace || slices.ContainsFunc(late, mayRun)) {
 		return
 	}
@@ -148,7 +175,7 @@ func (p *process) settle() {
 	held := len(p.threads)
 	if count, err := proc.ThreadCount(p.pid); err != nil || count != held || held == 0 {
 		excused := p.seize()
-		if p.thawing || len(p.threads) > held || count != held+excused {
+		if p.thawing || p.signalled != nil || len(p.threads) > held || count != held+excused {
 			return
 		}
 	}
@@ -216,6 +243,10 @@ func (p *process) checkKilled() (killed bool) {
 // others until they do.
 func (p *process) release() {
 	p.thawing, p.still, p.frozen = true, false, false
+	if p.signalled != nil {
+		p.signalled.end()
+		p.signalled = nil
+	}
 	p.threads = slices.DeleteFunc(p.threads, func(th thread) bool {
 		state, signal := peek(th.tid, unix.WNOTHREAD)
 		return state == gone || state == stopped && detach(th.tid, signal)

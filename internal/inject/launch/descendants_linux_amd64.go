@@ -40,6 +40,9 @@ func (s *Server) answer(ctx context.Context, k *family.Knock) {
 		}
 		if !frozen {
 			k.Answer()
+			if s.Lost != nil { // it may be one that the agent may not look at
+				s.Lost()
+			}
 			return
 		}
 		time.Sleep(delay)
@@ -49,6 +52,9 @@ func (s *Server) answer(ctx context.Context, k *family.Knock) {
 func (s *Server) followExec(ctx context.Context, k *family.Knock, thread family.Thread) error {
 	id, err := proc.Identify(thread.Pid)
 	if err != nil {
+		return err
+	}
+	if err := proc.CheckMemory(id.Pid); err != nil {
 		return err
 	}
 	defer s.begin(id.Pid)()

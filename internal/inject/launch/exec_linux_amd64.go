@@ -48,9 +48,6 @@ func awaitExec(socket string, request Request, argv []string, exit func(error)) 
 	if err != nil {
 		return err
 	}
-	if err := CheckKernel(); err != nil {
-		return err
-	}
 	absolute, err := filepath.Abs(path)
 	if err != nil {
 		return err
@@ -127,10 +124,10 @@ func readHead(path string) []byte {
 	return head[:n]
 }
 
-// CheckKernel reports whether this kernel has the system calls that lull uses.
+// CheckKernel reports whether this kernel has the system calls that an agent uses.
 func CheckKernel() error {
 	if _, err := unix.PidfdGetfd(-1, 0, 0); !errors.Is(err, unix.EBADF) {
-		return fmt.Errorf("pidfd_getfd is not available (%w); lull needs Linux 5.6 or later, and in a container the SYS_PTRACE capability", err)
+		return fmt.Errorf("pidfd_getfd is not available (%w); an agent needs Linux 5.6 or later, and in a container the SYS_PTRACE capability", err)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"debug/elf"
 	"encoding/binary"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -35,20 +34,19 @@ func failCall(number uint32, errno unix.Errno) error {
 }
 
 // A kernel before 5.6 gives ENOSYS, and a container's default filter EPERM.
-func TestUnsupportedKernelIsNamedAndNothingRuns(t *testing.T) {
+func TestOnlyTheAgentNeedsPidfdGetfd(t *testing.T) {
 	must.Succeed(t, CheckKernel())
 	socket := serve(t, socketPath(t), &hooks{})
 	for _, errno := range []unix.Errno{unix.ENOSYS, unix.EPERM} {
 		t.Run(errno.Error(), func(t *testing.T) {
 			runtime.LockOSThread() // so the thread, and its filter, end with the test
 			must.Succeed(t, failCall(unix.SYS_PIDFD_GETFD, errno))
-			out, code := result(exec.Command(runner, socket, "echo", "it ran"))
-			if code != exitFailed || strings.Contains(out, "it ran") {
+			if out, code := result(underShell("", lullRun(socket, printMark...)...)); code != 0 || out != "1\n" {
 				t.Errorf("exit code %d: %s", code, out)
 			}
 			for _, want := range []string{errno.Error(), "Linux 5.6 or later", "SYS_PTRACE"} {
-				if !strings.Contains(out, want) {
-					t.Errorf("the error lacks %q: %s", want, out)
+				if err := CheckKernel(); err == nil || !strings.Contains(err.Error(), want) {
+					t.Errorf("the error lacks %q: %v", want, err)
 				}
 			}
 		})

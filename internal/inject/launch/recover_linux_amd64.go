@@ -45,6 +45,11 @@ func (r *record) drop() { _ = os.Remove(r.path) }
 // HasUnfinished reports whether some process may be waiting for the next Server in dir.
 func HasUnfinished(dir string) bool { return len(unfinished(dir)) > 0 }
 
+// IsUnfinished reports whether a process waits for the next Server in dir.
+func IsUnfinished(dir string, id proc.ID) bool {
+	return slices.ContainsFunc(unfinished(dir), func(r *record) bool { return r.Process.ID == id })
+}
+
 // unfinished returns the newest record of each living thread, and drops the rest.
 // One that is cut short was written before anything was done to its thread.
 func unfinished(dir string) []*record {

@@ -45,8 +45,8 @@ type Hooks interface {
 	// Admit blocks while services must not start. Its context also ends if the
 	// process goes away. An error is shown to the user, and nothing starts.
 	Admit(ctx context.Context, p Process) error
-	// Prepare puts in the stubs. An error is written to
-	// the service's standard error, and it exits.
+	// Prepare puts in the stubs. After an error, a service says why on its standard
+	// error and exits, and an inherited program runs outside the fleet.
 	Prepare(ctx context.Context, p Process, t *tracee.Tracee) error
 	// Release arms breakpoints, and blocks if a pause has begun since Admit. The
 	// process is still at its exec stop, and cannot be frozen.
@@ -67,7 +67,7 @@ type Server struct {
 	// Gate, if set, keeps every descendant of a service in the fleet: the hooks
 	// but Admit are called again for each program that one of them execs.
 	Gate *family.Gate
-	// Lost, if set, is called when an exec could not be followed.
+	// Lost, if set, is called when an exec may not have been followed.
 	Lost func()
 
 	mu     sync.Mutex
@@ -177,6 +177,9 @@ func (s *Server) readHello(conn *net.UnixConn) (*record, error) {
 	if p.ID, err = proc.Identify(int(peer.Pid)); err != nil {
 		return r, err
 	}
+	if err := proc.CheckMemory(p.ID.Pid); err != nil {
+		return r, err
+	}
 	if tracee.IsPrivileged(p.Executable) {
 		return r, tracee.ErrPrivileged
 	}
@@ -223,20 +226,24 @@ func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) (err e
 		if err == nil {
 			err = s.Gate.Enrol(t, family.Family{Group: p.Group, Name: p.Name, Root: p.Root, Probes: p.Probes})
 		}
-		if err != nil && p.Inherited {
-			return errors.Join(err, t.Detach())
-		} else if err != nil {
-			return abort(t, p, err)
+		if err != nil {
+			return giveUp(t, p, err)
 		}
 	}
 	// Yama's consent ends with the old main thread, and later agents need it.
 	_, _ = t.Syscall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY)
-	err = s.Hooks.Prepare(ctx, p, t)
-	if err == nil && s.Gate != nil {
-		err = s.Gate.Hook(t)
+	if err := s.Hooks.Prepare(ctx, p, t); err != nil {
+		if s.Gate != nil {
+			s.Gate.Expel(t)
+		}
+		return giveUp(t, p, err)
 	}
-	if err != nil {
-		return abort(t, p, err)
+	if s.Gate != nil {
+		if err := s.Gate.Hook(t); errors.Is(err, tracee.ErrExited) {
+			return errors.Join(err, t.Detach())
+		} else if err != nil {
+			s.log().Warn("the programs that this process runs will be on real time", "pid", p.ID.Pid, "err", err)
+		}
 	}
 	s.Hooks.Release(ctx, p)
 	if err := t.Detach(); err != nil {
@@ -244,6 +251,15 @@ func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) (err e
 	}
 	s.Hooks.Started(p)
 	return nil
+}
+
+// giveUp handles a process that cannot be a member. `lull run` has asked for one, and
+// fails. A member's child has asked for nothing, and runs as it would without lull.
+func giveUp(t *tracee.Tracee, p Process, err error) error {
+	if p.Inherited {
+		return errors.Join(err, t.Detach())
+	}
+	return abort(t, p, err)
 }
 
 func abort(t *tracee.Tracee, p Process, err error) error {

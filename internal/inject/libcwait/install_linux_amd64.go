@@ -24,9 +24,6 @@ import (
 // threads and timers had libraries of their own.
 var libraryName = regexp.MustCompile(`^(libc|libpthread|librt)(\.so\.\d+|-[\d.]+\.so)$`)
 
-// mostLoaderCalls bounds the wait for libc. It takes two, and more with LD_AUDIT.
-const mostLoaderCalls = 16
-
 const wordSize = 8
 
 // An Installer hooks processes, and remembers what it has learnt of their
@@ -54,7 +51,7 @@ func (in *Installer) install(t *tracee.Tracee, stub clock.Stub) error {
 	}
 	objects := []placed{first} // musl's loader is its C library
 	if first.loaded != 0 {
-		if objects, err = in.runLoader(t, first.bias+first.loaded); err != nil {
+		if objects, err = in.runLoader(t, first); err != nil {
 			return err
 		}
 	}
@@ -138,11 +135,14 @@ func (in *Installer) place(m tracee.Mapping, open func() (*os.File, error)) (pla
 	return placed{o, m.Path, m.Start - m.Offset - o.lowest}, nil
 }
 
-// runLoader runs to the calls of the loader's function for debuggers, until libc is there.
-func (in *Installer) runLoader(t *tracee.Tracee, loaded uint64) (libraries []placed, err error) {
-	for range mostLoaderCalls {
+// runLoader runs until the loader tells debuggers that it has mapped the program's
+// libraries. It returns those that belong to the C library, which may be none.
+func (in *Installer) runLoader(t *tracee.Tracee, loader placed) (libraries []placed, err error) {
+	const consistent = 0 // RT_CONSISTENT, which is also the state before the loader begins
+	for began := false; ; {
 		var returnAddress [wordSize]byte
-		if err := t.RunTo(loaded); err != nil {
+		var state [1]byte
+		if err := t.RunTo(loader.bias + loader.loaded); err != nil {
 			return nil, err
 		}
 		// The function is empty. Returning from it here saves a stop.
@@ -151,26 +151,26 @@ func (in *Installer) runLoader(t *tracee.Tracee, loaded uint64) (libraries []pla
 			return nil, err
 		}
 		regs.Rip, regs.Rsp = binary.LittleEndian.Uint64(returnAddress[:]), regs.Rsp+wordSize
-
-		mappings, err := t.Mappings()
+		if _, err := t.ReadAt(state[:], int64(loader.bias+loader.state)); err != nil {
+			return nil, err
+		}
+		if began && state[0] == consistent {
+			break
+		}
+		began = began || state[0] != consistent
+	}
+	mappings, err := t.Mappings()
+	for _, m := range mappings {
+		if m.Offset != 0 || !libraryName.MatchString(path.Base(m.Path)) {
+			continue
+		}
+		library, err := in.place(m, libraryOpener(t, m))
 		if err != nil {
 			return nil, err
 		}
-		for _, m := range mappings {
-			if m.Offset != 0 || !libraryName.MatchString(path.Base(m.Path)) {
-				continue
-			}
-			library, err := in.place(m, libraryOpener(t, m))
-			if err != nil {
-				return nil, err
-			}
-			libraries = append(libraries, library)
-		}
-		if libraries != nil {
-			break
-		}
+		libraries = append(libraries, library)
 	}
-	return libraries, nil
+	return libraries, err
 }
 
 func mapTimers(t *tracee.Tracee) (uint64, error) {

@@ -15,6 +15,7 @@ type object struct {
 	// loaded is the function that glibc's loader calls for debuggers, before and
 	// after it maps libraries. It is 0 in any other object.
 	loaded uint64
+	state  uint64 // of the loader: _r_debug.r_state
 	sites  []site
 	missed []uint64
 }
@@ -34,11 +35,18 @@ func readObject(r io.ReaderAt) (*object, error) {
 	}
 	if names, _ := file.DynString(elf.DT_SONAME); slices.Contains(names, "ld-linux-x86-64.so.2") {
 		symbols, err := file.DynamicSymbols()
-		i := slices.IndexFunc(symbols, func(s elf.Symbol) bool { return s.Name == "_dl_debug_state" })
-		if i < 0 {
-			return nil, errors.Join(errors.New("the loader does not export _dl_debug_state"), err)
+		for _, s := range symbols {
+			switch s.Name {
+			case "_dl_debug_state":
+				o.loaded = s.Value
+			case "_r_debug":
+				const stateOffset = 24
+				o.state = s.Value + stateOffset
+			}
 		}
-		o.loaded = symbols[i].Value
+		if o.loaded == 0 || o.state == 0 {
+			return nil, errors.Join(errors.New("the loader does not export _dl_debug_state and _r_debug"), err)
+		}
 		return o, nil
 	}
 	section := file.Section(".text")

@@ -1,12 +1,14 @@
 package tracee
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -112,7 +114,9 @@ type Mapping struct {
 	Start, End uint64
 	Perms      string // such as "r-xp"
 	Offset     uint64
-	Path       string // as the process sees it; may be empty, or a name such as "[vdso]"
+	// Device and Inode name the file in every mount namespace, even once it is deleted.
+	Device, Inode string
+	Path          string // as the process sees it; may be empty, or a name such as "[vdso]"
 }
 
 // Mappings lists the process's address space in order.
@@ -120,20 +124,52 @@ func (t *Tracee) Mappings() ([]Mapping, error) { return Mappings(t.pid) }
 
 // Mappings lists the address space of any process that the caller may trace.
 func Mappings(pid int) ([]Mapping, error) {
-	text, err := os.ReadFile(proc.Path(pid, "maps"))
+	text, err := proc.Read(pid, "maps")
 	if err != nil {
 		return nil, err
 	}
 	var mappings []Mapping
 	for line := range strings.Lines(string(text)) {
-		var m Mapping
-		if _, err := fmt.Sscanf(line, "%x-%x %s %x", &m.Start, &m.End, &m.Perms, &m.Offset); err != nil {
-			return nil, fmt.Errorf("mappings of process %d: %q: %w", pid, line, err)
-		}
-		if fields := strings.SplitN(line, " ", 6); len(fields) == 6 {
-			m.Path = strings.TrimSpace(fields[5])
+		m, err := parseMapping(line)
+		if err != nil {
+			return nil, err
 		}
 		mappings = append(mappings, m)
 	}
 	return mappings, nil
+}
+
+// MappingAt returns the mapping that starts at addr, or the zero Mapping. The kernel
+// describes only as many as are read, so a low address is quick to find.
+func MappingAt(pid int, addr uint64) (Mapping, error) {
+	file, err := os.Open(proc.Path(pid, "maps"))
+	if err != nil {
+		return Mapping{}, err
+	}
+	defer func() { _ = file.Close() }()
+	for lines := bufio.NewReaderSize(file, 256); ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return Mapping{}, nil //nolint:nilerr // the list has ended, or the process
+		}
+		if m, err := parseMapping(line); err != nil || m.Start > addr {
+			return Mapping{}, err
+		} else if m.Start == addr {
+			return m, nil
+		}
+	}
+}
+
+func parseMapping(line string) (m Mapping, err error) {
+	fields := strings.SplitN(line, " ", 6)
+	if len(fields) < 6 {
+		return m, fmt.Errorf("cannot parse the mapping %q", line)
+	}
+	start, end, _ := strings.Cut(fields[0], "-")
+	m = Mapping{Perms: fields[1], Device: fields[3], Inode: fields[4], Path: strings.TrimSpace(fields[5])}
+	var errs [3]error
+	m.Start, errs[0] = strconv.ParseUint(start, 16, 64)
+	m.End, errs[1] = strconv.ParseUint(end, 16, 64)
+	m.Offset, errs[2] = strconv.ParseUint(fields[2], 16, 64)
+	return m, errors.Join(errs[:]...)
 }

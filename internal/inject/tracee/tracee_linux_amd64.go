@@ -91,7 +91,10 @@ func (t *Tracee) open() error {
 	if err := t.locateAuxv(); err != nil {
 		return err
 	}
-	return t.secure()
+	if err := t.secure(); err != nil {
+		return errors.Join(err, t.resumeWith(t.mask)) // or it would park for good
+	}
+	return nil
 }
 
 // attach opens the memory of the program that the process now has.
@@ -138,7 +141,7 @@ func (t *Tracee) OpenExecutable() (*os.File, error) { return os.Open(t.proc("exe
 func (t *Tracee) Detach() error {
 	err := t.commit()
 	if err == nil && t.stopSent {
-		err = t.failed("pass on SIGSTOP", unix.Kill(t.pid, unix.SIGSTOP))
+		_ = unix.Kill(t.pid, unix.SIGSTOP) // if it has died, so does the detach
 	}
 	if err == nil {
 		err = t.failed("detach", unix.PtraceDetach(t.pid))
@@ -170,8 +173,9 @@ func (t *Tracee) Kill() {
 	if unix.Waitid(unix.P_PID, t.pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|waitTracees, nil) != nil {
 		return
 	}
-	_ = unix.Kill(t.pid, unix.SIGKILL)
+	_ = unix.Kill(t.pid, unix.SIGKILL) // which another user's process takes only from CAP_KILL
 	for {
+		_, _, _ = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_KILL, uintptr(t.pid), 0, 0, 0, 0)
 		if _, err := t.wait(); err != nil {
 			return
 		}
