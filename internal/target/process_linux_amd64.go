@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -12,7 +13,7 @@ var (
 	// ErrExited says that the process has exited, or runs another program now.
 	ErrExited = trap.ErrExited
 	// ErrNotCaptured says that a copy of a process lacks some memory.
-	ErrNotCaptured = errors.New("not captured")
+	ErrNotCaptured = image.ErrNotCaptured
 	// ErrUnmapped says that the process has no memory at an address.
 	ErrUnmapped = errors.New("there is no memory")
 	// ErrRunning says that the process is not frozen, or has run since the reading began.

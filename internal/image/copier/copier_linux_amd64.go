@@ -1,0 +1,281 @@
+package copier
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/token"
+)
+
+// A Process makes images of one run of one program. It is safe for concurrent use.
+type Process struct {
+	*program
+	learnt *learnt
+	pid    int
+	mem    io.ReaderAt // stays with this run, even if the pid is reused
+	build  string
+	bias   uint64
+
+	arenaTable  atomic.Uint64
+	madeMethods sync.Map // see dynamicTypeOf
+}
+
+// Open prepares to copy a process that runs exe, and has its entry point at an address.
+func Open(pid int, mem io.ReaderAt, exe *os.File, build string, entry uint64) (*Process, error) {
+	p, err := programs.OfFile(exe, readProgram)
+	if err != nil {
+		return nil, err
+	}
+	return &Process{program: p, learnt: p.share(), pid: pid, mem: mem, build: build, bias: entry - p.entry}, nil
+}
+
+// Records reads the process's call records. It fails with token.ErrNotWoven for a plain build.
+func (p *Process) Records() (*token.Process, error) { return p.recordsIn(p.mem) }
+
+func (p *Process) recordsIn(mem io.ReaderAt) (*token.Process, error) {
+	if p.program.records == 0 {
+		return nil, token.ErrNotWoven
+	}
+	return token.Open(mem, p.program.records+p.bias)
+}
+
+// Options say what to copy.
+type Options struct {
+	// Size limits the bytes that are copied besides the stacks. Zero means image.DefaultSize.
+	Size int
+	// Frozen says that no goroutine runs meanwhile.
+	Frozen bool
+	// Alone leaves out the other goroutines of the request, for an expression that needs only one frame.
+	Alone bool
+	// Globals are copied first, with what they reach.
+	Globals []Global
+	// Reads, if it is set, is called with the process's memory. All that it reads is copied, whatever the size.
+	Reads func(io.ReaderAt)
+	// Traced, if it is set, gets the chain as soon as that is known.
+	Traced func(token.Chain)
+}
+
+// A Global is a package's variable. Its addresses are the file's.
+type Global struct {
+	Addr, Size uint64
+	Type       uint64 // the runtime's descriptor, or 0 if the program has none
+}
+
+// ErrMoved says that a goroutine did not stay where it was for as long as the copy took.
+var ErrMoved = errors.New("the request went on before it was copied")
+
+// A copying is the making of one image.
+type copying struct {
+	*Process
+	scratch
+	records *token.Process // nil in a plain build
+
+	size, room, sharedRoom, maxBlocks int
+
+	agesTell  bool // what outlived the last collection is older than the request
+	inHeap    uint64
+	lastArena struct{ index, record uint64 }
+	stacks    []*stack
+}
+
+// scratch is the part of a copying that the next one reuses.
+type scratch struct {
+	data, again  memory // the process as it is copied, and a moment later
+	tables       memory // the runtime's records
+	queue        queue
+	spans        map[uint64]span // by page
+	batch, found []want
+	kept         []image.Range
+	dead         []uint64
+	pages        []uint64
+	spanRecords  []uint64
+}
+
+var copyings = sync.Pool{New: func() any { return &copying{scratch: scratch{spans: map[uint64]span{}}} }}
+
+// Shares of the size that may go to what requests have in common.
+const sharedAtHit, sharedAtCaller = 2, 16
+
+func (p *Process) begin(from source, options Options, sharedPart int) *copying {
+	const blocksPerByte = 1.0 / 32 // far more than any but a hostile heap needs
+	c := copyings.Get().(*copying)
+	size := cmp.Or(options.Size, image.DefaultSize)
+	*c = copying{Process: p, scratch: c.scratch, size: size, room: size, sharedRoom: size / sharedPart, maxBlocks: 256 + min(int(float64(size)*blocksPerByte), 2*image.MaxSize/blockSize)}
+	c.data.reset(from)
+	c.tables.reset(p.readLive)
+	c.queue.reset()
+	clear(c.spans)
+	c.kept, c.dead, c.found = c.kept[:0], c.dead[:0], c.found[:0]
+	c.findHeap()
+	c.records, _ = p.recordsIn(overlay{&c.data, p.mem})
+	return c
+}
+
+func (c *copying) end() {
+	if c.Process, c.records, c.stacks = nil, nil, nil; cap(c.data.bytes) <= 16*image.DefaultSize {
+		copyings.Put(c)
+	}
+}
+
+// AtHit copies a thread that is at a breakpoint, and the goroutines that wait for it. The
+// image is good if the thread is still there afterwards. If it has left already, pages
+// is the copy that it made of itself.
+func (p *Process) AtHit(thread image.Thread, pages Pages, options Options) (*image.Image, error) {
+	from := p.readLive
+	if pages != nil {
+		from = pages.read
+	}
+	c := p.begin(from, options, sharedAtHit)
+	defer c.end()
+	g := readGoroutine(&c.data, thread.G)
+	if g.addr == 0 {
+		return nil, ErrMoved
+	}
+	m := &image.Image{Thread: &thread}
+	own := c.readStack(g, &thread)
+	if c.stacks = append(c.stacks, own); g.id == 0 {
+		g = c.addServed(g)
+	}
+	if !options.Alone {
+		if err := c.trace(m, g, own); err != nil {
+			return nil, err
+		}
+		if options.Traced != nil {
+			options.Traced(m.Chain)
+		}
+		if pages == nil {
+			c.addWaiting(m.Chain, g.addr)
+		}
+	}
+	m.Goroutine = int64(g.id)
+	c.finish(m, options, pages == nil)
+	return m, nil
+}
+
+// addServed adds the goroutine for which a thread runs on its system stack, and returns it.
+func (c *copying) addServed(system goroutine) goroutine {
+	const threadBytes = 512 // of a runtime.m, which has its goroutines near the start
+	thread := slices.Clone(c.keep(system.thread, threadBytes))
+	for ; len(thread) >= wordSize; thread = thread[wordSize:] {
+		if addr := wordOf(thread, 0); c.arenaOf(addr) != 0 {
+			if g := readGoroutine(&c.data, addr); g.thread == system.thread && g.id != 0 {
+				c.stacks = append(c.stacks, c.readStack(g, nil))
+				return g
+			}
+		}
+	}
+	return system
+}
+
+// trace finds which request a goroutine at a breakpoint works for.
+func (c *copying) trace(m *image.Image, g goroutine, s *stack) (err error) {
+	const mainGoroutine = 1
+	if c.records == nil {
+		if m.Chain.Origin = token.Untraced; g.id == mainGoroutine {
+			m.Chain.Origin = token.Root
+		}
+		return nil
+	}
+	if m.Chain, err = c.records.Trace(g.addr); err != nil || m.Chain.Request.Handler.Addr == g.addr {
+		return err
+	}
+	unproven := m.Chain
+	for _, context := range c.contexts(s) {
+		if slices.Contains(m.Proofs, context) {
+			continue
+		}
+		chain, err := c.records.Trace(g.addr, context)
+		if err != nil || reflect.DeepEqual(chain, unproven) {
+			continue
+		}
+		if m.Unproven == nil {
+			m.Chain, m.Unproven = chain, &unproven
+		}
+		if reflect.DeepEqual(chain, m.Chain) {
+			m.Proofs = append(m.Proofs, context)
+		}
+	}
+	return nil
+}
+
+// addWaiting adds the stacks of a chain's goroutines, but for one and any that is running.
+func (c *copying) addWaiting(chain token.Chain, except uint64) {
+	const maxGoroutines = 64
+	all := slices.Concat(chain.Goroutines, chain.Between)
+	for _, named := range all[:min(len(all), maxGoroutines)] {
+		if g := readGoroutine(&c.data, named.Addr); named.Addr != except && g.id == named.ID && g.waits() {
+			c.stacks = append(c.stacks, c.readStack(g, nil))
+		}
+	}
+}
+
+// AtLink copies the goroutine that waits on a call, and those that wait for it.
+// It fails as token.Process.Resolve does, or with ErrMoved.
+func (p *Process) AtLink(link token.Link, options Options) (m *image.Image, err error) {
+	// A goroutine may be busy for a moment before it settles into the wait for a reply.
+	const attempts, firstRetry, lastRetry = 8, 50 * time.Microsecond, time.Millisecond
+	for i, wait := 1, firstRetry; ; i, wait = i+1, min(2*wait, lastRetry) {
+		if m, err = p.tryLink(link, options, i == attempts); !errors.Is(err, ErrMoved) || i == attempts {
+			return m, err
+		}
+		time.Sleep(wait)
+	}
+}
+
+func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*image.Image, error) {
+	c := p.begin(p.readLive, options, sharedAtCaller)
+	defer c.end()
+	if c.records == nil {
+		_, err := p.Records()
+		return nil, cmp.Or(err, ErrMoved)
+	}
+	chain, err := c.records.Resolve(link)
+	if err != nil {
+		return nil, err
+	}
+	// The frames belong to this call only if it is in flight after they have been read.
+	isWhole := func() bool {
+		needed := chain.Goroutines
+		if lastTry {
+			needed = needed[:1]
+		}
+		return !slices.ContainsFunc(needed, func(g token.Goroutine) bool {
+			return !slices.ContainsFunc(c.stacks, func(s *stack) bool { return s.addr == g.Addr })
+		})
+	}
+	if c.addWaiting(chain, 0); !isWhole() {
+		return nil, ErrMoved
+	}
+	if options.Traced != nil {
+		options.Traced(chain)
+	}
+	m := &image.Image{Chain: chain, Goroutine: int64(chain.Goroutines[0].ID)}
+	if c.finish(m, options, true); !isWhole() {
+		return nil, ErrMoved
+	}
+	records, err := p.recordsIn(&c.again)
+	if err != nil {
+		return nil, err
+	}
+	after, err := records.Resolve(link)
+	if err == nil && (!slices.Equal(after.Goroutines, chain.Goroutines) || after.Request != chain.Request) {
+		err = ErrMoved
+	}
+	return m, err
+}
+
+// collected reports whether the collector may have freed something that a goroutine's request once pointed to.
+func (c *copying) collected(g uint64) bool {
+	if c.tables.u32(c.markWorkers+c.bias) == 0 {
+		return false
+	}
+	return true
+}

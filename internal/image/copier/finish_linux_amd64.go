@@ -1,0 +1,93 @@
+package copier
+
+import (
+	"slices"
+
+	"lull.example/lull/internal/image"
+)
+
+// moduleBytes covers the runtime's moduledata, which a reader needs for interfaces.
+const moduleBytes = 640
+
+// finish copies what the stacks reach. If the process is still as it was, it then reads all that again.
+func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
+	c.agesTell = !slices.ContainsFunc(c.stacks, func(s *stack) bool { return s.collected })
+	if options.Reads != nil {
+		options.Reads(keeper{c})
+	}
+	for _, global := range options.Globals {
+		c.addGlobal(global)
+	}
+	for _, s := range c.stacks {
+		c.addRoots(s)
+	}
+	c.walk()
+
+	checked := readAgain && !options.Frozen
+	c.again.reset(c.readLive)
+	if c.kept = image.Merge(c.kept); checked {
+		for _, r := range c.kept {
+			c.again.need(r.Addr, r.Size)
+		}
+		for _, r := range c.kept {
+			m.Memory.NoteChanges(r.Addr, c.data.view(r.Addr, r.Size), c.again.view(r.Addr, r.Size))
+		}
+		c.stacks = slices.DeleteFunc(c.stacks, func(s *stack) bool {
+			return s.thread == nil && s.status != statusRunning && readGoroutine(&c.again, s.addr) != s.goroutine
+		})
+	}
+	// The collector and the scheduler write to these, but not to the parts that a reader uses.
+	for _, s := range c.stacks {
+		c.keep(s.addr, gSize)
+		m.Memory.Changed = slices.DeleteFunc(m.Memory.Changed, image.Range{Addr: s.addr, Size: gSize}.Contains)
+		m.Stacks = append(m.Stacks, s.addr)
+	}
+	c.assemble(m)
+	m.Build, m.Entry, m.Running = c.build, c.entry+c.bias, !options.Frozen
+}
+
+func (c *copying) addGlobal(global Global) {
+	s := guessed
+	if global.Type != 0 {
+		s = c.shapeOf(global.Type + c.bias)
+	}
+	if s.size == 0 {
+		s = guessed
+	}
+	c.push(want{addr: global.Addr + c.bias, size: global.Size + (s.size-global.Size%s.size)%s.size, shape: s})
+}
+
+// assemble fills an image's memory with the ranges that were kept.
+func (c *copying) assemble(m *image.Image) {
+	module := image.Range{Addr: c.module + c.bias, Size: moduleBytes}
+	if len(c.keep(module.Addr, module.Size)) < moduleBytes { // a thread's own copy lacks it, but it never changes
+		c.data.source = c.readLive
+		c.data.forget(module)
+		c.keep(module.Addr, module.Size)
+	}
+	m.Memory.Ranges = slices.Clone(image.Merge(c.kept))
+	var size uint64
+	for _, r := range m.Memory.Ranges {
+		size += r.Size
+	}
+	m.Memory.Bytes = make([]byte, 0, size)
+	for _, r := range m.Memory.Ranges {
+		m.Memory.Bytes = append(m.Memory.Bytes, c.data.view(r.Addr, r.Size)...)
+	}
+	slices.Sort(c.dead)
+	m.Memory.Bury(c.dead)
+}
+
+// A keeper puts in the image all that is read through it.
+type keeper struct{ *copying }
+
+func (k keeper) ReadAt(buf []byte, addr int64) (int, error) {
+	if k.isConstant(uint64(addr)) {
+		return k.tables.ReadAt(buf, addr)
+	}
+	if len(k.data.blocks) > 2*image.MaxSize/blockSize {
+		return 0, image.ErrNotCaptured
+	}
+	k.keep(uint64(addr), uint64(len(buf)))
+	return k.data.ReadAt(buf, addr)
+}

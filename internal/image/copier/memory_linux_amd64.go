@@ -1,0 +1,164 @@
+package copier
+
+import (
+	"encoding/binary"
+	"io"
+	"maps"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/image"
+)
+
+const (
+	wordSize = 8
+	pageSize = 4096
+	// blockSize weighs the kernel's cost for each range against the copying of neighbours.
+	blockSize = 1024
+	maxRanges = 1024 // of one system call
+)
+
+func wordOf(data []byte, offset uint64) uint64 { return binary.LittleEndian.Uint64(data[offset:]) }
+
+func putWord(data []byte, word uint64) { binary.LittleEndian.PutUint64(data, word) }
+
+// A source fills a buffer with the blocks at some addresses, and calls missing for each that it lacks.
+type source func(buf []byte, addrs []uint64, missing func(addr uint64))
+
+// readLive is the source for a running process.
+func (p *Process) readLive(buf []byte, addrs []uint64, missing func(uint64)) {
+	var ranges [maxRanges / 8]unix.RemoteIovec
+	for len(addrs) > 0 {
+		count, blocks := 0, 0
+		for ; blocks < len(addrs) && count < len(ranges); blocks++ {
+			if blocks > 0 && addrs[blocks] == addrs[blocks-1]+blockSize {
+				ranges[count-1].Len += blockSize
+			} else {
+				ranges[count] = unix.RemoteIovec{Base: uintptr(addrs[blocks]), Len: blockSize}
+				count++
+			}
+		}
+		local := []unix.Iovec{{Base: &buf[0], Len: uint64(blocks * blockSize)}}
+		n, _ := unix.ProcessVMReadv(p.pid, local, ranges[:count], 0)
+		done := max(n, 0) / blockSize
+		if done < blocks { // the file can also read a process that has since made itself private
+			if _, err := p.mem.ReadAt(buf[done*blockSize:][:blockSize], int64(addrs[done])); err != nil {
+				missing(addrs[done])
+			}
+			done++
+		}
+		buf, addrs = buf[done*blockSize:], addrs[done:]
+	}
+}
+
+// Pages is a copy of some of a process's pages. It reports whether it has the one at addr.
+type Pages func(page *[pageSize]byte, addr uint64) bool
+
+func (pages Pages) read(buf []byte, addrs []uint64, missing func(uint64)) {
+	var page [pageSize]byte
+	for i, addr := range addrs {
+		if pages(&page, addr&^(pageSize-1)) {
+			copy(buf[i*blockSize:][:blockSize], page[addr%pageSize:])
+		} else {
+			missing(addr)
+		}
+	}
+}
+
+// A memory reads each block once, and many in one call. It is for one goroutine.
+type memory struct {
+	source  source
+	blocks  map[uint64]int // offsets in bytes, or absent
+	bytes   []byte
+	pending []uint64
+	joined  []byte
+	failed  bool // some block could not be read
+}
+
+const absent = -1
+
+func (m *memory) reset(from source) {
+	if m.blocks == nil {
+		m.blocks = map[uint64]int{}
+	}
+	clear(m.blocks)
+	m.source, m.bytes, m.pending, m.failed = from, m.bytes[:0], m.pending[:0], false
+}
+
+// need adds a range to the next read.
+func (m *memory) need(addr, size uint64) {
+	for block := addr &^ (blockSize - 1); block < addr+size; block += blockSize {
+		if _, known := m.blocks[block]; !known {
+			m.blocks[block] = len(m.bytes) + len(m.pending)*blockSize
+			m.pending = append(m.pending, block)
+		}
+	}
+}
+
+// forget lets the absent blocks of a range be asked for again.
+func (m *memory) forget(r image.Range) {
+	maps.DeleteFunc(m.blocks, func(block uint64, at int) bool { return at == absent && block+blockSize > r.Addr && block < r.End() })
+}
+
+func (m *memory) fetch() {
+	if len(m.pending) == 0 {
+		return
+	}
+	start := len(m.bytes)
+	if end := start + len(m.pending)*blockSize; end <= cap(m.bytes) {
+		m.bytes = m.bytes[:end]
+	} else {
+		m.bytes = append(make([]byte, 0, 2*end), m.bytes...)[:end]
+	}
+	m.source(m.bytes[start:], m.pending, func(addr uint64) { m.blocks[addr], m.failed = absent, true })
+	m.pending = m.pending[:0]
+}
+
+// view returns as much of the start of a range as there is. It lasts until the next view.
+func (m *memory) view(addr, size uint64) []byte {
+	m.need(addr, size)
+	m.fetch()
+	m.joined = m.joined[:0]
+	for end := addr + size; addr < end; {
+		at := m.blocks[addr&^(blockSize-1)]
+		if at == absent {
+			break
+		}
+		part := m.bytes[at+int(addr%blockSize) : at+blockSize]
+		if part = part[:min(uint64(len(part)), end-addr)]; uint64(len(part)) == size {
+			return part
+		}
+		m.joined, addr = append(m.joined, part...), addr+uint64(len(part))
+	}
+	return m.joined
+}
+
+// number reads an unsigned integer of up to a word. It gives zero where there is no memory.
+func (m *memory) number(addr, size uint64) uint64 {
+	var word [wordSize]byte
+	copy(word[:], m.view(addr, size))
+	return wordOf(word[:], 0)
+}
+
+func (m *memory) word(addr uint64) uint64 { return m.number(addr, wordSize) }
+
+func (m *memory) u32(addr uint64) uint64 { return m.number(addr, 4) }
+
+// ReadAt implements io.ReaderAt.
+func (m *memory) ReadAt(buf []byte, addr int64) (int, error) {
+	n := copy(buf, m.view(uint64(addr), uint64(len(buf))))
+	if n < len(buf) {
+		return n, image.ErrNotCaptured
+	}
+	return n, nil
+}
+
+// An overlay reads from its second reader what its first lacks.
+type overlay [2]io.ReaderAt
+
+func (o overlay) ReadAt(buf []byte, addr int64) (int, error) {
+	if n, err := o[0].ReadAt(buf, addr); err == nil {
+		return n, nil
+	}
+	return o[1].ReadAt(buf, addr)
+}

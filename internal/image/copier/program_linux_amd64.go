@@ -1,0 +1,150 @@
+package copier
+
+import (
+	"debug/buildinfo"
+	"debug/elf"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"weak"
+
+	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/base/symtab"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/token"
+)
+
+// A program says where one build keeps the runtime's tables. Its addresses are the
+// file's: a process adds its load bias.
+type program struct {
+	entry    uint64
+	loaded   image.Range   // all of the executable
+	constant []image.Range // what a reader can take from the file
+	code     elf.SectionHeader
+	own      []string // the paths of the modules that are the program's own
+	records  uint64   // its call records, or 0
+
+	text, functions, funcData  uint64
+	types, typesEnd, module    uint64
+	allGoroutines, markWorkers uint64
+	heap                       image.Range
+
+	arenas atomic.Uint64 // the address of the heap's table of arenas, once it has been found
+
+	mu     sync.Mutex
+	learnt weak.Pointer[learnt]
+}
+
+// learnt is what has been decoded from a build's tables. It lasts while a process runs the build.
+type learnt struct {
+	frames     sync.Map // of *frameShape, by frameKey
+	shapes     sync.Map // of *shape, by the address of the type
+	interfaces sync.Map // of dynamicType, by the first word of an interface
+}
+
+var programs memo.Cache[*program]
+
+func readProgram(exe io.ReaderAt) (*program, error) {
+	file, err := elf.NewFile(exe)
+	if err != nil {
+		return nil, err
+	}
+	info, err := buildinfo.Read(exe)
+	if err != nil {
+		return nil, err
+	}
+	p := &program{entry: file.Entry, own: []string{"main", info.Path, info.Main.Path}}
+	for _, dep := range info.Deps {
+		if source := dep.Replace; source != nil && (source.Version == "" || source.Version == "(devel)") || dep.Version == "(devel)" {
+			p.own = append(p.own, dep.Path)
+		}
+	}
+	var loads []image.Range
+	for _, segment := range file.Progs {
+		r := image.Range{Addr: segment.Vaddr, Size: segment.Memsz}
+		if segment.Type == elf.PT_LOAD {
+			loads = append(loads, r)
+		}
+		if segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_W == 0 || segment.Type == elf.PT_GNU_RELRO {
+			p.constant = append(p.constant, r)
+		}
+	}
+	code := file.Section(".text")
+	if loads = image.Merge(loads); len(loads) == 0 || code == nil {
+		return nil, elf.ErrNoSymbols
+	}
+	p.code, p.loaded = code.SectionHeader, image.Range{Addr: loads[0].Addr, Size: loads[len(loads)-1].End() - loads[0].Addr}
+	if woven, err := token.Locate(file); err == nil {
+		p.records = woven.Core
+	}
+	return p, p.findTables(file)
+}
+
+func (p *program) findTables(file *elf.File) error {
+	symbols, names, err := symtab.Sections(file)
+	if err != nil {
+		return err
+	}
+	var table symtab.Table
+	if table.Symbols, err = symbols.Data(); err == nil {
+		table.Names, err = names.Data()
+	}
+	if err != nil {
+		return err
+	}
+	type place struct {
+		name string
+		addr *uint64
+	}
+	wanted := []place{
+		{"runtime.text", &p.text}, {"runtime.pclntab", &p.functions}, {"go:func.*", &p.funcData},
+		{"runtime.types", &p.types}, {"runtime.etypes", &p.typesEnd}, {"runtime.firstmoduledata", &p.module},
+		{"runtime.allgs", &p.allGoroutines}, {"runtime.gcBgMarkWorkerCount", &p.markWorkers}, {"runtime.mheap_", &p.heap.Addr},
+	}
+	for symbol := range table.All() {
+		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC && symbol.Size > 0 && p.text != 0 {
+			continue
+		}
+		for _, w := range wanted {
+			if table.IsNamed(symbol, w.name) {
+				if *w.addr = symbol.Value; w.addr == &p.heap.Addr {
+					p.heap.Size = symbol.Size
+				}
+			}
+		}
+	}
+	for _, w := range wanted {
+		if *w.addr == 0 {
+			return fmt.Errorf("the binary has no symbol %s", w.name)
+		}
+	}
+	return nil
+}
+
+func (p *program) share() *learnt {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.learnt.Value()
+	if l == nil {
+		l = new(learnt)
+		p.learnt = weak.Make(l)
+	}
+	return l
+}
+
+// owns reports whether a function is the program's own, and not a library's.
+func (p *program) owns(function string) bool {
+	return slices.ContainsFunc(p.own, func(path string) bool {
+		rest, found := strings.CutPrefix(function, path)
+		return found && path != "" && (strings.HasPrefix(rest, ".") || strings.HasPrefix(rest, "/"))
+	})
+}
+
+// isConstant reports whether an address of the process never changes.
+func (p *Process) isConstant(addr uint64) bool {
+	addr -= p.bias
+	return p.loaded.Contains(addr) && slices.ContainsFunc(p.constant, func(r image.Range) bool { return r.Contains(addr) })
+}

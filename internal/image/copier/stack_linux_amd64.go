@@ -1,0 +1,239 @@
+package copier
+
+import (
+	"slices"
+
+	"lull.example/lull/internal/image"
+)
+
+// Offsets in the runtime's g.
+const (
+	gStackStart, gStackEnd, gThread, gSP, gPC = 0, 8, 48, 56, 64
+	gSyscallSP, gSyscallPC, gStatus, gID      = 104, 112, 144, 152
+
+	gSize = 640 // at least
+)
+
+// Values of a g's status.
+const (
+	statusRunnable, statusRunning, statusSyscall, statusWaiting, statusPreempted = 1, 2, 3, 4, 9
+
+	statusScanBit = 0x1000
+)
+
+// A goroutine says where one is. While two of these are equal and it is not running, its stack stays as it is.
+type goroutine struct {
+	addr, id, status, thread uint64
+	stack                    image.Range
+	sp, pc                   uint64
+}
+
+func readGoroutine(m *memory, addr uint64) goroutine {
+	data := m.view(addr, gID+wordSize)
+	if len(data) < gID+wordSize {
+		return goroutine{}
+	}
+	g := goroutine{
+		addr: addr, id: wordOf(data, gID), status: uint64(uint32(wordOf(data, gStatus))) &^ statusScanBit, thread: wordOf(data, gThread),
+		stack: image.Range{Addr: wordOf(data, gStackStart), Size: wordOf(data, gStackEnd) - wordOf(data, gStackStart)},
+		sp:    wordOf(data, gSP), pc: wordOf(data, gPC),
+	}
+	if g.status == statusSyscall {
+		g.sp, g.pc = wordOf(data, gSyscallSP), wordOf(data, gSyscallPC)
+	}
+	return g
+}
+
+func (g goroutine) waits() bool {
+	return slices.Contains([]uint64{statusRunnable, statusSyscall, statusWaiting, statusPreempted}, g.status) && g.stack.Contains(g.sp)
+}
+
+// A stack is the copy of one goroutine's.
+type stack struct {
+	goroutine
+	thread *image.Thread // nil unless it is at a breakpoint
+	used   image.Range
+	words  []stackWord
+	// collected says that the collector may have run since its request began.
+	collected bool
+}
+
+type stackWord struct {
+	value  uint64
+	live   bool
+	own    bool   // it is in a frame of the program's own code, or in the frame at a breakpoint
+	framed bool   // its frame is known
+	depth  uint16 // of that frame
+}
+
+const maxFrames = 1000
+
+// readStack copies a stack from sp up, and works out which of its words are live.
+func (c *copying) readStack(g goroutine, thread *image.Thread) *stack {
+	const minStackRoom = 256 << 10
+	if thread != nil {
+		g.sp, g.pc = thread.General[registerSP], thread.PC
+	}
+	s := &stack{goroutine: g, thread: thread, collected: c.collected(g.addr)}
+	if !g.stack.Contains(g.sp) {
+		return s
+	}
+	data := c.data.view(g.sp, min(g.stack.End()-g.sp, max(uint64(c.size), minStackRoom)))
+	s.used, s.words = image.Range{Addr: g.sp, Size: uint64(len(data))}, make([]stackWord, len(data)/wordSize)
+	for i := range s.words {
+		s.words[i].value = wordOf(data, uint64(i)*wordSize)
+	}
+	s.markObjects(c.unwind(s))
+	return s
+}
+
+// unwind marks the words of each frame, and returns the variables whose addresses are taken.
+func (c *copying) unwind(s *stack) (objects []slotRange) {
+	pc, bottom, atCall := s.pc, 0, s.thread == nil
+	for depth := 0; depth < maxFrames && bottom < len(s.words); depth++ {
+		frame := c.frameAt(pc, atCall)
+		if frame == nil || frame.last {
+			break
+		}
+		args := bottom + frame.words + 1
+		for i := bottom; i < min(args+frame.args, len(s.words)); i++ {
+			if w := &s.words[i]; !w.framed || !w.own && frame.own {
+				w.framed, w.own, w.depth = true, frame.own || depth == 0 && s.thread != nil, uint16(depth)
+			}
+		}
+		for _, live := range frame.live {
+			if i := args + live; i >= bottom && i < len(s.words) {
+				s.words[i].live = true
+			}
+		}
+		for _, object := range frame.objects {
+			if args+object.start >= bottom && args+object.end <= len(s.words) {
+				objects = append(objects, slotRange{args + object.start, args + object.end})
+			}
+		}
+		if args > len(s.words) {
+			break
+		}
+		pc, bottom, atCall = s.words[args-1].value, args, !frame.injected
+	}
+	return objects
+}
+
+// markObjects makes live each variable that a live word or a register points into.
+func (s *stack) markObjects(objects []slotRange) {
+	var pointers []uint64
+	if s.thread != nil {
+		pointers = slices.Delete(slices.Clone(s.thread.General[:]), registerSP, registerSP+1)
+	}
+	for _, w := range s.words {
+		if w.live && s.used.Contains(w.value) {
+			pointers = append(pointers, w.value)
+		}
+	}
+	for ; len(pointers) > 0; pointers = pointers[1:] {
+		at := int((pointers[0] - s.used.Addr) / wordSize)
+		i := slices.IndexFunc(objects, func(o slotRange) bool { return o.start <= at && at < o.end })
+		if !s.used.Contains(pointers[0]) || i < 0 {
+			continue
+		}
+		for word := objects[i].start; word < objects[i].end; word++ {
+			s.words[word].live, pointers = true, append(pointers, s.words[word].value)
+		}
+		objects = slices.Delete(objects, i, i+1)
+	}
+}
+
+// isDead reports whether a word is a pointer that may no longer lead to its object.
+func (c *copying) isDead(s *stack, w stackWord) bool {
+	if w.live || !w.framed || s.stack.Contains(w.value) || c.arenaOf(w.value) == 0 {
+		return false
+	}
+	return s.collected || c.inStacks(w.value) // its own stack has moved, and another has the place
+}
+
+// addRoots puts a stack in the image, and wants what it points to.
+func (c *copying) addRoots(s *stack) {
+	c.keep(s.used.Addr, s.used.Size)
+	if s.thread != nil {
+		for i, register := range argumentRegisters {
+			word, next := s.thread.General[register], s.thread.General[argumentRegisters[(i+1)%len(argumentRegisters)]]
+			if c.looksLikeInterface(word, next) {
+				c.findInterface(word, next, rank{})
+			}
+		}
+		for _, word := range s.thread.General {
+			if word != s.addr {
+				c.findGuess(word, 0, rank{})
+			}
+		}
+		c.pushRoots()
+	}
+	typed := -1
+	for i, w := range s.words {
+		if w.value < pageSize || w.value == s.addr {
+			continue
+		}
+		if c.isDead(s, w) {
+			c.dead = append(c.dead, s.used.Addr+uint64(i)*wordSize)
+			continue
+		}
+		var next stackWord
+		if i+1 < len(s.words) && !c.isDead(s, s.words[i+1]) {
+			next = s.words[i+1]
+		}
+		if c.looksLikeInterface(w.value, next.value) && (next.own || next.live) && c.findInterface(w.value, next.value, rankOf(next)) {
+			typed = i + 1
+		} else if r := rankOf(w); i == typed { // the optimiser may have put two unrelated words side by side
+			c.findGuess(w.value, next.value, r.sharing())
+		} else if w.own || w.live || c.size > image.DefaultSize {
+			c.findGuess(w.value, next.value, r)
+		}
+		c.pushRoots()
+	}
+}
+
+func rankOf(w stackWord) (r rank) {
+	if !w.live {
+		r.cost += deadCost
+	}
+	if !w.own {
+		r = rank{r.cost + libraryCost, true}
+	}
+	return r
+}
+
+// pushRoots is pushFound for pointers that do not share a cost.
+func (c *copying) pushRoots() {
+	for _, w := range c.found {
+		c.push(w)
+	}
+	c.found = c.found[:0]
+}
+
+// contexts returns the second words of what look like contexts: those in use first, and innermost first.
+func (c *copying) contexts(s *stack) []uint64 {
+	const maxSearched = 64
+	var live, dead []uint64
+	isContext := func(first, second uint64) bool {
+		return c.looksLikeInterface(first, second) && c.dynamicTypeOf(first).isContext
+	}
+	for i := 1; i < len(argumentRegisters); i++ {
+		if word := s.thread.General[argumentRegisters[i]]; isContext(s.thread.General[argumentRegisters[i-1]], word) {
+			live = append(live, word)
+		}
+	}
+	for i := 1; i < len(s.words) && s.words[i].depth < maxSearched; i++ {
+		switch w := s.words[i]; {
+		case c.isDead(s, w) || !isContext(s.words[i-1].value, w.value):
+		case w.live:
+			live = append(live, w.value)
+		default:
+			dead = append(dead, w.value)
+		}
+	}
+	return append(live, dead...)
+}
+
+func (c *copying) inStacks(addr uint64) bool {
+	return slices.ContainsFunc(c.stacks, func(s *stack) bool { return s.stack.Contains(addr) })
+}

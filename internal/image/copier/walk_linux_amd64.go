@@ -1,0 +1,313 @@
+package copier
+
+import (
+	"math/bits"
+
+	"lull.example/lull/internal/image"
+)
+
+// Objects are copied cheapest first. A pointer costs what its holder did, and one more, and the
+// logarithm of the number of its siblings: so a large table cannot crowd out a short chain.
+// What requests share has no end, so it comes last and may take only a part of the size.
+const (
+	deadCost    = 2  // of a root that its function has no further use for
+	libraryCost = 4  // of a root in a library's frame
+	sharedCost  = 6  // of leaving an object that has a lock, or is older than the request
+	unknownCost = 2  // of a function, a channel or an unsafe pointer
+	restCost    = 2  // of each further part of a large object
+	maxCost     = 63 // beyond which the order is that of discovery
+
+	firstPart   = 1024 // bytes of a large object; each further part is twice the last
+	batchSize   = 128
+	batchCosts  = 3  // that one batch may span
+	globalBytes = 64 // copied at a pointer of unknown type to a global
+)
+
+// A want is something to copy.
+type want struct {
+	addr  uint64
+	size  uint64 // with no shape, a guess at its length, or 0
+	shape *shape // nil if its type is unknown
+	part  uint64 // how much to take at once, if this is the rest of an object
+	rank
+}
+
+type rank struct {
+	cost   int
+	shared bool
+}
+
+func (r rank) plus(cost int) rank { return rank{r.cost + cost, r.shared} }
+
+func (r rank) sharing() rank {
+	if r.shared {
+		return r.plus(1)
+	}
+	return rank{r.cost + sharedCost, true}
+}
+
+// guessed stands for the shape of memory that may have a pointer in any word.
+var guessed = &shape{size: wordSize}
+
+type sighting struct {
+	addr, size uint64
+	shape      *shape
+	shared     bool
+}
+
+// A queue holds wants by cost.
+type queue struct {
+	wants [maxCost + 1][]want
+	taken [maxCost + 1]int
+	seen  map[sighting]struct{}
+}
+
+func (q *queue) reset() {
+	for cost := range q.wants {
+		q.wants[cost], q.taken[cost] = q.wants[cost][:0], 0
+	}
+	if q.seen == nil {
+		q.seen = map[sighting]struct{}{}
+	}
+	clear(q.seen)
+}
+
+// isNew reports whether something has yet to be copied with as good a claim.
+func (q *queue) isNew(w want) bool {
+	key := sighting{addr: w.addr, size: w.size, shape: w.shape}
+	if _, seen := q.seen[key]; seen && w.shared {
+		return false
+	}
+	key.shared = w.shared
+	count := len(q.seen)
+	q.seen[key] = struct{}{}
+	return len(q.seen) > count
+}
+
+func (c *copying) push(w want) {
+	if !w.shared || c.sharedRoom > 0 {
+		cost := min(w.cost, maxCost)
+		c.queue.wants[cost] = append(c.queue.wants[cost], w)
+	}
+}
+
+// nextBatch takes the cheapest wants.
+func (c *copying) nextBatch() []want {
+	q := &c.queue
+	c.batch = c.batch[:0]
+	for cost, end := 0, maxCost+1; cost < end; cost++ {
+		for ; q.taken[cost] < len(q.wants[cost]) && len(c.batch) < batchSize; q.taken[cost]++ {
+			if w := q.wants[cost][q.taken[cost]]; (!w.shared || c.sharedRoom > 0) && q.isNew(w) {
+				c.batch, end = append(c.batch, w), min(end, cost+batchCosts)
+			}
+		}
+	}
+	return c.batch
+}
+
+// walk copies what is wanted, and what that points to, until the size is used up.
+func (c *copying) walk() {
+	for c.room > 0 && len(c.data.blocks)+len(c.tables.blocks) < c.maxBlocks {
+		batch := c.nextBatch()
+		if len(batch) == 0 {
+			return
+		}
+		c.findSpans(batch)
+		admitted := batch[:0]
+		for _, w := range batch {
+			if c.admit(&w) {
+				admitted = append(admitted, w)
+				c.data.need(w.addr, w.size)
+			}
+		}
+		for _, w := range admitted {
+			data := c.keep(w.addr, w.size)
+			if w.shape == guessed {
+				c.scanWords(data, w.rank)
+			} else if len(w.shape.pointers) > 0 {
+				c.scanValues(data, w.shape, w.rank)
+			}
+			c.pushFound()
+		}
+	}
+}
+
+// admit settles how much of a want to copy now, and charges for it.
+func (c *copying) admit(w *want) bool {
+	if c.room <= 0 || w.shared && c.sharedRoom <= 0 {
+		return false
+	}
+	holder := w.rank
+	if w.shape == nil && !c.bound(w) {
+		return false
+	}
+	part := min(max(w.part, firstPart), uint64(c.room))
+	if w.shape.size > uint64(c.room)+firstPart {
+		w.shape = guessed
+	}
+	if part = max(part-part%w.shape.size, w.shape.size); w.size > part {
+		c.push(want{w.addr + part, w.size - part, w.shape, 2 * part, w.plus(restCost)})
+		w.size = part
+	}
+	if c.room -= int(w.size); holder.shared {
+		c.sharedRoom -= int(w.size)
+	}
+	return true
+}
+
+// bound finds the extent of an object of unknown type, and reports whether it has yet to be copied.
+func (c *copying) bound(w *want) bool {
+	const headerFrom, maxElement = 512, 16
+	s, length := c.spans[w.addr>>heapPageShift], w.size
+	if c.loaded.Contains(w.addr - c.bias) {
+		w.addr, w.size, w.shape, w.rank = w.addr&^(wordSize-1), max(globalBytes, length+wordSize), guessed, w.sharing()
+		return true
+	}
+	if !s.Contains(w.addr) {
+		return false
+	}
+	object := s.objectAt(w.addr)
+	if !s.scanned {
+		if w.shape, w.size = oneByte.shape.Load(), object.End()-w.addr; length > 0 { // perhaps a string in a large buffer
+			w.size = min(w.size, length*maxElement)
+		}
+		return true
+	}
+	if object.Size > headerFrom {
+		object = image.Range{Addr: w.addr &^ (wordSize - 1), Size: object.End() - w.addr&^(wordSize-1)}
+	}
+	w.addr, w.size, w.shape = object.Addr, object.Size, guessed
+	if !c.queue.isNew(*w) {
+		return false
+	}
+	if c.agesTell && c.isOld(s, w.addr) {
+		w.rank = w.sharing()
+	}
+	return true
+}
+
+// keep puts a range in the image, and returns as much of it as there is.
+func (c *copying) keep(addr, size uint64) []byte {
+	data := c.data.view(addr, size)
+	if len(data) > 0 {
+		c.kept = append(c.kept, image.Range{Addr: addr, Size: uint64(len(data))})
+	}
+	return data
+}
+
+// find notes a pointer of the object that is being scanned.
+func (c *copying) find(w want) {
+	if w.addr >= pageSize && w.addr>>addressBits == 0 && !c.isConstant(w.addr) && !c.inStacks(w.addr) {
+		c.found = append(c.found, w)
+	}
+}
+
+func (c *copying) pushFound() {
+	cost := 1 + bits.Len(uint(max(len(c.found), 1)-1))
+	for _, w := range c.found {
+		w.cost += cost
+		c.push(w)
+	}
+	c.found = c.found[:0]
+}
+
+func (c *copying) findValues(addr, count uint64, s *shape, r rank) {
+	const maxCount = 1 << 30
+	if s.size > 0 && count > 0 && count < maxCount {
+		c.find(want{addr: addr, size: count * s.size, shape: s, rank: r})
+	}
+}
+
+func (c *copying) scanValues(data []byte, s *shape, holder rank) {
+	r := holder
+	if s.locked {
+		r = r.sharing()
+	}
+	for ; uint64(len(data)) >= s.size; data = data[s.size:] {
+		for _, p := range s.pointers {
+			word, next := wordOf(data, p.offset), uint64(0)
+			if word == 0 {
+				continue
+			}
+			if p.offset+2*wordSize <= s.size {
+				next = wordOf(data, p.offset+wordSize)
+			}
+			switch p.kind {
+			case toValue:
+				c.findValues(word, 1, c.resolve(p.to), r)
+			case toUnknown:
+				c.find(want{addr: word, rank: r.plus(unknownCost)})
+			case toElements:
+				c.findValues(word, next, c.resolve(p.to), r)
+			case toGroups:
+				c.findValues(word, next+1, c.resolve(p.to), r)
+			case toDirectory:
+				if next == 0 {
+					c.findValues(word, 1, c.resolve(p.to), r)
+				}
+			case toMethods, toContext:
+				way := r
+				if p.kind == toContext { // a context has a lock, but is the request's own, and so are its parents
+					way = holder.plus(-1)
+				}
+				if !c.findInterface(word, next, way) {
+					c.find(want{addr: next, rank: way})
+				}
+			}
+		}
+	}
+}
+
+// findInterface reports whether two words are an interface, and notes what it holds.
+func (c *copying) findInterface(first, second uint64, r rank) bool {
+	s := c.dynamicTypeOf(first).shape
+	if s == nil {
+		return false
+	}
+	c.find(want{addr: first, size: itabSize, shape: oneByte.shape.Load(), rank: r})
+	if s.direct && s.size == wordSize {
+		var word [wordSize]byte
+		putWord(word[:], second)
+		c.scanValues(word[:], s, r)
+	} else {
+		c.findValues(second, 1, s, r)
+	}
+	return true
+}
+
+func (c *copying) scanWords(data []byte, r rank) {
+	for ; len(data) >= wordSize; data = data[wordSize:] {
+		word, next := wordOf(data, 0), uint64(0)
+		if word < pageSize {
+			continue
+		}
+		if len(data) >= 2*wordSize {
+			next = wordOf(data, wordSize)
+		}
+		if c.looksLikeInterface(word, next) && c.findInterface(word, next, r) {
+			data = data[wordSize:]
+		} else {
+			c.findGuess(word, next, r)
+		}
+	}
+}
+
+// mayPoint reports whether a word could be a pointer to a Go variable.
+func (c *copying) mayPoint(word uint64) bool {
+	return c.loaded.Contains(word-c.bias) || c.arenaOf(word) != 0
+}
+
+func (c *copying) looksLikeInterface(first, second uint64) bool {
+	const mappedFrom = 0x7000_0000_0000 // where the kernel puts what the runtime allocates for itself
+	return (c.isConstant(first) || first > mappedFrom && first>>addressBits == 0) && c.mayPoint(second)
+}
+
+// findGuess notes a word that may be a pointer, with a length after it.
+func (c *copying) findGuess(word, next uint64, r rank) {
+	if next > image.MaxSize {
+		next = 0
+	}
+	if c.mayPoint(word) {
+		c.find(want{addr: word, size: next, rank: r})
+	}
+}

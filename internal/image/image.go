@@ -1,0 +1,162 @@
+// Package image is a part of a process, copied at one moment so that it can be read
+// later and elsewhere. An agent makes one with no knowledge of the program's
+// variables (package copier), and a reader gives it meaning.
+//
+// An image is partial, and never lies about that: a read of anything that was not
+// copied, or that cannot be trusted, fails and says why.
+package image
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lull.example/lull/internal/token"
+)
+
+// Reasons that a read fails.
+var (
+	ErrNotCaptured = errors.New("not captured")
+	ErrChanged     = fmt.Errorf("%w: another goroutine changed it while it was being copied", ErrNotCaptured)
+)
+
+// DeadPointer is read in place of a pointer that its function had no further use for,
+// if the collector may have run since. Its object may be gone, and another in its place.
+const DeadPointer = 0x3ea3 << 48
+
+const wordSize = 8
+
+// An Image is one process's part of a request.
+type Image struct {
+	// Build names the executable, which has the code and the constants.
+	Build string `cbor:"1,keyasint"`
+	// Entry is where the process had the executable's entry point, which gives its load address.
+	Entry uint64 `cbor:"2,keyasint"`
+	// Thread is the thread at a breakpoint. It is nil for a caller, whose goroutines all wait.
+	Thread *Thread `cbor:"3,keyasint,omitempty"`
+	// Goroutine is the id of the first of the request's goroutines, which Chain lists.
+	Goroutine int64 `cbor:"9,keyasint,omitempty"`
+	// Stacks has the addresses of those that stayed where they were while they were copied.
+	Stacks []uint64    `cbor:"10,keyasint"`
+	Chain  token.Chain `cbor:"4,keyasint"`
+	// Proofs, if there are any, are the words on the stack that looked like contexts of
+	// Chain's request. Unless one is a variable's, the chain is Unproven instead.
+	Proofs   []uint64     `cbor:"5,keyasint,omitempty"`
+	Unproven *token.Chain `cbor:"6,keyasint,omitempty"`
+	// Running says that other goroutines ran meanwhile, so shared objects may be of different moments.
+	Running bool   `cbor:"7,keyasint,omitempty"`
+	Memory  Memory `cbor:"8,keyasint"`
+}
+
+// A Thread is the state of a thread just before a breakpoint's instruction.
+type Thread struct {
+	G       uint64     `cbor:"1,keyasint"` // the address of its goroutine
+	PC      uint64     `cbor:"2,keyasint"`
+	General [16]uint64 `cbor:"3,keyasint"` // in DWARF's order
+	Float   []byte     `cbor:"4,keyasint"` // 16 bytes for each register
+	// Depth counts the frames above the one that the breakpoint asked for.
+	Depth int `cbor:"5,keyasint,omitempty"`
+}
+
+// A Range is Size bytes of a process's addresses.
+type Range struct {
+	_    struct{} `cbor:",toarray"`
+	Addr uint64
+	Size uint64
+}
+
+// End returns the address after the range.
+func (r Range) End() uint64 { return r.Addr + r.Size }
+
+// Contains reports whether an address is in the range.
+func (r Range) Contains(addr uint64) bool { return addr-r.Addr < r.Size }
+
+// Merge sorts ranges, and joins those that touch.
+func Merge(ranges []Range) []Range {
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Addr, b.Addr) })
+	merged := ranges[:0]
+	for _, r := range ranges {
+		if last := len(merged) - 1; last >= 0 && r.Addr <= merged[last].End() {
+			merged[last].Size = max(merged[last].End(), r.End()) - merged[last].Addr
+		} else {
+			merged = append(merged, r)
+		}
+	}
+	return merged
+}
+
+// Memory is sparse memory.
+type Memory struct {
+	// Ranges are in order and do not touch. Bytes has their contents, one after another.
+	Ranges []Range `cbor:"1,keyasint"`
+	Bytes  []byte  `cbor:"2,keyasint"`
+	// Changed lists, in order, the words that differed between two reads.
+	Changed []uint64 `cbor:"3,keyasint,omitempty"`
+
+	starts []uint64 // of each range in Bytes; set by Unpack
+}
+
+var errDamaged = errors.New("the image is damaged")
+
+func (m *Memory) index() error {
+	var size, end uint64
+	m.starts = make([]uint64, len(m.Ranges))
+	for i, r := range m.Ranges {
+		if r.Addr < end || r.End() < r.Addr || r.Size > uint64(len(m.Bytes))-size {
+			return errDamaged
+		}
+		m.starts[i], size, end = size, size+r.Size, r.End()
+	}
+	if !slices.IsSorted(m.Changed) {
+		return errDamaged
+	}
+	return nil
+}
+
+// ReadAt fills all of buf from an address of an unpacked image, or fails with ErrNotCaptured or ErrChanged.
+func (m *Memory) ReadAt(buf []byte, offset int64) (int, error) {
+	addr, size := uint64(offset), uint64(len(buf))
+	if size == 0 {
+		return 0, nil
+	}
+	i, found := slices.BinarySearchFunc(m.Ranges, addr, func(r Range, addr uint64) int { return cmp.Compare(r.Addr, addr) })
+	if !found {
+		i--
+	}
+	if i < 0 || !m.Ranges[i].Contains(addr) || size > m.Ranges[i].End()-addr {
+		return 0, ErrNotCaptured
+	}
+	if next, _ := slices.BinarySearch(m.Changed, addr&^(wordSize-1)); next < len(m.Changed) && m.Changed[next] < addr+size {
+		return 0, ErrChanged
+	}
+	return copy(buf, m.Bytes[m.starts[i]+addr-m.Ranges[i].Addr:]), nil
+}
+
+// NoteChanges compares the copy of a range with a later read of it.
+func (m *Memory) NoteChanges(addr uint64, first, again []byte) {
+	if bytes.Equal(first, again) {
+		return
+	}
+	for i := range first {
+		word := (addr + uint64(i)) &^ (wordSize - 1)
+		if last := len(m.Changed) - 1; (i >= len(again) || first[i] != again[i]) && (last < 0 || m.Changed[last] != word) {
+			m.Changed = append(m.Changed, word)
+		}
+	}
+}
+
+// Bury puts DeadPointer in some words, which are in order.
+func (m *Memory) Bury(words []uint64) {
+	rest := m.Bytes
+	for _, r := range m.Ranges {
+		for ; len(words) > 0 && words[0] < r.End(); words = words[1:] {
+			if r.Contains(words[0]) && words[0]+wordSize <= r.End() {
+				binary.LittleEndian.PutUint64(rest[words[0]-r.Addr:], DeadPointer)
+			}
+		}
+		rest = rest[r.Size:]
+	}
+}
