@@ -66,7 +66,19 @@ type trueFrame struct {
 	hidden bool
 	// passing is set if it may have returned while its callers have not.
 	passing bool
+	// proof says whether it must be shown as proven, if all below it were.
+	proof proof
+	// reused is set if what it hands its work to may have been started by another request.
+	reused bool
 }
+
+type proof int
+
+const (
+	proven proof = iota
+	unproven
+	either // it depends on timing, or on whether the optimiser kept a context
+)
 
 // trueFrames lists a route's frames, innermost first. If variables may be
 // unavailable, so may the context that ties a hit in a pool to its request.
@@ -82,22 +94,26 @@ func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 		if !slices.Contains([]string{"direct", "dropped", "retry", "forget"}, step.pattern) {
 			parent = add(depth, "await")
 		}
+		onStream := depth > 0 && slices.Contains([]string{"watch", "chat", "shared"}, r[depth-1].transport)
 		switch step.pattern {
-		case "pooldrop", "lazypool", "condpool", "pollpool":
-			parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, step.pattern == "pooldrop" || step.pattern == "pollpool"
+		case "pooldrop":
+			parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, true
+		case "lazypool", "condpool", "pollpool": // an earlier request may have started the worker
+			parent.gaps, parent.proof, parent.reused = []api.Gap{api.GapReturned}, unproven, true
+		case "spawn", "ownpool":
+			parent.proof = unproven
 		case "pool", "timer": // a stream's handler has a goroutine that may have handed the job over
-			onStream := depth > 0 && slices.Contains([]string{"watch", "chat", "shared"}, r[depth-1].transport)
 			if onStream || variablesMayBeUnread && step.transport == "here" {
 				parent.gaps = []api.Gap{api.GapUntraced}
 			}
 		case "orphan":
-			parent.gaps = []api.Gap{api.GapReturned}
+			parent.gaps, parent.proof = []api.Gap{api.GapReturned}, unproven
 		case "forget":
 			parent.gaps, parent.passing = []api.Gap{api.GapReturned}, true
 		}
-		// An earlier message may have cost the stream's goroutine its link to the stream.
-		if depth > 0 && r[depth-1].transport == "shared" {
-			parent.gaps = append(parent.gaps, api.GapUntraced)
+		// A stream's goroutine is the handler's child, and a context proves only the handler.
+		if parent.proof == proven && (onStream || variablesMayBeUnread && step.transport == "here") {
+			parent.proof = either
 		}
 		caller := add(depth, "direct")
 		switch step.transport {
@@ -106,9 +122,9 @@ func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 		case "proxy":
 			caller = add(depth, "proxy")
 		case "body1", "body2", "watch", "chat": // the caller may be between two reads
-			caller.gaps = []api.Gap{api.GapReturned}
+			caller.proof = either
 		case "shared":
-			caller.gaps = []api.Gap{api.GapReturned, api.GapUntraced}
+			caller.gaps, caller.proof, caller.reused = []api.Gap{api.GapReturned, api.GapUntraced}, either, true
 		case "abandon":
 			caller.gaps, caller.hidden = []api.Gap{api.GapReturned}, true
 		}
@@ -148,7 +164,7 @@ func describeFrames(frames []api.Frame) string {
 	var text strings.Builder
 	for _, f := range markedFrames(frames) {
 		mark := markIn(f)
-		fmt.Fprintf(&text, "\n\t%s %s %s", f.Process, cmp.Or(f.Function, "("+string(f.Gap)+")"), mark)
+		fmt.Fprintf(&text, "\n\t%s %s %s %s unproven=%v", f.Process, cmp.Or(f.Function, "("+string(f.Gap)+")"), mark, f.Tie, f.Unproven)
 	}
 	return text.String()
 }
@@ -156,9 +172,10 @@ func describeFrames(frames []api.Frame) string {
 // checkStack compares a stack with the truth. Each frame must be a true one, in
 // order, and only a gap may stand for frames that are left out. If exact, the
 // first gap must also be one that the route calls for. It reports whether the
-// stack was whole.
+// stack was whole. Unproven frames may be others' only where the route has a worker
+// or a stream that an earlier request may have started.
 func checkStack(frames []api.Frame, truth []trueFrame, markOf func(trueFrame) string, exact bool) (whole bool, _ error) {
-	whole, afterGap := true, false
+	whole, afterGap, sure := true, false, true
 	for _, f := range markedFrames(frames) {
 		if f.Gap != "" {
 			if exact && whole && (len(truth) == 0 || !slices.Contains(truth[0].gaps, f.Gap)) {
@@ -172,13 +189,18 @@ func checkStack(frames []api.Frame, truth []trueFrame, markOf func(trueFrame) st
 			return f.Process == want.member && f.Function == "main."+want.function && (mark == markOf(want) || hasUnreadMark(f))
 		})
 		switch {
+		case i < 0 && f.Unproven && slices.ContainsFunc(truth, func(want trueFrame) bool { return want.reused }):
+			return false, nil
 		case i < 0:
 			return false, fmt.Errorf("%s with mark %s is not a caller here", f.Function, mark)
 		case truth[i].hidden:
 			return false, fmt.Errorf("%s with mark %s is shown, though nothing links to it", f.Function, mark)
 		case !afterGap && (i > 1 || i == 1 && !truth[0].passing):
 			return false, fmt.Errorf("frames are missing before %s with mark %s, and no gap says so", f.Function, mark)
+		case sure && i == 0 && !afterGap && truth[0].proof != either && f.Unproven != (truth[0].proof == unproven):
+			return false, fmt.Errorf("%s with mark %s has unproven = %v", f.Function, mark, f.Unproven)
 		}
+		sure = sure && whole && !f.Unproven && truth[i].proof == proven
 		truth, afterGap = truth[i+1:], false
 	}
 	if len(truth) > 0 && !afterGap {

@@ -40,15 +40,8 @@ func (s build) eachShape(t *testing.T) {
 	f.breakAtLeaf(false)
 	enter := routeStep{"direct", "grpc", "m1"}
 	for _, transport := range allTransports {
-		route := requestRoute{enter, {"direct", transport, "m2"}}
-		// A caller that is caught between two reads is a gap, but seldom.
-		// Only a stream's first request can be whole, so that gets no second try.
-		whole := transport == "abandon" || transport == "shared"
-		for try := 0; try < 5 && (try == 0 || !whole); try++ {
-			whole = f.follow(route) || whole
-		}
-		if !whole {
-			t.Errorf("route %v never gave a whole stack", route)
+		if route := (requestRoute{enter, {"direct", transport, "m2"}}); !f.follow(route) && transport != "abandon" {
+			t.Errorf("route %v did not give a whole stack", route)
 		}
 	}
 	if f.follow(requestRoute{enter, {"direct", "shared", "m2"}}) {
@@ -206,7 +199,7 @@ func (f *fleet) wantCrashed(above ...string) {
 func TestCrashDuringPause(t *testing.T) {
 	t.Run("below a child", func(t *testing.T) { crashDuringPause(t, "fanout", "direct").wantCrashed("m1", driverName) })
 	t.Run("with a context", func(t *testing.T) { crashDuringPause(t, "direct", "fanout").wantCrashed("m1", driverName) })
-	// Only its frames could show that such a goroutine has not gone on to others' jobs.
+	// Such a goroutine may be on another's job, so its token names no caller's caller.
 	t.Run("with none", func(t *testing.T) { crashDuringPause(t, "direct", "spawn").wantCrashed() })
 	t.Run("in its own pool", func(t *testing.T) { crashDuringPause(t, "direct", "ownpool").wantCrashed() })
 }

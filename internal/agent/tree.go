@@ -12,7 +12,7 @@ import (
 
 func (a *agent) related(_ context.Context, request hostapi.RelatedRequest) (hostapi.WorkerList, error) {
 	return reading(a, request.Place.Incarnation, func(m *member) (hostapi.WorkerList, error) {
-		workers, err := a.workers(m, request.Place.G, request.Detail, func(records *token.Process) ([]token.Activity, error) {
+		workers, err := a.workers(m, request.Detail, func(records *token.Process) ([]token.Activity, error) {
 			return records.Related(request.Place.G)
 		})
 		return hostapi.WorkerList{Workers: workers}, err
@@ -25,7 +25,7 @@ func (a *agent) serving(_ context.Context, request hostapi.ServingRequest) (list
 			continue
 		}
 		// A member that cannot be read, having just started or exited, serves nothing that can be shown.
-		workers, _ := a.workers(m, 0, request.Detail, func(records *token.Process) ([]token.Activity, error) {
+		workers, _ := a.workers(m, request.Detail, func(records *token.Process) ([]token.Activity, error) {
 			return records.Serving(request.Links...)
 		})
 		list.Workers = append(list.Workers, workers...)
@@ -34,8 +34,7 @@ func (a *agent) serving(_ context.Context, request hostapi.ServingRequest) (list
 }
 
 // workers reads the frames of the goroutines that find picks from a member's call records.
-// It leaves out those that may have gone on to other work, or all the others if the one at start has.
-func (a *agent) workers(m *member, start uint64, detail api.Detail, find func(*token.Process) ([]token.Activity, error)) ([]stitch.Worker, error) {
+func (a *agent) workers(m *member, detail api.Detail, find func(*token.Process) ([]token.Activity, error)) ([]stitch.Worker, error) {
 	records, err := m.reader.CallRecords()
 	if errors.Is(err, token.ErrNotWoven) {
 		return nil, nil
@@ -50,14 +49,8 @@ func (a *agent) workers(m *member, start uint64, detail api.Detail, find func(*t
 		if err != nil {
 			frames = []api.Frame{{Gap: api.GapUntraced}}
 		}
-		strays := activity.Inherited && m.reader.Polls(frames)
 		a.label(m, frames)
-		if strays && activity.Goroutine.Addr == start {
-			return []stitch.Worker{{Frames: frames, Call: activity.Call}}, nil
-		} else if strays {
-			continue
-		}
-		workers = append(workers, stitch.Worker{Frames: frames, Call: activity.Call, Serves: activity.Serves})
+		workers = append(workers, stitch.Worker{Frames: frames, Call: activity.Call, Serves: activity.Serves, Unproven: activity.Unproven})
 	}
 	return workers, err
 }

@@ -13,6 +13,18 @@ const (
 	GapUntraced    Gap = "untraced"    // the call came with no caller context
 )
 
+// A Tie says how a frame's goroutine is related to the frames before it.
+type Tie string
+
+// Ties.
+const (
+	// CalledBy leads to the handler of a request that a context proves.
+	CalledBy Tie = "called by"
+	// StartedBy leads to the goroutine that ran a go statement or opened a stream.
+	// What it started may since have taken another request's work.
+	StartedBy Tie = "started by"
+)
+
 // A Place is one frame of one goroutine. It is valid until the fleet next runs.
 type Place struct {
 	Incarnation uint64 `json:"incarnation,string"`
@@ -34,6 +46,10 @@ type Frame struct {
 	Hop      int        `json:"hop"` // network calls between this frame and the innermost one
 	Place    Place      `json:"place,omitzero"`
 	Locals   []Variable `json:"locals,omitzero"` // arguments first
+	// Tie is empty in a hop's first goroutine, if that waits on the call.
+	Tie Tie `json:"tie,omitempty"`
+	// Unproven says that the frame is reached only through StartedBy, and so may be another request's.
+	Unproven bool `json:"unproven,omitempty"`
 }
 
 // A Segment is the part of a request's stack that lies in one process,
@@ -76,7 +92,9 @@ type Call struct {
 	Frames []Frame `json:"frames"`
 	Title  int     `json:"title"`             // the index of the frame that best says what the call does
 	OnPath bool    `json:"on_path,omitempty"` // the stack that was asked about passes through it
-	Calls  []Call  `json:"calls,omitempty"`
+	// Tie is StartedBy if nothing proves that this call, and those below it, work for the one above.
+	Tie   Tie    `json:"tie,omitempty"`
+	Calls []Call `json:"calls,omitempty"`
 }
 
 // A Scope picks a frame by its index in a stack, gaps included.

@@ -24,12 +24,13 @@ func Missing(gap api.Gap, process string) api.Segment {
 }
 
 // Stack returns the frames of first and of all its callers, with their Hop set.
-// It ends at the root or with a gap.
+// It ends at the root or with a gap. Above a segment that ends unproven, all are.
 func Stack(ctx context.Context, first api.Segment, fetch Fetch) []api.Frame {
 	var frames []api.Frame
 	for hop, h := range climb(ctx, first, fetch) {
+		unproven := len(frames) > 0 && frames[len(frames)-1].Unproven
 		for _, frame := range h.segment.Frames {
-			frame.Hop = hop
+			frame.Hop, frame.Unproven = hop, frame.Unproven || unproven
 			frames = append(frames, frame)
 		}
 	}

@@ -1,6 +1,7 @@
 package stitch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,11 +10,15 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// A Worker is a goroutine that works for a request.
+// A Worker is a goroutine that works for a request. One with several calls comes once for each.
 type Worker struct {
 	Frames []api.Frame `json:"frames"`
 	Call   token.Link  `json:"call,omitzero"`   // the call that it waits on
 	Serves token.Link  `json:"serves,omitzero"` // the call that it works for
+	// Unproven says that the request only started it.
+	Unproven bool `json:"unproven,omitempty"`
+
+	g uint64 // set in a hop of the stack, whose own goroutines lose their frames
 }
 
 // A Fleet finds workers in a paused fleet. Its methods are called concurrently,
@@ -33,15 +38,21 @@ func Tree(ctx context.Context, stack []api.Frame, fleet Fleet) api.Call {
 	sides := make([][]Worker, len(path))
 	var reads sync.WaitGroup
 	for hop, frames := range path {
-		reads.Go(func() { sides[hop] = sideWorkers(ctx, frames, hop > 0, fleet) })
+		reads.Go(func() { sides[hop] = sideWorkers(ctx, frames, fleet) })
 	}
 	reads.Wait()
+	for hop := 1; hop < len(path); hop++ {
+		dropPath(sides[hop], path[hop], sides[hop-1])
+	}
 
 	callees := findCallees(ctx, slices.Concat(sides...), fleet)
 	var root api.Call
 	for hop, frames := range path {
 		node := api.Call{Frames: frames, OnPath: true}
 		if hop > 0 {
+			if frames[len(frames)-1].Tie == api.StartedBy {
+				root.Tie = api.StartedBy
+			}
 			node.Calls = []api.Call{root}
 		}
 		node.Calls = append(node.Calls, callees.branches(sides[hop])...)
@@ -63,7 +74,7 @@ func splitHops(stack []api.Frame) (path [][]api.Frame) {
 
 // sideWorkers returns what a hop's request does besides the stack. Goroutines
 // that the hop already shows come with no frames.
-func sideWorkers(ctx context.Context, hop []api.Frame, isCaller bool, fleet Fleet) []Worker {
+func sideWorkers(ctx context.Context, hop []api.Frame, fleet Fleet) []Worker {
 	shown := slices.DeleteFunc(slices.Clone(hop), func(f api.Frame) bool { return f.Place.G == 0 })
 	if len(shown) == 0 {
 		return nil
@@ -72,9 +83,7 @@ func sideWorkers(ctx context.Context, hop []api.Frame, isCaller bool, fleet Flee
 	workers = worthShowing(workers)
 	for i, w := range workers {
 		g := w.Frames[0].Place.G
-		if isCaller && g == shown[0].Place.G {
-			workers[i].Call = token.Link{} // it leads down the path
-		}
+		workers[i].g = g
 		if slices.ContainsFunc(shown, func(f api.Frame) bool { return f.Place.G == g }) {
 			workers[i].Frames = nil
 		}
@@ -83,6 +92,22 @@ func sideWorkers(ctx context.Context, hop []api.Frame, isCaller bool, fleet Flee
 		workers = append(workers, Worker{Frames: Missing(api.GapUnreachable, shown[0].Process).Frames})
 	}
 	return workers
+}
+
+// dropPath takes out of a hop's workers the call that leads down the stack: the one that
+// the workers below serve, or else whatever the hop's first goroutine is in.
+func dropPath(workers []Worker, hop []api.Frame, below []Worker) {
+	leadsDown := func(w Worker) bool {
+		return !w.Call.IsZero() && slices.ContainsFunc(below, func(b Worker) bool { return b.Serves == w.Call })
+	}
+	if !slices.ContainsFunc(workers, leadsDown) {
+		leadsDown = func(w Worker) bool { return w.g == hop[0].Place.G }
+	}
+	for i, w := range workers {
+		if leadsDown(w) {
+			workers[i].Call = token.Link{}
+		}
+	}
 }
 
 // worthShowing leaves out goroutines that only a library has a use for.
@@ -132,19 +157,43 @@ func findCallees(ctx context.Context, level []Worker, fleet Fleet) callees {
 // branches returns the subtrees of workers. It uses up each call, so that even
 // forged links make no cycle.
 func (c callees) branches(workers []Worker) (calls []api.Call) {
+	listed := map[api.Place]int{}
 	for _, w := range workers {
-		var below []api.Call
-		if serving := c[w.Call]; len(serving) > 0 {
-			delete(c, w.Call)
-			first := serving[0]
-			serving[0].Frames = nil
-			below = []api.Call{{Frames: first.Frames, Calls: c.branches(serving)}}
+		below, tie := c.callee(w.Call), api.Tie("")
+		if w.Unproven {
+			tie = api.StartedBy
 		}
 		if w.Frames == nil {
-			calls = append(calls, below...)
+			for _, call := range below {
+				call.Tie = cmp.Or(tie, call.Tie)
+				calls = append(calls, call)
+			}
+		} else if i, ok := listed[w.Frames[0].Place]; ok && w.Frames[0].Gap == "" {
+			calls[i].Calls = append(calls[i].Calls, below...)
 		} else {
-			calls = append(calls, api.Call{Frames: w.Frames, Calls: below})
+			listed[w.Frames[0].Place] = len(calls)
+			calls = append(calls, api.Call{Frames: w.Frames, Tie: tie, Calls: below})
 		}
 	}
 	return calls
+}
+
+// callee returns the subtree of a call, if it has one.
+func (c callees) callee(link token.Link) []api.Call {
+	serving := c[link]
+	if len(serving) == 0 {
+		return nil
+	}
+	delete(c, link)
+	first := serving[0]
+	for i, w := range serving {
+		if i == 0 || len(w.Frames) > 0 && len(first.Frames) > 0 && w.Frames[0].Place == first.Frames[0].Place {
+			serving[i].Frames = nil
+		}
+	}
+	call := api.Call{Frames: first.Frames, Calls: c.branches(serving)}
+	if first.Unproven {
+		call.Tie = api.StartedBy
+	}
+	return []api.Call{call}
 }

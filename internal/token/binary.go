@@ -15,6 +15,17 @@ import (
 // ErrNotWoven is returned for a program that was not built by lull build.
 var ErrNotWoven = errors.New("the program has no caller context: build it with `lull build`")
 
+// ErrOtherVersion is an ErrNotWoven. Such a program runs as a plain build does.
+var ErrOtherVersion error = otherVersion{}
+
+type otherVersion struct{}
+
+func (otherVersion) Error() string {
+	return "the program was built by another version of lull, so it has no caller context: rebuild it with this version's `lull build`"
+}
+
+func (otherVersion) Unwrap() error { return ErrNotWoven }
+
 // Binary says where a program keeps its call records.
 type Binary struct {
 	// Core is the link-time address of the symbol runtime.lullCore. Add the

@@ -2,67 +2,107 @@ package token
 
 import "slices"
 
-// Activity is a goroutine that takes part in a request.
+// Activity is a goroutine that takes part in a request. One with several calls
+// in flight is listed once for each.
 type Activity struct {
 	Goroutine Goroutine
-	// Call is the outbound call that it waits on, or the zero Link.
+	// Call is an outbound call that it waits on or has left open, or the zero Link.
 	Call Link
 	// Serves is the inbound call that it works for, if that came with a token.
 	Serves Link
-	// Inherited is as in a Chain.
-	Inherited bool
+	// Unproven says that the request only started it.
+	Unproven bool
 }
 
 // Serving returns the goroutines that work for any of the inbound calls that
 // links name, handlers first.
 func (p *Process) Serving(links ...Link) ([]Activity, error) {
-	return p.activities(func(_ record, _ uint64, serves Link) (bool, error) {
-		return !serves.IsZero() && slices.Contains(links, serves), nil
+	all, err := p.records()
+	if err != nil {
+		return nil, err
+	}
+	return p.activities(all, func(_ record, _ claim, serves Link) bool {
+		return !serves.IsZero() && slices.Contains(links, serves)
 	})
 }
 
-// Related returns the goroutines that work for the same request as the one whose
-// g is at addr, the handler first. With no request, they are that goroutine and
-// those that it waits for.
+// Related returns the goroutine whose g is at addr and those below it. For a handler
+// they are all that work for its request. For any other they are those that it started.
 func (p *Process) Related(addr uint64) ([]Activity, error) {
 	start, err := p.readRecord(addr)
 	if err != nil {
 		return nil, err
 	}
-	if wanted, _ := p.requestOf(start, nil); wanted != 0 {
-		return p.activities(func(_ record, request uint64, _ Link) (bool, error) { return request == wanted, nil })
-	}
-	return p.activities(func(r record, request uint64, _ Link) (bool, error) {
-		if request != 0 {
-			return false, nil
-		}
-		ancestors, err := p.ancestors(r, 0)
-		return slices.ContainsFunc(ancestors, func(a record) bool { return a.Goroutine == start.Goroutine }), err
-	})
-}
-
-func (p *Process) activities(wanted func(r record, request uint64, serves Link) (bool, error)) ([]Activity, error) {
 	all, err := p.records()
 	if err != nil {
 		return nil, err
 	}
-	var handlers, others []Activity
+	if start.handler {
+		return p.activities(all, func(_ record, work claim, _ Link) bool { return work.request == start.serving })
+	}
+	byAddr := map[uint64]record{}
 	for _, r := range all {
+		byAddr[r.Addr] = r
+	}
+	own := p.claimOf(start, nil)
+	found, err := p.activities(all, func(r record, _ claim, _ Link) bool {
+		line, _ := starters(r, start.serving, func(addr uint64) (record, error) { return byAddr[addr], nil })
+		return slices.ContainsFunc(line, func(r record) bool { return r.Goroutine == start.Goroutine })
+	})
+	for i, activity := range found {
+		work := p.claimOf(byAddr[activity.Goroutine.Addr], nil)
+		found[i].Unproven = activity.Goroutine != start.Goroutine && (!own.proven || work != own)
+	}
+	return found, err
+}
+
+func (p *Process) activities(all []record, wanted func(r record, work claim, serves Link) bool) ([]Activity, error) {
+	var handlers, others []Activity
+	add := func(r record, work claim, call uint64) (err error) {
 		var in inbound
-		request, inherited := p.requestOf(r, nil)
-		if request != 0 {
-			if in, err = p.readInbound(request); err != nil {
+		if work.request != 0 {
+			in, err = p.readInbound(work.request)
+		}
+		if err != nil || !wanted(r, work, in.token.Caller) {
+			return err
+		}
+		activity := Activity{Goroutine: r.Goroutine, Call: p.link(call), Serves: in.token.Caller, Unproven: !work.proven}
+		if r.handler {
+			handlers = append(handlers, activity)
+		} else {
+			others = append(others, activity)
+		}
+		return nil
+	}
+	awaited, handlerOf := map[uint64]bool{}, map[uint64]record{}
+	for _, r := range all {
+		if !r.alive {
+			continue
+		}
+		if awaited[r.call.id] = true; r.handler {
+			handlerOf[r.serving] = r
+		}
+		if err := add(r, p.claimOf(r, nil), r.call.id); err != nil {
+			return nil, err
+		}
+	}
+	// A call that nobody reads just now is its opener's, or else its handler's.
+	for _, opener := range all {
+		calls, err := p.openCalls(opener)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range calls {
+			r := opener
+			if !r.hasOpened(o) {
+				r = handlerOf[o.serving]
+			}
+			if !r.alive || o.shared || awaited[o.id] {
+				continue
+			}
+			if err := add(r, o.claim(), o.id); err != nil {
 				return nil, err
 			}
-		}
-		activity := Activity{Goroutine: r.Goroutine, Call: p.link(r.call), Serves: in.token.Caller, Inherited: inherited}
-		switch ok, err := wanted(r, request, activity.Serves); {
-		case err != nil:
-			return nil, err
-		case ok && r.handler:
-			handlers = append(handlers, activity)
-		case ok:
-			others = append(others, activity)
 		}
 	}
 	return append(handlers, others...), nil

@@ -36,11 +36,12 @@ func readWord(mem io.ReaderAt, addr uint64) (uint64, error) {
 }
 
 type core struct {
-	incarnation                                             Incarnation
-	serves                                                  bool
-	stateOffset, goidOffset, parentGoidOffset, statusOffset uint64
-	gSize                                                   uint64 // of the part that is read
-	allGs, allGCount                                        uint64
+	incarnation                           Incarnation
+	serves                                bool
+	stateOffset, goidOffset, statusOffset uint64
+	gSize                                 uint64 // of the part that is read
+	allGs, allGCount                      uint64
+	cycles, phase                         uint64
 }
 
 func readCore(mem io.ReaderAt, addr uint64) (core, error) {
@@ -52,21 +53,22 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 	if string(b[:len(c.Magic)]) != abi.LullMagic {
 		return core{}, ErrNotWoven
 	}
-	if v := b.u64(unsafe.Offsetof(c.Version)); v != abi.LullVersion {
-		return core{}, fmt.Errorf("the program's call records have layout %d and this lull reads %d: rebuild it with this version's `lull build`", v, abi.LullVersion)
+	if b.u64(unsafe.Offsetof(c.Version)) != abi.LullVersion {
+		return core{}, ErrOtherVersion
 	}
 	found := core{
-		incarnation:      Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
-		serves:           b.u64(unsafe.Offsetof(c.Serves)) != 0,
-		stateOffset:      b.u64(unsafe.Offsetof(c.StateOffset)),
-		goidOffset:       b.u64(unsafe.Offsetof(c.GoidOffset)),
-		parentGoidOffset: b.u64(unsafe.Offsetof(c.ParentGoidOffset)),
-		statusOffset:     b.u64(unsafe.Offsetof(c.StatusOffset)),
-		allGs:            b.u64(unsafe.Offsetof(c.AllGs) + wordSize), // the interface's data word
-		allGCount:        b.u64(unsafe.Offsetof(c.AllGCount)),
+		incarnation:  Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
+		serves:       b.u64(unsafe.Offsetof(c.Serves)) != 0,
+		stateOffset:  b.u64(unsafe.Offsetof(c.StateOffset)),
+		goidOffset:   b.u64(unsafe.Offsetof(c.GoidOffset)),
+		statusOffset: b.u64(unsafe.Offsetof(c.StatusOffset)),
+		allGs:        b.u64(unsafe.Offsetof(c.AllGs) + wordSize), // the interface's data word
+		allGCount:    b.u64(unsafe.Offsetof(c.AllGCount)),
+		cycles:       b.u64(unsafe.Offsetof(c.Cycles) + wordSize),
+		phase:        b.u64(unsafe.Offsetof(c.Phase)),
 	}
 	const maxGSize = 4096
-	if found.gSize = max(found.stateOffset, found.goidOffset, found.parentGoidOffset, found.statusOffset); found.gSize > maxGSize {
+	if found.gSize = max(found.stateOffset, found.goidOffset, found.statusOffset); found.gSize > maxGSize {
 		return core{}, fmt.Errorf("the call records at %#x are damaged", addr)
 	}
 	found.gSize = max(found.gSize+wordSize, found.stateOffset+uint64(unsafe.Sizeof(abi.LullG{})))
@@ -76,16 +78,24 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 // record is a goroutine's abi.LullG and abi.LullRecord, with the fields of its g that identify it.
 type record struct {
 	Goroutine
-	addr                     uint64
-	alive                    bool
-	parentAddr               uint64
-	parentID                 uint64
-	serving, born            uint64
-	handler, spawned, sure   bool
-	call, stepped            uint64
-	callServing, stream      uint64
-	joins, parentJoins       uint32
-	messages, parentMessages uint32
+	addr                         uint64
+	alive, handler, spawned      bool
+	serving, stepped, open       uint64
+	turn, joins, messages, cycle uint32
+	starter                      moment
+	call                         call
+}
+
+// moment is an abi.LullMoment.
+type moment struct {
+	g           uint64
+	turn, joins uint32
+}
+
+// call is an abi.LullCall.
+type call struct {
+	id, serving, open uint64
+	proven, sends     bool
 }
 
 // Values of runtime.g.atomicstatus, which are the same in every supported Go.
@@ -109,27 +119,33 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 			return record{}, err
 		}
 	}
-	call := state[unsafe.Offsetof(s.Call):]
+	inCall, starter := state[unsafe.Offsetof(s.Call):], state[unsafe.Offsetof(s.Starter):]
 	status := g.u32(uintptr(p.core.statusOffset)) &^ statusScanBit
 	return record{
-		Goroutine:      Goroutine{Addr: addr, ID: g.u64(uintptr(p.core.goidOffset))},
-		alive:          status != statusIdle && status != statusDead && status != statusDeadExtra,
-		parentAddr:     state.u64(unsafe.Offsetof(s.Parent)),
-		parentID:       g.u64(uintptr(p.core.parentGoidOffset)),
-		serving:        inG.u64(unsafe.Offsetof(abi.LullG{}.Serving)),
-		addr:           stateAddr,
-		handler:        state.u32(unsafe.Offsetof(s.Handler)) != 0,
-		born:           state.u64(unsafe.Offsetof(s.Born)),
-		spawned:        state.u32(unsafe.Offsetof(s.Spawned)) != 0,
-		call:           call.u64(unsafe.Offsetof(s.Call.ID)),
-		sure:           call[unsafe.Offsetof(s.Call.Sure)] != 0,
-		stepped:        state.u64(unsafe.Offsetof(s.Stepped)),
-		callServing:    call.u64(unsafe.Offsetof(s.Call.Serving)),
-		stream:         call.u64(unsafe.Offsetof(s.Call.Stream)),
-		joins:          state.u32(unsafe.Offsetof(s.Joins)),
-		messages:       state.u32(unsafe.Offsetof(s.Messages)),
-		parentMessages: state.u32(unsafe.Offsetof(s.ParentMessages)),
-		parentJoins:    state.u32(unsafe.Offsetof(s.ParentJoins)),
+		Goroutine: Goroutine{Addr: addr, ID: g.u64(uintptr(p.core.goidOffset))},
+		addr:      stateAddr,
+		alive:     status != statusIdle && status != statusDead && status != statusDeadExtra,
+		handler:   state.u32(unsafe.Offsetof(s.Handler)) != 0,
+		spawned:   state.u32(unsafe.Offsetof(s.Spawned)) != 0,
+		serving:   inG.u64(unsafe.Offsetof(abi.LullG{}.Serving)),
+		stepped:   state.u64(unsafe.Offsetof(s.Stepped)),
+		open:      state.u64(unsafe.Offsetof(s.Open)),
+		turn:      state.u32(unsafe.Offsetof(s.Turn)),
+		joins:     state.u32(unsafe.Offsetof(s.Joins)),
+		messages:  state.u32(unsafe.Offsetof(s.Messages)),
+		cycle:     state.u32(unsafe.Offsetof(s.Cycle)),
+		starter: moment{
+			g:     starter.u64(unsafe.Offsetof(s.Starter.G)),
+			turn:  starter.u32(unsafe.Offsetof(s.Starter.Turn)),
+			joins: starter.u32(unsafe.Offsetof(s.Starter.Joins)),
+		},
+		call: call{
+			id:      inCall.u64(unsafe.Offsetof(s.Call.ID)),
+			serving: inCall.u64(unsafe.Offsetof(s.Call.Serving)),
+			open:    inCall.u64(unsafe.Offsetof(s.Call.Open)),
+			proven:  inCall[unsafe.Offsetof(s.Call.Proven)] != 0,
+			sends:   inCall[unsafe.Offsetof(s.Call.Sends)] != 0,
+		},
 	}, nil
 }
 
@@ -163,13 +179,43 @@ func (p *Process) readInbound(addr uint64) (inbound, error) {
 	}, nil
 }
 
-func (p *Process) streamIsShared(addr uint64) (bool, error) {
-	var s abi.LullStream
-	b, err := readBlock(p.mem, addr, unsafe.Sizeof(s))
+// open is an abi.LullOpen.
+type open struct {
+	id, next, serving, goroutine uint64
+	turn                         uint32
+	proven, shared, relayed      bool
+}
+
+func (p *Process) readOpen(addr uint64) (open, error) {
+	var o abi.LullOpen
+	b, err := readBlock(p.mem, addr, unsafe.Sizeof(o))
 	if err != nil {
-		return false, err
+		return open{}, err
 	}
-	return b.u32(unsafe.Offsetof(s.Shared)) != 0, nil
+	return open{
+		id:        b.u64(unsafe.Offsetof(o.ID)),
+		next:      b.u64(unsafe.Offsetof(o.Next)),
+		serving:   b.u64(unsafe.Offsetof(o.Serving)),
+		goroutine: b.u64(unsafe.Offsetof(o.Goroutine)),
+		turn:      b.u32(unsafe.Offsetof(o.Turn)),
+		proven:    b[unsafe.Offsetof(o.Proven)] != 0,
+		shared:    b.u32(unsafe.Offsetof(o.Shared)) != 0,
+		relayed:   b.u32(unsafe.Offsetof(o.Relayed)) != 0,
+	}, nil
+}
+
+// openCalls reads the calls that any goroutine with r's g has left open.
+func (p *Process) openCalls(r record) (calls []open, _ error) {
+	for addr, seen := r.open, map[uint64]bool{}; addr != 0 && !seen[addr]; {
+		o, err := p.readOpen(addr)
+		if err != nil {
+			return nil, err
+		}
+		if seen[addr], addr = true, o.next; o.id != 0 {
+			calls = append(calls, o)
+		}
+	}
+	return calls, nil
 }
 
 // table returns the address and length of the runtime's table of goroutines.
@@ -182,7 +228,7 @@ func (p *Process) table() (addr, count uint64, err error) {
 	return addr, min(count, 1<<abi.LullRecordBits), err
 }
 
-// records reads the record of every live goroutine.
+// records reads the record of every g, live or not.
 func (p *Process) records() ([]record, error) {
 	addr, count, err := p.table()
 	if err != nil || count == 0 {
@@ -192,15 +238,11 @@ func (p *Process) records() ([]record, error) {
 	if err != nil {
 		return nil, err
 	}
-	var live []record
-	for i := range uintptr(count) {
-		r, err := p.readRecord(table.u64(i * wordSize))
-		if err != nil {
+	all := make([]record, count)
+	for i := range all {
+		if all[i], err = p.readRecord(table.u64(uintptr(i) * wordSize)); err != nil {
 			return nil, err
 		}
-		if r.alive {
-			live = append(live, r)
-		}
 	}
-	return live, nil
+	return all, nil
 }

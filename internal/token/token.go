@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Header carries the token. It is stripped before a handler sees the request.
+	// Header carries the token. A handler sees it only if a proxy has forwarded it.
 	Header = abi.LullHeader
 	// TagHeader, set to a user's name at the front door, tags a request as theirs.
 	TagHeader = abi.LullTagHeader

@@ -3,7 +3,7 @@
 // service and cost too much throughput, so the go command is made to run each
 // compile through [Toolexec], which edits copies of a few library files.
 //
-// hooks.go lists the edits, and the folder "added" holds the code that they call.
+// hooks.go and a file for each transport list the edits, and the folder "added" holds the code that they call.
 package weave
 
 import (

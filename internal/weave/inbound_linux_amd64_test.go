@@ -1,7 +1,7 @@
 package weave
 
-// A server takes a token by a short cut if it is written as lull writes it. These
-// tests write raw requests, to check that each token goes with its own request.
+// A server hides a token only if it is written as lull writes it. These tests write
+// raw requests, to check that, and that each token goes with its own request.
 
 import (
 	"bufio"
@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 
 	"lull.example/lull/internal/base/must"
@@ -44,26 +45,29 @@ func (c callee) wantCaller(t *testing.T, request string, traced bool) {
 func TestHTTPTokenGoesWithItsRequest(t *testing.T) {
 	conn, callee := dialMiddle(t, "http")
 	answers := bufio.NewReader(conn)
-	line, body := "Lull: "+someToken+"\r\n", "r"+onwardRoute
+	line, body := "Lull:"+someToken+"\r\n", "r"+onwardRoute
+	forwarded := "Lull: " + token.Token{Caller: token.Link{Incarnation: 1, Record: 2, Sequence: 3}}.String() + "\r\n"
 	host, length := "Host: h\r\n", fmt.Sprintf("Content-Length: %d\r\n", len(body))
 	for _, c := range []struct {
 		name, headers string
-		traced        bool
+		traced, seen  bool
 	}{
-		{"on a new connection", host + line + length, true},
-		{"as lull sends it", host + "User-Agent: u\r\n" + line + length, true},
-		{"none", host + length, false},
-		{"first", line + host + length, true},
-		{"last", host + length + line, true},
-		{"further down", host + length + "A: b\r\n" + line, true},
-		{"in lower case", host + "lull: " + someToken + "\r\n" + length, true},
-		{"twice", host + line + line + length, true},
-		{"too long", host + "Lull: " + someToken + "A\r\n" + length, false},
-		{"continued on the next line", length + line + " 1\r\n" + host, false},
+		{name: "on a new connection", headers: host + line + length, traced: true},
+		{name: "as lull sends it", headers: host + "User-Agent: u\r\n" + line + length, traced: true},
+		{name: "none", headers: host + length},
+		{name: "first", headers: line + host + length, traced: true},
+		{name: "last", headers: host + length + line, traced: true},
+		{name: "past the buffer", headers: host + length + "A: " + strings.Repeat("b", 9000) + "\r\n" + line, traced: true},
+		{name: "twice", headers: host + line + line + length, traced: true},
+		{name: "forwarded", headers: host + "Lull: " + someToken + "\r\n" + length, traced: true, seen: true},
+		{name: "in lower case", headers: host + "lull:" + someToken + "\r\n" + length, traced: true, seen: true},
+		{name: "beside a forwarded one", headers: host + forwarded + line + forwarded + length, traced: true, seen: true},
+		{name: "too long", headers: host + "Lull:" + someToken + "A\r\n" + length, seen: true},
+		{name: "continued on the next line", headers: length + line + " 1\r\n" + host, seen: true},
 	} {
 		must.Get(io.WriteString(conn, "POST / HTTP/1.1\r\n"+c.headers+"\r\n"+body))
 		callee.wantCaller(t, c.name, c.traced)
-		wantAnswer(t, answers, "")
+		wantAnswer(t, answers, leakIf(c.seen))
 	}
 
 	// What follows the headers is left alone: here, a second request that is malformed.
@@ -71,6 +75,9 @@ func TestHTTPTokenGoesWithItsRequest(t *testing.T) {
 	wantAnswer(t, answers, `bad request ""`)
 	wantAnswer(t, answers, "400 Bad Request")
 }
+
+// leakIf is a member's answer, by whether its handler saw a token.
+func leakIf(seen bool) string { return map[bool]string{true: "the token reached the handler"}[seen] }
 
 func wantAnswer(t *testing.T, answers *bufio.Reader, want string) {
 	t.Helper()

@@ -14,6 +14,7 @@ type locator struct {
 
 type place struct {
 	pos    token.Pos
+	skip   int               // bytes that the code replaces
 	format string            // joins the code to its neighbours
 	names  map[string]string // for the code's $ variables
 }
@@ -35,6 +36,13 @@ func afterField(name string) locator {
 		return nil
 	}}
 }
+
+var behindType = locator{"the type", func(decl ast.Node) []place {
+	if spec, ok := decl.(*ast.TypeSpec); ok {
+		return []place{{pos: spec.End(), format: "; %s"}}
+	}
+	return nil
+}}
 
 func structFields(decl ast.Node) []*ast.Field {
 	if spec, ok := decl.(*ast.TypeSpec); ok {
@@ -92,6 +100,31 @@ func beside(name string, at func(ast.Stmt) place) locator {
 			return nil
 		}
 		return places
+	}}
+}
+
+// insteadOf replaces what the one call of function calls.
+func insteadOf(function string) locator {
+	return locator{"exactly one call of " + function, func(decl ast.Node) (places []place) {
+		for node := range ast.Preorder(decl) {
+			if call, ok := node.(*ast.CallExpr); ok && types.ExprString(call.Fun) == function {
+				places = append(places, place{pos: call.Fun.Pos(), skip: int(call.Fun.End() - call.Fun.Pos()), format: "%s"})
+			}
+		}
+		if len(places) != 1 {
+			return nil
+		}
+		return places
+	}}
+}
+
+// beside limits a locator to declarations with one statement that uses name.
+func (l locator) beside(name string) locator {
+	return locator{l.what + " beside " + name, func(decl ast.Node) []place {
+		if before(name).find(decl) == nil {
+			return nil
+		}
+		return l.find(decl)
 	}}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // A hook is one line of code, put in without moving any other line.
 type hook struct {
-	// in is a struct, a function, "Type.Method", or "Type.*" for any method.
+	// in is a struct, a function, "Type.Method", "Type.*" for any method, or "*" for any function.
 	in string
 	at locator
 	// code may use $recv, the parameters $0, $1..., the first named $result,
@@ -33,8 +33,8 @@ type source struct {
 }
 
 type edit struct {
-	offset int
-	text   string
+	offset, skip int
+	text         string
 }
 
 // parseSource parses as much as it can. The toolchain may know newer syntax than
@@ -77,7 +77,7 @@ func (s *source) woven() []byte {
 	for _, e := range s.edits {
 		out.Write(s.text[from:e.offset])
 		out.WriteString(e.text)
-		from = e.offset
+		from = e.offset + e.skip
 	}
 	out.Write(s.text[from:])
 	return out.Bytes()
@@ -96,7 +96,7 @@ func (h hook) place(sources []*source) error {
 				if err != nil {
 					return err
 				}
-				s.edits = append(s.edits, edit{s.offset(p.pos), fmt.Sprintf(p.format, code)})
+				s.edits = append(s.edits, edit{s.offset(p.pos), p.skip, fmt.Sprintf(p.format, code)})
 			}
 			placed += min(len(places), 1)
 		}

@@ -3,6 +3,7 @@ package weave
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -82,7 +83,7 @@ func TestRecordsLeadToTheRequest(t *testing.T) {
 		if inherited {
 			above = token.Link{}
 		}
-		if len(chain.Goroutines) != c.goroutines || chain.Origin != c.origin || chain.Returned || chain.Inherited != inherited || sent.Above != above {
+		if len(chain.Goroutines) != c.goroutines || chain.Origin != c.origin || chain.Returned || chain.Unproven != inherited || sent.Above != above {
 			t.Errorf("%s: %+v after token %+v", c.pattern, chain, sent)
 		}
 		if c.origin == token.Remote {
@@ -132,21 +133,22 @@ func wantReturned(t *testing.T, m *member, links ...token.Link) {
 	}
 }
 
-func TestWorkerDoesNotKeepTheRequestThatStartedIt(t *testing.T) {
-	for _, pool := range []string{"lazypool", "condpool"} {
+func TestOnlyAStarterTiesAWorkerToARequest(t *testing.T) {
+	for _, pool := range []string{"lazypool", "condpool", "pollpool"} {
 		dir := t.TempDir()
-		callee, middle, driver := startCallee(t, dir), startMember(t, "serve", dir, "middle", true), startMember(t, "drive", dir, "driver", true)
+		callee, middle := startCallee(t, dir), startMember(t, "serve", dir, "middle", true)
 		workers := map[token.Goroutine]bool{}
 		for reused := false; !reused; {
-			driver.send(t, "direct/grpc/middle", pool+"/http1/callee")
-			chain := middle.resolve(t, callee.next(t).Caller)
+			wait := middle.enter(t, http.Header{token.TagHeader: {"ada"}, token.Header: {someToken}}, pool+"/http1/callee")
+			sent := callee.next(t)
+			chain := middle.resolve(t, sent.Caller)
 			reused = workers[chain.Goroutines[0]]
 			workers[chain.Goroutines[0]] = true
-			if want := map[bool]token.Origin{false: token.Remote, true: token.Untraced}[reused]; chain.Origin != want {
-				t.Errorf("%s, worker reused %v: %+v", pool, reused, chain)
+			if !chain.Unproven || chain.Returned != reused || chain.IsFor(token.TagOf("ada")) || sent.Tag != 0 || !sent.Above.IsZero() {
+				t.Errorf("%s, worker reused %v: %+v after token %+v", pool, reused, chain, sent)
 			}
 			callee.answer()
-			driver.succeeds(t)
+			wait()
 		}
 	}
 }
@@ -161,8 +163,9 @@ func (m *member) enter(t *testing.T, header http.Header, steps string) (wait fun
 		resp, err := http.DefaultClient.Do(req)
 		if err == nil {
 			defer resp.Body.Close()
-			if problem, _ := io.ReadAll(resp.Body); len(problem) > 0 {
-				err = errors.New(string(problem))
+			// A token that a test sets is a forwarded one, which the handler must see.
+			if problem, _ := io.ReadAll(resp.Body); string(problem) != leakIf(header[token.Header] != nil) {
+				err = fmt.Errorf("the answer is %q", problem)
 			}
 		}
 		done <- err
@@ -174,7 +177,7 @@ func TestTagTravelsFromTheFrontDoor(t *testing.T) {
 	dir := t.TempDir()
 	callee, middle := startCallee(t, dir), startMember(t, "serve", dir, "middle", true)
 	for _, name := range []string{"ada", ""} {
-		wait := middle.enter(t, http.Header{token.TagHeader: {name}}, "pool/grpc/middle fanout/h2/middle spawn/http1/callee")
+		wait := middle.enter(t, http.Header{token.TagHeader: {name}}, "pool/grpc/middle fanout/h2/middle fanout/http1/callee")
 		sent := callee.next(t)
 		var inG [4]byte
 		_, err := middle.mem.ReadAt(inG[:], int64(middle.resolve(t, sent.Caller).Goroutines[0].Addr+middle.binary.TagOffset))
@@ -187,7 +190,7 @@ func TestTagTravelsFromTheFrontDoor(t *testing.T) {
 	}
 }
 
-func TestBadTokenIsStrippedAndUntraced(t *testing.T) {
+func TestBadTokenIsUntraced(t *testing.T) {
 	dir := t.TempDir()
 	callee, middle := startCallee(t, dir), startMember(t, "serve", dir, "middle", true)
 	wait := middle.enter(t, http.Header{token.Header: {strings.Repeat("?", 40)}}, "direct/http1/callee")

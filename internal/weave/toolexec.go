@@ -2,6 +2,7 @@ package weave
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"embed"
 	"errors"
@@ -16,9 +17,9 @@ import (
 	"lull.example/lull/internal/token/abi"
 )
 
-// recipe is everything in this package that decides what a woven package holds.
+// recipe is all of this package, so that nothing which decides what a woven package holds is left out.
 //
-//go:embed added hooks.go place.go toolexec.go
+//go:embed added *.go
 var recipe embed.FS
 
 // Toolexec runs one tool for the go command, which passes its path and arguments.
@@ -42,18 +43,38 @@ func Toolexec(args []string) error {
 	if !ok {
 		return runTool(args)
 	}
-	// The go command removes its own work folder, and -trimpath hides it.
-	files, err := p.apply(importPath, args[firstFile:], filepath.Join(filepath.Dir(flagValue(args, "-o")), "lull"))
+	err := p.compile(importPath, args[:firstFile], args[firstFile:])
 	if err == nil {
-		err = runTool(slices.Concat(args[:firstFile], files))
+		return nil
 	}
-	if err != nil {
-		return fmt.Errorf("cannot add caller context to %s in %s: %w\n"+
-			"lull build does not know this version of the package: use Go 1.26 or 1.27 and grpc-go 1.80 or later, or a newer lull. "+
-			"A plain go build still works with lull, without stacks across services",
-			importPath, filepath.Dir(args[len(args)-1]), err)
+	// If the package does not compile without hooks either, the compiler says why.
+	if err := runTool(args); err != nil {
+		return err
 	}
+	const remedy = "Use Go 1.26 or 1.27 and grpc-go 1.56 or later, or a newer lull."
+	folder := filepath.Dir(args[len(args)-1])
+	if p.transport == "" {
+		return fmt.Errorf("cannot add caller context to %s in %s: %w\n%s A plain go build still works with lull, without stacks across services",
+			importPath, folder, err, remedy)
+	}
+	fmt.Fprintf(os.Stderr, "lull: warning: stacks will end in `untraced` at calls over %s, since the hooks do not fit %s: %v\n%s\n",
+		p.transport, folder, err, remedy)
 	return nil
+}
+
+// compile runs the compiler on the woven files. What it prints is shown only if it succeeds.
+func (p plan) compile(importPath string, command, files []string) error {
+	// The go command removes its own work folder, and -trimpath hides it.
+	files, err := p.apply(importPath, files, filepath.Join(filepath.Dir(flagValue(command, "-o")), "lull"))
+	if err != nil {
+		return err
+	}
+	out, err := exec.Command(command[0], slices.Concat(command[1:], files)...).CombinedOutput()
+	if err != nil {
+		return errors.New(cmp.Or(string(bytes.TrimSpace(out)), err.Error()))
+	}
+	_, err = os.Stdout.Write(out)
+	return err
 }
 
 func flagValue(args []string, name string) string {
@@ -81,7 +102,7 @@ func printVersion(args []string) error {
 	hash := sha256.New()
 	for _, files := range []embed.FS{recipe, abi.Source} {
 		err := fs.WalkDir(files, ".", func(path string, d fs.DirEntry, err error) error {
-			if err != nil || d.IsDir() {
+			if err != nil || d.IsDir() || strings.HasSuffix(path, "_test.go") {
 				return err
 			}
 			text, err := files.ReadFile(path)
@@ -149,8 +170,7 @@ func (p plan) addedSources(importPath string, sibling *source) ([]*source, error
 		}
 		s := parseSource(filepath.Join(filepath.Dir(sibling.path), "lull_"+filepath.Base(path)), text)
 		name := s.tree.Name
-		s.text = slices.Delete(text, s.offset(name.Pos()), s.offset(name.End()))
-		s.edits = []edit{{s.offset(name.Pos()), sibling.tree.Name.Name}}
+		s.edits = []edit{{s.offset(name.Pos()), len(name.Name), sibling.tree.Name.Name}}
 		added = append(added, s)
 		return nil
 	}

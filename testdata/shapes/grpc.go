@@ -23,7 +23,7 @@ var (
 	watchDesc = &grpc.StreamDesc{StreamName: "Watch", ServerStreams: true, Handler: answerStream}
 	chatDesc  = &grpc.StreamDesc{StreamName: "Chat", ServerStreams: true, ClientStreams: true, Handler: answerStream}
 
-	// A handler must never be shown a token, except in the member named "plain",
+	// A handler must never be shown its own peer's token, except in the member named "plain",
 	// which tests build without hooks.
 	woven     bool
 	errLeaked = errors.New("the token reached the handler")
@@ -49,10 +49,11 @@ func answerUnary(_ any, ctx context.Context, decode func(any) error, _ grpc.Unar
 	if err := decode(&in); err != nil {
 		return nil, err
 	}
-	if woven && metadata.ValueFromIncomingContext(ctx, "lull") != nil {
-		return nil, errLeaked
+	err := receive(ctx, in.Value)
+	if err == nil && woven && metadata.ValueFromIncomingContext(ctx, "lull") != nil {
+		err = errLeaked
 	}
-	return &message{}, receive(ctx, in.Value)
+	return &message{}, err
 }
 
 // answerStream reads on a goroutine of its own, as many streaming handlers do.

@@ -107,12 +107,12 @@ func serveHTTP() {
 func answer(first http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		text, err := io.ReadAll(r.Body)
-		if err == nil && r.Header.Get("Lull") != "" && woven {
-			err = errLeaked
-		}
 		if err == nil {
 			first(w, r)
 			err = receive(r.Context(), string(text))
+		}
+		if err == nil && r.Header.Get("Lull") != "" && woven {
+			err = errLeaked
 		}
 		if err != nil {
 			fmt.Fprint(w, err)

@@ -48,7 +48,9 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 			continue
 		}
 		if i > 0 && !render.SameHop(stack.Frames[i-1], f) {
-			label("called by %s (%s on %s)", f.Process, f.Group, f.Host)
+			label("%s %s (%s on %s)%s", cmp.Or(f.Tie, api.CalledBy), f.Process, f.Group, f.Host, render.Doubt(f))
+		} else if i > 0 && f.Tie == api.StartedBy && f.Place.Goroutine != stack.Frames[i-1].Place.Goroutine {
+			label("%s goroutine %d%s", f.Tie, f.Place.Goroutine, render.Doubt(f))
 		}
 		if f.Library && i > 0 && !a.options.ShowLibraryFrames {
 			continue

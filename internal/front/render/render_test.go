@@ -46,7 +46,7 @@ func TestStack(t *testing.T) {
 called by api-1 (api on h1)
 >   4  http.Do                    shop/a.go:7
     5  main.ask[example.com/x.T]  shop/a.go:7
-    ↑  started by, or working for, goroutine 6
+    ↑  started by goroutine 6
     6  main.fanOut                shop/a.go:7
 
 called by api-1 (api on h1)

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strings"
@@ -81,13 +82,25 @@ func (p *Printer) boundary(frames []api.Frame, i int) {
 		p.line(where(f)...)
 	case sameGoroutine(frames[i-1], f):
 	case SameHop(frames[i-1], f):
-		p.line(faint.of("    ↑  started by, or working for, goroutine %d", f.Place.Goroutine))
+		// The stacks that an older lull stored have no ties.
+		p.line(faint.of("    ↑  %s goroutine %d%s", cmp.Or(f.Tie, api.StartedBy), f.Place.Goroutine, Doubt(f)))
 	case f.Gap != "":
 		p.line()
+		if f.Tie == api.StartedBy && !frames[i-1].Unproven {
+			p.line(faint.of("    ↑  %s%s", f.Tie, Doubt(f)))
+		}
 	default:
 		p.line()
-		p.line(append([]span{faint.of("called by ")}, where(f)...)...)
+		p.line(slices.Concat([]span{faint.of("%s ", cmp.Or(f.Tie, api.CalledBy))}, where(f), []span{faint.of("%s", Doubt(f))})...)
 	}
+}
+
+// Doubt ends the heading of frames that may be another request's.
+func Doubt(f api.Frame) string {
+	if f.Unproven {
+		return " (not proven to be this request)"
+	}
+	return ""
 }
 
 func where(f api.Frame) []span {

@@ -11,6 +11,9 @@ func (p *Printer) Tree(root api.Call) { p.call(root, "", "") }
 
 func (p *Printer) call(c api.Call, branch, indent string) {
 	spans := []span{faint.of("%s", branch)}
+	if c.Tie == api.StartedBy {
+		spans = append(spans, warning.of("(only started by the request above) "))
+	}
 	if c.Title < len(c.Frames) {
 		f := c.Frames[c.Title]
 		if f.Gap != "" {

@@ -20,7 +20,6 @@ func (l lines) contain(line int) bool { return l.First <= line && line <= l.Last
 // A digest is what lull needs to know of a source file. Annotate stores it as JSON.
 type digest struct {
 	Variables histories `json:"variables"`
-	Polls     []lines   `json:"polls,omitempty"` // see findPolls
 	placings
 	wording
 }
@@ -34,8 +33,8 @@ func digestOf(source string) digest {
 	if err != nil {
 		return digest{wording: wordingOf(source, nil, nil)}
 	}
-	polls, marks, words := findPolls(files, file), findPlacings(files, file), wordingOf(source, files, file) // first, since findHistories changes the tree
-	return digest{findHistories(files, file), polls, marks, words}
+	marks, words := findPlacings(files, file), wordingOf(source, files, file) // first, since findHistories changes the tree
+	return digest{findHistories(files, file), marks, words}
 }
 
 // histories holds a file's variables, by name.

@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 3
+	LullVersion = 4
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -19,39 +19,35 @@ type LullCore struct {
 	Serves uint64
 
 	// Offsets in runtime.g.
-	StateOffset, GoidOffset, ParentGoidOffset, StatusOffset uint64
+	StateOffset, GoidOffset, StatusOffset uint64
 	// AllGs and AllGCount point at the runtime's table of goroutines, which only grows.
 	AllGs     any
 	AllGCount *uintptr
+	// Cycles and Phase point at the collector's count of cycles begun, and its phase.
+	Cycles any
+	Phase  *uint32
 }
 
 // LullG is the part of a goroutine's state that lies in its g: what the trap stub
-// and channel operations need. A g of over 512 bytes is much slower to collect.
+// needs. A g of over 512 bytes is much slower to collect.
 type LullG struct {
-	// Serving is the request that this goroutine handles, or inherited on go.
+	// Serving is the request that this goroutine handles, or else the one that started it.
 	Serving *LullInbound
 	// Hold is set by the agent to Serving.ID, to delay that request's reply.
 	Hold uint64
-	// Tag is the owner tag of Serving, and Sender is a hash of its ID.
-	Tag    uint32
-	Sender uint16
-	// Sheltered is non-zero inside library code, whose channels hand over no work.
-	Sheltered uint16
+	// Tag is the owner tag of Serving. Only in a handler does it prove whose work this is.
+	Tag uint32
+	// Sheltered is non-zero inside library code, whose goroutines belong to no request.
+	Sheltered uint32
 	// Record is nil for a system stack.
 	Record *LullRecord
 }
 
 // LullRecord is the rest, and the call record: a goroutine waits on one call at a
-// time, and the runtime never frees a g.
+// time, and the runtime never frees a g. It holds only what the hooks saw happen.
 type LullRecord struct {
 	// Call is the outbound call that this goroutine is inside.
 	Call LullCall
-	_    uint64
-	// Parent is the g that started this one. It may have been reused since.
-	Parent uintptr
-	// Born is the ID of the request that started it, even if it has lost that since.
-	Born uint64
-
 	// Step is set by the agent to this goroutine's id, to mark its next call.
 	// Stepped is then that call's ID.
 	Step, Stepped uint64
@@ -59,42 +55,75 @@ type LullRecord struct {
 	// Index is this g's place in the table. Sequence counts its calls and
 	// Requests the ones it has served; both go on counting when the g is reused.
 	Index, Sequence, Requests uint32
+	// Turn changes when the g is known to go on to other work: it ends, begins or ends
+	// a request, reads a server stream's next message, or calls with another request's context.
+	Turn uint32
+
+	// Starter is the goroutine that started this one, as it was then.
+	Starter LullMoment
+	// Named is the ID of the last request that a call's context named.
+	Named uint64
+	// Open is a ring of the calls that this g has left open, and of entries that are free.
+	Open *LullOpen
+
 	// Handler is 1 if the server called Serving's handler on this goroutine.
 	Handler uint32
 	// Spawned is 1 if that handler has started a goroutine.
 	Spawned uint32
-	// Handoffs counts the times it may have been given another request's work.
-	Handoffs uint32
-	// Joins is odd while it waits on a WaitGroup. ParentJoins is the parent's
-	// count when this goroutine started.
-	Joins, ParentJoins uint32
-	// Messages counts those it has read from a server's stream, each of which may
-	// be a different request. ParentMessages is like ParentJoins.
-	Messages, ParentMessages uint32
+	// Joins is odd while it waits on a WaitGroup.
+	Joins uint32
+	// Messages counts those that the handler has read from a server's stream.
+	Messages uint32
+	// Cycle is the collector's count when the goroutine or its request began.
+	Cycle uint32
+
+	// Heard is the token of the request that this goroutine is about to serve.
+	Heard LullToken
+}
+
+// LullMoment is a goroutine at one point of its work. It is still on that work
+// while its record has the same Turn.
+type LullMoment struct {
+	G           uintptr
+	Turn, Joins uint32
 }
 
 // LullCall is an outbound call.
 type LullCall struct {
 	// ID is record<<LullSequenceBits | sequence, and zero for no call.
 	ID uint64
-	// Serving is the request for which the call is made, if that is known.
+	// Serving is the request for which the call is made, or else the one that started its goroutine.
 	Serving *LullInbound
-	// Stream is set if the caller can send more than one message.
-	Stream *LullStream
+	// Open is set if the call can go on while no goroutine is inside it.
+	Open *LullOpen
 	// Step is set if the call took the goroutine's step mark.
 	Step bool
-	// Sure is set if a handler or a context named Serving, and not only a go statement.
-	Sure bool
+	// Proven is set if a context or the handler's own goroutine named Serving.
+	Proven bool
+	// Sends is set if the caller can send more than one message.
+	Sends bool
 }
 
-// LullStream tells whether all of a stream's messages belong to one request.
-type LullStream struct {
+// LullOpen is a stream or a response body that has not ended.
+type LullOpen struct {
+	// ID is the call's. It is zero once that has ended, and the entry is then used again.
+	ID      uint64
+	Next    *LullOpen
+	Serving *LullInbound
+	// Opener and Sender name the work that opened the stream and first sent on it.
 	Opener, Sender uint64
-	Shared         uint32
+	// Goroutine and Turn are the opener's.
+	Goroutine uint64
+	Turn      uint32
+	// Shared is 1 if other work has used the stream.
+	Shared uint32
+	// Relayed is 1 if nothing proves that each message was sent for Serving.
+	Relayed uint32
+	Proven  bool
 }
 
-// LullInbound is a request that the process received. It follows the parent
-// context in the context that the handler is given.
+// LullInbound is a request that the process received. It holds no pointer, so a
+// goroutine that outlives the request keeps nothing else alive.
 type LullInbound struct {
 	// Seal is the address of this value xor LullSeal.
 	Seal uintptr
@@ -106,5 +135,12 @@ type LullInbound struct {
 	Token LullToken
 }
 
-// LullSeal lets a reader tell a LullInbound from other memory.
+// LullCarrier follows the parent context in the context that a handler is given.
+type LullCarrier struct {
+	// Seal is Request's.
+	Seal    uintptr
+	Request *LullInbound
+}
+
+// LullSeal lets a reader tell a request from other memory.
 const LullSeal = 0x6c756c6c

@@ -12,23 +12,39 @@ import (
 
 type lullCall struct{ call runtime.LullCall }
 
-func lullBegin(ctx context.Context, stream *runtime.LullStream) runtime.LullCall {
+func lullBegin(ctx context.Context) runtime.LullCall {
 	var in *runtime.LullInbound
 	if runtime.LullNeedsContext() {
 		in, _ = ctx.Value(runtime.LullKey{}).(*runtime.LullInbound)
 	}
-	return runtime.LullBegin(in, stream)
+	return runtime.LullBegin(in)
 }
 
 func lullEnd(outer runtime.LullCall) { runtime.LullEnd(outer) }
 
-func (c *lullCall) begin(ctx context.Context, stream *runtime.LullStream) runtime.LullCall {
-	outer := lullBegin(ctx, stream)
+func (c *lullCall) begin(ctx context.Context) runtime.LullCall {
+	outer := lullBegin(ctx)
+	c.call = runtime.LullCurrent()
+	return outer
+}
+
+// open begins a call that lasts until close.
+func (c *lullCall) open(ctx context.Context, sends bool) runtime.LullCall {
+	outer := lullBegin(ctx)
+	runtime.LullKeepOpen(sends)
 	c.call = runtime.LullCurrent()
 	return outer
 }
 
 func (c *lullCall) resume() runtime.LullCall { return runtime.LullResume(&c.call) }
+
+func (c *lullCall) close() {
+	if c != nil {
+		runtime.LullClose(&c.call)
+	}
+}
+
+func lullIsToken(text string) bool { return new(runtime.LullToken).Decode(text) }
 
 func lullShelter() { runtime.LullShelter() }
 

@@ -16,40 +16,31 @@ func lullNewStream(ctx context.Context, desc *StreamDesc, cc *ClientConn, method
 	return newClientStream(ctx, desc, cc, method, opts...)
 }
 
-// lullStream is the call of a streaming RPC. A unary one lives in invoke's frame.
-type lullStream struct {
-	lullCall
-	users runtime.LullStream
-}
-
 // lullOutside reports whether this goroutine has yet to enter the stream's call.
+// A unary call has none here, since it lives in invoke's frame.
 func (cs *clientStream) lullOutside() bool {
 	return cs.lull == nil || runtime.LullCurrent().ID != cs.lull.call.ID
 }
 
-// lullWithRetry is apart from withRetry, where a defer would slow unary calls.
+// lullWithRetry does an operation on a stream, and the first one opens it. It is apart
+// from withRetry, where a defer would slow unary calls.
 func (cs *clientStream) lullWithRetry(op func(*csAttempt) error, onSuccess func()) error {
-	defer lullEnd(cs.lullEnter())
-	return cs.withRetry(op, onSuccess)
-}
-
-// lullEnter starts an operation on a stream. The first one opens it.
-func (cs *clientStream) lullEnter() runtime.LullCall {
-	s := cs.lull
-	if s != nil {
-		return s.resume()
+	if cs.lull != nil {
+		defer lullEnd(cs.lull.resume())
+		return cs.withRetry(op, onSuccess)
 	}
-	s = new(lullStream)
-	cs.lull = s
-	if cs.desc.ClientStreams {
-		return s.begin(cs.ctx, &s.users)
+	cs.lull = new(lullCall)
+	defer lullEnd(cs.lull.open(cs.ctx, cs.desc.ClientStreams))
+	err := cs.withRetry(op, onSuccess)
+	if err != nil {
+		cs.lull.close()
 	}
-	return s.begin(cs.ctx, nil)
+	return err
 }
 
 func (cs *clientStream) lullSend() {
 	if cs.lull != nil {
-		runtime.LullSend(&cs.lull.users)
+		runtime.LullSend(&cs.lull.call)
 	}
 }
 

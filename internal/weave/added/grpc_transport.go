@@ -8,60 +8,69 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-type lullText = [runtime.LullTextLen]byte
+type (
+	lullText    = [runtime.LullTextLen]byte
+	lullInbound = runtime.LullInbound
+)
 
+// lullAddToken puts this call's token in place of any that the metadata forwards.
 func lullAddToken(fields []hpack.HeaderField, text *lullText) []hpack.HeaderField {
 	call := runtime.LullCurrent()
 	if call.ID == 0 {
 		return fields
 	}
+	for i := len(fields) - 1; i >= 0; i-- {
+		if f := &fields[i]; f.Name == runtime.LullField && lullIsToken(f.Value) {
+			fields = append(fields[:i], fields[i+1:]...)
+		}
+	}
 	fields = append(fields, hpack.HeaderField{})
 	last := &fields[len(fields)-1]
-	last.Name, last.Value = runtime.LullField, runtime.LullText(&call, text)
+	last.Name, last.Value, last.Sensitive = runtime.LullField, runtime.LullText(&call, text), true
 	return fields
 }
 
-// lullTakeToken reads the token and the tag, and returns the fields without the token.
-func (s *ServerStream) lullTakeToken(decoder *hpack.Decoder, fields []hpack.HeaderField) []hpack.HeaderField {
-	s.lull = new(lullContext)
-	token, owner := &s.lull.in.Token, ""
-	runtime.LullDecode(token, decoder.LullToken())
-	for i := len(fields) - 1; i >= 0; i-- {
-		switch f := &fields[i]; f.Name {
-		case runtime.LullField:
-			token.Decode(f.Value)
-			fields = append(fields[:i], fields[i+1:]...)
-		case runtime.LullTagField:
+// lullReadToken returns a stream's request. The decoder has taken out the peer's own
+// token. One that came through a proxy stays in the metadata.
+func lullReadToken(decoder *hpack.Decoder, fields []hpack.HeaderField) *lullInbound {
+	if !runtime.LullActive() {
+		return nil
+	}
+	in, owner := new(lullInbound), ""
+	found := runtime.LullDecode(&in.Token, decoder.LullToken())
+	for i := range fields {
+		switch f := &fields[i]; {
+		case f.Name == runtime.LullField && !found:
+			found = in.Token.Decode(f.Value)
+		case f.Name == runtime.LullTagField && owner == "":
 			owner = f.Value
 		}
 	}
 	if owner != "" {
-		token.Tag = runtime.LullTagOf(owner)
+		in.Token.Tag = runtime.LullTagOf(owner)
 	}
-	return fields
+	return in
 }
 
 // LullServe makes this goroutine the stream's handler. Its result is for runtime.LullServed.
-func (s *ServerStream) LullServe() bool {
+func (s *lullServerStream) LullServe() bool {
 	if !runtime.LullActive() {
 		return false
 	}
 	// Under Server.ServeHTTP, net/http has already taken the token.
 	if s.lull == nil {
-		s.lull = new(lullContext)
-		if outer, ok := s.ctx.Value(runtime.LullKey{}).(*runtime.LullInbound); ok {
-			s.lull.in.Token = outer.Token
+		s.lull = new(lullInbound)
+		if outer, ok := s.ctx.Value(runtime.LullKey{}).(*lullInbound); ok {
+			s.lull.Token = outer.Token
 		}
 	}
-	s.lull.Context = s.ctx
-	s.ctx = s.lull
-	runtime.LullServe(&s.lull.in)
+	s.ctx = lullServeIn(s.ctx, s.lull)
 	runtime.LullStepIn()
 	return true
 }
 
-func (s *ServerStream) lullHold() {
+func (s *lullServerStream) lullHold() {
 	if s.lull != nil {
-		runtime.LullHold(&s.lull.in)
+		runtime.LullHold(s.lull)
 	}
 }

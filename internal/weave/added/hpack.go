@@ -5,12 +5,18 @@ package hpack
 const lullNeverIndexed = 0x10
 
 // lullWrite writes a token as a never-indexed literal with no Huffman coding. No
-// two tokens are equal, so indexing them would only evict useful entries.
+// two tokens are equal, so indexing them would only evict useful entries. A proxy
+// encodes it otherwise, so a server can tell its own peer's token from a forwarded one.
 func (e *Encoder) lullWrite(f HeaderField) error {
 	e.buf = append(append(e.buf, lullNeverIndexed, byte(len(f.Name))), f.Name...)
 	e.buf = append(append(e.buf, byte(len(f.Value))), f.Value...)
 	_, err := e.w.Write(e.buf)
 	return err
+}
+
+// LullWriteToken writes this process's own token.
+func (e *Encoder) LullWriteToken(name, text string) {
+	e.WriteField(HeaderField{Name: name, Value: text, Sensitive: true})
 }
 
 // lullIsNext reports whether the next field is one that lullWrite wrote.
@@ -23,7 +29,7 @@ func (d *Decoder) lullIsNext(name string, size int) bool {
 func (d *Decoder) lullRead(name string, size int) error {
 	rest := d.buf[3+len(name):]
 	d.buf = rest[size:]
-	if d.lull.wanted && !d.lull.inThisBlock {
+	if d.lull.wanted {
 		copy(d.lullText[:], rest)
 		d.lull.inThisBlock = true
 		return nil

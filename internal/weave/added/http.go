@@ -4,78 +4,46 @@ package http
 
 import (
 	"bufio"
-	"bytes"
 	"io"
+	"net"
+	"net/textproto"
 	"runtime"
 	"strings"
 )
 
-type lullToken = runtime.LullToken
+// lullPrefix has no space after its colon. A proxy that parses the header writes one,
+// so a server can tell its own peer's token from one that others have seen.
+const lullPrefix = runtime.LullHeader + ":"
 
-// lullCutToken takes the token out of a request's buffered bytes, which spares the
-// parser a header. It looks only where lullWriteToken writes, and leaves a token in
-// any other place or form to lullServe.
-func lullCutToken(r *bufio.Reader) (token lullToken) {
-	const name = runtime.LullHeader + ": "
-	const size = len(name) + runtime.LullTextLen + len("\r\n")
-	const linesBefore = 3 // the request, Host and User-Agent
-	head, _ := r.Peek(r.Buffered())
-	rest := head
-	for range linesBefore {
-		end := bytes.IndexByte(rest, '\n')
-		if end <= 0 || rest[0] == '\r' { // the headers have ended, or the request has not begun
-			break
-		}
-		if rest = rest[end+1:]; len(rest) <= size {
-			break
-		}
-		folded := rest[size] == ' ' || rest[size] == '\t'
-		if string(rest[:len(name)]) == name && string(rest[size-2:size]) == "\r\n" && !folded && runtime.LullDecode(&token, rest[len(name):size-2]) {
-			copy(head[size:], head[:len(head)-len(rest)])
-			r.Discard(size)
-			break
-		}
-	}
-	return token
+// lullHeaderReader reads a request's header, and takes its peer's token out.
+type lullHeaderReader struct{ *textproto.Reader }
+
+func (r lullHeaderReader) ReadMIMEHeader() (textproto.MIMEHeader, error) {
+	header, text, err := r.LullReadMIMEHeader(lullPrefix, runtime.LullTextLen)
+	runtime.LullHear(text)
+	return header, err
 }
 
-// lullServeOn is LullServe, with any token that was cut from w's connection.
-func lullServeOn(w ResponseWriter, req *Request) bool {
-	if w, ok := w.(*response); ok {
-		return lullServe(req, &w.conn.lull)
-	}
-	return LullServe(req)
-}
-
-// LullServe strips a request's token and makes this goroutine its handler. Its
-// result is for runtime.LullServed.
-func LullServe(req *Request) bool { return lullServe(req, &lullToken{}) }
-
-func lullServe(req *Request, cut *lullToken) bool {
-	text := req.Header[runtime.LullHeader]
-	if text != nil {
-		delete(req.Header, runtime.LullHeader)
-	}
+// LullServe makes this goroutine the request's handler. Its result is for runtime.LullServed.
+func LullServe(req *Request) bool {
 	if !runtime.LullActive() || runtime.LullIsHandler() {
 		return false
 	}
-	ctx := &lullContext{Context: req.Context()}
-	if ctx.in.Token = *cut; cut.Caller.Call == 0 && len(text) > 0 {
-		ctx.in.Token.Decode(text[0])
+	in := new(runtime.LullInbound)
+	// A token that came through a proxy stays in the header, which the proxy may have signed.
+	if !runtime.LullHeard(&in.Token) {
+		in.Token.Decode(req.Header.get(runtime.LullHeader))
 	}
 	if owner := req.Header[runtime.LullTagHeader]; len(owner) > 0 {
-		ctx.in.Token.Tag = runtime.LullTagOf(owner[0])
+		in.Token.Tag = runtime.LullTagOf(owner[0])
 	}
-	req.ctx = ctx
-	runtime.LullServe(&ctx.in)
+	req.ctx = lullServeIn(req.Context(), in)
 	// A gRPC server behind this one runs its handler on another goroutine.
-	if ctx.in.Token.Step && !strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
+	if in.Token.Step && !strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
 		runtime.LullStepIn()
 	}
 	return true
 }
-
-func lullServed(served bool) { runtime.LullServed(served) }
 
 // lullHandler is for HTTP/2 connections that are served without serverHandler.
 type lullHandler struct{ Handler }
@@ -85,30 +53,76 @@ func (h lullHandler) ServeHTTP(w ResponseWriter, req *Request) {
 	h.Handler.ServeHTTP(w, req)
 }
 
-func lullCarry(req *transportRequest) { runtime.LullCarry(&req.lull.call) }
+// lullConn is a client's HTTP/1.1 connection.
+type lullConn struct {
+	isSocket bool
+	body     lullCall // of the last response, guarded by the connection's mu
+}
 
-// lullWriteToken writes the header of the call that this goroutine carries. The
-// writer keeps any error, and the next header's write returns it.
-func lullWriteToken(w io.Writer) {
-	call := runtime.LullCarried()
-	if buffered, ok := w.(*bufio.Writer); ok && call != nil && call.ID != 0 {
-		var text [runtime.LullTextLen]byte
-		line := append(buffered.AvailableBuffer(), runtime.LullHeader+": "...)
-		line = append(line, runtime.LullText(call, &text)...)
-		buffered.Write(append(line, "\r\n"...))
+// lullIsSocket tells a peer from a stand-in that only collects the bytes, as DumpRequestOut's does.
+func lullIsSocket(conn net.Conn) (is bool) {
+	defer func() { _ = recover() }() // a stand-in may lack a method that net/http never calls
+	switch addr := conn.RemoteAddr().(type) {
+	case *net.TCPAddr:
+		return addr.Port != 0
+	case *net.UnixAddr:
+		return true
+	}
+	return false
+}
+
+func (c *lullConn) carry(req *transportRequest) {
+	if c.isSocket {
+		runtime.LullCarry(&req.lull.call)
 	}
 }
 
-// lullAnswered lets whoever reads the body go on waiting on the same call.
-func lullAnswered(outer runtime.LullCall, req *transportRequest, resp **Response) {
+// lullWriteToken writes the header of the call that this goroutine carries, and returns
+// the rest to write. The writer keeps any error, and the next header's write returns it.
+func lullWriteToken(w io.Writer, header Header) Header {
+	call := runtime.LullCarried()
+	buffered, ok := w.(*bufio.Writer)
+	if !ok || call == nil || call.ID == 0 {
+		return header
+	}
+	if lullHasToken(header) {
+		if lullSignsToken(header) {
+			return header
+		}
+		header = header.Clone()
+		delete(header, runtime.LullHeader)
+		delete(header, runtime.LullField)
+	}
+	var text [runtime.LullTextLen]byte
+	line := append(buffered.AvailableBuffer(), lullPrefix...)
+	line = append(line, runtime.LullText(call, &text)...)
+	buffered.Write(append(line, "\r\n"...))
+	return header
+}
+
+// lullAnswered keeps the call open for as long as its response has a body.
+func lullAnswered(outer runtime.LullCall, pc *persistConn, resp **Response) {
+	if body := lullBodyOf(*resp); body != nil && runtime.LullActive() {
+		runtime.LullKeepOpen(false)
+		body.lull.call = runtime.LullCurrent()
+		pc.mu.Lock()
+		if pc.lull.body = body.lull; pc.closed != nil {
+			body.lull.close()
+		}
+		pc.mu.Unlock()
+	}
 	runtime.LullEnd(outer)
-	if *resp == nil {
-		return
+}
+
+func lullBodyOf(resp *Response) *bodyEOFSignal {
+	if resp == nil {
+		return nil
 	}
-	switch body := (*resp).Body.(type) {
+	switch body := resp.Body.(type) {
 	case *bodyEOFSignal:
-		body.lull = &req.lull
+		return body
 	case *gzipReader:
-		body.body.lull = &req.lull
+		return body.body
 	}
+	return nil
 }

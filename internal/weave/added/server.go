@@ -12,14 +12,26 @@ import (
 // its place, right after the parent.
 type lullContext struct {
 	context.Context
-	in runtime.LullInbound
+	carrier runtime.LullCarrier
+}
+
+// lullServeIn makes this goroutine the handler of in, and returns its context.
+func lullServeIn(parent context.Context, in *runtime.LullInbound) context.Context {
+	c := &lullContext{parent, runtime.LullCarrier{Request: in}}
+	runtime.LullServe(&c.carrier)
+	return c
 }
 
 func (c *lullContext) Value(key any) any {
 	if _, ok := key.(runtime.LullKey); ok {
-		return &c.in
+		return c.carrier.Request
 	}
 	return c.Context.Value(key)
 }
 
-func (c *lullContext) String() string { return fmt.Sprint(c.Context) }
+func (c *lullContext) String() string {
+	if named, ok := c.Context.(fmt.Stringer); ok {
+		return named.String()
+	}
+	return fmt.Sprintf("%T", c.Context)
+}

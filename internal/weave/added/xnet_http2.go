@@ -2,11 +2,6 @@
 
 package http2
 
-import (
-	"net/http"
-	"runtime"
-)
+import "net/http"
 
 func lullServe(req *http.Request) bool { return http.LullServe(req) }
-
-func lullServed(served bool) { runtime.LullServed(served) }

@@ -54,8 +54,9 @@ function stackList(frames, select) {
       list.append(el("p", "hop warning", gapText(frame)));
       return;
     }
-    if (!before || before.gap || before.hop !== frame.hop || before.process !== frame.process) {
-      list.append(el("p", "hop", before && el("span", "faint", "called by "), ...service(frame)));
+    if (!before || before.gap || before.hop !== frame.hop || before.process !== frame.process || before.tie !== frame.tie) {
+      const doubt = frame.unproven && el("span", "faint", " (not proven to be this request)");
+      list.append(el("p", "hop", before && el("span", "faint", `${frame.tie ?? "called by"} `), ...service(frame), doubt));
       fold = undefined;
     }
     const choice = el("input", { type: "radio", name: "frame", onclick: () => select(index) });

@@ -1,0 +1,36 @@
+package abi
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"slices"
+	"testing"
+)
+
+// layouts has the hash of the structures in each version. Never change a line: add one.
+var layouts = map[int]string{
+	4: "fc590e875c150699",
+}
+
+func TestVersionMovesWithTheLayout(t *testing.T) {
+	var structures []string
+	for _, name := range []string{"layout.go", "wire.go"} {
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for node := range ast.Preorder(file) {
+			if spec, ok := node.(*ast.TypeSpec); ok {
+				structures = append(structures, spec.Name.Name+" "+types.ExprString(spec.Type))
+			}
+		}
+	}
+	slices.Sort(structures)
+	if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, structures, LullSeal))); got != layouts[LullVersion] {
+		t.Errorf("the layout is %s, and version %d is %s: raise LullVersion, and add the new hash to layouts", got, LullVersion, layouts[LullVersion])
+	}
+}

@@ -1,0 +1,261 @@
+package token
+
+// One rule says whom a goroutine works for. A context, or being the handler's own
+// goroutine, proves its request. With neither, all that is known is who started it.
+
+import (
+	"slices"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+// Chain is one process's part of a stack.
+type Chain struct {
+	// Goroutines starts with the goroutine asked about, and goes on through
+	// those that started it, up to the handler.
+	Goroutines []Goroutine
+	// Opener says that the first goroutine only started the call, and may be on other work now.
+	Opener bool
+	// Orphaned says that a goroutine which led from the handler, the last of
+	// Goroutines, to the one before it or to the call has ended or moved on.
+	Orphaned bool
+	// Between is set if only a context leads to the handler. It lists the request's
+	// goroutines that are not in a call, any of which may have handed the work over.
+	Between []Goroutine
+	// Returned says that the handler has returned, or gone on to other messages,
+	// so its frames are missing between the last goroutine and the origin.
+	Returned bool
+	// Unproven says that the request only started the work, which may be another's.
+	Unproven bool
+	Origin   Origin
+	// Token is what the request came with. Only its Tag is set unless Origin is Remote.
+	Token Token
+	// Request is zero unless a handler is still serving the request.
+	Request Request
+}
+
+// IsFor reports whether the work is proven to be for a request with that tag.
+func (c Chain) IsFor(owner Tag) bool { return !c.Unproven && c.Token.Tag == owner }
+
+// Request names an inbound call whose handler is running.
+type Request struct {
+	ID      uint64
+	Handler Goroutine
+}
+
+// A claim is the address of the request that some work is for, or zero.
+type claim struct {
+	request uint64
+	proven  bool
+}
+
+// Trace returns the chain of the goroutine whose g is at addr.
+//
+// Contexts are the data words of context.Context values in its frames,
+// innermost first, and may be left out. The first that comes from a request
+// proves that the goroutine works for it.
+func (p *Process) Trace(addr uint64, contexts ...uint64) (Chain, error) {
+	r, err := p.readRecord(addr)
+	if err != nil {
+		return Chain{}, err
+	}
+	return p.chainFrom(r, p.claimOf(r, contexts))
+}
+
+// Resolve returns the chain of the goroutine that waits on link, or else of the one that
+// left it open. The link may come from the network. It fails with ErrReturned or ErrShared.
+func (p *Process) Resolve(link Link) (Chain, error) {
+	opener, err := p.recordOf(link)
+	if err != nil {
+		return Chain{}, err
+	}
+	id := link.wire().Call
+	if opener.waitsOn(id) && !opener.call.sends {
+		return p.chainFrom(opener, p.claimOf(opener, nil))
+	}
+	calls, err := p.openCalls(opener)
+	if err != nil {
+		return Chain{}, err
+	}
+	switch i := slices.IndexFunc(calls, func(o open) bool { return o.id == id }); {
+	case i < 0:
+		return Chain{}, ErrReturned
+	case calls[i].shared:
+		return Chain{}, ErrShared
+	default:
+		return p.chainOfOpen(calls[i], opener)
+	}
+}
+
+func (p *Process) recordOf(link Link) (record, error) {
+	if link.Incarnation != p.core.incarnation || link.wire().Call == 0 {
+		return record{}, ErrReturned
+	}
+	table, count, err := p.table()
+	if err != nil {
+		return record{}, err
+	}
+	if uint64(link.Record) >= count {
+		return record{}, ErrReturned
+	}
+	addr, err := readWord(p.mem, table+uint64(link.Record)*wordSize)
+	if err != nil {
+		return record{}, err
+	}
+	return p.readRecord(addr)
+}
+
+func (r record) waitsOn(call uint64) bool { return r.alive && r.call.id == call }
+
+func (o open) claim() claim { return claim{o.serving, o.proven && !o.relayed} }
+
+// hasOpened reports whether r opened the call, and is not known to have moved on.
+func (r record) hasOpened(o open) bool {
+	return r.alive && r.ID == o.goroutine && (r.turn == o.turn || r.handler && r.serving == o.serving)
+}
+
+// chainOfOpen starts at whoever reads a stream or a response body, which any goroutine can.
+func (p *Process) chainOfOpen(o open, opener record) (Chain, error) {
+	r := opener
+	if !r.waitsOn(o.id) {
+		all, err := p.records()
+		if err != nil {
+			return Chain{}, err
+		}
+		if i := slices.IndexFunc(all, func(r record) bool { return r.waitsOn(o.id) }); i >= 0 {
+			r = all[i]
+		}
+	}
+	if r.waitsOn(o.id) || r.hasOpened(o) {
+		work := o.claim()
+		if r.handler {
+			work.request = r.serving
+		}
+		c, err := p.chainFrom(r, work)
+		c.Opener = o.relayed || !r.waitsOn(o.id) && !r.handler
+		return c, err
+	}
+	c, err := p.chain(nil, o.claim())
+	if err == nil && len(c.Goroutines) == 0 {
+		err = ErrReturned
+	}
+	return c, err
+}
+
+func (p *Process) claimOf(r record, contexts []uint64) claim {
+	if r.handler {
+		return claim{r.serving, true}
+	}
+	if r.call.id != 0 {
+		return claim{r.call.serving, r.call.proven}
+	}
+	for _, ctx := range contexts {
+		if in := p.requestInContext(ctx); in != 0 {
+			return claim{in, true}
+		}
+	}
+	return claim{request: r.serving}
+}
+
+// requestInContext walks up a context. The standard contexts, and most others,
+// begin with their parent. Any other ends the walk at memory with no seal.
+func (p *Process) requestInContext(ctx uint64) uint64 {
+	const (
+		maxDepth   = 256
+		parentSize = 2 * wordSize
+	)
+	for range maxDepth {
+		node, err := readBlock(p.mem, ctx, parentSize+2*wordSize) // and an abi.LullCarrier
+		if err != nil {
+			return 0
+		}
+		if in := node.u64(parentSize + wordSize); in != 0 && node.u64(parentSize) == in^abi.LullSeal {
+			return in
+		}
+		ctx = node.u64(wordSize)
+	}
+	return 0
+}
+
+func (p *Process) chainFrom(r record, work claim) (Chain, error) {
+	line, err := starters(r, work.request, p.readRecord)
+	if err != nil {
+		return Chain{}, err
+	}
+	return p.chain(line, work)
+}
+
+// chain joins a line of goroutines, which is empty if the first has moved on, to their request.
+func (p *Process) chain(line []record, work claim) (Chain, error) {
+	c := Chain{Unproven: work.request != 0 && !work.proven}
+	for _, r := range line {
+		c.Goroutines = append(c.Goroutines, r.Goroutine)
+	}
+	if work.request == 0 {
+		now, err := readCore(p.mem, p.coreAddr)
+		if err == nil && !now.serves {
+			c.Origin = Root
+		}
+		return c, err
+	}
+	in, err := p.readInbound(work.request)
+	if err != nil || !in.sealed {
+		return c, err
+	}
+	if c.Token = in.token; !in.token.Caller.IsZero() {
+		c.Origin = Remote
+	}
+	handler, err := p.readRecord(in.handler)
+	if err != nil {
+		return Chain{}, err
+	}
+	if c.Returned = !handler.handler || handler.serving != work.request; c.Returned {
+		return c, nil
+	}
+	c.Request = Request{ID: in.id, Handler: handler.Goroutine}
+	if slices.Contains(c.Goroutines, handler.Goroutine) {
+		return c, nil
+	}
+	if c.Returned = handler.messages > 1; c.Returned {
+		return c, nil
+	}
+	c.Goroutines = append(c.Goroutines, handler.Goroutine)
+	if len(line) == 0 {
+		c.Orphaned = true
+	} else if top := line[len(line)-1]; top.serving == work.request {
+		c.Orphaned = top.starter.g != handler.Addr
+	} else if handler.spawned {
+		c.Between, err = p.idleChildren(work.request, c.Goroutines)
+	}
+	return c, err
+}
+
+// idleChildren lists the goroutines that a request started and that are not in a call.
+func (p *Process) idleChildren(request uint64, except []Goroutine) (idle []Goroutine, _ error) {
+	all, err := p.records()
+	for _, r := range all {
+		if r.alive && r.serving == request && r.call.id == 0 && !slices.Contains(except, r.Goroutine) {
+			idle = append(idle, r.Goroutine)
+		}
+	}
+	return idle, err
+}
+
+// starters lists r, the goroutine that started it, and so on, while each is still on the
+// same work. One that the request did not start counts only while it waits for its child.
+func starters(r record, request uint64, read func(addr uint64) (record, error)) ([]record, error) {
+	line := []record{r}
+	for seen := map[uint64]bool{r.Addr: true}; r.starter.g != 0 && !seen[r.starter.g]; {
+		parent, err := read(r.starter.g)
+		if err != nil {
+			return nil, err
+		}
+		ours := request != 0 && parent.serving == request
+		waits := !parent.handler && parent.joins == r.starter.joins+1
+		if !parent.alive || parent.turn != r.starter.turn || !ours && !waits {
+			break
+		}
+		line, r, seen[parent.Addr] = append(line, parent), parent, true
+	}
+	return line, nil
+}

@@ -1,0 +1,120 @@
+//go:build ignore
+
+package runtime
+
+// The life of an inbound call. The exported functions here and in the files beside
+// this one are for the hooks in other packages. They live in the runtime because it
+// alone can reach a g, and because the race detector does not watch it.
+
+import (
+	"internal/runtime/atomic"
+	"unsafe"
+)
+
+const (
+	lullHoldLimit = 20e6 // nanoseconds
+	lullHoldPoll  = 200e3
+)
+
+// LullKey is the context key of a *LullInbound.
+type LullKey struct{}
+
+// LullAccepted notes that work can now come from outside the process.
+func LullAccepted() {
+	if lullCore.Serves == 0 && LullActive() {
+		atomic.Store64(&lullCore.Serves, 1)
+	}
+}
+
+// LullIsHandler reports whether a server has called a handler on this goroutine.
+func LullIsHandler() bool { return getg().lull.Record.Handler != 0 }
+
+// LullDecode is t.Decode for text in a buffer.
+func LullDecode(t *LullToken, text []byte) bool {
+	return t.Decode(unsafe.String(unsafe.SliceData(text), len(text)))
+}
+
+// LullHear keeps the token, if text is one, of the request that this goroutine will serve next.
+func LullHear(text []byte) {
+	if !LullActive() {
+		return
+	}
+	if heard := &getg().lull.Record.Heard; !LullDecode(heard, text) {
+		heard.Caller.Call = 0
+	}
+}
+
+// LullHeard moves that token to t, and reports whether there was one.
+func LullHeard(t *LullToken) bool {
+	heard := &getg().lull.Record.Heard
+	if heard.Caller.Call == 0 {
+		return false
+	}
+	*t, heard.Caller.Call = *heard, 0
+	return true
+}
+
+// LullServe makes this goroutine the handler of a request, which is on the heap.
+func LullServe(c *LullCarrier) {
+	LullAccepted()
+	gp, in := getg(), c.Request
+	r := gp.lull.Record
+	lullMoveOn(gp)
+	r.Requests++
+	in.Seal = uintptr(unsafe.Pointer(in)) ^ LullSeal
+	in.ID = (uint64(r.Index)+1)<<32 | uint64(r.Requests)
+	in.Handler = uintptr(unsafe.Pointer(gp))
+	c.Seal = in.Seal
+	gp.lull.Serving, gp.lull.Tag, gp.lull.Sheltered = in, in.Token.Tag, 0
+	r.Handler, r.Spawned, r.Messages, r.Cycle = 1, 0, 0, work.cycles.Load()
+}
+
+// LullReadMessage notes that this goroutine has gone on to a stream's next message,
+// which may be another request's.
+func LullReadMessage() {
+	r := getg().lull.Record
+	r.Messages++
+	r.Turn++
+}
+
+// LullStepIn stops whoever is stepping into the call that this goroutine handles.
+func LullStepIn() {
+	if getg().lull.Serving.Token.Step {
+		lullStepIn()
+	}
+}
+
+// lullStepIn is a place for a breakpoint.
+//
+//go:noinline
+func lullStepIn() {}
+
+// LullServed is deferred with whether LullServe was called.
+func LullServed(served bool) {
+	gp := getg()
+	// A panic ends the goroutine, and a stop on it should still find the callers.
+	if !served || gp._panic != nil {
+		return
+	}
+	LullHold(nil)
+	lullMoveOn(gp)
+}
+
+// LullHold delays the reply to in, or to this goroutine's request if in is nil,
+// while the agent reads its callers.
+func LullHold(in *LullInbound) {
+	if in == nil {
+		in = getg().lull.Serving
+	}
+	if in == nil || in.Handler == 0 {
+		return
+	}
+	hold := &(*g)(unsafe.Pointer(in.Handler)).lull.Hold
+	if atomic.Load64(hold) != in.ID {
+		return
+	}
+	for limit := nanotime() + lullHoldLimit - lullHoldPoll; atomic.Load64(hold) == in.ID && nanotime() < limit; {
+		timeSleep(lullHoldPoll)
+	}
+	atomic.Cas64(hold, in.ID, 0)
+}

@@ -1,0 +1,51 @@
+package weave
+
+var grpcPlan = plan{
+	transport: "gRPC",
+	added:     []string{"client.go", "grpc.go"},
+	hooks: []hook{
+		{in: "invoke", at: entry, code: "defer lullEnd(lullBegin($0))"},
+		{in: "newClientStream", at: entry, code: "if $1 != unaryStreamDesc && !lullSheltered() { return lullNewStream($0, $1, $2, $3, $4) }"},
+		{in: "clientStream", at: lastField, code: "lull *lullCall"},
+		{in: "clientStream.withRetry", at: entry, code: "if $recv.desc != unaryStreamDesc && $recv.lullOutside() { return $recv.lullWithRetry($0, $1) }"},
+		{in: "clientStream.SendMsg", at: entry, code: "$recv.lullSend()"},
+		{in: "clientStream.finish", at: entry, code: "$recv.lull.close()"},
+		// Only a stream worker outlives its request.
+		{in: "Server.handleStream", at: entry, code: "if $1.LullServe() && $recv.opts.numServerWorkers > 0 { defer lullServed(true) }"},
+		{in: "serverStream.RecvMsg", at: returns, code: "lullReadMessage()"},
+	},
+}
+
+func grpcTransportPlan(files fileSet) plan {
+	// Until 1.68, one type was the stream of both sides.
+	client, server := "Stream", "Stream"
+	holds := []hook{
+		{in: "http2Server.Write", at: entry, code: "$0.lullHold()"},
+		{in: "http2Server.WriteStatus", at: entry, code: "$0.lullHold()"},
+		{in: "serverHandlerTransport.Write", at: entry, code: "$0.lullHold()"},
+		{in: "serverHandlerTransport.WriteStatus", at: entry, code: "$0.lullHold()"},
+	}
+	if files.has("server_stream.") {
+		client, server = "ClientStream", "ServerStream"
+		holds = []hook{
+			{in: "ServerStream.Write", at: entry, code: "$recv.lullHold()"},
+			{in: "ServerStream.WriteStatus", at: entry, code: "$recv.lullHold()"},
+		}
+	}
+	const decoder = "$recv.framer.fr.ReadMetaHeaders"
+	return plan{
+		transport: "gRPC",
+		added:     []string{"client.go", "server.go", "grpc_transport.go"},
+		hooks: append(holds, []hook{
+			{in: "http2Client.createHeaderFields", at: before("make"), code: "hfLen++"},
+			{in: client, at: lastField, code: "lullText lullText"},
+			{in: "http2Client.NewStream", at: after("newStream"), code: "headerFields = lullAddToken(headerFields, &$lhs.lullText)"},
+			{in: "NewServerTransport", at: entry, code: shelter},
+			{in: "http2Server.HandleStreams", at: entry, code: shelter + "; " + decoder + ".LullSetTokensAside()"},
+			{in: "serverHandlerTransport.HandleStreams", at: entry, code: shelter},
+			{in: server, at: lastField, code: "lull *lullInbound"},
+			{in: server, at: behindType, code: "type lullServerStream = " + server},
+			{in: "http2Server.operateHeaders", at: after(server), code: "$lhs.lull = lullReadToken(" + decoder + ", frame.Fields)"},
+		}...),
+	}
+}

@@ -1,0 +1,96 @@
+package weave
+
+import (
+	"fmt"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+var textprotoPlan = plan{
+	transport: "HTTP",
+	added:     []string{"textproto.go"},
+	hooks: []hook{
+		{in: "Reader", at: lastField, code: "lull lullAside"},
+		{in: "readMIMEHeader", at: after("readContinuedLineSlice"), code: "if $0.lull.takes($lhs) { continue }"},
+	},
+}
+
+func httpPlan(files fileSet) plan {
+	switch {
+	case files.has("omithttp2."):
+		return http1Plan
+	case files.has("h2_bundle."): // until Go 1.26
+		return http1Plan.with(http2Hooks("http2")...)
+	}
+	return http1Plan.with(hook{in: "Server.serveHTTP2Conn", at: entry, code: "$2 = lullHandler{$2}"})
+}
+
+var http1Plan = plan{
+	transport: "HTTP",
+	added:     []string{"client.go", "server.go", "headers.go", "http.go", "http2.go"},
+	hooks: []hook{
+		{in: "*", at: insteadOf("tp.ReadMIMEHeader").beside("parseRequestLine"), code: "lullHeaderReader{tp}.ReadMIMEHeader"},
+		{in: "serverHandler.ServeHTTP", at: entry, code: "defer lullServed(LullServe($1))"},
+		{in: "chunkWriter.Write", at: entry, code: "lullHold()"},
+		{in: "connReader.startBackgroundRead", at: entry, code: shelter},
+
+		{in: "Transport.RoundTrip", at: entry, code: shelter},
+		{in: "transportRequest", at: lastField, code: "lull lullCall"},
+		{in: "persistConn", at: lastField, code: "lull lullConn"},
+		{in: "Transport.dialConn", at: before("NewReaderSize"), code: "pconn.lull.isSocket = lullIsSocket(pconn.conn)"},
+		{in: "persistConn.roundTrip", at: entry, code: "defer lullAnswered($0.lull.begin($0.Context()), $recv, &$result)"},
+		{in: "persistConn.writeLoop", at: before("write"), code: "$recv.lull.carry(wr.req)"},
+		{in: "Request.write", at: before("newTransferWriter"), code: "lullHeader := lullWriteToken($0, $recv.Header)"},
+		{in: "Request.write", at: insteadOf("r.Header.writeSubset"), code: "lullHeader.writeSubset"},
+		{in: "persistConn.closeLocked", at: entry, code: "$recv.lull.body.close()"},
+		{in: "bodyEOFSignal", at: lastField, code: "lull lullCall"},
+		{in: "bodyEOFSignal.Read", at: entry, code: "defer lullEnd($recv.lull.resume())"},
+		{in: "bodyEOFSignal.condfn", at: entry, code: "$recv.lull.close()"},
+		{in: "bodyEOFSignal.Close", at: entry, code: "$recv.lull.close()"},
+	},
+}
+
+// http2Hooks fit each copy of HTTP/2. The one bundled in net/http prefixes its names.
+func http2Hooks(prefix string) []hook {
+	const decoder = "$recv.framer.ReadMetaHeaders"
+	return []hook{
+		{in: prefix + "stream", at: lastField, code: "lull lullText"},
+		{in: prefix + "serverConn.readFrames", at: entry, code: decoder + ".LullSetTokensAside()"},
+		{in: prefix + "serverConn.processHeaders", at: after("newStream"), code: "copy($lhs.lull[:], " + decoder + ".LullToken())"},
+		{in: prefix + "serverConn.runHandler", at: entry, code: "$0.rws.stream.lull.hear()"},
+		{in: prefix + "responseWriterState.writeChunk", at: entry, code: "lullHold()"},
+
+		{in: prefix + "clientStream", at: lastField, code: "lull lullCall"},
+		{in: prefix + "ClientConn", at: lastField, code: "lull lullWriter"},
+		{in: prefix + "ClientConn.*", at: after(prefix + "clientStream"), code: "defer lullEnd($lhs.lull.open($lhs.ctx, false))"},
+		{in: prefix + "clientStream.encodeAndWriteHeaders", at: after("Lock"), code: "cc.lull.begin(&$recv.lull, $0.Header)"},
+		{in: prefix + "clientStream.encodeAndWriteHeaders", at: before("writeHeaders"), code: "cc.lull.end(cc.henc); hdrs = cc.hbuf.Bytes()"},
+		{in: prefix + "ClientConn.writeHeader", at: entry, code: "if $recv.lull.replaces($0, $1) { return }"},
+		{in: prefix + "transportResponseBody.Read", at: entry, code: "defer lullEnd($recv.cs.lull.resume())"},
+		{in: prefix + "clientStream.cleanupWriteRequest", at: entry, code: "$recv.lull.close()"},
+	}
+}
+
+var http2Plan = plan{transport: "HTTP/2", added: []string{"client.go", "headers.go", "http2.go"}, hooks: http2Hooks("")}
+
+var xnetPlan = plan{
+	transport: "golang.org/x/net's HTTP/2",
+	added:     []string{"client.go", "headers.go", "http2.go", "xnet_http2.go"},
+	hooks:     append(http2Hooks(""), hook{in: "serverConn.runHandler", at: entry, code: "defer lullServed(lullServe($1))"}),
+}
+
+var hpackPlan = plan{
+	transport: "HTTP/2 and gRPC",
+	added:     []string{"hpack.go"},
+	hooks: []hook{{
+		in: "Decoder", at: lastField, code: fmt.Sprintf("lull lullAside; lullText [%d]byte", abi.LullTextLen),
+	}, {
+		in: "Decoder.Close", at: entry, code: "$recv.lull.endBlock()",
+	}, {
+		in: "Encoder.WriteField", at: before("searchTable"),
+		code: fmt.Sprintf("if $0.Sensitive && len($0.Value) == %d && $0.Name == %q { return $recv.lullWrite($0) }", abi.LullTextLen, abi.LullField),
+	}, {
+		in: "Decoder.parseHeaderFieldRepr", at: entry,
+		code: fmt.Sprintf("if $recv.lullIsNext(%[1]q, %[2]d) { return $recv.lullRead(%[1]q, %[2]d) }", abi.LullField, abi.LullTextLen),
+	}},
+}
