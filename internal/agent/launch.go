@@ -61,7 +61,9 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	if err != nil {
 		return err
 	}
-	if err := activateCallerContext(t, incarnation); err != nil {
+	if err := activateCallerContext(t, incarnation); errors.Is(err, token.ErrOtherVersion) {
+		m.Note = err.Error()
+	} else if err != nil && !errors.Is(err, token.ErrNotWoven) {
 		return err
 	}
 	if m.traps, err = trap.Install(t, a.dir.trapFile(m.Incarnation), stub); err != nil {
@@ -91,9 +93,6 @@ func activateCallerContext(t *tracee.Tracee, incarnation token.Incarnation) erro
 		return err
 	}
 	binary, err := token.Locate(program)
-	if errors.Is(err, token.ErrNotWoven) {
-		return nil
-	}
 	if err != nil {
 		return err
 	}

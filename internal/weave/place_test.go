@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
+
+	"lull.example/lull/internal/base/must"
 )
 
 const sample = `package p
@@ -71,16 +74,29 @@ func TestHookWithNoSinglePlaceFails(t *testing.T) {
 	}
 }
 
-func TestUnknownLibraryVersionFailsTheBuild(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "call.go")
-	if err := os.WriteFile(file, []byte("package grpc\n"), 0o600); err != nil {
-		t.Fatal(err)
+func TestUnknownLibraryVersionCostsOnlyItsTransport(t *testing.T) {
+	dir := t.TempDir()
+	must.Succeed(t, os.CopyFS(dir, fstest.MapFS{
+		"go.mod":       {Data: []byte("module google.golang.org/grpc\n")},
+		"call.go":      {Data: []byte("package grpc\n")},
+		"main/main.go": {Data: []byte("package main\nimport _ \"google.golang.org/grpc\"\nfunc main() {}\n")},
+	}))
+	var said strings.Builder
+	build := func() error {
+		said.Reset()
+		return Build(t.Context(), []string{"-C", dir, "-o", "program", "./main"}, Stdio{Err: &said})
 	}
-	err := Toolexec([]string{"compile", "-p", "google.golang.org/grpc", file})
-	for _, want := range []string{"google.golang.org/grpc", "Server.handleStream", "a newer lull"} {
-		if err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("no %q in: %v", want, err)
+	for range 2 { // the second is from the cache
+		must.Succeed(t, build())
+		for _, want := range []string{"calls over gRPC", "Server.handleStream", "a newer lull"} {
+			if !strings.Contains(said.String(), want) {
+				t.Errorf("no %q in: %s", want, &said)
+			}
 		}
+	}
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, "call.go"), []byte("package grpc\nvar x int = true\n"), 0o600))
+	if err := build(); err == nil || !strings.Contains(said.String(), "call.go:2") || strings.Contains(said.String(), "hooks") {
+		t.Errorf("a mistake in the source gave %v: %s", err, &said)
 	}
 }
 
