@@ -75,7 +75,7 @@ func TestWaitingGoroutinesAreShown(t *testing.T) {
 	t.Parallel()
 	for command, want := range map[string]string{
 		"fanout": "work serve.func1 serve call fanout main <untraced>",
-		"poller": "work poll <untraced>",
+		"poller": "work poll call serve call poller main <untraced>",
 		"loops":  "work serve.func2 serve call loops main <untraced>",
 		"pool":   "work listen.func1 serve call pool main <untraced>",
 	} {
@@ -86,6 +86,9 @@ func TestWaitingGoroutinesAreShown(t *testing.T) {
 		segment, done, err := x.Capture(hit, func(token.Token) {})
 		must.Succeed(t, err)
 		equal(t, command, outline(x.callers(segment)), want)
+		if last := segment.Frames[len(segment.Frames)-1]; command == "poller" && (last.Tie != api.StartedBy || !last.Unproven) {
+			t.Errorf("the poller's starter is shown as %+v", last)
+		}
 		done()
 		x.freeze()
 		equal(t, command+", frozen", outline(x.callers(must.Get(x.AtHit(hit, api.Detail{})))), want)
