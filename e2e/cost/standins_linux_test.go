@@ -51,7 +51,7 @@ func joinStandIn(b *testing.B, invitation ticket.Ticket, h int, hasMember bool) 
 	b.Cleanup(client.Close)
 	rig.Must(hostapi.Join.Call(b.Context(), client, hostapi.JoinRequest{
 		Protocol: hostapi.Protocol, Version: version.String(), Name: fmt.Sprint("h", h), Address: port.Address().String(),
-		Fingerprint: identity.Fingerprint, Session: session, Log: session, Inventory: inventory,
+		Fingerprint: identity.Fingerprint, Session: session, Site: hostapi.Site{Home: session}, Inventory: inventory,
 	}))
 	go func() { _, _ = hostapi.Linger.Call(b.Context(), client, api.None{}) }()
 }

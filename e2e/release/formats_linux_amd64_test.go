@@ -29,13 +29,11 @@ func TestOlderFormatsOpenWhole(t *testing.T) {
 			old.expect(old.shown("audit.json"), "audit")
 		})
 		t.Run(format+"/agents", func(t *testing.T) {
-			if format == "format1" {
-				t.Skip("only its coordinator kept the verdicts of hit counts")
-			}
 			old := unpack(t, format)
 			rig.Check(t, os.Remove(old.home("coordinator").CoordinatorDB()))
 			old.startCoordinator()
 			old.startAgents()
+			old.verdictsLost = format == "format1"
 			old.expectHits()
 			old.expectUsers()
 		})
@@ -54,6 +52,8 @@ type oldFleet struct {
 	desk
 	address string
 	admin   rig.User
+	// In format 1 only the coordinator kept the verdicts of a hit count. Without them each pass is listed, and says so.
+	verdictsLost bool
 }
 
 func unpack(t *testing.T, format string) oldFleet {
@@ -63,7 +63,7 @@ func unpack(t *testing.T, format string) oldFleet {
 	if os.Geteuid() == 0 {
 		run(t, "", nil, "chown", "-R", fmt.Sprint(nobody), d.dir)
 	}
-	return oldFleet{d, rig.Must(fleettest.FreeAddress()).String(), d.user("coordinator")}
+	return oldFleet{d, rig.Must(fleettest.FreeAddress()).String(), d.user("coordinator"), false}
 }
 
 func (f oldFleet) home(name string) home.Home { return home.Home(filepath.Join(f.dir, name)) }
@@ -90,12 +90,18 @@ func (f oldFleet) shown(name string) (value map[string]any) {
 
 func (f oldFleet) awaitHits() {
 	rig.Until(f.t, "the hits are back", func() bool {
-		return len(rig.Ask[api.HitList](f.admin, "hits").Hits) >= len(f.shown("hits.json")["hits"].([]any))
+		hits := rig.Ask[api.HitList](f.admin, "hits").Hits
+		return len(hits) >= len(f.shown("hits.json")["hits"].([]any))
 	})
 }
 
 func (f oldFleet) expectHits() {
 	want, got := f.shown("hits.json")["hits"].([]any), rig.Ask[map[string][]map[string]any](f.admin, "hits")["hits"]
+	if f.verdictsLost {
+		got = slices.DeleteFunc(got, func(h map[string]any) bool {
+			return strings.Contains(fmt.Sprint(h["note"]), "not known whether") && !slices.ContainsFunc(want, func(w any) bool { return w.(map[string]any)["id"] == h["id"] })
+		})
+	}
 	if len(got) != len(want) {
 		f.t.Fatalf("%d hits are listed, want %d", len(got), len(want))
 	}
@@ -146,7 +152,7 @@ func (f oldFleet) expectUsers() {
 		rig.Check(f.t, f.home(name).Login(ticket))
 	}
 	f.user("eve").Refused("revoked", "status")
-	if mine := rig.Ask[api.HitList](f.user("ada"), "hits", "--mine").Hits; len(mine) != 11 {
+	if mine := rig.Ask[api.HitList](f.user("ada"), "hits", "--mine").Hits; len(mine) != 11 && !(f.verdictsLost && len(mine) == 17) {
 		f.t.Errorf("ada has %d hits", len(mine))
 	}
 }

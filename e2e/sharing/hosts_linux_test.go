@@ -89,12 +89,12 @@ func (c counters) loseDatabase(keyFile []byte) {
 // orders, from the moment that the coordinator answers.
 func joinAs(t *testing.T, host *fleettest.Host) (err error) {
 	h := home.Home(host.Home)
-	db := rig.Must(store.Open(h.AgentDB()))
+	db := rig.Must(store.Open(h.AgentDB(), store.Migration{}))
 	defer db.Close()
 	orders := rig.Must(store.Table[hostapi.Orders]("orders").Load(db, "orders"))
 	client := rig.Must(ticket.Parse(string(rig.Must(os.ReadFile(h.HostTicket()))))).Client()
 	defer client.Close()
-	request := hostapi.JoinRequest{Protocol: hostapi.Protocol, Name: host.Name, Address: "127.0.0.1:1", Log: "log", Orders: orders}
+	request := hostapi.JoinRequest{Protocol: hostapi.Protocol, Name: host.Name, Address: "127.0.0.1:1", Orders: orders}
 	rig.Until(t, "the coordinator answers", func() bool {
 		_, err = hostapi.Join.Call(t.Context(), client, request)
 		return rpc.CodeOf(err) != rpc.Unavailable

@@ -24,6 +24,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/budget"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/inject/clock"
@@ -53,31 +54,32 @@ var (
 )
 
 type agent struct {
-	ctx      context.Context // ends at shutdown
-	config   Config
-	ticket   ticket.Ticket
-	started  time.Time
-	db       *store.DB
-	dir      runDir
-	port     endpoint.Endpoint
-	identity rpc.Identity
-	page     *clock.Page
-	clock    atomic.Pointer[pacer.Host] // nil until the host has been given its id
-	freezer  *freeze.Freezer
-	symbols  *inspect.Cache
-	builds   memo.Cache[*inspect.Build]
-	orders   *orderCopy
-	members  members
-	parked   parkedHits
-	steps    stepTable
-	losses   *losses
-	outbox   *outbox
-	uplink   uplink
-	limits   captureLimits
-	budget   *budget.Budget // for reading while the services run
-	captures sync.Map       // of *sharedCapture, by captureKey, while each is read
-	flood    floodGauge
-	libc     libcwait.Installer
+	ctx       context.Context // ends at shutdown
+	config    Config
+	ticket    ticket.Ticket
+	started   time.Time
+	db        *store.DB
+	dir       runDir
+	port      endpoint.Endpoint
+	identity  rpc.Identity
+	page      *clock.Page
+	clock     atomic.Pointer[pacer.Host] // nil until the host has been given its id
+	freezer   *freeze.Freezer
+	symbols   *inspect.Cache
+	builds    memo.Cache[*inspect.Build]
+	orders    *orderCopy
+	members   members
+	parked    parkedHits
+	steps     stepTable
+	losses    *losses
+	outbox    *outbox
+	enrolment *enrolmentCopy
+	uplink    uplink
+	limits    captureLimits
+	budget    *budget.Budget // for reading while the services run
+	captures  sync.Map       // of *sharedCapture, by captureKey, while each is read
+	flood     floodGauge
+	libc      libcwait.Installer
 
 	launcher  *launch.Server
 	probed    sync.Map      // of proc.ID: services whose probes are being answered
@@ -90,7 +92,7 @@ type agent struct {
 }
 
 // Run serves until ctx ends.
-func Run(ctx context.Context, config Config) error {
+func Run(ctx context.Context, config Config) (err error) {
 	if err := launch.CheckKernel(); err != nil {
 		return err
 	}
@@ -98,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Home.Create(); err != nil {
 		return err
 	}
-	db, err := store.Open(config.Home.AgentDB())
+	db, err := store.Open(config.Home.AgentDB(), hitlog.Migration(keptHits, false))
 	if errors.Is(err, store.ErrInUse) {
 		return fmt.Errorf("an agent already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
 	}
@@ -106,6 +108,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer db.Close()
+	defer func() {
+		if db.IsDamaged() { // whichever error that caused
+			err = fmt.Errorf("%w: its file was damaged", ErrRestart)
+		}
+	}()
 
 	// The work outlasts ctx, so that the agent can say goodbye.
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -126,13 +133,14 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() error { return a.launcher.Serve(working, socket) })
 	tasks.Go(func() error { return a.watchStrays(working) })
 	tasks.Go(func() error { return rpc.Serve(working, a.port.Calls, a.identity, a.routes()) })
-	tasks.Go(func() error { return a.outbox.write(working) })
+	tasks.Go(func() error { return a.outbox.write(working, a.keepElsewhere) })
 	tasks.Go(a.watchRings)
 	tasks.Go(a.stayJoined)
 	tasks.Go(a.guardConnections)
 	go a.armAll()
 	select {
 	case <-working.Done():
+	case <-db.Damaged():
 	case <-ctx.Done():
 		a.signOff(context.Cause(ctx))
 	}
@@ -157,13 +165,11 @@ func (a *agent) open() (err error) {
 	if a.outbox, err = openOutbox(a.db); err != nil {
 		return err
 	}
-	if err := a.outbox.giveTo(*a.orders.get()); err != nil {
+	a.outbox.giveTo(*a.orders.get())
+	if a.enrolment, err = openEnrolment(a.db, a.config.Home); err != nil {
 		return err
 	}
-	enrolled, err := enrolments.Load(a.db, enrolmentKey)
-	if err != nil {
-		return err
-	}
+	enrolled := a.enrolment.get()
 	a.uplink.name = cmp.Or(a.config.Name, enrolled.Name)
 	if a.port, err = a.listen(enrolled.Port); err != nil {
 		return err
@@ -187,7 +193,7 @@ func (a *agent) open() (err error) {
 		return err
 	}
 	a.adoptUnrecorded()
-	if enrolled.ID != 0 && enrolled.Coordinator == a.ticket.Coordinator {
+	if a.enrolment.isCurrent(a.ticket) {
 		return a.startClock(enrolled) // the host's peers need it back, coordinator or not
 	}
 	return nil

@@ -36,7 +36,7 @@ func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
 	switch {
 	case err != nil:
 		a.captureInstead(p, record, "it did not stop the fleet, because the coordinator did not answer")
-		a.uplink.missedStack() // it may have heard
+		a.outbox.touch() // it may have heard
 	case ruling.Verdict == hostapi.Unmet:
 		p.release()
 	case ruling.Pause == 0:
@@ -83,7 +83,7 @@ func (a *agent) keepStack(record *hostapi.HitRecord) {
 	if recording, err := call(ctx, &a.uplink, hostapi.Record, hostapi.RecordRequest{Hit: *record}); err == nil {
 		record.Stack, record.Revision = recording.Stack, recording.Revision
 	} else {
-		a.uplink.missedStack()
+		a.outbox.touch()
 	}
 }
 

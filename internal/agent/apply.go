@@ -26,9 +26,7 @@ func (a *agent) takeOrders(orders hostapi.Orders, version uint64) error {
 }
 
 func (a *agent) adoptOrders(orders hostapi.Orders, newRoster bool) error {
-	if err := a.outbox.giveTo(orders); err != nil {
-		return err
-	}
+	a.outbox.giveTo(orders)
 	if err := a.orders.set(orders); err != nil {
 		return err
 	}
@@ -49,9 +47,7 @@ func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 	old := a.orders.get()
 	orders := *old
 	if request.Version > a.orders.version { // a call that was given up on may arrive late
-		if err := a.takeKey(request.Key); err != nil {
-			return nil, err
-		}
+		a.takeKey(request.Key)
 		orders.Revocations = request.Revocations
 		orders.Intents, orders.Roster = orders.Intents.Patched(request.Intents), orders.Roster.Patched(request.Roster)
 		if err := a.adoptOrders(orders, request.Roster != nil); err != nil {

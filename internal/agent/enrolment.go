@@ -1,14 +1,21 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
+	"path/filepath"
+	"strings"
+	"sync"
 
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -24,6 +31,45 @@ type enrolment struct {
 	Name        string          `json:"name"`
 	Key         [32]byte        `json:"key"`
 	Port        uint16          `json:"port"`
+	Site        hostapi.Site    `json:"site,omitzero"`
+}
+
+// An enrolmentCopy is the enrolment in use, which is on disk too unless that has failed.
+type enrolmentCopy struct {
+	db   *store.DB
+	site hostapi.Site // of this agent
+
+	mu              sync.Mutex // taken before the disk's
+	current, stored enrolment
+}
+
+func openEnrolment(db *store.DB, h home.Home) (*enrolmentCopy, error) {
+	stored, err := enrolments.Load(db, enrolmentKey)
+	boot, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	container, containerErr := os.Readlink("/proc/self/ns/pid")
+	folder, folderErr := filepath.EvalSymlinks(string(h))
+	site := hostapi.Site{Machine: strings.TrimSpace(string(boot)) + " " + container, Home: folder}
+	return &enrolmentCopy{db: db, site: site, current: stored, stored: stored}, cmp.Or(err, bootErr, containerErr, folderErr)
+}
+
+func (e *enrolmentCopy) get() enrolment {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.current
+}
+
+func (e *enrolmentCopy) edit(change func(*enrolment)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if change(&e.current); e.current != e.stored && enrolments.Save(e.db, enrolmentKey, e.current) == nil {
+		e.stored = e.current
+	}
+}
+
+// isCurrent reports whether the agent may use its id before it has joined. A copy of another host's disk must not.
+func (e *enrolmentCopy) isCurrent(t ticket.Ticket) bool {
+	enrolled := e.get()
+	return enrolled.ID != 0 && enrolled.Coordinator == t.Coordinator && cmp.Or(enrolled.Site, e.site) == e.site
 }
 
 // loadTicket returns the ticket that was given, or else the one that last worked.
@@ -38,33 +84,26 @@ func loadTicket(config Config) (ticket.Ticket, error) {
 	if err != nil {
 		return ticket.Ticket{}, err
 	}
-	return ticket.Parse(string(text))
+	stored, err := ticket.Parse(string(text))
+	if err != nil {
+		err = fmt.Errorf("%s is damaged; add --join with a ticket from `lull invite --host`", config.Home.HostTicket())
+	}
+	return stored, err
 }
 
-// enrol stores a changed enrolment, and the ticket that earned it.
-func (a *agent) enrol(old, next enrolment) error {
+// storeTicket keeps a ticket that has worked. With a full disk, the agent goes on without.
+func (a *agent) storeTicket() {
 	if stored, _ := loadTicket(Config{Home: a.config.Home}); stored != a.ticket {
 		if err := statefile.Write(a.config.Home.HostTicket(), []byte(a.ticket.String()+"\n")); err != nil {
-			return err
+			slog.Error("cannot store the ticket, so the next `lull agent` needs --join", "error", err)
 		}
 	}
-	if old == next {
-		return nil
-	}
-	return enrolments.Save(a.db, enrolmentKey, next)
 }
 
 // takeKey changes the clock's key, unless the new one is zero.
-func (a *agent) takeKey(key [32]byte) error {
-	enrolled, host := enrolment{}, a.clock.Load()
-	if key == enrolled.Key || host == nil {
-		return nil
+func (a *agent) takeKey(key [32]byte) {
+	if host := a.clock.Load(); key != [32]byte{} && host != nil {
+		host.SetKey(key)
+		a.enrolment.edit(func(e *enrolment) { e.Key = key })
 	}
-	host.SetKey(key)
-	enrolled, err := enrolments.Load(a.db, enrolmentKey)
-	if err != nil || enrolled.Key == key {
-		return err
-	}
-	enrolled.Key = key
-	return enrolments.Save(a.db, enrolmentKey, enrolled)
 }

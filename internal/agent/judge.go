@@ -3,13 +3,13 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 )
@@ -24,7 +24,7 @@ func (a *agent) judgePasses(ctx context.Context, client *rpc.Client) error {
 		if err != nil {
 			calls.Go(func() error { return err })
 		}
-		if !a.outbox.belongsTo(a.orders.get().Fleet) {
+		if a.outbox.owner() != a.orders.get().Fleet {
 			return false
 		}
 		for _, breakpoint := range breakpoints {
@@ -54,8 +54,8 @@ func (a *agent) judge(ctx context.Context, client *rpc.Client, breakpoint int) e
 		return errors.New("the coordinator did not judge every pass")
 	}
 	a.noteUnrefusable(time.Duration(len(d.passes)) * judgingCost)
-	if err := a.outbox.logJudged(d, judged.Passes); err != nil {
-		return fmt.Errorf("%w: cannot save verdicts: %w", ErrRestart, err)
+	if a.outbox.logJudged(d, judged.Passes) != nil {
+		notify.Sleep(ctx, diskPause) // they are judged again, and keep their numbers
 	}
 	return nil
 }

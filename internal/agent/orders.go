@@ -1,9 +1,9 @@
 package agent
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -37,7 +37,10 @@ type knownOrders struct {
 func openOrderCopy(db *store.DB, dir runDir) (*orderCopy, error) {
 	var known knownOrders
 	err := readJSON(dir.ordersFile(), &known)
-	if errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
+		if known = (knownOrders{}); !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("ignoring a damaged copy of the breakpoints", "error", err)
+		}
 		known.Orders, err = ordersTable.Load(db, "orders")
 	}
 	copied := &orderCopy{db: db, dir: dir}
@@ -54,9 +57,10 @@ func (o *orderCopy) set(orders hostapi.Orders) error {
 		maps.DeleteFunc(next.Cleared, func(id int, _ hostapi.Intent) bool { return id <= orders.Intents.LastID-keptIntents })
 		maps.Copy(next.Cleared, old.Intents.Without(orders.Intents.IDs()...).ByID)
 	}
-	if err := cmp.Or(writeJSON(o.dir.ordersFile(), next), ordersTable.Save(o.db, "orders", orders)); err != nil {
+	if err := writeJSON(o.dir.ordersFile(), next); err != nil {
 		return err
 	}
+	_ = ordersTable.Save(o.db, "orders", orders) // the disk reports its own trouble, and the coordinator has them
 	o.current.Store(&next)
 	return nil
 }

@@ -2,56 +2,44 @@ package agent
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
-	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 )
 
 const (
-	keptHits       = 1_000_000
-	keptStackBytes = 256 << 20
-	// A report carries at most this many hits, and stops at the first to pass this many bytes of stacks and messages.
-	reportHits  = 5_000
-	reportBytes = 4 << 20
 	// Each write costs far more than a hit in it, here and at the coordinator, so frequent hits share one.
 	writesPerSecond = 40
 	writeBurst      = 200
+	// diskPause is the time between attempts to store hits on a disk that has failed.
+	diskPause = time.Second
 )
 
 var (
-	loggedHits   = store.Log[loggedHit]("hits")
-	loggedStacks = store.Log[[]byte]("stacks")
-	logNames     = store.Table[string]("log-name")
-	runEnds      = store.Table[uint64]("run-ends") // the last index of each earlier run on this disk
+	keptHits = hitlog.Limits{Hits: 1_000_000, StackBytes: 256 << 20}
+	logNames = store.Table[string]("log-name")
 )
-
-type loggedHit struct {
-	hostapi.HitRecord
-	StackIndex uint64 `json:"stack_index,omitempty"`
-}
 
 // The outbox is the host's log of hits. They stay in it after the coordinator
 // has them, in case the coordinator loses its disk.
 type outbox struct {
 	db            *store.DB
-	name          string
-	run           string // names this start of the agent
+	log           hitlog.Log
 	changed       notify.Signal
 	passesChanged notify.Signal // of those that await their verdicts
 
-	mu             sync.Mutex
+	mu             sync.Mutex // may be taken in a transaction; nothing is taken under it
 	queue          []queuedHit
-	expected       map[int]int // hits that are on their way to the disk, by breakpoint
-	added, written uint64      // hits that have joined the queue, and that have reached the disk
-	last           uint64      // index of the newest hit on disk
-	fleet          string      // whose hits they are
+	expected       map[int]int // hits that are on their way to a disk, by breakpoint
+	added, written uint64      // hits that have joined the queue, and that have reached a disk
+	version        uint64      // rises whenever the coordinator's log and this one may have come to differ
+	fleet          string      // whose hits the log is to have
 }
 
 type queuedHit struct {
@@ -59,39 +47,20 @@ type queuedHit struct {
 	saved  func()
 }
 
-func openOutbox(db *store.DB) (*outbox, error) {
-	o := &outbox{db: db, run: rand.Text(), expected: map[int]int{}}
-	return o, db.Update(func(tx *store.Tx) (err error) {
-		o.last = loggedHits.Last(tx)
-		if o.fleet, _, err = logNames.Get(tx, "fleet"); err != nil {
-			return err
-		}
-		if err := errors.Join(findOldPasses(tx), o.beginRun(tx)); err != nil {
-			return err
-		}
-		var named bool
-		if o.name, named, err = logNames.Get(tx, "name"); named || err != nil {
-			return err
-		}
-		o.name = rand.Text()
-		return logNames.Put(tx, "name", o.name)
-	})
+func openOutbox(db *store.DB) (o *outbox, err error) {
+	o = &outbox{db: db, log: hitlog.Log{Limits: keptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, version: 1}
+	o.fleet, err = logNames.Load(db, "fleet")
+	return o, err
 }
 
-func (o *outbox) beginRun(tx *store.Tx) error {
-	previous, found, err := logNames.Get(tx, "run")
-	if found && err == nil {
-		err = runEnds.Put(tx, previous, o.last)
-	}
-	return errors.Join(err, logNames.Put(tx, "run", o.run))
+func (o *outbox) locked(do func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	do()
 }
 
 // expect says that add or cancel will follow for a hit.
-func (o *outbox) expect(breakpoint int) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.expected[breakpoint]++
-}
+func (o *outbox) expect(breakpoint int) { o.locked(func() { o.expected[breakpoint]++ }) }
 
 func (o *outbox) cancel(breakpoint int) {
 	o.mu.Lock()
@@ -102,7 +71,7 @@ func (o *outbox) cancel(breakpoint int) {
 	}
 }
 
-// add queues a hit, and calls saved once it is on disk.
+// add queues a hit, and calls saved once it is on a disk.
 func (o *outbox) add(record hostapi.HitRecord, saved func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -112,7 +81,7 @@ func (o *outbox) add(record hostapi.HitRecord, saved func()) {
 	}
 }
 
-// addAndWait returns once some hits are on disk.
+// addAndWait returns once some hits are on a disk.
 func (o *outbox) addAndWait(ctx context.Context, records ...hostapi.HitRecord) error {
 	for _, record := range records {
 		o.expect(record.Breakpoint)
@@ -121,38 +90,40 @@ func (o *outbox) addAndWait(ctx context.Context, records ...hostapi.HitRecord) e
 	return o.flush(ctx)
 }
 
-// flush waits until the hits that are queued now are on disk.
+// flush waits until the hits that are queued now are on a disk.
 func (o *outbox) flush(ctx context.Context) error {
-	o.mu.Lock()
-	added := o.added
-	o.mu.Unlock()
-	return o.changed.Until(ctx, func() bool {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		return o.written >= added
+	var added uint64
+	o.locked(func() { added = o.added })
+	return o.changed.Until(ctx, func() (done bool) {
+		o.locked(func() { done = o.written >= added })
+		return done
 	})
 }
 
-// write saves queued hits until ctx ends. If the disk fails, they are still in their rings.
-func (o *outbox) write(ctx context.Context) error {
+// write saves queued hits until ctx ends. Those that this disk refuses are given
+// to spare, and if that fails too they wait, as they still do in their rings.
+func (o *outbox) write(ctx context.Context, spare func([]hostapi.HitRecord) error) error {
 	for pace := rate.NewLimiter(writesPerSecond, writeBurst); pace.Wait(ctx) == nil; {
-		var batch []queuedHit
+		var waiting []queuedHit
 		if o.changed.Until(ctx, func() bool {
-			o.mu.Lock()
-			defer o.mu.Unlock()
-			batch, o.queue = o.queue, nil
-			return len(batch) > 0
+			o.locked(func() { waiting = o.queue })
+			return len(waiting) > 0
 		}) != nil {
 			return nil
 		}
-		last, err := o.save(batch)
-		if err != nil {
-			return fmt.Errorf("%w: cannot save hits: %w", ErrRestart, err)
+		saved := len(waiting)
+		if o.save(waiting) != nil {
+			records := firstLoad(waiting)
+			if saved = len(records); spare(records) != nil {
+				notify.Sleep(ctx, diskPause)
+				continue
+			}
 		}
-		o.mu.Lock()
-		o.last, o.written = max(o.last, last), o.written+uint64(len(batch))
-		o.mu.Unlock()
-		for _, hit := range batch {
+		o.locked(func() {
+			o.queue, o.written = append([]queuedHit(nil), o.queue[saved:]...), o.written+uint64(saved)
+			o.version++
+		})
+		for _, hit := range waiting[:saved] {
 			hit.saved()
 			o.cancel(hit.record.Breakpoint)
 		}
@@ -161,37 +132,46 @@ func (o *outbox) write(ctx context.Context) error {
 	return nil
 }
 
-func (o *outbox) save(batch []queuedHit) (last uint64, err error) {
-	passes := map[int][]loggedHit{}
-	err = o.db.Update(func(tx *store.Tx) (err error) {
-		for _, hit := range batch {
-			entry := loggedHit{HitRecord: hit.record}
-			if entry.Stack = nil; len(hit.record.Stack) > 0 {
-				if entry.StackIndex, err = loggedStacks.AppendWithin(tx, hit.record.Stack, keptStackBytes); err != nil {
-					return err
-				}
-			}
-			if entry.AwaitsVerdict() {
-				passes[entry.Breakpoint] = append(passes[entry.Breakpoint], entry)
-			} else if last, err = loggedHits.AppendKeeping(tx, entry, keptHits); err != nil {
-				return err
-			}
-		}
-		return putPasses(tx, passes)
-	})
-	if len(passes) > 0 {
-		o.passesChanged.Broadcast()
+func firstLoad(hits []queuedHit) (records []hostapi.HitRecord) {
+	for load := new(hitlog.Load); len(records) < len(hits) && !load.IsFull(); {
+		record := load.Add(hits[len(records)].record)
+		record.GiveUpVerdict()
+		records = append(records, record)
 	}
-	return last, err
+	return records
 }
 
-func (o *outbox) newest() uint64 {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.last
+func (o *outbox) save(batch []queuedHit) error {
+	var hits, passes []hostapi.HitRecord
+	for _, hit := range batch {
+		if hit.record.AwaitsVerdict() {
+			passes = append(passes, hit.record)
+		} else {
+			hits = append(hits, hit.record)
+		}
+	}
+	if len(passes) > 0 {
+		defer o.passesChanged.Broadcast()
+	}
+	return o.update(func(tx *store.Tx) {
+		o.log.Add(tx, "", hits...)
+		putPasses(tx, passes)
+	})
 }
 
-// awaitExpected waits until the expected hits of some breakpoints are on disk.
+// newest returns the present version.
+func (o *outbox) newest() (version uint64) {
+	o.locked(func() { version = o.version })
+	return version
+}
+
+// touch asks for an exchange with the coordinator.
+func (o *outbox) touch() {
+	o.locked(func() { o.version++ })
+	o.changed.Broadcast()
+}
+
+// awaitExpected waits until the expected hits of some breakpoints are on a disk.
 func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) bool) {
 	_ = o.changed.Until(ctx, func() bool {
 		o.mu.Lock()
@@ -205,79 +185,50 @@ func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) b
 	})
 }
 
-// resume returns the index after which the coordinator needs hits: the start,
-// unless its mark is in this log.
-func (o *outbox) resume(mark hostapi.LogMark) (uint64, error) {
-	entry, err := store.Table[loggedHit](loggedHits).Load(o.db, store.Key(mark.Index))
-	if entry.ID == "" || err != nil {
-		return 0, err
-	}
-	if end, err := runEnds.Load(o.db, mark.Run); mark.Run != o.run && mark.Index > end || err != nil {
-		return 0, err
-	}
-	return mark.Index, nil
-}
-
-// contents returns the best rank of each hit in the log, by id.
-func (o *outbox) contents(ctx context.Context) (ranks map[string]int, err error) {
-	ranks = map[string]int{}
-	for after, more := uint64(0), true; more && err == nil; { // in parts, since a long read can hold up the writer
-		more = false
-		end := after + reportHits
-		err = o.db.View(func(tx *store.Tx) error {
-			return errors.Join(ctx.Err(), loggedHits.Scan(tx, after, func(index uint64, entry loggedHit) bool {
-				ranks[entry.ID] = max(ranks[entry.ID], hostapi.RankOf(entry.StackIndex > 0, entry.Revision))
-				after, more = index, index >= end
-				return !more
-			}))
-		})
-	}
-	return ranks, err
-}
-
-// read returns the next report of hits after an index.
-func (o *outbox) read(after uint64) (report hostapi.ReportRequest, err error) {
-	err = o.db.View(func(tx *store.Tx) error {
-		var stackErr error
-		size := 0
-		report.Through = loggedHits.Last(tx)
-		scanErr := loggedHits.Scan(tx, after, func(index uint64, entry loggedHit) bool {
-			if report.More = len(report.Hits) == reportHits || size > reportBytes; report.More {
-				return false
-			}
-			entry.Stack, _, stackErr = loggedStacks.Get(tx, entry.StackIndex)
-			if len(entry.Stack) > hostapi.MaxReportedStack {
-				entry.Stack = nil
-			}
-			size += len(entry.Stack) + len(entry.Message)
-			report.Hits, report.Through = append(report.Hits, entry.HitRecord), index
-			return stackErr == nil
-		})
-		return errors.Join(scanErr, stackErr)
-	})
-	return report, err
-}
-
-func (o *outbox) belongsTo(fleet string) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.fleet == fleet
+func (o *outbox) owner() (fleet string) {
+	o.locked(func() { fleet = o.fleet })
+	return fleet
 }
 
 // giveTo drops the hits of another fleet, whose breakpoints' ids mean something
 // else. They stay until this one has had a breakpoint, since until then its
 // coordinator may yet take that fleet over.
-func (o *outbox) giveTo(orders hostapi.Orders) error {
-	if orders.Intents.LastID == 0 || o.belongsTo(orders.Fleet) {
+func (o *outbox) giveTo(orders hostapi.Orders) {
+	if orders.Intents.LastID > 0 && o.owner() != orders.Fleet {
+		o.locked(func() { o.fleet = orders.Fleet })
+		o.touch()
+	}
+}
+
+// update writes, after it has dropped what giveTo says.
+func (o *outbox) update(change func(*store.Tx)) error {
+	return o.db.Update(func(tx *store.Tx) {
+		if fleet := o.owner(); logNames.At(tx, "fleet") != fleet {
+			o.log.Reset(tx, hitlog.NewRun())
+			dropAllPasses(tx)
+			logNames.Put(tx, "fleet", fleet)
+		}
+		change(tx)
+	})
+}
+
+// offer returns the next message for a fleet's coordinator, or nil if the log is not that fleet's.
+func (o *outbox) offer(fleet string, heard *hitlog.Message) (*hitlog.Message, error) {
+	if o.owner() != fleet {
+		return nil, nil
+	}
+	return store.Read(o.db, func(tx *store.Tx) *hitlog.Message {
+		if logNames.At(tx, "fleet") != fleet { // the next write empties it
+			return &hitlog.Message{}
+		}
+		return new(hitlog.Offer(tx, "", heard))
+	})
+}
+
+// take stores the hits that only the coordinator had.
+func (o *outbox) take(message *hitlog.Message) error {
+	if len(message.Parts) == 0 {
 		return nil
 	}
-	err := o.db.Update(func(tx *store.Tx) error {
-		return errors.Join(dropAllPasses(tx), loggedHits.Trim(tx, loggedHits.Last(tx)), loggedStacks.Trim(tx, loggedStacks.Last(tx)), logNames.Put(tx, "fleet", orders.Fleet))
-	})
-	if err == nil {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.fleet = orders.Fleet
-	}
-	return err
+	return o.update(func(tx *store.Tx) { o.log.Take(tx, "", *message) })
 }

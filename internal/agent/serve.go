@@ -18,7 +18,10 @@ func (a *agent) routes() http.Handler {
 	mux := http.NewServeMux()
 	const limit = hostapi.MaxRequestBytes
 	hostapi.Ping.Handle(mux, limit, a.guard, func(context.Context, api.None) (api.None, error) { return api.None{}, nil })
-	hostapi.FetchStops.Handle(mux, limit, a.guard, a.fetchStops)
+	hostapi.FetchStops.Handle(mux, limit, a.guard, func(context.Context, api.None) (api.None, error) {
+		a.outbox.touch()
+		return api.None{}, nil
+	})
 	hostapi.Apply.Handle(mux, limit, a.guard, a.apply)
 	hostapi.Resolve.Handle(mux, limit, a.guard, a.resolve)
 	hostapi.Segment.Handle(mux, limit, a.guard, a.segment)

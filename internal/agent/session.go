@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"sync"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
@@ -48,17 +47,13 @@ func (a *agent) stayJoined() error {
 func (a *agent) attend(client *rpc.Client) error {
 	secret := rand.Text()
 	client = client.InSession(secret)
-	if err := a.outbox.flush(a.ctx); err != nil { // the last session's verdicts must be in the backlog
+	patient, cancel := context.WithTimeout(a.ctx, diskPause)
+	defer cancel()
+	_ = a.outbox.flush(patient) // the last session's verdicts should be in the backlog
+	if err := a.join(client, secret); err != nil {
 		return err
 	}
-	plan, err := a.join(client, secret)
-	if err != nil {
-		return err
-	}
-	a.uplink.edit(func() {
-		a.uplink.client, a.uplink.welcomed = client, true
-		a.uplink.reportedHits = plan.sendAfter
-	})
+	a.uplink.edit(func() { a.uplink.client, a.uplink.welcomed, a.uplink.reportedHits = client, true, 0 })
 	defer a.parked.orphan()
 	defer a.steps.stopped()
 	defer a.outbox.passesChanged.Broadcast() // awaitJudged ends with the session
@@ -73,21 +68,18 @@ func (a *agent) attend(client *rpc.Client) error {
 		_, err := hostapi.Linger.Call(ctx, client, api.None{})
 		end(cmp.Or(err, errors.New("the coordinator ended the session")))
 	}()
-	go func() { end(a.reclaimHits(ctx, client, plan)) }()
-	end(a.report(ctx, client, plan))
+	reporter := reporter{client: client, uplink: &a.uplink, outbox: a.outbox, fleet: a.orders.get().Fleet, inventory: a.inventory}
+	end(reporter.run(ctx))
 	return context.Cause(ctx)
 }
 
-// join begins a session, and returns which hits either side may lack.
-func (a *agent) join(client *rpc.Client, secret string) (*catchUp, error) {
-	old, err := enrolments.Load(a.db, enrolmentKey)
-	if err != nil {
-		return nil, err
-	}
+// join begins a session.
+func (a *agent) join(client *rpc.Client, secret string) error {
 	machine, err := os.Hostname()
 	if err != nil {
-		return nil, err
+		return err
 	}
+	old := a.enrolment.get()
 	name := cmp.Or(a.config.Name, old.Name, machine)
 	a.uplink.edit(func() { a.uplink.name, a.uplink.joining = name, secret })
 	defer a.uplink.edit(func() { a.uplink.joining = "" })
@@ -95,21 +87,23 @@ func (a *agent) join(client *rpc.Client, secret string) (*catchUp, error) {
 		Protocol: hostapi.Protocol, Version: version.String(),
 		Name: name, AnyName: a.config.Name == "" && old.Name == "",
 		PID: os.Getpid(), Address: a.address(), Fingerprint: a.identity.Fingerprint, Session: secret,
-		Log: a.outbox.name, Orders: *a.orders.get(), Inventory: a.inventory(),
+		Site: a.enrolment.site, Orders: *a.orders.get(), Inventory: a.inventory(),
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	enrolled := enrolment{Coordinator: a.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key, Port: a.port.Address().Port()}
-	if err := cmp.Or(a.enrol(old, enrolled), a.takeOrders(welcome.Orders, welcome.Version)); err != nil {
-		return nil, err
+	enrolled := enrolment{Coordinator: a.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key, Port: a.port.Address().Port(), Site: a.enrolment.site}
+	a.storeTicket()
+	a.enrolment.edit(func(e *enrolment) { *e = enrolled })
+	if err := a.takeOrders(welcome.Orders, welcome.Version); err != nil {
+		return err
 	}
 	if err := a.rejoinClock(old, enrolled); err != nil {
-		return nil, err
+		return err
 	}
 	a.uplink.edit(func() { a.uplink.name, a.uplink.secret = welcome.Name, secret })
 	slog.Info("joined the fleet", "host", welcome.Name, "coordinator", a.ticket.Address)
-	return a.planCatchUp(welcome)
+	return nil
 }
 
 func (a *agent) rejoinClock(old, enrolled enrolment) error {
@@ -127,47 +121,6 @@ func (a *agent) rejoinClock(old, enrolled enrolment) error {
 	return err
 }
 
-// report sends each change of the inventory and each new hit, until a call fails.
-func (a *agent) report(ctx context.Context, client *rpc.Client, plan *catchUp) error {
-	hitsThrough := plan.sendAfter
-	var serial uint64
-	a.uplink.inventoryChanged() // it may have changed since the join, and one report must follow that
-	for {
-		uplinkChanged, outboxChanged := a.uplink.changed.Next(), a.outbox.changed.Next()
-		newInventory := a.uplink.inventorySerial() > serial
-		if !newInventory && a.outbox.newest() <= hitsThrough {
-			select {
-			case <-uplinkChanged:
-			case <-outboxChanged:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			continue
-		}
-		began := time.Now()
-		request, err := a.outbox.read(hitsThrough)
-		if err != nil {
-			return err
-		}
-		if request.Through >= plan.wholeFrom.Load() {
-			request.Run = a.outbox.run
-		}
-		if newInventory {
-			inventory := a.inventory()
-			request.Inventory, serial = &inventory, inventory.Serial
-		}
-		if _, err := hostapi.Report.Call(ctx, client, request); err != nil {
-			return err
-		}
-		hitsThrough = request.Through
-		a.uplink.edit(func() { a.uplink.reportedSerial, a.uplink.reportedHits = serial, hitsThrough })
-		notify.Sleep(ctx, minReportInterval-time.Since(began))
-	}
-}
-
-// minReportInterval lets changes gather when they come in a flood.
-const minReportInterval = 2 * time.Millisecond
-
 // leave takes a host with no processes off the roster.
 func (a *agent) leave(ctx context.Context) {
 	a.uplink.edit(func() { a.uplink.leaving = true })
@@ -176,11 +129,5 @@ func (a *agent) leave(ctx context.Context) {
 		return
 	}
 	// The next agent will be given another id, and would have to restart if it began with this one.
-	enrolled, err := enrolments.Load(a.db, enrolmentKey)
-	if enrolled.ID = 0; err == nil {
-		err = enrolments.Save(a.db, enrolmentKey, enrolled)
-	}
-	if err != nil {
-		slog.Warn("could not note that this host has left", "error", err)
-	}
+	a.enrolment.edit(func(e *enrolment) { e.ID = 0 })
 }

@@ -16,15 +16,14 @@ const retryPause = 150 * time.Millisecond
 type uplink struct {
 	changed notify.Signal
 
-	mu           sync.Mutex
-	client       *rpc.Client // nil between sessions
-	secret       string      // what the coordinator calls back with
-	joining      string      // the secret of a session that is being opened
-	name         string
-	welcomed     bool   // some session has begun since the agent started
-	leaving      bool   // no other session should
-	serial       uint64 // counts changes of the inventory
-	missedStacks uint64 // counts the stops whose stacks only the coordinator may have
+	mu       sync.Mutex
+	client   *rpc.Client // nil between sessions
+	secret   string      // what the coordinator calls back with
+	joining  string      // the secret of a session that is being opened
+	name     string
+	welcomed bool   // some session has begun since the agent started
+	leaving  bool   // no other session should
+	serial   uint64 // counts changes of the inventory
 	// What the coordinator has confirmed.
 	reportedSerial uint64
 	reportedHits   uint64
@@ -67,14 +66,11 @@ func (u *uplink) inventoryChanged() (serial uint64) {
 	return serial
 }
 
-// missedStack has a stop's stack fetched as soon as the coordinator answers.
-func (u *uplink) missedStack() { u.edit(func() { u.missedStacks++ }) }
-
 func (u *uplink) awaitFirstWelcome(ctx context.Context) error {
 	return u.await(ctx, func() bool { return u.welcomed })
 }
 
-// awaitReported waits until the coordinator has an inventory and the hits through an index, or is away.
+// awaitReported waits until the coordinator has an inventory and a version of the outbox, or is away.
 func (u *uplink) awaitReported(ctx context.Context, serial, hits uint64) {
 	_ = u.await(ctx, func() bool { return u.client == nil || u.reportedSerial >= serial && u.reportedHits >= hits })
 }

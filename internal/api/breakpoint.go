@@ -103,9 +103,11 @@ type Cursor struct {
 // HitsRequest reads one page of hits, in order.
 type HitsRequest struct {
 	After  Cursor `json:"after"`
-	Latest int    `json:"latest,omitempty"` // if set, the last so many, in place of After
+	Latest int    `json:"latest,omitempty"` // if set, begin with the last so many, in place of After
 	Mine   bool   `json:"mine,omitempty"`   // only hits of the caller's breakpoints
 	Wait   bool   `json:"wait,omitempty"`   // if there are none, wait for WatchPeriod at most
+	// Breakpoint, if set, selects that breakpoint's hits.
+	Breakpoint int `json:"breakpoint,omitempty"`
 }
 
 // HitList is one page of hits.
@@ -115,4 +117,6 @@ type HitList struct {
 	More bool   `json:"more,omitempty"`
 	// Restarted says that the cursor was not found, so hits may come again.
 	Restarted bool `json:"restarted,omitempty"`
+	// Incomplete says why later hits are known to be missing.
+	Incomplete string `json:"incomplete,omitempty"`
 }

@@ -48,6 +48,7 @@ type Status struct {
 	Clock     Clock     `json:"clock"`
 	Hosts     []Host    `json:"hosts"`
 	Processes []Process `json:"processes"`
+	Disk      string    `json:"disk,omitempty"` // what is wrong with the coordinator's disk
 }
 
 // Clock describes fleet time.
@@ -67,6 +68,7 @@ type Host struct {
 	AgentPID int    `json:"agent_pid"`
 	Address  string `json:"address"`
 	Silent   bool   `json:"silent,omitempty"`
+	Disk     string `json:"disk,omitempty"` // what is wrong with its disk
 }
 
 // A Process is one member of a group, or a child of one.

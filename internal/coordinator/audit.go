@@ -16,20 +16,23 @@ const (
 
 var auditLog = store.Log[api.AuditEntry]("audit")
 
-// audit records an action, and returns when the record is on disk.
-func (c *coordinator) audit(user, action, detail string) error {
+func record(user, action, detail string) func(*store.Tx) {
 	entry := api.AuditEntry{Time: time.Now(), User: user, Action: action, Detail: detail}
-	return c.db.Update(func(tx *store.Tx) error {
-		_, err := auditLog.AppendWithin(tx, entry, keptAuditBytes)
-		return err
-	})
+	return func(tx *store.Tx) { auditLog.AppendWithin(tx, entry, keptAuditBytes) }
 }
 
-// auditAnyway records an action that must go ahead even if the disk has failed.
+// audit records an action, and returns when the record is on disk.
+func (c *coordinator) audit(user, action, detail string) error {
+	return c.db.Update(record(user, action, detail))
+}
+
+// auditAnyway records an action that must go ahead at once, however slow or full the disk is.
 func (c *coordinator) auditAnyway(user, action, detail string) {
-	if err := c.audit(user, action, detail); err != nil {
-		slog.Error("cannot write the audit log", "user", user, "action", action, "detail", detail, "error", err)
-	}
+	c.db.Post(record(user, action, detail), func(err error) {
+		if err != nil {
+			slog.Error("cannot write the audit log", "user", user, "action", action, "detail", detail, "error", err)
+		}
+	})
 }
 
 func (c *coordinator) getAudit(_ context.Context, request api.AuditRequest) (api.AuditLog, error) {
@@ -38,12 +41,12 @@ func (c *coordinator) getAudit(_ context.Context, request api.AuditRequest) (api
 		count = min(count, uint64(request.Latest))
 	}
 	log := api.AuditLog{Entries: []api.AuditEntry{}}
-	err := c.db.View(func(tx *store.Tx) error {
+	c.db.Settle()
+	err := c.db.View(func(tx *store.Tx) {
 		last := auditLog.Last(tx)
-		return auditLog.Scan(tx, last-min(last, count), func(_ uint64, entry api.AuditEntry) bool {
+		for _, entry := range auditLog.After(tx, last-min(last, count)) {
 			log.Entries = append(log.Entries, entry)
-			return true
-		})
+		}
 	})
 	return log, err
 }

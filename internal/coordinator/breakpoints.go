@@ -117,7 +117,7 @@ func (c *coordinator) resolve(ctx context.Context, spec api.BreakpointSpec) (hos
 
 func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, error) {
 	arming := c.hosts.arming(id, intent)
-	counts, err := c.hits.tallyOf(id)
+	counts, err := c.hits.TallyOf(id)
 	breakpoint := api.Breakpoint{
 		ID: id, BreakpointSpec: intent.BreakpointSpec, Owner: intent.Owner, Expires: intent.Expires,
 		File: intent.File, Line: intent.Line, Function: intent.Function,

@@ -44,7 +44,7 @@ func (c *coordinator) followClock(ctx context.Context) {
 	var epoch uint64
 	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
 		if lapsed := c.floor.follow(status, c.stopsOff); lapsed != "" {
-			go c.auditAnyway("", "resume", lapsed)
+			c.auditAnyway("", "resume", lapsed)
 		}
 		c.metrics.observe(status)
 		if status.Epoch != epoch { // it rises if the hosts know a later one

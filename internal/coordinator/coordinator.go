@@ -27,6 +27,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/budget"
+	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/ticket"
@@ -63,7 +64,7 @@ type coordinator struct {
 	db         *store.DB
 	orders     *orderBook
 	hosts      *hostTable
-	hits       *hitLog
+	hits       *hits.Store
 	clock      *pacer.Coordinator
 	joined     joinedStacks
 	scouts     *rate.Limiter
@@ -81,12 +82,20 @@ type coordinator struct {
 	warned     sync.Map       // users who were told what will notice a pause
 }
 
-// Run serves until ctx ends.
+// Run serves until ctx ends. If its file turns out to be damaged, it starts afresh on the same port.
 func Run(ctx context.Context, config Config) error {
 	if err := config.Home.Create(); err != nil {
 		return err
 	}
-	db, err := store.Open(config.Home.CoordinatorDB())
+	for {
+		if err := serve(ctx, config); !errors.Is(err, store.ErrDamaged) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func serve(ctx context.Context, config Config) (err error) {
+	db, err := store.Open(config.Home.CoordinatorDB(), hits.Migration)
 	if errors.Is(err, store.ErrInUse) {
 		return fmt.Errorf("a coordinator already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
 	}
@@ -94,7 +103,18 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer db.Close()
-	port, err := listen(db, config.Listen)
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go func() {
+		_ = notify.Await(ctx, db.Damaged())
+		end()
+	}()
+	defer func() {
+		if db.IsDamaged() {
+			err = store.ErrDamaged
+		}
+	}()
+	port, err := listen(db, config.Listen, config.Home)
 	if err != nil {
 		return err
 	}
@@ -105,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
 	_, keyErr := os.Stat(config.Home.Identity())
-	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: &hitLog{db: db}}
+	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: hits.New(db)}
 	c.scouts, c.budget = rate.NewLimiter(scoutsPerSecond, scoutBurst), budget.New(runtime.GOMAXPROCS(0))
 	c.recoveries.begin()
 	c.refusals.Interval = refusalLogPeriod
@@ -133,7 +153,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // listen opens the port. Tickets name it, so unless the wish does, it stays the same from run to run.
-func listen(db *store.DB, wish string) (port endpoint.Endpoint, err error) {
+func listen(db *store.DB, wish string, h home.Home) (port endpoint.Endpoint, err error) {
 	if wish != "" && !strings.HasSuffix(wish, ":0") {
 		return endpoint.Listen(wish)
 	}
@@ -142,14 +162,32 @@ func listen(db *store.DB, wish string) (port endpoint.Endpoint, err error) {
 	if err != nil {
 		return port, err
 	}
+	known := last != ""
+	if !known {
+		last = addressInLogin(h, wish)
+	}
 	port, err = endpoint.Listen(cmp.Or(last, wish, defaultAddress))
-	if (last == "" || wish != "") && errors.Is(err, syscall.EADDRINUSE) {
+	if (!known || wish != "") && errors.Is(err, syscall.EADDRINUSE) {
 		port, err = endpoint.Listen(cmp.Or(wish, "127.0.0.1:0"))
 	}
 	if err != nil {
 		return port, err
 	}
-	return port, addressTable.Save(db, key, port.Address().String())
+	if !known || last != port.Address().String() {
+		_ = addressTable.Save(db, key, port.Address().String()) // the disk reports its own trouble
+	}
+	return port, nil
+}
+
+// addressInLogin recalls the last port for a coordinator that has lost its file.
+func addressInLogin(h home.Home, wish string) string {
+	login, err := h.Ticket()
+	if _, keyErr := os.Stat(h.Identity()); err != nil || keyErr != nil {
+		return ""
+	}
+	host, _, _ := net.SplitHostPort(cmp.Or(wish, defaultAddress))
+	_, port, _ := net.SplitHostPort(login.Address)
+	return net.JoinHostPort(host, port)
 }
 
 func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
@@ -185,6 +223,7 @@ func (c *coordinator) keepHouse(ctx context.Context) {
 		if err := errors.Join(c.expireHolds(ctx), c.expireSessions(ctx), c.expireBreakpoints()); err != nil {
 			slog.Error("cannot remove what has expired", "error", err)
 		}
+		c.orders.retry()
 		notify.Sleep(ctx, housekeepingPeriod)
 	}
 }

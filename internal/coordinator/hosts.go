@@ -26,7 +26,7 @@ type hostLink struct {
 	id      int
 	name    string
 	pid     int
-	log     string
+	site    hostapi.Site
 	session string
 	ticket  ticket.Claim
 	client  *rpc.Client
@@ -38,7 +38,8 @@ type hostLink struct {
 	caughtUp  atomic.Bool
 	lingering atomic.Bool // the agent has made the call whose end ends the session
 	ended     atomic.Pointer[time.Time]
-	cued      atomic.Bool // it has been told to load symbols since it last gained a process
+	disk      atomic.Value // what is wrong with it, as a string
+	cued      atomic.Bool  // it has been told to load symbols since it last gained a process
 
 	inventory hostapi.Inventory // guarded by the hostTable; replaced, never edited
 }

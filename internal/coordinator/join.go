@@ -46,11 +46,6 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	if err != nil {
 		return hostapi.Welcome{}, err
 	}
-	mark, held, err := c.hits.heldOf(link.name)
-	if err != nil {
-		link.end()
-		return hostapi.Welcome{}, err
-	}
 	orders := c.orders.get()
 	if orders.Roster.ByID[link.id].Name != link.name { // a takeover came in between
 		link.end()
@@ -64,7 +59,7 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	time.AfterFunc(lingerPatience, link.endUnlessLingering)
 	c.updateDemand(0)
 	slog.Info("host joined", "host", link.name, "address", address)
-	return hostapi.Welcome{ID: link.id, Name: link.name, Key: c.clockKey(orders), Orders: orders.Orders, Version: orders.version, HitsThrough: mark, HitsHeld: held}, nil
+	return hostapi.Welcome{ID: link.id, Name: link.name, Key: c.clockKey(orders), Orders: orders.Orders, Version: orders.version}, nil
 }
 
 // checkVersion refuses an agent of another release.
@@ -95,10 +90,10 @@ func agentAddress(advertised, from string) (netip.AddrPort, error) {
 // enroll puts a host on the roster and begins its session.
 func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hostLink, error) {
 	rival := c.hosts.link(hostID(c.orders.get().Roster, request.Name))
-	if !request.AnyName && rival != nil && rival.log != request.Log && c.answers(ctx, rival) {
+	if !request.AnyName && rival != nil && rival.site != request.Site && c.answers(ctx, rival) {
 		return nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", request.Name)
 	}
-	link := &hostLink{name: request.Name, pid: request.PID, log: request.Log, session: request.Session, ticket: callerOf(ctx).Claim}
+	link := &hostLink{name: request.Name, pid: request.PID, site: request.Site, session: request.Session, ticket: callerOf(ctx).Claim}
 	err := c.changeRoster(func(orders *hostapi.Orders) {
 		for n := 2; request.AnyName && c.isTaken(orders.Roster, link); n++ {
 			link.name = fmt.Sprintf("%s-%d", request.Name, n)
@@ -128,7 +123,7 @@ func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, a
 func (c *coordinator) isTaken(roster hostapi.Registry[hostapi.Member], link *hostLink) bool {
 	id := hostID(roster, link.name)
 	holder := c.hosts.link(id)
-	return id != 0 && (holder == nil || holder.log != link.log)
+	return id != 0 && (holder == nil || holder.site != link.site)
 }
 
 // answers reports whether a session's agent is still there, with a ticket that would let it join again.

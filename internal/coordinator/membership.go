@@ -1,12 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 )
@@ -34,10 +36,11 @@ func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) error {
 		c.storeRevocations()
 	}
 	sameFleet := before.Fleet == after.Fleet
-	for id := range before.Roster.ByID {
+	for id, member := range before.Roster.ByID {
 		if _, stays := after.Roster.ByID[id]; !stays || !sameFleet {
 			c.clock.Forget(pacer.HostID(id))
 			c.hosts.remove(id)
+			c.hits.Forget(member.Name)
 		}
 	}
 	for id, member := range after.Roster.ByID {
@@ -95,19 +98,38 @@ func (c *coordinator) forget(ctx context.Context, request api.NameRequest) (api.
 	return api.None{}, c.audit(callerOf(ctx).Name, "forget", request.Name)
 }
 
-func (c *coordinator) report(ctx context.Context, request hostapi.ReportRequest) (api.None, error) {
+func (c *coordinator) report(ctx context.Context, request hostapi.ReportRequest) (reply *hitlog.Message, err error) {
+	link, err := c.hosts.calling(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if link.disk.Store(request.Disk); request.Inventory != nil {
+		c.hosts.report(link, *request.Inventory)
+	}
+	if request.Hits != nil {
+		if answer, err := c.hits.Exchange(link.name, *request.Hits); err == nil { // a full disk must not end the session
+			reply = &answer
+		}
+	}
+	if (request.NoHits || reply != nil && reply.Have.Covers(request.Hits.Have)) && !link.caughtUp.Swap(true) {
+		c.hosts.changed.Broadcast()
+	}
+	return reply, nil
+}
+
+func (c *coordinator) keep(ctx context.Context, request hostapi.KeepRequest) (api.None, error) {
 	link, err := c.hosts.calling(ctx)
 	if err != nil {
 		return api.None{}, err
 	}
-	if request.Inventory != nil {
-		c.hosts.report(link, *request.Inventory)
+	return api.None{}, c.hits.Keep(link.name, request.Hits...)
+}
+
+func (c *coordinator) getHits(ctx context.Context, request api.HitsRequest) (api.HitList, error) {
+	owner := ""
+	if request.Mine {
+		owner = callerOf(ctx).Name
 	}
-	if err := c.hits.addFromAgent(link.ctx, link.name, request); err != nil {
-		return api.None{}, err
-	}
-	if !request.More && !link.caughtUp.Swap(true) {
-		c.hosts.changed.Broadcast()
-	}
-	return api.None{}, nil
+	list, err := c.hits.List(ctx, request, owner)
+	return list, cmp.Or(err, c.checkRevoked(ctx))
 }

@@ -30,7 +30,7 @@ func newMetrics(c *coordinator) *metrics {
 	m.set.NewGauge("lull_hosts", func() float64 { return float64(len(c.orders.get().Roster.ByID)) })
 	m.set.NewGauge("lull_silent_hosts", func() float64 { return float64(len(c.clock.Status().Silent)) })
 	m.set.NewGauge("lull_breakpoints", func() float64 { return float64(len(c.orders.get().Intents.ByID)) })
-	m.set.RegisterMetricsWriter(func(w io.Writer) { exposition.WriteCounterUint64(w, "lull_hits_total", c.hits.added.Load()) })
+	m.set.RegisterMetricsWriter(func(w io.Writer) { exposition.WriteCounterUint64(w, "lull_hits_total", c.hits.Added()) })
 	return m
 }
 

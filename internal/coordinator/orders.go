@@ -17,6 +17,7 @@ var ordersTable = store.Table[hostapi.Orders]("orders")
 type orderBook struct {
 	db      *store.DB
 	writing sync.Mutex
+	unsaved bool // the disk refused the last change
 	current atomic.Pointer[versionedOrders]
 	changed notify.Signal
 }
@@ -38,8 +39,8 @@ func openOrderBook(db *store.DB, fleet string) (*orderBook, error) {
 
 func (b *orderBook) get() *versionedOrders { return b.current.Load() }
 
-// change edits a copy of the orders, stores it, and returns its version. The
-// edit must replace any map that it changes.
+// change edits a copy of the orders, stores it, and returns its version. The edit must
+// replace any map that it changes. If the disk is full, the agents' copies have to do.
 func (b *orderBook) change(edit func(*hostapi.Orders)) (uint64, error) {
 	b.writing.Lock()
 	defer b.writing.Unlock()
@@ -50,12 +51,17 @@ func (b *orderBook) change(edit func(*hostapi.Orders)) (uint64, error) {
 	if difference(old, next) == (changes{}) && old.Fleet == next.Fleet {
 		return old.version, nil
 	}
-	if err := ordersTable.Save(b.db, "orders", next.Orders); err != nil {
-		return 0, err
-	}
+	b.unsaved = ordersTable.Save(b.db, "orders", next.Orders) != nil
 	b.current.Store(next)
 	b.changed.Broadcast()
 	return next.version, nil
+}
+
+// retry stores the orders if the disk has refused them.
+func (b *orderBook) retry() {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	b.unsaved = b.unsaved && ordersTable.Save(b.db, "orders", b.get().Orders) != nil
 }
 
 // follow makes these orders the version after old.

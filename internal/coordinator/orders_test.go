@@ -53,7 +53,7 @@ func serveAgent(t *testing.T, routes http.Handler) *rpc.Client {
 }
 
 func TestOrdersArriveWholeThoughRepliesAreLost(t *testing.T) {
-	c := &coordinator{orders: must.Get(openOrderBook(newTestLog(t).db, "fleet")), hosts: newHostTable()}
+	c := &coordinator{orders: must.Get(openOrderBook(newTestDB(t), "fleet")), hosts: newHostTable()}
 	c.issuer = must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem")))
 	agent := &forgetfulAgent{meanwhile: func() {
 		must.Get(c.orders.change(func(o *hostapi.Orders) {

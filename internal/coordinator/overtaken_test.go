@@ -7,12 +7,13 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
 )
 
 func TestRevocationOvertakesABreakpoint(t *testing.T) {
-	orders, err := openOrderBook(newTestLog(t).db, "fleet")
+	orders, err := openOrderBook(newTestDB(t), "fleet")
 	if err == nil {
 		_, err = orders.change(func(o *hostapi.Orders) { o.Revocations = map[string]int{"ada": 1} })
 	}
@@ -28,8 +29,7 @@ func TestRevocationOvertakesABreakpoint(t *testing.T) {
 
 func TestReaderOvertakesTheStoringOfAStack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &coordinator{ctx: t.Context(), hits: newTestLog(t)}
-		addHits(t, c.hits, "", "a1")
+		c := &coordinator{ctx: t.Context(), hits: hits.New(newTestDB(t))}
 		hit := newStoppedHit(api.Hit{ID: "a1"}, holder{}, hostapi.Start{})
 		c.storing.Store(hit.ID, hit)
 		go func() {

@@ -82,7 +82,7 @@ func (c *coordinator) storeStack(hit *stoppedHit, stack hostapi.StoredStack, fra
 	if disk.final || disk.stores > 0 && known <= disk.frames {
 		return false
 	}
-	if err := c.hits.add(hostapi.HitRecord{Hit: hit.Hit, Stack: stack.Bytes(), Revision: disk.stores}); err != nil {
+	if err := c.hits.Keep(hit.Host, hostapi.HitRecord{Hit: hit.Hit, Stack: stack.Bytes(), Revision: disk.stores}); err != nil {
 		warnUnrecorded(hit, err)
 		return false
 	}
@@ -98,7 +98,7 @@ func warnUnrecorded(hit *stoppedHit, err error) {
 func (c *coordinator) awaitRecordings(ctx context.Context) {
 	_, all := c.floor.hits()
 	for _, hit := range all {
-		_ = notify.Await(ctx, hit.stored)
+		_ = notify.Await(ctx, hit.recorded)
 	}
 }
 
@@ -109,7 +109,7 @@ func (c *coordinator) recording(ctx context.Context, id string) (hostapi.HitReco
 			return hostapi.HitRecord{}, err
 		}
 	}
-	return c.hits.recording(id)
+	return c.hits.Recording(id)
 }
 
 func (c *coordinator) recordedStack(ctx context.Context, id string) (api.Stack, error) {

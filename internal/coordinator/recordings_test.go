@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
 )
@@ -59,42 +60,22 @@ func TestRecordingIsMendedOnceAnAgentIsBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			agent := new(patchyAgent)
 			floor, _ := floorWith(t)
-			c := &coordinator{ctx: t.Context(), hits: newTestLog(t), hosts: newHostTable(), floor: floor}
+			c := &coordinator{ctx: t.Context(), hits: hits.New(newTestDB(t)), hosts: newHostTable(), floor: floor}
 			c.hosts.add(agent.link(t), hostapi.Inventory{Processes: []api.Process{{Incarnation: calleeIncarnation}, {Incarnation: callerIncarnation}}})
 			hit := newStoppedHit(api.Hit{ID: "a1", Host: "h1", Kind: api.HitStop}, holder{user: "a"}, hostapi.Start{Incarnation: calleeIncarnation})
-			if _, _, err := floor.admit(hit); err != nil || c.hits.add(hostapi.HitRecord{Hit: hit.Hit}) != nil {
+			if _, _, err := floor.admit(hit); err != nil || c.hits.Keep("h1", hostapi.HitRecord{Hit: hit.Hit}) != nil {
 				t.Fatal("cannot announce the hit: ", err)
 			}
 			agent.away.Store(test.away)
 			c.recordStop(hit, hostapi.Origin{})
 			_, _ = c.recordedStack(c.ctx, hit.ID) // so that the first stack is cached, if there is one
-			first := must.Get(c.hits.recording(hit.ID))
-			report(t, c.hits, first)
 
 			agent.away.Store(0)
 			test.then(c, hit)
 			floor.release(ownedBy("a"), false, "")
 			expectWhole(t, c)
 			must.Happen(t, "the agent to be told", agent.fetched.Load)
-			copies := must.Get(c.hits.uncopiedOf("h1", "")).Hits
-			if len(copies) != 1 {
-				t.Fatalf("the agent is given %+v", copies)
-			}
-			if report(t, c.hits, copies[0]); len(must.Get(c.hits.uncopiedOf("h1", "")).Hits) > 0 {
-				t.Error("the agent is given it again")
-			}
-
-			afterLostDisk := &coordinator{ctx: t.Context(), hits: newTestLog(t)}
-			report(t, afterLostDisk.hits, first, copies[0], first)
-			expectWhole(t, afterLostDisk)
 		})
-	}
-}
-
-func report(t *testing.T, log *hitLog, records ...hostapi.HitRecord) {
-	t.Helper()
-	if err := log.addFromAgent(t.Context(), "h1", hostapi.ReportRequest{Hits: records}); err != nil {
-		t.Fatal(err)
 	}
 }
 

@@ -61,8 +61,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Announce.Handle(mux, limit, host, c.announce)
 	hostapi.ReportStep.Handle(mux, limit, host, c.reportStep)
 	hostapi.Callers.Handle(mux, limit, host, c.callers)
-	hostapi.Reclaim.Handle(mux, limit, host, c.reclaim)
-	hostapi.Uncopied.Handle(mux, limit, host, c.uncopied)
+	hostapi.Keep.Handle(mux, hostapi.MaxRequestBytes, host, c.keep)
 	hostapi.Record.Handle(mux, hostapi.MaxRequestBytes, host, c.record)
 	return mux
 }

@@ -15,6 +15,7 @@ func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
 	status := api.Status{
 		FleetState: c.floor.state(),
 		Address:    c.address,
+		Disk:       c.db.Problem(),
 		Clock: api.Clock{
 			Rate:       clock.Rate,
 			LagSeconds: clock.Lag.Seconds(),
@@ -34,6 +35,7 @@ func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
 		host.Silent = !c.hosts.isConnected(id) || slices.Contains(clock.Silent, pacer.HostID(id))
 		if link := c.hosts.link(id); link != nil {
 			host.AgentPID = link.pid
+			host.Disk, _ = link.disk.Load().(string)
 		}
 		status.Hosts = append(status.Hosts, host)
 	}

@@ -34,7 +34,7 @@ func (c *coordinator) step(ctx context.Context, request api.StepRequest) (api.Fl
 	}
 	defer c.endStep(s)
 	defer c.forgetStacks() // the queued hits' process may have run
-	go c.auditAnyway(who.Name, string(request.Kind), "from hit "+s.from.ID)
+	c.auditAnyway(who.Name, string(request.Kind), "from hit "+s.from.ID)
 
 	// The thread may move even if the client leaves, so the answer must be awaited.
 	process := c.hosts.find(s.from.at.Incarnation)

@@ -35,7 +35,8 @@ func (s *stoppedHit) describe() *api.Hit {
 
 // announce decides what becomes of a thread that is parked at a stopping breakpoint.
 func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement) (hostapi.Ruling, error) {
-	if _, err := c.hosts.calling(ctx); err != nil {
+	link, err := c.hosts.calling(ctx)
+	if err != nil {
 		return hostapi.Ruling{}, err
 	}
 	var ruling hostapi.Ruling
@@ -48,10 +49,7 @@ func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement
 			return ruling, nil // it comes again once the verdict is on its agent's disk
 		}
 	} else {
-		if err := c.hits.add(hit); err != nil {
-			return ruling, err
-		}
-		ruling.Pause, ruling.Note = c.stopFor(request)
+		ruling.Pause, ruling.Note = c.stopFor(link.name, request)
 	}
 	if status := c.clock.Status(); ruling.Pause == 0 && status.Paused {
 		c.floor.resumeUnclaimed(status.Pause)
@@ -60,7 +58,7 @@ func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement
 }
 
 // stopFor queues a hit in a pause, or says why it does not stop the fleet.
-func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note string) {
+func (c *coordinator) stopFor(host string, request hostapi.Announcement) (pause uint32, note string) {
 	intent := c.orders.get().Intents.ByID[request.Hit.Breakpoint]
 	hit := newStoppedHit(request.Hit.Hit, holderOf(intent), request.At)
 	pause, isNew, err := c.floor.admit(hit)
@@ -71,9 +69,10 @@ func (c *coordinator) stopFor(request hostapi.Announcement) (pause uint32, note 
 		return 0, "stops were off: " + c.stopsOff(c.clock.Status())
 	}
 	if isNew {
+		c.hits.KeepSoon(host, request.Hit) // in case its host is lost before it reports
 		c.storing.Store(hit.ID, hit)
 		go c.recordStop(hit, request.Origin)
-		go c.auditAnyway(hit.Owner, "pause", "hit "+hit.ID)
+		c.auditAnyway(hit.Owner, "pause", "hit "+hit.ID)
 	} else if parked := c.parked(hit.ID); parked != nil {
 		go c.recordAgain(parked)
 	}

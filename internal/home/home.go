@@ -74,6 +74,9 @@ func (h Home) login() string { return h.Path("login") }
 
 // Login makes the home's client commands use a ticket.
 func (h Home) Login(t ticket.Ticket) error {
+	if stored, _ := h.Ticket(); stored == t { // so that a coordinator starts on a full disk
+		return nil
+	}
 	return statefile.Write(h.login(), []byte(t.String()+"\n"))
 }
 
@@ -100,7 +103,7 @@ func (h Home) Ticket() (ticket.Ticket, error) {
 	}
 	t, err := ticket.Parse(string(data))
 	if err != nil {
-		return ticket.Ticket{}, fmt.Errorf("%s: %w", h.login(), err)
+		return ticket.Ticket{}, fmt.Errorf("%s is damaged; run `lull login TICKET` again, or restart the coordinator if this is its home", h.login())
 	}
 	return t, nil
 }

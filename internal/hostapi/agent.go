@@ -13,7 +13,7 @@ import (
 // gone fail with rpc.NotFound.
 var (
 	Ping = rpc.NewMethod[api.None, api.None]("agent/ping")
-	// FetchStops says that the coordinator has more for Uncopied.
+	// FetchStops says that the coordinator has a stack for the next exchange of hits.
 	FetchStops = rpc.NewMethod[api.None, api.None]("agent/fetch-stops")
 	// Apply returns once the orders are on disk and every member is armed. It gives
 	// the inventory, if that is newer than the coordinator's.

@@ -1,111 +1,108 @@
 package store
 
-import "encoding/binary"
+import (
+	"iter"
+	"math"
+)
 
 // A Log is a Table whose keys are rising numbers, from 1.
 type Log[V any] string
 
 // Get returns the entry with that index, and whether there is one.
-func (l Log[V]) Get(tx *Tx, index uint64) (V, bool, error) { return Table[V](l).Get(tx, Key(index)) }
+func (l Log[V]) Get(tx *Tx, index uint64) (V, bool) { return Table[V](l).Get(tx, Key(index)) }
 
-// Append adds an entry and returns its index. No index is used twice.
-func (l Log[V]) Append(tx *Tx, value V) (uint64, error) {
-	bucket, err := tx.CreateBucketIfNotExists([]byte(l))
-	if err != nil {
-		return 0, err
-	}
-	bucket.FillPercent = 1
-	index, err := bucket.NextSequence()
-	if err != nil {
-		return 0, err
-	}
-	return index, l.Replace(tx, index, value)
-}
+// Put sets an entry.
+func (l Log[V]) Put(tx *Tx, index uint64, value V) { Table[V](l).Put(tx, Key(index), value) }
 
-// AppendKeeping is Append for a log that keeps only its newest entries.
-func (l Log[V]) AppendKeeping(tx *Tx, value V, keep uint64) (uint64, error) {
-	index, err := l.Append(tx, value)
-	if err != nil || index <= keep {
-		return index, err
-	}
-	return index, l.Trim(tx, index-keep)
+// Delete removes an entry, if it is there.
+func (l Log[V]) Delete(tx *Tx, index uint64) { Table[V](l).Delete(tx, Key(index)) }
+
+// Drop removes every entry.
+func (l Log[V]) Drop(tx *Tx) { tx.drop(string(l)) }
+
+// Append adds an entry after the last, and returns its index.
+func (l Log[V]) Append(tx *Tx, value V) uint64 {
+	index := l.Last(tx) + 1
+	l.Put(tx, index, value)
+	return index
 }
 
 // logBytes holds the size of each log that has a budget.
 var logBytes = Table[int]("log-bytes")
 
 // AppendWithin is Append for a log that keeps only as many of its newest entries
-// as fit in a budget of bytes, and at least one. Nothing else may write to it but Trim.
-func (l Log[V]) AppendWithin(tx *Tx, value V, budget int) (uint64, error) {
-	index, err := l.Append(tx, value)
-	if err != nil {
-		return 0, err
+// as fit in a budget of bytes, and at least one. Nothing else may write to it.
+func (l Log[V]) AppendWithin(tx *Tx, value V, budget int) {
+	index := l.Append(tx, value)
+	size := logBytes.At(tx, string(l)) + len(tx.get(string(l), Key(index)))
+	var dropped []string
+	for key, data := range tx.scan(string(l), "", false) {
+		if size <= budget || Number(key) == index {
+			break
+		}
+		size, dropped = size-len(data), append(dropped, key)
 	}
-	size, _, err := logBytes.Get(tx, string(l))
-	if err != nil {
-		return 0, err
+	for _, key := range dropped {
+		tx.remove(string(l), key)
 	}
-	bucket := tx.Bucket([]byte(l))
-	size += len(bucket.Get([]byte(Key(index))))
-	if err := logBytes.Put(tx, string(l), size); err != nil {
-		return 0, err
-	}
-	return index, l.trim(tx, func(oldest uint64, freed int) bool { return oldest < index && size-freed > budget })
+	logBytes.Put(tx, string(l), size)
 }
 
-// Replace rewrites an entry.
-func (l Log[V]) Replace(tx *Tx, index uint64, value V) error {
-	return Table[V](l).Put(tx, Key(index), value)
-}
-
-// Last returns the newest index that was used, or 0.
+// Last returns the newest index, or 0.
 func (l Log[V]) Last(tx *Tx) uint64 {
-	if bucket := tx.Bucket([]byte(l)); bucket != nil {
-		return bucket.Sequence()
+	for key := range tx.scan(string(l), Key(math.MaxUint64), true) {
+		return Number(key)
 	}
 	return 0
 }
 
-// Scan visits the entries after an index, in order, until visit returns false.
-func (l Log[V]) Scan(tx *Tx, after uint64, visit func(index uint64, value V) bool) error {
-	bucket := tx.Bucket([]byte(l))
-	if bucket == nil {
-		return nil
-	}
-	cursor := bucket.Cursor()
-	for key, data := cursor.Seek([]byte(Key(after + 1))); key != nil; key, data = cursor.Next() {
-		var value V
-		if err := decode(data, &value); err != nil {
-			return err
-		}
-		if !visit(binary.BigEndian.Uint64(key), value) {
-			break
-		}
-	}
-	return nil
+// After returns the entries after an index, oldest first. The log must not change meanwhile.
+func (l Log[V]) After(tx *Tx, index uint64) iter.Seq2[uint64, V] {
+	return numbered(Table[V](l).scan(tx, "", Key(index+1), false))
 }
 
-// Trim removes the entries up to an index, that one included.
-func (l Log[V]) Trim(tx *Tx, through uint64) error {
-	return l.trim(tx, func(oldest uint64, _ int) bool { return oldest <= through })
+// Before returns the entries before an index, newest first.
+func (l Log[V]) Before(tx *Tx, index uint64) iter.Seq2[uint64, V] {
+	return numbered(Table[V](l).scan(tx, "", Key(index), true))
 }
 
-// trim removes the oldest entry for as long as more says so.
-func (l Log[V]) trim(tx *Tx, more func(oldest uint64, freedBytes int) bool) error {
-	bucket := tx.Bucket([]byte(l))
-	if bucket == nil {
-		return nil
-	}
-	freed, cursor := 0, bucket.Cursor()
-	for key, data := cursor.First(); key != nil && more(binary.BigEndian.Uint64(key), freed); key, data = cursor.First() {
-		freed += len(data)
-		if err := cursor.Delete(); err != nil {
-			return err
+func numbered[V any](entries iter.Seq2[string, V]) iter.Seq2[uint64, V] {
+	return func(yield func(uint64, V) bool) {
+		for key, value := range entries {
+			if !yield(Number(key), value) {
+				return
+			}
 		}
 	}
-	size, budgeted, err := logBytes.Get(tx, string(l))
-	if !budgeted || freed == 0 || err != nil {
-		return err
-	}
-	return logBytes.Put(tx, string(l), max(0, size-freed))
+}
+
+// Logs is a Table of many logs, each with a name that has no zero byte.
+type Logs[V any] string
+
+func logKey(name string, index uint64) string { return name + "\x00" + Key(index) }
+
+// At returns an entry, or the zero value.
+func (l Logs[V]) At(tx *Tx, name string, index uint64) V {
+	return Table[V](l).At(tx, logKey(name, index))
+}
+
+// Put sets an entry.
+func (l Logs[V]) Put(tx *Tx, name string, index uint64, value V) {
+	Table[V](l).Put(tx, logKey(name, index), value)
+}
+
+// Delete removes an entry, if it is there.
+func (l Logs[V]) Delete(tx *Tx, name string, index uint64) { tx.remove(string(l), logKey(name, index)) }
+
+// Drop removes every log.
+func (l Logs[V]) Drop(tx *Tx) { tx.drop(string(l)) }
+
+// After returns one log's entries after an index, oldest first. No log may change meanwhile.
+func (l Logs[V]) After(tx *Tx, name string, index uint64) iter.Seq2[uint64, V] {
+	return numbered(Table[V](l).scan(tx, name+"\x00", Key(index+1), false))
+}
+
+// Before returns one log's entries before an index, newest first.
+func (l Logs[V]) Before(tx *Tx, name string, index uint64) iter.Seq2[uint64, V] {
+	return numbered(Table[V](l).scan(tx, name+"\x00", Key(index), true))
 }

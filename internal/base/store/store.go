@@ -1,95 +1,113 @@
 // Package store is the daemons' disk: a bbolt file in which writes that arrive
-// together share one sync. Values are JSON, but for those of type []byte.
+// together share one sync. Every value has a checksum, and a file that turns out
+// to be damaged is set aside, since other daemons have copies of what matters.
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 )
 
-// format is the version of everything that lull stores. A change to a stored
-// type that old files do not decode into needs a new number and a migration.
-// Format 2 added a new form of stacks, so files of format 1 are read as they are.
-const format = 2
+// troubleLasts is how long a failed write is reported. Small writes may succeed on a full disk, so they prove nothing.
+const troubleLasts = 5 * time.Second
 
-// lockPatience outlasts a daemon that is on its way out, such as the agent of a killed watchdog.
-const lockPatience = 4 * time.Second
-
-var formatTable = Table[int]("format")
-
-// ErrInUse means that another process has the file open.
-var ErrInUse = errors.New("another process is using it")
-
-// A Tx is a transaction.
-type Tx = bolt.Tx
+// Errors that callers tell apart.
+var (
+	ErrInUse   = errors.New("another process is using it")
+	ErrDamaged = errors.New("the file is damaged")
+)
 
 // A DB is an open file. It is safe for concurrent use.
 type DB struct {
-	bolt    *bolt.DB
+	path       string
+	bolt       *bolt.DB
+	file       *os.File
+	asides     []string // damaged files that were beside it when it was opened
+	failed     atomic.Pointer[failure]
+	posted     atomic.Int64 // writes that nobody waits for, until they are done
+	scrubbing  sync.WaitGroup
+	closing    atomic.Bool
+	damaged    chan struct{}
+	condemning sync.Once
+
+	// Lock order: commit, then mu.
 	commit  sync.Mutex // held by the writer that commits for all who wait
 	mu      sync.Mutex
 	waiting []*write
 }
 
 type write struct {
-	change func(*Tx) error
+	change func(*Tx)
 	err    error
 }
 
-// Open opens or creates the file at path.
-func Open(path string) (*DB, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
-	}
-	file, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockPatience, FreelistType: bolt.FreelistMapType})
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		err = ErrInUse
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	db := &DB{bolt: file}
-	if err := db.Update(checkFormat); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
-	}
-	return db, nil
+type failure struct {
+	error
+	at time.Time
 }
 
-func checkFormat(tx *Tx) error {
-	found, ok, err := formatTable.Get(tx, "version")
-	if err == nil && ok && found > format {
-		err = fmt.Errorf("it has format %d, and this lull reads format %d; upgrade lull", found, format)
+// Close closes the file, once posted writes are done.
+func (db *DB) Close() error {
+	db.Settle()
+	db.closing.Store(true)
+	db.scrubbing.Wait()
+	if db.IsDamaged() { // bbolt may have been left with a lock held
+		go db.bolt.Close() //nolint:errcheck // the file is no longer in use
+		return nil
 	}
-	if err != nil {
-		return err
-	}
-	return formatTable.Put(tx, "version", format)
+	return db.bolt.Close()
 }
-
-// Close closes the file.
-func (db *DB) Close() error { return db.bolt.Close() }
 
 // View reads.
-func (db *DB) View(read func(*Tx) error) error { return db.bolt.View(read) }
+func (db *DB) View(read func(*Tx)) error { return db.transact(false, read) }
 
-// Update writes, and returns once the change is on disk. Changes may share a
-// transaction and then fail together, so change must fail only if the disk does.
-func (db *DB) Update(change func(*Tx) error) error {
-	mine := &write{change: change}
+// Read is View for one value.
+func Read[V any](db *DB, read func(*Tx) V) (value V, err error) {
+	err = db.View(func(tx *Tx) { value = read(tx) })
+	return value, err
+}
+
+// Update writes, and returns once the change is on disk. Changes may share a transaction, and then fail together.
+func (db *DB) Update(change func(*Tx)) error {
+	mine := db.enqueue(change)
+	db.commitWaiting()
+	return mine.err
+}
+
+// Post is Update for a caller that must not wait. Changes stay in order, and done gets the result.
+func (db *DB) Post(change func(*Tx), done func(error)) {
+	db.posted.Add(1)
+	mine := db.enqueue(change)
+	go func() {
+		db.commitWaiting()
+		db.posted.Add(-1)
+		done(mine.err)
+	}()
+}
+
+// Settle waits for the changes that have been posted so far.
+func (db *DB) Settle() {
+	if db.posted.Load() > 0 {
+		db.commitWaiting()
+	}
+}
+
+func (db *DB) enqueue(change func(*Tx)) *write {
 	db.mu.Lock()
-	db.waiting = append(db.waiting, mine)
-	db.mu.Unlock()
+	defer db.mu.Unlock()
+	db.waiting = append(db.waiting, &write{change: change})
+	return db.waiting[len(db.waiting)-1]
+}
 
+func (db *DB) commitWaiting() {
 	db.commit.Lock()
 	defer db.commit.Unlock()
 	db.mu.Lock()
@@ -97,87 +115,76 @@ func (db *DB) Update(change func(*Tx) error) error {
 	db.waiting = nil
 	db.mu.Unlock()
 	if len(batch) == 0 {
-		return mine.err
+		return
 	}
-	err := db.bolt.Update(func(tx *Tx) error {
+	err := db.transact(true, func(tx *Tx) {
 		for _, w := range batch {
-			if err := w.change(tx); err != nil {
-				return err
-			}
+			w.change(tx)
 		}
-		return nil
 	})
+	if err != nil && !db.IsDamaged() {
+		if err = fmt.Errorf("cannot write %s: %w", db.path, withoutPath(err)); db.Trouble() == nil {
+			slog.Error("the disk fails; going on without it", "error", err)
+		}
+		db.failed.Store(&failure{err, time.Now()})
+	}
 	for _, w := range batch {
 		w.err = err
 	}
-	return mine.err
 }
 
-// A Table is a named set of values of one type, ordered by key.
-type Table[V any] string
-
-// Key returns the key for a number. Such keys sort as their numbers do.
-func Key(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
-
-// Get returns the value at key, and whether there is one.
-func (t Table[V]) Get(tx *Tx, key string) (value V, ok bool, err error) {
-	bucket := tx.Bucket([]byte(t))
-	if bucket == nil {
-		return value, false, nil
+func withoutPath(err error) error {
+	if path, ok := errors.AsType[*os.PathError](err); ok {
+		return path.Err
 	}
-	data := bucket.Get([]byte(key))
-	if data == nil {
-		return value, false, nil
-	}
-	return value, true, decode(data, &value)
+	return err
 }
 
-func decode(data []byte, value any) error {
-	if raw, ok := value.(*[]byte); ok {
-		*raw = bytes.Clone(data) // data lasts only as long as the transaction
-		return nil
-	}
-	return json.Unmarshal(data, value)
-}
-
-func encode(value any) ([]byte, error) {
-	if raw, ok := value.([]byte); ok {
-		return raw, nil
-	}
-	return json.Marshal(value)
-}
-
-// Load is Get in a transaction of its own. A missing value is the zero one.
-func (t Table[V]) Load(db *DB, key string) (value V, err error) {
-	err = db.View(func(tx *Tx) (err error) {
-		value, _, err = t.Get(tx, key)
-		return err
-	})
-	return value, err
-}
-
-// Save is Put in a transaction of its own.
-func (t Table[V]) Save(db *DB, key string, value V) error {
-	return db.Update(func(tx *Tx) error { return t.Put(tx, key, value) })
-}
-
-// Put sets the value at key.
-func (t Table[V]) Put(tx *Tx, key string, value V) error {
-	bucket, err := tx.CreateBucketIfNotExists([]byte(t))
-	if err != nil {
-		return err
-	}
-	data, err := encode(value)
-	if err != nil {
-		return err
-	}
-	return bucket.Put([]byte(key), data)
-}
-
-// Delete removes the value at key, if there is one.
-func (t Table[V]) Delete(tx *Tx, key string) error {
-	if bucket := tx.Bucket([]byte(t)); bucket != nil {
-		return bucket.Delete([]byte(key))
+// Trouble returns the error of a write that failed in the last few seconds, or nil.
+func (db *DB) Trouble() error {
+	if last := db.failed.Load(); last != nil && time.Since(last.at) < troubleLasts {
+		return last.error
 	}
 	return nil
+}
+
+// Problem says what a person should know of this disk, if anything.
+func (db *DB) Problem() string {
+	if err := db.Trouble(); err != nil {
+		return err.Error()
+	}
+	for _, aside := range db.asides {
+		if _, err := os.Stat(aside); err == nil {
+			return fmt.Sprintf("%s was damaged and has been replaced; the old file is kept as %s, until you remove it", filepath.Base(db.path), aside)
+		}
+	}
+	return ""
+}
+
+// Damaged is closed once the file has been set aside. Every call then fails, and the daemon must open it anew.
+func (db *DB) Damaged() <-chan struct{} { return db.damaged }
+
+// IsDamaged reports whether Damaged is closed.
+func (db *DB) IsDamaged() bool {
+	select {
+	case <-db.damaged:
+		return true
+	default:
+		return false
+	}
+}
+
+// condemn sets the file aside, if an error says that it is damaged.
+func (db *DB) condemn(err error) {
+	if !errors.Is(err, ErrDamaged) {
+		return
+	}
+	db.condemning.Do(func() {
+		defer close(db.damaged)
+		aside := db.path + asideSuffix + time.Now().UTC().Format("20060102T150405.000")
+		slog.Error("setting a damaged file aside, and going on as with an empty disk", "file", db.path, "kept", aside, "error", err)
+		if err := os.Rename(db.path, aside); err != nil {
+			slog.Error("cannot set it aside", "error", err)
+		}
+	})
 }

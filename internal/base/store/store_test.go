@@ -7,123 +7,114 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	bolt "go.etcd.io/bbolt"
+
+	"lull.example/lull/internal/base/must"
 )
 
 const numbers = Log[int]("numbers")
 
-func open(t *testing.T, path string) *DB {
+func mustOpen(t *testing.T, path string) *DB {
 	t.Helper()
-	db, err := Open(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	db := must.Get(Open(path, Migration{}))
 	t.Cleanup(func() { _ = db.Close() })
 	return db
 }
 
-func readAll(t *testing.T, db *DB) (all []int) {
-	t.Helper()
-	if err := db.View(func(tx *Tx) error {
-		return numbers.Scan(tx, 0, func(_ uint64, n int) bool {
+func readAll(db *DB) (all []int) {
+	return must.Get(Read(db, func(tx *Tx) []int {
+		for _, n := range numbers.After(tx, 0) {
 			all = append(all, n)
-			return true
-		})
-	}); err != nil {
-		t.Fatal(err)
-	}
-	return all
+		}
+		return all
+	}))
 }
 
 func TestConcurrentWritesEachHappenOnce(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "db")
-	db := open(t, path)
+	db := mustOpen(t, path)
 	var writers sync.WaitGroup
 	var want []int
 	for n := range 200 {
 		want = append(want, n)
 		writers.Go(func() {
-			if err := db.Update(func(tx *Tx) error { _, err := numbers.Append(tx, n); return err }); err != nil {
+			if err := db.Update(func(tx *Tx) { numbers.Append(tx, n) }); err != nil {
 				t.Error(err)
 			}
 		})
 	}
 	writers.Wait()
-	if err := db.Close(); err != nil {
-		t.Fatal(err)
-	}
-	if got := slices.Sorted(slices.Values(readAll(t, open(t, path)))); !slices.Equal(got, want) {
+	must.Succeed(t, db.Close())
+	if got := slices.Sorted(slices.Values(readAll(mustOpen(t, path)))); !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
 }
 
-func TestLogKeepsItsNewest(t *testing.T) {
-	db := open(t, filepath.Join(t.TempDir(), "db"))
-	for n := range 10 {
-		if err := db.Update(func(tx *Tx) error { _, err := numbers.AppendKeeping(tx, n, 3); return err }); err != nil {
-			t.Fatal(err)
+func TestPostsDoNotWaitAndStayInOrder(t *testing.T) {
+	db := mustOpen(t, filepath.Join(t.TempDir(), "db"))
+	slow := make(chan struct{})
+	for n := range 5 {
+		db.Post(func(tx *Tx) { <-slow; numbers.Append(tx, n) }, func(error) {})
+	}
+	close(slow)
+	if db.Settle(); !slices.Equal(readAll(db), []int{0, 1, 2, 3, 4}) {
+		t.Errorf("got %v", readAll(db))
+	}
+}
+
+// writeBare writes a file as another release would.
+func writeBare(t *testing.T, path string, entries ...[3]string) {
+	file := must.Get(bolt.Open(path, 0o600, nil))
+	must.Succeed(t, errors.Join(file.Update(func(tx *bolt.Tx) (err error) {
+		for _, e := range entries {
+			err = errors.Join(err, must.Get(tx.CreateBucketIfNotExists([]byte(e[0]))).Put([]byte(e[1]), []byte(e[2])))
 		}
-	}
-	if got := readAll(t, db); !slices.Equal(got, []int{7, 8, 9}) {
-		t.Errorf("got %v", got)
-	}
+		return err
+	}), file.Close()))
 }
 
 func TestOpenRefuses(t *testing.T) {
+	t.Parallel()
 	path := filepath.Join(t.TempDir(), "db")
-	db := open(t, path)
-	if _, err := Open(path); !errors.Is(err, ErrInUse) {
+	mustOpen(t, path)
+	if _, err := Open(path, Migration{}); !errors.Is(err, ErrInUse) {
 		t.Errorf("a second Open gave %v", err)
 	}
-	if err := errors.Join(formatTable.Save(db, "version", format+1), db.Close()); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := Open(path); err == nil || !strings.Contains(err.Error(), "upgrade lull") {
+	writeBare(t, path+"4", [3]string{"format", "version", "4"})
+	if _, err := Open(path+"4", Migration{}); err == nil || !strings.Contains(err.Error(), "upgrade lull") {
 		t.Errorf("a newer format gave %v", err)
 	}
 }
 
 func TestLogStaysWithinItsBudget(t *testing.T) {
-	db := open(t, filepath.Join(t.TempDir(), "db"))
+	db := mustOpen(t, filepath.Join(t.TempDir(), "db"))
 	const budget = 6 // bytes of JSON, which is digits
-	for _, step := range []struct {
-		add       int
-		trimFirst bool
-		want      []int
-	}{
-		{add: 11, want: []int{11}},
-		{add: 2222, want: []int{11, 2222}},
-		{add: 3, want: []int{2222, 3}},
-		{add: 4444444, want: []int{4444444}},
-		{add: 55555, want: []int{55555}},
-		{add: 666, trimFirst: true, want: []int{666}},
-		{add: 777, want: []int{666, 777}},
-	} {
-		err := db.Update(func(tx *Tx) (err error) {
-			if step.trimFirst {
-				err = numbers.Trim(tx, numbers.Last(tx))
-			}
-			_, appendErr := numbers.AppendWithin(tx, step.add, budget)
-			return errors.Join(err, appendErr)
-		})
-		if got := readAll(t, db); err != nil || !slices.Equal(got, step.want) {
-			t.Fatalf("after adding %d the log is %v (error: %v), want %v", step.add, got, err, step.want)
+	for _, want := range [][]int{{11}, {11, 2222}, {2222, 3}, {4444444}, {55555}, {666}, {666, 777}} {
+		must.Succeed(t, db.Update(func(tx *Tx) { numbers.AppendWithin(tx, want[len(want)-1], budget) }))
+		if got := readAll(db); !slices.Equal(got, want) {
+			t.Fatalf("the log is %v, want %v", got, want)
 		}
 	}
 }
 
-func TestValuesOfFormat1AreReadAsBytes(t *testing.T) {
+func TestMigrationIsAllOrNothing(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "db")
-	db := open(t, path)
-	if err := errors.Join(Table[[]int]("t").Save(db, "old", []int{1}), formatTable.Save(db, "version", 1), db.Close()); err != nil {
-		t.Fatal(err)
+	writeBare(t, path, [3]string{"format", "version", "1"}, [3]string{"kept", "k", "[1]"}, [3]string{"old", "k", "7"})
+	failure := errors.New("cut short")
+	migration := Migration{Replaces: func(table string) bool { return table == "old" }, Run: func(old *Tx, db *DB) error {
+		return errors.Join(db.Update(func(tx *Tx) { numbers.Append(tx, Table[int]("old").At(old, "k")) }), failure)
+	}}
+	if _, err := Open(path, migration); !errors.Is(err, failure) {
+		t.Fatalf("got %v", err)
 	}
-	db, table := open(t, path), Table[[]byte]("t")
-	if err := table.Save(db, "new", []byte("\xff")); err != nil {
-		t.Fatal(err)
-	}
-	for key, want := range map[string]string{"old": "[1]", "new": "\xff"} {
-		if got, err := table.Load(db, key); err != nil || string(got) != want {
-			t.Errorf("%s is %q, %v", key, got, err)
+	failure = nil
+	for range 2 {
+		db := must.Get(Open(path, migration))
+		kept, old := must.Get(Table[[]byte]("kept").Load(db, "k")), must.Get(Table[int]("old").Load(db, "k"))
+		if string(kept) != "[1]" || old != 0 || !slices.Equal(readAll(db), []int{7}) || db.Problem() != "" {
+			t.Errorf("got %s, %d, %v and %q", kept, old, readAll(db), db.Problem())
 		}
+		must.Succeed(t, db.Close())
 	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"reflect"
 	"runtime/debug"
 	"strings"
@@ -34,6 +35,21 @@ type invocation struct {
 
 // reporting completes a command that gets one result and prints it, as text or as JSON.
 func reporting[Result any](cmd *cobra.Command, get func(*invocation) (Result, error), show func(*invocation, Result)) *cobra.Command {
+	return invoking(cmd, func(in *invocation) error {
+		result, err := get(in)
+		switch {
+		case err != nil:
+			return err
+		case in.json:
+			return in.printJSON(&result)
+		}
+		show(in, result)
+		return nil
+	})
+}
+
+// invoking completes a client command.
+func invoking(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
 	if cmd.Args == nil {
 		cmd.Args = takes(0, 0)
@@ -52,15 +68,7 @@ func reporting[Result any](cmd *cobra.Command, get func(*invocation) (Result, er
 		stdout := cmd.OutOrStdout()
 		in := &invocation{ctx: cmd.Context(), cmd: cmd, args: args, json: *asJSON, out: render.New(stdout, render.WantsColour(stdout))}
 		defer in.close()
-		result, err := get(in)
-		switch {
-		case err != nil:
-			return client.Advise(err)
-		case in.json:
-			return in.printJSON(&result)
-		}
-		show(in, result)
-		return nil
+		return client.Advise(run(in))
 	}
 	return cmd
 }
@@ -128,9 +136,13 @@ func connect() (*rpc.Client, error) {
 
 func (in *invocation) printJSON(pointer any) error {
 	fillLists(reflect.ValueOf(pointer))
-	encoder := json.NewEncoder(in.cmd.OutOrStdout())
+	return newEncoder(in.cmd.OutOrStdout()).Encode(pointer)
+}
+
+func newEncoder(w io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(pointer)
+	return encoder
 }
 
 // fillLists makes nil lists empty, so that scripts never get null for a list.

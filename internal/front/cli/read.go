@@ -172,31 +172,3 @@ func goroutinesCommand() *cobra.Command {
 		return nil
 	}, func(in *invocation, list api.GoroutineList) { in.out.Goroutines(list, *all) })
 }
-
-func hitsCommand() *cobra.Command {
-	type hitList struct {
-		Hits []api.Hit `json:"hits"`
-	}
-	var request api.HitsRequest
-	cmd := &cobra.Command{Use: "hits", Short: "List every hit so far, in order"}
-	cmd.Flags().BoolVar(&request.Mine, "mine", false, "list only hits of your breakpoints")
-	cmd.Flags().IntVar(&request.Latest, "last", 0, "list only the last so many")
-	cmd.Flags().BoolVar(&request.Wait, "follow", false, "go on listing new hits; with --json, one object for each")
-	return reporting(cmd, func(in *invocation) (list hitList, err error) {
-		c, err := in.client()
-		if err != nil {
-			return list, err
-		}
-		err = client.Hits(in.ctx, c, request, func(hit api.Hit) {
-			switch {
-			case !request.Wait:
-				list.Hits = append(list.Hits, hit)
-			case in.json:
-				_ = in.printJSON(&hit) // a closed pipe ends the process by its signal
-			default:
-				in.out.Hit(hit)
-			}
-		})
-		return list, err
-	}, func(in *invocation, list hitList) { in.out.Hits(list.Hits) })
-}

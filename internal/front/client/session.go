@@ -85,7 +85,7 @@ func (s *Session) follow(ctx context.Context, past api.HitList, hits chan<- api.
 	}
 	// Only the first page can find the coordinator unavailable. Other failures
 	// also reach the user through State.
-	for rpc.CodeOf(shown.list(ctx, s.Client, api.HitsRequest{After: past.Next, Mine: true, Wait: true}, visit)) == rpc.Unavailable && rest(ctx) {
+	for rpc.CodeOf(shown.follow(ctx, s.Client, api.HitsRequest{After: past.Next, Mine: true, Wait: true}, visit)) == rpc.Unavailable && rest(ctx) {
 	}
 }
 

@@ -61,6 +61,7 @@ func (p *Printer) Status(s api.Status, all bool) {
 	if len(silent) > 0 {
 		p.Warnf("Silent: %s", some(silent, 8))
 	}
+	p.disks(s)
 	if len(s.Processes) == 0 {
 		return
 	}
@@ -69,6 +70,17 @@ func (p *Printer) Status(s api.Status, all bool) {
 		p.processes(s.Processes)
 	} else {
 		p.groups(s.Processes)
+	}
+}
+
+func (p *Printer) disks(s api.Status) {
+	if s.Disk != "" {
+		p.Warnf("The coordinator's disk: %s", s.Disk)
+	}
+	for _, h := range s.Hosts {
+		if h.Disk != "" {
+			p.Warnf("Host %s's disk: %s", h.Name, h.Disk)
+		}
 	}
 }
 

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+)
+
+var damageRuns = flag.Uint64("damage-runs", 400, "how many damaged files to open")
+
+var sampleTables = []Table[[]byte]{"small", "many", "large"}
+
+func contents(db *DB) (Memory, error) {
+	return Read(db, func(tx *Tx) Memory {
+		all := Memory{}
+		for _, table := range sampleTables {
+			for key := range table.From(tx, "") {
+				table.Put(all.Tx(), key, table.At(tx, key))
+			}
+		}
+		return all
+	})
+}
+
+// sample returns a file with inline tables, branches, long values and free pages, and its last two versions.
+func sample(t *testing.T) (file []byte, versions []Memory) {
+	path := filepath.Join(t.TempDir(), "db")
+	db, random := mustOpen(t, path), rand.New(rand.NewPCG(1, 1))
+	for range 12 {
+		must.Succeed(t, db.Update(func(tx *Tx) {
+			sampleTables[0].Put(tx, Key(random.Uint64N(3)), []byte("x"))
+			sampleTables[2].Put(tx, Key(random.Uint64N(3)), make([]byte, random.IntN(9000)))
+			for range 80 {
+				sampleTables[1].Put(tx, Key(random.Uint64N(900)), fmt.Append(nil, random.Int()))
+				sampleTables[1].Delete(tx, Key(random.Uint64N(900)))
+			}
+		}))
+		versions = append(versions, must.Get(contents(db)))
+	}
+	size := must.Get(Read(db, func(tx *Tx) int64 { return tx.tables.(*fileTables).tx.Size() }))
+	return must.Get(os.ReadFile(path))[:size], versions[len(versions)-2:]
+}
+
+func spoil(file []byte, random *rand.Rand) []byte {
+	file = bytes.Clone(file)
+	page := func() []byte { return file[random.IntN(len(file)/4096)*4096:][:4096] }
+	switch random.IntN(7) {
+	case 0:
+		file[random.IntN(len(file))] ^= 1 << random.IntN(8)
+	case 1, 2: // headers and offsets
+		page()[random.IntN(80)] ^= 1 << random.IntN(8)
+	case 3:
+		clear(page())
+	case 4:
+		copy(page()[8:], page()[8:])
+	case 5:
+		copy(page()[random.IntN(32):], bytes.Repeat([]byte{0xff}, random.IntN(4096)))
+	case 6:
+		return file[:1+random.IntN(len(file))]
+	}
+	return file
+}
+
+// Damage to the newest meta page leaves the version before, which is just an old disk.
+func TestDamageIsHarmlessOrFoundAtOpen(t *testing.T) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	file, versions := sample(t)
+	dir, found := t.TempDir(), uint64(0)
+	for seed := range *damageRuns {
+		path, spoilt := filepath.Join(dir, "db"), spoil(file, rand.New(rand.NewPCG(seed, 2)))
+		must.Succeed(t, os.WriteFile(path, spoilt, 0o600))
+		db, err := Open(path, Migration{})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if db.scrubbing.Wait(); db.IsDamaged() { // on a busy machine
+			db = must.Get(Open(path, Migration{}))
+		}
+		got := must.Get(contents(db))
+		switch {
+		case len(db.asides) > 0:
+			if found++; len(got) > 0 || !bytes.Equal(must.Get(os.ReadFile(db.asides[0])), spoilt) || !strings.Contains(db.Problem(), db.asides[0]) {
+				t.Fatalf("seed %d: the file was not replaced and kept", seed)
+			}
+			must.Succeed(t, os.Remove(db.asides[0]))
+		case !reflect.DeepEqual(got, versions[0]) && !reflect.DeepEqual(got, versions[1]):
+			t.Fatalf("seed %d: the contents have changed", seed)
+		}
+		db.bolt.NoSync = true
+		must.Succeed(t, errors.Join(db.Update(sampleTables[1].Drop), db.Close(), os.Remove(path)))
+	}
+	if found < *damageRuns/4 || found == *damageRuns {
+		t.Errorf("%d of %d files were set aside", found, *damageRuns)
+	}
+}
+
+func TestDamageIsFoundLater(t *testing.T) {
+	file, _ := sample(t)
+	for name, spoilt := range map[string][]byte{
+		"cut":     file[:3*4096],
+		"zeroed":  append(bytes.Clone(file[:2*4096]), make([]byte, len(file))...),
+		"changed": bytes.ReplaceAll(file, []byte("12"), []byte("21")),
+	} {
+		path := filepath.Join(t.TempDir(), "db")
+		must.Succeed(t, os.WriteFile(path, file, 0o600))
+		db := mustOpen(t, path)
+		db.scrubbing.Wait()
+		must.Succeed(t, os.WriteFile(path, spoilt, 0o600))
+		if _, err := contents(db); !errors.Is(err, ErrDamaged) || !db.IsDamaged() || !errors.Is(numbers.appendTo(db), ErrDamaged) {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if next := mustOpen(t, path); len(next.asides) != 1 || numbers.appendTo(next) != nil {
+			t.Errorf("%s: it was not replaced", name)
+		}
+	}
+}
+
+func (l Log[V]) appendTo(db *DB) error { return db.Update(func(tx *Tx) { l.Append(tx, *new(V)) }) }
+
+func TestABugIsNotTakenForDamage(t *testing.T) {
+	db := mustOpen(t, filepath.Join(t.TempDir(), "db"))
+	must.Succeed(t, numbers.appendTo(db))
+	defer func() {
+		if recover() == nil || db.IsDamaged() {
+			t.Error("the panic was swallowed, or the file set aside")
+		}
+	}()
+	_ = db.View(func(tx *Tx) {
+		for range numbers.After(tx, 0) {
+			panic("a bug")
+		}
+	})
+}
+
+func TestSoundFilesAreNeverSetAside(t *testing.T) {
+	path, random := filepath.Join(t.TempDir(), "db"), rand.New(rand.NewPCG(3, 3))
+	for range *damageRuns / 10 {
+		db := must.Get(Open(path, Migration{}))
+		if db.scrubbing.Wait(); db.IsDamaged() || len(db.asides) > 0 {
+			t.Fatal("it was set aside")
+		}
+		db.bolt.NoSync = true
+		for range 4 {
+			must.Succeed(t, db.Update(func(tx *Tx) {
+				table, from, adding := sampleTables[random.IntN(3)], random.Uint64N(4000), random.IntN(2) == 0
+				for n := range random.Uint64N(2000) {
+					if key := Key(from+n) + strings.Repeat("k", 150); adding {
+						table.Put(tx, key, make([]byte, random.IntN(1<<random.IntN(13))))
+					} else {
+						table.Delete(tx, key)
+					}
+				}
+			}))
+		}
+		must.Succeed(t, db.Close())
+	}
+}

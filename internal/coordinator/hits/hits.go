@@ -1,0 +1,141 @@
+// Package hits is the coordinator's copy of every host's log of hits, and wakes those who follow it.
+package hits
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitlog"
+)
+
+var limits = hitlog.Limits{Hits: 2_000_000, StackBytes: 1 << 30}
+
+// Migration converts a coordinator's file of an older format.
+var Migration = hitlog.Migration(limits, true)
+
+// A Store lists each hit once, however often it is reported. It has no lock but the disk's.
+type Store struct {
+	db      *store.DB
+	log     hitlog.Log
+	readers sync.Map      // of *notify.Signal, by owner, so that a hit wakes only those who want it
+	added   atomic.Uint64 // hits since the start
+	refused sync.Map      // hosts whose last hits could not be stored, with the error
+}
+
+// New begins a run on a disk.
+func New(db *store.DB) *Store {
+	return &Store{db: db, log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
+}
+
+// signalFor announces new hits of one owner, or of anyone for "".
+func (s *Store) signalFor(owner string) *notify.Signal {
+	signal, _ := s.readers.LoadOrStore(owner, new(notify.Signal))
+	return signal.(*notify.Signal)
+}
+
+func (s *Store) announce(added []hitlog.Record) {
+	for _, record := range added {
+		if record.Verdict != hitlog.Unmet {
+			s.added.Add(1)
+			s.signalFor(record.Owner).Broadcast()
+			s.signalFor("").Broadcast()
+		}
+	}
+}
+
+func (s *Store) write(change func(*store.Tx) []hitlog.Record) error {
+	var added []hitlog.Record
+	err := s.db.Update(func(tx *store.Tx) { added = change(tx) })
+	if err == nil {
+		s.announce(added)
+	}
+	return err
+}
+
+// Added counts the hits that have come since the start.
+func (s *Store) Added() uint64 { return s.added.Load() }
+
+// Exchange stores an agent's message, and answers it.
+func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, error) {
+	if len(message.Parts) > 0 {
+		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Take(tx, host, message) }); err != nil {
+			s.refused.Store(host, err)
+			return hitlog.Message{}, err
+		}
+		s.refused.Delete(host)
+	}
+	return store.Read(s.db, func(tx *store.Tx) hitlog.Message { return hitlog.Offer(tx, host, &message) })
+}
+
+// Forget stops waiting for the hits of a host that is gone.
+func (s *Store) Forget(host string) { s.refused.Delete(host) }
+
+// Keep stores readings that their agent's disk does not have. The next exchange takes them there.
+func (s *Store) Keep(host string, records ...hitlog.Record) error {
+	return s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Add(tx, host, records...) })
+}
+
+// KeepSoon is Keep for a stop, which must not wait for the disk. Readers do.
+func (s *Store) KeepSoon(host string, record hitlog.Record) {
+	var added []hitlog.Record
+	s.db.Post(func(tx *store.Tx) { added = s.log.Add(tx, host, record) }, func(err error) {
+		if err == nil { // or else it comes with its agent's log
+			s.announce(added)
+		}
+	})
+}
+
+// TallyOf counts a breakpoint's hits.
+func (s *Store) TallyOf(breakpoint int) (hitlog.Tally, error) {
+	s.db.Settle()
+	return store.Table[hitlog.Tally](hitlog.Tallies).Load(s.db, store.Key(uint64(breakpoint)))
+}
+
+// Builds returns the builds that some stored stack needs.
+func (s *Store) Builds() ([]string, error) { return store.Read(s.db, hitlog.Builds) }
+
+// Recording returns a hit with the stack that was recorded for it, if any.
+func (s *Store) Recording(id string) (record hitlog.Record, err error) {
+	s.db.Settle()
+	err = s.db.View(func(tx *store.Tx) { record, _ = hitlog.Find(tx, id) })
+	if err == nil && (record.ID == "" || record.Verdict == hitlog.Unmet) {
+		if missing := s.missing(); missing != "" {
+			return record, rpc.Errorf(rpc.NotFound, "hit %.80q is not here: %s", id, missing)
+		}
+		err = rpc.Errorf(rpc.NotFound, "there is no hit %.80q; `lull hits` lists them", id)
+	}
+	return record, err
+}
+
+// missing says why some hits are known to be lacking.
+func (s *Store) missing() string {
+	for _, err := range s.refused.Range {
+		return "newer hits wait on their hosts, because the coordinator " + err.(error).Error()
+	}
+	return ""
+}
+
+// List reads one page. An owner limits it to that user's breakpoints.
+func (s *Store) List(ctx context.Context, request api.HitsRequest, owner string) (list api.HitList, err error) {
+	filter := hitlog.Filter{Owner: owner, Breakpoint: request.Breakpoint}
+	ctx, cancel := context.WithTimeout(ctx, api.WatchPeriod)
+	defer cancel()
+	s.db.Settle()
+	list.Next = request.After
+	_ = s.signalFor(owner).Until(ctx, func() bool {
+		err = s.db.View(func(tx *store.Tx) {
+			if request.Latest > 0 {
+				list.Next = filter.BeforeLast(tx, request.Latest)
+			}
+			list = filter.Page(tx, list.Next)
+		})
+		return err != nil || len(list.Hits) > 0 || list.More || list.Restarted || !request.Wait
+	})
+	list.Incomplete = s.missing()
+	return list, err
+}

@@ -1,0 +1,55 @@
+package hitlog
+
+import "lull.example/lull/internal/base/store"
+
+// Tallies has each breakpoint's Tally, at its id.
+var Tallies = store.Log[Tally]("tallies")
+
+// UnlistedPasses holds the number of each pass that was judged and is not yet in the log, by its id.
+var UnlistedPasses = store.Table[int]("unlisted-passes")
+
+// A Tally counts what happened at one breakpoint, hits that have since been dropped included.
+type Tally struct {
+	Passes   int `json:"passes"`             // that have reached the log
+	Numbered int `json:"numbered,omitempty"` // the highest number that a pass was given
+	Hits     int `json:"hits"`
+	Skipped  int `json:"skipped"`
+}
+
+// add counts a record once more, or once less.
+func (t *Tally) add(record *Record, times int) {
+	t.Passes += times
+	t.Numbered = max(t.Numbered, record.Pass)
+	if record.Verdict != Unmet {
+		t.Hits += times
+		t.Skipped += times * count(record.Skipped)
+	}
+}
+
+// A Verdict says whether a pass met its breakpoint's hit count.
+type Verdict uint8
+
+// A pass that is Unmet is never listed.
+const (
+	Undecided Verdict = iota
+	Met
+	Unmet
+)
+
+// A Judgement is a pass's verdict, and the number that it follows from.
+type Judgement struct {
+	Verdict Verdict `json:"verdict,omitempty"`
+	Pass    int     `json:"pass,omitempty"` // in the fleet-wide count; 0 in files of format 1
+}
+
+// AwaitsVerdict reports whether the record is a pass that is not yet known to be a hit.
+func (r *Record) AwaitsVerdict() bool {
+	return r.HitCondition != "" && r.Verdict == Undecided && !r.Uncounted
+}
+
+// GiveUpVerdict makes a pass that awaits one a hit, which says so. A copy with a verdict still replaces it.
+func (r *Record) GiveUpVerdict() {
+	if r.AwaitsVerdict() {
+		r.Uncounted, r.Note = true, "it is not known whether this pass met the hit count "+r.HitCondition
+	}
+}

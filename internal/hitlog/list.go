@@ -1,0 +1,101 @@
+package hitlog
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strconv"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/store"
+)
+
+const (
+	// A page ends after this many entries, or bytes of text.
+	pageEntries = 5_000
+	pageBytes   = 2 << 20
+)
+
+// A Filter selects hits. The zero value selects all.
+type Filter struct {
+	Owner      string
+	Breakpoint int
+}
+
+func ownerTerm(owner string) string { return "o" + owner }
+
+// termsOf returns the terms under which a hit is indexed.
+func termsOf(hit *api.Hit) []string {
+	return []string{"b" + strconv.Itoa(hit.Breakpoint), ownerTerm(hit.Owner)}
+}
+
+// terms returns those that a hit must have, the rarest first.
+func (f Filter) terms() []string {
+	none := termsOf(&api.Hit{})
+	return slices.DeleteFunc(termsOf(&api.Hit{Owner: f.Owner, Breakpoint: f.Breakpoint}), func(term string) bool { return slices.Contains(none, term) })
+}
+
+// walk returns the entries on one side of an index that may pass, and nil in place of those that do not.
+func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64, *api.Hit] {
+	terms := f.terms()
+	pick := func(e entry) *api.Hit {
+		if e.Verdict == Unmet || slices.ContainsFunc(terms, func(term string) bool { return !slices.Contains(termsOf(&e.Hit), term) }) {
+			return nil
+		}
+		return &e.Hit
+	}
+	all, posted := entries.After, postings.After
+	if backward {
+		all, posted = entries.Before, postings.Before
+	}
+	return func(yield func(uint64, *api.Hit) bool) {
+		if len(terms) == 0 {
+			all(tx, from)(func(index uint64, e entry) bool { return yield(index, pick(e)) })
+			return
+		}
+		// A breakpoint has one owner, so if its first hit is another's, all are.
+		for index := range posted(tx, terms[0], from) {
+			e, _ := entries.Get(tx, index)
+			if f.Owner != "" && e.Owner != f.Owner && e.Verdict != Unmet || !yield(index, pick(e)) {
+				return
+			}
+		}
+	}
+}
+
+// Page reads the hits after a cursor.
+func (f Filter) Page(tx *store.Tx, after api.Cursor) api.HitList {
+	list, last := api.HitList{Hits: []api.Hit{}}, entries.Last(tx)
+	// An entry that is missing below the last was dropped. Any other mismatch is another disk's cursor.
+	at, found := entries.Get(tx, after.Index)
+	if list.Restarted = after.Index > last || found && at.ID != after.Hit; list.Restarted {
+		after = api.Cursor{}
+	}
+	walked, size := 0, 0
+	for index, hit := range f.walk(tx, after.Index, false) {
+		if hit != nil {
+			list.Hits, size = append(list.Hits, *hit), size+len(hit.Message)+len(hit.Note)
+		}
+		if walked++; index < last && (walked == pageEntries || size > pageBytes) {
+			list.More, last = true, index
+			break
+		}
+	}
+	list.Next = cursorAt(tx, last)
+	return list
+}
+
+// BeforeLast returns the cursor after which the last so many hits follow.
+func (f Filter) BeforeLast(tx *store.Tx, hits int) api.Cursor {
+	for index, hit := range f.walk(tx, math.MaxUint64, true) {
+		if hits -= count(hit != nil); hits == 0 {
+			return cursorAt(tx, index-1)
+		}
+	}
+	return api.Cursor{}
+}
+
+func cursorAt(tx *store.Tx, index uint64) api.Cursor {
+	e, _ := entries.Get(tx, index)
+	return api.Cursor{Index: index, Hit: e.ID}
+}

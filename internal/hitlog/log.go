@@ -1,0 +1,150 @@
+package hitlog
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"lull.example/lull/internal/base/store"
+)
+
+var (
+	entries  = store.Log[entry]("hit-entries") // in the order of their first arrival
+	indexes  = store.Table[uint64]("hit-indexes")
+	stacks   = store.Logs[[]byte]("hit-stacks")   // by owner, at the entry's index
+	postings = store.Logs[[]byte]("hit-postings") // the indexes of the entries that have each term
+	writes   = store.Logs[uint64]("hit-writes")   // by host and run: the entry that each write led to
+	versions = store.Logs[uint64]("hit-versions") // by host, at each run: its last write here
+	usages   = store.Table[usage]("hit-usages")   // by owner's term
+	needs    = store.Table[int]("hit-builds")     // how many stacks need each
+)
+
+// A Run names one start of a daemon. Later ones tend to be higher, so hits are restored in their order.
+type Run uint64
+
+// NewRun returns a name that has not been used.
+func NewRun() Run { return Run(time.Now().UnixMilli())<<20 | rand.N[Run](1<<20) }
+
+func (r Run) on(host string) string { return host + "/" + strconv.FormatUint(uint64(r), 36) }
+
+// Limits say how much a log keeps. Past either, the owner who has the most loses their oldest.
+type Limits struct {
+	Hits       int
+	StackBytes int
+}
+
+// A Log is a daemon's handle on its log. Each method takes the name of a host,
+// which for an agent, that has only its own hits, is empty.
+type Log struct {
+	Limits
+	Run Run // changes only in a transaction that writes
+}
+
+// Add writes readings in this run, and returns those that are of new hits.
+func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record) {
+	change := l.begin(tx)
+	run, number := l.Run.on(host), versions.At(tx, host, uint64(l.Run))
+	for _, record := range records {
+		number++
+		change.put(record, write{run, number})
+	}
+	if len(records) > 0 {
+		versions.Put(tx, host, uint64(l.Run), number)
+	}
+	return change.finish()
+}
+
+// Reset empties the log, and goes on as another run.
+func (l *Log) Reset(tx *store.Tx, run Run) {
+	l.Run = run
+	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, stacks, postings, writes, versions, usages, needs, Tallies} {
+		table.Drop(tx)
+	}
+}
+
+// Find returns the best reading of a hit.
+func Find(tx *store.Tx, id string) (Record, bool) { return recordAt(tx, indexes.At(tx, id)) }
+
+func recordAt(tx *store.Tx, index uint64) (Record, bool) {
+	e, found := entries.Get(tx, index)
+	if e.hasStack() {
+		e.Stack = stacks.At(tx, e.Owner, index)
+	}
+	return e.Record, found
+}
+
+// Builds returns the builds that some stack in the log needs.
+func Builds(tx *store.Tx) (builds []string) {
+	for build := range needs.From(tx, "") {
+		builds = append(builds, build)
+	}
+	return builds
+}
+
+// A change is some writes in one transaction, whose sums are stored once at its end.
+type change struct {
+	Limits
+	tx      *store.Tx
+	last    uint64
+	tallies map[int]*Tally
+	usages  map[string]*usage // of all owners
+	touched map[string]bool
+	added   []Record
+}
+
+func (l *Log) begin(tx *store.Tx) *change {
+	c := &change{Limits: l.Limits, tx: tx, last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, touched: map[string]bool{}}
+	for _, used := range usages.From(tx, "") {
+		c.usages[used.Owner] = &used
+	}
+	return c
+}
+
+func (c *change) put(record Record, w write) {
+	next := entry{Record: record, StackBytes: len(record.Stack)}
+	next.Stack = nil
+	index, known := indexes.Get(c.tx, record.ID)
+	best, _ := entries.Get(c.tx, index)
+	if !known {
+		c.last++
+		index, c.added = c.last, append(c.added, record)
+		indexes.Put(c.tx, record.ID, index)
+		UnlistedPasses.Delete(c.tx, record.ID)
+	}
+	if !known || next.beats(&best) {
+		if known {
+			c.tally(best.Breakpoint).add(&best.Record, -1)
+			c.unlink(index, &best)
+		}
+		c.tally(next.Breakpoint).add(&next.Record, +1)
+		c.link(index, &next, record.Stack)
+		next.Writes = best.Writes
+		best = next
+	}
+	best.Writes = append(best.Writes, w)
+	entries.Put(c.tx, index, best)
+	writes.Put(c.tx, w.Run, w.Number, index)
+}
+
+func (c *change) tally(breakpoint int) *Tally {
+	if c.tallies[breakpoint] == nil {
+		tally, _ := Tallies.Get(c.tx, uint64(breakpoint))
+		c.tallies[breakpoint] = &tally
+	}
+	return c.tallies[breakpoint]
+}
+
+func (c *change) finish() []Record {
+	c.enforceLimits()
+	for breakpoint, tally := range c.tallies {
+		Tallies.Put(c.tx, uint64(breakpoint), *tally)
+	}
+	for owner := range c.touched {
+		if used := c.usages[owner]; used.Hits > 0 {
+			usages.Put(c.tx, ownerTerm(owner), *used)
+		} else {
+			usages.Delete(c.tx, ownerTerm(owner))
+		}
+	}
+	return c.added
+}

@@ -1,0 +1,62 @@
+// Package hitlog is the log of hits, which the coordinator and every agent keep
+// alike, and the one exchange that makes their copies agree. It does no I/O: each
+// step is a function of a transaction, so a simulator can run it in memory.
+//
+// A run is one start of a daemon. What a run writes for a host is numbered from 1,
+// so a disk is described by the last number that it has of each run: its Versions.
+// A run's name is never used again, and so an old or empty disk needs no special
+// case. It just has lower numbers.
+package hitlog
+
+import (
+	"slices"
+
+	"lull.example/lull/internal/api"
+)
+
+// A Record is one reading of a hit. Only its host's agent makes readings, and a better one is a later write.
+type Record struct {
+	api.Hit
+	Judgement
+	HitCondition string `json:"hit_condition,omitempty"`
+	Uncounted    bool   `json:"uncounted,omitempty"` // its hit count was never tested
+	Skipped      bool   `json:"skipped,omitempty"`   // a limit left it without its stack or message
+	// Stack is stored and passed on unread, for as long as its owner's quota allows.
+	Stack []byte `json:"stack,omitempty"`
+	// Builds names the symbols that are needed to read Stack.
+	Builds []string `json:"builds,omitempty"`
+	// Revision is higher in a reading that has more of the stack.
+	Revision int `json:"revision,omitempty"`
+}
+
+// An entry is the best reading of a hit. Its stack is stored apart.
+type entry struct {
+	Record
+	StackBytes int     `json:"stack_bytes,omitempty"`
+	Evicted    bool    `json:"evicted,omitempty"` // its stack has been
+	Writes     []write `json:"writes"`            // that lead to it
+}
+
+type write struct {
+	Run    string `json:"run"`
+	Number uint64 `json:"n"`
+}
+
+func (e *entry) hasStack() bool { return e.StackBytes > 0 && !e.Evicted }
+
+// beats orders the readings of a hit, so that all copies keep the same one in whatever order they come.
+func (e *entry) beats(other *entry) bool { return slices.Compare(e.rank(), other.rank()) > 0 }
+
+func (e *entry) rank() []int {
+	return []int{
+		count(e.Verdict == Unmet), count(!e.Uncounted),
+		count(e.StackBytes > 0), count(!e.Skipped), e.Revision, count(e.Kind == api.HitStop),
+	}
+}
+
+func count(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,107 @@
+package hitlog
+
+import (
+	"maps"
+	"slices"
+
+	"lull.example/lull/internal/base/store"
+)
+
+const (
+	// A message has at most this many records, and ends with the first to pass this many bytes.
+	messageRecords = 5_000
+	messageBytes   = 4 << 20
+	// MaxSentStack is the size of the largest stack that a message carries. One that was refused would hold up all later hits.
+	MaxSentStack = 32 << 20
+)
+
+// Versions has the last write of each run that a disk has, for one host.
+type Versions map[Run]uint64
+
+// Covers reports whether v has every write that other has.
+func (v Versions) Covers(other Versions) bool {
+	for run, last := range other {
+		if v[run] < last {
+			return false
+		}
+	}
+	return true
+}
+
+// A Message says what its sender has, and carries some of what the receiver lacked.
+// It may be lost, repeated or late, and either side may have changed disks meanwhile.
+type Message struct {
+	Have  Versions `json:"have"`
+	Parts []Part   `json:"parts,omitempty"`
+}
+
+// A Part is one run's writes in a range. Those of hits that have been dropped are left out.
+type Part struct {
+	Run     Run      `json:"run"`
+	After   uint64   `json:"after"`
+	Through uint64   `json:"through"`
+	Numbers []uint64 `json:"numbers"` // of each record's write
+	Records []Record `json:"records"`
+}
+
+// Offer returns the next message for a copy, given the last one heard from it, or nil.
+// The copies agree once each side's Have covers the other's.
+func Offer(tx *store.Tx, host string, heard *Message) Message {
+	message := Message{Have: Versions{}}
+	for run, last := range versions.After(tx, host, 0) {
+		message.Have[Run(run)] = last
+	}
+	if heard == nil {
+		return message
+	}
+	var load Load
+	for _, run := range slices.Sorted(maps.Keys(message.Have)) {
+		part := Part{Run: run, After: heard.Have[run], Through: message.Have[run]}
+		if part.After >= part.Through || load.IsFull() {
+			continue
+		}
+		for number, index := range writes.After(tx, run.on(host), part.After) {
+			if load.IsFull() {
+				part.Through = number - 1
+				break
+			}
+			record, _ := recordAt(tx, index)
+			part.Numbers, part.Records = append(part.Numbers, number), append(part.Records, load.Add(record))
+		}
+		message.Parts = append(message.Parts, part)
+	}
+	return message
+}
+
+// A Load measures the records that go into one message.
+type Load struct{ records, bytes int }
+
+// IsFull reports whether the message must end.
+func (l *Load) IsFull() bool { return l.records >= messageRecords || l.bytes > messageBytes }
+
+// Add returns a record as it can be sent.
+func (l *Load) Add(record Record) Record {
+	if len(record.Stack) > MaxSentStack {
+		record.Stack = nil
+	}
+	l.records, l.bytes = l.records+1, l.bytes+len(record.Stack)+len(record.Message)+len(record.Note)
+	return record
+}
+
+// Take stores what a message adds, and returns the records that are of new hits.
+func (l *Log) Take(tx *store.Tx, host string, message Message) (added []Record) {
+	change := l.begin(tx)
+	for _, part := range message.Parts {
+		run, have := part.Run.on(host), versions.At(tx, host, uint64(part.Run))
+		if part.After > have || part.Through <= have || len(part.Numbers) != len(part.Records) {
+			continue // it was meant for another disk, or has come before
+		}
+		for i, number := range part.Numbers {
+			if number > have {
+				change.put(part.Records[i], write{run, number})
+			}
+		}
+		versions.Put(tx, host, uint64(part.Run), part.Through)
+	}
+	return change.finish()
+}
