@@ -62,15 +62,13 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	return hostapi.Welcome{ID: link.id, Name: link.name, Key: c.clockKey(orders), Orders: orders.Orders, Version: orders.version}, nil
 }
 
-// checkVersion refuses an agent of another release.
+// checkVersion refuses an agent that speaks another protocol. Releases may differ, so that a rolling upgrade keeps stops on.
 func (c *coordinator) checkVersion(request hostapi.JoinRequest) error {
-	ours, theirs := version.String(), request.Version
-	if request.Protocol != hostapi.Protocol {
-		ours, theirs = fmt.Sprintf("%s (protocol %d)", ours, hostapi.Protocol), fmt.Sprintf("%s (protocol %d)", theirs, request.Protocol)
-	} else if !version.Differ(ours, theirs) {
+	if request.Protocol == hostapi.Protocol {
 		return nil
 	}
-	err := rpc.Errorf(rpc.Invalid, "the agent is lull %s and the coordinator is lull %s; install the same version on both", theirs, ours)
+	err := rpc.Errorf(rpc.Invalid, "the agent is lull %s (protocol %d) and the coordinator is lull %s (protocol %d); upgrade the older one",
+		request.Version, request.Protocol, version.String(), hostapi.Protocol)
 	c.refusals.Do(func() { slog.Warn("refused a host", "host", request.Name, "error", err) })
 	return err
 }

@@ -78,8 +78,6 @@ func (c *Client) unreachable(ctx context.Context, err error) error {
 		return ctx.Err()
 	case errors.Is(err, errWrongKey):
 		return Errorf(Unauthenticated, "the server at %s is not the one that this ticket names; ask for a new ticket (`lull invite`)", c.Address())
-	case errors.Is(err, errOldServer):
-		return Errorf(Invalid, "the lull at %s is older than this one; install the same version on both", c.Address())
 	}
 	return Errorf(Unavailable, "no answer from %s: %v", c.Address(), err)
 }

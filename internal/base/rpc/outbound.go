@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"math"
 	"net"
 	"slices"
@@ -16,8 +15,6 @@ const (
 	// serverSilence is how long a server may send nothing before it counts as gone.
 	serverSilence = 2 * beatPeriod
 )
-
-var errOldServer = errors.New("the server speaks only HTTP")
 
 // A line is the way to one server. It connects when a call needs that.
 type line struct {
@@ -168,10 +165,5 @@ func (l *line) dial(ctx context.Context) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := dialed.(*tls.Conn)
-	if conn.ConnectionState().NegotiatedProtocol != protocol {
-		_ = conn.NetConn().Close()
-		return nil, errOldServer
-	}
-	return conn, nil
+	return dialed.(*tls.Conn), nil
 }

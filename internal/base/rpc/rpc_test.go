@@ -5,12 +5,10 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -111,14 +109,8 @@ func TestBrowsersGetJSONOverHTTP2(t *testing.T) {
 
 func TestOtherVersionsAreNamed(t *testing.T) {
 	address, identity, _ := serve(t)
-	old := httptest.NewUnstartedServer(nil)
-	old.TLS = &tls.Config{Certificates: []tls.Certificate{identity.certificate}}
-	old.StartTLS()
-	defer old.Close()
-	for _, address := range []string{address, old.Listener.Addr().String()} {
-		_, err := NewMethod[string, string]("unknown").Call(t.Context(), NewClient(address, identity.Fingerprint, "open"), "")
-		if err == nil || !strings.Contains(err.Error(), "same version") {
-			t.Errorf("got %v, want advice about versions", err)
-		}
+	_, err := NewMethod[string, string]("unknown").Call(t.Context(), NewClient(address, identity.Fingerprint, "open"), "")
+	if err == nil || !strings.Contains(err.Error(), "same version") {
+		t.Errorf("got %v, want advice about versions", err)
 	}
 }

@@ -3,7 +3,6 @@ package version
 
 import (
 	"runtime/debug"
-	"strings"
 )
 
 // unknown is the version of a build from source with no version control.
@@ -21,12 +20,4 @@ func String() string {
 		return info.Main.Version
 	}
 	return unknown
-}
-
-// Differ reports whether two versions are known to be different releases or
-// commits. What follows a plus sign, such as +dirty, does not count.
-func Differ(a, b string) bool {
-	a, _, _ = strings.Cut(a, "+")
-	b, _, _ = strings.Cut(b, "+")
-	return a != b && a != unknown && b != unknown
 }
