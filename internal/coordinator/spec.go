@@ -10,7 +10,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
-	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/reader/expr"
 )
 
 const (
@@ -31,7 +31,8 @@ func checkSpec(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.Invalid, "a breakpoint either captures or logs; set two for both")
 	}
 	_, err := parseHitCondition(spec.HitCondition)
-	return cmp.Or(err, inspect.CheckLog(spec.Log))
+	_, errLog := expr.ParseMessage(spec.Log)
+	return cmp.Or(err, errLog)
 }
 
 // checkGroup refuses what looks like a mistyped group. Any other unknown group

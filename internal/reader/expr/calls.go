@@ -126,13 +126,7 @@ func (c *checker) methodCall(e *ast.CallExpr, fun *ast.SelectorExpr) (*node, err
 	if len(e.Args) > 0 {
 		return nil, ErrCall
 	}
-	n, err := c.method(x, fun.Sel.Name, 0)
-	if err != nil {
-		return nil, err
-	}
-	copied := *n
-	copied.text = c.text(e)
-	return &node{kind: conversion, typ: n.typ, in: []*node{&copied}}, nil // a call's result is no constant
+	return c.method(x, fun.Sel.Name, 0)
 }
 
 // method works out a call with no arguments from the source of a getter.
@@ -158,11 +152,16 @@ func (c *checker) method(x *node, name string, depth int) (_ *node, err error) {
 			d, scope = &stated, &Scope{Program: c.Program, Package: path}
 		}
 		if d != nil {
-			receiver, byPointer := strings.CutPrefix(d.Receiver, "*")
+			name, byPointer := strings.CutPrefix(d.Receiver, "*")
 			if scope.Image = c.Image; byPointer {
 				x = pointer
 			}
-			return c.getter(d, scope, map[string]*node{receiver: x})
+			x = &node{kind: receiver, typ: x.typ, text: x.text, in: []*node{x}}
+			body, err := c.getter(d, scope, map[string]*node{name: x})
+			if err != nil {
+				return nil, err
+			}
+			return &node{kind: getter, typ: body.typ, in: []*node{x, body}}, nil
 		}
 		if c.Program.mayHaveMethod(path, member) {
 			return nil, ErrCall

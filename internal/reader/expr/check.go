@@ -41,6 +41,8 @@ type Variable struct {
 	Line int // of its declaration
 	// Unsure says that it has this value at some time, but perhaps not now.
 	Unsure bool
+	// Missing, if not nil, says why no part of it can be read here.
+	Missing error
 	// Value is for a scope with an Image.
 	Value func() (Value, error)
 	// Code returns the stub's code for size bytes of it; higher bytes are rubbish. Addr is
@@ -116,6 +118,8 @@ const (
 	call                    // name(in...)
 	composite               // in[i] is part number parts[i]; index is the length
 	choice                  // if in[0] then in[1] else in[2]
+	getter                  // in[1], in which the receiver in[0] may stand many times
+	receiver                // in[0], which is evaluated once and kept in value
 )
 
 // A node is a part of a typed tree.

@@ -3,7 +3,12 @@ package expr
 import (
 	"errors"
 	"fmt"
+	"go/ast"
+	"go/token"
 	"go/types"
+	"strings"
+
+	"lull.example/lull/internal/inject/trap/cond"
 )
 
 // ErrNotInStub says that an expression is beyond the stub, but may be right.
@@ -14,7 +19,151 @@ func (e *Expr) checkCondition() error {
 		return fmt.Errorf("%s: it is not true or false: compare it with something", e.root.text)
 	}
 	if name := e.Unsure(); name != "" {
-		return fmt.Errorf("%s is unsure, since the source of this build is not at hand, and hits could be missed or false: build with `lull build`", name)
+		return fmt.Errorf("%s is unsure, since this host lacks the source, so hits could be missed or false: build with `lull build`", name)
 	}
 	return nil
+}
+
+// A Condition is one that has been compiled for a place.
+type Condition struct {
+	// Code is false only if the condition is not met. It is nil if the stub can rule out nothing.
+	Code *cond.Expr
+	// Rest is what Test must still find true of a pass that Code lets by. It may be empty.
+	Rest string
+}
+
+// Condition compiles as much of a condition as the stub can test. The scope has no Image.
+func (s *Scope) Condition(source string) (compiled Condition, err error) {
+	whole, err := s.Check(source)
+	if err != nil {
+		return compiled, err
+	}
+	if err := whole.checkCondition(); err != nil {
+		return compiled, err
+	}
+	for _, v := range whole.Variables {
+		if v.Missing != nil {
+			return compiled, v.Missing
+		}
+	}
+	root, _ := Parse(source)
+	var rest []string
+	for _, term := range terms(root) {
+		text := textOf(source, term)
+		e, err := s.Check(text)
+		if err != nil {
+			return compiled, err
+		}
+		c := newCompiler(s.Program)
+		code := c.test(e.root, true)
+		if c.err != nil {
+			return compiled, fmt.Errorf("%s: %w", text, c.err)
+		}
+		if len(rest) > 0 && c.mayFail { // what comes before it may be its guard
+			code, c.undecided = cond.Try(code, yes), true
+		}
+		if code != yes && compiled.Code != nil {
+			code = cond.And(compiled.Code, code)
+		}
+		if _, err := cond.Compile(code, 0); err != nil {
+			c.undecided = true
+		} else if code != yes {
+			compiled.Code = code
+		}
+		if c.undecided {
+			rest = append(rest, text)
+		}
+	}
+	compiled.Rest = strings.Join(rest, "&&")
+	return compiled, nil
+}
+
+func terms(e ast.Expr) []ast.Expr {
+	if and, ok := ast.Unparen(e).(*ast.BinaryExpr); ok && and.Op == token.LAND {
+		return append(terms(and.X), terms(and.Y)...)
+	}
+	return []ast.Expr{e}
+}
+
+var no, yes = cond.Const(0), cond.Const(1)
+
+// test compiles a boolean. What the stub cannot decide is taken to be as wanted, so that the
+// pass goes on to a reader.
+func (c *compiler) test(n *node, wanted bool) *cond.Expr {
+	guess := map[bool]*cond.Expr{true: yes, false: no}[wanted]
+	switch {
+	case n.kind == unary && n.op == token.NOT:
+		return cond.Not(c.test(n.in[0], !wanted))
+	case n.kind == operation && (n.op == token.LAND || n.op == token.LOR):
+		x := c.test(n.in[0], wanted)
+		guarded, y := c.undecided, c.test(n.in[1], wanted)
+		if guarded && c.mayFail {
+			y = cond.Try(y, guess)
+		}
+		if n.op == token.LAND {
+			return cond.And(x, y)
+		}
+		return cond.Or(x, y)
+	case c.err != nil:
+		return guess
+	}
+	var code *cond.Expr
+	switch {
+	case n.kind == operation && n.op == token.EQL:
+		code = c.equalNodes(n.in[0], n.in[1], guess)
+	case n.kind == operation && n.op == token.NEQ:
+		code = cond.Not(c.equalNodes(n.in[0], n.in[1], cond.Not(guess)))
+	case n.kind == call && n.name == "errors.Is":
+		c.undecided = true
+		code = c.both(n.in[0], n.in[1], func(err, target operand) *cond.Expr {
+			return cond.If(cond.And(err.read(0, wordSize), target.read(0, wordSize)), guess, cond.Equal(err.read(0, wordSize), target.read(0, wordSize)))
+		})
+	default:
+		code = c.word(n)
+	}
+	if errors.Is(c.err, ErrNotInStub) {
+		c.err, c.undecided = nil, true
+		return guess
+	}
+	return code
+}
+
+// A Read is a value in memory that an expression needs, with all that it leads to.
+type Read struct {
+	// Addr is worked out at the hit. It may fail, as the expression then would too.
+	Addr *cond.Expr
+	Size uint64
+	// Type is nil for the bytes on the way to another Read, such as a pointer.
+	Type types.Type
+}
+
+// Reads returns where the expression looks outside its frame's own variables, as far as the
+// stub's code can say. The scope has no Image.
+func (e *Expr) Reads() (reads []Read) {
+	seen := map[*node]bool{}
+	var visit func(n *node, whole bool)
+	visit = func(n *node, whole bool) {
+		if n == nil || seen[n] {
+			return
+		}
+		seen[n] = true
+		compiled := false
+		if n.kind == global || n.kind == deref || n.kind == field || n.kind == index || n.kind == assertion || n.kind == local {
+			c := newCompiler(e.scope.Program)
+			addr := c.with(n, c.address)
+			if _, err := cond.Compile(addr, 0); c.err == nil && err == nil {
+				compiled = true
+				if whole {
+					reads = append(reads, Read{addr, e.scope.Program.Size(n.typ), n.typ})
+				} else if !is[*types.Struct](n.typ.Underlying()) && !is[*types.Array](n.typ.Underlying()) {
+					reads = append(reads, Read{Addr: addr, Size: e.scope.Program.Size(n.typ)})
+				}
+			}
+		}
+		for i, in := range n.in {
+			visit(in, !compiled || i > 0 || is[*types.Map](in.typ.Underlying()))
+		}
+	}
+	visit(e.root, true)
+	return reads
 }

@@ -15,6 +15,9 @@ const (
 	itabType                      = 8
 )
 
+// directFlag is in a type's flags or, in Go 1.25, its kind. See IsDirect.
+const directFlag = 1<<5 | 1<<29
+
 // A module is the executable or a plugin, and where its runtime types are.
 type module struct{ types, end uint64 }
 
@@ -113,9 +116,8 @@ func (v Value) Dynamic() (Value, error) {
 	}
 	direct := v.Image.IsDirect(typ)
 	if direct && !IsTemporary(addr) { // but for a pointer to what is never in the heap, such as C's incomplete types
-		const flag = 1<<5 | 1<<29 // among the flags or, in Go 1.25, the kind
 		flags, err := v.Image.number(addr+typeFlags, 4)
-		if err != nil || flags&flag != 0 {
+		if err != nil || flags&directFlag != 0 {
 			return v.part(typ, wordSize), err
 		}
 	} else if direct {

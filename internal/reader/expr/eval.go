@@ -65,6 +65,8 @@ func (im *Image) eval(n *node) (Value, error) {
 			result, err = im.truth(n.in[1])
 		}
 		return im.boolean(n.typ, result), err
+	case n.kind == receiver && n.value.Type != nil:
+		return n.value, nil
 	case n.kind == choice:
 		chosen, err := im.truth(n.in[0])
 		if err != nil {
@@ -108,6 +110,11 @@ func (im *Image) apply(n *node, in []Value) (Value, error) {
 		return im.Words(n.typ, im.Words(uintptrType, n.addr+im.shift).Addr), nil
 	case known:
 		return n.value, nil
+	case receiver:
+		n.value = in[0]
+		return n.value, nil
+	case getter:
+		return in[1].Copy()
 	case field:
 		return in[0].Field(n.index), nil
 	case deref:
@@ -160,7 +167,7 @@ func (im *Image) constant(typ types.Type, value constant.Value) (Value, error) {
 		data, err := im.allocate(uint64(len(text)))
 		return im.sequence(typ, data, copy(data, text)), err
 	case has(typ, types.IsComplex):
-		half := im.At(typ, 0).half(0).Type
+		half := im.half(typ)
 		return im.complex(typ, complex(floatOf(half, constant.Real(value)), floatOf(half, constant.Imag(value)))), nil
 	case has(typ, types.IsFloat):
 		return im.float(typ, floatOf(typ, value)), nil

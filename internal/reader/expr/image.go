@@ -2,9 +2,10 @@ package expr
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"go/types"
+
+	"lull.example/lull/internal/target"
 )
 
 // Memory is a process's memory, or a copy of some of it.
@@ -14,7 +15,7 @@ type Memory interface {
 }
 
 // ErrNotCaptured is what a Memory's error wraps if its copy lacks the bytes.
-var ErrNotCaptured = errors.New("not captured")
+var ErrNotCaptured = target.ErrNotCaptured
 
 // A Panic says that Go would have panicked.
 type Panic struct{ Reason string }

@@ -107,7 +107,7 @@ func (c *checker) localType(name string) (meaning, error) {
 	const maxLocalTypes = 500
 	var all, used []types.Type
 	for i := 1; i <= maxLocalTypes; i++ {
-		if entry := c.Program.build.Type(fmt.Sprint(symbol(c.Package, name), "·", i)); entry != nil {
+		if entry := c.Program.build.Type(fmt.Sprint(Symbol(c.Package, name), "·", i)); entry != nil {
 			all = append(all, c.Program.TypeOf(entry))
 		}
 	}
@@ -159,7 +159,7 @@ func (p *Program) declaration(path, name string) (*Declaration, *Scope) {
 
 // member finds a name at a package's top level. The instance is the type arguments that follow it, if any.
 func (c *checker) member(path, name, instance string) (meaning, error) {
-	build, full := c.Program.build, symbol(path, name)
+	build, full := c.Program.build, Symbol(path, name)
 	if path == "unsafe" && name == "Pointer" {
 		return meaning{typ: types.Typ[types.UnsafePointer]}, nil
 	}
@@ -247,7 +247,7 @@ func (c *checker) packagesNamed(e ast.Expr) (paths []string, imported bool) {
 			return []string{path}, true
 		}
 	}
-	if found, err := c.member(c.Package, name.Name, ""); err != nil || found.exists() {
+	if found, err := c.member(c.Package, name.Name, ""); err != nil || found.value != nil && found.value.kind != function {
 		return nil, false
 	}
 	if name.Name == "unsafe" {

@@ -159,7 +159,7 @@ var typePrefix = regexp.MustCompile(`^(\*|\[(\d*)\])`)
 func (p *Program) quotedType(name string) (types.Type, error) {
 	escaped := qualified.ReplaceAllStringFunc(name, func(word string) string {
 		dot := strings.LastIndex(word, ".")
-		return symbol(word[:dot], word[dot+1:])
+		return Symbol(word[:dot], word[dot+1:])
 	})
 	for _, name := range []string{name, escaped} {
 		if entry := p.build.Type(name); entry != nil {

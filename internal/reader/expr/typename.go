@@ -62,8 +62,8 @@ func Unescape(name string) string {
 	})
 }
 
-// symbol is the linker's name for a member of a package.
-func symbol(path, member string) string {
+// Symbol is the linker's name for a member of a package.
+func Symbol(path, member string) string {
 	var name strings.Builder
 	slash := strings.LastIndex(path, "/")
 	for i, b := range []byte(path) {
@@ -135,7 +135,7 @@ func (s speller) member(name string) string {
 	if s.path == "" || token.IsExported(name) {
 		return name
 	}
-	return symbol(s.path, name)
+	return Symbol(s.path, name)
 }
 
 func (s speller) structure(typ *types.Struct) string {

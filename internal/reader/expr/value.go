@@ -80,10 +80,7 @@ func (v Value) Complex() (complex128, error) {
 
 // half is the real or the imaginary part.
 func (v Value) half(i uint64) Value {
-	if v.Size() == wordSize {
-		return v.part(types.Typ[types.Float32], i*4)
-	}
-	return v.part(types.Typ[types.Float64], i*wordSize)
+	return v.part(v.Image.half(v.Type), i*v.Size()/2)
 }
 
 // IsNil tests a pointer, slice, map, channel, function or interface.

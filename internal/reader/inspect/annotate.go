@@ -23,7 +23,8 @@ import (
 
 // Annotate appends to a newly linked program a digest of each of its files, for
 // hosts that do not have the source. Without it an optimised variable is unsure. They go
-// in a zip archive, which the loader ignores, and hold no source text but names and hashes.
+// in a zip archive, which the loader ignores, and hold no source text but names, hashes, constants
+// and the expressions that getters return.
 //
 // It must run in the program's module, and does nothing to a binary that lull cannot read.
 func Annotate(binary string) error {
@@ -47,6 +48,8 @@ func Annotate(binary string) error {
 	for i := range encoded {
 		encoded[i] = make(chan []byte, 1)
 	}
+	declared := make(chan map[string][]byte, 1)
+	go func() { declared <- describePackages(file) }()
 	go func() { // beside the compression, and in its order
 		var parsers errgroup.Group
 		parsers.SetLimit(runtime.GOMAXPROCS(0))
@@ -66,20 +69,22 @@ func Annotate(binary string) error {
 			})
 		}
 	}()
-	for i, name := range names {
-		data := <-encoded[i]
-		if data == nil {
-			continue
-		}
-		entry, err := archive.Create(annotationName(name))
-		if err == nil {
-			_, err = entry.Write(data)
-		}
-		if err != nil {
-			return err
+	add := func(name string, data []byte) {
+		if err == nil && data != nil {
+			var entry io.Writer
+			if entry, err = archive.Create(name); err == nil {
+				_, err = entry.Write(data)
+			}
 		}
 	}
-	return errors.Join(archive.Close(), file.Close())
+	for i, name := range names {
+		add(annotationName(name), <-encoded[i])
+	}
+	packages := <-declared
+	for _, name := range slices.Sorted(maps.Keys(packages)) {
+		add(name, packages[name])
+	}
+	return errors.Join(err, archive.Close(), file.Close())
 }
 
 func annotationName(file string) string { return path.Join("digests", file) }
@@ -125,15 +130,6 @@ func sourcesOf(file *os.File) map[string]sourceFile {
 
 // annotation returns what Annotate recorded of a file, if it did.
 func annotation(archive *zip.Reader, file string) (found digest, ok bool) {
-	if archive == nil {
-		return found, false
-	}
-	entry, err := archive.Open(annotationName(file))
-	if err != nil {
-		return found, false
-	}
-	defer entry.Close()
-	const maxBytes = 16 << 20
-	err = json.NewDecoder(io.LimitReader(entry, maxBytes)).Decode(&found)
-	return found, err == nil
+	ok = readAnnotation(archive, annotationName(file), &found)
+	return found, ok
 }

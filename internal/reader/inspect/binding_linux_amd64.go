@@ -12,6 +12,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/reader/expr"
 )
 
 // A frame is one function call, whose variables Delve lists and lull locates.
@@ -210,10 +211,10 @@ func (b *binding) code(offset, size int64) (*cond.Expr, error) {
 		case inside < 0 || inside+size > p.size():
 		case c.kind == slot:
 			return cond.Load(cond.Frame(int64(b.frame.address(c)-imaginedSP)+inside), int(size)), nil
-		case c.at < cond.Registers && inside == 0:
+		case (c.at < cond.Registers || c.at >= int64(cond.X0) && c.at < int64(cond.G)) && inside == 0:
 			return cond.Reg(cond.Register(c.at)), nil
 		default:
-			return nil, errNotInStub
+			return nil, expr.ErrNotInStub
 		}
 	}
 	return nil, missingValue(b.name, errOptimised)

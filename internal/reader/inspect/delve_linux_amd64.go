@@ -54,6 +54,75 @@ func globalsOf(info *proc.BinaryInfo, prefix string) map[string]dwarf.Offset {
 	return found
 }
 
+func refIn(ref reflect.Value) entryRef {
+	return entryRef{int(ref.FieldByName("imageIndex").Int()), dwarf.Offset(ref.FieldByName("offset").Uint())}
+}
+
+// globalsByName returns all the globals.
+func globalsByName(info *proc.BinaryInfo) map[string]globalEntry {
+	type packageVar struct {
+		name   string
+		unit   unsafe.Pointer
+		offset dwarf.Offset
+		addr   uint64
+	}
+	all := *(*[]packageVar)(field(info, "packageVars").Addr().UnsafePointer())
+	found := make(map[string]globalEntry, len(all))
+	for _, global := range all {
+		image := 0
+		for i, other := range info.Images {
+			if i > 0 && unitAt(other, global.offset) == global.unit {
+				image = i
+			}
+		}
+		if known, ok := found[global.name]; global.addr != info.Images[image].StaticBase && (!ok || image < known.image) {
+			found[global.name] = globalEntry{entryRef{image, global.offset}, global.addr}
+		}
+	}
+	return found
+}
+
+func eachConstant(info *proc.BinaryInfo, visit func(name string, typ entryRef, value int64)) {
+	type constantValue struct {
+		name, fullName string
+		value          int64
+		singleBit      bool
+	}
+	for typ, constants := range field(info, "consts").Seq2() {
+		for _, c := range *(*[]constantValue)(constants.Elem().FieldByName("values").Addr().UnsafePointer()) {
+			visit(c.fullName, refIn(typ), c.value)
+		}
+	}
+}
+
+func typeByName(info *proc.BinaryInfo, name string) (entryRef, bool) {
+	ref := field(info, "types").MapIndex(reflect.ValueOf(name))
+	if !ref.IsValid() {
+		return entryRef{}, false
+	}
+	return refIn(ref), true
+}
+
+func typeNames(info *proc.BinaryInfo) (names []string) {
+	for name := range field(info, "types").Seq() {
+		names = append(names, name.String())
+	}
+	return names
+}
+
+// describedIn finds the entry for a runtime type, by its offset among the image's.
+func describedIn(image *proc.Image, offset uint64) (dwarf.Offset, bool) {
+	entry := field(image, "runtimeTypeToDIE").MapIndex(reflect.ValueOf(offset))
+	if !entry.IsValid() || offset == 0 {
+		return 0, false
+	}
+	return dwarf.Offset(entry.FieldByName("offset").Uint()), true
+}
+
+func dwarfOfImage(image *proc.Image) *dwarf.Data {
+	return (*dwarf.Data)(field(image, "dwarf").UnsafePointer())
+}
+
 func lineTableOf(fn *proc.Function) *line.DebugLineInfo {
 	return (*line.DebugLineInfo)(field(fn, "cu", "lineInfo").UnsafePointer())
 }

@@ -194,7 +194,7 @@ func (st *still) scope(depth int) *scope {
 // newScope returns the scope of a frame, which the frames around a loop may follow.
 // Only those whose CFA is innermost have their registers.
 func (p *Process) newScope(s *symbols, g *proc.G, innermost int64, frames ...proc.Stackframe) *scope {
-	own := &scope{named: map[string]*located{}}
+	own := &scope{process: p, symbols: s, named: map[string]*located{}}
 	for _, f := range frames {
 		view := proc.FrameToScope(s.target, s.backend.memory, nil, 0, f)
 		if closure := s.closures[f.Call.Fn.Entry]; closure != nil && !f.Inlined {
@@ -262,7 +262,7 @@ func (p *Process) inScope(place api.Place, f func(*scope) error) error {
 	}
 	if place.G == 0 && place.Goroutine == 0 {
 		mem := p.newMemory()
-		err := s.use(mem, func() error { return f(&scope{globals: s.globalScope(), mem: mem}) })
+		err := s.use(mem, func() error { return f(&scope{process: p, symbols: s, globals: s.globalScope(), mem: mem}) })
 		if mem.failure != nil {
 			return mem.failure
 		}

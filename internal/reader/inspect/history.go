@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/tools/go/cfg"
+
+	"lull.example/lull/internal/reader/expr"
 )
 
 // lines is a range of source lines, with both its ends.
@@ -19,7 +21,8 @@ func (l lines) contain(line int) bool { return l.First <= line && line <= l.Last
 
 // A digest is what lull needs to know of a source file. Annotate stores it as JSON.
 type digest struct {
-	Variables histories `json:"variables"`
+	Variables histories  `json:"variables"`
+	Names     *expr.File `json:"names,omitempty"`
 	placings
 	wording
 }
@@ -34,7 +37,8 @@ func digestOf(source string) digest {
 		return digest{wording: wordingOf(source, nil, nil)}
 	}
 	marks, words := findPlacings(files, file), wordingOf(source, files, file) // first, since findHistories changes the tree
-	return digest{findHistories(files, file), marks, words}
+	names := expr.LocalNames(files, file)
+	return digest{findHistories(files, file), names, marks, words}
 }
 
 // histories holds a file's variables, by name.

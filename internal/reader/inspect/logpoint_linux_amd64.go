@@ -4,12 +4,13 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/expr"
 )
 
 // Log returns a logpoint's message at a parked hit. An expression that fails is
 // shown as its error.
 func (p *Process) Log(hit trap.Hit, message string) (string, error) {
-	parts, err := parseLog(message)
+	parts, err := expr.ParseMessage(message)
 	if err != nil {
 		return "", err
 	}
@@ -21,14 +22,15 @@ func (p *Process) Log(hit trap.Hit, message string) (string, error) {
 	err = st.read(st.top, func() error {
 		s := st.scope(st.top)
 		for _, part := range parts {
-			out.WriteString(part.text)
-			if part.expr == nil {
+			out.WriteString(part.Text)
+			if part.Source == "" {
 				continue
 			}
-			if v, err := s.evaluate(part.expr, localLoad); err != nil {
+			e, _ := parseExpression(part.Source)
+			if v, err := s.evaluate(e, localLoad); err != nil {
 				out.WriteString(unavailable(err.Error()))
 			} else {
-				if s.isUnsure(part.expr) {
+				if s.isUnsure(e) {
 					out.WriteString(unsureMark)
 				}
 				out.WriteString((&renderer{mem: st.mem, width: maxLine}).variable(v, "", 0, 0).Value)

@@ -28,9 +28,8 @@ type Location struct {
 	// Depths has, for the address of each place, the depth of the frame that was asked for: see target.Thread.
 	Depths map[uint64]int
 
-	tests map[uint64]*test // by place, in the symbols' addresses
-
-	needsG bool // as runtime.curg.goid does
+	// Tests has, for the address of each place, the part of the condition that Test evaluates.
+	Tests map[uint64]string
 }
 
 type resolveKey struct {
@@ -74,16 +73,8 @@ func (p *Process) resolve(s *symbols, location, condition string) (*Location, er
 	}
 	sites := placed.sites
 	first := sites[0].frame.Call
-	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), tests: map[uint64]*test{}, Depths: map[uint64]int{}}
+	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), Tests: map[uint64]string{}, Depths: map[uint64]int{}}
 	found.Statement, found.Note = placed.statement, placed.note
-	found.needsG = strings.Contains(condition, "runtime.")
-	var e *expression
-	if condition != "" {
-		if e, err = parseExpression(condition); err != nil {
-			return nil, err
-		}
-	}
-	unsure := false
 	for i, site := range sites {
 		const maxWarmed = 16
 		if i < maxWarmed {
@@ -91,24 +82,17 @@ func (p *Process) resolve(s *symbols, location, condition string) (*Location, er
 		}
 		found.Depths[p.toProcess(site.pc)] = site.depth
 		place := trap.Place{PC: p.toProcess(site.pc)}
-		if e != nil {
-			var rest *test
-			c := &compiler{e, p.scopeAt(s, site), p.relocation, site}
-			if place.Condition, rest, err = c.compileCondition(); err != nil {
+		if condition != "" {
+			compiled, err := p.scopeAt(s, site).typed().Condition(condition)
+			if err != nil {
 				return nil, fmt.Errorf("condition: %w", err)
 			}
-			unsure = unsure || c.isUnsure(p.digest(s, site.frame.Call.File))
-			if rest != nil {
-				found.tests[site.pc], found.AgentTests = rest, true
+			if place.Condition = compiled.Code; compiled.Rest != "" {
+				found.Tests[place.PC], found.AgentTests = compiled.Rest, true
 			}
 		}
 		found.Places = append(found.Places, place)
 	}
-	if found.Warning = found.Note; unsure {
-		found.Warning = unsureCondition
-	}
+	found.Warning = found.Note
 	return found, nil
 }
-
-const unsureCondition = "the condition uses a variable that is unsure, since its host lacks the source. " +
-	"If that is assigned more than once, hits may be missed or false: build with `lull build`"

@@ -12,11 +12,14 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/reader/expr"
 )
 
 // A scope is the variables of one frame, and the globals. Delve evaluates in it with
 // each local's name replaced by its address. It is good only while its symbols are held.
 type scope struct {
+	process *Process
+	symbols *symbols
 	globals *proc.EvalScope
 	// frames has the frame itself, then those around it if it is a range-over-func body.
 	frames []*frame
@@ -24,7 +27,11 @@ type scope struct {
 	still  *still  // nil, like heap, if there is no goroutine
 	heap   *heap
 
-	named map[string]*located
+	// loopParent names the function around a range-over-func body, in a scope with no process.
+	loopParent string
+
+	named   map[string]*located
+	checked *expr.Scope // see typed
 }
 
 // shallowLoad reads a value but nothing that it points to.

@@ -49,8 +49,7 @@ func (p *Process) digest(s *symbols, file string) digest {
 		return found
 	}
 	if found, ok = annotation(s.annotations, file); !ok {
-		// A library's version is in its path.
-		if text, err := p.target.Source(s.sourceQuery(file)); err == nil && (s.libraries.contains(file) || s.marksOf(file).Fit(text)) {
+		if text, ok := p.builtSource(s, file); ok {
 			found = digestOf(text)
 		}
 	}
@@ -59,4 +58,10 @@ func (p *Process) digest(s *symbols, file string) digest {
 	}
 	s.digests[file] = found
 	return found
+}
+
+// builtSource returns a file if the process's host has it as it was built. A library's version is in its path.
+func (p *Process) builtSource(s *symbols, file string) (string, bool) {
+	text, err := p.target.Source(s.sourceQuery(file))
+	return text, err == nil && (s.libraries.contains(file) || s.marksOf(file).Fit(text))
 }

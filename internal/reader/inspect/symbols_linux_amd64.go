@@ -12,6 +12,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/reader/debuginfo"
+	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/target"
 )
 
@@ -37,6 +38,8 @@ type symbols struct {
 	libraries   *libraries
 	closures    map[uint64]*proc.Function // see rangeBodiesAsClosures
 	root        string                    // see moduleRoot
+	index       *index                    // see programFor
+	program     *expr.Program
 	resolved    map[resolveKey]*Location
 	annotations *zip.Reader                  // nil unless lull build made the program
 	callSites   map[uint64][]proc.Stackframe // see framesAt

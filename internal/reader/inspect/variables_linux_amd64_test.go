@@ -303,8 +303,6 @@ func TestLog(t *testing.T) {
 	hit := x.stopAt(mark("values"), "values", 42)
 	equal(t, "message", must.Get(x.Log(hit, "{{id} {order.ID} to {order.To.City}: {nope.x}")),
 		`{id} 42 to "Oslo": (unavailable: there is no variable nope.x here; did you mean "name"?)`)
-	wantError(t, CheckLog("a {b"), "no }")
-	wantError(t, CheckLog("a {b +}"), "not a Go expression")
 }
 
 // The DWARF's addresses for a block leave out the calls that are inlined in it.

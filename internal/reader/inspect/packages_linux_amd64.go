@@ -1,0 +1,68 @@
+package inspect
+
+import (
+	"go/parser"
+	"go/token"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/reader/expr"
+)
+
+// Packages are those that lull build listed, or else those that have code, variables or constants.
+func (x *index) Packages() map[string]string {
+	if x.packages != nil || readAnnotation(x.annotations, packageList, &x.packages) {
+		return x.packages
+	}
+	x.packages = map[string]string{}
+	x.readConstants()
+	x.Global("")
+	for _, name := range slices.Concat(slices.Collect(maps.Keys(x.constants)), slices.Collect(maps.Keys(x.globals)), typeNames(x.info)) {
+		if dot := strings.LastIndex(name, "."); dot > 0 && !strings.ContainsAny(name, "*[(<: ") && !strings.Contains(path.Base(name[:dot]), ".") {
+			x.packages[expr.Unescape(name[:dot])] = expr.GuessName(expr.Unescape(name[:dot]))
+		}
+	}
+	for name, paths := range x.info.PackageMap {
+		for _, escaped := range paths {
+			x.packages[expr.Unescape(escaped)] = name
+		}
+	}
+	return x.packages
+}
+
+// Source has what lull build recorded. For a plain build, it reads the files that have code.
+func (x *index) Source(importPath string) []expr.File {
+	files, known := x.sources[importPath]
+	if known {
+		return files
+	}
+	if !readAnnotation(x.annotations, packageEntry(importPath), &files) && x.asker != nil && x.asker.target != nil {
+		for _, name := range x.filesOf(importPath) {
+			text, ok := x.asker.builtSource(x.symbols, name)
+			if file, err := parser.ParseFile(token.NewFileSet(), "", text, parser.SkipObjectResolution); ok && err == nil {
+				files = append(files, expr.PackageNames(file))
+			}
+		}
+	}
+	x.sources[importPath] = files
+	return files
+}
+
+// filesOf returns the files that are in the folder of one of a package's functions.
+func (x *index) filesOf(importPath string) (files []string) {
+	prefix, folder := expr.Symbol(importPath, ""), ""
+	for i := range x.info.Functions {
+		if fn := &x.info.Functions[i]; fn.Entry != 0 && strings.HasPrefix(fn.Name, prefix) && path.Ext(x.fileOf(fn)) == ".go" {
+			folder = path.Dir(x.fileOf(fn))
+			break
+		}
+	}
+	for _, file := range x.info.Sources {
+		if path.Dir(file) == folder && path.Ext(file) == ".go" {
+			files = append(files, file)
+		}
+	}
+	return files
+}
