@@ -17,7 +17,7 @@ var everyone = types.NewPackage("lull", "lull")
 // underlying types stand for the two layouts. An interface with methods is always Named.
 var (
 	emptyInterface = types.NewInterfaceType(nil, nil).Complete()
-	withMethods    = types.NewInterfaceType(nil, nil).Complete()
+	withMethods    = types.NewInterfaceType(nil, []types.Type{emptyInterface}).Complete()
 	errorType      = newNamed("error", withMethods)
 )
 

@@ -64,7 +64,13 @@ func TestDoubtfulBreakpointsSaySo(t *testing.T) {
 			{mark("values"), "limit == 7", "", nil},
 			{"main.values", "n == 42", "", nil},
 		} {
-			warning := must.Get(x.Resolve(c.location, c.condition)).Warning
+			found, err := x.Resolve(c.location, c.condition)
+			if c.want == "unsure" && slices.Contains(c.in, x.how) {
+				wantError(t, err, c.want, "lull build")
+				continue
+			}
+			must.Succeed(t, err)
+			warning := found.Warning
 			if (warning != "") != slices.Contains(c.in, x.how) || warning != "" && !strings.Contains(warning, c.want) {
 				t.Errorf("%s if %q: the warning is %q", c.location, c.condition, warning)
 			}
