@@ -25,7 +25,7 @@ var (
 
 // DeadPointer is read in place of a pointer that its function had no further use for,
 // if the collector may have run since. Its object may be gone, and another in its place.
-const DeadPointer = 0x3ea3 << 48
+const DeadPointer = 0x3ead << 48
 
 const wordSize = 8
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -59,7 +61,7 @@ type Options struct {
 	Globals []Global
 	// Reads, if it is set, is called with the process's memory. All that it reads is copied, whatever the size.
 	Reads func(io.ReaderAt)
-	// Traced, if it is set, gets the chain as soon as that is known.
+	// Traced, if it is set, gets the chain as soon as that is known, and again after each new start.
 	Traced func(token.Chain)
 }
 
@@ -125,10 +127,22 @@ func (c *copying) end() {
 	}
 }
 
-// AtHit copies a thread that is at a breakpoint, and the goroutines that wait for it. The
-// image is good if the thread is still there afterwards. If it has left already, pages
-// is the copy that it made of itself.
-func (p *Process) AtHit(thread image.Thread, pages Pages, options Options) (*image.Image, error) {
+// Hit copies a thread that is at a breakpoint, and the goroutines that wait for it. If the
+// thread goes on first, the image is made from the copy that it left of itself.
+func (p *Process) Hit(local *target.Local, hit trap.Hit, options Options) (*image.Image, error) {
+	thread, err := local.Thread(hit)
+	if err != nil {
+		return nil, err
+	}
+	if local.Traps.IsParked(hit) {
+		if m, err := p.copyThread(thread.Copied(), nil, options); local.Traps.IsParked(hit) {
+			return m, err
+		}
+	}
+	return p.copyThread(thread.Copied(), func(page *[pageSize]byte, addr uint64) bool { return local.Traps.ReadCopy(hit, page, addr) }, options)
+}
+
+func (p *Process) copyThread(thread image.Thread, pages pages, options Options) (*image.Image, error) {
 	from := p.readLive
 	if pages != nil {
 		from = pages.read
@@ -217,9 +231,9 @@ func (c *copying) addWaiting(chain token.Chain, except uint64) {
 	}
 }
 
-// AtLink copies the goroutine that waits on a call, and those that wait for it.
+// Link copies the goroutine that waits on a call, and those that wait for it.
 // It fails as token.Process.Resolve does, or with ErrMoved.
-func (p *Process) AtLink(link token.Link, options Options) (m *image.Image, err error) {
+func (p *Process) Link(link token.Link, options Options) (m *image.Image, err error) {
 	// A goroutine may be busy for a moment before it settles into the wait for a reply.
 	const attempts, firstRetry, lastRetry = 8, 50 * time.Microsecond, time.Millisecond
 	for i, wait := 1, firstRetry; ; i, wait = i+1, min(2*wait, lastRetry) {
@@ -277,5 +291,9 @@ func (c *copying) collected(g uint64) bool {
 	if c.tables.u32(c.markWorkers+c.bias) == 0 {
 		return false
 	}
-	return true
+	if c.records == nil {
+		return true
+	}
+	collected, err := c.records.Collected(g)
+	return collected || err != nil
 }

@@ -51,13 +51,13 @@ func (p *Process) readLive(buf []byte, addrs []uint64, missing func(uint64)) {
 	}
 }
 
-// Pages is a copy of some of a process's pages. It reports whether it has the one at addr.
-type Pages func(page *[pageSize]byte, addr uint64) bool
+// pages is a copy of some of a process's pages. It reports whether it has the one at addr.
+type pages func(page *[pageSize]byte, addr uint64) bool
 
-func (pages Pages) read(buf []byte, addrs []uint64, missing func(uint64)) {
+func (has pages) read(buf []byte, addrs []uint64, missing func(uint64)) {
 	var page [pageSize]byte
 	for i, addr := range addrs {
-		if pages(&page, addr&^(pageSize-1)) {
+		if has(&page, addr&^(pageSize-1)) {
 			copy(buf[i*blockSize:][:blockSize], page[addr%pageSize:])
 		} else {
 			missing(addr)

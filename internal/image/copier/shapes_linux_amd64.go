@@ -52,24 +52,24 @@ const (
 type pointer struct {
 	offset uint64
 	kind   pointerKind
-	to     *target
+	to     *pointee
 }
 
-// A target is decoded only when a pointer to it is met.
-type target struct {
+// A pointee is decoded only when a pointer to it is met.
+type pointee struct {
 	typ   uint64 // its address in the file
 	shape atomic.Pointer[shape]
 }
 
-func targetOf(s *shape) *target {
-	t := new(target)
+func pointeeOf(s *shape) *pointee {
+	t := new(pointee)
 	t.shape.Store(s)
 	return t
 }
 
-var oneByte = targetOf(&shape{size: 1})
+var oneByte = pointeeOf(&shape{size: 1})
 
-func (c *copying) resolve(t *target) *shape {
+func (c *copying) resolve(t *pointee) *shape {
 	s := t.shape.Load()
 	if s == nil {
 		if s = c.shapeOf(t.typ + c.bias); !c.tables.failed {
@@ -130,8 +130,8 @@ func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 	if !c.isType(typ) || c.tables.word(typ) == 0 || len(s.pointers) >= maxPointers || depth > maxDepth {
 		return
 	}
-	add := func(kind pointerKind, to *target) { s.pointers = append(s.pointers, pointer{offset, kind, to}) }
-	linked := func(field uint64) *target { return &target{typ: c.tables.word(typ+field) - c.bias} }
+	add := func(kind pointerKind, to *pointee) { s.pointers = append(s.pointers, pointer{offset, kind, to}) }
+	linked := func(field uint64) *pointee { return &pointee{typ: c.tables.word(typ+field) - c.bias} }
 	switch c.kindOf(typ) {
 	case reflect.Pointer:
 		add(toValue, linked(elemType))
@@ -171,10 +171,10 @@ func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 }
 
 // mapOf returns the header of a map. Its second pointer is followed in place of the first if the map is small.
-func mapOf(group *target) *target {
-	table := targetOf(&shape{size: tableSize, pointers: []pointer{{tableGroups, toGroups, group}}})
-	entry := targetOf(&shape{size: wordSize, pointers: []pointer{{0, toValue, table}}})
-	return targetOf(&shape{size: mapSize, pointers: []pointer{{mapDirectory, toElements, entry}, {mapDirectory, toDirectory, group}}})
+func mapOf(group *pointee) *pointee {
+	table := pointeeOf(&shape{size: tableSize, pointers: []pointer{{tableGroups, toGroups, group}}})
+	entry := pointeeOf(&shape{size: wordSize, pointers: []pointer{{0, toValue, table}}})
+	return pointeeOf(&shape{size: mapSize, pointers: []pointer{{mapDirectory, toElements, entry}, {mapDirectory, toDirectory, group}}})
 }
 
 const contextName = "context.Context"

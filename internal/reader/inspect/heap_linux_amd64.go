@@ -6,6 +6,8 @@ import (
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/image"
 )
 
 // Once a function has no further use for a pointer, the runtime neither keeps its
@@ -76,6 +78,9 @@ func (h *heap) spanOf(addr uint64) []byte {
 // isStale reports whether a pointer is sure not to lead to the object it once did.
 func (h *heap) isStale(pointer uint64) bool {
 	const inUse = 1 // the others are free, and hold stacks
+	if pointer == image.DeadPointer {
+		return true
+	}
 	if h.owner.stack.contains(pointer) {
 		return false
 	}

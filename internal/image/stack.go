@@ -1,0 +1,75 @@
+package image
+
+import (
+	"fmt"
+	"slices"
+
+	"lull.example/lull/internal/token"
+)
+
+// A Part is one process's share of a recorded stack, or the reason that it has none.
+type Part struct {
+	// Link is the call that it waits on. It is zero for the process that hit the breakpoint.
+	Link token.Link `cbor:"1,keyasint,omitzero"`
+	// Caller and Above are those of its request's token.
+	Caller token.Link `cbor:"2,keyasint,omitzero"`
+	Above  token.Link `cbor:"3,keyasint,omitzero"`
+
+	Incarnation uint64 `cbor:"4,keyasint,omitempty"`
+	Process     string `cbor:"5,keyasint,omitempty"`
+	Group       string `cbor:"6,keyasint,omitempty"`
+	Host        string `cbor:"7,keyasint,omitempty"`
+	Build       string `cbor:"8,keyasint,omitempty"`
+
+	Image Packed `cbor:"9,keyasint,omitempty"`
+	// Gap is the api.Gap that stands in for a part with no image.
+	Gap string `cbor:"10,keyasint,omitempty"`
+	// Running is the image's.
+	Running bool `cbor:"11,keyasint,omitempty"`
+}
+
+// A Stack is a hit's own part, and then its callers'.
+type Stack []Part
+
+// Builds returns the builds that are needed to read the stack.
+func (s Stack) Builds() (builds []string) {
+	for _, part := range s {
+		if part.Image != nil && !slices.Contains(builds, part.Build) {
+			builds = append(builds, part.Build)
+		}
+	}
+	return builds
+}
+
+// Images counts the parts that are not gaps.
+func (s Stack) Images() (count int) {
+	for _, part := range s {
+		if part.Image != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// Bytes returns the stack as it is stored: a CBOR array.
+func (s Stack) Bytes() []byte {
+	data, _ := packing.Marshal(s) // it always encodes
+	return data
+}
+
+// IsStack tells what Bytes returns from the stacks of earlier formats, which are objects.
+func IsStack(data []byte) bool {
+	const majorType, array = 5, 4
+	return len(data) > 0 && data[0]>>majorType == array
+}
+
+// ParseStack undoes Bytes.
+func ParseStack(data []byte) (s Stack, err error) {
+	if err := unpacking.Unmarshal(data, &s); err != nil {
+		return nil, fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	if len(s) == 0 {
+		return nil, errDamaged
+	}
+	return s, nil
+}

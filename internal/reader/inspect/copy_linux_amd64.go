@@ -1,0 +1,51 @@
+package inspect
+
+import (
+	"slices"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
+)
+
+// AtCopy returns the segment that an image holds. The process must be a target.Copy of it.
+func (p *Process) AtCopy(m *image.Image, detail api.Detail) (api.Segment, error) {
+	s, err := p.symbols()
+	if err != nil {
+		return api.Segment{}, err
+	}
+	framesOf := func(g token.Goroutine) ([]api.Frame, error) {
+		if !slices.Contains(m.Stacks, g.Addr) {
+			return nil, noGoroutine(g.ID)
+		}
+		return p.framesOf(s, g, detail, stackChildren)
+	}
+	var first []api.Frame
+	chain := m.Chain
+	if m.Thread != nil {
+		first, chain, err = p.atCopiedHit(m, detail)
+	} else if len(chain.Goroutines) > 0 {
+		first, err = framesOf(chain.Goroutines[0])
+	}
+	if err != nil {
+		return api.Segment{}, err
+	}
+	return p.assemble(first, chain, framesOf)
+}
+
+// atCopiedHit also checks the agent's guess at which words of the stack are contexts.
+func (p *Process) atCopiedHit(m *image.Image, detail api.Detail) (frames []api.Frame, chain token.Chain, err error) {
+	st, err := p.stillAtHit(trap.Hit{})
+	if err != nil {
+		return nil, chain, err
+	}
+	err = st.readFrames(MaxFrames, func() error {
+		frames, chain = st.listFrames(detail, stackChildren), m.Chain
+		if m.Unproven != nil && !slices.ContainsFunc(st.contexts(), func(word uint64) bool { return slices.Contains(m.Proofs, word) }) {
+			chain = *m.Unproven
+		}
+		return nil
+	})
+	return frames, chain, err
+}
