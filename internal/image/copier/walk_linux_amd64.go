@@ -1,23 +1,26 @@
 package copier
 
 import (
+	"cmp"
 	"math/bits"
 
 	"lull.example/lull/internal/image"
 )
 
 // Objects are copied cheapest first. A pointer costs what its holder did, and one more, and the
-// logarithm of the number of its siblings: so a large table cannot crowd out a short chain.
+// logarithm of the number of its siblings: so a large table cannot crowd out a short chain. An
+// object costs the logarithm of its size more, which is not passed on, and a large one comes in parts.
 // What requests share has no end, so it comes last and may take only a part of the size.
 const (
 	deadCost    = 2  // of a root that its function has no further use for
 	libraryCost = 4  // of a root in a library's frame
 	sharedCost  = 6  // of leaving an object that has a lock, or is older than the request
 	unknownCost = 2  // of a function, a channel or an unsafe pointer
-	restCost    = 2  // of each further part of a large object
+	tailCost    = 4  // of what may or may not belong to a slice
 	maxCost     = 63 // beyond which the order is that of discovery
 
-	firstPart   = 1024 // bytes of a large object; each further part is twice the last
+	firstPart   = 256 // bytes of a large object; each further part is twice the last
+	freeBytes   = 64  // that add nothing to an object's cost
 	batchSize   = 128
 	batchCosts  = 3  // that one batch may span
 	globalBytes = 64 // copied at a pointer of unknown type to a global
@@ -30,6 +33,13 @@ type want struct {
 	shape *shape // nil if its type is unknown
 	part  uint64 // how much to take at once, if this is the rest of an object
 	rank
+}
+
+func (w want) sizeCost() int {
+	if w.shape == nil {
+		return 0
+	}
+	return bits.Len64((min(w.size, max(w.part, firstPart, w.shape.size)) - 1) / freeBytes)
 }
 
 type rank struct {
@@ -86,7 +96,7 @@ func (q *queue) isNew(w want) bool {
 
 func (c *copying) push(w want) {
 	if !w.shared || c.sharedRoom > 0 {
-		cost := min(w.cost, maxCost)
+		cost := min(max(w.cost, 0)+w.sizeCost(), maxCost)
 		c.queue.wants[cost] = append(c.queue.wants[cost], w)
 	}
 }
@@ -142,11 +152,11 @@ func (c *copying) admit(w *want) bool {
 		return false
 	}
 	part := min(max(w.part, firstPart), uint64(c.room))
-	if w.shape.size > uint64(c.room)+firstPart {
+	if w.shape.size > uint64(c.room)+pageSize {
 		w.shape = guessed
 	}
 	if part = max(part-part%w.shape.size, w.shape.size); w.size > part {
-		c.push(want{w.addr + part, w.size - part, w.shape, 2 * part, w.plus(restCost)})
+		c.push(want{w.addr + part, w.size - part, w.shape, 2 * part, w.rank})
 		w.size = part
 	}
 	if c.room -= int(w.size); holder.shared {
@@ -168,12 +178,18 @@ func (c *copying) bound(w *want) bool {
 	}
 	object := s.objectAt(w.addr)
 	if !s.scanned {
-		if w.shape, w.size = oneByte.shape.Load(), object.End()-w.addr; length > 0 { // perhaps a string in a large buffer
-			w.size = min(w.size, length*maxElement)
+		// In a large buffer, the word after the pointer may be the length of a string, or of a slice of anything.
+		if w.shape, w.size = oneByte.shape.Load(), object.End()-w.addr; object.Size > firstPart {
+			head, whole := min(w.size, cmp.Or(length, freeBytes)), min(w.size, cmp.Or(length*maxElement, w.size))
+			if w.size = head; whole > head {
+				c.push(want{addr: w.addr + head, size: whole - head, shape: w.shape, rank: w.plus(tailCost)})
+			}
 		}
 		return true
 	}
-	if object.Size > headerFrom {
+	if object.Size <= headerFrom {
+		w.part = object.Size
+	} else {
 		object = image.Range{Addr: w.addr &^ (wordSize - 1), Size: object.End() - w.addr&^(wordSize-1)}
 	}
 	w.addr, w.size, w.shape = object.Addr, object.Size, guessed

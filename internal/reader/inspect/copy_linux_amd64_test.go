@@ -136,7 +136,8 @@ func TestCopyGrowsWithItsSize(t *testing.T) {
 	small, large := x.copyHit(hit, copier.Options{}), x.copyHit(hit, copier.Options{Size: 2 << 20})
 	equal(t, "length", small.print("main.long", "len(text)"), "1048576")
 	equal(t, "start", small.print("main.long", "text[:3]"), `"xxx"`)
-	small.lacks("main.long", "text[1048573:]", "not captured")
+	small.lacks("main.long", "text[500000:500003]", "not captured")
+	equal(t, "middle", large.print("main.long", "text[500000:500003]"), `"xxx"`)
 	equal(t, "end", large.print("main.long", "text[1048573:]"), `"end"`)
 }
 
