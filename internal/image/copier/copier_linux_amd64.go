@@ -39,6 +39,12 @@ func Open(pid int, mem io.ReaderAt, exe *os.File, build string, entry uint64) (*
 	return &Process{program: p, learnt: p.share(), pid: pid, mem: mem, build: build, bias: entry - p.entry}, nil
 }
 
+// HasRoots reports whether SetRoots has been called for a process of this build.
+func (p *Process) HasRoots() bool { return p.learnt.roots.Load() != nil }
+
+// SetRoots makes later images of this build's processes follow the types of variables.
+func (p *Process) SetRoots(roots image.Roots) { p.learnt.roots.Store(&roots) }
+
 // Records reads the process's call records. It fails with token.ErrNotWoven for a plain build.
 func (p *Process) Records() (*token.Process, error) { return p.recordsIn(p.mem) }
 
@@ -58,17 +64,11 @@ type Options struct {
 	// Alone leaves out the other goroutines of the request, for an expression that needs only one frame.
 	Alone bool
 	// Globals are copied first, with what they reach.
-	Globals []Global
+	Globals []image.Global
 	// Reads, if it is set, is called with the process's memory. All that it reads is copied, whatever the size.
 	Reads func(io.ReaderAt)
 	// Traced, if it is set, gets the chain as soon as that is known, and again after each new start.
 	Traced func(token.Chain)
-}
-
-// A Global is a package's variable. Its addresses are the file's.
-type Global struct {
-	Addr, Size uint64
-	Type       uint64 // the runtime's descriptor, or 0 if the program has none
 }
 
 // ErrMoved says that a goroutine did not stay where it was for as long as the copy took.
@@ -78,6 +78,7 @@ var ErrMoved = errors.New("the request went on before it was copied")
 type copying struct {
 	*Process
 	scratch
+	roots   image.Roots
 	records *token.Process // nil in a plain build
 
 	size, room, sharedRoom, maxBlocks int
@@ -94,6 +95,7 @@ type scratch struct {
 	tables       memory // the runtime's records
 	queue        queue
 	spans        map[uint64]span // by page
+	labels       map[uint64]want // what is known of the pointers on the stacks
 	batch, found []want
 	kept         []image.Range
 	dead         []uint64
@@ -101,7 +103,7 @@ type scratch struct {
 	spanRecords  []uint64
 }
 
-var copyings = sync.Pool{New: func() any { return &copying{scratch: scratch{spans: map[uint64]span{}}} }}
+var copyings = sync.Pool{New: func() any { return &copying{scratch: scratch{spans: map[uint64]span{}, labels: map[uint64]want{}}} }}
 
 // Shares of the size that may go to what requests have in common.
 const sharedAtHit, sharedAtCaller = 2, 16
@@ -116,13 +118,17 @@ func (p *Process) begin(from source, options Options, sharedPart int) *copying {
 	c.queue.reset()
 	clear(c.spans)
 	c.kept, c.dead, c.found = c.kept[:0], c.dead[:0], c.found[:0]
+	clear(c.labels)
+	if roots := p.learnt.roots.Load(); roots != nil {
+		c.roots = *roots
+	}
 	c.findHeap()
 	c.records, _ = p.recordsIn(overlay{&c.data, p.mem})
 	return c
 }
 
 func (c *copying) end() {
-	if c.Process, c.records, c.stacks = nil, nil, nil; cap(c.data.bytes) <= 16*image.DefaultSize {
+	if c.Process, c.records, c.roots, c.stacks = nil, nil, nil, nil; cap(c.data.bytes) <= 16*image.DefaultSize {
 		copyings.Put(c)
 	}
 }

@@ -1,12 +1,13 @@
-// Package copier makes images of running Go processes. It uses no DWARF: all that it
-// knows of a program comes from the tables that the runtime keeps for itself.
+// Package copier makes images of running Go processes. It uses no DWARF. What it knows of
+// a program comes from the tables that the runtime keeps for itself, and from image.Roots if it has them.
 //
 //	program   where those tables are in one build
 //	frames    function tables: the size of each frame, and which of its words are live
 //	flow      the same for a frame that is not at a call
 //	shapes    type descriptors: where a type has pointers, and to what
 //	spans     the allocator's records: the bounds and age of an object of unknown type
-//	stack     the roots of one goroutine
+//	stack     the frames of one goroutine
+//	roots     what they point to
 //	walk      the order in which objects are copied
 //	memory    batched reads, of each block once
 //

@@ -19,7 +19,10 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
 		c.addGlobal(global)
 	}
 	for _, s := range c.stacks {
-		c.addRoots(s)
+		c.addTypedRoots(s)
+	}
+	for _, s := range c.stacks {
+		c.addOtherRoots(s)
 	}
 	c.walk()
 
@@ -46,10 +49,10 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
 	m.Build, m.Entry, m.Running = c.build, c.entry+c.bias, !options.Frozen
 }
 
-func (c *copying) addGlobal(global Global) {
+func (c *copying) addGlobal(global image.Global) {
 	s := guessed
 	if global.Type != 0 {
-		s = c.shapeOf(global.Type + c.bias)
+		s = c.shapeAt(global.Type)
 	}
 	if s.size == 0 {
 		s = guessed

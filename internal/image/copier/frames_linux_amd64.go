@@ -144,7 +144,8 @@ func (f function) objects() (objects []slotRange) {
 
 // A frameShape describes a function's frame at one address.
 type frameShape struct {
-	words    int // below the return address
+	entry    uint64 // of its function, in the file
+	words    int    // below the return address
 	args     int
 	live     []slot
 	objects  []slotRange
@@ -177,7 +178,7 @@ func (c *copying) frameAt(pc uint64, atCall bool) *frameShape {
 		return nil
 	}
 	frame := &frameShape{
-		words: int(sizes.at(pc) / wordSize), args: max(0, int(int32(c.tables.u32(f.record+funcArgs)))/wordSize),
+		entry: f.entry - c.bias, words: int(sizes.at(pc) / wordSize), args: max(0, int(int32(c.tables.u32(f.record+funcArgs)))/wordSize),
 		objects: f.objects(), own: c.owns(name), last: name == "runtime.goexit",
 		injected: name == "runtime.sigpanic" || name == "runtime.asyncPreempt",
 	}

@@ -40,6 +40,7 @@ type program struct {
 
 // learnt is what has been decoded from a build's tables. It lasts while a process runs the build.
 type learnt struct {
+	roots      atomic.Pointer[image.Roots]
 	frames     sync.Map // of *frameShape, by frameKey
 	shapes     sync.Map // of *shape, by the address of the type
 	interfaces sync.Map // of dynamicType, by the first word of an interface

@@ -108,6 +108,8 @@ func (c *copying) nameOf(typ uint64) string {
 	return name
 }
 
+func (c *copying) shapeAt(offset uint32) *shape { return c.shapeOf(c.types + c.bias + uint64(offset)) }
+
 func (c *copying) shapeOf(typ uint64) *shape {
 	if known, ok := c.learnt.shapes.Load(typ - c.bias); ok {
 		return known.(*shape)

@@ -92,7 +92,7 @@ func (c *copying) arenaOf(addr uint64) uint64 {
 func (c *copying) findSpans(wants []want) {
 	c.pages = c.pages[:0]
 	for _, w := range wants {
-		if w.shape != nil {
+		if w.shape != nil && !w.open {
 			continue
 		}
 		page := w.addr >> heapPageShift

@@ -54,6 +54,7 @@ type stack struct {
 	thread *image.Thread // nil unless it is at a breakpoint
 	used   image.Range
 	words  []stackWord
+	roots  []image.Root // with their slots as indexes of words
 	// collected says that the collector may have run since its request began.
 	collected bool
 }
@@ -62,6 +63,8 @@ type stackWord struct {
 	value  uint64
 	live   bool
 	own    bool   // it is in a frame of the program's own code, or in the frame at a breakpoint
+	typed  bool   // its function has Roots
+	wanted bool   // what it points to is in the queue
 	framed bool   // its frame is known
 	depth  uint16 // of that frame
 }
@@ -96,9 +99,17 @@ func (c *copying) unwind(s *stack) (objects []slotRange) {
 			break
 		}
 		args := bottom + frame.words + 1
+		roots, typed := c.roots[frame.entry]
+		for _, root := range roots {
+			root.Slot, root.Next = root.Slot+int32(args), root.Next+int32(args)
+			if int(min(root.Slot, root.Next)) >= bottom && int(max(root.Slot, root.Next)) < len(s.words) {
+				s.roots = append(s.roots, root)
+			}
+		}
+		own := frame.own || typed || depth == 0 && s.thread != nil
 		for i := bottom; i < min(args+frame.args, len(s.words)); i++ {
-			if w := &s.words[i]; !w.framed || !w.own && frame.own {
-				w.framed, w.own, w.depth = true, frame.own || depth == 0 && s.thread != nil, uint16(depth)
+			if w := &s.words[i]; !w.framed || !w.own && own {
+				w.framed, w.typed, w.own, w.depth = true, typed, own, uint16(depth)
 			}
 		}
 		for _, live := range frame.live {
@@ -149,65 +160,6 @@ func (c *copying) isDead(s *stack, w stackWord) bool {
 		return false
 	}
 	return s.collected || c.inStacks(w.value) // its own stack has moved, and another has the place
-}
-
-// addRoots puts a stack in the image, and wants what it points to.
-func (c *copying) addRoots(s *stack) {
-	c.keep(s.used.Addr, s.used.Size)
-	if s.thread != nil {
-		for i, register := range argumentRegisters {
-			word, next := s.thread.General[register], s.thread.General[argumentRegisters[(i+1)%len(argumentRegisters)]]
-			if c.looksLikeInterface(word, next) {
-				c.findInterface(word, next, rank{})
-			}
-		}
-		for _, word := range s.thread.General {
-			if word != s.addr {
-				c.findGuess(word, 0, rank{})
-			}
-		}
-		c.pushRoots()
-	}
-	typed := -1
-	for i, w := range s.words {
-		if w.value < pageSize || w.value == s.addr {
-			continue
-		}
-		if c.isDead(s, w) {
-			c.dead = append(c.dead, s.used.Addr+uint64(i)*wordSize)
-			continue
-		}
-		var next stackWord
-		if i+1 < len(s.words) && !c.isDead(s, s.words[i+1]) {
-			next = s.words[i+1]
-		}
-		if c.looksLikeInterface(w.value, next.value) && (next.own || next.live) && c.findInterface(w.value, next.value, rankOf(next)) {
-			typed = i + 1
-		} else if r := rankOf(w); i == typed { // the optimiser may have put two unrelated words side by side
-			c.findGuess(w.value, next.value, r.sharing())
-		} else if w.own || w.live || c.size > image.DefaultSize {
-			c.findGuess(w.value, next.value, r)
-		}
-		c.pushRoots()
-	}
-}
-
-func rankOf(w stackWord) (r rank) {
-	if !w.live {
-		r.cost += deadCost
-	}
-	if !w.own {
-		r = rank{r.cost + libraryCost, true}
-	}
-	return r
-}
-
-// pushRoots is pushFound for pointers that do not share a cost.
-func (c *copying) pushRoots() {
-	for _, w := range c.found {
-		c.push(w)
-	}
-	c.found = c.found[:0]
 }
 
 // contexts returns the second words of what look like contexts: those in use first, and innermost first.

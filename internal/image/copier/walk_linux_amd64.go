@@ -31,6 +31,7 @@ type want struct {
 	addr  uint64
 	size  uint64 // with no shape, a guess at its length, or 0
 	shape *shape // nil if its type is unknown
+	open  bool   // its size is a guess, and it may go on to the end of its object
 	part  uint64 // how much to take at once, if this is the rest of an object
 	rank
 }
@@ -148,6 +149,9 @@ func (c *copying) admit(w *want) bool {
 		return false
 	}
 	holder := w.rank
+	if w.open {
+		c.close(w)
+	}
 	if w.shape == nil && !c.bound(w) {
 		return false
 	}
@@ -156,13 +160,24 @@ func (c *copying) admit(w *want) bool {
 		w.shape = guessed
 	}
 	if part = max(part-part%w.shape.size, w.shape.size); w.size > part {
-		c.push(want{w.addr + part, w.size - part, w.shape, 2 * part, w.rank})
+		c.push(want{addr: w.addr + part, size: w.size - part, shape: w.shape, part: 2 * part, rank: w.rank})
 		w.size = part
 	}
 	if c.room -= int(w.size); holder.shared {
 		c.sharedRoom -= int(w.size)
 	}
 	return true
+}
+
+// close finds the extent of a slice whose length is in doubt.
+func (c *copying) close(w *want) {
+	if s := c.spans[w.addr>>heapPageShift]; s.Contains(w.addr) {
+		whole := s.objectAt(w.addr).End() - w.addr
+		whole = max(whole-whole%w.shape.size, w.shape.size)
+		if w.size = min(w.size, whole); whole > w.size {
+			c.push(want{addr: w.addr + w.size, size: whole - w.size, shape: w.shape, rank: w.plus(tailCost)})
+		}
+	}
 }
 
 // bound finds the extent of an object of unknown type, and reports whether it has yet to be copied.

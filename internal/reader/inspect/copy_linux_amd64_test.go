@@ -2,7 +2,7 @@ package inspect
 
 import (
 	"errors"
-	"strconv"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +27,11 @@ type recording struct {
 func (x *subject) copier() *copier.Process {
 	exe, identity := must.Get(x.file.OpenBinary()), x.file.Identity()
 	defer exe.Close()
-	return must.Get(copier.Open(x.cmd.Process.Pid, x.file, exe, string(identity.Build), identity.Entry))
+	p := must.Get(copier.Open(x.cmd.Process.Pid, x.file, exe, string(identity.Build), identity.Entry))
+	if !p.HasRoots() {
+		p.SetRoots(must.Get(x.build.Roots()))
+	}
+	return p
 }
 
 // parkAt runs a command up to a location, where only that thread waits.
@@ -213,32 +217,36 @@ func TestCopiesOfUnusualStacks(t *testing.T) {
 
 // BenchmarkCopy copies a request beside a large shared heap, and counts the values that it holds.
 func BenchmarkCopy(b *testing.B) {
-	for collect, name := range []string{"young", "collected"} {
+	for collect, age := range []string{"young", "collected"} {
 		x := start(b, woven)
 		hit := x.parkAt(mark("declined"), "shop", collect)
-		p := x.copier()
-		link := x.copyHit(hit, copier.Options{}).Caller
-		for _, size := range []int{16 << 10, 32 << 10, 64 << 10} {
-			b.Run(name+"/"+strconv.Itoa(size>>10), func(b *testing.B) {
-				var m *image.Image
-				for b.Loop() {
-					m = must.Get(p.Hit(x.file, hit, copier.Options{Size: size}))
-					m.Pack()
-				}
-				r, found := x.open(m), 0
-				for _, value := range shopValues {
-					if r.print(value[0], value[1]) == value[2] {
-						found++
+		p, link := x.copier(), x.copyHit(hit, copier.Options{}).Caller
+		for _, method := range []string{"spans", "types"} {
+			if p.SetRoots(nil); method == "types" {
+				p.SetRoots(must.Get(x.build.Roots()))
+			}
+			for _, size := range []int{16 << 10, 32 << 10, 64 << 10} {
+				b.Run(fmt.Sprintf("%s/%s/%dK", age, method, size>>10), func(b *testing.B) {
+					var m *image.Image
+					for b.Loop() {
+						m = must.Get(p.Hit(x.file, hit, copier.Options{Size: size}))
+						m.Pack()
 					}
+					r, found := x.open(m), 0
+					for _, value := range shopValues {
+						if r.print(value[0], value[1]) == value[2] {
+							found++
+						}
+					}
+					b.ReportMetric(float64(found), "of-10-values")
+					b.ReportMetric(float64(len(m.Pack())), "packed-bytes")
+				})
+			}
+			b.Run(age+"/"+method+"/caller", func(b *testing.B) {
+				for b.Loop() {
+					must.Get(p.Link(link, copier.Options{})).Pack()
 				}
-				b.ReportMetric(float64(found), "of-10-values")
-				b.ReportMetric(float64(len(m.Pack())), "packed-bytes")
 			})
 		}
-		b.Run(name+"/caller", func(b *testing.B) {
-			for b.Loop() {
-				must.Get(p.Link(link, copier.Options{})).Pack()
-			}
-		})
 	}
 }
