@@ -83,7 +83,7 @@ type copying struct {
 
 	size, room, sharedRoom, maxBlocks int
 
-	agesTell  bool // what outlived the last collection is older than the request
+	agesTell  bool // an old object of unknown type is unlikely to be the request's
 	inHeap    uint64
 	lastArena struct{ index, record uint64 }
 	stacks    []*stack

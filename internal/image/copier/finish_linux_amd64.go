@@ -11,7 +11,7 @@ const moduleBytes = 640
 
 // finish copies what the stacks reach. If the process is still as it was, it then reads all that again.
 func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
-	c.agesTell = !slices.ContainsFunc(c.stacks, func(s *stack) bool { return s.collected })
+	c.agesTell = c.roots != nil || !slices.ContainsFunc(c.stacks, func(s *stack) bool { return s.collected })
 	if options.Reads != nil {
 		options.Reads(keeper{c})
 	}
@@ -62,11 +62,13 @@ func (c *copying) addGlobal(global image.Global) {
 
 // assemble fills an image's memory with the ranges that were kept.
 func (c *copying) assemble(m *image.Image) {
-	module := image.Range{Addr: c.module + c.bias, Size: moduleBytes}
-	if len(c.keep(module.Addr, module.Size)) < moduleBytes { // a thread's own copy lacks it, but it never changes
-		c.data.source = c.readLive
-		c.data.forget(module)
-		c.keep(module.Addr, module.Size)
+	// The module never changes. The collector's progress is read last, in this order, so that it errs late.
+	for _, r := range []image.Range{{Addr: c.module, Size: moduleBytes}, {Addr: c.phase, Size: 4}, {Addr: c.cycles, Size: 4}} {
+		if r.Addr != 0 {
+			r.Addr += c.bias
+			c.data.refresh(r, c.mem)
+			c.keep(r.Addr, r.Size)
+		}
 	}
 	m.Memory.Ranges = slices.Clone(image.Merge(c.kept))
 	var size uint64

@@ -3,7 +3,6 @@ package copier
 import (
 	"encoding/binary"
 	"io"
-	"maps"
 
 	"golang.org/x/sys/unix"
 
@@ -95,9 +94,16 @@ func (m *memory) need(addr, size uint64) {
 	}
 }
 
-// forget lets the absent blocks of a range be asked for again.
-func (m *memory) forget(r image.Range) {
-	maps.DeleteFunc(m.blocks, func(block uint64, at int) bool { return at == absent && block+blockSize > r.Addr && block < r.End() })
+// refresh reads a range again. It leaves the rest of its blocks as they were, if they were there.
+func (m *memory) refresh(r image.Range, from io.ReaderAt) {
+	for addr := r.Addr; addr < r.End(); addr = (addr | (blockSize - 1)) + 1 {
+		block := addr &^ (blockSize - 1)
+		if at, known := m.blocks[block]; !known || at == absent {
+			m.blocks[block], m.bytes = len(m.bytes), append(m.bytes, make([]byte, blockSize)...)
+		}
+		part := m.bytes[m.blocks[block]:][addr-block : min(r.End()-block, blockSize)]
+		_, _ = from.ReadAt(part, int64(addr)) // a process that has gone leaves no image
+	}
 }
 
 func (m *memory) fetch() {

@@ -30,6 +30,7 @@ type program struct {
 	text, functions, funcData  uint64
 	types, typesEnd, module    uint64
 	allGoroutines, markWorkers uint64
+	phase, cycles              uint64 // of the collector; cycles is 0 in a plain build
 	heap                       image.Range
 
 	arenas atomic.Uint64 // the address of the heap's table of arenas, once it has been found
@@ -104,6 +105,7 @@ func (p *program) findTables(file *elf.File) error {
 		{"runtime.text", &p.text}, {"runtime.pclntab", &p.functions}, {"go:func.*", &p.funcData},
 		{"runtime.types", &p.types}, {"runtime.etypes", &p.typesEnd}, {"runtime.firstmoduledata", &p.module},
 		{"runtime.allgs", &p.allGoroutines}, {"runtime.gcBgMarkWorkerCount", &p.markWorkers}, {"runtime.mheap_", &p.heap.Addr},
+		{"runtime.gcphase", &p.phase}, {"runtime.lullCycles", &p.cycles},
 	}
 	for symbol := range table.All() {
 		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC && symbol.Size > 0 && p.text != 0 {
@@ -118,7 +120,7 @@ func (p *program) findTables(file *elf.File) error {
 		}
 	}
 	for _, w := range wanted {
-		if *w.addr == 0 {
+		if *w.addr == 0 && w.addr != &p.cycles {
 			return fmt.Errorf("the binary has no symbol %s", w.name)
 		}
 	}

@@ -60,13 +60,14 @@ type stack struct {
 }
 
 type stackWord struct {
-	value  uint64
-	live   bool
-	own    bool   // it is in a frame of the program's own code, or in the frame at a breakpoint
-	typed  bool   // its function has Roots
-	wanted bool   // what it points to is in the queue
-	framed bool   // its frame is known
-	depth  uint16 // of that frame
+	value   uint64
+	live    bool
+	own     bool   // it is in a frame of the program's own code, or in the frame at a breakpoint
+	typed   bool   // its function has Roots
+	stamped bool   // see image.RootStamp
+	wanted  bool   // what it points to is in the queue
+	framed  bool   // its frame is known
+	depth   uint16 // of that frame
 }
 
 const maxFrames = 1000
@@ -92,7 +93,7 @@ func (c *copying) readStack(g goroutine, thread *image.Thread) *stack {
 
 // unwind marks the words of each frame, and returns the variables whose addresses are taken.
 func (c *copying) unwind(s *stack) (objects []slotRange) {
-	pc, bottom, atCall := s.pc, 0, s.thread == nil
+	pc, bottom, calleeEnd, atCall := s.pc, 0, 0, s.thread == nil
 	for depth := 0; depth < maxFrames && bottom < len(s.words); depth++ {
 		frame := c.frameAt(pc, atCall)
 		if frame == nil || frame.last {
@@ -106,10 +107,14 @@ func (c *copying) unwind(s *stack) (objects []slotRange) {
 				s.roots = append(s.roots, root)
 			}
 		}
+		stamped := slices.ContainsFunc(roots, func(root image.Root) bool { return root.Kind == image.RootStamp })
 		own := frame.own || typed || depth == 0 && s.thread != nil
 		for i := bottom; i < min(args+frame.args, len(s.words)); i++ {
 			if w := &s.words[i]; !w.framed || !w.own && own {
 				w.framed, w.typed, w.own, w.depth = true, typed, own, uint16(depth)
+			}
+			if i >= calleeEnd {
+				s.words[i].stamped = stamped
 			}
 		}
 		for _, live := range frame.live {
@@ -125,7 +130,7 @@ func (c *copying) unwind(s *stack) (objects []slotRange) {
 		if args > len(s.words) {
 			break
 		}
-		pc, bottom, atCall = s.words[args-1].value, args, !frame.injected
+		pc, bottom, calleeEnd, atCall = s.words[args-1].value, args, args+frame.args, !frame.injected
 	}
 	return objects
 }
@@ -159,7 +164,7 @@ func (c *copying) isDead(s *stack, w stackWord) bool {
 	if w.live || !w.framed || s.stack.Contains(w.value) || c.arenaOf(w.value) == 0 {
 		return false
 	}
-	return s.collected || c.inStacks(w.value) // its own stack has moved, and another has the place
+	return s.collected && !w.stamped || c.inStacks(w.value) // its own stack has moved, and another has the place
 }
 
 // contexts returns the second words of what look like contexts: those in use first, and innermost first.

@@ -14,7 +14,8 @@ import (
 const (
 	deadCost    = 2  // of a root that its function has no further use for
 	libraryCost = 4  // of a root in a library's frame
-	sharedCost  = 6  // of leaving an object that has a lock, or is older than the request
+	sharedCost  = 6  // of leaving an object that has a lock
+	oldCost     = 2  // of leaving one of unknown type that outlived the last collection
 	unknownCost = 2  // of a function, a channel or an unsafe pointer
 	tailCost    = 4  // of what may or may not belong to a slice
 	maxCost     = 63 // beyond which the order is that of discovery
@@ -148,7 +149,6 @@ func (c *copying) admit(w *want) bool {
 	if c.room <= 0 || w.shared && c.sharedRoom <= 0 {
 		return false
 	}
-	holder := w.rank
 	if w.open {
 		c.close(w)
 	}
@@ -163,7 +163,7 @@ func (c *copying) admit(w *want) bool {
 		c.push(want{addr: w.addr + part, size: w.size - part, shape: w.shape, part: 2 * part, rank: w.rank})
 		w.size = part
 	}
-	if c.room -= int(w.size); holder.shared {
+	if c.room -= int(w.size); w.shared {
 		c.sharedRoom -= int(w.size)
 	}
 	return true
@@ -212,7 +212,7 @@ func (c *copying) bound(w *want) bool {
 		return false
 	}
 	if c.agesTell && c.isOld(s, w.addr) {
-		w.rank = w.sharing()
+		w.rank = rank{w.cost + oldCost, true}
 	}
 	return true
 }

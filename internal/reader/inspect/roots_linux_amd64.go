@@ -31,6 +31,8 @@ func (b *Build) Roots() (image.Roots, error) {
 	return roots, nil
 }
 
+const stampName = "lullCycle"
+
 type rootFinder struct {
 	*symbols
 	pointers map[godwarf.Type][]typedWord
@@ -71,6 +73,9 @@ func (f *rootFinder) addVariables(fn *proc.Function, node *godwarf.Tree) {
 		if child.Tag != dwarf.TagVariable && child.Tag != dwarf.TagFormalParameter {
 			f.addVariables(fn, child)
 			continue
+		}
+		if name, _ := declaredAs(child); name == stampName && node.Offset == instanceOf(fn) {
+			f.found = append(f.found, image.Root{Kind: image.RootStamp})
 		}
 		typ := f.typeOf(child)
 		form := shape{size: uint64(typ.Size())}
