@@ -112,6 +112,7 @@ func (j job) run(command func(ctx context.Context, args ...string) *exec.Cmd, pa
 	var output bytes.Buffer
 	cmd := command(ctx, "-test.v=test2json", "-test.short", "-test.timeout=10m", "-test.run="+pattern)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = j.Source, &output, &output, 5*time.Second
+	cmd.Env = append(cmd.Environ(), "PWD="+j.Source)
 	_ = cmd.Run() // the results say what failed
 	return parse(output.String())
 }

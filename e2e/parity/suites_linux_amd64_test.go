@@ -15,8 +15,8 @@ var (
 		net/http/httputil net/http/pprof net/rpc net/rpc/jsonrpc net/smtp net/textproto
 		os os/exec os/signal reflect runtime runtime/debug runtime/metrics runtime/pprof runtime/trace
 		sync sync/atomic testing/synctest time unique weak`), inGRPC(`
-		. /balancer/roundrobin /balancer/weightedroundrobin /encoding /encoding/proto /experimental /health
-		/internal/idle /internal/transport /orca /reflection/test /stats /status /test`)...)
+		. /balancer/weightedroundrobin /encoding /encoding/proto /experimental /health
+		/internal/idle /internal/transport /orca /reflection /stats /status /test`)...)
 )
 
 func inGRPC(folders string) (paths []string) {

@@ -40,7 +40,7 @@ func TestBuilds(t *testing.T) {
 	for _, b := range []recipe{
 		{name: "default"},
 		{name: "go1.27", env: "GOTOOLCHAIN=go1.27.3", fetch: "version"},
-		withGRPC("v1.80.0"), withGRPC("v1.81.1"), withGRPC("v1.82.1"), withGRPC("v1.83.2"), withGRPC("v1.84.0"), withGRPC("v1.86.0"),
+		withGRPC("v1.56.3"), withGRPC("v1.67.3"), withGRPC("v1.72.2"), withGRPC("v1.80.0"), withGRPC("v1.83.2"), withGRPC("v1.86.0"),
 		{name: "vendor", prepare: "mod vendor"},
 		{name: "workspace", prepare: "work init ."},
 		{name: "trimpath", flags: "-trimpath"},
@@ -69,7 +69,7 @@ func (b recipe) run(t *testing.T, lull string) string {
 	run := func(onError func(string, ...any), tool, args string) {
 		cmd := exec.CommandContext(t.Context(), tool, strings.Fields(args)...)
 		cmd.Dir = dir
-		if out, err := cmd.CombinedOutput(); err != nil {
+		if out, err := cmd.CombinedOutput(); err != nil || strings.Contains(string(out), "lull: warning") {
 			onError("%s %s: %v\n%s", tool, args, err, out)
 		}
 	}

@@ -15,8 +15,8 @@ import (
 )
 
 var (
-	allPatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "timer", "orphan", "pooldrop", "lazypool", "condpool", "forget", "pollpool"}
-	allTransports = []string{"http1", "https", "h2", "h2c", "xnet", "proxy", "grpc", "grpctls", "grpchttp", "body1", "body2", "watch", "chat", "shared", "abandon"}
+	allPatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "timer", "orphan", "pooldrop", "lazypool", "condpool", "forget", "pollpool", "nested"}
+	allTransports = []string{"http1", "https", "h2", "h2c", "xnet", "proxy", "grpc", "grpctls", "grpchttp", "body1", "body2", "watch", "chat", "shared", "abandon", "unread", "handed"}
 	// Those that come first never leave a gap.
 	gaplessPatterns, gaplessTransports = allPatterns[:9], allTransports[:9]
 )
@@ -94,13 +94,13 @@ func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 		if !slices.Contains([]string{"direct", "dropped", "retry", "forget"}, step.pattern) {
 			parent = add(depth, "await")
 		}
-		onStream := depth > 0 && slices.Contains([]string{"watch", "chat", "shared"}, r[depth-1].transport)
+		onStream := depth > 0 && slices.Contains([]string{"watch", "chat", "shared", "unread", "handed"}, r[depth-1].transport)
 		switch step.pattern {
 		case "pooldrop":
 			parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, true
 		case "lazypool", "condpool", "pollpool": // an earlier request may have started the worker
 			parent.gaps, parent.proof, parent.reused = []api.Gap{api.GapReturned}, unproven, true
-		case "spawn", "ownpool":
+		case "spawn", "ownpool", "nested":
 			parent.proof = unproven
 		case "pool", "timer": // a stream's handler has a goroutine that may have handed the job over
 			if onStream || variablesMayBeUnread && step.transport == "here" {
@@ -121,8 +121,12 @@ func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 			caller, ended = add(depth, "leaf"), true
 		case "proxy":
 			caller = add(depth, "proxy")
-		case "body1", "body2", "watch", "chat": // the caller may be between two reads
-			caller.proof = either
+		case "body1", "body2", "watch", "chat", "unread": // between two reads, only a handler is proven
+			if onStream || depth == 0 || !slices.Contains([]string{"direct", "dropped", "retry"}, step.pattern) {
+				caller.proof = either
+			}
+		case "handed":
+			caller.gaps, caller.proof = []api.Gap{api.GapReturned}, either
 		case "shared":
 			caller.gaps, caller.proof, caller.reused = []api.Gap{api.GapReturned, api.GapUntraced}, either, true
 		case "abandon":

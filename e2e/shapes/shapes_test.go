@@ -40,7 +40,7 @@ func (s build) eachShape(t *testing.T) {
 	f.breakAtLeaf(false)
 	enter := routeStep{"direct", "grpc", "m1"}
 	for _, transport := range allTransports {
-		if route := (requestRoute{enter, {"direct", transport, "m2"}}); !f.follow(route) && transport != "abandon" {
+		if route := (requestRoute{enter, {"direct", transport, "m2"}}); !f.follow(route) && transport != "abandon" && transport != "handed" {
 			t.Errorf("route %v did not give a whole stack", route)
 		}
 	}
@@ -59,6 +59,36 @@ func (s build) eachShape(t *testing.T) {
 	}
 	members := []string{"m1", "m2"}
 	f.follow(randomRoute(rand.New(rand.NewPCG(*seed, 0)), 50, gaplessPatterns, gaplessTransports, members, members))
+}
+
+// The opener of a stream has ended, and the handler that will read it has not begun to.
+func TestStreamLeadsPastItsOpener(t *testing.T) {
+	f := debugBuild().start(t, "m1", "m2")
+	f.breakAtLeaf(false)
+	f.send(requestRoute{{"direct", "grpc", "m1"}, {"direct", "handed", "m2"}})
+	f.stopped()
+	frames := f.stack("")
+	f.verify(frames, always)
+	if top := frames[len(frames)-1]; top.Process != driverName || top.Unproven {
+		t.Errorf("the stack does not prove the driver:%s", describeFrames(frames))
+	}
+	if got, want := outline(call(f, api.GetTree, api.StackRequest{Process: driverName, Goroutine: frames[len(frames)-1].Place.Goroutine})), "driver*(m1(m2"; !strings.HasPrefix(got, want) {
+		t.Errorf("from the top, the tree is %s, want it to begin %s", got, want)
+	}
+}
+
+func TestTreeMarksWhatWasOnlyStarted(t *testing.T) {
+	f := debugBuild().start(t, "m1", "m2")
+	f.breakAtLeaf(false)
+	for pattern, want := range map[string]api.Tie{"direct": "", "pool": "", "nested": api.StartedBy} {
+		f.send(requestRoute{{"direct", "grpc", "m1"}, {pattern, "grpc", "m2"}})
+		f.stopped()
+		if tree := rig.Ask[api.Call](f.Admin, "tree"); outline(tree) != "driver*(m1*(m2*))" || tree.Calls[0].Tie != "" || tree.Calls[0].Calls[0].Tie != want {
+			t.Errorf("%s: got %s with %+v", pattern, outline(tree), tree.Calls[0].Calls)
+		}
+		f.resume()
+		f.succeeded()
+	}
 }
 
 // overtakeOnStream makes one message's goroutine hit while the goroutine that

@@ -29,7 +29,8 @@ var http1Plan = plan{
 	transport: "HTTP",
 	added:     []string{"client.go", "server.go", "headers.go", "http.go", "http2.go"},
 	hooks: []hook{
-		{in: "*", at: insteadOf("tp.ReadMIMEHeader").beside("parseRequestLine"), code: "lullHeaderReader{tp}.ReadMIMEHeader"},
+		{in: "*", at: before("parseRequestLine"), code: "lullSetTokenAside(tp)"},
+		{in: "*", at: before("readTransfer").beside("parseRequestLine"), code: "lullHear(tp)"},
 		{in: "serverHandler.ServeHTTP", at: entry, code: "defer lullServed(LullServe($1))"},
 		{in: "chunkWriter.Write", at: entry, code: "lullHold()"},
 		{in: "connReader.startBackgroundRead", at: entry, code: shelter},

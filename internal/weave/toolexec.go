@@ -44,8 +44,8 @@ func Toolexec(args []string) error {
 		return runTool(args)
 	}
 	err := p.compile(importPath, args[:firstFile], args[firstFile:])
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, errKilled) {
+		return err
 	}
 	// If the package does not compile without hooks either, the compiler says why.
 	if err := runTool(args); err != nil {
@@ -62,6 +62,9 @@ func Toolexec(args []string) error {
 	return nil
 }
 
+// errKilled is no fault of the hooks, so a package without them must not be cached.
+var errKilled = errors.New("the compiler did not finish")
+
 // compile runs the compiler on the woven files. What it prints is shown only if it succeeds.
 func (p plan) compile(importPath string, command, files []string) error {
 	// The go command removes its own work folder, and -trimpath hides it.
@@ -70,6 +73,9 @@ func (p plan) compile(importPath string, command, files []string) error {
 		return err
 	}
 	out, err := exec.Command(command[0], slices.Concat(command[1:], files)...).CombinedOutput()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && !exit.Exited() {
+		return fmt.Errorf("%w: %w", errKilled, err)
+	}
 	if err != nil {
 		return errors.New(cmp.Or(string(bytes.TrimSpace(out)), err.Error()))
 	}

@@ -90,7 +90,7 @@ func dial(to card, kind string) *grpc.ClientConn {
 		}
 		// Members are killed and come back at once.
 		eager := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: settle, Multiplier: 1, MaxDelay: settle}, MinConnectTimeout: time.Minute}
-		conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(creds), grpc.WithConnectParams(eager))
+		conn, err := grpc.Dial("passthrough:///"+addr, grpc.WithTransportCredentials(creds), grpc.WithConnectParams(eager)) //nolint:staticcheck // 1.56 has no NewClient
 		must(err)
 		return conn
 	}))
@@ -111,6 +111,10 @@ func exchange(s grpc.ClientStream, text string) error {
 	if err := s.SendMsg(&message{Value: text}); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
+	return reply(s)
+}
+
+func reply(s grpc.ClientStream) error {
 	var out message
 	if err := s.RecvMsg(&out); err != nil || out.Value == "" {
 		return err
@@ -127,6 +131,33 @@ func stream(desc *grpc.StreamDesc) transport {
 			return err
 		}
 		return exchange(s, text)
+	}
+}
+
+// unread reads its stream only after the peer has had time to go on with the route. If
+// handed, a goroutine opens the stream and ends.
+func unread(handed bool) transport {
+	return func(ctx context.Context, _ string, to card, text string) (err error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var s grpc.ClientStream
+		ask := func() {
+			if s, err = open(ctx, to, watchDesc); err == nil {
+				err = s.SendMsg(&message{Value: text})
+			}
+		}
+		if handed {
+			var opener sync.WaitGroup
+			opener.Go(ask)
+			opener.Wait()
+		} else {
+			ask()
+		}
+		if err != nil {
+			return err
+		}
+		time.Sleep(5 * settle)
+		return reply(s)
 	}
 }
 

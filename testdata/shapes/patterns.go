@@ -34,6 +34,7 @@ func init() {
 		"dropped":  dropped,
 		"fanout":   fanOut,
 		"spawn":    spawn,
+		"nested":   nested,
 		"ownpool":  ownPool,
 		"retry":    retry,
 		"hedge":    hedge,
@@ -62,6 +63,8 @@ func init() {
 		"grpchttp": unary("https"),
 		"watch":    stream(watchDesc),
 		"chat":     stream(chatDesc),
+		"unread":   unread(false),
+		"handed":   unread(true),
 		"shared":   sharedStream,
 	}
 }
@@ -111,6 +114,23 @@ func spawn(_ context.Context, m string, c call) error {
 		go func() { result <- direct(context.Background(), m, c) }()
 		return <-result
 	})
+}
+
+// nested makes the call under many goroutines, each of which collects its child's result.
+func nested(_ context.Context, m string, c call) error {
+	var descend func(levels int) error
+	descend = func(levels int) (err error) {
+		if levels == 0 {
+			return direct(context.Background(), m, c)
+		}
+		results := make(chan error, 1)
+		go func() { results <- descend(levels - 1) }()
+		for range cap(results) {
+			err = <-results
+		}
+		return err
+	}
+	return await(m, func() error { return descend(80) })
 }
 
 // ownPool hands the call, with no context, to a worker that only this request uses.

@@ -15,14 +15,9 @@ import (
 // so a server can tell its own peer's token from one that others have seen.
 const lullPrefix = runtime.LullHeader + ":"
 
-// lullHeaderReader reads a request's header, and takes its peer's token out.
-type lullHeaderReader struct{ *textproto.Reader }
+func lullSetTokenAside(r *textproto.Reader) { r.LullSetAside(lullPrefix, runtime.LullTextLen) }
 
-func (r lullHeaderReader) ReadMIMEHeader() (textproto.MIMEHeader, error) {
-	header, text, err := r.LullReadMIMEHeader(lullPrefix, runtime.LullTextLen)
-	runtime.LullHear(text)
-	return header, err
-}
+func lullHear(r *textproto.Reader) { runtime.LullHear(r.LullAside()) }
 
 // LullServe makes this goroutine the request's handler. Its result is for runtime.LullServed.
 func LullServe(req *Request) bool {

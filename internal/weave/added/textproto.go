@@ -2,14 +2,13 @@
 
 package textproto
 
-// LullReadMIMEHeader is ReadMIMEHeader without the line that begins with prefix and has
-// size bytes more. It returns those too, until the next read.
-func (r *Reader) LullReadMIMEHeader(prefix string, size int) (MIMEHeader, []byte, error) {
+// LullSetAside makes the reader leave out of a header the line that has prefix and size bytes more.
+func (r *Reader) LullSetAside(prefix string, size int) {
 	r.lull.prefix, r.lull.size, r.lull.text = prefix, len(prefix)+size, r.lull.text[:0]
-	header, err := r.ReadMIMEHeader()
-	r.lull.size = 0
-	return header, r.lull.text, err
 }
+
+// LullAside returns those bytes, if there was such a line.
+func (r *Reader) LullAside() []byte { return r.lull.text }
 
 type lullAside struct {
 	prefix string
@@ -18,7 +17,7 @@ type lullAside struct {
 }
 
 func (a *lullAside) takes(line []byte) bool {
-	if len(line) != a.size || a.size == 0 || string(line[:len(a.prefix)]) != a.prefix {
+	if a.size == 0 || len(line) != a.size || string(line[:len(a.prefix)]) != a.prefix {
 		return false
 	}
 	a.text = append(a.text[:0], line[len(a.prefix):]...)
