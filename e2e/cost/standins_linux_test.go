@@ -1,13 +1,16 @@
 package cost
 
 import (
+	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -15,8 +18,10 @@ import (
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/version"
+	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -32,12 +37,14 @@ func BenchmarkCoordinator(b *testing.B) {
 	measureBreaks(b, fleet, members)
 }
 
+var counterBinary = sync.OnceValue(func() []byte { return rig.Must(os.ReadFile(counter())) })
+
 func joinStandIn(b *testing.B, invitation ticket.Ticket, h int, hasMember bool) {
 	inventory := hostapi.Inventory{Serial: 1}
 	for n := range 10 {
 		process := api.Process{Name: fmt.Sprint("p", h, "-", n), Group: fmt.Sprint("idle", n), PID: 1000 + n, Incarnation: uint64(10*h + n + 1), Executable: "/opt/bin/service"}
 		if n == 0 && hasMember {
-			process.Group = "counter"
+			process.Group, process.Build = "counter", string(rig.Must(target.Identify(bytes.NewReader(counterBinary()))))
 		}
 		inventory.Processes = append(inventory.Processes, process)
 	}
@@ -60,8 +67,8 @@ func joinStandIn(b *testing.B, invitation ticket.Ticket, h int, hasMember bool) 
 func standInRoutes(inventory hostapi.Inventory, hasMember bool) http.Handler {
 	mux := http.NewServeMux()
 	anyone := func(r *http.Request) (context.Context, error) { return r.Context(), nil }
-	hostapi.Resolve.Handle(mux, hostapi.MaxRequestBytes, anyone, func(context.Context, api.BreakpointSpec) (hostapi.Resolution, error) {
-		return hostapi.Resolution{File: "main.go", Line: 1}, nil
+	hostapi.GetBuild.Handle(mux, hostapi.MaxRequestBytes, anyone, func(_ context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
+		return builds.Part(rig.Must(os.Open(counter())), request.Offset)
 	})
 	hostapi.Apply.Handle(mux, hostapi.MaxRequestBytes, anyone, func(_ context.Context, request hostapi.ApplyRequest) (*hostapi.Inventory, error) {
 		if request.Intents == nil || !hasMember {

@@ -18,12 +18,15 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lull.example/lull/internal/agent/plans"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/budget"
+	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/horizon/pacer"
@@ -32,6 +35,7 @@ import (
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/inject/libcwait"
 	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -54,32 +58,36 @@ var (
 )
 
 type agent struct {
-	ctx       context.Context // ends at shutdown
-	config    Config
-	ticket    ticket.Ticket
-	started   time.Time
-	db        *store.DB
-	dir       runDir
-	port      endpoint.Endpoint
-	identity  rpc.Identity
-	page      *clock.Page
-	clock     atomic.Pointer[pacer.Host] // nil until the host has been given its id
-	freezer   *freeze.Freezer
-	symbols   *inspect.Cache
-	builds    memo.Cache[*inspect.Build]
-	orders    *orderCopy
-	members   members
-	parked    parkedHits
-	steps     stepTable
-	losses    *losses
-	outbox    *outbox
-	enrolment *enrolmentCopy
-	uplink    uplink
-	limits    captureLimits
-	budget    *budget.Budget // for reading while the services run
-	captures  sync.Map       // of *sharedCapture, by captureKey, while each is read
-	flood     floodGauge
-	libc      libcwait.Installer
+	ctx        context.Context // ends at shutdown
+	config     Config
+	ticket     ticket.Ticket
+	started    time.Time
+	db         *store.DB
+	dir        runDir
+	port       endpoint.Endpoint
+	identity   rpc.Identity
+	page       *clock.Page
+	clock      atomic.Pointer[pacer.Host] // nil until the host has been given its id
+	freezer    *freeze.Freezer
+	symbols    *inspect.Cache
+	plans      *plans.Book
+	builds     *builds.Store
+	keptBuilds atomic.Pointer[[]target.BuildID]
+	froze      notify.Signal // some members have been frozen
+	loaded     memo.Cache[*inspect.Build]
+	orders     *orderCopy
+	members    members
+	parked     parkedHits
+	steps      stepTable
+	losses     *losses
+	outbox     *outbox
+	enrolment  *enrolmentCopy
+	uplink     uplink
+	limits     captureLimits
+	budget     *budget.Budget // for reading while the services run
+	captures   sync.Map       // of *sharedCapture, by captureKey, while each is read
+	flood      floodGauge
+	libc       libcwait.Installer
 
 	launcher  *launch.Server
 	probed    sync.Map      // of proc.ID: services whose probes are being answered
@@ -87,6 +95,7 @@ type agent struct {
 
 	freezing sync.Mutex // orders freezes and thaws
 	frozen   bool
+	stills   atomic.Int32 // see holdStill
 	scanning sync.Mutex   // one reader of the rings at a time
 	lastHits atomic.Int64 // when a ring last had hits, in real time
 }
@@ -186,6 +195,8 @@ func (a *agent) open() (err error) {
 	}
 	a.freezer, a.symbols = freeze.New(), inspect.NewCache(inspect.DefaultCacheBytes)
 	a.symbols.Brake = a.brake
+	a.plans, a.builds = plans.Open(a.config.Home.Plans()), builds.Open(a.config.Home.AgentBuilds())
+	a.listBuilds()
 	if err := a.openFamilies(); err != nil {
 		return err
 	}
@@ -230,7 +241,7 @@ func (a *agent) signOff(cause error) {
 	if !errors.Is(cause, ErrAbandoned) {
 		a.launcher.Gate.Shut()
 		for _, m := range a.members.all() {
-			m.arm(nil)
+			m.disarm()
 		}
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)

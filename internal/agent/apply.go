@@ -18,7 +18,7 @@ func (a *agent) takeOrders(orders hostapi.Orders, version uint64) error {
 	if old := a.orders.get(); old.Fleet != orders.Fleet {
 		// Another fleet's breakpoints have ids that mean something else here.
 		for _, m := range a.members.all() {
-			m.arm(nil)
+			m.disarm()
 		}
 		a.limits.keepOnly(nil)
 	}

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/token"
 )
 
@@ -21,8 +21,11 @@ const (
 
 // A site is what came of a breakpoint in one member.
 type site struct {
-	location *inspect.Location // nil if it is not armed
-	problem  error
+	goal      hostapi.Goal
+	plan      *hostapi.Plan // nil if it is not armed
+	problem   string
+	lacks     bool // the member simply is not a program with that location
+	unsettled bool // there was no plan to be had, so the next arming tries again
 }
 
 // armAll brings every member's breakpoints in line with the orders.
@@ -30,53 +33,89 @@ func (a *agent) armAll() {
 	var arming sync.WaitGroup
 	for _, m := range a.members.living() {
 		arming.Go(func() {
-			if m.arm(a.orders) {
+			if a.arm(m) {
 				a.uplink.inventoryChanged()
 			}
 		})
 	}
 	arming.Wait()
-	if len(a.orders.get().Intents.ByID) > 0 {
-		a.warmCallers()()
+	var goals []hostapi.Goal
+	for _, intent := range a.orders.get().Intents.ByID {
+		goals = append(goals, intent.Goal())
 	}
+	a.plans.KeepOnly(goals)
 }
 
-// arm brings the member's breakpoints in line with the orders; nil means none.
-// It reports whether anything changed.
-func (m *member) arm(orders *orderCopy) (changed bool) {
+// arm brings a member's breakpoints in line with the orders, and reports whether anything changed.
+func (a *agent) arm(m *member) (changed bool) {
 	m.arming.Lock()
 	defer m.arming.Unlock()
-	wanted := map[int]hostapi.Intent{}
-	if orders != nil {
-		maps.Copy(wanted, orders.get().Intents.ByID)
-	}
+	wanted := maps.Clone(a.orders.get().Intents.ByID)
 	maps.DeleteFunc(wanted, func(_ int, intent hostapi.Intent) bool { return !intent.Covers(m.Group) })
-	m.disarmAllBut(wanted)
+	changed = m.disarmAllBut(wanted)
 
+	var goals []hostapi.Goal
+	for id, intent := range wanted {
+		if s, tried := m.site(id); tried && s.goal == intent.Goal() && !s.unsettled {
+			delete(wanted, id)
+		} else if !slices.Contains(goals, intent.Goal()) {
+			goals = append(goals, intent.Goal())
+		}
+	}
+	if len(wanted) == 0 {
+		return changed
+	}
+	plans, err := a.plansOf(m, goals)
+	for id, intent := range wanted {
+		s := site{goal: intent.Goal()}
+		switch plan := plans[s.goal]; {
+		case m.local == nil:
+			s.problem, s.lacks = m.Note, true
+		case plan == nil:
+			s.problem, s.unsettled = err.Error(), true
+		case plan.Problem != "":
+			s.problem, s.lacks = plan.Problem, plan.Lacks
+		default:
+			s.plan = plan
+		}
+		m.armOne(id, intent, s)
+	}
+	return true
+}
+
+func (a *agent) plansOf(m *member, goals []hostapi.Goal) (map[hostapi.Goal]*hostapi.Plan, error) {
+	if m.local == nil {
+		return nil, nil
+	}
+	return a.plans.Get(m.local.Identity().Build, goals, func(lacking []hostapi.Goal) ([]hostapi.Plan, error) { return a.makePlans(m, lacking) })
+}
+
+// planOf returns the plan of a breakpoint that a member has hit, which an earlier agent may have armed,
+// or someone cleared since. It is nil if the process has gone.
+func (a *agent) planOf(m *member, intent hostapi.Intent) *hostapi.Plan {
+	plans, _ := a.plansOf(m, []hostapi.Goal{intent.Goal()})
+	if plan := plans[intent.Goal()]; plan != nil && plan.Problem == "" {
+		return plan
+	}
+	return nil
+}
+
+// disarm clears all of a member's breakpoints.
+func (m *member) disarm() {
+	m.arming.Lock()
+	defer m.arming.Unlock()
+	m.disarmAllBut(nil)
+}
+
+// disarmAllBut asks the process what is armed, since an earlier agent may have done it.
+func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
 	m.mu.Lock()
 	before := len(m.sites)
 	maps.DeleteFunc(m.sites, func(id int, _ site) bool { return wanted[id] == hostapi.Intent{} })
 	changed = len(m.sites) != before
 	m.mu.Unlock()
-	for id, intent := range wanted {
-		if _, tried := m.site(id); tried {
-			continue
-		}
-		location, err := m.armOne(id, intent)
-		m.mu.Lock()
-		if m.sites == nil {
-			m.sites = map[int]site{}
-		}
-		m.sites[id], changed = site{location, err}, true
-		m.mu.Unlock()
-	}
-	return changed
-}
-
-// disarmAllBut asks the process what is armed, since an earlier agent may have done it.
-func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) {
 	if m.traps == nil {
-		return
+		return changed
 	}
 	for _, id := range m.traps.Armed() {
 		if _, keep := wanted[int(id)]; keep || isStep(id) {
@@ -86,6 +125,7 @@ func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) {
 			slog.Warn("cannot clear a breakpoint", "process", m.Name, "breakpoint", id, "error", err)
 		}
 	}
+	return changed
 }
 
 // isStep tells the traps of a step from those of users' breakpoints.
@@ -98,35 +138,55 @@ func (m *member) site(id int) (site, bool) {
 	return s, tried
 }
 
-func (m *member) armOne(id int, intent hostapi.Intent) (*inspect.Location, error) {
-	location, err := m.resolve(intent.BreakpointSpec)
-	if err != nil {
-		return nil, err
+// armOne makes a site true of the process.
+func (m *member) armOne(id int, intent hostapi.Intent, s site) {
+	m.setSite(id, s) // first, since a hit may come at once
+	if s.plan != nil {
+		if err := m.traps.Arm(m.breakpointOf(id, intent, s.plan)); err != nil {
+			s.plan, s.problem = nil, err.Error()
+			m.setSite(id, s)
+		}
 	}
-	breakpoint := trap.Breakpoint{ID: uint32(id), Places: location.Places, AgentTests: location.AgentTests}
+	if s.plan == nil && m.traps != nil && !s.unsettled {
+		_ = m.traps.Disarm(uint32(id)) // it may have been armed for an earlier goal
+	}
+}
+
+func (m *member) setSite(id int, s site) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.sites == nil {
+		m.sites = map[int]site{}
+	}
+	m.sites[id] = s
+}
+
+func (m *member) breakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {
+	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places), AgentTests: plan.AgentTests}
+	for i := range breakpoint.Places {
+		breakpoint.Places[i].PC += m.local.Bias()
+	}
 	if intent.Mine {
 		breakpoint.Owner = token.TagOf(intent.Owner)
 	}
-	breakpoint.HoldsReply = intent.Log == "" && !location.AgentTests
+	breakpoint.HoldsReply = intent.Log == "" && !plan.AgentTests
 	if !intent.Stops() {
 		breakpoint.Mode = trap.Capture
 	}
 	switch {
-	case location.AgentTests: // a false condition must not use up the limit
+	case plan.AgentTests: // a false condition must not use up the limit
 	case intent.Capture:
 		breakpoint.ParksPerSecond = capturesPerSecond
 	case intent.Log != "":
 		breakpoint.ParksPerSecond = logsPerSecond
 	}
-	if err := m.traps.Arm(breakpoint); err != nil {
-		return nil, err
-	}
-	return location, nil
+	return breakpoint
 }
 
 // inventory describes the living members and their breakpoints.
 func (a *agent) inventory() hostapi.Inventory {
 	inventory := hostapi.Inventory{Serial: a.uplink.inventorySerial(), Arming: map[int]hostapi.Arming{}}
+	inventory.Kept = *a.keptBuilds.Load()
 	living := a.members.living()
 	hasGo := map[string]bool{} // by group
 	for _, m := range living {
@@ -137,12 +197,12 @@ func (a *agent) inventory() hostapi.Inventory {
 		arming := hostapi.Arming{Lost: a.losses.at(id)}
 		for _, m := range living {
 			switch s, _ := m.site(id); {
-			case s.location != nil:
+			case s.plan != nil:
 				arming.Armed++
-				arming.Warning = max(arming.Warning, s.location.Warning)
-			case s.problem == nil, m.NotGo && hasGo[m.Group], intent.Group == api.AnyGroup && m.lacks(s.problem):
+				arming.Warning = max(arming.Warning, s.plan.Warning)
+			case s.problem == "", m.NotGo && hasGo[m.Group], intent.Group == api.AnyGroup && s.lacks:
 			default:
-				arming.Unarmed = append(arming.Unarmed, api.Unarmed{Process: m.Name, Reason: s.problem.Error()})
+				arming.Unarmed = append(arming.Unarmed, api.Unarmed{Process: m.Name, Reason: s.problem})
 			}
 		}
 		inventory.Arming[id] = arming

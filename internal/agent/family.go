@@ -74,7 +74,7 @@ func (a *agent) listFork(pid int, note string) {
 		return
 	}
 	f, _ := a.launcher.Gate.FamilyOf(pid) // without it, the parent names it
-	record := memberRecord{Process: api.Process{Name: cmp.Or(f.Name, f.Group, stat.Command), Group: f.Group, Note: note}, ID: stat.ID, NotGo: stat.IsFork()}
+	record := memberRecord{Process: api.Process{Name: cmp.Or(f.Name, f.Group, stat.Command), Group: f.Group, Note: note, NotGo: stat.IsFork()}, ID: stat.ID}
 	if kin := a.members.find(func(m *member) bool { return m.ID == f.Root || m.PID == stat.Parent }); kin != nil {
 		record.Name, record.Group = kin.Name, kin.Group
 	}
@@ -164,7 +164,7 @@ func (a *agent) addUnlaunched(record memberRecord, earlier *member) {
 		a.dir.drop(m.Incarnation)
 		return
 	}
-	m.arm(a.orders) // so that breakpoints name it as unarmed
+	a.arm(m) // so that breakpoints name it as unarmed
 	a.uplink.inventoryChanged()
 }
 
@@ -209,7 +209,8 @@ func (a *agent) listStrays(strangers map[int]bool) {
 	for _, stray := range a.launcher.Gate.Strays(a.livingPids(), strangers, a.launcher.Following) {
 		earlier := living[stray.ID]
 		kin := cmp.Or(earlier, living[stray.Family.Root], a.members.find(func(m *member) bool { return m.PID == stray.Parent }))
-		record := memberRecord{ID: stray.ID, NotGo: stray.Kind != family.Go}
+		record := memberRecord{ID: stray.ID}
+		record.NotGo = stray.Kind != family.Go
 		record.Name, record.Group, record.Note = cmp.Or(stray.Family.Name, stray.Family.Group), stray.Family.Group, strayNote
 		if kin != nil {
 			record.Name, record.Group = kin.Name, kin.Group

@@ -27,18 +27,15 @@ func (a *agent) dispatch(m *member, hit trap.Hit) {
 	m.ring.lastBreakpoint = id
 	a.outbox.expect(id)
 	parked := a.parked.add(m, hit, a.page.Ring)
-	if s, _ := m.site(id); s.location != nil && !hit.Outcome.Parks() {
-		a.handle(parked, intent, s.location) // quick, and so these stay in order
+	if s, _ := m.site(id); s.plan != nil && !hit.Outcome.Parks() {
+		a.handle(parked, intent, s.plan) // quick, and so these stay in order
 		return
 	}
-	go func() {
-		location, _ := m.resolve(intent.BreakpointSpec) // nil if the process has gone
-		a.handle(parked, intent, location)
-	}()
+	go func() { a.handle(parked, intent, a.planOf(m, intent)) }()
 }
 
 // handle sees a hit through: its condition, its thread, its record.
-func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *inspect.Location) {
+func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *hostapi.Plan) {
 	if !a.meetsCondition(p, intent, location) {
 		p.release()
 		a.outbox.cancel(int(p.Breakpoint))
@@ -77,12 +74,12 @@ const (
 
 // meetsCondition tests what the stub could not. A pass that cannot be
 // tested is not known to be a hit, so it is only counted.
-func (a *agent) meetsCondition(p *parkedHit, intent hostapi.Intent, location *inspect.Location) bool {
+func (a *agent) meetsCondition(p *parkedHit, intent hostapi.Intent, location *hostapi.Plan) bool {
 	if intent.Condition == "" || location != nil && !location.AgentTests {
 		return true
 	}
 	if location != nil && p.Outcome.Parks() {
-		if met, tested := a.test(p, location); tested {
+		if met, tested := a.test(p, intent); tested {
 			return met
 		}
 	}
@@ -93,10 +90,12 @@ func (a *agent) meetsCondition(p *parkedHit, intent hostapi.Intent, location *in
 
 // test runs a condition if the budget allows. A pass that may stop the fleet is always
 // tested. Past the budget the clock is held for that, so the services lose no time to it.
-func (a *agent) test(p *parkedHit, location *inspect.Location) (met, tested bool) {
+func (a *agent) test(p *parkedHit, intent hostapi.Intent) (met, tested bool) {
 	test := func() {
-		var err error
-		met, err = p.member.reader.Test(location, p.Hit)
+		location, err := p.member.reader.Resolve(inspect.Pinned(intent.BreakpointSpec, intent.Statement), intent.Condition)
+		if err == nil {
+			met, err = p.member.reader.Test(location, p.Hit)
+		}
 		tested = err == nil
 	}
 	afforded := a.onBudget(p, test)
@@ -108,7 +107,7 @@ func (a *agent) test(p *parkedHit, location *inspect.Location) (met, tested bool
 	return met, tested
 }
 
-func (a *agent) describe(p *parkedHit, intent hostapi.Intent, location *inspect.Location) hostapi.HitRecord {
+func (a *agent) describe(p *parkedHit, intent hostapi.Intent, location *hostapi.Plan) hostapi.HitRecord {
 	m := p.member
 	fleet, _ := a.page.Now()
 	if p.Outcome != trap.Held {

@@ -107,11 +107,8 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 	}
 	m.armStepEntry()
 	serial := m.listedIn
-	if m.arm(a.orders) {
+	if a.arm(m) {
 		serial = a.uplink.inventoryChanged()
-	}
-	if len(a.orders.get().Intents.ByID) > 0 {
-		a.warmCallers()
 	}
 	if m.traps != nil {
 		// Otherwise a stack could name a caller that the coordinator has never heard of.

@@ -21,8 +21,6 @@ type memberRecord struct {
 	ID proc.ID `json:"id"`
 	// Began orders the programs that one process has run, of which only the last lives.
 	Began int64 `json:"began"`
-	// NotGo marks a program that was never meant to be debugged, such as a wrapper script.
-	NotGo bool `json:"not_go,omitempty"`
 }
 
 // A member is one program in one process.
@@ -36,9 +34,12 @@ type member struct {
 	listedIn  uint64      // the serial of an inventory that has it
 	exited    atomic.Bool
 	unstopped atomic.Pointer[string] // why the latest pause could not stop it
-	warmed    atomic.Bool            // its symbols have been asked for
 	unwatch   func()                 // stops waiting for its exit
 	ring      ringProgress
+
+	// Guarded by agent.freezing.
+	stills int  // see holdStill
+	alone  bool // it runs in a pause, for a step
 
 	arming sync.Mutex // held for a whole change of breakpoints, which may load symbols
 	mu     sync.Mutex
@@ -47,6 +48,7 @@ type member struct {
 
 // openReader prepares to read a member's memory. Symbols are loaded only when needed.
 func (a *agent) openReader(m *member) {
+	m.Build = ""
 	if m.traps == nil {
 		return
 	}
@@ -56,12 +58,12 @@ func (a *agent) openReader(m *member) {
 		return
 	}
 	local.Depth = func(hit trap.Hit) int {
-		if s, _ := m.site(int(hit.Breakpoint)); s.location != nil {
-			return s.location.Depths[hit.PC]
+		if s, _ := m.site(int(hit.Breakpoint)); s.plan != nil {
+			return s.plan.Depths[hit.PC-local.Bias()]
 		}
 		return 0
 	}
-	build, err := a.builds.Get(local.Identity().Build, func() (*inspect.Build, error) {
+	build, err := a.loaded.Get(local.Identity().Build, func() (*inspect.Build, error) {
 		file, err := local.OpenBinary()
 		if err != nil {
 			return nil, err
@@ -73,7 +75,7 @@ func (a *agent) openReader(m *member) {
 		m.Note = err.Error()
 		return
 	}
-	m.local, m.reader = local, build.Open(local)
+	m.local, m.reader, m.Build = local, build.Open(local), string(local.Identity().Build)
 }
 
 // label says where frames were read.

@@ -20,7 +20,7 @@ func (a *agent) watchRings() error {
 			return nil
 		}
 		a.scanRings()
-		if _, held := a.page.Now(); held && !a.parked.holdClock() {
+		if _, held := a.page.Now(); held && !a.parked.holdClock() && a.stills.Load() == 0 {
 			if host := a.clock.Load(); host != nil {
 				host.Release(mark)
 			}

@@ -17,22 +17,23 @@ import (
 func (a *agent) routes() http.Handler {
 	mux := http.NewServeMux()
 	const limit = hostapi.MaxRequestBytes
-	hostapi.Ping.Handle(mux, limit, a.guard, func(context.Context, api.None) (api.None, error) { return api.None{}, nil })
+	hostapi.Ping.Handle(mux, limit, a.guardReading, func(context.Context, api.None) (api.None, error) { return api.None{}, nil })
 	hostapi.FetchStops.Handle(mux, limit, a.guard, func(context.Context, api.None) (api.None, error) {
 		a.outbox.touch()
 		return api.None{}, nil
 	})
 	hostapi.Apply.Handle(mux, limit, a.guard, a.apply)
-	hostapi.Resolve.Handle(mux, limit, a.guard, a.resolve)
+	hostapi.GetBuild.Handle(mux, limit, a.guard, a.getBuild)
+	hostapi.Look.Handle(mux, limit, a.guardReading, a.look)
+	hostapi.Read.Handle(mux, limit, a.guardReading, a.read)
+	hostapi.Threads.Handle(mux, limit, a.guardReading, a.threads)
+	hostapi.Original.Handle(mux, limit, a.guardReading, a.original)
+	hostapi.FindSource.Handle(mux, limit, a.guardReading, a.findSource)
 	hostapi.Segment.Handle(mux, limit, a.guard, a.segment)
 	hostapi.Related.Handle(mux, limit, a.guard, a.related)
 	hostapi.Serving.Handle(mux, limit, a.guard, a.serving)
 	hostapi.Links.Handle(mux, limit, a.guard, a.links)
-	hostapi.Locals.Handle(mux, limit, a.guard, a.locals)
-	hostapi.Eval.Handle(mux, limit, a.guard, a.eval)
 	hostapi.Set.Handle(mux, limit, a.guard, a.set)
-	hostapi.Goroutines.Handle(mux, limit, a.guard, a.goroutines)
-	hostapi.Source.Handle(mux, limit, a.guard, a.source)
 	hostapi.BeginStep.Handle(mux, limit, a.guard, a.beginStep)
 	hostapi.AwaitReturn.Handle(mux, limit, a.guard, a.awaitReturn)
 	hostapi.RunForStep.Handle(mux, limit, a.guard, a.runForStep)
@@ -43,10 +44,16 @@ func (a *agent) routes() http.Handler {
 
 // guard admits only the coordinator of the latest session. Its first call may
 // overtake its welcome, and then waits for that.
-func (a *agent) guard(r *http.Request) (context.Context, error) {
+func (a *agent) guard(r *http.Request) (context.Context, error) { return a.admit(r, false) }
+
+// guardReading admits that coordinator's readers too.
+func (a *agent) guardReading(r *http.Request) (context.Context, error) { return a.admit(r, true) }
+
+func (a *agent) admit(r *http.Request, readers bool) (context.Context, error) {
 	offered, _ := rpc.Credentials(r)
+	is := func(secret string) bool { return subtle.ConstantTimeCompare([]byte(offered), []byte(secret)) == 1 }
 	matches := func(secret string) bool {
-		return secret != "" && subtle.ConstantTimeCompare([]byte(offered), []byte(secret)) == 1
+		return secret != "" && (is(secret) || readers && is(hostapi.ReadSecret(secret)))
 	}
 	var admitted bool
 	err := a.uplink.await(r.Context(), func() bool {
@@ -112,25 +119,12 @@ func (a *agent) readPart(request hostapi.SegmentRequest, pack func(api.Segment) 
 // links answers for one step of a walk up a request's callers.
 func (a *agent) links(_ context.Context, link token.Link) (hostapi.Origin, error) {
 	return reading(a, uint64(link.Incarnation), func(m *member) (hostapi.Origin, error) {
-		records, err := m.reader.CallRecords()
+		records, err := m.local.CallRecords(m.local)
 		if err != nil {
 			return hostapi.Origin{}, err
 		}
 		chain, err := records.Resolve(link)
 		return hostapi.Origin{Caller: chain.Token.Caller, Above: chain.Token.Above}, err
-	})
-}
-
-func (a *agent) locals(_ context.Context, place api.Place) (api.VariableList, error) {
-	return reading(a, place.Incarnation, func(m *member) (api.VariableList, error) {
-		variables, err := m.reader.Locals(place)
-		return api.VariableList{Variables: variables}, err
-	})
-}
-
-func (a *agent) eval(_ context.Context, request hostapi.EvalRequest) (api.Variable, error) {
-	return reading(a, request.Place.Incarnation, func(m *member) (api.Variable, error) {
-		return m.reader.Eval(request.Place, request.Expr, request.Page)
 	})
 }
 
@@ -141,22 +135,7 @@ func (a *agent) set(_ context.Context, request hostapi.SetRequest) (api.Variable
 		if !a.frozen {
 			return api.Variable{}, rpc.Errorf(rpc.Conflict, "the fleet is running again")
 		}
+		defer m.local.Changed()
 		return m.reader.Set(request.Place, request.Target, request.Value)
-	})
-}
-
-func (a *agent) goroutines(_ context.Context, request hostapi.ProcessRequest) (api.GoroutineList, error) {
-	return reading(a, request.Incarnation, func(m *member) (api.GoroutineList, error) {
-		stacks, err := m.reader.Goroutines()
-		for _, stack := range stacks {
-			stack.Members[0].Process = m.Name
-		}
-		return api.GoroutineList{Stacks: stacks}, err
-	})
-}
-
-func (a *agent) source(_ context.Context, request hostapi.SourceRequest) (api.Source, error) {
-	return reading(a, request.Incarnation, func(m *member) (api.Source, error) {
-		return m.reader.Source(api.SourceRequest{File: request.File, MarksOnly: request.MarksOnly})
 	})
 }

@@ -1,8 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -11,7 +14,6 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/reader/inspect"
 )
 
 // alonePatience is how long a step's process runs alone, with the clock held,
@@ -32,7 +34,7 @@ func (m *member) armStepEntry() {
 		}
 	}
 	if pc := m.traps.StepEntry(); pc != 0 {
-		err = errors.Join(err, m.traps.Arm(trap.Breakpoint{ID: entryTrap, Places: []trap.Place{{PC: pc}}, AgentTests: true}))
+		err = errors.Join(err, m.traps.Arm(trap.Breakpoint{ID: entryTrap, Places: []trap.Place{{PC: pc}}}))
 	}
 	if err != nil && !errors.Is(err, trap.ErrExited) {
 		slog.Warn("steps will not enter this process", "process", m.Name, "error", err)
@@ -46,11 +48,12 @@ func (a *agent) beginStep(ctx context.Context, request hostapi.BeginStepRequest)
 		if from == nil {
 			return begun, rpc.Errorf(rpc.Conflict, "the hit's thread has gone on")
 		}
-		plan, err := m.reader.Step(from.Hit, request.Kind)
+		move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.FromHit, Start: request.At, Kind: request.Kind}
+		plan, err := a.planLeg(m, move)
 		if err != nil {
 			return begun, err
 		}
-		l, err := a.startLeg(request.Step, m, plan, true)
+		l, err := a.startLeg(request.Step, m, move.Leg, plan, true)
 		if err != nil {
 			return begun, err
 		}
@@ -62,9 +65,7 @@ func (a *agent) beginStep(ctx context.Context, request hostapi.BeginStepRequest)
 
 // runAlone thaws a leg's process for a moment, and reports whether the leg ended.
 func (a *agent) runAlone(ctx context.Context, l *leg) (ended bool) {
-	a.freezing.Lock()
-	a.freezer.Thaw(l.member.PID)
-	a.freezing.Unlock()
+	a.letRunAlone(l.member)
 	defer a.refreeze(l.member)
 	for {
 		select {
@@ -81,23 +82,28 @@ func (a *agent) runAlone(ctx context.Context, l *leg) (ended bool) {
 	}
 }
 
-// refreeze stops a process that ran alone, unless the pause has ended meanwhile.
-func (a *agent) refreeze(m *member) {
-	a.freezing.Lock()
-	defer a.freezing.Unlock()
-	if a.frozen {
-		a.freezeProcesses(m.PID)
+// planLeg asks a reader about a member, which the caller holds still.
+func (a *agent) planLeg(m *member, request hostapi.LegRequest) (hostapi.LegPlan, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, readerPatience)
+	defer cancel()
+	request.Incarnation = m.Incarnation
+	plan, err := call(ctx, &a.uplink, hostapi.PlanLeg, request)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("the reader did not answer in %v", readerPatience)
 	}
+	return plan, err
 }
 
 func (a *agent) awaitReturn(_ context.Context, request hostapi.ReturnRequest) (hostapi.ReturnPlan, error) {
 	return reading(a, uint64(request.Link.Incarnation), func(m *member) (hostapi.ReturnPlan, error) {
-		plan, above, err := m.reader.StepToCaller(request.Link)
-		if errors.Is(err, inspect.ErrNoOwnCaller) {
-			return hostapi.ReturnPlan{Above: above}, nil
+		defer a.holdStill(m)()
+		move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.ToCaller, Start: hostapi.Start{Link: request.Link}}
+		plan, err := a.planLeg(m, move)
+		if plan.Progress == hostapi.NoOwnCaller {
+			return hostapi.ReturnPlan{Above: plan.Link}, nil
 		}
 		if err == nil {
-			_, err = a.startLeg(request.Step, m, plan, true)
+			_, err = a.startLeg(request.Step, m, move.Leg, plan, true)
 		}
 		return hostapi.ReturnPlan{Armed: err == nil}, err
 	})
@@ -114,12 +120,13 @@ func (a *agent) endStep(_ context.Context, id hostapi.StepID) (api.None, error) 
 }
 
 // startLeg arms a plan. If the leg is vital, the step fails with its process.
-func (a *agent) startLeg(step uint64, m *member, plan *inspect.Step, vital bool) (*leg, error) {
+func (a *agent) startLeg(step uint64, m *member, name string, plan hostapi.LegPlan, vital bool) (*leg, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, hostapi.StepLimit)
-	l := &leg{step: step, member: m, plan: plan, ended: ctx.Done(), cancel: cancel, progressed: make(chan struct{}, 1)}
+	l := &leg{step: step, member: m, name: name, mark: plan.Mark, ended: ctx.Done(), cancel: cancel, progressed: make(chan struct{}, 1)}
+	err := l.setMark(true)
 	a.steps.add(l)
 	context.AfterFunc(ctx, func() { a.steps.remove(l) })
-	err := l.arm()
+	err = cmp.Or(err, l.arm(plan.Places))
 	if err == nil && vital {
 		err = proc.Watch(ctx, m.ID, func() { a.failStep(l, "process "+m.Name+" exited") })
 	}
@@ -150,22 +157,25 @@ func (a *agent) dispatchStep(m *member, hit trap.Hit) {
 	case l != nil && l.member == m:
 		l.busy.Store(true)
 		go a.advance(l, p)
-	case m.reader == nil || !m.traps.IsParked(hit):
+	case m.local == nil || !m.traps.IsParked(hit):
 		p.release()
 	case hit.Breakpoint == entryTrap:
 		go a.enter(p)
 	default: // the last agent may have left it on show
-		go a.arrive(0, p)
+		go a.arrive(0, p, hostapi.LegPlan{}) // the coordinator knows where it is, if it still shows it
 	}
 }
 
 // enter follows a marked call to its handler, if a step made it.
 func (a *agent) enter(p *parkedHit) {
 	defer p.release()
-	plan, err := p.member.reader.StepToHandler(p.Hit)
+	move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.ToHandler, Start: hostapi.Start{Hit: p.Seq}}
+	release := a.holdStill(p.member)
+	plan, err := a.planLeg(p.member, move)
+	release()
 	if err == nil {
-		if ruling := a.reportStep(hostapi.StepReport{Entered: plan.Link()}); ruling.Step != 0 {
-			_, err = a.startLeg(ruling.Step, p.member, plan, false)
+		if ruling := a.reportStep(hostapi.StepReport{Entered: plan.Link}); ruling.Step != 0 {
+			_, err = a.startLeg(ruling.Step, p.member, move.Leg, plan, false)
 		}
 	}
 	if err != nil { // the caller's own traps will end the step
@@ -175,16 +185,18 @@ func (a *agent) enter(p *parkedHit) {
 
 // advance takes a leg past a hit of its traps.
 func (a *agent) advance(l *leg, p *parkedHit) {
-	progress, err := l.advance(p.Hit)
+	release := a.holdStill(l.member)
+	plan, err := a.planLeg(l.member, hostapi.LegRequest{Leg: l.name, Move: hostapi.Advance, Start: hostapi.Start{Hit: p.Seq}})
+	if err == nil && plan.Progress == hostapi.Going {
+		err = l.arm(plan.Places)
+	}
 	id := hostapi.StepID{Step: l.step}
 	switch {
-	case errors.Is(err, errLegOver):
-	case errors.Is(err, trap.ErrNotParked):
-		a.failStep(l, "its goroutine ran on, because stops were off; see `lull status`")
+	case errors.Is(err, errLegOver) || l.isOver():
 	case err != nil:
 		a.failStep(l, err.Error())
-	case progress == inspect.Going:
-	case progress == inspect.Leaving && a.reportStep(hostapi.StepReport{StepID: id, Leaving: l.plan.Link()}).Step != 0:
+	case plan.Progress == hostapi.Going:
+	case plan.Progress == hostapi.Leaving && a.reportStep(hostapi.StepReport{StepID: id, Leaving: plan.Link}).Step != 0:
 		a.steps.remove(l)
 	default:
 		if p.setStopping(true, 0); !a.stopFleet() {
@@ -194,9 +206,11 @@ func (a *agent) advance(l *leg, p *parkedHit) {
 		l.finished.Store(true)
 		a.steps.remove(l)
 		a.refreeze(l.member)
-		a.arrive(l.step, p)
+		release()
+		a.arrive(l.step, p, plan)
 		return
 	}
+	release()
 	l.busy.Store(false)
 	select {
 	case l.progressed <- struct{}{}:
@@ -206,16 +220,12 @@ func (a *agent) advance(l *leg, p *parkedHit) {
 }
 
 // arrive offers a parked thread as the end of a step.
-func (a *agent) arrive(step uint64, p *parkedHit) {
+func (a *agent) arrive(step uint64, p *parkedHit, plan hostapi.LegPlan) {
+	record := a.describe(p, hostapi.Intent{}, nil)
+	record.Kind, record.Note = api.HitStep, plan.Note
+	record.File, record.Line, record.Function, record.Goroutine = plan.At.File, plan.At.Line, plan.At.Function, plan.At.Place.Goroutine
 	report := hostapi.StepReport{StepID: hostapi.StepID{Step: step}}
-	if segment, err := p.member.reader.AtHit(p.Hit, api.Detail{}); err != nil {
-		report.Failed = err.Error()
-	} else {
-		record := a.describe(p, hostapi.Intent{}, nil)
-		record.Kind = api.HitStep
-		locate(&record, segment)
-		report.Arrived = &hostapi.Announcement{Hit: record, At: hostapi.Start{Incarnation: p.member.Incarnation, Hit: p.Seq}}
-	}
+	report.Arrived = &hostapi.Announcement{Hit: record, At: hostapi.Start{Incarnation: p.member.Incarnation, Hit: p.Seq}}
 	if pause := a.reportStep(report).Pause; pause != 0 {
 		a.keepForPause(p, pause)
 	} else {

@@ -10,7 +10,7 @@ import (
 
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/token"
 )
 
 // entryTrap is where marked calls come in. Legs have the trap IDs above it.
@@ -30,35 +30,40 @@ type leg struct {
 	busy       atomic.Bool   // a hit is being looked at
 	finished   atomic.Bool   // its end is the end of the step
 
+	name string // by which its reader knows it
+	mark token.Goroutine
+
 	mu   sync.Mutex
-	plan *inspect.Step
 	over bool
 }
 
-func (l *leg) arm() error {
+func (l *leg) arm(places []trap.Place) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.armLocked()
-}
-
-func (l *leg) armLocked() error {
 	if l.over {
 		return errLegOver
 	}
-	return l.member.traps.Arm(trap.Breakpoint{ID: l.trapID, Places: l.plan.Places(), AgentTests: true})
+	return l.member.traps.Arm(trap.Breakpoint{ID: l.trapID, Places: places})
 }
 
-func (l *leg) advance(hit trap.Hit) (inspect.Progress, error) {
+// setMark makes the next call of the leg's goroutine stop in the callee, or takes that back.
+func (l *leg) setMark(on bool) error {
+	records, err := l.member.local.CallRecords(l.member.local)
+	switch {
+	case l.mark.Addr == 0:
+		return nil
+	case err != nil:
+		return err
+	case on:
+		return records.MarkStep(l.member.local, l.mark)
+	}
+	return records.UnmarkStep(l.member.local, l.mark)
+}
+
+func (l *leg) isOver() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.over {
-		return inspect.Going, errLegOver
-	}
-	progress, err := l.plan.Advance(hit)
-	if err == nil && progress == inspect.Going {
-		err = l.armLocked()
-	}
-	return progress, err
+	return l.over
 }
 
 func (l *leg) close() {
@@ -66,7 +71,7 @@ func (l *leg) close() {
 	defer l.mu.Unlock()
 	if !l.over {
 		l.over = true
-		l.plan.Close()
+		_ = l.setMark(false)                // it fails only if the goroutine is gone
 		_ = l.member.traps.Disarm(l.trapID) // a trap that stays has its hits let go
 		l.cancel()
 	}

@@ -74,6 +74,7 @@ func (a *agent) freeze() {
 func (a *agent) freezeProcesses(pids ...int) bool {
 	ctx, cancel := context.WithTimeout(a.ctx, freezeTimeout)
 	defer cancel()
+	defer a.froze.Broadcast()
 	var causes map[int]error
 	if failed, ok := errors.AsType[*freeze.Error](a.freezer.Freeze(ctx, pids...)); ok {
 		slog.Warn("some processes will stop only when they next read the clock", "error", failed)

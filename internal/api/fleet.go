@@ -49,6 +49,13 @@ type Status struct {
 	Hosts     []Host    `json:"hosts"`
 	Processes []Process `json:"processes"`
 	Disk      string    `json:"disk,omitempty"` // what is wrong with the coordinator's disk
+	Readers   []Reader  `json:"readers"`
+}
+
+// A Reader is a process that has symbols, and reads stacks and values for the coordinator.
+type Reader struct {
+	Address string `json:"address"`
+	PID     int    `json:"pid"`
 }
 
 // Clock describes fleet time.
@@ -79,6 +86,10 @@ type Process struct {
 	PID         int    `json:"pid"`
 	Incarnation uint64 `json:"incarnation,string"`
 	Executable  string `json:"executable"`
+	// Build names its binary by content. It is empty if that cannot be read.
+	Build string `json:"build,omitempty"`
+	// NotGo marks a program that was never meant to be debugged, such as a wrapper script.
+	NotGo bool `json:"not_go,omitempty"`
 	// Note says what lull cannot do in this process, such as "stripped".
 	Note string `json:"note,omitempty"`
 	// Warning says how the process may notice a pause, or miss one.

@@ -17,8 +17,6 @@ import (
 
 const (
 	defaultBreakpointLife = 4 * time.Hour
-	// resolveTimeout allows for loading the symbols of a large program on a busy host.
-	resolveTimeout = time.Minute
 	// wrapperPatience is how long a wrapper script gets to start its program.
 	wrapperPatience = 2 * time.Second
 )
@@ -32,8 +30,8 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 		defer c.wantStops()() // the horizon engages while symbols load
 	}
 	c.awaitProgram(ctx, spec.Group)
-	place, err := c.resolve(ctx, spec)
-	if err != nil {
+	intent := hostapi.Intent{BreakpointSpec: spec, Owner: who.Name, Session: who.session}
+	if err := c.resolve(ctx, &intent); err != nil {
 		return api.Breakpoint{}, err
 	}
 	if spec.Stops() {
@@ -42,15 +40,7 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 	if ctx.Err() != nil {
 		return api.Breakpoint{}, ctx.Err()
 	}
-	intent := hostapi.Intent{
-		BreakpointSpec: spec,
-		Owner:          who.Name,
-		Session:        who.session,
-		Expires:        time.Now().Add(cmp.Or(spec.For, defaultBreakpointLife)).UTC().Truncate(time.Millisecond),
-		File:           place.File,
-		Line:           place.Line,
-		Function:       place.Function,
-	}
+	intent.Expires = time.Now().Add(cmp.Or(spec.For, defaultBreakpointLife)).UTC().Truncate(time.Millisecond)
 	id, version, err := c.addIntent(ctx, intent)
 	if err != nil {
 		return api.Breakpoint{}, err
@@ -90,29 +80,6 @@ func (c *coordinator) awaitProgram(ctx context.Context, group string) {
 			return
 		}
 	}
-}
-
-// resolve tries a breakpoint on every member, and fails if it fits none of them.
-// Hosts with no member take it as their cue to load symbols.
-func (c *coordinator) resolve(ctx context.Context, spec api.BreakpointSpec) (hostapi.Resolution, error) {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	var problem hostapi.Resolution
-	for _, answer := range each(c.hosts.cue(hostapi.Intent{BreakpointSpec: spec}), func(link *hostLink) hostapi.Resolution {
-		answer, _ := hostapi.Resolve.Call(ctx, link.client, spec) // a host that does not answer has no say
-		return answer
-	}) {
-		if answer.File != "" {
-			return answer, nil
-		}
-		if problem.Problem == "" || answer.Specific && !problem.Specific {
-			problem = answer
-		}
-	}
-	if problem.Problem != "" {
-		return problem, rpc.Errorf(rpc.Invalid, "%s", problem.Problem)
-	}
-	return problem, nil
 }
 
 func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, error) {

@@ -7,6 +7,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )
@@ -62,11 +63,18 @@ func (w *walk) callers(ctx context.Context, from hostapi.Origin) (list hostapi.C
 func (c *coordinator) readCaller(ctx context.Context, link token.Link, request hostapi.SegmentRequest) hostapi.Part {
 	request.Start = hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
 	process := c.hosts.find(request.Incarnation)
-	part, err := ask(ctx, hostapi.Segment, process, request)
+	part, err := c.readPart(ctx, process, request)
 	if err != nil {
 		return hostapi.PartOf(c.missing(process, err), hostapi.Pack)
 	}
 	return part
+}
+
+func (c *coordinator) readPart(ctx context.Context, process resident, request hostapi.SegmentRequest) (hostapi.Part, error) {
+	if request.Capture != 0 {
+		return ask(ctx, hostapi.Segment, process, request)
+	}
+	return read(ctx, c, readerapi.Segment, process, request)
 }
 
 // readParts reads the stack that begins at a parked hit or a goroutine. It reads no
@@ -80,7 +88,7 @@ func (c *coordinator) readParts(ctx context.Context, request hostapi.SegmentRequ
 	}}
 	go w.scout(ctx, known)
 	ready()
-	first, err := ask(ctx, hostapi.Segment, c.hosts.find(request.Incarnation), request)
+	first, err := c.readPart(ctx, c.hosts.find(request.Incarnation), request)
 	if err != nil {
 		return hostapi.StoredStack{}, err
 	}

@@ -23,13 +23,17 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/budget"
+	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -55,6 +59,8 @@ type Config struct {
 	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
 	TightestTimeout time.Duration
 	HoldLimit       time.Duration // how long a hold lasts unless it is extended
+	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
+	Reader []string
 }
 
 type coordinator struct {
@@ -65,6 +71,8 @@ type coordinator struct {
 	orders     *orderBook
 	hosts      *hostTable
 	hits       *hits.Store
+	readers    *readers.Pool
+	plans      memo.Cache[hostapi.Plan]
 	clock      *pacer.Coordinator
 	joined     joinedStacks
 	scouts     *rate.Limiter
@@ -127,6 +135,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: hits.New(db)}
 	c.scouts, c.budget = rate.NewLimiter(scoutsPerSecond, scoutBurst), budget.New(runtime.GOMAXPROCS(0))
+	c.readers = readers.New(ctx, builds.Open(config.Home.Builds()))
 	c.recoveries.begin()
 	c.refusals.Interval = refusalLogPeriod
 	if err := c.open(config, port); err != nil {
@@ -144,6 +153,10 @@ func serve(ctx context.Context, config Config) (err error) {
 	background.Go(func() { c.recover(running, keyErr == nil) })
 	background.Go(func() { c.followClock(running) })
 	background.Go(func() { c.keepHouse(running) })
+	background.Go(func() { c.briefReaders(running) })
+	if config.Reader != nil {
+		background.Go(func() { readers.KeepChild(running, config.Home, config.Reader) })
+	}
 	context.AfterFunc(ctx, func() {
 		c.resumeForShutdown()
 		stop()

@@ -9,8 +9,8 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/readerapi"
 )
 
 // maxParallelCalls bounds the calls to agents that one request has in flight.
@@ -37,7 +37,7 @@ func (c *coordinator) evalGroup(ctx context.Context, request api.EvalGroupReques
 		return api.GroupValues{}, err
 	}
 	return api.GroupValues{Values: each(members, func(member resident) api.Variable {
-		value, err := ask(ctx, hostapi.Eval, member, hostapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
+		value, err := read(ctx, c, readerapi.Eval, member, readerapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
 		if err != nil {
 			value = api.Variable{Unavailable: true, Value: err.Error()}
 		}
@@ -54,7 +54,7 @@ func (c *coordinator) getGoroutines(ctx context.Context, request api.GoroutinesR
 	var merged api.GoroutineList
 	var stacks [][]api.GoroutineStack
 	for _, list := range each(members, func(member resident) api.GoroutineList {
-		list, err := ask(ctx, hostapi.Goroutines, member, hostapi.ProcessRequest{Incarnation: member.Incarnation})
+		list, err := read(ctx, c, readerapi.Goroutines, member, api.None{})
 		if err != nil {
 			list.Errors = []string{fmt.Sprintf("%s: %v", member.Name, err)}
 		}

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -30,7 +31,8 @@ type hostLink struct {
 	session string
 	ticket  ticket.Claim
 	client  *rpc.Client
-	ctx     context.Context // ends with the session
+	contact readerapi.Contact // for readers
+	ctx     context.Context   // ends with the session
 	cancel  context.CancelFunc
 	version atomic.Uint64 // of the orders that the agent has applied
 	changed notify.Signal
@@ -39,7 +41,6 @@ type hostLink struct {
 	lingering atomic.Bool // the agent has made the call whose end ends the session
 	ended     atomic.Pointer[time.Time]
 	disk      atomic.Value // what is wrong with it, as a string
-	cued      atomic.Bool  // it has been told to load symbols since it last gained a process
 
 	inventory hostapi.Inventory // guarded by the hostTable; replaced, never edited
 }
@@ -130,9 +131,6 @@ func (t *hostTable) applied(link *hostLink, version uint64, inventory *hostapi.I
 }
 
 func (t *hostTable) replaceInventory(link *hostLink, inventory hostapi.Inventory) {
-	if slices.ContainsFunc(inventory.Processes, func(p api.Process) bool { return t.living[p.Incarnation].link != link }) {
-		link.cued.Store(false)
-	}
 	for _, process := range link.inventory.Processes {
 		delete(t.living, process.Incarnation)
 	}
@@ -191,17 +189,6 @@ func (t *hostTable) latest() []*hostLink {
 
 func (t *hostTable) connected() []*hostLink {
 	return slices.DeleteFunc(t.latest(), func(l *hostLink) bool { return l.ctx.Err() != nil })
-}
-
-// cue returns the hosts that must hear of a breakpoint before it is set: those
-// with a member that it covers, and those that may have symbols to load.
-func (t *hostTable) cue(intent hostapi.Intent) []*hostLink {
-	links := t.connected()
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return slices.DeleteFunc(links, func(l *hostLink) bool {
-		return l.cued.Swap(true) && !slices.ContainsFunc(l.inventory.Processes, func(p api.Process) bool { return intent.Covers(p.Group) })
-	})
 }
 
 // successor returns the session that follows one that has ended, or nil if none comes soon after.

@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/base/version"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 )
 
 const (
@@ -110,6 +111,7 @@ func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, a
 		return nil, err
 	}
 	link.client = rpc.NewClient(address.String(), request.Fingerprint, request.Session)
+	link.contact = readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)}
 	link.ctx, link.cancel = context.WithCancel(c.ctx)
 	context.AfterFunc(link.ctx, link.client.Close)
 	c.hosts.add(link, request.Inventory)

@@ -7,14 +7,13 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -45,11 +44,13 @@ func (a *forgetfulAgent) apply(_ context.Context, request hostapi.ApplyRequest) 
 func admitAll(r *http.Request) (context.Context, error) { return r.Context(), nil }
 
 // serveAgent answers a stand-in agent's calls until the test ends, and returns a client of it.
-func serveAgent(t *testing.T, routes http.Handler) *rpc.Client {
+func serveAgent(t *testing.T, routes http.Handler) *rpc.Client { return serveDaemon(t, routes).Dial() }
+
+func serveDaemon(t *testing.T, routes http.Handler) readerapi.Contact {
 	identity := must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem"))).Identity
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = rpc.Serve(t.Context(), listener, identity, routes) }()
-	return rpc.NewClient(listener.Addr().String(), identity.Fingerprint, "")
+	return readerapi.Contact{Address: listener.Addr().String(), Fingerprint: identity.Fingerprint}
 }
 
 func TestOrdersArriveWholeThoughRepliesAreLost(t *testing.T) {
@@ -72,26 +73,4 @@ func TestOrdersArriveWholeThoughRepliesAreLost(t *testing.T) {
 	if want := c.orders.get(); !agent.orders.Intents.Equal(want.Intents) || !agent.orders.Roster.Equal(want.Roster) || agent.patches == 0 {
 		t.Errorf("after %d patches the agent has %v, want %v", agent.patches, agent.orders, want.Orders)
 	}
-}
-
-func TestABreakpointIsResolvedOnlyWhereThereIsWork(t *testing.T) {
-	hosts := newHostTable()
-	pricing, other := &hostLink{id: 1, name: "pricing", ctx: t.Context()}, &hostLink{id: 2, name: "other", ctx: t.Context()}
-	hosts.add(pricing, hostapi.Inventory{Processes: []api.Process{{Incarnation: 1, Group: "pricing"}}})
-	hosts.add(other, hostapi.Inventory{Processes: []api.Process{{Incarnation: 2, Group: "api"}}})
-	asks := func(when, group string, want ...string) {
-		var got []string
-		for _, link := range hosts.cue(hostapi.Intent{BreakpointSpec: api.BreakpointSpec{Group: group}}) {
-			got = append(got, link.name)
-		}
-		if slices.Sort(got); !slices.Equal(got, want) {
-			t.Errorf("%s: asked %v, want %v", when, got, want)
-		}
-	}
-	asks("at first", "pricing", "other", "pricing")
-	hosts.report(other, hostapi.Inventory{Serial: 1, Processes: []api.Process{{Incarnation: 2, Group: "api"}}})
-	asks("with symbols loaded", "pricing", "pricing")
-	asks("for every group", api.AnyGroup, "other", "pricing")
-	hosts.report(other, hostapi.Inventory{Serial: 2, Processes: []api.Process{{Incarnation: 3, Group: "api"}}})
-	asks("after a new process", "pricing", "other", "pricing")
 }

@@ -10,8 +10,11 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/token"
 )
 
@@ -23,11 +26,12 @@ type patchyAgent struct {
 	fetched atomic.Bool
 }
 
-func (a *patchyAgent) segment(_ context.Context, request hostapi.SegmentRequest) (hostapi.Part, error) {
+func (a *patchyAgent) segment(_ context.Context, about readerapi.About[hostapi.SegmentRequest]) (hostapi.Part, error) {
+	request := about.Request
 	segment := api.Segment{Frames: []api.Frame{{Function: "main.call"}}}
 	switch request.Incarnation {
 	case a.away.Load():
-		return hostapi.Part{}, rpc.Errorf(rpc.Unavailable, "restarting")
+		return hostapi.Part{}, rpc.Errorf(readerapi.HostSilent, "restarting")
 	case calleeIncarnation:
 		segment = api.Segment{Frames: []api.Frame{{Function: "main.serve"}}, Caller: token.Link{Incarnation: callerIncarnation}}
 	}
@@ -39,12 +43,21 @@ func (a *patchyAgent) segment(_ context.Context, request hostapi.SegmentRequest)
 
 func (a *patchyAgent) link(t *testing.T) *hostLink {
 	mux := http.NewServeMux()
-	hostapi.Segment.Handle(mux, hostapi.MaxRequestBytes, admitAll, a.segment)
 	hostapi.FetchStops.Handle(mux, hostapi.MaxRequestBytes, admitAll, func(context.Context, api.None) (api.None, error) {
 		a.fetched.Store(true)
 		return api.None{}, nil
 	})
 	return &hostLink{id: 1, name: "h1", ctx: t.Context(), client: serveAgent(t, mux)}
+}
+
+// reader returns a pool with one reader, which reads only this agent.
+func (a *patchyAgent) reader(t *testing.T) *readers.Pool {
+	mux := http.NewServeMux()
+	readerapi.Segment.Handle(mux, hostapi.MaxRequestBytes, admitAll, a.segment)
+	pool := readers.New(t.Context(), builds.Open(t.TempDir()))
+	request := readerapi.JoinRequest{Protocol: hostapi.Protocol, Contact: serveDaemon(t, mux)}
+	go func() { _ = pool.Join(t.Context(), request, "") }()
+	return pool
 }
 
 func TestRecordingIsMendedOnceAnAgentIsBack(t *testing.T) {
@@ -60,8 +73,8 @@ func TestRecordingIsMendedOnceAnAgentIsBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			agent := new(patchyAgent)
 			floor, _ := floorWith(t)
-			c := &coordinator{ctx: t.Context(), hits: hits.New(newTestDB(t)), hosts: newHostTable(), floor: floor}
-			c.hosts.add(agent.link(t), hostapi.Inventory{Processes: []api.Process{{Incarnation: calleeIncarnation}, {Incarnation: callerIncarnation}}})
+			c := &coordinator{ctx: t.Context(), hits: hits.New(newTestDB(t)), hosts: newHostTable(), floor: floor, readers: agent.reader(t)}
+			c.hosts.add(agent.link(t), hostapi.Inventory{Processes: []api.Process{{Incarnation: calleeIncarnation, Build: "b"}, {Incarnation: callerIncarnation, Build: "b"}}})
 			hit := newStoppedHit(api.Hit{ID: "a1", Host: "h1", Kind: api.HitStop}, holder{user: "a"}, hostapi.Start{Incarnation: calleeIncarnation})
 			if _, _, err := floor.admit(hit); err != nil || c.hits.Keep("h1", hostapi.HitRecord{Hit: hit.Hit}) != nil {
 				t.Fatal("cannot announce the hit: ", err)

@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/web"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 )
 
 // maxRequestBytes limits a user's request, and so every expression and name in it.
@@ -51,8 +52,14 @@ func (c *coordinator) routes() http.Handler {
 	api.Forget.Handle(mux, limit, admin, c.forget)
 	api.CatchUp.Handle(mux, limit, admin, c.catchUp)
 	api.GetAudit.Handle(mux, limit, admin, c.getAudit)
+	readerapi.Join.Handle(mux, limit, admin, c.joinReader)
+	readerapi.GetAgenda.Handle(mux, limit, admin, c.readers.GetAgenda)
+	readerapi.FindBuild.Handle(mux, limit, admin, c.readers.FindBuild)
+	readerapi.GetBuild.Handle(mux, limit, admin, c.readers.GetBuild)
 
 	host := c.needs(api.RoleHost)
+	hostapi.PlanLeg.Handle(mux, limit, host, c.planLeg)
+	hostapi.GetPlan.Handle(mux, limit, host, c.getPlan)
 	hostapi.Join.Handle(mux, hostapi.MaxRequestBytes, host, c.join)
 	hostapi.Linger.Handle(mux, limit, host, c.linger)
 	hostapi.Leave.Handle(mux, limit, host, c.leave)

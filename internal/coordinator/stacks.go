@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/stitch"
 )
 
@@ -19,14 +20,14 @@ const hostTimeout = 10 * time.Second
 // ask calls the agent of a process.
 func ask[Request, Reply any](ctx context.Context, method rpc.Method[Request, Reply], process resident, request Request) (reply Reply, err error) {
 	if process.link == nil {
-		return reply, rpc.Errorf(rpc.NotFound, "process %s has exited", process.Name)
+		return reply, exited(process)
 	}
 	ctx, cancel := context.WithTimeout(ctx, hostTimeout)
 	defer cancel()
 	defer context.AfterFunc(process.link.ctx, cancel)()
 	reply, err = method.Call(ctx, process.link.client, request)
 	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.Unauthenticated || err != nil && ctx.Err() != nil {
-		err = rpc.Errorf(rpc.Unavailable, "host %s, which runs %s, does not answer", process.Host, process.Name)
+		err = silent(process)
 	}
 	return reply, err
 }
@@ -148,5 +149,5 @@ func (c *coordinator) getSource(ctx context.Context, request api.SourceRequest) 
 	if err != nil {
 		return api.Source{}, err
 	}
-	return ask(ctx, hostapi.Source, process, hostapi.SourceRequest{ProcessRequest: hostapi.ProcessRequest{Incarnation: process.Incarnation}, File: request.File, MarksOnly: request.MarksOnly})
+	return read(ctx, c, readerapi.Source, process, request)
 }

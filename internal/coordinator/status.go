@@ -26,6 +26,7 @@ func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
 		},
 		Hosts:     []api.Host{},
 		Processes: []api.Process{},
+		Readers:   c.readers.List(),
 	}
 	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned) > 0 {
 		status.Clock.StopsOff = c.stopsOff(clock)

@@ -9,6 +9,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/token"
 )
 
@@ -130,4 +131,13 @@ func (c *coordinator) returnToCaller(ctx context.Context, s *step, link token.Li
 		link = plan.Above
 	}
 	return false
+}
+
+// planLeg passes an agent's question on to the reader of its process.
+func (c *coordinator) planLeg(ctx context.Context, request hostapi.LegRequest) (hostapi.LegPlan, error) {
+	process, err := c.ownProcess(ctx, request.Incarnation)
+	if err != nil {
+		return hostapi.LegPlan{}, err
+	}
+	return read(ctx, c, readerapi.PlanLeg, process, request)
 }

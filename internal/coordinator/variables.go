@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
 )
 
 // frameIn returns the frame that a scope picks, and whether it can still be read in its process.
@@ -35,7 +36,7 @@ func (c *coordinator) getLocals(ctx context.Context, request api.LocalsRequest) 
 	if err != nil || !live {
 		return api.VariableList{Variables: frame.Locals}, err
 	}
-	return ask(ctx, hostapi.Locals, c.hosts.find(frame.Place.Incarnation), frame.Place)
+	return read(ctx, c, readerapi.Locals, c.hosts.find(frame.Place.Incarnation), frame.Place)
 }
 
 func (c *coordinator) eval(ctx context.Context, request api.EvalRequest) (api.Variable, error) {
@@ -46,7 +47,7 @@ func (c *coordinator) eval(ctx context.Context, request api.EvalRequest) (api.Va
 	if !live {
 		return findRecorded(frame.Locals, request.Expr, request.Page)
 	}
-	return ask(ctx, hostapi.Eval, c.hosts.find(frame.Place.Incarnation), hostapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
+	return read(ctx, c, readerapi.Eval, c.hosts.find(frame.Place.Incarnation), readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
 }
 
 func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Variable, error) {

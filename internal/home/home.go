@@ -61,6 +61,15 @@ func (h Home) CoordinatorDB() string { return h.Path("coordinator.db") }
 // AgentDB holds the agent's copy of the breakpoints, and its hits.
 func (h Home) AgentDB() string { return h.Path("agent.db") }
 
+// Builds holds the coordinator's copies of the fleet's binaries.
+func (h Home) Builds() string { return h.Path("builds") }
+
+// AgentBuilds holds the binaries of which the agent keeps a second copy.
+func (h Home) AgentBuilds() string { return h.Path("agent-builds") }
+
+// Plans holds the agent's breakpoints, as resolved for each build.
+func (h Home) Plans() string { return h.Path("plans") }
+
 // HostTicket holds the ticket with which the agent joined.
 func (h Home) HostTicket() string { return h.Path("host-ticket") }
 

@@ -18,17 +18,11 @@ var (
 	// Apply returns once the orders are on disk and every member is armed. It gives
 	// the inventory, if that is newer than the coordinator's.
 	Apply = rpc.NewMethod[ApplyRequest, *Inventory]("agent/apply")
-	// Resolve tries a breakpoint on the host's members without arming it.
-	Resolve = rpc.NewMethod[api.BreakpointSpec, Resolution]("agent/resolve")
 	// Segment reads one process's part of a stack.
 	Segment = rpc.NewMethod[SegmentRequest, Part]("agent/segment")
 	// Links says where the caller that waits on a link was called from. It needs no symbols.
-	Links      = rpc.NewMethod[token.Link, Origin]("agent/links")
-	Locals     = rpc.NewMethod[api.Place, api.VariableList]("agent/locals")
-	Eval       = rpc.NewMethod[EvalRequest, api.Variable]("agent/eval")
-	Set        = rpc.NewMethod[SetRequest, api.Variable]("agent/set")
-	Goroutines = rpc.NewMethod[ProcessRequest, api.GoroutineList]("agent/goroutines")
-	Source     = rpc.NewMethod[SourceRequest, api.Source]("agent/source")
+	Links = rpc.NewMethod[token.Link, Origin]("agent/links")
+	Set   = rpc.NewMethod[SetRequest, api.Variable]("agent/set")
 )
 
 // ApplyRequest carries the parts of the orders that the agent does not have yet.
@@ -39,17 +33,6 @@ type ApplyRequest struct {
 	Roster      *Patch[Member] `json:"roster,omitempty"`
 	Revocations map[string]int `json:"revocations,omitempty"`
 	Key         [32]byte       `json:"key,omitzero"` // the clock's, if it may have changed
-}
-
-// A Resolution says where a breakpoint would go. If no member has that place,
-// File is empty and Problem says why.
-type Resolution struct {
-	File     string `json:"file,omitempty"`
-	Line     int    `json:"line,omitempty"`
-	Function string `json:"function,omitempty"`
-	Problem  string `json:"problem,omitempty"`
-	// Specific marks a Problem from a build that has the file or function.
-	Specific bool `json:"specific,omitempty"`
 }
 
 // A Start is where a segment begins: at a parked hit, at a call that waits for
@@ -113,28 +96,9 @@ func PartOf(segment api.Segment, pack func(api.Segment) PackedSegment) Part {
 	return Part{Origin: OriginOf(segment), Segment: pack(segment)}
 }
 
-// EvalRequest evaluates an expression. A Place with no goroutine has only globals.
-type EvalRequest struct {
-	Place api.Place `json:"place"`
-	Expr  string    `json:"expr"`
-	Page  api.Page  `json:"page"`
-}
-
 // SetRequest assigns to a variable.
 type SetRequest struct {
 	Place  api.Place `json:"place"`
 	Target string    `json:"target"`
 	Value  string    `json:"value"`
-}
-
-// ProcessRequest names a process.
-type ProcessRequest struct {
-	Incarnation uint64 `json:"incarnation"`
-}
-
-// SourceRequest reads a source file of a process's build.
-type SourceRequest struct {
-	ProcessRequest
-	File      string `json:"file"`
-	MarksOnly bool   `json:"marks_only,omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/target"
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
@@ -73,9 +74,10 @@ type Welcome struct {
 
 // An Inventory is the state of a host's processes.
 type Inventory struct {
-	Serial    uint64         `json:"serial"` // a higher one is newer
-	Processes []api.Process  `json:"processes"`
-	Arming    map[int]Arming `json:"arming,omitempty"` // by breakpoint
+	Serial    uint64           `json:"serial"` // a higher one is newer
+	Processes []api.Process    `json:"processes"`
+	Arming    map[int]Arming   `json:"arming,omitempty"` // by breakpoint
+	Kept      []target.BuildID `json:"kept,omitempty"`   // builds of which the host has a copy
 }
 
 // Arming is the state of one breakpoint on one host.

@@ -30,6 +30,8 @@ type Intent struct {
 	File     string    `json:"file,omitempty"`
 	Line     int       `json:"line,omitempty"`
 	Function string    `json:"function,omitempty"`
+	// Statement says what the location meant in the first builds that had it, so that it means the same in later ones.
+	Statement string `json:"statement,omitempty"`
 }
 
 // Covers reports whether the intent is meant for members of a group.

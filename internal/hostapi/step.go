@@ -5,6 +5,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/token"
 )
 
@@ -26,6 +27,8 @@ var (
 	EndStep = rpc.NewMethod[StepID, api.None]("agent/step/end")
 	// ReportStep, from an agent, asks how a step goes on.
 	ReportStep = rpc.NewMethod[StepReport, StepRuling]("host/step")
+	// PlanLeg, from an agent, asks a reader where a step needs traps next. The process is frozen meanwhile.
+	PlanLeg = rpc.NewMethod[LegRequest, LegPlan]("host/leg")
 )
 
 // StepID names a step.
@@ -74,4 +77,52 @@ type StepRuling struct {
 	StepID
 	// Pause shows an arrival. Zero means that nobody waits for it.
 	Pause uint32 `json:"pause,omitempty"`
+}
+
+// A LegMove is what a LegRequest asks.
+type LegMove uint8
+
+// A leg is the part of a step that one goroutine makes. The first three moves begin one.
+const (
+	FromHit   LegMove = iota // a step of some Kind, from a parked Hit
+	ToHandler                // from the Hit at which a marked call came in, to its handler
+	ToCaller                 // to where the call that is Link returns
+	Advance                  // past a Hit of the leg's traps
+)
+
+// A LegRequest is one move of a leg. The reader keeps the leg until StepLimit has passed.
+type LegRequest struct {
+	Leg  string  `json:"leg"`
+	Move LegMove `json:"move"`
+	Start
+	Kind api.StepKind `json:"kind,omitempty"`
+}
+
+// Progress is what a hit means for a step.
+type Progress uint8
+
+const (
+	// Going means that the thread must go on, once the new places are armed.
+	Going Progress = iota
+	// Arrived means that the step ends at the hit.
+	Arrived
+	// Leaving means that a handler has returned, so the step should end in the
+	// remote caller. Failing that, it can end at the hit.
+	Leaving
+	// NoOwnCaller means that a caller has only library frames, as a proxy has.
+	NoOwnCaller
+)
+
+// A LegPlan answers a LegRequest. Its addresses are the process's.
+type LegPlan struct {
+	Progress Progress     `json:"progress,omitempty"`
+	Places   []trap.Place `json:"places,omitempty"`
+	// Link is the remote call that the leg has come in by, or is leaving by, or the one above a caller with no code of its own.
+	Link token.Link `json:"link,omitzero"`
+	// Mark, if it is not zero, is the goroutine whose next remote call should stop in the callee.
+	Mark token.Goroutine `json:"mark,omitzero"`
+	// At is where the hit is, unless the leg is Going.
+	At api.Frame `json:"at,omitzero"`
+	// Note says why a step has arrived somewhere odd.
+	Note string `json:"note,omitempty"`
 }

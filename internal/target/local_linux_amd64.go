@@ -2,6 +2,7 @@ package target
 
 import (
 	"bytes"
+	"debug/elf"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,12 +10,14 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
 )
 
 // A Local is a process on this host. After an exec it reports ErrExited, and the
@@ -25,12 +28,35 @@ type Local struct {
 	Traps *trap.Process // nil if the process can have no breakpoints
 
 	identity Identity
+	program  program
+	changes  atomic.Uint64
 	pid      int
 	memory   *os.File // /proc/PID/mem, which stays with this run even if the pid is reused
 	freezer  *freeze.Freezer
 }
 
-var buildIDs memo.Cache[BuildID]
+// A program is what is known of a binary without its debug information.
+type program struct {
+	id          BuildID
+	entry       uint64
+	callRecords uint64 // zero unless it was built by lull build
+	notWoven    error
+}
+
+var programs memo.Cache[program]
+
+func readProgram(file io.ReaderAt) (p program, err error) {
+	if p.id, err = Identify(file); err != nil {
+		return p, err
+	}
+	headers, err := elf.NewFile(file)
+	if err != nil {
+		return p, err
+	}
+	woven, notWoven := token.Locate(headers)
+	p.entry, p.callRecords, p.notWoven = headers.Entry, woven.Core, notWoven
+	return p, nil
+}
 
 // Open prepares to read a process, which may be running, frozen, or at its exec stop.
 // It fails as CheckBuild does if the program cannot be read.
@@ -49,7 +75,7 @@ func Open(pid int, incarnation uint64, traps *trap.Process, freezer *freeze.Free
 		return nil, exitError(err)
 	}
 	defer exe.Close()
-	if p.identity.Build, err = buildIDs.OfFile(exe, Identify); err != nil {
+	if p.program, err = programs.OfFile(exe, readProgram); err != nil {
 		return nil, err
 	}
 	auxv, err := os.ReadFile(proc.Path(pid, "auxv"))
@@ -63,7 +89,7 @@ func Open(pid int, incarnation uint64, traps *trap.Process, freezer *freeze.Free
 			return nil, fmt.Errorf("finding the program's entry point: %w", err)
 		}
 	}
-	p.identity.Entry = entry.Value
+	p.identity.Build, p.identity.Entry = p.program.id, entry.Value
 	return p, nil
 }
 
@@ -80,13 +106,34 @@ func (p *Local) Close() { p.memory.Close() }
 // Identity implements Process.
 func (p *Local) Identity() Identity { return p.identity }
 
+// Bias is what the process adds to the addresses of its binary's file.
+func (p *Local) Bias() uint64 { return p.identity.Entry - p.program.entry }
+
+// CallRecords reads the process's caller context through some view of its memory.
+// It fails with token.ErrNotWoven for a plain build.
+func (p *Local) CallRecords(memory io.ReaderAt) (*token.Process, error) {
+	if p.program.notWoven != nil {
+		return nil, p.program.notWoven
+	}
+	return token.Open(memory, p.program.callRecords+p.Bias())
+}
+
+// Moment returns a number that stays the same for as long as the process is frozen and unchanged.
+func (p *Local) Moment() (number uint64, frozen bool) {
+	since, err := p.freezer.Since(p.pid)
+	return uint64(since.UnixNano()) + p.changes.Load(), err == nil
+}
+
+// Changed ends the moment, after a write.
+func (p *Local) Changed() { p.changes.Add(1) }
+
 // OpenBinary opens the file that the process runs.
 func (p *Local) OpenBinary() (*os.File, error) {
 	exe, err := os.Open(proc.Path(p.pid, "exe"))
 	if err != nil {
 		return nil, exitError(err)
 	}
-	if id, _ := buildIDs.OfFile(exe, Identify); id != p.identity.Build {
+	if now, _ := programs.OfFile(exe, readProgram); now.id != p.identity.Build {
 		exe.Close()
 		return nil, ErrExited
 	}
@@ -113,7 +160,10 @@ func (p *Local) ReadAt(buf []byte, addr int64) (int, error) {
 func Unmapped(addr uint64) error { return fmt.Errorf("%w at %#x", ErrUnmapped, addr) }
 
 // WriteAt writes the process's memory.
-func (p *Local) WriteAt(data []byte, addr int64) (int, error) { return p.memory.WriteAt(data, addr) }
+func (p *Local) WriteAt(data []byte, addr int64) (int, error) {
+	defer p.Changed()
+	return p.memory.WriteAt(data, addr)
+}
 
 // Prefetch implements Process.
 func (*Local) Prefetch([]Range) {}

@@ -16,6 +16,8 @@ var (
 	ErrNotCaptured = image.ErrNotCaptured
 	// ErrUnmapped says that the process has no memory at an address.
 	ErrUnmapped = errors.New("there is no memory")
+	// ErrNotAsked says that a process's host could not be asked for a source file, which it may well have.
+	ErrNotAsked = errors.New("the process's host could not be asked")
 	// ErrRunning says that the process is not frozen, or has run since the reading began.
 	ErrRunning = errors.New("the goroutine is running: pause the fleet to read it")
 )

@@ -34,14 +34,23 @@ func WakePromptly() {
 	if Cores == 1 { // else a goroutine that wakes waits up to 10 ms for the one that runs
 		runtime.GOMAXPROCS(2)
 	}
+	scheduleThreads(func(attr *unix.SchedAttr) { attr.Runtime = uint64(shortSlice) })
+}
+
+// Yield makes this process's threads at least so nice. Threads that are made later inherit it.
+func Yield(niceness int32) {
+	scheduleThreads(func(attr *unix.SchedAttr) { attr.Nice = max(attr.Nice, niceness) })
+}
+
+func scheduleThreads(edit func(*unix.SchedAttr)) {
 	// A second pass finds the threads that were made during the first.
 	for range 2 {
 		tasks, _ := os.ReadDir("/proc/self/task")
 		for _, task := range tasks {
 			tid, _ := strconv.Atoi(task.Name())
 			if attr, err := unix.SchedGetAttr(tid, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-				attr.Runtime = uint64(shortSlice)
-				_ = unix.SchedSetAttr(tid, attr, 0) // it works without, only less promptly
+				edit(attr)
+				_ = unix.SchedSetAttr(tid, attr, 0) // it works without, only less well
 			}
 		}
 	}

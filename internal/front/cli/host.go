@@ -14,7 +14,7 @@ import (
 )
 
 func hostCommands() []*cobra.Command {
-	return append([]*cobra.Command{upCommand(), coordinatorCommand(), agentCommand(), runCommand(), buildCommand(), doctorCommand(), toolexecCommand()}, hiddenCommands()...)
+	return append([]*cobra.Command{upCommand(), coordinatorCommand(), readerCommand(), agentCommand(), runCommand(), buildCommand(), doctorCommand(), toolexecCommand()}, hiddenCommands()...)
 }
 
 // inHome adapts a command that works in the home.
@@ -30,6 +30,7 @@ func inHome(run func(cmd *cobra.Command, h home.Home, args []string) error) func
 
 type coordinatorOptions struct {
 	listen, advertise          string
+	noReader                   bool
 	tightestTimeout, holdLimit time.Duration
 }
 
@@ -75,7 +76,24 @@ func coordinatorCommand() *cobra.Command {
 	var options coordinatorOptions
 	cmd := &cobra.Command{Use: "coordinator", Short: "Run a coordinator alone; clients with its home administer the fleet", Args: takes(0, 0)}
 	cmd.Flags().AddFlagSet(options.flags())
+	cmd.Flags().BoolVar(&options.noReader, "no-reader", false, "start no reader, because \"lull reader\" runs apart")
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error { return runCoordinator(cmd, h, options) })
+	return cmd
+}
+
+type readerOptions struct {
+	listen, advertise string
+	child             bool
+}
+
+func readerCommand() *cobra.Command {
+	var options readerOptions
+	cmd := &cobra.Command{Use: "reader", Short: "Run one more reader of symbols and memory, in a home that is logged in as an administrator", Args: takes(0, 0)}
+	cmd.Flags().StringVar(&options.listen, "listen", "", "the reader's `host:port` (default: a free port on every interface)")
+	cmd.Flags().StringVar(&options.advertise, "advertise", "", "the `host:port` at which the coordinator reaches the reader, if that differs")
+	cmd.Flags().BoolVar(&options.child, "child", false, "end when the input does")
+	cmd.Flags().Lookup("child").Hidden = true
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error { return runReader(cmd, h, options) })
 	return cmd
 }
 

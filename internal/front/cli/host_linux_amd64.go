@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"strings"
@@ -14,6 +15,8 @@ import (
 	"lull.example/lull/internal/agent/watchdog"
 	"lull.example/lull/internal/coordinator"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/reader"
 	"lull.example/lull/internal/up"
 )
 
@@ -37,8 +40,22 @@ func runUp(cmd *cobra.Command, config up.Config) error {
 }
 
 func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
+	config := coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit}
+	if !o.noReader {
+		config.Reader = []string{"reader", "--child", "--listen=127.0.0.1:0"}
+	}
+	return untilSignal(cmd, func(ctx context.Context) error { return coordinator.Run(ctx, config) })
+}
+
+func runReader(cmd *cobra.Command, h home.Home, o readerOptions) error {
+	if o.child {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin)
+			os.Exit(0)
+		}()
+	}
 	return untilSignal(cmd, func(ctx context.Context) error {
-		return coordinator.Run(ctx, coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit})
+		return reader.Run(ctx, reader.Config{Home: h, Listen: o.listen, Advertise: o.advertise})
 	})
 }
 
@@ -75,5 +92,11 @@ func hiddenCommands() []*cobra.Command {
 		Use:    watchdog.ChildCommand,
 		Hidden: true,
 		RunE:   func(cmd *cobra.Command, _ []string) error { return untilSignal(cmd, watchdog.RunAgent) },
+	}, {
+		Use:    hostapi.PlanCommand,
+		Hidden: true,
+		RunE: func(*cobra.Command, []string) error {
+			return reader.PlanAlone(os.NewFile(3, "binary"), os.Stdin, os.Stdout)
+		},
 	}}
 }

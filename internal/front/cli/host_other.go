@@ -22,6 +22,8 @@ func runCoordinator(cmd *cobra.Command, _ home.Home, _ coordinatorOptions) error
 	return unsupported(cmd)
 }
 
+func runReader(cmd *cobra.Command, _ home.Home, _ readerOptions) error { return unsupported(cmd) }
+
 func hideTicket(cmd *cobra.Command, _ string) error { return unsupported(cmd) }
 
 func runAgent(cmd *cobra.Command, _ home.Home, _ agentOptions) error { return unsupported(cmd) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -44,6 +45,17 @@ func (f *Freezer) Threads(pid int) (threads []Thread, err error) {
 		return nil
 	})
 	return threads, err
+}
+
+// Since returns when a frozen process was last frozen.
+func (f *Freezer) Since(pid int) (since time.Time, err error) {
+	err = f.withFrozen(pid, func(p *process) error {
+		if since = p.since; p.thawing {
+			return ErrNotFrozen
+		}
+		return nil
+	})
+	return since, err
 }
 
 func describe(tid int) (Thread, bool) {

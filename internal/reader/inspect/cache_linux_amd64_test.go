@@ -102,15 +102,6 @@ func TestCacheKeepsToItsCap(t *testing.T) {
 	equal(t, "bytes", cache.Bytes(), 0)
 }
 
-func TestOnlyPossibleCallersAreWarmed(t *testing.T) {
-	t.Parallel()
-	for how, want := range map[string]bool{optimised: false, woven: true} {
-		cache := NewCache(DefaultCacheBytes)
-		must.Succeed(t, open(t, cache, buildSubject(t, how)).Warm())
-		equal(t, "loaded, for build "+how, cache.Bytes() > 0, want)
-	}
-}
-
 // It is not parallel, since it measures the whole heap.
 func TestTheHeapKeepsToTheCap(t *testing.T) {
 	defer debug.SetGCPercent(int(usualRoom))
@@ -126,7 +117,7 @@ func TestTheHeapKeepsToTheCap(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "another")
 		must.Succeed(t, exec.Command("cp", original, path).Run())
 		must.Succeed(t, os.Truncate(path, must.Get(os.Stat(path)).Size()+int64(i))) // which makes it another build
-		must.Succeed(t, open(t, cache, path).Warm())
+		must.Succeed(t, open(t, cache, path).build.Warm())
 	}
 	if grown := goal() - before; grown > limit || len(cache.recent) == builds {
 		t.Errorf("with %d of %d builds loaded, the heap may grow by %d MiB", len(cache.recent), builds, grown>>20)

@@ -72,11 +72,17 @@ func (l *layout) eachGoroutine(mem *memory, visit func(goroutine) bool) error {
 	if err != nil {
 		return err
 	}
-	for i := range min(count, maxGoroutines) {
-		addr, err := mem.word(table + i*wordSize)
-		if err != nil {
+	addrs := make([]target.Range, min(count, maxGoroutines))
+	mem.target.Prefetch([]target.Range{{Addr: mem.toProcess(table), Size: uint64(len(addrs)) * wordSize}})
+	for i := range addrs {
+		addrs[i].Size = l.gSize
+		if addrs[i].Addr, err = mem.word(table + uint64(i)*wordSize); err != nil {
 			return err
 		}
+	}
+	mem.target.Prefetch(addrs)
+	for _, r := range addrs {
+		addr := r.Addr
 		g, err := l.readGoroutine(mem, addr)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/target"
 )
 
 // ListedFrames is the most frames in each stack that Goroutines returns.
@@ -30,7 +31,20 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 	var sets []*set
 	byPath := map[string]*set{}
 	mem := p.newMemory()
+	var all []goroutine
+	var stackTops []target.Range
 	err = s.layout.eachGoroutine(mem, func(g goroutine) bool {
+		const usualStack = 8 << 10
+		if all = append(all, g); g.stack.contains(g.sp) {
+			stackTops = append(stackTops, target.Range{Addr: g.sp - 2*wordSize, Size: min(g.stack.end-g.sp+2*wordSize, usualStack)})
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.target.Prefetch(stackTops)
+	for _, g := range all {
 		at, _ := p.locate(s.layout, mem, g) // nil shows as a goroutine with no frames
 		key := pathKey(mem, g, at)
 		if byPath[key] == nil {
@@ -38,10 +52,6 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 			sets = append(sets, byPath[key])
 		}
 		byPath[key].ids = append(byPath[key].ids, g.id)
-		return true
-	})
-	if err != nil {
-		return nil, err
 	}
 	var stacks []api.GoroutineStack
 	for _, set := range sets {

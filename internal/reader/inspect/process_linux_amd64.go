@@ -13,12 +13,20 @@ type Process struct {
 	local  *target.Local // the same, if it is on this host, where it may be running
 	build  *Build
 	relocation
+	// unasked says that its host could not be asked for some source, so the lack of that must not be remembered.
+	unasked bool
 }
 
 // Open prepares to read a process of the build. It is quick, as it loads no symbols.
 func (b *Build) Open(t target.Process) *Process {
 	local, _ := t.(*target.Local)
 	return &Process{target: t, local: local, build: b, relocation: relocation{b.image, t.Identity().Entry - b.entry}}
+}
+
+// Unloaded returns a Process for what needs only the build: Resolve, whose addresses
+// are then those of the file, and Source.
+func (b *Build) Unloaded(findSource func(target.SourceQuery) (string, error)) *Process {
+	return b.Open(target.Unloaded{Entry: b.entry - b.bias, FindSource: findSource})
 }
 
 func (p *Process) symbols() (*symbols, error) { return p.build.load() }

@@ -60,7 +60,9 @@ func (p *Process) Resolve(location, condition string) (found *Location, err erro
 		if len(s.resolved) >= maxResolved {
 			clear(s.resolved)
 		}
-		s.resolved[key] = found
+		if !p.unasked {
+			s.resolved[key] = found
+		}
 		return nil
 	})
 	return found, err

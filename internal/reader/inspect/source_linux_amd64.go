@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"errors"
 	"fmt"
 	"path"
 
@@ -26,7 +27,7 @@ func (p *Process) Source(request api.SourceRequest) (found api.Source, err error
 		return found, err
 	}
 	query.Sum = found.Marks.Sum
-	if found.Text, err = p.target.Source(query); err == nil && !found.Marks.Fit(found.Text) {
+	if found.Text, err = p.findSource(query); err == nil && !found.Marks.Fit(found.Text) {
 		found.Notice = fmt.Sprintf("%s has changed since the program was built, so these may not be the lines that it runs", path.Base(query.File))
 	}
 	return found, err
@@ -53,6 +54,9 @@ func (p *Process) digest(s *symbols, file string) digest {
 			found = digestOf(text)
 		}
 	}
+	if p.unasked {
+		return found
+	}
 	if len(s.digests) >= maxSourceFiles {
 		clear(s.digests)
 	}
@@ -62,6 +66,14 @@ func (p *Process) digest(s *symbols, file string) digest {
 
 // builtSource returns a file if the process's host has it as it was built. A library's version is in its path.
 func (p *Process) builtSource(s *symbols, file string) (string, bool) {
-	text, err := p.target.Source(s.sourceQuery(file))
+	text, err := p.findSource(s.sourceQuery(file))
 	return text, err == nil && (s.libraries.contains(file) || s.marksOf(file).Fit(text))
+}
+
+func (p *Process) findSource(query target.SourceQuery) (string, error) {
+	text, err := p.target.Source(query)
+	if errors.Is(err, target.ErrNotAsked) {
+		p.unasked = true
+	}
+	return text, err
 }

@@ -2,13 +2,13 @@ package inspect
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/token"
 )
@@ -30,23 +30,15 @@ type Step struct {
 }
 
 // Progress is what a hit means for a step.
-type Progress int
+type Progress = hostapi.Progress
 
-const (
-	// Going means that the thread must go on, once Places is armed again.
-	Going Progress = iota
-	// Arrived means that the step ends at the hit.
-	Arrived
-	// Leaving means that a handler has returned, so the step should end in the
-	// remote caller, which Link names. Failing that, it can end at the hit.
-	Leaving
-)
+// See hostapi.Progress.
+const Going, Arrived, Leaving = hostapi.Going, hostapi.Arrived, hostapi.Leaving
 
 // ErrNoOwnCaller says that a caller has only library frames, as a proxy has.
 var ErrNoOwnCaller = errors.New("the caller is in library code")
 
-// Step plans a step from a parked hit. A step into a line also marks the next
-// remote call that the goroutine makes, until Close.
+// Step plans a step from a parked hit.
 func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 	st, err := p.stillAtHit(hit)
 	if err != nil {
@@ -65,11 +57,8 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 	if err != nil {
 		return nil, parkError(err)
 	}
-	if records, err := p.CallRecords(); err == nil && kind == api.StepInto {
+	if _, err := p.CallRecords(); err == nil && kind == api.StepInto {
 		s.marked = token.Goroutine{Addr: st.at.g, ID: uint64(s.start.goroutine)}
-		if err := records.MarkStep(p, s.marked); err != nil {
-			return nil, fmt.Errorf("marking the goroutine's next call: %w", err)
-		}
 	}
 	return s, nil
 }
@@ -80,8 +69,9 @@ func (s *Step) Places() []trap.Place { return s.places }
 // Link returns the remote call that the step has come in by, or is leaving by.
 func (s *Step) Link() token.Link { return s.link }
 
-// Advance takes in a hit of one of the step's traps.
-func (s *Step) Advance(hit trap.Hit) (progress Progress, err error) {
+// Advance takes in a hit of one of the step's traps, with the process as it is then.
+func (s *Step) Advance(p *Process, hit trap.Hit) (progress Progress, err error) {
+	s.process = p
 	st, err := s.process.stillAtHit(hit)
 	if err != nil {
 		return Going, err
@@ -96,12 +86,8 @@ func (s *Step) Advance(hit trap.Hit) (progress Progress, err error) {
 	return progress, parkError(err)
 }
 
-// Close takes back a mark that no call has used.
-func (s *Step) Close() {
-	if records, err := s.process.CallRecords(); err == nil && s.marked.Addr != 0 {
-		_ = records.UnmarkStep(s.process, s.marked) // it fails only if the goroutine is gone
-	}
-}
+// Marked returns the goroutine whose next remote call should stop in the callee, if there is one.
+func (s *Step) Marked() token.Goroutine { return s.marked }
 
 // arrive says what it means that Delve's step has ended. One that returns from
 // the program's own code to an RPC library goes on to the next of its own.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/proc"
@@ -22,9 +21,7 @@ type symbols struct {
 	layout     *layout // immutable, so it needs no lock
 	debugBytes int64   // of DWARF, uncompressed
 
-	warming    sync.Once
-	rehearsed  sync.Map // by pathKey
-	rehearsals atomic.Int64
+	warming sync.Once
 
 	mu          sync.Mutex // Delve's types are for one goroutine at a time
 	backend     *backend

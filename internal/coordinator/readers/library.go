@@ -1,0 +1,151 @@
+package readers
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/target"
+)
+
+const (
+	// spareBytes is the room for builds that nothing needs, in case they run again.
+	spareBytes = 1 << 30
+	// fetchBytesPerSecond keeps the host that sends a build to about a fifth of a core.
+	fetchBytesPerSecond = 200 << 20
+	// memory is how long a host is taken to have a build, with no word of it.
+	memory = time.Minute
+)
+
+// A Library fetches each build once for the whole fleet, from one of the hosts that have it.
+type Library struct {
+	ctx      context.Context
+	store    *builds.Store
+	fetching singleflight.Group
+
+	mu      sync.Mutex
+	holders map[target.BuildID]holding
+	pruned  time.Time
+}
+
+type holding struct {
+	agents []*rpc.Client
+	at     time.Time
+	// sightings counts the censuses in a row at which it ran.
+	sightings int
+}
+
+// Offer says that an agent has a build, which a census may not show yet.
+func (l *Library) Offer(build target.BuildID, agent *rpc.Client) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := l.holders[build]
+	if !slices.Contains(h.agents, agent) {
+		h.agents = append(slices.Clip(h.agents), agent)
+	}
+	h.at = time.Now()
+	l.holders[build] = h
+}
+
+// follow returns the builds that readers should load, in order. One that ran only for a moment is not among them.
+func (l *Library) follow(census Census) (ready []target.BuildID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for build, agents := range census.Kept {
+		if census.Running[build] == nil {
+			l.holders[build] = holding{agents: agents, at: now}
+		}
+	}
+	for build, agents := range census.Running {
+		h := holding{slices.Concat(agents, census.Kept[build]), now, l.holders[build].sightings + 1}
+		if l.holders[build] = h; h.sightings > 1 {
+			ready = append(ready, build)
+		}
+	}
+	maps.DeleteFunc(l.holders, func(_ target.BuildID, h holding) bool { return now.Sub(h.at) > memory })
+	if now.Sub(l.pruned) > memory {
+		l.pruned = now
+		go l.store.Prune(spareBytes, func(build target.BuildID) bool { return census.Running[build] != nil || census.Needed(build) })
+	}
+	slices.Sort(ready)
+	return ready
+}
+
+// fromHolders calls try with some of the agents that have a build, until one will do.
+func (l *Library) fromHolders(build target.BuildID, try func(*rpc.Client) error) error {
+	const attempts = 4
+	l.mu.Lock()
+	agents := slices.Clone(l.holders[build].agents)
+	l.mu.Unlock()
+	rand.Shuffle(len(agents), func(i, j int) { agents[i], agents[j] = agents[j], agents[i] })
+	err := errors.New("no host has it")
+	for _, agent := range agents[:min(len(agents), attempts)] {
+		if err = try(agent); err == nil || isLocal(err) {
+			return err
+		}
+	}
+	return rpc.Errorf(rpc.NotFound, "the binary of build %s cannot be had: %v", build, err)
+}
+
+// isLocal tells a failure of this machine's disk from an agent's.
+func isLocal(err error) bool { return errors.As(err, new(*os.PathError)) }
+
+// FindBuild serves readerapi.FindBuild.
+func (l *Library) FindBuild(ctx context.Context, build target.BuildID) (string, error) {
+	select {
+	case <-ctx.Done():
+		return "", ctx.Err()
+	case result := <-l.fetching.DoChan(string(build), func() (any, error) { return l.fetch(build) }):
+		if isLocal(result.Err) {
+			slog.Warn("cannot store a build, so its hits can be read only while some host has it", "error", result.Err)
+			return "", nil
+		}
+		return result.Val.(string), result.Err
+	}
+}
+
+func (l *Library) fetch(build target.BuildID) (path string, err error) {
+	file, err := l.store.Get(build)
+	if err != nil {
+		pace := rate.NewLimiter(fetchBytesPerSecond, hostapi.BuildPartBytes)
+		if err := l.fromHolders(build, func(agent *rpc.Client) error {
+			return l.store.Put(build, func(file *os.File) error {
+				return builds.Fetch(l.ctx, build, file, func(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
+					_ = pace.WaitN(ctx, hostapi.BuildPartBytes) // the call sees the end of ctx
+					return hostapi.GetBuild.Call(ctx, agent, request)
+				})
+			})
+		}); err != nil {
+			return "", err
+		}
+		if file, err = l.store.Get(build); err != nil {
+			return "", err
+		}
+	}
+	return file.Name(), file.Close()
+}
+
+// GetBuild serves readerapi.GetBuild. With no copy of its own it passes on a host's.
+func (l *Library) GetBuild(ctx context.Context, request hostapi.BuildRequest) (part hostapi.BuildPart, err error) {
+	if file, err := l.store.Get(request.Build); err == nil {
+		return builds.Part(file, request.Offset)
+	}
+	err = l.fromHolders(request.Build, func(agent *rpc.Client) (err error) {
+		part, err = hostapi.GetBuild.Call(ctx, agent, request)
+		return err
+	})
+	return part, err
+}

@@ -1,0 +1,82 @@
+package hostapi
+
+import (
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/target"
+)
+
+var (
+	// GetPlan, from an agent, has a reader resolve a breakpoint for the build of one of its processes.
+	GetPlan = rpc.NewMethod[PlanRequest, Plan]("host/plan")
+	// GetBuild, from the coordinator, reads a part of a binary that the host runs or has kept.
+	GetBuild = rpc.NewMethod[BuildRequest, BuildPart]("agent/build")
+)
+
+// A Goal is all of a breakpoint that its plan depends on.
+type Goal struct {
+	Location  string `json:"location"`
+	InModule  string `json:"in_module,omitempty"`
+	AnyGroup  bool   `json:"any_group,omitempty"`
+	Statement string `json:"statement,omitempty"`
+	Condition string `json:"condition,omitempty"`
+	Log       string `json:"log,omitempty"`
+}
+
+// Goal returns what the intent's plans are made from.
+func (i Intent) Goal() Goal {
+	return Goal{Location: i.Location, InModule: i.InModule, AnyGroup: i.Group == api.AnyGroup, Statement: i.Statement, Condition: i.Condition, Log: i.Log}
+}
+
+// PlanRequest asks for the plan of a process's build. The coordinator may not know the process yet.
+type PlanRequest struct {
+	Process api.Process `json:"process"`
+	Goal    Goal        `json:"goal"`
+}
+
+// A Plan is a breakpoint resolved for one build. Its addresses are those of the binary's file.
+type Plan struct {
+	// Problem, if not empty, says why the breakpoint cannot be set in this build.
+	Problem string `json:"problem,omitempty"`
+	// Lacks marks the problem of a build that simply has no such file or function.
+	Lacks bool `json:"lacks,omitempty"`
+
+	File     string `json:"file,omitempty"`
+	Line     int    `json:"line,omitempty"`
+	Function string `json:"function,omitempty"`
+	Warning  string `json:"warning,omitempty"`
+	// Statement identifies the line across builds.
+	Statement string `json:"statement,omitempty"`
+	// Places has one entry for each generic or inlined copy of the code.
+	Places []trap.Place `json:"places,omitempty"`
+	// Depths has each place's target.Thread.Depth, by its address.
+	Depths map[uint64]int `json:"depths,omitempty"`
+	// AgentTests says that the process cannot test all of the condition.
+	AgentTests bool `json:"agent_tests,omitempty"`
+}
+
+// BuildPartBytes is the most that a BuildPart has.
+const BuildPartBytes = 256 << 10
+
+// BuildRequest names a part of a binary.
+type BuildRequest struct {
+	Build  target.BuildID `json:"build"`
+	Offset int64          `json:"offset"`
+}
+
+// A BuildPart answers a BuildRequest.
+type BuildPart struct {
+	Size int64  `json:"size"` // of the whole
+	Data []byte `json:"data"`
+}
+
+// PlanCommand is the subcommand of lull that is an agent's own reader. It gets
+// the binary as descriptor 3, and a PlanOrder as its input.
+const PlanCommand = "plan-child"
+
+// A PlanOrder asks for plans for the build of a process on the same host.
+type PlanOrder struct {
+	PID   int    `json:"pid"`
+	Goals []Goal `json:"goals"`
+}

@@ -1,0 +1,98 @@
+package reader
+
+import (
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/target"
+)
+
+const (
+	// keptBlocks bounds the memory that is kept of one process.
+	keptBlocks = 64 << 20 / target.BlockSize
+	// momentLife is how long it is kept after the last reading.
+	momentLife = 30 * time.Second
+)
+
+// moments keeps what has been fetched of each process, while that stays as it is.
+// Its zero value is ready.
+type moments struct {
+	mu        sync.Mutex
+	byProcess map[uint64]*moment
+}
+
+// A moment is the known part of a process's memory.
+type moment struct {
+	hostapi.Moment
+	expiry *time.Timer
+
+	mu     sync.RWMutex
+	blocks map[uint64][]byte // nil for one that is unmapped
+}
+
+func (t *moments) get(at hostapi.Moment) *moment {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if m := t.byProcess[at.Incarnation]; m != nil && m.expiry.Stop() && m.Moment == at {
+		m.expiry.Reset(momentLife)
+		return m
+	}
+	m := &moment{Moment: at, blocks: map[uint64][]byte{}}
+	m.expiry = time.AfterFunc(momentLife, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.byProcess[at.Incarnation] == m {
+			delete(t.byProcess, at.Incarnation)
+		}
+	})
+	if t.byProcess == nil {
+		t.byProcess = map[uint64]*moment{}
+	}
+	t.byProcess[at.Incarnation] = m
+	return m
+}
+
+func (m *moment) add(excerpt target.Excerpt) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.blocks) > keptBlocks {
+		clear(m.blocks)
+	}
+	for i, addr := range excerpt.Addrs[:min(len(excerpt.Addrs), len(excerpt.Data)/target.BlockSize)] {
+		m.blocks[addr] = excerpt.Data[i*target.BlockSize:][:target.BlockSize]
+	}
+	for _, addr := range excerpt.Unmapped {
+		m.blocks[addr] = nil
+	}
+}
+
+// read fills as much of buf as it has. It fails only at memory that is known to be unmapped.
+func (m *moment) read(buf []byte, addr uint64) (n int, err error) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for n < len(buf) {
+		at := addr + uint64(n)
+		switch block, known := m.blocks[at&^(target.BlockSize-1)]; {
+		case !known:
+			return n, nil
+		case block == nil:
+			return n, target.Unmapped(at)
+		default:
+			n += copy(buf[n:], block[at%target.BlockSize:])
+		}
+	}
+	return n, nil
+}
+
+// lacks reports whether some of a range has yet to be fetched.
+func (m *moment) lacks(r target.Range) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for addr := r.Addr &^ (target.BlockSize - 1); addr < r.Addr+r.Size; addr += target.BlockSize {
+		if _, known := m.blocks[addr]; !known {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,54 @@
+package reader
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"os"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/target"
+)
+
+func (r *reader) plan(ctx context.Context, about readerapi.About[hostapi.Goal]) (hostapi.Plan, error) {
+	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (hostapi.Plan, error) { return planOf(p, about.Request), nil })
+}
+
+func planOf(p *inspect.Process, goal hostapi.Goal) hostapi.Plan {
+	spec := api.BreakpointSpec{Location: goal.Location, InModule: goal.InModule}
+	if goal.AnyGroup {
+		spec.Group = api.AnyGroup
+	}
+	found, err := p.Resolve(inspect.Pinned(spec, goal.Statement), goal.Condition)
+	if err != nil {
+		return hostapi.Plan{Problem: err.Error(), Lacks: errors.As(err, new(*inspect.NotFoundError))}
+	}
+	return hostapi.Plan{
+		File: found.File, Line: found.Line, Function: found.Function, Warning: found.Warning, Statement: found.Statement,
+		Places: found.Places, Depths: found.Depths, AgentTests: found.AgentTests,
+	}
+}
+
+// PlanAlone is an agent's own reader, for when the fleet's cannot be asked. It answers one
+// hostapi.PlanOrder about a binary, with a plan for each goal.
+func PlanAlone(binary *os.File, in io.Reader, out io.Writer) error {
+	var order hostapi.PlanOrder
+	if err := json.NewDecoder(in).Decode(&order); err != nil {
+		return errors.New("this command is only for `lull agent` to run")
+	}
+	build, err := inspect.NewCache(math.MaxInt32).Open(binary)
+	if err != nil {
+		return err
+	}
+	p := build.Unloaded(func(query target.SourceQuery) (string, error) { return query.Find(order.PID) })
+	var plans []hostapi.Plan
+	for _, goal := range order.Goals {
+		plans = append(plans, planOf(p, goal))
+	}
+	return json.NewEncoder(out).Encode(plans)
+}

@@ -1,0 +1,147 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/target"
+)
+
+func (r *reader) routes() http.Handler {
+	mux := http.NewServeMux()
+	const limit = hostapi.MaxRequestBytes
+	readerapi.Plan.Handle(mux, limit, r.guard, r.plan)
+	readerapi.Segment.Handle(mux, limit, r.guard, r.segment)
+	readerapi.Locals.Handle(mux, limit, r.guard, r.locals)
+	readerapi.Eval.Handle(mux, limit, r.guard, r.eval)
+	readerapi.Goroutines.Handle(mux, limit, r.guard, r.goroutines)
+	readerapi.Source.Handle(mux, limit, r.guard, r.source)
+	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
+	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
+	return mux
+}
+
+// reading runs read on a frozen process. The agent sends ahead what look names.
+func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, look hostapi.LookRequest, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
+	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
+	if err != nil {
+		return reply, err
+	}
+	agent, _ := r.agents.get(subject.Agent)
+	look.Incarnation, look.Follow = subject.Incarnation, look.Follow*agent.follow()
+	process, err := r.look(ctx, agent, look)
+	if err != nil {
+		return reply, err
+	}
+	if reply, err = read(build.Open(process), process.view); process.lost != nil {
+		return reply, process.lost
+	}
+	return reply, err
+}
+
+// unloaded runs read on a process's build, with its host to ask for source.
+func unloaded[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, read func(*inspect.Process) (Reply, error)) (reply Reply, err error) {
+	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
+	if err != nil {
+		return reply, err
+	}
+	agent, _ := r.agents.get(subject.Agent)
+	var lost error
+	reply, err = read(build.Unloaded(func(query target.SourceQuery) (string, error) {
+		text, err := findSource(ctx, agent, subject.Incarnation, query)
+		if errors.Is(err, target.ErrNotAsked) {
+			lost = errors.Unwrap(err)
+		}
+		return text, err
+	}))
+	if lost != nil {
+		return reply, lost
+	}
+	return reply, err
+}
+
+// label says where frames were read.
+func label(frames []api.Frame, process api.Process) {
+	for i := range frames {
+		if frames[i].Gap == "" {
+			frames[i].Process, frames[i].Group, frames[i].Host = process.Name, process.Group, process.Host
+		}
+	}
+}
+
+// A stack's variables reach further than one value does.
+const stackFollow = 4
+
+func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.SegmentRequest]) (hostapi.Part, error) {
+	request, look := about.Request, hostapi.LookRequest{Start: about.Request.Start}
+	if request.Locals {
+		look.Follow = stackFollow
+	}
+	return reading(ctx, r, about.Subject, look, func(p *inspect.Process, view hostapi.View) (_ hostapi.Part, err error) {
+		var segment api.Segment
+		switch {
+		case request.Hit != 0 && view.Hit == nil:
+			return hostapi.Part{}, rpc.Errorf(rpc.NotFound, "the hit's thread has gone on")
+		case request.Hit != 0:
+			segment, err = p.AtHit(view.Hit.Hit, request.Detail)
+		case request.Goroutine != 0:
+			segment, err = p.AtGoroutine(request.Goroutine, request.Detail)
+		default:
+			segment, err = p.AtLink(request.Link, request.Detail)
+		}
+		label(segment.Frames, about.Subject.Process)
+		return hostapi.PartOf(segment, hostapi.Pack), err
+	})
+}
+
+func (r *reader) locals(ctx context.Context, about readerapi.About[api.Place]) (api.VariableList, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.VariableList, error) {
+		variables, err := p.Locals(about.Request)
+		return api.VariableList{Variables: variables}, err
+	})
+}
+
+func (r *reader) eval(ctx context.Context, about readerapi.About[readerapi.EvalRequest]) (api.Variable, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.Variable, error) {
+		return p.Eval(about.Request.Place, about.Request.Expr, about.Request.Page)
+	})
+}
+
+func (r *reader) goroutines(ctx context.Context, about readerapi.About[api.None]) (api.GoroutineList, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.GoroutineList, error) {
+		stacks, err := p.Goroutines()
+		for _, stack := range stacks {
+			stack.Members[0].Process = about.Subject.Name
+		}
+		return api.GoroutineList{Stacks: stacks}, err
+	})
+}
+
+func (r *reader) source(ctx context.Context, about readerapi.About[api.SourceRequest]) (api.Source, error) {
+	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (api.Source, error) { return p.Source(about.Request) })
+}
+
+func (r *reader) workers(ctx context.Context, about readerapi.About[readerapi.WorkersRequest]) ([]stitch.Worker, error) {
+	var look hostapi.LookRequest
+	for _, activity := range about.Request.Activities {
+		look.Goroutines = append(look.Goroutines, activity.Goroutine.Addr)
+	}
+	return reading(ctx, r, about.Subject, look, func(p *inspect.Process, _ hostapi.View) (workers []stitch.Worker, _ error) {
+		for _, activity := range about.Request.Activities {
+			frames, err := p.Frames(activity.Goroutine, about.Request.Detail)
+			if err != nil {
+				frames = []api.Frame{{Gap: api.GapUntraced}}
+			}
+			label(frames, about.Subject.Process)
+			workers = append(workers, stitch.Worker{Frames: frames, Call: activity.Call, Serves: activity.Serves, Unproven: activity.Unproven})
+		}
+		return workers, nil
+	})
+}
