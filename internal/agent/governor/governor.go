@@ -1,0 +1,218 @@
+// Package governor rations what breakpoints cost a host while its services run: the
+// agent's CPU time, and the time for which requests are delayed. Both are measured.
+//
+// The agent's CPU time runs up a debt, which a share of the cores pays off. While under
+// half of the credit is in use, any breakpoint may work. After that only those within
+// an equal part of the share may, so a hot line cannot crowd out a quiet one. Work that
+// cannot be refused, such as listing hits, puts the brake on once all the credit is gone.
+package governor
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// An allowance is a share of some resource, and for how long that can be taken at once.
+type allowance struct {
+	share  float64
+	credit time.Duration
+}
+
+// What may be taken from a host with room to spare, and from a crowded one.
+var (
+	cpuAllowed   = map[bool]allowance{false: {0.15, 2 * time.Second}, true: {0.06, 2 * time.Second}}
+	delayAllowed = map[bool]allowance{false: {1, time.Second}, true: {0.5, 400 * time.Millisecond}}
+	// A delayed request may hold a lock. Not all passes of a hot line can be read anyway, so few are.
+	hotDelayShare = map[bool]float64{false: 0.1, true: 0.01}
+)
+
+const (
+	// A line is hot once it has been passed this often.
+	hotPerSecond, hotBurst = 100, 100
+	// ownCredit lets a breakpoint take several turns of its equal part at once.
+	ownCredit = 400 * time.Millisecond
+	// A refusal has a cost too, so each breakpoint is asked to stay away this long for each that competes.
+	retryEach = 5 * time.Millisecond
+	// longestWork bounds the mean cost of one piece of work, since that includes all the agent does.
+	longestWork = 5 * time.Millisecond
+	longestWait = 2 * time.Second
+)
+
+// A Meter measures the host.
+type Meter interface {
+	Now() time.Time
+	// CPU returns all the time that the agent has run for.
+	CPU() time.Duration
+	// Sense returns the cores that the agent may use, and whether a service has lately been kept waiting for one.
+	Sense(pid int) (cores float64, crowded bool)
+}
+
+// A Governor is safe for concurrent use. It calls nothing but its meter while it is locked.
+type Governor struct {
+	meter Meter
+	flood flood
+
+	mu       sync.Mutex
+	cores    float64
+	crowded  bool
+	pid      int           // of the service that work was last done on
+	charged  time.Duration // of the agent's CPU time
+	paidAt   time.Time     // of the debt
+	recent   tally         // since the last period
+	meanCost time.Duration
+	accounts map[int]*account // of the breakpoints that have lately been passed
+}
+
+type tally struct {
+	cpu   time.Duration
+	works int
+}
+
+type account struct {
+	asked     time.Time
+	passes    *rate.Limiter
+	hotUntil  time.Time
+	cpuPaid   time.Time // of its debt to its equal part
+	delayPaid time.Time
+	notBefore time.Time
+}
+
+// New returns a host's governor.
+func New(meter Meter) *Governor {
+	g := &Governor{meter: meter, charged: meter.CPU(), accounts: map[int]*account{}}
+	g.flood.wake = make(chan struct{}, 1)
+	g.cores, _ = meter.Sense(0)
+	return g
+}
+
+// Passed notes a hit, whether or not it will be read.
+func (g *Governor) Passed(breakpoint, pid int) {
+	g.Busy()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.meter.Now()
+	if a := g.account(breakpoint, now); !a.passes.AllowN(now, 1) {
+		a.hotUntil = now.Add(time.Second)
+	}
+	g.pid = pid
+}
+
+// Admit asks to read a hit. If that is refused, it says how long the breakpoint should stay away.
+func (g *Governor) Admit(breakpoint int) (wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.settle()
+	a := g.account(breakpoint, now)
+	if wait = g.wait(a, now); wait == 0 {
+		g.charge(a, now)
+	}
+	return wait
+}
+
+// Serve notes a part of a capture that began on another host. A refusal would waste the
+// other parts, so it returns how long that host should wait before the next.
+func (g *Governor) Serve(breakpoint, pid int) (wait time.Duration) {
+	g.Busy()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.settle()
+	a := g.account(breakpoint, now)
+	g.pid = pid
+	g.charge(a, now)
+	return g.wait(a, now)
+}
+
+// Delayed says for how long a hit held up its request. It returns what Admit would.
+func (g *Governor) Delayed(breakpoint int, delay time.Duration) (wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.settle()
+	a, allowed := g.account(breakpoint, now), delayAllowed[g.crowded]
+	if now.Before(a.hotUntil) {
+		allowed.share = hotDelayShare[g.crowded]
+	}
+	a.delayPaid = owe(a.delayPaid, now, delay, allowed.share, allowed.credit+longestWait)
+	return g.wait(a, now)
+}
+
+// Postpone makes a breakpoint wait, because another host has asked for that.
+func (g *Governor) Postpone(breakpoint int, wait time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.meter.Now()
+	if a := g.account(breakpoint, now); wait > a.notBefore.Sub(now) {
+		a.notBefore = now.Add(min(wait, longestWait))
+	}
+}
+
+// owe adds to a debt that would be paid at some time, and returns the new time.
+func owe(paidAt, now time.Time, cost time.Duration, share float64, most time.Duration) time.Time {
+	return now.Add(min(most, until(paidAt, now)+time.Duration(float64(cost)/share)))
+}
+
+func until(t, now time.Time) time.Duration {
+	if t.Before(now) {
+		return 0
+	}
+	return t.Sub(now)
+}
+
+// settle adds the CPU time that the agent has used to its debt. Time that passed unwatched has paid for itself.
+func (g *Governor) settle() (now time.Time) {
+	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), cpuAllowed[g.crowded]
+	if used := cpu - g.charged; g.flood.watching.Load() {
+		g.paidAt, g.recent.cpu = owe(g.paidAt, now, used, allowed.share*g.cores, allowed.credit*5/4), g.recent.cpu+used
+	}
+	g.charged = cpu
+	return now
+}
+
+func (g *Governor) charge(a *account, now time.Time) {
+	allowed := cpuAllowed[g.crowded]
+	if g.recent.works++; until(g.paidAt, now) > allowed.credit/2 {
+		part := allowed.share * g.cores / 2 / float64(len(g.accounts))
+		a.cpuPaid = owe(a.cpuPaid, now, g.meanCost, part, 10*longestWait)
+	}
+}
+
+func (g *Governor) wait(a *account, now time.Time) time.Duration {
+	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-cpuAllowed[g.crowded].credit/2)
+	if wait = max(wait, until(a.delayPaid, now)-delayAllowed[g.crowded].credit, until(a.notBefore, now)); wait > 0 {
+		wait = max(wait, retryEach*time.Duration(len(g.accounts)))
+	}
+	return min(wait, longestWait)
+}
+
+func (g *Governor) account(breakpoint int, now time.Time) *account {
+	a := g.accounts[breakpoint]
+	if a == nil {
+		a = &account{passes: rate.NewLimiter(hotPerSecond, hotBurst)}
+		g.accounts[breakpoint] = a
+	}
+	a.asked = now
+	return a
+}
+
+// review ends a period. It returns the share of its allowance that the agent took in so much
+// of the fleet's time, or zero if it still has credit.
+func (g *Governor) review(fleetTime time.Duration) (load float64) {
+	g.mu.Lock()
+	pid := g.pid
+	g.mu.Unlock()
+	cores, crowded := g.meter.Sense(pid)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, allowed := g.settle(), cpuAllowed[g.crowded]
+	if g.recent.works > 0 {
+		g.meanCost = (g.meanCost + min(g.recent.cpu/time.Duration(g.recent.works), longestWork)) / 2
+	}
+	if until(g.paidAt, now) > allowed.credit {
+		load = float64(g.recent.cpu) / float64(fleetTime) / (allowed.share * g.cores)
+	}
+	g.cores, g.crowded, g.recent = cores, crowded, tally{}
+	maps.DeleteFunc(g.accounts, func(_ int, a *account) bool { return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) })
+	return load
+}

@@ -1,0 +1,104 @@
+package governor
+
+import (
+	"testing"
+	"time"
+)
+
+// A host is simulated in steps of a millisecond.
+type host struct {
+	*Governor
+	now     time.Time
+	cpu     time.Duration
+	crowded bool
+	flooded bool
+}
+
+func (h *host) Now() time.Time            { return h.now }
+func (h *host) CPU() time.Duration        { return h.cpu }
+func (h *host) Sense(int) (float64, bool) { return 2, h.crowded }
+
+// A line is passed once in so many milliseconds.
+type line struct {
+	every             int
+	list, read, delay time.Duration // the cost of each pass, and of each that is read
+
+	passes, admitted int
+}
+
+const seconds = 30
+
+func simulate(crowded bool, lines ...*line) *host {
+	h := &host{now: time.Unix(1e9, 0), crowded: crowded}
+	h.Governor = New(h)
+	h.flood.watching.Store(true)
+	for ms := range seconds * 1000 {
+		if h.now = h.now.Add(time.Millisecond); ms%100 == 0 {
+			h.flooded = h.review(period) > 1
+		}
+		for id, l := range lines {
+			if ms%l.every != 0 {
+				continue
+			}
+			h.Passed(id, 1)
+			l.passes, h.cpu = l.passes+1, h.cpu+l.list
+			if h.Admit(id) == 0 {
+				l.admitted, h.cpu = l.admitted+1, h.cpu+l.read
+				h.Delayed(id, l.delay)
+			}
+		}
+	}
+	return h
+}
+
+func (h *host) share() float64 { return h.cpu.Seconds() / seconds / 2 }
+
+func TestOrdinaryUseIsNeverRefused(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		l := &line{every: 20, read: 2 * time.Millisecond, delay: 5 * time.Millisecond}
+		if h := simulate(crowded, l); l.admitted != l.passes || h.flooded {
+			t.Errorf("crowded %v: %d of %d were read, flooded %v", crowded, l.admitted, l.passes, h.flooded)
+		}
+	}
+}
+
+func TestCPUStaysWithinItsShareWhateverWorkCosts(t *testing.T) {
+	for _, cost := range []time.Duration{time.Millisecond, 4 * time.Millisecond} {
+		for crowded, allowed := range cpuAllowed {
+			hot, quiet := &line{every: 1, read: cost}, &line{every: 500, read: cost}
+			h := simulate(crowded, hot, quiet)
+			if got := h.share(); got > 1.1*allowed.share || got < allowed.share/2 || h.flooded {
+				t.Errorf("work of %v, crowded %v: it took %.3f of the cores, flooded %v", cost, crowded, got, h.flooded)
+			}
+			if quiet.admitted != quiet.passes {
+				t.Errorf("the quiet line had %d of %d read", quiet.admitted, quiet.passes)
+			}
+		}
+	}
+}
+
+func TestHotLineDelaysFewRequests(t *testing.T) {
+	for crowded, share := range hotDelayShare {
+		l := &line{every: 2, delay: 4 * time.Millisecond}
+		simulate(crowded, l)
+		sustained := (time.Duration(l.admitted-hotBurst*5/4) * l.delay).Seconds() / seconds
+		if sustained > 1.1*share || l.admitted < seconds {
+			t.Errorf("crowded %v: %d were read, delaying requests for %.3f of the time", crowded, l.admitted, sustained)
+		}
+	}
+}
+
+func TestWorkThatCannotBeRefusedIsAFlood(t *testing.T) {
+	hot, quiet := &line{every: 1, list: 500 * time.Microsecond, read: time.Millisecond}, &line{every: 500, read: time.Millisecond}
+	if h := simulate(false, hot, quiet); !h.flooded || quiet.admitted != quiet.passes {
+		t.Errorf("flooded %v, and the quiet line had %d of %d read", h.flooded, quiet.admitted, quiet.passes)
+	}
+}
+
+func TestAnotherHostCanPostponeABreakpoint(t *testing.T) {
+	h := simulate(false)
+	h.Postpone(1, time.Second)
+	if first, second := h.Admit(1), h.Admit(2); first != time.Second || second != 0 {
+		t.Errorf("the waits are %v and %v", first, second)
+	}
+}

@@ -1,0 +1,120 @@
+package governor
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/proc"
+)
+
+const (
+	// A service is crowded if its threads wait this long for a core, for each unit of time that they run.
+	crowdedWait = 0.25
+	// leastRun is the time that says something about that.
+	leastRun   = 5 * time.Millisecond
+	maxThreads = 32
+	maxSensed  = 256
+)
+
+// A HostMeter measures this host. Sense is for one goroutine at a time.
+type HostMeter struct {
+	last    map[int]usage // by pid
+	crowded bool
+	cores   float64
+	checked time.Time
+}
+
+type usage struct {
+	ran, waited time.Duration
+	throttled   int
+}
+
+// Now implements Meter.
+func (*HostMeter) Now() time.Time { return time.Now() }
+
+// CPU implements Meter.
+func (*HostMeter) CPU() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // a known clock cannot fail
+	return time.Duration(now.Nano())
+}
+
+// Sense implements Meter.
+func (m *HostMeter) Sense(pid int) (cores float64, crowded bool) {
+	if time.Since(m.checked) > 10*time.Second {
+		m.cores, m.checked = float64(proc.Cores), time.Now()
+		for _, dir := range cgroupsOf(os.Getpid()) {
+			m.cores = min(m.cores, quotaOf(dir))
+		}
+	}
+	if m.last == nil || len(m.last) > maxSensed {
+		m.last = map[int]usage{}
+	}
+	now, last := usageOf(pid), m.last[pid]
+	ran, throttled := now.ran-last.ran, now.throttled > last.throttled && last != usage{}
+	if throttled || ran < 0 || ran >= leastRun {
+		m.last[pid], m.crowded = now, throttled || ran > 0 && float64(now.waited-last.waited) > crowdedWait*float64(ran)
+	}
+	return m.cores, m.crowded
+}
+
+func usageOf(pid int) (u usage) {
+	threads, _ := proc.Threads(pid) // a process that has gone waits for nothing
+	for _, tid := range threads[:min(len(threads), maxThreads)] {
+		var ran, waited time.Duration
+		text, _ := proc.Read(pid, "task/"+strconv.Itoa(tid)+"/schedstat")
+		_, _ = fmt.Sscan(string(text), &ran, &waited)
+		u.ran, u.waited = u.ran+ran, u.waited+waited
+	}
+	for _, dir := range cgroupsOf(pid) {
+		var count int
+		_, rest, _ := strings.Cut(readFile(dir, "cpu.stat"), "nr_throttled")
+		_, _ = fmt.Sscan(rest, &count)
+		u.throttled += count
+	}
+	return u
+}
+
+// cgroupsOf returns the folders of all the cgroups that can limit a process's CPU, in either version.
+func cgroupsOf(pid int) (dirs []string) {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil
+	}
+	groups, _ := p.Cgroups() // with none, there is no limit
+	for _, group := range groups {
+		root := "/sys/fs/cgroup"
+		if slices.Contains(group.Controllers, "cpu") {
+			root += "/cpu"
+		} else if group.HierarchyID != 0 {
+			continue
+		}
+		for dir := path.Join(root, group.Path); strings.HasPrefix(dir, root); dir = path.Dir(dir) {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}
+
+// quotaOf returns the cores that a cgroup allows.
+func quotaOf(dir string) float64 {
+	var quota, period float64
+	text := readFile(dir, "cpu.max") + readFile(dir, "cpu.cfs_quota_us") + readFile(dir, "cpu.cfs_period_us")
+	if _, err := fmt.Sscan(text, &quota, &period); err != nil || quota <= 0 {
+		return float64(proc.Cores)
+	}
+	return quota / period
+}
+
+func readFile(dir, name string) string {
+	text, _ := os.ReadFile(path.Join(dir, name)) // each version has its own files
+	return string(text)
+}
