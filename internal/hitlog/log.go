@@ -1,6 +1,7 @@
 package hitlog
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -43,10 +44,10 @@ type Log struct {
 // Add writes readings in this run, and returns those that are of new hits.
 func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record) {
 	change := l.begin(tx)
-	run, number := l.Run.on(host), versions.At(tx, host, uint64(l.Run))
+	number := versions.At(tx, host, uint64(l.Run))
 	for _, record := range records {
 		number++
-		change.put(record, write{run, number})
+		change.put(record, host, Stamp{l.Run, number}, Stamp{l.Run, number})
 	}
 	if len(records) > 0 {
 		versions.Put(tx, host, uint64(l.Run), number)
@@ -63,14 +64,18 @@ func (l *Log) Reset(tx *store.Tx, run Run) {
 }
 
 // Find returns the best reading of a hit.
-func Find(tx *store.Tx, id string) (Record, bool) { return recordAt(tx, indexes.At(tx, id)) }
+func Find(tx *store.Tx, id string) (Record, bool) {
+	e, found := entryAt(tx, indexes.At(tx, id))
+	return e.Record, found
+}
 
-func recordAt(tx *store.Tx, index uint64) (Record, bool) {
+// entryAt returns an entry with its stack.
+func entryAt(tx *store.Tx, index uint64) (entry, bool) {
 	e, found := entries.Get(tx, index)
 	if e.hasStack() {
 		e.Stack = stacks.At(tx, e.Owner, index)
 	}
-	return e.Record, found
+	return e, found
 }
 
 // Builds returns the builds that some stack in the log needs.
@@ -100,7 +105,8 @@ func (l *Log) begin(tx *store.Tx) *change {
 	return c
 }
 
-func (c *change) put(record Record, w write) {
+// put stores one write, with a reading that may have begun in another. It reports whether that is now the best.
+func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool) {
 	next := entry{Record: record, StackBytes: len(record.Stack)}
 	next.Stack = nil
 	index, known := indexes.Get(c.tx, record.ID)
@@ -111,7 +117,13 @@ func (c *change) put(record Record, w write) {
 		indexes.Put(c.tx, record.ID, index)
 		UnlistedPasses.Delete(c.tx, record.ID)
 	}
-	if !known || next.beats(&best) {
+	if known {
+		best.Origin = cmp.Or(best.Origin, best.Writes[0].Stamp)
+	}
+	if known || origin != at {
+		next.Origin = origin
+	}
+	if isBest = !known || next.beats(&best); isBest {
 		if known {
 			c.tally(best.Breakpoint).add(&best.Record, -1)
 			c.unlink(index, &best)
@@ -121,9 +133,10 @@ func (c *change) put(record Record, w write) {
 		next.Writes = best.Writes
 		best = next
 	}
-	best.Writes = append(best.Writes, w)
+	best.Writes = append(best.Writes, write{host, at})
 	entries.Put(c.tx, index, best)
-	writes.Put(c.tx, w.Run, w.Number, index)
+	writes.Put(c.tx, at.Run.on(host), at.Number, index)
+	return isBest
 }
 
 func (c *change) tally(breakpoint int) *Tally {

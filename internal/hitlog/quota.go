@@ -98,7 +98,7 @@ func (c *change) drop(index uint64) {
 	e, _ := entries.Get(c.tx, index)
 	c.unlink(index, &e)
 	for _, w := range e.Writes {
-		writes.Delete(c.tx, w.Run, w.Number)
+		writes.Delete(c.tx, w.Run.on(w.Host), w.Number)
 	}
 	indexes.Delete(c.tx, e.ID)
 	entries.Delete(c.tx, index)

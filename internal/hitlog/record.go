@@ -35,11 +35,18 @@ type entry struct {
 	StackBytes int     `json:"stack_bytes,omitempty"`
 	Evicted    bool    `json:"evicted,omitempty"` // its stack has been
 	Writes     []write `json:"writes"`            // that lead to it
+	Origin     Stamp   `json:"origin,omitzero"`   // of this reading, unless that is its only write
+}
+
+// A Stamp names a write among those for one host.
+type Stamp struct {
+	Run    Run    `json:"run"`
+	Number uint64 `json:"n"`
 }
 
 type write struct {
-	Run    string `json:"run"`
-	Number uint64 `json:"n"`
+	Host string `json:"host,omitempty"`
+	Stamp
 }
 
 func (e *entry) hasStack() bool { return e.StackBytes > 0 && !e.Evicted }

@@ -229,7 +229,7 @@ func (w *world) settle() {
 		agent.full = false
 		w.save(host, true)
 	}
-	for range 3 {
+	for range 4 {
 		for _, host := range hosts {
 			w.do(action{verb: "offer", host: host})
 		}
@@ -296,6 +296,13 @@ func TestEachHitIsListedOnceThroughCrashesAndLostDisks(t *testing.T) {
 			script := shrink(sound, randomScript(seed))
 			t.Fatalf("seed %d: %v, after %v", seed, play(sound, script), script)
 		}
+	}
+}
+
+// The better reading reaches an empty disk under the first write's number, and then its own write is lost.
+func TestAReadingOutlivesItsWrite(t *testing.T) {
+	if err := play(sound, randomScript(7370)); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package hitlog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -37,11 +38,17 @@ type Message struct {
 
 // A Part is one run's writes in a range. Those of hits that have been dropped are left out.
 type Part struct {
-	Run     Run      `json:"run"`
-	After   uint64   `json:"after"`
-	Through uint64   `json:"through"`
-	Numbers []uint64 `json:"numbers"` // of each record's write
-	Records []Record `json:"records"`
+	Run     Run    `json:"run"`
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+	Items   []Item `json:"items"`
+}
+
+// An Item is one write. It has the best reading of its hit, which may be from a later one.
+type Item struct {
+	Number uint64 `json:"n"`
+	Origin Stamp  `json:"origin,omitzero"`
+	Record Record `json:"record"`
 }
 
 // Offer returns the next message for a copy, given the last one heard from it, or nil.
@@ -65,8 +72,8 @@ func Offer(tx *store.Tx, host string, heard *Message) Message {
 				part.Through = number - 1
 				break
 			}
-			record, _ := recordAt(tx, index)
-			part.Numbers, part.Records = append(part.Numbers, number), append(part.Records, load.Add(record))
+			e, _ := entryAt(tx, index)
+			part.Items = append(part.Items, Item{number, e.Origin, load.Add(e.Record)})
 		}
 		message.Parts = append(message.Parts, part)
 	}
@@ -91,17 +98,27 @@ func (l *Load) Add(record Record) Record {
 // Take stores what a message adds, and returns the records that are of new hits.
 func (l *Log) Take(tx *store.Tx, host string, message Message) (added []Record) {
 	change := l.begin(tx)
+	var early []Item
 	for _, part := range message.Parts {
-		run, have := part.Run.on(host), versions.At(tx, host, uint64(part.Run))
-		if part.After > have || part.Through <= have || len(part.Numbers) != len(part.Records) {
+		have := versions.At(tx, host, uint64(part.Run))
+		if part.After > have || part.Through <= have {
 			continue // it was meant for another disk, or has come before
 		}
-		for i, number := range part.Numbers {
-			if number > have {
-				change.put(part.Records[i], write{run, number})
+		for _, item := range part.Items {
+			at := Stamp{part.Run, item.Number}
+			if item.Number > have && change.put(item.Record, host, at, cmp.Or(item.Origin, at)) && item.Origin != (Stamp{}) {
+				early = append(early, item)
 			}
 		}
 		versions.Put(tx, host, uint64(part.Run), part.Through)
 	}
-	return change.finish()
+	added = change.finish()
+	// A reading that has come ahead of its own write is written anew. If that write is lost with the
+	// sender's disk, the versions would otherwise not tell this copy from one with the worse reading.
+	for _, item := range early {
+		if versions.At(tx, host, uint64(item.Origin.Run)) < item.Origin.Number {
+			l.Add(tx, host, item.Record)
+		}
+	}
+	return added
 }
