@@ -1,0 +1,179 @@
+package floor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
+)
+
+// A Stopper stops and resumes the fleet's clock.
+type Stopper interface {
+	Pause() (uint32, error)
+	Resume(pause uint32, pace pacer.Pace)
+	Status() pacer.Status
+}
+
+// A Floor runs a Machine. It is safe for concurrent use.
+type Floor struct {
+	clock   Stopper
+	audit   func(user, action, detail string) // must not wait
+	changed notify.Signal
+
+	mu      sync.Mutex // taken before the clock's, and the disk's queue
+	machine *Machine
+	step    *Step
+}
+
+// A Step is one that has begun.
+type Step struct {
+	hostapi.StepID
+	Kind  api.StepKind
+	From  *Hit
+	Hosts sync.Map // for the caller: those that must hear of its end
+
+	ended StepEnded
+	done  chan struct{}
+}
+
+// An Outcome is what an event's sender needs to know of its effects.
+type Outcome struct {
+	Granted
+	Resumed uint32 // the pause that it ended
+	State   api.FleetState
+}
+
+// New returns the floor of a running fleet.
+func New(clock Stopper, holdLimit time.Duration, audit func(user, action, detail string)) *Floor {
+	return &Floor{clock: clock, audit: audit, machine: NewMachine(holdLimit, time.Now())}
+}
+
+// Tell takes in an event that cannot be refused.
+func (f *Floor) Tell(event Event) Outcome {
+	outcome, _ := f.Ask(event, nil)
+	return outcome
+}
+
+// Ask takes in an event, unless allowed fails. That is called under the lock, and must
+// take none. So whoever makes it fail and then sends Evict or Dequeue leaves nothing behind.
+func (f *Floor) Ask(event Event, allowed func() error) (Outcome, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.ask(event, allowed)
+}
+
+func (f *Floor) ask(event Event, allowed func() error) (outcome Outcome, err error) {
+	if allowed != nil {
+		if err := allowed(); err != nil {
+			return outcome, err
+		}
+	}
+	version := f.machine.version
+	err = f.apply(event, &outcome)
+	if outcome.State = f.machine.State(); outcome.State.Version != version {
+		f.changed.Broadcast()
+	}
+	return outcome, err
+}
+
+func (f *Floor) apply(event Event, outcome *Outcome) (err error) {
+	for _, effect := range f.machine.Step(event, time.Now()) {
+		switch e := effect.(type) {
+		case Stop:
+			stopped := Stopped{For: e.For}
+			if pause, err := f.clock.Pause(); err == nil {
+				status := f.clock.Status()
+				stopped.Pause, stopped.Confirmed = pause, status.Paused && status.Pause == pause && status.Confirmed
+			}
+			err = f.apply(stopped, outcome)
+		case Resume:
+			f.clock.Resume(e.Pause, e.Pace)
+			outcome.Resumed = e.Pause
+		case Remind:
+			time.AfterFunc(e.After, func() { f.Tell(e.Event) })
+		case Audit:
+			f.audit(e.User, e.Action, e.Detail)
+		case StepBegun:
+			f.step = &Step{StepID: hostapi.StepID{Step: e.Step}, From: e.From, done: make(chan struct{})}
+		case StepEnded:
+			f.step.ended = e
+			close(f.step.done)
+			f.step = nil
+		case Granted:
+			outcome.Granted = e
+		case Refused:
+			err = e.Err
+		}
+	}
+	return err
+}
+
+// State is what everyone is shown.
+func (f *Floor) State() api.FleetState {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.State()
+}
+
+// AwaitState returns the first state that is wanted, or the last one if ctx ends.
+func (f *Floor) AwaitState(ctx context.Context, wanted func(api.FleetState) bool) (state api.FleetState) {
+	_ = f.changed.Until(ctx, func() bool {
+		state = f.State()
+		return wanted(state)
+	})
+	return state
+}
+
+// AwaitStop waits until a pause is confirmed or over, and reports whether the fleet is stopped in it.
+func (f *Floor) AwaitStop(ctx context.Context, pause uint32) (stopped bool) {
+	_ = f.changed.Until(ctx, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		stopped = f.machine.stopped && f.machine.pause == pause
+		return stopped || f.machine.pause != pause
+	})
+	return stopped
+}
+
+// Hits returns the hit being shown, which may be nil, and all of this pause's hits.
+func (f *Floor) Hits() (current *Hit, all []*Hit) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if all, current = slices.Clone(f.machine.queue), f.machine.current; current != nil {
+		all = append(all, current)
+	}
+	return current, all
+}
+
+// BeginStep is Ask for the event of that name.
+func (f *Floor) BeginStep(event BeginStep, kind api.StepKind, allowed func() error) (*Step, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, err := f.ask(event, allowed); err != nil {
+		return nil, err
+	}
+	f.step.Kind = kind
+	return f.step, nil
+}
+
+// Stepping returns the step that is under way, or nil.
+func (f *Floor) Stepping() *Step {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.step
+}
+
+// AwaitStep returns the pause in which a step arrived, or why it did not. It fails if ctx ends first.
+func (f *Floor) AwaitStep(ctx context.Context, s *Step) (pause uint32, failure string) {
+	if notify.Await(ctx, s.done) != nil {
+		f.Tell(FailStep{s.Step, fmt.Sprintf("it was interrupted, or its goroutine was still waiting after %v", hostapi.StepLimit)})
+	}
+	<-s.done
+	return s.ended.Pause, s.ended.Failure
+}

@@ -1,0 +1,320 @@
+package floor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
+)
+
+const (
+	// unclaimedLimit is how long a pause that a host began may wait for its hit to be announced.
+	unclaimedLimit = 250 * time.Millisecond
+	// rememberedRulings bounds the hits for which a repeated announcement gets the same answer.
+	rememberedRulings = 10_000
+)
+
+// Why a hit or a hold does not stop the fleet.
+var (
+	ErrStopsOff = errors.New("stops are off")
+	ErrStepping = errors.New(hostapi.StepNote)
+)
+
+type hold struct {
+	Holder
+	reason  string
+	expires time.Time
+	since   uint64 // the stop at which it began
+}
+
+// A Machine is the floor's state.
+type Machine struct {
+	holdLimit time.Duration
+
+	pause     uint32 // the pause that is held, or 0
+	stopped   bool   // every host has confirmed it
+	holds     []hold // the first owns the stop
+	current   *Hit
+	queue     []*Hit
+	step      *step // under way, or nil
+	notice    string
+	version   uint64
+	stop      uint64
+	steps     uint64            // the number of the last
+	lastTurn  map[string]uint64 // the stop at which each user's hit was last shown
+	rulings   map[string]uint32 // the pause in which each recent hit was queued
+	unclaimed uint32            // the last pause that was seen with no hold
+
+	// These last for one Step.
+	now     time.Time
+	effects []Effect
+}
+
+// NewMachine counts from the time, which keeps a client from mistaking a new coordinator's state for the old one's.
+func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
+	start := uint64(now.UnixMicro())
+	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, rulings: map[string]uint32{}}
+}
+
+// State is what everyone is shown.
+func (m *Machine) State() api.FleetState {
+	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Notice: m.notice}
+	if !m.stopped {
+		return state
+	}
+	state.State, state.Queued = api.Paused, len(m.queue)
+	if m.current != nil {
+		state.Hit = new(m.current.Hit)
+	}
+	for _, h := range m.holds {
+		state.Holds = append(state.Holds, api.Hold{Owner: h.User, Reason: h.reason, Expires: h.expires})
+	}
+	return state
+}
+
+// Step takes in one event.
+func (m *Machine) Step(event Event, now time.Time) []Effect {
+	m.now, m.effects = now, nil
+	switch e := event.(type) {
+	case Hold:
+		m.emit(Stop{e})
+	case Announce:
+		m.announce(e)
+	case Stopped:
+		m.inPause(e)
+	case Continue:
+		m.proceed(e)
+	case Change:
+		m.mayChange(e)
+	case Dequeue:
+		m.dequeue(func(hit *Hit) bool { return slices.Contains(e.Breakpoints, hit.Breakpoint) })
+	case Evict:
+		m.evict(e)
+	case Expire:
+		m.drop(func(h hold) bool { return now.After(h.expires) }, e.Why)
+	case Clock:
+		m.follow(e)
+	case Unclaimed:
+		m.resumeUnclaimed(e.Pause)
+	default:
+		m.stepEvent(event)
+	}
+	m.endOvertakenStep()
+	return m.effects
+}
+
+func (m *Machine) emit(effect Effect) { m.effects = append(m.effects, effect) }
+
+func (m *Machine) holdOf(user string) int {
+	return slices.IndexFunc(m.holds, func(h hold) bool { return h.User == user })
+}
+
+func (m *Machine) clear() {
+	m.pause, m.stopped, m.holds, m.current, m.queue = 0, false, nil, nil, nil
+	m.version++
+}
+
+// inPause goes on with an event that needed the fleet to be stopped.
+func (m *Machine) inPause(e Stopped) {
+	if e.Pause == 0 {
+		if arrival, ok := e.For.(Arrive); ok {
+			m.failStep(arrival.Step, "the fleet could not be stopped; see `lull status`")
+		}
+		m.emit(Refused{ErrStopsOff})
+		return
+	}
+	if e.Pause != m.pause {
+		m.clear()
+		m.pause, m.notice = e.Pause, ""
+		m.stop++
+	}
+	m.stopped = m.stopped || e.Confirmed
+	m.version++
+	switch cause := e.For.(type) {
+	case Hold:
+		m.hold(cause)
+	case Announce:
+		m.admit(cause.Hit)
+	case Arrive:
+		m.arrive(cause.Hit)
+	}
+	m.emit(Granted{Pause: m.pause})
+}
+
+func (m *Machine) hold(e Hold) {
+	expires := m.now.Add(cmp.Or(e.For, m.holdLimit))
+	if i := m.holdOf(e.User); i >= 0 {
+		m.holds[i].reason, m.holds[i].expires = cmp.Or(e.Reason, m.holds[i].reason), expires
+	} else {
+		m.holds = append(m.holds, hold{e.Holder, cmp.Or(e.Reason, "paused by hand"), expires, m.stop})
+	}
+	m.emit(Audit{e.User, "pause", e.Reason})
+}
+
+func (m *Machine) announce(e Announce) {
+	switch pause, ruled := m.rulings[e.ID]; {
+	case ruled:
+		m.emit(Granted{pause, true})
+	case m.step != nil && m.step.running:
+		m.emit(Refused{ErrStepping})
+	default:
+		m.emit(Stop{e})
+	}
+}
+
+func (m *Machine) admit(hit *Hit) {
+	if len(m.rulings) >= rememberedRulings && len(m.holds) == 0 {
+		clear(m.rulings)
+	}
+	if m.rulings[hit.ID] = m.pause; !m.current.overtakes(hit) {
+		m.queue = append(m.queue, hit)
+	}
+	if len(m.holds) == 0 {
+		m.showNext()
+	}
+	m.emit(Audit{hit.Owner, "pause", "hit " + hit.ID})
+}
+
+// showNext shows the waiting hit whose owner has gone longest without a turn.
+func (m *Machine) showNext() {
+	m.show(slices.MinFunc(m.queue, func(a, b *Hit) int { return cmp.Compare(m.lastTurn[a.Owner], m.lastTurn[b.Owner]) }), time.Time{})
+}
+
+// show makes a hit the current one, and gives its owner the stop. That hold lasts the
+// usual time, unless it was extended to later than that, or the owner's present hold is.
+func (m *Machine) show(hit *Hit, extended time.Time) {
+	ends := []time.Time{m.now.Add(m.holdLimit), extended}
+	if i := m.holdOf(hit.Owner); i >= 0 {
+		ends, m.holds = append(ends, m.holds[i].expires), slices.Delete(m.holds, i, i+1)
+	}
+	m.stop++
+	m.current, m.lastTurn[hit.Owner] = hit, m.stop
+	m.dequeue(func(other *Hit) bool { return other == hit })
+	reason := fmt.Sprintf("breakpoint %d in %s", hit.Breakpoint, hit.Process)
+	m.holds = slices.Insert(m.holds, 0, hold{Holder{hit.Owner, hit.Holder.Session}, reason, slices.MaxFunc(ends, time.Time.Compare), m.stop})
+}
+
+func (m *Machine) dequeue(match func(*Hit) bool) {
+	if slices.ContainsFunc(m.queue, match) {
+		m.queue = slices.DeleteFunc(m.queue, match)
+		m.version++
+	}
+}
+
+func (m *Machine) proceed(e Continue) {
+	holdsIt, everyones := m.holdOf(e.Name) >= 0, e.Name+" resumed the fleet as an administrator"
+	switch {
+	case e.Force:
+		m.dequeue(func(*Hit) bool { return true })
+		m.failStep(m.steps, everyones)
+		m.release(func(hold) bool { return true }, everyones)
+		m.emit(Audit{e.Name, "continue", everyones})
+	case !m.stopped: // a hit that nobody has seen yet must not be skipped
+	case holdsIt:
+		if m.release(func(h hold) bool { return h.User == e.Name && h.since <= e.Stop }, "") {
+			m.emit(Audit{e.Name, "continue", ""})
+		}
+	case e.Stop != m.stop: // that stop has ended, and the fleet is someone else's now
+	case e.Role.Includes(api.RoleAdmin):
+		m.release(func(hold) bool { return true }, everyones)
+		m.emit(Audit{e.Name, "continue", everyones})
+	default:
+		m.refuseHeld(e.Name)
+	}
+}
+
+func (m *Machine) refuseHeld(user string) {
+	var holds []string
+	for _, h := range m.holds {
+		if h.User != user {
+			holds = append(holds, fmt.Sprintf("%s (%s, for at most %v more)", h.User, h.reason, h.expires.Sub(m.now).Round(time.Second)))
+		}
+	}
+	m.emit(Refused{rpc.Errorf(rpc.Denied, "the fleet is held by %s; ask them, or an administrator", strings.Join(holds, " and "))})
+}
+
+func (m *Machine) mayChange(e Change) {
+	queued := slices.IndexFunc(m.queue, func(hit *Hit) bool { return hit.ID == e.Hit })
+	switch {
+	case !m.stopped || m.step != nil:
+		m.emit(Refused{rpc.Errorf(rpc.Conflict, "the fleet is running, or a step is under way; wait for it to stop")})
+	case e.Role.Includes(api.RoleAdmin):
+	case m.holds[0].User != e.Name:
+		m.refuseHeld(e.Name)
+	case queued >= 0 && m.queue[queued].Owner != e.Name:
+		m.emit(Refused{rpc.Errorf(rpc.Denied, "hit %s belongs to %s; ask them, or an administrator", e.Hit, m.queue[queued].Owner)})
+	}
+}
+
+// release ends the holds that match, and reports whether any did. The next hit is then shown; with no hold left, the fleet resumes.
+func (m *Machine) release(match func(hold) bool, notice string) bool {
+	if !slices.ContainsFunc(m.holds, match) {
+		return false
+	}
+	if m.version++; m.current != nil && match(m.holds[0]) {
+		m.current = nil
+		m.stop++
+	}
+	if m.holds = slices.DeleteFunc(m.holds, match); m.current == nil && len(m.queue) > 0 {
+		m.showNext()
+	}
+	if len(m.holds) == 0 {
+		m.emit(Resume{m.pause, pacer.Normal})
+		m.clear()
+		m.notice = notice
+	}
+	return true
+}
+
+// drop ends holds whose owners did not ask for it, and skips their queued hits.
+func (m *Machine) drop(match func(hold) bool, why string) {
+	for _, h := range m.holds {
+		if match(h) {
+			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User })
+			m.emit(Audit{h.User, "hold ended", why})
+		}
+	}
+	m.release(match, "the hold ended: "+why)
+}
+
+func (m *Machine) evict(e Evict) {
+	m.dequeue(func(hit *Hit) bool { return e.Match(hit.Holder) })
+	if s := m.step; s != nil && (e.Match(s.by) || e.Match(s.from.Holder)) {
+		m.failStep(s.id, e.Why)
+	}
+	m.drop(func(h hold) bool { return e.Match(h.Holder) }, e.Why)
+}
+
+func (m *Machine) follow(e Clock) {
+	switch {
+	case m.pause == 0:
+		if e.Paused && e.Pause != m.unclaimed {
+			m.unclaimed = e.Pause
+			m.emit(Remind{unclaimedLimit, Unclaimed{e.Pause}})
+		}
+	case e.Lapsed >= m.pause:
+		m.clear()
+		m.notice = "the pause ended by itself: " + cmp.Or(e.StopsOff, "a host was silent for too long")
+		m.emit(Audit{"", "resume", m.notice})
+	case !m.stopped && e.Paused && e.Pause == m.pause && e.Confirmed:
+		m.stopped = true
+		m.version++
+	}
+}
+
+func (m *Machine) resumeUnclaimed(pause uint32) {
+	switch {
+	case m.pause != 0:
+	case m.step != nil:
+		m.emit(Resume{pause, pacer.Step})
+	default:
+		m.emit(Resume{pause, pacer.Normal})
+	}
+}

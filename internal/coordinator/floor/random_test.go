@@ -1,0 +1,120 @@
+package floor
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/api"
+)
+
+var seeds = flag.Uint64("seeds", 1500, "how many random transcripts to check")
+
+func randomCommands(seed uint64) (commands []string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	forms := []string{
+		"hit U N", "hit U N", "hit U N", "pause U", "pause U 1h", "continue U", "continue U", "continue U N", "continue root --force", "set U", "set U",
+		"step U", "step U", "step U", "run", "run", "arrive step N", "arrive step N", "fail", "cancel", "clear U", "revoke U", "close U", "after 8m",
+		"clock slow", "clock off", "clock well", "clock well", "clock confirms", "clock lapses", "clock stops", "clock waits",
+	}
+	for range 60 {
+		user := []string{"ada", "ada", "ada/vim", "bob", "root"}[random.IntN(5)]
+		commands = append(commands, strings.NewReplacer("U", user, "N", fmt.Sprint(random.IntN(30))).Replace(forms[random.IntN(len(forms))]))
+	}
+	return commands
+}
+
+// A referee checks the floor's promises from outside, after each command.
+type referee struct {
+	*stage
+	shown   map[string]bool
+	stepper string          // who began the step that has not ended
+	barred  map[string]bool // revoked, or forced off, and not heard from since
+}
+
+func (r *referee) check(command string) error {
+	before, words := r.State(), append(strings.Fields(command), "", "")
+	user, _, _ := strings.Cut(words[1], "/")
+	r.do(command)
+	after, refused := r.State(), strings.HasPrefix(r.describe(), "refused")
+	switch {
+	case words[0] == "revoke":
+		r.barred[user] = true
+	case words[2] == "--force":
+		r.barred = map[string]bool{"ada": true, "bob": true, "root": true}
+	case words[0] == "hit" || words[0] == "pause":
+		delete(r.barred, user)
+	}
+	for _, effect := range r.effects {
+		switch effect.(type) {
+		case StepBegun:
+			if r.stepper != "" || len(before.Holds) != 1 || user != "root" && before.Hit.Owner != user {
+				return errors.New("a step began without the floor")
+			}
+			r.stepper = user
+		case StepEnded:
+			r.stepper = ""
+		}
+	}
+	isNew := after.Hit != nil && (before.Hit == nil || before.Hit.ID != after.Hit.ID)
+	same := after
+	same.Version = before.Version
+	for broken, problem := range map[string]bool{
+		"the fleet is paused with no hold":         after.State == api.Paused && len(after.Holds) == 0,
+		"it is shown as paused, and runs":          after.State == api.Paused && !r.clock.Paused,
+		"a hit is shown without its owner's hold":  after.Hit != nil && after.Holds[0].Owner != after.Hit.Owner,
+		"a hit is shown twice":                     isNew && r.shown[after.Hit.ID],
+		"a new hit has the number of the old stop": isNew && after.Stop == before.Stop && before.State == api.Paused,
+		"a change is not announced":                after.Version == before.Version && !reflect.DeepEqual(same, before),
+		"a user who was put out has a hold":        slices.ContainsFunc(after.Holds, func(h api.Hold) bool { return r.barred[h.Owner] }),
+		"a step outlives its user":                 words[0] == "revoke" && r.stepper == user || words[2] == "--force" && r.stepper != "",
+		"a user changes another's stop":            words[0] == "set" && !refused && user != "root" && before.Holds[0].Owner != user,
+		"a user ends another's hold": words[0] == "continue" && user != "root" && slices.ContainsFunc(before.Holds, func(h api.Hold) bool {
+			return h.Owner != user && !slices.ContainsFunc(after.Holds, func(kept api.Hold) bool { return kept.Owner == h.Owner })
+		}),
+	} {
+		if problem {
+			return errors.New(broken)
+		}
+	}
+	if isNew {
+		r.shown[after.Hit.ID] = true
+	}
+	return nil
+}
+
+func play(commands []string) (transcript string, err error) {
+	r := referee{stage: newStage(), shown: map[string]bool{}, barred: map[string]bool{}}
+	for _, command := range append(slices.Clip(commands), "fail", "after 5h", "after 5h", "after 5h", "clock waits") {
+		err := r.check(command)
+		if transcript += command + " => " + r.describe() + "\n"; err != nil {
+			return transcript, err
+		}
+	}
+	if r.clock.Paused || r.stepper != "" {
+		err = errors.New("left alone, the fleet does not resume")
+	}
+	return transcript, err
+}
+
+func TestRandomTranscriptsKeepThePromises(t *testing.T) {
+	for seed := range *seeds {
+		commands := randomCommands(seed)
+		if _, err := play(commands); err == nil {
+			continue
+		}
+		for i := len(commands) - 1; i >= 0; i-- {
+			shorter := slices.Delete(slices.Clone(commands), i, i+1)
+			if _, err := play(shorter); err != nil {
+				commands = shorter
+			}
+		}
+		transcript, err := play(commands)
+		t.Fatalf("seed %d: %v:\n%s", seed, err, transcript)
+	}
+}
