@@ -27,13 +27,15 @@ import (
 // and the expressions that getters return.
 //
 // It must run in the program's module, and does nothing to a binary that lull cannot read.
-func Annotate(binary string) error {
+func Annotate(binary string) error { return annotateIn(".", binary) }
+
+func annotateIn(folder, binary string) error {
 	file, err := os.OpenFile(binary, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	sources := sourcesOf(file)
+	sources := sourcesOf(folder, file)
 	if len(sources) == 0 {
 		return nil
 	}
@@ -49,7 +51,7 @@ func Annotate(binary string) error {
 		encoded[i] = make(chan []byte, 1)
 	}
 	declared := make(chan map[string][]byte, 1)
-	go func() { declared <- describePackages(file) }()
+	go func() { declared <- describePackages(folder, file) }()
 	go func() { // beside the compression, and in its order
 		var parsers errgroup.Group
 		parsers.SetLimit(runtime.GOMAXPROCS(0))
@@ -96,7 +98,7 @@ type sourceFile struct {
 }
 
 // sourcesOf returns a program's files, by the names that it has for them.
-func sourcesOf(file *os.File) map[string]sourceFile {
+func sourcesOf(folder string, file *os.File) map[string]sourceFile {
 	headers, err := elf.NewFile(file)
 	if err != nil || headers.Section(".debug_info") == nil || headers.Section(".gopclntab") == nil {
 		return nil
@@ -109,7 +111,7 @@ func sourcesOf(file *os.File) map[string]sourceFile {
 	}
 	runtimeFile, _, _ := table.PCToLine(table.LookupFunc("runtime.main").Entry)
 	libraries := newLibraries(info, runtimeFile)
-	folder, _ := os.Getwd()
+	folder, _ = filepath.Abs(folder)
 	root, module := target.FindModule(filepath.ToSlash(folder))
 	sources := map[string]sourceFile{}
 	for name := range table.Files {

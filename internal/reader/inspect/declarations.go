@@ -36,7 +36,7 @@ type listedPackage struct {
 
 // describePackages returns the annotations that say what a program's packages declare: their
 // constants, aliases and getters. It has none if the go command cannot list the program.
-func describePackages(file *os.File) map[string][]byte {
+func describePackages(folder string, file *os.File) map[string][]byte {
 	info, err := buildinfo.Read(file)
 	if err != nil {
 		return nil
@@ -45,7 +45,7 @@ func describePackages(file *os.File) map[string][]byte {
 	entries, names := map[string][]byte{}, map[string]string{}
 	var parsers errgroup.Group
 	parsers.SetLimit(runtime.GOMAXPROCS(0))
-	for _, listed := range listPackages(info) {
+	for _, listed := range listPackages(folder, info) {
 		if listed.Name == "main" {
 			listed.ImportPath = "main"
 		}
@@ -76,9 +76,9 @@ func describePackages(file *os.File) map[string][]byte {
 }
 
 // listPackages asks about a main package and all that it imports, with the build's own settings.
-func listPackages(info *buildinfo.BuildInfo) (list []listedPackage) {
+func listPackages(folder string, info *buildinfo.BuildInfo) (list []listedPackage) {
 	command := exec.Command("go", "list", "-deps", "-json=ImportPath,Name,Dir,GoFiles,CgoFiles")
-	command.Env = os.Environ()
+	command.Dir, command.Env = folder, os.Environ()
 	for _, setting := range info.Settings {
 		if setting.Key == "-tags" || setting.Key == "-race" {
 			command.Args = append(command.Args, setting.Key+"="+setting.Value)

@@ -156,6 +156,9 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 	t.Helper()
 	dir := t.TempDir()
 	x := &subject{t: t, how: how, cmd: exec.Command(path), page: must.Get(clock.OpenPage(filepath.Join(dir, "clock"))), out: make(chan string, 1<<10)}
+	if how == withoutAES {
+		x.cmd.Env = append(os.Environ(), "GODEBUG="+how)
+	}
 	x.in = must.Get(x.cmd.StdinPipe())
 	lines := bufio.NewScanner(must.Get(x.cmd.StdoutPipe()))
 	x.page.Release(x.page.Mark(), runFreely) //nolint:errcheck // a failure shows as a subject that hangs

@@ -1,0 +1,322 @@
+package inspect
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"go/ast"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/expr"
+)
+
+var (
+	randomExpressions = flag.Int("expressions", 1500, "how many random expressions to compare with compiled Go")
+	expressionSeed    = flag.Uint64("expressions.seed", 1, "the seed of the first batch")
+)
+
+const (
+	worldParameters = "n int, s string, small int8, f float64, g float32, w *Record, mask uint8, list []int, box any, pair Pair, far uint32"
+	worldImports    = `package main
+import ("context"; "errors"; "fmt"; "io"; "math"; "strings"; "time")
+var _, _, _, _, _, _, _ = context.Canceled, errors.Is, fmt.Sprint, io.EOF, math.Pi, strings.Contains, time.Second
+`
+)
+
+// A world is testdata/world as the compiler sees it, from inside a function like probe.
+type world struct {
+	files   *token.FileSet
+	pkg     *types.Package
+	scope   *types.Scope
+	inProbe token.Pos
+}
+
+var worldImporter = sync.OnceValue(importer.Default)
+
+var worldChecks sync.Mutex // the importer is for one goroutine
+
+func checkWorld() *world {
+	worldChecks.Lock()
+	defer worldChecks.Unlock()
+	w := &world{files: token.NewFileSet()}
+	extra := must.Get(parser.ParseFile(w.files, "", worldImports+"func _("+worldParameters+") {\n}", 0))
+	files := []*ast.File{extra}
+	for _, name := range must.Get(filepath.Glob("testdata/world/*.go")) {
+		files = append(files, must.Get(parser.ParseFile(w.files, name, nil, 0)))
+	}
+	w.pkg = must.Get((&types.Config{Importer: worldImporter()}).Check("main", w.files, files, nil))
+	w.inProbe = extra.End() - 1
+	w.scope = w.pkg.Scope().Innermost(w.inProbe)
+	return w
+}
+
+// compiles returns the type of an expression that Go accepts, or nil.
+func (w *world) compiles(source string) types.Type {
+	if _, err := types.Eval(w.files, w.pkg, w.inProbe, "show("+source+")"); err != nil {
+		return nil
+	}
+	return types.Default(must.Get(types.Eval(w.files, w.pkg, w.inProbe, source)).Type)
+}
+
+// startWorld builds the program with some expressions, and returns what it says they are.
+func startWorld(t testing.TB, sources []string, how string) (x *subject, truths []string) {
+	dir := t.TempDir()
+	must.Succeed(t, os.CopyFS(dir, os.DirFS("testdata/world")))
+	var cases strings.Builder
+	cases.WriteString(worldImports + "func init() { cases = []arguments{\n")
+	for _, source := range sources {
+		fmt.Fprintf(&cases, "func(%s) string { return show(%s) },\n", worldParameters, source)
+	}
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, "cases.go"), []byte(cases.String()+"}}"), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, "go.mod"), []byte("module world\ngo 1.25"), 0o600))
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", "world", map[string]string{pie: pie, unoptimised: "-gcflags=-N -l"}[how], ".")
+	build.Args, build.Dir = slices.DeleteFunc(build.Args, func(arg string) bool { return arg == "" }), dir
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	must.Succeed(t, annotateIn(dir, filepath.Join(dir, "world")))
+	x = startProgram(t, filepath.Join(dir, "world"), how)
+	for range sources {
+		truths = append(truths, x.answer())
+	}
+	return x, truths
+}
+
+// withoutAES runs the program as on a processor that lacks it, so that maps use another hash.
+const withoutAES = "cpu.aes=off"
+
+// A tally counts outcomes.
+type tally struct {
+	sync.Mutex
+	counts map[string]int
+}
+
+func (t *tally) add(outcome string) {
+	t.Lock()
+	defer t.Unlock()
+	t.counts[outcome]++
+}
+
+// Each expression is compiled by Go and evaluated by the reader. It is also made into a condition
+// that the real stub tests, with the reader behind it.
+func TestRandomExpressionsAgreeWithGo(t *testing.T) {
+	t.Parallel()
+	hows := []string{optimised, pie, withoutAES, unoptimised}
+	batches := max(3, *randomExpressions/2500)
+	outcomes := &tally{counts: map[string]int{}}
+	t.Cleanup(func() {
+		t.Logf("%v", outcomes.counts)
+		if refused := outcomes.counts["refused"]; refused > *randomExpressions/100 || outcomes.counts["decided in the stub"] < *randomExpressions/2 {
+			t.Error("too many were refused, or left to the reader")
+		}
+	})
+	for batch := range batches {
+		t.Run(fmt.Sprint(batch), func(t *testing.T) {
+			t.Parallel()
+			compareBatch(t, *expressionSeed+uint64(batch), *randomExpressions/batches, hows[batch%len(hows)], outcomes)
+		})
+	}
+}
+
+func compareBatch(t *testing.T, seed uint64, count int, how string, outcomes *tally) {
+	w := checkWorld()
+	g := newGrammar(seed, w.scope)
+	var sources, wrong []string
+	for seen := map[string]bool{}; len(sources) < count; {
+		source := g.random()
+		if seen[source] || len(source) > 1000 || strings.Contains(source, "none") {
+			continue
+		}
+		if seen[source] = true; w.compiles(source) != nil {
+			sources = append(sources, source)
+		} else {
+			wrong = append(wrong, source)
+		}
+	}
+	x, truths := startWorld(t, sources, how)
+	id, _ := x.arm(trap.Stop, "main.probe", "")
+	x.send("go")
+	hit, _ := x.next()
+	x.freeze()
+	place := x.frames(hit)[0].Place
+	var conditions [][2]string
+	for i, source := range sources {
+		switch got, err := x.spellValue(place, source); {
+		case err != nil:
+			outcomes.add("refused")
+			t.Logf("refused %s: %v", source, err)
+		case got != truths[i]:
+			t.Errorf("%s\n\tgot  %s\n\twant %s", source, got, truths[i])
+		default:
+			outcomes.add(map[bool]string{true: "agreed on a panic", false: "agreed on a value"}[got == "panic"])
+			if condition, want := conditionFor(source, w.compiles(source), got); condition != "" {
+				conditions = append(conditions, [2]string{condition, want})
+			}
+		}
+	}
+	for _, source := range wrong {
+		if got, err := x.spellValue(place, source); err == nil && got != "panic" {
+			outcomes.add("accepted, though Go refuses it")
+			t.Logf("accepted %s as %s", source, got)
+		} else {
+			outcomes.add("refused, as by Go")
+		}
+	}
+	must.Succeed(t, x.traps.Disarm(id))
+	x.release(hit)
+	x.answer()
+	for _, c := range conditions {
+		x.compareCondition(c[0], c[1], outcomes)
+	}
+}
+
+// conditionFor returns a condition that depends on all of a number's or a string's value, and what it must be.
+func conditionFor(source string, typ types.Type, truth string) (condition, want string) {
+	_, value, _ := strings.Cut(truth, " = ")
+	basic, ok := typ.Underlying().(*types.Basic)
+	switch {
+	case !ok || basic.Info()&types.IsComplex != 0 || strings.Contains(value, "Inf") && basic.Info()&types.IsFloat != 0:
+		return "", ""
+	case truth == "panic" && basic.Info()&types.IsBoolean != 0:
+		return source, truth
+	case truth == "panic":
+		return source + " == " + source, truth
+	case basic.Info()&types.IsBoolean != 0:
+		return source, value
+	case value == "NaN":
+		return source + " != " + source, "true"
+	}
+	return source + " == " + value, "true"
+}
+
+func (x *subject) compareCondition(condition, want string, outcomes *tally) {
+	if len(condition) > expr.MaxSource {
+		return
+	}
+	id, found := x.arm(trap.Stop, "main.probe", condition)
+	got := "false"
+	x.send("go")
+	for hit, ok := x.next(); ok; hit, ok = x.next() {
+		met, err := x.Test(found, hit)
+		if got = fmt.Sprint(met); errors.As(err, new(*expr.Panic)) {
+			got = "panic"
+		} else if err != nil {
+			got = err.Error()
+		}
+		x.release(hit)
+	}
+	if faults := x.traps.Faults(id); slices.Max(faults[:]) > 0 {
+		got = "panic"
+	}
+	must.Succeed(x.t, x.traps.Disarm(id))
+	// The stub may rule a pass out by a later term, where Go would have panicked on an earlier one.
+	if got != want && (got != "false" || want != "panic" || !found.AgentTests) {
+		x.t.Errorf("the condition %s is %s, want %s (the reader tests %v)", condition, got, want, found.Tests)
+	}
+	outcomes.add(map[bool]string{true: "left in part to the reader", false: "decided in the stub"}[found.AgentTests])
+}
+
+// spellValue evaluates an expression, and writes it as the program does.
+func (x *subject) spellValue(place api.Place, source string) (text string, err error) {
+	err = x.inScope(place, func(s *scope) error {
+		v, _, err := s.value(source)
+		if err == nil {
+			text = expr.ShortName(v.Type) + " = " + spellAll(v)
+		}
+		return err
+	})
+	if errors.As(err, new(*expr.Panic)) {
+		return "panic", nil
+	}
+	return text, err
+}
+
+func spellAll(v expr.Value) string {
+	var parts []string
+	switch typ := v.Type.Underlying().(type) {
+	case *types.Basic:
+		return spellBasic(v, typ.Info())
+	case *types.Signature:
+		return fmt.Sprint(must.Get(v.IsNil()))
+	case *types.Interface:
+		inner := must.Get(v.Dynamic())
+		if inner.Type == nil {
+			return "nil"
+		}
+		return expr.ShortName(inner.Type) + ":" + spellAll(inner)
+	case *types.Struct:
+		for i := range typ.NumFields() {
+			parts = append(parts, spellAll(v.Field(i)))
+		}
+	case *types.Slice, *types.Array:
+		for i := range must.Get(v.Len()) {
+			parts = append(parts, spellAll(must.Get(v.Index(i))))
+		}
+	default:
+		return fmt.Sprint(must.Get(v.Uint()))
+	}
+	return "{" + strings.Join(parts, " ") + "}"
+}
+
+func spellBasic(v expr.Value, info types.BasicInfo) string {
+	float := func(f float64) string {
+		if math.IsNaN(f) {
+			return "NaN"
+		}
+		return fmt.Sprintf("%x", f)
+	}
+	switch {
+	case info&types.IsBoolean != 0:
+		return fmt.Sprint(must.Get(v.Bool()))
+	case info&types.IsString != 0:
+		return fmt.Sprintf("%q", must.Get(v.Bytes(math.MaxInt)))
+	case info&types.IsFloat != 0:
+		return float(must.Get(v.Float()))
+	case info&types.IsComplex != 0:
+		return float(real(must.Get(v.Complex()))) + "," + float(imag(must.Get(v.Complex())))
+	case info&types.IsUnsigned == 0:
+		return fmt.Sprint(must.Get(v.Int()))
+	}
+	return fmt.Sprint(must.Get(v.Uint()))
+}
+
+func FuzzExpression(f *testing.F) {
+	g := newGrammar(7, checkWorld().scope)
+	for range 100 {
+		f.Add(g.random())
+	}
+	for _, seed := range []string{
+		"(*int)(n) != nil", `*(*"main.Pair")(1<<63) == pair`, "box.(data)", "errs[2].Code == 5", "[...]struct{ a, b int }{{1, 2}, 9: {}}", "(func(a ...int) (b, c error))(nil)",
+		`"main".ints[1:][0]`, "box.(interface{ Error() string })", "unsafe.Sizeof(w)", "runtime.curg.goid", "queues[0].qcount", "[]*Pair{{A: 1}}[0].A", "nil",
+	} {
+		f.Add(seed)
+	}
+	x, _ := startWorld(f, nil, optimised)
+	place := x.frames(x.stopAt("main.probe", "go"))[0].Place
+	f.Fuzz(func(t *testing.T, source string) {
+		_, errCondition := x.Resolve("main.probe", source)
+		_, errValue := x.Eval(place, source, api.Page{})
+		errReads := x.inScope(place, func(s *scope) error {
+			_, _, err := s.value(source)
+			return err
+		})
+		_, _ = expr.ParseMessage(source)
+		if err := errors.Join(errCondition, errValue, errReads); errors.Is(err, errPanicked) {
+			t.Fatal(err)
+		}
+	})
+}
