@@ -48,7 +48,7 @@ func (c *checker) call(e *ast.CallExpr) (ast.Expr, error) {
 		err = ErrCall
 	}
 	if errors.Is(err, ErrCall) {
-		err = fmt.Errorf("%s: %w", c.text(e), ErrCall)
+		err = &Failure{c.text(e), ErrCall}
 	}
 	if err != nil {
 		return nil, err
@@ -129,72 +129,87 @@ func (c *checker) methodCall(e *ast.CallExpr, fun *ast.SelectorExpr) (*node, err
 	return c.method(x, fun.Sel.Name, 0)
 }
 
-// method works out a call with no arguments from the source of a getter.
-func (c *checker) method(x *node, name string, depth int) (_ *node, err error) {
-	if depth > maxNesting {
-		return nil, errTooDeep
-	}
-	if types.IsInterface(x.typ) {
-		if x, err = c.inside(x); err != nil {
-			return nil, err
+// method works out a call with no arguments from the source of a getter. Like Go, it
+// looks among embedded fields, the shallowest first.
+func (c *checker) method(x *node, name string, depth int) (*node, error) {
+	var interfaces []*node // whose methods are not known
+	for level := []*node{x}; len(level) > 0 && depth < maxNesting; depth++ {
+		var owners, next []*node
+		for _, x := range level {
+			typ := x.typ
+			if pointer, ok := typ.(*types.Pointer); ok {
+				typ = pointer.Elem()
+			}
+			structure, _ := typ.Underlying().(*types.Struct)
+			switch d, _, known := c.Program.methodOf(typ, name); {
+			case types.IsInterface(x.typ):
+				interfaces = append(interfaces, x)
+			case d != nil:
+				owners = append(owners, x)
+			case !known:
+				return nil, ErrCall
+			case structure != nil:
+				for i := range structure.NumFields() {
+					if structure.Field(i).Name() == name {
+						return nil, ErrCall
+					} else if structure.Field(i).Embedded() {
+						next = append(next, fieldNode(throughPointer(x), i))
+					}
+				}
+			}
 		}
+		if len(owners) == 1 && !slices.ContainsFunc(interfaces, func(x *node) bool { return !slices.Contains(level, x) }) {
+			return c.callGetter(owners[0], name)
+		} else if len(owners) > 0 || len(next) > maxWork {
+			return nil, ErrCall
+		}
+		level = next
 	}
+	if len(interfaces) != 1 || depth >= maxNesting {
+		return nil, ErrCall
+	}
+	inner, err := c.inside(interfaces[0])
+	if err != nil {
+		return nil, err
+	}
+	return c.method(inner, name, depth)
+}
+
+// methodOf finds a method that a type declares, and reports whether its source is known.
+func (p *Program) methodOf(typ types.Type, name string) (d *Declaration, scope *Scope, known bool) {
+	named, ok := typ.(*types.Named)
+	if !ok {
+		return nil, nil, true
+	}
+	owner, _, _ := strings.Cut(named.Obj().Name(), "[")
+	dot := max(strings.LastIndex(owner, "."), 0)
+	path, member := Unescape(owner[:dot]), strings.TrimPrefix(owner[dot:], ".")+"."+name
+	if stated, ok := libraryGetters[path+"."+member]; ok {
+		return &stated, &Scope{Program: p, Package: path}, true
+	}
+	d, scope = p.declaration(path, member)
+	return d, scope, p.build.Source(path) != nil
+}
+
+func (c *checker) callGetter(x *node, name string) (*node, error) {
 	pointer := &node{kind: address, typ: types.NewPointer(x.typ), text: x.text, in: []*node{x}}
 	if is[*types.Pointer](x.typ) {
 		pointer, x = x, throughPointer(x)
 	}
-	if named, ok := x.typ.(*types.Named); ok {
-		owner, _, _ := strings.Cut(named.Obj().Name(), "[")
-		dot := max(strings.LastIndex(owner, "."), 0)
-		path, member := Unescape(owner[:dot]), strings.TrimPrefix(owner[dot:], ".")+"."+name
-		d, scope := c.Program.declaration(path, member)
-		if stated, ok := libraryGetters[path+"."+member]; ok {
-			d, scope = &stated, &Scope{Program: c.Program, Package: path}
-		}
-		if d != nil {
-			name, byPointer := strings.CutPrefix(d.Receiver, "*")
-			if scope.Image = c.Image; byPointer {
-				x = pointer
-			}
-			x = &node{kind: receiver, typ: x.typ, text: x.text, in: []*node{x}}
-			body, err := c.getter(d, scope, map[string]*node{name: x})
-			if err != nil {
-				return nil, err
-			}
-			return &node{kind: getter, typ: body.typ, in: []*node{x, body}}, nil
-		}
-		if c.Program.mayHaveMethod(path, member) {
-			return nil, ErrCall
-		}
-	}
-	return c.promoted(x, name, depth)
-}
-
-// mayHaveMethod reports whether a type may declare a method that is not a getter.
-func (p *Program) mayHaveMethod(path, member string) bool {
-	d, _ := p.declaration(path, member+hidesEmbedded)
-	return d != nil || p.build.Source(path) == nil
-}
-
-// promoted finds a method in an embedded field, if there is only one that it can be in.
-func (c *checker) promoted(x *node, name string, depth int) (*node, error) {
-	structure, ok := x.typ.Underlying().(*types.Struct)
-	if !ok {
+	d, scope, _ := c.Program.methodOf(x.typ, name)
+	if d.Value == "" {
 		return nil, ErrCall
 	}
-	var embedded []*node
-	for i := range structure.NumFields() {
-		if structure.Field(i).Name() == name {
-			return nil, ErrCall
-		}
-		if structure.Field(i).Embedded() {
-			embedded = append(embedded, fieldNode(x, i))
-		}
+	name, byPointer := strings.CutPrefix(d.Receiver, "*")
+	if scope.Image = c.Image; byPointer {
+		x = pointer
 	}
-	if len(embedded) != 1 {
-		return nil, ErrCall
+	x = &node{kind: receiver, typ: x.typ, text: x.text, in: []*node{x}}
+	body, err := c.getter(d, scope, map[string]*node{name: x})
+	if err != nil {
+		return nil, err
 	}
-	return c.method(embedded[0], name, depth+1)
+	return &node{kind: getter, typ: body.typ, in: []*node{x, body}}, nil
 }
 
 func (c *checker) getter(d *Declaration, scope *Scope, bound map[string]*node) (*node, error) {
@@ -224,9 +239,6 @@ func (c *checker) getter(d *Declaration, scope *Scope, bound map[string]*node) (
 	}
 	return n, err
 }
-
-// hidesEmbedded ends the name of a declaration that says only that a type has such a method.
-const hidesEmbedded = "()"
 
 // stated makes the declaration of a getter that stands for a method of the standard library.
 func stated(receiver, typ string, parts ...string) Declaration {

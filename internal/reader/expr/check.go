@@ -368,12 +368,20 @@ func (c *checker) logic(e *ast.BinaryExpr, left ast.Expr, errLeft error) (x, y a
 		_, errRight = c.infer(right)
 	}
 	if errors.Is(errLeft, errNeedsValues) {
-		left, errLeft = c.standIn(e.X, &node{kind: failed, typ: boolType, err: errLeft}), nil
+		left, errLeft = c.failing(e.X, errLeft), nil
 	}
 	if errors.Is(errRight, errNeedsValues) || errRight != nil && c.Image != nil && c.values > before {
-		right, errRight = c.standIn(e.Y, &node{kind: failed, typ: boolType, err: errRight}), nil
+		right, errRight = c.failing(e.Y, errRight), nil
 	}
 	return left, right, graver(errLeft, errRight)
+}
+
+// failing stands for a boolean of any type that fails if it is evaluated.
+func (c *checker) failing(e ast.Expr, err error) ast.Expr {
+	name := c.standIn(e, &node{kind: failed, typ: boolType, err: err})
+	untyped := &ast.BinaryExpr{X: name, Op: token.EQL, Y: name}
+	c.origins[untyped] = e
+	return untyped
 }
 
 // now evaluates a node whose value decides a type.

@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"errors"
 	"go/constant"
 	"go/types"
 	"math"
@@ -64,11 +63,8 @@ type compiler struct {
 
 func newCompiler(p *Program) *compiler { return &compiler{Program: p, receivers: map[*node]operand{}} }
 
-// fail prefers a mistake to being beyond the stub.
 func (c *compiler) fail(err error) *cond.Expr {
-	if c.err == nil || errors.Is(c.err, ErrNotInStub) {
-		c.err = err
-	}
+	c.err = firstError(c.err, err)
 	return no
 }
 

@@ -183,7 +183,7 @@ func (c *compiler) equalInterfaces(x, y operand, guess *cond.Expr) *cond.Expr {
 	}
 	c.undecided = true
 	return cond.Let(typeWordCode(x), func(typ *cond.Expr) *cond.Expr {
-		const regularMemory, kindMask = 1 << 3, 31
+		const regularMemory = 1 << 3
 		flags := cond.Load(cond.Offset(typ, typeFlags), 4)
 		isKind := func(kind reflect.Kind) *cond.Expr {
 			return cond.Equal(cond.BitAnd(cond.Load(cond.Offset(typ, typeKind), 1), cond.Const(kindMask)), cond.Const(uint64(kind)))

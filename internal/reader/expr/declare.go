@@ -24,7 +24,7 @@ type Import struct {
 type Declaration struct {
 	// Kind is token.CONST, token.TYPE or token.FUNC. A type has a Value if it is an alias.
 	Kind token.Token `json:"k"`
-	// Name is Type.Method for a getter.
+	// Name is Type.Method for a method, which has a Value only if it is a getter.
 	Name  string `json:"n"`
 	Type  string `json:"t,omitempty"`
 	Value string `json:"v,omitempty"`
@@ -65,24 +65,20 @@ func LocalNames(files *token.FileSet, file *ast.File) *File {
 	return names
 }
 
-// PackageNames returns a file's imports, and its top-level constants, aliases and getters.
+// PackageNames returns a file's imports, and its top-level constants, types and methods.
 func PackageNames(file *ast.File) File {
 	var names File
 	for _, declaration := range file.Decls {
 		switch declaration := declaration.(type) {
 		case *ast.GenDecl:
-			for _, d := range declarations(declaration, func(token.Pos) int { return 0 }) {
-				if d.Value != "" {
-					names.Declarations = append(names.Declarations, d)
-				}
-			}
+			names.Declarations = append(names.Declarations, declarations(declaration, func(token.Pos) int { return 0 })...)
 		case *ast.FuncDecl:
 			if declaration.Recv.NumFields() != 1 || declaration.Type.Params.NumFields() != 0 || declaration.Type.Results.NumFields() != 1 {
 				continue
 			}
 			d, ok := getterOf(declaration)
 			if !ok {
-				d = Declaration{Kind: token.FUNC, Name: d.Name + hidesEmbedded}
+				d = Declaration{Kind: token.FUNC, Name: d.Name}
 			}
 			names.Declarations = append(names.Declarations, d)
 		}

@@ -60,22 +60,6 @@ func firstError(list ...error) error {
 
 var errUnknownType = errors.New("the value's type is not in the debug information")
 
-// TypeAt returns the type that a runtime type describes.
-func (im *Image) TypeAt(addr uint64) (types.Type, error) {
-	if typ := im.invented[addr]; typ != nil {
-		return typ, nil
-	}
-	i, m, err := im.moduleOf(addr)
-	if err != nil {
-		return nil, err
-	}
-	entry := im.build.Described(Descriptor{i, addr - m.types})
-	if entry == nil {
-		return nil, errUnknownType
-	}
-	return im.TypeOf(entry), nil
-}
-
 func (p *Program) descriptor(typ types.Type) (Descriptor, bool) {
 	if entry := p.Entry(typ); entry != nil {
 		return p.build.Descriptor(entry)
@@ -89,6 +73,11 @@ func (im *Image) TypeAddr(typ types.Type) (uint64, error) {
 	if at, ok := im.descriptor(typ); ok {
 		_, m, err := im.module(func(i int, _ module) bool { return i == at.Module })
 		return m.types + at.Offset, err
+	}
+	for addr, other := range im.invented {
+		if other == typ {
+			return addr, nil
+		}
 	}
 	addr := im.Temporary(typ, nil).Addr
 	im.invented[addr] = typ
@@ -286,24 +275,28 @@ var descriptorNames = map[reflect.Kind]string{
 	reflect.Map: "MapType", reflect.Pointer: "PtrType", reflect.Slice: "SliceType", reflect.Struct: "StructType",
 }
 
+// uncommon returns the address of the record that has a type's package and methods.
+func (r *reading) uncommon(descriptor uint64) uint64 {
+	name := descriptorNames[reflect.Kind(r.number(descriptor+typeKind, 1)&kindMask)]
+	if name == "" {
+		return descriptor + descriptorBytes
+	}
+	for _, prefix := range []string{"internal/abi.", "internal/abi.Swiss"} { // the second for Go 1.25's maps
+		if record := r.im.build.Type(prefix + name); record != nil {
+			return descriptor + uint64(record.Size())
+		}
+	}
+	r.err = firstError(r.err, fmt.Errorf("this Go version's runtime has no %s", name))
+	return 0
+}
+
 // methods returns those of a runtime type that is not an interface.
 func (im *Image) methods(descriptor uint64) ([]method, error) {
-	const uncommon, kindMask, plainSize = 1, 31, 48
 	r := reading{im: im}
-	if r.number(descriptor+typeFlags, 1)&uncommon == 0 {
+	if r.number(descriptor+typeFlags, 1)&uncommonFlag == 0 {
 		return nil, r.err
 	}
-	at := descriptor + plainSize
-	if name := descriptorNames[reflect.Kind(r.number(descriptor+typeKind, 1)&kindMask)]; name != "" {
-		record := im.build.Type("internal/abi." + name)
-		if record == nil && name == "MapType" {
-			record = im.build.Type("internal/abi.SwissMapType") // Go 1.25
-		}
-		if record == nil {
-			return nil, fmt.Errorf("this Go version's runtime has no %s", name)
-		}
-		at = descriptor + uint64(record.Size())
-	}
+	at := r.uncommon(descriptor)
 	list := r.methodList(descriptor, at+r.number(at+8, 4), r.number(at+4, 2), 16)
 	return list, r.err
 }

@@ -48,7 +48,7 @@ type Image struct {
 	temporaries [][]byte
 	spent       uint64
 	holes       []hole
-	invented    map[uint64]types.Type // stand-ins for runtime types that the build lacks
+	invented    map[uint64]types.Type // by descriptor, those that the DWARF lacks; see TypeAt and TypeAddr
 	modules     []module
 }
 

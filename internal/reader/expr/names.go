@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"errors"
 	"fmt"
 	"go/ast"
 	"go/constant"
@@ -17,8 +18,8 @@ import (
 type meaning struct {
 	value *node
 	typ   types.Type
-	// generic is the linker's name for a type that needs type arguments.
-	generic string
+	// instance is a generic type with the type arguments that follow its name.
+	instance types.Type
 }
 
 func (m meaning) exists() bool { return m != meaning{} }
@@ -169,8 +170,14 @@ func (c *checker) member(path, name, instance string) (meaning, error) {
 	if typ := build.Type(full); typ != nil {
 		return meaning{typ: c.Program.TypeOf(typ)}, nil
 	}
-	if instance != "" && build.Type(full+instance) != nil {
-		return meaning{generic: full}, nil
+	if typ := build.Type(full + instance); typ != nil {
+		return meaning{instance: c.Program.TypeOf(typ)}, nil
+	}
+	if typ := c.Image.seen(full); typ != nil {
+		return meaning{typ: typ}, nil
+	}
+	if typ := c.Image.seen(full + instance); typ != nil {
+		return meaning{instance: typ}, nil
 	}
 	if entry, params, results := build.Function(full); entry != 0 {
 		return meaning{value: &node{kind: function, typ: c.Program.signature(params, results, false), addr: entry}}, nil
@@ -200,11 +207,15 @@ func (c *checker) within(scope *Scope, bound map[string]*node) *checker {
 	return &checker{Scope: scope, shared: c.shared, bound: bound}
 }
 
+var errUndescribed = errors.New("not in the debug information, as no variable has it")
+
 // declared works out a constant or an alias from its source.
 func (c *checker) declared(d *Declaration, scope *Scope) (found meaning, err error) {
 	inner := c.within(scope, map[string]*node{"iota": integerNode(types.Typ[types.UntypedInt], int64(d.Iota))})
 	source := d.Value
 	switch {
+	case d.Value == "":
+		return found, fmt.Errorf("the type %s is %w", d.Name, errUndescribed)
 	case d.Value == tooLong:
 		return found, fmt.Errorf("the declaration of %s is too long to be kept in the build", d.Name)
 	case d.Kind == token.TYPE:

@@ -101,6 +101,13 @@ func (c *checker) assertion(e *ast.TypeAssertExpr) (*node, error) {
 	if anything {
 		errType = nil
 	}
+	if errType != nil && errX == nil && types.IsInterface(x.typ) && (c.Image != nil || errors.Is(errType, errUndescribed)) {
+		if _, err := c.inside(x); err == nil { // only the value may know its type
+			typ, errType = c.mustType(e.Type)
+		} else if c.Image == nil {
+			errType = err
+		}
+	}
 	switch err := graver(errX, errType); {
 	case err != nil:
 		return nil, err

@@ -121,10 +121,10 @@ func (c *checker) instance(base ast.Expr, arguments []ast.Expr) (types.Type, err
 	}
 	instance := "[" + strings.Join(names, ",") + "]"
 	found, err := c.typeName(base, instance)
-	if err != nil || found.generic == "" {
+	if err != nil || found.instance == nil {
 		return nil, firstError(err, errNotType)
 	}
-	return c.Program.TypeOf(c.Program.build.Type(found.generic + instance)), nil
+	return found.instance, nil
 }
 
 // count evaluates a constant length or index.

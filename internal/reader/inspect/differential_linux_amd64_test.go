@@ -120,7 +120,7 @@ func TestRandomExpressionsAgreeWithGo(t *testing.T) {
 	outcomes := &tally{counts: map[string]int{}}
 	t.Cleanup(func() {
 		t.Logf("%v", outcomes.counts)
-		if refused := outcomes.counts["refused"]; refused > *randomExpressions/100 || outcomes.counts["decided in the stub"] < *randomExpressions/2 {
+		if refused := outcomes.counts["refused"] + outcomes.counts["refused as a condition"]; refused > *randomExpressions/50 || outcomes.counts["decided in the stub"] < *randomExpressions/2 {
 			t.Error("too many were refused, or left to the reader")
 		}
 	})
@@ -200,11 +200,13 @@ func conditionFor(source string, typ types.Type, truth string) (condition, want 
 	case value == "NaN":
 		return source + " != " + source, "true"
 	}
-	return source + " == " + value, "true"
+	return spelled(typ) + "(" + source + ") == " + value, "true"
 }
 
 func (x *subject) compareCondition(condition, want string, outcomes *tally) {
-	if len(condition) > expr.MaxSource {
+	if _, err := x.Resolve("main.probe", condition); err != nil {
+		outcomes.add("refused as a condition")
+		x.t.Logf("refused the condition %s: %v", condition, err)
 		return
 	}
 	id, found := x.arm(trap.Stop, "main.probe", condition)

@@ -218,7 +218,11 @@ func (g *grammar) expression(typ string, depth int) string {
 	if len(choices) == 0 || depth < -8 {
 		return "none"
 	}
-	return placeholder.ReplaceAllStringFunc(choices[g.IntN(len(choices))], func(hole string) string {
+	template := choices[g.IntN(len(choices))]
+	if strings.Contains(template, "›.(") || strings.Contains(template, "‹#8›]") && len(template) > 20 { // which mostly panic
+		template = choices[g.IntN(len(choices))]
+	}
+	return placeholder.ReplaceAllStringFunc(template, func(hole string) string {
 		return g.expression(strings.Trim(hole, "‹›"), depth-1)
 	})
 }
