@@ -32,7 +32,7 @@ func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Du
 		Conn:      port.Datagrams,
 		Key:       c.clockKey(c.orders.get()),
 		Epoch:     epoch + 1,
-		Tolerance: tightestTimeout * tolerancePercent / 100,
+		Tolerance: min(tightestTimeout/100*tolerancePercent, time.Second), // the most that the protocol allows
 		Roster:    c.orders.get().Addresses(),
 		Log:       slog.Default(),
 	})

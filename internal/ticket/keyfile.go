@@ -1,6 +1,7 @@
 package ticket
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -9,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"maps"
 	"os"
@@ -23,6 +25,7 @@ import (
 const (
 	keyBlock         = "EC PRIVATE KEY"
 	revocationsBlock = "LULL REVOCATIONS"
+	checksumHeader   = "CRC-32"
 )
 
 // OpenIssuer reads the key at path, and creates it if there is none.
@@ -34,23 +37,43 @@ func OpenIssuer(path string) (*Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	block, rest := pem.Decode(data)
-	if block == nil {
-		return nil, fmt.Errorf("%s holds no key; restore it, or remove it and invite everyone again", path)
-	}
-	key, err := x509.ParseECPrivateKey(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	issuer := &Issuer{root: block.Bytes, path: path}
-	if block, _ := pem.Decode(rest); block != nil && block.Type == revocationsBlock {
-		if err := json.Unmarshal(block.Bytes, &issuer.revocations); err != nil {
-			return nil, fmt.Errorf("%s: revocations: %w", path, err)
-		}
+	issuer := &Issuer{path: path}
+	key := issuer.decode(data)
+	if key == nil {
+		return nil, fmt.Errorf("%s is damaged; restore it from a backup, or remove it and invite everyone again", path)
 	}
 	issuer.Identity, err = rpc.NewIdentity(key)
 	return issuer, err
 }
+
+// decode returns nil unless the whole file is sound. A changed key would still be a key, of a fleet
+// that nobody has a ticket for, and lost revocations would let their tickets in again.
+func (i *Issuer) decode(data []byte) *ecdsa.PrivateKey {
+	block, rest := pem.Decode(data)
+	if block == nil || block.Type != keyBlock {
+		return nil
+	}
+	key, err := x509.ParseECPrivateKey(block.Bytes)
+	if err != nil {
+		return nil
+	}
+	// The block has the public key too, which parsing works out anew.
+	if i.root, err = x509.MarshalECPrivateKey(key); err != nil || !bytes.Equal(i.root, block.Bytes) {
+		return nil
+	}
+	if block, rest = pem.Decode(rest); block != nil {
+		sum, summed := block.Headers[checksumHeader] // formats 1 and 2 have none
+		if block.Type != revocationsBlock || len(block.Headers) > 0 && (!summed || sum != checksum(block.Bytes)) || json.Unmarshal(block.Bytes, &i.revocations) != nil {
+			return nil
+		}
+	}
+	if len(bytes.TrimSpace(rest)) > 0 {
+		return nil
+	}
+	return key
+}
+
+func checksum(data []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(data)) }
 
 func createKey(path string) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -61,13 +84,11 @@ func createKey(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := encodeBlock(keyBlock, der)
+	data := encodeKey(der)
 	return data, statefile.Write(path, data)
 }
 
-func encodeBlock(kind string, content []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: content})
-}
+func encodeKey(der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}) }
 
 // Revocations returns the counts that are stored with the key.
 func (i *Issuer) Revocations() map[string]int { return maps.Clone(i.revocations) }
@@ -85,7 +106,8 @@ func (i *Issuer) StoreRevocations(counts map[string]int) error {
 	if err != nil {
 		return err
 	}
-	if err := statefile.Write(path, append(encodeBlock(keyBlock, i.root), encodeBlock(revocationsBlock, text)...)); err != nil {
+	revocations := &pem.Block{Type: revocationsBlock, Headers: map[string]string{checksumHeader: checksum(text)}, Bytes: text}
+	if err := statefile.Write(path, append(encodeKey(i.root), pem.EncodeToMemory(revocations)...)); err != nil {
 		return err
 	}
 	i.revocations = maps.Clone(counts)

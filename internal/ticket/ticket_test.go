@@ -4,10 +4,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
 )
 
 var ada = Claim{User: api.User{Name: "ada", Role: api.RoleLook}, Serial: 2}
@@ -81,5 +83,27 @@ func TestRevocationsAreStoredWithTheKey(t *testing.T) {
 	reopened := open(t, dir)
 	if _, ok := reopened.Verify(secret); !ok || !maps.Equal(reopened.Revocations(), want) {
 		t.Errorf("the key is the same: %v; revocations are %v, want %v", ok, reopened.Revocations(), want)
+	}
+}
+
+func TestADamagedKeyFileIsNamedOrHarmless(t *testing.T) {
+	dir := t.TempDir()
+	path, sound, want := filepath.Join(dir, "key"), open(t, dir), map[string]int{"ada": 2}
+	must.Succeed(t, sound.StoreRevocations(want))
+	secret, file := sound.Issue("host:1", ada).Secret, must.Get(os.ReadFile(path))
+	for i := range file {
+		flipped := slices.Clone(file)
+		flipped[i] ^= 1 << (i % 5)
+		for _, damaged := range [][]byte{flipped, file[:i]} {
+			must.Succeed(t, os.WriteFile(path, damaged, 0o600))
+			issuer, err := OpenIssuer(path)
+			if err != nil && strings.Contains(err.Error(), path+" is damaged") {
+				continue
+			}
+			isBackup := strings.HasSuffix(strings.TrimSpace(string(damaged)), "KEY-----") // from before any revocation
+			if _, ok := issuer.Verify(secret); !ok || !isBackup && !maps.Equal(issuer.Revocations(), want) {
+				t.Fatalf("this file was accepted:\n%s", damaged)
+			}
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/base/version"
+	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/render"
 )
 
@@ -79,6 +80,12 @@ func rootCommand() *cobra.Command {
 			}
 		}
 		return exitError{exitUsage, fmt.Errorf("there is no command %.40q%s (`lull --help` lists them)", args[0], suggest.Hint(args[0], names))}
+	}
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := client.CheckFlags(cmd.Flags()); err != nil {
+			return usageError(cmd, "%v", err)
+		}
+		return nil
 	}
 	root.FParseErrWhitelist.UnknownFlags = true // so that a mistyped command is named, and not its options
 	root.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }

@@ -1,6 +1,12 @@
 package client
 
 import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
 	"github.com/spf13/pflag"
 
 	"lull.example/lull/internal/api"
@@ -21,4 +27,47 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 func PageFlags(flags *pflag.FlagSet, page *api.Page) {
 	flags.IntVar(&page.Start, "start", 0, "the first element of an array, slice or map to show")
 	flags.IntVar(&page.Count, "count", 0, "how many elements to show")
+}
+
+// leastTimeout is the shortest that clocks can be kept within.
+const leastTimeout = 14 * time.Millisecond
+
+// An option with one of these names would mean something else if it were zero or empty, as a script's unset variable is.
+var (
+	notZero  = strings.Fields("for hold-limit tightest-timeout last count stop goroutine breakpoint times record")
+	notEmpty = strings.Fields("hit process group log hit-count trace label user fleet")
+)
+
+// CheckFlags refuses the first option that was given a value which makes no sense, whichever command has it.
+func CheckFlags(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if problem := problemWith(flag, flags); problem != "" && err == nil {
+			err = fmt.Errorf("--%s %s", flag.Name, problem)
+		}
+	})
+	return err
+}
+
+func problemWith(flag *pflag.Flag, all *pflag.FlagSet) string {
+	name, kind, value := flag.Name, flag.Value.Type(), flag.Value.String()
+	isNumber := kind == "duration" || strings.Contains(kind, "int") || strings.Contains(kind, "float")
+	length, _ := time.ParseDuration(value)
+	switch {
+	case isNumber && strings.Contains(value, "-"):
+		return "cannot be negative"
+	case isNumber && (value == "0" || value == "0s") && slices.Contains(notZero, name):
+		return "must be more than 0"
+	case strings.TrimSpace(value) == "" && slices.Contains(notEmpty, name):
+		return "cannot be empty"
+	case name == "tightest-timeout" && length < leastTimeout:
+		return fmt.Sprintf("must be at least %v, since clocks cannot be kept closer", leastTimeout)
+	case name == "goroutine" && !all.Changed("process"):
+		return "needs --process"
+	case value != "" && strings.Contains(flag.Usage, "`host:port`"):
+		_, port, err := net.SplitHostPort(value)
+		if number, portErr := net.LookupPort("tcp", port); err != nil || portErr != nil || strings.ContainsAny(value, " /") || number == 0 && name != "listen" {
+			return fmt.Sprintf("must be HOST:PORT, not %.80q", value)
+		}
+	}
+	return ""
 }

@@ -15,6 +15,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/front/client"
 )
 
 var (
@@ -197,6 +198,9 @@ func parse(flags *pflag.FlagSet, args string, most int) ([]string, error) {
 	}
 	if err := flags.Parse(words); err != nil {
 		return nil, fmt.Errorf("%w: %w", errUsage, err)
+	}
+	if err := client.CheckFlags(flags); err != nil {
+		return nil, err
 	}
 	if flags.NArg() > most {
 		return nil, errUsage
