@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/launch"
+	"lull.example/lull/internal/inject/sandbox"
 	"lull.example/lull/internal/token"
 )
 
@@ -29,13 +30,13 @@ const (
 	orphanNote     = "a fork that outlived its parent"
 	unrecordedNote = "the agent restarted and found no record of it, so it pauses but takes no breakpoints; restart it"
 	severedNote    = "its clock is out of the agent's reach, since the agent's files in " + sharedMemory + " were removed; restart it, and see that nothing removes them (RemoveIPC in logind.conf)"
-	strayNote      = "on real time: it was started with no agent, is set-user-ID or 32-bit, or its exec has no hook; restart it with `lull run`"
+	strayNote      = "on real time: it was started with no agent, is set-user-ID or 32-bit, has too strict a seccomp filter, or its exec has no hook; restart it with `lull run`"
 )
 
 // openFamilies prepares to follow the services' forks and execs.
 func (a *agent) openFamilies() (err error) {
 	a.strayHint = make(chan struct{}, 1)
-	a.launcher = &launch.Server{Hooks: launchHooks{a}, Dir: string(a.dir), Users: a.config.Users, Lost: a.suspectStrays}
+	a.launcher = &launch.Server{Hooks: launchHooks{a}, Dir: string(a.dir), Users: a.config.Users, Lost: a.suspectStrays, Sandboxed: a.noteSandbox}
 	if a.launcher.Gate, err = family.Open(a.dir.gate()); err != nil {
 		return err
 	}
@@ -53,6 +54,24 @@ func (a *agent) adoptUnrecorded() {
 		}
 	}
 	a.listSevered()
+	for _, m := range a.members.living() {
+		a.noteSandbox(m.ID, family.SandboxOf(m.PID))
+	}
+}
+
+// noteSandbox names a process whose seccomp filters keep some of it on real time.
+func (a *agent) noteSandbox(id proc.ID, filters sandbox.State) {
+	warning := filters.Warning()
+	if warning == "" {
+		return
+	}
+	if a.members.withID(id) == nil {
+		a.listFork(id.Pid, forkNote)
+	}
+	if m := a.members.withID(id); m != nil {
+		m.sandboxed.Store(&warning)
+		a.uplink.inventoryChanged()
+	}
 }
 
 func isSevered(m *member) bool { return m.Severed }

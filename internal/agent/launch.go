@@ -56,6 +56,7 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	}}
 	m.Executable, _ = os.Readlink(proc.Path(m.PID, "exe")) // only for show
 	m.starting.Store(true)
+	m.sandboxed.Store(new(t.Sandbox().Warning()))
 	_ = a.dir.create() // in case it has been removed; what needs it says so
 	stub, err := a.page.Install(t)
 	if err != nil {

@@ -33,6 +33,7 @@ type member struct {
 	starting  atomic.Bool // still at its exec stop
 	listedIn  uint64      // the serial of an inventory that has it
 	exited    atomic.Bool
+	sandboxed atomic.Pointer[string] // what its seccomp filters keep on real time
 	unstopped atomic.Pointer[string] // why the latest pause could not stop it
 	unwatch   func()                 // stops waiting for its exit
 	ring      ringProgress

@@ -107,6 +107,9 @@ func (a *agent) freezeProcesses(pids ...int) bool {
 // describe returns a member as the status shows it.
 func (m *member) describe() api.Process {
 	p := m.Process
+	if warning := m.sandboxed.Load(); warning != nil {
+		p.Warning = *warning
+	}
 	if why := m.unstopped.Load(); why != nil {
 		p.Unstopped, p.Warning = true, *why
 	}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -26,7 +25,7 @@ type Process interface {
 	MapAnonymous(near uint64, size, prot int) (uint64, error)
 	MapShared(f *os.File, offset int64, size, prot int, at uint64) (uint64, error)
 	Auxv(key uint64) (uint64, bool)
-	SetAuxv(key, value uint64) error
+	Forbidden() uint64
 }
 
 // A Stub gives addresses in a process that has the clock stub. They hold in its forks too.
@@ -45,6 +44,8 @@ type Stub struct {
 	// Peek returns the clock whose id is in RDI, or -1 if that is not one of the
 	// fleet's. RDX is its rate, from 0 while it stands to FullRate and beyond.
 	Peek uint64
+	// RealClockGettime is the kernel's function. It may need a page of stack.
+	RealClockGettime uint64
 }
 
 // FullRate is the rate 1, as Stub.Peek gives it.
@@ -59,6 +60,8 @@ func (s Stub) Contains(pc uint64) bool { return s.Start <= pc && pc < s.End }
 type stubData struct {
 	page             uint64
 	realClockGettime uint64
+	realGettimeofday uint64
+	forbidden        uint64 // the address of the process's sandbox.Calls, or 0
 }
 
 type timespec struct{ sec, nsec int64 } //nolint:unused // the assembly uses its offsets
@@ -76,8 +79,8 @@ var linked routines
 
 func offsetOf(routine *byte) uint64 { return uint64(len(x86.Between(linked.data, routine))) }
 
-// Install makes a process take its time from the page. It maps a copy of the
-// vDSO whose clock symbols lead to the stub, and points the auxiliary vector at it.
+// Install makes a process take its time from the page. It points the vDSO's own
+// clock symbols at the stub, so it does not matter how a program finds the vDSO.
 func (p *Page) Install(proc Process) (Stub, error) {
 	stub, err := p.install(proc)
 	if err != nil {
@@ -103,28 +106,28 @@ func (p *Page) install(proc Process) (Stub, error) {
 		return Stub{}, err
 	}
 	code := slices.Clone(x86.Between(linked.data, linked.end))
-	binary.LittleEndian.PutUint64(code[unsafe.Offsetof(stubData{}.page):], page)
-	binary.LittleEndian.PutUint64(code[unsafe.Offsetof(stubData{}.realClockGettime):], image.clockGettime)
-
-	base, err := proc.MapAnonymous(0, len(image.bytes)+len(code), unix.PROT_READ|unix.PROT_EXEC)
+	data := stubData{page, original + image.offsets["clock_gettime"], original + image.offsets["gettimeofday"], proc.Forbidden()}
+	if _, err := binary.Encode(code, binary.LittleEndian, data); err != nil {
+		return Stub{}, err
+	}
+	start, err := proc.MapAnonymous(0, len(code), unix.PROT_READ|unix.PROT_EXEC)
 	if err != nil {
 		return Stub{}, err
 	}
-	start := base + uint64(len(image.bytes))
+	if _, err := proc.WriteAt(code, int64(start)); err != nil {
+		return Stub{}, err
+	}
 	at := func(routine *byte) uint64 { return start + offsetOf(routine) }
-	image.relink(base, map[string]uint64{
+	err = image.relink(proc, original, map[string]uint64{
 		"clock_gettime": at(linked.clockGettime),
 		"gettimeofday":  at(linked.gettimeofday),
 		"time":          at(linked.time),
 	})
-	if _, err := proc.WriteAt(append(image.bytes, code...), int64(base)); err != nil {
-		return Stub{}, err
-	}
 	return Stub{
 		Start: start, End: at(linked.end),
 		Real: at(linked.realTime), HoldUntil: at(linked.holdUntil), Hold: at(linked.hold), Ring: at(linked.ring),
-		Peek: at(linked.look),
-	}, proc.SetAuxv(atSysinfoEhdr, base)
+		Peek: at(linked.look), RealClockGettime: data.realClockGettime,
+	}, err
 }
 
 // mapInto opens the file anew: a mapping of our own descriptor would keep our lock after we died.

@@ -12,7 +12,6 @@
 #define BARE NOSPLIT|NOFRAME
 
 #define CLOCK_MONOTONIC  1
-#define SYS_gettimeofday 96
 #define SYS_futex        202
 
 #define PAGE      data<>+stubData_page(SB)
@@ -59,6 +58,8 @@
 
 // data makes room for a stubData, which Install fills in.
 TEXT data<>(SB), BARE, $0
+	QUAD $0
+	QUAD $0
 	QUAD $0
 	QUAD $0
 
@@ -139,8 +140,8 @@ TEXT gettimeofday<>(SB), BARE, $0
 	TESTQ SI, SI
 	JEQ   now
 	XORL  DI, DI
-	MOVL  $SYS_gettimeofday, AX
-	SYSCALL
+	MOVQ  data<>+stubData_realGettimeofday(SB), AX
+	CALL  AX
 
 now:
 	XORL  DI, DI
@@ -267,8 +268,7 @@ TEXT ring<>(SB), BARE, $0
 	ADDQ $shared_bell, DI
 	MOVL $const_futexWake, SI
 	MOVL $0x7fffffff, DX
-	MOVL $SYS_futex, AX
-	SYSCALL
+	CALL futex<>(SB)
 
 done:
 	RET
@@ -303,8 +303,7 @@ done:
 	MOVQ  PAGE, DI
 	MOVL  $const_futexWake, SI
 	MOVL  $const_wakeBatch, DX
-	MOVL  $SYS_futex, AX
-	SYSCALL
+	CALL  futex<>(SB)
 	MOVQ  R14, AX
 
 return:
@@ -351,8 +350,7 @@ sleep:
 	MOVL    BX, DX
 	MOVQ    SP, R10
 	MOVL    $-1, R9
-	MOVL    $SYS_futex, AX
-	SYSCALL
+	CALL    futex<>(SB)
 	JMP     again
 
 // peek returns clock BP in AX, its rate in DX, and in CX the real time until
@@ -453,6 +451,21 @@ found:
 	ADDQ segment_fleet(SI), AX
 	MOVQ segment_rate(SI), DX
 	MOVQ (segment__size+segment_real)(SI), CX
+	RET
+
+// futex makes that call, unless a seccomp filter forbids it. A reader then spins until it is frozen.
+TEXT futex<>(SB), BARE, $0
+	MOVL  $SYS_futex, AX
+	MOVQ  data<>+stubData_forbidden(SB), R11
+	TESTQ R11, R11
+	JEQ   call
+	BTL   AX, (R11)
+	JCS   done
+
+call:
+	SYSCALL
+
+done:
 	RET
 
 TEXT end<>(SB), BARE, $0

@@ -47,7 +47,16 @@ func (self) Auxv(key uint64) (uint64, bool) {
 
 func (self) Pid() int { return os.Getpid() }
 
-func (self) SetAuxv(_, _ uint64) error { return nil }
+func (self) Forbidden() uint64 { return 0 }
+
+// WriteAt spares the vDSO, since tests call the stub by address, and install it many times.
+func (s self) WriteAt(data []byte, addr int64) (int, error) {
+	base, _ := s.Auxv(atSysinfoEhdr)
+	if uint64(addr)-base < must.Get(readVDSO(s, base)).size+1 {
+		return len(data), nil
+	}
+	return s.File.WriteAt(data, addr)
+}
 
 // installHere puts the stub in this process, with the given real clock unless that is 0.
 func installHere(p *Page, realClock uint64) Stub {

@@ -7,25 +7,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unsafe"
+
+	"lull.example/lull/internal/base/memo"
 )
 
 const largestVDSO = 1 << 20
 
-// A vdso is a copy of the kernel's vDSO. Its code finds the kernel's data by
-// relative address, so only the copy's symbol table is of use.
+// A vdso is what is known of the kernel's vDSO. Its code stays as it is, for the stub to call.
 type vdso struct {
-	bytes        []byte
-	functions    []vdsoFunction
-	clockGettime uint64 // the original's address
+	size    uint64
+	symbols []byte // the table
+	tableAt uint64
+	offsets map[string]uint64 // of functions, by name without the __vdso_ prefix
+	values  map[string][]int  // where in symbols those offsets are
 }
 
-type vdsoFunction struct {
-	name    string // without the __vdso_ prefix
-	address uint64 // in the original
-	value   int    // where the symbol's value is in bytes
-}
+// vdsos is keyed by ELF header. All processes have the same vDSO.
+var vdsos memo.Cache[*vdso]
 
 func readVDSO(memory io.ReaderAt, base uint64) (*vdso, error) {
 	image := io.NewSectionReader(memory, int64(base), largestVDSO)
@@ -34,60 +35,67 @@ func readVDSO(memory io.ReaderAt, base uint64) (*vdso, error) {
 		return nil, fmt.Errorf("read the vDSO: %w", err)
 	}
 	size := min(header.Shoff+uint64(header.Shnum)*uint64(header.Shentsize), largestVDSO) // section headers come last
-	v := &vdso{bytes: make([]byte, (size+63)&^63)}
-	if _, err := image.ReadAt(v.bytes[:size], 0); err != nil {
+	copied := make([]byte, size)
+	if _, err := image.ReadAt(copied, 0); err != nil { // outside the cache, since this process may die
 		return nil, fmt.Errorf("read the vDSO: %w", err)
 	}
-	clear(v.bytes[min(header.Shoff, size):min(header.Shoff+uint64(header.Shentsize), size)]) // the null section, which package tracee borrows
-	if err := v.findFunctions(base); err != nil {
-		return nil, fmt.Errorf("parse the vDSO: %w", err)
-	}
-	return v, nil
+	return vdsos.Get(header, func() (*vdso, error) {
+		clear(copied[min(header.Shoff, size):min(header.Shoff+uint64(header.Shentsize), size)]) // the null section, which package tracee borrows
+		v, err := parseVDSO(copied)
+		if err != nil {
+			return nil, fmt.Errorf("parse the vDSO: %w", err)
+		}
+		return v, nil
+	})
 }
 
-func (v *vdso) findFunctions(base uint64) error {
-	file, err := elf.NewFile(bytes.NewReader(v.bytes))
+func parseVDSO(image []byte) (*vdso, error) {
+	file, err := elf.NewFile(bytes.NewReader(image))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	symbols, err := file.DynamicSymbols()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	table := file.SectionByType(elf.SHT_DYNSYM)
 	if table.Addr != table.Offset {
-		return errors.New("it is not linked at address 0")
+		return nil, errors.New("it is not linked at address 0")
 	}
+	v := &vdso{size: uint64(len(image)), tableAt: table.Offset, offsets: map[string]uint64{}, values: map[string][]int{}}
 	for i, symbol := range symbols {
-		if elf.ST_TYPE(symbol.Info) != elf.STT_FUNC {
-			continue
-		}
-		f := vdsoFunction{
-			name:    strings.TrimPrefix(symbol.Name, "__vdso_"),
-			address: base + symbol.Value,
-			// DynamicSymbols leaves out the table's first entry.
-			value: int(table.Offset) + (i+1)*elf.Sym64Size + int(unsafe.Offsetof(elf.Sym64{}.Value)),
-		}
-		if f.name == "clock_gettime" {
-			v.clockGettime = f.address
-		}
-		v.functions = append(v.functions, f)
+		name := strings.TrimPrefix(symbol.Name, "__vdso_")
+		v.offsets[name] = symbol.Value
+		// DynamicSymbols leaves out the table's first entry.
+		v.values[name] = append(v.values[name], (i+1)*elf.Sym64Size+int(unsafe.Offsetof(elf.Sym64{}.Value)))
 	}
-	if v.clockGettime == 0 {
-		return errors.New("it has no clock_gettime")
+	if v.offsets["clock_gettime"] == 0 || v.offsets["gettimeofday"] == 0 {
+		return nil, errors.New("it lacks clock_gettime or gettimeofday")
 	}
-	return nil
+	v.symbols, err = table.Data()
+	return v, err
 }
 
-// relink prepares the copy for the address base. Each function leads to its
-// replacement, or else back to the original. Loaders add base to a symbol's
-// value modulo 2^64, so a value can reach any address.
-func (v *vdso) relink(base uint64, replacements map[string]uint64) {
-	for _, f := range v.functions {
-		address, ok := replacements[f.name]
-		if !ok {
-			address = f.address
+// relink makes symbols of the vDSO at base lead to their replacements. Some programs
+// refuse a symbol that lies outside the vDSO, so each goes by a jump in the rest of the
+// last page, while there is room. Others add base to a value modulo 2^64, and reach any address.
+func (v *vdso) relink(memory io.WriterAt, base uint64, replacements map[string]uint64) error {
+	const jumpThroughNext, jumpSize = "\xff\x25\x00\x00\x00\x00", 14 // JMP *0(IP)
+	symbols, room := slices.Clone(v.symbols), -v.size%4096
+	var jumps []byte
+	for name, address := range replacements {
+		value := address - base
+		if uint64(len(jumps))+jumpSize <= room {
+			value = v.size + uint64(len(jumps))
+			jumps = binary.LittleEndian.AppendUint64(append(jumps, jumpThroughNext...), address)
 		}
-		binary.LittleEndian.PutUint64(v.bytes[f.value:], address-base)
+		for _, at := range v.values[name] {
+			binary.LittleEndian.PutUint64(symbols[at:], value)
+		}
 	}
+	if _, err := memory.WriteAt(jumps, int64(base+v.size)); err != nil {
+		return err
+	}
+	_, err := memory.WriteAt(symbols, int64(base+v.tableAt))
+	return err
 }

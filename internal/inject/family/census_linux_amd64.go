@@ -12,8 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/tracee"
 )
@@ -61,8 +59,8 @@ func (g *Gate) Severed() map[int]Family {
 
 // FamilyOf reads a member's Family from its memory.
 func (g *Gate) FamilyOf(pid int) (f Family, err error) {
-	record := make([]byte, pageSize)
-	if _, err := unix.ProcessVMReadv(pid, []unix.Iovec{{Base: &record[0], Len: pageSize}}, []unix.RemoteIovec{{Base: familyAddress, Len: pageSize}}, 0); err != nil {
+	record := make([]byte, familyBytes)
+	if err := proc.Peek(pid, familyAddress, record); err != nil {
 		return f, fmt.Errorf("read the family of process %d: %w", pid, err)
 	}
 	record, _, _ = bytes.Cut(record, []byte{0})

@@ -27,11 +27,9 @@ type Gate struct {
 	page    *shared
 	mapping tracee.Mapping // the page in this process
 	// Home tells this host's families from those of another agent whose gate has the same path.
-	Home string
-	// hookForks is set where a fork must consent to being traced.
-	hookForks bool
-	sites     memo.Cache[*program]
-	owned     [slotCount]atomic.Bool // a Knock stands for the slot
+	Home  string
+	sites memo.Cache[*program]
+	owned [slotCount]atomic.Bool // a Knock stands for the slot
 }
 
 // Open adopts or creates the gate at path, which should be on a tmpfs.
@@ -40,7 +38,7 @@ func Open(path string) (*Gate, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gate{file: file, hookForks: proc.YamaScope() > 0}
+	g := &Gate{file: file}
 	var page []byte
 	if err = unix.Fallocate(int(file.Fd()), 0, 0, pageSize); err == nil { // or a full file system would be a SIGBUS later
 		page, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
@@ -53,8 +51,12 @@ func Open(path string) (*Gate, error) {
 	}
 	g.page = (*shared)(unsafe.Pointer(&page[0]))
 	g.page.absent.Store(0)
+	g.page.yama.Store(uint32(proc.YamaScope()))
 	return g, nil
 }
+
+// NeedsConsent reports whether a process must consent to being traced. A fork does not inherit that.
+func (g *Gate) NeedsConsent() bool { return g.page.yama.Load() != 0 }
 
 // Close unmaps the gate and leaves the file. No other call may be in progress, or follow.
 func (g *Gate) Close() {
@@ -73,7 +75,7 @@ func (g *Gate) Shut() {
 	}
 }
 
-// A Knock is a thread that waits to exec. It belongs to one goroutine.
+// A Knock is a thread that waits to exec, or to install a seccomp filter. It belongs to one goroutine.
 type Knock struct {
 	gate     *Gate
 	slot     int

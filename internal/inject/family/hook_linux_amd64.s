@@ -19,6 +19,12 @@
 #define FUTEX_WAKE     1
 #define PR_SET_PTRACER 0x59616d61
 
+// IF_FORBIDDEN jumps if the process's seccomp filters forbid a call. It destroys R11.
+#define IF_FORBIDDEN(call, label) \
+	MOVL  $const_sandboxAddress, R11;       \
+	TESTB $(1<<(call&7)), (call>>3)(R11); \
+	JNE   label
+
 #define SETMASK \
 	MOVL $SIG_SETMASK, DI;        \
 	MOVL $8, R10;                 \
@@ -31,7 +37,7 @@
 	POPQ R9; POPQ R8; POPQ DI; POPQ SI; POPQ DX; \
 	POPQ CX; POPQ BX
 
-// knock takes the number of the exec in AX. It returns if the agent cannot follow
+// knock takes the number of the system call in AX. It returns if the agent cannot follow
 // this thread, or has proved to be absent. Otherwise the agent sends it to divert.
 //	BX  the gate    R8  our slot, or 0    R9  pid<<32 | tid
 //	R12 the exec's number    R13 the old signal mask
@@ -44,6 +50,10 @@ TEXT knock<>(SB), BARE, $0
 	MOVL  AX, R12
 	MOVL  $const_gateAddress, BX
 	XORL  R8, R8
+	IF_FORBIDDEN(SYS_rt_sigprocmask, return)
+	IF_FORBIDDEN(SYS_futex, return)
+	IF_FORBIDDEN(SYS_getpid, return)
+	IF_FORBIDDEN(SYS_gettid, return)
 
 	// With no handler running, a thread that holds a slot is always found here.
 	MOVQ $-1, (SP)
@@ -131,6 +141,8 @@ done:
 	LEAQ 16(SP), SI
 	XORL DX, DX
 	SETMASK
+
+return:
 	RESTORE
 	POPQ AX
 	POPFQ
@@ -148,13 +160,36 @@ TEXT divert<>(SB), BARE, $0
 
 // consent lets the agent trace this process under Yama. A fork does not inherit that.
 TEXT consent<>(SB), BARE, $0
+	PUSHFQ
 	PUSHQ AX; PUSHQ CX; PUSHQ SI; PUSHQ DI; PUSHQ R11
+	MOVL  $const_gateAddress, AX
+	CMPL  shared_yama(AX), $0
+	JEQ   done
+	IF_FORBIDDEN(SYS_prctl, done)
 	MOVL  $PR_SET_PTRACER, DI
 	MOVQ  $-1, SI
 	MOVL  $SYS_prctl, AX
 	SYSCALL
-	POPQ  R11; POPQ DI; POPQ SI; POPQ CX; POPQ AX
+
+done:
+	POPQ R11; POPQ DI; POPQ SI; POPQ CX; POPQ AX
+	POPFQ
 	RET
+
+// finish is Finisher. After an error the result is what had been transferred, as in the kernel.
+TEXT finish<>(SB), BARE, $0
+	SYSCALL
+	XORL    CX, CX
+	TESTQ   AX, AX
+	CMOVQMI CX, AX
+	ADDQ    FinishFrame_Done(SP), AX
+	MOVQ    FinishFrame_DI(SP), DI
+	MOVQ    FinishFrame_SI(SP), SI
+	MOVQ    FinishFrame_DX(SP), DX
+	MOVQ    FinishFrame_R10(SP), R10
+	MOVQ    FinishFrame_IP(SP), CX
+	MOVQ    FinishFrame_SP(SP), SP
+	JMP     CX
 
 TEXT end<>(SB), BARE, $0
 	INT $3
@@ -163,4 +198,5 @@ GLOBL ·linked(SB), RODATA, $routines__size
 DATA ·linked+routines_knock(SB)/8, $knock<>(SB)
 DATA ·linked+routines_divert(SB)/8, $divert<>(SB)
 DATA ·linked+routines_consent(SB)/8, $consent<>(SB)
+DATA ·linked+routines_finish(SB)/8, $finish<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

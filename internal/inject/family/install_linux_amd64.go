@@ -26,16 +26,22 @@ func (g *Gate) Enrol(t *tracee.Tracee, f Family) error {
 	if err != nil {
 		return err
 	}
-	if len(record) >= pageSize {
-		return fmt.Errorf("the group and name take more than %d bytes; shorten them", pageSize)
+	if len(record) >= familyBytes {
+		return fmt.Errorf("the group and name take more than %d bytes; shorten them", familyBytes)
 	}
 	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
-	if _, err := t.Syscall(unix.SYS_MMAP, gateAddress, 3*pageSize, unix.PROT_READ|unix.PROT_EXEC, flags, ^uint64(0), 0); err != nil {
+	if _, err = t.Syscall(unix.SYS_MMAP, gateAddress, 2*pageSize, unix.PROT_READ|unix.PROT_EXEC, flags, ^uint64(0), 0); err == nil {
+		_, err = t.Syscall(unix.SYS_MMAP, familyAddress, pageSize, unix.PROT_READ|unix.PROT_WRITE, flags, ^uint64(0), 0)
+	}
+	if err != nil {
 		return fmt.Errorf("map the exec hook at %#x: %w", gateAddress, err)
 	}
 	image := make([]byte, pageSize, pageSize+len(record))
 	copy(image, hookCode())
 	if _, err := t.WriteAt(append(image, record...), hookAddress); err != nil {
+		return err
+	}
+	if err := t.KeepSandboxAt(sandboxAddress); err != nil {
 		return err
 	}
 	_, err = t.MapShared(g.file, 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, gateAddress)
@@ -109,7 +115,7 @@ func (g *Gate) hookLibrary(t *tracee.Tracee, m tracee.Mapping) (err error) {
 
 // patch sends each site, which is at base plus its offset, through a detour.
 func (g *Gate) patch(t *tracee.Tracee, base uint64, sites []site) error {
-	sites = slices.DeleteFunc(slices.Clone(sites), func(s site) bool { return s.isFork() && !g.hookForks })
+	sites = slices.DeleteFunc(slices.Clone(sites), func(s site) bool { return s.isFork() && !g.NeedsConsent() })
 	if len(sites) == 0 {
 		return nil
 	}

@@ -7,12 +7,15 @@ import (
 )
 
 // Every member has three pages, below the lowest address at which linkers put
-// programs: the shared gate, the hook's code, and the Family as JSON.
+// programs: the shared gate, the hook's code, and a private page that has the
+// Family as JSON and ends in a sandbox.State.
 const (
-	pageSize      = 4096
-	gateAddress   = 0x100000
-	hookAddress   = gateAddress + pageSize
-	familyAddress = hookAddress + pageSize
+	pageSize       = 4096
+	gateAddress    = 0x100000
+	hookAddress    = gateAddress + pageSize
+	familyAddress  = hookAddress + pageSize
+	familyBytes    = pageSize - 128
+	sandboxAddress = familyAddress + familyBytes
 )
 
 // A hook gives up after this many naps with no sign of life from an agent. It
@@ -44,14 +47,27 @@ type shared struct {
 	// A waiting thread has pid<<32 | tid in a slot, in its own PID namespace.
 	// The low half is a futex.
 	slots [slotCount]atomic.Uint64
+	yama  atomic.Uint32 // a process must consent to being traced
 }
 
 // routines holds the addresses of the routines in hook_linux_amd64.s.
-type routines struct{ knock, divert, consent, end *byte }
+type routines struct{ knock, divert, consent, finish, end *byte }
 
 // linked is set by the assembly.
 var linked routines
 
 func offsetOf(routine *byte) uint64 { return uint64(len(x86.Between(linked.knock, routine))) }
+
+// KnockAddress is a routine in every member. Called with a system call's registers
+// before one that installs a seccomp filter, it has the agent judge that filter,
+// and returns 0 in RAX if it did. It changes no other register.
+const KnockAddress = hookAddress
+
+// A knockFrame is at the stack pointer of a thread that waits in knock.
+type knockFrame struct {
+	_                      [4]uint64
+	_, _, _, _, _, _       uint64 // R13 to R8
+	DI, SI, DX, CX, BX, AX uint64
+}
 
 func hookCode() []byte { return x86.Between(linked.knock, linked.end) }

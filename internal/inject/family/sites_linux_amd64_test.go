@@ -59,7 +59,7 @@ func TestHookedForksStillWork(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	g.hookForks = true
+	g.page.yama.Store(1)
 	g.Shut()
 	var out bytes.Buffer
 	cmd := exec.Command("bash", "-c", `(echo forked); echo $(/bin/echo piped)`)

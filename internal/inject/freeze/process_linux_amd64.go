@@ -32,6 +32,7 @@ type process struct {
 	// keeps it there during a pause. We take over if that lets go.
 	launching bool
 	refusals  int
+	restarts  *bool       // see mayRestart
 	signalled *signalStop // in place of ptrace
 	err       error       // why it could not be frozen
 }
@@ -52,7 +53,8 @@ func (p *process) begin() {
 }
 
 // seize interrupts the threads that are not yet ours. It returns how many cannot
-// be, but will not run either: a main thread that left early, or one in a launch.
+// be, but will not run either: a main thread that left early, one in a launch,
+// or a worker of the kernel's.
 func (p *process) seize() (excused int) {
 	p.launching = false
 	tids, err := proc.Threads(p.pid)
@@ -69,9 +71,15 @@ func (p *process) seize() (excused int) {
 		if known[tid] {
 			continue
 		}
+		if isIOWorker(p.pid, tid) { // a stop would fail the request that it waits for
+			excused++
+			continue
+		}
 		switch err := unix.PtraceSeize(tid); {
 		case err == nil, errors.Is(err, unix.EPERM) && proc.Tracer(tid) == unix.Gettid(): // an exec renumbered it
-			_ = unix.PtraceInterrupt(tid) // if it has died, peek says so
+			if unix.PtraceInterrupt(tid) != nil {
+				_ = unix.PtraceInterrupt(p.pid) // an exec has renumbered it; if it has died, peek says so
+			}
 			p.threads = append(p.threads, thread{tid: tid})
 		case errors.Is(err, unix.EPERM):
 			if p.refused(tid) {
@@ -179,7 +187,9 @@ func (p *process) settle() {
 			return
 		}
 	}
-	if !p.checkKilled() {
+	// An exec may just have put a thread that we do not trace in a late one's place.
+	replaced := slices.ContainsFunc(late, func(tid int) bool { return proc.Tracer(tid) != unix.Gettid() })
+	if !replaced && !p.checkKilled() {
 		p.refusals = 0
 		p.still, p.frozen = true, len(late) == 0 && !p.launching
 	}
@@ -249,7 +259,7 @@ func (p *process) release() {
 	}
 	p.threads = slices.DeleteFunc(p.threads, func(th thread) bool {
 		state, signal := peek(th.tid, unix.WNOTHREAD)
-		return state == gone || state == stopped && detach(th.tid, signal)
+		return state == gone || state == stopped && p.detach(th.tid, signal)
 	})
 	for i := range p.threads {
 		p.threads[i].stopped = false

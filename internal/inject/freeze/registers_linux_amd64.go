@@ -62,7 +62,11 @@ func describe(tid int) (Thread, bool) {
 	th := Thread{TID: tid}
 	if state, signal := peek(tid, unix.WNOTHREAD); state != running {
 		th.Signal = signal
-		return th, unix.PtraceGetRegs(tid, &th.Regs) == nil
+		ok := unix.PtraceGetRegs(tid, &th.Regs) == nil
+		if frame, finishing := finishFrame(tid, &th.Regs); finishing {
+			th.Regs.Rip, th.Regs.Rsp = frame.IP, frame.SP
+		}
+		return th, ok
 	}
 	// The file ends with the stack pointer and the program counter.
 	text, _ := proc.Read(tid, "syscall")

@@ -1,20 +1,52 @@
 package freeze
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
 
-// restartUnlessHandled is ERESTARTNOHAND: the kernel makes the call again, or
-// returns EINTR if a signal handler runs first.
-const restartUnlessHandled = 514
+	"lull.example/lull/internal/inject/family"
+	"lull.example/lull/internal/inject/sandbox"
+)
 
-// hideInterruption makes a stopped thread repeat a call that its stop has ended.
-// The kernel does that by itself for all but those listed in signal(7).
-func hideInterruption(tid int) {
+// Results that only a tracer sees.
+const (
+	// restartUnlessHandled is -ERESTARTNOHAND: the kernel makes the call again, or
+	// returns EINTR if a signal handler runs first.
+	restartUnlessHandled = ^uint64(514 - 1)
+	// restartBlock is -ERESTART_RESTARTBLOCK: the thread goes on with restart_syscall.
+	restartBlock = ^uint64(516 - 1)
+)
+
+// hideInterruption makes a stopped thread go on with a call that its stop has ended.
+// The kernel does that by itself for all but those listed in signal(7), and transfers that have begun.
+func (p *process) hideInterruption(tid int) {
 	var regs unix.PtraceRegs
-	if unix.PtraceGetRegs(tid, &regs) == nil && -regs.Rax == uint64(unix.EINTR) && mayRepeat(&regs) {
-		result := int64(-restartUnlessHandled)
-		regs.Rax = uint64(result)
-		_ = unix.PtraceSetRegs(tid, &regs) // it fails only if the thread has been killed
+	if unix.PtraceGetRegs(tid, &regs) != nil {
+		return
 	}
+	switch {
+	case -regs.Rax == uint64(unix.EINTR) && mayRepeat(&regs):
+		regs.Rax = restartUnlessHandled
+	case regs.Rax == restartBlock && int64(regs.Orig_rax) >= 0 && regs.Orig_rax != unix.SYS_RESTART_SYSCALL && !p.mayRestart(tid):
+		if regs.Rax = restartUnlessHandled; regs.Orig_rax == unix.SYS_FUTEX {
+			regs.Rax = 0 // a futex may always wake early, and its timeout is then not late
+		}
+	case int64(regs.Rax) > 0 && finishTransfer(p.pid, &regs):
+	default:
+		return
+	}
+	_ = unix.PtraceSetRegs(tid, &regs) // it fails only if the thread has been killed
+}
+
+// mayRestart reports whether the process's seccomp filters are known to allow restart_syscall.
+func (p *process) mayRestart(tid int) bool {
+	if p.restarts == nil {
+		p.restarts = new(true)
+		if count := sandbox.Count(tid); count > 0 {
+			known := family.SandboxOf(p.pid)
+			*p.restarts = count <= known.Filters && !known.Forbidden.Has(unix.SYS_RESTART_SYSCALL)
+		}
+	}
+	return *p.restarts
 }
 
 // mayRepeat leaves out waits with a timeout argument. They would start it afresh
@@ -29,7 +61,7 @@ func mayRepeat(regs *unix.PtraceRegs) bool {
 		return regs.Rdx == 0
 	case unix.SYS_IO_GETEVENTS:
 		return regs.R8 == 0
-	case unix.SYS_SEMOP,
+	case unix.SYS_SEMOP, unix.SYS_IO_URING_ENTER,
 		// On a socket with SO_RCVTIMEO or SO_SNDTIMEO. EINTR means that nothing has been transferred.
 		unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_CONNECT,
 		unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG,

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/sandbox"
 )
 
 // A signalStop holds a process that may not be traced, with SIGSTOP. Its parent can see that.
@@ -17,6 +18,9 @@ type signalStop struct{ pipe []int }
 func newSignalStop(pid int) (*signalStop, error) {
 	if stat, err := proc.ReadStat(pid); err != nil || stat.State == 'T' { // someone else's stop is not ours to end
 		return &signalStop{}, err
+	}
+	if sandbox.Count(pid) > sandbox.Count(unix.Getpid()) { // a filter of its own might kill it for restart_syscall
+		return nil, unix.EPERM
 	}
 	s := &signalStop{pipe: make([]int, 2)}
 	err := unix.Pipe2(s.pipe, unix.O_CLOEXEC)

@@ -66,12 +66,27 @@ func (s *Server) followExec(ctx context.Context, k *family.Knock, thread family.
 		t.Leave()
 		return tracee.ErrWrongThread
 	}
+	filters := family.SandboxOf(id.Pid)
+	filters.CatchUp(thread.Tid, false)
+	if k.IsFilter(t.Registers()) {
+		err := k.JudgeFilter(thread.Tid, t.Registers(), &filters)
+		if s.Sandboxed != nil {
+			s.Sandboxed(id, filters)
+		}
+		k.Answer()
+		t.Leave()
+		return err
+	}
 	f, err := s.Gate.FamilyOf(id.Pid)
+	if err == nil && !filters.AllowsStubs() {
+		err = tracee.ErrSandboxed
+	}
 	if err != nil {
 		t.Leave()
 		return err
 	}
 	r := &record{Thread: thread.Tid, Exec: k.Exec(t.Registers())}
+	r.Exec.Sandbox = filters
 	r.Process = Process{Request: Request{Group: f.Group, Name: f.Name}, ID: id, Root: f.Root, Inherited: true}
 	defer s.keep(r)()
 	k.Divert(t)

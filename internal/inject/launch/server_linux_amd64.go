@@ -19,6 +19,7 @@ import (
 
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/family"
+	"lull.example/lull/internal/inject/sandbox"
 	"lull.example/lull/internal/inject/tracee"
 )
 
@@ -69,6 +70,8 @@ type Server struct {
 	Gate *family.Gate
 	// Lost, if set, is called when an exec may not have been followed.
 	Lost func()
+	// Sandboxed, if set, is called when a member or a fork installs a seccomp filter.
+	Sandboxed func(proc.ID, sandbox.State)
 
 	mu     sync.Mutex
 	traced []int // pids, once for each goroutine that traces one
@@ -210,6 +213,11 @@ func (s *Server) start(ctx context.Context, r *record) error {
 	if err != nil {
 		return err
 	}
+	// `lull run` has worked under these filters, so they are likely to be a container's.
+	if r.Exec.Sandbox.CatchUp(r.Thread, true); !r.Exec.Sandbox.AllowsStubs() {
+		t.Leave()
+		return fmt.Errorf("cannot start this service: %w", tracee.ErrSandboxed)
+	}
 	defer s.keep(r)()
 	if err := t.Follow(r.Exec); err != nil {
 		return err
@@ -230,8 +238,9 @@ func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) (err e
 			return giveUp(t, p, err)
 		}
 	}
-	// Yama's consent ends with the old main thread, and later agents need it.
-	_, _ = t.Syscall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY)
+	if s.Gate == nil || s.Gate.NeedsConsent() { // it ends with the old main thread, and later agents need it
+		_, _ = t.Syscall(unix.SYS_PRCTL, unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY)
+	}
 	if err := s.Hooks.Prepare(ctx, p, t); err != nil {
 		if s.Gate != nil {
 			s.Gate.Expel(t)

@@ -7,5 +7,6 @@
 //
 // Install detours libc's system calls to a hook in the process. The hook repeats
 // a wait until fleet time reaches its deadline. It keeps timers itself, with a
-// thread that exists only while one is armed. It needs no agent.
+// thread that exists only while one is armed. It needs no agent. It also corrects
+// the calls that tell the time with no vDSO, and notices new seccomp filters.
 package libcwait

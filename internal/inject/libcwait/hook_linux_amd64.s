@@ -8,10 +8,15 @@
 #include "textflag.h"
 
 #define BARE NOSPLIT|NOFRAME
-#define SYS(number) MOVL $number, AX; SYSCALL
 #define GIVEN(i) (frame_given+8*i)(BP)
 #define PASS MOVL $1, DX; RET
 #define HANDLED XORL DX, DX; RET
+
+// FORBIDDEN sets the carry flag if a seccomp filter forbids a call. It leaves the number in AX, and destroys R11.
+#define FORBIDDEN(number) MOVL $number, AX; MOVQ data<>+hookData_Forbidden(SB), R11; BTL AX, (R11)
+
+// SYS makes a call of the hook's own. One that is forbidden fails with ENOSYS.
+#define SYS(number) FORBIDDEN(number); JCC 3(PC); MOVQ $-ENOSYS, AX; JMP 2(PC); SYSCALL
 
 // PEEK reads a fleet clock: see clock.Stub.
 #define PEEK(id) MOVQ id, DI; MOVQ data<>+hookData_Peek(SB), AX; CALL AX
@@ -35,13 +40,22 @@
 // CALL_KERNEL makes the program's system call, with the arguments at an offset in the frame.
 #define CALL_KERNEL(at) LOAD_ARGS(at); MOVQ frame_number(BP), AX; SYSCALL
 
+#define SYS_prctl               157
+#define PR_SET_SECCOMP          22
+#define SECCOMP_SET_MODE_FILTER 1
+
 #define CLOCK_REALTIME  0
 #define CLOCK_MONOTONIC 1
 #define TIMER_ABSTIME   1
+#define CLOCK_BOOTTIME  7
 #define EINTR           4
+#define ENOSYS          38
 
 // data makes room for a hookData, which Install fills in.
 TEXT data<>(SB), BARE, $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
 	QUAD $0
 	QUAD $0
 	QUAD $0
@@ -105,6 +119,49 @@ TEXT start<>(SB), BARE, $0
 
 #include "wait_linux_amd64.h"
 #include "timer_linux_amd64.h"
+#include "clocks_linux_amd64.h"
+
+// filter is seccomp and prctl. Before a filter is installed, it has the agent note the
+// calls that the filter forbids. With no answer, all of them count as forbidden.
+TEXT filter<>(SB), BARE, $0
+	MOVL GIVEN(0), CX
+	MOVL GIVEN(1), DX
+	CMPQ frame_number(BP), $SYS_prctl
+	JNE  seccomp
+	CMPL CX, $PR_SET_SECCOMP
+	JNE  pass
+	LEAL -1(DX), CX // as seccomp numbers the modes
+	XORL DX, DX
+
+seccomp:
+	// libseccomp learns what the kernel has from calls that must fail.
+	CMPL  CX, $SECCOMP_SET_MODE_FILTER
+	JHI   pass
+	JEQ   program
+	TESTL DX, DX
+	JEQ   knock // strict mode
+	PASS
+
+program:
+	MOVQ  GIVEN(2), DX
+	TESTQ DX, DX
+	JEQ   pass
+
+knock:
+	MOVQ  data<>+hookData_Knock(SB), CX
+	JCXZQ pass
+	MOVQ  frame_number(BP), AX
+	CALL  CX
+	TESTQ AX, AX
+	JEQ   pass
+	MOVQ  data<>+hookData_Forbidden(SB), DI
+	MOVL  $const_forbiddenBytes, CX
+	MOVB  $-1, AX
+	REP
+	STOSB
+
+pass:
+	PASS
 
 // load converts the timespec or timeval at SI to nanoseconds in AX, or gives -1
 // for one that the kernel would refuse. It destroys CX and DX.
@@ -191,4 +248,11 @@ DATA ·linked+routines_get(SB)/8, $get<>(SB)
 DATA ·linked+routines_alarm(SB)/8, $alarm<>(SB)
 DATA ·linked+routines_inherit(SB)/8, $inherit<>(SB)
 DATA ·linked+routines_changeIdentity(SB)/8, $changeIdentity<>(SB)
+DATA ·linked+routines_clockTime(SB)/8, $clockTime<>(SB)
+DATA ·linked+routines_dayTime(SB)/8, $dayTime<>(SB)
+DATA ·linked+routines_seconds(SB)/8, $seconds<>(SB)
+DATA ·linked+routines_adjust(SB)/8, $adjust<>(SB)
+DATA ·linked+routines_ticks(SB)/8, $ticks<>(SB)
+DATA ·linked+routines_uptime(SB)/8, $uptime<>(SB)
+DATA ·linked+routines_filter(SB)/8, $filter<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/x86"
 )
@@ -63,10 +64,14 @@ func (in *Installer) install(t *tracee.Tracee, stub clock.Stub) error {
 	if err != nil {
 		return err
 	}
+	data := hookData{Peek: stub.Peek, Timers: timers, RealClockGettime: stub.RealClockGettime, Forbidden: t.Forbidden(), Knock: family.KnockAddress}
+	if data.Forbidden == 0 { // outside a family, nothing is ever forbidden
+		data.Forbidden, data.Knock = timers+uint64(unsafe.Offsetof(timerTable{}.nothing)), 0
+	}
 	var hook uint64
 	var missed error
 	for _, p := range objects {
-		if hook, err = p.patch(t, hookData{Peek: stub.Peek, Timers: timers}); err != nil {
+		if hook, err = p.patch(t, data); err != nil {
 			return err
 		}
 		if len(p.missed) > 0 {

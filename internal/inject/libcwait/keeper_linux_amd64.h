@@ -14,6 +14,8 @@ TEXT wakeKeeper<>(SB), BARE, $0
 // startKeeper starts a thread, which inherits the blocked signals, and makes it
 // the table's keeper. If it cannot, the table is as it was.
 TEXT startKeeper<>(SB), BARE, $0
+	FORBIDDEN(SYS_clone)
+	JCS   done
 	XORL  DI, DI
 	MOVL  $const_keeperStack, SI
 	MOVL  $PROT_READ_WRITE, DX
@@ -87,7 +89,11 @@ later:
 
 scanned:
 	CMPQ R15, $-1
-	JEQ  idle
+	JNE  sleep
+	FORBIDDEN(SYS_exit) // by a filter that came after this thread
+	JCC  idle
+
+sleep:
 	MOVL timerTable_changes(R14), R8
 	MOVL $0, timerTable_lock(R14)
 
@@ -146,6 +152,8 @@ deliver:
 	MOVL  R12, DI
 	LEAQ  frame_setting(BP), SI
 	SYS(SYS_timerfd_gettime)
+	CMPQ  AX, $-ENOSYS
+	JEQ   arm
 	TESTQ AX, AX
 	JNE   gone
 

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/sandbox"
 	"lull.example/lull/internal/inject/x86"
 )
 
@@ -41,7 +42,8 @@ type routines struct {
 	relative, wallDeadline, selectSets                       *byte
 	sleep, futex, futexVector                                *byte
 	create, remove, set, get, alarm, inherit, changeIdentity *byte
-	end                                                      *byte
+	clockTime, dayTime, seconds, adjust, ticks, uptime       *byte
+	filter, end                                              *byte
 }
 
 // linked is set by the assembly, whose routines can be moved as one.
@@ -88,6 +90,14 @@ var rules = func() (table [callCount]rule) {
 	for _, number := range []int{unix.SYS_SETUID, unix.SYS_SETREUID, unix.SYS_SETRESUID} {
 		table[number] = rule{handler: offsetOf(linked.changeIdentity)}
 	}
+	for number, handler := range map[int]*byte{
+		unix.SYS_CLOCK_GETTIME: linked.clockTime, unix.SYS_GETTIMEOFDAY: linked.dayTime, unix.SYS_TIME: linked.seconds,
+		unix.SYS_ADJTIMEX: linked.adjust, unix.SYS_TIMES: linked.ticks, unix.SYS_SYSINFO: linked.uptime,
+		unix.SYS_SECCOMP: linked.filter, unix.SYS_PRCTL: linked.filter,
+	} {
+		table[number] = rule{handler: offsetOf(handler)}
+	}
+	table[unix.SYS_CLOCK_ADJTIME] = rule{handler: offsetOf(linked.adjust), arg: 1}
 	return table
 }()
 
@@ -107,12 +117,17 @@ const (
 
 	mostTimers  = 1 << 16
 	keeperStack = 1 << 14
-	keeperFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
+	keeperFlags = sandbox.ThreadFlags
+
+	clockTick      = second / 100 // USER_HZ
+	forbiddenBytes = len(sandbox.Calls{})
 )
 
 // hookData is the hook's first bytes.
 type hookData struct {
-	Peek, Rules, Timers uint64
+	Peek, Rules, Timers, RealClockGettime uint64
+	Forbidden                             uint64 // the address of the process's sandbox.Calls
+	Knock                                 uint64 // family.KnockAddress, or 0
 }
 
 // A frame holds the hook's variables for one call.
@@ -137,6 +152,7 @@ type timerTable struct {
 	owner   uint64 // a pid; the child of a vfork sees another's table
 	keeper  uint64 // the stack of the thread that fires timers, if there is one
 	used    uint64 // bytes of timers
+	nothing sandbox.Calls
 	timers  [mostTimers]timer
 }
 

@@ -163,6 +163,8 @@ leave:
 	HANDLED
 
 TEXT alarm<>(SB), BARE, $0
+	FORBIDDEN(SYS_setitimer)
+	JCS    pass
 	MOVL   GIVEN(0), AX
 	IMUL3Q $const_second, AX, AX
 	MOVQ   AX, frame_value(BP)
@@ -187,8 +189,13 @@ up:
 done:
 	RET
 
+pass:
+	PASS
+
 // inherit takes over an alarm from before the exec: see exchange.
 TEXT inherit<>(SB), BARE, $0
+	FORBIDDEN(SYS_setitimer)
+	JCS   pass
 	XORL  DI, DI
 	LEAQ  frame_setting(BP), SI
 	SYS(SYS_getitimer)

@@ -2,7 +2,6 @@
 
 #define SYS_fcntl         72
 #define SYS_sigaltstack   131
-#define SYS_clock_gettime 228
 
 #define F_GETFD    1
 #define FD_SETSIZE 1024
@@ -163,14 +162,16 @@ again:
 	TESTL R13, R13
 	JEQ   encode
 
-	MOVQ AX, R8
-	MOVQ R12, DI
-	LEAQ frame_setting(BP), SI
-	SYS(SYS_clock_gettime)
-	TESTQ AX, AX
-	JNE  pass
-	CALL load<>(SB)
-	ADDQ R8, AX
+	MOVQ  AX, frame_value(BP)
+	MOVQ  R12, DI
+	LEAQ  frame_setting(BP), SI
+	MOVQ  data<>+hookData_RealClockGettime(SB), AX
+	CALL  AX
+	TESTL AX, AX
+	JNE   pass
+	LEAQ  frame_setting(BP), SI
+	CALL  load<>(SB)
+	ADDQ  frame_value(BP), AX
 
 encode:
 	CMPW rule_unit(BX), $const_milliseconds
@@ -209,6 +210,8 @@ call:
 	XORL    DI, DI
 	LEAQ    frame_setting(BP), SI
 	SYS(SYS_sigaltstack)
+	TESTQ   AX, AX
+	JNE     finish
 	TESTL   $SS_DISABLE, 8(SI)
 	JEQ     finish
 	MOVBQSX rule_timedOut(BX), AX

@@ -6,6 +6,8 @@ import (
 	"path"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/inject/sandbox"
 )
 
 // Reasons why a thread was let go.
@@ -26,6 +28,8 @@ type Exec struct {
 	Mask   uint64 `json:"mask"`   // the signals that the thread had blocked
 	// Strict kills a new program that cannot be taken over. Otherwise it runs as it is.
 	Strict bool `json:"strict,omitempty"`
+	// Sandbox has the calls that must not be injected.
+	Sandbox sandbox.State `json:"sandbox"`
 }
 
 // maxDetourStops bounds how long a signal handler may put off an exec's retry.
@@ -77,6 +81,7 @@ func (t *Tracee) Divert(addr uint64) {
 //
 // If the tracer dies at any point until Detach, the process waits for Recover.
 func (t *Tracee) Follow(e Exec) error {
+	t.sandbox = e.Sandbox
 	err := t.reachPlaceholder()
 	if err == nil {
 		err = t.exec(e)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,7 +26,24 @@ type fileMessage struct {
 	}
 }
 
-// sendFile gives the process a descriptor of f.
+// openFile gives the process a descriptor of f. It opens the file itself if it can, which
+// is quicker, and needs no socket.
+func (t *Tracee) openFile(f *os.File) (uint64, error) {
+	ours, err := f.Stat()
+	name, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(f.Fd())))
+	if seen, _ := os.Stat(t.proc("root") + name); err == nil && os.SameFile(ours, seen) {
+		addr, here := t.scratch()-uint64(len(name)), unix.AT_FDCWD
+		if _, err := t.WriteAt([]byte(name+"\x00"), int64(addr)); err != nil {
+			return 0, err
+		}
+		if fd, err := t.Syscall(unix.SYS_OPENAT, uint64(here), addr, unix.O_RDWR|unix.O_CLOEXEC); err == nil {
+			return fd, nil
+		}
+	}
+	return t.sendFile(f)
+}
+
+// sendFile works whatever the process's user and mounts.
 func (t *Tracee) sendFile(f *os.File) (uint64, error) {
 	if err := t.openChannel(); err != nil {
 		return 0, err

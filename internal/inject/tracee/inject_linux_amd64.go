@@ -1,10 +1,14 @@
 package tracee
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
 )
+
+// ErrSandboxed reports a process whose seccomp filter is too strict for lull.
+var ErrSandboxed = errors.New("its seccomp filter forbids a system call that lull needs")
 
 const (
 	maxErrno    = 4095
@@ -14,8 +18,12 @@ const (
 )
 
 // Syscall makes the process run a system call with up to six arguments. If the
-// call itself fails, the error is a unix.Errno.
+// call itself fails, the error is a unix.Errno. One that the process's seccomp filters
+// forbid is not made.
 func (t *Tracee) Syscall(number uintptr, args ...uint64) (uint64, error) {
+	if t.sandbox.Forbidden.Has(number) {
+		return 0, fmt.Errorf("%w (number %d)", ErrSandboxed, number)
+	}
 	if err := t.aim(callAndTrap, number, args...); err != nil {
 		return 0, err
 	}

@@ -92,7 +92,7 @@ func gapsNear(mappings []Mapping, near, size uint64) []uint64 {
 // protection. If at is not 0, the mapping replaces what is at that address:
 // reserve it with MapAnonymous. The program finds no descriptor of the file.
 func (t *Tracee) MapShared(f *os.File, offset int64, size, prot int, at uint64) (uint64, error) {
-	fd, err := t.sendFile(f)
+	fd, err := t.openFile(f)
 	if err != nil {
 		return 0, fmt.Errorf("pass %s to process %d: %w", f.Name(), t.pid, err)
 	}

@@ -20,6 +20,7 @@ var ErrLostProgram = errors.New("the agent restarted, and the program could not 
 // Recover is Follow for a seized thread whose last tracer may have died in Follow
 // or before Detach. It returns ErrWrongThread if there is nothing left to do.
 func (t *Tracee) Recover(e Exec) error {
+	t.sandbox = e.Sandbox
 	inExec := t.regs.Orig_rax == unix.SYS_EXECVE || t.regs.Orig_rax == unix.SYS_EXECVEAT
 	if t.signal == unix.SIGSTOP && (inExec || t.mask == allSignals) {
 		t.signal = 0

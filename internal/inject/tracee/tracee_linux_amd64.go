@@ -1,8 +1,10 @@
 package tracee
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/sandbox"
 )
 
 // ErrExited reports that the process ended while it was traced.
@@ -39,7 +42,9 @@ type Tracee struct {
 	regs       unix.PtraceRegs // what the program resumes with
 	mask       uint64          // the program's own blocked signals
 	trapAction sigaction       // and its own action for SIGTRAP
-	auxv       []auxEntry
+	auxv       []byte
+	sandbox    sandbox.State
+	sandboxAt  uint64 // the process's own copy, or 0
 	channel    *channel
 	parking    uint64      // address of parkingCode
 	signal     unix.Signal // the one that it is stopped on its way to take
@@ -88,9 +93,6 @@ func (t *Tracee) open() error {
 	if err := t.attach(); err != nil {
 		return err
 	}
-	if err := t.locateAuxv(); err != nil {
-		return err
-	}
 	if err := t.secure(); err != nil {
 		return errors.Join(err, t.resumeWith(t.mask)) // or it would park for good
 	}
@@ -128,6 +130,21 @@ func (t *Tracee) setMask(mask uint64) error {
 
 // Pid returns the process's ID in the tracer's PID namespace.
 func (t *Tracee) Pid() int { return t.pid }
+
+// Sandbox returns what is known of the process's seccomp filters.
+func (t *Tracee) Sandbox() sandbox.State { return t.sandbox }
+
+// KeepSandboxAt gives the process its own copy of that, in zeroed and writable memory.
+func (t *Tracee) KeepSandboxAt(addr uint64) error {
+	if t.sandboxAt = addr; t.sandbox == (sandbox.State{}) {
+		return nil
+	}
+	return binary.Write(io.NewOffsetWriter(t, int64(addr)), binary.LittleEndian, t.sandbox)
+}
+
+// Forbidden returns the address of the process's sandbox.Calls, which a stub must
+// look at before each call of its own. It is 0 outside a family.
+func (t *Tracee) Forbidden() uint64 { return t.sandboxAt }
 
 // Registers returns the registers that the program will resume with. Changes
 // made through the pointer take effect.

@@ -1,0 +1,49 @@
+package family
+
+import (
+	"unsafe"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/sandbox"
+)
+
+// SandboxOf returns what a member knows of its seccomp filters. Any other process knows of none.
+func SandboxOf(pid int) (s sandbox.State) {
+	_ = proc.Peek(pid, sandboxAddress, &s)
+	return s
+}
+
+// IsFilter reports whether a thread is about to install a filter, given registers for which IsAt holds.
+func (k *Knock) IsFilter(regs *unix.PtraceRegs) bool {
+	return regs.R12 == unix.SYS_SECCOMP || regs.R12 == unix.SYS_PRCTL
+}
+
+// JudgeFilter adds that filter to the stopped thread's state, and stores the result in its process.
+// After an error the hook takes it that everything is forbidden.
+func (k *Knock) JudgeFilter(tid int, regs *unix.PtraceRegs, s *sandbox.State) error {
+	var frame knockFrame
+	if err := proc.Peek(tid, regs.Rsp, &frame); err != nil {
+		return err
+	}
+	var program struct { // struct sock_fprog, the third argument of both calls
+		Length  uint16
+		_       [6]byte
+		Address uint64
+	}
+	var filter []bpf.RawInstruction // strict mode has none
+	if proc.Peek(tid, frame.DX, &program) == nil {
+		filter = make([]bpf.RawInstruction, program.Length)
+		if err := proc.Peek(tid, program.Address, filter); err != nil {
+			return err
+		}
+	}
+	s.Add(filter)
+	s.Filters++
+	if err := proc.Poke(tid, sandboxAddress, s); err != nil {
+		return err
+	}
+	return proc.Poke(tid, regs.Rsp+uint64(unsafe.Offsetof(frame.AX)), uint64(0))
+}
