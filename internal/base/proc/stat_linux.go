@@ -72,11 +72,15 @@ func parseStat(pid int, text []byte) (Stat, error) {
 
 // Identify returns the ID of a live process, or ErrGone.
 func Identify(pid int) (ID, error) {
-	s, err := ReadStat(pid)
-	if err == nil && s.Exited() {
-		return ID{}, ErrGone
+	for tries := 1; ; tries++ {
+		s, err := ReadStat(pid)
+		if !errors.Is(err, ErrGone) && (err != nil || !s.Exited()) {
+			return s.ID, err
+		}
+		if tries == 3 || HasExited(pid) {
+			return ID{}, ErrGone
+		}
 	}
-	return s.ID, err
 }
 
 // Alive reports whether the process has not yet exited.

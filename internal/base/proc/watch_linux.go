@@ -50,6 +50,17 @@ func (id ID) Open() (int, error) {
 	return -1, ErrGone
 }
 
+// HasExited asks the kernel itself. For an instant, /proc shows a process as gone when
+// a thread other than its main one execs.
+func HasExited(pid int) bool {
+	fd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return true
+	}
+	defer func() { _ = unix.Close(fd) }()
+	return readable(uintptr(fd))
+}
+
 func readable(fd uintptr) bool {
 	for {
 		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)

@@ -103,7 +103,7 @@ func (p *process) refused(tid int) bool {
 		if stat.Exited() {
 			p.giveUp(proc.ErrGone)
 		}
-		return true
+		return !stat.Exited()
 	case stat.Zombie():
 	case proc.TracedByCaller(tid):
 		p.launching = true
@@ -140,6 +140,8 @@ func (p *process) hasTakenSignal() bool {
 func (p *process) giveUp(err error) {
 	if !errors.Is(err, proc.ErrGone) {
 		p.err = err
+	} else if !proc.HasExited(p.pid) {
+		return // it is in an exec, and settle tries again
 	}
 	p.release()
 }
@@ -183,7 +185,7 @@ func (p *process) settle() {
 	held := len(p.threads)
 	if count, err := proc.ThreadCount(p.pid); err != nil || count != held || held == 0 {
 		excused := p.seize()
-		if p.thawing || p.signalled != nil || len(p.threads) > held || count != held+excused {
+		if p.thawing || p.signalled != nil || len(p.threads) > held || count != held+excused || count == 0 {
 			return
 		}
 	}
