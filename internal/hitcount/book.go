@@ -1,0 +1,131 @@
+package hitcount
+
+// leastFree is how near a change of verdict all shares are recalled. So the passes
+// round it are numbered in the order in which their hosts report them.
+const leastFree = 32
+
+// A Book is the fleet's count of one breakpoint.
+//
+// Its invariant: the numbers that were given, and all shares on top of them, do
+// not go past a change of verdict. The exception is a host that is alone: its
+// share is the whole count, with the fleet's numbers, and it holds up all others.
+type Book struct {
+	Total uint64            `json:"total"` // of the passes that were reported
+	Hosts map[uint64]*Entry `json:"hosts"` // by epoch
+
+	known     uint64
+	recalling bool
+}
+
+// An Entry is what a Book knows of one Counter.
+type Entry struct {
+	Host    string `json:"host"`
+	Through uint64 `json:"through"` // its passes up to this one are in the total
+	Limit   uint64 `json:"limit"`
+	Latest  Span   `json:"latest"` // is sent again if it did not arrive
+}
+
+// A Grant answers a Report.
+type Grant struct {
+	Spans []Span `json:"spans"`
+	Total uint64 `json:"total"`
+}
+
+// Note takes in a host's report, which must be its newest.
+func (b *Book) Note(host string, r Report) {
+	if b.Hosts == nil {
+		b.Hosts = map[uint64]*Entry{}
+	}
+	e := b.Hosts[r.Epoch]
+	if e == nil {
+		b.Cancel(func(h string) bool { return h == host }) // it has lost its last counter
+		e = &Entry{}
+		b.Hosts[r.Epoch] = e
+	}
+	if r.Decided > e.Through {
+		b.Total, e.Through = b.Total+r.Decided-e.Through, r.Decided
+	}
+	e.Host, e.Limit = host, max(r.Limit, e.Through)
+	b.Reached(r.Known)
+}
+
+// Reached says that the count has come at least so far, whatever was lost since.
+func (b *Book) Reached(count uint64) { b.known = max(b.known, count) }
+
+// Count is the number of passes that are known of.
+func (b *Book) Count() uint64 { return max(b.Total, b.known) }
+
+// Cancel ends the shares of hosts that are gone. Passes that they never reported do not count.
+func (b *Book) Cancel(gone func(host string) bool) {
+	for _, e := range b.Hosts {
+		if gone(e.Host) {
+			e.Limit = e.Through
+		}
+	}
+}
+
+func (b *Book) shared() (sum uint64) {
+	for _, e := range b.Hosts {
+		sum = min(forever, sum+e.Limit-e.Through)
+	}
+	return sum
+}
+
+// Recalled reports whether a counter must give back its share.
+func (b *Book) Recalled(epoch uint64) bool {
+	e := b.Hosts[epoch]
+	return b.recalling && e != nil && e.Limit > e.Through
+}
+
+// Answer answers a report that was noted, and gives a share if sharers, the number of
+// hosts that may want one, is not zero. It returns false if recalled shares must come back first.
+//
+// The Book may be older than the hosts know, so every host must have been noted
+// since it was loaded. It must be saved before a Grant with spans is sent.
+func (b *Book) Answer(test Test, r Report, sharers int) (Grant, bool) {
+	b.Total = b.Count()
+	e := b.Hosts[r.Epoch]
+	if e.Through > r.Decided && e.Latest.First == r.Decided+1 {
+		return Grant{Spans: []Span{e.Latest}, Total: b.Total}, true
+	}
+	var g Grant
+	shared := b.shared()
+	free := func() uint64 {
+		if end := test.runEnd(b.Total + 1); end < forever {
+			return end - min(end, b.Total+shared)
+		}
+		return forever
+	}
+	if r.Wanted > e.Through {
+		n := r.Wanted - e.Through
+		if shared > 0 {
+			n = min(n, free())
+		}
+		if n == 0 {
+			b.recalling = true
+			return g, false
+		}
+		e.Latest = Span{First: e.Through + 1, Last: e.Through + n, Number: b.Total + 1}
+		e.Through, e.Limit, b.Total = e.Latest.Last, e.Latest.Last, b.Total+n
+		g.Spans = append(g.Spans, e.Latest)
+	}
+	g.Total = b.Total
+	if sharers == 0 || e.Limit > e.Through {
+		b.recalling = b.recalling && shared > 0
+		return g, true
+	}
+	share := Span{First: e.Through + 1, Last: forever, Met: test.Met(b.Total + 1)}
+	switch b.recalling = shared > 0 && free() < forever && (b.recalling || free() < leastFree); {
+	case b.recalling:
+		return g, true
+	case free() == forever:
+	case sharers == 1 && shared == 0:
+		share.Number, share.Met = b.Total+1, false
+	case free() < leastFree:
+		return g, true
+	default:
+		share.Last = e.Through + max(1, free()/uint64(2*sharers))
+	}
+	e.Limit, g.Spans = share.Last, append(g.Spans, share)
+	return g, true
+}

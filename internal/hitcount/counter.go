@@ -1,0 +1,181 @@
+package hitcount
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// A Span is the verdicts of a host's passes from First to Last.
+type Span struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+	// Number is the fleet's number for First. If it is zero, all have the verdict Met.
+	Number uint64 `json:"number,omitempty"`
+	Met    bool   `json:"met,omitempty"`
+}
+
+// keptSpans is how many answers a pass may be behind when its verdict is asked for.
+const keptSpans = 1000
+
+// A Counter is one host's count of one breakpoint. It holds no pointers, and lies
+// in memory that outlives the agent, who may die between any two writes.
+type Counter struct {
+	// Epoch tells this count from any other, and is zero while the Counter is unused.
+	Epoch atomic.Uint64
+	// A pass adds 1 to Passes, and the sum is its number.
+	Passes atomic.Uint64
+	// It may then be dropped, if it is from First to Last and is not one of From,
+	// From+Period and so on to To. Version must be even, and the same before and after.
+	Version                       atomic.Uint64
+	First, Last, From, To, Period atomic.Uint64
+
+	known atomic.Uint64 // the highest count of the fleet that the host has heard of
+	made  atomic.Uint64 // spans
+	spans [keptSpans]Span
+}
+
+// Reset starts a new count.
+func (c *Counter) Reset(epoch uint64) {
+	c.Epoch.Store(0)
+	c.Version.Or(1)
+	c.Passes.Store(0)
+	c.known.Store(0)
+	c.spans[0] = Span{First: 1}
+	c.made.Store(1)
+	c.Epoch.Store(epoch)
+}
+
+// span returns the newest span, or one of those before it.
+func (c *Counter) span(age uint64) *Span { return &c.spans[(c.made.Load()-1-age)%keptSpans] }
+
+// A Verdict says whether a pass is a hit.
+type Verdict uint8
+
+// The verdicts. Stored hits hold these numbers.
+const (
+	Undecided Verdict = iota
+	Met
+	Unmet
+	// Forgotten is for a pass that was asked about too late.
+	Forgotten
+)
+
+// An Account is the agent's side of a Counter. It is safe for concurrent use.
+type Account struct {
+	test Test
+
+	mu      sync.Mutex
+	counter *Counter
+	wanted  uint64 // the last pass that was asked about
+}
+
+// Open takes up a counter, with any share that it has.
+func Open(counter *Counter, test Test) *Account {
+	a := &Account{test: test, counter: counter}
+	a.publish()
+	return a
+}
+
+// Verdict returns a pass's verdict, and its number in the fleet if that is known.
+// If it is Undecided, the next Report asks for it.
+func (a *Account) Verdict(pass uint64) (Verdict, uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if pass > a.counter.span(0).Last {
+		a.wanted = max(a.wanted, pass)
+		return Undecided, 0
+	}
+	for age := range min(a.counter.made.Load(), keptSpans-1) {
+		s := a.counter.span(age)
+		if pass < s.First {
+			continue
+		}
+		met, number := s.Met, uint64(0)
+		if s.Number != 0 {
+			number = s.Number + pass - s.First
+			met = a.test.Met(number)
+		}
+		if met {
+			return Met, number
+		}
+		return Unmet, number
+	}
+	return Forgotten, 0
+}
+
+// A Report is where a host's count stands, in its own numbers.
+type Report struct {
+	Epoch uint64 `json:"epoch"`
+	// Passes up to Decided have happened and have verdicts. Those up to Limit have
+	// verdicts, and so are the host's share. Those up to Wanted need verdicts.
+	Decided uint64 `json:"decided"`
+	Limit   uint64 `json:"limit"`
+	Wanted  uint64 `json:"wanted"`
+	// Known is a count that the fleet has reached.
+	Known uint64 `json:"known"`
+}
+
+// Report describes the count. Only one Report at a time may await its Grant.
+func (a *Account) Report() Report {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c, s := a.counter, a.counter.span(0)
+	r := Report{Epoch: c.Epoch.Load(), Decided: min(c.Passes.Load(), s.Last), Limit: s.Last, Known: c.known.Load()}
+	r.Wanted = max(r.Decided, a.wanted)
+	if s.Number != 0 {
+		r.Known = max(r.Known, s.Number+r.Decided-s.First)
+	}
+	return r
+}
+
+// GiveBack gives up what is left of the share.
+func (a *Account) GiveBack() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c, s := a.counter, a.counter.span(0)
+	c.Version.Or(1) // first, so that a pass which the next line misses is not dropped
+	s.Last = min(s.Last, c.Passes.Load())
+}
+
+// Apply takes the answer to a Report.
+func (a *Account) Apply(g Grant) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c := a.counter
+	c.known.Store(max(c.known.Load(), g.Total))
+	for _, s := range g.Spans {
+		if s.Number != 0 && s.Last < forever && a.test.next(s.Number) > s.Number+s.Last-s.First {
+			s.Number = 0
+		}
+		switch last := c.span(0); {
+		case s.First != last.Last+1:
+		case s.Number == 0 && last.Number == 0 && s.Met == last.Met:
+			last.Last = s.Last
+		default:
+			c.spans[c.made.Load()%keptSpans] = s
+			c.made.Add(1)
+		}
+	}
+	if len(g.Spans) > 0 {
+		a.publish()
+	}
+}
+
+// publish lets the processes drop the unmet passes of the newest span.
+func (a *Account) publish() {
+	c, s := a.counter, a.counter.span(0)
+	from, to, period := uint64(1), uint64(0), uint64(1)
+	switch next := a.test.next(s.Number); {
+	case s.Number == 0 && s.Met:
+		to = forever
+	case s.Number != 0 && next != forever:
+		from, to, period = s.First+next-s.Number, s.First+a.test.to-s.Number, a.test.period
+	}
+	c.Version.Or(1)
+	c.First.Store(s.First)
+	c.Last.Store(s.Last)
+	c.From.Store(from)
+	c.To.Store(to)
+	c.Period.Store(period)
+	c.Version.Add(1)
+}
