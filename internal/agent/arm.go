@@ -13,12 +13,6 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// How often one process parks for one breakpoint that does not stop the fleet.
-const (
-	capturesPerSecond = 100
-	logsPerSecond     = 500
-)
-
 // A site is what came of a breakpoint in one member.
 type site struct {
 	goal      hostapi.Goal
@@ -118,7 +112,7 @@ func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
 		return changed
 	}
 	for _, id := range m.traps.Armed() {
-		if _, keep := wanted[int(id)]; keep || isStep(id) {
+		if _, keep := wanted[int(id)]; keep || isStep(id) || id == ownTrap {
 			continue
 		}
 		if err := m.traps.Disarm(id); err != nil && !errors.Is(err, trap.ErrExited) {
@@ -162,7 +156,7 @@ func (m *member) setSite(id int, s site) {
 }
 
 func (m *member) breakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {
-	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places), AgentTests: plan.AgentTests}
+	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places)}
 	for i := range breakpoint.Places {
 		breakpoint.Places[i].PC += m.local.Bias()
 	}
@@ -172,13 +166,6 @@ func (m *member) breakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan)
 	breakpoint.HoldsReply = intent.Log == "" && !plan.AgentTests
 	if !intent.Stops() {
 		breakpoint.Mode = trap.Capture
-	}
-	switch {
-	case plan.AgentTests: // a false condition must not use up the limit
-	case intent.Capture:
-		breakpoint.ParksPerSecond = capturesPerSecond
-	case intent.Log != "":
-		breakpoint.ParksPerSecond = logsPerSecond
 	}
 	return breakpoint
 }

@@ -19,6 +19,9 @@ func (a *agent) dispatch(m *member, hit trap.Hit) {
 	}
 	id := int(hit.Breakpoint)
 	intent, known := a.orders.intent(id)
+	if id == ownTrap {
+		intent, known = ownTrapIntent, true
+	}
 	if !known {
 		m.traps.Release(hit)
 		a.settle(m, hit)
@@ -47,6 +50,10 @@ func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *hostapi.Pl
 	switch {
 	case p.Outcome == trap.RateLimited:
 		skip(&record, tooMany)
+	case p.Outcome == trap.Forked:
+		skip(&record, "it was in a child that its process forked")
+	case p.Outcome == trap.Recorded:
+		skip(&record, "it came before lull was upgraded")
 	case !p.Outcome.Parks():
 		skip(&record, "its process was being delayed too much by other hits")
 	case p.member.reader == nil:
@@ -98,11 +105,8 @@ func (a *agent) test(p *parkedHit, intent hostapi.Intent) (met, tested bool) {
 		}
 		tested = err == nil
 	}
-	afforded := a.onBudget(p, test)
-	if p.Outcome == trap.Held {
-		if p.member.traps.SetTestGrace(p.Breakpoint, afforded); !afforded {
-			test()
-		}
+	if !a.onBudget(p, test) && p.Outcome == trap.Held {
+		test()
 	}
 	return met, tested
 }

@@ -107,6 +107,7 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 		return
 	}
 	m.armStepEntry()
+	m.armOwnTrap()
 	serial := m.listedIn
 	if a.arm(m) {
 		serial = a.uplink.inventoryChanged()

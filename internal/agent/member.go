@@ -204,6 +204,8 @@ func (a *agent) adoptMembers() error {
 			if m.traps, err = trap.Adopt(m.PID, a.dir.trapFile(m.Incarnation)); err != nil {
 				m.Note = "the restarted agent could not take it over: " + err.Error()
 				slog.Warn("cannot adopt a process's breakpoints", "process", m.Name, "error", err)
+			} else if m.traps.Outdated() {
+				m.Note = trap.ErrOutdated.Error()
 			}
 		}
 		a.openReader(m)

@@ -34,9 +34,9 @@ func (m *member) armStepEntry() {
 		}
 	}
 	if pc := m.traps.StepEntry(); pc != 0 {
-		err = errors.Join(err, m.traps.Arm(trap.Breakpoint{ID: entryTrap, Places: []trap.Place{{PC: pc}}}))
+		err = errors.Join(err, m.traps.Arm(trap.Breakpoint{ID: entryTrap, Places: []trap.Place{{PC: pc}}, Transient: true}))
 	}
-	if err != nil && !errors.Is(err, trap.ErrExited) {
+	if err != nil && !errors.Is(err, trap.ErrExited) && !m.traps.Outdated() {
 		slog.Warn("steps will not enter this process", "process", m.Name, "error", err)
 	}
 }

@@ -43,7 +43,7 @@ func (l *leg) arm(places []trap.Place) error {
 	if l.over {
 		return errLegOver
 	}
-	return l.member.traps.Arm(trap.Breakpoint{ID: l.trapID, Places: places})
+	return l.member.traps.Arm(trap.Breakpoint{ID: l.trapID, Places: places, Transient: true})
 }
 
 // setMark makes the next call of the leg's goroutine stop in the callee, or takes that back.

@@ -148,12 +148,14 @@ func TestChurnUnderLoadKeepsCountsExact(t *testing.T) {
 func TestHeapIsReused(t *testing.T) {
 	x := start(t)
 	b := Breakpoint{Places: x.entry("main.work")}
+	x.arm(b)
+	before := x.header.heapEnd
 	for range 1000 {
 		x.arm(b)
 		must.Succeed(t, x.Disarm(b.ID))
 	}
-	if x.header.heapUsed > 1024 {
-		t.Errorf("one breakpoint at a time took %d bytes", x.header.heapUsed)
+	if used := x.header.heapEnd - before; used > 1024 {
+		t.Errorf("one breakpoint at a time took %d bytes", used)
 	}
 }
 
@@ -161,8 +163,8 @@ func TestSlotsMapBackToTheProgram(t *testing.T) {
 	x := start(t)
 	places := x.instructions("main.call")
 	x.arm(Breakpoint{Places: places})
-	for pc, n := range x.siteAt {
-		if got, sp := x.Original(x.slotOf(n), 100); got != pc || sp != 100 {
+	for pc, s := range x.siteAt {
+		if got, sp := x.Original(s.slot, 100); got != pc || sp != 100 {
 			t.Errorf("the slot of %#x maps to %#x, %d", pc, got, sp)
 		}
 	}

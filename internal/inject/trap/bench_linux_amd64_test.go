@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/trap/cond"
@@ -48,6 +49,14 @@ func BenchmarkFalseCondition(b *testing.B) {
 	}
 }
 
+func BenchmarkUnmetHitCount(b *testing.B) {
+	x := start(b)
+	test, counter := must.Get(hitcount.Parse("% 1000000000", 0)), must.Get(x.counters.Get(1))
+	hitcount.Open(counter.Counter, test).Apply(hitcount.Grant{Spans: []hitcount.Span{{First: 1, Last: 1 << 40, Number: 1}}})
+	x.arm(Breakpoint{Places: x.entry("main.work"), Counter: counter})
+	report(b, x.ask("time", b.N))
+}
+
 // BenchmarkDelve is the integer case of BenchmarkFalseCondition under stock dlv,
 // which must be in PATH.
 func BenchmarkDelve(b *testing.B) {
@@ -78,7 +87,7 @@ func BenchmarkDelve(b *testing.B) {
 func BenchmarkRoundTrip(b *testing.B) {
 	x := start(b)
 	x.allowHolds(time.Hour)
-	x.arm(Breakpoint{Places: x.entry("main.work"), AgentTests: true})
+	x.arm(Breakpoint{Places: x.entry("main.work")})
 	x.send("time", b.N)
 	for x.seen < uint64(b.N) {
 		bell := x.page.Bell()

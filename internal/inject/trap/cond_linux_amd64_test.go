@@ -115,6 +115,7 @@ func stubAgreesWithEval(x *target) func(*rapid.T) {
 		var stored struct{ Condition *cond.Expr }
 		must.Succeed(x.t, json.Unmarshal(must.Get(json.Marshal(Place{Condition: e})), &stored))
 		want, err := machine.Eval(e)
+		must.Succeed(x.t, x.Disarm(1)) // which resets its faults
 		same := cond.Equal(stored.Condition, cond.Const(want))
 		x.arm(Breakpoint{ID: 1, Mode: Record, Places: []Place{{PC: pc, Condition: same}}})
 		x.arm(Breakpoint{ID: 2, Mode: Record, Places: []Place{{PC: pc, Condition: cond.Not(same)}}})

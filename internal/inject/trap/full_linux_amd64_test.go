@@ -3,12 +3,37 @@ package trap
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
 	"lull.example/lull/internal/base/must"
 )
+
+// memberBytes is the most that an armed process takes while the agent keeps up, so that 100 fit in 64 MB.
+const memberBytes = 480 << 10
+
+func (x *target) bytesUsed() int64 {
+	return must.Get(os.Stat(x.file)).Sys().(*syscall.Stat_t).Blocks * 512
+}
+
+func TestFileStaysSmall(t *testing.T) {
+	t.Parallel()
+	x := start(t)
+	if x.ask("lock"); x.bytesUsed() > 32<<10 {
+		t.Errorf("with nothing armed, and its memory locked, it takes %d bytes", x.bytesUsed())
+	}
+	x = start(t)
+	x.arm(Breakpoint{Places: x.instructions("main.work", "main.deep"), Mode: Capture})
+	for range 40 {
+		x.ask("work", 4, 250)
+		x.fresh()
+	}
+	if x.bytesUsed() > memberBytes || x.header.copiesMade.Load() == 0 {
+		t.Errorf("after %d hits it takes %d bytes", x.Head(), x.bytesUsed())
+	}
+}
 
 // The test runs itself again in namespaces of its own, where it may mount a tmpfs.
 func TestFullFileSystemKillsNobody(t *testing.T) {
@@ -30,18 +55,19 @@ func TestFullFileSystemKillsNobody(t *testing.T) {
 		}
 		return
 	}
-	if err := syscall.Mount("tmpfs", buildDir, "tmpfs", 0, "size=128k"); err != nil {
+	if err := syscall.Mount("tmpfs", buildDir, "tmpfs", 0, "size=1m"); err != nil {
 		t.Skip(err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(buildDir, syscall.MNT_DETACH); _ = os.Remove(buildDir) })
 	t.Setenv("TMPDIR", buildDir)
 	x := must.Get(converse(t, exec.Command(os.Getenv(targetVariable))))
 	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+	_ = os.WriteFile(filepath.Join(buildDir, "filler"), make([]byte, 1<<20), 0o600)
 	x.ask("work", 4, 5000)
-	if kept := uint64(len(x.fresh())); x.Lost() == 0 || kept+x.Lost() != 20_000 || len(x.Parked()) != 0 {
+	if kept := uint64(len(x.fresh())); kept != reservedWindow || kept+x.Lost() != 20_000 || len(x.Parked()) != 0 {
 		t.Errorf("%d hits were kept and %d lost", kept, x.Lost())
 	}
-	if err := x.Arm(Breakpoint{ID: 1, Places: x.entry("os.init")}); err == nil || !strings.Contains(err.Error(), "no room") {
+	if err := x.Arm(Breakpoint{ID: 1, Places: x.instructions("os.init", "main.run")}); err == nil || !strings.Contains(err.Error(), "no room") {
 		t.Errorf("arming gave %v", err)
 	}
 }

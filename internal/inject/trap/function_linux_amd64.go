@@ -1,64 +1,35 @@
 package trap
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"golang.org/x/arch/x86/x86asm"
 
 	"lull.example/lull/internal/inject/x86"
-	"lull.example/lull/internal/token"
 )
-
-// signalPath lists the prefixes of functions that may run with signals blocked,
-// where a trap kills the process: the runtime, what it imports, and fork.
-var signalPath = []string{
-	"runtime.", "runtime/cgo.", "runtime/internal/", "internal/runtime/",
-	"internal/abi.", "internal/bytealg.", "internal/byteorder.", "internal/chacha8rand.", "internal/cpu.",
-	"internal/godebugs.", "internal/strconv.", "internal/stringslite.", "math/bits.", "time.now",
-	"type:.hash.", "type:.eq.runtime.", "type:.eq.internal/",
-	"syscall.runtime_", "syscall.forkAndExecInChild", "syscall.raw", "syscall.RawSyscall",
-	"syscall.doCheckClonePidfd", "syscall.capTo",
-}
-
-// ordinaryRuntime lists the runtime's functions through which a program panics
-// or dies, and those at which a step can end. They run with signals open.
-var ordinaryRuntime = append([]string{"runtime.gopanic", "runtime.fatalpanic", "runtime.goexit", "runtime.main", token.StepFunction}, fatalRuntime...)
-
-// fatalRuntime lists those that a signal handler may call too. Once one has a trap,
-// the stub opens SIGTRAP for the handler.
-var fatalRuntime = []string{"runtime.throw", "runtime.fatal", "runtime.fatalthrow"}
-
-// unsafeToTrap says why a function may have no trap, or returns "".
-func (f *function) unsafeToTrap() string {
-	switch {
-	case slices.Contains(ordinaryRuntime, f.name):
-	case !strings.Contains(f.name, "."):
-		return "it is C or the runtime's assembly, which may run with signals blocked"
-	case f.early || slices.ContainsFunc(signalPath, func(prefix string) bool { return strings.HasPrefix(f.name, prefix) }):
-		return "the Go runtime may run it with signals blocked, where a trap is fatal"
-	}
-	return ""
-}
 
 // A function is decoded code, at its address in the process.
 type function struct {
-	name   string
-	start  uint64
-	code   []byte
-	starts []uint64 // of its instructions, as far as they can be decoded
-	body   uint64   // the first address after the stack check
-	// early says that it lies before runtime.sigtramp. The linker puts the runtime
-	// first, with the functions that it defines under other packages' names.
-	early bool
+	names   []string // the shortest first
+	start   uint64
+	code    []byte
+	starts  []uint64 // of its instructions, as far as they can be decoded
+	body    uint64   // the first address after the stack check
+	targets []uint64 // of its direct calls and jumps
+	unsafe  string   // why it may have no trap, or ""
+}
+
+func (f *function) isAny(names []string) bool {
+	return slices.ContainsFunc(f.names, func(name string) bool { return slices.Contains(names, name) })
 }
 
 func (f *function) holds(pc uint64) bool { return f != nil && pc-f.start < uint64(len(f.code)) }
 
 func (f *function) refuse(pc uint64, reason string) error {
-	return &RefusedError{PC: pc, Function: f.name, Reason: reason}
+	return &RefusedError{PC: pc, Function: f.names[0], Reason: reason}
 }
 
 func (f *function) decode() {
@@ -71,6 +42,9 @@ func (f *function) decode() {
 			return
 		}
 		at += inst.Len
+		if target, ok := inst.Args[0].(x86asm.Rel); ok && (inst.Op == x86asm.CALL || inst.Op == x86asm.JMP) {
+			f.targets = append(f.targets, f.start+uint64(at)+uint64(target))
+		}
 		if inCheck && compared && inst.Op == x86asm.JBE {
 			f.body = f.start + uint64(at)
 		}
@@ -87,8 +61,8 @@ const stackGuardOffset = 16
 // trapAddress returns where the trap for an address goes. The stack check runs
 // again when the stack grows or the goroutine yields, so a trap moves past it.
 func (f *function) trapAddress(pc uint64) (uint64, error) {
-	if reason := f.unsafeToTrap(); reason != "" {
-		return 0, f.refuse(pc, reason)
+	if f.unsafe != "" {
+		return 0, f.refuse(pc, f.unsafe)
 	}
 	if _, ok := slices.BinarySearch(f.starts, pc); !ok {
 		return 0, f.refuse(pc, "no instruction is known to begin there")
@@ -100,6 +74,7 @@ func (f *function) trapAddress(pc uint64) (uint64, error) {
 type codeReader struct {
 	*image
 	exe  io.ReaderAt
+	pid  int
 	bias uint64
 	last *function
 }
@@ -108,15 +83,31 @@ func (r *codeReader) functionAt(pc uint64) (*function, error) {
 	if r.last.holds(pc) {
 		return r.last, nil
 	}
-	s, ok := r.find(pc - r.bias)
-	if !ok {
+	f, err := r.read(pc)
+	if err == nil {
+		f.unsafe, err = r.unsafeToTrap(f)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.last = f
+	return f, nil
+}
+
+func (r *codeReader) read(pc uint64) (_ *function, err error) {
+	symbols := r.find(pc - r.bias)
+	if len(symbols) == 0 {
 		return nil, &RefusedError{PC: pc, Function: "no function", Reason: "it is outside the program's code"}
 	}
-	name, code, err := r.read(r.exe, s)
+	f := &function{start: symbols[0].start + r.bias, names: make([]string, len(symbols))}
+	f.code, err = r.code(r.exe, symbols[0].start, uint64(symbols[0].size))
+	for i := 0; i < len(symbols) && err == nil; i++ {
+		f.names[i], err = r.name(r.exe, symbols[i])
+	}
 	if err != nil {
 		return nil, fmt.Errorf("function at %#x: %w", pc, err)
 	}
-	r.last = &function{name: name, start: s.start + r.bias, code: code, early: s.start <= r.sigtramp}
-	r.last.decode()
-	return r.last, nil
+	slices.SortFunc(f.names, func(a, b string) int { return cmp.Compare(len(a), len(b)) })
+	f.decode()
+	return f, nil
 }

@@ -1,16 +1,12 @@
 package trap
 
 import (
-	"errors"
 	"math/bits"
 	"slices"
 	"unsafe"
 )
 
-const (
-	heapAt       = uint32(unsafe.Offsetof(sharedFile{}.heap))
-	triggerBytes = int(unsafe.Sizeof(trigger{}))
-)
+const triggerBytes = int(unsafe.Sizeof(trigger{}))
 
 // An allocator hands out the heap in blocks whose size is a power of two. It
 // lives in the agent, so a restart forgets only the blocks that were free.
@@ -20,16 +16,13 @@ type allocator struct {
 }
 
 // A retiredTrigger is off its site's list, but a thread may still be reading it.
-type retiredTrigger struct{ site, at uint32 }
-
-// triggerAt returns nil at the end of a list, and for an offset outside the heap:
-// the process can write to the file, and must not be able to crash the agent.
-func (m mapping) triggerAt(at uint32) *trigger {
-	if at < heapAt || at-heapAt > heapBytes-uint32(triggerBytes) || at%8 != 0 {
-		return nil
-	}
-	return (*trigger)(unsafe.Pointer(&m.bytes[at]))
+type retiredTrigger struct {
+	site *site
+	at   uint32
 }
+
+// triggerAt returns nil at the end of a list.
+func (p *Process) triggerAt(at uint32) *trigger { return inHeap[trigger](p.mapping, at) }
 
 // newTrigger returns the offset of a trigger that is blank but for its condition.
 func (p *Process) newTrigger(code []byte) (uint32, error) {
@@ -48,19 +41,6 @@ func (p *Process) newTrigger(code []byte) (uint32, error) {
 	return at, nil
 }
 
-// grow returns the offset of a block that has never been used.
-func (p *Process) grow(size uint32) (uint32, error) {
-	if size > heapBytes || p.header.heapUsed > heapBytes-size {
-		return 0, errors.New("the process has no room for more breakpoints or strings; clear some, or restart it")
-	}
-	at := heapAt + p.header.heapUsed
-	if err := p.reserve(unsafe.Pointer(&p.bytes[at]), uintptr(size)); err != nil {
-		return 0, err
-	}
-	p.header.heapUsed += size
-	return at, nil
-}
-
 // Keep copies text into the process for as long as that lives, and returns its
 // address there. That is outside Go's heap, like a string literal's.
 func (p *Process) Keep(text string) (uint64, error) {
@@ -70,7 +50,7 @@ func (p *Process) Keep(text string) (uint64, error) {
 	defer p.done()
 	p.arming.Lock()
 	defer p.arming.Unlock()
-	at, err := p.grow(uint32(min(len(text), heapBytes)/8+1) * 8)
+	at, err := p.grow(uint32(min(len(text), fileLimit) + 1))
 	if err != nil {
 		return 0, err
 	}
@@ -90,7 +70,7 @@ func (p *Process) freeTrigger(at uint32) {
 // that comes later cannot reach them.
 func (p *Process) collect() {
 	p.heap.retired = slices.DeleteFunc(p.heap.retired, func(r retiredTrigger) bool {
-		if p.sites[r.site].readers.Load() != 0 {
+		if r.site.readers.Load() != 0 {
 			return false
 		}
 		p.freeTrigger(r.at)

@@ -20,19 +20,22 @@ func (p *Process) Hits(after uint64) []Hit {
 	}
 	defer p.done()
 	after = max(after, p.header.acked.Load())
-	head := min(p.header.head.Load(), after+ringEntries)
+	head := min(p.header.head.Load(), after+largestWindow)
 	var hits []Hit
 	for seq := after + 1; seq <= head; seq++ {
-		e := &p.ring[seq%ringEntries]
-		if e.seq.Load() != seq {
-			if p.alive() {
+		e := p.entry(seq)
+		if e == nil {
+			if p.alive() && !p.header.outdated {
 				break
 			}
-			if e.seq.Load() != seq {
+			if e = p.entry(seq); e == nil {
 				continue // it died while writing, before the line ran
 			}
 		}
-		hit := Hit{Seq: seq, Breakpoint: e.id, PC: p.sites[e.site%maxSites].pc, Real: e.real, Outcome: Outcome(e.outcome), Park: e.park}
+		hit := Hit{Seq: seq, Breakpoint: e.id, Real: e.real, Outcome: Outcome(e.site & outcomeMask), Park: e.park, Pass: e.pass}
+		if s := inHeap[site](p.mapping, e.site&^outcomeMask); s != nil {
+			hit.PC = s.pc
+		}
 		if p.header.acked.Load() < seq { // else the entry may have been written over
 			hits = append(hits, hit)
 		}
@@ -52,9 +55,13 @@ func (p *Process) Ack(seq uint64) {
 	p.releasing.Lock()
 	defer p.releasing.Unlock()
 	acked, seq := p.header.acked.Load(), min(seq, p.header.head.Load())
-	for acked < seq && p.parkOf(Hit{Park: p.ring[(acked+1)%ringEntries].park}) == nil {
-		acked++
+	before := acked
+	for ; acked < seq; acked++ {
+		if e := p.entry(acked + 1); e != nil && p.parkOf(Hit{Park: e.park}) != nil {
+			break
+		}
 	}
+	p.freePages(before, acked)
 	p.header.acked.Store(acked)
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/hitcount"
 )
 
 func TestStopHoldsTheClockAndShowsRegisters(t *testing.T) {
@@ -101,35 +102,6 @@ func TestHoldEndsByItself(t *testing.T) {
 	}
 }
 
-func TestAgentTestedHitHoldsOnlyIfNotReleased(t *testing.T) {
-	x := start(t)
-	x.ask("ready")
-	x.allowHolds(time.Hour)
-	x.arm(Breakpoint{Places: x.entry("main.work"), AgentTests: true})
-	x.send("work", 1, 1)
-	hit := x.await()[0]
-	must.Happen(t, "the clock is held", x.clockHeld)
-	if waited := x.page.Real() - hit.Real; waited < int64(TestGrace) || !x.Release(hit) {
-		t.Errorf("held after %d ns, or not parked", waited)
-	}
-	x.allowHolds(time.Hour)
-	x.answer()
-
-	for attempt := 0; ; attempt++ { // a busy machine may miss the grace
-		mark := x.page.Mark()
-		x.send("work", 1, 1)
-		x.Release(x.await()[0])
-		must.Happen(t, "the thread has left", func() bool { x.allowHolds(time.Hour); return x.parks[0].taken == 0 })
-		x.allowHolds(time.Hour)
-		if x.answer(); x.page.Mark() == mark {
-			return
-		}
-		if attempt == 1000 {
-			t.Fatal("every promptly released hit held the clock")
-		}
-	}
-}
-
 func TestParksWithNoAgentDoNotAddUp(t *testing.T) {
 	for _, mode := range []Mode{Stop, Capture} {
 		x := start(t)
@@ -148,18 +120,39 @@ func TestParksWithNoAgentDoNotAddUp(t *testing.T) {
 	}
 }
 
-func TestCapturesPastTheirRateAreRecorded(t *testing.T) {
+func TestExtendedParkLastsTwoLimits(t *testing.T) {
+	t.Parallel()
+	const limit = 300 * time.Millisecond
 	x := start(t)
-	x.SetParkLimit(time.Hour)
-	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture, ParksPerSecond: 0.001})
-	x.send("work", 1, 50)
-	first := x.await()[0]
-	if first.Outcome != Parked || x.clockHeld() || !x.Release(first) {
-		t.Fatalf("the first hit was %+v", first)
+	x.SetParkLimit(limit)
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+	x.send("work", 1, 1)
+	hit := x.await()[0]
+	extended := x.Extend(hit) && x.page.Real()-hit.Real < int64(limit/2)
+	if x.answer(); extended && x.page.Real()-hit.Real < int64(2*limit) || x.Extend(hit) {
+		t.Error("the thread left early, or never")
 	}
-	x.answer()
-	if count := outcomes(x.fresh()); count[RateLimited] != 49 {
-		t.Errorf("the rest were %v", count)
+}
+
+func TestUnmetPassesStayInTheProcess(t *testing.T) {
+	t.Parallel()
+	x := start(t)
+	test, counter := must.Get(hitcount.Parse("% 1000", 7)), must.Get(x.counters.Get(1))
+	account, book := hitcount.Open(counter.Counter, test), hitcount.Book{}
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Record, Counter: counter})
+	x.ask("work", 1, 3)
+	book.Note("", account.Report())
+	grant, _ := book.Answer(test, account.Report(), 1)
+	account.Apply(grant)
+	x.ask("work", 4, 2500)
+	account.GiveBack()
+	x.ask("work", 1, 1)
+	var passes []uint64
+	for _, hit := range x.fresh() {
+		passes = append(passes, hit.Pass)
+	}
+	if slices.Sort(passes); !slices.Equal(passes, []uint64{1, 2, 3, 1000, 2000, 3000, 4000, 5000, 6000, 7000, 10_004}) {
+		t.Errorf("these passes left the process: %v", passes)
 	}
 }
 
@@ -230,15 +223,18 @@ func TestFullRingCountsWhatItLosesAndOutlivesTheProcess(t *testing.T) {
 	x.arm(Breakpoint{ID: 3, Places: x.entry("main.work"), Mode: Record})
 	x.ask("work", 4, 1000)
 	x.fresh()
-	x.ask("work", 4, ringEntries/4+25)
+	x.ask("work", 4, largestWindow/4+25)
 	must.Succeed(t, x.Close())
 	must.Succeed(t, x.in.Close())
 	must.Succeed(t, x.cmd.Wait())
 
 	x.Process = must.Get(Adopt(x.cmd.Process.Pid, x.file))
 	x.seen = 4000
-	if kept := len(x.Hits(0)); kept != ringEntries || len(x.fresh()) != kept || x.Lost() != 100 {
+	if kept := len(x.Hits(0)); kept != largestWindow || len(x.fresh()) != kept || x.Lost() != 100 {
 		t.Errorf("%d hits were kept and %d lost", kept, x.Lost())
+	}
+	if used := x.bytesUsed(); used > memberBytes {
+		t.Errorf("the file still takes %d bytes", used)
 	}
 	if err := x.Arm(Breakpoint{}); !errors.Is(err, ErrExited) {
 		t.Errorf("arming the dead gave %v", err)

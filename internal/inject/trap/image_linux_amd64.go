@@ -17,13 +17,18 @@ import (
 // An image is what traps need to know of one build. Its addresses are the
 // file's: a process adds its load bias. It holds no names, to stay small.
 type image struct {
-	entry      uint64
-	text       elf.SectionHeader
-	sigtramp   uint64
-	gAt        int64    // where a thread keeps its g, from its FS base
-	stepEntry  uint64   // token.StepFunction, or 0
-	functions  []symbol // by address
-	namesStart int64    // the string table's offset in the file
+	entry              uint64
+	text               elf.SectionHeader
+	sigtramp           uint64
+	gAt                int64    // where a thread keeps its g, from its FS base
+	stepEntry          uint64   // token.StepFunction, or 0
+	ownTrap            uint64   // the trap that runtime.Breakpoint executes, or 0
+	beforeFork         []uint64 // the hooks that block signals for a fork
+	fipsStart, fipsEnd uint64
+	functions          []symbol // by address; one function may have several names
+	namesStart         int64    // the string table's offset in the file
+
+	forkCode memo.Cache[map[uint64]bool] // see runsInFork
 }
 
 type symbol struct {
@@ -66,10 +71,21 @@ func readImage(exe io.ReaderAt) (*image, error) {
 			continue
 		}
 		img.functions = append(img.functions, symbol{start: s.Value, size: uint32(s.Size), name: s.Name})
-		if table.IsNamed(s, "runtime.sigtramp.abi0") {
+		switch {
+		case table.IsNamed(s, "runtime.sigtramp.abi0"):
 			img.sigtramp = s.Value
-		} else if table.IsNamed(s, token.StepFunction) {
+		case table.IsNamed(s, token.StepFunction):
 			img.stepEntry = s.Value
+		case table.IsNamed(s, "runtime.breakpoint.abi0"):
+			img.ownTrap = s.Value
+		case table.IsNamed(s, "syscall.runtime_BeforeFork"), table.IsNamed(s, "syscall.runtime_BeforeFork.abi0"):
+			img.beforeFork = append(img.beforeFork, s.Value)
+		case table.IsNamed(s, "go:textfipsstart"):
+			img.fipsStart = s.Value
+		case table.IsNamed(s, "go:textfipsend"):
+			img.fipsEnd = s.Value
+		case table.IsNamed(s, "_rt0_amd64_linux_lib"):
+			return nil, ErrEmbedded
 		}
 	}
 	if img.sigtramp == 0 {
@@ -89,24 +105,34 @@ func threadOffset(f *elf.File, variable uint64) int64 {
 	return -8
 }
 
-// find returns the function that holds an address.
-func (img *image) find(addr uint64) (symbol, bool) {
-	i, _ := slices.BinarySearchFunc(img.functions, addr+1, func(s symbol, addr uint64) int { return cmp.Compare(s.start, addr) })
-	if i == 0 || addr-img.functions[i-1].start >= uint64(img.functions[i-1].size) {
-		return symbol{}, false
+// find returns the symbols of the function that holds an address.
+func (img *image) find(addr uint64) []symbol {
+	search := func(addr uint64) int {
+		i, _ := slices.BinarySearchFunc(img.functions, addr, func(s symbol, addr uint64) int { return cmp.Compare(s.start, addr) })
+		return i
 	}
-	return img.functions[i-1], true
+	end := search(addr + 1)
+	if end == 0 {
+		return nil
+	}
+	symbols := slices.Clone(img.functions[search(img.functions[end-1].start):end])
+	return slices.DeleteFunc(symbols, func(s symbol) bool { return addr-s.start >= uint64(s.size) })
 }
 
-// read returns a function's name, which may be cut short, and its code.
-func (img *image) read(exe io.ReaderAt, s symbol) (string, []byte, error) {
-	name, code := make([]byte, 256), make([]byte, s.size)
+// name returns a symbol's name, which may be cut short.
+func (img *image) name(exe io.ReaderAt, s symbol) (string, error) {
+	name := make([]byte, 256)
 	if n, err := exe.ReadAt(name, img.namesStart+int64(s.name)); n == 0 {
-		return "", nil, fmt.Errorf("read the program's symbols: %w", err)
-	}
-	if _, err := exe.ReadAt(code, int64(s.start-img.text.Addr+img.text.Offset)); err != nil {
-		return "", nil, fmt.Errorf("read the program's code: %w", err)
+		return "", fmt.Errorf("read the program's symbols: %w", err)
 	}
 	name, _, _ = bytes.Cut(name, []byte{0})
-	return string(bytes.TrimSuffix(name, []byte(".abi0"))), code, nil
+	return string(bytes.TrimSuffix(name, []byte(".abi0"))), nil
+}
+
+func (img *image) code(exe io.ReaderAt, start, size uint64) ([]byte, error) {
+	code := make([]byte, size)
+	if _, err := exe.ReadAt(code, int64(start-img.text.Addr+img.text.Offset)); err != nil {
+		return nil, fmt.Errorf("read the program's code: %w", err)
+	}
+	return code, nil
 }

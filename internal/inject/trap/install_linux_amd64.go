@@ -2,15 +2,16 @@ package trap
 
 import (
 	"cmp"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/x86"
@@ -44,50 +45,51 @@ func Install(t *tracee.Tracee, path string, hostClock clock.Stub) (*Process, err
 	entry, _ := t.Auxv(tracee.AtEntry)
 	bias := entry - img.entry
 
-	_ = os.Remove(path) // an earlier process may still have it mapped
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	m, err := createFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	p, err := create(t.Pid(), f, img.text.Addr+bias, img.text.Size)
-	if err != nil {
-		return nil, errors.Join(err, os.Remove(path))
-	}
+	p := newProcess(t.Pid(), m)
 	h := &p.header
 	h.clockNow, h.clockHoldUntil, h.clockHold, h.clockRing = hostClock.Real, hostClock.HoldUntil, hostClock.Hold, hostClock.Ring
-	h.gAt = img.gAt
+	h.text, h.textBytes, h.gAt = img.text.Addr+bias, img.text.Size, img.gAt
 	if img.stepEntry != 0 {
 		h.stepEntry = img.stepEntry + bias
 	}
-	if err := p.inject(t, f, img.sigtramp+bias); err != nil {
+	if img.ownTrap != 0 {
+		h.ownTrap = img.ownTrap + bias
+	}
+	if err := p.inject(t, img.sigtramp+bias); err != nil {
 		return nil, errors.Join(fmt.Errorf("install the trap stub: %w", err), p.Close(), os.Remove(path))
 	}
 	return p, nil
 }
 
-func create(pid int, f *os.File, text, textBytes uint64) (*Process, error) {
-	if err := f.Truncate(int64(fileBytes(textBytes))); err != nil {
-		return nil, err
+// share maps the file and the scratch in the process.
+func (p *Process) share(t *tracee.Tracee) (err error) {
+	const readWrite = unix.PROT_READ | unix.PROT_WRITE
+	h := &p.header
+	if p.memory, err = openMemory(p.pid); err != nil {
+		return err
 	}
-	m, err := mapFile(f, fileBytes(textBytes))
+	ids := namespaceIDs(proc.Path(p.pid, "."))
+	if len(ids) == 0 {
+		return ErrExited
+	}
+	h.pid, _ = strconv.ParseUint(string(ids[len(ids)-1]), 10, 64) // the kernel wrote it
+	if h.base, err = t.MapShared(p.file, 0, fileLimit, readWrite, 0); err != nil {
+		return err
+	}
+	fd, err := unix.MemfdCreate("lull-copies", unix.MFD_CLOEXEC)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	p := newProcess(pid, m)
-	if err := m.reserve(unsafe.Pointer(&m.header), unsafe.Sizeof(m.header)); err != nil {
-		return nil, errors.Join(err, p.Close())
+	p.scratch = os.NewFile(uintptr(fd), "lull-copies")
+	if err := p.scratch.Truncate(int64(unsafe.Sizeof(scratch{}))); err != nil {
+		return err
 	}
-	if p.memory, err = openMemory(pid); err != nil {
-		return nil, errors.Join(err, p.Close())
-	}
-	var nonce [8]byte
-	_, _ = rand.Read(nonce[:]) // it never fails
-	h := &m.header
-	h.magic, h.nonce = fileMagic, binary.LittleEndian.Uint64(nonce[:])
-	h.text, h.textBytes = text, textBytes
-	h.parkLimit.Store(int64(DefaultParkLimit))
-	return p, nil
+	h.scratch, err = t.MapShared(p.scratch, 0, int(unsafe.Sizeof(scratch{})), readWrite, 0)
+	return err
 }
 
 // The code mapping holds the entry, then the start of runtime.sigtramp, which the
@@ -97,9 +99,9 @@ const (
 	stubAt      = 128
 )
 
-func (p *Process) inject(t *tracee.Tracee, f *os.File, sigtramp uint64) (err error) {
+func (p *Process) inject(t *tracee.Tracee, sigtramp uint64) (err error) {
 	h := &p.header
-	if h.base, err = t.MapShared(f, 0, len(p.bytes), unix.PROT_READ|unix.PROT_WRITE, 0); err != nil {
+	if err := p.share(t); err != nil {
 		return err
 	}
 	at, err := t.MapAnonymous(h.text, codeBytes, unix.PROT_READ|unix.PROT_EXEC)

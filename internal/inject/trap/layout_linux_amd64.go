@@ -1,14 +1,12 @@
 package trap
 
 import (
-	"errors"
-	"fmt"
-	"os"
 	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/inject/trap/reloc"
 	"lull.example/lull/internal/token/abi"
@@ -18,63 +16,62 @@ import (
 // types and constants through go_asm.h.
 
 const (
-	fileMagic = 0x3370_6172_746c_6c6c // changes with the layout
+	fileMagic = 0x3470_6172_746c_6c6c // changes with the layout
 
-	parkBits    = 9
-	parkSlots   = 1 << parkBits
-	ringEntries = 1 << 17
-	copySlots   = 16
-	copyPages   = 96
-	heapBytes   = 64 << 20
+	parkBits  = 9
+	parkSlots = 1 << parkBits
+	// fileLimit is how much of the file is mapped. The file itself starts small and grows.
+	fileLimit = 80 << 20
 	// codeBytes fits between the pages that launch keeps at 1 MiB and a program
 	// that is linked at the usual 4 MiB.
 	codeBytes = 3<<20 - 64<<10
-	slotsAt   = 4096 // in the code mapping, after the stub
+	slotsAt   = 8192 // in the code mapping, after the stub
 	slotBytes = reloc.SlotSize
 	maxSites  = (codeBytes - slotsAt) / slotBytes
 )
 
-// The file is sparse: only the pages in use take memory. After it comes the
-// index, a uint32 for each byte of the program's text: 0, or 1 + a site's number.
+// The start of the file. After it comes the heap, of sites, triggers and all else.
 type sharedFile struct {
 	header header
-	_      [4096 - unsafe.Sizeof(header{})]byte
 	parks  [parkSlots]park
-	ring   [ringEntries]entry
-	sites  [maxSites]site
-	heap   [heapBytes]byte // triggers
-	copies [copySlots]threadCopy
 }
 
-const indexAt = unsafe.Sizeof(sharedFile{})
-
-// Addresses are the process's own.
+// Addresses are the process's own. Offsets are in the file.
 type header struct {
 	magic uint64
 	nonce uint64 // tells this process from a later one with its pid
 	base  uint64 // of this file
+	pid   uint64 // as the process knows it
 
 	text, textBytes uint64
 	stub, stubBytes uint64
 	slots           uint64
 	goHandler       uint64 // goes on into runtime.sigtramp
 	stepEntry       uint64
-	gAt             int64 // where a thread keeps its g, from its FS base
+	ownTrap         uint64
+	scratch         uint64
+	counters        uint64
 
 	clockNow, clockHoldUntil, clockHold, clockRing uint64
 
+	gAt int64 // where a thread keeps its g, from its FS base
 	// Offsets in a g, of the request that it serves and of the hold on its reply.
 	gServing, gHold uint64
 
 	parkLimit atomic.Int64
-	siteCount atomic.Uint32
-	heapUsed  uint32
+	// index finds a site by its address: the offset of a hash table of sites'
+	// offsets, and above that the table's length less one.
+	index    atomic.Uint64
+	rings    [ringTiers]ring
+	heapEnd  uint32
+	outdated bool // see convert
 
-	_     [64]byte      // keeps what threads write off the lines that they only read
-	head  atomic.Uint64 // the newest sequence number given out
-	acked atomic.Uint64
-	lost  atomic.Uint64
-	// Parks without a hold run up a debt of real time, which is paid at debtEnd.
+	_       [64]byte      // keeps what threads write off the lines that they only read
+	head    atomic.Uint64 // the newest sequence number given out
+	acked   atomic.Uint64
+	lost    atomic.Uint64
+	spilled atomic.Uint64 // about the newest number in the last ring
+	// Parks that run out run up a debt of real time, which is paid at debtEnd.
 	debtEnd, lastParkEnd int64
 	copiesMade           atomic.Uint32
 	hushedUntil          atomic.Int64 // see Hush
@@ -83,11 +80,15 @@ type header struct {
 	openSignals atomic.Uint64
 }
 
+// hashFactor spreads addresses over the index, by bits 40 and up of their product.
+const hashFactor = 0x9E37_79B9_7F4A_7C15
+
 // A site is an address that has ever had a trap. It stays for good, since a
-// trap may be in flight. Site n runs its instruction in slot n.
+// trap may be in flight.
 type site struct {
 	pc       uint64
-	triggers atomic.Uint32 // the offset in the file of the first, or 0
+	slot     uint64        // the address at which its instruction runs
+	triggers atomic.Uint32 // the offset of the first, or 0
 	readers  atomic.Uint32 // threads that are walking the triggers
 	original [16]byte
 }
@@ -98,23 +99,55 @@ type trigger struct {
 	id         uint32
 	size       uint32 // of its block of the heap
 	mode       uint8
-	tests      bool
 	holdsReply bool
-	interval   int64 // between parks
-	burst      int64 // how far due may be ahead of real time
-	due        int64
+	postponed  atomic.Int64 // until when it does not park without a hold
+	counter    uint64       // an address, or 0
+	epoch      uint64       // of the counter, which may be put to another use
 	faults     [cond.Faults]atomic.Uint64
 }
 
-// An entry is a hit in the ring. The stub writes seq last.
-type entry struct {
-	seq     atomic.Uint64
-	real    int64
-	id      uint32
-	outcome uint32
-	site    uint32
-	park    uint32
+// A ring holds hits by their numbers. A hit goes in the first ring whose window
+// reaches from the last acknowledged number to its own.
+type ring struct {
+	at, length uint32
+	window     atomic.Uint64 // 0 until the ring is made
 }
+
+// The rings' windows. The first two have their memory from the start. The last
+// takes it as it fills, and gives it back as it is read.
+const (
+	ringTiers      = 3
+	smallWindow    = 256
+	reservedWindow = 12 << 10
+	largestWindow  = 1 << 17
+	entryBytes     = uint32(unsafe.Sizeof(entry{}))
+	entriesInAPage = pageBytes / entryBytes
+	outcomeMask    = 7
+)
+
+// An entry is a hit in a ring. The stub writes seq last.
+type entry struct {
+	seq  atomic.Uint32 // the low half
+	site uint32        // an offset, plus the outcome
+	real int64
+	id   uint32
+	park uint32
+	pass uint64
+}
+
+// Offsets in a counter.
+//
+//nolint:unused // the stub uses them
+const (
+	counterEpoch   = unsafe.Offsetof(hitcount.Counter{}.Epoch)
+	counterPasses  = unsafe.Offsetof(hitcount.Counter{}.Passes)
+	counterVersion = unsafe.Offsetof(hitcount.Counter{}.Version)
+	counterFirst   = unsafe.Offsetof(hitcount.Counter{}.First)
+	counterLast    = unsafe.Offsetof(hitcount.Counter{}.Last)
+	counterFrom    = unsafe.Offsetof(hitcount.Counter{}.From)
+	counterTo      = unsafe.Offsetof(hitcount.Counter{}.To)
+	counterPeriod  = unsafe.Offsetof(hitcount.Counter{}.Period)
+)
 
 // A park is where one thread waits.
 type park struct {
@@ -125,21 +158,41 @@ type park struct {
 	uses    uint32
 	sharers atomic.Uint32 // hits that wait here
 	tid     atomic.Uint64
+	extra   atomic.Int64  // see Extend
 	context atomic.Uint64 // the address of the thread's ucontext
 	g       atomic.Uint64
 }
 
+// The scratch is memory of the process's that is in no file system.
+type scratch struct {
+	copies [copySlots]threadCopy
+	// A thread whose signal stack is too small borrows one of these.
+	stacksTaken [spareStacks]uint32
+	stacks      [spareStacks][spareStackBytes]byte
+}
+
+const (
+	copySlots       = 16
+	copyPages       = 96
+	spareStacks     = 32
+	spareStackBytes = 32 << 10
+)
+
 // A threadCopy keeps what a thread was at a hit, if the agent did not come in time:
 // its registers, and the pages that are fewest pointers away from them.
 type threadCopy struct {
-	park    atomic.Uint32 // the wait that it stands for; 0 while it is written
+	copyHead
+	pages [copyPages][pageBytes]byte
+}
+
+type copyHead struct {
+	park    uint32 // the wait that it stands for; 0 while it is written
 	taken   uint32
 	count   uint64
 	tid, g  uint64
 	context [contextFloat + 8]byte
 	float   [512]byte
 	addrs   [copyPages]uint64
-	pages   [copyPages][pageBytes]byte
 }
 
 // Limits on what the stub copies.
@@ -176,28 +229,38 @@ type frame struct {
 	catch             uint64 // where a fault leads: a word of the stack, and above it an offset in the file
 	steps             int64  // that the condition has left
 	saved             [6]uint64
-	now               int64 // when the first breakpoint matched
+	sp                uint64 // as the kernel left it
+	borrowed          uint64 // the address of the flag of a spare stack, or 0
+	now               int64  // when the first breakpoint matched
 	holdUntil         int64
-	holdAt            int64 // when to hold the clock; 0 for never
 	deadline          int64 // when the wait without a hold ends
 	timeout           unix.Timespec
 	signals           uint64
-	site              uint32
+	site              uint64
 	parkers           uint32
 	parkName          uint32
+	unparked          uint32 // the outcome of hits that could not park
+	holds             bool
 	waits             bool // some hit wants the thread to wait with no hold
 	holdsReply        bool
 	copying           bool
 	queued, scanned   uint64 // objects
 	stackAt, stackEnd uint64 // the part that is copied
-	values            [cond.MaxDepth + 1]uint64
-	matches           [MaxSharers]uint64 // an id, and an outcome above it
-	objects           [copyObjects]uint64
+	values            [cond.MaxDepth + 2]uint64
+	matches           [MaxSharers]match // and later, the addresses of objects to copy
+}
+
+//nolint:unused // the stub uses it
+type match struct {
+	id, outcome uint32
+	pass        uint64
+	entry       uint64 // an address
 }
 
 // Offsets in the kernel's ucontext, and the index there of each DWARF register,
 // four bits each.
 const (
+	contextStack     = 16 // a stack_t
 	contextRegisters = 40
 	contextPC        = contextRegisters + 16*8
 	contextFlags     = contextRegisters + 17*8
@@ -206,45 +269,11 @@ const (
 	registerIndexes  = 0x76543210_FA89BECD
 )
 
-// A park without a hold adds a multiple of its length to the debt, and none
-// waits while the debt is over debtLimits park limits. The thread is then only
-// copied, up to copyDebtLimits. So such hits take at most a quarter of a process's
-// time, or a tenth if the agent answers none.
+// A park that the agent does not end adds a multiple of its length to the debt, and
+// none waits while the debt is over debtLimits park limits. The thread is then only
+// copied, up to copyDebtLimits. So an absent agent costs a tenth of a process's time.
 const (
-	releasedCost   = 4
 	expiredCost    = 10
 	debtLimits     = 10
 	copyDebtLimits = 30
 )
-
-// A mapping is the agent's view of the file.
-type mapping struct {
-	*sharedFile
-	bytes []byte
-}
-
-func fileBytes(textBytes uint64) int { return int(indexAt) + 4*int(textBytes) }
-
-func mapFile(f *os.File, size int) (mapping, error) {
-	bytes, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return mapping{}, fmt.Errorf("map %s: %w", f.Name(), err)
-	}
-	_ = unix.Madvise(bytes, unix.MADV_RANDOM) // on a disk, reading ahead would fill the holes
-	return mapping{(*sharedFile)(unsafe.Pointer(&bytes[0])), bytes}, nil
-}
-
-func (m mapping) index(pc uint64) *atomic.Uint32 {
-	return (*atomic.Uint32)(unsafe.Pointer(&m.bytes[uint64(indexAt)+4*(pc-m.header.text)]))
-}
-
-// reserve gives memory to size bytes at p. Without it, a write to a full file
-// system would kill the writer.
-func (m mapping) reserve(p unsafe.Pointer, size uintptr) error {
-	start := uintptr(p) - uintptr(unsafe.Pointer(m.sharedFile))
-	err := unix.Madvise(m.bytes[start&^4095:start+size], unix.MADV_POPULATE_WRITE)
-	if err != nil && !errors.Is(err, unix.EINVAL) { // kernels before 5.14 lack this advice
-		return fmt.Errorf("no room for breakpoints; free some space in the agent's runtime folder: %w", err)
-	}
-	return nil
-}

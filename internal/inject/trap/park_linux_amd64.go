@@ -36,6 +36,20 @@ func (p *Process) IsParked(hit Hit) bool {
 	return p.parkOf(hit) != nil && p.alive()
 }
 
+// Extend makes a thread that waits with no hold wait for one more park limit, as
+// the agent has begun to read it. It reports whether the thread was still parked.
+func (p *Process) Extend(hit Hit) bool {
+	if !p.use() {
+		return false
+	}
+	defer p.done()
+	slot := p.parkOf(hit)
+	if slot != nil {
+		slot.extra.Store(p.header.parkLimit.Load())
+	}
+	return slot != nil
+}
+
 // Release gives up a hit's claim on its thread, which goes on once every hit
 // with the same Park has been released. It reports whether the thread was still
 // parked. Releasing a hit twice does no harm.
@@ -71,9 +85,6 @@ func (p *Process) Parked() []Hit {
 		return nil
 	}
 	defer p.done()
-	if p.header.siteCount.Load() == 0 {
-		return nil // reading the parks would give them memory
-	}
 	var hits []Hit
 	for i := range p.parks {
 		if name := p.parks[i].state.Load(); name != 0 {

@@ -3,7 +3,6 @@ package trap
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -30,28 +29,30 @@ type Process struct {
 	nestedNamespace func() bool // whether its thread IDs differ from ours
 
 	// life is held for reading by every use of the mapping and of memory.
-	life sync.RWMutex
-	mapping
-	memory *os.File // nil if the process was dead when adopted
+	life     sync.RWMutex
+	*mapping          // nil once closed
+	scratch  *os.File // nil if adopted: then it is read in the process
+	memory   *os.File // nil if the process was dead when adopted
 
 	arming       sync.Mutex
-	siteAt       map[uint64]uint32   // by PC
-	armed        map[uint32][]uint32 // each breakpoint's sites
+	siteAt       map[uint64]*site   // by PC
+	sites        []*site            // by slot
+	armed        map[uint32][]*site // each breakpoint's sites
 	heap         allocator
-	trappedPage  map[uint64][]uint32 // each page's sites
-	lastFunction *function           // steps arm one function again and again
+	trappedPage  map[uint64][]*site // each page's sites
+	lastFunction *function          // steps arm one function again and again
 
 	releasing sync.Mutex
 	released  map[uint32]releases // by park slot
 }
 
-func newProcess(pid int, m mapping) *Process {
+func newProcess(pid int, m *mapping) *Process {
 	return &Process{
 		pid: pid, mapping: m,
 		nestedNamespace: sync.OnceValue(func() bool { return len(namespaceIDs(proc.Path(pid, "."))) > 1 }),
-		siteAt:          map[uint64]uint32{},
-		armed:           map[uint32][]uint32{},
-		trappedPage:     map[uint64][]uint32{},
+		siteAt:          map[uint64]*site{},
+		armed:           map[uint32][]*site{},
+		trappedPage:     map[uint64][]*site{},
 		released:        map[uint32]releases{},
 	}
 }
@@ -59,27 +60,14 @@ func newProcess(pid int, m mapping) *Process {
 // Adopt takes over the file that an earlier agent made for a process, with its
 // breakpoints and hits. The process may have exited: its hits can still be read.
 func Adopt(pid int, path string) (*Process, error) {
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
+	if err := convert(pid, path); err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
-	}
-	foreign := fmt.Errorf("%s is not a breakpoint file of this version of lull; restart the service", path)
-	if info.Size() < int64(indexAt) {
-		return nil, foreign
-	}
-	m, err := mapFile(f, int(info.Size()))
+	m, err := openFile(path)
 	if err != nil {
 		return nil, err
 	}
 	p := newProcess(pid, m)
-	if m.header.magic != fileMagic || fileBytes(m.header.textBytes) != len(m.bytes) {
-		return nil, errors.Join(foreign, p.Close())
-	}
 	if p.memory, err = openMemory(pid); err != nil && !errors.Is(err, ErrExited) {
 		return nil, errors.Join(err, p.Close())
 	}
@@ -98,21 +86,24 @@ func Adopt(pid int, path string) (*Process, error) {
 func (p *Process) Close() error {
 	p.life.Lock()
 	defer p.life.Unlock()
-	if p.sharedFile == nil {
+	if p.mapping == nil {
 		return nil
 	}
 	if p.memory != nil {
 		_ = p.memory.Close() // nothing is buffered
 	}
-	bytes := p.bytes
-	p.mapping, p.memory = mapping{}, nil
-	return unix.Munmap(bytes)
+	if p.scratch != nil {
+		_ = p.scratch.Close()
+	}
+	m := p.mapping
+	p.mapping, p.memory, p.scratch = nil, nil, nil
+	return m.close()
 }
 
 // use reports whether the Process is open. If so, it stays open until done.
 func (p *Process) use() bool {
 	p.life.RLock()
-	if p.sharedFile == nil {
+	if p.mapping == nil {
 		p.life.RUnlock()
 		return false
 	}
@@ -139,6 +130,26 @@ func (p *Process) StepEntry() uint64 {
 	return p.header.stepEntry
 }
 
+// OwnTrap returns the address of the trap that runtime.Breakpoint executes, or 0 if
+// the program has none. Once that has been armed, the program goes on after it.
+func (p *Process) OwnTrap() uint64 {
+	if !p.use() {
+		return 0
+	}
+	defer p.done()
+	return p.header.ownTrap
+}
+
+// Outdated reports whether the last release of lull started the process. Adopt has
+// then taken out its traps. Its hits can be read, and Arm fails with ErrOutdated.
+func (p *Process) Outdated() bool {
+	if !p.use() {
+		return false
+	}
+	defer p.done()
+	return p.header.outdated
+}
+
 // Armed returns the IDs of the armed breakpoints, in order.
 func (p *Process) Armed() []uint32 {
 	p.arming.Lock()
@@ -156,16 +167,16 @@ func (p *Process) Original(pc, sp uint64) (uint64, uint64) {
 	defer p.done()
 	p.arming.Lock()
 	defer p.arming.Unlock()
-	if n, ok := p.siteAt[pc-1]; ok {
-		if inst, err := x86.Decode(p.sites[n].original[:]); err == nil && inst.Len > 1 {
+	if s := p.siteAt[pc-1]; s != nil {
+		if inst, err := x86.Decode(s.original[:]); err == nil && inst.Len > 1 {
 			return pc - 1, sp
 		}
 	}
 	n := (pc - p.header.slots) / slotBytes
-	if n >= uint64(len(p.siteAt)) {
+	if n >= uint64(len(p.sites)) {
 		return pc, sp
 	}
-	start := p.slotOf(uint32(n))
+	start := p.sites[n].slot
 	slot, _ := reloc.Relocate(p.sites[n].original[:], p.sites[n].pc, start) // it worked when armed
 	for _, stop := range slot.Stops {
 		if pc == start+uint64(stop.Offset) {
@@ -185,15 +196,13 @@ func (p *Process) Unpatch(addr uint64, code []byte) {
 	p.arming.Lock()
 	defer p.arming.Unlock()
 	for page := addr / pageBytes; page <= (addr+uint64(len(code)))/pageBytes; page++ {
-		for _, n := range p.trappedPage[page] {
-			if s := &p.sites[n]; s.pc-addr < uint64(len(code)) {
+		for _, s := range p.trappedPage[page] {
+			if s.pc-addr < uint64(len(code)) {
 				code[s.pc-addr] = s.original[0]
 			}
 		}
 	}
 }
-
-func (p *Process) slotOf(site uint32) uint64 { return p.header.slots + uint64(site)*slotBytes }
 
 func openMemory(pid int) (*os.File, error) {
 	f, err := os.OpenFile(proc.Path(pid, "mem"), os.O_RDWR, 0)

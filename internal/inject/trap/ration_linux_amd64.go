@@ -1,25 +1,13 @@
 package trap
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 // The stub knows only its own process. These let the agent, which knows the whole
 // host, make hits cheaper for a while. Times are those of Hit.Real.
 
 // Postpone makes a breakpoint's hits RateLimited until a time, unless they are Held.
 func (p *Process) Postpone(id uint32, until int64) {
-	p.eachTrigger(id, func(t *trigger) {
-		if due := until + t.burst; due > atomic.LoadInt64(&t.due) {
-			atomic.StoreInt64(&t.due, due)
-		}
-	})
-}
-
-// SetTestGrace says whether a breakpoint with AgentTests waits before it holds the clock.
-func (p *Process) SetTestGrace(id uint32, grace bool) {
-	p.eachTrigger(id, func(t *trigger) { t.tests = grace })
+	p.eachTrigger(id, func(t *trigger) { t.postponed.Store(max(until, t.postponed.Load())) })
 }
 
 // HushTime is how long Hush lasts.

@@ -144,10 +144,10 @@ func TestSignalPathIsRefused(t *testing.T) {
 				}
 				seen[pc] = true
 				switch callee := must.Get(program.functionAt(pc)); {
-				case slices.Contains(ordinaryRuntime, callee.name): // the process is dying already
-				case slices.ContainsFunc(beforeFork, func(s string) bool { return strings.HasPrefix(callee.name, s) }):
-				case callee.unsafeToTrap() == "":
-					t.Errorf("%s: %s calls %s, which is not refused", flags, queue[0].name, callee.name)
+				case slices.Contains(ordinaryRuntime, callee.names[0]): // the process is dying already
+				case slices.ContainsFunc(beforeFork, func(s string) bool { return strings.HasPrefix(callee.names[0], s) }):
+				case callee.unsafe == "":
+					t.Errorf("%s: %s calls %s, which is not refused", flags, queue[0].names, callee.names[0])
 				default:
 					queue = append(queue, callee)
 				}

@@ -14,9 +14,12 @@
 #define TRAP_FLAG  0x100
 
 #define SYS_rt_sigprocmask 14
+#define SYS_getpid         39
+#define SYS_sigaltstack    131
 #define SYS_gettid         186
 #define SYS_futex          202
 #define SIG_UNBLOCK        1
+#define SS_DISABLE         2
 #define FUTEX_WAIT         0
 
 // A held thread looks this often for a HoldUntil that has been brought forward.
@@ -24,21 +27,8 @@
 
 #define CLOCK(entry) MOVQ entry(R12), AX; CALL AX
 
-#define COPY(from, to, bytes) MOVQ from, SI; LEAQ to, DI; MOVL $(bytes), CX; REP; MOVSB
 #define CONTEXT_R14 (const_contextRegisters+6*8)
-#define CONTEXT_SP (const_contextRegisters+15*8)
-
-// The parts of copying a thread.
-#define TAKING    0
-#define REGISTERS 1
-#define HOLDING   2
-#define COPYING   3
-
-// RING_ENTRY turns a sequence number into the address of its entry.
-#define RING_ENTRY(r) \
-	ANDQ  $(const_ringEntries-1), r \
-	IMULQ $entry__size, r           \
-	LEAQ  sharedFile_ring(R12)(r*1), r
+#define CONTEXT_SP  (const_contextRegisters+15*8)
 
 // func stubStart() *byte
 TEXT ·stubStart(SB), NOSPLIT, $0-8
@@ -99,9 +89,17 @@ inSlot:
 	JCC  toGo
 
 	// A displaced instruction has faulted. Go makes a panic of that only at the
-	// instruction's own address. Sites are as large as slots.
-	ANDQ $~(const_slotBytes-1), R10
-	MOVQ (sharedFile_sites+site_pc)(R8)(R10*1), AX
+	// instruction's own address, so search the index for the slot's site.
+	ANDQ $~(const_slotBytes-1), R9
+	MOVL header_index(R8), R10
+	ADDQ R8, R10
+
+nextSite:
+	MOVL (R10), AX
+	ADDQ $4, R10
+	CMPQ R9, site_slot(R8)(AX*1) // offset 0 has the nonce there
+	JNE  nextSite
+	MOVQ site_pc(R8)(AX*1), AX
 	MOVQ AX, const_contextPC(DX)
 	ANDQ $~TRAP_FLAG, const_contextFlags(DX)
 	JMP  toGo
@@ -155,20 +153,93 @@ sigtrap:
 	CMPL  SI_CODE(SI), $SI_KERNEL
 	JNE   toGo
 	DECQ  R9
-	MOVQ  R9, AX
-	SUBQ  header_text(R8), AX
-	CMPQ  AX, header_textBytes(R8)
-	JCC   toGo
-	MOVL  const_indexAt(R8)(AX*4), AX
-	SUBL  $1, AX
-	JCS   toGo
+	MOVQ  header_index(R8), R10
+	MOVQ  R10, R11
+	SHRQ  $32, R11
+	JZ    toGo
+	MOVL  R10, R10
+	ADDQ  R8, R10
+	MOVQ  $const_hashFactor, CX
+	IMULQ R9, CX
+	SHRQ  $40, CX
 
-	// The trap is ours. From here on:
+probe:
+	ANDL  R11, CX
+	MOVL  (R10)(CX*4), AX
+	TESTL AX, AX
+	JZ    toGo
+	INCL  CX
+	CMPQ  R9, site_pc(R8)(AX*1)
+	JNE   probe
+
+	// The trap is ours. The signal stack needs room for the frame, and for as much
+	// again as the kernel has used, in case of a fault.
+	MOVQ R9, const_contextPC(DX)
+	LEAQ (R8)(AX*1), R9
+	MOVQ SP, R11
+	XORL R10, R10
+	MOVQ SP, AX
+	SUBQ const_contextStack(DX), AX
+	MOVQ (const_contextStack+16)(DX), CX
+	SUBQ AX, CX
+	JCS  enter // it is on no signal stack
+	ADDQ $(frame__size+2*const_hasherStackBytes), CX
+	CMPQ AX, CX
+	JCC  enter
+
+	// Borrow a stack, and turn off the thread's own, where a fault would now
+	// overwrite this signal's frame. Returning from the signal turns it on again.
+	PUSHQ DX
+
+borrow:
+	MOVQ header_scratch(R8), DI
+	LEAQ scratch_stacksTaken(DI), R10
+	LEAQ scratch_stacks(DI), SI
+	MOVL $const_spareStacks, CX
+
+tryStack:
+	ADDQ  $const_spareStackBytes, SI
+	MOVL  $1, AX
+	XCHGL AX, (R10)
+	TESTL AX, AX
+	JZ    borrowed
+	ADDQ  $4, R10
+	DECL  CX
+	JNZ   tryStack
+	LEAQ  -4(R10), DI
+	MOVL  $FUTEX_WAIT, SI
+	MOVL  $1, DX
+	PUSHQ $1000000
+	PUSHQ $0
+	MOVQ  SP, R10
+	MOVL  $SYS_futex, AX
+	SYSCALL
+	POPQ  AX
+	POPQ  AX
+	JMP   borrow
+
+borrowed:
+	POPQ DX
+	MOVQ SP, AX
+	LEAQ -40(SI), SP
+	MOVQ AX, 24(SP)
+	MOVQ SP, DI
+	MOVQ $SS_DISABLE, 8(DI)
+	XORL SI, SI
+	MOVL $SYS_sigaltstack, AX
+	SYSCALL
+	MOVQ 24(SP), R11
+
+enter:
+	// From here on:
 	//	BX   the ucontext      R13  the site, and later the park
 	//	BP   the frame         R14  the trigger under test, or 0
-	//	R12  the shared file   R15  the number of matches
-	SUBQ $(frame__size|8), SP
+	//	R12  the shared file   R15  the bytes of matches
+	SUBQ $frame__size, SP
+	ANDQ $~15, SP
 	MOVQ SP, CX
+	MOVQ R11, frame_sp(CX)
+	MOVQ R10, frame_borrowed(CX)
 	MOVQ BX, (frame_saved+0)(CX)
 	MOVQ BP, (frame_saved+8)(CX)
 	MOVQ R12, (frame_saved+16)(CX)
@@ -178,17 +249,15 @@ sigtrap:
 	MOVQ CX, BP
 	MOVQ DX, BX
 	MOVQ R8, R12
-	MOVQ R9, const_contextPC(BX)
-	MOVL AX, frame_site(BP)
-	IMULQ $site__size, AX
-	LEAQ sharedFile_sites(R12)(AX*1), R13
+	MOVQ R9, R13
+	MOVQ R13, frame_site(BP)
 	MOVQ header_gAt(R12), AX
 	MOVQ (AX)(FS), AX
 	MOVQ AX, frame_g(BP)
 	XORL R15, R15
-	MOVQ R15, frame_holdAt(BP)
 	MOVL R15, frame_parkers(BP)
 	MOVL R15, frame_parkName(BP)
+	MOVB R15, frame_holds(BP)
 	MOVB R15, frame_waits(BP)
 	MOVB R15, frame_holdsReply(BP)
 	MOVB R15, frame_copying(BP)
@@ -226,6 +295,44 @@ noValue:
 end:
 	TESTQ AX, AX
 	JZ    nextTrigger
+	XORL  R10, R10
+	MOVQ  trigger_counter(R14), SI
+	TESTQ SI, SI
+	JZ    hit
+	MOVQ  trigger_epoch(R14), AX
+	CMPQ  AX, const_counterEpoch(SI)
+	JNE   hit
+
+	// Count the pass, as R10, and drop it if its host knows that it is unmet.
+	INCL  R10
+	LOCK; XADDQ R10, const_counterPasses(SI)
+	INCQ  R10
+	MOVQ  const_counterVersion(SI), R11
+	TESTL $1, R11
+	JNZ   hit
+	CMPQ  R10, const_counterFirst(SI)
+	JCS   hit
+	CMPQ  R10, const_counterLast(SI)
+	JHI   hit
+	CMPQ  R10, const_counterTo(SI)
+	JHI   unmet
+	MOVQ  R10, AX
+	SUBQ  const_counterFrom(SI), AX
+	JCS   unmet
+	MOVQ  const_counterPeriod(SI), CX
+	TESTQ CX, CX
+	JZ    hit
+	XORL  DX, DX
+	DIVQ  CX
+	TESTQ DX, DX
+	JZ    hit
+
+unmet:
+	CMPQ R11, const_counterVersion(SI)
+	JEQ  nextTrigger
+
+hit:
+	MOVQ  R10, (frame_matches+match_pass)(BP)(R15*1)
 	TESTL R15, R15
 	JNZ   chooseOutcome
 	CLOCK(header_clockNow)
@@ -244,37 +351,18 @@ chooseOutcome:
 	CMPQ SI, frame_holdUntil(BP)
 	JGE  noHold
 	MOVL $const_Held, DI
-	CMPB trigger_tests(R14), $0
-	JEQ  setHoldAt
-	CMPQ frame_holdAt(BP), $0
-	JNE  parks
-	ADDQ $const_TestGrace, SI
-
-setHoldAt:
-	MOVQ SI, frame_holdAt(BP)
+	MOVB $1, frame_holds(BP)
 	JMP  parks
 
 noHold:
-	MOVL  $const_Overloaded, DI
+	MOVL   $const_Overloaded, DI
 	IMUL3Q $const_copyDebtLimits, header_parkLimit(R12), AX
-	ADDQ  SI, AX
-	CMPQ  AX, header_debtEnd(R12)
-	JLT   matched
-	MOVL  $const_RateLimited, DI
-
-admit:
-	MOVQ    trigger_due(R14), AX
-	MOVQ    AX, CX
-	SUBQ    SI, CX
-	CMPQ    CX, trigger_burst(R14)
-	JGT     matched
-	MOVQ    AX, CX
-	CMPQ    CX, SI
-	CMOVQLT SI, CX
-	ADDQ    trigger_interval(R14), CX
-	LOCK; CMPXCHGQ CX, trigger_due(R14)
-	JNE     admit
-
+	ADDQ   SI, AX
+	CMPQ   AX, header_debtEnd(R12)
+	JLT    matched
+	MOVL   $const_RateLimited, DI
+	CMPQ   SI, trigger_postponed(R14)
+	JLT    matched
 	MOVB   trigger_holdsReply(R14), AX
 	ORB    AX, frame_holdsReply(BP)
 	MOVL   $const_Copied, DI
@@ -290,10 +378,10 @@ parks:
 
 matched:
 	MOVL trigger_id(R14), AX
-	MOVL AX, frame_matches(BP)(R15*8)
-	MOVL DI, (frame_matches+4)(BP)(R15*8)
-	INCL R15
-	CMPL R15, $const_MaxSharers
+	MOVL AX, (frame_matches+match_id)(BP)(R15*1)
+	MOVL DI, (frame_matches+match_outcome)(BP)(R15*1)
+	ADDL $match__size, R15
+	CMPL R15, $(const_MaxSharers*match__size)
 	JEQ  tested
 
 nextTrigger:
@@ -307,6 +395,14 @@ tested:
 	JZ    resume
 	CMPL  frame_parkers(BP), $0
 	JEQ   number
+
+	// A child of a fork shares the file, but the agent would read its parent.
+	MOVL $const_Forked, frame_unparked(BP)
+	MOVL $SYS_getpid, AX
+	SYSCALL
+	CMPQ AX, header_pid(R12)
+	JNE  number
+	MOVL $const_Overloaded, frame_unparked(BP)
 
 	// Take a park slot before the hits show, so that the agent finds it ready.
 	LEAQ sharedFile_parks(R12), R13
@@ -328,6 +424,7 @@ tookPark:
 	SYSCALL
 	MOVQ AX, park_tid(R13)
 	MOVQ BX, park_context(R13)
+	MOVQ $0, park_extra(R13)
 	MOVQ frame_g(BP), AX
 	MOVQ AX, park_g(R13)
 	MOVL frame_parkers(BP), AX
@@ -340,81 +437,32 @@ tookPark:
 	MOVL AX, frame_parkName(BP)
 	MOVL AX, park_state(R13)
 
-number:
-	// Claim the numbers after AX, up to SI. Touch their entries first: once they
-	// are claimed, no fault may leave them empty.
-	MOVQ header_head(R12), AX
-	LEAQ (AX)(R15*1), SI
-	MOVQ SI, CX
-	SUBQ header_acked(R12), CX
-	CMPQ CX, $const_ringEntries
-	JGT  overflow
-	MOVQ SI, CX
-
-touch:
-	MOVQ CX, DX
-	RING_ENTRY(DX)
-	LOCK; ORQ $0, entry_seq(DX)
-	DECQ CX
-	CMPQ CX, AX
-	JNE  touch
-	LOCK; CMPXCHGQ SI, header_head(R12)
-	JNE  number
-
-record:
-	// The last is written first, so that the agent sees all of them or none.
-	MOVQ SI, DX
-	RING_ENTRY(DX)
-	MOVQ frame_now(BP), AX
-	MOVQ AX, entry_real(DX)
-	MOVL frame_site(BP), AX
-	MOVL AX, entry_site(DX)
-	MOVL (frame_matches-8)(BP)(R15*8), AX
-	MOVL AX, entry_id(DX)
-	MOVL (frame_matches-4)(BP)(R15*8), DI
-	XORL AX, AX
-	MOVL $(1<<const_Held|1<<const_Parked|1<<const_Copied), CX
-	BTL  DI, CX
-	JCC  commit
-	ORL  frame_parkName(BP), AX
-	JNZ  commit
-	MOVL $const_Overloaded, DI // every park slot is taken
-
-commit:
-	MOVL AX, entry_park(DX)
-	MOVL DI, entry_outcome(DX)
-	MOVQ SI, entry_seq(DX)
-	DECQ SI
-	DECL R15
-	JNZ  record
+#include "ring_amd64.h"
 
 	CMPL frame_parkName(BP), $0
 	JEQ  ringAndResume
-	MOVQ frame_holdAt(BP), AX
-	CMPQ AX, frame_now(BP)
-	JEQ  hold
+	MOVQ frame_now(BP), AX
+	CMPB frame_waits(BP), $0
+	JEQ  2(PC)
+	ADDQ header_parkLimit(R12), AX
+	MOVQ AX, frame_deadline(BP)
+	CMPB frame_holds(BP), $0
+	JEQ  ringBell
+	CLOCK(header_clockHold)
+
+ringBell:
 	CLOCK(header_clockRing)
 
-	// Wait with no hold: until it is time to hold, or else for the park limit.
-	MOVQ  frame_holdAt(BP), AX
-	TESTQ AX, AX
-	JNZ   5(PC)
-	MOVQ  frame_now(BP), AX
-	CMPB  frame_waits(BP), $0
-	JEQ   2(PC)
-	ADDQ  header_parkLimit(R12), AX
-	MOVQ  AX, frame_deadline(BP)
-
 wait:
-	// R15 is 1 once the clock is held.
 	MOVL  frame_parkName(BP), AX
 	CMPL  AX, park_state(R13)
-	JNE   released
+	JNE   unpark
 	CLOCK(header_clockNow)
 	MOVQ  AX, R14
 	MOVQ  frame_deadline(BP), AX
-	TESTL R15, R15
-	JZ    sleep
+	ADDQ  park_extra(R13), AX
+	CMPB  frame_holds(BP), $0
+	JEQ   sleep
 	CLOCK(header_clockHoldUntil) // second, as a freeze may come between the two
 
 sleep:
@@ -434,190 +482,17 @@ sleep:
 	SYSCALL
 	JMP     wait
 
-hold:
-	MOVL $1, R15
-	CLOCK(header_clockHold)
-	CLOCK(header_clockRing)
-	JMP  wait
-
 expired:
-	TESTL R15, R15
-	JNZ   unpark
-	CMPQ  frame_holdAt(BP), $0
-	JNE   hold
+	CMPB frame_holds(BP), $0
+	JNE  unpark
 
-	// The agent has not come, so leave it a copy of the thread, at R15. The oldest
-	// copy gives way. R14 is the part of the work that a fault skips.
-	MOVL  $1, AX
-	LOCK; XADDL AX, header_copiesMade(R12)
-	ANDL  $(const_copySlots-1), AX
-	IMULQ $threadCopy__size, AX
-	LEAQ  sharedFile_copies(R12)(AX*1), R15
-	MOVB  $1, frame_copying(BP)
-	MOVL  $TAKING, R14
-	MOVL  $1, AX
-	XCHGL AX, threadCopy_taken(R15)
-	TESTL AX, AX
-	JNZ   copied
-	MOVL  $0, threadCopy_park(R15)
-	MOVL  $REGISTERS, R14
-	MOVQ  $0, threadCopy_count(R15)
-	MOVQ  park_tid(R13), AX
-	MOVQ  AX, threadCopy_tid(R15)
-	MOVQ  frame_g(BP), AX
-	MOVQ  AX, threadCopy_g(R15)
-	COPY(BX, threadCopy_context(R15), const_contextFloat+8)
-	COPY(const_contextFloat(BX), threadCopy_float(R15), 512)
-	ORQ   $0, (threadCopy_pages-8)(R15) // all but the pages now has memory
-
-	MOVQ frame_g(BP), R8
-	MOVQ R8, frame_objects(BP)
-	MOVQ $1, frame_queued(BP)
-	MOVQ $0, frame_scanned(BP)
-	MOVL $HOLDING, R14
-
-	CMPB frame_holdsReply(BP), $0
-	JEQ  copyStack
-	MOVQ header_gServing(R12), CX
-	MOVQ (R8)(CX*1), SI
-	TESTQ SI, SI
-	JZ   copyStack
-	MOVQ const_inboundSeal(SI), AX
-	XORQ $const_sealMask, AX
-	CMPQ AX, SI
-	JNE  copyStack
-	MOVQ const_inboundHandler(SI), DI
-	CMPQ SI, (DI)(CX*1)
-	JNE  copyStack
-	MOVQ const_inboundID(SI), AX
-	MOVQ header_gHold(R12), CX
-	MOVQ AX, (DI)(CX*1)
-
-copyStack:
-	// The ranges are the g, the registers, the stack, and then the queued objects.
-	MOVL $COPYING, R14
-	MOVQ $0, frame_stackAt(BP)
-	MOVQ $0, frame_stackEnd(BP)
-
-nextRange:
-	// R8 to R9 is copied, and R8 to R10 is scanned.
-	MOVQ frame_scanned(BP), CX
-	INCQ frame_scanned(BP)
-	MOVQ frame_g(BP), R8
-	LEAQ const_copyObjectBytes(R8), R9
-	MOVQ R9, R10
-	CMPQ CX, $1
-	JCS  copyRange
-	LEAQ const_contextRegisters(BX), R8
-	LEAQ const_contextPC(BX), R10
-	JEQ  scan
-	SUBQ $2, CX
-	JNZ  nextObject
-	MOVQ frame_g(BP), AX
-	MOVQ CONTEXT_SP(BX), R8
-	LEAQ const_copyStackBytes(R8), R9
-	CMPQ R9, const_gStackEnd(AX)
-	CMOVQHI const_gStackEnd(AX), R9
-	MOVQ R9, R10
-	MOVQ R8, frame_stackAt(BP)
-	MOVQ R9, frame_stackEnd(BP)
-	JMP  copyRange
-
-nextObject:
-	CMPQ CX, frame_queued(BP)
-	JCC  publishCopy
-	MOVQ frame_objects(BP)(CX*8), R8
-	LEAQ const_copyObjectBytes(R8), R9
-	LEAQ const_scanObjectBytes(R8), R10
-
-copyRange:
-	MOVQ R8, R11
-	ANDQ $~(const_pageBytes-1), R11
-
-copyPage:
-	CMPQ R11, R9
-	JCC  scan
-	MOVQ threadCopy_count(R15), DX
-	XORL CX, CX
-
-findPage:
-	CMPQ CX, DX
-	JEQ  addPage
-	INCQ CX
-	CMPQ R11, (threadCopy_addrs-8)(R15)(CX*8)
-	JNE  findPage
-	JMP  nextPage
-
-addPage:
-	CMPQ  DX, $const_copyPages
-	JEQ   publishCopy
-	IMUL3Q $const_pageBytes, DX, AX
-	COPY(R11, threadCopy_pages(R15)(AX*1), const_pageBytes)
-	MOVQ  R11, threadCopy_addrs(R15)(DX*8)
-	INCQ  threadCopy_count(R15)
-
-nextPage:
-	ADDQ $const_pageBytes, R11
-	JMP  copyPage
-
-scan:
-	// Queue each word that could point into the heap, unless it is queued already.
-	CMPQ R8, R10
-	JCC  nextRange
-	MOVQ (R8), AX
-	ADDQ $8, R8
-	ANDQ $~7, AX
-	MOVQ AX, CX
-	XORQ CONTEXT_SP(BX), CX
-	SHRQ $const_arenaBits, CX
-	JNZ  scan
-	CMPQ AX, frame_stackAt(BP)
-	JCS  3(PC)
-	CMPQ AX, frame_stackEnd(BP)
-	JCS  scan
-	MOVQ frame_queued(BP), DX
-	CMPQ DX, $const_copyObjects
-	JEQ  nextRange
-	MOVQ DX, CX
-
-findObject:
-	CMPQ AX, (frame_objects-8)(BP)(CX*8)
-	JEQ  scan
-	DECQ CX
-	JNZ  findObject
-	MOVQ AX, frame_objects(BP)(DX*8)
-	INCQ frame_queued(BP)
-	JMP  scan
-
-copyFaulted:
-	CMPL R14, $COPYING
-	JEQ  nextRange
-	CMPL R14, $HOLDING
-	JEQ  copyStack
-	CMPL R14, $TAKING
-	JEQ  copied
-	JMP  leaveCopy
-
-publishCopy:
-	MOVL frame_parkName(BP), AX
-	MOVL AX, threadCopy_park(R15)
-
-leaveCopy:
-	MOVL $0, threadCopy_taken(R15)
+#include "copy_amd64.h"
 
 copied:
 	MOVB $0, frame_copying(BP)
-	MOVL $const_expiredCost, R14
-	JMP  charge
 
-released:
-	MOVL $const_releasedCost, R14
-	CMPQ frame_holdAt(BP), $0
-	JNE  unpark
-
-charge:
-	// Add R14 times this park's length to the debt. Time that another thread has
-	// paid for is left out. Threads may race here: the sum need not be exact.
+	// Add this park to the debt. Time that another thread has paid for is left
+	// out. Threads may race here: the sum need not be exact.
 	CLOCK(header_clockNow)
 	MOVQ    AX, CX
 	XCHGQ   CX, header_lastParkEnd(R12)
@@ -628,7 +503,7 @@ charge:
 	JLE     unpark
 	CMPQ    AX, header_parkLimit(R12)   // longer only if the process was frozen
 	CMOVQGT header_parkLimit(R12), AX
-	IMULQ   R14, AX
+	IMULQ   $const_expiredCost, AX
 	MOVQ    header_debtEnd(R12), CX
 	CMPQ    CX, SI
 	CMOVQLT SI, CX
@@ -637,7 +512,9 @@ charge:
 	JMP     unpark
 
 overflow:
-	LOCK; ADDQ R15, header_lost(R12)
+	LOCK; INCQ header_lost(R12)
+	SUBL $match__size, R15
+	JNZ  overflow
 	CMPL frame_parkName(BP), $0
 	JEQ  ringAndResume
 
@@ -654,17 +531,20 @@ ringAndResume:
 	CLOCK(header_clockRing)
 
 resume:
-	MOVL  frame_site(BP), AX
-	IMULQ $const_slotBytes, AX
-	ADDQ  header_slots(R12), AX
+	MOVQ  frame_site(BP), AX
+	MOVQ  site_slot(AX), AX
 	MOVQ  AX, const_contextPC(BX)
 	MOVQ  (frame_saved+0)(BP), BX
 	MOVQ  (frame_saved+16)(BP), R12
 	MOVQ  (frame_saved+24)(BP), R13
 	MOVQ  (frame_saved+32)(BP), R14
 	MOVQ  (frame_saved+40)(BP), R15
+	MOVQ  frame_borrowed(BP), AX
+	MOVQ  frame_sp(BP), SP
 	MOVQ  (frame_saved+8)(BP), BP
-	ADDQ  $(frame__size|8), SP
+	TESTQ AX, AX
+	JZ    2(PC)
+	MOVL  $0, (AX)
 	RET
 
 	QUAD $const_fileMagic // marks the end

@@ -63,6 +63,8 @@ type target struct {
 	in   io.WriteCloser
 	out  *bufio.Reader
 	seen uint64
+
+	counters *Counters
 }
 
 // launch starts cmd, and calls atExec, if not nil, before its first instruction.
@@ -70,13 +72,17 @@ func launch(t testing.TB, cmd *exec.Cmd, atExec func(*target)) (*target, error) 
 	t.Helper()
 	dir := t.TempDir()
 	x := &target{t: t, cmd: cmd, file: filepath.Join(dir, "traps"), page: must.Get(clock.OpenPage(filepath.Join(dir, "clock")))}
+	x.counters = must.Get(OpenCounters(filepath.Join(dir, "counts")))
 	var installErr error
 	must.Succeed(t, tracee.Start(cmd, func(tr *tracee.Tracee) error {
 		stub, err := x.page.Install(tr)
 		if err != nil {
 			return err
 		}
-		if x.Process, installErr = Install(tr, x.file, stub); installErr == nil && atExec != nil {
+		if x.Process, installErr = Install(tr, x.file, stub); installErr != nil {
+			return nil
+		}
+		if must.Succeed(t, x.Share(tr, x.counters)); atExec != nil {
 			atExec(x)
 		}
 		return nil

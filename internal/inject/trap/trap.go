@@ -19,15 +19,17 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// Errors from Install. After either, the process is untouched and runs as usual.
+// Errors from Install. After any of them, the process is untouched and runs as usual.
 var (
 	ErrNotGo    = errors.New("breakpoints need a Go program, and this is not one")
+	ErrEmbedded = errors.New("its Go code is linked into a C program, where a trap would be fatal; it still pauses with the fleet")
 	ErrStripped = errors.New("the binary has no symbols: rebuild it without -ldflags=-s and -w, and do not strip it")
 )
 
 // Errors from a Process.
 var (
 	ErrExited    = errors.New("the process has exited")
+	ErrOutdated  = errors.New("an older lull started it; restart it to use breakpoints")
 	ErrNotParked = errors.New("the thread is no longer parked at the breakpoint")
 )
 
@@ -66,16 +68,15 @@ type Breakpoint struct {
 	Owner token.Tag
 	// G, if not zero, limits hits to the goroutine whose runtime.g is there.
 	G uint64
-	// AgentTests says that the agent has a further condition to test. A stopping
-	// hit then parks for TestGrace before it holds the clock, so that a prompt
-	// Release stops nobody.
-	AgentTests bool
+	// Transient says that its hits are of use only to the present agent, as a
+	// step's are. It then needs no room for those that come while that is away.
+	Transient bool
+	// Counter, if not nil, counts the passes that meet the condition, and says
+	// which of them to drop. It must be of the Counters that the process shares.
+	Counter *Counter
 	// HoldsReply makes a thread that is copied also delay the reply to its request,
 	// as token.Process.HoldReply does, so that a late agent still finds the callers.
 	HoldsReply bool
-	// ParksPerSecond, if not zero, limits how often a Capture parks at each place,
-	// in bursts of up to a second's worth. Hits past the limit are still recorded.
-	ParksPerSecond float64
 }
 
 // A Place is the address of an instruction in the running process.
@@ -92,8 +93,6 @@ const (
 	MaxSharers = 512
 	// DefaultParkLimit is the longest park without a hold, until SetParkLimit.
 	DefaultParkLimit = 4 * time.Millisecond
-	// TestGrace is how long the agent has to test a condition before a hold.
-	TestGrace = 500 * time.Microsecond
 )
 
 // An Outcome says what the thread did about a hit.
@@ -102,18 +101,20 @@ type Outcome uint8
 const (
 	// Recorded hits did not ask to park.
 	Recorded Outcome = iota
-	// Held hits parked and hold the host's clock (after TestGrace, for AgentTests).
+	// Held hits parked and hold the host's clock.
 	Held
 	// Parked hits parked with no hold, for at most the park limit.
 	// If that runs out, the thread is copied: see ReadCopy.
 	Parked
 	// Copied hits are Parked ones that did not wait, because the process has
-	// lately spent much of its time parked without a hold.
+	// lately spent much of its time waiting for an agent that did not come.
 	Copied
-	// RateLimited hits did not park, because of ParksPerSecond.
+	// RateLimited hits did not park, because of Postpone.
 	RateLimited
 	// Overloaded hits were not even copied, because it has spent far too much.
 	Overloaded
+	// Forked hits were in a child that the process made by fork, which cannot be read.
+	Forked
 )
 
 // Parks reports whether the hit parked its thread, and so needs a Release.
@@ -130,6 +131,8 @@ type Hit struct {
 	// Park names the wait of the thread. Breakpoints that share an address hit
 	// together and have the same Park. It is zero unless Outcome.Parks.
 	Park uint32
+	// Pass is the number that the breakpoint's Counter gave it, or 0.
+	Pass uint64
 }
 
 // Registers is the state of a thread just before a breakpoint's instruction.

@@ -20,7 +20,7 @@ func TestCodeIsWritableOnlyWhereTheKernelNeedsThat(t *testing.T) {
 			t.Errorf("forced writes %v: no hit", forces)
 		}
 		mappings := must.Get(tracee.Mappings(x.pid))
-		for _, addr := range []uint64{x.header.text, x.header.text + x.header.textBytes - 1, x.slotOf(0), x.slotOf(maxSites) - 1} {
+		for _, addr := range []uint64{x.header.text, x.header.text + x.header.textBytes - 1, x.header.slots, x.header.slots + maxSites*slotBytes - 1} {
 			m := mappings[slices.IndexFunc(mappings, func(m tracee.Mapping) bool { return addr < m.End })]
 			if strings.Contains(m.Perms, "w") == forces {
 				t.Errorf("forced writes %v: %#x is in %+v", forces, addr, m)

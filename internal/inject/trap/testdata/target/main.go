@@ -5,16 +5,19 @@ package main
 import (
 	"bufio"
 	"crypto/md5"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"math"
 	"os"
+	"os/exec"
 	"runtime"
 	"runtime/pprof"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 )
@@ -172,7 +175,16 @@ func run(name string, arg []uint64) any {
 			delete(byName, fmt.Sprint("key ", i))
 		}
 		return fmt.Sprint(mapAndHasher(byNumber), " ", mapAndHasher(byName))
+	case "fork":
+		if n > 0 {
+			forkAsLibrariesDo()
+			return exec.Command("true").Run()
+		}
+		return forkAndWork()
+	case "lock":
+		return syscall.Mlockall(syscall.MCL_CURRENT | syscall.MCL_FUTURE)
 	case "digest":
+		sha256.Sum256(nil)
 		md5.Sum(make([]byte, 64*n))
 	case "memory":
 		return uintptr(unsafe.Pointer(&memory[0]))

@@ -1,0 +1,114 @@
+package trap
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/trap/cond"
+)
+
+func needC(t *testing.T) {
+	t.Helper()
+	if _, err := exec.LookPath("gcc"); err != nil {
+		t.Skip(err)
+	}
+}
+
+func (x *target) expectRefusal(name, reason string) {
+	x.t.Helper()
+	var refused *RefusedError
+	if err := x.Arm(Breakpoint{Places: x.entry(name)}); !errors.As(err, &refused) || !strings.Contains(refused.Reason, reason) {
+		x.t.Errorf("a trap in %s gave %v", name, err)
+	}
+}
+
+func startNative(t *testing.T) *target {
+	t.Helper()
+	needC(t)
+	return must.Get(converse(t, exec.Command(goBuild(t, "build", "./testdata/native"))))
+}
+
+// There are more threads than spare stacks, and each faults, parks and copies itself.
+func TestSmallSignalStacks(t *testing.T) {
+	t.Parallel()
+	x := startNative(t)
+	pc := x.symbol("main.work").Value
+	x.arm(Breakpoint{ID: 1, Places: []Place{{PC: pc, Condition: cond.Load(cond.Const(1<<46), 8)}}})
+	x.arm(Breakpoint{ID: 2, Places: []Place{{PC: pc}}, Mode: Capture})
+	if got, hits := x.ask("small"), len(x.fresh()); got != "2000" || hits != 2000 || x.Faults(1)[cond.BadAddress] != 2000 {
+		t.Errorf("2000 calls gave %s, %d hits and faults %v", got, hits, x.Faults(1))
+	}
+}
+
+func TestGoInsideCIsRefused(t *testing.T) {
+	t.Parallel()
+	needC(t)
+	program := filepath.Join(t.TempDir(), "program")
+	link := exec.Command("gcc", "-o", program, "-xc", "-", "-xnone", "-Wl,--whole-archive",
+		goBuild(t, "build", "-buildmode=c-archive", "./testdata/library"), "-Wl,--no-whole-archive", "-lpthread")
+	link.Stdin, link.Stderr = strings.NewReader("int main(void) { return 0; }"), os.Stderr
+	must.Succeed(t, link.Run())
+	x, err := launch(t, exec.Command(program), nil)
+	if must.Succeed(t, x.cmd.Wait()); !errors.Is(err, ErrEmbedded) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestCodeThatIsCheckedAtStartIsNotChanged(t *testing.T) {
+	t.Parallel()
+	const function = "crypto/internal/fips140/sha256.(*Digest).Write"
+	for debug, checked := range map[string]bool{"": false, "fips140=on": true, "fips140=on,fips140=off": false} {
+		cmd := exec.Command(buildTarget(t))
+		cmd.Env = append(cmd.Environ(), "GODEBUG="+debug)
+		must.Get(launch(t, cmd, func(x *target) {
+			if checked {
+				x.expectRefusal(function, "FIPS")
+			} else {
+				x.arm(Breakpoint{Places: x.entry(function), Mode: Record})
+			}
+		}))
+		must.Succeed(t, cmd.Wait())
+	}
+}
+
+// A program that can load plugins has two names for many functions.
+func TestCodeThatForksIsKnownByAnyName(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{nil, {"-tags=plugins"}} {
+		if flags != nil {
+			needC(t)
+		}
+		x := start(t, flags...)
+		for _, name := range []string{"main.forkAsLibrariesDo", "main.exit", "syscall.forkAndExecInChild1", "syscall.RawSyscall"} {
+			x.expectRefusal(name, "signals blocked")
+		}
+		x.arm(Breakpoint{Places: slices.Concat(x.entry("runtime.fatalpanic"), x.entry("runtime.throw"), x.entry("main.work"))})
+	}
+}
+
+func TestForkedChildSurvivesAndIsNotTakenForItsParent(t *testing.T) {
+	t.Parallel()
+	x := start(t)
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+	if status, hits := x.ask("fork"), x.fresh(); status != "0" || len(hits) != 1 || hits[0].Outcome != Forked {
+		t.Errorf("the child ended with %s after %+v", status, hits)
+	}
+}
+
+func TestProgramsOwnTrapIsAHit(t *testing.T) {
+	t.Parallel()
+	x := start(t)
+	x.arm(Breakpoint{Places: []Place{{PC: x.OwnTrap()}}, Mode: Capture})
+	if x.ask("breakpoint"); len(x.fresh()) != 1 {
+		t.Error("there was no hit")
+	}
+	if must.Succeed(t, x.Disarm(0)); x.ask("breakpoint") != "ok" || len(x.fresh()) != 0 {
+		t.Error("there was a hit")
+	}
+}

@@ -1,0 +1,45 @@
+package trap
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"reflect"
+	"testing"
+)
+
+func describeLayout(w io.Writer, t reflect.Type) {
+	fmt.Fprintln(w, t.Kind(), t.Size())
+	switch t.Kind() {
+	case reflect.Array:
+		describeLayout(w, t.Elem())
+	case reflect.Struct:
+		for field := range t.Fields() {
+			if field.Type.Size() > 0 {
+				fmt.Fprintln(w, field.Name, field.Offset)
+				describeLayout(w, field.Type)
+			}
+		}
+	}
+}
+
+// A running service keeps its stub, so an agent must be able to tell one that it does not understand.
+func TestMagicMovesWithTheLayout(t *testing.T) {
+	layouts := map[uint64]string{0x3470_6172_746c_6c6c: "497410b26e91ce76"}
+	sum := sha256.New()
+	describeLayout(sum, reflect.TypeFor[struct {
+		sharedFile
+		site
+		trigger
+		entry
+		scratch
+		counterSlot
+	}]())
+	fmt.Fprintln(sum, uint64(hashFactor), slotBytes, Forked, Record, opNext, opHash, opLet, opLoad)
+	if got := fmt.Sprintf("%x", sum.Sum(nil)[:8]); layouts[fileMagic] != got {
+		t.Errorf("the layout is now %s: give it a new fileMagic, and make convert read the last release's", got)
+	}
+	if stubAt+len(stubCode()) > slotsAt {
+		t.Errorf("the stub's %d bytes reach the slots", len(stubCode()))
+	}
+}

@@ -1,0 +1,73 @@
+package trap
+
+import (
+	"golang.org/x/sys/unix"
+)
+
+const lastRing = ringTiers - 1
+
+// makeRings makes the rings that a breakpoint needs.
+func (m *mapping) makeRings(transient bool) error {
+	windows := []uint32{smallWindow, reservedWindow, largestWindow}
+	if transient {
+		windows = windows[:1]
+	}
+	for tier, window := range windows {
+		r, length, grow := &m.header.rings[tier], window, m.grow
+		if r.window.Load() != 0 {
+			continue
+		}
+		if tier == lastRing { // with a page to spare, none holds both old and new hits
+			length, grow = window+entriesInAPage, m.growHole
+		}
+		at, err := grow(length * entryBytes)
+		if err != nil {
+			return err
+		}
+		r.at, r.length = at, length
+		r.window.Store(uint64(window))
+	}
+	return nil
+}
+
+func (r *ring) offset(seq uint64) uint32 {
+	return r.at + uint32(seq%uint64(max(r.length, 1)))*entryBytes
+}
+
+// entry returns the entry of a hit, or nil if that has not been written.
+func (m *mapping) entry(seq uint64) *entry {
+	for tier := range m.header.rings {
+		r := &m.header.rings[tier]
+		if r.window.Load() == 0 {
+			break
+		}
+		e := inHeap[entry](m, r.offset(seq))
+		if e == nil || tier == lastRing && !m.hasMemory(r.offset(seq)) {
+			break
+		}
+		if e.seq.Load() == uint32(seq) && e.site != 0 {
+			return e
+		}
+	}
+	return nil
+}
+
+// hasMemory reports whether an entry is outside any hole, which a read through the mapping would fill.
+func (m *mapping) hasMemory(at uint32) bool {
+	var e entry
+	_, err := m.file.ReadAt(bytesOf(&e), int64(at))
+	return err == nil && e.site != 0
+}
+
+// freePages gives back the pages of the last ring that end with a number after one
+// and up to another. It must come before those are acknowledged, and so can be reused.
+func (m *mapping) freePages(after, through uint64) {
+	const perPage = uint64(entriesInAPage)
+	r := &m.header.rings[lastRing]
+	if spilled := m.header.spilled.Load(); spilled == 0 || after > spilled+2*MaxSharers {
+		return
+	}
+	for page := (after + 1) / perPage; page < (through+1)/perPage; page++ {
+		_ = unix.Fallocate(int(m.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(r.offset(page*perPage)), pageBytes) // or it stays
+	}
+}
