@@ -23,26 +23,15 @@ func (r run) awaitFullRate() (lag time.Duration) {
 	return lag
 }
 
-// Even a breakpoint that cannot stop the fleet slows it while small hosts load symbols, and only then.
-func TestSmallHostsLoadSymbolsUnderTheBrake(t *testing.T) {
+// Hosts load no symbols, so even a small one's first breakpoint costs the fleet no time.
+func TestFirstBreakpointDoesNotSlowSmallHosts(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "2")
 	r := start(t)
-	capture := func() {
-		r.Admin.Do("break", "pricing", fleettest.FreightFunction, "--capture", "--if", "parcel.Lane < 0")
-	}
-	capture()
-	if clock := r.clock(); clock.Rate >= 1 {
-		t.Errorf("just after the first breakpoint the clock is %+v", clock)
-	}
 	lag := r.awaitFullRate()
-	if lag < 250*time.Millisecond {
-		t.Errorf("loading symbols put the clock only %v behind", lag)
-	}
-
-	capture()
+	r.Admin.Do("break", "pricing", fleettest.FreightFunction, "--capture", "--if", "parcel.Lane < 0")
 	time.Sleep(time.Second)
 	if more := r.awaitFullRate() - lag; more > 50*time.Millisecond {
-		t.Errorf("a second breakpoint put the clock another %v behind", more)
+		t.Errorf("the first breakpoint put the clock %v behind", more)
 	}
 	r.Close()
 	if verdict := rig.Must(r.fernhill.Check(t.Context())); !verdict.Clean {

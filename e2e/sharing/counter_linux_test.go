@@ -32,16 +32,27 @@ func countersOn(t testing.TB, hosts int) counters {
 	t.Helper()
 	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: hosts})}
 	for _, host := range c.Hosts {
-		file := filepath.Join(c.Dir, host.Name+".address")
-		rig.Must(host.Launch("counter", "counter-"+host.Name, rig.Program(rig.Lull(), "e2e/sharing/testdata/counter", "--debug-main"), file))
-		var address []byte
-		rig.Until(t, "the counter listens", func() bool {
-			address, _ = os.ReadFile(file)
-			return len(address) > 0
-		})
-		c.addresses = append(c.addresses, string(address))
+		_, address := c.launch(host, "counter-"+host.Name, counterProgram())
+		c.addresses = append(c.addresses, address)
 	}
 	return c
+}
+
+func counterProgram() string {
+	return rig.Program(rig.Lull(), "e2e/sharing/testdata/counter", "--debug-main")
+}
+
+// launch starts a member of the group, and returns its address once it listens.
+func (c counters) launch(host *fleettest.Host, name, program string) (*fleettest.Process, string) {
+	c.Admin.T.Helper()
+	file := filepath.Join(c.Dir, name+".address")
+	member := rig.Must(host.Launch("counter", name, program, file))
+	var address []byte
+	rig.Until(c.Admin.T, "the counter listens", func() bool {
+		address, _ = os.ReadFile(file)
+		return len(address) > 0
+	})
+	return member, string(address)
 }
 
 // send makes a request, tagged as a user's unless tag is empty. The channel gets its reply, or its error.

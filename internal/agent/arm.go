@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -60,6 +61,10 @@ func (a *agent) arm(m *member) (changed bool) {
 		return changed
 	}
 	plans, err := a.plansOf(m, goals)
+	if err != nil && !m.replanning {
+		m.replanning = true
+		time.AfterFunc(replanPause, func() { a.armAgain(m) })
+	}
 	for id, intent := range wanted {
 		s := site{goal: intent.Goal()}
 		switch plan := plans[s.goal]; {
@@ -75,6 +80,18 @@ func (a *agent) arm(m *member) (changed bool) {
 		m.armOne(id, intent, s)
 	}
 	return true
+}
+
+// replanPause is the time between attempts at a plan that could not be made.
+const replanPause = 5 * time.Second
+
+func (a *agent) armAgain(m *member) {
+	m.arming.Lock()
+	m.replanning = false
+	m.arming.Unlock()
+	if a.ctx.Err() == nil && !m.exited.Load() && a.arm(m) {
+		a.uplink.inventoryChanged()
+	}
 }
 
 func (a *agent) plansOf(m *member, goals []hostapi.Goal) (map[hostapi.Goal]*hostapi.Plan, error) {

@@ -42,9 +42,10 @@ type member struct {
 	stills int  // see holdStill
 	alone  bool // it runs in a pause, for a step
 
-	arming sync.Mutex // held for a whole change of breakpoints, which may load symbols
-	mu     sync.Mutex
-	sites  map[int]site // by breakpoint
+	arming     sync.Mutex // held for a whole change of breakpoints, which may wait for plans
+	replanning bool       // guarded by arming
+	mu         sync.Mutex
+	sites      map[int]site // by breakpoint
 }
 
 // openReader prepares to read a member's memory. Symbols are loaded only when needed.

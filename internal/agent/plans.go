@@ -32,11 +32,9 @@ func (a *agent) makePlans(m *member, goals []hostapi.Goal) ([]hostapi.Plan, erro
 	joining, cancel := context.WithTimeout(a.ctx, sessionPatience)
 	defer cancel()
 	_ = a.uplink.await(joining, func() bool { return a.uplink.client != nil })
-	ctx, cancel := context.WithTimeout(a.ctx, planPatience)
-	defer cancel()
 	var plans []hostapi.Plan
 	for i, goal := range goals {
-		plan, err := call(ctx, &a.uplink, hostapi.GetPlan, hostapi.PlanRequest{Process: m.Process, Goal: goal})
+		plan, err := a.askForPlan(hostapi.PlanRequest{Process: m.Process, Goal: goal})
 		if err != nil {
 			rest, err := a.planAlone(m, goals[i:])
 			return append(plans, rest...), err
@@ -44,6 +42,20 @@ func (a *agent) makePlans(m *member, goals []hostapi.Goal) ([]hostapi.Plan, erro
 		plans = append(plans, plan)
 	}
 	return plans, nil
+}
+
+func (a *agent) askForPlan(request hostapi.PlanRequest) (hostapi.Plan, error) {
+	for began := time.Now(); time.Since(began) < planPatience; {
+		ctx, cancel := context.WithTimeout(a.ctx, hostapi.PlanPoll+reportPatience)
+		plan, err := call(ctx, &a.uplink, hostapi.GetPlan, request)
+		if cancel(); err != nil {
+			return hostapi.Plan{}, err
+		}
+		if plan != nil {
+			return *plan, nil
+		}
+	}
+	return hostapi.Plan{}, context.DeadlineExceeded
 }
 
 func (a *agent) planAlone(m *member, goals []hostapi.Goal) (plans []hostapi.Plan, err error) {

@@ -35,16 +35,21 @@ func (c *coordinator) plan(ctx context.Context, process resident, goal hostapi.G
 	return made, failure
 }
 
-func (c *coordinator) getPlan(ctx context.Context, request hostapi.PlanRequest) (hostapi.Plan, error) {
+func (c *coordinator) getPlan(ctx context.Context, request hostapi.PlanRequest) (*hostapi.Plan, error) {
 	link, err := c.hosts.calling(ctx)
 	if err != nil {
-		return hostapi.Plan{}, err
+		return nil, err
 	}
-	plan, err := c.plan(ctx, resident{request.Process, link}, request.Goal)
+	poll, cancel := context.WithTimeout(ctx, hostapi.PlanPoll)
+	defer cancel()
+	plan, err := c.plan(poll, resident{request.Process, link}, request.Goal)
+	if err != nil && poll.Err() != nil {
+		return nil, nil
+	}
 	if plan.Statement != "" {
 		c.pin(request, plan)
 	}
-	return plan, err
+	return &plan, err
 }
 
 // pin settles what a breakpoint means, if this is the first build to have its location.

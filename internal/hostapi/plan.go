@@ -1,6 +1,8 @@
 package hostapi
 
 import (
+	"time"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/inject/trap"
@@ -9,10 +11,14 @@ import (
 
 var (
 	// GetPlan, from an agent, has a reader resolve a breakpoint for the build of one of its processes.
-	GetPlan = rpc.NewMethod[PlanRequest, Plan]("host/plan")
+	// If that takes more than PlanPoll it answers nil, so that a slow reader is told from a lost coordinator.
+	GetPlan = rpc.NewMethod[PlanRequest, *Plan]("host/plan")
 	// GetBuild, from the coordinator, reads a part of a binary that the host runs or has kept.
 	GetBuild = rpc.NewMethod[BuildRequest, BuildPart]("agent/build")
 )
+
+// PlanPoll is the longest that GetPlan keeps an agent waiting.
+const PlanPoll = 500 * time.Millisecond
 
 // A Goal is all of a breakpoint that its plan depends on.
 type Goal struct {

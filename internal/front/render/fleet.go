@@ -61,6 +61,9 @@ func (p *Printer) Status(s api.Status, all bool) {
 	if len(silent) > 0 {
 		p.Warnf("Silent: %s", some(silent, 8))
 	}
+	if len(s.Readers) == 0 {
+		p.Warnf("No reader is running, so nothing can be read; see the coordinator's log, or start one with `lull reader`.")
+	}
 	p.disks(s)
 	if len(s.Processes) == 0 {
 		return
