@@ -60,6 +60,8 @@ type Expr struct {
 
 	scope *Scope
 	root  *node
+	// operands are the nodes that names and selectors gave, kept if root leaves some out.
+	operands []*node
 }
 
 // Check parses an expression, and finds its type.
@@ -76,7 +78,9 @@ func (s *Scope) CheckAs(source string, typ types.Type) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.Type = e.root.typ
+	if e.Type = e.root.typ; e.Type != nil && !c.deferred {
+		e.operands = nil
+	}
 	return e, nil
 }
 
@@ -146,6 +150,7 @@ type shared struct {
 	expr *Expr
 	// values counts the times that a value was needed, and work the pieces of source checked.
 	values, work int
+	deferred     bool // see failing
 }
 
 // A checker checks one piece of source. It resolves all that go/types cannot, such as names,
@@ -270,7 +275,7 @@ func (c *checker) standIn(e ast.Expr, n *node) ast.Expr {
 		object = types.NewConst(token.NoPos, c.pkg, name.Name, n.typ, n.constant)
 	}
 	c.declare(name, object)
-	c.stands[name], c.origins[name] = n, e
+	c.stands[name], c.origins[name], c.expr.operands = n, e, append(c.expr.operands, n)
 	return name
 }
 
@@ -378,6 +383,7 @@ func (c *checker) logic(e *ast.BinaryExpr, left ast.Expr, errLeft error) (x, y a
 
 // failing stands for a boolean of any type that fails if it is evaluated.
 func (c *checker) failing(e ast.Expr, err error) ast.Expr {
+	c.deferred = true
 	name := c.standIn(e, &node{kind: failed, typ: boolType, err: err})
 	untyped := &ast.BinaryExpr{X: name, Op: token.EQL, Y: name}
 	c.origins[untyped] = e
@@ -387,6 +393,7 @@ func (c *checker) failing(e ast.Expr, err error) ast.Expr {
 // now evaluates a node whose value decides a type.
 func (c *checker) now(n *node) (Value, error) {
 	if c.values++; c.Image == nil {
+		c.expr.operands = append(c.expr.operands, n)
 		return Value{}, errNeedsValues
 	}
 	return c.Image.eval(n)

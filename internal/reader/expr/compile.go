@@ -5,6 +5,7 @@ import (
 	"go/types"
 	"math"
 
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 )
 
@@ -59,6 +60,7 @@ type compiler struct {
 	mayFail   bool
 	receivers map[*node]operand
 	work      int
+	forCopy   bool // the code is for image.Needs, not for the stub
 }
 
 func newCompiler(p *Program) *compiler { return &compiler{Program: p, receivers: map[*node]operand{}} }
@@ -155,6 +157,7 @@ func (c *compiler) with(n *node, use body) *cond.Expr {
 		if x, ok := c.receivers[n]; ok {
 			return use(x)
 		}
+		return first(use)
 	case choice:
 		return cond.Let(c.word(n.in[0]), func(chosen *cond.Expr) *cond.Expr { return c.choose(n, chosen, nil, use) })
 	}
@@ -298,8 +301,15 @@ func (c *compiler) lookup(m, key operand, use body) *cond.Expr {
 		return c.fail(ErrNotInStub)
 	}
 	table := cond.Map{
-		Hasher: cond.Load(cond.Offset(c.descriptorCode(m.typ), hasherAt), wordSize), GroupBytes: layout.GroupSize,
-		KeyAt: layout.Keys, KeyStride: layout.KeyStride, ElemAt: layout.Elems, ElemStride: layout.ElemStride,
+		GroupBytes: layout.GroupSize, KeyAt: layout.Keys, KeyStride: layout.KeyStride, ElemAt: layout.Elems, ElemStride: layout.ElemStride,
+	}
+	switch {
+	case !c.forCopy:
+		table.Hasher = cond.Load(cond.Offset(c.descriptorCode(m.typ), hasherAt), wordSize)
+	case has(key.typ, types.IsString):
+		table.Hasher = image.StringHasher()
+	default:
+		table.Hasher = image.PlainHasher(c.Size(key.typ))
 	}
 	c.mayFail = true
 	found := table.Lookup(m.word(0), words, func(addr *cond.Expr) *cond.Expr { return c.equal(key, inMemory(key.typ, addr), nil) })
@@ -309,6 +319,9 @@ func (c *compiler) lookup(m, key operand, use body) *cond.Expr {
 			addr = cond.Load(slot, wordSize)
 		}
 		element := inMemory(elem(m.typ), addr)
+		if c.forCopy {
+			return cond.If(slot, use(element), no)
+		}
 		return use(operand{typ: element.typ, read: func(offset, size uint64) *cond.Expr { return cond.If(slot, element.read(offset, size), no) }})
 	})
 }

@@ -126,9 +126,14 @@ func (v Value) find(key Value) (uint64, error) {
 		return 0, errMapInUse
 	}
 	directory, tables := s.word(header+s.DirPtr), s.word(header+s.DirLen)
+	if s.err != nil {
+		return 0, s.err
+	}
 	if tables == 0 {
-		found, _ := s.inGroup(directory)
-		return found, s.err
+		if found, _ := s.inGroup(directory); !errors.Is(s.err, ErrNotCaptured) {
+			return found, s.err
+		}
+		s.err = nil // the copy may have only the keys that the hash leads to
 	}
 	if s.hasher, err = v.Image.newHasher(); err != nil {
 		return 0, err
@@ -136,6 +141,10 @@ func (v Value) find(key Value) (uint64, error) {
 	s.seed = s.word(header + s.Seed)
 	if s.hash, err = s.hasher.key(key, s.seed); err != nil {
 		return 0, err
+	}
+	if tables == 0 {
+		found, _ := s.inGroup(directory)
+		return found, s.err
 	}
 	if tables > 1 {
 		directory += s.hash >> (s.number(header+s.GlobalShift, 1) % 64) * wordSize

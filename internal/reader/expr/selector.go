@@ -104,7 +104,7 @@ func (c *checker) assertion(e *ast.TypeAssertExpr) (*node, error) {
 	if errType != nil && errX == nil && types.IsInterface(x.typ) && (c.Image != nil || errors.Is(errType, errUndescribed)) {
 		if _, err := c.inside(x); err == nil { // only the value may know its type
 			typ, errType = c.mustType(e.Type)
-		} else if c.Image == nil {
+		} else if errors.Is(errType, errUndescribed) {
 			errType = err
 		}
 	}

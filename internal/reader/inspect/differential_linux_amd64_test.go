@@ -9,10 +9,13 @@ import (
 	"go/parser"
 	"go/token"
 	"go/types"
+	"io"
 	"math"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +24,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
 )
 
@@ -163,6 +167,7 @@ func compareBatch(t *testing.T, seed uint64, count int, how string, outcomes *ta
 			t.Errorf("%s\n\tgot  %s\n\twant %s", source, got, truths[i])
 		default:
 			outcomes.add(map[bool]string{true: "agreed on a panic", false: "agreed on a value"}[got == "panic"])
+			x.comparePartial(place, source, got, g.Rand, outcomes)
 			if condition, want := conditionFor(source, w.compiles(source), got); condition != "" {
 				conditions = append(conditions, [2]string{condition, want})
 			}
@@ -181,6 +186,81 @@ func compareBatch(t *testing.T, seed uint64, count int, how string, outcomes *ta
 	x.answer()
 	for _, c := range conditions {
 		x.compareCondition(c[0], c[1], outcomes)
+	}
+}
+
+// A partialMemory has only some of a process's bytes.
+type partialMemory struct {
+	expr.Memory
+	lacks func(addr uint64) bool
+}
+
+func (m partialMemory) Read(buf []byte, addr uint64) error {
+	for i := range uint64(len(buf)) {
+		if m.lacks(addr + i) {
+			return expr.ErrNotCaptured
+		}
+	}
+	return m.Memory.Read(buf, addr)
+}
+
+// A recorder notes the bytes that are read through it.
+type recorder struct {
+	io.ReaderAt
+	kept map[uint64]bool
+}
+
+func (r recorder) ReadAt(buf []byte, addr int64) (int, error) {
+	for i := range buf {
+		r.kept[uint64(addr)+uint64(i)] = true
+	}
+	return r.ReaderAt.ReadAt(buf, addr)
+}
+
+// spellPartly is spellValue with some memory missing.
+func (x *subject) spellPartly(place api.Place, source string, lacks func(s *scope, addr uint64) bool) (string, error) {
+	return x.spellIn(place, source, func(s *scope) {
+		s.typed().Image = expr.NewImage(s.typed().Program, partialMemory{s.mem, func(addr uint64) bool { return lacks(s, addr) }}, s.mem.shift)
+	})
+}
+
+// comparePartial checks that memory which is missing at random gives the same answer, or says that it is missing.
+func (x *subject) comparePartial(place api.Place, source, want string, r *rand.Rand, outcomes *tally) {
+	salt := r.Uint64() | 1
+	switch got, err := x.spellPartly(place, source, func(_ *scope, addr uint64) bool { return (addr/8*salt)>>61 == 0 }); {
+	case errors.Is(err, expr.ErrNotCaptured):
+		outcomes.add("not captured, in a partial copy")
+	case got != want:
+		x.t.Errorf("in a partial copy, %s is %s (%v), want %s", source, got, err, want)
+	}
+}
+
+func TestNeedsCoverEntriesOfLargeMaps(t *testing.T) {
+	t.Parallel()
+	sources := []string{
+		"byText.m[byText.keys[2994]]", "byText.m[s]", `byText.m["kk2"]`, "byShort.m[int16(small)][19]", "byWord.m[0].ID", "byPacked.m[Packed{8, -1, 5}]",
+		`len(w.tags["sku-1"])`, "w.GetNext().A + ints[n+1]", "errs[2].(*Fault).Code",
+	}
+	for _, how := range []string{pie, withoutAES} {
+		x, truths := startWorld(t, sources, how)
+		hit := x.stopAt("main.probe", "go")
+		place, thread := x.frames(hit)[0].Place, must.Get(x.traps.Thread(hit))
+		for i, source := range sources {
+			needs := must.Get(x.ResolveLog("main.probe", "", "{"+source+"}")).Needs[hit.PC]
+			copied := recorder{x.file, map[uint64]bool{}}
+			machine := cond.Machine{Memory: copied, Bias: x.shift + x.build.bias}
+			copy(machine.Registers[:], thread.General[:])
+			for _, value := range needs.Find(machine) {
+				must.Get(copied.ReadAt(make([]byte, value.Size), int64(value.Addr+machine.Bias)))
+			}
+			got, err := x.spellPartly(place, source, func(s *scope, addr uint64) bool {
+				always := s.mem.exe.isConstant(s.mem.toSymbols(addr)) || addr-thread.SP() < pageSize || s.mem.toSymbols(addr)-s.symbols.layout.moduleData < 640
+				return !always && !copied.kept[addr]
+			})
+			if got != truths[i] || len(copied.kept) > 2000 {
+				t.Errorf("%s is %s (%v) from %d bytes, want %s", source, got, err, len(copied.kept), truths[i])
+			}
+		}
 	}
 }
 
@@ -233,8 +313,20 @@ func (x *subject) compareCondition(condition, want string, outcomes *tally) {
 }
 
 // spellValue evaluates an expression, and writes it as the program does.
-func (x *subject) spellValue(place api.Place, source string) (text string, err error) {
-	err = x.inScope(place, func(s *scope) error {
+func (x *subject) spellValue(place api.Place, source string) (string, error) {
+	return x.spellIn(place, source, func(*scope) {})
+}
+
+func (x *subject) spellIn(place api.Place, source string, prepare func(*scope)) (text string, err error) {
+	err = x.inScope(place, func(s *scope) (err error) {
+		defer func() {
+			if failure := recover(); failure != nil {
+				if err, _ = failure.(error); err == nil || isA[runtime.Error](err) {
+					panic(failure)
+				}
+			}
+		}()
+		prepare(s)
 		v, _, err := s.value(source)
 		if err == nil {
 			text = expr.ShortName(v.Type) + " = " + spellAll(v)

@@ -38,7 +38,7 @@ func (x *index) Source(importPath string) []expr.File {
 	if known {
 		return files
 	}
-	if !readAnnotation(x.annotations, packageEntry(importPath), &files) && x.asker != nil && x.asker.target != nil {
+	if !readAnnotation(x.annotations, packageEntry(importPath), &files) {
 		for _, name := range x.filesOf(importPath) {
 			text, ok := x.asker.builtSource(x.symbols, name)
 			if file, err := parser.ParseFile(token.NewFileSet(), "", text, parser.SkipObjectResolution); ok && err == nil {
@@ -46,7 +46,9 @@ func (x *index) Source(importPath string) []expr.File {
 			}
 		}
 	}
-	x.sources[importPath] = files
+	if !x.asker.unasked {
+		x.sources[importPath] = files
+	}
 	return files
 }
 

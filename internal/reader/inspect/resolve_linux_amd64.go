@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"strings"
 
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/expr"
 )
 
 // A Location is where a breakpoint goes in one process. It is shared: do not
@@ -30,11 +32,13 @@ type Location struct {
 
 	// Tests has, for the address of each place, the part of the condition that Test evaluates.
 	Tests map[uint64]string
+	// Needs has, likewise, what a copy of the process must hold for that and for a logpoint's message.
+	Needs map[uint64]image.Needs
 }
 
 type resolveKey struct {
-	location, condition string
-	shift               uint64
+	location, condition, message string
+	shift                        uint64
 }
 
 // maxResolved bounds the locations that one build remembers.
@@ -44,17 +48,22 @@ const maxResolved = 1024
 // for one that nothing recovers, or "fatal". The condition may be empty. It reads
 // nothing from the process, and fails with a *NotFoundError if the build has no
 // such file or function.
-func (p *Process) Resolve(location, condition string) (found *Location, err error) {
+func (p *Process) Resolve(location, condition string) (*Location, error) {
+	return p.ResolveLog(location, condition, "")
+}
+
+// ResolveLog is Resolve for a breakpoint that may have a message.
+func (p *Process) ResolveLog(location, condition, message string) (found *Location, err error) {
 	s, err := p.symbols()
 	if err != nil {
 		return nil, err
 	}
-	key := resolveKey{strings.TrimSpace(location), strings.TrimSpace(condition), p.shift}
+	key := resolveKey{strings.TrimSpace(location), strings.TrimSpace(condition), message, p.shift}
 	err = s.use(zeros{}, func() error {
 		if found = s.resolved[key]; found != nil {
 			return nil
 		}
-		if found, err = p.resolve(s, key.location, key.condition); err != nil {
+		if found, err = p.resolve(s, key.location, key.condition, message); err != nil {
 			return err
 		}
 		if len(s.resolved) >= maxResolved {
@@ -68,14 +77,18 @@ func (p *Process) Resolve(location, condition string) (found *Location, err erro
 	return found, err
 }
 
-func (p *Process) resolve(s *symbols, location, condition string) (*Location, error) {
+func (p *Process) resolve(s *symbols, location, condition, message string) (*Location, error) {
+	parts, err := expr.ParseMessage(message)
+	if err != nil {
+		return nil, err
+	}
 	placed, err := finder{s, func(file string) digest { return p.digest(s, file) }}.find(location)
 	if err != nil {
 		return nil, err
 	}
 	sites := placed.sites
 	first := sites[0].frame.Call
-	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), Tests: map[uint64]string{}, Depths: map[uint64]int{}}
+	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), Tests: map[uint64]string{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}}
 	found.Statement, found.Note = placed.statement, placed.note
 	for i, site := range sites {
 		const maxWarmed = 16
@@ -92,6 +105,13 @@ func (p *Process) resolve(s *symbols, location, condition string) (*Location, er
 			if place.Condition = compiled.Code; compiled.Rest != "" {
 				found.Tests[place.PC], found.AgentTests = compiled.Rest, true
 			}
+		}
+		if found.Tests[place.PC] != "" || len(parts) > 1 {
+			sources := []string{found.Tests[place.PC]}
+			for _, part := range parts {
+				sources = append(sources, part.Source)
+			}
+			found.Needs[place.PC] = p.scopeAt(s, site).typed().Needs(sources...)
 		}
 		found.Places = append(found.Places, place)
 	}

@@ -16,7 +16,8 @@ type Machine struct {
 	Memory    io.ReaderAt   // by address
 	Bias      uint64        // see Compile
 	// Hash stands in for the process's hashers. Without it, Eval cannot look in maps.
-	Hash func(hasher, seed uint64, key []uint64) (uint64, error)
+	// With load it can read a string key, which may be a Literal.
+	Hash func(hasher, seed uint64, key []uint64, load func(addr, size uint64) (uint64, error)) (uint64, error)
 }
 
 // Eval returns the value of an expression that Compile accepts. An error that the
@@ -86,7 +87,7 @@ func (v *evaluation) eval(e *Expr) (uint64, error) {
 	case e.op == OpHash && v.Hash == nil:
 		return 0, errors.New("a map's hash is known only to its process")
 	case e.op == OpHash:
-		return v.Hash(in[0], in[1], slices.Clone(in[2:]))
+		return v.Hash(in[0], in[1], slices.Clone(in[2:]), v.read)
 	case len(in) == 1:
 		return convert(e.op, e.arg, in[0]), nil
 	case e.op >= OpFloatAdd:
