@@ -10,6 +10,8 @@ import (
 
 // A File is what a source file says about names that the DWARF leaves out.
 type File struct {
+	// Package is its package's name, in what LocalNames returns.
+	Package      string        `json:"p,omitempty"`
 	Imports      []Import      `json:"i,omitempty"`
 	Declarations []Declaration `json:"d,omitempty"`
 }
@@ -22,7 +24,7 @@ type Import struct {
 
 // A Declaration is a constant, a type or a getter. Its Type and Value are source text.
 type Declaration struct {
-	// Kind is token.CONST, token.TYPE or token.FUNC. A type has a Value if it is an alias.
+	// Kind is token.CONST, VAR, TYPE, FUNC, or INTERFACE for a type parameter. A type has a Value if it is an alias.
 	Kind token.Token `json:"k"`
 	// Name is Type.Method for a method, which has a Value only if it is a getter.
 	Name  string `json:"n"`
@@ -41,10 +43,15 @@ type Declaration struct {
 
 // LocalNames returns a file's imports, and what it declares inside functions.
 func LocalNames(files *token.FileSet, file *ast.File) *File {
-	names := &File{Imports: importsOf(file)}
+	names := &File{Package: file.Name.Name, Imports: importsOf(file)}
 	ast.Inspect(file, func(node ast.Node) bool {
 		var list []ast.Stmt
 		switch node := node.(type) {
+		case *ast.FuncDecl:
+			for _, name := range typeParameters(node) {
+				from, to := files.Position(node.Pos()).Line-1, files.Position(node.End()).Line
+				names.Declarations = append(names.Declarations, Declaration{Kind: token.INTERFACE, Name: name.Name, From: from, To: to})
+			}
 		case *ast.BlockStmt:
 			list = node.List
 		case *ast.CaseClause:
@@ -53,7 +60,7 @@ func LocalNames(files *token.FileSet, file *ast.File) *File {
 			list = node.Body
 		}
 		for _, statement := range list {
-			if statement, ok := statement.(*ast.DeclStmt); ok {
+			if statement, ok := statement.(*ast.DeclStmt); ok && statement.Decl.(*ast.GenDecl).Tok != token.VAR {
 				for _, d := range declarations(statement.Decl.(*ast.GenDecl), func(pos token.Pos) int { return files.Position(pos).Line }) {
 					d.To = files.Position(node.End()).Line
 					names.Declarations = append(names.Declarations, d)
@@ -65,7 +72,25 @@ func LocalNames(files *token.FileSet, file *ast.File) *File {
 	return names
 }
 
-// PackageNames returns a file's imports, and its top-level constants, types and methods.
+func typeParameters(fn *ast.FuncDecl) (names []*ast.Ident) {
+	if fn.Type.TypeParams != nil {
+		for _, field := range fn.Type.TypeParams.List {
+			names = append(names, field.Names...)
+		}
+	}
+	if fn.Recv.NumFields() == 1 {
+		ast.Inspect(fn.Recv.List[0].Type, func(node ast.Node) bool {
+			if name, ok := node.(*ast.Ident); ok {
+				names = append(names, name)
+			}
+			return true
+		})
+		names = names[min(1, len(names)):] // the first is the type itself
+	}
+	return names
+}
+
+// PackageNames returns a file's imports, and its top-level constants, variables, types and methods.
 func PackageNames(file *ast.File) File {
 	var names File
 	for _, declaration := range file.Decls {
@@ -132,6 +157,9 @@ func declarations(group *ast.GenDecl, line func(token.Pos) int) (list []Declarat
 				last = spec
 			}
 			for i, name := range spec.Names {
+				if group.Tok == token.VAR && name.Name != "_" {
+					list = append(list, Declaration{Kind: token.VAR, Name: name.Name})
+				}
 				if group.Tok == token.CONST && last != nil && i < len(last.Values) && name.Name != "_" {
 					d := Declaration{Kind: token.CONST, Name: name.Name, Type: sourceOf(last.Type), Value: sourceOf(last.Values[i]), From: line(spec.End())}
 					if strings.Contains(d.Value, "iota") {

@@ -68,7 +68,7 @@ func (c *checker) lookup(name string, instance string) (meaning, error) {
 		return meaning{value: n}, err
 	}
 	if d := c.localDeclaration(name); d != nil {
-		if d.Value == "" {
+		if d.Kind == token.TYPE && d.Value == "" {
 			return c.localType(name)
 		}
 		return c.declared(d, &Scope{Program: c.Program, Package: c.Package, File: c.File, Line: d.From})
@@ -214,6 +214,10 @@ func (c *checker) declared(d *Declaration, scope *Scope) (found meaning, err err
 	inner := c.within(scope, map[string]*node{"iota": integerNode(types.Typ[types.UntypedInt], int64(d.Iota))})
 	source := d.Value
 	switch {
+	case d.Kind == token.VAR:
+		return found, fmt.Errorf("%s is not in the program: the linker has dropped it, as no code uses it", d.Name)
+	case d.Kind == token.INTERFACE:
+		return found, fmt.Errorf("%s is a type parameter: write the type that it stands for", d.Name)
 	case d.Value == "":
 		return found, fmt.Errorf("the type %s is %w", d.Name, errUndescribed)
 	case d.Value == tooLong:
@@ -244,8 +248,7 @@ func (c *checker) declared(d *Declaration, scope *Scope) (found meaning, err err
 // packagesNamed returns the paths that the left side of a selector may mean: none if it is not a package.
 func (c *checker) packagesNamed(e ast.Expr) (paths []string, imported bool) {
 	packages := c.Program.build.Packages()
-	if quoted, ok := e.(*ast.BasicLit); ok && quoted.Kind == token.STRING {
-		path, _ := strconv.Unquote(quoted.Value)
+	if path, err := strconv.Unquote(c.text(e)); err == nil && is[*ast.Ident](e) { // see hidePaths
 		return []string{c.linked(Unescape(path))}, true
 	}
 	name, ok := e.(*ast.Ident)

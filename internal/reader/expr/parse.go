@@ -6,6 +6,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/scanner"
+	"go/token"
 	"strings"
 )
 
@@ -17,12 +18,29 @@ func Parse(source string) (ast.Expr, error) {
 	if len(source) > MaxSource {
 		return nil, fmt.Errorf("the expression has %d bytes, and the limit is %d", len(source), MaxSource)
 	}
-	root, err := parser.ParseExpr(source)
+	root, err := parser.ParseExpr(hidePaths(source))
 	var list scanner.ErrorList
 	if errors.As(err, &list) {
 		return nil, fmt.Errorf("%q is not a Go expression: %s at column %d", source, list[0].Msg, list[0].Pos.Column)
 	}
 	return root, err
+}
+
+// hidePaths turns the path in "import/path".Name into an identifier of the same length, which
+// the parser takes in a type too.
+func hidePaths(source string) string {
+	if !strings.Contains(source, `".`) {
+		return source
+	}
+	var s scanner.Scanner
+	file, hidden := token.NewFileSet().AddFile("", 1, len(source)), []byte(source)
+	s.Init(file, []byte(source), nil, 0)
+	for pos, tok, text := s.Scan(); tok != token.EOF; pos, tok, text = s.Scan() {
+		if at := file.Offset(pos); tok == token.STRING && text[0] == '"' && strings.HasPrefix(source[at:], text+".") {
+			copy(hidden[at:], strings.Repeat("_", len(text)))
+		}
+	}
+	return string(hidden)
 }
 
 // Operand returns an expression in a form that a selector or an index can follow.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"go/ast"
 	"go/types"
+	"strings"
 
 	"lull.example/lull/internal/base/suggest"
 )
@@ -28,7 +29,7 @@ func (c *checker) selector(e *ast.SelectorExpr) (*node, error) {
 // field selects as Go does. Beyond that, it looks inside an interface, a channel and any number of pointers.
 func (c *checker) field(x *node, name string) (_ *node, err error) {
 	for range maxNesting {
-		if c.Image == nil && is[*types.Named](x.typ) && isShape(x.typ) && isPointer(x.typ) {
+		if c.Image == nil && strings.HasPrefix(linkName(x.typ), shapePrefix) && !is[*types.Struct](x.typ.Underlying()) {
 			return nil, errNeedsValues
 		}
 		switch x.typ.Underlying().(type) {

@@ -217,7 +217,9 @@ func isPointer(typ types.Type) bool {
 }
 
 // isShape reports whether a type only stands for those that generic code is used with.
-func isShape(typ types.Type) bool { return strings.Contains(linkName(typ), "go.shape.") }
+func isShape(typ types.Type) bool { return strings.Contains(linkName(typ), shapePrefix) }
+
+const shapePrefix = "go.shape."
 
 // elem returns the type of what a pointer, array, slice, map or channel holds.
 func elem(typ types.Type) types.Type {

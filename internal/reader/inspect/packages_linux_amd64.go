@@ -68,3 +68,24 @@ func (x *index) filesOf(importPath string) (files []string) {
 	}
 	return files
 }
+
+// packageOfFile finds the package of a name whose path ends most like a file's folder. A
+// function literal is named after whatever its function was inlined in, which is the guess.
+func (x *index) packageOfFile(guess, name, file string) string {
+	folder := strings.Split(moduleVersion.ReplaceAllString(path.Dir(file), ""), "/")
+	likeness := func(importPath string) (n int) {
+		if x.Packages()[importPath] != name {
+			return -1
+		}
+		for parts := strings.Split(importPath, "/"); n < min(len(parts), len(folder)) && parts[len(parts)-1-n] == folder[len(folder)-1-n]; {
+			n++
+		}
+		return n
+	}
+	for importPath := range x.Packages() {
+		if likeness(importPath) > likeness(guess) {
+			guess = importPath
+		}
+	}
+	return guess
+}

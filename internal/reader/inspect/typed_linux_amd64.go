@@ -29,6 +29,9 @@ func (s *scope) typed() *expr.Scope {
 		f := s.frames[0]
 		s.checked.Package, s.checked.Line = packageOf(f.Fn), f.Line
 		s.checked.File = s.process.digest(s.symbols, f.File).Names
+		if s.checked.File != nil && strings.Contains(f.Fn.Name, ".func") {
+			s.checked.Package = s.symbols.index.packageOfFile(s.checked.Package, s.checked.File.Package, f.File)
+		}
 		s.checked.Frame = &frameNames{s, map[string]*expr.Variable{}}
 	}
 	return s.checked

@@ -1,0 +1,5 @@
+// Package tools is not named as its folder is.
+package tools
+
+// Count is a variable.
+var Count = 4
