@@ -22,7 +22,7 @@ func lullServeIn(parent context.Context, in *runtime.LullInbound) context.Contex
 	return c
 }
 
-func (c *lullContext) Value(key any) any {
+func (c *lullContext) Value(key interface{}) interface{} { // older libraries are compiled as Go 1.17
 	if _, ok := key.(runtime.LullKey); ok {
 		return c.carrier.Request
 	}
