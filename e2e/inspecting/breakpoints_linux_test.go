@@ -2,6 +2,7 @@ package inspecting
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -125,7 +126,11 @@ func TestStrippedBinaryPausesAndNamesTheFix(t *testing.T) {
 
 func TestStrippedCallerIsAGap(t *testing.T) {
 	t.Parallel()
-	d := start(t, woven(), woven("-ldflags=-w"))
+	stripped := filepath.Join(rig.Dir(t), "depot")
+	if err := exec.Command("strip", "--strip-debug", "-o", stripped, woven()).Run(); err != nil {
+		t.Skipf("it needs strip: %v", err)
+	}
+	d := start(t, woven(), stripped)
 	d.arm(mark("quote"))
 	d.eachStop(d.members[1].send("via/"+d.members[0].address+"/quote", 1), func(*api.Hit) {
 		frames := d.frames()

@@ -27,7 +27,10 @@ func inGRPC(folders string) (paths []string) {
 }
 
 // mustDiffer gives the reason why a test, with its subtests, may fail under lull.
-var mustDiffer = map[string]map[string]string{}
+var mustDiffer = map[string]map[string]string{
+	"net/http": {"TestRetryRequestsOnError": "it asserts the bytes on a socket, which have the token"},
+	"runtime":  {"TestSizeof": "it asserts the size of a g, which has the call record"},
+}
 
 func reasonFor(pkg, test string) string {
 	for name, reason := range mustDiffer[pkg] {

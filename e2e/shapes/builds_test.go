@@ -25,7 +25,17 @@ type recipe struct {
 	prepare string
 	flags   string
 	file    string // added to the main package
+	// requires replaces all of go.mod but its first line.
+	requires string
 }
+
+const oldest = `go 1.25.0
+require (
+	golang.org/x/net v0.17.0
+	golang.org/x/sync v0.16.0
+	google.golang.org/grpc v1.56.3
+)
+`
 
 func withGRPC(version string) recipe {
 	return recipe{name: "grpc-" + version, fetch: "get google.golang.org/grpc@" + version}
@@ -40,7 +50,8 @@ func TestBuilds(t *testing.T) {
 	for _, b := range []recipe{
 		{name: "default"},
 		{name: "go1.27", env: "GOTOOLCHAIN=go1.27.3", fetch: "version"},
-		withGRPC("v1.56.3"), withGRPC("v1.67.3"), withGRPC("v1.72.2"), withGRPC("v1.80.0"), withGRPC("v1.83.2"), withGRPC("v1.86.0"),
+		{name: "go1.25", env: "GOTOOLCHAIN=go1.25.5", fetch: "mod download", requires: oldest},
+		withGRPC("v1.67.3"), withGRPC("v1.72.2"), withGRPC("v1.80.0"), withGRPC("v1.86.0"),
 		{name: "vendor", prepare: "mod vendor"},
 		{name: "workspace", prepare: "work init ."},
 		{name: "trimpath", flags: "-trimpath"},
@@ -65,6 +76,9 @@ func (b recipe) run(t *testing.T, lull string) string {
 	}
 	if b.file != "" {
 		rig.Check(t, os.WriteFile(filepath.Join(dir, "added.go"), []byte(b.file), 0o600))
+	}
+	if b.requires != "" {
+		rig.Check(t, os.WriteFile(filepath.Join(dir, "go.mod"), []byte("module lull.example/shapes\n"+b.requires), 0o600))
 	}
 	run := func(onError func(string, ...any), tool, args string) {
 		cmd := exec.CommandContext(t.Context(), tool, strings.Fields(args)...)

@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -24,7 +25,7 @@ import (
 const ToolexecCommand = "toolexec"
 
 // oldestGo is the oldest release whose runtime the hooks were checked against.
-const oldestGo = "go1.26"
+const oldestGo = "go1.25"
 
 // Stdio is where the go command's output goes. Nil discards it.
 type Stdio struct{ Out, Err io.Writer }
@@ -33,7 +34,7 @@ type Stdio struct{ Out, Err io.Writer }
 // turns optimisation off in the main module. If go build fails it has said why,
 // and the error wraps its *exec.ExitError.
 func Build(ctx context.Context, args []string, stdio Stdio) error {
-	chdir, args := splitChdir(args)
+	chdir, args := splitFlag(args, "C") // the go command wants it first
 	env, err := readGoEnv(ctx, chdir)
 	if err != nil {
 		return err
@@ -42,11 +43,15 @@ func Build(ctx context.Context, args []string, stdio Stdio) error {
 	if err != nil {
 		return fmt.Errorf("find lull's own executable: %w", err)
 	}
+	other, args := splitToolexec(env, args)
 	flags, err := buildFlags(self, env, args)
 	if err != nil {
 		return err
 	}
 	cmd := exec.CommandContext(ctx, "go", slices.Concat([]string{"build"}, chdir, flags)...)
+	if other != "" {
+		cmd.Env = append(os.Environ(), nextToolexec+"="+other)
+	}
 	cmd.Stdout, cmd.Stderr = stdio.Out, stdio.Err
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("go build: %w", err)
@@ -54,10 +59,10 @@ func Build(ctx context.Context, args []string, stdio Stdio) error {
 	return nil
 }
 
-// splitChdir takes off a -C flag, which the go command wants first.
-func splitChdir(args []string) (chdir, rest []string) {
+// splitFlag takes off the first flag of that name, with its value.
+func splitFlag(args []string, name string) (flag, rest []string) {
 	for i, arg := range args {
-		if flagName(arg) != "C" {
+		if flagName(arg) != name {
 			continue
 		}
 		end := i + 1
@@ -67,6 +72,19 @@ func splitChdir(args []string) (chdir, rest []string) {
 		return args[i:end], slices.Concat(args[:i], args[end:])
 	}
 	return nil, args
+}
+
+// splitToolexec takes off the user's own -toolexec, and returns it unless it is lull's.
+func splitToolexec(env goEnv, args []string) (other string, rest []string) {
+	flag, rest := splitFlag(args, "toolexec")
+	if flag == nil {
+		flag, _ = splitFlag(words(env.GOFLAGS), "toolexec")
+	}
+	_, other, _ = strings.Cut(strings.Join(flag, "="), "=")
+	if command := words(other); len(command) == 2 && command[1] == ToolexecCommand && strings.HasPrefix(filepath.Base(command[0]), "lull") {
+		return "", rest
+	}
+	return other, rest
 }
 
 // flagName is x for -x, --x and -x=y, and empty for anything else.
@@ -103,12 +121,9 @@ func buildFlags(self string, env goEnv, args []string) ([]string, error) {
 	if env.GOARCH != "amd64" && env.GOARCH != "arm64" {
 		return nil, fmt.Errorf("lull build does not support GOARCH=%s: set GOARCH=amd64", env.GOARCH)
 	}
-	all := slices.Concat(strings.Fields(env.GOFLAGS), args)
+	all := slices.Concat(words(env.GOFLAGS), args)
 	given := func(name string) bool {
-		return slices.ContainsFunc(all, func(arg string) bool { return flagName(strings.TrimLeft(arg, `'"`)) == name })
-	}
-	if given("toolexec") {
-		return nil, errors.New("lull build uses -toolexec itself: take yours out of the arguments and GOFLAGS")
+		return slices.ContainsFunc(all, func(arg string) bool { return flagName(arg) == name })
 	}
 	if given("compiler") && slices.ContainsFunc(all, func(arg string) bool { return strings.HasSuffix(arg, "gccgo") }) {
 		return nil, errors.New("lull build needs the standard compiler: take out -compiler")

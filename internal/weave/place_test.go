@@ -110,8 +110,7 @@ func TestBuildFlags(t *testing.T) {
 		env        goEnv
 		args, want string
 	}{
-		{usual, "-toolexec=x", "-toolexec"},
-		{goEnv{"go1.27rc1", "amd64", "--toolexec=x"}, "", "GOFLAGS"},
+		{goEnv{"go1.27rc1", "amd64", "'--gcflags=all=-m -l'"}, "--debug-main", "-N -l"},
 		{usual, "-compiler gccgo", "-compiler"},
 		{usual, "--debug-main -gcflags=all=-m", "-N -l"},
 		{goEnv{"go1.24.3", "amd64", ""}, "", "newer Go"},
@@ -119,6 +118,23 @@ func TestBuildFlags(t *testing.T) {
 	} {
 		if _, err := buildFlags("lull", c.env, strings.Fields(c.args)); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%+v %s: %v", c.env, c.args, err)
+		}
+	}
+}
+
+func TestAnotherToolexecIsFound(t *testing.T) {
+	for _, c := range []struct {
+		goflags string
+		args    []string
+		want    string
+	}{
+		{"", []string{"-toolexec", "trace -v=1", "."}, "trace -v=1"},
+		{"-toolexec=a", []string{"--toolexec=b", "."}, "b"},
+		{"-trimpath '-toolexec=trace it'", []string{"."}, "trace it"},
+		{"'-toolexec=/bin/lull toolexec'", []string{"."}, ""},
+	} {
+		if got, rest := splitToolexec(goEnv{GOFLAGS: c.goflags}, c.args); got != c.want || !slices.Equal(rest, []string{"."}) {
+			t.Errorf("%+v: got %q and %q", c, got, rest)
 		}
 	}
 }

@@ -28,7 +28,9 @@ func Toolexec(args []string) error {
 	if len(args) == 0 {
 		return errors.New("this command is run by `lull build`, not by hand")
 	}
-	if strings.TrimSuffix(filepath.Base(args[0]), ".exe") != "compile" {
+	if tool := strings.TrimSuffix(filepath.Base(args[0]), ".exe"); tool == "link" {
+		return link(args)
+	} else if tool != "compile" {
 		return runTool(args)
 	}
 	if slices.Contains(args, "-V=full") {
@@ -51,7 +53,7 @@ func Toolexec(args []string) error {
 	if err := runTool(args); err != nil {
 		return err
 	}
-	const remedy = "Use Go 1.26 or 1.27 and grpc-go 1.56 or later, or a newer lull."
+	const remedy = "Use Go 1.25 to 1.27 and grpc-go 1.56 or later, or a newer lull."
 	folder := filepath.Dir(args[len(args)-1])
 	if p.transport == "" {
 		return fmt.Errorf("cannot add caller context to %s in %s: %w\n%s A plain go build still works with lull, without stacks across services",
@@ -72,7 +74,7 @@ func (p plan) compile(importPath string, command, files []string) error {
 	if err != nil {
 		return err
 	}
-	out, err := exec.Command(command[0], slices.Concat(command[1:], files)...).CombinedOutput()
+	out, err := toolCommand(slices.Concat(command, files)).CombinedOutput()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && !exit.Exited() {
 		return fmt.Errorf("%w: %w", errKilled, err)
 	}
@@ -90,16 +92,10 @@ func flagValue(args []string, name string) string {
 	return ""
 }
 
-func runTool(args []string) error {
-	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	return cmd.Run()
-}
-
 // printVersion adds the recipe's hash to the compiler's version, which keys the
 // build cache. Without it a warm cache would supply packages with no hooks.
 func printVersion(args []string) error {
-	cmd := exec.Command(args[0], args[1:]...)
+	cmd := toolCommand(args)
 	cmd.Stderr = os.Stderr
 	out, err := cmd.Output()
 	if err != nil {

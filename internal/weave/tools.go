@@ -1,0 +1,47 @@
+package weave
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+)
+
+// nextToolexec is the variable that holds another -toolexec, through which each tool then runs.
+const nextToolexec = "LULL_NEXT_TOOLEXEC"
+
+var word = regexp.MustCompile(`'([^']*)'|"([^"]*)"|(\S+)`)
+
+// words splits text as the go command splits GOFLAGS and -toolexec.
+func words(text string) (list []string) {
+	for _, match := range word.FindAllStringSubmatch(text, -1) {
+		list = append(list, match[1]+match[2]+match[3])
+	}
+	return list
+}
+
+func toolCommand(args []string) *exec.Cmd {
+	args = slices.Concat(words(os.Getenv(nextToolexec)), args)
+	return exec.Command(args[0], args[1:]...)
+}
+
+func runTool(args []string) error {
+	cmd := toolCommand(args)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	return cmd.Run()
+}
+
+var stripFlag = regexp.MustCompile(`^--?[sw](=(1|t|T|true|TRUE|True))?$`)
+
+// link keeps the symbols that -ldflags would strip, since a program takes no breakpoints without them.
+func link(args []string) error {
+	kept := slices.DeleteFunc(slices.Clone(args), stripFlag.MatchString)
+	// The go command strips by itself what it only runs, and gives that another name.
+	if len(kept) == len(args) || filepath.Base(flagValue(args, "-o")) != "a.out" {
+		return runTool(args)
+	}
+	fmt.Fprintln(os.Stderr, "lull: keeping the symbols that -ldflags=-s or -w would strip, since breakpoints need them")
+	return runTool(kept)
+}

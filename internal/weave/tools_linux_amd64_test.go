@@ -1,0 +1,34 @@
+package weave
+
+import (
+	"debug/elf"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"lull.example/lull/internal/base/must"
+)
+
+func TestStrippingBuildBesideAnotherTool(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must.Succeed(t, os.CopyFS(dir, fstest.MapFS{
+		"go.mod":  {Data: []byte("module small\n")},
+		"main.go": {Data: []byte("package main\nfunc main() {}\n")},
+		"a tool":  {Data: []byte("#!/bin/sh\necho \"$@\" >>\"$0.log\"\nexec \"$@\"\n"), Mode: 0o700},
+	}))
+	var said strings.Builder
+	must.Succeed(t, Build(t.Context(), []string{"-C", dir, "-toolexec", `"` + dir + `/a tool"`, "-ldflags=-s -w", "."}, Stdio{Err: &said}))
+	if log := string(must.Get(os.ReadFile(dir + "/a tool.log"))); !strings.Contains(log, "-p main") || !strings.Contains(log, "/link -o") {
+		t.Errorf("the other tool ran only:\n%s", log)
+	}
+	program := filepath.Join(dir, "small")
+	locate(t, program)
+	exe := must.Get(elf.Open(program))
+	defer exe.Close()
+	if exe.Section(".symtab") == nil || exe.Section(".debug_info") == nil || !strings.Contains(said.String(), "keeping the symbols") {
+		t.Errorf("the program was stripped, or nothing said that it was not: %s", &said)
+	}
+}
