@@ -43,9 +43,9 @@ func grpcTransportPlan(files fileSet) plan {
 			{in: "NewServerTransport", at: entry, code: shelter},
 			{in: "http2Server.HandleStreams", at: entry, code: shelter + "; " + decoder + ".LullSetTokensAside()"},
 			{in: "serverHandlerTransport.HandleStreams", at: entry, code: shelter},
-			{in: server, at: lastField, code: "lull *lullInbound"},
+			{in: server, at: lastField, code: "lull lullContext"},
 			{in: server, at: behindType, code: "type lullServerStream = " + server},
-			{in: "http2Server.operateHeaders", at: after(server), code: "$lhs.lull = lullReadToken(" + decoder + ", frame.Fields)"},
+			{in: "http2Server.operateHeaders", at: after(server), code: "$lhs.lull.carrier.Request = lullReadToken(" + decoder + ", frame.Fields)"},
 		}...),
 	}
 }

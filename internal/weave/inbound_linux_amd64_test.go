@@ -45,7 +45,7 @@ func (c callee) wantCaller(t *testing.T, request string, traced bool) {
 func TestHTTPTokenGoesWithItsRequest(t *testing.T) {
 	conn, callee := dialMiddle(t, "http")
 	answers := bufio.NewReader(conn)
-	line, body := "Lull:"+someToken+"\r\n", "r"+onwardRoute
+	line, body := "Lull:  "+someToken+"\r\n", "r"+onwardRoute
 	forwarded := "Lull: " + token.Token{Caller: token.Link{Incarnation: 1, Record: 2, Sequence: 3}}.String() + "\r\n"
 	host, length := "Host: h\r\n", fmt.Sprintf("Content-Length: %d\r\n", len(body))
 	for _, c := range []struct {
@@ -60,9 +60,9 @@ func TestHTTPTokenGoesWithItsRequest(t *testing.T) {
 		{name: "past the buffer", headers: host + length + "A: " + strings.Repeat("b", 9000) + "\r\n" + line, traced: true},
 		{name: "twice", headers: host + line + line + length, traced: true},
 		{name: "forwarded", headers: host + "Lull: " + someToken + "\r\n" + length, traced: true, seen: true},
-		{name: "in lower case", headers: host + "lull:" + someToken + "\r\n" + length, traced: true, seen: true},
+		{name: "in lower case", headers: host + "lull:  " + someToken + "\r\n" + length, traced: true, seen: true},
 		{name: "beside a forwarded one", headers: host + forwarded + line + forwarded + length, traced: true, seen: true},
-		{name: "too long", headers: host + "Lull:" + someToken + "A\r\n" + length, seen: true},
+		{name: "too long", headers: host + "Lull:  " + someToken + "A\r\n" + length, seen: true},
 		{name: "continued on the next line", headers: length + line + " 1\r\n" + host, seen: true},
 	} {
 		must.Get(io.WriteString(conn, "POST / HTTP/1.1\r\n"+c.headers+"\r\n"+body))

@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 4
+	LullVersion = 5
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -77,8 +77,8 @@ type LullRecord struct {
 	// Cycle is the collector's count when the goroutine or its request began.
 	Cycle uint32
 
-	// Heard is the token of the request that this goroutine is about to serve.
-	Heard LullToken
+	// Heard is the request that this goroutine is about to serve, if its peer sent a token.
+	Heard *LullInbound
 }
 
 // LullMoment is a goroutine at one point of its work. It is still on that work

@@ -14,6 +14,7 @@ import (
 // layouts has the hash of the structures in each version. Never change a line: add one.
 var layouts = map[int]string{
 	4: "fc590e875c150699",
+	5: "d6c9072fc02a132a",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

@@ -57,20 +57,20 @@ func (s *lullServerStream) LullServe() bool {
 	if !runtime.LullActive() {
 		return false
 	}
-	// Under Server.ServeHTTP, net/http has already taken the token.
-	if s.lull == nil {
-		s.lull = new(lullInbound)
+	in := s.lull.carrier.Request
+	if in == nil { // under Server.ServeHTTP, net/http has already taken the token
+		in = new(lullInbound)
 		if outer, ok := s.ctx.Value(runtime.LullKey{}).(*lullInbound); ok {
-			s.lull.Token = outer.Token
+			in.Token = outer.Token
 		}
 	}
-	s.ctx = lullServeIn(s.ctx, s.lull)
+	s.ctx = s.lull.serve(s.ctx, in)
 	runtime.LullStepIn()
 	return true
 }
 
 func (s *lullServerStream) lullHold() {
-	if s.lull != nil {
-		runtime.LullHold(s.lull)
+	if in := s.lull.carrier.Request; in != nil {
+		runtime.LullHold(in)
 	}
 }

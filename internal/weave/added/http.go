@@ -11,9 +11,9 @@ import (
 	"strings"
 )
 
-// lullPrefix has no space after its colon. A proxy that parses the header writes one,
-// so a server can tell its own peer's token from one that others have seen.
-const lullPrefix = runtime.LullHeader + ":"
+// lullPrefix has two spaces. A proxy that parses the header writes one, so a
+// server can tell its own peer's token from one that others have seen.
+const lullPrefix = runtime.LullHeader + ":  "
 
 func lullSetTokenAside(r *textproto.Reader) { r.LullSetAside(lullPrefix, runtime.LullTextLen) }
 
@@ -24,15 +24,16 @@ func LullServe(req *Request) bool {
 	if !runtime.LullActive() || runtime.LullIsHandler() {
 		return false
 	}
-	in := new(runtime.LullInbound)
-	// A token that came through a proxy stays in the header, which the proxy may have signed.
-	if !runtime.LullHeard(&in.Token) {
+	in := runtime.LullHeard()
+	if in == nil {
+		// A token that came through a proxy stays in the header, which the proxy may have signed.
+		in = new(runtime.LullInbound)
 		in.Token.Decode(req.Header.get(runtime.LullHeader))
 	}
 	if owner := req.Header[runtime.LullTagHeader]; len(owner) > 0 {
 		in.Token.Tag = runtime.LullTagOf(owner[0])
 	}
-	req.ctx = lullServeIn(req.Context(), in)
+	req.ctx = new(lullContext).serve(req.Context(), in)
 	// A gRPC server behind this one runs its handler on another goroutine.
 	if in.Token.Step && !strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
 		runtime.LullStepIn()
@@ -80,7 +81,7 @@ func lullWriteToken(w io.Writer, header Header) Header {
 	if !ok || call == nil || call.ID == 0 {
 		return header
 	}
-	if lullHasToken(header) {
+	if len(header) > 0 && lullHasToken(header) {
 		if lullSignsToken(header) {
 			return header
 		}

@@ -34,24 +34,22 @@ func LullDecode(t *LullToken, text []byte) bool {
 	return t.Decode(unsafe.String(unsafe.SliceData(text), len(text)))
 }
 
-// LullHear keeps the token, if text is one, of the request that this goroutine will serve next.
+// LullHear notes the token, if text is one, of the request that this goroutine will serve next.
 func LullHear(text []byte) {
-	if !LullActive() {
-		return
+	var in *LullInbound
+	if len(text) > 0 && text[0] != 0 && LullActive() {
+		if in = new(LullInbound); !LullDecode(&in.Token, text) {
+			in = nil
+		}
 	}
-	if heard := &getg().lull.Record.Heard; !LullDecode(heard, text) {
-		heard.Caller.Call = 0
-	}
+	getg().lull.Record.Heard = in
 }
 
-// LullHeard moves that token to t, and reports whether there was one.
-func LullHeard(t *LullToken) bool {
-	heard := &getg().lull.Record.Heard
-	if heard.Caller.Call == 0 {
-		return false
-	}
-	*t, heard.Caller.Call = *heard, 0
-	return true
+// LullHeard takes that request, which is nil if there was no token.
+func LullHeard() (in *LullInbound) {
+	r := getg().lull.Record
+	in, r.Heard = r.Heard, nil
+	return in
 }
 
 // LullServe makes this goroutine the handler of a request, which is on the heap.

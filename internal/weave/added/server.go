@@ -15,9 +15,9 @@ type lullContext struct {
 	carrier runtime.LullCarrier
 }
 
-// lullServeIn makes this goroutine the handler of in, and returns its context.
-func lullServeIn(parent context.Context, in *runtime.LullInbound) context.Context {
-	c := &lullContext{parent, runtime.LullCarrier{Request: in}}
+// serve makes this goroutine the handler of in, and c its context.
+func (c *lullContext) serve(parent context.Context, in *runtime.LullInbound) context.Context {
+	c.Context, c.carrier.Request = parent, in
 	runtime.LullServe(&c.carrier)
 	return c
 }
