@@ -44,7 +44,7 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		if err != nil {
 			return plan, err
 		}
-		plan.Places, plan.Link, plan.Mark = step.Places(), step.Link(), step.Marked()
+		plan.Places, plan.Link, plan.Mark, plan.Note = step.Places(), step.Link(), step.Marked(), step.Note()
 		if plan.Progress == hostapi.Going {
 			if _, known := r.legs.Swap(request.Leg, step); !known {
 				time.AfterFunc(hostapi.StepLimit, func() { r.legs.Delete(request.Leg) })

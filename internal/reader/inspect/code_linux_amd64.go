@@ -41,12 +41,14 @@ type instruction struct {
 	spoils             uint64 // a bit for each other register that it changes
 	setsFlags, selects bool   // it is a comparison; it is a conditional move
 	isCall             bool
-	isBarrier          bool  // it calls the collector's write barrier
-	isCheck            bool  // it panics for a check that the compiler added
-	stores             bool  // outside the frame
-	width              int64 // the bytes that it copies or loads
-	onlyMoves          bool  // among registers and slots, or on to another instruction
-	isFixed            bool  // it loads a number, or an address, that is the same each time
+	returns            bool
+	callee             string // of a direct call or jump
+	isBarrier          bool   // it calls the collector's write barrier
+	isCheck            bool   // it panics for a check that the compiler added
+	stores             bool   // outside the frame
+	width              int64  // the bytes that it copies or loads
+	onlyMoves          bool   // among registers and slots, or on to another instruction
+	isFixed            bool   // it loads a number, or an address, that is the same each time
 	fixed              int64
 	lowers             bool // it takes a constant away from a register's value
 	alternative        cell // what a conditional move may copy
@@ -75,13 +77,15 @@ type surroundings interface {
 
 var panics = regexp.MustCompile(`^runtime\.(gopanic|throw|block|goPanic\w+|panic(Bounds|divide|dottype.|nildottype|shift|wrap|rangestate|makeslice(len|cap)|unsafe\w+|Index.?|Slice\w+))$`)
 
-// callee returns the name of the function that an instruction calls directly, if any.
+// callee returns the name of the function that an instruction calls directly or jumps to, if any.
 func (c code) callee(inst x86.Inst, i int, around surroundings) string {
-	if distance, direct := inst.Args[0].(x86asm.Rel); direct && inst.Op == x86asm.CALL {
+	if distance, direct := inst.Args[0].(x86asm.Rel); direct && (inst.Op == x86asm.CALL || inst.Op == x86asm.JMP && !c.holds(c[i].pc+uint64(inst.Len+int(distance)))) {
 		return around.functionAt(c[i].pc + uint64(inst.Len+int(distance)))
 	}
 	return ""
 }
+
+func (c code) holds(pc uint64) bool { return c[0].pc <= pc && pc <= c[len(c)-1].pc }
 
 // decodeFunction returns nil if it cannot decode all of the function.
 func decodeFunction(bytes []byte, entry uint64, around surroundings) (c code) {
@@ -92,6 +96,9 @@ func decodeFunction(bytes []byte, entry uint64, around surroundings) (c code) {
 			return nil
 		}
 		insts, c = append(insts, inst), append(c, instruction{pc: entry + uint64(at)})
+	}
+	for i, inst := range insts { // also those that only a recovered panic leads to
+		c[i].callee, c[i].returns = c.callee(inst, i, around), inst.Op == x86asm.RET
 	}
 	type visit struct {
 		index int
@@ -105,7 +112,7 @@ func decodeFunction(bytes []byte, entry uint64, around surroundings) (c code) {
 		} else {
 			in.reached, in.next = true, c.successors(insts, v.index, around)
 			depth := in.describe(insts[v.index], v.depth)
-			switch callee := c.callee(insts[v.index], v.index, around); {
+			switch callee := in.callee; {
 			case strings.HasPrefix(callee, "runtime.gcWriteBarrier"):
 				in.isBarrier, in.isCall, in.spoils = true, false, 1<<regnum.AMD64_R11|^(uint64(1)<<regnum.AMD64_XMM0-1) // it keeps the other integers
 			case callee == "runtime.wbMove", callee == "runtime.wbZero":
@@ -138,7 +145,7 @@ func (c code) successors(insts []x86.Inst, i int, around surroundings) (next []i
 		return inst.Op == x86asm.JMP || inst.Op == x86asm.RET || inst.Op == x86asm.INT
 	}
 	inst := insts[i]
-	if panics.MatchString(c.callee(inst, i, around)) {
+	if panics.MatchString(c[i].callee) {
 		return nil
 	}
 	if !ends(inst) && i+1 < len(c) {

@@ -43,8 +43,7 @@ func (f finder) find(pinned string) (placement, error) {
 		return placement{}, fmt.Errorf("the location has %d bytes, and the limit is %d", len(location), MaxExpression)
 	}
 	if names, ok := deaths[location]; ok {
-		sites, err := f.entrySites(names)
-		return placement{sites: sites}, err
+		return f.placeFunction(names)
 	}
 	parsed, _ := locspec.Parse(location)
 	spec, ok := parsed.(*locspec.NormalLocationSpec)
@@ -73,14 +72,14 @@ func (f finder) find(pinned string) (placement, error) {
 		return placement{}, err
 	}
 	if spec.LineOffset < 1 {
-		sites, err := f.entrySites(names)
-		return placement{sites: sites}, err
+		return f.placeFunction(names)
 	}
-	file, line, err := f.declarationOf(names)
-	if err != nil {
-		return placement{}, err
+	sites, _ := f.entrySites(names)
+	if len(sites) == 0 {
+		return f.placeFunction(names) // for its error
 	}
-	return f.findLine(file, line+spec.LineOffset, pin, 0)
+	first := sites[0].frame.Call
+	return f.findLine(first.File, f.declarationLine(instanceOf(first.Fn))+spec.LineOffset, pin, 0)
 }
 
 // namesFile tells a file from a function. A //line comment can give a file any name.

@@ -17,7 +17,7 @@ func (s *symbols) inlinedCallsTo(fn *proc.Function) (pcs []uint64) {
 	for _, call := range fn.InlinedCalls {
 		pcs = append(pcs, call.LowPC)
 	}
-	abstract := s.originOf(fn)
+	abstract := s.originOf(instanceOf(fn))
 	for _, call := range s.inlined {
 		if call.Callee == abstract {
 			if pc, _, ok := s.decodeCall(call); ok {
@@ -29,11 +29,11 @@ func (s *symbols) inlinedCallsTo(fn *proc.Function) (pcs []uint64) {
 }
 
 // originOf returns the entry to which the inlined copies of a function refer.
-func (s *symbols) originOf(fn *proc.Function) dwarf.Offset {
-	if origin, ok := s.entryAt(instanceOf(fn)).Val(dwarf.AttrAbstractOrigin).(dwarf.Offset); ok {
+func (s *symbols) originOf(instance dwarf.Offset) dwarf.Offset {
+	if origin, ok := s.entryAt(instance).Val(dwarf.AttrAbstractOrigin).(dwarf.Offset); ok {
 		return origin
 	}
-	return instanceOf(fn)
+	return instance
 }
 
 // lacksCopies reports whether the sites' function is inlined somewhere that has none of them.
@@ -42,7 +42,7 @@ func (s *symbols) lacksCopies(sites []site) bool {
 	for _, at := range sites {
 		copies[instanceOf(at.frame.Call.Fn)] = true
 		for _, fn := range s.info.LookupFunc()[at.frame.Call.Fn.Name] {
-			origins[s.originOf(fn)] = true
+			origins[s.originOf(instanceOf(fn))] = true
 		}
 	}
 	return slices.ContainsFunc(s.inlined, func(call debuginfo.InlinedCall) bool { return origins[call.Callee] && !copies[call.Entry] })

@@ -15,12 +15,12 @@ import (
 type layout struct {
 	allGs, allGsLength, moduleData, statusNames, waitNames uint64 // addresses of globals
 
-	heap  heapLayout
-	gSize uint64
-	g     struct {
-		lo, hi, m, status, id, waitReason, waitSince, startPC uint64
-		pc, sp, bp                                            uint64
-		syscallPC, syscallSP, syscallBP                       uint64
+	heap           heapLayout
+	gSize, panicSP uint64
+	g              struct {
+		lo, hi, m, status, id, waitReason, waitSince, startPC, panic uint64
+		pc, sp, bp                                                   uint64
+		syscallPC, syscallSP, syscallBP                              uint64
 	}
 	m struct{ signalG, systemG, currentG, vdsoPC, vdsoSP uint64 }
 }
@@ -92,6 +92,9 @@ func (s *symbols) readLayout() (*layout, error) {
 	l.g.lo, l.g.hi, l.g.m = r.offset(g, "stack.lo"), r.offset(g, "stack.hi"), r.offset(g, "m")
 	l.g.status, l.g.id = r.offset(g, "atomicstatus"), r.offset(g, "goid")
 	l.g.waitReason, l.g.startPC = r.offset(g, "waitreason"), r.offset(g, "startpc")
+	if unwinding := fieldOf(g, "_panic"); unwinding != nil {
+		l.g.panic, l.panicSP = uint64(unwinding.ByteOffset), r.offset(godwarf.ResolveTypedef(unwinding.Type).(*godwarf.PtrType).Type, "sp")
+	}
 	l.g.waitSince = r.offset(g, "waitsince")
 	l.g.pc, l.g.sp, l.g.bp = r.offset(g, "sched.pc"), r.offset(g, "sched.sp"), r.offset(g, "sched.bp")
 	l.g.syscallPC, l.g.syscallSP, l.g.syscallBP = r.offset(g, "syscallpc"), r.offset(g, "syscallsp"), r.offset(g, "syscallbp")

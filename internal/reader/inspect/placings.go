@@ -3,15 +3,24 @@ package inspect
 import (
 	"go/ast"
 	"go/token"
+	"go/types"
 	"slices"
 )
 
-// placings are the lines of a file whose place the machine code does not show.
+// placings are what the machine code does not show about where a file's lines belong.
 type placings struct {
 	// Tops begin the body of a loop that has no condition. The jump into the loop bears their number.
 	Tops []int `json:"tops,omitempty"`
 	// Guarded has the line of an if, and that of the one assignment in its body.
 	Guarded [][2]int `json:"guarded,omitempty"`
+	Loops   []lines  `json:"loops,omitempty"`
+	// Clauses begin the cases that the compiler tests in an order of its own.
+	Clauses []int `json:"clauses,omitempty"`
+	// Runs are the lines of statements that follow one another, and so run equally often.
+	// Each line but the first is given by its distance from the one before.
+	Runs [][]int `json:"runs,omitempty"`
+	// Calls has, by the name that is called, the line of each call and that on which its function begins, if it is in one.
+	Calls map[string][][2]int `json:"calls,omitempty"`
 }
 
 // guardOf returns the line of the if whose whole body is a line, or zero.
@@ -22,35 +31,179 @@ func (p placings) guardOf(line int) int {
 	return 0
 }
 
-func findPlacings(files *token.FileSet, file *ast.File) (found placings) {
-	lineOf := func(node ast.Node) int { return files.PositionFor(node.Pos(), false).Line }
-	for node := range ast.Preorder(file) {
-		switch node := node.(type) {
-		case *ast.ForStmt:
-			if body := node.Body.List; node.Cond == nil && len(body) > 0 && lineOf(body[0]) > lineOf(node) && !isLoop(body[0]) {
-				found.Tops = append(found.Tops, lineOf(body[0]))
-			}
-		case *ast.IfStmt:
-			if body := node.Body.List; len(body) == 1 && lineOf(body[0]) > lineOf(node.Body) && assigns(body[0]) {
-				found.Guarded = append(found.Guarded, [2]int{lineOf(node), lineOf(body[0])})
-			}
+// loopAt returns the lines of the loop that begins on one, if any does.
+func (p placings) loopAt(line int) (lines, bool) {
+	if i := slices.IndexFunc(p.Loops, func(loop lines) bool { return loop.First == line }); i >= 0 {
+		return p.Loops[i], true
+	}
+	return lines{}, false
+}
+
+// companions returns the lines that run just when one does: those after it, then those before, each the nearest first.
+func (p placings) companions(line int) []int {
+	for _, steps := range p.Runs {
+		run := slices.Clone(steps)
+		for i := 1; i < len(run); i++ {
+			run[i] += run[i-1]
+		}
+		if i := slices.Index(run, line); i >= 0 {
+			slices.Reverse(run[:i])
+			return slices.Concat(run[i+1:], run[:i])
 		}
 	}
-	return found
+	return nil
 }
 
-func isLoop(statement ast.Stmt) bool {
-	switch statement.(type) {
-	case *ast.ForStmt, *ast.RangeStmt:
-		return true
-	}
-	return false
+type placingFinder struct {
+	placings
+	files *token.FileSet
+	begun map[int]token.Pos // the first statement on each line
 }
+
+// lineOf is zero where a //line comment has given the code another place.
+func (f *placingFinder) lineOf(at token.Pos) int {
+	if written := f.files.PositionFor(at, false); f.files.Position(at).Line == written.Line && f.files.Position(at).Filename == written.Filename {
+		return written.Line
+	}
+	return 0
+}
+
+func findPlacings(files *token.FileSet, file *ast.File) placings {
+	f := &placingFinder{placings{Calls: map[string][][2]int{}}, files, map[int]token.Pos{}}
+	for node := range ast.Preorder(file) {
+		if _, isStatement := node.(ast.Stmt); isStatement && !isNode[*ast.BlockStmt](node) && !f.begun[f.lineOf(node.Pos())].IsValid() {
+			f.begun[f.lineOf(node.Pos())] = node.Pos()
+		}
+	}
+	ast.PreorderStack(file, nil, func(node ast.Node, around []ast.Node) bool {
+		if f.lineOf(node.Pos()) != 0 {
+			f.note(node, around)
+		}
+		return true
+	})
+	return f.placings
+}
+
+func (f *placingFinder) note(node ast.Node, around []ast.Node) {
+	switch line := f.lineOf(node.Pos()); node := node.(type) {
+	case *ast.ForStmt:
+		f.Loops = append(f.Loops, lines{line, f.lineOf(node.Body.Rbrace)})
+		if body := node.Body.List; node.Cond == nil && len(body) > 0 && f.lineOf(body[0].Pos()) > line && !isLoop(body[0]) {
+			f.Tops = append(f.Tops, f.lineOf(body[0].Pos()))
+		}
+	case *ast.RangeStmt:
+		f.Loops = append(f.Loops, lines{line, f.lineOf(node.Body.Rbrace)})
+	case *ast.IfStmt:
+		if body := node.Body.List; len(body) == 1 && f.lineOf(body[0].Pos()) > f.lineOf(node.Body.Pos()) && assigns(body[0]) {
+			f.Guarded = append(f.Guarded, [2]int{line, f.lineOf(body[0].Pos())})
+		}
+	case *ast.BlockStmt:
+		if fn, ok := around[len(around)-1].(*ast.FuncDecl); ok {
+			f.noteRuns(f.lineOf(fn.Pos()), node.List)
+		} else if len(node.List) > 0 && !isNode[*ast.CaseClause](node.List[0]) && !isNode[*ast.CommClause](node.List[0]) {
+			f.noteRuns(0, node.List)
+		}
+	case *ast.CaseClause:
+		choice, ok := around[len(around)-2].(*ast.SwitchStmt)
+		f.noteClause(line, node.Body, !ok || choice.Tag != nil || node.List == nil)
+	case *ast.CommClause:
+		f.noteClause(line, node.Body, true)
+	case *ast.CallExpr:
+		f.noteCall(node, around)
+	}
+}
+
+func (f *placingFinder) noteClause(line int, body []ast.Stmt, reordered bool) {
+	if !reordered || len(body) > 0 && f.lineOf(body[0].Pos()) == line {
+		line = 0
+	} else {
+		f.Clauses = append(f.Clauses, line)
+	}
+	f.noteRuns(line, body)
+}
+
+// noteRuns cuts a list of statements where a path can leave or join it. The head, if not zero, is a line that leads into it.
+func (f *placingFinder) noteRuns(head int, list []ast.Stmt) {
+	var run []int
+	last := 0
+	add := func(line int) {
+		if line > last {
+			run, last = append(run, line-last), line
+		}
+	}
+	cut := func() {
+		if len(run) > 1 {
+			f.Runs = append(f.Runs, run)
+		}
+		run, last = nil, 0
+	}
+	add(head)
+	for _, statement := range list {
+		if labelled, ok := statement.(*ast.LabeledStmt); ok {
+			cut()
+			statement = labelled.Stmt
+		}
+		if line := f.lineOf(statement.Pos()); f.begun[line] == statement.Pos() {
+			add(line)
+		}
+		if mayLeave(statement) {
+			cut()
+		}
+	}
+	cut()
+}
+
+// mayLeave reports whether a statement shows a way not to go on to the next.
+func mayLeave(statement ast.Stmt) (leaves bool) {
+	ast.PreorderStack(statement, nil, func(node ast.Node, around []ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.ReturnStmt:
+			leaves = true
+		case *ast.CallExpr:
+			leaves = leaves || isBuiltin(node.Fun, "panic")
+		case *ast.BranchStmt:
+			leaves = leaves || node.Label != nil || !slices.ContainsFunc(around, func(outer ast.Node) bool {
+				return isLoop(outer) || node.Tok != token.CONTINUE && (isNode[*ast.CaseClause](outer) || isNode[*ast.CommClause](outer))
+			})
+		}
+		return !leaves && !isNode[*ast.FuncLit](node)
+	})
+	return leaves
+}
+
+func (f *placingFinder) noteCall(call *ast.CallExpr, around []ast.Node) {
+	callee := ast.Unparen(call.Fun)
+	switch instance := callee.(type) {
+	case *ast.IndexExpr:
+		callee = instance.X
+	case *ast.IndexListExpr:
+		callee = instance.X
+	}
+	name, _ := callee.(*ast.Ident)
+	if selector, ok := callee.(*ast.SelectorExpr); ok {
+		name = selector.Sel
+	} else if name == nil || name.Obj == nil && types.Universe.Lookup(name.Name) != nil {
+		return
+	}
+	if parent := around[len(around)-1]; isNode[*ast.GoStmt](parent) || isNode[*ast.DeferStmt](parent) {
+		return // the call is made by a wrapper
+	}
+	begins := 0
+	for _, outer := range around {
+		if isNode[*ast.FuncLit](outer) || isNode[*ast.FuncDecl](outer) {
+			begins = f.lineOf(outer.Pos())
+		}
+	}
+	f.Calls[name.Name] = append(f.Calls[name.Name], [2]int{f.lineOf(call.Lparen), begins})
+}
+
+func isLoop(node ast.Node) bool { return isNode[*ast.ForStmt](node) || isNode[*ast.RangeStmt](node) }
 
 func assigns(statement ast.Stmt) bool {
-	switch statement.(type) {
-	case *ast.AssignStmt, *ast.IncDecStmt:
-		return true
-	}
-	return false
+	return isNode[*ast.AssignStmt](statement) || isNode[*ast.IncDecStmt](statement)
+}
+
+func isNode[Kind ast.Node](node ast.Node) bool {
+	_, ok := node.(Kind)
+	return ok
 }

@@ -20,8 +20,8 @@ func TestEachRunOfALineIsOneHit(t *testing.T) {
 	eachBuild(t, func(t *testing.T, x *subject) {
 		want, names := map[uint32]int{}, map[uint32]string{}
 		expect := func(location string, runs int) {
-			id, found := x.arm(trap.Record, location, "")
-			if x.how != trimmed || !strings.Contains(found.Warning, "lacks the source") {
+			if _, err := x.Resolve(location, ""); err == nil || x.how != trimmed || !strings.Contains(err.Error(), "lacks the source") {
+				id, _ := x.arm(trap.Record, location, "")
 				want[id], names[id] = runs, location
 			}
 		}
@@ -36,8 +36,10 @@ func TestEachRunOfALineIsOneHit(t *testing.T) {
 		} {
 			expect(function, runs)
 		}
-		less := must.Get(x.Resolve("sort.IntSlice.Less", ""))
-		expect(fmt.Sprint(less.File, ":", less.Line), 1)
+		if expect("sort.IntSlice.Less", 1); x.how != trimmed {
+			less := must.Get(x.Resolve("sort.IntSlice.Less", ""))
+			expect(fmt.Sprint(less.File, ":", less.Line), 1)
+		}
 		x.run("lines")
 		got := map[uint32]int{}
 		for _, hit := range x.fresh() {
@@ -55,8 +57,7 @@ func TestDoubtfulBreakpointsSaySo(t *testing.T) {
 			location, condition, want string
 			in                        []string
 		}{
-			{mark("threaded"), "", "more than one place", []string{optimised, trimmed}},
-			{mark("putOff"), "", "moved", []string{optimised, trimmed}},
+			{mark("putOff"), "", fmt.Sprint("is on line ", lineOf("putOff")+1), []string{optimised}},
 			{mark("values"), "", "", nil},
 			{mark("loop"), "outer == `outer`", "unsure", []string{trimmed}},  // from around a range-over-func body
 			{mark("values"), "name == `sku-1`", "unsure", []string{trimmed}}, // which has no source
@@ -67,6 +68,10 @@ func TestDoubtfulBreakpointsSaySo(t *testing.T) {
 			found, err := x.Resolve(c.location, c.condition)
 			if c.want == "unsure" && slices.Contains(c.in, x.how) {
 				wantError(t, err, c.want, "lull build")
+				continue
+			}
+			if x.how == trimmed && c.location == mark("putOff") { // only the source shows which line runs as often
+				wantError(t, err, "moved", "did you mean")
 				continue
 			}
 			must.Succeed(t, err)
@@ -119,6 +124,7 @@ func TestBadLocationsSayWhatToDo(t *testing.T) {
 		{"left/twin.go:999999", "did you mean twin.go:8", false},
 		{mark("surcharge"), "whether or not the condition", false},
 		{mark("padding"), "whether or not the condition", false},
+		{mark("threaded"), "more than one place", false},
 		{"values.go", "needs a line", false},
 		{"values.go:0", "needs a line", false},
 		{"", "file.go:LINE", false},
@@ -136,7 +142,7 @@ func TestInitIsArmedAtTheExecStop(t *testing.T) {
 	t.Parallel()
 	x := start(t, pie, func(x *subject) { x.arm(trap.Record, "main.init", "") })
 	x.run("twins")
-	equal(t, "hits in the two init functions", len(x.fresh()), 2)
+	equal(t, "hits in the three init functions", len(x.fresh()), 3)
 }
 
 func TestDeathsStop(t *testing.T) {

@@ -1,8 +1,11 @@
 package inspect
 
 import (
+	"debug/dwarf"
+	"regexp"
 	"slices"
 
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/proc"
 )
 
@@ -22,57 +25,90 @@ type lineCopy struct {
 	work, anchors []int
 }
 
+// wholeCopy stands for all the lines of an inlined function.
+const wholeCopy = -1
+
 // atStartOfRun moves a site to where each run of its line passes, and notes a doubt if the
-// optimiser has left no such place. The body is where the function's prologue ends.
-func (s *symbols) atStartOfRun(at site, body uint64, marked bool, source digest) site {
-	fn, err := s.analyse(s.info.PCToFunc(at.pc))
+// optimiser has left no such place.
+func (f finder) atStartOfRun(at site, line int, marked bool) site {
+	fn, err := f.analyse(at.frame.Current.Fn)
 	if err != nil || fn.code == nil {
 		return at
 	}
-	c := fn.copyOf(at.frame.Call, body)
-	start := c.backToFirstAnchor(c.pastStray(c.find(at.pc)))
+	body, _ := f.afterPrologue(fn.Function)
+	instance, source := instanceOf(at.frame.Call.Fn), f.source(at.frame.Call.File)
+	c := fn.copyOf(instance, line, body)
+	start := c.backToFirstAnchor(c.pastStray(c.find(max(at.pc, body))))
 	if len(c.anchors) == 0 && isOptimised(fn.Function) && c.isDisplaced(start) {
 		if i := slices.IndexFunc(c.work, func(i int) bool { return !c.isDisplaced(i) }); i >= 0 {
 			start = c.leadIn(c.work[i])
 		}
 	}
-	if moved, ok := s.siteAt(c.code[start].pc, func(l proc.Location) bool {
-		return instanceOf(l.Fn) == instanceOf(at.frame.Call.Fn) && l.Line == c.line
+	loop, isLoop := source.loopAt(line)
+	if isLoop {
+		start = c.wayInto(loop, start)
+	}
+	if moved, ok := f.siteAt(c.code[start].pc, func(l proc.Location) bool {
+		return instanceOf(l.Fn) == instance && (l.Line == line || line == wholeCopy)
 	}); ok {
 		at = moved
 	}
-	trap, guard := c.find(at.pc), source.guardOf(c.line)
+	trap := c.find(at.pc)
+	at.lasting = slices.ContainsFunc(c.anchors, func(i int) bool { return c.code[i].lasts() })
 	switch around := c.avoiding(c.body, trap); {
+	case isLoop && c.turnsOf(loop, trap)[trap]:
+		at.doubt = "has code only in each turn of its loop"
 	case !isOptimised(fn.Function):
-	case guard != 0 && !c.isDecidedFrom(guard, trap):
-		at.doubt = "may run whether or not its if holds"
 	case slices.ContainsFunc(c.anchors, func(i int) bool { return around[i] }), c.endsAnothersTests(trap):
 		at.doubt = "is entered in more than one place"
-	case len(c.work) == 0 && (!marked || fn.isAside(fn.flow.blocks[trap])):
+	case len(c.work) == 0 && (!marked || at.frame.Inlined || fn.isAside(fn.flow.blocks[trap])):
 		at.doubt = "has no code of its own"
-	case len(c.anchors) == 0 && (at.frame.Inlined || fn.isGetter()):
-		at.doubt = "is a calculation that may be shared, put off or dropped where it is inlined"
-	case len(c.anchors) == 0 && c.isDisplaced(trap):
-		at.doubt = "is a calculation that has been moved to another line's place"
-	case len(c.anchors) == 0 && source.isMissing():
-		at.doubt = "is a calculation that may run whether or not an if holds, and its host lacks the source that would tell"
+	default:
+		at.doubt = f.doubtOfOrder(fn, at, body, len(c.anchors) == 0, line)
 	}
 	return at
 }
 
-// isGetter reports whether a method has no call or branch. Its inlined copies may leave no trace at all.
-func (f *function) isGetter() bool {
-	return f.ReceiverName() != "" && !slices.ContainsFunc(f.code, func(in instruction) bool { return in.isLandmark() })
+// doubtOfOrder checks that a site is in its place among the lines of its function, and
+// among those of each function that it is inlined in.
+func (f finder) doubtOfOrder(fn *function, at site, body uint64, calculates bool, line int) string {
+	frames, _ := f.imagineFrames(at.pc)
+	trap := fn.code.find(at.pc)
+	for depth := at.depth; depth < len(frames) && (depth == at.depth || frames[depth-1].Inlined); depth++ {
+		if depth == at.depth && line == wholeCopy || isPlumbing(frames[depth]) {
+			continue
+		}
+		place := frames[depth].Call
+		c, source := fn.copyOf(instanceOf(place.Fn), place.Line, body), f.source(place.File)
+		switch guard := source.guardOf(place.Line); {
+		case guard != 0 && !c.isDecidedFrom(guard, trap), c.isSpeculated(trap, guard):
+			return "runs whether or not the condition before it holds"
+		case !calculates:
+		case c.isDisplaced(trap), depth > at.depth && c.isDecidedOnLine(trap, fn.instances[instanceOf(frames[depth-1].Call.Fn)]):
+			return "is a calculation that has been moved to another line's place"
+		case source.isMissing() && c.mayBeChosen(trap):
+			return "is a calculation that may run whether or not an if holds, and its host lacks the source that would tell"
+		}
+	}
+	return ""
 }
+
+// lasts reports whether an instruction is a call that every copy of its line makes. Those that
+// the compiler adds for allocations, conversions and the like, it can do without in some.
+func (in *instruction) lasts() bool {
+	return in.isCall && !in.isCheck && !compilersCall.MatchString(in.callee)
+}
+
+var compilersCall = regexp.MustCompile(`^runtime\.[a-z]`)
 
 // isAside reports whether a block runs only while the collector does, or when a check fails.
 func (f *function) isAside(block int) bool {
 	return slices.ContainsFunc(f.code[f.flow.firsts[block]:f.flow.firsts[block+1]], func(in instruction) bool { return in.isBarrier || in.isCheck })
 }
 
-func (f *function) copyOf(place proc.Location, body uint64) lineCopy {
-	instance, flow := f.instances[instanceOf(place.Fn)], f.blockFlow()
-	c := lineCopy{code: f.code, flow: flow, line: place.Line, body: f.code.find(body), lineAt: func(i int) int { return f.lineAt(instance, i) }}
+func (f *function) copyOf(offset dwarf.Offset, line int, body uint64) lineCopy {
+	instance, flow := f.instances[offset], f.blockFlow()
+	c := lineCopy{code: f.code, flow: flow, line: line, body: f.code.find(body), lineAt: func(i int) int { return f.lineAt(instance, i) }}
 	for _, block := range flow.order {
 		if f.isAside(block) {
 			continue
@@ -88,7 +124,73 @@ func (f *function) copyOf(place proc.Location, body uint64) lineCopy {
 	return c
 }
 
-func (c lineCopy) owns(instruction int) bool { return c.lineAt(instruction) == c.line }
+func (c lineCopy) owns(instruction int) bool {
+	return c.lineAt(instruction) == c.line || c.line == wholeCopy && c.lineAt(instruction) != 0
+}
+
+// turnsOf says what can follow an instruction before a call or branch outside a loop's lines.
+func (c lineCopy) turnsOf(loop lines, from int) []bool {
+	return c.reach(c.code[from].next, func(i int) bool { return c.code[i].isLandmark() && !loop.contain(c.lineAt(i)) && !c.isCheckBranch(i) })
+}
+
+func (c lineCopy) isCheckBranch(i int) bool { return len(c.code[i].next) > 1 && !c.forks(i) }
+
+// wayInto moves an instruction that is in a loop to the line's own that leads into that, if there is one.
+func (c lineCopy) wayInto(loop lines, i int) int {
+	if turns := c.turnsOf(loop, i); turns[i] {
+		for before, in := range c.code {
+			if len(in.next) == 1 && turns[in.next[0]] && !turns[before] && c.owns(before) && !c.avoiding(c.body, before)[i] {
+				return c.leadIn(before)
+			}
+		}
+	}
+	return i
+}
+
+// straightFrom returns the instructions around one that run with no call, branch or join between.
+func (c code) straightFrom(i int) (first, end int) {
+	for first = i; first > 0 && !c[first].joins && slices.Equal(c[first-1].next, []int{first}) && !c[first-1].isCall; {
+		first--
+	}
+	for end = first; end < len(c) && len(c[end].next) == 1 && !c[end].isCall && (end == first || !c[end].joins); {
+		end++
+	}
+	return first, end
+}
+
+// isSpeculated reports whether the compiler always runs a line that a test should decide on, and then picks
+// its result or drops it. The guard is the test's line as the source has it, or zero: the test itself may bear a later line's number.
+func (c lineCopy) isSpeculated(trap, guard int) bool {
+	var results uint64 // the registers that the line has computed
+	testLine := 0
+	for i, end := c.straightFrom(trap); i < end; i++ {
+		switch in := &c.code[i]; {
+		case in.selects:
+			if in.uses&results != 0 && (guard != 0 && testLine != c.line || testLine != 0 && testLine < c.line) {
+				return true
+			}
+			results &^= 1 << in.to.at
+		case in.setsFlags && c.lineAt(i) != 0:
+			testLine = c.lineAt(i)
+		case in.to.kind == register && (c.owns(i) || in.from.kind == register && results>>in.from.at&1 != 0):
+			results |= 1 << in.to.at
+		case in.to.kind == register:
+			results &^= 1 << in.to.at
+		}
+	}
+	return false
+}
+
+// mayBeChosen reports whether a line is the operand of arithmetic that stands in for an if.
+func (c lineCopy) mayBeChosen(trap int) bool {
+	first, end := c.straightFrom(trap)
+	for i := first; i < end; i++ {
+		if c.code[i].selects || c.code[i].setsFlags && !c.owns(i) && (i+1 < end || len(c.code[end%len(c.code)].next) < 2) {
+			return true
+		}
+	}
+	return len(c.work) == 0
+}
 
 // pastStray leaves a mark that is apart from the line's work, unless it is passed just when that is.
 func (c lineCopy) pastStray(mark int) int {
@@ -168,9 +270,19 @@ func (c lineCopy) isDecidedFrom(line, i int) bool {
 	})
 }
 
+// isDecidedOnLine reports whether a branch of the line, and none of a call that is inlined there, decides if an instruction of that call runs.
+func (c lineCopy) isDecidedOnLine(i int, call *godwarf.Tree) bool {
+	before := c.landmarksBefore(i)
+	return !slices.ContainsFunc(before, func(test int) bool { return call.ContainsPC(c.code[test].pc) && c.forks(test) }) &&
+		slices.ContainsFunc(before, func(test int) bool { return c.owns(test) && c.decides(test, i) })
+}
+
 // isDisplaced reports whether an instruction has been put off until after a later line's
 // call or decision, or brought forward to before an earlier line's.
 func (c lineCopy) isDisplaced(i int) bool {
+	if c.line == wholeCopy {
+		return false
+	}
 	for _, earlier := range c.landmarksBefore(i) {
 		if c.lineAt(earlier) > c.line && (c.code[earlier].isCall || c.decides(earlier, i)) {
 			return true

@@ -1,11 +1,7 @@
 package inspect
 
 import (
-	"cmp"
 	"debug/dwarf"
-	"fmt"
-	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -21,6 +17,8 @@ type site struct {
 	depth int
 	// doubt, if not empty, says why its hits may not be the runs of its line.
 	doubt string
+	// lasting says that its line makes a call, which the optimiser keeps.
+	lasting bool
 }
 
 func (at site) inLoopBody() bool { return isRangeBody(at.frame.Call.Fn) }
@@ -44,33 +42,59 @@ func (s *symbols) afterPrologue(fn *proc.Function) (uint64, error) {
 	defer func(mem proc.MemoryReadWriter) { s.backend.memory = mem }(s.backend.memory)
 	s.backend.memory = s.exe
 	s.findLines(fn)
-	return proc.FirstPCAfterPrologue(s.backend, fn, false)
+	body, err := proc.FirstPCAfterPrologue(s.backend, fn, false)
+	if err != nil || fn.Trampoline {
+		return body, err
+	}
+	analysed, err := s.analyse(fn)
+	if err != nil || analysed.code == nil {
+		return body, nil
+	}
+	// Delve goes by the line table, whose next statement may be in a loop or past a branch.
+	c, i := analysed.code, 0
+	for c[i].pc < body && slices.Contains(c[i].next, i+1) && !c[i+1].joins && (len(c[i].next) == 1 || analysed.checksStack(i)) {
+		i++
+	}
+	return c[i].pc, nil
+}
+
+// checksStack reports whether a branch leads to the call that grows the stack.
+func (f *function) checksStack(branch int) bool {
+	return strings.HasPrefix(f.code[f.code.pastMoves(slices.Max(f.code[branch].next))].callee, "runtime.morestack")
 }
 
 // entrySites returns a site in each copy of the named functions.
-func (s *symbols) entrySites(names []string) (sites []site, err error) {
+func (f finder) entrySites(names []string) (sites []site, err error) {
 	var pcs []uint64
 	for _, name := range names {
-		for _, fn := range s.info.LookupFunc()[name] {
+		for _, fn := range f.info.LookupFunc()[name] {
 			if fn.Entry != 0 && !fn.Trampoline {
-				pc, err := s.afterPrologue(fn)
+				pc, err := f.afterPrologue(fn)
 				if err != nil {
 					return nil, err
 				}
 				pcs = append(pcs, pc)
 			}
-			pcs = append(pcs, s.inlinedCallsTo(fn)...)
+			pcs = append(pcs, f.inlinedCallsTo(fn)...)
 		}
 	}
 	slices.Sort(pcs)
 	for _, pc := range slices.Compact(pcs) {
-		s.mendWrapper(s.info.PCToFunc(pc))
-		if site, ok := s.siteAt(pc, func(at proc.Location) bool { return slices.Contains(names, at.Fn.Name) }); ok {
-			sites = append(sites, site)
+		f.mendWrapper(f.info.PCToFunc(pc))
+		frames, _ := f.imagineFrames(pc)
+		for depth, frame := range frames {
+			at := site{pc: pc, frame: frame, depth: depth}
+			if frame.Call.Fn != nil && slices.Contains(names, frame.Call.Fn.Name) && !frame.Call.Fn.Trampoline &&
+				!slices.ContainsFunc(sites, func(other site) bool { return instanceOf(other.frame.Call.Fn) == instanceOf(frame.Call.Fn) }) {
+				if frame.Inlined {
+					at = f.atStartOfRun(at, wholeCopy, true)
+				}
+				sites = append(sites, at)
+			}
+			if !frame.Inlined {
+				break
+			}
 		}
-	}
-	if len(sites) == 0 {
-		return nil, fmt.Errorf("%s has no code of its own left: %s", strings.Join(names, " or "), unoptimiseHint)
 	}
 	return sites, nil
 }
@@ -78,7 +102,12 @@ func (s *symbols) entrySites(names []string) (sites []site, err error) {
 // lineSites returns one site in each copy of a line: at its first statement mark, or
 // else at its first instruction. Delve's own search leaves out the copies that are
 // inlined into the compiler's wrappers, or that consist only of an inlined call.
-func (s *symbols) lineSites(file string, line int, source digest) ([]site, error) {
+// It fails with an *inexactError if they would not count the line's runs.
+func (f finder) lineSites(file string, line int) ([]site, error) {
+	s, source := f.symbols, f.source(file)
+	if slices.Contains(source.Clauses, line) {
+		return nil, &inexactError{"is a case that is not tested in its turn"}
+	}
 	var marked, others []uint64
 	for _, row := range s.rowsIn(file)[line] {
 		if row.marked {
@@ -111,26 +140,21 @@ func (s *symbols) lineSites(file string, line int, source digest) ([]site, error
 		site, ok := s.siteAt(start, onLine)
 		if ok && !copies[instanceOf(site.frame.Call.Fn)] && !site.frame.Call.Fn.Trampoline {
 			copies[instanceOf(site.frame.Call.Fn)] = true
-			if site = s.atStartOfRun(site, body, i < len(marked), source); loopTop != 0 && site.pc == start && source.isMissing() {
+			if line == s.declarationLine(instanceOf(site.frame.Call.Fn)) && !site.frame.Inlined && !isRangeBody(fn) {
+				site, _ = s.siteAt(body, func(at proc.Location) bool { return at.Fn == fn })
+			} else if site = f.atStartOfRun(site, line, i < len(marked)); loopTop != 0 && site.pc == start && source.isMissing() {
 				site.doubt = "may be in the loop that it leads into, and its host lacks the source that would tell"
 			}
 			sites = append(sites, site)
 		}
 	}
 	if len(sites) == 0 {
-		return nil, s.noCode(file, line)
+		return nil, errNoCode
 	}
-	for _, site := range sites {
-		if test := s.speculated(site, source.guardOf(line)); test != 0 {
-			return nil, fmt.Errorf("the optimiser runs %s:%d whether or not the condition on line %d holds: break there with --if, or %s",
-				path.Base(file), line, test, unoptimiseHint)
-		}
+	if sites = s.outermost(sites, line, source); len(sites) == 0 {
+		return nil, errNoCode
 	}
-	sites = s.outermost(sites, line)
-	if sites[0].doubt == "" && s.lacksCopies(sites) {
-		sites[0].doubt = "has no code in some of the places where it is inlined"
-	}
-	return sites, nil
+	return sites, f.checkCopies(sites)
 }
 
 // pastEdge moves an address on to where paths last join, if all up to there is on its line
@@ -184,90 +208,30 @@ func (s *symbols) copiesWithin(pcs []uint64, file string, line int) (starts []ui
 	return starts
 }
 
-// speculated returns the line of the test that should decide whether a site runs, if
-// the compiler instead always runs it, and then picks its result or drops it. The guard is
-// that line as the source has it, or zero: the test itself may bear a later line's number.
-func (s *symbols) speculated(at site, guard int) (testLine int) {
-	fn, err := s.analyse(at.frame.Current.Fn)
-	if err != nil || fn.code == nil || !isOptimised(fn.Function) {
-		return 0
-	}
-	first := fn.code.find(at.pc)
-	for first > 0 && !fn.code[first].joins && len(fn.code[first-1].next) == 1 && !fn.code[first-1].isCall && fn.code[first-1].next[0] == first {
-		first--
-	}
-	var results uint64 // the registers that the site's line has computed
-	for i := first; i < len(fn.code) && len(fn.code[i].next) == 1 && !fn.code[i].isCall && (i == first || !fn.code[i].joins); i++ {
-		in := &fn.code[i]
-		file, line, _ := s.info.PCToLine(in.pc)
-		switch here := file == at.frame.Call.File; {
-		case in.selects:
-			if in.uses&results != 0 && guard != 0 && testLine != at.frame.Call.Line {
-				return guard
-			}
-			if in.uses&results != 0 && testLine != 0 && testLine < at.frame.Call.Line {
-				return testLine
-			}
-			results &^= 1 << in.to.at
-		case in.setsFlags && here:
-			testLine = line
-		case in.to.kind == register && (here && line == at.frame.Call.Line || in.from.kind == register && results>>in.from.at&1 != 0):
-			results |= 1 << in.to.at
-		case in.to.kind == register:
-			results &^= 1 << in.to.at
-		}
-	}
-	return 0
-}
-
-// outermost drops the sites in function literals that begin on the line, if the
-// statement around them has sites too. Each run of the line is then one hit.
-func (s *symbols) outermost(sites []site, line int) []site {
+// outermost drops the sites in function literals that begin on the line, if a
+// statement around them begins there too. Each run of the line is then one hit.
+func (s *symbols) outermost(sites []site, line int, source digest) []site {
 	outer := slices.DeleteFunc(slices.Clone(sites), func(site site) bool { return s.declarationLine(instanceOf(site.frame.Call.Fn)) == line })
-	if len(outer) > 0 {
+	if len(outer) > 0 || source.companions(line) != nil && closure.MatchString(sites[0].frame.Call.Fn.Name) {
 		return outer
 	}
 	return sites
 }
 
 // declarationLine returns the line on which a function, or a copy of one, begins.
-func (s *symbols) declarationLine(offset dwarf.Offset) int {
+func (s *symbols) declarationLine(instance dwarf.Offset) int {
+	line, _ := s.inherited(instance, dwarf.AttrDeclLine).(int64)
+	return int(line)
+}
+
+// inherited returns an attribute of an entry, or of the one that it is a copy of.
+func (s *symbols) inherited(offset dwarf.Offset, attribute dwarf.Attr) any {
 	for ok := true; ok; {
 		entry := s.entryAt(offset)
-		if line, ok := entry.Val(dwarf.AttrDeclLine).(int64); ok {
-			return int(line)
+		if value := entry.Val(attribute); value != nil {
+			return value
 		}
 		offset, ok = entry.Val(dwarf.AttrAbstractOrigin).(dwarf.Offset)
 	}
-	return 0
-}
-
-// noCode reports a line with no code, and offers the nearest that has some.
-func (s *symbols) noCode(file string, line int) error {
-	lines := slices.DeleteFunc(slices.Collect(maps.Keys(s.rowsIn(file))), func(n int) bool { return n == line })
-	name := path.Base(file)
-	if len(lines) == 0 {
-		return fmt.Errorf("%s has no code in this build", name)
-	}
-	nearest := slices.MinFunc(lines, func(a, b int) int { return cmp.Or(cmp.Compare(max(a-line, line-a), max(b-line, line-b)), b-a) })
-	return fmt.Errorf("%s:%d has no code; did you mean %s:%d?", name, line, name, nearest)
-}
-
-func (f finder) placeLine(file string, line int) (placement, error) {
-	sites, err := f.lineSites(file, line, f.source(file))
-	found := placement{sites: sites}
-	for _, at := range sites {
-		if at.doubt != "" {
-			found.note = fmt.Sprintf("hits may be missed, false or late, since the compiled %s:%d %s", path.Base(file), line, at.doubt)
-		}
-	}
-	return found, err
-}
-
-func (f finder) declarationOf(names []string) (file string, line int, err error) {
-	sites, err := f.entrySites(names)
-	if err != nil {
-		return "", 0, err
-	}
-	return sites[0].frame.Call.File, f.declarationLine(instanceOf(sites[0].frame.Call.Fn)), nil
+	return nil
 }

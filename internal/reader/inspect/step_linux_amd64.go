@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -23,6 +24,11 @@ type Step struct {
 	advance func(*still) (Progress, error)
 	marked  token.Goroutine // its next call will stop in the callee
 	link    token.Link
+	note    string
+
+	watches []watch
+	watched int64 // the goroutine
+	leaves  int64 // the offset of the frame whose end they watch for
 
 	// What Delve needs to go on with a step of its own.
 	breakpoints proc.BreakpointMap
@@ -49,8 +55,8 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 		if st.g == nil || st.g.ID == 0 || st.frames[0].Current.Fn == nil {
 			return errors.New("the thread is in the runtime's own code, which cannot be stepped; use continue")
 		}
-		if strings.HasPrefix(st.frames[0].Current.Fn.Name, "runtime.") {
-			return errors.New("the goroutine is ending, or is inside the runtime, so it cannot be stepped; use continue")
+		if why := st.deadEnd(); why != "" {
+			return fmt.Errorf("%s; use continue", why)
 		}
 		return s.begin(st, kind)
 	})
@@ -63,8 +69,8 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 	return s, nil
 }
 
-// Places returns where the step needs traps. They fire only for its goroutine.
-func (s *Step) Places() []trap.Place { return s.places }
+// Note says why a step has ended at no line that it can go on from, if it has.
+func (s *Step) Note() string { return s.note }
 
 // Link returns the remote call that the step has come in by, or is leaving by.
 func (s *Step) Link() token.Link { return s.link }
@@ -78,8 +84,15 @@ func (s *Step) Advance(p *Process, hit trap.Hit) (progress Progress, err error) 
 	}
 	st.symbols = s.symbols // Delve's plan refers to them, even if the cache has let them go
 	err = st.read(MaxFrames, func() error {
-		if st.g != nil {
-			progress, err = s.advance(st)
+		if st.g == nil {
+			return nil
+		}
+		advance := s.advance
+		if w := s.watchAt(st); w != nil {
+			advance = w.hit
+		}
+		if progress, err = advance(st); progress != Going {
+			s.note = st.deadEnd()
 		}
 		return err
 	})
@@ -92,6 +105,15 @@ func (s *Step) Marked() token.Goroutine { return s.marked }
 // arrive says what it means that Delve's step has ended. One that returns from
 // the program's own code to an RPC library goes on to the next of its own.
 func (s *Step) arrive(st *still) (Progress, error) {
+	switch why := st.deadEnd(); {
+	case why == unrecovered:
+		return Arrived, nil
+	case why == "" && isClosed(st.frames[0].Current.Fn):
+		s.awaitExits(st)
+		return Going, nil
+	case why == goroutineEnds:
+		return s.leave(st)
+	}
 	if own := st.firstOwnFrame(); !s.start.inOwnCode || own == 0 || own > 0 && st.frames[own].FrameOffset() <= s.start.returnsAbove {
 		return Arrived, nil
 	}
@@ -106,6 +128,17 @@ func (s *Step) arrive(st *still) (Progress, error) {
 		s.awaitReturn(st, above)
 		return Going, nil
 	}
+	return s.leave(st)
+}
+
+// awaitExits plans for a goroutine to come out of code in which a step does not stop.
+func (s *Step) awaitExits(st *still) {
+	s.places, s.advance = nil, func(*still) (Progress, error) { return Going, nil }
+	s.watchExits(st, 0)
+}
+
+// leave ends a step that has none of the program's own frames left: in the remote caller, if there is one.
+func (s *Step) leave(st *still) (Progress, error) {
 	chain, err := st.trace(nil)
 	if err != nil || chain.Origin != token.Remote || chain.Request.Handler.Addr != st.at.g {
 		return Arrived, err

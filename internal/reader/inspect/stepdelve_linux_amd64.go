@@ -64,6 +64,11 @@ func (s *Step) begin(st *still, kind api.StepKind) error {
 	s.breakpoints, s.advance = proc.NewBreakpointMap(), s.advanceDelve
 	frame := st.frames[0].FrameOffset()
 	s.start = stepStart{goroutine: st.g.ID, frameOffset: frame, returnsAbove: frame, inOwnCode: st.firstOwnFrame() == 0}
+	if isClosed(st.frames[0].Current.Fn) {
+		s.awaitExits(st)
+		return nil
+	}
+	s.watchExits(st, 0)
 	if caller := slices.IndexFunc(st.frames, func(f proc.Stackframe) bool { return f.FrameOffset() != frame }); st.frames[0].Inlined && caller > 0 {
 		s.start.exit = st.returnTo(caller)
 	}
@@ -71,9 +76,7 @@ func (s *Step) begin(st *still, kind api.StepKind) error {
 		return err
 	}
 	s.start.overLibraries = kind == api.StepInto && s.start.inOwnCode && s.mayCallRemotely()
-	if s.listPlaces(); len(s.places) == 0 {
-		return errors.New("the goroutine has no further line to stop at; use continue")
-	}
+	s.listPlaces()
 	return nil
 }
 
@@ -181,6 +184,8 @@ func (s *Step) filter(bp *proc.Breakpoint, b *proc.Breaklet) *cond.Expr {
 	fn := s.symbols.info.PCToFunc(bp.Addr)
 	switch {
 	case fn == nil, b.Kind == proc.NextInactivatedBreakpoint:
+		return nil
+	case isClosed(fn) && !s.isReturn(b): // it would be entered
 		return nil
 	case inOneFrame && bp.Addr == fn.Entry: // a frame does not come back to its stack check
 		return nil

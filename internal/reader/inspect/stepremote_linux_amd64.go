@@ -93,6 +93,7 @@ func (s *Step) awaitReply(st *still) error {
 // awaitReturn plans a trap for the moment when the frames below one have returned.
 func (s *Step) awaitReturn(st *still, depth int) {
 	s.places, s.advance = st.returnTo(depth), s.surface
+	s.watchExits(st, depth)
 }
 
 func (st *still) returnTo(depth int) []trap.Place {

@@ -43,8 +43,9 @@ type symbols struct {
 	bound       map[boundKey][]binding       // see frame.bindings
 	typeFacts   map[godwarf.Type]*typeFacts  // see factsOf
 	functions   map[uint64]*function
-	digests     map[string]digest        // by file
-	rows        map[string]map[int][]row // see rowsIn
+	digests     map[string]digest              // by file
+	rows        map[string]map[int][]row       // see rowsIn
+	calls       map[string]map[string][][2]int // see callsIn
 }
 
 func loadSymbols(exe *executable) (s *symbols, err error) {

@@ -57,21 +57,20 @@ type visit struct {
 type tour struct {
 	hits   map[string]int
 	frames map[visit]reading
-	warned map[string]string
 }
 
 func takeTour(t *testing.T, program string, locations []string) tour {
 	const readHits, countedHits, readFrames = 4, 200, 3
-	x, seen, armed := startProgram(t, program, ""), tour{map[string]int{}, map[visit]reading{}, map[string]string{}}, map[uint32]string{}
+	x, seen, armed := startProgram(t, program, ""), tour{map[string]int{}, map[visit]reading{}}, map[uint32]string{}
 	for _, location := range locations {
 		file, number, _ := strings.Cut(location, ":")
 		if s, line := must.Get(x.symbols()), must.Get(strconv.Atoi(number)); len(s.rowsIn(file)[line])+len(s.inlinedCallsOn(file, line)) == 0 {
 			continue // it would be refused, after a slow search for a hint
 		}
-		if found, err := x.Resolve(location, ""); err == nil {
+		if found, err := x.Resolve(location, ""); err == nil && found.Note == "" {
 			x.ids++
 			x.Bind(x.ids, found)
-			armed[x.ids], seen.warned[location] = location, found.Warning
+			armed[x.ids] = location
 			_ = x.traps.Arm(trap.Breakpoint{ID: x.ids, Places: found.Places, Mode: trap.Stop}) // a refused line has no hits
 		}
 	}
@@ -134,7 +133,7 @@ func TestLibraryValuesMatchTheUnoptimisedBuild(t *testing.T) {
 	dir, locations := filepath.Join("testdata", "stock"), statementLines(*truthPackages)
 	plain := buildTruth(t, dir, unoptimised...)
 	truth, again, got := takeTour(t, plain, locations), takeTour(t, plain, locations), takeTour(t, buildTruth(t, dir), locations)
-	var lull, warned score
+	var lull score
 	for at, want := range truth.frames {
 		frame, hits := got.frames[at], truth.hits[at.location]
 		inPackages := slices.ContainsFunc(strings.Split(*truthPackages, ","), func(name string) bool { return strings.HasPrefix(want.function, name+".") })
@@ -145,45 +144,13 @@ func TestLibraryValuesMatchTheUnoptimisedBuild(t *testing.T) {
 			if again.frames[at].lull[expr] != value {
 				continue
 			}
-			tally, excused := &lull, false
-			if got.warned[at.location] != "" { // its hits may be at other moments, though none is in the usual packages
-				tally, excused = &warned, *truthPackages != flag.Lookup("truth.packages").DefValue
-			}
-			if tally.add(frame.lull, expr, value) && !excused {
+			if lull.add(frame.lull, expr, value) {
 				t.Errorf("%s:%d, at hit %d of %s: %s is %s, want %s", want.function, want.line, at.hit, at.location, expr, frame.lull[expr], value)
 			}
 		}
 	}
-	if t.Logf("lull: %+v; at lines with a warning: %+v", lull, warned); lull.right < lull.unavailable {
+	if t.Logf("lull: %+v", lull); lull.right < lull.unavailable {
 		t.Fail()
 	}
 	equal(t, "unsure values", lull.doubtedRight+lull.doubtedWrong, 0)
-	compareCounts(t, truth, got, locations)
-}
-
-// compareCounts checks the hits of the lines that run in either build.
-func compareCounts(t *testing.T, truth, got tour, locations []string) {
-	var count struct{ right, refused, warnedRight, warnedWrong, wrong int }
-	for _, location := range locations {
-		warning, armed := got.warned[location]
-		_, known := truth.warned[location]
-		switch hits, want := got.hits[location], truth.hits[location]; {
-		case !known || hits == 0 && want == 0:
-		case !armed:
-			count.refused++
-		case hits == want && warning == "":
-			count.right++
-		case hits == want:
-			count.warnedRight++
-		case warning != "":
-			count.warnedWrong++
-			t.Logf("%s has %d hits, and %d unoptimised: %s", location, hits, want, warning)
-		default:
-			count.wrong++
-			t.Errorf("%s has %d hits and no warning, and %d unoptimised", location, hits, want)
-		}
-	}
-	if t.Logf("lines: %+v", count); count.right < 5*(count.warnedRight+count.warnedWrong) {
-		t.Error("too many lines come with a warning")
-	}
 }

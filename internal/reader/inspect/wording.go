@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"encoding/binary"
 	"go/ast"
 	"go/scanner"
@@ -41,15 +42,18 @@ func wordingOf(text string, files *token.FileSet, file *ast.File) wording {
 }
 
 // tokensByLine leaves out comments and layout.
-func tokensByLine(text string) []string {
-	code := make([]string, strings.Count(text, "\n")+1)
+func tokensByLine(text string) (code []string) {
+	lines := make([]strings.Builder, strings.Count(text, "\n")+1)
 	file := token.NewFileSet().AddFile("", -1, len(text))
 	var s scanner.Scanner
 	s.Init(file, []byte(text), nil, 0)
 	for at, kind, literal := s.Scan(); kind != token.EOF; at, kind, literal = s.Scan() {
 		if literal != "\n" {
-			code[file.PositionFor(at, false).Line-1] += kind.String() + " " + literal + " "
+			lines[file.PositionFor(at, false).Line-1].WriteString(cmp.Or(literal, kind.String()) + " ")
 		}
+	}
+	for i := range lines {
+		code = append(code, lines[i].String())
 	}
 	return code
 }

@@ -1,0 +1,88 @@
+// Command exits leaves frames in every way but a plain return, over and over. Tests find lines by their comments.
+//
+//	exits DIR ROLE
+package main
+
+import (
+	"crypto/md5" //nolint:gosec // its assembly uses R14
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+var sink atomic.Int64
+
+//go:noinline
+func note(n int) { sink.Add(int64(n)) }
+
+//go:noinline
+func load(p *int) int {
+	note(*p) // at fault
+	return 1
+}
+
+//go:noinline
+func between() int {
+	defer cleanUp()
+	return load(nil)
+}
+
+//go:noinline
+func cleanUp() { // at clean-up
+	note(1) // at clean-up-1
+}
+
+//go:noinline
+func guard() (n int) {
+	defer func() { // at recover
+		if recover() != nil { // at recover-1
+			n = -1
+		}
+	}()
+	return between()
+}
+
+//go:noinline
+func deferInALoop() {
+	for range 1 + sink.Load()>>62 {
+		defer func() {
+			note(2) // at deferred
+		}()
+	}
+	note(3)
+}
+
+//go:noinline
+func quit(done chan bool) {
+	defer close(done)
+	runtime.Goexit() // at goexit
+	note(4)
+}
+
+//go:noinline
+func finalize(*[64]byte) {
+	note(5) // at finalizer
+}
+
+func round() {
+	note(guard()) // at guarded
+	note(6)       // at survived
+	deferInALoop()
+	done := make(chan bool)
+	go quit(done)
+	<-done
+	note(int(md5.Sum(make([]byte, 128))[0])) //nolint:gosec // at digest
+	runtime.SetFinalizer(new([64]byte), finalize)
+	runtime.GC()
+}
+
+func main() {
+	for {
+		round()
+		if _, err := os.Stat(os.Args[1] + "/die"); err == nil {
+			load(nil) // at die
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}

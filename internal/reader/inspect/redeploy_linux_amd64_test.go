@@ -1,0 +1,151 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/target"
+)
+
+const firstRelease = `package main
+
+//go:noinline
+func step(name string) error { println(name); return nil }
+
+func quote() error {
+	if err := step("weigh"); err != nil {
+		return step("undo") // weighed
+	}
+	if err := step("route"); err != nil {
+		return step("undo") // routed
+	}
+	step("taxes") // taxes
+	step("price") // price
+	return nil
+}
+
+func main() { quote() }
+`
+
+func lineMarked(text, name string) int {
+	return 1 + slices.IndexFunc(strings.Split(text, "\n"), func(line string) bool { return strings.HasSuffix(line, "// "+name) })
+}
+
+// release builds a module of one file. With no source, it is a plain build on a host that lacks that.
+func release(t *testing.T, module, text string, source bool) *Process {
+	dir := filepath.Join(t.TempDir(), filepath.Base(module))
+	must.Succeed(t, errors.Join(os.Mkdir(dir, 0o700), os.WriteFile(dir+"/main.go", []byte(text), 0o600), os.WriteFile(dir+"/go.mod", []byte("module "+module), 0o600)))
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", "program")
+	build.Dir, build.Stderr = dir, os.Stderr
+	must.Succeed(t, build.Run())
+	if source {
+		must.Succeed(t, Annotate(dir+"/program"))
+	}
+	return must.Get(NewCache(DefaultCacheBytes).Open(must.Get(os.Open(dir + "/program")))).Unloaded(func(target.SourceQuery) (string, error) { return "", os.ErrNotExist })
+}
+
+func TestBreakpointFollowsItsStatementOrDoesNotBind(t *testing.T) {
+	t.Parallel()
+	const taxes, price = "\tstep(\"taxes\") // taxes\n", "\tstep(\"price\") // price\n"
+	for _, source := range []bool{true, false} {
+		first := release(t, "shop", firstRelease, source)
+		for _, c := range []struct {
+			name, old, new string
+			lost           []string // with source
+			sameCode       bool
+		}{
+			{"comments above", "package main\n", "package main\n// one\n// two\n", nil, true},
+			{"a statement before", "func quote() error {\n", "func quote() error {\n\tstep(\"first\")\n", nil, false},
+			{"swapped", taxes + price, price + taxes, nil, false},
+			{"rewritten", `step("price")`, `step("cost")`, []string{"price"}, false},
+			{"one twin removed", "\tif err := step(\"weigh\"); err != nil {\n\t\treturn step(\"undo\") // weighed\n\t}\n", "", []string{"weighed"}, false},
+		} {
+			t.Run(fmt.Sprint(c.name, " ", source), func(t *testing.T) {
+				t.Parallel()
+				text := strings.Replace(firstRelease, c.old, c.new, 1)
+				second := release(t, "shop", text, source)
+				for _, name := range []string{"weighed", "routed", "taxes", "price"} {
+					spec := api.BreakpointSpec{Group: "shop", Location: fmt.Sprint("main.go:", lineMarked(firstRelease, name))}
+					agreed := must.Get(Agree(spec, must.Get(first.Resolve(Pinned(spec, ""), "")).Statement))
+					equal(t, "in the first build", must.Get(first.Resolve(Pinned(spec, agreed), "")).Line, lineMarked(firstRelease, name))
+					if found, err := second.Resolve(Pinned(spec, agreed), ""); slices.Contains(c.lost, name) || !source && !c.sameCode {
+						wantError(t, err, "set it again")
+					} else if err != nil || found.Line != lineMarked(text, name) || (found.Note != "") != (found.Line != lineMarked(firstRelease, name)) {
+						t.Errorf("%s: got %+v, %v, want line %d", name, found, err, lineMarked(text, name))
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestFullPathMeansOneServicesFile(t *testing.T) {
+	t.Parallel()
+	builds := []*Process{release(t, "example.test/cart", firstRelease, true), release(t, "example.test/checkout", firstRelease, true)}
+	for _, c := range []struct{ path, inModule, want string }{
+		{"main.go", "", "[true true]"},
+		{"/elsewhere/checkout/main.go", "", "[false true]"},
+		{`C:\elsewhere\cart\main.go`, "", "[true false]"},
+		{"/home/kim/work/main.go", "example.test/checkout/main.go", "[false true]"},
+		{"/home/kim/cart/main.go", "example.test/billing/main.go", "[false false]"},
+		{"/home/kim/work/main.go", "", "ambiguous"},
+	} {
+		spec := api.BreakpointSpec{Group: api.AnyGroup, Location: fmt.Sprint(c.path, ":", lineMarked(firstRelease, "price")), InModule: c.inModule}
+		var statements []string
+		for _, build := range builds {
+			if found, err := build.Resolve(Pinned(spec, ""), ""); err == nil {
+				statements = append(statements, found.Statement)
+			}
+		}
+		agreed, err := Agree(spec, statements...)
+		if err != nil {
+			wantError(t, err, c.want)
+			continue
+		}
+		var armed []bool
+		for _, build := range builds {
+			_, err := build.Resolve(Pinned(spec, agreed), "")
+			armed = append(armed, !errors.As(err, new(*NotFoundError)))
+		}
+		equal(t, "armed by "+c.path, fmt.Sprint(armed), c.want)
+	}
+}
+
+func TestFileOfALineCommentTakesBreakpoints(t *testing.T) {
+	t.Parallel()
+	build := release(t, "pages", "package main\nfunc main() {\n//line views/page.html.tmpl:7\n\tprintln(1)\n//line grammar:2\n\tprintln(2)\n}\n", true)
+	for location, line := range map[string]int{"page.html.tmpl:7": 7, "views/page.html.tmpl:7": 7, "/home/kim/pages/views/page.html.tmpl:7": 7, "grammar:2": 2} {
+		if found, err := build.Resolve(location, ""); err != nil || found.Line != line || found.Function != "main.main" {
+			t.Errorf("%s: got %+v, %v", location, found, err)
+		}
+	}
+}
+
+func TestChangedSourceDoesNotFitItsBuild(t *testing.T) {
+	t.Parallel()
+	for _, annotated := range []bool{true, false} {
+		marks := must.Get(release(t, "shop", firstRelease, annotated).Source(api.SourceRequest{File: "main.go", MarksOnly: true})).Marks
+		equal(t, "the same", marks.Fit(firstRelease), true)
+		equal(t, "with Windows' line ends", marks.Fit(strings.ReplaceAll(firstRelease, "\n", "\r\n")), true)
+		equal(t, "a line more", marks.Fit("\n"+firstRelease), false)
+		equal(t, "a line fewer", marks.Fit(strings.Replace(firstRelease, "\tstep(\"taxes\") // taxes\n", "", 1)), false)
+		equal(t, "a word changed", marks.Fit(strings.Replace(firstRelease, "weigh", "scale", 1)), !annotated)
+	}
+}
+
+func TestDependencysFileNeedsNoVersion(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		wait := must.Get(x.Resolve("errgroup.(*Group).Go", ""))
+		for _, path := range []string{"golang.org/x/sync/errgroup/errgroup.go", "sync/errgroup/errgroup.go"} {
+			equal(t, path, must.Get(x.Resolve(fmt.Sprint(path, ":", wait.Line), "")).File, wait.File)
+		}
+	}, optimised, trimmed)
+}

@@ -1,0 +1,174 @@
+package inspect
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/trap"
+)
+
+var (
+	countPackages = flag.String("count.packages", "net/url,encoding/csv,compress/flate", "the standard packages whose lines are counted")
+	countFlags    = flag.String("count.gcflags", "", "the compiler's flags for them")
+)
+
+// A counted line is one that begins one statement or function.
+type counted struct {
+	fileLine
+	function string // the name of one that begins there
+	owner    int    // the index of the function that it is in
+	runs     int
+}
+
+// withCounters returns a file's text with a counter before each statement and function, which it adds to a list.
+func withCounters(name, importPath string, list *[]counted) string {
+	text, files := string(must.Get(os.ReadFile(name))), token.NewFileSet()
+	file := must.Get(parser.ParseFile(files, name, text, 0))
+	inserts, begun, owner := map[int]string{}, map[int]bool{}, len(*list)
+	count := func(node ast.Node, at token.Pos, function, before string) bool {
+		line := files.Position(node.Pos()).Line
+		if begun[line] {
+			return false
+		}
+		inserts[files.Position(at).Offset] += fmt.Sprintf("%sLullCounts[%d]++;", before, len(*list))
+		begun[line], *list = true, append(*list, counted{fileLine{name, line}, function, owner, 0})
+		return true
+	}
+	ast.PreorderStack(file, nil, func(node ast.Node, around []ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.FuncDecl:
+			if owner = len(*list); node.Body == nil || node.Name.Name == "init" {
+				return false
+			}
+			function := slices.Collect(maps.Keys(declarationsOf(files, &ast.File{Decls: []ast.Decl{node}})))[0]
+			count(node, node.Body.Lbrace+1, importPath+"."+function, "")
+		case *ast.GenDecl:
+			return false
+		case *ast.BlockStmt, *ast.LabeledStmt, *ast.CaseClause, *ast.CommClause, *ast.EmptyStmt:
+			begun[files.Position(node.Pos()).Line] = begun[files.Position(node.Pos()).Line] || !isNode[*ast.BlockStmt](node)
+		case ast.Stmt:
+			switch parent := around[len(around)-1].(type) {
+			case *ast.IfStmt:
+				if parent.Else == node && count(node, node.Pos(), "", "{") {
+					inserts[files.Position(node.End()).Offset] += "}"
+				}
+			case *ast.BlockStmt, *ast.CaseClause, *ast.CommClause:
+				count(node, node.Pos(), "", "")
+			}
+		}
+		return true
+	})
+	for _, at := range slices.Backward(slices.Sorted(maps.Keys(inserts))) {
+		text = text[:at] + inserts[at] + text[at:]
+	}
+	return text
+}
+
+// countLines runs the program in a folder with counters in the packages' source.
+func countLines(t *testing.T, dir string) (list []counted) {
+	out, replaced := t.TempDir(), map[string]string{}
+	replace := func(name, text string) {
+		replaced[name] = filepath.Join(out, fmt.Sprint(len(replaced), ".go"))
+		must.Succeed(t, os.WriteFile(replaced[name], []byte(text), 0o600))
+	}
+	run := func(args ...string) []string {
+		cmd := exec.Command("go", args...)
+		cmd.Dir, cmd.Stderr = dir, os.Stderr
+		return strings.Fields(string(must.Get(cmd.Output())))
+	}
+	var imports, report string
+	for i, name := range strings.Split(*countPackages, ",") {
+		files := run("list", "-f", "{{range .GoFiles}}{{$.Dir}}/{{.}} {{end}}", name)
+		for _, file := range files {
+			replace(file, withCounters(file, name, &list))
+		}
+		replace(path.Join(path.Dir(files[0]), "counts.go"), fmt.Sprintf("package %s; var LullCounts [%d]int", path.Base(name), len(list)))
+		imports += fmt.Sprintf("; import counted%d %q", i, name)
+		report += fmt.Sprintf("for i, n := range counted%d.LullCounts { counts[i] += n };", i)
+	}
+	main := must.Get(filepath.Abs(filepath.Join(dir, "main.go")))
+	replace(main, strings.NewReplacer("package main", "package main"+imports, `fmt.Println("ok")`,
+		fmt.Sprintf("var counts [%d]int; %s for _, n := range counts { fmt.Println(n) }", len(list), report)).Replace(string(must.Get(os.ReadFile(main)))))
+	overlay := filepath.Join(out, "overlay.json")
+	must.Succeed(t, os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": replaced})), 0o600))
+	for i, runs := range run("run", "-overlay", overlay, "main.go") {
+		list[i].runs = must.Get(strconv.Atoi(runs))
+	}
+	return list
+}
+
+// Every statement and function of some packages is armed, if its function runs, and its hits
+// are compared with a counter that is written into its source for another build.
+func TestArmedLinesMatchTheirCounters(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join("testdata", "stock")
+	counts := countLines(t, dir)
+	var flags []string
+	for name := range strings.SplitSeq(*countPackages, ",") {
+		flags = append(flags, "-gcflags="+name+"="+*countFlags)
+	}
+	type armed struct {
+		location string
+		runs     int
+	}
+	const mostRuns = 2000
+	var all []armed
+	tally := map[string]int{}
+	x := startProgram(t, buildTruth(t, dir, flags...), "", func(x *subject) {
+		for _, want := range counts {
+			if counts[want.owner].runs == 0 {
+				continue
+			}
+			location, kind := fmt.Sprint(want.file, ":", want.line), "lines"
+			if want.function != "" {
+				location, kind = want.function, "functions"
+			}
+			found, err := x.Resolve(location, "")
+			outcome := "exact"
+			switch {
+			case err != nil:
+				outcome = "refused"
+			case found.Note != "":
+				outcome = "moved"
+			}
+			if want.runs > 0 {
+				if tally[kind+" "+outcome]++; err != nil {
+					t.Log("REFUSED", err)
+				}
+			}
+			if err == nil && want.runs <= mostRuns {
+				all = append(all, armed{location, want.runs})
+				if err := x.traps.Arm(trap.Breakpoint{ID: uint32(len(all)), Places: found.Places, Mode: trap.Record}); err != nil {
+					t.Error(location, err)
+				}
+			}
+		}
+	})
+	x.send()
+	hits := make([]int, len(all)+1)
+	for hit, ok := x.next(); ok; hit, ok = x.next() {
+		hits[hit.Breakpoint]++
+	}
+	for i, want := range all {
+		if hits[i+1] != want.runs {
+			t.Errorf("%s has %d hits, and its counter %d", want.location, hits[i+1], want.runs)
+		}
+	}
+	if t.Logf("%d armed; of those that ran: %v", len(all), tally); tally["lines refused"]*8 > tally["lines exact"] {
+		t.Error("too many lines are refused")
+	}
+}
