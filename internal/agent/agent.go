@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lull.example/lull/internal/agent/counts"
 	"lull.example/lull/internal/agent/plans"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/memo"
@@ -34,6 +35,7 @@ import (
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/inject/libcwait"
+	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/ticket"
@@ -80,6 +82,7 @@ type agent struct {
 	parked     parkedHits
 	steps      stepTable
 	losses     *losses
+	counts     *counts.Table
 	outbox     *outbox
 	enrolment  *enrolmentCopy
 	uplink     uplink
@@ -144,6 +147,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return rpc.Serve(working, a.port.Calls, a.identity, a.routes()) })
 	tasks.Go(func() error { return a.outbox.write(working, a.keepElsewhere) })
 	tasks.Go(a.watchRings)
+	tasks.Go(a.judgePasses)
+	a.followCounts()
 	tasks.Go(a.stayJoined)
 	tasks.Go(a.guardConnections)
 	go a.armAll()
@@ -191,6 +196,10 @@ func (a *agent) open() (err error) {
 		return err
 	}
 	if a.page, err = clock.OpenPage(a.dir.clockPage()); err != nil {
+		return err
+	}
+	a.counts = &counts.Table{Now: a.page.Real}
+	if a.counts.Counters, err = trap.OpenCounters(a.dir.path("counts")); err != nil {
 		return err
 	}
 	a.freezer, a.symbols = freeze.New(), inspect.NewCache(inspect.DefaultCacheBytes)
@@ -250,6 +259,11 @@ func (a *agent) signOff(cause error) {
 	a.flushHits(ctx, every)
 	a.awaitDying()
 	a.flushHits(ctx, every)
+	if !errors.Is(cause, ErrAbandoned) && peek(&a.uplink, &a.uplink.client) != nil {
+		giving, cancel := context.WithTimeout(ctx, flushPatience/4)
+		defer cancel()
+		a.counts.Flush(giving)
+	}
 	if count := len(a.members.living()); count > 0 {
 		slog.Warn("services still run here, so stops stay off until the agent returns or the host is forgotten", "processes", count)
 		return

@@ -17,12 +17,10 @@ const (
 
 // stop handles a hit that holds the host's clock.
 func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
-	if record.HitCondition == "" { // otherwise only the coordinator knows whether this one counts
-		p.setStopping(true, 0)
-		if !p.member.traps.IsParked(p.Hit) || !a.stopFleet() {
-			a.captureInstead(p, record, stopsWereOff)
-			return
-		}
+	p.setStopping(true, 0)
+	if !p.member.traps.IsParked(p.Hit) || !a.stopFleet() {
+		a.captureInstead(p, record, stopsWereOff)
+		return
 	}
 	segment, err := p.member.reader.AtHit(p.Hit, api.Detail{})
 	if err != nil {
@@ -37,8 +35,6 @@ func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
 	case err != nil:
 		a.captureInstead(p, record, "it did not stop the fleet, because the coordinator did not answer")
 		a.outbox.touch() // it may have heard
-	case ruling.Verdict == hostapi.Unmet:
-		p.release()
 	case ruling.Pause == 0:
 		a.captureInstead(p, record, "it did not stop the fleet, because "+ruling.Note)
 	default:
@@ -47,25 +43,11 @@ func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
 	}
 }
 
-// announce asks twice about a pass that meets a hit condition, since its verdict must be on disk before anyone sees it.
 func (a *agent) announce(p *parkedHit, record *hostapi.HitRecord, origin hostapi.Origin) (hostapi.Ruling, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, announcePatience)
 	defer cancel()
 	at := hostapi.Start{Incarnation: p.member.Incarnation, Hit: p.Seq}
-	ask := func() (hostapi.Ruling, error) {
-		return insist(ctx, &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: *record, At: at, Origin: origin})
-	}
-	ruling, err := ask()
-	if err != nil || !record.AwaitsVerdict() {
-		return ruling, err
-	}
-	if record.Judgement = ruling.Judgement; record.Verdict == hostapi.Unmet {
-		return ruling, nil
-	}
-	if err := a.outbox.addAndWait(ctx, *record); err != nil {
-		return ruling, err
-	}
-	return ask()
+	return insist(ctx, &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: *record, At: at, Origin: origin})
 }
 
 // keepForPause leaves a thread parked until a pause is over, which it may be already.

@@ -32,6 +32,7 @@ func (a *agent) adoptOrders(orders hostapi.Orders, newRoster bool) error {
 	}
 	a.limits.keepOnly(orders.Intents.ByID)
 	a.losses.keepOnly(orders)
+	a.followCounts()
 	if host := a.clock.Load(); host != nil && newRoster {
 		host.SetRoster(orders.Addresses())
 	}

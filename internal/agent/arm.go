@@ -77,7 +77,7 @@ func (a *agent) arm(m *member) (changed bool) {
 		default:
 			s.plan = plan
 		}
-		m.armOne(id, intent, s)
+		a.armOne(m, id, intent, s)
 	}
 	return true
 }
@@ -150,10 +150,15 @@ func (m *member) site(id int) (site, bool) {
 }
 
 // armOne makes a site true of the process.
-func (m *member) armOne(id int, intent hostapi.Intent, s site) {
+func (a *agent) armOne(m *member, id int, intent hostapi.Intent, s site) {
 	m.setSite(id, s) // first, since a hit may come at once
 	if s.plan != nil {
-		if err := m.traps.Arm(m.breakpointOf(id, intent, s.plan)); err != nil {
+		breakpoint := m.breakpointOf(id, intent, s.plan)
+		var err error
+		if breakpoint.Counter, err = a.counterFor(id, intent, s.plan); err == nil {
+			err = m.traps.Arm(breakpoint)
+		}
+		if err != nil {
 			s.plan, s.problem = nil, err.Error()
 			m.setSite(id, s)
 		}

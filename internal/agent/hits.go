@@ -39,14 +39,14 @@ func (a *agent) dispatch(m *member, hit trap.Hit) {
 
 // handle sees a hit through: its condition, its thread, its record.
 func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *hostapi.Plan) {
-	if !a.meetsCondition(p, intent, location) {
+	record := a.describe(p, intent, location)
+	if !a.meetsCondition(p, intent, location) || !a.judge(p, intent, &record) {
 		p.release()
 		a.outbox.cancel(int(p.Breakpoint))
 		a.settle(p.member, p.Hit)
 		return
 	}
 	a.noteUnrefusable(listingCost)
-	record := a.describe(p, intent, location)
 	switch {
 	case p.Outcome == trap.RateLimited:
 		skip(&record, tooMany)
@@ -63,6 +63,8 @@ func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *hostapi.Pl
 		a.log(p, intent, &record)
 	case p.Outcome == trap.Held && a.steps.fleetRuns():
 		a.captureInstead(p, &record, "it did not stop the fleet, because "+hostapi.StepNote)
+	case p.Outcome == trap.Held && record.AwaitsVerdict():
+		a.captureInstead(p, &record, "it did not stop the fleet, because it could not be counted in time")
 	case p.Outcome == trap.Held:
 		a.stop(p, &record)
 	default:
@@ -132,7 +134,7 @@ func (a *agent) describe(p *parkedHit, intent hostapi.Intent, location *hostapi.
 	if intent.Log != "" {
 		hit.Kind = api.HitLog
 	}
-	return hostapi.HitRecord{Hit: hit, HitCondition: intent.HitCondition}
+	return hostapi.HitRecord{Hit: hit}
 }
 
 func hitID(m *member, hit trap.Hit) string { return fmt.Sprintf("%012x-%d", m.Incarnation, hit.Seq) }

@@ -1,63 +1,140 @@
 package agent
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"hash/fnv"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"lull.example/lull/internal/agent/counts"
 	"lull.example/lull/internal/base/notify"
-	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/trap"
 )
 
-// judgePasses gets verdicts for the passes that wait, until the session ends. Each
-// breakpoint has a call of its own, since the coordinator may have to put one off.
-func (a *agent) judgePasses(ctx context.Context, client *rpc.Client) error {
-	calls, ctx := errgroup.WithContext(ctx)
-	var underWay sync.Map
-	_ = a.outbox.passesChanged.Until(ctx, func() bool { // the group has the error that matters
-		breakpoints, err := a.outbox.unjudged()
-		if err != nil {
-			calls.Go(func() error { return err })
-		}
-		if a.outbox.owner() != a.orders.get().Fleet {
-			return false
-		}
-		for _, breakpoint := range breakpoints {
-			if _, asked := underWay.LoadOrStore(breakpoint, true); !asked {
-				calls.Go(func() error {
-					defer a.outbox.passesChanged.Broadcast()
-					defer underWay.Delete(breakpoint)
-					return a.judge(ctx, client, breakpoint)
-				})
-			}
-		}
-		return ctx.Err() != nil
-	})
-	return calls.Wait()
+// verdictPatience is how long a stopping pass waits to be numbered, before it is captured instead.
+const verdictPatience = 3 * time.Second
+
+func (a *agent) countSpec(id int, intent hostapi.Intent) counts.Spec {
+	key := fnv.New64a()
+	fmt.Fprintln(key, a.orders.get().Fleet, id, intent.Owner, intent.Expires.UnixMilli())
+	return counts.Spec{Breakpoint: id, Key: key.Sum64()>>11 | 1, HitCondition: cmp.Or(intent.HitCondition, ">= 1"), Times: intent.Times}
 }
 
-func (a *agent) judge(ctx context.Context, client *rpc.Client, breakpoint int) error {
-	d, err := a.outbox.nextDocket(breakpoint)
-	if err != nil || len(d.passes) == 0 {
-		return err
+// counterFor returns the counter in which a member counts a breakpoint's passes, or nil.
+// It cannot if some of the condition is tested afterwards.
+func (a *agent) counterFor(id int, intent hostapi.Intent, plan *hostapi.Plan) (*trap.Counter, error) {
+	if !intent.Counts() {
+		return nil, nil
 	}
-	judged, err := hostapi.Judge.Call(ctx, client, d.JudgeRequest)
+	count, err := a.counts.Get(a.countSpec(id, intent))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(judged.Passes) != len(d.passes) {
-		return errors.New("the coordinator did not judge every pass")
+	if count.Arm(); plan.AgentTests {
+		return nil, nil
 	}
-	a.noteUnrefusable(time.Duration(len(d.passes)) * judgingCost)
-	if a.outbox.logJudged(d, judged.Passes) != nil {
-		notify.Sleep(ctx, diskPause) // they are judged again, and keep their numbers
+	return count.Counter, nil
+}
+
+// followCounts makes the counts follow the orders.
+func (a *agent) followCounts() {
+	var standing []counts.Spec
+	for id, intent := range a.orders.get().Intents.ByID {
+		if intent.Counts() {
+			standing = append(standing, a.countSpec(id, intent))
+		}
+	}
+	a.counts.Follow(standing, func(id int) bool {
+		waiting, err := a.outbox.unjudged()
+		return err != nil || slices.Contains(waiting, id)
+	})
+}
+
+// judge applies a hit count to a pass that has met its condition, and reports whether
+// to go on with it. If the record then AwaitsVerdict, it must not stop the fleet, and
+// the outbox keeps it apart until it is known to be a hit.
+func (a *agent) judge(p *parkedHit, intent hostapi.Intent, record *hostapi.HitRecord) bool {
+	if !intent.Counts() {
+		return true
+	}
+	spec := a.countSpec(record.Breakpoint, intent)
+	record.HitCondition = spec.HitCondition
+	count, err := a.counts.Get(spec)
+	if err != nil {
+		record.GiveUpVerdict()
+		return true
+	}
+	pass := p.member.traps.Count(p.Hit, count.Counter)
+	if p.Outcome == trap.Held {
+		ctx, cancel := context.WithTimeout(a.ctx, verdictPatience)
+		defer cancel()
+		count.Await(ctx, pass)
+	}
+	record.Waits = hitlog.Place{Key: spec.Key, Times: spec.Times, Epoch: count.Epoch.Load(), Pass: pass}
+	return a.decide(count, record)
+}
+
+// decide gives a record its verdict if there is one, and reports whether it may be a hit.
+func (a *agent) decide(count *counts.Count, record *hostapi.HitRecord) bool {
+	switch verdict, number := count.Verdict(record.Waits.Pass); verdict {
+	case hitcount.Undecided:
+	case hitcount.Met:
+		record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number)}
+	case hitcount.Forgotten:
+		a.losses.add(record.Breakpoint)
+		return false
+	default:
+		return false
+	}
+	return true
+}
+
+// judgePasses moves the passes that wait on disk as their verdicts come, until the agent ends.
+func (a *agent) judgePasses() error {
+	for a.ctx.Err() == nil {
+		stored, decided := a.outbox.passesChanged.Next(), a.counts.Changed.Next()
+		breakpoints, err := a.outbox.unjudged()
+		moved := false
+		for _, id := range breakpoints {
+			n, failure := a.outbox.judgeOldest(id, a.judgeStored)
+			moved, err = moved || n > 0, cmp.Or(err, failure)
+			a.noteUnrefusable(time.Duration(n) * judgingCost)
+		}
+		switch {
+		case err != nil:
+			notify.Sleep(a.ctx, diskPause)
+		case moved:
+			a.outbox.passesChanged.Broadcast()
+		default:
+			select {
+			case <-stored:
+			case <-decided:
+			case <-a.ctx.Done():
+			}
+		}
 	}
 	return nil
+}
+
+func (a *agent) judgeStored(record *hostapi.HitRecord) bool {
+	waits := &record.Waits
+	if intent, known := a.orders.intent(record.Breakpoint); known && a.countSpec(record.Breakpoint, intent).Key != waits.Key {
+		return false // its id has gone to another breakpoint
+	}
+	count, err := a.counts.Get(counts.Spec{Breakpoint: record.Breakpoint, Key: waits.Key, HitCondition: record.HitCondition, Times: waits.Times})
+	if err != nil {
+		record.GiveUpVerdict()
+		return true
+	}
+	if epoch := count.Epoch.Load(); waits.Epoch != epoch { // the host has been booted since
+		waits.Epoch, waits.Pass = epoch, count.Passes.Add(1)
+	}
+	return a.decide(count, record)
 }
 
 // awaitJudged waits until no pass of some breakpoints lacks its verdict, or the coordinator is away.

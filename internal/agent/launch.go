@@ -69,6 +69,8 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	}
 	if m.traps, err = trap.Install(t, a.dir.trapFile(m.Incarnation), stub); err != nil {
 		m.Note, m.NotGo = err.Error(), errors.Is(err, trap.ErrNotGo)
+	} else {
+		_ = m.traps.Share(t, a.counts.Counters) // or else a breakpoint with a hit count says so
 	}
 	if err := a.hookWaits(m, t, stub); err != nil {
 		return err

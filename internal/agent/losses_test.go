@@ -11,6 +11,7 @@ import (
 func TestNextAgentGoesOnFromTheLossesThatWereTold(t *testing.T) {
 	const process = 9
 	dir, told := runDir(t.TempDir()), make(chan bool, 8)
+	must.Succeed(t, os.Chmod(string(dir), 0o700))
 	must.Succeed(t, os.WriteFile(dir.trapFile(process), nil, 0o600))
 	orders := hostapi.Orders{Fleet: "ours"}
 	orders.Intents = orders.Intents.With(1, hostapi.Intent{}).With(2, hostapi.Intent{})

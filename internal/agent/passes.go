@@ -3,7 +3,6 @@ package agent
 import (
 	"strconv"
 
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
@@ -44,46 +43,50 @@ func breakpointsWithPasses(tx *store.Tx) (breakpoints []int) {
 // unjudged returns the breakpoints whose passes wait.
 func (o *outbox) unjudged() ([]int, error) { return store.Read(o.db, breakpointsWithPasses) }
 
-// A docket is the oldest passes of one breakpoint.
-type docket struct {
-	hostapi.JudgeRequest
-	passes  []hostapi.HitRecord
-	indexes []uint64
-}
-
-func (o *outbox) nextDocket(breakpoint int) (d docket, err error) {
-	d.Breakpoint = breakpoint
-	err = o.db.View(func(tx *store.Tx) {
+// judgeOldest offers a breakpoint's oldest passes to judge, which says whether each may be
+// a hit. It moves those that are to the log, and returns how many it has moved or dropped.
+func (o *outbox) judgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool) (int, error) {
+	log, passes, indexes := passesOf(breakpoint), []hostapi.HitRecord(nil), []uint64(nil)
+	err := o.db.View(func(tx *store.Tx) {
 		var load hitlog.Load
-		for index, pass := range passesOf(breakpoint).After(tx, 0) {
-			d.HitCondition, d.IDs = pass.HitCondition, append(d.IDs, pass.ID)
-			if d.passes, d.indexes = append(d.passes, load.Add(pass)), append(d.indexes, index); load.IsFull() {
+		for index, pass := range log.After(tx, 0) {
+			if passes, indexes = append(passes, load.Add(pass)), append(indexes, index); load.IsFull() {
 				break
 			}
 		}
 	})
-	return d, err
-}
-
-// logJudged moves a docket's passes to the log, each with its judgement.
-func (o *outbox) logJudged(d docket, judgements []hostapi.Judgement) error {
+	var hits []hostapi.HitRecord
+	var done []uint64
+	renumbered := map[uint64]hostapi.HitRecord{}
+	for i, pass := range passes {
+		switch keep := judge(&pass); {
+		case !keep:
+			done = append(done, indexes[i])
+		case !pass.AwaitsVerdict():
+			done, hits = append(done, indexes[i]), append(hits, pass)
+		case pass.Waits != passes[i].Waits:
+			renumbered[indexes[i]] = pass
+		}
+	}
+	if err != nil || len(done)+len(renumbered) == 0 {
+		return 0, err
+	}
 	defer o.touch()
-	return o.update(func(tx *store.Tx) {
-		log := passesOf(d.Breakpoint)
-		if first, _ := log.Get(tx, d.indexes[0]); first.ID != d.IDs[0] { // they have been dropped
+	return len(done), o.update(func(tx *store.Tx) {
+		if first, _ := log.Get(tx, indexes[0]); first.ID != passes[0].ID { // they have been dropped
 			return
 		}
-		last := log.Last(tx)
-		for i, pass := range d.passes {
-			if judgements[i].Verdict == hostapi.Unmet { // it is kept only to be counted
-				d.passes[i] = hostapi.HitRecord{Hit: api.Hit{ID: pass.ID, Breakpoint: pass.Breakpoint, Host: pass.Host}}
-			}
-			d.passes[i].Judgement = judgements[i]
-			log.Delete(tx, d.indexes[i])
+		for index, pass := range renumbered {
+			log.Put(tx, index, pass)
 		}
-		if o.log.Add(tx, "", d.passes...); last == d.indexes[len(d.indexes)-1] {
-			log.Drop(tx)
-			withPasses.Delete(tx, uint64(d.Breakpoint))
+		for _, index := range done {
+			log.Delete(tx, index)
 		}
+		o.log.Add(tx, "", hits...)
+		for range log.After(tx, 0) {
+			return
+		}
+		log.Drop(tx)
+		withPasses.Delete(tx, uint64(breakpoint))
 	})
 }

@@ -63,7 +63,10 @@ func (a *agent) attend(client *rpc.Client) error {
 	defer judging.Wait()
 	ctx, end := context.WithCancelCause(a.ctx)
 	defer end(nil)
-	judging.Go(func() { end(a.judgePasses(ctx, client)) })
+	judging.Go(func() {
+		a.uplink.awaitReported(ctx, 0, a.outbox.newest()) // a count goes on from the hits that it has had
+		end(a.counts.Serve(ctx, client))
+	})
 	go func() {
 		_, err := hostapi.Linger.Call(ctx, client, api.None{})
 		end(cmp.Or(err, errors.New("the coordinator ended the session")))

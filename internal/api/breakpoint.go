@@ -15,7 +15,9 @@ type BreakpointSpec struct {
 	InModule string `json:"in_module,omitempty"`
 	// HitCondition tests the fleet-wide count: "5", "== 5", ">= 5", "< 5", "% 5" and so on.
 	HitCondition string `json:"hit_condition,omitempty"`
-	Capture      bool   `json:"capture,omitempty"`
+	// Times, if not zero, clears the breakpoint after so many hits in the whole fleet.
+	Times   int  `json:"times,omitempty"`
+	Capture bool `json:"capture,omitempty"`
 	// Log makes a logpoint: a message with {expressions}, and no stack.
 	Log  string `json:"log,omitempty"`
 	Mine bool   `json:"mine,omitempty"` // only requests with the header "Lull-Tag: OWNER"
@@ -27,6 +29,9 @@ type BreakpointSpec struct {
 
 // Stops reports whether a hit stops the fleet.
 func (s BreakpointSpec) Stops() bool { return !s.Capture && s.Log == "" }
+
+// Counts reports whether its passes are numbered across the fleet.
+func (s BreakpointSpec) Counts() bool { return s.HitCondition != "" || s.Times > 0 }
 
 // A Breakpoint is a spec and what came of it.
 type Breakpoint struct {
@@ -43,6 +48,8 @@ type Breakpoint struct {
 	Hits     int       `json:"hits"`
 	Skipped  int       `json:"skipped,omitempty"` // hits that a limit left without a stack or a record
 	Warning  string    `json:"warning,omitempty"`
+	// Passes is the count that HitCondition tests, as it was up to a second ago.
+	Passes int `json:"passes,omitempty"`
 }
 
 // Unarmed names a member in which a breakpoint could not be set.

@@ -62,8 +62,8 @@ func (c *coordinator) addIntent(ctx context.Context, intent hostapi.Intent) (id 
 		if refusal = cmp.Or(c.checkRevoked(ctx), c.checkQuota(intent.Owner)); refusal == nil {
 			id = orders.Intents.LastID + 1
 			orders.Intents = orders.Intents.With(id, intent)
-			if intent.HitCondition != "" {
-				c.counted.Store(id, true)
+			if intent.Counts() {
+				c.counts.Begin(id)
 			}
 		}
 	})
@@ -97,10 +97,8 @@ func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, e
 	if status := c.clock.Status(); intent.Stops() && !status.Engaged {
 		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.stopsOff(status)
 	}
-	if intent.HitCondition != "" {
-		if hosts := c.countAwaits(id); len(hosts) > 0 {
-			breakpoint.Warning = fmt.Sprintf("new passes wait to be counted until host %s is back; if it is gone, run `lull forget %[1]s`", slices.Min(hosts))
-		}
+	if intent.Counts() {
+		err = cmp.Or(err, c.describeCount(&breakpoint))
 	}
 	if breakpoint.Warning != "" && arming.Warning != "" {
 		breakpoint.Warning += "; "
@@ -127,6 +125,7 @@ func (c *coordinator) stands(breakpoint int) bool {
 }
 
 func (c *coordinator) getBreakpoints(context.Context, api.None) (api.BreakpointList, error) {
+	_ = c.clearFinished() // if it cannot be saved they stay, and have no more hits
 	return c.describeAll(c.orders.get().Intents)
 }
 

@@ -29,6 +29,7 @@ import (
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/home"
@@ -78,7 +79,7 @@ type coordinator struct {
 	scouts     *rate.Limiter
 	budget     *budget.Budget // for captures
 	storing    sync.Map       // of *stoppedHit, by id, until its stack is on disk
-	counted    sync.Map       // breakpoints whose counts are known to be whole
+	counts     *counts.Counts
 	floor      *floor
 	sessions   sessions
 	metrics    *metrics
@@ -226,14 +227,14 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 		return err
 	}
 	c.floor = newFloor(c.clock, cmp.Or(config.HoldLimit, defaultHoldLimit), c.stands)
-	c.metrics = newMetrics(c)
+	c.counts, c.metrics = c.openCounts(), newMetrics(c)
 	return nil
 }
 
 func (c *coordinator) keepHouse(ctx context.Context) {
 	_ = c.recoveries.await(ctx) // the loop sees the end of ctx
 	for ctx.Err() == nil {
-		if err := errors.Join(c.expireHolds(ctx), c.expireSessions(ctx), c.expireBreakpoints()); err != nil {
+		if err := errors.Join(c.expireHolds(ctx), c.expireSessions(ctx), c.expireBreakpoints(), c.clearFinished()); err != nil {
 			slog.Error("cannot remove what has expired", "error", err)
 		}
 		c.orders.retry()

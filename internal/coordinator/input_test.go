@@ -1,44 +1,12 @@
 package coordinator
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/suggest"
 )
-
-func TestHitConditions(t *testing.T) {
-	for text, want := range map[string][]int{
-		"": {1, 2, 3, 4}, "3": {3}, " == 3 ": {3}, "!=3": {1, 2, 4}, "< 3": {1, 2}, "<= 3": {1, 2, 3}, "> 3": {4}, ">= 3": {3, 4}, "% 2": {2, 4},
-		"0": nil, "% 0": nil, "three": nil, "-1": nil,
-	} {
-		var got []int
-		met, err := parseHitCondition(text)
-		for count := 1; err == nil && count <= 4; count++ {
-			if met(count) {
-				got = append(got, count)
-			}
-		}
-		if !slices.Equal(got, want) || (err != nil) != (want == nil) {
-			t.Errorf("%q is met at %v (error %v), want %v", text, got, err, want)
-		}
-	}
-}
-
-func FuzzHitCondition(f *testing.F) {
-	f.Add("% 7", 14)
-	f.Fuzz(func(t *testing.T, text string, count int) {
-		met, err := parseHitCondition(text)
-		if err != nil || text == "" {
-			return
-		}
-		if padded, err := parseHitCondition(" " + text + " "); err != nil || padded(count) != met(count) {
-			t.Errorf("spaces change the meaning of %q", text)
-		}
-	})
-}
 
 func TestMistypedGroups(t *testing.T) {
 	known := []string{"pricing", "api", "shard-a", "svc1", "gateway"}

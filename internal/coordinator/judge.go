@@ -2,70 +2,81 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
-	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/coordinator/counts"
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/hostapi"
 )
 
-// judge numbers passes once the numbers that were given before are all known.
-func (c *coordinator) judge(ctx context.Context, request hostapi.JudgeRequest) (hostapi.Judgements, error) {
-	if _, err := c.hosts.calling(ctx); err != nil {
-		return hostapi.Judgements{}, err
-	}
-	if err := c.recoveries.await(ctx); err != nil {
-		return hostapi.Judgements{}, err
-	}
-	if err := c.hosts.changed.Until(ctx, func() bool { return len(c.countAwaits(request.Breakpoint)) == 0 }); err != nil {
-		return hostapi.Judgements{}, err
-	}
-	return numberPasses(c.db, request)
+func (c *coordinator) openCounts() *counts.Counts {
+	return counts.New(c.db, counts.Fleet{
+		Stands: c.stands,
+		Hosts: func() (names []string) {
+			for _, host := range c.orders.get().Roster.ByID {
+				names = append(names, host.Name)
+			}
+			return names
+		},
+		Sharers: func(breakpoint int) int {
+			intent, hosts := c.orders.get().Intents.ByID[breakpoint], map[string]bool{}
+			for _, member := range c.hosts.residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
+				hosts[member.link.name] = true
+			}
+			return len(hosts)
+		},
+	})
 }
 
-// countAwaits names the hosts that may hold a part of a breakpoint's count. A
-// coordinator cannot tell that its disk is old, so after a start any host may.
-func (c *coordinator) countAwaits(breakpoint int) []string {
-	if _, whole := c.counted.Load(breakpoint); whole {
+func (c *coordinator) count(ctx context.Context, request hostapi.CountRequest) (hitcount.Grant, error) {
+	link, err := c.hosts.calling(ctx)
+	if err == nil {
+		err = c.recoveries.await(ctx)
+	}
+	if err != nil {
+		return hitcount.Grant{}, err
+	}
+	return c.counts.Report(ctx, link.name, request)
+}
+
+func (c *coordinator) awaitRecall(ctx context.Context, request hostapi.CountRequest) (api.None, error) {
+	return api.None{}, c.counts.AwaitRecall(ctx, request)
+}
+
+// describeCount adds a breakpoint's count, and warns if that waits for a host that is away.
+func (c *coordinator) describeCount(breakpoint *api.Breakpoint) (err error) {
+	var awaited []string
+	breakpoint.Passes, awaited, err = c.counts.Describe(breakpoint.ID)
+	away := slices.DeleteFunc(c.hostsBehind(), func(host string) bool { return !slices.Contains(awaited, host) })
+	if len(away) > 0 {
+		breakpoint.Warning = fmt.Sprintf("new passes wait to be counted until host %s is back; if it is gone, run `lull forget %[1]s`", slices.Min(away))
+	}
+	return err
+}
+
+// clearFinished removes the breakpoints that have had all their hits. Those keep their turns to stop the fleet.
+func (c *coordinator) clearFinished() error {
+	var finished []int
+	intents := c.orders.get().Intents.ByID
+	for id, intent := range intents {
+		if intent.Times == 0 {
+			continue
+		}
+		if tally, err := c.hits.TallyOf(id); err == nil && tally.Hits >= intent.Times {
+			finished = append(finished, id)
+		}
+	}
+	if len(finished) == 0 {
 		return nil
 	}
-	hosts := c.hostsBehind()
-	if len(hosts) == 0 {
-		c.counted.Store(breakpoint, true)
+	if _, err := c.orders.change(func(orders *hostapi.Orders) { orders.Intents = orders.Intents.Without(finished...) }); err != nil {
+		return err
 	}
-	return hosts
-}
-
-// numberPasses gives each pass the next number, unless it has one.
-func numberPasses(db *store.DB, request hostapi.JudgeRequest) (hostapi.Judgements, error) {
-	met, err := parseHitCondition(request.HitCondition)
-	if err != nil {
-		return hostapi.Judgements{}, err
+	for _, id := range finished {
+		c.auditAnyway(intents[id].Owner, "breakpoint finished", fmt.Sprint(id))
 	}
-	passes := make([]hostapi.Judgement, len(request.IDs))
-	err = db.Update(func(tx *store.Tx) {
-		counts, _ := hitlog.Tallies.Get(tx, uint64(request.Breakpoint))
-		counts.Numbered = max(counts.Numbered, counts.Passes) // files of format 1 have no numbers
-		for i, id := range request.IDs {
-			if record, listed := hitlog.Find(tx, id); listed {
-				passes[i] = judgementOf(record.Pass, record.Verdict != hostapi.Unmet)
-				continue
-			}
-			pass, numbered := hitlog.UnlistedPasses.Get(tx, id)
-			if !numbered {
-				counts.Numbered++
-				pass = counts.Numbered
-				hitlog.UnlistedPasses.Put(tx, id, pass)
-			}
-			passes[i] = judgementOf(pass, met(pass))
-		}
-		hitlog.Tallies.Put(tx, uint64(request.Breakpoint), counts)
-	})
-	return hostapi.Judgements{Passes: passes}, err
-}
-
-func judgementOf(pass int, met bool) hostapi.Judgement {
-	if met {
-		return hostapi.Judgement{Verdict: hostapi.Met, Pass: pass}
-	}
-	return hostapi.Judgement{Verdict: hostapi.Unmet, Pass: pass}
+	c.updateDemand(0)
+	return nil
 }

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/reader/expr"
 )
 
@@ -30,9 +30,11 @@ func checkSpec(spec api.BreakpointSpec) error {
 	case spec.Capture && spec.Log != "":
 		return rpc.Errorf(rpc.Invalid, "a breakpoint either captures or logs; set two for both")
 	}
-	_, err := parseHitCondition(spec.HitCondition)
-	_, errLog := expr.ParseMessage(spec.Log)
-	return cmp.Or(err, errLog)
+	if _, err := hitcount.Parse(spec.HitCondition, spec.Times); err != nil {
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	_, err := expr.ParseMessage(spec.Log)
+	return err
 }
 
 // checkGroup refuses what looks like a mistyped group. Any other unknown group

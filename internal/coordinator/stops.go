@@ -40,17 +40,7 @@ func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement
 		return hostapi.Ruling{}, err
 	}
 	var ruling hostapi.Ruling
-	if hit := request.Hit; hit.AwaitsVerdict() {
-		judged, err := c.judge(ctx, hostapi.JudgeRequest{Breakpoint: hit.Breakpoint, HitCondition: hit.HitCondition, IDs: []string{hit.ID}})
-		if err != nil {
-			return ruling, err
-		}
-		if ruling.Judgement = judged.Passes[0]; ruling.Verdict == hostapi.Met {
-			return ruling, nil // it comes again once the verdict is on its agent's disk
-		}
-	} else {
-		ruling.Pause, ruling.Note = c.stopFor(link.name, request)
-	}
+	ruling.Pause, ruling.Note = c.stopFor(link.name, request)
 	if status := c.clock.Status(); ruling.Pause == 0 && status.Paused {
 		c.floor.resumeUnclaimed(status.Pause)
 	}

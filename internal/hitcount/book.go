@@ -64,7 +64,11 @@ func (b *Book) Cancel(gone func(host string) bool) {
 	}
 }
 
-func (b *Book) shared() (sum uint64) {
+// Recalling reports whether shares are being called back.
+func (b *Book) Recalling() bool { return b.recalling }
+
+// Shared is the size of all shares.
+func (b *Book) Shared() (sum uint64) {
 	for _, e := range b.Hosts {
 		sum = min(forever, sum+e.Limit-e.Through)
 	}
@@ -89,7 +93,7 @@ func (b *Book) Answer(test Test, r Report, sharers int) (Grant, bool) {
 		return Grant{Spans: []Span{e.Latest}, Total: b.Total}, true
 	}
 	var g Grant
-	shared := b.shared()
+	shared := b.Shared()
 	free := func() uint64 {
 		if end := test.runEnd(b.Total + 1); end < forever {
 			return end - min(end, b.Total+shared)

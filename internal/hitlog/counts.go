@@ -5,9 +5,6 @@ import "lull.example/lull/internal/base/store"
 // Tallies has each breakpoint's Tally, at its id.
 var Tallies = store.Log[Tally]("tallies")
 
-// UnlistedPasses holds the number of each pass that was judged and is not yet in the log, by its id.
-var UnlistedPasses = store.Table[int]("unlisted-passes")
-
 // A Tally counts what happened at one breakpoint, hits that have since been dropped included.
 type Tally struct {
 	Passes   int `json:"passes"`             // that have reached the log
@@ -39,7 +36,17 @@ const (
 // A Judgement is a pass's verdict, and the number that it follows from.
 type Judgement struct {
 	Verdict Verdict `json:"verdict,omitempty"`
-	Pass    int     `json:"pass,omitempty"` // in the fleet-wide count; 0 in files of format 1
+	Pass    int     `json:"pass,omitempty"` // in the fleet-wide count; 0 in files of format 1, or if not known
+	// Waits is set while there is no verdict.
+	Waits Place `json:"waits,omitzero"`
+}
+
+// A Place is where a pass stands in its host's own count.
+type Place struct {
+	Key   uint64 `json:"key"`
+	Times int    `json:"times,omitempty"`
+	Epoch uint64 `json:"epoch"`
+	Pass  uint64 `json:"pass"`
 }
 
 // AwaitsVerdict reports whether the record is a pass that is not yet known to be a hit.

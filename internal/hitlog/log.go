@@ -115,7 +115,6 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 		c.last++
 		index, c.added = c.last, append(c.added, record)
 		indexes.Put(c.tx, record.ID, index)
-		UnlistedPasses.Delete(c.tx, record.ID)
 	}
 	if known {
 		best.Origin = cmp.Or(best.Origin, best.Writes[0].Stamp)

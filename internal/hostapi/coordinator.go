@@ -27,9 +27,6 @@ var (
 	Report = rpc.NewMethod[ReportRequest, *hitlog.Message]("host/report")
 	// Keep stores hits that the agent's own disk has refused.
 	Keep = rpc.NewMethod[KeepRequest, api.None]("host/keep")
-	// Judge numbers passes of a breakpoint that has a hit condition. It lists none: that
-	// is left to Report, so that a user sees no verdict that is on one disk only.
-	Judge = rpc.NewMethod[JudgeRequest, Judgements]("host/judge")
 	// Announce asks what to do with a thread that is parked at a stopping breakpoint.
 	// A hit that awaits its verdict is only judged; if it is Met, save it and announce it again.
 	Announce = rpc.NewMethod[Announcement, Ruling]("host/announce")
@@ -114,18 +111,6 @@ const (
 	Unmet = hitlog.Unmet
 )
 
-// JudgeRequest names passes of one breakpoint, oldest first.
-type JudgeRequest struct {
-	Breakpoint   int      `json:"breakpoint"`
-	HitCondition string   `json:"hit_condition"`
-	IDs          []string `json:"ids"`
-}
-
-// Judgements answers a JudgeRequest, with one for each pass.
-type Judgements struct {
-	Passes []Judgement `json:"passes"`
-}
-
 // An Announcement is a hit, or the end of a step, whose thread is parked.
 type Announcement struct {
 	Hit HitRecord `json:"hit"`
@@ -136,7 +121,6 @@ type Announcement struct {
 
 // A Ruling answers an Announcement.
 type Ruling struct {
-	Judgement
 	// Pause is the number of the pause that shows the hit; the thread stays parked
 	// until that is over. Zero means capture it and let it go, and Note says why.
 	Pause uint32 `json:"pause,omitempty"`

@@ -85,7 +85,7 @@ func (e *Excerpter) ReadAt(buf []byte, addr int64) (n int, err error) {
 		if !found {
 			return n, Unmapped(at)
 		}
-		n += copy(buf[n:], e.Data[offset:offset+BlockSize][at%BlockSize:])
+		n += copy(buf[n:], e.Data[offset : offset+BlockSize][at%BlockSize:])
 	}
 	return n, nil
 }

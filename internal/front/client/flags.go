@@ -19,6 +19,7 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.BoolVar(&spec.Mine, "mine", false, `fire only for requests sent with the header "Lull-Tag: YOUR-NAME"`)
 	flags.StringVar(&spec.Log, "log", spec.Log, "record only this `message`, with its {expressions} filled in")
 	flags.StringVar(&spec.HitCondition, "hit-count", "", "fire only when the fleet-wide count passes this `test`: 5, '>= 5', '% 5'")
+	flags.IntVar(&spec.Times, "times", spec.Times, "clear the breakpoint after `N` hits in the whole fleet")
 	flags.BoolVar(&spec.NewGroup, "new-group", false, "accept a group with no members whose name looks like a typing error")
 	flags.DurationVar(&spec.For, "for", 0, "how long the breakpoint lasts (default 4h, and at most 168h)")
 }

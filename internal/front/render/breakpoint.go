@@ -26,6 +26,9 @@ func (p *Printer) Breakpoints(breakpoints []api.Breakpoint) {
 		if b.Pending {
 			members = "pending"
 		}
+		if b.HitCondition != "" && b.Passes > 0 {
+			hits += " of " + Count(b.Passes, "pass")
+		}
 		if b.Skipped > 0 {
 			hits += fmt.Sprintf(" (%d skipped)", b.Skipped)
 		}
@@ -102,6 +105,7 @@ func terms(b api.Breakpoint) string {
 	}
 	add(b.Condition != "", "if "+b.Condition)
 	add(b.HitCondition != "", "hit count "+b.HitCondition)
+	add(b.Times > 0, Count(b.Times, "time"))
 	add(b.Capture, "capture")
 	add(b.Log != "", "log "+strconv.Quote(b.Log))
 	add(b.Mine, "only requests with Lull-Tag: "+b.Owner)

@@ -83,14 +83,12 @@ func (c *Counters) find(key uint64) (n int) {
 	return n
 }
 
-// Keep frees the counters whose keys are not wanted.
-func (c *Counters) Keep(wanted func(key uint64) bool) {
+// Free lets a counter be put to another use.
+func (c *Counters) Free(key uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for n := range c.made {
-		if slot := &c.slots[n]; !wanted(slot.key.Load()) {
-			slot.key.Store(0)
-		}
+	if n := c.find(key); n < c.made {
+		c.slots[n].key.Store(0)
 	}
 }
 

@@ -1,0 +1,220 @@
+// Package counts keeps the fleet's hit counts, and answers the hosts that take part in them.
+package counts
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/hostapi"
+)
+
+var books = store.Log[hitcount.Book]("hit-counts")
+
+const (
+	// savePeriod is how often a count is saved that moves only by shares.
+	savePeriod = time.Second
+	// rosterPeriod is how often a call that waits looks for hosts that have been forgotten.
+	rosterPeriod = 100 * time.Millisecond
+)
+
+// A Fleet answers questions about the rest of the coordinator. No lock is held meanwhile.
+type Fleet struct {
+	Hosts  func() []string
+	Stands func(breakpoint int) bool
+	// Sharers is how many hosts run a member of a breakpoint's group.
+	Sharers func(breakpoint int) int
+}
+
+// Counts is safe for concurrent use.
+type Counts struct {
+	db    *store.DB
+	fleet Fleet
+	byID  sync.Map // of *count
+}
+
+type count struct {
+	changed notify.Signal
+
+	mu      sync.Mutex // may be taken in a transaction; nothing is taken under it
+	book    hitcount.Book
+	serials map[uint64]int64 // by epoch
+	// A coordinator cannot tell that its disk is old, so a count is whole only once
+	// every host has been heard from.
+	heard map[string]bool
+	whole bool
+	saved time.Time
+}
+
+// New takes up the counts in a database.
+func New(db *store.DB, fleet Fleet) *Counts { return &Counts{db: db, fleet: fleet} }
+
+func newCount(book hitcount.Book) *count {
+	for _, entry := range book.Hosts {
+		entry.Limit = entry.Through // the hosts will say what they hold
+	}
+	return &count{book: book, serials: map[uint64]int64{}, heard: map[string]bool{}}
+}
+
+func (n *count) locked(do func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	do()
+}
+
+// Begin starts the count of a new breakpoint.
+func (c *Counts) Begin(breakpoint int) {
+	n := newCount(hitcount.Book{})
+	n.whole = true
+	c.byID.Store(breakpoint, n)
+}
+
+func (c *Counts) get(breakpoint int) (*count, error) {
+	if n, ok := c.byID.Load(breakpoint); ok {
+		return n.(*count), nil
+	}
+	book, err := store.Read(c.db, func(tx *store.Tx) hitcount.Book {
+		book, _ := books.Get(tx, uint64(breakpoint))
+		return book
+	})
+	if err != nil {
+		return nil, err
+	}
+	n, _ := c.byID.LoadOrStore(breakpoint, newCount(book))
+	return n.(*count), nil
+}
+
+// awaited names the hosts that have not been heard from.
+func (n *count) awaited(hosts []string) []string {
+	if !n.whole {
+		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return n.heard[host] })
+		if n.whole = len(hosts) == 0; !n.whole {
+			return hosts
+		}
+	}
+	return nil
+}
+
+// Describe returns how many passes have been reported, and which hosts new ones may have to wait for.
+func (c *Counts) Describe(breakpoint int) (passes int, awaited []string, err error) {
+	n, err := c.get(breakpoint)
+	if err != nil {
+		return 0, nil, err
+	}
+	hosts := c.fleet.Hosts()
+	n.locked(func() {
+		passes, awaited = int(n.book.Count()), n.awaited(hosts)
+		for epoch, entry := range n.book.Hosts {
+			if n.book.Recalled(epoch) && slices.Contains(hosts, entry.Host) {
+				awaited = append(awaited, entry.Host)
+			}
+		}
+	})
+	return passes, awaited, nil
+}
+
+var errOvertaken = rpc.Errorf(rpc.Conflict, "a later report of the count has come")
+
+// Report answers hostapi.Count.
+func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountRequest) (grant hitcount.Grant, err error) {
+	test, err := hitcount.Parse(request.HitCondition, request.Times)
+	if err != nil {
+		return grant, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	n, err := c.get(request.Breakpoint)
+	if err != nil {
+		return grant, err
+	}
+	n.locked(func() {
+		if r := request.Report; request.Serial > n.serials[r.Epoch] {
+			n.serials[r.Epoch], n.heard[host] = request.Serial, true
+			n.book.Note(host, r)
+		}
+	})
+	n.changed.Broadcast()
+	for answered := false; ; {
+		changed := n.changed.Next()
+		if grant, answered, err = c.answer(n, test, request); err != nil {
+			return grant, err
+		}
+		if answered {
+			c.save(request.Breakpoint, n, grant)
+			return grant, nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(rosterPeriod):
+		case <-ctx.Done():
+			return grant, ctx.Err()
+		}
+	}
+}
+
+func (c *Counts) answer(n *count, test hitcount.Test, request hostapi.CountRequest) (grant hitcount.Grant, answered bool, err error) {
+	hosts, stands, sharers := c.fleet.Hosts(), c.fleet.Stands(request.Breakpoint), 0
+	if request.WantsShare && stands {
+		sharers = max(1, c.fleet.Sharers(request.Breakpoint))
+	}
+	listed, err := store.Read(c.db, func(tx *store.Tx) hitlog.Tally {
+		tally, _ := hitlog.Tallies.Get(tx, uint64(request.Breakpoint))
+		return tally
+	})
+	if err != nil {
+		return grant, false, err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r := request.Report
+	if n.serials[r.Epoch] != request.Serial {
+		return grant, false, errOvertaken
+	}
+	if stands && len(n.awaited(hosts)) > 0 {
+		return grant, r.Wanted == r.Decided, nil
+	}
+	wasRecalling := n.book.Recalling()
+	if wasRecalling {
+		n.book.Cancel(func(host string) bool { return !slices.Contains(hosts, host) })
+	}
+	if n.book.Shared() == 0 { // the log knows more if a host was lost with its share, or an older lull counted
+		n.book.Reached(uint64(max(listed.Numbered, listed.Passes)))
+	}
+	if grant, answered = n.book.Answer(test, r, sharers); n.book.Recalling() != wasRecalling {
+		n.changed.Broadcast()
+	}
+	return grant, answered, nil
+}
+
+// save waits for the disk only if something was granted. If that fails it is
+// still granted: the hosts' own counts stand in for the book.
+func (c *Counts) save(breakpoint int, n *count, grant hitcount.Grant) {
+	put := func(tx *store.Tx) { n.locked(func() { books.Put(tx, uint64(breakpoint), n.book) }) }
+	var due bool
+	n.locked(func() {
+		if due = time.Since(n.saved) > savePeriod; due {
+			n.saved = time.Now()
+		}
+	})
+	if len(grant.Spans) > 0 {
+		_ = c.db.Update(put) // the database reports its own trouble
+	} else if due {
+		c.db.Post(put, func(error) {})
+	}
+}
+
+// AwaitRecall answers hostapi.AwaitRecall.
+func (c *Counts) AwaitRecall(ctx context.Context, request hostapi.CountRequest) error {
+	n, err := c.get(request.Breakpoint)
+	if err != nil {
+		return err
+	}
+	return n.changed.Until(ctx, func() (recalled bool) {
+		n.locked(func() { recalled = n.book.Recalled(request.Report.Epoch) })
+		return recalled
+	})
+}
