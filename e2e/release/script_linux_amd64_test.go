@@ -51,10 +51,15 @@ func TestBreakWaitsForAWrappersProgram(t *testing.T) {
 	d.start("host", "agent", "--join", ticket)
 	d.start("host", "run", "--group", "pricing", "--", "sh", "-c", `until [ -e go ]; do sleep 0.3; done; exec "$@"`, "wrapper", shop, "pricing", d.dir)
 	d.await("the wrapper joins", hasGroup("pricing"))
-	d.user("admin").Refused("need a Go program", "break", "pricing", "main.quote")
+	if b := rig.Ask[api.Breakpoint](d.user("admin"), "break", "pricing", "main.quote"); !b.Pending || !strings.Contains(b.Warning, "need a Go program") {
+		t.Errorf("breakpoint %+v", b)
+	}
 	rig.Check(t, os.WriteFile(filepath.Join(d.dir, "go"), nil, 0o644))
 	if armed := rig.Ask[api.Breakpoint](d.user("admin"), "break", "pricing", "main.quote").Armed; armed != 1 {
 		t.Errorf("armed in %d processes, want 1", armed)
+	}
+	if list := d.user("admin").Do("breakpoints"); strings.Contains(list, "pending") {
+		t.Errorf("the first is not armed:\n%s", list)
 	}
 }
 

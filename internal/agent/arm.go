@@ -197,10 +197,8 @@ func (a *agent) inventory() hostapi.Inventory {
 	inventory := hostapi.Inventory{Serial: a.uplink.inventorySerial(), Arming: map[int]hostapi.Arming{}}
 	inventory.Kept = *a.keptBuilds.Load()
 	living := a.members.living()
-	hasGo := map[string]bool{} // by group
 	for _, m := range living {
 		inventory.Processes = append(inventory.Processes, m.describe())
-		hasGo[m.Group] = hasGo[m.Group] || !m.NotGo
 	}
 	for id, intent := range a.orders.get().Intents.ByID {
 		arming := hostapi.Arming{Lost: a.losses.at(id)}
@@ -209,7 +207,7 @@ func (a *agent) inventory() hostapi.Inventory {
 			case s.plan != nil:
 				arming.Armed++
 				arming.Warning = max(arming.Warning, s.plan.Warning)
-			case s.problem == "", m.NotGo && hasGo[m.Group], intent.Group == api.AnyGroup && s.lacks:
+			case s.problem == "", m.NotGo, intent.Group == api.AnyGroup && s.lacks:
 			default:
 				arming.Unarmed = append(arming.Unarmed, api.Unarmed{Process: m.Name, Reason: s.problem})
 			}

@@ -93,6 +93,8 @@ func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, e
 	}
 	if known := c.hosts.knownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {
 		breakpoint.Warning = fmt.Sprintf("no process has joined group %q yet%s", intent.Group, suggest.Hint(intent.Group, known))
+	} else if members, _ := c.hosts.members(intent.Group); breakpoint.Pending && len(members) > 0 && members[0].NotGo {
+		breakpoint.Warning = fmt.Sprintf("breakpoints need a Go program, and no member of %q has started one yet", intent.Group)
 	}
 	if status := c.clock.Status(); intent.Stops() && !status.Engaged {
 		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.stopsOff(status)

@@ -79,10 +79,11 @@ type trial struct {
 	err     error
 }
 
-// tryBuilds plans a breakpoint for each build that it covers.
+// tryBuilds plans a breakpoint for each Go build that it covers. Any other program may be a
+// wrapper that has yet to start one, so it has no say.
 func (c *coordinator) tryBuilds(ctx context.Context, intent hostapi.Intent) []trial {
 	var builds [][]resident
-	for _, member := range c.hosts.residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
+	for _, member := range c.hosts.residents(func(p api.Process) bool { return intent.Covers(p.Group) && !p.NotGo }) {
 		i := slices.IndexFunc(builds, func(members []resident) bool {
 			return members[0].Build == member.Build && members[0].Note == member.Note
 		})
@@ -132,7 +133,7 @@ func (c *coordinator) resolve(ctx context.Context, intent *hostapi.Intent) (err 
 	return best.err
 }
 
-// rank puts a success first, and then the most telling problem: a Go program's, before its wrapper's.
+// rank puts a success first, and then the most telling problem.
 func (t trial) rank() int {
-	return slices.Index([]bool{t.err == nil && t.Problem == "", t.err == nil && !t.Lacks, t.err != nil, t.process.Build != "", !t.process.NotGo, true}, true)
+	return slices.Index([]bool{t.err == nil && t.Problem == "", t.err == nil && !t.Lacks, t.err != nil, t.process.Build != "", true}, true)
 }

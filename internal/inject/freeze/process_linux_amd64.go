@@ -106,8 +106,8 @@ func (p *process) refused(tid int) bool {
 		return !stat.Exited()
 	case stat.Zombie():
 	case proc.TracedByCaller(tid):
-		p.launching = true
-		return true
+		p.launching = proc.Tracer(tid) != unix.Gettid() // or an exec has just renumbered one of ours
+		return p.launching
 	case p.refusals < maxRefusals:
 		p.refusals++
 	case proc.Tracer(tid) != 0: // which would get the signal
