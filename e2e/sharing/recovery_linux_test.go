@@ -17,9 +17,10 @@ import (
 
 // damages are what may happen to a database while its daemon is down.
 var damages = map[string]func(file string, old []byte) error{
-	"own":   func(string, []byte) error { return nil },
-	"old":   func(file string, old []byte) error { return os.WriteFile(file, old, 0o600) },
-	"empty": func(file string, _ []byte) error { return os.Remove(file) },
+	"own":     func(string, []byte) error { return nil },
+	"old":     func(file string, old []byte) error { return os.WriteFile(file, old, 0o600) },
+	"empty":   func(file string, _ []byte) error { return os.Remove(file) },
+	"damaged": func(file string, _ []byte) error { return os.Truncate(file, 3*4096) },
 }
 
 // The coordinator is killed in a pause, and comes back with each kind of disk.

@@ -214,3 +214,23 @@ func TestAStopCanBeReadAfterItsPause(t *testing.T) {
 		t.Errorf("r.Method was recorded as %s", got)
 	}
 }
+
+func TestRevokingEndsTheUserWhoWasMeant(t *testing.T) {
+	c := startCounters(t)
+	eve, bob := c.Invite("Eve", api.RoleDebug), c.Invite("robert", api.RoleDebug)
+	c.Admin.Refused(`already a user "Eve"`, "invite", "--user", "eve")
+	eve.Do("break", "counter", "main.serve")
+	reply := c.send(0, "hers", "")
+	eve.Wait()
+	bob.Do("pause")
+	bob.Refused("held by Eve", "set", `word = "his"`)
+	c.Admin.Refused(`did you mean "robert"?`, "revoke", "robret")
+	bob.Do("continue")
+
+	c.Admin.Do("revoke", "eve")
+	eve.Refused("revoked", "status")
+	if got, left := <-reply, rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints; got != "hers" || len(left) > 0 {
+		t.Errorf("her request got %q, and she has %v", got, left)
+	}
+	c.Invite("Eve", api.RoleLook).Do("status")
+}

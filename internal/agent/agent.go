@@ -183,9 +183,12 @@ func (a *agent) open() (err error) {
 	if a.enrolment, err = openEnrolment(a.db, a.config.Home); err != nil {
 		return err
 	}
+	if err := a.enrolment.findCoordinator(a.ticket); err != nil {
+		return err
+	}
 	enrolled := a.enrolment.get()
 	a.uplink.name = cmp.Or(a.config.Name, enrolled.Name)
-	if a.port, err = a.listen(enrolled.Port); err != nil {
+	if a.port, err = a.listen(enrolled); err != nil {
 		return err
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -220,17 +223,17 @@ func (a *agent) open() (err error) {
 }
 
 // listen prefers the last port, which the other hosts already know.
-func (a *agent) listen(lastPort uint16) (endpoint.Endpoint, error) {
+func (a *agent) listen(enrolled enrolment) (endpoint.Endpoint, error) {
 	if a.config.Listen != "" {
 		return endpoint.Listen(a.config.Listen)
 	}
-	route, err := net.Dial("udp", a.ticket.Address) // sends nothing
+	route, err := net.Dial("udp", enrolled.Reached.String()) // sends nothing
 	if err != nil {
-		return endpoint.Endpoint{}, fmt.Errorf("cannot find the coordinator that the ticket names: %w", err)
+		return endpoint.Endpoint{}, fmt.Errorf("there is no route to the coordinator: %w", err)
 	}
 	defer route.Close()
 	host := route.LocalAddr().(*net.UDPAddr).IP.String()
-	if port, err := endpoint.Listen(net.JoinHostPort(host, strconv.Itoa(int(lastPort)))); err == nil {
+	if port, err := endpoint.Listen(net.JoinHostPort(host, strconv.Itoa(int(enrolled.Port)))); err == nil {
 		return port, nil
 	}
 	return endpoint.Listen(net.JoinHostPort(host, "0"))
@@ -273,7 +276,13 @@ func (a *agent) signOff(cause error) {
 			a.dir.drop(m.Incarnation)
 		}
 	}
-	a.leave(ctx)
+	patience := LeavePatience
+	if errors.Is(cause, ErrAbandoned) { // the next agent waits for this one to end
+		patience = time.Second
+	}
+	leaving, giveUp := context.WithDeadline(a.ctx, a.uplink.lastHeard().Add(patience))
+	defer giveUp()
+	a.leave(leaving)
 }
 
 // awaitDying gives services that were ended together with the agent a moment to

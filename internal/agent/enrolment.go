@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 
+	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/base/store"
@@ -32,6 +34,9 @@ type enrolment struct {
 	Key         [32]byte        `json:"key"`
 	Port        uint16          `json:"port"`
 	Site        hostapi.Site    `json:"site,omitzero"`
+	// The coordinator's address in the ticket, and what that came to, so that a restart needs no name server.
+	Address string         `json:"address,omitempty"`
+	Reached netip.AddrPort `json:"reached,omitzero"`
 }
 
 // An enrolmentCopy is the enrolment in use, which is on disk too unless that has failed.
@@ -70,6 +75,16 @@ func (e *enrolmentCopy) edit(change func(*enrolment)) {
 func (e *enrolmentCopy) isCurrent(t ticket.Ticket) bool {
 	enrolled := e.get()
 	return enrolled.ID != 0 && enrolled.Coordinator == t.Coordinator && cmp.Or(enrolled.Site, e.site) == e.site
+}
+
+// findCoordinator looks up the ticket's address, unless it has been reached before.
+func (e *enrolmentCopy) findCoordinator(t ticket.Ticket) (err error) {
+	if e.current.Address != t.Address {
+		if e.current.Reached, err = endpoint.Resolve(t.Address); err != nil {
+			return fmt.Errorf("cannot find the coordinator that the ticket names: %w", err)
+		}
+	}
+	return nil
 }
 
 // loadTicket returns the ticket that was given, or else the one that last worked.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
@@ -26,7 +27,7 @@ func (a *agent) stayJoined() error {
 	var lastProblem string
 	for a.ctx.Err() == nil {
 		err := a.attend(client)
-		if a.ctx.Err() != nil || peek(&a.uplink, &a.uplink.leaving) {
+		if a.ctx.Err() != nil || a.uplink.await(a.ctx, func() bool { return !a.uplink.leaving }) != nil {
 			break
 		}
 		code := rpc.CodeOf(err)
@@ -57,7 +58,7 @@ func (a *agent) attend(client *rpc.Client) error {
 	defer a.parked.orphan()
 	defer a.steps.stopped()
 	defer a.outbox.passesChanged.Broadcast() // awaitJudged ends with the session
-	defer a.uplink.edit(func() { a.uplink.client = nil })
+	defer a.uplink.edit(func() { a.uplink.client, a.uplink.lost = nil, time.Now() })
 
 	var judging sync.WaitGroup
 	defer judging.Wait()
@@ -88,14 +89,20 @@ func (a *agent) join(client *rpc.Client, secret string) error {
 	defer a.uplink.edit(func() { a.uplink.joining = "" })
 	welcome, err := hostapi.Join.Call(a.ctx, client, hostapi.JoinRequest{
 		Protocol: hostapi.Protocol, Version: version.String(),
-		Name: name, AnyName: a.config.Name == "" && old.Name == "",
+		Name: name, AnyName: a.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: a.address(), Fingerprint: a.identity.Fingerprint, Session: secret,
 		Site: a.enrolment.site, Orders: *a.orders.get(), Inventory: a.inventory(),
 	})
 	if err != nil {
 		return err
 	}
-	enrolled := enrolment{Coordinator: a.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key, Port: a.port.Address().Port(), Site: a.enrolment.site}
+	enrolled := enrolment{
+		Coordinator: a.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key,
+		Port: a.port.Address().Port(), Site: a.enrolment.site, Address: a.ticket.Address, Reached: old.Reached,
+	}
+	if reached, err := endpoint.Resolve(a.ticket.Address); err == nil {
+		enrolled.Reached = reached
+	}
 	a.storeTicket()
 	a.enrolment.edit(func(e *enrolment) { *e = enrolled })
 	if err := a.takeOrders(welcome.Orders, welcome.Version); err != nil {
@@ -117,20 +124,31 @@ func (a *agent) rejoinClock(old, enrolled enrolment) error {
 	if old.ID != enrolled.ID || old.Key != enrolled.Key {
 		return fmt.Errorf("%w: the host has a new place on the roster", ErrRestart)
 	}
-	coordinator, err := endpoint.Resolve(a.ticket.Address)
-	if err == nil {
-		host.SetCoordinator(coordinator)
-	}
-	return err
+	host.SetCoordinator(enrolled.Reached)
+	return nil
 }
 
-// leave takes a host with no processes off the roster.
+// LeavePatience is how long after it lost the coordinator an agent still waits to
+// say that it leaves. Whatever ends the agent may be moving the coordinator too.
+const LeavePatience = 10 * time.Second
+
+// leave takes a host with no processes off the roster. It tries until ctx ends.
 func (a *agent) leave(ctx context.Context) {
-	a.uplink.edit(func() { a.uplink.leaving = true })
-	if _, err := call(ctx, &a.uplink, hostapi.Leave, api.None{}); err != nil {
-		slog.Warn("could not tell the coordinator that this host is leaving", "error", err)
-		return
+	if peek(&a.uplink, &a.uplink.client) == nil && ctx.Err() == nil {
+		slog.Info("waiting a little for the coordinator, to tell it that this host is leaving")
 	}
-	// The next agent will be given another id, and would have to restart if it began with this one.
-	a.enrolment.edit(func(e *enrolment) { e.ID = 0 })
+	for a.uplink.await(ctx, func() bool { return a.uplink.client != nil }) == nil && ctx.Err() == nil {
+		patient, cancel := context.WithTimeout(ctx, flushPatience)
+		a.uplink.awaitReported(patient, 0, a.outbox.newest())
+		cancel()
+		a.uplink.edit(func() { a.uplink.leaving = true })
+		if _, err := call(ctx, &a.uplink, hostapi.Leave, api.None{}); err == nil {
+			// The next agent will be given another id, and would have to restart if it began with this one.
+			a.enrolment.edit(func(e *enrolment) { e.ID = 0 })
+			return
+		}
+		a.uplink.edit(func() { a.uplink.leaving = false })
+		notify.Sleep(ctx, retryPause)
+	}
+	slog.Warn("could not tell the coordinator that this host is leaving, so stops stay off until it returns or is forgotten")
 }

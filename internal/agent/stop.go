@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/freeze"
 )
 
@@ -18,10 +18,6 @@ const freezeTimeout = 2 * time.Second
 
 // startClock joins the clock protocol.
 func (a *agent) startClock(enrolled enrolment) error {
-	coordinator, err := endpoint.Resolve(a.ticket.Address)
-	if err != nil {
-		return err
-	}
 	// Holding these keeps a new member and the first callback waiting until the clock is in place.
 	a.members.mu.Lock()
 	defer a.members.mu.Unlock()
@@ -30,9 +26,9 @@ func (a *agent) startClock(enrolled enrolment) error {
 	host, err := pacer.StartHost(pacer.HostConfig{
 		Conn:        a.port.Datagrams,
 		Key:         enrolled.Key,
-		ID:          pacer.HostID(enrolled.ID),
+		ID:          hostapi.ClockID(enrolled.ID),
 		Page:        a.page,
-		Coordinator: coordinator,
+		Coordinator: enrolled.Reached,
 		Busy:        len(a.members.all()) > 0,
 		Severed:     slices.ContainsFunc(a.members.all(), isSevered),
 		Freeze:      a.freeze,

@@ -21,9 +21,10 @@ type uplink struct {
 	secret   string      // what the coordinator calls back with
 	joining  string      // the secret of a session that is being opened
 	name     string
-	welcomed bool   // some session has begun since the agent started
-	leaving  bool   // no other session should
-	serial   uint64 // counts changes of the inventory
+	welcomed bool      // some session has begun since the agent started
+	lost     time.Time // when the last session ended
+	leaving  bool      // no other session should
+	serial   uint64    // counts changes of the inventory
 	// What the coordinator has confirmed.
 	reportedSerial uint64
 	reportedHits   uint64
@@ -51,6 +52,14 @@ func peek[V any](u *uplink, field *V) V {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return *field
+}
+
+// lastHeard returns when there last was a session.
+func (u *uplink) lastHeard() time.Time {
+	if peek(u, &u.client) != nil {
+		return time.Now()
+	}
+	return peek(u, &u.lost)
 }
 
 func (u *uplink) hostName() string { return peek(u, &u.name) }

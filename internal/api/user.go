@@ -44,7 +44,8 @@ type Invitation struct {
 
 // A Revocation lists the hosts that it has cut off.
 type Revocation struct {
-	Hosts []string `json:"hosts"`
+	Hosts   []string `json:"hosts"`
+	Warning string   `json:"warning,omitempty"`
 }
 
 // NameRequest names a host.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -97,7 +99,7 @@ func (c *coordinator) invite(ctx context.Context, request api.InviteRequest) (ap
 	if err := checkHolder(request.User); err != nil {
 		return api.Invitation{}, err
 	}
-	claim := ticket.Claim{User: request.User, Serial: c.orders.get().Revocations[c.revocationName(request.User)]}
+	claim := ticket.Claim{User: request.User, Serial: c.serial(request.User, c.orders.get())}
 	address := c.address
 	if request.Address != "" {
 		address = request.Address
@@ -105,6 +107,27 @@ func (c *coordinator) invite(ctx context.Context, request api.InviteRequest) (ap
 			return api.Invitation{}, rpc.Errorf(rpc.Invalid, "%q is not an address of the form HOST:PORT", address)
 		}
 	}
+	if err := c.noteUser(request.User); err != nil {
+		return api.Invitation{}, err
+	}
 	err := c.audit(callerOf(ctx).Name, "invite", strings.TrimSpace(string(claim.Role)+" "+claim.Name))
 	return api.Invitation{Ticket: c.issuer.Issue(address, claim).String()}, err
+}
+
+// invitedUsers has each user's name, under its lower case.
+var invitedUsers = store.Table[string]("users")
+
+// noteUser refuses a name that only capitals tell from another's, since one revocation ends both.
+func (c *coordinator) noteUser(user api.User) (refusal error) {
+	if user.Role == api.RoleHost {
+		return nil
+	}
+	err := c.db.Update(func(tx *store.Tx) {
+		if known, found := invitedUsers.Get(tx, strings.ToLower(user.Name)); !found {
+			invitedUsers.Put(tx, strings.ToLower(user.Name), user.Name)
+		} else if known != user.Name {
+			refusal = rpc.Errorf(rpc.Conflict, "there is already a user %q; invite them by that name, or choose another", known)
+		}
+	})
+	return cmp.Or(err, refusal)
 }

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -49,17 +50,16 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 	c.awaitDelivery(c.ctx, version)
 	breakpoint, err := c.describe(id, intent)
 	if err == nil && breakpoint.Armed == 0 && len(breakpoint.Unarmed) > 0 && c.knowsAllProcesses() {
-		_, _, err = c.removeBreakpoints(func(other int, _ hostapi.Intent) bool { return other == id })
-		err = cmp.Or(err, rpc.Errorf(rpc.Invalid, "%s: %s", breakpoint.Unarmed[0].Process, breakpoint.Unarmed[0].Reason))
+		c.removeBreakpoints(func(other int, _ hostapi.Intent) bool { return other == id })
+		err = rpc.Errorf(rpc.Invalid, "%s: %s", breakpoint.Unarmed[0].Process, breakpoint.Unarmed[0].Reason)
 	}
 	return breakpoint, err
 }
 
 // addIntent stores a breakpoint, unless its owner was revoked or reached the quota while it was resolved.
 func (c *coordinator) addIntent(ctx context.Context, intent hostapi.Intent) (id int, version uint64, err error) {
-	var refusal error
-	version, err = c.orders.change(func(orders *hostapi.Orders) {
-		if refusal = cmp.Or(c.checkRevoked(ctx), c.checkQuota(intent.Owner)); refusal == nil {
+	version = c.orders.change(func(orders *hostapi.Orders) {
+		if err = cmp.Or(c.checkRevoked(ctx), c.checkQuota(intent.Owner)); err == nil {
 			id = orders.Intents.LastID + 1
 			orders.Intents = orders.Intents.With(id, intent)
 			if intent.Counts() {
@@ -67,7 +67,7 @@ func (c *coordinator) addIntent(ctx context.Context, intent hostapi.Intent) (id 
 			}
 		}
 	})
-	return id, version, cmp.Or(refusal, err)
+	return id, version, err
 }
 
 // awaitProgram waits a little if no member of a group can be debugged, since a
@@ -102,6 +102,9 @@ func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, e
 	if intent.Counts() {
 		err = cmp.Or(err, c.describeCount(&breakpoint))
 	}
+	if trouble := c.db.Trouble(); trouble != nil {
+		breakpoint.Warning = "hits wait on their hosts, because the coordinator " + trouble.Error()
+	}
 	if breakpoint.Warning != "" && arming.Warning != "" {
 		breakpoint.Warning += "; "
 	}
@@ -127,7 +130,7 @@ func (c *coordinator) stands(breakpoint int) bool {
 }
 
 func (c *coordinator) getBreakpoints(context.Context, api.None) (api.BreakpointList, error) {
-	_ = c.clearFinished() // if it cannot be saved they stay, and have no more hits
+	c.clearFinished()
 	return c.describeAll(c.orders.get().Intents)
 }
 
@@ -144,10 +147,7 @@ func (c *coordinator) clear(ctx context.Context, request api.ClearRequest) (api.
 		}
 		match = func(id int, _ hostapi.Intent) bool { return id == request.ID }
 	}
-	removed, version, err := c.removeBreakpoints(match)
-	if err != nil {
-		return api.BreakpointList{}, err
-	}
+	removed, version := c.removeBreakpoints(match)
 	if len(removed.ByID) > 0 {
 		c.auditAnyway(who.Name, "clear", strings.Trim(fmt.Sprint(removed.IDs()), "[]"))
 	}
@@ -160,9 +160,9 @@ func (c *coordinator) clear(ctx context.Context, request api.ClearRequest) (api.
 }
 
 // removeBreakpoints also takes their hits out of the queue; those stay in the list of hits.
-func (c *coordinator) removeBreakpoints(match func(int, hostapi.Intent) bool) (removed hostapi.Registry[hostapi.Intent], version uint64, err error) {
+func (c *coordinator) removeBreakpoints(match func(int, hostapi.Intent) bool) (removed hostapi.Registry[hostapi.Intent], version uint64) {
 	removed.ByID = map[int]hostapi.Intent{}
-	version, err = c.orders.change(func(orders *hostapi.Orders) {
+	version = c.orders.change(func(orders *hostapi.Orders) {
 		for id, intent := range orders.Intents.ByID {
 			if match(id, intent) {
 				removed.ByID[id] = intent
@@ -170,23 +170,18 @@ func (c *coordinator) removeBreakpoints(match func(int, hostapi.Intent) bool) (r
 		}
 		orders.Intents = orders.Intents.Without(removed.IDs()...)
 	})
-	if err != nil || len(removed.ByID) == 0 {
-		return removed, version, err
+	if len(removed.ByID) > 0 {
+		c.awaitRecordings(c.ctx)
+		c.floor.Tell(floor.Dequeue{Breakpoints: removed.IDs()})
+		c.updateDemand(0)
 	}
-	c.awaitRecordings(c.ctx)
-	c.floor.dequeue(func(hit *stoppedHit) bool {
-		_, cleared := removed.ByID[hit.Breakpoint]
-		return cleared
-	})
-	c.updateDemand(0)
-	return removed, version, nil
+	return removed, version
 }
 
-func (c *coordinator) expireBreakpoints() error {
+func (c *coordinator) expireBreakpoints() {
 	now := time.Now()
-	removed, _, err := c.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return now.After(intent.Expires) })
+	removed, _ := c.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return now.After(intent.Expires) })
 	for id, intent := range removed.ByID {
 		c.auditAnyway(intent.Owner, "breakpoint expired", fmt.Sprint(id))
 	}
-	return err
 }

@@ -11,6 +11,8 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/horizon/pacer"
 )
 
@@ -43,22 +45,22 @@ func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Du
 func (c *coordinator) followClock(ctx context.Context) {
 	var epoch uint64
 	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
-		if lapsed := c.floor.follow(status, c.stopsOff); lapsed != "" {
-			c.auditAnyway("", "resume", lapsed)
+		event := floor.Clock{Status: status}
+		if !status.Engaged {
+			event.StopsOff = c.stopsOff(status)
 		}
+		c.floor.Tell(event)
 		c.metrics.observe(status)
 		if status.Epoch != epoch { // it rises if the hosts know a later one
 			epoch = status.Epoch
-			if err := epochTable.Save(c.db, "epoch", epoch); err != nil {
-				slog.Error("cannot store the epoch", "error", err)
-			}
+			c.db.Post(func(tx *store.Tx) { epochTable.Put(tx, "epoch", status.Epoch) }, func(error) {}) // the disk reports its own trouble
 		}
 		return false
 	})
 }
 
 func (c *coordinator) hostName(id pacer.HostID) string {
-	return c.orders.get().Roster.ByID[int(id)].Name
+	return c.orders.get().Roster.ByID[c.orders.get().HostWith(id)].Name
 }
 
 func (c *coordinator) stopsOff(status pacer.Status) string {
@@ -118,7 +120,7 @@ func (c *coordinator) awaitEngaged(ctx context.Context) error {
 	defer cancel()
 	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
 		for _, id := range status.Silent {
-			if !c.hosts.isConnected(int(id)) {
+			if !c.hosts.isConnected(c.orders.get().HostWith(id)) {
 				return true
 			}
 		}

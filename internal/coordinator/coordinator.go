@@ -30,6 +30,7 @@ import (
 	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/counts"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/home"
@@ -67,6 +68,7 @@ type Config struct {
 type coordinator struct {
 	ctx        context.Context // ends at shutdown
 	address    string
+	everywhere bool // it listens on every interface
 	issuer     *ticket.Issuer
 	db         *store.DB
 	orders     *orderBook
@@ -80,11 +82,12 @@ type coordinator struct {
 	budget     *budget.Budget // for captures
 	storing    sync.Map       // of *stoppedHit, by id, until its stack is on disk
 	counts     *counts.Counts
-	floor      *floor
+	floor      *floor.Floor
 	sessions   sessions
 	metrics    *metrics
 	recoveries recoveries
 	graceEnds  time.Time  // of recoveryGrace, if it started with a key and no host
+	naming     sync.Mutex // from taking a name until its session has begun; taken before enrolling
 	enrolling  sync.Mutex // orders changes of the roster
 	demand     demand
 	refusals   rate.Sometimes // logs hosts of another version
@@ -211,22 +214,21 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 	if c.orders, err = openOrderBook(c.db, c.ownFleet()); err != nil {
 		return err
 	}
-	if err := c.recallRevocations(); err != nil {
-		return err
-	}
+	c.recallRevocations()
 	local, public := port.Address().String(), port.Address().String()
 	if port.Address().Addr().IsUnspecified() {
 		number := strconv.Itoa(int(port.Address().Port()))
 		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(endpoint.PublicHost(c.ctx), number)
 	}
 	c.address = cmp.Or(config.Advertise, public)
+	c.everywhere = port.Address().Addr().IsUnspecified()
 	if err := config.Home.Login(c.issuer.Issue(local, ticket.Claim{User: api.User{Name: administrator, Role: api.RoleAdmin}})); err != nil {
 		return err
 	}
 	if err := c.startClock(port, cmp.Or(config.TightestTimeout, defaultTightestTimeout)); err != nil {
 		return err
 	}
-	c.floor = newFloor(c.clock, cmp.Or(config.HoldLimit, defaultHoldLimit), c.stands)
+	c.floor = floor.New(c.clock, cmp.Or(config.HoldLimit, defaultHoldLimit), c.auditAnyway)
 	c.counts, c.metrics = c.openCounts(), newMetrics(c)
 	return nil
 }
@@ -234,9 +236,10 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 func (c *coordinator) keepHouse(ctx context.Context) {
 	_ = c.recoveries.await(ctx) // the loop sees the end of ctx
 	for ctx.Err() == nil {
-		if err := errors.Join(c.expireHolds(ctx), c.expireSessions(ctx), c.expireBreakpoints(), c.clearFinished()); err != nil {
-			slog.Error("cannot remove what has expired", "error", err)
-		}
+		c.expireHolds(ctx)
+		c.expireSessions(ctx)
+		c.expireBreakpoints()
+		c.clearFinished()
 		c.orders.retry()
 		notify.Sleep(ctx, housekeepingPeriod)
 	}

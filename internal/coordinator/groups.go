@@ -78,7 +78,7 @@ func (c *coordinator) goroutineSources(request api.GoroutinesRequest) ([]residen
 		process, err := c.hosts.only(request.Process)
 		return []resident{process}, err
 	}
-	if current, _ := c.floor.hits(); current != nil {
+	if current, _ := c.parkedHits(); current != nil {
 		return []resident{c.hosts.find(current.at.Incarnation)}, nil
 	}
 	return nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))

@@ -1,10 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/netip"
 	"time"
@@ -13,7 +13,6 @@ import (
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/version"
-	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 )
@@ -33,13 +32,11 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	if err := checkName("host", request.Name); err != nil {
 		return hostapi.Welcome{}, err
 	}
-	address, err := agentAddress(request.Address, callerOf(ctx).from)
+	address, err := c.agentAddress(request.Address, callerOf(ctx).from)
 	if err != nil {
 		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "cannot use the agent's address %q: %v", request.Address, err)
 	}
-	if err := c.learnFrom(request); err != nil {
-		return hostapi.Welcome{}, err
-	}
+	c.learnFrom(request)
 	if err := c.awaitAdmission(ctx, request.Name); err != nil {
 		return hostapi.Welcome{}, err
 	}
@@ -74,11 +71,14 @@ func (c *coordinator) checkVersion(request hostapi.JoinRequest) error {
 	return err
 }
 
-// agentAddress fills in the host of an agent that listens everywhere.
-func agentAddress(advertised, from string) (netip.AddrPort, error) {
+// agentAddress fills in the host of an agent that listens everywhere. One beside the
+// coordinator may have called over loopback, where the other hosts cannot reach it.
+func (c *coordinator) agentAddress(advertised, from string) (netip.AddrPort, error) {
 	host, port, err := net.SplitHostPort(advertised)
 	if err == nil && host == "" {
-		host, _, err = net.SplitHostPort(from)
+		if host, _, err = net.SplitHostPort(from); c.everywhere && net.ParseIP(host).IsLoopback() {
+			host = endpoint.OwnAddress(c.address)
+		}
 	}
 	if err != nil {
 		return netip.AddrPort{}, err
@@ -88,25 +88,25 @@ func agentAddress(advertised, from string) (netip.AddrPort, error) {
 
 // enroll puts a host on the roster and begins its session.
 func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hostLink, error) {
-	rival := c.hosts.link(hostID(c.orders.get().Roster, request.Name))
-	if !request.AnyName && rival != nil && rival.site != request.Site && c.answers(ctx, rival) {
-		return nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", request.Name)
+	link := &hostLink{pid: request.PID, site: request.Site, session: request.Session, ticket: callerOf(ctx).Claim}
+	name, rival, err := c.chooseName(ctx, request)
+	if err != nil {
+		return nil, err
 	}
-	link := &hostLink{name: request.Name, pid: request.PID, site: request.Site, session: request.Session, ticket: callerOf(ctx).Claim}
-	err := c.changeRoster(func(orders *hostapi.Orders) {
-		for n := 2; request.AnyName && c.isTaken(orders.Roster, link); n++ {
-			link.name = fmt.Sprintf("%s-%d", request.Name, n)
-		}
-		if link.id = hostID(orders.Roster, link.name); link.id == 0 {
-			link.id = orders.Roster.LastID + 1
-		}
-		if link.id <= math.MaxUint16 {
-			orders.Roster = orders.Roster.With(link.id, hostapi.Member{Name: link.name, Address: address})
+	c.naming.Lock()
+	defer c.naming.Unlock()
+	c.changeRoster(func(orders *hostapi.Orders) {
+		link.name, link.id = name, hostID(orders.Roster, name)
+		switch {
+		case c.hosts.link(link.id) != rival:
+			err = rpc.Errorf(rpc.Conflict, "another agent has just joined as %q; join again", name)
+		case link.id == 0 && len(orders.Roster.ByID) >= hostapi.MaxHosts:
+			err = rpc.Errorf(rpc.Invalid, "this fleet has %d hosts, which is the limit", hostapi.MaxHosts)
+		default:
+			link.id = cmp.Or(link.id, orders.NextHost())
+			orders.Roster = orders.Roster.With(link.id, hostapi.Member{Name: name, Address: address})
 		}
 	})
-	if err == nil && link.id > math.MaxUint16 {
-		err = rpc.Errorf(rpc.Invalid, "this fleet has had %d differently named hosts, which is the limit; reuse a name", math.MaxUint16)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -115,15 +115,47 @@ func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, a
 	link.ctx, link.cancel = context.WithCancel(c.ctx)
 	context.AfterFunc(link.ctx, link.client.Close)
 	c.hosts.add(link, request.Inventory)
-	c.clock.Join(pacer.HostID(link.id), address)
+	c.clock.Join(hostapi.ClockID(link.id), address)
 	return link, nil
 }
 
-// isTaken reports whether a name is on the roster for some other agent.
-func (c *coordinator) isTaken(roster hostapi.Registry[hostapi.Member], link *hostLink) bool {
-	id := hostID(roster, link.name)
-	holder := c.hosts.link(id)
-	return id != 0 && (holder == nil || holder.site != link.site)
+// chooseName returns a host's name, and the session that it replaces, if any. An agent may be a
+// host's next one, even with an empty disk, or another machine's with a copy of that disk or the same hostname.
+func (c *coordinator) chooseName(ctx context.Context, request hostapi.JoinRequest) (string, *hostLink, error) {
+	for _, link := range c.hosts.latest() {
+		if request.AnyName && link.site == request.Site && !c.isAnother(ctx, link, request) {
+			return link.name, link, nil
+		}
+	}
+	for n := 0; ctx.Err() == nil; n++ {
+		name := []string{request.Name, request.Hostname, fmt.Sprintf("%s-%d", request.Hostname, n)}[min(n, 2)]
+		if err := checkName("host", name); err != nil {
+			return "", nil, err
+		}
+		id := hostID(c.orders.get().Roster, name)
+		rival := c.hosts.link(id)
+		if n > 0 && id != 0 {
+			continue
+		}
+		if rival != nil && rival.site != request.Site {
+			rival = cmp.Or(c.hosts.successor(ctx, rival), rival) // its agent may be only restarting
+		}
+		switch {
+		case rival == nil:
+			return name, nil, nil
+		case request.AnyName && rival.site.Machine == request.Site.Machine && rival.site != request.Site: // two homes side by side
+		case !c.isAnother(ctx, rival, request):
+			return name, rival, nil
+		case !request.AnyName:
+			return "", nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", name)
+		}
+	}
+	return "", nil, ctx.Err()
+}
+
+// isAnother reports whether a session is that of a living agent other than the one that asks to join.
+func (c *coordinator) isAnother(ctx context.Context, link *hostLink, request hostapi.JoinRequest) bool {
+	return link.contact.Fingerprint != request.Fingerprint && c.answers(ctx, link)
 }
 
 // answers reports whether a session's agent is still there, with a ticket that would let it join again.

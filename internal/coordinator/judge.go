@@ -57,7 +57,7 @@ func (c *coordinator) describeCount(breakpoint *api.Breakpoint) (err error) {
 }
 
 // clearFinished removes the breakpoints that have had all their hits. Those keep their turns to stop the fleet.
-func (c *coordinator) clearFinished() error {
+func (c *coordinator) clearFinished() {
 	var finished []int
 	intents := c.orders.get().Intents.ByID
 	for id, intent := range intents {
@@ -69,14 +69,11 @@ func (c *coordinator) clearFinished() error {
 		}
 	}
 	if len(finished) == 0 {
-		return nil
+		return
 	}
-	if _, err := c.orders.change(func(orders *hostapi.Orders) { orders.Intents = orders.Intents.Without(finished...) }); err != nil {
-		return err
-	}
+	c.orders.change(func(orders *hostapi.Orders) { orders.Intents = orders.Intents.Without(finished...) })
 	for _, id := range finished {
 		c.auditAnyway(intents[id].Owner, "breakpoint finished", fmt.Sprint(id))
 	}
 	c.updateDemand(0)
-	return nil
 }

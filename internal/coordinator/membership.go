@@ -9,7 +9,6 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/hitlog"
-	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -23,13 +22,11 @@ func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
 }
 
 // changeRoster edits the orders, and tells the clock which hosts came and went.
-func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) error {
+func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) {
 	c.enrolling.Lock()
 	defer c.enrolling.Unlock()
 	before := c.orders.get()
-	if _, err := c.orders.change(edit); err != nil {
-		return err
-	}
+	c.orders.change(edit)
 	after := c.orders.get()
 	if difference(before, after).revocations {
 		c.shutOutRevoked(after)
@@ -38,21 +35,20 @@ func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) error {
 	sameFleet := before.Fleet == after.Fleet
 	for id, member := range before.Roster.ByID {
 		if _, stays := after.Roster.ByID[id]; !stays || !sameFleet {
-			c.clock.Forget(pacer.HostID(id))
+			c.clock.Forget(hostapi.ClockID(id))
 			c.hosts.remove(id)
 			c.hits.Forget(member.Name)
 		}
 	}
 	for id, member := range after.Roster.ByID {
 		if before.Roster.ByID[id] != member || !sameFleet {
-			c.clock.Join(pacer.HostID(id), member.Address)
+			c.clock.Join(hostapi.ClockID(id), member.Address)
 		}
 	}
-	return nil
 }
 
-func (c *coordinator) removeHost(id int) error {
-	return c.changeRoster(func(orders *hostapi.Orders) { orders.Roster = orders.Roster.Without(id) })
+func (c *coordinator) removeHost(id int) {
+	c.changeRoster(func(orders *hostapi.Orders) { orders.Roster = orders.Roster.Without(id) })
 }
 
 func (c *coordinator) linger(ctx context.Context, _ api.None) (api.None, error) {
@@ -76,7 +72,8 @@ func (c *coordinator) leave(ctx context.Context, _ api.None) (api.None, error) {
 		return api.None{}, err
 	}
 	slog.Info("host left", "host", link.name)
-	return api.None{}, c.removeHost(link.id)
+	c.removeHost(link.id)
+	return api.None{}, nil
 }
 
 func (c *coordinator) forget(ctx context.Context, request api.NameRequest) (api.None, error) {
@@ -92,10 +89,9 @@ func (c *coordinator) forget(ctx context.Context, request api.NameRequest) (api.
 	if link := c.hosts.link(id); link != nil && c.answers(ctx, link) {
 		return api.None{}, rpc.Errorf(rpc.Conflict, "host %s still answers, and would join again; stop its agent first", request.Name)
 	}
-	if err := c.removeHost(id); err != nil {
-		return api.None{}, err
-	}
-	return api.None{}, c.audit(callerOf(ctx).Name, "forget", request.Name)
+	c.removeHost(id)
+	c.auditAnyway(callerOf(ctx).Name, "forget", request.Name)
+	return api.None{}, nil
 }
 
 func (c *coordinator) report(ctx context.Context, request hostapi.ReportRequest) (reply *hitlog.Message, err error) {

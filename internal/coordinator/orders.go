@@ -41,7 +41,7 @@ func (b *orderBook) get() *versionedOrders { return b.current.Load() }
 
 // change edits a copy of the orders, stores it, and returns its version. The edit must
 // replace any map that it changes. If the disk is full, the agents' copies have to do.
-func (b *orderBook) change(edit func(*hostapi.Orders)) (uint64, error) {
+func (b *orderBook) change(edit func(*hostapi.Orders)) uint64 {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	old := b.get()
@@ -49,12 +49,12 @@ func (b *orderBook) change(edit func(*hostapi.Orders)) (uint64, error) {
 	edit(&next.Orders)
 	next.follow(old)
 	if difference(old, next) == (changes{}) && old.Fleet == next.Fleet {
-		return old.version, nil
+		return old.version
 	}
 	b.unsaved = ordersTable.Save(b.db, "orders", next.Orders) != nil
 	b.current.Store(next)
 	b.changed.Broadcast()
-	return next.version, nil
+	return next.version
 }
 
 // retry stores the orders if the disk has refused them.

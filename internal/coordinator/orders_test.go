@@ -57,10 +57,10 @@ func TestOrdersArriveWholeThoughRepliesAreLost(t *testing.T) {
 	c := &coordinator{orders: must.Get(openOrderBook(newTestDB(t), "fleet")), hosts: newHostTable()}
 	c.issuer = must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem")))
 	agent := &forgetfulAgent{meanwhile: func() {
-		must.Get(c.orders.change(func(o *hostapi.Orders) {
+		c.orders.change(func(o *hostapi.Orders) {
 			o.Intents = o.Intents.Without(o.Intents.LastID).With(o.Intents.LastID+1, hostapi.Intent{Line: rand.Int()})
 			o.Roster = o.Roster.With(1+rand.IntN(2), hostapi.Member{Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(rand.IntN(2)))})
-		}))
+		})
 	}}
 	mux := http.NewServeMux()
 	hostapi.Apply.Handle(mux, hostapi.MaxRequestBytes, admitAll, agent.apply)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 
 	"lull.example/lull/internal/api"
@@ -54,7 +53,7 @@ func (c *coordinator) getPlan(ctx context.Context, request hostapi.PlanRequest) 
 
 // pin settles what a breakpoint means, if this is the first build to have its location.
 func (c *coordinator) pin(request hostapi.PlanRequest, plan hostapi.Plan) {
-	_, err := c.orders.change(func(orders *hostapi.Orders) {
+	c.orders.change(func(orders *hostapi.Orders) {
 		for id, intent := range orders.Intents.ByID {
 			if intent.Goal() != request.Goal || !intent.Covers(request.Process.Group) {
 				continue
@@ -67,9 +66,6 @@ func (c *coordinator) pin(request hostapi.PlanRequest, plan hostapi.Plan) {
 			}
 		}
 	})
-	if err != nil {
-		slog.Warn("cannot store what a breakpoint means", "error", err)
-	}
 }
 
 // A trial is a breakpoint tried on one build.

@@ -40,7 +40,7 @@ func (c *coordinator) recordStop(hit *stoppedHit, origin hostapi.Origin) {
 	stack, frames, err := c.readStop(ctx, hit, origin, func() {
 		patient, cancel := context.WithTimeout(ctx, confirmPatience)
 		defer cancel()
-		c.floor.awaitStop(patient, hit.pause)
+		c.floor.AwaitStop(patient, hit.pause)
 	})
 	close(hit.recorded)
 	if err != nil {
@@ -96,7 +96,7 @@ func warnUnrecorded(hit *stoppedHit, err error) {
 
 // awaitRecordings keeps a quick `continue` from outrunning the recording of this pause's stacks.
 func (c *coordinator) awaitRecordings(ctx context.Context) {
-	_, all := c.floor.hits()
+	_, all := c.parkedHits()
 	for _, hit := range all {
 		_ = notify.Await(ctx, hit.recorded)
 	}

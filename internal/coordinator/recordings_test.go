@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/hostapi"
@@ -72,11 +73,11 @@ func TestRecordingIsMendedOnceAnAgentIsBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			agent := new(patchyAgent)
-			floor, _ := floorWith(t)
-			c := &coordinator{ctx: t.Context(), hits: hits.New(newTestDB(t)), hosts: newHostTable(), floor: floor, readers: agent.reader(t)}
+			c := &coordinator{ctx: t.Context(), hits: hits.New(newTestDB(t)), hosts: newHostTable(), readers: agent.reader(t)}
 			c.hosts.add(agent.link(t), hostapi.Inventory{Processes: []api.Process{{Incarnation: calleeIncarnation, Build: "b"}, {Incarnation: callerIncarnation, Build: "b"}}})
-			hit := newStoppedHit(api.Hit{ID: "a1", Host: "h1", Kind: api.HitStop}, holder{user: "a"}, hostapi.Start{Incarnation: calleeIncarnation})
-			if _, _, err := floor.admit(hit); err != nil || c.hits.Keep("h1", hostapi.HitRecord{Hit: hit.Hit}) != nil {
+			hit := newStoppedHit(api.Hit{ID: "a1", Host: "h1", Kind: api.HitStop}, hostapi.Start{Incarnation: calleeIncarnation})
+			c.floor = floorWith(hit)
+			if err := c.hits.Keep("h1", hostapi.HitRecord{Hit: hit.Hit}); err != nil {
 				t.Fatal("cannot announce the hit: ", err)
 			}
 			agent.away.Store(test.away)
@@ -85,7 +86,7 @@ func TestRecordingIsMendedOnceAnAgentIsBack(t *testing.T) {
 
 			agent.away.Store(0)
 			test.then(c, hit)
-			floor.release(ownedBy("a"), false, "")
+			c.floor.Tell(floor.Continue{ContinueRequest: api.ContinueRequest{Force: true}})
 			expectWhole(t, c)
 			must.Happen(t, "the agent to be told", agent.fetched.Load)
 		})

@@ -79,9 +79,9 @@ func (c *coordinator) awaitAdmission(ctx context.Context, name string) error {
 }
 
 // learnFrom merges an agent's copy of the orders, if they are this fleet's.
-func (c *coordinator) learnFrom(request hostapi.JoinRequest) error {
+func (c *coordinator) learnFrom(request hostapi.JoinRequest) {
 	var tookOver bool
-	err := c.changeRoster(func(orders *hostapi.Orders) {
+	c.changeRoster(func(orders *hostapi.Orders) {
 		if tookOver = c.shouldTakeOver(*orders, request); tookOver {
 			c.recoveries.begin()
 			// Hosts that came first have ids that mean others in that fleet. They will join again.
@@ -95,7 +95,6 @@ func (c *coordinator) learnFrom(request hostapi.JoinRequest) error {
 		c.clock.Relearn()
 		go c.recover(c.ctx, true)
 	}
-	return err
 }
 
 // shouldTakeOver reports whether this coordinator, having a new identity and no

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,9 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
@@ -17,19 +21,26 @@ import (
 
 const revokedNote = "its ticket was revoked"
 
-// revocationName is what a ticket's revocations are counted under. No user's name
-// has a colon. Hosts' counts name the identity: a new one must admit its first
-// hosts, whatever counts they bring.
-func (c *coordinator) revocationName(owner api.User) string {
-	if owner.Role == api.RoleHost {
-		return "host:" + c.ownFleet() + ":" + owner.Name
+// revocationName is what a ticket's revocations are counted under. No name has a colon or a star.
+// Hosts' counts name the identity: a new one must admit its first hosts, whatever counts they bring.
+func (c *coordinator) revocationName(role api.Role, name string) string {
+	if role == api.RoleHost {
+		return "host:" + c.ownFleet() + ":" + name
 	}
-	return owner.Name
+	return name
+}
+
+// inAnyCase stands for a name however it is capitalised.
+func inAnyCase(name string) string { return "*" + strings.ToLower(name) }
+
+// serial counts how often someone's tickets were revoked. Formats 1 and 2 counted for each spelling.
+func (c *coordinator) serial(owner api.User, orders *versionedOrders) int {
+	return orders.Revocations[c.revocationName(owner.Role, owner.Name)] + orders.Revocations[c.revocationName(owner.Role, inAnyCase(owner.Name))]
 }
 
 // refuseRevoked fails if the orders revoke a ticket.
 func (c *coordinator) refuseRevoked(claim ticket.Claim, orders *versionedOrders) error {
-	if claim.Serial < orders.Revocations[c.revocationName(claim.User)] {
+	if claim.Serial < c.serial(claim.User, orders) {
 		return rpc.Errorf(rpc.Unauthenticated, "your ticket was revoked; ask an administrator for a new one")
 	}
 	return nil
@@ -41,14 +52,11 @@ func (c *coordinator) checkRevoked(ctx context.Context) error {
 }
 
 // recallRevocations adds those in the key's file to a database that may be old or empty.
-func (c *coordinator) recallRevocations() error {
-	_, err := c.orders.change(func(orders *hostapi.Orders) {
+func (c *coordinator) recallRevocations() {
+	c.orders.change(func(orders *hostapi.Orders) {
 		*orders = orders.Merge(hostapi.Orders{Revocations: c.issuer.Revocations()})
 	})
-	if err == nil {
-		c.storeRevocations()
-	}
-	return err
+	c.storeRevocations()
 }
 
 // storeRevocations copies them to the key's file. A fleet can do without, since
@@ -65,7 +73,7 @@ func (c *coordinator) clockKey(orders *versionedOrders) pacer.Key {
 	var purpose strings.Builder
 	purpose.WriteString("clock datagrams")
 	for _, name := range slices.Sorted(maps.Keys(orders.Revocations)) {
-		if strings.HasPrefix(name, c.revocationName(api.User{Role: api.RoleHost})) {
+		if strings.HasPrefix(name, c.revocationName(api.RoleHost, "")) {
 			fmt.Fprintf(&purpose, " %s=%d", name, orders.Revocations[name])
 		}
 	}
@@ -90,24 +98,41 @@ func (c *coordinator) revoke(ctx context.Context, owner api.User) (api.Revocatio
 		return result, err
 	}
 	for _, link := range c.hosts.connected() {
-		if link.ticket.User == owner {
+		if owner.Role == api.RoleHost && strings.EqualFold(link.ticket.Name, owner.Name) {
 			result.Hosts = append(result.Hosts, link.name)
 		}
 	}
 	slices.Sort(result.Hosts)
-	err := c.changeRoster(func(orders *hostapi.Orders) {
+	c.changeRoster(func(orders *hostapi.Orders) {
 		orders.Revocations = maps.Clone(orders.Revocations)
-		orders.Revocations[c.revocationName(owner)]++
+		orders.Revocations[c.revocationName(owner.Role, inAnyCase(owner.Name))]++
 	})
-	if err != nil {
-		return result, err
-	}
 	version, detail := c.orders.get().version, owner.Name
+	var doubt error
 	if owner.Role == api.RoleHost {
 		detail = strings.TrimSpace("host tickets " + owner.Name)
-	} else if err := c.evict(ctx, revokedNote, func(who holder) bool { return who.user == owner.Name }); err != nil {
-		return result, err
+	} else {
+		c.evict(ctx, revokedNote, func(who floor.Holder) bool { return strings.EqualFold(who.User, owner.Name) })
+		result.Warning, doubt = c.doubtName(owner.Name)
 	}
 	c.awaitDelivery(ctx, version)
-	return result, c.audit(callerOf(ctx).Name, "revoke", detail)
+	return result, cmp.Or(c.audit(callerOf(ctx).Name, "revoke", detail), doubt)
+}
+
+// doubtName keeps a mistyped name from passing for the user who was meant. A
+// name that is not known may still have tickets, from before a disk was lost.
+func (c *coordinator) doubtName(name string) (warning string, err error) {
+	known, err := store.Read(c.db, func(tx *store.Tx) (names []string) {
+		for folded := range invitedUsers.From(tx, "") {
+			names = append(names, folded)
+		}
+		return names
+	})
+	if err != nil || slices.Contains(known, strings.ToLower(name)) {
+		return "", err
+	}
+	if nearest, edits := suggest.Nearest(strings.ToLower(name), known); nearest != "" && looksMistyped(name, nearest, edits) {
+		return "", rpc.Errorf(rpc.NotFound, "no invitation of %q is on record; did you mean %q? Only tickets named %[1]q have been ended", name, nearest)
+	}
+	return fmt.Sprintf("no invitation of %q is on record; `lull audit` shows who was invited", name), nil
 }

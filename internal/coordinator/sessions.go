@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -14,40 +15,36 @@ import (
 // gone. A living one calls at least once in each api.WatchPeriod.
 const sessionTimeout = 8 * time.Second
 
-// A holder owns holds and breakpoints: a user, perhaps through a prompt or editor.
-type holder struct {
-	user    string
-	session string // empty for one-shot commands
+func (c caller) holder() floor.Holder { return floor.Holder{User: c.Name, Session: c.session} }
+
+func holderOf(intent hostapi.Intent) floor.Holder {
+	return floor.Holder{User: intent.Owner, Session: intent.Session}
 }
-
-func (c caller) holder() holder { return holder{c.Name, c.session} }
-
-func holderOf(intent hostapi.Intent) holder { return holder{intent.Owner, intent.Session} }
 
 // sessions remembers when each prompt or editor last called.
 type sessions struct {
 	mu       sync.Mutex
-	lastCall map[holder]time.Time
+	lastCall map[floor.Holder]time.Time
 }
 
-func (s *sessions) touch(who holder) {
-	if who.session == "" {
+func (s *sessions) touch(who floor.Holder) {
+	if who.Session == "" {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lastCall == nil {
-		s.lastCall = map[holder]time.Time{}
+		s.lastCall = map[floor.Holder]time.Time{}
 	}
 	s.lastCall[who] = time.Now()
 }
 
 // takeExpired forgets the sessions that have gone quiet, and returns them.
-func (s *sessions) takeExpired() map[holder]bool {
+func (s *sessions) takeExpired() map[floor.Holder]bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	expired := map[holder]bool{}
-	maps.DeleteFunc(s.lastCall, func(who holder, at time.Time) bool {
+	expired := map[floor.Holder]bool{}
+	maps.DeleteFunc(s.lastCall, func(who floor.Holder, at time.Time) bool {
 		if time.Since(at) > sessionTimeout {
 			expired[who] = true
 		}
@@ -56,25 +53,21 @@ func (s *sessions) takeExpired() map[holder]bool {
 	return expired
 }
 
-func (c *coordinator) expireSessions(ctx context.Context) error {
-	expired := c.sessions.takeExpired()
-	if len(expired) == 0 {
-		return nil
+func (c *coordinator) expireSessions(ctx context.Context) {
+	if expired := c.sessions.takeExpired(); len(expired) > 0 {
+		c.evict(ctx, "its prompt or editor went away", func(who floor.Holder) bool { return expired[who] })
 	}
-	return c.evict(ctx, "its prompt or editor went away", func(who holder) bool { return expired[who] })
 }
 
 func (c *coordinator) endSession(ctx context.Context, _ api.None) (api.None, error) {
-	ending := callerOf(ctx).holder()
-	if ending.session == "" {
-		return api.None{}, nil
+	if ending := callerOf(ctx).holder(); ending.Session != "" {
+		c.evict(ctx, "its prompt or editor was closed", func(who floor.Holder) bool { return who == ending })
 	}
-	return api.None{}, c.evict(ctx, "its prompt or editor was closed", func(who holder) bool { return who == ending })
+	return api.None{}, nil
 }
 
-// evict removes the breakpoints of some holders, and then their holds.
-func (c *coordinator) evict(ctx context.Context, why string, match func(holder) bool) error {
-	_, _, err := c.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return match(holderOf(intent)) })
-	c.dropHolds(ctx, why, func(h hold) bool { return match(h.holder) })
-	return err
+// evict removes the breakpoints of some holders, and then their holds and their step.
+func (c *coordinator) evict(ctx context.Context, why string, match func(floor.Holder) bool) {
+	c.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return match(holderOf(intent)) })
+	c.awaitRunning(ctx, c.floor.Tell(floor.Evict{Match: match, Why: why}).Resumed)
 }

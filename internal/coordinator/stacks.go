@@ -113,7 +113,7 @@ func (c *coordinator) liveHit(id string) (*stoppedHit, error) {
 	if err := c.needPause(); err != nil {
 		return nil, err
 	}
-	current, _ := c.floor.hits()
+	current, _ := c.parkedHits()
 	if current == nil {
 		return nil, rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no current hit; pick a goroutine (`lull goroutines`) with --process and --goroutine")
 	}
@@ -121,7 +121,7 @@ func (c *coordinator) liveHit(id string) (*stoppedHit, error) {
 }
 
 func (c *coordinator) needPause() error {
-	state := c.floor.state()
+	state := c.floor.State()
 	if state.State == api.Paused {
 		return nil
 	}

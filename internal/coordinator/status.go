@@ -8,12 +8,13 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
 )
 
 func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
 	clock := c.clock.Status()
 	status := api.Status{
-		FleetState: c.floor.state(),
+		FleetState: c.floor.State(),
 		Address:    c.address,
 		Disk:       c.db.Problem(),
 		Clock: api.Clock{
@@ -33,7 +34,7 @@ func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
 	}
 	for id, member := range c.orders.get().Roster.ByID {
 		host := api.Host{Name: member.Name, Address: member.Address.String()}
-		host.Silent = !c.hosts.isConnected(id) || slices.Contains(clock.Silent, pacer.HostID(id))
+		host.Silent = !c.hosts.isConnected(id) || slices.Contains(clock.Silent, hostapi.ClockID(id))
 		if link := c.hosts.link(id); link != nil {
 			host.AgentPID = link.pid
 			host.Disk, _ = link.disk.Load().(string)

@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/token"
@@ -29,40 +30,40 @@ func (c *coordinator) step(ctx context.Context, request api.StepRequest) (api.Fl
 	defer c.wantStops()()
 	c.awaitRecordings(ctx)
 	who := callerOf(ctx)
-	s, err := c.floor.beginStep(who.User, request.Kind)
+	s, err := c.floor.BeginStep(floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin)}, request.Kind, func() error { return c.checkRevoked(ctx) })
 	if err != nil {
 		return api.FleetState{}, err
 	}
 	defer c.endStep(s)
 	defer c.forgetStacks() // the queued hits' process may have run
-	c.auditAnyway(who.Name, string(request.Kind), "from hit "+s.from.ID)
+	c.auditAnyway(who.Name, string(request.Kind), "from hit "+s.From.ID)
 
 	// The thread may move even if the client leaves, so the answer must be awaited.
-	process := c.hosts.find(s.from.at.Incarnation)
-	s.involve(process.link)
-	begun, err := ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.from.at, Kind: s.kind})
+	process := c.hosts.find(s.From.At.Incarnation)
+	involve(s, process.link)
+	begun, err := ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.From.At, Kind: s.Kind})
 	if err != nil {
 		return api.FleetState{}, err
 	}
 	if begun.NeedsFleet {
 		c.warnOfStep(s)
 		c.awaitRecordings(ctx)
-		c.floor.runForStep(s)
+		c.floor.Tell(floor.RunForStep{Step: s.Step})
 	}
 	ctx, cancel := context.WithTimeout(ctx, hostapi.StepLimit)
 	defer cancel()
-	pause, failure := c.floor.awaitStep(ctx, s)
+	pause, failure := c.floor.AwaitStep(ctx, s)
 	if failure != "" {
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the step did not finish: %s", failure)
 	}
-	if !c.floor.awaitStop(ctx, pause) {
+	if !c.floor.AwaitStop(ctx, pause) {
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
 	}
-	return c.floor.state(), nil
+	return c.floor.State(), nil
 }
 
 // warnOfStep tells the hosts that have stopping breakpoints to capture their hits.
-func (c *coordinator) warnOfStep(s *step) {
+func (c *coordinator) warnOfStep(s *floor.Step) {
 	groups, links := map[string]bool{}, map[*hostLink]bool{}
 	for _, intent := range c.orders.get().Intents.ByID {
 		groups[intent.Group] = groups[intent.Group] || intent.Stops()
@@ -73,7 +74,7 @@ func (c *coordinator) warnOfStep(s *step) {
 	patient, told := context.WithTimeout(c.ctx, warningPatience)
 	var calls sync.WaitGroup
 	for link := range links {
-		s.involve(link)
+		involve(s, link)
 		calls.Go(func() { _, _ = ask(c.ctx, hostapi.RunForStep, resident{link: link}, s.StepID) })
 	}
 	go func() {
@@ -84,9 +85,9 @@ func (c *coordinator) warnOfStep(s *step) {
 }
 
 // endStep clears a step's traps. A host that does not hear drops them at the step's limit.
-func (c *coordinator) endStep(s *step) {
-	c.floor.forgetStep(s)
-	s.hosts.Range(func(link, _ any) bool {
+func (c *coordinator) endStep(s *floor.Step) {
+	c.floor.Tell(floor.CancelStep{Step: s.Step})
+	s.Hosts.Range(func(link, _ any) bool {
 		go func() { _, _ = ask(c.ctx, hostapi.EndStep, resident{link: link.(*hostLink)}, s.StepID) }()
 		return true
 	})
@@ -98,32 +99,51 @@ func (c *coordinator) reportStep(ctx context.Context, report hostapi.StepReport)
 	if err != nil {
 		return ruling, err
 	}
-	switch s := c.floor.stepping(); {
+	switch s := c.floor.Stepping(); {
 	case report.Arrived != nil:
-		ruling.Pause = c.floor.arrive(report.Step, *report.Arrived)
+		ruling.Pause = c.arrive(s, report.Step, *report.Arrived)
 	case s == nil:
 	case !report.Entered.IsZero():
-		if s.kind == api.StepInto && uint64(report.Entered.Incarnation) == s.from.at.Incarnation {
-			s.involve(link)
+		if s.Kind == api.StepInto && uint64(report.Entered.Incarnation) == s.From.At.Incarnation {
+			involve(s, link)
 			ruling.StepID = s.StepID
 		}
 	case report.Step != s.Step:
 	case report.Failed != "":
-		c.floor.failStep(s, report.Failed)
+		c.floor.Tell(floor.FailStep{Step: s.Step, Why: report.Failed})
 	case c.returnToCaller(ctx, s, report.Leaving):
 		ruling.StepID = s.StepID
 	}
-	if status := c.clock.Status(); report.Arrived != nil && ruling.Pause == 0 && status.Paused {
-		c.floor.resumeUnclaimed(status.Pause)
+	if report.Arrived != nil && ruling.Pause == 0 {
+		c.resumeUnclaimed()
 	}
 	return ruling, nil
 }
 
+// arrive shows the end of a step, and returns its pause, or 0 if nobody waits for it.
+func (c *coordinator) arrive(s *floor.Step, id uint64, at hostapi.Announcement) uint32 {
+	if s != nil {
+		at.Hit.Breakpoint, at.Hit.Owner = s.From.Breakpoint, s.From.Owner
+	}
+	hit := newStoppedHit(at.Hit.Hit, at.At)
+	close(hit.recorded) // its stack is read when someone asks, and is not kept
+	close(hit.stored)
+	hit.onDisk.final = true
+	return c.floor.Tell(floor.Arrive{Step: id, Hit: hit.forFloor(floor.Holder{})}).Pause
+}
+
+// involve notes a host that must hear of a step's end.
+func involve(s *floor.Step, link *hostLink) {
+	if link != nil {
+		s.Hosts.Store(link, true)
+	}
+}
+
 // returnToCaller makes a step end where a call returns, and reports whether it could.
-func (c *coordinator) returnToCaller(ctx context.Context, s *step, link token.Link) bool {
+func (c *coordinator) returnToCaller(ctx context.Context, s *floor.Step, link token.Link) bool {
 	for i := 0; i < maxProxies && !link.IsZero(); i++ {
 		caller := c.hosts.find(uint64(link.Incarnation))
-		s.involve(caller.link)
+		involve(s, caller.link)
 		plan, err := ask(ctx, hostapi.AwaitReturn, caller, hostapi.ReturnRequest{StepID: s.StepID, Link: link})
 		if err != nil || plan.Armed {
 			return err == nil

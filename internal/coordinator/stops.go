@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
 )
 
 // A stoppedHit is a hit whose thread is parked until its pause ends.
 type stoppedHit struct {
 	api.Hit
-	holder   holder
 	at       hostapi.Start
 	pause    uint32
 	recorded chan struct{} // closed once its stack has been read for the first time
@@ -24,8 +24,8 @@ type stoppedHit struct {
 	onDisk storedReading
 }
 
-func newStoppedHit(hit api.Hit, who holder, at hostapi.Start) *stoppedHit {
-	return &stoppedHit{Hit: hit, holder: who, at: at, recorded: make(chan struct{}), stored: make(chan struct{})}
+func newStoppedHit(hit api.Hit, at hostapi.Start) *stoppedHit {
+	return &stoppedHit{Hit: hit, at: at, recorded: make(chan struct{}), stored: make(chan struct{})}
 }
 
 func (s *stoppedHit) describe() *api.Hit {
@@ -40,29 +40,32 @@ func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement
 		return hostapi.Ruling{}, err
 	}
 	var ruling hostapi.Ruling
-	ruling.Pause, ruling.Note = c.stopFor(link.name, request)
-	if status := c.clock.Status(); ruling.Pause == 0 && status.Paused {
-		c.floor.resumeUnclaimed(status.Pause)
+	if ruling.Pause, ruling.Note = c.stopFor(link.name, request); ruling.Pause == 0 {
+		c.resumeUnclaimed()
 	}
 	return ruling, nil
 }
 
 // stopFor queues a hit in a pause, or says why it does not stop the fleet.
 func (c *coordinator) stopFor(host string, request hostapi.Announcement) (pause uint32, note string) {
-	intent := c.orders.get().Intents.ByID[request.Hit.Breakpoint]
-	hit := newStoppedHit(request.Hit.Hit, holderOf(intent), request.At)
-	pause, isNew, err := c.floor.admit(hit)
-	if errors.Is(err, errStepping) || errors.Is(err, errCleared) {
+	hit := newStoppedHit(request.Hit.Hit, request.At)
+	granted, err := c.floor.Ask(floor.Announce{Hit: hit.forFloor(holderOf(c.orders.get().Intents.ByID[hit.Breakpoint]))}, func() error {
+		if !c.stands(hit.Breakpoint) {
+			return errCleared
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, floor.ErrStopsOff):
+		return 0, "stops were off: " + c.stopsOff(c.clock.Status())
+	case err != nil:
 		return 0, err.Error()
 	}
-	if err != nil {
-		return 0, "stops were off: " + c.stopsOff(c.clock.Status())
-	}
-	if isNew {
+	if pause = granted.Pause; !granted.Repeated {
+		hit.pause = pause
 		c.hits.KeepSoon(host, request.Hit) // in case its host is lost before it reports
 		c.storing.Store(hit.ID, hit)
 		go c.recordStop(hit, request.Origin)
-		c.auditAnyway(hit.Owner, "pause", "hit "+hit.ID)
 	} else if parked := c.parked(hit.ID); parked != nil {
 		go c.recordAgain(parked)
 	}
@@ -77,7 +80,7 @@ func (c *coordinator) readStop(ctx context.Context, hit *stoppedHit, origin host
 	request := hostapi.SegmentRequest{Start: hit.at, Detail: api.Detail{Locals: true, Fields: true}}
 	stack, err := c.readParts(ctx, request, origin, sync.OnceFunc(func() {
 		await()
-		kept, stopped = hit.frames.Load(), c.floor.state().State == api.Paused
+		kept, stopped = hit.frames.Load(), c.floor.State().State == api.Paused
 	}))
 	if err != nil {
 		return stack, nil, err
@@ -108,7 +111,7 @@ func (c *coordinator) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Fr
 
 // forgetStacks makes this pause's stacks be read again, even those that are being read now.
 func (c *coordinator) forgetStacks() {
-	_, all := c.floor.hits()
+	_, all := c.parkedHits()
 	for _, hit := range all {
 		hit.frames.Store(new([]api.Frame))
 	}
@@ -118,9 +121,33 @@ func isUnreachable(frame api.Frame) bool { return frame.Gap == api.GapUnreachabl
 
 // parked returns the hit of this pause with that id, or nil.
 func (c *coordinator) parked(id string) *stoppedHit {
-	_, all := c.floor.hits()
+	_, all := c.parkedHits()
 	if i := slices.IndexFunc(all, func(hit *stoppedHit) bool { return hit.ID == id }); i >= 0 {
 		return all[i]
 	}
 	return nil
 }
+
+// parkedHits returns the hit being shown, which may be nil, and all of this pause's hits.
+func (c *coordinator) parkedHits() (current *stoppedHit, all []*stoppedHit) {
+	shown, hits := c.floor.Hits()
+	for _, hit := range hits {
+		if all = append(all, hit.Reading.(*stoppedHit)); hit == shown {
+			current = all[len(all)-1]
+		}
+	}
+	return current, all
+}
+
+func (s *stoppedHit) forFloor(who floor.Holder) *floor.Hit {
+	return &floor.Hit{Hit: s.Hit, Holder: who, At: s.at, Reading: s}
+}
+
+// resumeUnclaimed ends a pause that a host began for a hit that is not to be shown.
+func (c *coordinator) resumeUnclaimed() {
+	if status := c.clock.Status(); status.Paused {
+		c.floor.Tell(floor.Unclaimed{Pause: status.Pause})
+	}
+}
+
+var errCleared = errors.New("its breakpoint was being cleared")

@@ -7,6 +7,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 )
@@ -59,8 +60,9 @@ func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Vari
 		return api.Variable{}, rpc.Errorf(rpc.Conflict, "that hit is a recording; its request has moved on, so nothing in it can be set")
 	}
 	who := callerOf(ctx)
-	if state := c.floor.state(); !holdsFleet(state, who.Name) && !who.Role.Includes(api.RoleAdmin) {
-		return api.Variable{}, notYours(state)
+	change := floor.Change{User: who.User, Hit: request.Hit}
+	if _, err := c.floor.Ask(change, nil); err != nil {
+		return api.Variable{}, err
 	}
 	process := c.hosts.find(frame.Place.Incarnation)
 	// The record comes first, so that no change can be made without one.
@@ -68,6 +70,9 @@ func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Vari
 		return api.Variable{}, err
 	}
 	c.awaitRecordings(ctx)
+	if _, err := c.floor.Ask(change, func() error { return c.checkRevoked(ctx) }); err != nil { // it may have waited
+		return api.Variable{}, err
+	}
 	defer c.forgetStacks()
 	return ask(ctx, hostapi.Set, process, hostapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
 }

@@ -42,6 +42,7 @@ type JoinRequest struct {
 	Version  string `json:"version"`
 	Name     string `json:"name"`
 	AnyName  bool   `json:"any_name,omitempty"` // Name is only a suggestion
+	Hostname string `json:"hostname,omitempty"` // from which another name is made
 	PID      int    `json:"pid"`
 	// Address is where the agent listens. If its host is empty, the coordinator
 	// uses the one that the call came from.

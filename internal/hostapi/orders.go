@@ -2,6 +2,7 @@ package hostapi
 
 import (
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -113,11 +114,36 @@ func (o Orders) OnMachineOf(name string) int {
 	return hosts[own]
 }
 
+// MaxHosts is how many hosts the clock's datagrams can tell apart.
+const MaxHosts = math.MaxUint16
+
+// ClockID returns the clock's name for a host. Those go round, while the roster's ids are never used again.
+func ClockID(id int) horizon.HostID { return horizon.HostID((id-1)%MaxHosts + 1) }
+
+// HostWith returns the id of the host that has a ClockID, or 0.
+func (o Orders) HostWith(clockID horizon.HostID) int {
+	for id := int(clockID); id > 0 && id <= o.Roster.LastID; id += MaxHosts {
+		if _, found := o.Roster.ByID[id]; found {
+			return id
+		}
+	}
+	return 0
+}
+
+// NextHost returns the id for a new host. The roster must have fewer than MaxHosts.
+func (o Orders) NextHost() int {
+	id := o.Roster.LastID + 1
+	for o.HostWith(ClockID(id)) != 0 {
+		id++
+	}
+	return id
+}
+
 // Addresses returns where each host on the roster listens.
 func (o Orders) Addresses() map[horizon.HostID]netip.AddrPort {
 	addresses := make(map[horizon.HostID]netip.AddrPort, len(o.Roster.ByID))
 	for id, member := range o.Roster.ByID {
-		addresses[horizon.HostID(id)] = member.Address
+		addresses[ClockID(id)] = member.Address
 	}
 	return addresses
 }

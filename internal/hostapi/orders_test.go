@@ -42,3 +42,17 @@ func TestHostsOfOneMachineAreCounted(t *testing.T) {
 		t.Errorf("they have %d, %d and %d", two, one, none)
 	}
 }
+
+func TestHostsJoinForEver(t *testing.T) {
+	orders := Orders{Roster: Registry[Member]{}.With(1, Member{Name: "old"}).With(2, Member{Name: "older"})}
+	for range 2*MaxHosts + 10 {
+		id := orders.NextHost()
+		if id <= orders.Roster.LastID || ClockID(id) <= 2 {
+			t.Fatalf("after %d comes %d, which the clock calls %d", orders.Roster.LastID, id, ClockID(id))
+		}
+		if orders.Roster = orders.Roster.With(id, Member{}); orders.HostWith(ClockID(id)) != id || len(orders.Addresses()) != 3 {
+			t.Fatalf("host %d is not found", id)
+		}
+		orders.Roster = orders.Roster.Without(id)
+	}
+}

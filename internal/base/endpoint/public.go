@@ -17,6 +17,21 @@ func PublicHost(ctx context.Context) string {
 			return name
 		}
 	}
+	return interfaceAddress()
+}
+
+// OwnAddress returns an IP address of this machine that others can use: the one in its advertised HOST:PORT, unless that is loopback here.
+func OwnAddress(advertised string) string {
+	if found, err := Resolve(advertised); err == nil && found.Addr().IsGlobalUnicast() {
+		if probe, err := net.ListenUDP("udp", &net.UDPAddr{IP: found.Addr().AsSlice()}); err == nil { // or else it is a proxy's
+			_ = probe.Close()
+			return found.Addr().String()
+		}
+	}
+	return interfaceAddress()
+}
+
+func interfaceAddress() string {
 	addresses, _ := net.InterfaceAddrs() // with none, loopback is all there is
 	for _, address := range addresses {
 		if network, ok := address.(*net.IPNet); ok && network.IP.To4() != nil && network.IP.IsGlobalUnicast() {

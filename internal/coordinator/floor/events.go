@@ -86,8 +86,11 @@ type (
 		Match func(Holder) bool
 		Why   string
 	}
-	// Expire ends the holds whose time has run out.
-	Expire struct{ Why string }
+	// Expire ends the holds whose time had run out at some moment.
+	Expire struct {
+		Before time.Time
+		Why    string
+	}
 	// Clock is a new state of the clock. StopsOff says why a pause may have lapsed.
 	Clock struct {
 		pacer.Status

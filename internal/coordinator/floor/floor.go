@@ -69,7 +69,7 @@ func (f *Floor) Ask(event Event, allowed func() error) (Outcome, error) {
 }
 
 func (f *Floor) ask(event Event, allowed func() error) (outcome Outcome, err error) {
-	if allowed != nil {
+	if announced, ok := event.(Announce); allowed != nil && (!ok || f.machine.rulings[announced.ID] == 0) { // a ruling stands
 		if err := allowed(); err != nil {
 			return outcome, err
 		}

@@ -98,7 +98,7 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 	case Evict:
 		m.evict(e)
 	case Expire:
-		m.drop(func(h hold) bool { return now.After(h.expires) }, e.Why)
+		m.drop(func(h hold) bool { return e.Before.After(h.expires) }, e.Why)
 	case Clock:
 		m.follow(e)
 	case Unclaimed:

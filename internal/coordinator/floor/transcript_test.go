@@ -93,7 +93,7 @@ func (s *stage) do(command string) {
 		s.send(Evict{func(h Holder) bool { return h == who }, "closed"})
 	case "after":
 		s.time = s.time.Add(must.Get(time.ParseDuration(words[1])))
-		s.send(Expire{"time ran out"})
+		s.send(Expire{s.time, "time ran out"})
 	case "clock":
 		s.changeClock(words[1])
 	default:

@@ -85,6 +85,9 @@ func revokeCommand() *cobra.Command {
 		switch {
 		case !*host:
 			in.out.Linef("The tickets of %s no longer work.", request.Name)
+			if revoked.Warning != "" {
+				in.out.Warnf("Note: %s", revoked.Warning)
+			}
 		case len(revoked.Hosts) == 0:
 			in.out.Linef("Those tickets no longer work. No connected host had one; `lull audit` shows the labels that were given out.")
 		default:
