@@ -3,7 +3,6 @@ package sharing
 import (
 	"bytes"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -79,7 +78,7 @@ func TestStackReachesItsAgentLate(t *testing.T) {
 	c.expectStopFromAgent(hit.ID)
 }
 
-// The agent dies while the coordinator waits for the caller's host to stop, which is before it reads the stack.
+// The agent dies while the caller's host has yet to answer, so the next agent records the stack.
 func TestStackIsRecordedThoughItsAgentRestarts(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve")
@@ -91,9 +90,6 @@ func TestStackIsRecordedThoughItsAgentRestarts(t *testing.T) {
 	hit := awaitHits(c.Admin, 1)[0]
 	signal(t, syscall.SIGKILL, agent)
 	signal(t, syscall.SIGCONT, callersHost...)
-	rig.Until(t, "the coordinator has tried to read it", func() bool { // on a slow machine, the kill may come too late
-		return fileHas(filepath.Join(c.Dir, "coordinator.log"), "cannot record") || fileHas(home.Home(c.Coordinator.Home).CoordinatorDB(), "precious")
-	})
 	signal(t, syscall.SIGCONT, watchdog)
 	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), "precious")
 	c.Admin.Do("continue")

@@ -46,10 +46,10 @@ func TestStrangersGetNothing(t *testing.T) {
 	c := startCounters(t)
 	status := rig.Ask[api.Status](c.Admin, "status")
 	for url, method := range map[string]string{
-		status.Address + "/api/status":                 http.MethodPost,
-		status.Address + "/api/host/join":              http.MethodPost,
-		status.Address + "/metrics":                    http.MethodGet,
-		status.Hosts[0].Address + "/api/agent/segment": http.MethodPost,
+		status.Address + "/api/status":                     http.MethodPost,
+		status.Address + "/api/host/join":                  http.MethodPost,
+		status.Address + "/metrics":                        http.MethodGet,
+		status.Hosts[0].Address + "/api/agent/copy-caller": http.MethodPost,
 	} {
 		response, err := unpinned.Do(rig.Must(http.NewRequest(method, "https://"+url, strings.NewReader("{}"))))
 		rig.Check(t, err)

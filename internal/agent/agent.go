@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/agent/counts"
+	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/plans"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/memo"
@@ -26,7 +26,6 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/home"
@@ -60,37 +59,38 @@ var (
 )
 
 type agent struct {
-	ctx        context.Context // ends at shutdown
-	config     Config
-	ticket     ticket.Ticket
-	started    time.Time
-	db         *store.DB
-	dir        runDir
-	port       endpoint.Endpoint
-	identity   rpc.Identity
-	page       *clock.Page
-	clock      atomic.Pointer[pacer.Host] // nil until the host has been given its id
-	freezer    *freeze.Freezer
-	symbols    *inspect.Cache
-	plans      *plans.Book
-	builds     *builds.Store
-	keptBuilds atomic.Pointer[[]target.BuildID]
-	froze      notify.Signal // some members have been frozen
-	loaded     memo.Cache[*inspect.Build]
-	orders     *orderCopy
-	members    members
-	parked     parkedHits
-	steps      stepTable
-	losses     *losses
-	counts     *counts.Table
-	outbox     *outbox
-	enrolment  *enrolmentCopy
-	uplink     uplink
-	limits     captureLimits
-	budget     *budget.Budget // for reading while the services run
-	captures   sync.Map       // of *sharedCapture, by captureKey, while each is read
-	flood      floodGauge
-	libc       libcwait.Installer
+	ctx         context.Context // ends at shutdown
+	config      Config
+	ticket      ticket.Ticket
+	started     time.Time
+	db          *store.DB
+	dir         runDir
+	port        endpoint.Endpoint
+	identity    rpc.Identity
+	page        *clock.Page
+	clock       atomic.Pointer[pacer.Host] // nil until the host has been given its id
+	freezer     *freeze.Freezer
+	symbols     *inspect.Cache
+	plans       *plans.Book
+	builds      *builds.Store
+	keptBuilds  atomic.Pointer[[]target.BuildID]
+	froze       notify.Signal // some members have been frozen
+	loaded      memo.Cache[*inspect.Build]
+	orders      *orderCopy
+	members     members
+	parked      parkedHits
+	steps       stepTable
+	losses      *losses
+	counts      *counts.Table
+	outbox      *outbox
+	enrolment   *enrolmentCopy
+	uplink      uplink
+	governor    *governor.Governor
+	suspensions suspensions
+	unread      unreadQueue
+	shots       sync.Map   // of *shot, by shotKey, while each is taken
+	preparing   sync.Mutex // see prepareImages
+	libc        libcwait.Installer
 
 	launcher  *launch.Server
 	probed    sync.Map      // of proc.ID: services whose probes are being answered
@@ -130,8 +130,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	tasks, working := errgroup.WithContext(working)
-	a := &agent{ctx: working, config: config, started: time.Now(), db: db, budget: budget.New(proc.Cores)}
-	a.flood.orders = rate.NewLimiter(usualOrdersPerSecond, usualOrderBurst)
+	a := &agent{ctx: working, config: config, started: time.Now(), db: db, governor: governor.New(new(governor.HostMeter))}
+	a.unread.agent, a.suspensions.tell = a, func() { a.uplink.inventoryChanged() }
 	if err := a.open(); err != nil {
 		return err
 	}
@@ -146,6 +146,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.watchStrays(working) })
 	tasks.Go(func() error { return rpc.Serve(working, a.port.Calls, a.identity, a.routes()) })
 	tasks.Go(func() error { return a.outbox.write(working, a.keepElsewhere) })
+	tasks.Go(func() error { return a.unread.run(working) })
+	tasks.Go(func() error { return a.governor.Run(working, a.fleetTime, a.brake) })
 	tasks.Go(a.watchRings)
 	tasks.Go(a.judgePasses)
 	a.followCounts()

@@ -2,45 +2,79 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/copier"
 )
 
 const (
 	// announcePatience is how long a stopping hit waits for the coordinator, before it is captured instead.
 	announcePatience = 3 * time.Second
-	// recordPatience is how long a stop waits for its stack, before it is saved without and that is fetched later.
-	recordPatience = 3 * time.Second
+	// stopSize is the size of each image of a stop, for which the cores are idle.
+	stopSize = 4 * image.DefaultSize
+	// recordAgain is the time between attempts at a stop's stack, while some caller's host does not answer.
+	recordAgain = 500 * time.Millisecond
 )
 
-// stop handles a hit that holds the host's clock.
-func (a *agent) stop(p *parkedHit, record *hostapi.HitRecord) {
-	p.setStopping(true, 0)
-	if !p.member.traps.IsParked(p.Hit) || !a.stopFleet() {
-		a.captureInstead(p, record, stopsWereOff)
-		return
-	}
-	segment, err := p.member.reader.AtHit(p.Hit, api.Detail{})
-	if err != nil {
-		p.release()
-		skip(record, err.Error())
-		return
-	}
-	locate(record, segment)
-	record.Kind = api.HitStop
-	ruling, err := a.announce(p, record, hostapi.OriginOf(segment))
+// stop handles a pass that holds the host's clock.
+func (a *agent) stop(p *pass) {
+	traced, err := p.member.copyHit(p.Hit, copier.Options{StacksOnly: true})
 	switch {
 	case err != nil:
-		a.captureInstead(p, record, "it did not stop the fleet, because the coordinator did not answer")
+		a.skip(p, err.Error())
+		return
+	case !p.isOwn(traced.Chain) || p.test != "" && !a.meetsTest(p):
+		a.dismiss(p)
+		return
+	case a.steps.fleetRuns():
+		a.captureInstead(p, "it did not stop the fleet, because "+hostapi.StepNote)
+		return
+	case p.record.AwaitsVerdict():
+		a.captureInstead(p, "it did not stop the fleet, because it could not be counted in time")
+		return
+	}
+	if p.setStopping(true, 0); !p.member.traps.IsParked(p.Hit) || !a.stopFleet() {
+		a.captureInstead(p, stopsWereOff)
+		return
+	}
+	p.record.Kind, p.record.Goroutine = api.HitStop, traced.Goroutine
+	switch ruling, err := a.announce(p.parkedHit, &p.record, originOf(traced.Chain)); {
+	case err != nil:
+		a.captureInstead(p, "it did not stop the fleet, because the coordinator did not answer")
 		a.outbox.touch() // it may have heard
 	case ruling.Pause == 0:
-		a.captureInstead(p, record, "it did not stop the fleet, because "+ruling.Note)
+		a.captureInstead(p, "it did not stop the fleet, because "+ruling.Note)
 	default:
-		a.keepForPause(p, ruling.Pause)
-		a.keepStack(record)
+		a.keepForPause(p.parkedHit, ruling.Pause)
+		whole := a.recordStop(p)
+		for a.list(p); !whole && p.member.traps.IsParked(p.Hit) && a.ctx.Err() == nil; {
+			notify.Sleep(a.ctx, recordAgain)
+			revision := p.record.Revision
+			if whole = a.recordStop(p); p.record.Revision > revision {
+				_ = a.outbox.addAndWait(a.ctx, p.record) // it fails only as the agent ends
+			}
+		}
 	}
+}
+
+// meetsTest has a reader evaluate a stop's condition, while the clock is held.
+func (a *agent) meetsTest(p *pass) bool {
+	ctx, cancel := context.WithTimeout(a.ctx, readerPatience)
+	defer cancel()
+	var reading hostapi.Reading
+	m, err := p.member.copyHit(p.Hit, p.copyOptions())
+	if err == nil {
+		reading, err = a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.member, m), Test: p.test})
+	}
+	if err != nil {
+		reading.Problem = err.Error()
+	}
+	return a.accept(p, reading)
 }
 
 func (a *agent) announce(p *parkedHit, record *hostapi.HitRecord, origin hostapi.Origin) (hostapi.Ruling, error) {
@@ -58,28 +92,33 @@ func (a *agent) keepForPause(p *parkedHit, pause uint32) {
 	}
 }
 
-// keepStack fetches the stack that the coordinator recorded, so that it does not depend on one disk.
-func (a *agent) keepStack(record *hostapi.HitRecord) {
-	ctx, cancel := context.WithTimeout(a.ctx, recordPatience)
+// recordStop gives a stop the images of its stack, so that it can be read after its pause.
+// It reports whether another attempt could do no better.
+func (a *agent) recordStop(p *pass) (whole bool) {
+	purpose := hostapi.Purpose{Breakpoint: int(p.Breakpoint), Size: max(stopSize, p.intent.CaptureSize), Stop: p.record.ID}
+	m, err := p.member.copyHit(p.Hit, copier.Options{Size: purpose.Size, Frozen: a.stopsSoon(p.member)})
+	if err != nil {
+		return true
+	}
+	first := a.partOf(p.member, m)
+	callers, err := a.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: originOf(m.Chain), First: &first})
+	stack := append(image.Stack{first}, callers...)
+	if stack.Images() > p.record.Revision {
+		attach(&p.record, stack)
+	}
+	return err == nil && !slices.ContainsFunc(stack, func(part image.Part) bool { return part.Gap == string(api.GapUnreachable) })
+}
+
+// stopsSoon waits a little for a member to be frozen, and reports whether it is.
+func (a *agent) stopsSoon(m *member) bool {
+	ctx, cancel := context.WithTimeout(a.ctx, time.Second)
 	defer cancel()
-	if recording, err := call(ctx, &a.uplink, hostapi.Record, hostapi.RecordRequest{Hit: *record}); err == nil {
-		record.Stack, record.Revision = recording.Stack, recording.Revision
-	} else {
-		a.outbox.touch()
-	}
+	_, err := a.awaitFrozen(ctx, m)
+	return err == nil
 }
 
-func (a *agent) captureInstead(p *parkedHit, record *hostapi.HitRecord, note string) {
+func (a *agent) captureInstead(p *pass, note string) {
 	p.setStopping(false, 0)
-	record.Kind, record.Note = api.HitCapture, note
-	a.capture(p, record)
-}
-
-// locate takes a hit's place from its innermost frame, which knows which copy of the code ran.
-func locate(record *hostapi.HitRecord, segment api.Segment) {
-	if len(segment.Frames) == 0 {
-		return
-	}
-	top := segment.Frames[0]
-	record.File, record.Line, record.Function, record.Goroutine = top.File, top.Line, top.Function, top.Place.Goroutine
+	p.record.Kind, p.record.Note = api.HitCapture, note
+	a.capture(p)
 }

@@ -20,7 +20,7 @@ func (a *agent) takeOrders(orders hostapi.Orders, version uint64) error {
 		for _, m := range a.members.all() {
 			m.disarm()
 		}
-		a.limits.keepOnly(nil)
+		a.suspensions.keepOnly(nil)
 	}
 	return a.adoptOrders(orders, true)
 }
@@ -30,7 +30,7 @@ func (a *agent) adoptOrders(orders hostapi.Orders, newRoster bool) error {
 	if err := a.orders.set(orders); err != nil {
 		return err
 	}
-	a.limits.keepOnly(orders.Intents.ByID)
+	a.suspensions.keepOnly(orders.Intents.ByID)
 	a.losses.keepOnly(orders)
 	a.followCounts()
 	if host := a.clock.Load(); host != nil && newRoster {
@@ -55,7 +55,7 @@ func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 			return nil, err
 		}
 		if a.orders.version = request.Version; request.Intents != nil {
-			a.noteOrder()
+			a.governor.Busy()
 		}
 	}
 	a.armAll()

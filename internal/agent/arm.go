@@ -25,6 +25,9 @@ type site struct {
 
 // armAll brings every member's breakpoints in line with the orders.
 func (a *agent) armAll() {
+	if len(a.orders.get().Intents.ByID) > 0 {
+		defer a.prepareImages(a.members.living()...)()
+	}
 	var arming sync.WaitGroup
 	for _, m := range a.members.living() {
 		arming.Go(func() {
@@ -51,7 +54,7 @@ func (a *agent) arm(m *member) (changed bool) {
 
 	var goals []hostapi.Goal
 	for id, intent := range wanted {
-		if s, tried := m.site(id); tried && s.goal == intent.Goal() && !s.unsettled {
+		if s, tried := m.site(id); tried && s.goal == intent.Goal() && !s.unsettled && (s.plan == nil || !a.suspensions.of(id).suspended) {
 			delete(wanted, id)
 		} else if !slices.Contains(goals, intent.Goal()) {
 			goals = append(goals, intent.Goal())
@@ -74,6 +77,8 @@ func (a *agent) arm(m *member) (changed bool) {
 			s.problem, s.unsettled = err.Error(), true
 		case plan.Problem != "":
 			s.problem, s.lacks = plan.Problem, plan.Lacks
+		case a.suspensions.of(id).suspended:
+			s.problem = suspendedNote
 		default:
 			s.plan = plan
 		}
@@ -201,7 +206,7 @@ func (a *agent) inventory() hostapi.Inventory {
 		inventory.Processes = append(inventory.Processes, m.describe())
 	}
 	for id, intent := range a.orders.get().Intents.ByID {
-		arming := hostapi.Arming{Lost: a.losses.at(id)}
+		arming := hostapi.Arming{Lost: a.losses.at(id), Warning: a.suspensions.of(id).warning}
 		for _, m := range living {
 			switch s, _ := m.site(id); {
 			case s.plan != nil:

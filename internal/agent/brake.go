@@ -33,6 +33,11 @@ func (a *agent) brake() (release func()) {
 	return host.Brake(ctx)
 }
 
+func (a *agent) fleetTime() time.Duration {
+	now, _ := a.page.Now()
+	return time.Duration(now)
+}
+
 func (a *agent) coresNeeded() float64 {
 	return float64(max(spareCoresNeeded, coresPerAgent*a.orders.get().OnMachineOf(a.uplink.hostName())))
 }

@@ -5,96 +5,183 @@ import (
 	"sync"
 	"time"
 
-	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/token"
 )
 
-const capturePatience = 5 * time.Second
+const (
+	callersPatience = 10 * time.Second
+	// longestDelay is what a park and a delayed reply come to, however late the agent is.
+	longestDelay = 2*trap.DefaultParkLimit + 20*time.Millisecond
+	// testPatience is how long a delayed reply waits to hear whether its callers are wanted.
+	testPatience = 10 * time.Millisecond
+)
 
-// A sharedCapture serves all the breakpoints that one thread hits in one place.
-type sharedCapture struct {
-	done    chan struct{}
-	first   api.Segment
-	stack   []byte
-	refused bool // some callers were not read
-	err     error
+// A shot is the copying of one thread. It serves all the breakpoints there that need the same.
+type shot struct {
+	done      chan struct{}
+	stack     image.Stack
+	chain     token.Chain
+	goroutine int64
+	reading   *hostapi.Reading // of the condition, if a reader has answered
+	err       error
 }
 
-type captureKey struct {
-	member   *member
-	park     uint32
-	function string
-	line     int
+type shotKey struct {
+	member      *member
+	park        uint32
+	size, depth int
+	logs, mine  bool
+	breakpoint  uint32 // if it needs something of its own
 }
 
-// capture records a hit's stack across services and lets its request go on.
-func (a *agent) capture(p *parkedHit, record *hostapi.HitRecord) {
-	defer p.release()
-	var loan *budget.Loan
-	if a.limits.allow(record.Breakpoint) {
-		loan = a.budget.Begin(record.Breakpoint)
-	}
-	defer a.passOnWait(p)
-	if loan == nil {
-		skip(record, tooMany)
+// capture copies a pass that does not stop the fleet, and lets its request go on.
+func (a *agent) capture(p *pass) {
+	id := int(p.Breakpoint)
+	if wait := a.governor.Admit(id); wait > 0 {
+		a.postpone(p, wait)
+		a.skip(p, tooMany)
 		return
 	}
-	key := captureKey{p.member, p.Park, record.Function, record.Line}
-	found, underWay := a.captures.LoadOrStore(key, &sharedCapture{done: make(chan struct{})})
-	c := found.(*sharedCapture)
+	key := shotKey{member: p.member, park: p.Park, size: p.intent.CaptureSize, depth: p.member.local.Depth(p.Hit), logs: p.intent.Log != "", mine: p.intent.Mine}
+	if p.test != "" || len(p.needs.Values) > 0 {
+		key.breakpoint = p.Breakpoint
+	}
+	found, underWay := a.shots.LoadOrStore(key, &shot{done: make(chan struct{})})
+	s := found.(*shot)
 	if underWay {
-		spend(loan, p.release) // the first hit keeps the thread
-		<-c.done
+		p.release() // the first pass keeps the thread
+		<-s.done
 	} else {
-		a.readCapture(p, loan, c)
-		a.captures.Delete(key)
-		close(c.done)
+		a.shoot(p, s)
+		a.shots.Delete(key)
+		close(s.done)
 	}
-	if c.err != nil {
-		skip(record, c.err.Error())
+	defer p.release() // after a logpoint's pass is in the queue, so that one goroutine's stay in order
+	a.postpone(p, a.governor.Delayed(id, min(time.Duration(a.page.Real()-p.Real), longestDelay)))
+
+	switch p.record.Goroutine = s.goroutine; {
+	case s.err != nil:
+		a.skip(p, s.err.Error())
+	case !p.isOwn(s.chain), s.reading != nil && !a.accept(p, *s.reading):
+		a.dismiss(p)
+	case key.logs:
+		a.unread.add(p, hostapi.Pass{Part: s.stack[0], Test: p.test, Log: p.intent.Log})
+	case p.test != "":
+		attach(&p.record, s.stack)
+		a.unread.add(p, hostapi.Pass{Part: s.stack[0], Test: p.test})
+	default:
+		attach(&p.record, s.stack)
+		a.list(p)
+	}
+}
+
+// shoot keeps the thread parked only while its own process is copied. The callers
+// stay where they are because the reply is delayed.
+func (a *agent) shoot(p *pass, s *shot) {
+	callers := callerSearch{agent: a, pass: p}
+	defer callers.releaseReplies()
+	options := p.copyOptions()
+	if p.intent.Log == "" {
+		options.Traced = callers.traced
+	}
+	m, err := p.member.copyHit(p.Hit, options)
+	if s.err = err; err != nil {
 		return
 	}
-	locate(record, c.first)
-	if record.Stack = c.stack; c.refused && record.Note == "" {
-		record.Note = "not all callers were read: " + tooMany
-	}
-}
-
-// readCapture keeps the thread parked only while its own process is read. The callers
-// stay where they are because the reply is delayed.
-func (a *agent) readCapture(p *parkedHit, loan *budget.Loan, c *sharedCapture) {
-	var early hostapi.Origin
-	var above hostapi.CallerList
-	var asking sync.WaitGroup
-	var first hostapi.PackedSegment
-	var releaseReply func()
-	spend(loan, func() {
-		c.first, releaseReply, c.err = p.member.reader.Capture(p.Hit, func(t token.Token) {
-			early = hostapi.Origin{Caller: t.Caller, Above: t.Above}
-			asking.Go(func() { above = a.askForCallers(p, early) }) // they are read while this process is
-		})
+	if p.intent.Log == "" {
 		p.release()
-		a.label(p.member, c.first.Frames)
-		first = hostapi.PackCaptured(c.first)
-	})
-	asking.Wait()
-	if c.err == nil && c.first.Caller != early.Caller { // only a context led to the request
-		above = a.askForCallers(p, hostapi.OriginOf(c.first))
 	}
-	releaseReply()
-	c.stack, c.refused = hostapi.StoredStack{First: first, Callers: above.Callers}.Bytes(), above.Refused
+	s.stack, s.chain, s.goroutine = image.Stack{a.partOf(p.member, m)}, m.Chain, m.Goroutine
+	if p.intent.Log != "" || !p.isOwn(m.Chain) {
+		return
+	}
+	if p.test != "" {
+		ctx, cancel := context.WithTimeout(a.ctx, testPatience)
+		defer cancel()
+		if reading, err := a.readPass(ctx, hostapi.Pass{Part: s.stack[0], Test: p.test}); err == nil {
+			if s.reading = &reading; !reading.Met {
+				return
+			}
+		}
+	}
+	s.stack = append(s.stack, callers.above(m.Chain)()...)
 }
 
-// askForCallers returns none if the coordinator cannot be asked.
-func (a *agent) askForCallers(p *parkedHit, origin hostapi.Origin) (list hostapi.CallerList) {
-	if origin.Caller.IsZero() {
-		return list
+func (p *pass) copyOptions() copier.Options {
+	return copier.Options{Size: p.intent.CaptureSize, Needs: p.needs, Alone: p.intent.Log != "" && !p.intent.Mine}
+}
+
+// A callerSearch gets the callers of one pass copied. It is for one goroutine.
+type callerSearch struct {
+	agent  *agent
+	pass   *pass
+	held   []token.Request
+	origin hostapi.Origin
+	result func() []image.Part
+}
+
+// traced delays a request's reply. Unless a test may yet dismiss the pass, the callers are copied while its own process is.
+func (c *callerSearch) traced(chain token.Chain) {
+	m := c.pass.member
+	if records, err := m.local.CallRecords(m.local); err == nil && !chain.Token.Caller.IsZero() && c.pass.isOwn(chain) {
+		_ = records.HoldReply(m.local, chain.Request) // without it, the callers may have returned
 	}
-	ctx, cancel := context.WithTimeout(a.ctx, capturePatience)
+	if c.held = append(c.held, chain.Request); c.pass.test == "" && c.pass.isOwn(chain) {
+		go c.above(chain)()
+	}
+}
+
+func (c *callerSearch) above(chain token.Chain) func() []image.Part {
+	if origin := originOf(chain); c.result == nil || origin != c.origin {
+		c.origin, c.result = origin, sync.OnceValue(func() (callers []image.Part) {
+			if !origin.Caller.IsZero() { // with the coordinator away, they are left as a gap
+				purpose := hostapi.Purpose{Breakpoint: int(c.pass.Breakpoint), Size: c.pass.intent.CaptureSize}
+				callers, _ = c.agent.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: origin})
+			}
+			return callers
+		})
+	}
+	return c.result
+}
+
+func (c *callerSearch) releaseReplies() {
+	m := c.pass.member
+	for _, request := range c.held {
+		if records, err := m.local.CallRecords(m.local); err == nil {
+			_ = records.ReleaseReply(m.local, request) // the delay also ends by itself
+		}
+	}
+}
+
+func (a *agent) askForCallers(request hostapi.CallersRequest) ([]image.Part, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, callersPatience)
 	defer cancel()
-	list, _ = call(ctx, &a.uplink, hostapi.Callers, hostapi.CallersRequest{Breakpoint: int(p.Breakpoint), Origin: origin})
-	a.budget.Postpone(int(p.Breakpoint), list.Wait)
-	return list
+	list, err := call(ctx, &a.uplink, hostapi.Callers, request)
+	a.governor.Postpone(request.Breakpoint, list.Wait)
+	return list.Callers, err
+}
+
+// postpone spares threads a wait at a breakpoint whose hits would not be read.
+func (a *agent) postpone(p *pass, wait time.Duration) {
+	if wait <= 0 {
+		return
+	}
+	until := a.page.Real() + int64(wait)
+	for _, m := range a.members.all() {
+		if m.traps != nil && m.Group == p.member.Group {
+			m.traps.Postpone(p.Breakpoint, until)
+		}
+	}
+}
+
+func originOf(chain token.Chain) hostapi.Origin {
+	return hostapi.Origin{Caller: chain.Token.Caller, Above: chain.Token.Above}
+}
+
+func attach(record *hostapi.HitRecord, stack image.Stack) {
+	record.Stack, record.Builds, record.Revision = stack.Bytes(), stack.Builds(), stack.Images()
 }

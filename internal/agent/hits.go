@@ -7,9 +7,21 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/token"
 )
+
+// A pass is one thread at one breakpoint. It may yet turn out not to be a hit.
+type pass struct {
+	*parkedHit
+	intent hostapi.Intent
+	plan   *hostapi.Plan // nil if the process has gone
+	record hostapi.HitRecord
+	// test is what is left of its condition, for a reader to evaluate.
+	test  string
+	needs image.Needs
+}
 
 // dispatch starts on a hit. It must not wait, since all rings wait for it.
 func (a *agent) dispatch(m *member, hit trap.Hit) {
@@ -29,91 +41,100 @@ func (a *agent) dispatch(m *member, hit trap.Hit) {
 	}
 	m.ring.lastBreakpoint = id
 	a.outbox.expect(id)
-	parked := a.parked.add(m, hit, a.page.Ring)
-	if s, _ := m.site(id); s.plan != nil && !hit.Outcome.Parks() {
-		a.handle(parked, intent, s.plan) // quick, and so these stay in order
+	a.governor.Passed(id, m.PID)
+	p := &pass{parkedHit: a.parked.add(m, hit, a.page.Ring), intent: intent}
+	s, _ := m.site(id)
+	if p.plan = s.plan; p.plan != nil && !hit.Outcome.Parks() {
+		a.handle(p) // quick, and so these stay in order
 		return
 	}
-	go func() { a.handle(parked, intent, a.planOf(m, intent)) }()
-}
-
-// handle sees a hit through: its condition, its thread, its record.
-func (a *agent) handle(p *parkedHit, intent hostapi.Intent, location *hostapi.Plan) {
-	record := a.describe(p, intent, location)
-	if !a.meetsCondition(p, intent, location) || !a.judge(p, intent, &record) {
-		p.release()
-		a.outbox.cancel(int(p.Breakpoint))
-		a.settle(p.member, p.Hit)
-		return
-	}
-	a.noteUnrefusable(listingCost)
-	switch {
-	case p.Outcome == trap.RateLimited:
-		skip(&record, tooMany)
-	case p.Outcome == trap.Forked:
-		skip(&record, "it was in a child that its process forked")
-	case p.Outcome == trap.Recorded:
-		skip(&record, "it came before lull was upgraded")
-	case !p.Outcome.Parks():
-		skip(&record, "its process was being delayed too much by other hits")
-	case p.member.reader == nil:
-		p.release()
-		skip(&record, "its process had gone")
-	case intent.Log != "":
-		a.log(p, intent, &record)
-	case p.Outcome == trap.Held && a.steps.fleetRuns():
-		a.captureInstead(p, &record, "it did not stop the fleet, because "+hostapi.StepNote)
-	case p.Outcome == trap.Held && record.AwaitsVerdict():
-		a.captureInstead(p, &record, "it did not stop the fleet, because it could not be counted in time")
-	case p.Outcome == trap.Held:
-		a.stop(p, &record)
-	default:
-		if intent.Stops() {
-			record.Note = stopsWereOff
+	go func() {
+		if p.plan == nil {
+			p.plan = a.planOf(m, intent)
 		}
-		a.capture(p, &record)
-	}
-	a.outbox.add(record, func() { p.afterRelease(func() { a.settle(p.member, p.Hit) }) })
+		a.handle(p)
+	}()
 }
 
 const (
 	stopsWereOff = "it did not stop the fleet, because stops were off; see `lull status`"
-	tooMany      = "hits came too fast for the CPU that can be spared; narrow the breakpoint with --if or --mine"
+	tooMany      = "hits came too fast for the CPU and the delay that can be spared; narrow the breakpoint with --if or --mine"
 )
 
-// meetsCondition tests what the stub could not. A pass that cannot be
-// tested is not known to be a hit, so it is only counted.
-func (a *agent) meetsCondition(p *parkedHit, intent hostapi.Intent, location *hostapi.Plan) bool {
-	if intent.Condition == "" || location != nil && !location.AgentTests {
-		return true
+// handle sees a pass through: its condition, its thread, its record.
+func (a *agent) handle(p *pass) {
+	if p.record = a.describe(p.parkedHit, p.intent, p.plan); p.plan != nil {
+		place := p.PC - p.member.local.Bias()
+		p.test, p.needs = p.plan.Tests[place], p.plan.Needs[place]
 	}
-	if location != nil && p.Outcome.Parks() {
-		if met, tested := a.test(p, intent); tested {
-			return met
+	switch {
+	case p.plan == nil && p.intent.Condition != "": // so there is no telling whether the process has tested all of it
+		p.test = p.intent.Condition
+		a.skip(p, "its process had gone")
+	case p.test == "" && !a.judge(p.parkedHit, p.intent, &p.record):
+		a.dismiss(p)
+	case p.member.local == nil:
+		a.skip(p, "its process had gone")
+	case p.test != "" && !a.suspensions.allows(int(p.Breakpoint)), p.Outcome == trap.RateLimited:
+		a.skip(p, tooMany)
+	case p.Outcome == trap.Forked:
+		a.skip(p, "it was in a child that its process forked")
+	case p.Outcome == trap.Recorded:
+		a.skip(p, "it came before lull was upgraded")
+	case !p.Outcome.Parks():
+		a.skip(p, "its process was being delayed too much by other hits")
+	case p.Outcome == trap.Held:
+		a.stop(p)
+	default:
+		if p.intent.Stops() {
+			p.record.Note = stopsWereOff
 		}
+		a.capture(p)
 	}
-	a.noteUnrefusable(countingCost)
+}
+
+// accept takes a reader's verdict on a pass's condition, and reports whether it is a hit. Only then is it counted.
+func (a *agent) accept(p *pass, reading hostapi.Reading) bool {
+	tested := p.test != ""
+	p.test = ""
+	return a.heed(int(p.Breakpoint), reading) && (!tested || a.judge(p.parkedHit, p.intent, &p.record))
+}
+
+// list logs a pass as a hit.
+func (a *agent) list(p *pass) {
+	a.outbox.add(p.record, func() { p.afterRelease(func() { a.settle(p.member, p.Hit) }) })
+}
+
+// dismiss ends a pass that is not a hit.
+func (a *agent) dismiss(p *pass) {
+	p.release()
+	a.outbox.cancel(int(p.Breakpoint))
+	a.settle(p.member, p.Hit)
+}
+
+// skip lists a hit that was not read. A pass whose condition was not tested is not known to be one.
+func (a *agent) skip(p *pass, why string) {
+	if p.release(); p.test == "" {
+		p.record.Skipped, p.record.Note = true, "not read: "+why
+		a.list(p)
+		return
+	}
 	a.losses.add(int(p.Breakpoint))
-	return false
+	if why == tooMany || p.Outcome == trap.Overloaded {
+		a.suspend(int(p.Breakpoint))
+	} else {
+		a.suspensions.warn(int(p.Breakpoint), why)
+	}
+	a.dismiss(p)
 }
 
-// test runs a condition if the budget allows. A pass that may stop the fleet is always
-// tested. Past the budget the clock is held for that, so the services lose no time to it.
-func (a *agent) test(p *parkedHit, intent hostapi.Intent) (met, tested bool) {
-	test := func() {
-		location, err := p.member.reader.Resolve(inspect.Pinned(intent.BreakpointSpec, intent.Statement), intent.Condition)
-		if err == nil {
-			met, err = p.member.reader.Test(location, p.Hit)
-		}
-		tested = err == nil
-	}
-	if !a.onBudget(p, test) && p.Outcome == trap.Held {
-		test()
-	}
-	return met, tested
+// isOwn reports whether a request is one that the breakpoint is for. The process has tested only
+// the tag, which a goroutine keeps even if it goes on to others' work.
+func (p *pass) isOwn(chain token.Chain) bool {
+	return !p.intent.Mine || chain.IsFor(token.TagOf(p.intent.Owner))
 }
 
-func (a *agent) describe(p *parkedHit, intent hostapi.Intent, location *hostapi.Plan) hostapi.HitRecord {
+func (a *agent) describe(p *parkedHit, intent hostapi.Intent, plan *hostapi.Plan) hostapi.HitRecord {
 	m := p.member
 	fleet, _ := a.page.Now()
 	if p.Outcome != trap.Held {
@@ -128,8 +149,8 @@ func (a *agent) describe(p *parkedHit, intent hostapi.Intent, location *hostapi.
 		Kind:  api.HitCapture,
 		Time:  time.Unix(0, fleet).UTC(),
 	}
-	if location != nil {
-		hit.File, hit.Line, hit.Function = location.File, location.Line, location.Function
+	if plan != nil {
+		hit.File, hit.Line, hit.Function = plan.File, plan.Line, plan.Function
 	}
 	if intent.Log != "" {
 		hit.Kind = api.HitLog
@@ -138,23 +159,6 @@ func (a *agent) describe(p *parkedHit, intent hostapi.Intent, location *hostapi.
 }
 
 func hitID(m *member, hit trap.Hit) string { return fmt.Sprintf("%012x-%d", m.Incarnation, hit.Seq) }
-
-// skip marks a hit whose details were not read.
-func skip(record *hostapi.HitRecord, why string) {
-	record.Skipped, record.Note = true, "not read: "+why
-}
-
-func (a *agent) log(p *parkedHit, intent hostapi.Intent, record *hostapi.HitRecord) {
-	defer p.release()
-	if !a.onBudget(p, func() {
-		var err error
-		if record.Message, err = p.member.reader.Log(p.Hit, intent.Log); err != nil {
-			skip(record, err.Error())
-		}
-	}) {
-		skip(record, tooMany)
-	}
-}
 
 // flushHits waits until the coordinator has every hit so far of some breakpoints.
 func (a *agent) flushHits(ctx context.Context, match func(breakpoint int) bool) {

@@ -103,12 +103,12 @@ func (a *agent) judgePasses() error {
 		for _, id := range breakpoints {
 			n, failure := a.outbox.judgeOldest(id, a.judgeStored)
 			moved, err = moved || n > 0, cmp.Or(err, failure)
-			a.noteUnrefusable(time.Duration(n) * judgingCost)
 		}
 		switch {
 		case err != nil:
 			notify.Sleep(a.ctx, diskPause)
 		case moved:
+			a.governor.Busy()
 			a.outbox.passesChanged.Broadcast()
 		default:
 			select {

@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/target"
@@ -26,9 +27,10 @@ type memberRecord struct {
 // A member is one program in one process.
 type member struct {
 	memberRecord
-	traps  *trap.Process    // nil if it cannot have breakpoints
-	local  *target.Local    // nil if it cannot be read
-	reader *inspect.Process // nil if it cannot be read; Note then says why
+	traps  *trap.Process                   // nil if it cannot have breakpoints
+	local  *target.Local                   // nil if it cannot be read
+	copier func() (*copier.Process, error) // nil if local is
+	reader *inspect.Process                // nil if it cannot be read; Note then says why
 
 	starting  atomic.Bool // still at its exec stop
 	listedIn  uint64      // the serial of an inventory that has it
@@ -78,16 +80,7 @@ func (a *agent) openReader(m *member) {
 		return
 	}
 	m.local, m.reader, m.Build = local, build.Open(local), string(local.Identity().Build)
-}
-
-// label says where frames were read.
-func (a *agent) label(m *member, frames []api.Frame) {
-	host := a.uplink.hostName()
-	for i := range frames {
-		if frames[i].Gap == "" {
-			frames[i].Process, frames[i].Group, frames[i].Host = m.Name, m.Group, host
-		}
-	}
+	m.prepareCopier()
 }
 
 // members lists the host's processes. One that has exited stays until its last hit is safe.
@@ -157,6 +150,9 @@ func (a *agent) addMemberIf(m *member, wanted func() bool) error {
 		a.markExited(earlier)
 	}
 	a.uplink.inventoryChanged()
+	if len(a.orders.get().Intents.ByID) > 0 {
+		a.prepareImages(m)
+	}
 	err := proc.Watch(watching, m.ID, func() { a.noteExit(m) })
 	if err != nil {
 		a.noteExit(m)

@@ -10,7 +10,6 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/reader/inspect"
-	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )
 
@@ -18,10 +17,6 @@ func (a *agent) routes() http.Handler {
 	mux := http.NewServeMux()
 	const limit = hostapi.MaxRequestBytes
 	hostapi.Ping.Handle(mux, limit, a.guardReading, func(context.Context, api.None) (api.None, error) { return api.None{}, nil })
-	hostapi.FetchStops.Handle(mux, limit, a.guard, func(context.Context, api.None) (api.None, error) {
-		a.outbox.touch()
-		return api.None{}, nil
-	})
 	hostapi.Apply.Handle(mux, limit, a.guard, a.apply)
 	hostapi.GetBuild.Handle(mux, limit, a.guard, a.getBuild)
 	hostapi.Look.Handle(mux, limit, a.guardReading, a.look)
@@ -29,7 +24,7 @@ func (a *agent) routes() http.Handler {
 	hostapi.Threads.Handle(mux, limit, a.guardReading, a.threads)
 	hostapi.Original.Handle(mux, limit, a.guardReading, a.original)
 	hostapi.FindSource.Handle(mux, limit, a.guardReading, a.findSource)
-	hostapi.Segment.Handle(mux, limit, a.guard, a.segment)
+	hostapi.CopyCaller.Handle(mux, limit, a.guard, a.copyCaller)
 	hostapi.Related.Handle(mux, limit, a.guard, a.related)
 	hostapi.Serving.Handle(mux, limit, a.guard, a.serving)
 	hostapi.Links.Handle(mux, limit, a.guard, a.links)
@@ -80,40 +75,6 @@ func reading[Reply any](a *agent, incarnation uint64, read func(*member) (Reply,
 		err = rpc.Errorf(rpc.NotFound, "process %s has exited", m.Name)
 	}
 	return reply, err
-}
-
-func (a *agent) segment(_ context.Context, request hostapi.SegmentRequest) (part hostapi.Part, err error) {
-	if request.Capture == 0 {
-		return a.readPart(request, hostapi.Pack)
-	}
-	if loan := a.budget.Continue(request.Capture); loan != nil {
-		spend(loan, func() { part, err = a.readPart(request, hostapi.PackCaptured) })
-	} else {
-		part = hostapi.PartOf(stitch.Missing(api.GapUnreachable, ""), hostapi.Pack)
-		part.Refused = true
-	}
-	part.Wait = a.budget.Wait(request.Capture)
-	return part, err
-}
-
-func (a *agent) readPart(request hostapi.SegmentRequest, pack func(api.Segment) hostapi.PackedSegment) (hostapi.Part, error) {
-	return reading(a, request.Incarnation, func(m *member) (_ hostapi.Part, err error) {
-		var segment api.Segment
-		switch {
-		case request.Hit != 0:
-			p := a.parked.find(m, request.Hit)
-			if p == nil {
-				return hostapi.Part{}, rpc.Errorf(rpc.NotFound, "the hit's thread has gone on")
-			}
-			segment, err = m.reader.AtHit(p.Hit, request.Detail)
-		case request.Goroutine != 0:
-			segment, err = m.reader.AtGoroutine(request.Goroutine, request.Detail)
-		default:
-			segment, err = m.reader.AtLink(request.Link, request.Detail)
-		}
-		a.label(m, segment.Frames)
-		return hostapi.PartOf(segment, pack), err
-	})
 }
 
 // links answers for one step of a walk up a request's callers.

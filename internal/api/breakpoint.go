@@ -18,6 +18,8 @@ type BreakpointSpec struct {
 	// Times, if not zero, clears the breakpoint after so many hits in the whole fleet.
 	Times   int  `json:"times,omitempty"`
 	Capture bool `json:"capture,omitempty"`
+	// CaptureSize is how many bytes to copy of what each process's frames reach. Zero means the default.
+	CaptureSize int `json:"capture_size,omitempty"`
 	// Log makes a logpoint: a message with {expressions}, and no stack.
 	Log  string `json:"log,omitempty"`
 	Mine bool   `json:"mine,omitempty"` // only requests with the header "Lull-Tag: OWNER"

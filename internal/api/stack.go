@@ -63,7 +63,7 @@ type Segment struct {
 // Detail says which frames get their variables.
 type Detail struct {
 	Locals bool `json:"locals,omitempty"` // the innermost frame, and all that are not library frames
-	// Library adds the library frames. It needs a paused fleet.
+	// Library adds the library frames.
 	Library bool `json:"library,omitempty"`
 	// Fields adds as much of what is inside each variable as a recording keeps.
 	Fields bool `json:"fields,omitempty"`
@@ -82,8 +82,10 @@ type StackRequest struct {
 type Stack struct {
 	Hit    *Hit    `json:"hit,omitempty"`
 	Frames []Frame `json:"frames"`
-	// Live is false for a recording, in which only the recorded variables can be read.
+	// Live is false for a recording, in which only what was copied can be read.
 	Live bool `json:"live"`
+	// Running says that other goroutines ran while it was copied, so shared objects may be of different moments.
+	Running bool `json:"running,omitempty"`
 }
 
 // A Call is one node in the tree of a request: the frames that serve one call,

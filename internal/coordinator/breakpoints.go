@@ -171,7 +171,7 @@ func (c *coordinator) removeBreakpoints(match func(int, hostapi.Intent) bool) (r
 		orders.Intents = orders.Intents.Without(removed.IDs()...)
 	})
 	if len(removed.ByID) > 0 {
-		c.awaitRecordings(c.ctx)
+		c.fresh.await(c.ctx)
 		c.floor.Tell(floor.Dequeue{Breakpoints: removed.IDs()})
 		c.updateDemand(0)
 	}

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"sync"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -11,16 +10,6 @@ import (
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )
-
-// So many captures may scout. Ordinary use, in which the callers' symbols may be
-// cold, stays within this. In heavy use, half the calls matter more.
-const (
-	scoutsPerSecond = 5
-	scoutBurst      = 50
-)
-
-// costOfPart is about the CPU that the coordinator takes to fetch and store one part of a capture.
-const costOfPart = 200 * time.Microsecond
 
 // A walk reads the callers of one request, and passes them on unparsed.
 type walk struct {
@@ -47,14 +36,12 @@ func (w *walk) scout(ctx context.Context, from hostapi.Origin) {
 }
 
 // callers returns the callers above a segment, innermost first.
-func (w *walk) callers(ctx context.Context, from hostapi.Origin) (list hostapi.CallerList) {
+func (w *walk) callers(ctx context.Context, from hostapi.Origin) (list []hostapi.Caller) {
 	links := stitch.Callers(ctx, from.Outline(), func(_ context.Context, link token.Link) (api.Segment, error) {
 		return w.partAt(link).Outline(), nil
 	})
 	for _, link := range links {
-		part := w.partAt(link)
-		list.Callers = append(list.Callers, hostapi.Caller{Link: link, Segment: part.Segment})
-		list.Strain = list.With(part.Strain)
+		list = append(list, hostapi.Caller{Link: link, Segment: w.partAt(link).Segment})
 	}
 	return list
 }
@@ -63,18 +50,11 @@ func (w *walk) callers(ctx context.Context, from hostapi.Origin) (list hostapi.C
 func (c *coordinator) readCaller(ctx context.Context, link token.Link, request hostapi.SegmentRequest) hostapi.Part {
 	request.Start = hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
 	process := c.hosts.find(request.Incarnation)
-	part, err := c.readPart(ctx, process, request)
+	part, err := read(ctx, c, readerapi.Segment, process, request)
 	if err != nil {
-		return hostapi.PartOf(c.missing(process, err), hostapi.Pack)
+		return hostapi.PartOf(c.missing(process, err))
 	}
 	return part
-}
-
-func (c *coordinator) readPart(ctx context.Context, process resident, request hostapi.SegmentRequest) (hostapi.Part, error) {
-	if request.Capture != 0 {
-		return ask(ctx, hostapi.Segment, process, request)
-	}
-	return read(ctx, c, readerapi.Segment, process, request)
 }
 
 // readParts reads the stack that begins at a parked hit or a goroutine. It reads no
@@ -88,36 +68,12 @@ func (c *coordinator) readParts(ctx context.Context, request hostapi.SegmentRequ
 	}}
 	go w.scout(ctx, known)
 	ready()
-	first, err := c.readPart(ctx, c.hosts.find(request.Incarnation), request)
+	first, err := read(ctx, c, readerapi.Segment, c.hosts.find(request.Incarnation), request)
 	if err != nil {
 		return hostapi.StoredStack{}, err
 	}
 	if first.Caller != known.Caller {
 		go w.scout(ctx, first.Origin)
 	}
-	return hostapi.StoredStack{First: first.Segment, Callers: w.callers(ctx, first.Origin).Callers}, nil
-}
-
-// callers reads the callers of a captured request, whose reply waits for this.
-func (c *coordinator) callers(ctx context.Context, request hostapi.CallersRequest) (hostapi.CallerList, error) {
-	if _, err := c.hosts.calling(ctx); err != nil {
-		return hostapi.CallerList{}, err
-	}
-	loan := c.budget.Begin(request.Breakpoint)
-	if loan == nil {
-		return hostapi.CallerList{Strain: hostapi.Strain{Wait: c.budget.Wait(request.Breakpoint), Refused: true}}, nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	each := hostapi.SegmentRequest{Detail: api.Detail{Locals: true, Fields: true}, Capture: request.Breakpoint}
-	w := &walk{c: c, read: func(link token.Link) hostapi.Part { return c.readCaller(ctx, link, each) }}
-	if c.scouts.Allow() {
-		go w.scout(ctx, request.Origin)
-	}
-	list := w.callers(ctx, request.Origin)
-	loan.Repay(costOfPart * time.Duration(1+len(list.Callers)))
-	// The breakpoint's other hosts have the same callers, and learn of the wait when they next ask.
-	c.budget.Postpone(request.Breakpoint, list.Wait)
-	list.Wait = c.budget.Wait(request.Breakpoint)
-	return list, nil
+	return hostapi.StoredStack{First: first.Segment, Callers: w.callers(ctx, first.Origin)}, nil
 }

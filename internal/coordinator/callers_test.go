@@ -1,16 +1,20 @@
 package coordinator
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/token"
 )
 
-func TestWalkReadsEachCallerOnceAndGoesOnPastARefusal(t *testing.T) {
-	const depth, refusing = 6, 3
+func TestWalkReadsEachCallerOnceAndGoesOnPastAGap(t *testing.T) {
+	const depth, silent = 6, 3
 	link := func(hop int) token.Link {
 		if hop > depth {
 			return token.Link{}
@@ -19,15 +23,33 @@ func TestWalkReadsEachCallerOnceAndGoesOnPastARefusal(t *testing.T) {
 	}
 	originOf := func(hop int) hostapi.Origin { return hostapi.Origin{Caller: link(hop + 1), Above: link(hop + 2)} }
 	var reads atomic.Int32
-	w := &walk{read: func(at token.Link) hostapi.Part {
+	list := climbCopies(t.Context(), originOf(0), func(_ context.Context, at token.Link) hostapi.Copied {
 		reads.Add(1)
-		if at == link(refusing) {
-			return hostapi.Part{Origin: hostapi.Origin{Missing: true}, Strain: hostapi.Strain{Wait: time.Second, Refused: true}}
+		if at == link(silent) {
+			return hostapi.Copied{Part: image.Part{Gap: string(api.GapUnreachable)}, Wait: time.Second}
 		}
-		return hostapi.Part{Origin: originOf(int(at.Incarnation)), Strain: hostapi.Strain{Wait: time.Millisecond}}
-	}}
-	list := w.callers(t.Context(), originOf(0))
-	if len(list.Callers) != depth || reads.Load() != depth || list.Strain != (hostapi.Strain{Wait: time.Second, Refused: true}) {
+		origin := originOf(int(at.Incarnation))
+		return hostapi.Copied{Part: image.Part{Caller: origin.Caller, Above: origin.Above, Image: image.Packed{0}}, Wait: time.Millisecond}
+	})
+	if len(list.Callers) != depth || reads.Load() != depth || list.Wait != time.Second || list.Callers[silent].Link != link(silent+1) {
 		t.Errorf("%d reads gave %+v", reads.Load(), list)
 	}
+}
+
+// In a bubble, time passes only while everything waits.
+func TestEndOfAPauseWaitsForItsStacksButOnlySoLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var fresh freshStacks
+		began := time.Now()
+		fresh.expect("a1", "h1")
+		time.AfterFunc(time.Millisecond, func() { fresh.arrive("a1", "h2", image.Stack{{Process: "forged"}}) })
+		time.AfterFunc(time.Second, func() { fresh.arrive("a1", "h1", image.Stack{{Process: "own"}}) })
+		if stack := fresh.get(t.Context(), "a1"); len(stack) != 1 || stack[0].Process != "own" || time.Since(began) != time.Second {
+			t.Errorf("got %+v after %v", stack, time.Since(began))
+		}
+		fresh.expect("a2", "h1")
+		if fresh.await(t.Context()); time.Since(began) != time.Second+recordPatience {
+			t.Errorf("a silent host held the pause for %v", time.Since(began))
+		}
+	})
 }

@@ -27,7 +27,6 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/budget"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/floor"
@@ -36,6 +35,7 @@ import (
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -77,10 +77,8 @@ type coordinator struct {
 	readers    *readers.Pool
 	plans      memo.Cache[hostapi.Plan]
 	clock      *pacer.Coordinator
-	joined     joinedStacks
-	scouts     *rate.Limiter
-	budget     *budget.Budget // for captures
-	storing    sync.Map       // of *stoppedHit, by id, until its stack is on disk
+	fresh      freshStacks
+	roots      memo.Cache[image.Roots] // by build
 	counts     *counts.Counts
 	floor      *floor.Floor
 	sessions   sessions
@@ -138,7 +136,7 @@ func serve(ctx context.Context, config Config) (err error) {
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := &coordinator{ctx: ctx, db: db, hosts: newHostTable(), hits: hits.New(db)}
-	c.scouts, c.budget = rate.NewLimiter(scoutsPerSecond, scoutBurst), budget.New(runtime.GOMAXPROCS(0))
+
 	c.readers = readers.New(ctx, builds.Open(config.Home.Builds()))
 	c.recoveries.begin()
 	c.refusals.Interval = refusalLogPeriod

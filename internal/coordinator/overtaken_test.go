@@ -3,14 +3,12 @@ package coordinator
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
-	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
@@ -24,37 +22,6 @@ func TestRevocationOvertakesABreakpoint(t *testing.T) {
 	if _, _, err := c.addIntent(admitted, hostapi.Intent{Owner: "ada"}); rpc.CodeOf(err) != rpc.Unauthenticated || c.stands(1) {
 		t.Errorf("got %v, and the breakpoints %v", err, orders.get().Intents)
 	}
-}
-
-func TestReaderOvertakesTheStoringOfAStack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &coordinator{ctx: t.Context(), hits: hits.New(newTestDB(t))}
-		hit := newStoppedHit(api.Hit{ID: "a1"}, hostapi.Start{})
-		c.storing.Store(hit.ID, hit)
-		go func() {
-			synctest.Wait()
-			defer close(hit.stored)
-			frames := []api.Frame{{Function: "main.serve"}}
-			if !c.storeStack(hit, hostapi.StoredStack{First: hostapi.Pack(api.Segment{Frames: frames})}, frames) {
-				t.Error("the stack was not stored")
-			}
-		}()
-		if stack, err := c.recordedStack(t.Context(), hit.ID); err != nil || len(stack.Frames) != 1 {
-			t.Errorf("got %+v, %v", stack, err)
-		}
-	})
-}
-
-// In a bubble, a wait that nothing can end fails the test.
-func TestNobodyWaitsForTheRecordingOfAStep(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &coordinator{floor: floorWith(newStoppedHit(api.Hit{ID: "a1", Owner: "a"}, hostapi.Start{}))}
-		s, err := c.floor.BeginStep(floor.BeginStep{Holder: floor.Holder{User: "a"}}, api.StepOver, nil)
-		if err != nil || c.arrive(s, s.Step, hostapi.Announcement{Hit: hostapi.HitRecord{Hit: api.Hit{ID: "a2"}}}) == 0 {
-			t.Fatal("the step did not arrive: ", err)
-		}
-		c.awaitRecordings(t.Context())
-	})
 }
 
 // An instantClock stops and resumes at once.

@@ -74,7 +74,7 @@ func (c *coordinator) resume(ctx context.Context, request api.ContinueRequest) (
 		return before, nil // a hit that comes meanwhile must not be skipped
 	}
 	request.Stop = cmp.Or(request.Stop, before.Stop)
-	c.awaitRecordings(ctx)
+	c.fresh.await(ctx)
 	outcome, err := c.floor.Ask(floor.Continue{User: who.User, ContinueRequest: request}, nil)
 	c.awaitRunning(ctx, outcome.Resumed)
 	return outcome.State, err

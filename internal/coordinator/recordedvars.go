@@ -10,7 +10,7 @@ import (
 	"lull.example/lull/internal/base/suggest"
 )
 
-// findRecorded looks an expression up among the variables recorded for a frame.
+// findRecorded looks an expression up among the variables that format 1 or 2 stored as text.
 // Nothing can be computed: it must name one of them, or something inside one.
 func findRecorded(locals []api.Variable, expr string, page api.Page) (api.Variable, error) {
 	found, ok := findByExpr(locals, expr)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -12,127 +11,143 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/token"
 )
 
 const (
-	// confirmPatience is how long a hit's stack waits for the last host to stop.
-	// After that it is recorded anyway, since a silent host will end the pause.
-	confirmPatience = time.Second
-	recordTimeout   = 15 * time.Second
+	// recordPatience is how long the end of a pause waits for a stop's stack to be copied.
+	recordPatience = 4 * time.Second
+	// reportPatience is how long that stack is kept in memory, while it goes by its agent's disk to the log.
+	reportPatience = 10 * time.Second
 )
 
-// A storedReading describes the stack that is on disk for a parked hit. An agent
-// may be away when it is first read, so a later reading with more frames replaces it.
-type storedReading struct {
-	mu     sync.Mutex
-	final  bool // no host was unreachable, or none is to be stored
-	frames int  // other than gaps
-	stores int
+// freshStacks follows the stacks of stops, which their agents record, until they are in the log.
+type freshStacks struct{ byHit sync.Map }
+
+type freshStack struct {
+	host   string
+	copied chan struct{}
+	end    sync.Once
+	stack  image.Stack // nil if it never came
 }
 
-// recordStop reads a hit's stack as soon as the fleet has stopped, so that it is
-// ready when asked for and outlives the pause.
-func (c *coordinator) recordStop(hit *stoppedHit, origin hostapi.Origin) {
-	defer c.storing.Delete(hit.ID)
-	defer close(hit.stored)
-	ctx, cancel := context.WithTimeout(c.ctx, confirmPatience+recordTimeout)
-	defer cancel()
-	stack, frames, err := c.readStop(ctx, hit, origin, func() {
-		patient, cancel := context.WithTimeout(ctx, confirmPatience)
-		defer cancel()
-		c.floor.AwaitStop(patient, hit.pause)
-	})
-	close(hit.recorded)
+// expect says that a host is about to copy a stop.
+func (f *freshStacks) expect(hit, host string) {
+	s := &freshStack{host: host, copied: make(chan struct{})}
+	f.byHit.Store(hit, s)
+	time.AfterFunc(recordPatience, func() { s.end.Do(func() { close(s.copied) }) })
+	time.AfterFunc(reportPatience, func() { f.byHit.CompareAndDelete(hit, s) })
+}
+
+func (f *freshStacks) arrive(hit, host string, stack image.Stack) {
+	if found, ok := f.byHit.Load(hit); ok && found.(*freshStack).host == host {
+		s := found.(*freshStack)
+		s.end.Do(func() {
+			s.stack = stack
+			close(s.copied)
+		})
+	}
+}
+
+// await keeps a quick `continue` from outrunning the copying of this pause's stacks.
+func (f *freshStacks) await(ctx context.Context) {
+	for _, s := range f.byHit.Range {
+		_ = notify.Await(ctx, s.(*freshStack).copied)
+	}
+}
+
+func (f *freshStacks) get(ctx context.Context, hit string) image.Stack {
+	if s, ok := f.byHit.Load(hit); ok && notify.Await(ctx, s.(*freshStack).copied) == nil {
+		return s.(*freshStack).stack
+	}
+	return nil
+}
+
+// A recording is a hit whose request has gone on. Its images are read each time that someone asks.
+type recording struct {
+	api.Stack
+	parts map[api.Place]image.Part // of each frame; nil for a stack that an earlier format stored as text
+}
+
+func (c *coordinator) openRecording(ctx context.Context, id string, detail api.Detail) (r recording, err error) {
+	stack := c.fresh.get(ctx, id)
+	record, err := c.hits.Recording(id)
 	if err != nil {
-		warnUnrecorded(hit, err)
-		return
+		return r, err
 	}
-	c.storeStack(hit, stack, frames)
-}
-
-// recordAgain follows a repeated announcement, which may be a new agent's.
-func (c *coordinator) recordAgain(hit *stoppedHit) {
-	if notify.Await(c.ctx, hit.recorded) != nil {
-		return
-	}
-	if _, err := c.liveFrames(c.ctx, hit); err != nil {
-		warnUnrecorded(hit, err)
-	}
-}
-
-// reviseRecording takes in a later reading, before anyone sees it.
-func (c *coordinator) reviseRecording(hit *stoppedHit, stack hostapi.StoredStack, frames []api.Frame) {
-	if c.storeStack(hit, stack, frames) {
-		// An agent that misses this fetches them in its next session.
-		go func() { _, _ = ask(c.ctx, hostapi.FetchStops, c.hosts.find(hit.at.Incarnation), api.None{}) }()
-	}
-}
-
-// storeStack stores a reading unless the disk has one as good, and reports whether it did.
-func (c *coordinator) storeStack(hit *stoppedHit, stack hostapi.StoredStack, frames []api.Frame) bool {
-	known := 0
-	for _, frame := range frames {
-		if frame.Gap == "" {
-			known++
-		}
-	}
-	disk := &hit.onDisk
-	disk.mu.Lock()
-	defer disk.mu.Unlock()
-	if disk.final || disk.stores > 0 && known <= disk.frames {
-		return false
-	}
-	if err := c.hits.Keep(hit.Host, hostapi.HitRecord{Hit: hit.Hit, Stack: stack.Bytes(), Revision: disk.stores}); err != nil {
-		warnUnrecorded(hit, err)
-		return false
-	}
-	disk.final, disk.frames, disk.stores = !slices.ContainsFunc(frames, isUnreachable), known, disk.stores+1
-	return true
-}
-
-func warnUnrecorded(hit *stoppedHit, err error) {
-	slog.Warn("cannot record a stack", "hit", hit.ID, "error", err)
-}
-
-// awaitRecordings keeps a quick `continue` from outrunning the recording of this pause's stacks.
-func (c *coordinator) awaitRecordings(ctx context.Context) {
-	_, all := c.parkedHits()
-	for _, hit := range all {
-		_ = notify.Await(ctx, hit.recorded)
-	}
-}
-
-// recording returns a stored hit. A stop's stack is waited for, as its pause may end before it is on disk.
-func (c *coordinator) recording(ctx context.Context, id string) (hostapi.HitRecord, error) {
-	if hit, found := c.storing.Load(id); found {
-		if err := notify.Await(ctx, hit.(*stoppedHit).stored); err != nil {
-			return hostapi.HitRecord{}, err
-		}
-	}
-	return c.hits.Recording(id)
-}
-
-func (c *coordinator) recordedStack(ctx context.Context, id string) (api.Stack, error) {
-	record, err := c.recording(ctx, id)
-	if err != nil {
-		return api.Stack{}, err
-	}
-	if record.Stack == nil {
-		reason := "logpoints have none, and only the newest are kept"
+	switch r.Hit = &record.Hit; {
+	case image.IsStack(record.Stack):
+		stack, err = image.ParseStack(record.Stack)
+	case record.Stack != nil:
+		r.Frames, err = hostapi.JoinStored(ctx, record.Stack)
+		return r, err
+	case stack == nil:
+		reason := "logpoints have none, and only each owner's newest are kept"
 		if record.Kind == api.HitStop {
-			reason = "its agent did not answer in the pause, or it is no longer among the newest"
+			reason = "its agent did not answer in the pause, or it is no longer among its owner's newest"
 		}
-		return api.Stack{}, rpc.Errorf(rpc.NotFound, "hit %s has no stack: %s", id, cmp.Or(record.Note, reason))
+		err = rpc.Errorf(rpc.NotFound, "hit %s has no stack: %s", id, cmp.Or(record.Note, reason))
 	}
-	frames, err := c.joined.frames(c.ctx, record)
-	return api.Stack{Hit: &record.Hit, Frames: frames}, err
+	if err == nil {
+		err = r.read(ctx, stack, func(part image.Part) (api.Segment, error) {
+			return readImage(ctx, c, readerapi.ImageSegment, part, detail)
+		})
+	}
+	return r, err
 }
 
-// record gives an agent the whole stack of one of its hits, to keep with the hit.
-func (c *coordinator) record(ctx context.Context, request hostapi.RecordRequest) (hostapi.Recording, error) {
-	if _, err := c.hosts.calling(ctx); err != nil {
-		return hostapi.Recording{}, err
+// read fills in the frames of a stack's images.
+func (r *recording) read(ctx context.Context, stack image.Stack, segmentOf func(image.Part) (api.Segment, error)) error {
+	type result struct {
+		api.Segment
+		err error
 	}
-	record, err := c.recording(ctx, request.Hit.ID)
-	return hostapi.Recording{Verdict: hostapi.Met, Stack: record.Stack, Revision: record.Revision}, err
+	results := each(stack, func(part image.Part) result {
+		if part.Image == nil {
+			return result{Segment: stitch.Missing(api.Gap(part.Gap), part.Process)}
+		}
+		segment, err := segmentOf(part)
+		return result{segment, err}
+	})
+	r.parts = map[api.Place]image.Part{}
+	for i, part := range stack {
+		if err := results[i].err; i == 0 && err != nil || rpc.CodeOf(err) == rpc.Unavailable {
+			return err
+		}
+		r.Running = r.Running || part.Running
+		for j := range results[i].Frames {
+			if frame := &results[i].Frames[j]; frame.Gap == "" {
+				frame.Process, frame.Group, frame.Host = part.Process, part.Group, part.Host
+				r.parts[frame.Place] = part
+			}
+		}
+	}
+	r.Frames = stitch.Stack(ctx, results[0].Segment, func(_ context.Context, link token.Link) (api.Segment, error) {
+		i := slices.IndexFunc(stack, func(part image.Part) bool { return part.Link == link })
+		if i < 0 {
+			return stitch.Missing(api.GapUnreachable, ""), nil
+		}
+		if results[i].err != nil { // its build is lost
+			return stitch.Missing(api.GapUnreachable, stack[i].Process), nil
+		}
+		return results[i].Segment, nil
+	})
+	return nil
+}
+
+func (r recording) locals(ctx context.Context, c *coordinator, frame api.Frame) (api.VariableList, error) {
+	if r.parts == nil {
+		return api.VariableList{Variables: frame.Locals}, nil
+	}
+	return readImage(ctx, c, readerapi.ImageLocals, r.parts[frame.Place], frame.Place)
+}
+
+func (r recording) eval(ctx context.Context, c *coordinator, frame api.Frame, request api.EvalRequest) (api.Variable, error) {
+	if r.parts == nil {
+		return findRecorded(frame.Locals, request.Expr, request.Page)
+	}
+	return readImage(ctx, c, readerapi.ImageEval, r.parts[frame.Place], readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
 }

@@ -68,9 +68,10 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.AwaitRecall.Handle(mux, hostapi.MaxRequestBytes, host, c.awaitRecall)
 	hostapi.Announce.Handle(mux, limit, host, c.announce)
 	hostapi.ReportStep.Handle(mux, limit, host, c.reportStep)
-	hostapi.Callers.Handle(mux, limit, host, c.callers)
+	hostapi.Callers.Handle(mux, hostapi.MaxRequestBytes, host, c.copyCallers)
+	hostapi.ReadPasses.Handle(mux, hostapi.MaxRequestBytes, host, c.readPasses)
+	hostapi.GetRoots.Handle(mux, limit, host, c.getRoots)
 	hostapi.Keep.Handle(mux, hostapi.MaxRequestBytes, host, c.keep)
-	hostapi.Record.Handle(mux, hostapi.MaxRequestBytes, host, c.record)
 	return mux
 }
 

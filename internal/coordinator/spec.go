@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/expr"
 )
 
@@ -27,6 +28,8 @@ func checkSpec(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.TooLarge, "a breakpoint's location, condition and message may have %d bytes in all", maxSpecBytes)
 	case spec.For < 0 || spec.For > maxBreakpointLife:
 		return rpc.Errorf(rpc.Invalid, "a breakpoint lasts at most %v", maxBreakpointLife)
+	case spec.CaptureSize != 0 && (spec.CaptureSize < image.MinSize || spec.CaptureSize > image.MaxSize):
+		return rpc.Errorf(rpc.Invalid, "a capture's size is from %d KiB to %d MiB for each process", image.MinSize>>10, image.MaxSize>>20)
 	case spec.Capture && spec.Log != "":
 		return rpc.Errorf(rpc.Invalid, "a breakpoint either captures or logs; set two for both")
 	}

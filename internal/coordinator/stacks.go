@@ -58,7 +58,8 @@ func (c *coordinator) knowsAllProcesses() bool {
 }
 
 func (c *coordinator) getStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
-	stack, err := c.stack(ctx, request)
+	found, err := c.stack(ctx, request)
+	stack := found.Stack
 	stack.Frames = slices.Clone(stack.Frames)
 	for i, frame := range stack.Frames {
 		switch {
@@ -73,29 +74,30 @@ func (c *coordinator) getStack(ctx context.Context, request api.StackRequest) (a
 
 // stack returns the stack that a request names. It may have more variables than
 // were asked for, and its frames must not be changed.
-func (c *coordinator) stack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
+func (c *coordinator) stack(ctx context.Context, request api.StackRequest) (r recording, err error) {
 	if request.Process != "" {
-		return c.goroutineStack(ctx, request)
+		r.Stack, err = c.goroutineStack(ctx, request)
+		return r, err
 	}
 	hit, err := c.liveHit(request.Hit)
 	if err != nil {
-		return api.Stack{}, err
+		return r, err
 	}
 	if hit == nil {
-		return c.recordedStack(ctx, request.Hit)
+		return c.openRecording(ctx, request.Hit, request.Detail)
 	}
 	if err := notify.Await(ctx, hit.recorded); err != nil {
-		return api.Stack{}, err
+		return r, err
 	}
-	stack := api.Stack{Hit: hit.describe(), Live: true}
-	stack.Frames, err = c.liveFrames(ctx, hit) // even if it is not the one shown, so that it is recorded
-	if err == nil && request.Locals && request.Library {
-		stack.Frames, err = c.readStack(ctx, hit.at, request.Detail)
+	if r.Hit, r.Live = hit.describe(), true; request.Locals && request.Library {
+		r.Frames, err = c.readStack(ctx, hit.at, request.Detail)
+	} else {
+		r.Frames, err = c.liveFrames(ctx, hit)
 	}
 	if rpc.CodeOf(err) == rpc.NotFound {
-		return c.recordedStack(ctx, hit.ID) // the process that hit has been killed since
+		return c.openRecording(ctx, hit.ID, request.Detail) // the process that hit has been killed since
 	}
-	return stack, err
+	return r, err
 }
 
 // allLive reports whether no process in a stack has exited since it was read.

@@ -28,7 +28,7 @@ func (c *coordinator) step(ctx context.Context, request api.StepRequest) (api.Fl
 		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a step is next, step or stepout")
 	}
 	defer c.wantStops()()
-	c.awaitRecordings(ctx)
+	c.fresh.await(ctx)
 	who := callerOf(ctx)
 	s, err := c.floor.BeginStep(floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin)}, request.Kind, func() error { return c.checkRevoked(ctx) })
 	if err != nil {
@@ -47,7 +47,7 @@ func (c *coordinator) step(ctx context.Context, request api.StepRequest) (api.Fl
 	}
 	if begun.NeedsFleet {
 		c.warnOfStep(s)
-		c.awaitRecordings(ctx)
+		c.fresh.await(ctx)
 		c.floor.Tell(floor.RunForStep{Step: s.Step})
 	}
 	ctx, cancel := context.WithTimeout(ctx, hostapi.StepLimit)
@@ -127,8 +127,6 @@ func (c *coordinator) arrive(s *floor.Step, id uint64, at hostapi.Announcement) 
 	}
 	hit := newStoppedHit(at.Hit.Hit, at.At)
 	close(hit.recorded) // its stack is read when someone asks, and is not kept
-	close(hit.stored)
-	hit.onDisk.final = true
 	return c.floor.Tell(floor.Arrive{Step: id, Hit: hit.forFloor(floor.Holder{})}).Pause
 }
 

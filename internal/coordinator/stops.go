@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/floor"
@@ -18,14 +19,12 @@ type stoppedHit struct {
 	at       hostapi.Start
 	pause    uint32
 	recorded chan struct{} // closed once its stack has been read for the first time
-	stored   chan struct{} // closed once that first stack is on disk
 	// frames is its stack with variables. It is nil, or empty, if that must be read again.
 	frames atomic.Pointer[[]api.Frame]
-	onDisk storedReading
 }
 
 func newStoppedHit(hit api.Hit, at hostapi.Start) *stoppedHit {
-	return &stoppedHit{Hit: hit, at: at, recorded: make(chan struct{}), stored: make(chan struct{})}
+	return &stoppedHit{Hit: hit, at: at, recorded: make(chan struct{})}
 }
 
 func (s *stoppedHit) describe() *api.Hit {
@@ -64,37 +63,43 @@ func (c *coordinator) stopFor(host string, request hostapi.Announcement) (pause 
 	if pause = granted.Pause; !granted.Repeated {
 		hit.pause = pause
 		c.hits.KeepSoon(host, request.Hit) // in case its host is lost before it reports
-		c.storing.Store(hit.ID, hit)
-		go c.recordStop(hit, request.Origin)
-	} else if parked := c.parked(hit.ID); parked != nil {
-		go c.recordAgain(parked)
+		c.fresh.expect(hit.ID, host)
+		go c.readAhead(hit, request.Origin)
 	}
 	return pause, ""
 }
 
-// readStop reads a parked hit's stack once await has returned, for the recording and
-// the screen alike. What is read from a stopped fleet is kept until something changes.
-func (c *coordinator) readStop(ctx context.Context, hit *stoppedHit, origin hostapi.Origin, await func()) (hostapi.StoredStack, []api.Frame, error) {
+// confirmPatience is how long a hit's stack waits for the last host to stop.
+const confirmPatience = time.Second
+
+// readAhead reads a hit's stack as soon as the fleet has stopped, so that it is ready when asked for.
+func (c *coordinator) readAhead(hit *stoppedHit, origin hostapi.Origin) {
+	defer close(hit.recorded)
+	_, _ = c.readStop(c.ctx, hit, origin, func() { // whoever asks for it gets any error
+		patient, cancel := context.WithTimeout(c.ctx, confirmPatience)
+		defer cancel()
+		c.floor.AwaitStop(patient, hit.pause)
+	})
+}
+
+// readStop reads a parked hit's stack once await has returned. What is read from
+// a stopped fleet is kept until something changes.
+func (c *coordinator) readStop(ctx context.Context, hit *stoppedHit, origin hostapi.Origin, await func()) ([]api.Frame, error) {
 	var kept *[]api.Frame
 	var stopped bool
-	request := hostapi.SegmentRequest{Start: hit.at, Detail: api.Detail{Locals: true, Fields: true}}
+	request := hostapi.SegmentRequest{Start: hit.at, Detail: api.Detail{Locals: true}}
 	stack, err := c.readParts(ctx, request, origin, sync.OnceFunc(func() {
 		await()
 		kept, stopped = hit.frames.Load(), c.floor.State().State == api.Paused
 	}))
 	if err != nil {
-		return stack, nil, err
+		return nil, err
 	}
 	frames, err := stack.Join(ctx)
-	for _, frame := range frames {
-		for i := range frame.Locals {
-			frame.Locals[i].Children = nil // a client asks for those that it wants
-		}
-	}
 	if err == nil && stopped && !slices.ContainsFunc(frames, isUnreachable) {
 		hit.frames.CompareAndSwap(kept, &frames)
 	}
-	return stack, frames, err
+	return frames, err
 }
 
 // liveFrames returns a parked hit's stack with its variables.
@@ -102,11 +107,7 @@ func (c *coordinator) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Fr
 	if kept := hit.frames.Load(); kept != nil && len(*kept) > 0 && c.allLive(*kept) {
 		return *kept, nil
 	}
-	stack, frames, err := c.readStop(ctx, hit, hostapi.Origin{}, func() {})
-	if err == nil && c.parked(hit.ID) != nil {
-		c.reviseRecording(hit, stack, frames)
-	}
-	return frames, err
+	return c.readStop(ctx, hit, hostapi.Origin{}, func() {})
 }
 
 // forgetStacks makes this pause's stacks be read again, even those that are being read now.

@@ -12,51 +12,54 @@ import (
 	"lull.example/lull/internal/readerapi"
 )
 
-// frameIn returns the frame that a scope picks, and whether it can still be read in its process.
-func (c *coordinator) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame, live bool, err error) {
+// frameIn returns the frame that a scope picks, and the stack that it is in.
+func (c *coordinator) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame, stack recording, err error) {
 	if scope.Process != "" && scope.Goroutine == 0 {
 		process, err := c.hosts.only(scope.Process)
-		return api.Frame{Place: api.Place{Incarnation: process.Incarnation}}, true, cmp.Or(err, c.needPause())
+		return api.Frame{Place: api.Place{Incarnation: process.Incarnation}}, recording{Stack: api.Stack{Live: true}}, cmp.Or(err, c.needPause())
 	}
-	stack, err := c.stack(ctx, api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine})
+	stack, err = c.stack(ctx, api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine})
 	if err != nil {
-		return frame, false, err
+		return frame, stack, err
 	}
 	if scope.Frame < 0 || scope.Frame >= len(stack.Frames) {
-		return frame, false, rpc.Errorf(rpc.Invalid, "there is no frame %d; the stack has frames 0 to %d", scope.Frame, len(stack.Frames)-1)
+		return frame, stack, rpc.Errorf(rpc.Invalid, "there is no frame %d; the stack has frames 0 to %d", scope.Frame, len(stack.Frames)-1)
 	}
 	frame = stack.Frames[scope.Frame]
 	if frame.Gap != "" {
-		return frame, false, rpc.Errorf(rpc.Invalid, "frame %d is a gap (%s), which has no variables", scope.Frame, frame.Gap)
+		return frame, stack, rpc.Errorf(rpc.Invalid, "frame %d is a gap (%s), which has no variables", scope.Frame, frame.Gap)
 	}
-	return frame, stack.Live, nil
+	return frame, stack, nil
 }
 
 func (c *coordinator) getLocals(ctx context.Context, request api.LocalsRequest) (api.VariableList, error) {
-	frame, live, err := c.frameIn(ctx, request.Scope)
-	if err != nil || !live {
-		return api.VariableList{Variables: frame.Locals}, err
+	frame, stack, err := c.frameIn(ctx, request.Scope)
+	if err != nil {
+		return api.VariableList{}, err
+	}
+	if !stack.Live {
+		return stack.locals(ctx, c, frame)
 	}
 	return read(ctx, c, readerapi.Locals, c.hosts.find(frame.Place.Incarnation), frame.Place)
 }
 
 func (c *coordinator) eval(ctx context.Context, request api.EvalRequest) (api.Variable, error) {
-	frame, live, err := c.frameIn(ctx, request.Scope)
+	frame, stack, err := c.frameIn(ctx, request.Scope)
 	if err != nil {
 		return api.Variable{}, err
 	}
-	if !live {
-		return findRecorded(frame.Locals, request.Expr, request.Page)
+	if !stack.Live {
+		return stack.eval(ctx, c, frame, request)
 	}
 	return read(ctx, c, readerapi.Eval, c.hosts.find(frame.Place.Incarnation), readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
 }
 
 func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Variable, error) {
-	frame, live, err := c.frameIn(ctx, request.Scope)
+	frame, stack, err := c.frameIn(ctx, request.Scope)
 	if err != nil {
 		return api.Variable{}, err
 	}
-	if !live {
+	if !stack.Live {
 		return api.Variable{}, rpc.Errorf(rpc.Conflict, "that hit is a recording; its request has moved on, so nothing in it can be set")
 	}
 	who := callerOf(ctx)
@@ -69,7 +72,7 @@ func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Vari
 	if err := c.audit(who.Name, "set", fmt.Sprintf("%s = %s in %s %s", request.Target, request.Value, process.Name, frame.Function)); err != nil {
 		return api.Variable{}, err
 	}
-	c.awaitRecordings(ctx)
+	c.fresh.await(ctx)
 	if _, err := c.floor.Ask(change, func() error { return c.checkRevoked(ctx) }); err != nil { // it may have waited
 		return api.Variable{}, err
 	}

@@ -1,8 +1,6 @@
 package hostapi
 
 import (
-	"time"
-
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/stitch"
@@ -13,13 +11,9 @@ import (
 // gone fail with rpc.NotFound.
 var (
 	Ping = rpc.NewMethod[api.None, api.None]("agent/ping")
-	// FetchStops says that the coordinator has a stack for the next exchange of hits.
-	FetchStops = rpc.NewMethod[api.None, api.None]("agent/fetch-stops")
 	// Apply returns once the orders are on disk and every member is armed. It gives
 	// the inventory, if that is newer than the coordinator's.
 	Apply = rpc.NewMethod[ApplyRequest, *Inventory]("agent/apply")
-	// Segment reads one process's part of a stack.
-	Segment = rpc.NewMethod[SegmentRequest, Part]("agent/segment")
 	// Links says where the caller that waits on a link was called from. It needs no symbols.
 	Links = rpc.NewMethod[token.Link, Origin]("agent/links")
 	Set   = rpc.NewMethod[SetRequest, api.Variable]("agent/set")
@@ -48,8 +42,6 @@ type Start struct {
 type SegmentRequest struct {
 	Start
 	api.Detail
-	// Capture is the breakpoint whose capture this is part of, and whose budget pays for it, or 0.
-	Capture int `json:"capture,omitempty"`
 }
 
 // An Origin says how a stack goes on above a segment.
@@ -77,24 +69,10 @@ func (o Origin) Outline() api.Segment {
 type Part struct {
 	Origin
 	Segment PackedSegment `json:"segment"`
-	Strain
 }
 
-// Strain says that a capture met a machine which has little CPU left for its breakpoint.
-type Strain struct {
-	Wait    time.Duration `json:"wait,omitempty"`    // before the next capture
-	Refused bool          `json:"refused,omitempty"` // so a caller is missing from this one
-}
-
-// With returns the worse of two strains.
-func (s Strain) With(other Strain) Strain {
-	return Strain{max(s.Wait, other.Wait), s.Refused || other.Refused}
-}
-
-// PartOf makes a Part with Pack or PackCaptured.
-func PartOf(segment api.Segment, pack func(api.Segment) PackedSegment) Part {
-	return Part{Origin: OriginOf(segment), Segment: pack(segment)}
-}
+// PartOf packs a segment.
+func PartOf(segment api.Segment) Part { return Part{Origin: OriginOf(segment), Segment: Pack(segment)} }
 
 // SetRequest assigns to a variable.
 type SetRequest struct {

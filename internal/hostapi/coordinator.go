@@ -30,10 +30,6 @@ var (
 	// Announce asks what to do with a thread that is parked at a stopping breakpoint.
 	// A hit that awaits its verdict is only judged; if it is Met, save it and announce it again.
 	Announce = rpc.NewMethod[Announcement, Ruling]("host/announce")
-	// Callers reads, with their variables, the callers of a request that is still in flight.
-	Callers = rpc.NewMethod[CallersRequest, CallerList]("host/callers")
-	// Record asks for the whole stack of a hit that stopped the fleet.
-	Record = rpc.NewMethod[RecordRequest, Recording]("host/record")
 )
 
 // JoinRequest opens a session.
@@ -126,28 +122,4 @@ type Ruling struct {
 	// until that is over. Zero means capture it and let it go, and Note says why.
 	Pause uint32 `json:"pause,omitempty"`
 	Note  string `json:"note,omitempty"`
-}
-
-// CallersRequest names the calls above a request that a breakpoint captures.
-type CallersRequest struct {
-	Breakpoint int    `json:"breakpoint"`
-	Origin     Origin `json:"origin"`
-}
-
-// A CallerList answers a CallersRequest.
-type CallerList struct {
-	Callers []Caller `json:"callers,omitempty"`
-	Strain
-}
-
-// RecordRequest names a hit, whose stack is read when the fleet has stopped.
-type RecordRequest struct {
-	Hit HitRecord `json:"hit"`
-}
-
-// A Recording answers a RecordRequest.
-type Recording struct {
-	Verdict  Verdict `json:"verdict"`
-	Stack    []byte  `json:"stack,omitempty"`
-	Revision int     `json:"revision,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/target"
 )
@@ -60,6 +61,10 @@ type Plan struct {
 	Depths map[uint64]int `json:"depths,omitempty"`
 	// AgentTests says that the process cannot test all of the condition.
 	AgentTests bool `json:"agent_tests,omitempty"`
+	// Tests has the rest of it, by the address of each place.
+	Tests map[uint64]string `json:"tests,omitempty"`
+	// Needs has what is copied for that, and for a logpoint's message, besides the frame.
+	Needs map[uint64]image.Needs `json:"needs,omitempty"`
 }
 
 // BuildPartBytes is the most that a BuildPart has.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -16,11 +15,7 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// A stack passes through several daemons and two disks, and is seldom read. So
-// each part is packed where it is made, and the parts are joined by the reader.
-
-// maxCapturedBytes limits a captured segment before compression.
-const maxCapturedBytes = 512 << 10
+// The parts of a live stack pass through the coordinator packed. Format 2 stored them so.
 
 // A PackedSegment is an api.Segment, as CBOR in a Snappy block.
 type PackedSegment []byte
@@ -38,45 +33,12 @@ type StoredStack struct {
 }
 
 // A program's names and strings need not be UTF-8. Only a bad option is an error.
-var (
-	packing, _   = cbor.EncOptions{}.UserBufferEncMode()
-	unpacking, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
-	buffers      = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-)
+var unpacking, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
 
-// Pack packs a whole segment.
-func Pack(segment api.Segment) PackedSegment { return packWithin(segment, math.MaxInt) }
-
-// PackCaptured is Pack for a capture. A large segment loses the values of its outer frames.
-func PackCaptured(segment api.Segment) PackedSegment { return packWithin(segment, maxCapturedBytes) }
-
-func packWithin(segment api.Segment, room int) PackedSegment {
-	buffer := buffers.Get().(*bytes.Buffer)
-	defer buffers.Put(buffer)
-	encode := func(value any) []byte {
-		buffer.Reset()
-		_ = packing.MarshalToBuffer(value, buffer) // a segment always encodes
-		return buffer.Bytes()
-	}
-	data := encode(segment)
-	if len(data) > room {
-		segment.Frames = slices.Clone(segment.Frames)
-		for i, frame := range segment.Frames {
-			if room -= len(encode(frame.Locals)); room < 0 {
-				segment.Frames[i].Locals = withoutValues(frame.Locals)
-			}
-		}
-		data = encode(segment)
-	}
-	buffer.Grow(snappy.MaxEncodedLen(len(data)))
-	return bytes.Clone(snappy.Encode(buffer.AvailableBuffer(), data))
-}
-
-func withoutValues(locals []api.Variable) (left []api.Variable) {
-	for _, local := range locals {
-		left = append(left, api.Variable{Name: local.Name, Type: local.Type, Unavailable: true, Value: "not recorded: the stack is too large"})
-	}
-	return left
+// Pack packs a segment.
+func Pack(segment api.Segment) PackedSegment {
+	data, _ := cbor.Marshal(segment) // a segment always encodes
+	return snappy.Encode(nil, data)
 }
 
 // Unpack undoes Pack.
@@ -89,12 +51,6 @@ func (p PackedSegment) Unpack() (segment api.Segment, err error) {
 		err = unpacking.Unmarshal(data, &segment)
 	}
 	return segment, err
-}
-
-// Bytes returns the stack as it is stored.
-func (s StoredStack) Bytes() []byte {
-	data, _ := packing.Marshal(s) // it always encodes
-	return data
 }
 
 // Join returns the stack's frames. A caller that was not stored is unreachable.
@@ -121,7 +77,7 @@ func (s StoredStack) join(ctx context.Context, unpack func(PackedSegment) (api.S
 	}), nil
 }
 
-// JoinStored returns the frames of a stack as it is stored, in any format.
+// JoinStored returns the frames of a stack as format 1 or 2 stored it.
 func JoinStored(ctx context.Context, data []byte) ([]api.Frame, error) {
 	if bytes.HasPrefix(data, []byte("{")) {
 		return joinFormat1(ctx, data)

@@ -7,24 +7,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/token"
 )
 
-func TestStoredStackJoinsWhatItHasAndShortensWhatIsTooLarge(t *testing.T) {
+func TestStoredStackJoinsWhatItHas(t *testing.T) {
 	near, far := token.Link{Incarnation: 1, Sequence: 1}, token.Link{Incarnation: 2, Sequence: 1}
-	large := []api.Variable{{Name: "text", Value: strings.Repeat("x", maxCapturedBytes*2/3)}}
 	stored := StoredStack{
-		First:   PackCaptured(api.Segment{Frames: []api.Frame{{Function: "inner", Locals: large}, {Function: "outer", Locals: large}}, Caller: near}),
+		First:   Pack(api.Segment{Frames: []api.Frame{{Function: "inner"}, {Function: "outer"}}, Caller: near}),
 		Callers: []Caller{{near, Pack(api.Segment{Frames: []api.Frame{{Function: "caller"}}, Caller: far})}},
 	}
-	frames, err := JoinStored(t.Context(), stored.Bytes())
+	frames, err := JoinStored(t.Context(), must.Get(cbor.Marshal(stored)))
 	if err != nil || len(frames) != 4 {
 		t.Fatalf("%d frames, %v", len(frames), err)
-	}
-	if frames[0].Locals[0].Value != large[0].Value || !frames[1].Locals[0].Unavailable || large[0].Unavailable {
-		t.Error("only the outer frame's copy should have lost its value")
 	}
 	if frames[2].Function != "caller" || frames[2].Hop != 1 || frames[3].Gap != api.GapUnreachable {
 		t.Errorf("the callers are %+v", frames[2:])
@@ -49,7 +47,7 @@ func TestStacksOfFormat1Open(t *testing.T) {
 }
 
 func TestPackKeepsAllOfALargeSegment(t *testing.T) {
-	locals := []api.Variable{{Name: "text", Value: "\xff" + strings.Repeat("x", 2*maxCapturedBytes)}}
+	locals := []api.Variable{{Name: "text", Value: "\xff" + strings.Repeat("x", 1<<20)}}
 	want := api.Segment{Frames: []api.Frame{{Locals: locals}, {Locals: []api.Variable{}}, {}}}
 	if got, err := Pack(want).Unpack(); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("it came back changed, with error %v", err)

@@ -24,13 +24,13 @@ func planOf(p *inspect.Process, goal hostapi.Goal) hostapi.Plan {
 	if goal.AnyGroup {
 		spec.Group = api.AnyGroup
 	}
-	found, err := p.Resolve(inspect.Pinned(spec, goal.Statement), goal.Condition)
+	found, err := p.ResolveLog(inspect.Pinned(spec, goal.Statement), goal.Condition, goal.Log)
 	if err != nil {
 		return hostapi.Plan{Problem: err.Error(), Lacks: errors.As(err, new(*inspect.NotFoundError))}
 	}
 	return hostapi.Plan{
 		File: found.File, Line: found.Line, Function: found.Function, Warning: found.Warning, Statement: found.Statement,
-		Places: found.Places, Depths: found.Depths, AgentTests: found.AgentTests,
+		Places: found.Places, Depths: found.Depths, AgentTests: found.AgentTests, Tests: found.Tests, Needs: found.Needs,
 	}
 }
 

@@ -25,6 +25,11 @@ func (r *reader) routes() http.Handler {
 	readerapi.Source.Handle(mux, limit, r.guard, r.source)
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
 	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
+	readerapi.Roots.Handle(mux, limit, r.guard, r.roots)
+	readerapi.ImageSegment.Handle(mux, limit, r.guard, inImage(r, (*inspect.Process).AtCopy))
+	readerapi.ImageLocals.Handle(mux, limit, r.guard, inImage(r, imageLocals))
+	readerapi.ImageEval.Handle(mux, limit, r.guard, inImage(r, imageEval))
+	readerapi.ImagePass.Handle(mux, limit, r.guard, inImage(r, imagePass))
 	return mux
 }
 
@@ -97,7 +102,7 @@ func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.Segm
 			segment, err = p.AtLink(request.Link, request.Detail)
 		}
 		label(segment.Frames, about.Subject.Process)
-		return hostapi.PartOf(segment, hostapi.Pack), err
+		return hostapi.PartOf(segment), err
 	})
 }
 

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,12 +19,33 @@ import (
 func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.StringVar(&spec.Condition, "if", "", "fire only when this Go `expression` is true")
 	flags.BoolVar(&spec.Capture, "capture", spec.Capture, "record the stack with its variables, and don't stop the fleet")
+	flags.Var((*byteSize)(&spec.CaptureSize), "capture-size", "copy up to this `size` of what the frames reach in each process, such as 1MB (default 64KB, and at most 8MB)")
 	flags.BoolVar(&spec.Mine, "mine", false, `fire only for requests sent with the header "Lull-Tag: YOUR-NAME"`)
 	flags.StringVar(&spec.Log, "log", spec.Log, "record only this `message`, with its {expressions} filled in")
 	flags.StringVar(&spec.HitCondition, "hit-count", "", "fire only when the fleet-wide count passes this `test`: 5, '>= 5', '% 5'")
 	flags.IntVar(&spec.Times, "times", spec.Times, "clear the breakpoint after `N` hits in the whole fleet")
 	flags.BoolVar(&spec.NewGroup, "new-group", false, "accept a group with no members whose name looks like a typing error")
 	flags.DurationVar(&spec.For, "for", 0, "how long the breakpoint lasts (default 4h, and at most 168h)")
+}
+
+// A byteSize is written as a number, with K or M for KiB or MiB.
+type byteSize int
+
+var sizePattern = regexp.MustCompile(`^(?i)([0-9]{1,9}) ?(?:([KM])(?:i?B)?|B)?$`)
+
+func (s *byteSize) String() string { return strconv.Itoa(int(*s)) }
+func (*byteSize) Type() string     { return "size" }
+
+func (s *byteSize) Set(text string) error {
+	match := sizePattern.FindStringSubmatch(text)
+	if match == nil {
+		return errors.New("write a size such as 256KB or 2MB")
+	}
+	number, _ := strconv.Atoi(match[1])
+	if *s = byteSize(number << map[string]int{"K": 10, "M": 20}[strings.ToUpper(match[2])]); number == 0 {
+		return errors.New("a size cannot be zero")
+	}
+	return nil
 }
 
 // PageFlags defines the options that pick a page of a value's elements.

@@ -107,6 +107,7 @@ func terms(b api.Breakpoint) string {
 	add(b.HitCondition != "", "hit count "+b.HitCondition)
 	add(b.Times > 0, Count(b.Times, "time"))
 	add(b.Capture, "capture")
+	add(b.CaptureSize != 0, "size "+strconv.Itoa(b.CaptureSize>>10)+"KB")
 	add(b.Log != "", "log "+strconv.Quote(b.Log))
 	add(b.Mine, "only requests with Lull-Tag: "+b.Owner)
 	return strings.Join(list, ", ")

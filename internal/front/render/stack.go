@@ -24,8 +24,10 @@ type StackOptions struct {
 // index, so the numbers hold whether or not frames are folded.
 func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 	frames := stack.Frames
-	if !stack.Live {
-		p.line(faint.of("A recording: only the variables that were recorded can be read."))
+	if stack.Running {
+		p.line(faint.of("A recording: only what was copied can be read. Other goroutines ran meanwhile, so shared objects may be of different moments."))
+	} else if !stack.Live {
+		p.line(faint.of("A recording: only what was copied can be read."))
 	}
 	folded := func(i int) bool {
 		return !options.Unfold && i != 0 && i != options.Selected && frames[i].Library && frames[i].Gap == ""

@@ -3,8 +3,6 @@ package copier
 import (
 	"cmp"
 	"errors"
-	"io"
-	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -22,21 +20,25 @@ type Process struct {
 	*program
 	learnt *learnt
 	pid    int
-	mem    io.ReaderAt // stays with this run, even if the pid is reused
-	build  string
+	mem    *target.Local // stays with this run, even if the pid is reused
 	bias   uint64
 
 	arenaTable  atomic.Uint64
 	madeMethods sync.Map // see dynamicTypeOf
 }
 
-// Open prepares to copy a process that runs exe, and has its entry point at an address.
-func Open(pid int, mem io.ReaderAt, exe *os.File, build string, entry uint64) (*Process, error) {
+// Open prepares to copy a process.
+func Open(pid int, local *target.Local) (*Process, error) {
+	exe, err := local.OpenBinary()
+	if err != nil {
+		return nil, err
+	}
+	defer exe.Close()
 	p, err := programs.OfFile(exe, readProgram)
 	if err != nil {
 		return nil, err
 	}
-	return &Process{program: p, learnt: p.share(), pid: pid, mem: mem, build: build, bias: entry - p.entry}, nil
+	return &Process{program: p, learnt: p.share(), pid: pid, mem: local, bias: local.Identity().Entry - p.entry}, nil
 }
 
 // HasRoots reports whether SetRoots has been called for a process of this build.
@@ -44,16 +46,6 @@ func (p *Process) HasRoots() bool { return p.learnt.roots.Load() != nil }
 
 // SetRoots makes later images of this build's processes follow the types of variables.
 func (p *Process) SetRoots(roots image.Roots) { p.learnt.roots.Store(&roots) }
-
-// Records reads the process's call records. It fails with token.ErrNotWoven for a plain build.
-func (p *Process) Records() (*token.Process, error) { return p.recordsIn(p.mem) }
-
-func (p *Process) recordsIn(mem io.ReaderAt) (*token.Process, error) {
-	if p.program.records == 0 {
-		return nil, token.ErrNotWoven
-	}
-	return token.Open(mem, p.program.records+p.bias)
-}
 
 // Options say what to copy.
 type Options struct {
@@ -63,10 +55,10 @@ type Options struct {
 	Frozen bool
 	// Alone leaves out the other goroutines of the request, for an expression that needs only one frame.
 	Alone bool
-	// Globals are copied first, with what they reach.
-	Globals []image.Global
-	// Reads, if it is set, is called with the process's memory. All that it reads is copied, whatever the size.
-	Reads func(io.ReaderAt)
+	// Needs come first, at a breakpoint.
+	Needs image.Needs
+	// StacksOnly copies nothing, and only finds the goroutine and its chain.
+	StacksOnly bool
 	// Traced, if it is set, gets the chain as soon as that is known, and again after each new start.
 	Traced func(token.Chain)
 }
@@ -123,7 +115,7 @@ func (p *Process) begin(from source, options Options, sharedPart int) *copying {
 		c.roots = *roots
 	}
 	c.findHeap()
-	c.records, _ = p.recordsIn(overlay{&c.data, p.mem})
+	c.records, _ = p.mem.CallRecords(overlay{&c.data, p.mem})
 	return c
 }
 
@@ -135,12 +127,13 @@ func (c *copying) end() {
 
 // Hit copies a thread that is at a breakpoint, and the goroutines that wait for it. If the
 // thread goes on first, the image is made from the copy that it left of itself.
-func (p *Process) Hit(local *target.Local, hit trap.Hit, options Options) (*image.Image, error) {
+func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
+	local := p.mem
 	thread, err := local.Thread(hit)
 	if err != nil {
 		return nil, err
 	}
-	if local.Traps.IsParked(hit) {
+	if local.Traps.Extend(hit) {
 		if m, err := p.copyThread(thread.Copied(), nil, options); local.Traps.IsParked(hit) {
 			return m, err
 		}
@@ -171,12 +164,13 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options) 
 		if options.Traced != nil {
 			options.Traced(m.Chain)
 		}
-		if pages == nil {
+		if pages == nil && !options.StacksOnly {
 			c.addWaiting(m.Chain, g.addr)
 		}
 	}
-	m.Goroutine = int64(g.id)
-	c.finish(m, options, pages == nil)
+	if m.Goroutine = int64(g.id); !options.StacksOnly {
+		c.finish(m, options, pages == nil)
+	}
 	return m, nil
 }
 
@@ -254,7 +248,7 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 	c := p.begin(p.readLive, options, sharedAtCaller)
 	defer c.end()
 	if c.records == nil {
-		_, err := p.Records()
+		_, err := p.mem.CallRecords(p.mem)
 		return nil, cmp.Or(err, ErrMoved)
 	}
 	chain, err := c.records.Resolve(link)
@@ -281,7 +275,7 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 	if c.finish(m, options, true); !isWhole() {
 		return nil, ErrMoved
 	}
-	records, err := p.recordsIn(&c.again)
+	records, err := p.mem.CallRecords(&c.again)
 	if err != nil {
 		return nil, err
 	}

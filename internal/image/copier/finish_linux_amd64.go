@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap/cond"
 )
 
 // moduleBytes covers the runtime's moduledata, which a reader needs for interfaces.
@@ -12,11 +13,13 @@ const moduleBytes = 640
 // finish copies what the stacks reach. If the process is still as it was, it then reads all that again.
 func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
 	c.agesTell = c.roots != nil || !slices.ContainsFunc(c.stacks, func(s *stack) bool { return s.collected })
-	if options.Reads != nil {
-		options.Reads(keeper{c})
-	}
-	for _, global := range options.Globals {
-		c.addGlobal(global)
+	if m.Thread != nil {
+		machine := cond.Machine{Memory: keeper{c}, Bias: c.bias}
+		copy(machine.Registers[:], m.Thread.General[:])
+		machine.Registers[cond.G] = m.Thread.G
+		for _, global := range options.Needs.Find(machine) {
+			c.addGlobal(global)
+		}
 	}
 	for _, s := range c.stacks {
 		c.addTypedRoots(s)
@@ -46,7 +49,7 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
 		m.Stacks = append(m.Stacks, s.addr)
 	}
 	c.assemble(m)
-	m.Build, m.Entry, m.Running = c.build, c.entry+c.bias, !options.Frozen
+	m.Build, m.Entry, m.Running = string(c.mem.Identity().Build), c.entry+c.bias, !options.Frozen
 }
 
 func (c *copying) addGlobal(global image.Global) {
@@ -57,13 +60,18 @@ func (c *copying) addGlobal(global image.Global) {
 	if s.size == 0 {
 		s = guessed
 	}
-	c.push(want{addr: global.Addr + c.bias, size: global.Size + (s.size-global.Size%s.size)%s.size, shape: s})
+	if addr := global.Addr + c.bias; !c.isConstant(addr) && global.Size > 0 {
+		c.push(want{addr: addr, size: global.Size + (s.size-global.Size%s.size)%s.size, shape: s})
+	}
 }
 
 // assemble fills an image's memory with the ranges that were kept.
 func (c *copying) assemble(m *image.Image) {
-	// The module never changes. The collector's progress is read last, in this order, so that it errs late.
-	for _, r := range []image.Range{{Addr: c.module, Size: moduleBytes}, {Addr: c.phase, Size: 4}, {Addr: c.cycles, Size: 4}} {
+	// The module and the seeds of maps never change. The collector's progress is read last, in this order, so that it errs late.
+	for _, r := range []image.Range{
+		{Addr: c.module, Size: moduleBytes}, {Addr: c.seeds.UsesAES, Size: 1}, {Addr: c.seeds.Schedule, Size: 128}, {Addr: c.seeds.Fallback, Size: 32},
+		{Addr: c.phase, Size: 4}, {Addr: c.cycles, Size: 4},
+	} {
 		if r.Addr != 0 {
 			r.Addr += c.bias
 			c.data.refresh(r, c.mem)

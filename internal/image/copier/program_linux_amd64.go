@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"weak"
 
+	"lull.example/lull/internal/base/keyhash"
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/symtab"
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/token"
 )
 
 // A program says where one build keeps the runtime's tables. Its addresses are the
@@ -25,12 +25,12 @@ type program struct {
 	constant []image.Range // what a reader can take from the file
 	code     elf.SectionHeader
 	own      []string // the paths of the modules that are the program's own
-	records  uint64   // its call records, or 0
 
 	text, functions, funcData  uint64
 	types, typesEnd, module    uint64
 	allGoroutines, markWorkers uint64
 	phase, cycles              uint64 // of the collector; cycles is 0 in a plain build
+	seeds                      keyhash.Seeds
 	heap                       image.Range
 
 	arenas atomic.Uint64 // the address of the heap's table of arenas, once it has been found
@@ -79,9 +79,6 @@ func readProgram(exe io.ReaderAt) (*program, error) {
 		return nil, elf.ErrNoSymbols
 	}
 	p.code, p.loaded = code.SectionHeader, image.Range{Addr: loads[0].Addr, Size: loads[len(loads)-1].End() - loads[0].Addr}
-	if woven, err := token.Locate(file); err == nil {
-		p.records = woven.Core
-	}
 	return p, p.findTables(file)
 }
 
@@ -105,13 +102,19 @@ func (p *program) findTables(file *elf.File) error {
 		{"runtime.text", &p.text}, {"runtime.pclntab", &p.functions}, {"go:func.*", &p.funcData},
 		{"runtime.types", &p.types}, {"runtime.etypes", &p.typesEnd}, {"runtime.firstmoduledata", &p.module},
 		{"runtime.allgs", &p.allGoroutines}, {"runtime.gcBgMarkWorkerCount", &p.markWorkers}, {"runtime.mheap_", &p.heap.Addr},
-		{"runtime.gcphase", &p.phase}, {"runtime.lullCycles", &p.cycles},
+		{"runtime.gcphase", &p.phase},
 	}
+	const maps = "internal/runtime/maps." // since Go 1.27
+	all := append([]place{
+		{"runtime.lullCycles", &p.cycles},
+		{"runtime.useAeshash", &p.seeds.UsesAES}, {"runtime.aeskeysched", &p.seeds.Schedule}, {"runtime.hashkey", &p.seeds.Fallback},
+		{maps + "UseAeshash", &p.seeds.UsesAES}, {maps + "aeskeysched", &p.seeds.Schedule}, {maps + "hashkey", &p.seeds.Fallback},
+	}, wanted...)
 	for symbol := range table.All() {
 		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC && symbol.Size > 0 && p.text != 0 {
 			continue
 		}
-		for _, w := range wanted {
+		for _, w := range all {
 			if table.IsNamed(symbol, w.name) {
 				if *w.addr = symbol.Value; w.addr == &p.heap.Addr {
 					p.heap.Size = symbol.Size
@@ -120,7 +123,7 @@ func (p *program) findTables(file *elf.File) error {
 		}
 	}
 	for _, w := range wanted {
-		if *w.addr == 0 && w.addr != &p.cycles {
+		if *w.addr == 0 {
 			return fmt.Errorf("the binary has no symbol %s", w.name)
 		}
 	}

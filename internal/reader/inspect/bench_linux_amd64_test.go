@@ -9,9 +9,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
-	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/target"
-	"lull.example/lull/internal/token"
 )
 
 var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad, TestSymbolsMatchDelves and TestEveryFunctionCanBeAnalysed; for the last it must keep running")
@@ -62,28 +60,6 @@ func BenchmarkStack(b *testing.B) {
 	b.Run("later", func(b *testing.B) {
 		for b.Loop() {
 			read()
-		}
-	})
-}
-
-// BenchmarkParked measures what keeps a thread parked.
-func BenchmarkParked(b *testing.B) {
-	x := start(b, woven)
-	const condition = "home.Zip/2 == 21 && ctx != nil || limit == 0"
-	_, found := x.arm(trap.Capture, mark("work"), condition)
-	x.traps.SetParkLimit(time.Hour)
-	x.send("request", 0)
-	hit, _ := x.next()
-	b.Run("capture", func(b *testing.B) {
-		for b.Loop() {
-			_, done, err := x.Capture(hit, func(token.Token) {})
-			must.Succeed(b, err)
-			done()
-		}
-	})
-	b.Run("condition", func(b *testing.B) {
-		for b.Loop() {
-			equal(b, condition, must.Get(x.Test(found, hit)), true)
 		}
 	})
 }

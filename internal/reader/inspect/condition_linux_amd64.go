@@ -31,8 +31,5 @@ func (p *Process) Test(location *Location, hit trap.Hit) (met bool, err error) {
 		met, err = s.typed().Test(rest)
 		return err
 	})
-	if err != nil && st.mem.refused > 0 {
-		return false, trap.ErrNotParked
-	}
 	return met, err
 }

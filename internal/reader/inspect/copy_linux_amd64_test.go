@@ -25,9 +25,7 @@ type recording struct {
 }
 
 func (x *subject) copier() *copier.Process {
-	exe, identity := must.Get(x.file.OpenBinary()), x.file.Identity()
-	defer exe.Close()
-	p := must.Get(copier.Open(x.cmd.Process.Pid, x.file, exe, string(identity.Build), identity.Entry))
+	p := must.Get(copier.Open(x.cmd.Process.Pid, x.file))
 	if !p.HasRoots() {
 		p.SetRoots(must.Get(x.build.Roots()))
 	}
@@ -48,7 +46,7 @@ func (x *subject) parkAt(location string, command ...any) trap.Hit {
 
 func (x *subject) copyHit(hit trap.Hit, options copier.Options) recording {
 	x.t.Helper()
-	m, err := x.copier().Hit(x.file, hit, options)
+	m, err := x.copier().Hit(hit, options)
 	must.Succeed(x.t, err)
 	return x.open(m)
 }
@@ -229,7 +227,7 @@ func BenchmarkCopy(b *testing.B) {
 				b.Run(fmt.Sprintf("%s/%s/%dK", age, method, size>>10), func(b *testing.B) {
 					var m *image.Image
 					for b.Loop() {
-						m = must.Get(p.Hit(x.file, hit, copier.Options{Size: size}))
+						m = must.Get(p.Hit(hit, copier.Options{Size: size}))
 						m.Pack()
 					}
 					r, found := x.open(m), 0

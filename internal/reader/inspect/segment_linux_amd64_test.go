@@ -11,8 +11,8 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/token"
 )
 
 // callers follows the links of a segment, all of which lead back into the subject.
@@ -83,14 +83,12 @@ func TestWaitingGoroutinesAreShown(t *testing.T) {
 		x.arm(trap.Capture, mark("work"), "")
 		x.send(command)
 		hit, _ := x.next()
-		segment, done, err := x.Capture(hit, func(token.Token) {})
-		must.Succeed(t, err)
+		x.freeze()
+		segment := x.copyHit(hit, copier.Options{}).Segment
 		equal(t, command, outline(x.callers(segment)), want)
 		if last := segment.Frames[len(segment.Frames)-1]; command == "poller" && (last.Tie != api.StartedBy || !last.Unproven) {
 			t.Errorf("the poller's starter is shown as %+v", last)
 		}
-		done()
-		x.freeze()
 		equal(t, command+", frozen", outline(x.callers(must.Get(x.AtHit(hit, api.Detail{})))), want)
 	}
 }
@@ -114,11 +112,9 @@ func TestCaptureOfAThreadThatGoesOn(t *testing.T) {
 		x.send("request", 0)
 		hit, _ := x.next()
 		time.Sleep(wait)
-		segment, done, err := x.Capture(hit, func(token.Token) {})
-		done()
+		segment := x.copyHit(hit, copier.Options{}).Segment
 		x.traps.Release(hit)
 		x.answer()
-		must.Succeed(t, err)
 		equal(t, "stack", outline(segment.Frames), "work serve")
 		equal(t, "home", variable(segment.Frames[0].Locals, "home").Value, `*main.Address {City: "fresh", Zip: 42}`)
 	}

@@ -1,0 +1,93 @@
+package agent
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"lull.example/lull/internal/hostapi"
+)
+
+// How often one breakpoint may have a reader test its condition, on each host.
+const testsPerSecond, testBurst = 100, 200
+
+var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which can test %d passes a second on a host with CPU to spare; "+
+	"set it again with a first term that the process can test, or with --mine", testsPerSecond)
+
+// suspensions follows the breakpoints whose conditions need a reader. No pass goes untested in silence:
+// its owner is told why, and a breakpoint that is passed too often is disarmed.
+type suspensions struct {
+	tell func()
+
+	mu   sync.Mutex
+	byID map[int]*standing
+}
+
+type standing struct {
+	tests     *rate.Limiter
+	warning   string
+	suspended bool
+}
+
+func (s *suspensions) edit(id int, change func(*standing)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byID == nil {
+		s.byID = map[int]*standing{}
+	}
+	if s.byID[id] == nil {
+		s.byID[id] = &standing{tests: rate.NewLimiter(testsPerSecond, testBurst)}
+	}
+	change(s.byID[id])
+}
+
+func (s *suspensions) allows(id int) (allowed bool) {
+	s.edit(id, func(b *standing) { allowed = b.tests.Allow() })
+	return allowed
+}
+
+// warn keeps the first reason that a pass could not be tested.
+func (s *suspensions) warn(id int, why string) {
+	s.edit(id, func(b *standing) {
+		if b.warning == "" {
+			b.warning = "its condition could not be evaluated on some passes: " + why
+			go s.tell()
+		}
+	})
+}
+
+func (s *suspensions) of(id int) (b standing) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if found := s.byID[id]; found != nil {
+		b = *found
+	}
+	return b
+}
+
+// keepOnly forgets all other breakpoints.
+func (s *suspensions) keepOnly(intents map[int]hostapi.Intent) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.byID, func(id int, _ *standing) bool { _, stands := intents[id]; return !stands })
+}
+
+func (a *agent) suspend(id int) {
+	a.suspensions.edit(id, func(b *standing) {
+		if !b.suspended {
+			b.suspended, b.warning = true, suspendedNote
+			go a.armAll()
+		}
+	})
+}
+
+// heed reports whether a pass met its condition, and tells the owner if that has no value.
+func (a *agent) heed(id int, reading hostapi.Reading) (met bool) {
+	if !reading.Met && reading.Problem != "" {
+		a.losses.add(id)
+		a.suspensions.warn(id, reading.Problem)
+	}
+	return reading.Met
+}

@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// copyPatience is how long a caller's host has to answer. It includes the time for that host to stop.
+	copyPatience = 2 * time.Second
+	// Once a stack has this many bytes, its further callers get images of the usual size.
+	largeStack = 2 * image.MaxSize
+)
+
+// readImage asks a reader about one part of a recorded stack.
+func readImage[Request, Reply any](ctx context.Context, c *coordinator, method rpc.Method[readerapi.InImage[Request], Reply], part image.Part, request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	build, in := target.BuildID(part.Build), readerapi.InImage[Request]{Part: part, Request: request}
+	twins := []resident{c.hosts.find(part.Incarnation)}
+	if twins[0].link == nil {
+		twins = c.hosts.residents(func(p api.Process) bool { return p.Build == part.Build })
+	}
+	for _, twin := range twins {
+		if twin.link.ctx.Err() == nil {
+			in.Twin = &readerapi.Subject{Process: twin.Process, Agent: twin.link.contact}
+			c.readers.Offer(build, twin.link.client)
+			break
+		}
+	}
+	return readers.Call(ctx, c.readers, build, method, in)
+}
+
+// copyCallers passes each caller's image from its host to the hit's, unread. A captured request's reply waits for this.
+func (c *coordinator) copyCallers(ctx context.Context, request hostapi.CallersRequest) (hostapi.CallerList, error) {
+	asking, err := c.hosts.calling(ctx)
+	if err != nil {
+		return hostapi.CallerList{}, err
+	}
+	var size atomic.Int64
+	list := climbCopies(ctx, request.Origin, func(ctx context.Context, link token.Link) hostapi.Copied {
+		ctx, cancel := context.WithTimeout(ctx, copyPatience)
+		defer cancel()
+		process, purpose := c.hosts.find(uint64(link.Incarnation)), request.Purpose
+		if size.Load() > largeStack {
+			purpose.Size = 0
+		}
+		copied, err := ask(ctx, hostapi.CopyCaller, process, hostapi.CopyRequest{Purpose: purpose, Link: link})
+		if size.Add(int64(len(copied.Part.Image))); err != nil {
+			copied.Part = image.Part{Process: process.Name, Gap: string(c.missing(process, err).Frames[0].Gap)}
+		}
+		return copied
+	})
+	if request.First != nil {
+		c.fresh.arrive(request.Stop, asking.name, append(image.Stack{*request.First}, list.Callers...))
+	}
+	return list, nil
+}
+
+// climbCopies copies each caller above a request once.
+func climbCopies(ctx context.Context, from hostapi.Origin, copyAt func(context.Context, token.Link) hostapi.Copied) (list hostapi.CallerList) {
+	var copies sync.Map
+	links := stitch.Callers(ctx, from.Outline(), func(ctx context.Context, link token.Link) (api.Segment, error) {
+		copied := copyAt(ctx, link)
+		copied.Part.Link = link
+		copies.Store(link, copied)
+		return hostapi.Origin{Caller: copied.Part.Caller, Above: copied.Part.Above, Missing: copied.Part.Image == nil}.Outline(), nil
+	})
+	for _, link := range links {
+		found, _ := copies.Load(link)
+		copied := found.(hostapi.Copied)
+		list.Callers, list.Wait = append(list.Callers, copied.Part), max(list.Wait, copied.Wait)
+	}
+	return list
+}
+
+// readPasses fails as a whole if no reader answers, and the agent then keeps its passes for later.
+func (c *coordinator) readPasses(ctx context.Context, request hostapi.PassList) (hostapi.ReadingList, error) {
+	const atOnce = 4
+	if _, err := c.hosts.calling(ctx); err != nil {
+		return hostapi.ReadingList{}, err
+	}
+	list := hostapi.ReadingList{Readings: make([]hostapi.Reading, len(request.Passes))}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(atOnce)
+	for i, pass := range request.Passes {
+		reads.Go(func() (err error) {
+			list.Readings[i], err = readImage(ctx, c, readerapi.ImagePass, pass.Part, readerapi.PassRequest{Test: pass.Test, Log: pass.Log})
+			if err == nil || rpc.CodeOf(err) == rpc.Unavailable || ctx.Err() != nil {
+				return err
+			}
+			list.Readings[i] = hostapi.Reading{Met: pass.Test == "", Problem: err.Error()}
+			return nil
+		})
+	}
+	return list, reads.Wait()
+}
+
+func (c *coordinator) getRoots(ctx context.Context, process api.Process) (image.Roots, error) {
+	link, err := c.hosts.calling(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.roots.Get(process.Build, func() (image.Roots, error) {
+		return read(c.ctx, c, readerapi.Roots, resident{process, link}, api.None{})
+	})
+}

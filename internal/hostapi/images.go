@@ -1,0 +1,83 @@
+package hostapi
+
+import (
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/token"
+)
+
+// Calls from an agent to the coordinator.
+var (
+	// Callers has the callers of a request copied by their own hosts.
+	Callers = rpc.NewMethod[CallersRequest, CallerList]("host/callers")
+	// ReadPasses has a reader evaluate conditions and messages on images.
+	ReadPasses = rpc.NewMethod[PassList, ReadingList]("host/read-passes")
+	// GetRoots has a reader list the roots of a process's build.
+	GetRoots = rpc.NewMethod[api.Process, image.Roots]("host/roots")
+)
+
+// CopyCaller, from the coordinator, makes an image of the goroutines that wait on a call.
+var CopyCaller = rpc.NewMethod[CopyRequest, Copied]("agent/copy-caller")
+
+// A Purpose says which hit some images are for.
+type Purpose struct {
+	Breakpoint int `json:"breakpoint"`
+	Size       int `json:"size,omitempty"` // of each image
+	// Stop is the hit's id if the fleet is stopping for it. Each process is then frozen first.
+	Stop string `json:"stop,omitempty"`
+}
+
+// CallersRequest names the calls above a request.
+type CallersRequest struct {
+	Purpose
+	Origin Origin `json:"origin"`
+	// First is a stop's own part, so that its stack can be read before its agent has reported it.
+	First *image.Part `json:"first,omitempty"`
+}
+
+// A CallerList answers a CallersRequest.
+type CallerList struct {
+	Callers []image.Part `json:"callers,omitempty"`
+	// Wait is the longest that any of their hosts asks the breakpoint to stay away.
+	Wait time.Duration `json:"wait,omitempty"`
+}
+
+// CopyRequest names a call.
+type CopyRequest struct {
+	Purpose
+	Link token.Link `json:"link"`
+}
+
+// Copied answers a CopyRequest.
+type Copied struct {
+	Part image.Part    `json:"part"`
+	Wait time.Duration `json:"wait,omitempty"`
+}
+
+// A Pass is the image of a thread at a breakpoint, and what to evaluate there.
+type Pass struct {
+	Part image.Part `json:"part"`
+	Test string     `json:"test,omitempty"` // what the process could not test of the condition
+	Log  string     `json:"log,omitempty"`
+}
+
+// A PassList is some passes of one host.
+type PassList struct {
+	Passes []Pass `json:"passes"`
+}
+
+// A Reading is what came of a Pass.
+type Reading struct {
+	Met     bool   `json:"met,omitempty"`
+	Message string `json:"message,omitempty"`
+	// Problem says why the condition has no value or, if Met, why there is no message.
+	Problem string `json:"problem,omitempty"`
+}
+
+// A ReadingList has a Reading for each pass.
+type ReadingList struct {
+	Readings []Reading `json:"readings"`
+}

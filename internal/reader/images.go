@@ -1,0 +1,65 @@
+package reader
+
+import (
+	"context"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/target"
+)
+
+func (r *reader) roots(ctx context.Context, about readerapi.About[api.None]) (image.Roots, error) {
+	build, err := r.shelf.get(ctx, target.BuildID(about.Subject.Build))
+	if err != nil {
+		return nil, err
+	}
+	return build.Roots()
+}
+
+// inImage returns the handler of a call that reads an image.
+func inImage[Request, Reply any](r *reader, read func(*inspect.Process, *image.Image, Request) (Reply, error)) func(context.Context, readerapi.InImage[Request]) (Reply, error) {
+	return func(ctx context.Context, in readerapi.InImage[Request]) (reply Reply, err error) {
+		build, err := r.shelf.get(ctx, target.BuildID(in.Part.Build))
+		if err != nil {
+			return reply, err
+		}
+		m, err := in.Part.Image.Unpack()
+		if err != nil {
+			return reply, err
+		}
+		return read(build.Open(&target.Copy{Image: m, Incarnation: in.Part.Incarnation, FindSource: func(query target.SourceQuery) (string, error) {
+			if in.Twin == nil {
+				return "", target.ErrNotAsked
+			}
+			agent, _ := r.agents.get(in.Twin.Agent)
+			return findSource(ctx, agent, in.Twin.Incarnation, query)
+		}}), m, in.Request)
+	}
+}
+
+func imageLocals(p *inspect.Process, _ *image.Image, place api.Place) (api.VariableList, error) {
+	variables, err := p.Locals(place)
+	return api.VariableList{Variables: variables}, err
+}
+
+func imageEval(p *inspect.Process, _ *image.Image, request readerapi.EvalRequest) (api.Variable, error) {
+	return p.Eval(request.Place, request.Expr, request.Page)
+}
+
+func imagePass(p *inspect.Process, m *image.Image, request readerapi.PassRequest) (reading hostapi.Reading, err error) {
+	if reading.Met = true; request.Test != "" && m.Thread != nil {
+		at := &inspect.Location{Tests: map[uint64]string{m.Thread.PC: request.Test}, Depths: map[uint64]int{m.Thread.PC: m.Thread.Depth}}
+		reading.Met, err = p.Test(at, trap.Hit{})
+	}
+	if err == nil && reading.Met && request.Log != "" {
+		reading.Message, err = p.Log(trap.Hit{}, request.Log)
+	}
+	if err != nil {
+		reading.Problem = err.Error()
+	}
+	return reading, nil
+}
