@@ -14,13 +14,6 @@ import (
 	"sync/atomic"
 )
 
-func init() {
-	commands["shop"] = shop
-	commands["reuse"] = reuse
-	commands["long"] = long
-	commands["tear"] = tear
-}
-
 type customerKey struct{}
 
 type basketLine struct {
