@@ -11,8 +11,10 @@ type BreakpointSpec struct {
 	// Location is "file.go:LINE", a function, "panic" or "fatal".
 	Location  string `json:"location"`
 	Condition string `json:"condition,omitempty"`
-	// InModule is the location's file as its module's path and its path in that, if the client has the file.
+	// If the location has the full path of a file that the client has, InModule is that
+	// file's import path and OwnCopy identifies the statement on that line of it.
 	InModule string `json:"in_module,omitempty"`
+	OwnCopy  string `json:"own_copy,omitempty"`
 	// HitCondition tests the fleet-wide count: "5", "== 5", ">= 5", "< 5", "% 5" and so on.
 	HitCondition string `json:"hit_condition,omitempty"`
 	// Times, if not zero, clears the breakpoint after so many hits in the whole fleet.

@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"path"
 	"slices"
 	"strings"
 )
@@ -11,6 +12,8 @@ import (
 type SourceRequest struct {
 	Process string `json:"process"`
 	File    string `json:"file"`
+	// Sum is the frame's SourceSum. The process may run another build by now.
+	Sum string `json:"sum,omitempty"`
 	// MarksOnly leaves out the text, so the answer comes even if the process's host lacks the file.
 	MarksOnly bool `json:"marks_only,omitempty"`
 }
@@ -56,3 +59,11 @@ func (m SourceMarks) Fit(text string) bool {
 	return !slices.ContainsFunc(m.Code, func(n int) bool { return line(n) == "" || strings.HasPrefix(line(n), "//") }) &&
 		!slices.ContainsFunc(m.Funcs, func(n int) bool { return !strings.Contains(line(n), "func") })
 }
+
+// ChangedSource is the notice for a text that does not fit its build.
+func ChangedSource(file string) string {
+	return path.Base(file) + " has changed since the program was built, so these may not be the lines that it runs"
+}
+
+// OtherCopy is in every message about a user's file that does not fit a build.
+const OtherCopy = "is not the one that was built"

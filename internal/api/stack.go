@@ -35,17 +35,18 @@ type Place struct {
 
 // A Frame is one function call, or a gap.
 type Frame struct {
-	Gap      Gap        `json:"gap,omitempty"`
-	Process  string     `json:"process"`
-	Group    string     `json:"group,omitempty"`
-	Host     string     `json:"host,omitempty"`
-	Function string     `json:"function,omitempty"`
-	File     string     `json:"file,omitempty"`
-	Line     int        `json:"line,omitempty"`
-	Library  bool       `json:"library,omitempty"`
-	Hop      int        `json:"hop"` // network calls between this frame and the innermost one
-	Place    Place      `json:"place,omitzero"`
-	Locals   []Variable `json:"locals,omitzero"` // arguments first
+	Gap       Gap        `json:"gap,omitempty"`
+	Process   string     `json:"process"`
+	Group     string     `json:"group,omitempty"`
+	Host      string     `json:"host,omitempty"`
+	Function  string     `json:"function,omitempty"`
+	File      string     `json:"file,omitempty"`
+	Line      int        `json:"line,omitempty"`
+	SourceSum string     `json:"source_sum,omitempty"` // of File as it was built, if that is the program's own
+	Library   bool       `json:"library,omitempty"`
+	Hop       int        `json:"hop"` // network calls between this frame and the innermost one
+	Place     Place      `json:"place,omitzero"`
+	Locals    []Variable `json:"locals,omitzero"` // arguments first
 	// Tie is empty in a hop's first goroutine, if that waits on the call.
 	Tie Tie `json:"tie,omitempty"`
 	// Unproven says that the frame is reached only through StartedBy, and so may be another request's.

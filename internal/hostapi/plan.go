@@ -25,6 +25,7 @@ const PlanPoll = 500 * time.Millisecond
 type Goal struct {
 	Location  string `json:"location"`
 	InModule  string `json:"in_module,omitempty"`
+	OwnCopy   string `json:"own_copy,omitempty"`
 	AnyGroup  bool   `json:"any_group,omitempty"`
 	Statement string `json:"statement,omitempty"`
 	Condition string `json:"condition,omitempty"`
@@ -33,7 +34,7 @@ type Goal struct {
 
 // Goal returns what the intent's plans are made from.
 func (i Intent) Goal() Goal {
-	return Goal{Location: i.Location, InModule: i.InModule, AnyGroup: i.Group == api.AnyGroup, Statement: i.Statement, Condition: i.Condition, Log: i.Log}
+	return Goal{Location: i.Location, InModule: i.InModule, OwnCopy: i.OwnCopy, AnyGroup: i.Group == api.AnyGroup, Statement: i.Statement, Condition: i.Condition, Log: i.Log}
 }
 
 // PlanRequest asks for the plan of a process's build. The coordinator may not know the process yet.

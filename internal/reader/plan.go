@@ -20,7 +20,7 @@ func (r *reader) plan(ctx context.Context, about readerapi.About[hostapi.Goal]) 
 }
 
 func planOf(p *inspect.Process, goal hostapi.Goal) hostapi.Plan {
-	spec := api.BreakpointSpec{Location: goal.Location, InModule: goal.InModule}
+	spec := api.BreakpointSpec{Location: goal.Location, InModule: goal.InModule, OwnCopy: goal.OwnCopy}
 	if goal.AnyGroup {
 		spec.Group = api.AnyGroup
 	}

@@ -41,7 +41,8 @@ func breakCommand() *cobra.Command {
 	client.BreakpointFlags(cmd.Flags(), &spec)
 	return asking(cmd, api.Break, &spec,
 		func(in *invocation) error {
-			if spec.Group, spec.Location = in.args[0], in.args[1]; !spec.Stops() {
+			spec.Group, spec.Location = in.args[0], in.args[1]
+			if client.Locate(&spec); !spec.Stops() {
 				return nil
 			}
 			return warnOfPause(in)
@@ -137,8 +138,8 @@ func stepCommand(kind api.StepKind, summary string) *cobra.Command {
 			in.out.State(state)
 			if hit := state.Hit; hit != nil {
 				// The step is done, with or without its source.
-				if text, err := client.Source(in.ctx, in.connection, hit.Process, hit.File); err == nil {
-					in.out.Source(text, hit.Line, hit.Line, 2)
+				if source, err := client.Source(in.ctx, in.connection, api.Frame{Process: hit.Process, File: hit.File}); err == nil {
+					in.out.Source(source, hit.Line, hit.Line, 2)
 				}
 			}
 		})

@@ -142,11 +142,12 @@ func listCommand() *cobra.Command {
 		if l.Frame, err = client.Frame(in.ctx, c, scope); err != nil {
 			return l, err
 		}
-		l.Text, err = client.Source(in.ctx, c, l.Process, l.File)
+		l.Source, err = client.Source(in.ctx, c, l.Frame)
+		l.Marks = api.SourceMarks{}
 		return l, err
 	}, func(in *invocation, l listing) {
 		in.out.Frame(scope.Frame, l.Frame)
-		in.out.Source(l.Text, l.Line, l.Line, *radius)
+		in.out.Source(l.Source, l.Line, l.Line, *radius)
 	})
 }
 

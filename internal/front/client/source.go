@@ -6,6 +6,7 @@ import (
 	"go/build"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/mod/modfile"
@@ -13,21 +14,58 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/reader/inspect"
 )
 
-// Source returns a file of a process's build: from this machine if it is
-// there, or else from the process's host.
-func Source(ctx context.Context, c *rpc.Client, process, file string) (string, error) {
-	if path, ok := LocalFile(".", file); ok {
-		if text, err := os.ReadFile(path); err == nil {
-			return string(text), nil
+// Source returns the file of a frame: this machine's copy if that fits the build, or else
+// that of the process's host. It has a notice if neither fits, or only the host's.
+func Source(ctx context.Context, c *rpc.Client, frame api.Frame) (api.Source, error) {
+	path, _ := LocalFile(".", frame.File)
+	return SourceNear(ctx, c, frame, path)
+}
+
+// SourceNear is Source with the path of this machine's copy, which is empty if there is none.
+func SourceNear(ctx context.Context, c *rpc.Client, frame api.Frame, path string) (api.Source, error) {
+	request := api.SourceRequest{Process: frame.Process, File: frame.File, Sum: frame.SourceSum}
+	text, errLocal := os.ReadFile(path)
+	local := api.Source{Text: string(text), Marks: api.SourceMarks{Sum: frame.SourceSum}}
+	if errLocal == nil && frame.SourceSum == "" {
+		built, err := api.GetSource.Call(ctx, c, api.SourceRequest{Process: frame.Process, File: frame.File, MarksOnly: true})
+		if local.Marks = built.Marks; err != nil {
+			local.Notice = fmt.Sprintf("your copy of %s could not be compared with the build: %v", filepath.Base(path), err)
 		}
 	}
-	source, err := api.GetSource.Call(ctx, c, api.SourceRequest{Process: process, File: file})
-	if err != nil {
-		return "", fmt.Errorf("no source for %s; run lull inside a checkout of it (%w)", file, err)
+	if errLocal == nil && local.Marks.Fit(local.Text) {
+		return local, nil
 	}
-	return source.Text, nil
+	remote, err := api.GetSource.Call(ctx, c, request)
+	switch {
+	case errLocal != nil && err != nil:
+		return remote, fmt.Errorf("no source for %s; run lull inside a checkout of it (%w)", frame.File, err)
+	case errLocal != nil:
+	case err != nil || remote.Notice != "":
+		local.Notice = api.ChangedSource(frame.File)
+		return local, nil
+	default:
+		remote.Notice = fmt.Sprintf("your copy of %s %s, so this is the host's", filepath.Base(path), api.OtherCopy)
+	}
+	return remote, nil
+}
+
+// Locate adds what this machine knows of a breakpoint's file, if the location has its full path.
+func Locate(spec *api.BreakpointSpec) {
+	colon := strings.LastIndexByte(spec.Location, ':')
+	file := filepath.FromSlash(spec.Location[:max(0, colon)])
+	line, err := strconv.Atoi(spec.Location[colon+1:])
+	if err != nil || !filepath.IsAbs(file) || !IsSource(file) {
+		return
+	}
+	if text, err := os.ReadFile(file); err == nil {
+		spec.OwnCopy = inspect.StatementIn(string(text), line)
+	}
+	if root, module := enclosingModule(filepath.Dir(file)); module != "" && module != "std" {
+		spec.InModule = module + filepath.ToSlash(strings.TrimPrefix(file, root))
+	}
 }
 
 // LocalFile finds a file that a build names, for someone who works in dir. The

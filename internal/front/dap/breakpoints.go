@@ -10,6 +10,7 @@ import (
 	protocol "github.com/google/go-dap"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/render"
 )
 
@@ -29,6 +30,11 @@ func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBrea
 		specs = append(specs, api.BreakpointSpec{
 			Location: fmt.Sprintf("%s:%d", file, a.fromEditor(b.Line)), Condition: b.Condition, HitCondition: b.HitCondition, Log: b.LogMessage,
 		})
+	}
+	for i := range specs {
+		if !fetched {
+			client.Locate(&specs[i])
+		}
 	}
 	key := "file " + file
 	body, err := a.replace(ctx, key, specs)
@@ -88,6 +94,7 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 
 // same reports whether spec asks for b. An editor may name the line that b was moved to.
 func (a *adapter) same(b *breakpoint, spec api.BreakpointSpec) bool {
+	spec.OwnCopy = b.spec.OwnCopy // which changes whenever the file does
 	moved := b.spec
 	if colon := strings.LastIndexByte(moved.Location, ':'); colon >= 0 {
 		moved.Location = fmt.Sprintf("%s:%d", moved.Location[:colon], a.fromEditor(b.view.Line))
@@ -122,7 +129,7 @@ func (a *adapter) describe(b *breakpoint, set api.Breakpoint) {
 	}
 	b.fleetID, b.file = set.ID, set.File
 	b.view.Verified, b.view.Message = set.Armed > 0, render.Escape(strings.Join(problems, "; "))
-	if set.Line != 0 && strings.Contains(b.spec.Location, ":") {
+	if set.Line != 0 && strings.Contains(b.spec.Location, ":") && !strings.Contains(set.Warning, api.OtherCopy) {
 		b.view.Line = a.toEditor(set.Line)
 	}
 }

@@ -58,7 +58,7 @@ func (a *adapter) describeStop(state api.FleetState) protocol.StoppedEventBody {
 	switch hit := state.Hit; {
 	case hit == nil:
 	case hit.Kind == api.HitStep:
-		body.Reason = "step"
+		body.Reason, body.Description = "step", render.Escape(hit.Note)
 	default:
 		body.Reason = "breakpoint"
 		if state.Queued > 0 {

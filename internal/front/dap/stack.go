@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path"
 
 	protocol "github.com/google/go-dap"
@@ -42,6 +43,7 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	sources := map[api.SourceRequest]*protocol.Source{}
 	for i, f := range stack.Frames {
 		if f.Gap != "" {
 			label("%s", render.Gap(f))
@@ -55,9 +57,12 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 		if f.Library && i > 0 && !a.options.ShowLibraryFrames {
 			continue
 		}
+		if sources[fileOf(f)] == nil {
+			sources[fileOf(f)] = a.sourceOf(ctx, fileOf(f))
+		}
 		frame := protocol.StackFrame{
 			Id: a.newID(), Name: render.Escape(fmt.Sprintf("%s [%s]", render.Function(f.Function), f.Process)),
-			Source: a.sourceOf(f), Line: a.toEditor(f.Line), Column: a.firstColumn,
+			Source: sources[fileOf(f)], Line: a.toEditor(f.Line), Column: a.firstColumn,
 		}
 		if f.Library {
 			frame.PresentationHint = "subtle"
@@ -67,13 +72,29 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 	return nil
 }
 
-func (a *adapter) sourceOf(f api.Frame) *protocol.Source {
-	source := &protocol.Source{Name: render.Escape(path.Base(f.File))}
-	if local, ok := a.paths.toEditor(f.File); ok {
+func fileOf(f api.Frame) api.SourceRequest {
+	return api.SourceRequest{Process: f.Process, File: f.File, Sum: f.SourceSum}
+}
+
+func frameIn(file api.SourceRequest) api.Frame {
+	return api.Frame{Process: file.Process, File: file.File, SourceSum: file.Sum}
+}
+
+// sourceOf gives the editor's own file, unless that is not the one that was built and the host's is.
+func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest) *protocol.Source {
+	source := &protocol.Source{Name: render.Escape(path.Base(file.File))}
+	local, ok := a.paths.toEditor(file.File)
+	if own, err := os.ReadFile(local); ok && err == nil {
+		built, _ := client.SourceNear(ctx, a.session.Client, frameIn(file), local)
+		if ok = built.Text == string(own); built.Notice != "" {
+			a.sayf("Note: %s.", built.Notice)
+			source.Origin = render.Escape(built.Notice)
+		}
+	}
+	if ok {
 		source.Path = local
 	} else {
-		source.SourceReference = a.paths.refer(api.SourceRequest{Process: f.Process, File: f.File})
-		source.Origin = "from the service's host"
+		source.SourceReference, source.Origin = a.paths.refer(file), "from the service's host"
 	}
 	return source
 }
@@ -86,6 +107,9 @@ func (a *adapter) source(ctx context.Context, arguments protocol.SourceArguments
 	if !ok {
 		return nil, fmt.Errorf("there is no source %d", arguments.SourceReference)
 	}
-	text, err := client.Source(ctx, a.session.Client, remote.Process, remote.File)
-	return protocol.SourceResponseBody{Content: text, MimeType: "text/x-go"}, err
+	source, err := client.SourceNear(ctx, a.session.Client, frameIn(remote), "")
+	if source.Notice != "" {
+		a.sayf("Note: %s.", source.Notice)
+	}
+	return protocol.SourceResponseBody{Content: source.Text, MimeType: "text/x-go"}, err
 }

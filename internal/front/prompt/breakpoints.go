@@ -55,6 +55,8 @@ func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.Breakp
 			spec.Group = frame.Group
 		}
 		spec.Location = frame.File + ":" + strconv.Itoa(line)
+	} else {
+		client.Locate(&spec)
 	}
 	if spec.Stops() {
 		p.out.Findings(client.PauseWarnings(ctx, p.rpc))

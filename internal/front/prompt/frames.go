@@ -38,9 +38,9 @@ func (p *prompt) visit(ctx context.Context, scope api.Scope) error {
 }
 
 func (p *prompt) source(ctx context.Context, at api.Frame) error {
-	text, err := client.Source(ctx, p.rpc, at.Process, at.File)
+	source, err := client.Source(ctx, p.rpc, at)
 	if err == nil {
-		p.out.Source(text, at.Line, at.Line, radius)
+		p.out.Source(source, at.Line, at.Line, radius)
 	}
 	return err
 }
@@ -127,7 +127,7 @@ func (p *prompt) list(ctx context.Context, args string) error {
 	switch file, line, hasFile := strings.Cut(args, ":"); {
 	case hasFile:
 		if !strings.HasSuffix("/"+at.File, "/"+file) {
-			centre.File = p.knownFile(ctx, file)
+			centre.File, centre.SourceSum = p.knownFile(ctx, file), ""
 		}
 		centre.Line, err = number(line, required)
 	case args != "":
@@ -139,19 +139,19 @@ func (p *prompt) list(ctx context.Context, args string) error {
 	if err != nil {
 		return err
 	}
-	text, err := client.Source(ctx, p.rpc, centre.Process, centre.File)
+	source, err := client.Source(ctx, p.rpc, centre)
 	if err != nil {
 		return err
 	}
 	if centre.File != at.File {
 		marked = 0
 	}
-	if lines := strings.Count(text, "\n"); centre.Line-radius > lines {
+	if lines := strings.Count(source.Text, "\n"); centre.Line-radius > lines {
 		p.listed = api.Frame{}
 		return fmt.Errorf("the file ends at line %d", lines)
 	}
 	p.listed = centre
-	p.out.Source(text, centre.Line, marked, radius)
+	p.out.Source(source, centre.Line, marked, radius)
 	return nil
 }
 

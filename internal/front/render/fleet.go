@@ -28,6 +28,9 @@ func (p *Printer) State(s api.FleetState) {
 		}
 		p.line(append([]span{marked.of("%s", cause), plain.of(": "), strong.of("%s", Function(h.Function)), plain.of(" at %s in ", Position(h.File, h.Line))},
 			where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host})...)...)
+		if h.Kind == api.HitStep && h.Note != "" {
+			p.Warnf("Note: %s.", h.Note)
+		}
 		if s.Queued > 0 && h.Kind != api.HitStep {
 			p.Linef("%s queued in this pause; `continue` shows the next.", Count(s.Queued, "more hit"))
 		}

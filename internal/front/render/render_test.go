@@ -82,7 +82,7 @@ func FuzzNothingSteersATerminal(f *testing.F) {
 			p.Tree(api.Call{Frames: frames})
 			p.Goroutines(api.GoroutineList{Stacks: []api.GoroutineStack{{State: s, Frames: frames}}, Errors: []string{s}}, false)
 			p.Value(v, api.Page{})
-			p.Source(s, 1, 1, 5)
+			p.Source(api.Source{Text: s, Notice: s}, 1, 1, 5)
 			p.Hit(hit)
 			p.Breakpoints([]api.Breakpoint{{BreakpointSpec: api.BreakpointSpec{Group: s, Location: s, Condition: s}, Unarmed: []api.Unarmed{{Process: s, Reason: s}}}})
 			p.Status(api.Status{FleetState: state, Processes: []api.Process{{Name: s, Note: s}}}, false)

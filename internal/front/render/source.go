@@ -2,12 +2,16 @@ package render
 
 import (
 	"strings"
+
+	"lull.example/lull/internal/api"
 )
 
 // Source writes the lines within radius of the centre, and marks the current one.
-func (p *Printer) Source(text string, centre, current, radius int) {
-	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
-	if current > len(lines) {
+func (p *Printer) Source(source api.Source, centre, current, radius int) {
+	lines := strings.Split(strings.TrimSuffix(source.Text, "\n"), "\n")
+	if source.Notice != "" {
+		p.Warnf("Note: %s.", source.Notice)
+	} else if current > len(lines) {
 		p.Warnf("The file has only %s; is it the one that was built?", Count(len(lines), "line"))
 	}
 	for n := max(1, centre-radius); n <= min(len(lines), centre+radius); n++ {

@@ -28,7 +28,7 @@ interface Variable {
 interface Frame {
   gap?: "crashed" | "returned" | "unreachable" | "untraced";
   process: string; group: string; host: string; function: string; file: string; line: number;
-  library?: boolean; hop: number; tie?: string; unproven?: boolean;
+  source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean;
 }
 interface Call { frames: Frame[] | null; title: number; on_path?: boolean; calls?: Call[] }
 interface Scope { hit: string; frame: number }
@@ -45,5 +45,5 @@ interface Methods {
   tree: [{ hit: string }, Call];
   locals: [Scope, { variables: Variable[] | null }];
   eval: [Scope & { expr: string; start?: number }, Variable];
-  source: [{ process: string; file: string }, { text: string }];
+  source: [{ process: string; file: string; sum?: string }, { text: string; notice?: string }];
 }

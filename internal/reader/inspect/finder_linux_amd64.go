@@ -12,6 +12,7 @@ import (
 	"github.com/go-delve/delve/pkg/locspec"
 	"github.com/go-delve/delve/pkg/proc"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/suggest"
 )
 
@@ -94,6 +95,8 @@ func (f finder) findLine(file string, line int, pin pin, closeness int) (found p
 	known, err := pin.in(f.lastingName(file), closeness)
 	if known != nil {
 		line, err = f.follow(*known, file)
+	} else if err == nil && len(pin.Own) > 0 {
+		line, err = f.followOwn(pin.Own[0], file)
 	}
 	if err != nil {
 		return found, err
@@ -101,13 +104,17 @@ func (f finder) findLine(file string, line int, pin pin, closeness int) (found p
 	if found, err = f.placeLine(file, line); err != nil {
 		return found, err
 	}
+	notes := []string{found.note}
 	if known == nil {
 		known = new(f.statementAt(file, line, found.sites[0]))
 		known.Closeness = closeness
 	} else if line != known.Line {
-		found.note = strings.TrimSuffix(fmt.Sprintf("its statement has moved from line %d to %d; %s", known.Line, line, found.note), "; ")
+		notes = append(notes, fmt.Sprintf("its statement has moved from line %d to %d", known.Line, line))
 	}
-	found.statement = encodeStatements(*known)
+	if len(pin.Own) > 0 && known.Sum != "" && pin.Own[0].Sum != known.Sum {
+		notes = append(notes, fmt.Sprintf("your copy of %s %s: its line %d is taken for the build's line %d", path.Base(file), api.OtherCopy, pin.Own[0].Line, known.Line))
+	}
+	found.statement, found.note = encodeStatements(*known), strings.TrimPrefix(strings.Join(notes, "; "), "; ")
 	return found, nil
 }
 

@@ -132,6 +132,9 @@ func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 			continue
 		}
 		frame := api.Frame{File: f.Call.File, Line: max(f.Call.Line, 0), Library: st.libraries.contains(f.Call.File), Place: st.place(depth)}
+		if !frame.Library {
+			frame.SourceSum = st.sumOf(f.Call.File)
+		}
 		if f.Call.Fn == nil {
 			frame.Function = fmt.Sprintf("(code at %#x)", st.process.toProcess(f.Call.PC))
 		} else {

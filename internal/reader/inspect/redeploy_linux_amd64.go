@@ -9,14 +9,14 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 	"golang.org/x/arch/x86/x86asm"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/inject/x86"
 )
 
 // statementAt describes a line that has sites, for other builds.
 func (f finder) statementAt(file string, line int, at site) statement {
-	source := f.source(file)
-	found := statement{File: f.lastingName(file), Line: line, Sum: source.Sum, Passage: source.passageOf(line)}
-	found.Keys = source.passageNamed(found.Passage).keysOf(line)
+	found := f.source(file).statementOn(line)
+	found.File = f.lastingName(file)
 	fn := at.frame.Current.Fn
 	found.Function, found.Offset = fn.Name, line-f.firstLineIn(fn, file)
 	found.Shape = f.shapeOf(fn, file)
@@ -43,6 +43,18 @@ func (f finder) follow(known statement, file string) (int, error) {
 		why = "is in code that has changed, and the build does not show where it went"
 	}
 	return 0, fmt.Errorf("the statement that was at %s:%d when the breakpoint was set %s: set it again for this build", path.Base(file), known.Line, why)
+}
+
+// followOwn returns the line that a statement of the user's copy of a file has in the build.
+func (f finder) followOwn(own statement, file string) (int, error) {
+	source := f.source(file)
+	if source.Sum == own.Sum || source.Lines == nil {
+		return own.Line, nil
+	}
+	if line := source.passageNamed(own.Passage).find(own.Keys); line != 0 {
+		return line, nil
+	}
+	return 0, fmt.Errorf("your copy of %s %s, and its line %d is no statement that the build has", path.Base(file), api.OtherCopy, own.Line)
 }
 
 // firstLineIn returns the first of a file's lines that has code in a function.

@@ -47,10 +47,23 @@ func (s *symbols) rowsIn(file string) map[int][]row {
 // unwritten matches the functions that the compiler makes, which begin on no line with "func".
 var unwritten = regexp.MustCompile(`\.init$|\.map\.init\.\d+$|wrap\d+$|-range\d+|-fm$|^type:|\._C|_cgo`)
 
+// sumOf returns the api.SourceSum of a file as it was built. It is empty in a plain build.
+func (s *symbols) sumOf(file string) string {
+	sum, known := s.sums[file]
+	if !known {
+		if s.sums == nil {
+			s.sums = map[string]string{}
+		}
+		noted, _ := annotation(s.annotations, file)
+		sum, s.sums[file] = noted.Sum, noted.Sum
+	}
+	return sum
+}
+
 // marksOf returns what the build shows of a file's text.
 func (s *symbols) marksOf(file string) (marks api.SourceMarks) {
-	if noted, _ := annotation(s.annotations, file); noted.Sum != "" || path.Ext(file) != ".go" {
-		return api.SourceMarks{Sum: noted.Sum}
+	if sum := s.sumOf(file); sum != "" || path.Ext(file) != ".go" {
+		return api.SourceMarks{Sum: sum}
 	}
 	for line, rows := range s.rowsIn(file) {
 		if slices.ContainsFunc(rows, func(r row) bool { return r.marked }) {

@@ -2,9 +2,6 @@ package inspect
 
 import (
 	"errors"
-	"fmt"
-	"path"
-
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/target"
 )
@@ -23,12 +20,15 @@ func (p *Process) Source(request api.SourceRequest) (found api.Source, err error
 		}
 		return err
 	})
+	if request.Sum != "" {
+		found.Marks = api.SourceMarks{Sum: request.Sum}
+	}
 	if err != nil || request.MarksOnly {
 		return found, err
 	}
 	query.Sum = found.Marks.Sum
 	if found.Text, err = p.findSource(query); err == nil && !found.Marks.Fit(found.Text) {
-		found.Notice = fmt.Sprintf("%s has changed since the program was built, so these may not be the lines that it runs", path.Base(query.File))
+		found.Notice = api.ChangedSource(query.File)
 	}
 	return found, err
 }

@@ -29,6 +29,8 @@ type statement struct {
 // A pin is what a location carries besides the words of its user.
 type pin struct {
 	InModule string `json:"in_module,omitempty"`
+	// Own has the statement as the user's copy of the file has it, if the client could read that.
+	Own []statement `json:"own,omitempty"`
 	// Statements has one for each file that the location has meant.
 	Statements []statement `json:"statements,omitempty"`
 	// AnyGroup says that other programs may have the location in files of their own.
@@ -40,8 +42,18 @@ const pinMark = "\x00"
 // Pinned returns the location to resolve for a breakpoint. With what Agree returned, it
 // means the same statement in every build, on whichever line that is.
 func Pinned(spec api.BreakpointSpec, agreed string) string {
-	encoded, _ := json.Marshal(pin{spec.InModule, decodeStatements(agreed), spec.Group == api.AnyGroup})
+	encoded, _ := json.Marshal(pin{spec.InModule, decodeStatements(spec.OwnCopy), decodeStatements(agreed), spec.Group == api.AnyGroup})
 	return spec.Location + pinMark + string(encoded)
+}
+
+// StatementIn identifies the statement on a line of a text, for api.BreakpointSpec.OwnCopy.
+func StatementIn(text string, line int) string {
+	return encodeStatements(digestOf(text).statementOn(line))
+}
+
+func (w wording) statementOn(line int) statement {
+	passage := w.passageOf(line)
+	return statement{Line: line, Sum: w.Sum, Passage: passage, Keys: w.passageNamed(passage).keysOf(line)}
 }
 
 func unpin(pinned string) (location string, p pin) {

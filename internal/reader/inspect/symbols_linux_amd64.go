@@ -45,6 +45,7 @@ type symbols struct {
 	functions   map[uint64]*function
 	digests     map[string]digest              // by file
 	rows        map[string]map[int][]row       // see rowsIn
+	sums        map[string]string              // see sumOf
 	calls       map[string]map[string][][2]int // see callsIn
 }
 

@@ -1,7 +1,7 @@
 // One hit: its stack across services, a frame's source and variables, and the request's calls.
 
 import { call } from "./api.js";
-import { el, fill, loading, note, panel } from "./dom.js";
+import { el, fill, loading, panel } from "./dom.js";
 import { clockTime, count, gapText, position, shortFunction } from "./text.js";
 import { variables } from "./variables.js";
 
@@ -77,7 +77,8 @@ function stackList(frames, select) {
 /** @param {Frame} frame */
 function sourcePanel(frame) {
   return panel(`${position(frame)} in ${frame.process}`, loading(async () => {
-    const lines = (await call("source", { process: frame.process, file: frame.file })).text.trimEnd().split("\n");
+    const source = await call("source", { process: frame.process, file: frame.file, sum: frame.source_sum });
+    const lines = source.text.trimEnd().split("\n");
     const first = Math.max(1, frame.line - radius);
     const rows = lines.slice(first - 1, frame.line + radius).map((text, i) =>
       el("div", first + i === frame.line ? "current" : "", el("span", "number", String(first + i)), text));
@@ -85,7 +86,8 @@ function sourcePanel(frame) {
     requestAnimationFrame(() => {
       listing.scrollTop = (rows[frame.line - first]?.offsetTop ?? 0) - listing.clientHeight / 2;
     });
-    return [frame.line > lines.length && note("The file is shorter than the one that was built."), listing];
+    const notice = source.notice ?? (frame.line > lines.length && "the file is shorter than the one that was built");
+    return [notice ? el("p", "warning", `Note: ${notice}.`) : false, listing];
   }));
 }
 

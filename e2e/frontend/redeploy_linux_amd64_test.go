@@ -1,0 +1,74 @@
+package frontend
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/google/go-dap"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+const ticker = `package main
+
+import "time"
+
+func main() {
+	for n := 0; ; n++ {
+		println("weigh", n)
+		println("price", n)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+`
+
+// The source is edited under a running service, and then deployed beside it.
+func TestSourceThatHasChangedSinceItsBuild(t *testing.T) {
+	const priceLine = 8
+	fleet := rig.Start(t, fleettest.Config{Hosts: 1})
+	u := user{fleet.Admin, rig.Dir(t)}
+	u.write("go.mod", "module ticker\n")
+	deploy := func(name, text string) string {
+		file, program := u.write("main.go", text), filepath.Join(u.dir, name)
+		build := exec.Command(rig.Lull(), "build", "-buildvcs=false", "-o", program)
+		build.Dir, build.Stderr = u.dir, os.Stderr
+		rig.Check(t, build.Run())
+		rig.Must(fleet.Hosts[0].Launch("ticker", name, program))
+		rig.Until(t, name+" joins", func() bool { return strings.Contains(u.Do("status", "--json"), `"`+name+`"`) })
+		return file
+	}
+	file := deploy("old", ticker)
+	edited := strings.Replace(ticker, "\n", "\n// one\n// two\n", 1)
+	u.write("main.go", edited)
+
+	e := u.openEditor()
+	e.attach(object{})
+	set := e.setBreakpoints(file, dap.SourceBreakpoint{Line: priceLine + 2})[0]
+	equal(t, "the line in the editor", set.Line, priceLine+2)
+	inOrder(t, set.Message, "your copy of main.go is not the one that was built")
+	request[*dap.ConfigurationDoneResponse](e, "configurationDone", nil)
+	await[*dap.StoppedEvent](e)
+	top := e.frames()[0]
+	equal(t, "the line in the build", top.Line, priceLine)
+	inOrder(t, top.Source.Origin, "main.go has changed since the program was built")
+	_, stdout, stderr := u.try("", "list")
+	inOrder(t, stdout+stderr, "main.go has changed since the program was built")
+	inOrder(t, rig.Must(api.GetSource.Call(t.Context(), u.API(), api.SourceRequest{Process: "old", File: file})).Notice, "has changed")
+	e.setBreakpoints(file)
+	request[*dap.ContinueResponse](e, "continue", object{"threadId": 1})
+
+	u.Do("break", "ticker", fmt.Sprint("main.go:", priceLine), "--log", "{n}")
+	deploy("new", edited)
+	deploy("rewritten", strings.Replace(edited, "price", "cost", 1))
+	rig.Until(t, "the new build has a hit", func() bool { return strings.Contains(u.Do("hits"), " new ") })
+	for _, hit := range rig.Ask[api.HitList](u.User, "hits").Hits {
+		equal(t, "the line of a hit in "+hit.Process, hit.Line, map[string]int{"old": priceLine, "new": priceLine + 2}[hit.Process])
+	}
+	rig.Until(t, "the third build is named", func() bool { return strings.Contains(u.Do("breakpoints"), "was changed or removed") })
+}
