@@ -6,19 +6,18 @@ import (
 
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/clock"
-	"lull.example/lull/internal/inject/cputicks"
 	"lull.example/lull/internal/inject/tcptimer"
 	"lull.example/lull/internal/inject/tracee"
 )
 
-// hookWaits makes a new member's C library wait, and its Go runtime count, in fleet time.
-// A member that cannot be hooked still starts.
+// hookWaits makes a new member's C library wait in fleet time. A member whose
+// library cannot be hooked still starts.
 func (a *agent) hookWaits(m *member, t *tracee.Tracee, stub clock.Stub) error {
-	err := errors.Join(cputicks.Install(t), a.libc.Install(t, stub))
+	err := a.libc.Install(t, stub)
 	if err == nil || errors.Is(err, tracee.ErrExited) {
 		return err
 	}
-	slog.Warn("a pause may cut this process's waits short, or show in its profiles", "process", m.Name, "error", err)
+	slog.Warn("a pause may cut this process's waits short", "process", m.Name, "error", err)
 	return nil
 }
 

@@ -12,6 +12,9 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/cputicks"
+	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/trap"
@@ -62,15 +65,10 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	if err != nil {
 		return err
 	}
-	if err := activateCallerContext(t, incarnation); errors.Is(err, token.ErrOtherVersion) {
-		m.Note = err.Error()
-	} else if err != nil && !errors.Is(err, token.ErrNotWoven) {
+	if p.Kind == family.Other {
+		m.Note, m.NotGo = trap.ErrNotGo.Error(), true
+	} else if err := a.prepareGo(m, t, stub); err != nil {
 		return err
-	}
-	if m.traps, err = trap.Install(t, a.dir.trapFile(m.Incarnation), stub); err != nil {
-		m.Note, m.NotGo = err.Error(), errors.Is(err, trap.ErrNotGo)
-	} else {
-		_ = m.traps.Share(t, a.counts.Counters) // or else a breakpoint with a hit count says so
 	}
 	if err := a.hookWaits(m, t, stub); err != nil {
 		return err
@@ -81,6 +79,24 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	}
 	m.listedIn = a.uplink.inventorySerial()
 	a.dir.save(m.memberRecord)
+	return nil
+}
+
+// prepareGo puts in what only a Go program has.
+func (a launchHooks) prepareGo(m *member, t *tracee.Tracee, stub clock.Stub) (err error) {
+	if err := activateCallerContext(t, token.Incarnation(m.Incarnation)); errors.Is(err, token.ErrOtherVersion) {
+		m.Note = err.Error()
+	} else if err != nil && !errors.Is(err, token.ErrNotWoven) {
+		return err
+	}
+	if m.traps, err = trap.Install(t, a.dir.trapFile(m.Incarnation), stub); err != nil {
+		m.Note, m.NotGo = err.Error(), errors.Is(err, trap.ErrNotGo)
+	} else {
+		_ = m.traps.Share(t, a.counts.Counters) // or else a breakpoint with a hit count says so
+	}
+	if err := cputicks.Install(t); err != nil {
+		slog.Warn("pauses will show in this process's mutex and block profiles", "process", m.Name, "error", err)
+	}
 	return nil
 }
 

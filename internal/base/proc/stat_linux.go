@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -117,6 +115,9 @@ func InnerID(tid int) int {
 // FindThread translates the ID of a process's thread from the process's PID
 // namespace to the caller's.
 func FindThread(pid, inner int) (int, error) {
+	if inner == pid && InnerID(pid) == pid {
+		return pid, nil
+	}
 	tids, err := Threads(pid)
 	if err != nil {
 		return 0, err
@@ -177,10 +178,16 @@ func Read(pid int, name string) ([]byte, error) {
 	if err != nil {
 		return nil, goneOr(&fs.PathError{Op: "open", Path: path, Err: err})
 	}
-	file := os.NewFile(uintptr(fd), path)
-	defer func() { _ = file.Close() }()
-	text, err := io.ReadAll(file)
-	return text, goneOr(err)
+	defer func() { _ = unix.Close(fd) }()
+	for text := make([]byte, 0, 2048); ; text = slices.Grow(text, 512) {
+		n, err := unix.Read(fd, text[len(text):cap(text)])
+		if err != nil {
+			return nil, goneOr(&fs.PathError{Op: "read", Path: path, Err: err})
+		}
+		if text = text[:len(text)+n]; n == 0 {
+			return text, nil
+		}
+	}
 }
 
 func goneOr(err error) error {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +18,6 @@ const atSysinfoEhdr = 33 // the vDSO's key in the auxiliary vector
 // A Process is stopped at exec, before it has looked for its vDSO.
 // A *tracee.Tracee is one. Install calls it from its own goroutine only.
 type Process interface {
-	io.ReaderAt
 	io.WriterAt
 	Pid() int
 	MapAnonymous(near uint64, size, prot int) (uint64, error)
@@ -91,13 +89,10 @@ func (p *Page) Install(proc Process) (Stub, error) {
 
 func (p *Page) install(proc Process) (Stub, error) {
 	original, _ := proc.Auxv(atSysinfoEhdr)
-	if original == 0 {
-		return Stub{}, errors.New("the kernel gives processes no vDSO; boot it without vdso=0")
-	}
-	if theirs := timeNamespace(strconv.Itoa(proc.Pid())); theirs != "" && theirs != timeNamespace("self") {
+	if theirs := timeNamespace(proc.Pid()); theirs != "" && theirs != ownTimeNamespace() {
 		return Stub{}, errors.New("the process's time namespace differs from the agent's; run an agent in that namespace")
 	}
-	image, err := readVDSO(proc, original)
+	image, err := kernelVDSO()
 	if err != nil {
 		return Stub{}, err
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
 )
 
 // layoutVersion changes whenever a running stub could not read a new page.
@@ -112,12 +113,14 @@ func pageIdentity() ([32]byte, error) {
 	if err != nil {
 		return [32]byte{}, err
 	}
-	return sha256.Sum256(fmt.Append(nil, layoutVersion, boot, timeNamespace("self"))), nil
+	return sha256.Sum256(fmt.Append(nil, layoutVersion, boot, ownTimeNamespace())), nil
 }
 
+var ownTimeNamespace = sync.OnceValue(func() string { return timeNamespace(os.Getpid()) })
+
 // timeNamespace describes how far a process's real clock is from the host's.
-func timeNamespace(pid string) string {
-	offsets, _ := os.ReadFile("/proc/" + pid + "/timens_offsets") // absent from some kernels
+func timeNamespace(pid int) string {
+	offsets, _ := proc.Read(pid, "timens_offsets") // absent from some kernels
 	return string(offsets)
 }
 

@@ -52,7 +52,7 @@ func (self) Forbidden() uint64 { return 0 }
 // WriteAt spares the vDSO, since tests call the stub by address, and install it many times.
 func (s self) WriteAt(data []byte, addr int64) (int, error) {
 	base, _ := s.Auxv(atSysinfoEhdr)
-	if uint64(addr)-base < must.Get(readVDSO(s, base)).size+1 {
+	if uint64(addr)-base < must.Get(kernelVDSO()).size+1 {
 		return len(data), nil
 	}
 	return s.File.WriteAt(data, addr)

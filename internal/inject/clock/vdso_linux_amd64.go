@@ -9,12 +9,11 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"unsafe"
 
-	"lull.example/lull/internal/base/memo"
+	"golang.org/x/sys/unix"
 )
-
-const largestVDSO = 1 << 20
 
 // A vdso is what is known of the kernel's vDSO. Its code stays as it is, for the stub to call.
 type vdso struct {
@@ -25,29 +24,21 @@ type vdso struct {
 	values  map[string][]int  // where in symbols those offsets are
 }
 
-// vdsos is keyed by ELF header. All processes have the same vDSO.
-var vdsos memo.Cache[*vdso]
-
-func readVDSO(memory io.ReaderAt, base uint64) (*vdso, error) {
-	image := io.NewSectionReader(memory, int64(base), largestVDSO)
-	var header elf.Header64
-	if err := binary.Read(image, binary.LittleEndian, &header); err != nil {
-		return nil, fmt.Errorf("read the vDSO: %w", err)
+// kernelVDSO reads this process's, since all start with the same, and nothing has changed ours.
+var kernelVDSO = sync.OnceValues(func() (*vdso, error) {
+	auxv, err := unix.Auxv()
+	at := slices.IndexFunc(auxv, func(pair [2]uintptr) bool { return pair[0] == atSysinfoEhdr })
+	if at < 0 {
+		return nil, errors.Join(errors.New("the kernel gives processes no vDSO; boot it without vdso=0"), err)
 	}
-	size := min(header.Shoff+uint64(header.Shnum)*uint64(header.Shentsize), largestVDSO) // section headers come last
-	copied := make([]byte, size)
-	if _, err := image.ReadAt(copied, 0); err != nil { // outside the cache, since this process may die
-		return nil, fmt.Errorf("read the vDSO: %w", err)
+	header := *(**elf.Header64)(unsafe.Pointer(&auxv[at][1]))
+	size := header.Shoff + uint64(header.Shnum)*uint64(header.Shentsize) // section headers come last
+	v, err := parseVDSO(unsafe.Slice(&header.Ident[0], size))
+	if err != nil {
+		return nil, fmt.Errorf("parse the vDSO: %w", err)
 	}
-	return vdsos.Get(header, func() (*vdso, error) {
-		clear(copied[min(header.Shoff, size):min(header.Shoff+uint64(header.Shentsize), size)]) // the null section, which package tracee borrows
-		v, err := parseVDSO(copied)
-		if err != nil {
-			return nil, fmt.Errorf("parse the vDSO: %w", err)
-		}
-		return v, nil
-	})
-}
+	return v, nil
+})
 
 func parseVDSO(image []byte) (*vdso, error) {
 	file, err := elf.NewFile(bytes.NewReader(image))

@@ -104,7 +104,7 @@ func (k *Knock) Answered() bool { return k.answered }
 // IsAt reports whether a stopped thread is the one that knocked.
 func (k *Knock) IsAt(regs *unix.PtraceRegs) bool {
 	slot := gateAddress + unsafe.Offsetof(shared{}.slots) + uintptr(k.slot)*unsafe.Sizeof(k.ids)
-	return regs.Rip-hookAddress < pageSize && regs.R9 == k.ids && regs.R8 == uint64(slot)
+	return regs.Rip-hookAddress < uint64(len(hookCode())) && regs.R9 == k.ids && regs.R8 == uint64(slot)
 }
 
 // Exec returns what the thread wants to do, given registers for which IsAt holds.

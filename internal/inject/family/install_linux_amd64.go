@@ -30,14 +30,14 @@ func (g *Gate) Enrol(t *tracee.Tracee, f Family) error {
 		return fmt.Errorf("the group and name take more than %d bytes; shorten them", familyBytes)
 	}
 	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE
-	if _, err = t.Syscall(unix.SYS_MMAP, gateAddress, 2*pageSize, unix.PROT_READ|unix.PROT_EXEC, flags, ^uint64(0), 0); err == nil {
-		_, err = t.Syscall(unix.SYS_MMAP, familyAddress, pageSize, unix.PROT_READ|unix.PROT_WRITE, flags, ^uint64(0), 0)
-	}
-	if err != nil {
+	if _, err := t.Syscalls(
+		tracee.Call{unix.SYS_MMAP, gateAddress, 2 * pageSize, unix.PROT_READ | unix.PROT_EXEC, flags, ^uint64(0)},
+		tracee.Call{unix.SYS_MMAP, familyAddress, pageSize, unix.PROT_READ | unix.PROT_WRITE, flags, ^uint64(0)},
+	); err != nil {
 		return fmt.Errorf("map the exec hook at %#x: %w", gateAddress, err)
 	}
 	image := make([]byte, pageSize, pageSize+len(record))
-	copy(image, hookCode())
+	t.Spare(hookAddress + uint64(copy(image, hookCode())))
 	if _, err := t.WriteAt(append(image, record...), hookAddress); err != nil {
 		return err
 	}

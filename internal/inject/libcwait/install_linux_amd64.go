@@ -179,34 +179,33 @@ func (in *Installer) runLoader(t *tracee.Tracee, loader placed) (libraries []pla
 }
 
 func mapTimers(t *tracee.Tracee) (uint64, error) {
-	const size = unsafe.Sizeof(timerTable{})
-	addr, err := t.MapAnonymous(0, int(size), unix.PROT_READ|unix.PROT_WRITE)
-	if err != nil {
-		return 0, err
+	const size = uint64(unsafe.Sizeof(timerTable{}))
+	calls := []tracee.Call{{unix.SYS_MMAP, 0, size, unix.PROT_READ | unix.PROT_WRITE, unix.MAP_PRIVATE | unix.MAP_ANONYMOUS, ^uint64(0)}}
+	if !t.Sandbox().Forbidden.Has(unix.SYS_MADVISE) { // without it, a fork's timers are left to the kernel
+		calls = append(calls, tracee.Call{unix.SYS_MADVISE, tracee.FirstResult, size, unix.MADV_WIPEONFORK})
 	}
-	_, err = t.Syscall(unix.SYS_MADVISE, addr, uint64(size), unix.MADV_WIPEONFORK)
-	return addr, err
+	results, err := t.Syscalls(calls...)
+	return results[0], err
 }
 
 // patch puts the hook and its detours near the object, then sends each site
 // there. It returns the hook's address.
 func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
-	for _, s := range p.sites {
-		found := make([]byte, len(s.code))
-		if _, err := t.ReadAt(found, int64(p.bias+s.address)); err != nil {
+	spans := make([][]byte, len(p.runs))
+	for i, run := range p.runs {
+		last := run[len(run)-1]
+		spans[i] = make([]byte, last.address-run[0].address+uint64(len(last.code)))
+		if _, err := t.ReadAt(spans[i], int64(p.bias+run[0].address)); err != nil {
 			return 0, err
 		}
-		if !bytes.Equal(found, s.code) {
+		if slices.ContainsFunc(run, func(s site) bool { return !bytes.HasPrefix(spans[i][s.address-run[0].address:], s.code) }) {
 			return 0, fmt.Errorf("%s is not the file that was loaded; start the service again", p.path)
 		}
 	}
 	image := slices.Concat(
 		x86.Between(linked.data, linked.end),
 		unsafe.Slice((*byte)(unsafe.Pointer(&rules)), unsafe.Sizeof(rules)))
-	size := len(image)
-	for _, s := range p.sites {
-		size += len(s.detour(0, 0, 0))
-	}
+	size := len(image) + p.detourBytes
 	base, err := t.MapAnonymous(p.bias+p.sites[0].address, size, unix.PROT_READ|unix.PROT_EXEC)
 	if err != nil {
 		return 0, err
@@ -215,16 +214,19 @@ func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
 	if _, err := binary.Encode(image, binary.LittleEndian, data); err != nil {
 		return 0, err
 	}
-	detours := make([]uint64, len(p.sites))
-	for i, s := range p.sites {
-		detours[i] = base + uint64(len(image))
-		image = append(image, s.detour(p.bias+s.address, detours[i], base+uint64(offsetOf(linked.hook)))...)
+	image = slices.Grow(image, p.detourBytes)
+	for i, run := range p.runs {
+		for _, s := range run {
+			detour := base + uint64(len(image))
+			image = append(image, s.detour(p.bias+s.address, detour, base+uint64(offsetOf(linked.hook)))...)
+			copy(spans[i][s.address-run[0].address:], x86.Jump(p.bias+s.address, detour))
+		}
 	}
 	if _, err := t.WriteAt(image, int64(base)); err != nil {
 		return 0, err
 	}
-	for i, s := range p.sites {
-		if _, err := t.WriteAt(x86.Jump(p.bias+s.address, detours[i]), int64(p.bias+s.address)); err != nil {
+	for i, run := range p.runs {
+		if _, err := t.WriteAt(spans[i], int64(p.bias+run[0].address)); err != nil {
 			return 0, err
 		}
 	}

@@ -14,10 +14,12 @@ type object struct {
 	lowest uint64 // where the start of the file is loaded
 	// loaded is the function that glibc's loader calls for debuggers, before and
 	// after it maps libraries. It is 0 in any other object.
-	loaded uint64
-	state  uint64 // of the loader: _r_debug.r_state
-	sites  []site
-	missed []uint64
+	loaded      uint64
+	state       uint64 // of the loader: _r_debug.r_state
+	sites       []site
+	runs        [][]site // the sites, by unbroken runs of pages: each is read and written at once
+	detourBytes int
+	missed      []uint64
 }
 
 func readObject(r io.ReaderAt) (*object, error) {
@@ -58,6 +60,14 @@ func readObject(r io.ReaderAt) (*object, error) {
 		return nil, err
 	}
 	o.sites, o.missed = text{section.Addr, code, functionStarts(file)}.findSites()
+	const pageSize = 4096
+	for i, s := range o.sites {
+		if i == 0 || s.address/pageSize > o.sites[i-1].address/pageSize+1 {
+			o.runs = append(o.runs, nil)
+		}
+		o.runs[len(o.runs)-1] = append(o.runs[len(o.runs)-1], s)
+		o.detourBytes += len(s.detour(0, 0, 0))
+	}
 	return o, nil
 }
 

@@ -26,24 +26,20 @@ type fileMessage struct {
 	}
 }
 
-// openFile gives the process a descriptor of f. It opens the file itself if it can, which
-// is quicker, and needs no socket.
-func (t *Tracee) openFile(f *os.File) (uint64, error) {
+// opening returns a call with which the process would open f, if it has the same path
+// to it. That is quicker than sendFile, and needs no socket.
+func (t *Tracee) opening(f *os.File) (Call, bool) {
 	ours, err := f.Stat()
 	name, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(f.Fd())))
-	if seen, _ := os.Stat(t.proc("root") + name); err == nil && os.SameFile(ours, seen) {
-		addr, here := t.scratch()-uint64(len(name)), unix.AT_FDCWD
-		if _, err := t.WriteAt([]byte(name+"\x00"), int64(addr)); err != nil {
-			return 0, err
-		}
-		if fd, err := t.Syscall(unix.SYS_OPENAT, uint64(here), addr, unix.O_RDWR|unix.O_CLOEXEC); err == nil {
-			return fd, nil
-		}
+	if seen, _ := os.Stat(t.proc("root") + name); err != nil || !os.SameFile(ours, seen) || len(name) >= scratchBytes {
+		return nil, false
 	}
-	return t.sendFile(f)
+	here := unix.AT_FDCWD
+	_, err = t.WriteAt([]byte(name+"\x00"), int64(t.scratch()))
+	return Call{unix.SYS_OPENAT, uint64(here), t.scratch(), unix.O_RDWR | unix.O_CLOEXEC}, err == nil
 }
 
-// sendFile works whatever the process's user and mounts.
+// sendFile gives the process a descriptor of f, whatever its user and mounts.
 func (t *Tracee) sendFile(f *os.File) (uint64, error) {
 	if err := t.openChannel(); err != nil {
 		return 0, err
@@ -88,19 +84,17 @@ func (t *Tracee) closeChannel() {
 	if c := t.channel; c != nil {
 		t.channel = nil
 		_ = unix.Close(c.ours)
-		t.close(uint64(c.theirs[0]))
-		t.close(uint64(c.theirs[1]))
+		// That fails only if the process has died, which the next operation reports.
+		_, _ = t.Syscalls(Call{unix.SYS_CLOSE, uint64(c.theirs[0])}, Call{unix.SYS_CLOSE, uint64(c.theirs[1])})
 	}
 }
 
-// close closes one of the process's descriptors. That fails only if the process
-// has died, which the next operation reports.
-func (t *Tracee) close(fd uint64) { _, _ = t.Syscall(unix.SYS_CLOSE, fd) }
+const scratchBytes = 256
 
-// scratch returns the address of unused stack, with room for a fileMessage.
+// scratch returns the address of unused stack, with room for a fileMessage or a short path.
 func (t *Tracee) scratch() uint64 {
-	const redZone, room = 128, 128
-	return (t.regs.Rsp - redZone - room) &^ 15
+	const redZone = 128
+	return (t.regs.Rsp - redZone - scratchBytes) &^ 15
 }
 
 // syscallWith runs a system call with *data at scratch, and reads *data back.

@@ -1,8 +1,10 @@
 package tracee
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,30 +19,59 @@ const (
 	noSyscall = ^uint64(0)
 )
 
-// Syscall makes the process run a system call with up to six arguments. If the
-// call itself fails, the error is a unix.Errno. One that the process's seccomp filters
-// forbid is not made.
+// A Call is a system call: its number, and then up to six arguments.
+type Call []uint64
+
+// FirstResult, as a call's first or fifth argument, stands for the result of the first call of its Syscalls.
+const FirstResult = 1 << 63
+
+// Syscall is Syscalls for one call.
 func (t *Tracee) Syscall(number uintptr, args ...uint64) (uint64, error) {
-	if t.sandbox.Forbidden.Has(number) {
-		return 0, fmt.Errorf("%w (number %d)", ErrSandboxed, number)
+	results, err := t.Syscalls(append(Call{uint64(number)}, args...))
+	return results[0], err
+}
+
+// Syscalls makes the process run some system calls, all of them whatever comes of each,
+// in one stop. If a call itself fails, the error is the first unix.Errno. If the process's
+// seccomp filters forbid any, none is made.
+func (t *Tracee) Syscalls(calls ...Call) ([]uint64, error) {
+	const resultAt = 7
+	results, table := make([]uint64, len(calls)), make([][resultAt + 1]uint64, len(calls)+1)
+	for i, call := range calls {
+		if copy(table[i][:], call); t.sandbox.Forbidden.Has(uintptr(call[0])) {
+			return results, fmt.Errorf("%w (number %d)", ErrSandboxed, call[0])
+		}
 	}
-	if err := t.aim(callAndTrap, number, args...); err != nil {
-		return 0, err
+	table[len(calls)][0] = noSyscall
+	regs, size := t.regs, binary.Size(table)
+	regs.Rip, regs.Orig_rax, regs.Rbx, regs.Rbp = t.parking+calling, noSyscall, FirstResult, FirstResult
+	regs.Rsp = t.scratch() - uint64(size)
+	memory := io.NewSectionReader(t, int64(regs.Rsp), int64(size))
+	if err := binary.Write(io.NewOffsetWriter(t, int64(regs.Rsp)), binary.LittleEndian, table); err != nil {
+		return results, err
 	}
-	var regs unix.PtraceRegs
+	t.signal = 0
+	if err := unix.PtraceSetRegs(t.pid, &regs); err != nil {
+		return results, t.failed("set registers", err)
+	}
 	for regs.Rip != t.parking+afterTrap {
 		if err := t.runUntil(unix.PtraceCont, unix.SIGTRAP); err != nil {
-			return 0, err
+			return results, err
 		}
 		if err := unix.PtraceGetRegs(t.pid, &regs); err != nil {
-			return 0, t.failed("read registers", err)
+			return results, t.failed("read registers", err)
 		}
 	}
-	if errno := -regs.Rax; errno >= 1 && errno <= maxErrno {
-		return 0, unix.Errno(errno)
+	err := binary.Read(memory, binary.LittleEndian, table)
+	for i := range results {
+		if results[i] = table[i][resultAt]; err == nil && isErrno(results[i]) {
+			err = unix.Errno(-results[i])
+		}
 	}
-	return regs.Rax, nil
+	return results, err
 }
+
+func isErrno(result uint64) bool { return -result >= 1 && -result <= maxErrno }
 
 // aim readies the process to make a system call at an offset in the parking code.
 func (t *Tracee) aim(offset uint64, number uintptr, args ...uint64) error {
@@ -93,6 +124,7 @@ func (t *Tracee) RunTo(addr uint64) error {
 		return err
 	}
 	t.closeChannel()
+	t.mappings = nil
 	if err := t.resumeWith(t.mask &^ trapBit); err != nil {
 		return err
 	}

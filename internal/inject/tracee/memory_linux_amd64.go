@@ -52,28 +52,62 @@ func (t *Tracee) memoryError(action string, addr int64, err error) error {
 
 // MapAnonymous maps size bytes of private zeroed memory with the given
 // protection. If near is not 0, all of it lies within 1 GiB of that address.
+// Less than a page of code may share one that is already mapped.
 func (t *Tracee) MapAnonymous(near uint64, size, prot int) (uint64, error) {
-	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS
-	if near == 0 {
-		return t.mmap(0, size, prot, flags, noFile, 0)
+	if prot != unix.PROT_READ|unix.PROT_EXEC {
+		return t.mapNear(near, size, prot)
 	}
-	mappings, err := t.Mappings()
-	if err != nil {
-		return 0, err
-	}
-	for _, addr := range gapsNear(mappings, near, uint64(size)) {
-		got, err := t.mmap(addr, size, prot, flags|unix.MAP_FIXED_NOREPLACE, noFile, 0)
-		if err == nil || errors.Is(err, ErrExited) {
-			return got, err
+	for i, m := range t.spare {
+		if m.Start+uint64(size) <= m.End && (near == 0 || max(m.End, near)-min(m.Start, near) < nearLimit) {
+			t.spare = slices.Delete(t.spare, i, i+1)
+			t.Spare(m.Start + uint64(size))
+			return m.Start, nil
 		}
 	}
-	return 0, fmt.Errorf("process %d has no room for %d bytes near %#x", t.pid, size, near)
+	addr, err := t.mapNear(near, size, prot)
+	if err == nil {
+		t.Spare(addr + uint64(size))
+	}
+	return addr, err
+}
+
+// Spare offers MapAnonymous the rest of a page of code, from an address on.
+func (t *Tracee) Spare(from uint64) {
+	const cacheLine = 64
+	t.spare = append(t.spare, Mapping{Start: roundUp(from, cacheLine), End: roundUp(from, pageSize)})
+}
+
+func roundUp(n, unit uint64) uint64 { return (n + unit - 1) &^ (unit - 1) }
+
+func (t *Tracee) mapNear(near uint64, size, prot int) (uint64, error) {
+	const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS
+	if near == 0 {
+		return t.mmap(0, size, prot, flags)
+	}
+	for fresh := t.mappings == nil; ; fresh, t.mappings = true, nil {
+		mappings, err := t.Mappings()
+		if err != nil {
+			return 0, err
+		}
+		for _, addr := range gapsNear(mappings, near, uint64(size)) {
+			got, err := t.mmap(addr, size, prot, flags|unix.MAP_FIXED_NOREPLACE)
+			if err == nil || errors.Is(err, ErrExited) {
+				return got, err
+			}
+			if !fresh { // something has been mapped there since
+				break
+			}
+		}
+		if fresh {
+			return 0, fmt.Errorf("process %d has no room for %d bytes near %#x", t.pid, size, near)
+		}
+	}
 }
 
 // gapsNear lists free addresses within reach of near, best first. Each is at the
 // top of its gap, and those below near come first: the heap grows from above.
 func gapsNear(mappings []Mapping, near, size uint64) []uint64 {
-	size = (size + pageSize - 1) &^ (pageSize - 1)
+	size = roundUp(size, pageSize)
 	reach := (near + nearLimit) &^ (pageSize - 1)
 	var found []uint64
 	bottom := uint64(lowestMap)
@@ -92,20 +126,28 @@ func gapsNear(mappings []Mapping, near, size uint64) []uint64 {
 // protection. If at is not 0, the mapping replaces what is at that address:
 // reserve it with MapAnonymous. The program finds no descriptor of the file.
 func (t *Tracee) MapShared(f *os.File, offset int64, size, prot int, at uint64) (uint64, error) {
-	fd, err := t.openFile(f)
-	if err != nil {
-		return 0, fmt.Errorf("pass %s to process %d: %w", f.Name(), t.pid, err)
-	}
-	defer t.close(fd)
-	flags := unix.MAP_SHARED
+	flags := uint64(unix.MAP_SHARED)
 	if at != 0 {
 		flags |= unix.MAP_FIXED
 	}
-	return t.mmap(at, size, prot, flags, fd, uint64(offset))
+	mapAndClose := func(fd uint64) []Call {
+		return []Call{{unix.SYS_MMAP, at, uint64(size), uint64(prot), flags, fd, uint64(offset)}, {unix.SYS_CLOSE, fd}}
+	}
+	if open, ok := t.opening(f); ok {
+		if results, err := t.Syscalls(append([]Call{open}, mapAndClose(FirstResult)...)...); err == nil {
+			return results[1], nil
+		}
+	}
+	fd, err := t.sendFile(f)
+	if err != nil {
+		return 0, fmt.Errorf("pass %s to process %d: %w", f.Name(), t.pid, err)
+	}
+	results, err := t.Syscalls(mapAndClose(fd)...)
+	return results[0], t.failed("map memory", err)
 }
 
-func (t *Tracee) mmap(addr uint64, size, prot, flags int, fd, offset uint64) (uint64, error) {
-	addr, err := t.Syscall(unix.SYS_MMAP, addr, uint64(size), uint64(prot), uint64(flags), fd, offset)
+func (t *Tracee) mmap(addr uint64, size, prot, flags int) (uint64, error) {
+	addr, err := t.Syscall(unix.SYS_MMAP, addr, uint64(size), uint64(prot), uint64(flags), noFile, 0)
 	return addr, t.failed("map memory", err)
 }
 
@@ -119,8 +161,13 @@ type Mapping struct {
 	Path          string // as the process sees it; may be empty, or a name such as "[vdso]"
 }
 
-// Mappings lists the process's address space in order.
-func (t *Tracee) Mappings() ([]Mapping, error) { return Mappings(t.pid) }
+// Mappings lists the process's address space in order. It may lack what injected calls have mapped.
+func (t *Tracee) Mappings() (_ []Mapping, err error) {
+	if t.mappings == nil {
+		t.mappings, err = Mappings(t.pid)
+	}
+	return slices.Clone(t.mappings), err
+}
 
 // Mappings lists the address space of any process that the caller may trace.
 func Mappings(pid int) ([]Mapping, error) {

@@ -13,11 +13,10 @@ import (
 // A tracee never depends on its tracer to stay alive. Wherever it is stopped, all
 // that it would do on its own is to park: to sleep until Recover comes for it.
 //
-// The code for that, and for injected calls, is written over the first section
-// header of the kernel's vDSO. That is executable, in every process, and unused.
+// The code for that, and for injected calls, is written over the first two section
+// headers of the kernel's vDSO. They are executable, in every process, and unused until it runs.
 var parkingCode = []byte{
-	// callAndTrap: one stop for each injected call. SIGTRAP's handler is park.
-	0x0f, 0x05, // SYSCALL
+	// trap ends some injected calls. SIGTRAP's handler is park.
 	0xcc,       // INT3
 	0xeb, 0x02, // JMP park
 	// callAndPark:
@@ -40,14 +39,29 @@ var parkingCode = []byte{
 	0xeb, 0xd5, // JMP park
 }
 
-// Offsets from the start of parkingCode, which two variables follow.
+// callingCode makes each call of a table on the stack, and puts its result in its last
+// word. BP is FirstResult, and so is BX until there is one.
+var callingCode = []byte{
+	0x58,             // next: POPQ AX
+	0x48, 0x85, 0xc0, // TESTQ AX, AX
+	0x78, 0x100 - (calling + 6), // JMI trap
+	0x5f, 0x5e, 0x5a, 0x41, 0x5a, 0x41, 0x58, 0x41, 0x59, // POPQ DI, SI, DX, R10, R8, R9
+	0x48, 0x39, 0xef, 0x48, 0x0f, 0x44, 0xfb, // CMPQ DI, BP; CMOVQEQ BX, DI
+	0x49, 0x39, 0xe8, 0x4c, 0x0f, 0x44, 0xc3, // CMPQ R8, BP; CMOVQEQ BX, R8
+	0x0f, 0x05, // SYSCALL
+	0x48, 0x39, 0xeb, 0x48, 0x0f, 0x44, 0xd8, // CMPQ BX, BP; CMOVQEQ AX, BX
+	0x59, 0x50, 0x59, // POPQ CX; PUSHQ AX; POPQ CX
+	0xeb, 0x100 - 43, // JMP next
+}
+
+// Offsets from the start of parkingCode, which two variables and callingCode follow.
 const (
-	callAndTrap  = 0
-	afterTrap    = 3
-	callAndPark  = 5
-	park         = 7
-	unfinishedAt = 58 // after the program's signal mask: a byte that is 1 until Detach
-	parkingBytes = 64
+	afterTrap    = 1
+	callAndPark  = 3
+	park         = 5
+	unfinishedAt = 56 // after the program's signal mask: a byte that is 1 until Detach
+	calling      = 64
+	parkingBytes = 128
 )
 
 const (
@@ -77,7 +91,10 @@ func (t *Tracee) findParking(vdso uint64) error {
 // secure makes the process park if its tracer goes, and blocks its signals, which
 // then stay pending while system calls are injected.
 func (t *Tracee) secure() error {
-	image := slices.Concat(parkingCode, binary.LittleEndian.AppendUint64(nil, t.mask), []byte{1})
+	image := slices.Concat(parkingCode, binary.LittleEndian.AppendUint64(nil, t.mask), []byte{1}, make([]byte, calling-unfinishedAt-1), callingCode)
+	if _, err := t.ReadAt(t.displaced[:], int64(t.parking)); err != nil {
+		return err
+	}
 	if _, err := t.WriteAt(image, int64(t.parking)); err != nil {
 		return err
 	}
@@ -111,7 +128,7 @@ func (t *Tracee) commit() error {
 	if err := t.resumeWith(t.mask); err != nil {
 		return err
 	}
-	_, err := t.WriteAt(make([]byte, parkingBytes), int64(t.parking))
+	_, err := t.WriteAt(t.displaced[:], int64(t.parking))
 	return err
 }
 

@@ -33,7 +33,7 @@ const (
 //
 // The kernel ties a tracee to one thread. So its methods may be called only by
 // the goroutine that was given it, which is locked to that thread. The
-// exceptions are Pid, ReadAt, Mappings and OpenExecutable.
+// exceptions are Pid, ReadAt and OpenExecutable.
 //
 // If its tracer dies before Detach, the process parks: it never runs half-patched.
 type Tracee struct {
@@ -46,10 +46,13 @@ type Tracee struct {
 	sandbox    sandbox.State
 	sandboxAt  uint64 // the process's own copy, or 0
 	channel    *channel
-	parking    uint64      // address of parkingCode
-	signal     unix.Signal // the one that it is stopped on its way to take
-	stopQueued bool        // a SIGSTOP of ours is pending
-	stopSent   bool        // another SIGSTOP arrived, and is owed to the program
+	parking    uint64             // address of parkingCode
+	displaced  [parkingBytes]byte // what was there
+	mappings   []Mapping          // since it last ran, or nil
+	spare      []Mapping          // unused ends of the pages of code that we mapped
+	signal     unix.Signal        // the one that it is stopped on its way to take
+	stopQueued bool               // a SIGSTOP of ours is pending
+	stopSent   bool               // another SIGSTOP arrived, and is owed to the program
 }
 
 // Start starts cmd, calls prepare at its exec stop, and lets it run. If prepare
@@ -94,6 +97,7 @@ func (t *Tracee) open() error {
 		return err
 	}
 	if err := t.secure(); err != nil {
+		_, _ = t.WriteAt(t.displaced[:], int64(t.parking))
 		return errors.Join(err, t.resumeWith(t.mask)) // or it would park for good
 	}
 	return nil
@@ -105,6 +109,7 @@ func (t *Tracee) attach() (err error) {
 		return ErrNotAMD64
 	}
 	t.closeOwn()
+	t.mappings, t.spare = nil, nil
 	if t.mem, err = os.OpenFile(t.proc("mem"), os.O_RDWR, 0); err != nil {
 		return err
 	}
