@@ -77,9 +77,7 @@ func (p *process) seize() (excused int) {
 		}
 		switch err := unix.PtraceSeize(tid); {
 		case err == nil, errors.Is(err, unix.EPERM) && proc.Tracer(tid) == unix.Gettid(): // an exec renumbered it
-			if unix.PtraceInterrupt(tid) != nil {
-				_ = unix.PtraceInterrupt(p.pid) // an exec has renumbered it; if it has died, peek says so
-			}
+			_ = unix.PtraceInterrupt(tid) // if it has died, peek says so
 			p.threads = append(p.threads, thread{tid: tid})
 		case errors.Is(err, unix.EPERM):
 			if p.refused(tid) {
@@ -171,13 +169,14 @@ func reapDuringExec(tids []int) (stop func()) {
 
 // settle notes which threads have stopped, and seizes any that were born meanwhile.
 func (p *process) settle() {
-	late := p.collect()
+	overdue := time.Since(p.since) >= kernelGrace
+	late := p.collect(overdue)
 	if p.signalled != nil {
 		p.still = p.hasTakenSignal()
 		p.frozen = p.still
 		return
 	}
-	if len(late) > 0 && (time.Since(p.since) < kernelGrace || slices.ContainsFunc(late, mayRun)) {
+	if len(late) > 0 && (!overdue || slices.ContainsFunc(late, mayRun)) {
 		return
 	}
 	// No thread of ours can start another now, so equal counts mean that we
@@ -198,7 +197,7 @@ func (p *process) settle() {
 }
 
 // collect drops the threads that have ended and returns those yet to stop.
-func (p *process) collect() (late []int) {
+func (p *process) collect(overdue bool) (late []int) {
 	kept := p.threads[:0]
 	for _, th := range p.threads {
 		if !th.stopped {
@@ -214,7 +213,7 @@ func (p *process) collect() (late []int) {
 		kept = append(kept, th)
 	}
 	p.threads = kept
-	if len(late) > 0 && time.Since(p.since) >= execGrace {
+	if len(late) > 0 && overdue {
 		// An exec may be waiting for us to collect the other threads, or may
 		// have renumbered its own before we interrupted it.
 		p.checkKilled()
