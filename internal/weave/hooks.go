@@ -26,7 +26,7 @@ func (files fileSet) has(prefix string) bool {
 func planFor(importPath string, files fileSet) (plan, bool) {
 	switch importPath {
 	case "runtime":
-		return runtimePlan, true
+		return runtimePlan.with(keepHooks...), true
 	case "net":
 		return netPlan, true
 	case "net/textproto":
@@ -58,7 +58,7 @@ func (p plan) with(more ...hook) plan {
 const shelter = "lullShelter(); defer lullUnshelter()"
 
 var runtimePlan = plan{
-	added: []string{"runtime_calls.go", "runtime_goroutines.go", "runtime_requests.go"},
+	added: []string{"runtime_calls.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_requests.go"},
 	hooks: []hook{
 		{in: "g", at: afterField("goid"), code: "lull LullG"}, // these two are in lines of the cache that are hot anyway
 		{in: "g", at: afterField("bubble"), code: "lullCarried *LullCall"},

@@ -42,6 +42,9 @@ func Toolexec(args []string) error {
 		firstFile--
 	}
 	p, ok := planFor(importPath, args[firstFile:])
+	if !ok && isOwn(args[:firstFile], args[firstFile:]) {
+		return compileOwn(args[:firstFile], args[firstFile:])
+	}
 	if !ok {
 		return runTool(args)
 	}
