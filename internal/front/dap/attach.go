@@ -42,6 +42,7 @@ func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error
 		SupportsLogPoints:                 true,
 		SupportsEvaluateForHovers:         true,
 		SupportsClipboardContext:          true,
+		SupportsExceptionInfoRequest:      true,
 		SupportsSetVariable:               true,
 		ExceptionBreakpointFilters: []protocol.ExceptionBreakpointsFilter{
 			{Filter: "panic", Label: "Panics"},

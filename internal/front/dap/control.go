@@ -23,6 +23,7 @@ var errRunning = errors.New("the fleet is running")
 // A stop is what the editor knows of the fleet while that is stopped for its user.
 type stop struct {
 	state      api.FleetState
+	failure    *failure              // nil unless the stop is at a panic or a fatal error
 	frames     []protocol.StackFrame // nil until asked for
 	scopes     map[int]api.Scope     // by frame id; labels have none
 	containers map[int]*container    // by variables reference
@@ -49,11 +50,15 @@ func (a *adapter) followFleet(ctx context.Context) {
 		}
 	case a.stop == nil || a.stop.state.Stop != state.Stop:
 		a.stop = &stop{state: state, scopes: map[int]api.Scope{}, containers: map[int]*container{}}
-		a.event("stopped", a.describeStop(state))
+		if a.stop.failure = a.failureAt(ctx, state.Hit); a.stop.failure != nil {
+			a.sayf("%s: %s: %s", state.Hit.Process, a.stop.failure.kind, a.stop.failure.message)
+		}
+		a.event("stopped", a.stop.describe(a.armed()))
 	}
 }
 
-func (a *adapter) describeStop(state api.FleetState) protocol.StoppedEventBody {
+func (s *stop) describe(armed []*breakpoint) protocol.StoppedEventBody {
+	state := s.state
 	body := protocol.StoppedEventBody{Reason: "pause", ThreadId: thread, AllThreadsStopped: true}
 	switch hit := state.Hit; {
 	case hit == nil:
@@ -64,10 +69,12 @@ func (a *adapter) describeStop(state api.FleetState) protocol.StoppedEventBody {
 		if state.Queued > 0 {
 			body.Description = fmt.Sprintf("Paused on breakpoint; %s queued", render.Count(state.Queued, "more hit"))
 		}
-		armed := a.armed()
 		if i := slices.IndexFunc(armed, func(b *breakpoint) bool { return b.fleetID == hit.Breakpoint }); i >= 0 {
 			body.HitBreakpointIds = []int{armed[i].view.Id}
 		}
+	}
+	if s.failure != nil {
+		body.Reason, body.Description, body.Text = "exception", "Paused on "+s.failure.kind, render.Escape(s.failure.message)
 	}
 	return body
 }
@@ -114,7 +121,7 @@ func (a *adapter) stopAgain(ctx context.Context) {
 	a.afterwards(func() {
 		shown := a.stop
 		if a.followFleet(ctx); shown != nil && a.stop == shown {
-			a.event("stopped", a.describeStop(shown.state))
+			a.event("stopped", shown.describe(a.armed()))
 		}
 	})
 }

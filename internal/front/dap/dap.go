@@ -167,6 +167,7 @@ func (a *adapter) handlerOf(command string) (handler, error) {
 		"next":                    step(api.StepOver),
 		"stepIn":                  step(api.StepInto),
 		"stepOut":                 step(api.StepOut),
+		"exceptionInfo":           (*adapter).exceptionInfo,
 		"threads":                 (*adapter).threads,
 		"stackTrace":              handle((*adapter).stackTrace),
 		"source":                  handle((*adapter).source),

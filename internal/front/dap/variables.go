@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	protocol "github.com/google/go-dap"
 
@@ -32,6 +33,19 @@ func (a *adapter) contain(c container) int {
 	reference := a.newID()
 	a.stop.containers[reference] = &c
 	return reference
+}
+
+// name gives a child a name that no other has, since an editor sets a child by its name.
+// Keys look alike if they are cut short, or are pointers to equal values.
+func (c *container) name(wanted, expr string) string {
+	name := wanted
+	for n := 2; ; n++ {
+		if other, taken := c.exprs[name]; !taken || other == expr && expr != "" {
+			c.exprs[name] = expr
+			return name
+		}
+		name = fmt.Sprintf("%s #%d", wanted, n)
+	}
 }
 
 func (a *adapter) containerAt(reference int) (*container, error) {
@@ -67,9 +81,11 @@ func (a *adapter) variables(ctx context.Context, arguments protocol.VariablesArg
 	if err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(c.exprs, func(_, expr string) bool { return expr == "" }) // so that a second listing has the same names
 	for _, child := range children {
 		view := a.view(c.scope, child)
-		views, c.exprs[view.Name] = append(views, view), child.Expr
+		view.Name = c.name(view.Name, child.Expr)
+		views = append(views, view)
 	}
 	// An editor that does not page opens the rest like a child.
 	if end := page.Start + len(children); indexed && page.Count == 0 && len(children) > 0 && int64(end) < c.value.Len {
@@ -128,8 +144,8 @@ func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArgum
 	}
 	v.Expr = cmp.Or(v.Expr, arguments.Expression)
 	view := a.view(scope, v)
-	if arguments.Context == "hover" && len(view.Value) > longestHover {
-		view.Value = fmt.Sprintf("%.*s…", longestHover, view.Value)
+	if arguments.Context == "hover" {
+		view.Value = shorten(view.Value, longestHover)
 	}
 	return protocol.EvaluateResponseBody{Result: view.Value, Type: view.Type, VariablesReference: view.VariablesReference, IndexedVariables: view.IndexedVariables}, nil
 }
@@ -149,4 +165,11 @@ func (a *adapter) setVariable(ctx context.Context, arguments protocol.SetVariabl
 	}
 	view := a.view(c.scope, v)
 	return protocol.SetVariableResponseBody{Value: view.Value, Type: view.Type, VariablesReference: view.VariablesReference, IndexedVariables: view.IndexedVariables}, nil
+}
+
+func shorten(text string, longest int) string {
+	if len(text) > longest {
+		return fmt.Sprintf("%.*s…", longest, text)
+	}
+	return text
 }
