@@ -60,7 +60,7 @@ func TestLargeValues(t *testing.T) {
 		equal(t, "the value at "+key, right, true)
 	}
 	d.Refused("at most", "print", "table", "--count", "1000000")
-	d.Refused("at most", "print", "1 << 99999999999")
+	d.Refused("invalid shift count", "print", "1 << 99999999999")
 	d.Finish()
 	equal(t, "the reply", <-reply, fmt.Sprint(1<<20+entries))
 }

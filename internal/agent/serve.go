@@ -89,14 +89,16 @@ func (a *agent) links(_ context.Context, link token.Link) (hostapi.Origin, error
 	})
 }
 
-func (a *agent) set(_ context.Context, request hostapi.SetRequest) (api.Variable, error) {
-	return reading(a, request.Place.Incarnation, func(m *member) (api.Variable, error) {
+func (a *agent) set(_ context.Context, request hostapi.SetRequest) (api.None, error) {
+	return reading(a, request.Incarnation, func(m *member) (api.None, error) {
 		a.freezing.Lock()
 		defer a.freezing.Unlock()
-		if !a.frozen {
-			return api.Variable{}, rpc.Errorf(rpc.Conflict, "the fleet is running again")
+		if now, frozen := m.local.Moment(); !a.frozen || !frozen {
+			return api.None{}, errMomentOver
+		} else if now != request.Number {
+			return api.None{}, rpc.Errorf(rpc.Conflict, "%s changed while the assignment was worked out: try it again", m.Name)
 		}
 		defer m.local.Changed()
-		return m.reader.Set(request.Place, request.Target, request.Value)
+		return api.None{}, m.local.Apply(request.Change)
 	})
 }

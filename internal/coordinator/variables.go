@@ -77,5 +77,16 @@ func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Vari
 		return api.Variable{}, err
 	}
 	defer c.forgetStacks()
-	return ask(ctx, hostapi.Set, process, hostapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
+	planned, err := read(ctx, c, readerapi.PlanSet, process, readerapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
+	if err == nil {
+		_, err = ask(ctx, hostapi.Set, process, planned)
+	}
+	if err != nil {
+		return api.Variable{}, err
+	}
+	result, err := read(ctx, c, readerapi.Eval, process, readerapi.EvalRequest{Place: frame.Place, Expr: request.Target})
+	if err != nil { // the assignment may have changed what its own target means
+		return api.Variable{Name: request.Target, Value: "(set, but it cannot be read again: " + err.Error() + ")", Unavailable: true}, nil
+	}
+	return result, nil
 }

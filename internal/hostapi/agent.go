@@ -4,6 +4,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -16,7 +17,7 @@ var (
 	Apply = rpc.NewMethod[ApplyRequest, *Inventory]("agent/apply")
 	// Links says where the caller that waits on a link was called from. It needs no symbols.
 	Links = rpc.NewMethod[token.Link, Origin]("agent/links")
-	Set   = rpc.NewMethod[SetRequest, api.Variable]("agent/set")
+	Set   = rpc.NewMethod[SetRequest, api.None]("agent/set")
 )
 
 // ApplyRequest carries the parts of the orders that the agent does not have yet.
@@ -74,9 +75,8 @@ type Part struct {
 // PartOf packs a segment.
 func PartOf(segment api.Segment) Part { return Part{Origin: OriginOf(segment), Segment: Pack(segment)} }
 
-// SetRequest assigns to a variable.
+// SetRequest makes a change that a reader worked out at a moment.
 type SetRequest struct {
-	Place  api.Place `json:"place"`
-	Target string    `json:"target"`
-	Value  string    `json:"value"`
+	Moment
+	Change target.Change `json:"change"`
 }

@@ -21,6 +21,7 @@ func (r *reader) routes() http.Handler {
 	readerapi.Segment.Handle(mux, limit, r.guard, r.segment)
 	readerapi.Locals.Handle(mux, limit, r.guard, r.locals)
 	readerapi.Eval.Handle(mux, limit, r.guard, r.eval)
+	readerapi.PlanSet.Handle(mux, limit, r.guard, r.planSet)
 	readerapi.Goroutines.Handle(mux, limit, r.guard, r.goroutines)
 	readerapi.Source.Handle(mux, limit, r.guard, r.source)
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
@@ -116,6 +117,13 @@ func (r *reader) locals(ctx context.Context, about readerapi.About[api.Place]) (
 func (r *reader) eval(ctx context.Context, about readerapi.About[readerapi.EvalRequest]) (api.Variable, error) {
 	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.Variable, error) {
 		return p.Eval(about.Request.Place, about.Request.Expr, about.Request.Page)
+	})
+}
+
+func (r *reader) planSet(ctx context.Context, about readerapi.About[readerapi.SetRequest]) (hostapi.SetRequest, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, view hostapi.View) (hostapi.SetRequest, error) {
+		change, err := p.PlanSet(about.Request.Place, about.Request.Target, about.Request.Value)
+		return hostapi.SetRequest{Moment: hostapi.Moment{Incarnation: about.Subject.Incarnation, Number: view.Moment}, Change: change}, err
 	})
 }
 

@@ -32,6 +32,7 @@ var (
 	Segment    = rpc.NewMethod[About[hostapi.SegmentRequest], hostapi.Part]("reader/segment")
 	Locals     = rpc.NewMethod[About[api.Place], api.VariableList]("reader/locals")
 	Eval       = rpc.NewMethod[About[EvalRequest], api.Variable]("reader/eval")
+	PlanSet    = rpc.NewMethod[About[SetRequest], hostapi.SetRequest]("reader/plan-set")
 	Goroutines = rpc.NewMethod[About[api.None], api.GoroutineList]("reader/goroutines")
 	Source     = rpc.NewMethod[About[api.SourceRequest], api.Source]("reader/source")
 	Workers    = rpc.NewMethod[About[WorkersRequest], []stitch.Worker]("reader/workers")
@@ -82,6 +83,13 @@ type Subject struct {
 type About[Request any] struct {
 	Subject Subject `json:"subject"`
 	Request Request `json:"request"`
+}
+
+// SetRequest asks what an assignment would change.
+type SetRequest struct {
+	Place  api.Place `json:"place"`
+	Target string    `json:"target"`
+	Value  string    `json:"value"`
 }
 
 // EvalRequest evaluates an expression. A Place with no goroutine has only globals.

@@ -31,6 +31,8 @@ type Frame interface {
 	// Variable returns nil if no local has the name. The name runtime.curg is the goroutine's g.
 	Variable(name string) *Variable
 	Names() []string
+	// Unknown may say why a name that means nothing here does not.
+	Unknown(name string) error
 }
 
 // A Variable is a local.
@@ -96,6 +98,21 @@ func (e *Expr) Unsure() string {
 
 // IsConstant reports whether the expression is one.
 func (e *Expr) IsConstant() bool { return e.root.kind == literal }
+
+// IsAssignable reports whether the expression names a variable, or a part of one. That
+// includes the parts of a map's element.
+func (e *Expr) IsAssignable() bool {
+	for n := e.root; ; n = n.in[0] {
+		switch {
+		case n.kind == local || n.kind == global || n.kind == deref:
+			return true
+		case n.kind == index && (is[*types.Slice](n.in[0].typ.Underlying()) || is[*types.Map](n.in[0].typ.Underlying())):
+			return true
+		case n.kind != field && (n.kind != index || !is[*types.Array](n.in[0].typ.Underlying())):
+			return false
+		}
+	}
+}
 
 // errNeedsValues says that a type depends on what an interface holds, or on a call's type arguments.
 var errNeedsValues = errors.New("its type is known only when the program gets there")
@@ -258,7 +275,7 @@ func (c *checker) infer(e ast.Expr) (*types.Info, error) {
 func (c *checker) usesShape(e ast.Expr) (found bool) {
 	ast.Inspect(e, func(part ast.Node) bool {
 		name, _ := part.(*ast.Ident)
-		found = found || c.stands[name] != nil && isShape(c.stands[name].typ)
+		found = found || c.stands[name] != nil && IsShape(c.stands[name].typ)
 		return !found
 	})
 	return found

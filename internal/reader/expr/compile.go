@@ -405,7 +405,7 @@ func (c *compiler) descriptorCode(typ types.Type) *cond.Expr {
 	at, described := c.descriptor(typ)
 	record, addr := c.build.Global("runtime.firstmoduledata")
 	base := entryField(record, "types")
-	if !described || at.Module != 0 || base == nil || isShape(typ) {
+	if !described || at.Module != 0 || base == nil || IsShape(typ) {
 		return c.fail(ErrNotInStub)
 	}
 	return cond.Offset(cond.Load(c.global(addr+uint64(base.ByteOffset)), wordSize), int64(at.Offset))

@@ -81,8 +81,8 @@ func (c *checker) checkOperands(n *node) error {
 				return err
 			}
 		case c.Image != nil:
-		case n.kind == deref && is[*types.Named](in.typ) && isShape(in.typ),
-			n.kind == operation && types.IsInterface(in.typ) && isShape(n.in[1-i].typ):
+		case n.kind == deref && is[*types.Named](in.typ) && IsShape(in.typ),
+			n.kind == operation && types.IsInterface(in.typ) && IsShape(n.in[1-i].typ):
 			return errNeedsValues
 		}
 	}

@@ -13,7 +13,7 @@ type MapLayout struct {
 	// In the map. With a DirLen of zero, DirPtr leads to one group.
 	Used, Seed, DirPtr, DirLen, GlobalShift, Writing uint64
 	// In a table.
-	Groups, LengthMask uint64
+	TableUsed, Groups, LengthMask uint64
 	// In a group, which starts with a control byte for each of its slots.
 	GroupSize, Keys, KeyStride, Elems, ElemStride uint64
 	// A slot holds a pointer to a key or an element that is large.
@@ -59,6 +59,7 @@ func (p *Program) MapLayout(typ types.Type) (*MapLayout, error) {
 	}
 	table, _ := field(entry.Type, "dirPtr")
 	groups, at := field(table, "groups")
+	l.TableUsed = offset(table, "used")
 	l.Groups, l.LengthMask = at+offset(groups, "data"), at+offset(groups, "lengthMask")
 	group, _ := field(groups, "data")
 	if pointer, ok := group.(*godwarf.PtrType); ok {

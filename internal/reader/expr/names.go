@@ -52,6 +52,9 @@ func (c *checker) use(v *Variable) (*node, error) {
 	if !slices.Contains(c.expr.Variables, v) {
 		c.expr.Variables = append(c.expr.Variables, v)
 	}
+	if v.Type == nil && v.Missing != nil {
+		return nil, v.Missing
+	}
 	if v.Type == nil {
 		return nil, errNeedsValues
 	}
@@ -339,9 +342,12 @@ func (c *checker) valueOf(e ast.Expr, found meaning, err error) (*node, error) {
 // unknown reports a name that is not in scope, and offers a local that is.
 func (c *checker) unknown(e ast.Expr) error {
 	var names []string
+	root, _, _ := strings.Cut(c.text(e), ".")
 	if c.Frame != nil {
+		if err := c.Frame.Unknown(root); err != nil {
+			return err
+		}
 		names = c.Frame.Names()
 	}
-	root, _, _ := strings.Cut(c.text(e), ".")
 	return fmt.Errorf("there is no variable %s here%s", c.text(e), suggest.Hint(root, names))
 }

@@ -22,7 +22,7 @@ type Build interface {
 	Linked(addr uint64) (uint64, bool)
 	// Constant finds an integer constant. The DWARF has no others, and calls untyped ones int.
 	Constant(name string) (typ godwarf.Type, value int64)
-	// Constants returns the constants of a type.
+	// Constants returns the constants of a type that its own package declares.
 	Constants(typ godwarf.Type) []Constant
 	Function(name string) (entry uint64, params, results []godwarf.Type)
 	Type(name string) godwarf.Type
@@ -109,6 +109,14 @@ func (p *Program) Entry(typ types.Type) godwarf.Type {
 		return entry
 	}
 	return p.build.Type(linkName(typ))
+}
+
+// Lookup finds a type by the linker's name for it, or returns nil.
+func (p *Program) Lookup(name string) types.Type {
+	if entry := p.build.Type(name); entry != nil {
+		return p.TypeOf(entry)
+	}
+	return nil
 }
 
 // Constants returns the named values of a defined integer type.

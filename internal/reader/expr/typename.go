@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 )
 
 // TypeName spells a type with whole import paths, as in *net/http.Request.
@@ -16,7 +18,14 @@ func TypeName(typ types.Type) string { return readable(linkName(typ)) }
 func ShortName(typ types.Type) string { return readable(shorten(linkName(typ))) }
 
 // TypeSource spells a type so that an expression in any scope can use it.
-func TypeSource(typ types.Type) string { return strconv.Quote(linkName(typ)) }
+func (p *Program) TypeSource(typ types.Type) string {
+	if entry := p.entries[typ]; entry != nil && entry.Common().Name != "" { // which has the packages of its fields
+		return strconv.Quote(entry.Common().Name)
+	} else if structure, ok := entry.(*godwarf.StructType); ok {
+		return strconv.Quote(structure.StructName)
+	}
+	return strconv.Quote(linkName(typ))
+}
 
 var (
 	escapedByte = regexp.MustCompile(`%[0-9a-f]{2}`)

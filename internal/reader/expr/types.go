@@ -65,6 +65,9 @@ func (p *Program) convert(entry godwarf.Type) types.Type {
 		return errorType
 	case name == "unsafe.Pointer":
 		return types.Typ[types.UnsafePointer]
+	case name == "go.shape.*uint8" && p.byName[name] == nil: // it stands for every pointer
+		p.byName[name] = newNamed(name, types.Typ[types.UnsafePointer])
+		return p.byName[name]
 	case isLiteral(name):
 		typ := p.underlying(entry)
 		p.entries[typ] = entry
@@ -216,8 +219,8 @@ func isPointer(typ types.Type) bool {
 	return is[*types.Pointer](typ.Underlying()) || typ.Underlying() == types.Typ[types.UnsafePointer]
 }
 
-// isShape reports whether a type only stands for those that generic code is used with.
-func isShape(typ types.Type) bool { return strings.Contains(linkName(typ), shapePrefix) }
+// IsShape reports whether a type only stands for those that generic code is used with.
+func IsShape(typ types.Type) bool { return strings.Contains(linkName(typ), shapePrefix) }
 
 const shapePrefix = "go.shape."
 

@@ -36,11 +36,12 @@ func (a *assignment) changes(p part) bool {
 // A sourceVariable is one declaration's variable.
 type sourceVariable struct {
 	history
-	name        string
-	declaredOn  []int // the variable of a type switch is declared again by each case
-	owner       *functionSource
-	assignments []*assignment
-	isPointer   bool // as far as its declaration shows
+	name         string
+	declaredOn   []int // the variable of a type switch is declared again by each case
+	owner        *functionSource
+	assignments  []*assignment
+	inTypeSwitch bool
+	isPointer    bool // as far as its declaration shows
 }
 
 // changingParts lists the parts that may need a timeline.
@@ -116,6 +117,7 @@ func (f *assignmentFinder) search(fn *functionSource, root ast.Node) {
 		if fn != nil {
 			spellOut(node)
 			f.note(fn, node, around)
+			f.noteChecks(node)
 		}
 		return true
 	})
@@ -203,7 +205,7 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 				for _, clause := range cases.Body.List {
 					v.declaredOn = append(v.declaredOn, fn.lineOf(clause.Pos()), fn.lineOf(clause.(*ast.CaseClause).Colon))
 				}
-				v.declaredOn = slices.Compact(v.declaredOn)
+				v.declaredOn, v.inTypeSwitch = slices.Compact(v.declaredOn), true
 			} else if scope := innermostScope(around); v != nil && scope != ast.Node(fn.body) {
 				v.Until = fn.linesOf(scope).Last
 			}
@@ -215,6 +217,34 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 			fallthrough
 		default:
 			v.assignments = append(v.assignments, a)
+		}
+	}
+}
+
+// noteChecks marks the variables in a use that must be checked.
+func (f *assignmentFinder) noteChecks(node ast.Node) {
+	var base ast.Expr
+	var indexes []ast.Expr
+	switch node := node.(type) {
+	case *ast.IndexExpr:
+		base, indexes = node.X, []ast.Expr{node.Index}
+	case *ast.SliceExpr:
+		base, indexes = node.X, []ast.Expr{node.Low, node.High, node.Max}
+	case *ast.RangeStmt:
+		base = node.X
+	case *ast.TypeAssertExpr:
+		base = node.X
+	default:
+		return
+	}
+	if name, _ := partOf(base); name != nil && f.variables[name.Obj] != nil {
+		f.variables[name.Obj].Indexed = true
+	}
+	for _, index := range slices.DeleteFunc(indexes, func(e ast.Expr) bool { return e == nil }) {
+		for part := range ast.Preorder(index) {
+			if name, ok := part.(*ast.Ident); ok && f.variables[name.Obj] != nil {
+				f.variables[name.Obj].Index = true
+			}
 		}
 	}
 }

@@ -1,23 +1,24 @@
 package inspect
 
 import (
+	"cmp"
 	"debug/dwarf"
-	"errors"
 	"go/token"
 	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
-	"github.com/go-delve/delve/pkg/dwarf/op"
+	"github.com/go-delve/delve/pkg/dwarf/reader"
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/token/abi"
 )
 
-// A frame is one function call, whose variables Delve lists and lull locates.
+// A frame is one function call.
 type frame struct {
-	*proc.EvalScope // with no goroutine, so that it lists the frame's own alone
+	*proc.EvalScope // for its place and its registers
 	process         *Process
 	symbols         *symbols
 	compiled        *proc.Function // that the code is in, if this call is inlined
@@ -26,19 +27,22 @@ type frame struct {
 
 // A binding is a local variable, and where it is.
 type binding struct {
-	name               string
+	name string
+	// typ is nil if only the source has the variable. In generic code it is a shape.
 	typ                godwarf.Type
-	line               int
+	declared           godwarf.Type // which is a pointer if it has escaped
+	line, depth        int
 	argument, shadowed bool
-	entering           bool // captured, and on the closure's first line, where it may not be in the frame yet
 	captured           bool // by a closure, from the function around it
 	escaped            bool // then the pieces are those of a pointer to it
 	unsure             bool // see function.locate
+	resident           bool // in one slot, for all of its life
+	onlyCopy           bool // its pieces are those of the copy that lull build made
 	pieces             []piece
+	source             *history // nil if that is not to be had
 	frame              *frame
-	// addr, if not zero, is where it is in the closure of a function that has
-	// only just been entered.
-	addr uint64
+	// inClosure, if not zero, is its offset in the closure of a function that has only just been entered.
+	inClosure int64
 }
 
 type boundKey struct {
@@ -47,24 +51,12 @@ type boundKey struct {
 	inCall   bool
 }
 
+const dictionaryName = ".dict"
+
 // bindings returns the frame's variables that are wanted, outermost first.
 func (f *frame) bindings(wanted func(*binding) bool) (list []*binding) {
-	key := boundKey{f.PC, instanceOf(f.Fn), f.inCall}
-	all, known := f.symbols.bound[key]
-	if !known {
-		vars, _ := f.Locals(visibleLocals, "")
-		all = f.bind(vars)
-		// The types in generic code, and a closure's address, differ from call to call.
-		dictionary, _ := f.Locals(allLocals, ".dict")
-		if len(dictionary) == 0 && !slices.ContainsFunc(all, func(b binding) bool { return b.addr != 0 || b.entering }) {
-			if len(f.symbols.bound) >= maxCallSites {
-				clear(f.symbols.bound)
-			}
-			f.symbols.bound[key] = all
-		}
-	}
-	for _, b := range all {
-		if wanted(&b) {
+	for _, b := range f.allBindings() {
+		if b.isInSource() && wanted(&b) {
 			b.frame = f
 			list = append(list, new(b))
 		}
@@ -72,96 +64,281 @@ func (f *frame) bindings(wanted func(*binding) bool) (list []*binding) {
 	return list
 }
 
-func (f *frame) bind(vars []*proc.Variable) (list []binding) {
-	vars = slices.DeleteFunc(vars, func(v *proc.Variable) bool { return !token.IsIdentifier(v.Name) || v.Name == "_" }) // the compiler's own
-	if len(vars) == 0 {
-		return nil
-	}
-	fn, err := f.symbols.analyse(f.compiled)
-	if err != nil {
-		return nil
-	}
-	instance := fn.instances[instanceOf(f.Fn)]
-	entries := declarations(instance)
-	for _, v := range vars {
-		b := &binding{name: v.Name, typ: v.DwarfType, line: int(v.DeclLine), argument: v.Flags&proc.VariableArgument != 0}
-		b.escaped = v.Flags&proc.VariableEscaped != 0
-		if pointer, ok := v.RealType.(*godwarf.PtrType); ok && b.escaped && v.Unreadable != nil && !strings.Contains(v.Unreadable.Error(), "escaped") {
-			b.typ = pointer.Type // Delve did not get as far as following it
-		}
-		i := slices.IndexFunc(entries, func(entry *godwarf.Tree) bool {
-			name, line := declaredAs(entry)
-			return strings.TrimPrefix(name, "&") == b.name && (line == b.line || v.DeclLine == 0)
-		})
-		b.captured = i >= 0 && entries[i].Val(godwarf.AttrGoClosureOffset) != nil
-		b.entering = b.captured && b.line == f.Line
-		if v.LocationExpr == nil && v.Unreadable == nil {
-			b.addr = v.Addr
-		} else if i >= 0 {
-			b.pieces, b.unsure = fn.locate(f.query(b, instance, entries[i]))
-			b.pieces = f.usable(b.pieces)
-		}
-		list = append(list, *b)
-	}
-	if isOptimised(f.compiled) {
-		list = f.withOverlooked(list, fn, instance)
-	}
-	return list
+func (b *binding) isInSource() bool {
+	return token.IsIdentifier(b.name) && b.name != "_" && !abi.IsAdded(b.name)
 }
 
-// withOverlooked adds the variables that are in scope by the source, and not by the DWARF. A block's
-// addresses can leave out some of its code, where a name would then mean an outer variable.
-func (f *frame) withOverlooked(list []binding, fn *function, instance *godwarf.Tree) []binding {
-	for _, entry := range declarations(instance) {
-		name, line := declaredAs(entry)
-		b := &binding{line: line}
-		b.name, b.escaped = strings.CutPrefix(name, "&")
-		if line >= f.Line || entry.Val(godwarf.AttrGoClosureOffset) != nil ||
-			slices.ContainsFunc(list, func(other binding) bool { return other.name == b.name && other.line == line }) {
-			continue
+// added returns the innermost variable of a name that is not in the source, and is declared by a line.
+func (f *frame) added(name string, line int) *binding {
+	for _, b := range slices.Backward(f.allBindings()) {
+		if b.name == name && b.line <= line {
+			b.frame = f
+			return &b
 		}
-		source := f.process.digest(f.symbols, f.File).Variables.find(b.name, line)
-		if source == nil || f.Line <= source.Ends || f.Line > source.Until {
-			continue
-		}
-		offset, _ := entry.Val(dwarf.AttrType).(dwarf.Offset)
-		typ, err := f.BinInfo.Images[0].Type(offset)
-		if err != nil {
-			continue
-		}
-		if pointer, ok := typ.(*godwarf.PtrType); ok && b.escaped {
-			typ = pointer.Type
-		}
-		b.typ = typ
-		b.pieces, b.unsure = fn.locate(f.query(b, instance, entry))
-		b.pieces = f.usable(b.pieces)
-		place := len(list)
-		for place > 0 && list[place-1].line > line {
-			place--
-		}
-		list = slices.Insert(list, place, *b)
 	}
-	return list
+	return nil
+}
+
+func (f *frame) allBindings() []binding {
+	key := boundKey{f.PC, instanceOf(f.Fn), f.inCall}
+	all, known := f.symbols.bound[key]
+	if !known {
+		if len(f.symbols.bound) >= maxCallSites {
+			clear(f.symbols.bound)
+		}
+		all = f.bind()
+		f.symbols.bound[key] = all
+	}
+	return all
+}
+
+// A binder lists the variables of one frame.
+type binder struct {
+	*frame
+	fn       *function
+	instance *godwarf.Tree
+	sources  histories
+	slots    keptSlots
+	list     []binding
+}
+
+func (f *frame) bind() []binding {
+	fn, err := f.symbols.analyse(f.compiled)
+	if err != nil || fn.instances[instanceOf(f.Fn)] == nil {
+		return nil
+	}
+	x := binder{frame: f, fn: fn, instance: fn.instances[instanceOf(f.Fn)], sources: f.process.digest(f.symbols, f.File).Variables}
+	x.slots = keptSlotsOf(x.instance)
+	for _, entry := range reader.Variables(x.instance, f.PC, f.Line, reader.VariablesOnlyVisible|reader.VariablesSkipInlinedSubroutines) {
+		if b, ok := x.bindingOf(entry.Tree); ok {
+			b.depth = entry.Depth
+			x.list = append(x.list, b)
+		}
+	}
+	slices.SortStableFunc(x.list, func(a, b binding) int { return cmp.Or(a.depth-b.depth, a.line-b.line) })
+	if isOptimised(f.compiled) {
+		x.addOverlooked()
+		x.addDropped()
+		x.useCopies()
+	}
+	return x.list
+}
+
+// bindingOf reports false for what is of no use, and for a variable that has no value yet.
+func (x *binder) bindingOf(entry *godwarf.Tree) (b binding, ok bool) {
+	name, line := declaredAs(entry)
+	b = binding{line: line}
+	b.name, b.escaped = strings.CutPrefix(name, "&")
+	if !token.IsIdentifier(b.name) && b.name != dictionaryName || b.name == "_" || isTemporary(b.name) || abi.IsMark(b.name) {
+		return b, false
+	}
+	offset, _ := entry.Val(dwarf.AttrType).(dwarf.Offset)
+	typ, err := x.BinInfo.PCToImage(x.compiled.Entry).Type(offset)
+	if err != nil {
+		return b, false
+	}
+	b.typ, b.declared = typ, typ
+	if pointer, ok := godwarf.ResolveTypedef(typ).(*godwarf.PtrType); ok && b.escaped {
+		b.typ = pointer.Type
+	}
+	isResult, _ := entry.Val(dwarf.AttrVarParam).(bool)
+	b.argument = entry.Tag == dwarf.TagFormalParameter && !isResult
+	inClosure, captured := entry.Val(godwarf.AttrGoClosureOffset).(int64)
+	if b.captured = captured; captured && b.line == x.Line && x.isEntering() {
+		b.inClosure = inClosure
+		return b, true
+	}
+	if _, first := declaredAs(x.instance); line == 0 { // a parameter of an inlined call
+		b.source = x.sources.firstFrom(b.name, first)
+	} else if !captured {
+		b.source = x.sources.find(b.name, line)
+	}
+	if b.source != nil && !b.argument && x.Line <= b.source.Ends {
+		return b, false
+	}
+	if b.pieces = x.slots.piecesOf(entry, typ); b.pieces != nil && x.hasMovedIn(&b) {
+		b.resident = true
+		return b, true
+	}
+	_, b.resident = entry.Val(dwarf.AttrLocation).([]byte)
+	b.pieces, b.unsure = x.fn.locate(x.query(&b, entry))
+	if b.pieces = x.usable(b.pieces); b.resident && len(b.pieces) == 1 && !b.argument && !captured && !x.isStored(&b) {
+		b.pieces = nil
+	}
+	return b, true
+}
+
+// keptSlots are those that lull build gave to the variables of one function.
+type keptSlots map[abi.Variable]abi.Slot
+
+func keptSlotsOf(instance *godwarf.Tree) keptSlots {
+	slots := keptSlots{}
+	for _, entry := range declarations(instance) {
+		name, _ := declaredAs(entry)
+		if v, slot, ok := abi.SlotOf(name); ok {
+			slots[v] = slot
+		}
+	}
+	return slots
+}
+
+func (k keptSlots) piecesOf(entry *godwarf.Tree, typ godwarf.Type) []piece {
+	name, line := declaredAs(entry)
+	if kept, ok := k[abi.Variable{Name: name, Line: line}]; ok && int64(kept.Last) < typ.Size() {
+		return []piece{{span{0, uint64(typ.Size())}, []cell{{slot, int64(kept.At)}}}}
+	}
+	return nil
+}
+
+// hasMovedIn reports whether a kept variable is in its slot. An argument comes in registers.
+func (x *binder) hasMovedIn(b *binding) bool {
+	if !b.argument {
+		return x.isStored(b)
+	}
+	_, first := declaredAs(x.instance)
+	if x.Line <= max(b.line, first) || x.fn.code == nil {
+		return false
+	}
+	for i := x.fn.code.find(x.PC); i < len(x.fn.code) && !x.fn.code[i].isLandmark(); i++ {
+		if x.fn.code[i].writes(b.pieces[0].cells[0], b.pieces[0].size()) && x.fn.lineAt(x.instance, i) <= max(b.line, first) {
+			return false
+		}
+	}
+	return x.isStored(b)
+}
+
+// isTemporary knows the few of the compiler's own variables whose names are identifiers.
+func isTemporary(name string) bool {
+	return slices.Contains([]string{"autotmp_", "tmp_first"}, strings.TrimRight(name, "0123456789"))
+}
+
+// isEntering reports whether the closure's address is still in its register.
+func (x *binder) isEntering() bool {
+	body, _, _, _ := lineTableOf(x.compiled).PrologueEndPC(x.compiled.Entry, x.compiled.End)
+	return !x.inCall && x.instance.Tag == dwarf.TagSubprogram && x.PC <= max(body, x.compiled.Entry)
 }
 
 var wordType = godwarf.FakeBasicType("uint", 64)
 
-func (f *frame) query(b *binding, instance, entry *godwarf.Tree) query {
-	q := query{instance: instance, entry: entry, typ: b.typ, pc: f.PC, line: f.Line, inCall: f.inCall, escaped: b.escaped}
+func (x *binder) query(b *binding, entry *godwarf.Tree) query {
+	q := query{instance: x.instance, entry: entry, typ: b.typ, pc: x.PC, line: x.Line, inCall: x.inCall, escaped: b.escaped, history: b.source}
 	if b.escaped {
 		q.typ = wordType
 	}
-	q.history = func() *history {
-		if b.escaped || b.captured { // what the frame has of it is never assigned
-			return &history{}
-		}
-		all := f.process.digest(f.symbols, f.File).Variables
-		if _, line := declaredAs(instance); b.line == 0 { // a parameter of an inlined call
-			return all.firstFrom(b.name, line)
-		}
-		return all.find(b.name, b.line)
+	if b.escaped || b.captured || !b.isInSource() { // what the frame has of it is never assigned
+		q.history = &history{}
 	}
 	return q
+}
+
+// isStored reports whether a variable's slot has been given its value. With no source, the
+// code must have touched the slot by now. And the optimiser drops a store that
+// another follows before anything can read it.
+func (x *binder) isStored(b *binding) bool {
+	own, size := b.pieces[0].cells[0], b.pieces[0].size()
+	code, goal := x.fn.code, x.fn.code.find(x.PC)
+	if own.kind != slot || size == 0 || goal < 0 {
+		return true
+	}
+	touches := func(in instruction) bool {
+		return in.writes(own, size) || in.exposes.kind == slot && own.at <= in.exposes.at && in.exposes.at < own.at+size
+	}
+	if b.source == nil {
+		return isOptimised(x.compiled) || slices.ContainsFunc(code[:goal], touches) || !slices.ContainsFunc(code[goal:], touches)
+	}
+	end := goal
+	for end < len(code) && !code[end].isLandmark() {
+		end++
+	}
+	if !isOptimised(x.compiled) || !slices.ContainsFunc(code[goal:end], touches) {
+		return true
+	}
+	for _, line := range b.source.Timelines {
+		index := line.versionAt(x.Line, false)
+		stored := index == noVersion || !line.Versions[index].isAssignment()
+		for i := 0; i < len(code) && !stored; i++ {
+			stored = touches(code[i]) && line.Versions[index].contain(x.fn.lineAt(x.instance, i))
+		}
+		if !stored {
+			return false
+		}
+	}
+	return true
+}
+
+func (x *binder) has(name string, line int) bool {
+	return slices.ContainsFunc(x.list, func(b binding) bool { return b.name == name && b.line == line })
+}
+
+func (x *binder) insert(b binding) {
+	place := len(x.list)
+	for place > 0 && x.list[place-1].line > b.line {
+		place--
+	}
+	x.list = slices.Insert(x.list, place, b)
+}
+
+// addOverlooked adds the variables that are in scope by the source, and not by the DWARF. A block's
+// addresses can leave out some of its code, where a name would then mean an outer variable.
+func (x *binder) addOverlooked() {
+	for _, entry := range declarations(x.instance) {
+		name, line := declaredAs(entry)
+		name = strings.TrimPrefix(name, "&")
+		if source := x.sources.find(name, line); source != nil && source.isInScope(x.Line) && !x.has(name, line) && entry.Val(godwarf.AttrGoClosureOffset) == nil {
+			if b, ok := x.bindingOf(entry); ok {
+				x.insert(b)
+			}
+		}
+	}
+}
+
+// addDropped adds the variables that the DWARF does not have at all.
+func (x *binder) addDropped() {
+	_, owner := declaredAs(x.instance)
+	var dropped []binding
+	for name, namesakes := range x.sources {
+		for i, source := range namesakes {
+			if source.Owner == owner && source.isInScope(x.Line) && !slices.ContainsFunc(x.list, func(b binding) bool {
+				return b.name == name && (b.source == &namesakes[i] || b.source == nil && !b.captured)
+			}) {
+				dropped = append(dropped, binding{name: name, line: source.Declared, source: &namesakes[i]})
+			}
+		}
+	}
+	slices.SortFunc(dropped, func(a, b binding) int { return strings.Compare(a.name, b.name) })
+	for _, b := range dropped {
+		x.insert(b)
+	}
+}
+
+// useCopies gives each variable the copy that lull build made of it, as another cell or as its only one.
+func (x *binder) useCopies() {
+	for _, copied := range x.list {
+		v, ok := abi.CopyOf(copied.name)
+		i := slices.IndexFunc(x.list, func(b binding) bool { return b.name == v.Name && b.line == v.Line })
+		if !ok || i < 0 || !copied.resident || len(copied.pieces) != 1 {
+			continue
+		}
+		b, whole := &x.list[i], copied.pieces[0]
+		kind := godwarf.ResolveTypedef(copied.typ)
+		inParts := is[*godwarf.StructType](kind) || is[*godwarf.ArrayType](kind)
+		if b.escaped || b.resident && b.found() || inParts && (b.source == nil || b.source.Opaque || b.source.Timelines != nil) {
+			continue
+		}
+		var known int64
+		for j, p := range b.pieces {
+			known += p.size()
+			b.pieces[j].cells = append(slices.Clip(p.cells), cell{slot, whole.cells[0].at + int64(p.start)})
+		}
+		if known < whole.size() || b.unsure {
+			b.typ, b.declared, b.pieces, b.unsure, b.onlyCopy = copied.typ, copied.declared, copied.pieces, false, true
+		}
+	}
+}
+
+func is[Kind godwarf.Type](typ godwarf.Type) bool {
+	_, ok := typ.(Kind)
+	return ok
 }
 
 // usable leaves out the registers of a frame that has lost them.
@@ -177,32 +354,11 @@ func (f *frame) usable(pieces []piece) (kept []piece) {
 	return kept
 }
 
-func (b *binding) found() bool { return b.addr != 0 || len(b.pieces) > 0 || b.typ.Size() == 0 }
+func (b *binding) found() bool {
+	return b.typ != nil && (b.inClosure != 0 || len(b.pieces) > 0 || b.typ.Size() == 0)
+}
 
 func (f *frame) address(c cell) uint64 { return uint64(f.Regs.CFA + c.at) }
-
-func (f *frame) read(c cell, into []byte) error {
-	if c.kind == slot {
-		_, err := f.Mem.ReadMemory(into, f.address(c))
-		return err
-	}
-	if copy(into, f.Regs.Bytes(uint64(c.at))) < len(into) {
-		return errOptimised
-	}
-	return nil
-}
-
-func (f *frame) write(mem *memory, c cell, value []byte) error {
-	if c.kind == slot {
-		_, err := mem.WriteMemory(f.address(c), value)
-		return err
-	}
-	whole := slices.Clone(f.Regs.Bytes(uint64(c.at)))
-	if copy(whole, value) < len(value) || f.Regs.ChangeFunc == nil {
-		return errOptimised
-	}
-	return f.Regs.ChangeFunc(uint64(c.at), op.DwarfRegisterFromBytes(whole))
-}
 
 // code returns the stub's code for size bytes of the variable, or of the pointer to it.
 func (b *binding) code(offset, size int64) (*cond.Expr, error) {
@@ -233,93 +389,4 @@ func (b *binding) inOneSlot() (addr uint64, ok bool) {
 		}
 	}
 	return b.frame.address(first), true
-}
-
-// A located variable is one that Delve can read at an address, apart from its holes.
-type located struct {
-	*binding
-	addr  uint64
-	holes holes
-}
-
-func (v located) expr() string { return exprAt(typeName(v.typ), v.addr) }
-
-// locate gives a variable an address. If it is in registers or in pieces, that is
-// the address of a copy, and what is written there goes to every cell that holds it.
-func (s *scope) locate(b *binding) located {
-	size := uint64(b.typ.Size())
-	v := located{binding: b, addr: b.addr}
-	if s.mem == nil || size == 0 { // there is nothing to read
-		v.addr = imaginedSP
-		return v
-	}
-	if b.escaped {
-		size = wordSize
-	}
-	if addr, ok := b.inOneSlot(); ok && !b.escaped {
-		v.addr = addr
-	}
-	if v.addr == 0 {
-		const maxInPieces = 1 << 10 // far more than the registers hold
-		data, present := b.gather(min(size, maxInPieces))
-		v.addr = s.mem.imagine(data, func(changed span) error { return b.scatter(s.mem, data, changed) })
-		v.holes = gaps(v.addr, size, present)
-	}
-	if b.escaped && b.addr == 0 {
-		return s.followEscape(v)
-	}
-	for _, offset := range pointerWords(b.typ, 0) {
-		if at := v.addr + offset; !v.holes.overlap(at, wordSize) && s.isStale(at) {
-			v.holes = append(v.holes, hole{span{at, at + wordSize}, errStale})
-		}
-	}
-	return v
-}
-
-// isStale reports whether the pointer at an address leads to freed memory.
-func (s *scope) isStale(addr uint64) bool {
-	return s.heap != nil && s.heap.isStale(s.heap.word(addr))
-}
-
-func (s *scope) followEscape(pointer located) located {
-	addr, err := s.mem.word(pointer.addr)
-	switch {
-	case pointer.holes != nil:
-		err = pointer.holes[0].why
-	case err == nil && addr == 0:
-		err = errOptimised
-	case s.isStale(pointer.addr):
-		err = errStale
-	}
-	if err != nil {
-		return located{pointer.binding, imaginedSP, holes{{span{imaginedSP, imaginedSP + uint64(pointer.typ.Size())}, err}}}
-	}
-	return located{binding: pointer.binding, addr: addr}
-}
-
-func (b *binding) gather(size uint64) (data []byte, present []span) {
-	data = make([]byte, size)
-	for _, p := range b.pieces {
-		if p.end <= size && b.frame.read(p.cells[0], data[p.start:p.end]) == nil {
-			present = append(present, p.span)
-		}
-	}
-	return data, present
-}
-
-func (b *binding) scatter(mem *memory, data []byte, changed span) (err error) {
-	for _, p := range b.pieces {
-		for _, c := range p.cells {
-			if p.overlaps(changed) {
-				err = errors.Join(err, b.frame.write(mem, c, data[p.start:p.end]))
-			}
-		}
-	}
-	return err
-}
-
-// word returns one word of a located variable.
-func (s *scope) word(v located, offset uint64) (uint64, bool) {
-	word, err := s.mem.word(v.addr + offset)
-	return word, err == nil && !v.holes.overlap(v.addr+offset, wordSize)
 }

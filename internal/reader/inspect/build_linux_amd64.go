@@ -96,7 +96,7 @@ func (x *index) readConstants() {
 	x.constants, x.ofType = map[string]constantEntry{}, map[entryRef][]expr.Constant{}
 	eachConstant(x.info, func(name string, typ entryRef, value int64) {
 		x.constants[name] = constantEntry{typ, value}
-		x.ofType[typ] = append(x.ofType[typ], expr.Constant{Name: name[strings.LastIndex(name, ".")+1:], Value: value})
+		x.ofType[typ] = append(x.ofType[typ], expr.Constant{Name: name, Value: value})
 	})
 }
 
@@ -108,9 +108,15 @@ func (x *index) Constant(name string) (godwarf.Type, int64) {
 	return nil, 0
 }
 
-func (x *index) Constants(typ godwarf.Type) []expr.Constant {
+func (x *index) Constants(typ godwarf.Type) (own []expr.Constant) {
 	x.readConstants()
-	return x.ofType[refOf(typ)]
+	name, _, _ := strings.Cut(typ.Common().Name, "[")
+	for _, c := range x.ofType[refOf(typ)] {
+		if short, ok := strings.CutPrefix(c.Name, name[:strings.LastIndex(name, ".")+1]); ok && !strings.Contains(short, ".") {
+			own = append(own, expr.Constant{Name: short, Value: c.Value})
+		}
+	}
+	return own
 }
 
 func (x *index) Function(name string) (entry uint64, params, results []godwarf.Type) {

@@ -6,7 +6,7 @@ import (
 
 // scopeAt returns the scope that a goroutine would have at a site.
 func (p *Process) scopeAt(s *symbols, at site) *scope {
-	own := p.newScope(s, nil, at.frame.Regs.CFA, at.frame)
+	own := p.newScope(s, at.frame.Regs.CFA, at.frame)
 	if at.inLoopBody() {
 		own.loopParent = rangeParent(at.frame.Call.Fn.Name)
 	}
@@ -27,7 +27,7 @@ func (p *Process) Test(location *Location, hit trap.Hit) (met bool, err error) {
 	}
 	err = st.readFrames(depth, func() (err error) {
 		s := st.scope(depth)
-		s.heap = nil // as in the stub, pointers are taken as they are: checking them would double the time
+		s.lifetimes = nil // as in the stub, pointers are taken as they are: checking them would double the time
 		met, err = s.typed().Test(rest)
 		return err
 	})

@@ -14,6 +14,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/reader/expr"
 )
 
 // A finder turns a location into sites.
@@ -40,8 +41,8 @@ var errLocationForm = errors.New("a location is file.go:LINE, a function such as
 // find takes a location as its user wrote it, or as Pinned returned it.
 func (f finder) find(pinned string) (placement, error) {
 	location, pin := unpin(pinned)
-	if len(location) > MaxExpression {
-		return placement{}, fmt.Errorf("the location has %d bytes, and the limit is %d", len(location), MaxExpression)
+	if len(location) > expr.MaxSource {
+		return placement{}, fmt.Errorf("the location has %d bytes, and the limit is %d", len(location), expr.MaxSource)
 	}
 	if names, ok := deaths[location]; ok {
 		return f.placeFunction(names)

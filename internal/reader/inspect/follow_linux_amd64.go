@@ -10,7 +10,7 @@ import (
 
 // follow finds the parts of an optimised variable.
 func (f *function) follow(q query, parts []span, claims []claim) (pieces []piece, unsure bool) {
-	goal, source := f.code.find(q.pc), q.history()
+	goal, source := f.code.find(q.pc), q.history
 	slots, numberings := f.slotsFor(claims), map[int64]*numbering{}
 	for _, part := range parts {
 		size := int64(part.end - part.start)

@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -76,7 +75,7 @@ func (p *Process) stillOf(s *symbols, addr uint64, id int64) (*still, error) {
 	}
 	mem.unchanged = func() bool {
 		now, err := s.layout.readGoroutine(p.target, addr)
-		now.waitSince = g.waitSince // only the collector has been by
+		now.waitSince, now.isHeld = g.waitSince, g.isHeld // only the collector has been by
 		return err == nil && now == g
 	}
 	st.at, err = p.locate(s.layout, mem, g)
@@ -123,7 +122,6 @@ func (st *still) place(depth int) api.Place {
 // to the given depth.
 func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 	frames := make([]api.Frame, 0, len(st.frames))
-	seen := sightings{}
 	for depth, f := range st.frames {
 		if f.Err != nil || depth == MaxFrames {
 			return append(frames, api.Frame{Function: "(outer frames are not shown)", Library: true})
@@ -140,7 +138,7 @@ func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 		} else {
 			frame.Function = displayName(f.Call.Fn)
 			if detail.Locals && (detail.Library || !frame.Library || st.at.store != nil && depth == st.top) {
-				frame.Locals = st.scope(depth).localsAfter(seen, children)
+				frame.Locals = st.scope(depth).locals(children)
 			}
 		}
 		frames = append(frames, frame)
@@ -186,47 +184,23 @@ func (st *still) scope(depth int) *scope {
 	if st.at.saved {
 		innermost = 0
 	}
-	s := st.process.newScope(st.symbols, st.g, innermost, frames...)
+	s := st.process.newScope(st.symbols, innermost, frames...)
 	s.mem, s.still = st.mem, st
 	if owner, err := st.layout.readGoroutine(st.mem, st.at.g); err == nil && owner.id != 0 {
-		s.heap = &heap{&st.layout.heap, st.mem, owner}
+		s.lifetimes = &lifetimes{heap: heap{&st.layout.heap, st.mem}, still: st, owner: owner}
 	}
 	return s
 }
 
 // newScope returns the scope of a frame, which the frames around a loop may follow.
 // Only those whose CFA is innermost have their registers.
-func (p *Process) newScope(s *symbols, g *proc.G, innermost int64, frames ...proc.Stackframe) *scope {
-	own := &scope{process: p, symbols: s, named: map[string]*located{}}
+func (p *Process) newScope(s *symbols, innermost int64, frames ...proc.Stackframe) *scope {
+	own := &scope{process: p, symbols: s}
 	for _, f := range frames {
 		view := proc.FrameToScope(s.target, s.backend.memory, nil, 0, f)
-		if closure := s.closures[f.Call.Fn.Entry]; closure != nil && !f.Inlined {
-			view.Fn = closure
-		}
 		own.frames = append(own.frames, &frame{view, p, s, f.Current.Fn, f.Regs.CFA != innermost})
 	}
-	fn := frames[0].Call.Fn
-	if isRangeBody(fn) {
-		fn = cmp.Or(s.function(rangeParent(fn.Name)), fn)
-	}
-	own.globals = s.scopeOfGlobals(fn, g)
 	return own
-}
-
-// rangeBodiesAsClosures returns copies of the range-over-func bodies under names
-// that Delve takes for ordinary closures. It would look for what a body captures
-// only in the frame around the loop, where the optimiser often leaves no trace of
-// it. This must run before Delve has looked at them.
-func rangeBodiesAsClosures(info *proc.BinaryInfo) map[uint64]*proc.Function {
-	closures := map[uint64]*proc.Function{}
-	for i := range info.Functions {
-		if isRangeBody(&info.Functions[i]) {
-			fn := info.Functions[i]
-			fn.Name = rangeParent(fn.Name) + ".body"
-			closures[fn.Entry] = &fn
-		}
-	}
-	return closures
 }
 
 func isRangeBody(fn *proc.Function) bool {
@@ -265,7 +239,7 @@ func (p *Process) inScope(place api.Place, f func(*scope) error) error {
 	}
 	if place.G == 0 && place.Goroutine == 0 {
 		mem := p.newMemory()
-		err := s.use(mem, func() error { return f(&scope{process: p, symbols: s, globals: s.globalScope(), mem: mem}) })
+		err := s.use(mem, func() error { return f(&scope{process: p, symbols: s, mem: mem}) })
 		if mem.failure != nil {
 			return mem.failure
 		}

@@ -29,6 +29,7 @@ type goroutine struct {
 	addr, m, startPC uint64
 	id               int64
 	status           uint64
+	isHeld           bool // by the runtime, which scans or moves its stack
 	waitReason       uint8
 	waitSince        uint64
 	stack            span
@@ -53,6 +54,7 @@ func (l *layout) readGoroutine(mem io.ReaderAt, addr uint64) (goroutine, error) 
 		stack: span{word(l.g.lo), word(l.g.hi)},
 		pc:    word(l.g.pc), sp: word(l.g.sp), bp: word(l.g.bp),
 	}
+	g.isHeld = g.status == proc.Gcopystack || g.status != proc.Grunning && binary.LittleEndian.Uint32(data[l.g.status:])&statusScanBit != 0
 	if g.status == proc.Gsyscall {
 		g.pc, g.sp, g.bp = word(l.g.syscallPC), word(l.g.syscallSP), word(l.g.syscallBP)
 	}

@@ -3,7 +3,6 @@ package inspect
 import (
 	"encoding/binary"
 	"fmt"
-	"go/constant"
 
 	"github.com/go-delve/delve/pkg/proc"
 
@@ -111,9 +110,12 @@ func (s *symbols) state(g goroutine) string {
 	if (g.status == proc.Gwaiting || g.status == statusLeaked) && g.waitReason != 0 {
 		table, index = s.layout.waitNames, uint64(g.waitReason)
 	}
-	v, err := s.globalScope().EvalExpression(exprAt("string", table+2*wordSize*index), localLoad)
-	if err != nil || v.Unreadable != nil {
+	var header [2 * wordSize]byte
+	_, err := s.backend.memory.ReadMemory(header[:], table+2*wordSize*index)
+	const longest = 64
+	name := make([]byte, min(binary.LittleEndian.Uint64(header[wordSize:]), longest))
+	if _, errName := s.backend.memory.ReadMemory(name, binary.LittleEndian.Uint64(header[:])); err != nil || errName != nil {
 		return fmt.Sprint("status ", g.status)
 	}
-	return constant.StringVal(v.Value)
+	return string(name)
 }

@@ -52,13 +52,20 @@ type history struct {
 	Literal bool `json:"l,omitempty"`
 	// Subtracts is that of its declaration.
 	Subtracts bool `json:"u,omitempty"`
-	// Until is the last line of its scope, if that is less than its function.
+	// Until is the last line of its scope, and Owner the first of its function.
 	Until int `json:"n,omitempty"`
+	Owner int `json:"w,omitempty"`
+	// Index says that it is used in an index or a bound, and Indexed that it is indexed,
+	// ranged over or asserted. The optimiser may check such a use once, and early.
+	Index   bool `json:"i,omitempty"`
+	Indexed bool `json:"x,omitempty"`
 	// Timelines has one for each part of the variable that is assigned again.
 	Timelines map[part]*timeline `json:"t,omitempty"`
 	// Opaque says that its assignments cannot be put in order, as when a closure makes some.
 	Opaque bool `json:"o,omitempty"`
 }
+
+func (h *history) isInScope(line int) bool { return h.Ends < line && line <= h.Until }
 
 func (h histories) find(name string, declared int) *history {
 	if i := slices.IndexFunc(h[name], func(v history) bool { return v.Declared == declared }); i >= 0 {
@@ -143,7 +150,12 @@ func findHistories(files *token.FileSet, file *ast.File) histories {
 					namesake.Ends, namesake.Literal = max(namesake.Ends, first.Last), false
 					namesake.Opaque = namesake.Opaque || v.Opaque || namesake.Timelines != nil || v.Timelines != nil
 				} else {
-					found[v.name] = append(found[v.name], history{line, max(line, first.Last), first.Kind == literal, first.Subtracts, v.Until, v.Timelines, v.Opaque})
+					h := v.history
+					h.Declared, h.Ends, h.Literal, h.Subtracts = line, max(line, first.Last), first.Kind == literal, first.Subtracts
+					if h.Owner = fn.lineOf(fn.signature.Pos()); h.Until == 0 && !v.inTypeSwitch {
+						h.Until = fn.linesOf(fn.body).Last
+					}
+					found[v.name] = append(found[v.name], h)
 				}
 			}
 		}

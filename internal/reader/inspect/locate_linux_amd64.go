@@ -101,8 +101,7 @@ type query struct {
 	pc              uint64       // of the instruction that is about to run, or is running
 	line            int
 	inCall, escaped bool
-	// history returns nil if the variable's source is not to be had.
-	history func() *history
+	history         *history // nil if the variable's source is not to be had
 }
 
 // locate returns the pieces of a variable that can be found. They are unsure if,

@@ -23,17 +23,8 @@ func (p *Process) Log(hit trap.Hit, message string) (string, error) {
 		s := st.scope(st.top)
 		for _, part := range parts {
 			out.WriteString(part.Text)
-			if part.Source == "" {
-				continue
-			}
-			e, _ := parseExpression(part.Source)
-			if v, err := s.evaluate(e, localLoad); err != nil {
-				out.WriteString(unavailable(err.Error()))
-			} else {
-				if s.isUnsure(e) {
-					out.WriteString(unsureMark)
-				}
-				out.WriteString((&renderer{mem: st.mem, width: maxLine}).variable(v, "", 0, 0).Value)
+			if part.Source != "" {
+				out.WriteString(s.logText(part.Source))
 			}
 		}
 		return nil

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -42,8 +41,6 @@ type memory struct {
 	pages    map[uint64]*[pageSize]byte // by the process's address
 	deadline time.Time
 	reads    int
-	writable bool
-	written  []span
 	// unchanged, if set, reports whether the memory is still as it was at the
 	// moment of interest. A page that is first read after that is refused.
 	unchanged func() bool
@@ -53,41 +50,12 @@ type memory struct {
 	recall func(page *[pageSize]byte, addr uint64) bool
 	// failure is why all further reads fail.
 	failure error
-
-	imagined []imagined
-}
-
-// An imagined value is a copy of a variable that has no one address in the process.
-type imagined struct {
-	data  []byte
-	store func(changed span) error
-}
-
-// Imagined values lie at even steps from an address that no process can have.
-const imaginedBase, imaginedStep = 0x3ea2 << 48, 1 << 32
-
-// imagine gives data an address. After a write there, it calls store.
-func (m *memory) imagine(data []byte, store func(changed span) error) uint64 {
-	m.imagined = append(m.imagined, imagined{data, store})
-	return imaginedBase + uint64(len(m.imagined)-1)*imaginedStep
-}
-
-// imaginedAt returns the imagined value that holds a range, and the range within it.
-func (m *memory) imaginedAt(addr uint64, size int) (*imagined, span) {
-	i, part := (addr-imaginedBase)/imaginedStep, span{addr % imaginedStep, addr%imaginedStep + uint64(size)}
-	if i >= uint64(len(m.imagined)) || part.end > uint64(len(m.imagined[i].data)) {
-		return nil, part
-	}
-	return &m.imagined[i], part
 }
 
 // ReadMemory implements proc.MemoryReader.
 func (m *memory) ReadMemory(buf []byte, addr uint64) (int, error) {
 	if m.exe.code.contains(addr) {
 		return m.exe.ReadMemory(buf, addr)
-	}
-	if value, part := m.imaginedAt(addr, len(buf)); value != nil {
-		return copy(buf, value.data[part.start:]), nil
 	}
 	if err := m.readExact(buf, addr); err != nil {
 		return 0, err
@@ -185,21 +153,8 @@ func (m *memory) word(addr uint64) (uint64, error) {
 }
 
 // WriteMemory implements proc.MemoryReadWriter.
-func (m *memory) WriteMemory(addr uint64, data []byte) (int, error) {
-	if !m.writable {
-		return 0, errReadOnly
-	}
-	if value, part := m.imaginedAt(addr, len(data)); value != nil {
-		return copy(value.data[part.start:], data), value.store(part)
-	}
-	m.written = append(m.written, span{addr, addr + uint64(len(data))})
-	if m.exe.isConstant(m.toSymbols(addr)) {
-		return 0, errors.New("the value is a constant of the program")
-	}
-	data = append([]byte(nil), data...)
-	m.convert(data, addr, m.toProcess)
-	m.forget()
-	return m.target.(io.WriterAt).WriteAt(data, int64(m.toProcess(addr)))
+func (m *memory) WriteMemory(uint64, []byte) (int, error) {
+	return 0, errReadOnly
 }
 
 // Limits on what copyAhead copies.

@@ -47,7 +47,7 @@ func release(t *testing.T, module, text string, source bool) *Process {
 	build.Dir, build.Stderr = dir, os.Stderr
 	must.Succeed(t, build.Run())
 	if source {
-		must.Succeed(t, Annotate(dir+"/program"))
+		annotate(t, dir+"/program")
 	}
 	return must.Get(NewCache(DefaultCacheBytes).Open(must.Get(os.Open(dir + "/program")))).Unloaded(func(target.SourceQuery) (string, error) { return "", os.ErrNotExist })
 }

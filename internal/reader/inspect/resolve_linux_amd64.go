@@ -93,7 +93,7 @@ func (p *Process) resolve(s *symbols, location, condition, message string) (*Loc
 	for i, site := range sites {
 		const maxWarmed = 16
 		if i < maxWarmed {
-			p.scopeAt(s, site).bindings("") // so that the first hit finds them located
+			p.scopeAt(s, site).bindings() // so that the first hit finds them located
 		}
 		found.Depths[p.toProcess(site.pc)] = site.depth
 		place := trap.Place{PC: p.toProcess(site.pc)}

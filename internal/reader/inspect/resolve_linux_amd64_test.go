@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/expr"
 )
 
 func TestEachRunOfALineIsOneHit(t *testing.T) {
@@ -130,7 +131,7 @@ func TestBadLocationsSayWhatToDo(t *testing.T) {
 		{"", "file.go:LINE", false},
 		{"17", "file.go:LINE", false},
 		{"values.go:x", "file.go:LINE", false},
-		{strings.Repeat("x", MaxExpression+1), "limit", false},
+		{strings.Repeat("x", expr.MaxSource+1), "limit", false},
 	} {
 		_, err := x.Resolve(c.location, "")
 		wantError(t, err, c.want)

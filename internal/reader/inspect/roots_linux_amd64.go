@@ -9,6 +9,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/token/abi"
 )
 
 // Roots lists where the program's own functions keep their pointers. It only
@@ -31,12 +32,11 @@ func (b *Build) Roots() (image.Roots, error) {
 	return roots, nil
 }
 
-const stampName = "lullCycle"
-
 type rootFinder struct {
 	*symbols
 	pointers map[godwarf.Type][]typedWord
 	found    []image.Root
+	kept     keptSlots
 }
 
 // A typedWord is a pointer at an offset in some type.
@@ -51,7 +51,7 @@ func (f *rootFinder) inFunction(fn *proc.Function) []image.Root {
 	if err != nil {
 		return nil
 	}
-	f.found = nil
+	f.found, f.kept = nil, keptSlotsOf(tree)
 	f.addVariables(fn, tree)
 	if isOptimised(fn) {
 		f.addHomes(tree)
@@ -74,10 +74,11 @@ func (f *rootFinder) addVariables(fn *proc.Function, node *godwarf.Tree) {
 			f.addVariables(fn, child)
 			continue
 		}
-		if name, _ := declaredAs(child); name == stampName && node.Offset == instanceOf(fn) {
+		if name, _ := declaredAs(child); name == abi.LullStampName && node.Offset == instanceOf(fn) {
 			f.found = append(f.found, image.Root{Kind: image.RootStamp})
 		}
 		typ := f.typeOf(child)
+		f.add(typ, f.kept.piecesOf(child, typ))
 		form := shape{size: uint64(typ.Size())}
 		switch location := child.Val(dwarf.AttrLocation).(type) {
 		case []byte:

@@ -1,218 +1,263 @@
 package inspect
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"go/ast"
-	"go/constant"
-	"go/token"
+	"go/types"
+	"math"
 	"slices"
-	"strings"
 
-	"github.com/go-delve/delve/pkg/proc"
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	"github.com/go-delve/delve/pkg/dwarf/regnum"
 
-	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/values"
 )
 
-// A scope is the variables of one frame, and the globals. Delve evaluates in it with
-// each local's name replaced by its address. It is good only while its symbols are held.
+// Why a variable has no value.
+var (
+	errOptimised   = errors.New("optimised away")
+	errNotAssigned = errors.New("declared here, and has no value until its statement is done")
+	errNotInFrame  = errors.New("not used by this function literal, so its frame does not have it")
+)
+
+const debugMain = "build with `lull build --debug-main`"
+
+const unoptimiseHint = debugMain + " to keep every variable"
+
+func missingValue(name string, why error) error {
+	if errors.Is(why, errOptimised) {
+		return fmt.Errorf("%s is %w here: %s", name, why, unoptimiseHint)
+	}
+	return fmt.Errorf("%s is %w", name, why)
+}
+
+// A scope is the variables of one frame, and the globals. It is good only while its symbols are held.
 type scope struct {
 	process *Process
 	symbols *symbols
-	globals *proc.EvalScope
 	// frames has the frame itself, then those around it if it is a range-over-func body.
 	frames []*frame
 	mem    *memory // nil if there is no process
-	still  *still  // nil, like heap, if there is no goroutine
-	heap   *heap
+	still  *still  // nil if there is no goroutine
+	// lifetimes is nil if pointers are taken as they are.
+	lifetimes *lifetimes
 
 	// loopParent names the function around a range-over-func body, in a scope with no process.
 	loopParent string
 
-	named   map[string]*located
+	all     []*binding
+	located map[*binding]expr.Value
+	im      *expr.Image
 	checked *expr.Scope // see typed
 }
 
-// shallowLoad reads a value but nothing that it points to.
-var shallowLoad = proc.LoadConfig{MaxVariableRecurse: -1}
+// image is for a scope with a process.
+func (s *scope) image() *expr.Image {
+	if s.im == nil {
+		s.im = expr.NewImage(s.symbols.programFor(s.process), s.mem, s.mem.shift)
+	}
+	return s.im
+}
 
-// bindings returns the variables of one name, or all, outermost first.
-func (s *scope) bindings(name string) (list []*binding) {
+// bindings returns the variables, outermost first.
+func (s *scope) bindings() []*binding {
+	if s.all != nil {
+		return s.all
+	}
 	for _, f := range slices.Backward(s.frames) {
-		for _, b := range f.bindings(func(b *binding) bool { return name == "" || b.name == name }) {
-			i := slices.IndexFunc(list, func(other *binding) bool { return other.name == b.name && !other.shadowed })
+		for _, b := range f.bindings(func(*binding) bool { return true }) {
+			i := slices.IndexFunc(s.all, func(other *binding) bool { return other.name == b.name && !other.shadowed })
 			switch {
 			case i < 0:
-			case b.captured && list[i].frame != f: // the same variable, as the loop's body sees it
-				if !list[i].found() {
-					list[i] = b
+			case b.captured && s.all[i].frame != f: // the same variable, as the loop's body sees it
+				if !s.all[i].found() {
+					s.all[i] = b
 				}
 				continue
 			default:
-				list[i].shadowed = true
+				s.all[i].shadowed = true
 			}
-			list = append(list, b)
+			s.all = append(s.all, b)
 		}
 	}
-	return list
+	return s.all
 }
 
 // local returns the variable that a name means in the frame, or nil.
-func (s *scope) local(name string) *located {
-	v, known := s.named[name]
-	if !known && len(s.frames) > 0 {
-		if list := s.bindings(name); len(list) > 0 {
-			v = new(s.locate(list[len(list)-1]))
-		}
-		s.named[name] = v
+func (s *scope) local(name string) *binding {
+	if i := slices.IndexFunc(s.bindings(), func(b *binding) bool { return b.name == name && !b.shadowed }); i >= 0 {
+		return s.all[i]
 	}
-	return v
+	return nil
+}
+
+// absence says why the frame lacks a variable that the source has at its line, or returns nil.
+func (s *scope) absence(name string) (why error) {
+	f := s.frames[0]
+	for _, source := range f.process.digest(s.symbols, f.File).Variables[name] {
+		if source.isInScope(f.Line) && isRangeBody(f.Fn) {
+			return errOptimised
+		} else if source.isInScope(f.Line) {
+			return errNotInFrame
+		} else if source.Declared <= f.Line && f.Line <= source.Ends {
+			why = errNotAssigned
+		}
+	}
+	return why
 }
 
 // contexts returns the data words of the frame's context.Context variables,
 // innermost first.
 func (s *scope) contexts() (words []uint64) {
 	for _, b := range slices.Backward(s.frames[0].bindings(isContext)) {
-		if word, ok := s.word(s.locate(b), wordSize); ok {
-			words = append(words, s.mem.toProcess(word))
+		if word, err := s.valueOf(b).Word(1); err == nil {
+			words = append(words, word)
 		}
 	}
 	return words
 }
 
-func isContext(b *binding) bool { return typeName(b.typ) == "context.Context" }
+func isContext(b *binding) bool { return b.typ != nil && b.typ.Common().Name == "context.Context" }
 
-// source is the text to hand to Delve for an expression.
-func (s *scope) source(e *expression) string {
-	bounds := map[ast.Expr]bool{}
-	return e.rewrite(e.root, func(part ast.Expr) string {
-		switch part := part.(type) {
-		case *ast.SliceExpr:
-			bounds[part.High] = true
-		case *ast.BasicLit:
-			if bounds[part] { // Delve would load all of s[:1000000000] if the bound were a bare number
-				return "(" + part.Value + ")"
-			}
-		case *ast.Ident:
-			if v := s.local(part.Name); v != nil {
-				return v.expr()
-			}
-		}
-		return ""
-	})
-}
-
-// evaluate returns the value of an expression, which never rests on a part of a
-// variable that is missing.
-func (s *scope) evaluate(e *expression, load proc.LoadConfig) (*proc.Variable, error) {
-	missing, err := s.check(e)
+// typeOf looks the type of a variable of generic code up in the call's dictionary. If
+// the optimiser has dropped that, it is only known what shape the type has.
+func (s *scope) typeOf(b *binding) types.Type {
+	shape := s.symbols.programFor(s.process).TypeOf(b.typ)
+	parameter, isWhole := b.declared.(*godwarf.ParametricType)
+	if !isWhole {
+		parameter, _ = b.typ.(*godwarf.ParametricType)
+	}
+	if parameter == nil || s.mem == nil {
+		return shape
+	}
+	dictionary := b.frame.added(dictionaryName, math.MaxInt)
+	if dictionary == nil {
+		return shape
+	}
+	addr, err := s.place(dictionary, types.Typ[types.Uintptr]).Uint()
+	if err == nil {
+		addr, err = s.image().Word(addr + uint64(parameter.DictIndex)*wordSize)
+	}
 	if err != nil {
-		return nil, err
+		return shape
 	}
-	v, err := s.globals.EvalExpression(s.source(e), load)
-	if err != nil {
-		return nil, s.reword(err)
+	typ, err := s.image().TypeAt(addr)
+	if pointer, ok := typ.(*types.Pointer); ok && isWhole && b.escaped {
+		typ = pointer.Elem()
 	}
-	missing.mask(v)
-	return v, nil
+	if err != nil || s.image().Size(typ) != s.image().Size(shape) {
+		return shape
+	}
+	return typ
 }
 
-// isUnsure reports whether an expression rests on a variable that is.
-func (s *scope) isUnsure(e *expression) (unsure bool) {
-	e.walk(e.root, func(node ast.Expr) bool {
-		root := rootName(node)
-		if root != nil && s.local(root.Name) != nil {
-			unsure = unsure || s.local(root.Name).unsure
+// valueOf takes a variable that has a type. Reads fail in what is missing from it, and in
+// each pointer that may no longer lead to its object.
+func (s *scope) valueOf(b *binding) expr.Value {
+	if v, ok := s.located[b]; ok {
+		return v
+	}
+	im, typ := s.image(), s.typeOf(b)
+	var v expr.Value
+	if b.escaped {
+		pointer := s.place(b, types.NewPointer(typ))
+		s.hideStale(b, pointer)
+		var err error
+		if v, err = pointer.Deref(); errors.Is(err, expr.ErrNilPointer) {
+			v = s.hidden(typ, errOptimised)
+		} else if err != nil {
+			v = s.hidden(typ, err)
 		}
-		return root == nil
-	})
-	return unsure
+	} else {
+		v = s.place(b, typ)
+		s.hideStale(b, v)
+	}
+	if s.located == nil {
+		s.located = map[*binding]expr.Value{}
+	}
+	s.located[b] = im.At(typ, v.Addr)
+	return s.located[b]
 }
 
-// maxShift keeps a constant such as 1 << n from filling the agent's memory.
-const maxShift = 1 << 10
+func (s *scope) hidden(typ types.Type, why error) expr.Value {
+	v := s.image().Temporary(typ, nil)
+	s.image().Hide(v.Addr, v.Size(), why)
+	return v
+}
 
-// check refuses an expression that would run away or give a wrong value. If the
-// expression only names a variable, or a field of one, it returns its holes.
-func (s *scope) check(e *expression) (missing holes, err error) {
-	e.walk(e.root, func(node ast.Expr) bool {
-		if err != nil {
-			return false
+// place returns what the frame holds of a variable. If that is in registers or in pieces, it is a copy.
+func (s *scope) place(b *binding, typ types.Type) expr.Value {
+	im := s.image()
+	if b.inClosure != 0 {
+		return im.At(typ, s.mem.toProcess(b.frame.Regs.Uint64Val(regnum.AMD64_Rdx))+uint64(b.inClosure))
+	}
+	if addr, ok := b.inOneSlot(); ok && !b.escaped {
+		return im.At(typ, addr)
+	}
+	const maxInPieces = 1 << 10 // far more than the registers hold
+	data := make([]byte, min(im.Size(typ), maxInPieces))
+	v := im.Temporary(typ, data)
+	var known uint64
+	for _, p := range b.pieces {
+		if p.start < known || p.end > uint64(len(data)) {
+			continue
 		}
-		if shift, ok := node.(*ast.BinaryExpr); ok && shift.Op == token.SHL {
-			err = s.checkShift(e.part(shift.Y))
+		if p.start > known {
+			im.Hide(v.Addr+known, p.start-known, errOptimised)
 		}
-		if call, ok := node.(*ast.CallExpr); ok && rootName(call.Fun) != nil && s.local(rootName(call.Fun).Name) != nil {
-			err = errCall
+		if err := s.read(b.frame, p.cells[0], data[p.start:p.end]); err != nil {
+			im.Hide(v.Addr+p.start, p.end-p.start, err)
 		}
-		if root := rootName(node); root != nil {
-			if v := s.local(root.Name); v != nil {
-				missing, err = checkHoles(e, node, v)
+		known = p.end
+	}
+	if known < v.Size() {
+		im.Hide(v.Addr+known, v.Size()-known, errOptimised)
+	}
+	return v
+}
+
+func (s *scope) read(f *frame, c cell, into []byte) error {
+	if c.kind == slot {
+		return s.mem.readExact(into, f.address(c))
+	}
+	data := f.Regs.Bytes(uint64(c.at))
+	if len(data) == wordSize {
+		data = binary.LittleEndian.AppendUint64(nil, s.mem.toProcess(binary.LittleEndian.Uint64(data)))
+	}
+	if copy(into, data) < len(into) {
+		return errOptimised
+	}
+	return nil
+}
+
+// maxJudged is how far into a variable its pointers are judged one by one. It is more than a line or a page shows.
+const maxJudged = 4096
+
+func (s *scope) hideStale(b *binding, v expr.Value) {
+	if s.lifetimes == nil || b.inClosure != 0 {
+		return
+	}
+	var last error
+	for _, offset := range values.PointerWords(v.Image.Program, v.Type, maxJudged) {
+		i := slices.IndexFunc(b.pieces, func(p piece) bool { return p.contains(offset) })
+		pointer, err := v.Image.Word(v.Addr + offset)
+		if i < 0 || err != nil {
+			continue
+		}
+		cells := slices.Clone(b.pieces[i].cells)
+		for j := range cells {
+			if cells[j].kind == slot {
+				cells[j].at += int64(offset - b.pieces[i].start)
 			}
-			return false
 		}
-		return true
-	})
-	return missing, err
-}
-
-func (s *scope) checkShift(count *expression) error {
-	v, err := s.evaluate(count, shallowLoad)
-	if err == nil && v.Value != nil && v.Value.Kind() == constant.Int && constant.Compare(v.Value, token.GTR, constant.MakeInt64(maxShift)) {
-		return fmt.Errorf("a shift may be by at most %d bits", maxShift)
-	}
-	return err
-}
-
-// checkHoles follows a path such as v.a.b for as long as it stays inside v.
-func checkHoles(e *expression, path ast.Expr, v *located) (holes, error) {
-	h, addr, typ := v.holes, v.addr, v.typ
-	fields := fieldNames(path)
-	for len(fields) > 0 && h.touch(addr, typ) {
-		field := fieldOf(typ, fields[0])
-		if field == nil {
-			break
-		}
-		addr, typ, fields = addr+uint64(field.ByteOffset), field.Type, fields[1:]
-	}
-	whole := e.text(e.root)
-	switch {
-	case !h.touch(addr, typ):
-		return nil, nil
-	case len(fields) == 0 && path == ast.Unparen(e.root):
-		return h, nil
-	case len(fields) == 0 && h.onlyCap(addr, typ) && !strings.Contains(whole, "cap(") && !strings.Contains(whole, ":"):
-		return nil, nil
-	}
-	return nil, missingValue(e.text(path), h.why(addr, uint64(typ.Size())))
-}
-
-// reword makes one of Delve's errors say what to do, in the user's own names.
-func (s *scope) reword(err error) error {
-	text, _, _ := strings.Cut(err.Error(), "\n") // Delve adds a trace to the message of a panic
-	switch {
-	case strings.Contains(text, "not allowed without using 'call'"):
-		return errCall
-	case strings.HasPrefix(text, "could not find symbol"):
-		return s.unknownName(text[strings.LastIndex(text, " ")+1:])
-	}
-	for name, v := range s.named {
-		if v != nil {
-			text = strings.NewReplacer(v.expr(), name, strings.ReplaceAll(v.expr(), `"`, `\"`), name).Replace(text)
+		if err := s.lifetimes.vouch(s, b, cells, pointer); err != nil {
+			v.Image.Hide(v.Addr+offset, wordSize, err)
+			last = err
 		}
 	}
-	return errors.New(text)
-}
-
-var errCall = errors.New("lull calls no functions and allocates nothing in a service, as that would change it: use fields and existing values")
-
-// unknownName reports a name that is not in scope, and offers a local that is.
-func (s *scope) unknownName(name string) error {
-	var names []string
-	for _, b := range s.bindings("") {
-		names = append(names, b.name)
+	if last != nil && v.Size() > maxJudged {
+		v.Image.Hide(v.Addr+maxJudged, v.Size()-maxJudged, last)
 	}
-	root, _, _ := strings.Cut(name, ".")
-	return fmt.Errorf("there is no variable %s here%s", name, suggest.Hint(root, names))
 }

@@ -325,6 +325,18 @@ func (x *subject) eval(frame api.Frame, expr string) api.Variable {
 	return v
 }
 
+// Set does what the coordinator does.
+func (x *subject) Set(place api.Place, variable, value string) (api.Variable, error) {
+	change, err := x.PlanSet(place, variable, value)
+	if err == nil {
+		err = x.local.Apply(change)
+	}
+	if err != nil {
+		return api.Variable{}, err
+	}
+	return x.Eval(place, variable, api.Page{})
+}
+
 func variable(list []api.Variable, name string) api.Variable {
 	if i := slices.IndexFunc(list, func(v api.Variable) bool { return v.Name == name }); i >= 0 {
 		return list[i]

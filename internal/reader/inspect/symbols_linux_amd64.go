@@ -7,11 +7,11 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/reader/debuginfo"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/values"
 	"lull.example/lull/internal/target"
 )
 
@@ -33,15 +33,15 @@ type symbols struct {
 	handlerPCs  []uint64 // nil until they have been looked for
 	threads     int      // stand-ins made, each with an ID of its own
 	libraries   *libraries
-	closures    map[uint64]*proc.Function // see rangeBodiesAsClosures
-	root        string                    // see moduleRoot
-	index       *index                    // see programFor
+	root        string // see moduleRoot
+	index       *index // see programFor
 	program     *expr.Program
 	resolved    map[resolveKey]*Location
 	annotations *zip.Reader                  // nil unless lull build made the program
 	callSites   map[uint64][]proc.Stackframe // see framesAt
 	bound       map[boundKey][]binding       // see frame.bindings
-	typeFacts   map[godwarf.Type]*typeFacts  // see factsOf
+	shown       values.Types
+	stackMaps   map[uint64]*stackMap // see stackMapAt
 	functions   map[uint64]*function
 	digests     map[string]digest              // by file
 	rows        map[string]map[int][]row       // see rowsIn
@@ -72,7 +72,7 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	setGoroutineList(s.target, s.layout.allGs, s.layout.allGsLength)
 	s.libraries = newLibraries(exe.info, s.fileOf(s.function("runtime.main")))
 	s.mendWrappers()
-	s.root, s.closures = s.moduleRoot(), rangeBodiesAsClosures(info)
+	s.root = s.moduleRoot()
 	return s, nil
 }
 
@@ -111,15 +111,6 @@ func (s *symbols) function(name string) *proc.Function {
 func (s *symbols) newThread(at *position) *thread {
 	s.threads++
 	return &thread{backend: s.backend, id: s.threads, at: at}
-}
-
-// globalScope sees the globals, and those of package main with no prefix.
-func (s *symbols) globalScope() *proc.EvalScope {
-	fn := s.function("main.main")
-	if fn == nil {
-		fn = s.function("runtime.main")
-	}
-	return s.scopeOfGlobals(fn, nil)
 }
 
 // scopeOfGlobals is a function's scope at no address, so it sees no locals.

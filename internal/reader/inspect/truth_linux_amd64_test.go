@@ -7,11 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/go-delve/delve/pkg/proc"
+	delve "github.com/go-delve/delve/service/api"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
@@ -180,7 +183,7 @@ func buildTruth(t *testing.T, dir string, flags ...string) string {
 	build.Dir, build.Stderr = dir, os.Stderr
 	must.Succeed(t, build.Run())
 	if *truthAnnotate {
-		must.Succeed(t, Annotate(program))
+		annotate(t, program)
 	}
 	return program
 }
@@ -219,8 +222,8 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 				proc.FrameToScope(st.target, st.mem, nil, 0, st.frames[frame.Place.Depth]).FunctionArguments,
 				proc.FrameToScope(st.target, st.mem, nil, 0, st.frames[frame.Place.Depth]).LocalVariables,
 			} {
-				for _, v := range must.Get(list(localLoad)) {
-					flatten([]api.Variable{(&renderer{mem: st.mem, width: maxLine}).variable(v, v.Name, 1, 0)}, r.delve)
+				for _, v := range must.Get(list(proc.LoadConfig{MaxVariableRecurse: 1, MaxStringLen: 200, MaxArrayValues: 16, MaxStructFields: 64})) {
+					flattenDelve(delve.ConvertVar(v), v.Name, r.delve)
 				}
 			}
 			return nil
@@ -229,6 +232,29 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 		x.release(hit)
 	}
 	return readings
+}
+
+// annotate keeps other tests from forking meanwhile: a child would hold the file open, so that it could not be run.
+func annotate(t testing.TB, program string) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	must.Succeed(t, Annotate(program))
+}
+
+func flattenDelve(v *delve.Variable, source string, into map[string]string) {
+	switch {
+	case v.Unreadable != "":
+	case len(v.Children) == 0:
+		into[source] = v.SinglelineString()
+	case v.Kind == reflect.Struct:
+		for _, field := range v.Children {
+			flattenDelve(&field, source+"."+field.Name, into)
+		}
+	case v.Kind == reflect.Slice || v.Kind == reflect.Array:
+		for i, elem := range v.Children {
+			flattenDelve(&elem, fmt.Sprintf("%s[%d]", source, i), into)
+		}
+	}
 }
 
 func flatten(list []api.Variable, into map[string]string) {

@@ -1,8 +1,8 @@
 package inspect
 
 import (
+	"errors"
 	"go/types"
-	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
@@ -23,7 +23,7 @@ func (s *scope) typed() *expr.Scope {
 	}
 	s.checked = &expr.Scope{Program: s.symbols.programFor(s.process), Package: "main"}
 	if s.mem != nil {
-		s.checked.Image = expr.NewImage(s.checked.Program, s.mem, s.mem.shift)
+		s.checked.Image = s.image()
 	}
 	if len(s.frames) > 0 {
 		f := s.frames[0]
@@ -52,24 +52,15 @@ func (s *scope) value(source string) (v expr.Value, unsure bool, err error) {
 		return v, false, err
 	}
 	v, err = e.Eval()
-	return v, e.Unsure() != "", err
+	return v, e.Unsure() != "", explained(err)
 }
 
-// valueOf gives a located variable to the image, with its holes.
-func (s *scope) valueOf(at located) (expr.Value, error) {
-	im := s.typed().Image
-	v := im.At(im.TypeOf(at.typ), s.mem.toProcess(at.addr))
-	if copied, _ := s.mem.imaginedAt(at.addr, 0); copied != nil {
-		data := slices.Clone(copied.data)
-		s.mem.convert(data, 0, s.mem.toProcess)
-		v = im.Temporary(v.Type, data)
-	} else if at.addr == imaginedSP {
-		v = im.Temporary(v.Type, nil)
+// explained says what to do about a part of an expression that is optimised away.
+func explained(err error) error {
+	if failure, ok := errors.AsType[*expr.Failure](err); ok && errors.Is(err, errOptimised) {
+		return missingValue(failure.Part, errOptimised)
 	}
-	for _, h := range at.holes {
-		im.Hide(v.Addr+h.start-at.addr, h.end-h.start, h.why)
-	}
-	return v, nil
+	return err
 }
 
 // frameNames implements expr.Frame.
@@ -79,7 +70,7 @@ type frameNames struct {
 }
 
 func (f *frameNames) Names() (names []string) {
-	for _, b := range f.bindings("") {
+	for _, b := range f.bindings() {
 		names = append(names, b.name)
 	}
 	return names
@@ -105,20 +96,27 @@ func (f *frameNames) find(name string) *expr.Variable {
 		return &expr.Variable{Name: name, Unsure: f.checked.File == nil && isOptimised(own.compiled)}
 	}
 	if at == nil {
+		if why := f.absence(name); why != nil && !errors.Is(why, errNotAssigned) {
+			return &expr.Variable{Name: name, Missing: missingValue(name, why)}
+		}
 		return nil
 	}
-	v := &expr.Variable{Name: name, Type: f.checked.Program.TypeOf(at.typ), Line: at.line, Unsure: at.unsure, Code: at.stubCode, Addr: at.stubAddr}
-	if !at.found() && !at.entering {
+	v := &expr.Variable{Name: name, Line: at.line, Unsure: at.unsure, Code: at.stubCode, Addr: at.stubAddr}
+	if !at.found() {
 		v.Missing = missingValue(name, errOptimised)
 	}
-	var value expr.Value
-	v.Value = func() (_ expr.Value, err error) {
-		if value.Type == nil {
-			value, err = f.valueOf(*at)
-		}
-		return value, err
+	if at.typ != nil {
+		v.Type, v.Value = f.typeOf(at), func() (expr.Value, error) { return f.valueOf(at), nil }
 	}
 	return v
+}
+
+// Unknown implements expr.Frame.
+func (f *frameNames) Unknown(name string) error {
+	if why := f.absence(name); why != nil {
+		return missingValue(name, why)
+	}
+	return nil
 }
 
 func (f *frameNames) goroutine(name string) *expr.Variable {
@@ -137,9 +135,7 @@ func (f *frameNames) goroutine(name string) *expr.Variable {
 func (s *scope) aroundLoop(name string) bool {
 	for i := range s.symbols.info.Functions {
 		if fn := &s.symbols.info.Functions[i]; strings.HasPrefix(fn.Name, s.loopParent) && rangeParent(fn.Name) == s.loopParent {
-			around := *s.globals
-			around.Fn = fn
-			if vars, _ := around.Locals(allLocals, name); len(vars) > 0 {
+			if vars, _ := s.symbols.scopeOfGlobals(fn, nil).Locals(allLocals, name); len(vars) > 0 {
 				return true
 			}
 		}
@@ -149,7 +145,7 @@ func (s *scope) aroundLoop(name string) bool {
 
 // stubCode returns the stub's code for size bytes of the variable.
 func (b *binding) stubCode(offset, size int64) (*cond.Expr, error) {
-	if !b.escaped && !b.entering {
+	if !b.escaped && b.inClosure == 0 {
 		return b.code(offset, size)
 	}
 	addr, err := b.stubAddr()
@@ -162,7 +158,7 @@ func (b *binding) stubCode(offset, size int64) (*cond.Expr, error) {
 // stubAddr returns the stub's code for the address of a variable that is whole in memory.
 func (b *binding) stubAddr() (*cond.Expr, error) {
 	switch addr, whole := b.inOneSlot(); {
-	case b.entering:
+	case b.inClosure != 0:
 	case b.escaped:
 		return b.code(0, wordSize)
 	case whole:

@@ -3,6 +3,7 @@ package inspect
 import (
 	"cmp"
 	"fmt"
+	"go/types"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,7 +26,7 @@ func TestLocalsAndExpressions(t *testing.T) {
 		equal(t, "the first local", top.Locals[0].Name+top.Locals[0].Value, "(n)42")
 		equal(t, "it is an argument", top.Locals[0].Argument, true)
 		for name, want := range map[string]string{
-			"name": `"sku-42"`, "ratio": "10.5", "callback": "main.big", "pointer": "*7", "evil": `"\x1b[2J\n<b>"`, "wait": "42",
+			"name": `"sku-42"`, "ratio": "10.5", "callback": "main.big", "pointer": "*7", "evil": `"\x1b[2J\n<b>"`, "wait": "42ns (42)",
 		} {
 			equal(t, name, variable(top.Locals, name).Value, want)
 		}
@@ -73,12 +74,12 @@ func TestBadExpressionsAreRefused(t *testing.T) {
 	top := x.frames(x.stopAt(mark("values"), "values", 42))[0]
 	for expr, want := range map[string]string{
 		"ordr":                             `did you mean "order"`,
-		"order.Nope":                       "no member Nope",
+		"order.Nope":                       "no field Nope",
 		"order.":                           "not a Go expression",
 		"limit = 8":                        "not a Go expression",
 		"pass(1)":                          "pass",
 		"callback(1)":                      "calls no functions",
-		"1 << (1 << 40)":                   "at most 1024 bits",
+		"1 << (1 << 40)":                   "invalid shift count",
 		"*(*[99999][99999]byte)(0x400000)": "at most 65536 elements",
 		strings.Repeat("1+", 4000) + "1":   "limit is 4096",
 		"order.Items[7]":                   "out of bounds",
@@ -176,16 +177,17 @@ func TestEveryFunctionCanBeAnalysed(t *testing.T) {
 				return nil
 			}
 			scope := p.scopeAt(s, at)
-			for _, b := range scope.bindings("") {
+			for _, b := range scope.bindings() {
 				if listed++; b.found() {
 					found++
 				}
-				if checked[b.typ] {
+				if b.typ == nil || checked[b.typ] {
 					continue
 				}
 				checked[b.typ] = true
-				v, err := scope.globals.EvalExpression(exprAt(typeName(b.typ), imaginedSP), shallowLoad)
-				if err != nil || v.RealType.Size() != b.typ.Size() || (&renderer{mem: &memory{}}).variable(v, "", 0, 0).Type != typeName(b.typ) {
+				typ := scope.typeOf(b)
+				e, err := scope.typed().Check("*(*" + scope.typed().Program.TypeSource(typ) + ")(8)")
+				if err != nil || !types.Identical(e.Type, typ) || scope.typed().Program.Size(typ) != uint64(b.typ.Size()) {
 					t.Errorf("%s in %s: its type %s cannot be named: %v", b.name, fn.Name, typeName(b.typ), err)
 				}
 			}
@@ -269,8 +271,8 @@ func TestSet(t *testing.T) {
 			equal(t, c.target, v.Value, c.want)
 		}
 		for _, c := range [][3]string{
-			{"order.Small", "300", "does not fit"}, {"order.ID", "true", "can not convert"}, {"maxCount", "1", "not a variable"},
-			{"order.SKU", "left.Twin()", "calls no functions"}, {"region[0]", "65", "constant of the program"},
+			{"order.Small", "300", "overflows"}, {"order.ID", "true", "cannot use true"}, {"maxCount", "1", "not a variable"},
+			{"order.SKU", "left.Twin()", "calls no functions"}, {"region[0]", "65", "not a variable"},
 		} {
 			_, err := x.Set(frames[1].Place, c[0], c[1])
 			wantError(t, err, c[2])
@@ -302,7 +304,7 @@ func TestLog(t *testing.T) {
 	x := start(t, optimised)
 	hit := x.stopAt(mark("values"), "values", 42)
 	equal(t, "message", must.Get(x.Log(hit, "{{id} {order.ID} to {order.To.City}: {nope.x}")),
-		`{id} 42 to "Oslo": (unavailable: there is no variable nope.x here; did you mean "name"?)`)
+		`{id} 42 to Oslo: (unavailable: there is no variable nope.x here; did you mean "name"?)`)
 }
 
 // The DWARF's addresses for a block leave out the calls that are inlined in it.

@@ -1,0 +1,357 @@
+package values
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"go/token"
+	"go/types"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"lull.example/lull/internal/reader/expr"
+)
+
+// A line is one value's text, while it is written. Nothing is read once it is full.
+type line struct {
+	*Renderer
+	Limits
+	text    []byte
+	known   int   // how many things it has said that were read
+	failure error // the first
+}
+
+// Line returns a value as one line. It fails if none of the value can be read.
+func (r *Renderer) Line(v expr.Value, limits Limits) (string, error) {
+	l := line{Renderer: r, Limits: limits, text: make([]byte, 0, 64)}
+	if has(v.Type, types.IsString) {
+		l.check(l.quoted(v, limits.Text))
+	} else if l.value(v, limits.Nest, true); l.isFull() {
+		l.text = append([]byte(strings.ToValidUTF8(string(l.text[:l.Width]), "")), "..."...)
+	}
+	if l.known == 0 && l.failure != nil {
+		return "", l.failure
+	}
+	return string(l.text), nil
+}
+
+func (l *line) isFull() bool { return len(l.text) > l.Width }
+
+func (l *line) add(parts ...string) {
+	for _, part := range parts {
+		l.text = append(l.text, part...)
+	}
+}
+
+// say adds what was read, unless that failed.
+func (l *line) say(text string, err error) error {
+	if err == nil {
+		l.known++
+		l.add(text)
+	}
+	return err
+}
+
+func (l *line) check(err error) {
+	if err != nil {
+		l.failure = cmp.Or(l.failure, err)
+		l.add(Unavailable(err))
+	}
+}
+
+func (l *line) short(v expr.Value) string { return l.Types.of(v.Type).short }
+
+func (l *line) label(v expr.Value, typed bool) {
+	if typed {
+		l.add(l.short(v), " ")
+	}
+}
+
+// value opens nest more levels. It names the type of what is not basic if typed is set.
+func (l *line) value(v expr.Value, nest int, typed bool) {
+	if l.isFull() || l.explain(v, nest, typed) {
+		return
+	}
+	switch typ := v.Type.Underlying().(type) {
+	case *types.Basic:
+		l.check(l.basic(v, typ))
+	case *types.Pointer:
+		l.check(l.pointer(v, nest, typed))
+	case *types.Interface:
+		l.check(l.dynamic(v, nest, typed))
+	case *types.Signature:
+		l.check(l.function(v))
+	case *types.Struct:
+		l.structure(v, nest, typed)
+	default:
+		l.check(l.collection(v, nest, typed))
+	}
+}
+
+func (l *line) basic(v expr.Value, typ *types.Basic) error {
+	switch {
+	case has(typ, types.IsString):
+		return l.quoted(v, ShortText)
+	case has(typ, types.IsBoolean):
+		b, err := v.Bool()
+		return l.say(strconv.FormatBool(b), err)
+	case has(typ, types.IsFloat):
+		f, err := v.Float()
+		return l.say(float(f, v.Size()), err)
+	case has(typ, types.IsComplex):
+		c, err := v.Complex()
+		return l.say("("+float(real(c), v.Size()/2)+" + "+float(imag(c), v.Size()/2)+"i)", err)
+	case typ.Kind() == types.UntypedNil:
+		return l.say("nil", nil)
+	case typ.Kind() == types.UnsafePointer:
+		addr, err := v.Uint()
+		return l.say(fmt.Sprintf("unsafe.Pointer(%#x)", addr), err)
+	}
+	text, err := integer(v)
+	if name := constantName(v); name != "" {
+		text = name + " (" + text + ")"
+	}
+	return l.say(text, err)
+}
+
+// float gives the shortest text that reads back as the same number.
+func float(f float64, size uint64) string {
+	format := byte('f')
+	if abs := max(f, -f); abs != 0 && (abs < 1e-7 || abs >= 1e21) {
+		format = 'g'
+	}
+	return strconv.FormatFloat(f, format, -1, int(8*size))
+}
+
+func integer(v expr.Value) (string, error) {
+	n, err := v.Uint()
+	if has(v.Type, types.IsUnsigned) {
+		return strconv.FormatUint(n, 10), err
+	}
+	return strconv.FormatInt(int64(n), 10), err
+}
+
+// constantName names an integer by the constants of its type, or by several if they are all flags.
+func constantName(v expr.Value) string {
+	constants := v.Image.Constants(v.Type)
+	if len(constants) == 0 {
+		return ""
+	}
+	n, _ := v.Int()
+	var exact string
+	var flags []string
+	var all, found uint64
+	areFlags := true
+	for _, c := range constants {
+		bit := uint64(c.Value)
+		if c.Value == n && (exact == "" || token.IsExported(c.Name) && !token.IsExported(exact)) {
+			exact = c.Name
+		}
+		if areFlags, all = areFlags && bits.OnesCount64(bit) <= 1, all|bit; bit&uint64(n)&^found != 0 {
+			flags, found = append(flags, c.Name), found|bit
+		}
+	}
+	const fewestFlags = 3 // 1 and 2 alone are as likely to be counted
+	if exact == "" && areFlags && bits.OnesCount64(all) >= fewestFlags && found == uint64(n) {
+		return strings.Join(flags, "|")
+	}
+	return exact
+}
+
+// start reads up to limit bytes of a string or of bytes, or as many as a partial copy has.
+func start(v expr.Value, limit int64) (text []byte, missing int64, err error) {
+	length, err := v.Len()
+	if err != nil {
+		return nil, 0, err
+	}
+	const shortest = 16
+	for limit = min(limit, length); ; limit /= 2 {
+		if text, err = v.Bytes(limit); limit <= shortest || !errors.Is(err, expr.ErrNotCaptured) {
+			return text, length - int64(len(text)), err
+		}
+	}
+}
+
+func more(missing int64) string {
+	if missing <= 0 {
+		return ""
+	}
+	return "...+" + strconv.FormatInt(missing, 10) + " more"
+}
+
+func (l *line) quoted(v expr.Value, limit int64) error {
+	text, missing, err := start(v, limit)
+	if err != nil {
+		return err
+	}
+	return l.say(strconv.Quote(string(text)+more(missing)), nil)
+}
+
+func (l *line) pointer(v expr.Value, nest int, typed bool) error {
+	for hops := 0; ; hops++ {
+		addr, err := v.Word(0)
+		const maxHops = 4 // a pointer may point to itself
+		switch {
+		case err != nil:
+			return err
+		case addr == 0:
+			l.label(v, typed)
+			return l.say("nil", nil)
+		case (nest <= 0 || hops == maxHops) && !expr.IsTemporary(addr):
+			return l.say(fmt.Sprintf("(%s)(%#x)", l.short(v), addr), nil)
+		}
+		l.add("*")
+		if v, _ = v.Deref(); l.isFull() {
+			return nil
+		}
+		if !is[*types.Pointer](v.Type) {
+			if types.IsInterface(v.Type) {
+				nest-- // or one that holds a pointer to itself would never end
+			}
+			l.value(v, nest, typed)
+			return nil
+		}
+	}
+}
+
+func (l *line) dynamic(v expr.Value, nest int, typed bool) error {
+	inner, err := v.Dynamic()
+	switch {
+	case err != nil:
+		return err
+	case inner.Type == nil:
+		l.label(v, typed)
+		return l.say("nil", nil)
+	case typed:
+		l.add(l.short(v), "(", l.short(inner), ") ")
+	}
+	if nest >= 0 && l.explainInterface(v, inner, nest) {
+		return nil
+	}
+	if nest <= 0 && typed && !is[*types.Basic](inner.Type) {
+		return l.say("...", nil)
+	}
+	l.value(inner, nest, !typed)
+	return nil
+}
+
+func (l *line) function(v expr.Value) error {
+	closure, err := v.Word(0)
+	if err != nil || closure == 0 {
+		return l.say("nil", err)
+	}
+	pc, err := v.Image.Word(closure)
+	return l.say(cmp.Or(l.Function(pc), fmt.Sprintf("(code at %#x)", pc)), err)
+}
+
+func (l *line) structure(v expr.Value, nest int, typed bool) {
+	shown, all := l.Types.shownFields(v.Type, l.Plain)
+	if l.label(v, typed); nest <= 0 && all > 0 {
+		l.check(l.say("{...}", v.Image.Hidden(v.Addr, 1)))
+		return
+	}
+	l.add("{")
+	for n, i := range shown {
+		if l.isFull() {
+			return
+		}
+		if n > 0 {
+			l.add(", ")
+		}
+		l.add(v.Type.Underlying().(*types.Struct).Field(i).Name(), ": ")
+		l.value(v.Field(i), nest-1, true)
+	}
+	l.rest(len(shown), int64(all))
+	l.add("}")
+}
+
+func (l *line) rest(shown int, all int64) {
+	if shown > 0 && int64(shown) < all {
+		l.add(",")
+	}
+	l.add(more(all - int64(shown)))
+}
+
+// collection writes an array, slice, map or channel.
+func (l *line) collection(v expr.Value, nest int, typed bool) error {
+	length, err := v.Len()
+	if err != nil {
+		return err
+	}
+	l.label(v, typed)
+	capacity := "?"
+	if n, err := v.Cap(); err == nil {
+		capacity = strconv.FormatInt(n, 10)
+	}
+	isNil := false
+	if !is[*types.Array](v.Type) {
+		if isNil, err = v.IsNil(); err != nil {
+			return err
+		}
+		l.known++
+	}
+	switch {
+	case is[*types.Slice](v.Type) && typed:
+		l.add("len: ", strconv.FormatInt(length, 10), ", cap: ", capacity, ", ")
+	case is[*types.Chan](v.Type) && !isNil:
+		if l.add(strconv.FormatInt(length, 10), "/", capacity); isClosed(v) {
+			l.add(" closed")
+		}
+		if length == 0 {
+			return nil
+		}
+		l.add(" ")
+	}
+	if isNil {
+		return l.say("nil", nil)
+	}
+	if text, ok := readableBytes(v); ok && nest >= 0 {
+		return l.say(text, nil)
+	}
+	c, _ := collectionOf(v)
+	l.items(c, nest)
+	return nil
+}
+
+// readableBytes quotes a slice of bytes that holds text.
+func readableBytes(v expr.Value) (string, bool) {
+	if slice, ok := v.Type.Underlying().(*types.Slice); !ok || slice.Elem() != types.Typ[types.Uint8] {
+		return "", false
+	}
+	text, missing, err := start(v, ShortText)
+	for cut := 0; missing > 0 && cut < utf8.UTFMax-1 && len(text) > 0 && !utf8.Valid(text); cut++ {
+		text, missing = text[:len(text)-1], missing+1
+	}
+	binary := slices.ContainsFunc([]rune(string(text)), func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) && !unicode.IsSpace(r) })
+	return strconv.Quote(string(text) + more(missing)), err == nil && len(text) > 0 && !binary
+}
+
+func (l *line) items(c collection, nest int) {
+	l.add("[")
+	shown, limit := 0, ShortPage
+	if nest == l.Nest {
+		limit = max(limit, l.Page.Count)
+	}
+	if nest > 0 && c.count > 0 {
+		l.check(c.each(0, func(key, elem expr.Value) bool {
+			known := l.known
+			if shown++; key.Type == nil && shown > 1 {
+				l.add(",")
+			} else if key.Type != nil {
+				if shown > 1 {
+					l.add(", ")
+				}
+				l.value(key, nest-1, false)
+				l.add(": ")
+			}
+			l.value(elem, nest-1, false)
+			return shown < limit && !l.isFull() && (l.known > known || l.failure == nil)
+		}))
+	}
+	l.rest(shown, c.count)
+	l.add("]")
+}
