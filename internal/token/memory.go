@@ -238,11 +238,33 @@ func (p *Process) records() ([]record, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := make([]record, count)
+	all, paged := make([]record, count), Process{mem: pages{p.mem, map[int64][]byte{}}, core: p.core}
 	for i := range all {
-		if all[i], err = p.readRecord(table.u64(uintptr(i) * wordSize)); err != nil {
+		if all[i], err = paged.readRecord(table.u64(uintptr(i) * wordSize)); err != nil {
 			return nil, err
 		}
 	}
 	return all, nil
+}
+
+// pages reads the heap a page at a time, since goroutines and their records lie side by side.
+type pages struct {
+	mem  io.ReaderAt
+	read map[int64][]byte
+}
+
+func (p pages) ReadAt(buf []byte, addr int64) (int, error) {
+	const size = 8 << 10 // the allocator's, so all of a page is mapped if any is
+	start := addr &^ (size - 1)
+	if addr+int64(len(buf)) > start+size {
+		return p.mem.ReadAt(buf, addr)
+	}
+	if p.read[start] == nil {
+		page := make([]byte, size)
+		if _, err := p.mem.ReadAt(page, start); err != nil {
+			return p.mem.ReadAt(buf, addr) // a copy of the process may have only a part
+		}
+		p.read[start] = page
+	}
+	return copy(buf, p.read[start][addr-start:]), nil
 }
