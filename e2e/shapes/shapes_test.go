@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -330,5 +331,39 @@ func TestTree(t *testing.T) {
 	slices.SortFunc(got.Calls[0].Calls, func(a, b api.Call) int { return len(outline(b)) - len(outline(a)) })
 	if outline(got) != wantFromTop {
 		t.Errorf("got %s, want %s", outline(got), wantFromTop)
+	}
+}
+
+// A tag counts where a context or the handler's own goroutine proves the request, and
+// not in a goroutine that the request only started, or below one.
+func TestMineNeedsProof(t *testing.T) {
+	f := debugBuild().start(t, "m1", "m2")
+	ada := f.Invite("ada", api.RoleDebug)
+	routes := []string{"spawn/here/m1", "direct/here/m1", "pollpool/here/m1", "fanout/here/m1", "spawn/grpc/m2", "pool/grpc/m2"}
+	for _, kind := range [][]string{{"--log", "{mark}"}, {"--capture"}} {
+		ada.Do(append([]string{"break", group, "main.leaf", "--mine"}, kind...)...)
+		before := len(rig.Ask[api.HitList](ada, "hits").Hits)
+		for id, route := range routes {
+			request := rig.Must(http.NewRequest(http.MethodPost, "http://"+f.card("m1").Addrs["http"], strings.NewReader(fmt.Sprint(id, " 0 ", route))))
+			request.Header.Set("Lull-Tag", "ada")
+			rig.Check(t, rig.Must(http.DefaultClient.Do(request)).Body.Close()) //nolint:bodyclose // it is closed
+		}
+		var ids []string
+		rig.Until(t, "the last request has hit", func() bool {
+			ids = nil
+			for _, hit := range rig.Ask[api.HitList](ada, "hits").Hits[before:] {
+				mark := strings.Trim(hit.Message, `"`)
+				if mark == "" {
+					mark = markIn(f.stack(hit.ID)[0])
+				}
+				id, _, _ := strings.Cut(mark, "/")
+				ids = append(ids, id)
+			}
+			return slices.Contains(ids, "5") && slices.Contains(ids, "3")
+		})
+		if slices.Sort(ids); !slices.Equal(ids, []string{"1", "3", "5"}) {
+			t.Errorf("%v fired for the requests %v of %v", kind, ids, routes)
+		}
+		ada.Do("clear", "--all")
 	}
 }

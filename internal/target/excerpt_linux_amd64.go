@@ -35,6 +35,9 @@ var errExcerptFull = errors.New("too much memory was asked for at once")
 
 // Add adds the blocks of a range, up to the first that is unmapped.
 func (e *Excerpter) Add(r Range) error {
+	if int64(r.Addr) < 0 { // the kernel's half, at whose top the blocks would wrap round
+		return Unmapped(r.Addr)
+	}
 	end := r.Addr + min(r.Size, MaxExcerpt)
 	for addr := r.Addr &^ (BlockSize - 1); addr < end; {
 		if offset, known := e.offsets[addr]; known && offset < 0 {

@@ -65,3 +65,10 @@ func TestFollowTakesTheNearestFirst(t *testing.T) {
 		t.Errorf("got %x, want %x", e.Addrs, want)
 	}
 }
+
+func TestExcerptEndsAtTheTopOfMemory(t *testing.T) {
+	e := NewExcerpter(bytes.NewReader(make([]byte, 4*BlockSize)))
+	if err := e.Add(Range{Addr: 1<<64 - 8, Size: 1}); !errors.Is(err, ErrUnmapped) {
+		t.Errorf("got %v", err)
+	}
+}
