@@ -45,7 +45,7 @@ func median(times []time.Duration) float64 {
 
 // BenchmarkFalseCondition measures what one pass of a false condition costs the service.
 func BenchmarkFalseCondition(b *testing.B) {
-	for name, condition := range map[string]string{"stub": "i < 0", "agent": "float64(i) < 0"} {
+	for name, condition := range map[string]string{"stub": "i < 0", "float": "float64(i)*1.5 < 0", "reader": `string(rune(i)) == ""`} {
 		b.Run(name, func(b *testing.B) {
 			const passes = 2000
 			d := start(b, woven())

@@ -32,8 +32,9 @@ func TestHundredGoroutinesHitOneLineAtOnce(t *testing.T) {
 func TestConditions(t *testing.T) {
 	eachBuild(t, func(t *testing.T, d *depots) {
 		for condition, want := range map[string]string{
-			`parcel.City == "Bern" && parcel.ID > rate`: "5 7",   // in the stub
-			"parcel.Kilos > 2.7 || parcel.ID == 0":      "0 6 7", // in the agent
+			`parcel.City == "Bern" && parcel.ID > rate`:   "5 7", // in the stub
+			"parcel.Kilos > 2.7 || parcel.ID == 0":        "0 6 7",
+			`parcel.City+"!" == "Bern!" && parcel.ID > 1`: "3 5 7", // by a reader
 		} {
 			d.arm(mark("quote"), "--if", condition)
 			done := make(chan string)
@@ -53,15 +54,13 @@ func TestConditions(t *testing.T) {
 	})
 }
 
-func TestConditionOnAnUnsureVariableWarns(t *testing.T) {
+func TestConditionOnAnUnsureVariableIsRefused(t *testing.T) {
 	program, location := plain("-trimpath"), mark("quote")
 	rig.Lull()           // which is built from here
 	t.Chdir(t.TempDir()) // so that the source cannot be found
 	d := start(t, program)
-	set := d.arm(location, "--if", "parcel.ID == 4")
-	if !strings.Contains(set.Warning, "unsure") || !strings.Contains(set.Warning, "lull build") {
-		t.Errorf("the warning is %q", set.Warning)
-	}
+	d.Refused("parcel is unsure", "break", group, location, "--if", "parcel.ID == 4")
+	d.arm(location)
 	equal(t, "the parcel", d.valuesAtStops(d.members[0].send("quote", 4), "parcel.ID"), "(unsure) 4")
 }
 
@@ -69,7 +68,7 @@ func TestFalseConditionNeverStopsTheFleet(t *testing.T) {
 	t.Parallel()
 	d := start(t, woven())
 	before := rig.Ask[api.Status](d.User, "status").Stop
-	for condition, passes := range map[string]int{"i < 0": 200_000, "float64(i) < 0": 2_000} {
+	for condition, passes := range map[string]int{"i < 0": 200_000, "float64(i) < 0": 200_000, `string(rune(i)) == ""`: 2_000} {
 		d.arm(mark("tally"), "--if", condition)
 		equal(t, "the sum", d.members[0].get("tally", passes), fmt.Sprint(passes*(passes-1)/2))
 		equal(t, condition+": stops", rig.Ask[api.Status](d.User, "status").Stop, before)

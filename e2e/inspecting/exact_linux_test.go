@@ -150,7 +150,7 @@ func TestNewMembersHitOnTheirFirstRequest(t *testing.T) {
 func TestNoServiceDiesOfATrap(t *testing.T) {
 	d := start(t, woven(), woven())
 	stop := d.load(time.Millisecond, d.members...)
-	kinds := [][]string{{"--if", "i < 0"}, {"--if", "float64(i) < 0"}, {"--log", "{i}", "--if", "i == 1"}, {"--capture", "--if", "i == 2"}}
+	kinds := [][]string{{"--if", "i < 0"}, {"--if", `string(rune(i)) == ""`}, {"--log", "{i}", "--if", "i == 1"}, {"--capture", "--if", "i == 2"}}
 	for round := range size(12, 1000) {
 		d.arm(mark("tally"), kinds[round%len(kinds)]...)
 		if round%3 == 0 || *long {

@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer stop()
 	tasks, working := errgroup.WithContext(working)
 	a := &agent{ctx: working, config: config, started: time.Now(), db: db, governor: governor.New(new(governor.HostMeter))}
-	a.unread.agent, a.suspensions.tell = a, func() { a.uplink.inventoryChanged() }
+	a.unread.agent = a
 	if err := a.open(); err != nil {
 		return err
 	}

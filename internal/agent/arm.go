@@ -206,7 +206,7 @@ func (a *agent) inventory() hostapi.Inventory {
 		inventory.Processes = append(inventory.Processes, m.describe())
 	}
 	for id, intent := range a.orders.get().Intents.ByID {
-		arming := hostapi.Arming{Lost: a.losses.at(id), Warning: a.suspensions.of(id).warning}
+		arming := hostapi.Arming{Lost: a.losses.at(id), Faults: a.losses.faultsAt(id), Warning: a.suspensions.of(id).warning}
 		for _, m := range living {
 			switch s, _ := m.site(id); {
 			case s.plan != nil:

@@ -123,7 +123,7 @@ func (a *agent) skip(p *pass, why string) {
 	if why == tooMany || p.Outcome == trap.Overloaded {
 		a.suspend(int(p.Breakpoint))
 	} else {
-		a.suspensions.warn(int(p.Breakpoint), why)
+		a.losses.fail(int(p.Breakpoint), why)
 	}
 	a.dismiss(p)
 }

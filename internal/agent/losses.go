@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -25,21 +26,28 @@ type losses struct {
 	counts lossCounts
 	saved  map[int]int // by breakpoint
 	due    bool        // counts has changed, and will be saved
+
+	savedFaults map[int][]api.Fault
+	faultsDue   bool // like due, but later
 }
 
 type lossCounts struct {
 	Fleet        string            `json:"fleet"`
 	ByBreakpoint map[int]int       `json:"by_breakpoint"`
 	ByRing       map[uint64]uint64 `json:"by_ring"` // how much of each process's overflow is counted
+
+	Faults map[int][]api.Fault            `json:"faults"`
+	ByStub map[uint64]map[int]faultCounts `json:"by_stub"` // how many of each process's faults are counted
 }
 
 func openLosses(dir runDir, orders hostapi.Orders, tell func()) (*losses, error) {
 	l := &losses{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]uint64{}}}
+	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
 	if err := readJSON(dir.lossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	l.keepOnly(orders)
-	l.saved = maps.Clone(l.counts.ByBreakpoint)
+	l.saved, l.savedFaults = maps.Clone(l.counts.ByBreakpoint), maps.Clone(l.counts.Faults)
 	return l, nil
 }
 
@@ -53,6 +61,7 @@ func (l *losses) keepOnly(orders hostapi.Orders) {
 	}
 	maps.DeleteFunc(l.counts.ByBreakpoint, gone)
 	maps.DeleteFunc(l.saved, gone)
+	l.forgetFaults(func(id int) bool { return gone(id, 0) })
 	l.counts.Fleet = orders.Fleet
 }
 
@@ -89,12 +98,15 @@ func (l *losses) save() {
 	defer l.tell()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.counts.ByRing, func(incarnation, _ uint64) bool {
+	ended := func(incarnation uint64) bool {
 		_, err := os.Stat(l.dir.trapFile(incarnation))
 		return errors.Is(err, fs.ErrNotExist)
-	})
+	}
+	maps.DeleteFunc(l.counts.ByRing, func(incarnation, _ uint64) bool { return ended(incarnation) })
+	maps.DeleteFunc(l.counts.ByStub, func(incarnation uint64, _ map[int]faultCounts) bool { return ended(incarnation) })
 	if err := writeJSON(l.dir.lossesFile(), l.counts); err != nil {
 		slog.Warn("cannot save the counts of skipped passes, so a restart would lower them", "error", err)
 	}
 	l.saved, l.due = maps.Clone(l.counts.ByBreakpoint), false
+	l.savedFaults, l.faultsDue = maps.Clone(l.counts.Faults), false
 }

@@ -19,13 +19,16 @@ func (a *agent) watchRings() error {
 		if a.ctx.Err() != nil {
 			return nil
 		}
-		a.scanRings()
+		conditional := a.scanRings()
 		if _, held := a.page.Now(); held && !a.parked.holdClock() && a.stills.Load() == 0 {
 			if host := a.clock.Load(); host != nil {
 				host.Release(mark)
 			}
 		}
 		wait := idleScan
+		if conditional {
+			wait = faultScan
+		}
 		if began-a.lastHits.Load() < int64(2*trap.HushTime) { // twice, for a thread that was slow to write its hit
 			wait = trap.HushTime
 		}
@@ -33,7 +36,8 @@ func (a *agent) watchRings() error {
 	}
 }
 
-func (a *agent) scanRings() {
+// scanRings reports whether some member has a breakpoint with a condition.
+func (a *agent) scanRings() (conditional bool) {
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
 	for _, m := range a.members.all() {
@@ -46,10 +50,12 @@ func (a *agent) scanRings() {
 			}
 			a.countOverflow(m)
 		}
+		conditional = a.countFaults(m, exited) || conditional
 		if exited && m.ring.isSettled() {
 			a.retire(m)
 		}
 	}
+	return conditional
 }
 
 // hush saves a wake-up for each hit of a hot line. Those that park still ring at once.
@@ -81,6 +87,7 @@ func (a *agent) settle(m *member, hit trap.Hit) {
 // ringProgress follows the hits of one ring. They are finished in any order, and
 // acknowledged in order, so that the next agent sees again all that were not.
 type ringProgress struct {
+	faultsSeen int64 // when, by real time; see countFaults
 	// Only the scan uses these.
 	taken          uint64
 	lost           uint64

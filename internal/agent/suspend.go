@@ -19,8 +19,6 @@ var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which 
 // suspensions follows the breakpoints whose conditions need a reader. No pass goes untested in silence:
 // its owner is told why, and a breakpoint that is passed too often is disarmed.
 type suspensions struct {
-	tell func()
-
 	mu   sync.Mutex
 	byID map[int]*standing
 }
@@ -46,16 +44,6 @@ func (s *suspensions) edit(id int, change func(*standing)) {
 func (s *suspensions) allows(id int) (allowed bool) {
 	s.edit(id, func(b *standing) { allowed = b.tests.Allow() })
 	return allowed
-}
-
-// warn keeps the first reason that a pass could not be tested.
-func (s *suspensions) warn(id int, why string) {
-	s.edit(id, func(b *standing) {
-		if b.warning == "" {
-			b.warning = "its condition could not be evaluated on some passes: " + why
-			go s.tell()
-		}
-	})
 }
 
 func (s *suspensions) of(id int) (b standing) {
@@ -86,8 +74,7 @@ func (a *agent) suspend(id int) {
 // heed reports whether a pass met its condition, and tells the owner if that has no value.
 func (a *agent) heed(id int, reading hostapi.Reading) (met bool) {
 	if !reading.Met && reading.Problem != "" {
-		a.losses.add(id)
-		a.suspensions.warn(id, reading.Problem)
+		a.losses.fail(id, reading.Problem)
 	}
 	return reading.Met
 }

@@ -51,6 +51,7 @@ type Breakpoint struct {
 	Unarmed  []Unarmed `json:"unarmed,omitempty"`
 	Hits     int       `json:"hits"`
 	Skipped  int       `json:"skipped,omitempty"` // hits that a limit left without a stack or a record
+	Faults   []Fault   `json:"faults,omitempty"`
 	Warning  string    `json:"warning,omitempty"`
 	// Passes is the count that HitCondition tests, as it was up to a second ago.
 	Passes int `json:"passes,omitempty"`

@@ -89,7 +89,7 @@ func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, e
 		ID: id, BreakpointSpec: intent.BreakpointSpec, Owner: intent.Owner, Expires: intent.Expires,
 		File: intent.File, Line: intent.Line, Function: intent.Function,
 		Armed: arming.Armed, Unarmed: arming.Unarmed, Pending: arming.Armed == 0 && len(arming.Unarmed) == 0,
-		Hits: counts.Hits, Skipped: counts.Skipped + arming.Lost,
+		Hits: counts.Hits, Skipped: counts.Skipped + arming.Lost, Faults: arming.Faults,
 	}
 	if known := c.hosts.knownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {
 		breakpoint.Warning = fmt.Sprintf("no process has joined group %q yet%s", intent.Group, suggest.Hint(intent.Group, known))

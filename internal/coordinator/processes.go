@@ -94,6 +94,7 @@ func (t *hostTable) arming(id int, intent hostapi.Intent) hostapi.Arming {
 		arming, answered := link.inventory.Arming[id]
 		total.Armed += arming.Armed
 		total.Lost += arming.Lost
+		total.Faults = api.AddFaults(total.Faults, arming.Faults...)
 		total.Warning = max(total.Warning, arming.Warning) // the same one, in any order
 		total.Unarmed = append(total.Unarmed, arming.Unarmed...)
 		if answered {
@@ -105,6 +106,7 @@ func (t *hostTable) arming(id int, intent hostapi.Intent) hostapi.Arming {
 			}
 		}
 	}
+	slices.SortFunc(total.Faults, func(a, b api.Fault) int { return cmp.Compare(a.Reason, b.Reason) })
 	slices.SortFunc(total.Unarmed, func(a, b api.Unarmed) int { return cmp.Compare(a.Process, b.Process) })
 	return total
 }

@@ -80,6 +80,7 @@ type Arming struct {
 	Unarmed []api.Unarmed `json:"unarmed,omitempty"`
 	Lost    int           `json:"lost,omitempty"`    // hits that overflowed a process's ring
 	Warning string        `json:"warning,omitempty"` // why some member's hits may be wrong
+	Faults  []api.Fault   `json:"faults,omitempty"`
 }
 
 // ReportRequest carries whatever changed on a host.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	protocol "github.com/google/go-dap"
 
@@ -20,6 +21,7 @@ type breakpoint struct {
 	fleetID int    // zero if the fleet does not have it
 	file    string // as the build names it
 	view    protocol.Breakpoint
+	told    client.FaultNews
 }
 
 func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBreakpointsArguments) (any, error) {
@@ -103,9 +105,12 @@ func (a *adapter) same(b *breakpoint, spec api.BreakpointSpec) bool {
 }
 
 func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint {
-	b := &breakpoint{spec: spec, view: protocol.Breakpoint{Id: a.newID()}}
+	b := &breakpoint{spec: spec, told: client.FaultNews{}, view: protocol.Breakpoint{Id: a.newID()}}
 	if line, err := strconv.Atoi(spec.Location[strings.LastIndexByte(spec.Location, ':')+1:]); err == nil {
 		b.view.Line = a.toEditor(line) // nvim-dap takes an answer with no line to be about the whole file
+	}
+	if spec.Condition != "" && a.conditions == nil {
+		a.conditions = time.Tick(client.FaultPeriod)
 	}
 	if spec.Stops() {
 		a.warnOfPause(ctx)
@@ -147,6 +152,9 @@ func (a *adapter) recheckBreakpoints(ctx context.Context) {
 		before := b.view
 		if i := slices.IndexFunc(list.Breakpoints, func(set api.Breakpoint) bool { return set.ID == b.fleetID }); i >= 0 {
 			a.describe(b, list.Breakpoints[i])
+			for _, fault := range b.told.Take(list.Breakpoints[i]) {
+				a.sayf("Breakpoint at %s: %s", b.spec.Location, render.Escape(render.Fault(fault)))
+			}
 		} else {
 			b.fleetID, b.view.Verified, b.view.Message = 0, false, "it expired or was cleared; set it again"
 		}

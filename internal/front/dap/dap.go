@@ -29,6 +29,8 @@ type Connect func() (*rpc.Client, error)
 
 // An adapter serves one editor. Its fields belong to the goroutine that runs serve.
 type adapter struct {
+	conditions <-chan time.Time // nil until one has been set
+
 	connect Connect
 	admit   func(secret string) error // checks the secret that came with attach
 	out     io.Writer
@@ -89,6 +91,8 @@ func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, ad
 		case err := <-stepped:
 			a.endStep(ctx, err)
 		case <-recheck.C:
+			a.recheckBreakpoints(ctx)
+		case <-a.conditions:
 			a.recheckBreakpoints(ctx)
 		case err := <-failure:
 			return err

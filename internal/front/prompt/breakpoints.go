@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/front/render"
 )
 
 func breakpointFlags(spec *api.BreakpointSpec) *pflag.FlagSet {
@@ -63,7 +65,7 @@ func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.Breakp
 	}
 	b, err := api.Break.Call(ctx, p.rpc, spec)
 	if err == nil {
-		p.out.Breakpoint(b)
+		p.showNew(b)
 	}
 	return err
 }
@@ -113,11 +115,28 @@ func (p *prompt) condition(ctx context.Context, args string) error {
 	if err != nil {
 		return err
 	}
-	p.out.Breakpoint(b)
+	p.showNew(b)
 	if _, err = api.Clear.Call(ctx, p.rpc, api.ClearRequest{ID: id}); err == nil {
 		p.out.Linef("It replaces breakpoint %d.", id)
 	}
 	return err
+}
+
+// showNew shows a breakpoint that has just been set, and keeps an eye on its condition.
+func (p *prompt) showNew(b api.Breakpoint) {
+	if p.out.Breakpoint(b); b.Condition != "" && p.recheck == nil {
+		p.recheck, p.told = time.Tick(client.FaultPeriod), client.FaultNews{}
+	}
+}
+
+// reportFaults tells each reason once. If the coordinator does not answer, the next tick asks again.
+func (p *prompt) reportFaults(ctx context.Context) {
+	own, _ := p.ownBreakpoints(ctx)
+	for _, b := range own {
+		for _, fault := range p.told.Take(b) {
+			p.out.Warnf("Breakpoint %d: %s", b.ID, render.Fault(fault))
+		}
+	}
 }
 
 func (p *prompt) ownBreakpoints(ctx context.Context) ([]api.Breakpoint, error) {

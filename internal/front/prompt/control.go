@@ -95,6 +95,8 @@ func (p *prompt) wait(ctx context.Context, _ string) error {
 		}
 		select {
 		case <-p.session.Changed:
+		case <-p.recheck:
+			p.reportFaults(ctx)
 		case hit := <-p.session.Hits:
 			p.out.Hit(hit)
 		case <-ctx.Done():

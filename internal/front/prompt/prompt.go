@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -40,6 +41,9 @@ type prompt struct {
 	// listed is where the last listing was centred; it is zero after the frame changes.
 	listed api.Frame
 	repeat string // what an empty line runs
+
+	recheck <-chan time.Time // nil until a condition has been set
+	told    client.FaultNews
 }
 
 // Run reads and runs commands until the input ends, `exit`, or ctx ends.
@@ -114,6 +118,8 @@ func (p *prompt) read(ctx context.Context, completions <-chan completion) (strin
 			return r.line, r.err
 		case <-changed:
 			p.catchUp(ctx)
+		case <-p.recheck:
+			p.reportFaults(ctx)
 		case hit := <-p.session.Hits:
 			p.out.Hit(hit)
 		case c := <-completions:

@@ -56,7 +56,7 @@ func (p *Printer) problems(b api.Breakpoint) {
 	}
 }
 
-// Problems lists a breakpoint's warning, and its unarmed members merged by reason.
+// Problems lists a breakpoint's warning, its faults, and its unarmed members merged by reason.
 func Problems(b api.Breakpoint) []string {
 	var problems, reasons []string
 	members := map[string][]string{}
@@ -72,7 +72,19 @@ func Problems(b api.Breakpoint) []string {
 	if b.Warning != "" {
 		problems = append(problems, b.Warning)
 	}
+	for _, fault := range b.Faults {
+		problems = append(problems, Fault(fault))
+	}
 	return problems
+}
+
+// Fault says why some passes were neither hits nor ruled out.
+func Fault(fault api.Fault) string {
+	passes := fmt.Sprint(fault.Passes, " passes")
+	if fault.Passes == 1 {
+		passes = "1 pass"
+	}
+	return fmt.Sprintf("its condition could not be evaluated on %s: %s", passes, fault.Reason)
 }
 
 func group(b api.Breakpoint) string {

@@ -19,7 +19,7 @@ interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;
   condition?: string; capture?: boolean; log?: string; mine?: boolean;
-  armed: number; pending?: boolean; hits: number; skipped?: number;
+  armed: number; pending?: boolean; hits: number; skipped?: number; faults?: { reason: string; passes: number }[];
 }
 interface Variable {
   name: string; type: string; value: string; unavailable?: boolean; expr?: string;

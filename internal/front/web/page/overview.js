@@ -75,6 +75,7 @@ function breakpointTable(breakpoints) {
       el("span", "",
         b.file ? position({ file: b.file, line: b.line ?? 0 }) : b.location,
         b.condition && el("code", "aside", `if ${b.condition}`),
+        ...(b.faults ?? []).map((fault) => el("span", "aside warning", `not evaluated ${fault.passes}×: ${fault.reason}`)),
         b.mine && el("span", "aside", "its owner's requests only")),
       b.pending ? "pending" : String(b.armed),
       b.skipped ? `${b.hits} (${b.skipped} skipped)` : String(b.hits),

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"slices"
+	"strings"
+)
+
+// A Fault counts the passes on which a condition could not be evaluated, for one reason. They are not hits.
+type Fault struct {
+	Reason string `json:"reason"`
+	Passes int    `json:"passes"`
+}
+
+// Limits on the faults of one breakpoint. A reason may have a service's values in it.
+const (
+	maxReasons     = 8
+	maxReasonBytes = 300
+	otherReasons   = "other reasons"
+)
+
+// AddFaults returns a new list with the sums.
+func AddFaults(list []Fault, more ...Fault) []Fault {
+	list = slices.Clone(list)
+	for _, fault := range more {
+		fault.Reason = strings.ToValidUTF8(fault.Reason[:min(len(fault.Reason), maxReasonBytes)], "")
+		has := func(known Fault) bool { return known.Reason == fault.Reason }
+		if len(list) >= maxReasons && !slices.ContainsFunc(list, has) {
+			fault.Reason = otherReasons
+		}
+		if i := slices.IndexFunc(list, has); i >= 0 {
+			list[i].Passes += fault.Passes
+		} else {
+			list = append(list, fault)
+		}
+	}
+	return list
+}
