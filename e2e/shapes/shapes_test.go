@@ -300,6 +300,9 @@ func TestCrashBeforePause(t *testing.T) {
 	close(later)
 	f.stopped()
 	f.wantCrashed("m1", driverName)
+	if frames := f.stack(""); !frames[slices.IndexFunc(frames, func(f api.Frame) bool { return f.Hop == 1 })].Forwarded || frames[0].Forwarded {
+		t.Error("the relay is not shown")
+	}
 }
 
 // outline writes each call as its process, or its gap, and stars those on the path.

@@ -51,6 +51,8 @@ type Frame struct {
 	Tie Tie `json:"tie,omitempty"`
 	// Unproven says that the frame is reached only through StartedBy, and so may be another request's.
 	Unproven bool `json:"unproven,omitempty"`
+	// Forwarded, in a hop's first frame, says that its call went through something without hooks, such as a proxy.
+	Forwarded bool `json:"forwarded,omitempty"`
 }
 
 // A Segment is the part of a request's stack that lies in one process,
@@ -59,6 +61,8 @@ type Segment struct {
 	Frames []Frame    `json:"frames"`
 	Caller token.Link `json:"caller,omitzero"` // the call that it serves; zero at the root
 	Above  token.Link `json:"above,omitzero"`  // the call that the caller serves
+	// Forwarded says that something without hooks lies between it and its caller.
+	Forwarded bool `json:"forwarded,omitempty"`
 }
 
 // Detail says which frames get their variables.

@@ -27,12 +27,14 @@ func Missing(gap api.Gap, process string) api.Segment {
 // It ends at the root or with a gap. Above a segment that ends unproven, all are.
 func Stack(ctx context.Context, first api.Segment, fetch Fetch) []api.Frame {
 	var frames []api.Frame
+	forwarded := false
 	for hop, h := range climb(ctx, first, fetch) {
 		unproven := len(frames) > 0 && frames[len(frames)-1].Unproven
-		for _, frame := range h.segment.Frames {
-			frame.Hop, frame.Unproven = hop, frame.Unproven || unproven
+		for i, frame := range h.segment.Frames {
+			frame.Hop, frame.Unproven, frame.Forwarded = hop, frame.Unproven || unproven, forwarded && i == 0
 			frames = append(frames, frame)
 		}
+		forwarded = h.segment.Forwarded
 	}
 	return frames
 }

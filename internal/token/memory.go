@@ -171,10 +171,11 @@ func (p *Process) readInbound(addr uint64) (inbound, error) {
 		id:      b.u64(unsafe.Offsetof(in.ID)),
 		handler: b.u64(unsafe.Offsetof(in.Handler)),
 		token: tokenOf(abi.LullToken{
-			Caller: link(unsafe.Offsetof(in.Token.Caller)),
-			Above:  link(unsafe.Offsetof(in.Token.Above)),
-			Tag:    t.u32(unsafe.Offsetof(in.Token.Tag)),
-			Step:   t[unsafe.Offsetof(in.Token.Step)] != 0,
+			Caller:    link(unsafe.Offsetof(in.Token.Caller)),
+			Above:     link(unsafe.Offsetof(in.Token.Above)),
+			Tag:       t.u32(unsafe.Offsetof(in.Token.Tag)),
+			Step:      t[unsafe.Offsetof(in.Token.Step)] != 0,
+			Forwarded: t[unsafe.Offsetof(in.Token.Forwarded)] != 0,
 		}),
 	}, nil
 }

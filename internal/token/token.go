@@ -81,10 +81,12 @@ type Token struct {
 	Tag   Tag  `json:"tag,omitempty"`
 	// Step says that someone is stepping into this call.
 	Step bool `json:"step,omitempty"`
+	// Forwarded says that it came through something without hooks, such as a proxy.
+	Forwarded bool `json:"forwarded,omitempty"`
 }
 
 func tokenOf(t abi.LullToken) Token {
-	return Token{Caller: linkOf(t.Caller), Above: linkOf(t.Above), Tag: Tag(t.Tag), Step: t.Step}
+	return Token{Caller: linkOf(t.Caller), Above: linkOf(t.Above), Tag: Tag(t.Tag), Step: t.Step, Forwarded: t.Forwarded}
 }
 
 // Parse reads the value of a Header.

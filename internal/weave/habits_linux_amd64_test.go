@@ -51,7 +51,10 @@ func TestForwardedTokenReachesTheHandler(t *testing.T) {
 		publish(t, dir, "proxy", server.Listener.Addr().String())
 
 		driver.send(t, "direct/"+transport+"/proxy", "direct/http1/callee")
-		driver.resolve(t, callee.next(t).Above)
+		inbound := middle.resolve(t, callee.next(t).Caller).Token
+		if driver.resolve(t, inbound.Caller); !inbound.Forwarded {
+			t.Errorf("%s: the proxy is not shown in %+v", transport, inbound)
+		}
 		callee.answer()
 		if driver.stdout.Scan(); !strings.Contains(driver.stdout.Text(), leakIf(true)) {
 			t.Errorf("%s: the request ended with %q", transport, driver.stdout.Text())

@@ -83,7 +83,7 @@ func TestRecordsLeadToTheRequest(t *testing.T) {
 		if inherited {
 			above = token.Link{}
 		}
-		if len(chain.Goroutines) != c.goroutines || chain.Origin != c.origin || chain.Returned || chain.Unproven != inherited || sent.Above != above {
+		if len(chain.Goroutines) != c.goroutines || chain.Origin != c.origin || chain.Returned || chain.Token.Forwarded || chain.Unproven != inherited || sent.Above != above {
 			t.Errorf("%s: %+v after token %+v", c.pattern, chain, sent)
 		}
 		if c.origin == token.Remote {

@@ -85,24 +85,27 @@ func (p *Printer) boundary(frames []api.Frame, i int) {
 	case sameGoroutine(frames[i-1], f):
 	case SameHop(frames[i-1], f):
 		// The stacks that an older lull stored have no ties.
-		p.line(faint.of("    ↑  %s goroutine %d%s", cmp.Or(f.Tie, api.StartedBy), f.Place.Goroutine, Doubt(f)))
+		p.line(faint.of("    ↑  %s goroutine %d%s", cmp.Or(f.Tie, api.StartedBy), f.Place.Goroutine, Caveats(f)))
 	case f.Gap != "":
 		p.line()
 		if f.Tie == api.StartedBy && !frames[i-1].Unproven {
-			p.line(faint.of("    ↑  %s%s", f.Tie, Doubt(f)))
+			p.line(faint.of("    ↑  %s%s", f.Tie, Caveats(f)))
 		}
 	default:
 		p.line()
-		p.line(slices.Concat([]span{faint.of("%s ", cmp.Or(f.Tie, api.CalledBy))}, where(f), []span{faint.of("%s", Doubt(f))})...)
+		p.line(slices.Concat([]span{faint.of("%s ", cmp.Or(f.Tie, api.CalledBy))}, where(f), []span{faint.of("%s", Caveats(f))})...)
 	}
 }
 
-// Doubt ends the heading of frames that may be another request's.
-func Doubt(f api.Frame) string {
-	if f.Unproven {
-		return " (not proven to be this request)"
+// Caveats end the heading of frames that made their call through a proxy, or may be another request's.
+func Caveats(f api.Frame) (text string) {
+	if f.Forwarded {
+		text = ", through a proxy"
 	}
-	return ""
+	if f.Unproven {
+		text += " (not proven to be this request)"
+	}
+	return text
 }
 
 func where(f api.Frame) []span {

@@ -28,7 +28,7 @@ interface Variable {
 interface Frame {
   gap?: "crashed" | "returned" | "unreachable" | "untraced";
   process: string; group: string; host: string; function: string; file: string; line: number;
-  source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean;
+  source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean; forwarded?: boolean;
 }
 interface Call { frames: Frame[] | null; title: number; on_path?: boolean; calls?: Call[] }
 interface Scope { hit: string; frame: number }

@@ -59,7 +59,7 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 	if chain.Origin == token.Untraced {
 		gap(api.GapUntraced)
 	}
-	return api.Segment{Frames: frames, Caller: chain.Token.Caller, Above: chain.Token.Above}, nil
+	return api.Segment{Frames: frames, Caller: chain.Token.Caller, Above: chain.Token.Above, Forwarded: chain.Token.Forwarded}, nil
 }
 
 // runsOwnCode reports whether any of the goroutines may be in the service's own code.

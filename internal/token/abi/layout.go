@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 5
+	LullVersion = 6
 )
 
 // LullCore is the one root from which a process's call records are found.

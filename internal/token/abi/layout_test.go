@@ -15,6 +15,7 @@ import (
 var layouts = map[int]string{
 	4: "fc590e875c150699",
 	5: "d6c9072fc02a132a",
+	6: "b763bb1b153da2da",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

@@ -27,6 +27,8 @@ type LullToken struct {
 	Caller, Above LullLink
 	Tag           uint32
 	Step          bool
+	// Forwarded is not sent. The receiver sets it if its own peer's hooks did not write the token.
+	Forwarded bool
 }
 
 // Encode writes the token as base64url text.

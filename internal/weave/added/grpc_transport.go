@@ -42,6 +42,7 @@ func lullReadToken(decoder *hpack.Decoder, fields []hpack.HeaderField) *lullInbo
 		switch f := &fields[i]; {
 		case f.Name == runtime.LullField && !found:
 			found = in.Token.Decode(f.Value)
+			in.Token.Forwarded = found
 		case f.Name == runtime.LullTagField && owner == "":
 			owner = f.Value
 		}

@@ -28,7 +28,7 @@ func LullServe(req *Request) bool {
 	if in == nil {
 		// A token that came through a proxy stays in the header, which the proxy may have signed.
 		in = new(runtime.LullInbound)
-		in.Token.Decode(req.Header.get(runtime.LullHeader))
+		in.Token.Forwarded = in.Token.Decode(req.Header.get(runtime.LullHeader))
 	}
 	if owner := req.Header[runtime.LullTagHeader]; len(owner) > 0 {
 		in.Token.Tag = runtime.LullTagOf(owner[0])

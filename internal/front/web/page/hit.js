@@ -55,8 +55,8 @@ function stackList(frames, select) {
       return;
     }
     if (!before || before.gap || before.hop !== frame.hop || before.process !== frame.process || before.tie !== frame.tie) {
-      const doubt = frame.unproven && el("span", "faint", " (not proven to be this request)");
-      list.append(el("p", "hop", before && el("span", "faint", `${frame.tie ?? "called by"} `), ...service(frame), doubt));
+      const caveats = el("span", "faint", frame.forwarded && ", through a proxy", frame.unproven && " (not proven to be this request)");
+      list.append(el("p", "hop", before && el("span", "faint", `${frame.tie ?? "called by"} `), ...service(frame), caveats));
       fold = undefined;
     }
     const choice = el("input", { type: "radio", name: "frame", onclick: () => select(index) });
