@@ -13,7 +13,8 @@ It was not built. A goroutine waits on one call at a time and the runtime never 
 the goroutine's index in `allgs` and a sequence number. A body or a stream keeps its call's id and puts it
 on whichever goroutine reads it. Only then, or for a stale link, does the reader scan all goroutines.
 
-The price is that a caller between two reads has no record, and shows as `returned`.
+The price was that a caller between two reads had no record, and showed as `returned`. [proof.md](proof.md) mends that, and replaces
+the rules under "Whose work is a goroutine doing?".
 
 The layout and the codec are one package, `internal/token/abi`, compiled both into lull and into the
 service's runtime, so the two cannot drift apart.

@@ -27,17 +27,18 @@ const (
 type job struct {
 	Package, Tests                    string
 	Seed                              uint64
+	AtLeast                           time.Duration
 	Lull, Plain, Woven, Source, Fleet string // paths
 }
 
 type tally struct {
-	Same, Different                                  int // tests and subtests
-	Pauses, Breakpoints, Refused, Stops, Steps, Hits int
+	Same, Different                                        int // tests and subtests
+	Runs, Pauses, Breakpoints, Refused, Stops, Steps, Hits int
 }
 
 func (t *tally) add(more tally) {
 	*t = tally{
-		t.Same + more.Same, t.Different + more.Different, t.Pauses + more.Pauses, t.Breakpoints + more.Breakpoints,
+		t.Same + more.Same, t.Different + more.Different, t.Runs + more.Runs, t.Pauses + more.Pauses, t.Breakpoints + more.Breakpoints,
 		t.Refused + more.Refused, t.Stops + more.Stops, t.Steps + more.Steps, t.Hits + more.Hits,
 	}
 }
@@ -136,7 +137,16 @@ func (j job) compare() (found findings) {
 		}, pattern)
 	}
 
-	plain, under := runPlain(j.Tests), runUnder(j.Tests)
+	plain := runPlain(j.Tests)
+	// Quick tests run again, with other breakpoints, until something differs that need not.
+	var under outcome
+	isNew := func(test string) bool { return reasonFor(j.Package, test) == "" }
+	for until := time.Now().Add(j.AtLeast); ; {
+		under = runUnder(j.Tests)
+		if found.Tally.Runs++; time.Now().After(until) || len(under.results) < len(plain.results) || slices.ContainsFunc(under.differs(plain), isNew) {
+			break
+		}
+	}
 	var unreached []string
 	for test, result := range plain.results {
 		if under.results[test] == result {

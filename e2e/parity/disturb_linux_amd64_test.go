@@ -6,6 +6,7 @@ import (
 	"debug/gosym"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -18,10 +19,11 @@ import (
 const (
 	group = "tests"
 	// batch is how many breakpoints are set at a time. Most lines run seldom.
-	batch = 6
+	batch = 16
 )
 
-// A disturber does at random what an engineer would, to the lines of the package under test.
+// A disturber does at random what an engineer would: mostly to the lines of the
+// package under test, and now and then to any line of the program.
 type disturber struct {
 	lull      fleettest.Client
 	random    *rand.Rand
@@ -65,6 +67,9 @@ func (d *disturber) start() (stop func()) {
 	}
 }
 
+// bug matches errors that no refusal explains.
+var bug = regexp.MustCompile(`runtime error|internal error|panic: `)
+
 // try runs a command that may be refused, as when its process has just ended.
 func try[Result any](d *disturber, command string, args ...string) (Result, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), rig.Patience)
@@ -72,6 +77,8 @@ func try[Result any](d *disturber, command string, args ...string) (Result, erro
 	result, err := fleettest.Ask[Result](ctx, d.lull, command, args...)
 	if ctx.Err() != nil {
 		d.found.Problems = append(d.found.Problems, fmt.Sprintf("lull %s %v hung", command, args))
+	} else if err != nil && bug.MatchString(err.Error()) {
+		d.found.Problems = append(d.found.Problems, err.Error())
 	}
 	return result, err
 }
@@ -88,7 +95,11 @@ func ask[Result any](d *disturber, command string, args ...string) Result {
 func (d *disturber) arm() {
 	kinds := [][]string{nil, nil, {"--capture"}, {"--capture"}, {"--log", "passed"}, {"--hit-count", "% 7"}}
 	for range batch {
-		f := d.functions[d.random.IntN(len(d.functions))]
+		among := d.functions
+		if d.random.IntN(4) == 0 {
+			among = d.lines.Funcs
+		}
+		f := among[d.random.IntN(len(among))]
 		file, line, _ := d.lines.PCToLine(f.Entry + d.random.Uint64N(f.End-f.Entry))
 		args := append([]string{group, fmt.Sprintf("%s:%d", file, line)}, kinds[d.random.IntN(len(kinds))]...)
 		if _, err := try[any](d, "break", args...); err != nil {

@@ -21,6 +21,7 @@ var (
 	all      = flag.Bool("all", false, "compare every package in the list")
 	packages = flag.String("packages", "", "compare these packages, separated by commas")
 	tests    = flag.String("tests", "", "run only the tests that match")
+	atLeast  = flag.Duration("for", 0, "run each package under lull again and again for this long")
 	seed     = flag.Uint64("seed", 1, "the seed of the pauses and breakpoints")
 )
 
@@ -113,7 +114,7 @@ func build(t *testing.T, pkg string) job {
 		return strings.TrimSpace(string(out))
 	}
 	j := job{
-		Package: pkg, Tests: *tests, Seed: *seed, Lull: rig.Lull(), Source: goCommand("list", "-f={{.Dir}}"),
+		Package: pkg, Tests: *tests, Seed: *seed, AtLeast: *atLeast, Lull: rig.Lull(), Source: goCommand("list", "-f={{.Dir}}"),
 		Plain: filepath.Join(dir, "plain", "package.test"), Woven: filepath.Join(dir, "woven", "package.test"),
 	}
 	goCommand("test", "-c", "-vet=off", "-o", j.Plain)

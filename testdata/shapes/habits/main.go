@@ -48,7 +48,8 @@ func get(url string) *http.Request { return must(http.NewRequest(http.MethodGet,
 
 func text(client *http.Client, req *http.Request) string {
 	resp, err := client.Do(req)
-	defer must(resp, err).Body.Close()
+	must(0, err)
+	defer resp.Body.Close()
 	return string(must(io.ReadAll(resp.Body)))
 }
 
