@@ -65,6 +65,9 @@ func watchCPU(fleet rig.Fleet) func() float64 {
 	for _, host := range fleet.Hosts {
 		pids = append(pids, rig.Must(host.AgentPID(fleet.T.Context())))
 	}
+	for _, reader := range rig.Must(fleet.Status(fleet.T.Context())).Readers {
+		pids = append(pids, reader.PID)
+	}
 	total := func() (seconds float64) {
 		for _, pid := range pids {
 			seconds += rig.Must(rig.Must(procfs.NewProc(pid)).Stat()).CPUTime()
