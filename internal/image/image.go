@@ -9,7 +9,6 @@ package image
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,10 +21,6 @@ var (
 	ErrNotCaptured = errors.New("not captured")
 	ErrChanged     = fmt.Errorf("%w: another goroutine changed it while it was being copied", ErrNotCaptured)
 )
-
-// DeadPointer is read in place of a pointer that its function had no further use for,
-// if the collector may have run since. Its object may be gone, and another in its place.
-const DeadPointer = 0x3ead << 48
 
 const wordSize = 8
 
@@ -145,18 +140,5 @@ func (m *Memory) NoteChanges(addr uint64, first, again []byte) {
 		if last := len(m.Changed) - 1; (i >= len(again) || first[i] != again[i]) && (last < 0 || m.Changed[last] != word) {
 			m.Changed = append(m.Changed, word)
 		}
-	}
-}
-
-// Bury puts DeadPointer in some words, which are in order.
-func (m *Memory) Bury(words []uint64) {
-	rest := m.Bytes
-	for _, r := range m.Ranges {
-		for ; len(words) > 0 && words[0] < r.End(); words = words[1:] {
-			if r.Contains(words[0]) && words[0]+wordSize <= r.End() {
-				binary.LittleEndian.PutUint64(rest[words[0]-r.Addr:], DeadPointer)
-			}
-		}
-		rest = rest[r.Size:]
 	}
 }

@@ -25,8 +25,6 @@ const (
 	RootSlice
 	RootMap
 	RootInterface
-	// RootStamp is no pointer. It marks a function whose dead pointers a reader can judge by itself.
-	RootStamp
 )
 
 // A Global is a package's variable. Addr is that in the file, and Type is like a Root's, or 0.

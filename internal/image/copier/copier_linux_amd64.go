@@ -75,7 +75,6 @@ type copying struct {
 
 	size, room, sharedRoom, maxBlocks int
 
-	agesTell  bool // an old object of unknown type is unlikely to be the request's
 	inHeap    uint64
 	lastArena struct{ index, record uint64 }
 	stacks    []*stack
@@ -90,7 +89,6 @@ type scratch struct {
 	labels       map[uint64]want // what is known of the pointers on the stacks
 	batch, found []want
 	kept         []image.Range
-	dead         []uint64
 	pages        []uint64
 	spanRecords  []uint64
 }
@@ -109,7 +107,7 @@ func (p *Process) begin(from source, options Options, sharedPart int) *copying {
 	c.tables.reset(p.readLive)
 	c.queue.reset()
 	clear(c.spans)
-	c.kept, c.dead, c.found = c.kept[:0], c.dead[:0], c.found[:0]
+	c.kept, c.found = c.kept[:0], c.found[:0]
 	clear(c.labels)
 	if roots := p.learnt.roots.Load(); roots != nil {
 		c.roots = *roots
@@ -284,16 +282,4 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 		err = ErrMoved
 	}
 	return m, err
-}
-
-// collected reports whether the collector may have freed something that a goroutine's request once pointed to.
-func (c *copying) collected(g uint64) bool {
-	if c.tables.u32(c.markWorkers+c.bias) == 0 {
-		return false
-	}
-	if c.records == nil {
-		return true
-	}
-	collected, err := c.records.Collected(g)
-	return collected || err != nil
 }

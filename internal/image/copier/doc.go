@@ -3,7 +3,6 @@
 //
 //	program   where those tables are in one build
 //	frames    function tables: the size of each frame, and which of its words are live
-//	flow      the same for a frame that is not at a call
 //	shapes    type descriptors: where a type has pointers, and to what
 //	spans     the allocator's records: the bounds and age of an object of unknown type
 //	stack     the frames of one goroutine
@@ -12,5 +11,5 @@
 //	memory    batched reads, of each block once
 //
 // A wrong guess here costs bytes, or leaves a value "not captured". It cannot make one wrong,
-// since the reader follows the true types.
+// since the bytes are never changed, and the reader decides which pointers are still good.
 package copier

@@ -12,7 +12,6 @@ const moduleBytes = 640
 
 // finish copies what the stacks reach. If the process is still as it was, it then reads all that again.
 func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
-	c.agesTell = c.roots != nil || !slices.ContainsFunc(c.stacks, func(s *stack) bool { return s.collected })
 	if m.Thread != nil {
 		machine := cond.Machine{Memory: keeper{c}, Bias: c.bias}
 		copy(machine.Registers[:], m.Thread.General[:])
@@ -87,8 +86,6 @@ func (c *copying) assemble(m *image.Image) {
 	for _, r := range m.Memory.Ranges {
 		m.Memory.Bytes = append(m.Memory.Bytes, c.data.view(r.Addr, r.Size)...)
 	}
-	slices.Sort(c.dead)
-	m.Memory.Bury(c.dead)
 }
 
 // A keeper puts in the image all that is read through it.

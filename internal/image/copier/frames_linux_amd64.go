@@ -12,8 +12,8 @@ const (
 
 	funcName, funcArgs, funcFrameSizes, funcTables, funcDataCount, funcSize = 4, 8, 16, 28, 43, 44
 
-	stackMapIndexes                    = 1
-	argsMaps, localsMaps, stackObjects = 0, 1, 2
+	stackMapIndexes      = 1
+	argsMaps, localsMaps = 0, 1
 )
 
 // A function is an entry of the runtime's function table.
@@ -125,49 +125,26 @@ func (f function) liveSlots(index int64) (live []slot) {
 	return live
 }
 
-// A slotRange is the words of a variable whose address is taken. It is live while anything points to it.
-type slotRange struct{ start, end slot }
-
-func (f function) objects() (objects []slotRange) {
-	const recordSize = 16
-	table := f.data(stackObjects)
-	for i := uint64(0); table != 0 && i < f.tables.word(table); i++ {
-		record := table + wordSize + i*recordSize
-		start := int(int32(f.tables.u32(record))) / wordSize
-		if start < 0 {
-			start += localsEnd
-		}
-		objects = append(objects, slotRange{start, start + int(f.tables.u32(record+4)+wordSize-1)/wordSize})
-	}
-	return objects
-}
-
 // A frameShape describes a function's frame at one address.
 type frameShape struct {
 	entry    uint64 // of its function, in the file
 	words    int    // below the return address
 	args     int
-	live     []slot
-	objects  []slotRange
+	live     []slot // at the last call
 	own      bool
 	last     bool // it has no caller
 	injected bool // a signal made its caller call it, from any instruction
 }
 
-type frameKey struct {
-	pc     uint64
-	atCall bool
-}
-
 // frameAt returns the frame that a return address leads to, or that is about to run an instruction.
 // It returns nil outside Go's code.
 func (c *copying) frameAt(pc uint64, atCall bool) *frameShape {
-	key := frameKey{pc - c.bias, atCall}
-	if known, ok := c.learnt.frames.Load(key); ok {
-		return known.(*frameShape)
-	}
 	if atCall {
 		pc--
+	}
+	key := pc - c.bias
+	if known, ok := c.learnt.frames.Load(key); ok {
+		return known.(*frameShape)
 	}
 	f, found := c.functionAt(pc)
 	if !found {
@@ -179,13 +156,8 @@ func (c *copying) frameAt(pc uint64, atCall bool) *frameShape {
 	}
 	frame := &frameShape{
 		entry: f.entry - c.bias, words: int(sizes.at(pc) / wordSize), args: max(0, int(int32(c.tables.u32(f.record+funcArgs)))/wordSize),
-		objects: f.objects(), own: c.owns(name), last: name == "runtime.goexit",
+		live: f.liveSlots(f.mapIndexes().at(pc)), own: c.owns(name), last: name == "runtime.goexit",
 		injected: name == "runtime.sigpanic" || name == "runtime.asyncPreempt",
-	}
-	if atCall {
-		frame.live = f.liveSlots(f.mapIndexes().at(pc))
-	} else {
-		frame.live = f.soundSlots(pc, sizes)
 	}
 	if !c.tables.failed {
 		c.learnt.frames.Store(key, frame)

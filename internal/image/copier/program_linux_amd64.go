@@ -23,15 +23,14 @@ type program struct {
 	entry    uint64
 	loaded   image.Range   // all of the executable
 	constant []image.Range // what a reader can take from the file
-	code     elf.SectionHeader
-	own      []string // the paths of the modules that are the program's own
+	own      []string      // the paths of the modules that are the program's own
 
-	text, functions, funcData  uint64
-	types, typesEnd, module    uint64
-	allGoroutines, markWorkers uint64
-	phase, cycles              uint64 // of the collector; cycles is 0 in a plain build
-	seeds                      keyhash.Seeds
-	heap                       image.Range
+	text, functions, funcData uint64
+	types, typesEnd, module   uint64
+	allGoroutines             uint64
+	phase, cycles             uint64 // of the collector; cycles is 0 in a plain build
+	seeds                     keyhash.Seeds
+	heap                      image.Range
 
 	arenas atomic.Uint64 // the address of the heap's table of arenas, once it has been found
 
@@ -42,7 +41,7 @@ type program struct {
 // learnt is what has been decoded from a build's tables. It lasts while a process runs the build.
 type learnt struct {
 	roots      atomic.Pointer[image.Roots]
-	frames     sync.Map // of *frameShape, by frameKey
+	frames     sync.Map // of *frameShape, by address
 	shapes     sync.Map // of *shape, by the address of the type
 	interfaces sync.Map // of dynamicType, by the first word of an interface
 }
@@ -74,11 +73,10 @@ func readProgram(exe io.ReaderAt) (*program, error) {
 			p.constant = append(p.constant, r)
 		}
 	}
-	code := file.Section(".text")
-	if loads = image.Merge(loads); len(loads) == 0 || code == nil {
+	if loads = image.Merge(loads); len(loads) == 0 {
 		return nil, elf.ErrNoSymbols
 	}
-	p.code, p.loaded = code.SectionHeader, image.Range{Addr: loads[0].Addr, Size: loads[len(loads)-1].End() - loads[0].Addr}
+	p.loaded = image.Range{Addr: loads[0].Addr, Size: loads[len(loads)-1].End() - loads[0].Addr}
 	return p, p.findTables(file)
 }
 
@@ -101,7 +99,7 @@ func (p *program) findTables(file *elf.File) error {
 	wanted := []place{
 		{"runtime.text", &p.text}, {"runtime.pclntab", &p.functions}, {"go:func.*", &p.funcData},
 		{"runtime.types", &p.types}, {"runtime.etypes", &p.typesEnd}, {"runtime.firstmoduledata", &p.module},
-		{"runtime.allgs", &p.allGoroutines}, {"runtime.gcBgMarkWorkerCount", &p.markWorkers}, {"runtime.mheap_", &p.heap.Addr},
+		{"runtime.allgs", &p.allGoroutines}, {"runtime.mheap_", &p.heap.Addr},
 		{"runtime.gcphase", &p.phase},
 	}
 	const maps = "internal/runtime/maps." // since Go 1.27

@@ -3,7 +3,7 @@ package copier
 import "lull.example/lull/internal/image"
 
 func rankOf(w stackWord) (r rank) {
-	if !w.live {
+	if !w.live && w.depth > 0 {
 		r.cost += deadCost
 	}
 	if !w.own {
@@ -15,12 +15,6 @@ func rankOf(w stackWord) (r rank) {
 // addTypedRoots puts a stack in the image, and wants what its words of known type point to.
 func (c *copying) addTypedRoots(s *stack) {
 	c.keep(s.used.Addr, s.used.Size)
-	for i, w := range s.words {
-		if c.isDead(s, w) {
-			c.dead = append(c.dead, s.used.Addr+uint64(i)*wordSize)
-			s.words[i].value = 0
-		}
-	}
 	for _, root := range s.roots {
 		c.addTypedRoot(root, &s.words[root.Slot], &s.words[root.Next])
 	}
@@ -61,7 +55,6 @@ func (c *copying) addTypedRoot(root image.Root, w, next *stackWord) {
 			c.findInterface(w.value, next.value, rankOf(*next))
 		}
 		w = next
-	case image.RootStamp:
 	}
 	for _, found := range c.found {
 		if found.addr == w.value && found.shape != nil {

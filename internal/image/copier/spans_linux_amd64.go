@@ -118,7 +118,7 @@ func (c *copying) findSpans(wants []want) {
 		}
 	}
 	for _, addr := range c.pages {
-		if s := c.spans[addr>>heapPageShift]; s.scanned && c.agesTell {
+		if s := c.spans[addr>>heapPageShift]; s.scanned {
 			c.tables.need(s.survivors, 1)
 		}
 	}

@@ -55,19 +55,15 @@ type stack struct {
 	used   image.Range
 	words  []stackWord
 	roots  []image.Root // with their slots as indexes of words
-	// collected says that the collector may have run since its request began.
-	collected bool
 }
 
 type stackWord struct {
-	value   uint64
-	live    bool
-	own     bool   // it is in a frame of the program's own code, or in the frame at a breakpoint
-	typed   bool   // its function has Roots
-	stamped bool   // see image.RootStamp
-	wanted  bool   // what it points to is in the queue
-	framed  bool   // its frame is known
-	depth   uint16 // of that frame
+	value  uint64
+	depth  uint16 // of its frame
+	live   bool   // its function will use it again
+	own    bool   // it is in a frame of the program's own code, or in the frame at a breakpoint
+	typed  bool   // its function has Roots, and is in a call
+	wanted bool   // what it points to is in the queue
 }
 
 const maxFrames = 1000
@@ -78,7 +74,7 @@ func (c *copying) readStack(g goroutine, thread *image.Thread) *stack {
 	if thread != nil {
 		g.sp, g.pc = thread.General[registerSP], thread.PC
 	}
-	s := &stack{goroutine: g, thread: thread, collected: c.collected(g.addr)}
+	s := &stack{goroutine: g, thread: thread}
 	if !g.stack.Contains(g.sp) {
 		return s
 	}
@@ -87,17 +83,17 @@ func (c *copying) readStack(g goroutine, thread *image.Thread) *stack {
 	for i := range s.words {
 		s.words[i].value = wordOf(data, uint64(i)*wordSize)
 	}
-	s.markObjects(c.unwind(s))
+	c.unwind(s)
 	return s
 }
 
-// unwind marks the words of each frame, and returns the variables whose addresses are taken.
-func (c *copying) unwind(s *stack) (objects []slotRange) {
-	pc, bottom, calleeEnd, atCall := s.pc, 0, 0, s.thread == nil
+// unwind marks the words of each frame. Its arguments lie in its caller's.
+func (c *copying) unwind(s *stack) {
+	pc, bottom, marked, atCall := s.pc, 0, 0, s.thread == nil
 	for depth := 0; depth < maxFrames && bottom < len(s.words); depth++ {
 		frame := c.frameAt(pc, atCall)
 		if frame == nil || frame.last {
-			break
+			return
 		}
 		args := bottom + frame.words + 1
 		roots, typed := c.roots[frame.entry]
@@ -107,14 +103,10 @@ func (c *copying) unwind(s *stack) (objects []slotRange) {
 				s.roots = append(s.roots, root)
 			}
 		}
-		stamped := slices.ContainsFunc(roots, func(root image.Root) bool { return root.Kind == image.RootStamp })
 		own := frame.own || typed || depth == 0 && s.thread != nil
 		for i := bottom; i < min(args+frame.args, len(s.words)); i++ {
-			if w := &s.words[i]; !w.framed || !w.own && own {
-				w.framed, w.typed, w.own, w.depth = true, typed, own, uint16(depth)
-			}
-			if i >= calleeEnd {
-				s.words[i].stamped = stamped
+			if w := &s.words[i]; i >= marked || own && !w.own {
+				w.typed, w.own, w.depth = typed && atCall, own, uint16(depth)
 			}
 		}
 		for _, live := range frame.live {
@@ -122,49 +114,11 @@ func (c *copying) unwind(s *stack) (objects []slotRange) {
 				s.words[i].live = true
 			}
 		}
-		for _, object := range frame.objects {
-			if args+object.start >= bottom && args+object.end <= len(s.words) {
-				objects = append(objects, slotRange{args + object.start, args + object.end})
-			}
-		}
 		if args > len(s.words) {
-			break
+			return
 		}
-		pc, bottom, calleeEnd, atCall = s.words[args-1].value, args, args+frame.args, !frame.injected
+		pc, bottom, marked, atCall = s.words[args-1].value, args, args+frame.args, !frame.injected
 	}
-	return objects
-}
-
-// markObjects makes live each variable that a live word or a register points into.
-func (s *stack) markObjects(objects []slotRange) {
-	var pointers []uint64
-	if s.thread != nil {
-		pointers = slices.Delete(slices.Clone(s.thread.General[:]), registerSP, registerSP+1)
-	}
-	for _, w := range s.words {
-		if w.live && s.used.Contains(w.value) {
-			pointers = append(pointers, w.value)
-		}
-	}
-	for ; len(pointers) > 0; pointers = pointers[1:] {
-		at := int((pointers[0] - s.used.Addr) / wordSize)
-		i := slices.IndexFunc(objects, func(o slotRange) bool { return o.start <= at && at < o.end })
-		if !s.used.Contains(pointers[0]) || i < 0 {
-			continue
-		}
-		for word := objects[i].start; word < objects[i].end; word++ {
-			s.words[word].live, pointers = true, append(pointers, s.words[word].value)
-		}
-		objects = slices.Delete(objects, i, i+1)
-	}
-}
-
-// isDead reports whether a word is a pointer that may no longer lead to its object.
-func (c *copying) isDead(s *stack, w stackWord) bool {
-	if w.live || !w.framed || s.stack.Contains(w.value) || c.arenaOf(w.value) == 0 {
-		return false
-	}
-	return s.collected && !w.stamped || c.inStacks(w.value) // its own stack has moved, and another has the place
 }
 
 // contexts returns the second words of what look like contexts: those in use first, and innermost first.
@@ -181,7 +135,7 @@ func (c *copying) contexts(s *stack) []uint64 {
 	}
 	for i := 1; i < len(s.words) && s.words[i].depth < maxSearched; i++ {
 		switch w := s.words[i]; {
-		case c.isDead(s, w) || !isContext(s.words[i-1].value, w.value):
+		case !isContext(s.words[i-1].value, w.value):
 		case w.live:
 			live = append(live, w.value)
 		default:

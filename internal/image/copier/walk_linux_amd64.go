@@ -211,7 +211,7 @@ func (c *copying) bound(w *want) bool {
 	if !c.queue.isNew(*w) {
 		return false
 	}
-	if c.agesTell && c.isOld(s, w.addr) {
+	if c.isOld(s, w.addr) {
 		w.rank = rank{w.cost + oldCost, true}
 	}
 	return true

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
@@ -157,6 +158,19 @@ func TestCopyDoesNotFollowDeadPointers(t *testing.T) {
 		below.lacks("main.reuse", "gone.Owner", "")
 		equal(t, "a caller's live one", below.print("main.reuse", "others[0].Owner"), "2")
 	}, optimised, unoptimised)
+}
+
+// A short string on the stack shares its word with the rest of an old pointer.
+func TestCopyKeepsEveryByteOfTheStack(t *testing.T) {
+	t.Parallel()
+	x := start(t, unoptimised)
+	hit := x.parkAt(mark("reused"), "reuse")
+	m := x.copyHit(hit, copier.Options{}).image
+	copied, real := make([]byte, 256), make([]byte, 256)
+	sp := int64(m.Thread.General[cond.SP])
+	must.Get(m.Memory.ReadAt(copied, sp))
+	must.Get(x.file.ReadAt(real, sp))
+	equal(t, "the stack", string(copied), string(real))
 }
 
 func TestCopySaysWhatChangedMeanwhile(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/go-delve/delve/pkg/proc"
 
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/token/abi"
 )
@@ -33,9 +32,6 @@ type lifetimes struct {
 
 // vouch returns nil if a pointer, which some cells of a variable hold, is still good.
 func (l *lifetimes) vouch(s *scope, b *binding, cells []cell, pointer uint64) error {
-	if pointer == image.DeadPointer {
-		return errStale
-	}
 	if pointer < pageSize || s.mem.exe.image.contains(s.mem.toSymbols(pointer)) ||
 		slices.ContainsFunc(cells, func(c cell) bool { return c.kind == register }) {
 		return nil

@@ -9,7 +9,6 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/token/abi"
 )
 
 // Roots lists where the program's own functions keep their pointers. It only
@@ -73,9 +72,6 @@ func (f *rootFinder) addVariables(fn *proc.Function, node *godwarf.Tree) {
 		if child.Tag != dwarf.TagVariable && child.Tag != dwarf.TagFormalParameter {
 			f.addVariables(fn, child)
 			continue
-		}
-		if name, _ := declaredAs(child); name == abi.LullStampName && node.Offset == instanceOf(fn) {
-			f.found = append(f.found, image.Root{Kind: image.RootStamp})
 		}
 		typ := f.typeOf(child)
 		f.add(typ, f.kept.piecesOf(child, typ))

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"errors"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/target"
 )
