@@ -91,7 +91,7 @@ func TestSeccompFiltersKillNothing(t *testing.T) {
 		"no network":    {"socket socketpair recvmsg", inFleet, ""},
 		"odds and ends": {"prctl sigaltstack clock_gettime getitimer madvise restart_syscall sched_yield", inFleet, ""},
 		"no threads":    {"clone clone3", inFleet, "its alarms"},
-		"no setitimer":  {"setitimer", inFleet, "its alarms"},
+		"no setitimer":  {"setitimer exit", inFleet, "its alarms"},
 		"no knocking":   {"getpid", outside, "any program that it runs"},
 		"no shared map": {"shared_mmap", outside, "any program that it runs"},
 	} {
@@ -116,6 +116,7 @@ func TestSeccompFiltersKillNothing(t *testing.T) {
 				rig.Check(t, unix.Kill(pid, unix.SIGUSR1))
 				r.wantLines(map[string]string{"alarm": "rang", "child": c.child})
 				if c.child == outside {
+					r.wantFinding(api.Warning, "on real time")
 					r.process(func(p api.Process) bool { return p.PID == pid && strings.Contains(p.Note, "on real time") })
 				}
 				rig.Check(t, unix.Kill(pid, unix.SIGKILL))

@@ -304,6 +304,7 @@ func (a *agent) close() {
 	if host := a.clock.Load(); host != nil {
 		_ = host.Close()
 	}
+	a.page.Unpin()
 	a.freezer.Close()
 	a.port.Close()
 	a.dir.removeIfUnused()

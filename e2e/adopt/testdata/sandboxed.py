@@ -1,4 +1,4 @@
-"""Installs a filter that kills at the calls in its arguments. After SIGUSR1 it sets an alarm, and runs a program."""
+"""Installs a filter that kills at the calls in its arguments. After SIGUSR1 it awaits alarms, and runs a program."""
 
 import ctypes
 import os
@@ -18,6 +18,7 @@ NUMBERS = {
     "recvmsg": 47,
     "socketpair": 53,
     "clone": 56,
+    "exit": 60,
     "sigaltstack": 131,
     "prctl": 157,
     "mount": 165,
@@ -41,7 +42,8 @@ code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule 
 program = struct.pack("HP", len(rules) + 1, ctypes.addressof(code))
 libc, pid = ctypes.CDLL(None), os.getpid()
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGALRM])
-if libc.prctl(38, 1, 0, 0, 0) or libc.syscall(317, 1, 0, program):  # no new privileges; seccomp
+signal.alarm(1)  # one timer comes before the filter, which is for all threads, and one after
+if libc.prctl(38, 1, 0, 0, 0) or libc.syscall(317, 1, 1, program):  # no new privileges; seccomp
     sys.exit("no filter")
 
 print("pid", pid)
@@ -49,6 +51,7 @@ while signal.SIGUSR1 not in signal.sigpending():  # waits of three kinds for a p
     select.poll().poll(200)
     select.epoll().poll(0.001)
     time.sleep(0.001)
+signal.sigwait([signal.SIGALRM])
 signal.alarm(1)
 signal.sigwait([signal.SIGALRM])
 print("alarm: rang")

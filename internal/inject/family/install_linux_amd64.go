@@ -61,15 +61,17 @@ func (g *Gate) Hook(t *tracee.Tracee) error {
 		return err
 	}
 	entry, _ := t.Auxv(tracee.AtEntry)
-	if err := g.patch(t, entry-p.entry, p.sites); err != nil || p.kind != Other {
+	if err := g.patch(t, entry-p.entry, p.sites); err != nil {
 		return err
 	}
-	g.page.forks.Store(1)
+	if p.kind == Other {
+		g.page.forks.Store(1)
+	}
 	if loader, _ := t.Auxv(tracee.AtBase); loader == 0 {
 		return nil
 	}
 	libc, err := findLibc(t)
-	if err == nil && len(libc) == 0 {
+	if err == nil && len(libc) == 0 && p.kind == Other {
 		if err = t.RunTo(entry); err == nil {
 			libc, err = findLibc(t)
 		}

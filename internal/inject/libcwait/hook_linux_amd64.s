@@ -40,10 +40,6 @@
 // CALL_KERNEL makes the program's system call, with the arguments at an offset in the frame.
 #define CALL_KERNEL(at) LOAD_ARGS(at); MOVQ frame_number(BP), AX; SYSCALL
 
-#define SYS_prctl               157
-#define PR_SET_SECCOMP          22
-#define SECCOMP_SET_MODE_FILTER 1
-
 #define CLOCK_REALTIME  0
 #define CLOCK_MONOTONIC 1
 #define TIMER_ABSTIME   1
@@ -120,48 +116,7 @@ TEXT start<>(SB), BARE, $0
 #include "wait_linux_amd64.h"
 #include "timer_linux_amd64.h"
 #include "clocks_linux_amd64.h"
-
-// filter is seccomp and prctl. Before a filter is installed, it has the agent note the
-// calls that the filter forbids. With no answer, all of them count as forbidden.
-TEXT filter<>(SB), BARE, $0
-	MOVL GIVEN(0), CX
-	MOVL GIVEN(1), DX
-	CMPQ frame_number(BP), $SYS_prctl
-	JNE  seccomp
-	CMPL CX, $PR_SET_SECCOMP
-	JNE  pass
-	LEAL -1(DX), CX // as seccomp numbers the modes
-	XORL DX, DX
-
-seccomp:
-	// libseccomp learns what the kernel has from calls that must fail.
-	CMPL  CX, $SECCOMP_SET_MODE_FILTER
-	JHI   pass
-	JEQ   program
-	TESTL DX, DX
-	JEQ   knock // strict mode
-	PASS
-
-program:
-	MOVQ  GIVEN(2), DX
-	TESTQ DX, DX
-	JEQ   pass
-
-knock:
-	MOVQ  data<>+hookData_Knock(SB), CX
-	JCXZQ pass
-	MOVQ  frame_number(BP), AX
-	CALL  CX
-	TESTQ AX, AX
-	JEQ   pass
-	MOVQ  data<>+hookData_Forbidden(SB), DI
-	MOVL  $const_forbiddenBytes, CX
-	MOVB  $-1, AX
-	REP
-	STOSB
-
-pass:
-	PASS
+#include "sandbox_linux_amd64.h"
 
 // load converts the timespec or timeval at SI to nanoseconds in AX, or gives -1
 // for one that the kernel would refuse. It destroys CX and DX.
@@ -255,4 +210,5 @@ DATA ·linked+routines_adjust(SB)/8, $adjust<>(SB)
 DATA ·linked+routines_ticks(SB)/8, $ticks<>(SB)
 DATA ·linked+routines_uptime(SB)/8, $uptime<>(SB)
 DATA ·linked+routines_filter(SB)/8, $filter<>(SB)
+DATA ·linked+routines_alone(SB)/8, $alone<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

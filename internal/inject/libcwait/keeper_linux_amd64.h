@@ -33,6 +33,8 @@ TEXT startKeeper<>(SB), BARE, $0
 	JMI   failed
 	JEQ   child
 	MOVQ  R9, timerTable_keeper(R14)
+	LOCK
+	INCL  timerTable_threads(R14)
 
 done:
 	RET
@@ -89,11 +91,7 @@ later:
 
 scanned:
 	CMPQ R15, $-1
-	JNE  sleep
-	FORBIDDEN(SYS_exit) // by a filter that came after this thread
-	JCC  idle
-
-sleep:
+	JEQ  idle
 	MOVL timerTable_changes(R14), R8
 	MOVL $0, timerTable_lock(R14)
 
@@ -119,7 +117,10 @@ exit:
 	MOVL $const_keeperStack, SI
 	SYS(SYS_munmap)
 	XORL DI, DI
-	SYS(SYS_exit)
+	MOVL $SYS_exit, AX
+	LOCK
+	DECL timerTable_threads(R14)
+	SYSCALL
 	INT  $3
 
 // fire makes entry R13, which is overdue by AX, expire. If it repeats, the

@@ -43,7 +43,7 @@ type routines struct {
 	sleep, futex, futexVector                                *byte
 	create, remove, set, get, alarm, inherit, changeIdentity *byte
 	clockTime, dayTime, seconds, adjust, ticks, uptime       *byte
-	filter, end                                              *byte
+	filter, alone, end                                       *byte
 }
 
 // linked is set by the assembly, whose routines can be moved as one.
@@ -93,7 +93,7 @@ var rules = func() (table [callCount]rule) {
 	for number, handler := range map[int]*byte{
 		unix.SYS_CLOCK_GETTIME: linked.clockTime, unix.SYS_GETTIMEOFDAY: linked.dayTime, unix.SYS_TIME: linked.seconds,
 		unix.SYS_ADJTIMEX: linked.adjust, unix.SYS_TIMES: linked.ticks, unix.SYS_SYSINFO: linked.uptime,
-		unix.SYS_SECCOMP: linked.filter, unix.SYS_PRCTL: linked.filter,
+		unix.SYS_SECCOMP: linked.filter, unix.SYS_PRCTL: linked.filter, unix.SYS_UNSHARE: linked.alone, unix.SYS_SETNS: linked.alone,
 	} {
 		table[number] = rule{handler: offsetOf(handler)}
 	}
@@ -141,6 +141,7 @@ type frame struct {
 	setting          [4]int64 // a time or a timer's setting, as the kernel has it
 	sets, setWords   uint64   // the saved descriptor sets of a select
 	signals, oldMask uint64
+	hadKeeper        uint64
 }
 
 // timerTable is in memory that a fork wipes, as it does the kernel's timers.
@@ -152,6 +153,7 @@ type timerTable struct {
 	owner   uint64 // a pid; the child of a vfork sees another's table
 	keeper  uint64 // the stack of the thread that fires timers, if there is one
 	used    uint64 // bytes of timers
+	threads uint32 // keepers that have yet to exit
 	nothing sandbox.Calls
 	timers  [mostTimers]timer
 }

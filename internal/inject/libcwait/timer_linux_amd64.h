@@ -308,14 +308,7 @@ keep:
 	CALL startKeeper<>(SB)
 	CMPQ timerTable_keeper(R14), $0
 	JNE  done
-
-	// With no thread to be had, real time is better than a timer that never fires.
-	LEAQ frame_passed(BP), R15
-	CALL describe<>(SB)
-	MOVQ $0, timer_deadline(R13)
-	MOVQ R15, SI
-	XORL DX, DX
-	CALL callSettime<>(SB)
+	CALL giveToKernel<>(SB)
 	JMP  done
 
 wake:
@@ -329,6 +322,15 @@ done:
 pass:
 	CALL leave<>(SB)
 	PASS
+
+// giveToKernel is for entry R13 when no thread can be had: real time is better than never firing.
+TEXT giveToKernel<>(SB), BARE, $0
+	LEAQ frame_passed(BP), R15
+	CALL describe<>(SB)
+	MOVQ $0, timer_deadline(R13)
+	MOVQ R15, SI
+	XORL DX, DX
+	JMP  callSettime<>(SB)
 
 // now peeks at the clock of entry R13.
 TEXT now<>(SB), BARE, $0
@@ -433,6 +435,7 @@ TEXT enter<>(SB), BARE, $0
 	LEAQ frame_oldMask(BP), DX
 	MOVL $8, R10
 	SYS(SYS_rt_sigprocmask)
+	MOVQ AX, frame_signals(BP)
 	CALL lock<>(SB)
 	SYS(SYS_getpid)
 	CMPQ timerTable_used(R14), $0
@@ -459,11 +462,16 @@ done:
 
 TEXT leave<>(SB), BARE, $0
 	MOVL $0, timerTable_lock(R14)
+	CMPQ frame_signals(BP), $0 // the result of enter's call
+	JNE  done
 	MOVL $SIG_SETMASK, DI
 	LEAQ frame_oldMask(BP), SI
 	XORL DX, DX
 	MOVL $8, R10
-	SYS(SYS_rt_sigprocmask)
+	MOVL $SYS_rt_sigprocmask, AX
+	SYSCALL
+
+done:
 	RET
 
 #include "keeper_linux_amd64.h"

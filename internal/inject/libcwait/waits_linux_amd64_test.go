@@ -182,6 +182,25 @@ syscall(placeholder, b"/bin/sleep", (ctypes.c_char_p * 3)(b"sleep", b"1000"), No
 	}
 }
 
+func TestTimerThreadDoesNotBarAUserNamespace(t *testing.T) {
+	t.Parallel()
+	if exec.Command("unshare", "--user", "true").Run() != nil {
+		t.Skip("no user namespaces")
+	}
+	page := newPage(t, 0)
+	must.Get(0, page.Update(atRate(0.5)))
+	lines := start(t, page, command(t, "python3", "-c", `import ctypes, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+began = time.monotonic()
+signal.setitimer(signal.ITIMER_REAL, 0.3)
+result = ctypes.CDLL(None).unshare(0x10000000)
+signal.sigwait([signal.SIGALRM])
+print(result, time.monotonic() - began >= 0.3)`), true)
+	if lines.Scan(); lines.Text() != "0 True" {
+		t.Errorf("got %q, want success and a timer on fleet time", lines.Text())
+	}
+}
+
 // BenchmarkCalls reports what the hook adds to calls that return at once.
 func BenchmarkCalls(b *testing.B) {
 	for name, call := range map[string]string{"poll": "p.poll(1000)", "setitimer": "signal.setitimer(0, 100)"} {

@@ -50,7 +50,10 @@ var uses = map[uintptr][][6]uint64{
 var (
 	knockCalls  = []uintptr{unix.SYS_RT_SIGPROCMASK, unix.SYS_FUTEX, unix.SYS_GETPID, unix.SYS_GETTID}
 	stubCalls   = []uintptr{unix.SYS_RT_SIGACTION, unix.SYS_MMAP, unix.SYS_CLOSE}
-	threadCalls = []uintptr{unix.SYS_CLONE, unix.SYS_MMAP, unix.SYS_MUNMAP, unix.SYS_FUTEX, unix.SYS_RT_SIGPROCMASK, unix.SYS_SETITIMER, unix.SYS_EXIT}
+	threadCalls = []uintptr{
+		unix.SYS_CLONE, unix.SYS_MMAP, unix.SYS_MUNMAP, unix.SYS_FUTEX, unix.SYS_RT_SIGPROCMASK, unix.SYS_EXIT,
+		unix.SYS_GETPID, unix.SYS_SETITIMER, unix.SYS_TIMER_SETTIME, unix.SYS_TIMERFD_SETTIME,
+	}
 )
 
 // Add takes in one more filter. One that is empty or cannot be run forbids everything.
