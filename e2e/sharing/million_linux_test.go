@@ -1,0 +1,65 @@
+package sharing
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/home"
+)
+
+// An idCounter counts the hits in a listing, by the one tilde in each.
+type idCounter struct{ hits int }
+
+func (c *idCounter) Write(text []byte) (int, error) {
+	c.hits += bytes.Count(text, []byte("~"))
+	return len(text), nil
+}
+
+// The administrator has one hit in 10,000.
+func BenchmarkAMillionHits(b *testing.B) {
+	const total, batch = 1_000_000, 10_000
+	fleet := rig.Start(b, fleettest.Config{})
+	fleet.Coordinator.Crash()
+	db := rig.Must(store.Open(home.Home(fleet.Coordinator.Home).CoordinatorDB(), store.Migration{}))
+	log, records := hits.New(db), make([]hitlog.Record, batch)
+	for n := range total {
+		records[n%batch].Hit = api.Hit{
+			ID: fmt.Sprintf("%012x-%d", n%600*7919, n/600), Breakpoint: 2, Process: "pricing~1", Group: "pricing", Host: "h1", Owner: "ada", Kind: api.HitLog,
+			File: "shop.example/shop/pricing/quote.go", Line: 42, Function: "main.quote", Time: time.Now(), Message: fmt.Sprint("order ", n),
+		}
+		if n%batch == batch-1 {
+			records[0].Breakpoint, records[0].Owner = 1, "admin"
+			rig.Check(b, log.Keep("h1", records...))
+		}
+	}
+	rig.Check(b, db.Close())
+	rig.Check(b, fleet.Coordinator.Restart())
+	rig.Must(fleet.Until(b.Context(), func(api.Status) bool { return true }))
+
+	for _, test := range []struct {
+		flags string
+		want  int
+	}{{"", total}, {"--json", total}, {"--last 100", 100}, {"--mine", 100}, {"--breakpoint 1", 100}, {"--mine --last 10", 10}, {"--breakpoint 3", 0}} {
+		b.Run("hits "+test.flags, func(b *testing.B) {
+			for b.Loop() {
+				var listed idCounter
+				cmd := fleet.Command(b.Context(), append([]string{"hits"}, strings.Fields(test.flags)...)...)
+				cmd.Stdout = &listed
+				if err := cmd.Run(); err != nil || listed.hits != test.want {
+					b.Fatalf("%d hits were listed: %v", listed.hits, err)
+				}
+				b.ReportMetric(float64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "MB")
+			}
+		})
+	}
+}
