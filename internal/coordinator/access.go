@@ -1,17 +1,13 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
-	"net"
 	"net/http"
 	"regexp"
-	"slices"
 	"strings"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/ticket"
 )
 
@@ -32,7 +28,7 @@ type callerKey struct{}
 func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
 
 // needs returns a guard that admits tickets with a role.
-func (c *coordinator) needs(role api.Role) rpc.Guard {
+func (c *tickets) needs(role api.Role) rpc.Guard {
 	return func(r *http.Request) (context.Context, error) {
 		secret, session := rpc.Credentials(r)
 		claim, ok := c.issuer.Verify(secret)
@@ -66,7 +62,7 @@ func denied(have, need api.Role) error {
 	return rpc.Errorf(rpc.Denied, "your ticket has the role %q, and this needs %q; ask an administrator for another", have, need)
 }
 
-func (c *coordinator) whoAmI(ctx context.Context, _ api.None) (api.User, error) {
+func (c *tickets) whoAmI(ctx context.Context, _ api.None) (api.User, error) {
 	return callerOf(ctx).User, nil
 }
 
@@ -90,44 +86,4 @@ func checkHolder(owner api.User) error {
 		return rpc.Errorf(rpc.Invalid, "%q is the coordinator's own user; choose another name", owner.Name)
 	}
 	return checkName("user", owner.Name)
-}
-
-func (c *coordinator) invite(ctx context.Context, request api.InviteRequest) (api.Invitation, error) {
-	if !slices.Contains([]api.Role{api.RoleHost, api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role) {
-		return api.Invitation{}, rpc.Errorf(rpc.Invalid, "there is no role %q; use look, debug or admin", request.Role)
-	}
-	if err := checkHolder(request.User); err != nil {
-		return api.Invitation{}, err
-	}
-	claim := ticket.Claim{User: request.User, Serial: c.serial(request.User, c.orders.get())}
-	address := c.address
-	if request.Address != "" {
-		address = request.Address
-		if _, _, err := net.SplitHostPort(address); err != nil || strings.ContainsAny(address, " /") {
-			return api.Invitation{}, rpc.Errorf(rpc.Invalid, "%q is not an address of the form HOST:PORT", address)
-		}
-	}
-	if err := c.noteUser(request.User); err != nil {
-		return api.Invitation{}, err
-	}
-	err := c.audit(callerOf(ctx).Name, "invite", strings.TrimSpace(string(claim.Role)+" "+claim.Name))
-	return api.Invitation{Ticket: c.issuer.Issue(address, claim).String()}, err
-}
-
-// invitedUsers has each user's name, under its lower case.
-var invitedUsers = store.Table[string]("users")
-
-// noteUser refuses a name that only capitals tell from another's, since one revocation ends both.
-func (c *coordinator) noteUser(user api.User) (refusal error) {
-	if user.Role == api.RoleHost {
-		return nil
-	}
-	err := c.db.Update(func(tx *store.Tx) {
-		if known, found := invitedUsers.Get(tx, strings.ToLower(user.Name)); !found {
-			invitedUsers.Put(tx, strings.ToLower(user.Name), user.Name)
-		} else if known != user.Name {
-			refusal = rpc.Errorf(rpc.Conflict, "there is already a user %q; invite them by that name, or choose another", known)
-		}
-	})
-	return cmp.Or(err, refusal)
 }

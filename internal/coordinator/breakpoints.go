@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
 )
@@ -22,13 +24,20 @@ const (
 	wrapperPatience = 2 * time.Second
 )
 
-func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
+// The breakpointService sets, resolves, counts and clears breakpoints.
+type breakpointService struct {
+	*fleet
+	plans  memo.Cache[hostapi.Plan]
+	counts *counts.Counts
+}
+
+func (c *breakpointService) setBreakpoint(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
 	who := callerOf(ctx)
 	if err := cmp.Or(checkSpec(spec), c.checkGroup(spec), c.checkQuota(who.Name)); err != nil {
 		return api.Breakpoint{}, err
 	}
 	if spec.Stops() {
-		defer c.wantStops()() // the horizon engages while symbols load
+		defer c.clock.wantStops()() // the horizon engages while symbols load
 	}
 	c.awaitProgram(ctx, spec.Group)
 	intent := hostapi.Intent{BreakpointSpec: spec, Owner: who.Name, Session: who.session}
@@ -36,7 +45,7 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 		return api.Breakpoint{}, err
 	}
 	if spec.Stops() {
-		_ = c.awaitEngaged(ctx) // if it cannot be, hits are captured, and the reply warns of that
+		_ = c.clock.awaitEngaged(ctx) // if it cannot be, hits are captured, and the reply warns of that
 	}
 	if ctx.Err() != nil {
 		return api.Breakpoint{}, ctx.Err()
@@ -46,8 +55,8 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 	if err != nil {
 		return api.Breakpoint{}, err
 	}
-	c.auditAnyway(who.Name, "break", fmt.Sprintf("%d: %s %s", id, spec.Group, spec.Location))
-	c.awaitDelivery(c.ctx, version)
+	c.audit.post(who.Name, "break", fmt.Sprintf("%d: %s %s", id, spec.Group, spec.Location))
+	c.hosts.AwaitApplied(c.ctx, version)
 	breakpoint, err := c.describe(id, intent)
 	if err == nil && breakpoint.Armed == 0 && len(breakpoint.Unarmed) > 0 && c.knowsAllProcesses() {
 		c.removeBreakpoints(func(other int, _ hostapi.Intent) bool { return other == id })
@@ -57,9 +66,9 @@ func (c *coordinator) setBreakpoint(ctx context.Context, spec api.BreakpointSpec
 }
 
 // addIntent stores a breakpoint, unless its owner was revoked or reached the quota while it was resolved.
-func (c *coordinator) addIntent(ctx context.Context, intent hostapi.Intent) (id int, version uint64, err error) {
-	version = c.orders.change(func(orders *hostapi.Orders) {
-		if err = cmp.Or(c.checkRevoked(ctx), c.checkQuota(intent.Owner)); err == nil {
+func (c *breakpointService) addIntent(ctx context.Context, intent hostapi.Intent) (id int, version uint64, err error) {
+	version = c.orders.Change(func(orders *hostapi.Orders) {
+		if err = cmp.Or(c.tickets.checkRevoked(ctx), c.checkQuota(intent.Owner)); err == nil {
 			id = orders.Intents.LastID + 1
 			orders.Intents = orders.Intents.With(id, intent)
 			if intent.Counts() {
@@ -72,18 +81,18 @@ func (c *coordinator) addIntent(ctx context.Context, intent hostapi.Intent) (id 
 
 // awaitProgram waits a little if no member of a group can be debugged, since a
 // wrapper script is a member before its program is.
-func (c *coordinator) awaitProgram(ctx context.Context, group string) {
+func (c *breakpointService) awaitProgram(ctx context.Context, group string) {
 	ctx, cancel := context.WithTimeout(ctx, wrapperPatience)
 	defer cancel()
 	for ; ctx.Err() == nil; notify.Sleep(ctx, 20*time.Millisecond) {
-		if members, err := c.hosts.members(group); err != nil || members[0].Note == "" {
+		if members, err := c.hosts.Members(group); err != nil || members[0].Note == "" {
 			return
 		}
 	}
 }
 
-func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, error) {
-	arming := c.hosts.arming(id, intent)
+func (c *breakpointService) describe(id int, intent hostapi.Intent) (api.Breakpoint, error) {
+	arming := c.hosts.Arming(id, intent)
 	counts, err := c.hits.TallyOf(id)
 	breakpoint := api.Breakpoint{
 		ID: id, BreakpointSpec: intent.BreakpointSpec, Owner: intent.Owner, Expires: intent.Expires,
@@ -91,13 +100,13 @@ func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, e
 		Armed: arming.Armed, Unarmed: arming.Unarmed, Pending: arming.Armed == 0 && len(arming.Unarmed) == 0,
 		Hits: counts.Hits, Skipped: counts.Skipped + arming.Lost, Faults: arming.Faults,
 	}
-	if known := c.hosts.knownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {
+	if known := c.hosts.KnownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {
 		breakpoint.Warning = fmt.Sprintf("no process has joined group %q yet%s", intent.Group, suggest.Hint(intent.Group, known))
-	} else if members, _ := c.hosts.members(intent.Group); breakpoint.Pending && len(members) > 0 && members[0].NotGo {
+	} else if members, _ := c.hosts.Members(intent.Group); breakpoint.Pending && len(members) > 0 && members[0].NotGo {
 		breakpoint.Warning = fmt.Sprintf("breakpoints need a Go program, and no member of %q has started one yet", intent.Group)
 	}
 	if status := c.clock.Status(); intent.Stops() && !status.Engaged {
-		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.stopsOff(status)
+		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.clock.stopsOff(status)
 	}
 	if intent.Counts() {
 		err = cmp.Or(err, c.describeCount(&breakpoint))
@@ -112,7 +121,7 @@ func (c *coordinator) describe(id int, intent hostapi.Intent) (api.Breakpoint, e
 	return breakpoint, err
 }
 
-func (c *coordinator) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.BreakpointList, error) {
+func (c *breakpointService) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.BreakpointList, error) {
 	list := api.BreakpointList{Breakpoints: []api.Breakpoint{}}
 	for _, id := range intents.IDs() {
 		breakpoint, err := c.describe(id, intents.ByID[id])
@@ -124,21 +133,16 @@ func (c *coordinator) describeAll(intents hostapi.Registry[hostapi.Intent]) (api
 	return list, nil
 }
 
-func (c *coordinator) stands(breakpoint int) bool {
-	_, found := c.orders.get().Intents.ByID[breakpoint]
-	return found
-}
-
-func (c *coordinator) getBreakpoints(context.Context, api.None) (api.BreakpointList, error) {
+func (c *breakpointService) getBreakpoints(context.Context, api.None) (api.BreakpointList, error) {
 	c.clearFinished()
-	return c.describeAll(c.orders.get().Intents)
+	return c.describeAll(c.orders.Get().Intents)
 }
 
-func (c *coordinator) clear(ctx context.Context, request api.ClearRequest) (api.BreakpointList, error) {
+func (c *breakpointService) clear(ctx context.Context, request api.ClearRequest) (api.BreakpointList, error) {
 	who := callerOf(ctx)
 	match := func(_ int, intent hostapi.Intent) bool { return intent.Owner == who.Name }
 	if !request.All {
-		intent, found := c.orders.get().Intents.ByID[request.ID]
+		intent, found := c.orders.Get().Intents.ByID[request.ID]
 		if !found {
 			return api.BreakpointList{}, rpc.Errorf(rpc.NotFound, "there is no breakpoint %d; `lull breakpoints` lists them", request.ID)
 		}
@@ -149,9 +153,9 @@ func (c *coordinator) clear(ctx context.Context, request api.ClearRequest) (api.
 	}
 	removed, version := c.removeBreakpoints(match)
 	if len(removed.ByID) > 0 {
-		c.auditAnyway(who.Name, "clear", strings.Trim(fmt.Sprint(removed.IDs()), "[]"))
+		c.audit.post(who.Name, "clear", strings.Trim(fmt.Sprint(removed.IDs()), "[]"))
 	}
-	c.awaitDelivery(ctx, version)
+	c.hosts.AwaitApplied(ctx, version)
 	list, err := c.describeAll(removed)
 	for i := range list.Breakpoints {
 		list.Breakpoints[i].Unarmed, list.Breakpoints[i].Warning, list.Breakpoints[i].Pending = nil, "", false
@@ -160,28 +164,20 @@ func (c *coordinator) clear(ctx context.Context, request api.ClearRequest) (api.
 }
 
 // removeBreakpoints also takes their hits out of the queue; those stay in the list of hits.
-func (c *coordinator) removeBreakpoints(match func(int, hostapi.Intent) bool) (removed hostapi.Registry[hostapi.Intent], version uint64) {
-	removed.ByID = map[int]hostapi.Intent{}
-	version = c.orders.change(func(orders *hostapi.Orders) {
-		for id, intent := range orders.Intents.ByID {
-			if match(id, intent) {
-				removed.ByID[id] = intent
-			}
-		}
-		orders.Intents = orders.Intents.Without(removed.IDs()...)
-	})
+func (c *breakpointService) removeBreakpoints(match func(int, hostapi.Intent) bool) (removed hostapi.Registry[hostapi.Intent], version uint64) {
+	removed, version = c.orders.Remove(match)
 	if len(removed.ByID) > 0 {
 		c.fresh.await(c.ctx)
 		c.floor.Tell(floor.Dequeue{Breakpoints: removed.IDs()})
-		c.updateDemand(0)
+		c.clock.updateDemand(0)
 	}
 	return removed, version
 }
 
-func (c *coordinator) expireBreakpoints() {
+func (c *breakpointService) expireBreakpoints() {
 	now := time.Now()
 	removed, _ := c.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return now.After(intent.Expires) })
 	for id, intent := range removed.ByID {
-		c.auditAnyway(intent.Owner, "breakpoint expired", fmt.Sprint(id))
+		c.audit.post(intent.Owner, "breakpoint expired", fmt.Sprint(id))
 	}
 }

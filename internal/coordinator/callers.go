@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/stitch"
@@ -13,7 +14,7 @@ import (
 
 // A walk reads the callers of one request, and passes them on unparsed.
 type walk struct {
-	c *coordinator
+	c *readService
 	// read asks for the caller that waits on a link.
 	read func(token.Link) hostapi.Part
 
@@ -30,7 +31,7 @@ func (w *walk) partAt(link token.Link) hostapi.Part {
 func (w *walk) scout(ctx context.Context, from hostapi.Origin) {
 	stitch.Callers(ctx, from.Outline(), func(ctx context.Context, link token.Link) (api.Segment, error) {
 		go w.partAt(link)
-		origin, err := ask(ctx, hostapi.Links, w.c.hosts.find(uint64(link.Incarnation)), link)
+		origin, err := hosts.Ask(ctx, hostapi.Links, w.c.hosts.Find(uint64(link.Incarnation)), link)
 		return origin.Outline(), err
 	})
 }
@@ -47,10 +48,10 @@ func (w *walk) callers(ctx context.Context, from hostapi.Origin) (list []hostapi
 }
 
 // readCaller reads the caller that a link names, or makes the gap that stands for it.
-func (c *coordinator) readCaller(ctx context.Context, link token.Link, request hostapi.SegmentRequest) hostapi.Part {
+func (c *readService) readCaller(ctx context.Context, link token.Link, request hostapi.SegmentRequest) hostapi.Part {
 	request.Start = hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
-	process := c.hosts.find(request.Incarnation)
-	part, err := read(ctx, c, readerapi.Segment, process, request)
+	process := c.hosts.Find(request.Incarnation)
+	part, err := read(ctx, c.fleet, readerapi.Segment, process, request)
 	if err != nil {
 		return hostapi.PartOf(c.missing(process, err))
 	}
@@ -59,7 +60,7 @@ func (c *coordinator) readCaller(ctx context.Context, link token.Link, request h
 
 // readParts reads the stack that begins at a parked hit or a goroutine. It reads no
 // variable before ready returns, but follows the links meanwhile if the first are known.
-func (c *coordinator) readParts(ctx context.Context, request hostapi.SegmentRequest, known hostapi.Origin, ready func()) (hostapi.StoredStack, error) {
+func (c *readService) readParts(ctx context.Context, request hostapi.SegmentRequest, known hostapi.Origin, ready func()) (hostapi.StoredStack, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w := &walk{c: c, read: func(link token.Link) hostapi.Part {
@@ -68,7 +69,7 @@ func (c *coordinator) readParts(ctx context.Context, request hostapi.SegmentRequ
 	}}
 	go w.scout(ctx, known)
 	ready()
-	first, err := read(ctx, c, readerapi.Segment, c.hosts.find(request.Incarnation), request)
+	first, err := read(ctx, c.fleet, readerapi.Segment, c.hosts.Find(request.Incarnation), request)
 	if err != nil {
 		return hostapi.StoredStack{}, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +12,8 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/horizon/pacer"
 )
 
@@ -25,17 +26,20 @@ const (
 	tolerancePercent = 15
 )
 
+var epochTable = store.Table[uint64]("epoch")
+
 func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Duration) error {
 	epoch, err := epochTable.Load(c.db, "epoch")
 	if err != nil {
 		return err
 	}
-	c.clock, err = pacer.StartCoordinator(pacer.CoordinatorConfig{
+	c.clock = &fleetClock{orders: c.orders, hosts: c.hosts}
+	c.clock.Coordinator, err = pacer.StartCoordinator(pacer.CoordinatorConfig{
 		Conn:      port.Datagrams,
-		Key:       c.clockKey(c.orders.get()),
+		Key:       c.tickets.clockKey(c.orders.Get()),
 		Epoch:     epoch + 1,
 		Tolerance: min(tightestTimeout/100*tolerancePercent, time.Second), // the most that the protocol allows
-		Roster:    c.orders.get().Addresses(),
+		Roster:    c.orders.Get().Addresses(),
 		Log:       slog.Default(),
 	})
 	return err
@@ -47,7 +51,7 @@ func (c *coordinator) followClock(ctx context.Context) {
 	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
 		event := floor.Clock{Status: status}
 		if !status.Engaged {
-			event.StopsOff = c.stopsOff(status)
+			event.StopsOff = c.clock.stopsOff(status)
 		}
 		c.floor.Tell(event)
 		c.metrics.observe(status)
@@ -59,30 +63,20 @@ func (c *coordinator) followClock(ctx context.Context) {
 	})
 }
 
-func (c *coordinator) hostName(id pacer.HostID) string {
-	return c.orders.get().Roster.ByID[c.orders.get().HostWith(id)].Name
+func (c *fleetClock) hostName(id pacer.HostID) string {
+	return c.orders.Get().Roster.ByID[c.orders.Get().HostWith(id)].Name
 }
 
-func (c *coordinator) stopsOff(status pacer.Status) string {
+func (c *fleetClock) stopsOff(status pacer.Status) string {
 	if len(status.Unaligned) > 0 {
-		if severed := c.hosts.residents(func(p api.Process) bool { return p.Severed }); len(severed) > 0 {
+		if severed := c.hosts.Residents(func(p api.Process) bool { return p.Severed }); len(severed) > 0 {
 			return nameFirst(severed) + ": " + severed[0].Note
 		}
 	}
 	return status.StopsOff(c.hostName)
 }
 
-// withUnstopped adds to the notice of a pause the processes that run on through it.
-func (c *coordinator) withUnstopped(state api.FleetState) api.FleetState {
-	if state.State == api.Paused {
-		if running := c.hosts.residents(func(p api.Process) bool { return p.Unstopped }); len(running) > 0 {
-			state.Notice = strings.TrimPrefix(state.Notice+"; "+nameFirst(running)+": "+running[0].Warning, "; ")
-		}
-	}
-	return state
-}
-
-func nameFirst(processes []resident) string {
+func nameFirst(processes []hosts.Resident) string {
 	name := fmt.Sprintf("%s (pid %d on %s)", processes[0].Name, processes[0].PID, processes[0].Host)
 	if len(processes) > 1 {
 		name += fmt.Sprintf(" and %d more", len(processes)-1)
@@ -90,53 +84,57 @@ func nameFirst(processes []resident) string {
 	return name
 }
 
-// demand counts the commands under way that need hits to be able to stop the fleet.
-type demand struct {
-	mu       sync.Mutex
-	commands int
+// The fleetClock engages the horizon while something needs it, and says in words why it cannot.
+type fleetClock struct {
+	*pacer.Coordinator
+	orders *intents.Book
+	hosts  *hosts.Table
+
+	mu       sync.Mutex // taken before the pacer's
+	commands int        // under way, that need hits to be able to stop the fleet
 }
 
 // updateDemand engages the horizon only while something may stop the fleet.
-func (c *coordinator) updateDemand(commands int) {
-	c.demand.mu.Lock()
-	defer c.demand.mu.Unlock()
-	c.demand.commands += commands
-	wanted := c.demand.commands > 0
-	for _, intent := range c.orders.get().Intents.ByID {
+func (c *fleetClock) updateDemand(commands int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.commands += commands
+	wanted := c.commands > 0
+	for _, intent := range c.orders.Get().Intents.ByID {
 		wanted = wanted || intent.Stops()
 	}
-	c.clock.WantStops(wanted)
+	c.WantStops(wanted)
 }
 
 // wantStops keeps the horizon engaged until done is called.
-func (c *coordinator) wantStops() (done func()) {
+func (c *fleetClock) wantStops() (done func()) {
 	c.updateDemand(+1)
 	return func() { c.updateDemand(-1) }
 }
 
 // awaitEngaged waits until the fleet can be stopped, or says why it cannot.
-func (c *coordinator) awaitEngaged(ctx context.Context) error {
+func (c *fleetClock) awaitEngaged(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, engageTimeout)
 	defer cancel()
-	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
+	_, _ = c.Until(ctx, func(status pacer.Status) bool {
 		for _, id := range status.Silent {
-			if !c.hosts.isConnected(c.orders.get().HostWith(id)) {
+			if !c.hosts.IsConnected(c.orders.Get().HostWith(id)) {
 				return true
 			}
 		}
 		return status.Engaged
 	})
-	if status := c.clock.Status(); !status.Engaged {
+	if status := c.Status(); !status.Engaged {
 		return rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.stopsOff(status))
 	}
 	return nil
 }
 
-func (c *coordinator) catchUp(ctx context.Context, request api.CatchUpRequest) (api.None, error) {
-	c.clock.CatchUp(request.On)
-	detail := "off"
-	if request.On {
-		detail = "on"
-	}
-	return api.None{}, c.audit(callerOf(ctx).Name, "catch-up", detail)
+// awaitRunning waits until every host has left a pause. Zero is no pause.
+func (c *fleetClock) awaitRunning(ctx context.Context, pause uint32) {
+	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	_, _ = c.Until(ctx, func(s pacer.Status) bool {
+		return pause == 0 || s.Pause > pause || !s.Paused && (s.Confirmed || len(s.Silent) > 0)
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/doctor"
 	"lull.example/lull/internal/hostapi"
 )
@@ -21,10 +22,10 @@ const (
 )
 
 // diagnose is `lull doctor`, and the warning before a user's first pause.
-func (c *coordinator) diagnose(ctx context.Context, request api.DiagnoseRequest) (api.Diagnosis, error) {
+func (c *statusService) diagnose(ctx context.Context, request api.DiagnoseRequest) (api.Diagnosis, error) {
 	patience := examinePatience
 	if request.BeforePause {
-		if len(c.hosts.knownGroups()) == 0 {
+		if len(c.hosts.KnownGroups()) == 0 {
 			return api.Diagnosis{}, nil
 		}
 		if _, warned := c.warned.LoadOrStore(callerOf(ctx).Name, true); warned {
@@ -48,22 +49,22 @@ func (c *coordinator) diagnose(ctx context.Context, request api.DiagnoseRequest)
 }
 
 // examineHosts asks every host to check itself, and reports whether all did.
-func (c *coordinator) examineHosts(ctx context.Context, request api.DiagnoseRequest) (findings []api.Finding, sockets []hostapi.Socket, complete bool) {
-	links := c.hosts.connected()
+func (c *statusService) examineHosts(ctx context.Context, request api.DiagnoseRequest) (findings []api.Finding, sockets []hostapi.Socket, complete bool) {
+	links := c.hosts.Connected()
 	answers, errs := make([]hostapi.Examination, len(links)), make([]error, len(links))
 	var calls sync.WaitGroup
 	for i, link := range links {
-		calls.Go(func() { answers[i], errs[i] = hostapi.Examine.Call(ctx, link.client, request) })
+		calls.Go(func() { answers[i], errs[i] = hostapi.Examine.Call(ctx, link.Client, request) })
 	}
 	calls.Wait()
-	complete = len(links) >= len(c.orders.get().Roster.ByID)
+	complete = len(links) >= len(c.orders.Get().Roster.ByID)
 	for i, answer := range answers {
 		if errs[i] != nil {
 			complete = false
 			answer.Findings = []api.Finding{doctor.Findingf(api.Failure, doctor.CheckPath, "the agent did not answer the coordinator: %v; check its --listen and --advertise, and any firewall", errs[i])}
 		}
 		for _, f := range answer.Findings {
-			f.Host = links[i].name
+			f.Host = links[i].Name
 			findings = append(findings, f)
 		}
 		sockets = append(sockets, answer.Sockets...)
@@ -73,7 +74,7 @@ func (c *coordinator) examineHosts(ctx context.Context, request api.DiagnoseRequ
 
 // findPeers looks a second time at connections that seem to leave the fleet. The
 // hosts are not read at one instant, so a brief connection may show only one end.
-func (c *coordinator) findPeers(ctx context.Context, sockets []hostapi.Socket) []api.Finding {
+func (c *statusService) findPeers(ctx context.Context, sockets []hostapi.Socket) []api.Finding {
 	suspects := map[doctor.Crossing]bool{}
 	for _, crossing := range doctor.Outside(sockets) {
 		suspects[crossing] = true
@@ -88,11 +89,11 @@ func (c *coordinator) findPeers(ctx context.Context, sockets []hostapi.Socket) [
 	return doctor.Peers(slices.DeleteFunc(doctor.Outside(again), func(crossing doctor.Crossing) bool { return !suspects[crossing] }))
 }
 
-func (c *coordinator) checkPaths(ctx context.Context) []api.Finding {
+func (c *statusService) checkPaths(ctx context.Context) []api.Finding {
 	status, _ := c.getStatus(ctx, api.None{})
-	links := map[string]*hostLink{}
-	for _, link := range c.hosts.connected() {
-		links[link.name] = link
+	links := map[string]*hosts.Link{}
+	for _, link := range c.hosts.Connected() {
+		links[link.Name] = link
 	}
 	findings := make([]api.Finding, len(status.Hosts))
 	var calls sync.WaitGroup
@@ -106,7 +107,7 @@ func (c *coordinator) checkPaths(ctx context.Context) []api.Finding {
 	return findings
 }
 
-func checkPath(ctx context.Context, host api.Host, link *hostLink) api.Finding {
+func checkPath(ctx context.Context, host api.Host, link *hosts.Link) api.Finding {
 	say := func(level api.Level, format string, args ...any) api.Finding {
 		return doctor.Findingf(level, doctor.CheckPath, format, args...)
 	}
@@ -116,7 +117,7 @@ func checkPath(ctx context.Context, host api.Host, link *hostLink) api.Finding {
 	best := examinePatience
 	for range 3 {
 		began := time.Now()
-		if _, err := hostapi.Ping.Call(ctx, link.client, api.None{}); err != nil {
+		if _, err := hostapi.Ping.Call(ctx, link.Client, api.None{}); err != nil {
 			return say(api.Failure, "TCP to %s fails: %v", host.Address, err)
 		}
 		best = min(best, time.Since(began))

@@ -9,6 +9,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/readerapi"
 )
@@ -31,13 +32,13 @@ func each[Item, Result any](items []Item, do func(Item) Result) []Result {
 	return results
 }
 
-func (c *coordinator) evalGroup(ctx context.Context, request api.EvalGroupRequest) (api.GroupValues, error) {
-	members, err := c.hosts.members(request.Group)
+func (c *readService) evalGroup(ctx context.Context, request api.EvalGroupRequest) (api.GroupValues, error) {
+	members, err := c.hosts.Members(request.Group)
 	if err = cmp.Or(err, c.needPause()); err != nil {
 		return api.GroupValues{}, err
 	}
-	return api.GroupValues{Values: each(members, func(member resident) api.Variable {
-		value, err := read(ctx, c, readerapi.Eval, member, readerapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
+	return api.GroupValues{Values: each(members, func(member hosts.Resident) api.Variable {
+		value, err := read(ctx, c.fleet, readerapi.Eval, member, readerapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
 		if err != nil {
 			value = api.Variable{Unavailable: true, Value: err.Error()}
 		}
@@ -46,15 +47,15 @@ func (c *coordinator) evalGroup(ctx context.Context, request api.EvalGroupReques
 	})}, nil
 }
 
-func (c *coordinator) getGoroutines(ctx context.Context, request api.GoroutinesRequest) (api.GoroutineList, error) {
+func (c *readService) getGoroutines(ctx context.Context, request api.GoroutinesRequest) (api.GoroutineList, error) {
 	members, err := c.goroutineSources(request)
 	if err = cmp.Or(err, c.needPause()); err != nil {
 		return api.GoroutineList{}, err
 	}
 	var merged api.GoroutineList
 	var stacks [][]api.GoroutineStack
-	for _, list := range each(members, func(member resident) api.GoroutineList {
-		list, err := read(ctx, c, readerapi.Goroutines, member, api.None{})
+	for _, list := range each(members, func(member hosts.Resident) api.GoroutineList {
+		list, err := read(ctx, c.fleet, readerapi.Goroutines, member, api.None{})
 		if err != nil {
 			list.Errors = []string{fmt.Sprintf("%s: %v", member.Name, err)}
 		}
@@ -70,16 +71,16 @@ func (c *coordinator) getGoroutines(ctx context.Context, request api.GoroutinesR
 }
 
 // goroutineSources returns the processes that a request means: by default, the current hit's.
-func (c *coordinator) goroutineSources(request api.GoroutinesRequest) ([]resident, error) {
+func (c *readService) goroutineSources(request api.GoroutinesRequest) ([]hosts.Resident, error) {
 	if request.Group != "" {
-		return c.hosts.members(request.Group)
+		return c.hosts.Members(request.Group)
 	}
 	if request.Process != "" {
-		process, err := c.hosts.only(request.Process)
-		return []resident{process}, err
+		process, err := c.hosts.Only(request.Process)
+		return []hosts.Resident{process}, err
 	}
 	if current, _ := c.parkedHits(); current != nil {
-		return []resident{c.hosts.find(current.at.Incarnation)}, nil
+		return []hosts.Resident{c.hosts.Find(current.at.Incarnation)}, nil
 	}
 	return nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))
 }

@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
@@ -26,19 +28,25 @@ const (
 	largeStack = 2 * image.MaxSize
 )
 
+// The imageService gathers the images of a hit's callers, and has stored ones read.
+type imageService struct {
+	*fleet
+	roots memo.Cache[image.Roots] // by build
+}
+
 // readImage asks a reader about one part of a recorded stack.
-func readImage[Request, Reply any](ctx context.Context, c *coordinator, method rpc.Method[readerapi.InImage[Request], Reply], part image.Part, request Request) (Reply, error) {
+func readImage[Request, Reply any](ctx context.Context, c *fleet, method rpc.Method[readerapi.InImage[Request], Reply], part image.Part, request Request) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	build, in := target.BuildID(part.Build), readerapi.InImage[Request]{Part: part, Request: request}
-	twins := []resident{c.hosts.find(part.Incarnation)}
-	if twins[0].link == nil {
-		twins = c.hosts.residents(func(p api.Process) bool { return p.Build == part.Build })
+	twins := []hosts.Resident{c.hosts.Find(part.Incarnation)}
+	if twins[0].Link == nil {
+		twins = c.hosts.Residents(func(p api.Process) bool { return p.Build == part.Build })
 	}
 	for _, twin := range twins {
-		if twin.link.ctx.Err() == nil {
-			in.Twin = &readerapi.Subject{Process: twin.Process, Agent: twin.link.contact}
-			c.readers.Offer(build, twin.link.client)
+		if twin.Link.Ctx.Err() == nil {
+			in.Twin = &readerapi.Subject{Process: twin.Process, Agent: twin.Link.Contact}
+			c.readers.Offer(build, twin.Link.Client)
 			break
 		}
 	}
@@ -46,8 +54,8 @@ func readImage[Request, Reply any](ctx context.Context, c *coordinator, method r
 }
 
 // copyCallers passes each caller's image from its host to the hit's, unread. A captured request's reply waits for this.
-func (c *coordinator) copyCallers(ctx context.Context, request hostapi.CallersRequest) (hostapi.CallerList, error) {
-	asking, err := c.hosts.calling(ctx)
+func (c *imageService) copyCallers(ctx context.Context, request hostapi.CallersRequest) (hostapi.CallerList, error) {
+	asking, err := c.calling(ctx)
 	if err != nil {
 		return hostapi.CallerList{}, err
 	}
@@ -55,18 +63,18 @@ func (c *coordinator) copyCallers(ctx context.Context, request hostapi.CallersRe
 	list := climbCopies(ctx, request.Origin, func(ctx context.Context, link token.Link) hostapi.Copied {
 		ctx, cancel := context.WithTimeout(ctx, copyPatience)
 		defer cancel()
-		process, purpose := c.hosts.find(uint64(link.Incarnation)), request.Purpose
+		process, purpose := c.hosts.Find(uint64(link.Incarnation)), request.Purpose
 		if size.Load() > largeStack {
 			purpose.Size = 0
 		}
-		copied, err := ask(ctx, hostapi.CopyCaller, process, hostapi.CopyRequest{Purpose: purpose, Link: link})
+		copied, err := hosts.Ask(ctx, hostapi.CopyCaller, process, hostapi.CopyRequest{Purpose: purpose, Link: link})
 		if size.Add(int64(len(copied.Part.Image))); err != nil {
 			copied.Part = image.Part{Process: process.Name, Gap: string(c.missing(process, err).Frames[0].Gap)}
 		}
 		return copied
 	})
 	if request.First != nil {
-		c.fresh.arrive(request.Stop, asking.name, append(image.Stack{*request.First}, list.Callers...))
+		c.fresh.arrive(request.Stop, asking.Name, append(image.Stack{*request.First}, list.Callers...))
 	}
 	return list, nil
 }
@@ -89,9 +97,9 @@ func climbCopies(ctx context.Context, from hostapi.Origin, copyAt func(context.C
 }
 
 // readPasses fails as a whole if no reader answers, and the agent then keeps its passes for later.
-func (c *coordinator) readPasses(ctx context.Context, request hostapi.PassList) (hostapi.ReadingList, error) {
+func (c *imageService) readPasses(ctx context.Context, request hostapi.PassList) (hostapi.ReadingList, error) {
 	const atOnce = 4
-	if _, err := c.hosts.calling(ctx); err != nil {
+	if _, err := c.calling(ctx); err != nil {
 		return hostapi.ReadingList{}, err
 	}
 	list := hostapi.ReadingList{Readings: make([]hostapi.Reading, len(request.Passes))}
@@ -99,7 +107,7 @@ func (c *coordinator) readPasses(ctx context.Context, request hostapi.PassList) 
 	reads.SetLimit(atOnce)
 	for i, pass := range request.Passes {
 		reads.Go(func() (err error) {
-			list.Readings[i], err = readImage(ctx, c, readerapi.ImagePass, pass.Part, readerapi.PassRequest{Test: pass.Test, Log: pass.Log})
+			list.Readings[i], err = readImage(ctx, c.fleet, readerapi.ImagePass, pass.Part, readerapi.PassRequest{Test: pass.Test, Log: pass.Log})
 			if err == nil || rpc.CodeOf(err) == rpc.Unavailable || ctx.Err() != nil {
 				return err
 			}
@@ -110,12 +118,12 @@ func (c *coordinator) readPasses(ctx context.Context, request hostapi.PassList) 
 	return list, reads.Wait()
 }
 
-func (c *coordinator) getRoots(ctx context.Context, process api.Process) (image.Roots, error) {
-	link, err := c.hosts.calling(ctx)
+func (c *imageService) getRoots(ctx context.Context, process api.Process) (image.Roots, error) {
+	link, err := c.calling(ctx)
 	if err != nil {
 		return nil, err
 	}
 	return c.roots.Get(process.Build, func() (image.Roots, error) {
-		return read(c.ctx, c, readerapi.Roots, resident{process, link}, api.None{})
+		return read(c.ctx, c.fleet, readerapi.Roots, hosts.Resident{Process: process, Link: link}, api.None{})
 	})
 }

@@ -13,19 +13,17 @@ import (
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/version"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/readerapi"
 )
 
 const (
 	pingTimeout = 2 * time.Second
-	// lingerPatience is how long a welcomed agent may take to begin its session.
-	lingerPatience = 15 * time.Second
 	// refusalLogPeriod keeps the agents that try again and again from filling the log.
 	refusalLogPeriod = 10 * time.Second
 )
 
-func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (hostapi.Welcome, error) {
+func (c *rosterService) join(ctx context.Context, request hostapi.JoinRequest) (hostapi.Welcome, error) {
 	if err := c.checkVersion(request); err != nil {
 		return hostapi.Welcome{}, err
 	}
@@ -44,24 +42,23 @@ func (c *coordinator) join(ctx context.Context, request hostapi.JoinRequest) (ho
 	if err != nil {
 		return hostapi.Welcome{}, err
 	}
-	orders := c.orders.get()
-	if orders.Roster.ByID[link.id].Name != link.name { // a takeover came in between
-		link.end()
+	orders := c.orders.Get()
+	if orders.Roster.ByID[link.ID].Name != link.Name { // a takeover came in between
+		link.End()
 		return hostapi.Welcome{}, rpc.Errorf(rpc.Conflict, "the roster has changed; join again")
 	}
-	if err := c.refuseRevoked(link.ticket, orders); err != nil { // or a revocation
-		link.end()
+	if err := c.tickets.refuseRevoked(link.Ticket, orders); err != nil { // or a revocation
+		link.End()
 		return hostapi.Welcome{}, err
 	}
 	go c.deliver(link, orders)
-	time.AfterFunc(lingerPatience, link.endUnlessLingering)
-	c.updateDemand(0)
-	slog.Info("host joined", "host", link.name, "address", address)
-	return hostapi.Welcome{ID: link.id, Name: link.name, Key: c.clockKey(orders), Orders: orders.Orders, Version: orders.version}, nil
+	c.clock.updateDemand(0)
+	slog.Info("host joined", "host", link.Name, "address", address)
+	return hostapi.Welcome{ID: link.ID, Name: link.Name, Key: c.tickets.clockKey(orders), Orders: orders.Orders, Version: orders.Version}, nil
 }
 
 // checkVersion refuses an agent that speaks another protocol. Releases may differ, so that a rolling upgrade keeps stops on.
-func (c *coordinator) checkVersion(request hostapi.JoinRequest) error {
+func (c *rosterService) checkVersion(request hostapi.JoinRequest) error {
 	if request.Protocol == hostapi.Protocol {
 		return nil
 	}
@@ -73,7 +70,7 @@ func (c *coordinator) checkVersion(request hostapi.JoinRequest) error {
 
 // agentAddress fills in the host of an agent that listens everywhere. One beside the
 // coordinator may have called over loopback, where the other hosts cannot reach it.
-func (c *coordinator) agentAddress(advertised, from string) (netip.AddrPort, error) {
+func (c *rosterService) agentAddress(advertised, from string) (netip.AddrPort, error) {
 	host, port, err := net.SplitHostPort(advertised)
 	if err == nil && host == "" {
 		if host, _, err = net.SplitHostPort(from); c.everywhere && net.ParseIP(host).IsLoopback() {
@@ -87,44 +84,42 @@ func (c *coordinator) agentAddress(advertised, from string) (netip.AddrPort, err
 }
 
 // enroll puts a host on the roster and begins its session.
-func (c *coordinator) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hostLink, error) {
-	link := &hostLink{pid: request.PID, site: request.Site, session: request.Session, ticket: callerOf(ctx).Claim}
+func (c *rosterService) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hosts.Link, error) {
 	name, rival, err := c.chooseName(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	link := hosts.NewLink(c.ctx, request, address)
+	link.Ticket = callerOf(ctx).Claim
 	c.naming.Lock()
 	defer c.naming.Unlock()
 	c.changeRoster(func(orders *hostapi.Orders) {
-		link.name, link.id = name, hostID(orders.Roster, name)
+		link.Name, link.ID = name, hostID(orders.Roster, name)
 		switch {
-		case c.hosts.link(link.id) != rival:
+		case c.hosts.Link(link.ID) != rival:
 			err = rpc.Errorf(rpc.Conflict, "another agent has just joined as %q; join again", name)
-		case link.id == 0 && len(orders.Roster.ByID) >= hostapi.MaxHosts:
+		case link.ID == 0 && len(orders.Roster.ByID) >= hostapi.MaxHosts:
 			err = rpc.Errorf(rpc.Invalid, "this fleet has %d hosts, which is the limit", hostapi.MaxHosts)
 		default:
-			link.id = cmp.Or(link.id, orders.NextHost())
-			orders.Roster = orders.Roster.With(link.id, hostapi.Member{Name: name, Address: address})
+			link.ID = cmp.Or(link.ID, orders.NextHost())
+			orders.Roster = orders.Roster.With(link.ID, hostapi.Member{Name: name, Address: address})
 		}
 	})
 	if err != nil {
+		link.End()
 		return nil, err
 	}
-	link.client = rpc.NewClient(address.String(), request.Fingerprint, request.Session)
-	link.contact = readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)}
-	link.ctx, link.cancel = context.WithCancel(c.ctx)
-	context.AfterFunc(link.ctx, link.client.Close)
-	c.hosts.add(link, request.Inventory)
-	c.clock.Join(hostapi.ClockID(link.id), address)
+	c.hosts.Add(link, request.Inventory)
+	c.clock.Join(hostapi.ClockID(link.ID), address)
 	return link, nil
 }
 
 // chooseName returns a host's name, and the session that it replaces, if any. An agent may be a
 // host's next one, even with an empty disk, or another machine's with a copy of that disk or the same hostname.
-func (c *coordinator) chooseName(ctx context.Context, request hostapi.JoinRequest) (string, *hostLink, error) {
-	for _, link := range c.hosts.latest() {
-		if request.AnyName && link.site == request.Site && !c.isAnother(ctx, link, request) {
-			return link.name, link, nil
+func (c *rosterService) chooseName(ctx context.Context, request hostapi.JoinRequest) (string, *hosts.Link, error) {
+	for _, link := range c.hosts.Latest() {
+		if request.AnyName && link.Site == request.Site && !c.isAnother(ctx, link, request) {
+			return link.Name, link, nil
 		}
 	}
 	for n := 0; ctx.Err() == nil; n++ {
@@ -132,18 +127,18 @@ func (c *coordinator) chooseName(ctx context.Context, request hostapi.JoinReques
 		if err := checkName("host", name); err != nil {
 			return "", nil, err
 		}
-		id := hostID(c.orders.get().Roster, name)
-		rival := c.hosts.link(id)
+		id := hostID(c.orders.Get().Roster, name)
+		rival := c.hosts.Link(id)
 		if n > 0 && id != 0 {
 			continue
 		}
-		if rival != nil && rival.site != request.Site {
-			rival = cmp.Or(c.hosts.successor(ctx, rival), rival) // its agent may be only restarting
+		if rival != nil && rival.Site != request.Site {
+			rival = cmp.Or(c.hosts.Successor(ctx, rival), rival) // its agent may be only restarting
 		}
 		switch {
 		case rival == nil:
 			return name, nil, nil
-		case request.AnyName && rival.site.Machine == request.Site.Machine && rival.site != request.Site: // two homes side by side
+		case request.AnyName && rival.Site.Machine == request.Site.Machine && rival.Site != request.Site: // two homes side by side
 		case !c.isAnother(ctx, rival, request):
 			return name, rival, nil
 		case !request.AnyName:
@@ -154,17 +149,17 @@ func (c *coordinator) chooseName(ctx context.Context, request hostapi.JoinReques
 }
 
 // isAnother reports whether a session is that of a living agent other than the one that asks to join.
-func (c *coordinator) isAnother(ctx context.Context, link *hostLink, request hostapi.JoinRequest) bool {
-	return link.contact.Fingerprint != request.Fingerprint && c.answers(ctx, link)
+func (c *rosterService) isAnother(ctx context.Context, link *hosts.Link, request hostapi.JoinRequest) bool {
+	return link.Contact.Fingerprint != request.Fingerprint && c.answers(ctx, link)
 }
 
 // answers reports whether a session's agent is still there, with a ticket that would let it join again.
-func (c *coordinator) answers(ctx context.Context, l *hostLink) bool {
-	if c.refuseRevoked(l.ticket, c.orders.get()) != nil {
+func (c *rosterService) answers(ctx context.Context, l *hosts.Link) bool {
+	if c.tickets.refuseRevoked(l.Ticket, c.orders.Get()) != nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	_, err := hostapi.Ping.Call(ctx, l.client, api.None{})
+	_, err := hostapi.Ping.Call(ctx, l.Client, api.None{})
 	return err == nil
 }

@@ -11,42 +11,42 @@ import (
 	"lull.example/lull/internal/hostapi"
 )
 
-func (c *coordinator) openCounts() *counts.Counts {
+func (c *breakpointService) openCounts() *counts.Counts {
 	return counts.New(c.db, counts.Fleet{
-		Stands: c.stands,
+		Stands: c.orders.Stands,
 		Hosts: func() (names []string) {
-			for _, host := range c.orders.get().Roster.ByID {
+			for _, host := range c.orders.Get().Roster.ByID {
 				names = append(names, host.Name)
 			}
 			return names
 		},
 		Sharers: func(breakpoint int) int {
-			intent, hosts := c.orders.get().Intents.ByID[breakpoint], map[string]bool{}
-			for _, member := range c.hosts.residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
-				hosts[member.link.name] = true
+			intent, hosts := c.orders.Get().Intents.ByID[breakpoint], map[string]bool{}
+			for _, member := range c.hosts.Residents(func(p api.Process) bool { return intent.Covers(p.Group) }) {
+				hosts[member.Link.Name] = true
 			}
 			return len(hosts)
 		},
 	})
 }
 
-func (c *coordinator) count(ctx context.Context, request hostapi.CountRequest) (hitcount.Grant, error) {
-	link, err := c.hosts.calling(ctx)
+func (c *breakpointService) count(ctx context.Context, request hostapi.CountRequest) (hitcount.Grant, error) {
+	link, err := c.calling(ctx)
 	if err == nil {
 		err = c.recoveries.await(ctx)
 	}
 	if err != nil {
 		return hitcount.Grant{}, err
 	}
-	return c.counts.Report(ctx, link.name, request)
+	return c.counts.Report(ctx, link.Name, request)
 }
 
-func (c *coordinator) awaitRecall(ctx context.Context, request hostapi.CountRequest) (api.None, error) {
+func (c *breakpointService) awaitRecall(ctx context.Context, request hostapi.CountRequest) (api.None, error) {
 	return api.None{}, c.counts.AwaitRecall(ctx, request)
 }
 
 // describeCount adds a breakpoint's count, and warns if that waits for a host that is away.
-func (c *coordinator) describeCount(breakpoint *api.Breakpoint) (err error) {
+func (c *breakpointService) describeCount(breakpoint *api.Breakpoint) (err error) {
 	var awaited []string
 	breakpoint.Passes, awaited, err = c.counts.Describe(breakpoint.ID)
 	away := slices.DeleteFunc(c.hostsBehind(), func(host string) bool { return !slices.Contains(awaited, host) })
@@ -57,9 +57,9 @@ func (c *coordinator) describeCount(breakpoint *api.Breakpoint) (err error) {
 }
 
 // clearFinished removes the breakpoints that have had all their hits. Those keep their turns to stop the fleet.
-func (c *coordinator) clearFinished() {
+func (c *breakpointService) clearFinished() {
 	var finished []int
-	intents := c.orders.get().Intents.ByID
+	intents := c.orders.Get().Intents.ByID
 	for id, intent := range intents {
 		if intent.Times == 0 {
 			continue
@@ -71,9 +71,9 @@ func (c *coordinator) clearFinished() {
 	if len(finished) == 0 {
 		return
 	}
-	c.orders.change(func(orders *hostapi.Orders) { orders.Intents = orders.Intents.Without(finished...) })
+	c.orders.Change(func(orders *hostapi.Orders) { orders.Intents = orders.Intents.Without(finished...) })
 	for _, id := range finished {
-		c.auditAnyway(intents[id].Owner, "breakpoint finished", fmt.Sprint(id))
+		c.audit.post(intents[id].Owner, "breakpoint finished", fmt.Sprint(id))
 	}
-	c.updateDemand(0)
+	c.clock.updateDemand(0)
 }

@@ -1,16 +1,33 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 )
+
+// The rosterService admits hosts, keeps their copies of the orders up to date, and takes their reports.
+type rosterService struct {
+	*fleet
+	everywhere bool           // the coordinator listens on every interface
+	graceEnds  time.Time      // of recoveryGrace, if it started with a key and no host
+	refusals   rate.Sometimes // logs hosts of another protocol
+
+	// Lock order: naming, enrolling, and then those of the orders, the hosts and the clock, one at a time.
+	// An edit of the orders may read the hosts.
+	naming    sync.Mutex // from taking a name until its session has begun
+	enrolling sync.Mutex // orders changes of the roster
+}
 
 func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
 	for id, member := range roster.ByID {
@@ -22,21 +39,21 @@ func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
 }
 
 // changeRoster edits the orders, and tells the clock which hosts came and went.
-func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) {
+func (c *rosterService) changeRoster(edit func(*hostapi.Orders)) {
 	c.enrolling.Lock()
 	defer c.enrolling.Unlock()
-	before := c.orders.get()
-	c.orders.change(edit)
-	after := c.orders.get()
-	if difference(before, after).revocations {
+	before := c.orders.Get()
+	c.orders.Change(edit)
+	after := c.orders.Get()
+	if intents.Difference(before, after).Revocations {
 		c.shutOutRevoked(after)
-		c.storeRevocations()
+		c.tickets.storeRevocations()
 	}
 	sameFleet := before.Fleet == after.Fleet
 	for id, member := range before.Roster.ByID {
 		if _, stays := after.Roster.ByID[id]; !stays || !sameFleet {
 			c.clock.Forget(hostapi.ClockID(id))
-			c.hosts.remove(id)
+			c.hosts.Remove(id)
 			c.hits.Forget(member.Name)
 		}
 	}
@@ -47,37 +64,33 @@ func (c *coordinator) changeRoster(edit func(*hostapi.Orders)) {
 	}
 }
 
-func (c *coordinator) removeHost(id int) {
+func (c *rosterService) removeHost(id int) {
 	c.changeRoster(func(orders *hostapi.Orders) { orders.Roster = orders.Roster.Without(id) })
 }
 
-func (c *coordinator) linger(ctx context.Context, _ api.None) (api.None, error) {
-	link, err := c.hosts.calling(ctx)
+func (c *rosterService) linger(ctx context.Context, _ api.None) (api.None, error) {
+	link, err := c.calling(ctx)
 	if err != nil {
 		return api.None{}, err
 	}
-	link.lingering.Store(true)
-	select {
-	case <-link.ctx.Done():
-	case <-ctx.Done():
-		slog.Info("lost the connection to a host", "host", link.name)
-		link.end()
+	if link.Linger(ctx) {
+		slog.Info("lost the connection to a host", "host", link.Name)
 	}
 	return api.None{}, nil
 }
 
-func (c *coordinator) leave(ctx context.Context, _ api.None) (api.None, error) {
-	link, err := c.hosts.calling(ctx)
+func (c *rosterService) leave(ctx context.Context, _ api.None) (api.None, error) {
+	link, err := c.calling(ctx)
 	if err != nil {
 		return api.None{}, err
 	}
-	slog.Info("host left", "host", link.name)
-	c.removeHost(link.id)
+	slog.Info("host left", "host", link.Name)
+	c.removeHost(link.ID)
 	return api.None{}, nil
 }
 
-func (c *coordinator) forget(ctx context.Context, request api.NameRequest) (api.None, error) {
-	roster := c.orders.get().Roster
+func (c *rosterService) forget(ctx context.Context, request api.NameRequest) (api.None, error) {
+	roster := c.orders.Get().Roster
 	id := hostID(roster, request.Name)
 	if id == 0 {
 		var names []string
@@ -86,46 +99,48 @@ func (c *coordinator) forget(ctx context.Context, request api.NameRequest) (api.
 		}
 		return api.None{}, rpc.Errorf(rpc.NotFound, "no host is named %q%s", request.Name, suggest.Hint(request.Name, names))
 	}
-	if link := c.hosts.link(id); link != nil && c.answers(ctx, link) {
+	if link := c.hosts.Link(id); link != nil && c.answers(ctx, link) {
 		return api.None{}, rpc.Errorf(rpc.Conflict, "host %s still answers, and would join again; stop its agent first", request.Name)
 	}
 	c.removeHost(id)
-	c.auditAnyway(callerOf(ctx).Name, "forget", request.Name)
+	c.audit.post(callerOf(ctx).Name, "forget", request.Name)
 	return api.None{}, nil
 }
 
-func (c *coordinator) report(ctx context.Context, request hostapi.ReportRequest) (reply *hitlog.Message, err error) {
-	link, err := c.hosts.calling(ctx)
+func (c *rosterService) report(ctx context.Context, request hostapi.ReportRequest) (reply *hitlog.Message, err error) {
+	link, err := c.calling(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if link.disk.Store(request.Disk); request.Inventory != nil {
-		c.hosts.report(link, *request.Inventory)
+	if link.SetDisk(request.Disk); request.Inventory != nil {
+		c.hosts.Report(link, *request.Inventory)
 	}
 	if request.Hits != nil {
-		if answer, err := c.hits.Exchange(link.name, *request.Hits); err == nil { // a full disk must not end the session
+		if answer, err := c.hits.Exchange(link.Name, *request.Hits); err == nil { // a full disk must not end the session
 			reply = &answer
 		}
 	}
-	if (request.NoHits || reply != nil && reply.Have.Covers(request.Hits.Have)) && !link.caughtUp.Swap(true) {
-		c.hosts.changed.Broadcast()
+	if request.NoHits || reply != nil && reply.Have.Covers(request.Hits.Have) {
+		c.hosts.CaughtUp(link)
 	}
 	return reply, nil
 }
 
-func (c *coordinator) keep(ctx context.Context, request hostapi.KeepRequest) (api.None, error) {
-	link, err := c.hosts.calling(ctx)
+func (c *rosterService) keep(ctx context.Context, request hostapi.KeepRequest) (api.None, error) {
+	link, err := c.calling(ctx)
 	if err != nil {
 		return api.None{}, err
 	}
-	return api.None{}, c.hits.Keep(link.name, request.Hits...)
+	return api.None{}, c.hits.Keep(link.Name, request.Hits...)
 }
 
-func (c *coordinator) getHits(ctx context.Context, request api.HitsRequest) (api.HitList, error) {
-	owner := ""
-	if request.Mine {
-		owner = callerOf(ctx).Name
+// shutOutRevoked ends the sessions of hosts whose tickets the orders revoke, and takes up the
+// orders' key. Those hosts stay on the roster, since their services may still run.
+func (c *rosterService) shutOutRevoked(orders *intents.Orders) {
+	for _, link := range c.hosts.Connected() {
+		if c.tickets.refuseRevoked(link.Ticket, orders) != nil {
+			link.End()
+		}
 	}
-	list, err := c.hits.List(ctx, request, owner)
-	return list, cmp.Or(err, c.checkRevoked(ctx))
+	c.clock.SetKey(c.tickets.clockKey(orders))
 }

@@ -21,15 +21,15 @@ type metrics struct {
 
 func newMetrics(c *coordinator) *metrics {
 	exposition.ExposeMetadata(true)
-	m := &metrics{set: exposition.NewSet(), timeline: c.timeline}
+	m := &metrics{set: exposition.NewSet(), timeline: c.status.timeline}
 	buckets := []float64{.001, .002, .005, .01, .015, .025, .05, .1, .25, 1}
 	m.skew = m.set.NewPrometheusHistogramExt("lull_skew_seconds", buckets)
 	m.stopTime = m.set.NewPrometheusHistogramExt("lull_stop_seconds", buckets)
 	m.set.NewGauge("lull_clock_rate", func() float64 { return c.clock.Status().Rate })
 	m.set.NewGauge("lull_clock_lag_seconds", func() float64 { return c.clock.Status().Lag.Seconds() })
-	m.set.NewGauge("lull_hosts", func() float64 { return float64(len(c.orders.get().Roster.ByID)) })
+	m.set.NewGauge("lull_hosts", func() float64 { return float64(len(c.orders.Get().Roster.ByID)) })
 	m.set.NewGauge("lull_silent_hosts", func() float64 { return float64(len(c.clock.Status().Silent)) })
-	m.set.NewGauge("lull_breakpoints", func() float64 { return float64(len(c.orders.get().Intents.ByID)) })
+	m.set.NewGauge("lull_breakpoints", func() float64 { return float64(len(c.orders.Get().Intents.ByID)) })
 	m.set.RegisterMetricsWriter(func(w io.Writer) { exposition.WriteCounterUint64(w, "lull_hits_total", c.hits.Added()) })
 	return m
 }

@@ -12,6 +12,8 @@ import (
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/ticket"
@@ -54,23 +56,29 @@ func serveDaemon(t *testing.T, routes http.Handler) readerapi.Contact {
 }
 
 func TestOrdersArriveWholeThoughRepliesAreLost(t *testing.T) {
-	c := &coordinator{orders: must.Get(openOrderBook(newTestDB(t), "fleet")), hosts: newHostTable()}
-	c.issuer = must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem")))
+	c := newTestCoordinator(t).roster
 	agent := &forgetfulAgent{meanwhile: func() {
-		c.orders.change(func(o *hostapi.Orders) {
+		c.orders.Change(func(o *hostapi.Orders) {
 			o.Intents = o.Intents.Without(o.Intents.LastID).With(o.Intents.LastID+1, hostapi.Intent{Line: rand.Int()})
 			o.Roster = o.Roster.With(1+rand.IntN(2), hostapi.Member{Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(rand.IntN(2)))})
 		})
 	}}
 	mux := http.NewServeMux()
 	hostapi.Apply.Handle(mux, hostapi.MaxRequestBytes, admitAll, agent.apply)
-	link := &hostLink{ctx: t.Context(), client: serveAgent(t, mux)}
-	go c.deliver(link, c.orders.get())
+	link := &hosts.Link{Ctx: t.Context(), Client: serveAgent(t, mux)}
+	c.hosts.Add(link, hostapi.Inventory{})
+	go c.deliver(link, c.orders.Get())
 
-	must.Happen(t, "the last change to be applied", func() bool { return link.version.Load() == 12 })
+	c.hosts.AwaitApplied(t.Context(), 12)
 	agent.mu.Lock()
 	defer agent.mu.Unlock()
-	if want := c.orders.get(); !agent.orders.Intents.Equal(want.Intents) || !agent.orders.Roster.Equal(want.Roster) || agent.patches == 0 {
+	if want := c.orders.Get(); !agent.orders.Intents.Equal(want.Intents) || !agent.orders.Roster.Equal(want.Roster) || agent.patches == 0 {
 		t.Errorf("after %d patches the agent has %v, want %v", agent.patches, agent.orders, want.Orders)
 	}
+}
+
+func newTestCoordinator(t *testing.T) *coordinator {
+	f := &fleet{ctx: t.Context(), orders: must.Get(intents.Open(newTestDB(t), "fleet")), hosts: hosts.NewTable(), floor: floorWith()}
+	f.tickets = &tickets{issuer: must.Get(ticket.OpenIssuer(filepath.Join(t.TempDir(), "identity.pem"))), orders: f.orders}
+	return newCoordinator(f)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/horizon/pacer"
@@ -15,12 +14,12 @@ import (
 )
 
 func TestRevocationOvertakesABreakpoint(t *testing.T) {
-	orders := must.Get(openOrderBook(newTestDB(t), "fleet"))
-	orders.change(func(o *hostapi.Orders) { o.Revocations = map[string]int{inAnyCase("Ada"): 1} })
-	c := &coordinator{orders: orders}
+	c := newTestCoordinator(t).breakpoints
+	orders := c.orders
+	orders.Change(func(o *hostapi.Orders) { o.Revocations = map[string]int{inAnyCase("Ada"): 1} })
 	admitted := context.WithValue(t.Context(), callerKey{}, caller{Claim: ticket.Claim{User: api.User{Name: "ada"}}})
-	if _, _, err := c.addIntent(admitted, hostapi.Intent{Owner: "ada"}); rpc.CodeOf(err) != rpc.Unauthenticated || c.stands(1) {
-		t.Errorf("got %v, and the breakpoints %v", err, orders.get().Intents)
+	if _, _, err := c.addIntent(admitted, hostapi.Intent{Owner: "ada"}); rpc.CodeOf(err) != rpc.Unauthenticated || c.orders.Stands(1) {
+		t.Errorf("got %v, and the breakpoints %v", err, orders.Get().Intents)
 	}
 }
 
@@ -47,7 +46,7 @@ func floorWith(hits ...*stoppedHit) *floor.Floor {
 }
 
 func TestClearedBreakpointStopsNobody(t *testing.T) {
-	c := &coordinator{floor: floorWith(), orders: must.Get(openOrderBook(newTestDB(t), "fleet"))}
+	c := newTestCoordinator(t).pauses
 	pause, note := c.stopFor("h1", hostapi.Announcement{Hit: hostapi.HitRecord{Hit: api.Hit{ID: "a1", Breakpoint: 7}}})
 	if state := c.floor.State(); pause != 0 || note != errCleared.Error() || state.State != api.Running {
 		t.Errorf("got pause %d, %q and %+v", pause, note, state)

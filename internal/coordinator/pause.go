@@ -10,7 +10,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
-	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -22,38 +21,45 @@ const (
 	resumeTimeout = 10 * time.Second
 )
 
-func (c *coordinator) watch(ctx context.Context, request api.WatchRequest) (api.FleetState, error) {
+// The pauseService brings users' commands and hosts' hits to the floor.
+type pauseService struct {
+	*fleet
+	breakpoints *breakpointService
+	reading     *readService
+}
+
+func (c *pauseService) watch(ctx context.Context, request api.WatchRequest) (api.FleetState, error) {
 	waiting, cancel := context.WithTimeout(ctx, api.WatchPeriod)
 	defer cancel()
 	state := c.awaitState(waiting, func(state api.FleetState) bool { return state.Version != request.After })
-	return state, c.checkRevoked(ctx)
+	return state, c.tickets.checkRevoked(ctx)
 }
 
-func (c *coordinator) wait(ctx context.Context, _ api.None) (api.FleetState, error) {
+func (c *pauseService) wait(ctx context.Context, _ api.None) (api.FleetState, error) {
 	state := c.awaitState(ctx, func(state api.FleetState) bool { return state.State == api.Paused })
-	return state, cmp.Or(ctx.Err(), c.checkRevoked(ctx))
+	return state, cmp.Or(ctx.Err(), c.tickets.checkRevoked(ctx))
 }
 
 // awaitState returns the first state that is wanted, or the last one if ctx ends.
-func (c *coordinator) awaitState(ctx context.Context, wanted func(api.FleetState) bool) api.FleetState {
+func (c *pauseService) awaitState(ctx context.Context, wanted func(api.FleetState) bool) api.FleetState {
 	return c.withUnstopped(c.floor.AwaitState(ctx, wanted))
 }
 
-func (c *coordinator) pause(ctx context.Context, request api.PauseRequest) (api.FleetState, error) {
+func (c *pauseService) pause(ctx context.Context, request api.PauseRequest) (api.FleetState, error) {
 	if request.For < 0 || request.For > maxHold {
 		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a hold lasts at most %v at a time; extend it with another `lull pause`", maxHold)
 	}
 	if len(request.Reason) > maxReason {
 		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a reason has at most %d bytes", maxReason)
 	}
-	defer c.wantStops()()
-	if err := c.awaitEngaged(ctx); err != nil {
+	defer c.clock.wantStops()()
+	if err := c.clock.awaitEngaged(ctx); err != nil {
 		return api.FleetState{}, err
 	}
 	hold := floor.Hold{Holder: callerOf(ctx).holder(), Reason: request.Reason, For: request.For}
-	granted, err := c.floor.Ask(hold, func() error { return c.checkRevoked(ctx) })
+	granted, err := c.floor.Ask(hold, func() error { return c.tickets.checkRevoked(ctx) })
 	if errors.Is(err, floor.ErrStopsOff) {
-		err = rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.stopsOff(c.clock.Status()))
+		err = rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.clock.stopsOff(c.clock.Status()))
 	}
 	if err != nil {
 		return api.FleetState{}, err
@@ -64,7 +70,7 @@ func (c *coordinator) pause(ctx context.Context, request api.PauseRequest) (api.
 	return c.withUnstopped(c.floor.State()), nil
 }
 
-func (c *coordinator) resume(ctx context.Context, request api.ContinueRequest) (api.FleetState, error) {
+func (c *pauseService) resume(ctx context.Context, request api.ContinueRequest) (api.FleetState, error) {
 	who := callerOf(ctx)
 	if request.Force && !who.Role.Includes(api.RoleAdmin) {
 		return api.FleetState{}, denied(who.Role, api.RoleAdmin)
@@ -76,35 +82,26 @@ func (c *coordinator) resume(ctx context.Context, request api.ContinueRequest) (
 	request.Stop = cmp.Or(request.Stop, before.Stop)
 	c.fresh.await(ctx)
 	outcome, err := c.floor.Ask(floor.Continue{User: who.User, ContinueRequest: request}, nil)
-	c.awaitRunning(ctx, outcome.Resumed)
+	c.clock.awaitRunning(ctx, outcome.Resumed)
 	return outcome.State, err
-}
-
-// awaitRunning waits until every host has left a pause. Zero is no pause.
-func (c *coordinator) awaitRunning(ctx context.Context, pause uint32) {
-	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
-	defer cancel()
-	_, _ = c.clock.Until(ctx, func(s pacer.Status) bool {
-		return pause == 0 || s.Pause > pause || !s.Paused && (s.Confirmed || len(s.Silent) > 0)
-	})
 }
 
 // expireHolds also clears the breakpoint of a hit that was left on show. Its
 // owner is away, and its next hit would stop the fleet for as long again.
-func (c *coordinator) expireHolds(ctx context.Context) {
+func (c *pauseService) expireHolds(ctx context.Context) {
 	now, state := time.Now(), c.floor.State()
 	why := "its time ran out; `lull pause` extends a hold"
 	if hit := state.Hit; hit != nil && now.After(state.Holds[0].Expires) {
-		if removed, _ := c.removeBreakpoints(func(id int, _ hostapi.Intent) bool { return id == hit.Breakpoint }); len(removed.ByID) > 0 {
+		if removed, _ := c.breakpoints.removeBreakpoints(func(id int, _ hostapi.Intent) bool { return id == hit.Breakpoint }); len(removed.ByID) > 0 {
 			why = fmt.Sprintf("its time ran out, so breakpoint %d was cleared; `lull pause` extends a hold", hit.Breakpoint)
 		}
 	}
-	c.awaitRunning(ctx, c.floor.Tell(floor.Expire{Before: now, Why: why}).Resumed)
+	c.clock.awaitRunning(ctx, c.floor.Tell(floor.Expire{Before: now, Why: why}).Resumed)
 }
 
 // resumeForShutdown spares the fleet the seconds that it would take to resume by itself.
-func (c *coordinator) resumeForShutdown() {
+func (c *pauseService) resumeForShutdown() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	c.awaitRunning(ctx, c.floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: "the coordinator was shut down"}).Resumed)
+	c.clock.awaitRunning(ctx, c.floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: "the coordinator was shut down"}).Resumed)
 }

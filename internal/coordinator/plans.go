@@ -7,6 +7,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/readerapi"
@@ -18,14 +19,14 @@ type planKey struct {
 }
 
 // plan resolves a breakpoint for a process's build, once for all who run that.
-func (c *coordinator) plan(ctx context.Context, process resident, goal hostapi.Goal) (plan hostapi.Plan, err error) {
+func (c *breakpointService) plan(ctx context.Context, process hosts.Resident, goal hostapi.Goal) (plan hostapi.Plan, err error) {
 	done := make(chan struct{})
 	var made hostapi.Plan
 	var failure error
 	go func() { // others may be waiting for it when this caller leaves
 		defer close(done)
 		made, failure = c.plans.Get(planKey{process.Build, goal}, func() (hostapi.Plan, error) {
-			return read(c.ctx, c, readerapi.Plan, process, goal)
+			return read(c.ctx, c.fleet, readerapi.Plan, process, goal)
 		})
 	}()
 	if err := notify.Await(ctx, done); err != nil {
@@ -34,14 +35,14 @@ func (c *coordinator) plan(ctx context.Context, process resident, goal hostapi.G
 	return made, failure
 }
 
-func (c *coordinator) getPlan(ctx context.Context, request hostapi.PlanRequest) (*hostapi.Plan, error) {
-	link, err := c.hosts.calling(ctx)
+func (c *breakpointService) getPlan(ctx context.Context, request hostapi.PlanRequest) (*hostapi.Plan, error) {
+	link, err := c.calling(ctx)
 	if err != nil {
 		return nil, err
 	}
 	poll, cancel := context.WithTimeout(ctx, hostapi.PlanPoll)
 	defer cancel()
-	plan, err := c.plan(poll, resident{request.Process, link}, request.Goal)
+	plan, err := c.plan(poll, hosts.Resident{Process: request.Process, Link: link}, request.Goal)
 	if err != nil && poll.Err() != nil {
 		return nil, nil
 	}
@@ -52,8 +53,8 @@ func (c *coordinator) getPlan(ctx context.Context, request hostapi.PlanRequest) 
 }
 
 // pin settles what a breakpoint means, if this is the first build to have its location.
-func (c *coordinator) pin(request hostapi.PlanRequest, plan hostapi.Plan) {
-	c.orders.change(func(orders *hostapi.Orders) {
+func (c *breakpointService) pin(request hostapi.PlanRequest, plan hostapi.Plan) {
+	c.orders.Change(func(orders *hostapi.Orders) {
 		for id, intent := range orders.Intents.ByID {
 			if intent.Goal() != request.Goal || !intent.Covers(request.Process.Group) {
 				continue
@@ -77,21 +78,21 @@ type trial struct {
 
 // tryBuilds plans a breakpoint for each Go build that it covers. Any other program may be a
 // wrapper that has yet to start one, so it has no say.
-func (c *coordinator) tryBuilds(ctx context.Context, intent hostapi.Intent) []trial {
-	var builds [][]resident
-	for _, member := range c.hosts.residents(func(p api.Process) bool { return intent.Covers(p.Group) && !p.NotGo }) {
-		i := slices.IndexFunc(builds, func(members []resident) bool {
+func (c *breakpointService) tryBuilds(ctx context.Context, intent hostapi.Intent) []trial {
+	var builds [][]hosts.Resident
+	for _, member := range c.hosts.Residents(func(p api.Process) bool { return intent.Covers(p.Group) && !p.NotGo }) {
+		i := slices.IndexFunc(builds, func(members []hosts.Resident) bool {
 			return members[0].Build == member.Build && members[0].Note == member.Note
 		})
 		switch {
-		case member.link.ctx.Err() != nil: // a host that does not answer has no say
+		case member.Link.Ctx.Err() != nil: // a host that does not answer has no say
 		case i < 0:
-			builds = append(builds, []resident{member})
+			builds = append(builds, []hosts.Resident{member})
 		default:
 			builds[i] = append(builds[i], member)
 		}
 	}
-	return each(builds, func(members []resident) (t trial) {
+	return each(builds, func(members []hosts.Resident) (t trial) {
 		if t.process = members[0].Process; t.process.Build == "" {
 			return trial{Plan: hostapi.Plan{Problem: t.process.Note, Lacks: true}, process: t.process}
 		}
@@ -106,7 +107,7 @@ func (c *coordinator) tryBuilds(ctx context.Context, intent hostapi.Intent) []tr
 }
 
 // resolve settles where a breakpoint goes, and fails if it fits no member. With no member it changes nothing.
-func (c *coordinator) resolve(ctx context.Context, intent *hostapi.Intent) (err error) {
+func (c *breakpointService) resolve(ctx context.Context, intent *hostapi.Intent) (err error) {
 	trials := c.tryBuilds(ctx, *intent)
 	var statements []string
 	for _, t := range trials {

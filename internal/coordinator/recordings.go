@@ -72,7 +72,7 @@ type recording struct {
 	parts map[api.Place]image.Part // of each frame; nil for a stack that an earlier format stored as text
 }
 
-func (c *coordinator) openRecording(ctx context.Context, id string, detail api.Detail) (r recording, err error) {
+func (c *imageService) openRecording(ctx context.Context, id string, detail api.Detail) (r recording, err error) {
 	stack := c.fresh.get(ctx, id)
 	record, err := c.hits.Recording(id)
 	if err != nil {
@@ -93,7 +93,7 @@ func (c *coordinator) openRecording(ctx context.Context, id string, detail api.D
 	}
 	if err == nil {
 		err = r.read(ctx, stack, func(part image.Part) (api.Segment, error) {
-			return readImage(ctx, c, readerapi.ImageSegment, part, detail)
+			return readImage(ctx, c.fleet, readerapi.ImageSegment, part, detail)
 		})
 	}
 	return r, err
@@ -138,14 +138,14 @@ func (r *recording) read(ctx context.Context, stack image.Stack, segmentOf func(
 	return nil
 }
 
-func (r recording) locals(ctx context.Context, c *coordinator, frame api.Frame) (api.VariableList, error) {
+func (r recording) locals(ctx context.Context, c *fleet, frame api.Frame) (api.VariableList, error) {
 	if r.parts == nil {
 		return api.VariableList{Variables: frame.Locals}, nil
 	}
 	return readImage(ctx, c, readerapi.ImageLocals, r.parts[frame.Place], frame.Place)
 }
 
-func (r recording) eval(ctx context.Context, c *coordinator, frame api.Frame, request api.EvalRequest) (api.Variable, error) {
+func (r recording) eval(ctx context.Context, c *fleet, frame api.Frame, request api.EvalRequest) (api.Variable, error) {
 	if r.parts == nil {
 		return findRecorded(frame.Locals, request.Expr, request.Page)
 	}

@@ -39,47 +39,37 @@ func (r *recoveries) await(ctx context.Context) error {
 
 // recover waits until the agents have brought the orders and hits up to date,
 // since the disk may be old or empty. It ends a recovery that its caller began.
-func (c *coordinator) recover(ctx context.Context, ranBefore bool) {
+func (c *rosterService) recover(ctx context.Context, ranBefore bool) {
 	defer c.recoveries.end()
 	if !ranBefore {
 		return
 	}
-	if len(c.orders.get().Roster.ByID) == 0 {
+	if len(c.orders.Get().Roster.ByID) == 0 {
 		notify.Sleep(ctx, recoveryGrace)
 	}
 	waiting, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	_ = c.hosts.changed.Until(waiting, func() bool { return len(c.hostsBehind()) == 0 })
-	for _, intent := range c.orders.get().Intents.ByID {
+	_ = c.hosts.Until(waiting, func() bool { return len(c.hostsBehind()) == 0 })
+	for _, intent := range c.orders.Get().Intents.ByID {
 		c.sessions.touch(holderOf(intent))
 	}
-	c.updateDemand(0)
-}
-
-// hostsBehind names the hosts that may have hits which this coordinator has not.
-func (c *coordinator) hostsBehind() (names []string) {
-	for id, member := range c.orders.get().Roster.ByID {
-		if link := c.hosts.link(id); link == nil || !link.caughtUp.Load() {
-			names = append(names, member.Name)
-		}
-	}
-	return names
+	c.clock.updateDemand(0)
 }
 
 // awaitAdmission keeps a host waiting while others may still bring news: that its
 // ticket was revoked, or, if it is new, which ids are taken.
-func (c *coordinator) awaitAdmission(ctx context.Context, name string) error {
+func (c *rosterService) awaitAdmission(ctx context.Context, name string) error {
 	notify.Sleep(ctx, time.Until(c.graceEnds))
-	if hostID(c.orders.get().Roster, name) == 0 {
+	if hostID(c.orders.Get().Roster, name) == 0 {
 		if err := c.recoveries.await(ctx); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(ctx.Err(), c.checkRevoked(ctx))
+	return cmp.Or(ctx.Err(), c.tickets.checkRevoked(ctx))
 }
 
 // learnFrom merges an agent's copy of the orders, if they are this fleet's.
-func (c *coordinator) learnFrom(request hostapi.JoinRequest) {
+func (c *rosterService) learnFrom(request hostapi.JoinRequest) {
 	var tookOver bool
 	c.changeRoster(func(orders *hostapi.Orders) {
 		if tookOver = c.shouldTakeOver(*orders, request); tookOver {
@@ -99,10 +89,10 @@ func (c *coordinator) learnFrom(request hostapi.JoinRequest) {
 
 // shouldTakeOver reports whether this coordinator, having a new identity and no
 // breakpoint yet, replaces the one of an agent whose processes still run.
-func (c *coordinator) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinRequest) bool {
-	isNew := orders.Fleet == c.ownFleet() && orders.Intents.LastID == 0
+func (c *rosterService) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinRequest) bool {
+	isNew := orders.Fleet == c.tickets.ownFleet() && orders.Intents.LastID == 0
 	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && len(request.Inventory.Processes) > 0
 }
 
 // ownFleet is the name of a fleet that began with this identity.
-func (c *coordinator) ownFleet() string { return hex.EncodeToString(c.issuer.Identity.Fingerprint[:8]) }
+func (c *tickets) ownFleet() string { return hex.EncodeToString(c.issuer.Identity.Fingerprint[:8]) }

@@ -53,13 +53,13 @@ func (s *sessions) takeExpired() map[floor.Holder]bool {
 	return expired
 }
 
-func (c *coordinator) expireSessions(ctx context.Context) {
+func (c *pauseService) expireSessions(ctx context.Context) {
 	if expired := c.sessions.takeExpired(); len(expired) > 0 {
 		c.evict(ctx, "its prompt or editor went away", func(who floor.Holder) bool { return expired[who] })
 	}
 }
 
-func (c *coordinator) endSession(ctx context.Context, _ api.None) (api.None, error) {
+func (c *pauseService) endSession(ctx context.Context, _ api.None) (api.None, error) {
 	if ending := callerOf(ctx).holder(); ending.Session != "" {
 		c.evict(ctx, "its prompt or editor was closed", func(who floor.Holder) bool { return who == ending })
 	}
@@ -67,7 +67,7 @@ func (c *coordinator) endSession(ctx context.Context, _ api.None) (api.None, err
 }
 
 // evict removes the breakpoints of some holders, and then their holds and their step.
-func (c *coordinator) evict(ctx context.Context, why string, match func(floor.Holder) bool) {
-	c.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return match(holderOf(intent)) })
-	c.awaitRunning(ctx, c.floor.Tell(floor.Evict{Match: match, Why: why}).Resumed)
+func (c *pauseService) evict(ctx context.Context, why string, match func(floor.Holder) bool) {
+	c.breakpoints.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return match(holderOf(intent)) })
+	c.clock.awaitRunning(ctx, c.floor.Tell(floor.Evict{Match: match, Why: why}).Resumed)
 }

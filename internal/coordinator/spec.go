@@ -42,8 +42,8 @@ func checkSpec(spec api.BreakpointSpec) error {
 
 // checkGroup refuses what looks like a mistyped group. Any other unknown group
 // may get its first member later.
-func (c *coordinator) checkGroup(spec api.BreakpointSpec) error {
-	known := c.hosts.knownGroups()
+func (c *breakpointService) checkGroup(spec api.BreakpointSpec) error {
+	known := c.hosts.KnownGroups()
 	if spec.Group == api.AnyGroup || spec.NewGroup || slices.Contains(known, spec.Group) {
 		return nil
 	}
@@ -64,9 +64,9 @@ func looksMistyped(name, nearest string, edits int) bool {
 	return stem(name) != stem(nearest) && edits <= min(2, len(nearest)/3)
 }
 
-func (c *coordinator) checkQuota(user string) error {
+func (c *breakpointService) checkQuota(user string) error {
 	count := 0
-	for _, intent := range c.orders.get().Intents.ByID {
+	for _, intent := range c.orders.Get().Intents.ByID {
 		if intent.Owner == user {
 			count++
 		}

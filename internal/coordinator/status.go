@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -11,7 +12,13 @@ import (
 	"lull.example/lull/internal/hostapi"
 )
 
-func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
+// The statusService describes and examines the fleet.
+type statusService struct {
+	*fleet
+	warned sync.Map // users who were told what will notice a pause
+}
+
+func (c *statusService) getStatus(context.Context, api.None) (api.Status, error) {
 	clock := c.clock.Status()
 	status := api.Status{
 		FleetState: c.floor.State(),
@@ -20,7 +27,7 @@ func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
 		Clock: api.Clock{
 			Rate:       clock.Rate,
 			LagSeconds: clock.Lag.Seconds(),
-			Brake:      c.hostName(clock.Brake),
+			Brake:      c.clock.hostName(clock.Brake),
 			Engaged:    clock.Engaged,
 			Learning:   clock.Phase == pacer.Recovering,
 			CatchingUp: clock.CatchingUp,
@@ -30,30 +37,30 @@ func (c *coordinator) getStatus(context.Context, api.None) (api.Status, error) {
 		Readers:   c.readers.List(),
 	}
 	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned) > 0 {
-		status.Clock.StopsOff = c.stopsOff(clock)
+		status.Clock.StopsOff = c.clock.stopsOff(clock)
 	}
-	for id, member := range c.orders.get().Roster.ByID {
+	for id, member := range c.orders.Get().Roster.ByID {
 		host := api.Host{Name: member.Name, Address: member.Address.String()}
-		host.Silent = !c.hosts.isConnected(id) || slices.Contains(clock.Silent, hostapi.ClockID(id))
-		if link := c.hosts.link(id); link != nil {
-			host.AgentPID = link.pid
-			host.Disk, _ = link.disk.Load().(string)
+		host.Silent = !c.hosts.IsConnected(id) || slices.Contains(clock.Silent, hostapi.ClockID(id))
+		if link := c.hosts.Link(id); link != nil {
+			host.AgentPID = link.PID
+			host.Disk = link.Disk()
 		}
 		status.Hosts = append(status.Hosts, host)
 	}
 	slices.SortFunc(status.Hosts, func(a, b api.Host) int { return cmp.Compare(a.Name, b.Name) })
-	for _, process := range c.hosts.residents(func(api.Process) bool { return true }) {
+	for _, process := range c.hosts.Residents(func(api.Process) bool { return true }) {
 		status.Processes = append(status.Processes, process.Process)
 	}
 	return status, nil
 }
 
-func (c *coordinator) getTimeline(context.Context, api.None) (api.Timeline, error) {
+func (c *statusService) getTimeline(context.Context, api.None) (api.Timeline, error) {
 	return c.timeline(), nil
 }
 
 // timeline lists the hosts that confirmed the latest pause, the quickest first.
-func (c *coordinator) timeline() api.Timeline {
+func (c *statusService) timeline() api.Timeline {
 	timeline := api.Timeline{Hosts: []api.HostStop{}}
 	stops := slices.DeleteFunc(c.clock.Stops(), func(stop pacer.HostStop) bool { return stop.Frozen.IsZero() })
 	if len(stops) == 0 {
@@ -63,7 +70,7 @@ func (c *coordinator) timeline() api.Timeline {
 	earliest := slices.MinFunc(stops, func(a, b pacer.HostStop) int { return cmp.Compare(a.Clock, b.Clock) }).Clock
 	for _, stop := range stops {
 		timeline.Hosts = append(timeline.Hosts, api.HostStop{
-			Host:     c.hostName(stop.Host),
+			Host:     c.clock.hostName(stop.Host),
 			StopMS:   milliseconds(stop.Frozen.Sub(began)),
 			OffsetMS: milliseconds(time.Duration(stop.Clock - earliest)),
 		})

@@ -9,6 +9,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/token"
@@ -23,25 +24,25 @@ const (
 )
 
 // step moves the current hit's request to its next stop.
-func (c *coordinator) step(ctx context.Context, request api.StepRequest) (api.FleetState, error) {
+func (c *pauseService) step(ctx context.Context, request api.StepRequest) (api.FleetState, error) {
 	if request.Kind != api.StepOver && request.Kind != api.StepInto && request.Kind != api.StepOut {
 		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a step is next, step or stepout")
 	}
-	defer c.wantStops()()
+	defer c.clock.wantStops()()
 	c.fresh.await(ctx)
 	who := callerOf(ctx)
-	s, err := c.floor.BeginStep(floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin)}, request.Kind, func() error { return c.checkRevoked(ctx) })
+	s, err := c.floor.BeginStep(floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin)}, request.Kind, func() error { return c.tickets.checkRevoked(ctx) })
 	if err != nil {
 		return api.FleetState{}, err
 	}
 	defer c.endStep(s)
 	defer c.forgetStacks() // the queued hits' process may have run
-	c.auditAnyway(who.Name, string(request.Kind), "from hit "+s.From.ID)
+	c.audit.post(who.Name, string(request.Kind), "from hit "+s.From.ID)
 
 	// The thread may move even if the client leaves, so the answer must be awaited.
-	process := c.hosts.find(s.From.At.Incarnation)
-	involve(s, process.link)
-	begun, err := ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.From.At, Kind: s.Kind})
+	process := c.hosts.Find(s.From.At.Incarnation)
+	involve(s, process.Link)
+	begun, err := hosts.Ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.From.At, Kind: s.Kind})
 	if err != nil {
 		return api.FleetState{}, err
 	}
@@ -63,19 +64,19 @@ func (c *coordinator) step(ctx context.Context, request api.StepRequest) (api.Fl
 }
 
 // warnOfStep tells the hosts that have stopping breakpoints to capture their hits.
-func (c *coordinator) warnOfStep(s *floor.Step) {
-	groups, links := map[string]bool{}, map[*hostLink]bool{}
-	for _, intent := range c.orders.get().Intents.ByID {
+func (c *pauseService) warnOfStep(s *floor.Step) {
+	groups, links := map[string]bool{}, map[*hosts.Link]bool{}
+	for _, intent := range c.orders.Get().Intents.ByID {
 		groups[intent.Group] = groups[intent.Group] || intent.Stops()
 	}
-	for _, process := range c.hosts.residents(func(p api.Process) bool { return groups[p.Group] || groups[api.AnyGroup] }) {
-		links[process.link] = true
+	for _, process := range c.hosts.Residents(func(p api.Process) bool { return groups[p.Group] || groups[api.AnyGroup] }) {
+		links[process.Link] = true
 	}
 	patient, told := context.WithTimeout(c.ctx, warningPatience)
 	var calls sync.WaitGroup
 	for link := range links {
 		involve(s, link)
-		calls.Go(func() { _, _ = ask(c.ctx, hostapi.RunForStep, resident{link: link}, s.StepID) })
+		calls.Go(func() { _, _ = hosts.Ask(c.ctx, hostapi.RunForStep, hosts.Resident{Link: link}, s.StepID) })
 	}
 	go func() {
 		calls.Wait()
@@ -85,17 +86,17 @@ func (c *coordinator) warnOfStep(s *floor.Step) {
 }
 
 // endStep clears a step's traps. A host that does not hear drops them at the step's limit.
-func (c *coordinator) endStep(s *floor.Step) {
+func (c *pauseService) endStep(s *floor.Step) {
 	c.floor.Tell(floor.CancelStep{Step: s.Step})
 	s.Hosts.Range(func(link, _ any) bool {
-		go func() { _, _ = ask(c.ctx, hostapi.EndStep, resident{link: link.(*hostLink)}, s.StepID) }()
+		go func() { _, _ = hosts.Ask(c.ctx, hostapi.EndStep, hosts.Resident{Link: link.(*hosts.Link)}, s.StepID) }()
 		return true
 	})
 }
 
 // reportStep rules on what an agent has seen of a step.
-func (c *coordinator) reportStep(ctx context.Context, report hostapi.StepReport) (ruling hostapi.StepRuling, err error) {
-	link, err := c.hosts.calling(ctx)
+func (c *pauseService) reportStep(ctx context.Context, report hostapi.StepReport) (ruling hostapi.StepRuling, err error) {
+	link, err := c.calling(ctx)
 	if err != nil {
 		return ruling, err
 	}
@@ -121,7 +122,7 @@ func (c *coordinator) reportStep(ctx context.Context, report hostapi.StepReport)
 }
 
 // arrive shows the end of a step, and returns its pause, or 0 if nobody waits for it.
-func (c *coordinator) arrive(s *floor.Step, id uint64, at hostapi.Announcement) uint32 {
+func (c *pauseService) arrive(s *floor.Step, id uint64, at hostapi.Announcement) uint32 {
 	if s != nil {
 		at.Hit.Breakpoint, at.Hit.Owner = s.From.Breakpoint, s.From.Owner
 	}
@@ -131,18 +132,18 @@ func (c *coordinator) arrive(s *floor.Step, id uint64, at hostapi.Announcement) 
 }
 
 // involve notes a host that must hear of a step's end.
-func involve(s *floor.Step, link *hostLink) {
+func involve(s *floor.Step, link *hosts.Link) {
 	if link != nil {
 		s.Hosts.Store(link, true)
 	}
 }
 
 // returnToCaller makes a step end where a call returns, and reports whether it could.
-func (c *coordinator) returnToCaller(ctx context.Context, s *floor.Step, link token.Link) bool {
+func (c *pauseService) returnToCaller(ctx context.Context, s *floor.Step, link token.Link) bool {
 	for i := 0; i < maxProxies && !link.IsZero(); i++ {
-		caller := c.hosts.find(uint64(link.Incarnation))
-		involve(s, caller.link)
-		plan, err := ask(ctx, hostapi.AwaitReturn, caller, hostapi.ReturnRequest{StepID: s.StepID, Link: link})
+		caller := c.hosts.Find(uint64(link.Incarnation))
+		involve(s, caller.Link)
+		plan, err := hosts.Ask(ctx, hostapi.AwaitReturn, caller, hostapi.ReturnRequest{StepID: s.StepID, Link: link})
 		if err != nil || plan.Armed {
 			return err == nil
 		}
@@ -152,10 +153,10 @@ func (c *coordinator) returnToCaller(ctx context.Context, s *floor.Step, link to
 }
 
 // planLeg passes an agent's question on to the reader of its process.
-func (c *coordinator) planLeg(ctx context.Context, request hostapi.LegRequest) (hostapi.LegPlan, error) {
+func (c *pauseService) planLeg(ctx context.Context, request hostapi.LegRequest) (hostapi.LegPlan, error) {
 	process, err := c.ownProcess(ctx, request.Incarnation)
 	if err != nil {
 		return hostapi.LegPlan{}, err
 	}
-	return read(ctx, c, readerapi.PlanLeg, process, request)
+	return read(ctx, c.fleet, readerapi.PlanLeg, process, request)
 }

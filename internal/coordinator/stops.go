@@ -33,30 +33,30 @@ func (s *stoppedHit) describe() *api.Hit {
 }
 
 // announce decides what becomes of a thread that is parked at a stopping breakpoint.
-func (c *coordinator) announce(ctx context.Context, request hostapi.Announcement) (hostapi.Ruling, error) {
-	link, err := c.hosts.calling(ctx)
+func (c *pauseService) announce(ctx context.Context, request hostapi.Announcement) (hostapi.Ruling, error) {
+	link, err := c.calling(ctx)
 	if err != nil {
 		return hostapi.Ruling{}, err
 	}
 	var ruling hostapi.Ruling
-	if ruling.Pause, ruling.Note = c.stopFor(link.name, request); ruling.Pause == 0 {
+	if ruling.Pause, ruling.Note = c.stopFor(link.Name, request); ruling.Pause == 0 {
 		c.resumeUnclaimed()
 	}
 	return ruling, nil
 }
 
 // stopFor queues a hit in a pause, or says why it does not stop the fleet.
-func (c *coordinator) stopFor(host string, request hostapi.Announcement) (pause uint32, note string) {
+func (c *pauseService) stopFor(host string, request hostapi.Announcement) (pause uint32, note string) {
 	hit := newStoppedHit(request.Hit.Hit, request.At)
-	granted, err := c.floor.Ask(floor.Announce{Hit: hit.forFloor(holderOf(c.orders.get().Intents.ByID[hit.Breakpoint]))}, func() error {
-		if !c.stands(hit.Breakpoint) {
+	granted, err := c.floor.Ask(floor.Announce{Hit: hit.forFloor(holderOf(c.orders.Get().Intents.ByID[hit.Breakpoint]))}, func() error {
+		if !c.orders.Stands(hit.Breakpoint) {
 			return errCleared
 		}
 		return nil
 	})
 	switch {
 	case errors.Is(err, floor.ErrStopsOff):
-		return 0, "stops were off: " + c.stopsOff(c.clock.Status())
+		return 0, "stops were off: " + c.clock.stopsOff(c.clock.Status())
 	case err != nil:
 		return 0, err.Error()
 	}
@@ -64,7 +64,7 @@ func (c *coordinator) stopFor(host string, request hostapi.Announcement) (pause 
 		hit.pause = pause
 		c.hits.KeepSoon(host, request.Hit) // in case its host is lost before it reports
 		c.fresh.expect(hit.ID, host)
-		go c.readAhead(hit, request.Origin)
+		go c.reading.readAhead(hit, request.Origin)
 	}
 	return pause, ""
 }
@@ -73,7 +73,7 @@ func (c *coordinator) stopFor(host string, request hostapi.Announcement) (pause 
 const confirmPatience = time.Second
 
 // readAhead reads a hit's stack as soon as the fleet has stopped, so that it is ready when asked for.
-func (c *coordinator) readAhead(hit *stoppedHit, origin hostapi.Origin) {
+func (c *readService) readAhead(hit *stoppedHit, origin hostapi.Origin) {
 	defer close(hit.recorded)
 	_, _ = c.readStop(c.ctx, hit, origin, func() { // whoever asks for it gets any error
 		patient, cancel := context.WithTimeout(c.ctx, confirmPatience)
@@ -84,7 +84,7 @@ func (c *coordinator) readAhead(hit *stoppedHit, origin hostapi.Origin) {
 
 // readStop reads a parked hit's stack once await has returned. What is read from
 // a stopped fleet is kept until something changes.
-func (c *coordinator) readStop(ctx context.Context, hit *stoppedHit, origin hostapi.Origin, await func()) ([]api.Frame, error) {
+func (c *readService) readStop(ctx context.Context, hit *stoppedHit, origin hostapi.Origin, await func()) ([]api.Frame, error) {
 	var kept *[]api.Frame
 	var stopped bool
 	request := hostapi.SegmentRequest{Start: hit.at, Detail: api.Detail{Locals: true}}
@@ -103,7 +103,7 @@ func (c *coordinator) readStop(ctx context.Context, hit *stoppedHit, origin host
 }
 
 // liveFrames returns a parked hit's stack with its variables.
-func (c *coordinator) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Frame, error) {
+func (c *readService) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Frame, error) {
 	if kept := hit.frames.Load(); kept != nil && len(*kept) > 0 && c.allLive(*kept) {
 		return *kept, nil
 	}
@@ -111,7 +111,7 @@ func (c *coordinator) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Fr
 }
 
 // forgetStacks makes this pause's stacks be read again, even those that are being read now.
-func (c *coordinator) forgetStacks() {
+func (c *fleet) forgetStacks() {
 	_, all := c.parkedHits()
 	for _, hit := range all {
 		hit.frames.Store(new([]api.Frame))
@@ -121,7 +121,7 @@ func (c *coordinator) forgetStacks() {
 func isUnreachable(frame api.Frame) bool { return frame.Gap == api.GapUnreachable }
 
 // parked returns the hit of this pause with that id, or nil.
-func (c *coordinator) parked(id string) *stoppedHit {
+func (c *fleet) parked(id string) *stoppedHit {
 	_, all := c.parkedHits()
 	if i := slices.IndexFunc(all, func(hit *stoppedHit) bool { return hit.ID == id }); i >= 0 {
 		return all[i]
@@ -130,7 +130,7 @@ func (c *coordinator) parked(id string) *stoppedHit {
 }
 
 // parkedHits returns the hit being shown, which may be nil, and all of this pause's hits.
-func (c *coordinator) parkedHits() (current *stoppedHit, all []*stoppedHit) {
+func (c *fleet) parkedHits() (current *stoppedHit, all []*stoppedHit) {
 	shown, hits := c.floor.Hits()
 	for _, hit := range hits {
 		if all = append(all, hit.Reading.(*stoppedHit)); hit == shown {
@@ -145,7 +145,7 @@ func (s *stoppedHit) forFloor(who floor.Holder) *floor.Hit {
 }
 
 // resumeUnclaimed ends a pause that a host began for a hit that is not to be shown.
-func (c *coordinator) resumeUnclaimed() {
+func (c *pauseService) resumeUnclaimed() {
 	if status := c.clock.Status(); status.Paused {
 		c.floor.Tell(floor.Unclaimed{Pause: status.Pause})
 	}

@@ -7,13 +7,14 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/token"
 )
 
-func (c *coordinator) getTree(ctx context.Context, request api.StackRequest) (api.Call, error) {
+func (c *readService) getTree(ctx context.Context, request api.StackRequest) (api.Call, error) {
 	stack, err := c.getStack(ctx, request)
 	if err != nil {
 		return api.Call{}, err
@@ -21,7 +22,7 @@ func (c *coordinator) getTree(ctx context.Context, request api.StackRequest) (ap
 	if !stack.Live {
 		return stitch.Tree(ctx, stack.Frames, recordedFleet{}), nil
 	}
-	return stitch.Tree(ctx, stack.Frames, pausedFleet{c, request.Detail}), nil
+	return stitch.Tree(ctx, stack.Frames, pausedFleet{c.fleet, request.Detail}), nil
 }
 
 // A recordedFleet has no workers: a recording holds only the stack's own path.
@@ -30,12 +31,12 @@ type recordedFleet struct{ stitch.Fleet }
 func (recordedFleet) Related(context.Context, api.Place) ([]stitch.Worker, error) { return nil, nil }
 
 type pausedFleet struct {
-	*coordinator
+	*fleet
 	detail api.Detail
 }
 
 func (f pausedFleet) Related(ctx context.Context, place api.Place) ([]stitch.Worker, error) {
-	activities, err := ask(ctx, hostapi.Related, f.hosts.find(place.Incarnation), place)
+	activities, err := hosts.Ask(ctx, hostapi.Related, f.hosts.Find(place.Incarnation), place)
 	if err != nil || len(activities) == 0 {
 		return nil, err
 	}
@@ -43,7 +44,7 @@ func (f pausedFleet) Related(ctx context.Context, place api.Place) ([]stitch.Wor
 }
 
 func (f pausedFleet) workers(ctx context.Context, part hostapi.Serves) ([]stitch.Worker, error) {
-	return read(ctx, f.coordinator, readerapi.Workers, f.hosts.find(part.Incarnation), readerapi.WorkersRequest{Activities: part.Activities, Detail: f.detail})
+	return read(ctx, f.fleet, readerapi.Workers, f.hosts.Find(part.Incarnation), readerapi.WorkersRequest{Activities: part.Activities, Detail: f.detail})
 }
 
 // Serving asks every host, since a caller does not know which member has its call.
@@ -57,8 +58,8 @@ func (f pausedFleet) Serving(ctx context.Context, links []token.Link) ([]stitch.
 	if !f.knowsAllProcesses() {
 		errs = append(errs, rpc.Errorf(rpc.Unavailable, "a host is not connected"))
 	}
-	for _, a := range each(f.hosts.connected(), func(host *hostLink) (a answer) {
-		parts, err := ask(ctx, hostapi.Serving, resident{link: host}, links)
+	for _, a := range each(f.hosts.Connected(), func(host *hosts.Link) (a answer) {
+		parts, err := hosts.Ask(ctx, hostapi.Serving, hosts.Resident{Link: host}, links)
 		for _, part := range parts {
 			workers, failure := f.workers(ctx, part)
 			a.workers, err = append(a.workers, workers...), errors.Join(err, failure)

@@ -8,14 +8,15 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 )
 
 // frameIn returns the frame that a scope picks, and the stack that it is in.
-func (c *coordinator) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame, stack recording, err error) {
+func (c *readService) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame, stack recording, err error) {
 	if scope.Process != "" && scope.Goroutine == 0 {
-		process, err := c.hosts.only(scope.Process)
+		process, err := c.hosts.Only(scope.Process)
 		return api.Frame{Place: api.Place{Incarnation: process.Incarnation}}, recording{Stack: api.Stack{Live: true}}, cmp.Or(err, c.needPause())
 	}
 	stack, err = c.stack(ctx, api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine})
@@ -32,29 +33,29 @@ func (c *coordinator) frameIn(ctx context.Context, scope api.Scope) (frame api.F
 	return frame, stack, nil
 }
 
-func (c *coordinator) getLocals(ctx context.Context, request api.LocalsRequest) (api.VariableList, error) {
+func (c *readService) getLocals(ctx context.Context, request api.LocalsRequest) (api.VariableList, error) {
 	frame, stack, err := c.frameIn(ctx, request.Scope)
 	if err != nil {
 		return api.VariableList{}, err
 	}
 	if !stack.Live {
-		return stack.locals(ctx, c, frame)
+		return stack.locals(ctx, c.fleet, frame)
 	}
-	return read(ctx, c, readerapi.Locals, c.hosts.find(frame.Place.Incarnation), frame.Place)
+	return read(ctx, c.fleet, readerapi.Locals, c.hosts.Find(frame.Place.Incarnation), frame.Place)
 }
 
-func (c *coordinator) eval(ctx context.Context, request api.EvalRequest) (api.Variable, error) {
+func (c *readService) eval(ctx context.Context, request api.EvalRequest) (api.Variable, error) {
 	frame, stack, err := c.frameIn(ctx, request.Scope)
 	if err != nil {
 		return api.Variable{}, err
 	}
 	if !stack.Live {
-		return stack.eval(ctx, c, frame, request)
+		return stack.eval(ctx, c.fleet, frame, request)
 	}
-	return read(ctx, c, readerapi.Eval, c.hosts.find(frame.Place.Incarnation), readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
+	return read(ctx, c.fleet, readerapi.Eval, c.hosts.Find(frame.Place.Incarnation), readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
 }
 
-func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Variable, error) {
+func (c *readService) set(ctx context.Context, request api.SetRequest) (api.Variable, error) {
 	frame, stack, err := c.frameIn(ctx, request.Scope)
 	if err != nil {
 		return api.Variable{}, err
@@ -67,24 +68,24 @@ func (c *coordinator) set(ctx context.Context, request api.SetRequest) (api.Vari
 	if _, err := c.floor.Ask(change, nil); err != nil {
 		return api.Variable{}, err
 	}
-	process := c.hosts.find(frame.Place.Incarnation)
+	process := c.hosts.Find(frame.Place.Incarnation)
 	// The record comes first, so that no change can be made without one.
-	if err := c.audit(who.Name, "set", fmt.Sprintf("%s = %s in %s %s", request.Target, request.Value, process.Name, frame.Function)); err != nil {
+	if err := c.audit.write(who.Name, "set", fmt.Sprintf("%s = %s in %s %s", request.Target, request.Value, process.Name, frame.Function)); err != nil {
 		return api.Variable{}, err
 	}
 	c.fresh.await(ctx)
-	if _, err := c.floor.Ask(change, func() error { return c.checkRevoked(ctx) }); err != nil { // it may have waited
+	if _, err := c.floor.Ask(change, func() error { return c.tickets.checkRevoked(ctx) }); err != nil { // it may have waited
 		return api.Variable{}, err
 	}
 	defer c.forgetStacks()
-	planned, err := read(ctx, c, readerapi.PlanSet, process, readerapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
+	planned, err := read(ctx, c.fleet, readerapi.PlanSet, process, readerapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
 	if err == nil {
-		_, err = ask(ctx, hostapi.Set, process, planned)
+		_, err = hosts.Ask(ctx, hostapi.Set, process, planned)
 	}
 	if err != nil {
 		return api.Variable{}, err
 	}
-	result, err := read(ctx, c, readerapi.Eval, process, readerapi.EvalRequest{Place: frame.Place, Expr: request.Target})
+	result, err := read(ctx, c.fleet, readerapi.Eval, process, readerapi.EvalRequest{Place: frame.Place, Expr: request.Target})
 	if err != nil { // the assignment may have changed what its own target means
 		return api.Variable{Name: request.Target, Value: "(set, but it cannot be read again: " + err.Error() + ")", Unavailable: true}, nil
 	}

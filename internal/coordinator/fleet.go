@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/stitch"
+)
+
+// The fleet is what all services share. Each part guards its own state, and only three call
+// others with a lock held: the floor, the fleetClock and the rosterService. Their locks say what.
+type fleet struct {
+	ctx     context.Context // ends at shutdown
+	address string
+	db      *store.DB
+
+	orders     *intents.Book
+	hosts      *hosts.Table
+	hits       *hits.Store
+	floor      *floor.Floor
+	readers    *readers.Pool
+	clock      *fleetClock
+	tickets    *tickets
+	audit      auditLog
+	sessions   sessions
+	fresh      freshStacks
+	recoveries recoveries
+}
+
+// calling returns the session in which an agent makes a call.
+func (c *fleet) calling(ctx context.Context) (*hosts.Link, error) {
+	return c.hosts.InSession(callerOf(ctx).session)
+}
+
+// hostsBehind names the hosts that may have hits which this coordinator has not.
+func (c *fleet) hostsBehind() []string { return c.hosts.Behind(c.orders.Get().Roster) }
+
+func (c *fleet) knowsAllProcesses() bool {
+	return !slices.ContainsFunc(c.orders.Get().Roster.IDs(), func(id int) bool { return !c.hosts.IsConnected(id) })
+}
+
+func (c *fleet) needPause() error {
+	state := c.floor.State()
+	if state.State == api.Paused {
+		return nil
+	}
+	const advice = "wait for a hit (`lull wait`), stop it (`lull pause`), or read an earlier hit with --hit"
+	if state.Notice != "" {
+		return rpc.Errorf(rpc.Conflict, "the fleet is running (%s); %s", state.Notice, advice)
+	}
+	return rpc.Errorf(rpc.Conflict, "the fleet is running; %s", advice)
+}
+
+// missing returns the gap that stands for a caller which could not be read.
+func (c *fleet) missing(process hosts.Resident, err error) api.Segment {
+	gap := api.GapUnreachable
+	switch code := rpc.CodeOf(err); {
+	case code == rpc.NotFound && (process.Name != "" || c.knowsAllProcesses()):
+		gap = api.GapCrashed
+	case code == rpc.Failed: // it cannot be read, being stripped for one
+		gap = api.GapUntraced
+	}
+	return stitch.Missing(gap, process.Name)
+}
+
+// ownProcess returns a process of the agent that is calling, which may ask about no other.
+func (c *fleet) ownProcess(ctx context.Context, incarnation uint64) (hosts.Resident, error) {
+	link, err := c.calling(ctx)
+	process := c.hosts.Find(incarnation)
+	if err == nil && process.Link != link {
+		err = hosts.Exited(process)
+	}
+	return process, err
+}
+
+// withUnstopped adds to the notice of a pause the processes that run on through it.
+func (c *fleet) withUnstopped(state api.FleetState) api.FleetState {
+	if state.State == api.Paused {
+		if running := c.hosts.Residents(func(p api.Process) bool { return p.Unstopped }); len(running) > 0 {
+			state.Notice = strings.TrimPrefix(state.Notice+"; "+nameFirst(running)+": "+running[0].Warning, "; ")
+		}
+	}
+	return state
+}

@@ -1,0 +1,82 @@
+package hosts
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/ticket"
+)
+
+// lingerPatience is how long a welcomed agent may take to begin its session.
+const lingerPatience = 15 * time.Second
+
+// A Link is one session with one agent. Its exported fields do not change once it is in a Table.
+type Link struct {
+	ID      int
+	Name    string
+	PID     int
+	Site    hostapi.Site
+	Ticket  ticket.Claim
+	Client  *rpc.Client
+	Contact readerapi.Contact // for readers
+	Ctx     context.Context   // ends with the session
+
+	session   string
+	cancel    context.CancelFunc
+	version   atomic.Uint64 // of the orders that the agent has applied
+	changed   notify.Signal
+	caughtUp  atomic.Bool // the coordinator has every hit that the agent kept for it
+	lingering atomic.Bool // the agent has made the call whose end ends the session
+	ended     atomic.Pointer[time.Time]
+	disk      atomic.Value      // what is wrong with it, as a string
+	inventory hostapi.Inventory // guarded by the Table; replaced, never edited
+}
+
+// NewLink begins a session, which ends with ctx at the latest.
+func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) *Link {
+	l := &Link{
+		PID: request.PID, Site: request.Site, session: request.Session,
+		Client:  rpc.NewClient(address.String(), request.Fingerprint, request.Session),
+		Contact: readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
+	}
+	l.Ctx, l.cancel = context.WithCancel(ctx)
+	context.AfterFunc(l.Ctx, l.Client.Close)
+	time.AfterFunc(lingerPatience, func() {
+		if !l.lingering.Load() { // its host was lost just after it joined, which nothing else would notice
+			l.End()
+		}
+	})
+	return l
+}
+
+// End ends the session.
+func (l *Link) End() {
+	l.ended.CompareAndSwap(nil, new(time.Now()))
+	l.cancel()
+	l.changed.Broadcast()
+}
+
+// Linger returns when the session is over, and reports whether that is because the agent's call has ended.
+func (l *Link) Linger(call context.Context) (lost bool) {
+	l.lingering.Store(true)
+	if notify.Await(call, l.Ctx.Done()) == nil {
+		return false
+	}
+	l.End()
+	return true
+}
+
+// Disk says what is wrong with the host's disk, if anything.
+func (l *Link) Disk() string {
+	problem, _ := l.disk.Load().(string)
+	return problem
+}
+
+// SetDisk takes in the agent's word on that.
+func (l *Link) SetDisk(problem string) { l.disk.Store(problem) }

@@ -1,0 +1,233 @@
+// Package hosts knows the coordinator's session with each agent, and the processes that each has reported.
+package hosts
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/target"
+)
+
+// rememberedExits is how many exited processes keep their names, for labelling gaps.
+const rememberedExits = 100_000
+
+// deliveryTimeout is the longest that a command waits for one slow host.
+const deliveryTimeout = 20 * time.Second
+
+// restartGrace is how long after a session's end the host's agent may be only restarting.
+const restartGrace = 2 * time.Second
+
+// A Table knows each host's latest session and its processes. A host whose
+// session has ended keeps its last inventory, since its processes may live on.
+type Table struct {
+	mu        sync.RWMutex // nothing is taken under it but a notify.Signal
+	byID      map[int]*Link
+	bySession map[string]*Link
+	living    map[uint64]Resident
+	exited    map[uint64]api.Process
+	exitOrder []uint64
+	groups    map[string]bool // every group that has had a member
+	changed   notify.Signal   // a session began or caught up, or a host went
+}
+
+// NewTable returns a table with no host.
+func NewTable() *Table {
+	return &Table{
+		byID:      map[int]*Link{},
+		bySession: map[string]*Link{},
+		living:    map[uint64]Resident{},
+		exited:    map[uint64]api.Process{},
+		groups:    map[string]bool{},
+	}
+}
+
+// Add begins a session, and ends the host's earlier one.
+func (t *Table) Add(link *Link, inventory hostapi.Inventory) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old := t.byID[link.ID]; old != nil {
+		old.End()
+		delete(t.bySession, old.session)
+		link.inventory = old.inventory
+	}
+	t.byID[link.ID], t.bySession[link.session] = link, link
+	t.replaceInventory(link, inventory)
+	t.changed.Broadcast()
+}
+
+// Remove forgets a host that has left the roster.
+func (t *Table) Remove(id int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if link := t.byID[id]; link != nil {
+		link.End()
+		t.replaceInventory(link, hostapi.Inventory{})
+		delete(t.byID, id)
+		delete(t.bySession, link.session)
+	}
+	t.changed.Broadcast()
+}
+
+// Report takes an inventory, unless a newer one came first.
+func (t *Table) Report(link *Link, inventory hostapi.Inventory) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byID[link.ID] == link && inventory.Serial > link.inventory.Serial {
+		t.replaceInventory(link, inventory)
+	}
+}
+
+// SerialOf returns the serial of a session's inventory.
+func (t *Table) SerialOf(link *Link) uint64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return link.inventory.Serial
+}
+
+// Applied notes that an agent has a version of the orders.
+func (t *Table) Applied(link *Link, version uint64, inventory *hostapi.Inventory) {
+	if inventory != nil {
+		t.Report(link, *inventory)
+	}
+	link.version.Store(version)
+	link.changed.Broadcast()
+}
+
+func (t *Table) replaceInventory(link *Link, inventory hostapi.Inventory) {
+	for _, process := range link.inventory.Processes {
+		delete(t.living, process.Incarnation)
+	}
+	for i := range inventory.Processes {
+		process := &inventory.Processes[i]
+		process.Host = link.Name
+		t.living[process.Incarnation] = Resident{*process, link}
+		t.groups[process.Group] = true
+	}
+	for _, process := range link.inventory.Processes {
+		if _, lives := t.living[process.Incarnation]; !lives {
+			t.rememberExit(process)
+		}
+	}
+	link.inventory = inventory
+}
+
+func (t *Table) rememberExit(process api.Process) {
+	t.exited[process.Incarnation] = process
+	t.exitOrder = append(t.exitOrder, process.Incarnation)
+	if len(t.exitOrder) > rememberedExits {
+		delete(t.exited, t.exitOrder[0])
+		t.exitOrder = t.exitOrder[1:]
+	}
+}
+
+// Link returns a host's latest session, or nil.
+func (t *Table) Link(id int) *Link {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byID[id]
+}
+
+// IsConnected reports whether a host has a session.
+func (t *Table) IsConnected(id int) bool {
+	link := t.Link(id)
+	return link != nil && link.Ctx.Err() == nil
+}
+
+// Latest returns each host's latest session, ended or not.
+func (t *Table) Latest() []*Link {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Collect(maps.Values(t.byID))
+}
+
+// Connected returns the sessions that have not ended.
+func (t *Table) Connected() []*Link {
+	return slices.DeleteFunc(t.Latest(), func(l *Link) bool { return l.Ctx.Err() != nil })
+}
+
+// Successor returns the session that follows one that has ended, or nil if none comes soon after.
+func (t *Table) Successor(ctx context.Context, link *Link) *Link {
+	if ended := link.ended.Load(); ended != nil {
+		ctx, cancel := context.WithDeadline(ctx, ended.Add(restartGrace))
+		defer cancel()
+		_ = t.changed.Until(ctx, func() bool { return t.Link(link.ID) != link })
+	}
+	if next := t.Link(link.ID); next != link {
+		return next
+	}
+	return nil
+}
+
+// Census says which hosts have each build.
+func (t *Table) Census() readers.Census {
+	census := readers.Census{Running: map[target.BuildID][]*rpc.Client{}, Kept: map[target.BuildID][]*rpc.Client{}}
+	links := t.Connected()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, link := range links {
+		census.Agents = append(census.Agents, link.Contact)
+		for _, process := range link.inventory.Processes {
+			if build := target.BuildID(process.Build); build != "" {
+				census.Running[build] = append(census.Running[build], link.Client)
+			}
+		}
+		for _, build := range link.inventory.Kept {
+			census.Kept[build] = append(census.Kept[build], link.Client)
+		}
+	}
+	return census
+}
+
+// InSession returns the session with a secret.
+func (t *Table) InSession(secret string) (*Link, error) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	link := t.bySession[secret]
+	if link == nil || link.Ctx.Err() != nil {
+		return nil, rpc.Errorf(rpc.Conflict, "the session is over; join again")
+	}
+	return link, nil
+}
+
+// CaughtUp notes that the coordinator has every hit that an agent kept for it.
+func (t *Table) CaughtUp(link *Link) {
+	if !link.caughtUp.Swap(true) {
+		t.changed.Broadcast()
+	}
+}
+
+// Behind names the hosts of a roster that may have hits which this coordinator has not.
+func (t *Table) Behind(roster hostapi.Registry[hostapi.Member]) (names []string) {
+	for id, member := range roster.ByID {
+		if link := t.Link(id); link == nil || !link.caughtUp.Load() {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
+// Until waits for something that depends on which sessions there are, and which have caught up.
+func (t *Table) Until(ctx context.Context, done func() bool) error { return t.changed.Until(ctx, done) }
+
+// AwaitApplied waits until every host that is connected, or is about to be again,
+// has applied a version of the orders, or has taken too long.
+func (t *Table) AwaitApplied(ctx context.Context, version uint64) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	for _, link := range t.Latest() {
+		for ; link != nil; link = t.Successor(ctx, link) {
+			_ = link.changed.Until(ctx, func() bool { return link.Ctx.Err() != nil || link.version.Load() >= version })
+			if link.version.Load() >= version || ctx.Err() != nil {
+				break
+			}
+		}
+	}
+}

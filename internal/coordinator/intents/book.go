@@ -1,0 +1,111 @@
+// Package intents keeps the orders: the breakpoints that every member must arm, and with
+// them the roster and the revocations, since agents keep a copy of all three.
+package intents
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hostapi"
+)
+
+var ordersTable = store.Table[hostapi.Orders]("orders")
+
+// A Book holds the orders. Readers get a snapshot that never changes.
+type Book struct {
+	db      *store.DB
+	writing sync.Mutex // taken before the disk's
+	unsaved bool       // the disk refused the last change
+	current atomic.Pointer[Orders]
+	Changed notify.Signal
+}
+
+// Orders are one version of them.
+type Orders struct {
+	hostapi.Orders
+	Version uint64
+	// The versions in which the parts last changed.
+	intentsAt, rosterAt, revocationsAt uint64
+}
+
+// Open reads the orders, or starts blank ones for a fleet of that name.
+func Open(db *store.DB, fleet string) (*Book, error) {
+	book := &Book{db: db}
+	stored, err := ordersTable.Load(db, "orders")
+	book.current.Store(&Orders{Orders: hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet)}.Merge(stored), Version: 1})
+	return book, err
+}
+
+// Get returns the present orders, and takes no lock.
+func (b *Book) Get() *Orders { return b.current.Load() }
+
+// Change edits a copy of the orders, stores it, and returns its version. The edit must
+// replace any map that it changes. If the disk is full, the agents' copies have to do.
+func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	old := b.Get()
+	next := new(*old)
+	edit(&next.Orders)
+	next.follow(old)
+	if Difference(old, next) == (Changes{}) && old.Fleet == next.Fleet {
+		return old.Version
+	}
+	b.unsaved = ordersTable.Save(b.db, "orders", next.Orders) != nil
+	b.current.Store(next)
+	b.Changed.Broadcast()
+	return next.Version
+}
+
+// Retry stores the orders if the disk has refused them.
+func (b *Book) Retry() {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	b.unsaved = b.unsaved && ordersTable.Save(b.db, "orders", b.Get().Orders) != nil
+}
+
+// follow makes these orders the version after old.
+func (o *Orders) follow(old *Orders) {
+	o.Version = old.Version + 1
+	if !o.Intents.Equal(old.Intents) {
+		o.intentsAt = o.Version
+	}
+	if !o.Roster.Equal(old.Roster) {
+		o.rosterAt = o.Version
+	}
+	if !maps.Equal(o.Revocations, old.Revocations) {
+		o.revocationsAt = o.Version
+	}
+}
+
+// Changes says which parts differ.
+type Changes struct{ Intents, Roster, Revocations bool }
+
+// Difference compares two versions.
+func Difference(old, next *Orders) Changes {
+	return Changes{Intents: next.intentsAt > old.Version, Roster: next.rosterAt > old.Version, Revocations: next.revocationsAt > old.Version}
+}
+
+// Stands reports whether a breakpoint is set.
+func (b *Book) Stands(breakpoint int) bool {
+	_, found := b.Get().Intents.ByID[breakpoint]
+	return found
+}
+
+// Remove takes out the breakpoints that match, and returns them with the new version.
+func (b *Book) Remove(match func(int, hostapi.Intent) bool) (removed hostapi.Registry[hostapi.Intent], version uint64) {
+	removed.ByID = map[int]hostapi.Intent{}
+	version = b.Change(func(orders *hostapi.Orders) {
+		for id, intent := range orders.Intents.ByID {
+			if match(id, intent) {
+				removed.ByID[id] = intent
+			}
+		}
+		orders.Intents = orders.Intents.Without(removed.IDs()...)
+	})
+	return removed, version
+}
