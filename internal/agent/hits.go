@@ -66,6 +66,9 @@ func (a *agent) handle(p *pass) {
 	if p.record = a.describe(p.parkedHit, p.intent, p.plan); p.plan != nil {
 		place := p.PC - p.member.local.Bias()
 		p.test, p.needs = p.plan.Tests[place], p.plan.Needs[place]
+		if sure := p.plan.Sure[place]; sure != nil && p.Outcome.Parks() && p.member.local.Holds(p.Hit, sure) {
+			p.test = ""
+		}
 	}
 	switch {
 	case p.plan == nil && p.intent.Condition != "": // so there is no telling whether the process has tested all of it

@@ -7,6 +7,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/target"
 )
 
@@ -64,6 +65,8 @@ type Plan struct {
 	AgentTests bool `json:"agent_tests,omitempty"`
 	// Tests has the rest of it, by the address of each place.
 	Tests map[uint64]string `json:"tests,omitempty"`
+	// Sure has, for some places, code that is true only if their test is. No reader is then asked.
+	Sure map[uint64]*cond.Expr `json:"sure,omitempty"`
 	// Needs has what is copied for that, and for a logpoint's message, besides the frame.
 	Needs map[uint64]image.Needs `json:"needs,omitempty"`
 }

@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/token"
 )
 
@@ -242,3 +243,14 @@ func (p *Local) Original(pc, sp uint64) (uint64, uint64) {
 
 // Source implements Process.
 func (p *Local) Source(query SourceQuery) (string, error) { return query.Find(p.pid) }
+
+// Holds reports whether a condition is true for a thread that is still parked.
+func (p *Local) Holds(hit trap.Hit, condition *cond.Expr) bool {
+	thread, err := p.Thread(hit)
+	if err != nil {
+		return false
+	}
+	machine := cond.Machine{Registers: thread.Registers.Operands(), Memory: p, Bias: p.Bias()}
+	word, err := machine.Eval(condition)
+	return err == nil && word != 0 && p.Traps.IsParked(hit)
+}

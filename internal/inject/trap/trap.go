@@ -11,6 +11,7 @@ package trap
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -146,6 +147,17 @@ type Registers struct {
 	// Goroutine is the address of the thread's runtime.g, which assembly need not
 	// keep in R14. If it is zero, R14 stands for it.
 	Goroutine uint64
+}
+
+// Operands returns the registers as a cond.Machine has them.
+func (r *Registers) Operands() (words [cond.G + 1]uint64) {
+	const floatsAt, floatBytes = 160, 16
+	copy(words[:], r.General[:])
+	for i := range cond.G - cond.X0 {
+		words[cond.X0+i] = binary.LittleEndian.Uint64(r.Float[floatsAt+int(i)*floatBytes:])
+	}
+	words[cond.G] = r.G()
+	return words
 }
 
 // SP returns the stack pointer.

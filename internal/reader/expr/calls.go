@@ -188,7 +188,8 @@ func (p *Program) methodOf(typ types.Type, name string) (d *Declaration, scope *
 		return &stated, &Scope{Program: p, Package: path}, true
 	}
 	d, scope = p.declaration(path, member)
-	return d, scope, p.build.Source(path) != nil
+	declared, _ := p.declaration(path, strings.TrimSuffix(member, "."+name))
+	return d, scope, declared != nil
 }
 
 func (c *checker) callGetter(x *node, name string) (*node, error) {
@@ -199,6 +200,9 @@ func (c *checker) callGetter(x *node, name string) (*node, error) {
 	d, scope, _ := c.Program.methodOf(x.typ, name)
 	if d.Value == "" {
 		return nil, ErrCall
+	}
+	if scope.File != nil && scope.File.Unverified {
+		return nil, unverified(d)
 	}
 	name, byPointer := strings.CutPrefix(d.Receiver, "*")
 	if scope.Image = c.Image; byPointer {

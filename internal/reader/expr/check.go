@@ -166,8 +166,8 @@ type node struct {
 type shared struct {
 	expr *Expr
 	// values counts the times that a value was needed, and work the pieces of source checked.
-	values, work int
-	deferred     bool // see failing
+	values, work, rewrites int
+	deferred               bool // see failing
 }
 
 // A checker checks one piece of source. It resolves all that go/types cannot, such as names,
@@ -312,6 +312,10 @@ func (c *checker) declare(name *ast.Ident, object types.Object) {
 
 // rewrite returns a copy of an expression in which go/types has only operators left to check.
 func (c *checker) rewrite(e ast.Expr) (out ast.Expr, err error) {
+	const maxRewrites = 50 * MaxSource
+	if c.rewrites++; c.rewrites > maxRewrites {
+		return nil, errTooDeep
+	}
 	part := func(e ast.Expr) ast.Expr {
 		if e == nil {
 			return nil

@@ -57,6 +57,7 @@ type compiler struct {
 	*Program
 	err       error
 	undecided bool // some passes are let by for a reader to test
+	leftOut   bool // some term is not compiled at all
 	mayFail   bool
 	receivers map[*node]operand
 	work      int

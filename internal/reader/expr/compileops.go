@@ -245,10 +245,16 @@ func (c *compiler) count(name string, x operand) *cond.Expr {
 		return x.word(map[string]uint64{"len": 1, "cap": 2}[name])
 	}
 	offset, err := c.offset(header, field)
-	if err != nil {
+	timer, errTimer := c.offset(chanHeader, "timer")
+	if err := firstError(err, errTimer); err != nil {
 		return c.fail(err)
 	}
 	return cond.Let(x.word(0), func(p *cond.Expr) *cond.Expr {
-		return cond.If(p, cond.Load(cond.Offset(p, int64(offset)), wordSize), no)
+		counts := p
+		if header == chanHeader { // see Value.count
+			counts = cond.And(p, cond.Not(cond.Load(cond.Offset(p, int64(timer)), wordSize)))
+		}
+
+		return cond.If(counts, cond.Load(cond.Offset(p, int64(offset)), wordSize), no)
 	})
 }

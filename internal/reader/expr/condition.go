@@ -30,6 +30,8 @@ type Condition struct {
 	Code *cond.Expr
 	// Rest is what Test must still find true of a pass that Code lets by. It may be empty.
 	Rest string
+	// Sure, if it is not nil, is true only if Rest is. It spares a reader most comparisons of interfaces.
+	Sure *cond.Expr
 }
 
 // Condition compiles as much of a condition as the stub can test. The scope has no Image.
@@ -75,7 +77,22 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 		}
 	}
 	compiled.Rest = strings.Join(rest, "&&")
+	compiled.Sure = s.sure(compiled.Rest)
 	return compiled, nil
+}
+
+// sure compiles a condition with all that the stub cannot decide taken against it.
+func (s *Scope) sure(source string) *cond.Expr {
+	e, err := s.Check(source)
+	if err != nil {
+		return nil
+	}
+	c := newCompiler(s.Program)
+	code := c.test(e.root, false)
+	if _, err := cond.Compile(code, 0); err != nil || c.err != nil || c.leftOut {
+		return nil
+	}
+	return code
 }
 
 func terms(e ast.Expr) []ast.Expr {
@@ -116,13 +133,13 @@ func (c *compiler) test(n *node, wanted bool) *cond.Expr {
 	case n.kind == call && n.name == "errors.Is":
 		c.undecided = true
 		code = c.both(n.in[0], n.in[1], func(err, target operand) *cond.Expr {
-			return cond.If(cond.And(err.read(0, wordSize), target.read(0, wordSize)), guess, cond.Equal(err.read(0, wordSize), target.read(0, wordSize)))
+			return cond.If(cond.And(err.word(0), target.word(0)), cond.Or(c.equalInterfaces(err, target, no), guess), cond.Equal(err.word(0), target.word(0)))
 		})
 	default:
 		code = c.word(n)
 	}
 	if errors.Is(c.err, ErrNotInStub) {
-		c.err, c.undecided = nil, true
+		c.err, c.undecided, c.leftOut = nil, true, true
 		return guess
 	}
 	return code

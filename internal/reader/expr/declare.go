@@ -4,6 +4,7 @@ import (
 	"go/ast"
 	"go/token"
 	"go/types"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -14,6 +15,9 @@ type File struct {
 	Package      string        `json:"p,omitempty"`
 	Imports      []Import      `json:"i,omitempty"`
 	Declarations []Declaration `json:"d,omitempty"`
+	// Unverified says that the file was not read when the program was built. Its names are
+	// believed, but not its values, which may have been edited since.
+	Unverified bool `json:"-"`
 }
 
 // An Import has a Name if the file gives it one.
@@ -178,7 +182,7 @@ func declarations(group *ast.GenDecl, line func(token.Pos) int) (list []Declarat
 func getterOf(fn *ast.FuncDecl) (d Declaration, ok bool) {
 	receiver := fn.Recv.List[0]
 	owner, isPointer := strings.CutPrefix(types.ExprString(receiver.Type), "*")
-	owner, _, generic := strings.Cut(owner, "[")
+	owner, _, _ = strings.Cut(owner, "[")
 	d = Declaration{Kind: token.FUNC, Name: owner + "." + fn.Name.Name, Receiver: "_"}
 	if fn.Body == nil || len(fn.Body.List) == 0 || len(fn.Type.Results.List[0].Names) > 0 {
 		return d, false
@@ -189,13 +193,25 @@ func getterOf(fn *ast.FuncDecl) (d Declaration, ok bool) {
 	if isPointer {
 		d.Receiver = "*" + d.Receiver
 	}
-	if !generic { // or else it may name a type parameter, and the value's own type serves
-		d.Type = sourceOf(fn.Type.Results.List[0].Type)
+	isGeneric := func(node ast.Node) (found bool) {
+		ast.Inspect(node, func(part ast.Node) bool {
+			name, ok := part.(*ast.Ident)
+			found = found || ok && slices.ContainsFunc(typeParameters(fn), func(parameter *ast.Ident) bool { return parameter.Name == name.Name })
+			return !found
+		})
+		return found
+	}
+	if result := fn.Type.Results.List[0].Type; isGeneric(fn.Body) {
+		return d, false
+	} else if !isGeneric(result) {
+		d.Type = sourceOf(result)
+	} else if only, ok := fn.Body.List[0].(*ast.ReturnStmt); !ok || !is[*ast.Ident](result) || len(only.Results) != 1 || is[*ast.BasicLit](only.Results[0]) {
+		return d, false // otherwise the value's own type serves
 	}
 	last := len(fn.Body.List) - 1
 	for _, statement := range fn.Body.List[:last] {
 		guard, ok := statement.(*ast.IfStmt)
-		if !ok || generic || guard.Init != nil || guard.Else != nil || len(guard.Body.List) != 1 {
+		if !ok || guard.Init != nil || guard.Else != nil || len(guard.Body.List) != 1 {
 			return d, false
 		}
 		d.Guards = append(d.Guards, plainSource(guard.Cond), returned(guard.Body.List[0]))

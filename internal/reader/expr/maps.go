@@ -213,6 +213,9 @@ func (s search) checkHash(group uint64) error {
 			continue
 		}
 		key := s.keyAt(group, i)
+		if checkHashable(key, 0) != nil {
+			continue
+		}
 		hash, errHash := s.hasher.key(key, s.seed)
 		if same, err := equal(key, key, 0); same && firstError(s.err, errHash, err) == nil && hash%controlEmpty != control {
 			return errOtherHash

@@ -74,7 +74,7 @@ func (c *checker) lookup(name string, instance string) (meaning, error) {
 		if d.Kind == token.TYPE && d.Value == "" {
 			return c.localType(name)
 		}
-		return c.declared(d, &Scope{Program: c.Program, Package: c.Package, File: c.File, Line: d.From})
+		return c.declared(d, &Scope{Program: c.Program, Package: c.Package, File: c.File, Line: d.From}, false)
 	}
 	paths := []string{c.Package}
 	for _, imported := range c.imports() {
@@ -197,7 +197,7 @@ func (c *checker) member(path, name, instance string) (meaning, error) {
 		compiled.typ, compiled.doubtful = types.Typ[types.UntypedInt], true
 	}
 	if d, scope := c.Program.declaration(path, name); d != nil {
-		found, err := c.declared(d, scope)
+		found, err := c.declared(d, scope, compiled != nil)
 		if compiled == nil || err == nil && found.value != nil && constant.Compare(found.value.constant, token.EQL, compiled.constant) {
 			return found, err
 		}
@@ -210,10 +210,14 @@ func (c *checker) within(scope *Scope, bound map[string]*node) *checker {
 	return &checker{Scope: scope, shared: c.shared, bound: bound}
 }
 
+func unverified(d *Declaration) error {
+	return fmt.Errorf("%s is only in the source, which may have changed since the build: build with `lull build`", d.Name)
+}
+
 var errUndescribed = errors.New("not in the debug information, as no variable has it")
 
-// declared works out a constant or an alias from its source.
-func (c *checker) declared(d *Declaration, scope *Scope) (found meaning, err error) {
+// declared works out a constant or an alias from its source, which need not be verified if the result will be.
+func (c *checker) declared(d *Declaration, scope *Scope, checked bool) (found meaning, err error) {
 	inner := c.within(scope, map[string]*node{"iota": integerNode(types.Typ[types.UntypedInt], int64(d.Iota))})
 	source := d.Value
 	switch {
@@ -223,6 +227,8 @@ func (c *checker) declared(d *Declaration, scope *Scope) (found meaning, err err
 		return found, fmt.Errorf("%s is a type parameter: write the type that it stands for", d.Name)
 	case d.Value == "":
 		return found, fmt.Errorf("the type %s is %w", d.Name, errUndescribed)
+	case scope.File.Unverified && !checked:
+		return found, unverified(d)
 	case d.Value == tooLong:
 		return found, fmt.Errorf("the declaration of %s is too long to be kept in the build", d.Name)
 	case d.Kind == token.TYPE:

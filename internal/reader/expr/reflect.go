@@ -30,6 +30,11 @@ var reflectKinds = map[reflect.Kind]types.BasicKind{
 func (im *Image) TypeAt(addr uint64) (types.Type, error) {
 	r := typeReader{reading: reading{im: im}, found: map[uint64]types.Type{}}
 	typ := r.at(addr, 0)
+	for addr, typ := range r.found {
+		if r.err == nil && r.word(addr) != im.Size(typ) { // so it is no descriptor, as when a dead variable is read
+			r.err = firstError(r.err, errUnknownType)
+		}
+	}
 	if r.err != nil {
 		return nil, r.err
 	}
@@ -60,7 +65,10 @@ func (r *typeReader) at(addr uint64, depth int) types.Type {
 	case !errors.Is(err, errUnknownType):
 		r.err = firstError(r.err, err)
 	}
-	const maxTypes = 1000
+	const maxTypes, typeAlign = 1000, 21
+	if align := r.number(addr+typeAlign, 1); align == 0 || wordSize%align != 0 || addr%wordSize != 0 {
+		r.err = firstError(r.err, errUnknownType)
+	}
 	if depth > maxNesting || len(r.found) > maxTypes {
 		r.err = firstError(r.err, errTooDeep)
 	}

@@ -161,6 +161,11 @@ func (v Value) count(header, field string) (int64, error) {
 	if err != nil || addr == 0 {
 		return 0, err
 	}
+	if header == chanHeader { // a timer's has a buffer, but Go hides that
+		if timer, err := v.Image.member(addr, header, "timer"); timer != 0 || err != nil {
+			return 0, err
+		}
+	}
 	n, err := v.Image.member(addr, header, field)
 	return int64(n), err
 }

@@ -50,8 +50,14 @@ func annotateIn(folder, binary string) error {
 	for i := range encoded {
 		encoded[i] = make(chan []byte, 1)
 	}
+	var mainFiles []string
+	for _, name := range names {
+		if sources[name].main {
+			mainFiles = append(mainFiles, sources[name].places[0])
+		}
+	}
 	declared := make(chan map[string][]byte, 1)
-	go func() { declared <- describePackages(folder, file) }()
+	go func() { declared <- describePackages(folder, file, mainFiles) }()
 	go func() { // beside the compression, and in its order
 		var parsers errgroup.Group
 		parsers.SetLimit(runtime.GOMAXPROCS(0))
@@ -95,6 +101,7 @@ func annotationName(file string) string { return path.Join("digests", file) }
 type sourceFile struct {
 	places  []string
 	library bool
+	main    bool // it is in the folder of main.main
 }
 
 // sourcesOf returns a program's files, by the names that it has for them.
@@ -113,7 +120,11 @@ func sourcesOf(folder string, file *os.File) map[string]sourceFile {
 	libraries := newLibraries(info, runtimeFile)
 	folder, _ = filepath.Abs(folder)
 	root, module := target.FindModule(filepath.ToSlash(folder))
-	sources := map[string]sourceFile{}
+	sources, mainFolder := map[string]sourceFile{}, ""
+	if main := table.LookupFunc("main.main"); main != nil {
+		mainFile, _, _ := table.PCToLine(main.Entry)
+		mainFolder = path.Dir(mainFile)
+	}
 	for name := range table.Files {
 		dependency, inDependency, _ := strings.Cut(name, "@")
 		_, inDependency, _ = strings.Cut(inDependency, "/")
@@ -125,7 +136,7 @@ func sourcesOf(folder string, file *os.File) map[string]sourceFile {
 		case trimmed && module != "":
 			places = []string{path.Join(root, inModule)}
 		}
-		sources[name] = sourceFile{places, libraries.contains(name)}
+		sources[name] = sourceFile{places, libraries.contains(name), path.Dir(name) == mainFolder && path.Ext(name) == ".go"}
 	}
 	return sources
 }

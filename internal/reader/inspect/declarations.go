@@ -14,6 +14,7 @@ import (
 	"path"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -32,11 +33,12 @@ func packageEntry(importPath string) string { return path.Join("packages", impor
 type listedPackage struct {
 	ImportPath, Name, Dir string
 	GoFiles, CgoFiles     []string
+	Module                *struct{ Path, Version string }
 }
 
 // describePackages returns the annotations that say what a program's packages declare: their
 // constants, aliases and getters. It has none if the go command cannot list the program.
-func describePackages(folder string, file *os.File) map[string][]byte {
+func describePackages(folder string, file *os.File, mainFiles []string) map[string][]byte {
 	info, err := buildinfo.Read(file)
 	if err != nil {
 		return nil
@@ -45,15 +47,12 @@ func describePackages(folder string, file *os.File) map[string][]byte {
 	entries, names := map[string][]byte{}, map[string]string{}
 	var parsers errgroup.Group
 	parsers.SetLimit(runtime.GOMAXPROCS(0))
-	for _, listed := range listPackages(folder, info) {
-		if listed.Name == "main" {
-			listed.ImportPath = "main"
-		}
+	for _, listed := range listPackages(folder, info, mainFiles) {
 		names[listed.ImportPath] = listed.Name
 		parsers.Go(func() error {
 			files := []expr.File{}
 			for _, name := range slices.Concat(listed.GoFiles, listed.CgoFiles) {
-				parsed, err := parser.ParseFile(token.NewFileSet(), filepath.Join(listed.Dir, name), nil, parser.SkipObjectResolution)
+				parsed, err := parser.ParseFile(token.NewFileSet(), inFolder(listed.Dir, name), nil, parser.SkipObjectResolution)
 				if err != nil {
 					return nil
 				}
@@ -75,10 +74,18 @@ func describePackages(folder string, file *os.File) map[string][]byte {
 	return entries
 }
 
+// inFolder leaves alone the generated main of a test, whose name is whole.
+func inFolder(folder, name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(folder, name)
+}
+
 // listPackages asks about a main package and all that it imports, with the build's own settings.
-func listPackages(folder string, info *buildinfo.BuildInfo) (list []listedPackage) {
-	command := exec.Command("go", "list", "-deps", "-json=ImportPath,Name,Dir,GoFiles,CgoFiles")
-	command.Dir, command.Env = folder, os.Environ()
+func listPackages(folder string, info *buildinfo.BuildInfo, mainFiles []string) map[string]listedPackage {
+	command := exec.Command("go", "list", "-deps", "-json=ImportPath,Name,Dir,GoFiles,CgoFiles,Module")
+	command.Dir, command.Env = folder, append(os.Environ(), "GOPROXY=off")
 	for _, setting := range info.Settings {
 		if setting.Key == "-tags" || setting.Key == "-race" {
 			command.Args = append(command.Args, setting.Key+"="+setting.Value)
@@ -86,12 +93,34 @@ func listPackages(folder string, info *buildinfo.BuildInfo) (list []listedPackag
 			command.Env = append(command.Env, setting.Key+"="+setting.Value)
 		}
 	}
-	command.Args = append(command.Args, "--", cmp.Or(info.Path, "?"))
+	switch tested, isTest := strings.CutSuffix(info.Path, ".test"); {
+	case info.Path == "command-line-arguments" && len(mainFiles) > 0:
+		command.Args = append(command.Args, mainFiles...)
+	case isTest:
+		command.Args = append(command.Args, "-test", "--", tested)
+	default:
+		command.Args = append(command.Args, "--", cmp.Or(info.Path, "?"))
+	}
+	list := map[string]listedPackage{}
 	out, err := command.Output()
 	for decoder := json.NewDecoder(bytes.NewReader(out)); err == nil; {
 		var listed listedPackage
-		if err = decoder.Decode(&listed); err == nil {
-			list = append(list, listed)
+		if err = decoder.Decode(&listed); err != nil {
+			break
+		}
+		isOtherVersion := func(built *debug.Module) bool {
+			return listed.Module != nil && listed.Module.Version != "" && built.Path == listed.Module.Path && built.Version != listed.Module.Version
+		}
+		if slices.ContainsFunc(info.Deps, isOtherVersion) { // as with -modfile
+			listed.GoFiles, listed.CgoFiles = nil, nil
+		}
+		name, _, forTest := strings.Cut(listed.ImportPath, " ")
+		if name == info.Path {
+			name = "main"
+		}
+		if _, known := list[name]; !known || forTest {
+			listed.ImportPath = name
+			list[name] = listed
 		}
 	}
 	return list

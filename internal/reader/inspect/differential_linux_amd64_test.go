@@ -248,8 +248,7 @@ func TestNeedsCoverEntriesOfLargeMaps(t *testing.T) {
 		for i, source := range sources {
 			needs := must.Get(x.ResolveLog("main.probe", "", "{"+source+"}")).Needs[hit.PC]
 			copied := recorder{x.file, map[uint64]bool{}}
-			machine := cond.Machine{Memory: copied, Bias: x.shift + x.build.bias}
-			copy(machine.Registers[:], thread.General[:])
+			machine := cond.Machine{Registers: thread.Operands(), Memory: copied, Bias: x.file.Bias()}
 			for _, value := range needs.Find(machine) {
 				must.Get(copied.ReadAt(make([]byte, value.Size), int64(value.Addr+machine.Bias)))
 			}
@@ -294,6 +293,10 @@ func (x *subject) compareCondition(condition, want string, outcomes *tally) {
 	x.send("go")
 	for hit, ok := x.next(); ok; hit, ok = x.next() {
 		met, err := x.Test(found, hit)
+		if sure := found.Sure[hit.PC]; sure != nil && x.file.Holds(hit, sure) {
+			outcomes.add("settled on the host")
+			met, err = true, nil
+		}
 		if got = fmt.Sprint(met); errors.As(err, new(*expr.Panic)) {
 			got = "panic"
 		} else if err != nil {

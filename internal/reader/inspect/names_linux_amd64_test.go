@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"archive/zip"
 	"errors"
 	"fmt"
 	"os"
@@ -58,7 +59,7 @@ const unoptimisedNames = "-gcflags=example.test/names=-N"
 var namesBySource = map[string]string{
 	"config.Region": `"b"`, "config.OnlyA": "!no variable config.OnlyA", `"example.test/names/a/config".Region`: `"a"`, "Region": `"main"`, "main.Region": `"main"`,
 	"Dotted": `"dot"`, "tools.Count": "4", "yaml.Root.Line": "3", `"example.test/names/yaml.v3".Root.Line`: "3",
-	"limit": "3", "main.limit": "100", "limit / 2.0": "float64 = 0x1.8p+00", "unused": "!linker has dropped it",
+	"main.limit": "100", "sides / 2.0": "float64 = 0x1.4p+01", "unused": "!linker has dropped it",
 	"node.(*yaml.Node).Line": "3", "pairs.(pair[string, *yaml.Node]).value.Line": "3", `pairs.(main.pair[string, *"example.test/names/yaml.v3".Node]).key`: `"k"`,
 	"boxed.(entry).n": "3", "send == (chan<- int)(nil)": "true", "call.(func(s string, rest ...int) error) != nil": "true", "call.(func(string, []int) error)": "panic",
 	`shape.(map[string]struct{ x, Y uint8 })["k"].Y`: "2", "any(state).(bounds.State) == state": "true", "interface{}(1).(int)": "1", "[]rune(state)[0]": "int32 = 112",
@@ -70,14 +71,16 @@ func TestNamesMeanWhatTheirFileSays(t *testing.T) {
 	x.expectAt(namesMark("main.go", "visit"), namesBySource)
 	x.expectAt(namesMark("main.go", "visit"), map[string]string{
 		"state == bounds.Paid": "true", "bounds.Rate * 2": "0x1p-01", "bounds.Most / 2.0": "0x1.4p+01", "bounds.Typed / 2.0": "int = 2", "bounds.Millis(1)": "int64 = 1",
-		"limits.Most": "5", "bounds.Wait": "time.Duration = 5000000000", "os.ModeDir == os.FileMode(1<<31)": "true", "T(1) + bounds.Typed": "!mismatched types",
+		"limit": "3", "limit / 2.0": "float64 = 0x1.8p+00", "limits.Most": "5", "bounds.Wait": "time.Duration = 5000000000", "os.ModeDir == os.FileMode(1<<31)": "true", "T(1) + bounds.Typed": "!mismatched types",
 	})
 	x.expectAt(namesMark("a/config/config.go", "literal"), map[string]string{"Region": `"a"`, "OnlyA": "1", "config.Region": "!ambiguous", "config.OnlyA": "1"})
 	x.expectAt(namesMark("main.go", "generic"), map[string]string{"T(300)": "!type parameter", "v + w": "int = 14"})
 }
 
 func TestNamesInAPlainBuildWithItsSource(t *testing.T) {
-	startNames(t, false, unoptimisedNames).expectAt(namesMark("main.go", "visit"), namesBySource)
+	x := startNames(t, false, unoptimisedNames)
+	x.expectAt(namesMark("main.go", "visit"), namesBySource)
+	x.expectAt(namesMark("main.go", "visit"), map[string]string{"limit": "!may have changed", "math.Pi > 3": "true"})
 }
 
 func TestAmbiguousNamesAreRefusedWithNoSource(t *testing.T) {
@@ -130,5 +133,22 @@ func TestConditionsInGenericCode(t *testing.T) {
 		}
 		equal(t, condition, got, want)
 		must.Succeed(t, x.traps.Disarm(id))
+	}
+}
+
+func TestDeclarationsAreRecordedHoweverAProgramIsNamed(t *testing.T) {
+	t.Parallel()
+	for _, command := range [][]string{{"build", "main.go", "other.go"}, {"test", "-c", "-ldflags=-w=0", "./limits"}} {
+		path := filepath.Join(t.TempDir(), "names")
+		build := exec.Command("go", slices.Concat(command[:1], []string{"-C", "testdata/names", "-o", path}, command[1:])...)
+		build.Stderr = os.Stderr
+		must.Succeed(t, build.Run())
+		must.Succeed(t, annotateIn("testdata/names", path))
+		archive := must.Get(zip.OpenReader(path))
+		var files []expr.File
+		if !readAnnotation(&archive.Reader, packageEntry("example.test/names/limits"), &files) || len(files) == 0 {
+			t.Errorf("go %v has no declarations", command)
+		}
+		must.Succeed(t, archive.Close())
 	}
 }

@@ -42,7 +42,9 @@ func (x *index) Source(importPath string) []expr.File {
 		for _, name := range x.filesOf(importPath) {
 			text, ok := x.asker.builtSource(x.symbols, name)
 			if file, err := parser.ParseFile(token.NewFileSet(), "", text, parser.SkipObjectResolution); ok && err == nil {
-				files = append(files, expr.PackageNames(file))
+				names := expr.PackageNames(file)
+				names.Unverified = !x.libraries.contains(name)
+				files = append(files, names)
 			}
 		}
 	}

@@ -26,7 +26,7 @@ func newGrammar(seed uint64, scope *types.Scope) *grammar {
 	for ; scope != types.Universe; scope = scope.Parent() {
 		for _, name := range scope.Names() {
 			object := scope.Lookup(name)
-			if !isA[*types.Var](object) && !isA[*types.Const](object) || slices.Contains([]string{"cases", "kept", "cancels", "faults"}, name) {
+			if !isA[*types.Var](object) && !isA[*types.Const](object) || slices.Contains([]string{"cases", "kept", "cancels", "faults", "timer"}, name) {
 				continue
 			}
 			if structure, ok := object.Type().Underlying().(*types.Struct); ok && strings.HasPrefix(name, "by") {
@@ -172,7 +172,7 @@ func (g *grammar) library() {
 	g.leaf("time.Duration", "time.Second")
 	g.leaf("float64", "math.Pi", "float64s[‹#8›]")
 	g.leaf("Pair", "boxes[4].(Pair)")
-	g.leaf("int", "boxes[13].(Box[int]).Value", "boxes[18].(struct{ N int }).N", "errs[2].(*Fault).Code", "boxes[6].([]int)[0]")
+	g.leaf("int", "cap(timer.C)", "boxes[13].(Box[int]).Value", "boxes[18].(struct{ N int }).N", "errs[2].(*Fault).Code", "boxes[6].([]int)[0]")
 	g.rule("bool", slices.Repeat([]string{"(‹bool› && ‹bool›)", "(‹bool› || ‹bool›)", "!‹bool›"}, 25)...)
 	g.rule("bool", slices.Repeat([]string{
 		"strings.HasPrefix(‹string›, ‹string›)", "strings.HasSuffix(‹string›, ‹string›)", "strings.Contains(‹string›, ‹string›)", "strings.EqualFold(‹string›, ‹string›)",

@@ -6,6 +6,7 @@ import (
 
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
 )
 
@@ -32,6 +33,8 @@ type Location struct {
 
 	// Tests has, for the address of each place, the part of the condition that Test evaluates.
 	Tests map[uint64]string
+	// Sure has, for some of those, code that is true only if that part is.
+	Sure map[uint64]*cond.Expr
 	// Needs has, likewise, what a copy of the process must hold for that and for a logpoint's message.
 	Needs map[uint64]image.Needs
 }
@@ -88,7 +91,7 @@ func (p *Process) resolve(s *symbols, location, condition, message string) (*Loc
 	}
 	sites := placed.sites
 	first := sites[0].frame.Call
-	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), Tests: map[uint64]string{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}}
+	found := &Location{File: first.File, Line: first.Line, Function: displayName(first.Fn), Tests: map[uint64]string{}, Sure: map[uint64]*cond.Expr{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}}
 	found.Statement, found.Note = placed.statement, placed.note
 	for i, site := range sites {
 		const maxWarmed = 16
@@ -104,6 +107,9 @@ func (p *Process) resolve(s *symbols, location, condition, message string) (*Loc
 			}
 			if place.Condition = compiled.Code; compiled.Rest != "" {
 				found.Tests[place.PC], found.AgentTests = compiled.Rest, true
+			}
+			if compiled.Sure != nil {
+				found.Sure[place.PC] = compiled.Sure
 			}
 		}
 		if found.Tests[place.PC] != "" || len(parts) > 1 {

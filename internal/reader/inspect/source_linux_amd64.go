@@ -52,7 +52,9 @@ func (p *Process) digest(s *symbols, file string) digest {
 	}
 	if found, ok = annotation(s.annotations, file); !ok {
 		if text, ok := p.builtSource(s, file); ok {
-			found = digestOf(text)
+			if found = digestOf(text); found.Names != nil {
+				found.Names.Unverified = !s.libraries.contains(file)
+			}
 		}
 	}
 	if p.unasked {

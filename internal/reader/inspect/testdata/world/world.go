@@ -138,6 +138,7 @@ var (
 	contexts  = []context.Context{context.Background(), cancelled(true), cancelled(false), context.WithValue(cancelled(true), Low, 1)}
 	boxed     = Box[string]{"b"}
 	queues    = []chan int{make(chan int, 3), nil, make(chan int)}
+	timer     = time.NewTimer(time.Hour)
 	callbacks = []func(int) error{nil, func(int) error { return nil }, nil}
 	paddeds   = []Padded{{A: 1, B: 2, D: 0.5}, {A: 1, B: 2, D: 0.5}, {D: float32(math.NaN())}}
 	noMap     map[int]Pair
@@ -200,7 +201,7 @@ func fill() {
 	record.count.Store(12)
 	kept = []any{
 		&int8s, &int16s, &int32s, &int64s, &uints, &uint16s, &uint32s, &uint64s, &uintptrs, &float32s, &float64s, &complexes, &halves, &degrees,
-		&waits, &grid, &stringers, &contexts, &boxed, &callbacks, &paddeds, &noMap, &anyKeys, &byInt, &byText, &byShort, &byWord, &byFloat, &byComplex,
+		&waits, &grid, &stringers, &contexts, &boxed, &callbacks, &timer, &paddeds, &noMap, &anyKeys, &byInt, &byText, &byShort, &byWord, &byFloat, &byComplex,
 		&byPair, &byPacked, &byPadded, &byNested, &byLarge, &byTriple, &byPointer, &byError, &byAny,
 	}
 }
