@@ -36,4 +36,5 @@ func TestOwnersHearWhyAConditionHasNoValue(t *testing.T) {
 		return got == want
 	})
 	inOrder(t, s.Do("breakpoints"), "on 2 passes: integer divide by zero", "on 3 passes: string(rune(quantity))[1]")
+	p.press("exit\r")
 }
