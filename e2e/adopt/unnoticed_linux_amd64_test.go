@@ -93,7 +93,7 @@ func TestSeccompFiltersKillNothing(t *testing.T) {
 		"no threads":    {"clone clone3", inFleet, "its alarms"},
 		"no setitimer":  {"setitimer exit", inFleet, "its alarms"},
 		"no knocking":   {"getpid", outside, "any program that it runs"},
-		"no shared map": {"shared_mmap", outside, "any program that it runs"},
+		"no shared map": {"shared_mmap restart_syscall", outside, "any program that it runs"},
 	} {
 		for _, privileged := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, " ", privileged), func(t *testing.T) {

@@ -120,7 +120,9 @@ func isRoutine(err error) bool {
 }
 
 func (s *Server) lose(pid int, err error) {
-	s.log().Warn("cannot follow an exec; the program runs on real time, or not at all", "pid", pid, "err", err)
+	if s.lastLost.Swap(int64(pid)) != int64(pid) { // a search of PATH is many execs
+		s.log().Warn("cannot follow an exec; the program runs on real time, or not at all", "pid", pid, "err", err)
+	}
 	if s.Lost != nil {
 		s.Lost()
 	}

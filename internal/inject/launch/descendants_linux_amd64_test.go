@@ -245,14 +245,3 @@ func TestExecsRaceWithFreezes(t *testing.T) {
 		f.ThawAll()
 	}
 }
-
-// BenchmarkExec shows what following adds to each command that a shell runs.
-func BenchmarkExec(b *testing.B) {
-	h := newHost(b)
-	for name, prefix := range map[string][]string{"alone": nil, "followed": lullRun(h.socket)} {
-		b.Run(name, func(b *testing.B) {
-			script := fmt.Sprintf("for i in $(seq %d); do /bin/true; done", b.N)
-			must.Get(0, underShell("", append(prefix, "sh", "-c", script)...).Run())
-		})
-	}
-}

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -72,6 +73,8 @@ type Server struct {
 	Lost func()
 	// Sandboxed, if set, is called when a member or a fork installs a seccomp filter.
 	Sandboxed func(proc.ID, sandbox.State)
+
+	lastLost atomic.Int64 // a pid
 
 	mu     sync.Mutex
 	traced []int // pids, once for each goroutine that traces one

@@ -54,6 +54,12 @@ func Seize(pid, tid int) (*Tracee, error) {
 		t.Leave()
 		return nil, t.failed("save state", err)
 	}
+	// A timed wait would go on with restart_syscall, which a seccomp filter may kill it for.
+	const restartBlock = 516 // ERESTART_RESTARTBLOCK
+	if t.regs.Orig_rax == unix.SYS_FUTEX && -t.regs.Rax == restartBlock {
+		t.regs.Rax = 0                         // a futex may always wake early
+		_ = unix.PtraceSetRegs(t.pid, &t.regs) // if it has died, the next operation says so
+	}
 	return t, nil
 }
 
