@@ -3,10 +3,12 @@ package sharing
 import (
 	"bytes"
 	"fmt"
+	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -18,10 +20,20 @@ import (
 )
 
 // An idCounter counts the hits in a listing, by the one tilde in each.
-type idCounter struct{ hits int }
+type idCounter struct {
+	cmd    *exec.Cmd
+	hits   int
+	peakMB float64
+}
 
 func (c *idCounter) Write(text []byte) (int, error) {
 	c.hits += bytes.Count(text, []byte("~"))
+	if c.hits%20 == 0 { // its own peak; what wait returns includes its parent's
+		if status, err := procfs.NewProc(c.cmd.Process.Pid); err == nil {
+			memory, _ := status.NewStatus()
+			c.peakMB = max(c.peakMB, float64(memory.VmHWM)/1e6)
+		}
+	}
 	return len(text), nil
 }
 
@@ -52,14 +64,15 @@ func BenchmarkAMillionHits(b *testing.B) {
 	}{{"", total}, {"--json", total}, {"--last 100", 100}, {"--mine", 100}, {"--breakpoint 1", 100}, {"--mine --last 10", 10}, {"--breakpoint 3", 0}} {
 		b.Run("hits "+test.flags, func(b *testing.B) {
 			for b.Loop() {
-				var listed idCounter
 				cmd := fleet.Command(b.Context(), append([]string{"hits"}, strings.Fields(test.flags)...)...)
+				listed := idCounter{cmd: cmd}
 				cmd.Stdout = &listed
 				if err := cmd.Run(); err != nil || listed.hits != test.want {
 					b.Fatalf("%d hits were listed: %v", listed.hits, err)
 				}
-				b.ReportMetric(float64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "MB")
+				b.ReportMetric(listed.peakMB, "client-MB")
 			}
+			b.ReportMetric(float64(rig.Must(rig.Must(procfs.NewProc(fleet.Coordinator.Pid)).NewStatus()).VmHWM)/1e6, "coordinator-MB")
 		})
 	}
 }

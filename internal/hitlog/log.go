@@ -44,13 +44,8 @@ type Log struct {
 // Add writes readings in this run, and returns those that are of new hits.
 func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record) {
 	change := l.begin(tx)
-	number := versions.At(tx, host, uint64(l.Run))
 	for _, record := range records {
-		number++
-		change.put(record, host, Stamp{l.Run, number}, Stamp{l.Run, number})
-	}
-	if len(records) > 0 {
-		versions.Put(tx, host, uint64(l.Run), number)
+		change.add(host, l.Run, record)
 	}
 	return change.finish()
 }
@@ -94,15 +89,27 @@ type change struct {
 	tallies map[int]*Tally
 	usages  map[string]*usage // of all owners
 	touched map[string]bool
+	written map[string]Stamp // the last write of this run, by host
 	added   []Record
 }
 
 func (l *Log) begin(tx *store.Tx) *change {
-	c := &change{Limits: l.Limits, tx: tx, last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, touched: map[string]bool{}}
+	c := &change{Limits: l.Limits, tx: tx, last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, touched: map[string]bool{}, written: map[string]Stamp{}}
 	for _, used := range usages.From(tx, "") {
 		c.usages[used.Owner] = &used
 	}
 	return c
+}
+
+// add makes the next write of this daemon's run.
+func (c *change) add(host string, run Run, record Record) {
+	at, begun := c.written[host]
+	if !begun {
+		at = Stamp{run, versions.At(c.tx, host, uint64(run))}
+	}
+	at.Number++
+	c.written[host] = at
+	c.put(record, host, at, at)
 }
 
 // put stores one write, with a reading that may have begun in another. It reports whether that is now the best.
@@ -110,8 +117,10 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 	next := entry{Record: record, StackBytes: len(record.Stack)}
 	next.Stack = nil
 	index, known := indexes.Get(c.tx, record.ID)
-	best, _ := entries.Get(c.tx, index)
-	if !known {
+	var best entry
+	if known {
+		best, _ = entries.Get(c.tx, index)
+	} else {
 		c.last++
 		index, c.added = c.last, append(c.added, record)
 		indexes.Put(c.tx, record.ID, index)
@@ -148,6 +157,9 @@ func (c *change) tally(breakpoint int) *Tally {
 
 func (c *change) finish() []Record {
 	c.enforceLimits()
+	for host, last := range c.written {
+		versions.Put(c.tx, host, uint64(last.Run), last.Number)
+	}
 	for breakpoint, tally := range c.tallies {
 		Tallies.Put(c.tx, uint64(breakpoint), *tally)
 	}

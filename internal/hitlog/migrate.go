@@ -1,6 +1,7 @@
 package hitlog
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strconv"
@@ -43,39 +44,40 @@ func Migration(limits Limits, byHost bool) store.Migration {
 		},
 		Run: func(old *store.Tx, db *store.DB) error {
 			log := Log{limits, NewRun()}
-			err := store.InBatches(db, oldRecords(old, byHost), func(tx *store.Tx, host string, records []Record) { log.Add(tx, host, records...) })
-			if err != nil {
-				return err
-			}
-			return store.InBatches(db, Tallies.After(old, 0), Tallies.Put) // they count dropped hits too
+			size := func(record Record) int { return len(record.Stack) + len(record.Message) }
+			err := store.InBatches(db, oldRecords(old), size, func(tx *store.Tx, records []Record) {
+				change := log.begin(tx)
+				for _, record := range records {
+					if byHost {
+						change.add(record.Host, log.Run, record)
+					} else {
+						change.add("", log.Run, record)
+					}
+				}
+				change.finish()
+			})
+			return cmp.Or(err, db.Update(func(tx *store.Tx) {
+				for breakpoint, tally := range Tallies.After(old, 0) { // they count dropped hits too
+					Tallies.Put(tx, breakpoint, tally)
+				}
+			}))
 		},
 	}
 }
 
-// oldRecords returns a few neighbours of one host at a time.
-func oldRecords(old *store.Tx, byHost bool) iter.Seq2[string, []Record] {
-	const neighbours, stackBytes = 20, 16 << 10
+func oldRecords(old *store.Tx) iter.Seq[Record] {
 	logs := []store.Log[oldEntry]{oldEntries}
 	for breakpoint := range oldWaiting.After(old, 0) {
 		logs = append(logs, store.Log[oldEntry](oldPassesPrefix+strconv.FormatUint(breakpoint, 10)))
 	}
-	return func(yield func(string, []Record) bool) {
-		var records []Record
-		var host string
+	return func(yield func(Record) bool) {
 		for _, log := range logs {
 			for _, e := range log.After(old, 0) {
-				if n := len(records); n == neighbours || n > 0 && (byHost && e.Host != host || len(records[n-1].Stack) > stackBytes) {
-					if !yield(host, records) {
-						return
-					}
-					records = nil
-				}
-				if records = append(records, e.convert(old)); byHost {
-					host = e.Host
+				if !yield(e.convert(old)) {
+					return
 				}
 			}
 		}
-		yield(host, records)
 	}
 }
 

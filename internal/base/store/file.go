@@ -8,6 +8,7 @@ import (
 	"iter"
 	"runtime/debug"
 	"strconv"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -90,11 +91,22 @@ func (db *DB) run(writable bool, do func(*fileTables)) error {
 	err := catch(func() {
 		file := db.begin(writable)
 		defer file.end()
+		db.shed(file)
 		do(file)
 		file.commit()
 	})
 	db.condemn(err)
 	return err
+}
+
+// shedPeriod is how long a page of the file that has been read may count as this process's memory.
+const shedPeriod = 250 * time.Millisecond
+
+// shed unmaps the pages that were read. They stay in the kernel's cache, and the transaction keeps the mapping in place.
+func (db *DB) shed(file *fileTables) {
+	if last, now := db.shedAt.Load(), time.Now().UnixNano(); time.Duration(now-last).Abs() > shedPeriod && db.shedAt.CompareAndSwap(last, now) {
+		unmapPages(db.bolt.Info().Data, file.tx.Size())
+	}
 }
 
 // fileTables is a transaction on the file.

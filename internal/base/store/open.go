@@ -163,7 +163,7 @@ func (db *DB) migrate(migration Migration) error {
 		check(next.Update(writeFormat))
 		for _, table := range file.names() {
 			if table != formatTable && (migration.Replaces == nil || !migration.Replaces(table)) {
-				check(InBatches(next, Table[[]byte](table).From(old, ""), Table[[]byte](table).Put))
+				check(copyTable(Table[[]byte](table), old, next))
 			}
 		}
 		if migration.Run != nil {
@@ -184,4 +184,15 @@ func (db *DB) migrate(migration Migration) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func copyTable(table Table[[]byte], old *Tx, db *DB) error {
+	keys := func(yield func(string) bool) {
+		table.From(old, "")(func(key string, _ []byte) bool { return yield(key) })
+	}
+	return InBatches(db, keys, func(string) int { return 0 }, func(tx *Tx, keys []string) {
+		for _, key := range keys {
+			table.Put(tx, key, table.At(old, key))
+		}
+	})
 }

@@ -33,6 +33,7 @@ type DB struct {
 	asides     []string // damaged files that were beside it when it was opened
 	failed     atomic.Pointer[failure]
 	posted     atomic.Int64 // writes that nobody waits for, until they are done
+	shedAt     atomic.Int64
 	scrubbing  sync.WaitGroup
 	closing    atomic.Bool
 	damaged    chan struct{}

@@ -93,25 +93,19 @@ func (t Table[V]) Save(db *DB, key string, value V) error {
 	return db.Update(func(tx *Tx) { t.Put(tx, key, value) })
 }
 
-// InBatches writes many entries, in transactions that fit in memory.
-func InBatches[K, V any](db *DB, entries iter.Seq2[K, V], write func(*Tx, K, V)) (err error) {
-	const batch = 64
-	next, stop := iter.Pull2(entries)
-	defer stop()
-	for more := true; more && err == nil; {
-		var keys []K
-		var values []V
-		for more && len(keys) < batch {
-			key, value, ok := next()
-			if more = ok; more {
-				keys, values = append(keys, key), append(values, value)
+// InBatches writes many items, in transactions that fit in memory. Size says how many bytes one has beyond the usual few.
+func InBatches[V any](db *DB, items iter.Seq[V], size func(V) int, write func(*Tx, []V)) error {
+	const batchBytes, usualBytes = 4 << 20, 400
+	var batch []V
+	bytes, flush := 0, func(tx *Tx) { write(tx, batch) }
+	for item := range items {
+		batch = append(batch, item)
+		if bytes += usualBytes + size(item); bytes > batchBytes {
+			if err := db.Update(flush); err != nil {
+				return err
 			}
+			batch, bytes = nil, 0
 		}
-		err = db.Update(func(tx *Tx) {
-			for i, key := range keys {
-				write(tx, key, values[i])
-			}
-		})
 	}
-	return err
+	return db.Update(flush)
 }
