@@ -73,7 +73,7 @@ type copying struct {
 	roots   image.Roots
 	records *token.Process // nil in a plain build
 
-	size, room, sharedRoom, maxBlocks int
+	size, room, sharedRoom int
 
 	inHeap    uint64
 	lastArena struct{ index, record uint64 }
@@ -93,18 +93,23 @@ type scratch struct {
 	spanRecords  []uint64
 }
 
-var copyings = sync.Pool{New: func() any { return &copying{scratch: scratch{spans: map[uint64]span{}, labels: map[uint64]want{}}} }}
+// spare keeps a few warm between captures, which a sync.Pool would not.
+var spare = make(chan *copying, 4)
 
 // Shares of the size that may go to what requests have in common.
-const sharedAtHit, sharedAtCaller = 2, 16
+const sharedAtHit, sharedAtCaller = 4, 16
 
 func (p *Process) begin(from source, options Options, sharedPart int) *copying {
-	const blocksPerByte = 1.0 / 32 // far more than any but a hostile heap needs
-	c := copyings.Get().(*copying)
+	var c *copying
+	select {
+	case c = <-spare:
+	default:
+		c = &copying{scratch: scratch{spans: map[uint64]span{}, labels: map[uint64]want{}}}
+	}
 	size := cmp.Or(options.Size, image.DefaultSize)
-	*c = copying{Process: p, scratch: c.scratch, size: size, room: size, sharedRoom: size / sharedPart, maxBlocks: 256 + min(int(float64(size)*blocksPerByte), 2*image.MaxSize/blockSize)}
-	c.data.reset(from)
-	c.tables.reset(p.readLive)
+	*c = copying{Process: p, scratch: c.scratch, size: size, room: size, sharedRoom: size / sharedPart}
+	c.data.reset(from, objectBlock)
+	c.tables.reset(p.readLive, tableBlock)
 	c.queue.reset()
 	clear(c.spans)
 	c.kept, c.found = c.kept[:0], c.found[:0]
@@ -119,7 +124,10 @@ func (p *Process) begin(from source, options Options, sharedPart int) *copying {
 
 func (c *copying) end() {
 	if c.Process, c.records, c.roots, c.stacks = nil, nil, nil, nil; cap(c.data.bytes) <= 16*image.DefaultSize {
-		copyings.Put(c)
+		select {
+		case spare <- c:
+		default:
+		}
 	}
 }
 

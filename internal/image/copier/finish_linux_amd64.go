@@ -29,7 +29,7 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
 	c.walk()
 
 	checked := readAgain && !options.Frozen
-	c.again.reset(c.readLive)
+	c.again.reset(c.readLive, objectBlock)
 	if c.kept = image.Merge(c.kept); checked {
 		for _, r := range c.kept {
 			c.again.need(r.Addr, r.Size)
@@ -95,7 +95,7 @@ func (k keeper) ReadAt(buf []byte, addr int64) (int, error) {
 	if k.isConstant(uint64(addr)) {
 		return k.tables.ReadAt(buf, addr)
 	}
-	if len(k.data.blocks) > 2*image.MaxSize/blockSize {
+	if k.hasReadEnough() {
 		return 0, image.ErrNotCaptured
 	}
 	k.keep(uint64(addr), uint64(len(buf)))

@@ -12,9 +12,9 @@ import (
 const (
 	wordSize = 8
 	pageSize = 4096
-	// blockSize weighs the kernel's cost for each range against the copying of neighbours.
-	blockSize = 1024
-	maxRanges = 1024 // of one system call
+	// The size of a block weighs the kernel's cost for each against the copying of neighbours.
+	objectBlock, tableBlock = 256, 1024
+	maxRanges               = 128 // of one system call
 )
 
 func wordOf(data []byte, offset uint64) uint64 { return binary.LittleEndian.Uint64(data[offset:]) }
@@ -26,11 +26,12 @@ type source func(buf []byte, addrs []uint64, missing func(addr uint64))
 
 // readLive is the source for a running process.
 func (p *Process) readLive(buf []byte, addrs []uint64, missing func(uint64)) {
-	var ranges [maxRanges / 8]unix.RemoteIovec
+	blockSize := len(buf) / len(addrs)
+	var ranges [maxRanges]unix.RemoteIovec
 	for len(addrs) > 0 {
 		count, blocks := 0, 0
 		for ; blocks < len(addrs) && count < len(ranges); blocks++ {
-			if blocks > 0 && addrs[blocks] == addrs[blocks-1]+blockSize {
+			if blocks > 0 && addrs[blocks] == addrs[blocks-1]+uint64(blockSize) {
 				ranges[count-1].Len += blockSize
 			} else {
 				ranges[count] = unix.RemoteIovec{Base: uintptr(addrs[blocks]), Len: blockSize}
@@ -54,6 +55,7 @@ func (p *Process) readLive(buf []byte, addrs []uint64, missing func(uint64)) {
 type pages func(page *[pageSize]byte, addr uint64) bool
 
 func (has pages) read(buf []byte, addrs []uint64, missing func(uint64)) {
+	blockSize := len(buf) / len(addrs)
 	var page [pageSize]byte
 	for i, addr := range addrs {
 		if has(&page, addr&^(pageSize-1)) {
@@ -67,6 +69,7 @@ func (has pages) read(buf []byte, addrs []uint64, missing func(uint64)) {
 // A memory reads each block once, and many in one call. It is for one goroutine.
 type memory struct {
 	source  source
+	block   uint64         // the size of each
 	blocks  map[uint64]int // offsets in bytes, or absent
 	bytes   []byte
 	pending []uint64
@@ -76,19 +79,19 @@ type memory struct {
 
 const absent = -1
 
-func (m *memory) reset(from source) {
+func (m *memory) reset(from source, block uint64) {
 	if m.blocks == nil {
 		m.blocks = map[uint64]int{}
 	}
 	clear(m.blocks)
-	m.source, m.bytes, m.pending, m.failed = from, m.bytes[:0], m.pending[:0], false
+	m.source, m.block, m.bytes, m.pending, m.failed = from, block, m.bytes[:0], m.pending[:0], false
 }
 
 // need adds a range to the next read.
 func (m *memory) need(addr, size uint64) {
-	for block := addr &^ (blockSize - 1); block < addr+size; block += blockSize {
+	for block := addr &^ (m.block - 1); block < addr+size; block += m.block {
 		if _, known := m.blocks[block]; !known {
-			m.blocks[block] = len(m.bytes) + len(m.pending)*blockSize
+			m.blocks[block] = len(m.bytes) + len(m.pending)*int(m.block)
 			m.pending = append(m.pending, block)
 		}
 	}
@@ -96,12 +99,12 @@ func (m *memory) need(addr, size uint64) {
 
 // refresh reads a range again. It leaves the rest of its blocks as they were, if they were there.
 func (m *memory) refresh(r image.Range, from io.ReaderAt) {
-	for addr := r.Addr; addr < r.End(); addr = (addr | (blockSize - 1)) + 1 {
-		block := addr &^ (blockSize - 1)
+	for addr := r.Addr; addr < r.End(); addr = (addr | (m.block - 1)) + 1 {
+		block := addr &^ (m.block - 1)
 		if at, known := m.blocks[block]; !known || at == absent {
-			m.blocks[block], m.bytes = len(m.bytes), append(m.bytes, make([]byte, blockSize)...)
+			m.blocks[block], m.bytes = len(m.bytes), append(m.bytes, make([]byte, m.block)...)
 		}
-		part := m.bytes[m.blocks[block]:][addr-block : min(r.End()-block, blockSize)]
+		part := m.bytes[m.blocks[block]:][addr-block : min(r.End()-block, m.block)]
 		_, _ = from.ReadAt(part, int64(addr)) // a process that has gone leaves no image
 	}
 }
@@ -111,7 +114,7 @@ func (m *memory) fetch() {
 		return
 	}
 	start := len(m.bytes)
-	if end := start + len(m.pending)*blockSize; end <= cap(m.bytes) {
+	if end := start + len(m.pending)*int(m.block); end <= cap(m.bytes) {
 		m.bytes = m.bytes[:end]
 	} else {
 		m.bytes = append(make([]byte, 0, 2*end), m.bytes...)[:end]
@@ -126,11 +129,11 @@ func (m *memory) view(addr, size uint64) []byte {
 	m.fetch()
 	m.joined = m.joined[:0]
 	for end := addr + size; addr < end; {
-		at := m.blocks[addr&^(blockSize-1)]
+		at := m.blocks[addr&^(m.block-1)]
 		if at == absent {
 			break
 		}
-		part := m.bytes[at+int(addr%blockSize) : at+blockSize]
+		part := m.bytes[at+int(addr%m.block) : at+int(m.block)]
 		if part = part[:min(uint64(len(part)), end-addr)]; uint64(len(part)) == size {
 			return part
 		}

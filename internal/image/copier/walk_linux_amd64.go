@@ -13,7 +13,7 @@ import (
 // What requests share has no end, so it comes last and may take only a part of the size.
 const (
 	deadCost    = 2  // of a root that its function has no further use for
-	libraryCost = 4  // of a root in a library's frame
+	libraryCost = 6  // of a root in a library's frame
 	sharedCost  = 6  // of leaving an object that has a lock
 	oldCost     = 2  // of leaving one of unknown type that outlived the last collection
 	unknownCost = 2  // of a function, a channel or an unsafe pointer
@@ -119,7 +119,7 @@ func (c *copying) nextBatch() []want {
 
 // walk copies what is wanted, and what that points to, until the size is used up.
 func (c *copying) walk() {
-	for c.room > 0 && len(c.data.blocks)+len(c.tables.blocks) < c.maxBlocks {
+	for c.room > 0 && !c.hasReadEnough() {
 		batch := c.nextBatch()
 		if len(batch) == 0 {
 			return
@@ -142,6 +142,11 @@ func (c *copying) walk() {
 			c.pushFound()
 		}
 	}
+}
+
+// hasReadEnough bounds the time and memory that a heap of tiny, scattered objects can take.
+func (c *copying) hasReadEnough() bool {
+	return len(c.data.bytes)+len(c.tables.bytes) > 1<<20+min(16*c.size, 3*image.MaxSize/2)
 }
 
 // admit settles how much of a want to copy now, and charges for it.
@@ -175,7 +180,7 @@ func (c *copying) close(w *want) {
 		whole := s.objectAt(w.addr).End() - w.addr
 		whole = max(whole-whole%w.shape.size, w.shape.size)
 		if w.size = min(w.size, whole); whole > w.size {
-			c.push(want{addr: w.addr + w.size, size: whole - w.size, shape: w.shape, rank: w.plus(tailCost)})
+			c.push(want{addr: w.addr + w.size, size: whole - w.size, shape: w.shape, rank: rank{w.cost + tailCost, w.shared || w.size > w.shape.size}})
 		}
 	}
 }
@@ -197,7 +202,7 @@ func (c *copying) bound(w *want) bool {
 		if w.shape, w.size = oneByte.shape.Load(), object.End()-w.addr; object.Size > firstPart {
 			head, whole := min(w.size, cmp.Or(length, freeBytes)), min(w.size, cmp.Or(length*maxElement, w.size))
 			if w.size = head; whole > head {
-				c.push(want{addr: w.addr + head, size: whole - head, shape: w.shape, rank: w.plus(tailCost)})
+				c.push(want{addr: w.addr + head, size: whole - head, shape: w.shape, rank: rank{w.cost + tailCost, true}})
 			}
 		}
 		return true
@@ -214,6 +219,7 @@ func (c *copying) bound(w *want) bool {
 	if c.isOld(s, w.addr) {
 		w.rank = rank{w.cost + oldCost, true}
 	}
+	w.shared = w.shared || c.roots != nil // the request's own data has types
 	return true
 }
 
