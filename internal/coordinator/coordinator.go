@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/builds"
@@ -78,6 +79,7 @@ func newCoordinator(f *fleet) *coordinator {
 
 // Run serves until ctx ends. If its file turns out to be damaged, it starts afresh on the same port.
 func Run(ctx context.Context, config Config) error {
+	proc.CollectSeldom(32 << 20)
 	if err := config.Home.Create(); err != nil {
 		return err
 	}
