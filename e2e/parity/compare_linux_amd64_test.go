@@ -2,6 +2,7 @@ package parity
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -97,14 +98,26 @@ func (o outcome) differs(plain outcome) (tests []string) {
 	return tests
 }
 
-// excerpt returns the end of what was printed up to a test's result, or the start of a crash.
+var (
+	speaker = regexp.MustCompile(`^\x16=== (?:RUN|CONT|NAME) +(\S*)`)
+	crash   = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIG[A-Z]+: )`)
+)
+
+// excerpt returns the start of what a test printed, or of the crash that it did not outlast.
 func (o outcome) excerpt(test string) string {
-	const size = 1500
-	text, _, ended := strings.Cut(o.output, "--- "+o.results[test]+": "+test+" ")
-	if crash := regexp.MustCompile(`(?m)^(panic: |fatal error: |SIG[A-Z]+: )`).FindStringIndex(text); !ended && crash != nil {
-		return text[crash[0]:min(len(text), crash[0]+size)]
+	const size = 2000
+	if at := crash.FindStringIndex(o.output); at != nil && o.results[test] != "FAIL" && o.results[test] != "SKIP" {
+		return o.output[at[0]:min(len(o.output), at[0]+size)]
 	}
-	return text[max(0, len(text)-size):]
+	var text, current string
+	for line := range strings.Lines(o.output) {
+		if match := speaker.FindStringSubmatch(line); match != nil {
+			current = match[1]
+		} else if current == test && len(text) < size && line[0] != '\x16' {
+			text += line
+		}
+	}
+	return cmp.Or(text, o.output[max(0, len(o.output)-size):])
 }
 
 func (j job) run(command func(ctx context.Context, args ...string) *exec.Cmd, pattern string) outcome {

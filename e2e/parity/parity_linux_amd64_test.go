@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,7 +22,7 @@ var (
 	all      = flag.Bool("all", false, "compare every package in the list")
 	packages = flag.String("packages", "", "compare these packages, separated by commas")
 	tests    = flag.String("tests", "", "run only the tests that match")
-	atLeast  = flag.Duration("for", 0, "run each package under lull again and again for this long")
+	atLeast  = flag.Duration("for", 2*time.Second, "run each package under lull again and again for this long")
 	seed     = flag.Uint64("seed", 1, "the seed of the pauses and breakpoints")
 )
 
@@ -117,7 +118,9 @@ func build(t *testing.T, pkg string) job {
 		Package: pkg, Tests: *tests, Seed: *seed, AtLeast: *atLeast, Lull: rig.Lull(), Source: goCommand("list", "-f={{.Dir}}"),
 		Plain: filepath.Join(dir, "plain", "package.test"), Woven: filepath.Join(dir, "woven", "package.test"),
 	}
-	goCommand("test", "-c", "-vet=off", "-o", j.Plain)
+	if said := goCommand("test", "-c", "-vet=off", "-o", j.Plain); said != "" {
+		t.Fatal(said) // that it has no tests
+	}
 	goCommand("test", "-c", "-vet=off", "-o", j.Woven, "-toolexec", j.Lull+" toolexec")
 	return j
 }

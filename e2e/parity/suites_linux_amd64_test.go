@@ -16,7 +16,7 @@ var (
 		os os/exec os/signal reflect runtime runtime/debug runtime/metrics runtime/pprof runtime/trace
 		sync sync/atomic testing/synctest time unique weak`), inGRPC(`
 		. /balancer/weightedroundrobin /encoding /encoding/proto /experimental /health
-		/internal/idle /internal/transport /orca /reflection /stats /status /test`)...)
+		/internal/idle /internal/transport /orca /reflection/test /stats /status /test`)...)
 )
 
 func inGRPC(folders string) (paths []string) {
@@ -29,7 +29,10 @@ func inGRPC(folders string) (paths []string) {
 // mustDiffer gives the reason why a test, with its subtests, may fail under lull.
 var mustDiffer = map[string]map[string]string{
 	"net/http": {"TestRetryRequestsOnError": "it asserts the bytes on a socket, which have the token"},
-	"runtime":  {"TestSizeof": "it asserts the size of a g, which has the call record"},
+	"runtime": {
+		"TestSizeof":     "it asserts the size of a g, which has the call record",
+		"TestBreakpoint": "it expects runtime.Breakpoint to crash the program, and lull records a hit instead",
+	},
 }
 
 func reasonFor(pkg, test string) string {

@@ -41,7 +41,6 @@ type core struct {
 	stateOffset, goidOffset, statusOffset uint64
 	gSize                                 uint64 // of the part that is read
 	allGs, allGCount                      uint64
-	cycles, phase                         uint64
 }
 
 func readCore(mem io.ReaderAt, addr uint64) (core, error) {
@@ -64,8 +63,6 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 		statusOffset: b.u64(unsafe.Offsetof(c.StatusOffset)),
 		allGs:        b.u64(unsafe.Offsetof(c.AllGs) + wordSize), // the interface's data word
 		allGCount:    b.u64(unsafe.Offsetof(c.AllGCount)),
-		cycles:       b.u64(unsafe.Offsetof(c.Cycles) + wordSize),
-		phase:        b.u64(unsafe.Offsetof(c.Phase)),
 	}
 	const maxGSize = 4096
 	if found.gSize = max(found.stateOffset, found.goidOffset, found.statusOffset); found.gSize > maxGSize {
@@ -78,12 +75,12 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 // record is a goroutine's abi.LullG and abi.LullRecord, with the fields of its g that identify it.
 type record struct {
 	Goroutine
-	addr                         uint64
-	alive, handler, spawned      bool
-	serving, stepped, open       uint64
-	turn, joins, messages, cycle uint32
-	starter                      moment
-	call                         call
+	addr                    uint64
+	alive, handler, spawned bool
+	serving, stepped, open  uint64
+	turn, joins, messages   uint32
+	starter                 moment
+	call                    call
 }
 
 // moment is an abi.LullMoment.
@@ -133,7 +130,6 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 		turn:      state.u32(unsafe.Offsetof(s.Turn)),
 		joins:     state.u32(unsafe.Offsetof(s.Joins)),
 		messages:  state.u32(unsafe.Offsetof(s.Messages)),
-		cycle:     state.u32(unsafe.Offsetof(s.Cycle)),
 		starter: moment{
 			g:     starter.u64(unsafe.Offsetof(s.Starter.G)),
 			turn:  starter.u32(unsafe.Offsetof(s.Starter.Turn)),

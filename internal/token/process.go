@@ -58,26 +58,6 @@ const (
 	Remote
 )
 
-// Collected reports whether the collector may have freed an object that the goroutine
-// at addr has held since it, or its request, began.
-func (p *Process) Collected(addr uint64) (bool, error) {
-	r, err := p.readRecord(addr)
-	if err != nil {
-		return true, err
-	}
-	// The phase comes first: a cycle that was still marking then had freed nothing.
-	phase, err := readBlock(p.mem, p.core.phase, 4)
-	if err != nil {
-		return true, err
-	}
-	cycles, err := readBlock(p.mem, p.core.cycles, 4)
-	if err != nil {
-		return true, err
-	}
-	begun, marking := cycles.u32(0)-r.cycle, phase.u32(0) != 0
-	return begun > 1 || begun == 1 && !marking, nil
-}
-
 func (p *Process) link(call uint64) Link {
 	if call == 0 {
 		return Link{}

@@ -30,7 +30,7 @@ var http1Plan = plan{
 	added:     []string{"client.go", "server.go", "headers.go", "http.go", "http2.go"},
 	hooks: []hook{
 		{in: "*", at: before("parseRequestLine"), code: "lullSetTokenAside(tp)"},
-		{in: "*", at: before("readTransfer").beside("parseRequestLine"), code: "lullHear(tp)"},
+		{in: "*", at: before("readTransfer").beside("parseRequestLine"), code: "lullHear(tp, req.Header)"},
 		{in: "serverHandler.ServeHTTP", at: entry, code: "defer lullServed(LullServe($1))"},
 		{in: "chunkWriter.Write", at: entry, code: "lullHold()"},
 		{in: "connReader.startBackgroundRead", at: entry, code: shelter},

@@ -60,6 +60,8 @@ func TestHTTPTokenGoesWithItsRequest(t *testing.T) {
 		{name: "past the buffer", headers: host + length + "A: " + strings.Repeat("b", 9000) + "\r\n" + line, traced: true},
 		{name: "twice", headers: host + line + line + length, traced: true},
 		{name: "forwarded", headers: host + "Lull: " + someToken + "\r\n" + length, traced: true, seen: true},
+		{name: "signed as it is", headers: host + line + length + "Signed-Headers: Host;Lull\r\n", traced: true, seen: true},
+		{name: "beside a signature", headers: host + line + length + "Signed-Headers: Full;Lull-Tag\r\n", traced: true},
 		{name: "in lower case", headers: host + "lull:  " + someToken + "\r\n" + length, traced: true, seen: true},
 		{name: "beside a forwarded one", headers: host + forwarded + line + forwarded + length, traced: true, seen: true},
 		{name: "too long", headers: host + "Lull:  " + someToken + "A\r\n" + length, seen: true},

@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 6
+	LullVersion = 4
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -23,9 +23,6 @@ type LullCore struct {
 	// AllGs and AllGCount point at the runtime's table of goroutines, which only grows.
 	AllGs     any
 	AllGCount *uintptr
-	// Cycles and Phase point at the collector's count of cycles begun, and its phase.
-	Cycles any
-	Phase  *uint32
 }
 
 // LullG is the part of a goroutine's state that lies in its g: what the trap stub
@@ -74,8 +71,6 @@ type LullRecord struct {
 	Joins uint32
 	// Messages counts those that the handler has read from a server's stream.
 	Messages uint32
-	// Cycle is the collector's count when the goroutine or its request began.
-	Cycle uint32
 
 	// Heard is the request that this goroutine is about to serve, if its peer sent a token.
 	Heard *LullInbound

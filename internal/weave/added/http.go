@@ -17,7 +17,14 @@ const lullPrefix = runtime.LullHeader + ":  "
 
 func lullSetTokenAside(r *textproto.Reader) { r.LullSetAside(lullPrefix, runtime.LullTextLen) }
 
-func lullHear(r *textproto.Reader) { runtime.LullHear(r.LullAside()) }
+func lullHear(r *textproto.Reader, header Header) {
+	text, named := r.LullAside()
+	if named && len(text) > 0 && lullSignsToken(header) { // by a proxy that kept the line as it was
+		header.Add(runtime.LullHeader, string(text))
+		text = nil
+	}
+	runtime.LullHear(text)
+}
 
 // LullServe makes this goroutine the request's handler. Its result is for runtime.LullServed.
 func LullServe(req *Request) bool {

@@ -18,8 +18,6 @@ var lullCore = LullCore{
 	StatusOffset: uint64(unsafe.Offsetof(g{}.atomicstatus)),
 	AllGs:        &allgptr,
 	AllGCount:    &allglen,
-	Cycles:       &work.cycles,
-	Phase:        &gcphase,
 }
 
 // LullActive reports whether the process runs under lull.
@@ -43,7 +41,7 @@ func lullStart(child, parent *g) {
 	c.Serving, c.Tag = p.Serving, p.Tag
 	starter := &c.Record.Starter
 	starter.G, starter.Turn, starter.Joins = uintptr(unsafe.Pointer(parent)), p.Record.Turn, p.Record.Joins
-	c.Record.Cycle, p.Record.Spawned = work.cycles.Load(), 1
+	p.Record.Spawned = 1
 }
 
 // lullMoveOn ends a goroutine's tie to its request.

@@ -64,7 +64,7 @@ func LullServe(c *LullCarrier) {
 	in.Handler = uintptr(unsafe.Pointer(gp))
 	c.Seal = in.Seal
 	gp.lull.Serving, gp.lull.Tag, gp.lull.Sheltered = in, in.Token.Tag, 0
-	r.Handler, r.Spawned, r.Messages, r.Cycle = 1, 0, 0, work.cycles.Load()
+	r.Handler, r.Spawned, r.Messages = 1, 0, 0
 }
 
 // LullReadMessage notes that this goroutine has gone on to a stream's next message,

@@ -2,22 +2,29 @@
 
 package textproto
 
+import "bytes"
+
 // LullSetAside makes the reader leave out of a header the line that has prefix and size bytes more.
 func (r *Reader) LullSetAside(prefix string, size int) {
-	r.lull.prefix, r.lull.size, r.lull.text = prefix, len(prefix)+size, r.lull.text[:0]
+	r.lull = lullAside{prefix: prefix, size: len(prefix) + size, text: r.lull.text[:0]}
 }
 
-// LullAside returns those bytes, if there was such a line.
-func (r *Reader) LullAside() []byte { return r.lull.text }
+// LullAside returns those bytes, if there was such a line, and whether another line may name it.
+func (r *Reader) LullAside() (text []byte, named bool) { return r.lull.text, r.lull.named }
 
 type lullAside struct {
 	prefix string
 	size   int
 	text   []byte
+	named  bool
 }
 
 func (a *lullAside) takes(line []byte) bool {
-	if a.size == 0 || len(line) != a.size || string(line[:len(a.prefix)]) != a.prefix {
+	if a.size == 0 {
+		return false
+	}
+	if len(line) != a.size || string(line[:len(a.prefix)]) != a.prefix {
+		a.named = a.named || bytes.Contains(line, []byte("ull"))
 		return false
 	}
 	a.text = append(a.text[:0], line[len(a.prefix):]...)
