@@ -73,6 +73,7 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	if err := a.hookWaits(m, t, stub); err != nil {
 		return err
 	}
+	m.guardLibraries(t)
 	a.openReader(m)
 	if err := a.addMember(m); err != nil {
 		return err

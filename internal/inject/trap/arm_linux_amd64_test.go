@@ -82,7 +82,14 @@ func TestStackGrowthDoesNotRepeatAHit(t *testing.T) {
 }
 
 func TestDisplacedFaultsPanicAsUsual(t *testing.T) {
-	x := start(t)
+	t.Run("plain", func(t *testing.T) { checkPanics(t, start(t)) })
+	t.Run("cgo", func(t *testing.T) {
+		needC(t)
+		checkPanics(t, start(t, "-ldflags=-linkmode=external"))
+	})
+}
+
+func checkPanics(t *testing.T, x *target) {
 	want := x.ask("panics")
 	x.arm(Breakpoint{Places: x.instructions("main.load", "main.divide", "main.method", "main.call"), Mode: Record})
 	if got := x.ask("panics"); got != want || strings.Count(got, "runtime error") != 4 || len(x.fresh()) < 4 {

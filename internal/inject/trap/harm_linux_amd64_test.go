@@ -1,6 +1,7 @@
 package trap
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -28,10 +29,10 @@ func (x *target) expectRefusal(name, reason string) {
 	}
 }
 
-func startNative(t *testing.T) *target {
+func startNative(t *testing.T, flags ...string) *target {
 	t.Helper()
 	needC(t)
-	return must.Get(converse(t, exec.Command(goBuild(t, "build", "./testdata/native"))))
+	return must.Get(converse(t, exec.Command(goBuild(t, "build", append(flags, "./testdata/native")...))))
 }
 
 // There are more threads than spare stacks, and each faults, parks and copies itself.
@@ -43,6 +44,37 @@ func TestSmallSignalStacks(t *testing.T) {
 	x.arm(Breakpoint{ID: 2, Places: []Place{{PC: pc}}, Mode: Capture})
 	if got, hits := x.ask("small"), len(x.fresh()); got != "2000" || hits != 2000 || x.Faults(1)[cond.BadAddress] != 2000 {
 		t.Errorf("2000 calls gave %s, %d hits and faults %v", got, hits, x.Faults(1))
+	}
+}
+
+func TestCThatBlocksOrHandlesSignals(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{nil, {"-ldflags=-extldflags=-static"}} {
+		if out, _ := exec.Command("gcc", "-print-file-name=libc.a").Output(); flags != nil && !bytes.Contains(out, []byte("/")) {
+			continue
+		}
+		x := startNative(t, flags...)
+		pc := x.symbol("main.work").Value
+		x.arm(Breakpoint{ID: 1, Places: []Place{{PC: pc, Condition: cond.Load(cond.Const(1<<46), 8)}}})
+		x.arm(Breakpoint{ID: 2, Places: []Place{{PC: pc}}, Mode: Capture})
+		for _, c := range [][2]string{{"block", "3"}, {"handle", "6"}, {"block", "3"}} {
+			if got, hits := x.ask(c[0]), len(x.fresh()); got != c[1] || hits != 3 {
+				t.Errorf("with %v, %s gave %s and %d hits", flags, c[0], got, hits)
+			}
+		}
+		x.send("default")
+		if err := x.cmd.Wait(); err == nil || !strings.Contains(err.Error(), "signal: trace/breakpoint trap") || len(x.fresh()) != 1 {
+			t.Errorf("with %v, its own signal gave %v", flags, err)
+		}
+	}
+}
+
+func TestGoThatBlocksOrResetsSignals(t *testing.T) {
+	t.Parallel()
+	x := start(t)
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Record})
+	if got, hits := x.ask("signals"), len(x.fresh()); got != "0 true 0" || hits != 2 {
+		t.Errorf("got %s and %d hits", got, hits)
 	}
 }
 

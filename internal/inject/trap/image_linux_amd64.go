@@ -6,6 +6,7 @@ import (
 	"debug/elf"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 
@@ -20,9 +21,10 @@ type image struct {
 	entry              uint64
 	text               elf.SectionHeader
 	sigtramp           uint64
-	gAt                int64    // where a thread keeps its g, from its FS base
-	stepEntry          uint64   // token.StepFunction, or 0
-	ownTrap            uint64   // the trap that runtime.Breakpoint executes, or 0
+	gAt                int64  // where a thread keeps its g, from its FS base
+	stepEntry          uint64 // token.StepFunction, or 0
+	ownTrap            uint64 // the trap that runtime.Breakpoint executes, or 0
+	guarded            []guarded
 	beforeFork         []uint64 // the hooks that block signals for a fork
 	fipsStart, fipsEnd uint64
 	functions          []symbol // by address; one function may have several names
@@ -61,6 +63,8 @@ func readImage(exe io.ReaderAt) (*image, error) {
 		return nil, fmt.Errorf("read the program's symbols: %w", err)
 	}
 	img := &image{entry: f.Entry, text: text.SectionHeader, namesStart: int64(names.Offset)}
+	static := f.Section(".interp") == nil // so any C library is part of it
+	namesInC := slices.Collect(maps.Keys(guardedInC))
 	img.gAt = -8 // unless the system's linker has laid out the thread's storage
 	for s := range table.All() {
 		if elf.ST_TYPE(s.Info) == elf.STT_TLS && table.IsNamed(s, "runtime.tlsg") {
@@ -86,6 +90,14 @@ func readImage(exe io.ReaderAt) (*image, error) {
 			img.fipsEnd = s.Value
 		case table.IsNamed(s, "_rt0_amd64_linux_lib"):
 			return nil, ErrEmbedded
+		case table.IsNamed(s, "internal/runtime/syscall/linux.Syscall6"), table.IsNamed(s, "internal/runtime/syscall.Syscall6"):
+			img.guarded = slices.Insert(img.guarded, 0, guarded{addr: s.Value})
+		case static:
+			for _, name := range namesInC {
+				if table.IsNamed(s, name) {
+					img.guarded = addGuarded(img.guarded, name, s.Value)
+				}
+			}
 		}
 	}
 	if img.sigtramp == 0 {

@@ -1,7 +1,7 @@
 package trap
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,14 +14,14 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/tracee"
+	"lull.example/lull/internal/inject/trap/reloc"
 	"lull.example/lull/internal/inject/x86"
 )
 
 func stubStart() *byte
 
-// stubCode returns the stub's machine code, which ends at a marker.
-func stubCode() []byte {
-	start := stubStart()
+// machineCode returns the code of the stub or the guard, which ends at a marker.
+func machineCode(start *byte) []byte {
 	for n := 8; ; n++ {
 		if code := unsafe.Slice(start, n); binary.LittleEndian.Uint64(code[n-8:]) == fileMagic {
 			return code[:n-8]
@@ -59,7 +59,7 @@ func Install(t *tracee.Tracee, path string, hostClock clock.Stub) (*Process, err
 	if img.ownTrap != 0 {
 		h.ownTrap = img.ownTrap + bias
 	}
-	if err := p.inject(t, img.sigtramp+bias); err != nil {
+	if err := p.inject(t, img, bias); err != nil {
 		return nil, errors.Join(fmt.Errorf("install the trap stub: %w", err), p.Close(), os.Remove(path))
 	}
 	return p, nil
@@ -92,15 +92,19 @@ func (p *Process) share(t *tracee.Tracee) (err error) {
 	return err
 }
 
-// The code mapping holds the entry, then the start of runtime.sigtramp, which the
-// jump to the entry overwrites, then the stub. The slots follow on the next page.
+// Places in the code mapping, before its slots.
 const (
-	goHandlerAt = 32
-	stubAt      = 128
+	entryAt     = 0 // from runtime.sigtramp
+	frontAt     = 32
+	restorerAt  = 48
+	goHandlerAt = 64 // the start of runtime.sigtramp, which the jump to the entry overwrites
+	detoursAt   = 128
+	guardAt     = detoursAt + maxDetours*detourBytes
+	stubAt      = 1536
 )
 
-func (p *Process) inject(t *tracee.Tracee, sigtramp uint64) (err error) {
-	h := &p.header
+func (p *Process) inject(t *tracee.Tracee, img *image, bias uint64) (err error) {
+	h, sigtramp := &p.header, img.sigtramp+bias
 	if err := p.share(t); err != nil {
 		return err
 	}
@@ -108,7 +112,7 @@ func (p *Process) inject(t *tracee.Tracee, sigtramp uint64) (err error) {
 	if err != nil {
 		return err
 	}
-	stub := stubCode()
+	stub := machineCode(stubStart())
 	h.goHandler, h.stub, h.stubBytes, h.slots = at+goHandlerAt, at+stubAt, uint64(len(stub)), at+slotsAt
 	if err := p.allowArming(t); err != nil {
 		return err
@@ -118,16 +122,25 @@ func (p *Process) inject(t *tracee.Tracee, sigtramp uint64) (err error) {
 	if err != nil {
 		return err
 	}
-	entry := binary.LittleEndian.AppendUint64([]byte{0x49, 0xB8}, h.base) // MOVQ $base, R8
+	h.guard, h.front, h.restorer = at+guardAt, at+frontAt, at+restorerAt
+	entry := loadWord([]byte{0x89, 0xFF}, 8, h.base)  // MOVL DI, DI
+	front := []byte{0x48, 0x0F, 0xBA, 0xEF, frontBit} // BTSQ $frontBit, DI
 	code := make([]byte, stubAt, slotsAt)
-	copy(code, append(entry, x86.Jump(at+uint64(len(entry)), h.stub)...))
+	copy(code[entryAt:], append(entry, x86.Jump(at+entryAt+uint64(len(entry)), h.stub)...))
+	copy(code[frontAt:], append(front, x86.Jump(h.front+uint64(len(front)), at+entryAt+2)...))
+	copy(code[restorerAt:], []byte{0x48, 0xC7, 0xC0, unix.SYS_RT_SIGRETURN, 0, 0, 0, 0x0F, 0x05}) // as unwinders know it
 	copy(code[goHandlerAt:], prologue)
-	_, errCode := t.WriteAt(append(code, stub...), int64(at))
-	if errCode != nil {
-		return errCode
+	copy(code[guardAt:], machineCode(guardStart()))
+	if _, err := t.WriteAt(append(code, stub...), int64(at)); err != nil {
+		return err
 	}
-	_, err = t.WriteAt(x86.Jump(sigtramp, at), int64(sigtramp))
-	return err
+	if _, err := t.WriteAt(x86.Jump(sigtramp, at+entryAt), int64(sigtramp)); err != nil {
+		return err
+	}
+	if len(img.guarded) > 0 && img.guarded[0].call == 0 {
+		h.syscallEntry = img.guarded[0].addr + bias
+	}
+	return p.guard(t, img.guarded, bias, at+detoursAt)
 }
 
 // displacePrologue returns code for address to that stands in for the first
@@ -137,14 +150,23 @@ func displacePrologue(t *tracee.Tracee, function, to uint64) ([]byte, error) {
 	if _, err := t.ReadAt(code, int64(function)); err != nil {
 		return nil, err
 	}
-	n := 0
-	for n < x86.JumpSize {
+	for n := 0; ; {
 		inst, err := x86.Decode(code[n:])
-		if err != nil || inst.PCRel != 0 {
-			return nil, fmt.Errorf("runtime.sigtramp of this Go version is not supported: %w",
-				cmp.Or(err, errors.New("it begins with a relative address")))
+		if bytes.HasPrefix(code[n:], []byte{0xF3, 0x0F, 0x1E, 0xFA}) { // ENDBR64
+			inst, err = x86.Inst{Len: 4}, nil
 		}
-		n += inst.Len
+		var last reloc.Slot
+		switch {
+		case err != nil:
+		case n+inst.Len >= x86.JumpSize:
+			if last, err = reloc.Relocate(code[n:], function+uint64(n), to+uint64(n)); err == nil {
+				return append(code[:n], last.Code...), nil
+			}
+		case inst.PCRel != 0:
+			err = errors.New("it begins with a relative address")
+		}
+		if n += inst.Len; err != nil {
+			return nil, fmt.Errorf("the function at %#x cannot be diverted: %w", function, err)
+		}
 	}
-	return append(code[:n], x86.Jump(to+uint64(n), function+uint64(n))...), nil
 }

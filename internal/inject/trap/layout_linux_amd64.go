@@ -47,10 +47,15 @@ type header struct {
 	stub, stubBytes uint64
 	slots           uint64
 	goHandler       uint64 // goes on into runtime.sigtramp
-	stepEntry       uint64
-	ownTrap         uint64
-	scratch         uint64
-	counters        uint64
+	// front is the stub's entry in place of a handler of the program's own, which is
+	// then in handlers, by its signal.
+	guard, front, restorer uint64
+	syscallEntry           uint64 // of the Go function that has the first detour
+	handlers               [guardedLimit]uint64
+	stepEntry              uint64
+	ownTrap                uint64
+	scratch                uint64
+	counters               uint64
 
 	clockNow, clockHoldUntil, clockHold, clockRing uint64
 

@@ -172,6 +172,9 @@ func (p *Process) Original(pc, sp uint64) (uint64, uint64) {
 			return pc - 1, sp
 		}
 	}
+	if detour := p.header.guard - guardAt + detoursAt; p.header.syscallEntry != 0 && pc-detour < detourBytes {
+		return p.header.syscallEntry, sp
+	}
 	n := (pc - p.header.slots) / slotBytes
 	if n >= uint64(len(p.sites)) {
 		return pc, sp

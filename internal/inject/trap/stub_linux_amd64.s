@@ -18,6 +18,8 @@
 #define SYS_sigaltstack    131
 #define SYS_gettid         186
 #define SYS_futex          202
+#define SYS_tgkill         234
+#define SIG_IGN            1
 #define SIG_UNBLOCK        1
 #define SS_DISABLE         2
 #define FUTEX_WAIT         0
@@ -111,6 +113,9 @@ preempt:
 	ORQ $TRAP_FLAG, const_contextFlags(DX)
 
 toGo:
+	BTRQ $const_frontBit, DI
+	JCS  toProgram
+
 	// Go's handler runs with every signal blocked, and may throw. Returning from it undoes this.
 	CMPQ  header_openSignals(R8), $0
 	JEQ   enterGo
@@ -130,6 +135,50 @@ toGo:
 enterGo:
 	MOVQ header_goHandler(R8), AX
 	JMP  AX
+
+toProgram:
+	MOVQ  header_handlers(R8)(DI*8), R8
+	BTRQ  $const_resetsBit, R8
+	JCS   reset
+	CMPQ  R8, $SIG_IGN
+	JCS   reset
+	JNE   enterProgram
+	RET
+
+reset:
+	// Do as the kernel would have: go back to the default action.
+	PUSHQ SI
+	PUSHQ DX
+	XORL  DX, DX
+	PUSHQ DX
+	PUSHQ DX
+	PUSHQ DX
+	PUSHQ DX
+	MOVQ  SP, SI
+	MOVL  $8, R10
+	MOVL  $const_setAction, AX
+	SYSCALL
+	POPQ  DX
+	POPQ  DX
+	POPQ  DX
+	POPQ  DX
+	POPQ  DX
+	POPQ  SI
+	CMPQ  R8, $SIG_IGN
+	JHI   enterProgram
+	MOVL  DI, DX
+	MOVL  $SYS_getpid, AX
+	SYSCALL
+	MOVL  AX, DI
+	MOVL  $SYS_gettid, AX
+	SYSCALL
+	MOVL  AX, SI
+	MOVL  $SYS_tgkill, AX
+	SYSCALL
+	RET
+
+enterProgram:
+	JMP R8
 
 stepped:
 	TESTQ $TRAP_FLAG, const_contextFlags(DX)

@@ -15,6 +15,7 @@ import (
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/libcwait"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/x86"
 )
@@ -30,7 +31,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-var builds sync.Map
+var (
+	builds sync.Map
+	loader libcwait.Installer
+)
 
 // goBuild runs a go command that takes -o, once for each list of arguments.
 func goBuild(t testing.TB, command string, args ...string) string {
@@ -82,6 +86,8 @@ func launch(t testing.TB, cmd *exec.Cmd, atExec func(*target)) (*target, error) 
 		if x.Process, installErr = Install(tr, x.file, stub); installErr != nil {
 			return nil
 		}
+		must.Succeed(t, loader.Install(tr, stub))
+		must.Succeed(t, x.GuardLibraries(tr))
 		if must.Succeed(t, x.Share(tr, x.counters)); atExec != nil {
 			atExec(x)
 		}

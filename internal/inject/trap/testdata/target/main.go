@@ -181,6 +181,17 @@ func run(name string, arg []uint64) any {
 			return exec.Command("true").Run()
 		}
 		return forkAndWork()
+	case "signals": // with raw system calls, it blocks all and then resets SIGTRAP
+		runtime.LockOSThread()
+		all, action, old := ^uint64(0), [4]uint64{}, [4]uint64{1}
+		_, _, blocked := syscall.RawSyscall6(syscall.SYS_RT_SIGPROCMASK, 0, uintptr(unsafe.Pointer(&all)), 0, 8, 0, 0)
+		work(0)
+		_, _, refused := syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(syscall.SIGKILL), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
+		for range 2 {
+			_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(syscall.SIGTRAP), uintptr(unsafe.Pointer(&action)), uintptr(unsafe.Pointer(&old)), 8, 0, 0)
+		}
+		work(0)
+		return fmt.Sprint(int(blocked), refused == syscall.EINVAL, old[0])
 	case "lock":
 		return syscall.Mlockall(syscall.MCL_CURRENT | syscall.MCL_FUTURE)
 	case "digest":

@@ -1,0 +1,153 @@
+#include "go_asm.h"
+#include "textflag.h"
+
+#define SIGTRAP      5
+#define SIG_UNBLOCK  1
+#define SIG_IGN      1
+#define SYS_getpid   39
+#define SA_SIGINFO   4
+#define SA_RESTORER  0x04000000
+#define SA_ONSTACK   0x08000000
+#define SA_RESETHAND 31 // a bit's number
+
+// func guardStart() *byte
+TEXT ·guardStart(SB), NOSPLIT, $0-8
+	LEAQ guard<>(SB), AX
+	MOVQ AX, ret+0(FP)
+	RET
+
+// guard is copied into each process, so it may refer to no symbol. It stands in
+// front of the calls that set a signal mask or a handler. AX is the number of the
+// system call, and R8 the shared file. If R9 is not zero it is the C function that
+// was called, and DI, SI and DX are its arguments. Otherwise this is Go's Syscall6.
+TEXT guard<>(SB), NOSPLIT|NOFRAME, $0-0
+	TESTQ R9, R9
+	JNZ   enter
+	MOVQ  SI, R10
+	MOVQ  DI, DX
+	MOVQ  CX, SI
+	MOVQ  BX, DI
+
+enter:
+	SUBQ $(guardFrame__size|8), SP
+	MOVQ SP, R11
+	MOVQ AX, guardFrame_number(R11)
+	MOVQ $0, guardFrame_old(R11)
+	CMPL AX, $const_setAction
+	JEQ  action
+
+	// Never block SIGTRAP. The kernel reads only a set's first word.
+	TESTQ SI, SI
+	JZ    call
+	CMPL  DI, $SIG_UNBLOCK
+	JEQ   call
+	MOVQ  (SI), AX
+	BTRQ  $(SIGTRAP-1), AX
+	MOVQ  AX, guardFrame_words(R11)
+	MOVQ  R11, SI
+	JMP   call
+
+action:
+	// Put the stub in front of a handler of the signals that it needs. A child of
+	// a fork has its own handlers, and must not change its parent's.
+	MOVL  DI, DI
+	CMPL  DI, $const_guardedLimit
+	JCC   call
+	MOVL  $const_guardedSignals, AX
+	BTL   DI, AX
+	JCC   call
+	MOVL  $SYS_getpid, AX
+	SYSCALL
+	MOVQ  SP, R11
+	CMPQ  AX, header_pid(R8)
+	JNE   call
+	MOVQ  DX, guardFrame_old(R11)
+	MOVQ  header_front(R8), AX
+	MOVQ  AX, guardFrame_front(R11)
+	MOVQ  header_handlers(R8)(DI*8), AX
+	BTRQ  $const_resetsBit, AX
+	MOVQ  AX, guardFrame_previous(R11)
+	TESTQ SI, SI
+	JZ    call
+	MOVQ  (SI), AX
+	CMPQ  AX, header_front(R8)
+	JEQ   call
+	CMPL  DI, $SIGTRAP
+	JEQ   3(PC)
+	CMPQ  AX, $SIG_IGN
+	JLS   call          // the program is about to die of a fault
+
+	// Copy the action. C's is handler, mask and flags; the kernel's is handler, flags, restorer and mask.
+	MOVL  $const_cActionWords, CX
+	TESTQ R9, R9
+	JNZ   copyWord
+	MOVL  $4, CX
+
+copyWord:
+	MOVQ -8(SI)(CX*8), AX
+	MOVQ AX, (guardFrame_words-8)(R11)(CX*8)
+	DECL CX
+	JNZ  copyWord
+	LEAQ 8(R11), SI
+	LEAQ 136(R11), CX
+	TESTQ R9, R9
+	JNZ  change
+	LEAQ 24(R11), SI
+	LEAQ 8(R11), CX
+	TESTL $SA_RESTORER, (CX)
+	JNZ  change
+	ORL  $SA_RESTORER, (CX)
+	MOVQ header_restorer(R8), AX
+	MOVQ AX, 16(R11)
+
+change:
+	// SI is the mask and CX the flags.
+	MOVQ (R11), AX
+	BTRL $SA_RESETHAND, (CX)
+	JCC  2(PC)
+	BTSQ $const_resetsBit, AX
+	MOVQ AX, header_handlers(R8)(DI*8)
+	MOVQ header_front(R8), AX
+	MOVQ AX, (R11)
+	ORL  $(SA_SIGINFO|SA_ONSTACK), (CX)
+	CMPL DI, $SIGTRAP
+	JNE  2(PC)
+	MOVQ $-1, (SI)
+	MOVQ R11, SI
+
+call:
+	TESTQ R9, R9
+	JZ    callKernel
+	CALL  R9
+	MOVL  AX, CX
+	JMP   called
+
+callKernel:
+	// Go returns the result in AX, and the error's number in CX.
+	MOVQ guardFrame_number(R11), AX
+	SYSCALL
+	XORL BX, BX
+	MOVQ AX, CX
+	NEGQ CX
+	JZ   called
+	MOVQ $-1, AX
+
+called:
+	// The program sees its own handler as the old one.
+	MOVQ  SP, R11
+	MOVQ  guardFrame_old(R11), DX
+	TESTL CX, CX
+	JNZ   done
+	TESTQ DX, DX
+	JZ    done
+	MOVQ  guardFrame_front(R11), SI
+	CMPQ  SI, (DX)
+	JNE   done
+	MOVQ  guardFrame_previous(R11), SI
+	MOVQ  SI, (DX)
+
+done:
+	ADDQ $(guardFrame__size|8), SP
+	RET
+
+	QUAD $const_fileMagic // marks the end
