@@ -417,3 +417,22 @@ func FuzzExpression(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkFalseCondition measures what a pass costs the service, the trap included.
+func BenchmarkFalseCondition(b *testing.B) {
+	x, _ := startWorld(b, nil, optimised)
+	for _, c := range [][2]string{
+		{"integer", "n < 0"}, {"float", "f*1.5 < 2.5"}, {"string", `strings.Contains(s, "world")`}, {"any", `box == "sku-2"`},
+		{"error", "err == io.EOF"}, {"map", "byText.m[s] == 7"}, {"getter", `w.GetNext().GetName() == "b"`},
+	} {
+		b.Run(c[0], func(b *testing.B) {
+			id, _ := x.arm(trap.Stop, "main.hot", c[1])
+			b.ResetTimer()
+			x.run(b.N)
+			if faults := x.traps.Faults(id); len(x.fresh()) > 0 || slices.Max(faults[:]) > 0 {
+				b.Error("some passes were not false")
+			}
+			must.Succeed(b, x.traps.Disarm(id))
+		})
+	}
+}

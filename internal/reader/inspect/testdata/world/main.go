@@ -1,5 +1,6 @@
 // World has values of every kind of type. A test adds a file of random expressions over
-// them. The program prints what each one is, then passes probe once for each line of input.
+// them. The program prints what each one is, then passes probe once for each line of input,
+// and hot as often as the line says.
 package main
 
 import (
@@ -8,6 +9,7 @@ import (
 	"math"
 	"os"
 	"reflect"
+	"strconv"
 	"strings"
 )
 
@@ -19,6 +21,11 @@ var cases []arguments
 //go:noinline
 func probe(n int, s string, small int8, f float64, g float32, w *Record, mask uint8, list []int, box any, pair Pair, far uint32) string {
 	return fmt.Sprint(n, s, small, f, g, w.ID, mask, list, box, pair, far)
+}
+
+//go:noinline
+func hot(n int, s string, f float64, w *Record, box any, err error) bool {
+	return n < len(s) && f > 0 && w != nil && box != nil && err != nil
 }
 
 func run(f arguments) (result string) {
@@ -37,6 +44,10 @@ func main() {
 	}
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		run(probe)
+		passes, _ := strconv.Atoi(in.Text())
+		for i := range passes {
+			hot(i, texts[2], 19.99, record, boxes[1], errs[2])
+		}
 		fmt.Println("ok")
 	}
 }
