@@ -11,12 +11,8 @@ import (
 
 // A pass on which a condition has no value is no hit. It is counted under its reason, for the owner.
 
-const (
-	// faultScan is how soon a new reason is noticed. A stub's faults ring no bell.
-	faultScan = 200 * time.Millisecond
-	// faultReport spaces the reports of reasons that are already known.
-	faultReport = 2 * time.Second
-)
+// faultScan is how soon a stub's faults are noticed. They ring no bell.
+const faultScan = 200 * time.Millisecond
 
 type faultCounts = [cond.Faults]uint64
 
@@ -66,14 +62,8 @@ func (l *losses) fail(breakpoint int, reason string) {
 }
 
 func (l *losses) chargeFault(breakpoint int, fault api.Fault) {
-	before := l.counts.Faults[breakpoint]
-	l.counts.Faults[breakpoint] = api.AddFaults(before, fault)
-	if len(l.counts.Faults[breakpoint]) > len(before) {
-		l.charge(breakpoint, 0)
-	} else if !l.faultsDue {
-		l.faultsDue = true
-		time.AfterFunc(faultReport, l.save)
-	}
+	l.counts.Faults[breakpoint] = api.AddFaults(l.counts.Faults[breakpoint], fault)
+	l.charge(breakpoint, 0)
 }
 
 func (l *losses) faultsAt(breakpoint int) []api.Fault {

@@ -28,7 +28,6 @@ type losses struct {
 	due    bool        // counts has changed, and will be saved
 
 	savedFaults map[int][]api.Fault
-	faultsDue   bool // like due, but later
 }
 
 type lossCounts struct {
@@ -108,5 +107,5 @@ func (l *losses) save() {
 		slog.Warn("cannot save the counts of skipped passes, so a restart would lower them", "error", err)
 	}
 	l.saved, l.due = maps.Clone(l.counts.ByBreakpoint), false
-	l.savedFaults, l.faultsDue = maps.Clone(l.counts.Faults), false
+	l.savedFaults = maps.Clone(l.counts.Faults)
 }

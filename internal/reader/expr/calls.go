@@ -126,12 +126,12 @@ func (c *checker) methodCall(e *ast.CallExpr, fun *ast.SelectorExpr) (*node, err
 	if len(e.Args) > 0 {
 		return nil, ErrCall
 	}
-	return c.method(x, fun.Sel.Name, 0)
+	return c.method(x, fun.Sel.Name, nil, 0)
 }
 
-// method works out a call with no arguments from the source of a getter. Like Go, it
+// method works out a call, whose argument may be nil, from the source of a getter. Like Go, it
 // looks among embedded fields, the shallowest first.
-func (c *checker) method(x *node, name string, depth int) (*node, error) {
+func (c *checker) method(x *node, name string, argument *node, depth int) (*node, error) {
 	var interfaces []*node // whose methods are not known
 	for level := []*node{x}; len(level) > 0 && depth < maxNesting; depth++ {
 		var owners, next []*node
@@ -159,7 +159,7 @@ func (c *checker) method(x *node, name string, depth int) (*node, error) {
 			}
 		}
 		if len(owners) == 1 && !slices.ContainsFunc(interfaces, func(x *node) bool { return !slices.Contains(level, x) }) {
-			return c.callGetter(owners[0], name)
+			return c.callGetter(owners[0], name, argument)
 		} else if len(owners) > 0 || len(next) > maxWork {
 			return nil, ErrCall
 		}
@@ -172,7 +172,7 @@ func (c *checker) method(x *node, name string, depth int) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.method(inner, name, depth)
+	return c.method(inner, name, argument, depth)
 }
 
 // methodOf finds a method that a type declares, and reports whether its source is known.
@@ -192,13 +192,13 @@ func (p *Program) methodOf(typ types.Type, name string) (d *Declaration, scope *
 	return d, scope, declared != nil
 }
 
-func (c *checker) callGetter(x *node, name string) (*node, error) {
+func (c *checker) callGetter(x *node, name string, argument *node) (*node, error) {
 	pointer := &node{kind: address, typ: types.NewPointer(x.typ), text: x.text, in: []*node{x}}
 	if is[*types.Pointer](x.typ) {
 		pointer, x = x, throughPointer(x)
 	}
 	d, scope, _ := c.Program.methodOf(x.typ, name)
-	if d.Value == "" {
+	if d.Value == "" || (d.Parameter == "") != (argument == nil) {
 		return nil, ErrCall
 	}
 	if scope.File != nil && scope.File.Unverified {
@@ -209,7 +209,7 @@ func (c *checker) callGetter(x *node, name string) (*node, error) {
 		x = pointer
 	}
 	x = &node{kind: receiver, typ: x.typ, text: x.text, in: []*node{x}}
-	body, err := c.getter(d, scope, map[string]*node{name: x})
+	body, err := c.getter(d, scope, map[string]*node{name: x, d.Parameter: argument})
 	if err != nil {
 		return nil, err
 	}
@@ -221,11 +221,12 @@ func (c *checker) getter(d *Declaration, scope *Scope, bound map[string]*node) (
 	check := func(source string, typ types.Type) (*node, error) {
 		inner, before := c.within(scope, bound), c.values
 		n, err := inner.parsed(source, func(root ast.Expr) (*node, error) { return inner.operand(root, typ) })
-		if err != nil && typ != nil && c.Image != nil && c.values > before { // it may never be reached
-			return &node{kind: failed, typ: typ, err: err}, nil
-		}
 		if err != nil && !errors.Is(err, errNeedsValues) && c.values == before {
-			err = ErrCall
+			err = &Failure{source, ErrCall}
+		}
+		if err != nil && typ != nil && len(d.Guards) > 0 { // it may never be reached
+			c.deferred = true
+			return &node{kind: failed, typ: typ, err: err}, nil
 		}
 		return n, err
 	}

@@ -117,51 +117,6 @@ func (e *Expr) IsAssignable() bool {
 // errNeedsValues says that a type depends on what an interface holds, or on a call's type arguments.
 var errNeedsValues = errors.New("its type is known only when the program gets there")
 
-type kind uint8
-
-const (
-	literal     kind = iota // a constant, or nil of some type
-	local                   // variable
-	global                  // addr
-	function                // addr
-	known                   // value, which checking has already found
-	failed                  // err, if it is ever evaluated
-	field                   // in[0], index
-	deref                   // in[0]
-	address                 // in[0]
-	index                   // in[0][in[1]]
-	slice                   // in[0][in[1]:in[2]:in[3]], where bounds may be nil
-	unary                   // op in[0]
-	operation               // in[0] op in[1]
-	conversion              // in[0]
-	reinterpret             // in[0], as a pointer or an integer
-	assertion               // in[0]
-	call                    // name(in...)
-	composite               // in[i] is part number parts[i]; index is the length
-	choice                  // if in[0] then in[1] else in[2]
-	getter                  // in[1], in which the receiver in[0] may stand many times
-	receiver                // in[0], which is evaluated once and kept in value
-)
-
-// A node is a part of a typed tree.
-type node struct {
-	kind     kind
-	typ      types.Type
-	text     string
-	in       []*node
-	op       token.Token
-	constant constant.Value
-	variable *Variable
-	value    Value
-	addr     uint64
-	index    int
-	parts    []int
-	name     string
-	err      error
-	// doubtful marks an integer constant that may have the type int, or none.
-	doubtful bool
-}
-
 // shared is what all the checkers of one expression have in common.
 type shared struct {
 	expr *Expr
@@ -342,7 +297,8 @@ func (c *checker) rewrite(e ast.Expr) (out ast.Expr, err error) {
 		}
 		out = &ast.UnaryExpr{Op: e.Op, X: part(e.X)}
 	case *ast.BinaryExpr:
-		x, y := part(e.X), ast.Expr(nil)
+		var y ast.Expr
+		x := part(e.X)
 		if e.Op == token.LAND || e.Op == token.LOR {
 			x, y, err = c.logic(e, x, err)
 		} else {

@@ -43,6 +43,8 @@ type Declaration struct {
 	// condition and what is returned if it holds, which come before the Value.
 	Receiver string   `json:"r,omitempty"`
 	Guards   []string `json:"g,omitempty"`
+	// Parameter is that of an error's Is method. No other getter has one.
+	Parameter string `json:"a,omitempty"`
 }
 
 // LocalNames returns a file's imports, and what it declares inside functions.
@@ -102,7 +104,7 @@ func PackageNames(file *ast.File) File {
 		case *ast.GenDecl:
 			names.Declarations = append(names.Declarations, declarations(declaration, func(token.Pos) int { return 0 })...)
 		case *ast.FuncDecl:
-			if declaration.Recv.NumFields() != 1 || declaration.Type.Params.NumFields() != 0 || declaration.Type.Results.NumFields() != 1 {
+			if declaration.Recv.NumFields() != 1 || declaration.Type.Params.NumFields() != map[string]int{"Is": 1}[declaration.Name.Name] || declaration.Type.Results.NumFields() != 1 {
 				continue
 			}
 			d, ok := getterOf(declaration)
@@ -189,6 +191,11 @@ func getterOf(fn *ast.FuncDecl) (d Declaration, ok bool) {
 	}
 	if len(receiver.Names) > 0 {
 		d.Receiver = receiver.Names[0].Name
+	}
+	if params := fn.Type.Params.List; len(params) > 0 {
+		if d.Parameter = "_"; len(params[0].Names) > 0 {
+			d.Parameter = params[0].Names[0].Name
+		}
 	}
 	if isPointer {
 		d.Receiver = "*" + d.Receiver

@@ -10,10 +10,10 @@
 // The files, by job:
 //
 //	the build    program, types, typename, declare
-//	memory       image, value, dynamic, maps, hash
-//	checking     parse, check, names, typeexpr, selector, calls, lower
+//	memory       image, value, dynamic, reflect, maps, hash
+//	checking     parse, check, names, typeexpr, selector, calls, lower, tree
 //	evaluating   eval, operators, convert, library
-//	compiling    condition, compile*
+//	compiling    condition, needs, compile*
 //
 // A Program, and all that is made from it, is for one goroutine at a time.
 package expr

@@ -2,7 +2,6 @@ package expr
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"go/types"
 	"math"
@@ -84,12 +83,15 @@ var libraryGetters = map[string]Declaration{
 	"sync/atomic.Uint64.Load":  stated("*x", "uint64", "x.v"),
 	"sync/atomic.Uintptr.Load": stated("*x", "uintptr", "x.v"),
 	"time.Duration.Seconds":    stated("d", "float64", "float64(d/Second) + float64(d%Second)/1e9"),
+	"syscall.Errno.Is": {Receiver: "e", Parameter: "target", Type: "bool", Value: `(e == EACCES || e == EPERM) && target == "internal/oserror".ErrPermission ||
+		(e == EEXIST || e == ENOTEMPTY) && target == "internal/oserror".ErrExist || e == ENOENT && target == "internal/oserror".ErrNotExist ||
+		(e == ENOSYS || e == ENOTSUP || e == EOPNOTSUPP) && target == "errors".ErrUnsupported`},
 }
 
 // maxErrors bounds the tree that errors.Is searches.
 const maxErrors = 1000
 
-// errorIs is errors.Is. It fails if it meets an Is method, or an Unwrap that is not a getter.
+// errorIs is errors.Is. It fails if it meets an Is or an Unwrap that is not a getter.
 func errorIs(err, target Value, budget *int) (bool, error) {
 	im := err.Image
 	if *budget--; *budget < 0 {
@@ -113,22 +115,27 @@ func errorIs(err, target Value, budget *int) (bool, error) {
 	declares := func(name string) bool {
 		return slices.ContainsFunc(methods, func(m method) bool { return m.name == name })
 	}
-	switch {
-	case failure != nil:
-		return false, failure
-	case declares("Is") && !(linkName(inner.Type) == "syscall.Errno" && types.Identical(inner.Type, wanted.Type)):
-		return false, fmt.Errorf("%s has an Is method: %w", TypeName(inner.Type), ErrCall)
-	case !declares("Unwrap"):
-		return false, nil
+	call := func(name string, argument *node) (Value, error) {
+		c := &checker{Scope: &Scope{Program: im.Program, Image: im}, shared: &shared{expr: &Expr{}}}
+		n, err := c.method(&node{kind: known, typ: inner.Type, value: inner}, name, argument, 0)
+		if err != nil {
+			return Value{}, fmt.Errorf("the %s method of %s: %w", name, TypeName(inner.Type), err)
+		}
+		return im.eval(n)
 	}
-	c := &checker{Scope: &Scope{Program: im.Program, Image: im}, shared: &shared{expr: &Expr{}}}
-	n, failure := c.method(&node{kind: known, typ: inner.Type, value: inner}, "Unwrap", 0)
-	if errors.Is(failure, ErrCall) {
-		return false, fmt.Errorf("the Unwrap method of %s: %w", TypeName(inner.Type), ErrCall)
-	} else if failure != nil {
+	if declares("Is") {
+		answer, failure := call("Is", &node{kind: known, typ: errorType, value: target})
+		if failure != nil {
+			return false, failure
+		}
+		if same, failure := answer.Bool(); same || failure != nil {
+			return same, failure
+		}
+	}
+	if failure != nil || !declares("Unwrap") {
 		return false, failure
 	}
-	wrapped, failure := im.eval(n)
+	wrapped, failure := call("Unwrap", nil)
 	if failure != nil {
 		return false, failure
 	}

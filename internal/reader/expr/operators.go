@@ -159,7 +159,13 @@ func (im *Image) compareMemory(x, y, size uint64) (int, error) {
 	a, b := make([]byte, min(size, piece)), make([]byte, min(size, piece))
 	for done := uint64(0); done < size; done += piece {
 		n := min(size-done, piece)
-		if err := firstError(im.Read(a[:n], x+done), im.Read(b[:n], y+done)); err != nil {
+		err := firstError(im.Read(a[:n], x+done), im.Read(b[:n], y+done))
+		for i := uint64(0); errors.Is(err, ErrNotCaptured) && i < n; i++ { // a copy may end at the first difference
+			if err := firstError(im.Read(a[:1], x+done+i), im.Read(b[:1], y+done+i)); err != nil || a[0] != b[0] {
+				return cmp.Compare(a[0], b[0]), err
+			}
+		}
+		if err != nil {
 			return 0, err
 		}
 		if order := bytes.Compare(a[:n], b[:n]); order != 0 {

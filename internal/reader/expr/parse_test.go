@@ -8,13 +8,13 @@ import (
 
 func TestMessagesSplitAtTheBraceThatEndsAnExpression(t *testing.T) {
 	for message, want := range map[string]string{
-		"plain":                     "[{plain }]",
-		"{{id} {order.ID}!":         "[{{ } {id}  order.ID} {! }]",
-		`{m["}"]} {m[Key{1, 2}]}`:   `[{ m["}"]} {  m[Key{1, 2}]} { }]`,
-		`{x.(*"a/b.v2".T).n}`:       `[{ x.(*"a/b.v2".T).n} { }]`,
-		"a {b":                      "no }",
-		"a {b +}":                   "not a Go expression",
-		"{}":                        "not a Go expression",
+		"plain":                    "[{plain }]",
+		"{{id} {order.ID}!":        "[{{ } {id}  order.ID} {! }]",
+		`{m["}"]} {m[Key{1, 2}]}`:  `[{ m["}"]} {  m[Key{1, 2}]} { }]`,
+		`{x.(*"a/b.v2".T).n}`:      `[{ x.(*"a/b.v2".T).n} { }]`,
+		"a {b":                     "no }",
+		"a {b +}":                  "not a Go expression",
+		"{}":                       "not a Go expression",
 		strings.Repeat("x", 5<<10): "the limit is 4096",
 	} {
 		parts, err := ParseMessage(message)

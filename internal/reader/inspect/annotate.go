@@ -27,15 +27,13 @@ import (
 // and the expressions that getters return.
 //
 // It must run in the program's module, and does nothing to a binary that lull cannot read.
-func Annotate(binary string) error { return annotateIn(".", binary) }
-
-func annotateIn(folder, binary string) error {
+func Annotate(binary string) error {
 	file, err := os.OpenFile(binary, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	sources := sourcesOf(folder, file)
+	sources := sourcesOf(file)
 	if len(sources) == 0 {
 		return nil
 	}
@@ -57,7 +55,7 @@ func annotateIn(folder, binary string) error {
 		}
 	}
 	declared := make(chan map[string][]byte, 1)
-	go func() { declared <- describePackages(folder, file, mainFiles) }()
+	go func() { declared <- describePackages(file, mainFiles) }()
 	go func() { // beside the compression, and in its order
 		var parsers errgroup.Group
 		parsers.SetLimit(runtime.GOMAXPROCS(0))
@@ -105,7 +103,7 @@ type sourceFile struct {
 }
 
 // sourcesOf returns a program's files, by the names that it has for them.
-func sourcesOf(folder string, file *os.File) map[string]sourceFile {
+func sourcesOf(file *os.File) map[string]sourceFile {
 	headers, err := elf.NewFile(file)
 	if err != nil || headers.Section(".debug_info") == nil || headers.Section(".gopclntab") == nil {
 		return nil
@@ -118,7 +116,7 @@ func sourcesOf(folder string, file *os.File) map[string]sourceFile {
 	}
 	runtimeFile, _, _ := table.PCToLine(table.LookupFunc("runtime.main").Entry)
 	libraries := newLibraries(info, runtimeFile)
-	folder, _ = filepath.Abs(folder)
+	folder, _ := os.Getwd()
 	root, module := target.FindModule(filepath.ToSlash(folder))
 	sources, mainFolder := map[string]sourceFile{}, ""
 	if main := table.LookupFunc("main.main"); main != nil {

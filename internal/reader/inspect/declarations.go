@@ -38,7 +38,7 @@ type listedPackage struct {
 
 // describePackages returns the annotations that say what a program's packages declare: their
 // constants, aliases and getters. It has none if the go command cannot list the program.
-func describePackages(folder string, file *os.File, mainFiles []string) map[string][]byte {
+func describePackages(file *os.File, mainFiles []string) map[string][]byte {
 	info, err := buildinfo.Read(file)
 	if err != nil {
 		return nil
@@ -47,7 +47,7 @@ func describePackages(folder string, file *os.File, mainFiles []string) map[stri
 	entries, names := map[string][]byte{}, map[string]string{}
 	var parsers errgroup.Group
 	parsers.SetLimit(runtime.GOMAXPROCS(0))
-	for _, listed := range listPackages(folder, info, mainFiles) {
+	for _, listed := range listPackages(info, mainFiles) {
 		names[listed.ImportPath] = listed.Name
 		parsers.Go(func() error {
 			files := []expr.File{}
@@ -83,9 +83,9 @@ func inFolder(folder, name string) string {
 }
 
 // listPackages asks about a main package and all that it imports, with the build's own settings.
-func listPackages(folder string, info *buildinfo.BuildInfo, mainFiles []string) map[string]listedPackage {
+func listPackages(info *buildinfo.BuildInfo, mainFiles []string) map[string]listedPackage {
 	command := exec.Command("go", "list", "-deps", "-json=ImportPath,Name,Dir,GoFiles,CgoFiles,Module")
-	command.Dir, command.Env = folder, append(os.Environ(), "GOPROXY=off")
+	command.Env = append(os.Environ(), "GOPROXY=off")
 	for _, setting := range info.Settings {
 		if setting.Key == "-tags" || setting.Key == "-race" {
 			command.Args = append(command.Args, setting.Key+"="+setting.Value)

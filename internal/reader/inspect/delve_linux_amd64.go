@@ -84,9 +84,9 @@ func globalsByName(info *proc.BinaryInfo) map[string]globalEntry {
 
 func eachConstant(info *proc.BinaryInfo, visit func(name string, typ entryRef, value int64)) {
 	type constantValue struct {
-		name, fullName string
-		value          int64
-		singleBit      bool
+		_, fullName string
+		value       int64
+		_           bool
 	}
 	for typ, constants := range field(info, "consts").Seq2() {
 		for _, c := range *(*[]constantValue)(constants.Elem().FieldByName("values").Addr().UnsafePointer()) {

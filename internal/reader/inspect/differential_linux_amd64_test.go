@@ -92,7 +92,7 @@ func startWorld(t testing.TB, sources []string, how string) (x *subject, truths 
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	must.Succeed(t, annotateIn(dir, filepath.Join(dir, "world")))
+	annotateBinary(t, dir, filepath.Join(dir, "world"))
 	x = startProgram(t, filepath.Join(dir, "world"), how)
 	for range sources {
 		truths = append(truths, x.answer())
@@ -240,6 +240,9 @@ func TestNeedsCoverEntriesOfLargeMaps(t *testing.T) {
 	sources := []string{
 		"byText.m[byText.keys[2994]]", "byText.m[s]", `byText.m["kk2"]`, "byShort.m[int16(small)][19]", "byWord.m[0].ID", "byPacked.m[Packed{8, -1, 5}]",
 		`len(w.tags["sku-1"])`, "w.GetNext().A + ints[n+1]", "errs[2].(*Fault).Code",
+	}
+	for i := range 100 { // some of which pass other keys with the same control byte
+		sources = append(sources, fmt.Sprintf("byText.m[byText.keys[%d]]", 1000+i), fmt.Sprintf("byPacked.m[byPacked.keys[%d]]", i))
 	}
 	for _, how := range []string{pie, withoutAES} {
 		x, truths := startWorld(t, sources, how)

@@ -24,7 +24,7 @@ func startNames(t *testing.T, annotated bool, flags ...string) *subject {
 	build.Stderr = os.Stderr
 	must.Succeed(t, build.Run())
 	if annotated {
-		must.Succeed(t, annotateIn("testdata/names", path))
+		annotateBinary(t, "testdata/names", path)
 	}
 	return startProgram(t, path, optimised)
 }
@@ -143,7 +143,7 @@ func TestDeclarationsAreRecordedHoweverAProgramIsNamed(t *testing.T) {
 		build := exec.Command("go", slices.Concat(command[:1], []string{"-C", "testdata/names", "-o", path}, command[1:])...)
 		build.Stderr = os.Stderr
 		must.Succeed(t, build.Run())
-		must.Succeed(t, annotateIn("testdata/names", path))
+		annotateBinary(t, "testdata/names", path)
 		archive := must.Get(zip.OpenReader(path))
 		var files []expr.File
 		if !readAnnotation(&archive.Reader, packageEntry("example.test/names/limits"), &files) || len(files) == 0 {

@@ -168,7 +168,7 @@ func (g *grammar) library() {
 	g.leaf("real", "n")
 	g.leaf("string", `"b"`, `"sku"`, `"long "`, "`\\`")
 	g.leaf("any", "boxes[‹#20›]", "boxes[‹#20›]", "boxes[‹#20›]")
-	g.leaf("error", "errs[‹#8›]", "errs[‹#8›]", "io.EOF", "context.Canceled")
+	g.leaf("error", "errs[‹#13›]", "errs[‹#13›]", "errs[‹#13›]", "io.EOF", "context.Canceled")
 	g.leaf("time.Duration", "time.Second")
 	g.leaf("float64", "math.Pi", "float64s[‹#8›]")
 	g.leaf("Pair", "boxes[4].(Pair)")

@@ -56,9 +56,22 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	if len(os.Args) == 3 && os.Args[1] == "annotate" {
+		if err := Annotate(os.Args[2]); err != nil {
+			panic(err)
+		}
+		return
+	}
 	buildDir = must.Get(os.MkdirTemp("", "inspect"))
 	defer os.RemoveAll(buildDir)
 	m.Run()
+}
+
+// annotateBinary runs in a process of its own, since a binary cannot start while a fork of this one has it open.
+func annotateBinary(t testing.TB, module, binary string) {
+	cmd := exec.Command(must.Get(os.Executable()), "annotate", binary)
+	cmd.Dir, cmd.Stderr = module, os.Stderr
+	must.Succeed(t, cmd.Run())
 }
 
 func wantError(t testing.TB, err error, parts ...string) {

@@ -16,7 +16,10 @@ import (
 // arguments are what each expression can see, besides the globals.
 type arguments = func(n int, s string, small int8, f float64, g float32, w *Record, mask uint8, list []int, box any, pair Pair, far uint32) string
 
-var cases []arguments
+var (
+	cases []arguments
+	_     = show[int] // which they call
+)
 
 //go:noinline
 func probe(n int, s string, small int8, f float64, g float32, w *Record, mask uint8, list []int, box any, pair Pair, far uint32) string {

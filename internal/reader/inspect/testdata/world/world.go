@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -64,10 +66,13 @@ type (
 	}
 	Fault struct{ Code int }
 	Cause struct{ Text string }
+	Late  struct{}
 )
 
 func (f *Fault) Error() string { return "fault" }
 func (c Cause) Error() string  { return c.Text }
+func (Late) Error() string     { return "late" }
+func (Late) Is(err error) bool { return err == io.EOF }
 func (l Level) String() string { return "level" }
 
 func (r *Record) GetNext() *Record {
@@ -133,6 +138,7 @@ var (
 	}
 	errs = []error{
 		io.EOF, nil, &Fault{5}, fmt.Errorf("reading: %w", io.EOF), Cause{"b"}, errors.Join(Cause{"b"}, context.Canceled), (*Fault)(nil), Cause{"b"},
+		&fs.PathError{Err: syscall.ENOENT}, fs.ErrNotExist, syscall.EPERM, fs.ErrPermission, Late{},
 	}
 	stringers = []fmt.Stringer{High, patience, nil}
 	contexts  = []context.Context{context.Background(), cancelled(true), cancelled(false), context.WithValue(cancelled(true), Low, 1)}
@@ -206,4 +212,4 @@ func fill() {
 	}
 }
 
-var kept []any
+var kept []any //nolint:unused // see fill
