@@ -28,7 +28,7 @@ func (a *agent) stop(p *pass) {
 	case err != nil:
 		a.skip(p, err.Error())
 		return
-	case !p.isOwn(traced.Chain) || p.test != "" && !a.meetsTest(p):
+	case !p.isOwn(traced.Chain) || !a.judgeOwn(p) || p.test != "" && !a.meetsTest(p):
 		a.dismiss(p)
 		return
 	case a.steps.fleetRuns():

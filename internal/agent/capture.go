@@ -66,7 +66,7 @@ func (a *agent) capture(p *pass) {
 	switch p.record.Goroutine = s.goroutine; {
 	case s.err != nil:
 		a.skip(p, s.err.Error())
-	case !p.isOwn(s.chain), s.reading != nil && !a.accept(p, *s.reading):
+	case !p.isOwn(s.chain), !a.judgeOwn(p), s.reading != nil && !a.accept(p, *s.reading):
 		a.dismiss(p)
 	case key.logs:
 		a.unread.add(p, hostapi.Pass{Part: s.stack[0], Test: p.test, Log: p.intent.Log})

@@ -74,7 +74,7 @@ func (a *agent) handle(p *pass) {
 	case p.plan == nil && p.intent.Condition != "": // so there is no telling whether the process has tested all of it
 		p.test = p.intent.Condition
 		a.skip(p, "its process had gone")
-	case p.test == "" && !a.judge(p.parkedHit, p.intent, &p.record):
+	case p.test == "" && !p.intent.Mine && !a.judge(p.parkedHit, p.intent, &p.record):
 		a.dismiss(p)
 	case p.member.local == nil:
 		a.skip(p, "its process had gone")
@@ -117,7 +117,11 @@ func (a *agent) dismiss(p *pass) {
 
 // skip lists a hit that was not read. A pass whose condition was not tested is not known to be one.
 func (a *agent) skip(p *pass, why string) {
-	if p.release(); p.test == "" {
+	if p.release(); !a.judgeOwn(p) {
+		a.dismiss(p)
+		return
+	}
+	if p.test == "" {
 		p.record.Skipped, p.record.Note = true, "not read: "+why
 		a.list(p)
 		return

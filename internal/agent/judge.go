@@ -26,7 +26,7 @@ func (a *agent) countSpec(id int, intent hostapi.Intent) counts.Spec {
 }
 
 // counterFor returns the counter in which a member counts a breakpoint's passes, or nil.
-// It cannot if some of the condition is tested afterwards.
+// It cannot if some of the condition, or whose request it is, is tested afterwards.
 func (a *agent) counterFor(id int, intent hostapi.Intent, plan *hostapi.Plan) (*trap.Counter, error) {
 	if !intent.Counts() {
 		return nil, nil
@@ -35,7 +35,7 @@ func (a *agent) counterFor(id int, intent hostapi.Intent, plan *hostapi.Plan) (*
 	if err != nil {
 		return nil, err
 	}
-	if count.Arm(); plan.AgentTests {
+	if count.Arm(); plan.AgentTests || intent.Mine {
 		return nil, nil
 	}
 	return count.Counter, nil
@@ -77,6 +77,12 @@ func (a *agent) judge(p *parkedHit, intent hostapi.Intent, record *hostapi.HitRe
 	}
 	record.Waits = hitlog.Place{Key: spec.Key, Times: spec.Times, Epoch: count.Epoch.Load(), Pass: pass}
 	return a.decide(count, record)
+}
+
+// judgeOwn is judge for a pass of a breakpoint with --mine, which counts only once
+// its request is known not to be another's.
+func (a *agent) judgeOwn(p *pass) bool {
+	return !p.intent.Mine || p.test != "" || a.judge(p.parkedHit, p.intent, &p.record)
 }
 
 // decide gives a record its verdict if there is one, and reports whether it may be a hit.

@@ -1,0 +1,71 @@
+package release
+
+import (
+	"flag"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/fleettest"
+)
+
+var previous = flag.String("previous", "", "a binary of the last release, for TestUpgradeStrandsNoHitOrTrap")
+
+func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
+	if *previous == "" {
+		t.Skip("it needs -previous")
+	}
+	t.Parallel()
+	old := newDesk(t, *previous)
+	next := old.with("v9.0.0")
+	shop := old.buildShop()
+	coordinator, ticket := old.startCoordinator()
+	watchdog := old.start("host", "agent", "--join", ticket)
+	var services []*fleettest.Process
+	for _, service := range []string{"pricing", "checkout"} {
+		services = append(services, old.start("host", "run", "--group", service, "--", shop, service, filepath.Clean(old.dir)))
+		old.addressOf(service)
+	}
+	order := func() {
+		response := rig.Must(http.Get("http://" + old.addressOf("checkout") + "/?quantity=6"))
+		defer response.Body.Close()
+		rig.Must(io.Copy(io.Discard, response.Body))
+	}
+	old.user("admin").Do("break", "pricing", "main.quote", "--capture")
+	old.user("admin").Do("break", "pricing", "main.quote", "--log", "passed", "--hit-count", "% 2")
+	order()
+	rig.Until(t, "the first hit is listed", func() bool { return len(rig.Ask[api.HitList](old.user("admin"), "hits").Hits) == 1 })
+	agent := rig.Must(proc.Identify(rig.Ask[api.Status](old.user("admin"), "status").Hosts[0].AgentPID))
+	rig.Check(t, syscall.Kill(watchdog.Pid, syscall.SIGKILL))
+	rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
+	for range 5 {
+		order()
+	}
+	fleettest.Stop(coordinator)
+
+	next.start("admin", "coordinator")
+	next.start("host", "agent")
+	admin := next.user("admin")
+	next.await("the services are told to restart", func(s api.Status) bool {
+		return len(s.Processes) == 2 && !slices.ContainsFunc(s.Processes, func(p api.Process) bool { return !strings.Contains(p.Note, "restart it") })
+	})
+	rig.Until(t, "the unread hits are listed", func() bool { return len(rig.Ask[api.HitList](admin, "hits").Hits) == 6+3 })
+	order()
+	admin.Do("pause")
+	admin.Do("continue")
+	for _, b := range rig.Ask[api.BreakpointList](admin, "breakpoints").Breakpoints {
+		if b.Armed != 0 || len(b.Unarmed) != 1 || b.Hits != 6/b.ID {
+			t.Errorf("got %+v", b)
+		}
+	}
+	if slices.ContainsFunc(services, hasExited) {
+		t.Error("a service has exited")
+	}
+}
