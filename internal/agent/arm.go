@@ -134,7 +134,7 @@ func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
 		return changed
 	}
 	for _, id := range m.traps.Armed() {
-		if _, keep := wanted[int(id)]; keep || isStep(id) || id == ownTrap {
+		if _, keep := wanted[int(id)]; keep || isStep(id) || id == ownTrap || id == pluginTrap {
 			continue
 		}
 		if err := m.traps.Disarm(id); err != nil && !errors.Is(err, trap.ErrExited) {
@@ -185,7 +185,7 @@ func (m *member) setSite(id int, s site) {
 func (m *member) breakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {
 	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places)}
 	for i := range breakpoint.Places {
-		breakpoint.Places[i].PC += m.local.Bias()
+		breakpoint.Places[i].PC = m.local.ToProcess(breakpoint.Places[i].PC)
 	}
 	if intent.Mine {
 		breakpoint.Owner = token.TagOf(intent.Owner)

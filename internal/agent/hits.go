@@ -25,6 +25,10 @@ type pass struct {
 
 // dispatch starts on a hit. It must not wait, since all rings wait for it.
 func (a *agent) dispatch(m *member, hit trap.Hit) {
+	if hit.Breakpoint == pluginTrap {
+		a.armPlugin(m, hit)
+		return
+	}
 	if isStep(hit.Breakpoint) {
 		a.dispatchStep(m, hit)
 		return
@@ -64,7 +68,7 @@ const (
 // handle sees a pass through: its condition, its thread, its record.
 func (a *agent) handle(p *pass) {
 	if p.record = a.describe(p.parkedHit, p.intent, p.plan); p.plan != nil {
-		place := p.PC - p.member.local.Bias()
+		place := p.member.local.ToFile(p.PC)
 		p.test, p.needs = p.plan.Tests[place], p.plan.Needs[place]
 		if sure := p.plan.Sure[place]; sure != nil && p.Outcome.Parks() && p.member.local.Holds(p.Hit, sure) {
 			p.test = ""

@@ -127,6 +127,7 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 	}
 	m.armStepEntry()
 	m.armOwnTrap()
+	a.watchPlugins(m)
 	serial := m.listedIn
 	if a.arm(m) {
 		serial = a.uplink.inventoryChanged()

@@ -32,13 +32,14 @@ type member struct {
 	copier func() (*copier.Process, error) // nil if local is
 	reader *inspect.Process                // nil if it cannot be read; Note then says why
 
-	starting  atomic.Bool // still at its exec stop
-	listedIn  uint64      // the serial of an inventory that has it
-	exited    atomic.Bool
-	sandboxed atomic.Pointer[string] // what its seccomp filters keep on real time
-	unstopped atomic.Pointer[string] // why the latest pause could not stop it
-	unwatch   func()                 // stops waiting for its exit
-	ring      ringProgress
+	starting      atomic.Bool // still at its exec stop
+	listedIn      uint64      // the serial of an inventory that has it
+	exited        atomic.Bool
+	sandboxed     atomic.Pointer[string] // what its seccomp filters keep on real time
+	unstopped     atomic.Pointer[string] // why the latest pause could not stop it
+	pluginProblem atomic.Pointer[string] // why one cannot be read
+	unwatch       func()                 // stops waiting for its exit
+	ring          ringProgress
 
 	// Guarded by agent.freezing.
 	stills int  // see holdStill
@@ -63,7 +64,7 @@ func (a *agent) openReader(m *member) {
 	}
 	local.Depth = func(hit trap.Hit) int {
 		if s, _ := m.site(int(hit.Breakpoint)); s.plan != nil {
-			return s.plan.Depths[hit.PC-local.Bias()]
+			return s.plan.Depths[local.ToFile(hit.PC)]
 		}
 		return 0
 	}
@@ -207,6 +208,7 @@ func (a *agent) adoptMembers() error {
 		}
 		a.openReader(m)
 		m.armStepEntry()
+		a.watchPlugins(m)
 		if err := a.addMember(m); err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ func (a *agent) makePlans(m *member, goals []hostapi.Goal) ([]hostapi.Plan, erro
 	_ = a.uplink.await(joining, func() bool { return a.uplink.client != nil })
 	var plans []hostapi.Plan
 	for i, goal := range goals {
-		plan, err := a.askForPlan(hostapi.PlanRequest{Process: m.Process, Goal: goal})
+		plan, err := a.askForPlan(hostapi.PlanRequest{Process: m.describe(), Goal: goal})
 		if err != nil {
 			rest, err := a.planAlone(m, goals[i:])
 			return append(plans, rest...), err
@@ -89,7 +89,7 @@ func (a *agent) planAlone(m *member, goals []hostapi.Goal) (plans []hostapi.Plan
 // in case the coordinator loses its own.
 func (a *agent) getBuild(_ context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
 	for _, m := range a.members.living() {
-		if m.Build != string(request.Build) {
+		if m.describe().Build != string(request.Build) {
 			continue
 		}
 		file, err := m.local.OpenBinary()
@@ -133,7 +133,7 @@ func (a *agent) keepBuild(p *target.Local) {
 		slog.Info("cannot keep a copy of a build", "error", err)
 	}
 	a.builds.Prune(keptBuildBytes, func(id target.BuildID) bool {
-		return a.members.find(func(m *member) bool { return m.Build == string(id) }) != nil
+		return a.members.find(func(m *member) bool { return m.describe().Build == string(id) }) != nil
 	})
 	a.listBuilds()
 }

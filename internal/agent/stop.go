@@ -103,6 +103,12 @@ func (a *agent) freezeProcesses(pids ...int) bool {
 // describe returns a member as the status shows it.
 func (m *member) describe() api.Process {
 	p := m.Process
+	if m.local != nil { // its plugins change it
+		p.Build = string(m.local.Identity().Build)
+	}
+	if problem := m.pluginProblem.Load(); problem != nil {
+		p.Warning = *problem
+	}
 	if warning := m.sandboxed.Load(); warning != nil {
 		p.Warning = *warning
 	}

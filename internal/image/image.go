@@ -30,6 +30,8 @@ type Image struct {
 	Build string `cbor:"1,keyasint"`
 	// Entry is where the process had the executable's entry point, which gives its load address.
 	Entry uint64 `cbor:"2,keyasint"`
+	// Plugins has the bias of each plugin in the build.
+	Plugins []uint64 `cbor:"20,keyasint,omitempty"`
 	// Thread is the thread at a breakpoint. It is nil for a caller, whose goroutines all wait.
 	Thread *Thread `cbor:"3,keyasint,omitempty"`
 	// Goroutine is the id of the first of the request's goroutines, which Chain lists.

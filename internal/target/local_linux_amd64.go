@@ -30,6 +30,7 @@ type Local struct {
 
 	identity Identity
 	program  program
+	plugins  atomic.Pointer[loadout] // nil until it has any
 	changes  atomic.Uint64
 	pid      int
 	memory   *os.File // /proc/PID/mem, which stays with this run even if the pid is reused
@@ -39,7 +40,8 @@ type Local struct {
 // A program is what is known of a binary without its debug information.
 type program struct {
 	id          BuildID
-	entry       uint64
+	entry, end  uint64
+	dynamic     uint64 // where its dynamic section is, if it has one
 	callRecords uint64 // zero unless it was built by lull build
 	notWoven    error
 }
@@ -56,6 +58,11 @@ func readProgram(file io.ReaderAt) (p program, err error) {
 	}
 	woven, notWoven := token.Locate(headers)
 	p.entry, p.callRecords, p.notWoven = headers.Entry, woven.Core, notWoven
+	for _, segment := range headers.Progs {
+		if p.end = max(p.end, segment.Vaddr+segment.Memsz); segment.Type == elf.PT_DYNAMIC {
+			p.dynamic = segment.Vaddr
+		}
+	}
 	return p, nil
 }
 
@@ -105,9 +112,15 @@ func exitError(err error) error {
 func (p *Local) Close() { p.memory.Close() }
 
 // Identity implements Process.
-func (p *Local) Identity() Identity { return p.identity }
+func (p *Local) Identity() Identity {
+	identity := p.identity
+	if loaded := p.plugins.Load(); loaded != nil {
+		identity.Build, identity.Plugins = loaded.id, loaded.biases
+	}
+	return identity
+}
 
-// Bias is what the process adds to the addresses of its binary's file.
+// Bias is what the process adds to the addresses of its executable's file.
 func (p *Local) Bias() uint64 { return p.identity.Entry - p.program.entry }
 
 // CallRecords reads the process's caller context through some view of its memory.
@@ -128,8 +141,15 @@ func (p *Local) Moment() (number uint64, frozen bool) {
 // Changed ends the moment, after a write.
 func (p *Local) Changed() { p.changes.Add(1) }
 
-// OpenBinary opens the file that the process runs.
+// OpenBinary opens the file of the process's build.
 func (p *Local) OpenBinary() (*os.File, error) {
+	if loaded := p.plugins.Load(); loaded != nil {
+		return os.Open(proc.Path(os.Getpid(), fmt.Sprint("fd/", loaded.file.Fd())))
+	}
+	return p.openExecutable()
+}
+
+func (p *Local) openExecutable() (*os.File, error) {
 	exe, err := os.Open(proc.Path(p.pid, "exe"))
 	if err != nil {
 		return nil, exitError(err)

@@ -49,6 +49,8 @@ type Identity struct {
 	Build       BuildID `json:"build"`
 	// Entry is the address of the program's entry point, which tells where it was loaded.
 	Entry uint64 `json:"entry"`
+	// Plugins has the bias of each plugin in the build.
+	Plugins []uint64 `json:"plugins,omitempty"`
 }
 
 // A Range is some of a process's memory.

@@ -6,11 +6,12 @@ import "lull.example/lull/internal/inject/trap"
 // It has no memory, and the addresses of the binary's file.
 type Unloaded struct {
 	Entry      uint64 // as the file gives it
+	Plugins    []uint64
 	FindSource func(SourceQuery) (string, error)
 }
 
 // Identity implements Process.
-func (u Unloaded) Identity() Identity { return Identity{Entry: u.Entry} }
+func (u Unloaded) Identity() Identity { return Identity{Entry: u.Entry, Plugins: u.Plugins} }
 
 // ReadAt implements Process.
 func (Unloaded) ReadAt([]byte, int64) (int, error) { return 0, ErrNotCaptured }

@@ -13,7 +13,7 @@ const moduleBytes = 640
 // finish copies what the stacks reach. If the process is still as it was, it then reads all that again.
 func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
 	if m.Thread != nil {
-		machine := cond.Machine{Memory: keeper{c}, Bias: c.bias}
+		machine := cond.Machine{Memory: keeper{c}, Bias: c.bias, Plugins: c.mem.Identity().Plugins}
 		copy(machine.Registers[:], m.Thread.General[:])
 		machine.Registers[cond.G] = m.Thread.G
 		for _, global := range options.Needs.Find(machine) {
@@ -48,7 +48,8 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
 		m.Stacks = append(m.Stacks, s.addr)
 	}
 	c.assemble(m)
-	m.Build, m.Entry, m.Running = string(c.mem.Identity().Build), c.entry+c.bias, !options.Frozen
+	identity := c.mem.Identity()
+	m.Build, m.Entry, m.Plugins, m.Running = string(identity.Build), identity.Entry, identity.Plugins, !options.Frozen
 }
 
 func (c *copying) addGlobal(global image.Global) {

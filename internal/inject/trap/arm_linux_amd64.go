@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"os"
 	"sync/atomic"
 
@@ -106,7 +107,8 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 		return err
 	}
 	for _, place := range b.Places {
-		site, err := p.siteFor(program, place.PC)
+		code := p.readerOf(place.PC, program)
+		site, err := p.siteFor(code, place.PC)
 		if place.Optional && errors.As(err, new(*RefusedError)) {
 			continue
 		}
@@ -117,13 +119,13 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 			continue
 		}
 		if _, old, n := p.find(site, b.ID); old == nil && n >= MaxSharers {
-			return program.last.refuse(place.PC, fmt.Sprintf("it has %d breakpoints already", n))
+			return code.last.refuse(place.PC, fmt.Sprintf("it has %d breakpoints already", n))
 		}
-		code, err := cond.Compile(cmp.Or(both(filter, place.Condition), cond.Const(1)), program.bias)
+		condition, err := cond.Compile(cmp.Or(both(filter, place.Condition), cond.Const(1)), program.bias, p.pluginBiases()...)
 		if err != nil {
 			return err
 		}
-		at, err := p.newTrigger(code)
+		at, err := p.newTrigger(condition)
 		if err != nil {
 			return err
 		}
@@ -135,6 +137,9 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 
 func (p *Process) describe(t *trigger, b Breakpoint) {
 	t.id, t.mode, t.holdsReply = b.ID, uint8(b.Mode), b.HoldsReply
+	if t.waits = 1; b.Patient {
+		t.waits = math.MaxUint8
+	}
 	if b.Counter != nil {
 		t.counter, t.epoch = p.header.counters+b.Counter.at, b.Counter.Epoch.Load()
 	}

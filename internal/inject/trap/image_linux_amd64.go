@@ -18,17 +18,18 @@ import (
 // An image is what traps need to know of one build. Its addresses are the
 // file's: a process adds its load bias. It holds no names, to stay small.
 type image struct {
-	entry              uint64
-	text               elf.SectionHeader
-	sigtramp           uint64
-	gAt                int64  // where a thread keeps its g, from its FS base
-	stepEntry          uint64 // token.StepFunction, or 0
-	ownTrap            uint64 // the trap that runtime.Breakpoint executes, or 0
-	guarded            []guarded
-	beforeFork         []uint64 // the hooks that block signals for a fork
-	fipsStart, fipsEnd uint64
-	functions          []symbol // by address; one function may have several names
-	namesStart         int64    // the string table's offset in the file
+	entry                  uint64
+	text                   elf.SectionHeader
+	sigtramp               uint64
+	gAt                    int64  // where a thread keeps its g, from its FS base
+	stepEntry              uint64 // token.StepFunction, or 0
+	ownTrap                uint64 // the trap that runtime.Breakpoint executes, or 0
+	guarded                []guarded
+	pluginOpen, pluginInit uint64   // see PluginLoaded
+	beforeFork             []uint64 // the hooks that block signals for a fork
+	fipsStart, fipsEnd     uint64
+	functions              []symbol // by address; one function may have several names
+	namesStart             int64    // the string table's offset in the file
 
 	forkCode memo.Cache[map[uint64]bool] // see runsInFork
 }
@@ -84,6 +85,10 @@ func readImage(exe io.ReaderAt) (*image, error) {
 			img.ownTrap = s.Value
 		case table.IsNamed(s, "syscall.runtime_BeforeFork"), table.IsNamed(s, "syscall.runtime_BeforeFork.abi0"):
 			img.beforeFork = append(img.beforeFork, s.Value)
+		case table.IsNamed(s, "plugin.open"):
+			img.pluginOpen = s.Value
+		case table.IsNamed(s, "plugin.lastmoduleinit"):
+			img.pluginInit = s.Value
 		case table.IsNamed(s, "go:textfipsstart"):
 			img.fipsStart = s.Value
 		case table.IsNamed(s, "go:textfipsend"):

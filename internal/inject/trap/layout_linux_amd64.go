@@ -105,6 +105,7 @@ type trigger struct {
 	size       uint32 // of its block of the heap
 	mode       uint8
 	holdsReply bool
+	waits      uint8        // park limits, with no hold
 	postponed  atomic.Int64 // until when it does not park without a hold
 	counter    uint64       // an address, or 0
 	epoch      uint64       // of the counter, which may be put to another use

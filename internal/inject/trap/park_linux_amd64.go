@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"lull.example/lull/internal/base/futex"
 	"lull.example/lull/internal/base/proc"
@@ -38,14 +39,17 @@ func (p *Process) IsParked(hit Hit) bool {
 
 // Extend makes a thread that waits with no hold wait for one more park limit, as
 // the agent has begun to read it. It reports whether the thread was still parked.
-func (p *Process) Extend(hit Hit) bool {
+func (p *Process) Extend(hit Hit) bool { return p.ExtendBy(hit, 0) }
+
+// ExtendBy is Extend for a time, if that is longer.
+func (p *Process) ExtendBy(hit Hit, wait time.Duration) bool {
 	if !p.use() {
 		return false
 	}
 	defer p.done()
 	slot := p.parkOf(hit)
 	if slot != nil {
-		slot.extra.Store(p.header.parkLimit.Load())
+		slot.extra.Store(max(int64(wait), p.header.parkLimit.Load()))
 	}
 	return slot != nil
 }

@@ -40,7 +40,8 @@ type Process struct {
 	armed        map[uint32][]*site // each breakpoint's sites
 	heap         allocator
 	trappedPage  map[uint64][]*site // each page's sites
-	lastFunction *function          // steps arm one function again and again
+	plugins      []*codeReader
+	lastFunction *function // steps arm one function again and again
 
 	releasing sync.Mutex
 	released  map[uint32]releases // by park slot

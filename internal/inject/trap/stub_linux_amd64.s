@@ -420,7 +420,8 @@ noHold:
 	CMPQ   AX, header_debtEnd(R12)
 	JLT    parks
 	MOVL   $const_Parked, DI
-	MOVB   $1, frame_waits(BP)
+	MOVB   trigger_waits(R14), AX
+	ORB    AX, frame_waits(BP)
 
 parks:
 	INCL frame_parkers(BP)
@@ -490,10 +491,9 @@ tookPark:
 
 	CMPL frame_parkName(BP), $0
 	JEQ  ringAndResume
-	MOVQ frame_now(BP), AX
-	CMPB frame_waits(BP), $0
-	JEQ  2(PC)
-	ADDQ header_parkLimit(R12), AX
+	MOVBQZX frame_waits(BP), AX
+	IMULQ header_parkLimit(R12), AX
+	ADDQ frame_now(BP), AX
 	MOVQ AX, frame_deadline(BP)
 	CMPB frame_holds(BP), $0
 	JEQ  ringBell

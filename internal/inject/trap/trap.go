@@ -78,6 +78,8 @@ type Breakpoint struct {
 	// HoldsReply makes a thread that is copied also delay the reply to its request,
 	// as token.Process.HoldReply does, so that a late agent still finds the callers.
 	HoldsReply bool
+	// Patient makes a Capture wait 255 park limits, for a hit that is rare and must not be missed.
+	Patient bool
 }
 
 // A Place is the address of an instruction in the running process.

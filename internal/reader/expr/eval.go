@@ -105,9 +105,9 @@ func (im *Image) apply(n *node, in []Value) (Value, error) {
 	case local:
 		return n.variable.Value()
 	case global:
-		return im.At(n.typ, n.addr+im.shift), nil
+		return im.At(n.typ, im.toProcess(n.addr)), nil
 	case function:
-		return im.Words(n.typ, im.Words(uintptrType, n.addr+im.shift).Addr), nil
+		return im.Words(n.typ, im.Words(uintptrType, im.toProcess(n.addr)).Addr), nil
 	case known:
 		return n.value, nil
 	case receiver:

@@ -23,7 +23,8 @@ func (p *Program) Seeds() keyhash.Seeds {
 }
 
 func (im *Image) newHasher() (*hasher, error) {
-	h, err := keyhash.New(im.Seeds(), im.shift, im.Read)
+	_, inRuntime := im.build.Global("runtime.firstmoduledata")
+	h, err := keyhash.New(im.Seeds(), im.toProcess(inRuntime)-inRuntime, im.Read)
 	return &hasher{h, im}, err
 }
 

@@ -42,8 +42,8 @@ func IsTemporary(addr uint64) bool { return addr>>48 == temporaryBase>>48 }
 // expressions over it.
 type Image struct {
 	*Program
-	memory Memory
-	shift  uint64
+	memory    Memory
+	toProcess func(uint64) uint64
 
 	temporaries [][]byte
 	spent       uint64
@@ -58,9 +58,9 @@ type hole struct {
 	why        error
 }
 
-// NewImage takes the distance from a symbol's address to the process's.
-func NewImage(program *Program, memory Memory, shift uint64) *Image {
-	return &Image{Program: program, memory: memory, shift: shift, invented: map[uint64]types.Type{}}
+// NewImage takes the conversion of a symbol's address to the process's.
+func NewImage(program *Program, memory Memory, toProcess func(uint64) uint64) *Image {
+	return &Image{Program: program, memory: memory, toProcess: toProcess, invented: map[uint64]types.Type{}}
 }
 
 // At is the value at an address.
@@ -181,7 +181,7 @@ func (im *Image) member(addr uint64, typeName, field string) (uint64, error) {
 func (im *Image) Global(names ...string) (Value, error) {
 	for _, name := range names {
 		if typ, addr := im.build.Global(name); typ != nil {
-			return im.At(im.TypeOf(typ), addr+im.shift), nil
+			return im.At(im.TypeOf(typ), im.toProcess(addr)), nil
 		}
 	}
 	return Value{}, fmt.Errorf("the build has no variable %s", names[0])

@@ -18,7 +18,7 @@ type Build interface {
 	// Source returns what a package's files declare at their top level.
 	Source(path string) []File
 	Global(name string) (typ godwarf.Type, addr uint64)
-	// Linked returns the address that the executable's file has for a symbol's, unless that is a plugin's.
+	// Linked returns the address that the build's file has for a symbol's: see cond.Locate.
 	Linked(addr uint64) (uint64, bool)
 	// Constant finds an integer constant. The DWARF has no others, and calls untyped ones int.
 	Constant(name string) (typ godwarf.Type, value int64)

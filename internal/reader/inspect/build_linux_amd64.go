@@ -86,6 +86,9 @@ func (x *index) Global(name string) (godwarf.Type, uint64) {
 }
 
 func (x *index) Linked(addr uint64) (uint64, bool) {
+	if plugin := x.exe.at(addr); plugin != x.exe {
+		return addr - pieBias, true
+	}
 	return addr - x.exe.bias, x.exe.image.contains(addr) || addr == x.exe.image.end
 }
 

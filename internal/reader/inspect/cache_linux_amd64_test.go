@@ -76,7 +76,7 @@ func TestConstantsAreAsTheProcessHasThem(t *testing.T) {
 			const size = 61 // so that reads begin and end inside words
 			for addr := segment.start; addr+size < segment.end && !x.build.code.contains(addr); addr += 5 * size {
 				got, want := make([]byte, size), make([]byte, size)
-				if x.build.readConstant(got, addr, x.shift) {
+				if x.build.readConstant(got, addr, x.relocation) {
 					must.Get(x.file.ReadAt(want, int64(x.toProcess(addr))))
 					if compared++; string(got) != string(want) {
 						t.Fatalf("at %#x: got %x, want %x", addr, got, want)

@@ -45,13 +45,13 @@ func (e *executable) readFixups(headers *elf.File) (fixups []fixup) {
 }
 
 func (e *executable) isConstant(addr uint64) bool {
-	return slices.ContainsFunc(e.constant, func(s constantSegment) bool { return s.contains(addr) })
+	return slices.ContainsFunc(e.at(addr).constant, func(s constantSegment) bool { return s.contains(addr) })
 }
 
-// readConstant reads bytes as a process has them whose addresses are shifted from
-// the symbols'. It reports false if the binary does not have them all.
-func (e *executable) readConstant(buf []byte, addr, shift uint64) bool {
-	if !e.image.contains(addr) {
+// readConstant reads bytes as a process has them, given its relocation.
+// It reports false if the binary does not have them all.
+func (e *executable) readConstant(buf []byte, addr uint64, process relocation) bool {
+	if e = e.at(addr); !e.image.contains(addr) {
 		return false
 	}
 	i := slices.IndexFunc(e.constant, func(s constantSegment) bool { return s.contains(addr) })
@@ -69,7 +69,7 @@ func (e *executable) readConstant(buf []byte, addr, shift uint64) bool {
 			return false
 		}
 		var word [wordSize]byte
-		binary.LittleEndian.PutUint64(word[:], f.value+shift)
+		binary.LittleEndian.PutUint64(word[:], process.toProcess(f.value))
 		start := max(f.addr, addr)
 		copy(buf[start-addr:], word[start-f.addr:])
 	}

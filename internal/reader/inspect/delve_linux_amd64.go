@@ -137,6 +137,9 @@ func lineSearches(table *line.DebugLineInfo) map[uint64]*line.StateMachine {
 	return exposed(field(table, "lastMachineCache")).Interface().(map[uint64]*line.StateMachine)
 }
 
+// imageIndexOf is 0 for a function of the executable, and counts from 1 for a plugin's.
+func imageIndexOf(fn *proc.Function) int { return int(field(fn, "cu", "image", "index").Int()) }
+
 // instanceOf tells apart the inlined copies of a function.
 func instanceOf(fn *proc.Function) dwarf.Offset { return dwarf.Offset(field(fn, "offset").Uint()) }
 
@@ -147,16 +150,12 @@ func isOptimised(fn *proc.Function) bool {
 	return field(fn, "cu", "optimized").Uint()&optimisedFlag != 0
 }
 
-func dwarfOf(info *proc.BinaryInfo) *dwarf.Data {
-	return (*dwarf.Data)(field(info.Images[0], "dwarf").UnsafePointer())
-}
-
 // locationListsOf returns nil unless the DWARF is version 5.
-func locationListsOf(info *proc.BinaryInfo) []byte {
-	if field(info.Images[0], "loclist5").IsNil() {
+func locationListsOf(image *proc.Image) []byte {
+	if field(image, "loclist5").IsNil() {
 		return nil
 	}
-	return field(info.Images[0], "loclist5", "data").Bytes()
+	return field(image, "loclist5", "data").Bytes()
 }
 
 // framesAroundLoop returns the frames of the functions and loop bodies around the
@@ -171,8 +170,8 @@ func framesAroundLoop(scope *proc.EvalScope) (frames []proc.Stackframe) {
 }
 
 // unitsWith returns the entries of the compile units whose line tables name a file.
-func unitsWith(info *proc.BinaryInfo, file string) (units []*dwarf.Entry) {
-	for _, unit := range field(info.Images[0], "compileUnits").Seq2() {
+func unitsWith(image *proc.Image, file string) (units []*dwarf.Entry) {
+	for _, unit := range field(image, "compileUnits").Seq2() {
 		if table := (*line.DebugLineInfo)(unit.Elem().FieldByName("lineInfo").UnsafePointer()); table != nil && table.Lookup[file] != nil {
 			units = append(units, (*dwarf.Entry)(unit.Elem().FieldByName("entry").UnsafePointer()))
 		}

@@ -220,7 +220,7 @@ func (r recorder) ReadAt(buf []byte, addr int64) (int, error) {
 // spellPartly is spellValue with some memory missing.
 func (x *subject) spellPartly(place api.Place, source string, lacks func(s *scope, addr uint64) bool) (string, error) {
 	return x.spellIn(place, source, func(s *scope) {
-		s.im = expr.NewImage(s.symbols.programFor(s.process), partialMemory{s.mem, func(addr uint64) bool { return lacks(s, addr) }}, s.mem.shift)
+		s.im = expr.NewImage(s.symbols.programFor(s.process), partialMemory{s.mem, func(addr uint64) bool { return lacks(s, addr) }}, s.mem.toProcess)
 	})
 }
 

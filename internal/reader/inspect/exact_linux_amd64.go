@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,13 +25,13 @@ const maxTried = 12
 
 // placeLine returns the sites of a line or, failing that, of its nearest companion.
 func (f finder) placeLine(file string, line int) (placement, error) {
-	sites, err := f.lineSites(file, line)
+	sites, err := f.exactSites(file, line)
 	if !errors.As(err, new(*inexactError)) {
 		return placement{sites: sites}, err
 	}
 	name, companions := path.Base(file), f.source(file).companions(line)
 	for _, other := range companions[:min(len(companions), maxTried)] {
-		if sites, errOther := f.lineSites(file, other); errOther == nil {
+		if sites, errOther := f.exactSites(file, other); errOther == nil {
 			return placement{sites: sites, note: fmt.Sprintf("%s:%d %v, so the breakpoint is on line %d, which runs just as often", name, line, err, other)}, nil
 		}
 	}
@@ -48,15 +49,19 @@ func (f finder) placeLine(file string, line int) (placement, error) {
 	return placement{}, fmt.Errorf("%s:%d %w%s", name, line, err, advice)
 }
 
+func (f finder) exactSites(file string, line int) ([]site, error) {
+	return f.inEachModule(func(in finder) ([]site, error) { return in.lineSites(file, line) })
+}
+
 // nearestExact returns a line near another that can have a breakpoint, or zero.
 func (f finder) nearestExact(file string, line int) int {
 	distance := func(n int) int { return max(2*(n-line), 2*(line-n)+1) }
-	lines := slices.SortedFunc(maps.Keys(f.rowsIn(file)), func(a, b int) int { return distance(a) - distance(b) })
+	lines := slices.SortedFunc(maps.Keys(f.moduleWith(file).rowsIn(file)), func(a, b int) int { return distance(a) - distance(b) })
 	if guard := f.source(file).guardOf(line); guard != 0 {
 		lines = slices.Insert(lines, 0, guard)
 	}
 	for _, other := range lines[:min(len(lines), maxTried)] {
-		if _, err := f.lineSites(file, other); err == nil {
+		if _, err := f.exactSites(file, other); err == nil {
 			return other
 		}
 	}
@@ -82,15 +87,20 @@ func (f finder) checkCopies(sites []site) error {
 
 // placeFunction returns the sites at which some functions begin.
 func (f finder) placeFunction(names []string) (placement, error) {
-	sites, err := f.entrySites(names)
-	if len(sites) == 0 {
+	var first site
+	sites, err := f.inEachModule(func(in finder) ([]site, error) {
+		sites, err := in.entrySites(names)
+		if len(sites) == 0 {
+			return nil, cmp.Or[error](err, errNoCode)
+		}
+		first = sites[0]
+		return sites, in.checkCopies(sites)
+	})
+	if errors.Is(err, errNoCode) {
 		return placement{}, fmt.Errorf("%s has no code of its own left: %s", strings.Join(names, " or "), debugMain)
 	}
-	if err == nil {
-		err = f.checkCopies(sites)
-	}
 	if errors.As(err, new(*inexactError)) {
-		err = fmt.Errorf("%s %w, so its hits could be missed or false: break where it is called, or %s", displayName(sites[0].frame.Call.Fn), err, debugMain)
+		err = fmt.Errorf("%s %w, so its hits could be missed or false: break where it is called, or %s", displayName(first.frame.Call.Fn), err, debugMain)
 	}
 	return placement{sites: sites}, err
 }

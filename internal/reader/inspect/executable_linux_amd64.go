@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
@@ -30,7 +32,9 @@ const pieBias = 0x3ea1 << 48
 // An executable is an open binary, and what its headers say. Its addresses are
 // those of its symbols, which differ from a process's if bias is not zero.
 type executable struct {
-	file        *os.File
+	file        *io.SectionReader
+	mapping     *mapping
+	plugins     []*executable // of a bundle
 	info        *buildinfo.BuildInfo
 	bias        uint64
 	entry       uint64
@@ -42,26 +46,49 @@ type executable struct {
 	callRecords uint64 // zero unless it was built by lull build
 }
 
+// A mapping keeps a build's file in memory for as long as something refers to it.
+type mapping struct{ file *os.File }
+
+// readExecutable reads an executable, and the plugins that are bundled with it.
 func readExecutable(file *os.File) (*executable, error) {
-	headers, info, err := target.CheckBuild(file)
+	stat, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	stat, err := file.Stat()
-	if err != nil {
+	if _, _, err := target.CheckBuild(file); err != nil {
 		return nil, err
 	}
 	mapped, err := unix.Mmap(int(file.Fd()), 0, int(stat.Size()), unix.PROT_READ, unix.MAP_PRIVATE)
 	if err != nil {
 		return nil, fmt.Errorf("mapping the binary: %w", err)
 	}
-	e := &executable{file: file, info: info, image: span{start: ^uint64(0)}}
-	runtime.AddCleanup(e, func(mapped []byte) { _ = unix.Munmap(mapped) }, mapped)
+	owner := &mapping{file}
+	runtime.AddCleanup(owner, func(mapped []byte) { _ = unix.Munmap(mapped) }, mapped)
+	var all []*executable
+	start := int64(0)
+	for i, part := range target.Unbundle(mapped) {
+		e := &executable{file: io.NewSectionReader(file, start, int64(len(part))), mapping: owner, image: span{start: ^uint64(0)}}
+		if err := e.readHeaders(part, uint64(i)*cond.PluginStride); err != nil {
+			return nil, err
+		}
+		all, start = append(all, e), start+int64(len(part))
+	}
+	all[0].plugins = all[1:]
+	return all[0], nil
+}
+
+// readHeaders takes the file's bytes, and where it lies in the addresses of its bundle.
+func (e *executable) readHeaders(mapped []byte, base uint64) error {
+	headers, info, err := target.CheckBuild(e.file)
+	if err != nil {
+		return err
+	}
+	e.info = info
 	e.fixups = sync.OnceValue(func() []fixup { return e.readFixups(headers) })
 	// Packed relocations are rare enough to leave what they touch to the process.
 	packed := headers.Section(".relr.dyn") != nil
 	if headers.Type == elf.ET_DYN {
-		e.bias = pieBias
+		e.bias = pieBias + base
 	}
 	e.entry = headers.Entry + e.bias
 	for _, prog := range headers.Progs {
@@ -77,7 +104,7 @@ func readExecutable(file *os.File) (*executable, error) {
 			}
 			e.constant = append(e.constant, segment)
 		}
-		if load && s.contains(e.entry) {
+		if load && prog.Flags&elf.PF_X != 0 && (s.contains(e.entry) || base != 0) {
 			e.code, e.codeOffset = s, int64(prog.Off)
 		}
 	}
@@ -85,18 +112,28 @@ func readExecutable(file *os.File) (*executable, error) {
 	case err == nil:
 		e.callRecords = woven.Core + e.bias
 	case !errors.Is(err, token.ErrNotWoven):
-		return nil, err
+		return err
 	}
-	return e, nil
+	return nil
 }
+
+// at returns the plugin that has an address, or else the executable.
+func (e *executable) at(addr uint64) *executable {
+	if n := (addr - pieBias) / cond.PluginStride; n-1 < uint64(len(e.plugins)) {
+		return e.plugins[n-1]
+	}
+	return e
+}
+
+func (e *executable) isCode(addr uint64) bool { return e.at(addr).code.contains(addr) }
 
 // ReadMemory reads code from the file, where there are no traps. With it, an
 // executable stands in for a process when only its code matters.
 func (e *executable) ReadMemory(buf []byte, addr uint64) (int, error) {
-	if !e.code.contains(addr) {
+	if e = e.at(addr); !e.code.contains(addr) {
 		return 0, fmt.Errorf("address %#x is not code", addr)
 	}
-	if e.readConstant(buf, addr, 0) {
+	if e.readConstant(buf, addr, relocation{}) {
 		return len(buf), nil
 	}
 	return e.file.ReadAt(buf, e.codeOffset+int64(addr-e.code.start))
@@ -108,13 +145,26 @@ func (e *executable) WriteMemory(uint64, []byte) (int, error) { return 0, errRea
 // A relocation converts between the addresses of one process and those of its
 // build's symbols. Addresses outside the executable's image are left alone.
 type relocation struct {
-	image span
-	shift uint64 // from a symbol's address to the process's
+	image   span
+	shift   uint64 // from a symbol's address to the process's
+	plugins []relocation
+}
+
+// relocationTo is that of a process of the build.
+func (e *executable) relocationTo(process target.Identity) relocation {
+	r := relocation{image: e.image, shift: process.Entry - e.entry}
+	for i, plugin := range e.plugins[:min(len(e.plugins), len(process.Plugins))] {
+		r.plugins = append(r.plugins, relocation{image: plugin.image, shift: process.Plugins[i] - plugin.bias})
+	}
+	return r
 }
 
 func (r relocation) toProcess(addr uint64) uint64 {
 	if r.image.contains(addr) {
 		return addr + r.shift
+	}
+	for _, plugin := range r.plugins {
+		addr = plugin.toProcess(addr)
 	}
 	return addr
 }
@@ -123,12 +173,15 @@ func (r relocation) toSymbols(addr uint64) uint64 {
 	if r.image.contains(addr - r.shift) {
 		return addr - r.shift
 	}
+	for _, plugin := range r.plugins {
+		addr = plugin.toSymbols(addr)
+	}
 	return addr
 }
 
 // convert applies one of the two conversions to each whole word of data.
 func (r relocation) convert(data []byte, addr uint64, conversion func(uint64) uint64) {
-	if r.shift == 0 {
+	if r.shift == 0 && r.plugins == nil {
 		return
 	}
 	for i := int(-addr % wordSize); i+wordSize <= len(data); i += wordSize {

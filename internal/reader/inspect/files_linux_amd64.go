@@ -81,10 +81,9 @@ func cleanPath(name string) string { return path.Clean(strings.ReplaceAll(name, 
 // isFullPath also knows those of Windows, where an editor may be.
 func isFullPath(name string) bool { return path.IsAbs(name) || strings.Index(name, ":/") == 1 }
 
-// findFile returns the build's name for the file that a user means. If that is in a module on
-// the user's machine, inModule is its import path.
-func (s *symbols) findFile(name, inModule string) (string, error) {
-	name = cleanPath(name)
+// findFile returns the build's name for the file that a user means.
+func (s *symbols) findFile(name string, pin pin) (string, error) {
+	name, inModule := cleanPath(name), pin.InModule
 	var namesakes []string
 	for _, file := range s.info.Sources {
 		if file == name {
@@ -101,6 +100,11 @@ func (s *symbols) findFile(name, inModule string) (string, error) {
 	})
 	if len(matches) == 0 {
 		matches = s.builtElsewhere(name, inModule, namesakes)
+	}
+	for _, file := range matches { // a later build, or a plugin, may have brought a namesake
+		if slices.ContainsFunc(pin.Statements, func(known statement) bool { return known.File == s.lastingName(file) }) {
+			return file, nil
+		}
 	}
 	switch matches = preferOwn(matches, s.libraries.contains); len(matches) {
 	case 0:

@@ -63,7 +63,7 @@ func (f finder) find(pinned string) (placement, error) {
 		if spec.LineOffset < 1 {
 			return placement{}, fmt.Errorf("%s needs a line: write %s:LINE", location, spec.Base)
 		}
-		file, err := f.findFile(spec.Base, pin.InModule)
+		file, err := f.findFile(spec.Base, pin)
 		if err != nil {
 			return placement{}, err
 		}
@@ -76,6 +76,7 @@ func (f finder) find(pinned string) (placement, error) {
 	if spec.LineOffset < 1 {
 		return f.placeFunction(names)
 	}
+	f.symbols = f.moduleOf(f.function(names[0]))
 	sites, _ := f.entrySites(names)
 	if len(sites) == 0 {
 		return f.placeFunction(names) // for its error

@@ -190,7 +190,7 @@ func (p *Process) locateRunning(l *layout, mem *memory, g goroutine) (*position,
 		regs.PC, regs.General[cond.SP] = p.target.Original(regs.PC, regs.SP())
 		regs = convertRegisters(regs, p.toSymbols)
 	}
-	if g.stack.contains(regs.SP()) && p.build.code.contains(regs.PC) {
+	if g.stack.contains(regs.SP()) && p.build.isCode(regs.PC) {
 		return &position{g: g.addr, regs: regs, saved: threads[i].InKernel}, nil
 	}
 	// The runtime notes its caller before it enters the vDSO, and so the clock stub.

@@ -1,9 +1,11 @@
 package inspect
 
 import (
+	"archive/zip"
 	"debug/elf"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/dwarf/loclist"
@@ -35,18 +37,17 @@ func (s *symbols) loadImage() error {
 	if err := errors.Join(errWhole, errOutlined); err != nil {
 		return err
 	}
-	image, err := s.addEmptyImage()
-	if err != nil {
-		return err
-	}
+	s.annotations, _ = zip.NewReader(s.exe.file, s.exe.file.Size())
+	image := s.image
 	image.StaticBase = s.exe.bias
 	set(image, "loclist2", loclist.NewDwarf2Reader(sections["loc"], wordSize))
 	set(image, "loclist5", loclist.NewDwarf5Reader(sections["loclists"]))
 	set(image, "debugAddr", godwarf.ParseAddr(sections["addr"]))
 	set(image, "debugLineStr", sections["line_str"])
 
-	s.info.Functions = make([]proc.Function, 0, outline.Functions)
-	makeMap(s.info, "types", outline.Types)
+	if s.info.Functions = slices.Grow(s.info.Functions, outline.Functions); len(s.info.Functions) == 0 {
+		makeMap(s.info, "types", outline.Types)
+	}
 	set(image, "dwarf", outlined)
 	loadDebugInfoMaps(s.info, image, outline.Sections["info"], sections["line"], nil, nil)
 	set(image, "dwarf", whole)
@@ -66,17 +67,28 @@ func (s *symbols) loadImage() error {
 // addEmptyImage makes Delve's target before there are symbols. Otherwise it would search
 // them for places to put breakpoints of its own, and for the list of goroutines.
 func (s *symbols) addEmptyImage() (*proc.Image, error) {
+	image, err := appendImage(s.info)
+	if err != nil {
+		return nil, err
+	}
+	var addTarget proc.AddTargetFunc
+	s.group, addTarget = proc.NewGroup(&s.replay, proc.NewTargetGroupConfig{})
+	const noFile = "" // Delve takes it for a further image, which has none
+	s.target, err = addTarget(s.backend, 0, s.newThread(&position{}), noFile, proc.StopAttached, "")
+	s.info.Images = s.info.Images[:1]
+	return image, err
+}
+
+func appendImage(info *proc.BinaryInfo) (*proc.Image, error) {
 	const emptyUnit = "\x07\x00\x00\x00\x04\x00\x00\x00\x00\x00\x08"
 	nothing, err := debuginfo.Sections{"info": []byte(emptyUnit), "abbrev": {0}}.Data()
 	if err != nil {
 		return nil, err
 	}
-	s.info.LoadImageFromData(nothing, nil, nil, nil)
-	var addTarget proc.AddTargetFunc
-	s.group, addTarget = proc.NewGroup(&s.replay, proc.NewTargetGroupConfig{})
-	const noFile = "" // Delve takes it for a further image, which has none
-	s.target, err = addTarget(s.backend, 0, s.newThread(&position{}), noFile, proc.StopAttached, "")
-	return s.info.Images[0], err
+	info.LoadImageFromData(nothing, nil, nil, nil)
+	image := info.Images[len(info.Images)-1]
+	set(image, "index", len(info.Images)-1)
+	return image, nil
 }
 
 // functionsByName makes the map of Delve's LookupFunc with no growing.

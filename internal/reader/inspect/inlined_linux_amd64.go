@@ -42,7 +42,9 @@ func (s *symbols) lacksCopies(sites []site) bool {
 	for _, at := range sites {
 		copies[instanceOf(at.frame.Call.Fn)] = true
 		for _, fn := range s.info.LookupFunc()[at.frame.Call.Fn.Name] {
-			origins[s.originOf(instanceOf(fn))] = true
+			if s.moduleOf(fn) == s {
+				origins[s.originOf(instanceOf(fn))] = true
+			}
 		}
 	}
 	return slices.ContainsFunc(s.inlined, func(call debuginfo.InlinedCall) bool { return origins[call.Callee] && !copies[call.Entry] })
@@ -65,18 +67,18 @@ func (s *symbols) inlinedCallsOn(file string, line int) []uint64 {
 // none of its code is left.
 func (s *symbols) decodeCall(call debuginfo.InlinedCall) (pc uint64, file string, ok bool) {
 	entry := s.entryAt(call.Entry)
-	ranges, _ := dwarfOf(s.info).Ranges(entry)
+	ranges, _ := dwarfOfImage(s.image).Ranges(entry)
 	index, ok := entry.Val(dwarf.AttrCallFile).(int64)
 	if !ok || len(ranges) == 0 {
 		return 0, "", false
 	}
-	file, err := unitFilePath(unitAt(s.info.Images[0], call.Entry), int(index), entry)
+	file, err := unitFilePath(unitAt(s.image, call.Entry), int(index), entry)
 	return ranges[0][0] + s.exe.bias, file, err == nil
 }
 
 // entryAt returns an entry with no attributes if there is none at offset.
 func (s *symbols) entryAt(offset dwarf.Offset) *dwarf.Entry {
-	reader := dwarfOf(s.info).Reader()
+	reader := dwarfOfImage(s.image).Reader()
 	reader.Seek(offset)
 	if entry, err := reader.Next(); err == nil && entry != nil {
 		return entry

@@ -46,7 +46,7 @@ func (r *layoutReader) global(name string) global {
 		r.err = fmt.Errorf("there is no %s", name)
 		return global{typ: &godwarf.VoidType{}}
 	}
-	return global{binary.LittleEndian.Uint64(location[1:]) + r.symbols.exe.bias, r.check(r.symbols.info.Images[0].Type(typeAt))}
+	return global{binary.LittleEndian.Uint64(location[1:]) + r.symbols.exe.bias, r.check(r.symbols.image.Type(typeAt))}
 }
 
 func (r *layoutReader) check(typ godwarf.Type, err error) godwarf.Type {

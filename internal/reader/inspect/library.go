@@ -26,6 +26,11 @@ func newLibraries(info *debug.BuildInfo, runtimeFile string) *libraries {
 		own:      []string{info.Main.Path, info.Path, "command-line-arguments"},
 		byFolder: map[string]bool{},
 	}
+	l.addDependencies(info)
+	return l
+}
+
+func (l *libraries) addDependencies(info *debug.BuildInfo) {
 	for _, dep := range info.Deps {
 		source := dep
 		if dep.Replace != nil {
@@ -37,7 +42,6 @@ func newLibraries(info *debug.BuildInfo, runtimeFile string) *libraries {
 		}
 		l.markers = append(l.markers, "/vendor/"+dep.Path+"/", "/"+dep.Path+"@", "/"+target.EscapeModule(source.Path)+"@")
 	}
-	return l
 }
 
 func (l *libraries) contains(file string) bool {

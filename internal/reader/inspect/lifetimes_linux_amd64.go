@@ -32,7 +32,7 @@ type lifetimes struct {
 
 // vouch returns nil if a pointer, which some cells of a variable hold, is still good.
 func (l *lifetimes) vouch(s *scope, b *binding, cells []cell, pointer uint64) error {
-	if pointer < pageSize || s.mem.exe.image.contains(s.mem.toSymbols(pointer)) ||
+	if pointer < pageSize || s.mem.exe.at(s.mem.toSymbols(pointer)).image.contains(s.mem.toSymbols(pointer)) ||
 		slices.ContainsFunc(cells, func(c cell) bool { return c.kind == register }) {
 		return nil
 	}

@@ -21,7 +21,7 @@ const (
 func (s *symbols) fromSequence(fn *proc.Function, table *line.DebugLineInfo, f func()) {
 	whole := table.Instructions
 	defer func() { table.Instructions = whole }()
-	start := binary.LittleEndian.AppendUint64([]byte(endSequence+setAddress), fn.Entry-s.exe.bias)
+	start := binary.LittleEndian.AppendUint64([]byte(endSequence+setAddress), fn.Entry-s.moduleOf(fn).exe.bias)
 	if at := bytes.Index(whole, start); at >= 0 {
 		table.Instructions = whole[at+len(endSequence):]
 	}
@@ -51,7 +51,7 @@ func (s *symbols) fileOf(fn *proc.Function) string {
 func (s *symbols) mendWrappers() {
 	unmended := map[dwarf.Offset]*proc.Function{}
 	for i := range s.info.Functions {
-		if fn := &s.info.Functions[i]; fn.Trampoline {
+		if fn := &s.info.Functions[i]; fn.Trampoline && s.moduleOf(fn) == s {
 			unmended[instanceOf(fn)] = fn
 		}
 	}

@@ -30,10 +30,11 @@ type function struct {
 const maxFunctions = 512
 
 func (s *symbols) analyse(fn *proc.Function) (*function, error) {
+	s = s.moduleOf(fn)
 	if f := s.functions[fn.Entry]; f != nil {
 		return f, nil
 	}
-	tree, err := godwarf.LoadTree(instanceOf(fn), dwarfOf(s.info), s.exe.bias)
+	tree, err := godwarf.LoadTree(instanceOf(fn), dwarfOfImage(s.image), s.exe.bias)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +109,7 @@ type query struct {
 // for want of the source, they may hold what it had earlier or will have later.
 func (f *function) locate(q query) (pieces []piece, unsure bool) {
 	form := shape{size: uint64(q.typ.Size())}
-	lists := locationListsOf(f.symbols.info)
+	lists := locationListsOf(f.symbols.image)
 	var claims []claim
 	switch location := q.entry.Val(dwarf.AttrLocation).(type) {
 	case []byte: // one place for all of the function

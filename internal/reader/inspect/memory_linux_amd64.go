@@ -54,7 +54,7 @@ type memory struct {
 
 // ReadMemory implements proc.MemoryReader.
 func (m *memory) ReadMemory(buf []byte, addr uint64) (int, error) {
-	if m.exe.code.contains(addr) {
+	if m.exe.isCode(addr) {
 		return m.exe.ReadMemory(buf, addr)
 	}
 	if err := m.readExact(buf, addr); err != nil {
@@ -76,7 +76,7 @@ func (m *memory) readExact(buf []byte, addr uint64) error {
 	switch {
 	case addr < pageSize:
 		return errNilPointer
-	case m.exe.readConstant(buf, m.toSymbols(addr), m.shift):
+	case m.exe.readConstant(buf, m.toSymbols(addr), m.relocation):
 		return nil
 	case !m.running:
 		return m.readTarget(buf, addr)

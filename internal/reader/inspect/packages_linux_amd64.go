@@ -13,7 +13,7 @@ import (
 
 // Packages are those that lull build listed, or else those that have code, variables or constants.
 func (x *index) Packages() map[string]string {
-	if x.packages != nil || readAnnotation(x.annotations, packageList, &x.packages) {
+	if x.packages != nil || !slices.ContainsFunc(x.modules, func(m *symbols) bool { return !readAnnotation(m.annotations, packageList, &x.packages) }) {
 		return x.packages
 	}
 	x.packages = map[string]string{}
@@ -38,7 +38,7 @@ func (x *index) Source(importPath string) []expr.File {
 	if known {
 		return files
 	}
-	if !readAnnotation(x.annotations, packageEntry(importPath), &files) {
+	if !slices.ContainsFunc(x.modules, func(m *symbols) bool { return readAnnotation(m.annotations, packageEntry(importPath), &files) }) {
 		for _, name := range x.filesOf(importPath) {
 			text, ok := x.asker.builtSource(x.symbols, name)
 			if file, err := parser.ParseFile(token.NewFileSet(), "", text, parser.SkipObjectResolution); ok && err == nil {

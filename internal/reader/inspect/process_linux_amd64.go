@@ -20,13 +20,17 @@ type Process struct {
 // Open prepares to read a process of the build. It is quick, as it loads no symbols.
 func (b *Build) Open(t target.Process) *Process {
 	local, _ := t.(*target.Local)
-	return &Process{target: t, local: local, build: b, relocation: relocation{b.image, t.Identity().Entry - b.entry}}
+	return &Process{target: t, local: local, build: b, relocation: b.relocationTo(t.Identity())}
 }
 
 // Unloaded returns a Process for what needs only the build: Resolve, whose addresses
 // are then those of the file, and Source.
 func (b *Build) Unloaded(findSource func(target.SourceQuery) (string, error)) *Process {
-	return b.Open(target.Unloaded{Entry: b.entry - b.bias, FindSource: findSource})
+	unloaded := target.Unloaded{Entry: b.entry - b.bias, FindSource: findSource}
+	for _, plugin := range b.plugins {
+		unloaded.Plugins = append(unloaded.Plugins, plugin.bias-pieBias)
+	}
+	return b.Open(unloaded)
 }
 
 func (p *Process) symbols() (*symbols, error) { return p.build.load() }

@@ -59,7 +59,7 @@ func (f finder) followOwn(own statement, file string) (int, error) {
 
 // firstLineIn returns the first of a file's lines that has code in a function.
 func (s *symbols) firstLineIn(fn *proc.Function, file string) (first int) {
-	for line, rows := range s.rowsIn(file) {
+	for line, rows := range s.moduleOf(fn).rowsIn(file) {
 		for _, r := range rows {
 			if fn.Entry <= r.pc && r.pc < fn.End && (first == 0 || line < first) {
 				first = line
@@ -71,6 +71,7 @@ func (s *symbols) firstLineIn(fn *proc.Function, file string) (first int) {
 
 // shapeOf hashes a function's code and how that lies on the lines of a file, but not where either is.
 func (s *symbols) shapeOf(fn *proc.Function, file string) uint64 {
+	s = s.moduleOf(fn)
 	code, first := make([]byte, fn.End-fn.Entry), s.firstLineIn(fn, file)
 	_, _ = s.exe.ReadMemory(code, fn.Entry)
 	s.findLines(fn)

@@ -42,6 +42,7 @@ type Location struct {
 type resolveKey struct {
 	location, condition, message string
 	shift                        uint64
+	plugins                      string // where they lie
 }
 
 // maxResolved bounds the locations that one build remembers.
@@ -61,7 +62,7 @@ func (p *Process) ResolveLog(location, condition, message string) (found *Locati
 	if err != nil {
 		return nil, err
 	}
-	key := resolveKey{strings.TrimSpace(location), strings.TrimSpace(condition), message, p.shift}
+	key := resolveKey{strings.TrimSpace(location), strings.TrimSpace(condition), message, p.shift, fmt.Sprint(p.relocation.plugins)}
 	err = s.use(zeros{}, func() error {
 		if found = s.resolved[key]; found != nil {
 			return nil

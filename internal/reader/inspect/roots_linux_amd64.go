@@ -20,7 +20,7 @@ func (b *Build) Roots() (image.Roots, error) {
 	}
 	roots, finder := image.Roots{}, rootFinder{symbols: s, pointers: map[godwarf.Type][]typedWord{}}
 	for i := range s.info.Functions {
-		if fn := &s.info.Functions[i]; fn.Entry != 0 && s.libraries.ownsPackage(fn.PackageName()) {
+		if fn := &s.info.Functions[i]; fn.Entry != 0 && s.moduleOf(fn) == s && s.libraries.ownsPackage(fn.PackageName()) {
 			// Others get the symbols between functions. One that cannot be read is copied without types.
 			_ = s.use(s.exe, func() error {
 				roots[fn.Entry-s.exe.bias] = finder.inFunction(fn)
@@ -46,7 +46,7 @@ type typedWord struct {
 }
 
 func (f *rootFinder) inFunction(fn *proc.Function) []image.Root {
-	tree, err := godwarf.LoadTree(instanceOf(fn), dwarfOf(f.info), f.exe.bias)
+	tree, err := godwarf.LoadTree(instanceOf(fn), dwarfOfImage(f.image), f.exe.bias)
 	if err != nil {
 		return nil
 	}
@@ -60,7 +60,7 @@ func (f *rootFinder) inFunction(fn *proc.Function) []image.Root {
 
 func (f *rootFinder) typeOf(entry *godwarf.Tree) godwarf.Type {
 	offset, _ := entry.Val(dwarf.AttrType).(dwarf.Offset)
-	typ, err := f.info.Images[0].Type(offset)
+	typ, err := f.image.Type(offset)
 	if err != nil {
 		return &godwarf.VoidType{}
 	}
@@ -83,7 +83,7 @@ func (f *rootFinder) addVariables(fn *proc.Function, node *godwarf.Tree) {
 			if isOptimised(fn) {
 				form.words = splitWords(typ, 0)
 			}
-			lists := locationListsOf(f.info)
+			lists := locationListsOf(f.image)
 			for _, c := range readClaims(lists[min(location, int64(len(lists))):], fn.Entry, form.place) {
 				f.add(typ, c.pieces)
 			}

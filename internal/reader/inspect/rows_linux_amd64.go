@@ -22,8 +22,8 @@ func (s *symbols) rowsIn(file string) map[int][]row {
 		return rows
 	}
 	rows = map[int][]row{}
-	for _, unit := range unitsWith(s.info, file) {
-		table, err := dwarfOf(s.info).LineReader(unit)
+	for _, unit := range unitsWith(s.image, file) {
+		table, err := dwarfOfImage(s.image).LineReader(unit)
 		if table == nil || err != nil {
 			continue
 		}
@@ -54,7 +54,7 @@ func (s *symbols) sumOf(file string) string {
 		if s.sums == nil {
 			s.sums = map[string]string{}
 		}
-		noted, _ := annotation(s.annotations, file)
+		noted, _ := annotation(s.moduleWith(file).annotations, file)
 		sum, s.sums[file] = noted.Sum, noted.Sum
 	}
 	return sum
@@ -62,6 +62,7 @@ func (s *symbols) sumOf(file string) string {
 
 // marksOf returns what the build shows of a file's text.
 func (s *symbols) marksOf(file string) (marks api.SourceMarks) {
+	s = s.moduleWith(file)
 	if sum := s.sumOf(file); sum != "" || path.Ext(file) != ".go" {
 		return api.SourceMarks{Sum: sum}
 	}

@@ -56,7 +56,7 @@ type scope struct {
 // image is for a scope with a process.
 func (s *scope) image() *expr.Image {
 	if s.im == nil {
-		s.im = expr.NewImage(s.symbols.programFor(s.process), s.mem, s.mem.shift)
+		s.im = expr.NewImage(s.symbols.programFor(s.process), s.mem, s.mem.toProcess)
 	}
 	return s.im
 }

@@ -40,7 +40,7 @@ func (s *symbols) siteAt(pc uint64, wanted func(proc.Location) bool) (site, bool
 // afterPrologue skips a function's stack check, which runs again if the stack grows.
 func (s *symbols) afterPrologue(fn *proc.Function) (uint64, error) {
 	defer func(mem proc.MemoryReadWriter) { s.backend.memory = mem }(s.backend.memory)
-	s.backend.memory = s.exe
+	s.backend.memory = s.modules[0].exe
 	s.findLines(fn)
 	body, err := proc.FirstPCAfterPrologue(s.backend, fn, false)
 	if err != nil || fn.Trampoline {
@@ -68,6 +68,9 @@ func (f finder) entrySites(names []string) (sites []site, err error) {
 	var pcs []uint64
 	for _, name := range names {
 		for _, fn := range f.info.LookupFunc()[name] {
+			if f.moduleOf(fn) != f.symbols {
+				continue
+			}
 			if fn.Entry != 0 && !fn.Trampoline {
 				pc, err := f.afterPrologue(fn)
 				if err != nil {

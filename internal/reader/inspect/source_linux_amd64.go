@@ -15,7 +15,7 @@ func (p *Process) Source(request api.SourceRequest) (found api.Source, err error
 	}
 	var query target.SourceQuery
 	err = s.use(s.exe, func() error {
-		file, err := s.findFile(request.File, "")
+		file, err := s.findFile(request.File, pin{})
 		if err == nil {
 			query, found.Marks = s.sourceQuery(file), s.marksOf(file)
 		}
@@ -50,7 +50,7 @@ func (p *Process) digest(s *symbols, file string) digest {
 	if ok {
 		return found
 	}
-	if found, ok = annotation(s.annotations, file); !ok {
+	if found, ok = annotation(s.moduleWith(file).annotations, file); !ok {
 		if text, ok := p.builtSource(s, file); ok {
 			if found = digestOf(text); found.Names != nil {
 				found.Names.Unverified = !s.libraries.contains(file)

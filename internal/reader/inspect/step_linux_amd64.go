@@ -117,9 +117,8 @@ func (s *Step) arrive(st *still) (Progress, error) {
 	if own := st.firstOwnFrame(); !s.start.inOwnCode || own == 0 || own > 0 && st.frames[own].FrameOffset() <= s.start.returnsAbove {
 		return Arrived, nil
 	}
-	entries := st.info.Images[0].DwarfReader()
 	above := slices.IndexFunc(st.frames, func(f proc.Stackframe) bool {
-		return f.Call.Fn != nil && st.isOwn(f.Call.File) && !isInterceptor(parameters(entries, f.Call.Fn))
+		return f.Call.Fn != nil && st.isOwn(f.Call.File) && !isInterceptor(st.parameters(f.Call.Fn))
 	})
 	if above >= 0 {
 		if !isRPC(st.frames[0].Call.File) && !isPlumbing(st.frames[0]) || st.frames[above].Regs.CFA == st.frames[0].Regs.CFA {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/go-delve/delve/pkg/dwarf/reader"
 	"github.com/go-delve/delve/pkg/proc"
 )
 
@@ -35,12 +34,11 @@ func (s *symbols) handlers() []uint64 {
 		return s.handlerPCs
 	}
 	s.handlerPCs = []uint64{}
-	entries := s.info.Images[0].DwarfReader()
 	served := s.servedMethods()
 	for i := range s.info.Functions {
 		fn := &s.info.Functions[i]
 		own := s.inOwnPackage(fn)
-		if fn.Entry == 0 || !own && (fn.Trampoline || !served[fn.BaseName()]) || !isHandler(parameters(entries, fn)) {
+		if fn.Entry == 0 || !own && (fn.Trampoline || !served[fn.BaseName()]) || !isHandler(s.parameters(fn)) {
 			continue
 		}
 		var pc uint64
@@ -115,7 +113,8 @@ func isHandler(types []string) bool {
 }
 
 // parameters returns the names of the types of a function's receiver and parameters.
-func parameters(entries *reader.Reader, fn *proc.Function) (types []string) {
+func (s *symbols) parameters(fn *proc.Function) (types []string) {
+	entries := s.moduleOf(fn).image.DwarfReader()
 	read := func(at dwarf.Offset) *dwarf.Entry {
 		entries.Seek(at)
 		if e, err := entries.Next(); err == nil && e != nil {

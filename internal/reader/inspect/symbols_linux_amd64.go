@@ -18,8 +18,10 @@ import (
 // symbols is all that is known of one build from its DWARF.
 type symbols struct {
 	exe        *executable
-	layout     *layout // immutable, so it needs no lock
-	debugBytes int64   // of DWARF, uncompressed
+	image      *proc.Image
+	modules    []*symbols // the executable's, then each plugin's: see moduleOf
+	layout     *layout    // immutable, so it needs no lock
+	debugBytes int64      // of DWARF, uncompressed
 
 	warming sync.Once
 
@@ -53,14 +55,15 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	defer recoverInto(&err)
 	info := proc.NewBinaryInfo("linux", runtime.GOARCH, true)
 	s = &symbols{exe: exe, info: info, resolved: map[resolveKey]*Location{}}
-	if stat, err := exe.file.Stat(); err == nil {
-		s.annotations, _ = zip.NewReader(exe.file, stat.Size())
-	}
+	s.modules = []*symbols{s}
 	s.callSites, s.bound = map[uint64][]proc.Stackframe{}, map[boundKey][]binding{}
 	s.functions, s.digests = map[uint64]*function{}, map[string]digest{}
 	s.backend = &backend{info: info, entry: exe.entry, breakpoints: proc.NewBreakpointMap(), memory: exe}
 
-	if err := s.loadImage(); err != nil {
+	if s.image, err = s.addEmptyImage(); err == nil {
+		err = s.loadImage()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("reading the binary's debug information: %w", err)
 	}
 	if s.function("runtime.main") == nil {
@@ -71,8 +74,13 @@ func loadSymbols(exe *executable) (s *symbols, err error) {
 	}
 	setGoroutineList(s.target, s.layout.allGs, s.layout.allGsLength)
 	s.libraries = newLibraries(exe.info, s.fileOf(s.function("runtime.main")))
-	s.mendWrappers()
 	s.root = s.moduleRoot()
+	if err := s.loadPlugins(); err != nil {
+		return nil, fmt.Errorf("reading a plugin's debug information: %w", err)
+	}
+	for _, module := range s.modules {
+		module.mendWrappers()
+	}
 	return s, nil
 }
 

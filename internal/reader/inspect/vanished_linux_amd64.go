@@ -82,7 +82,7 @@ func (f finder) emptiedWrapper(method string) string {
 	base, plain := baseName(method), strings.NewReplacer("(*", "", ")", "", "-fm", "")
 	for i := range f.info.Functions {
 		wrapper := &f.info.Functions[i]
-		if !wrapper.Trampoline || wrapper.Entry == 0 || !strings.HasSuffix(strings.TrimSuffix(wrapper.Name, "-fm"), "."+base) {
+		if !wrapper.Trampoline || wrapper.Entry == 0 || f.moduleOf(wrapper) != f.symbols || !strings.HasSuffix(strings.TrimSuffix(wrapper.Name, "-fm"), "."+base) {
 			continue
 		}
 		if wrapped := plain.Replace(wrapper.Name); wrapped != plain.Replace(method) && f.function(wrapped) != nil {

@@ -102,9 +102,9 @@ const instructionBytes = 16
 var ErrTooComplex = errors.New("the condition is too large to test inside the process")
 
 // Compile returns the bytecode of a condition, for a process whose program lies
-// bias bytes above the addresses in its file.
-func Compile(e *Expr, bias uint64) ([]byte, error) {
-	c := compiler{bias: bias}
+// bias bytes above the addresses in its file, and whose plugins have biases of their own.
+func Compile(e *Expr, bias uint64, plugins ...uint64) ([]byte, error) {
+	c := compiler{bias: bias, plugins: plugins}
 	if err := c.expr(e, 1); err != nil {
 		return nil, err
 	}
@@ -116,9 +116,10 @@ func Compile(e *Expr, bias uint64) ([]byte, error) {
 }
 
 type compiler struct {
-	code  []byte
-	bias  uint64
-	scope []binding
+	code    []byte
+	bias    uint64
+	plugins []uint64
+	scope   []binding
 }
 
 // A binding gives a name its value: to Compile a word's number in the stack, and to Eval the word.
@@ -161,7 +162,7 @@ func (c *compiler) expr(e *Expr, depth int) error {
 	case OpTry:
 		return c.try(e, depth)
 	case OpGlobal:
-		c.emit(OpConst, e.arg+c.bias)
+		c.emit(OpConst, Locate(e.arg, c.bias, c.plugins))
 	case OpName:
 		word, err := lookUp(c.scope, e.arg)
 		c.emit(OpName, word)

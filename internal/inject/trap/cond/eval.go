@@ -15,6 +15,7 @@ type Machine struct {
 	Registers [G + 1]uint64 // by Register
 	Memory    io.ReaderAt   // by address
 	Bias      uint64        // see Compile
+	Plugins   []uint64
 	// Hash stands in for the process's hashers. Without it, Eval cannot look in maps.
 	// With load it can read a string key, which may be a Literal.
 	Hash func(hasher, seed uint64, key []uint64, load func(addr, size uint64) (uint64, error)) (uint64, error)
@@ -54,7 +55,7 @@ func (v *evaluation) eval(e *Expr) (uint64, error) {
 	case OpConst:
 		return e.arg, nil
 	case OpGlobal:
-		return e.arg + v.Bias, nil
+		return Locate(e.arg, v.Bias, v.Plugins), nil
 	case OpReg:
 		return v.Registers[e.arg], nil
 	case OpName:

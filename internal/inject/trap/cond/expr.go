@@ -52,6 +52,17 @@ func Const(v uint64) *Expr { return node(OpConst, v) }
 // Global is an address in the program's file, moved to where a process has it.
 func Global(addr uint64) *Expr { return node(OpGlobal, addr) }
 
+// PluginStride separates Go plugins in the addresses of a program's file: plugin n, from 1, lies at n times this.
+const PluginStride = 1 << 40
+
+// Locate returns where a process has an address of its program's file.
+func Locate(addr, bias uint64, plugins []uint64) uint64 {
+	if n := addr / PluginStride; n-1 < uint64(len(plugins)) {
+		return addr%PluginStride + plugins[n-1]
+	}
+	return addr + bias
+}
+
 // Reg is a register's value. Go leaves rubbish above a value that is narrower
 // than its register: see Extend.
 func Reg(r Register) *Expr { return node(OpReg, uint64(r)) }

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/arch/x86/x86asm"
@@ -56,6 +57,9 @@ func Relocate(code []byte, from, to uint64) (Slot, error) {
 		b.jump(b.target(), from, 0)
 	case relative:
 		b.branch()
+	case inst.PCRel != 0 && inst.Op != x86asm.JMP && inst.Op != x86asm.PUSH && b.isFar(b.target()):
+		b.throughRegister()
+		b.jump(b.next(), b.next(), 0)
 	default:
 		b.add(b.rebased(), from, 0)
 		b.jump(b.next(), b.next(), 0)
@@ -118,8 +122,41 @@ func (b *builder) distance(target uint64, n int) uint32 {
 	return uint32(d)
 }
 
+// isFar reports whether an address may be out of a displacement's reach, as a plugin's are.
+func (b *builder) isFar(target uint64) bool {
+	return max(int64(target-b.to), int64(b.to-target)) > math.MaxInt32-2*SlotSize
+}
+
+func (b *builder) jumpSize(target uint64) byte {
+	if b.isFar(target) {
+		return 14
+	}
+	return 5
+}
+
 func (b *builder) jump(target, pc, pushed uint64) {
-	b.add(binary.LittleEndian.AppendUint32([]byte{0xE9}, b.distance(target, 5)), pc, pushed)
+	if b.isFar(target) {
+		b.add([]byte{0xFF, 0x25, 0, 0, 0, 0}, pc, pushed) // JMP through the next word
+		b.Code = binary.LittleEndian.AppendUint64(b.Code, target)
+	} else {
+		b.add(binary.LittleEndian.AppendUint32([]byte{0xE9}, b.distance(target, 5)), pc, pushed)
+	}
+}
+
+// throughRegister borrows a register for the address of a RIP-relative operand, which cannot fault.
+func (b *builder) throughRegister() {
+	const si, di = 6, 7
+	modRM, spare := b.code[b.inst.PCRelOff-1], byte(si)
+	if modRM>>3&7 == si {
+		spare = di
+	}
+	code := slices.Concat(b.code[:b.inst.PCRelOff-1], []byte{modRM&^7 | spare}, b.code[b.inst.PCRelOff+4:])
+	// Go's assembler leaves no stray bit to make that another register, and a VEX prefix can name a third.
+	b.tooFar = b.code[0]&0xF1 == 0x41 || b.code[0] == 0xC4 || b.code[0] == 0x62
+	b.add([]byte{0x50 | spare}, b.from, 0)                                                     // PUSH
+	b.add(binary.LittleEndian.AppendUint64([]byte{0x48, 0xB8 | spare}, b.target()), b.from, 8) // MOV
+	b.add(code, b.from, 8)
+	b.add([]byte{0x58 | spare}, b.next(), 8) // POP
 }
 
 // rebased returns the instruction with its RIP-relative operand, if any, mended.
@@ -137,14 +174,14 @@ func (b *builder) branch() {
 	if b.inst.PCRel == 4 {
 		op -= 0x10 // the short form of 0F 8x is 7x
 	}
-	b.add([]byte{op, 5}, b.from, 0)
+	b.add([]byte{op, b.jumpSize(b.next())}, b.from, 0)
 	b.jump(b.next(), b.next(), 0)
 	b.jump(b.target(), b.target(), 0)
 }
 
 // directCall pushes the original return address, which Go's unwinder must find.
 func (b *builder) directCall() {
-	b.add([]byte{0xFF, 0x35, 5, 0, 0, 0}, b.from, 0) // PUSH the word after the jump
+	b.add([]byte{0xFF, 0x35, b.jumpSize(b.target()), 0, 0, 0}, b.from, 0) // PUSH the word after the jump
 	b.jump(b.target(), b.from, 8)
 	b.Code = binary.LittleEndian.AppendUint64(b.Code, b.next())
 }

@@ -43,7 +43,9 @@ var examples = []struct{ name, code, slot string }{
 	{"SYSCALL", "0f05", ""},
 	{"INT3", "cc", ""},
 	{"PUSHFQ", "9c", ""},
-	{"out of reach", "488d05 f0ffff7f", ""},
+	{"out of reach", "488d05 f0ffff7f", "56 48be f7ff4f8000000000 488d06 5e e9f3ff3f00"},
+	{"out of reach, into SI", "488b35 f0ffff7f", "57 48bf f7ff4f8000000000 488b37 5f e9f3ff3f00"},
+	{"a call through a word out of reach", "ff15 f0ffff7f", ""},
 	{"cut short", "c5fd7005 1000", ""},
 }
 
@@ -52,6 +54,20 @@ func TestExamples(t *testing.T) {
 		slot, err := Relocate(unhex(e.code), from, to)
 		if !bytes.Equal(slot.Code, unhex(e.slot)) || (err != nil) != (e.slot == "") {
 			t.Errorf("%s became % x, %v", e.name, slot.Code, err)
+		}
+	}
+}
+
+// A plugin lies further from the slots than any displacement reaches.
+func TestFarExamples(t *testing.T) {
+	const from, next5, next6 = 0x7f00_0000_0000, "05000000007f0000", "06000000007f0000"
+	for code, want := range map[string]string{
+		"b8 01000000":   "b801000000 ff2500000000" + next5,
+		"e8 10000000":   "ff350e000000 ff2500000000 15000000007f0000" + next5,
+		"0f84 10000000": "740e ff2500000000" + next6 + "ff2500000000 16000000007f0000",
+	} {
+		if slot, err := Relocate(unhex(code), from, to); !bytes.Equal(slot.Code, unhex(want)) {
+			t.Errorf("%s became % x, %v", code, slot.Code, err)
 		}
 	}
 }
@@ -80,12 +96,18 @@ func FuzzRelocate(f *testing.F) {
 		end := 0
 		for _, stop := range slot.Stops {
 			inst, err := x86.Decode(slot.Code[stop.Offset:])
+			if stop.Offset == end+8 && bytes.HasPrefix(slot.Code[end-6:], []byte{0xFF, 0x25}) { // a far jump's word
+				end += 8
+			}
 			if err != nil || stop.Offset != end {
 				t.Fatalf("% x has no instruction at %d: %v", slot.Code, stop.Offset, err)
 			}
 			if end += inst.Len; inst.PCRel != 0 {
 				refs = append(refs, reference(inst, slot.Code[stop.Offset:], to+uint64(stop.Offset)))
 			}
+		}
+		for at := range max(0, len(slot.Code)-7) { // far addresses are whole words
+			refs = append(refs, binary.LittleEndian.Uint64(slot.Code[at:]))
 		}
 		if len(slot.Code) > SlotSize || slot.Stops[0] != (Stop{PC: from}) {
 			t.Fatalf("bad slot %+v", slot)

@@ -1,0 +1,26 @@
+// Command rule is a plugin for host.
+package main
+
+import "strings"
+
+// An Outcome is a type that only the plugin has.
+type Outcome struct{ Doubled int }
+
+var (
+	calls int
+	title = "rule"
+)
+
+func init() {
+	title = strings.ToUpper(title) // @init
+}
+
+// Apply is called by the host.
+func Apply(n int, report func(int)) any {
+	calls++ // @count
+	doubled := n * 2
+	report(doubled)          // @doubled
+	return &Outcome{doubled} // @outcome
+}
+
+func main() {}
