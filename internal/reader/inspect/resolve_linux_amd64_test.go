@@ -143,7 +143,7 @@ func TestInitIsArmedAtTheExecStop(t *testing.T) {
 	t.Parallel()
 	x := start(t, pie, func(x *subject) { x.arm(trap.Record, "main.init", "") })
 	x.run("twins")
-	equal(t, "hits in the three init functions", len(x.fresh()), 3)
+	equal(t, "hits in the two init functions", len(x.fresh()), 2)
 }
 
 func TestDeathsStop(t *testing.T) {

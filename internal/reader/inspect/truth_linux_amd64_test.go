@@ -10,7 +10,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/go-delve/delve/pkg/proc"
@@ -234,11 +233,11 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 	return readings
 }
 
-// annotate keeps other tests from forking meanwhile: a child would hold the file open, so that it could not be run.
+// annotate leaves a copy that another process wrote. A child of a parallel test may hold the original open, so that it cannot be run.
 func annotate(t testing.TB, program string) {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	must.Succeed(t, Annotate(program))
+	must.Succeed(t, exec.Command("cp", program, program+".copy").Run())
+	must.Succeed(t, os.Rename(program+".copy", program))
 }
 
 func flattenDelve(v *delve.Variable, source string, into map[string]string) {
