@@ -12,37 +12,39 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// A walk reads the callers of one request, and passes them on unparsed.
-type walk struct {
-	c *readService
-	// read asks for the caller that waits on a link.
-	read func(token.Link) hostapi.Part
+// A walk reads each caller of one request once.
+type walk[Part any] struct {
+	hosts *hosts.Table
+	// read asks for the caller that waits on a link, and says how the stack goes on above it.
+	read func(token.Link) (Part, hostapi.Origin)
 
-	reads sync.Map // of func() hostapi.Part, by link
+	reads sync.Map // of func() (Part, hostapi.Origin), by link
 }
 
-func (w *walk) partAt(link token.Link) hostapi.Part {
-	once, _ := w.reads.LoadOrStore(link, sync.OnceValue(func() hostapi.Part { return w.read(link) }))
-	return once.(func() hostapi.Part)()
+func (w *walk[Part]) partAt(link token.Link) (Part, hostapi.Origin) {
+	once, _ := w.reads.LoadOrStore(link, sync.OnceValues(func() (Part, hostapi.Origin) { return w.read(link) }))
+	return once.(func() (Part, hostapi.Origin))()
 }
 
 // scout runs up the links alone, and starts to read each caller that it finds. So
 // no read waits for another, at the price of a second call for each.
-func (w *walk) scout(ctx context.Context, from hostapi.Origin) {
+func (w *walk[Part]) scout(ctx context.Context, from hostapi.Origin) {
 	stitch.Callers(ctx, from.Outline(), func(ctx context.Context, link token.Link) (api.Segment, error) {
 		go w.partAt(link)
-		origin, err := hosts.Ask(ctx, hostapi.Links, w.c.hosts.Find(uint64(link.Incarnation)), link)
+		origin, err := hosts.Ask(ctx, hostapi.Links, w.hosts.Find(uint64(link.Incarnation)), link)
 		return origin.Outline(), err
 	})
 }
 
 // callers returns the callers above a segment, innermost first.
-func (w *walk) callers(ctx context.Context, from hostapi.Origin) (list []hostapi.Caller) {
+func (w *walk[Part]) callers(ctx context.Context, from hostapi.Origin) (list []Part) {
 	links := stitch.Callers(ctx, from.Outline(), func(_ context.Context, link token.Link) (api.Segment, error) {
-		return w.partAt(link).Outline(), nil
+		_, origin := w.partAt(link)
+		return origin.Outline(), nil
 	})
 	for _, link := range links {
-		list = append(list, hostapi.Caller{Link: link, Segment: w.partAt(link).Segment})
+		part, _ := w.partAt(link)
+		list = append(list, part)
 	}
 	return list
 }
@@ -63,9 +65,10 @@ func (c *readService) readCaller(ctx context.Context, link token.Link, request h
 func (c *readService) readParts(ctx context.Context, request hostapi.SegmentRequest, known hostapi.Origin, ready func()) (hostapi.StoredStack, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w := &walk{c: c, read: func(link token.Link) hostapi.Part {
+	w := &walk[hostapi.Caller]{hosts: c.hosts, read: func(link token.Link) (hostapi.Caller, hostapi.Origin) {
 		ready()
-		return c.readCaller(ctx, link, request)
+		part := c.readCaller(ctx, link, request)
+		return hostapi.Caller{Link: link, Segment: part.Segment}, part.Origin
 	}}
 	go w.scout(ctx, known)
 	ready()

@@ -1,13 +1,11 @@
 package coordinator
 
 import (
-	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/token"
@@ -23,15 +21,13 @@ func TestWalkReadsEachCallerOnceAndGoesOnPastAGap(t *testing.T) {
 	}
 	originOf := func(hop int) hostapi.Origin { return hostapi.Origin{Caller: link(hop + 1), Above: link(hop + 2)} }
 	var reads atomic.Int32
-	list := climbCopies(t.Context(), originOf(0), func(_ context.Context, at token.Link) hostapi.Copied {
-		reads.Add(1)
-		if at == link(silent) {
-			return hostapi.Copied{Part: image.Part{Gap: string(api.GapUnreachable)}, Wait: time.Second}
+	w := &walk[token.Link]{read: func(at token.Link) (token.Link, hostapi.Origin) {
+		if reads.Add(1); at == link(silent) {
+			return at, hostapi.Origin{Missing: true}
 		}
-		origin := originOf(int(at.Incarnation))
-		return hostapi.Copied{Part: image.Part{Caller: origin.Caller, Above: origin.Above, Image: image.Packed{0}}, Wait: time.Millisecond}
-	})
-	if len(list.Callers) != depth || reads.Load() != depth || list.Wait != time.Second || list.Callers[silent].Link != link(silent+1) {
+		return at, originOf(int(at.Incarnation))
+	}}
+	if list := w.callers(t.Context(), originOf(0)); len(list) != depth || reads.Load() != depth || list[silent] != link(silent+1) {
 		t.Errorf("%d reads gave %+v", reads.Load(), list)
 	}
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/readerapi"
-	"lull.example/lull/internal/stitch"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
@@ -24,8 +22,8 @@ import (
 const (
 	// copyPatience is how long a caller's host has to answer. It includes the time for that host to stop.
 	copyPatience = 2 * time.Second
-	// Once a stack has this many bytes, its further callers get images of the usual size.
-	largeStack = 2 * image.MaxSize
+	// maxStackBytes, of packed images, keeps a stack within what a report can carry.
+	maxStackBytes = 2 * image.MaxSize
 )
 
 // The imageService gathers the images of a hit's callers, and has stored ones read.
@@ -59,41 +57,32 @@ func (c *imageService) copyCallers(ctx context.Context, request hostapi.CallersR
 	if err != nil {
 		return hostapi.CallerList{}, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var size atomic.Int64
-	list := climbCopies(ctx, request.Origin, func(ctx context.Context, link token.Link) hostapi.Copied {
+	w := &walk[hostapi.Copied]{hosts: c.hosts, read: func(link token.Link) (hostapi.Copied, hostapi.Origin) {
 		ctx, cancel := context.WithTimeout(ctx, copyPatience)
 		defer cancel()
-		process, purpose := c.hosts.Find(uint64(link.Incarnation)), request.Purpose
-		if size.Load() > largeStack {
-			purpose.Size = 0
-		}
-		copied, err := hosts.Ask(ctx, hostapi.CopyCaller, process, hostapi.CopyRequest{Purpose: purpose, Link: link})
-		if size.Add(int64(len(copied.Part.Image))); err != nil {
+		process := c.hosts.Find(uint64(link.Incarnation))
+		copied, err := hosts.Ask(ctx, hostapi.CopyCaller, process, hostapi.CopyRequest{Purpose: request.Purpose, Link: link})
+		if err != nil {
 			copied.Part = image.Part{Process: process.Name, Gap: string(c.missing(process, err).Frames[0].Gap)}
 		}
-		return copied
-	})
+		part := &copied.Part
+		if part.Link = link; size.Add(int64(len(part.Image))) > maxStackBytes {
+			part.Image, part.Gap = nil, string(api.GapUnreachable)
+		}
+		return copied, hostapi.Origin{Caller: part.Caller, Above: part.Above, Missing: part.Image == nil}
+	}}
+	go w.scout(ctx, request.Origin)
+	var list hostapi.CallerList
+	for _, copied := range w.callers(ctx, request.Origin) {
+		list.Callers, list.Wait = append(list.Callers, copied.Part), max(list.Wait, copied.Wait)
+	}
 	if request.First != nil {
 		c.fresh.arrive(request.Stop, asking.Name, append(image.Stack{*request.First}, list.Callers...))
 	}
 	return list, nil
-}
-
-// climbCopies copies each caller above a request once.
-func climbCopies(ctx context.Context, from hostapi.Origin, copyAt func(context.Context, token.Link) hostapi.Copied) (list hostapi.CallerList) {
-	var copies sync.Map
-	links := stitch.Callers(ctx, from.Outline(), func(ctx context.Context, link token.Link) (api.Segment, error) {
-		copied := copyAt(ctx, link)
-		copied.Part.Link = link
-		copies.Store(link, copied)
-		return hostapi.Origin{Caller: copied.Part.Caller, Above: copied.Part.Above, Missing: copied.Part.Image == nil}.Outline(), nil
-	})
-	for _, link := range links {
-		found, _ := copies.Load(link)
-		copied := found.(hostapi.Copied)
-		list.Callers, list.Wait = append(list.Callers, copied.Part), max(list.Wait, copied.Wait)
-	}
-	return list
 }
 
 // readPasses fails as a whole if no reader answers, and the agent then keeps its passes for later.
