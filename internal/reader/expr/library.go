@@ -52,6 +52,17 @@ func init() {
 		f, err := in[0].Float()
 		return im.boolean(boolType, math.IsNaN(f)), err
 	}}
+	library["errors.New"] = libraryFunction{[]types.Type{stringType}, errorType, func(im *Image, in []Value) (Value, error) {
+		typ := im.Lookup("*errors.errorString")
+		if typ == nil {
+			return Value{}, ErrCall
+		}
+		text, err := in[0].Copy()
+		if err != nil {
+			return Value{}, err
+		}
+		return im.box(errorType, im.Words(typ, text.Addr))
+	}}
 	library["errors.Is"] = libraryFunction{[]types.Type{errorType, errorType}, boolType, func(im *Image, in []Value) (Value, error) {
 		budget := maxErrors
 		found, err := errorIs(in[0], in[1], &budget)

@@ -101,7 +101,7 @@ func startWorld(t testing.TB, sources []string, how string) (x *subject, truths 
 }
 
 // withoutAES runs the program as on a processor that lacks it, so that maps use another hash.
-const withoutAES = "cpu.aes=off"
+const withoutAES = "GODEBUG=cpu.aes=off"
 
 // A tally counts outcomes.
 type tally struct {

@@ -169,8 +169,8 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 	t.Helper()
 	dir := t.TempDir()
 	x := &subject{t: t, how: how, cmd: exec.Command(path), page: must.Get(clock.OpenPage(filepath.Join(dir, "clock"))), out: make(chan string, 1<<10)}
-	if how == withoutAES {
-		x.cmd.Env = append(os.Environ(), "GODEBUG="+how)
+	if strings.HasPrefix(how, "GO") { // settings for its runtime
+		x.cmd.Env, x.cmd.Stderr = append(os.Environ(), strings.Fields(how)...), os.Stderr
 	}
 	x.in = must.Get(x.cmd.StdinPipe())
 	lines := bufio.NewScanner(must.Get(x.cmd.StdoutPipe()))

@@ -189,7 +189,12 @@ func buildTruth(t *testing.T, dir string, flags ...string) string {
 
 // probeAll reads each function just before each probe, and again from inside it.
 func probeAll(t *testing.T, dir string, lines []string, flags string) (readings []reading) {
-	program := buildTruth(t, dir, "-gcflags="+flags)
+	var program string
+	if flags == woven {
+		program = buildWoven(t, dir)
+	} else {
+		program = buildTruth(t, dir, "-gcflags="+flags)
+	}
 	must.Succeed(t, os.Rename(dir, dir+"-hidden")) // as on a host that has no source
 	defer func() { must.Succeed(t, os.Rename(dir+"-hidden", dir)) }()
 	x := startProgram(t, program, "")
@@ -268,22 +273,23 @@ func flatten(list []api.Variable, into map[string]string) {
 // Delve's own reading of the optimised build is the control.
 func TestOptimisedValuesMatchTheUnoptimisedBuild(t *testing.T) {
 	t.Parallel()
-	t.Run("narrow", func(t *testing.T) { compareBuilds(t, randomProgram(*truthSeed, *truthFunctions, false)) })
-	t.Run("wide", func(t *testing.T) { compareBuilds(t, randomProgram(*truthSeed, *truthFunctions, true)) })
+	t.Run("narrow", func(t *testing.T) { compareBuilds(t, optimised, randomProgram(*truthSeed, *truthFunctions, false)) })
+	t.Run("kept", func(t *testing.T) { compareBuilds(t, woven, randomProgram(*truthSeed, *truthFunctions, true)) })
+	t.Run("wide", func(t *testing.T) { compareBuilds(t, optimised, randomProgram(*truthSeed, *truthFunctions, true)) })
 }
 
 // Each of these functions once showed a wrong value.
 func TestValuesThatWereOnceWrong(t *testing.T) {
 	t.Parallel()
 	const reused, reloaded = 22, 42 // a dropped literal's name passes to a string; an operand is named by a later copy
-	t.Run("reused", func(t *testing.T) { compareBuilds(t, randomProgram(reused, 1, true)) })
-	t.Run("reloaded", func(t *testing.T) { compareBuilds(t, randomProgram(reloaded, 8, true)) })
+	t.Run("reused", func(t *testing.T) { compareBuilds(t, optimised, randomProgram(reused, 1, true)) })
+	t.Run("reloaded", func(t *testing.T) { compareBuilds(t, optimised, randomProgram(reloaded, 8, true)) })
 }
 
-func compareBuilds(t *testing.T, lines []string) {
+func compareBuilds(t *testing.T, how string, lines []string) {
 	dir := t.TempDir()
 	must.Succeed(t, os.WriteFile(filepath.Join(dir, "main.go"), []byte(strings.Join(lines, "\n")), 0o600))
-	truth, got := probeAll(t, dir, lines, "-N -l"), probeAll(t, dir, lines, "")
+	truth, got := probeAll(t, dir, lines, "-N -l"), probeAll(t, dir, lines, how)
 	t.Cleanup(func() {
 		if t.Failed() {
 			must.Succeed(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "main.go"), []byte(strings.Join(lines, "\n")), 0o600))
@@ -306,7 +312,7 @@ func compareBuilds(t *testing.T, lines []string) {
 	if *truthAnnotate {
 		equal(t, "unsure values", lull.doubtedRight+lull.doubtedWrong, 0)
 	}
-	if delve.wrong == 0 || lull.right+lull.doubtedRight < delve.right*2/3 {
+	if how == woven && lull.unavailable > lull.right/4 || how != woven && delve.wrong == 0 || lull.right+lull.doubtedRight < delve.right*2/3 {
 		t.Fail()
 	}
 }
