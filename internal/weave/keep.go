@@ -170,7 +170,7 @@ func (k keeper) isBusyUse(use *ast.Ident, declared token.Pos, around []ast.Node)
 			return true
 		}
 	case *ast.CallExpr:
-		if parent.Fun == use {
+		if parent.Fun == use || lastName(parent.Fun) == "append" && parent.Args[0] == use { // which can then begin on the stack
 			return true
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"go/parser"
 	"go/token"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -87,7 +86,7 @@ func surveyOf(command, files []string) (*survey, error) {
 }
 
 func compileAndRead(args []string, note func(line []byte)) error {
-	cmd := exec.Command(args[0], args[1:]...)
+	cmd := toolCommand(args)
 	out, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()

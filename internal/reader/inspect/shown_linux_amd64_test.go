@@ -109,7 +109,7 @@ func TestMissingMemoryIsNeverShownAsNothing(t *testing.T) {
 			v, _, err := x.showWithout("gallery."+name, func(addr uint64) bool { return (addr/wordSize+salt)*(2*salt+1)*0x9e3779b97f4a7c15>>60 == 0 })
 			isRaw := strings.Contains(v.Value, "{") && strings.Count(v.Value, "{") > strings.Count(want, "{") || strings.Contains(v.Value, "{Context: ") || strings.Contains(v.Value, "{cancelCtx: ")
 			switch inUTC := strings.Replace(v.Value, "T04:06:07.000000008Z", "T05:06:07.000000008+01:00", 1); {
-			case errors.Is(err, expr.ErrNotCaptured), strings.Contains(v.Value, "not captured"):
+			case errors.Is(err, expr.ErrNotCaptured), strings.Contains(v.Value, "not captured"), strings.Contains(v.Value, "?,"), strings.Contains(v.Value, "/? "), strings.Contains(v.Value, "with a cause"):
 				missed++
 			case inUTC != want && !isRaw:
 				t.Errorf("%s is %s (%v), want %s", name, v.Value, err, want)

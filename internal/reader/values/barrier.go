@@ -21,7 +21,8 @@ const marking = 1 // runtime._GCmark
 // it has yet to say so.
 func IsEndingMarking(im *expr.Image) (bool, error) {
 	var r reading
-	return r.number(r.global(im, "runtime.gcphase")) != 0 && r.number(r.global(im, "runtime.sched"), "gcwaiting", "u", "value") != 0, r.err
+	ending := r.number(r.global(im, "runtime.gcphase")) != 0 && r.number(r.global(im, "runtime.sched"), "gcwaiting", "u", "value") != 0
+	return ending, r.err
 }
 
 func (r *reading) global(im *expr.Image, name string) expr.Value {

@@ -61,6 +61,9 @@ func (r *reading) keep(err error) {
 
 // member follows the names of fields, through pointers.
 func (r *reading) member(v expr.Value, path ...string) expr.Value {
+	if v.Type == nil {
+		r.keep(errUnknownLayout)
+	}
 	for _, name := range path {
 		if r.err == nil {
 			v, r.err = v.Member(name)
@@ -208,9 +211,10 @@ func (r *reading) channel(v expr.Value) expr.Value {
 	return r.named(v.Image, "runtime.hchan", r.number(v))
 }
 
-func isClosed(v expr.Value) bool {
+func isClosed(v expr.Value) (bool, error) {
 	var r reading
-	return r.number(r.channel(v), "closed") != 0
+	closed := r.number(r.channel(v), "closed")
+	return closed != 0, r.err
 }
 
 // eachQueued visits a channel's items in the order in which they will be received.

@@ -298,11 +298,13 @@ func (l *line) collection(v expr.Value, nest int, typed bool) error {
 	case is[*types.Slice](v.Type) && typed:
 		l.add("len: ", strconv.FormatInt(length, 10), ", cap: ", capacity, ", ")
 	case is[*types.Chan](v.Type) && !isNil:
-		if l.add(strconv.FormatInt(length, 10), "/", capacity); isClosed(v) {
+		l.add(strconv.FormatInt(length, 10), "/", capacity)
+		closed, err := isClosed(v)
+		if closed {
 			l.add(" closed")
 		}
-		if length == 0 {
-			return nil
+		if length == 0 || err != nil {
+			return err
 		}
 		l.add(" ")
 	}
