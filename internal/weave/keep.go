@@ -63,7 +63,8 @@ func (k keeper) isCompiledOnce(fn *ast.FuncDecl) bool {
 	if fn.Recv != nil && len(fn.Recv.List) == 1 && lastName(fn.Recv.List[0].Type) == "" {
 		return false
 	}
-	return fn.Type.TypeParams == nil && !k.survey.hasAt(inlinable, fn.Name.Pos())
+	mayBeInlined := k.survey.inlined[fn.Name.Name] || fn.Name.IsExported() && k.tree.Name.Name != "main"
+	return fn.Type.TypeParams == nil && (!mayBeInlined || !k.survey.hasAt(inlinable, fn.Name.Pos()))
 }
 
 // isWorthKeeping leaves out the functions that seldom call. They are the hottest, and seldom on a stack.

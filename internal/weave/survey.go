@@ -20,6 +20,7 @@ import (
 type survey struct {
 	files     *token.FileSet
 	facts     map[fileLine]fact
+	inlined   map[string]bool // by the last part of its name
 	optimised bool
 	marks     []mark // of the edits that followed
 }
@@ -56,7 +57,7 @@ func (s *survey) hasIn(f fact, from, to token.Pos) bool {
 
 var (
 	callLine   = regexp.MustCompile(`([^/\\(]+):(\d+)(?::\d+)?(?:\[.*\])?\)\tCALL\t(\S+)`)
-	remarkLine = regexp.MustCompile(`([^/\\]+):(\d+)(?::\d+)?: (can inline|devirtualizing) `)
+	remarkLine = regexp.MustCompile(`([^/\\:]+):(\d+)(?::\d+)?: (can inline|devirtualizing|inlining call to) (\S+)`)
 	// waits matches the runtime's functions in which a goroutine spends time.
 	waits = regexp.MustCompile(`^runtime\.([A-Z]|chansend|chanrecv|selectgo|block|newproc)`)
 )
@@ -71,6 +72,9 @@ func (s *survey) note(line []byte) {
 	} else if !bytes.HasPrefix(line, []byte("\t")) {
 		if found, f = remarkLine.FindSubmatch(line), devirtualised; found != nil && string(found[3]) == "can inline" {
 			f = inlinable
+		} else if found != nil && string(found[3]) == "inlining call to" {
+			s.inlined[string(found[4][bytes.LastIndexByte(found[4], '.')+1:])] = true
+			return
 		}
 	}
 	if found != nil {
@@ -81,7 +85,7 @@ func (s *survey) note(line []byte) {
 
 // surveyOf compiles a package as it is, and reads the compiler's remarks and assembly.
 func surveyOf(command, files []string) (*survey, error) {
-	s := &survey{files: token.NewFileSet(), facts: map[fileLine]fact{}, optimised: !slices.Contains(command, "-N")}
+	s := &survey{files: token.NewFileSet(), facts: map[fileLine]fact{}, inlined: map[string]bool{}, optimised: !slices.Contains(command, "-N")}
 	return s, compileAndRead(slices.Concat(command, []string{"-m=1", "-S=2", "-dwarf=false"}, files), s.note)
 }
 

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/values"
 	"lull.example/lull/internal/weave"
 )
 
@@ -158,6 +160,13 @@ func (x *subject) assignAtRandom(round, number int, s setting, r *rand.Rand, out
 		x.freeze()
 	}
 	change, err := x.PlanSet(place, s.variable, s.value)
+	for !atHit && errors.Is(err, values.ErrBarrierInUse) { // as it says
+		outcomes.add("had to pause again")
+		x.thaw()
+		time.Sleep(time.Millisecond)
+		x.freeze()
+		change, err = x.PlanSet(place, s.variable, s.value)
+	}
 	if err == nil {
 		if len(change.Writes) > 2 && len(change.Writes[0].Data) == 0 {
 			if outcomes.add("told the collector"); *withoutBarrier {

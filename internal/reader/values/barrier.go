@@ -31,7 +31,8 @@ func (r *reading) global(im *expr.Image, name string) expr.Value {
 	return v
 }
 
-var errNoRoom = errors.New("the collector was paused where it cannot be told of this pointer: step, or pause again, and retry")
+// ErrBarrierInUse says that every P's buffer is full, or was in use when the process froze.
+var ErrBarrierInUse = errors.New("the collector was paused where it cannot be told of this pointer: step, or pause again, and retry")
 
 // Barrier returns the writes that do what the write barrier would for some pointers. It
 // asks inUse whether a thread is at work on the buffer of the P in a range of addresses.
@@ -62,7 +63,7 @@ func Barrier(im *expr.Image, pointers []uint64, inUse func(start, end uint64) bo
 		}
 	}
 	if len(pointers) > 0 {
-		r.keep(errNoRoom)
+		r.keep(ErrBarrierInUse)
 	}
 	return writes, r.err
 }
