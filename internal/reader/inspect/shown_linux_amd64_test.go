@@ -81,7 +81,7 @@ func (m countingMemory) Read(buf []byte, addr uint64) error {
 
 func (x *subject) showWithout(source string, lacks func(addr uint64) bool) (v api.Variable, bytes int, err error) {
 	err = x.inScope(api.Place{}, func(s *scope) (err error) {
-		s.im = expr.NewImage(s.symbols.programFor(s.process), countingMemory{s.mem, &bytes, lacks}, s.mem.shift)
+		s.im = expr.NewImage(s.symbols.programFor(s.process), countingMemory{s.mem, &bytes, lacks}, s.mem.toProcess)
 		v, err = s.show(source, values.Limits{Width: maxLine, Text: MaxString, Nest: 2, Depth: 1, Page: api.Page{Count: MaxPage}})
 		return err
 	})
