@@ -194,7 +194,7 @@ func (o *outbox) owner() (fleet string) {
 // else. They stay until this one has had a breakpoint, since until then its
 // coordinator may yet take that fleet over.
 func (o *outbox) giveTo(orders hostapi.Orders) {
-	if orders.Intents.LastID > 0 && o.owner() != orders.Fleet {
+	if owner := o.owner(); (orders.Intents.LastID > 0 || owner == "") && owner != orders.Fleet {
 		o.locked(func() { o.fleet = orders.Fleet })
 		o.touch()
 	}

@@ -37,12 +37,6 @@ type Counters struct {
 	made int
 }
 
-// A Counter is one of the Counters.
-type Counter struct {
-	*hitcount.Counter
-	at uint64
-}
-
 // OpenCounters opens or makes the file, which should be on a tmpfs.
 func OpenCounters(path string) (*Counters, error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)

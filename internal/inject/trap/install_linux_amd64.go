@@ -80,15 +80,28 @@ func (p *Process) share(t *tracee.Tracee) (err error) {
 	if h.base, err = t.MapShared(p.file, 0, fileLimit, readWrite, 0); err != nil {
 		return err
 	}
-	fd, err := unix.MemfdCreate("lull-copies", unix.MFD_CLOEXEC)
+	return p.makeScratch(t)
+}
+
+// makeScratch maps a file with no name, which the agent can read after the process
+// has ended. A sandbox may allow only plain memory, which goes with the process.
+func (p *Process) makeScratch(t *tracee.Tracee) (err error) {
+	const size, readWrite = uint64(unsafe.Sizeof(scratch{})), unix.PROT_READ | unix.PROT_WRITE
+	if forbidden := t.Sandbox().Forbidden; forbidden.Has(unix.SYS_MEMFD_CREATE) || forbidden.Has(unix.SYS_FTRUNCATE) {
+		p.header.scratch, err = t.MapAnonymous(0, int(size), readWrite)
+		return err
+	}
+	noName := p.header.base + uint64(unsafe.Offsetof(sharedFile{}.parks))
+	results, err := t.Syscalls(
+		tracee.Call{unix.SYS_MEMFD_CREATE, noName, unix.MFD_CLOEXEC},
+		tracee.Call{unix.SYS_FTRUNCATE, tracee.FirstResult, size},
+		tracee.Call{unix.SYS_MMAP, 0, size, readWrite, unix.MAP_SHARED, tracee.FirstResult})
 	if err != nil {
 		return err
 	}
-	p.scratch = os.NewFile(uintptr(fd), "lull-copies")
-	if err := p.scratch.Truncate(int64(unsafe.Sizeof(scratch{}))); err != nil {
-		return err
-	}
-	h.scratch, err = t.MapShared(p.scratch, 0, int(unsafe.Sizeof(scratch{})), readWrite, 0)
+	p.header.scratch = results[2]
+	p.scratch, _ = os.Open(proc.Path(p.pid, fmt.Sprint("fd/", results[0]))) // or else it is read in the process
+	_, err = t.Syscall(unix.SYS_CLOSE, results[0])
 	return err
 }
 

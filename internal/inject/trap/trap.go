@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"time"
 
+	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/token"
 )
@@ -80,6 +81,12 @@ type Breakpoint struct {
 	HoldsReply bool
 	// Patient makes a Capture wait 255 park limits, for a hit that is rare and must not be missed.
 	Patient bool
+}
+
+// A Counter is one of a host's Counters.
+type Counter struct {
+	*hitcount.Counter
+	at uint64
 }
 
 // A Place is the address of an instruction in the running process.
