@@ -96,9 +96,6 @@ func (e *Expr) Unsure() string {
 	return ""
 }
 
-// IsConstant reports whether the expression is one.
-func (e *Expr) IsConstant() bool { return e.root.kind == literal }
-
 // IsAssignable reports whether the expression names a variable, or a part of one. That
 // includes the parts of a map's element.
 func (e *Expr) IsAssignable() bool {

@@ -177,12 +177,11 @@ func (im *Image) member(addr uint64, typeName, field string) (uint64, error) {
 	return im.Word(addr + offset)
 }
 
-// Global returns the first of some variables that the build has, by the linker's names.
-func (im *Image) Global(names ...string) (Value, error) {
-	for _, name := range names {
-		if typ, addr := im.build.Global(name); typ != nil {
-			return im.At(im.TypeOf(typ), im.toProcess(addr)), nil
-		}
+// Global finds a variable by the linker's name for it.
+func (im *Image) Global(name string) (Value, error) {
+	typ, addr := im.build.Global(name)
+	if typ == nil {
+		return Value{}, fmt.Errorf("the build has no variable %s", name)
 	}
-	return Value{}, fmt.Errorf("the build has no variable %s", names[0])
+	return im.At(im.TypeOf(typ), im.toProcess(addr)), nil
 }
