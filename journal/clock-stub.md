@@ -85,5 +85,5 @@ update. There a read spins until the value changes, which takes 1 µs at rate 0.
 
 The vDSO finds the kernel's data by relative address, so its code cannot run from a copy. Only the
 copy's symbol table is used: three functions lead to the stub, and the rest back to the original.
-That covers functions that we have never heard of. Patching the original's text was eight times
+(The copy has since gone: see unnoticed-pauses.md.) That covers functions that we have never heard of. Patching the original's text was eight times
 slower in the prototype, because real time then needs a system call.

@@ -92,3 +92,18 @@ shared with other work (load average near 50). A small Go program alone took 4.5
 Of what is left, about 7 ms is starting lull's own binary, much of it Delve's dependencies. The exec
 takes 2 ms, patching 4 and the coordinator's acknowledgement 1.4. A small separate launcher would
 remove most of the first part, but lull is one binary.
+
+## What an exec costs
+
+The aim was 0.5 ms for each program that a member runs, and it was missed. These are medians of 700 runs of `/bin/true` from `posix_spawn`, on six cores of a
+virtual machine whose other cores were busy. Alone it takes 0.6 ms.
+
+| | Added, ms |
+|---|---|
+| Before | 3.0 to 3.5 (three runs, in turn with the next) |
+| Files opened by path; injected calls in batches; small stubs share a page; mappings read twice, not five times; libc written by runs of pages | 1.7 to 2.1 |
+| Also polling for 100 µs before each wait (tried earlier, and dropped) | 0.4 to 0.8 less on six cores, and 1.4 more on one |
+
+What is left is flat. Each of 15 stops takes about 39 µs, which alone is over the aim. The agent's own work is about 1.2 ms, of which patching libc is a fifth, and
+no other part more than 0.15 ms. Mapping a patched copy of libc's text would save those faults, but profilers and debuggers would no longer know the library. To get
+to 0.5 ms the tracer must go, and the only ways in without one are `LD_PRELOAD` and a second exec, both of which a program can see.

@@ -108,7 +108,8 @@ func (r site) wantFleetTime(address string) {
 }
 
 // debug breaks on a request to a service, and reads its argument.
-func (r site) debug(address, name string, members int) {
+func (r site) debug(address string, members int) {
+	const name = "api1"
 	r.T.Helper()
 	if b := rig.Ask[api.Breakpoint](r.Admin, "break", "api", "main.quote"); b.Armed != members || len(b.Unarmed) > 0 {
 		r.T.Errorf("breakpoint %+v, want %d armed", b, members)

@@ -110,7 +110,7 @@ func TestPositionIndependentBuildWithNoLibc(t *testing.T) {
 	if pid := r.process(func(p api.Process) bool { return p.Executable == program }).PID; proc.Tracer(pid) != 0 {
 		t.Error("it is still traced")
 	}
-	r.debug(address, "api1", 1)
+	r.debug(address, 1)
 }
 
 func TestAgentThatMayTraceButNotOpenMemory(t *testing.T) {
@@ -140,7 +140,7 @@ func TestAgentRestartsInAnotherMountNamespace(t *testing.T) {
 	r.lag(first)
 	r.replaceAgent(unshare)
 	r.pause(r.process(isService).PID)
-	r.debug(first, "api1", 1)
+	r.debug(first, 1)
 	get(first, "/exec?"+reborn)
 	r.wantFleetTime(reborn)
 }
@@ -173,7 +173,7 @@ func TestRemovedSharedMemory(t *testing.T) {
 	rig.Check(t, os.RemoveAll(dir)) // an agent that runs makes do
 	r.start(nil, "--", service(), later)
 	r.lag(later)
-	r.debug(later, "api1", 1)
+	r.debug(later, 1)
 }
 
 const hiddenPair = `import ctypes, os, signal

@@ -49,7 +49,7 @@ func TestWrapperChildAndReexec(t *testing.T) {
 		t.Fatalf("processes %v, want the wrapper and two services", pids)
 	}
 	r.pause(pids...)
-	r.debug(first, "api1", 2)
+	r.debug(first, 2)
 }
 
 func TestExecsAreFollowedByARestartedAgent(t *testing.T) {
@@ -121,7 +121,7 @@ func TestContainersAndOtherUsers(t *testing.T) {
 			r.lag(address)
 			r.pause(r.process(isService).PID)
 			r.wantFleetTime(address)
-			r.debug(address, "api1", 1)
+			r.debug(address, 1)
 		})
 	}
 }

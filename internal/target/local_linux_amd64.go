@@ -151,6 +151,9 @@ func (p *Local) OpenBinary() (*os.File, error) {
 
 func (p *Local) openExecutable() (*os.File, error) {
 	exe, err := os.Open(proc.Path(p.pid, "exe"))
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("the agent may not read this process: %w", proc.WhyUntraceable(p.pid))
+	}
 	if err != nil {
 		return nil, exitError(err)
 	}

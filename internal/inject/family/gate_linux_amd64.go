@@ -112,10 +112,20 @@ func (k *Knock) Exec(regs *unix.PtraceRegs) tracee.Exec {
 	return tracee.Exec{Number: regs.R12, Mask: regs.R13}
 }
 
-// Divert answers a seized thread, and readies it for Follow.
-func (k *Knock) Divert(t *tracee.Tracee) {
-	t.Divert(hookAddress + offsetOf(linked.divert))
+// Divert answers a seized thread, and readies it for Follow. It returns from the hook
+// with signals still blocked, and makes a tracee.Placeholder in place of its exec.
+func (k *Knock) Divert(t *tracee.Tracee) error {
+	r := *t.Registers()
+	var f knockFrame
+	if err := proc.Peek(t.Pid(), r.Rsp, &f); err != nil {
+		return err
+	}
+	r.R13, r.R12, r.R11, r.R10, r.R9, r.R8 = f.R13, f.R12, f.R11, f.R10, f.R9, f.R8
+	r.Rdi, r.Rsi, r.Rdx, r.Rcx, r.Rbx, r.Rax = f.DI, f.SI, f.DX, f.CX, f.BX, tracee.Placeholder
+	r.Eflags, r.Rip, r.Rsp = f.Flags, f.Return, r.Rsp+uint64(unsafe.Sizeof(f))
+	t.Divert(r)
 	k.Answer()
+	return nil
 }
 
 // Serve calls handle in a new goroutine for each knock, those that came while

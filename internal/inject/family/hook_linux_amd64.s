@@ -8,7 +8,6 @@
 #define BARE NOSPLIT|NOFRAME
 
 #define SYS_rt_sigprocmask 14
-#define SYS_pause          34
 #define SYS_getpid         39
 #define SYS_prctl          157
 #define SYS_gettid         186
@@ -31,14 +30,8 @@
 	MOVL $SYS_rt_sigprocmask, AX; \
 	SYSCALL
 
-#define RESTORE \
-	ADDQ $32, SP;                                \
-	POPQ R13; POPQ R12; POPQ R11; POPQ R10;      \
-	POPQ R9; POPQ R8; POPQ DI; POPQ SI; POPQ DX; \
-	POPQ CX; POPQ BX
-
 // knock takes the number of the system call in AX. It returns if the agent cannot follow
-// this thread, or has proved to be absent. Otherwise the agent sends it to divert.
+// this thread, or has proved to be absent. Otherwise the agent returns for it: see knockFrame.
 //	BX  the gate    R8  our slot, or 0    R9  pid<<32 | tid
 //	R12 the exec's number    R13 the old signal mask
 //	0(SP) a nap    16(SP) the old signal mask    24(SP) last beat    28(SP) naps left
@@ -143,20 +136,11 @@ done:
 	SETMASK
 
 return:
-	RESTORE
-	POPQ AX
+	ADDQ $32, SP
+	POPQ R13; POPQ R12; POPQ R11; POPQ R10; POPQ R9; POPQ R8
+	POPQ DI; POPQ SI; POPQ DX; POPQ CX; POPQ BX; POPQ AX
 	POPFQ
 	RET
-
-// divert returns from knock with signals still blocked, so that the thread makes a
-// tracee.Placeholder in place of its exec.
-TEXT divert<>(SB), BARE, $0
-	XORL R9, R9
-	RESTORE
-	POPQ AX
-	MOVL $SYS_pause, AX
-	POPFQ
-	BYTE $0xc3 // RET, which the assembler refuses after more pops than pushes
 
 // consent lets the agent trace this process under Yama. A fork does not inherit that.
 TEXT consent<>(SB), BARE, $0
@@ -196,7 +180,6 @@ TEXT end<>(SB), BARE, $0
 
 GLOBL ·linked(SB), RODATA, $routines__size
 DATA ·linked+routines_knock(SB)/8, $knock<>(SB)
-DATA ·linked+routines_divert(SB)/8, $divert<>(SB)
 DATA ·linked+routines_consent(SB)/8, $consent<>(SB)
 DATA ·linked+routines_finish(SB)/8, $finish<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

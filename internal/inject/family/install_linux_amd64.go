@@ -37,7 +37,7 @@ func (g *Gate) Enrol(t *tracee.Tracee, f Family) error {
 		return fmt.Errorf("map the exec hook at %#x: %w", gateAddress, err)
 	}
 	image := make([]byte, pageSize, pageSize+len(record))
-	t.Spare(hookAddress + uint64(copy(image, hookCode())))
+	t.Spare(hookAddress+uint64(copy(image, hookCode())), hookAddress+pageSize)
 	if _, err := t.WriteAt(append(image, record...), hookAddress); err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ type shared struct {
 }
 
 // routines holds the addresses of the routines in hook_linux_amd64.s.
-type routines struct{ knock, divert, consent, finish, end *byte }
+type routines struct{ knock, consent, finish, end *byte }
 
 // linked is set by the assembly.
 var linked routines
@@ -63,11 +63,13 @@ func offsetOf(routine *byte) uint64 { return uint64(len(x86.Between(linked.knock
 // and returns 0 in RAX if it did. It changes no other register.
 const KnockAddress = hookAddress
 
-// A knockFrame is at the stack pointer of a thread that waits in knock.
+// A knockFrame is at the stack pointer of a thread that waits in knock. Members outlive
+// upgrades, so an agent relies on this and the registers, and never on where the hook's code is.
 type knockFrame struct {
-	_                      [4]uint64
-	_, _, _, _, _, _       uint64 // R13 to R8
-	DI, SI, DX, CX, BX, AX uint64
+	_                          [4]uint64
+	R13, R12, R11, R10, R9, R8 uint64
+	DI, SI, DX, CX, BX, AX     uint64
+	Flags, Return              uint64
 }
 
 func hookCode() []byte { return x86.Between(linked.knock, linked.end) }

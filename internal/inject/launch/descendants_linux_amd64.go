@@ -89,7 +89,10 @@ func (s *Server) followExec(ctx context.Context, k *family.Knock, thread family.
 	r.Exec.Sandbox = filters
 	r.Process = Process{Request: Request{Group: f.Group, Name: f.Name}, ID: id, Root: f.Root, Inherited: true}
 	defer s.keep(r)()
-	k.Divert(t)
+	if err := k.Divert(t); err != nil {
+		t.Leave()
+		return err
+	}
 	if err := t.Follow(r.Exec); err != nil {
 		return err
 	}

@@ -75,9 +75,9 @@ func (t *Tracee) Leave() {
 	}
 }
 
-// Divert sends a seized thread to code that leads to a Placeholder.
-func (t *Tracee) Divert(addr uint64) {
-	t.regs.Rip, t.regs.Orig_rax = addr, noSyscall
+// Divert gives a seized thread registers that lead to a Placeholder.
+func (t *Tracee) Divert(regs unix.PtraceRegs) {
+	t.regs, t.regs.Orig_rax = regs, noSyscall
 	_ = unix.PtraceSetRegs(t.pid, &t.regs) // if it has died, Follow says so
 }
 

@@ -67,6 +67,9 @@ func (t *Tracee) Syscalls(calls ...Call) ([]uint64, error) {
 		if results[i] = table[i][resultAt]; err == nil && isErrno(results[i]) {
 			err = unix.Errno(-results[i])
 		}
+		if calls[i][0] == unix.SYS_MMAP && !isErrno(results[i]) {
+			t.noteMapping(results[i], calls[i][2])
+		}
 	}
 	return results, err
 }

@@ -58,23 +58,24 @@ func (t *Tracee) MapAnonymous(near uint64, size, prot int) (uint64, error) {
 		return t.mapNear(near, size, prot)
 	}
 	for i, m := range t.spare {
-		if m.Start+uint64(size) <= m.End && (near == 0 || max(m.End, near)-min(m.Start, near) < nearLimit) {
+		if size < pageSize && m.Start+uint64(size) <= m.End && (near == 0 || max(m.End, near)-min(m.Start, near) < nearLimit) {
 			t.spare = slices.Delete(t.spare, i, i+1)
-			t.Spare(m.Start + uint64(size))
+			t.Spare(m.Start+uint64(size), m.End)
 			return m.Start, nil
 		}
 	}
-	addr, err := t.mapNear(near, size, prot)
+	const forTheNext = 1024
+	addr, err := t.mapNear(near, size+forTheNext, prot)
 	if err == nil {
-		t.Spare(addr + uint64(size))
+		t.Spare(addr+uint64(size), roundUp(addr+uint64(size)+forTheNext, pageSize))
 	}
 	return addr, err
 }
 
-// Spare offers MapAnonymous the rest of a page of code, from an address on.
-func (t *Tracee) Spare(from uint64) {
+// Spare offers MapAnonymous some mapped room for code.
+func (t *Tracee) Spare(from, to uint64) {
 	const cacheLine = 64
-	t.spare = append(t.spare, Mapping{Start: roundUp(from, cacheLine), End: roundUp(from, pageSize)})
+	t.spare = append(t.spare, Mapping{Start: roundUp(from, cacheLine), End: to})
 }
 
 func roundUp(n, unit uint64) uint64 { return (n + unit - 1) &^ (unit - 1) }
@@ -84,23 +85,24 @@ func (t *Tracee) mapNear(near uint64, size, prot int) (uint64, error) {
 	if near == 0 {
 		return t.mmap(0, size, prot, flags)
 	}
-	for fresh := t.mappings == nil; ; fresh, t.mappings = true, nil {
-		mappings, err := t.Mappings()
-		if err != nil {
-			return 0, err
+	mappings, err := t.Mappings()
+	if err != nil {
+		return 0, err
+	}
+	for _, addr := range gapsNear(mappings, near, uint64(size)) {
+		got, err := t.mmap(addr, size, prot, flags|unix.MAP_FIXED_NOREPLACE)
+		if err == nil || errors.Is(err, ErrExited) {
+			return got, err
 		}
-		for _, addr := range gapsNear(mappings, near, uint64(size)) {
-			got, err := t.mmap(addr, size, prot, flags|unix.MAP_FIXED_NOREPLACE)
-			if err == nil || errors.Is(err, ErrExited) {
-				return got, err
-			}
-			if !fresh { // something has been mapped there since
-				break
-			}
-		}
-		if fresh {
-			return 0, fmt.Errorf("process %d has no room for %d bytes near %#x", t.pid, size, near)
-		}
+	}
+	return 0, fmt.Errorf("process %d has no room for %d bytes near %#x", t.pid, size, near)
+}
+
+// noteMapping saves reading the list again.
+func (t *Tracee) noteMapping(start, size uint64) {
+	if t.mappings != nil {
+		at, _ := slices.BinarySearchFunc(t.mappings, start, func(m Mapping, start uint64) int { return cmp.Compare(m.Start, start) })
+		t.mappings = slices.Insert(t.mappings, at, Mapping{Start: start, End: roundUp(start+size, pageSize)})
 	}
 }
 
@@ -161,7 +163,7 @@ type Mapping struct {
 	Path          string // as the process sees it; may be empty, or a name such as "[vdso]"
 }
 
-// Mappings lists the process's address space in order. It may lack what injected calls have mapped.
+// Mappings lists the process's address space in order. What injected calls have mapped may have only its bounds.
 func (t *Tracee) Mappings() (_ []Mapping, err error) {
 	if t.mappings == nil {
 		t.mappings, err = Mappings(t.pid)
