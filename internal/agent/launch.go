@@ -128,17 +128,26 @@ func (a launchHooks) Release(ctx context.Context, p launch.Process) {
 	m.armStepEntry()
 	m.armOwnTrap()
 	a.watchPlugins(m)
-	serial := m.listedIn
-	if a.arm(m) {
+	serial, armed := m.listedIn, a.arm(m)
+	if armed {
 		serial = a.uplink.inventoryChanged()
 	}
-	if m.traps != nil {
-		// Otherwise a stack could name a caller that the coordinator has never heard of.
+	if m.traps != nil && (armed || m.mayCall() || !p.Inherited) {
+		// Otherwise a hit or a stack could name a process that the coordinator has never heard of.
 		patient, cancel := context.WithTimeout(ctx, reportPatience)
 		defer cancel()
 		a.uplink.awaitReported(patient, serial, 0)
 	}
 	_ = a.awaitTurnToStart(ctx)
+}
+
+// mayCall reports whether a member can turn up as a caller in another's stack.
+func (m *member) mayCall() bool {
+	if m.local == nil {
+		return true
+	}
+	_, err := m.local.CallRecords(m.local)
+	return !errors.Is(err, token.ErrNotWoven)
 }
 
 func (a launchHooks) Started(p launch.Process) {
