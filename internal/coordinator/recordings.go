@@ -139,6 +139,9 @@ func (r *recording) read(ctx context.Context, stack image.Stack, segmentOf func(
 }
 
 func (r recording) locals(ctx context.Context, c *fleet, frame api.Frame) (api.VariableList, error) {
+	if r.parts == nil && frame.Library && frame.Locals == nil {
+		return api.VariableList{}, rpc.Errorf(rpc.NotFound, "the variables of this library frame were not recorded")
+	}
 	if r.parts == nil {
 		return api.VariableList{Variables: frame.Locals}, nil
 	}

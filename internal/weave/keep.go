@@ -43,7 +43,7 @@ func keepVariables(s *source, found *survey) {
 			k.function(fn.Type, fn.Body, fn.Recv)
 		}
 		for node := range ast.Preorder(decl) {
-			if literal, ok := node.(*ast.FuncLit); ok && k.isWorthKeeping(literal.Type, literal.Body, nil) {
+			if literal, ok := node.(*ast.FuncLit); ok && found.has(calls, literal.Body) && k.isWorthKeeping(literal.Type, literal.Body, nil) {
 				k.function(literal.Type, literal.Body, nil)
 			}
 		}
@@ -67,16 +67,17 @@ func (k keeper) isCompiledOnce(fn *ast.FuncDecl) bool {
 	return fn.Type.TypeParams == nil && (!mayBeInlined || !k.survey.hasAt(inlinable, fn.Name.Pos()))
 }
 
-// isWorthKeeping leaves out the functions that seldom call. They are the hottest, and seldom on a stack.
+// isWorthKeeping leaves out the functions that seldom call, which are the hottest and are seldom
+// on a stack. It does not if they look like what an engineer stops in.
 func (k keeper) isWorthKeeping(signature *ast.FuncType, body *ast.BlockStmt, doc *ast.CommentGroup) bool {
-	if !k.survey.has(calls, body) {
-		return false
+	if !k.survey.optimised {
+		return k.survey.has(calls, body)
 	}
 	servesRequest := slices.ContainsFunc(signature.Params.List, func(field *ast.Field) bool {
 		return lastName(field.Type) == "Context" || strings.HasSuffix(lastName(field.Type), "Request")
 	})
 	isNeverInlined := doc != nil && slices.ContainsFunc(doc.List, func(c *ast.Comment) bool { return c.Text == noInline })
-	return !k.survey.optimised || servesRequest || isNeverInlined || k.alwaysCalls(body) ||
+	return servesRequest || isNeverInlined || k.alwaysCalls(body) || k.tree.Name.Name == "main" && k.survey.has(calls, body) ||
 		slices.ContainsFunc(body.List, func(stmt ast.Stmt) bool { return loopBody(stmt) != nil && k.alwaysCalls(loopBody(stmt)) })
 }
 
