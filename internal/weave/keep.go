@@ -35,7 +35,7 @@ func keepVariables(s *source, found *survey) {
 	k := keeper{s, found, map[token.Pos]bool{}, map[token.Pos]bool{}, map[token.Pos][]fileLine{}, map[namedLine]token.Pos{}, map[namedLine]bool{}}
 	for _, decl := range s.tree.Decls {
 		fn, _ := decl.(*ast.FuncDecl)
-		if fn != nil && (fn.Body == nil || hasPragma(fn) || found.optimised && !k.isCompiledOnce(fn)) {
+		if fn != nil && (fn.Body == nil || hasPragma(fn) || found.optimised && !k.compileOnce(fn)) {
 			continue
 		}
 		k.classify(decl)
@@ -57,14 +57,27 @@ func hasPragma(fn *ast.FuncDecl) bool {
 	})
 }
 
-// isCompiledOnce rules out generic functions and those that are inlined. The one has
-// many frames, and the other would be slowed most.
-func (k keeper) isCompiledOnce(fn *ast.FuncDecl) bool {
-	if fn.Recv != nil && len(fn.Recv.List) == 1 && lastName(fn.Recv.List[0].Type) == "" {
+// compileOnce reports false for generic functions and those that are inlined. The one has many
+// frames, and the other would be slowed most, unless it only passes a request on.
+func (k keeper) compileOnce(fn *ast.FuncDecl) bool {
+	if fn.Type.TypeParams != nil || fn.Recv != nil && len(fn.Recv.List) == 1 && lastName(fn.Recv.List[0].Type) == "" {
 		return false
 	}
 	mayBeInlined := k.survey.inlined[fn.Name.Name] || fn.Name.IsExported() && k.tree.Name.Name != "main"
-	return fn.Type.TypeParams == nil && (!mayBeInlined || !k.survey.hasAt(inlinable, fn.Name.Pos()))
+	if !mayBeInlined || !k.survey.hasAt(inlinable, fn.Name.Pos()) {
+		return true
+	}
+	if !servesRequest(fn.Type) || !k.alwaysCalls(fn.Body) {
+		return false
+	}
+	k.insert(fn.Pos(), fmt.Sprintf("\n%s\n//line :%d:1\n", noInline, k.survey.lineOf(fn.Pos()).line))
+	return true
+}
+
+func servesRequest(signature *ast.FuncType) bool {
+	return slices.ContainsFunc(signature.Params.List, func(field *ast.Field) bool {
+		return lastName(field.Type) == "Context" || strings.HasSuffix(lastName(field.Type), "Request")
+	})
 }
 
 // isWorthKeeping leaves out the functions that seldom call, which are the hottest and are seldom
@@ -73,11 +86,8 @@ func (k keeper) isWorthKeeping(signature *ast.FuncType, body *ast.BlockStmt, doc
 	if !k.survey.optimised {
 		return k.survey.has(calls, body)
 	}
-	servesRequest := slices.ContainsFunc(signature.Params.List, func(field *ast.Field) bool {
-		return lastName(field.Type) == "Context" || strings.HasSuffix(lastName(field.Type), "Request")
-	})
 	isNeverInlined := doc != nil && slices.ContainsFunc(doc.List, func(c *ast.Comment) bool { return c.Text == noInline })
-	return servesRequest || isNeverInlined || k.alwaysCalls(body) || k.tree.Name.Name == "main" && k.survey.has(calls, body) ||
+	return servesRequest(signature) || isNeverInlined || k.alwaysCalls(body) || k.tree.Name.Name == "main" && k.survey.has(calls, body) ||
 		slices.ContainsFunc(body.List, func(stmt ast.Stmt) bool { return loopBody(stmt) != nil && k.alwaysCalls(loopBody(stmt)) })
 }
 
@@ -285,7 +295,7 @@ func (k keeper) function(signature *ast.FuncType, body *ast.BlockStmt, receiver 
 			}
 		}
 	}
-	k.insertBefore(body.Lbrace+1, code)
+	k.insertBefore(body.Lbrace+1, code+k.copyCaptured(signature, body))
 	ast.PreorderStack(body, nil, func(node ast.Node, around []ast.Node) bool {
 		if stmt, ok := node.(ast.Stmt); ok && stmt != body {
 			k.statement(stmt, around)
@@ -293,6 +303,25 @@ func (k keeper) function(signature *ast.FuncType, body *ast.BlockStmt, receiver 
 		_, isLiteral := node.(*ast.FuncLit)
 		return !isLiteral
 	})
+}
+
+// copyCaptured returns the statements that keep what a literal captures by value.
+func (k keeper) copyCaptured(signature *ast.FuncType, body *ast.BlockStmt) (code string) {
+	seen := map[token.Pos]bool{}
+	ast.PreorderStack(body, nil, func(node ast.Node, around []ast.Node) bool {
+		id, ok := node.(*ast.Ident)
+		if !ok {
+			return true
+		}
+		pair, _ := around[len(around)-1].(*ast.KeyValueExpr) // whose key may be a field's name
+		if at := declaredAt(id); at.IsValid() && at < signature.Pos() && !seen[at] && (pair == nil || pair.Key != id) &&
+			k.survey.byValue[namedLine{k.survey.lineOf(at), id.Name}] && k.survey.optimised {
+			v := abi.Variable{Name: id.Name, Line: k.survey.lineOf(signature.Pos()).line}
+			seen[at], code = true, code+k.declare(v.Copy(k.offset(at)), id.Name, body.Lbrace)
+		}
+		return true
+	})
+	return code
 }
 
 func (k keeper) statement(stmt ast.Stmt, around []ast.Node) {

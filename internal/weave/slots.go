@@ -52,9 +52,8 @@ func (l *listing) note(line []byte) {
 	} else if bytes.Contains(line, []byte("(SP)")) && !bytes.Contains(line, []byte("..autotmp")) {
 		if found := slotLine.FindSubmatch(line); found != nil {
 			const returnAddress = 8
-			number, _ := strconv.Atoi(string(found[2]))
 			offset, _ := strconv.Atoi(string(found[4]))
-			key := namedLine{fileLine{string(found[1]), number}, string(found[3])}
+			key := namedLine{fileLineOf(found), string(found[3])}
 			l.accesses[key] = append(l.accesses[key], access{l.function, offset - l.frameSize - returnAddress})
 		}
 	}

@@ -20,7 +20,8 @@ import (
 type survey struct {
 	files     *token.FileSet
 	facts     map[fileLine]fact
-	inlined   map[string]bool // by the last part of its name
+	inlined   map[string]bool    // by the last part of its name
+	byValue   map[namedLine]bool // the variables that closures copy
 	optimised bool
 	marks     []mark // of the edits that followed
 }
@@ -57,36 +58,50 @@ func (s *survey) hasIn(f fact, from, to token.Pos) bool {
 
 var (
 	callLine   = regexp.MustCompile(`([^/\\(]+):(\d+)(?::\d+)?(?:\[.*\])?\)\tCALL\t(\S+)`)
-	remarkLine = regexp.MustCompile(`([^/\\:]+):(\d+)(?::\d+)?: (can inline|devirtualizing|inlining call to) (\S+)`)
+	remarkLine = regexp.MustCompile(`([^/\\:]+):(\d+)(?::\d+)?: (?:\S+ )?(can inline|devirtualizing|inlining call to|capturing by value:) (\S+)`)
 	// waits matches the runtime's functions in which a goroutine spends time.
 	waits = regexp.MustCompile(`^runtime\.([A-Z]|chansend|chanrecv|selectgo|block|newproc)`)
 )
 
 func (s *survey) note(line []byte) {
-	var found [][]byte
-	f := calls
-	if bytes.Contains(line, []byte("\tCALL\t")) {
-		if found = callLine.FindSubmatch(line); found != nil && bytes.HasPrefix(found[3], []byte("runtime.")) && !waits.Match(found[3]) {
+	if bytes.HasPrefix(line, []byte("\t")) {
+		if !bytes.Contains(line, []byte("\tCALL\t")) {
 			return
 		}
-	} else if !bytes.HasPrefix(line, []byte("\t")) {
-		if found, f = remarkLine.FindSubmatch(line), devirtualised; found != nil && string(found[3]) == "can inline" {
-			f = inlinable
-		} else if found != nil && string(found[3]) == "inlining call to" {
-			s.inlined[string(found[4][bytes.LastIndexByte(found[4], '.')+1:])] = true
-			return
+		if found := callLine.FindSubmatch(line); found != nil && (!bytes.HasPrefix(found[3], []byte("runtime.")) || waits.Match(found[3])) {
+			s.facts[fileLineOf(found)] |= calls
 		}
+		return
 	}
-	if found != nil {
-		number, _ := strconv.Atoi(string(found[2]))
-		s.facts[fileLine{string(found[1]), number}] |= f
+	if bytes.Contains(line, []byte(":   ")) { // a step of escape analysis, of which there are very many
+		return
 	}
+	found := remarkLine.FindSubmatch(line)
+	if found == nil {
+		return
+	}
+	switch at, subject := fileLineOf(found), string(found[4]); string(found[3]) {
+	case "can inline":
+		s.facts[at] |= inlinable
+	case "devirtualizing":
+		s.facts[at] |= devirtualised
+	case "inlining call to":
+		s.inlined[subject[strings.LastIndexByte(subject, '.')+1:]] = true
+	default:
+		s.byValue[namedLine{at, subject}] = true
+	}
+}
+
+// fileLineOf takes the first two groups of a match.
+func fileLineOf(found [][]byte) fileLine {
+	number, _ := strconv.Atoi(string(found[2]))
+	return fileLine{string(found[1]), number}
 }
 
 // surveyOf compiles a package as it is, and reads the compiler's remarks and assembly.
 func surveyOf(command, files []string) (*survey, error) {
-	s := &survey{files: token.NewFileSet(), facts: map[fileLine]fact{}, inlined: map[string]bool{}, optimised: !slices.Contains(command, "-N")}
-	return s, compileAndRead(slices.Concat(command, []string{"-m=1", "-S=2", "-dwarf=false"}, files), s.note)
+	s := &survey{files: token.NewFileSet(), facts: map[fileLine]fact{}, inlined: map[string]bool{}, byValue: map[namedLine]bool{}, optimised: !slices.Contains(command, "-N")}
+	return s, compileAndRead(slices.Concat(command, []string{"-m=2", "-S=2", "-dwarf=false"}, files), s.note)
 }
 
 func compileAndRead(args []string, note func(line []byte)) error {

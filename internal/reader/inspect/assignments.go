@@ -266,7 +266,7 @@ const unordered part = "?"
 
 // declare returns nil for a name that is no variable. Its form is its type, or else its first value.
 func (f *assignmentFinder) declare(fn *functionSource, name *ast.Ident, form ast.Expr, first *assignment) *sourceVariable {
-	if name.Obj == nil || name.Name == "_" {
+	if name.Obj == nil || name.Obj.Kind != ast.Var || name.Name == "_" {
 		return nil
 	}
 	v := &sourceVariable{name: name.Name, declaredOn: []int{fn.lineOf(name.Pos())}, owner: fn, assignments: []*assignment{first}}

@@ -322,7 +322,7 @@ func (x *binder) useCopies() {
 		b, whole := &x.list[i], copied.pieces[0]
 		kind := godwarf.ResolveTypedef(copied.typ)
 		inParts := is[*godwarf.StructType](kind) || is[*godwarf.ArrayType](kind)
-		if b.escaped || b.resident && b.found() || inParts && (b.source == nil || b.source.Opaque || b.source.Timelines != nil) {
+		if b.escaped || b.resident && b.found() || inParts && !b.captured && (b.source == nil || b.source.Opaque || b.source.Timelines != nil) {
 			continue
 		}
 		var known int64

@@ -131,6 +131,7 @@ func TestAVariableHasItsValueOrSaysWhyNot(t *testing.T) {
 		_, err := x.Eval(caller.Place, "total", api.Page{})
 		wantError(t, err, "total is declared here, and has no value")
 		equal(t, "an unfinished declaration", variable(caller.Locals, "total").Value, "(not listed)")
+		equal(t, "a constant", x.eval(caller, "scale").Value+variable(caller.Locals, "scale").Value, "3(not listed)")
 		// A global has this name too.
 		if limit := x.eval(caller, "limit").Value; limit != "4" && (x.how != optimised || !strings.Contains(limit, "optimised away")) {
 			t.Errorf("a variable that is never used is %s", limit)
@@ -184,6 +185,12 @@ err=10`)
 	hit, _ = x.next()
 	_, err := x.Eval(api.Place{Goroutine: 1, Depth: MaxFrames - 1}, "n", api.Page{})
 	must.Succeed(t, err) // so the recursion saw the new id
+	x.release(hit)
+	x.answer()
+
+	hit = x.stopAt(mark("captures"), "capturing", 4)
+	top = x.frames(hit)[0]
+	equal(t, "what a closure captured", variable(top.Locals, "label").Value+variable(top.Locals, "n").Value, `"kept"4`)
 	x.release(hit)
 	x.answer()
 

@@ -32,6 +32,7 @@ var commands = map[string]func(n int){
 	"reuse":      reuse,
 	"long":       long,
 	"tear":       tear,
+	"capturing":  capturing,
 	"stale":      stale,
 	"show":       show,
 	"release":    release,

@@ -114,6 +114,7 @@ func head[T any](items []T) T {
 
 //go:noinline
 func unfinished(n int) (result int) {
+	const scale = 3
 	limit := n + 1
 	_ = limit
 	total := pass(1) +
@@ -121,7 +122,7 @@ func unfinished(n int) (result int) {
 	func() {
 		use(n) // @literal
 	}()
-	return total + len(head([]*Address{{"Bern", 3000}}).City)
+	return total*scale + len(head([]*Address{{"Bern", 3000}}).City)
 }
 
 //go:noinline
@@ -150,6 +151,17 @@ func forgetful(id int, label string, to *Address) {
 			use(grow(id)) // @forgetful
 		}
 	}
+}
+
+//go:noinline
+func capturing(n int) {
+	label := pass("kept")
+	same := pass(func() {
+		use(label)
+		use(n)
+		use(0) // @captures
+	})
+	same()
 }
 
 var freed bool
