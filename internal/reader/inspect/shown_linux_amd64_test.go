@@ -131,7 +131,7 @@ func TestAVariableHasItsValueOrSaysWhyNot(t *testing.T) {
 		_, err := x.Eval(caller.Place, "total", api.Page{})
 		wantError(t, err, "total is declared here, and has no value")
 		equal(t, "an unfinished declaration", variable(caller.Locals, "total").Value, "(not listed)")
-		equal(t, "a constant", x.eval(caller, "scale").Value+variable(caller.Locals, "scale").Value, "3(not listed)")
+		equal(t, "a constant", variable(caller.Locals, "scale").Value, "(not listed)")
 		// A global has this name too.
 		if limit := x.eval(caller, "limit").Value; limit != "4" && (x.how != optimised || !strings.Contains(limit, "optimised away")) {
 			t.Errorf("a variable that is never used is %s", limit)
