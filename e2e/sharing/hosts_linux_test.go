@@ -5,7 +5,9 @@ import (
 	"context"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -125,5 +127,22 @@ func TestRevokedTicketsDoNotGetIntoAnEmptyCoordinator(t *testing.T) {
 			}
 			ada.Refused("revoked", "status")
 		})
+	}
+}
+
+// An orchestrator asks both to stop, and then kills the service, which could not answer.
+func TestAHostThatIsDrainedLeavesThePauseAlone(t *testing.T) {
+	c := startCounters(t)
+	pause := rig.Ask[api.FleetState](c.Admin, "pause")
+	rig.Check(t, c.Hosts[0].Signal(syscall.SIGTERM))
+	time.Sleep(500 * time.Millisecond)
+	for _, process := range rig.Ask[api.Status](c.Admin, "status").Processes {
+		if process.Host == c.Hosts[0].Name {
+			rig.Check(t, syscall.Kill(process.PID, syscall.SIGKILL))
+		}
+	}
+	c.Hosts[0].Wait()
+	if s := rig.Ask[api.Status](c.Admin, "status"); len(s.Hosts) != 1 || s.State != api.Paused || s.Stop != pause.Stop {
+		t.Errorf("got %+v", s)
 	}
 }

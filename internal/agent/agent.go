@@ -258,12 +258,17 @@ func (a *agent) signOff(cause error) {
 		for _, m := range a.members.all() {
 			m.disarm()
 		}
+		a.awaitDying(FrozenPatience, func() bool {
+			a.freezing.Lock()
+			defer a.freezing.Unlock()
+			return a.frozen
+		})
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)
 	defer cancel()
 	every := func(int) bool { return true }
 	a.flushHits(ctx, every)
-	a.awaitDying()
+	a.awaitDying(dyingPatience, func() bool { return true })
 	a.flushHits(ctx, every)
 	if !errors.Is(cause, ErrAbandoned) && peek(&a.uplink, &a.uplink.client) != nil {
 		giving, cancel := context.WithTimeout(ctx, flushPatience/4)
@@ -288,11 +293,16 @@ func (a *agent) signOff(cause error) {
 	a.leave(leaving)
 }
 
-// awaitDying gives services that were ended together with the agent a moment to
-// go, since the agent must not leave their files behind.
-func (a *agent) awaitDying() {
-	const patience = 200 * time.Millisecond
-	for began := time.Now(); len(a.members.living()) > 0 && time.Since(began) < patience; time.Sleep(patience / 40) {
+// How long an agent that is told to stop waits for services that may be ending with it.
+const (
+	dyingPatience = 200 * time.Millisecond
+	// FrozenPatience is for a pause, which would end with the agent. A frozen service ends only when it is killed.
+	FrozenPatience = 5 * time.Second
+)
+
+// awaitDying waits for the services to go, since the agent must not leave their files behind.
+func (a *agent) awaitDying(patience time.Duration, while func() bool) {
+	for began := time.Now(); len(a.members.living()) > 0 && time.Since(began) < patience && while(); time.Sleep(5 * time.Millisecond) {
 		for _, m := range a.members.living() {
 			if !m.ID.Alive() {
 				a.noteExit(m)

@@ -68,7 +68,7 @@ func watchOne(ctx context.Context, config Config) error {
 	// In a session of its own, Ctrl-Z cannot stop the agent while it has processes frozen.
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-	child.WaitDelay = 5*time.Second + agent.LeavePatience
+	child.WaitDelay = 5*time.Second + agent.FrozenPatience + agent.LeavePatience
 	if err := errors.Join(child.Start(), writeEnd.Close()); err != nil {
 		return err
 	}

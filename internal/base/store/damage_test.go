@@ -146,8 +146,8 @@ func TestSoundFilesAreNeverSetAside(t *testing.T) {
 	path, random := filepath.Join(t.TempDir(), "db"), rand.New(rand.NewPCG(3, 3))
 	for range *damageRuns / 10 {
 		db := must.Get(Open(path, Migration{}))
-		if db.scrubbing.Wait(); db.IsDamaged() || len(db.asides) > 0 {
-			t.Fatal("it was set aside")
+		if err := must.Get(db.snapshot()).scrub(true); err != nil || len(db.asides) > 0 {
+			t.Fatal("it was set aside: ", err)
 		}
 		db.bolt.NoSync = true
 		for range 4 {
@@ -164,4 +164,15 @@ func TestSoundFilesAreNeverSetAside(t *testing.T) {
 		}
 		must.Succeed(t, db.Close())
 	}
+}
+
+// A file too large to check at once is opened, and set aside when the check reaches the damage.
+func TestDamageIsFoundInTheBackground(t *testing.T) {
+	file, _ := sample(t)
+	path := filepath.Join(t.TempDir(), "db")
+	must.Succeed(t, os.WriteFile(path, bytes.ReplaceAll(file, []byte("12"), []byte("21")), 0o600))
+	db := must.Get(openBolt(path))
+	defer db.Close()
+	must.Succeed(t, db.startScrub(0))
+	must.Happen(t, "the damage to be found", db.IsDamaged)
 }

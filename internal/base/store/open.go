@@ -23,8 +23,8 @@ const format = 3
 const (
 	// lockPatience outlasts a daemon that is on its way out, such as the agent of a killed watchdog.
 	lockPatience = 4 * time.Second
-	// scrubPatience is how long opening waits for the whole file to be checked. A larger one is finished in the background.
-	scrubPatience = 200 * time.Millisecond
+	// scrubPatience is how long opening waits for the whole file to be checked. A larger one is finished slowly, in the background.
+	scrubPatience = 100 * time.Millisecond
 	// mappedBytes of address space let the file grow while it is being read.
 	mappedBytes = 8 << 30
 	growthBytes = 1 << 20
@@ -78,7 +78,7 @@ func open(path string, migration Migration) (*DB, error) {
 	case found > format:
 		err = fmt.Errorf("it has format %d, and this lull reads format %d; upgrade lull", found, format)
 	default:
-		err = db.startScrub()
+		err = db.startScrub(scrubPatience)
 	}
 	if db.condemn(err); err != nil {
 		_ = db.Close() // it has no unwritten change
@@ -119,12 +119,13 @@ func openBolt(path string) (*DB, error) {
 }
 
 // startScrub checks the whole file as it is now.
-func (db *DB) startScrub() error {
+func (db *DB) startScrub(patience time.Duration) error {
 	snapshot, err := db.snapshot()
 	if err != nil {
 		return err
 	}
 	result := make(chan error, 1)
+	snapshot.restAt = time.Now().Add(patience)
 	db.scrubbing.Go(func() {
 		err := snapshot.scrub(true)
 		db.condemn(err)
@@ -133,7 +134,7 @@ func (db *DB) startScrub() error {
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(scrubPatience):
+	case <-time.After(patience):
 		return nil
 	}
 }

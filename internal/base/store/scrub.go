@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 )
 
 // bbolt's own check crashes or hangs on some damage, and leaves the whole file
@@ -23,6 +24,8 @@ const (
 	rootAt, freelistAt, pagesAt = 32, 48, 56
 )
 
+const scrubWork, scrubRest = time.Millisecond, 19 * time.Millisecond
+
 var (
 	native     = binary.NativeEndian
 	errClosing = errors.New("the file is being closed")
@@ -35,6 +38,7 @@ type snapshot struct {
 	pageSize int
 	meta     []byte
 	used     []bool
+	restAt   time.Time // zero for never
 }
 
 // snapshot must be called before the first write, which would reuse the meta page.
@@ -83,6 +87,10 @@ func expect(holds bool, otherwise string) {
 func (s *snapshot) read(id, pages uint64) []byte {
 	if s.db.closing.Load() {
 		check(errClosing)
+	}
+	if !s.restAt.IsZero() && time.Now().After(s.restAt) { // an agent's cores are its services'
+		time.Sleep(scrubRest)
+		s.restAt = time.Now().Add(scrubWork)
 	}
 	data := make([]byte, pages*uint64(s.pageSize))
 	if _, err := s.db.file.ReadAt(data, int64(id)*int64(s.pageSize)); err != nil {
