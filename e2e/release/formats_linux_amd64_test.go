@@ -152,7 +152,7 @@ func (f oldFleet) expectUsers() {
 		rig.Check(f.t, f.home(name).Login(ticket))
 	}
 	f.user("eve").Refused("revoked", "status")
-	if mine := rig.Ask[api.HitList](f.user("ada"), "hits", "--mine").Hits; len(mine) != 11 && !(f.verdictsLost && len(mine) == 17) {
+	if mine := rig.Ask[api.HitList](f.user("ada"), "hits", "--mine").Hits; len(mine) != 11 && (!f.verdictsLost || len(mine) != 17) {
 		f.t.Errorf("ada has %d hits", len(mine))
 	}
 }

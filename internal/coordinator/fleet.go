@@ -16,8 +16,11 @@ import (
 	"lull.example/lull/internal/stitch"
 )
 
-// The fleet is what all services share. Each part guards its own state, and only three call
-// others with a lock held: the floor, the fleetClock and the rosterService. Their locks say what.
+// The fleet is what all services share. Each part guards its own state. A lock is held across a call to another part only in these orders:
+//
+//	rosterService, orders, and then hosts or the disk
+//	floor or fleetClock, and then the pacer
+//	floor, and then the disk's queue, which never waits
 type fleet struct {
 	ctx     context.Context // ends at shutdown
 	address string

@@ -48,23 +48,23 @@ func (c *pauseService) announce(ctx context.Context, request hostapi.Announcemen
 // stopFor queues a hit in a pause, or says why it does not stop the fleet.
 func (c *pauseService) stopFor(host string, request hostapi.Announcement) (pause uint32, note string) {
 	hit := newStoppedHit(request.Hit.Hit, request.At)
-	granted, err := c.floor.Ask(floor.Announce{Hit: hit.forFloor(holderOf(c.orders.Get().Intents.ByID[hit.Breakpoint]))}, func() error {
+	stands := func() error {
 		if !c.orders.Stands(hit.Breakpoint) {
 			return errCleared
 		}
 		return nil
+	}
+	pause, err := c.floor.Announce(hit.forFloor(holderOf(c.orders.Get().Intents.ByID[hit.Breakpoint])), stands, func(pause uint32) {
+		hit.pause = pause
+		c.hits.KeepSoon(host, request.Hit) // in case its host is lost before it reports
+		c.fresh.expect(hit.ID, host)
+		go c.reading.readAhead(hit, request.Origin)
 	})
 	switch {
 	case errors.Is(err, floor.ErrStopsOff):
 		return 0, "stops were off: " + c.clock.stopsOff(c.clock.Status())
 	case err != nil:
 		return 0, err.Error()
-	}
-	if pause = granted.Pause; !granted.Repeated {
-		hit.pause = pause
-		c.hits.KeepSoon(host, request.Hit) // in case its host is lost before it reports
-		c.fresh.expect(hit.ID, host)
-		go c.reading.readAhead(hit, request.Origin)
 	}
 	return pause, ""
 }

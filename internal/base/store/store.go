@@ -61,7 +61,7 @@ func (db *DB) Close() error {
 	db.closing.Store(true)
 	db.scrubbing.Wait()
 	if db.IsDamaged() { // bbolt may have been left with a lock held
-		go db.bolt.Close() //nolint:errcheck // the file is no longer in use
+		go func() { _ = db.bolt.Close() }()
 		return nil
 	}
 	return db.bolt.Close()

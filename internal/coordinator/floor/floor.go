@@ -69,7 +69,7 @@ func (f *Floor) Ask(event Event, allowed func() error) (Outcome, error) {
 }
 
 func (f *Floor) ask(event Event, allowed func() error) (outcome Outcome, err error) {
-	if announced, ok := event.(Announce); allowed != nil && (!ok || f.machine.rulings[announced.ID] == 0) { // a ruling stands
+	if allowed != nil {
 		if err := allowed(); err != nil {
 			return outcome, err
 		}
@@ -149,6 +149,21 @@ func (f *Floor) Hits() (current *Hit, all []*Hit) {
 		all = append(all, current)
 	}
 	return current, all
+}
+
+// Announce is Ask for the event of that name, and returns the hit's pause. A repeated hit gets the same one
+// without asking allowed. For a new one, admitted is called under the lock, before anyone can see the hit.
+func (f *Floor) Announce(hit *Hit, allowed func() error, admitted func(pause uint32)) (uint32, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, ruled := f.machine.rulings[hit.ID]; ruled {
+		allowed = nil
+	}
+	outcome, err := f.ask(Announce{hit}, allowed)
+	if err == nil && !outcome.Repeated {
+		admitted(outcome.Pause)
+	}
+	return outcome.Pause, err
 }
 
 // BeginStep is Ask for the event of that name.

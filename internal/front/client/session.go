@@ -39,6 +39,9 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 		return nil, err
 	}
 	past, err := api.GetHits.Call(ctx, c, api.HitsRequest{Latest: lastHits})
+	for err == nil && past.More { // long messages
+		past, err = api.GetHits.Call(ctx, c, api.HitsRequest{After: past.Next})
+	}
 	if err != nil {
 		return nil, err
 	}

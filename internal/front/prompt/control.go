@@ -149,5 +149,10 @@ func (p *prompt) hits(ctx context.Context, args string) error {
 	if err != nil {
 		return err
 	}
-	return show(ctx, p, api.GetHits, api.HitsRequest{Latest: max(1, count)}, func(list api.HitList) { p.out.Hits(list.Hits) })
+	var hits []api.Hit
+	failure := client.Hits(ctx, p.rpc, api.HitsRequest{Latest: max(1, count)}, func(hit api.Hit) { hits = append(hits, hit) })
+	if failure == nil || len(hits) > 0 {
+		p.out.Hits(hits)
+	}
+	return failure
 }
