@@ -4,6 +4,7 @@ package stepping
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -88,4 +89,33 @@ func TestStepsOutOfFramesThatDoNotReturn(t *testing.T) {
 			w.expectDeadEnd("die", "nothing has recovered")
 		})
 	}
+}
+
+func TestStepsThroughCodeThatIsNotGo(t *testing.T) {
+	if _, err := exec.LookPath("gcc"); err != nil {
+		t.Skip("cgo needs a C compiler")
+	}
+	t.Parallel()
+	w := startProgram(t, "e2e/stepping/testdata/foreign", []string{"exits"}, "--debug-main")
+	w.stopAt("into-c")
+	w.expect(api.StepInto, "exits", "after-c")
+	w.Finish()
+
+	w.expectPath("callback", "main.round", "called round")
+	w.expectDeadEnd("thread", "no further line")
+	w.Finish()
+
+	w.stopAt("reflected")
+	if path, last := w.nextUntil("main.round"); last.Function != "main.round" {
+		t.Errorf("next went through %s", path)
+	}
+	w.Finish()
+
+	rig.Ask[api.Breakpoint](w.User, "break", "exits", "crypto/md5.block:20")
+	w.Wait()
+	w.Do("clear", "--all")
+	if next, out := w.step(api.StepOver), w.step(api.StepOut); !strings.HasSuffix(next.File, ".s") || !strings.HasSuffix(out.File, "md5.go") {
+		t.Errorf("next ended in %s, and stepout in %s", next.File, out.File)
+	}
+	w.Finish()
 }

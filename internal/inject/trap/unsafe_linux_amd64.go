@@ -42,7 +42,7 @@ func (r *codeReader) unsafeToTrap(f *function) (string, error) {
 	switch start := f.start - r.bias; {
 	case f.isAny(ordinaryRuntime):
 		return "", nil
-	case !strings.Contains(f.names[0], "."):
+	case !strings.Contains(f.names[0], ".") && !strings.HasPrefix(f.names[0], "_cgoexp_"): // which is Go
 		return "it is C or the runtime's assembly, which may run with signals blocked", nil
 	// The linker puts the runtime first, with the functions that it defines under other packages' names.
 	case start <= r.sigtramp, slices.ContainsFunc(f.names, onSignalPath):

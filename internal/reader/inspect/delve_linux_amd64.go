@@ -140,6 +140,8 @@ func lineSearches(table *line.DebugLineInfo) map[uint64]*line.StateMachine {
 // imageIndexOf is 0 for a function of the executable, and counts from 1 for a plugin's.
 func imageIndexOf(fn *proc.Function) int { return int(field(fn, "cu", "image", "index").Int()) }
 
+func isGo(fn *proc.Function) bool { return field(fn, "cu", "isgo").Bool() }
+
 // instanceOf tells apart the inlined copies of a function.
 func instanceOf(fn *proc.Function) dwarf.Offset { return dwarf.Offset(field(fn, "offset").Uint()) }
 

@@ -23,6 +23,7 @@ type function struct {
 	code      code // nil if it could not be decoded
 	instances map[dwarf.Offset]*godwarf.Tree
 	lines     map[lineKey]int
+	files     []string   // by instruction: see lineIn
 	flow      *blockFlow // nil until it is needed
 }
 
@@ -42,7 +43,7 @@ func (s *symbols) analyse(fn *proc.Function) (*function, error) {
 	if _, err := s.exe.ReadMemory(bytes, fn.Entry); err != nil {
 		return nil, err
 	}
-	f := &function{fn, s, decodeFunction(bytes, fn.Entry, s), map[dwarf.Offset]*godwarf.Tree{}, map[lineKey]int{}, nil}
+	f := &function{Function: fn, symbols: s, code: decodeFunction(bytes, fn.Entry, s), instances: map[dwarf.Offset]*godwarf.Tree{}, lines: map[lineKey]int{}}
 	var visit func(*godwarf.Tree)
 	visit = func(node *godwarf.Tree) {
 		if node.Tag == dwarf.TagSubprogram || node.Tag == dwarf.TagInlinedSubroutine {

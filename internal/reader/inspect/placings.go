@@ -16,6 +16,10 @@ type placings struct {
 	Loops   []lines  `json:"loops,omitempty"`
 	// Clauses begin the cases that the compiler tests in an order of its own.
 	Clauses []int `json:"clauses,omitempty"`
+	// Empty have a switch with nothing to work out, whose number the compiler gives to stray code.
+	Empty []int `json:"empty,omitempty"`
+	// Literals begin a function literal, and no statement around it.
+	Literals []int `json:"literals,omitempty"`
 	// Runs are the lines of statements that follow one another, and so run equally often.
 	// Each line but the first is given by its distance from the one before.
 	Runs [][]int `json:"runs,omitempty"`
@@ -40,7 +44,7 @@ func (p placings) loopAt(line int) (lines, bool) {
 }
 
 // companions returns the lines that run just when one does: those after it, then those before, each the nearest first.
-func (p placings) companions(line int) []int {
+func (p placings) companions(line int) (others []int) {
 	for _, steps := range p.Runs {
 		run := slices.Clone(steps)
 		for i := 1; i < len(run); i++ {
@@ -48,10 +52,10 @@ func (p placings) companions(line int) []int {
 		}
 		if i := slices.Index(run, line); i >= 0 {
 			slices.Reverse(run[:i])
-			return slices.Concat(run[i+1:], run[:i])
+			others = slices.Concat(run[i+1:], run[:i], others)
 		}
 	}
-	return nil
+	return others
 }
 
 type placingFinder struct {
@@ -88,7 +92,7 @@ func (f *placingFinder) note(node ast.Node, around []ast.Node) {
 	switch line := f.lineOf(node.Pos()); node := node.(type) {
 	case *ast.ForStmt:
 		f.Loops = append(f.Loops, lines{line, f.lineOf(node.Body.Rbrace)})
-		if body := node.Body.List; node.Cond == nil && len(body) > 0 && f.lineOf(body[0].Pos()) > line && !isLoop(body[0]) {
+		if body := node.Body.List; node.Cond == nil && len(body) > 0 && f.lineOf(body[0].Pos()) > line {
 			f.Tops = append(f.Tops, f.lineOf(body[0].Pos()))
 		}
 	case *ast.RangeStmt:
@@ -108,6 +112,17 @@ func (f *placingFinder) note(node ast.Node, around []ast.Node) {
 		f.noteClause(line, node.Body, !ok || choice.Tag != nil || node.List == nil)
 	case *ast.CommClause:
 		f.noteClause(line, node.Body, true)
+	case *ast.SwitchStmt:
+		if node.Init == nil && node.Tag == nil {
+			f.Empty = append(f.Empty, line)
+			if cases := node.Body.List; len(cases) > 0 && cases[0].(*ast.CaseClause).List != nil && f.lineOf(cases[0].Pos()) > line {
+				f.Runs = append(f.Runs, []int{line, f.lineOf(cases[0].Pos()) - line})
+			}
+		}
+	case *ast.FuncLit:
+		if !f.begun[line].IsValid() || f.begun[line] > node.Pos() {
+			f.Literals = append(f.Literals, line)
+		}
 	case *ast.CallExpr:
 		f.noteCall(node, around)
 	}

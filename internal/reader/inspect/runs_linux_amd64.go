@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	"github.com/go-delve/delve/pkg/dwarf/reader"
 	"github.com/go-delve/delve/pkg/proc"
 )
 
@@ -37,14 +38,21 @@ func (f finder) atStartOfRun(at site, line int, marked bool) site {
 	}
 	body, _ := f.afterPrologue(fn.Function)
 	instance, source := instanceOf(at.frame.Call.Fn), f.source(at.frame.Call.File)
-	c := fn.copyOf(instance, line, body)
+	c := fn.copyOf(instance, at.frame.Call.File, line, body)
+	loop, isLoop := source.loopAt(line)
 	start := c.backToFirstAnchor(c.pastStray(c.find(max(at.pc, body))))
+	switch {
+	case isLoop || line == wholeCopy:
+	case len(c.work) == 0 && !isOptimised(fn.Function) && !slices.Contains(source.Tops, line):
+		start = c.firstBefore(start)
+	case c.runsAgainWithout(start):
+		start = c.leadIn(c.anchors[0])
+	}
 	if len(c.anchors) == 0 && isOptimised(fn.Function) && c.isDisplaced(start) {
 		if i := slices.IndexFunc(c.work, func(i int) bool { return !c.isDisplaced(i) }); i >= 0 {
 			start = c.leadIn(c.work[i])
 		}
 	}
-	loop, isLoop := source.loopAt(line)
 	if isLoop {
 		start = c.wayInto(loop, start)
 	}
@@ -59,6 +67,8 @@ func (f finder) atStartOfRun(at site, line int, marked bool) site {
 	case isLoop && c.turnsOf(loop, trap)[trap]:
 		at.doubt = "has code only in each turn of its loop"
 	case !isOptimised(fn.Function):
+	case isLoop && slices.Contains(source.Tops, line) && !at.lasting:
+		at.doubt = "has no code apart from that of the loop around it"
 	case slices.ContainsFunc(c.anchors, func(i int) bool { return around[i] }), c.endsAnothersTests(trap):
 		at.doubt = "is entered in more than one place"
 	case len(c.work) == 0 && (!marked || at.frame.Inlined || fn.isAside(fn.flow.blocks[trap])):
@@ -79,7 +89,7 @@ func (f finder) doubtOfOrder(fn *function, at site, body uint64, calculates bool
 			continue
 		}
 		place := frames[depth].Call
-		c, source := fn.copyOf(instanceOf(place.Fn), place.Line, body), f.source(place.File)
+		c, source := fn.copyOf(instanceOf(place.Fn), place.File, place.Line, body), f.source(place.File)
 		switch guard := source.guardOf(place.Line); {
 		case guard != 0 && !c.isDecidedFrom(guard, trap), c.isSpeculated(trap, guard):
 			return "runs whether or not the condition before it holds"
@@ -106,9 +116,9 @@ func (f *function) isAside(block int) bool {
 	return slices.ContainsFunc(f.code[f.flow.firsts[block]:f.flow.firsts[block+1]], func(in instruction) bool { return in.isBarrier || in.isCheck })
 }
 
-func (f *function) copyOf(offset dwarf.Offset, line int, body uint64) lineCopy {
+func (f *function) copyOf(offset dwarf.Offset, file string, line int, body uint64) lineCopy {
 	instance, flow := f.instances[offset], f.blockFlow()
-	c := lineCopy{code: f.code, flow: flow, line: line, body: f.code.find(body), lineAt: func(i int) int { return f.lineAt(instance, i) }}
+	c := lineCopy{code: f.code, flow: flow, line: line, body: f.code.find(body), lineAt: func(i int) int { return f.lineIn(instance, file, i) }}
 	for _, block := range flow.order {
 		if f.isAside(block) {
 			continue
@@ -124,13 +134,54 @@ func (f *function) copyOf(offset dwarf.Offset, line int, body uint64) lineCopy {
 	return c
 }
 
+// lineIn is lineAt, but zero for an instance's own code in another file, as the compiler's and that after a //line comment is.
+func (f *function) lineIn(instance *godwarf.Tree, file string, i int) int {
+	line, pc := f.lineAt(instance, i), f.code[i].pc
+	if line == 0 || file == "" {
+		return line
+	}
+	if f.files == nil {
+		f.files = make([]string, len(f.code))
+	}
+	if f.files[i] == "" {
+		f.files[i], _, _ = f.symbols.info.PCToLine(pc)
+	}
+	if f.files[i] != file && len(reader.InlineStack(&godwarf.Tree{Tag: dwarf.TagSubprogram, Ranges: instance.Ranges, Children: instance.Children}, pc)) == 0 {
+		return 0
+	}
+	return line
+}
+
 func (c lineCopy) owns(instruction int) bool {
 	return c.lineAt(instruction) == c.line || c.line == wholeCopy && c.lineAt(instruction) != 0
 }
 
+// firstBefore returns the line's first instruction that every way to one passes.
+func (c lineCopy) firstBefore(i int) int {
+	for _, block := range c.flow.order {
+		for first := max(c.flow.firsts[block], c.body); first <= c.flow.last(block); first++ {
+			if c.owns(first) && !c.avoiding(c.body, first)[i] {
+				return first
+			}
+		}
+	}
+	return i
+}
+
+// runsAgainWithout reports whether another line's loop leads back to the first anchor, past an instruction.
+func (c lineCopy) runsAgainWithout(i int) bool {
+	if len(c.anchors) == 0 || c.anchors[0] == i {
+		return false
+	}
+	first := c.anchors[0]
+	return c.reach(c.code[first].next, func(other int) bool { return other == i })[first] && !c.within(first)[first]
+}
+
 // turnsOf says what can follow an instruction before a call or branch outside a loop's lines.
 func (c lineCopy) turnsOf(loop lines, from int) []bool {
-	return c.reach(c.code[from].next, func(i int) bool { return c.code[i].isLandmark() && !loop.contain(c.lineAt(i)) && !c.isCheckBranch(i) })
+	return c.reach(c.code[from].next, func(i int) bool {
+		return c.code[i].isLandmark() && c.lineAt(i) != 0 && !loop.contain(c.lineAt(i)) && !c.isCheckBranch(i)
+	})
 }
 
 func (c lineCopy) isCheckBranch(i int) bool { return len(c.code[i].next) > 1 && !c.forks(i) }

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"debug/dwarf"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -102,6 +103,9 @@ func (f finder) entrySites(names []string) (sites []site, err error) {
 	return sites, nil
 }
 
+// cgoWrapper matches the functions that cgo writes, whose lines run on from a line of the program's.
+var cgoWrapper = regexp.MustCompile(`^_cgoexp_|\._C2?func_`)
+
 // lineSites returns one site in each copy of a line: at its first statement mark, or
 // else at its first instruction. Delve's own search leaves out the copies that are
 // inlined into the compiler's wrappers, or that consist only of an inlined call.
@@ -110,6 +114,9 @@ func (f finder) lineSites(file string, line int) ([]site, error) {
 	s, source := f.symbols, f.source(file)
 	if slices.Contains(source.Clauses, line) {
 		return nil, &inexactError{"is a case that is not tested in its turn"}
+	}
+	if slices.Contains(source.Empty, line) {
+		return nil, errNoCode
 	}
 	var marked, others []uint64
 	for _, row := range s.rowsIn(file)[line] {
@@ -137,11 +144,11 @@ func (f finder) lineSites(file string, line int) ([]site, error) {
 		}
 		onLine := func(at proc.Location) bool { return at.File == file && at.Line == line || pc < body && at.Fn == fn }
 		start, loopTop := s.pastEdge(fn, max(pc, body))
-		if loopTop != 0 && slices.Contains(source.Tops, line) {
+		if _, isLoop := source.loopAt(line); loopTop != 0 && slices.Contains(source.Tops, line) && !isLoop {
 			start = loopTop
 		}
 		site, ok := s.siteAt(start, onLine)
-		if ok && !copies[instanceOf(site.frame.Call.Fn)] && !site.frame.Call.Fn.Trampoline {
+		if ok && !copies[instanceOf(site.frame.Call.Fn)] && !site.frame.Call.Fn.Trampoline && !cgoWrapper.MatchString(site.frame.Call.Fn.Name) {
 			copies[instanceOf(site.frame.Call.Fn)] = true
 			if line == s.declarationLine(instanceOf(site.frame.Call.Fn)) && !site.frame.Inlined && !isRangeBody(fn) {
 				site, _ = s.siteAt(body, func(at proc.Location) bool { return at.Fn == fn })
@@ -211,11 +218,15 @@ func (s *symbols) copiesWithin(pcs []uint64, file string, line int) (starts []ui
 	return starts
 }
 
-// outermost drops the sites in function literals that begin on the line, if a
-// statement around them begins there too. Each run of the line is then one hit.
+// outermost keeps the sites of the first statement on a line, which may be around a
+// function literal or in it. Each run of that is then one hit.
 func (s *symbols) outermost(sites []site, line int, source digest) []site {
-	outer := slices.DeleteFunc(slices.Clone(sites), func(site site) bool { return s.declarationLine(instanceOf(site.frame.Call.Fn)) == line })
-	if len(outer) > 0 || source.companions(line) != nil && closure.MatchString(sites[0].frame.Call.Fn.Name) {
+	inLiteral := func(at site) bool { return s.declarationLine(instanceOf(at.frame.Call.Fn)) == line }
+	if slices.Contains(source.Literals, line) {
+		return slices.DeleteFunc(sites, func(at site) bool { return !inLiteral(at) })
+	}
+	outer := slices.DeleteFunc(slices.Clone(sites), inLiteral)
+	if len(outer) > 0 || !source.isMissing() && closure.MatchString(sites[0].frame.Call.Fn.Name) {
 		return outer
 	}
 	return sites

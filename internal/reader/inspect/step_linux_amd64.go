@@ -108,7 +108,7 @@ func (s *Step) arrive(st *still) (Progress, error) {
 	switch why := st.deadEnd(); {
 	case why == unrecovered:
 		return Arrived, nil
-	case why == "" && isClosed(st.frames[0].Current.Fn):
+	case why == "" && isClosedAt(st.frames[0]):
 		s.awaitExits(st)
 		return Going, nil
 	case why == goroutineEnds:

@@ -64,7 +64,7 @@ func (s *Step) begin(st *still, kind api.StepKind) error {
 	s.breakpoints, s.advance = proc.NewBreakpointMap(), s.advanceDelve
 	frame := st.frames[0].FrameOffset()
 	s.start = stepStart{goroutine: st.g.ID, frameOffset: frame, returnsAbove: frame, inOwnCode: st.firstOwnFrame() == 0}
-	if isClosed(st.frames[0].Current.Fn) {
+	if isClosedAt(st.frames[0]) {
 		s.awaitExits(st)
 		return nil
 	}
@@ -185,7 +185,7 @@ func (s *Step) filter(bp *proc.Breakpoint, b *proc.Breaklet) *cond.Expr {
 	switch {
 	case fn == nil, b.Kind == proc.NextInactivatedBreakpoint:
 		return nil
-	case isClosed(fn) && !s.isReturn(b): // it would be entered
+	case isClosed(fn) && !inOneFrame: // it would be entered
 		return nil
 	case inOneFrame && bp.Addr == fn.Entry: // a frame does not come back to its stack check
 		return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
 	"github.com/go-delve/delve/pkg/proc"
@@ -33,10 +34,15 @@ const (
 // closed matches the functions in which a step does not stop: most of them can have no trap.
 var closed = regexp.MustCompile(`^(runtime[./]|internal/|crypto/internal/fips140|syscall\.(raw|Raw|runtime_)|reflect\.(makeFuncStub|methodValueCall)|[^.]*$)|\._Cfunc_|\._C2func_|_cgoexp_|\._cgo_`)
 
-func isClosed(fn *proc.Function) bool { return fn == nil || closed.MatchString(fn.Name) }
+func isClosed(fn *proc.Function) bool { return fn == nil || !isGo(fn) || closed.MatchString(fn.Name) }
+
+// isClosedAt makes an exception for a function that C calls, which may be inlined in cgo's wrapper.
+func isClosedAt(f proc.Stackframe) bool {
+	return isClosed(f.Current.Fn) && (!f.Inlined || !strings.HasPrefix(f.Current.Fn.Name, "_cgoexp_"))
+}
 
 // isOpen reports whether a step can end in a frame.
-func isOpen(f proc.Stackframe) bool { return !isClosed(f.Current.Fn) && !isPlumbing(f) }
+func isOpen(f proc.Stackframe) bool { return !isClosedAt(f) && !isPlumbing(f) }
 
 func (st *still) indexOf(functions ...string) int {
 	return slices.IndexFunc(st.frames, func(f proc.Stackframe) bool {
@@ -127,7 +133,7 @@ func (s *Step) watchExits(st *still, depth int) {
 	caller := st.callerOf(depth)
 	switch open := slices.IndexFunc(st.frames[caller:], isOpen); {
 	case open >= 0:
-		if slices.ContainsFunc(st.frames[caller:caller+open], func(f proc.Stackframe) bool { return isClosed(f.Current.Fn) }) || !isOpen(st.frames[depth]) {
+		if slices.ContainsFunc(st.frames[caller:caller+open], func(f proc.Stackframe) bool { return isClosedAt(f) }) || !isOpen(st.frames[depth]) {
 			s.watch(st.frames[caller+open].Current.PC, depthOf(st.frames[caller+open]), s.arrive)
 		}
 	case st.indexOf("runtime.doInit1") >= 0:
@@ -150,7 +156,7 @@ func (s *Step) watchUnwinding(st *still) (Progress, error) {
 		}
 	}
 	for _, f := range st.frames {
-		if f.Inlined || f.FrameOffset() < s.leaves || isClosed(f.Current.Fn) {
+		if f.Inlined || f.FrameOffset() < s.leaves || isClosedAt(f) {
 			continue
 		}
 		for _, pc := range st.addressesIn(f.Current.Fn, func(in instruction) bool { return in.callee == "runtime.deferreturn" }) {

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -19,11 +20,13 @@ import (
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/weave"
 )
 
 var (
 	countPackages = flag.String("count.packages", "net/url,encoding/csv,compress/flate", "the standard packages whose lines are counted")
 	countFlags    = flag.String("count.gcflags", "", "the compiler's flags for them")
+	countFolder   = flag.String("count.folder", "", "a module with a program like testdata/stock, to count packages of that as lull build compiles them")
 )
 
 // A counted line is one that begins one statement or function.
@@ -87,7 +90,7 @@ func countLines(t *testing.T, dir string) (list []counted) {
 	}
 	run := func(args ...string) []string {
 		cmd := exec.Command("go", args...)
-		cmd.Dir, cmd.Stderr = dir, os.Stderr
+		cmd.Dir, cmd.Stdin, cmd.Stderr = dir, strings.NewReader("\n"), os.Stderr
 		return strings.Fields(string(must.Get(cmd.Output())))
 	}
 	var imports, report string
@@ -115,7 +118,7 @@ func countLines(t *testing.T, dir string) (list []counted) {
 // are compared with a counter that is written into its source for another build.
 func TestArmedLinesMatchTheirCounters(t *testing.T) {
 	t.Parallel()
-	dir := filepath.Join("testdata", "stock")
+	dir := cmp.Or(*countFolder, filepath.Join("testdata", "stock"))
 	counts := countLines(t, dir)
 	var flags []string
 	for name := range strings.SplitSeq(*countPackages, ",") {
@@ -128,7 +131,14 @@ func TestArmedLinesMatchTheirCounters(t *testing.T) {
 	const mostRuns = 2000
 	var all []armed
 	tally := map[string]int{}
-	x := startProgram(t, buildTruth(t, dir, flags...), "", func(x *subject) {
+	program := filepath.Join(t.TempDir(), "program")
+	if *countFolder == "" {
+		program = buildTruth(t, dir, flags...)
+	} else {
+		must.Succeed(t, weave.Build(t.Context(), []string{"-C", dir, "-o", program}, weave.Stdio{Out: os.Stderr, Err: os.Stderr}))
+		annotate(t, program)
+	}
+	x := startProgram(t, program, "", func(x *subject) {
 		for _, want := range counts {
 			if counts[want.owner].runs == 0 {
 				continue

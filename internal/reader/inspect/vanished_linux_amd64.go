@@ -189,7 +189,7 @@ func (f finder) mayVanish(instance dwarf.Offset, compiled *proc.Function, isCall
 		return false
 	}
 	body, _ := f.afterPrologue(compiled)
-	c := fn.copyOf(instance, wholeCopy, body)
+	c := fn.copyOf(instance, "", wholeCopy, body)
 	first := slices.IndexFunc(c.anchors, func(i int) bool { return c.code[i].lasts() || !isCaller && c.forks(i) })
 	if first >= 0 && c.code[c.anchors[first]].lasts() {
 		return false

@@ -4,7 +4,6 @@
 package main
 
 import (
-	"crypto/md5" //nolint:gosec // its assembly uses R14
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -72,7 +71,6 @@ func round() {
 	done := make(chan bool)
 	go quit(done)
 	<-done
-	note(int(md5.Sum(make([]byte, 128))[0])) //nolint:gosec // at digest
 	runtime.SetFinalizer(new([64]byte), finalize)
 	runtime.GC()
 }
