@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -48,6 +49,8 @@ func (a *agent) scanRings() (conditional bool) {
 				m.ring.take(hit.Seq)
 				a.dispatch(m, hit)
 			}
+		}
+		if m.traps != nil {
 			a.countOverflow(m)
 		}
 		conditional = a.countFaults(m, exited) || conditional
@@ -69,7 +72,11 @@ func (a *agent) hush(m *member) {
 // countOverflow charges hits that found the ring full to the breakpoint that filled it.
 func (a *agent) countOverflow(m *member) {
 	if lost := m.traps.Lost(); lost > m.ring.lost {
-		a.losses.overflowed(m.Incarnation, lost, m.ring.lastBreakpoint)
+		blamed := m.ring.lastBreakpoint
+		if armed := m.traps.Armed(); !slices.Contains(armed, uint32(blamed)) && len(armed) > 0 {
+			blamed = int(armed[0])
+		}
+		a.losses.overflowed(m.Incarnation, lost, blamed)
 		m.ring.lost = lost
 	}
 }

@@ -82,6 +82,8 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 		return ErrOutdated
 	case !p.alive():
 		return ErrExited
+	case p.isSandboxed():
+		return ErrSandboxed
 	case b.Counter != nil && p.header.counters == 0:
 		return errors.New("the process does not share its host's hit counts; restart it")
 	}

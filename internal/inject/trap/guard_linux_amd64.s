@@ -56,6 +56,9 @@ action:
 	MOVL  $const_guardedSignals, AX
 	BTL   DI, AX
 	JCC   call
+	MOVQ  header_forbidden(R8), AX
+	TESTB $(1<<(SYS_getpid&7)), (SYS_getpid>>3)(AX)
+	JNZ   call
 	MOVL  $SYS_getpid, AX
 	SYSCALL
 	MOVQ  SP, R11

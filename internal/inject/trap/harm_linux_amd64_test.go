@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap/cond"
 )
@@ -75,6 +77,21 @@ func TestGoThatBlocksOrResetsSignals(t *testing.T) {
 	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Record})
 	if got, hits := x.ask("signals"), len(x.fresh()); got != "0 true 0" || hits != 2 {
 		t.Errorf("got %s and %d hits", got, hits)
+	}
+}
+
+// The filter comes after the breakpoint, and kills for a call that only the stub would make.
+func TestStubMakesNoForbiddenCall(t *testing.T) {
+	t.Parallel()
+	x := start(t)
+	b := Breakpoint{Places: x.entry("main.scale"), Mode: Capture}
+	x.arm(b)
+	x.header.nothing[unix.SYS_GETTID/8] |= 1 << (unix.SYS_GETTID % 8)
+	if got := x.ask("sandbox", 4); got != "2" || x.Lost() != 1 || x.Head() != 0 {
+		t.Errorf("got %s, with %d hits and %d lost", got, x.Head(), x.Lost())
+	}
+	if err := x.Arm(b); !errors.Is(err, ErrSandboxed) {
+		t.Errorf("arming gave %v", err)
 	}
 }
 

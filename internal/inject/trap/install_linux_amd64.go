@@ -2,6 +2,7 @@ package trap
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,6 +81,7 @@ func (p *Process) share(t *tracee.Tracee) (err error) {
 	if h.base, err = t.MapShared(p.file, 0, fileLimit, readWrite, 0); err != nil {
 		return err
 	}
+	h.forbidden = cmp.Or(t.Forbidden(), h.base+uint64(unsafe.Offsetof(h.nothing)))
 	return p.makeScratch(t)
 }
 

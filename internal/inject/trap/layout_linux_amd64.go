@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/inject/sandbox"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/inject/trap/reloc"
 	"lull.example/lull/internal/token/abi"
@@ -55,6 +56,7 @@ type header struct {
 	stepEntry              uint64
 	ownTrap                uint64
 	scratch                uint64
+	forbidden              uint64 // see tracee.Forbidden; never 0
 	counters               uint64
 
 	clockNow, clockHoldUntil, clockHold, clockRing uint64
@@ -69,7 +71,8 @@ type header struct {
 	index    atomic.Uint64
 	rings    [ringTiers]ring
 	heapEnd  uint32
-	outdated bool // see convert
+	nothing  sandbox.Calls // stands in for forbidden outside a family
+	outdated bool          // see convert
 
 	_       [64]byte      // keeps what threads write off the lines that they only read
 	head    atomic.Uint64 // the newest sequence number given out

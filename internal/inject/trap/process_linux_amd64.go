@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/sandbox"
 	"lull.example/lull/internal/inject/trap/reloc"
 	"lull.example/lull/internal/inject/x86"
 )
@@ -220,6 +221,14 @@ func exitedIfGone(err error) error {
 		}
 	}
 	return err
+}
+
+// stubCalls are the system calls that a trap can lead to. Go's runtime makes them all.
+var stubCalls = []uintptr{unix.SYS_RT_SIGPROCMASK, unix.SYS_GETPID, unix.SYS_GETTID, unix.SYS_FUTEX, unix.SYS_SIGALTSTACK}
+
+func (p *Process) isSandboxed() bool {
+	var forbidden sandbox.Calls
+	return p.read(forbidden[:], p.header.forbidden) == nil && slices.ContainsFunc(stubCalls, forbidden.Has)
 }
 
 // alive reports whether the process still runs the program that has the stub.

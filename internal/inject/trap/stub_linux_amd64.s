@@ -27,6 +27,7 @@
 // A held thread looks this often for a HoldUntil that has been brought forward.
 #define LONGEST_WAIT 20000000
 
+#define IF_FORBIDDEN(call, label) TESTB $(1<<(call&7)), (call>>3)(CX); JNZ label
 #define CLOCK(entry) MOVQ entry(R12), AX; CALL AX
 
 #define CONTEXT_R14 (const_contextRegisters+6*8)
@@ -221,8 +222,17 @@ probe:
 	CMPQ  R9, site_pc(R8)(AX*1)
 	JNE   probe
 
-	// The trap is ours. The signal stack needs room for the frame, and for as much
-	// again as the kernel has used, in case of a fault.
+	// The trap is ours. If a seccomp filter would punish the stub's calls, it can
+	// only count the pass as lost. These are stubCalls.
+	MOVQ header_forbidden(R8), CX
+	IF_FORBIDDEN(SYS_rt_sigprocmask, sandboxed)
+	IF_FORBIDDEN(SYS_getpid, sandboxed)
+	IF_FORBIDDEN(SYS_gettid, sandboxed)
+	IF_FORBIDDEN(SYS_futex, sandboxed)
+	IF_FORBIDDEN(SYS_sigaltstack, sandboxed)
+
+	// The signal stack needs room for the frame, and for as much again as the
+	// kernel has used, in case of a fault.
 	MOVQ R9, const_contextPC(DX)
 	LEAQ (R8)(AX*1), R9
 	MOVQ SP, R11
@@ -594,6 +604,16 @@ resume:
 	TESTQ AX, AX
 	JZ    2(PC)
 	MOVL  $0, (AX)
+	RET
+
+sandboxed:
+	CMPL site_triggers(R8)(AX*1), $0
+	JEQ  goOn
+	LOCK; INCQ header_lost(R8)
+
+goOn:
+	MOVQ site_slot(R8)(AX*1), AX
+	MOVQ AX, const_contextPC(DX)
 	RET
 
 	QUAD $const_fileMagic // marks the end

@@ -31,6 +31,7 @@ var (
 // Errors from a Process.
 var (
 	ErrExited    = errors.New("the process has exited")
+	ErrSandboxed = errors.New("its seccomp filter forbids a system call that a breakpoint needs; allow rt_sigprocmask, sigaltstack, getpid, gettid and futex")
 	ErrOutdated  = errors.New("an older lull started it; restart it to use breakpoints")
 	ErrNotParked = errors.New("the thread is no longer parked at the breakpoint")
 )

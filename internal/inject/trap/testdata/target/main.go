@@ -192,6 +192,10 @@ func run(name string, arg []uint64) any {
 		}
 		work(0)
 		return fmt.Sprint(int(blocked), refused == syscall.EINVAL, old[0])
+	case "sandbox":
+		runtime.LockOSThread()
+		forbid(syscall.SYS_GETTID)
+		return scale(n, 0.5)
 	case "lock":
 		return syscall.Mlockall(syscall.MCL_CURRENT | syscall.MCL_FUTURE)
 	case "digest":
