@@ -34,7 +34,8 @@ func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
 		old.addressOf(service)
 	}
 	order := func() {
-		response := rig.Must(http.Get("http://" + old.addressOf("checkout") + "/?quantity=6"))
+		response, err := http.Get("http://" + old.addressOf("checkout") + "/?quantity=6")
+		rig.Check(t, err)
 		defer response.Body.Close()
 		rig.Must(io.Copy(io.Discard, response.Body))
 	}

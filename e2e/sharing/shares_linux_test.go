@@ -74,7 +74,7 @@ func TestSharesOutliveMembersAgentsAndTheCoordinator(t *testing.T) {
 	load(3)
 	crashAgent(t, c.Hosts[1])
 	load(3)
-	doomed.Kill()
+	rig.Check(t, doomed.Kill())
 	rig.Check(t, c.Hosts[1].Restart())
 	load(2)
 	c.Coordinator.Crash()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
@@ -22,6 +23,9 @@ const (
 	reportPeriod = time.Second
 	// lingerTime is how long a cleared breakpoint's counter stays, for its last passes.
 	lingerTime = time.Minute
+	// A counter keeps only so many answers, and passes may take long to reach a disk and
+	// come back. So in a flood many passes share one, unless a thread waits for it.
+	answersPerSecond, answerBurst = 20, 200
 )
 
 // A Spec says what to count.
@@ -53,6 +57,7 @@ type Count struct {
 
 	wake    chan struct{}
 	cleared atomic.Int64 // when, or 0 while the breakpoint stands
+	awaited atomic.Int32 // threads that wait for a verdict
 	armed   atomic.Bool  // in some member, so that it is worth a share
 	settled atomic.Bool  // it was cleared, and the coordinator knows its last state
 }
@@ -133,6 +138,8 @@ func (c *Count) Verdict(pass uint64) (hitcount.Verdict, uint64) {
 
 // Await waits until a pass has its verdict.
 func (c *Count) Await(ctx context.Context, pass uint64) {
+	c.awaited.Add(1)
+	defer c.awaited.Add(-1)
 	_ = c.table.Changed.Until(ctx, func() bool {
 		verdict, _ := c.Verdict(pass)
 		return verdict != hitcount.Undecided
@@ -181,6 +188,7 @@ func (c *Count) serve(ctx context.Context, client *rpc.Client) error {
 	defer ticker.Stop()
 	var recalled chan error // while a recall is awaited
 	var sent hitcount.Report
+	pace := rate.NewLimiter(answersPerSecond, answerBurst)
 	for asked := false; ; {
 		cleared := c.cleared.Load() != 0
 		if cleared {
@@ -194,9 +202,12 @@ func (c *Count) serve(ctx context.Context, client *rpc.Client) error {
 			if err != nil {
 				return err
 			}
+			paced := r.Wanted > r.Decided && c.awaited.Load() == 0
 			c.account.Apply(grant)
 			c.table.Changed.Broadcast()
-			sent = r
+			if sent = r; paced && !pace.Allow() {
+				notify.Sleep(ctx, time.Second/answersPerSecond)
+			}
 		}
 		if cleared && !c.settled.Swap(true) {
 			c.table.Changed.Broadcast()

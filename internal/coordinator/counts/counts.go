@@ -138,9 +138,10 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 		}
 	})
 	n.changed.Broadcast()
-	for answered := false; ; {
+	for {
 		changed := n.changed.Next()
-		if grant, answered, err = c.answer(n, test, request); err != nil {
+		grant, answered, err := c.answer(n, test, request)
+		if err != nil {
 			return grant, err
 		}
 		if answered {

@@ -24,7 +24,6 @@ import (
 
 func guardStart() *byte
 
-//nolint:unused // the guard uses them
 const (
 	setAction = unix.SYS_RT_SIGACTION
 	setMask   = unix.SYS_RT_SIGPROCMASK

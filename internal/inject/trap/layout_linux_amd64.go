@@ -173,6 +173,8 @@ type park struct {
 }
 
 // The scratch is memory of the process's that is in no file system.
+//
+//nolint:unused // the stub uses it
 type scratch struct {
 	copies [copySlots]threadCopy
 	// A thread whose signal stack is too small borrows one of these.
@@ -189,11 +191,14 @@ const (
 
 // A threadCopy keeps what a thread was at a hit, if the agent did not come in time:
 // its registers, and the pages that are fewest pointers away from them.
+//
+//nolint:unused // the stub uses it
 type threadCopy struct {
 	copyHead
 	pages [copyPages][pageBytes]byte
 }
 
+//nolint:unused // the stub uses it
 type copyHead struct {
 	park    uint32 // the wait that it stands for; 0 while it is written
 	taken   uint32
