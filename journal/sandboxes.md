@@ -15,12 +15,10 @@ does: a timed wait that a tracer interrupts goes on with `restart_syscall`, whic
 | Stay out of every filtered process | Every container has a filter. |
 | **Run the filter ourselves, and keep a bit for each call** | Chosen. |
 
-The libc hook sees `seccomp` and `prctl`, and knocks at the gate as for an exec. The agent runs the program in x/net's BPF machine for all 512
+The libc hook, or a detour in Go's `Syscall6`, sees `seccomp` and `prctl`, and knocks at the gate as for an exec. The agent runs the program in x/net's BPF machine for all 512
 numbers, with the arguments that lull uses, and writes 64 bytes into the process. Forks inherit them, and the agent carries them over an exec. A
 forbidden call fails with ENOSYS in the hook, so the paths that already handled a failure did most of the work. Counting filters in
 `/proc/PID/status` shows those that were not seen; a privileged agent reads them from the kernel. A test checks the machine against the kernel's.
-
-Go's own system calls are not hooked. That would put a jump in every call, and programs use `unix.ClockGettime` to get the kernel's time on purpose.
 
 ## Wrong guesses
 

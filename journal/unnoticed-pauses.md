@@ -32,6 +32,8 @@ clock, so it pins the page, and rewrites the curve from the held value before it
 A copy of the vDSO was found only through the stack's auxiliary vector. The vDSO's own symbol table is now written, which is less work too. Its code is
 untouched, so real time still needs no system call.
 
+The C library's other clock calls are made, and then corrected. Go's raw ones are left alone: programs use `unix.ClockGettime` to get the kernel's time on purpose.
+
 Go times contention with RDTSC and converts at a rate that it measures against the fleet's clock. Scaling the counter would need a second curve. `cputicks` now jumps
 to `nanotime1`, which has the same signature; both are found by their bytes, so stripped programs are covered.
 

@@ -124,3 +124,25 @@ func TestSeccompFiltersKillNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestGoServiceThatConfinesItself(t *testing.T) {
+	limited := without(t, "sys_admin")
+	r, first, reborn := newSite(t), freeAddress(), freeAddress()
+	r.replaceAgent(limited)
+	r.start(nil, "--", service(), first)
+	r.lag(first)
+	confine := func(address string, number int) {
+		t.Helper()
+		if errno := get(address, fmt.Sprint("/confine?", number)); errno != "0" {
+			t.Fatal(errno)
+		}
+	}
+	confine(first, unix.SYS_SOCKETPAIR)
+	confine(first, unix.SYS_RESTART_SYSCALL)
+	r.pause(r.process(isService).PID)
+	r.debug(first, 1)
+	get(first, "/exec?"+reborn)
+	r.wantFleetTime(reborn)
+	confine(reborn, unix.SYS_SETITIMER)
+	r.process(func(p api.Process) bool { return strings.Contains(p.Warning, "seccomp") })
+}

@@ -17,6 +17,9 @@ func (a *agent) hookWaits(m *member, t *tracee.Tracee, stub clock.Stub) error {
 	if err == nil || errors.Is(err, tracee.ErrExited) {
 		return err
 	}
+	if !m.ID.Alive() {
+		return tracee.ErrExited
+	}
 	slog.Warn("a pause may cut this process's waits short", "process", m.Name, "error", err)
 	return nil
 }

@@ -95,7 +95,7 @@ func (a launchHooks) prepareGo(m *member, t *tracee.Tracee, stub clock.Stub) (er
 	} else {
 		_ = m.traps.Share(t, a.counts.Counters) // or else a breakpoint with a hit count says so
 	}
-	if err := cputicks.Install(t); err != nil {
+	if err := cputicks.Install(t); err != nil && m.ID.Alive() {
 		slog.Warn("pauses will show in this process's mutex and block profiles", "process", m.Name, "error", err)
 	}
 	return nil

@@ -10,6 +10,17 @@ import (
 	"lull.example/lull/internal/inject/sandbox"
 )
 
+// Two routines in every member take the registers of a system call that is about to be made.
+// Like one, they destroy RCX, R11 and the flags.
+var (
+	// Installs sets ZF if the call installs a seccomp filter.
+	Installs = hookAddress + offsetOf(linked.installs)
+	// Vet has the agent note the calls that such a filter forbids. With no answer, all count as forbidden.
+	Vet = hookAddress + offsetOf(linked.vet)
+)
+
+const forbiddenBytes = len(sandbox.Calls{}) //nolint:unused // the assembly uses it
+
 // SandboxOf returns what a member knows of its seccomp filters. Any other process knows of none.
 func SandboxOf(pid int) (s sandbox.State) {
 	_ = proc.Peek(pid, sandboxAddress, &s)
@@ -33,15 +44,22 @@ func (k *Knock) JudgeFilter(tid int, regs *unix.PtraceRegs, s *sandbox.State) er
 		_       [6]byte
 		Address uint64
 	}
+	mode := uint32(frame.DI)
+	if frame.AX == unix.SYS_PRCTL {
+		mode = uint32(frame.SI) - 1
+	}
 	var filter []bpf.RawInstruction // strict mode has none
-	if proc.Peek(tid, frame.DX, &program) == nil {
+	if mode == unix.SECCOMP_SET_MODE_FILTER {
+		if err := proc.Peek(tid, frame.DX, &program); err != nil {
+			return err
+		}
 		filter = make([]bpf.RawInstruction, program.Length)
 		if err := proc.Peek(tid, program.Address, filter); err != nil {
 			return err
 		}
 	}
 	s.Add(filter)
-	s.Filters++
+	s.Filters = max(s.Filters, sandbox.Count(tid)+1) // other threads may install the same one
 	if err := proc.Poke(tid, sandboxAddress, s); err != nil {
 		return err
 	}

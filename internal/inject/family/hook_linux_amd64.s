@@ -12,11 +12,15 @@
 #define SYS_prctl          157
 #define SYS_gettid         186
 #define SYS_futex          202
+#define SYS_seccomp        317
 
 #define SIG_SETMASK    2
 #define FUTEX_WAIT     0
 #define FUTEX_WAKE     1
 #define PR_SET_PTRACER 0x59616d61
+#define PR_SET_SECCOMP 22
+
+#define SECCOMP_SET_MODE_FILTER 1
 
 // IF_FORBIDDEN jumps if the process's seccomp filters forbid a call. It destroys R11.
 #define IF_FORBIDDEN(call, label) \
@@ -160,6 +164,55 @@ done:
 	POPFQ
 	RET
 
+// installs is Installs.
+TEXT installs<>(SB), BARE, $0
+	MOVL DI, CX
+	MOVL SI, R11
+	CMPL AX, $SYS_seccomp
+	JEQ  mode
+	CMPL AX, $SYS_prctl
+	JNE  done
+	CMPL CX, $PR_SET_SECCOMP
+	JNE  done
+	LEAL -1(SI), CX // as seccomp numbers the modes
+	XORL R11, R11
+
+mode:
+	// libseccomp learns what the kernel has from calls that must fail.
+	CMPL  CX, $SECCOMP_SET_MODE_FILTER
+	JHI   done
+	JNE   strict
+	TESTQ DX, DX
+	SETEQ R11
+	TESTB R11, R11
+
+done:
+	RET
+
+strict:
+	TESTL R11, R11
+	RET
+
+// vet is Vet.
+TEXT vet<>(SB), BARE, $0
+	PUSHQ AX
+	PUSHQ DI
+	CALL  installs<>(SB)
+	JNE   done
+	CALL  knock<>(SB)
+	TESTQ AX, AX
+	JEQ   done
+	MOVL  $const_sandboxAddress, DI
+	MOVL  $const_forbiddenBytes, CX
+	MOVB  $-1, AX
+	REP
+	STOSB
+
+done:
+	POPQ DI
+	POPQ AX
+	RET
+
 // finish is Finisher. After an error the result is what had been transferred, as in the kernel.
 TEXT finish<>(SB), BARE, $0
 	SYSCALL
@@ -181,5 +234,7 @@ TEXT end<>(SB), BARE, $0
 GLOBL ·linked(SB), RODATA, $routines__size
 DATA ·linked+routines_knock(SB)/8, $knock<>(SB)
 DATA ·linked+routines_consent(SB)/8, $consent<>(SB)
+DATA ·linked+routines_installs(SB)/8, $installs<>(SB)
+DATA ·linked+routines_vet(SB)/8, $vet<>(SB)
 DATA ·linked+routines_finish(SB)/8, $finish<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

@@ -122,7 +122,7 @@ func (g *Gate) patch(t *tracee.Tracee, base uint64, sites []site) error {
 		return nil
 	}
 	for _, s := range sites {
-		found := make([]byte, siteSize)
+		found := make([]byte, len(s.bytes()))
 		if _, err := t.ReadAt(found, int64(base+s.offset)); err != nil {
 			return err
 		}
@@ -146,12 +146,17 @@ func (g *Gate) patch(t *tracee.Tracee, base uint64, sites []site) error {
 	return err
 }
 
-const maxDetour = 64
+const maxDetour = 80
 
 // detour returns the code, to be put at addr, that stands in for the site at from.
 func detour(s site, from, addr uint64) []byte {
 	code, resume := slices.Concat(s.bytes(), call(linked.knock)), from+siteSize
-	if s.isFork() { // parent and child both consent; only the child needs to
+	if s.number == anyCall { // all but two calls go straight back
+		code, resume = s.bytes(), from+uint64(len(s.bytes()))
+		compare := func(number uint32) []byte { return binary.LittleEndian.AppendUint32([]byte{0x3d}, number) } // CMPL AX, number
+		code = slices.Concat(code, compare(unix.SYS_SECCOMP), []byte{0x74, 11}, compare(unix.SYS_PRCTL))        // JEQ past the JNE
+		code = slices.Concat(code, x86.Branch(addr+uint64(len(code)), resume, 0x0f, 0x85), call(linked.vet))
+	} else if s.isFork() { // parent and child both consent; only the child needs to
 		code, resume = slices.Concat(s.bytes(), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
 	}
 	return append(code, x86.Jump(addr+uint64(len(code)), resume)...)

@@ -51,17 +51,12 @@ type shared struct {
 }
 
 // routines holds the addresses of the routines in hook_linux_amd64.s.
-type routines struct{ knock, consent, finish, end *byte }
+type routines struct{ knock, consent, installs, vet, finish, end *byte }
 
 // linked is set by the assembly.
 var linked routines
 
 func offsetOf(routine *byte) uint64 { return uint64(len(x86.Between(linked.knock, routine))) }
-
-// KnockAddress is a routine in every member. Called with a system call's registers
-// before one that installs a seccomp filter, it has the agent judge that filter,
-// and returns 0 in RAX if it did. It changes no other register.
-const KnockAddress = hookAddress
 
 // A knockFrame is at the stack pointer of a thread that waits in knock. Members outlive
 // upgrades, so an agent relies on this and the registers, and never on where the hook's code is.

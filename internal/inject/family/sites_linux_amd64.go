@@ -25,7 +25,21 @@ const (
 
 var syscallInstruction = []byte{0x0f, 0x05}
 
-func (s site) bytes() []byte { return binary.LittleEndian.AppendUint32([]byte{movEAX}, s.number) }
+// anyCall stands for the number at one more site: the end of Go's Syscall6, through
+// which a Go program installs any seccomp filter.
+const anyCall = 0
+
+const (
+	syscall6Start = "\x49\x89\xf2\x48\x89\xfa" // MOVQ SI, R10; MOVQ DI, DX
+	syscall6End   = "\x48\x89\xce\x48\x89\xdf" // MOVQ CX, SI; MOVQ BX, DI
+)
+
+func (s site) bytes() []byte {
+	if s.number == anyCall {
+		return []byte(syscall6End)
+	}
+	return binary.LittleEndian.AppendUint32([]byte{movEAX}, s.number)
+}
 
 func (s site) isFork() bool { return s.number == unix.SYS_CLONE || s.number == unix.SYS_FORK }
 
@@ -34,10 +48,13 @@ func (s site) isFork() bool { return s.number == unix.SYS_CLONE || s.number == u
 // straight line of calls leads to SYSCALL.
 func findSites(code []byte, isGo bool) []site {
 	numbers := []uint32{unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_CLONE, unix.SYS_FORK}
+	var sites []site
 	if isGo {
 		numbers = numbers[:1]
+		if at := bytes.Index(code, append([]byte(syscall6Start+syscall6End), syscallInstruction...)); at >= 0 {
+			sites = append(sites, site{uint64(at + len(syscall6Start)), anyCall})
+		}
 	}
-	var sites []site
 	for _, number := range numbers {
 		s := site{number: number}
 		for at, pattern := 0, s.bytes(); ; at += siteSize {

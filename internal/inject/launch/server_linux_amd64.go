@@ -251,7 +251,7 @@ func (s *Server) finish(ctx context.Context, p Process, t *tracee.Tracee) (err e
 		return giveUp(t, p, err)
 	}
 	if s.Gate != nil {
-		if err := s.Gate.Hook(t); errors.Is(err, tracee.ErrExited) {
+		if err := s.Gate.Hook(t); err != nil && !p.ID.Alive() {
 			return errors.Join(err, t.Detach())
 		} else if err != nil {
 			s.log().Warn("the programs that this process runs will be on real time", "pid", p.ID.Pid, "err", err)

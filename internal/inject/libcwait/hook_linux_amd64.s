@@ -55,6 +55,7 @@ TEXT data<>(SB), BARE, $0
 	QUAD $0
 	QUAD $0
 	QUAD $0
+	QUAD $0
 
 // hook takes the registers of a system call, and like one it destroys only CX
 // and R11. It sets ZF if it has made the call.

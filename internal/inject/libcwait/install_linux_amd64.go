@@ -64,9 +64,9 @@ func (in *Installer) install(t *tracee.Tracee, stub clock.Stub) error {
 	if err != nil {
 		return err
 	}
-	data := hookData{Peek: stub.Peek, Timers: timers, RealClockGettime: stub.RealClockGettime, Forbidden: t.Forbidden(), Knock: family.KnockAddress}
+	data := hookData{Peek: stub.Peek, Timers: timers, RealClockGettime: stub.RealClockGettime, Forbidden: t.Forbidden(), Installs: family.Installs, Vet: family.Vet}
 	if data.Forbidden == 0 { // outside a family, nothing is ever forbidden
-		data.Forbidden, data.Knock = timers+uint64(unsafe.Offsetof(timerTable{}.nothing)), 0
+		data.Forbidden, data.Vet = timers+uint64(unsafe.Offsetof(timerTable{}.nothing)), 0
 	}
 	var hook uint64
 	var missed error

@@ -119,15 +119,14 @@ const (
 	keeperStack = 1 << 14
 	keeperFlags = sandbox.ThreadFlags
 
-	clockTick      = second / 100 // USER_HZ
-	forbiddenBytes = len(sandbox.Calls{})
+	clockTick = second / 100 // USER_HZ
 )
 
 // hookData is the hook's first bytes.
 type hookData struct {
 	Peek, Rules, Timers, RealClockGettime uint64
 	Forbidden                             uint64 // the address of the process's sandbox.Calls
-	Knock                                 uint64 // family.KnockAddress, or 0
+	Installs, Vet                         uint64 // as in package family, or 0
 }
 
 // A frame holds the hook's variables for one call.

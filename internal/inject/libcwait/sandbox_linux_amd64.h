@@ -1,58 +1,22 @@
 // Go assembly, included by hook_linux_amd64.s: calls with which a process confines itself.
 // The program does not know of the keeper, so that is ended before each, and begun again after.
 
-#define SYS_prctl               157
-#define PR_SET_SECCOMP          22
-#define SECCOMP_SET_MODE_FILTER 1
-#define EINVAL                  22
+#define EINVAL 22
 
 // A thread gets this many milliseconds to end.
 #define PATIENCE 500
 
-// filter is seccomp and prctl. Before a filter is installed, it has the agent note the
-// calls that the filter forbids. With no answer, all of them count as forbidden.
+// CALL_FAMILY calls one of package family's routines, with the program's registers.
+#define CALL_FAMILY(routine) LOAD_ARGS(frame_given); MOVQ frame_number(BP), AX; MOVQ data<>+routine(SB), CX; CALL CX
+
+// filter is seccomp and prctl.
 TEXT filter<>(SB), BARE, $0
-	MOVL GIVEN(0), CX
-	MOVL GIVEN(1), DX
-	CMPQ frame_number(BP), $SYS_prctl
-	JNE  seccomp
-	CMPL CX, $PR_SET_SECCOMP
+	CMPQ data<>+hookData_Vet(SB), $0
+	JEQ  pass
+	CALL_FAMILY(hookData_Installs)
 	JNE  pass
-	LEAL -1(DX), CX // as seccomp numbers the modes
-	XORL DX, DX
-
-seccomp:
-	// libseccomp learns what the kernel has from calls that must fail.
-	CMPL  CX, $SECCOMP_SET_MODE_FILTER
-	JHI   pass
-	JEQ   program
-	TESTL DX, DX
-	JEQ   install // strict mode
-	PASS
-
-program:
-	MOVQ  GIVEN(2), DX
-	TESTQ DX, DX
-	JEQ   pass
-
-install:
-	CMPQ  data<>+hookData_Knock(SB), $0
-	JEQ   pass
-	MOVQ  DX, frame_sets(BP)
-	CALL  endKeeper<>(SB)
-	MOVQ  frame_sets(BP), DX
-	MOVQ  frame_number(BP), AX
-	MOVQ  data<>+hookData_Knock(SB), CX
-	CALL  CX
-	TESTQ AX, AX
-	JEQ   judged
-	MOVQ  data<>+hookData_Forbidden(SB), DI
-	MOVL  $const_forbiddenBytes, CX
-	MOVB  $-1, AX
-	REP
-	STOSB
-
-judged:
+	CALL endKeeper<>(SB)
+	CALL_FAMILY(hookData_Vet)
 	FORBIDDEN(SYS_clone)
 	JCC  call
 	CALL resumeTimers<>(SB) // while the kernel's can still be set

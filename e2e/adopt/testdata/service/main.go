@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
+	"strconv"
 	"syscall"
 	"time"
 	"unsafe"
@@ -33,6 +35,16 @@ func main() {
 	http.HandleFunc("/escape", func(_ http.ResponseWriter, r *http.Request) { // an exec that has no hook
 		argv, _ := syscall.SlicePtrFromStrings([]string{os.Args[0], r.URL.RawQuery})
 		log.Fatal(syscall.Syscall(syscall.SYS_EXECVE, uintptr(unsafe.Pointer(argv[0])), uintptr(unsafe.Pointer(&argv[0])), 0))
+	})
+	http.HandleFunc("/confine", func(w http.ResponseWriter, r *http.Request) { // from now on, a call with this number kills
+		number, _ := strconv.Atoi(r.URL.RawQuery)
+		const load, equal, give, kill, allow, noNewPrivileges, seccomp = 0x20, 0x15, 6, 0x80000000, 0x7fff0000, 38, 317
+		rules := []syscall.SockFilter{{Code: load}, {Code: equal, K: uint32(number), Jf: 1}, {Code: give, K: kill}, {Code: give, K: allow}}
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		_, _, _ = syscall.RawSyscall6(syscall.SYS_PRCTL, noNewPrivileges, 1, 0, 0, 0, 0)
+		_, _, errno := syscall.Syscall(seccomp, 1, 1, uintptr(unsafe.Pointer(&syscall.SockFprog{Len: uint16(len(rules)), Filter: &rules[0]})))
+		fmt.Fprint(w, int(errno))
 	})
 	log.Fatal(http.ListenAndServe(os.Args[1], nil))
 }
