@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-delve/delve/pkg/proc"
 
+	"lull.example/lull/internal/image/functab"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/token/abi"
 )
@@ -54,7 +55,7 @@ func (l *lifetimes) vouch(s *scope, b *binding, cells []cell, pointer uint64) er
 // isArgument reports whether a slot above a frame is one of its own arguments.
 func (l *lifetimes) isArgument(s *scope, f *frame, addr uint64) bool {
 	m, err := l.mapAt(s, f.PC)
-	return err != nil || slices.Contains(m.live, int64(addr)-f.Regs.CFA)
+	return err != nil || slices.Contains(m.live, int(int64(addr)-f.Regs.CFA)/wordSize)
 }
 
 func counter(im *expr.Image, global string, path ...string) (uint64, error) {
@@ -138,7 +139,7 @@ func (l *lifetimes) isKept(s *scope, f *frame, c cell) bool {
 	}
 	keptIn := func(call int) bool {
 		m, err := l.mapAt(s, fn.code[call].pc)
-		return err == nil && slices.Contains(m.live, c.at)
+		return err == nil && slices.Contains(m.live, int(c.at/wordSize))
 	}
 	goal := fn.code.find(f.PC)
 	if f.inCall && fn.code[goal].isCall {
@@ -171,6 +172,8 @@ func (l *lifetimes) isKept(s *scope, f *frame, c cell) bool {
 	return keptBefore(goal)
 }
 
+type stackObject struct{ whole, pointers span }
+
 // trace finds the slots that the collector would follow, in the frames that are in calls.
 func (l *lifetimes) trace(s *scope) {
 	if l.inUse != nil {
@@ -194,12 +197,14 @@ func (l *lifetimes) trace(s *scope) {
 			break
 		}
 		cfa := frames[0].Regs.CFA - imaginedSP + int64(sp)
+		address := func(at functab.Slot) uint64 { return uint64(cfa + int64(at)*wordSize) }
 		if m, err := l.mapAt(s, pc); err == nil && (depth > 0 || l.still.at.saved) {
 			for _, object := range m.objects {
-				objects = append(objects, stackObject{cfa + object.at, object.size, object.pointerBytes})
+				words := func(count int) span { return span{address(object.First), address(object.First + count)} }
+				objects = append(objects, stackObject{words(object.Words), words(min(object.PointerWords, maxJudged/wordSize))})
 			}
 			for _, at := range m.live {
-				l.holds[follow(uint64(cfa+at))] = uint64(cfa + at)
+				l.holds[follow(address(at))] = address(at)
 			}
 		} else if depth == 0 {
 			pointers = l.inInnermost(s, frames[0].Current.Fn, cfa)
@@ -211,10 +216,9 @@ func (l *lifetimes) trace(s *scope) {
 		pc, sp = returnTo-1, uint64(cfa)
 	}
 	for i := 0; i < len(pointers); i++ {
-		at := int64(pointers[i])
-		if j := slices.IndexFunc(objects, func(o stackObject) bool { return o.at <= at && at < o.at+o.size }); j >= 0 {
-			for offset := int64(0); offset < min(objects[j].pointerBytes, maxJudged); offset += wordSize {
-				follow(uint64(objects[j].at + offset))
+		if j := slices.IndexFunc(objects, func(o stackObject) bool { return o.whole.contains(pointers[i]) }); j >= 0 {
+			for at := objects[j].pointers.start; at < objects[j].pointers.end; at += wordSize {
+				follow(at)
 			}
 			objects = slices.Delete(objects, j, j+1)
 		}

@@ -210,3 +210,11 @@ func TestSetRefusesWhatOptimisedCodeReliesOn(t *testing.T) {
 		wantError(t, err, c[2], "--debug-main")
 	}
 }
+
+func TestAVariableIsInUseWhileACalleeHasItsAddress(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		lender := frameOf(t, x.frames(x.stopAt(mark("churned"), "lender")), "main.lender")
+		equal(t, "what is lent", x.eval(lender, "lent.To.Zip").Value, "1")
+		equal(t, "what was", x.eval(lender, "dropped.To").Value, values.Unavailable(errStale))
+	}, unoptimised, woven)
+}

@@ -33,6 +33,7 @@ var commands = map[string]func(n int){
 	"long":       long,
 	"tear":       tear,
 	"capturing":  capturing,
+	"lender":     lender,
 	"stale":      stale,
 	"show":       show,
 	"release":    release,

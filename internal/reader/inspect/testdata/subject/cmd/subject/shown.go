@@ -164,6 +164,25 @@ func capturing(n int) {
 	same()
 }
 
+// lender is done with both of its variables, but its callee still uses one of them.
+//
+//go:noinline
+func lender(int) {
+	lent, dropped := Order{To: newAddress(1)}, Order{To: newAddress(2)}
+	borrow(&dropped, false)
+	borrow(&lent, true)
+}
+
+//go:noinline
+func borrow(o *Order, collect bool) {
+	if collect {
+		runtime.GC()
+		runtime.GC()
+		churn(0)
+	}
+	use(o.To.Zip)
+}
+
 var freed bool
 
 // release shows that keeping a variable does not keep its object.
