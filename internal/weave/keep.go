@@ -74,6 +74,12 @@ func (k keeper) compileOnce(fn *ast.FuncDecl) bool {
 	return true
 }
 
+// isNearRequests guesses that a declaration's loops are over a request's items, and not its bytes.
+func (k keeper) isNearRequests(decl ast.Node) bool {
+	fn, ok := decl.(*ast.FuncDecl)
+	return k.tree.Name.Name == "main" || ok && servesRequest(fn.Type)
+}
+
 func servesRequest(signature *ast.FuncType) bool {
 	return slices.ContainsFunc(signature.Params.List, func(field *ast.Field) bool {
 		return lastName(field.Type) == "Context" || strings.HasSuffix(lastName(field.Type), "Request")
@@ -193,7 +199,7 @@ func (k keeper) isBusyUse(use *ast.Ident, declared token.Pos, around []ast.Node)
 		if loop, ok := node.(*ast.ForStmt); ok && loop.Pos() < declared && declared < loop.Body.Pos() {
 			return true // its address would make the compiler copy it for each turn
 		}
-		if body := loopBody(node); body != nil && use.Pos() > body.Pos() && !k.alwaysCalls(body) {
+		if body := loopBody(node); body != nil && use.Pos() > body.Pos() && (!k.alwaysCalls(body) || declared < node.Pos() && !k.isNearRequests(around[0])) {
 			return true
 		} else if body != nil {
 			break

@@ -90,11 +90,14 @@ func (w *frameWriter) finish() error {
 			return fmt.Errorf("%s is in a register of a goroutine that is not at a breakpoint", w.name)
 		}
 	}
-	if w.err != nil || w.own == nil || !isOptimised(w.own.frame.compiled) {
+	if w.err != nil || w.own == nil {
 		return w.err
 	}
-	if why := w.obstacle(); why != "" {
-		return fmt.Errorf("%s cannot be set here, since %s: %s", w.name, why, debugMain)
+	if why, remedy := w.obstacle(), "step, and try again"; why != "" {
+		if isOptimised(w.own.frame.compiled) {
+			remedy = debugMain
+		}
+		return fmt.Errorf("%s cannot be set here, since %s: %s", w.name, why, remedy)
 	}
 	return nil
 }
@@ -102,7 +105,7 @@ func (w *frameWriter) finish() error {
 // obstacle says what the optimiser has done that an assignment cannot undo.
 func (w *frameWriter) obstacle() string {
 	own := w.own
-	if source := own.source; source != nil && own.frame.Line > source.Ends && (len(w.registers) > 0 || !own.isInMemory()) {
+	if source := own.source; source != nil && isOptimised(own.frame.compiled) && own.frame.Line > source.Ends && (len(w.registers) > 0 || !own.isInMemory()) {
 		basic, _ := w.typ.Underlying().(*types.Basic)
 		_, isPointer := w.typ.Underlying().(*types.Pointer)
 		_, isMap := w.typ.Underlying().(*types.Map)
@@ -121,7 +124,7 @@ func (w *frameWriter) obstacle() string {
 		for _, other := range w.still.scope(depth).frames[0].bindings(func(b *binding) bool { return b.found() }) {
 			isOwn := other.name == own.name && other.line == own.line && instanceOf(other.frame.Fn) == instanceOf(own.frame.Fn)
 			if !isOwn && w.shares(other) {
-				return "the optimiser keeps " + other.name + " in the same place"
+				return "the compiler keeps " + other.name + " in the same place"
 			}
 		}
 	}

@@ -147,11 +147,17 @@ func play(round, side, statement int, stop bool) (before world, after string) {
 	// @statements
 	default:
 	}
+	if len(w.bytes) > 0 { // a new slice can be written
+		w.bytes[0] = same(w.bytes[0])
+	}
 	if len(stackText)+len(stackBytes)+stackNode.id != 8+onStack {
 		panic("the frame has changed")
 	}
 	return before, spellAll(*w, *g, local, *fresh)
 }
+
+//go:noinline
+func same(b byte) byte { return b }
 
 //go:noinline
 func pause() {}
