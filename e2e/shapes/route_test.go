@@ -16,7 +16,7 @@ import (
 
 var (
 	allPatterns   = []string{"direct", "dropped", "fanout", "spawn", "ownpool", "retry", "hedge", "pool", "timer", "orphan", "pooldrop", "lazypool", "condpool", "forget", "pollpool", "nested"}
-	allTransports = []string{"http1", "https", "h2", "h2c", "xnet", "proxy", "grpc", "grpctls", "grpchttp", "body1", "body2", "watch", "chat", "shared", "abandon", "unread", "handed"}
+	allTransports = []string{"http1", "https", "h2", "h2c", "xnet", "proxy", "grpc", "grpctls", "grpchttp", "body1", "body2", "watch", "chat", "shared", "abandon", "unread", "handed", "late1", "late2"}
 	// Those that come first never leave a gap.
 	gaplessPatterns, gaplessTransports = allPatterns[:9], allTransports[:9]
 )
@@ -121,7 +121,7 @@ func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 			caller, ended = add(depth, "leaf"), true
 		case "proxy":
 			caller = add(depth, "proxy")
-		case "body1", "body2", "watch", "chat", "unread": // between two reads, only a handler is proven
+		case "body1", "body2", "late1", "late2", "watch", "chat", "unread": // between two reads, only a handler is proven
 			if onStream || depth == 0 || !slices.Contains([]string{"direct", "dropped", "retry"}, step.pattern) {
 				caller.proof = either
 			}
@@ -182,7 +182,8 @@ func checkStack(frames []api.Frame, truth []trueFrame, markOf func(trueFrame) st
 	whole, afterGap, sure := true, false, true
 	for _, f := range markedFrames(frames) {
 		if f.Gap != "" {
-			if exact && whole && (len(truth) == 0 || !slices.Contains(truth[0].gaps, f.Gap)) {
+			callsFor := func(i int) bool { return i < len(truth) && slices.Contains(truth[i].gaps, f.Gap) }
+			if allowed := callsFor(0) || callsFor(1) && truth[0].passing; exact && whole && !allowed {
 				return false, fmt.Errorf("nothing calls for a %s gap with %d frames to go", f.Gap, len(truth))
 			}
 			whole, afterGap = false, true

@@ -343,13 +343,21 @@ func TestMineNeedsProof(t *testing.T) {
 	f := debugBuild().start(t, "m1", "m2")
 	ada := f.Invite("ada", api.RoleDebug)
 	routes := []string{"spawn/here/m1", "direct/here/m1", "pollpool/here/m1", "fanout/here/m1", "spawn/grpc/m2", "pool/grpc/m2"}
+	address := "http://" + f.card("m1").Addrs["http"]
+	send := func(id int) error {
+		request := rig.Must(http.NewRequest(http.MethodPost, address, strings.NewReader(fmt.Sprint(id, " 0 ", routes[id]))))
+		request.Header.Set("Lull-Tag", "ada")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
 	for _, kind := range [][]string{{"--log", "{mark}"}, {"--capture"}} {
 		ada.Do(append([]string{"break", group, "main.leaf", "--mine"}, kind...)...)
 		before := len(rig.Ask[api.HitList](ada, "hits").Hits)
-		for id, route := range routes {
-			request := rig.Must(http.NewRequest(http.MethodPost, "http://"+f.card("m1").Addrs["http"], strings.NewReader(fmt.Sprint(id, " 0 ", route))))
-			request.Header.Set("Lull-Tag", "ada")
-			rig.Check(t, rig.Must(http.DefaultClient.Do(request)).Body.Close()) //nolint:bodyclose // it is closed
+		for id := range routes {
+			rig.Check(t, send(id))
 		}
 		var ids []string
 		rig.Until(t, "the last request has hit", func() bool {
@@ -369,4 +377,13 @@ func TestMineNeedsProof(t *testing.T) {
 		}
 		ada.Do("clear", "--all")
 	}
+
+	ada.Do("break", group, "main.leaf", "--mine")
+	sent := make(chan error, 1)
+	go func() { sent <- errors.Join(send(0), send(2), send(3)) }()
+	if mark := markIn(f.stack(ada.Wait().ID)[0]); !strings.HasPrefix(mark, "3/") {
+		t.Errorf("the fleet stopped for %s", mark)
+	}
+	ada.Finish()
+	rig.Check(t, <-sent)
 }

@@ -135,6 +135,9 @@ func post(c *http.Client, scheme, kind, path string) transport {
 			return err
 		}
 		defer resp.Body.Close()
+		if resp.Request.URL.Query().Has("late") { // the peer goes on with the route before the body is read
+			time.Sleep(5 * settle)
+		}
 		problem, err := io.ReadAll(resp.Body)
 		if len(problem) > 0 || resp.StatusCode != http.StatusOK {
 			return errors.New(resp.Status + " " + string(problem))

@@ -56,6 +56,8 @@ func init() {
 		"xnet":     post(xnetClient, "http://", "xnet", "/"),
 		"body1":    post(plainClient, "http://", "http", "/flush"),
 		"body2":    post(h2Client, "https://", "https", "/flush"),
+		"late1":    post(plainClient, "http://", "http", "/flush?late"),
+		"late2":    post(h2Client, "https://", "https", "/flush?late"),
 		"proxy":    viaProxy,
 		"abandon":  abandon,
 		"grpc":     unary("grpc"),
