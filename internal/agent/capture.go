@@ -31,11 +31,11 @@ type shot struct {
 }
 
 type shotKey struct {
-	member      *member
-	park        uint32
-	size, depth int
-	logs, mine  bool
-	breakpoint  uint32 // if it needs something of its own
+	member            *member
+	park              uint32
+	size, depth, line int
+	logs, mine        bool
+	breakpoint        uint32 // if it needs something of its own
 }
 
 // capture copies a pass that does not stop the fleet, and lets its request go on.
@@ -46,7 +46,7 @@ func (a *agent) capture(p *pass) {
 		a.skip(p, tooMany)
 		return
 	}
-	key := shotKey{member: p.member, park: p.Park, size: p.intent.CaptureSize, depth: p.member.local.Depth(p.Hit), logs: p.intent.Log != "", mine: p.intent.Mine}
+	key := shotKey{member: p.member, park: p.Park, size: p.intent.CaptureSize, depth: p.member.local.Depth(p.Hit), line: p.member.local.Line(p.Hit), logs: p.intent.Log != "", mine: p.intent.Mine}
 	if p.test != "" || len(p.needs.Values) > 0 {
 		key.breakpoint = p.Breakpoint
 	}

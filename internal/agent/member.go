@@ -62,6 +62,12 @@ func (a *agent) openReader(m *member) {
 		m.Note = err.Error()
 		return
 	}
+	local.Line = func(hit trap.Hit) int {
+		if s, _ := m.site(int(hit.Breakpoint)); s.plan != nil && s.plan.Ahead {
+			return s.plan.Line
+		}
+		return 0
+	}
 	local.Depth = func(hit trap.Hit) int {
 		if s, _ := m.site(int(hit.Breakpoint)); s.plan != nil {
 			return s.plan.Depths[local.ToFile(hit.PC)]

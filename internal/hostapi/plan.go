@@ -59,6 +59,8 @@ type Plan struct {
 	Statement string `json:"statement,omitempty"`
 	// Places has one entry for each generic or inlined copy of the code.
 	Places []trap.Place `json:"places,omitempty"`
+	// Ahead says that the places are branches that lead into Line.
+	Ahead bool `json:"ahead,omitempty"`
 	// Depths has each place's target.Thread.Depth, by its address.
 	Depths map[uint64]int `json:"depths,omitempty"`
 	// AgentTests says that the process cannot test all of the condition.

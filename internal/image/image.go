@@ -56,6 +56,8 @@ type Thread struct {
 	Float   []byte     `cbor:"4,keyasint"` // 16 bytes for each register
 	// Depth counts the frames above the one that the breakpoint asked for.
 	Depth int `cbor:"5,keyasint,omitempty"`
+	// Line, if not zero, is the one that the thread's branch leads into.
+	Line int `cbor:"20,keyasint,omitempty"`
 }
 
 // A Range is Size bytes of a process's addresses.

@@ -21,7 +21,7 @@ const floatsStart, floatsEnd = 160, 160 + 16*16
 // Copied returns a thread as an image keeps it.
 func (t Thread) Copied() image.Thread {
 	r := &t.Registers
-	return image.Thread{G: r.G(), PC: r.PC, General: r.General, Float: r.Float[floatsStart:floatsEnd], Depth: t.Depth}
+	return image.Thread{G: r.G(), PC: r.PC, General: r.General, Float: r.Float[floatsStart:floatsEnd], Depth: t.Depth, Line: t.Line}
 }
 
 // Identity implements Process.
@@ -41,7 +41,7 @@ func (c *Copy) Thread(hit trap.Hit) (Thread, error) {
 	if copied == nil {
 		return Thread{}, trap.ErrNotParked
 	}
-	t := Thread{Hit: hit, Depth: copied.Depth}
+	t := Thread{Hit: hit, Depth: copied.Depth, Line: copied.Line}
 	t.Registers.General, t.Registers.PC = copied.General, copied.PC
 	copy(t.Registers.Float[floatsStart:floatsEnd], copied.Float)
 	return t, nil

@@ -26,6 +26,8 @@ import (
 type Local struct {
 	// Depth, if it is set, gives each Thread its depth.
 	Depth func(trap.Hit) int
+	// Line does the same for its line.
+	Line  func(trap.Hit) int
 	Traps *trap.Process // nil if the process can have no breakpoints
 
 	identity Identity
@@ -201,6 +203,9 @@ func (p *Local) Thread(hit trap.Hit) (Thread, error) {
 	thread := Thread{Hit: hit, Registers: parked.Registers}
 	if p.Depth != nil {
 		thread.Depth = p.Depth(hit)
+	}
+	if p.Line != nil {
+		thread.Line = p.Line(hit)
 	}
 	return thread, err
 }

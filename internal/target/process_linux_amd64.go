@@ -66,6 +66,8 @@ type Thread struct {
 	Registers trap.Registers `json:"registers"`
 	// Depth counts the inlined calls that begin at the breakpoint, and that its user did not ask to stop in.
 	Depth int `json:"depth,omitempty"`
+	// Line, if not zero, is the breakpoint's, which has no code. The thread is at the branch that leads into it.
+	Line int `json:"line,omitempty"`
 }
 
 // A Frozen thread is wherever the pause found it.

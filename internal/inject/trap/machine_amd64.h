@@ -44,6 +44,9 @@ name:
 register:
 	CMPQ CX, $const_registerX0
 	JCC  floatRegister
+	MOVQ (const_contextRegisters+8*const_flagsIndex)(BX), AX
+	CMPQ CX, $const_registerFlags
+	JEQ  fetch
 	MOVQ $const_registerIndexes, AX
 	SHLL $2, CX
 	SHRQ CX, AX

@@ -14,10 +14,12 @@ const (
 //
 //nolint:unused,errname // the stub uses them
 const (
-	registerX0 = cond.X0
-	registerG  = cond.G
-	maxSteps   = cond.MaxSteps
-	roundSteps = cond.RoundSteps
+	registerX0    = cond.X0
+	registerG     = cond.G
+	registerFlags = cond.Flags
+	flagsIndex    = 17 // among a signal context's registers
+	maxSteps      = cond.MaxSteps
+	roundSteps    = cond.RoundSteps
 
 	badAddress   = cond.BadAddress
 	nilPointer   = cond.NilPointer

@@ -35,6 +35,9 @@ func (f finder) placeLine(file string, line int) (placement, error) {
 			return placement{sites: sites, note: fmt.Sprintf("%s:%d %v, so the breakpoint is on line %d, which runs just as often", name, line, err, other)}, nil
 		}
 	}
+	if sites := f.branchSites(file, line); sites != nil {
+		return placement{sites: sites}, nil
+	}
 	advice := ""
 	switch {
 	case errors.Is(err, errNoCode):

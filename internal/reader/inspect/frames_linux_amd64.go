@@ -26,6 +26,7 @@ type still struct {
 	mem     *memory
 	at      *position
 	top     int // the depth of the first frame to show
+	topLine int // its line, if that is not its address's
 
 	// Set by unwind, and good only until the symbols are let go.
 	id     int64
@@ -44,7 +45,7 @@ func (p *Process) stillAtHit(hit trap.Hit) (*still, error) {
 		return nil, err
 	}
 	mem := p.newMemory()
-	st := &still{symbols: s, process: p, mem: mem, at: p.hitPosition(thread), top: thread.Depth}
+	st := &still{symbols: s, process: p, mem: mem, at: p.hitPosition(thread), top: thread.Depth, topLine: thread.Line}
 	if p.local == nil {
 		return st, nil
 	}
@@ -130,6 +131,9 @@ func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 			continue
 		}
 		frame := api.Frame{File: f.Call.File, Line: max(f.Call.Line, 0), Library: st.libraries.contains(f.Call.File), Place: st.place(depth)}
+		if depth == st.top && st.topLine != 0 {
+			frame.Line = st.topLine
+		}
 		if !frame.Library {
 			frame.SourceSum = st.sumOf(f.Call.File)
 		}

@@ -20,6 +20,8 @@ type placings struct {
 	Empty []int `json:"empty,omitempty"`
 	// Literals begin a function literal, and no statement around it.
 	Literals []int `json:"literals,omitempty"`
+	// Exits has the lines of an if whose body never goes on, of that body, and of the statement after the if.
+	Exits [][3]int `json:"exits,omitempty"`
 	// Runs are the lines of statements that follow one another, and so run equally often.
 	// Each line but the first is given by its distance from the one before.
 	Runs [][]int `json:"runs,omitempty"`
@@ -153,7 +155,10 @@ func (f *placingFinder) noteRuns(head int, list []ast.Stmt) {
 		run, last = nil, 0
 	}
 	add(head)
-	for _, statement := range list {
+	for i, statement := range list {
+		if i+1 < len(list) {
+			f.noteExit(statement, list[i+1])
+		}
 		if labelled, ok := statement.(*ast.LabeledStmt); ok {
 			cut()
 			statement = labelled.Stmt
@@ -166,6 +171,18 @@ func (f *placingFinder) noteRuns(head int, list []ast.Stmt) {
 		}
 	}
 	cut()
+}
+
+func (f *placingFinder) noteExit(statement, after ast.Stmt) {
+	test, ok := statement.(*ast.IfStmt)
+	if !ok || test.Else != nil || len(test.Body.List) == 0 || isNode[*ast.LabeledStmt](after) {
+		return
+	}
+	first, last := test.Body.List[0], test.Body.List[len(test.Body.List)-1]
+	exit := [3]int{f.lineOf(test.Pos()), f.lineOf(first.Pos()), f.lineOf(after.Pos())}
+	if (isNode[*ast.ReturnStmt](last) || isNode[*ast.BranchStmt](last)) && f.begun[exit[0]] == test.Pos() && f.begun[exit[1]] == first.Pos() && f.begun[exit[2]] == after.Pos() {
+		f.Exits = append(f.Exits, exit)
+	}
 }
 
 // mayLeave reports whether a statement shows a way not to go on to the next.

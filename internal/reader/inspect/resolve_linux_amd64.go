@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -20,6 +21,8 @@ type Location struct {
 	Statement string
 	// Note, if not empty, says why Line is not the one that was asked for.
 	Note string
+	// Ahead says that the places are branches that lead into the line: see target.Thread.Line.
+	Ahead bool
 	// Places has one entry for each generic or inlined copy of the code.
 	Places []trap.Place
 	// AgentTests says that the stub cannot test all of the condition, so each hit
@@ -119,6 +122,9 @@ func (p *Process) resolve(s *symbols, location, condition, message string) (*Loc
 				sources = append(sources, part.Source)
 			}
 			found.Needs[place.PC] = p.scopeAt(s, site).typed().Needs(sources...)
+		}
+		if found.Ahead = site.when != nil; found.Ahead {
+			place.Condition = cond.And(site.when, cmp.Or(place.Condition, cond.Const(1)))
 		}
 		found.Places = append(found.Places, place)
 	}

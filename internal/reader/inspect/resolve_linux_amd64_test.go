@@ -21,7 +21,7 @@ func TestEachRunOfALineIsOneHit(t *testing.T) {
 	eachBuild(t, func(t *testing.T, x *subject) {
 		want, names := map[uint32]int{}, map[uint32]string{}
 		expect := func(location string, runs int) {
-			if _, err := x.Resolve(location, ""); err == nil || x.how != trimmed || !strings.Contains(err.Error(), "lacks the source") {
+			if _, err := x.Resolve(location, ""); err == nil || x.how != trimmed || !strings.Contains(err.Error(), "lacks the source") && !strings.Contains(err.Error(), "has no code;") {
 				id, _ := x.arm(trap.Record, location, "")
 				want[id], names[id] = runs, location
 			}
@@ -82,6 +82,22 @@ func TestDoubtfulBreakpointsSaySo(t *testing.T) {
 			}
 		}
 	}, optimised, unoptimised, trimmed)
+}
+
+func TestLineWithNoCodeStopsAtTheBranchesIntoIt(t *testing.T) {
+	t.Parallel()
+	x := start(t, optimised)
+	_, found := x.arm(trap.Stop, mark("skipped"), "")
+	equal(t, "whether its places are branches", found.Ahead, true)
+	x.file.Line = func(trap.Hit) int { return found.Line }
+	x.send("lines")
+	var lines []int
+	for hit, ok := x.next(); ok; hit, ok = x.next() {
+		x.freeze()
+		lines = append(lines, x.frames(hit)[0].Line)
+		x.release(hit)
+	}
+	equal(t, "the lines of its hits", fmt.Sprint(lines), fmt.Sprint(slices.Repeat([]int{lineOf("skipped")}, 3)))
 }
 
 func TestFilesAreFoundByAnyPath(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/inject/trap/cond"
 )
 
 // A site is an address for a trap, with the frame that the user asked to stop in.
@@ -20,6 +22,8 @@ type site struct {
 	doubt string
 	// lasting says that its line makes a call, which the optimiser keeps.
 	lasting bool
+	// when, if not nil, makes it a branch that leads into the frame's line when this holds.
+	when *cond.Expr
 }
 
 func (at site) inLoopBody() bool { return isRangeBody(at.frame.Call.Fn) }

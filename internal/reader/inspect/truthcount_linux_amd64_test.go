@@ -154,10 +154,12 @@ func TestArmedLinesMatchTheirCounters(t *testing.T) {
 				outcome = "refused"
 			case found.Note != "":
 				outcome = "moved"
+			case found.Ahead:
+				outcome = "at a branch"
 			}
 			if want.runs > 0 {
 				if tally[kind+" "+outcome]++; err != nil {
-					t.Log("REFUSED", err)
+					t.Log("REFUSED", location, err)
 				}
 			}
 			if err == nil && want.runs <= mostRuns {
@@ -178,7 +180,7 @@ func TestArmedLinesMatchTheirCounters(t *testing.T) {
 			t.Errorf("%s has %d hits, and its counter %d", want.location, hits[i+1], want.runs)
 		}
 	}
-	if t.Logf("%d armed; of those that ran: %v", len(all), tally); tally["lines refused"]*8 > tally["lines exact"] {
+	if t.Logf("%d armed; of those that ran: %v", len(all), tally); tally["lines refused"]*10 > tally["lines exact"] {
 		t.Error("too many lines are refused")
 	}
 }

@@ -186,7 +186,7 @@ func (e *Expr) check() error {
 	switch {
 	case e.op == OpEnd, e.op == OpFail && e.arg >= Faults, e.op == OpToFloat && e.arg != 4 && e.arg != 8:
 		return errDamaged
-	case e.op == OpReg && (e.arg == Registers || e.arg > uint64(G)):
+	case e.op == OpReg && e.arg > uint64(G):
 		return fmt.Errorf("register %d is not a general-purpose or X register", e.arg)
 	case e.op == OpLoad && e.arg != 1 && e.arg != 2 && e.arg != 4 && e.arg != 8:
 		return fmt.Errorf("cannot load %d bytes at once", e.arg)

@@ -36,6 +36,8 @@ type Register uint8
 // The registers.
 const (
 	SP Register = 7
+	// Flags is the processor's flags.
+	Flags Register = 16
 	// X0 is the first of 16 registers for floats. Reg gives the low half of one.
 	X0 Register = 17
 	// G is the running goroutine's runtime.g. It comes from the thread's own

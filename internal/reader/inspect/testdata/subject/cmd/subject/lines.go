@@ -179,7 +179,18 @@ func padding(n int, signed bool) []byte {
 }
 
 //go:noinline
+func skips(words []string, limit float64) {
+	for _, word := range words {
+		if word == "" || float64(len(word)) > limit {
+			continue // @skipped
+		}
+		use(word)
+	}
+}
+
+//go:noinline
 func lines() {
+	skips([]string{"a", "", "long", "b", "longer"}, 2)
 	strays(new(shelf), "ab c\t")
 	threaded(pass(true), 'B')
 	use(padding(1, false))
@@ -235,7 +246,7 @@ func lines() {
 	}
 	for i := 0; i < pass(6); i++ {
 		if i%3 == 0 { // runs 6
-			continue
+			continue // runs 2
 		}
 		total += pass(i) // runs 4
 	}
