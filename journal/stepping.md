@@ -54,3 +54,13 @@ first inlined instruction hid the prologue, and made one `go` statement hit twic
 In Fernhill (25 processes under load), local steps took 8.2 ms at the median and 30 ms at most, and the two across
 services 43 and 19 ms. The aim for a local step is 10 ms: the median meets it, and the worst does not. Larger fleets
 were not measured. A step across services thaws and freezes them all, so it will take longer there.
+
+## Frames that do not return
+
+Delve plans for a frame's next line, its return and its newest deferred call. After a recovered panic none of those runs, and a return
+into the runtime or C can have no trap, so such steps ran until their limit.
+
+Trapping every outer frame's return would cover both, but costs a trap for each frame on every step, and stops in the iterator of a
+range-over-func loop. Instead a step watches `gopanic`, `Goexit`, `fatalpanic` and the goroutine's end. Only when its goroutine unwinds
+does it add the places where outer frames go on after a recovery. In optimised code nothing but a recovery reaches those, so a first
+version that looked only at reachable instructions missed them.

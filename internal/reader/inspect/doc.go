@@ -12,12 +12,13 @@
 // The files, by job:
 //
 //	symbols      cache, collector, executable, constants, warm
-//	loading      symbols, image, inlined, lines, layout, backend, delve
-//	breakpoints  resolve, files, sites; condition, compile, operators
+//	loading      symbols, image, inlined, lines, layout, backend, delve, plugins
+//	breakpoints  resolve, finder, files, statement, redeploy; condition
+//	exact places exact, sites, rows, runs, order, branches, vanished
 //	stacks       goroutine, unwind, frames, segment, capture, goroutines, heirs
 //	variables    binding, locate, claims, follow, trail, heap
 //	code         code, datum, flow
-//	source       annotate, assignments, history, loops
+//	source       annotate, assignments, history, placings, wording, source
 //	values       scope, eval, locals, holes, render
 //	steps        step*
 //
