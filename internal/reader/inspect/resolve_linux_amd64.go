@@ -65,7 +65,7 @@ func (p *Process) ResolveLog(location, condition, message string) (found *Locati
 	if err != nil {
 		return nil, err
 	}
-	key := resolveKey{strings.TrimSpace(location), strings.TrimSpace(condition), message, p.shift, fmt.Sprint(p.relocation.plugins)}
+	key := resolveKey{strings.TrimSpace(location), strings.TrimSpace(condition), message, p.shift, fmt.Sprint(p.plugins)}
 	err = s.use(zeros{}, func() error {
 		if found = s.resolved[key]; found != nil {
 			return nil

@@ -88,8 +88,11 @@ func countLines(t *testing.T, dir string) (list []counted) {
 		replaced[name] = filepath.Join(out, fmt.Sprint(len(replaced), ".go"))
 		must.Succeed(t, os.WriteFile(replaced[name], []byte(text), 0o600))
 	}
+	goroot := strings.TrimSpace(string(must.Get(exec.Command("go", "env", "GOROOT").Output())))
 	run := func(args ...string) []string {
-		cmd := exec.Command("go", args...)
+		// A toolchain that the go command fetched lies in the module cache, where it allows no overlay. The program needs no modules.
+		cmd := exec.Command(filepath.Join(goroot, "bin", "go"), args...)
+		cmd.Env = append(os.Environ(), "GOTOOLCHAIN=local", "GOMODCACHE="+filepath.Join(out, "modules"))
 		cmd.Dir, cmd.Stdin, cmd.Stderr = dir, strings.NewReader("\n"), os.Stderr
 		return strings.Fields(string(must.Get(cmd.Output())))
 	}

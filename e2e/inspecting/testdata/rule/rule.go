@@ -7,7 +7,7 @@ import "strings"
 type Outcome struct{ Doubled int }
 
 var (
-	calls int
+	calls int //nolint:unused // the test reads it
 	title = "rule"
 )
 
