@@ -11,7 +11,7 @@ import (
 const flushPatience = 2 * time.Second
 
 // takeOrders begins a session with the coordinator's whole orders.
-func (a *agent) takeOrders(orders hostapi.Orders, version uint64) error {
+func (a *agent) takeOrders(orders hostapi.Orders, version uint64) {
 	a.orders.applying.Lock()
 	defer a.orders.applying.Unlock()
 	a.orders.version = version
@@ -22,21 +22,18 @@ func (a *agent) takeOrders(orders hostapi.Orders, version uint64) error {
 		}
 		a.suspensions.keepOnly(nil)
 	}
-	return a.adoptOrders(orders, true)
+	a.adoptOrders(orders, true)
 }
 
-func (a *agent) adoptOrders(orders hostapi.Orders, newRoster bool) error {
+func (a *agent) adoptOrders(orders hostapi.Orders, newRoster bool) {
 	a.outbox.giveTo(orders)
-	if err := a.orders.set(orders); err != nil {
-		return err
-	}
+	a.orders.set(orders)
 	a.suspensions.keepOnly(orders.Intents.ByID)
 	a.losses.keepOnly(orders)
 	a.followCounts()
 	if host := a.clock.Load(); host != nil && newRoster {
 		host.SetRoster(orders.Addresses())
 	}
-	return nil
 }
 
 func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hostapi.Inventory, error) {
@@ -51,9 +48,7 @@ func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 		a.takeKey(request.Key)
 		orders.Revocations = request.Revocations
 		orders.Intents, orders.Roster = orders.Intents.Patched(request.Intents), orders.Roster.Patched(request.Roster)
-		if err := a.adoptOrders(orders, request.Roster != nil); err != nil {
-			return nil, err
-		}
+		a.adoptOrders(orders, request.Roster != nil)
 		if a.orders.version = request.Version; request.Intents != nil {
 			a.governor.Busy()
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -20,7 +21,7 @@ type site struct {
 	plan      *hostapi.Plan // nil if it is not armed
 	problem   string
 	lacks     bool // the member simply is not a program with that location
-	unsettled bool // there was no plan to be had, so the next arming tries again
+	unsettled bool // there was no plan or no room to be had, so the next arming tries again
 }
 
 // armAll brings every member's breakpoints in line with the orders.
@@ -164,7 +165,7 @@ func (a *agent) armOne(m *member, id int, intent hostapi.Intent, s site) {
 			err = m.traps.Arm(breakpoint)
 		}
 		if err != nil {
-			s.plan, s.problem = nil, err.Error()
+			s.plan, s.problem, s.unsettled = nil, err.Error(), errors.Is(err, syscall.ENOSPC)
 			m.setSite(id, s)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -50,7 +51,7 @@ func openOrderCopy(db *store.DB, dir runDir) (*orderCopy, error) {
 
 func (o *orderCopy) get() *hostapi.Orders { return &o.current.Load().Orders }
 
-func (o *orderCopy) set(orders hostapi.Orders) error {
+func (o *orderCopy) set(orders hostapi.Orders) {
 	next := knownOrders{orders, map[int]hostapi.Intent{}}
 	if old := o.current.Load(); old.Fleet == orders.Fleet {
 		maps.Copy(next.Cleared, old.Cleared)
@@ -58,11 +59,11 @@ func (o *orderCopy) set(orders hostapi.Orders) error {
 		maps.Copy(next.Cleared, old.Intents.Without(orders.Intents.IDs()...).ByID)
 	}
 	if err := writeJSON(o.dir.ordersFile(), next); err != nil {
-		return err
+		slog.Warn("cannot keep a copy of the breakpoints beside the services", "error", err)
+		_ = os.Remove(o.dir.ordersFile()) // an old copy would win over the disk's
 	}
 	_ = ordersTable.Save(o.db, "orders", orders) // the disk reports its own trouble, and the coordinator has them
 	o.current.Store(&next)
-	return nil
 }
 
 // intent returns a breakpoint, even one that has been cleared.

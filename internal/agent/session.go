@@ -105,9 +105,7 @@ func (a *agent) join(client *rpc.Client, secret string) error {
 	}
 	a.storeTicket()
 	a.enrolment.edit(func(e *enrolment) { *e = enrolled })
-	if err := a.takeOrders(welcome.Orders, welcome.Version); err != nil {
-		return err
-	}
+	a.takeOrders(welcome.Orders, welcome.Version)
 	if err := a.rejoinClock(old, enrolled); err != nil {
 		return err
 	}

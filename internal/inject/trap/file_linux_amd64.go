@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"unsafe"
 
@@ -40,7 +41,7 @@ func reserve(f *os.File, at, size int64) error {
 		err = unix.Fallocate(int(f.Fd()), 0, at, size)
 	}
 	if err != nil {
-		return fmt.Errorf("no room for breakpoints in %s; free some space there: %w", f.Name(), err)
+		return fmt.Errorf("no room for breakpoints (%w): free some space in %s", err, filepath.Dir(filepath.Dir(f.Name())))
 	}
 	return nil
 }

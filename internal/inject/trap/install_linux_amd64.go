@@ -48,7 +48,7 @@ func Install(t *tracee.Tracee, path string, hostClock clock.Stub) (*Process, err
 
 	m, err := createFile(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; then restart the service", err)
 	}
 	p := newProcess(t.Pid(), m)
 	h := &p.header
