@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,15 +121,25 @@ func (o outcome) excerpt(test string) string {
 	return cmp.Or(text, o.output[max(0, len(o.output)-size):])
 }
 
-func (j job) run(command func(ctx context.Context, args ...string) *exec.Cmd, pattern string) outcome {
+// A transcript is what a test binary prints.
+type transcript struct {
+	text  bytes.Buffer
+	begun atomic.Bool
+}
+
+func (t *transcript) Write(b []byte) (int, error) {
+	t.begun.Store(true)
+	return t.text.Write(b)
+}
+
+func (j job) run(command func(ctx context.Context, args ...string) *exec.Cmd, pattern string, output *transcript) outcome {
 	ctx, cancel := context.WithTimeout(context.Background(), runLimit)
 	defer cancel()
-	var output bytes.Buffer
 	cmd := command(ctx, "-test.v=test2json", "-test.short", "-test.timeout=10m", "-test.run="+pattern)
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = j.Source, &output, &output, 5*time.Second
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = j.Source, output, output, 5*time.Second
 	cmd.Env = append(cmd.Environ(), "PWD="+j.Source)
 	_ = cmd.Run() // the results say what failed
-	return parse(output.String())
+	return parse(output.text.String())
 }
 
 // only is the pattern of one test.
@@ -141,13 +152,14 @@ func (j job) compare() (found findings) {
 	defer fleet.Close()
 	d := newDisturber(fleet.Client, j, &found)
 	runPlain := func(pattern string) outcome {
-		return j.run(func(ctx context.Context, args ...string) *exec.Cmd { return exec.CommandContext(ctx, j.Plain, args...) }, pattern)
+		return j.run(func(ctx context.Context, args ...string) *exec.Cmd { return exec.CommandContext(ctx, j.Plain, args...) }, pattern, new(transcript))
 	}
 	runUnder := func(pattern string) outcome {
-		defer d.start()()
+		var output transcript
+		defer d.start(&output.begun)()
 		return j.run(func(ctx context.Context, args ...string) *exec.Cmd {
 			return fleet.Hosts[0].Command(ctx, append([]string{"run", "--group", group, "--", j.Woven}, args...)...)
-		}, pattern)
+		}, pattern, &output)
 	}
 
 	plain := runPlain(j.Tests)

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/e2e/rig"
@@ -46,13 +47,14 @@ func newDisturber(lull fleettest.Client, j job, found *findings) *disturber {
 }
 
 // start disturbs the fleet until stop, which leaves it running with nothing armed.
-func (d *disturber) start() (stop func()) {
+// The first breakpoints stay until the tests have begun.
+func (d *disturber) start(begun *atomic.Bool) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	d.arm() // before the program starts, since some end within milliseconds
 	running.Go(func() {
 		for {
-			d.watch()
+			d.watch(func() bool { return begun.Load() || ctx.Err() != nil })
 			d.pause()
 			if ctx.Err() != nil {
 				return
@@ -111,8 +113,12 @@ func (d *disturber) arm() {
 }
 
 // watch waits a little for a stop, and looks round in it. Then it clears the breakpoints.
-func (d *disturber) watch() {
-	state, _ := try[api.FleetState](d, "wait", "--timeout", "300ms")
+func (d *disturber) watch(begun func() bool) {
+	var state api.FleetState
+	for last := false; state.Hit == nil && !last; {
+		last = begun()
+		state, _ = try[api.FleetState](d, "wait", "--timeout", "300ms")
+	}
 	ask[any](d, "clear", "--all")
 	if state.Hit == nil {
 		return

@@ -68,7 +68,7 @@ func TestSameResults(t *testing.T) {
 	var mu sync.Mutex
 	var total tally
 	t.Cleanup(func() {
-		if t.Logf("%d packages: %+v", len(list), total); total.Pauses == 0 || total.Breakpoints == 0 {
+		if t.Logf("%d packages: %+v", len(list), total); total.Pauses == 0 || total.Hits == 0 && *tests == "" {
 			t.Error("nothing disturbed the tests")
 		}
 	})
