@@ -68,7 +68,7 @@ func (o options) stopOnce(ctx context.Context, lull fleettest.Client) (s stop, e
 	defer cancel()
 	// The hit can come before `lull break` returns, so the reader starts first.
 	read := make(chan error, 1)
-	go func() { read <- s.read(ctx, lull) }()
+	go func() { read <- s.read(ctx, lull, o.stackWait) }()
 	breakpoint, err := fleettest.Ask[api.Breakpoint](ctx, lull, "break", "pricing", o.location)
 	if err != nil {
 		cancel()
@@ -86,22 +86,22 @@ func (o options) stopOnce(ctx context.Context, lull fleettest.Client) (s stop, e
 	return s, err
 }
 
-// read waits for a hit and reads its stack.
-func (s *stop) read(ctx context.Context, lull fleettest.Client) error {
-	state, err := fleettest.Ask[api.FleetState](ctx, lull, "wait", "--timeout", "2m")
-	if err != nil {
+// read waits for a hit and reads its stack, with one command or with two.
+func (s *stop) read(ctx context.Context, lull fleettest.Client, oneCommand bool) error {
+	flags := []string{"--locals"}
+	if oneCommand {
+		flags = append(flags, "--wait", "2m")
+	} else if _, err := lull.Run(ctx, "wait", "--timeout", "2m"); err != nil {
 		return err
 	}
 	s.Reported = fleettest.Now()
-	stack, err := fleettest.Ask[api.Stack](ctx, lull, "stack", "--locals")
+	stack, err := fleettest.Ask[api.Stack](ctx, lull, "stack", flags...)
 	if err != nil {
 		return err
 	}
-	s.Stacked = fleettest.Now()
-	if state.Hit == nil {
-		return errors.New("someone else paused the fleet")
+	if s.Stacked, s.Host = fleettest.Now(), stack.Hit.Host; oneCommand {
+		s.Reported = s.Stacked
 	}
-	s.Host = state.Hit.Host
 	services := map[string]bool{}
 	for _, frame := range stack.Frames {
 		if frame.Gap == "" && frame.Group != "load" {

@@ -27,6 +27,7 @@ import (
 )
 
 type options struct {
+	stackWait                     bool
 	lull, bin, home, log, records string
 	size, hosts, rate             int
 	store, location               string
@@ -57,6 +58,7 @@ func main() {
 	flag.IntVar(&o.rounds, "rounds", 6, "throughput rounds, each with a new pair of fleets; 0 skips them")
 	flag.DurationVar(&o.round, "round", 5*time.Second, "the length of a throughput round")
 	flag.BoolVar(&o.control, "control", false, "compare the plain build's throughput with its own")
+	flag.BoolVar(&o.stackWait, "stack-wait", false, "read each stop with \"stack --wait\", in place of \"wait\" and then \"stack\"")
 	flag.BoolVar(&o.json, "json", false, "print one JSON object")
 	flag.BoolVar(&o.keep, "keep", false, "keep the fleet's logs and record")
 	flag.StringVar(&o.home, "home", "", "drive the running fleet of this LULL_HOME `folder`, and start none")

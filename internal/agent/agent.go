@@ -21,7 +21,6 @@ import (
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/plans"
 	"lull.example/lull/internal/base/endpoint"
-	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
@@ -35,7 +34,6 @@ import (
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/inject/libcwait"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/ticket"
 )
@@ -70,12 +68,10 @@ type agent struct {
 	page        *clock.Page
 	clock       atomic.Pointer[pacer.Host] // nil until the host has been given its id
 	freezer     *freeze.Freezer
-	symbols     *inspect.Cache
 	plans       *plans.Book
 	builds      *builds.Store
 	keptBuilds  atomic.Pointer[[]target.BuildID]
 	froze       notify.Signal // some members have been frozen
-	loaded      memo.Cache[*inspect.Build]
 	orders      *orderCopy
 	members     members
 	parked      parkedHits
@@ -208,8 +204,7 @@ func (a *agent) open() (err error) {
 	if a.counts.Counters, err = trap.OpenCounters(a.dir.path("counts")); err != nil {
 		return err
 	}
-	a.freezer, a.symbols = freeze.New(), inspect.NewCache(inspect.DefaultCacheBytes)
-	a.symbols.Brake = a.brake
+	a.freezer = freeze.New()
 	a.plans, a.builds = plans.Open(a.config.Home.Plans()), builds.Open(a.config.Home.AgentBuilds())
 	a.listBuilds()
 	if err := a.openFamilies(); err != nil {

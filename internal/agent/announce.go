@@ -28,8 +28,10 @@ func (a *agent) stop(p *pass) {
 	case err != nil:
 		a.skip(p, err.Error())
 		return
-	case !p.isOwn(traced.Chain) || !a.judgeOwn(p) || p.test != "" && !a.meetsTest(p):
+	case !p.isOwn(traced.Chain) || !a.judgeOwn(p):
 		a.dismiss(p)
+		return
+	case p.test != "" && !a.meetsTest(p):
 		return
 	case a.steps.fleetRuns():
 		a.captureInstead(p, "it did not stop the fleet, because "+hostapi.StepNote)
@@ -62,19 +64,32 @@ func (a *agent) stop(p *pass) {
 	}
 }
 
-// meetsTest has a reader evaluate a stop's condition, while the clock is held.
+// meetsTest has a reader evaluate a stop's condition, and dismisses the pass if that is false.
+// The fleet stops meanwhile, since the thread may hold a lock that other hosts are timing.
 func (a *agent) meetsTest(p *pass) bool {
 	ctx, cancel := context.WithTimeout(a.ctx, readerPatience)
 	defer cancel()
+	options, paused := p.copyOptions(), false
+	if !a.steps.fleetRuns() {
+		p.setStopping(true, 0)
+		paused = a.stopFleet()
+		options.Frozen = paused && a.stopsSoon(p.member)
+	}
 	var reading hostapi.Reading
-	m, err := p.member.copyHit(p.Hit, p.copyOptions())
+	m, err := p.member.copyHit(p.Hit, options)
 	if err == nil {
 		reading, err = a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.member, m), Test: p.test})
 	}
 	if err != nil {
 		reading.Problem = err.Error()
 	}
-	return a.accept(p, reading)
+	if a.accept(p, reading) {
+		return true
+	}
+	if a.dismiss(p); paused {
+		_, _ = call(ctx, &a.uplink, hostapi.Unclaim, api.None{}) // otherwise the pause ends by itself, later
+	}
+	return false
 }
 
 func (a *agent) announce(p *parkedHit, record *hostapi.HitRecord, origin hostapi.Origin) (hostapi.Ruling, error) {

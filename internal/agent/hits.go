@@ -82,7 +82,7 @@ func (a *agent) handle(p *pass) {
 		a.dismiss(p)
 	case p.member.local == nil:
 		a.skip(p, "its process had gone")
-	case p.test != "" && !a.suspensions.allows(int(p.Breakpoint)), p.Outcome == trap.RateLimited:
+	case p.test != "" && !a.suspensions.allows(int(p.Breakpoint), p.Outcome == trap.Held), p.Outcome == trap.RateLimited:
 		a.skip(p, tooMany)
 	case p.Outcome == trap.Forked:
 		a.skip(p, "it was in a child that its process forked")

@@ -12,7 +12,6 @@ import (
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/target"
 )
 
@@ -28,9 +27,8 @@ type memberRecord struct {
 type member struct {
 	memberRecord
 	traps  *trap.Process                   // nil if it cannot have breakpoints
-	local  *target.Local                   // nil if it cannot be read
+	local  *target.Local                   // nil if it cannot be read; Note then says why
 	copier func() (*copier.Process, error) // nil if local is
-	reader *inspect.Process                // nil if it cannot be read; Note then says why
 
 	starting      atomic.Bool // still at its exec stop
 	listedIn      uint64      // the serial of an inventory that has it
@@ -51,7 +49,7 @@ type member struct {
 	sites      map[int]site // by breakpoint
 }
 
-// openReader prepares to read a member's memory. Symbols are loaded only when needed.
+// openReader prepares to read a member's memory.
 func (a *agent) openReader(m *member) {
 	m.Build = ""
 	if m.traps == nil {
@@ -74,19 +72,7 @@ func (a *agent) openReader(m *member) {
 		}
 		return 0
 	}
-	build, err := a.loaded.Get(local.Identity().Build, func() (*inspect.Build, error) {
-		file, err := local.OpenBinary()
-		if err != nil {
-			return nil, err
-		}
-		return a.symbols.Open(file)
-	})
-	if err != nil {
-		local.Close()
-		m.Note = err.Error()
-		return
-	}
-	m.local, m.reader, m.Build = local, build.Open(local), string(local.Identity().Build)
+	m.local, m.Build = local, string(local.Identity().Build)
 	m.prepareCopier()
 }
 
@@ -185,7 +171,7 @@ func (a *agent) retire(m *member) {
 	})
 	a.dir.drop(m.Incarnation)
 	go func() { // a reader may be busy with it
-		if m.reader != nil {
+		if m.local != nil {
 			m.local.Close()
 		}
 		if m.traps != nil {

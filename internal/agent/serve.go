@@ -9,7 +9,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -67,11 +67,11 @@ func reading[Reply any](a *agent, incarnation uint64, read func(*member) (Reply,
 	if m == nil {
 		return reply, rpc.Errorf(rpc.NotFound, "the process has exited")
 	}
-	if m.reader == nil {
+	if m.local == nil {
 		return reply, rpc.Errorf(rpc.Failed, "%s: %s", m.Name, m.Note)
 	}
 	reply, err = read(m)
-	if errors.Is(err, inspect.ErrExited) || err != nil && !m.ID.Alive() {
+	if errors.Is(err, target.ErrExited) || err != nil && !m.ID.Alive() {
 		err = rpc.Errorf(rpc.NotFound, "process %s has exited", m.Name)
 	}
 	return reply, err

@@ -131,5 +131,11 @@ func (a *agent) thaw() {
 	}
 	a.frozen = false
 	a.page.Unpin()
-	a.freezer.ThawAll()
+	var heldStill []int
+	for _, m := range a.members.all() {
+		if m.stills > 0 {
+			heldStill = append(heldStill, m.PID)
+		}
+	}
+	a.freezer.ThawAll(heldStill...)
 }

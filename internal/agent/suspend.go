@@ -11,10 +11,11 @@ import (
 )
 
 // How often one breakpoint may have a reader test its condition, on each host.
-const testsPerSecond, testBurst = 100, 200
+// A test that pauses the fleet costs everyone a resume, so there may be fewer of those.
+const testsPerSecond, pausesPerSecond, testBurst = 100, 5, 200
 
-var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which can test %d passes a second on a host with CPU to spare; "+
-	"set it again with a first term that the process can test, or with --mine", testsPerSecond)
+var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which can test %d passes a second on a host with CPU to spare, or %d for a stop; "+
+	"set it again with a first term that the process can test, or with --mine", testsPerSecond, pausesPerSecond)
 
 // suspensions follows the breakpoints whose conditions need a reader. No pass goes untested in silence:
 // its owner is told why, and a breakpoint that is passed too often is disarmed.
@@ -24,9 +25,9 @@ type suspensions struct {
 }
 
 type standing struct {
-	tests     *rate.Limiter
-	warning   string
-	suspended bool
+	tests, pauses *rate.Limiter
+	warning       string
+	suspended     bool
 }
 
 func (s *suspensions) edit(id int, change func(*standing)) {
@@ -36,13 +37,13 @@ func (s *suspensions) edit(id int, change func(*standing)) {
 		s.byID = map[int]*standing{}
 	}
 	if s.byID[id] == nil {
-		s.byID[id] = &standing{tests: rate.NewLimiter(testsPerSecond, testBurst)}
+		s.byID[id] = &standing{tests: rate.NewLimiter(testsPerSecond, testBurst), pauses: rate.NewLimiter(pausesPerSecond, testBurst)}
 	}
 	change(s.byID[id])
 }
 
-func (s *suspensions) allows(id int) (allowed bool) {
-	s.edit(id, func(b *standing) { allowed = b.tests.Allow() })
+func (s *suspensions) allows(id int, pauses bool) (allowed bool) {
+	s.edit(id, func(b *standing) { allowed = b.tests.Allow() && (!pauses || b.pauses.Allow()) })
 	return allowed
 }
 

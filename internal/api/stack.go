@@ -70,13 +70,13 @@ type Detail struct {
 	Locals bool `json:"locals,omitempty"` // the innermost frame, and all that are not library frames
 	// Library adds the library frames.
 	Library bool `json:"library,omitempty"`
-	// Fields adds as much of what is inside each variable as a recording keeps.
-	Fields bool `json:"fields,omitempty"`
 }
 
 // StackRequest names a stack: a hit's, a goroutine's, or by default the current hit's.
 type StackRequest struct {
 	Hit string `json:"hit,omitempty"`
+	// Wait waits for a hit to be shown. Its stack may come before hosts that are not in it have stopped.
+	Wait bool `json:"wait,omitempty"`
 	// Process and Goroutine start the stack at any goroutine of the paused fleet.
 	Process   string `json:"process,omitempty"`
 	Goroutine int64  `json:"goroutine,omitempty"`

@@ -49,35 +49,31 @@ func (w *walk[Part]) callers(ctx context.Context, from hostapi.Origin) (list []P
 	return list
 }
 
-// readCaller reads the caller that a link names, or makes the gap that stands for it.
-func (c *readService) readCaller(ctx context.Context, link token.Link, request hostapi.SegmentRequest) hostapi.Part {
-	request.Start = hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link}
-	process := c.hosts.Find(request.Incarnation)
-	part, err := read(ctx, c.fleet, readerapi.Segment, process, request)
-	if err != nil {
-		return hostapi.PartOf(c.missing(process, err))
-	}
-	return part
-}
-
-// readParts reads the stack that begins at a parked hit or a goroutine. It reads no
-// variable before ready returns, but follows the links meanwhile if the first are known.
-func (c *readService) readParts(ctx context.Context, request hostapi.SegmentRequest, known hostapi.Origin, ready func()) (hostapi.StoredStack, error) {
+// readStack reads the stack that begins at a parked hit or a goroutine. It waits for the hosts
+// of that stack to stop, and for no others. The start's origin, if it is known, saves time.
+func (c *fleet) readStack(ctx context.Context, start hostapi.Start, known hostapi.Origin, detail api.Detail) ([]api.Frame, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w := &walk[hostapi.Caller]{hosts: c.hosts, read: func(link token.Link) (hostapi.Caller, hostapi.Origin) {
-		ready()
-		part := c.readCaller(ctx, link, request)
-		return hostapi.Caller{Link: link, Segment: part.Segment}, part.Origin
+	readAt := func(start hostapi.Start) (api.Segment, error) {
+		return read(ctx, c, readerapi.Segment, c.hosts.Find(start.Incarnation), hostapi.SegmentRequest{Start: start, Detail: detail})
+	}
+	w := &walk[api.Segment]{hosts: c.hosts, read: func(link token.Link) (api.Segment, hostapi.Origin) {
+		segment, err := readAt(hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
+		if err != nil {
+			segment = c.missing(c.hosts.Find(uint64(link.Incarnation)), err)
+		}
+		return segment, hostapi.Origin{}
 	}}
 	go w.scout(ctx, known)
-	ready()
-	first, err := read(ctx, c.fleet, readerapi.Segment, c.hosts.Find(request.Incarnation), request)
+	first, err := readAt(start)
 	if err != nil {
-		return hostapi.StoredStack{}, err
+		return nil, err
 	}
 	if first.Caller != known.Caller {
-		go w.scout(ctx, first.Origin)
+		go w.scout(ctx, hostapi.Origin{Caller: first.Caller, Above: first.Above})
 	}
-	return hostapi.StoredStack{First: first.Segment, Callers: w.callers(ctx, first.Origin)}, nil
+	return stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {
+		segment, _ := w.partAt(link)
+		return segment, nil
+	}), nil
 }

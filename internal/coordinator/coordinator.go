@@ -122,7 +122,7 @@ func serve(ctx context.Context, config Config) (err error) {
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := newCoordinator(&fleet{ctx: ctx, db: db, audit: auditLog{db}, hosts: hosts.NewTable(), hits: hits.New(db)})
-	c.readers = readers.New(ctx, builds.Open(config.Home.Builds()))
+	c.readers = readers.New(ctx, builds.Open(config.Home.Builds()), c.census)
 	c.recoveries.begin()
 	if err := c.open(config, port); err != nil {
 		return err

@@ -40,7 +40,7 @@ func (c *instantClock) Status() pacer.Status { return c.status }
 func floorWith(hits ...*stoppedHit) *floor.Floor {
 	f := floor.New(new(instantClock), time.Minute, func(_, _, _ string) {})
 	for _, hit := range hits {
-		hit.pause = f.Tell(floor.Announce{Hit: hit.forFloor(floor.Holder{User: hit.Owner})}).Pause
+		f.Tell(floor.Announce{Hit: hit.forFloor(floor.Holder{User: hit.Owner})})
 	}
 	return f
 }

@@ -50,11 +50,15 @@ func (c *readService) joinReader(ctx context.Context, request readerapi.JoinRequ
 // briefReaders keeps the readers ready for the builds that the fleet runs.
 func (c *readService) briefReaders(ctx context.Context) {
 	for ; ctx.Err() == nil; notify.Sleep(ctx, housekeepingPeriod) {
-		census := c.hosts.Census()
-		census.Needed = func(build target.BuildID) bool {
-			needed, err := c.hits.Builds()
-			return err != nil || slices.Contains(needed, string(build))
-		}
-		c.readers.Follow(census)
+		c.readers.Brief()
 	}
+}
+
+func (c *fleet) census() readers.Census {
+	census := c.hosts.Census()
+	census.Needed = func(build target.BuildID) bool {
+		needed, err := c.hits.Builds()
+		return err != nil || slices.Contains(needed, string(build))
+	}
+	return census
 }

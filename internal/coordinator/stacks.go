@@ -12,16 +12,12 @@ import (
 	"lull.example/lull/internal/readerapi"
 )
 
-// readStack reads the stack that begins at a parked hit or a goroutine.
-func (c *readService) readStack(ctx context.Context, start hostapi.Start, detail api.Detail) ([]api.Frame, error) {
-	parts, err := c.readParts(ctx, hostapi.SegmentRequest{Start: start, Detail: detail}, hostapi.Origin{}, func() {})
-	if err != nil {
-		return nil, err
-	}
-	return parts.Join(ctx)
-}
-
 func (c *readService) getStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
+	if request.Wait {
+		if err := cmp.Or(c.floor.AwaitHit(ctx), c.tickets.checkRevoked(ctx)); err != nil {
+			return api.Stack{}, err
+		}
+	}
 	found, err := c.stack(ctx, request)
 	stack := found.Stack
 	stack.Frames = slices.Clone(stack.Frames)
@@ -53,8 +49,9 @@ func (c *readService) stack(ctx context.Context, request api.StackRequest) (r re
 	if err := notify.Await(ctx, hit.recorded); err != nil {
 		return r, err
 	}
+	hit.seen.Store(true)
 	if r.Hit, r.Live = hit.describe(), true; request.Locals && request.Library {
-		r.Frames, err = c.readStack(ctx, hit.at, request.Detail)
+		r.Frames, err = c.readStack(ctx, hit.at, hostapi.Origin{}, request.Detail)
 	} else {
 		r.Frames, err = c.liveFrames(ctx, hit)
 	}
@@ -76,14 +73,10 @@ func (c *readService) liveHit(id string) (*stoppedHit, error) {
 	if id != "" {
 		return c.parked(id), nil
 	}
-	if err := c.needPause(); err != nil {
-		return nil, err
+	if current, _ := c.parkedHits(); current != nil {
+		return current, nil
 	}
-	current, _ := c.parkedHits()
-	if current == nil {
-		return nil, rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no current hit; pick a goroutine (`lull goroutines`) with --process and --goroutine")
-	}
-	return current, nil
+	return nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no current hit; pick a goroutine (`lull goroutines`) with --process and --goroutine"))
 }
 
 func (c *readService) goroutineStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
@@ -94,7 +87,7 @@ func (c *readService) goroutineStack(ctx context.Context, request api.StackReque
 	if request.Goroutine == 0 {
 		return api.Stack{}, rpc.Errorf(rpc.Invalid, "say which goroutine of %s with --goroutine; `lull goroutines` lists them", process.Name)
 	}
-	frames, err := c.readStack(ctx, hostapi.Start{Incarnation: process.Incarnation, Goroutine: request.Goroutine}, request.Detail)
+	frames, err := c.readStack(ctx, hostapi.Start{Incarnation: process.Incarnation, Goroutine: request.Goroutine}, hostapi.Origin{}, request.Detail)
 	return api.Stack{Frames: frames, Live: true}, err
 }
 

@@ -41,7 +41,7 @@ func (c *pauseService) step(ctx context.Context, request api.StepRequest) (api.F
 
 	// The thread may move even if the client leaves, so the answer must be awaited.
 	process := c.hosts.Find(s.From.At.Incarnation)
-	involve(s, process.Link)
+	c.depend(s, process.Link)
 	begun, err := hosts.Ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.From.At, Kind: s.Kind})
 	if err != nil {
 		return api.FleetState{}, err
@@ -55,6 +55,7 @@ func (c *pauseService) step(ctx context.Context, request api.StepRequest) (api.F
 	defer cancel()
 	pause, failure := c.floor.AwaitStep(ctx, s)
 	if failure != "" {
+		c.floor.AwaitStop(c.ctx, c.clock.Status().Pause)
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the step did not finish: %s", failure)
 	}
 	if !c.floor.AwaitStop(ctx, pause) {
@@ -106,12 +107,12 @@ func (c *pauseService) reportStep(ctx context.Context, report hostapi.StepReport
 	case s == nil:
 	case !report.Entered.IsZero():
 		if s.Kind == api.StepInto && uint64(report.Entered.Incarnation) == s.From.At.Incarnation {
-			involve(s, link)
+			c.depend(s, link)
 			ruling.StepID = s.StepID
 		}
 	case report.Step != s.Step:
 	case report.Failed != "":
-		c.floor.Tell(floor.FailStep{Step: s.Step, Why: report.Failed})
+		c.floor.Tell(floor.FailStep{Step: s.Step, Why: report.Failed, Stop: true})
 	case c.returnToCaller(ctx, s, report.Leaving):
 		ruling.StepID = s.StepID
 	}
@@ -138,6 +139,21 @@ func involve(s *floor.Step, link *hosts.Link) {
 	}
 }
 
+// depend fails a step if an agent that has its traps goes away, since the next one knows nothing of them.
+func (c *pauseService) depend(s *floor.Step, link *hosts.Link) {
+	if link == nil {
+		return
+	}
+	involve(s, link)
+	go func() {
+		select {
+		case <-s.Done():
+		case <-link.Ctx.Done():
+			c.floor.Tell(floor.FailStep{Step: s.Step, Why: "the agent of host " + link.Name + " was lost", Stop: true})
+		}
+	}()
+}
+
 // returnToCaller makes a step end where a call returns, and reports whether it could.
 func (c *pauseService) returnToCaller(ctx context.Context, s *floor.Step, link token.Link) bool {
 	for i := 0; i < maxProxies && !link.IsZero(); i++ {
@@ -145,6 +161,9 @@ func (c *pauseService) returnToCaller(ctx context.Context, s *floor.Step, link t
 		involve(s, caller.Link)
 		plan, err := hosts.Ask(ctx, hostapi.AwaitReturn, caller, hostapi.ReturnRequest{StepID: s.StepID, Link: link})
 		if err != nil || plan.Armed {
+			if plan.Armed {
+				c.depend(s, caller.Link)
+			}
 			return err == nil
 		}
 		link = plan.Above

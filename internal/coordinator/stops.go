@@ -3,12 +3,12 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/hostapi"
 )
@@ -17,7 +17,7 @@ import (
 type stoppedHit struct {
 	api.Hit
 	at       hostapi.Start
-	pause    uint32
+	seen     atomic.Bool   // someone has read its stack, which may be before the last host has stopped
 	recorded chan struct{} // closed once its stack has been read for the first time
 	// frames is its stack with variables. It is nil, or empty, if that must be read again.
 	frames atomic.Pointer[[]api.Frame]
@@ -54,8 +54,7 @@ func (c *pauseService) stopFor(host string, request hostapi.Announcement) (pause
 		}
 		return nil
 	}
-	pause, err := c.floor.Announce(hit.forFloor(holderOf(c.orders.Get().Intents.ByID[hit.Breakpoint])), stands, func(pause uint32) {
-		hit.pause = pause
+	pause, err := c.floor.Announce(hit.forFloor(holderOf(c.orders.Get().Intents.ByID[hit.Breakpoint])), stands, func(uint32) {
 		c.hits.KeepSoon(host, request.Hit) // in case its host is lost before it reports
 		c.fresh.expect(hit.ID, host)
 		go c.reading.readAhead(hit, request.Origin)
@@ -69,34 +68,17 @@ func (c *pauseService) stopFor(host string, request hostapi.Announcement) (pause
 	return pause, ""
 }
 
-// confirmPatience is how long a hit's stack waits for the last host to stop.
-const confirmPatience = time.Second
-
-// readAhead reads a hit's stack as soon as the fleet has stopped, so that it is ready when asked for.
+// readAhead reads a hit's stack as the fleet stops, so that it is ready when asked for.
 func (c *readService) readAhead(hit *stoppedHit, origin hostapi.Origin) {
 	defer close(hit.recorded)
-	_, _ = c.readStop(c.ctx, hit, origin, func() { // whoever asks for it gets any error
-		patient, cancel := context.WithTimeout(c.ctx, confirmPatience)
-		defer cancel()
-		c.floor.AwaitStop(patient, hit.pause)
-	})
+	_, _ = c.readStop(c.ctx, hit, origin) // whoever asks for it gets any error
 }
 
-// readStop reads a parked hit's stack once await has returned. What is read from
-// a stopped fleet is kept until something changes.
-func (c *readService) readStop(ctx context.Context, hit *stoppedHit, origin hostapi.Origin, await func()) ([]api.Frame, error) {
-	var kept *[]api.Frame
-	var stopped bool
-	request := hostapi.SegmentRequest{Start: hit.at, Detail: api.Detail{Locals: true}}
-	stack, err := c.readParts(ctx, request, origin, sync.OnceFunc(func() {
-		await()
-		kept, stopped = hit.frames.Load(), c.floor.State().State == api.Paused
-	}))
-	if err != nil {
-		return nil, err
-	}
-	frames, err := stack.Join(ctx)
-	if err == nil && stopped && !slices.ContainsFunc(frames, isUnreachable) {
+// readStop reads a parked hit's stack, and keeps it until something changes.
+func (c *readService) readStop(ctx context.Context, hit *stoppedHit, origin hostapi.Origin) ([]api.Frame, error) {
+	kept := hit.frames.Load()
+	frames, err := c.readStack(ctx, hit.at, origin, api.Detail{Locals: true})
+	if err == nil && !slices.ContainsFunc(frames, isUnreachable) {
 		hit.frames.CompareAndSwap(kept, &frames)
 	}
 	return frames, err
@@ -107,7 +89,7 @@ func (c *readService) liveFrames(ctx context.Context, hit *stoppedHit) ([]api.Fr
 	if kept := hit.frames.Load(); kept != nil && len(*kept) > 0 && c.allLive(*kept) {
 		return *kept, nil
 	}
-	return c.readStop(ctx, hit, hostapi.Origin{}, func() {})
+	return c.readStop(ctx, hit, hostapi.Origin{})
 }
 
 // forgetStacks makes this pause's stacks be read again, even those that are being read now.
@@ -148,6 +130,26 @@ func (s *stoppedHit) forFloor(who floor.Holder) *floor.Hit {
 func (c *pauseService) resumeUnclaimed() {
 	if status := c.clock.Status(); status.Paused {
 		c.floor.Tell(floor.Unclaimed{Pause: status.Pause})
+	}
+}
+
+func (c *pauseService) unclaim(ctx context.Context, _ api.None) (api.None, error) {
+	_, err := c.calling(ctx)
+	if err == nil {
+		c.resumeUnclaimed()
+	}
+	return api.None{}, err
+}
+
+// onceStopped guards a call that needs the whole fleet stopped. Whoever has read a stack
+// may take that for granted before the last host has confirmed it, so their call waits.
+func (c *fleet) onceStopped(guard rpc.Guard) rpc.Guard {
+	return func(r *http.Request) (context.Context, error) {
+		ctx, err := guard(r)
+		if current, _ := c.parkedHits(); err == nil && current != nil && current.seen.Load() {
+			c.floor.AwaitStop(ctx, c.clock.Status().Pause)
+		}
+		return ctx, err
 	}
 }
 

@@ -22,6 +22,7 @@ func (c *readService) getTree(ctx context.Context, request api.StackRequest) (ap
 	if !stack.Live {
 		return stitch.Tree(ctx, stack.Frames, recordedFleet{}), nil
 	}
+	c.floor.AwaitStop(ctx, c.clock.Status().Pause) // its calls may be on any host
 	return stitch.Tree(ctx, stack.Frames, pausedFleet{c.fleet, request.Detail}), nil
 }
 

@@ -53,11 +53,6 @@ type Origin struct {
 	Missing bool `json:"missing,omitempty"`
 }
 
-// OriginOf returns a segment's origin.
-func OriginOf(segment api.Segment) Origin {
-	return Origin{Caller: segment.Caller, Above: segment.Above, Missing: stitch.IsMissing(segment)}
-}
-
 // Outline returns as much of the segment as stitch.Callers needs.
 func (o Origin) Outline() api.Segment {
 	if o.Missing {
@@ -65,15 +60,6 @@ func (o Origin) Outline() api.Segment {
 	}
 	return api.Segment{Frames: make([]api.Frame, 1), Caller: o.Caller, Above: o.Above}
 }
-
-// A Part is a segment that can be followed without being unpacked.
-type Part struct {
-	Origin
-	Segment PackedSegment `json:"segment"`
-}
-
-// PartOf packs a segment.
-func PartOf(segment api.Segment) Part { return Part{Origin: OriginOf(segment), Segment: Pack(segment)} }
 
 // SetRequest makes a change that a reader worked out at a moment.
 type SetRequest struct {

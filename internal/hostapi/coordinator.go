@@ -27,6 +27,8 @@ var (
 	Report = rpc.NewMethod[ReportRequest, *hitlog.Message]("host/report")
 	// Keep stores hits that the agent's own disk has refused.
 	Keep = rpc.NewMethod[KeepRequest, api.None]("host/keep")
+	// Unclaim ends a pause that the host began for a pass which has turned out not to be a hit.
+	Unclaim = rpc.NewMethod[api.None, api.None]("host/unclaim")
 	// Announce asks what to do with a thread that is parked at a stopping breakpoint.
 	// A hit that awaits its verdict is only judged; if it is Met, save it and announce it again.
 	Announce = rpc.NewMethod[Announcement, Ruling]("host/announce")

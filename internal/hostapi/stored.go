@@ -15,7 +15,7 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// The parts of a live stack pass through the coordinator packed. Format 2 stored them so.
+// Formats 1 and 2 stored a stack as its rendered segments.
 
 // A PackedSegment is an api.Segment, as CBOR in a Snappy block.
 type PackedSegment []byte
@@ -34,12 +34,6 @@ type StoredStack struct {
 
 // A program's names and strings need not be UTF-8. Only a bad option is an error.
 var unpacking, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
-
-// Pack packs a segment.
-func Pack(segment api.Segment) PackedSegment {
-	data, _ := cbor.Marshal(segment) // a segment always encodes
-	return snappy.Encode(nil, data)
-}
 
 // Unpack undoes Pack.
 func (p PackedSegment) Unpack() (segment api.Segment, err error) {

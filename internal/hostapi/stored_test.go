@@ -8,11 +8,17 @@ import (
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/snappy"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/token"
 )
+
+// Pack is how format 2 packed a segment.
+func Pack(segment api.Segment) PackedSegment {
+	return snappy.Encode(nil, must.Get(cbor.Marshal(segment)))
+}
 
 func TestStoredStackJoinsWhatItHas(t *testing.T) {
 	near, far := token.Link{Incarnation: 1, Sequence: 1}, token.Link{Incarnation: 2, Sequence: 1}

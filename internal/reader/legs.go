@@ -16,7 +16,7 @@ import (
 // planLeg makes one move of a step. Its agent asks for one at a time.
 func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegRequest]) (hostapi.LegPlan, error) {
 	request := about.Request
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{Start: request.Start}, func(p *inspect.Process, view hostapi.View) (plan hostapi.LegPlan, err error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{Start: request.Start}, request.Move == hostapi.Advance, func(p *inspect.Process, view hostapi.View) (plan hostapi.LegPlan, err error) {
 		var hit trap.Hit
 		if view.Hit != nil {
 			hit = view.Hit.Hit

@@ -3,8 +3,10 @@ package reader
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
@@ -20,6 +22,10 @@ type remote struct {
 	memory *moment
 	frozen func() ([]target.Frozen, error)
 	misses int
+	// A call holds its build's symbols while it reads, so it must not wait long for the agent. Unless it is
+	// patient, it goes without what does not come at once. That is then fetched in one batch, and the call made again.
+	patient bool
+	missed  []target.Range
 	// lost is why a call to the agent failed, which no answer may hide.
 	lost error
 }
@@ -72,6 +78,9 @@ func (p *remote) ReadAt(buf []byte, addr int64) (n int, err error) {
 // miss fetches a range. The more a call has missed, the more it is likely to read, so the more comes with that.
 func (p *remote) miss(wanted target.Range) error {
 	const missesPerDoubling, mostDoublings = 8, 7
+	if len(p.missed) > 0 {
+		return p.fetch([]target.Range{wanted}, 0)
+	}
 	p.misses++
 	scale := 1 << min(p.misses/missesPerDoubling, mostDoublings)
 	around := uint64(scale * target.BlockSize)
@@ -81,22 +90,50 @@ func (p *remote) miss(wanted target.Range) error {
 // maxFetch leaves room in an excerpt for rounding and guesses.
 const maxFetch = target.MaxExcerpt / 4
 
-func (p *remote) Prefetch(ranges []target.Range) {
+func (p *remote) Prefetch(ranges []target.Range) { p.fetchAll(ranges, 0) }
+
+func (p *remote) fetchAll(ranges []target.Range, follow int) {
 	ranges = slices.DeleteFunc(slices.Clone(ranges), func(r target.Range) bool { return r.Size > maxFetch || !p.memory.lacks(r) })
 	for len(ranges) > 0 {
 		n := 0
 		for size := uint64(0); n < len(ranges) && size < maxFetch; n++ {
 			size += ranges[n].Size + 2*target.BlockSize
 		}
-		_ = p.fetch(ranges[:n], 0) // the reads will fail too
+		_ = p.fetch(ranges[:n], follow) // the reads will fail too
 		ranges = ranges[n:]
 	}
 }
 
+// soon is the longest that a call waits for memory unless it is patient.
+const soon = 10 * time.Millisecond
+
+var errPutOff = fmt.Errorf("%w yet", target.ErrNotCaptured)
+
 func (p *remote) fetch(ranges []target.Range, follow int) error {
-	excerpt, err := ask(p, hostapi.Read, hostapi.ReadRequest{Moment: p.memory.Moment, Ranges: ranges, Follow: follow})
-	p.memory.add(excerpt)
-	return err
+	request := hostapi.ReadRequest{Moment: p.memory.Moment, Ranges: ranges, Follow: follow}
+	if p.patient {
+		excerpt, err := ask(p, hostapi.Read, request)
+		p.memory.add(excerpt)
+		return err
+	}
+	if len(p.missed) == 0 && time.Duration(p.agent.roundTrip.Load()) < soon/4 {
+		ctx, cancel := context.WithTimeout(p.ctx, soon)
+		defer cancel()
+		if excerpt, err := hostapi.Read.Call(ctx, p.agent.client, request); err == nil {
+			p.memory.add(excerpt)
+			return nil
+		}
+	}
+	p.missed = append(p.missed, ranges...)
+	return errPutOff
+}
+
+// catchUp fetches what a call went without, and reports whether there was any.
+func (p *remote) catchUp() bool {
+	missed := p.missed
+	p.missed, p.patient = nil, true
+	p.fetchAll(missed, p.agent.follow())
+	return len(missed) > 0
 }
 
 func (p *remote) Original(pc, sp uint64) (uint64, uint64) {

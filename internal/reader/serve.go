@@ -35,7 +35,8 @@ func (r *reader) routes() http.Handler {
 }
 
 // reading runs read on a frozen process. The agent sends ahead what look names.
-func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, look hostapi.LookRequest, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
+// Unless it must run only once, read may be called again, and only its last answer counts.
+func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, look hostapi.LookRequest, once bool, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
 	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
 	if err != nil {
 		return reply, err
@@ -46,10 +47,16 @@ func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subjec
 	if err != nil {
 		return reply, err
 	}
-	if reply, err = read(build.Open(process), process.view); process.lost != nil {
-		return reply, process.lost
+	const maxRounds = 32 // pointers in a row, after which one long wait is the quicker way
+	for round := 0; ; round++ {
+		process.patient = once || round == maxRounds
+		reply, err = read(build.Open(process), process.view)
+		if again := process.catchUp(); process.lost != nil {
+			return reply, process.lost
+		} else if !again {
+			return reply, err
+		}
 	}
-	return reply, err
 }
 
 // unloaded runs read on a process's build, with its host to ask for source.
@@ -85,16 +92,15 @@ func label(frames []api.Frame, process api.Process) {
 // A stack's variables reach further than one value does.
 const stackFollow = 4
 
-func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.SegmentRequest]) (hostapi.Part, error) {
+func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.SegmentRequest]) (api.Segment, error) {
 	request, look := about.Request, hostapi.LookRequest{Start: about.Request.Start}
 	if request.Locals {
 		look.Follow = stackFollow
 	}
-	return reading(ctx, r, about.Subject, look, func(p *inspect.Process, view hostapi.View) (_ hostapi.Part, err error) {
-		var segment api.Segment
+	return reading(ctx, r, about.Subject, look, false, func(p *inspect.Process, view hostapi.View) (segment api.Segment, err error) {
 		switch {
 		case request.Hit != 0 && view.Hit == nil:
-			return hostapi.Part{}, rpc.Errorf(rpc.NotFound, "the hit's thread has gone on")
+			return segment, rpc.Errorf(rpc.NotFound, "the hit's thread has gone on")
 		case request.Hit != 0:
 			segment, err = p.AtHit(view.Hit.Hit, request.Detail)
 		case request.Goroutine != 0:
@@ -103,32 +109,32 @@ func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.Segm
 			segment, err = p.AtLink(request.Link, request.Detail)
 		}
 		label(segment.Frames, about.Subject.Process)
-		return hostapi.PartOf(segment), err
+		return segment, err
 	})
 }
 
 func (r *reader) locals(ctx context.Context, about readerapi.About[api.Place]) (api.VariableList, error) {
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.VariableList, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, _ hostapi.View) (api.VariableList, error) {
 		variables, err := p.Locals(about.Request)
 		return api.VariableList{Variables: variables}, err
 	})
 }
 
 func (r *reader) eval(ctx context.Context, about readerapi.About[readerapi.EvalRequest]) (api.Variable, error) {
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.Variable, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, _ hostapi.View) (api.Variable, error) {
 		return p.Eval(about.Request.Place, about.Request.Expr, about.Request.Page)
 	})
 }
 
 func (r *reader) planSet(ctx context.Context, about readerapi.About[readerapi.SetRequest]) (hostapi.SetRequest, error) {
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, view hostapi.View) (hostapi.SetRequest, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, view hostapi.View) (hostapi.SetRequest, error) {
 		change, err := p.PlanSet(about.Request.Place, about.Request.Target, about.Request.Value)
 		return hostapi.SetRequest{Moment: hostapi.Moment{Incarnation: about.Subject.Incarnation, Number: view.Moment}, Change: change}, err
 	})
 }
 
 func (r *reader) goroutines(ctx context.Context, about readerapi.About[api.None]) (api.GoroutineList, error) {
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.GoroutineList, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, _ hostapi.View) (api.GoroutineList, error) {
 		stacks, err := p.Goroutines()
 		for _, stack := range stacks {
 			stack.Members[0].Process = about.Subject.Name
@@ -146,7 +152,7 @@ func (r *reader) workers(ctx context.Context, about readerapi.About[readerapi.Wo
 	for _, activity := range about.Request.Activities {
 		look.Goroutines = append(look.Goroutines, activity.Goroutine.Addr)
 	}
-	return reading(ctx, r, about.Subject, look, func(p *inspect.Process, _ hostapi.View) (workers []stitch.Worker, _ error) {
+	return reading(ctx, r, about.Subject, look, false, func(p *inspect.Process, _ hostapi.View) (workers []stitch.Worker, _ error) {
 		for _, activity := range about.Request.Activities {
 			frames, err := p.Frames(activity.Goroutine, about.Request.Detail)
 			if err != nil {

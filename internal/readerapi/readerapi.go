@@ -29,7 +29,7 @@ var (
 // Calls from the coordinator to a reader.
 var (
 	Plan       = rpc.NewMethod[About[hostapi.Goal], hostapi.Plan]("reader/plan")
-	Segment    = rpc.NewMethod[About[hostapi.SegmentRequest], hostapi.Part]("reader/segment")
+	Segment    = rpc.NewMethod[About[hostapi.SegmentRequest], api.Segment]("reader/segment")
 	Locals     = rpc.NewMethod[About[api.Place], api.VariableList]("reader/locals")
 	Eval       = rpc.NewMethod[About[EvalRequest], api.Variable]("reader/eval")
 	PlanSet    = rpc.NewMethod[About[SetRequest], hostapi.SetRequest]("reader/plan-set")

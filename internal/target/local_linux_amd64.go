@@ -182,9 +182,6 @@ func (p *Local) ReadAt(buf []byte, addr int64) (int, error) {
 	return n, err
 }
 
-// Unmapped returns the error for an address with no memory.
-func Unmapped(addr uint64) error { return fmt.Errorf("%w at %#x", ErrUnmapped, addr) }
-
 // WriteAt writes the process's memory.
 func (p *Local) WriteAt(data []byte, addr int64) (int, error) {
 	defer p.Changed()

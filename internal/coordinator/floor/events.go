@@ -72,6 +72,8 @@ type (
 	FailStep struct {
 		Step uint64
 		Why  string
+		// Stop has the fleet stopped for the step's user, if it runs and can be.
+		Stop bool
 	}
 	// CancelStep gives up a step that could not begin.
 	CancelStep struct{ Step uint64 }

@@ -2,6 +2,7 @@ package floor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -41,6 +42,9 @@ type Step struct {
 	ended StepEnded
 	done  chan struct{}
 }
+
+// Done is closed once the step has ended.
+func (s *Step) Done() <-chan struct{} { return s.done }
 
 // An Outcome is what an event's sender needs to know of its effects.
 type Outcome struct {
@@ -141,6 +145,15 @@ func (f *Floor) AwaitStop(ctx context.Context, pause uint32) (stopped bool) {
 	return stopped
 }
 
+// AwaitHit waits until a hit is being shown, even if some hosts have yet to stop for it.
+func (f *Floor) AwaitHit(ctx context.Context) error {
+	return f.changed.Until(ctx, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return f.machine.current != nil && f.machine.step == nil
+	})
+}
+
 // Hits returns the hit being shown, which may be nil, and all of this pause's hits.
 func (f *Floor) Hits() (current *Hit, all []*Hit) {
 	f.mu.Lock()
@@ -187,7 +200,11 @@ func (f *Floor) Stepping() *Step {
 // AwaitStep returns the pause in which a step arrived, or why it did not. It fails if ctx ends first.
 func (f *Floor) AwaitStep(ctx context.Context, s *Step) (pause uint32, failure string) {
 	if notify.Await(ctx, s.done) != nil {
-		f.Tell(FailStep{s.Step, fmt.Sprintf("it was interrupted, or its goroutine was still waiting after %v", hostapi.StepLimit)})
+		failure := FailStep{Step: s.Step, Why: "it was interrupted"}
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			failure.Why, failure.Stop = fmt.Sprintf("its goroutine was still waiting after %v", hostapi.StepLimit), true
+		}
+		f.Tell(failure)
 	}
 	<-s.done
 	return s.ended.Pause, s.ended.Failure

@@ -124,8 +124,11 @@ func (m *Machine) clear() {
 // inPause goes on with an event that needed the fleet to be stopped.
 func (m *Machine) inPause(e Stopped) {
 	if e.Pause == 0 {
-		if arrival, ok := e.For.(Arrive); ok {
-			m.failStep(arrival.Step, "the fleet could not be stopped; see `lull status`")
+		switch cause := e.For.(type) {
+		case Arrive:
+			m.failStep(cause.Step, "the fleet could not be stopped; see `lull status`")
+		case FailStep:
+			m.failStep(cause.Step, cause.Why)
 		}
 		m.emit(Refused{ErrStopsOff})
 		return
@@ -144,6 +147,10 @@ func (m *Machine) inPause(e Stopped) {
 		m.admit(cause.Hit)
 	case Arrive:
 		m.arrive(cause.Hit)
+	case FailStep:
+		m.step.running = false
+		m.hold(Hold{Holder: m.step.by, Reason: "a step did not finish"})
+		m.failStep(cause.Step, cause.Why)
 	}
 	m.emit(Granted{Pause: m.pause})
 }

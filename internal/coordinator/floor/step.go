@@ -32,7 +32,11 @@ func (m *Machine) stepEvent(event Event) {
 			m.emit(Stop{e})
 		}
 	case FailStep:
-		m.failStep(e.Step, e.Why)
+		if e.Stop && m.isStep(e.Step) && m.step.running {
+			m.emit(Stop{e})
+		} else {
+			m.failStep(e.Step, e.Why)
+		}
 	case CancelStep:
 		if m.isStep(e.Step) {
 			m.endStep(0, "it could not begin")

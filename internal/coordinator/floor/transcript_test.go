@@ -82,7 +82,7 @@ func (s *stage) do(command string) {
 	case "arrive":
 		s.send(Arrive{s.steps, hit(api.HitStep)})
 	case "fail":
-		s.send(FailStep{s.steps, "its process exited"})
+		s.send(FailStep{Step: s.steps, Why: "its process exited", Stop: true})
 	case "cancel":
 		s.send(CancelStep{s.steps})
 	case "clear":

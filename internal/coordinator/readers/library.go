@@ -33,6 +33,7 @@ const (
 type Library struct {
 	ctx      context.Context
 	store    *builds.Store
+	census   func() Census
 	fetching singleflight.Group
 
 	mu      sync.Mutex
@@ -90,6 +91,10 @@ func (l *Library) fromHolders(build target.BuildID, try func(*rpc.Client) error)
 	l.mu.Lock()
 	agents := slices.Clone(l.holders[build].agents)
 	l.mu.Unlock()
+	if len(agents) == 0 { // its host may have joined since the last census
+		census := l.census()
+		agents = slices.Concat(census.Running[build], census.Kept[build])
+	}
 	rand.Shuffle(len(agents), func(i, j int) { agents[i], agents[j] = agents[j], agents[i] })
 	err := errors.New("no host has it")
 	for _, agent := range agents[:min(len(agents), attempts)] {

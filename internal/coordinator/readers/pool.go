@@ -42,8 +42,8 @@ type reader struct {
 }
 
 // New returns a pool with no readers, which keeps binaries in a store.
-func New(ctx context.Context, store *builds.Store) *Pool {
-	return &Pool{Library: &Library{ctx: ctx, store: store, holders: map[target.BuildID]holding{}}}
+func New(ctx context.Context, store *builds.Store, census func() Census) *Pool {
+	return &Pool{Library: &Library{ctx: ctx, store: store, census: census, holders: map[target.BuildID]holding{}}}
 }
 
 // Join serves readerapi.Join, for a call from a network address.
@@ -148,8 +148,9 @@ type Census struct {
 	Needed func(target.BuildID) bool
 }
 
-// Follow takes in a new census, and gets the builds in it ready.
-func (p *Pool) Follow(census Census) {
+// Brief takes a census, and has the readers get its builds ready.
+func (p *Pool) Brief() {
+	census := p.census()
 	ready := p.follow(census)
 	slices.SortFunc(census.Agents, func(a, b readerapi.Contact) int { return cmp.Compare(a.Secret, b.Secret) })
 	p.mu.Lock()

@@ -90,25 +90,29 @@ func waitCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "wait", Short: "Wait until the fleet is stopped; exit with 3 on time-out"}
 	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to wait; 0 means for ever")
 	return reporting(cmd, func(in *invocation) (api.FleetState, error) {
-		c, err := in.client()
-		if err != nil {
-			return api.FleetState{}, err
-		}
-		ctx := in.ctx
-		if *timeout != 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, *timeout)
-			defer cancel()
-		}
-		state, err := client.Retry(ctx, c, api.Wait, api.None{})
-		switch {
-		case err == nil || ctx.Err() == nil:
-			return state, err
-		case rpc.CodeOf(err) == rpc.Unavailable:
-			return state, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s: %w", *timeout, client.Advise(err))}
-		}
-		return state, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s; `lull breakpoints` shows what is armed and what was hit", *timeout)}
+		return await(in, api.Wait, api.None{}, *timeout)
 	}, showState)
+}
+
+// await makes a call that returns when the fleet stops. It outlasts a restart of the coordinator.
+func await[Request, Reply any](in *invocation, method rpc.Method[Request, Reply], request Request, timeout time.Duration) (reply Reply, err error) {
+	c, err := in.client()
+	if err != nil {
+		return reply, err
+	}
+	ctx := in.ctx
+	if timeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	switch reply, err = client.Retry(ctx, c, method, request); {
+	case err == nil || ctx.Err() == nil:
+		return reply, err
+	case rpc.CodeOf(err) == rpc.Unavailable:
+		return reply, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s: %w", timeout, client.Advise(err))}
+	}
+	return reply, exitError{exitTimeout, fmt.Errorf("the fleet did not stop within %s; `lull breakpoints` shows what is armed and what was hit", timeout)}
 }
 
 func showState(in *invocation, state api.FleetState) {

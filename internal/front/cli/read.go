@@ -43,9 +43,17 @@ func stackCommand() *cobra.Command {
 	stackFlags(cmd, &request.Hit, &request.Process, &request.Goroutine)
 	cmd.Flags().BoolVar(&request.Locals, "locals", false, "show each frame's arguments and variables")
 	all := cmd.Flags().Bool("all", false, "unfold library frames")
-	return reporting(cmd, func(in *invocation) (api.Stack, error) {
+	wait := cmd.Flags().Duration("wait", 0, "wait this `long` for a hit, and only for the hosts in its stack to stop; exit with 3 on time-out")
+	for _, other := range []string{"hit", "process", "goroutine"} {
+		cmd.MarkFlagsMutuallyExclusive("wait", other)
+	}
+	return reporting(cmd, func(in *invocation) (stack api.Stack, err error) {
 		request.Library = *all && request.Locals
-		stack, err := call(in, api.GetStack, request)
+		if request.Wait = *wait > 0; request.Wait {
+			stack, err = await(in, api.GetStack, request, *wait)
+		} else {
+			stack, err = call(in, api.GetStack, request)
+		}
 		for i, frame := range stack.Frames {
 			switch {
 			case !request.Locals: // a recording comes with its variables

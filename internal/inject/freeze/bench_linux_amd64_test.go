@@ -38,7 +38,7 @@ func BenchmarkFreeze(b *testing.B) {
 				b.Run(fmt.Sprint("ptrace", tracers), func(b *testing.B) {
 					f := newFreezer(tracers)
 					defer f.Close()
-					measure(b, page, pids, func() { freeze(b, f, pids...) }, f.ThawAll)
+					measure(b, page, pids, func() { freeze(b, f, pids...) }, func() { f.ThawAll() })
 				})
 			}
 		})

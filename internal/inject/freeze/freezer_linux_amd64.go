@@ -70,11 +70,11 @@ func (f *Freezer) Thaw(pids ...int) {
 	f.each(pids, func(t *tracer, pids []int) { t.do(func() { t.thaw(pids) }) })
 }
 
-// ThawAll thaws every frozen process.
-func (f *Freezer) ThawAll() {
+// ThawAll thaws every frozen process but some.
+func (f *Freezer) ThawAll(except ...int) {
 	var wg sync.WaitGroup
 	for _, t := range f.tracers {
-		wg.Go(func() { t.do(t.thawAll) })
+		wg.Go(func() { t.do(func() { t.thawAll(except...) }) })
 	}
 	wg.Wait()
 }

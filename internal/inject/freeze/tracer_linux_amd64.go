@@ -155,8 +155,10 @@ func (t *tracer) thaw(pids []int) {
 	}
 }
 
-func (t *tracer) thawAll() {
-	for _, p := range t.processes {
-		p.release()
+func (t *tracer) thawAll(except ...int) {
+	for pid, p := range t.processes {
+		if !slices.Contains(except, pid) {
+			p.release()
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -47,7 +48,7 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 		switch more, err := framesOf(g); {
 		case err == nil:
 			add(tie, more...)
-		case moves(err), errors.As(err, new(noGoroutine)):
+		case errors.Is(err, target.ErrRunning), errors.Is(err, target.ErrNotCaptured), errors.As(err, new(noGoroutine)):
 			gap(api.GapReturned)
 		default:
 			return api.Segment{}, err

@@ -2,7 +2,6 @@ package inspect
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/go-delve/delve/pkg/dwarf/op"
@@ -63,8 +62,7 @@ type position struct {
 	// saved says that the goroutine is inside a call, so that only its PC, SP and
 	// BP are known.
 	saved bool
-	// store, if not nil, changes the real registers.
-	store func(trap.Registers) error
+	atHit bool // it is at a breakpoint
 }
 
 // savedPosition is the position of a frame that waits for a call to return.
@@ -135,18 +133,4 @@ func (t *thread) SetCurrentBreakpoint(bool) error       { return nil }
 func (t *thread) SoftExc() bool                         { return false }
 func (t *thread) Common() *proc.CommonThread            { return &t.common }
 
-func (t *thread) SetReg(number uint64, value *op.DwarfRegister) error {
-	if t.at.store == nil {
-		return errors.New("the variable is in a register of a goroutine that is not at a breakpoint")
-	}
-	switch float := number - regnum.AMD64_XMM0; {
-	case number < cond.Registers:
-		t.at.regs.General[number] = value.Uint64Val
-	case float < floatRegisters:
-		value.FillBytes()
-		copy(floatRegister(&t.at.regs, float), value.Bytes)
-	default:
-		return fmt.Errorf("register %s cannot be changed", regnum.AMD64ToName(number))
-	}
-	return t.at.store(t.at.regs)
-}
+func (t *thread) SetReg(uint64, *op.DwarfRegister) error { return errReadOnly }

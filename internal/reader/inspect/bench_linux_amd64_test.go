@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"flag"
+	"math"
 	"os"
 	"runtime"
 	"testing"
@@ -28,7 +29,7 @@ func BenchmarkLoad(b *testing.B) {
 	}
 	for b.Loop() {
 		b.StopTimer()
-		cache, before := NewCache(DefaultCacheBytes), heap()
+		cache, before := NewCache(math.MaxInt64), heap()
 		b.StartTimer()
 		build := must.Get(cache.Open(must.Get(os.Open(path))))
 		p := build.Unloaded(func(query target.SourceQuery) (string, error) { return query.Find(os.Getpid()) })
@@ -49,7 +50,7 @@ func BenchmarkStack(b *testing.B) {
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
 			b.StopTimer()
-			x.Process = must.Get(NewCache(DefaultCacheBytes).Open(must.Get(x.file.OpenBinary()))).Open(x.file)
+			x.Process = must.Get(NewCache(math.MaxInt64).Open(must.Get(x.file.OpenBinary()))).Open(x.file)
 			must.Get(x.Resolve(mark("work"), ""))
 			must.Succeed(b, x.build.Warm())
 			runtime.GC()

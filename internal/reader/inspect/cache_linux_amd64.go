@@ -8,16 +8,9 @@ import (
 	"time"
 )
 
-// DefaultCacheBytes is the default cap on symbols in memory.
-const DefaultCacheBytes = 512 << 20
-
 // A Cache holds the symbols of builds. Past its cap it drops those that were used
 // longest ago, and loads them again when asked.
 type Cache struct {
-	// Brake is called before each long stretch of work, and its result after.
-	// Set it before the first Open.
-	Brake func() (release func())
-
 	limit   int64
 	loading chan struct{} // bounds the CPU and the passing memory that loads take
 
@@ -38,7 +31,6 @@ type Build struct {
 // is larger than that is kept alone.
 func NewCache(limit int64) *Cache {
 	return &Cache{
-		Brake:   func() func() { return func() {} },
 		limit:   limit,
 		loading: make(chan struct{}, max(1, min(runtime.GOMAXPROCS(0)/2, 8))),
 	}
@@ -96,7 +88,6 @@ func (b *Build) load() (*symbols, error) {
 	if s := c.touch(b, nil); s != nil {
 		return s, nil
 	}
-	defer c.Brake()()
 	c.loading <- struct{}{}
 	s, err := loadSymbols(b.executable)
 	<-c.loading

@@ -11,17 +11,14 @@ import (
 
 // AtCopy returns the segment that an image holds. The process must be a target.Copy of it.
 func (p *Process) AtCopy(m *image.Image, detail api.Detail) (api.Segment, error) {
-	s, err := p.symbols()
-	if err != nil {
-		return api.Segment{}, err
-	}
 	framesOf := func(g token.Goroutine) ([]api.Frame, error) {
 		if !slices.Contains(m.Stacks, g.Addr) {
 			return nil, noGoroutine(g.ID)
 		}
-		return p.framesOf(s, g, detail, stackChildren)
+		return p.Frames(g, detail)
 	}
 	var first []api.Frame
+	var err error
 	chain := m.Chain
 	if m.Thread != nil {
 		first, chain, err = p.atCopiedHit(m, detail)
@@ -41,7 +38,7 @@ func (p *Process) atCopiedHit(m *image.Image, detail api.Detail) (frames []api.F
 		return nil, chain, err
 	}
 	err = st.readFrames(MaxFrames, func() error {
-		frames, chain = st.listFrames(detail, stackChildren), m.Chain
+		frames, chain = st.listFrames(detail), m.Chain
 		if m.Unproven != nil && !slices.ContainsFunc(st.contexts(), func(word uint64) bool { return slices.Contains(m.Proofs, word) }) {
 			chain = *m.Unproven
 		}

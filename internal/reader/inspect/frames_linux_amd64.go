@@ -15,11 +15,7 @@ import (
 // MaxFrames is the most frames that are shown of one goroutine.
 const MaxFrames = 1000
 
-// settledBytes covers runtime.moduledata.
-const settledBytes = 640
-
-// A still is one goroutine at one moment. Its memory refuses to read further once
-// the goroutine has moved, so all that it gives belongs to that moment.
+// A still is one goroutine at one moment.
 type still struct {
 	*symbols
 	process *Process
@@ -44,18 +40,7 @@ func (p *Process) stillAtHit(hit trap.Hit) (*still, error) {
 	if err != nil {
 		return nil, err
 	}
-	mem := p.newMemory()
-	st := &still{symbols: s, process: p, mem: mem, at: p.hitPosition(thread), top: thread.Depth, topLine: thread.Line}
-	if p.local == nil {
-		return st, nil
-	}
-	mem.unchanged = func() bool { return p.local.Traps.IsParked(hit) }
-	mem.recall = func(page *[pageSize]byte, addr uint64) bool {
-		// These two records of the runtime's are settled before any breakpoint is hit.
-		holds := func(record uint64) bool { return p.toProcess(record)+settledBytes-addr < pageSize+settledBytes }
-		return holds(s.layout.moduleData) || holds(p.build.callRecords) || p.local.Traps.ReadCopy(hit, page, addr)
-	}
-	return st, nil
+	return &still{symbols: s, process: p, mem: p.newMemory(), at: p.hitPosition(thread), top: thread.Depth, topLine: thread.Line}, nil
 }
 
 // stillOf takes a still of the goroutine whose g is at addr.
@@ -74,23 +59,8 @@ func (p *Process) stillOf(s *symbols, addr uint64, id int64) (*still, error) {
 	if !g.alive() || g.id != id {
 		return nil, noGoroutine(id)
 	}
-	mem.unchanged = func() bool {
-		now, err := s.layout.readGoroutine(p.target, addr)
-		now.waitSince, now.isHeld = g.waitSince, g.isHeld // only the collector has been by
-		return err == nil && now == g
-	}
 	st.at, err = p.locate(s.layout, mem, g)
 	return st, err
-}
-
-// copyAhead copies the stack, and what it points to, while they last.
-func (st *still) copyAhead() error {
-	g, err := st.layout.readGoroutine(st.mem, st.at.g)
-	if err != nil || !g.stack.contains(st.at.SP()) {
-		return err
-	}
-	st.mem.copyAhead(span{st.at.SP(), g.stack.end}, append([]uint64{st.layout.moduleData, st.layout.moduleData + 2*aheadObject}, st.at.regs.General[:]...))
-	return nil
 }
 
 // read unwinds up to limit frames, then calls f while it has the symbols.
@@ -119,9 +89,8 @@ func (st *still) place(depth int) api.Place {
 	return api.Place{Incarnation: st.process.target.Identity().Incarnation, Goroutine: st.id, G: st.at.g, Depth: depth}
 }
 
-// listFrames describes the unwound frames. It shows children of variables down
-// to the given depth.
-func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
+// listFrames describes the unwound frames.
+func (st *still) listFrames(detail api.Detail) []api.Frame {
 	frames := make([]api.Frame, 0, len(st.frames))
 	for depth, f := range st.frames {
 		if f.Err != nil || depth == MaxFrames {
@@ -141,8 +110,8 @@ func (st *still) listFrames(detail api.Detail, children int) []api.Frame {
 			frame.Function = fmt.Sprintf("(code at %#x)", st.process.toProcess(f.Call.PC))
 		} else {
 			frame.Function = displayName(f.Call.Fn)
-			if detail.Locals && (detail.Library || !frame.Library || st.at.store != nil && depth == st.top) {
-				frame.Locals = st.scope(depth).locals(children)
+			if detail.Locals && (detail.Library || !frame.Library || st.at.atHit && depth == st.top) {
+				frame.Locals = st.scope(depth).locals(stackChildren)
 			}
 		}
 		frames = append(frames, frame)

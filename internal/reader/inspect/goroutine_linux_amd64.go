@@ -21,8 +21,6 @@ const (
 	statusScanBit   = 0x1000
 )
 
-var errRunning = target.ErrRunning
-
 // A goroutine is a copy of the parts of a runtime.g that say where it is. While
 // two copies are equal and it is not running, its stack stays as it is.
 type goroutine struct {
@@ -125,9 +123,7 @@ func (l *layout) stackOf(mem *memory, field uint64) span {
 // hitPosition returns the position of a thread that is parked at a breakpoint.
 func (p *Process) hitPosition(thread target.Thread) *position {
 	regs := convertRegisters(thread.Registers, p.toSymbols)
-	return &position{g: regs.G(), regs: regs, store: func(regs trap.Registers) error {
-		return p.local.Traps.SetRegisters(thread.Hit, convertRegisters(regs, p.toProcess))
-	}}
+	return &position{g: regs.G(), regs: regs, atHit: true}
 }
 
 // parkedAt returns the position of the goroutine at addr if it is at a breakpoint.

@@ -61,7 +61,7 @@ func (p *Process) Goroutines() ([]api.GoroutineStack, error) {
 			stack.State = s.state(set.first)
 			if st := (&still{symbols: s, process: p, mem: mem, at: set.at}); listed && st.at != nil && st.unwindEither(ListedFrames) == nil {
 				st.frames = st.frames[:min(len(st.frames), ListedFrames)]
-				stack.Frames = st.listFrames(api.Detail{}, 0)
+				stack.Frames = st.listFrames(api.Detail{})
 			}
 			return mem.failure
 		})

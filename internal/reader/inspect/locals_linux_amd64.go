@@ -13,17 +13,9 @@ import (
 
 // How deep the children of a frame's variables go.
 const (
-	stackChildren    = 0 // a client asks for those that it wants
-	localsChildren   = 1
-	recordedChildren = 2 // a recording cannot be asked for more later
+	stackChildren  = 0 // a client asks for those that it wants
+	localsChildren = 1
 )
-
-func childrenFor(detail api.Detail) int {
-	if detail.Fields {
-		return recordedChildren
-	}
-	return stackChildren
-}
 
 // Limits on the one-line form of a value that is not a string.
 const (

@@ -29,5 +29,5 @@ func (p *Process) Log(hit trap.Hit, message string) (string, error) {
 		}
 		return nil
 	})
-	return out.String(), parkError(err)
+	return out.String(), err
 }

@@ -3,6 +3,7 @@ package inspect
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -49,7 +50,7 @@ func release(t *testing.T, module, text string, source bool) *Process {
 	if source {
 		annotate(t, dir+"/program")
 	}
-	return must.Get(NewCache(DefaultCacheBytes).Open(must.Get(os.Open(dir + "/program")))).Unloaded(func(target.SourceQuery) (string, error) { return "", os.ErrNotExist })
+	return must.Get(NewCache(math.MaxInt64).Open(must.Get(os.Open(dir + "/program")))).Unloaded(func(target.SourceQuery) (string, error) { return "", os.ErrNotExist })
 }
 
 func TestBreakpointFollowsItsStatementOrDoesNotBind(t *testing.T) {

@@ -2,50 +2,19 @@ package inspect
 
 import (
 	"errors"
-	"slices"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/token"
 )
 
-// A goroutine of a running process may be busy for a moment before it settles
-// into the wait for a reply.
-const (
-	attempts   = 8
-	firstRetry = 50 * time.Microsecond
-	lastRetry  = time.Millisecond
-)
-
-// retry calls f again, a few times, while it fails because a goroutine moves.
-func retry(f func() error) (err error) {
-	for i, wait := 1, firstRetry; ; i, wait = i+1, min(2*wait, lastRetry) {
-		if err = f(); !moves(err) || i == attempts {
-			return err
-		}
-		time.Sleep(wait)
-	}
-}
-
-func moves(err error) bool { return errors.Is(err, errRunning) || errors.Is(err, errMovedOn) }
-
-// AtHit returns the segment that starts at a parked hit. It fails with
-// trap.ErrNotParked if the thread went on before its stack could be read.
+// AtHit returns the segment that starts at a parked hit.
 func (p *Process) AtHit(hit trap.Hit, detail api.Detail) (api.Segment, error) {
 	st, err := p.stillAtHit(hit)
 	if err != nil {
 		return api.Segment{}, err
 	}
-	segment, _, err := st.segment(detail, childrenFor(detail), nil)
-	return segment, parkError(err)
-}
-
-func parkError(err error) error {
-	if errors.Is(err, errMovedOn) {
-		return trap.ErrNotParked
-	}
-	return err
+	return st.segment(detail)
 }
 
 // AtGoroutine returns the segment that starts at any goroutine.
@@ -58,144 +27,78 @@ func (p *Process) AtGoroutine(id int64, detail api.Detail) (segment api.Segment,
 	if err != nil {
 		return segment, err
 	}
-	err = retry(func() error {
-		st, err := p.stillOf(s, addr, id)
-		if err == nil {
-			segment, _, err = st.segment(detail, stackChildren, nil)
-		}
-		return err
-	})
-	return segment, err
+	st, err := p.stillOf(s, addr, id)
+	if err != nil {
+		return segment, err
+	}
+	return st.segment(detail)
 }
 
 // AtLink returns the segment that starts at the goroutine that waits on a call.
-// If none does, the segment is one gap. The process may be running.
+// If none does, the segment is one gap.
 func (p *Process) AtLink(link token.Link, detail api.Detail) (api.Segment, error) {
-	return p.atLink(link, detail, childrenFor(detail))
-}
-
-func (p *Process) atLink(link token.Link, detail api.Detail, children int) (segment api.Segment, err error) {
-	s, err := p.symbols()
-	if err != nil {
-		return segment, err
-	}
-	if p.exited() {
-		return segment, ErrExited
-	}
-	err = retry(func() (err error) {
-		segment, err = p.readCaller(s, link, detail, children)
-		return err
-	})
-	switch {
-	case errors.Is(err, token.ErrReturned), moves(err):
+	switch segment, err := p.readCaller(link, detail); {
+	case errors.Is(err, token.ErrReturned), errors.As(err, new(noGoroutine)):
 		return api.Segment{Frames: []api.Frame{{Gap: api.GapReturned}}}, nil
 	case errors.Is(err, token.ErrShared), errors.Is(err, token.ErrNotWoven):
 		return api.Segment{Frames: []api.Frame{{Gap: api.GapUntraced}}}, nil
-	case err != nil && p.exited():
-		return segment, ErrExited
-	}
-	return segment, err
-}
-
-func (p *Process) exited() bool { return p.local != nil && p.local.Exited() }
-
-func (p *Process) readCaller(s *symbols, link token.Link, detail api.Detail, children int) (api.Segment, error) {
-	records, err := p.CallRecords()
-	if err != nil {
-		return api.Segment{}, err
-	}
-	chain, err := records.Resolve(link)
-	if err != nil {
-		return api.Segment{}, err
-	}
-	caller := chain.Goroutines[0]
-	frames, err := p.framesOf(s, caller, detail, children)
-	if errors.As(err, new(noGoroutine)) {
-		err = token.ErrReturned
-	}
-	if err != nil {
-		return api.Segment{}, err
-	}
-	segment, err := p.assemble(frames, chain, func(g token.Goroutine) ([]api.Frame, error) {
-		return p.waitingFrames(s, g, detail, children)
-	})
-	if err != nil {
+	default:
 		return segment, err
 	}
-	// The frames belong to this call only if it was in flight all the while.
-	after, err := records.Resolve(link)
-	if err == nil && (!slices.Equal(after.Goroutines, chain.Goroutines) || after.Request != chain.Request) {
-		err = errMovedOn
+}
+
+// resolveLink returns the chain of the goroutine that waits on a call.
+func (p *Process) resolveLink(link token.Link) (token.Chain, error) {
+	records, err := p.callRecords(p.newMemory())
+	if err != nil {
+		return token.Chain{}, err
 	}
-	return segment, err
+	return records.Resolve(link)
+}
+
+func (p *Process) readCaller(link token.Link, detail api.Detail) (api.Segment, error) {
+	chain, err := p.resolveLink(link)
+	if err != nil {
+		return api.Segment{}, err
+	}
+	frames, err := p.Frames(chain.Goroutines[0], detail)
+	if err != nil {
+		return api.Segment{}, err
+	}
+	return p.assemble(frames, chain, func(g token.Goroutine) ([]api.Frame, error) { return p.Frames(g, detail) })
 }
 
 // Frames returns the frames of one goroutine that token.Process has named.
-func (p *Process) Frames(g token.Goroutine, detail api.Detail) ([]api.Frame, error) {
+func (p *Process) Frames(g token.Goroutine, detail api.Detail) (frames []api.Frame, err error) {
 	s, err := p.symbols()
 	if err != nil {
 		return nil, err
 	}
-	return p.waitingFrames(s, g, detail, stackChildren)
-}
-
-func (p *Process) waitingFrames(s *symbols, g token.Goroutine, detail api.Detail, children int) (frames []api.Frame, err error) {
-	err = retry(func() (err error) {
-		frames, err = p.framesOf(s, g, detail, children)
-		return err
-	})
-	return frames, err
-}
-
-func (p *Process) framesOf(s *symbols, g token.Goroutine, detail api.Detail, children int) ([]api.Frame, error) {
 	st, err := p.stillOf(s, g.Addr, int64(g.ID))
 	if err != nil {
 		return nil, err
 	}
-	defer st.mem.forget()
-	// All or nothing will do here, so one check at the end replaces one for each page.
-	unchanged := st.mem.unchanged
-	st.mem.unchanged = nil
-	frames, err := st.allFrames(detail, children)
-	if unchanged != nil && !unchanged() {
-		return nil, errMovedOn
-	}
-	return frames, err
-}
-
-func (st *still) allFrames(detail api.Detail, children int) (frames []api.Frame, err error) {
 	err = st.readFrames(MaxFrames, func() error {
-		frames = st.listFrames(detail, children)
+		frames = st.listFrames(detail)
 		return nil
 	})
 	return frames, err
 }
 
-// segment returns the segment that starts at the still's goroutine. Those that
-// wait for it are read now, unless they are among the stills.
-func (st *still) segment(detail api.Detail, children int, stills map[token.Goroutine]*still) (api.Segment, token.Chain, error) {
+// segment returns the segment that starts at the still's goroutine.
+func (st *still) segment(detail api.Detail) (api.Segment, error) {
 	var frames []api.Frame
 	var chain token.Chain
 	err := st.readFrames(MaxFrames, func() (err error) {
 		if chain, err = st.trace(st.contexts); err == nil {
-			frames = st.listFrames(detail, children)
+			frames = st.listFrames(detail)
 		}
 		return err
 	})
 	if err != nil {
-		return api.Segment{}, chain, err
+		return api.Segment{}, err
 	}
-	segment, err := st.process.assemble(frames, chain, func(g token.Goroutine) ([]api.Frame, error) {
-		if copied := stills[g]; copied != nil {
-			return copied.allFrames(detail, children)
-		}
-		frames, err := st.process.waitingFrames(st.symbols, g, detail, children)
-		if err == nil && st.mem.unchanged != nil && !st.mem.unchanged() {
-			err = errMovedOn // so g may no longer be waiting for it
-		}
-		return frames, err
-	})
-	return segment, chain, err
+	return st.process.assemble(frames, chain, func(g token.Goroutine) ([]api.Frame, error) { return st.process.Frames(g, detail) })
 }
 
 // trace returns the chain of the still's goroutine. If the goroutine is not a

@@ -194,10 +194,10 @@ func TestBothUnwindersAgree(t *testing.T) {
 	must.Succeed(t, s.layout.eachGoroutine(x.newMemory(), func(g goroutine) bool {
 		st := must.Get(x.stillOf(s, g.addr, g.id))
 		must.Succeed(t, st.read(MaxFrames, func() error {
-			want := st.listFrames(api.Detail{Locals: true, Library: true}, 1)
+			want := st.listFrames(api.Detail{Locals: true, Library: true})
 			if st.unwindQuickly(MaxFrames) {
 				compared++
-				if got := st.listFrames(api.Detail{Locals: true, Library: true}, 1); !reflect.DeepEqual(got, want) {
+				if got := st.listFrames(api.Detail{Locals: true, Library: true}); !reflect.DeepEqual(got, want) {
 					t.Errorf("goroutine %d: got %+v, want %+v", g.id, got, want)
 				}
 			}

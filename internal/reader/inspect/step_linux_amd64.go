@@ -61,9 +61,9 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 		return s.begin(st, kind)
 	})
 	if err != nil {
-		return nil, parkError(err)
+		return nil, err
 	}
-	if _, err := p.CallRecords(); err == nil && kind == api.StepInto {
+	if p.build.callRecords != 0 && kind == api.StepInto {
 		s.marked = token.Goroutine{Addr: st.at.g, ID: uint64(s.start.goroutine)}
 	}
 	return s, nil
@@ -96,7 +96,7 @@ func (s *Step) Advance(p *Process, hit trap.Hit) (progress Progress, err error) 
 		}
 		return err
 	})
-	return progress, parkError(err)
+	return progress, err
 }
 
 // Marked returns the goroutine whose next remote call should stop in the callee, if there is one.

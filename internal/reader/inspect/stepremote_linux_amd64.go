@@ -34,7 +34,7 @@ func (p *Process) StepToHandler(hit trap.Hit) (*Step, error) {
 		}
 		return nil
 	})
-	return s, parkError(err)
+	return s, err
 }
 
 // advanceToHandler passes over the later requests that the goroutine may serve.
@@ -53,29 +53,21 @@ func (p *Process) StepToCaller(link token.Link) (s *Step, above token.Link, err 
 	if err != nil {
 		return nil, above, err
 	}
-	records, err := p.CallRecords()
+	chain, err := p.resolveLink(link)
 	if err != nil {
 		return nil, above, err
 	}
 	s = &Step{process: p, symbols: symbols, link: link}
-	err = retry(func() error {
-		chain, err := records.Resolve(link)
-		if err != nil {
-			return err
+	for _, g := range chain.Goroutines {
+		st, err := p.stillOf(symbols, g.Addr, int64(g.ID))
+		if err == nil {
+			err = st.read(MaxFrames, func() error { return s.awaitReply(st) })
 		}
-		above = chain.Token.Caller
-		for _, g := range chain.Goroutines {
-			st, err := p.stillOf(symbols, g.Addr, int64(g.ID))
-			if err == nil {
-				err = st.read(MaxFrames, func() error { return s.awaitReply(st) })
-			}
-			if !errors.Is(err, ErrNoOwnCaller) {
-				return err
-			}
+		if !errors.Is(err, ErrNoOwnCaller) {
+			return s, chain.Token.Caller, err
 		}
-		return ErrNoOwnCaller
-	})
-	return s, above, err
+	}
+	return s, chain.Token.Caller, ErrNoOwnCaller
 }
 
 func (s *Step) awaitReply(st *still) error {
@@ -83,7 +75,7 @@ func (s *Step) awaitReply(st *still) error {
 	case depth < 0:
 		return ErrNoOwnCaller
 	case depth == 0 || st.g == nil:
-		return errMovedOn
+		return token.ErrReturned
 	default:
 		s.awaitReturn(st, depth)
 		return nil

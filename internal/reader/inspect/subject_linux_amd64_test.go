@@ -6,6 +6,7 @@ import (
 	"debug/elf"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,7 +45,7 @@ var (
 	subjectDir = must.Get(filepath.Abs("testdata/subject"))
 	buildDir   string
 	builds     sync.Map
-	testCache  = NewCache(DefaultCacheBytes)
+	testCache  = NewCache(math.MaxInt64)
 	freezer    = sync.OnceValue(freeze.New)
 )
 
@@ -342,7 +343,7 @@ func (x *subject) eval(frame api.Frame, expr string) api.Variable {
 func (x *subject) Set(place api.Place, variable, value string) (api.Variable, error) {
 	change, err := x.PlanSet(place, variable, value)
 	if err == nil {
-		err = x.local.Apply(change)
+		err = x.file.Apply(change)
 	}
 	if err != nil {
 		return api.Variable{}, err

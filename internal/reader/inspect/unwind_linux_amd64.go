@@ -7,6 +7,8 @@ import (
 	"github.com/go-delve/delve/pkg/dwarf/op"
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
 	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/target"
 )
 
 // Requests pass through the same few calls, and a Go frame has one size at each
@@ -111,7 +113,7 @@ func (st *still) unwind(limit int) (err error) {
 		st.frames = append(st.frames[:i+1], rest...)
 	}
 	if st.mem.refused > refused {
-		return errMovedOn
+		return target.ErrNotCaptured
 	}
 	return err
 }

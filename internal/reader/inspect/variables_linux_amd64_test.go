@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"go/types"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -158,7 +159,7 @@ func TestOptimisedValuesAreRightOrUnavailable(t *testing.T) {
 func TestEveryFunctionCanBeAnalysed(t *testing.T) {
 	t.Parallel()
 	path := cmp.Or(*benchProgram, buildSubject(t, optimised))
-	p := open(t, NewCache(DefaultCacheBytes), path)
+	p := open(t, NewCache(math.MaxInt64), path)
 	s := must.Get(p.symbols())
 	found, listed, checked := 0, 0, map[godwarf.Type]bool{}
 	for i := range s.info.Functions {

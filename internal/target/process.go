@@ -2,6 +2,7 @@ package target
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"lull.example/lull/internal/image"
@@ -21,6 +22,9 @@ var (
 	// ErrRunning says that the process is not frozen, or has run since the reading began.
 	ErrRunning = errors.New("the goroutine is running: pause the fleet to read it")
 )
+
+// Unmapped returns the error for an address with no memory.
+func Unmapped(addr uint64) error { return fmt.Errorf("%w at %#x", ErrUnmapped, addr) }
 
 // A Process is one run of one program, at one moment: frozen on some host, or copied.
 // All its addresses are the process's own.
