@@ -57,6 +57,7 @@ func (r *referee) check(command string) error {
 				return errors.New("a step began without the floor")
 			}
 			r.stepper = user
+			delete(r.barred, user) // a step that fails leaves its user with the fleet
 		case StepEnded:
 			r.stepper = ""
 		}
