@@ -9,14 +9,18 @@ import (
 	"lull.example/lull/internal/horizon"
 )
 
-const period = 100 * time.Millisecond
+const (
+	period = 100 * time.Millisecond
+	// idlePeriod is how often the host is sensed anyway, so that its state is known at the first hit.
+	idlePeriod = 2 * time.Second
+)
 
 type flood struct {
 	wake     chan struct{}
 	watching atomic.Bool
 }
 
-// Busy notes work that cannot be refused. The governor measures nothing while there is none.
+// Busy notes work that cannot be refused. CPU time counts only while there is some.
 func (g *Governor) Busy() {
 	select {
 	case g.flood.wake <- struct{}{}:
@@ -30,6 +34,8 @@ func (g *Governor) Run(ctx context.Context, fleetTime func() time.Duration, brak
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-time.After(idlePeriod):
+			g.review(idlePeriod)
 		case <-g.flood.wake:
 			g.watch(ctx, fleetTime, brake)
 		}

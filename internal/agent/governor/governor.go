@@ -11,8 +11,6 @@ import (
 	"maps"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // An allowance is a share of some resource, and for how long that can be taken at once.
@@ -23,15 +21,16 @@ type allowance struct {
 
 // What may be taken from a host with room to spare, and from a crowded one.
 var (
-	cpuAllowed   = map[bool]allowance{false: {0.15, 2 * time.Second}, true: {0.06, 2 * time.Second}}
-	delayAllowed = map[bool]allowance{false: {1, time.Second}, true: {0.5, 400 * time.Millisecond}}
+	cpuAllowed   = map[bool]allowance{false: {0.15, 2 * time.Second}, true: {0.06, time.Second / 2}}
+	delayAllowed = map[bool]allowance{false: {1, time.Second}, true: {0.5, 200 * time.Millisecond}}
+	// A line is hot once it has been passed hotPerSecond, and so many times more.
+	hotBurst = map[bool]int{false: 100, true: 15}
 	// A delayed request may hold a lock. Not all passes of a hot line can be read anyway, so few are.
 	hotDelayShare = map[bool]float64{false: 0.1, true: 0.01}
 )
 
 const (
-	// A line is hot once it has been passed this often.
-	hotPerSecond, hotBurst = 100, 100
+	hotPerSecond = 100
 	// ownCredit lets a breakpoint take several turns of its equal part at once.
 	ownCredit = 400 * time.Millisecond
 	// A refusal has a cost too, so each breakpoint is asked to stay away this long for each that competes.
@@ -46,7 +45,7 @@ type Meter interface {
 	Now() time.Time
 	// CPU returns all the time that the agent has run for.
 	CPU() time.Duration
-	// Sense returns the cores that the agent may use, and whether a service has lately been kept waiting for one.
+	// Sense returns the cores that the agent may use, and whether a service has lately been short of them.
 	Sense(pid int) (cores float64, crowded bool)
 }
 
@@ -72,12 +71,12 @@ type tally struct {
 }
 
 type account struct {
-	asked     time.Time
-	passes    *rate.Limiter
-	hotUntil  time.Time
-	cpuPaid   time.Time // of its debt to its equal part
-	delayPaid time.Time
-	notBefore time.Time
+	asked      time.Time
+	passesPaid time.Time
+	hotUntil   time.Time
+	cpuPaid    time.Time // of its debt to its equal part
+	delayPaid  time.Time
+	notBefore  time.Time
 }
 
 // New returns a host's governor.
@@ -94,7 +93,9 @@ func (g *Governor) Passed(breakpoint, pid int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.meter.Now()
-	if a := g.account(breakpoint, now); !a.passes.AllowN(now, 1) {
+	a := g.account(breakpoint, now)
+	most := time.Duration(hotBurst[g.crowded]) * time.Second / hotPerSecond
+	if a.passesPaid = owe(a.passesPaid, now, time.Second, hotPerSecond, most); until(a.passesPaid, now) == most {
 		a.hotUntil = now.Add(time.Second)
 	}
 	g.pid = pid
@@ -189,7 +190,7 @@ func (g *Governor) wait(a *account, now time.Time) time.Duration {
 func (g *Governor) account(breakpoint int, now time.Time) *account {
 	a := g.accounts[breakpoint]
 	if a == nil {
-		a = &account{passes: rate.NewLimiter(hotPerSecond, hotBurst)}
+		a = new(account)
 		g.accounts[breakpoint] = a
 	}
 	a.asked = now

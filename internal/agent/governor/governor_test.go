@@ -81,7 +81,7 @@ func TestHotLineDelaysFewRequests(t *testing.T) {
 	for crowded, share := range hotDelayShare {
 		l := &line{every: 2, delay: 4 * time.Millisecond}
 		simulate(crowded, l)
-		sustained := (time.Duration(l.admitted-hotBurst*5/4) * l.delay).Seconds() / seconds
+		sustained := (time.Duration(l.admitted-hotBurst[crowded]*5/4) * l.delay).Seconds() / seconds
 		if sustained > 1.1*share || l.admitted < seconds {
 			t.Errorf("crowded %v: %d were read, delaying requests for %.3f of the time", crowded, l.admitted, sustained)
 		}

@@ -18,6 +18,8 @@ import (
 const (
 	// A service is crowded if its threads wait this long for a core, for each unit of time that they run.
 	crowdedWait = 0.25
+	// Go queues its goroutines where the kernel cannot see them, so cores that are this busy are crowded too.
+	crowdedUse = 0.55
 	// leastRun is the time that says something about that.
 	leastRun   = 5 * time.Millisecond
 	maxThreads = 32
@@ -26,10 +28,12 @@ const (
 
 // A HostMeter measures this host. Sense is for one goroutine at a time.
 type HostMeter struct {
-	last    map[int]usage // by pid
-	crowded bool
-	cores   float64
-	checked time.Time
+	last        map[int]usage // by pid
+	kept        bool          // waiting, or throttled
+	full        bool
+	busy, total float64 // seconds, of the agent's cores
+	cores       float64
+	checked     time.Time
 }
 
 type usage struct {
@@ -61,9 +65,33 @@ func (m *HostMeter) Sense(pid int) (cores float64, crowded bool) {
 	now, last := usageOf(pid), m.last[pid]
 	ran, throttled := now.ran-last.ran, now.throttled > last.throttled && last != usage{}
 	if throttled || ran < 0 || ran >= leastRun {
-		m.last[pid], m.crowded = now, throttled || ran > 0 && float64(now.waited-last.waited) > crowdedWait*float64(ran)
+		m.last[pid], m.kept = now, throttled || ran > 0 && float64(now.waited-last.waited) > crowdedWait*float64(ran)
 	}
-	return m.cores, m.crowded
+	if pid == 0 || ran == 0 {
+		m.kept = false
+	}
+	const leastSeconds = 0.3 // the kernel counts in hundredths
+	if busy, total := coreSeconds(); total-m.total >= leastSeconds {
+		m.busy, m.total, m.full = busy, total, busy-m.busy > crowdedUse*(total-m.total)
+	}
+	return m.cores, m.kept || m.full
+}
+
+// coreSeconds adds up the time of the cores that this process may run on.
+func coreSeconds() (busy, total float64) {
+	var allowed unix.CPUSet
+	fs, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return 0, 0
+	}
+	stat, _ := fs.Stat() // with no numbers, run-queue delay is all that counts
+	for core, t := range stat.CPU {
+		if allowed.IsSet(int(core)) {
+			used := t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
+			busy, total = busy+used, total+used+t.Idle+t.Iowait
+		}
+	}
+	return busy, total
 }
 
 func usageOf(pid int) (u usage) {

@@ -1,0 +1,95 @@
+//go:build linux
+
+package shapes
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+// The program is optimised, and gone by the time that its capture is read.
+func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
+	t.Parallel()
+	f, program := rig.Start(t, fleettest.Config{Hosts: 3}), rig.Program(rig.Lull(), source+"/checkout")
+	var next []string
+	var members []*fleettest.Process
+	for i, name := range []string{"bank", "till", "door"} {
+		file := filepath.Join(f.Dir, name+".address")
+		members = append(members, rig.Must(f.Hosts[i].Launch(name, name, append([]string{program, file, name}, next...)...)))
+		rig.Until(t, name+" listens", func() bool {
+			address, _ := os.ReadFile(file)
+			next = []string{string(address)}
+			return len(address) > 0
+		})
+	}
+	before, _, _ := strings.Cut(string(rig.Must(os.ReadFile("../../"+source+"/checkout/main.go"))), "// the capture is here")
+	line := fmt.Sprint("checkout/main.go:", strings.Count(before, "\n")+1)
+
+	// On a busy machine the reply may not wait for the door's host, and the stack then says so.
+	capture := func(flags ...string) (hit string, door int) {
+		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
+		defer f.Admin.Do("clear", "--all")
+		rig.Until(t, "a capture has its caller", func() bool {
+			request := rig.Must(http.NewRequest(http.MethodGet, "http://"+next[0]+"/baskets/7?card=4242", nil))
+			for i := range 20 {
+				request.Header.Set("Extra-"+strconv.Itoa(i), "value "+strconv.Itoa(i))
+			}
+			request.Header.Set("Customer", "ada")
+			rig.Must(http.DefaultClient.Do(request)).Body.Close()
+			hits := rig.Ask[api.HitList](f.Admin, "hits").Hits
+			if len(hits) == 0 || hits[len(hits)-1].Breakpoint != b.ID || hits[len(hits)-1].Note != "" {
+				return false
+			}
+			hit = hits[len(hits)-1].ID
+			stack := rig.Ask[api.Stack](f.Admin, "stack", "--hit", hit)
+			door = slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return f.Function == "main.(*member).ServeHTTP" })
+			return door >= 0 && stack.Running && !stack.Live
+		})
+		return hit, door
+	}
+	hit, door := capture()
+	large, largeDoor := capture("--capture-size", "4MB")
+	for _, member := range members {
+		rig.Check(t, member.Kill())
+		member.Wait()
+	}
+
+	for _, c := range []struct {
+		frame      int
+		expr, want string
+	}{
+		{0, "err", "card 4242 has expired"},
+		{0, "err", "PermissionDenied"},
+		{0, `request.Service + "!"`, `"card 4242!"`},
+		{0, "ctx", "customer"},
+		{door, "r.URL.Path", `"/baskets/7"`},
+		{door, `r.Header["Customer"][0]`, `"ada"`},
+		{door, `len(r.Header["Extra-17"][0]) * 2`, "16"},
+	} {
+		if got := f.Admin.Do("print", c.expr, "--hit", hit, "--frame", strconv.Itoa(c.frame)); !strings.Contains(got, c.want) {
+			t.Errorf("%s is %s, which lacks %s", c.expr, got, c.want)
+		}
+	}
+	if got := f.Admin.Do("locals", "--hit", hit); !strings.Contains(got, "has expired") {
+		t.Errorf("the locals are %s", got)
+	}
+	f.Admin.Refused("not captured", "print", "served == 0", "--hit", hit)
+	f.Admin.Refused("not captured", "print", `m.sessions[2998][2] + m.sessions[1500][2] + m.sessions[7][2]`, "--hit", hit)
+	for _, frame := range []int{0, largeDoor} {
+		if got := f.Admin.Print(`m.sessions[2998][2]`, "--hit", large, "--frame", strconv.Itoa(frame)); got != `"2998"` {
+			t.Errorf("frame %d of the larger capture has %s", frame, got)
+		}
+	}
+	f.Admin.Refused("8 MiB", "break", "till", line, "--capture", "--capture-size", "9MB")
+	f.Admin.Refused("256KB", "break", "till", line, "--capture", "--capture-size", "lots")
+}

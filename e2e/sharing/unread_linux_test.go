@@ -1,0 +1,89 @@
+package sharing
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/home"
+)
+
+// needsReader is true of a word that begins with k.
+const needsReader = `word[:1]+"!" == "k!"`
+
+// The agent is replaced too while it waits, so the passes have only its disk.
+func TestPassesWaitForAReader(t *testing.T) {
+	for name, lose := range map[string]func(counters) (restore func()){
+		"the reader hangs": func(c counters) func() {
+			reader := rig.Must(c.Fleet.Status(c.T.Context())).Readers[0].PID
+			rig.Check(c.T, syscall.Kill(reader, syscall.SIGSTOP))
+			return func() { rig.Check(c.T, syscall.Kill(reader, syscall.SIGKILL)) }
+		},
+		"the coordinator is away": func(c counters) func() {
+			c.Coordinator.Crash()
+			return func() {
+				rig.Check(c.T, c.Coordinator.Restart())
+				rig.Must(c.Until(c.T.Context(), func(api.Status) bool { return true }))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCounters(t)
+			c.Admin.Do("break", "counter", "main.serve", "--log", "saw {word}")
+			c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", needsReader)
+			c.Admin.Do("break", "counter", "main.serve", "--capture")
+			restore := lose(c)
+			words := []string{"kept", "dropped", "keen"}
+			for _, word := range words {
+				<-c.send(0, word, "")
+			}
+			awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), "saw {word}\"}")
+			rig.Check(t, syscall.Kill(rig.Must(c.Hosts[0].AgentPID(t.Context())), syscall.SIGKILL))
+			restore()
+
+			var got []string
+			for _, hit := range awaitHits(c.Admin, 8) {
+				if hit.Kind == api.HitCapture {
+					hit.Message = c.Admin.Print("word", "--hit", hit.ID)
+				}
+				got = append(got, fmt.Sprint(hit.Breakpoint, " ", hit.Message))
+			}
+			slices.Sort(got)
+			if want := `1 saw dropped, 1 saw keen, 1 saw kept, 2 "keen", 2 "kept", 3 "dropped", 3 "keen", 3 "kept"`; strings.Join(got, ", ") != want {
+				t.Errorf("the hits are %v", got)
+			}
+		})
+	}
+}
+
+func (c counters) breakpoint() api.Breakpoint {
+	return rig.Must(api.GetBreakpoints.Call(c.T.Context(), c.Admin.API(), api.None{})).Breakpoints[0]
+}
+
+func TestConditionThatNeedsAReaderTooOftenIsSuspended(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", needsReader)
+	<-c.send(0, "", "")
+	rig.Until(t, "the owner is told of the panic", func() bool { return strings.Contains(c.breakpoint().Warning, "out of range") })
+	for deadline := time.Now().Add(time.Minute); len(c.breakpoint().Unarmed) == 0 && time.Now().Before(deadline); {
+		var replies []<-chan string
+		for range 50 {
+			replies = append(replies, c.send(0, "other", ""))
+		}
+		for _, reply := range replies {
+			<-reply
+		}
+	}
+	if b := c.breakpoint(); b.Armed != 1 || b.Hits != 0 || !strings.Contains(c.Admin.Do("breakpoints"), "suspended") {
+		t.Errorf("the breakpoint is %+v", b)
+	}
+	<-c.send(1, "kept", "") // the other host goes on
+	if hit := awaitHits(c.Admin, 1)[0]; hit.Host != c.Hosts[1].Name {
+		t.Errorf("the hit is %+v", hit)
+	}
+}

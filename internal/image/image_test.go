@@ -1,0 +1,104 @@
+package image
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/token"
+)
+
+func TestReadsGiveTheCopiedBytesOrFail(t *testing.T) {
+	const base, size = 0x1000, 512
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var first, again [size]byte
+		for i := range first {
+			if first[i], again[i] = byte(i), byte(i); random.IntN(100) == 0 {
+				again[i]++
+			}
+		}
+		var m Image
+		var copied [size]bool
+		for range random.IntN(12) {
+			start := random.IntN(size)
+			length := 1 + random.IntN(min(60, size-start))
+			m.Memory.Ranges = append(m.Memory.Ranges, Range{Addr: base + uint64(start), Size: uint64(length)})
+			copy(copied[start:], slices.Repeat([]bool{true}, length))
+		}
+		m.Memory.Ranges = Merge(m.Memory.Ranges)
+		for _, r := range m.Memory.Ranges {
+			m.Memory.Bytes = append(m.Memory.Bytes, first[r.Addr-base:r.End()-base]...)
+			m.Memory.NoteChanges(r.Addr, first[r.Addr-base:r.End()-base], again[r.Addr-base:r.End()-base])
+		}
+		memory := &must.Get(m.Pack().Unpack()).Memory
+		for start := range size - 24 {
+			buf := make([]byte, 1+random.IntN(24))
+			end := start + len(buf)
+			var want error
+			for i := start &^ 7; i < (end+7)&^7; i++ {
+				if copied[i] && first[i] != again[i] {
+					want = ErrChanged
+				}
+			}
+			if slices.Contains(copied[start:end], false) {
+				want = ErrNotCaptured
+			}
+			if _, err := memory.ReadAt(buf, int64(base+start)); !errors.Is(err, want) || err == nil && !bytes.Equal(buf, first[start:end]) {
+				t.Fatalf("%d bytes at %d of %v: got %v, %v; want %v", len(buf), start, memory.Ranges, buf, err, want)
+			}
+		}
+	}
+}
+
+func sampleStack() (Stack, *Image) {
+	link, handler := token.Link{Incarnation: 7, Record: 8, Sequence: 9}, token.Goroutine{Addr: 0x100, ID: 5}
+	m := &Image{
+		Build: "b", Entry: 0x400000, Goroutine: 6, Stacks: []uint64{0x200, 0x100}, Running: true,
+		Thread: &Thread{G: 0x200, PC: 0x401000, General: [16]uint64{1, 2}, Float: []byte{3}, Depth: 1},
+		Chain: token.Chain{
+			Goroutines: []token.Goroutine{{Addr: 0x200, ID: 6}, handler}, Between: []token.Goroutine{{Addr: 0x300, ID: 7}},
+			Opener: true, Orphaned: true, Returned: true, Unproven: true,
+			Origin: token.Remote, Token: token.Token{Caller: link, Tag: 4}, Request: token.Request{ID: 3, Handler: handler},
+		},
+		Proofs: []uint64{0x500}, Unproven: &token.Chain{Origin: token.Root},
+		Memory: Memory{Ranges: []Range{{Addr: 0x100, Size: 4}}, Bytes: []byte("four"), Changed: []uint64{0x100}, starts: []uint64{0}},
+	}
+	return Stack{
+		{Caller: link, Incarnation: 1, Process: "p", Group: "g", Host: "h", Build: "b", Image: m.Pack(), Running: true},
+		{Link: link, Gap: "returned"},
+	}, m
+}
+
+// The file must never change: it stands for the stacks on users' disks.
+func TestStackOfFormat3Opens(t *testing.T) {
+	want, wantImage := sampleStack()
+	got, err := ParseStack(must.Get(hex.DecodeString(string(bytes.TrimSpace(must.Get(os.ReadFile("testdata/format3.hex")))))))
+	must.Succeed(t, err)
+	gotImage := must.Get(got[0].Image.Unpack())
+	if got[0].Image = want[0].Image; !reflect.DeepEqual(got, want) || !reflect.DeepEqual(gotImage, wantImage) {
+		t.Errorf("got %+v with %+v", got, gotImage)
+	}
+}
+
+func FuzzUnpack(f *testing.F) {
+	stack, _ := sampleStack()
+	f.Add(stack.Bytes(), uint64(0x100))
+	f.Add([]byte(stack[0].Image), uint64(0x102))
+	f.Fuzz(func(t *testing.T, data []byte, addr uint64) {
+		if stack, err := ParseStack(data); err == nil {
+			data = stack[0].Image
+		}
+		if m, err := Packed(data).Unpack(); err == nil {
+			if n, err := m.Memory.ReadAt(make([]byte, 2), int64(addr)); err == nil && n != 2 {
+				t.Errorf("a read gave %d bytes", n)
+			}
+		}
+	})
+}
