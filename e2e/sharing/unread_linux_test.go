@@ -37,13 +37,16 @@ func TestPassesWaitForAReader(t *testing.T) {
 			c.Admin.Do("break", "counter", "main.serve", "--log", "saw {word}")
 			c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", needsReader)
 			c.Admin.Do("break", "counter", "main.serve", "--capture")
+			agent := rig.Must(c.Hosts[0].AgentPID(t.Context()))
 			restore := lose(c)
 			words := []string{"kept", "dropped", "keen"}
 			for _, word := range words {
 				<-c.send(0, word, "")
 			}
-			awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), "saw {word}\"}")
-			rig.Check(t, syscall.Kill(rig.Must(c.Hosts[0].AgentPID(t.Context())), syscall.SIGKILL))
+			for number := range 3 * len(words) {
+				awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), fmt.Sprintf(`-%d","breakpoint"`, 1+number))
+			}
+			rig.Check(t, syscall.Kill(agent, syscall.SIGKILL))
 			restore()
 
 			var got []string
@@ -69,7 +72,7 @@ func TestConditionThatNeedsAReaderTooOftenIsSuspended(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", needsReader)
 	<-c.send(0, "", "")
-	rig.Until(t, "the owner is told of the panic", func() bool { return strings.Contains(c.breakpoint().Warning, "out of range") })
+	rig.Until(t, "the owner is told of the panic", func() bool { return strings.Contains(fmt.Sprint(c.breakpoint().Faults), "out of range") })
 	for deadline := time.Now().Add(time.Minute); len(c.breakpoint().Unarmed) == 0 && time.Now().Before(deadline); {
 		var replies []<-chan string
 		for range 50 {

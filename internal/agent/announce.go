@@ -16,7 +16,7 @@ const (
 	// announcePatience is how long a stopping hit waits for the coordinator, before it is captured instead.
 	announcePatience = 3 * time.Second
 	// stopSize is the size of each image of a stop, for which the cores are idle.
-	stopSize = 4 * image.DefaultSize
+	stopSize = 3 * image.DefaultSize / 2
 	// recordAgain is the time between attempts at a stop's stack, while some caller's host does not answer.
 	recordAgain = 500 * time.Millisecond
 )

@@ -8,14 +8,13 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
-	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/token"
 )
 
 const (
 	callersPatience = 10 * time.Second
-	// longestDelay is what a park and a delayed reply come to, however late the agent is.
-	longestDelay = 2*trap.DefaultParkLimit + 20*time.Millisecond
+	// longestDelay is what a park and a delayed reply can come to, however late the agent is.
+	longestDelay = 50 * time.Millisecond
 	// testPatience is how long a delayed reply waits to hear whether its callers are wanted.
 	testPatience = 10 * time.Millisecond
 )

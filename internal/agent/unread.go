@@ -58,9 +58,11 @@ func (q *unreadQueue) run(ctx context.Context) error {
 		}
 	})
 	for ctx.Err() == nil {
-		for q.stored > 0 && q.readStored(ctx) {
+		patience := retryPause
+		if q.stored > 0 && q.readStored(ctx) {
+			patience = 0
 		}
-		fresh := q.take(ctx)
+		fresh := q.take(ctx, patience)
 		for q.stored == 0 && len(fresh) > 0 && q.read(ctx, firstBatch(fresh)) {
 			fresh = fresh[len(firstBatch(fresh)):]
 		}
@@ -80,10 +82,10 @@ func firstBatch(passes []unreadPass) []unreadPass {
 }
 
 // take waits for passes, but only so long if others are on the disk.
-func (q *unreadQueue) take(ctx context.Context) (passes []unreadPass) {
+func (q *unreadQueue) take(ctx context.Context, patience time.Duration) (passes []unreadPass) {
 	if q.stored > 0 {
 		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, retryPause)
+		ctx, cancel = context.WithTimeout(ctx, patience)
 		defer cancel()
 	}
 	_ = q.changed.Until(ctx, func() bool {
@@ -147,11 +149,18 @@ func (q *unreadQueue) readStored(ctx context.Context) bool {
 	if len(passes) == 0 || !q.read(ctx, passes) {
 		return false
 	}
-	return q.agent.db.Update(func(tx *store.Tx) {
+	var left int
+	err = q.agent.db.Update(func(tx *store.Tx) {
+		left = q.stored
 		for _, u := range passes {
 			unreadLog.Delete(tx, u.index)
+			left -= u.bytes()
 		}
-	}) == nil
+	})
+	if err == nil {
+		q.stored = left
+	}
+	return err == nil
 }
 
 // store moves passes from their rings to the disk.

@@ -110,7 +110,7 @@ func (c *imageService) readPasses(ctx context.Context, request hostapi.PassList)
 func (c *imageService) getRoots(ctx context.Context, process api.Process) (image.Roots, error) {
 	link, err := c.calling(ctx)
 	if err != nil {
-		return nil, err
+		return image.Roots{}, err
 	}
 	return c.roots.Get(process.Build, func() (image.Roots, error) {
 		return read(c.ctx, c.fleet, readerapi.Roots, hosts.Resident{Process: process, Link: link}, api.None{})

@@ -1,9 +1,13 @@
 package image
 
-// Roots gives the types of the pointers in the frames of one build's own functions, by each
-// function's address in the file. A reader finds them in the DWARF. With them a copier
-// follows types from the start, and can tell a request's data from a server's.
-type Roots map[uint64][]Root
+// Roots is what a reader tells a copier about one build, from its DWARF. With it the copier follows
+// types from the start, and can tell a request's data from a server's. Addresses are the file's.
+type Roots struct {
+	// Frames has the pointers of the program's own functions, by each function's address.
+	Frames map[uint64][]Root `json:"frames"`
+	// Collector has the globals with which a reader judges dead pointers, in the order in which to read them.
+	Collector []Range `json:"collector"`
+}
 
 // A Root is a word of a frame that holds a variable's pointer at some time.
 type Root struct {
@@ -25,6 +29,8 @@ const (
 	RootSlice
 	RootMap
 	RootInterface
+	// RootStamp is no pointer. It holds how many collections had begun when its frame did.
+	RootStamp
 )
 
 // A Global is a package's variable. Addr is that in the file, and Type is like a Root's, or 0.

@@ -15,7 +15,7 @@ import (
 func (r *reader) roots(ctx context.Context, about readerapi.About[api.None]) (image.Roots, error) {
 	build, err := r.shelf.get(ctx, target.BuildID(about.Subject.Build))
 	if err != nil {
-		return nil, err
+		return image.Roots{}, err
 	}
 	return build.Roots()
 }

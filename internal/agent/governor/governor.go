@@ -31,6 +31,8 @@ var (
 
 const (
 	hotPerSecond = 100
+	// floodShare is the least part of the cores that is worth slowing the fleet's clock for.
+	floodShare = 0.12
 	// ownCredit lets a breakpoint take several turns of its equal part at once.
 	ownCredit = 400 * time.Millisecond
 	// A refusal has a cost too, so each breakpoint is asked to stay away this long for each that competes.
@@ -81,7 +83,7 @@ type account struct {
 
 // New returns a host's governor.
 func New(meter Meter) *Governor {
-	g := &Governor{meter: meter, charged: meter.CPU(), accounts: map[int]*account{}}
+	g := &Governor{meter: meter, charged: meter.CPU(), meanCost: longestWork, accounts: map[int]*account{}}
 	g.flood.wake = make(chan struct{}, 1)
 	g.cores, _ = meter.Sense(0)
 	return g
@@ -197,8 +199,7 @@ func (g *Governor) account(breakpoint int, now time.Time) *account {
 	return a
 }
 
-// review ends a period. It returns the share of its allowance that the agent took in so much
-// of the fleet's time, or zero if it still has credit.
+// review ends a period. It returns over 1 if the agent has no credit left, and took too much for so much of the fleet's time.
 func (g *Governor) review(fleetTime time.Duration) (load float64) {
 	g.mu.Lock()
 	pid := g.pid
@@ -211,7 +212,7 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 		g.meanCost = (g.meanCost + min(g.recent.cpu/time.Duration(g.recent.works), longestWork)) / 2
 	}
 	if until(g.paidAt, now) > allowed.credit {
-		load = float64(g.recent.cpu) / float64(fleetTime) / (allowed.share * g.cores)
+		load = float64(g.recent.cpu) / float64(fleetTime) / (max(allowed.share, floodShare) * g.cores)
 	}
 	g.cores, g.crowded, g.recent = cores, crowded, tally{}
 	maps.DeleteFunc(g.accounts, func(_ int, a *account) bool { return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) })

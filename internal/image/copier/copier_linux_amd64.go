@@ -75,6 +75,7 @@ type copying struct {
 
 	size, room, sharedRoom int
 
+	deadline  time.Time // for going beyond the usual size, unless it is zero
 	inHeap    uint64
 	lastArena struct{ index, record uint64 }
 	stacks    []*stack
@@ -96,7 +97,10 @@ type scratch struct {
 // spare keeps a few warm between captures, which a sync.Pool would not.
 var spare = make(chan *copying, 4)
 
-// Shares of the size that may go to what requests have in common.
+// longestWalk, and the second read, fit in the time for which a reply can be delayed.
+const longestWalk = 10 * time.Millisecond
+
+// Parts of the usual size that may go to what requests have in common. All of any more may.
 const sharedAtHit, sharedAtCaller = 4, 16
 
 func (p *Process) begin(from source, options Options, sharedPart int) *copying {
@@ -107,7 +111,10 @@ func (p *Process) begin(from source, options Options, sharedPart int) *copying {
 		c = &copying{scratch: scratch{spans: map[uint64]span{}, labels: map[uint64]want{}}}
 	}
 	size := cmp.Or(options.Size, image.DefaultSize)
-	*c = copying{Process: p, scratch: c.scratch, size: size, room: size, sharedRoom: size / sharedPart}
+	*c = copying{Process: p, scratch: c.scratch, size: size, room: size, sharedRoom: min(size, image.DefaultSize)/sharedPart + max(0, size-image.DefaultSize)}
+	if !options.Frozen {
+		c.deadline = time.Now().Add(longestWalk)
+	}
 	c.data.reset(from, objectBlock)
 	c.tables.reset(p.readLive, tableBlock)
 	c.queue.reset()
@@ -123,7 +130,7 @@ func (p *Process) begin(from source, options Options, sharedPart int) *copying {
 }
 
 func (c *copying) end() {
-	if c.Process, c.records, c.roots, c.stacks = nil, nil, nil, nil; cap(c.data.bytes) <= 16*image.DefaultSize {
+	if *c = (copying{scratch: c.scratch}); cap(c.data.bytes) <= 16*image.DefaultSize {
 		select {
 		case spare <- c:
 		default:
@@ -139,7 +146,11 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	if local.Traps.Extend(hit) {
+	longer := trap.DefaultParkLimit
+	if options.Size > image.DefaultSize {
+		longer += 2 * longestWalk
+	}
+	if local.Traps.ExtendBy(hit, longer) {
 		if m, err := p.copyThread(thread.Copied(), nil, options); local.Traps.IsParked(hit) {
 			return m, err
 		}

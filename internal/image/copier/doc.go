@@ -8,6 +8,7 @@
 //	stack     the frames of one goroutine
 //	roots     what they point to
 //	walk      the order in which objects are copied
+//	evidence  what a reader needs to judge dead pointers
 //	memory    batched reads, of each block once
 //
 // A wrong guess here costs bytes, or leaves a value "not captured". It cannot make one wrong,

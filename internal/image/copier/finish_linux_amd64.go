@@ -67,17 +67,10 @@ func (c *copying) addGlobal(global image.Global) {
 
 // assemble fills an image's memory with the ranges that were kept.
 func (c *copying) assemble(m *image.Image) {
-	// The module and the seeds of maps never change. The collector's progress is read last, in this order, so that it errs late.
-	for _, r := range []image.Range{
-		{Addr: c.module, Size: moduleBytes}, {Addr: c.seeds.UsesAES, Size: 1}, {Addr: c.seeds.Schedule, Size: 128}, {Addr: c.seeds.Fallback, Size: 32},
-		{Addr: c.phase, Size: 4}, {Addr: c.cycles, Size: 4},
-	} {
-		if r.Addr != 0 {
-			r.Addr += c.bias
-			c.data.refresh(r, c.mem)
-			c.keep(r.Addr, r.Size)
-		}
-	}
+	// These never change, so a thread's own copy can do without them.
+	c.keepGlobals(image.Range{Addr: c.module, Size: moduleBytes},
+		image.Range{Addr: c.seeds.UsesAES, Size: 1}, image.Range{Addr: c.seeds.Schedule, Size: 128}, image.Range{Addr: c.seeds.Fallback, Size: 32})
+	c.addEvidence()
 	m.Memory.Ranges = slices.Clone(image.Merge(c.kept))
 	var size uint64
 	for _, r := range m.Memory.Ranges {

@@ -55,6 +55,7 @@ func (c *copying) addTypedRoot(root image.Root, w, next *stackWord) {
 			c.findInterface(w.value, next.value, rankOf(*next))
 		}
 		w = next
+	case image.RootStamp:
 	}
 	for _, found := range c.found {
 		if found.addr == w.value && found.shape != nil {

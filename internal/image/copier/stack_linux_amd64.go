@@ -96,7 +96,7 @@ func (c *copying) unwind(s *stack) {
 			return
 		}
 		args := bottom + frame.words + 1
-		roots, typed := c.roots[frame.entry]
+		roots, typed := c.roots.Frames[frame.entry]
 		for _, root := range roots {
 			root.Slot, root.Next = root.Slot+int32(args), root.Next+int32(args)
 			if int(min(root.Slot, root.Next)) >= bottom && int(max(root.Slot, root.Next)) < len(s.words) {

@@ -3,6 +3,7 @@ package copier
 import (
 	"cmp"
 	"math/bits"
+	"time"
 
 	"lull.example/lull/internal/image"
 )
@@ -146,7 +147,8 @@ func (c *copying) walk() {
 
 // hasReadEnough bounds the time and memory that a heap of tiny, scattered objects can take.
 func (c *copying) hasReadEnough() bool {
-	return len(c.data.bytes)+len(c.tables.bytes) > 1<<20+min(16*c.size, 3*image.MaxSize/2)
+	late := c.size-c.room > image.DefaultSize && !c.deadline.IsZero() && time.Now().After(c.deadline)
+	return late || len(c.data.bytes)+len(c.tables.bytes) > 1<<20+min(16*c.size, 3*image.MaxSize/2)
 }
 
 // admit settles how much of a want to copy now, and charges for it.
@@ -219,7 +221,7 @@ func (c *copying) bound(w *want) bool {
 	if c.isOld(s, w.addr) {
 		w.rank = rank{w.cost + oldCost, true}
 	}
-	w.shared = w.shared || c.roots != nil // the request's own data has types
+	w.shared = w.shared || c.roots.Frames != nil // the request's own data has types
 	return true
 }
 

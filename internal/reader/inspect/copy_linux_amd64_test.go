@@ -234,7 +234,7 @@ func BenchmarkCopy(b *testing.B) {
 		hit := x.parkAt(mark("declined"), "shop", collect)
 		p, link := x.copier(), x.copyHit(hit, copier.Options{}).Caller
 		for _, method := range []string{"spans", "types"} {
-			if p.SetRoots(nil); method == "types" {
+			if p.SetRoots(image.Roots{}); method == "types" {
 				p.SetRoots(must.Get(x.build.Roots()))
 			}
 			for _, size := range []int{16 << 10, 32 << 10, 64 << 10} {

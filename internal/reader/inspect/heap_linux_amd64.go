@@ -4,15 +4,17 @@ import "encoding/binary"
 
 // A heapLayout says where the allocator and the collector keep their records.
 type heapLayout struct {
-	arenas, sweepGen uint64 // addresses
-	arenaSpans       uint64 // offset in a heapArena
-	spanSize         uint64
-	span             struct{ start, limit, state, objectSize, freeIndex, allocBits, sweepGen uint64 }
+	arenas, sweepGen, cycles uint64 // addresses
+	arenaSpans               uint64 // offset in a heapArena
+	spanSize                 uint64
+	span                     struct{ start, limit, state, objectSize, freeIndex, allocBits, sweepGen uint64 }
 }
 
 func (r *layoutReader) heapLayout() (h heapLayout) {
 	heap := r.global("runtime.mheap_")
 	h.arenas, h.sweepGen = heap.addr+r.offset(heap.typ, "arenas"), heap.addr+r.offset(heap.typ, "sweepgen")
+	work := r.global("runtime.work")
+	h.cycles = work.addr + r.offset(work.typ, "cycles")
 	h.arenaSpans = r.offset(r.check(r.symbols.info.FindType("runtime.heapArena")), "spans")
 
 	s := r.global("runtime.emptymspan").typ

@@ -9,6 +9,7 @@ import (
 	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/token/abi"
 )
 
 // Roots lists where the program's own functions keep their pointers. It only
@@ -16,20 +17,26 @@ import (
 func (b *Build) Roots() (image.Roots, error) {
 	s, err := b.load()
 	if err != nil {
-		return nil, err
+		return image.Roots{}, err
 	}
-	roots, finder := image.Roots{}, rootFinder{symbols: s, pointers: map[godwarf.Type][]typedWord{}}
+	roots, finder := image.Roots{Frames: map[uint64][]image.Root{}}, rootFinder{symbols: s, pointers: map[godwarf.Type][]typedWord{stamp: {{kind: image.RootStamp}}}}
 	for i := range s.info.Functions {
 		if fn := &s.info.Functions[i]; fn.Entry != 0 && s.moduleOf(fn) == s && s.libraries.ownsPackage(fn.PackageName()) {
 			// Others get the symbols between functions. One that cannot be read is copied without types.
 			_ = s.use(s.exe, func() error {
-				roots[fn.Entry-s.exe.bias] = finder.inFunction(fn)
+				roots.Frames[fn.Entry-s.exe.bias] = finder.inFunction(fn)
 				return nil
 			})
 		}
 	}
+	for _, addr := range []uint64{s.layout.heap.arenas, s.layout.heap.sweepGen, s.layout.heap.cycles} {
+		roots.Collector = append(roots.Collector, image.Range{Addr: addr - s.exe.bias, Size: wordSize})
+	}
 	return roots, nil
 }
+
+// stamp stands for the type of that variable.
+var stamp godwarf.Type = &godwarf.UintType{BasicType: godwarf.BasicType{CommonType: godwarf.CommonType{ByteSize: 4}}}
 
 type rootFinder struct {
 	*symbols
@@ -74,6 +81,9 @@ func (f *rootFinder) addVariables(fn *proc.Function, node *godwarf.Tree) {
 			continue
 		}
 		typ := f.typeOf(child)
+		if name, _ := declaredAs(child); name == abi.LullStampName {
+			typ = stamp
+		}
 		f.add(typ, f.kept.piecesOf(child, typ))
 		form := shape{size: uint64(typ.Size())}
 		switch location := child.Val(dwarf.AttrLocation).(type) {
@@ -121,7 +131,7 @@ func (f *rootFinder) add(typ godwarf.Type, pieces []piece) {
 	slotOf := func(offset uint64) (int32, bool) {
 		for _, p := range pieces {
 			if p.contains(offset) && p.cells[0].kind == slot {
-				return int32((p.cells[0].at + int64(offset-p.start)) / wordSize), true
+				return int32((p.cells[0].at + int64(offset-p.start)) >> 3), true
 			}
 		}
 		return 0, false

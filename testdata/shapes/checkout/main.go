@@ -37,7 +37,7 @@ func main() {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	m := &member{sessions: map[int][]string{}}
-	for i := range 3000 {
+	for i := range 600 {
 		m.sessions[i] = strings.Fields(fmt.Sprint("session number ", i))
 	}
 	if len(os.Args) > 3 {
