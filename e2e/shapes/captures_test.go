@@ -54,8 +54,8 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 			stack := rig.Ask[api.Stack](f.Admin, "stack", "--hit", hit)
 			door = slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return f.Function == "main.(*member).ServeHTTP" })
 			return door >= 0 && stack.Running && !stack.Live && !slices.ContainsFunc([]int{0, door}, func(frame int) bool {
-				_, err := api.Eval.Call(t.Context(), f.Admin.API(), api.EvalRequest{Scope: api.Scope{Hit: hit, Frame: frame}, Expr: expr})
-				return err != nil
+				v, err := api.Eval.Call(t.Context(), f.Admin.API(), api.EvalRequest{Scope: api.Scope{Hit: hit, Frame: frame}, Expr: expr})
+				return err != nil || v.Unavailable
 			})
 		})
 		return hit, door
