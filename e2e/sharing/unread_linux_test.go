@@ -72,7 +72,7 @@ func TestConditionThatNeedsAReaderTooOftenIsSuspended(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", needsReader)
 	<-c.send(0, "", "")
-	rig.Until(t, "the owner is told of the panic", func() bool { return strings.Contains(fmt.Sprint(c.breakpoint().Faults), "out of range") })
+	rig.Until(t, "the owner is told of the panic", func() bool { return strings.Contains(fmt.Sprint(c.breakpoint().Faults), "slice bounds") })
 	for deadline := time.Now().Add(time.Minute); len(c.breakpoint().Unarmed) == 0 && time.Now().Before(deadline); {
 		var replies []<-chan string
 		for range 50 {
