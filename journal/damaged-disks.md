@@ -31,3 +31,6 @@ which go to the other daemon's disk or stay in their rings.
 
 On a 40 MB tmpfs that was filled under each daemon in turn, with a kill of that daemon while it was full, a stop worked, and all 200 hits of a capture and of
 a logpoint, and 20 of a `% 10` count, were listed once there was room.
+
+Six runs of real daemons under a capture had 12 faults each, one at a time: a file cut, zeroed, changed, removed or replaced by an old one, some under
+the running daemon, and then a kill. 50 files were set aside. All 9,623 requests were listed and counted once, and the 965 stacks that were sampled could be read.
