@@ -27,6 +27,10 @@ func TestOlderFormatsOpenWhole(t *testing.T) {
 			old.expectBreakpoints()
 			old.expectUsers()
 			old.expect(old.shown("audit.json"), "audit")
+
+			old.startAgents() // which have the same hits
+			old.expectHits()
+			old.expectBreakpoints()
 		})
 		t.Run(format+"/agents", func(t *testing.T) {
 			old := unpack(t, format)
@@ -36,13 +40,6 @@ func TestOlderFormatsOpenWhole(t *testing.T) {
 			old.verdictsLost = format == "format1"
 			old.expectHits()
 			old.expectUsers()
-		})
-		t.Run(format+"/both", func(t *testing.T) {
-			old := unpack(t, format)
-			old.startCoordinator()
-			old.startAgents()
-			old.expectHits()
-			old.expectBreakpoints()
 		})
 	}
 }
