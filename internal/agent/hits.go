@@ -43,7 +43,6 @@ func (a *agent) dispatch(m *member, hit trap.Hit) {
 		a.settle(m, hit)
 		return
 	}
-	m.ring.lastBreakpoint = id
 	a.outbox.expect(id)
 	a.governor.Passed(id, m.PID)
 	p := &pass{parkedHit: a.parked.add(m, hit, a.page.Ring), intent: intent}

@@ -31,16 +31,16 @@ type losses struct {
 }
 
 type lossCounts struct {
-	Fleet        string            `json:"fleet"`
-	ByBreakpoint map[int]int       `json:"by_breakpoint"`
-	ByRing       map[uint64]uint64 `json:"by_ring"` // how much of each process's overflow is counted
+	Fleet        string                    `json:"fleet"`
+	ByBreakpoint map[int]int               `json:"by_breakpoint"`
+	ByRing       map[uint64]map[int]uint64 `json:"by_process"` // how much of each process's overflow is counted
 
 	Faults map[int][]api.Fault            `json:"faults"`
 	ByStub map[uint64]map[int]faultCounts `json:"by_stub"` // how many of each process's faults are counted
 }
 
 func openLosses(dir runDir, orders hostapi.Orders, tell func()) (*losses, error) {
-	l := &losses{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]uint64{}}}
+	l := &losses{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
 	if err := readJSON(dir.lossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -76,12 +76,15 @@ func (l *losses) add(breakpoint int) {
 	l.charge(breakpoint, 1)
 }
 
-// overflowed charges a breakpoint with what is new in the total that a process's ring has lost.
+// overflowed charges a breakpoint with what is new in the total that a process has lost of it.
 func (l *losses) overflowed(incarnation, total uint64, breakpoint int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if counted := l.counts.ByRing[incarnation]; total > counted {
-		l.counts.ByRing[incarnation] = total
+	if l.counts.ByRing[incarnation] == nil {
+		l.counts.ByRing[incarnation] = map[int]uint64{}
+	}
+	if counted := l.counts.ByRing[incarnation][breakpoint]; total > counted {
+		l.counts.ByRing[incarnation][breakpoint] = total
 		l.charge(breakpoint, int(total-counted))
 	}
 }
@@ -101,7 +104,7 @@ func (l *losses) save() {
 		_, err := os.Stat(l.dir.trapFile(incarnation))
 		return errors.Is(err, fs.ErrNotExist)
 	}
-	maps.DeleteFunc(l.counts.ByRing, func(incarnation, _ uint64) bool { return ended(incarnation) })
+	maps.DeleteFunc(l.counts.ByRing, func(incarnation uint64, _ map[int]uint64) bool { return ended(incarnation) })
 	maps.DeleteFunc(l.counts.ByStub, func(incarnation uint64, _ map[int]faultCounts) bool { return ended(incarnation) })
 	if err := writeJSON(l.dir.lossesFile(), l.counts); err != nil {
 		slog.Warn("cannot save the counts of skipped passes, so a restart would lower them", "error", err)

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -69,14 +68,12 @@ func (a *agent) hush(m *member) {
 	}
 }
 
-// countOverflow charges hits that found the ring full to the breakpoint that filled it.
+// countOverflow charges hits that found no room to their breakpoints.
 func (a *agent) countOverflow(m *member) {
 	if lost := m.traps.Lost(); lost > m.ring.lost {
-		blamed := m.ring.lastBreakpoint
-		if armed := m.traps.Armed(); !slices.Contains(armed, uint32(blamed)) && len(armed) > 0 {
-			blamed = int(armed[0])
+		for id, count := range m.traps.LostBy() {
+			a.losses.overflowed(m.Incarnation, count, int(id))
 		}
-		a.losses.overflowed(m.Incarnation, lost, blamed)
 		m.ring.lost = lost
 	}
 }
@@ -96,9 +93,8 @@ func (a *agent) settle(m *member, hit trap.Hit) {
 type ringProgress struct {
 	faultsSeen int64 // when, by real time; see countFaults
 	// Only the scan uses these.
-	taken          uint64
-	lost           uint64
-	lastBreakpoint int
+	taken uint64
+	lost  uint64
 
 	mu      sync.Mutex
 	open    []uint64 // taken and not acknowledged, in order

@@ -74,3 +74,18 @@ func (p *Process) Lost() uint64 {
 	defer p.done()
 	return p.header.lost.Load()
 }
+
+// LostBy is Lost for each breakpoint. Two whose IDs differ by a multiple of 128 share a count.
+func (p *Process) LostBy() map[uint32]uint64 {
+	if !p.use() {
+		return nil
+	}
+	defer p.done()
+	lost := map[uint32]uint64{}
+	for i := range p.header.lostBy {
+		if l := &p.header.lostBy[i]; l.count.Load() > 0 {
+			lost[l.id.Load()] = uint64(l.count.Load())
+		}
+	}
+	return lost
+}

@@ -230,7 +230,7 @@ func TestFullRingCountsWhatItLosesAndOutlivesTheProcess(t *testing.T) {
 
 	x.Process = must.Get(Adopt(x.cmd.Process.Pid, x.file))
 	x.seen = 4000
-	if kept := len(x.Hits(0)); kept != largestWindow || len(x.fresh()) != kept || x.Lost() != 100 {
+	if kept := len(x.Hits(0)); kept != largestWindow || len(x.fresh()) != kept || x.Lost() != 100 || x.LostBy()[3] != 100 {
 		t.Errorf("%d hits were kept and %d lost", kept, x.Lost())
 	}
 	if used := x.bytesUsed(); used > memberBytes {

@@ -78,7 +78,8 @@ type header struct {
 	head    atomic.Uint64 // the newest sequence number given out
 	acked   atomic.Uint64
 	lost    atomic.Uint64
-	spilled atomic.Uint64 // about the newest number in the last ring
+	lostBy  [lossSlots]loss // by the id's remainder
+	spilled atomic.Uint64   // about the newest number in the last ring
 	// Parks that run out run up a debt of real time, which is paid at debtEnd.
 	debtEnd, lastParkEnd int64
 	copiesMade           atomic.Uint32
@@ -87,6 +88,11 @@ type header struct {
 	// openSignals, unless zero, is the set that the stub unblocks for Go's handler.
 	openSignals atomic.Uint64
 }
+
+const lossSlots = 128
+
+// A loss counts the hits of one breakpoint that found no room.
+type loss struct{ id, count atomic.Uint32 }
 
 // hashFactor spreads addresses over the index, by bits 40 and up of their product.
 const hashFactor = 0x9E37_79B9_7F4A_7C15

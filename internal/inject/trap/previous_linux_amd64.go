@@ -110,7 +110,10 @@ func (old *previousFile) moveHits(m *mapping) error {
 	head := min(old.head.Load(), old.acked+largestWindow)
 	m.header.acked.Store(old.acked)
 	m.header.head.Store(head)
-	m.header.lost.Store(old.lost)
+	if m.header.lost.Store(old.lost); old.lost > 0 { // it did not say whose they were
+		m.header.lostBy[0].id.Store(old.ring[head%uint64(len(old.ring))].id)
+		m.header.lostBy[0].count.Store(uint32(old.lost))
+	}
 	length := uint32(head-old.acked) + 1
 	at, err := m.grow(length*entryBytes + uint32(unsafe.Sizeof(site{})))
 	if err != nil {

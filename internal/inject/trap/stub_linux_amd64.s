@@ -28,6 +28,14 @@
 #define LONGEST_WAIT 20000000
 
 #define IF_FORBIDDEN(call, label) TESTB $(1<<(call&7)), (call>>3)(CX); JNZ label
+// LOSE counts a lost hit of a breakpoint. It destroys CX.
+#define LOSE(file, id) \
+	MOVL id, CX                                        \
+	ANDL $(const_lossSlots-1), CX                      \
+	MOVL id, (header_lostBy+loss_id)(file)(CX*8)       \
+	LOCK; INCL (header_lostBy+loss_count)(file)(CX*8)  \
+	LOCK; INCQ header_lost(file)
+
 #define CLOCK(entry) MOVQ entry(R12), AX; CALL AX
 
 #define CONTEXT_R14 (const_contextRegisters+6*8)
@@ -43,159 +51,7 @@ TEXT ·stubStart(SB), NOSPLIT, $0-8
 // so it may refer to no symbol. It is a signal handler (DI the signal, SI its
 // siginfo, DX its ucontext) that also gets the shared file in R8.
 TEXT stub<>(SB), NOSPLIT|NOFRAME, $0-0
-	TESTL DI, DI
-	JZ    faulted
-	JS    hashFaulted
-	MOVQ  const_contextPC(DX), R9
-	MOVQ  R9, R10
-	SUBQ  header_slots(R8), R10 // R10 is the offset in the slots
-	CMPL  DI, $SIGTRAP
-	JEQ   sigtrap
-	CMPQ  R10, $(const_maxSites*const_slotBytes)
-	JCS   inSlot
-	CMPL  SI_CODE(SI), $0
-	JLE   toGo
-	XORL  CX, CX
-	SUBQ  header_stub(R8), R9
-	CMPQ  R9, header_stubBytes(R8)
-	JCS   ownFault
-
-	// If a hasher has faulted, R14 is a marked frame on this same stack.
-	MOVQ CONTEXT_R14(DX), AX
-	MOVQ AX, CX
-	SUBQ CONTEXT_SP(DX), CX
-	CMPQ CX, $const_hasherStackBytes
-	JCC  toGo
-	MOVQ AX, CX
-	SUBQ DX, CX
-	CMPQ CX, $const_largestSignalFrame
-	JCC  toGo
-	MOVQ frame_mark(AX), AX
-	CMPQ AX, header_nonce(R8)
-	JNE  toGo
-	MOVQ $-1, CX
-
-ownFault:
-	// The stub comes back in with CX for a signal's number.
-	MOVQ header_stub(R8), AX
-	MOVQ AX, const_contextPC(DX)
-	MOVQ CX, (const_contextRegisters+8*8)(DX) // DI
-	RET
-
-inSlot:
-	CMPL DI, $SIGURG
-	JEQ  preempt
-	CMPL SI_CODE(SI), $0
-	JLE  toGo            // a process sent it
-	MOVL $(1<<SIGILL|1<<SIGBUS|1<<SIGFPE|1<<SIGSEGV), AX
-	BTQ  DI, AX
-	JCC  toGo
-
-	// A displaced instruction has faulted. Go makes a panic of that only at the
-	// instruction's own address, so search the index for the slot's site.
-	ANDQ $~(const_slotBytes-1), R9
-	MOVL header_index(R8), R10
-	ADDQ R8, R10
-
-nextSite:
-	MOVL (R10), AX
-	ADDQ $4, R10
-	CMPQ R9, site_slot(R8)(AX*1) // offset 0 has the nonce there
-	JNE  nextSite
-	MOVQ site_pc(R8)(AX*1), AX
-	MOVQ AX, const_contextPC(DX)
-	ANDQ $~TRAP_FLAG, const_contextFlags(DX)
-	JMP  toGo
-
-preempt:
-	// Go cannot preempt outside its own code, and a signal that comes during a trap
-	// is always delivered in the slot. So that a hot loop cannot starve the
-	// collector, single-step out of the slot and repeat the signal there.
-	ORQ $TRAP_FLAG, const_contextFlags(DX)
-
-toGo:
-	BTRQ $const_frontBit, DI
-	JCS  toProgram
-
-	// Go's handler runs with every signal blocked, and may throw. Returning from it undoes this.
-	CMPQ  header_openSignals(R8), $0
-	JEQ   enterGo
-	PUSHQ DI
-	PUSHQ SI
-	PUSHQ DX
-	MOVL  $SIG_UNBLOCK, DI
-	LEAQ  header_openSignals(R8), SI
-	XORL  DX, DX
-	MOVL  $8, R10
-	MOVL  $SYS_rt_sigprocmask, AX
-	SYSCALL
-	POPQ  DX
-	POPQ  SI
-	POPQ  DI
-
-enterGo:
-	MOVQ header_goHandler(R8), AX
-	JMP  AX
-
-toProgram:
-	MOVQ  header_handlers(R8)(DI*8), R8
-	BTRQ  $const_resetsBit, R8
-	JCS   reset
-	CMPQ  R8, $SIG_IGN
-	JCS   reset
-	JNE   enterProgram
-	RET
-
-reset:
-	// Do as the kernel would have: go back to the default action.
-	PUSHQ SI
-	PUSHQ DX
-	XORL  DX, DX
-	PUSHQ DX
-	PUSHQ DX
-	PUSHQ DX
-	PUSHQ DX
-	MOVQ  SP, SI
-	MOVL  $8, R10
-	MOVL  $const_setAction, AX
-	SYSCALL
-	POPQ  DX
-	POPQ  DX
-	POPQ  DX
-	POPQ  DX
-	POPQ  DX
-	POPQ  SI
-	CMPQ  R8, $SIG_IGN
-	JHI   enterProgram
-	MOVL  DI, DX
-	MOVL  $SYS_getpid, AX
-	SYSCALL
-	MOVL  AX, DI
-	MOVL  $SYS_gettid, AX
-	SYSCALL
-	MOVL  AX, SI
-	MOVL  $SYS_tgkill, AX
-	SYSCALL
-	RET
-
-enterProgram:
-	JMP R8
-
-stepped:
-	TESTQ $TRAP_FLAG, const_contextFlags(DX)
-	JZ    toGo
-	CMPQ  R10, $(const_maxSites*const_slotBytes)
-	JCC   steppedOut
-	TESTQ $(const_slotBytes-1), R10
-	JNZ   2(PC)
-	ANDQ  $~TRAP_FLAG, const_contextFlags(DX)    // a REP instruction: too many steps
-	RET
-
-steppedOut:
-	ANDQ $~TRAP_FLAG, const_contextFlags(DX)
-	MOVL $SIGURG, DI
-	MOVL DI, (SI)
-	JMP  toGo
+#include "signals_amd64.h"
 
 sigtrap:
 	CMPL  SI_CODE(SI), $TRAP_TRACE
@@ -351,98 +207,7 @@ noValue:
 	LOCK; INCQ trigger_faults(R14)(CX*8)
 	JMP nextTrigger
 
-end:
-	TESTQ AX, AX
-	JZ    nextTrigger
-	XORL  R10, R10
-	MOVQ  trigger_counter(R14), SI
-	TESTQ SI, SI
-	JZ    hit
-	MOVQ  trigger_epoch(R14), AX
-	CMPQ  AX, const_counterEpoch(SI)
-	JNE   hit
-
-	// Count the pass, as R10, and drop it if its host knows that it is unmet.
-	INCL  R10
-	LOCK; XADDQ R10, const_counterPasses(SI)
-	INCQ  R10
-	MOVQ  const_counterVersion(SI), R11
-	TESTL $1, R11
-	JNZ   hit
-	CMPQ  R10, const_counterFirst(SI)
-	JCS   hit
-	CMPQ  R10, const_counterLast(SI)
-	JHI   hit
-	CMPQ  R10, const_counterTo(SI)
-	JHI   unmet
-	MOVQ  R10, AX
-	SUBQ  const_counterFrom(SI), AX
-	JCS   unmet
-	MOVQ  const_counterPeriod(SI), CX
-	TESTQ CX, CX
-	JZ    hit
-	XORL  DX, DX
-	DIVQ  CX
-	TESTQ DX, DX
-	JZ    hit
-
-unmet:
-	CMPQ R11, const_counterVersion(SI)
-	JEQ  nextTrigger
-
-hit:
-	MOVQ  R10, (frame_matches+match_pass)(BP)(R15*1)
-	TESTL R15, R15
-	JNZ   chooseOutcome
-	CLOCK(header_clockNow)
-	MOVQ  AX, frame_now(BP)
-	CLOCK(header_clockHoldUntil)
-	MOVQ  AX, frame_holdUntil(BP)
-
-chooseOutcome:
-	// DI is the outcome, and SI the time.
-	MOVQ frame_now(BP), SI
-	MOVL $const_Recorded, DI
-	CMPB trigger_mode(R14), $const_Record
-	JEQ  matched
-	CMPB trigger_mode(R14), $const_Stop
-	JNE  noHold
-	CMPQ SI, frame_holdUntil(BP)
-	JGE  noHold
-	MOVL $const_Held, DI
-	MOVB $1, frame_holds(BP)
-	JMP  parks
-
-noHold:
-	MOVL   $const_Overloaded, DI
-	IMUL3Q $const_copyDebtLimits, header_parkLimit(R12), AX
-	ADDQ   SI, AX
-	CMPQ   AX, header_debtEnd(R12)
-	JLT    matched
-	MOVL   $const_RateLimited, DI
-	CMPQ   SI, trigger_postponed(R14)
-	JLT    matched
-	MOVB   trigger_holdsReply(R14), AX
-	ORB    AX, frame_holdsReply(BP)
-	MOVL   $const_Copied, DI
-	IMUL3Q $const_debtLimits, header_parkLimit(R12), AX
-	ADDQ   SI, AX
-	CMPQ   AX, header_debtEnd(R12)
-	JLT    parks
-	MOVL   $const_Parked, DI
-	MOVB   trigger_waits(R14), AX
-	ORB    AX, frame_waits(BP)
-
-parks:
-	INCL frame_parkers(BP)
-
-matched:
-	MOVL trigger_id(R14), AX
-	MOVL AX, (frame_matches+match_id)(BP)(R15*1)
-	MOVL DI, (frame_matches+match_outcome)(BP)(R15*1)
-	ADDL $match__size, R15
-	CMPL R15, $(const_MaxSharers*match__size)
-	JEQ  tested
+#include "outcome_amd64.h"
 
 nextTrigger:
 	MOVL trigger_next(R14), R14
@@ -571,7 +336,8 @@ copied:
 	JMP     unpark
 
 overflow:
-	LOCK; INCQ header_lost(R12)
+	MOVL (frame_matches-match__size+match_id)(BP)(R15*1), DI
+	LOSE(R12, DI)
 	SUBL $match__size, R15
 	JNZ  overflow
 	CMPL frame_parkName(BP), $0
@@ -607,9 +373,15 @@ resume:
 	RET
 
 sandboxed:
-	CMPL site_triggers(R8)(AX*1), $0
-	JEQ  goOn
-	LOCK; INCQ header_lost(R8)
+	MOVL site_triggers(R8)(AX*1), SI
+
+loseTrigger:
+	TESTL SI, SI
+	JZ    goOn
+	MOVL  trigger_id(R8)(SI*1), DI
+	LOSE(R8, DI)
+	MOVL  trigger_next(R8)(SI*1), SI
+	JMP   loseTrigger
 
 goOn:
 	MOVQ site_slot(R8)(AX*1), AX

@@ -1,0 +1,95 @@
+// Part of the stub. Given a condition's value in AX, it counts the pass, and adds
+// a match with its outcome if that is a hit. It goes on to nextTrigger or tested.
+
+end:
+	TESTQ AX, AX
+	JZ    nextTrigger
+	XORL  R10, R10
+	MOVQ  trigger_counter(R14), SI
+	TESTQ SI, SI
+	JZ    hit
+	MOVQ  trigger_epoch(R14), AX
+	CMPQ  AX, const_counterEpoch(SI)
+	JNE   hit
+
+	// Count the pass, as R10, and drop it if its host knows that it is unmet.
+	INCL  R10
+	LOCK; XADDQ R10, const_counterPasses(SI)
+	INCQ  R10
+	MOVQ  const_counterVersion(SI), R11
+	TESTL $1, R11
+	JNZ   hit
+	CMPQ  R10, const_counterFirst(SI)
+	JCS   hit
+	CMPQ  R10, const_counterLast(SI)
+	JHI   hit
+	CMPQ  R10, const_counterTo(SI)
+	JHI   unmet
+	MOVQ  R10, AX
+	SUBQ  const_counterFrom(SI), AX
+	JCS   unmet
+	MOVQ  const_counterPeriod(SI), CX
+	TESTQ CX, CX
+	JZ    hit
+	XORL  DX, DX
+	DIVQ  CX
+	TESTQ DX, DX
+	JZ    hit
+
+unmet:
+	CMPQ R11, const_counterVersion(SI)
+	JEQ  nextTrigger
+
+hit:
+	MOVQ  R10, (frame_matches+match_pass)(BP)(R15*1)
+	TESTL R15, R15
+	JNZ   chooseOutcome
+	CLOCK(header_clockNow)
+	MOVQ  AX, frame_now(BP)
+	CLOCK(header_clockHoldUntil)
+	MOVQ  AX, frame_holdUntil(BP)
+
+chooseOutcome:
+	// DI is the outcome, and SI the time.
+	MOVQ frame_now(BP), SI
+	MOVL $const_Recorded, DI
+	CMPB trigger_mode(R14), $const_Record
+	JEQ  matched
+	CMPB trigger_mode(R14), $const_Stop
+	JNE  noHold
+	CMPQ SI, frame_holdUntil(BP)
+	JGE  noHold
+	MOVL $const_Held, DI
+	MOVB $1, frame_holds(BP)
+	JMP  parks
+
+noHold:
+	MOVL   $const_Overloaded, DI
+	IMUL3Q $const_copyDebtLimits, header_parkLimit(R12), AX
+	ADDQ   SI, AX
+	CMPQ   AX, header_debtEnd(R12)
+	JLT    matched
+	MOVL   $const_RateLimited, DI
+	CMPQ   SI, trigger_postponed(R14)
+	JLT    matched
+	MOVB   trigger_holdsReply(R14), AX
+	ORB    AX, frame_holdsReply(BP)
+	MOVL   $const_Copied, DI
+	IMUL3Q $const_debtLimits, header_parkLimit(R12), AX
+	ADDQ   SI, AX
+	CMPQ   AX, header_debtEnd(R12)
+	JLT    parks
+	MOVL   $const_Parked, DI
+	MOVB   trigger_waits(R14), AX
+	ORB    AX, frame_waits(BP)
+
+parks:
+	INCL frame_parkers(BP)
+
+matched:
+	MOVL trigger_id(R14), AX
+	MOVL AX, (frame_matches+match_id)(BP)(R15*1)
+	MOVL DI, (frame_matches+match_outcome)(BP)(R15*1)
+	ADDL $match__size, R15
+	CMPL R15, $(const_MaxSharers*match__size)
+	JEQ  tested
