@@ -239,6 +239,10 @@ func (k keeper) keep(at token.Pos, copies bool, names ...ast.Expr) (code string)
 		v := abi.Variable{Name: id.Name, Line: k.survey.lineOf(id.Pos()).line}
 		lines := slices.DeleteFunc(slices.Clone(k.uses[id.Pos()]), func(line fileLine) bool { return k.ambiguous[namedLine{line, id.Name}] })
 		switch isClear := slices.Contains(lines, k.survey.lineOf(id.Pos())); {
+		case k.survey.onHeap[namedLine{k.survey.lineOf(id.Pos()), id.Name}]:
+			if isClear {
+				code += k.declare(v.Copy(k.offset(id.Pos())), "&"+id.Name, at)
+			}
 		case !k.busy[id.Pos()] && isClear:
 			code += k.pin(v, lines...)
 		case copies && !k.changed[id.Pos()] && !isBuilt(id):

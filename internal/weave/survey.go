@@ -22,6 +22,7 @@ type survey struct {
 	facts     map[fileLine]fact
 	inlined   map[string]bool    // by the last part of its name
 	byValue   map[namedLine]bool // the variables that closures copy
+	onHeap    map[namedLine]bool
 	optimised bool
 	marks     []mark // of the edits that followed
 }
@@ -58,7 +59,7 @@ func (s *survey) hasIn(f fact, from, to token.Pos) bool {
 
 var (
 	callLine   = regexp.MustCompile(`([^/\\(]+):(\d+)(?::\d+)?(?:\[.*\])?\)\tCALL\t(\S+)`)
-	remarkLine = regexp.MustCompile(`([^/\\:]+):(\d+)(?::\d+)?: (?:\S+ )?(can inline|devirtualizing|inlining call to|capturing by value:) (\S+)`)
+	remarkLine = regexp.MustCompile(`([^/\\:]+):(\d+)(?::\d+)?: (?:\S+ )?(can inline|devirtualizing|inlining call to|capturing by value:|moved to heap:) (\S+)`)
 	// waits matches the runtime's functions in which a goroutine spends time.
 	waits = regexp.MustCompile(`^runtime\.([A-Z]|chansend|chanrecv|selectgo|block|newproc)`)
 )
@@ -87,6 +88,8 @@ func (s *survey) note(line []byte) {
 		s.facts[at] |= devirtualised
 	case "inlining call to":
 		s.inlined[subject[strings.LastIndexByte(subject, '.')+1:]] = true
+	case "moved to heap:":
+		s.onHeap[namedLine{at, subject}] = true
 	default:
 		s.byValue[namedLine{at, subject}] = true
 	}
@@ -100,7 +103,10 @@ func fileLineOf(found [][]byte) fileLine {
 
 // surveyOf compiles a package as it is, and reads the compiler's remarks and assembly.
 func surveyOf(command, files []string) (*survey, error) {
-	s := &survey{files: token.NewFileSet(), facts: map[fileLine]fact{}, inlined: map[string]bool{}, byValue: map[namedLine]bool{}, optimised: !slices.Contains(command, "-N")}
+	s := &survey{
+		files: token.NewFileSet(), facts: map[fileLine]fact{}, inlined: map[string]bool{},
+		byValue: map[namedLine]bool{}, onHeap: map[namedLine]bool{}, optimised: !slices.Contains(command, "-N"),
+	}
 	return s, compileAndRead(slices.Concat(command, []string{"-m=2", "-S=2", "-dwarf=false"}, files), s.note)
 }
 

@@ -311,18 +311,21 @@ func (x *binder) addDropped() {
 	}
 }
 
-// useCopies gives each variable the copy that lull build made of it, as another cell or as its only one.
+// useCopies gives each variable the copy that lull build made of it, as another cell or as its only
+// one. For a variable that has escaped, that is a copy of the pointer.
 func (x *binder) useCopies() {
 	for _, copied := range x.list {
 		v, ok := abi.CopyOf(copied.name)
-		i := slices.IndexFunc(x.list, func(b binding) bool { return b.name == v.Name && b.line == v.Line })
+		i := slices.IndexFunc(x.list, func(b binding) bool {
+			return b.name == v.Name && b.line == v.Line && b.declared == copied.declared
+		})
 		if !ok || i < 0 || !copied.resident || len(copied.pieces) != 1 {
 			continue
 		}
 		b, whole := &x.list[i], copied.pieces[0]
 		kind := godwarf.ResolveTypedef(copied.typ)
 		inParts := is[*godwarf.StructType](kind) || is[*godwarf.ArrayType](kind)
-		if b.escaped || b.resident && b.found() || inParts && !b.captured && (b.source == nil || b.source.Opaque || b.source.Timelines != nil) {
+		if b.resident && b.found() || inParts && !b.captured && (b.source == nil || b.source.Opaque || b.source.Timelines != nil) {
 			continue
 		}
 		var known int64
@@ -331,7 +334,7 @@ func (x *binder) useCopies() {
 			b.pieces[j].cells = append(slices.Clip(p.cells), cell{slot, whole.cells[0].at + int64(p.start)})
 		}
 		if known < whole.size() || b.unsure {
-			b.typ, b.declared, b.pieces, b.unsure, b.onlyCopy = copied.typ, copied.declared, copied.pieces, false, true
+			b.pieces, b.unsure, b.onlyCopy = copied.pieces, false, true
 		}
 	}
 }

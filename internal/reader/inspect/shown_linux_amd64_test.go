@@ -174,6 +174,7 @@ second=9
 tags=[]string len: 1, cap: 1, ["fragile"]
 local=main.Address {City: "", Zip: 9}
 near=*main.Address {City: "", Zip: 9}
+decoded=main.Address {City: "Bern", Zip: 0}
 captured="captured"
 (err)=error(*errors.errorString) "outer"
 item=5

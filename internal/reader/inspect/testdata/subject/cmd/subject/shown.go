@@ -141,6 +141,8 @@ func forgetful(id int, label string, to *Address) {
 	local.Zip = 9
 	near := same(&local)
 	use(near.Zip)
+	var decoded Address
+	_, _ = fmt.Sscan("Bern", &decoded.City)
 	captured := pass("captured")
 	use(func() string { return captured })
 	sink(weight, first, second, tags, label, to)
