@@ -212,11 +212,11 @@ func (k keeper) isBusyUse(use *ast.Ident, declared token.Pos, around []ast.Node)
 }
 
 // pin returns the statements that give a variable a slot, and mark it. Each has a semicolon before it.
-func (k keeper) pin(v abi.Variable, lines ...fileLine) string {
+func (k keeper) pin(v abi.Variable, lines, filled []fileLine) string {
 	if !k.survey.optimised {
 		return "; _ = &" + v.Name
 	}
-	m := mark{v, len(k.survey.marks), lines}
+	m := mark{v, len(k.survey.marks), lines, filled}
 	k.survey.marks = append(k.survey.marks, m)
 	return fmt.Sprintf("; var %[1]s struct{}; _, _ = &%[2]s, %[1]s", m.Mark(m.number), v.Name)
 }
@@ -224,7 +224,7 @@ func (k keeper) pin(v abi.Variable, lines ...fileLine) string {
 // declare returns the statements for a new variable that has a slot.
 func (k keeper) declare(name, value string, at token.Pos) string {
 	line := k.survey.lineOf(at)
-	return "; " + name + " := " + value + k.pin(abi.Variable{Name: name, Line: line.line}, line)
+	return "; " + name + " := " + value + k.pin(abi.Variable{Name: name, Line: line.line}, []fileLine{line}, []fileLine{line})
 }
 
 func (k keeper) stamp(at token.Pos) string { return k.declare(abi.LullStampName, "lullCycles", at) }
@@ -244,7 +244,11 @@ func (k keeper) keep(at token.Pos, copies bool, names ...ast.Expr) (code string)
 				code += k.declare(v.Copy(k.offset(id.Pos())), "&"+id.Name, at)
 			}
 		case !k.busy[id.Pos()] && isClear:
-			code += k.pin(v, lines...)
+			filled := slices.DeleteFunc(slices.Clone(lines), func(line fileLine) bool {
+				_, isParameter := id.Obj.Decl.(*ast.Field)
+				return isParameter || line.line > k.survey.lineOf(at).line
+			})
+			code += k.pin(v, lines, filled)
 		case copies && !k.changed[id.Pos()] && !isBuilt(id):
 			code += k.declare(v.Copy(k.offset(id.Pos())), id.Name, at)
 		}

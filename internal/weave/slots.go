@@ -18,12 +18,15 @@ type mark struct {
 	number int
 	// lines are those on which the variable's name can mean no other.
 	lines []fileLine
+	// filled is the lines of its declaration, unless it is a parameter.
+	filled []fileLine
 }
 
 // An access is an instruction's use of a named slot.
 type access struct {
 	function string
 	at       int // from the CFA
+	width    int // 0 if it only takes the address
 }
 
 type namedLine struct {
@@ -40,7 +43,7 @@ type listing struct {
 
 var (
 	functionLine = regexp.MustCompile(`^(\S.*) STEXT .*locals=0x([0-9a-f]+)`)
-	slotLine     = regexp.MustCompile(`([^/\\(]+):(\d+)(?::\d+)?(?:\[.*\])?\)\t.*\.([\pL_][\pL\d_]*)(?:\+(\d+))?\(SP\)`)
+	slotLine     = regexp.MustCompile(`([^/\\(]+):(\d+)(?::\d+)?(?:\[.*\])?\)\t(\w+)\t.*\.([\pL_][\pL\d_]*)(?:\+(\d+))?\(SP\)`)
 )
 
 func (l *listing) note(line []byte) {
@@ -52,9 +55,9 @@ func (l *listing) note(line []byte) {
 	} else if bytes.Contains(line, []byte("(SP)")) && !bytes.Contains(line, []byte("..autotmp")) {
 		if found := slotLine.FindSubmatch(line); found != nil {
 			const returnAddress = 8
-			offset, _ := strconv.Atoi(string(found[4]))
-			key := namedLine{fileLineOf(found), string(found[3])}
-			l.accesses[key] = append(l.accesses[key], access{l.function, offset - l.frameSize - returnAddress})
+			offset, _ := strconv.Atoi(string(found[5]))
+			key := namedLine{fileLineOf(found), string(found[4])}
+			l.accesses[key] = append(l.accesses[key], access{l.function, offset - l.frameSize - returnAddress, widthOf(string(found[3]))})
 		}
 	}
 }
@@ -68,9 +71,30 @@ func (l *listing) slotOf(m mark) (abi.Slot, bool) {
 	if len(all) == 0 || slices.ContainsFunc(all, func(a access) bool { return a.function != all[0].function }) {
 		return abi.Slot{}, false
 	}
-	slices.SortFunc(all, func(a, b access) int { return a.at - b.at })
-	last := all[len(all)-1].at - all[0].at
-	return abi.Slot{At: int32(all[0].at), Last: uint16(last)}, last <= math.MaxUint16
+	start, end := math.MaxInt, math.MinInt
+	for _, a := range all {
+		start, end = min(start, a.at), max(end, a.at+max(a.width, 1))
+	}
+	byAddress := slices.ContainsFunc(m.filled, func(line fileLine) bool {
+		return slices.Contains(l.accesses[namedLine{line, m.Name}], access{all[0].function, start, 0})
+	})
+	return abi.Slot{At: int32(start), Bytes: uint16(min(end-start, math.MaxInt16)), ByAddress: byAddress}, true
+}
+
+// widthOf returns the bytes that a move touches, and 1 for what else uses memory.
+func widthOf(mnemonic string) int {
+	switch kind, isMove := strings.CutPrefix(mnemonic, "MOV"); {
+	case mnemonic == "LEAQ":
+		return 0
+	case !isMove || kind == "":
+		return 1
+	case kind == "UPS" || kind == "OU":
+		return 16
+	case kind == "SD" || kind == "SS":
+		return map[string]int{"SD": 8, "SS": 4}[kind]
+	default:
+		return max(1, map[byte]int{'W': 2, 'L': 4, 'Q': 8}[kind[0]])
+	}
 }
 
 // rename gives the marks in a compiled package the names that say where their variables are.

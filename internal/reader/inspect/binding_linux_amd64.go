@@ -129,7 +129,7 @@ func (x *binder) bindingOf(entry *godwarf.Tree) (b binding, ok bool) {
 	name, line := declaredAs(entry)
 	b = binding{line: line}
 	b.name, b.escaped = strings.CutPrefix(name, "&")
-	if !token.IsIdentifier(b.name) && b.name != dictionaryName || b.name == "_" || isTemporary(b.name) || abi.IsMark(b.name) {
+	if !token.IsIdentifier(b.name) && b.name != dictionaryName || b.name == "_" || abi.IsMark(b.name) {
 		return b, false
 	}
 	offset, _ := entry.Val(dwarf.AttrType).(dwarf.Offset)
@@ -153,11 +153,15 @@ func (x *binder) bindingOf(entry *godwarf.Tree) (b binding, ok bool) {
 	} else if !captured {
 		b.source = x.sources.find(b.name, line)
 	}
+	// An inlined call can leave its parameters, and the compiler its temporaries, among the caller's variables.
+	if x.sources != nil && b.source == nil && line != 0 && !captured && b.isInSource() && isOptimised(x.compiled) {
+		return b, false
+	}
 	if b.source != nil && !b.argument && x.Line <= b.source.Ends {
 		return b, false
 	}
 	if b.pieces = x.slots.piecesOf(entry, typ); b.pieces != nil && x.hasMovedIn(&b) {
-		b.resident = true
+		b.resident, b.pieces = true, x.settled(b.pieces[0])
 		return b, true
 	}
 	_, b.resident = entry.Val(dwarf.AttrLocation).([]byte)
@@ -166,50 +170,6 @@ func (x *binder) bindingOf(entry *godwarf.Tree) (b binding, ok bool) {
 		b.pieces = nil
 	}
 	return b, true
-}
-
-// keptSlots are those that lull build gave to the variables of one function.
-type keptSlots map[abi.Variable]abi.Slot
-
-func keptSlotsOf(instance *godwarf.Tree) keptSlots {
-	slots := keptSlots{}
-	for _, entry := range declarations(instance) {
-		name, _ := declaredAs(entry)
-		if v, slot, ok := abi.SlotOf(name); ok {
-			slots[v] = slot
-		}
-	}
-	return slots
-}
-
-func (k keptSlots) piecesOf(entry *godwarf.Tree, typ godwarf.Type) []piece {
-	name, line := declaredAs(entry)
-	if kept, ok := k[abi.Variable{Name: name, Line: line}]; ok && int64(kept.Last) < typ.Size() {
-		return []piece{{span{0, uint64(typ.Size())}, []cell{{slot, int64(kept.At)}}}}
-	}
-	return nil
-}
-
-// hasMovedIn reports whether a kept variable is in its slot. An argument comes in registers.
-func (x *binder) hasMovedIn(b *binding) bool {
-	if !b.argument {
-		return x.isStored(b)
-	}
-	_, first := declaredAs(x.instance)
-	if x.Line <= max(b.line, first) || x.fn.code == nil {
-		return false
-	}
-	for i := x.fn.code.find(x.PC); i < len(x.fn.code) && !x.fn.code[i].isLandmark(); i++ {
-		if x.fn.code[i].writes(b.pieces[0].cells[0], b.pieces[0].size()) && x.fn.lineAt(x.instance, i) <= max(b.line, first) {
-			return false
-		}
-	}
-	return x.isStored(b)
-}
-
-// isTemporary knows the few of the compiler's own variables whose names are identifiers.
-func isTemporary(name string) bool {
-	return slices.Contains([]string{"autotmp_", "tmp_first"}, strings.TrimRight(name, "0123456789"))
 }
 
 // isEntering reports whether the closure's address is still in its register.
@@ -229,41 +189,6 @@ func (x *binder) query(b *binding, entry *godwarf.Tree) query {
 		q.history = &history{}
 	}
 	return q
-}
-
-// isStored reports whether a variable's slot has been given its value. With no source, the
-// code must have touched the slot by now. And the optimiser drops a store that
-// another follows before anything can read it.
-func (x *binder) isStored(b *binding) bool {
-	own, size := b.pieces[0].cells[0], b.pieces[0].size()
-	code, goal := x.fn.code, x.fn.code.find(x.PC)
-	if own.kind != slot || size == 0 || goal < 0 {
-		return true
-	}
-	touches := func(in instruction) bool {
-		return in.writes(own, size) || in.exposes.kind == slot && own.at <= in.exposes.at && in.exposes.at < own.at+size
-	}
-	if b.source == nil {
-		return isOptimised(x.compiled) || slices.ContainsFunc(code[:goal], touches) || !slices.ContainsFunc(code[goal:], touches)
-	}
-	end := goal
-	for end < len(code) && !code[end].isLandmark() {
-		end++
-	}
-	if !isOptimised(x.compiled) || !slices.ContainsFunc(code[goal:end], touches) {
-		return true
-	}
-	for _, line := range b.source.Timelines {
-		index := line.versionAt(x.Line, false)
-		stored := index == noVersion || !line.Versions[index].isAssignment()
-		for i := 0; i < len(code) && !stored; i++ {
-			stored = touches(code[i]) && line.Versions[index].contain(x.fn.lineAt(x.instance, i))
-		}
-		if !stored {
-			return false
-		}
-	}
-	return true
 }
 
 func (x *binder) has(name string, line int) bool {
@@ -308,34 +233,6 @@ func (x *binder) addDropped() {
 	slices.SortFunc(dropped, func(a, b binding) int { return strings.Compare(a.name, b.name) })
 	for _, b := range dropped {
 		x.insert(b)
-	}
-}
-
-// useCopies gives each variable the copy that lull build made of it, as another cell or as its only
-// one. For a variable that has escaped, that is a copy of the pointer.
-func (x *binder) useCopies() {
-	for _, copied := range x.list {
-		v, ok := abi.CopyOf(copied.name)
-		i := slices.IndexFunc(x.list, func(b binding) bool {
-			return b.name == v.Name && b.line == v.Line && b.declared == copied.declared
-		})
-		if !ok || i < 0 || !copied.resident || len(copied.pieces) != 1 {
-			continue
-		}
-		b, whole := &x.list[i], copied.pieces[0]
-		kind := godwarf.ResolveTypedef(copied.typ)
-		inParts := is[*godwarf.StructType](kind) || is[*godwarf.ArrayType](kind)
-		if b.resident && b.found() || inParts && !b.captured && (b.source == nil || b.source.Opaque || b.source.Timelines != nil) {
-			continue
-		}
-		var known int64
-		for j, p := range b.pieces {
-			known += p.size()
-			b.pieces[j].cells = append(slices.Clip(p.cells), cell{slot, whole.cells[0].at + int64(p.start)})
-		}
-		if known < whole.size() || b.unsure {
-			b.pieces, b.unsure, b.onlyCopy = copied.pieces, false, true
-		}
 	}
 }
 

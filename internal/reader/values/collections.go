@@ -99,9 +99,9 @@ func (r *reading) text(v expr.Value, path ...string) string {
 		return ""
 	}
 	const longest = 1000
-	text, missing, err := start(v, longest)
+	text, rest, err := start(v, longest)
 	r.err = err
-	return string(text) + more(missing)
+	return string(text) + rest
 }
 
 // dynamic returns what an interface holds, which has no type if that is nothing.

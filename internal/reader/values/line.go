@@ -162,16 +162,16 @@ func constantName(v expr.Value) string {
 	return exact
 }
 
-// start reads up to limit bytes of a string or of bytes, or as many as a partial copy has.
-func start(v expr.Value, limit int64) (text []byte, missing int64, err error) {
+// start reads up to limit bytes of a string or of bytes, or as many as a partial copy has. Rest says what is left out.
+func start(v expr.Value, limit int64) (text []byte, rest string, err error) {
 	length, err := v.Len()
 	if err != nil {
-		return nil, 0, err
+		return nil, "", err
 	}
 	const shortest = 16
-	for limit = min(limit, length); ; limit /= 2 {
+	for limit = min(limit, length); ; limit, rest = limit/2, ", "+expr.ErrNotCaptured.Error() {
 		if text, err = v.Bytes(limit); limit <= shortest || !errors.Is(err, expr.ErrNotCaptured) {
-			return text, length - int64(len(text)), err
+			return text, more(length-int64(len(text))) + rest, err
 		}
 	}
 }
@@ -184,11 +184,11 @@ func more(missing int64) string {
 }
 
 func (l *line) quoted(v expr.Value, limit int64) error {
-	text, missing, err := start(v, limit)
+	text, rest, err := start(v, limit)
 	if err != nil {
 		return err
 	}
-	return l.say(strconv.Quote(string(text)+more(missing)), nil)
+	return l.say(strconv.Quote(string(text)+rest), nil)
 }
 
 func (l *line) pointer(v expr.Value, nest int, typed bool) error {
@@ -324,12 +324,13 @@ func readableBytes(v expr.Value) (string, bool) {
 	if slice, ok := v.Type.Underlying().(*types.Slice); !ok || slice.Elem() != types.Typ[types.Uint8] {
 		return "", false
 	}
-	text, missing, err := start(v, ShortText)
-	for cut := 0; missing > 0 && cut < utf8.UTFMax-1 && len(text) > 0 && !utf8.Valid(text); cut++ {
-		text, missing = text[:len(text)-1], missing+1
+	text, rest, err := start(v, ShortText)
+	whole := text
+	for rest != "" && len(whole) > max(len(text)-utf8.UTFMax+1, 0) && !utf8.Valid(whole) { // it was cut inside a character
+		whole = whole[:len(whole)-1]
 	}
-	binary := slices.ContainsFunc([]rune(string(text)), func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) && !unicode.IsSpace(r) })
-	return strconv.Quote(string(text) + more(missing)), err == nil && len(text) > 0 && !binary
+	binary := slices.ContainsFunc([]rune(string(whole)), func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) && !unicode.IsSpace(r) })
+	return strconv.Quote(string(text) + rest), err == nil && len(text) > 0 && !binary
 }
 
 func (l *line) items(c collection, nest int) {

@@ -55,9 +55,19 @@ func CopyOf(added string) (v Variable, ok bool) {
 // so it goes in the name of a mark: an empty variable, which is renamed in the object file.
 type Slot struct {
 	At int32 // from the frame's CFA
-	// Last is the furthest offset from At that the code uses. It is within the variable, unless there was a mix-up.
-	Last uint16
+	// Bytes is how far from At the code reaches, and ByAddress says that the declaration takes that address.
+	Bytes     uint16
+	ByAddress bool
 }
+
+// Fits reports whether a slot is all of a variable. It is only a part if the code never touches the rest.
+func (s Slot) Fits(size, align int64) bool {
+	const largestInPlace = 32
+	unused := size - int64(s.Bytes)
+	return unused >= 0 && int64(s.At)%align == 0 && (unused < align || s.ByAddress && size > largestInPlace)
+}
+
+const byAddressBit = 1 << 15
 
 const slotDigits = 12
 
@@ -68,7 +78,10 @@ func (v Variable) Mark(number int) string {
 
 // Marked is as long as Mark, and is what that is renamed to.
 func (v Variable) Marked(s Slot) string {
-	return v.spell(markPrefix, fmt.Sprintf("%08x%04x", uint32(s.At), s.Last))
+	if s.ByAddress {
+		s.Bytes |= byAddressBit
+	}
+	return v.spell(markPrefix, fmt.Sprintf("%08x%04x", uint32(s.At), s.Bytes))
 }
 
 // SlotOf is the inverse of Marked.
@@ -78,5 +91,5 @@ func SlotOf(added string) (v Variable, s Slot, ok bool) {
 		return v, s, false
 	}
 	n, err := strconv.ParseUint(detail, 16, 4*slotDigits)
-	return v, Slot{int32(n >> 16), uint16(n)}, err == nil
+	return v, Slot{int32(n >> 16), uint16(n) &^ byAddressBit, n&byAddressBit != 0}, err == nil
 }
