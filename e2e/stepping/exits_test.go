@@ -69,6 +69,13 @@ func TestStepsOutOfFramesThatDoNotReturn(t *testing.T) {
 			w.expect(api.StepOver, "exits", "survived")
 			w.Finish()
 
+			w.stopAt("inlined") // whose first instruction is the callee's
+			w.expect(api.StepOver, "exits", "after-inlined")
+			w.Finish()
+			w.stopAt("inlined")
+			w.expect(api.StepOut, "exits", "inlining", "guarded")
+			w.Finish()
+
 			w.stopAt("fault")
 			w.expect(api.StepOut, "exits", "clean-up", "clean-up-1")
 			w.Finish()

@@ -54,8 +54,9 @@ func TestStepsInAnOptimisedBuild(t *testing.T) {
 	w.breakAt("front", "call")
 	answer = w.get("/front?via=back&to=/tiny&", 2)
 	w.Wait()
-	w.expect(api.StepInto, "back", "tiny")
-	w.expect(api.StepOver, "front", "call", "called")
+	w.expect(api.StepInto, "back", "tiny-entry")
+	w.expect(api.StepOver, "back", "tiny")
+	w.expect(api.StepOut, "front", "call", "called")
 	w.finish(answer, "")
 }
 

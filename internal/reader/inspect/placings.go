@@ -20,6 +20,8 @@ type placings struct {
 	Empty []int `json:"empty,omitempty"`
 	// Literals begin a function literal, and no statement around it.
 	Literals []int `json:"literals,omitempty"`
+	// Joins have a jump or an assignment where paths meet. Its moves may be on only some of them.
+	Joins []int `json:"joins,omitempty"`
 	// Exits has the lines of an if whose body never goes on, of that body, and of the statement after the if.
 	Exits [][3]int `json:"exits,omitempty"`
 	// Runs are the lines of statements that follow one another, and so run equally often.
@@ -158,6 +160,9 @@ func (f *placingFinder) noteRuns(head int, list []ast.Stmt) {
 	for i, statement := range list {
 		if i+1 < len(list) {
 			f.noteExit(statement, list[i+1])
+			if (assigns(list[i+1]) || isNode[*ast.BranchStmt](list[i+1])) && branches(statement) {
+				f.Joins = append(f.Joins, f.lineOf(list[i+1].Pos()))
+			}
 		}
 		if labelled, ok := statement.(*ast.LabeledStmt); ok {
 			cut()
@@ -227,6 +232,14 @@ func (f *placingFinder) noteCall(call *ast.CallExpr, around []ast.Node) {
 		}
 	}
 	f.Calls[name.Name] = append(f.Calls[name.Name], [2]int{f.lineOf(call.Lparen), begins})
+}
+
+func branches(statement ast.Stmt) bool {
+	switch statement.(type) {
+	case *ast.AssignStmt, *ast.IncDecStmt, *ast.ExprStmt, *ast.DeclStmt, *ast.SendStmt, *ast.GoStmt, *ast.DeferStmt:
+		return false
+	}
+	return true
 }
 
 func isLoop(node ast.Node) bool { return isNode[*ast.ForStmt](node) || isNode[*ast.RangeStmt](node) }

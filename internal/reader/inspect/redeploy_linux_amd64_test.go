@@ -122,7 +122,9 @@ func TestFullPathMeansOneServicesFile(t *testing.T) {
 
 func TestFileOfALineCommentTakesBreakpoints(t *testing.T) {
 	t.Parallel()
-	build := release(t, "pages", "package main\nfunc main() {\n//line views/page.html.tmpl:7\n\tprintln(1)\n//line grammar:2\n\tprintln(2)\n}\n", true)
+	build := release(t, "pages", "package main\nfunc main() {\n//line views/page.html.tmpl:7\n\tprintln(1)\n//line grammar:2\n\tprintln(2)\n"+
+		"\tif wide {\n//line grammar:5\n\t\tprintln(3)\n\t} else {\n//line grammar:5\n\t\tprint(\"4\")\n\t}\n}\nvar wide bool\n", true)
+	equal(t, "the places of a line that is written out twice", len(must.Get(build.Resolve("grammar:5", "")).Places), 2)
 	for location, line := range map[string]int{"page.html.tmpl:7": 7, "views/page.html.tmpl:7": 7, "/home/kim/pages/views/page.html.tmpl:7": 7, "grammar:2": 2} {
 		if found, err := build.Resolve(location, ""); err != nil || found.Line != line || found.Function != "main.main" {
 			t.Errorf("%s: got %+v, %v", location, found, err)

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"debug/dwarf"
+	"path"
 	"regexp"
 	"slices"
 
@@ -69,14 +70,39 @@ func (f finder) atStartOfRun(at site, line int, marked bool) site {
 	case !isOptimised(fn.Function):
 	case isLoop && slices.Contains(source.Tops, line) && !at.lasting:
 		at.doubt = "has no code apart from that of the loop around it"
-	case slices.ContainsFunc(c.anchors, func(i int) bool { return around[i] }), c.endsAnothersTests(trap):
+	case isCode(at.frame.Call.File) && slices.ContainsFunc(c.anchors, func(i int) bool { return around[i] }), c.endsAnothersTests(trap):
 		at.doubt = "is entered in more than one place"
-	case len(c.work) == 0 && (!marked || at.frame.Inlined || fn.isAside(fn.flow.blocks[trap])):
+	case len(c.work) == 0 && (!marked || at.frame.Inlined || slices.Contains(source.Joins, line) || fn.isAside(fn.flow.blocks[trap])):
 		at.doubt = "has no code of its own"
 	default:
 		at.doubt = f.doubtOfOrder(fn, at, body, len(c.anchors) == 0, line)
 	}
 	return at
+}
+
+// isCode is false for a file that a //line comment names, such as a template.
+func isCode(file string) bool { return path.Ext(file) == ".go" || path.Ext(file) == ".s" }
+
+// otherWaysIn returns a site for each further place where the line of a template was written out, in the same copy as a site.
+func (f finder) otherWaysIn(at site) (others []site) {
+	fn, err := f.analyse(at.frame.Current.Fn)
+	if err != nil || fn.code == nil || isCode(at.frame.Call.File) {
+		return nil
+	}
+	body, _ := f.afterPrologue(fn.Function)
+	c := fn.copyOf(instanceOf(at.frame.Call.Fn), at.frame.Call.File, at.frame.Call.Line, body)
+	traps := []int{c.find(at.pc)}
+	for _, anchor := range c.anchors {
+		if !c.reach([]int{c.body}, func(i int) bool { return slices.Contains(traps, i) })[anchor] {
+			continue
+		}
+		traps = append(traps, c.leadIn(anchor))
+		if other, ok := f.siteAt(c.code[c.leadIn(anchor)].pc, func(l proc.Location) bool { return instanceOf(l.Fn) == instanceOf(at.frame.Call.Fn) }); ok {
+			other.lasting = at.lasting
+			others = append(others, other)
+		}
+	}
+	return others
 }
 
 // lasts reports whether an instruction is a call that every copy of its line makes. Those that

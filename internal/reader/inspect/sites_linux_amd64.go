@@ -159,7 +159,7 @@ func (f finder) lineSites(file string, line int) ([]site, error) {
 			} else if site = f.atStartOfRun(site, line, i < len(marked)); loopTop != 0 && site.pc == start && source.isMissing() {
 				site.doubt = "may be in the loop that it leads into, and its host lacks the source that would tell"
 			}
-			sites = append(sites, site)
+			sites = append(append(sites, site), f.otherWaysIn(site)...)
 		}
 	}
 	if len(sites) == 0 {

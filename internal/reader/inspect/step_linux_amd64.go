@@ -33,6 +33,7 @@ type Step struct {
 	// What Delve needs to go on with a step of its own.
 	breakpoints proc.BreakpointMap
 	start       stepStart
+	settle      func(*still) (Progress, error) // when that has ended
 }
 
 // Progress is what a hit means for a step.
@@ -57,6 +58,9 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 		}
 		if why := st.deadEnd(); why != "" {
 			return fmt.Errorf("%s; use continue", why)
+		}
+		if st.top > 0 && st.top < len(st.frames) {
+			return s.beginAbove(st, kind)
 		}
 		return s.begin(st, kind)
 	})

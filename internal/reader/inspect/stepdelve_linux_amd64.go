@@ -61,9 +61,9 @@ func (s *Step) begin(st *still, kind api.StepKind) error {
 	if !ok {
 		return fmt.Errorf("%q is not a kind of step", kind)
 	}
-	s.breakpoints, s.advance = proc.NewBreakpointMap(), s.advanceDelve
+	s.breakpoints, s.advance, s.settle = proc.NewBreakpointMap(), s.advanceDelve, s.arrive
 	frame := st.frames[0].FrameOffset()
-	s.start = stepStart{goroutine: st.g.ID, frameOffset: frame, returnsAbove: frame, inOwnCode: st.firstOwnFrame() == 0}
+	s.start = stepStart{goroutine: st.g.ID, frameOffset: frame, returnsAbove: frame, inOwnCode: st.isOwn(st.frames[min(st.top, len(st.frames)-1)].Call.File)}
 	if isClosedAt(st.frames[0]) {
 		s.awaitExits(st)
 		return nil
@@ -78,6 +78,35 @@ func (s *Step) begin(st *still, kind api.StepKind) error {
 	s.start.overLibraries = kind == api.StepInto && s.start.inOwnCode && s.mayCallRemotely()
 	s.listPlaces()
 	return nil
+}
+
+// beginAbove plans a step from a breakpoint that is at the first instruction of a call
+// which is inlined on its line. Delve would step in that call, so this goes on until the line is left.
+func (s *Step) beginAbove(st *still, kind api.StepKind) error {
+	shown := st.frames[st.top]
+	var plan func(st *still, depth int) error
+	plan = func(st *still, depth int) error {
+		st.top = depth
+		move := kind
+		if depth > 0 && kind != api.StepInto {
+			move = api.StepOut
+		}
+		err := s.begin(st, move)
+		s.settle = func(st *still) (Progress, error) {
+			depth := slices.IndexFunc(st.frames, func(f proc.Stackframe) bool {
+				return f.FrameOffset() == shown.FrameOffset() && f.Call.Fn != nil && instanceOf(f.Call.Fn) == instanceOf(shown.Call.Fn)
+			})
+			switch {
+			case depth < 0, depth > 0 && kind == api.StepInto, st.frames[0].FrameOffset() != shown.FrameOffset():
+				return s.arrive(st)
+			case kind != api.StepOut && st.frames[depth].Call.Line != shown.Call.Line && depth == 0:
+				return s.arrive(st)
+			}
+			return Going, plan(st, depth)
+		}
+		return err
+	}
+	return plan(st, st.top)
 }
 
 // drive runs one of Delve's commands on a thread, and reports whether it ended.
@@ -109,7 +138,7 @@ func (s *Step) advanceDelve(st *still) (Progress, error) {
 		return Going, err
 	}
 	if ended {
-		return s.arrive(st)
+		return s.settle(st)
 	}
 	if st.g.ID == s.start.goroutine && st.frames[0].FrameOffset() < s.start.frameOffset && !s.plansDeeper() {
 		s.start.tooDeep = depthOf(st.frames[0])

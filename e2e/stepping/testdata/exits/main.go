@@ -64,7 +64,20 @@ func finalize(*[64]byte) {
 	note(5) // at finalizer
 }
 
+func twice() {
+	sink.Add(7)
+	sink.Add(8)
+}
+
+//go:noinline
+func inlining() {
+	note(9)
+	twice()  // at inlined
+	note(10) // at after-inlined
+}
+
 func round() {
+	inlining() // at inlining
 	note(guard()) // at guarded
 	note(6)       // at survived
 	deferInALoop()

@@ -58,8 +58,8 @@ func (b *backend) serve(w http.ResponseWriter, r *http.Request) { // at handler
 	fmt.Fprint(w, b.name, id) // at handler-2
 } // at handler-end
 
-// tiny is small enough to be inlined into the wrapper of its method value.
-func (b *backend) tiny(w http.ResponseWriter, _ *http.Request) {
+// tiny is small enough to be inlined into the wrapper of its method value, unless its variables are kept.
+func (b *backend) tiny(w http.ResponseWriter, _ *http.Request) { // at tiny-entry
 	w.WriteHeader(http.StatusNoContent) // at tiny
 }
 
