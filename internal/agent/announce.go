@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"lull.example/lull/internal/agent/parked"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/hostapi"
@@ -22,13 +24,13 @@ const (
 )
 
 // stop handles a pass that holds the host's clock.
-func (a *agent) stop(p *pass) {
-	traced, err := p.member.copyHit(p.Hit, copier.Options{StacksOnly: true})
+func (a *hitService) stop(p *pass) {
+	traced, err := p.Member.CopyHit(p.Hit, copier.Options{StacksOnly: true})
 	switch {
 	case err != nil:
 		a.skip(p, err.Error())
 		return
-	case !p.isOwn(traced.Chain) || !a.judgeOwn(p):
+	case !p.isOwn(traced.Chain) || !a.judging.judgeOwn(p):
 		a.dismiss(p)
 		return
 	case p.test != "" && !a.meetsTest(p):
@@ -40,25 +42,25 @@ func (a *agent) stop(p *pass) {
 		a.captureInstead(p, "it did not stop the fleet, because it could not be counted in time")
 		return
 	}
-	if p.setStopping(true, 0); !p.member.traps.IsParked(p.Hit) || !a.stopFleet() {
+	if p.SetStopping(true, 0); !p.Member.Traps.IsParked(p.Hit) || !a.stopFleet() {
 		a.captureInstead(p, stopsWereOff)
 		return
 	}
 	p.record.Kind, p.record.Goroutine = api.HitStop, traced.Goroutine
-	switch ruling, err := a.announce(p.parkedHit, &p.record, originOf(traced.Chain)); {
+	switch ruling, err := a.announce(p.Thread, &p.record, originOf(traced.Chain)); {
 	case err != nil:
 		a.captureInstead(p, "it did not stop the fleet, because the coordinator did not answer")
-		a.outbox.touch() // it may have heard
+		a.outbox.Touch() // it may have heard
 	case ruling.Pause == 0:
 		a.captureInstead(p, "it did not stop the fleet, because "+ruling.Note)
 	default:
-		a.keepForPause(p.parkedHit, ruling.Pause)
+		a.keepForPause(p.Thread, ruling.Pause)
 		whole := a.recordStop(p)
-		for a.list(p); !whole && p.member.traps.IsParked(p.Hit) && a.ctx.Err() == nil; {
+		for a.list(p); !whole && p.Member.Traps.IsParked(p.Hit) && a.ctx.Err() == nil; {
 			notify.Sleep(a.ctx, recordAgain)
 			revision := p.record.Revision
 			if whole = a.recordStop(p); p.record.Revision > revision {
-				_ = a.outbox.addAndWait(a.ctx, p.record) // it fails only as the agent ends
+				_ = a.outbox.AddAndWait(a.ctx, p.record) // it fails only as the agent ends
 			}
 		}
 	}
@@ -66,19 +68,19 @@ func (a *agent) stop(p *pass) {
 
 // meetsTest has a reader evaluate a stop's condition, and dismisses the pass if that is false.
 // The fleet stops meanwhile, since the thread may hold a lock that other hosts are timing.
-func (a *agent) meetsTest(p *pass) bool {
+func (a *hitService) meetsTest(p *pass) bool {
 	ctx, cancel := context.WithTimeout(a.ctx, readerPatience)
 	defer cancel()
 	options, paused := p.copyOptions(), false
 	if !a.steps.fleetRuns() {
-		p.setStopping(true, 0)
+		p.SetStopping(true, 0)
 		paused = a.stopFleet()
-		options.Frozen = paused && a.stopsSoon(p.member)
+		options.Frozen = paused && a.pausing.stopsSoon(p.Member)
 	}
 	var reading hostapi.Reading
-	m, err := p.member.copyHit(p.Hit, options)
+	m, err := p.Member.CopyHit(p.Hit, options)
 	if err == nil {
-		reading, err = a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.member, m), Test: p.test})
+		reading, err = a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m), Test: p.test})
 	}
 	if err != nil {
 		reading.Problem = err.Error()
@@ -87,35 +89,27 @@ func (a *agent) meetsTest(p *pass) bool {
 		return true
 	}
 	if a.dismiss(p); paused {
-		_, _ = call(ctx, &a.uplink, hostapi.Unclaim, api.None{}) // otherwise the pause ends by itself, later
+		_, _ = uplink.Call(ctx, &a.uplink, hostapi.Unclaim, api.None{}) // otherwise the pause ends by itself, later
 	}
 	return false
 }
 
-func (a *agent) announce(p *parkedHit, record *hostapi.HitRecord, origin hostapi.Origin) (hostapi.Ruling, error) {
+func (a *hitService) announce(p *parked.Thread, record *hostapi.HitRecord, origin hostapi.Origin) (hostapi.Ruling, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, announcePatience)
 	defer cancel()
-	at := hostapi.Start{Incarnation: p.member.Incarnation, Hit: p.Seq}
-	return insist(ctx, &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: *record, At: at, Origin: origin})
-}
-
-// keepForPause leaves a thread parked until a pause is over, which it may be already.
-func (a *agent) keepForPause(p *parkedHit, pause uint32) {
-	p.setStopping(true, pause)
-	if pause <= a.clock.Load().Over() {
-		p.release()
-	}
+	at := hostapi.Start{Incarnation: p.Member.Incarnation, Hit: p.Seq}
+	return uplink.Insist(ctx, &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: *record, At: at, Origin: origin})
 }
 
 // recordStop gives a stop the images of its stack, so that it can be read after its pause.
 // It reports whether another attempt could do no better.
-func (a *agent) recordStop(p *pass) (whole bool) {
+func (a *hitService) recordStop(p *pass) (whole bool) {
 	purpose := hostapi.Purpose{Breakpoint: int(p.Breakpoint), Size: max(stopSize, p.intent.CaptureSize), Stop: p.record.ID}
-	m, err := p.member.copyHit(p.Hit, copier.Options{Size: purpose.Size, Frozen: a.stopsSoon(p.member)})
+	m, err := p.Member.CopyHit(p.Hit, copier.Options{Size: purpose.Size, Frozen: a.pausing.stopsSoon(p.Member)})
 	if err != nil {
 		return true
 	}
-	first := a.partOf(p.member, m)
+	first := a.partOf(p.Member, m)
 	callers, err := a.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: originOf(m.Chain), First: &first})
 	stack := append(image.Stack{first}, callers...)
 	if stack.Images() > p.record.Revision {
@@ -124,16 +118,8 @@ func (a *agent) recordStop(p *pass) (whole bool) {
 	return err == nil && !slices.ContainsFunc(stack, func(part image.Part) bool { return part.Gap == string(api.GapUnreachable) })
 }
 
-// stopsSoon waits a little for a member to be frozen, and reports whether it is.
-func (a *agent) stopsSoon(m *member) bool {
-	ctx, cancel := context.WithTimeout(a.ctx, time.Second)
-	defer cancel()
-	_, err := a.awaitFrozen(ctx, m)
-	return err == nil
-}
-
-func (a *agent) captureInstead(p *pass, note string) {
-	p.setStopping(false, 0)
+func (a *hitService) captureInstead(p *pass, note string) {
+	p.SetStopping(false, 0)
 	p.record.Kind, p.record.Note = api.HitCapture, note
 	a.capture(p)
 }

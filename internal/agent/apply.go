@@ -11,32 +11,32 @@ import (
 const flushPatience = 2 * time.Second
 
 // takeOrders begins a session with the coordinator's whole orders.
-func (a *agent) takeOrders(orders hostapi.Orders, version uint64) {
+func (a *armService) takeOrders(orders hostapi.Orders, version uint64) {
 	a.orders.applying.Lock()
 	defer a.orders.applying.Unlock()
 	a.orders.version = version
 	if old := a.orders.get(); old.Fleet != orders.Fleet {
 		// Another fleet's breakpoints have ids that mean something else here.
-		for _, m := range a.members.all() {
-			m.disarm()
+		for _, m := range a.members.All() {
+			m.Disarm()
 		}
 		a.suspensions.keepOnly(nil)
 	}
 	a.adoptOrders(orders, true)
 }
 
-func (a *agent) adoptOrders(orders hostapi.Orders, newRoster bool) {
-	a.outbox.giveTo(orders)
+func (a *armService) adoptOrders(orders hostapi.Orders, newRoster bool) {
+	a.outbox.GiveTo(orders)
 	a.orders.set(orders)
 	a.suspensions.keepOnly(orders.Intents.ByID)
-	a.losses.keepOnly(orders)
-	a.followCounts()
+	a.losses.KeepOnly(orders)
+	a.judging.followCounts()
 	if host := a.clock.Load(); host != nil && newRoster {
 		host.SetRoster(orders.Addresses())
 	}
 }
 
-func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hostapi.Inventory, error) {
+func (a *armService) apply(ctx context.Context, request hostapi.ApplyRequest) (*hostapi.Inventory, error) {
 	a.orders.applying.Lock()
 	defer a.orders.applying.Unlock()
 	if err := ctx.Err(); err != nil { // its session may be over, and the next one counts versions afresh
@@ -45,7 +45,7 @@ func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 	old := a.orders.get()
 	orders := *old
 	if request.Version > a.orders.version { // a call that was given up on may arrive late
-		a.takeKey(request.Key)
+		a.session.takeKey(request.Key)
 		orders.Revocations = request.Revocations
 		orders.Intents, orders.Roster = orders.Intents.Patched(request.Intents), orders.Roster.Patched(request.Roster)
 		a.adoptOrders(orders, request.Roster != nil)
@@ -57,9 +57,9 @@ func (a *agent) apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 	if cleared := old.Intents.Without(orders.Intents.IDs()...); len(cleared.ByID) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, flushPatience)
 		defer cancel()
-		a.flushHits(ctx, func(id int) bool { return cleared.ByID[id] != hostapi.Intent{} })
+		a.hits.flushHits(ctx, func(id int) bool { return cleared.ByID[id] != hostapi.Intent{} })
 	}
-	if a.uplink.inventorySerial() <= request.Serial {
+	if a.uplink.InventorySerial() <= request.Serial {
 		return nil, nil
 	}
 	return new(a.inventory()), nil

@@ -2,38 +2,44 @@ package agent
 
 import (
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/plans"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/token"
+	"lull.example/lull/internal/target"
 )
 
-// A site is what came of a breakpoint in one member.
-type site struct {
-	goal      hostapi.Goal
-	plan      *hostapi.Plan // nil if it is not armed
-	problem   string
-	lacks     bool // the member simply is not a program with that location
-	unsettled bool // there was no plan or no room to be had, so the next arming tries again
+// The armService follows the coordinator's orders: it gets plans, and arms the members.
+type armService struct {
+	*host
+	hits    *hitService
+	judging *countService
+	session *sessionService
+
+	plans      *plans.Book
+	builds     *builds.Store
+	keptBuilds atomic.Pointer[[]target.BuildID]
+	preparing  sync.Mutex // see prepareImages
 }
 
 // armAll brings every member's breakpoints in line with the orders.
-func (a *agent) armAll() {
+func (a *armService) armAll() {
 	if len(a.orders.get().Intents.ByID) > 0 {
-		defer a.prepareImages(a.members.living()...)()
+		defer a.prepareImages(a.members.Living()...)()
 	}
 	var arming sync.WaitGroup
-	for _, m := range a.members.living() {
+	for _, m := range a.members.Living() {
 		arming.Go(func() {
 			if a.arm(m) {
-				a.uplink.inventoryChanged()
+				a.uplink.InventoryChanged()
 			}
 		})
 	}
@@ -46,16 +52,19 @@ func (a *agent) armAll() {
 }
 
 // arm brings a member's breakpoints in line with the orders, and reports whether anything changed.
-func (a *agent) arm(m *member) (changed bool) {
-	m.arming.Lock()
-	defer m.arming.Unlock()
+func (a *armService) arm(m *members.Member) (changed bool) {
+	m.InTurn(func() { changed = a.armInTurn(m) })
+	return changed
+}
+
+func (a *armService) armInTurn(m *members.Member) (changed bool) {
 	wanted := maps.Clone(a.orders.get().Intents.ByID)
 	maps.DeleteFunc(wanted, func(_ int, intent hostapi.Intent) bool { return !intent.Covers(m.Group) })
-	changed = m.disarmAllBut(wanted)
+	changed = m.DisarmAllBut(wanted)
 
 	var goals []hostapi.Goal
 	for id, intent := range wanted {
-		if s, tried := m.site(id); tried && s.goal == intent.Goal() && !s.unsettled && (s.plan == nil || !a.suspensions.of(id).suspended) {
+		if s, tried := m.Site(id); tried && s.Goal == intent.Goal() && !s.Unsettled && (s.Plan == nil || !a.suspensions.of(id).suspended) {
 			delete(wanted, id)
 		} else if !slices.Contains(goals, intent.Goal()) {
 			goals = append(goals, intent.Goal())
@@ -65,23 +74,22 @@ func (a *agent) arm(m *member) (changed bool) {
 		return changed
 	}
 	plans, err := a.plansOf(m, goals)
-	if err != nil && !m.replanning {
-		m.replanning = true
+	if err != nil && !m.Replanning.Swap(true) {
 		time.AfterFunc(replanPause, func() { a.armAgain(m) })
 	}
 	for id, intent := range wanted {
-		s := site{goal: intent.Goal()}
-		switch plan := plans[s.goal]; {
-		case m.local == nil:
-			s.problem, s.lacks = m.Note, true
+		s := members.Site{Goal: intent.Goal()}
+		switch plan := plans[s.Goal]; {
+		case m.Local == nil:
+			s.Problem, s.Lacks = m.Note, true
 		case plan == nil:
-			s.problem, s.unsettled = err.Error(), true
+			s.Problem, s.Unsettled = err.Error(), true
 		case plan.Problem != "":
-			s.problem, s.lacks = plan.Problem, plan.Lacks
+			s.Problem, s.Lacks = plan.Problem, plan.Lacks
 		case a.suspensions.of(id).suspended:
-			s.problem = suspendedNote
+			s.Problem = suspendedNote
 		default:
-			s.plan = plan
+			s.Plan = plan
 		}
 		a.armOne(m, id, intent, s)
 	}
@@ -91,25 +99,23 @@ func (a *agent) arm(m *member) (changed bool) {
 // replanPause is the time between attempts at a plan that could not be made.
 const replanPause = 5 * time.Second
 
-func (a *agent) armAgain(m *member) {
-	m.arming.Lock()
-	m.replanning = false
-	m.arming.Unlock()
-	if a.ctx.Err() == nil && !m.exited.Load() && a.arm(m) {
-		a.uplink.inventoryChanged()
+func (a *armService) armAgain(m *members.Member) {
+	m.Replanning.Store(false)
+	if a.ctx.Err() == nil && !m.Exited.Load() && a.arm(m) {
+		a.uplink.InventoryChanged()
 	}
 }
 
-func (a *agent) plansOf(m *member, goals []hostapi.Goal) (map[hostapi.Goal]*hostapi.Plan, error) {
-	if m.local == nil {
+func (a *armService) plansOf(m *members.Member, goals []hostapi.Goal) (map[hostapi.Goal]*hostapi.Plan, error) {
+	if m.Local == nil {
 		return nil, nil
 	}
-	return a.plans.Get(m.local.Identity().Build, goals, func(lacking []hostapi.Goal) ([]hostapi.Plan, error) { return a.makePlans(m, lacking) })
+	return a.plans.Get(m.Local.Identity().Build, goals, func(lacking []hostapi.Goal) ([]hostapi.Plan, error) { return a.makePlans(m, lacking) })
 }
 
 // planOf returns the plan of a breakpoint that a member has hit, which an earlier agent may have armed,
 // or someone cleared since. It is nil if the process has gone.
-func (a *agent) planOf(m *member, intent hostapi.Intent) *hostapi.Plan {
+func (a *armService) planOf(m *members.Member, intent hostapi.Intent) *hostapi.Plan {
 	plans, _ := a.plansOf(m, []hostapi.Goal{intent.Goal()})
 	if plan := plans[intent.Goal()]; plan != nil && plan.Problem == "" {
 		return plan
@@ -117,105 +123,43 @@ func (a *agent) planOf(m *member, intent hostapi.Intent) *hostapi.Plan {
 	return nil
 }
 
-// disarm clears all of a member's breakpoints.
-func (m *member) disarm() {
-	m.arming.Lock()
-	defer m.arming.Unlock()
-	m.disarmAllBut(nil)
-}
-
-// disarmAllBut asks the process what is armed, since an earlier agent may have done it.
-func (m *member) disarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
-	m.mu.Lock()
-	before := len(m.sites)
-	maps.DeleteFunc(m.sites, func(id int, _ site) bool { return wanted[id] == hostapi.Intent{} })
-	changed = len(m.sites) != before
-	m.mu.Unlock()
-	if m.traps == nil {
-		return changed
-	}
-	for _, id := range m.traps.Armed() {
-		if _, keep := wanted[int(id)]; keep || isStep(id) || id == ownTrap || id == pluginTrap {
-			continue
-		}
-		if err := m.traps.Disarm(id); err != nil && !errors.Is(err, trap.ErrExited) {
-			slog.Warn("cannot clear a breakpoint", "process", m.Name, "breakpoint", id, "error", err)
-		}
-	}
-	return changed
-}
-
-// isStep tells the traps of a step from those of users' breakpoints.
-func isStep(id uint32) bool { return id >= entryTrap }
-
-func (m *member) site(id int) (site, bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	s, tried := m.sites[id]
-	return s, tried
-}
-
 // armOne makes a site true of the process.
-func (a *agent) armOne(m *member, id int, intent hostapi.Intent, s site) {
-	m.setSite(id, s) // first, since a hit may come at once
-	if s.plan != nil {
-		breakpoint := m.breakpointOf(id, intent, s.plan)
+func (a *armService) armOne(m *members.Member, id int, intent hostapi.Intent, s members.Site) {
+	m.SetSite(id, s) // first, since a hit may come at once
+	if s.Plan != nil {
+		breakpoint := m.BreakpointOf(id, intent, s.Plan)
 		var err error
-		if breakpoint.Counter, err = a.counterFor(id, intent, s.plan); err == nil {
-			err = m.traps.Arm(breakpoint)
+		if breakpoint.Counter, err = a.judging.counterFor(id, intent, s.Plan); err == nil {
+			err = m.Traps.Arm(breakpoint)
 		}
 		if err != nil {
-			s.plan, s.problem, s.unsettled = nil, err.Error(), errors.Is(err, syscall.ENOSPC)
-			m.setSite(id, s)
+			s.Plan, s.Problem, s.Unsettled = nil, err.Error(), errors.Is(err, syscall.ENOSPC)
+			m.SetSite(id, s)
 		}
 	}
-	if s.plan == nil && m.traps != nil && !s.unsettled {
-		_ = m.traps.Disarm(uint32(id)) // it may have been armed for an earlier goal
+	if s.Plan == nil && m.Traps != nil && !s.Unsettled {
+		_ = m.Traps.Disarm(uint32(id)) // it may have been armed for an earlier goal
 	}
-}
-
-func (m *member) setSite(id int, s site) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.sites == nil {
-		m.sites = map[int]site{}
-	}
-	m.sites[id] = s
-}
-
-func (m *member) breakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {
-	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places)}
-	for i := range breakpoint.Places {
-		breakpoint.Places[i].PC = m.local.ToProcess(breakpoint.Places[i].PC)
-	}
-	if intent.Mine {
-		breakpoint.Owner = token.TagOf(intent.Owner)
-	}
-	breakpoint.HoldsReply = intent.Log == "" && !plan.AgentTests
-	if !intent.Stops() {
-		breakpoint.Mode = trap.Capture
-	}
-	return breakpoint
 }
 
 // inventory describes the living members and their breakpoints.
-func (a *agent) inventory() hostapi.Inventory {
-	inventory := hostapi.Inventory{Serial: a.uplink.inventorySerial(), Arming: map[int]hostapi.Arming{}}
+func (a *armService) inventory() hostapi.Inventory {
+	inventory := hostapi.Inventory{Serial: a.uplink.InventorySerial(), Arming: map[int]hostapi.Arming{}}
 	inventory.Kept = *a.keptBuilds.Load()
-	living := a.members.living()
+	living := a.members.Living()
 	for _, m := range living {
-		inventory.Processes = append(inventory.Processes, m.describe())
+		inventory.Processes = append(inventory.Processes, m.Describe())
 	}
 	for id, intent := range a.orders.get().Intents.ByID {
-		arming := hostapi.Arming{Lost: a.losses.at(id), Faults: a.losses.faultsAt(id), Warning: a.suspensions.of(id).warning}
+		arming := hostapi.Arming{Lost: a.losses.At(id), Faults: a.losses.FaultsAt(id), Warning: a.suspensions.of(id).warning}
 		for _, m := range living {
-			switch s, _ := m.site(id); {
-			case s.plan != nil:
+			switch s, _ := m.Site(id); {
+			case s.Plan != nil:
 				arming.Armed++
-				arming.Warning = max(arming.Warning, s.plan.Warning)
-			case s.problem == "", m.NotGo, intent.Group == api.AnyGroup && s.lacks:
+				arming.Warning = max(arming.Warning, s.Plan.Warning)
+			case s.Problem == "", m.NotGo, intent.Group == api.AnyGroup && s.Lacks:
 			default:
-				arming.Unarmed = append(arming.Unarmed, api.Unarmed{Process: m.Name, Reason: s.problem})
+				arming.Unarmed = append(arming.Unarmed, api.Unarmed{Process: m.Name, Reason: s.Problem})
 			}
 		}
 		inventory.Arming[id] = arming

@@ -20,31 +20,31 @@ const (
 
 // brake slows the fleet's clock until release is called, unless the host has cores to
 // spare. Work that lull causes would otherwise make its services miss their deadlines.
-func (a *agent) brake() (release func()) {
+func (a *host) brake() (release func()) {
 	host := a.clock.Load()
 	if host == nil || host.Running() && proc.SpareCores() > a.coresNeeded() { // a paused host only looks idle
 		return func() {}
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, brakePatience)
 	defer cancel()
-	if peek(&a.uplink, &a.uplink.client) == nil { // with no coordinator, there is nothing to wait for
+	if !a.uplink.Connected() { // with no coordinator, there is nothing to wait for
 		cancel()
 	}
 	return host.Brake(ctx)
 }
 
-func (a *agent) fleetTime() time.Duration {
+func (a *host) fleetTime() time.Duration {
 	now, _ := a.page.Now()
 	return time.Duration(now)
 }
 
-func (a *agent) coresNeeded() float64 {
-	return float64(max(spareCoresNeeded, coresPerAgent*a.orders.get().OnMachineOf(a.uplink.hostName())))
+func (a *host) coresNeeded() float64 {
+	return float64(max(spareCoresNeeded, coresPerAgent*a.orders.get().OnMachineOf(a.uplink.HostName())))
 }
 
 // awaitTurnToStart waits out any pause. Processes that were started at any time in
 // it all begin in one instant of fleet time, so they do that under the brake.
-func (a *agent) awaitTurnToStart(ctx context.Context) error {
+func (a *host) awaitTurnToStart(ctx context.Context) error {
 	host := a.clock.Load()
 	if host == nil || host.Running() {
 		return nil

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
@@ -30,7 +32,7 @@ type shot struct {
 }
 
 type shotKey struct {
-	member            *member
+	member            *members.Member
 	park              uint32
 	size, depth, line int
 	logs, mine        bool
@@ -38,34 +40,34 @@ type shotKey struct {
 }
 
 // capture copies a pass that does not stop the fleet, and lets its request go on.
-func (a *agent) capture(p *pass) {
+func (a *hitService) capture(p *pass) {
 	id := int(p.Breakpoint)
 	if wait := a.governor.Admit(id); wait > 0 {
 		a.postpone(p, wait)
 		a.skip(p, tooMany)
 		return
 	}
-	key := shotKey{member: p.member, park: p.Park, size: p.intent.CaptureSize, depth: p.member.local.Depth(p.Hit), line: p.member.local.Line(p.Hit), logs: p.intent.Log != "", mine: p.intent.Mine}
+	key := shotKey{member: p.Member, park: p.Park, size: p.intent.CaptureSize, depth: p.Member.Local.Depth(p.Hit), line: p.Member.Local.Line(p.Hit), logs: p.intent.Log != "", mine: p.intent.Mine}
 	if p.test != "" || len(p.needs.Values) > 0 {
 		key.breakpoint = p.Breakpoint
 	}
 	found, underWay := a.shots.LoadOrStore(key, &shot{done: make(chan struct{})})
 	s := found.(*shot)
 	if underWay {
-		p.release() // the first pass keeps the thread
+		p.Release() // the first pass keeps the thread
 		<-s.done
 	} else {
 		a.shoot(p, s)
 		a.shots.Delete(key)
 		close(s.done)
 	}
-	defer p.release() // after a logpoint's pass is in the queue, so that one goroutine's stay in order
+	defer p.Release() // after a logpoint's pass is in the queue, so that one goroutine's stay in order
 	a.postpone(p, a.governor.Delayed(id, min(time.Duration(a.page.Real()-p.Real), longestDelay)))
 
 	switch p.record.Goroutine = s.goroutine; {
 	case s.err != nil:
 		a.skip(p, s.err.Error())
-	case !p.isOwn(s.chain), !a.judgeOwn(p), s.reading != nil && !a.accept(p, *s.reading):
+	case !p.isOwn(s.chain), !a.judging.judgeOwn(p), s.reading != nil && !a.accept(p, *s.reading):
 		a.dismiss(p)
 	case key.logs:
 		a.unread.add(p, hostapi.Pass{Part: s.stack[0], Test: p.test, Log: p.intent.Log})
@@ -80,21 +82,21 @@ func (a *agent) capture(p *pass) {
 
 // shoot keeps the thread parked only while its own process is copied. The callers
 // stay where they are because the reply is delayed.
-func (a *agent) shoot(p *pass, s *shot) {
+func (a *hitService) shoot(p *pass, s *shot) {
 	callers := callerSearch{agent: a, pass: p}
 	defer callers.releaseReplies()
 	options := p.copyOptions()
 	if p.intent.Log == "" {
 		options.Traced = callers.traced
 	}
-	m, err := p.member.copyHit(p.Hit, options)
+	m, err := p.Member.CopyHit(p.Hit, options)
 	if s.err = err; err != nil {
 		return
 	}
 	if p.intent.Log == "" {
-		p.release()
+		p.Release()
 	}
-	s.stack, s.chain, s.goroutine = image.Stack{a.partOf(p.member, m)}, m.Chain, m.Goroutine
+	s.stack, s.chain, s.goroutine = image.Stack{a.partOf(p.Member, m)}, m.Chain, m.Goroutine
 	if p.intent.Log != "" || !p.isOwn(m.Chain) {
 		return
 	}
@@ -116,7 +118,7 @@ func (p *pass) copyOptions() copier.Options {
 
 // A callerSearch gets the callers of one pass copied. It is for one goroutine.
 type callerSearch struct {
-	agent  *agent
+	agent  *hitService
 	pass   *pass
 	held   []token.Request
 	origin hostapi.Origin
@@ -125,9 +127,9 @@ type callerSearch struct {
 
 // traced delays a request's reply. Unless a test may yet dismiss the pass, the callers are copied while its own process is.
 func (c *callerSearch) traced(chain token.Chain) {
-	m := c.pass.member
-	if records, err := m.local.CallRecords(m.local); err == nil && !chain.Token.Caller.IsZero() && c.pass.isOwn(chain) {
-		_ = records.HoldReply(m.local, chain.Request) // without it, the callers may have returned
+	m := c.pass.Member
+	if records, err := m.Local.CallRecords(m.Local); err == nil && !chain.Token.Caller.IsZero() && c.pass.isOwn(chain) {
+		_ = records.HoldReply(m.Local, chain.Request) // without it, the callers may have returned
 	}
 	if c.held = append(c.held, chain.Request); c.pass.test == "" && c.pass.isOwn(chain) {
 		go c.above(chain)()
@@ -148,31 +150,31 @@ func (c *callerSearch) above(chain token.Chain) func() []image.Part {
 }
 
 func (c *callerSearch) releaseReplies() {
-	m := c.pass.member
+	m := c.pass.Member
 	for _, request := range c.held {
-		if records, err := m.local.CallRecords(m.local); err == nil {
-			_ = records.ReleaseReply(m.local, request) // the delay also ends by itself
+		if records, err := m.Local.CallRecords(m.Local); err == nil {
+			_ = records.ReleaseReply(m.Local, request) // the delay also ends by itself
 		}
 	}
 }
 
-func (a *agent) askForCallers(request hostapi.CallersRequest) ([]image.Part, error) {
+func (a *hitService) askForCallers(request hostapi.CallersRequest) ([]image.Part, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, callersPatience)
 	defer cancel()
-	list, err := call(ctx, &a.uplink, hostapi.Callers, request)
+	list, err := uplink.Call(ctx, &a.uplink, hostapi.Callers, request)
 	a.governor.Postpone(request.Breakpoint, list.Wait)
 	return list.Callers, err
 }
 
 // postpone spares threads a wait at a breakpoint whose hits would not be read.
-func (a *agent) postpone(p *pass, wait time.Duration) {
+func (a *hitService) postpone(p *pass, wait time.Duration) {
 	if wait <= 0 {
 		return
 	}
 	until := a.page.Real() + int64(wait)
-	for _, m := range a.members.all() {
-		if m.traps != nil && m.Group == p.member.Group {
-			m.traps.Postpone(p.Breakpoint, until)
+	for _, m := range a.members.All() {
+		if m.Traps != nil && m.Group == p.Member.Group {
+			m.Traps.Postpone(p.Breakpoint, until)
 		}
 	}
 }

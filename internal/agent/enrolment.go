@@ -107,7 +107,7 @@ func loadTicket(config Config) (ticket.Ticket, error) {
 }
 
 // storeTicket keeps a ticket that has worked. With a full disk, the agent goes on without.
-func (a *agent) storeTicket() {
+func (a *sessionService) storeTicket() {
 	if stored, _ := loadTicket(Config{Home: a.config.Home}); stored != a.ticket {
 		if err := statefile.Write(a.config.Home.HostTicket(), []byte(a.ticket.String()+"\n")); err != nil {
 			slog.Error("cannot store the ticket, so the next `lull agent` needs --join", "error", err)
@@ -116,7 +116,7 @@ func (a *agent) storeTicket() {
 }
 
 // takeKey changes the clock's key, unless the new one is zero.
-func (a *agent) takeKey(key [32]byte) {
+func (a *sessionService) takeKey(key [32]byte) {
 	if host := a.clock.Load(); key != [32]byte{} && host != nil {
 		host.SetKey(key)
 		a.enrolment.edit(func(e *enrolment) { e.Key = key })

@@ -11,21 +11,21 @@ import (
 )
 
 // examine is this host's part of `lull doctor`.
-func (a *agent) examine(_ context.Context, request api.DiagnoseRequest) (e hostapi.Examination, _ error) {
+func (a *familyService) examine(_ context.Context, request api.DiagnoseRequest) (e hostapi.Examination, _ error) {
 	if !request.BeforePause {
 		e.Findings = doctor.Host(a.config.Users...)
 		a.listStrays(map[int]bool{})
 	}
 	groups := map[int]string{os.Getpid(): ""}
 	programs := map[string]bool{}
-	for _, m := range a.members.living() {
+	for _, m := range a.members.Living() {
 		if m.Note == strayNote {
 			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckClock, "%s (pid %d, %s) runs %s", m.Name, m.PID, m.Executable, m.Note))
 			continue
 		}
 		if m.Severed {
 			e.Findings = append(e.Findings, doctor.Findingf(api.Failure, doctor.CheckClock, "%s (pid %d): %s", m.Name, m.PID, m.Note))
-		} else if warning := m.describe().Warning; warning != "" {
+		} else if warning := m.Describe().Warning; warning != "" {
 			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckClock, "%s (pid %d): %s", m.Name, m.PID, warning))
 		} else if err := proc.CheckMemory(m.PID); err != nil && m.ID.Alive() {
 			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckPermissions,

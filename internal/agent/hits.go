@@ -3,9 +3,11 @@ package agent
 import (
 	"context"
 	"fmt"
-	"time"
+	"sync"
+	"sync/atomic"
 
-	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
@@ -14,7 +16,7 @@ import (
 
 // A pass is one thread at one breakpoint. It may yet turn out not to be a hit.
 type pass struct {
-	*parkedHit
+	*parked.Thread
 	intent hostapi.Intent
 	plan   *hostapi.Plan // nil if the process has gone
 	record hostapi.HitRecord
@@ -23,37 +25,52 @@ type pass struct {
 	needs image.Needs
 }
 
+// The hitService takes each pass from its ring to the outbox.
+type hitService struct {
+	*host
+	arming    *armService
+	judging   *countService
+	launching *memberService
+	pausing   *pauseService
+	stepping  *stepService
+
+	unread   unreadQueue
+	shots    sync.Map     // of *shot, by shotKey, while each is taken
+	scanning sync.Mutex   // one reader of the rings at a time
+	lastHits atomic.Int64 // when a ring last had hits, in real time
+}
+
 // dispatch starts on a hit. It must not wait, since all rings wait for it.
-func (a *agent) dispatch(m *member, hit trap.Hit) {
-	if hit.Breakpoint == pluginTrap {
-		a.armPlugin(m, hit)
+func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
+	if hit.Breakpoint == members.PluginTrap {
+		a.arming.armPlugin(m, hit)
 		return
 	}
-	if isStep(hit.Breakpoint) {
-		a.dispatchStep(m, hit)
+	if members.IsStep(hit.Breakpoint) {
+		a.stepping.dispatchStep(m, hit)
 		return
 	}
 	id := int(hit.Breakpoint)
 	intent, known := a.orders.intent(id)
-	if id == ownTrap {
-		intent, known = ownTrapIntent, true
+	if id == members.OwnTrap {
+		intent, known = members.OwnTrapIntent, true
 	}
 	if !known {
-		m.traps.Release(hit)
+		m.Traps.Release(hit)
 		a.settle(m, hit)
 		return
 	}
-	a.outbox.expect(id)
+	a.outbox.Expect(id)
 	a.governor.Passed(id, m.PID)
-	p := &pass{parkedHit: a.parked.add(m, hit, a.page.Ring), intent: intent}
-	s, _ := m.site(id)
-	if p.plan = s.plan; p.plan != nil && !hit.Outcome.Parks() {
+	p := &pass{Thread: a.parked.Add(m, hit, a.page.Ring), intent: intent}
+	s, _ := m.Site(id)
+	if p.plan = s.Plan; p.plan != nil && !hit.Outcome.Parks() {
 		a.handle(p) // quick, and so these stay in order
 		return
 	}
 	go func() {
 		if p.plan == nil {
-			p.plan = a.planOf(m, intent)
+			p.plan = a.arming.planOf(m, intent)
 		}
 		a.handle(p)
 	}()
@@ -65,11 +82,11 @@ const (
 )
 
 // handle sees a pass through: its condition, its thread, its record.
-func (a *agent) handle(p *pass) {
-	if p.record = a.describe(p.parkedHit, p.intent, p.plan); p.plan != nil {
-		place := p.member.local.ToFile(p.PC)
+func (a *hitService) handle(p *pass) {
+	if p.record = a.describe(p.Thread, p.intent, p.plan); p.plan != nil {
+		place := p.Member.Local.ToFile(p.PC)
 		p.test, p.needs = p.plan.Tests[place], p.plan.Needs[place]
-		if sure := p.plan.Sure[place]; sure != nil && p.Outcome.Parks() && p.member.local.Holds(p.Hit, sure) {
+		if sure := p.plan.Sure[place]; sure != nil && p.Outcome.Parks() && p.Member.Local.Holds(p.Hit, sure) {
 			p.test = ""
 		}
 	}
@@ -77,9 +94,9 @@ func (a *agent) handle(p *pass) {
 	case p.plan == nil && p.intent.Condition != "": // so there is no telling whether the process has tested all of it
 		p.test = p.intent.Condition
 		a.skip(p, "its process had gone")
-	case p.test == "" && !p.intent.Mine && !a.judge(p.parkedHit, p.intent, &p.record):
+	case p.test == "" && !p.intent.Mine && !a.judging.judge(p.Thread, p.intent, &p.record):
 		a.dismiss(p)
-	case p.member.local == nil:
+	case p.Member.Local == nil:
 		a.skip(p, "its process had gone")
 	case p.test != "" && !a.suspensions.allows(int(p.Breakpoint), p.Outcome == trap.Held), p.Outcome == trap.RateLimited:
 		a.skip(p, tooMany)
@@ -100,27 +117,27 @@ func (a *agent) handle(p *pass) {
 }
 
 // accept takes a reader's verdict on a pass's condition, and reports whether it is a hit. Only then is it counted.
-func (a *agent) accept(p *pass, reading hostapi.Reading) bool {
+func (a *hitService) accept(p *pass, reading hostapi.Reading) bool {
 	tested := p.test != ""
 	p.test = ""
-	return a.heed(int(p.Breakpoint), reading) && (!tested || a.judge(p.parkedHit, p.intent, &p.record))
+	return a.heed(int(p.Breakpoint), reading) && (!tested || a.judging.judge(p.Thread, p.intent, &p.record))
 }
 
 // list logs a pass as a hit.
-func (a *agent) list(p *pass) {
-	a.outbox.add(p.record, func() { p.afterRelease(func() { a.settle(p.member, p.Hit) }) })
+func (a *hitService) list(p *pass) {
+	a.outbox.Add(p.record, func() { p.AfterRelease(func() { a.settle(p.Member, p.Hit) }) })
 }
 
 // dismiss ends a pass that is not a hit.
-func (a *agent) dismiss(p *pass) {
-	p.release()
-	a.outbox.cancel(int(p.Breakpoint))
-	a.settle(p.member, p.Hit)
+func (a *hitService) dismiss(p *pass) {
+	p.Release()
+	a.outbox.Cancel(int(p.Breakpoint))
+	a.settle(p.Member, p.Hit)
 }
 
 // skip lists a hit that was not read. A pass whose condition was not tested is not known to be one.
-func (a *agent) skip(p *pass, why string) {
-	if p.release(); !a.judgeOwn(p) {
+func (a *hitService) skip(p *pass, why string) {
+	if p.Release(); !a.judging.judgeOwn(p) {
 		a.dismiss(p)
 		return
 	}
@@ -129,11 +146,11 @@ func (a *agent) skip(p *pass, why string) {
 		a.list(p)
 		return
 	}
-	a.losses.add(int(p.Breakpoint))
+	a.losses.Add(int(p.Breakpoint))
 	if why == tooMany || p.Outcome == trap.Overloaded {
 		a.suspend(int(p.Breakpoint))
 	} else {
-		a.losses.fail(int(p.Breakpoint), why)
+		a.losses.Fail(int(p.Breakpoint), why)
 	}
 	a.dismiss(p)
 }
@@ -144,36 +161,14 @@ func (p *pass) isOwn(chain token.Chain) bool {
 	return !p.intent.Mine || chain.IsFor(token.TagOf(p.intent.Owner))
 }
 
-func (a *agent) describe(p *parkedHit, intent hostapi.Intent, plan *hostapi.Plan) hostapi.HitRecord {
-	m := p.member
-	fleet, _ := a.page.Now()
-	if p.Outcome != trap.Held {
-		fleet -= a.page.Real() - p.Real
-	}
-	hit := api.Hit{
-		ID:         hitID(m, p.Hit),
-		Breakpoint: int(p.Breakpoint),
-		Process:    m.Name, Group: m.Group, Host: a.uplink.hostName(),
-		File: intent.File, Line: intent.Line, Function: intent.Function,
-		Owner: intent.Owner,
-		Kind:  api.HitCapture,
-		Time:  time.Unix(0, fleet).UTC(),
-	}
-	if plan != nil {
-		hit.File, hit.Line, hit.Function = plan.File, plan.Line, plan.Function
-	}
-	if intent.Log != "" {
-		hit.Kind = api.HitLog
-	}
-	return hostapi.HitRecord{Hit: hit}
+func hitID(m *members.Member, hit trap.Hit) string {
+	return fmt.Sprintf("%012x-%d", m.Incarnation, hit.Seq)
 }
 
-func hitID(m *member, hit trap.Hit) string { return fmt.Sprintf("%012x-%d", m.Incarnation, hit.Seq) }
-
 // flushHits waits until the coordinator has every hit so far of some breakpoints.
-func (a *agent) flushHits(ctx context.Context, match func(breakpoint int) bool) {
+func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) bool) {
 	a.scanRings()
-	a.outbox.awaitExpected(ctx, match)
-	a.awaitJudged(ctx, match)
-	a.uplink.awaitReported(ctx, 0, a.outbox.newest())
+	a.outbox.AwaitExpected(ctx, match)
+	a.judging.awaitJudged(ctx, match)
+	a.uplink.AwaitReported(ctx, 0, a.outbox.Newest())
 }

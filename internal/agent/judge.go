@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/counts"
+	"lull.example/lull/internal/agent/outbox"
+	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/hitlog"
@@ -19,7 +21,10 @@ import (
 // verdictPatience is how long a stopping pass waits to be numbered, before it is captured instead.
 const verdictPatience = 3 * time.Second
 
-func (a *agent) countSpec(id int, intent hostapi.Intent) counts.Spec {
+// The countService decides which passes meet a hit count.
+type countService struct{ *host }
+
+func (a *countService) countSpec(id int, intent hostapi.Intent) counts.Spec {
 	key := fnv.New64a()
 	fmt.Fprintln(key, a.orders.get().Fleet, id, intent.Owner, intent.Expires.UnixMilli())
 	return counts.Spec{Breakpoint: id, Key: key.Sum64()>>11 | 1, HitCondition: cmp.Or(intent.HitCondition, ">= 1"), Times: intent.Times}
@@ -27,7 +32,7 @@ func (a *agent) countSpec(id int, intent hostapi.Intent) counts.Spec {
 
 // counterFor returns the counter in which a member counts a breakpoint's passes, or nil.
 // It cannot if some of the condition, or whose request it is, is tested afterwards.
-func (a *agent) counterFor(id int, intent hostapi.Intent, plan *hostapi.Plan) (*trap.Counter, error) {
+func (a *countService) counterFor(id int, intent hostapi.Intent, plan *hostapi.Plan) (*trap.Counter, error) {
 	if !intent.Counts() {
 		return nil, nil
 	}
@@ -42,7 +47,7 @@ func (a *agent) counterFor(id int, intent hostapi.Intent, plan *hostapi.Plan) (*
 }
 
 // followCounts makes the counts follow the orders.
-func (a *agent) followCounts() {
+func (a *countService) followCounts() {
 	var standing []counts.Spec
 	for id, intent := range a.orders.get().Intents.ByID {
 		if intent.Counts() {
@@ -50,7 +55,7 @@ func (a *agent) followCounts() {
 		}
 	}
 	a.counts.Follow(standing, func(id int) bool {
-		waiting, err := a.outbox.unjudged()
+		waiting, err := a.outbox.Unjudged()
 		return err != nil || slices.Contains(waiting, id)
 	})
 }
@@ -58,7 +63,7 @@ func (a *agent) followCounts() {
 // judge applies a hit count to a pass that has met its condition, and reports whether
 // to go on with it. If the record then AwaitsVerdict, it must not stop the fleet, and
 // the outbox keeps it apart until it is known to be a hit.
-func (a *agent) judge(p *parkedHit, intent hostapi.Intent, record *hostapi.HitRecord) bool {
+func (a *countService) judge(p *parked.Thread, intent hostapi.Intent, record *hostapi.HitRecord) bool {
 	if !intent.Counts() {
 		return true
 	}
@@ -69,7 +74,7 @@ func (a *agent) judge(p *parkedHit, intent hostapi.Intent, record *hostapi.HitRe
 		record.GiveUpVerdict()
 		return true
 	}
-	pass := p.member.traps.Count(p.Hit, count.Counter)
+	pass := p.Member.Traps.Count(p.Hit, count.Counter)
 	if p.Outcome == trap.Held {
 		ctx, cancel := context.WithTimeout(a.ctx, verdictPatience)
 		defer cancel()
@@ -81,18 +86,18 @@ func (a *agent) judge(p *parkedHit, intent hostapi.Intent, record *hostapi.HitRe
 
 // judgeOwn is judge for a pass of a breakpoint with --mine, which counts only once
 // its request is known not to be another's.
-func (a *agent) judgeOwn(p *pass) bool {
-	return !p.intent.Mine || p.test != "" || a.judge(p.parkedHit, p.intent, &p.record)
+func (a *countService) judgeOwn(p *pass) bool {
+	return !p.intent.Mine || p.test != "" || a.judge(p.Thread, p.intent, &p.record)
 }
 
 // decide gives a record its verdict if there is one, and reports whether it may be a hit.
-func (a *agent) decide(count *counts.Count, record *hostapi.HitRecord) bool {
+func (a *countService) decide(count *counts.Count, record *hostapi.HitRecord) bool {
 	switch verdict, number := count.Verdict(record.Waits.Pass); verdict {
 	case hitcount.Undecided:
 	case hitcount.Met:
 		record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number)}
 	case hitcount.Forgotten:
-		a.losses.add(record.Breakpoint)
+		a.losses.Add(record.Breakpoint)
 		return false
 	default:
 		return false
@@ -101,21 +106,21 @@ func (a *agent) decide(count *counts.Count, record *hostapi.HitRecord) bool {
 }
 
 // judgePasses moves the passes that wait on disk as their verdicts come, until the agent ends.
-func (a *agent) judgePasses() error {
+func (a *countService) judgePasses() error {
 	for a.ctx.Err() == nil {
-		stored, decided := a.outbox.passesChanged.Next(), a.counts.Changed.Next()
-		breakpoints, err := a.outbox.unjudged()
+		stored, decided := a.outbox.PassesChanged.Next(), a.counts.Changed.Next()
+		breakpoints, err := a.outbox.Unjudged()
 		moved := false
 		for _, id := range breakpoints {
-			n, failure := a.outbox.judgeOldest(id, a.judgeStored)
+			n, failure := a.outbox.JudgeOldest(id, a.judgeStored)
 			moved, err = moved || n > 0, cmp.Or(err, failure)
 		}
 		switch {
 		case err != nil:
-			notify.Sleep(a.ctx, diskPause)
+			notify.Sleep(a.ctx, outbox.DiskPause)
 		case moved:
 			a.governor.Busy()
-			a.outbox.passesChanged.Broadcast()
+			a.outbox.PassesChanged.Broadcast()
 		default:
 			select {
 			case <-stored:
@@ -127,7 +132,7 @@ func (a *agent) judgePasses() error {
 	return nil
 }
 
-func (a *agent) judgeStored(record *hostapi.HitRecord) bool {
+func (a *countService) judgeStored(record *hostapi.HitRecord) bool {
 	waits := &record.Waits
 	if intent, known := a.orders.intent(record.Breakpoint); known && a.countSpec(record.Breakpoint, intent).Key != waits.Key {
 		return false // its id has gone to another breakpoint
@@ -144,9 +149,9 @@ func (a *agent) judgeStored(record *hostapi.HitRecord) bool {
 }
 
 // awaitJudged waits until no pass of some breakpoints lacks its verdict, or the coordinator is away.
-func (a *agent) awaitJudged(ctx context.Context, match func(breakpoint int) bool) {
-	_ = a.outbox.passesChanged.Until(ctx, func() bool {
-		breakpoints, err := a.outbox.unjudged()
-		return err != nil || !slices.ContainsFunc(breakpoints, match) || peek(&a.uplink, &a.uplink.client) == nil
+func (a *countService) awaitJudged(ctx context.Context, match func(breakpoint int) bool) {
+	_ = a.outbox.PassesChanged.Until(ctx, func() bool {
+		breakpoints, err := a.outbox.Unjudged()
+		return err != nil || !slices.ContainsFunc(breakpoints, match) || !a.uplink.Connected()
 	})
 }

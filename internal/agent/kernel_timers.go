@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/tcptimer"
@@ -12,7 +13,7 @@ import (
 
 // hookWaits makes a new member's C library wait in fleet time. A member whose
 // library cannot be hooked still starts.
-func (a *agent) hookWaits(m *member, t *tracee.Tracee, stub clock.Stub) error {
+func (a *memberService) hookWaits(m *members.Member, t *tracee.Tracee, stub clock.Stub) error {
 	err := a.libc.Install(t, stub)
 	if err == nil || errors.Is(err, tracee.ErrExited) {
 		return err
@@ -25,10 +26,10 @@ func (a *agent) hookWaits(m *member, t *tracee.Tracee, stub clock.Stub) error {
 }
 
 // guardConnections keeps the kernel from timing out members' connections in a pause.
-func (a *agent) guardConnections() error {
-	guard := tcptimer.Guard{Clock: a.page, Path: a.dir.path("tcp-limits"), Log: slog.Default()}
+func (a *familyService) guardConnections() error {
+	guard := tcptimer.Guard{Clock: a.page, Path: a.dir.Path("tcp-limits"), Log: slog.Default()}
 	guard.Members = func() (ids []proc.ID) {
-		for _, m := range a.members.living() {
+		for _, m := range a.members.Living() {
 			ids = append(ids, m.ID)
 		}
 		for _, pid := range a.forks(a.livingPids()) {

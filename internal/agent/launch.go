@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
@@ -30,7 +31,7 @@ const (
 )
 
 // launchHooks is the agent's part in `lull run`.
-type launchHooks struct{ *agent }
+type launchHooks struct{ *memberService }
 
 func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
 	if p.Group == api.AnyGroup {
@@ -38,7 +39,7 @@ func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
 	}
 	patient, cancel := context.WithDeadline(ctx, a.started.Add(joinPatience))
 	defer cancel()
-	if err := a.uplink.awaitFirstWelcome(patient); err != nil && ctx.Err() == nil {
+	if err := a.uplink.AwaitFirstWelcome(patient); err != nil && ctx.Err() == nil {
 		slog.Warn("starting a service without word from the coordinator; it may lack breakpoints", "group", p.Group)
 	}
 	if host := a.clock.Load(); host != nil {
@@ -52,15 +53,15 @@ func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
 
 func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
 	incarnation := token.NewIncarnation()
-	m := &member{memberRecord: memberRecord{
-		Process: api.Process{Name: a.nameFor(p, incarnation), Group: p.Group, PID: p.ID.Pid, Incarnation: uint64(incarnation)},
+	m := &members.Member{Record: members.Record{
+		Process: api.Process{Name: a.families.nameFor(p, incarnation), Group: p.Group, PID: p.ID.Pid, Incarnation: uint64(incarnation)},
 		ID:      p.ID,
 		Began:   a.page.Real(),
 	}}
 	m.Executable, _ = os.Readlink(proc.Path(m.PID, "exe")) // only for show
-	m.starting.Store(true)
-	m.sandboxed.Store(new(t.Sandbox().Warning()))
-	_ = a.dir.create() // in case it has been removed; what needs it says so
+	m.Starting.Store(true)
+	m.Sandboxed.Store(new(t.Sandbox().Warning()))
+	_ = a.dir.Create() // in case it has been removed; what needs it says so
 	stub, err := a.page.Install(t)
 	if err != nil {
 		return err
@@ -73,27 +74,27 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	if err := a.hookWaits(m, t, stub); err != nil {
 		return err
 	}
-	m.guardLibraries(t)
+	m.GuardLibraries(t)
 	a.openReader(m)
 	if err := a.addMember(m); err != nil {
 		return err
 	}
-	m.listedIn = a.uplink.inventorySerial()
-	a.dir.save(m.memberRecord)
+	m.ListedIn = a.uplink.InventorySerial()
+	a.dir.Save(m.Record)
 	return nil
 }
 
 // prepareGo puts in what only a Go program has.
-func (a launchHooks) prepareGo(m *member, t *tracee.Tracee, stub clock.Stub) (err error) {
+func (a launchHooks) prepareGo(m *members.Member, t *tracee.Tracee, stub clock.Stub) (err error) {
 	if err := activateCallerContext(t, token.Incarnation(m.Incarnation)); errors.Is(err, token.ErrOtherVersion) {
 		m.Note = err.Error()
 	} else if err != nil && !errors.Is(err, token.ErrNotWoven) {
 		return err
 	}
-	if m.traps, err = trap.Install(t, a.dir.trapFile(m.Incarnation), stub); err != nil {
+	if m.Traps, err = trap.Install(t, a.dir.TrapFile(m.Incarnation), stub); err != nil {
 		m.Note, m.NotGo = err.Error(), errors.Is(err, trap.ErrNotGo)
 	} else {
-		_ = m.traps.Share(t, a.counts.Counters) // or else a breakpoint with a hit count says so
+		_ = m.Traps.Share(t, a.counts.Counters) // or else a breakpoint with a hit count says so
 	}
 	if err := cputicks.Install(t); err != nil && m.ID.Alive() {
 		slog.Warn("pauses will show in this process's mutex and block profiles", "process", m.Name, "error", err)
@@ -121,44 +122,28 @@ func activateCallerContext(t *tracee.Tracee, incarnation token.Incarnation) erro
 }
 
 func (a launchHooks) Release(ctx context.Context, p launch.Process) {
-	m := a.members.withID(p.ID)
+	m := a.members.WithID(p.ID)
 	if m == nil {
 		return
 	}
-	m.armStepEntry()
-	m.armOwnTrap()
-	a.watchPlugins(m)
-	serial, armed := m.listedIn, a.arm(m)
+	m.ArmStepEntry()
+	m.ArmOwnTrap()
+	a.arming.watchPlugins(m)
+	serial, armed := m.ListedIn, a.arming.arm(m)
 	if armed {
-		serial = a.uplink.inventoryChanged()
+		serial = a.uplink.InventoryChanged()
 	}
-	if m.traps != nil && (armed || m.mayCall() || !p.Inherited) {
+	if m.Traps != nil && (armed || m.MayCall() || !p.Inherited) {
 		// Otherwise a hit or a stack could name a process that the coordinator has never heard of.
 		patient, cancel := context.WithTimeout(ctx, reportPatience)
 		defer cancel()
-		a.uplink.awaitReported(patient, serial, 0)
+		a.uplink.AwaitReported(patient, serial, 0)
 	}
 	_ = a.awaitTurnToStart(ctx)
 }
 
-// mayCall reports whether a member can turn up as a caller in another's stack.
-func (m *member) mayCall() bool {
-	if m.local == nil {
-		return true
-	}
-	_, err := m.local.CallRecords(m.local)
-	return !errors.Is(err, token.ErrNotWoven)
-}
-
 func (a launchHooks) Started(p launch.Process) {
-	m := a.members.withID(p.ID)
-	if m == nil {
-		return
-	}
-	a.freezing.Lock()
-	defer a.freezing.Unlock()
-	m.starting.Store(false)
-	if a.frozen {
-		a.freezeProcesses(m.PID)
+	if m := a.members.WithID(p.ID); m != nil {
+		a.pausing.memberStarted(m)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
 )
@@ -23,7 +24,7 @@ var ordersTable = store.Table[hostapi.Orders]("orders")
 // make sense to an agent that comes back with an old or empty disk.
 type orderCopy struct {
 	db      *store.DB
-	dir     runDir
+	dir     members.RunDir
 	current atomic.Pointer[knownOrders]
 
 	applying sync.Mutex
@@ -35,9 +36,9 @@ type knownOrders struct {
 	Cleared map[int]hostapi.Intent `json:"cleared,omitempty"` // for hits that are read late
 }
 
-func openOrderCopy(db *store.DB, dir runDir) (*orderCopy, error) {
+func openOrderCopy(db *store.DB, dir members.RunDir) (*orderCopy, error) {
 	var known knownOrders
-	err := readJSON(dir.ordersFile(), &known)
+	err := members.ReadJSON(dir.OrdersFile(), &known)
 	if err != nil {
 		if known = (knownOrders{}); !errors.Is(err, fs.ErrNotExist) {
 			slog.Warn("ignoring a damaged copy of the breakpoints", "error", err)
@@ -58,9 +59,9 @@ func (o *orderCopy) set(orders hostapi.Orders) {
 		maps.DeleteFunc(next.Cleared, func(id int, _ hostapi.Intent) bool { return id <= orders.Intents.LastID-keptIntents })
 		maps.Copy(next.Cleared, old.Intents.Without(orders.Intents.IDs()...).ByID)
 	}
-	if err := writeJSON(o.dir.ordersFile(), next); err != nil {
+	if err := members.WriteJSON(o.dir.OrdersFile(), next); err != nil {
 		slog.Warn("cannot keep a copy of the breakpoints beside the services", "error", err)
-		_ = os.Remove(o.dir.ordersFile()) // an old copy would win over the disk's
+		_ = os.Remove(o.dir.OrdersFile()) // an old copy would win over the disk's
 	}
 	_ = ordersTable.Save(o.db, "orders", orders) // the disk reports its own trouble, and the coordinator has them
 	o.current.Store(&next)

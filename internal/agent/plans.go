@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/hostapi"
@@ -28,13 +30,13 @@ const (
 
 // makePlans asks the fleet's readers. If they cannot be asked, it runs one here, so that
 // a new member is armed whatever has become of the coordinator.
-func (a *agent) makePlans(m *member, goals []hostapi.Goal) ([]hostapi.Plan, error) {
+func (a *armService) makePlans(m *members.Member, goals []hostapi.Goal) ([]hostapi.Plan, error) {
 	joining, cancel := context.WithTimeout(a.ctx, sessionPatience)
 	defer cancel()
-	_ = a.uplink.await(joining, func() bool { return a.uplink.client != nil })
+	_ = a.uplink.AwaitSession(joining)
 	var plans []hostapi.Plan
 	for i, goal := range goals {
-		plan, err := a.askForPlan(hostapi.PlanRequest{Process: m.describe(), Goal: goal})
+		plan, err := a.askForPlan(hostapi.PlanRequest{Process: m.Describe(), Goal: goal})
 		if err != nil {
 			rest, err := a.planAlone(m, goals[i:])
 			return append(plans, rest...), err
@@ -44,10 +46,10 @@ func (a *agent) makePlans(m *member, goals []hostapi.Goal) ([]hostapi.Plan, erro
 	return plans, nil
 }
 
-func (a *agent) askForPlan(request hostapi.PlanRequest) (hostapi.Plan, error) {
+func (a *armService) askForPlan(request hostapi.PlanRequest) (hostapi.Plan, error) {
 	for began := time.Now(); time.Since(began) < planPatience; {
 		ctx, cancel := context.WithTimeout(a.ctx, hostapi.PlanPoll+reportPatience)
-		plan, err := call(ctx, &a.uplink, hostapi.GetPlan, request)
+		plan, err := uplink.Call(ctx, &a.uplink, hostapi.GetPlan, request)
 		if cancel(); err != nil {
 			return hostapi.Plan{}, err
 		}
@@ -58,8 +60,8 @@ func (a *agent) askForPlan(request hostapi.PlanRequest) (hostapi.Plan, error) {
 	return hostapi.Plan{}, context.DeadlineExceeded
 }
 
-func (a *agent) planAlone(m *member, goals []hostapi.Goal) (plans []hostapi.Plan, err error) {
-	binary, err := m.local.OpenBinary()
+func (a *armService) planAlone(m *members.Member, goals []hostapi.Goal) (plans []hostapi.Plan, err error) {
+	binary, err := m.Local.OpenBinary()
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +71,7 @@ func (a *agent) planAlone(m *member, goals []hostapi.Goal) (plans []hostapi.Plan
 		return nil, err
 	}
 	defer a.brake()()
-	a.keepBuild(m.local) // its hits may outlive it, and nobody else has it yet
+	a.keepBuild(m.Local) // its hits may outlive it, and nobody else has it yet
 	ctx, cancel := context.WithTimeout(a.ctx, planPatience)
 	defer cancel()
 	child := exec.CommandContext(ctx, "/proc/self/exe", hostapi.PlanCommand)
@@ -87,32 +89,32 @@ func (a *agent) planAlone(m *member, goals []hostapi.Goal) (plans []hostapi.Plan
 
 // getBuild sends a binary to the coordinator. The host that is chosen for that keeps a copy,
 // in case the coordinator loses its own.
-func (a *agent) getBuild(_ context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
-	for _, m := range a.members.living() {
-		if m.describe().Build != string(request.Build) {
+func (a *armService) getBuild(_ context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
+	for _, m := range a.members.Living() {
+		if m.Describe().Build != string(request.Build) {
 			continue
 		}
-		file, err := m.local.OpenBinary()
+		file, err := m.Local.OpenBinary()
 		if err != nil {
 			continue
 		}
 		part, err := builds.Part(file, request.Offset)
-		if m.local.Exited() { // so the file may have been written to
+		if m.Local.Exited() { // so the file may have been written to
 			continue
 		}
 		if request.Offset+hostapi.BuildPartBytes >= part.Size {
-			go a.keepBuild(m.local)
+			go a.keepBuild(m.Local)
 		}
 		return part, err
 	}
 	file, err := a.builds.Get(request.Build)
 	if err != nil {
-		return hostapi.BuildPart{}, rpc.Errorf(rpc.NotFound, "host %s no longer has it", a.uplink.hostName())
+		return hostapi.BuildPart{}, rpc.Errorf(rpc.NotFound, "host %s no longer has it", a.uplink.HostName())
 	}
 	return builds.Part(file, request.Offset)
 }
 
-func (a *agent) keepBuild(p *target.Local) {
+func (a *armService) keepBuild(p *target.Local) {
 	id := p.Identity().Build
 	if file, err := a.builds.Get(id); err == nil {
 		file.Close()
@@ -133,17 +135,39 @@ func (a *agent) keepBuild(p *target.Local) {
 		slog.Info("cannot keep a copy of a build", "error", err)
 	}
 	a.builds.Prune(keptBuildBytes, func(id target.BuildID) bool {
-		return a.members.find(func(m *member) bool { return m.describe().Build == string(id) }) != nil
+		return a.members.Find(func(m *members.Member) bool { return m.Describe().Build == string(id) }) != nil
 	})
 	a.listBuilds()
 }
 
 // listBuilds has the next inventory say which builds are kept here.
-func (a *agent) listBuilds() {
+func (a *armService) listBuilds() {
 	var ids []target.BuildID
 	for _, kept := range a.builds.List() {
 		ids = append(ids, kept.ID)
 	}
 	a.keptBuilds.Store(&ids)
-	a.uplink.inventoryChanged()
+	a.uplink.InventoryChanged()
+}
+
+// prepareImages readies members for the first hit, since any of them may turn up in its stack.
+// Until its build has roots, a member is copied without types.
+func (a *armService) prepareImages(members ...*members.Member) (await func()) {
+	ctx, cancel := context.WithTimeout(a.ctx, rootsPatience)
+	go func() {
+		defer cancel()
+		a.preparing.Lock()
+		defer a.preparing.Unlock()
+		for _, m := range members {
+			if m.Local == nil {
+				continue
+			}
+			if p, err := m.Copier(); err == nil && !p.HasRoots() {
+				if roots, err := uplink.Call(a.ctx, &a.uplink, hostapi.GetRoots, m.Process); err == nil {
+					p.SetRoots(roots)
+				}
+			}
+		}
+	}()
+	return func() { <-ctx.Done() }
 }

@@ -9,12 +9,12 @@ import (
 )
 
 // answerProbes answers a new service's probes, or says why it cannot.
-func (a *agent) answerProbes(service proc.ID, probes []string) error {
+func (a *memberService) answerProbes(service proc.ID, probes []string) error {
 	return a.forEachProbe(service, probes, func(ctx context.Context, spec probe.Spec) error { return probe.Serve(ctx, spec, a.isPaused) })
 }
 
 // forEachProbe calls serve with a context that lasts as long as the service, unless one call fails.
-func (a *agent) forEachProbe(service proc.ID, probes []string, serve func(context.Context, probe.Spec) error) error {
+func (a *memberService) forEachProbe(service proc.ID, probes []string, serve func(context.Context, probe.Spec) error) error {
 	if len(probes) == 0 {
 		return nil
 	}
@@ -37,8 +37,8 @@ func (a *agent) forEachProbe(service proc.ID, probes []string, serve func(contex
 }
 
 // adoptProbes takes over the last agent's probes, which each service remembers.
-func (a *agent) adoptProbes() {
-	for _, m := range a.members.living() {
+func (a *memberService) adoptProbes() {
+	for _, m := range a.members.Living() {
 		f, err := a.launcher.Gate.FamilyOf(m.PID)
 		if err != nil || f.Root != m.ID {
 			continue
@@ -52,9 +52,4 @@ func (a *agent) adoptProbes() {
 			warn(err)
 		}
 	}
-}
-
-func (a *agent) isPaused() bool {
-	_, held := a.page.Now()
-	return held || a.page.Curve().RateAt(a.page.Real()) == 0
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"lull.example/lull/internal/agent/outbox"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitlog"
@@ -16,8 +18,8 @@ const minReportInterval = 2 * time.Millisecond
 // A reporter tells the coordinator of each change on the host, for one session.
 type reporter struct {
 	client    *rpc.Client
-	uplink    *uplink
-	outbox    *outbox
+	uplink    *uplink.Link
+	outbox    *outbox.Outbox
 	fleet     string
 	inventory func() hostapi.Inventory
 
@@ -30,12 +32,12 @@ type reporter struct {
 
 // run returns when a call fails.
 func (r *reporter) run(ctx context.Context) error {
-	r.uplink.inventoryChanged() // it may have changed since the join, and one report must follow that
-	look := time.NewTicker(diskPause)
+	r.uplink.InventoryChanged() // it may have changed since the join, and one report must follow that
+	look := time.NewTicker(outbox.DiskPause)
 	defer look.Stop()
 	for {
-		uplinkChanged, outboxChanged := r.uplink.changed.Next(), r.outbox.changed.Next()
-		if r.uplink.inventorySerial() > r.serial || r.hasHits() || r.outbox.db.Problem() != r.problem {
+		uplinkChanged, outboxChanged := r.uplink.Next(), r.outbox.Changed.Next()
+		if r.uplink.InventorySerial() > r.serial || r.hasHits() || r.outbox.Problem() != r.problem {
 			began := time.Now()
 			if err := r.report(ctx); err != nil {
 				return err
@@ -53,18 +55,18 @@ func (r *reporter) run(ctx context.Context) error {
 	}
 }
 
-func (r *reporter) hasHits() bool { return r.outbox.newest() > r.agreed && time.Now().After(r.stalled) }
+func (r *reporter) hasHits() bool { return r.outbox.Newest() > r.agreed && time.Now().After(r.stalled) }
 
 func (r *reporter) report(ctx context.Context) (err error) {
-	r.problem = r.outbox.db.Problem()
-	request, version := hostapi.ReportRequest{Disk: r.problem}, r.outbox.newest()
+	r.problem = r.outbox.Problem()
+	request, version := hostapi.ReportRequest{Disk: r.problem}, r.outbox.Newest()
 	if r.hasHits() {
-		if request.Hits, err = r.outbox.offer(r.fleet, r.heard); err != nil {
+		if request.Hits, err = r.outbox.Offer(r.fleet, r.heard); err != nil {
 			return err
 		}
 		request.NoHits = request.Hits == nil
 	}
-	if r.uplink.inventorySerial() > r.serial {
+	if r.uplink.InventorySerial() > r.serial {
 		request.Inventory = new(r.inventory())
 		r.serial = request.Inventory.Serial
 	}
@@ -73,14 +75,14 @@ func (r *reporter) report(ctx context.Context) (err error) {
 		return err
 	}
 	delivered := request.NoHits || reply != nil && reply.Have.Covers(request.Hits.Have)
-	r.uplink.edit(func() {
-		if r.uplink.reportedSerial = r.serial; delivered {
-			r.uplink.reportedHits = version
-		}
-	})
+	if delivered {
+		r.uplink.Reported(r.serial, version)
+	} else {
+		r.uplink.Reported(r.serial, 0)
+	}
 	switch {
-	case request.Hits != nil && (reply == nil || r.outbox.take(reply) != nil):
-		r.stalled = time.Now().Add(diskPause)
+	case request.Hits != nil && (reply == nil || r.outbox.Take(reply) != nil):
+		r.stalled = time.Now().Add(outbox.DiskPause)
 	case delivered && (reply == nil || len(reply.Parts) == 0):
 		r.agreed = version
 	}
@@ -91,7 +93,7 @@ func (r *reporter) report(ctx context.Context) (err error) {
 }
 
 // keepElsewhere has the coordinator store hits that this host's disk cannot.
-func (a *agent) keepElsewhere(records []hostapi.HitRecord) error {
-	_, err := call(a.ctx, &a.uplink, hostapi.Keep, hostapi.KeepRequest{Hits: records})
+func (a *sessionService) keepElsewhere(records []hostapi.HitRecord) error {
+	_, err := uplink.Call(a.ctx, &a.uplink, hostapi.Keep, hostapi.KeepRequest{Hits: records})
 	return err
 }

@@ -9,6 +9,9 @@ import (
 	"log/slog"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/parked"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
@@ -20,31 +23,16 @@ import (
 // since it began or last made progress. Most lines need no more.
 const alonePatience = 2 * time.Millisecond
 
-// armStepEntry lets a marked call stop in a member. No other call passes that
-// trap, so it stays for good, and a step need not arm every process that could
-// get its call. It also clears the steps of an earlier agent.
-func (m *member) armStepEntry() {
-	if m.traps == nil {
-		return
-	}
-	var err error
-	for _, id := range m.traps.Armed() {
-		if id > entryTrap {
-			err = errors.Join(err, m.traps.Disarm(id))
-		}
-	}
-	if pc := m.traps.StepEntry(); pc != 0 {
-		err = errors.Join(err, m.traps.Arm(trap.Breakpoint{ID: entryTrap, Places: []trap.Place{{PC: pc}}, Transient: true}))
-	}
-	if err != nil && !errors.Is(err, trap.ErrExited) && !m.traps.Outdated() {
-		slog.Warn("steps will not enter this process", "process", m.Name, "error", err)
-	}
+// The stepService runs the legs of steps, as a reader plans them.
+type stepService struct {
+	*host
+	pausing *pauseService
 }
 
-func (a *agent) beginStep(ctx context.Context, request hostapi.BeginStepRequest) (hostapi.StepBegun, error) {
+func (a *stepService) beginStep(ctx context.Context, request hostapi.BeginStepRequest) (hostapi.StepBegun, error) {
 	a.steps.end(request.Step - 1)
-	return reading(a, request.At.Incarnation, func(m *member) (begun hostapi.StepBegun, err error) {
-		from := a.parked.find(m, request.At.Hit)
+	return reading(a.host, request.At.Incarnation, func(m *members.Member) (begun hostapi.StepBegun, err error) {
+		from := a.parked.Find(m, request.At.Hit)
 		if from == nil {
 			return begun, rpc.Errorf(rpc.Conflict, "the hit's thread has gone on")
 		}
@@ -57,16 +45,16 @@ func (a *agent) beginStep(ctx context.Context, request hostapi.BeginStepRequest)
 		if err != nil {
 			return begun, err
 		}
-		m.traps.Resume(from.Hit) // other users' hits may share the thread
-		from.release()
+		m.Traps.Resume(from.Hit) // other users' hits may share the thread
+		from.Release()
 		return hostapi.StepBegun{NeedsFleet: !a.runAlone(ctx, l)}, nil
 	})
 }
 
 // runAlone thaws a leg's process for a moment, and reports whether the leg ended.
-func (a *agent) runAlone(ctx context.Context, l *leg) (ended bool) {
-	a.letRunAlone(l.member)
-	defer a.refreeze(l.member)
+func (a *stepService) runAlone(ctx context.Context, l *leg) (ended bool) {
+	a.pausing.letRunAlone(l.member)
+	defer a.pausing.refreeze(l.member)
 	for {
 		select {
 		case <-l.progressed:
@@ -83,20 +71,20 @@ func (a *agent) runAlone(ctx context.Context, l *leg) (ended bool) {
 }
 
 // planLeg asks a reader about a member, which the caller holds still.
-func (a *agent) planLeg(m *member, request hostapi.LegRequest) (hostapi.LegPlan, error) {
+func (a *stepService) planLeg(m *members.Member, request hostapi.LegRequest) (hostapi.LegPlan, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, readerPatience)
 	defer cancel()
 	request.Incarnation = m.Incarnation
-	plan, err := call(ctx, &a.uplink, hostapi.PlanLeg, request)
+	plan, err := uplink.Call(ctx, &a.uplink, hostapi.PlanLeg, request)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("the reader did not answer in %v", readerPatience)
 	}
 	return plan, err
 }
 
-func (a *agent) awaitReturn(_ context.Context, request hostapi.ReturnRequest) (hostapi.ReturnPlan, error) {
-	return reading(a, uint64(request.Link.Incarnation), func(m *member) (hostapi.ReturnPlan, error) {
-		defer a.holdStill(m)()
+func (a *stepService) awaitReturn(_ context.Context, request hostapi.ReturnRequest) (hostapi.ReturnPlan, error) {
+	return reading(a.host, uint64(request.Link.Incarnation), func(m *members.Member) (hostapi.ReturnPlan, error) {
+		defer a.pausing.holdStill(m)()
 		move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.ToCaller, Start: hostapi.Start{Link: request.Link}}
 		plan, err := a.planLeg(m, move)
 		if plan.Progress == hostapi.NoOwnCaller {
@@ -109,18 +97,18 @@ func (a *agent) awaitReturn(_ context.Context, request hostapi.ReturnRequest) (h
 	})
 }
 
-func (a *agent) runForStep(_ context.Context, id hostapi.StepID) (api.None, error) {
+func (a *stepService) runForStep(_ context.Context, id hostapi.StepID) (api.None, error) {
 	a.steps.runFor(id.Step)
 	return api.None{}, nil
 }
 
-func (a *agent) endStep(_ context.Context, id hostapi.StepID) (api.None, error) {
+func (a *stepService) endStep(_ context.Context, id hostapi.StepID) (api.None, error) {
 	a.steps.end(id.Step)
 	return api.None{}, nil
 }
 
 // startLeg arms a plan. If the leg is vital, the step fails with its process.
-func (a *agent) startLeg(step uint64, m *member, name string, plan hostapi.LegPlan, vital bool) (*leg, error) {
+func (a *stepService) startLeg(step uint64, m *members.Member, name string, plan hostapi.LegPlan, vital bool) (*leg, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, hostapi.StepLimit)
 	l := &leg{step: step, member: m, name: name, mark: plan.Mark, ended: ctx.Done(), cancel: cancel, progressed: make(chan struct{}, 1)}
 	err := l.setMark(true)
@@ -136,30 +124,30 @@ func (a *agent) startLeg(step uint64, m *member, name string, plan hostapi.LegPl
 	return l, err
 }
 
-func (a *agent) reportStep(report hostapi.StepReport) hostapi.StepRuling {
+func (a *stepService) reportStep(report hostapi.StepReport) hostapi.StepRuling {
 	ctx, cancel := context.WithTimeout(a.ctx, announcePatience)
 	defer cancel()
-	ruling, _ := insist(ctx, &a.uplink, hostapi.ReportStep, report) // with no answer, the step is over
+	ruling, _ := uplink.Insist(ctx, &a.uplink, hostapi.ReportStep, report) // with no answer, the step is over
 	return ruling
 }
 
-func (a *agent) failStep(l *leg, why string) {
+func (a *stepService) failStep(l *leg, why string) {
 	l.finished.Store(true)
 	a.steps.remove(l)
 	a.reportStep(hostapi.StepReport{StepID: hostapi.StepID{Step: l.step}, Failed: why})
 }
 
 // dispatchStep starts on a hit of a step's trap. It must not wait.
-func (a *agent) dispatchStep(m *member, hit trap.Hit) {
-	p := a.parked.add(m, hit, a.page.Ring)
-	p.afterRelease(func() { a.settle(m, hit) })
+func (a *stepService) dispatchStep(m *members.Member, hit trap.Hit) {
+	p := a.parked.Add(m, hit, a.page.Ring)
+	p.AfterRelease(func() { a.settle(m, hit) })
 	switch l := a.steps.find(hit.Breakpoint); {
 	case l != nil && l.member == m:
 		l.busy.Store(true)
 		go a.advance(l, p)
-	case m.local == nil || !m.traps.IsParked(hit):
-		p.release()
-	case hit.Breakpoint == entryTrap:
+	case m.Local == nil || !m.Traps.IsParked(hit):
+		p.Release()
+	case hit.Breakpoint == members.EntryTrap:
 		go a.enter(p)
 	default: // the last agent may have left it on show
 		go a.arrive(0, p, hostapi.LegPlan{}) // the coordinator knows where it is, if it still shows it
@@ -167,25 +155,25 @@ func (a *agent) dispatchStep(m *member, hit trap.Hit) {
 }
 
 // enter follows a marked call to its handler, if a step made it.
-func (a *agent) enter(p *parkedHit) {
-	defer p.release()
+func (a *stepService) enter(p *parked.Thread) {
+	defer p.Release()
 	move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.ToHandler, Start: hostapi.Start{Hit: p.Seq}}
-	release := a.holdStill(p.member)
-	plan, err := a.planLeg(p.member, move)
+	release := a.pausing.holdStill(p.Member)
+	plan, err := a.planLeg(p.Member, move)
 	release()
 	if err == nil {
 		if ruling := a.reportStep(hostapi.StepReport{Entered: plan.Link}); ruling.Step != 0 {
-			_, err = a.startLeg(ruling.Step, p.member, move.Leg, plan, false)
+			_, err = a.startLeg(ruling.Step, p.Member, move.Leg, plan, false)
 		}
 	}
 	if err != nil { // the caller's own traps will end the step
-		slog.Warn("cannot step into a call", "process", p.member.Name, "error", err)
+		slog.Warn("cannot step into a call", "process", p.Member.Name, "error", err)
 	}
 }
 
 // advance takes a leg past a hit of its traps.
-func (a *agent) advance(l *leg, p *parkedHit) {
-	release := a.holdStill(l.member)
+func (a *stepService) advance(l *leg, p *parked.Thread) {
+	release := a.pausing.holdStill(l.member)
 	plan, err := a.planLeg(l.member, hostapi.LegRequest{Leg: l.name, Move: hostapi.Advance, Start: hostapi.Start{Hit: p.Seq}})
 	if err == nil && plan.Progress == hostapi.Going {
 		err = l.arm(plan.Places)
@@ -199,13 +187,13 @@ func (a *agent) advance(l *leg, p *parkedHit) {
 	case plan.Progress == hostapi.Leaving && a.reportStep(hostapi.StepReport{StepID: id, Leaving: plan.Link}).Step != 0:
 		a.steps.remove(l)
 	default:
-		if p.setStopping(true, 0); !a.stopFleet() {
+		if p.SetStopping(true, 0); !a.stopFleet() {
 			a.failStep(l, "the fleet could not be stopped; see `lull status`")
 			break
 		}
 		l.finished.Store(true)
 		a.steps.remove(l)
-		a.refreeze(l.member)
+		a.pausing.refreeze(l.member)
 		release()
 		a.arrive(l.step, p, plan)
 		return
@@ -216,19 +204,19 @@ func (a *agent) advance(l *leg, p *parkedHit) {
 	case l.progressed <- struct{}{}:
 	default:
 	}
-	p.release()
+	p.Release()
 }
 
 // arrive offers a parked thread as the end of a step.
-func (a *agent) arrive(step uint64, p *parkedHit, plan hostapi.LegPlan) {
+func (a *stepService) arrive(step uint64, p *parked.Thread, plan hostapi.LegPlan) {
 	record := a.describe(p, hostapi.Intent{}, nil)
 	record.Kind, record.Note = api.HitStep, plan.Note
 	record.File, record.Line, record.Function, record.Goroutine = plan.At.File, plan.At.Line, plan.At.Function, plan.At.Place.Goroutine
 	report := hostapi.StepReport{StepID: hostapi.StepID{Step: step}}
-	report.Arrived = &hostapi.Announcement{Hit: record, At: hostapi.Start{Incarnation: p.member.Incarnation, Hit: p.Seq}}
+	report.Arrived = &hostapi.Announcement{Hit: record, At: hostapi.Start{Incarnation: p.Member.Incarnation, Hit: p.Seq}}
 	if pause := a.reportStep(report).Pause; pause != 0 {
 		a.keepForPause(p, pause)
 	} else {
-		p.release()
+		p.Release()
 	}
 }

@@ -8,13 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/token"
 )
-
-// entryTrap is where marked calls come in. Legs have the trap IDs above it.
-const entryTrap = 1 << 31
 
 var errLegOver = errors.New("the step is over")
 
@@ -22,7 +20,7 @@ var errLegOver = errors.New("the step is over")
 type leg struct {
 	step   uint64
 	trapID uint32
-	member *member
+	member *members.Member
 
 	ended      <-chan struct{}
 	cancel     func()
@@ -43,21 +41,21 @@ func (l *leg) arm(places []trap.Place) error {
 	if l.over {
 		return errLegOver
 	}
-	return l.member.traps.Arm(trap.Breakpoint{ID: l.trapID, Places: places, Transient: true})
+	return l.member.Traps.Arm(trap.Breakpoint{ID: l.trapID, Places: places, Transient: true})
 }
 
 // setMark makes the next call of the leg's goroutine stop in the callee, or takes that back.
 func (l *leg) setMark(on bool) error {
-	records, err := l.member.local.CallRecords(l.member.local)
+	records, err := l.member.Local.CallRecords(l.member.Local)
 	switch {
 	case l.mark.Addr == 0:
 		return nil
 	case err != nil:
 		return err
 	case on:
-		return records.MarkStep(l.member.local, l.mark)
+		return records.MarkStep(l.member.Local, l.mark)
 	}
-	return records.UnmarkStep(l.member.local, l.mark)
+	return records.UnmarkStep(l.member.Local, l.mark)
 }
 
 func (l *leg) isOver() bool {
@@ -72,7 +70,7 @@ func (l *leg) close() {
 	if !l.over {
 		l.over = true
 		_ = l.setMark(false)                // it fails only if the goroutine is gone
-		_ = l.member.traps.Disarm(l.trapID) // a trap that stays has its hits let go
+		_ = l.member.Traps.Disarm(l.trapID) // a trap that stays has its hits let go
 		l.cancel()
 	}
 }
@@ -95,7 +93,7 @@ func (t *stepTable) add(l *leg) {
 		t.made = uint32(time.Now().UnixMilli()) // unlike the IDs in an earlier agent's hits
 	}
 	t.made++
-	l.trapID = entryTrap + 1 + t.made%(1<<30)
+	l.trapID = members.EntryTrap + 1 + t.made%(1<<30)
 	if l.step <= t.lastOver {
 		l.close()
 		return

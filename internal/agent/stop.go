@@ -5,9 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/freeze"
@@ -16,11 +19,31 @@ import (
 // freezeTimeout is how long a stop waits for a thread that is stuck in the kernel.
 const freezeTimeout = 2 * time.Second
 
+// The pauseService freezes and thaws the members.
+type pauseService struct {
+	*host
+	families *familyService
+
+	froze notify.Signal // some members have been frozen
+	holds atomic.Int32  // see holdStill
+
+	freezing sync.Mutex // orders freezes and thaws, and guards the rest
+	frozen   bool
+	stills   map[*members.Member]int  // see holdStill
+	alone    map[*members.Member]bool // those that run in a pause, for a step
+}
+
 // startClock joins the clock protocol.
-func (a *agent) startClock(enrolled enrolment) error {
-	// Holding these keeps a new member and the first callback waiting until the clock is in place.
-	a.members.mu.Lock()
-	defer a.members.mu.Unlock()
+func (a *pauseService) startClock(enrolled enrolment) (err error) {
+	a.members.Edit(func(list []*members.Member) []*members.Member { // so that a new member waits until the clock is in place
+		err = a.startPacer(enrolled)
+		return list
+	})
+	return err
+}
+
+func (a *pauseService) startPacer(enrolled enrolment) error {
+	// Holding this keeps the first callback waiting too.
 	a.freezing.Lock()
 	defer a.freezing.Unlock()
 	host, err := pacer.StartHost(pacer.HostConfig{
@@ -29,8 +52,8 @@ func (a *agent) startClock(enrolled enrolment) error {
 		ID:          hostapi.ClockID(enrolled.ID),
 		Page:        a.page,
 		Coordinator: enrolled.Reached,
-		Busy:        len(a.members.all()) > 0,
-		Severed:     slices.ContainsFunc(a.members.all(), isSevered),
+		Busy:        len(a.members.All()) > 0,
+		Severed:     slices.ContainsFunc(a.members.All(), members.IsSevered),
 		Freeze:      a.freeze,
 		Thaw:        a.thaw,
 		Log:         slog.Default(),
@@ -43,31 +66,25 @@ func (a *agent) startClock(enrolled enrolment) error {
 	return nil
 }
 
-// stopFleet begins a pause, or joins one. It reports false if stops are off.
-func (a *agent) stopFleet() bool {
-	host := a.clock.Load()
-	return host != nil && host.Stop()
-}
-
 // freeze completes a stop. The host's clock is already held.
-func (a *agent) freeze() {
+func (a *pauseService) freeze() {
 	a.freezing.Lock()
 	defer a.freezing.Unlock()
 	a.frozen = true
 	a.steps.stopped()
 	var pids []int
-	for _, m := range a.members.living() {
-		if !m.starting.Load() {
+	for _, m := range a.members.Living() {
+		if !m.Starting.Load() {
 			pids = append(pids, m.PID)
 		}
 	}
-	if members, forks := a.freezeProcesses(pids...), a.freezeForks(); members && forks {
+	if listed, forks := a.freezeProcesses(pids...), a.families.freezeForks(); listed && forks {
 		a.page.Pin()
 	}
 }
 
 // freezeProcesses reports whether all stopped. The coordinator hears of the others before it hears of the stop.
-func (a *agent) freezeProcesses(pids ...int) bool {
+func (a *pauseService) freezeProcesses(pids ...int) bool {
 	ctx, cancel := context.WithTimeout(a.ctx, freezeTimeout)
 	defer cancel()
 	defer a.froze.Broadcast()
@@ -79,63 +96,62 @@ func (a *agent) freezeProcesses(pids ...int) bool {
 	known := a.livingPids()
 	for pid := range causes {
 		if !known[pid] {
-			a.listFork(pid, forkNote)
+			a.families.listFork(pid, forkNote)
 		}
 	}
 	changed := false
-	for _, m := range a.members.living() {
+	for _, m := range a.members.Living() {
 		if cause := causes[m.PID]; cause != nil {
-			m.unstopped.Store(new("the pause did not stop it: " + cause.Error()))
+			m.Unstopped.Store(new("the pause did not stop it: " + cause.Error()))
 			changed = true
-		} else if m.unstopped.Load() != nil && slices.Contains(pids, m.PID) {
-			m.unstopped.Store(nil)
+		} else if m.Unstopped.Load() != nil && slices.Contains(pids, m.PID) {
+			m.Unstopped.Store(nil)
 			changed = true
 		}
 	}
 	if changed {
 		patient, cancel := context.WithTimeout(a.ctx, reportPatience)
 		defer cancel()
-		a.uplink.awaitReported(patient, a.uplink.inventoryChanged(), 0)
+		a.uplink.AwaitReported(patient, a.uplink.InventoryChanged(), 0)
 	}
 	return len(causes) == 0
 }
 
-// describe returns a member as the status shows it.
-func (m *member) describe() api.Process {
-	p := m.Process
-	if m.local != nil { // its plugins change it
-		p.Build = string(m.local.Identity().Build)
-	}
-	if problem := m.pluginProblem.Load(); problem != nil {
-		p.Warning = *problem
-	}
-	if warning := m.sandboxed.Load(); warning != nil {
-		p.Warning = *warning
-	}
-	if why := m.unstopped.Load(); why != nil {
-		p.Unstopped, p.Warning = true, *why
-	}
-	return p
-}
-
 // thaw lets the processes go at the end of a pause, while the clock is still
 // held. A hit that has yet to be shown becomes the next pause instead.
-func (a *agent) thaw() {
+func (a *pauseService) thaw() {
 	a.freezing.Lock()
 	defer a.freezing.Unlock()
-	if unshown := a.parked.dismiss(a.clock.Load().Over()); unshown {
+	if unshown := a.parked.Dismiss(a.clock.Load().Over()); unshown {
 		if a.stopFleet() {
 			return
 		}
-		a.parked.dismissAll()
+		a.parked.DismissAll()
 	}
 	a.frozen = false
 	a.page.Unpin()
 	var heldStill []int
-	for _, m := range a.members.all() {
-		if m.stills > 0 {
-			heldStill = append(heldStill, m.PID)
-		}
+	for m := range a.stills {
+		heldStill = append(heldStill, m.PID)
 	}
 	a.freezer.ThawAll(heldStill...)
+}
+
+func (a *pauseService) isFrozen() bool {
+	a.freezing.Lock()
+	defer a.freezing.Unlock()
+	return a.frozen
+}
+
+// holdsStill reports whether a reading has a claim on the host's clock.
+func (a *pauseService) holdsStill() bool { return a.holds.Load() > 0 }
+
+// memberStarted takes in a member that has left its exec stop, which may be in a pause.
+func (a *pauseService) memberStarted(m *members.Member) {
+	a.freezing.Lock()
+	defer a.freezing.Unlock()
+	m.Starting.Store(false)
+	if a.frozen {
+		a.freezeProcesses(m.PID)
+	}
 }

@@ -63,19 +63,19 @@ func (s *suspensions) keepOnly(intents map[int]hostapi.Intent) {
 	maps.DeleteFunc(s.byID, func(id int, _ *standing) bool { _, stands := intents[id]; return !stands })
 }
 
-func (a *agent) suspend(id int) {
+func (a *hitService) suspend(id int) {
 	a.suspensions.edit(id, func(b *standing) {
 		if !b.suspended {
 			b.suspended, b.warning = true, suspendedNote
-			go a.armAll()
+			go a.arming.armAll()
 		}
 	})
 }
 
 // heed reports whether a pass met its condition, and tells the owner if that has no value.
-func (a *agent) heed(id int, reading hostapi.Reading) (met bool) {
+func (a *hitService) heed(id int, reading hostapi.Reading) (met bool) {
 	if !reading.Met && reading.Problem != "" {
-		a.losses.fail(id, reading.Problem)
+		a.losses.Fail(id, reading.Problem)
 	}
 	return reading.Met
 }

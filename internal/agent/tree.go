@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/token"
@@ -11,9 +12,9 @@ import (
 
 // Walks of call records take thousands of small reads and no symbols, so they are made here.
 
-func (a *agent) related(_ context.Context, place api.Place) ([]token.Activity, error) {
-	return reading(a, place.Incarnation, func(m *member) ([]token.Activity, error) {
-		records, err := m.local.CallRecords(m.local)
+func (a *lendService) related(_ context.Context, place api.Place) ([]token.Activity, error) {
+	return reading(a.host, place.Incarnation, func(m *members.Member) ([]token.Activity, error) {
+		records, err := m.Local.CallRecords(m.Local)
 		if errors.Is(err, token.ErrNotWoven) {
 			return nil, nil
 		}
@@ -24,17 +25,29 @@ func (a *agent) related(_ context.Context, place api.Place) ([]token.Activity, e
 	})
 }
 
-func (a *agent) serving(_ context.Context, links []token.Link) (list []hostapi.Serves, _ error) {
-	for _, m := range a.members.living() {
-		if m.local == nil {
+func (a *lendService) serving(_ context.Context, links []token.Link) (list []hostapi.Serves, _ error) {
+	for _, m := range a.members.Living() {
+		if m.Local == nil {
 			continue
 		}
 		// A member that cannot be read, having just started or exited, serves nothing that can be shown.
-		if records, err := m.local.CallRecords(m.local); err == nil {
+		if records, err := m.Local.CallRecords(m.Local); err == nil {
 			if activities, _ := records.Serving(links...); len(activities) > 0 {
 				list = append(list, hostapi.Serves{Incarnation: m.Incarnation, Activities: activities})
 			}
 		}
 	}
 	return list, nil
+}
+
+// links answers for one step of a walk up a request's callers.
+func (a *lendService) links(_ context.Context, link token.Link) (hostapi.Origin, error) {
+	return reading(a.host, uint64(link.Incarnation), func(m *members.Member) (hostapi.Origin, error) {
+		records, err := m.Local.CallRecords(m.Local)
+		if err != nil {
+			return hostapi.Origin{}, err
+		}
+		chain, err := records.Resolve(link)
+		return hostapi.Origin{Caller: chain.Token.Caller, Above: chain.Token.Above}, err
+	})
 }

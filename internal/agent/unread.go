@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
@@ -36,7 +37,7 @@ func (u unreadPass) bytes() int { return len(u.Record.Stack) + len(u.Pass.Part.I
 
 // unreadQueue takes passes to a reader, in order, and then to the log. While no reader answers, they wait on the disk.
 type unreadQueue struct {
-	agent   *agent
+	agent   *hitService
 	changed notify.Signal
 	stored  int // bytes; only run uses it
 
@@ -58,7 +59,7 @@ func (q *unreadQueue) run(ctx context.Context) error {
 		}
 	})
 	for ctx.Err() == nil {
-		patience := retryPause
+		patience := uplink.RetryPause
 		if q.stored > 0 && q.readStored(ctx) {
 			patience = 0
 		}
@@ -106,7 +107,7 @@ func (q *unreadQueue) read(ctx context.Context, passes []unreadPass) bool {
 	for _, u := range passes {
 		request.Passes = append(request.Passes, u.Pass)
 	}
-	list, err := call(ctx, &a.uplink, hostapi.ReadPasses, request)
+	list, err := uplink.Call(ctx, &a.uplink, hostapi.ReadPasses, request)
 	if err != nil || len(list.Readings) != len(passes) {
 		return false
 	}
@@ -126,12 +127,12 @@ func (q *unreadQueue) read(ctx context.Context, passes []unreadPass) bool {
 			a.dismiss(u.live)
 		}
 	}
-	return len(met) == 0 || a.outbox.addAndWait(a.ctx, met...) == nil
+	return len(met) == 0 || a.outbox.AddAndWait(a.ctx, met...) == nil
 }
 
 // readStored reports whether it made progress. A crash in it repeats some hits, which the log ignores.
 func (q *unreadQueue) readStored(ctx context.Context) bool {
-	if peek(&q.agent.uplink, &q.agent.uplink.client) == nil {
+	if !q.agent.uplink.Connected() {
 		return false
 	}
 	passes, err := store.Read(q.agent.db, func(tx *store.Tx) (passes []unreadPass) {
@@ -173,7 +174,7 @@ func (q *unreadQueue) store(passes []unreadPass) {
 		err = q.agent.db.Update(func(tx *store.Tx) {
 			for _, u := range passes {
 				if intent := u.live.intent; u.Pass.Test != "" && intent.Counts() { // with no epoch, it is numbered once it is known to be met
-					spec := q.agent.countSpec(u.Record.Breakpoint, intent)
+					spec := q.agent.judging.countSpec(u.Record.Breakpoint, intent)
 					u.Record.HitCondition, u.Record.Waits = spec.HitCondition, hitlog.Place{Key: spec.Key, Times: spec.Times}
 				}
 				unreadLog.Append(tx, u)
@@ -190,8 +191,8 @@ func (q *unreadQueue) store(passes []unreadPass) {
 	}
 }
 
-func (a *agent) readPass(ctx context.Context, p hostapi.Pass) (hostapi.Reading, error) {
-	list, err := call(ctx, &a.uplink, hostapi.ReadPasses, hostapi.PassList{Passes: []hostapi.Pass{p}})
+func (a *hitService) readPass(ctx context.Context, p hostapi.Pass) (hostapi.Reading, error) {
+	list, err := uplink.Call(ctx, &a.uplink, hostapi.ReadPasses, hostapi.PassList{Passes: []hostapi.Pass{p}})
 	if err != nil || len(list.Readings) != 1 {
 		return hostapi.Reading{}, errors.Join(errors.New("no reader answered"), err)
 	}

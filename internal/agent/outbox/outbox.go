@@ -1,4 +1,5 @@
-package agent
+// Package outbox is the agent's side of the log of hits, and the passes that wait to be counted.
+package outbox
 
 import (
 	"context"
@@ -17,22 +18,22 @@ const (
 	// Each write costs far more than a hit in it, here and at the coordinator, so frequent hits share one.
 	writesPerSecond = 40
 	writeBurst      = 200
-	// diskPause is the time between attempts to store hits on a disk that has failed.
-	diskPause = time.Second
+	// DiskPause is the time between attempts to store hits on a disk that has failed.
+	DiskPause = time.Second
 )
 
 var (
-	keptHits = hitlog.Limits{Hits: 1_000_000, StackBytes: 256 << 20}
+	KeptHits = hitlog.Limits{Hits: 1_000_000, StackBytes: 256 << 20}
 	logNames = store.Table[string]("log-name")
 )
 
-// The outbox is the host's log of hits. They stay in it after the coordinator
+// The Outbox is the host's log of hits. They stay in it after the coordinator
 // has them, in case the coordinator loses its disk.
-type outbox struct {
+type Outbox struct {
 	db            *store.DB
 	log           hitlog.Log
-	changed       notify.Signal
-	passesChanged notify.Signal // of those that await their verdicts
+	Changed       notify.Signal
+	PassesChanged notify.Signal // of those that await their verdicts
 
 	mu             sync.Mutex // may be taken in a transaction; nothing is taken under it
 	queue          []queuedHit
@@ -47,65 +48,65 @@ type queuedHit struct {
 	saved  func()
 }
 
-func openOutbox(db *store.DB) (o *outbox, err error) {
-	o = &outbox{db: db, log: hitlog.Log{Limits: keptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, version: 1}
+func Open(db *store.DB) (o *Outbox, err error) {
+	o = &Outbox{db: db, log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, version: 1}
 	o.fleet, err = logNames.Load(db, "fleet")
 	return o, err
 }
 
-func (o *outbox) locked(do func()) {
+func (o *Outbox) locked(do func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	do()
 }
 
-// expect says that add or cancel will follow for a hit.
-func (o *outbox) expect(breakpoint int) { o.locked(func() { o.expected[breakpoint]++ }) }
+// Expect says that add or cancel will follow for a hit.
+func (o *Outbox) Expect(breakpoint int) { o.locked(func() { o.expected[breakpoint]++ }) }
 
-func (o *outbox) cancel(breakpoint int) {
+func (o *Outbox) Cancel(breakpoint int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.expected[breakpoint]--; o.expected[breakpoint] == 0 {
 		delete(o.expected, breakpoint)
-		o.changed.Broadcast()
+		o.Changed.Broadcast()
 	}
 }
 
-// add queues a hit, and calls saved once it is on a disk.
-func (o *outbox) add(record hostapi.HitRecord, saved func()) {
+// Add queues a hit, and calls saved once it is on a disk.
+func (o *Outbox) Add(record hostapi.HitRecord, saved func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.added++
 	if o.queue = append(o.queue, queuedHit{record, saved}); len(o.queue) == 1 {
-		o.changed.Broadcast()
+		o.Changed.Broadcast()
 	}
 }
 
-// addAndWait returns once some hits are on a disk.
-func (o *outbox) addAndWait(ctx context.Context, records ...hostapi.HitRecord) error {
+// AddAndWait returns once some hits are on a disk.
+func (o *Outbox) AddAndWait(ctx context.Context, records ...hostapi.HitRecord) error {
 	for _, record := range records {
-		o.expect(record.Breakpoint)
-		o.add(record, func() {})
+		o.Expect(record.Breakpoint)
+		o.Add(record, func() {})
 	}
-	return o.flush(ctx)
+	return o.Flush(ctx)
 }
 
-// flush waits until the hits that are queued now are on a disk.
-func (o *outbox) flush(ctx context.Context) error {
+// Flush waits until the hits that are queued now are on a disk.
+func (o *Outbox) Flush(ctx context.Context) error {
 	var added uint64
 	o.locked(func() { added = o.added })
-	return o.changed.Until(ctx, func() (done bool) {
+	return o.Changed.Until(ctx, func() (done bool) {
 		o.locked(func() { done = o.written >= added })
 		return done
 	})
 }
 
-// write saves queued hits until ctx ends. Those that this disk refuses are given
+// Write saves queued hits until ctx ends. Those that this disk refuses are given
 // to spare, and if that fails too they wait, as they still do in their rings.
-func (o *outbox) write(ctx context.Context, spare func([]hostapi.HitRecord) error) error {
+func (o *Outbox) Write(ctx context.Context, spare func([]hostapi.HitRecord) error) error {
 	for pace := rate.NewLimiter(writesPerSecond, writeBurst); pace.Wait(ctx) == nil; {
 		var waiting []queuedHit
-		if o.changed.Until(ctx, func() bool {
+		if o.Changed.Until(ctx, func() bool {
 			o.locked(func() { waiting = o.queue })
 			return len(waiting) > 0
 		}) != nil {
@@ -115,7 +116,7 @@ func (o *outbox) write(ctx context.Context, spare func([]hostapi.HitRecord) erro
 		if o.save(waiting) != nil {
 			records := firstLoad(waiting)
 			if saved = len(records); spare(records) != nil {
-				notify.Sleep(ctx, diskPause)
+				notify.Sleep(ctx, DiskPause)
 				continue
 			}
 		}
@@ -125,9 +126,9 @@ func (o *outbox) write(ctx context.Context, spare func([]hostapi.HitRecord) erro
 		})
 		for _, hit := range waiting[:saved] {
 			hit.saved()
-			o.cancel(hit.record.Breakpoint)
+			o.Cancel(hit.record.Breakpoint)
 		}
-		o.changed.Broadcast()
+		o.Changed.Broadcast()
 	}
 	return nil
 }
@@ -141,7 +142,7 @@ func firstLoad(hits []queuedHit) (records []hostapi.HitRecord) {
 	return records
 }
 
-func (o *outbox) save(batch []queuedHit) error {
+func (o *Outbox) save(batch []queuedHit) error {
 	var hits, passes []hostapi.HitRecord
 	for _, hit := range batch {
 		if hit.record.AwaitsVerdict() {
@@ -151,7 +152,7 @@ func (o *outbox) save(batch []queuedHit) error {
 		}
 	}
 	if len(passes) > 0 {
-		defer o.passesChanged.Broadcast()
+		defer o.PassesChanged.Broadcast()
 	}
 	return o.update(func(tx *store.Tx) {
 		o.log.Add(tx, "", hits...)
@@ -159,21 +160,21 @@ func (o *outbox) save(batch []queuedHit) error {
 	})
 }
 
-// newest returns the present version.
-func (o *outbox) newest() (version uint64) {
+// Newest returns the present version.
+func (o *Outbox) Newest() (version uint64) {
 	o.locked(func() { version = o.version })
 	return version
 }
 
-// touch asks for an exchange with the coordinator.
-func (o *outbox) touch() {
+// Touch asks for an exchange with the coordinator.
+func (o *Outbox) Touch() {
 	o.locked(func() { o.version++ })
-	o.changed.Broadcast()
+	o.Changed.Broadcast()
 }
 
-// awaitExpected waits until the expected hits of some breakpoints are on a disk.
-func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) bool) {
-	_ = o.changed.Until(ctx, func() bool {
+// AwaitExpected waits until the expected hits of some breakpoints are on a disk.
+func (o *Outbox) AwaitExpected(ctx context.Context, match func(breakpoint int) bool) {
+	_ = o.Changed.Until(ctx, func() bool {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		for breakpoint := range o.expected {
@@ -185,23 +186,23 @@ func (o *outbox) awaitExpected(ctx context.Context, match func(breakpoint int) b
 	})
 }
 
-func (o *outbox) owner() (fleet string) {
+func (o *Outbox) owner() (fleet string) {
 	o.locked(func() { fleet = o.fleet })
 	return fleet
 }
 
-// giveTo drops the hits of another fleet, whose breakpoints' ids mean something
+// GiveTo drops the hits of another fleet, whose breakpoints' ids mean something
 // else. They stay until this one has had a breakpoint, since until then its
 // coordinator may yet take that fleet over.
-func (o *outbox) giveTo(orders hostapi.Orders) {
+func (o *Outbox) GiveTo(orders hostapi.Orders) {
 	if owner := o.owner(); (orders.Intents.LastID > 0 || owner == "") && owner != orders.Fleet {
 		o.locked(func() { o.fleet = orders.Fleet })
-		o.touch()
+		o.Touch()
 	}
 }
 
 // update writes, after it has dropped what giveTo says.
-func (o *outbox) update(change func(*store.Tx)) error {
+func (o *Outbox) update(change func(*store.Tx)) error {
 	return o.db.Update(func(tx *store.Tx) {
 		if fleet := o.owner(); logNames.At(tx, "fleet") != fleet {
 			o.log.Reset(tx, hitlog.NewRun())
@@ -212,8 +213,8 @@ func (o *outbox) update(change func(*store.Tx)) error {
 	})
 }
 
-// offer returns the next message for a fleet's coordinator, or nil if the log is not that fleet's.
-func (o *outbox) offer(fleet string, heard *hitlog.Message) (*hitlog.Message, error) {
+// Offer returns the next message for a fleet's coordinator, or nil if the log is not that fleet's.
+func (o *Outbox) Offer(fleet string, heard *hitlog.Message) (*hitlog.Message, error) {
 	if o.owner() != fleet {
 		return nil, nil
 	}
@@ -225,10 +226,13 @@ func (o *outbox) offer(fleet string, heard *hitlog.Message) (*hitlog.Message, er
 	})
 }
 
-// take stores the hits that only the coordinator had.
-func (o *outbox) take(message *hitlog.Message) error {
+// Take stores the hits that only the coordinator had.
+func (o *Outbox) Take(message *hitlog.Message) error {
 	if len(message.Parts) == 0 {
 		return nil
 	}
 	return o.update(func(tx *store.Tx) { o.log.Take(tx, "", *message) })
 }
+
+// Problem says what is wrong with the disk, if anything is.
+func (o *Outbox) Problem() string { return o.db.Problem() }

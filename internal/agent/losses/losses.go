@@ -1,4 +1,5 @@
-package agent
+// Package losses counts the passes that were not listed as hits, and why, so that none goes in silence.
+package losses
 
 import (
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 )
@@ -16,10 +18,10 @@ import (
 // lossDelay lets losses gather, since each report of them carries the whole inventory.
 const lossDelay = 100 * time.Millisecond
 
-// losses counts the passes that could not even be listed. A count is told only
+// Table counts the passes that could not even be listed. A count is told only
 // once it is in the run folder, so that the next agent goes on from it.
-type losses struct {
-	dir  runDir
+type Table struct {
+	dir  members.RunDir
 	tell func()
 
 	mu     sync.Mutex
@@ -39,19 +41,19 @@ type lossCounts struct {
 	ByStub map[uint64]map[int]faultCounts `json:"by_stub"` // how many of each process's faults are counted
 }
 
-func openLosses(dir runDir, orders hostapi.Orders, tell func()) (*losses, error) {
-	l := &losses{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
+func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error) {
+	l := &Table{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
-	if err := readJSON(dir.lossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	l.keepOnly(orders)
+	l.KeepOnly(orders)
 	l.saved, l.savedFaults = maps.Clone(l.counts.ByBreakpoint), maps.Clone(l.counts.Faults)
 	return l, nil
 }
 
-// keepOnly forgets the breakpoints that are not in some orders.
-func (l *losses) keepOnly(orders hostapi.Orders) {
+// KeepOnly forgets the breakpoints that are not in some orders.
+func (l *Table) KeepOnly(orders hostapi.Orders) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	gone := func(id, _ int) bool {
@@ -64,20 +66,20 @@ func (l *losses) keepOnly(orders hostapi.Orders) {
 	l.counts.Fleet = orders.Fleet
 }
 
-func (l *losses) at(breakpoint int) int {
+func (l *Table) At(breakpoint int) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.saved[breakpoint]
 }
 
-func (l *losses) add(breakpoint int) {
+func (l *Table) Add(breakpoint int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.charge(breakpoint, 1)
 }
 
-// overflowed charges a breakpoint with what is new in the total that a process has lost of it.
-func (l *losses) overflowed(incarnation, total uint64, breakpoint int) {
+// Overflowed charges a breakpoint with what is new in the total that a process has lost of it.
+func (l *Table) Overflowed(incarnation, total uint64, breakpoint int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.counts.ByRing[incarnation] == nil {
@@ -89,24 +91,24 @@ func (l *losses) overflowed(incarnation, total uint64, breakpoint int) {
 	}
 }
 
-func (l *losses) charge(breakpoint, count int) {
+func (l *Table) charge(breakpoint, count int) {
 	if l.counts.ByBreakpoint[breakpoint] += count; !l.due {
 		l.due = true
 		time.AfterFunc(lossDelay, l.save)
 	}
 }
 
-func (l *losses) save() {
+func (l *Table) save() {
 	defer l.tell()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ended := func(incarnation uint64) bool {
-		_, err := os.Stat(l.dir.trapFile(incarnation))
+		_, err := os.Stat(l.dir.TrapFile(incarnation))
 		return errors.Is(err, fs.ErrNotExist)
 	}
 	maps.DeleteFunc(l.counts.ByRing, func(incarnation uint64, _ map[int]uint64) bool { return ended(incarnation) })
 	maps.DeleteFunc(l.counts.ByStub, func(incarnation uint64, _ map[int]faultCounts) bool { return ended(incarnation) })
-	if err := writeJSON(l.dir.lossesFile(), l.counts); err != nil {
+	if err := members.WriteJSON(l.dir.LossesFile(), l.counts); err != nil {
 		slog.Warn("cannot save the counts of skipped passes, so a restart would lower them", "error", err)
 	}
 	l.saved, l.due = maps.Clone(l.counts.ByBreakpoint), false

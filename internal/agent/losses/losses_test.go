@@ -1,39 +1,40 @@
-package agent
+package losses
 
 import (
 	"os"
 	"testing"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/hostapi"
 )
 
 func TestNextAgentGoesOnFromTheLossesThatWereTold(t *testing.T) {
 	const process = 9
-	dir, told := runDir(t.TempDir()), make(chan bool, 8)
+	dir, told := members.RunDir(t.TempDir()), make(chan bool, 8)
 	must.Succeed(t, os.Chmod(string(dir), 0o700))
-	must.Succeed(t, os.WriteFile(dir.trapFile(process), nil, 0o600))
+	must.Succeed(t, os.WriteFile(dir.TrapFile(process), nil, 0o600))
 	orders := hostapi.Orders{Fleet: "ours"}
 	orders.Intents = orders.Intents.With(1, hostapi.Intent{}).With(2, hostapi.Intent{})
-	open := func() *losses { return must.Get(openLosses(dir, orders, func() { told <- true })) }
+	open := func() *Table { return must.Get(Open(dir, orders, func() { told <- true })) }
 
 	first := open()
-	first.add(1)
-	first.overflowed(process, 40, 2)
-	for first.at(2) == 0 {
+	first.Add(1)
+	first.Overflowed(process, 40, 2)
+	for first.At(2) == 0 {
 		<-told
 	}
 	next := open()
-	next.overflowed(process, 45, 2) // the ring's total includes the 40
-	for next.at(2) == 40 {
+	next.Overflowed(process, 45, 2) // the ring's total includes the 40
+	for next.At(2) == 40 {
 		<-told
 	}
-	if next.at(1) != 1 || next.at(2) != 45 {
+	if next.At(1) != 1 || next.At(2) != 45 {
 		t.Errorf("the counts are %v", next.saved)
 	}
 
 	orders.Intents = orders.Intents.Without(1)
-	if next.keepOnly(orders); next.at(1) != 0 || next.at(2) != 45 {
+	if next.KeepOnly(orders); next.At(1) != 0 || next.At(2) != 45 {
 		t.Errorf("after a clear the counts are %v", next.saved)
 	}
 	orders.Fleet = "another"

@@ -1,4 +1,4 @@
-package agent
+package outbox
 
 import (
 	"strconv"
@@ -21,7 +21,7 @@ func passesOf(breakpoint int) store.Log[hostapi.HitRecord] {
 func putPasses(tx *store.Tx, passes []hostapi.HitRecord) {
 	for _, pass := range passes {
 		log := passesOf(pass.Breakpoint)
-		log.Delete(tx, log.Append(tx, pass)-uint64(keptHits.Hits))
+		log.Delete(tx, log.Append(tx, pass)-uint64(KeptHits.Hits))
 		withPasses.Put(tx, uint64(pass.Breakpoint), true)
 	}
 }
@@ -40,12 +40,12 @@ func breakpointsWithPasses(tx *store.Tx) (breakpoints []int) {
 	return breakpoints
 }
 
-// unjudged returns the breakpoints whose passes wait.
-func (o *outbox) unjudged() ([]int, error) { return store.Read(o.db, breakpointsWithPasses) }
+// Unjudged returns the breakpoints whose passes wait.
+func (o *Outbox) Unjudged() ([]int, error) { return store.Read(o.db, breakpointsWithPasses) }
 
-// judgeOldest offers a breakpoint's oldest passes to judge, which says whether each may be
+// JudgeOldest offers a breakpoint's oldest passes to judge, which says whether each may be
 // a hit. It moves those that are to the log, and returns how many it has moved or dropped.
-func (o *outbox) judgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool) (int, error) {
+func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool) (int, error) {
 	log, passes, indexes := passesOf(breakpoint), []hostapi.HitRecord(nil), []uint64(nil)
 	err := o.db.View(func(tx *store.Tx) {
 		var load hitlog.Load
@@ -71,7 +71,7 @@ func (o *outbox) judgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 	if err != nil || len(done)+len(renumbered) == 0 {
 		return 0, err
 	}
-	defer o.touch()
+	defer o.Touch()
 	return len(done), o.update(func(tx *store.Tx) {
 		if first, _ := log.Get(tx, indexes[0]); first.ID != passes[0].ID { // they have been dropped
 			return

@@ -1,0 +1,60 @@
+package losses
+
+import (
+	"maps"
+	"slices"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/inject/trap/cond"
+)
+
+type faultCounts = [cond.Faults]uint64
+
+// Faulted charges a breakpoint with what is new in the totals of one process's stub.
+func (l *Table) Faulted(incarnation uint64, breakpoint int, totals faultCounts) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	counted := l.counts.ByStub[incarnation][breakpoint]
+	if totals == counted {
+		return
+	}
+	for fault, total := range totals {
+		if total < counted[fault] { // it has been armed anew
+			counted[fault] = 0
+		}
+		if total > counted[fault] {
+			l.chargeFault(breakpoint, api.Fault{Reason: cond.Fault(fault).Error(), Passes: int(total - counted[fault])})
+		}
+	}
+	if l.counts.ByStub[incarnation] == nil {
+		l.counts.ByStub[incarnation] = map[int]faultCounts{}
+	}
+	l.counts.ByStub[incarnation][breakpoint] = totals
+}
+
+// Fail counts a pass on which a reader could not evaluate a condition.
+func (l *Table) Fail(breakpoint int, reason string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.chargeFault(breakpoint, api.Fault{Reason: reason, Passes: 1})
+}
+
+func (l *Table) chargeFault(breakpoint int, fault api.Fault) {
+	l.counts.Faults[breakpoint] = api.AddFaults(l.counts.Faults[breakpoint], fault)
+	l.charge(breakpoint, 0)
+}
+
+func (l *Table) FaultsAt(breakpoint int) []api.Fault {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.savedFaults[breakpoint])
+}
+
+// forgetFaults drops those of the breakpoints that have gone.
+func (l *Table) forgetFaults(gone func(breakpoint int) bool) {
+	maps.DeleteFunc(l.counts.Faults, func(id int, _ []api.Fault) bool { return gone(id) })
+	for _, byBreakpoint := range l.counts.ByStub {
+		maps.DeleteFunc(byBreakpoint, func(id int, _ faultCounts) bool { return gone(id) })
+	}
+	maps.DeleteFunc(l.savedFaults, func(id int, _ []api.Fault) bool { return gone(id) })
+}

@@ -1,0 +1,51 @@
+package members
+
+import (
+	"encoding/binary"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
+)
+
+// StacksAhead returns the memory that a reading is likely to need. The reader asks for whatever is missing.
+func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) target.Excerpt {
+	memory := target.NewExcerpter(m.Local)
+	var chain token.Chain
+	goroutines := request.Goroutines
+	if view.Hit != nil {
+		goroutines = append(goroutines, view.Hit.Registers.G())
+	}
+	switch records, err := m.Local.CallRecords(memory); {
+	case err != nil:
+	case view.Hit != nil:
+		chain, _ = records.Trace(view.Hit.Registers.G())
+	case !request.Link.IsZero():
+		chain, _ = records.Resolve(request.Link)
+	}
+	for _, g := range chain.Goroutines {
+		goroutines = append(goroutines, g.Addr)
+	}
+	var stacks []target.Range
+	for _, g := range goroutines {
+		// A runtime.g begins with its stack's bounds, and then has where it last left that.
+		const gBytes, stackEnd, savedSP, maxStack = 512, 8, 56, 32 << 10
+		var data [gBytes]byte
+		if _, err := memory.ReadAt(data[:], int64(g)); err != nil {
+			continue
+		}
+		sp, end := binary.LittleEndian.Uint64(data[savedSP:]), binary.LittleEndian.Uint64(data[stackEnd:])
+		for _, thread := range view.Parked {
+			if thread.Registers.G() == g {
+				sp = thread.Registers.SP()
+			}
+		}
+		if stack := (target.Range{Addr: sp, Size: min(end-sp, maxStack)}); sp != 0 && memory.Add(stack) == nil {
+			stacks = append(stacks, stack)
+		}
+	}
+	memory.Follow(stacks, min(request.Follow, MaxFollow))
+	return memory.Excerpt
+}
+
+const MaxFollow = target.MaxExcerpt / 4

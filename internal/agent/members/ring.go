@@ -1,0 +1,46 @@
+package members
+
+import (
+	"sync"
+)
+
+// ringProgress follows the hits of one ring. They are finished in any order, and
+// acknowledged in order, so that the next agent sees again all that were not.
+type ringProgress struct {
+	FaultsSeen int64 // when, by real time; see countFaults
+	// Only the scan uses these.
+	Taken uint64
+	Lost  uint64
+
+	mu      sync.Mutex
+	open    []uint64 // taken and not acknowledged, in order
+	settled map[uint64]bool
+}
+
+func (r *ringProgress) Take(seq uint64) {
+	r.Taken = seq
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.open = append(r.open, seq)
+}
+
+// Settle returns the number through which all hits are now settled, or 0 if that has not moved.
+func (r *ringProgress) Settle(seq uint64) (through uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.settled == nil {
+		r.settled = map[uint64]bool{}
+	}
+	r.settled[seq] = true
+	for len(r.open) > 0 && r.settled[r.open[0]] {
+		through, r.open = r.open[0], r.open[1:]
+		delete(r.settled, through)
+	}
+	return through
+}
+
+func (r *ringProgress) IsSettled() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.open) == 0
+}

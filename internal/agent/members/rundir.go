@@ -1,0 +1,169 @@
+package members
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/launch"
+)
+
+// SharedMemory is a tmpfs, where a service's write to a mapped page never waits for a disk.
+const SharedMemory = "/dev/shm"
+
+// A RunDir holds what an agent shares with its services, and a record of each.
+// It outlives the agent, and not the boot.
+type RunDir string
+
+func OpenRunDir(h home.Home) (RunDir, error) {
+	prefix := filepath.Join(SharedMemory, fmt.Sprintf("lull-%d-", os.Geteuid()))
+	sweepRunDirs(prefix)
+	real, err := filepath.EvalSymlinks(string(h))
+	if err != nil {
+		return "", err
+	}
+	sum := sha256.Sum256([]byte(real))
+	dir := RunDir(fmt.Sprintf("%s%x", prefix, sum[:8]))
+	if err := dir.Create(); err != nil {
+		return "", err
+	}
+	if _, err := os.Stat(dir.ClockPage()); err != nil {
+		_ = os.Remove(dir.Gate()) // the processes that have it read another clock
+	}
+	if err := os.Symlink(real, dir.Path("home")); !errors.Is(err, fs.ErrExist) {
+		return dir, err
+	}
+	return dir, nil
+}
+
+func (d RunDir) Create() error {
+	if d.isPrivate() {
+		return nil
+	}
+	if err := os.Mkdir(string(d), 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if !d.isPrivate() {
+		return fmt.Errorf("%s is not a private folder of this user; remove it", d)
+	}
+	return nil
+}
+
+func (d RunDir) isPrivate() bool {
+	info, err := os.Lstat(string(d))
+	return err == nil && info.Mode() == fs.ModeDir|0o700 && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
+}
+
+// sweepRunDirs frees the memory that killed agents left, once their homes and services are gone.
+func sweepRunDirs(prefix string) {
+	paths, _ := filepath.Glob(prefix + "*")
+	for _, path := range paths {
+		dir := RunDir(path)
+		target, err := os.Readlink(dir.Path("home"))
+		if err != nil || !dir.isPrivate() {
+			continue
+		}
+		if _, err := os.Stat(target); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if clock.InUse(dir.ClockPage()) || launch.HasUnfinished(path) { // its agent may have other mounts and pids
+			continue
+		}
+		if records, err := dir.Records(); err == nil && !slices.ContainsFunc(records, func(r Record) bool { return r.ID.Alive() }) {
+			_ = os.RemoveAll(path)
+		}
+	}
+}
+
+func (d RunDir) RemoveIfUnused() {
+	if records, err := d.Records(); err == nil && len(records) == 0 && !launch.HasUnfinished(string(d)) {
+		_ = os.RemoveAll(string(d))
+	}
+}
+
+func (d RunDir) Path(name string) string { return filepath.Join(string(d), name) }
+
+func (d RunDir) ClockPage() string { return d.Path("clock") }
+
+func (d RunDir) Gate() string { return d.Path("gate") }
+
+func (d RunDir) TrapFile(incarnation uint64) string {
+	return d.Path(fmt.Sprintf("%x.trap", incarnation))
+}
+
+func (d RunDir) recordFile(incarnation uint64) string {
+	return d.Path(fmt.Sprintf("%x.json", incarnation))
+}
+
+func (d RunDir) OrdersFile() string { return d.Path("orders") }
+
+func (d RunDir) LossesFile() string { return d.Path("losses") }
+
+// Save lets a process go on after a failure, since only the next agent needs the record.
+func (d RunDir) Save(record Record) {
+	if err := WriteJSON(d.recordFile(record.Incarnation), record); err != nil {
+		slog.Warn("cannot record a process; if the agent restarts, it will take no breakpoints", "process", record.Name, "error", err)
+	}
+}
+
+func (d RunDir) Drop(incarnation uint64) {
+	_ = os.Remove(d.TrapFile(incarnation)) // only Go programs have one
+	_ = os.Remove(d.recordFile(incarnation))
+}
+
+// DropUnrecorded removes the trap files of launches that the last agent did not get to record.
+func (d RunDir) DropUnrecorded() {
+	paths, _ := filepath.Glob(d.Path("*.trap"))
+	for _, path := range paths {
+		if _, err := os.Stat(strings.TrimSuffix(path, ".trap") + ".json"); errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+func (d RunDir) Records() ([]Record, error) {
+	paths, err := filepath.Glob(d.Path("*.json"))
+	records := make([]Record, len(paths))
+	for i, path := range paths {
+		if err := ReadJSON(path, &records[i]); err != nil {
+			return nil, err
+		}
+	}
+	return records, err
+}
+
+func WriteJSON(path string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if err := RunDir(filepath.Dir(path)).Create(); err != nil { // it may have been removed
+		return err
+	}
+	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+		_ = os.Remove(path + ".new")
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+func ReadJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, value)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

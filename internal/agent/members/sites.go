@@ -1,0 +1,130 @@
+package members
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
+)
+
+// A Site is what came of a breakpoint in one member.
+type Site struct {
+	Goal      hostapi.Goal
+	Plan      *hostapi.Plan // nil if it is not armed
+	Problem   string
+	Lacks     bool // the member simply is not a program with that location
+	Unsettled bool // there was no plan or no room to be had, so the next arming tries again
+}
+
+// InTurn makes a change to the member's breakpoints, once those before it are done.
+func (m *Member) InTurn(change func()) {
+	m.arming.Lock()
+	defer m.arming.Unlock()
+	change()
+}
+
+// Disarm clears all of a member's breakpoints.
+func (m *Member) Disarm() { m.InTurn(func() { m.DisarmAllBut(nil) }) }
+
+// Unsettle makes the next arming plan each breakpoint afresh.
+func (m *Member) Unsettle() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for id, s := range m.sites {
+		s.Unsettled = true
+		m.sites[id] = s
+	}
+}
+
+// HasSites reports whether any breakpoint is meant for the member.
+func (m *Member) HasSites() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.sites) > 0
+}
+
+// DisarmAllBut asks the process what is armed, since an earlier agent may have done it.
+func (m *Member) DisarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
+	m.mu.Lock()
+	before := len(m.sites)
+	maps.DeleteFunc(m.sites, func(id int, _ Site) bool { return wanted[id] == hostapi.Intent{} })
+	changed = len(m.sites) != before
+	m.mu.Unlock()
+	if m.Traps == nil {
+		return changed
+	}
+	for _, id := range m.Traps.Armed() {
+		if _, keep := wanted[int(id)]; keep || IsStep(id) || id == OwnTrap || id == PluginTrap {
+			continue
+		}
+		if err := m.Traps.Disarm(id); err != nil && !errors.Is(err, trap.ErrExited) {
+			slog.Warn("cannot clear a breakpoint", "process", m.Name, "breakpoint", id, "error", err)
+		}
+	}
+	return changed
+}
+
+// IsStep tells the traps of a step from those of users' breakpoints.
+func IsStep(id uint32) bool { return id >= EntryTrap }
+
+func (m *Member) Site(id int) (Site, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, tried := m.sites[id]
+	return s, tried
+}
+
+func (m *Member) SetSite(id int, s Site) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.sites == nil {
+		m.sites = map[int]Site{}
+	}
+	m.sites[id] = s
+}
+
+func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {
+	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places)}
+	for i := range breakpoint.Places {
+		breakpoint.Places[i].PC = m.Local.ToProcess(breakpoint.Places[i].PC)
+	}
+	if intent.Mine {
+		breakpoint.Owner = token.TagOf(intent.Owner)
+	}
+	breakpoint.HoldsReply = intent.Log == "" && !plan.AgentTests
+	if !intent.Stops() {
+		breakpoint.Mode = trap.Capture
+	}
+	return breakpoint
+}
+
+// PluginTrap is where a member has loaded a Go plugin. Nobody sets or clears it.
+const PluginTrap = EntryTrap - 1
+
+// ArmStepEntry lets a marked call stop in a member. No other call passes that
+// trap, so it stays for good, and a step need not arm every process that could
+// get its call. It also clears the steps of an earlier agent.
+func (m *Member) ArmStepEntry() {
+	if m.Traps == nil {
+		return
+	}
+	var err error
+	for _, id := range m.Traps.Armed() {
+		if id > EntryTrap {
+			err = errors.Join(err, m.Traps.Disarm(id))
+		}
+	}
+	if pc := m.Traps.StepEntry(); pc != 0 {
+		err = errors.Join(err, m.Traps.Arm(trap.Breakpoint{ID: EntryTrap, Places: []trap.Place{{PC: pc}}, Transient: true}))
+	}
+	if err != nil && !errors.Is(err, trap.ErrExited) && !m.Traps.Outdated() {
+		slog.Warn("steps will not enter this process", "process", m.Name, "error", err)
+	}
+}
+
+// EntryTrap is where marked calls come in. Legs have the trap IDs above it.
+const EntryTrap = 1 << 31
