@@ -40,7 +40,7 @@ const (
 	devirtualised                  // a method of an interface
 )
 
-func (s *survey) has(f fact, node ast.Node) bool  { return s.hasIn(f, node.Pos(), node.End()) }
+func (s *survey) callsIn(node ast.Node) bool      { return s.hasIn(calls, node.Pos(), node.End()) }
 func (s *survey) hasAt(f fact, at token.Pos) bool { return s.hasIn(f, at, at) }
 
 func (s *survey) lineOf(at token.Pos) fileLine {

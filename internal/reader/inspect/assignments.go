@@ -36,12 +36,12 @@ func (a *assignment) changes(p part) bool {
 // A sourceVariable is one declaration's variable.
 type sourceVariable struct {
 	history
-	name         string
-	declaredOn   []int // the variable of a type switch is declared again by each case
-	owner        *functionSource
-	assignments  []*assignment
-	inTypeSwitch bool
-	isPointer    bool // as far as its declaration shows
+	name        string
+	declaredOn  []int // the variable of a type switch is declared again by each case
+	owner       *functionSource
+	assignments []*assignment
+	clauseEnds  map[int]int // for that variable, by the line of each clause
+	isPointer   bool        // as far as its declaration shows
 }
 
 // changingParts lists the parts that may need a timeline.
@@ -202,10 +202,12 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 		case v == nil && declares:
 			v = f.declare(fn, name, cmp.Or(typ, value), a)
 			if cases, ok := around[len(around)-1].(*ast.TypeSwitchStmt); ok && cases.Assign == node && v != nil {
+				v.clauseEnds = map[int]int{}
 				for _, clause := range cases.Body.List {
+					v.clauseEnds[fn.lineOf(clause.(*ast.CaseClause).Colon)] = fn.linesOf(clause).Last
 					v.declaredOn = append(v.declaredOn, fn.lineOf(clause.Pos()), fn.lineOf(clause.(*ast.CaseClause).Colon))
 				}
-				v.declaredOn, v.inTypeSwitch = slices.Compact(v.declaredOn), true
+				v.declaredOn = slices.Compact(v.declaredOn)
 			} else if scope := innermostScope(around); v != nil && scope != ast.Node(fn.body) {
 				v.Until = fn.linesOf(scope).Last
 			}

@@ -56,8 +56,7 @@ const dictionaryName = ".dict"
 // bindings returns the frame's variables that are wanted, outermost first.
 func (f *frame) bindings(wanted func(*binding) bool) (list []*binding) {
 	for _, b := range f.allBindings() {
-		if b.isInSource() && wanted(&b) {
-			b.frame = f
+		if b.frame = f; b.isInSource() && wanted(&b) {
 			list = append(list, new(b))
 		}
 	}
@@ -110,7 +109,8 @@ func (f *frame) bind() []binding {
 	x := binder{frame: f, fn: fn, instance: fn.instances[instanceOf(f.Fn)], sources: f.process.digest(f.symbols, f.File).Variables}
 	x.slots = keptSlotsOf(x.instance)
 	for _, entry := range reader.Variables(x.instance, f.PC, f.Line, reader.VariablesOnlyVisible|reader.VariablesSkipInlinedSubroutines) {
-		if b, ok := x.bindingOf(entry.Tree); ok {
+		// A result whose address is taken has two equal entries.
+		if b, ok := x.bindingOf(entry.Tree); ok && (entry.Tag != dwarf.TagFormalParameter || !x.has(b.name, b.line)) {
 			b.depth = entry.Depth
 			x.list = append(x.list, b)
 		}
@@ -119,8 +119,9 @@ func (f *frame) bind() []binding {
 	if isOptimised(f.compiled) {
 		x.addOverlooked()
 		x.addDropped()
-		x.useCopies()
 	}
+	x.dropTwins()
+	x.useCopies()
 	return x.list
 }
 
@@ -189,6 +190,24 @@ func (x *binder) query(b *binding, entry *godwarf.Tree) query {
 		q.history = &history{}
 	}
 	return q
+}
+
+// dropTwins leaves one of the two entries that an escaped parameter has: the one for
+// where it came in while the function is being entered, and then the one for the heap.
+func (x *binder) dropTwins() {
+	for i := 0; i < len(x.list); i++ {
+		heap := x.list[i]
+		j := slices.IndexFunc(x.list, func(b binding) bool { return b.name == heap.name && b.line == heap.line && !b.escaped })
+		if !heap.escaped || j < 0 {
+			continue
+		}
+		if x.list[j].argument && x.Line <= heap.line {
+			heap = x.list[j]
+		}
+		heap.argument = heap.argument || x.list[j].argument
+		x.list[j] = heap
+		x.list, i = slices.Delete(x.list, i, i+1), i-1
+	}
 }
 
 func (x *binder) has(name string, line int) bool {

@@ -153,6 +153,11 @@ func (st *still) scope(depth int) *scope {
 	if isRangeBody(f.Call.Fn) {
 		frames = append(frames, framesAroundLoop(proc.FrameToScope(st.target, st.mem, st.goroutineFrom(depth), 0, f))...)
 	}
+	// A literal that is inlined where it was written captures nothing: its variables stay in the frame around it.
+	if f.Inlined && len(frames) == 1 && depth+1 < len(st.frames) && st.frames[depth+1].Call.Fn != nil &&
+		strings.HasPrefix(f.Call.Fn.Name, st.frames[depth+1].Call.Fn.Name+".func") {
+		frames = append(frames, st.frames[depth+1])
+	}
 	innermost := st.frames[0].Regs.CFA
 	if st.at.saved {
 		innermost = 0

@@ -152,7 +152,9 @@ func findHistories(files *token.FileSet, file *ast.File) histories {
 				} else {
 					h := v.history
 					h.Declared, h.Ends, h.Literal, h.Subtracts = line, max(line, first.Last), first.Kind == literal, first.Subtracts
-					if h.Owner = fn.lineOf(fn.signature.Pos()); h.Until == 0 && !v.inTypeSwitch {
+					if h.Owner = fn.lineOf(fn.signature.Pos()); v.clauseEnds != nil {
+						h.Until = v.clauseEnds[line]
+					} else if h.Until == 0 {
 						h.Until = fn.linesOf(fn.body).Last
 					}
 					found[v.name] = append(found[v.name], h)

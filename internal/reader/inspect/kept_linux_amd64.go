@@ -105,7 +105,7 @@ func (x *binder) isStored(b *binding) bool {
 // one. For a variable that has escaped, that is a copy of the pointer.
 func (x *binder) useCopies() {
 	for _, copied := range x.list {
-		v, ok := abi.CopyOf(copied.name)
+		v, selected, ok := abi.CopyOf(copied.name)
 		i := slices.IndexFunc(x.list, func(b binding) bool {
 			return b.name == v.Name && b.line == v.Line && b.declared == copied.declared
 		})
@@ -114,8 +114,8 @@ func (x *binder) useCopies() {
 		}
 		b, whole := &x.list[i], copied.pieces[0]
 		kind := godwarf.ResolveTypedef(copied.typ)
-		inParts := is[*godwarf.StructType](kind) || is[*godwarf.ArrayType](kind)
-		if b.resident && b.found() || inParts && !b.captured && (b.source == nil || b.source.Opaque || b.source.Timelines != nil) {
+		mayDiffer := is[*godwarf.ArrayType](kind) && !b.captured || selected && !is[*godwarf.PtrType](kind) && !is[*godwarf.InterfaceType](kind)
+		if b.resident && b.found() || mayDiffer {
 			continue
 		}
 		var known int64

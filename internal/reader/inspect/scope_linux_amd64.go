@@ -67,7 +67,7 @@ func (s *scope) bindings() []*binding {
 		return s.all
 	}
 	for _, f := range slices.Backward(s.frames) {
-		for _, b := range f.bindings(func(*binding) bool { return true }) {
+		for _, b := range f.bindings(s.isVisible) {
 			i := slices.IndexFunc(s.all, func(other *binding) bool { return other.name == b.name && !other.shadowed })
 			switch {
 			case i < 0:
@@ -83,6 +83,15 @@ func (s *scope) bindings() []*binding {
 		}
 	}
 	return s.all
+}
+
+// isVisible leaves out what the function around a literal has declared outside the literal's sight.
+func (s *scope) isVisible(b *binding) bool {
+	own := s.frames[0]
+	if len(s.frames) == 1 || isRangeBody(own.Fn) {
+		return true
+	}
+	return b.frame == own || b.source != nil && b.source.isInScope(own.Line)
 }
 
 // local returns the variable that a name means in the frame, or nil.

@@ -219,3 +219,23 @@ func TestAVariableIsInUseWhileACalleeHasItsAddress(t *testing.T) {
 		equal(t, "what was", x.eval(lender, "dropped.To").Value, values.Unavailable(errStale))
 	}, unoptimised, woven)
 }
+
+func TestVariablesThatTheCompilerDisguises(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		frames := x.frames(x.stopAt(mark("disguised"), "disguised", 3))
+		outer := frameOf(t, frames, "main.disguised")
+		var names []string
+		for _, v := range outer.Locals {
+			names = append(names, v.Name)
+		}
+		equal(t, "the variables", strings.Join(names, " "), "n result grown label shape")
+		for source, want := range map[string]string{"grown": "main.pair {a: 3, b: 0}", "shape": "main.pair {a: 1, b: 2}", "result": "0"} {
+			if v := x.eval(outer, source); v.Value != want && (!strings.Contains(v.Value, "unavailable") || x.how == unoptimised || x.how == woven && source != "grown") {
+				t.Errorf("%s is %s, want %s", source, v.Value, want)
+			}
+		}
+		if x.how == woven {
+			equal(t, "in an inlined literal", x.eval(frames[0], "label").Value, `"outer"`)
+		}
+	}, optimised, unoptimised, woven)
+}

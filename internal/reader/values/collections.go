@@ -246,9 +246,10 @@ func listOf(v expr.Value) (collection, error) {
 
 // syncMapOf walks the whole trie, since that keeps no count. A larger one shows its fields.
 func syncMapOf(v expr.Value) (collection, error) {
-	const maxNodes, trie, arguments = 20_000, "internal/sync.", "[interface {},interface {}]"
+	const maxNodes, trie, arguments = 20_000, "internal/sync.", "[go.shape.interface {},go.shape.interface {}]"
 	var r reading
 	var entries [][2]expr.Value
+	anything := r.named(v.Image, "interface {}", 0).Type
 	work := []uint64{r.number(v, "m", "root", "v")}
 	for nodes := 0; len(work) > 0 && r.err == nil; {
 		addr := work[len(work)-1]
@@ -259,7 +260,7 @@ func syncMapOf(v expr.Value) (collection, error) {
 			return collection{}, errDamaged
 		}
 		if node := r.named(v.Image, trie+"entry"+arguments, addr); r.number(node, "node", "isEntry") != 0 {
-			entries = append(entries, [2]expr.Value{r.member(node, "key"), r.member(node, "value")})
+			entries = append(entries, [2]expr.Value{r.member(node, "key").As(anything), r.member(node, "value").As(anything)})
 			work = append(work, r.number(node, "overflow", "v"))
 		} else if children := r.member(r.named(v.Image, trie+"indirect"+arguments, addr), "children"); r.err == nil {
 			for _, offset := range slices.Backward(PointerWords(v.Image.Program, children.Type, children.Size())) {

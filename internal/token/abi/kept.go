@@ -42,13 +42,19 @@ func parse(added, prefix string) (v Variable, detail string, ok bool) {
 	return Variable{parts[2], line}, parts[0], err == nil
 }
 
-// Copy names a copy of a variable. The number tells apart those of one line.
-func (v Variable) Copy(number int) string { return v.spell(copyPrefix, strconv.Itoa(number)) }
+// Copy names a copy of a variable. The number tells apart those of one line. If the variable
+// is selected from, a method or an assignment may change it, unless it is a pointer or an interface.
+func (v Variable) Copy(number int, selected bool) string {
+	if selected {
+		return v.spell(copyPrefix, strconv.Itoa(number)+"s")
+	}
+	return v.spell(copyPrefix, strconv.Itoa(number))
+}
 
 // CopyOf is the inverse of Copy.
-func CopyOf(added string) (v Variable, ok bool) {
-	v, _, ok = parse(added, copyPrefix)
-	return v, ok
+func CopyOf(added string) (v Variable, selected, ok bool) {
+	v, detail, ok := parse(added, copyPrefix)
+	return v, strings.HasSuffix(detail, "s"), ok
 }
 
 // A Slot is where a variable is, for all of its life. The compiler leaves that out of the DWARF,

@@ -28,7 +28,7 @@ func declarations(_ int, name int, rest ...string) (result int, _ error) {
 	)
 	type local struct{}
 	const scale = 2
-	a, d := b*scale, local{}
+	a, d := a+b*scale, local{}
 	goto next
 next:
 	e := options{name: name}
@@ -49,7 +49,7 @@ next:
 		say(h)
 	}
 	say(a, b, c, e, func() options { return options{name: 3, line: b} }())
-	return a, nil
+	return a, context.Canceled
 }
 
 func loops(ready chan int) {
@@ -95,5 +95,5 @@ func main() {
 	ready := make(chan int, 1)
 	ready <- 1
 	loops(ready)
-	say(testing.AllocsPerRun(10, func() { allocations(1) }))
+	say(testing.AllocsPerRun(10, func() { allocations(1) }), total)
 }

@@ -31,6 +31,7 @@ type record struct {
 	text string
 }
 
+//nolint:unused // by the statements that the test adds
 type world struct {
 	i       int
 	small   int8
@@ -55,7 +56,7 @@ type world struct {
 	byName  map[string]*node
 }
 
-func one() int { return 1 }
+func one() int { return 1 } //nolint:unused // as are those
 
 func newWorld(id int) world {
 	text := func() string { return "text " + strconv.Itoa(id) }
@@ -134,7 +135,7 @@ func worldOf(round, side int) *world {
 // play runs one side of a round. It returns what its world held before, as a request might have read.
 //
 //go:noinline
-func play(round, side, statement int, stop bool) (before world, after string) {
+func play(round, side, statement int, stop bool) (before world, after string) { //nolint:unparam // the test adds the cases
 	w, g, fresh := worldOf(round, side), &globals[side], new(newWorld(round))
 	before = *w
 	local, onStack := *w, round

@@ -34,6 +34,7 @@ var commands = map[string]func(n int){
 	"tear":       tear,
 	"capturing":  capturing,
 	"lender":     lender,
+	"disguised":  func(n int) { disguised(n) },
 	"stale":      stale,
 	"show":       show,
 	"release":    release,

@@ -119,9 +119,9 @@ func unfinished(n int) (result int) {
 	_ = limit
 	total := pass(1) +
 		later(n)
-	func() {
+	pass(func() {
 		use(n) // @literal
-	}()
+	})()
 	return total*scale + len(head([]*Address{{"Bern", 3000}}).City)
 }
 
@@ -185,7 +185,31 @@ func borrow(o *Order, collect bool) {
 	use(o.To.Zip)
 }
 
-var freed bool
+func (p *pair) grow() { p.a++ }
+
+// disguised has variables that the DWARF lists twice or not at all, or that change with no assignment.
+//
+//go:noinline
+func disguised(n int) (result int) {
+	defer pass(func() { result++ })()
+	grown := pass(pair{})
+	for range n {
+		grown.grow()
+	}
+	label := pass("outer")
+	switch shape := pass[any](pair{1, 2}).(type) {
+	case int:
+		use(shape)
+	case pair:
+		func() {
+			use(n) // @disguised
+		}()
+	}
+	use(label)
+	return grown.a
+}
+
+var freed bool //nolint:unused // read by the debugger
 
 // release shows that keeping a variable does not keep its object.
 //
