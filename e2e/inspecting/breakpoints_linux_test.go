@@ -188,3 +188,17 @@ func TestDeathShowsTheStackAcrossServices(t *testing.T) {
 		equal(t, "the reply, once it has died", answer, "failed")
 	}
 }
+
+// The line begins with an inlined call, whose frame the user did not ask for.
+func TestAHitKeepsItsFrameOnceItsBreakpointIsCleared(t *testing.T) {
+	t.Parallel()
+	d := start(t, plain())
+	d.arm(mark("tally"), "--if", "i == 2")
+	reply := d.members[0].send("tally", 3)
+	d.Do("wait")
+	d.Do("clear", "--all")
+	equal(t, "i", d.Print("i"), "2")
+	equal(t, "the line after next", rig.Ask[api.FleetState](d.User, "next").Hit.Line, lineOf("tally")+1)
+	d.Do("continue")
+	equal(t, "the reply", <-reply, "3")
+}

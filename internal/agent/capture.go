@@ -47,7 +47,8 @@ func (a *hitService) capture(p *pass) {
 		a.skip(p, tooMany)
 		return
 	}
-	key := shotKey{member: p.Member, park: p.Park, size: p.intent.CaptureSize, depth: p.Member.Local.Depth(p.Hit), line: p.Member.Local.Line(p.Hit), logs: p.intent.Log != "", mine: p.intent.Mine}
+	depth, line := p.Member.Shown(p.Hit)
+	key := shotKey{member: p.Member, park: p.Park, size: p.intent.CaptureSize, depth: depth, line: line, logs: p.intent.Log != "", mine: p.intent.Mine}
 	if p.test != "" || len(p.needs.Values) > 0 {
 		key.breakpoint = p.Breakpoint
 	}

@@ -39,18 +39,7 @@ func (a *memberService) openReader(m *members.Member) {
 		m.Note = err.Error()
 		return
 	}
-	local.Line = func(hit trap.Hit) int {
-		if s, _ := m.Site(int(hit.Breakpoint)); s.Plan != nil && s.Plan.Ahead {
-			return s.Plan.Line
-		}
-		return 0
-	}
-	local.Depth = func(hit trap.Hit) int {
-		if s, _ := m.Site(int(hit.Breakpoint)); s.Plan != nil {
-			return s.Plan.Depths[local.ToFile(hit.PC)]
-		}
-		return 0
-	}
+	local.Shown = m.Shown
 	m.Local, m.Build = local, string(local.Identity().Build)
 	m.PrepareCopier()
 }

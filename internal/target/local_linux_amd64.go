@@ -24,10 +24,8 @@ import (
 // A Local is a process on this host. After an exec it reports ErrExited, and the
 // new program must be opened afresh.
 type Local struct {
-	// Depth, if it is set, gives each Thread its depth.
-	Depth func(trap.Hit) int
-	// Line does the same for its line.
-	Line  func(trap.Hit) int
+	// Shown, if it is set, gives each Thread its depth and its line.
+	Shown func(trap.Hit) (depth, line int)
 	Traps *trap.Process // nil if the process can have no breakpoints
 
 	identity Identity
@@ -198,11 +196,8 @@ func (p *Local) Thread(hit trap.Hit) (Thread, error) {
 	}
 	parked, err := p.Traps.Thread(hit)
 	thread := Thread{Hit: hit, Registers: parked.Registers}
-	if p.Depth != nil {
-		thread.Depth = p.Depth(hit)
-	}
-	if p.Line != nil {
-		thread.Line = p.Line(hit)
+	if p.Shown != nil {
+		thread.Depth, thread.Line = p.Shown(hit)
 	}
 	return thread, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
@@ -41,10 +42,11 @@ type Member struct {
 	Unwatch       func()                 // stops waiting for its exit
 	Ring          ringProgress
 
-	arming     sync.Mutex   // held for a whole change of breakpoints, which may wait for plans
-	Replanning atomic.Bool  // another attempt at its plans is due
-	mu         sync.Mutex   // taken after arming
-	sites      map[int]Site // by breakpoint
+	arming     sync.Mutex            // held for a whole change of breakpoints, which may wait for plans
+	Replanning atomic.Bool           // another attempt at its plans is due
+	mu         sync.Mutex            // taken after arming
+	sites      map[int]Site          // by breakpoint
+	cleared    map[int]*hostapi.Plan // see Shown
 }
 
 // Table lists the host's processes. One that has exited stays until its last hit is safe.

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"maps"
@@ -50,9 +51,13 @@ func (m *Member) HasSites() bool {
 // DisarmAllBut asks the process what is armed, since an earlier agent may have done it.
 func (m *Member) DisarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
 	m.mu.Lock()
-	before := len(m.sites)
-	maps.DeleteFunc(m.sites, func(id int, _ Site) bool { return wanted[id] == hostapi.Intent{} })
-	changed = len(m.sites) != before
+	for id := range m.sites {
+		if wanted[id] == (hostapi.Intent{}) {
+			m.keepPlan(id)
+			delete(m.sites, id)
+			changed = true
+		}
+	}
 	m.mu.Unlock()
 	if m.Traps == nil {
 		return changed
@@ -82,9 +87,37 @@ func (m *Member) SetSite(id int, s Site) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.sites == nil {
-		m.sites = map[int]Site{}
+		m.sites, m.cleared = map[int]Site{}, map[int]*hostapi.Plan{}
 	}
+	m.keepPlan(id)
 	m.sites[id] = s
+}
+
+// maxCleared is far more breakpoints than are cleared while one hit waits to be read.
+const maxCleared = 256
+
+// keepPlan is called with m.mu held, for a site that is about to go.
+func (m *Member) keepPlan(id int) {
+	plan := m.sites[id].Plan
+	if plan == nil {
+		return
+	}
+	if len(m.cleared) >= maxCleared {
+		delete(m.cleared, slices.Min(slices.Collect(maps.Keys(m.cleared))))
+	}
+	m.cleared[id] = &hostapi.Plan{Line: plan.Line, Ahead: plan.Ahead, Depths: plan.Depths}
+}
+
+// Shown returns the frame and the line that a hit stands for, as in a target.Thread.
+// A hit outlives its breakpoint, so that may have been cleared.
+func (m *Member) Shown(hit trap.Hit) (depth, line int) {
+	m.mu.Lock()
+	plan := cmp.Or(m.sites[int(hit.Breakpoint)].Plan, m.cleared[int(hit.Breakpoint)], &hostapi.Plan{})
+	m.mu.Unlock()
+	if plan.Ahead {
+		line = plan.Line
+	}
+	return plan.Depths[m.Local.ToFile(hit.PC)], line
 }
 
 func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {

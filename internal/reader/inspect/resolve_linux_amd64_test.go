@@ -89,7 +89,7 @@ func TestLineWithNoCodeStopsAtTheBranchesIntoIt(t *testing.T) {
 	x := start(t, optimised)
 	_, found := x.arm(trap.Stop, mark("skipped"), "")
 	equal(t, "whether its places are branches", found.Ahead, true)
-	x.file.Line = func(trap.Hit) int { return found.Line }
+	x.file.Shown = func(hit trap.Hit) (int, int) { return found.Depths[hit.PC], found.Line }
 	x.send("lines")
 	var lines []int
 	for hit, ok := x.next(); ok; hit, ok = x.next() {

@@ -182,11 +182,11 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 		if x.file, err = target.Open(tr.Pid(), uint64(incarnation), x.traps, freezer()); err != nil {
 			return err
 		}
-		x.file.Depth = func(hit trap.Hit) int {
+		x.file.Shown = func(hit trap.Hit) (depth, line int) {
 			if location, ok := x.bound.Load(hit.Breakpoint); ok {
-				return location.(*Location).Depths[hit.PC]
+				return location.(*Location).Depths[hit.PC], 0
 			}
-			return 0
+			return 0, 0
 		}
 		x.Process = testBuild(x.file).Open(x.file)
 		for _, f := range atExec {
