@@ -16,10 +16,10 @@ at all of them, from its exec stop.
 
 | List, optimised, Go 1.26.8 | On the line | At a branch | Moved | Refused | Functions armed, refused |
 |---|---|---|---|---|---|
-| `encoding/asn1,regexp,archive/tar,math/big,net/netip,net/textproto,net/http,text/template/parse` | 2,061 | 9 | 316 | 165 | 326, 54 |
-| `encoding/json,encoding/xml,compress/flate,regexp/syntax,bufio` | 2,095 | 13 | 266 | 110 | 258, 15 |
-| `go/parser,go/scanner,go/printer,go/token,go/ast,text/tabwriter,time` | 1,938 | 17 | 317 | 161 | 268, 57 |
-| `strconv,strings,bytes,sort,path,io,net/url,encoding/csv,go/format,mime,context` | 716 | 7 | 100 | 54 | 146, 19 |
+| `encoding/asn1,regexp,archive/tar,math/big,net/netip,net/textproto,net/http,text/template/parse` | 2,041 | 8 | 330 | 172 | 326, 54 |
+| `encoding/json,encoding/xml,compress/flate,regexp/syntax,bufio` | 2,075 | 14 | 268 | 127 | 258, 15 |
+| `go/parser,go/scanner,go/printer,go/token,go/ast,text/tabwriter,time` | 1,918 | 17 | 329 | 169 | 267, 58 |
+| `strconv,strings,bytes,sort,path,io,net/url,encoding/csv,go/format,mime,context` | 715 | 6 | 102 | 54 | 146, 19 |
 
 The main-module row in the manual is `-count.folder`, on a module with copies of `encoding/csv`, `encoding/xml`, `compress/flate`, `regexp` and `regexp/syntax`.
 
@@ -31,18 +31,24 @@ It found faults that had no warning, in unoptimised code too:
 - A loop that is first in `for {` shares its top.
 - An inlined call that is folded away leaves nothing in the DWARF.
 
-The rules were mended on these lists, so their zero is not a forecast. Eleven other packages then had 3 wrong lines of 1,317 armed,
-from two causes, which were mended too. The rules rest on the compiler's line numbers, and another rare shape is likely.
+The rules were mended on these lists, so their zero is not a forecast. Three runs on code that the rules had not seen say more. Each fault
+was mended after its run, so another rare shape is likely.
+
+| New code | Armed | Wrong | Cause |
+|---|---|---|---|
+| Eleven more packages | 1,317 | 3 | Loops that share a top; a literal as a field's value |
+| The four lists, by Go 1.27.3 | 13,687 | 2 | A `break` or `continue` whose moves are on only one way into it |
+| 26 more packages, under another program | 6,578 | 3 | A nested `if` turned into conditional moves; a test that an earlier, equal one had settled |
 
 ## What to do with a line that has no exact place
 
 | Option | Why not, or why |
 |---|---|
-| Refuse it | 18% of optimised statements |
+| Refuse it | 19% of optimised statements |
 | Move to the nearest exact line | The nearest to the body of an `if` is the `if`, which runs more often |
 | Have `lull build` leave a mark for each statement | Not built. By the compiler's source, an empty inlined call is dropped with its mark, and anything that lasts is an instruction in every statement. It would not help plain builds. |
-| **Move to a statement of the same straight run, or else refuse** | 5.9% are refused, and the count is that of the line that was asked for |
-| **Trap the branch into a body that only leaves, and test the flags** | 46 more of 8,345, but they are the `continue` and `break` that people ask for |
+| **Move to a statement of the same straight run, or else refuse** | 6.3% are refused, and the count is that of the line that was asked for |
+| **Trap the branch into a body that only leaves, and test the flags** | 45 more of 8,345, but they are the `continue` and `break` that people ask for |
 
 Refusing every inlined calculation would have refused any small helper. So the digest lists the calls that the source makes, by name, and
 such a function is armed if each is still there, inlined or not. With no types, a namesake's missing call refuses it too.

@@ -40,6 +40,7 @@ type instruction struct {
 	size               int64  // of its slot
 	spoils             uint64 // a bit for each other register that it changes
 	setsFlags, selects bool   // it is a comparison; it is a conditional move
+	comparison         string // its encoding, if it is one
 	isCall             bool
 	returns            bool
 	callee             string // of a direct call or jump
@@ -119,6 +120,9 @@ func decodeFunction(bytes []byte, entry uint64, around surroundings) (c code) {
 				in.isBarrier = true
 			case in.next == nil:
 				in.isCheck = strings.HasPrefix(callee, "runtime.panic") || strings.HasPrefix(callee, "runtime.goPanic")
+			}
+			if at := in.pc - entry; in.setsFlags {
+				in.comparison = string(bytes[at:][:insts[v.index].Len])
 			}
 			in.noteSource(insts[v.index], v.depth)
 			in.lowers = lowers(insts[v.index])

@@ -21,7 +21,7 @@ func (f finder) doubtOfOrder(fn *function, at site, body uint64, calculates bool
 		place := frames[depth].Call
 		c, source := fn.copyOf(instanceOf(place.Fn), place.File, place.Line, body), f.source(place.File)
 		switch guard := source.guardOf(place.Line); {
-		case guard != 0 && !c.isDecidedFrom(guard, trap), c.isSpeculated(trap, guard):
+		case guard != 0 && calculates && !c.isDecidedFrom(guard, trap), c.isSpeculated(trap, guard):
 			return "runs whether or not the condition before it holds"
 		case !calculates:
 		case c.isDisplaced(trap), depth > at.depth && c.isDecidedOnLine(trap, fn.instances[instanceOf(frames[depth-1].Call.Fn)]):

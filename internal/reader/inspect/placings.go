@@ -11,7 +11,7 @@ import (
 type placings struct {
 	// Tops begin the body of a loop that has no condition. The jump into the loop bears their number.
 	Tops []int `json:"tops,omitempty"`
-	// Guarded has the line of an if, and that of the one assignment in its body.
+	// Guarded has the line of an if, and that of a statement in a body of it that only calculates.
 	Guarded [][2]int `json:"guarded,omitempty"`
 	Loops   []lines  `json:"loops,omitempty"`
 	// Clauses begin the cases that the compiler tests in an order of its own.
@@ -31,7 +31,7 @@ type placings struct {
 	Calls map[string][][2]int `json:"calls,omitempty"`
 }
 
-// guardOf returns the line of the if whose whole body is a line, or zero.
+// guardOf returns the line of the if that decides on a line with no need of a branch, or zero.
 func (p placings) guardOf(line int) int {
 	if i := slices.IndexFunc(p.Guarded, func(pair [2]int) bool { return pair[1] == line }); i >= 0 {
 		return p.Guarded[i][0]
@@ -102,9 +102,8 @@ func (f *placingFinder) note(node ast.Node, around []ast.Node) {
 	case *ast.RangeStmt:
 		f.Loops = append(f.Loops, lines{line, f.lineOf(node.Body.Rbrace)})
 	case *ast.IfStmt:
-		if body := node.Body.List; len(body) == 1 && f.lineOf(body[0].Pos()) > f.lineOf(node.Body.Pos()) && assigns(body[0]) {
-			f.Guarded = append(f.Guarded, [2]int{line, f.lineOf(body[0].Pos())})
-		}
+		f.noteGuarded(line, node.Body)
+		f.noteGuarded(line, node.Else)
 	case *ast.BlockStmt:
 		if fn, ok := around[len(around)-1].(*ast.FuncDecl); ok {
 			f.noteRuns(f.lineOf(fn.Pos()), node.List)
@@ -129,6 +128,27 @@ func (f *placingFinder) note(node ast.Node, around []ast.Node) {
 		}
 	case *ast.CallExpr:
 		f.noteCall(node, around)
+	}
+}
+
+// noteGuarded takes a body of an if, which may be nil or another if.
+func (f *placingFinder) noteGuarded(guard int, body ast.Stmt) {
+	if body == nil || mayLeave(body) {
+		return
+	}
+	list := []ast.Stmt{body}
+	if block, ok := body.(*ast.BlockStmt); ok {
+		list = block.List
+	}
+	for _, statement := range list {
+		if !assigns(statement) && !isNode[*ast.IfStmt](statement) {
+			return
+		}
+	}
+	for _, statement := range list {
+		if line := f.lineOf(statement.Pos()); line > guard && f.begun[line] == statement.Pos() {
+			f.Guarded = append(f.Guarded, [2]int{guard, line})
+		}
 	}
 }
 

@@ -298,6 +298,12 @@ func (c lineCopy) endsAnothersTests(trap int) bool {
 			}
 		}
 	}
+	for other := 1; other < len(c.code) && c.code[branch-1].setsFlags; other++ { // the same one, which the other has settled
+		if c.lineAt(other) != c.lineAt(branch) && c.code[other-1].comparison == c.code[branch-1].comparison && sharesTarget(other) &&
+			c.avoiding(c.body, trap)[other] {
+			return true
+		}
+	}
 	before := c.flow.firsts[c.flow.blocks[trap]] - 1 // a test of a variable bears the line that set it
 	return before > c.body && slices.Contains(c.code[before].next, before+1) && sharesTarget(before) &&
 		c.code[before-1].setsFlags && c.lineAt(before-1) != c.lineAt(before)
