@@ -140,6 +140,9 @@ func isOwn(command, files []string) bool {
 // keepFlags stop the compiler from dropping or sharing the slots that keepVariables asks for.
 const keepFlags = "-d=ssa/dead_auto_elim/off,ssa/elim_unread_autos/off,nodeadlocals=1,mergelocals=0"
 
+// debugFlags stop it from taking a variable that is never assigned for a constant, which it does even with -N.
+const debugFlags = keepFlags + ",literalallochash=n"
+
 const cyclesSource = `
 import _ "unsafe"
 
@@ -178,8 +181,12 @@ func compileOwn(command, files []string) error {
 	if err := errors.Join(append(errs, os.WriteFile(added, []byte("package "+name+cyclesSource), 0o666))...); err != nil {
 		return err
 	}
+	flags := keepFlags
+	if !found.optimised {
+		flags = debugFlags
+	}
 	slots := listing{accesses: map[namedLine][]access{}}
-	if err := compileAndRead(slices.Concat(command, []string{keepFlags, "-S=1"}, woven, []string{added}), slots.note); err != nil {
+	if err := compileAndRead(slices.Concat(command, []string{flags, "-S=1"}, woven, []string{added}), slots.note); err != nil {
 		fmt.Fprintf(os.Stderr, "lull: warning: some variables of %s will be optimised away, since it does not compile with lull's additions\n", flagValue(command, "-p"))
 		return runTool(slices.Concat(command, files))
 	}

@@ -118,6 +118,7 @@ func (f *assignmentFinder) search(fn *functionSource, root ast.Node) {
 			spellOut(node)
 			f.note(fn, node, around)
 			f.noteChecks(node)
+			f.noteUse(fn, node, around)
 		}
 		return true
 	})
@@ -220,6 +221,23 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 		default:
 			v.assignments = append(v.assignments, a)
 		}
+	}
+}
+
+func (f *assignmentFinder) noteUse(fn *functionSource, node ast.Node, around []ast.Node) {
+	name, ok := node.(*ast.Ident)
+	if !ok || f.variables[name.Obj] == nil || name.Pos() == name.Obj.Pos() {
+		return
+	}
+	if set, ok := around[len(around)-1].(*ast.AssignStmt); ok && set.Tok == token.ASSIGN && slices.Contains(set.Lhs, ast.Expr(name)) {
+		return
+	}
+	const soon = 20 // lines
+	v, line := f.variables[name.Obj], fn.lineOf(name.Pos())
+	if !slices.Contains(v.SoonUsed, line) && slices.ContainsFunc(v.assignments, func(a *assignment) bool {
+		return a.Kind != called && a.Kind != passed && a.Last < line && line <= a.Last+soon
+	}) {
+		v.SoonUsed = append(v.SoonUsed, line)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"go/types"
 	"slices"
 
+	"github.com/go-delve/delve/pkg/dwarf/regnum"
+
 	"lull.example/lull/internal/target"
 )
 
@@ -95,7 +97,7 @@ func (w *frameWriter) finish() error {
 	}
 	if why, remedy := w.obstacle(), "step, and try again"; why != "" {
 		if isOptimised(w.own.frame.compiled) {
-			remedy = debugMain
+			remedy += ", or " + debugMain
 		}
 		return fmt.Errorf("%s cannot be set here, since %s: %s", w.name, why, remedy)
 	}
@@ -117,6 +119,9 @@ func (w *frameWriter) obstacle() string {
 			return "the optimiser has made it a constant"
 		}
 	}
+	if line := w.foldedOn(); line != 0 {
+		return fmt.Sprintf("the compiler has already put its value into line %d", line)
+	}
 	for depth, f := range w.still.frames {
 		if f.Regs.CFA != own.frame.Regs.CFA || f.Call.Fn == nil {
 			continue
@@ -129,6 +134,67 @@ func (w *frameWriter) obstacle() string {
 		}
 	}
 	return ""
+}
+
+// foldedOn returns a line that will use the constant which a variable was last given, and not its
+// slot, or 0. The compiler does that up to the next call, even in unoptimised code.
+func (w *frameWriter) foldedOn() int {
+	f := w.own.frame
+	fn, err := w.symbols.analyse(f.compiled)
+	if w.own.source == nil || err != nil || fn.code == nil || len(w.slots) == 0 {
+		return 0
+	}
+	own, size := cell{slot, int64(w.slots[0].start) - f.Regs.CFA}, int64(w.slots[0].end-w.slots[0].start)
+	goal, instance := fn.code.find(f.PC), fn.instances[instanceOf(f.Fn)]
+	loads := func(in instruction) bool {
+		return slices.ContainsFunc([]cell{in.loads, in.from, in.exposes}, func(c cell) bool { return c.kind == slot && c.at >= own.at && c.at < own.at+size })
+	}
+	source := w.own.source
+	if i := slices.IndexFunc(source.SoonUsed, func(line int) bool { return line > f.Line }); i >= 0 && source.Literal && source.Timelines == nil &&
+		w.slots[0].end-w.slots[0].start == uint64(w.own.typ.Size()) && !slices.ContainsFunc(fn.code, loads) {
+		return source.SoonUsed[i] // as when it is only put in an interface
+	}
+	if f.inCall || !fn.holdsConstant(own, size, goal) {
+		return 0
+	}
+	last, loaded := f.Line, map[int]bool{}
+	for work, seen := []int{goal}, map[int]bool{}; len(work) > 0; work = work[1:] {
+		if i, in := work[0], &fn.code[work[0]]; !seen[i] && (!in.joins || i == goal) {
+			line := fn.lineAt(instance, i)
+			seen[i], last = true, max(last, line)
+			loaded[line] = loaded[line] || loads(*in)
+			if !in.isCall {
+				work = append(work, in.next...)
+			}
+		}
+	}
+	for _, line := range w.own.source.SoonUsed {
+		if f.Line <= line && line <= last && !loaded[line] {
+			return line
+		}
+	}
+	return 0
+}
+
+// holdsConstant reports whether a constant was stored in a slot since the last call, on the one path to an instruction.
+func (f *function) holdsConstant(own cell, size int64, goal int) bool {
+	zero := cell{register, regnum.AMD64_XMM0 + 15} // which Go keeps so
+	flow := f.blockFlow()
+	for i := goal; i > 0 && !f.code[i].joins; {
+		if block := flow.blocks[i]; i > flow.firsts[block] {
+			i--
+		} else if len(flow.previous[block]) == 1 {
+			i = flow.last(flow.previous[block][0])
+		} else {
+			return false
+		}
+		if in := &f.code[i]; in.isCall {
+			return false
+		} else if in.writes(own, size) {
+			return in.isFixed || in.from == zero
+		}
+	}
+	return false
 }
 
 // isInMemory reports whether the code loads a variable afresh after each call.

@@ -239,3 +239,19 @@ func TestVariablesThatTheCompilerDisguises(t *testing.T) {
 		}
 	}, optimised, unoptimised, woven)
 }
+
+func TestSetIsRefusedIfItWouldHaveNoEffect(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		hit := x.stopAt(mark("folded"), "folded", 2)
+		place := x.frames(hit)[0].Place
+		product, late := 14, 8
+		if _, err := x.Set(place, "early", "7"); err != nil {
+			product = 10
+		}
+		if _, err := x.Set(place, "late", "8"); err != nil && x.how == unoptimised {
+			late = 6
+		}
+		x.release(hit)
+		equal(t, "what the program saw", x.answer(), fmt.Sprint(product, late))
+	}, unoptimised, woven, debugWoven)
+}

@@ -39,6 +39,7 @@ const (
 	pie         = "-buildmode=pie"
 	stripped    = "-ldflags=-s -w"
 	woven       = "woven"
+	debugWoven  = "--debug-main"
 )
 
 var (
@@ -90,7 +91,7 @@ func buildSubject(t testing.TB, how string) string {
 		path := filepath.Join(must.Get(os.MkdirTemp(buildDir, "")), "subject")
 		args := []string{"-C", subjectDir, "-buildvcs=false", "-o", path, how, "./cmd/subject"}
 		args = slices.DeleteFunc(args, func(arg string) bool { return arg == optimised || arg == woven })
-		if how == woven {
+		if how == woven || how == debugWoven {
 			return path, weave.Build(context.Background(), args, weave.Stdio{Out: os.Stderr, Err: os.Stderr})
 		}
 		build := exec.Command("go", append([]string{"build"}, args...)...)

@@ -35,6 +35,7 @@ var commands = map[string]func(n int){
 	"capturing":  capturing,
 	"lender":     lender,
 	"disguised":  func(n int) { disguised(n) },
+	"folded":     folded,
 	"stale":      stale,
 	"show":       show,
 	"release":    release,

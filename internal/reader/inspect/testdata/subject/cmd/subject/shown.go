@@ -209,6 +209,14 @@ func disguised(n int) (result int) {
 	return grown.a
 }
 
+//go:noinline
+func folded(n int) {
+	early, late := 5, 6
+	product := n * early // @folded
+	use(product)
+	fmt.Println(product, late)
+}
+
 var freed bool //nolint:unused // read by the debugger
 
 // release shows that keeping a variable does not keep its object.
