@@ -152,7 +152,7 @@ func (f *function) locate(q query) (pieces []piece, unsure bool) {
 // later. The optimiser overlays those whose lives do not overlap.
 func (f *function) sharesSlot(q query, own piece) bool {
 	const largestUnshared = 3 * wordSize
-	if own.size() <= largestUnshared || !isOptimised(f.Function) {
+	if own.size() <= largestUnshared || own.cells[0].isHome() || !isOptimised(f.Function) {
 		return false
 	}
 	_, declared := declaredAs(q.entry)

@@ -141,7 +141,7 @@ func (w *frameWriter) obstacle() string {
 func (w *frameWriter) foldedOn() int {
 	f := w.own.frame
 	fn, err := w.symbols.analyse(f.compiled)
-	if w.own.source == nil || err != nil || fn.code == nil || len(w.slots) == 0 {
+	if f.inCall || w.own.source == nil || err != nil || fn.code == nil || len(w.slots) == 0 {
 		return 0
 	}
 	own, size := cell{slot, int64(w.slots[0].start) - f.Regs.CFA}, int64(w.slots[0].end-w.slots[0].start)
@@ -149,12 +149,7 @@ func (w *frameWriter) foldedOn() int {
 	loads := func(in instruction) bool {
 		return slices.ContainsFunc([]cell{in.loads, in.from, in.exposes}, func(c cell) bool { return c.kind == slot && c.at >= own.at && c.at < own.at+size })
 	}
-	source := w.own.source
-	if i := slices.IndexFunc(source.SoonUsed, func(line int) bool { return line > f.Line }); i >= 0 && source.Literal && source.Timelines == nil &&
-		w.slots[0].end-w.slots[0].start == uint64(w.own.typ.Size()) && !slices.ContainsFunc(fn.code, loads) {
-		return source.SoonUsed[i] // as when it is only put in an interface
-	}
-	if f.inCall || !fn.holdsConstant(own, size, goal) {
+	if !fn.holdsConstant(own, size, goal) {
 		return 0
 	}
 	last, loaded := f.Line, map[int]bool{}

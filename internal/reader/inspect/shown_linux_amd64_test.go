@@ -168,6 +168,7 @@ func TestLullBuildKeepsVariablesButNotTheirObjects(t *testing.T) {
 	equal(t, "the variables", strings.Join(listed, "\n"), `id=7
 label="parcel"
 to=*main.Address {City: "fresh", Zip: 7}
+onStack=[4]int [1,2,3,4]
 weight=2.5
 first=8
 second=9
@@ -244,14 +245,12 @@ func TestSetIsRefusedIfItWouldHaveNoEffect(t *testing.T) {
 	eachBuild(t, func(t *testing.T, x *subject) {
 		hit := x.stopAt(mark("folded"), "folded", 2)
 		place := x.frames(hit)[0].Place
-		product, late := 14, 8
+		want := "14 8"
 		if _, err := x.Set(place, "early", "7"); err != nil {
-			product = 10
+			want = "10 8"
 		}
-		if _, err := x.Set(place, "late", "8"); err != nil && x.how == unoptimised {
-			late = 6
-		}
+		must.Get(x.Set(place, "late", "8"))
 		x.release(hit)
-		equal(t, "what the program saw", x.answer(), fmt.Sprint(product, late))
-	}, unoptimised, woven, debugWoven)
+		equal(t, "what the program saw", x.answer(), want)
+	}, woven, debugWoven)
 }

@@ -41,7 +41,7 @@ var commands = map[string]func(n int){
 	"release":    release,
 	"bound":      optimiserBound,
 	"unfinished": func(n int) { unfinished(n) },
-	"forgetful":  func(n int) { forgetful(n, pass("parcel"), newAddress(n)) },
+	"forgetful":  func(n int) { forgetful(n, pass("parcel"), newAddress(n), [4]int{1, 2, 3, 4}) },
 	"big":        big,
 	"loop":       loop,
 	"orders":     orders,

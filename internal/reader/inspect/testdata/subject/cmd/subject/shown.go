@@ -133,7 +133,7 @@ func later(n int) int {
 // forgetful is done with each of its variables before its last call.
 //
 //go:noinline
-func forgetful(id int, label string, to *Address) {
+func forgetful(id int, label string, to *Address, onStack [4]int) {
 	weight := pass(2.5)
 	first, second := pass(id+1), pass(id+2)
 	tags := pass([]string{"fragile"})
@@ -145,7 +145,7 @@ func forgetful(id int, label string, to *Address) {
 	_, _ = fmt.Sscan("Bern", &decoded.City)
 	captured := pass("captured")
 	use(func() string { return captured })
-	sink(weight, first, second, tags, label, to)
+	sink(weight, first, second, tags, label, to, onStack[2])
 	if err := pass(errors.New("outer")); err != nil {
 		for _, item := range pass([]int{5}) {
 			err := pass(item * 2)
