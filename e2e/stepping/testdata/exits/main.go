@@ -77,7 +77,7 @@ func inlining() {
 }
 
 func round() {
-	inlining() // at inlining
+	inlining()    // at inlining
 	note(guard()) // at guarded
 	note(6)       // at survived
 	deferInALoop()
