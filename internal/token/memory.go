@@ -83,7 +83,7 @@ type record struct {
 	call                    call
 }
 
-// moment is an abi.LullMoment.
+// moment is an abi.LullMoment, or zero for none.
 type moment struct {
 	g           uint64
 	turn, joins uint32
@@ -117,19 +117,22 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 		}
 	}
 	inCall, starter := state[unsafe.Offsetof(s.Call):], state[unsafe.Offsetof(s.Starter):]
+	if state[unsafe.Offsetof(s.Started)] == 0 {
+		starter = make(block, unsafe.Sizeof(s.Starter))
+	}
 	status := g.u32(uintptr(p.core.statusOffset)) &^ statusScanBit
 	return record{
 		Goroutine: Goroutine{Addr: addr, ID: g.u64(uintptr(p.core.goidOffset))},
 		addr:      stateAddr,
 		alive:     status != statusIdle && status != statusDead && status != statusDeadExtra,
-		handler:   state.u32(unsafe.Offsetof(s.Handler)) != 0,
-		spawned:   state.u32(unsafe.Offsetof(s.Spawned)) != 0,
+		handler:   state[unsafe.Offsetof(s.Handler)] != 0,
+		spawned:   state[unsafe.Offsetof(s.Spawned)] != 0,
 		serving:   inG.u64(unsafe.Offsetof(abi.LullG{}.Serving)),
 		stepped:   state.u64(unsafe.Offsetof(s.Stepped)),
 		open:      state.u64(unsafe.Offsetof(s.Open)),
 		turn:      state.u32(unsafe.Offsetof(s.Turn)),
 		joins:     state.u32(unsafe.Offsetof(s.Joins)),
-		messages:  state.u32(unsafe.Offsetof(s.Messages)),
+		messages:  uint32(state[unsafe.Offsetof(s.Messages)]),
 		starter: moment{
 			g:     starter.u64(unsafe.Offsetof(s.Starter.G)),
 			turn:  starter.u32(unsafe.Offsetof(s.Starter.Turn)),

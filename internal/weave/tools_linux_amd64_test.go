@@ -1,6 +1,7 @@
 package weave
 
 import (
+	"debug/dwarf"
 	"debug/elf"
 	"os"
 	"path/filepath"
@@ -30,5 +31,19 @@ func TestStrippingBuildBesideAnotherTool(t *testing.T) {
 	defer exe.Close()
 	if exe.Section(".symtab") == nil || exe.Section(".debug_info") == nil || !strings.Contains(said.String(), "keeping the symbols") {
 		t.Errorf("the program was stripped, or nothing said that it was not: %s", &said)
+	}
+}
+
+// An object of over 512 bytes has a header, and takes the collector's slower path.
+func TestGoroutineStaysSmall(t *testing.T) {
+	exe := must.Get(elf.Open(woven(t, "echo")))
+	defer exe.Close()
+	for entries := must.Get(exe.DWARF()).Reader(); ; {
+		if entry := must.Get(entries.Next()); entry.Tag == dwarf.TagStructType && entry.Val(dwarf.AttrName) == "runtime.g" {
+			if size := entry.Val(dwarf.AttrByteSize).(int64); size > 512 {
+				t.Errorf("a g has %d bytes", size)
+			}
+			return
+		}
 	}
 }

@@ -117,14 +117,22 @@ func (l *lifetimes) isInFormerStack(im *expr.Image, pointer uint64) bool {
 		return false
 	}
 	left, err := im.At(im.Lookup("runtime.g"), l.owner.addr).Member("lullLeft")
-	size := uint64(2 << 10)
-	for i := uint64(0); err == nil && i < left.Size()/wordSize; i, size = i+1, 2*size {
-		var start uint64
-		if start, err = left.Word(i); pointer-start < size {
+	size := uint64(abi.LullSmallestStack)
+	for i := int64(0); err == nil && i < abi.LullStackSizes; i, size = i+1, 2*size {
+		var mark uint64
+		if mark, err = stackMark(left, i); abi.LullMayBeInStack(pointer, uint16(mark), size) {
 			return true
 		}
 	}
 	return err != nil || l.owner.stack.end-l.owner.stack.start > size
+}
+
+func stackMark(marks expr.Value, i int64) (uint64, error) {
+	mark, err := marks.Index(i)
+	if err != nil {
+		return 0, err
+	}
+	return mark.Uint()
 }
 
 func (l *lifetimes) mapAt(s *scope, pc uint64) (*stackMap, error) {

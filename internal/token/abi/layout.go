@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 4
+	LullVersion = 5
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -43,37 +43,38 @@ type LullG struct {
 // LullRecord is the rest, and the call record: a goroutine waits on one call at a
 // time, and the runtime never frees a g. It holds only what the hooks saw happen.
 type LullRecord struct {
+	// Serving a request or making a call touches only this first line of the cache.
+
 	// Call is the outbound call that this goroutine is inside.
 	Call LullCall
+	// Heard is the request that this goroutine is about to serve, if its peer sent a token.
+	Heard *LullInbound
 	// Step is set by the agent to this goroutine's id, to mark its next call.
-	// Stepped is then that call's ID.
-	Step, Stepped uint64
-
-	// Index is this g's place in the table. Sequence counts its calls and
-	// Requests the ones it has served; both go on counting when the g is reused.
-	Index, Sequence, Requests uint32
+	Step uint64
+	// Index is this g's place in the table. Sequence counts its calls, and goes on when the g is reused.
+	Index, Sequence uint32
 	// Turn changes when the g is known to go on to other work: it ends, begins or ends
 	// a request, reads a server stream's next message, or calls with another request's context.
 	Turn uint32
+	// Handler is set if the server called Serving's handler on this goroutine.
+	Handler bool
+	// Spawned is set if that handler has started a goroutine.
+	Spawned bool
+	// Messages counts, up to 2, those that the handler has read from a server's stream.
+	Messages uint8
+	// Started is set if Starter is this goroutine's.
+	Started bool
 
 	// Starter is the goroutine that started this one, as it was then.
 	Starter LullMoment
+	// Stepped is the ID of the call that took the mark in Step.
+	Stepped uint64
 	// Named is the ID of the last request that a call's context named.
 	Named uint64
 	// Open is a ring of the calls that this g has left open, and of entries that are free.
 	Open *LullOpen
-
-	// Handler is 1 if the server called Serving's handler on this goroutine.
-	Handler uint32
-	// Spawned is 1 if that handler has started a goroutine.
-	Spawned uint32
 	// Joins is odd while it waits on a WaitGroup.
 	Joins uint32
-	// Messages counts those that the handler has read from a server's stream.
-	Messages uint32
-
-	// Heard is the request that this goroutine is about to serve, if its peer sent a token.
-	Heard *LullInbound
 }
 
 // LullMoment is a goroutine at one point of its work. It is still on that work
@@ -139,3 +140,17 @@ type LullCarrier struct {
 
 // LullSeal lets a reader tell a request from other memory.
 const LullSeal = 0x6c756c6c
+
+// A goroutine marks the last stack that it left of each of these sizes: 2 KiB, 4 KiB and so on.
+const (
+	LullSmallestStack = 2 << 10
+	LullStackSizes    = 6
+)
+
+// LullStackMark is never zero. Addresses that are 64 MiB apart have the same mark.
+func LullStackMark(start uint64) uint16 { return uint16(start/LullSmallestStack)<<1 | 1 }
+
+// LullMayBeInStack reports whether an address may lie in a stack with that mark and size.
+func LullMayBeInStack(addr uint64, mark uint16, size uint64) bool {
+	return mark != 0 && uint64(LullStackMark(addr)-mark)>>1 < size/LullSmallestStack
+}

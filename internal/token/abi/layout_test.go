@@ -13,7 +13,7 @@ import (
 
 // layouts has the hash of the structures in each version. Never change a line: add one.
 var layouts = map[int]string{
-	4: "9fd5c126cc721068",
+	5: "7279a9cf617a4ea2",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {
@@ -32,5 +32,16 @@ func TestVersionMovesWithTheLayout(t *testing.T) {
 	slices.Sort(structures)
 	if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, structures, LullSeal))); got != layouts[LullVersion] {
 		t.Errorf("the layout is %s, and version %d is %s: raise LullVersion, and add the new hash to layouts", got, LullVersion, layouts[LullVersion])
+	}
+}
+
+func TestStackMarkCoversItsStack(t *testing.T) {
+	const size = 8 << 10
+	for _, start := range []uint64{0xc000000000, 0xc000002800, 0xc004000000 - 2<<10} {
+		for offset, want := range map[int64]bool{-1: false, 0: true, size - 1: true, size: false} {
+			if addr := start + uint64(offset); LullMayBeInStack(addr, LullStackMark(start), size) != want || LullMayBeInStack(addr, 0, size) {
+				t.Errorf("%#x in a stack at %#x: want %v", addr, start, want)
+			}
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // LullNeedsContext reports whether only a call's context can prove its request.
-func LullNeedsContext() bool { return lullCore.Serves != 0 && getg().lull.Record.Handler == 0 }
+func LullNeedsContext() bool { return lullCore.Serves != 0 && !getg().lull.Record.Handler }
 
 // LullBegin starts an outbound call for request in, or for this goroutine's if
 // in is nil. Its result is for LullEnd.
@@ -23,7 +23,7 @@ func LullBegin(in *LullInbound) (outer LullCall) {
 		r.Call.ID = 0
 		return outer
 	}
-	proven := in != nil || r.Handler != 0
+	proven := in != nil || r.Handler
 	if in == nil {
 		in = gp.lull.Serving
 	} else if r.Named != in.ID {
@@ -124,7 +124,7 @@ func LullSend(call *LullCall) {
 	switch {
 	case atomic.Load64(&o.Sender) != actor:
 		atomic.Store(&o.Shared, 1)
-	case r.Handler != 0, first && call.ID == uint64(r.Index)<<LullSequenceBits|uint64(r.Sequence) && o.Turn == r.Turn:
+	case r.Handler, first && call.ID == uint64(r.Index)<<LullSequenceBits|uint64(r.Sequence) && o.Turn == r.Turn:
 	case atomic.Load(&o.Relayed) == 0:
 		atomic.Store(&o.Relayed, 1)
 	}

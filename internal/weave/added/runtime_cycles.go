@@ -9,13 +9,14 @@ import _ "unsafe"
 //go:linkname lullCycles
 var lullCycles uint32
 
-// lullStacks has the start of the last stack of each size that a goroutine left: 2 KiB, 4 KiB and so on.
-type lullStacks [6]uintptr
+// lullStacks marks the last stack of each size that a goroutine left. It is
+// small, since a g of over 512 bytes is much slower to collect.
+type lullStacks [LullStackSizes]uint16
 
 func (left *lullStacks) note(s stack) {
 	for i := range left {
-		if s.hi-s.lo == 2048<<i {
-			left[i] = s.lo
+		if s.hi-s.lo == LullSmallestStack<<i {
+			left[i] = LullStackMark(uint64(s.lo))
 		}
 	}
 }

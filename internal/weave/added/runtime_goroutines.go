@@ -41,14 +41,14 @@ func lullStart(child, parent *g) {
 	c.Serving, c.Tag = p.Serving, p.Tag
 	starter := &c.Record.Starter
 	starter.G, starter.Turn, starter.Joins = uintptr(unsafe.Pointer(parent)), p.Record.Turn, p.Record.Joins
-	p.Record.Spawned = 1
+	c.Record.Started, c.Record.Named, p.Record.Spawned = true, 0, true
 }
 
 // lullMoveOn ends a goroutine's tie to its request.
 func lullMoveOn(gp *g) {
 	r := gp.lull.Record
 	gp.lull.Serving, gp.lull.Tag = nil, 0
-	r.Handler, r.Starter.G, r.Named = 0, 0, 0
+	r.Handler, r.Started = false, false
 	r.Turn++
 }
 

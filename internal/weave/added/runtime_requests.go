@@ -27,7 +27,7 @@ func LullAccepted() {
 }
 
 // LullIsHandler reports whether a server has called a handler on this goroutine.
-func LullIsHandler() bool { return getg().lull.Record.Handler != 0 }
+func LullIsHandler() bool { return getg().lull.Record.Handler }
 
 // LullDecode is t.Decode for text in a buffer.
 func LullDecode(t *LullToken, text []byte) bool {
@@ -58,20 +58,19 @@ func LullServe(c *LullCarrier) {
 	gp, in := getg(), c.Request
 	r := gp.lull.Record
 	lullMoveOn(gp)
-	r.Requests++
 	in.Seal = uintptr(unsafe.Pointer(in)) ^ LullSeal
-	in.ID = (uint64(r.Index)+1)<<32 | uint64(r.Requests)
+	in.ID = (uint64(r.Index)+1)<<32 | uint64(r.Turn)
 	in.Handler = uintptr(unsafe.Pointer(gp))
 	c.Seal = in.Seal
 	gp.lull.Serving, gp.lull.Tag, gp.lull.Sheltered = in, in.Token.Tag, 0
-	r.Handler, r.Spawned, r.Messages = 1, 0, 0
+	r.Handler, r.Spawned, r.Messages = true, false, 0
 }
 
 // LullReadMessage notes that this goroutine has gone on to a stream's next message,
 // which may be another request's.
 func LullReadMessage() {
 	r := getg().lull.Record
-	r.Messages++
+	r.Messages = min(r.Messages+1, 2)
 	r.Turn++
 }
 
