@@ -3,6 +3,7 @@ package inspect
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lull.example/lull/internal/api"
@@ -34,15 +35,31 @@ func (p *Process) Eval(place api.Place, source string, page api.Page) (result ap
 	if page.Start < 0 || page.Count < 0 || page.Count > MaxPage {
 		return result, fmt.Errorf("a page starts at 0 or later and has at most %d children", MaxPage)
 	}
+	verb, source, err := cutVerb(source)
+	if err != nil {
+		return result, err
+	}
 	if _, err := expr.Parse(source); err != nil {
 		return result, err
 	}
 	page.Count = cmp.Or(page.Count, DefaultPage)
 	err = p.inScope(place, func(s *scope) error {
-		result, err = s.show(source, values.Limits{Width: maxLine, Text: MaxString, Nest: 2, Depth: 1, Page: page})
+		result, err = s.show(source, values.Limits{Width: maxLine, Text: MaxString, Nest: 2, Depth: 1, Page: page, Verb: verb})
 		return err
 	})
 	return result, err
+}
+
+// cutVerb takes a format such as %x off the start of an expression.
+func cutVerb(source string) (verb, rest string, err error) {
+	if source = strings.TrimSpace(source); !strings.HasPrefix(source, "%") {
+		return "", source, nil
+	}
+	verb, rest, _ = strings.Cut(source, " ")
+	if !slices.Contains([]string{"%x", "%X", "%#x", "%o", "%#o", "%b", "%d"}, verb) {
+		return "", "", fmt.Errorf("there is no format %.10q: put %%x, %%X, %%#x, %%o, %%b or %%d before the expression", verb)
+	}
+	return verb, rest, nil
 }
 
 func (s *scope) show(source string, limits values.Limits) (api.Variable, error) {

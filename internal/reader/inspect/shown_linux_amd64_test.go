@@ -47,6 +47,14 @@ func TestLibraryValuesExplainThemselves(t *testing.T) {
 		for name, want := range gallery {
 			equal(t, name, x.eval(top, "gallery."+name).Value, want)
 		}
+		for source, want := range map[string]string{
+			"%x gallery.blob": "[]uint8 len: 2, cap: 2, 00ff", "%#x -255": "-0xff", "%b gallery.mode": "101", `%X "hi"`: "6869", "%d gallery.wait": "2000000000",
+			"gallery.when.wall": "8", "gallery.ctx.(data).Context": `context.Context(*context.valueCtx) {active, main.tenantKey: "north"}`,
+		} {
+			equal(t, source, x.eval(top, source).Value, want)
+		}
+		_, err := x.Eval(top.Place, "%9999999d 1", api.Page{})
+		wantError(t, err, "no format")
 		equal(t, "a raw field", variable(x.eval(top, "gallery.link").Children, "Host").Value, `"shop.test"`)
 		equal(t, "an entry, by its expression", x.eval(top, x.eval(top, "gallery.byPair").Children[0].Expr+".n").Value, "3")
 		seen := map[string]bool{}

@@ -31,6 +31,8 @@ type Limits struct {
 	// Plain leaves out the locks, channels, functions and interfaces of a struct that has locks,
 	// channels or functions. Those are servers and pools, and the same in every request.
 	Plain bool
+	// Verb, if set, is one of fmt's for integers. One for hexadecimal serves strings and bytes too.
+	Verb string
 }
 
 // Limits on what is inside a value.
@@ -282,7 +284,7 @@ func (r *Renderer) children(parts []part, limits Limits) (list []api.Variable) {
 		inner[i] = p.value
 	}
 	r.Warm(inner)
-	limits = Limits{ChildWidth, ShortText, max(limits.Nest-1, 1), limits.Depth - 1, api.Page{Count: ShortPage}, limits.Plain}
+	limits = Limits{ChildWidth, ShortText, max(limits.Nest-1, 1), limits.Depth - 1, api.Page{Count: ShortPage}, limits.Plain, limits.Verb}
 	for _, p := range parts {
 		if p.err != nil {
 			list = append(list, api.Variable{Name: p.name, Value: Unavailable(p.err), Unavailable: true})

@@ -55,7 +55,7 @@ var wrappers = map[string]string{
 // explain writes a value of a well-known type, or reports false.
 func (l *line) explain(v expr.Value, nest int, typed bool) bool {
 	name := definedName(v.Type)
-	if name == "" {
+	if name == "" || l.Verb != "" && !is[*types.Struct](v.Type) {
 		return false
 	}
 	var r reading

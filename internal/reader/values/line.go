@@ -111,6 +111,11 @@ func (l *line) basic(v expr.Value, typ *types.Basic) error {
 		addr, err := v.Uint()
 		return l.say(fmt.Sprintf("unsafe.Pointer(%#x)", addr), err)
 	}
+	if n, err := v.Uint(); l.Verb != "" && has(typ, types.IsUnsigned) {
+		return l.say(fmt.Sprintf(l.Verb, n), err)
+	} else if l.Verb != "" {
+		return l.say(fmt.Sprintf(l.Verb, int64(n)), err)
+	}
 	text, err := integer(v)
 	if name := constantName(v); name != "" {
 		text = name + " (" + text + ")"
@@ -188,8 +193,13 @@ func (l *line) quoted(v expr.Value, limit int64) error {
 	if err != nil {
 		return err
 	}
+	if l.isHexadecimal() {
+		return l.say(fmt.Sprintf(l.Verb, text)+rest, nil)
+	}
 	return l.say(strconv.Quote(string(text)+rest), nil)
 }
+
+func (l *line) isHexadecimal() bool { return strings.ContainsAny(l.Verb, "xX") }
 
 func (l *line) pointer(v expr.Value, nest int, typed bool) error {
 	for hops := 0; ; hops++ {
@@ -311,7 +321,10 @@ func (l *line) collection(v expr.Value, nest int, typed bool) error {
 	if isNil {
 		return l.say("nil", nil)
 	}
-	if text, ok := readableBytes(v); ok && nest >= 0 {
+	if l.isHexadecimal() && holdsBytes(v.Type) {
+		return l.quoted(v, int64(l.Width/2))
+	}
+	if text, ok := readableBytes(v); ok && nest >= 0 && l.Verb == "" {
 		return l.say(text, nil)
 	}
 	c, _ := collectionOf(v)
@@ -319,9 +332,19 @@ func (l *line) collection(v expr.Value, nest int, typed bool) error {
 	return nil
 }
 
+func holdsBytes(typ types.Type) bool {
+	switch typ := typ.Underlying().(type) {
+	case *types.Slice:
+		return typ.Elem() == types.Typ[types.Uint8]
+	case *types.Array:
+		return typ.Elem() == types.Typ[types.Uint8]
+	}
+	return false
+}
+
 // readableBytes quotes a slice of bytes that holds text.
 func readableBytes(v expr.Value) (string, bool) {
-	if slice, ok := v.Type.Underlying().(*types.Slice); !ok || slice.Elem() != types.Typ[types.Uint8] {
+	if !is[*types.Slice](v.Type) || !holdsBytes(v.Type) {
 		return "", false
 	}
 	text, rest, err := start(v, ShortText)
