@@ -20,6 +20,7 @@ type remote struct {
 	agent  *agent
 	view   hostapi.View
 	memory *moment
+	habits *habits
 	frozen func() ([]target.Frozen, error)
 	misses int
 	// A call holds its build's symbols while it reads, so it must not wait long for the agent. Unless it is
@@ -30,12 +31,13 @@ type remote struct {
 	lost error
 }
 
-func (r *reader) look(ctx context.Context, a *agent, request hostapi.LookRequest) (*remote, error) {
+func (r *reader) look(ctx context.Context, a *agent, habits *habits, request hostapi.LookRequest) (*remote, error) {
+	request.Globals = habits.list()
 	view, err := call(ctx, a, hostapi.Look, request)
 	if err != nil {
 		return nil, err
 	}
-	p := &remote{ctx: ctx, agent: a, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: request.Incarnation, Number: view.Moment})}
+	p := &remote{ctx: ctx, agent: a, habits: habits, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: request.Incarnation, Number: view.Moment})}
 	p.frozen = sync.OnceValues(func() ([]target.Frozen, error) { return ask(p, hostapi.Threads, p.memory.Moment) })
 	p.memory.add(view.Memory)
 	return p, nil
@@ -78,6 +80,7 @@ func (p *remote) ReadAt(buf []byte, addr int64) (n int, err error) {
 // miss fetches a range. The more a call has missed, the more it is likely to read, so the more comes with that.
 func (p *remote) miss(wanted target.Range) error {
 	const missesPerDoubling, mostDoublings = 8, 7
+	p.habits.note(p.view.Identity, wanted.Addr)
 	if len(p.missed) > 0 {
 		return p.fetch([]target.Range{wanted}, 0)
 	}
@@ -90,7 +93,7 @@ func (p *remote) miss(wanted target.Range) error {
 // maxFetch leaves room in an excerpt for rounding and guesses.
 const maxFetch = target.MaxExcerpt / 4
 
-func (p *remote) Prefetch(ranges []target.Range) { p.fetchAll(ranges, 0) }
+func (p *remote) Prefetch(ranges []target.Range) { p.fetchAll(ranges, p.agent.follow()) }
 
 func (p *remote) fetchAll(ranges []target.Range, follow int) {
 	ranges = slices.DeleteFunc(slices.Clone(ranges), func(r target.Range) bool { return r.Size > maxFetch || !p.memory.lacks(r) })

@@ -43,7 +43,7 @@ func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subjec
 	}
 	agent, _ := r.agents.get(subject.Agent)
 	look.Incarnation, look.Follow = subject.Incarnation, look.Follow*agent.follow()
-	process, err := r.look(ctx, agent, look)
+	process, err := r.look(ctx, agent, &build.habits, look)
 	if err != nil {
 		return reply, err
 	}
@@ -90,7 +90,7 @@ func label(frames []api.Frame, process api.Process) {
 }
 
 // A stack's variables reach further than one value does.
-const stackFollow = 4
+const stackFollow = 8
 
 func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.SegmentRequest]) (api.Segment, error) {
 	request, look := about.Request, hostapi.LookRequest{Start: about.Request.Start}

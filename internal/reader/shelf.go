@@ -36,8 +36,9 @@ type shelf struct {
 }
 
 type shelved struct {
-	opened chan struct{} // closed once build or err is set
-	build  *inspect.Build
+	opened chan struct{} // closed once Build or err is set
+	*inspect.Build
+	habits habits
 	err    error
 	used   time.Time // guarded by shelf.mu
 }
@@ -53,7 +54,7 @@ func newShelf(ctx context.Context, coordinator *rpc.Client, dir string) *shelf {
 }
 
 // get returns a build, and fetches it if it must.
-func (s *shelf) get(ctx context.Context, id target.BuildID) (*inspect.Build, error) {
+func (s *shelf) get(ctx context.Context, id target.BuildID) (*shelved, error) {
 	s.mu.Lock()
 	entry := s.builds[id]
 	if entry == nil {
@@ -66,14 +67,14 @@ func (s *shelf) get(ctx context.Context, id target.BuildID) (*inspect.Build, err
 	if err := notify.Await(ctx, entry.opened); err != nil {
 		return nil, err
 	}
-	return entry.build, entry.err
+	return entry, entry.err
 }
 
 func (s *shelf) open(id target.BuildID, entry *shelved) {
 	defer close(entry.opened)
 	file, err := s.fetch(id)
 	if err == nil {
-		entry.build, err = s.cache.Open(file)
+		entry.Build, err = s.cache.Open(file)
 	}
 	if rpc.CodeOf(err) == rpc.Unavailable { // that code would say that this reader is
 		err = rpc.Errorf(rpc.Failed, "fetching the binary: %v", err)
@@ -133,7 +134,7 @@ func (s *shelf) dropIdle() {
 		select {
 		case <-entry.opened:
 			if time.Since(entry.used) > idleLife && !slices.Contains(s.running, id) {
-				entry.build.Unload()
+				entry.Build.Unload()
 				delete(s.builds, id)
 			}
 		default:

@@ -11,6 +11,9 @@ import (
 // StacksAhead returns the memory that a reading is likely to need. The reader asks for whatever is missing.
 func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) target.Excerpt {
 	memory := target.NewExcerpter(m.Local)
+	for _, offset := range request.Globals {
+		_ = memory.Add(target.Range{Addr: view.Identity.Entry + offset, Size: target.BlockSize}) // the reader meets any error
+	}
 	var chain token.Chain
 	goroutines := request.Goroutines
 	if view.Hit != nil {

@@ -28,7 +28,7 @@ const maxGrandchildren = 128
 
 func (s *scope) renderer() *values.Renderer {
 	return &values.Renderer{
-		Types: &s.symbols.shown, Prefetch: s.process.target.Prefetch, Budget: maxGrandchildren,
+		Types: &s.symbols.shown, Prefetch: s.mem.prefetch, Budget: maxGrandchildren,
 		Function: func(pc uint64) string {
 			if fn := s.symbols.info.PCToFunc(s.mem.toSymbols(pc)); fn != nil {
 				return displayName(fn)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/target"
@@ -75,6 +76,11 @@ func (m *memory) readExact(buf []byte, addr uint64) error {
 		m.failure = err
 	}
 	return err
+}
+
+// prefetch asks at once for some ranges of the process, but for those that the binary has.
+func (m *memory) prefetch(ranges []target.Range) {
+	m.target.Prefetch(slices.DeleteFunc(ranges, func(r target.Range) bool { return m.exe.isConstant(m.toSymbols(r.Addr)) }))
 }
 
 // ReadAt reads exact bytes at an address of the process.
