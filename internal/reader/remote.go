@@ -122,7 +122,7 @@ func (p *remote) fetch(ranges []target.Range, follow int) error {
 	if len(p.missed) == 0 && time.Duration(p.agent.roundTrip.Load()) < soon/4 {
 		ctx, cancel := context.WithTimeout(p.ctx, soon)
 		defer cancel()
-		if excerpt, err := hostapi.Read.Call(ctx, p.agent.client, request); err == nil {
+		if excerpt, err := call(ctx, p.agent, hostapi.Read, request); err == nil {
 			p.memory.add(excerpt)
 			return nil
 		}

@@ -1,7 +1,11 @@
 package inspect
 
 import (
+	"time"
+
 	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/target"
 )
 
 // commonFrames are the library functions that most stacks of requests pass
@@ -41,8 +45,38 @@ func (b *Build) Warm() error {
 				_ = s.use(zeros{}, func() error { return s.touch(pkg + name) })
 			}
 		}
+		if s.annotations != nil { // only lull build's programs can be callers, and their source is not needed
+			b.Unloaded(func(target.SourceQuery) (string, error) { return "", target.ErrNotAsked }).warmOwnCode(s)
+		}
 	})
 	return nil
+}
+
+// warmOwnCode locates the variables of the program's own functions, as far as it gets in a short time.
+func (p *Process) warmOwnCode(s *symbols) {
+	const most, longest = 1000, 250 * time.Millisecond
+	began, count := time.Now(), 0
+	for i := range s.info.Functions {
+		fn := &s.info.Functions[i]
+		if fn.Entry == 0 || fn.Trampoline || !s.libraries.ownsPackage(fn.PackageName()) {
+			continue
+		}
+		if count++; count > most || time.Since(began) > longest {
+			return
+		}
+		_ = s.use(zeros{}, func() error {
+			if frames := s.framesAt(fn.Entry); len(frames) > 0 {
+				own := p.newScope(s, 0, frames[len(frames)-1])
+				own.mem = p.newMemory()
+				for _, b := range own.bindings() {
+					if b.typ != nil {
+						s.programFor(p).Size(own.typeOf(b))
+					}
+				}
+			}
+			return nil
+		})
+	}
 }
 
 // touch fills Delve's caches with a function's lines, blocks and types.
