@@ -23,9 +23,9 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 	f, program := rig.Start(t, fleettest.Config{Hosts: 3}), rig.Program(rig.Lull(), source+"/checkout")
 	var next []string
 	var members []*fleettest.Process
-	for i, name := range []string{"bank", "till", "door"} {
+	for i, name := range []string{"bank", "till", "door", "proxy"} {
 		file := filepath.Join(f.Dir, name+".address")
-		members = append(members, rig.Must(f.Hosts[i].Launch(name, name, append([]string{program, file, name}, next...)...)))
+		members = append(members, rig.Must(f.Hosts[i%len(f.Hosts)].Launch(name, name, append([]string{program, file, name}, next...)...)))
 		rig.Until(t, name+" listens", func() bool {
 			address, _ := os.ReadFile(file)
 			next = []string{string(address)}
@@ -36,7 +36,7 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 	line := fmt.Sprint("checkout/main.go:", strings.Count(before, "\n")+1)
 
 	// On a busy machine the reply may not wait for the door's host, or a large copy may be cut short. Both say so.
-	capture := func(expr string, flags ...string) (hit string, door int) {
+	capture := func(expr string, flags ...string) (hit string, door, proxy int) {
 		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
 		defer f.Admin.Do("clear", "--all")
 		rig.Until(t, "a capture has its caller", func() bool {
@@ -53,16 +53,17 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 			hit = hits[len(hits)-1].ID
 			stack := rig.Ask[api.Stack](f.Admin, "stack", "--hit", hit)
 			door = slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return f.Function == "main.(*member).ServeHTTP" })
-			return door >= 0 && stack.Running && !stack.Live && !slices.ContainsFunc([]int{0, door}, func(frame int) bool {
+			proxy = slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.Function, "ReverseProxy).ServeHTTP") })
+			return door >= 0 && proxy >= 0 && stack.Running && !stack.Live && !slices.ContainsFunc([]int{0, door}, func(frame int) bool {
 				v, err := api.Eval.Call(t.Context(), f.Admin.API(), api.EvalRequest{Scope: api.Scope{Hit: hit, Frame: frame}, Expr: expr})
 				return err != nil || v.Unavailable
 			})
 		})
-		return hit, door
+		return hit, door, proxy
 	}
 	const session = "m.sessions[598][2]"
-	hit, door := capture("m")
-	large, largeDoor := capture(session, "--capture-size", "1MB")
+	hit, door, proxy := capture("m")
+	large, largeDoor, _ := capture(session, "--capture-size", "1MB")
 	for _, member := range members {
 		rig.Check(t, member.Kill())
 		member.Wait()
@@ -78,6 +79,7 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 		{door, "r.URL.Path", `"/baskets/7"`},
 		{door, `r.Header["Customer"][0]`, `"ada"`},
 		{door, `len(r.Header["Extra-17"][0]) * 2`, "16"},
+		{proxy, `req.URL.Path + " " + req.Header["Extra-3"][0]`, `"/baskets/7 value 3"`},
 	} {
 		if got := f.Admin.Do("print", c.expr, "--hit", hit, "--frame", strconv.Itoa(c.frame)); !strings.Contains(got, c.want) {
 			t.Errorf("%s is %s, which lacks %s", c.expr, got, c.want)

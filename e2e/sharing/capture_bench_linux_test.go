@@ -36,6 +36,11 @@ func BenchmarkCaptureDelay(b *testing.B) {
 		}
 	}
 	b.ReportMetric(1000*spent()/float64(b.N), "cpu-ms/capture")
+	resident := 0
+	for _, host := range fleet.Hosts {
+		resident = max(resident, rig.Must(rig.Must(procfs.NewProc(rig.Must(host.AgentPID(b.Context())))).Stat()).ResidentMemory())
+	}
+	b.ReportMetric(float64(resident)/1e6, "agent-MB")
 	b.ReportMetric(captured.quantile(.5), "captured-p50-ms")
 	b.ReportMetric(captured.quantile(.99), "captured-p99-ms")
 	b.ReportMetric(plain.quantile(.5), "plain-p50-ms")

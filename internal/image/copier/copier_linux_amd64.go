@@ -97,13 +97,19 @@ type scratch struct {
 // spare keeps a few warm between captures, which a sync.Pool would not.
 var spare = make(chan *copying, 4)
 
-// longestWalk, and the second read, fit in the time for which a reply can be delayed.
-const longestWalk = 10 * time.Millisecond
+// A caller's walk, and the second read, fit in the time for which a reply can be delayed.
+const callerWalk = 10 * time.Millisecond
+
+// hitWalk is how long a thread at a breakpoint waits for a copy of some size.
+func hitWalk(size int) time.Duration {
+	const eachMiB, longest = 30 * time.Millisecond, 100 * time.Millisecond
+	return min(callerWalk+eachMiB*time.Duration(size)>>20, longest)
+}
 
 // Parts of the usual size that may go to what requests have in common. All of any more may.
 const sharedAtHit, sharedAtCaller = 4, 16
 
-func (p *Process) begin(from source, options Options, sharedPart int) *copying {
+func (p *Process) begin(from source, options Options, sharedPart int, patience time.Duration) *copying {
 	var c *copying
 	select {
 	case c = <-spare:
@@ -113,7 +119,7 @@ func (p *Process) begin(from source, options Options, sharedPart int) *copying {
 	size := cmp.Or(options.Size, image.DefaultSize)
 	*c = copying{Process: p, scratch: c.scratch, size: size, room: size, sharedRoom: min(size, image.DefaultSize)/sharedPart + max(0, size-image.DefaultSize)}
 	if !options.Frozen {
-		c.deadline = time.Now().Add(longestWalk)
+		c.deadline = time.Now().Add(patience)
 	}
 	c.data.reset(from, objectBlock)
 	c.tables.reset(p.readLive, tableBlock)
@@ -148,7 +154,7 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	}
 	longer := trap.DefaultParkLimit
 	if options.Size > image.DefaultSize {
-		longer += 2 * longestWalk
+		longer += 2 * hitWalk(options.Size)
 	}
 	if local.Traps.ExtendBy(hit, longer) {
 		if m, err := p.copyThread(thread.Copied(), nil, options); local.Traps.IsParked(hit) {
@@ -163,7 +169,7 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options) 
 	if pages != nil {
 		from = pages.read
 	}
-	c := p.begin(from, options, sharedAtHit)
+	c := p.begin(from, options, sharedAtHit, hitWalk(options.Size))
 	defer c.end()
 	g := readGoroutine(&c.data, thread.G)
 	if g.addr == 0 {
@@ -262,7 +268,7 @@ func (p *Process) Link(link token.Link, options Options) (m *image.Image, err er
 }
 
 func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*image.Image, error) {
-	c := p.begin(p.readLive, options, sharedAtCaller)
+	c := p.begin(p.readLive, options, sharedAtCaller, callerWalk)
 	defer c.end()
 	if c.records == nil {
 		_, err := p.mem.CallRecords(p.mem)

@@ -84,7 +84,7 @@ func (c *copying) addOtherRoots(s *stack) {
 		}
 	}
 	for i, w := range s.words {
-		if w.value < pageSize || w.wanted || !w.own && !w.live && c.size <= image.DefaultSize {
+		if w.value < pageSize || w.wanted || !w.own && c.size <= image.DefaultSize && (!w.live || s.thread == nil) {
 			continue
 		}
 		r, next := rankOf(w), uint64(0)

@@ -33,6 +33,8 @@ type shape struct {
 	pointers []pointer
 	// locked types have a lock, so they are shared by requests, and so is what they point to.
 	locked bool
+	// ofRequest types are what explains a request, even behind a lock: frameworks keep them in contexts that have one.
+	ofRequest bool
 	// direct types lie in an interface's own second word.
 	direct bool
 }
@@ -118,6 +120,7 @@ func (c *copying) shapeOf(typ uint64) *shape {
 	if c.isType(typ) {
 		s.size = c.tables.word(typ)
 		s.direct = (c.tables.number(typ+typeFlags, 1)|c.tables.number(typ+typeKind, 1))&directBit != 0
+		s.ofRequest = c.nameOf(typ) == "http.Request"
 		c.addPointers(s, typ, 0, 0)
 	}
 	if !c.tables.failed {
@@ -161,6 +164,7 @@ func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 		case "sync.Mutex", "sync.RWMutex", "runtime.mutex":
 			s.locked = true
 		case "impl.MessageState": // every protobuf message points to its descriptors
+			s.ofRequest = s.ofRequest || depth == 1
 		default:
 			fields := c.tables.word(typ + structFields)
 			for i := range min(c.tables.word(typ+structFieldCount), maxPointers) {

@@ -13,13 +13,14 @@ import (
 // object costs the logarithm of its size more, which is not passed on, and a large one comes in parts.
 // What requests share has no end, so it comes last and may take only a part of the size.
 const (
-	deadCost    = 2  // of a root that its function has no further use for
-	libraryCost = 6  // of a root in a library's frame
-	sharedCost  = 6  // of leaving an object that has a lock
-	oldCost     = 2  // of leaving one of unknown type that outlived the last collection
-	unknownCost = 2  // of a function, a channel or an unsafe pointer
-	tailCost    = 4  // of what may or may not belong to a slice
-	maxCost     = 63 // beyond which the order is that of discovery
+	deadCost     = 2                // of a root that its function has no further use for
+	libraryCost  = 6                // of a root in a library's frame
+	sharedCost   = 6                // of leaving an object that has a lock
+	oldCost      = 2                // of leaving one of unknown type that outlived the last collection
+	unknownCost  = 2                // of a function, a channel or an unsafe pointer
+	tailCost     = 4                // of what may or may not belong to a slice
+	requestReach = 2*sharedCost + 2 // within which a request that is found is likely to be this one
+	maxCost      = 63               // beyond which the order is that of discovery
 
 	firstPart   = 256 // bytes of a large object; each further part is twice the last
 	freeBytes   = 64  // that add nothing to an object's cost
@@ -252,6 +253,9 @@ func (c *copying) pushFound() {
 
 func (c *copying) findValues(addr, count uint64, s *shape, r rank) {
 	const maxCount = 1 << 30
+	if s.ofRequest && r.shared && r.cost < requestReach {
+		r = rank{cost: r.cost - sharedCost}
+	}
 	if s.size > 0 && count > 0 && count < maxCount {
 		c.find(want{addr: addr, size: count * s.size, shape: s, rank: r})
 	}

@@ -1,7 +1,7 @@
-// Checkout is a request that fails. Its three members are a door that speaks HTTP, a till
-// that it calls by gRPC, and a bank that refuses the till.
+// Checkout is a request that fails. Its members are a proxy with no code of its own, a door that
+// speaks HTTP, a till that it calls by gRPC, and a bank that refuses the till.
 //
-//	checkout ADDRESS-FILE door|till|bank [NEXT]
+//	checkout ADDRESS-FILE proxy|door|till|bank [NEXT]
 package main
 
 import (
@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"runtime"
 	"strings"
@@ -46,6 +48,9 @@ func main() {
 		m.next = health.NewHealthClient(conn)
 	}
 	must(os.WriteFile(os.Args[1], []byte(listener.Addr().String()), 0o600))
+	if os.Args[2] == "proxy" {
+		must(http.Serve(listener, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: os.Args[3]})))
+	}
 	if os.Args[2] == "door" {
 		must(http.Serve(listener, m))
 	}
