@@ -17,7 +17,7 @@ const (
 	libraryCost  = 6                // of a root in a library's frame
 	sharedCost   = 6                // of leaving an object that has a lock
 	oldCost      = 2                // of leaving one of unknown type that outlived the last collection
-	unknownCost  = 2                // of a function, a channel or an unsafe pointer
+	unknownCost  = 2                // of a function, a channel, or anything else of unknown type
 	tailCost     = 4                // of what may or may not belong to a slice
 	requestReach = 2*sharedCost + 2 // within which a request that is found is likely to be this one
 	maxCost      = 63               // beyond which the order is that of discovery
@@ -222,7 +222,9 @@ func (c *copying) bound(w *want) bool {
 	if c.isOld(s, w.addr) {
 		w.rank = rank{w.cost + oldCost, true}
 	}
-	w.shared = w.shared || c.roots.Frames != nil // the request's own data has types
+	if c.roots.Frames != nil { // the program's own data has types
+		w.rank = rank{w.cost + unknownCost, true}
+	}
 	return true
 }
 
