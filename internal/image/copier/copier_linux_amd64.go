@@ -73,7 +73,8 @@ type copying struct {
 	roots   image.Roots
 	records *token.Process // nil in a plain build
 
-	size, room, sharedRoom int
+	size int
+	room [tiers]int
 
 	deadline  time.Time // for going beyond the usual size, unless it is zero
 	inHeap    uint64
@@ -106,8 +107,8 @@ func hitWalk(size int) time.Duration {
 	return min(callerWalk+eachMiB*time.Duration(size)>>20, longest)
 }
 
-// Parts of the usual size that may go to what requests have in common. All of any more may.
-const sharedAtHit, sharedAtCaller = 4, 16
+// Parts of the usual size that may go to what is shared. All of any more may, and a part of that to what is foreign.
+const sharedAtHit, sharedAtCaller, foreignPart = 4, 16, 8
 
 func (p *Process) begin(from source, options Options, sharedPart int, patience time.Duration) *copying {
 	var c *copying
@@ -117,7 +118,8 @@ func (p *Process) begin(from source, options Options, sharedPart int, patience t
 		c = &copying{scratch: scratch{spans: map[uint64]span{}, labels: map[uint64]want{}}}
 	}
 	size := cmp.Or(options.Size, image.DefaultSize)
-	*c = copying{Process: p, scratch: c.scratch, size: size, room: size, sharedRoom: min(size, image.DefaultSize)/sharedPart + max(0, size-image.DefaultSize)}
+	usual, more := min(size, image.DefaultSize)/sharedPart, max(0, size-image.DefaultSize)
+	*c = copying{Process: p, scratch: c.scratch, size: size, room: [tiers]int{own: size, shared: usual + more, foreign: usual + more/foreignPart}}
 	if !options.Frozen {
 		c.deadline = time.Now().Add(patience)
 	}
@@ -176,12 +178,12 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options) 
 		return nil, ErrMoved
 	}
 	m := &image.Image{Thread: &thread}
-	own := c.readStack(g, &thread)
-	if c.stacks = append(c.stacks, own); g.id == 0 {
+	first := c.readStack(g, &thread)
+	if c.stacks = append(c.stacks, first); g.id == 0 {
 		g = c.addServed(g)
 	}
 	if !options.Alone {
-		if err := c.trace(m, g, own); err != nil {
+		if err := c.trace(m, g, first); err != nil {
 			return nil, err
 		}
 		if options.Traced != nil {

@@ -7,7 +7,7 @@ func rankOf(w stackWord) (r rank) {
 		r.cost += deadCost
 	}
 	if !w.own {
-		r = rank{r.cost + libraryCost, true}
+		r = rank{r.cost + libraryCost, foreign}
 	}
 	return r
 }

@@ -103,10 +103,10 @@ func (c *copying) unwind(s *stack) {
 				s.roots = append(s.roots, root)
 			}
 		}
-		own := frame.own || typed || depth == 0 && s.thread != nil
+		isOwn := frame.own || typed || depth == 0 && s.thread != nil
 		for i := bottom; i < min(args+frame.args, len(s.words)); i++ {
-			if w := &s.words[i]; i >= marked || own && !w.own {
-				w.typed, w.own, w.depth = typed && atCall, own, uint16(depth)
+			if w := &s.words[i]; i >= marked || isOwn && !w.own {
+				w.typed, w.own, w.depth = typed && atCall, isOwn, uint16(depth)
 			}
 		}
 		for _, live := range frame.live {

@@ -3,6 +3,7 @@ package copier
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/image"
@@ -47,18 +48,32 @@ func (w want) sizeCost() int {
 }
 
 type rank struct {
-	cost   int
-	shared bool
+	cost int
+	tier tier
 }
 
-func (r rank) plus(cost int) rank { return rank{r.cost + cost, r.shared} }
+// Each tier may take a part of the room of the one before.
+type tier uint8
+
+const (
+	own     tier = iota
+	shared       // it lies behind a lock
+	foreign      // only a library's frame or a guess leads to it
+	tiers
+)
+
+func (r rank) plus(cost int) rank { return rank{r.cost + cost, r.tier} }
+
+func (r rank) atLeast(t tier) rank { return rank{r.cost, max(r.tier, t)} }
 
 func (r rank) sharing() rank {
-	if r.shared {
+	if r.tier > own {
 		return r.plus(1)
 	}
-	return rank{r.cost + sharedCost, true}
+	return rank{r.cost + sharedCost, shared}
 }
+
+func (c *copying) hasRoom(r rank) bool { return slices.Min(c.room[:r.tier+1]) > 0 }
 
 // guessed stands for the shape of memory that may have a pointer in any word.
 var guessed = &shape{size: wordSize}
@@ -66,14 +81,13 @@ var guessed = &shape{size: wordSize}
 type sighting struct {
 	addr, size uint64
 	shape      *shape
-	shared     bool
 }
 
 // A queue holds wants by cost.
 type queue struct {
 	wants [maxCost + 1][]want
 	taken [maxCost + 1]int
-	seen  map[sighting]struct{}
+	seen  map[sighting]tier
 }
 
 func (q *queue) reset() {
@@ -81,7 +95,7 @@ func (q *queue) reset() {
 		q.wants[cost], q.taken[cost] = q.wants[cost][:0], 0
 	}
 	if q.seen == nil {
-		q.seen = map[sighting]struct{}{}
+		q.seen = map[sighting]tier{}
 	}
 	clear(q.seen)
 }
@@ -89,17 +103,15 @@ func (q *queue) reset() {
 // isNew reports whether something has yet to be copied with as good a claim.
 func (q *queue) isNew(w want) bool {
 	key := sighting{addr: w.addr, size: w.size, shape: w.shape}
-	if _, seen := q.seen[key]; seen && w.shared {
+	if best, seen := q.seen[key]; seen && best <= w.tier {
 		return false
 	}
-	key.shared = w.shared
-	count := len(q.seen)
-	q.seen[key] = struct{}{}
-	return len(q.seen) > count
+	q.seen[key] = w.tier
+	return true
 }
 
 func (c *copying) push(w want) {
-	if !w.shared || c.sharedRoom > 0 {
+	if c.hasRoom(w.rank) {
 		cost := min(max(w.cost, 0)+w.sizeCost(), maxCost)
 		c.queue.wants[cost] = append(c.queue.wants[cost], w)
 	}
@@ -111,7 +123,7 @@ func (c *copying) nextBatch() []want {
 	c.batch = c.batch[:0]
 	for cost, end := 0, maxCost+1; cost < end; cost++ {
 		for ; q.taken[cost] < len(q.wants[cost]) && len(c.batch) < batchSize; q.taken[cost]++ {
-			if w := q.wants[cost][q.taken[cost]]; (!w.shared || c.sharedRoom > 0) && q.isNew(w) {
+			if w := q.wants[cost][q.taken[cost]]; c.hasRoom(w.rank) && q.isNew(w) {
 				c.batch, end = append(c.batch, w), min(end, cost+batchCosts)
 			}
 		}
@@ -121,7 +133,7 @@ func (c *copying) nextBatch() []want {
 
 // walk copies what is wanted, and what that points to, until the size is used up.
 func (c *copying) walk() {
-	for c.room > 0 && !c.hasReadEnough() {
+	for c.room[own] > 0 && !c.hasReadEnough() {
 		batch := c.nextBatch()
 		if len(batch) == 0 {
 			return
@@ -148,13 +160,13 @@ func (c *copying) walk() {
 
 // hasReadEnough bounds the time and memory that a heap of tiny, scattered objects can take.
 func (c *copying) hasReadEnough() bool {
-	late := c.size-c.room > image.DefaultSize && !c.deadline.IsZero() && time.Now().After(c.deadline)
+	late := c.size-c.room[own] > image.DefaultSize && !c.deadline.IsZero() && time.Now().After(c.deadline)
 	return late || len(c.data.bytes)+len(c.tables.bytes) > 1<<20+min(16*c.size, 3*image.MaxSize/2)
 }
 
 // admit settles how much of a want to copy now, and charges for it.
 func (c *copying) admit(w *want) bool {
-	if c.room <= 0 || w.shared && c.sharedRoom <= 0 {
+	if !c.hasRoom(w.rank) {
 		return false
 	}
 	if w.open {
@@ -163,16 +175,16 @@ func (c *copying) admit(w *want) bool {
 	if w.shape == nil && !c.bound(w) {
 		return false
 	}
-	part := min(max(w.part, firstPart), uint64(c.room))
-	if w.shape.size > uint64(c.room)+pageSize {
+	part := min(max(w.part, firstPart), uint64(c.room[own]))
+	if w.shape.size > uint64(c.room[own])+pageSize {
 		w.shape = guessed
 	}
 	if part = max(part-part%w.shape.size, w.shape.size); w.size > part {
 		c.push(want{addr: w.addr + part, size: w.size - part, shape: w.shape, part: 2 * part, rank: w.rank})
 		w.size = part
 	}
-	if c.room -= int(w.size); w.shared {
-		c.sharedRoom -= int(w.size)
+	for t := range w.tier + 1 {
+		c.room[t] -= int(w.size)
 	}
 	return true
 }
@@ -183,7 +195,11 @@ func (c *copying) close(w *want) {
 		whole := s.objectAt(w.addr).End() - w.addr
 		whole = max(whole-whole%w.shape.size, w.shape.size)
 		if w.size = min(w.size, whole); whole > w.size {
-			c.push(want{addr: w.addr + w.size, size: whole - w.size, shape: w.shape, rank: rank{w.cost + tailCost, w.shared || w.size > w.shape.size}})
+			tail := w.plus(tailCost)
+			if w.size > w.shape.size { // it had a length
+				tail = tail.atLeast(foreign)
+			}
+			c.push(want{addr: w.addr + w.size, size: whole - w.size, shape: w.shape, rank: tail})
 		}
 	}
 }
@@ -205,7 +221,7 @@ func (c *copying) bound(w *want) bool {
 		if w.shape, w.size = oneByte.shape.Load(), object.End()-w.addr; object.Size > firstPart {
 			head, whole := min(w.size, cmp.Or(length, freeBytes)), min(w.size, cmp.Or(length*maxElement, w.size))
 			if w.size = head; whole > head {
-				c.push(want{addr: w.addr + head, size: whole - head, shape: w.shape, rank: rank{w.cost + tailCost, true}})
+				c.push(want{addr: w.addr + head, size: whole - head, shape: w.shape, rank: w.plus(tailCost).atLeast(foreign)})
 			}
 		}
 		return true
@@ -220,10 +236,10 @@ func (c *copying) bound(w *want) bool {
 		return false
 	}
 	if c.isOld(s, w.addr) {
-		w.rank = rank{w.cost + oldCost, true}
+		w.rank = w.plus(oldCost).atLeast(shared)
 	}
 	if c.roots.Frames != nil { // the program's own data has types
-		w.rank = rank{w.cost + unknownCost, true}
+		w.rank = w.plus(unknownCost).atLeast(foreign)
 	}
 	return true
 }
@@ -255,7 +271,7 @@ func (c *copying) pushFound() {
 
 func (c *copying) findValues(addr, count uint64, s *shape, r rank) {
 	const maxCount = 1 << 30
-	if s.ofRequest && r.shared && r.cost < requestReach {
+	if s.ofRequest && r.tier > own && r.cost < requestReach {
 		r = rank{cost: r.cost - sharedCost}
 	}
 	if s.size > 0 && count > 0 && count < maxCount {
