@@ -197,7 +197,7 @@ func (c *copying) close(w *want) {
 		if w.size = min(w.size, whole); whole > w.size {
 			tail := w.plus(tailCost)
 			if w.size > w.shape.size { // it had a length
-				tail = tail.atLeast(foreign)
+				tail = tail.atLeast(shared)
 			}
 			c.push(want{addr: w.addr + w.size, size: whole - w.size, shape: w.shape, rank: tail})
 		}
@@ -221,7 +221,7 @@ func (c *copying) bound(w *want) bool {
 		if w.shape, w.size = oneByte.shape.Load(), object.End()-w.addr; object.Size > firstPart {
 			head, whole := min(w.size, cmp.Or(length, freeBytes)), min(w.size, cmp.Or(length*maxElement, w.size))
 			if w.size = head; whole > head {
-				c.push(want{addr: w.addr + head, size: whole - head, shape: w.shape, rank: w.plus(tailCost).atLeast(foreign)})
+				c.push(want{addr: w.addr + head, size: whole - head, shape: w.shape, rank: w.plus(tailCost).atLeast(shared)})
 			}
 		}
 		return true
