@@ -210,7 +210,7 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 				}
 				v.declaredOn = slices.Compact(v.declaredOn)
 			} else if scope := innermostScope(around); v != nil && scope != ast.Node(fn.body) {
-				v.Until = fn.linesOf(scope).Last
+				v.Until, v.Tested = fn.linesOf(scope).Last, callsAfter(node, scope)
 			}
 		case v == nil, v.isPointer && a.part != wholePart, a.part == wholePart && sameVariable(value, name):
 		case v.owner != fn && a.part == wholePart:
@@ -267,6 +267,21 @@ func (f *assignmentFinder) noteChecks(node ast.Node) {
 			}
 		}
 	}
+}
+
+// callsAfter reports whether the rest of a statement's first line has a call.
+func callsAfter(declaration, statement ast.Node) (found bool) {
+	switch statement.(type) {
+	case *ast.IfStmt, *ast.ForStmt, *ast.SwitchStmt:
+		ast.Inspect(statement, func(node ast.Node) bool {
+			call, isCall := node.(*ast.CallExpr)
+			found = found || isCall && call.Pos() > declaration.End() && !isBuiltin(call.Fun, "len")
+			_, isBlock := node.(*ast.BlockStmt)
+			_, isElse := node.(*ast.IfStmt)
+			return !isBlock && (!isElse || node == statement)
+		})
+	}
+	return found
 }
 
 // innermostScope picks it from the nodes around a declaration.

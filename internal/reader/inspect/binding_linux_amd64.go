@@ -37,6 +37,7 @@ type binding struct {
 	escaped            bool // then the pieces are those of a pointer to it
 	unsure             bool // see function.locate
 	resident           bool // in one slot, for all of its life
+	pending            bool // its declaration may not be done
 	onlyCopy           bool // its pieces are those of the copy that lull build made
 	pieces             []piece
 	source             *history // nil if that is not to be had
@@ -120,6 +121,7 @@ func (f *frame) bind() []binding {
 		x.addOverlooked()
 		x.addDropped()
 	}
+	x.hideOuter()
 	x.dropTwins()
 	x.useCopies()
 	return x.list
@@ -190,6 +192,26 @@ func (x *binder) query(b *binding, entry *godwarf.Tree) query {
 		q.history = &history{}
 	}
 	return q
+}
+
+// hideOuter deals with a call on a line such as if v := f(); g(v). It is not known
+// which of the two it is, nor so whether v means the new variable or an outer one.
+func (x *binder) hideOuter() {
+	for _, outer := range slices.Clone(x.list) {
+		for i, source := range x.sources[outer.name] {
+			if x.inCall && source.Tested && source.Ends == x.Line && !x.has(outer.name, source.Declared) {
+				x.insert(binding{name: outer.name, line: source.Declared, source: &x.sources[outer.name][i], pending: true})
+			}
+		}
+	}
+}
+
+// why says why a variable that is not found has no value.
+func (b *binding) why() error {
+	if b.pending {
+		return errNotAssigned
+	}
+	return errOptimised
 }
 
 // dropTwins leaves one of the two entries that an escaped parameter has: the one for

@@ -66,7 +66,7 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 	source = strings.TrimSpace(source)
 	if len(s.frames) > 0 {
 		if b := s.local(source); b != nil && b.typ == nil {
-			return api.Variable{Name: source, Value: values.Unavailable(errOptimised), Unavailable: true, Expr: source}, nil
+			return api.Variable{Name: source, Value: values.Unavailable(b.why()), Unavailable: true, Expr: source}, nil
 		}
 	}
 	v, unsure, err := s.value(source)

@@ -59,6 +59,8 @@ type history struct {
 	// ranged over or asserted. The optimiser may check such a use once, and early.
 	Index   bool `json:"i,omitempty"`
 	Indexed bool `json:"x,omitempty"`
+	// Tested says that a call follows its declaration, in the same if, for or switch line.
+	Tested bool `json:"c,omitempty"`
 	// SoonUsed has the lines that use it shortly after it was given what may be a constant.
 	SoonUsed []int `json:"s,omitempty"`
 	// Timelines has one for each part of the variable that is assigned again.

@@ -33,8 +33,7 @@ type lifetimes struct {
 
 // vouch returns nil if a pointer, which some cells of a variable hold, is still good.
 func (l *lifetimes) vouch(s *scope, b *binding, cells []cell, pointer uint64) error {
-	if pointer < pageSize || s.mem.exe.at(s.mem.toSymbols(pointer)).image.contains(s.mem.toSymbols(pointer)) ||
-		slices.ContainsFunc(cells, func(c cell) bool { return c.kind == register }) {
+	if !l.mayMove(pointer) || slices.ContainsFunc(cells, func(c cell) bool { return c.kind == register }) {
 		return nil
 	}
 	if !l.onlyInUse && l.isUncollected(s, b, pointer) || slices.ContainsFunc(cells, func(c cell) bool { return l.isKept(s, b.frame, c) }) {
@@ -50,6 +49,11 @@ func (l *lifetimes) vouch(s *scope, b *binding, cells []cell, pointer uint64) er
 		return nil
 	}
 	return errStale
+}
+
+// mayMove reports false for nil, and for a pointer to a global or a constant.
+func (l *lifetimes) mayMove(pointer uint64) bool {
+	return pointer >= pageSize && !l.mem.exe.image.contains(l.mem.toSymbols(pointer))
 }
 
 // isArgument reports whether a slot above a frame is one of its own arguments.

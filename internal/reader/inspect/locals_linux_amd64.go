@@ -56,7 +56,7 @@ func (s *scope) locals(children int) []api.Variable {
 		if b.shadowed {
 			source = ""
 		}
-		described := api.Variable{Value: values.Unavailable(errOptimised), Unavailable: true, Expr: source}
+		described := api.Variable{Value: values.Unavailable(b.why()), Unavailable: true, Expr: source}
 		if b.typ != nil {
 			described = r.Describe(found[i], source, s.limitsFor(b, found[i].Type, children))
 		}

@@ -241,18 +241,17 @@ func (s *scope) read(f *frame, c cell, into []byte) error {
 	return nil
 }
 
-// maxJudged is how far into a variable its pointers are judged one by one. It is more than a line or a page shows.
+// maxJudged is how far into a variable its pointers are judged one by one. The first beyond stands for the rest.
 const maxJudged = 4096
 
 func (s *scope) hideStale(b *binding, v expr.Value) {
 	if s.lifetimes == nil || b.inClosure != 0 {
 		return
 	}
-	var last error
-	for _, offset := range values.PointerWords(v.Image.Program, v.Type, maxJudged) {
+	for _, offset := range values.PointerWords(v.Image.Program, v.Type, v.Size()) {
 		i := slices.IndexFunc(b.pieces, func(p piece) bool { return p.contains(offset) })
 		pointer, err := v.Image.Word(v.Addr + offset)
-		if i < 0 || err != nil {
+		if i < 0 || err != nil || offset >= maxJudged && !s.lifetimes.mayMove(pointer) {
 			continue
 		}
 		cells := slices.Clone(b.pieces[i].cells)
@@ -261,12 +260,15 @@ func (s *scope) hideStale(b *binding, v expr.Value) {
 				cells[j].at += int64(offset - b.pieces[i].start)
 			}
 		}
-		if err := s.lifetimes.vouch(s, b, cells, pointer); err != nil {
-			v.Image.Hide(v.Addr+offset, wordSize, err)
-			last = err
+		size := uint64(wordSize)
+		if offset >= maxJudged {
+			size = v.Size() - offset
 		}
-	}
-	if last != nil && v.Size() > maxJudged {
-		v.Image.Hide(v.Addr+maxJudged, v.Size()-maxJudged, last)
+		if err := s.lifetimes.vouch(s, b, cells, pointer); err != nil {
+			v.Image.Hide(v.Addr+offset, size, err)
+		}
+		if offset >= maxJudged {
+			return
+		}
 	}
 }

@@ -262,3 +262,11 @@ func TestSetIsRefusedIfItWouldHaveNoEffect(t *testing.T) {
 		equal(t, "what the program saw", x.answer(), want)
 	}, woven, debugWoven)
 }
+
+func TestNoOuterNamesakeOrFarPointerPassesForAValue(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		frame := frameOf(t, x.frames(x.stopAt(mark("churned"), "tested", 999)), "main.tested")
+		equal(t, "a name that its line declares again", x.eval(frame, "n").Value, values.Unavailable(errNotAssigned))
+		equal(t, "the end of a large array", x.eval(frame, "many[999]").Value, values.Unavailable(errStale))
+	}, unoptimised, woven)
+}

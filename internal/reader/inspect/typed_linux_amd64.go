@@ -103,7 +103,7 @@ func (f *frameNames) find(name string) *expr.Variable {
 	}
 	v := &expr.Variable{Name: name, Line: at.line, Unsure: at.unsure, Code: at.stubCode, Addr: at.stubAddr}
 	if !at.found() {
-		v.Missing = missingValue(name, errOptimised)
+		v.Missing = missingValue(name, at.why())
 	}
 	if at.typ != nil {
 		v.Type, v.Value = f.typeOf(at), func() (expr.Value, error) { return f.valueOf(at), nil }

@@ -36,6 +36,7 @@ var commands = map[string]func(n int){
 	"lender":     lender,
 	"disguised":  func(n int) { disguised(n) },
 	"folded":     folded,
+	"tested":     tested,
 	"stale":      stale,
 	"show":       show,
 	"release":    release,

@@ -217,6 +217,24 @@ func folded(n int) {
 	fmt.Println(product, late)
 }
 
+//go:noinline
+func tested(n int) {
+	var many [1000]*Address
+	many[999] = newAddress(n)
+	use(many[n].Zip)
+	if n := pass(n + 1); collect(n) {
+		use(n)
+	}
+}
+
+//go:noinline
+func collect(int) bool {
+	runtime.GC()
+	runtime.GC()
+	churn(0)
+	return true
+}
+
 var freed bool //nolint:unused // read by the debugger
 
 // release shows that keeping a variable does not keep its object.
