@@ -71,14 +71,18 @@ func (o options) measureStops(ctx context.Context, bin string, slow slowness) (*
 		return nil, err
 	}
 	defer o.discard(fernhill)
-	fleet, err := fernhill.RunUnder(ctx, fleettest.Config{Lull: o.lull, Hosts: o.hosts, Proxies: slow.network != fleettest.Conditions{}})
+	config := fleettest.Config{Lull: o.lull, Hosts: o.hosts, Proxies: slow.network != fleettest.Conditions{}}
+	if o.bystanders {
+		config.SpareHosts = o.slowHosts
+	}
+	fleet, err := fernhill.RunUnder(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	defer fleet.Close()
 
-	var hosts []*fleettest.Host
-	if o.slow != "" {
+	hosts := fleet.Hosts[o.hosts:]
+	if o.slow != "" && !o.bystanders {
 		if hosts, err = sensitiveHosts(ctx, fleet, fernhill, o.slowHosts); err != nil {
 			return nil, err
 		}

@@ -27,6 +27,7 @@ import (
 )
 
 type options struct {
+	bystanders                    bool
 	stackWait                     bool
 	lull, bin, home, log, records string
 	size, hosts, rate             int
@@ -55,6 +56,7 @@ func main() {
 	flag.DurationVar(&o.run, "run", 300*time.Millisecond, "how long the fleet runs between stops, at least")
 	flag.StringVar(&o.slow, "slow", "", "`kinds` of slowness, with commas: "+slowKinds)
 	flag.IntVar(&o.slowHosts, "slow-hosts", 5, "how many hosts are slow; the leaders' and the store's come first")
+	flag.BoolVar(&o.bystanders, "bystanders", false, "make the slow hosts further ones, which run no services")
 	flag.IntVar(&o.rounds, "rounds", 6, "throughput rounds, each with a new pair of fleets; 0 skips them")
 	flag.DurationVar(&o.round, "round", 5*time.Second, "the length of a throughput round")
 	flag.BoolVar(&o.control, "control", false, "compare the plain build's throughput with its own")
