@@ -45,7 +45,7 @@ So unoptimised code cannot be the default. Slots stay within 5% for a service, a
 
 `runtime.KeepAlive` at each return was the obvious design, and was not built. It keeps objects alive, so a `main` that loads a file and then serves would hold the file for ever.
 
-Taking a variable's address costs no instruction once three of the compiler's passes are off. Wrong guesses on the way:
+Taking a variable's address costs no instruction once two of the compiler's passes, and the merging of slots, are off. Wrong guesses on the way:
 
 - That the DWARF would give such a slot. It gives none for a variable with no pointers, and one word of the others. So the slots are read from the compiler's
   assembly, and written into the names of empty variables in the object file. A third compile would have done the same for half as much time again.

@@ -44,11 +44,16 @@ func keepVariables(s *source, found *survey) {
 		if fn != nil && k.isWorthKeeping(fn.Type, fn.Body, fn.Doc) {
 			k.function(fn.Type, fn.Body, fn.Recv)
 		}
-		for node := range ast.Preorder(decl) {
-			if literal, ok := node.(*ast.FuncLit); ok && found.callsIn(literal.Body) && k.isWorthKeeping(literal.Type, literal.Body, nil) {
+		ast.Inspect(decl, func(node ast.Node) bool {
+			literal, ok := node.(*ast.FuncLit)
+			if ok && found.hasAt(inlinedHere, literal.Pos()) {
+				return false
+			}
+			if ok && found.callsIn(literal.Body) && k.isWorthKeeping(literal.Type, literal.Body, nil) {
 				k.function(literal.Type, literal.Body, nil)
 			}
-		}
+			return true
+		})
 	}
 }
 

@@ -18,13 +18,14 @@ import (
 
 // A survey is what the compiler made of each line of a package, before any edit.
 type survey struct {
-	files     *token.FileSet
-	facts     map[fileLine]fact
-	inlined   map[string]bool    // by the last part of its name
-	byValue   map[namedLine]bool // the variables that closures copy
-	onHeap    map[namedLine]bool
-	optimised bool
-	marks     []mark // of the edits that followed
+	files      *token.FileSet
+	facts      map[fileLine]fact
+	inlined    map[string]bool    // by the last part of its name
+	byValue    map[namedLine]bool // the variables that closures copy
+	onHeap     map[namedLine]bool
+	inlinables map[string]fileLine
+	optimised  bool
+	marks      []mark // of the edits that followed
 }
 
 type fileLine struct {
@@ -37,6 +38,7 @@ type fact uint8
 const (
 	calls         fact = 1 << iota // something other than the runtime's helpers
 	inlinable                      // the function that is declared there
+	inlinedHere                    // that one, somewhere in this package
 	devirtualised                  // a method of an interface
 )
 
@@ -84,10 +86,12 @@ func (s *survey) note(line []byte) {
 	switch at, subject := fileLineOf(found), string(found[4]); string(found[3]) {
 	case "can inline":
 		s.facts[at] |= inlinable
+		s.inlinables[subject] = at
 	case "devirtualizing":
 		s.facts[at] |= devirtualised
 	case "inlining call to":
 		s.inlined[subject[strings.LastIndexByte(subject, '.')+1:]] = true
+		s.facts[s.inlinables[subject]] |= inlinedHere
 	case "moved to heap:":
 		s.onHeap[namedLine{at, subject}] = true
 	default:
@@ -104,7 +108,7 @@ func fileLineOf(found [][]byte) fileLine {
 // surveyOf compiles a package as it is, and reads the compiler's remarks and assembly.
 func surveyOf(command, files []string) (*survey, error) {
 	s := &survey{
-		files: token.NewFileSet(), facts: map[fileLine]fact{}, inlined: map[string]bool{},
+		files: token.NewFileSet(), facts: map[fileLine]fact{}, inlined: map[string]bool{}, inlinables: map[string]fileLine{},
 		byValue: map[namedLine]bool{}, onHeap: map[namedLine]bool{}, optimised: !slices.Contains(command, "-N"),
 	}
 	return s, compileAndRead(slices.Concat(command, []string{"-m=2", "-S=2", "-dwarf=false"}, files), s.note)
@@ -138,7 +142,7 @@ func isOwn(command, files []string) bool {
 }
 
 // keepFlags stop the compiler from dropping or sharing the slots that keepVariables asks for.
-const keepFlags = "-d=ssa/dead_auto_elim/off,ssa/elim_unread_autos/off,nodeadlocals=1,mergelocals=0"
+const keepFlags = "-d=ssa/dead_auto_elim/off,ssa/elim_unread_autos/off,mergelocals=0"
 
 // debugFlags stop it from taking a variable that is never assigned for a constant, which it does even with -N.
 const debugFlags = keepFlags + ",literalallochash=n"

@@ -86,6 +86,13 @@ func allocations(n int) {
 		list = append(list, i)
 		add(len(list))
 	}
+	check := func(want int) {
+		if cap(list) != want {
+			say(cap(list), want, n)
+		}
+	}
+	check(4)
+	check(cap(list))
 	runtime.Gosched()
 }
 
