@@ -7,6 +7,7 @@ import (
 	"go/constant"
 	"go/token"
 	"go/types"
+	"strconv"
 	"strings"
 
 	"lull.example/lull/internal/inject/trap/cond"
@@ -33,6 +34,8 @@ type Frame interface {
 	Names() []string
 	// Unknown may say why a name that means nothing here does not.
 	Unknown(name string) error
+	// Uses reports whether the function's own code uses some of a global.
+	Uses(addr, size uint64) bool
 }
 
 // A Variable is a local.
@@ -62,6 +65,8 @@ type Expr struct {
 
 	scope *Scope
 	root  *node
+	// hideable is a name of the package that the function may have given another meaning.
+	hideable string
 	// operands are the nodes that names and selectors gave, kept if root leaves some out.
 	operands []*node
 }
@@ -86,14 +91,18 @@ func (s *Scope) CheckAs(source string, typ types.Type) (*Expr, error) {
 	return e, nil
 }
 
-// Unsure returns the name of a variable that the expression rests on and that is unsure, or "".
-func (e *Expr) Unsure() string {
+// Unsure says why the expression's value may not be Go's, or returns nil.
+func (e *Expr) Unsure() error {
 	for _, v := range e.Variables {
 		if v.Unsure {
-			return v.Name
+			return fmt.Errorf("%s is unsure, since this host lacks the source: build with `lull build`", v.Name)
 		}
 	}
-	return ""
+	if e.hideable != "" {
+		return fmt.Errorf("%s is unsure, since this host lacks the source, and a constant in the function may hide the package's: write %s.%[1]s",
+			e.hideable, e.scope.packageName())
+	}
+	return nil
 }
 
 // IsAssignable reports whether the expression names a variable, or a part of one. That
@@ -371,4 +380,12 @@ func (c *checker) now(n *node) (Value, error) {
 		return Value{}, errNeedsValues
 	}
 	return c.Image.eval(n)
+}
+
+// packageName is how an expression can name the scope's own package.
+func (s *Scope) packageName() string {
+	if s.Package == "main" {
+		return s.Package
+	}
+	return strconv.Quote(s.Package)
 }

@@ -18,10 +18,7 @@ func (e *Expr) checkCondition() error {
 	if e.Type != nil && !has(e.Type, types.IsBoolean) {
 		return fmt.Errorf("%s: it is not true or false: compare it with something", e.root.text)
 	}
-	if name := e.Unsure(); name != "" {
-		return fmt.Errorf("%s is unsure, since this host lacks the source, so hits could be missed or false: build with `lull build`", name)
-	}
-	return nil
+	return e.Unsure()
 }
 
 // A Condition is one that has been compiled for a place.

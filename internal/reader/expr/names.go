@@ -84,6 +84,9 @@ func (c *checker) lookup(name string, instance string) (meaning, error) {
 	}
 	for _, path := range paths {
 		if found, err := c.member(path, name, instance); err != nil || found.exists() {
+			if c.mayBeHidden(found.value) {
+				c.expr.hideable = name
+			}
 			return found, err
 		}
 	}
@@ -96,6 +99,15 @@ func (c *checker) lookup(name string, instance string) (meaning, error) {
 		}
 	}
 	return meaning{}, nil
+}
+
+// mayBeHidden reports whether a global or a constant may not be what its name means in the frame.
+// Only the source has a function's constants, and the variables that were folded like them.
+func (c *checker) mayBeHidden(n *node) bool {
+	if n == nil || c.Frame == nil || c.File != nil {
+		return false
+	}
+	return n.constant != nil || n.kind == global && !c.Frame.Uses(n.addr, c.Program.Size(n.typ))
 }
 
 func (m meaning) or(object *types.TypeName) meaning {
@@ -302,6 +314,7 @@ func (c *checker) qualified(e *ast.SelectorExpr, instance string) (found meaning
 			found, err, having = m, failure, append(having, path)
 		}
 	}
+	likeliest := slices.Clone(having)
 	if !imported && c.Frame != nil && c.File == nil && len(having) > 0 {
 		// The file may import one whose member of this name has left no trace in the build.
 		if possible := slices.DeleteFunc(paths, func(path string) bool { return !mayImport(c.Package, path) }); len(possible) > 1 || len(having) > 1 && len(possible) == 0 {
@@ -313,7 +326,7 @@ func (c *checker) qualified(e *ast.SelectorExpr, instance string) (found meaning
 	}
 	if len(having) > 1 {
 		return meaning{}, true, fmt.Errorf("%s is ambiguous, since %s may be %s: write %q.%s",
-			c.text(e), c.text(e.X), strings.Join(having, " or "), having[0], e.Sel.Name)
+			c.text(e), c.text(e.X), strings.Join(having, " or "), likeliest[0], e.Sel.Name)
 	}
 	return found, true, err
 }

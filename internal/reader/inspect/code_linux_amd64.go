@@ -55,8 +55,9 @@ type instruction struct {
 	alternative        cell // what a conditional move may copy
 	exposes            cell // the slot whose address it takes
 
-	uses  uint64 // a bit for each register that it may read
-	loads cell   // the slot that it reads
+	uses   uint64 // a bit for each register that it may read
+	loads  cell   // the slot that it reads
+	global uint64 // the address that it names, if any
 }
 
 // writes reports whether the instruction changes any of the size bytes at a cell.
@@ -291,6 +292,9 @@ func (in *instruction) noteReads(inst x86.Inst, depth int64) {
 		}
 		if mem, ok := arg.(x86asm.Mem); ok {
 			operands = append(operands, cellOf(mem.Base, depth), cellOf(mem.Index, depth))
+			if mem.Base == x86asm.RIP {
+				in.global = in.pc + uint64(inst.Len) + uint64(int32(mem.Disp))
+			}
 		}
 		for _, c := range operands {
 			switch c.kind {

@@ -86,9 +86,15 @@ func TestNamesInAPlainBuildWithItsSource(t *testing.T) {
 func TestAmbiguousNamesAreRefusedWithNoSource(t *testing.T) {
 	x := startNames(t, false, "-trimpath", unoptimisedNames)
 	x.expectAt(namesMark("main.go", "visit"), map[string]string{
-		"config.Region": "!ambiguous", "config.OnlyA": "!ambiguous", `"example.test/names/b/config".Region`: `"b"`, "tools.Count": "4", "yaml.Root.Line": "3",
+		"config.Region": "!ambiguous", "config.OnlyA": `!write "example.test/names/a/config".OnlyA`, "config.OnlyB": `!write "example.test/names/b/config".OnlyB`, `"example.test/names/b/config".Region`: `"b"`, "tools.Count": "4", "yaml.Root.Line": "3",
 		"time.Second": "1000000000", "sides / 2": "2", "sides / 2.0": "!convert it",
 	})
+	for _, condition := range []string{"limit == 3", "sides == 5"} { // the function's constant hides the first
+		_, err := x.Resolve(namesMark("main.go", "visit"), condition)
+		wantError(t, err, "unsure", "write main."+strings.Fields(condition)[0])
+		must.Get(x.Resolve(namesMark("main.go", "visit"), "main."+condition))
+	}
+	must.Get(x.Resolve(namesMark("main.go", "uses"), "limit == 100"))
 	_, err := x.Resolve(namesMark("main.go", "visit"), `config.Region == "b"`)
 	wantError(t, err, "ambiguous", `"example.test/names/a/config".Region`)
 }
@@ -151,4 +157,10 @@ func TestDeclarationsAreRecordedHoweverAProgramIsNamed(t *testing.T) {
 		}
 		must.Succeed(t, archive.Close())
 	}
+}
+
+// Optimised code has dropped its dictionary by then.
+func TestGenericCodeHasItsTypesFromItsCaller(t *testing.T) {
+	x := startNames(t, true, "-buildmode=pie")
+	x.expectAt(namesMark("main.go", "put"), map[string]string{"item.Line": "3", "any(item).(*yaml.Node) == yaml.Root": "true"})
 }

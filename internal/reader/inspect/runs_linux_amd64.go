@@ -42,6 +42,10 @@ func (f finder) atStartOfRun(at site, line int, marked bool) site {
 	c := fn.copyOf(instance, at.frame.Call.File, line, body)
 	loop, isLoop := source.loopAt(line)
 	start := c.backToFirstAnchor(c.pastStray(c.find(max(at.pc, body))))
+	mayBeLoop := false
+	if source.isMissing() && line != wholeCopy {
+		loop, isLoop, mayBeLoop = c.ledLoop()
+	}
 	switch {
 	case isLoop || line == wholeCopy:
 	case len(c.work) == 0 && !isOptimised(fn.Function) && !slices.Contains(source.Tops, line):
@@ -65,8 +69,12 @@ func (f finder) atStartOfRun(at site, line int, marked bool) site {
 	trap := c.find(at.pc)
 	at.lasting = slices.ContainsFunc(c.anchors, func(i int) bool { return c.code[i].lasts() })
 	switch around := c.avoiding(c.body, trap); {
+	case mayBeLoop && !isLoop:
+		at.doubt = "may begin a loop or be in one, and its host lacks the source that would tell"
 	case isLoop && c.turnsOf(loop, trap)[trap]:
 		at.doubt = "has code only in each turn of its loop"
+	case source.isMissing() && len(c.work) == 0 && !isOptimised(fn.Function) && (c.isDisplaced(trap) || c.runsWithout(trap)):
+		at.doubt = "has no code of its own" // such as a bare switch, which has the jumps that end its cases
 	case !isOptimised(fn.Function):
 	case isLoop && slices.Contains(source.Tops, line) && !at.lasting:
 		at.doubt = "has no code apart from that of the loop around it"
@@ -168,6 +176,16 @@ func (c lineCopy) firstBefore(i int) int {
 		}
 	}
 	return i
+}
+
+// runsWithout reports whether some of the line's code can be reached without an instruction.
+func (c lineCopy) runsWithout(other int) bool {
+	for i, reached := range c.avoiding(c.body, other) {
+		if reached && c.owns(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // runsAgainWithout reports whether another line's loop leads back to the first anchor, past an instruction.

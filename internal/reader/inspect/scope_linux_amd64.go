@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"go/types"
-	"math"
 	"slices"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
@@ -131,7 +130,7 @@ func (s *scope) contexts() (words []uint64) {
 func isContext(b *binding) bool { return b.typ != nil && b.typ.Common().Name == "context.Context" }
 
 // typeOf looks the type of a variable of generic code up in the call's dictionary. If
-// the optimiser has dropped that, it is only known what shape the type has.
+// that is not to be had, it is only known what shape the type has.
 func (s *scope) typeOf(b *binding) types.Type {
 	shape := s.symbols.programFor(s.process).TypeOf(b.typ)
 	parameter, isWhole := b.declared.(*godwarf.ParametricType)
@@ -141,14 +140,11 @@ func (s *scope) typeOf(b *binding) types.Type {
 	if parameter == nil || s.mem == nil {
 		return shape
 	}
-	dictionary := b.frame.added(dictionaryName, math.MaxInt)
-	if dictionary == nil {
+	dictionary := s.dictionaryOf(b.frame)
+	if dictionary == 0 {
 		return shape
 	}
-	addr, err := s.place(dictionary, types.Typ[types.Uintptr]).Uint()
-	if err == nil {
-		addr, err = s.image().Word(addr + uint64(parameter.DictIndex)*wordSize)
-	}
+	addr, err := s.image().Word(dictionary + uint64(parameter.DictIndex)*wordSize)
 	if err != nil {
 		return shape
 	}

@@ -47,8 +47,8 @@ func (x *setter) operand(source string, typ types.Type) (*expr.Expr, expr.Value,
 	if err != nil {
 		return nil, expr.Value{}, err
 	}
-	if name := e.Unsure(); name != "" {
-		return nil, expr.Value{}, fmt.Errorf("%s is unsure, since its source is not to be had: build with `lull build`", name)
+	if err := e.Unsure(); err != nil {
+		return nil, expr.Value{}, err
 	}
 	v, err := e.Eval()
 	return e, v, explained(err)

@@ -230,7 +230,7 @@ func (s *symbols) outermost(sites []site, line int, source digest) []site {
 		return slices.DeleteFunc(sites, func(at site) bool { return !inLiteral(at) })
 	}
 	outer := slices.DeleteFunc(slices.Clone(sites), inLiteral)
-	if len(outer) > 0 || !source.isMissing() && closure.MatchString(sites[0].frame.Call.Fn.Name) {
+	if len(outer) > 0 || closure.MatchString(sites[0].frame.Call.Fn.Name) {
 		return outer
 	}
 	return sites

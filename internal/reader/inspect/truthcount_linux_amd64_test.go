@@ -20,6 +20,7 @@ import (
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/weave"
 )
 
@@ -123,6 +124,19 @@ func TestArmedLinesMatchTheirCounters(t *testing.T) {
 	t.Parallel()
 	dir := cmp.Or(*countFolder, filepath.Join("testdata", "stock"))
 	counts := countLines(t, dir)
+	t.Run("source", func(t *testing.T) { compareCounts(t, dir, counts, true) })
+	if *countFolder == "" {
+		t.Run("none", func(t *testing.T) { compareCounts(t, dir, counts, false) })
+	}
+}
+
+// sourceless is a process whose host has no source.
+type sourceless struct{ target.Process }
+
+func (sourceless) Source(target.SourceQuery) (string, error) { return "", os.ErrNotExist }
+
+func compareCounts(t *testing.T, dir string, counts []counted, hasSource bool) {
+	t.Parallel()
 	var flags []string
 	for name := range strings.SplitSeq(*countPackages, ",") {
 		flags = append(flags, "-gcflags="+name+"="+*countFlags)
@@ -135,13 +149,21 @@ func TestArmedLinesMatchTheirCounters(t *testing.T) {
 	var all []armed
 	tally := map[string]int{}
 	program := filepath.Join(t.TempDir(), "program")
-	if *countFolder == "" {
+	switch {
+	case !hasSource:
+		build := exec.Command("go", slices.Concat([]string{"build", "-C", dir, "-o", program, "-ldflags=-X=main.source=none"}, flags, []string{"main.go"})...)
+		build.Stderr = os.Stderr
+		must.Succeed(t, build.Run())
+	case *countFolder == "":
 		program = buildTruth(t, dir, flags...)
-	} else {
+	default:
 		must.Succeed(t, weave.Build(t.Context(), []string{"-C", dir, "-o", program}, weave.Stdio{Out: os.Stderr, Err: os.Stderr}))
 		annotate(t, program)
 	}
 	x := startProgram(t, program, "", func(x *subject) {
+		if !hasSource {
+			x.Process = testBuild(x.file).Open(sourceless{x.file})
+		}
 		for _, want := range counts {
 			if counts[want.owner].runs == 0 {
 				continue
@@ -183,7 +205,7 @@ func TestArmedLinesMatchTheirCounters(t *testing.T) {
 			t.Errorf("%s has %d hits, and its counter %d", want.location, hits[i+1], want.runs)
 		}
 	}
-	if t.Logf("%d armed; of those that ran: %v", len(all), tally); tally["lines refused"]*10 > tally["lines exact"] {
+	if t.Logf("%d armed; of those that ran: %v", len(all), tally); tally["lines refused"]*map[bool]int{true: 10, false: 2}[hasSource] > tally["lines exact"] {
 		t.Error("too many lines are refused")
 	}
 }

@@ -3,6 +3,7 @@ package inspect
 import (
 	"errors"
 	"go/types"
+	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
@@ -52,7 +53,7 @@ func (s *scope) value(source string) (v expr.Value, unsure bool, err error) {
 		return v, false, err
 	}
 	v, err = e.Eval()
-	return v, e.Unsure() != "", explained(err)
+	return v, e.Unsure() != nil, explained(err)
 }
 
 // explained says what to do about a part of an expression that is optimised away.
@@ -117,6 +118,19 @@ func (f *frameNames) Unknown(name string) error {
 		return missingValue(name, why)
 	}
 	return nil
+}
+
+// Uses implements expr.Frame.
+func (f *frameNames) Uses(addr, size uint64) bool {
+	own := f.frames[0]
+	fn, err := f.symbols.analyse(own.compiled)
+	return err == nil && slices.ContainsFunc(fn.code, func(in instruction) bool {
+		if in.global-addr >= size {
+			return false
+		}
+		frames, _ := f.symbols.imagineFrames(in.pc)
+		return len(frames) > 0 && frames[0].Call.Fn != nil && instanceOf(frames[0].Call.Fn) == instanceOf(own.Fn)
+	})
 }
 
 func (f *frameNames) goroutine(name string) *expr.Variable {

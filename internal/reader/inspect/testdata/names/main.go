@@ -48,14 +48,23 @@ func first[T comparable](v, w T) {
 	sink(v, w) // @generic
 }
 
+type shelf[T any] struct{ items []T }
+
+//go:noinline
+func (s *shelf[T]) put(item T) {
+	sink()
+	s.items = append(s.items, item) // @put
+}
+
 func main() {
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		sink(&config.Region, &Dotted, &tools.Count, &Region, &limit, T(1))
 		visit(bounds.Paid, yaml.Root, pair[string, *yaml.Node]{"k", yaml.Root}, nil, func(string, ...int) error { return nil }, map[string]struct{ x, Y byte }{"k": {1, 2}})
-		first(7, 7)
+		first(7, 7) // @uses
 		first("s", "t")
 		first(yaml.Root, nil)
 		sink(later())
+		(&shelf[*yaml.Node]{}).put(yaml.Root)
 		fmt.Println("ok")
 	}
 }
