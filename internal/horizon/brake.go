@@ -1,5 +1,7 @@
 package horizon
 
+import "cmp"
+
 // BrakeRate is the fleet clock's rate while a host has the brake on. The fleet's own
 // load falls to that share, and its timeouts stretch to match, so that work of
 // lull's that fills a host's cores costs real time and no fleet time.
@@ -7,6 +9,20 @@ const BrakeRate = 0.25
 
 // brakeDoubling has the clock back at full rate just as the horizon stops lingering.
 const brakeDoubling = lingering / 2
+
+// CrowdedRate is the clock's rate under the horizon while some host's cores are nearly
+// full. The rounds of grants take CPU time, which its services could not otherwise spare.
+const CrowdedRate = 0.5
+
+// crowdedDoubling is in fleet time, since a stopped host only looks idle. It is long
+// enough for a host to find itself crowded again before the rate has risen much.
+const crowdedDoubling = 3 * second
+
+// SetCrowded says whether the host's cores are nearly full. Unlike the brake, that engages nothing.
+func (h *Host) SetCrowded(crowded bool) { h.crowded = crowded }
+
+// Paced reports whether the host is under the horizon, where its crowding counts at once.
+func (h *Host) Paced() bool { return h.Synced() && h.grant.Period < watchPeriod }
 
 // SetBrake asks for the fleet's clock to be slowed, or ends that. The request is
 // part of every report, so it ends with the agent.
@@ -27,8 +43,30 @@ func (h *Host) AwaitsBrake() bool {
 // topRate is the most that the clock may run at under the horizon. After the brake
 // it rises gently, since a sudden load finds pools small and caches cold.
 func (c *Coordinator) topRate() float64 {
-	if c.braked == 0 {
+	top := 1.0
+	if c.braked != 0 {
+		top = min(top, doubled(BrakeRate, c.grant.Start-c.braked, brakeDoubling))
+	}
+	return min(top, c.crowding.topRate(c.grant.Fleet))
+}
+
+// A crowding is the last time that some host was crowded.
+type crowding struct {
+	host  HostID
+	fleet int64
+}
+
+func (c crowding) topRate(fleet int64) float64 {
+	if c.host == 0 {
 		return 1
 	}
-	return min(1, doubled(BrakeRate, c.grant.Start-c.braked, brakeDoubling))
+	return doubled(CrowdedRate, abs(fleet-c.fleet), crowdedDoubling)
+}
+
+// slowedBy names the host that keeps the rate under 1.
+func (c *Coordinator) slowedBy() HostID {
+	if c.view.braker == 0 && c.pacedRate() == c.crowding.topRate(c.grant.Fleet) && c.pacedRate() < 1 {
+		return c.crowding.host
+	}
+	return cmp.Or(c.view.braker, c.view.laggard)
 }

@@ -86,7 +86,7 @@ func (c *codec) report(r *Report) {
 	integer(c, &r.Count, 2)
 	integer(c, &r.State, 1)
 	integer(c, &r.Pause, 4)
-	c.flags(&r.Busy, &r.Brake)
+	c.flags(&r.Busy, &r.Brake, &r.Crowded)
 	c.times(&r.Echo, &r.Clock, &r.Gap, &r.Release)
 	integer(c, &r.HeldAt, 4)
 	integer(c, &r.FrozenAt, 4)

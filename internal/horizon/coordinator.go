@@ -63,6 +63,7 @@ type Coordinator struct {
 	awaited int // members that have not confirmed the pause or the resume
 	skew    int64
 
+	crowding           crowding
 	scatter, scatterAt int64 // of the wall clocks, and when to work it out again
 }
 

@@ -96,6 +96,8 @@ func (c *Coordinator) reach() int64 { return c.cfg.Tolerance - c.cfg.Tolerance/1
 
 func (c *Coordinator) lockstepPeriod() int64 {
 	period := c.cfg.Tolerance/5 + int64(len(c.members))*microsecond
+	// A clock that is slowed to spare the hosts takes longer to reach its ceiling.
+	period = int64(float64(period) / max(c.topRate(), CrowdedRate))
 	// In a large fleet, more grants in flight would only lengthen the round.
 	stretch := min(1+int64(len(c.members))/hostsPerStretch, mostStretch)
 	return max(period, min(c.pace.round/4, stretch*period))

@@ -31,6 +31,7 @@ type view struct {
 	echo            int64 // the oldest
 	laggard         HostID
 	braker          HostID // one that has the brake on, if any
+	crowded         HostID // likewise
 	release         int64  // the earliest
 	silent          int
 	unaligned       int
@@ -63,6 +64,9 @@ func (c *Coordinator) survey(now int64) view {
 		if r.Brake && !m.silent {
 			v.braker = m.id
 		}
+		if r.Crowded && !m.silent {
+			v.crowded = m.id
+		}
 		v.astray = v.astray || r.State == Astray
 		v.stopped = v.stopped || r.State != Running && r.State != Astray
 	}
@@ -83,6 +87,9 @@ func (c *Coordinator) choosePhase(now int64) {
 	v, g := &c.view, &c.grant
 	if v.braker != 0 {
 		c.braked, c.linger = now, now+lingering
+	}
+	if v.crowded != 0 {
+		c.crowding = crowding{v.crowded, g.Fleet}
 	}
 	wanted := c.wanted || now < c.linger
 	able := v.silent == 0 && v.unaligned == 0 && !c.missesHosts(now)

@@ -69,6 +69,7 @@ type Host struct {
 	report  Report // the last one sent
 	stop    stop
 	braking bool
+	crowded bool
 	severed bool
 }
 
@@ -241,7 +242,7 @@ func (h *Host) curve(real, fleet int64) clock.Curve {
 func (h *Host) nextReport() Report {
 	r := &h.report
 	r.Count++
-	r.Busy, r.Brake = h.cfg.Busy, h.braking
+	r.Busy, r.Brake, r.Crowded = h.cfg.Busy, h.braking, h.crowded && h.cfg.Busy
 	r.Clock, _ = h.cfg.Page.Now()
 	if r.State != Astray {
 		h.describeStop(r)

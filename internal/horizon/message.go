@@ -63,9 +63,11 @@ type Report struct {
 	State State
 	Busy  bool // processes use its clock, so it cannot be stepped
 	Brake bool // it has work that its services must not feel, and wants the fleet's clock slowed
-	Pause uint32
-	Clock int64
-	Gap   int64 // how far Clock is behind the reference
+	// Crowded means that its cores are nearly full.
+	Crowded bool
+	Pause   uint32
+	Clock   int64
+	Gap     int64 // how far Clock is behind the reference
 	// Release is the grant's, repeated so that the coordinator needs no history.
 	Release int64
 	// HeldAt and FrozenAt are in microseconds after Echo.

@@ -1,7 +1,6 @@
 package horizon
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -62,7 +61,7 @@ func (c *Coordinator) Status() Status {
 	if c.phase.lockstep() {
 		s.Round = time.Duration(c.pace.round)
 		if c.pacedRate() < 1 || now-c.view.echo > c.cfg.Tolerance && len(c.members) > 0 {
-			s.Brake = cmp.Or(c.view.braker, c.view.laggard)
+			s.Brake = c.slowedBy()
 		}
 	}
 	if c.phase == Engaged {

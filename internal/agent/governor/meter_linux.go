@@ -102,13 +102,19 @@ func usageOf(pid int) (u usage) {
 		_, _ = fmt.Sscan(string(text), &ran, &waited)
 		u.ran, u.waited = u.ran+ran, u.waited+waited
 	}
+	u.throttled = throttlesOf(pid)
+	return u
+}
+
+// throttlesOf counts the times that a quota over the process has run out.
+func throttlesOf(pid int) (throttles int) {
 	for _, dir := range cgroupsOf(pid) {
 		var count int
 		_, rest, _ := strings.Cut(readFile(dir, "cpu.stat"), "nr_throttled")
 		_, _ = fmt.Sscan(rest, &count)
-		u.throttled += count
+		throttles += count
 	}
-	return u
+	return throttles
 }
 
 // cgroupsOf returns the folders of all the cgroups that can limit a process's CPU, in either version.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/horizon"
@@ -30,6 +31,8 @@ type HostConfig struct {
 	// and may call the Host. Either may come twice in a row. If Thaw calls Stop,
 	// the clock stays held and that is the next pause.
 	Freeze, Thaw func()
+	// Crowded, if set, says whether the host's cores were nearly full since it was last called.
+	Crowded func() bool
 }
 
 // A Host keeps one host's clock page in step with the fleet. Its methods are
@@ -66,7 +69,24 @@ func StartHost(cfg HostConfig) (*Host, error) {
 	h.driver = driver{link: l, machine: h.core, real: cfg.Page.Real, settled: h.announce}
 	h.start()
 	h.workers.Go(func() { h.work(ctx, cfg.Freeze, cfg.Thaw) })
+	if cfg.Crowded != nil {
+		h.workers.Go(func() { h.watchCores(ctx, cfg.Crowded) })
+	}
 	return h, nil
+}
+
+// watchCores also runs while the horizon is lifted, so that a crowded host is spared from the first round.
+func (h *Host) watchCores(ctx context.Context, isCrowded func() bool) {
+	const pacedPeriod, freePeriod = 200 * time.Millisecond, time.Second
+	for ctx.Err() == nil {
+		crowded, period := isCrowded(), freePeriod
+		h.do(func() {
+			if h.core.SetCrowded(crowded); h.core.Paced() {
+				period = pacedPeriod
+			}
+		})
+		notify.Sleep(ctx, period)
+	}
 }
 
 func (h *Host) announce() {

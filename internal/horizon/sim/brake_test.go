@@ -79,13 +79,47 @@ func TestHostsWaitForTheBrakeUnlessOneIsSilent(t *testing.T) {
 	}
 }
 
-// The random scripts again, with hosts braking at any moment.
+func TestCrowdedHostHalvesTheRateOnlyUnderTheHorizon(t *testing.T) {
+	r := clean(t, unarmed(7, 18*sec,
+		Step{At: 2 * sec, Op: Crowd, Host: 3, For: 7 * sec}, Step{At: 5 * sec, Op: Arm},
+		Step{At: 13 * sec, Op: Crowd, Host: 4, For: time.Hour}, Step{At: 14 * sec, Op: Disarm}))
+	wantRate(t, r, 3, 5, 1)
+	wantRate(t, r, 6, 9, horizon.CrowdedRate)
+	if rising := r.Rate(11, 12); rising < 0.6 || rising > 0.8 {
+		t.Errorf("two seconds after the crowding the rate is %.3f", rising)
+	}
+	wantRate(t, r, 16, 17, 1)
+	atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
+}
+
+func TestPauseDoesNotPassForRoom(t *testing.T) {
+	r := clean(t, fleet(7, Link{}, 17*sec,
+		Step{At: 3 * sec, Op: Crowd, Host: 3, For: 1100 * ms}, Step{At: 4 * sec, Op: Pause}, Step{At: 15 * sec, Op: Resume}))
+	if rate := r.Rate(15, 16); rate > 0.6 || r.Status.Brake != 3 {
+		t.Errorf("after the pause the rate is %.3f, with %+v", rate, r.Status)
+	}
+}
+
+func TestCrowdedFleetGetsHalfTheGrants(t *testing.T) {
+	roomy := clean(t, fleet(7, Link{}, 20*sec))
+	crowded := clean(t, fleet(7, Link{}, 20*sec, Step{At: 2500 * ms, Op: Crowd, Host: 3, For: time.Hour}))
+	if share := float64(crowded.Messages) / float64(roomy.Messages); share > 0.6 {
+		t.Errorf("%d messages, against %d with room", crowded.Messages, roomy.Messages)
+	}
+}
+
+// The random scripts again, with hosts braking or crowded at any moment.
 func TestRandomScriptsWithBrakes(t *testing.T) {
 	checkRandomScripts(t, func(s Script) Script {
 		r := rand.New(rand.NewPCG(s.Seed, 2))
 		for range 6 {
 			s.Steps = append(s.Steps, Step{
 				At: time.Duration(r.Int64N(int64(turmoil))), Op: Brake, Host: 1 + r.IntN(s.Hosts), For: time.Duration(r.Int64N(int64(3 * sec))),
+			})
+		}
+		for range r.IntN(3) {
+			s.Steps = append(s.Steps, Step{
+				At: time.Duration(r.Int64N(int64(turmoil))), Op: Crowd, Host: 1 + r.IntN(s.Hosts), For: time.Duration(r.Int64N(int64(turmoil))),
 			})
 		}
 		slices.SortStableFunc(s.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })

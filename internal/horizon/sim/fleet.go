@@ -180,6 +180,9 @@ func (h *host) apply(s Step) {
 	case Brake:
 		h.do(func() { h.core.SetBrake(true) })
 		w.after(s.For, func() { h.do(func() { h.core.SetBrake(false) }) })
+	case Crowd:
+		h.do(func() { h.core.SetCrowded(true) })
+		w.after(s.For, func() { h.do(func() { h.core.SetCrowded(false) }) })
 	case Crash, PowerLoss, Leave:
 		h.machine, h.frozen = nil, false // a dead tracer thaws its processes
 		if s.Op != Crash {

@@ -22,6 +22,7 @@ const (
 	StepOver Op = "step" // resume at the pace of a step
 	CatchUp  Op = "catch-up"
 	Brake    Op = "brake" // the agent wants the clock slowed, for For
+	Crowd    Op = "crowd" // the host's cores are nearly full, for For
 )
 
 // Faults. Each lasts For. Host 0 is the coordinator.
