@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+const (
+	// These two are the workload's.
+	bidsPerSecond, biddersPort = 450, 7140
+	// aftermath lets the horizon lift, and what began under the breakpoint show.
+	aftermath = 3 * time.Second
+)
+
+// An outcome is what the services noticed from `lull break` until after `lull clear`.
+type outcome struct {
+	Busy        float64 // before the breakpoint
+	Counts      map[string]int
+	LongestLock int     // in milliseconds
+	ServedRate  float64 // in real time
+}
+
+func (t trial) run(ctx context.Context) (o outcome, err error) {
+	dir, err := fleettest.TempDir()
+	if err != nil {
+		return o, err
+	}
+	defer os.RemoveAll(dir)
+	if t.Quota > 0 {
+		leave, err := enterQuota(t.Quota)
+		if err != nil {
+			return o, err
+		}
+		defer leave()
+	}
+	fleet, err := fleettest.Start(ctx, fleettest.Config{Lull: t.Lull, Dir: dir, Hosts: 3})
+	if err != nil {
+		return o, err
+	}
+	defer fleet.Close()
+	address := fmt.Sprintf("127.%d.%d.1", 1+os.Getpid()/256%250, os.Getpid()%256) // keeps runs apart
+	if err := t.launch(ctx, fleet, dir, address); err != nil {
+		return o, err
+	}
+	if o.Busy, err = t.fillCores(ctx, address); err != nil {
+		return o, errors.Join(err, errors.New(fleet.Logs()))
+	}
+	before, began := readNotes(dir), time.Now()
+	if err := t.debug(ctx, fleet); err != nil {
+		return o, err
+	}
+	o.Counts = map[string]int{}
+	for file, notes := range readNotes(dir) {
+		for line := range strings.Lines(notes[len(before[file]):]) {
+			what, text, _ := strings.Cut(strings.TrimSpace(line), " ")
+			if amount, _ := strconv.Atoi(text); what == "held" {
+				o.LongestLock = max(o.LongestLock, amount)
+			} else {
+				o.Counts[what] += amount
+			}
+		}
+	}
+	if o.ServedRate = float64(o.Counts["served"]) / time.Since(began).Seconds(); o.ServedRate == 0 {
+		return o, errors.New("no request was served\n" + fleet.Logs())
+	}
+	return o, nil
+}
+
+func (t trial) launch(ctx context.Context, fleet *fleettest.Fleet, dir, address string) error {
+	for i, service := range []string{"registrar 0", "registrar 1", "registrar 2", "vault 0", "appraiser 0", "appraiser 1", "desk 0", "desk 1"} {
+		role, index, _ := strings.Cut(service, " ")
+		if _, err := fleet.Hosts[i%len(fleet.Hosts)].Launch(role, "bourse-"+role+index, t.Bourse, role, index, address); err != nil {
+			return err
+		}
+	}
+	if err := fleettest.Sleep(ctx, 2*time.Second); err != nil {
+		return err
+	}
+	host := fleet.Hosts[len(fleet.Hosts)-1]
+	if !t.Outside {
+		_, err := host.Launch("bidders", "bourse-bidders", t.Bourse, "bidders", "0", address)
+		return err
+	}
+	bidders, err := fleettest.Background(exec.Command(t.Bourse, "bidders", "0", address), filepath.Join(dir, "bourse-bidders.log"))
+	if err == nil {
+		host.Adopt(bidders)
+	}
+	return err
+}
+
+// fillCores raises each request's work until the fleet is as busy as it should be, and returns how busy that is.
+func (t trial) fillCores(ctx context.Context, address string) (busy float64, err error) {
+	const steps, gain = 6, 0.75
+	capacity, work := float64(coresPerRun), 0.0
+	if t.Quota > 0 {
+		capacity = t.Quota
+	}
+	if err := fleettest.Sleep(ctx, time.Second); err != nil {
+		return 0, err
+	}
+	for range steps {
+		used, err := coresInUse(ctx)
+		if err != nil {
+			return 0, err
+		}
+		work = max(0, work+gain*(t.Busy*capacity-used)/bidsPerSecond)
+		response, err := http.Get(fmt.Sprintf("http://%s:%d/work?micros=%.0f", address, biddersPort, work*1e6))
+		if err != nil {
+			return 0, err
+		}
+		response.Body.Close()
+	}
+	used, err := coresInUse(ctx)
+	return used / capacity, err
+}
+
+// coresInUse watches this process's cores for a second.
+func coresInUse(ctx context.Context) (float64, error) {
+	cores, coresErr := fleettest.AllowedCores()
+	fs, err := procfs.NewDefaultFS()
+	if err := errors.Join(coresErr, err); err != nil {
+		return 0, err
+	}
+	first, firstErr := fs.Stat()
+	began := time.Now()
+	slept := fleettest.Sleep(ctx, time.Second)
+	last, err := fs.Stat()
+	used := 0.0
+	for _, core := range cores {
+		used += 1 - (last.CPU[int64(core)].Idle-first.CPU[int64(core)].Idle)/time.Since(began).Seconds()
+	}
+	return used, errors.Join(firstErr, slept, err)
+}
+
+func (t trial) debug(ctx context.Context, fleet *fleettest.Fleet) error {
+	flags := breakpoints[t.Kind]
+	if flags == nil {
+		return fleettest.Sleep(ctx, t.Length+aftermath)
+	}
+	b, err := fleettest.Ask[api.Breakpoint](ctx, fleet.Client, "break", append([]string{"appraiser", "main.appraise"}, flags...)...)
+	if err != nil {
+		return err
+	}
+	if b.Armed != 2 {
+		return fmt.Errorf("the breakpoint is armed in %d of 2 members", b.Armed)
+	}
+	if err := fleettest.Sleep(ctx, t.Length); err != nil {
+		return err
+	}
+	if _, err := fleet.Run(ctx, "clear", "--all"); err != nil {
+		return err
+	}
+	return fleettest.Sleep(ctx, aftermath)
+}
+
+// readNotes returns what each service has printed.
+func readNotes(dir string) map[string]string {
+	notes := map[string]string{}
+	files, _ := filepath.Glob(filepath.Join(dir, "bourse-*.log")) // the pattern is sound
+	for _, file := range files {
+		text, _ := os.ReadFile(file) // a run with no notes fails
+		notes[file] = string(text)
+	}
+	return notes
+}
+
+// enterQuota moves this process, and so its later children, to a new cgroup of either version.
+func enterQuota(cores float64) (leave func(), err error) {
+	const period = 100_000 // the kernel's default, in microseconds
+	root, limit := "/sys/fs/cgroup/cpu", "cpu.cfs_quota_us"
+	if _, err := os.Stat(root); err != nil {
+		root, limit = "/sys/fs/cgroup", "cpu.max"
+	}
+	group := filepath.Join(root, fmt.Sprint("lull-harm-", os.Getpid()))
+	write := func(dir, file string, n int) error {
+		return os.WriteFile(filepath.Join(dir, file), []byte(strconv.Itoa(n)), 0o600)
+	}
+	leave = func() {
+		_ = write(root, "cgroup.procs", os.Getpid()) // at worst an empty cgroup stays
+		_ = os.Remove(group)
+	}
+	if err := errors.Join(os.Mkdir(group, 0o755), write(group, limit, int(cores*period)), write(group, "cgroup.procs", os.Getpid())); err != nil {
+		leave()
+		return nil, fmt.Errorf("a quota needs root, and a cgroup tree that it may change: %w", err)
+	}
+	return leave, nil
+}
