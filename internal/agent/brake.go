@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/base/proc"
 )
 
@@ -33,13 +34,21 @@ func (a *host) brake() (release func()) {
 	return host.Brake(ctx)
 }
 
+// crowding returns what tells the clock that the host's cores are nearly full.
+func (a *host) crowding() func() bool {
+	var cores governor.CoreWatch
+	return func() bool { return cores.Full(a.agentsOnMachine()) }
+}
+
+func (a *host) agentsOnMachine() int { return a.orders.get().OnMachineOf(a.uplink.HostName()) }
+
 func (a *host) fleetTime() time.Duration {
 	now, _ := a.page.Now()
 	return time.Duration(now)
 }
 
 func (a *host) coresNeeded() float64 {
-	return float64(max(spareCoresNeeded, coresPerAgent*a.orders.get().OnMachineOf(a.uplink.HostName())))
+	return float64(max(spareCoresNeeded, coresPerAgent*a.agentsOnMachine()))
 }
 
 // awaitTurnToStart waits out any pause. Processes that were started at any time in

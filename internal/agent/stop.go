@@ -56,6 +56,7 @@ func (a *pauseService) startPacer(enrolled enrolment) error {
 		Severed:     slices.ContainsFunc(a.members.All(), members.IsSevered),
 		Freeze:      a.freeze,
 		Thaw:        a.thaw,
+		Crowded:     a.crowding(),
 		Log:         slog.Default(),
 	})
 	if err != nil {
