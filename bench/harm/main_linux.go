@@ -36,10 +36,11 @@ import (
 
 const coresPerRun = 2
 
-// breakpoints has the flags of each kind. None of them ever stops the fleet.
+// breakpoints has the flags of each kind. None of them ever stops the fleet; "pause" does that by command.
 var breakpoints = map[string][]string{
 	"none":      nil,
-	"condition": {"--if", "weight < -0.5"},
+	"pause":     nil,
+	"condition": {"--if", "s.Price < -0.5"},
 	"count":     {"--hit-count", "> 1000000000"},
 	"capture":   {"--capture"},
 	"log":       {"--log", "lot {s.Lot} at {s.Price}"},
@@ -56,7 +57,7 @@ type trial struct {
 func main() {
 	var base trial
 	lulls := flag.String("lull", "", "binaries to compare, with commas between; by default the checkout's is built")
-	kinds := flag.String("kinds", "none,condition,count,capture,log", "the kinds of breakpoint")
+	kinds := flag.String("kinds", "none,condition,count,capture,log,pause", "the kinds of breakpoint")
 	runs := flag.Int("runs", 12, "runs of each kind with each binary")
 	one := flag.String("trial", "", "for the command's own use: make one run")
 	flag.Float64Var(&base.Busy, "busy", 0.85, "the share of the cores, or of the quota, that is in use before the breakpoint is set")

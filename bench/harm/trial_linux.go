@@ -104,6 +104,7 @@ func (t trial) launch(ctx context.Context, fleet *fleettest.Fleet, dir, address 
 // fillCores raises each request's work until the fleet is as busy as it should be, and returns how busy that is.
 func (t trial) fillCores(ctx context.Context, address string) (busy float64, err error) {
 	const steps, gain = 6, 0.75
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}} // or lull warns of a peer outside the fleet
 	capacity, work := float64(coresPerRun), 0.0
 	if t.Quota > 0 {
 		capacity = t.Quota
@@ -117,7 +118,7 @@ func (t trial) fillCores(ctx context.Context, address string) (busy float64, err
 			return 0, err
 		}
 		work = max(0, work+gain*(t.Busy*capacity-used)/bidsPerSecond)
-		response, err := http.Get(fmt.Sprintf("http://%s:%d/work?micros=%.0f", address, biddersPort, work*1e6))
+		response, err := client.Get(fmt.Sprintf("http://%s:%d/work?micros=%.0f", address, biddersPort, work*1e6))
 		if err != nil {
 			return 0, err
 		}
@@ -147,6 +148,9 @@ func coresInUse(ctx context.Context) (float64, error) {
 
 func (t trial) debug(ctx context.Context, fleet *fleettest.Fleet) error {
 	flags := breakpoints[t.Kind]
+	if t.Kind == "pause" {
+		return t.pause(ctx, fleet)
+	}
 	if flags == nil {
 		return fleettest.Sleep(ctx, t.Length+aftermath)
 	}
@@ -164,6 +168,19 @@ func (t trial) debug(ctx context.Context, fleet *fleettest.Fleet) error {
 		return err
 	}
 	return fleettest.Sleep(ctx, aftermath)
+}
+
+// pause leaves time between its pauses for the horizon to lift, so each has to engage it again.
+func (t trial) pause(ctx context.Context, fleet *fleettest.Fleet) error {
+	for began := time.Now(); time.Since(began) < t.Length; {
+		_, paused := fleet.Run(ctx, "pause")
+		held := fleettest.Sleep(ctx, 300*time.Millisecond)
+		_, resumed := fleet.Run(ctx, "continue")
+		if err := errors.Join(paused, held, resumed, fleettest.Sleep(ctx, aftermath*2/3)); err != nil {
+			return err
+		}
+	}
+	return fleettest.Sleep(ctx, aftermath/3)
 }
 
 // readNotes returns what each service has printed.
