@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"lull.example/lull/verify/check"
 	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
 	"lull.example/lull/verify/tally"
@@ -20,8 +21,23 @@ const tagged, counted = 5, 6
 // forgeries has some for each check.
 var forgeries = map[string]map[string]forgery{
 	"backward": {"a step back": clocks(func(c *record.Clock) { c.Back = 1 })},
-	"jumps":    {"a leaked pause": clocks(func(c *record.Clock) { c.Gap = 2 * limit })},
-	"skew":     {"a clock ahead": clocks(func(c *record.Clock) { c.Behind = 2 * limit })},
+	"jumps": {
+		"a leaked pause": clocks(func(c *record.Clock) { c.Gap = check.PromisedJump + time.Millisecond }),
+		"a jump, and a stall only while the clock stood": func(events []record.Event) []record.Event {
+			events = slices.DeleteFunc(events, func(e record.Event) bool { return e.Stall != nil })
+			var stops []record.Event
+			for _, e := range events {
+				if e.Clock != nil && e.Clock.Stopped {
+					stops = append(stops, e)
+				}
+			}
+			stop := stops[len(stops)/4]
+			stop.Clock.Gap = 2 * check.PromisedJump
+			middle := stop.At.Add(stop.Clock.Since.Sub(stop.At) / 2)
+			return append(events, record.Event{At: middle, Stall: &record.Stall{Since: middle.Add(-stop.Clock.Gap), Lost: stop.Clock.Gap}})
+		},
+	},
+	"skew": {"a clock ahead": clocks(func(c *record.Clock) { c.Behind = check.PromisedSkew + time.Millisecond })},
 	"stopped": {"work in a pause": func(events []record.Event) []record.Event {
 		var work []record.Event
 		for at := events[0].At; at < events[len(events)-1].At; at = at.Add(100 * time.Millisecond) {

@@ -13,10 +13,10 @@ import (
 )
 
 // A busy machine stalls processes for tenths of a second by itself, so the short form has a store
-// that tolerates that, and limits to match. Both are far below the length of the pauses.
+// that tolerates that, and lets a thread wait as long. Skew and jumps have the limits that are promised.
 const (
 	election = 2 * time.Second
-	limit    = 500 * time.Millisecond
+	wait     = 500 * time.Millisecond
 )
 
 // run returns the folder of a run's record, which is kept if the test fails.
@@ -59,7 +59,7 @@ func TestPromisesHold(t *testing.T) {
 	records := run(t, local.Config{
 		Mode: local.Debugged, Election: election, Calm: 8 * time.Second, Faults: []string{"revoke-host", "kill-coordinator", "kill-agents", "kill-agent-at-hit"},
 	})
-	options := check.Options{Jump: limit, Skew: limit, Wait: limit}
+	options := check.Options{Jump: check.PromisedJump, Skew: check.PromisedSkew, Wait: wait}
 	report := judge(t, records, options, untouched)
 	t.Log(report)
 	for _, result := range report.Results {
@@ -87,7 +87,7 @@ func TestPromisesHold(t *testing.T) {
 
 func TestPlainStopsAreNoticed(t *testing.T) {
 	records := run(t, local.Config{Mode: local.Signals, Election: election / 4, Calm: time.Second})
-	report := judge(t, records, check.Options{Control: true, Jump: limit}, untouched)
+	report := judge(t, records, check.Options{Control: true, Jump: check.PromisedJump}, untouched)
 	t.Log(report)
 	for _, name := range []string{"jumps", "elections"} {
 		if !slices.Contains(report.Broken(), name) {

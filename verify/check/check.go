@@ -85,6 +85,7 @@ type run struct {
 	rest       record.Time
 	faults     []record.Event
 	commands   []record.Event
+	stalls     []record.Event
 	starts     map[string]record.Event // each process's first, by name
 	passes     map[passKey]*pass
 }
@@ -156,6 +157,8 @@ func Check(events []record.Event, options Options) (Report, error) {
 			r.faults, faults = append(r.faults, e), append(faults, e.Fault.Name)
 		case e.Command != nil:
 			r.commands = append(r.commands, e)
+		case e.Stall != nil:
+			r.stalls = append(r.stalls, e)
 		case e.Pass != nil:
 			r.addPass(e)
 		case e.Start != nil && e.Group != "" && r.starts[e.Process].Start == nil:

@@ -31,19 +31,41 @@ func (r *run) checkBackward(f *finding) {
 // machine does by itself, and are reported beside it.
 func (r *run) checkJumps(f *finding) {
 	var jumps, elsewhere []time.Duration
+	excused := 0
 	for _, e := range r.clocks() {
 		switch {
 		case r.struck(e.Clock.Since, e.At, harms(e.Host)):
 		case e.Clock.Stopped:
 			jumps = append(jumps, e.Clock.Gap)
-			if f.Checked++; e.Clock.Gap > r.Jump {
+			if f.Checked++; e.Clock.Gap <= r.Jump {
+				continue
+			}
+			if e.Clock.Gap-r.stalledAround(e) <= r.Jump {
+				excused++
+			} else {
 				f.violate(e.At, "%s's clock moved %v across a stop of %v", e.Process, e.Clock.Gap, e.At.Sub(e.Clock.Since))
 			}
 		default:
 			elsewhere = append(elsewhere, e.Clock.Gap)
 		}
 	}
-	f.Summary = fmt.Sprintf("across stops: %s; each 100 ms elsewhere: %s", spread(jumps), spread(elsewhere))
+	f.Summary = fmt.Sprintf("across stops: %s, with %d over the limit put down to the machine; each 100 ms elsewhere: %s",
+		spread(jumps), excused, spread(elsewhere))
+}
+
+// stalledAround returns the longest stall of the machine at either end of a stop. One in its
+// middle explains nothing, since the clock stood still then.
+func (r *run) stalledAround(stop record.Event) (longest time.Duration) {
+	const nap = time.Millisecond
+	since, gap := stop.Clock.Since, stop.Clock.Gap+nap
+	for _, e := range r.stalls {
+		for _, end := range []span{{since, since.Add(gap)}, {stop.At.Add(-gap), stop.At}} {
+			if e.Stall.Since < end.to && end.from < e.At {
+				longest = max(longest, e.Stall.Lost)
+			}
+		}
+	}
+	return longest
 }
 
 // checkSkew judges the tolerance, which holds while nothing has failed.

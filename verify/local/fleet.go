@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/verify/drive"
 	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
+	"lull.example/lull/verify/tally"
 )
 
 // A Mode is the real run, or one of its controls.
@@ -78,6 +79,11 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer r.notes.Close()
+	stopWatching, err := tally.WatchMachine(r.notes)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stopWatching()) }()
 	switch r.Mode {
 	case Debugged:
 		return r.debugged(ctx)

@@ -26,6 +26,7 @@ type Event struct {
 	Pass      *Pass     `json:"pass,omitempty"`
 	Role      *Role     `json:"role,omitempty"`
 	Clock     *Clock    `json:"clock,omitempty"`
+	Stall     *Stall    `json:"stall,omitempty"`
 	Context   *Context  `json:"context,omitempty"`
 	Command   *Command  `json:"command,omitempty"`
 	Listing   *Listing  `json:"listing,omitempty"`
@@ -83,6 +84,13 @@ type Clock struct {
 	Behind time.Duration `json:"behind,omitempty"`
 	// Retransmits is how many TCP segments the machine sent again, for any of its programs.
 	Retransmits int64 `json:"retransmits,omitempty"`
+}
+
+// A Stall is time that a thread outside lull lost on some core, and that no wait for that
+// core explains. It ended at its event's time.
+type Stall struct {
+	Since Time          `json:"since"`
+	Lost  time.Duration `json:"lost"`
 }
 
 // Context is the size on the wire of the headers that a call had and its code did not set.

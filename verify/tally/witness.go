@@ -81,9 +81,9 @@ func (w *witness) listen() {
 func (w *witness) watch() error {
 	runtime.GOMAXPROCS(4)
 	runtime.LockOSThread()
-	schedstat, err := unix.Open("/proc/thread-self/schedstat", unix.O_RDONLY, 0)
+	schedstat, err := openSchedstat()
 	if err != nil {
-		return fmt.Errorf("read the scheduler's statistics: %w", err)
+		return err
 	}
 	last := read(schedstat)
 	seen := record.Clock{Since: last.real}
@@ -95,8 +95,7 @@ func (w *witness) watch() error {
 	}
 	for turn := 0; ; turn++ {
 		queuedBefore := last.queued
-		nap := unix.NsecToTimespec(int64(witnessNap))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&nap)), 0, 0)
+		nap()
 		now := read(schedstat)
 		queued := max(queuedTime(schedstat), now.queued) - queuedBefore
 		moved := now.clock.Sub(last.clock)
@@ -115,6 +114,19 @@ func (w *witness) watch() error {
 		}
 		last = now
 	}
+}
+
+func nap() {
+	length := unix.NsecToTimespec(int64(witnessNap))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
+}
+
+func openSchedstat() (int, error) {
+	schedstat, err := unix.Open("/proc/thread-self/schedstat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("read the scheduler's statistics: %w", err)
+	}
+	return schedstat, nil
 }
 
 // read reads the clock again if a stop came between it and real time.
