@@ -37,7 +37,13 @@ func (a *host) brake() (release func()) {
 // crowding returns what tells the clock that the host's cores are nearly full.
 func (a *host) crowding() func() bool {
 	var cores governor.CoreWatch
-	return func() bool { return cores.Full(a.agentsOnMachine()) }
+	return func() bool {
+		full := cores.Full(a.agentsOnMachine())
+		if full {
+			a.governor.NoteFull()
+		}
+		return full
+	}
 }
 
 func (a *host) agentsOnMachine() int { return a.orders.get().OnMachineOf(a.uplink.HostName()) }

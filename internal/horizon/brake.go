@@ -63,9 +63,11 @@ func (c crowding) topRate(fleet int64) float64 {
 	return doubled(CrowdedRate, abs(fleet-c.fleet), crowdedDoubling)
 }
 
+func (c *Coordinator) isCrowded() bool { return c.crowding.topRate(c.grant.Fleet) < 1 }
+
 // slowedBy names the host that keeps the rate under 1.
 func (c *Coordinator) slowedBy() HostID {
-	if c.view.braker == 0 && c.pacedRate() == c.crowding.topRate(c.grant.Fleet) && c.pacedRate() < 1 {
+	if c.view.braker == 0 && c.isCrowded() && c.pacedRate() == c.topRate() {
 		return c.crowding.host
 	}
 	return cmp.Or(c.view.braker, c.view.laggard)

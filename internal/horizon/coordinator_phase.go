@@ -91,6 +91,9 @@ func (c *Coordinator) choosePhase(now int64) {
 	if v.crowded != 0 {
 		c.crowding = crowding{v.crowded, g.Fleet}
 	}
+	if c.isCrowded() && c.phase != Engaged && c.phase != Paused {
+		c.braked = now // rounds follow each other at once while the release moves
+	}
 	wanted := c.wanted || now < c.linger
 	able := v.silent == 0 && v.unaligned == 0 && !c.missesHosts(now)
 	ready := able && (c.wanted || v.braker != 0)
@@ -152,7 +155,8 @@ func (c *Coordinator) moveRelease(now int64) {
 		c.extendRelease(now, advanced)
 	case v.echo < c.changed || now < g.Switch: // some host has yet to make the last move
 	case c.phase == Lifting:
-		if !v.stopped {
+		// A crowded fleet takes the top of the ramp in its own time, with no haste to pay for.
+		if least, _ := g.ramp(now); !v.stopped && (least < CrowdedRate || !c.isCrowded()) {
 			c.switchRelease(now, g.Release-c.step(now))
 		}
 	case v.unaligned == 0 && c.pace.round <= longestRound:

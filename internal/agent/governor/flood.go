@@ -13,11 +13,55 @@ const (
 	period = 100 * time.Millisecond
 	// idlePeriod is how often the host is sensed anyway, so that its state is known at the first hit.
 	idlePeriod = 2 * time.Second
+
+	// A host whose cores are full has no room for a burst, so it is watched more closely,
+	// and brakes as soon as the agent has overdrawn a small allowance.
+	fullPeriod = period / 5
+	fullShare  = 0.025
+	fullCredit = 250 * time.Millisecond
+	// fullMemory is long because a host under the brake only looks idle.
+	fullMemory = 10 * time.Second
 )
 
 type flood struct {
 	wake     chan struct{}
 	watching atomic.Bool
+
+	// These need the governor's lock.
+	fullUntil time.Time
+	paidAt    time.Time // of the debt to a full host's allowance
+}
+
+// NoteFull says that the host's cores are nearly full.
+func (g *Governor) NoteFull() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.flood.fullUntil = g.meter.Now().Add(fullMemory)
+}
+
+// strain reports whether the host has lately been full, and if so whether the agent takes too much of it.
+func (g *Governor) strain() (full, overdrawn bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.settle()
+	full = now.Before(g.flood.fullUntil)
+	return full, full && until(g.flood.paidAt, now) > fullCredit
+}
+
+// awaitPeriod ends early if the host becomes overdrawn.
+func (g *Governor) awaitPeriod(ctx context.Context) (overdrawn bool) {
+	full, was := g.strain()
+	if !full {
+		notify.Sleep(ctx, period)
+		return false
+	}
+	for range period / fullPeriod {
+		notify.Sleep(ctx, fullPeriod)
+		if _, overdrawn = g.strain(); overdrawn && !was {
+			break
+		}
+	}
+	return overdrawn
 }
 
 // Busy notes work that cannot be refused. CPU time counts only while there is some.
@@ -51,7 +95,7 @@ func (g *Governor) watch(ctx context.Context, fleetTime func() time.Duration, br
 	release := func() {}
 	for idle := 0; idle < idlePeriods && ctx.Err() == nil; idle++ {
 		began := fleetTime()
-		notify.Sleep(ctx, period)
+		overdrawn := g.awaitPeriod(ctx)
 		select {
 		case <-g.flood.wake:
 			idle = 0
@@ -59,7 +103,7 @@ func (g *Governor) watch(ctx context.Context, fleetTime func() time.Duration, br
 		}
 		releaseLast := release
 		release = func() {}
-		if load := g.review(max(fleetTime()-began, time.Duration(float64(period)*horizon.BrakeRate))); load > 1 && idle == 0 {
+		if load := g.review(max(fleetTime()-began, time.Duration(float64(period)*horizon.BrakeRate))); (load > 1 || overdrawn) && idle == 0 {
 			release = brake()
 		}
 		releaseLast()

@@ -168,6 +168,7 @@ func (g *Governor) settle() (now time.Time) {
 	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), cpuAllowed[g.crowded]
 	if used := cpu - g.charged; g.flood.watching.Load() {
 		g.paidAt, g.recent.cpu = owe(g.paidAt, now, used, allowed.share*g.cores, allowed.credit*5/4), g.recent.cpu+used
+		g.flood.paidAt = owe(g.flood.paidAt, now, used, fullShare*g.cores, 2*fullCredit)
 	}
 	g.charged = cpu
 	return now

@@ -102,3 +102,23 @@ func TestAnotherHostCanPostponeABreakpoint(t *testing.T) {
 		t.Errorf("the waits are %v and %v", first, second)
 	}
 }
+
+func TestFullHostIsOverdrawnByABurstButNotByOneCapture(t *testing.T) {
+	h := simulate(false)
+	overdrawnAfter := func(work time.Duration) bool {
+		h.now, h.cpu = h.now.Add(fullPeriod), h.cpu+work
+		_, overdrawn := h.strain()
+		return overdrawn
+	}
+	if overdrawnAfter(30 * time.Millisecond) {
+		t.Error("a host with room is overdrawn")
+	}
+	h.now = h.now.Add(time.Second)
+	h.NoteFull()
+	if one, burst := overdrawnAfter(4*time.Millisecond), overdrawnAfter(15*time.Millisecond); one || !burst {
+		t.Errorf("overdrawn by one capture: %v; by a burst: %v", one, burst)
+	}
+	if h.now = h.now.Add(time.Second); overdrawnAfter(0) {
+		t.Error("the debt is never paid")
+	}
+}

@@ -2,6 +2,7 @@ package governor
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path"
 	"slices"
@@ -45,11 +46,7 @@ type usage struct {
 func (*HostMeter) Now() time.Time { return time.Now() }
 
 // CPU implements Meter.
-func (*HostMeter) CPU() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // a known clock cannot fail
-	return time.Duration(now.Nano())
-}
+func (*HostMeter) CPU() time.Duration { return cpuOf(os.Getpid()) }
 
 // Sense implements Meter.
 func (m *HostMeter) Sense(pid int) (cores float64, crowded bool) {
@@ -143,7 +140,7 @@ func quotaOf(dir string) float64 {
 	var quota, period float64
 	text := readFile(dir, "cpu.max") + readFile(dir, "cpu.cfs_quota_us") + readFile(dir, "cpu.cfs_period_us")
 	if _, err := fmt.Sscan(text, &quota, &period); err != nil || quota <= 0 {
-		return float64(proc.Cores)
+		return math.Inf(1)
 	}
 	return quota / period
 }

@@ -80,7 +80,7 @@ func TestHostsWaitForTheBrakeUnlessOneIsSilent(t *testing.T) {
 }
 
 func TestCrowdedHostHalvesTheRateOnlyUnderTheHorizon(t *testing.T) {
-	r := clean(t, unarmed(7, 18*sec,
+	r := clean(t, unarmed(7, 19*sec,
 		Step{At: 2 * sec, Op: Crowd, Host: 3, For: 7 * sec}, Step{At: 5 * sec, Op: Arm},
 		Step{At: 13 * sec, Op: Crowd, Host: 4, For: time.Hour}, Step{At: 14 * sec, Op: Disarm}))
 	wantRate(t, r, 3, 5, 1)
@@ -88,7 +88,10 @@ func TestCrowdedHostHalvesTheRateOnlyUnderTheHorizon(t *testing.T) {
 	if rising := r.Rate(11, 12); rising < 0.6 || rising > 0.8 {
 		t.Errorf("two seconds after the crowding the rate is %.3f", rising)
 	}
-	wantRate(t, r, 16, 17, 1)
+	if last := r.Rate(16, 17); last > 0.95 {
+		t.Errorf("the horizon was lifted in haste: the rate is %.3f", last)
+	}
+	wantRate(t, r, 17, 18, 1)
 	atMost(t, "skew", r.WorstSkew, horizon.DefaultTolerance)
 }
 
