@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,7 +20,7 @@ import (
 )
 
 var (
-	allFaults = flag.Bool("all-faults", false, "try every fault at every stage, with relays too; takes about 10 minutes")
+	allFaults = flag.Bool("all-faults", false, "try every fault at every stage; takes about 10 minutes")
 	faultSeed = flag.Uint64("fault-seed", 1, "chooses the moments of faults")
 )
 
@@ -29,6 +30,7 @@ const (
 	resumeWithin = 10 * time.Second
 	// relayHosts is enough for the coordinator to use relays.
 	relayHosts = 50
+	relayCores = 16
 )
 
 // A stage is a moment in the life of a stop.
@@ -232,8 +234,8 @@ func TestLostCoordinator(t *testing.T) {
 func TestLostAgent(t *testing.T) { loseAgents(t, 0) }
 
 func TestLostRelay(t *testing.T) {
-	if !*allFaults {
-		t.Skip("it needs 50 agents; run with -all-faults")
+	if !*allFaults && runtime.NumCPU() < relayCores {
+		t.Skipf("its %d agents need %d cores, or -all-faults", relayHosts, relayCores)
 	}
 	loseAgents(t, relayHosts-3)
 }

@@ -6,6 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -18,10 +21,12 @@ func Root(ctx context.Context) (string, error) {
 	return strings.TrimSpace(dir), nil
 }
 
-// BuildLull builds lull into dir, and returns the binary's path.
+// BuildLull builds lull into dir, and returns the binary's path. It has the race detector if the caller does.
 func BuildLull(ctx context.Context, dir string) (string, error) {
 	binary := filepath.Join(dir, "lull")
-	return binary, Build(ctx, "go", ".", "-o", binary, "./cmd/lull")
+	caller, ok := debug.ReadBuildInfo()
+	race := ok && slices.Contains(caller.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	return binary, Build(ctx, "go", ".", "-race="+strconv.FormatBool(race), "-o", binary, "./cmd/lull")
 }
 
 // Build runs "TOOL build ARGS" in a folder of the checkout. The tool is go, or a lull binary.
