@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/agent/parked"
@@ -25,12 +26,18 @@ const (
 
 // stop handles a pass that holds the host's clock.
 func (a *hitService) stop(p *pass) {
-	traced, err := p.Member.CopyHit(p.Hit, copier.Options{StacksOnly: true})
+	trace := sync.OnceValues(func() (*image.Image, error) { return p.Member.CopyHit(p.Hit, copier.Options{StacksOnly: true}) })
+	if p.intent.Mine { // otherwise the fleet is stopped first
+		if traced, err := trace(); err != nil {
+			a.skip(p, err.Error())
+			return
+		} else if !p.isOwn(traced.Chain) {
+			a.dismiss(p)
+			return
+		}
+	}
 	switch {
-	case err != nil:
-		a.skip(p, err.Error())
-		return
-	case !p.isOwn(traced.Chain) || !a.judging.judgeOwn(p):
+	case !a.judging.judgeOwn(p):
 		a.dismiss(p)
 		return
 	case p.test != "" && !a.meetsTest(p):
@@ -45,6 +52,10 @@ func (a *hitService) stop(p *pass) {
 	if p.SetStopping(true, 0); !p.Member.Traps.IsParked(p.Hit) || !a.stopFleet() {
 		a.captureInstead(p, stopsWereOff)
 		return
+	}
+	traced, err := trace()
+	if err != nil { // a reader may yet make sense of it
+		traced = new(image.Image)
 	}
 	p.record.Kind, p.record.Goroutine = api.HitStop, traced.Goroutine
 	switch ruling, err := a.announce(p.Thread, &p.record, originOf(traced.Chain)); {

@@ -82,6 +82,8 @@ func (a *memberService) addMemberIf(m *members.Member, wanted func() bool) error
 	a.uplink.InventoryChanged()
 	if len(a.orders.get().Intents.ByID) > 0 {
 		a.arming.prepareImages(m)
+	} else { // so that the first breakpoint need not wait, unless it is one of many that end at once
+		time.AfterFunc(startingTime, func() { a.arming.prepareImages(m) })
 	}
 	err := proc.Watch(watching, m.ID, func() { a.families.noteExit(m) })
 	if err != nil {

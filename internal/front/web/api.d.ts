@@ -41,7 +41,7 @@ interface Methods {
   timeline: [object, { hosts: HostStop[] | null }];
   breakpoints: [object, { breakpoints: Breakpoint[] }];
   hits: [{ latest: number; mine: boolean }, { hits: Hit[] | null }];
-  stack: [{ hit: string }, { hit?: Hit; frames: Frame[]; live: boolean }];
+  stack: [{ hit: string }, { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean }];
   tree: [{ hit: string }, Call];
   locals: [Scope, { variables: Variable[] | null }];
   eval: [Scope & { expr: string; start?: number }, Variable];

@@ -53,7 +53,7 @@ type Options struct {
 	Size int
 	// Frozen says that no goroutine runs meanwhile.
 	Frozen bool
-	// Alone leaves out the other goroutines of the request, for an expression that needs only one frame.
+	// Alone is for an expression in the innermost frame. It leaves out other goroutines, and puts outer frames last.
 	Alone bool
 	// Needs come first, at a breakpoint.
 	Needs image.Needs
@@ -171,7 +171,11 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options) 
 	if pages != nil {
 		from = pages.read
 	}
-	c := p.begin(from, options, sharedAtHit, hitWalk(options.Size))
+	part := sharedAtHit
+	if options.Alone {
+		part = sharedAtCaller
+	}
+	c := p.begin(from, options, part, hitWalk(options.Size))
 	defer c.end()
 	g := readGoroutine(&c.data, thread.G)
 	if g.addr == 0 {
@@ -182,7 +186,9 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options) 
 	if c.stacks = append(c.stacks, first); g.id == 0 {
 		g = c.addServed(g)
 	}
-	if !options.Alone {
+	if options.Alone {
+		first.keepInnermost()
+	} else {
 		if err := c.trace(m, g, first); err != nil {
 			return nil, err
 		}

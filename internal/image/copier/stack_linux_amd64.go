@@ -121,6 +121,13 @@ func (c *copying) unwind(s *stack) {
 	}
 }
 
+// keepInnermost treats all frames but one as a library's. A loop's body may still need those around it.
+func (s *stack) keepInnermost() {
+	for i := range s.words {
+		s.words[i].own = s.words[i].own && s.words[i].depth == 0
+	}
+}
+
 // contexts returns the second words of what look like contexts: those in use first, and innermost first.
 func (c *copying) contexts(s *stack) []uint64 {
 	const maxSearched = 64

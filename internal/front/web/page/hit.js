@@ -11,7 +11,7 @@ const radius = 200;
 /** @param {string} id empty for the hit at which the fleet is stopped */
 export function hitView(id) {
   return el("div", { id: "hit" }, el("p", "", el("a", { href: "#/" }, "← The fleet")), loading(async () => {
-    const { hit, frames, live } = await call("stack", { hit: id });
+    const { hit, frames, live, running } = await call("stack", { hit: id });
     const [source, values] = [el("div", ""), el("div", "")];
     /** @param {number} index */
     const select = (index) => {
@@ -22,19 +22,20 @@ export function hitView(id) {
     stack.querySelector("input")?.click();
     const tree = loading(async () => [el("ul", "tree", callItem(await call("tree", { hit: id })))]);
     return [
-      hit && heading(hit, live),
+      hit && heading(hit, live, running),
       el("div", "columns stacked", el("div", "", panel("Stack", stack)), el("div", "", source, values, panel("Calls of this request", tree))),
     ];
   }));
 }
 
-/** @param {Hit} hit @param {boolean} live */
-const heading = (hit, live) => el("div", "heading",
+/** @param {Hit} hit @param {boolean} live @param {boolean} [running] */
+const heading = (hit, live, running) => el("div", "heading",
   el("h1", "", shortFunction(hit.function), el("span", "faint", ` in ${hit.process}`)),
   el("p", "",
     el("span", `kind ${hit.kind}`, hit.kind),
     ` Breakpoint ${hit.breakpoint} of ${hit.owner}, at ${clockTime(hit.time)}. `,
     live ? "The request is stopped here." : "A recording: the request has moved on. ",
+    running && "Other goroutines ran while it was copied, so shared objects may be of different moments. ",
     hit.note && el("span", "warning", hit.note)));
 
 /** @param {Frame} frame */
