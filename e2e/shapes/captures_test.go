@@ -45,7 +45,9 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 				request.Header.Set("Extra-"+strconv.Itoa(i), "value "+strconv.Itoa(i))
 			}
 			request.Header.Set("Customer", "ada")
-			rig.Must(http.DefaultClient.Do(request)).Body.Close()
+			reply, err := http.DefaultClient.Do(request)
+			rig.Check(t, err)
+			reply.Body.Close()
 			hits := rig.Ask[api.HitList](f.Admin, "hits").Hits
 			if len(hits) == 0 || hits[len(hits)-1].Breakpoint != b.ID || hits[len(hits)-1].Note != "" {
 				return false

@@ -37,7 +37,7 @@ func (m *Image) Pack() Packed {
 	_ = packing.MarshalToBuffer(m, buffer) // an image always encodes
 	data := buffer.Bytes()
 	buffer.Grow(s2.MaxEncodedLen(len(data)))
-	return bytes.Clone(s2.Encode(buffer.AvailableBuffer(), data))
+	return bytes.Clone(s2.Encode(buffer.AvailableBuffer(), data)) //nolint:staticcheck // its successor would be one more module, and another stored format
 }
 
 // Unpack undoes Pack.

@@ -40,7 +40,7 @@ func (c *copying) findHeap() {
 	if c.inHeap = c.tables.word(c.allGoroutines + c.bias); c.arenaTable.Load() != 0 {
 		return
 	}
-	if field := c.program.arenas.Load(); field != 0 {
+	if field := c.arenas.Load(); field != 0 {
 		c.arenaTable.Store(c.tables.word(field + c.bias))
 		return
 	}
@@ -61,7 +61,7 @@ func (c *copying) findHeap() {
 			_, _ = c.mem.ReadAt(record, int64(word(spanEntry(arena, c.inHeap))))
 		}
 		if decodeSpan(record).Contains(c.inHeap) {
-			c.program.arenas.Store(c.heap.Addr + offset)
+			c.arenas.Store(c.heap.Addr + offset)
 			c.arenaTable.Store(table)
 			return
 		}

@@ -24,7 +24,7 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-var served int
+var served int //nolint:unused // the test reads it
 
 // A member has far more in reach than a capture can hold.
 type member struct {

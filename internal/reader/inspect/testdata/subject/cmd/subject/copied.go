@@ -37,7 +37,7 @@ func (r *refusal) Error() string { return r.Cause.Error() }
 
 // A storefront has far more in reach than a capture can hold.
 type storefront struct {
-	mu       sync.Mutex
+	_        sync.Mutex
 	name     string
 	sessions map[int]*basket
 	client   *http.Client
