@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	proc.WakePromptly() // the whole fleet's clock waits for an agent that is late
-	proc.CollectSeldom(12 << 20)
+	proc.CollectSeldom(6 << 20)
 	if err := config.Home.Create(); err != nil {
 		return err
 	}

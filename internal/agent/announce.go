@@ -28,10 +28,12 @@ const (
 func (a *hitService) stop(p *pass) {
 	trace := sync.OnceValues(func() (*image.Image, error) { return p.Member.CopyHit(p.Hit, copier.Options{StacksOnly: true}) })
 	if p.intent.Mine { // otherwise the fleet is stopped first
-		if traced, err := trace(); err != nil {
+		traced, err := trace()
+		if err != nil {
 			a.skip(p, err.Error())
 			return
-		} else if !p.isOwn(traced.Chain) {
+		}
+		if p.doubt(traced.Unproven); !p.isOwn(traced.Chain) {
 			a.dismiss(p)
 			return
 		}
@@ -91,7 +93,7 @@ func (a *hitService) meetsTest(p *pass) bool {
 	var reading hostapi.Reading
 	m, err := p.Member.CopyHit(p.Hit, options)
 	if err == nil {
-		reading, err = a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m), Test: p.test})
+		reading, err = a.readPass(ctx, p.question(a.partOf(p.Member, m)))
 	}
 	if err != nil {
 		reading.Problem = err.Error()

@@ -26,6 +26,7 @@ type shot struct {
 	done      chan struct{}
 	stack     image.Stack
 	chain     token.Chain
+	unproven  *token.Chain // see image.Image
 	goroutine int64
 	reading   *hostapi.Reading // of the condition, if a reader has answered
 	err       error
@@ -65,16 +66,17 @@ func (a *hitService) capture(p *pass) {
 	defer p.Release() // after a logpoint's pass is in the queue, so that one goroutine's stay in order
 	a.postpone(p, a.governor.Delayed(id, min(time.Duration(a.page.Real()-p.Real), longestDelay)))
 
+	p.doubt(s.unproven)
 	switch p.record.Goroutine = s.goroutine; {
 	case s.err != nil:
 		a.skip(p, s.err.Error())
 	case !p.isOwn(s.chain), !a.judging.judgeOwn(p), s.reading != nil && !a.accept(p, *s.reading):
 		a.dismiss(p)
 	case key.logs:
-		a.unread.add(p, hostapi.Pass{Part: s.stack[0], Test: p.test, Log: p.intent.Log})
+		a.unread.add(p, p.question(s.stack[0]))
 	case p.test != "":
 		attach(&p.record, s.stack)
-		a.unread.add(p, hostapi.Pass{Part: s.stack[0], Test: p.test})
+		a.unread.add(p, p.question(s.stack[0]))
 	default:
 		attach(&p.record, s.stack)
 		a.list(p)
@@ -97,14 +99,14 @@ func (a *hitService) shoot(p *pass, s *shot) {
 	if p.intent.Log == "" {
 		p.Release()
 	}
-	s.stack, s.chain, s.goroutine = image.Stack{a.partOf(p.Member, m)}, m.Chain, m.Goroutine
+	s.stack, s.chain, s.unproven, s.goroutine = image.Stack{a.partOf(p.Member, m)}, m.Chain, m.Unproven, m.Goroutine
 	if p.intent.Log != "" || !p.isOwn(m.Chain) {
 		return
 	}
-	if p.test != "" {
+	if p.doubt(m.Unproven); p.test != "" {
 		ctx, cancel := context.WithTimeout(a.ctx, testPatience)
 		defer cancel()
-		if reading, err := a.readPass(ctx, hostapi.Pass{Part: s.stack[0], Test: p.test}); err == nil {
+		if reading, err := a.readPass(ctx, p.question(s.stack[0])); err == nil {
 			if s.reading = &reading; !reading.Met {
 				return
 			}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -153,6 +154,22 @@ func (a *hitService) skip(p *pass, why string) {
 		a.losses.Fail(int(p.Breakpoint), why)
 	}
 	a.dismiss(p)
+}
+
+// doubt leaves it to a reader to say whose a request is, if that rests on the copier's guess at a context.
+func (p *pass) doubt(unproven *token.Chain) {
+	if unproven != nil && !p.isOwn(*unproven) {
+		p.test = cmp.Or(p.test, "true")
+	}
+}
+
+// question is what a reader must evaluate for the pass.
+func (p *pass) question(part image.Part) hostapi.Pass {
+	question := hostapi.Pass{Part: part, Test: p.test, Log: p.intent.Log}
+	if p.intent.Mine && p.test != "" {
+		question.Owner = token.TagOf(p.intent.Owner)
+	}
+	return question
 }
 
 // isOwn reports whether a request is one that the breakpoint is for. The process has tested only

@@ -62,6 +62,8 @@ type Pass struct {
 	Part image.Part `json:"part"`
 	Test string     `json:"test,omitempty"` // what the process could not test of the condition
 	Log  string     `json:"log,omitempty"`
+	// Owner, if it is set, is part of the test: the request must be proven to have that tag.
+	Owner token.Tag `json:"owner,omitempty"`
 }
 
 // A PassList is some passes of one host.

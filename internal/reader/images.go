@@ -51,6 +51,13 @@ func imageEval(p *inspect.Process, _ *image.Image, request readerapi.EvalRequest
 }
 
 func imagePass(p *inspect.Process, m *image.Image, request readerapi.PassRequest) (reading hostapi.Reading, err error) {
+	if request.Owner != 0 {
+		if chain, err := p.ChainOf(m); err != nil {
+			return hostapi.Reading{Problem: err.Error()}, nil
+		} else if !chain.IsFor(request.Owner) {
+			return reading, nil
+		}
+	}
 	if reading.Met = true; request.Test != "" && m.Thread != nil {
 		at := &inspect.Location{Tests: map[uint64]string{m.Thread.PC: request.Test}, Depths: map[uint64]int{m.Thread.PC: m.Thread.Depth}}
 		reading.Met, err = p.Test(at, trap.Hit{})

@@ -5,6 +5,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/token"
 )
 
 // Calls from the coordinator to a reader about images, whose processes may be long gone.
@@ -26,6 +27,7 @@ type InImage[Request any] struct {
 
 // PassRequest is a hostapi.Pass without its part.
 type PassRequest struct {
-	Test string `json:"test,omitempty"`
-	Log  string `json:"log,omitempty"`
+	Test  string    `json:"test,omitempty"`
+	Log   string    `json:"log,omitempty"`
+	Owner token.Tag `json:"owner,omitempty"`
 }

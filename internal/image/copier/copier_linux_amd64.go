@@ -241,8 +241,8 @@ func (c *copying) trace(m *image.Image, g goroutine, s *stack) (err error) {
 		if err != nil || reflect.DeepEqual(chain, unproven) {
 			continue
 		}
-		if m.Unproven == nil {
-			m.Chain, m.Unproven = chain, &unproven
+		if m.Unproven == nil || m.Chain.Returned && !chain.Returned { // what an earlier goroutine left is mostly of a request that is over
+			m.Chain, m.Unproven, m.Proofs = chain, &unproven, nil
 		}
 		if reflect.DeepEqual(chain, m.Chain) {
 			m.Proofs = append(m.Proofs, context)

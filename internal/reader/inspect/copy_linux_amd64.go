@@ -31,6 +31,12 @@ func (p *Process) AtCopy(m *image.Image, detail api.Detail) (api.Segment, error)
 	return p.assemble(first, chain, framesOf)
 }
 
+// ChainOf returns the chain of an image's thread.
+func (p *Process) ChainOf(m *image.Image) (token.Chain, error) {
+	_, chain, err := p.atCopiedHit(m, api.Detail{})
+	return chain, err
+}
+
 // atCopiedHit also checks the agent's guess at which words of the stack are contexts.
 func (p *Process) atCopiedHit(m *image.Image, detail api.Detail) (frames []api.Frame, chain token.Chain, err error) {
 	st, err := p.stillAtHit(trap.Hit{})
