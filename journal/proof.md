@@ -56,11 +56,22 @@ Plain, old and new builds ran side by side on one core, each in six random layou
 | 1920e80 | -3.4% | -2.7%, -3.2% |
 | A separate request, and a record of 192 bytes | -4.3% | -3.9% |
 | gRPC's context inside its stream, and a record of 128 bytes | -3.3% | -4.4%, -3.9% |
+| The same with a `g` of 544 bytes, after another change (1920e80 in that sitting: -4.0%, -4.5%) | -5.1% | -5.5% |
+| A `g` of 512 bytes, and all that a call touches in one line of its record (the same sitting) | -2.3% | -2.5% |
 
-The middle half of the rounds spans 2 to 5 points. The profile shows no function that grew by more than 0.13%.
+The middle half of the rounds spans 2 to 5 points. A longer run of the last row's HTTP, 252 rounds, gave -2.8% against 1920e80's -3.9%.
+A test now holds the `g` to 512 bytes.
+
+The layout of the code matters as much as the hooks do. `BenchmarkEcho` has only the linker's default one. In three runs of 16 rounds, it gave
+-3.5, -3.5 and -3.6% for gRPC (1920e80: -2.8, -3.1, -3.5%), and -4.1, -4.9 and **-5.1%** for HTTP (-1.5, -2.3, -2.4%).
 
 ## Other people's tests
 
-`e2e/parity` found nothing in the hooks but the two tests that assert bytes and sizes. Its first difference was its own: it gave the two
+`e2e/parity` found nothing in these hooks but the two tests that assert bytes and sizes. It did show that keeping variables
+readable changed what is inlined, which was mended, and when `append` starts on the stack. Its first difference was its own: it gave the two
 runs different values of `PWD`. The hook in the HTTP parser first fitted only Go 1.26. Since a hook that does not fit now only warns,
 `TestBuilds` and `e2e/parity` fail on that warning.
+
+At 6fadab6, `-all -seed 4 -for 5s` gave the same result for 11,782 tests and subtests of 51 packages, through 305 pauses, 3,955 breakpoints,
+161 stops, 59 steps and 538,343 hits. Only the four listed tests differed. One `lull break` gave no answer within a minute, beside grpc-go's
+`test` package, at a load average of about 130. Three more runs of that package did not repeat it, and its cause is not known.
