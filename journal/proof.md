@@ -68,10 +68,10 @@ The layout of the code matters as much as the hooks do. `BenchmarkEcho` has only
 ## Other people's tests
 
 `e2e/parity` found nothing in these hooks but the two tests that assert bytes and sizes. It did show that keeping variables
-readable changed what is inlined, which was mended, and when `append` starts on the stack. Its first difference was its own: it gave the two
+readable changed what is inlined, and when `append` starts on the stack. Both were mended. Its first difference was its own: it gave the two
 runs different values of `PWD`. The hook in the HTTP parser first fitted only Go 1.26. Since a hook that does not fit now only warns,
 `TestBuilds` and `e2e/parity` fail on that warning.
 
 At 6fadab6, `-all -seed 4 -for 5s` gave the same result for 11,782 tests and subtests of 51 packages, through 305 pauses, 3,955 breakpoints,
-161 stops, 59 steps and 538,343 hits. Only the four listed tests differed. One `lull break` gave no answer within a minute, beside grpc-go's
+161 stops, 59 steps and 538,343 hits. Only the three listed tests differed, and the one for `append`, which was mended later. One `lull break` gave no answer within a minute, beside grpc-go's
 `test` package, at a load average of about 130. Three more runs of that package did not repeat it, and its cause is not known.

@@ -30,9 +30,8 @@ func inGRPC(folders string) (paths []string) {
 var mustDiffer = map[string]map[string]string{
 	"net/http": {"TestRetryRequestsOnError": "it asserts the bytes on a socket, which have the token"},
 	"runtime": {
-		"TestSizeof":            "it asserts the size of a g, which has the call record",
-		"TestAppendGrowthStack": "it asserts the capacity that append picks on the stack, which a variable that is kept readable does not get",
-		"TestBreakpoint":        "it expects runtime.Breakpoint to crash the program, and lull records a hit instead",
+		"TestSizeof":     "it asserts the size of a g, which has the call record",
+		"TestBreakpoint": "it expects runtime.Breakpoint to crash the program, and lull records a hit instead",
 	},
 }
 
