@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"go/ast"
+	"go/token"
 	"strings"
 
 	"lull.example/lull/internal/api"
@@ -73,11 +75,24 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 	if err != nil {
 		return api.Variable{}, err
 	}
+	if isAddressOf(source) {
+		limits.Nest, limits.Depth = 0, 0
+	}
 	result := s.renderer().Describe(v, expr.Operand(source), limits)
 	if result.Name = source; unsure {
 		doubt(&result)
 	}
 	return result, nil
+}
+
+// isAddressOf reports whether an expression asks where something is, and not what is there.
+func isAddressOf(source string) bool {
+	if !strings.HasPrefix(source, "&") {
+		return false
+	}
+	root, _ := expr.Parse(source)
+	operation, ok := root.(*ast.UnaryExpr)
+	return ok && operation.Op == token.AND
 }
 
 // logText is a value in a logpoint's message, where a string that needs no escapes has no quotes.

@@ -8,9 +8,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/expr"
@@ -163,4 +165,11 @@ func TestDeclarationsAreRecordedHoweverAProgramIsNamed(t *testing.T) {
 func TestGenericCodeHasItsTypesFromItsCaller(t *testing.T) {
 	x := startNames(t, true, "-buildmode=pie")
 	x.expectAt(namesMark("main.go", "put"), map[string]string{"item.Line": "3", "any(item).(*yaml.Node) == yaml.Root": "true"})
+}
+
+func TestAnAddressIsShownAsOne(t *testing.T) {
+	x := startNames(t, true, unoptimisedNames)
+	place := x.frames(x.stopAt(namesMark("main.go", "visit"), "go"))[0].Place
+	addr := must.Get(x.Eval(place, "uintptr(&main.limit)", api.Page{})).Value
+	equal(t, "&main.limit", must.Get(x.Eval(place, "&main.limit", api.Page{})).Value, fmt.Sprintf("(*int)(%#x)", must.Get(strconv.Atoi(addr))))
 }
