@@ -98,6 +98,10 @@ var forgeries = map[string]map[string]forgery{
 			return hits
 		}),
 	},
+	"times": {
+		"a hit too many": times(func(w *record.Watch) { w.Times-- }),
+		"a hit too few":  times(func(w *record.Watch) { w.Times++ }),
+	},
 	"armed": {"unarmed starters": lastHits(func(hits []record.Hit) []record.Hit {
 		return slices.DeleteFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })
 	})},
@@ -170,6 +174,14 @@ var forgeries = map[string]map[string]forgery{
 			}
 		})(events)
 	}},
+}
+
+func times(change func(*record.Watch)) forgery {
+	return commands(func(c *record.Command) {
+		if c.Watch != nil && c.Watch.Times > 0 {
+			change(c.Watch)
+		}
+	})
 }
 
 func readAgain(change func(*record.Command)) forgery {

@@ -123,6 +123,7 @@ var checks = []struct {
 	{"full-rate", true, (*run).checkFullRate},
 	{"hits", true, (*run).checkHits},
 	{"hit-count", true, (*run).checkHitCounts},
+	{"times", true, (*run).checkTimes},
 	{"unread", true, (*run).checkUnread},
 	{"armed", true, (*run).checkArmed},
 	{"hits-kept", true, (*run).checkHitsKept},
@@ -191,7 +192,10 @@ func (r *run) struck(from, to record.Time, kind func(*record.Fault) bool) bool {
 
 func anyFault(*record.Fault) bool { return true }
 
-func failure(f *record.Fault) bool { return f.Effect != record.Slow }
+func failure(f *record.Fault) bool { return f.Effect != record.Slow && f.Effect != record.Reader }
+
+// mayRefuse matches the faults that excuse a refused command.
+func mayRefuse(f *record.Fault) bool { return f.Effect != record.Slow }
 
 func harmsServices(f *record.Fault) bool {
 	return f.Effect == record.Outage || f.Effect == record.PowerLoss

@@ -44,6 +44,8 @@ type breakpoint struct {
 	possible span // from the request until the confirmed clearing
 }
 
+func (b *breakpoint) takesAll() bool { return b.Every == 0 && b.Times == 0 }
+
 func (r *run) breakpoints() (all []*breakpoint) {
 	open := map[string][]*breakpoint{}
 	for _, e := range r.commands {
@@ -151,10 +153,10 @@ func (r *run) checkHits(f *finding) {
 	due, named := 0, 0
 	for key, l := range r.ledgers() {
 		b := key.breakpoint
-		if f.Checked, named = f.Checked+l.hits, named+len(l.tickets); b.Every == 0 {
+		if f.Checked, named = f.Checked+l.hits, named+len(l.tickets); b.takesAll() {
 			due += len(l.due)
 		}
-		if passes, shortfall := l.missing(); shortfall > 0 && b.Every == 0 {
+		if passes, shortfall := l.missing(); shortfall > 0 && b.takesAll() {
 			f.violate(passes[0].from, "breakpoint %d lacks %d of %d hits in %s, such as ticket %d", b.id, shortfall, len(l.due), key.process, passes[0].ticket)
 		}
 		if l.hits > l.possible {
@@ -219,7 +221,7 @@ func (r *run) checkArmed(f *finding) {
 		missing, shortfall := l.missing()
 		for _, start := range starts[key.process] {
 			first := slices.IndexFunc(l.due, func(p *pass) bool { return p.from > start })
-			if start < key.breakpoint.certain.from || first < 0 || key.breakpoint.Every > 0 {
+			if start < key.breakpoint.certain.from || first < 0 || !key.breakpoint.takesAll() {
 				continue
 			}
 			if f.Checked++; shortfall > 0 && slices.Contains(missing, l.due[first]) {
@@ -299,7 +301,7 @@ func (r *run) checkBreakpoints(f *finding) {
 		f.Checked++
 		for _, b := range all {
 			listed := slices.Contains(e.Command.Reply.Breakpoints, record.Breakpoint{ID: b.id})
-			if !listed && b.certain.from < e.Command.Sent && e.At < b.certain.to {
+			if !listed && b.Times == 0 && b.certain.from < e.Command.Sent && e.At < b.certain.to {
 				f.violate(e.At, "confirmed breakpoint %d is not listed", b.id)
 			} else if listed && b.possible.to < e.Command.Sent {
 				f.violate(e.At, "cleared breakpoint %d is listed", b.id)

@@ -146,6 +146,7 @@ func RunArgs(l layout.Layout, program string, s layout.Service) []string {
 }
 
 func (d *Driver) countRound(ctx context.Context, random *rand.Rand) {
+	d.counter.watch(record.Watch{Group: someGroup(random), Modulus: 1, Times: 1 + random.IntN(60)}, "--log", "{ticket}")
 	for range 8 {
 		d.counter.ask(record.Intent{}, "breakpoints")
 		idle(ctx, random, 200*time.Millisecond, 600*time.Millisecond)

@@ -95,6 +95,9 @@ func (u *user) watch(w record.Watch, flags ...string) (id int, ok bool) {
 	if w.Every > 0 {
 		args = append(args, "--hit-count", "% "+strconv.Itoa(w.Every))
 	}
+	if w.Times > 0 {
+		args = append(args, "--times", strconv.Itoa(w.Times))
+	}
 	if w.Tagged {
 		args = append(args, "--mine")
 	} else if w.Modulus > 1 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -32,26 +31,36 @@ type fault struct {
 type scene struct {
 	*run
 	ctx    context.Context
+	random *rand.Rand
 	victim int // a host; never the first, and a store's only if the name says so or its services are spared
 }
 
 var faults = map[string]fault{
-	"kill-coordinator":  {record.Coordinator, func(s scene) error { return s.restartCoordinator(longOutage, keepDisk) }},
-	"old-coordinator":   {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.oldDisk) }},
-	"empty-coordinator": {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, emptyDisk) }},
-	"new-coordinator":   {record.Coordinator, scene.replaceCoordinator},
-	"stop-coordinator":  {record.Coordinator, func(s scene) error { return s.suspend(s.fleet.Coordinator.Pid, longOutage) }},
-	"cut-coordinator":   {record.Coordinator, func(s scene) error { return s.cut(fleettest.CoordinatorName, longOutage) }},
-	"kill-agents":       {record.Daemon, scene.killAgents},
-	"kill-agent-at-hit": {record.Daemon, scene.killAgentAtHit},
-	"stop-agent":        {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGSTOP) }},
-	"cut-agent":         {record.Daemon, func(s scene) error { return s.cut(s.host().Name, 6*time.Second) }},
-	"empty-agent":       {record.Daemon, func(s scene) error { return s.restartAgent(emptyDisk) }},
-	"old-agent":         {record.Daemon, func(s scene) error { return s.restartAgent(s.oldDisk) }},
-	"revoke-host":       {record.Daemon, scene.revokeHost},
-	"slow-agent":        {record.Slow, scene.slow},
-	"empty-host":        {record.PowerLoss, func(s scene) error { return s.powerCycle(emptyDisk) }},
-	"old-store-host":    {record.PowerLoss, func(s scene) error { return s.powerCycle(s.oldDisk) }},
+	"kill-coordinator":         {record.Coordinator, func(s scene) error { return s.restartCoordinator(longOutage, keepDisk) }},
+	"old-coordinator":          {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.oldDisk) }},
+	"empty-coordinator":        {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, emptyDisk) }},
+	"new-coordinator":          {record.Coordinator, scene.replaceCoordinator},
+	"stop-coordinator":         {record.Coordinator, func(s scene) error { return s.suspend(s.fleet.Coordinator.Pid, longOutage) }},
+	"cut-coordinator":          {record.Coordinator, func(s scene) error { return s.cut(fleettest.CoordinatorName, longOutage) }},
+	"kill-agents":              {record.Daemon, scene.killAgents},
+	"kill-agent-at-hit":        {record.Daemon, scene.killAgentAtHit},
+	"stop-agent":               {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGSTOP) }},
+	"cut-agent":                {record.Daemon, func(s scene) error { return s.cut(s.host().Name, 6*time.Second) }},
+	"empty-agent":              {record.Daemon, func(s scene) error { return s.restartAgent(emptyDisk) }},
+	"old-agent":                {record.Daemon, func(s scene) error { return s.restartAgent(s.oldDisk) }},
+	"revoke-host":              {record.Daemon, scene.revokeHost},
+	"damaged-coordinator":      {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.damagedDisk) }},
+	"damaged-agent":            {record.Daemon, func(s scene) error { return s.restartAgent(s.damagedDisk) }},
+	"full-coordinator-running": {record.Daemon, func(s scene) error { return s.fillDisk(s.fleet.Coordinator.Pid) }},
+	"full-agent-running":       {record.Daemon, scene.fillAgentsDisk},
+	"unseen-build":             {record.Coordinator, scene.startUnseenBuild},
+	"kill-readers":             {record.Reader, scene.killReaders},
+	"kill-readers-running":     {record.Reader, scene.killReaders},
+	"stop-readers":             {record.Reader, scene.stopReaders},
+	"stop-readers-running":     {record.Reader, scene.stopReaders},
+	"slow-agent":               {record.Slow, scene.slow},
+	"empty-host":               {record.PowerLoss, func(s scene) error { return s.powerCycle(emptyDisk) }},
+	"old-store-host":           {record.PowerLoss, func(s scene) error { return s.powerCycle(s.oldDisk) }},
 }
 
 // FaultNames lists the faults. The revocation comes first, so that it must outlive the lost disks. The
@@ -92,16 +101,17 @@ func (r *run) injectAll(ctx context.Context) error {
 			among = r.layout.TierHosts()
 		}
 		host := among[random.IntN(len(among))]
-		if f.effect != record.Slow { // the worst moment is in a pause; the fault ends it
+		paused := f.effect != record.Slow && !strings.HasSuffix(name, "-running") // the worst moment for most is in a pause
+		if paused {
 			r.admin.Do("pause", "--for", "15s")
 		}
 		began := record.Now()
-		err := f.strike(scene{r, ctx, slices.Index(r.layout.Hosts, host)})
+		err := f.strike(scene{r, ctx, random, slices.Index(r.layout.Hosts, host)})
 		r.notes.Write(record.Event{At: began, Fault: &record.Fault{Name: name, Effect: f.effect, Hosts: []string{host}, For: record.Now().Sub(began)}})
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		if f.effect != record.Slow {
+		if paused {
 			r.admin.Do("continue")
 		}
 	}
@@ -109,60 +119,6 @@ func (r *run) injectAll(ctx context.Context) error {
 }
 
 func (s scene) host() *fleettest.Host { return s.fleet.Hosts[s.victim] }
-
-// A disk changes the home of a daemon that is down.
-type disk func(home string) error
-
-func keepDisk(string) error { return nil }
-
-// emptyDisk spares the coordinator's credential.
-func emptyDisk(home string) error {
-	entries, err := os.ReadDir(home)
-	for _, entry := range entries {
-		if entry.Name() != "identity.pem" {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(home, entry.Name())))
-		}
-	}
-	return err
-}
-
-func (r *run) oldDisk(home string) error {
-	return errors.Join(emptyDisk(home), copyFiles(r.backupOf(home), home))
-}
-
-func (r *run) backupOf(home string) string {
-	return filepath.Join(r.Dir, "backup", filepath.Base(home))
-}
-
-// backUp copies each home while its daemon is stopped, as a snapshot of its disk would.
-func (r *run) backUp() error {
-	homes := map[string]int{r.fleet.Coordinator.Home: r.fleet.Coordinator.Pid}
-	for _, host := range r.fleet.Hosts {
-		pid, err := host.AgentPID(context.Background())
-		if err != nil {
-			return err
-		}
-		homes[host.Home] = pid
-	}
-	for home, pid := range homes {
-		if err := errors.Join(syscall.Kill(pid, syscall.SIGSTOP), copyFiles(home, r.backupOf(home)), syscall.Kill(pid, syscall.SIGCONT)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// copyFiles leaves out sockets.
-func copyFiles(from, to string) error {
-	return fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return err
-		}
-		data, err := os.ReadFile(filepath.Join(from, path))
-		target := filepath.Join(to, path)
-		return errors.Join(err, os.MkdirAll(filepath.Dir(target), 0o700), os.WriteFile(target, data, 0o600))
-	})
-}
 
 func (s scene) restartCoordinator(after time.Duration, change disk) error {
 	c := s.fleet.Coordinator

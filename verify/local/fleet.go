@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -74,6 +75,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if err := fleettest.Build(ctx, r.Lull, "verify", "-o", r.tally, "./cmd/tally"); err != nil {
 		return err
+	}
+	if slices.Contains(r.Faults, "unseen-build") {
+		if err := fleettest.Build(ctx, r.Lull, "verify", "-gcflags=lull.example/lull/verify/...=-N", "-o", r.otherTally(), "./cmd/tally"); err != nil {
+			return err
+		}
 	}
 	if r.notes, err = record.Create(r.Records(), record.Start{Process: "faults"}); err != nil {
 		return err

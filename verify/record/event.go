@@ -125,6 +125,7 @@ type Watch struct {
 	Modulus, Remainder uint64
 	Tagged             bool // it picks them by their tag, and not by a condition
 	Every              int  // if set, only every so many of them, counted across the fleet, are hits
+	Times              int  // if set, only the first so many are hits
 }
 
 // Reply has the fields of lull's JSON that are judged.
@@ -193,6 +194,7 @@ type Effect string
 // The effects.
 const (
 	Slow        Effect = "slow"        // delay or loss; it excuses nothing that services see
+	Reader      Effect = "reader"      // only readers fail; it excuses a refused command, and nothing else
 	Daemon      Effect = "daemon"      // only lull's processes, links or disks fail
 	Coordinator Effect = "coordinator" // the same, and no host can reach the coordinator
 	Outage      Effect = "outage"      // the hosts' services are stopped or cut off too

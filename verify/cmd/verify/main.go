@@ -143,11 +143,11 @@ func runNote(flags *flag.FlagSet) func(context.Context) error {
 	records := flags.String("records", "records", "the `folder` for the record")
 	hosts := flags.String("hosts", "", "the `addresses` of the hosts that it strikes, with commas")
 	flags.StringVar(&f.Name, "name", "", "what to call the fault")
-	flags.StringVar((*string)(&f.Effect), "effect", "", "slow, daemon, coordinator, outage or power-loss")
+	flags.StringVar((*string)(&f.Effect), "effect", "", "slow, reader, daemon, coordinator, outage or power-loss")
 	flags.DurationVar(&f.For, "for", 0, "how long it lasts, from now")
 	return func(context.Context) error {
 		switch f.Effect {
-		case record.Slow, record.Daemon, record.Coordinator, record.Outage, record.PowerLoss:
+		case record.Slow, record.Reader, record.Daemon, record.Coordinator, record.Outage, record.PowerLoss:
 		default:
 			return fmt.Errorf("there is no effect %q; see verify note --help", f.Effect)
 		}

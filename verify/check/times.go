@@ -1,0 +1,43 @@
+package check
+
+import (
+	"slices"
+
+	"lull.example/lull/verify/record"
+)
+
+// checkTimes wants a breakpoint with --times to have that many hits in the whole fleet, and then to be gone.
+func (r *run) checkTimes(f *finding) {
+	hits, due := map[int]int{}, map[int][]record.Time{}
+	for key, l := range r.ledgers() {
+		id := key.breakpoint.id
+		hits[id] += l.hits
+		for _, p := range l.due {
+			due[id] = append(due[id], p.to)
+		}
+	}
+	lists := r.answered("breakpoints")
+	for _, b := range r.breakpoints() {
+		if b.Times == 0 {
+			continue
+		}
+		f.Checked++
+		passes, spent := slices.Sorted(slices.Values(due[b.id])), r.end
+		if len(passes) >= b.Times {
+			spent = passes[b.Times-1]
+		}
+		lostPower := slices.ContainsFunc(r.faults, func(e record.Event) bool { // a host may take hits with it that were counted
+			return e.Fault.Effect == record.PowerLoss && b.possible.from <= e.At.Add(slack) && e.At.Add(-5*slack) <= spent
+		})
+		if n := hits[b.id]; n > b.Times || n < min(b.Times, len(passes)) && !lostPower {
+			f.violate(b.certain.from, "breakpoint %d has %d hits, for the first %d of at least %d passes", b.id, n, b.Times, len(passes))
+		}
+		for _, e := range lists {
+			late := e.Command.Sent.Sub(spent) > recovery && !r.struck(e.Command.Sent, e.At, failure)
+			if late && slices.Contains(e.Command.Reply.Breakpoints, record.Breakpoint{ID: b.id}) {
+				f.violate(e.At, "breakpoint %d is still listed %v after its %d passes", b.id, e.At.Sub(spent), b.Times)
+				break
+			}
+		}
+	}
+}
