@@ -218,6 +218,33 @@ func TestPauseNamesAProcessThatItCannotStop(t *testing.T) {
 }
 
 func TestClockGoesOnFromWhereItStoodAfterAStoppedAgent(t *testing.T) {
+	stopAgentInAPause(t, unix.SIGCONT)
+}
+
+func TestClockGoesOnFromWhereItStoodAfterAStoppedAgentIsKilled(t *testing.T) {
+	stopAgentInAPause(t, unix.SIGKILL)
+}
+
+// An idle service does not read the clock by itself, and must not fall behind for that.
+func TestIdleHostWhoseAgentDiesInAPauseKeepsUp(t *testing.T) {
+	r, address := newSite(t), freeAddress()
+	r.start(nil, "--", service(), address)
+	r.lag(address)
+	time.Sleep(time.Second) // its runtime falls asleep
+	agent := rig.Must(r.host.AgentPID(t.Context()))
+	r.Admin.Do("pause")
+	r.host.Crash()
+	rig.Check(t, unix.Kill(agent, unix.SIGKILL))
+	const away = 9 * time.Second
+	time.Sleep(away)
+	if lag := r.lag(address); lag > away-time.Second/2 { // the ramp to full rate has gained a second
+		t.Errorf("the clock is %v behind, after %v with no agent", lag, away)
+	} else {
+		t.Log("the clock is behind by", lag)
+	}
+}
+
+func stopAgentInAPause(t *testing.T, then unix.Signal) {
 	script := python(t, `import os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 print("pid", os.getpid())
@@ -230,7 +257,7 @@ print("longest", max(longest, time.monotonic() - last))`)
 	r.start(nil, script...)
 	pid, agent := r.printedPid("pid"), rig.Must(r.host.AgentPID(t.Context()))
 	r.Admin.Do("pause")
-	for _, signal := range []unix.Signal{unix.SIGSTOP, unix.SIGCONT} {
+	for _, signal := range []unix.Signal{unix.SIGSTOP, then} {
 		rig.Check(t, r.host.Signal(signal))
 		rig.Check(t, unix.Kill(agent, signal))
 		if signal == unix.SIGSTOP {

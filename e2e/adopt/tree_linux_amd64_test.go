@@ -84,6 +84,27 @@ func TestDaemonIsListedAndFrozen(t *testing.T) {
 	r.pause(r.process(func(p api.Process) bool { return p.Name == "api1" && strings.Contains(p.Note, "fork") }).PID)
 }
 
+func TestExecsByNumberAreFollowed(t *testing.T) {
+	first, reborn := freeAddress(), freeAddress()
+	script := python(t, `import ctypes, sys
+argv = (ctypes.c_char_p * 3)(*map(str.encode, sys.argv[1:]), None)
+ctypes.CDLL(None).syscall(59, argv[0], argv, None)`, service(), first)
+	r := newSite(t)
+	r.pause()
+	r.start(nil, script...)
+	r.wantFleetTime(first)
+	get(first, "/execveat?"+reborn)
+	r.wantFleetTime(reborn)
+	r.debug(reborn, 1)
+}
+
+func TestSmallLimitOnFilesKillsNothing(t *testing.T) {
+	r, address := newSite(t), freeAddress()
+	r.start(nil, "--", "sh", "-c", `ulimit -f 100 && exec "$@"`, "wrapper", service(), address)
+	r.lag(address)
+	r.debug(address, 1)
+}
+
 func TestLostStubIsNamed(t *testing.T) {
 	r := newSite(t)
 	first, escaped := freeAddress(), freeAddress()

@@ -81,6 +81,10 @@ func (a *pauseService) freeze() {
 	}
 	if listed, forks := a.freezeProcesses(pids...), a.families.freezeForks(); listed && forks {
 		a.page.Pin()
+		// If we die, the hold lasts until some process reads the clock, and an idle one would not.
+		if living := a.members.Living(); slices.ContainsFunc(living, isGo) {
+			a.freezer.Rouse(living[slices.IndexFunc(living, isGo)].PID)
+		}
 	}
 }
 
@@ -156,3 +160,5 @@ func (a *pauseService) memberStarted(m *members.Member) {
 		a.freezeProcesses(m.PID)
 	}
 }
+
+func isGo(m *members.Member) bool { return !m.NotGo }

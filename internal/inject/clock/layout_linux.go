@@ -58,7 +58,8 @@ type shared struct {
 	bell      uint32
 	listeners uint32 // threads that wait for the bell
 	identity  [32]byte
-	_         [24]byte
+	mayPin    uint32 // every stub that maps the page knows slot.pinned
+	_         [20]byte
 
 	slots [2]struct {
 		slot
@@ -66,7 +67,7 @@ type shared struct {
 	}
 }
 
-// A slot holds one curve. Only heldAt changes while the slot is current.
+// A slot holds one curve. Only heldAt, pinned and a pinned holdUntil change while the slot is current.
 type slot struct {
 	// heldAt is the real time at which the hold began. Until someone records
 	// that, it is a negative number that no other generation uses.
@@ -77,6 +78,8 @@ type slot struct {
 	steadySec, steadyNsec [clockCount]int64
 	offsets               [clockCount]int64        // each clock less fleet time
 	segments              [MaxSegments + 1]segment // unused ones begin at the end of time
+	// While pinned equals holdUntil, the first reader to come after that time moves holdUntil to the present.
+	pinned int64
 }
 
 type segment struct {

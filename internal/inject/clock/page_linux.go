@@ -188,22 +188,36 @@ func (p *Page) valueAt(control uint64, real int64) (fleet int64, isHeld bool) {
 	if unset := atomic.LoadInt64(&s.heldAt); unset < 0 {
 		atomic.CompareAndSwapInt64(&s.heldAt, unset, real)
 	}
+	until := atomic.LoadInt64(&s.holdUntil)
 	if p.pinned {
-		real = min(real, s.holdUntil-1)
+		real = min(real, until-1)
+	} else if real >= until && until == atomic.LoadInt64(&s.pinned) { // as the stub does
+		atomic.CompareAndSwapInt64(&s.holdUntil, until, real+1)
+		until = atomic.LoadInt64(&s.holdUntil)
 	}
-	return s.heldValue(atomic.LoadInt64(&s.heldAt), real), real < s.holdUntil
+	return s.heldValue(atomic.LoadInt64(&s.heldAt), real), real < until
 }
 
 // Pin says that no process can read the held clock until Unpin, as all are frozen.
 // The hold then outlasts HoldUntil, however long the caller is kept from thawing them.
-// If the caller dies, the hold ends as the curve says.
+// If the caller dies, the hold ends with the first reading of the clock after HoldUntil.
 func (p *Page) Pin() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	control := atomic.LoadUint64(&p.mem.control)
 	if _, isHeld := p.valueAt(control, p.Real()); isHeld {
 		p.pinned = true
+		p.markPin(p.slot(control))
 	}
+}
+
+// markPin tells readers whether a slot's hold is pinned.
+func (p *Page) markPin(s *slot) {
+	var pinned int64
+	if p.pinned && p.mem.mayPin != 0 {
+		pinned = s.holdUntil
+	}
+	atomic.StoreInt64(&s.pinned, pinned)
 }
 
 // Unpin makes the clock go on from where it stood. Call it before any process can read it.
@@ -217,6 +231,7 @@ func (p *Page) Unpin() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pinned = false
+	p.markPin(p.slot(atomic.LoadUint64(&p.mem.control)))
 }
 
 // Hold stops the clock at once, until Release or the curve's HoldUntil. It does

@@ -378,6 +378,9 @@ again:
 	CMPQ    R13, R15
 	JLT     check
 
+	CMPQ    R15, slot_pinned(R12)
+	JEQ     unpin
+
 	// The hold has ended by itself: add what the curve has gained since.
 	MOVQ AX, R14
 	MOVQ R15, AX
@@ -396,6 +399,16 @@ check:
 	CHANGED
 	JNE  again
 	RET
+
+unpin:
+	// All readers were frozen, and their agent has died: the hold lasted until now.
+	CHANGED
+	JNE      again
+	MOVQ     R15, AX
+	INCQ     R13
+	LOCK
+	CMPXCHGQ R13, slot_holdUntil(R12)
+	JMP      again
 
 record:
 	// Whoever first sees a hold records its time, since the holder may be dead.

@@ -45,7 +45,7 @@ func (p *Page) Set(fleet int64) {
 	leap := time.Duration(kernelTime(unix.CLOCK_TAI) - kernelTime(unix.CLOCK_REALTIME))
 	s.offsets[unix.CLOCK_TAI] = int64(leap.Round(time.Second))
 	_ = s.fill(Curve{Segments: []Segment{{real, fleet, 1}}}, real, fleet) // this curve is valid
-	s.heldAt = unrecorded(control)
+	s.heldAt, s.pinned, p.mem.mayPin = unrecorded(control), 0, 1
 	atomic.StoreUint64(&p.mem.control, control)
 }
 
@@ -121,6 +121,7 @@ func (p *Page) prepare(control uint64, real int64, plan Planner, keepHold bool) 
 	if err := spare.fill(plan(real, fleet), real, fleet); err != nil {
 		return 0, false, err
 	}
+	p.markPin(spare)
 	if control&sleepers != 0 && spare.movesAt(real, next&held != 0) < min(old.movesAt(real, wasHeld), real+longestSleep) {
 		return next &^ sleepers, true, nil
 	}

@@ -16,6 +16,7 @@ var (
 	// Installs sets ZF if the call installs a seccomp filter.
 	Installs = hookAddress + offsetOf(linked.installs)
 	// Vet has the agent note the calls that such a filter forbids. With no answer, all count as forbidden.
+	// Before an exec it knocks, and leaves in RAX the call to make.
 	Vet = hookAddress + offsetOf(linked.vet)
 )
 

@@ -9,10 +9,12 @@
 
 #define SYS_rt_sigprocmask 14
 #define SYS_getpid         39
+#define SYS_execve         59
 #define SYS_prctl          157
 #define SYS_gettid         186
 #define SYS_futex          202
 #define SYS_seccomp        317
+#define SYS_execveat       322
 
 #define SIG_SETMASK    2
 #define FUTEX_WAIT     0
@@ -195,6 +197,10 @@ strict:
 
 // vet is Vet.
 TEXT vet<>(SB), BARE, $0
+	CMPL  AX, $SYS_execve
+	JEQ   exec
+	CMPL  AX, $SYS_execveat
+	JEQ   exec
 	PUSHQ AX
 	PUSHQ DI
 	CALL  installs<>(SB)
@@ -212,6 +218,9 @@ done:
 	POPQ DI
 	POPQ AX
 	RET
+
+exec:
+	JMP knock<>(SB)
 
 // finish is Finisher. After an error the result is what had been transferred, as in the kernel.
 TEXT finish<>(SB), BARE, $0

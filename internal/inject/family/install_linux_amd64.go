@@ -146,16 +146,20 @@ func (g *Gate) patch(t *tracee.Tracee, base uint64, sites []site) error {
 	return err
 }
 
-const maxDetour = 80
+const maxDetour = 96
 
 // detour returns the code, to be put at addr, that stands in for the site at from.
 func detour(s site, from, addr uint64) []byte {
 	code, resume := slices.Concat(s.bytes(), call(linked.knock)), from+siteSize
-	if s.number == anyCall { // all but two calls go straight back
+	if s.number == anyCall { // most calls go straight back
 		code, resume = s.bytes(), from+uint64(len(s.bytes()))
-		compare := func(number uint32) []byte { return binary.LittleEndian.AppendUint32([]byte{0x3d}, number) } // CMPL AX, number
-		code = slices.Concat(code, compare(unix.SYS_SECCOMP), []byte{0x74, 11}, compare(unix.SYS_PRCTL))        // JEQ past the JNE
-		code = slices.Concat(code, x86.Branch(addr+uint64(len(code)), resume, 0x0f, 0x85), call(linked.vet))
+		vetted := []uint32{unix.SYS_SECCOMP, unix.SYS_PRCTL, unix.SYS_EXECVE, unix.SYS_EXECVEAT}
+		for i, number := range vetted {
+			const testSize = 7
+			code = binary.LittleEndian.AppendUint32(append(code, 0x3d), number)      // CMPL AX, number
+			code = append(code, 0x74, byte((len(vetted)-1-i)*testSize+x86.JumpSize)) // JEQ past the jump back
+		}
+		code = slices.Concat(code, x86.Jump(addr+uint64(len(code)), resume), call(linked.vet))
 	} else if s.isFork() { // parent and child both consent; only the child needs to
 		code, resume = slices.Concat(s.bytes(), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
 	}

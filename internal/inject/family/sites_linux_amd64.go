@@ -26,7 +26,7 @@ const (
 var syscallInstruction = []byte{0x0f, 0x05}
 
 // anyCall stands for the number at one more site: the end of Go's Syscall6, through
-// which a Go program installs any seccomp filter.
+// which a Go program installs any seccomp filter, or makes an exec by its number.
 const anyCall = 0
 
 const (

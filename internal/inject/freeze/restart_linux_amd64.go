@@ -1,10 +1,13 @@
 package freeze
 
 import (
+	"encoding/binary"
+
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/sandbox"
+	"lull.example/lull/internal/inject/x86"
 )
 
 // Results that only a tracer sees.
@@ -24,7 +27,7 @@ func (p *process) hideInterruption(tid int) {
 		return
 	}
 	switch {
-	case -regs.Rax == uint64(unix.EINTR) && mayRepeat(&regs):
+	case -regs.Rax == uint64(unix.EINTR) && (mayRepeat(&regs) || endSlice(tid, &regs)):
 		regs.Rax = restartUnlessHandled
 	case regs.Rax == restartBlock && int64(regs.Orig_rax) >= 0 && regs.Orig_rax != unix.SYS_RESTART_SYSCALL && !p.mayRestart(tid):
 		if regs.Rax = restartUnlessHandled; regs.Orig_rax == unix.SYS_FUTEX {
@@ -69,4 +72,47 @@ func mayRepeat(regs *unix.PtraceRegs) bool {
 		return true
 	}
 	return false
+}
+
+// endSlice takes the timeout from a wait of the C library's hook, which then waits again for what is left.
+func endSlice(tid int, regs *unix.PtraceRegs) bool {
+	var next [8]byte
+	if _, err := unix.PtracePeekText(tid, uintptr(regs.Rip), next[:]); err != nil || binary.LittleEndian.Uint64(next[:]) != x86.SliceMark {
+		return false
+	}
+	var timeout uint64
+	switch regs.Orig_rax {
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
+		regs.R10 = 0
+		return true
+	case unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMTIMEDOP:
+		timeout = regs.R10
+	case unix.SYS_RT_SIGTIMEDWAIT:
+		timeout = regs.Rdx
+	case unix.SYS_IO_GETEVENTS:
+		timeout = regs.R8
+	default:
+		return false
+	}
+	_, err := unix.PtracePokeData(tid, uintptr(timeout), make([]byte, binary.Size(unix.Timespec{})))
+	return err == nil
+}
+
+// Rouse makes a frozen Go process read the clock as soon as it runs, even if the caller has died.
+// In one that is idle, it ends the sleep of the runtime's monitor.
+func (f *Freezer) Rouse(pid int) {
+	const futexWaitPrivate = 128
+	_ = f.withFrozen(pid, func(p *process) error {
+		for _, th := range p.threads[:min(len(p.threads), 2)] { // the monitor is the first thread that the runtime starts
+			var regs unix.PtraceRegs
+			if unix.PtraceGetRegs(th.tid, &regs) != nil || regs.Rax != restartBlock || regs.Rsi != futexWaitPrivate {
+				continue
+			}
+			if regs.Orig_rax == unix.SYS_FUTEX || regs.Orig_rax == unix.SYS_RESTART_SYSCALL {
+				regs.Rax = 0 // a futex may always wake early
+				return unix.PtraceSetRegs(th.tid, &regs)
+			}
+		}
+		return nil
+	})
 }

@@ -187,3 +187,69 @@ gone:
 	MOVQ $0, timer_key(R13)
 	MOVQ $0, timer_deadline(R13)
 	RET
+
+// closeTimer is close. The keeper can no longer fire that timerfd, and a copy of it may live on, so the kernel gets it.
+TEXT closeTimer<>(SB), BARE, $0
+	MOVQ  data<>+hookData_Timers(SB), R14
+	KEY(GIVEN(0))
+	LEAQ  timerTable_timers(R14), SI
+	MOVQ  timerTable_used(R14), R13
+	ADDQ  SI, R13
+
+next: // with no lock, since most descriptors are no timers
+	CMPQ  R13, SI
+	JEQ   pass
+	SUBQ  $timer__size, R13
+	CMPQ  timer_key(R13), R12
+	JNE   next
+	CALL  enter<>(SB)
+	JNE   leave
+	CMPQ  timer_key(R13), R12
+	JNE   leave
+	CALL  forget<>(SB)
+
+leave:
+	CALL leave<>(SB)
+
+pass:
+	PASS
+
+// leaveTimers is exit_group, which closes every timerfd. A daemon's child goes on with them.
+TEXT leaveTimers<>(SB), BARE, $0
+	MOVQ data<>+hookData_Timers(SB), R14
+	CMPL timerTable_threads(R14), $0
+	JEQ  pass
+	CALL enter<>(SB)
+	JNE  leave
+	LEAQ (timerTable_timers-timer__size)(R14), R13
+
+next:
+	ADDQ $timer__size, R13
+	LEAQ timerTable_timers(R14), AX
+	ADDQ timerTable_used(R14), AX
+	CMPQ R13, AX
+	JEQ  leave
+	MOVQ timer_key(R13), R12
+	CMPL (timer_key+4)(R13), $const_fdTimer
+	JNE  next
+	CALL forget<>(SB)
+	JMP  next
+
+leave:
+	CALL leave<>(SB)
+
+pass:
+	PASS
+
+// forget frees entry R13, a timerfd's.
+TEXT forget<>(SB), BARE, $0
+	CMPQ timer_deadline(R13), $0
+	JEQ  free
+	FORBIDDEN(SYS_timerfd_settime)
+	JCS  free
+	CALL giveToKernel<>(SB)
+
+free:
+	MOVQ $0, timer_key(R13)
+	MOVQ $0, timer_deadline(R13)
+	RET

@@ -43,6 +43,7 @@ type routines struct {
 	sleep, futex, futexVector                                *byte
 	create, remove, set, get, alarm, inherit, changeIdentity *byte
 	clockTime, dayTime, seconds, adjust, ticks, uptime       *byte
+	closeTimer, leaveTimers, exec, unmap                     *byte
 	filter, alone, end                                       *byte
 }
 
@@ -87,6 +88,9 @@ var rules = func() (table [callCount]rule) {
 	timer(unix.SYS_TIMERFD_SETTIME, linked.set, fdTimer, timespecUnit, 2)
 	timer(unix.SYS_TIMERFD_GETTIME, linked.get, fdTimer, timespecUnit, 0)
 
+	timer(unix.SYS_CLOSE, linked.closeTimer, fdTimer, timespecUnit, 0)
+	timer(unix.SYS_EXIT_GROUP, linked.leaveTimers, fdTimer, timespecUnit, 0)
+
 	for _, number := range []int{unix.SYS_SETUID, unix.SYS_SETREUID, unix.SYS_SETRESUID} {
 		table[number] = rule{handler: offsetOf(linked.changeIdentity)}
 	}
@@ -94,12 +98,16 @@ var rules = func() (table [callCount]rule) {
 		unix.SYS_CLOCK_GETTIME: linked.clockTime, unix.SYS_GETTIMEOFDAY: linked.dayTime, unix.SYS_TIME: linked.seconds,
 		unix.SYS_ADJTIMEX: linked.adjust, unix.SYS_TIMES: linked.ticks, unix.SYS_SYSINFO: linked.uptime,
 		unix.SYS_SECCOMP: linked.filter, unix.SYS_PRCTL: linked.filter, unix.SYS_UNSHARE: linked.alone, unix.SYS_SETNS: linked.alone,
+		unix.SYS_EXECVE: linked.exec, unix.SYS_EXECVEAT: linked.exec, unix.SYS_MUNMAP: linked.unmap,
 	} {
 		table[number] = rule{handler: offsetOf(handler)}
 	}
 	table[unix.SYS_CLOCK_ADJTIME] = rule{handler: offsetOf(linked.adjust), arg: 1}
 	return table
 }()
+
+// onlyByNumber has the calls that are hooked only in routines like syscall(), which make any call.
+var onlyByNumber = []int64{unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_MUNMAP}
 
 // What follows is shared with the assembly through go_asm.h.
 
@@ -118,6 +126,9 @@ const (
 	mostTimers  = 1 << 16
 	keeperStack = 1 << 14
 	keeperFlags = sandbox.ThreadFlags
+
+	sliceMark   = x86.SliceMark
+	largestVDSO = 1 << 16
 
 	clockTick = second / 100 // USER_HZ
 )

@@ -31,6 +31,31 @@ call:
 pass:
 	PASS
 
+// exec is execve and execveat. Package family finds only those whose number is in the code.
+TEXT exec<>(SB), BARE, $0
+	CMPQ data<>+hookData_Vet(SB), $0
+	JEQ  pass
+	CALL_FAMILY(hookData_Vet)
+	SYSCALL
+	HANDLED
+
+pass:
+	PASS
+
+// unmap is munmap. It spares the vDSO, which the clock's stub calls, and which valgrind and its like would drop.
+TEXT unmap<>(SB), BARE, $0
+	MOVQ data<>+hookData_RealClockGettime(SB), AX
+	SUBQ GIVEN(0), AX
+	CMPQ AX, GIVEN(1)
+	JCC  pass
+	CMPQ GIVEN(1), $const_largestVDSO
+	JHI  pass
+	XORL AX, AX
+	HANDLED
+
+pass:
+	PASS
+
 // alone is unshare and setns, which refuse some namespaces to a process with two threads.
 TEXT alone<>(SB), BARE, $0
 	CALL endKeeper<>(SB)

@@ -138,7 +138,7 @@ func mayWait(block []instruction, targets []bool) bool {
 		timeout, known := constantIn(block, targets, x86asm.R10, x86asm.R10L, x86asm.R10W, x86asm.R10B)
 		return !known || timeout != 0
 	}
-	return !known || number >= 0 && number < callCount && rules[number].handler != 0
+	return !known || number >= 0 && number < callCount && rules[number].handler != 0 && !slices.Contains(onlyByNumber, number)
 }
 
 // constantIn returns a register's value at the block's last instruction, if

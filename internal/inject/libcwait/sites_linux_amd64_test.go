@@ -39,7 +39,7 @@ func TestSitesAgreeWithObjdump(t *testing.T) {
 				}
 				var number int
 				if n, _ := fmt.Sscanf(last, "mov $0x%x,%%eax\n", &number); n == 1 && m[2] == "syscall" && last[len(last)-4:] == "%eax" &&
-					number < callCount && number != 202 && rules[number].handler != 0 && !hooked[address] {
+					number < callCount && number != 202 && rules[number].handler != 0 && !slices.Contains(onlyByNumber, int64(number)) && !hooked[address] {
 					t.Errorf("system call %d at %#x is not hooked", number, address)
 				}
 				last = m[2] + " " + m[3]

@@ -195,12 +195,13 @@ call:
 	REP
 	STOSQ
 	CALL_KERNEL(frame_passed)
+	QUAD    $const_sliceMark
 	MOVQ    AX, frame_result(BP)
 	CMPQ    AX, $-EINTR
 	JNE     returned
 
-	// A freeze interrupts epoll_wait and a few others. If no handler has run,
-	// on this stack or another, that counts as the end of a slice.
+	// A stop that no tracer ends interrupts epoll_wait and a few others. If no handler
+	// has run, on this stack or another, that counts as the end of a slice.
 	LEAQ    SIGNAL_FRAME, DI
 	MOVL    $SIGNAL_WORDS, CX
 	XORL    AX, AX

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -146,7 +148,7 @@ func (t *Tracee) reachPlaceholder() error {
 
 // exec turns the Placeholder that the thread is entering into e, and stops at its end.
 func (t *Tracee) exec(e Exec) error {
-	privileged := e.Number == unix.SYS_EXECVE && IsPrivileged(t.pathAt(t.regs.Rdi))
+	privileged := IsPrivileged(t.programOf(e))
 	if !privileged {
 		// Nothing else outlasts an exec and can hold the new program. It is never
 		// delivered, unless the tracer dies before there is code to park in.
@@ -190,8 +192,20 @@ func (t *Tracee) wasInterrupted() bool {
 	return errno == restartAlways || t.stopQueued && (errno == unix.EINTR || errno == restartIfAllowed)
 }
 
-// pathAt returns the tracer's path to the file whose name is at addr.
-func (t *Tracee) pathAt(addr uint64) string {
+// programOf returns the tracer's path to the file that an exec names.
+func (t *Tracee) programOf(e Exec) string {
+	if e.Number == unix.SYS_EXECVE {
+		return t.pathAt(unix.AT_FDCWD, t.regs.Rdi)
+	}
+	return t.pathAt(int(int32(t.regs.Rdi)), t.regs.Rsi)
+}
+
+// pathAt returns the tracer's path to the file whose name, in one of the process's folders, is at addr.
+func (t *Tracee) pathAt(folder int, addr uint64) string {
+	from := "cwd"
+	if folder != unix.AT_FDCWD {
+		from = "fd/" + strconv.Itoa(folder)
+	}
 	buf := make([]byte, unix.PathMax)
 	mem, err := os.Open(t.proc("mem"))
 	if err != nil {
@@ -199,11 +213,11 @@ func (t *Tracee) pathAt(addr uint64) string {
 	}
 	defer func() { _ = mem.Close() }()
 	_, _ = mem.ReadAt(buf, int64(addr)) // a short read still has the name
-	name, from := unix.ByteSliceToString(buf), "cwd"
+	name := unix.ByteSliceToString(buf)
 	if path.IsAbs(name) {
 		from = "root"
 	}
-	return t.proc(from) + "/" + name
+	return strings.TrimSuffix(t.proc(from)+"/"+name, "/")
 }
 
 // IsPrivileged reports whether a program would lose privileges, or be unreadable,

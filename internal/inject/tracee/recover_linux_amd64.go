@@ -86,7 +86,7 @@ func (t *Tracee) execAgain(mask uint64) error {
 
 // interpreterArgs counts the arguments that the kernel put before a script's name.
 func (t *Tracee) interpreterArgs(name uint64, args [][]byte) uint64 {
-	named, _ := os.Stat(t.pathAt(name))
+	named, _ := os.Stat(t.pathAt(unix.AT_FDCWD, name))
 	if running, _ := os.Stat(t.proc("exe")); os.SameFile(named, running) {
 		return 0
 	}

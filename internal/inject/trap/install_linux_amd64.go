@@ -89,21 +89,18 @@ func (p *Process) share(t *tracee.Tracee) (err error) {
 // has ended. A sandbox may allow only plain memory, which goes with the process.
 func (p *Process) makeScratch(t *tracee.Tracee) (err error) {
 	const size, readWrite = uint64(unsafe.Sizeof(scratch{})), unix.PROT_READ | unix.PROT_WRITE
-	if forbidden := t.Sandbox().Forbidden; forbidden.Has(unix.SYS_MEMFD_CREATE) || forbidden.Has(unix.SYS_FTRUNCATE) {
-		p.header.scratch, err = t.MapAnonymous(0, int(size), readWrite)
-		return err
-	}
 	noName := p.header.base + uint64(unsafe.Offsetof(sharedFile{}.parks))
-	results, err := t.Syscalls(
-		tracee.Call{unix.SYS_MEMFD_CREATE, noName, unix.MFD_CLOEXEC},
-		tracee.Call{unix.SYS_FTRUNCATE, tracee.FirstResult, size},
-		tracee.Call{unix.SYS_MMAP, 0, size, readWrite, unix.MAP_SHARED, tracee.FirstResult})
-	if err != nil {
-		return err
+	if fd, err := t.Syscall(unix.SYS_MEMFD_CREATE, noName, unix.MFD_CLOEXEC); err == nil {
+		// The agent sets the size: past its own limit on files, the process would die of SIGXFSZ.
+		if path := proc.Path(p.pid, fmt.Sprint("fd/", fd)); os.Truncate(path, int64(size)) == nil {
+			p.scratch, _ = os.Open(path) // or else it is read in the process
+			results, err := t.Syscalls(tracee.Call{unix.SYS_MMAP, 0, size, readWrite, unix.MAP_SHARED, fd}, tracee.Call{unix.SYS_CLOSE, fd})
+			p.header.scratch = results[0]
+			return err
+		}
+		_, _ = t.Syscall(unix.SYS_CLOSE, fd) // if it has died, the next call says so
 	}
-	p.header.scratch = results[2]
-	p.scratch, _ = os.Open(proc.Path(p.pid, fmt.Sprint("fd/", results[0]))) // or else it is read in the process
-	_, err = t.Syscall(unix.SYS_CLOSE, results[0])
+	p.header.scratch, err = t.MapAnonymous(0, int(size), readWrite)
 	return err
 }
 

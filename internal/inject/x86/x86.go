@@ -32,3 +32,7 @@ const (
 func Between(first, end *byte) []byte {
 	return unsafe.Slice(first, uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(first)))
 }
+
+// SliceMark is an instruction that does nothing. After a SYSCALL, it says that the code looks at
+// the clock if the call times out, and that a timeout which is given by address is in its own memory.
+const SliceMark = 0x6c6c756c_00841f0f // NOPL "lull"(AX)(AX*1)

@@ -20,6 +20,8 @@ func boot() int { return os.Getpid() }
 //go:noinline
 func quote(sku string) string { return "quote " + sku }
 
+func ownSyscall(number uintptr, path *byte, argv **byte)
+
 func main() {
 	log.Println("started", boot())
 	http.HandleFunc("/now", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, time.Now().UnixNano()) })
@@ -34,7 +36,14 @@ func main() {
 	})
 	http.HandleFunc("/escape", func(_ http.ResponseWriter, r *http.Request) { // an exec that has no hook
 		argv, _ := syscall.SlicePtrFromStrings([]string{os.Args[0], r.URL.RawQuery})
-		log.Fatal(syscall.Syscall(syscall.SYS_EXECVE, uintptr(unsafe.Pointer(argv[0])), uintptr(unsafe.Pointer(&argv[0])), 0))
+		ownSyscall(syscall.SYS_EXECVE, argv[0], &argv[0])
+		log.Fatal("the exec failed")
+	})
+	http.HandleFunc("/execveat", func(_ http.ResponseWriter, r *http.Request) {
+		const execveat, emptyPath = 322, 0x1000
+		argv, _ := syscall.SlicePtrFromStrings([]string{os.Args[0], r.URL.RawQuery})
+		fd, _ := syscall.Open(os.Args[0], syscall.O_CLOEXEC, 0)
+		log.Fatal(syscall.Syscall6(execveat, uintptr(fd), uintptr(unsafe.Pointer(new(byte))), uintptr(unsafe.Pointer(&argv[0])), 0, emptyPath, 0))
 	})
 	http.HandleFunc("/confine", func(w http.ResponseWriter, r *http.Request) { // from now on, a call with this number kills
 		number, _ := strconv.Atoi(r.URL.RawQuery)

@@ -114,6 +114,33 @@ def interrupted_epoll_on_another_stack():
 
 
 @wait
+def epoll_with_a_signal_stack():
+    stack = c.create_string_buffer(1 << 17)
+    expect(libc.sigaltstack((c.c_long * 3)(c.addressof(stack), 0, len(stack)), None), 0)
+    expect(libc.epoll_wait(libc.epoll_create(1), buffer(), 1, MS), 0)
+    expect(libc.sigaltstack((c.c_long * 3)(0, 2, 0), None), 0)
+
+
+@wait
+def timerfd_outlives_its_descriptor_and_its_process():
+    fd, left = libc.timerfd_create(MONOTONIC, 0), libc.timerfd_create(MONOTONIC, 0)
+    expect(libc.timerfd_settime(fd, 0, spec(ts(NS // 2)), None), 0)
+    copy = os.dup(fd)
+    os.close(fd)
+    if os.fork() == 0:
+        os._exit(libc.timerfd_settime(left, 0, spec(ts(NS // 2)), None))
+    time.sleep(MS / 1000)
+    expect((ticks(copy), ticks(left)), (1, 1))
+
+
+@wait
+def vdso_outlives_munmap():
+    start, end = (int(at, 16) for line in open("/proc/self/maps") if "[vdso]" in line for at in line.split()[0].split("-"))
+    expect(libc.syscall(11, c.c_ulong(start), c.c_ulong(end - start)), 0)
+    time.sleep(MS / 1000)
+
+
+@wait
 def itimer():
     signal.setitimer(signal.ITIMER_REAL, 50, 7)
     left, interval = signal.getitimer(signal.ITIMER_REAL)

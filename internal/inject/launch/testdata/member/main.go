@@ -16,8 +16,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 )
+
+func ownSyscall(number uintptr, path *byte, argv **byte)
 
 func main() {
 	for args := os.Args[1:]; len(args) > 0; args = args[1:] {
@@ -32,8 +33,8 @@ func main() {
 			panic(syscall.Exec(argv[0], argv, os.Environ()))
 		case "rawexec":
 			list, _ := syscall.SlicePtrFromStrings(argv)
-			_, _, errno := syscall.Syscall(syscall.SYS_EXECVE, uintptr(unsafe.Pointer(list[0])), uintptr(unsafe.Pointer(&list[0])), 0)
-			panic(errno)
+			ownSyscall(syscall.SYS_EXECVE, list[0], &list[0])
+			panic("the exec failed")
 		case "wait":
 			fmt.Println(os.Getpid())
 			bufio.NewScanner(os.Stdin).Scan()
