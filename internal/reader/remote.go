@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ type remote struct {
 	habits *habits
 	frozen func() ([]target.Frozen, error)
 	misses int
+	hinted []target.Range
 	// A call holds its build's symbols while it reads, so it must not wait long for the agent. Unless it is
 	// patient, it goes without what does not come at once. That is then fetched in one batch, and the call made again.
 	patient bool
@@ -81,6 +83,10 @@ func (p *remote) ReadAt(buf []byte, addr int64) (n int, err error) {
 func (p *remote) miss(wanted target.Range) error {
 	const missesPerDoubling, mostDoublings = 8, 7
 	p.habits.note(p.view.Identity, wanted.Addr)
+	if hinted := p.hinted; len(hinted) > 0 {
+		p.hinted = nil
+		return p.fetchAll(append([]target.Range{wanted}, hinted...))
+	}
 	if len(p.missed) > 0 {
 		return p.fetch([]target.Range{wanted}, 0)
 	}
@@ -93,18 +99,19 @@ func (p *remote) miss(wanted target.Range) error {
 // maxFetch leaves room in an excerpt for rounding and guesses.
 const maxFetch = target.MaxExcerpt / 4
 
-func (p *remote) Prefetch(ranges []target.Range) { p.fetchAll(ranges, p.agent.follow()) }
+// Prefetch fetches nothing yet: the ranges come with the next one that is really missed.
+func (p *remote) Prefetch(ranges []target.Range) { p.hinted = ranges }
 
-func (p *remote) fetchAll(ranges []target.Range, follow int) {
+func (p *remote) fetchAll(ranges []target.Range) (err error) {
 	ranges = slices.DeleteFunc(slices.Clone(ranges), func(r target.Range) bool { return r.Size > maxFetch || !p.memory.lacks(r) })
 	for len(ranges) > 0 {
 		n := 0
 		for size := uint64(0); n < len(ranges) && size < maxFetch; n++ {
 			size += ranges[n].Size + 2*target.BlockSize
 		}
-		_ = p.fetch(ranges[:n], follow) // the reads will fail too
-		ranges = ranges[n:]
+		err, ranges = cmp.Or(err, p.fetch(ranges[:n], p.agent.follow())), ranges[n:]
 	}
+	return err
 }
 
 // soon is the longest that a call waits for memory unless it is patient.
@@ -135,7 +142,7 @@ func (p *remote) fetch(ranges []target.Range, follow int) error {
 func (p *remote) catchUp() bool {
 	missed := p.missed
 	p.missed, p.patient = nil, true
-	p.fetchAll(missed, p.agent.follow())
+	_ = p.fetchAll(missed) // see lost
 	return len(missed) > 0
 }
 

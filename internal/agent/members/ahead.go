@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
@@ -47,8 +49,28 @@ func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) tar
 			stacks = append(stacks, stack)
 		}
 	}
-	memory.Follow(stacks, min(request.Follow, MaxFollow))
+	if reached := m.reach(request, view); reached != nil {
+		for _, r := range reached.Memory.Ranges {
+			_ = memory.Add(target.Range{Addr: r.Addr, Size: r.Size}) // the reader meets any error
+		}
+	} else {
+		memory.Follow(stacks, min(request.Follow, MaxFollow))
+	}
 	return memory.Excerpt
+}
+
+// reach finds what a stack's variables lead to, as a capture would. It is nil if they are not wanted, or cannot be found.
+func (m *Member) reach(request hostapi.LookRequest, view hostapi.View) (reached *image.Image) {
+	// Each object brings its whole block.
+	options := copier.Options{Size: min(request.Follow, MaxFollow) / 4, Frozen: true}
+	switch p, err := m.Copier(); {
+	case err != nil || options.Size < image.MinSize:
+	case view.Hit != nil:
+		reached, _ = m.CopyHit(view.Hit.Hit, options)
+	case !request.Link.IsZero():
+		reached, _ = p.Link(request.Link, options)
+	}
+	return reached
 }
 
 const MaxFollow = target.MaxExcerpt / 4
