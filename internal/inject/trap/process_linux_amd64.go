@@ -191,6 +191,27 @@ func (p *Process) Original(pc, sp uint64) (uint64, uint64) {
 	return pc, sp
 }
 
+// Detoured returns every PC that Original may change.
+func (p *Process) Detoured() (pcs []uint64) {
+	if !p.use() {
+		return nil
+	}
+	defer p.done()
+	p.arming.Lock()
+	defer p.arming.Unlock()
+	for offset := range uint64(detourBytes) {
+		pcs = append(pcs, p.header.guard-guardAt+detoursAt+offset)
+	}
+	for _, s := range p.sites {
+		slot, _ := reloc.Relocate(s.original[:], s.pc, s.slot) // it worked when armed
+		pcs = append(pcs, s.pc+1)
+		for _, stop := range slot.Stops {
+			pcs = append(pcs, s.slot+uint64(stop.Offset))
+		}
+	}
+	return pcs
+}
+
 // Unpatch puts the program's own bytes over any traps in code, which was read
 // from the process at addr.
 func (p *Process) Unpatch(addr uint64, code []byte) {

@@ -1,0 +1,55 @@
+// Package snapshot is the form in which a request's processes are kept, and the code that
+// reads one back as a target.Process. Package dump makes the copies.
+//
+// A snapshot is one file of blocks, each compressed and checksummed, and then a Manifest.
+// It has a Moment for its hit and for each recorded step, and a Dump for each process in those.
+package snapshot
+
+import (
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/target"
+)
+
+const (
+	// PageSize is the unit in which memory is copied.
+	PageSize = 4096
+	// ChunkSize is how much of it is compressed together.
+	ChunkSize = 16 * PageSize
+)
+
+// A Dump is one frozen process. Its lists of ranges are of whole pages.
+type Dump struct {
+	Identity target.Identity   `json:"identity"`
+	Parked   []target.Thread   `json:"parked"`
+	Threads  []target.Frozen   `json:"threads"`
+	Detours  map[uint64]Detour `json:"detours"` // by PC
+	// Copied has the pages in the order in which the chunks have them.
+	Copied []image.Range `json:"copied"`
+	// These are in order. A page that is only Mapped was not captured.
+	Same   []image.Range `json:"same"` // as in Base
+	Zero   []image.Range `json:"zero"`
+	Mapped []image.Range `json:"mapped"`
+	// Lacks says why it does not have all that the process has written.
+	Lacks string `json:"lacks,omitempty"`
+
+	// These are set as it is stored.
+	Chunks []Block `json:"chunks"`
+	Base   Block   `json:"base"` // the process's Dump at an earlier step
+}
+
+// A Detour says where a thread that is in a trap's code would be without it.
+type Detour struct{ PC, Pushed uint64 }
+
+// Size counts the bytes that were copied.
+func (d *Dump) Size() int { return int(SizeOf(d.Copied)) }
+
+// ChunkCount counts the chunks that hold them.
+func (d *Dump) ChunkCount() int { return (d.Size() + ChunkSize - 1) / ChunkSize }
+
+// SizeOf adds up ranges.
+func SizeOf(ranges []image.Range) (size uint64) {
+	for _, r := range ranges {
+		size += r.Size
+	}
+	return size
+}

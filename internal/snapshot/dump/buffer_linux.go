@@ -1,0 +1,136 @@
+package dump
+
+import (
+	"context"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/snapshot"
+)
+
+// DefaultBudget is the most memory that a host lends to snapshots.
+const DefaultBudget = 256 << 20
+
+// idleLife is how long the buffer stays in memory with no use in sight.
+const idleLife = time.Minute
+
+// A Buffer is the memory that copies go into. It lies outside Go's heap, and takes
+// room only from Warm or the first copy until it has been idle for a while.
+type Buffer struct {
+	budget int
+
+	mu     sync.Mutex
+	memory []byte // nil while it is idle
+	free   []int  // chunks, the lowest last
+	warm   int    // bytes at its start that have been touched
+	idle   *time.Timer
+}
+
+// NewBuffer returns a buffer of at most budget bytes.
+func NewBuffer(budget int) *Buffer {
+	b := &Buffer{budget: budget}
+	b.idle = time.AfterFunc(idleLife, b.drop)
+	return b
+}
+
+// open maps the buffer. It leaves three quarters of the spare memory to the
+// services, which may be under the same limit. The caller holds b.mu.
+func (b *Buffer) open() (err error) {
+	if b.idle.Reset(idleLife); b.memory != nil {
+		return nil
+	}
+	chunks := max(1, min(b.budget, int(proc.SpareMemory()/4))/snapshot.ChunkSize)
+	b.memory, err = unix.Mmap(-1, 0, chunks*snapshot.ChunkSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	for _, advice := range []int{unix.MADV_HUGEPAGE, unix.MADV_DONTDUMP, unix.MADV_DONTFORK} {
+		_ = unix.Madvise(b.memory, advice) // it works without them
+	}
+	for chunk := chunks - 1; chunk >= 0; chunk-- {
+		b.free = append(b.free, chunk)
+	}
+	return nil
+}
+
+func (b *Buffer) drop() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.free)*snapshot.ChunkSize < len(b.memory) {
+		b.idle.Reset(idleLife)
+	} else if b.memory != nil {
+		_ = unix.Munmap(b.memory) // it fails only for what was not mapped
+		b.memory, b.free, b.warm = nil, nil, 0
+	}
+}
+
+// Warm touches the first size bytes, since a copy into fresh pages takes three times as long.
+// The services are running, so it rests for twice as long as it works.
+func (b *Buffer) Warm(ctx context.Context, size int) {
+	for began := time.Now(); ctx.Err() == nil && b.warmMore(size); began = time.Now() {
+		notify.Sleep(ctx, 2*time.Since(began))
+	}
+}
+
+func (b *Buffer) warmMore(size int) bool {
+	const piece = 2 << 20
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.open() != nil || b.warm >= min(size, len(b.memory)) {
+		return false
+	}
+	next := b.memory[b.warm:min(b.warm+piece, len(b.memory))]
+	b.warm += len(next)
+	return unix.Madvise(next, unix.MADV_POPULATE_WRITE) == nil
+}
+
+// take lends room for a whole process, if that leaves some for partial ones. Otherwise it lends room for a part.
+func (b *Buffer) take(whole int) (r *room, err error) {
+	const mostOfPart, partsInReserve = 16 << 20, 4
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.open(); err != nil {
+		return nil, err
+	}
+	count := (whole + snapshot.ChunkSize - 1) / snapshot.ChunkSize
+	if reserve := len(b.memory) / snapshot.ChunkSize / 8; count > len(b.free)-reserve {
+		count = min(count, mostOfPart/snapshot.ChunkSize, len(b.free)/partsInReserve)
+	}
+	r = &room{buffer: b, memory: b.memory, chunks: slices.Clone(b.free[len(b.free)-count:])}
+	b.free = b.free[:len(b.free)-count]
+	slices.Reverse(r.chunks)
+	return r, nil
+}
+
+// A room is some chunks of a buffer.
+type room struct {
+	buffer *Buffer
+	memory []byte
+	chunks []int
+}
+
+func (r *room) size() int { return len(r.chunks) * snapshot.ChunkSize }
+
+// from returns the bytes from an offset to the end of its chunk.
+func (r *room) from(offset int) []byte {
+	return r.memory[r.chunks[offset/snapshot.ChunkSize]*snapshot.ChunkSize:][offset%snapshot.ChunkSize : snapshot.ChunkSize]
+}
+
+func (r *room) page(number int) []byte {
+	return r.from(number * snapshot.PageSize)[:snapshot.PageSize]
+}
+
+// shrink gives back all but the chunks that hold the first size bytes.
+func (r *room) shrink(size int) {
+	b, kept := r.buffer, (size+snapshot.ChunkSize-1)/snapshot.ChunkSize
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.free, r.chunks = append(b.free, r.chunks[kept:]...), r.chunks[:kept]
+	slices.SortFunc(b.free, func(a, b int) int { return b - a })
+}

@@ -1,0 +1,214 @@
+package snapshot
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/target"
+)
+
+// A File is a snapshot's bytes, and a name that no other bytes have.
+type File struct {
+	io.ReaderAt
+	Name  string
+	Cache *Cache
+}
+
+// A Cache keeps the blocks that were read last, up to twice cacheBytes. Its zero value is ready.
+type Cache struct {
+	mu           sync.Mutex
+	young, old   map[cacheKey]any
+	bytesOfYoung int
+}
+
+const cacheBytes = 96 << 20
+
+type cacheKey struct {
+	file  string
+	block Block
+}
+
+func cached[Value any](f File, at Block, load func() (Value, int, error)) (Value, error) {
+	c, key := f.Cache, cacheKey{f.Name, at}
+	type sized struct {
+		value Value
+		size  int
+	}
+	c.mu.Lock()
+	entry, isYoung := c.young[key].(sized)
+	found := isYoung
+	if !found {
+		entry, found = c.old[key].(sized)
+	}
+	c.mu.Unlock()
+	if isYoung {
+		return entry.value, nil
+	}
+	if !found {
+		var err error
+		if entry.value, entry.size, err = load(); err != nil {
+			return entry.value, err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bytesOfYoung += entry.size; c.young == nil || c.bytesOfYoung > cacheBytes {
+		c.old, c.young, c.bytesOfYoung = c.young, map[cacheKey]any{}, entry.size
+	}
+	c.young[key] = entry
+	return entry.value, nil
+}
+
+// Source returns the kept text of a build's file, if there is one.
+func (f File) Source(at Block, build, name string) (text string, found bool, err error) {
+	if at.Size == 0 {
+		return "", false, nil
+	}
+	sources, err := cached(f, at, func() (sources Sources, size int, err error) {
+		size, err = unpack(f, at, &sources)
+		return sources, size, err
+	})
+	text, found = sources[build][name]
+	return text, found, err
+}
+
+// An indexed dump can say where each page is.
+type indexed struct {
+	Dump
+	copied  []image.Range // in order
+	offsets map[uint64]uint64
+}
+
+func (f File) dump(at Block) (*indexed, error) {
+	return cached(f, at, func() (*indexed, int, error) {
+		d := &indexed{offsets: map[uint64]uint64{}}
+		size, err := unpack(f, at, &d.Dump)
+		var offset uint64
+		for _, r := range d.Copied {
+			d.offsets[r.Addr], offset = offset, offset+r.Size
+		}
+		d.copied = slices.SortedFunc(slices.Values(d.Copied), func(a, b image.Range) int { return cmp.Compare(a.Addr, b.Addr) })
+		if err == nil && d.Base.Size != 0 && d.Base.Offset >= at.Offset { // so no chain of them is endless
+			err = ErrDamaged
+		}
+		const swelling = 4 // from CBOR to Go
+		return d, swelling * size, err
+	})
+}
+
+// Find returns the one of some ordered ranges that has an address.
+func Find(ranges []image.Range, addr uint64) (image.Range, bool) {
+	i, found := slices.BinarySearchFunc(ranges, addr, func(r image.Range, addr uint64) int { return cmp.Compare(r.Addr, addr) })
+	if !found {
+		i--
+	}
+	if i < 0 || !ranges[i].Contains(addr) {
+		return image.Range{}, false
+	}
+	return ranges[i], true
+}
+
+// A Process is a Dump as a target.Process.
+type Process struct {
+	file File
+	dump *indexed
+	// FindSource serves Source.
+	FindSource func(target.SourceQuery) (string, error)
+}
+
+// Open returns the process whose dump is in a block.
+func (f File) Open(at Block) (*Process, error) {
+	d, err := f.dump(at)
+	return &Process{file: f, dump: d}, err
+}
+
+var (
+	zeroPage   [PageSize]byte
+	errLeftOut = fmt.Errorf("%w in this snapshot", target.ErrNotCaptured)
+)
+
+// rest returns the bytes from an address to the end of its page.
+func (p *Process) rest(addr uint64) (_ []byte, err error) {
+	has := func(ranges []image.Range) bool {
+		_, found := Find(ranges, addr)
+		return found
+	}
+	d := p.dump
+	for has(d.Same) {
+		if d, err = p.file.dump(d.Base); err != nil {
+			return nil, err
+		}
+	}
+	r, found := Find(d.copied, addr)
+	switch {
+	case found:
+	case has(d.Zero):
+		return zeroPage[addr%PageSize:], nil
+	case has(d.Mapped):
+		return nil, errLeftOut
+	default:
+		return nil, target.Unmapped(addr)
+	}
+	offset := d.offsets[r.Addr] + addr - r.Addr
+	if offset/ChunkSize >= uint64(len(d.Chunks)) {
+		return nil, ErrDamaged
+	}
+	at := d.Chunks[offset/ChunkSize]
+	chunk, err := cached(p.file, at, func() ([]byte, int, error) {
+		data, err := expand(p.file, at)
+		return data, cap(data), err
+	})
+	start := offset % ChunkSize
+	if end := start + PageSize - addr%PageSize; err == nil && end <= uint64(len(chunk)) {
+		return chunk[start:end], nil
+	}
+	return nil, cmp.Or(err, ErrDamaged)
+}
+
+// ReadAt implements target.Process.
+func (p *Process) ReadAt(buf []byte, addr int64) (n int, _ error) {
+	for n < len(buf) {
+		page, err := p.rest(uint64(addr) + uint64(n))
+		if err != nil {
+			return n, err
+		}
+		n += copy(buf[n:], page)
+	}
+	return n, nil
+}
+
+// Identity implements target.Process.
+func (p *Process) Identity() target.Identity { return p.dump.Identity }
+
+// Prefetch implements target.Process.
+func (*Process) Prefetch([]target.Range) {}
+
+// Parked implements target.Process.
+func (p *Process) Parked() []target.Thread { return p.dump.Parked }
+
+// Frozen implements target.Process.
+func (p *Process) Frozen() ([]target.Frozen, error) { return p.dump.Threads, nil }
+
+// Thread implements target.Process.
+func (p *Process) Thread(hit trap.Hit) (target.Thread, error) {
+	if i := slices.IndexFunc(p.dump.Parked, func(t target.Thread) bool { return t.Hit.Seq == hit.Seq }); i >= 0 {
+		return p.dump.Parked[i], nil
+	}
+	return target.Thread{}, trap.ErrNotParked
+}
+
+// Original implements target.Process.
+func (p *Process) Original(pc, sp uint64) (uint64, uint64) {
+	if detour, found := p.dump.Detours[pc]; found {
+		return detour.PC, sp + detour.Pushed
+	}
+	return pc, sp
+}
+
+// Source implements target.Process.
+func (p *Process) Source(query target.SourceQuery) (string, error) { return p.FindSource(query) }
