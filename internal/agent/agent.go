@@ -33,12 +33,13 @@ import (
 
 // Config says how to run an agent. Only Home is required once it has joined.
 type Config struct {
-	Home      home.Home
-	Join      string // a host's ticket
-	Name      string // by default the machine's
-	Listen    string // by default a free port on the interface that leads to the coordinator
-	Advertise string // where others reach it, if not at Listen
-	Users     []int  // who may start services, besides its own user and root
+	Home           home.Home
+	Join           string // a host's ticket
+	Name           string // by default the machine's
+	Listen         string // by default a free port on the interface that leads to the coordinator
+	Advertise      string // where others reach it, if not at Listen
+	Users          []int  // who may start services, besides its own user and root
+	SnapshotMemory int    // the most that it lends to snapshots at a time
 }
 
 // Ways for an agent to end that are not failures.
@@ -61,6 +62,7 @@ type agent struct {
 	pausing   *pauseService
 	stepping  *stepService
 	lending   *lendService
+	keeping   *snapshotService
 }
 
 func newAgent(h *host) *agent {
@@ -70,6 +72,8 @@ func newAgent(h *host) *agent {
 	a.stepping = &stepService{host: h, pausing: a.pausing}
 	a.lending = &lendService{host: h, pausing: a.pausing}
 	a.hits = &hitService{host: h, arming: a.arming, judging: a.judging, launching: a.launching, pausing: a.pausing, stepping: a.stepping}
+	a.keeping = newSnapshotService(h, a.pausing)
+	a.arming.keeping = a.keeping
 	// These call each other.
 	a.session.arming, a.session.pausing, a.pausing.families = a.arming, a.pausing, a.families
 	a.launching.arming, a.launching.families, a.launching.pausing = a.arming, a.families, a.pausing
@@ -124,6 +128,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.hits.unread.run(working) })
 	tasks.Go(func() error { return a.governor.Run(working, a.fleetTime, a.brake) })
 	tasks.Go(a.hits.watchRings)
+	tasks.Go(a.keeping.keepWarm)
 	tasks.Go(a.judging.judgePasses)
 	a.judging.followCounts()
 	tasks.Go(a.session.stayJoined)

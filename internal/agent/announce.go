@@ -18,6 +18,8 @@ import (
 const (
 	// announcePatience is how long a stopping hit waits for the coordinator, before it is captured instead.
 	announcePatience = 3 * time.Second
+	// snapshotPatience is how long a hit waits to hear of its snapshot, before it is listed all the same.
+	snapshotPatience = 2 * time.Minute
 	// stopSize is the size of each image of a stop, for which the cores are idle.
 	stopSize = 3 * image.DefaultSize / 2
 	// recordAgain is the time between attempts at a stop's stack, while some caller's host does not answer.
@@ -66,6 +68,9 @@ func (a *hitService) stop(p *pass) {
 		a.outbox.Touch() // it may have heard
 	case ruling.Pause == 0:
 		a.captureInstead(p, "it did not stop the fleet, because "+ruling.Note)
+	case ruling.Keeps:
+		a.keepForPause(p.Thread, ruling.Pause)
+		a.listSnapshot(p)
 	default:
 		a.keepForPause(p.Thread, ruling.Pause)
 		whole := a.recordStop(p)
@@ -77,6 +82,18 @@ func (a *hitService) stop(p *pass) {
 			}
 		}
 	}
+}
+
+// listSnapshot lists a hit once its snapshot can be read, or says why it has none.
+func (a *hitService) listSnapshot(p *pass) {
+	ctx, cancel := context.WithTimeout(a.ctx, snapshotPatience)
+	defer cancel()
+	taken, err := uplink.Insist(ctx, &a.uplink, hostapi.AwaitSnapshot, p.record.ID)
+	if err != nil {
+		taken.Note = "the coordinator did not say whether its snapshot was kept"
+	}
+	p.record.Kind, p.record.Note, p.record.Skipped = api.HitSnapshot, taken.Note, !taken.Kept
+	a.list(p)
 }
 
 // meetsTest has a reader evaluate a stop's condition, and dismisses the pass if that is false.

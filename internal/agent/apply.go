@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/hostapi"
@@ -52,6 +53,9 @@ func (a *armService) apply(ctx context.Context, request hostapi.ApplyRequest) (*
 		if a.orders.version = request.Version; request.Intents != nil {
 			a.governor.Busy()
 		}
+	}
+	if slices.ContainsFunc(orders.Intents.IDs(), func(id int) bool { return id > old.Intents.LastID && orders.Intents.ByID[id].Keeps() }) {
+		a.keeping.warm(warmPatience)
 	}
 	a.armAll()
 	if cleared := old.Intents.Without(orders.Intents.IDs()...); len(cleared.ByID) > 0 {

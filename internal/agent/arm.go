@@ -20,6 +20,7 @@ import (
 // The armService follows the coordinator's orders: it gets plans, and arms the members.
 type armService struct {
 	*host
+	keeping *snapshotService
 	hits    *hitService
 	judging *countService
 	session *sessionService

@@ -28,6 +28,10 @@ func (a *agent) routes() http.Handler {
 	hostapi.AwaitReturn.Handle(mux, limit, a.session.guard, a.stepping.awaitReturn)
 	hostapi.RunForStep.Handle(mux, limit, a.session.guard, a.stepping.runForStep)
 	hostapi.EndStep.Handle(mux, limit, a.session.guard, a.stepping.endStep)
+	hostapi.Survey.Handle(mux, limit, a.session.guard, a.keeping.survey)
+	hostapi.Dump.Handle(mux, limit, a.session.guard, a.keeping.dump)
+	hostapi.DropDump.Handle(mux, limit, a.session.guard, a.keeping.dropDump)
+	hostapi.GetChunks.Handle(mux, limit, a.session.guardReading, a.keeping.getChunks)
 	hostapi.Examine.Handle(mux, limit, a.session.guard, a.families.examine)
 	return mux
 }

@@ -22,6 +22,11 @@ type BreakpointSpec struct {
 	Capture bool `json:"capture,omitempty"`
 	// CaptureSize is how many bytes to copy of what each process's frames reach. Zero means the default.
 	CaptureSize int `json:"capture_size,omitempty"`
+	// Snapshot stops the fleet only while the request's processes are copied. Times is then 1 unless it is set.
+	Snapshot bool `json:"snapshot,omitempty"`
+	// Record adds so many steps to the snapshot, which go into calls with Into.
+	Record int  `json:"record,omitempty"`
+	Into   bool `json:"into,omitempty"`
 	// Log makes a logpoint: a message with {expressions}, and no stack.
 	Log  string `json:"log,omitempty"`
 	Mine bool   `json:"mine,omitempty"` // only requests with the header "Lull-Tag: OWNER"
@@ -33,6 +38,9 @@ type BreakpointSpec struct {
 
 // Stops reports whether a hit stops the fleet.
 func (s BreakpointSpec) Stops() bool { return !s.Capture && s.Log == "" }
+
+// Keeps reports whether a hit is kept as a snapshot, so that its stop waits for nobody.
+func (s BreakpointSpec) Keeps() bool { return s.Snapshot || s.Record > 0 }
 
 // Counts reports whether its passes are numbered across the fleet.
 func (s BreakpointSpec) Counts() bool { return s.HitCondition != "" || s.Times > 0 }
@@ -79,10 +87,11 @@ type HitKind string
 
 // Hit kinds.
 const (
-	HitStop    HitKind = "stop"
-	HitCapture HitKind = "capture"
-	HitLog     HitKind = "log"
-	HitStep    HitKind = "step" // the end of a step; not listed among the hits
+	HitStop     HitKind = "stop"
+	HitCapture  HitKind = "capture"
+	HitLog      HitKind = "log"
+	HitSnapshot HitKind = "snapshot"
+	HitStep     HitKind = "step" // the end of a step; not listed among the hits
 )
 
 // A Hit is one execution of a breakpoint's location.
@@ -100,7 +109,9 @@ type Hit struct {
 	Kind       HitKind   `json:"kind"`
 	Time       time.Time `json:"time"`              // fleet time
 	Message    string    `json:"message,omitempty"` // a logpoint's
-	// Note says why the hit did not stop the fleet, or has no stack.
+	// Kept, in a list of hits, says that a snapshot of the hit can be read now.
+	Kept bool `json:"kept,omitempty"`
+	// Note says why the hit did not stop the fleet, or has no stack, or what its snapshot lacks.
 	Note string `json:"note,omitempty"`
 }
 

@@ -23,6 +23,8 @@ type FleetState struct {
 	Holds  []Hold `json:"holds,omitempty"`
 	// Notice says why the last pause or step ended, if nobody asked for that.
 	Notice string `json:"notice,omitempty"`
+	// Kept, in the reply to a Continue that keeps its stop, is the hit of the snapshot.
+	Kept *Hit `json:"kept,omitempty"`
 }
 
 // A Hold keeps the fleet paused until its owner continues or it expires.
@@ -124,6 +126,7 @@ type ContinueRequest struct {
 	// Stop is the FleetState.Stop to end. A hold that began after it stays. Zero is the present one.
 	Stop  uint64 `json:"stop,omitempty"`
 	Force bool   `json:"force,omitempty"` // administrators only: end every hold and skip queued hits
+	Keep  bool   `json:"keep,omitempty"`  // first keep the stop as a snapshot
 }
 
 // A StepKind is one of Delve's three ways to step.

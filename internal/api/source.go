@@ -10,6 +10,7 @@ import (
 
 // SourceRequest asks for a source file of a process's build.
 type SourceRequest struct {
+	Hit     string `json:"hit,omitempty"` // if it has a snapshot, the process is one of that
 	Process string `json:"process"`
 	File    string `json:"file"`
 	// Sum is the frame's SourceSum. The process may run another build by now.

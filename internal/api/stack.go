@@ -11,6 +11,7 @@ const (
 	GapReturned    Gap = "returned"    // the caller no longer waits for this call
 	GapUnreachable Gap = "unreachable" // the caller's host did not answer
 	GapUntraced    Gap = "untraced"    // the call came with no caller context
+	GapNotKept     Gap = "not-kept"    // the process is not in the snapshot
 )
 
 // A Tie says how a frame's goroutine is related to the frames before it.
@@ -53,6 +54,8 @@ type Frame struct {
 	Unproven bool `json:"unproven,omitempty"`
 	// Forwarded, in a hop's first frame, says that its call went through something without hooks, such as a proxy.
 	Forwarded bool `json:"forwarded,omitempty"`
+	// Hit is for a client to note whose stack the frame is from, since a snapshot has its own source.
+	Hit string `json:"-"`
 }
 
 // A Segment is the part of a request's stack that lies in one process,
@@ -77,7 +80,7 @@ type StackRequest struct {
 	Hit string `json:"hit,omitempty"`
 	// Wait waits for a hit to be shown. Its stack may come before hosts that are not in it have stopped.
 	Wait bool `json:"wait,omitempty"`
-	// Process and Goroutine start the stack at any goroutine of the paused fleet.
+	// Process and Goroutine start the stack at any goroutine of the paused fleet, or of the hit's snapshot.
 	Process   string `json:"process,omitempty"`
 	Goroutine int64  `json:"goroutine,omitempty"`
 	Detail
@@ -89,6 +92,9 @@ type Stack struct {
 	Frames []Frame `json:"frames"`
 	// Live is false for a recording, in which only what was copied can be read.
 	Live bool `json:"live"`
+	// Snapshot says that it is from one, and Lacks which of its processes are not whole.
+	Snapshot bool     `json:"snapshot,omitempty"`
+	Lacks    []string `json:"lacks,omitempty"`
 	// Running says that other goroutines ran while it was copied, so shared objects may be of different moments.
 	Running bool `json:"running,omitempty"`
 }
@@ -114,6 +120,7 @@ type Scope struct {
 
 // GoroutinesRequest lists the goroutines of one process, or of all members of a group.
 type GoroutinesRequest struct {
+	Hit     string `json:"hit,omitempty"`
 	Process string `json:"process,omitempty"`
 	Group   string `json:"group,omitempty"`
 }

@@ -54,6 +54,7 @@ type SetRequest struct {
 
 // EvalGroupRequest evaluates an expression over globals in every member of a group.
 type EvalGroupRequest struct {
+	Hit   string `json:"hit,omitempty"` // only the members in its snapshot
 	Group string `json:"group"`
 	Expr  string `json:"expr"`
 }

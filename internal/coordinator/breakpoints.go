@@ -33,6 +33,9 @@ type breakpointService struct {
 
 func (c *breakpointService) setBreakpoint(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
 	who := callerOf(ctx)
+	if spec.Keeps() {
+		spec.Times = cmp.Or(spec.Times, 1)
+	}
 	if err := cmp.Or(checkSpec(spec), c.checkGroup(spec), c.checkQuota(who.Name)); err != nil {
 		return api.Breakpoint{}, err
 	}

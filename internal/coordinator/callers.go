@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/hosts"
@@ -51,29 +52,38 @@ func (w *walk[Part]) callers(ctx context.Context, from hostapi.Origin) (list []P
 
 // readStack reads the stack that begins at a parked hit or a goroutine. It waits for the hosts
 // of that stack to stop, and for no others. The start's origin, if it is known, saves time.
-func (c *fleet) readStack(ctx context.Context, start hostapi.Start, known hostapi.Origin, detail api.Detail) ([]api.Frame, error) {
+func (c scene) readStack(ctx context.Context, start hostapi.Start, known hostapi.Origin, detail api.Detail) ([]api.Frame, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	readAt := func(start hostapi.Start) (api.Segment, error) {
-		return read(ctx, c, readerapi.Segment, c.hosts.Find(start.Incarnation), hostapi.SegmentRequest{Start: start, Detail: detail})
+		return readIn(ctx, c, readerapi.Segment, start.Incarnation, hostapi.SegmentRequest{Start: start, Detail: detail})
 	}
+	var failure atomic.Pointer[error] // of a snapshot's reader, which is no gap in the snapshot
 	w := &walk[api.Segment]{hosts: c.hosts, read: func(link token.Link) (api.Segment, hostapi.Origin) {
 		segment, err := readAt(hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
 		if err != nil {
-			segment = c.missing(c.hosts.Find(uint64(link.Incarnation)), err)
+			if segment = c.gapFor(uint64(link.Incarnation), err); c.kept != nil && c.member(uint64(link.Incarnation)).Gap == "" && c.member(uint64(link.Incarnation)).Lacks == "" {
+				failure.Store(&err)
+			}
 		}
 		return segment, hostapi.Origin{}
 	}}
-	go w.scout(ctx, known)
+	if c.kept == nil {
+		go w.scout(ctx, known)
+	}
 	first, err := readAt(start)
 	if err != nil {
 		return nil, err
 	}
-	if first.Caller != known.Caller {
+	if c.kept == nil && first.Caller != known.Caller {
 		go w.scout(ctx, hostapi.Origin{Caller: first.Caller, Above: first.Above})
 	}
-	return stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {
+	frames := stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {
 		segment, _ := w.partAt(link)
 		return segment, nil
-	}), nil
+	})
+	if err := failure.Load(); err != nil {
+		return nil, *err
+	}
+	return frames, nil
 }

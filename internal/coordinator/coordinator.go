@@ -31,6 +31,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/ticket"
 )
@@ -51,6 +52,7 @@ type Config struct {
 	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
 	TightestTimeout time.Duration
 	HoldLimit       time.Duration // how long a hold lasts unless it is extended
+	Snapshots       snapshots.Limits
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
 	Reader []string
 }
@@ -63,6 +65,7 @@ type coordinator struct {
 	images      *imageService
 	reading     *readService
 	pauses      *pauseService
+	keeping     *snapshotService
 	admin       *adminService
 	status      *statusService
 	metrics     *metrics
@@ -72,7 +75,9 @@ func newCoordinator(f *fleet) *coordinator {
 	c := &coordinator{fleet: f, breakpoints: &breakpointService{fleet: f}, images: &imageService{fleet: f}, status: &statusService{fleet: f}}
 	c.roster = &rosterService{fleet: f, refusals: rate.Sometimes{Interval: refusalLogPeriod}}
 	c.reading = &readService{f, c.images}
-	c.pauses = &pauseService{f, c.breakpoints, c.reading}
+	c.keeping = &snapshotService{fleet: f}
+	c.pauses = &pauseService{f, c.breakpoints, c.reading, c.keeping}
+	c.keeping.pauses = c.pauses
 	c.admin = &adminService{f, c.roster, c.pauses}
 	return c
 }
@@ -122,6 +127,7 @@ func serve(ctx context.Context, config Config) (err error) {
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := newCoordinator(&fleet{ctx: ctx, db: db, audit: auditLog{db}, hosts: hosts.NewTable(), hits: hits.New(db)})
+	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, c.audit.post)
 	c.readers = readers.New(ctx, builds.Open(config.Home.Builds()), c.census)
 	c.recoveries.begin()
 	if err := c.open(config, port); err != nil {
@@ -186,6 +192,7 @@ func (c *coordinator) keepHouse(ctx context.Context) {
 		c.pauses.expireSessions(ctx)
 		c.breakpoints.expireBreakpoints()
 		c.breakpoints.clearFinished()
+		c.snapshots.Expire(time.Now())
 		c.orders.Retry()
 		notify.Sleep(ctx, housekeepingPeriod)
 	}

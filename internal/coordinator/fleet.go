@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/floor"
@@ -13,6 +15,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/stitch"
 )
 
@@ -31,6 +34,9 @@ type fleet struct {
 	hits       *hits.Store
 	floor      *floor.Floor
 	readers    *readers.Pool
+	snapshots  *snapshots.Store
+	takings    sync.Map // of *pendingSnapshot, by hit
+	keptFrames memo.Cache[[]api.Frame]
 	clock      *fleetClock
 	tickets    *tickets
 	audit      auditLog

@@ -9,7 +9,6 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/readerapi"
 )
@@ -33,12 +32,12 @@ func each[Item, Result any](items []Item, do func(Item) Result) []Result {
 }
 
 func (c *readService) evalGroup(ctx context.Context, request api.EvalGroupRequest) (api.GroupValues, error) {
-	members, err := c.hosts.Members(request.Group)
-	if err = cmp.Or(err, c.needPause()); err != nil {
+	in, members, err := c.processesOf(ctx, api.GoroutinesRequest{Hit: request.Hit, Group: request.Group})
+	if err != nil {
 		return api.GroupValues{}, err
 	}
-	return api.GroupValues{Values: each(members, func(member hosts.Resident) api.Variable {
-		value, err := read(ctx, c.fleet, readerapi.Eval, member, readerapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
+	return api.GroupValues{Values: each(members, func(member api.Process) api.Variable {
+		value, err := readIn(ctx, in, readerapi.Eval, member.Incarnation, readerapi.EvalRequest{Place: api.Place{Incarnation: member.Incarnation}, Expr: request.Expr})
 		if err != nil {
 			value = api.Variable{Unavailable: true, Value: err.Error()}
 		}
@@ -48,14 +47,14 @@ func (c *readService) evalGroup(ctx context.Context, request api.EvalGroupReques
 }
 
 func (c *readService) getGoroutines(ctx context.Context, request api.GoroutinesRequest) (api.GoroutineList, error) {
-	members, err := c.goroutineSources(request)
-	if err = cmp.Or(err, c.needPause()); err != nil {
+	in, members, err := c.processesOf(ctx, request)
+	if err != nil {
 		return api.GoroutineList{}, err
 	}
 	var merged api.GoroutineList
 	var stacks [][]api.GoroutineStack
-	for _, list := range each(members, func(member hosts.Resident) api.GoroutineList {
-		list, err := read(ctx, c.fleet, readerapi.Goroutines, member, api.None{})
+	for _, list := range each(members, func(member api.Process) api.GoroutineList {
+		list, err := readIn(ctx, in, readerapi.Goroutines, member.Incarnation, api.None{})
 		if err != nil {
 			list.Errors = []string{fmt.Sprintf("%s: %v", member.Name, err)}
 		}
@@ -70,17 +69,20 @@ func (c *readService) getGoroutines(ctx context.Context, request api.GoroutinesR
 	return merged, nil
 }
 
-// goroutineSources returns the processes that a request means: by default, the current hit's.
-func (c *readService) goroutineSources(request api.GoroutinesRequest) ([]hosts.Resident, error) {
-	if request.Group != "" {
-		return c.hosts.Members(request.Group)
+// processesOf returns the processes that a request means: by default, its hit's or the current one's.
+func (c *readService) processesOf(ctx context.Context, request api.GoroutinesRequest) (in scene, picked []api.Process, err error) {
+	if in, err = c.wholeSceneOf(ctx, request.Hit); err != nil {
+		return in, nil, err
 	}
-	if request.Process != "" {
-		process, err := c.hosts.Only(request.Process)
-		return []hosts.Resident{process}, err
+	if request.Process != "" || request.Group != "" {
+		picked, err = in.pick(request.Process, request.Group)
+		return in, picked, err
 	}
-	if current, _ := c.parkedHits(); current != nil {
-		return []hosts.Resident{c.hosts.Find(current.at.Incarnation)}, nil
+	if in.kept != nil {
+		return in, []api.Process{in.find(in.moment.Incarnation)}, nil
 	}
-	return nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))
+	if hit, _ := c.liveHit(request.Hit); hit != nil {
+		return in, []api.Process{in.find(hit.at.Incarnation)}, c.needPause()
+	}
+	return in, nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Invalid, "there is no current hit; name a process or a group"))
 }

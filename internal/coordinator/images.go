@@ -36,19 +36,23 @@ type imageService struct {
 func readImage[Request, Reply any](ctx context.Context, c *fleet, method rpc.Method[readerapi.InImage[Request], Reply], part image.Part, request Request) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	build, in := target.BuildID(part.Build), readerapi.InImage[Request]{Part: part, Request: request}
-	twins := []hosts.Resident{c.hosts.Find(part.Incarnation)}
+	in := readerapi.InImage[Request]{Part: part, Twin: c.twinOf(part.Incarnation, part.Build), Request: request}
+	return readers.Call(ctx, c.readers, target.BuildID(part.Build), method, in)
+}
+
+// twinOf returns a process, or if that has gone another of its build, whose host may have the binary and the source.
+func (c *fleet) twinOf(incarnation uint64, build string) *readerapi.Subject {
+	twins := []hosts.Resident{c.hosts.Find(incarnation)}
 	if twins[0].Link == nil {
-		twins = c.hosts.Residents(func(p api.Process) bool { return p.Build == part.Build })
+		twins = c.hosts.Residents(func(p api.Process) bool { return p.Build == build })
 	}
 	for _, twin := range twins {
 		if twin.Link.Ctx.Err() == nil {
-			in.Twin = &readerapi.Subject{Process: twin.Process, Agent: twin.Link.Contact}
-			c.readers.Offer(build, twin.Link.Client)
-			break
+			c.readers.Offer(target.BuildID(build), twin.Link.Client)
+			return &readerapi.Subject{Process: twin.Process, Agent: twin.Link.Contact}
 		}
 	}
-	return readers.Call(ctx, c.readers, build, method, in)
+	return nil
 }
 
 // copyCallers passes each caller's image from its host to the hit's, unread. A captured request's reply waits for this.

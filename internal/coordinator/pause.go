@@ -26,6 +26,7 @@ type pauseService struct {
 	*fleet
 	breakpoints *breakpointService
 	reading     *readService
+	keeping     *snapshotService
 }
 
 func (c *pauseService) watch(ctx context.Context, request api.WatchRequest) (api.FleetState, error) {
@@ -76,14 +77,43 @@ func (c *pauseService) resume(ctx context.Context, request api.ContinueRequest) 
 		return api.FleetState{}, denied(who.Role, api.RoleAdmin)
 	}
 	before := c.floor.State()
-	if before.State == api.Running && !request.Force {
+	if before.State == api.Running && !request.Force && !request.Keep {
 		return before, nil // a hit that comes meanwhile must not be skipped
 	}
 	request.Stop = cmp.Or(request.Stop, before.Stop)
 	c.fresh.await(ctx)
+	var kept *api.Hit
+	if request.Keep {
+		hit, err := c.keepStop(who.User, request.Stop)
+		if kept = &hit; err != nil {
+			return api.FleetState{}, err
+		}
+	}
 	outcome, err := c.floor.Ask(floor.Continue{User: who.User, ContinueRequest: request}, nil)
 	c.clock.awaitRunning(ctx, outcome.Resumed)
+	outcome.State.Kept = kept
 	return outcome.State, err
+}
+
+// keepStop leaves the stop as it is, so that one which cannot be kept is not lost.
+func (c *pauseService) keepStop(who api.User, stop uint64) (api.Hit, error) {
+	hit, err := c.reading.liveHit("")
+	switch state := c.floor.State(); {
+	case state.State == api.Running:
+		return api.Hit{}, rpc.Errorf(rpc.Conflict, "the fleet is running, so there is no stop to keep")
+	case err != nil:
+		return api.Hit{}, rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no request to keep; continue without --keep")
+	case state.Stop != stop:
+		return api.Hit{}, rpc.Errorf(rpc.Conflict, "that stop has ended, so it cannot be kept")
+	}
+	if _, err := c.floor.Ask(floor.Change{User: who}, nil); err != nil {
+		return api.Hit{}, err
+	}
+	kept, err := c.keeping.keep(hit, who.Name)
+	if err != nil {
+		err = rpc.Errorf(rpc.Failed, "the stop could not be kept, so the fleet was not resumed: %v", err)
+	}
+	return kept, err
 }
 
 // expireHolds also clears the breakpoint of a hit that was left on show. Its
@@ -94,6 +124,13 @@ func (c *pauseService) expireHolds(ctx context.Context) {
 	if hit := state.Hit; hit != nil && now.After(state.Holds[0].Expires) {
 		if removed, _ := c.breakpoints.removeBreakpoints(func(id int, _ hostapi.Intent) bool { return id == hit.Breakpoint }); len(removed.ByID) > 0 {
 			why = fmt.Sprintf("its time ran out, so breakpoint %d was cleared; `lull pause` extends a hold", hit.Breakpoint)
+		}
+		if parked := c.parked(hit.ID); parked != nil {
+			if _, err := c.keeping.keep(parked, hit.Owner); err != nil {
+				why += "; its stop could not be kept: " + err.Error()
+			} else {
+				why += "; its stop was kept, and reads with --hit " + hit.ID
+			}
 		}
 	}
 	c.clock.awaitRunning(ctx, c.floor.Tell(floor.Expire{Before: now, Why: why}).Resumed)

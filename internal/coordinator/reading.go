@@ -58,7 +58,7 @@ func (c *fleet) census() readers.Census {
 	census := c.hosts.Census()
 	census.Needed = func(build target.BuildID) bool {
 		needed, err := c.hits.Builds()
-		return err != nil || slices.Contains(needed, string(build))
+		return err != nil || slices.Contains(needed, string(build)) || c.snapshots.Needs(string(build))
 	}
 	return census
 }

@@ -69,6 +69,7 @@ func (f *freshStacks) get(ctx context.Context, hit string) image.Stack {
 // A recording is a hit whose request has gone on. Its images are read each time that someone asks.
 type recording struct {
 	api.Stack
+	in    scene                    // of a stack that is live or from a snapshot
 	parts map[api.Place]image.Part // of each frame; nil for a stack that an earlier format stored as text
 }
 
@@ -84,6 +85,8 @@ func (c *imageService) openRecording(ctx context.Context, id string, detail api.
 	case record.Stack != nil:
 		r.Frames, err = hostapi.JoinStored(ctx, record.Stack)
 		return r, err
+	case stack == nil && record.Kind == api.HitSnapshot && !record.Skipped:
+		err = c.noSnapshot(id)
 	case stack == nil:
 		reason := "logpoints have none, and only each owner's newest are kept"
 		if record.Kind == api.HitStop {

@@ -30,6 +30,12 @@ func checkSpec(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.Invalid, "a breakpoint lasts at most %v", maxBreakpointLife)
 	case spec.CaptureSize != 0 && (spec.CaptureSize < image.MinSize || spec.CaptureSize > image.MaxSize):
 		return rpc.Errorf(rpc.Invalid, "a capture's size is from %d KiB to %d MiB for each process", image.MinSize>>10, image.MaxSize>>20)
+	case spec.Keeps() && !spec.Stops():
+		return rpc.Errorf(rpc.Invalid, "a breakpoint either takes snapshots, captures or logs; set two for both")
+	case spec.Record < 0 || spec.Record > api.MaxRecord:
+		return rpc.Errorf(rpc.Invalid, "a record has from 1 to %d steps", api.MaxRecord)
+	case spec.Into && spec.Record == 0:
+		return rpc.Errorf(rpc.Invalid, "--into is for the steps of --record")
 	case spec.Capture && spec.Log != "":
 		return rpc.Errorf(rpc.Invalid, "a breakpoint either captures or logs; set two for both")
 	}

@@ -36,7 +36,14 @@ func (c *readService) getStack(ctx context.Context, request api.StackRequest) (a
 // were asked for, and its frames must not be changed.
 func (c *readService) stack(ctx context.Context, request api.StackRequest) (r recording, err error) {
 	if request.Process != "" {
-		r.Stack, err = c.goroutineStack(ctx, request)
+		return c.goroutineStack(ctx, request)
+	}
+	if r.in, err = c.sceneOf(ctx, request.Hit); err != nil {
+		return r, err
+	}
+	if r.in.kept != nil {
+		r.Hit, r.Snapshot, r.Lacks = new(r.in.moment.Hit), true, lacksOf(r.in.moment)
+		r.Frames, err = r.in.keptStack(ctx, request.Detail)
 		return r, err
 	}
 	hit, err := c.liveHit(request.Hit)
@@ -51,7 +58,7 @@ func (c *readService) stack(ctx context.Context, request api.StackRequest) (r re
 	}
 	hit.seen.Store(true)
 	if r.Hit, r.Live = hit.describe(), true; request.Locals && request.Library {
-		r.Frames, err = c.readStack(ctx, hit.at, hostapi.Origin{}, request.Detail)
+		r.Frames, err = r.in.readStack(ctx, hit.at, hostapi.Origin{}, request.Detail)
 	} else {
 		r.Frames, err = c.liveFrames(ctx, hit)
 	}
@@ -79,19 +86,39 @@ func (c *readService) liveHit(id string) (*stoppedHit, error) {
 	return nil, cmp.Or(c.needPause(), rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no current hit; pick a goroutine (`lull goroutines`) with --process and --goroutine"))
 }
 
-func (c *readService) goroutineStack(ctx context.Context, request api.StackRequest) (api.Stack, error) {
-	process, err := c.hosts.Only(request.Process)
-	if err = cmp.Or(err, c.needPause()); err != nil {
-		return api.Stack{}, err
+// processIn returns a process of the paused fleet or of a hit's snapshot, and a stack there with no frames yet.
+func (c *readService) processIn(ctx context.Context, hit, name string) (process api.Process, r recording, err error) {
+	if r.in, err = c.wholeSceneOf(ctx, hit); err != nil {
+		return process, r, err
+	}
+	picked, err := r.in.pick(name, "")
+	if err != nil {
+		return process, r, err
+	}
+	if r.Live, r.Snapshot = r.in.kept == nil, r.in.kept != nil; r.Snapshot {
+		r.Lacks = lacksOf(r.in.moment)
+	}
+	return picked[0], r, nil
+}
+
+func (c *readService) goroutineStack(ctx context.Context, request api.StackRequest) (recording, error) {
+	process, r, err := c.processIn(ctx, request.Hit, request.Process)
+	if err != nil {
+		return r, err
 	}
 	if request.Goroutine == 0 {
-		return api.Stack{}, rpc.Errorf(rpc.Invalid, "say which goroutine of %s with --goroutine; `lull goroutines` lists them", process.Name)
+		return r, rpc.Errorf(rpc.Invalid, "say which goroutine of %s with --goroutine; `lull goroutines` lists them", process.Name)
 	}
-	frames, err := c.readStack(ctx, hostapi.Start{Incarnation: process.Incarnation, Goroutine: request.Goroutine}, hostapi.Origin{}, request.Detail)
-	return api.Stack{Frames: frames, Live: true}, err
+	r.Frames, err = r.in.readStack(ctx, hostapi.Start{Incarnation: process.Incarnation, Goroutine: request.Goroutine}, hostapi.Origin{}, request.Detail)
+	return r, err
 }
 
 func (c *readService) getSource(ctx context.Context, request api.SourceRequest) (api.Source, error) {
+	if in, _ := c.sceneOf(ctx, request.Hit); in.kept != nil {
+		if picked, _ := in.pick(request.Process, ""); len(picked) > 0 {
+			return readIn(ctx, in, readerapi.Source, picked[0].Incarnation, request)
+		}
+	}
 	process, err := c.hosts.Named(request.Process)
 	if err != nil {
 		return api.Source{}, err
@@ -105,5 +132,8 @@ func (c *readService) getHits(ctx context.Context, request api.HitsRequest) (api
 		owner = callerOf(ctx).Name
 	}
 	list, err := c.hits.List(ctx, request, owner)
+	for i, hit := range list.Hits {
+		list.Hits[i].Kept = hit.Kind != api.HitCapture && hit.Kind != api.HitLog && c.snapshots.Find(hit.ID) != nil
+	}
 	return list, cmp.Or(err, c.tickets.checkRevoked(ctx))
 }

@@ -28,40 +28,50 @@ func (c *pauseService) step(ctx context.Context, request api.StepRequest) (api.F
 	if request.Kind != api.StepOver && request.Kind != api.StepInto && request.Kind != api.StepOut {
 		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a step is next, step or stepout")
 	}
+	who := callerOf(ctx)
+	begin := floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin)}
+	if err := c.takeStep(ctx, begin, request.Kind, hostapi.StepLimit, func() error { return c.tickets.checkRevoked(ctx) }); err != nil {
+		return api.FleetState{}, err
+	}
+	return c.floor.State(), nil
+}
+
+// takeStep returns once the fleet is stopped at the step's end. A user's step has allowed, which is floor.Ask's.
+func (c *pauseService) takeStep(ctx context.Context, begin floor.BeginStep, kind api.StepKind, limit time.Duration, allowed func() error) error {
 	defer c.clock.wantStops()()
 	c.fresh.await(ctx)
-	who := callerOf(ctx)
-	s, err := c.floor.BeginStep(floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin)}, request.Kind, func() error { return c.tickets.checkRevoked(ctx) })
+	c.floor.AwaitCopies(ctx)
+	s, err := c.floor.BeginStep(begin, kind, allowed)
 	if err != nil {
-		return api.FleetState{}, err
+		return err
 	}
 	defer c.endStep(s)
 	defer c.forgetStacks() // the queued hits' process may have run
-	c.audit.post(who.Name, string(request.Kind), "from hit "+s.From.ID)
+	if allowed != nil {    // a record has one entry for all its steps
+		c.audit.post(begin.User, string(kind), "from hit "+s.From.ID)
+	}
 
 	// The thread may move even if the client leaves, so the answer must be awaited.
 	process := c.hosts.Find(s.From.At.Incarnation)
 	c.depend(s, process.Link)
-	begun, err := hosts.Ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.From.At, Kind: s.Kind})
+	reply, err := hosts.Ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.From.At, Kind: s.Kind})
 	if err != nil {
-		return api.FleetState{}, err
+		return err
 	}
-	if begun.NeedsFleet {
+	if reply.NeedsFleet {
 		c.warnOfStep(s)
 		c.fresh.await(ctx)
 		c.floor.Tell(floor.RunForStep{Step: s.Step})
 	}
-	ctx, cancel := context.WithTimeout(ctx, hostapi.StepLimit)
-	defer cancel()
-	pause, failure := c.floor.AwaitStep(ctx, s)
+	pause, failure := c.floor.AwaitStep(ctx, s, limit)
 	if failure != "" {
 		c.floor.AwaitStop(c.ctx, c.clock.Status().Pause)
-		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the step did not finish: %s", failure)
+		return rpc.Errorf(rpc.Conflict, "the step did not finish: %s", failure)
 	}
 	if !c.floor.AwaitStop(ctx, pause) {
-		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
+		return rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
 	}
-	return c.floor.State(), nil
+	return nil
 }
 
 // warnOfStep tells the hosts that have stopping breakpoints to capture their hits.

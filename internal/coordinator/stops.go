@@ -38,15 +38,16 @@ func (c *pauseService) announce(ctx context.Context, request hostapi.Announcemen
 	if err != nil {
 		return hostapi.Ruling{}, err
 	}
-	var ruling hostapi.Ruling
-	if ruling.Pause, ruling.Note = c.stopFor(link.Name, request); ruling.Pause == 0 {
+	intent := c.orders.Get().Intents.ByID[request.Hit.Breakpoint]
+	ruling := hostapi.Ruling{Keeps: intent.Keeps()}
+	if ruling.Pause, ruling.Note = c.stopFor(link.Name, intent, request); ruling.Pause == 0 {
 		c.resumeUnclaimed()
 	}
 	return ruling, nil
 }
 
 // stopFor queues a hit in a pause, or says why it does not stop the fleet.
-func (c *pauseService) stopFor(host string, request hostapi.Announcement) (pause uint32, note string) {
+func (c *pauseService) stopFor(host string, intent hostapi.Intent, request hostapi.Announcement) (pause uint32, note string) {
 	hit := newStoppedHit(request.Hit.Hit, request.At)
 	stands := func() error {
 		if !c.orders.Stands(hit.Breakpoint) {
@@ -54,7 +55,15 @@ func (c *pauseService) stopFor(host string, request hostapi.Announcement) (pause
 		}
 		return nil
 	}
-	pause, err := c.floor.Announce(hit.forFloor(holderOf(c.orders.Get().Intents.ByID[hit.Breakpoint])), stands, func(uint32) {
+	queued := hit.forFloor(holderOf(intent))
+	if queued.Copy = intent.Keeps(); intent.Record > 0 {
+		queued.Holder = floor.Recorder(hit.ID)
+	}
+	pause, err := c.floor.Announce(queued, stands, func(pause uint32) {
+		if queued.Copy {
+			c.keeping.begin(hit, pause, intent.BreakpointSpec)
+			return
+		}
 		c.hits.KeepSoon(host, request.Hit) // in case its host is lost before it reports
 		c.fresh.expect(hit.ID, host)
 		go c.reading.readAhead(hit, request.Origin)
@@ -77,7 +86,7 @@ func (c *readService) readAhead(hit *stoppedHit, origin hostapi.Origin) {
 // readStop reads a parked hit's stack, and keeps it until something changes.
 func (c *readService) readStop(ctx context.Context, hit *stoppedHit, origin hostapi.Origin) ([]api.Frame, error) {
 	kept := hit.frames.Load()
-	frames, err := c.readStack(ctx, hit.at, origin, api.Detail{Locals: true})
+	frames, err := scene{fleet: c.fleet}.readStack(ctx, hit.at, origin, api.Detail{Locals: true})
 	if err == nil && !slices.ContainsFunc(frames, isUnreachable) {
 		hit.frames.CompareAndSwap(kept, &frames)
 	}

@@ -19,6 +19,13 @@ func (c *readService) getTree(ctx context.Context, request api.StackRequest) (ap
 	if err != nil {
 		return api.Call{}, err
 	}
+	if in, _ := c.sceneOf(ctx, request.Hit); stack.Snapshot && in.kept != nil {
+		tree := stitch.Tree(ctx, stack.Frames, keptFleet{in, request.Detail})
+		if renameGaps(&tree, api.GapUnreachable); request.Process != "" { // another request's servers were not looked for
+			renameGaps(&tree, api.GapUntraced)
+		}
+		return tree, nil
+	}
 	if !stack.Live {
 		return stitch.Tree(ctx, stack.Frames, recordedFleet{}), nil
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -16,8 +15,8 @@ import (
 // frameIn returns the frame that a scope picks, and the stack that it is in.
 func (c *readService) frameIn(ctx context.Context, scope api.Scope) (frame api.Frame, stack recording, err error) {
 	if scope.Process != "" && scope.Goroutine == 0 {
-		process, err := c.hosts.Only(scope.Process)
-		return api.Frame{Place: api.Place{Incarnation: process.Incarnation}}, recording{Stack: api.Stack{Live: true}}, cmp.Or(err, c.needPause())
+		process, stack, err := c.processIn(ctx, scope.Hit, scope.Process)
+		return api.Frame{Place: api.Place{Incarnation: process.Incarnation}}, stack, err
 	}
 	stack, err = c.stack(ctx, api.StackRequest{Hit: scope.Hit, Process: scope.Process, Goroutine: scope.Goroutine})
 	if err != nil {
@@ -38,10 +37,10 @@ func (c *readService) getLocals(ctx context.Context, request api.LocalsRequest) 
 	if err != nil {
 		return api.VariableList{}, err
 	}
-	if !stack.Live {
+	if !stack.Live && !stack.Snapshot {
 		return stack.locals(ctx, c.fleet, frame)
 	}
-	return read(ctx, c.fleet, readerapi.Locals, c.hosts.Find(frame.Place.Incarnation), frame.Place)
+	return readIn(ctx, stack.in, readerapi.Locals, frame.Place.Incarnation, frame.Place)
 }
 
 func (c *readService) eval(ctx context.Context, request api.EvalRequest) (api.Variable, error) {
@@ -49,10 +48,10 @@ func (c *readService) eval(ctx context.Context, request api.EvalRequest) (api.Va
 	if err != nil {
 		return api.Variable{}, err
 	}
-	if !stack.Live {
+	if !stack.Live && !stack.Snapshot {
 		return stack.eval(ctx, c.fleet, frame, request)
 	}
-	return read(ctx, c.fleet, readerapi.Eval, c.hosts.Find(frame.Place.Incarnation), readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
+	return readIn(ctx, stack.in, readerapi.Eval, frame.Place.Incarnation, readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
 }
 
 func (c *readService) set(ctx context.Context, request api.SetRequest) (api.Variable, error) {
@@ -74,6 +73,7 @@ func (c *readService) set(ctx context.Context, request api.SetRequest) (api.Vari
 		return api.Variable{}, err
 	}
 	c.fresh.await(ctx)
+	c.floor.AwaitCopies(ctx)
 	if _, err := c.floor.Ask(change, func() error { return c.tickets.checkRevoked(ctx) }); err != nil { // it may have waited
 		return api.Variable{}, err
 	}

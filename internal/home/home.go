@@ -64,6 +64,9 @@ func (h Home) AgentDB() string { return h.Path("agent.db") }
 // Builds holds the coordinator's copies of the fleet's binaries.
 func (h Home) Builds() string { return h.Path("builds") }
 
+// Snapshots holds the coordinator's snapshots.
+func (h Home) Snapshots() string { return h.Path("snapshots") }
+
 // AgentBuilds holds the binaries of which the agent keeps a second copy.
 func (h Home) AgentBuilds() string { return h.Path("agent-builds") }
 

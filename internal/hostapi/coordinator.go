@@ -125,4 +125,6 @@ type Ruling struct {
 	// until that is over. Zero means capture it and let it go, and Note says why.
 	Pause uint32 `json:"pause,omitempty"`
 	Note  string `json:"note,omitempty"`
+	// Keeps says that the coordinator takes a snapshot, so the agent lists the hit only after AwaitSnapshot.
+	Keeps bool `json:"keeps,omitempty"`
 }

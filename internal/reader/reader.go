@@ -26,6 +26,7 @@ import (
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/snapshot"
 )
 
 // Config says how to run a reader. Only Home is required.
@@ -45,6 +46,7 @@ type reader struct {
 	shelf   *shelf
 	agents  agents
 	moments moments
+	blocks  snapshot.Cache
 	legs    sync.Map // of *inspect.Step, by name
 }
 

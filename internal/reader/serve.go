@@ -31,12 +31,18 @@ func (r *reader) routes() http.Handler {
 	readerapi.ImageLocals.Handle(mux, limit, r.guard, inImage(r, imageLocals))
 	readerapi.ImageEval.Handle(mux, limit, r.guard, inImage(r, imageEval))
 	readerapi.ImagePass.Handle(mux, limit, r.guard, inImage(r, imagePass))
+	readerapi.Compress.Handle(mux, limit, r.guard, r.compress)
+	readerapi.Related.Handle(mux, limit, r.guard, activities(r, related))
+	readerapi.Serving.Handle(mux, limit, r.guard, activities(r, serving))
 	return mux
 }
 
 // reading runs read on a frozen process. The agent sends ahead what look names.
 // Unless it must run only once, read may be called again, and only its last answer counts.
 func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, look hostapi.LookRequest, once bool, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
+	if subject.Kept != nil {
+		return readingKept(ctx, r, subject, look.Hit, read)
+	}
 	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
 	if err != nil {
 		return reply, err
@@ -61,6 +67,9 @@ func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subjec
 
 // unloaded runs read on a process's build, with its host to ask for source.
 func unloaded[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, read func(*inspect.Process) (Reply, error)) (reply Reply, err error) {
+	if subject.Kept != nil {
+		return readingKept(ctx, r, subject, 0, func(p *inspect.Process, _ hostapi.View) (Reply, error) { return read(p) })
+	}
 	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
 	if err != nil {
 		return reply, err

@@ -77,6 +77,7 @@ type Agenda struct {
 type Subject struct {
 	api.Process
 	Agent Contact `json:"agent"`
+	Kept  *Kept   `json:"kept,omitempty"` // set if it is to be read from a snapshot
 }
 
 // About is a request about one process.

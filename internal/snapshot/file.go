@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
@@ -28,9 +27,8 @@ const MaxBlock = 32 << 20
 
 // A Manifest says what a snapshot has.
 type Manifest struct {
-	Owner   string    `json:"owner"`
-	Expires time.Time `json:"expires"`
-	Moments []Moment  `json:"moments"`
+	Owner   string   `json:"owner"`
+	Moments []Moment `json:"moments"`
 	// Sources is a block of Sources.
 	Sources Block `json:"sources"`
 }

@@ -25,6 +25,8 @@ type Hit struct {
 	api.Hit
 	Holder Holder
 	At     hostapi.Start
+	// Copy says that its processes are to be copied. It is then shown only to a Recorder, if that is its holder.
+	Copy bool
 	// Reading is for whoever reads its stack. The floor only carries it.
 	Reading any
 }

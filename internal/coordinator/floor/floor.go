@@ -150,7 +150,7 @@ func (f *Floor) AwaitHit(ctx context.Context) error {
 	return f.changed.Until(ctx, func() bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		return f.machine.current != nil && f.machine.step == nil
+		return f.machine.current.isShown() && f.machine.step == nil
 	})
 }
 
@@ -158,10 +158,10 @@ func (f *Floor) AwaitHit(ctx context.Context) error {
 func (f *Floor) Hits() (current *Hit, all []*Hit) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if all, current = slices.Clone(f.machine.queue), f.machine.current; current != nil {
-		all = append(all, current)
+	if f.machine.current.isShown() {
+		current = f.machine.current
 	}
-	return current, all
+	return current, slices.DeleteFunc(append(slices.Clone(f.machine.queue), current), func(hit *Hit) bool { return !hit.isShown() })
 }
 
 // Announce is Ask for the event of that name, and returns the hit's pause. A repeated hit gets the same one
@@ -197,12 +197,14 @@ func (f *Floor) Stepping() *Step {
 	return f.step
 }
 
-// AwaitStep returns the pause in which a step arrived, or why it did not. It fails if ctx ends first.
-func (f *Floor) AwaitStep(ctx context.Context, s *Step) (pause uint32, failure string) {
+// AwaitStep returns the pause in which a step arrived, or why it did not. It fails at the limit, or if ctx ends first.
+func (f *Floor) AwaitStep(ctx context.Context, s *Step, limit time.Duration) (pause uint32, failure string) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	if notify.Await(ctx, s.done) != nil {
 		failure := FailStep{Step: s.Step, Why: "it was interrupted"}
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			failure.Why, failure.Stop = fmt.Sprintf("its goroutine was still waiting after %v", hostapi.StepLimit), true
+			failure.Why, failure.Stop = fmt.Sprintf("its goroutine was still waiting after %v", limit), true
 		}
 		f.Tell(failure)
 	}

@@ -43,7 +43,8 @@ type Machine struct {
 	holds     []hold // the first owns the stop
 	current   *Hit
 	queue     []*Hit
-	step      *step // under way, or nil
+	copying   []string // the hits whose processes are being copied
+	step      *step    // under way, or nil
 	notice    string
 	version   uint64
 	stop      uint64
@@ -66,11 +67,11 @@ func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 // State is what everyone is shown.
 func (m *Machine) State() api.FleetState {
 	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Notice: m.notice}
-	if !m.stopped {
+	if !m.stopped || !m.isHeld() {
 		return state
 	}
 	state.State, state.Queued = api.Paused, len(m.queue)
-	if m.current != nil {
+	if m.current.isShown() {
 		state.Hit = new(m.current.Hit)
 	}
 	for _, h := range m.holds {
@@ -103,6 +104,10 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.follow(e)
 	case Unclaimed:
 		m.resumeUnclaimed(e.Pause)
+	case Copied:
+		m.copied(e.Hit)
+	case Recorded:
+		m.recorded(e.Holder)
 	default:
 		m.stepEvent(event)
 	}
@@ -117,7 +122,7 @@ func (m *Machine) holdOf(user string) int {
 }
 
 func (m *Machine) clear() {
-	m.pause, m.stopped, m.holds, m.current, m.queue = 0, false, nil, nil, nil
+	m.pause, m.stopped, m.holds, m.current, m.queue, m.copying = 0, false, nil, nil, nil, nil
 	m.version++
 }
 
@@ -135,7 +140,10 @@ func (m *Machine) inPause(e Stopped) {
 	}
 	if e.Pause != m.pause {
 		m.clear()
-		m.pause, m.notice = e.Pause, ""
+		m.pause = e.Pause
+	}
+	if announced, _ := e.For.(Announce); !m.isHeld() && (announced.Hit == nil || !announced.Copy) && (m.step == nil || !m.step.by.records()) {
+		m.notice = ""
 		m.stop++
 	}
 	m.stopped = m.stopped || e.Confirmed
@@ -162,7 +170,9 @@ func (m *Machine) hold(e Hold) {
 	} else {
 		m.holds = append(m.holds, hold{e.Holder, cmp.Or(e.Reason, "paused by hand"), expires, m.stop})
 	}
-	m.emit(Audit{e.User, "pause", e.Reason})
+	if !e.records() {
+		m.emit(Audit{e.User, "pause", e.Reason})
+	}
 }
 
 func (m *Machine) announce(e Announce) {
@@ -180,10 +190,13 @@ func (m *Machine) admit(hit *Hit) {
 	if len(m.rulings) >= rememberedRulings && len(m.holds) == 0 {
 		clear(m.rulings)
 	}
-	if m.rulings[hit.ID] = m.pause; !m.current.overtakes(hit) {
+	if m.rulings[hit.ID] = m.pause; hit.Copy {
+		m.copying = append(m.copying, hit.ID)
+	}
+	if (!hit.Copy || hit.Holder.records()) && !m.current.overtakes(hit) {
 		m.queue = append(m.queue, hit)
 	}
-	if len(m.holds) == 0 {
+	if len(m.holds) == 0 && len(m.queue) > 0 {
 		m.showNext()
 	}
 	m.emit(Audit{hit.Owner, "pause", "hit " + hit.ID})
@@ -198,14 +211,14 @@ func (m *Machine) showNext() {
 // usual time, unless it was extended to later than that, or the owner's present hold is.
 func (m *Machine) show(hit *Hit, extended time.Time) {
 	ends := []time.Time{m.now.Add(m.holdLimit), extended}
-	if i := m.holdOf(hit.Owner); i >= 0 {
+	if i := m.holdOf(hit.holder().User); i >= 0 {
 		ends, m.holds = append(ends, m.holds[i].expires), slices.Delete(m.holds, i, i+1)
 	}
 	m.stop++
 	m.current, m.lastTurn[hit.Owner] = hit, m.stop
 	m.dequeue(func(other *Hit) bool { return other == hit })
 	reason := fmt.Sprintf("breakpoint %d in %s", hit.Breakpoint, hit.Process)
-	m.holds = slices.Insert(m.holds, 0, hold{Holder{hit.Owner, hit.Holder.Session}, reason, slices.MaxFunc(ends, time.Time.Compare), m.stop})
+	m.holds = slices.Insert(m.holds, 0, hold{hit.holder(), reason, slices.MaxFunc(ends, time.Time.Compare), m.stop})
 }
 
 func (m *Machine) dequeue(match func(*Hit) bool) {
@@ -223,7 +236,7 @@ func (m *Machine) proceed(e Continue) {
 		m.failStep(m.steps, everyones)
 		m.release(func(hold) bool { return true }, everyones)
 		m.emit(Audit{e.Name, "continue", everyones})
-	case !m.stopped: // a hit that nobody has seen yet must not be skipped
+	case !m.stopped || !m.isHeld(): // a hit that nobody has seen yet must not be skipped
 	case holdsIt:
 		if m.release(func(h hold) bool { return h.User == e.Name && h.since <= e.Stop }, "") {
 			m.emit(Audit{e.Name, "continue", ""})
@@ -250,7 +263,7 @@ func (m *Machine) refuseHeld(user string) {
 func (m *Machine) mayChange(e Change) {
 	queued := slices.IndexFunc(m.queue, func(hit *Hit) bool { return hit.ID == e.Hit })
 	switch {
-	case !m.stopped || m.step != nil:
+	case !m.stopped || !m.isHeld() || m.step != nil:
 		m.emit(Refused{rpc.Errorf(rpc.Conflict, "the fleet is running, or a step is under way; wait for it to stop")})
 	case e.Role.Includes(api.RoleAdmin):
 	case m.holds[0].User != e.Name:
@@ -273,8 +286,7 @@ func (m *Machine) release(match func(hold) bool, notice string) bool {
 		m.showNext()
 	}
 	if len(m.holds) == 0 {
-		m.emit(Resume{m.pause, pacer.Normal})
-		m.clear()
+		m.resumeIfFree()
 		m.notice = notice
 	}
 	return true

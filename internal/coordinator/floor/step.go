@@ -2,6 +2,7 @@ package floor
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -53,11 +54,11 @@ func (m *Machine) beginStep(e BeginStep) {
 	switch {
 	case m.step != nil:
 		conflict("a step is under way; wait for it, or end it with `lull pause`")
-	case !m.stopped:
+	case !m.stopped || !m.isHeld() && !e.records():
 		conflict("the fleet is running; wait for a hit with `lull wait`, then step")
 	case m.current == nil:
 		conflict("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
-	case len(m.holds) > 1 || m.current.Owner != e.User && !e.Admin:
+	case len(m.holds) > 1 || m.current.Holder.records() != e.records() || m.current.Owner != e.User && !e.Admin:
 		m.refuseHeld(e.User)
 	default:
 		m.steps++
@@ -71,6 +72,10 @@ func (m *Machine) runForStep(id uint64) {
 	case !m.isStep(id) || m.step.running:
 	case len(m.holds) > 1:
 		m.failStep(id, "someone else took a hold of the fleet")
+	case len(m.copying) > 0:
+		m.emit(Remind{time.Millisecond, RunForStep{id}})
+	case m.step.by.records() && slices.ContainsFunc(m.queue, (*Hit).isShown):
+		m.failStep(id, "another hit was waiting to be shown")
 	default:
 		m.step.running, m.step.held = true, m.holds[0].expires
 		m.emit(Resume{m.pause, pacer.Step})
@@ -100,7 +105,9 @@ func (m *Machine) failStep(id uint64, why string) {
 	if m.step.running {
 		why += "; the fleet is running"
 	}
-	m.current, m.notice = nil, "a step did not finish: "+why
+	if m.current = nil; !m.step.by.records() {
+		m.notice = "a step did not finish: " + why
+	}
 	m.stop++
 	m.version++
 	m.endStep(0, why)

@@ -42,6 +42,9 @@ func (p *Process) newMemory() *memory {
 	}
 }
 
+// CallRecords reads the process's caller context, for one walk.
+func (p *Process) CallRecords() (*token.Process, error) { return p.callRecords(p.newMemory()) }
+
 // callRecords reads the process's caller context. It fails with token.ErrNotWoven for a plain build.
 func (p *Process) callRecords(mem *memory) (*token.Process, error) {
 	if p.build.callRecords == 0 {

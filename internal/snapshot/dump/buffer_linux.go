@@ -1,6 +1,7 @@
 package dump
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -14,8 +15,8 @@ import (
 	"lull.example/lull/internal/snapshot"
 )
 
-// DefaultBudget is the most memory that a host lends to snapshots.
-const DefaultBudget = 256 << 20
+// defaultBudget is the most memory that a host lends to snapshots.
+const defaultBudget = 256 << 20
 
 // idleLife is how long the buffer stays in memory with no use in sight.
 const idleLife = time.Minute
@@ -32,9 +33,9 @@ type Buffer struct {
 	idle   *time.Timer
 }
 
-// NewBuffer returns a buffer of at most budget bytes.
+// NewBuffer returns a buffer of at most budget bytes. Zero is the default.
 func NewBuffer(budget int) *Buffer {
-	b := &Buffer{budget: budget}
+	b := &Buffer{budget: cmp.Or(budget, defaultBudget)}
 	b.idle = time.AfterFunc(idleLife, b.drop)
 	return b
 }

@@ -1,0 +1,303 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/snapshot/dump"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// dumpLife is how long a copy stays after it was last asked for.
+	dumpLife = 20 * time.Second
+	// sentPerSecond keeps the sending of copies, for which the services do not wait, to about a third of a core.
+	sentPerSecond = 256 << 20
+	// warmPatience is how long setting a breakpoint waits for the buffer to be touched.
+	warmPatience = 300 * time.Millisecond
+	// rootsSize is what a partial copy takes by the types of the request's variables, before it goes by guesses.
+	rootsSize = 512 << 10
+)
+
+// The snapshotService copies frozen members, and keeps the copies until they have been fetched.
+type snapshotService struct {
+	*host
+	pausing *pauseService
+	buffer  *dump.Buffer
+	pace    *rate.Limiter
+
+	mu     sync.Mutex // taken before the buffer's
+	leases map[string]*lease
+	shared map[hostapi.Moment]*sharedCopy
+	bases  map[baseKey]*base
+}
+
+// A sharedCopy serves all the hits of one pause that have the process in their requests.
+type sharedCopy struct {
+	get    func() (*dump.Copy, error)
+	at     hostapi.Moment
+	leases int
+}
+
+type lease struct {
+	*sharedCopy
+	expiry *time.Timer
+}
+
+// A base is a process's last copy for a record.
+type (
+	baseKey struct {
+		record      string
+		incarnation uint64
+	}
+	base struct {
+		*dump.Copy
+		moment uint64
+		expiry *time.Timer
+	}
+)
+
+func newSnapshotService(h *host, pausing *pauseService) *snapshotService {
+	return &snapshotService{
+		host: h, pausing: pausing, buffer: dump.NewBuffer(h.config.SnapshotMemory), pace: rate.NewLimiter(sentPerSecond, hostapi.MaxChunks*snapshot.ChunkSize),
+		leases: map[string]*lease{}, shared: map[hostapi.Moment]*sharedCopy{}, bases: map[baseKey]*base{},
+	}
+}
+
+// warm touches as much of the buffer as a deep request could need, while some breakpoint takes snapshots.
+func (a *snapshotService) warm(patience time.Duration) {
+	const deepRequest = 10
+	wanted := false
+	for _, intent := range a.orders.get().Intents.ByID {
+		wanted = wanted || intent.Keeps()
+	}
+	if !wanted {
+		return
+	}
+	var sizes []int
+	for _, m := range a.members.Living() {
+		sizes = append(sizes, proc.Written(m.PID))
+	}
+	slices.Sort(sizes)
+	total := 0
+	for _, size := range sizes[max(0, len(sizes)-deepRequest):] {
+		total += size + size/4
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, patience)
+	defer cancel()
+	a.buffer.Warm(ctx, total)
+}
+
+func (a *snapshotService) keepWarm() error {
+	const period = 2 * time.Second
+	for ticks := time.Tick(period); ; a.warm(period) {
+		select {
+		case <-ticks:
+		case <-a.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// imageAt copies the goroutines at a start, and what they reach.
+func (a *snapshotService) imageAt(m *members.Member, start hostapi.Start, options copier.Options) (*image.Image, error) {
+	p, err := m.Copier()
+	if err != nil {
+		return nil, err
+	}
+	if !start.Link.IsZero() {
+		return p.Link(start.Link, options)
+	}
+	if thread := a.parked.Find(m, start.Hit); thread != nil {
+		return p.Hit(thread.Hit, options)
+	}
+	return nil, trap.ErrNotParked
+}
+
+func (a *snapshotService) survey(ctx context.Context, start hostapi.Start) (hostapi.Surveyed, error) {
+	return reading(a.host, start.Incarnation, func(m *members.Member) (found hostapi.Surveyed, _ error) {
+		if _, err := a.pausing.awaitFrozen(ctx, m); err != nil {
+			return found, err
+		}
+		records, err := m.Local.CallRecords(m.Local)
+		if err != nil {
+			return found, err
+		}
+		var chains []token.Chain
+		if !start.Link.IsZero() {
+			chain, err := records.Resolve(start.Link)
+			if chains = append(chains, chain); err != nil {
+				return found, err
+			}
+		} else if traced, err := a.imageAt(m, start, copier.Options{StacksOnly: true, Frozen: true}); err != nil {
+			return found, err
+		} else if chains = append(chains, traced.Chain); traced.Unproven != nil { // only a reader can tell which is right
+			chains = append(chains, *traced.Unproven)
+		}
+		for _, chain := range chains {
+			if found.Callers = append(found.Callers, chain.Token.Caller, chain.Token.Above); len(chain.Goroutines) > 0 {
+				activities, _ := records.Related(chain.Goroutines[len(chain.Goroutines)-1].Addr) // a reading of the tree fails likewise
+				for _, activity := range activities {
+					found.Calls = append(found.Calls, activity.Call)
+				}
+			}
+		}
+		return found, nil
+	})
+}
+
+func (a *snapshotService) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	moment, err := reading(a.host, request.Incarnation, func(m *members.Member) (uint64, error) { return a.pausing.awaitFrozen(ctx, m) })
+	if err != nil {
+		return hostapi.Dumped{}, err
+	}
+	at, key := hostapi.Moment{Incarnation: request.Incarnation, Number: moment}, baseKey{request.Record, request.Incarnation}
+	var last *dump.Copy
+	if b := a.baseOf(key); b != nil && request.Follows {
+		if last = b.Copy; b.moment == moment {
+			return hostapi.Dumped{}, nil
+		}
+	}
+	create := func() (*dump.Copy, error) {
+		return during(a.host, at, func(m *members.Member) (*dump.Copy, error) { return a.copyMember(m, request, last) })
+	}
+	c, isOwn, err := a.lend(request.Name, at, request.Record == "", create)
+	if !isOwn && (err != nil || c.Lacks != "") { // a part was chosen for another request
+		c, _, err = a.lend(request.Name, at, false, create)
+	}
+	if err != nil {
+		a.drop(request.Name)
+		return hostapi.Dumped{}, err
+	}
+	if request.Record != "" {
+		a.setBase(key, &base{Copy: c, moment: moment})
+	}
+	return hostapi.Dumped{Dump: &c.Dump}, nil
+}
+
+func (a *snapshotService) copyMember(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*dump.Copy, error) {
+	threads, err := m.Local.Frozen()
+	if err != nil {
+		return nil, err
+	}
+	c, err := a.buffer.Copy(dump.Source{PID: m.PID, Memory: m.Local, Roots: func() (roots []image.Range) {
+		if typed, err := a.imageAt(m, request.Start, copier.Options{Size: rootsSize, Frozen: true}); err == nil {
+			roots = typed.Memory.Ranges
+		}
+		for _, g := range request.Goroutines {
+			roots = append(roots, image.Range{Addr: g, Size: 1})
+		}
+		return roots
+	}}, request.Record != "", last)
+	if err != nil {
+		return nil, err
+	}
+	c.Identity, c.Parked, c.Threads, c.Detours = m.Local.Identity(), m.Local.Parked(), threads, map[uint64]snapshot.Detour{}
+	if m.Local.Traps != nil {
+		for _, pc := range m.Local.Traps.Detoured() {
+			if original, pushed := m.Local.Original(pc, 0); original != pc {
+				c.Detours[pc] = snapshot.Detour{PC: original, Pushed: pushed}
+			}
+		}
+	}
+	return c, nil
+}
+
+// lend puts a copy under a name, and reports whether it was made for this call.
+func (a *snapshotService) lend(name string, at hostapi.Moment, share bool, create func() (*dump.Copy, error)) (c *dump.Copy, isOwn bool, err error) {
+	a.drop(name)
+	a.mu.Lock()
+	s := a.shared[at]
+	if isOwn = s == nil || !share; isOwn {
+		if s = (&sharedCopy{get: sync.OnceValues(create), at: at}); share {
+			a.shared[at] = s
+		}
+	}
+	s.leases++
+	a.leases[name] = &lease{s, time.AfterFunc(dumpLife, func() { a.drop(name) })}
+	a.mu.Unlock()
+	c, err = s.get()
+	return c, isOwn, err
+}
+
+func (a *snapshotService) drop(name string) {
+	a.mu.Lock()
+	l := a.leases[name]
+	if delete(a.leases, name); l != nil {
+		l.expiry.Stop()
+		if l.leases--; l.leases > 0 {
+			l = nil
+		} else if a.shared[l.at] == l.sharedCopy {
+			delete(a.shared, l.at)
+		}
+	}
+	a.mu.Unlock()
+	if l != nil {
+		if c, _ := l.get(); c != nil { // even if its moment was over
+			c.Close()
+		}
+	}
+}
+
+func (a *snapshotService) dropDump(_ context.Context, name string) (api.None, error) {
+	a.drop(name)
+	return api.None{}, nil
+}
+
+func (a *snapshotService) baseOf(key baseKey) *base {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	b := a.bases[key]
+	if b != nil {
+		b.expiry.Reset(dumpLife)
+	}
+	return b
+}
+
+func (a *snapshotService) setBase(key baseKey, b *base) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if old := a.bases[key]; old != nil {
+		old.expiry.Stop()
+	}
+	a.bases[key], b.expiry = b, time.AfterFunc(dumpLife, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.bases, key)
+	})
+}
+
+func (a *snapshotService) getChunks(ctx context.Context, request hostapi.ChunksRequest) ([]byte, error) {
+	gone := rpc.Errorf(rpc.NotFound, "its host no longer has the copy")
+	a.mu.Lock()
+	l := a.leases[request.Name]
+	if l != nil {
+		l.expiry.Reset(dumpLife)
+	}
+	a.mu.Unlock()
+	if l == nil {
+		return nil, gone
+	}
+	c, err := l.get()
+	if err = errors.Join(err, a.pace.WaitN(ctx, request.Count*snapshot.ChunkSize)); err != nil {
+		return nil, err
+	}
+	if data, ok := c.Chunks(request.First, request.Count); ok {
+		return data, nil
+	}
+	return nil, gone
+}

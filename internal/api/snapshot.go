@@ -1,0 +1,56 @@
+package api
+
+import (
+	"time"
+
+	"lull.example/lull/internal/base/rpc"
+)
+
+// Methods about snapshots. Every role may list them. Only the owner or an administrator may save or discard one.
+var (
+	GetSnapshots = rpc.NewMethod[None, SnapshotList]("snapshots")
+	GetSteps     = rpc.NewMethod[HitRequest, StepList]("steps")
+	GetSaved     = rpc.NewMethod[SavedRequest, SavedPart]("saved")
+	Discard      = rpc.NewMethod[HitRequest, Snapshot]("discard")
+)
+
+// MaxRecord is the most steps in one record.
+const MaxRecord = 1000
+
+// A Snapshot is a hit whose processes were kept.
+type Snapshot struct {
+	Hit       Hit       `json:"hit"`
+	Steps     int       `json:"steps"`
+	Processes []string  `json:"processes"`
+	Builds    []string  `json:"builds"`
+	Bytes     int64     `json:"bytes"` // on the coordinator's disk
+	Expires   time.Time `json:"expires"`
+}
+
+// SnapshotList has everyone's snapshots, oldest first.
+type SnapshotList struct {
+	Snapshots []Snapshot `json:"snapshots"`
+}
+
+// HitRequest names a snapshot by its hit, or by any of its steps.
+type HitRequest struct {
+	Hit string `json:"hit"`
+}
+
+// StepList has a snapshot's hit, and then each recorded step.
+type StepList struct {
+	Steps []Hit `json:"steps"`
+}
+
+// SavedRequest reads a part of a snapshot's file, or of one of its builds.
+type SavedRequest struct {
+	Hit    string `json:"hit"`
+	Build  string `json:"build,omitempty"`
+	Offset int64  `json:"offset"`
+}
+
+// A SavedPart has no data at the end of its file.
+type SavedPart struct {
+	Snapshot Snapshot `json:"snapshot"`
+	Data     []byte   `json:"data"`
+}

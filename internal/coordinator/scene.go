@@ -1,0 +1,228 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
+)
+
+// A scene is some stopped processes: the paused fleet, or one moment of a snapshot.
+type scene struct {
+	*fleet
+	kept   *snapshots.Kept // nil for the paused fleet
+	moment *snapshot.Moment
+}
+
+// keptAs returns the snapshot that has a hit or a step, or nil. It waits for one that is being stored.
+func (c *fleet) keptAs(ctx context.Context, hit string) (*snapshots.Kept, error) {
+	if pending, found := c.takings.Load(hit); found {
+		if err := notify.Await(ctx, pending.(*pendingSnapshot).done); err != nil {
+			return nil, err
+		}
+	}
+	return c.snapshots.Find(hit), nil
+}
+
+// sceneOf returns the snapshot of a hit that has one and has gone on. For any other it is the paused fleet.
+func (c *fleet) sceneOf(ctx context.Context, hit string) (scene, error) {
+	if hit == "" || c.parked(hit) != nil {
+		return scene{fleet: c}, nil
+	}
+	kept, err := c.keptAs(ctx, hit)
+	if kept == nil {
+		return scene{fleet: c}, err
+	}
+	if _, again := kept.Readers.LoadOrStore(callerOf(ctx).Name, true); !again {
+		c.audit.post(callerOf(ctx).Name, "read snapshot", "hit "+kept.ID())
+	}
+	return scene{c, kept, &kept.Moments[slices.IndexFunc(kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == hit })]}, nil
+}
+
+// wholeSceneOf is sceneOf for a request that needs whole processes, which a capture does not have.
+func (c *fleet) wholeSceneOf(ctx context.Context, hit string) (scene, error) {
+	s, err := c.sceneOf(ctx, hit)
+	if err == nil && s.kept == nil && hit != "" && c.parked(hit) == nil {
+		err = c.noSnapshot(hit)
+	}
+	return s, err
+}
+
+func (c *fleet) noSnapshot(hit string) error {
+	record, err := c.hits.Recording(hit)
+	switch {
+	case err != nil:
+		return err
+	case record.Kind == api.HitSnapshot:
+		return rpc.Errorf(rpc.NotFound, "the snapshot of hit %s is gone: it expired, was discarded, or made room for newer ones", hit)
+	}
+	return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot, so only its own stack can be read; take one with `break --snapshot` or `continue --keep`", hit)
+}
+
+func (s scene) start() hostapi.Start {
+	return hostapi.Start{Incarnation: s.moment.Incarnation, Hit: s.moment.Thread}
+}
+
+func (s scene) member(incarnation uint64) snapshot.Member {
+	if i := slices.IndexFunc(s.moment.Members, func(m snapshot.Member) bool { return m.Process.Incarnation == incarnation }); i >= 0 {
+		return s.moment.Members[i]
+	}
+	return snapshot.Member{Gap: api.GapNotKept}
+}
+
+func (s scene) find(incarnation uint64) api.Process {
+	if s.kept == nil {
+		return s.hosts.Find(incarnation).Process
+	}
+	return s.member(incarnation).Process
+}
+
+// pick returns the process with a name, or else the members of a group.
+func (s scene) pick(name, group string) (picked []api.Process, err error) {
+	if s.kept == nil {
+		residents := make([]hosts.Resident, 1)
+		if name != "" {
+			residents[0], err = s.hosts.Only(name)
+		} else {
+			residents, err = s.hosts.Members(group)
+		}
+		for _, resident := range residents {
+			picked = append(picked, resident.Process)
+		}
+		return picked, cmp.Or(err, s.needPause())
+	}
+	var names []string
+	for _, m := range s.moment.Members {
+		if m.Gap == "" {
+			if names = append(names, m.Process.Name); m.Process.Name == name || name == "" && m.Process.Group == group {
+				picked = append(picked, m.Process)
+			}
+		}
+	}
+	switch {
+	case len(picked) == 0:
+		err = rpc.Errorf(rpc.NotFound, "%.80q is not in this snapshot, which has only its request's processes: %s", cmp.Or(name, group), strings.Join(names, ", "))
+	case len(picked) > 1 && name != "":
+		err = rpc.Errorf(rpc.Conflict, "%d processes in this snapshot are named %q; reach them with --frame", len(picked), name)
+	}
+	return picked, err
+}
+
+// gapFor returns the segment that stands for a caller which could not be read.
+func (s scene) gapFor(incarnation uint64, err error) api.Segment {
+	if s.kept == nil {
+		return s.missing(s.hosts.Find(incarnation), err)
+	}
+	member := s.member(incarnation)
+	return stitch.Missing(cmp.Or(member.Gap, api.GapNotKept), member.Process.Name)
+}
+
+// readIn asks a reader about a process of a scene.
+func readIn[Request, Reply any](ctx context.Context, s scene, method rpc.Method[readerapi.About[Request], Reply], incarnation uint64, request Request) (reply Reply, err error) {
+	if s.kept == nil {
+		return read(ctx, s.fleet, method, s.hosts.Find(incarnation), request)
+	}
+	member := s.member(incarnation)
+	if member.Gap != "" {
+		return reply, errNotKept
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	subject := readerapi.Subject{Process: member.Process, Kept: &readerapi.Kept{File: s.kept.Name, Dump: member.Dump, Sources: s.kept.Sources}}
+	if twin := s.twinOf(incarnation, member.Process.Build); twin != nil {
+		subject.Agent, subject.Kept.Twin = twin.Agent, twin.Incarnation
+	}
+	return readers.Call(ctx, s.readers, target.BuildID(subject.Build), method, readerapi.About[Request]{Subject: subject, Request: request})
+}
+
+var errNotKept = rpc.Errorf(rpc.NotFound, "that process is not in this snapshot")
+
+// keptStack reads the stack of a snapshot's hit. Every expression needs its frames, so those are remembered.
+func (s scene) keptStack(ctx context.Context, detail api.Detail) (frames []api.Frame, err error) {
+	if detail.Locals {
+		return s.readStack(ctx, s.start(), hostapi.Origin{}, detail)
+	}
+	return s.keptFrames.Get(s.kept.Name+s.moment.Hit.ID, func() ([]api.Frame, error) {
+		return s.readStack(s.ctx, s.start(), hostapi.Origin{}, detail)
+	})
+}
+
+func lacksOf(moment *snapshot.Moment) (lacks []string) {
+	for _, member := range moment.Members {
+		if member.Lacks != "" {
+			lacks = append(lacks, fmt.Sprintf("%s: %s", cmp.Or(member.Process.Name, "a caller"), member.Lacks))
+		}
+	}
+	return lacks
+}
+
+// joinNotes keeps a hit's note short, however many of its processes lack something.
+func joinNotes(note string, lacks ...string) string {
+	if len(lacks) > 1 {
+		lacks = []string{fmt.Sprintf("%s; and %d more processes are not whole", lacks[0], len(lacks)-1)}
+	}
+	return strings.Trim(note+"; "+strings.Join(lacks, ""), "; ")
+}
+
+// A keptFleet finds a request's workers in a snapshot.
+type keptFleet struct {
+	scene
+	detail api.Detail
+}
+
+func (f keptFleet) workers(ctx context.Context, incarnation uint64, activities []token.Activity, err error) ([]stitch.Worker, error) {
+	if err != nil || len(activities) == 0 {
+		return nil, err
+	}
+	return readIn(ctx, f.scene, readerapi.Workers, incarnation, readerapi.WorkersRequest{Activities: activities, Detail: f.detail})
+}
+
+func (f keptFleet) Related(ctx context.Context, place api.Place) ([]stitch.Worker, error) {
+	activities, err := readIn(ctx, f.scene, readerapi.Related, place.Incarnation, place)
+	return f.workers(ctx, place.Incarnation, activities, err)
+}
+
+func (f keptFleet) Serving(ctx context.Context, links []token.Link) (all []stitch.Worker, err error) {
+	type answer struct {
+		workers []stitch.Worker
+		err     error
+	}
+	if f.moment.Unasked {
+		err = errNotKept
+	}
+	for _, a := range each(f.moment.Members, func(m snapshot.Member) (a answer) {
+		if m.Gap == "" || m.Lacks != "" {
+			activities, err := readIn(ctx, f.scene, readerapi.Serving, m.Process.Incarnation, links)
+			a.workers, a.err = f.workers(ctx, m.Process.Incarnation, activities, err)
+		}
+		return a
+	}) {
+		all, err = append(all, a.workers...), errors.Join(err, a.err)
+	}
+	return all, err
+}
+
+// renameGaps makes the gaps of a snapshot's tree say that a call's server was not kept, which may be for any reason.
+func renameGaps(call *api.Call, from ...api.Gap) {
+	if !call.OnPath && len(call.Frames) == 1 && slices.Contains(from, call.Frames[0].Gap) {
+		call.Frames[0].Gap = api.GapNotKept
+	}
+	for i := range call.Calls {
+		renameGaps(&call.Calls[i], from...)
+	}
+}

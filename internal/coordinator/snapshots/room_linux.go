@@ -1,0 +1,19 @@
+package snapshots
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// checkRoom leaves a tenth of a folder's disk free, or 1 GiB of a large one, for the hits and the audit log.
+func checkRoom(dir string, size int64) error {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return err
+	}
+	if free, spare := int64(disk.Bavail)*disk.Bsize, min(int64(disk.Blocks)*disk.Bsize/10, 1<<30); free-size < spare {
+		return fmt.Errorf("the coordinator's disk has %d MiB free, and snapshots leave it %d", free>>20, spare>>20)
+	}
+	return nil
+}

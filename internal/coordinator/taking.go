@@ -1,0 +1,333 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// gatherPatience is the longest that the fleet waits for one moment's copies.
+	gatherPatience = 4 * time.Second
+	// maxSurveyed bounds the calls that one moment follows. Links come from the network, so they may lead anywhere.
+	maxSurveyed = 1000
+	// fetchesAtOnce, for each process, keeps a far host's link busy.
+	fetchesAtOnce = 3
+)
+
+// A taking is a snapshot on its way from the hosts to the disk.
+type taking struct {
+	*fleet
+	record  string // its hit's id, if it has steps
+	draft   func() (*snapshots.Kept, error)
+	moments []*gathering
+	fetches sync.WaitGroup
+	last    sync.Map // of *copied, by incarnation
+}
+
+// A copied process is one that has been asked for. Its fields are final once its taking's fetches are over.
+type copied struct {
+	hosts.Resident
+	name  string
+	dump  *snapshot.Dump
+	base  *copied
+	block snapshot.Block
+	err   error
+}
+
+// A gathering finds and copies the processes of a request, at one moment of a pause.
+type gathering struct {
+	*taking
+	hit *stoppedHit
+
+	work    sync.WaitGroup
+	mu      sync.Mutex
+	seen    map[token.Link]bool
+	members map[uint64]*copied
+	unasked bool
+}
+
+func (c *fleet) newTaking(owner string) *taking {
+	return &taking{fleet: c, draft: sync.OnceValues(func() (*snapshots.Kept, error) { return c.snapshots.Begin(owner) })}
+}
+
+// add copies the processes of a parked hit's request. They may run again when it returns, and fetch then moves the copies.
+func (t *taking) add(hit *stoppedHit) (fetch func(), err error) {
+	ctx, cancel := context.WithTimeout(t.ctx, gatherPatience)
+	defer cancel()
+	g := &gathering{taking: t, hit: hit, seen: map[token.Link]bool{}, members: map[uint64]*copied{}}
+	g.visit(ctx, hit.at)
+	g.work.Wait()
+	fetch = func() {
+		for _, c := range g.members {
+			if c.dump != nil && c.name != "" {
+				name := c.name
+				c.name = ""
+				t.fetches.Go(func() { c.err = t.fetch(c, name) })
+			}
+		}
+	}
+	if own := g.members[hit.at.Incarnation]; own.dump == nil {
+		return fetch, own.err
+	}
+	t.moments = append(t.moments, g)
+	return fetch, nil
+}
+
+// unseen returns those of some links that are new.
+func (g *gathering) unseen(links []token.Link) (fresh []token.Link) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, link := range links {
+		if !link.IsZero() && !g.seen[link] && len(g.seen) < maxSurveyed {
+			g.seen[link], fresh = true, append(fresh, link)
+		}
+	}
+	return fresh
+}
+
+// visit copies a process on the request's path, and goes on to its callers and to its other calls.
+func (g *gathering) visit(ctx context.Context, start hostapi.Start) {
+	process := g.hosts.Find(start.Incarnation)
+	g.copy(ctx, process, hostapi.DumpRequest{Start: start})
+	g.work.Go(func() {
+		found, _ := hosts.Ask(ctx, hostapi.Survey, process, start) // a reading ends here too, and says why
+		for _, link := range g.unseen(found.Callers) {
+			g.visit(ctx, hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
+		}
+		g.descend(ctx, found.Calls)
+	})
+}
+
+// descend copies the processes that serve some calls. It asks every host, since a caller does not know which member has its call.
+func (g *gathering) descend(ctx context.Context, calls []token.Link) {
+	if calls = g.unseen(calls); len(calls) == 0 {
+		return
+	}
+	g.floor.AwaitStop(ctx, g.clock.Status().Pause)
+	unasked := !g.knowsAllProcesses()
+	var below []token.Link
+	for _, parts := range each(g.hosts.Connected(), func(host *hosts.Link) *[]hostapi.Serves {
+		if parts, err := hosts.Ask(ctx, hostapi.Serving, hosts.Resident{Link: host}, calls); err == nil {
+			return &parts
+		}
+		return nil
+	}) {
+		if parts == nil {
+			unasked = true
+			continue
+		}
+		for _, part := range *parts {
+			request := hostapi.DumpRequest{Start: hostapi.Start{Incarnation: part.Incarnation}}
+			for _, activity := range part.Activities {
+				below, request.Goroutines = append(below, activity.Call), append(request.Goroutines, activity.Goroutine.Addr)
+			}
+			g.copy(ctx, g.hosts.Find(part.Incarnation), request)
+		}
+	}
+	g.mu.Lock()
+	g.unasked = g.unasked || unasked
+	g.mu.Unlock()
+	g.descend(ctx, below)
+}
+
+func (g *gathering) copy(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) {
+	id := request.Incarnation
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.members[id] != nil {
+		return
+	}
+	c := &copied{Resident: process, name: rand.Text()}
+	c.Incarnation, g.members[id] = id, c
+	if last, found := g.last.LoadAndDelete(id); found {
+		c.base = last.(*copied)
+	}
+	request.Name, request.Record, request.Follows = c.name, g.record, c.base != nil
+	g.work.Go(func() {
+		var reply hostapi.Dumped
+		if reply, c.err = hosts.Ask(ctx, hostapi.Dump, process, request); c.err != nil {
+			go g.dropDump(c, request.Name) // it may have been made all the same
+			return
+		}
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if c.dump = reply.Dump; c.dump == nil && c.base != nil {
+			g.members[id] = c.base
+		}
+		g.last.Store(id, g.members[id])
+	})
+}
+
+func (t *taking) dropDump(c *copied, name string) {
+	_, _ = hosts.Ask(t.ctx, hostapi.DropDump, c.Resident, name) // or else it expires
+}
+
+// fetch moves a copy's chunks from its host to the file, through a reader.
+func (t *taking) fetch(c *copied, name string) error {
+	defer t.dropDump(c, name)
+	kept, err := t.draft()
+	if err != nil {
+		return err
+	}
+	c.Build, c.dump.Chunks = string(c.dump.Identity.Build), make([]snapshot.Block, c.dump.ChunkCount())
+	parts, ctx := errgroup.WithContext(t.ctx)
+	parts.SetLimit(fetchesAtOnce)
+	for first := 0; first < len(c.dump.Chunks); first += hostapi.MaxChunks {
+		parts.Go(func() error {
+			request := hostapi.ChunksRequest{Name: name, First: first, Count: min(hostapi.MaxChunks, len(c.dump.Chunks)-first)}
+			blocks, err := read(ctx, t.fleet, readerapi.Compress, c.Resident, request)
+			if err != nil {
+				return err
+			}
+			places, err := t.snapshots.Append(kept, blocks...)
+			copy(c.dump.Chunks[first:], places)
+			return err
+		})
+	}
+	if err := parts.Wait(); err != nil {
+		return err
+	}
+	path, err := t.readers.FindBuild(t.ctx, target.BuildID(c.Build))
+	if err == nil && path == "" {
+		err = errors.New("the coordinator cannot store its binary")
+	}
+	return err
+}
+
+// store writes a process's dump, after its chunks and its base.
+func (t *taking) store(kept *snapshots.Kept, c *copied) error {
+	if c.err != nil || c.block.Size != 0 {
+		return c.err
+	}
+	if len(c.dump.Same) > 0 {
+		if c.err = t.store(kept, c.base); c.err != nil {
+			return c.err
+		}
+		c.dump.Base = c.base.block
+	}
+	places, err := t.snapshots.Append(kept, snapshot.Pack(c.dump))
+	if c.err = err; err == nil {
+		c.block = places[0]
+	}
+	return err
+}
+
+// finish stores the snapshot. Its hit has a note of all that it lacks, which begins with the one given.
+func (t *taking) finish(note string) (_ api.Hit, err error) {
+	t.fetches.Wait()
+	kept, err := t.draft()
+	if err != nil {
+		return api.Hit{}, err
+	}
+	defer func() {
+		if err != nil {
+			t.snapshots.Remove(kept, "", "")
+		}
+	}()
+	for i, g := range t.moments {
+		if err := t.store(kept, g.members[g.hit.at.Incarnation]); err != nil && i == 0 {
+			return api.Hit{}, err
+		} else if err != nil {
+			note = fmt.Sprintf("only %d steps could be stored: %v", i-1, err)
+			break
+		}
+		kept.Moments = append(kept.Moments, g.moment(kept))
+	}
+	if len(kept.Moments) == 0 {
+		return api.Hit{}, errors.New("nothing was copied")
+	}
+	first := &kept.Moments[0]
+	first.Hit.Kind, first.Hit.Note = api.HitSnapshot, joinNotes(note, lacksOf(first)...)
+	if sources := t.sources(kept); len(sources) > 0 {
+		if places, err := t.snapshots.Append(kept, snapshot.Pack(sources)); err == nil { // or else a checkout must serve
+			kept.Sources = places[0]
+		}
+	}
+	if err := t.snapshots.Finish(kept); err != nil {
+		return api.Hit{}, err
+	}
+	t.audit.post(kept.Owner, "snapshot", fmt.Sprintf("hit %s: %d processes, %d steps", kept.ID(), len(first.Members), len(kept.Moments)-1))
+	return first.Hit, nil
+}
+
+func (g *gathering) moment(kept *snapshots.Kept) snapshot.Moment {
+	moment := snapshot.Moment{Hit: g.hit.Hit, Incarnation: g.hit.at.Incarnation, Thread: g.hit.at.Hit, Unasked: g.unasked}
+	for _, c := range g.members {
+		err := g.store(kept, c)
+		member := snapshot.Member{Process: c.Process, Dump: c.block}
+		switch {
+		case err == nil:
+			member.Lacks = c.dump.Lacks
+		case c.dump == nil && (rpc.CodeOf(err) != rpc.Failed || c.Build == ""):
+			if member.Gap = g.missing(c.Resident, err).Frames[0].Gap; member.Gap == api.GapUnreachable {
+				member.Lacks = "not copied, since its host did not answer"
+			}
+		default:
+			member.Gap, member.Lacks = api.GapNotKept, "not kept: "+err.Error()
+		}
+		moment.Members = append(moment.Members, member)
+	}
+	slices.SortFunc(moment.Members, func(a, b snapshot.Member) int { return cmp.Compare(a.Process.Name, b.Process.Name) })
+	return moment
+}
+
+// sources fetches the files that the snapshot's own frames are in, as far as their hosts have them.
+func (t *taking) sources(kept *snapshots.Kept) snapshot.Sources {
+	ctx, cancel := context.WithTimeout(t.ctx, gatherPatience)
+	defer cancel()
+	type file struct{ build, name string }
+	type wish struct {
+		file
+		in scene
+		at api.Frame
+	}
+	var wishes []wish
+	want := func(in scene, at api.Frame) {
+		f := file{in.find(at.Place.Incarnation).Build, at.File}
+		if !slices.ContainsFunc(wishes, func(w wish) bool { return w.file == f }) {
+			wishes = append(wishes, wish{f, in, at})
+		}
+	}
+	for i := range kept.Moments {
+		in := scene{t.fleet, kept, &kept.Moments[i]}
+		if i == 0 || in.moment.Incarnation != kept.Moments[i-1].Incarnation {
+			frames, _ := in.readStack(ctx, in.start(), hostapi.Origin{}, api.Detail{}) // whoever reads it gets the error
+			for _, frame := range frames {
+				if frame.Gap == "" && !frame.Library {
+					want(in, frame)
+				}
+			}
+		}
+		want(in, api.Frame{File: in.moment.Hit.File, Place: api.Place{Incarnation: in.moment.Incarnation}})
+	}
+	sources := snapshot.Sources{}
+	for i, text := range each(wishes, func(w wish) string {
+		source, _ := readIn(ctx, w.in, readerapi.Source, w.at.Place.Incarnation, api.SourceRequest{File: w.name, Sum: w.at.SourceSum})
+		return source.Text
+	}) {
+		if w := wishes[i]; text != "" && sources[w.build] == nil {
+			sources[w.build] = map[string]string{w.name: text}
+		} else if text != "" {
+			sources[w.build][w.name] = text
+		}
+	}
+	return sources
+}

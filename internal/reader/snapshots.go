@@ -1,0 +1,104 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
+)
+
+func (r *reader) compress(ctx context.Context, about readerapi.About[hostapi.ChunksRequest]) (blocks [][]byte, _ error) {
+	agent, _ := r.agents.get(about.Subject.Agent)
+	data, err := call(ctx, agent, hostapi.GetChunks, about.Request)
+	for chunk := range slices.Chunk(data, snapshot.ChunkSize) {
+		blocks = append(blocks, snapshot.Compress(chunk))
+	}
+	return blocks, err
+}
+
+// A keptFile is a snapshot on the coordinator's disk, for the length of one call.
+type keptFile struct {
+	ctx         context.Context
+	coordinator *rpc.Client
+	name        string
+	lost        error // which no answer may hide
+}
+
+func (f *keptFile) ReadAt(buf []byte, offset int64) (int, error) {
+	data, err := readerapi.GetBlock.Call(f.ctx, f.coordinator, readerapi.BlockRequest{File: f.name, Block: snapshot.Block{Offset: offset, Size: int64(len(buf))}})
+	if err != nil {
+		f.lost = rpc.Errorf(rpc.Failed, "reading the snapshot: %v", err)
+		return 0, f.lost
+	}
+	if n := copy(buf, data); n < len(buf) {
+		return n, io.EOF
+	}
+	return len(buf), nil
+}
+
+// readingKept is reading for a process in a snapshot.
+func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, hit uint64, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
+	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
+	if err != nil {
+		return reply, err
+	}
+	kept := subject.Kept
+	bytes := &keptFile{ctx: ctx, coordinator: r.shelf.coordinator, name: kept.File}
+	file := snapshot.File{ReaderAt: bytes, Name: kept.File, Cache: &r.blocks}
+	process, err := file.Open(kept.Dump)
+	if err != nil {
+		return reply, err
+	}
+	process.FindSource = func(query target.SourceQuery) (string, error) {
+		if text, found, _ := file.Source(kept.Sources, subject.Build, query.File); found {
+			return text, nil
+		}
+		if kept.Twin == 0 {
+			return "", notAsked{fmt.Errorf("the snapshot has no source of %s, and nothing runs its build now", query.File)}
+		}
+		agent, _ := r.agents.get(subject.Agent)
+		return findSource(ctx, agent, kept.Twin, query)
+	}
+	var view hostapi.View
+	if thread, err := process.Thread(trap.Hit{Seq: hit}); err == nil && hit != 0 {
+		view.Hit = &thread
+	}
+	if reply, err = read(build.Open(process), view); bytes.lost != nil {
+		err = bytes.lost
+	}
+	return reply, err
+}
+
+// activities returns the handler of a walk of call records.
+func activities[Request any](r *reader, walk func(*token.Process, Request) ([]token.Activity, error)) func(context.Context, readerapi.About[Request]) ([]token.Activity, error) {
+	return func(ctx context.Context, about readerapi.About[Request]) ([]token.Activity, error) {
+		return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, _ hostapi.View) ([]token.Activity, error) {
+			records, err := p.CallRecords()
+			if errors.Is(err, token.ErrNotWoven) {
+				return nil, nil
+			} else if err != nil {
+				return nil, err
+			}
+			return walk(records, about.Request)
+		})
+	}
+}
+
+func related(records *token.Process, place api.Place) ([]token.Activity, error) {
+	return records.Related(place.G)
+}
+
+func serving(records *token.Process, links []token.Link) ([]token.Activity, error) {
+	return records.Serving(links...)
+}
