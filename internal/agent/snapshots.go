@@ -19,6 +19,7 @@ import (
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -161,7 +162,20 @@ func (a *snapshotService) survey(ctx context.Context, start hostapi.Start) (host
 }
 
 func (a *snapshotService) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
-	moment, err := reading(a.host, request.Incarnation, func(m *members.Member) (uint64, error) { return a.pausing.awaitFrozen(ctx, m) })
+	var hit *target.Thread
+	moment, err := reading(a.host, request.Incarnation, func(m *members.Member) (uint64, error) {
+		moment, err := a.pausing.awaitFrozen(ctx, m)
+		if err != nil || request.Hit == 0 {
+			return moment, err
+		}
+		p := a.parked.Find(m, request.Hit)
+		if p == nil {
+			return 0, trap.ErrNotParked
+		}
+		thread, err := m.Local.Thread(p.Hit)
+		hit = &thread
+		return moment, err
+	})
 	if err != nil {
 		return hostapi.Dumped{}, err
 	}
@@ -169,7 +183,7 @@ func (a *snapshotService) dump(ctx context.Context, request hostapi.DumpRequest)
 	var last *dump.Copy
 	if b := a.baseOf(key); b != nil && request.Follows {
 		if last = b.Copy; b.moment == moment {
-			return hostapi.Dumped{}, nil
+			return hostapi.Dumped{Hit: hit}, nil
 		}
 	}
 	create := func() (*dump.Copy, error) {
@@ -186,7 +200,7 @@ func (a *snapshotService) dump(ctx context.Context, request hostapi.DumpRequest)
 	if request.Record != "" {
 		a.setBase(key, &base{Copy: c, moment: moment})
 	}
-	return hostapi.Dumped{Dump: &c.Dump}, nil
+	return hostapi.Dumped{Dump: &c.Dump, Hit: hit}, nil
 }
 
 func (a *snapshotService) copyMember(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*dump.Copy, error) {

@@ -19,12 +19,14 @@ const MaxRecord = 1000
 
 // A Snapshot is a hit whose processes were kept.
 type Snapshot struct {
-	Hit       Hit       `json:"hit"`
-	Steps     int       `json:"steps"`
-	Processes []string  `json:"processes"`
-	Builds    []string  `json:"builds"`
-	Bytes     int64     `json:"bytes"` // on the coordinator's disk
-	Expires   time.Time `json:"expires"`
+	Hit       Hit      `json:"hit"`
+	Steps     int      `json:"steps"`
+	Processes []string `json:"processes"`
+	Builds    []string `json:"builds"`
+	Bytes     int64    `json:"bytes"` // on the coordinator's disk
+	// HeldMS is the real time from the announcement of its hit until every host ran again. It is 0 for a kept stop.
+	HeldMS  float64   `json:"held_ms"`
+	Expires time.Time `json:"expires"`
 }
 
 // SnapshotList has everyone's snapshots, oldest first.

@@ -47,7 +47,7 @@ func floorWith(hits ...*stoppedHit) *floor.Floor {
 
 func TestClearedBreakpointStopsNobody(t *testing.T) {
 	c := newTestCoordinator(t).pauses
-	pause, note := c.stopFor("h1", hostapi.Announcement{Hit: hostapi.HitRecord{Hit: api.Hit{ID: "a1", Breakpoint: 7}}})
+	pause, note := c.stopFor("h1", hostapi.Intent{}, hostapi.Announcement{Hit: hostapi.HitRecord{Hit: api.Hit{ID: "a1", Breakpoint: 7}}})
 	if state := c.floor.State(); pause != 0 || note != errCleared.Error() || state.State != api.Running {
 		t.Errorf("got pause %d, %q and %+v", pause, note, state)
 	}

@@ -75,7 +75,7 @@ func (c *fleet) noSnapshot(hit string) error {
 }
 
 func (s scene) start() hostapi.Start {
-	return hostapi.Start{Incarnation: s.moment.Incarnation, Hit: s.moment.Thread}
+	return hostapi.Start{Incarnation: s.moment.Incarnation, Hit: s.moment.Thread.Hit.Seq}
 }
 
 func (s scene) member(incarnation uint64) snapshot.Member {
@@ -144,6 +144,9 @@ func readIn[Request, Reply any](ctx context.Context, s scene, method rpc.Method[
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	subject := readerapi.Subject{Process: member.Process, Kept: &readerapi.Kept{File: s.kept.Name, Dump: member.Dump, Sources: s.kept.Sources}}
+	if incarnation == s.moment.Incarnation {
+		subject.Kept.Hit = &s.moment.Thread
+	}
 	if twin := s.twinOf(incarnation, member.Process.Build); twin != nil {
 		subject.Agent, subject.Kept.Twin = twin.Agent, twin.Incarnation
 	}

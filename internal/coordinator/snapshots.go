@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	turnPatience = 5 * time.Second
 	// recordedStepLimit is how long one recorded step may wait. Nobody is there to interrupt it, and stops are off meanwhile.
 	recordedStepLimit = 2 * time.Second
+	// resumePatience is how long copies wait to be fetched, while the cores are needed for other copies or the resume.
+	resumePatience = 200 * time.Millisecond
 	// outcomeLife is how long the agent of a hit has to ask what came of its snapshot.
 	outcomeLife    = time.Minute
 	savedPartBytes = 4 << 20
@@ -57,20 +60,23 @@ func (c *snapshotService) begin(hit *stoppedHit, pause uint32, spec api.Breakpoi
 
 func (c *snapshotService) take(hit *stoppedHit, pause uint32, spec api.BreakpointSpec) (api.Hit, error) {
 	defer c.clock.wantStops()()
-	t, note := c.newTaking(hit.Owner), ""
+	t, note, began := c.newTaking(hit.Owner), "", time.Now()
 	if spec.Record > 0 {
 		t.record = hit.ID
 	}
 	fetch, err := t.add(hit)
 	c.floor.AwaitStop(c.ctx, pause)
-	resumed := c.floor.Tell(floor.Copied{Hit: hit.ID}).Resumed
+	c.floor.Tell(floor.Copied{Hit: hit.ID})
 	if spec.Record > 0 {
 		if fetch(); err == nil {
 			note = c.record(t, spec)
 		}
-		resumed = c.floor.Tell(floor.Recorded{Holder: floor.Recorder(hit.ID)}).Resumed
+		pause = cmp.Or(c.floor.Tell(floor.Recorded{Holder: floor.Recorder(hit.ID)}).Resumed, pause)
 	}
-	c.clock.awaitRunning(c.ctx, resumed) // the hosts' cores are for that first
+	patient, cancel := context.WithTimeout(c.ctx, resumePatience)
+	defer cancel()
+	c.clock.awaitRunning(patient, pause)
+	t.held = time.Since(began)
 	fetch()
 	kept, errStore := t.finish(note)
 	if err != nil {

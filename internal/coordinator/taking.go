@@ -37,6 +37,7 @@ type taking struct {
 	*fleet
 	record  string // its hit's id, if it has steps
 	draft   func() (*snapshots.Kept, error)
+	held    time.Duration
 	moments []*gathering
 	fetches sync.WaitGroup
 	last    sync.Map // of *copied, by incarnation
@@ -61,6 +62,7 @@ type gathering struct {
 	mu      sync.Mutex
 	seen    map[token.Link]bool
 	members map[uint64]*copied
+	thread  target.Thread
 	unasked bool
 }
 
@@ -169,6 +171,9 @@ func (g *gathering) copy(ctx context.Context, process hosts.Resident, request ho
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
+		if reply.Hit != nil {
+			g.thread = *reply.Hit
+		}
 		if c.dump = reply.Dump; c.dump == nil && c.base != nil {
 			g.members[id] = c.base
 		}
@@ -255,6 +260,7 @@ func (t *taking) finish(note string) (_ api.Hit, err error) {
 		return api.Hit{}, errors.New("nothing was copied")
 	}
 	first := &kept.Moments[0]
+	kept.Held = t.held
 	first.Hit.Kind, first.Hit.Note = api.HitSnapshot, joinNotes(note, lacksOf(first)...)
 	if sources := t.sources(kept); len(sources) > 0 {
 		if places, err := t.snapshots.Append(kept, snapshot.Pack(sources)); err == nil { // or else a checkout must serve
@@ -269,7 +275,7 @@ func (t *taking) finish(note string) (_ api.Hit, err error) {
 }
 
 func (g *gathering) moment(kept *snapshots.Kept) snapshot.Moment {
-	moment := snapshot.Moment{Hit: g.hit.Hit, Incarnation: g.hit.at.Incarnation, Thread: g.hit.at.Hit, Unasked: g.unasked}
+	moment := snapshot.Moment{Hit: g.hit.Hit, Incarnation: g.hit.at.Incarnation, Thread: g.thread, Unasked: g.unasked}
 	for _, c := range g.members {
 		err := g.store(kept, c)
 		member := snapshot.Member{Process: c.Process, Dump: c.block}

@@ -4,6 +4,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -40,6 +41,7 @@ type DumpRequest struct {
 // Dumped has no dump if the process has not run since the one that it follows.
 type Dumped struct {
 	Dump *snapshot.Dump `json:"dump"`
+	Hit  *target.Thread `json:"hit,omitempty"` // the thread of the start's hit
 }
 
 // MaxChunks is the most that one ChunksRequest asks for.

@@ -41,7 +41,7 @@ func (r *reader) routes() http.Handler {
 // Unless it must run only once, read may be called again, and only its last answer counts.
 func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, look hostapi.LookRequest, once bool, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
 	if subject.Kept != nil {
-		return readingKept(ctx, r, subject, look.Hit, read)
+		return readingKept(ctx, r, subject, read)
 	}
 	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
 	if err != nil {
@@ -68,7 +68,7 @@ func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subjec
 // unloaded runs read on a process's build, with its host to ask for source.
 func unloaded[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, read func(*inspect.Process) (Reply, error)) (reply Reply, err error) {
 	if subject.Kept != nil {
-		return readingKept(ctx, r, subject, 0, func(p *inspect.Process, _ hostapi.View) (Reply, error) { return read(p) })
+		return readingKept(ctx, r, subject, func(p *inspect.Process, _ hostapi.View) (Reply, error) { return read(p) })
 	}
 	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
 	if err != nil {

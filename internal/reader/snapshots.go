@@ -10,7 +10,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
@@ -48,7 +47,7 @@ func (f *keptFile) ReadAt(buf []byte, offset int64) (int, error) {
 }
 
 // readingKept is reading for a process in a snapshot.
-func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, hit uint64, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
+func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
 	build, err := r.shelf.get(ctx, target.BuildID(subject.Build))
 	if err != nil {
 		return reply, err
@@ -70,11 +69,8 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 		agent, _ := r.agents.get(subject.Agent)
 		return findSource(ctx, agent, kept.Twin, query)
 	}
-	var view hostapi.View
-	if thread, err := process.Thread(trap.Hit{Seq: hit}); err == nil && hit != 0 {
-		view.Hit = &thread
-	}
-	if reply, err = read(build.Open(process), view); bytes.lost != nil {
+	process.Hit = kept.Hit
+	if reply, err = read(build.Open(process), hostapi.View{Hit: kept.Hit}); bytes.lost != nil {
 		err = bytes.lost
 	}
 	return reply, err

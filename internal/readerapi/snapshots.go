@@ -5,6 +5,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -25,6 +26,7 @@ type Kept struct {
 	File    string         `json:"file"`
 	Dump    snapshot.Block `json:"dump"`
 	Sources snapshot.Block `json:"sources"`
+	Hit     *target.Thread `json:"hit,omitempty"`
 	// Twin, if it is not zero, runs the same build now, under the Subject's agent.
 	Twin uint64 `json:"twin,omitempty"`
 }

@@ -8,11 +8,13 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/target"
 )
 
 // A Block is a place in a snapshot's file.
@@ -29,6 +31,8 @@ const MaxBlock = 32 << 20
 type Manifest struct {
 	Owner   string   `json:"owner"`
 	Moments []Moment `json:"moments"`
+	// Held is how long the fleet waited for it, or 0 if that was stopped anyway.
+	Held time.Duration `json:"held"`
 	// Sources is a block of Sources.
 	Sources Block `json:"sources"`
 }
@@ -39,10 +43,10 @@ type Sources map[string]map[string]string
 // A Moment is the fleet at a hit, or at the end of a step.
 type Moment struct {
 	Hit api.Hit `json:"hit"`
-	// Incarnation and Thread name the hit's process, and its number there.
-	Incarnation uint64   `json:"incarnation"`
-	Thread      uint64   `json:"thread"`
-	Members     []Member `json:"members"`
+	// Incarnation and Thread name the hit's process, and its thread there.
+	Incarnation uint64        `json:"incarnation"`
+	Thread      target.Thread `json:"thread"`
+	Members     []Member      `json:"members"`
 	// Unasked says that some host could not be asked whether it worked for the request.
 	Unasked bool `json:"unasked,omitempty"`
 }

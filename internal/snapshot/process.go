@@ -117,6 +117,8 @@ func Find(ranges []image.Range, addr uint64) (image.Range, bool) {
 type Process struct {
 	file File
 	dump *indexed
+	// Hit is the thread of the moment's hit, if that is in this process.
+	Hit *target.Thread
 	// FindSource serves Source.
 	FindSource func(target.SourceQuery) (string, error)
 }
@@ -196,8 +198,8 @@ func (p *Process) Frozen() ([]target.Frozen, error) { return p.dump.Threads, nil
 
 // Thread implements target.Process.
 func (p *Process) Thread(hit trap.Hit) (target.Thread, error) {
-	if i := slices.IndexFunc(p.dump.Parked, func(t target.Thread) bool { return t.Hit.Seq == hit.Seq }); i >= 0 {
-		return p.dump.Parked[i], nil
+	if p.Hit != nil && p.Hit.Hit.Seq == hit.Seq {
+		return *p.Hit, nil
 	}
 	return target.Thread{}, trap.ErrNotParked
 }

@@ -278,7 +278,7 @@ func (s *Store) Needs(build string) bool {
 
 // Describe sums up a finished snapshot.
 func (s *Store) Describe(k *Kept) api.Snapshot {
-	about := api.Snapshot{Hit: k.Moments[0].Hit, Steps: len(k.Moments) - 1, Builds: k.Builds(), Bytes: k.size, Expires: k.finished.Add(s.limits.Life).UTC()}
+	about := api.Snapshot{Hit: k.Moments[0].Hit, Steps: len(k.Moments) - 1, Builds: k.Builds(), Bytes: k.size, HeldMS: float64(k.Held.Microseconds()) / 1000, Expires: k.finished.Add(s.limits.Life).UTC()}
 	for _, moment := range k.Moments {
 		for _, member := range moment.Members {
 			if member.Gap == "" && !slices.Contains(about.Processes, member.Process.Name) {

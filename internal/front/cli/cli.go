@@ -106,6 +106,7 @@ func rootCommand() *cobra.Command {
 	group("Debug in a prompt or an editor", frontEndCommands()...)
 	group("Stop and resume", controlCommands()...)
 	group("Read the fleet", readCommands()...)
+	group("Keep a stop for later", snapshotCommands()...)
 	group("Share a fleet", accessCommands()...)
 	root.AddCommand(versionCommand())
 	return root

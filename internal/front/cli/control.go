@@ -34,6 +34,7 @@ func breakCommand() *cobra.Command {
 		Long:  "Set a breakpoint in every member of a group, later ones too.\n\nLOCATION is file.go:LINE (any unambiguous end of the path), a function, panic or\nfatal. The GROUP '*' means every group whose build has the location.",
 		Example: `  lull break pricing quote.go:42 --if 'sku == 7'
   lull break pricing main.quote --capture --mine
+  lull break pricing main.quote --record 20 --into --mine
   lull break api handler.go:80 --log 'order {order.ID} costs {total}'`,
 		Args:              takes(2, 2),
 		ValidArgsFunction: completeGroup,
@@ -116,6 +117,12 @@ func await[Request, Reply any](in *invocation, method rpc.Method[Request, Reply]
 }
 
 func showState(in *invocation, state api.FleetState) {
+	if hit := state.Kept; hit != nil {
+		in.out.Linef("The stop is kept: `lull stack --hit %s` reads it.", hit.ID)
+		if hit.Note != "" {
+			in.out.Warnf("Note: %s.", hit.Note)
+		}
+	}
 	in.out.State(state)
 	in.out.Holds(state.Holds)
 }
@@ -133,6 +140,7 @@ func continueCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "continue", Short: "Resume the fleet, or move to the next queued hit"}
 	cmd.Flags().Uint64Var(&request.Stop, "stop", 0, "end only the stop with this `number`, the \"stop\" of wait --json")
 	cmd.Flags().BoolVar(&request.Force, "force", false, "end everyone's holds and skip queued hits (administrators only)")
+	cmd.Flags().BoolVar(&request.Keep, "keep", false, "first keep the stop as a snapshot, which reads with --hit")
 	return asking(cmd, api.Continue, &request, nil, showState)
 }
 

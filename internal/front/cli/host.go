@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/up"
@@ -32,6 +33,8 @@ type coordinatorOptions struct {
 	listen, advertise          string
 	noReader                   bool
 	tightestTimeout, holdLimit time.Duration
+	snapshotDisk               client.ByteSize
+	snapshotLife               time.Duration
 }
 
 func (o *coordinatorOptions) flags() *pflag.FlagSet {
@@ -40,6 +43,8 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags.StringVar(&o.advertise, "advertise", "", "the `host:port` at which others reach the coordinator, if that differs")
 	flags.DurationVar(&o.tightestTimeout, "tightest-timeout", 0, "the shortest timeout in any service, which sets how far clocks may differ (default 100ms)")
 	flags.DurationVar(&o.holdLimit, "hold-limit", 0, "how long a pause lasts unless it is extended (default 15m)")
+	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most disk that all snapshots take; one user's take a quarter of that `size` (default 10GB)")
+	flags.DurationVar(&o.snapshotLife, "snapshot-life", 0, "how long a snapshot is kept (default 24h)")
 	return flags
 }
 
@@ -63,7 +68,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tightest-timeout", "hold-limit")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tightest-timeout", "hold-limit", "snapshot-disk", "snapshot-life")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}
@@ -100,6 +105,7 @@ func readerCommand() *cobra.Command {
 type agentOptions struct {
 	join, name, listen, advertise string
 	users                         []int
+	snapshotMemory                client.ByteSize
 }
 
 func agentCommand() *cobra.Command {
@@ -110,6 +116,7 @@ func agentCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.listen, "listen", "", "the agent's `host:port`, for TCP and UDP (default: a free port on the interface that leads to the coordinator)")
 	cmd.Flags().StringVar(&options.advertise, "advertise", "", "the `host:port` at which others reach the agent, if that differs")
 	cmd.Flags().IntSliceVar(&options.users, "allow-user", nil, "let this `uid` use \"lull run\" too; the agent then needs root or CAP_SYS_PTRACE")
+	cmd.Flags().Var(&options.snapshotMemory, "snapshot-memory", "the most memory that this host lends to snapshots at a time; a process beyond that `size` is copied in part (default 256MB)")
 	fleet := cmd.Flags().String("fleet", "", "also run this host's services from a fleet `file`")
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
@@ -125,7 +132,7 @@ func agentCommand() *cobra.Command {
 		case options.name == "":
 			return usageError(cmd, "--fleet needs --name, to pick this host's services")
 		}
-		host := up.Host{Name: options.name, Ticket: options.join, Options: passOn(cmd.Flags(), "listen", "advertise")}
+		host := up.Host{Name: options.name, Ticket: options.join, Options: passOn(cmd.Flags(), "listen", "advertise", "snapshot-memory")}
 		for _, uid := range options.users {
 			host.Options = append(host.Options, fmt.Sprint("--allow-user=", uid))
 		}

@@ -14,6 +14,7 @@ import (
 
 	"lull.example/lull/internal/agent/watchdog"
 	"lull.example/lull/internal/coordinator"
+	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/reader"
@@ -41,6 +42,7 @@ func runUp(cmd *cobra.Command, config up.Config) error {
 
 func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
 	config := coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit}
+	config.Snapshots = snapshots.Limits{Bytes: int64(o.snapshotDisk), Life: o.snapshotLife}
 	if !o.noReader {
 		config.Reader = []string{"reader", "--child", "--listen=127.0.0.1:0"}
 	}
@@ -82,7 +84,7 @@ func hideTicket(_ *cobra.Command, ticket string) error {
 
 func runAgent(cmd *cobra.Command, h home.Home, o agentOptions) error {
 	return untilSignal(cmd, func(ctx context.Context) error {
-		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Users: o.users, Listen: o.listen, Advertise: o.advertise})
+		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Users: o.users, SnapshotMemory: int(o.snapshotMemory), Listen: o.listen, Advertise: o.advertise})
 	})
 }
 

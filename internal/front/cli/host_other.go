@@ -29,3 +29,5 @@ func hideTicket(cmd *cobra.Command, _ string) error { return unsupported(cmd) }
 func runAgent(cmd *cobra.Command, _ home.Home, _ agentOptions) error { return unsupported(cmd) }
 
 func hiddenCommands() []*cobra.Command { return nil }
+
+func runOpen(cmd *cobra.Command, _ string, _ []string) error { return unsupported(cmd) }

@@ -26,8 +26,8 @@ func statusCommand() *cobra.Command {
 
 // stackFlags defines the options that pick a stack.
 func stackFlags(cmd *cobra.Command, hit, process *string, goroutine *int64) {
-	cmd.Flags().StringVar(hit, "hit", "", "use the hit with this `id` (default: the current one)")
-	cmd.Flags().StringVar(process, "process", "", "use the process with this `name`, in the paused fleet")
+	cmd.Flags().StringVar(hit, "hit", client.DefaultHit(), "use the hit with this `id` (default: the current one)")
+	cmd.Flags().StringVar(process, "process", "", "use the process with this `name`, in the paused fleet or the hit's snapshot")
 	cmd.Flags().Int64Var(goroutine, "goroutine", 0, "with --process, use the goroutine with this `id`")
 }
 
@@ -88,13 +88,13 @@ func printCommand() *cobra.Command {
 	scopeFlags(cmd, &request.Scope)
 	client.PageFlags(cmd.Flags(), &request.Page)
 	group := cmd.Flags().String("group", "", "evaluate over globals in every member of the group with this `name`")
-	for _, other := range []string{"hit", "process", "goroutine", "frame", "start", "count"} {
+	for _, other := range []string{"process", "goroutine", "frame", "start", "count"} {
 		cmd.MarkFlagsMutuallyExclusive("group", other)
 	}
 	return reporting(cmd, func(in *invocation) (any, error) {
 		request.Expr = strings.Join(in.args, " ")
 		if *group != "" {
-			values, err := call(in, api.EvalGroup, api.EvalGroupRequest{Group: *group, Expr: request.Expr})
+			values, err := call(in, api.EvalGroup, api.EvalGroupRequest{Hit: request.Hit, Group: *group, Expr: request.Expr})
 			return &values, err
 		}
 		value, err := call(in, api.Eval, request)
@@ -162,6 +162,7 @@ func listCommand() *cobra.Command {
 func goroutinesCommand() *cobra.Command {
 	var request api.GoroutinesRequest
 	cmd := &cobra.Command{Use: "goroutines", Short: "List goroutines, merged by equal stacks, the rarest first"}
+	cmd.Flags().StringVar(&request.Hit, "hit", client.DefaultHit(), "list those in the snapshot of the hit with this `id`")
 	cmd.Flags().StringVar(&request.Process, "process", "", "list those of the process with this `name` (default: the current hit's)")
 	cmd.Flags().StringVar(&request.Group, "group", "", "list those of every member of the group with this `name`")
 	cmd.MarkFlagsMutuallyExclusive("process", "group")

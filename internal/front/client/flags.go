@@ -19,7 +19,10 @@ import (
 func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.StringVar(&spec.Condition, "if", "", "fire only when this Go `expression` is true")
 	flags.BoolVar(&spec.Capture, "capture", spec.Capture, "record the stack with its variables, and don't stop the fleet")
-	flags.Var((*byteSize)(&spec.CaptureSize), "capture-size", "copy up to this `size` of what the frames reach in each process, such as 1MB (default 64KB, and at most 8MB)")
+	flags.Var((*ByteSize)(&spec.CaptureSize), "capture-size", "copy up to this `size` of what the frames reach in each process, such as 1MB (default 64KB, and at most 8MB)")
+	flags.BoolVar(&spec.Snapshot, "snapshot", spec.Snapshot, "stop the fleet only while the request's processes are copied, and read them later; --times is then 1 unless it is given")
+	flags.IntVar(&spec.Record, "record", 0, "take a snapshot, and keep each of up to `N` steps after it")
+	flags.BoolVar(&spec.Into, "into", false, "with --record, step into calls, remote ones too")
 	flags.BoolVar(&spec.Mine, "mine", false, `fire only for requests sent with the header "Lull-Tag: YOUR-NAME"`)
 	flags.StringVar(&spec.Log, "log", spec.Log, "record only this `message`, with its {expressions} filled in")
 	flags.StringVar(&spec.HitCondition, "hit-count", "", "fire only when the fleet-wide count passes this `test`: 5, '>= 5', '% 5'")
@@ -28,21 +31,24 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.DurationVar(&spec.For, "for", 0, "how long the breakpoint lasts (default 4h, and at most 168h)")
 }
 
-// A byteSize is written as a number, with K or M for KiB or MiB.
-type byteSize int
+// A ByteSize is an option that is written as a number, with K, M or G for KiB, MiB or GiB.
+type ByteSize int
 
-var sizePattern = regexp.MustCompile(`^(?i)([0-9]{1,9}) ?(?:([KM])(?:i?B)?|B)?$`)
+var sizePattern = regexp.MustCompile(`^(?i)([0-9]{1,9}) ?(?:([KMG])(?:i?B)?|B)?$`)
 
-func (s *byteSize) String() string { return strconv.Itoa(int(*s)) }
-func (*byteSize) Type() string     { return "size" }
+func (s *ByteSize) String() string { return strconv.Itoa(int(*s)) }
 
-func (s *byteSize) Set(text string) error {
+// Type implements pflag.Value.
+func (*ByteSize) Type() string { return "size" }
+
+// Set implements pflag.Value.
+func (s *ByteSize) Set(text string) error {
 	match := sizePattern.FindStringSubmatch(text)
 	if match == nil {
 		return errors.New("write a size such as 256KB or 2MB")
 	}
 	number, _ := strconv.Atoi(match[1])
-	if *s = byteSize(number << map[string]int{"K": 10, "M": 20}[strings.ToUpper(match[2])]); number == 0 {
+	if *s = ByteSize(number << map[string]int{"K": 10, "M": 20, "G": 30}[strings.ToUpper(match[2])]); number == 0 {
 		return errors.New("a size cannot be zero")
 	}
 	return nil
@@ -59,7 +65,7 @@ const leastTimeout = 14 * time.Millisecond
 
 // An option with one of these names would mean something else if it were zero or empty, as a script's unset variable is.
 var (
-	notZero  = strings.Fields("for hold-limit tightest-timeout last count stop goroutine breakpoint times record")
+	notZero  = strings.Fields("for snapshot-life hold-limit tightest-timeout last count stop goroutine breakpoint times record")
 	notEmpty = strings.Fields("hit process group log hit-count trace label user fleet")
 )
 

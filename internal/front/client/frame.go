@@ -25,5 +25,6 @@ func Frame(ctx context.Context, c *rpc.Client, scope api.Scope) (api.Frame, erro
 	case stack.Frames[scope.Frame].Gap != "":
 		return api.Frame{}, fmt.Errorf("frame %d is a gap (%s)", scope.Frame, render.Gap(stack.Frames[scope.Frame]))
 	}
+	stack.Frames[scope.Frame].Hit = scope.Hit
 	return stack.Frames[scope.Frame], nil
 }

@@ -26,11 +26,11 @@ func Source(ctx context.Context, c *rpc.Client, frame api.Frame) (api.Source, er
 
 // SourceNear is Source with the path of this machine's copy, which is empty if there is none.
 func SourceNear(ctx context.Context, c *rpc.Client, frame api.Frame, path string) (api.Source, error) {
-	request := api.SourceRequest{Process: frame.Process, File: frame.File, Sum: frame.SourceSum}
+	request := api.SourceRequest{Hit: frame.Hit, Process: frame.Process, File: frame.File, Sum: frame.SourceSum}
 	text, errLocal := os.ReadFile(path)
 	local := api.Source{Text: string(text), Marks: api.SourceMarks{Sum: frame.SourceSum}}
 	if errLocal == nil && frame.SourceSum == "" {
-		built, err := api.GetSource.Call(ctx, c, api.SourceRequest{Process: frame.Process, File: frame.File, MarksOnly: true})
+		built, err := api.GetSource.Call(ctx, c, api.SourceRequest{Hit: frame.Hit, Process: frame.Process, File: frame.File, MarksOnly: true})
 		if local.Marks = built.Marks; err != nil {
 			local.Notice = fmt.Sprintf("your copy of %s could not be compared with the build: %v", filepath.Base(path), err)
 		}

@@ -15,6 +15,10 @@ import (
 type options struct {
 	Group             string         `json:"group"`
 	Mine              bool           `json:"mine"`
+	Snapshot          bool           `json:"snapshot"`
+	Record            int            `json:"record"`
+	Into              bool           `json:"into"`
+	Hit               string         `json:"hit"` // to open at once
 	ShowLibraryFrames bool           `json:"showLibraryFrames"`
 	SubstitutePath    []substitution `json:"substitutePath"`
 	Cwd               string         `json:"cwd"`
@@ -43,6 +47,7 @@ func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error
 		SupportsEvaluateForHovers:         true,
 		SupportsClipboardContext:          true,
 		SupportsExceptionInfoRequest:      true,
+		SupportsStepBack:                  true,
 		SupportsSetVariable:               true,
 		ExceptionBreakpointFilters: []protocol.ExceptionBreakpointsFilter{
 			{Filter: "panic", Label: "Panics"},
@@ -67,6 +72,9 @@ func (a *adapter) attach(ctx context.Context, o options) (any, error) {
 		return nil, client.Advise(err)
 	}
 	o.Group = cmp.Or(o.Group, api.AnyGroup)
+	if o.Hit = cmp.Or(o.Hit, client.DefaultHit()); o.Hit != "" {
+		a.waiting = []string{o.Hit}
+	}
 	a.options, a.paths = o, paths{dir: cmp.Or(o.Cwd, "."), given: o.SubstitutePath}
 	a.sayf("Attached to the fleet at %s as %s.", c.Address(), a.session.User.Name)
 	// Breakpoints come after this event, and need the options.

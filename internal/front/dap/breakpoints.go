@@ -72,6 +72,9 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 	views := []protocol.Breakpoint{}
 	for _, spec := range specs {
 		spec.Group, spec.Mine = a.options.Group, a.options.Mine
+		if spec.Log == "" {
+			spec.Snapshot, spec.Record, spec.Into = a.options.Snapshot, a.options.Record, a.options.Into
+		}
 		var b *breakpoint
 		if i := slices.IndexFunc(old, func(b *breakpoint) bool { return b.fleetID != 0 && a.same(b, spec) }); i >= 0 {
 			b = old[i]
@@ -174,9 +177,17 @@ func (a *adapter) armed() []*breakpoint {
 }
 
 // reportHit shows a hit that did not stop the fleet.
-func (a *adapter) reportHit(hit api.Hit) {
+func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
+	if hit.Kind == api.HitSnapshot && hit.Kept {
+		a.sayf("%s %s: snapshot %s. %s", hit.Process, render.Position(hit.File, hit.Line), hit.ID, hit.Note)
+		if hit.Breakpoint != 0 && (a.options.Snapshot || a.options.Record > 0) {
+			a.waiting = append(a.waiting, hit.ID)
+			a.openWaiting(ctx)
+		}
+		return
+	}
 	text := hit.Message
-	if hit.Kind != api.HitLog {
+	if hit.Kind == api.HitCapture {
 		text = fmt.Sprintf("captured; see `lull stack --hit %s`.", hit.ID)
 	}
 	a.sayf("%s %s: %s", hit.Process, render.Position(hit.File, hit.Line), strings.TrimSpace(text+" "+hit.Note))

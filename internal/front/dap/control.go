@@ -24,9 +24,14 @@ var errRunning = errors.New("the fleet is running")
 type stop struct {
 	state      api.FleetState
 	failure    *failure              // nil unless the stop is at a panic or a fatal error
+	record     *record               // nil unless it is a snapshot
 	frames     []protocol.StackFrame // nil until asked for
 	scopes     map[int]api.Scope     // by frame id; labels have none
 	containers map[int]*container    // by variables reference
+}
+
+func newStop(state api.FleetState) *stop {
+	return &stop{state: state, scopes: map[int]api.Scope{}, containers: map[int]*container{}}
 }
 
 // followFleet tells the editor if the fleet has stopped for its user, or resumed.
@@ -37,7 +42,7 @@ func (a *adapter) followFleet(ctx context.Context) {
 	}
 	switch {
 	case !a.session.Holds(state):
-		if a.stop != nil {
+		if a.stop != nil && !a.inSnapshot() {
 			a.stop = nil
 			a.event("continued", protocol.ContinuedEventBody{ThreadId: thread, AllThreadsContinued: true})
 			if state.Notice != "" {
@@ -48,8 +53,9 @@ func (a *adapter) followFleet(ctx context.Context) {
 			a.foreignStop = state.Stop
 			a.sayf("The fleet is held by %s: %s", state.Holds[0].Owner, state.Holds[0].Reason)
 		}
+		a.openWaiting(ctx)
 	case a.stop == nil || a.stop.state.Stop != state.Stop:
-		a.stop = &stop{state: state, scopes: map[int]api.Scope{}, containers: map[int]*container{}}
+		a.stop = newStop(state)
 		if a.stop.failure = a.failureAt(ctx, state.Hit); a.stop.failure != nil {
 			a.sayf("%s: %s: %s", state.Hit.Process, a.stop.failure.kind, a.stop.failure.message)
 		}
@@ -89,7 +95,9 @@ func (a *adapter) threads(context.Context, anything) (any, error) {
 
 // resume ends only a stop that the editor was shown.
 func (a *adapter) resume(ctx context.Context, _ anything) (any, error) {
-	if a.stop != nil {
+	if a.inSnapshot() {
+		a.continueInSnapshot(ctx)
+	} else if a.stop != nil {
 		if _, err := api.Continue.Call(ctx, a.session.Client, api.ContinueRequest{Stop: a.stop.state.Stop}); err != nil {
 			return nil, err
 		}
@@ -143,6 +151,9 @@ func step(kind api.StepKind) handler {
 		switch {
 		case a.stop == nil:
 			return nil, errRunning
+		case a.inSnapshot():
+			a.travel(ctx, 1)
+			return nil, nil
 		case a.stop.state.Hit == nil:
 			a.stopAgain(ctx)
 			return nil, errors.New("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")

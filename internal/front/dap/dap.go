@@ -47,6 +47,7 @@ type adapter struct {
 
 	breakpoints map[string][]*breakpoint // by the request that sets them together
 	stop        *stop                    // nil while the editor takes the fleet to be running
+	waiting     []string                 // snapshots that it has yet to show
 	foreignStop uint64                   // the last stop for someone else that was mentioned
 	stepping    *stepping
 	lastID      int
@@ -87,7 +88,7 @@ func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, ad
 		case <-changed:
 			a.followFleet(ctx)
 		case hit := <-hits:
-			a.reportHit(hit)
+			a.reportHit(ctx, hit)
 		case err := <-stepped:
 			a.endStep(ctx, err)
 		case <-recheck.C:
@@ -171,6 +172,8 @@ func (a *adapter) handlerOf(command string) (handler, error) {
 		"next":                    step(api.StepOver),
 		"stepIn":                  step(api.StepInto),
 		"stepOut":                 step(api.StepOut),
+		"stepBack":                goBack(1),
+		"reverseContinue":         goBack(api.MaxRecord),
 		"exceptionInfo":           (*adapter).exceptionInfo,
 		"threads":                 (*adapter).threads,
 		"stackTrace":              handle((*adapter).stackTrace),

@@ -45,6 +45,9 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 	}
 	sources := map[api.SourceRequest]*protocol.Source{}
 	for i, f := range stack.Frames {
+		if stack.Snapshot {
+			f.Hit = hit
+		}
 		if f.Gap != "" {
 			label("%s", render.Gap(f))
 			continue
@@ -73,11 +76,11 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 }
 
 func fileOf(f api.Frame) api.SourceRequest {
-	return api.SourceRequest{Process: f.Process, File: f.File, Sum: f.SourceSum}
+	return api.SourceRequest{Hit: f.Hit, Process: f.Process, File: f.File, Sum: f.SourceSum}
 }
 
 func frameIn(file api.SourceRequest) api.Frame {
-	return api.Frame{Process: file.Process, File: file.File, SourceSum: file.Sum}
+	return api.Frame{Hit: file.Hit, Process: file.Process, File: file.File, SourceSum: file.Sum}
 }
 
 // sourceOf gives the editor's own file, unless that is not the one that was built and the host's is.

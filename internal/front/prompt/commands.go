@@ -63,6 +63,14 @@ func topics() []topic {
 			{names("stepout so"), "[COUNT]", "Step out to the caller, remote ones too", step(api.StepOut), nothing, true},
 			{names("hold halt pause"), "[DURATION] [REASON]", "Stop the fleet, or extend your hold on it", (*prompt).hold, nothing, false},
 		}},
+		{"Snapshots", []command{
+			{names("snapshot"), "[GROUP] LOCATION [if EXPR]", "Copy the request's processes there, and stop the fleet only for that", (*prompt).snapshot, locations, false},
+			{names("keep"), "", "Resume, and go on reading this stop as a snapshot", (*prompt).keep, nothing, false},
+			{names("steps"), "", "List the steps that --record kept of the selected hit", (*prompt).steps, nothing, false},
+			{names("back rev"), "[COUNT]", "Go to the recorded step before this one", (*prompt).back, nothing, true},
+			{names("forward fwd"), "[COUNT]", "Go to the recorded step after this one, and show what it changed", (*prompt).forward, nothing, true},
+			{names("save"), "FILE", "Write the selected snapshot to a file, for `lull open`", (*prompt).save, nothing, false},
+		}},
 		{"Stacks", []command{
 			{names("stack bt"), "[-full] [-all] [DEPTH]", "Show the stack across services, with variables or library frames", (*prompt).stack, nothing, false},
 			{names("tree"), "", "Show every call that this request has in flight", (*prompt).tree, nothing, false},

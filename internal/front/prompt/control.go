@@ -67,7 +67,7 @@ func (p *prompt) continueAndWait(ctx context.Context, _ string) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(own, api.Breakpoint.Stops) {
+		if p.unopened != "" || slices.ContainsFunc(own, api.Breakpoint.Stops) {
 			p.arrive(ctx, state)
 			return p.wait(ctx, "")
 		}
@@ -82,6 +82,9 @@ func (p *prompt) resumeOnly(ctx context.Context, _ string) error {
 
 // wait returns when the fleet is stopped for the user. It outlasts a coordinator's restart.
 func (p *prompt) wait(ctx context.Context, _ string) error {
+	if p.unopened != "" {
+		return p.hit(ctx, p.unopened)
+	}
 	for {
 		state, err := p.session.State(ctx)
 		switch {
@@ -98,7 +101,9 @@ func (p *prompt) wait(ctx context.Context, _ string) error {
 		case <-p.recheck:
 			p.reportFaults(ctx)
 		case hit := <-p.session.Hits:
-			p.out.Hit(hit)
+			if p.out.Hit(hit); hit.Kind == api.HitSnapshot && hit.Breakpoint != 0 {
+				return p.hit(ctx, hit.ID)
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -106,6 +111,9 @@ func (p *prompt) wait(ctx context.Context, _ string) error {
 }
 
 func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error {
+	if p.scope.Hit != "" && kind != api.StepOut && !p.session.Holds(p.shown) {
+		return p.forward(ctx, args)
+	}
 	count, err := number(args, 1)
 	for ; err == nil && count > 0; count-- {
 		err = show(ctx, p, api.Step, api.StepRequest{Kind: kind}, func(state api.FleetState) { p.arrive(ctx, state) })

@@ -183,20 +183,20 @@ func (p *prompt) goroutines(ctx context.Context, args string) error {
 	if err != nil {
 		return err
 	}
-	request := api.GoroutinesRequest{Process: strings.Join(words, "")}
+	request := api.GoroutinesRequest{Hit: p.scope.Hit, Process: strings.Join(words, "")}
 	if request.Process == "" {
 		if request.Process, err = p.process(ctx); err != nil {
 			return err
 		}
 	} else if groups, _ := p.members(ctx); slices.Contains(groups, request.Process) {
-		request = api.GoroutinesRequest{Group: request.Process}
+		request = api.GoroutinesRequest{Hit: p.scope.Hit, Group: request.Process}
 	}
 	return show(ctx, p, api.GetGoroutines, request, func(list api.GoroutineList) { p.out.Goroutines(list, *all) })
 }
 
 func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 	if args == "" {
-		return p.visit(ctx, api.Scope{})
+		return p.visit(ctx, api.Scope{Hit: p.scope.Hit})
 	}
 	process, id := cutWord(args)
 	if _, notNumber := strconv.Atoi(args); notNumber == nil {
@@ -206,10 +206,10 @@ func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 		}
 	}
 	if id == "" {
-		if _, processes := p.members(ctx); !slices.Contains(processes, process) {
+		if _, processes := p.members(ctx); p.scope.Hit == "" && !slices.Contains(processes, process) {
 			return fmt.Errorf("there is no process %q; `status` lists them", process)
 		}
-		p.choose(api.Scope{Process: process})
+		p.choose(api.Scope{Hit: p.scope.Hit, Process: process})
 		p.out.Linef("`print` now reads the globals of %s.", process)
 		return nil
 	}
@@ -217,9 +217,10 @@ func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 	if err != nil {
 		return err
 	}
-	return p.visit(ctx, api.Scope{Process: process, Goroutine: int64(n)})
+	return p.visit(ctx, api.Scope{Hit: p.scope.Hit, Process: process, Goroutine: int64(n)})
 }
 
 func (p *prompt) hit(ctx context.Context, id string) error {
+	p.unopened = ""
 	return p.visit(ctx, api.Scope{Hit: id})
 }

@@ -39,8 +39,9 @@ type prompt struct {
 	shown api.FleetState // the state that the user last saw
 	scope api.Scope      // the selected frame
 	// listed is where the last listing was centred; it is zero after the frame changes.
-	listed api.Frame
-	repeat string // what an empty line runs
+	listed   api.Frame
+	unopened string // a snapshot that came while no command was waiting for it
+	repeat   string // what an empty line runs
 
 	recheck <-chan time.Time // nil until a condition has been set
 	told    client.FaultNews
@@ -65,6 +66,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if state, err := session.State(ctx); err == nil && p.isNews(state) {
 		p.arrive(ctx, state)
+	}
+	if hit := client.DefaultHit(); hit != "" {
+		if err := p.hit(ctx, hit); err != nil {
+			return err
+		}
 	}
 	return p.loop(ctx, completions)
 }
@@ -121,7 +127,9 @@ func (p *prompt) read(ctx context.Context, completions <-chan completion) (strin
 		case <-p.recheck:
 			p.reportFaults(ctx)
 		case hit := <-p.session.Hits:
-			p.out.Hit(hit)
+			if p.out.Hit(hit); hit.Kind == api.HitSnapshot && hit.Breakpoint != 0 {
+				p.unopened = hit.ID
+			}
 		case c := <-completions:
 			c.words <- p.complete(ctx, c.before)
 		case <-p.interrupts:

@@ -66,5 +66,5 @@ func (p *prompt) each(ctx context.Context, args string) error {
 	if expr == "" {
 		return errUsage
 	}
-	return show(ctx, p, api.EvalGroup, api.EvalGroupRequest{Group: group, Expr: expr}, func(values api.GroupValues) { p.out.Variables(values.Values) })
+	return show(ctx, p, api.EvalGroup, api.EvalGroupRequest{Hit: p.scope.Hit, Group: group, Expr: expr}, func(values api.GroupValues) { p.out.Variables(values.Values) })
 }

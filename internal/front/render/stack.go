@@ -24,7 +24,12 @@ type StackOptions struct {
 // index, so the numbers hold whether or not frames are folded.
 func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 	frames := stack.Frames
-	if stack.Running {
+	for _, lack := range stack.Lacks {
+		p.Warnf("Note: %s.", lack)
+	}
+	if stack.Snapshot {
+		p.line(faint.of("A snapshot: it reads like a stop, and the fleet does not wait."))
+	} else if stack.Running {
 		p.line(faint.of("A recording: only what was copied can be read. Other goroutines ran meanwhile, so shared objects may be of different moments."))
 	} else if !stack.Live {
 		p.line(faint.of("A recording: only what was copied can be read."))

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -74,6 +75,8 @@ func Gap(f api.Frame) string {
 		return fmt.Sprintf("returned: %s no longer waits for this call", caller)
 	case api.GapUnreachable:
 		return fmt.Sprintf("unreachable: the host of %s did not answer", caller)
+	case api.GapNotKept:
+		return "not kept: " + cmp.Or(f.Process, "the process at the other end") + " is not in this snapshot"
 	case api.GapUntraced:
 		return "untraced: a caller outside the fleet or not built with `lull build`, or work handed over with no context"
 	}

@@ -5,7 +5,7 @@ interface Hold { owner: string; reason: string; expires: string }
 interface Hit {
   id: string; breakpoint: number; process: string; group: string; host: string;
   file: string; line: number; function: string; owner: string;
-  kind: "stop" | "capture" | "log" | "step"; time: string; message?: string; note?: string;
+  kind: "stop" | "capture" | "log" | "snapshot" | "step"; time: string; message?: string; note?: string;
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
@@ -18,7 +18,7 @@ interface Status extends FleetState { clock: Clock; hosts: Host[] | null; proces
 interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;
-  condition?: string; capture?: boolean; log?: string; mine?: boolean;
+  condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean;
   armed: number; pending?: boolean; hits: number; skipped?: number; faults?: { reason: string; passes: number }[];
 }
 interface Variable {
@@ -26,7 +26,7 @@ interface Variable {
   len?: number; indexed?: boolean; nested?: boolean; children?: Variable[];
 }
 interface Frame {
-  gap?: "crashed" | "returned" | "unreachable" | "untraced";
+  gap?: "crashed" | "returned" | "unreachable" | "untraced" | "not-kept";
   process: string; group: string; host: string; function: string; file: string; line: number;
   source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean; forwarded?: boolean;
 }

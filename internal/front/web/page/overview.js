@@ -67,7 +67,7 @@ function breakpointTable(breakpoints) {
     return [note("None. Set one with: lull break GROUP FILE:LINE")];
   }
   return [table(["ID", "Kind", "Group", "Where", "Armed", "Hits", "Owner"], breakpoints.map((b) => {
-    const kind = b.capture ? "capture" : b.log ? "log" : "stop";
+    const kind = b.capture ? "capture" : b.log ? "log" : b.snapshot || b.record ? "snapshot" : "stop";
     return [
       String(b.id),
       el("span", `kind ${kind}`, kind),

@@ -34,6 +34,7 @@ export function gapText({ gap, process }) {
   switch (gap) {
     case "crashed": return `crashed: ${caller} is gone, and its frames with it`;
     case "returned": return `returned: ${caller} no longer waits for this call`;
+    case "not-kept": return `not kept: ${caller} is not in this snapshot`;
     case "unreachable": return `unreachable: the host of ${caller} did not answer`;
     default: return "untraced: a caller outside the fleet or not built with lull build, or work handed over with no context";
   }

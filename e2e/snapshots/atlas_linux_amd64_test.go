@@ -1,0 +1,108 @@
+package snapshots
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+func lineOf(mark string) int {
+	before, _, _ := strings.Cut(string(rig.Must(os.ReadFile("testdata/atlas/main.go"))), mark)
+	return 1 + strings.Count(before, "\n")
+}
+
+var route = fmt.Sprint("main.go:", lineOf("// ROUTE"))
+
+// An atlas is a fleet of that program on two hosts. Only its processes lead to its source.
+type atlas struct {
+	rig.Fleet
+	processes []*fleettest.Process
+}
+
+func startAtlas(t testing.TB, config fleettest.Config, routerMegabytes int) atlas {
+	config.Hosts = 2
+	a := atlas{Fleet: rig.Start(t, config)}
+	program := rig.Program(rig.Lull(), "e2e/snapshots/testdata/atlas", "--debug-main", "-trimpath")
+	for i, role := range []string{"front", "router", "ledger"} {
+		megabytes := map[string]int{"router": routerMegabytes}[role]
+		a.processes = append(a.processes, rig.Must(a.Hosts[i%2].Launch(role, role, program, role, a.Dir, fmt.Sprint(megabytes))))
+		rig.Until(t, role+" listens", func() bool { return a.address(role) != "" })
+	}
+	return a
+}
+
+func (a atlas) address(role string) string {
+	address, _ := os.ReadFile(filepath.Join(a.Dir, role))
+	return string(address)
+}
+
+// ask sends a request. The function that it returns waits for the answer.
+func (a atlas) ask(city int) func() string {
+	answer := make(chan string, 1)
+	go func() {
+		response, err := (&http.Client{Timeout: 2 * rig.Patience}).Get(fmt.Sprintf("http://%s/?from=c%d", a.address("front"), city))
+		if err != nil {
+			answer <- err.Error()
+			return
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body) // a short body fails the caller's comparison
+		answer <- string(body)
+	}()
+	return func() string { return <-answer }
+}
+
+// take sets a breakpoint, sends a request, and returns its hit.
+func (a atlas) take(u rig.User, city int, args ...string) api.Hit {
+	a.T.Helper()
+	b := rig.Ask[api.Breakpoint](u, "break", args...)
+	if answer, want := a.ask(city)(), fmt.Sprint(3*city+3, "c", city); !strings.HasPrefix(answer, want) {
+		a.T.Fatalf("the answer is %q, want %q", answer, want)
+	}
+	return awaitHits(u, b.ID, 1)[0]
+}
+
+func awaitHits(u rig.User, breakpoint, count int) (hits []api.Hit) {
+	u.T.Helper()
+	rig.Until(u.T, "the hits are listed", func() bool {
+		hits = rig.Ask[api.HitList](u, "hits", "--breakpoint", fmt.Sprint(breakpoint)).Hits
+		return len(hits) >= count
+	})
+	return hits
+}
+
+// killAll ends the services, and restarts the coordinator.
+func (a atlas) killAll() {
+	fleettest.Stop(a.processes...)
+	a.Coordinator.Crash()
+	rig.Check(a.T, a.Coordinator.Restart())
+	rig.Must(a.Until(a.T.Context(), func(s api.Status) bool { return len(s.Processes) == 0 && len(s.Readers) > 0 }))
+}
+
+func has(t testing.TB, text string, parts ...string) {
+	t.Helper()
+	rest := text
+	for _, part := range parts {
+		var found bool
+		if _, rest, found = strings.Cut(rest, part); !found {
+			t.Fatalf("no %q in its place in:\n%s", part, text)
+		}
+	}
+}
+
+func equal[T comparable](t testing.TB, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("%s is %v, want %v", what, got, want)
+	}
+}

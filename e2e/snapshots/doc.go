@@ -1,0 +1,2 @@
+// Package snapshots tests snapshots, recorded steps and saved files on real fleets.
+package snapshots

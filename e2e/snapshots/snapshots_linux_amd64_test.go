@@ -1,0 +1,246 @@
+package snapshots
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/fleettest"
+)
+
+// A question is asked of a hit, and its answer is text.
+type question func(c *rpc.Client, hit string) string
+
+func answerOf(reply any, err error) string {
+	if err != nil {
+		return "error: " + err.Error()
+	}
+	return string(rig.Must(json.Marshal(reply)))
+}
+
+// expressions makes questions by random walks into the variables of a stack's frames, and some globals.
+func expressions(ctx context.Context, c *rpc.Client, count int, globals ...string) (questions []question) {
+	random := rand.New(rand.NewPCG(1, 2))
+	frames := rig.Must(api.GetStack.Call(ctx, c, api.StackRequest{Detail: api.Detail{Locals: true, Library: true}})).Frames
+	for len(questions) < count {
+		frame := random.IntN(len(frames))
+		next := frames[frame].Locals
+		for _, global := range globals {
+			next = append(slices.Clip(next), api.Variable{Expr: global})
+		}
+		for len(next) > 0 && len(questions) < count && random.IntN(12) > 0 {
+			v := next[random.IntN(len(next))]
+			expr := fmt.Sprintf([]string{"%s", "%s", "%s", "%s", "len(%s)", "&%s", "%s == nil", "%s + %[1]s"}[random.IntN(8)], v.Expr)
+			if v.Expr == "" {
+				break
+			}
+			questions = append(questions, func(c *rpc.Client, hit string) string {
+				return expr + ": " + answerOf(api.Eval.Call(ctx, c, api.EvalRequest{Scope: api.Scope{Hit: hit, Frame: frame}, Expr: expr}))
+			})
+			whole, _ := api.Eval.Call(ctx, c, api.EvalRequest{Scope: api.Scope{Frame: frame}, Expr: v.Expr}) // an error ends the walk
+			next = whole.Children
+		}
+	}
+	return questions
+}
+
+func askAll(c *rpc.Client, hit string, questions []question) (answers []string) {
+	for _, q := range questions {
+		answers = append(answers, q(c, hit))
+	}
+	return answers
+}
+
+func compare(t testing.TB, when string, got, want []string) {
+	t.Helper()
+	differ := 0
+	for i := range want {
+		if got[i] != want[i] {
+			if differ++; differ <= 3 {
+				t.Errorf("%s, the snapshot says\n%.1500s\nand the stop said\n%.1500s", when, got[i], want[i])
+			}
+		}
+	}
+	if differ > 0 {
+		t.Errorf("%s, %d of %d answers differ", when, differ, len(want))
+	}
+}
+
+func TestAKeptStopAnswersAsTheLiveOneDid(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u, ctx := a.Admin, t.Context()
+	u.Refused("no stop to keep", "continue", "--keep")
+	u.Do("break", "router", route, "--times", "1")
+	answer := a.ask(7)
+	hit, c := u.Wait().ID, u.API()
+	u.Do("set", "total = 100")
+
+	questions := expressions(ctx, c, 300, "main.cities", "main.ring", "main.errLost", "main.served", "http.DefaultTransport")
+	command := func(args ...string) {
+		questions = append(questions, func(_ *rpc.Client, hit string) string {
+			return strings.Join(args, " ") + ": " + u.Do(append(args, "--json", "--hit", hit)...)
+		})
+	}
+	command("tree")
+	command("locals")
+	command("goroutines")
+	command("print", "main.role", "--group", "ledger")
+	has(t, u.Do("tree"), "ledger")
+	for _, process := range []string{"front", "router", "ledger"} {
+		command("goroutines", "--process", process)
+		command("print", "main.served", "--process", process)
+		command("locals", "--process", process, "--goroutine", "1", "--frame", "3")
+	}
+	for _, request := range []api.StackRequest{{Detail: api.Detail{Locals: true, Library: true}}, {Process: "ledger", Goroutine: 1}} {
+		questions = append(questions, func(c *rpc.Client, hit string) string {
+			request.Hit = hit
+			stack, err := api.GetStack.Call(ctx, c, request)
+			return answerOf(stack.Frames, err)
+		})
+	}
+	live := askAll(c, hit, questions)
+
+	kept := rig.Ask[api.FleetState](u, "continue", "--keep")
+	equal(t, "the kept hit", kept.Kept.ID, hit)
+	equal(t, "its note", kept.Kept.Note, "")
+	has(t, answer(), "124c7")
+	compare(t, "after the stop", askAll(c, hit, questions), live)
+	u.Refused("nothing in it can be set", "set", "total = 1", "--hit", hit)
+	a.killAll()
+	compare(t, "after the processes and the coordinator", askAll(u.API(), hit, questions), live)
+	u.Refused("only its request's processes: front, ledger, router", "print", "main.role", "--hit", hit, "--process", "other")
+
+	file := filepath.Join(a.Dir, "bug.lull")
+	u.Do("save", "--hit", hit, file)
+	u.Refused("exists", "save", "--hit", hit, file)
+	equal(t, "the file's mode", rig.Must(os.Stat(file)).Mode().Perm(), 0o600)
+	a.Close()
+	stranger := fleettest.Client{Binary: a.Binary, Home: filepath.Join(a.Dir, "nowhere")}
+	prompt := stranger.Command(ctx, "open", file)
+	prompt.Dir, prompt.Stdin = a.Dir, strings.NewReader("print start.Next.Name\ntree\ngoroutine ledger\nprint main.role\n")
+	has(t, string(rig.Must(prompt.CombinedOutput())), "// ROUTE", `"c8"`, "ledger", `"ledger"`)
+	has(t, rig.Must(stranger.Run(ctx, "open", file, "print", "total")), "100")
+	rig.Check(t, os.Truncate(file, 1<<20))
+	rig.User{Client: stranger, T: t}.Refused("not a whole file", "open", file)
+}
+
+func TestASnapshotResumesByItself(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	ann, bob, eve := a.Invite("ann", api.RoleDebug), a.Invite("bob", api.RoleDebug), a.Invite("eve", api.RoleLook)
+	ann.Refused("either takes snapshots", "break", "router", route, "--snapshot", "--capture")
+	ann.Refused("--into is for", "break", "router", route, "--into")
+	ann.Refused("from 1 to 1000 steps", "break", "router", route, "--record", "1001")
+	eve.Refused(`needs "debug"`, "break", "router", route, "--snapshot")
+	waited, waiter := make(chan api.FleetState, 1), ann.API()
+	go func() {
+		if state, err := api.Wait.Call(t.Context(), waiter, api.None{}); err == nil {
+			waited <- state
+		}
+	}()
+
+	other := rig.Ask[api.Breakpoint](bob, "break", "router", route, "--snapshot") // the two coincide
+	hit := a.take(ann, 5, "router", route, "--snapshot")
+	equal(t, "the hit", fmt.Sprint(hit.Kind, hit.Kept, hit.Note), "snapshottrue")
+	equal(t, "the city", eve.Print("start.Name", "--hit", hit.ID), `"c5"`)
+	equal(t, "the other's city", bob.Print("start.Name", "--hit", awaitHits(bob, other.ID, 1)[0].ID), `"c5"`)
+	has(t, a.ask(6)(), "21c6")
+	equal(t, "the count at the hit", ann.Print("main.served.v", "--hit", hit.ID), "1")
+	equal(t, "the breakpoints left", len(rig.Ask[api.BreakpointList](ann, "breakpoints").Breakpoints), 0)
+
+	record := a.take(ann, 10, "router", route, "--record", "8")
+	steps := rig.Ask[api.StepList](ann, "steps", "--hit", record.ID).Steps
+	equal(t, "the number of steps", len(steps), 9)
+	var totals []string
+	for _, step := range steps {
+		totals = append(totals, ann.Print("total", "--hit", step.ID))
+		equal(t, "a step's line", rig.Ask[api.Stack](ann, "stack", "--hit", step.ID).Frames[0].Line, step.Line)
+	}
+	equal(t, "the totals", fmt.Sprint(totals), "[0 0 0 10 10 10 21 21 21]")
+	prompt := ann.Command(t.Context(), "debug")
+	prompt.Stdin = strings.NewReader(fmt.Sprintf("hit %s\nforward 2\nforward\nback\nsteps\nbreak router %s --record 2\n", record.ID, route))
+	has(t, string(rig.Must(prompt.CombinedOutput())), "Step 2 of 8", "Step 3 of 8", "total = 10  (was 0)", "Step 2 of 8", "total = 0  (was 10)", "2 *")
+
+	across := a.take(ann, 20, "front", fmt.Sprint("main.go:", lineOf("// SEND")), "--if", `peer == "router"`, "--record", "3", "--into")
+	steps = rig.Ask[api.StepList](ann, "steps", "--hit", across.ID).Steps
+	equal(t, "the last step's process", fmt.Sprint(len(steps), steps[len(steps)-1].Process, across.Note), "4router")
+	has(t, ann.Do("stack", "--hit", steps[3].ID), "main.router", "main.front")
+	select {
+	case state := <-waited:
+		t.Fatalf("wait returned %+v", state)
+	default:
+	}
+
+	bob.Refused("belongs to ann", "save", "--hit", hit.ID, filepath.Join(a.Dir, "taken"))
+	bob.Refused("belongs to ann", "discard", "--hit", hit.ID)
+	ann.Do("discard", "--hit", hit.ID)
+	ann.Refused("is gone", "stack", "--hit", hit.ID)
+	has(t, a.Admin.Do("audit"), "snapshot", "eve", "read snapshot", "discard snapshot")
+}
+
+func TestAStopOutlastsItsHoldAndThenExpires(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--hold-limit", "500ms", "--snapshot-life", "4s"}}, 0)
+	hit := a.take(a.Admin, 3, "router", route)
+	equal(t, "a global of a side call", a.Admin.Print("main.served.v", "--hit", hit.ID, "--process", "ledger"), "1")
+	has(t, a.Admin.Do("status"), "its stop was kept", hit.ID)
+	rig.Until(t, "it expires", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		return len(rig.Must(os.ReadDir(filepath.Join(a.Coordinator.Home, "snapshots")))) == 0
+	})
+	a.Admin.Refused("has no snapshot", "goroutines", "--hit", hit.ID)
+}
+
+func TestALargeHeapIsKeptInPart(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "40MB"}}, 64)
+	u := a.Admin
+	hit := a.take(u, 9, "router", route, "--record", "3")
+	has(t, hit.Note, "router: only the", "40 MiB at a time")
+	has(t, u.Do("stack", "--hit", hit.ID), "router: only the", "main.router", "main.front")
+	equal(t, "a value near the request", u.Print("start.Next.Next.Miles[1]", "--hit", hit.ID), "121")
+	equal(t, "a global", u.Print("len(main.ballast)", "--hit", hit.ID), "64")
+	has(t, u.Do("goroutines", "--hit", hit.ID), "main.main")
+	equal(t, "the last step's total", u.Print("total", "--hit", rig.Ask[api.StepList](u, "steps", "--hit", hit.ID).Steps[3].ID), "9")
+	lacking := 0
+	for i := range 16 {
+		block, at := 4*i, 8000*i
+		value, err := fleettest.Ask[api.Variable](t.Context(), u.Client, "print", fmt.Sprintf("main.ballast[%d][%d]", block, at), "--hit", hit.ID)
+		if strings.Contains(fmt.Sprint(value.Value, err), "not captured") {
+			lacking++
+		} else if value.Value != fmt.Sprint(block+at%7+1) {
+			t.Errorf("element %d of block %d is %q (%v)", at, block, value.Value, err)
+		}
+	}
+	if lacking == 0 {
+		t.Error("nothing was left out")
+	}
+}
+
+func TestASnapshotThatCannotBeStoredSaysSo(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--snapshot-disk", "64KB"}}, 0)
+	u := a.Admin
+	hit := a.take(u, 1, "router", route, "--snapshot")
+	has(t, hit.Note, "no snapshot was kept", "quota")
+	u.Refused("quota", "stack", "--hit", hit.ID)
+	u.Do("break", "router", route)
+	answer := a.ask(2)
+	u.Wait()
+	u.Refused("the fleet was not resumed", "continue", "--keep")
+	equal(t, "the city", u.Print("start.Name"), `"c2"`)
+	u.Finish()
+	has(t, answer(), "9c2")
+	equal(t, "the files left", len(rig.Must(os.ReadDir(filepath.Join(a.Coordinator.Home, "snapshots")))), 0)
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+)
+
+func snapshotCommands() []*cobra.Command {
+	return []*cobra.Command{snapshotsCommand(), stepsCommand(), saveCommand(), openCommand(), discardCommand()}
+}
+
+// needsHit defines --hit, and returns the check that it has a value.
+func needsHit(cmd *cobra.Command, hit *string) func(*invocation) error {
+	cmd.Flags().StringVar(hit, "hit", client.DefaultHit(), "the `id` of the snapshot's hit, or of one of its steps")
+	return func(*invocation) error {
+		if *hit == "" {
+			return usageError(cmd, "name a hit with --hit; `lull snapshots` lists them")
+		}
+		return nil
+	}
+}
+
+func snapshotsCommand() *cobra.Command {
+	return asking(&cobra.Command{Use: "snapshots", Short: "List everyone's snapshots"}, api.GetSnapshots, &api.None{}, nil,
+		func(in *invocation, list api.SnapshotList) { in.out.Snapshots(list.Snapshots) })
+}
+
+func stepsCommand() *cobra.Command {
+	var request api.HitRequest
+	cmd := &cobra.Command{Use: "steps --hit ID", Short: "List a hit and its recorded steps, each of which reads with --hit"}
+	return asking(cmd, api.GetSteps, &request, needsHit(cmd, &request.Hit), func(in *invocation, list api.StepList) { in.out.Steps(list.Steps, "") })
+}
+
+func discardCommand() *cobra.Command {
+	var request api.HitRequest
+	cmd := &cobra.Command{Use: "discard --hit ID", Short: "Delete your snapshot before it expires"}
+	return asking(cmd, api.Discard, &request, needsHit(cmd, &request.Hit), func(in *invocation, s api.Snapshot) {
+		in.out.Linef("Discarded the snapshot of hit %s.", s.Hit.ID)
+	})
+}
+
+func saveCommand() *cobra.Command {
+	var hit string
+	cmd := &cobra.Command{Use: "save --hit ID FILE", Short: "Write your snapshot and its binaries to one file", Args: takes(1, 1)}
+	cmd.ValidArgsFunction = cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault)
+	check := needsHit(cmd, &hit)
+	return reporting(cmd, func(in *invocation) (api.Snapshot, error) {
+		if err := check(in); err != nil {
+			return api.Snapshot{}, err
+		}
+		c, err := in.client()
+		if err != nil {
+			return api.Snapshot{}, err
+		}
+		return client.Save(in.ctx, c, hit, in.args[0])
+	}, func(in *invocation, _ api.Snapshot) {
+		in.out.Linef("Saved. `lull open %s` reads it with no fleet.", in.args[0])
+		in.out.Warnf("The file has the services' memory, with any secrets in it.")
+	})
+}
+
+func openCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "open FILE [COMMAND...]",
+		Short:   "Read a saved snapshot with no fleet, in the prompt or with one command",
+		Example: "  lull open bug.lull\n  lull open bug.lull print order --frame 3\n  lull open bug.lull dap",
+		Args:    takes(1, many),
+	}
+	cmd.Flags().SetInterspersed(false)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 1 {
+			args = append(args, "debug")
+		}
+		return runOpen(cmd, args[0], args[1:])
+	}
+	return cmd
+}

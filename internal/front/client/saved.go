@@ -1,0 +1,75 @@
+package client
+
+import (
+	"archive/zip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+)
+
+// A saved snapshot is a zip file with these entries. Its comment is the hit's id.
+const (
+	SavedSnapshot = "snapshot"
+	SavedBuilds   = "builds/" // and then a build's id
+)
+
+// Save writes a snapshot and its binaries to one file, which only its owner can read. A failure leaves no file.
+func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snapshot, err error) {
+	if _, err := os.Lstat(path); err == nil {
+		return about, fmt.Errorf("%s exists; remove it, or name another file", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".lull-save-")
+	if err != nil {
+		return about, err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	archive := zip.NewWriter(file)
+	fetch := func(name, build string, method uint16) error {
+		entry, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: method})
+		for request := (api.SavedRequest{Hit: hit, Build: build}); err == nil; {
+			var part api.SavedPart
+			if part, err = api.GetSaved.Call(ctx, c, request); err != nil || len(part.Data) == 0 {
+				break
+			}
+			about, request.Offset = part.Snapshot, request.Offset+int64(len(part.Data))
+			_, err = entry.Write(part.Data)
+		}
+		return err
+	}
+	if err := fetch(SavedSnapshot, "", zip.Store); err != nil {
+		return about, err
+	}
+	for _, build := range about.Builds {
+		if err := fetch(SavedBuilds+build, build, zip.Deflate); err != nil {
+			return about, err
+		}
+	}
+	if err := errors.Join(archive.SetComment(hit), archive.Close(), file.Sync()); err != nil {
+		return about, err
+	}
+	return about, os.Rename(file.Name(), path)
+}
+
+// Extract copies an entry of a saved snapshot.
+func Extract(entry *zip.File, into io.Writer) error {
+	from, err := entry.Open()
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	_, err = io.Copy(into, from)
+	return err
+}
+
+// HitVariable names the hit that commands read unless they are given another. `lull open` sets it.
+const HitVariable = "LULL_HIT"
+
+// DefaultHit is the value of HitVariable.
+func DefaultHit() string { return os.Getenv(HitVariable) }

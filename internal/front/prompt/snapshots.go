@@ -1,0 +1,93 @@
+package prompt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/client"
+)
+
+func (p *prompt) snapshot(ctx context.Context, args string) error {
+	return p.setBreakpoint(ctx, args, api.BreakpointSpec{Snapshot: true})
+}
+
+// keep resumes, and goes on reading the stop.
+func (p *prompt) keep(ctx context.Context, _ string) error {
+	return show(ctx, p, api.Continue, api.ContinueRequest{Keep: true}, func(state api.FleetState) {
+		scope := p.scope
+		p.arrive(ctx, state)
+		p.out.Linef("The stop is kept as hit %s.", state.Kept.ID)
+		if scope.Hit = state.Kept.ID; !p.session.Holds(state) {
+			p.choose(scope)
+		}
+	})
+}
+
+// recorded returns the steps of the selected hit, and its place among them.
+func (p *prompt) recorded(ctx context.Context) (steps []api.Hit, at int, _ error) {
+	if p.scope.Hit == "" {
+		return nil, 0, errors.New("no record is selected; make one with `break --record N`, or select one with `hit ID`")
+	}
+	list, err := api.GetSteps.Call(ctx, p.rpc, api.HitRequest{Hit: p.scope.Hit})
+	return list.Steps, slices.IndexFunc(list.Steps, func(step api.Hit) bool { return step.ID == p.scope.Hit }), err
+}
+
+func (p *prompt) steps(ctx context.Context, _ string) error {
+	steps, _, err := p.recorded(ctx)
+	if err == nil {
+		p.out.Steps(steps, p.scope.Hit)
+	}
+	return err
+}
+
+func (p *prompt) back(ctx context.Context, args string) error { return p.travel(ctx, args, -1) }
+
+func (p *prompt) forward(ctx context.Context, args string) error { return p.travel(ctx, args, 1) }
+
+// travel selects another step of a record, and shows how its frame's variables differ.
+func (p *prompt) travel(ctx context.Context, args string, direction int) error {
+	count, err := number(args, 1)
+	if err != nil {
+		return err
+	}
+	steps, from, err := p.recorded(ctx)
+	if err != nil {
+		return err
+	}
+	to := max(0, min(from+direction*min(count, len(steps)), len(steps)-1))
+	switch {
+	case len(steps) == 1:
+		return errors.New("this hit has no recorded steps; `break --record N` makes some")
+	case to == from && count > 0:
+		return fmt.Errorf("the record has no step %s this one", map[int]string{-1: "before", 1: "after"}[direction])
+	}
+	p.out.Linef("Step %d of %d.", to, len(steps)-1)
+	if err := p.visit(ctx, api.Scope{Hit: steps[to].ID}); err != nil {
+		return err
+	}
+	if a, b := steps[from], steps[to]; a.Process != b.Process || a.Goroutine != b.Goroutine || a.Function != b.Function {
+		return nil
+	}
+	before, err := api.GetLocals.Call(ctx, p.rpc, api.LocalsRequest{Scope: api.Scope{Hit: steps[from].ID}})
+	if err != nil {
+		return err
+	}
+	return show(ctx, p, api.GetLocals, api.LocalsRequest{Scope: p.scope}, func(after api.VariableList) { p.out.Changes(before.Variables, after.Variables) })
+}
+
+func (p *prompt) save(ctx context.Context, file string) error {
+	if file == "" {
+		return errUsage
+	}
+	if p.scope.Hit == "" {
+		return errors.New("no snapshot is selected; `keep` makes one of a stop, and `hit ID` selects one")
+	}
+	_, err := client.Save(ctx, p.rpc, p.scope.Hit, file)
+	if err == nil {
+		p.out.Linef("Saved, with any secrets that the services' memory has. `lull open %s` reads it with no fleet.", file)
+	}
+	return err
+}

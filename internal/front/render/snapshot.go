@@ -1,0 +1,54 @@
+package render
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"lull.example/lull/internal/api"
+)
+
+// Snapshots writes a table of snapshots.
+func (p *Printer) Snapshots(list []api.Snapshot) {
+	if len(list) == 0 {
+		p.Linef("No snapshots. `lull break --snapshot` and `lull continue --keep` take one.")
+		return
+	}
+	var rows [][]string
+	for _, s := range list {
+		rows = append(rows, []string{
+			s.Hit.ID, s.Hit.Process, Position(s.Hit.File, s.Hit.Line), strconv.Itoa(len(s.Processes)), strconv.Itoa(s.Steps),
+			fmt.Sprintf("%.1f MiB", float64(s.Bytes)/(1<<20)), s.Hit.Owner, until(s.Expires),
+		})
+	}
+	p.Table([]string{"HIT", "PROCESS", "LOCATION", "PROCESSES", "STEPS", "SIZE", "OWNER", "EXPIRES IN"}, rows)
+}
+
+// Steps writes a table of a hit and its recorded steps, and marks one.
+func (p *Printer) Steps(steps []api.Hit, selected string) {
+	var rows [][]string
+	for i, step := range steps {
+		number := strconv.Itoa(i)
+		if step.ID == selected {
+			number += " *"
+		}
+		rows = append(rows, []string{number, step.ID, step.Process, Position(step.File, step.Line), Function(step.Function)})
+	}
+	p.Table([]string{"STEP", "HIT", "PROCESS", "LOCATION", "FUNCTION"}, rows)
+	if len(steps) > 0 && steps[0].Note != "" {
+		p.Warnf("Note: %s.", steps[0].Note)
+	}
+}
+
+// Changes writes the variables of a frame that a step has changed, or given their first values.
+func (p *Printer) Changes(before, after []api.Variable) {
+	for _, v := range after {
+		switch i := slices.IndexFunc(before, func(old api.Variable) bool { return old.Name == v.Name }); {
+		case v.Unavailable:
+		case i < 0 || before[i].Unavailable:
+			p.line(strong.of("%s", v.Name), plain.of(" = %s", v.Value))
+		case before[i].Value != v.Value:
+			p.line(strong.of("%s", v.Name), plain.of(" = %s", v.Value), faint.of("  (was %s)", before[i].Value))
+		}
+	}
+}
