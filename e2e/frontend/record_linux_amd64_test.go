@@ -52,4 +52,5 @@ func TestThePromptReadsARecordAndKeepsAStop(t *testing.T) {
 	screen.press("keep\r", "is kept as hit")
 	equal(t, "the price", price(), "22")
 	screen.press("print cents + 1000\r", "1021")
+	screen.press("exit\r")
 }

@@ -65,6 +65,9 @@ func (c *readService) getGoroutines(ctx context.Context, request api.GoroutinesR
 	if len(merged.Errors) == len(members) {
 		return api.GoroutineList{}, rpc.Errorf(rpc.Failed, "%s", merged.Errors[0])
 	}
+	if in.kept != nil {
+		merged.Errors = append(merged.Errors, lacksOf(in.moment, members...)...)
+	}
 	merged.Stacks = inspect.MergeGoroutines(stacks...)
 	return merged, nil
 }

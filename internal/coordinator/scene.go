@@ -123,13 +123,21 @@ func (s scene) pick(name, group string) (picked []api.Process, err error) {
 	return picked, err
 }
 
-// gapFor returns the segment that stands for a caller which could not be read.
-func (s scene) gapFor(incarnation uint64, err error) api.Segment {
+// gapFor returns the segment that stands for a caller which could not be read. It fails if a snapshot has the caller, but cannot be read now.
+func (s scene) gapFor(incarnation uint64, err error) (api.Segment, error) {
 	if s.kept == nil {
-		return s.missing(s.hosts.Find(incarnation), err)
+		return s.missing(s.hosts.Find(incarnation), err), nil
 	}
-	member := s.member(incarnation)
-	return stitch.Missing(cmp.Or(member.Gap, api.GapNotKept), member.Process.Name)
+	switch member := s.member(incarnation); {
+	case member.Gap != "":
+		return stitch.Missing(member.Gap, member.Process.Name), nil
+	case rpc.CodeOf(err) != rpc.Failed:
+		return api.Segment{}, err
+	case member.Lacks != "":
+		return stitch.Missing(api.GapNotKept, member.Process.Name), nil
+	default:
+		return stitch.Missing(api.GapUntraced, member.Process.Name), nil
+	}
 }
 
 // readIn asks a reader about a process of a scene.
@@ -165,9 +173,10 @@ func (s scene) keptStack(ctx context.Context, detail api.Detail) (frames []api.F
 	})
 }
 
-func lacksOf(moment *snapshot.Moment) (lacks []string) {
+// lacksOf says what some processes lack, or all of them.
+func lacksOf(moment *snapshot.Moment, only ...api.Process) (lacks []string) {
 	for _, member := range moment.Members {
-		if member.Lacks != "" {
+		if member.Lacks != "" && (only == nil || slices.Contains(only, member.Process)) {
 			lacks = append(lacks, fmt.Sprintf("%s: %s", cmp.Or(member.Process.Name, "a caller"), member.Lacks))
 		}
 	}

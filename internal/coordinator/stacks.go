@@ -133,7 +133,7 @@ func (c *readService) getHits(ctx context.Context, request api.HitsRequest) (api
 	}
 	list, err := c.hits.List(ctx, request, owner)
 	for i, hit := range list.Hits {
-		list.Hits[i].Kept = hit.Kind != api.HitCapture && hit.Kind != api.HitLog && c.snapshots.Find(hit.ID) != nil
+		list.Hits[i].Kept = c.snapshots.Find(hit.ID) != nil
 	}
 	return list, cmp.Or(err, c.tickets.checkRevoked(ctx))
 }

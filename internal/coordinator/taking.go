@@ -75,8 +75,10 @@ func (t *taking) add(hit *stoppedHit) (fetch func(), err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, gatherPatience)
 	defer cancel()
 	g := &gathering{taking: t, hit: hit, seen: map[token.Link]bool{}, members: map[uint64]*copied{}}
+	pause := t.clock.Status().Pause
 	g.visit(ctx, hit.at)
 	g.work.Wait()
+	after := t.clock.Status()
 	fetch = func() {
 		for _, c := range g.members {
 			if c.dump != nil && c.name != "" {
@@ -88,6 +90,9 @@ func (t *taking) add(hit *stoppedHit) (fetch func(), err error) {
 	}
 	if own := g.members[hit.at.Incarnation]; own.dump == nil {
 		return fetch, own.err
+	}
+	if !after.Paused || after.Pause != pause { // so the copies may be of different pauses
+		return fetch, errors.New("the pause ended while its processes were being copied")
 	}
 	t.moments = append(t.moments, g)
 	return fetch, nil
@@ -165,7 +170,10 @@ func (g *gathering) copy(ctx context.Context, process hosts.Resident, request ho
 	request.Name, request.Record, request.Follows = c.name, g.record, c.base != nil
 	g.work.Go(func() {
 		var reply hostapi.Dumped
-		if reply, c.err = hosts.Ask(ctx, hostapi.Dump, process, request); c.err != nil {
+		for again := true; again; again = rpc.CodeOf(c.err) == rpc.Conflict && ctx.Err() == nil && g.clock.Status().Paused { // a step let it run
+			reply, c.err = hosts.Ask(ctx, hostapi.Dump, process, request)
+		}
+		if c.err != nil {
 			go g.dropDump(c, request.Name) // it may have been made all the same
 			return
 		}
@@ -282,7 +290,7 @@ func (g *gathering) moment(kept *snapshots.Kept) snapshot.Moment {
 		switch {
 		case err == nil:
 			member.Lacks = c.dump.Lacks
-		case c.dump == nil && (rpc.CodeOf(err) != rpc.Failed || c.Build == ""):
+		case c.dump == nil && (rpc.CodeOf(err) == rpc.NotFound || rpc.CodeOf(err) == rpc.Unavailable || c.Build == ""):
 			if member.Gap = g.missing(c.Resident, err).Frames[0].Gap; member.Gap == api.GapUnreachable {
 				member.Lacks = "not copied, since its host did not answer"
 			}

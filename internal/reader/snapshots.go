@@ -37,7 +37,7 @@ type keptFile struct {
 func (f *keptFile) ReadAt(buf []byte, offset int64) (int, error) {
 	data, err := readerapi.GetBlock.Call(f.ctx, f.coordinator, readerapi.BlockRequest{File: f.name, Block: snapshot.Block{Offset: offset, Size: int64(len(buf))}})
 	if err != nil {
-		f.lost = rpc.Errorf(rpc.Failed, "reading the snapshot: %v", err)
+		f.lost = rpc.Errorf(rpc.NotFound, "reading the snapshot: %v", err)
 		return 0, f.lost
 	}
 	if n := copy(buf, data); n < len(buf) {
@@ -52,6 +52,11 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 	if err != nil {
 		return reply, err
 	}
+	defer func() {
+		if errors.Is(err, snapshot.ErrDamaged) { // which is no fault of the process
+			err = rpc.Errorf(rpc.NotFound, "%v", err)
+		}
+	}()
 	kept := subject.Kept
 	bytes := &keptFile{ctx: ctx, coordinator: r.shelf.coordinator, name: kept.File}
 	file := snapshot.File{ReaderAt: bytes, Name: kept.File, Cache: &r.blocks}

@@ -20,11 +20,12 @@ func randomCommands(seed uint64) (commands []string) {
 	forms := []string{
 		"hit U N", "hit U N", "hit U N", "pause U", "pause U 1h", "continue U", "continue U", "continue U N", "continue root --force", "set U", "set U",
 		"step U", "step U", "step U", "run", "run", "arrive step N", "arrive step N", "fail", "cancel", "clear U", "revoke U", "close U", "after 8m",
+		"snapshot U 3K", "copied U 3K", "copied U 3K", "record U 4K", "copied U 4K", "record-step U 4K", "record-step U 4K", "recorded U 4K",
 		"clock slow", "clock off", "clock well", "clock well", "clock confirms", "clock lapses", "clock stops", "clock waits",
 	}
 	for range 60 {
 		user := []string{"ada", "ada", "ada/vim", "bob", "root"}[random.IntN(5)]
-		commands = append(commands, strings.NewReplacer("U", user, "N", fmt.Sprint(random.IntN(30))).Replace(forms[random.IntN(len(forms))]))
+		commands = append(commands, strings.NewReplacer("U", user, "K", fmt.Sprint(random.IntN(2)), "N", fmt.Sprint(random.IntN(30))).Replace(forms[random.IntN(len(forms))]))
 	}
 	return commands
 }
@@ -52,7 +53,15 @@ func (r *referee) check(command string) error {
 	}
 	for _, effect := range r.effects {
 		switch effect.(type) {
+		case Resume:
+			if len(r.copying) > 0 && r.clock.Pause == r.pause {
+				return errors.New("the fleet resumes while it is being copied")
+			}
 		case StepBegun:
+			if words[0] == "record-step" {
+				r.stepper = "a recorder"
+				break
+			}
 			if r.stepper != "" || len(before.Holds) != 1 || user != "root" && before.Hit.Owner != user {
 				return errors.New("a step began without the floor")
 			}
@@ -69,6 +78,7 @@ func (r *referee) check(command string) error {
 		"the fleet is paused with no hold":         after.State == api.Paused && len(after.Holds) == 0,
 		"it is shown as paused, and runs":          after.State == api.Paused && !r.clock.Paused,
 		"a hit is shown without its owner's hold":  after.Hit != nil && after.Holds[0].Owner != after.Hit.Owner,
+		"a snapshot is shown":                      after.Hit != nil && after.Hit.Kind != api.HitStep && after.Hit.Goroutine >= 30,
 		"a hit is shown twice":                     isNew && r.shown[after.Hit.ID],
 		"a new hit has the number of the old stop": isNew && after.Stop == before.Stop && before.State == api.Paused,
 		"a change is not announced":                after.Version == before.Version && !reflect.DeepEqual(same, before),
@@ -91,7 +101,13 @@ func (r *referee) check(command string) error {
 
 func play(commands []string) (transcript string, err error) {
 	r := referee{stage: newStage(), shown: map[string]bool{}, barred: map[string]bool{}}
-	for _, command := range append(slices.Clip(commands), "fail", "after 5h", "after 5h", "after 5h", "clock waits") {
+	commands = slices.Clip(commands)
+	for _, command := range commands { // every snapshot's maker reports in the end
+		if verb, hit, _ := strings.Cut(command, " "); verb == "snapshot" || verb == "record" {
+			commands = append(commands, "copied "+hit)
+		}
+	}
+	for _, command := range append(commands, "fail", "after 5h", "after 5h", "after 5h", "clock waits") {
 		err := r.check(command)
 		if transcript += command + " => " + r.describe() + "\n"; err != nil {
 			return transcript, err

@@ -69,6 +69,18 @@ func (s *stage) do(command string) {
 	switch words[0] {
 	case "hit":
 		s.send(Announce{hit(api.HitStop)})
+	case "snapshot", "record":
+		h := hit(api.HitStop)
+		if h.Copy = true; words[0] == "record" {
+			h.Holder = Recorder(h.ID)
+		}
+		s.send(Announce{h})
+	case "copied":
+		s.send(Copied{who.User + words[2]})
+	case "record-step":
+		s.send(BeginStep{Recorder(who.User + words[2]), true})
+	case "recorded":
+		s.send(Recorded{Recorder(who.User + words[2])})
 	case "pause":
 		s.send(Hold{Holder: who, For: must.Get(time.ParseDuration(cmp.Or(words[2], "0s")))})
 	case "continue":

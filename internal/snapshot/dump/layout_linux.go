@@ -3,6 +3,7 @@ package dump
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -21,6 +22,7 @@ const (
 
 // Bits of an entry in /proc/PID/pagemap.
 const (
+	pageGuard   = 1 << 58
 	pageOfFile  = 1 << 61
 	pageSwapped = 1 << 62
 	pagePresent = 1 << 63
@@ -73,7 +75,7 @@ func readLayout(pid int) (l layout, err error) {
 		if n := len(l.globals); isData && (ofFile && name == executable || !ofFile && n == 1 && l.globals[0].End() == start) {
 			l.globals = append(l.globals, whole)
 		}
-		if mode[0] != 'r' || mode[2] == 'x' && mode[1] != 'w' || whole.Size > largestMapping || strings.HasPrefix(name, "[v") || mode[3] == 's' && isLulls(name) {
+		if mode[0] != 'r' || mode[2] == 'x' && mode[1] != 'w' || whole.Size > largestMapping || !isMemory(name, mode[3] == 's') {
 			continue
 		}
 		if isData && ofFile && name == executable { // the variables that still have their first values too
@@ -89,7 +91,7 @@ func readLayout(pid int) (l layout, err error) {
 				switch touched := entry&(pagePresent|pageSwapped) != 0; {
 				case !touched && !ofFile:
 					l.zero = add(l.zero, pageAt(addr))
-				case !touched:
+				case !touched, entry&pageGuard != 0:
 				case entry&pageOfFile == 0:
 					l.wanted = add(l.wanted, pageAt(addr))
 				case name != executable && filePages > 0:
@@ -102,7 +104,13 @@ func readLayout(pid int) (l layout, err error) {
 	return l, nil
 }
 
-// isLulls tells the clock page and the rings from the program's own shared memory.
-func isLulls(name string) bool {
-	return strings.HasPrefix(name, "/dev/shm/lull-") || strings.HasPrefix(name, "/memfd:lull")
+// isMemory tells the program's memory and files from what belongs to the kernel, a device or lull.
+func isMemory(name string, isShared bool) bool {
+	begins := func(prefixes ...string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	}
+	if isShared && begins("/dev/shm/lull-", "/memfd:lull") {
+		return false
+	}
+	return begins("/dev/shm/", "/dev/zero") || !begins("[v", "anon_inode:", "socket:", "/dev/", "/sys/")
 }
