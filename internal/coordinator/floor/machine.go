@@ -75,7 +75,9 @@ func (m *Machine) State() api.FleetState {
 		state.Hit = new(m.current.Hit)
 	}
 	for _, h := range m.holds {
-		state.Holds = append(state.Holds, api.Hold{Owner: h.User, Reason: h.reason, Expires: h.expires})
+		if !h.records() {
+			state.Holds = append(state.Holds, api.Hold{Owner: h.User, Reason: h.reason, Expires: h.expires})
+		}
 	}
 	return state
 }

@@ -104,7 +104,7 @@ func play(commands []string) (transcript string, err error) {
 	commands = slices.Clip(commands)
 	for _, command := range commands { // every snapshot's maker reports in the end
 		if verb, hit, _ := strings.Cut(command, " "); verb == "snapshot" || verb == "record" {
-			commands = append(commands, "copied "+hit)
+			commands = append(commands, "copied "+hit, "recorded "+hit)
 		}
 	}
 	for _, command := range append(commands, "fail", "after 5h", "after 5h", "after 5h", "clock waits") {
