@@ -21,25 +21,25 @@ type remote struct {
 	agent  *agent
 	view   hostapi.View
 	memory *moment
-	habits *habits
+	build  *shelved
 	frozen func() ([]target.Frozen, error)
 	misses int
 	hinted []target.Range
-	// A call holds its build's symbols while it reads, so it must not wait long for the agent. Unless it is
-	// patient, it goes without what does not come at once. That is then fetched in one batch, and the call made again.
+	// A call holds its build's symbols while it reads, so it must not wait long for the agent, nor at all while others want them.
+	// Unless it is patient, it goes without. What it missed is then fetched in one batch, and the call made again.
 	patient bool
 	missed  []target.Range
 	// lost is why a call to the agent failed, which no answer may hide.
 	lost error
 }
 
-func (r *reader) look(ctx context.Context, a *agent, habits *habits, request hostapi.LookRequest) (*remote, error) {
-	request.Globals = habits.list()
+func (r *reader) look(ctx context.Context, a *agent, build *shelved, request hostapi.LookRequest) (*remote, error) {
+	request.Globals = build.habits.list()
 	view, err := call(ctx, a, hostapi.Look, request)
 	if err != nil {
 		return nil, err
 	}
-	p := &remote{ctx: ctx, agent: a, habits: habits, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: request.Incarnation, Number: view.Moment})}
+	p := &remote{ctx: ctx, agent: a, build: build, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: request.Incarnation, Number: view.Moment})}
 	p.frozen = sync.OnceValues(func() ([]target.Frozen, error) { return ask(p, hostapi.Threads, p.memory.Moment) })
 	p.memory.add(view.Memory)
 	return p, nil
@@ -82,7 +82,7 @@ func (p *remote) ReadAt(buf []byte, addr int64) (n int, err error) {
 // miss fetches a range. The more a call has missed, the more it is likely to read, so the more comes with that.
 func (p *remote) miss(wanted target.Range) error {
 	const missesPerDoubling, mostDoublings = 8, 7
-	p.habits.note(p.view.Identity, wanted.Addr)
+	p.build.habits.note(p.view.Identity, wanted.Addr)
 	if hinted := p.hinted; len(hinted) > 0 {
 		p.hinted = nil
 		return p.fetchAll(append([]target.Range{wanted}, hinted...))
@@ -126,7 +126,7 @@ func (p *remote) fetch(ranges []target.Range, follow int) error {
 		p.memory.add(excerpt)
 		return err
 	}
-	if len(p.missed) == 0 && time.Duration(p.agent.roundTrip.Load()) < soon/4 {
+	if len(p.missed) == 0 && p.build.readings.Load() == 1 && time.Duration(p.agent.roundTrip.Load()) < soon/4 {
 		ctx, cancel := context.WithTimeout(p.ctx, soon)
 		defer cancel()
 		if excerpt, err := call(ctx, p.agent, hostapi.Read, request); err == nil {

@@ -47,9 +47,11 @@ func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subjec
 	if err != nil {
 		return reply, err
 	}
+	build.readings.Add(1)
+	defer build.readings.Add(-1)
 	agent, _ := r.agents.get(subject.Agent)
 	look.Incarnation, look.Follow = subject.Incarnation, look.Follow*agent.follow()
-	process, err := r.look(ctx, agent, &build.habits, look)
+	process, err := r.look(ctx, agent, build, look)
 	if err != nil {
 		return reply, err
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/base/notify"
@@ -38,9 +39,10 @@ type shelf struct {
 type shelved struct {
 	opened chan struct{} // closed once Build or err is set
 	*inspect.Build
-	habits habits
-	err    error
-	used   time.Time // guarded by shelf.mu
+	habits   habits
+	readings atomic.Int32 // of frozen processes, now under way
+	err      error
+	used     time.Time // guarded by shelf.mu
 }
 
 func newShelf(ctx context.Context, coordinator *rpc.Client, dir string) *shelf {
