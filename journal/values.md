@@ -34,14 +34,16 @@ rounds, with `GOMAXPROCS=1`, on reserved cores of a busy virtual machine. The sa
 | | JSON | XML | Template | Regexp | gofmt | flate | Handler |
 |---|---|---|---|---|---|---|---|
 | Hooks alone | +1.4% | +1.5% | -1.4% | +1.0% | +1.4% | -0.2% | +1.0% |
-| **Slots, as built** | +2.3% | +6.1% | +4.2% | +1.0% | +6.4% | +0.8% | +3.5% |
+| **Slots, as built** (the median of three series of 5 rounds, on shared cores) | +4.5% | +7.9% | +5.6% | -0.2% | +5.6% | +0.2% | +1.9% |
+| The same, in its worst series | +8.6% | +12.1% | +6.5% | +0.5% | +11.2% | -0.2% | +4.7% |
+| Before variables that closures share were kept | +2.3% | +6.1% | +4.2% | +1.0% | +6.4% | +0.8% | +3.5% |
 | The same, in an earlier series | +2.3% | +2.1% | +2.8% | -1.6% | +6.1% | +1.0% | +1.8% |
 | Slots for variables that loops use, too | +4.6% | +5.5% | +6.5% | -0.5% | +4.8% | +0.4% | +3.9% |
 | Slots in every function that has a call (3 rounds, `GOMAXPROCS=2`) | +9.3% | +15.3% | +4.6% | +15.6% | +7.6% | +6.1% | +2.4% |
 | `-N` with inlining | +112% | +129% | +72% | +163% | +67% | +189% | +63% |
 | `-N -l` | +110% | +123% | +67% | +182% | +72% | +212% | +61% |
 
-So unoptimised code cannot be the default. Slots stay within 5% for a service, and miss it by about a point for a program that does nothing but run some such code.
+So unoptimised code cannot be the default. Slots stay within 5% for a service, and miss it by up to 3 points, or 7 at worst, for a program that does nothing but run some such code.
 
 `runtime.KeepAlive` at each return was the obvious design, and was not built. It keeps objects alive, so a `main` that loads a file and then serves would hold the file for ever.
 
@@ -54,8 +56,8 @@ Taking a variable's address costs no instruction once two of the compiler's pass
 - That a line's stores come before the next line's first instruction. The scheduler broke that for 3 of 68,000 values.
 - That a variable with no assignment never changes. A pointer method changes it.
 
-The second and third were found by treating nine standard packages as a program's own, and comparing with their unoptimised build. In the end that gave 68,046 right
-values, none wrong, and 19,804 unavailable. On Fernhill's freight route, 12 to 14 of 347 variables are missing: ten copies of what a generic closure captures, two in
+The second and third were found by treating nine standard packages as a program's own, and comparing with their unoptimised build. In the end that gave 68,800 right
+values, none wrong, and 16,927 unavailable. On Fernhill's freight route, 12 to 14 of 347 variables are missing: ten copies of what a generic closure captures, two in
 the load generator, and at times two pointers whose objects were collected. None is in the ten handlers.
 
 ## The write barrier
