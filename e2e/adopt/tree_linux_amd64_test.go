@@ -98,6 +98,21 @@ ctypes.CDLL(None).syscall(59, argv[0], argv, None)`, service(), first)
 	r.debug(reborn, 1)
 }
 
+func TestProgramsThatTheLoaderIsToldToRun(t *testing.T) {
+	const loader = "/lib64/ld-linux-x86-64.so.2"
+	if _, err := os.Stat(loader); err != nil {
+		t.Skip(err)
+	}
+	r, child, loaded := newSite(t), freeAddress(), freeAddress()
+	r.pause()
+	r.start(nil, "--", loader, "/bin/sh", "-c", `"$1" "$2" & exec "$0" "$1" "$3"`, loader, service(), child, loaded)
+	r.wantFleetTime(child)
+	r.wantFleetTime(loaded)
+	if b := rig.Ask[api.Breakpoint](r.Admin, "break", "api", "main.quote"); b.Armed != 1 || len(b.Unarmed) != 1 || !strings.Contains(b.Unarmed[0].Reason, "dynamic loader") {
+		t.Errorf("breakpoint %+v, want the child armed, and the other named", b)
+	}
+}
+
 func TestSmallLimitOnFilesKillsNothing(t *testing.T) {
 	r, address := newSite(t), freeAddress()
 	r.start(nil, "--", "sh", "-c", `ulimit -f 100 && exec "$@"`, "wrapper", service(), address)

@@ -76,7 +76,7 @@ func TestBlockedTransfersOutlastPauses(t *testing.T) {
 	}
 	rig.Check(t, unix.Kill(pid, unix.SIGUSR2))
 	want := map[string]string{"signalled": "short"}
-	for name := range strings.FieldsSeq("write writev send sendmsg sendfile recv recvmsg uring_wait uring_submit_and_wait uring_worker") {
+	for name := range strings.FieldsSeq("write writev many pwritev2 recvmmsg getrandom urandom send sendmsg sendfile recv recvmsg uring_wait uring_submit_and_wait uring_worker") {
 		want[name] = "whole"
 	}
 	r.wantLines(want)

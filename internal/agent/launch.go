@@ -26,9 +26,13 @@ const (
 	// joinPatience is how long after the agent's start services wait for the
 	// fleet's breakpoints and clock. After that they start with what the host has.
 	joinPatience = 10 * time.Second
+	// syncPatience is how long they wait for the clock of a coordinator that has answered. A new one takes up to 12 s to learn it.
+	syncPatience = 15 * time.Second
 	// reportPatience is how long a new process waits for the coordinator to hear of it.
 	reportPatience = time.Second
 )
+
+const loadedNote = "it was started by naming the dynamic loader, so it pauses but takes no breakpoints; run the program itself"
 
 // launchHooks is the agent's part in `lull run`.
 type launchHooks struct{ *memberService }
@@ -43,6 +47,10 @@ func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
 		slog.Warn("starting a service without word from the coordinator; it may lack breakpoints", "group", p.Group)
 	}
 	if host := a.clock.Load(); host != nil {
+		if welcomed := a.uplink.FirstWelcomed(); !welcomed.IsZero() { // a service on the wrong clock would keep stops off for as long as the fleet lags
+			patient, cancel = context.WithDeadline(ctx, welcomed.Add(syncPatience))
+			defer cancel()
+		}
 		_ = notify.Await(patient, host.Synced())
 	}
 	if err := a.awaitTurnToStart(ctx); err != nil {
@@ -73,6 +81,9 @@ func (a launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	}
 	if err := a.hookWaits(m, t, stub); err != nil {
 		return err
+	}
+	if p.Kind == family.Other && a.launcher.Gate.LoadedGo(t) {
+		m.Note, m.NotGo = loadedNote, false
 	}
 	m.GuardLibraries(t)
 	a.openReader(m)

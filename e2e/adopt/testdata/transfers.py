@@ -71,6 +71,34 @@ def scatter(source: socket.socket) -> bytes:
     return bytes(one + other)[:count]
 
 
+def messages() -> None:
+    ours, theirs = socket.socketpair(type=socket.SOCK_DGRAM)
+    count = 16
+    entries = (ctypes.c_char * 64 * count)()
+
+    def give(many: int) -> None:
+        for _ in range(many):
+            ours.send(b"")
+
+    give(2)
+    steps.append(lambda: give(2))
+    ends.append(lambda: give(count - 2 * 4))
+    begin("recvmmsg", lambda: libc.recvmmsg(theirs.fileno(), entries, count, 0, None) == count)
+
+
+def endless(name: str, read: Callable[[int], int]) -> None:
+    over = threading.Event()
+
+    def transfer() -> bool:
+        while not over.is_set():
+            if read(len(data)) != len(data):
+                return False
+        return True
+
+    ends.append(over.set)
+    begin(name, transfer)
+
+
 def uring(name: str, request: bytes, *, together: bool = False) -> None:
     def transfer() -> bool:
         params = (ctypes.c_uint * 30)()
@@ -102,6 +130,12 @@ with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile(buffering=0
     file.write(data)
     sender("write", os.pipe(), lambda fd: os.write(fd, data))
     sender("writev", os.pipe(), lambda fd: os.writev(fd, parts))
+    sender("many", os.pipe(), lambda fd: os.writev(fd, [data[at : at + (1 << 15)] for at in range(0, len(data), 1 << 15)]))
+    sender("pwritev2", os.pipe(), lambda fd: os.pwritev(fd, parts, -1))
+    messages()
+    endless("getrandom", lambda size: len(os.getrandom(size)))
+    urandom = os.open("/dev/urandom", os.O_RDONLY)
+    endless("urandom", lambda size: len(os.read(urandom, size)))
     sender("send", pair(), lambda fd: libc.send(fd, data, len(data), 0))
     sender("sendmsg", pair(), lambda fd: socket.socket(fileno=os.dup(fd)).sendmsg(parts))
     sender("sendfile", pair(), lambda fd: os.sendfile(fd, file.fileno(), 0, len(data)))

@@ -27,7 +27,7 @@ type linkState struct {
 	secret   string      // what the coordinator calls back with
 	joining  string      // the secret of a session that is being opened
 	name     string
-	welcomed bool      // some session has begun since the agent started
+	welcomed time.Time // when the agent's first session began
 	lost     time.Time // when the last session ended
 	leaving  bool      // no other session should
 	serial   uint64    // counts changes of the inventory
@@ -64,7 +64,10 @@ func (u *Link) state() (s linkState) {
 func (u *Link) Connected() bool { return u.state().client != nil }
 
 // WasWelcomed reports whether some session has begun since the agent started.
-func (u *Link) WasWelcomed() bool { return u.state().welcomed }
+func (u *Link) WasWelcomed() bool { return !u.FirstWelcomed().IsZero() }
+
+// FirstWelcomed returns when the first began.
+func (u *Link) FirstWelcomed() time.Time { return u.state().welcomed }
 
 // LastHeard returns when there last was a session.
 func (u *Link) LastHeard() time.Time {
@@ -91,7 +94,7 @@ func (u *Link) Joined(name, secret string) { u.edit(func() { u.name, u.secret = 
 
 // Begin begins a session, which lasts until end is called.
 func (u *Link) Begin(client *rpc.Client) (end func()) {
-	u.edit(func() { u.client, u.welcomed, u.reportedHits = client, true, 0 })
+	u.edit(func() { u.client, u.welcomed, u.reportedHits = client, cmp.Or(u.welcomed, time.Now()), 0 })
 	return func() { u.edit(func() { u.client, u.lost = nil, time.Now() }) }
 }
 
@@ -133,7 +136,7 @@ func (u *Link) InventoryChanged() (serial uint64) {
 
 // AwaitFirstWelcome waits until wasWelcomed.
 func (u *Link) AwaitFirstWelcome(ctx context.Context) error {
-	return u.await(ctx, func() bool { return u.welcomed })
+	return u.await(ctx, func() bool { return !u.welcomed.IsZero() })
 }
 
 // AwaitReported waits until the coordinator has an inventory and a version of the outbox, or is away.

@@ -67,7 +67,7 @@ func (g *Gate) Hook(t *tracee.Tracee) error {
 	if p.kind == Other {
 		g.page.forks.Store(1)
 	}
-	if loader, _ := t.Auxv(tracee.AtBase); loader == 0 {
+	if loader, _ := t.Auxv(tracee.AtBase); loader == 0 && !p.isLoader {
 		return nil
 	}
 	libc, err := findLibc(t)

@@ -6,19 +6,22 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/tracee"
 )
 
 const lullCommand = "lull.example/lull/cmd/lull"
 
 // A program is what the hook needs to know of an executable or a C library.
 type program struct {
-	kind  Kind
-	entry uint64
-	sites []site // an executable's are at link-time addresses
+	kind     Kind
+	entry    uint64
+	isLoader bool   // glibc's, which maps the program that its arguments name
+	sites    []site // an executable's are at link-time addresses
 }
 
 // KindOf tells what sort of program a process runs.
@@ -28,6 +31,22 @@ func (g *Gate) KindOf(pid int) (Kind, error) {
 		return Other, err
 	}
 	return p.kind, nil
+}
+
+// LoadedGo reports whether a process is the dynamic loader, and has mapped a Go program.
+func (g *Gate) LoadedGo(t *tracee.Tracee) bool {
+	if p, err := g.programOf(t.Pid()); err != nil || !p.isLoader {
+		return false
+	}
+	mappings, _ := t.Mappings()
+	return slices.ContainsFunc(mappings, func(m tracee.Mapping) bool {
+		file, err := elf.Open(proc.Path(t.Pid(), "root") + m.Path)
+		if err != nil {
+			return false
+		}
+		defer func() { _ = file.Close() }()
+		return file.Section(".go.buildinfo") != nil
+	})
 }
 
 func (g *Gate) programOf(pid int) (*program, error) {
@@ -50,6 +69,9 @@ func readProgram(exe *os.File) (*program, error) {
 		return nil, fmt.Errorf("read the program: %w", err)
 	}
 	p := &program{entry: file.Entry}
+	if names, _ := file.DynString(elf.DT_SONAME); slices.Contains(names, "ld-linux-x86-64.so.2") {
+		p.isLoader = true
+	}
 	if file.Section(".go.buildinfo") != nil { // or buildinfo would search all the data
 		p.kind = Go
 		if info, err := buildinfo.Read(exe); err == nil && info.Path == lullCommand {

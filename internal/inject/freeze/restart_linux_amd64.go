@@ -29,6 +29,7 @@ func (p *process) hideInterruption(tid int) {
 	switch {
 	case -regs.Rax == uint64(unix.EINTR) && (mayRepeat(&regs) || endSlice(tid, &regs)):
 		regs.Rax = restartUnlessHandled
+	case regs.Rax == restartUnlessHandled && regs.Orig_rax == unix.SYS_IO_PGETEVENTS && endSlice(tid, &regs): // or its timeout would start afresh
 	case regs.Rax == restartBlock && int64(regs.Orig_rax) >= 0 && regs.Orig_rax != unix.SYS_RESTART_SYSCALL && !p.mayRestart(tid):
 		if regs.Rax = restartUnlessHandled; regs.Orig_rax == unix.SYS_FUTEX {
 			regs.Rax = 0 // a futex may always wake early, and its timeout is then not late
@@ -89,7 +90,7 @@ func endSlice(tid int, regs *unix.PtraceRegs) bool {
 		timeout = regs.R10
 	case unix.SYS_RT_SIGTIMEDWAIT:
 		timeout = regs.Rdx
-	case unix.SYS_IO_GETEVENTS:
+	case unix.SYS_IO_GETEVENTS, unix.SYS_IO_PGETEVENTS:
 		timeout = regs.R8
 	default:
 		return false

@@ -2,6 +2,7 @@ package freeze
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"strconv"
 
@@ -14,8 +15,10 @@ import (
 const (
 	syscallSize = 2
 	redZone     = 128
-	// mostVectors keeps a rest within the stack that Go leaves free below a system call.
-	mostVectors = 16
+	// These keep a rest within the stack that Go leaves free below a system call, and on others within a signal's frame.
+	mostVectorsInGo = 16
+	mostVectors     = 192
+	mostParts       = 1024 // UIO_MAXIOV: vectors or messages in one call
 	// mostTransfer is MAX_RW_COUNT, at which the kernel ends a transfer by itself.
 	mostTransfer = 0x7ffff000
 )
@@ -30,6 +33,7 @@ type rest struct {
 	family.FinishFrame
 	Message message
 	Vectors [mostVectors]vector
+	room    int // how many of them go on the stack
 }
 
 // finishTransfer is for a thread whose stop came at the end of a system call. If that was a
@@ -42,13 +46,33 @@ func finishTransfer(pid int, regs *unix.PtraceRegs) bool {
 	}
 	r.Done += regs.Rax
 	next := *regs
-	next.Rsp = (r.SP - redZone - uint64(binary.Size(r))) &^ 15
-	if !r.aim(pid, &next) || !family.HasFinisher(pid) || proc.Poke(pid, next.Rsp, r) != nil {
+	if r.room = mostVectorsInGo; hasVectors(regs) && !onGoStack(pid, regs) {
+		r.room = mostVectors
+	}
+	next.Rsp = (r.SP - redZone - uint64(len(r.bytes()))) &^ 15
+	if !r.aim(pid, &next) || !family.HasFinisher(pid) || proc.Poke(pid, next.Rsp, r.bytes()) != nil {
 		return false
 	}
 	next.Rip, next.Rax = family.Finisher+syscallSize, restartUnlessHandled
 	*regs = next
 	return true
+}
+
+func (r *rest) bytes() (data []byte) {
+	for _, part := range []any{r.FinishFrame, r.Message, r.Vectors[:r.room]} {
+		data, _ = binary.Append(data, binary.LittleEndian, part) // each has a fixed size
+	}
+	return data
+}
+
+func hasVectors(regs *unix.PtraceRegs) bool {
+	return slices.Contains([]uint64{unix.SYS_WRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDMSG, unix.SYS_RECVMSG}, regs.Orig_rax)
+}
+
+// onGoStack reports whether R14 is a goroutine, which begins with the bounds of the stack that is in use.
+func onGoStack(pid int, regs *unix.PtraceRegs) bool {
+	var stack struct{ Low, High uint64 }
+	return proc.Peek(pid, regs.R14, &stack) == nil && stack.Low <= regs.Rsp && regs.Rsp < stack.High
 }
 
 // finishFrame returns the frame of a thread that is in the call that does a rest.
@@ -75,15 +99,27 @@ func (r *rest) aim(pid int, regs *unix.PtraceRegs) bool {
 	switch regs.Orig_rax {
 	case unix.SYS_WRITE:
 		more = advance()
+	case unix.SYS_READ:
+		return regs.Rdx > done && isEndless(pid, int(int32(regs.Rdi))) && advance() && r.Done < mostTransfer
+	case unix.SYS_GETRANDOM:
+		more, regs.Rdi, regs.Rsi = done < regs.Rsi, regs.Rdi+done, regs.Rsi-done
+		return more && r.Done < mostTransfer
+	case unix.SYS_RECVMMSG, unix.SYS_SENDMMSG: // these count messages
+		const entrySize = 64
+		more = done < min(regs.Rdx&math.MaxUint32, mostParts-(r.Done-done)) && regs.R10&(unix.MSG_DONTWAIT|unix.MSG_WAITFORONE) == 0
+		regs.Rsi, regs.Rdx = regs.Rsi+done*entrySize, regs.Rdx-done
+		return more && (regs.Orig_rax == unix.SYS_SENDMMSG || regs.R8 == 0) && whenBlocking(pid, int(int32(regs.Rdi)), func(fd int, _ uint32) bool {
+			return !isStream(fd) && (regs.Orig_rax == unix.SYS_SENDMMSG || takeInterruption(fd))
+		})
 	case unix.SYS_SENDTO:
 		more = sendsAll(regs.R10) && advance()
 	case unix.SYS_RECVFROM:
 		more = waitsForAll(regs.R10) && advance()
 	case unix.SYS_SENDFILE: // the kernel has moved the offset
 		more, regs.R10 = done < regs.R10, regs.R10-done
-	case unix.SYS_WRITEV:
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV2:
 		regs.Rdx = r.keepVectors(pid, regs.Rsi, regs.Rdx, done)
-		more, regs.Rsi = regs.Rdx > 0, vectorsAt
+		more, regs.Rsi = regs.Rdx > 0 && (regs.Orig_rax == unix.SYS_WRITEV || regs.R9&unix.RWF_NOWAIT == 0), vectorsAt
 	case unix.SYS_SENDMSG, unix.SYS_RECVMSG:
 		var m message
 		// Ancillary data is sent with the first byte. A read that has room for some may end where it comes.
@@ -101,8 +137,7 @@ func (r *rest) aim(pid int, regs *unix.PtraceRegs) bool {
 
 // keepVectors copies what is left of an array of vectors, and returns how many that is, or 0 if too many.
 func (r *rest) keepVectors(pid int, addr, count, done uint64) uint64 {
-	const kernelLimit = 1024 // UIO_MAXIOV
-	vectors := make([]vector, min(count, kernelLimit))
+	vectors := make([]vector, min(count, mostParts))
 	if proc.Peek(pid, addr, vectors) != nil {
 		return 0
 	}
@@ -110,7 +145,7 @@ func (r *rest) keepVectors(pid int, addr, count, done uint64) uint64 {
 		used := min(done, vectors[i].Length)
 		vectors[i], done = vector{vectors[i].Base + used, vectors[i].Length - used}, done-used
 	}
-	if vectors = slices.DeleteFunc(vectors, func(v vector) bool { return v.Length == 0 }); len(vectors) > mostVectors {
+	if vectors = slices.DeleteFunc(vectors, func(v vector) bool { return v.Length == 0 }); len(vectors) > r.room {
 		return 0
 	}
 	return uint64(copy(r.Vectors[:], vectors))
@@ -118,6 +153,36 @@ func (r *rest) keepVectors(pid int, addr, count, done uint64) uint64 {
 
 // isBlockingStream reports whether a descriptor is of a kind that only a signal, an error or its end leaves short.
 func isBlockingStream(pid, theirs int) bool {
+	return whenBlocking(pid, theirs, func(fd int, kind uint32) bool {
+		if kind == unix.S_IFCHR {
+			_, err := unix.IoctlGetTermios(fd, unix.TCGETS)
+			return err == nil
+		}
+		return kind == unix.S_IFIFO || isStream(fd)
+	})
+}
+
+func isStream(fd int) bool {
+	socket, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
+	return err == nil && socket == unix.SOCK_STREAM
+}
+
+// takeInterruption clears what an interrupted recvmmsg may leave as its socket's error, which would fail the next call.
+func takeInterruption(fd int) bool {
+	const restartIfAllowed = 512 // ERESTARTSYS
+	errno, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	return err == nil && (errno == 0 || errno == restartIfAllowed || errno == int(unix.EINTR))
+}
+
+// isEndless reports whether a descriptor is /dev/zero, /dev/random or /dev/urandom, which only a signal leaves short.
+func isEndless(pid, theirs int) bool {
+	var stat unix.Stat_t
+	return unix.Stat(proc.Path(pid, "fd/"+strconv.Itoa(theirs)), &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFCHR &&
+		slices.Contains([]uint64{unix.Mkdev(1, 5), unix.Mkdev(1, 8), unix.Mkdev(1, 9)}, stat.Rdev)
+}
+
+// whenBlocking tests a copy of a process's descriptor, if that is a blocking pipe, socket or device.
+func whenBlocking(pid, theirs int, test func(fd int, kind uint32) bool) bool {
 	var stat unix.Stat_t
 	err := unix.Stat(proc.Path(pid, "fd/"+strconv.Itoa(theirs)), &stat)
 	kind := stat.Mode & unix.S_IFMT
@@ -134,16 +199,6 @@ func isBlockingStream(pid, theirs int) bool {
 		return false
 	}
 	defer func() { _ = unix.Close(fd) }()
-	if flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0); err != nil || flags&unix.O_NONBLOCK != 0 {
-		return false
-	}
-	switch kind {
-	case unix.S_IFSOCK:
-		socket, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
-		return err == nil && socket == unix.SOCK_STREAM
-	case unix.S_IFCHR:
-		_, err := unix.IoctlGetTermios(fd, unix.TCGETS)
-		return err == nil
-	}
-	return true
+	flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+	return err == nil && flags&unix.O_NONBLOCK == 0 && test(fd, kind)
 }

@@ -33,7 +33,7 @@ const (
 
 	// inheritCall is no system call: the hook's start routine uses the number.
 	inheritCall = 400
-	callCount   = unix.SYS_FUTEX_WAITV + 1
+	callCount   = unix.SYS_FUTEX_WAIT + 1
 )
 
 // routines holds addresses of routines in hook_linux_amd64.s, in their order there.
@@ -64,6 +64,8 @@ var rules = func() (table [callCount]rule) {
 	wait(unix.SYS_EPOLL_PWAIT, linked.relative, milliseconds, 3, none, 0)
 	wait(unix.SYS_EPOLL_PWAIT2, linked.relative, timespecUnit, 3, none, 0)
 	wait(unix.SYS_IO_GETEVENTS, linked.relative, timespecUnit, 4, none, 0)
+	wait(unix.SYS_IO_PGETEVENTS, linked.relative, timespecUnit, 4, none, 0)
+	wait(unix.SYS_FUTEX_WAIT, linked.futexVector, timespecUnit, 4, none, unix.ETIMEDOUT)
 	wait(unix.SYS_NANOSLEEP, linked.relative, timespecUnit, 0, 1, 0)
 	wait(unix.SYS_CLOCK_NANOSLEEP, linked.sleep, timespecUnit, 2, 3, 0)
 	wait(unix.SYS_FUTEX, linked.futex, timespecUnit, 3, none, unix.ETIMEDOUT)

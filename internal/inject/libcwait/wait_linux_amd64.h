@@ -120,10 +120,12 @@ wall:
 pass:
 	PASS
 
+// futexVector is futex_waitv and futex_wait, whose clock follows their deadline.
 TEXT futexVector<>(SB), BARE, $0
-	MOVL GIVEN(4), R12
-	MOVL $1, R13
-	JMP  wait<>(SB)
+	MOVBLZX rule_arg(BX), R12
+	MOVL    (frame_given+8)(BP)(R12*8), R12
+	MOVL    $1, R13
+	JMP     wait<>(SB)
 
 // wait repeats the call until it ends for another reason than time, or clock R12
 // reaches the deadline. R13 says whether the program gave a deadline or a length.

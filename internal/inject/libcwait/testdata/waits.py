@@ -68,6 +68,20 @@ def condition(): expect(libc.pthread_cond_timedwait(buffer(), buffer(), at(REALT
 
 
 @wait
+def futex_wait():
+    if libc.syscall(455, buffer(), c.c_long(0), c.c_long(2**32 - 1), 130, at(MONOTONIC), MONOTONIC) and c.get_errno() == errno.ENOSYS:
+        time.sleep(MS / 1000)
+
+
+@wait
+def io_pgetevents():
+    context = c.c_long()
+    if libc.syscall(206, 1, c.byref(context)):
+        return time.sleep(MS / 1000)  # this kernel has none
+    expect(libc.syscall(333, context, c.c_long(1), c.c_long(1), buffer(), ts(NS), None), 0)
+
+
+@wait
 def select_counts_down():
     left = ts(NS, 1000)
     expect(libc.syscall(23, 0, None, None, None, left), 0)
