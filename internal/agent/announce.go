@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	announcePatience = 3 * time.Second
 	// snapshotPatience is how long a hit waits to hear of its snapshot, before it is listed all the same.
 	snapshotPatience = 2 * time.Minute
+	// tracePatience is how long a stop waits for a reader to prove its trace id.
+	tracePatience = 500 * time.Millisecond
 	// stopSize is the size of each image of a stop, for which the cores are idle.
 	stopSize = 3 * image.DefaultSize / 2
 	// recordAgain is the time between attempts at a stop's stack, while some caller's host does not answer.
@@ -29,7 +32,7 @@ const (
 // stop handles a pass that holds the host's clock.
 func (a *hitService) stop(p *pass) {
 	trace := sync.OnceValues(func() (*image.Image, error) { return p.Member.CopyHit(p.Hit, copier.Options{StacksOnly: true}) })
-	if p.intent.Mine { // otherwise the fleet is stopped first
+	if p.intent.Selects() { // otherwise the fleet is stopped first
 		traced, err := trace()
 		if err != nil {
 			a.skip(p, err.Error())
@@ -62,6 +65,9 @@ func (a *hitService) stop(p *pass) {
 		traced = new(image.Image)
 	}
 	p.record.Kind, p.record.Goroutine = api.HitStop, traced.Goroutine
+	if p.record.Trace = cmp.Or(p.record.Trace, traced.SureTrace()); p.record.Trace == "" && traced.GuessesTrace() {
+		p.record.Trace = a.proveTrace(p)
+	}
 	switch ruling, err := a.announce(p.Thread, &p.record, originOf(traced.Chain)); {
 	case err != nil:
 		a.captureInstead(p, "it did not stop the fleet, because the coordinator did not answer")
@@ -94,6 +100,18 @@ func (a *hitService) listSnapshot(p *pass) {
 	}
 	p.record.Kind, p.record.Note, p.record.Skipped = api.HitSnapshot, taken.Note, !taken.Kept
 	a.list(p)
+}
+
+// proveTrace has a reader say which trace id a stop's goroutine has by its context.
+func (a *hitService) proveTrace(p *pass) string {
+	m, err := p.Member.CopyHit(p.Hit, copier.Options{Size: image.MinSize})
+	if err != nil {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, tracePatience)
+	defer cancel()
+	reading, _ := a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m)}) // with no answer, there is no proof
+	return reading.Trace
 }
 
 // meetsTest has a reader evaluate a stop's condition, and dismisses the pass if that is false.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ type shot struct {
 	chain     token.Chain
 	unproven  *token.Chain // see image.Image
 	goroutine int64
+	trace     string
+	guesses   bool             // at the trace id
 	reading   *hostapi.Reading // of the condition, if a reader has answered
 	err       error
 }
@@ -36,7 +39,8 @@ type shotKey struct {
 	member            *members.Member
 	park              uint32
 	size, depth, line int
-	logs, mine        bool
+	logs              bool
+	selector          token.Selector
 	breakpoint        uint32 // if it needs something of its own
 }
 
@@ -49,7 +53,7 @@ func (a *hitService) capture(p *pass) {
 		return
 	}
 	depth, line := p.Member.Shown(p.Hit)
-	key := shotKey{member: p.Member, park: p.Park, size: p.intent.CaptureSize, depth: depth, line: line, logs: p.intent.Log != "", mine: p.intent.Mine}
+	key := shotKey{member: p.Member, park: p.Park, size: p.intent.CaptureSize, depth: depth, line: line, logs: p.intent.Log != "", selector: p.intent.Selector()}
 	if p.test != "" || len(p.needs.Values) > 0 {
 		key.breakpoint = p.Breakpoint
 	}
@@ -67,14 +71,14 @@ func (a *hitService) capture(p *pass) {
 	a.postpone(p, a.governor.Delayed(id, min(time.Duration(a.page.Real()-p.Real), longestDelay)))
 
 	p.doubt(s.unproven)
-	switch p.record.Goroutine = s.goroutine; {
+	switch p.record.Goroutine, p.record.Trace = s.goroutine, cmp.Or(p.record.Trace, s.trace); {
 	case s.err != nil:
 		a.skip(p, s.err.Error())
 	case !p.isOwn(s.chain), !a.judging.judgeOwn(p), s.reading != nil && !a.accept(p, *s.reading):
 		a.dismiss(p)
 	case key.logs:
 		a.unread.add(p, p.question(s.stack[0]))
-	case p.test != "":
+	case p.test != "", s.guesses && s.reading == nil && p.record.Trace == "":
 		attach(&p.record, s.stack)
 		a.unread.add(p, p.question(s.stack[0]))
 	default:
@@ -100,7 +104,7 @@ func (a *hitService) shoot(p *pass, s *shot) {
 		p.Release()
 	}
 	s.stack, s.chain, s.unproven, s.goroutine = image.Stack{a.partOf(p.Member, m)}, m.Chain, m.Unproven, m.Goroutine
-	if p.intent.Log != "" || !p.isOwn(m.Chain) {
+	if s.trace, s.guesses = m.SureTrace(), m.GuessesTrace(); p.intent.Log != "" || !p.isOwn(m.Chain) {
 		return
 	}
 	if p.doubt(m.Unproven); p.test != "" {
@@ -116,7 +120,7 @@ func (a *hitService) shoot(p *pass, s *shot) {
 }
 
 func (p *pass) copyOptions() copier.Options {
-	return copier.Options{Size: p.intent.CaptureSize, Needs: p.needs, Alone: p.intent.Log != "" && !p.intent.Mine}
+	return copier.Options{Size: p.intent.CaptureSize, Needs: p.needs, Alone: p.intent.Log != "" && !p.intent.Selects()}
 }
 
 // A callerSearch gets the callers of one pass copied. It is for one goroutine.

@@ -95,7 +95,7 @@ func (a *hitService) handle(p *pass) {
 	case p.plan == nil && p.intent.Condition != "": // so there is no telling whether the process has tested all of it
 		p.test = p.intent.Condition
 		a.skip(p, "its process had gone")
-	case p.test == "" && !p.intent.Mine && !a.judging.judge(p.Thread, p.intent, &p.record):
+	case p.test == "" && !p.intent.Selects() && !a.judging.judge(p.Thread, p.intent, &p.record):
 		a.dismiss(p)
 	case p.Member.Local == nil:
 		a.skip(p, "its process had gone")
@@ -120,7 +120,7 @@ func (a *hitService) handle(p *pass) {
 // accept takes a reader's verdict on a pass's condition, and reports whether it is a hit. Only then is it counted.
 func (a *hitService) accept(p *pass, reading hostapi.Reading) bool {
 	tested := p.test != ""
-	p.test = ""
+	p.test, p.record.Trace = "", cmp.Or(p.record.Trace, reading.Trace)
 	return a.heed(int(p.Breakpoint), reading) && (!tested || a.judging.judge(p.Thread, p.intent, &p.record))
 }
 
@@ -166,16 +166,16 @@ func (p *pass) doubt(unproven *token.Chain) {
 // question is what a reader must evaluate for the pass.
 func (p *pass) question(part image.Part) hostapi.Pass {
 	question := hostapi.Pass{Part: part, Test: p.test, Log: p.intent.Log}
-	if p.intent.Mine && p.test != "" {
-		question.Owner = token.TagOf(p.intent.Owner)
+	if p.test != "" {
+		question.For = p.intent.Selector()
 	}
 	return question
 }
 
 // isOwn reports whether a request is one that the breakpoint is for. The process has tested only
-// the tag, which a goroutine keeps even if it goes on to others' work.
+// the request that started the goroutine, which may have gone on to others' work.
 func (p *pass) isOwn(chain token.Chain) bool {
-	return !p.intent.Mine || chain.IsFor(token.TagOf(p.intent.Owner))
+	return chain.IsFor(p.intent.Selector())
 }
 
 func hitID(m *members.Member, hit trap.Hit) string {

@@ -40,7 +40,7 @@ func (a *countService) counterFor(id int, intent hostapi.Intent, plan *hostapi.P
 	if err != nil {
 		return nil, err
 	}
-	if count.Arm(); plan.AgentTests || intent.Mine {
+	if count.Arm(); plan.AgentTests || intent.Selects() {
 		return nil, nil
 	}
 	return count.Counter, nil
@@ -84,10 +84,10 @@ func (a *countService) judge(p *parked.Thread, intent hostapi.Intent, record *ho
 	return a.decide(count, record)
 }
 
-// judgeOwn is judge for a pass of a breakpoint with --mine, which counts only once
+// judgeOwn is judge for a pass of a breakpoint with --mine or --trace, which counts only once
 // its request is known not to be another's.
 func (a *countService) judgeOwn(p *pass) bool {
-	return !p.intent.Mine || p.test != "" || a.judge(p.Thread, p.intent, &p.record)
+	return !p.intent.Selects() || p.test != "" || a.judge(p.Thread, p.intent, &p.record)
 }
 
 // decide gives a record its verdict if there is one, and reports whether it may be a hit.

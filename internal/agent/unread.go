@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -23,7 +24,7 @@ const (
 
 var unreadLog = store.Log[unreadPass]("unread")
 
-// An unreadPass has a message or a condition that a reader has yet to evaluate.
+// An unreadPass has a message, a condition or a trace id that a reader has yet to evaluate.
 type unreadPass struct {
 	Fleet  string            `json:"fleet"`
 	Record hostapi.HitRecord `json:"record"`
@@ -114,6 +115,10 @@ func (q *unreadQueue) read(ctx context.Context, passes []unreadPass) bool {
 	var met []hostapi.HitRecord
 	for i, u := range passes {
 		reading := list.Readings[i]
+		if u.Pass.Test == "" && u.Pass.Log == "" { // a capture, which is whole without its trace id
+			reading.Met, reading.Problem = true, ""
+		}
+		u.Record.Trace = cmp.Or(u.Record.Trace, reading.Trace)
 		if u.Record.Message = reading.Message; reading.Problem != "" {
 			u.Record.Skipped, u.Record.Note = true, "not read: "+reading.Problem
 		}

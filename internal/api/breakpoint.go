@@ -8,7 +8,7 @@ const AnyGroup = "*"
 // BreakpointSpec is what an engineer asks for.
 type BreakpointSpec struct {
 	Group string `json:"group"`
-	// Location is "file.go:LINE", a function, "panic" or "fatal".
+	// Location is "file.go:LINE", a function, "panic", "handler-panic" or "fatal".
 	Location  string `json:"location"`
 	Condition string `json:"condition,omitempty"`
 	// If the location has the full path of a file that the client has, InModule is that
@@ -30,6 +30,8 @@ type BreakpointSpec struct {
 	// Log makes a logpoint: a message with {expressions}, and no stack.
 	Log  string `json:"log,omitempty"`
 	Mine bool   `json:"mine,omitempty"` // only requests with the header "Lull-Tag: OWNER"
+	// Trace, if set, limits it to the request with that W3C trace id.
+	Trace string `json:"trace,omitempty"`
 	// NewGroup accepts a group that has never had a member even if its name looks like a typing error.
 	NewGroup bool `json:"new_group,omitempty"`
 	// For is how long the breakpoint lasts. Zero means the default.
@@ -41,6 +43,9 @@ func (s BreakpointSpec) Stops() bool { return !s.Capture && s.Log == "" }
 
 // Keeps reports whether a hit is kept as a snapshot, so that its stop waits for nobody.
 func (s BreakpointSpec) Keeps() bool { return s.Snapshot || s.Record > 0 }
+
+// Selects reports whether it is only for some requests.
+func (s BreakpointSpec) Selects() bool { return s.Mine || s.Trace != "" }
 
 // Counts reports whether its passes are numbered across the fleet.
 func (s BreakpointSpec) Counts() bool { return s.HitCondition != "" || s.Times > 0 }
@@ -105,6 +110,7 @@ type Hit struct {
 	Function   string    `json:"function"`
 	Host       string    `json:"host"`
 	Goroutine  int64     `json:"goroutine,omitempty"`
+	Trace      string    `json:"trace,omitempty"` // the W3C trace id of its request
 	Owner      string    `json:"owner"`
 	Kind       HitKind   `json:"kind"`
 	Time       time.Time `json:"time"`              // fleet time
@@ -131,6 +137,8 @@ type HitsRequest struct {
 	Wait   bool   `json:"wait,omitempty"`   // if there are none, wait for WatchPeriod at most
 	// Breakpoint, if set, selects that breakpoint's hits.
 	Breakpoint int `json:"breakpoint,omitempty"`
+	// Trace, if set, selects the hits of the request with that trace id.
+	Trace string `json:"trace,omitempty"`
 }
 
 // HitList is one page of hits.

@@ -36,7 +36,7 @@ func (c *breakpointService) setBreakpoint(ctx context.Context, spec api.Breakpoi
 	if spec.Keeps() {
 		spec.Times = cmp.Or(spec.Times, 1)
 	}
-	if err := cmp.Or(checkSpec(spec), c.checkGroup(spec), c.checkQuota(who.Name)); err != nil {
+	if err := cmp.Or(tidyTrace(&spec.Trace), checkSpec(spec), c.checkGroup(spec), c.checkQuota(who.Name)); err != nil {
 		return api.Breakpoint{}, err
 	}
 	if spec.Stops() {

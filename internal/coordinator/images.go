@@ -100,7 +100,7 @@ func (c *imageService) readPasses(ctx context.Context, request hostapi.PassList)
 	reads.SetLimit(atOnce)
 	for i, pass := range request.Passes {
 		reads.Go(func() (err error) {
-			list.Readings[i], err = readImage(ctx, c.fleet, readerapi.ImagePass, pass.Part, readerapi.PassRequest{Test: pass.Test, Log: pass.Log, Owner: pass.Owner})
+			list.Readings[i], err = readImage(ctx, c.fleet, readerapi.ImagePass, pass.Part, readerapi.PassRequest{Test: pass.Test, Log: pass.Log, For: pass.For})
 			if err == nil || rpc.CodeOf(err) == rpc.Unavailable || ctx.Err() != nil {
 				return err
 			}

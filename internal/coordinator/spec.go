@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/token"
 )
 
 const (
@@ -44,6 +45,16 @@ func checkSpec(spec api.BreakpointSpec) error {
 	}
 	_, err := expr.ParseMessage(spec.Log)
 	return err
+}
+
+// tidyTrace rewrites a user's trace id as hits have it.
+func tidyTrace(text *string) error {
+	id, err := token.ParseTrace(*text)
+	if err != nil {
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	*text = id.String()
+	return nil
 }
 
 // checkGroup refuses what looks like a mistyped group. Any other unknown group

@@ -127,6 +127,9 @@ func (c *readService) getSource(ctx context.Context, request api.SourceRequest) 
 }
 
 func (c *readService) getHits(ctx context.Context, request api.HitsRequest) (api.HitList, error) {
+	if err := tidyTrace(&request.Trace); err != nil {
+		return api.HitList{}, err
+	}
 	owner := ""
 	if request.Mine {
 		owner = callerOf(ctx).Name

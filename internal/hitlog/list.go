@@ -20,19 +20,24 @@ const (
 type Filter struct {
 	Owner      string
 	Breakpoint int
+	Trace      string
 }
 
 func ownerTerm(owner string) string { return "o" + owner }
 
 // termsOf returns the terms under which a hit is indexed.
 func termsOf(hit *api.Hit) []string {
-	return []string{"b" + strconv.Itoa(hit.Breakpoint), ownerTerm(hit.Owner)}
+	terms := []string{"b" + strconv.Itoa(hit.Breakpoint), ownerTerm(hit.Owner)}
+	if hit.Trace != "" {
+		return slices.Insert(terms, 0, "t"+hit.Trace)
+	}
+	return terms
 }
 
 // terms returns those that a hit must have, the rarest first.
 func (f Filter) terms() []string {
 	none := termsOf(&api.Hit{})
-	return slices.DeleteFunc(termsOf(&api.Hit{Owner: f.Owner, Breakpoint: f.Breakpoint}), func(term string) bool { return slices.Contains(none, term) })
+	return slices.DeleteFunc(termsOf(&api.Hit{Owner: f.Owner, Breakpoint: f.Breakpoint, Trace: f.Trace}), func(term string) bool { return slices.Contains(none, term) })
 }
 
 // walk returns the entries on one side of an index that may pass, and nil in place of those that do not.
@@ -56,7 +61,7 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 		// A breakpoint has one owner, so if its first hit is another's, all are.
 		for index := range posted(tx, terms[0], from) {
 			e, _ := entries.Get(tx, index)
-			if f.Owner != "" && e.Owner != f.Owner && e.Verdict != Unmet || !yield(index, pick(e)) {
+			if f.Trace == "" && f.Owner != "" && e.Owner != f.Owner && e.Verdict != Unmet || !yield(index, pick(e)) {
 				return
 			}
 		}

@@ -62,8 +62,8 @@ type Pass struct {
 	Part image.Part `json:"part"`
 	Test string     `json:"test,omitempty"` // what the process could not test of the condition
 	Log  string     `json:"log,omitempty"`
-	// Owner, if it is set, is part of the test: the request must be proven to have that tag.
-	Owner token.Tag `json:"owner,omitempty"`
+	// For is part of the test: the work must be proven to be for such a request.
+	For token.Selector `json:"for,omitzero"`
 }
 
 // A PassList is some passes of one host.
@@ -75,6 +75,8 @@ type PassList struct {
 type Reading struct {
 	Met     bool   `json:"met,omitempty"`
 	Message string `json:"message,omitempty"`
+	// Trace is the request's trace id, if the image has only a guess at that and the guess is right.
+	Trace string `json:"trace,omitempty"`
 	// Problem says why the condition has no value or, if Met, why there is no message.
 	Problem string `json:"problem,omitempty"`
 }

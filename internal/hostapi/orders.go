@@ -9,6 +9,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/horizon"
+	"lull.example/lull/internal/token"
 )
 
 // Orders are what the coordinator has decided. Every agent keeps a copy on
@@ -37,6 +38,15 @@ type Intent struct {
 
 // Covers reports whether the intent is meant for members of a group.
 func (i Intent) Covers(group string) bool { return i.Group == group || i.Group == api.AnyGroup }
+
+// Selector picks the requests that the intent is for.
+func (i Intent) Selector() (s token.Selector) {
+	if i.Mine {
+		s.Owner = token.TagOf(i.Owner)
+	}
+	s.Trace, _ = token.ParseTrace(i.Trace) // the coordinator has checked it
+	return s
+}
 
 // A Member is a host that every stop must wait for.
 type Member struct {

@@ -48,6 +48,17 @@ type Image struct {
 	Memory  Memory `cbor:"8,keyasint"`
 }
 
+// GuessesTrace reports whether only a reader can say that Chain's trace id is the goroutine's.
+func (m *Image) GuessesTrace() bool { return m.Unproven != nil && !m.Chain.Trace.IsZero() }
+
+// SureTrace returns the trace id that the goroutine is known to work for without a reader, or "".
+func (m *Image) SureTrace() string {
+	if m.Unproven != nil {
+		return ""
+	}
+	return m.Chain.ProvenTrace()
+}
+
 // A Thread is the state of a thread just before a breakpoint's instruction.
 type Thread struct {
 	G       uint64     `cbor:"1,keyasint"` // the address of its goroutine

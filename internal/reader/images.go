@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
 )
 
 func (r *reader) roots(ctx context.Context, about readerapi.About[api.None]) (image.Roots, error) {
@@ -51,11 +52,15 @@ func imageEval(p *inspect.Process, _ *image.Image, request readerapi.EvalRequest
 }
 
 func imagePass(p *inspect.Process, m *image.Image, request readerapi.PassRequest) (reading hostapi.Reading, err error) {
-	if request.Owner != 0 {
-		if chain, err := p.ChainOf(m); err != nil {
+	if selects := request.For != (token.Selector{}); selects || m.GuessesTrace() {
+		switch chain, err := p.ChainOf(m); {
+		case err != nil && selects:
 			return hostapi.Reading{Problem: err.Error()}, nil
-		} else if !chain.IsFor(request.Owner) {
+		case err != nil:
+		case !chain.IsFor(request.For):
 			return reading, nil
+		default:
+			reading.Trace = chain.ProvenTrace()
 		}
 	}
 	if reading.Met = true; request.Test != "" && m.Thread != nil {

@@ -27,7 +27,7 @@ type InImage[Request any] struct {
 
 // PassRequest is a hostapi.Pass without its part.
 type PassRequest struct {
-	Test  string    `json:"test,omitempty"`
-	Log   string    `json:"log,omitempty"`
-	Owner token.Tag `json:"owner,omitempty"`
+	Test string         `json:"test,omitempty"`
+	Log  string         `json:"log,omitempty"`
+	For  token.Selector `json:"for,omitzero"`
 }

@@ -28,14 +28,13 @@ type Chain struct {
 	// Unproven says that the request only started the work, which may be another's.
 	Unproven bool
 	Origin   Origin
+	// Trace is the request's, if it came with one.
+	Trace TraceID `json:",omitzero"`
 	// Token is what the request came with. Only its Tag is set unless Origin is Remote.
 	Token Token
 	// Request is zero unless a handler is still serving the request.
 	Request Request
 }
-
-// IsFor reports whether the work is proven to be for a request with that tag.
-func (c Chain) IsFor(owner Tag) bool { return !c.Unproven && c.Token.Tag == owner }
 
 // Request names an inbound call whose handler is running.
 type Request struct {
@@ -202,7 +201,7 @@ func (p *Process) chain(line []record, work claim) (Chain, error) {
 	if err != nil || !in.sealed {
 		return c, err
 	}
-	if c.Token = in.token; !in.token.Caller.IsZero() {
+	if c.Token, c.Trace = in.token, in.trace; !in.token.Caller.IsZero() {
 		c.Origin = Remote
 	}
 	handler, err := p.readRecord(in.handler)

@@ -37,7 +37,7 @@ func readWord(mem io.ReaderAt, addr uint64) (uint64, error) {
 
 type core struct {
 	incarnation                           Incarnation
-	serves                                bool
+	serves, traces                        bool
 	stateOffset, goidOffset, statusOffset uint64
 	gSize                                 uint64 // of the part that is read
 	allGs, allGCount                      uint64
@@ -58,6 +58,7 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 	found := core{
 		incarnation:  Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
 		serves:       b.u64(unsafe.Offsetof(c.Serves)) != 0,
+		traces:       b.u64(unsafe.Offsetof(c.Traces)) != 0,
 		stateOffset:  b.u64(unsafe.Offsetof(c.StateOffset)),
 		goidOffset:   b.u64(unsafe.Offsetof(c.GoidOffset)),
 		statusOffset: b.u64(unsafe.Offsetof(c.StatusOffset)),
@@ -150,6 +151,7 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 
 // inbound is an abi.LullInbound. It is not sealed if the memory holds something else.
 type inbound struct {
+	trace       TraceID
 	sealed      bool
 	id, handler uint64
 	token       Token
@@ -161,11 +163,20 @@ func (p *Process) readInbound(addr uint64) (inbound, error) {
 	if err != nil {
 		return inbound{}, err
 	}
+	var trace TraceID
+	if b.u64(unsafe.Offsetof(in.Seal)) == addr^abi.LullSeal && b.u64(unsafe.Offsetof(in.ID))&abi.LullTraced != 0 {
+		words, err := readBlock(p.mem, addr+uint64(unsafe.Offsetof(abi.LullTracedInbound{}.Trace)), unsafe.Sizeof(trace))
+		if err != nil {
+			return inbound{}, err
+		}
+		trace = TraceID{words.u64(0), words.u64(wordSize)}
+	}
 	t := b[unsafe.Offsetof(in.Token):]
 	link := func(offset uintptr) abi.LullLink {
 		return abi.LullLink{Incarnation: t.u64(offset), Call: t.u64(offset + unsafe.Offsetof(in.Token.Caller.Call))}
 	}
 	return inbound{
+		trace:   trace,
 		sealed:  b.u64(unsafe.Offsetof(in.Seal)) == addr^abi.LullSeal,
 		id:      b.u64(unsafe.Offsetof(in.ID)),
 		handler: b.u64(unsafe.Offsetof(in.Handler)),

@@ -20,6 +20,8 @@ const (
 	// StepFunction does nothing. A server calls it on the handler's goroutine,
 	// just before the handler, for a call marked with [Process.MarkStep].
 	StepFunction = "runtime.lullStepIn"
+	// PanicFunction does nothing. It is called with the value of a request's panic, as that is recovered.
+	PanicFunction = "runtime.lullHandlerPanic"
 )
 
 // Incarnation names one run of one process. It is never zero, and at most

@@ -58,13 +58,14 @@ func (p plan) with(more ...hook) plan {
 const shelter = "lullShelter(); defer lullUnshelter()"
 
 var runtimePlan = plan{
-	added: []string{"runtime_calls.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_requests.go"},
+	added: []string{"runtime_calls.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_panics.go", "runtime_requests.go"},
 	hooks: []hook{
 		{in: "g", at: afterField("goid"), code: "lull LullG"}, // these two are in lines of the cache that are hot anyway
 		{in: "g", at: afterField("bubble"), code: "lullCarried *LullCall"},
 		{in: "allgadd", at: entry, code: "$0.lull.Record = lullNewRecord()"},
 		{in: "allgadd", at: before("append"), code: "$0.lull.Record.Index = uint32(len(allgs))"},
 		{in: "newproc1", at: before("gostartcallfn"), code: "lullStart(newg, $1)"},
+		{in: "gorecover", at: returns, code: "if value := any($first); value != nil { lullRecovered(value) }"},
 		{in: "gdestroy", at: before("dropg"), code: "lullExit($0)"},
 		{in: "sync_runtime_SemacquireWaitGroup", at: before("semacquire1"), code: "getg().lull.Record.Joins++"},
 		{in: "sync_runtime_SemacquireWaitGroup", at: after("semacquire1"), code: "getg().lull.Record.Joins++"},

@@ -144,7 +144,7 @@ func TestOnlyAStarterTiesAWorkerToARequest(t *testing.T) {
 			chain := middle.resolve(t, sent.Caller)
 			reused = workers[chain.Goroutines[0]]
 			workers[chain.Goroutines[0]] = true
-			if !chain.Unproven || chain.Returned != reused || chain.IsFor(token.TagOf("ada")) || sent.Tag != 0 || !sent.Above.IsZero() {
+			if !chain.Unproven || chain.Returned != reused || chain.IsFor(token.Selector{Owner: token.TagOf("ada")}) || sent.Tag != 0 || !sent.Above.IsZero() {
 				t.Errorf("%s, worker reused %v: %+v after token %+v", pool, reused, chain, sent)
 			}
 			callee.answer()

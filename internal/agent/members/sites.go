@@ -9,7 +9,6 @@ import (
 
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/token"
 )
 
 // A Site is what came of a breakpoint in one member.
@@ -125,9 +124,8 @@ func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan)
 	for i := range breakpoint.Places {
 		breakpoint.Places[i].PC = m.Local.ToProcess(breakpoint.Places[i].PC)
 	}
-	if intent.Mine {
-		breakpoint.Owner = token.TagOf(intent.Owner)
-	}
+	selector := intent.Selector()
+	breakpoint.Owner, breakpoint.Trace = selector.Owner, selector.Trace
 	breakpoint.HoldsReply = intent.Log == "" && !plan.AgentTests
 	if !intent.Stops() {
 		breakpoint.Mode = trap.Capture

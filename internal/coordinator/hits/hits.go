@@ -122,7 +122,7 @@ func (s *Store) missing() string {
 
 // List reads one page. An owner limits it to that user's breakpoints.
 func (s *Store) List(ctx context.Context, request api.HitsRequest, owner string) (list api.HitList, err error) {
-	filter := hitlog.Filter{Owner: owner, Breakpoint: request.Breakpoint}
+	filter := hitlog.Filter{Owner: owner, Breakpoint: request.Breakpoint, Trace: request.Trace}
 	ctx, cancel := context.WithTimeout(ctx, api.WatchPeriod)
 	defer cancel()
 	s.db.Settle()

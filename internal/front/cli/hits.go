@@ -21,6 +21,7 @@ func hitsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "hits", Short: "List every hit so far, in order"}
 	cmd.Flags().BoolVar(&request.Mine, "mine", false, "list only hits of your breakpoints")
 	cmd.Flags().IntVar(&request.Breakpoint, "breakpoint", 0, "list only hits of the breakpoint with this `id`")
+	cmd.Flags().StringVar(&request.Trace, "trace", "", "list only hits of the request with this W3C trace `id`")
 	cmd.Flags().IntVar(&request.Latest, "last", 0, "list only the last so many")
 	cmd.Flags().BoolVar(&request.Wait, "follow", false, "go on listing new hits; with --json, one object for each")
 	return invoking(cmd, func(in *invocation) error {

@@ -51,6 +51,7 @@ func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error
 		SupportsSetVariable:               true,
 		ExceptionBreakpointFilters: []protocol.ExceptionBreakpointsFilter{
 			{Filter: "panic", Label: "Panics"},
+			{Filter: "handler-panic", Label: "Panics that a server recovers"},
 			{Filter: "fatal", Label: "Fatal errors"},
 		},
 	}, nil

@@ -9,6 +9,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/render"
+	"lull.example/lull/internal/token"
 )
 
 // A failure is a panic or a fatal error.
@@ -19,6 +20,7 @@ type failure struct{ kind, message string }
 var failures = map[string]struct{ kind, expr string }{
 	"runtime.fatalpanic": {"panic", "msgs.arg.(data)"},
 	"runtime.gopanic":    {"panic", "e"},
+	token.PanicFunction:  {"panic", "value"},
 	"runtime.throw":      {"fatal error", "s"},
 	"runtime.fatal":      {"fatal error", "s"},
 }

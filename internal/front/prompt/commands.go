@@ -46,7 +46,7 @@ func topics() []topic {
 	}
 	return []topic{
 		{"Breakpoints", []command{
-			{names("break b"), "[GROUP] LOCATION [if EXPR]", "Stop the fleet at file.go:LINE, a line of this file, a function, panic or fatal", (*prompt).breakpoint, locations, false},
+			{names("break b"), "[GROUP] LOCATION [if EXPR]", "Stop the fleet at file.go:LINE, a line of this file, a function, panic, handler-panic or fatal", (*prompt).breakpoint, locations, false},
 			{names("capture"), "[GROUP] LOCATION [if EXPR]", "Record the stack and variables there, and stop nobody", (*prompt).capture, locations, false},
 			{names("trace t"), "[GROUP] LOCATION [if EXPR]", "Print a line at each hit, and stop nobody", (*prompt).trace, locations, false},
 			{names("condition cond"), "[-hitcount | -clear] ID [EXPR]", "Change a breakpoint's condition", (*prompt).condition, nothing, false},

@@ -125,6 +125,7 @@ func terms(b api.Breakpoint) string {
 	add(b.CaptureSize != 0, "size "+strconv.Itoa(b.CaptureSize>>10)+"KB")
 	add(b.Log != "", "log "+strconv.Quote(b.Log))
 	add(b.Mine, "only requests with Lull-Tag: "+b.Owner)
+	add(b.Trace != "", "only trace "+b.Trace)
 	return strings.Join(list, ", ")
 }
 
@@ -140,7 +141,8 @@ func prefixed(before, text, after string) string {
 func (p *Printer) Hit(h api.Hit) {
 	p.line(faint.of("%s  ", h.Time.Local().Format("15:04:05.000")), strong.of("%s", h.ID),
 		plain.of("  %-7s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", h.Process),
-		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), warning.of("%s", prefixed("  (", h.Note, ")")))
+		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), faint.of("%s", prefixed("  trace ", h.Trace, "")),
+		warning.of("%s", prefixed("  (", h.Note, ")")))
 }
 
 // Audit writes entries of the audit log.

@@ -187,7 +187,12 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options) 
 		g = c.addServed(g)
 	}
 	if options.Alone {
-		first.keepInnermost()
+		if c.records != nil && c.records.HasTraces() && c.trace(m, g, first) != nil {
+			*m = image.Image{Thread: &thread} // its message can be read all the same
+		}
+		if !m.GuessesTrace() {
+			first.keepInnermost()
+		}
 	} else {
 		if err := c.trace(m, g, first); err != nil {
 			return nil, err

@@ -11,21 +11,40 @@ import (
 	"lull.example/lull/internal/token/abi"
 )
 
-// filter returns the condition that stands for b's Owner and G, or nil.
+// filter returns the condition that stands for b's Owner, Trace and G, or nil.
 func (b Breakpoint) filter(exe io.ReaderAt) (*cond.Expr, error) {
 	var filter *cond.Expr
 	if b.G != 0 {
 		filter = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
 	}
-	if b.Owner == 0 {
+	if b.Owner == 0 && b.Trace.IsZero() {
 		return filter, nil
 	}
 	woven, err := locateRecords(exe)
 	if err != nil {
 		return nil, fmt.Errorf("cannot tell whose a request is: %w", err)
 	}
-	tag := cond.Load(cond.Offset(cond.Reg(cond.G), int64(woven.TagOffset)), 4)
-	return both(filter, cond.Equal(tag, cond.Const(uint64(b.Owner)))), nil
+	if b.Owner != 0 {
+		tag := cond.Load(cond.Offset(cond.Reg(cond.G), int64(woven.TagOffset)), 4)
+		filter = both(filter, cond.Equal(tag, cond.Const(uint64(b.Owner))))
+	}
+	if !b.Trace.IsZero() {
+		var state abi.LullG
+		serving := woven.TagOffset - uint64(unsafe.Offsetof(state.Tag)) + uint64(unsafe.Offsetof(state.Serving))
+		filter = both(filter, hasTrace(cond.Load(cond.Offset(cond.Reg(cond.G), int64(serving)), 8), b.Trace))
+	}
+	return filter, nil
+}
+
+// hasTrace tests a *abi.LullInbound, which may be nil.
+func hasTrace(request *cond.Expr, id token.TraceID) *cond.Expr {
+	return cond.Let(request, func(request *cond.Expr) *cond.Expr {
+		var in abi.LullTracedInbound
+		word := func(offset uintptr) *cond.Expr { return cond.Load(cond.Offset(request, int64(offset)), 8) }
+		traced := cond.And(request, cond.BitAnd(word(unsafe.Offsetof(in.Request.ID)), cond.Const(abi.LullTraced)))
+		at := unsafe.Offsetof(in.Trace)
+		return cond.And(traced, cond.And(cond.Equal(word(at), cond.Const(id[0])), cond.Equal(word(at+8), cond.Const(id[1]))))
+	})
 }
 
 func locateRecords(exe io.ReaderAt) (token.Binary, error) {

@@ -69,6 +69,8 @@ type Breakpoint struct {
 	// Owner, if not zero, limits hits to requests that carry this owner tag.
 	// The program must have been built by lull build.
 	Owner token.Tag
+	// Trace, if not zero, likewise limits them to requests with this trace id.
+	Trace token.TraceID
 	// G, if not zero, limits hits to the goroutine whose runtime.g is there.
 	G uint64
 	// Transient says that its hits are of use only to the present agent, as a

@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/token"
 )
 
 // A finder turns a location into sites.
@@ -30,13 +31,14 @@ type placement struct {
 	note      string // says why they are not on the line that was asked for
 }
 
-// deaths are the locations that stop a process that is about to die.
-var deaths = map[string][]string{
-	"panic": {"runtime.fatalpanic"},
-	"fatal": {"runtime.throw", "runtime.fatal"},
+// failures are the locations that stop a process that is about to die, or to fail a request.
+var failures = map[string][]string{
+	"panic":         {"runtime.fatalpanic"},
+	"handler-panic": {token.PanicFunction},
+	"fatal":         {"runtime.throw", "runtime.fatal"},
 }
 
-var errLocationForm = errors.New("a location is file.go:LINE, a function such as pkg.Type.Method, panic, or fatal")
+var errLocationForm = errors.New("a location is file.go:LINE, a function such as pkg.Type.Method, panic, handler-panic, or fatal")
 
 // find takes a location as its user wrote it, or as Pinned returned it.
 func (f finder) find(pinned string) (placement, error) {
@@ -44,7 +46,10 @@ func (f finder) find(pinned string) (placement, error) {
 	if len(location) > expr.MaxSource {
 		return placement{}, fmt.Errorf("the location has %d bytes, and the limit is %d", len(location), expr.MaxSource)
 	}
-	if names, ok := deaths[location]; ok {
+	if names, ok := failures[location]; ok {
+		if names[0] == token.PanicFunction && f.function(names[0]) == nil {
+			return placement{}, fmt.Errorf("%s needs a program that this version's `lull build` has built; runtime.gopanic stops at every panic", location)
+		}
 		return f.placeFunction(names)
 	}
 	parsed, _ := locspec.Parse(location)

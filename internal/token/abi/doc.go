@@ -1,7 +1,7 @@
 // Package abi is the one definition of caller context, on the wire and in a
 // service's memory.
 //
-// layout.go and wire.go are compiled twice: here, for lull to read a process,
+// The files in Source are compiled twice: here, for lull to read a process,
 // and by lull build into the service's runtime package. So they import nothing,
 // and every name starts with Lull to keep clear of the runtime's own.
 package abi
@@ -10,5 +10,5 @@ import "embed"
 
 // Source holds the files that lull build adds to the runtime.
 //
-//go:embed kept.go layout.go wire.go
+//go:embed kept.go labels.go layout.go wire.go
 var Source embed.FS

@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 5
+	LullVersion = 6
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -14,6 +14,8 @@ type LullCore struct {
 	// Incarnation is written by the agent before the first instruction.
 	// Zero means that the process is not under lull.
 	Incarnation uint64
+	// Traces is set once a request has come with a trace id.
+	Traces uint64
 	// Serves is set once the process has accepted a connection or a call. From
 	// then on, a goroutine with no known request may still be working for one.
 	Serves uint64
@@ -123,13 +125,25 @@ type LullOpen struct {
 type LullInbound struct {
 	// Seal is the address of this value xor LullSeal.
 	Seal uintptr
-	// ID is unique within the process, and never zero.
+	// ID is unique within the process, and never zero. It may have LullTraced.
 	ID uint64
 	// Handler is the handler's g. The handler has returned once that serves something else.
 	Handler uintptr
 	// Token has a zero Caller if the peer sent none.
 	Token LullToken
 }
+
+// LullTraceID is a W3C trace id, high half first.
+type LullTraceID [2]uint64
+
+// LullTracedInbound is a request that has a trace id. Only those take the room for one.
+type LullTracedInbound struct {
+	Request LullInbound
+	Trace   LullTraceID
+}
+
+// LullTraced is set in the ID of a request that is part of a LullTracedInbound.
+const LullTraced = 1 << 62
 
 // LullCarrier follows the parent context in the context that a handler is given.
 type LullCarrier struct {

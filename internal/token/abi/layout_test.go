@@ -14,6 +14,7 @@ import (
 // layouts has the hash of the structures in each version. Never change a line: add one.
 var layouts = map[int]string{
 	5: "7279a9cf617a4ea2",
+	6: "813434f6b727b54f",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

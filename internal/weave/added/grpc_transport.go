@@ -36,19 +36,23 @@ func lullReadToken(decoder *hpack.Decoder, fields []hpack.HeaderField) *lullInbo
 	if !runtime.LullActive() {
 		return nil
 	}
-	in, owner := new(lullInbound), ""
+	var labels runtime.LullLabels
+	in, labelled := new(lullInbound), false
 	found := runtime.LullDecode(&in.Token, decoder.LullToken())
 	for i := range fields {
-		switch f := &fields[i]; {
-		case f.Name == runtime.LullField && !found:
-			found = in.Token.Decode(f.Value)
-			in.Token.Forwarded = found
-		case f.Name == runtime.LullTagField && owner == "":
-			owner = f.Value
+		switch f := &fields[i]; f.Name {
+		case runtime.LullField:
+			if !found {
+				found = in.Token.Decode(f.Value)
+				in.Token.Forwarded = found
+			}
+		case runtime.LullTagField, runtime.LullBaggageField, runtime.LullCookieField, runtime.LullTraceField:
+			labels.Read(f.Name, f.Value)
+			labelled = true
 		}
 	}
-	if owner != "" {
-		in.Token.Tag = runtime.LullTagOf(owner)
+	if labelled {
+		return runtime.LullLabel(in, &labels)
 	}
 	return in
 }
@@ -60,9 +64,10 @@ func (s *lullServerStream) LullServe() bool {
 	}
 	in := s.lull.carrier.Request
 	if in == nil { // under Server.ServeHTTP, net/http has already taken the token
-		in = new(lullInbound)
 		if outer, ok := s.ctx.Value(runtime.LullKey{}).(*lullInbound); ok {
-			in.Token = outer.Token
+			in = runtime.LullNested(outer)
+		} else {
+			in = new(lullInbound)
 		}
 	}
 	s.ctx = s.lull.serve(s.ctx, in)

@@ -19,12 +19,41 @@ func lullSetTokenAside(r *textproto.Reader) { r.LullSetAside(lullPrefix, runtime
 
 func lullHear(r *textproto.Reader, header Header) {
 	text, named := r.LullAside()
+	labelled := r.LullLabelled()
 	if named && len(text) > 0 && lullSignsToken(header) { // by a proxy that kept the line as it was
 		header.Add(runtime.LullHeader, string(text))
-		text = nil
+		text, labelled = nil, true
 	}
-	runtime.LullHear(text)
+	switch runtime.LullHear(text); {
+	case !runtime.LullActive():
+	case labelled:
+		runtime.LullExpect(lullReadHeader(runtime.LullHeard(), header))
+	case len(text) == 0:
+		runtime.LullExpect(new(runtime.LullInbound))
+	}
 }
+
+// lullReadHeader returns the request that has a header. It is given one if the peer sent a token.
+func lullReadHeader(in *runtime.LullInbound, header Header) *runtime.LullInbound {
+	if in == nil {
+		// A token that came through a proxy stays in the header, which the proxy may have signed.
+		in = new(runtime.LullInbound)
+		in.Token.Forwarded = in.Token.Decode(header.get(runtime.LullHeader))
+	}
+	var labels runtime.LullLabels
+	read := func(field string, values []string) {
+		for _, value := range values {
+			labels.Read(field, value)
+		}
+	}
+	read(runtime.LullTagField, header[runtime.LullTagHeader])
+	read(runtime.LullBaggageField, header[runtime.LullBaggageHeader])
+	read(runtime.LullCookieField, header[runtime.LullCookieHeader])
+	read(runtime.LullTraceField, header[runtime.LullTraceHeader])
+	return runtime.LullLabel(in, &labels)
+}
+
+func init() { runtime.LullAbort = ErrAbortHandler }
 
 // LullServe makes this goroutine the request's handler. Its result is for runtime.LullServed.
 func LullServe(req *Request) bool {
@@ -32,13 +61,8 @@ func LullServe(req *Request) bool {
 		return false
 	}
 	in := runtime.LullHeard()
-	if in == nil {
-		// A token that came through a proxy stays in the header, which the proxy may have signed.
-		in = new(runtime.LullInbound)
-		in.Token.Forwarded = in.Token.Decode(req.Header.get(runtime.LullHeader))
-	}
-	if owner := req.Header[runtime.LullTagHeader]; len(owner) > 0 {
-		in.Token.Tag = runtime.LullTagOf(owner[0])
+	if in == nil || req.ProtoMajor != 1 {
+		in = lullReadHeader(in, req.Header)
 	}
 	req.ctx = new(lullContext).serve(req.Context(), in)
 	// A gRPC server behind this one runs its handler on another goroutine.

@@ -45,6 +45,33 @@ func LullHear(text []byte) {
 	getg().lull.Record.Heard = in
 }
 
+// LullExpect notes the request itself.
+func LullExpect(in *LullInbound) { getg().lull.Record.Heard = in }
+
+// LullLabel returns a request that is not yet served, with what its headers say of it.
+func LullLabel(in *LullInbound, labels *LullLabels) *LullInbound {
+	if in.Token.Tag = labels.Tag(in.Token.Tag); labels.Trace == (LullTraceID{}) {
+		return in
+	}
+	if lullCore.Traces == 0 {
+		atomic.Store64(&lullCore.Traces, 1)
+	}
+	traced := new(LullTracedInbound)
+	traced.Request.ID, traced.Request.Token, traced.Trace = LullTraced, in.Token, labels.Trace
+	return &traced.Request
+}
+
+// LullNested returns a request for a server that runs inside outer's handler.
+func LullNested(outer *LullInbound) *LullInbound {
+	var labels LullLabels
+	if outer.ID&LullTraced != 0 {
+		labels.Trace = (*LullTracedInbound)(unsafe.Pointer(outer)).Trace
+	}
+	in := new(LullInbound)
+	in.Token = outer.Token
+	return LullLabel(in, &labels)
+}
+
 // LullHeard takes that request, which is nil if there was no token.
 func LullHeard() (in *LullInbound) {
 	r := getg().lull.Record
@@ -59,7 +86,7 @@ func LullServe(c *LullCarrier) {
 	r := gp.lull.Record
 	lullMoveOn(gp)
 	in.Seal = uintptr(unsafe.Pointer(in)) ^ LullSeal
-	in.ID = (uint64(r.Index)+1)<<32 | uint64(r.Turn)
+	in.ID = in.ID&LullTraced | (uint64(r.Index)+1)<<32 | uint64(r.Turn)
 	in.Handler = uintptr(unsafe.Pointer(gp))
 	c.Seal = in.Seal
 	gp.lull.Serving, gp.lull.Tag, gp.lull.Sheltered = in, in.Token.Tag, 0

@@ -1,0 +1,120 @@
+//go:build linux
+
+package finding
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+)
+
+const (
+	wanted = "4bf92f3577b34da6a3ce929d0e0e4736"
+	other  = "4bf92f3577b34da6a3ce929d0e0e4737"
+)
+
+func parent(id string) string { return "00-" + id + "-00f067aa0ba902b7-01" }
+
+func TestHitsHaveTheirRequestsTrace(t *testing.T) {
+	f := start(t)
+	for _, kind := range [][]string{{"--log", "{name}"}, {"--capture"}} {
+		all := set(f.Admin, "main.leaf", kind...)
+		one := set(f.Admin, "main.leaf", append(kind, "--trace", strings.ToUpper(wanted))...)
+		traces := map[string]string{}
+		for _, path := range []string{"/here/a", "h2/here/b", "/child/c", "/pool/d", "/detached/e", "/grpc/f", "/nested/g"} {
+			for suffix, id := range map[string]string{"": wanted, "2": other, "3": ""} {
+				var header []string
+				query := ""
+				if id != "" {
+					header, query = []string{"traceparent", parent(id)}, "?traceparent="+parent(id)
+				}
+				if status := f.send(path+suffix+query, header...); status != http.StatusOK {
+					t.Fatalf("%s: status %d", path, status)
+				}
+				if strings.Contains(path, "detached") {
+					id = "" // nothing proves whom it works for
+				}
+				traces[path[len(path)-1:]+suffix] = id
+			}
+		}
+		f.Admin.Do("clear", "--all")
+		hits, names := f.hits("--breakpoint", all)
+		if len(hits) != len(traces) {
+			t.Errorf("%v has the hits %s", kind, names)
+		}
+		for name, hit := range hits {
+			if hit.Trace != traces[name] {
+				t.Errorf("%v: hit %s has the trace %q; want %q", kind, name, hit.Trace, traces[name])
+			}
+		}
+		f.expect("a b c d f g", "--breakpoint", all, "--trace", parent(wanted))
+		f.expect("a b c f g", "--breakpoint", one)
+		f.expect("a b c f g", "--breakpoint", one, "--trace", wanted, "--mine")
+		f.expect("", "--breakpoint", one, "--trace", other)
+	}
+
+	set(f.Admin, "main.leaf", "--trace", wanted)
+	f.send("/here/x", "Traceparent", parent(other))
+	f.send("/detached/x", "Traceparent", parent(wanted))
+	for _, path := range []string{"/here/y", "/child/y"} {
+		hit, finish := f.stop(path, "Traceparent", parent(wanted))
+		if name := f.Admin.Print("name"); hit.Trace != wanted || name != `"y"` {
+			t.Errorf("%s stopped the fleet for %s, with the trace %q", path, name, hit.Trace)
+		}
+		finish()
+	}
+	f.Admin.Do("clear", "--all")
+	set(f.Admin, "main.leaf")
+	hit, finish := f.stop("/pool/z", "Traceparent", parent(other))
+	if finish(); hit.Trace != other {
+		t.Errorf("a worker's stop has the trace %q", hit.Trace)
+	}
+	f.Admin.Refused("not a trace id", "break", group, "main.leaf", "--trace", wanted[1:])
+	f.Admin.Refused("not a trace id", "hits", "--trace", strings.Repeat("0", 32))
+}
+
+func TestTagComesFromACookieOrBaggage(t *testing.T) {
+	f := start(t)
+	ada := f.Invite("ada", api.RoleDebug)
+	set(ada, "main.leaf", "--mine", "--log", "{name}")
+	f.send("/here/a", "Cookie", "theme=dark; lull-tag=ada")
+	f.send("h2/here/b", "Cookie", "theme=dark; lull-tag=ada")
+	f.send("/here/c", "baggage", "k=v, lull-tag = %61da;p=1")
+	f.send("/grpc/d?baggage=lull-tag%3Dada")
+	f.send("/grpc/e", "Cookie", "lull-tag=ada")
+	f.send("/here/f", "LULL-TAG", "ada")
+	f.send("/here/x", "Cookie", "lull-tag=ada", "Lull-Tag", "bob")
+	f.send("/here/y", "Cookie", "not-lull-tag=ada")
+	f.send("/here/z")
+	ada.Do("clear", "--all")
+	f.expect("a b c d e f")
+}
+
+func TestRecoveredPanicOfAHandler(t *testing.T) {
+	f := start(t)
+	set(f.Admin, "handler-panic", "--log", "{value}")
+	for _, path := range []string{"/panic/a", "h2/panic/b", "/guarded/c", "/rethrown/d", "/panic/abort", "/panic/fmt", "/panic/json", "/panic/library"} {
+		f.send(path)
+	}
+	f.Admin.Do("clear", "--all")
+	hits := rig.Ask[api.HitList](f.Admin, "hits").Hits
+	if !slices.EqualFunc(hits, []string{"boom a", "boom b", "boom c", "boom d"}, func(hit api.Hit, want string) bool { return strings.Contains(hit.Message, want) }) {
+		t.Errorf("the hits are %+v", hits)
+	}
+
+	set(f.Admin, "handler-panic")
+	for path, want := range map[string]string{"/panic/index": "index out of range", "/guarded/e": "boom e"} {
+		hit, finish := f.stop(path, "Traceparent", parent(wanted))
+		if value, stack := f.Admin.Print("value"), f.Admin.Do("stack"); !strings.Contains(value, want) || !strings.Contains(stack, "main.fail") || hit.Trace != wanted {
+			t.Errorf("%s has the value %s, the trace %q and the stack\n%s", path, value, hit.Trace, stack)
+		}
+		finish()
+	}
+	if status := f.send("/here/a"); status != http.StatusOK {
+		t.Errorf("afterwards the status is %d", status)
+	}
+}

@@ -1,0 +1,155 @@
+// Command labelled serves HTTP/1.1, HTTP/2 and gRPC, and does with each request what its path says.
+// It writes its address to the file that its argument names.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+type message = wrapperspb.StringValue
+
+var reached atomic.Int64
+
+//go:noinline
+func leaf(ctx context.Context, name string) {
+	if reached.Add(int64(len(name))); ctx.Err() != nil {
+		log.Print(name)
+	}
+}
+
+type job struct {
+	ctx  context.Context
+	name string
+	done chan struct{}
+}
+
+func (j job) run() {
+	leaf(j.ctx, j.name)
+	close(j.done)
+}
+
+var jobs = make(chan job)
+
+type badText struct{}
+
+func (badText) String() string { panic("in String") }
+
+func main() {
+	go func() {
+		for j := range jobs {
+			j.run()
+		}
+	}()
+	plain, rpc := listen(), listen()
+	server := grpc.NewServer()
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "l", Methods: []grpc.MethodDesc{{MethodName: "Call", Handler: answer}}}, nil)
+	go func() { log.Fatal(server.Serve(rpc)) }()
+
+	mux := http.NewServeMux()
+	mux.Handle("/l/Call", server)
+	mux.HandleFunc("/here/{name}", func(_ http.ResponseWriter, r *http.Request) { leaf(r.Context(), r.PathValue("name")) })
+	mux.HandleFunc("/{way}/{name}", handOver)
+	mux.Handle("/grpc/{name}", relay(rpc.Addr()))
+	mux.Handle("/nested/{name}", relay(plain.Addr()))
+	mux.HandleFunc("/panic/{name}", fail)
+	mux.Handle("/guarded/{name}", guard(http.HandlerFunc(fail), false))
+	mux.Handle("/rethrown/{name}", guard(http.HandlerFunc(fail), true))
+	web := http.Server{Handler: mux, Protocols: new(http.Protocols), ErrorLog: log.New(io.Discard, "", 0)}
+	web.Protocols.SetHTTP1(true)
+	web.Protocols.SetUnencryptedHTTP2(true)
+	log.Fatal(errors.Join(os.WriteFile(os.Args[1], []byte(plain.Addr().String()), 0o600), web.Serve(plain)))
+}
+
+func listen() net.Listener {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		log.Fatal(err)
+	}
+	return l
+}
+
+func answer(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	var in message
+	err := decode(&in)
+	leaf(ctx, in.Value)
+	return &in, err
+}
+
+func handOver(_ http.ResponseWriter, r *http.Request) {
+	j := job{r.Context(), r.PathValue("name"), make(chan struct{})}
+	switch r.PathValue("way") {
+	case "child":
+		go j.run()
+	case "pool":
+		jobs <- j
+	case "detached":
+		j.ctx = context.Background()
+		go j.run()
+	}
+	<-j.done
+}
+
+// relay calls gRPC with the metadata that the query has.
+func relay(to net.Addr) http.HandlerFunc {
+	conn, err := grpc.NewClient(to.String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		log.Fatal(err)
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx := metadata.NewOutgoingContext(r.Context(), metadata.MD(r.URL.Query()))
+		if err := conn.Invoke(ctx, "/l/Call", wrapperspb.String(r.PathValue("name")), new(message)); err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+		}
+	}
+}
+
+func fail(w http.ResponseWriter, r *http.Request) {
+	switch name := r.PathValue("name"); name {
+	case "abort":
+		panic(http.ErrAbortHandler)
+	case "fmt":
+		_, _ = fmt.Fprint(w, badText{})
+	case "json":
+		_, _ = fmt.Fprint(w, json.NewEncoder(w).Encode(jobs))
+	case "library":
+		parse()
+	case "index":
+		_, _ = fmt.Fprint(w, strings.Fields(name)[len(name)])
+	default:
+		panic("boom " + name)
+	}
+}
+
+func guard(next http.Handler, rethrow bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if value := recover(); value != nil && rethrow {
+				panic(value)
+			}
+		}()
+		next.ServeHTTP(w, r)
+	}
+}
+
+//line /modules/parser@v1.0.0/parser.go:1
+func parse() {
+	defer func() { _ = recover() }()
+	giveUp()
+}
+
+func giveUp() { panic("syntax") }
