@@ -107,7 +107,7 @@ func TestRecoveredPanicOfAHandler(t *testing.T) {
 	}
 
 	set(f.Admin, "handler-panic")
-	for path, want := range map[string]string{"/panic/index": "index out of range", "/guarded/e": "boom e"} {
+	for path, want := range map[string]string{"/panic/index": "runtime error: index out of range [5] with length 1", "/panic/nil": "nil pointer dereference", "/guarded/e": "boom e"} {
 		hit, finish := f.stop(path, "Traceparent", parent(wanted))
 		if value, stack := f.Admin.Print("value"), f.Admin.Do("stack"); !strings.Contains(value, want) || !strings.Contains(stack, "main.fail") || hit.Trace != wanted {
 			t.Errorf("%s has the value %s, the trace %q and the stack\n%s", path, value, hit.Trace, stack)

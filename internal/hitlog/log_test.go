@@ -101,7 +101,7 @@ func TestCursorFromAnotherDiskStartsAgain(t *testing.T) {
 func TestFilters(t *testing.T) {
 	tx := store.Memory{}.Tx()
 	add(tx, roomy, 0, slices.Concat([]string{"b1", "c1", "b2"}, series("a", pageEntries), []string{"b3"})...)
-	for filter, want := range map[Filter]string{{Owner: "b"}: "b1 b2 b3", {Breakpoint: 3}: "c1", {"c", 3}: "c1", {"b", 1}: "", {Owner: "z"}: ""} {
+	for filter, want := range map[Filter]string{{Owner: "b"}: "b1 b2 b3", {Breakpoint: 3}: "c1", {Owner: "c", Breakpoint: 3}: "c1", {Owner: "b", Breakpoint: 1}: "", {Owner: "z"}: ""} {
 		if list := expectPage(t, filter.Page(tx, api.Cursor{}), want); list.More || list.Next.Hit != "b3" {
 			t.Errorf("%v ends at %+v", filter, list.Next)
 		}

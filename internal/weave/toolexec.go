@@ -184,7 +184,7 @@ func (p plan) addedSources(importPath string, sibling *source) ([]*source, error
 		errs = append(errs, add(recipe, "added/"+name))
 	}
 	if importPath == "runtime" {
-		errs = append(errs, add(abi.Source, "layout.go"), add(abi.Source, "wire.go"))
+		errs = append(errs, add(abi.Source, "labels.go"), add(abi.Source, "layout.go"), add(abi.Source, "wire.go"))
 	}
 	return added, errors.Join(errs...)
 }

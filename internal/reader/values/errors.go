@@ -66,6 +66,14 @@ func messageOf(r *reading, v expr.Value, depth int) string {
 		if code := r.number(v, "s", "s", "Code"); code < uint64(len(grpcCodes)) {
 			return fmt.Sprintf("rpc error: code = %s desc = %s", grpcCodes[code], r.text(v, "s", "s", "Message"))
 		}
+	case "runtime.errorString":
+		return "runtime error: " + r.text(v)
+	case "runtime.plainError":
+		return r.text(v)
+	case "runtime.boundsError":
+		if code := r.number(v, "code"); code < uint64(len(boundsMessages)) {
+			return "runtime error: " + boundsMessage(r, v, boundsMessages[code])
+		}
 	case "net.OpError":
 		return opMessage(r, v) + ": " + field("Err")
 	case "errors.joinError":
@@ -89,6 +97,28 @@ func messageOf(r *reading, v expr.Value, depth int) string {
 	}
 	r.keep(errNoMessage)
 	return ""
+}
+
+// boundsMessages are by runtime.boundsError's code. The part after the first bar is left out if x is negative.
+var boundsMessages = []string{
+	"index out of range [$x]| with length $y",
+	"slice bounds out of range [:$x]| with length $y",
+	"slice bounds out of range [:$x]| with capacity $y",
+	"slice bounds out of range [$x:|$y|]",
+	"slice bounds out of range [::$x]| with length $y",
+	"slice bounds out of range [::$x]| with capacity $y",
+	"slice bounds out of range [:$x:|$y|]",
+	"slice bounds out of range [$x:|$y|:]",
+	"cannot convert slice with length $y to array or pointer to array with length $x|",
+}
+
+func boundsMessage(r *reading, v expr.Value, form string) string {
+	x, parts := r.number(v, "x"), strings.Split(form, "|")
+	numbers := map[string]string{"x": strconv.FormatUint(x, 10), "y": strconv.FormatUint(r.number(v, "y"), 10)}
+	if r.number(v, "signed") != 0 && int64(x) < 0 {
+		numbers["x"], parts[1] = strconv.FormatInt(int64(x), 10), ""
+	}
+	return os.Expand(strings.Join(parts, ""), func(name string) string { return numbers[name] })
 }
 
 func opMessage(r *reading, v expr.Value) string {

@@ -128,6 +128,8 @@ func fail(w http.ResponseWriter, r *http.Request) {
 		_, _ = fmt.Fprint(w, json.NewEncoder(w).Encode(jobs))
 	case "library":
 		parse()
+	case "nil":
+		_, _ = fmt.Fprint(w, r.TLS.Version)
 	case "index":
 		_, _ = fmt.Fprint(w, strings.Fields(name)[len(name)])
 	default:
