@@ -145,6 +145,38 @@ func TestAgentRestartsInAnotherMountNamespace(t *testing.T) {
 	r.wantFleetTime(reborn)
 }
 
+func TestAgentThatCannotSeeTheServicesLeavesThemAlone(t *testing.T) {
+	unshare := need(t, "unshare", "--pid", "--kill-child", "--mount-proc")
+	r, address := newSite(t), freeAddress()
+	r.start(nil, "--", service(), address)
+	r.lag(address)
+	old := rig.Must(r.host.AgentPID(t.Context()))
+	fleettest.Stop(r.host.Process)
+	blind := func(client fleettest.Client, args ...string) string {
+		ctx, cancel := context.WithTimeout(t.Context(), rig.Patience)
+		defer cancel()
+		cmd := client.Command(ctx, args...)
+		cmd.Path, cmd.Args = unshare[0], slices.Concat(unshare, cmd.Args)
+		output, _ := cmd.CombinedOutput()
+		return string(output)
+	}
+	if said := blind(r.host.Client, "agent"); !strings.Contains(said, "another PID or time namespace") {
+		t.Fatalf("an agent in another PID namespace said %q", said)
+	}
+
+	// Nor does another home's agent, which sees neither them nor their home, take their files for litter.
+	ticket := strings.TrimSpace(rig.Must(r.Run(t.Context(), "invite", "--host")))
+	rig.Check(t, os.Rename(r.host.Home, r.host.Home+".hidden"))
+	other := fleettest.Client{Binary: r.host.Binary, Home: filepath.Join(r.Dir, "other")}
+	if said := blind(other, "agent", "--join", ticket, "--name", "h1", "--listen", address); !strings.Contains(said, "in use") {
+		t.Fatalf("the other agent said %q", said)
+	}
+	rig.Check(t, os.Rename(r.host.Home+".hidden", r.host.Home))
+	rig.Check(t, r.host.Restart())
+	r.awaitAgentAfter(old)
+	r.debug(address, 1)
+}
+
 func TestRemovedSharedMemory(t *testing.T) {
 	r, address, later := newSite(t), freeAddress(), freeAddress()
 	r.start(nil, "--", service(), address)

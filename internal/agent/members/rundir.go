@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -37,6 +36,9 @@ func OpenRunDir(h home.Home) (RunDir, error) {
 	if err := dir.Create(); err != nil {
 		return "", err
 	}
+	if err := dir.claim(); err != nil {
+		return "", err
+	}
 	if _, err := os.Stat(dir.ClockPage()); err != nil {
 		_ = os.Remove(dir.Gate()) // the processes that have it read another clock
 	}
@@ -44,6 +46,22 @@ func OpenRunDir(h home.Home) (RunDir, error) {
 		return dir, err
 	}
 	return dir, nil
+}
+
+// claim refuses an agent that could not see the last one's services, or would set their clock wrongly.
+func (d RunDir) claim() error {
+	pids, _ := os.Readlink("/proc/self/ns/pid")
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // absent from some kernels
+	ours, path := pids+string(offsets), d.Path("namespaces")
+	theirs, err := os.Readlink(path) // a short link takes no room
+	if theirs == ours {
+		return nil
+	}
+	if used, _ := clock.InUse(d.ClockPage()); used && err == nil {
+		return errors.New("this home's services still run, under an agent of another PID or time namespace; start the agent in those namespaces, or end the services")
+	}
+	_ = os.Remove(path) // if it stays, Symlink says so
+	return os.Symlink(ours, path)
 }
 
 func (d RunDir) Create() error {
@@ -76,10 +94,7 @@ func sweepRunDirs(prefix string) {
 		if _, err := os.Stat(target); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if clock.InUse(dir.ClockPage()) || launch.HasUnfinished(path) { // its agent may have other mounts and pids
-			continue
-		}
-		if records, err := dir.Records(); err == nil && !slices.ContainsFunc(records, func(r Record) bool { return r.ID.Alive() }) {
+		if used, err := clock.InUse(dir.ClockPage()); err == nil && !used && !launch.HasUnfinished(path) { // its agent and services may have other mounts and pids
 			_ = os.RemoveAll(path)
 		}
 	}

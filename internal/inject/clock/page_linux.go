@@ -86,14 +86,20 @@ func (p *Page) load() error {
 	return nil
 }
 
-// InUse reports whether some agent has the page at path open.
-func InUse(path string) bool {
+// InUse reports whether any process, in whatever namespace, has the page at path open or mapped.
+func InUse(path string) (bool, error) {
 	file, err := os.Open(path)
-	if err != nil {
-		return false
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
 	defer file.Close()
-	return unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK) // only a file's sole user gets this lease
+	if errors.Is(err, unix.EAGAIN) {
+		return true, nil
+	}
+	return false, err
 }
 
 // lock allows a moment for a previous agent to finish dying.
