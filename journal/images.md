@@ -62,6 +62,9 @@ It could win if threads copied themselves, but a copy by whole pages holds few v
 the two logs 9%, and most of the rest twenty calls. A copy that takes 0.2 ms in a loop takes 0.6 ms with cold caches. Getting near
 4 ms would take fewer calls and wake-ups, such as agents that call each other, and not a faster copier.
 
+With 50 captures a second on six saturated threads (`-bench CaptureThroughput -benchtime 1x`, in turn), throughput fell by 41, 32 and 32%, and under
+the last release by 48, 40 and 38%. The target is 5%. The daemons' CPU explains about half of either loss; the rest was not found.
+
 ## The governor
 
 Seven limiters had guessed costs. One governor now measures the agent's CPU time and each request's delay. `-bench BusyHost` holds a lock
@@ -76,3 +79,7 @@ Go queues goroutines where the kernel cannot see them, so two services kept two 
 
 The governor cannot see locks. What it can see is that a line passed over 100 times a second will be sampled whatever it does,
 so on a crowded host it samples that line thinly, at 10 to 20 hits a second, and leaves a quieter one whole.
+
+Later the brake was made quicker on a full host. Then, over 12 rounds at each rate, no capture, logpoint or reader's condition had an abort; the
+control had one, and the last release at 560 a second had them in 12 rounds of 12 with a capture and 5 with a logpoint. But the services then
+used 23% of the cores under a hot capture, against 60% in the control, because the fleet's clock was slowed. With the governor alone they used 51 to 71%.
