@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"go/ast"
+	"go/constant"
 	"go/token"
 	"go/types"
+	"net/textproto"
 	"slices"
 	"strings"
 )
@@ -123,10 +125,24 @@ func (c *checker) methodCall(e *ast.CallExpr, fun *ast.SelectorExpr) (*node, err
 	if err != nil {
 		return nil, err
 	}
-	if len(e.Args) > 0 {
+	if len(e.Args) == 0 {
+		return c.method(x, fun.Sel.Name, nil, 0)
+	}
+	owner := linkName(x.typ)
+	if len(e.Args) > 1 || fun.Sel.Name != "Get" || libraryGetters[owner+".Get"].Value == "" {
 		return nil, ErrCall
 	}
-	return c.method(x, fun.Sel.Name, nil, 0)
+	key, err := c.operand(e.Args[0], stringType)
+	if err != nil {
+		return nil, err
+	}
+	if owner == "net/http.Header" {
+		if key.constant == nil {
+			return nil, fmt.Errorf("%s: the header's name must be a constant", c.text(e))
+		}
+		key.constant = constant.MakeString(textproto.CanonicalMIMEHeaderKey(constant.StringVal(key.constant)))
+	}
+	return c.callGetter(x, fun.Sel.Name, key)
 }
 
 // method works out a call, whose argument may be nil, from the source of a getter. Like Go, it
@@ -196,6 +212,10 @@ func (c *checker) callGetter(x *node, name string, argument *node) (*node, error
 	pointer := &node{kind: address, typ: types.NewPointer(x.typ), text: x.text, in: []*node{x}}
 	if is[*types.Pointer](x.typ) {
 		pointer, x = x, throughPointer(x)
+	}
+	if name == "Load" && strings.HasPrefix(linkName(x.typ), "sync/atomic.Pointer[") { // its first field is a [0]*T
+		word, err := selectField(x, "v")
+		return &node{kind: reinterpret, typ: elem(fieldNode(x, 0).typ), in: []*node{word}}, err
 	}
 	d, scope, _ := c.Program.methodOf(x.typ, name)
 	if d.Value == "" || (d.Parameter == "") != (argument == nil) {

@@ -93,11 +93,16 @@ var libraryGetters = map[string]Declaration{
 	"sync/atomic.Uint32.Load":  stated("*x", "uint32", "x.v"),
 	"sync/atomic.Uint64.Load":  stated("*x", "uint64", "x.v"),
 	"sync/atomic.Uintptr.Load": stated("*x", "uintptr", "x.v"),
+	"sync/atomic.Pointer.Load": {}, // see callGetter
+	"net/http.Header.Get":      firstValue,
+	"net/url.Values.Get":       firstValue,
 	"time.Duration.Seconds":    stated("d", "float64", "float64(d/Second) + float64(d%Second)/1e9"),
 	"syscall.Errno.Is": {Receiver: "e", Parameter: "target", Type: "bool", Value: `(e == EACCES || e == EPERM) && target == "internal/oserror".ErrPermission ||
 		(e == EEXIST || e == ENOTEMPTY) && target == "internal/oserror".ErrExist || e == ENOENT && target == "internal/oserror".ErrNotExist ||
 		(e == ENOSYS || e == ENOTSUP || e == EOPNOTSUPP) && target == "errors".ErrUnsupported`},
 }
+
+var firstValue = Declaration{Receiver: "m", Parameter: "key", Type: "string", Guards: []string{"len(m[key]) == 0", `""`}, Value: "m[key][0]"}
 
 // maxErrors bounds the tree that errors.Is searches.
 const maxErrors = 1000

@@ -3,9 +3,9 @@ package inspect
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"go/ast"
 	"go/token"
+	"slices"
 	"strings"
 
 	"lull.example/lull/internal/api"

@@ -127,6 +127,9 @@ func (f finder) findLine(file string, line int, pin pin, closeness int) (found p
 
 var initFunction = regexp.MustCompile(`\.init\.\d+$`)
 
+// plainName spells a method the same whether or not its receiver is a pointer.
+var plainName = strings.NewReplacer("(*", "", ")", "")
+
 // findFunctions returns the functions that a name means: one, or the copies of a
 // generic one, or a package's init functions.
 func (s *symbols) findFunctions(spec *locspec.NormalLocationSpec) ([]string, error) {
@@ -147,8 +150,10 @@ func (s *symbols) findFunctions(spec *locspec.NormalLocationSpec) ([]string, err
 			matches[written] = append(matches[written], name)
 		}
 	}
-	if exact := matches[spec.Base]; exact != nil {
-		return exact, nil
+	for written, names := range matches {
+		if plainName.Replace(written) == plainName.Replace(spec.Base) {
+			return names, nil
+		}
 	}
 	switch names := preferOwn(slices.Collect(maps.Keys(matches)), func(written string) bool { return s.isLibrary(matches[written][0]) }); len(names) {
 	case 0:

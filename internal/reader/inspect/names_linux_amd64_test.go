@@ -173,3 +173,24 @@ func TestAnAddressIsShownAsOne(t *testing.T) {
 	addr := must.Get(x.Eval(place, "uintptr(&main.limit)", api.Page{})).Value
 	equal(t, "&main.limit", must.Get(x.Eval(place, "&main.limit", api.Page{})).Value, fmt.Sprintf("(*int)(%#x)", must.Get(strconv.Atoi(addr))))
 }
+
+func TestCommonLibraryGetters(t *testing.T) {
+	x := startNames(t, false, unoptimisedNames)
+	x.expectAt(namesMark("main.go", "serve"), map[string]string{
+		`header.Get("x-id")`: `"7"`, `header.Get("other")`: `""`, `http.Header(nil).Get("a")`: `""`, "header.Get(Region)": "!must be a constant",
+		`query.Get("q")`: `"hat"`, `query.Get("Q")`: `""`, "current.Load().Line": "3", "err.(*os.PathError).Op": `"open"`,
+	})
+	const condition = `header.Get("x-id") == "7" && current.Load().Line == 3`
+	_, found := x.arm(trap.Stop, namesMark("main.go", "serve"), condition)
+	equal(t, "whether a reader tests it", found.AgentTests, false)
+	x.send("go")
+	_, hit := x.next()
+	equal(t, condition, hit, true)
+}
+
+func TestAMethodsWholeNameIsNotAmbiguous(t *testing.T) {
+	x := startNames(t, true)
+	_, err := x.Resolve("sync.Mutex.Lock", "") // internal/sync has one too
+	_, errPointer := x.Resolve("sync.(*Mutex).Lock", "")
+	equal(t, "the outcome", fmt.Sprint(err), fmt.Sprint(errPointer))
+}

@@ -54,13 +54,22 @@ func (x *index) Source(importPath string) []expr.File {
 	return files
 }
 
-// filesOf returns the files that are in the folder of one of a package's functions.
+// filesOf returns the files in the folder that has most of a package's functions. The
+// others have come from a linkname, or are literals in a call that was inlined.
 func (x *index) filesOf(importPath string) (files []string) {
-	prefix, folder := expr.Symbol(importPath, ""), ""
+	prefix, folder, counts := expr.Symbol(importPath, ""), "", map[string]int{}
 	for i := range x.info.Functions {
-		if fn := &x.info.Functions[i]; fn.Entry != 0 && strings.HasPrefix(fn.Name, prefix) && path.Ext(x.fileOf(fn)) == ".go" {
-			folder = path.Dir(x.fileOf(fn))
+		fn := &x.info.Functions[i]
+		if fn.Entry == 0 || !strings.HasPrefix(fn.Name, prefix) || closure.MatchString(fn.Name) || path.Ext(x.fileOf(fn)) != ".go" {
+			continue
+		}
+		own := path.Dir(x.fileOf(fn))
+		if hasPathSuffix(moduleVersion.ReplaceAllString(own, ""), importPath) {
+			folder = own
 			break
+		}
+		if counts[own]++; counts[own] > counts[folder] {
+			folder = own
 		}
 	}
 	for _, file := range x.info.Sources {

@@ -68,7 +68,7 @@ func (f *function) checksStack(branch int) bool {
 	return strings.HasPrefix(f.code[f.code.pastMoves(slices.Max(f.code[branch].next))].callee, "runtime.morestack")
 }
 
-// entrySites returns a site in each copy of the named functions.
+// entrySites returns a site in each copy of the named functions, up to the first that is in doubt.
 func (f finder) entrySites(names []string) (sites []site, err error) {
 	var pcs []uint64
 	for _, name := range names {
@@ -97,7 +97,9 @@ func (f finder) entrySites(names []string) (sites []site, err error) {
 				if frame.Inlined {
 					at = f.atStartOfRun(at, wholeCopy, true)
 				}
-				sites = append(sites, at)
+				if sites = append(sites, at); at.doubt != "" {
+					return sites, nil
+				}
 			}
 			if !frame.Inlined {
 				break

@@ -61,7 +61,12 @@ func (f callCheck) function(file string, instance dwarf.Offset, compiled *proc.F
 			if !inlined && f.isCalledAt(other, call[0], name) {
 				return nil // so it cannot be inlined
 			}
-			err = cmp.Or(err, f.call(other, call, base, calls))
+			if err == nil {
+				err = f.call(other, call, base, calls)
+			}
+			if err != nil && inlined {
+				return err
+			}
 		}
 	}
 	return err

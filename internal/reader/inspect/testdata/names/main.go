@@ -4,7 +4,10 @@ package main
 import (
 	"bufio"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os"
+	"sync/atomic"
 
 	"example.test/names/b/config"
 	. "example.test/names/dotted" //nolint:revive,staticcheck // a way to import
@@ -48,6 +51,13 @@ func first[T comparable](v, w T) {
 	sink(v, w) // @generic
 }
 
+var current atomic.Pointer[yaml.Node]
+
+//go:noinline
+func serve(header http.Header, query url.Values, err error) {
+	sink(header, query, err, &current) // @serve
+}
+
 type shelf[T any] struct{ items []T }
 
 //go:noinline
@@ -64,6 +74,8 @@ func main() {
 		first("s", "t")
 		first(yaml.Root, nil)
 		sink(later())
+		current.Store(yaml.Root)
+		serve(http.Header{"X-Id": {"7", "8"}}, url.Values{"q": {"hat"}}, &os.PathError{Op: "open"})
 		(&shelf[*yaml.Node]{}).put(yaml.Root)
 		fmt.Println("ok")
 	}
