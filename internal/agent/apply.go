@@ -2,13 +2,14 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"lull.example/lull/internal/hostapi"
 )
 
-// flushPatience is how long clearing a breakpoint waits for its last hits to be reported.
+// flushPatience is how long clearing or disabling a breakpoint waits for its last hits to be reported.
 const flushPatience = 2 * time.Second
 
 // takeOrders begins a session with the coordinator's whole orders.
@@ -27,6 +28,17 @@ func (a *armService) takeOrders(orders hostapi.Orders, version uint64) {
 }
 
 func (a *armService) adoptOrders(orders hostapi.Orders, newRoster bool) {
+	for id, was := range a.orders.get().Intents.ByID {
+		now, stands := orders.Intents.ByID[id]
+		if stands && now.Condition != was.Condition {
+			a.losses.NewCondition(id)
+		}
+		if stands && now.Revision != was.Revision && a.suspensions.lift(id) {
+			for _, m := range a.members.Living() {
+				m.Unsettle()
+			}
+		}
+	}
 	a.outbox.GiveTo(orders)
 	a.orders.set(orders)
 	a.suspensions.keepOnly(orders.Intents.ByID)
@@ -58,10 +70,15 @@ func (a *armService) apply(ctx context.Context, request hostapi.ApplyRequest) (*
 		a.keeping.warm(warmPatience)
 	}
 	a.armAll()
-	if cleared := old.Intents.Without(orders.Intents.IDs()...); len(cleared.ByID) > 0 {
+	ended := maps.Clone(old.Intents.ByID)
+	maps.DeleteFunc(ended, func(id int, was hostapi.Intent) bool {
+		now, stands := orders.Intents.ByID[id]
+		return stands && (!now.Disabled || was.Disabled)
+	})
+	if len(ended) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, flushPatience)
 		defer cancel()
-		a.hits.flushHits(ctx, func(id int) bool { return cleared.ByID[id] != hostapi.Intent{} })
+		a.hits.flushHits(ctx, func(id int) bool { return ended[id] != hostapi.Intent{} })
 	}
 	if a.uplink.InventorySerial() <= request.Serial {
 		return nil, nil

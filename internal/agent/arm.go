@@ -60,7 +60,7 @@ func (a *armService) arm(m *members.Member) (changed bool) {
 
 func (a *armService) armInTurn(m *members.Member) (changed bool) {
 	wanted := maps.Clone(a.orders.get().Intents.ByID)
-	maps.DeleteFunc(wanted, func(_ int, intent hostapi.Intent) bool { return !intent.Covers(m.Group) })
+	maps.DeleteFunc(wanted, func(_ int, intent hostapi.Intent) bool { return intent.Disabled || !intent.Covers(m.Group) })
 	changed = m.DisarmAllBut(wanted)
 
 	var goals []hostapi.Goal
@@ -126,6 +126,11 @@ func (a *armService) planOf(m *members.Member, intent hostapi.Intent) *hostapi.P
 
 // armOne makes a site true of the process.
 func (a *armService) armOne(m *members.Member, id int, intent hostapi.Intent, s members.Site) {
+	if old, _ := m.Site(id); old.Plan != nil && old.Goal.Condition != s.Goal.Condition {
+		// A pass that the old condition let through must get the rest of that, and not of the new one.
+		_ = m.Traps.Disarm(uint32(id)) // arming fails too, and says why
+		a.hits.scanRings()
+	}
 	m.SetSite(id, s) // first, since a hit may come at once
 	if s.Plan != nil {
 		breakpoint := m.BreakpointOf(id, intent, s.Plan)

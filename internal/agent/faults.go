@@ -16,7 +16,7 @@ func (a *hitService) countFaults(m *members.Member, exited bool) (conditional bo
 	now := a.page.Real()
 	due := exited || now-m.Ring.FaultsSeen >= int64(faultScan/2)
 	for id, intent := range a.orders.get().Intents.ByID {
-		if intent.Condition == "" || m.Traps == nil || !intent.Covers(m.Group) {
+		if intent.Condition == "" || intent.Disabled || m.Traps == nil || !intent.Covers(m.Group) {
 			continue
 		}
 		if conditional = true; due {

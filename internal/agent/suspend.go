@@ -15,7 +15,7 @@ import (
 const testsPerSecond, pausesPerSecond, testBurst = 100, 5, 200
 
 var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which can test %d passes a second on a host with CPU to spare, or %d for a stop; "+
-	"set it again with a first term that the process can test, or with --mine", testsPerSecond, pausesPerSecond)
+	"give its condition a first term that the process can test, or set it again with --mine", testsPerSecond, pausesPerSecond)
 
 // suspensions follows the breakpoints whose conditions need a reader. No pass goes untested in silence:
 // its owner is told why, and a breakpoint that is passed too often is disarmed.
@@ -54,6 +54,15 @@ func (s *suspensions) of(id int) (b standing) {
 		b = *found
 	}
 	return b
+}
+
+// lift gives a breakpoint that has been changed a fresh start, and reports whether it was suspended.
+func (s *suspensions) lift(id int) (was bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was = s.byID[id] != nil && s.byID[id].suspended
+	delete(s.byID, id)
+	return was
 }
 
 // keepOnly forgets all other breakpoints.

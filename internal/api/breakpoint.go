@@ -32,6 +32,8 @@ type BreakpointSpec struct {
 	Mine bool   `json:"mine,omitempty"` // only requests with the header "Lull-Tag: OWNER"
 	// Trace, if set, limits it to the request with that W3C trace id.
 	Trace string `json:"trace,omitempty"`
+	// Disabled keeps it out of every process, until it is enabled.
+	Disabled bool `json:"disabled,omitempty"`
 	// NewGroup accepts a group that has never had a member even if its name looks like a typing error.
 	NewGroup bool `json:"new_group,omitempty"`
 	// For is how long the breakpoint lasts. Zero means the default.
@@ -43,6 +45,9 @@ func (s BreakpointSpec) Stops() bool { return !s.Capture && s.Log == "" }
 
 // Keeps reports whether a hit is kept as a snapshot, so that its stop waits for nobody.
 func (s BreakpointSpec) Keeps() bool { return s.Snapshot || s.Record > 0 }
+
+// CanStop reports whether it may stop the fleet as it is now.
+func (s BreakpointSpec) CanStop() bool { return s.Stops() && !s.Disabled }
 
 // Selects reports whether it is only for some requests.
 func (s BreakpointSpec) Selects() bool { return s.Mine || s.Trace != "" }
@@ -85,6 +90,23 @@ type BreakpointList struct {
 type ClearRequest struct {
 	ID  int  `json:"id,omitempty"`
 	All bool `json:"all,omitempty"`
+}
+
+// ChangeRequest edits a breakpoint. A field that is nil stays as it is.
+type ChangeRequest struct {
+	ID        int     `json:"id"`
+	Disabled  *bool   `json:"disabled,omitempty"`
+	Condition *string `json:"condition,omitempty"`
+}
+
+// Apply makes the change.
+func (r ChangeRequest) Apply(spec *BreakpointSpec) {
+	if r.Disabled != nil {
+		spec.Disabled = *r.Disabled
+	}
+	if r.Condition != nil {
+		spec.Condition = *r.Condition
+	}
 }
 
 // A HitKind says what a hit did to the fleet.

@@ -100,7 +100,7 @@ func (c *breakpointService) describe(id int, intent hostapi.Intent) (api.Breakpo
 	breakpoint := api.Breakpoint{
 		ID: id, BreakpointSpec: intent.BreakpointSpec, Owner: intent.Owner, Expires: intent.Expires,
 		File: intent.File, Line: intent.Line, Function: intent.Function,
-		Armed: arming.Armed, Unarmed: arming.Unarmed, Pending: arming.Armed == 0 && len(arming.Unarmed) == 0,
+		Armed: arming.Armed, Unarmed: arming.Unarmed, Pending: !intent.Disabled && arming.Armed == 0 && len(arming.Unarmed) == 0,
 		Hits: counts.Hits, Skipped: counts.Skipped + arming.Lost, Faults: arming.Faults,
 	}
 	if known := c.hosts.KnownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {
@@ -108,7 +108,7 @@ func (c *breakpointService) describe(id int, intent hostapi.Intent) (api.Breakpo
 	} else if members, _ := c.hosts.Members(intent.Group); breakpoint.Pending && len(members) > 0 && members[0].NotGo {
 		breakpoint.Warning = fmt.Sprintf("breakpoints need a Go program, and no member of %q has started one yet", intent.Group)
 	}
-	if status := c.clock.Status(); intent.Stops() && !status.Engaged {
+	if status := c.clock.Status(); intent.CanStop() && !status.Engaged {
 		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.clock.stopsOff(status)
 	}
 	if intent.Counts() {
@@ -145,12 +145,8 @@ func (c *breakpointService) clear(ctx context.Context, request api.ClearRequest)
 	who := callerOf(ctx)
 	match := func(_ int, intent hostapi.Intent) bool { return intent.Owner == who.Name }
 	if !request.All {
-		intent, found := c.orders.Get().Intents.ByID[request.ID]
-		if !found {
-			return api.BreakpointList{}, rpc.Errorf(rpc.NotFound, "there is no breakpoint %d; `lull breakpoints` lists them", request.ID)
-		}
-		if intent.Owner != who.Name && !who.Role.Includes(api.RoleAdmin) {
-			return api.BreakpointList{}, rpc.Errorf(rpc.Denied, "breakpoint %d belongs to %s; ask them, or an administrator", request.ID, intent.Owner)
+		if _, err := c.ownIntent(ctx, request.ID); err != nil {
+			return api.BreakpointList{}, err
 		}
 		match = func(id int, _ hostapi.Intent) bool { return id == request.ID }
 	}

@@ -101,7 +101,7 @@ func (c *fleetClock) updateDemand(commands int) {
 	c.commands += commands
 	wanted := c.commands > 0
 	for _, intent := range c.orders.Get().Intents.ByID {
-		wanted = wanted || intent.Stops()
+		wanted = wanted || intent.CanStop()
 	}
 	c.WantStops(wanted)
 }

@@ -53,6 +53,9 @@ func (c *pauseService) stopFor(host string, intent hostapi.Intent, request hosta
 		if !c.orders.Stands(hit.Breakpoint) {
 			return errCleared
 		}
+		if c.orders.Get().Intents.ByID[hit.Breakpoint].Disabled {
+			return errors.New("its breakpoint had been disabled")
+		}
 		return nil
 	}
 	queued := hit.forFloor(holderOf(intent))

@@ -34,6 +34,9 @@ type Intent struct {
 	Function string    `json:"function,omitempty"`
 	// Statement says what the location meant in the first builds that had it, so that it means the same in later ones.
 	Statement string `json:"statement,omitempty"`
+	// Revision rises with each change by a user. It follows real time, so that a change
+	// which a coordinator made with an old disk still wins over earlier ones that it had lost.
+	Revision int64 `json:"revision,omitempty"`
 }
 
 // Covers reports whether the intent is meant for members of a group.
@@ -55,14 +58,20 @@ type Member struct {
 }
 
 // Merge returns the orders that follow from two copies of one fleet's, however old either is.
-// Where the roster differs in a host's address, o wins.
+// A breakpoint is as it was last changed. Where the roster differs in a host's address, o wins.
 func (o Orders) Merge(other Orders) Orders {
 	revocations := make(map[string]int)
 	maps.Copy(revocations, o.Revocations)
 	for user, count := range other.Revocations {
 		revocations[user] = max(revocations[user], count)
 	}
-	return Orders{o.Fleet, o.Intents.merge(other.Intents), o.Roster.merge(other.Roster), revocations}
+	intents := o.Intents.merge(other.Intents)
+	for id, intent := range intents.ByID {
+		if theirs := other.Intents.ByID[id]; theirs.Revision > intent.Revision && theirs.Expires.Equal(intent.Expires) {
+			intents.ByID[id] = theirs
+		}
+	}
+	return Orders{o.Fleet, intents, o.Roster.merge(other.Roster), revocations}
 }
 
 // A Registry holds values under ids that are never reused, so an id that is

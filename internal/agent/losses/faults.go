@@ -50,6 +50,15 @@ func (l *Table) FaultsAt(breakpoint int) []api.Fault {
 	return slices.Clone(l.savedFaults[breakpoint])
 }
 
+// NewCondition drops the faults of a breakpoint's earlier condition.
+func (l *Table) NewCondition(breakpoint int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.counts.Faults, breakpoint)
+	delete(l.savedFaults, breakpoint)
+	l.charge(breakpoint, 0)
+}
+
 // forgetFaults drops those of the breakpoints that have gone.
 func (l *Table) forgetFaults(gone func(breakpoint int) bool) {
 	maps.DeleteFunc(l.counts.Faults, func(id int, _ []api.Fault) bool { return gone(id) })

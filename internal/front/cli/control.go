@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +18,9 @@ const completionTimeout = time.Second
 
 func controlCommands() []*cobra.Command {
 	return []*cobra.Command{
-		breakCommand(), breakpointsCommand(), clearCommand(), waitCommand(), pauseCommand(), continueCommand(),
+		breakCommand(), breakpointsCommand(), clearCommand(),
+		switchCommand("disable", "Turn a breakpoint off, and keep it", true), switchCommand("enable", "Turn a breakpoint on again", false),
+		conditionCommand(), waitCommand(), pauseCommand(), continueCommand(),
 		stepCommand(api.StepOver, "Run the current hit's request to its next line"),
 		stepCommand(api.StepInto, "Step into a call, in this service or a remote one"),
 		stepCommand(api.StepOut, "Step out to the caller, in this service or a remote one"),
@@ -79,11 +80,9 @@ func clearCommand() *cobra.Command {
 			return usageError(cmd, "give either a breakpoint's number or --all")
 		}
 		if !request.All {
-			if request.ID, err = strconv.Atoi(in.args[0]); err != nil {
-				return usageError(cmd, "%q is not a breakpoint's number; `lull breakpoints` lists them", in.args[0])
-			}
+			request.ID, err = breakpointID(in)
 		}
-		return nil
+		return err
 	}, func(in *invocation, list api.BreakpointList) { in.out.Cleared(list.Breakpoints) })
 }
 

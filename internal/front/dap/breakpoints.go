@@ -79,6 +79,9 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 		if i := slices.IndexFunc(old, func(b *breakpoint) bool { return b.fleetID != 0 && a.same(b, spec) }); i >= 0 {
 			b = old[i]
 			old = slices.Delete(old, i, i+1)
+		} else if i := slices.IndexFunc(old, func(b *breakpoint) bool { return a.differsByCondition(b, spec, specs) }); i >= 0 && a.recondition(ctx, old[i], spec.Condition) {
+			b = old[i]
+			old = slices.Delete(old, i, i+1)
 		} else {
 			b = a.arm(ctx, spec)
 		}
@@ -107,15 +110,38 @@ func (a *adapter) same(b *breakpoint, spec api.BreakpointSpec) bool {
 	return spec == b.spec || spec == moved
 }
 
+// differsByCondition reports whether spec is b with another condition, and the editor wants b no more as it is.
+func (a *adapter) differsByCondition(b *breakpoint, spec api.BreakpointSpec, all []api.BreakpointSpec) bool {
+	spec.Condition = b.spec.Condition
+	return b.fleetID != 0 && a.same(b, spec) && !slices.ContainsFunc(all, func(other api.BreakpointSpec) bool {
+		return other.Location == spec.Location && other.Condition == spec.Condition
+	})
+}
+
+// recondition reports whether the fleet took a new condition. If not, setting the breakpoint anew says why.
+func (a *adapter) recondition(ctx context.Context, b *breakpoint, condition string) bool {
+	set, err := api.Change.Call(ctx, a.session.Client, api.ChangeRequest{ID: b.fleetID, Condition: &condition})
+	if err != nil {
+		return false
+	}
+	b.spec.Condition, b.told = condition, client.FaultNews{}
+	a.watchCondition(b.spec)
+	a.describe(b, set)
+	return true
+}
+
+func (a *adapter) watchCondition(spec api.BreakpointSpec) {
+	if spec.Condition != "" && a.conditions == nil {
+		a.conditions = time.Tick(client.FaultPeriod)
+	}
+}
+
 func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint {
 	b := &breakpoint{spec: spec, told: client.FaultNews{}, view: protocol.Breakpoint{Id: a.newID()}}
 	if line, err := strconv.Atoi(spec.Location[strings.LastIndexByte(spec.Location, ':')+1:]); err == nil {
 		b.view.Line = a.toEditor(line) // nvim-dap takes an answer with no line to be about the whole file
 	}
-	if spec.Condition != "" && a.conditions == nil {
-		a.conditions = time.Tick(client.FaultPeriod)
-	}
-	if spec.Stops() {
+	if a.watchCondition(spec); spec.Stops() {
 		a.warnOfPause(ctx)
 	}
 	set, err := api.Break.Call(ctx, a.session.Client, spec)
@@ -134,6 +160,9 @@ func (a *adapter) describe(b *breakpoint, set api.Breakpoint) {
 	problems := render.Problems(set)
 	if set.Pending {
 		problems = append(problems, "pending until a member starts")
+	}
+	if set.Disabled {
+		problems = append(problems, fmt.Sprintf("disabled; `lull enable %d` turns it on", set.ID))
 	}
 	b.fleetID, b.file = set.ID, set.File
 	b.view.Verified, b.view.Message = set.Armed > 0, render.Escape(strings.Join(problems, "; "))

@@ -1,6 +1,7 @@
 package prompt
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -86,7 +87,6 @@ func cutCondition(args string) (before, condition string) {
 	return args, ""
 }
 
-// condition replaces a breakpoint, since one cannot be changed.
 func (p *prompt) condition(ctx context.Context, args string) error {
 	option := ""
 	if strings.HasPrefix(args, "-") {
@@ -97,20 +97,40 @@ func (p *prompt) condition(ctx context.Context, args string) error {
 	if err != nil || !slices.Contains([]string{"", "hitcount", "clear"}, option) || (text == "") != (option == "clear") {
 		return errUsage
 	}
-	own, err := p.ownBreakpoints(ctx)
+	if option == "hitcount" {
+		return p.recount(ctx, id, text)
+	}
+	return show(ctx, p, api.Change, api.ChangeRequest{ID: id, Condition: &text}, p.showNew)
+}
+
+func (p *prompt) toggle(ctx context.Context, args string) error {
+	id, err := number(args, required)
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(own, func(b api.Breakpoint) bool { return b.ID == id })
-	if i < 0 {
-		return fmt.Errorf("you have no breakpoint %d; `breakpoints` lists them", id)
+	b, err := p.ownBreakpoint(ctx, id)
+	if err != nil {
+		return err
 	}
-	spec := own[i].BreakpointSpec
-	if option == "hitcount" {
-		spec.HitCondition = text
-	} else {
-		spec.Condition = text
+	return show(ctx, p, api.Change, api.ChangeRequest{ID: id, Disabled: new(!b.Disabled)}, p.showNew)
+}
+
+func (p *prompt) ownBreakpoint(ctx context.Context, id int) (api.Breakpoint, error) {
+	own, err := p.ownBreakpoints(ctx)
+	if i := slices.IndexFunc(own, func(b api.Breakpoint) bool { return b.ID == id }); i >= 0 {
+		return own[i], nil
 	}
+	return api.Breakpoint{}, cmp.Or(err, fmt.Errorf("you have no breakpoint %d; `breakpoints` lists them", id))
+}
+
+// recount replaces a breakpoint, since the hosts share out its count by its test.
+func (p *prompt) recount(ctx context.Context, id int, test string) error {
+	old, err := p.ownBreakpoint(ctx, id)
+	if err != nil {
+		return err
+	}
+	spec := old.BreakpointSpec
+	spec.HitCondition = test
 	b, err := api.Break.Call(ctx, p.rpc, spec)
 	if err != nil {
 		return err

@@ -50,6 +50,7 @@ func topics() []topic {
 			{names("capture"), "[GROUP] LOCATION [if EXPR]", "Record the stack and variables there, and stop nobody", (*prompt).capture, locations, false},
 			{names("trace t"), "[GROUP] LOCATION [if EXPR]", "Print a line at each hit, and stop nobody", (*prompt).trace, locations, false},
 			{names("condition cond"), "[-hitcount | -clear] ID [EXPR]", "Change a breakpoint's condition", (*prompt).condition, nothing, false},
+			{names("toggle"), "ID", "Disable a breakpoint, or enable it again", (*prompt).toggle, nothing, false},
 			{names("breakpoints bp"), "", "List everyone's breakpoints", (*prompt).breakpoints, nothing, false},
 			{names("clear"), "ID", "Remove a breakpoint", (*prompt).clear, nothing, false},
 			{names("clearall"), "", "Remove all of your breakpoints", (*prompt).clearAll, nothing, false},

@@ -67,7 +67,7 @@ func (p *prompt) continueAndWait(ctx context.Context, _ string) error {
 		if err != nil {
 			return err
 		}
-		if p.unopened != "" || slices.ContainsFunc(own, api.Breakpoint.Stops) {
+		if p.unopened != "" || slices.ContainsFunc(own, api.Breakpoint.CanStop) {
 			p.arrive(ctx, state)
 			return p.wait(ctx, "")
 		}

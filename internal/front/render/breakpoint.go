@@ -25,6 +25,8 @@ func (p *Printer) Breakpoints(breakpoints []api.Breakpoint) {
 		members, hits := strconv.Itoa(b.Armed), strconv.Itoa(b.Hits)
 		if b.Pending {
 			members = "pending"
+		} else if b.Disabled {
+			members = "disabled"
 		}
 		if b.HitCondition != "" && b.Passes > 0 {
 			hits += " of " + Count(b.Passes, "pass")
@@ -102,6 +104,9 @@ func location(b api.Breakpoint) string {
 }
 
 func armed(b api.Breakpoint) string {
+	if b.Disabled {
+		return "disabled"
+	}
 	if b.Pending {
 		return "pending until a member starts"
 	}

@@ -18,7 +18,7 @@ interface Status extends FleetState { clock: Clock; hosts: Host[] | null; proces
 interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;
-  condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean;
+  condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean; trace?: string; disabled?: boolean;
   armed: number; pending?: boolean; hits: number; skipped?: number; faults?: { reason: string; passes: number }[];
 }
 interface Variable {

@@ -76,8 +76,9 @@ function breakpointTable(breakpoints) {
         b.file ? position({ file: b.file, line: b.line ?? 0 }) : b.location,
         b.condition && el("code", "aside", `if ${b.condition}`),
         ...(b.faults ?? []).map((fault) => el("span", "aside warning", `not evaluated ${fault.passes}×: ${fault.reason}`)),
-        b.mine && el("span", "aside", "its owner's requests only")),
-      b.pending ? "pending" : String(b.armed),
+        b.mine && el("span", "aside", "its owner's requests only"),
+        b.trace && el("span", "aside", `trace ${b.trace} only`)),
+      b.disabled ? "disabled" : b.pending ? "pending" : String(b.armed),
       b.skipped ? `${b.hits} (${b.skipped} skipped)` : String(b.hits),
       b.owner,
     ];
