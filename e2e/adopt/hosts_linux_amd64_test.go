@@ -197,7 +197,9 @@ func TestRemovedSharedMemory(t *testing.T) {
 	rig.Check(t, os.RemoveAll(dir))
 	r.killAgent()
 	r.process(func(p api.Process) bool { return p.PID == pid && p.Severed })
-	if out, err := r.Command(t.Context(), "pause").CombinedOutput(); err == nil || !strings.Contains(string(out), "api1") {
+	soon, cancel := context.WithTimeout(t.Context(), 15*time.Second) // waiting would mend nothing
+	defer cancel()
+	if out, err := r.Command(soon, "pause").CombinedOutput(); err == nil || !strings.Contains(string(out), "api1") {
 		t.Errorf("the pause gave %q, %v", out, err)
 	}
 

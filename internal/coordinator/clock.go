@@ -68,12 +68,18 @@ func (c *fleetClock) hostName(id pacer.HostID) string {
 }
 
 func (c *fleetClock) stopsOff(status pacer.Status) string {
-	if len(status.Unaligned) > 0 {
-		if severed := c.hosts.Residents(func(p api.Process) bool { return p.Severed }); len(severed) > 0 {
-			return nameFirst(severed) + ": " + severed[0].Note
-		}
+	if severed := c.severed(status); len(severed) > 0 {
+		return nameFirst(severed) + ": " + severed[0].Note
 	}
 	return status.StopsOff(c.hostName)
+}
+
+// severed lists the processes that keep stops off until someone ends them.
+func (c *fleetClock) severed(status pacer.Status) []hosts.Resident {
+	if len(status.Unaligned) == 0 {
+		return nil
+	}
+	return c.hosts.Residents(func(p api.Process) bool { return p.Severed })
 }
 
 func nameFirst(processes []hosts.Resident) string {
@@ -122,7 +128,7 @@ func (c *fleetClock) awaitEngaged(ctx context.Context) error {
 				return true
 			}
 		}
-		return status.Engaged
+		return status.Engaged || len(c.severed(status)) > 0
 	})
 	if status := c.Status(); !status.Engaged {
 		return rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.stopsOff(status))
