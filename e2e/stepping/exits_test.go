@@ -86,7 +86,10 @@ func TestStepsOutOfFramesThatDoNotReturn(t *testing.T) {
 			w.expect(api.StepOver, "exits", "clean-up", "clean-up-1")
 			w.Finish()
 
-			w.expectDeadEnd("goexit", "the goroutine is ending")
+			w.stopAt("goexit") // its end leads to the goroutine that waits for it
+			if path, _ := w.nextUntil("main.round"); path != "round" {
+				t.Errorf("from Goexit, next went through %q", path)
+			}
 			w.Finish()
 			w.expectDeadEnd("finalizer", "no further line")
 			w.Finish()

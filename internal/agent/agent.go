@@ -69,7 +69,7 @@ func newAgent(h *host) *agent {
 	a := &agent{host: h, judging: &countService{h}, session: &sessionService{host: h}, launching: &memberService{host: h}, arming: &armService{host: h}}
 	a.pausing = &pauseService{host: h, stills: map[*members.Member]int{}, alone: map[*members.Member]bool{}}
 	a.families = &familyService{host: h, arming: a.arming, launching: a.launching, pausing: a.pausing}
-	a.stepping = &stepService{host: h, pausing: a.pausing}
+	a.stepping = &stepService{host: h, arming: a.arming, pausing: a.pausing}
 	a.lending = &lendService{host: h, pausing: a.pausing}
 	a.hits = &hitService{host: h, arming: a.arming, judging: a.judging, launching: a.launching, pausing: a.pausing, stepping: a.stepping}
 	a.keeping = newSnapshotService(h, a.pausing)

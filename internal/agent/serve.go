@@ -26,6 +26,8 @@ func (a *agent) routes() http.Handler {
 	hostapi.Set.Handle(mux, limit, a.session.guard, a.pausing.set)
 	hostapi.BeginStep.Handle(mux, limit, a.session.guard, a.stepping.beginStep)
 	hostapi.AwaitReturn.Handle(mux, limit, a.session.guard, a.stepping.awaitReturn)
+	hostapi.FollowCalls.Handle(mux, limit, a.session.guard, a.stepping.followCalls)
+	hostapi.CheckStep.Handle(mux, limit, a.session.guard, a.stepping.checkStep)
 	hostapi.RunForStep.Handle(mux, limit, a.session.guard, a.stepping.runForStep)
 	hostapi.EndStep.Handle(mux, limit, a.session.guard, a.stepping.endStep)
 	hostapi.Survey.Handle(mux, limit, a.session.guard, a.keeping.survey)

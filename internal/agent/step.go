@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -17,6 +16,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
 )
 
 // alonePatience is how long a step's process runs alone, with the clock held,
@@ -26,6 +26,7 @@ const alonePatience = 2 * time.Millisecond
 // The stepService runs the legs of steps, as a reader plans them.
 type stepService struct {
 	*host
+	arming  *armService
 	pausing *pauseService
 }
 
@@ -45,9 +46,15 @@ func (a *stepService) beginStep(ctx context.Context, request hostapi.BeginStepRe
 		if err != nil {
 			return begun, err
 		}
+		if request.Follows() {
+			if err := a.followFrom(request.Course, m, plan, &begun.Followed); err != nil {
+				return begun, err
+			}
+		}
 		m.Traps.Resume(from.Hit) // other users' hits may share the thread
 		from.Release()
-		return hostapi.StepBegun{NeedsFleet: !a.runAlone(ctx, l)}, nil
+		begun.NeedsFleet = request.Follows() || !a.runAlone(ctx, l)
+		return begun, nil
 	})
 }
 
@@ -110,11 +117,14 @@ func (a *stepService) endStep(_ context.Context, id hostapi.StepID) (api.None, e
 // startLeg arms a plan. If the leg is vital, the step fails with its process.
 func (a *stepService) startLeg(step uint64, m *members.Member, name string, plan hostapi.LegPlan, vital bool) (*leg, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, hostapi.StepLimit)
-	l := &leg{step: step, member: m, name: name, mark: plan.Mark, ended: ctx.Done(), cancel: cancel, progressed: make(chan struct{}, 1)}
-	err := l.setMark(true)
+	l := &leg{step: step, member: m, name: name, vital: vital, ended: ctx.Done(), cancel: cancel, progressed: make(chan struct{}, 1)}
+	var err error
+	if plan.Mark.Addr != 0 {
+		err = a.steps.mark(step, m, func(*token.Process) error { return nil })
+	}
 	a.steps.add(l)
 	context.AfterFunc(ctx, func() { a.steps.remove(l) })
-	err = cmp.Or(err, l.arm(plan.Places))
+	err = cmp.Or(err, l.arm(plan))
 	if err == nil && vital {
 		err = proc.Watch(ctx, m.ID, func() { a.failStep(l, "process "+m.Name+" exited") })
 	}
@@ -154,29 +164,19 @@ func (a *stepService) dispatchStep(m *members.Member, hit trap.Hit) {
 	}
 }
 
-// enter follows a marked call to its handler, if a step made it.
-func (a *stepService) enter(p *parked.Thread) {
-	defer p.Release()
-	move := hostapi.LegRequest{Leg: rand.Text(), Move: hostapi.ToHandler, Start: hostapi.Start{Hit: p.Seq}}
-	release := a.pausing.holdStill(p.Member)
-	plan, err := a.planLeg(p.Member, move)
-	release()
-	if err == nil {
-		if ruling := a.reportStep(hostapi.StepReport{Entered: plan.Link}); ruling.Step != 0 {
-			_, err = a.startLeg(ruling.Step, p.Member, move.Leg, plan, false)
-		}
-	}
-	if err != nil { // the caller's own traps will end the step
-		slog.Warn("cannot step into a call", "process", p.Member.Name, "error", err)
-	}
-}
-
 // advance takes a leg past a hit of its traps.
 func (a *stepService) advance(l *leg, p *parked.Thread) {
 	release := a.pausing.holdStill(l.member)
+	l.advancing.Lock()
+	defer l.advancing.Unlock()
+	if l.isOver() {
+		release()
+		p.Release()
+		return
+	}
 	plan, err := a.planLeg(l.member, hostapi.LegRequest{Leg: l.name, Move: hostapi.Advance, Start: hostapi.Start{Hit: p.Seq}})
 	if err == nil && plan.Progress == hostapi.Going {
-		err = l.arm(plan.Places)
+		err = l.arm(plan)
 	}
 	id := hostapi.StepID{Step: l.step}
 	switch {

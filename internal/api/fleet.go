@@ -129,19 +129,34 @@ type ContinueRequest struct {
 	Keep  bool   `json:"keep,omitempty"`  // first keep the stop as a snapshot
 }
 
-// A StepKind is one of Delve's three ways to step.
+// A StepKind is a way to step: one of Delve's three, or one that follows the request on all of its goroutines.
 type StepKind string
 
 // Step kinds.
 const (
-	StepOver StepKind = "next"
-	StepInto StepKind = "step"
-	StepOut  StepKind = "stepout"
+	StepOver   StepKind = "next"
+	StepInto   StepKind = "step"
+	StepOut    StepKind = "stepout"
+	StepRemote StepKind = "remote" // to a handler in another service
+	StepUntil  StepKind = "until"  // to a location
 )
 
 // StepRequest steps the current hit's request.
 type StepRequest struct {
 	Kind StepKind `json:"kind"`
+	// Group is where StepUntil ends, and StepRemote if it is not empty.
+	Group string `json:"group,omitempty"`
+	// These are for StepUntil, as in a BreakpointSpec.
+	Location string `json:"location,omitempty"`
+	InModule string `json:"in_module,omitempty"`
+	OwnCopy  string `json:"own_copy,omitempty"`
+	// Wait, if not zero, is how much fleet time the step may spend blocked.
+	Wait time.Duration `json:"wait,omitempty"`
+}
+
+// Until makes the step end where a breakpoint would be.
+func (r *StepRequest) Until(spec BreakpointSpec) {
+	r.Kind, r.Group, r.Location, r.InModule, r.OwnCopy = StepUntil, spec.Group, spec.Location, spec.InModule, spec.OwnCopy
 }
 
 // CatchUpRequest starts or stops running the fleet's clock slightly fast, until it meets real time.

@@ -95,7 +95,7 @@ func (c *snapshotService) record(t *taking, spec api.BreakpointSpec) (note strin
 		if from == nil {
 			return nil, errors.New("someone else had the fleet")
 		}
-		if err := c.pauses.takeStep(c.ctx, floor.BeginStep{Holder: recorder, Admin: true}, kind, recordedStepLimit, nil); err != nil {
+		if err := c.pauses.takeStep(c.ctx, floor.BeginStep{Holder: recorder, Admin: true}, hostapi.Course{Kind: kind, Patience: hostapi.StepPatience}, recordedStepLimit, nil); err != nil {
 			return nil, err
 		}
 		at := c.floor.AwaitTurn(c.ctx, recorder)

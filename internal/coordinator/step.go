@@ -25,43 +25,47 @@ const (
 
 // step moves the current hit's request to its next stop.
 func (c *pauseService) step(ctx context.Context, request api.StepRequest) (api.FleetState, error) {
-	if request.Kind != api.StepOver && request.Kind != api.StepInto && request.Kind != api.StepOut {
-		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a step is next, step or stepout")
+	course, err := c.courseOf(ctx, request)
+	if err != nil {
+		return api.FleetState{}, err
 	}
 	who := callerOf(ctx)
 	begin := floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin)}
-	if err := c.takeStep(ctx, begin, request.Kind, hostapi.StepLimit, func() error { return c.tickets.checkRevoked(ctx) }); err != nil {
+	if err := c.takeStep(ctx, begin, course, hostapi.StepLimit, func() error { return c.tickets.checkRevoked(ctx) }); err != nil {
 		return api.FleetState{}, err
 	}
 	return c.floor.State(), nil
 }
 
 // takeStep returns once the fleet is stopped at the step's end. A user's step has allowed, which is floor.Ask's.
-func (c *pauseService) takeStep(ctx context.Context, begin floor.BeginStep, kind api.StepKind, limit time.Duration, allowed func() error) error {
+func (c *pauseService) takeStep(ctx context.Context, begin floor.BeginStep, course hostapi.Course, limit time.Duration, allowed func() error) error {
 	defer c.clock.wantStops()()
 	c.fresh.await(ctx)
 	c.floor.AwaitCopies(ctx)
-	s, err := c.floor.BeginStep(begin, kind, allowed)
+	s, err := c.floor.BeginStep(begin, course, allowed)
 	if err != nil {
 		return err
 	}
 	defer c.endStep(s)
 	defer c.forgetStacks() // the queued hits' process may have run
 	if allowed != nil {    // a record has one entry for all its steps
-		c.audit.post(begin.User, string(kind), "from hit "+s.From.ID)
+		c.audit.post(begin.User, string(course.Kind), "from hit "+s.From.ID)
 	}
 
 	// The thread may move even if the client leaves, so the answer must be awaited.
 	process := c.hosts.Find(s.From.At.Incarnation)
 	c.depend(s, process.Link)
-	reply, err := hosts.Ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{StepID: s.StepID, At: s.From.At, Kind: s.Kind})
+	s.Marking.Store(process.Incarnation, true)
+	reply, err := hosts.Ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{Course: s.Course, At: s.From.At})
 	if err != nil {
 		return err
 	}
 	if reply.NeedsFleet {
+		c.follow(s, reply.Followed)
 		c.warnOfStep(s)
 		c.fresh.await(ctx)
 		c.floor.Tell(floor.RunForStep{Step: s.Step})
+		go c.watchStep(s)
 	}
 	pause, failure := c.floor.AwaitStep(ctx, s, limit)
 	if failure != "" {
@@ -115,10 +119,11 @@ func (c *pauseService) reportStep(ctx context.Context, report hostapi.StepReport
 	case report.Arrived != nil:
 		ruling.Pause = c.arrive(s, report.Step, *report.Arrived)
 	case s == nil:
-	case !report.Entered.IsZero():
-		if s.Kind == api.StepInto && uint64(report.Entered.Incarnation) == s.From.At.Incarnation {
+	case !report.Entered.Caller.IsZero():
+		if _, marking := s.Marking.Load(uint64(report.Entered.Caller.Incarnation)); marking && token.MarkOf(s.Step).IsIn(report.Entered) {
 			c.depend(s, link)
-			ruling.StepID = s.StepID
+			s.Marking.Store(report.In, true)
+			ruling.Course = s.Course
 		}
 	case report.Step != s.Step:
 	case report.Failed != "":
@@ -145,7 +150,7 @@ func (c *pauseService) arrive(s *floor.Step, id uint64, at hostapi.Announcement)
 // involve notes a host that must hear of a step's end.
 func involve(s *floor.Step, link *hosts.Link) {
 	if link != nil {
-		s.Hosts.Store(link, true)
+		s.Hosts.LoadOrStore(link, false) // it is true if the step depends on the host
 	}
 }
 
@@ -154,7 +159,9 @@ func (c *pauseService) depend(s *floor.Step, link *hosts.Link) {
 	if link == nil {
 		return
 	}
-	involve(s, link)
+	if depends, _ := s.Hosts.Swap(link, true); depends == true {
+		return
+	}
 	go func() {
 		select {
 		case <-s.Done():

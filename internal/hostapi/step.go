@@ -12,6 +12,9 @@ import (
 // StepLimit is the longest that a step may take. Each side ends it by then.
 const StepLimit = time.Minute
 
+// StepPatience is how much fleet time a step waits for something that may never come. It outlasts a timeout of 5 s.
+const StepPatience = 5500 * time.Millisecond
+
 // StepNote says why a hit that came during a step was captured.
 const StepNote = "the fleet was running for a step"
 
@@ -21,6 +24,10 @@ var (
 	BeginStep = rpc.NewMethod[BeginStepRequest, StepBegun]("agent/step/begin")
 	// AwaitReturn makes a step end where a remote call returns.
 	AwaitReturn = rpc.NewMethod[ReturnRequest, ReturnPlan]("agent/step/return")
+	// FollowCalls makes a step follow its request to the other ends of some calls, in a pause.
+	FollowCalls = rpc.NewMethod[FollowRequest, Followed]("agent/step/follow")
+	// CheckStep asks whether a step can still arrive.
+	CheckStep = rpc.NewMethod[Course, StepOutlook]("agent/step/check")
 	// RunForStep says that the fleet is about to run for a step, so that other hits are captured.
 	RunForStep = rpc.NewMethod[StepID, api.None]("agent/step/run")
 	// EndStep removes what is left of a step and of all earlier ones.
@@ -36,16 +43,57 @@ type StepID struct {
 	Step uint64 `json:"step"`
 }
 
+// A Course is a step, and where it should end.
+type Course struct {
+	StepID
+	Kind     api.StepKind  `json:"kind,omitempty"`
+	Group    string        `json:"group,omitempty"`
+	Until    Goal          `json:"until,omitzero"`
+	Patience time.Duration `json:"patience,omitempty"`
+}
+
+// Follows reports whether the step is of a whole request, not of one goroutine.
+func (c Course) Follows() bool { return c.Kind == api.StepRemote || c.Kind == api.StepUntil }
+
+// MayEndIn reports whether the step can end in a group that its request comes to.
+func (c Course) MayEndIn(group string) bool {
+	return c.Group == "" || c.Group == api.AnyGroup || c.Group == group
+}
+
 // BeginStepRequest steps the thread of a parked hit.
 type BeginStepRequest struct {
-	StepID
-	At   Start        `json:"at"`
-	Kind api.StepKind `json:"kind"`
+	Course
+	At Start `json:"at"`
+}
+
+// A FollowRequest has one of its two fields.
+type FollowRequest struct {
+	Course
+	Up   token.Link   `json:"up,omitzero"`    // the call whose caller is here
+	Down []token.Link `json:"down,omitempty"` // calls whose callees may be here, now or later
+}
+
+// Followed is where a request leads from a host.
+type Followed struct {
+	Processes []uint64     `json:"processes,omitempty"` // those that now mark its calls
+	Above     token.Link   `json:"above,omitzero"`
+	Calls     []token.Link `json:"calls,omitempty"` // in flight
+}
+
+// A StepOutlook is one host's view of a step that has not arrived.
+type StepOutlook struct {
+	// Busy says that something here still works for the request.
+	Busy bool `json:"busy,omitempty"`
+	// Stuck is what that waits for, once the step's patience has run out.
+	Stuck string `json:"stuck,omitempty"`
+	// Due says that it runs, or waits for a timer that will fire in time.
+	Due bool `json:"due,omitempty"`
 }
 
 // StepBegun says whether the step needs the fleet to run. If not, a report is on its way.
 type StepBegun struct {
 	NeedsFleet bool `json:"needs_fleet"`
+	Followed
 }
 
 // ReturnRequest names the call whose return ends a step.
@@ -61,11 +109,12 @@ type ReturnPlan struct {
 	Above token.Link `json:"above,omitzero"`
 }
 
-// A StepReport has exactly one of its optional fields. Step is zero if the agent
+// A StepReport says one thing. Step is zero if the agent
 // does not know it.
 type StepReport struct {
 	StepID
-	Entered token.Link    `json:"entered,omitzero"` // a marked call has reached a process
+	Entered token.Token   `json:"entered,omitzero"` // a marked call has reached a process
+	In      uint64        `json:"in,omitempty"`     // the incarnation of that process
 	Leaving token.Link    `json:"leaving,omitzero"` // the handler of this call has returned
 	Arrived *Announcement `json:"arrived,omitempty"`
 	Failed  string        `json:"failed,omitempty"`
@@ -73,8 +122,8 @@ type StepReport struct {
 
 // A StepRuling answers a StepReport.
 type StepRuling struct {
-	// Step is the step that goes on: into the handler, or in the caller. Zero is none.
-	StepID
+	// Course is the step that goes on: into the handler, or in the caller. Its Step is zero if none does.
+	Course
 	// Pause shows an arrival. Zero means that nobody waits for it.
 	Pause uint32 `json:"pause,omitempty"`
 }
@@ -82,11 +131,13 @@ type StepRuling struct {
 // A LegMove is what a LegRequest asks.
 type LegMove uint8
 
-// A leg is the part of a step that one goroutine makes. The first three moves begin one.
+// A leg is the part of a step that one goroutine makes. The first four moves begin one.
 const (
 	FromHit   LegMove = iota // a step of some Kind, from a parked Hit
-	ToHandler                // from the Hit at which a marked call came in, to its handler
+	ToHandler                // from the one of Goroutines, which has taken a marked call, to its handler
 	ToCaller                 // to where the call that is Link returns
+	ToPlaces                 // to where the followed request, or the one of Goroutines, reaches one of the Places
+	Foresee                  // what the Goroutines wait for; this is of no leg
 	Advance                  // past a Hit of the leg's traps
 )
 
@@ -95,7 +146,12 @@ type LegRequest struct {
 	Leg  string  `json:"leg"`
 	Move LegMove `json:"move"`
 	Start
-	Kind api.StepKind `json:"kind,omitempty"`
+	Kind       api.StepKind      `json:"kind,omitempty"`
+	Mark       token.Mark        `json:"mark,omitempty"`
+	Places     []trap.Place      `json:"places,omitempty"`
+	Goroutines []token.Goroutine `json:"goroutines,omitempty"`
+	// Deadline is the process's monotonic time at which the step must end.
+	Deadline int64 `json:"deadline,omitempty"`
 }
 
 // Progress is what a hit means for a step.
@@ -119,10 +175,22 @@ type LegPlan struct {
 	Places   []trap.Place `json:"places,omitempty"`
 	// Link is the remote call that the leg has come in by, or is leaving by, or the one above a caller with no code of its own.
 	Link token.Link `json:"link,omitzero"`
-	// Mark, if it is not zero, is the goroutine whose next remote call should stop in the callee.
-	Mark token.Goroutine `json:"mark,omitzero"`
+	// Mark, if it is not zero, is the goroutine whose remote calls the step follows. With Heirs, so it does those of any that this starts.
+	Mark  token.Goroutine `json:"mark,omitzero"`
+	Heirs bool            `json:"heirs,omitempty"`
+	// Inbound is the address of the request that the step follows, if one is proven.
+	Inbound uint64 `json:"inbound,omitempty"`
+	// Goroutine is the one that the leg waits for.
+	Goroutine token.Goroutine `json:"goroutine,omitzero"`
+	// Outlook answers Foresee.
+	Outlook StepOutlook `json:"outlook,omitzero"`
 	// At is where the hit is, unless the leg is Going.
 	At api.Frame `json:"at,omitzero"`
 	// Note says why a step has arrived somewhere odd.
 	Note string `json:"note,omitempty"`
+}
+
+// With joins the views of two parts of a step.
+func (o StepOutlook) With(other StepOutlook) StepOutlook {
+	return StepOutlook{Busy: o.Busy || other.Busy, Stuck: max(o.Stuck, other.Stuck), Due: o.Due || other.Due}
 }

@@ -20,7 +20,7 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		var hit trap.Hit
 		if view.Hit != nil {
 			hit = view.Hit.Hit
-		} else if request.Move != hostapi.ToCaller {
+		} else if request.Move == hostapi.FromHit || request.Move == hostapi.Advance {
 			return plan, errors.New("its goroutine ran on, because stops were off; see `lull status`")
 		}
 		var step *inspect.Step
@@ -28,7 +28,12 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		case hostapi.FromHit:
 			step, err = p.Step(hit, request.Kind)
 		case hostapi.ToHandler:
-			step, err = p.StepToHandler(hit)
+			step, err = p.StepToHandler(request.Goroutines[0])
+		case hostapi.ToPlaces:
+			step, err = p.StepToPlaces(request.Places, request.Mark, request.Goroutines[0])
+		case hostapi.Foresee:
+			plan.Outlook, err = p.Outlook(request.Goroutines, request.Deadline)
+			return plan, err
 		case hostapi.ToCaller:
 			if step, plan.Link, err = p.StepToCaller(request.Link); errors.Is(err, inspect.ErrNoOwnCaller) {
 				return hostapi.LegPlan{Progress: hostapi.NoOwnCaller, Link: plan.Link}, nil
@@ -44,8 +49,9 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		if err != nil {
 			return plan, err
 		}
-		plan.Places, plan.Link, plan.Mark, plan.Note = step.Places(), step.Link(), step.Marked(), step.Note()
-		if plan.Progress == hostapi.Going {
+		progress := plan.Progress
+		plan = step.Plan()
+		if plan.Progress = progress; progress == hostapi.Going {
 			if _, known := r.legs.Swap(request.Leg, step); !known {
 				time.AfterFunc(hostapi.StepLimit, func() { r.legs.Delete(request.Leg) })
 			}

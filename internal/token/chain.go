@@ -34,6 +34,8 @@ type Chain struct {
 	Token Token
 	// Request is zero unless a handler is still serving the request.
 	Request Request
+	// Inbound is the request's address, or zero if there is none or its stream has gone on to other messages.
+	Inbound uint64
 }
 
 // Request names an inbound call whose handler is running.
@@ -208,6 +210,7 @@ func (p *Process) chain(line []record, work claim) (Chain, error) {
 	if err != nil {
 		return Chain{}, err
 	}
+	c.Inbound = work.request
 	if c.Returned = !handler.handler || handler.serving != work.request; c.Returned {
 		return c, nil
 	}
@@ -216,6 +219,7 @@ func (p *Process) chain(line []record, work claim) (Chain, error) {
 		return c, nil
 	}
 	if c.Returned = handler.messages > 1; c.Returned {
+		c.Inbound = 0
 		return c, nil
 	}
 	c.Goroutines = append(c.Goroutines, handler.Goroutine)

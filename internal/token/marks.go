@@ -1,66 +1,156 @@
 package token
 
+// A step follows the calls that carry its mark. The agent puts that on a goroutine or on a
+// request, and a marked call stops at StepFunction, where the agent can pass the mark on.
+
 import (
+	"encoding/binary"
 	"io"
+	"slices"
 	"unsafe"
 
 	"lull.example/lull/internal/token/abi"
 )
 
-// What the agent writes into call records: the hold on a reply, and the mark of a step.
+// A Mark stands for one step. A call has room for only its low byte, which is never zero.
+type Mark uint64
 
-func (p *Process) holdAddr(r Request) uint64 {
-	return r.Handler.Addr + p.core.stateOffset + uint64(unsafe.Offsetof(abi.LullG{}.Hold))
-}
+// MarkOf returns the mark of the step with a number.
+func MarkOf(step uint64) Mark { return Mark(step<<8|(step%255+1)) &^ abi.LullHeirs }
 
-// HoldReply makes the server delay its reply to a request, which keeps the
-// callers where they are, until ReleaseReply or for 20 ms. Only the goroutines
-// that write the reply wait. Both are harmless once the request has ended.
-func (p *Process) HoldReply(mem io.WriterAt, r Request) error { return p.setHold(mem, r, r.ID) }
+// WithHeirs is the mark of a goroutine that passes it on to those that it starts.
+func (m Mark) WithHeirs() Mark { return m | abi.LullHeirs }
 
-// ReleaseReply ends a HoldReply.
-func (p *Process) ReleaseReply(mem io.WriterAt, r Request) error {
-	if r == (Request{}) {
-		return nil
-	}
-	held, err := readWord(p.mem, p.holdAddr(r))
-	if err != nil || held != r.ID {
-		return err // the g may serve, and be held for, a later request by now
-	}
-	return p.setHold(mem, r, 0)
-}
+// IsIn reports whether a call carries the mark, and not that of a step shortly before.
+func (m Mark) IsIn(t Token) bool { return t.Step == uint8(m) }
 
-func (p *Process) setHold(mem io.WriterAt, r Request, value uint64) error {
-	if r == (Request{}) {
-		return nil
-	}
-	return writeWord(mem, p.holdAddr(r), value)
-}
-
-// MarkStep marks the next call that g makes, so that whichever process gets it
-// calls StepFunction before the handler.
-func (p *Process) MarkStep(mem io.WriterAt, g Goroutine) error {
-	if err := p.writeRecord(mem, g, unsafe.Offsetof(abi.LullRecord{}.Stepped), 0); err != nil {
+// SetMark says which mark counts in the process. Zero takes back all that a step has written.
+func (p *Process) SetMark(mem io.WriterAt, m Mark) error {
+	if err := writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.Awaiting)), 0); err != nil {
 		return err
 	}
-	return p.writeRecord(mem, g, unsafe.Offsetof(abi.LullRecord{}.Step), g.ID)
+	return writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.Step)), uint64(m))
 }
 
-// UnmarkStep takes back a mark that no call has used.
-func (p *Process) UnmarkStep(mem io.WriterAt, g Goroutine) error {
-	return p.writeRecord(mem, g, unsafe.Offsetof(abi.LullRecord{}.Step), 0)
-}
-
-// Stepped returns the call that took g's mark, or the zero Link if none has.
-func (p *Process) Stepped(g Goroutine) (Link, error) {
+// MarkGoroutine marks the calls of a goroutine, unless it has ended.
+func (p *Process) MarkGoroutine(mem io.WriterAt, g Goroutine, m Mark) error {
+	if g.Addr == 0 {
+		return nil
+	}
 	r, err := p.readRecord(g.Addr)
-	return p.link(r.stepped), err
-}
-
-func (p *Process) writeRecord(mem io.WriterAt, g Goroutine, offset uintptr, value uint64) error {
-	r, err := p.readRecord(g.Addr)
-	if err != nil || r.addr == 0 {
+	if err != nil || r.addr == 0 || !r.alive || r.ID != g.ID {
 		return err
 	}
-	return writeWord(mem, r.addr+uint64(offset), value)
+	return writeWord(mem, r.addr+uint64(unsafe.Offsetof(abi.LullRecord{}.Step)), uint64(m))
 }
+
+const followedOffset = uint64(unsafe.Offsetof(abi.LullInbound{}.Token) + unsafe.Offsetof(abi.LullToken{}.Followed))
+
+// MarkRequest marks the calls that are proven to be for the request at an address. The process must not run meanwhile.
+func (p *Process) MarkRequest(mem io.WriterAt, request uint64, m Mark) error {
+	_, err := mem.WriteAt(binary.LittleEndian.AppendUint16(nil, uint16(m)), int64(request+followedOffset))
+	return err
+}
+
+// IsMarked reports whether MarkRequest was given this request and mark.
+func (p *Process) IsMarked(request uint64, m Mark) bool {
+	if request == 0 {
+		return false
+	}
+	in, err := p.readInbound(request)
+	return err == nil && in.sealed && in.followed == uint16(m)
+}
+
+// Await makes calls that are already on their way count as marked, if they come here. Those past abi.LullMaxAwaited are left out.
+func (p *Process) Await(mem io.WriterAt, calls []Link) error {
+	countAt := p.coreAddr + uint64(unsafe.Offsetof(abi.LullCore{}.Awaiting))
+	count, err := readWord(p.mem, countAt)
+	if err != nil || count >= abi.LullMaxAwaited {
+		return err
+	}
+	calls = calls[:min(uint64(len(calls)), abi.LullMaxAwaited-count)]
+	var entries []byte
+	for _, call := range calls {
+		entries, _ = binary.Append(entries, binary.LittleEndian, call.wire()) // its size is fixed
+	}
+	list, err := readWord(p.mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.Awaited)))
+	if err != nil {
+		return err
+	}
+	at := list + count*uint64(unsafe.Sizeof(abi.LullLink{}))
+	if _, err := mem.WriteAt(entries, int64(at)); err != nil {
+		return err
+	}
+	return writeWord(mem, countAt, count+uint64(len(calls)))
+}
+
+// Handlers returns the chains of the goroutines that handle any of some calls.
+func (p *Process) Handlers(calls []Link) (chains []Chain, _ error) {
+	all, err := p.records()
+	for _, r := range all {
+		if !r.alive || !r.handler {
+			continue
+		}
+		if in, err := p.readInbound(r.serving); err == nil && slices.Contains(calls, in.token.Caller) {
+			chain, err := p.chain([]record{r}, claim{r.serving, true})
+			if err != nil {
+				return nil, err
+			}
+			chains = append(chains, chain)
+		}
+	}
+	return chains, err
+}
+
+// CallsOf returns the calls in flight that are proven to be for a marked request.
+func (p *Process) CallsOf(m Mark) (calls []Link, _ error) {
+	all, err := p.records()
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range all {
+		if r.alive && r.call.id != 0 && r.call.open == 0 && r.call.proven && p.IsMarked(r.call.serving, m) {
+			calls = append(calls, p.link(r.call.id))
+		}
+		left, err := p.openCalls(r)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range left {
+			if o.claim().proven && !o.shared && p.IsMarked(o.serving, m) {
+				calls = append(calls, p.link(o.id))
+			}
+		}
+	}
+	return calls, nil
+}
+
+// Marked returns the goroutines that have a mark, or that work for or were started by a request which has it.
+func (p *Process) Marked(m Mark) (marked []Goroutine, _ error) {
+	all, err := p.records()
+	for _, r := range all {
+		if r.alive && (r.has(m) || p.IsMarked(r.serving, m) || r.call.id != 0 && p.IsMarked(r.call.serving, m)) {
+			marked = append(marked, r.Goroutine)
+		}
+	}
+	return marked, err
+}
+
+// Offsets is what a condition needs to tell whose work a goroutine may be doing.
+type Offsets struct {
+	Serving           uint64 // in a g: its request
+	Handler, Followed uint64 // in a request: its handler's g, and the low two bytes of its mark
+}
+
+// Offsets returns those of the process's build.
+func (p *Process) Offsets() Offsets {
+	return Offsets{p.core.stateOffset + uint64(unsafe.Offsetof(abi.LullG{}.Serving)), uint64(unsafe.Offsetof(abi.LullInbound{}.Handler)), followedOffset}
+}
+
+// HasMark reports whether MarkGoroutine was last given this mark for a goroutine, or for one that it is an heir of.
+func (p *Process) HasMark(g Goroutine, m Mark) bool {
+	r, err := p.readRecord(g.Addr)
+	return err == nil && r.has(m)
+}
+
+func (r record) has(m Mark) bool { return Mark(r.mark).WithHeirs() == m.WithHeirs() }

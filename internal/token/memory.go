@@ -78,7 +78,7 @@ type record struct {
 	Goroutine
 	addr                    uint64
 	alive, handler, spawned bool
-	serving, stepped, open  uint64
+	serving, mark, open     uint64
 	turn, joins, messages   uint32
 	starter                 moment
 	call                    call
@@ -129,7 +129,7 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 		handler:   state[unsafe.Offsetof(s.Handler)] != 0,
 		spawned:   state[unsafe.Offsetof(s.Spawned)] != 0,
 		serving:   inG.u64(unsafe.Offsetof(abi.LullG{}.Serving)),
-		stepped:   state.u64(unsafe.Offsetof(s.Stepped)),
+		mark:      state.u64(unsafe.Offsetof(s.Step)),
 		open:      state.u64(unsafe.Offsetof(s.Open)),
 		turn:      state.u32(unsafe.Offsetof(s.Turn)),
 		joins:     state.u32(unsafe.Offsetof(s.Joins)),
@@ -154,6 +154,7 @@ type inbound struct {
 	trace       TraceID
 	sealed      bool
 	id, handler uint64
+	followed    uint16
 	token       Token
 }
 
@@ -176,15 +177,16 @@ func (p *Process) readInbound(addr uint64) (inbound, error) {
 		return abi.LullLink{Incarnation: t.u64(offset), Call: t.u64(offset + unsafe.Offsetof(in.Token.Caller.Call))}
 	}
 	return inbound{
-		trace:   trace,
-		sealed:  b.u64(unsafe.Offsetof(in.Seal)) == addr^abi.LullSeal,
-		id:      b.u64(unsafe.Offsetof(in.ID)),
-		handler: b.u64(unsafe.Offsetof(in.Handler)),
+		trace:    trace,
+		sealed:   b.u64(unsafe.Offsetof(in.Seal)) == addr^abi.LullSeal,
+		id:       b.u64(unsafe.Offsetof(in.ID)),
+		handler:  b.u64(unsafe.Offsetof(in.Handler)),
+		followed: binary.LittleEndian.Uint16(t[unsafe.Offsetof(in.Token.Followed):]),
 		token: tokenOf(abi.LullToken{
 			Caller:    link(unsafe.Offsetof(in.Token.Caller)),
 			Above:     link(unsafe.Offsetof(in.Token.Above)),
 			Tag:       t.u32(unsafe.Offsetof(in.Token.Tag)),
-			Step:      t[unsafe.Offsetof(in.Token.Step)] != 0,
+			Step:      t[unsafe.Offsetof(in.Token.Step)],
 			Forwarded: t[unsafe.Offsetof(in.Token.Forwarded)] != 0,
 		}),
 	}, nil

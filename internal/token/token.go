@@ -18,7 +18,7 @@ const (
 	// TagHeader, set to a user's name at the front door, tags a request as theirs.
 	TagHeader = abi.LullTagHeader
 	// StepFunction does nothing. A server calls it on the handler's goroutine,
-	// just before the handler, for a call marked with [Process.MarkStep].
+	// just before the handler, for a call that carries a [Mark].
 	StepFunction = "runtime.lullStepIn"
 	// PanicFunction does nothing. It is called with the value of a request's panic, as that is recovered.
 	PanicFunction = "runtime.lullHandlerPanic"
@@ -81,8 +81,8 @@ type Token struct {
 	// when the sender has crashed.
 	Above Link `json:"above,omitzero"`
 	Tag   Tag  `json:"tag,omitempty"`
-	// Step says that someone is stepping into this call.
-	Step bool `json:"step,omitempty"`
+	// Step is what the call has of a step's Mark, or zero.
+	Step uint8 `json:"step,omitempty"`
 	// Forwarded says that it came through something without hooks, such as a proxy.
 	Forwarded bool `json:"forwarded,omitempty"`
 }

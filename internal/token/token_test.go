@@ -24,7 +24,7 @@ func drawLink(t *rapid.T) Link {
 
 func TestTokenSurvivesTheWire(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		want := Token{Caller: drawLink(t), Tag: Tag(rapid.Uint32().Draw(t, "tag")), Step: rapid.Bool().Draw(t, "step")}
+		want := Token{Caller: drawLink(t), Tag: Tag(rapid.Uint32().Draw(t, "tag")), Step: rapid.Uint8().Draw(t, "step")}
 		if rapid.Bool().Draw(t, "has above") {
 			want.Above = drawLink(t)
 		}
@@ -38,7 +38,7 @@ func TestTokenSurvivesTheWire(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	good := Token{Caller: Link{1, 2, 3}, Above: Link{MaxIncarnation, 5, 6}, Tag: TagOf("ada"), Step: true}.String()
+	good := Token{Caller: Link{1, 2, 3}, Above: Link{MaxIncarnation, 5, 6}, Tag: TagOf("ada"), Step: 1}.String()
 	for _, seed := range []string{"", good, good[1:], good + "A", "\xff" + good[1:], strings.Repeat("A", 40), strings.Repeat("_", 40)} {
 		f.Add(seed)
 	}

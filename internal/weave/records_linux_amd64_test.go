@@ -226,12 +226,13 @@ func TestHeldReplyWaitsAndThenGoes(t *testing.T) {
 	}
 }
 
-func TestStepMarksOnlyTheNextCall(t *testing.T) {
+func TestStepMarksOnlyItsGoroutinesCallsWhileItLasts(t *testing.T) {
 	dir := t.TempDir()
 	callee, driver := startCallee(t, dir), startMember(t, "drive", dir, "driver", true)
 	driver.send(t, "pool/http1/callee")
-	worker := driver.resolve(t, callee.next(t).Caller).Goroutines[0]
-	must.Succeed(t, driver.MarkStep(driver.mem, worker))
+	worker, mark := driver.resolve(t, callee.next(t).Caller).Goroutines[0], token.MarkOf(254)
+	must.Succeed(t, driver.SetMark(driver.mem, mark))
+	must.Succeed(t, driver.MarkGoroutine(driver.mem, worker, mark))
 	callee.answer()
 	driver.succeeds(t)
 	for calls := 0; calls < 2; {
@@ -241,10 +242,11 @@ func TestStepMarksOnlyTheNextCall(t *testing.T) {
 		if mine {
 			calls++
 		}
-		stepped, err := driver.Stepped(worker)
-		must.Succeed(t, err)
-		if want := mine && calls == 1; sent.Step != want || (stepped == sent.Caller) != want {
-			t.Fatalf("the worker's call %d: %+v, stepped %v", calls, sent, stepped)
+		if want := mine && calls == 1; mark.IsIn(sent) != want || (sent.Step != 0) != want {
+			t.Fatalf("the worker's call %d: %+v", calls, sent)
+		}
+		if mine {
+			must.Succeed(t, driver.SetMark(driver.mem, 0))
 		}
 		callee.answer()
 		driver.succeeds(t)

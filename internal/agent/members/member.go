@@ -47,6 +47,7 @@ type Member struct {
 	mu         sync.Mutex            // taken after arming
 	sites      map[int]Site          // by breakpoint
 	cleared    map[int]*hostapi.Plan // see Shown
+	until      until
 }
 
 // Table lists the host's processes. One that has exited stays until its last hit is safe.

@@ -112,11 +112,27 @@ func (m *Member) keepPlan(id int) {
 func (m *Member) Shown(hit trap.Hit) (depth, line int) {
 	m.mu.Lock()
 	plan := cmp.Or(m.sites[int(hit.Breakpoint)].Plan, m.cleared[int(hit.Breakpoint)], &hostapi.Plan{})
+	if m.until.plan != nil && m.until.trap == hit.Breakpoint {
+		plan = m.until.plan
+	}
 	m.mu.Unlock()
 	if plan.Ahead {
 		line = plan.Line
 	}
 	return plan.Depths[m.Local.ToFile(hit.PC)], line
+}
+
+// An until is a step's trap that stands for a location.
+type until struct {
+	trap uint32
+	plan *hostapi.Plan
+}
+
+// ShowAs makes the hits of a step's trap look like those of a breakpoint.
+func (m *Member) ShowAs(trap uint32, plan *hostapi.Plan) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.until = until{trap, plan}
 }
 
 func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {

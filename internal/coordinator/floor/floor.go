@@ -34,10 +34,10 @@ type Floor struct {
 
 // A Step is one that has begun.
 type Step struct {
-	hostapi.StepID
-	Kind  api.StepKind
-	From  *Hit
-	Hosts sync.Map // for the caller: those that must hear of its end
+	hostapi.Course
+	From    *Hit
+	Hosts   sync.Map // for the caller: those that must hear of its end
+	Marking sync.Map // for the caller: the incarnations of the processes whose calls it follows
 
 	ended StepEnded
 	done  chan struct{}
@@ -104,7 +104,7 @@ func (f *Floor) apply(event Event, outcome *Outcome) (err error) {
 		case Audit:
 			f.audit(e.User, e.Action, e.Detail)
 		case StepBegun:
-			f.step = &Step{StepID: hostapi.StepID{Step: e.Step}, From: e.From, done: make(chan struct{})}
+			f.step = &Step{Course: hostapi.Course{StepID: hostapi.StepID{Step: e.Step}}, From: e.From, done: make(chan struct{})}
 		case StepEnded:
 			f.step.ended = e
 			close(f.step.done)
@@ -180,13 +180,14 @@ func (f *Floor) Announce(hit *Hit, allowed func() error, admitted func(pause uin
 }
 
 // BeginStep is Ask for the event of that name.
-func (f *Floor) BeginStep(event BeginStep, kind api.StepKind, allowed func() error) (*Step, error) {
+func (f *Floor) BeginStep(event BeginStep, course hostapi.Course, allowed func() error) (*Step, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if _, err := f.ask(event, allowed); err != nil {
 		return nil, err
 	}
-	f.step.Kind = kind
+	course.StepID = f.step.StepID
+	f.step.Course = course
 	return f.step, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,8 +23,9 @@ func controlCommands() []*cobra.Command {
 		switchCommand("disable", "Turn a breakpoint off, and keep it", true), switchCommand("enable", "Turn a breakpoint on again", false),
 		conditionCommand(), waitCommand(), pauseCommand(), continueCommand(),
 		stepCommand(api.StepOver, "Run the current hit's request to its next line"),
-		stepCommand(api.StepInto, "Step into a call, in this service or a remote one"),
+		stepIntoCommand(),
 		stepCommand(api.StepOut, "Step out to the caller, in this service or a remote one"),
+		untilCommand(),
 	}
 }
 
@@ -144,7 +146,37 @@ func continueCommand() *cobra.Command {
 }
 
 func stepCommand(kind api.StepKind, summary string) *cobra.Command {
-	return asking(&cobra.Command{Use: string(kind), Short: summary}, api.Step, &api.StepRequest{Kind: kind}, nil,
+	return stepping(&cobra.Command{Use: string(kind), Short: summary}, &api.StepRequest{Kind: kind}, nil)
+}
+
+func stepIntoCommand() *cobra.Command {
+	request := api.StepRequest{Kind: api.StepInto}
+	cmd := &cobra.Command{Use: "step [--remote [GROUP]]", Short: "Step into a call, in this service or a remote one", Args: takes(0, 1), ValidArgsFunction: completeGroup}
+	remote := cmd.Flags().Bool("remote", false, "run the request to a handler in another service: the next one, or one of GROUP")
+	return stepping(cmd, &request, func(in *invocation) error {
+		if *remote {
+			request.Kind, request.Group = api.StepRemote, strings.Join(in.args, "")
+		} else if len(in.args) > 0 {
+			return usageError(cmd, "a group goes with --remote")
+		}
+		return nil
+	})
+}
+
+func untilCommand() *cobra.Command {
+	var request api.StepRequest
+	cmd := &cobra.Command{Use: "until GROUP LOCATION", Short: "Run the current hit's request to a place in any member of a group", Args: takes(2, 2), ValidArgsFunction: completeGroup}
+	return stepping(cmd, &request, func(in *invocation) error {
+		spec := api.BreakpointSpec{Group: in.args[0], Location: in.args[1]}
+		client.Locate(&spec)
+		request.Until(spec)
+		return nil
+	})
+}
+
+func stepping(cmd *cobra.Command, request *api.StepRequest, prepare func(*invocation) error) *cobra.Command {
+	client.StepFlags(cmd.Flags(), request)
+	return asking(cmd, api.Step, request, prepare,
 		func(in *invocation, state api.FleetState) {
 			in.out.State(state)
 			if hit := state.Hit; hit != nil {

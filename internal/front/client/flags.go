@@ -103,3 +103,8 @@ func problemWith(flag *pflag.Flag, all *pflag.FlagSet) string {
 	}
 	return ""
 }
+
+// StepFlags adds the options that every step has.
+func StepFlags(flags *pflag.FlagSet, request *api.StepRequest) {
+	flags.DurationVar(&request.Wait, "wait", 0, "give up after this much fleet time of waiting, up to 1m (default 5.5s)")
+}

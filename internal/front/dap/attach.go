@@ -48,6 +48,7 @@ func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error
 		SupportsClipboardContext:          true,
 		SupportsExceptionInfoRequest:      true,
 		SupportsStepBack:                  true,
+		SupportsStepInTargetsRequest:      true,
 		SupportsSetVariable:               true,
 		ExceptionBreakpointFilters: []protocol.ExceptionBreakpointsFilter{
 			{Filter: "panic", Label: "Panics"},

@@ -50,6 +50,7 @@ type adapter struct {
 	waiting     []string                 // snapshots that it has yet to show
 	foreignStop uint64                   // the last stop for someone else that was mentioned
 	stepping    *stepping
+	targets     []string // the groups that were last offered to step into, after ""
 	lastID      int
 }
 
@@ -170,7 +171,8 @@ func (a *adapter) handlerOf(command string) (handler, error) {
 		"continue":                (*adapter).resume,
 		"pause":                   (*adapter).pause,
 		"next":                    step(api.StepOver),
-		"stepIn":                  step(api.StepInto),
+		"stepIn":                  handle((*adapter).stepIn),
+		"stepInTargets":           (*adapter).stepInTargets,
 		"stepOut":                 step(api.StepOut),
 		"stepBack":                goBack(1),
 		"reverseContinue":         goBack(api.MaxRecord),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
 
 	protocol "github.com/google/go-dap"
 
@@ -130,6 +131,9 @@ func (a *adapter) view(scope api.Scope, v api.Variable) protocol.Variable {
 func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArguments) (any, error) {
 	if a.stop == nil {
 		return nil, errRunning
+	}
+	if words := strings.Fields(arguments.Expression); arguments.Context == "repl" && isStepCommand(words) {
+		return a.stepFromConsole(ctx, words)
 	}
 	scope, ok := a.stop.scopes[arguments.FrameId]
 	if !ok && arguments.FrameId != 0 {

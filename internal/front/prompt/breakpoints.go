@@ -43,6 +43,21 @@ func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.Breakp
 	if condition != "" {
 		spec.Condition = condition
 	}
+	if err := p.place(ctx, words, &spec); err != nil {
+		return err
+	}
+	if spec.Stops() {
+		p.out.Findings(client.PauseWarnings(ctx, p.rpc))
+	}
+	b, err := api.Break.Call(ctx, p.rpc, spec)
+	if err == nil {
+		p.showNew(b)
+	}
+	return err
+}
+
+// place reads [GROUP] LOCATION.
+func (p *prompt) place(ctx context.Context, words []string, spec *api.BreakpointSpec) error {
 	spec.Group = api.AnyGroup
 	if len(words) == 2 {
 		spec.Group, words = words[0], words[1:]
@@ -59,16 +74,9 @@ func (p *prompt) setBreakpoint(ctx context.Context, args string, spec api.Breakp
 		}
 		spec.Location = frame.File + ":" + strconv.Itoa(line)
 	} else {
-		client.Locate(&spec)
+		client.Locate(spec)
 	}
-	if spec.Stops() {
-		p.out.Findings(client.PauseWarnings(ctx, p.rpc))
-	}
-	b, err := api.Break.Call(ctx, p.rpc, spec)
-	if err == nil {
-		p.showNew(b)
-	}
-	return err
+	return nil
 }
 
 // cutCondition splits args at the word "if", outside quotes.

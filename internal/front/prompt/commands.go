@@ -60,8 +60,9 @@ func topics() []topic {
 			{names("resume"), "", "Resume, and don't wait", (*prompt).resumeOnly, nothing, false},
 			{names("wait"), "", "Wait for your next hit; Ctrl-C gives up", (*prompt).wait, nothing, false},
 			{names("next n"), "[COUNT]", "Run this request to its next line", step(api.StepOver), nothing, true},
-			{names("step s"), "[COUNT]", "Step into a call, remote ones too", step(api.StepInto), nothing, true},
+			{names("step s"), "[COUNT | --remote [GROUP]]", "Step into a call, or run this request to its next handler in another service", step(api.StepInto), members, true},
 			{names("stepout so"), "[COUNT]", "Step out to the caller, remote ones too", step(api.StepOut), nothing, true},
+			{names("until u"), "[GROUP] LOCATION", "Run this request to a place in any service", (*prompt).until, locations, false},
 			{names("hold halt pause"), "[DURATION] [REASON]", "Stop the fleet, or extend your hold on it", (*prompt).hold, nothing, false},
 		}},
 		{"Snapshots", []command{

@@ -3,6 +3,7 @@ package prompt
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -111,17 +112,48 @@ func (p *prompt) wait(ctx context.Context, _ string) error {
 }
 
 func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error {
-	if p.scope.Hit != "" && kind != api.StepOut && !p.session.Holds(p.shown) {
+	request, flags, remote := api.StepRequest{Kind: kind}, newFlags(), false
+	if client.StepFlags(flags, &request); kind == api.StepInto {
+		flags.BoolVar(&remote, "remote", false, "")
+	}
+	words, err := parse(flags, args, 1)
+	if err != nil {
+		return err
+	}
+	if !remote && p.scope.Hit != "" && kind != api.StepOut && !p.session.Holds(p.shown) {
 		return p.forward(ctx, args)
 	}
-	count, err := number(args, 1)
+	if remote {
+		request.Kind, request.Group, words = api.StepRemote, strings.Join(words, ""), nil
+	}
+	count, err := number(strings.Join(words, ""), 1)
 	for ; err == nil && count > 0; count-- {
-		err = show(ctx, p, api.Step, api.StepRequest{Kind: kind}, func(state api.FleetState) { p.arrive(ctx, state) })
+		err = p.takeStep(ctx, request)
 		if p.shown.Hit == nil {
 			break
 		}
 	}
 	return err
+}
+
+func (p *prompt) until(ctx context.Context, args string) error {
+	var request api.StepRequest
+	var spec api.BreakpointSpec
+	flags := newFlags()
+	client.StepFlags(flags, &request)
+	words, err := parse(flags, args, 2)
+	if err == nil {
+		err = p.place(ctx, words, &spec)
+	}
+	if err != nil {
+		return err
+	}
+	request.Until(spec)
+	return p.takeStep(ctx, request)
+}
+
+func (p *prompt) takeStep(ctx context.Context, request api.StepRequest) error {
+	return show(ctx, p, api.Step, request, func(state api.FleetState) { p.arrive(ctx, state) })
 }
 
 func (p *prompt) hold(ctx context.Context, args string) error {

@@ -154,6 +154,14 @@ func kernelTime(id uintptr) int64 {
 	return t.Nano()
 }
 
+// Monotonic returns what a process would now read from CLOCK_MONOTONIC.
+func (p *Page) Monotonic() int64 {
+	fleet, _ := p.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return fleet + p.slot(atomic.LoadUint64(&p.mem.control)).offsets[unix.CLOCK_MONOTONIC]
+}
+
 // Now returns the fleet time, and whether the clock is held. It never waits for the clock.
 func (p *Page) Now() (fleet int64, isHeld bool) {
 	p.mu.Lock()

@@ -19,6 +19,7 @@ type layout struct {
 	gSize, panicSP uint64
 	g              struct {
 		lo, hi, m, status, id, waitReason, waitSince, startPC, panic uint64
+		parent                                                       uint64
 		pc, sp, bp                                                   uint64
 		syscallPC, syscallSP, syscallBP                              uint64
 	}
@@ -96,6 +97,9 @@ func (s *symbols) readLayout() (*layout, error) {
 		l.g.panic, l.panicSP = uint64(unwinding.ByteOffset), r.offset(godwarf.ResolveTypedef(unwinding.Type).(*godwarf.PtrType).Type, "sp")
 	}
 	l.g.waitSince = r.offset(g, "waitsince")
+	if parent := fieldOf(g, "parentGoid"); parent != nil {
+		l.g.parent = uint64(parent.ByteOffset)
+	}
 	l.g.pc, l.g.sp, l.g.bp = r.offset(g, "sched.pc"), r.offset(g, "sched.sp"), r.offset(g, "sched.bp")
 	l.g.syscallPC, l.g.syscallSP, l.g.syscallBP = r.offset(g, "syscallpc"), r.offset(g, "syscallsp"), r.offset(g, "syscallbp")
 

@@ -18,13 +18,20 @@ import (
 // only plans: the caller arms Places, lets the goroutine run, and gives each hit
 // to Advance. No symbols are locked meanwhile. A Step is for one goroutine at a time.
 type Step struct {
-	process *Process
-	symbols *symbols
-	places  []trap.Place
-	advance func(*still) (Progress, error)
-	marked  token.Goroutine // its next call will stop in the callee
-	link    token.Link
-	note    string
+	process   *Process
+	symbols   *symbols
+	places    []trap.Place
+	advance   func(*still) (Progress, error)
+	goroutine token.Goroutine
+	marked    token.Goroutine // the step follows its calls
+	heirs     bool            // and those of the goroutines that it starts
+	inbound   uint64          // the request that it follows
+	link      token.Link
+	note      string
+
+	waiter  *Step // of the goroutine that waits for this one to end
+	ended   bool  // its own goroutine has no further line
+	replans int   // of the waiter
 
 	watches []watch
 	watched int64 // the goroutine
@@ -52,6 +59,7 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 		return nil, err
 	}
 	s := &Step{process: p, symbols: st.symbols}
+	var waiters []token.Goroutine
 	err = st.read(MaxFrames, func() error {
 		if st.g == nil || st.g.ID == 0 || st.frames[0].Current.Fn == nil {
 			return errors.New("the thread is in the runtime's own code, which cannot be stepped; use continue")
@@ -59,6 +67,10 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 		if why := st.deadEnd(); why != "" {
 			return fmt.Errorf("%s; use continue", why)
 		}
+		if s.goroutine = st.goroutine(); kind == api.StepRemote || kind == api.StepUntil {
+			return s.beginFollowing(st)
+		}
+		waiters = st.waiters()
 		if st.top > 0 && st.top < len(st.frames) {
 			return s.beginAbove(st, kind)
 		}
@@ -68,31 +80,46 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 		return nil, err
 	}
 	if p.build.callRecords != 0 && kind == api.StepInto {
-		s.marked = token.Goroutine{Addr: st.at.g, ID: uint64(s.start.goroutine)}
+		s.marked, s.heirs = s.goroutine, true
 	}
+	s.planWaiter(waiters...)
 	return s, nil
 }
 
-// Note says why a step has ended at no line that it can go on from, if it has.
-func (s *Step) Note() string { return s.note }
+func (st *still) goroutine() token.Goroutine {
+	return token.Goroutine{Addr: st.at.g, ID: uint64(st.g.ID)}
+}
 
-// Link returns the remote call that the step has come in by, or is leaving by.
-func (s *Step) Link() token.Link { return s.link }
+// Plan says what the step now needs.
+func (s *Step) Plan() hostapi.LegPlan {
+	plan := hostapi.LegPlan{Places: s.Places(), Link: s.link, Mark: s.marked, Heirs: s.heirs, Inbound: s.inbound, Goroutine: s.goroutine, Note: s.note}
+	if s.ended && s.waiter != nil {
+		plan.Goroutine, plan.Link = s.waiter.goroutine, s.waiter.link
+	}
+	return plan
+}
 
 // Advance takes in a hit of one of the step's traps, with the process as it is then.
 func (s *Step) Advance(p *Process, hit trap.Hit) (progress Progress, err error) {
 	s.process = p
-	st, err := s.process.stillAtHit(hit)
+	if s.waiter != nil {
+		s.waiter.process = p
+	}
+	st, err := p.stillAtHit(hit)
 	if err != nil {
 		return Going, err
 	}
 	st.symbols = s.symbols // Delve's plan refers to them, even if the cache has let them go
+	mover := s
 	err = st.read(MaxFrames, func() error {
 		if st.g == nil {
 			return nil
 		}
-		advance := s.advance
-		if w := s.watchAt(st); w != nil {
+		if s.waiter != nil && st.goroutine() == s.waiter.goroutine {
+			mover = s.waiter
+		}
+		advance := mover.advance
+		if w := mover.watchAt(st); w != nil {
 			advance = w.hit
 		}
 		if progress, err = advance(st); progress != Going {
@@ -100,11 +127,12 @@ func (s *Step) Advance(p *Process, hit trap.Hit) (progress Progress, err error) 
 		}
 		return err
 	})
+	if mover != s && progress != Going && !s.hasEnded() {
+		s.replanWaiter()
+		return Going, nil
+	}
 	return progress, err
 }
-
-// Marked returns the goroutine whose next remote call should stop in the callee, if there is one.
-func (s *Step) Marked() token.Goroutine { return s.marked }
 
 // arrive says what it means that Delve's step has ended. One that returns from
 // the program's own code to an RPC library goes on to the next of its own.
@@ -140,8 +168,11 @@ func (s *Step) awaitExits(st *still) {
 	s.watchExits(st, 0)
 }
 
-// leave ends a step that has none of the program's own frames left: in the remote caller, if there is one.
+// leave ends a step that has none of the program's own frames left: in whoever waits for its goroutine, here or in a remote caller.
 func (s *Step) leave(st *still) (Progress, error) {
+	if s.handOver(st) {
+		return Going, nil
+	}
 	chain, err := st.trace(nil)
 	if err != nil || chain.Origin != token.Remote || chain.Request.Handler.Addr != st.at.g {
 		return Arrived, err
@@ -160,5 +191,5 @@ func (st *still) firstOwnFrame() int {
 func (s *symbols) isOwn(file string) bool { return !s.libraries.contains(file) && !isGenerated(file) }
 
 func isGenerated(file string) bool {
-	return strings.HasSuffix(file, ".pb.go") || strings.HasSuffix(file, ".pb.gw.go")
+	return slices.ContainsFunc([]string{".pb.go", ".pb.gw.go", ".connect.go", ".twirp.go"}, func(end string) bool { return strings.HasSuffix(file, end) })
 }

@@ -68,7 +68,9 @@ func (s *Step) begin(st *still, kind api.StepKind) error {
 		s.awaitExits(st)
 		return nil
 	}
-	s.watchExits(st, 0)
+	if s.watchExits(st, 0); kind == api.StepInto {
+		s.watchGoStatements(st)
+	}
 	if caller := slices.IndexFunc(st.frames, func(f proc.Stackframe) bool { return f.FrameOffset() != frame }); st.frames[0].Inlined && caller > 0 {
 		s.start.exit = st.returnTo(caller)
 	}
@@ -161,12 +163,12 @@ func (s *Step) plansDeeper() bool {
 	return false
 }
 
-// mayCallRemotely reports whether Delve plans to enter an RPC library, or a
+// mayCallRemotely reports whether Delve plans to enter a library that makes calls, or a
 // function that is not known yet.
 func (s *Step) mayCallRemotely() bool {
 	for _, bp := range s.breakpoints.M {
 		for _, b := range bp.Breaklets {
-			if b.Kind == proc.StepBreakpoint || !s.isReturn(b) && isRPC(bp.File) {
+			if b.Kind == proc.StepBreakpoint || !s.isReturn(b) && (isRPC(bp.File) || s.symbols.isClient(bp)) {
 				return true
 			}
 		}

@@ -214,18 +214,26 @@ func (s *Step) watchAt(st *still) *watch {
 	return nil
 }
 
-// Places returns where the step needs traps. They fire only for its goroutine.
+// Places returns where the step needs traps.
 func (s *Step) Places() []trap.Place {
 	places, layout := slices.Clone(s.places), s.symbols.layout
-	for _, w := range s.watches {
-		condition, pc := layout.isGoroutine(s.watched), s.process.toProcess(w.pc)
-		if w.depth != 0 {
-			condition = cond.And(condition, cond.Equal(layout.stackDepth(), cond.Const(w.depth)))
-		}
+	add := func(pc uint64, condition *cond.Expr) {
 		if i := slices.IndexFunc(places, func(p trap.Place) bool { return p.PC == pc }); i >= 0 {
 			places[i].Condition = cond.Or(places[i].Condition, condition)
 		} else {
 			places = append(places, trap.Place{PC: pc, Condition: condition, Optional: true})
+		}
+	}
+	for _, w := range s.watches {
+		condition := layout.isGoroutine(s.watched)
+		if w.depth != 0 {
+			condition = cond.And(condition, cond.Equal(layout.stackDepth(), cond.Const(w.depth)))
+		}
+		add(s.process.toProcess(w.pc), condition)
+	}
+	if s.waiter != nil {
+		for _, place := range s.waiter.Places() {
+			add(place.PC, place.Condition)
 		}
 	}
 	return places

@@ -28,7 +28,7 @@ func (s *symbols) inOwnPackage(fn *proc.Function) bool {
 // handlers returns where each of the program's own functions that could handle a
 // request begins. They are known by their parameters: the first of its own code
 // to run for a request may well be a codec or an interceptor. A
-// dependency's methods are included if protoc's code may call them.
+// dependency's methods are included if protoc's code may call them, or they answer HTTP requests themselves.
 func (s *symbols) handlers() []uint64 {
 	if s.handlerPCs != nil {
 		return s.handlerPCs
@@ -38,7 +38,8 @@ func (s *symbols) handlers() []uint64 {
 	for i := range s.info.Functions {
 		fn := &s.info.Functions[i]
 		own := s.inOwnPackage(fn)
-		if fn.Entry == 0 || !own && (fn.Trampoline || !served[fn.BaseName()]) || !isHandler(s.parameters(fn)) {
+		servesHTTP := !own && fn.BaseName() == "ServeHTTP"
+		if fn.Entry == 0 || !own && (fn.Trampoline || !servesHTTP && !served[fn.BaseName()]) || !isHandler(s.parameters(fn)) || servesHTTP && !s.answersItself(fn) {
 			continue
 		}
 		var pc uint64
@@ -65,11 +66,38 @@ func (s *symbols) servedMethods() map[string]bool {
 	return methods
 }
 
-// inHandler reports whether a goroutine at one of the handlers' addresses has reached
-// its request's. A dependency's method is that only if protoc's code has called it.
+// inHandler reports whether a goroutine at one of the handlers' addresses has reached its request's.
+// A dependency's gRPC method is that only if protoc's code has called it, and an interceptor's helper is not.
 func (st *still) inHandler() bool {
 	frames := slices.DeleteFunc(slices.Clone(st.frames), isPlumbing)
-	return st.firstOwnFrame() == 0 || len(frames) > 1 && isGenerated(frames[1].Call.File)
+	switch {
+	case len(frames) < 2 || isGenerated(frames[1].Call.File):
+		return true
+	case st.firstOwnFrame() != 0:
+		return isHTTPHandler(st.parameters(st.frames[0].Current.Fn))
+	case !isUnaryMethod(st.parameters(st.frames[0].Current.Fn)):
+		return true
+	}
+	for _, f := range frames[1:] {
+		if isGenerated(f.Call.File) {
+			break
+		}
+		if f.Call.Fn != nil && isInterceptor(st.parameters(f.Call.Fn)) {
+			return false
+		}
+	}
+	return true
+}
+
+// isPastHandler reports whether a goroutine has already entered a handler.
+func (st *still) isPastHandler() bool {
+	handlers := st.handlers()
+	for depth, f := range st.frames {
+		if fn := f.Current.Fn; fn != nil && slices.ContainsFunc(handlers, func(pc uint64) bool { return fn.Entry <= pc && pc < fn.End && (depth > 0 || pc <= f.Current.PC) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // firstOwnAddress returns where a function's own code begins, or 0 if it has none.
@@ -92,6 +120,10 @@ func isInterceptor(types []string) bool {
 	return slices.Contains(types, grpc+"UnaryHandler") || slices.Contains(types, grpc+"StreamHandler")
 }
 
+func isUnaryMethod(types []string) bool {
+	return len(types) == 3 && types[1] == "context.Context" && strings.HasPrefix(types[2], "*")
+}
+
 // isHandler takes the names of the types of a function's receiver and parameters.
 func isHandler(types []string) bool {
 	has := func(name string) bool { return slices.Contains(types, name) }
@@ -102,7 +134,8 @@ func isHandler(types []string) bool {
 	switch {
 	case has("net/http.ResponseWriter") && has("*net/http.Request"):
 	case strings.HasSuffix(last, ".Context") && strings.Contains(last, "/") && len(types) <= 2: // as in gin and echo
-	case len(types) == 3 && types[1] == "context.Context" && strings.HasPrefix(last, "*"): // a unary method
+	case isUnaryMethod(types):
+	case strings.HasPrefix(last, "*connectrpc.com/connect.") && strings.Contains(last, "Stream[") && has("context.Context"):
 	case last == grpc+"UnaryServerInterceptor": // one that is described by hand
 	case last == grpc+"ServerStream", strings.HasPrefix(last, grpc) && strings.Contains(last, "StreamingServer["):
 	case strings.HasSuffix(last, "Server") && strings.Contains(last, "_"): // a stream, as older generators name it

@@ -11,39 +11,47 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// StepToHandler plans the rest of a step that has come in by a remote call, from
-// a hit at token.StepFunction to the first handler.
-func (p *Process) StepToHandler(hit trap.Hit) (*Step, error) {
-	st, err := p.stillAtHit(hit)
+// StepToHandler plans the rest of a step that has come in by a remote call, from a goroutine that
+// has taken the call to its first handler. The plan is empty if the goroutine is past that.
+func (p *Process) StepToHandler(g token.Goroutine) (*Step, error) {
+	symbols, err := p.symbols()
 	if err != nil {
 		return nil, err
 	}
-	s := &Step{process: p, symbols: st.symbols}
-	s.advance = s.advanceToHandler
-	err = st.read(1, func() error {
+	st, err := p.stillOf(symbols, g.Addr, int64(g.ID))
+	if err != nil {
+		return nil, err
+	}
+	s := &Step{process: p, symbols: symbols, goroutine: g, watched: int64(g.ID)}
+	s.advance = s.inSameCall(func(st *still) (Progress, error) {
+		if !st.inHandler() {
+			return Going, nil
+		}
+		return Arrived, nil
+	})
+	err = st.read(MaxFrames, func() error {
 		chain, err := st.trace(nil)
-		if err != nil {
+		if s.link = chain.Token.Caller; err != nil || st.isPastHandler() {
 			return err
 		}
-		if s.link = chain.Token.Caller; st.g == nil || s.link.IsZero() {
-			return errors.New("the call has no caller")
-		}
-		sameGoroutine := st.layout.isGoroutine(st.g.ID)
+		sameGoroutine := st.layout.isGoroutine(s.watched)
 		for _, pc := range st.handlers() {
 			s.places = append(s.places, trap.Place{PC: p.toProcess(pc), Condition: sameGoroutine, Optional: true})
 		}
+		s.watchLibraryHandlers(st)
 		return nil
 	})
 	return s, err
 }
 
-// advanceToHandler passes over the later requests that the goroutine may serve.
-func (s *Step) advanceToHandler(st *still) (Progress, error) {
-	chain, err := st.trace(nil)
-	if err != nil || chain.Token.Caller != s.link || !st.inHandler() {
-		return Going, err
+// inSameCall passes over the later requests that the goroutine may serve.
+func (s *Step) inSameCall(hit func(*still) (Progress, error)) func(*still) (Progress, error) {
+	return func(st *still) (Progress, error) {
+		if chain, err := st.trace(nil); err != nil || chain.Token.Caller != s.link {
+			return Going, err
+		}
+		return hit(st)
 	}
-	return Arrived, nil
 }
 
 // StepToCaller plans a step that ends when a remote call returns to the
@@ -84,7 +92,7 @@ func (s *Step) awaitReply(st *still) error {
 
 // awaitReturn plans a trap for the moment when the frames below one have returned.
 func (s *Step) awaitReturn(st *still, depth int) {
-	s.places, s.advance = st.returnTo(depth), s.surface
+	s.places, s.advance, s.goroutine = st.returnTo(depth), s.surface, st.goroutine()
 	s.watchExits(st, depth)
 }
 

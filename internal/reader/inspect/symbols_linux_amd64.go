@@ -32,8 +32,9 @@ type symbols struct {
 	group       *proc.TargetGroup
 	replay      replay
 	inlined     []debuginfo.InlinedCall
-	handlerPCs  []uint64 // nil until they have been looked for
-	threads     int      // stand-ins made, each with an ID of its own
+	clients     map[string]bool // by package: see makesCalls
+	handlerPCs  []uint64        // nil until they have been looked for
+	threads     int             // stand-ins made, each with an ID of its own
 	libraries   *libraries
 	root        string // see moduleRoot
 	index       *index // see programFor

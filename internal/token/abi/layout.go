@@ -4,7 +4,7 @@ const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 6
+	LullVersion = 7
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -19,13 +19,27 @@ type LullCore struct {
 	// Serves is set once the process has accepted a connection or a call. From
 	// then on, a goroutine with no known request may still be working for one.
 	Serves uint64
+	// Step is the mark of the step that is under way here, or zero. No other mark means anything.
+	Step uint64
+	// Awaiting counts the entries of Awaited.
+	Awaiting uint64
 
 	// Offsets in runtime.g.
 	StateOffset, GoidOffset, StatusOffset uint64
 	// AllGs and AllGCount point at the runtime's table of goroutines, which only grows.
 	AllGs     any
 	AllGCount *uintptr
+
+	// Awaited has calls of the step's request that were made before it began. They count as marked when they come in.
+	Awaited *[LullMaxAwaited]LullLink
 }
+
+const (
+	// LullMaxAwaited bounds LullCore.Awaited.
+	LullMaxAwaited = 256
+	// LullHeirs, added to a goroutine's mark, passes that on to the goroutines that it starts.
+	LullHeirs = 1 << 63
+)
 
 // LullG is the part of a goroutine's state that lies in its g: what the trap stub
 // needs. A g of over 512 bytes is much slower to collect.
@@ -51,7 +65,7 @@ type LullRecord struct {
 	Call LullCall
 	// Heard is the request that this goroutine is about to serve, if its peer sent a token.
 	Heard *LullInbound
-	// Step is set by the agent to this goroutine's id, to mark its next call.
+	// Step is set by the agent to a step's mark, which this goroutine's calls then carry.
 	Step uint64
 	// Index is this g's place in the table. Sequence counts its calls, and goes on when the g is reused.
 	Index, Sequence uint32
@@ -69,8 +83,6 @@ type LullRecord struct {
 
 	// Starter is the goroutine that started this one, as it was then.
 	Starter LullMoment
-	// Stepped is the ID of the call that took the mark in Step.
-	Stepped uint64
 	// Named is the ID of the last request that a call's context named.
 	Named uint64
 	// Open is a ring of the calls that this g has left open, and of entries that are free.
@@ -94,8 +106,8 @@ type LullCall struct {
 	Serving *LullInbound
 	// Open is set if the call can go on while no goroutine is inside it.
 	Open *LullOpen
-	// Step is set if the call took the goroutine's step mark.
-	Step bool
+	// Step is the low byte of the mark that the call carries, or zero.
+	Step uint8
 	// Proven is set if a context or the handler's own goroutine named Serving.
 	Proven bool
 	// Sends is set if the caller can send more than one message.

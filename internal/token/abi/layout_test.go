@@ -15,6 +15,7 @@ import (
 var layouts = map[int]string{
 	5: "7279a9cf617a4ea2",
 	6: "813434f6b727b54f",
+	7: "716a5099dddad206",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

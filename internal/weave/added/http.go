@@ -66,7 +66,7 @@ func LullServe(req *Request) bool {
 	}
 	req.ctx = new(lullContext).serve(req.Context(), in)
 	// A gRPC server behind this one runs its handler on another goroutine.
-	if in.Token.Step && !strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
+	if in.Token.Step != 0 && !strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
 		runtime.LullStepIn()
 	}
 	return true

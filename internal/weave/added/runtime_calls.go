@@ -34,13 +34,19 @@ func LullBegin(in *LullInbound) (outer LullCall) {
 	}
 	r.Sequence = r.Sequence%(1<<LullSequenceBits-1) + 1
 	id := uint64(r.Index)<<LullSequenceBits | uint64(r.Sequence)
-	step := r.Step == gp.goid
-	if step {
-		r.Step, r.Stepped = 0, id
+	var step uint8
+	if mark := lullCore.Step; mark != 0 && lullIsMarked(gp, in, proven, mark) {
+		step = uint8(mark)
 	}
 	c := &r.Call
 	c.ID, c.Serving, c.Open, c.Step, c.Proven, c.Sends = id, in, nil, step, proven, false
 	return outer
+}
+
+// lullIsMarked reports whether a step follows gp's call for a request.
+func lullIsMarked(gp *g, in *LullInbound, proven bool, mark uint64) bool {
+	own := gp.lull.Record.Step
+	return own == mark|LullHeirs || own == mark && in == gp.lull.Serving || proven && in.Token.Followed == uint16(mark)
 }
 
 // LullCurrent returns the call that this goroutine is inside.

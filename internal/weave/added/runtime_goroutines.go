@@ -18,7 +18,10 @@ var lullCore = LullCore{
 	StatusOffset: uint64(unsafe.Offsetof(g{}.atomicstatus)),
 	AllGs:        &allgptr,
 	AllGCount:    &allglen,
+	Awaited:      &lullAwaited,
 }
+
+var lullAwaited [LullMaxAwaited]LullLink
 
 // LullActive reports whether the process runs under lull.
 func LullActive() bool { return lullCore.Incarnation != 0 }
@@ -42,13 +45,16 @@ func lullStart(child, parent *g) {
 	starter := &c.Record.Starter
 	starter.G, starter.Turn, starter.Joins = uintptr(unsafe.Pointer(parent)), p.Record.Turn, p.Record.Joins
 	c.Record.Started, c.Record.Named, p.Record.Spawned = true, 0, true
+	if p.Record.Step&LullHeirs != 0 {
+		c.Record.Step = p.Record.Step
+	}
 }
 
 // lullMoveOn ends a goroutine's tie to its request.
 func lullMoveOn(gp *g) {
 	r := gp.lull.Record
 	gp.lull.Serving, gp.lull.Tag = nil, 0
-	r.Handler, r.Started = false, false
+	r.Handler, r.Started, r.Step = false, false, 0
 	r.Turn++
 }
 

@@ -91,6 +91,11 @@ func LullServe(c *LullCarrier) {
 	c.Seal = in.Seal
 	gp.lull.Serving, gp.lull.Tag, gp.lull.Sheltered = in, in.Token.Tag, 0
 	r.Handler, r.Spawned, r.Messages = true, false, 0
+	for i := range lullCore.Awaiting {
+		if lullAwaited[i%LullMaxAwaited] == in.Token.Caller {
+			in.Token.Step = uint8(lullCore.Step)
+		}
+	}
 }
 
 // LullReadMessage notes that this goroutine has gone on to a stream's next message,
@@ -103,7 +108,7 @@ func LullReadMessage() {
 
 // LullStepIn stops whoever is stepping into the call that this goroutine handles.
 func LullStepIn() {
-	if getg().lull.Serving.Token.Step {
+	if getg().lull.Serving.Token.Step != 0 {
 		lullStepIn()
 	}
 }

@@ -1,0 +1,36 @@
+package token
+
+import (
+	"io"
+	"unsafe"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+func (p *Process) holdAddr(r Request) uint64 {
+	return r.Handler.Addr + p.core.stateOffset + uint64(unsafe.Offsetof(abi.LullG{}.Hold))
+}
+
+// HoldReply makes the server delay its reply to a request, which keeps the
+// callers where they are, until ReleaseReply or for 20 ms. Only the goroutines
+// that write the reply wait. Both are harmless once the request has ended.
+func (p *Process) HoldReply(mem io.WriterAt, r Request) error { return p.setHold(mem, r, r.ID) }
+
+// ReleaseReply ends a HoldReply.
+func (p *Process) ReleaseReply(mem io.WriterAt, r Request) error {
+	if r == (Request{}) {
+		return nil
+	}
+	held, err := readWord(p.mem, p.holdAddr(r))
+	if err != nil || held != r.ID {
+		return err // the g may serve, and be held for, a later request by now
+	}
+	return p.setHold(mem, r, 0)
+}
+
+func (p *Process) setHold(mem io.WriterAt, r Request, value uint64) error {
+	if r == (Request{}) {
+		return nil
+	}
+	return writeWord(mem, p.holdAddr(r), value)
+}
