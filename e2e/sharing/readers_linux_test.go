@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -45,6 +46,16 @@ func TestAPauseOutlivesItsReaders(t *testing.T) {
 	if got := <-reply; got != "kept" {
 		t.Errorf("the reply is %q", got)
 	}
+}
+
+func TestAHungReaderIsReplaced(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve")
+	time.Sleep(time.Second) // one that hangs as it starts gets longer
+	hung := rig.Ask[api.Status](c.Admin, "status").Readers[0].PID
+	rig.Check(t, syscall.Kill(hung, syscall.SIGSTOP))
+	c.awaitStatus("another reader joins", func(s api.Status) bool { return len(s.Readers) == 1 && s.Readers[0].PID != hung })
+	c.stopOnce("read")
 }
 
 func TestCapturesOutliveTheirReaders(t *testing.T) {

@@ -147,7 +147,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	background.Go(func() { c.keepHouse(running) })
 	background.Go(func() { c.reading.briefReaders(running) })
 	if config.Reader != nil {
-		background.Go(func() { readers.KeepChild(running, config.Home, config.Reader) })
+		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
 	}
 	context.AfterFunc(ctx, func() {
 		c.pauses.resumeForShutdown()

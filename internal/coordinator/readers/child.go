@@ -5,16 +5,18 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/home"
 )
 
 // KeepChild runs a reader beside the coordinator until ctx ends. It is this program,
 // with arguments that make it end when its input does.
-func KeepChild(ctx context.Context, h home.Home, args []string) {
+func (p *Pool) KeepChild(ctx context.Context, h home.Home, args []string) {
 	const restartPause = 200 * time.Millisecond
 	for ctx.Err() == nil {
 		began, child := time.Now(), exec.Command("/proc/self/exe", args...)
@@ -25,13 +27,31 @@ func KeepChild(ctx context.Context, h home.Home, args []string) {
 			err = child.Start()
 		}
 		if err == nil {
-			keep := context.AfterFunc(ctx, func() { _ = child.Process.Kill() }) // it has nothing to save
+			alive, ended := context.WithCancel(ctx)
+			go func() {
+				p.awaitHung(alive, child.Process.Pid)
+				_ = child.Process.Kill() // it has nothing to save
+			}()
 			err = child.Wait()
-			keep()
+			ended()
 		}
 		if ctx.Err() == nil {
 			slog.Warn("the reader ended; starting another", "status", err)
 			notify.Sleep(ctx, restartPause-time.Since(began))
+		}
+	}
+}
+
+// awaitHung returns when a reader has stayed out of the pool for too long, or ctx ends.
+// It counts looks, not time, in case the coordinator was itself stopped.
+func (p *Pool) awaitHung(ctx context.Context, pid int) {
+	const period, looksToJoin, looksToReturn = 500 * time.Millisecond, 60, 4
+	for left := looksToJoin; ctx.Err() == nil; notify.Sleep(ctx, period) {
+		if slices.ContainsFunc(p.List(), func(r api.Reader) bool { return r.PID == pid }) {
+			left = looksToReturn
+		} else if left--; left < 0 {
+			slog.Warn("the reader is hung; killing it", "pid", pid)
+			return
 		}
 	}
 }
