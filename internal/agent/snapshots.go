@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/agent/members"
@@ -204,10 +205,13 @@ func (a *snapshotService) dump(ctx context.Context, request hostapi.DumpRequest)
 }
 
 func (a *snapshotService) copyMember(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*dump.Copy, error) {
-	threads, err := m.Local.Frozen()
-	if err != nil {
-		return nil, err
-	}
+	var rest snapshot.Dump
+	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		rest.Parked, rest.Detours = m.Local.Parked(), detoursOf(m.Local)
+		rest.Threads, err = m.Local.Frozen()
+		return err
+	})
 	c, err := a.buffer.Copy(dump.Source{PID: m.PID, Memory: m.Local, Roots: func() (roots []image.Range) {
 		if typed, err := a.imageAt(m, request.Start, copier.Options{Size: rootsSize, Frozen: true}); err == nil {
 			roots = typed.Memory.Ranges
@@ -217,18 +221,22 @@ func (a *snapshotService) copyMember(m *members.Member, request hostapi.DumpRequ
 		}
 		return roots
 	}}, request.Record != "", last)
-	if err != nil {
-		return nil, err
+	if err = errors.Join(err, reads.Wait()); c != nil {
+		c.Identity, c.Parked, c.Threads, c.Detours = m.Local.Identity(), rest.Parked, rest.Threads, rest.Detours
 	}
-	c.Identity, c.Parked, c.Threads, c.Detours = m.Local.Identity(), m.Local.Parked(), threads, map[uint64]snapshot.Detour{}
-	if m.Local.Traps != nil {
-		for _, pc := range m.Local.Traps.Detoured() {
-			if original, pushed := m.Local.Original(pc, 0); original != pc {
-				c.Detours[pc] = snapshot.Detour{PC: original, Pushed: pushed}
+	return c, err
+}
+
+func detoursOf(process *target.Local) map[uint64]snapshot.Detour {
+	detours := map[uint64]snapshot.Detour{}
+	if process.Traps != nil {
+		for _, pc := range process.Traps.Detoured() {
+			if original, pushed := process.Original(pc, 0); original != pc {
+				detours[pc] = snapshot.Detour{PC: original, Pushed: pushed}
 			}
 		}
 	}
-	return c, nil
+	return detours
 }
 
 // lend puts a copy under a name, and reports whether it was made for this call.

@@ -323,7 +323,7 @@ func (t *taking) sources(kept *snapshots.Kept) snapshot.Sources {
 	for i := range kept.Moments {
 		in := scene{t.fleet, kept, &kept.Moments[i]}
 		if i == 0 || in.moment.Incarnation != kept.Moments[i-1].Incarnation {
-			frames, _ := in.readStack(ctx, in.start(), hostapi.Origin{}, api.Detail{}) // whoever reads it gets the error
+			frames, _ := in.keptStack(ctx, api.Detail{}) // whoever reads it gets the error
 			for _, frame := range frames {
 				if frame.Gap == "" && !frame.Library {
 					want(in, frame)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"lull.example/lull/internal/api"
@@ -60,6 +62,10 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 	kept := subject.Kept
 	bytes := &keptFile{ctx: ctx, coordinator: r.shelf.coordinator, name: kept.File}
 	file := snapshot.File{ReaderAt: bytes, Name: kept.File, Cache: &r.blocks}
+	if local, err := os.Open(filepath.Join(r.keptIn, filepath.Base(kept.File))); err == nil {
+		defer local.Close()
+		file.ReaderAt = local
+	}
 	process, err := file.Open(kept.Dump)
 	if err != nil {
 		return reply, err

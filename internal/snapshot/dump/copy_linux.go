@@ -42,6 +42,10 @@ func (b *Buffer) Copy(from Source, forSteps bool, base *Copy) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
+	return b.copyOf(from, l, forSteps, base)
+}
+
+func (b *Buffer) copyOf(from Source, l layout, forSteps bool, base *Copy) (*Copy, error) {
 	size := int(snapshot.SizeOf(l.wanted))
 	r, err := b.take(size)
 	if err != nil {
@@ -73,7 +77,7 @@ func (b *Buffer) Copy(from Source, forSteps bool, base *Copy) (*Copy, error) {
 var threads = min(4, runtime.GOMAXPROCS(0))
 
 func (c *Copy) readAll(from Source) error {
-	const batchBytes = 1 << 20 // at most 256 pages, which one call can take
+	const batchBytes = 512 << 10 // so few pages that one call can take them
 	var reads errgroup.Group
 	reads.SetLimit(threads)
 	var local []unix.Iovec

@@ -48,9 +48,22 @@ func area(t *testing.T, size int) (memory []byte, addr int64, self Source) {
 	return memory, addr, Source{PID: os.Getpid(), Memory: mem, Roots: func() []image.Range { return []image.Range{{Addr: uint64(addr), Size: 8}} }}
 }
 
+// layoutOf wants only an area, since the rest of this process is not frozen.
+func layoutOf(addr int64, size int) layout {
+	l := must.Get(readLayout(os.Getpid()))
+	all := l.wanted
+	l.wanted, l.globals = nil, nil
+	for _, r := range all {
+		if start, end := max(r.Addr, uint64(addr)), min(r.End(), uint64(addr)+uint64(size)); start < end {
+			l.wanted = add(l.wanted, image.Range{Addr: start, Size: end - start})
+		}
+	}
+	return l
+}
+
 func TestEachStepReadsAsItWas(t *testing.T) {
 	memory, addr, self := area(t, 1<<20)
-	buffer, random := NewBuffer(512<<20), rand.New(rand.NewPCG(1, 1))
+	buffer, random := NewBuffer(4<<20), rand.New(rand.NewPCG(1, 1))
 	var f file
 	var last *Copy
 	var states [][]byte
@@ -62,12 +75,11 @@ func TestEachStepReadsAsItWas(t *testing.T) {
 		if step == 3 { // as the scavenger does
 			must.Get(0, unix.Madvise(memory[:len(memory)/2], unix.MADV_DONTNEED))
 		}
-		last = must.Get(buffer.Copy(self, true, last))
+		last = must.Get(buffer.copyOf(self, layoutOf(addr, len(memory)), true, last))
 		if step > 0 && len(last.Same) == 0 || last.Lacks != "" {
 			t.Fatalf("step %d shares nothing with the last, or lacks %q", step, last.Lacks)
 		}
 		blocks, states = append(blocks, f.store(last, blocks[step])), append(states, slices.Clone(memory))
-		must.Get(0, unix.Madvise(buffer.memory, unix.MADV_DONTNEED)) // or else the next copy has this one
 	}
 	for step, want := range states {
 		got := make([]byte, len(want)-2)
@@ -90,7 +102,7 @@ func TestAPartFollowsPointersAndNeverLies(t *testing.T) {
 	}
 	const far = 9<<20 + 64
 	*(*int64)(unsafe.Pointer(&memory[0])) = addr + far
-	c := must.Get(NewBuffer(4<<20).Copy(self, false, nil))
+	c := must.Get(NewBuffer(4<<20).copyOf(self, layoutOf(addr, len(memory)), false, nil))
 	if c.Lacks == "" || c.Size() > 1<<20 {
 		t.Fatalf("the copy has %d bytes, and lacks %q", c.Size(), c.Lacks)
 	}

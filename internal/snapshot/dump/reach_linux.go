@@ -14,58 +14,75 @@ const (
 	sliceBytes  = 128 << 10
 	stackBytes  = 256 << 10
 	// searchedUnit is the least that is searched for pointers.
-	searchedUnit = 64
+	searchedUnit = snapshot.PageSize / 64
 )
 
 // A search copies the pages that some roots reach, fewest pointers away first.
 // It takes any word for a pointer that could be one, so it needs no types.
 type search struct {
-	from     Source
-	wanted   []image.Range
-	room     *room
-	pages    map[uint64][]byte // nil for one that cannot be had
-	searched map[uint64]uint64 // by page, a bit for each unit
-	copied   []image.Range
-	count    int
+	from   Source
+	wanted []image.Range
+	room   *room
+	pages  map[uint64]*page
+	copied []image.Range
+	count  int
 
+	queue      []image.Range
 	goroutines map[uint64]bool
-	stacks     []image.Range // of those that have yet to be searched
+	stacks     []image.Range // of those, which come before the queue
+}
+
+// A page has no data if it cannot be had.
+type page struct {
+	data     []byte
+	searched uint64 // a bit for each unit
 }
 
 // reach gives a third of the room to the request, and the rest to globals and other goroutines.
 func reach(from Source, l layout, r *room) []image.Range {
-	s := &search{from: from, wanted: l.wanted, room: r, pages: map[uint64][]byte{}, searched: map[uint64]uint64{}, goroutines: map[uint64]bool{}}
+	s := &search{from: from, wanted: l.wanted, room: r, pages: map[uint64]*page{}, goroutines: map[uint64]bool{}}
 	pages := r.size() / snapshot.PageSize
-	s.follow(from.Roots(), pages/3)
-	clear(s.searched)
-	s.follow(l.globals, pages)
+	s.queue = from.Roots()
+	s.follow(pages / 3)
+	s.queue = l.globals
+	for _, p := range s.pages { // what they point to has left the queue
+		p.searched = 0
+	}
+	s.follow(pages)
 	return s.copied
 }
 
-func (s *search) follow(queue []image.Range, limit int) {
-	for s.count < limit && len(queue)+len(s.stacks) > 0 {
+func (s *search) follow(limit int) {
+	for s.count < limit && len(s.queue)+len(s.stacks) > 0 {
 		var r image.Range
 		if len(s.stacks) > 0 {
 			r, s.stacks = s.stacks[0], s.stacks[1:]
 		} else {
-			r, queue = queue[0], queue[1:]
+			r, s.queue = s.queue[0], s.queue[1:]
+			s.noteStack(r.Addr)
 		}
-		s.noteStack(r.Addr)
-		for addr := r.Addr &^ (searchedUnit - 1); addr < r.End() && s.count < limit; addr += searchedUnit {
-			page, unit := addr&^(snapshot.PageSize-1), uint64(1)<<(addr%snapshot.PageSize/searchedUnit)
-			if data := s.page(page); data != nil && s.searched[page]&unit == 0 {
-				if s.searched[page] |= unit; len(queue) < 16*limit {
-					queue = s.pointers(data[addr-page:], queue)
-				}
+		for start := r.Addr &^ (snapshot.PageSize - 1); start < r.End() && s.count < limit; start += snapshot.PageSize {
+			p := s.page(start)
+			if p.data == nil {
+				continue
+			}
+			first, last := (max(r.Addr, start)-start)/searchedUnit, (min(r.End()-start, snapshot.PageSize)-1)/searchedUnit
+			units := (uint64(2)<<last - 1<<first) &^ p.searched
+			for p.searched |= units; units != 0; units &= units - 1 {
+				s.addPointers(p.data[bits.TrailingZeros64(units)*searchedUnit:])
 			}
 		}
 	}
 }
 
-// pointers adds what the first unit of some bytes points to.
-func (s *search) pointers(data []byte, queue []image.Range) []image.Range {
-	for i := 0; i < searchedUnit; i += 8 {
+// addPointers queues what the first unit of some bytes points to.
+func (s *search) addPointers(data []byte) {
+	const longestQueue = 1 << 18
+	for i := 0; i < searchedUnit && len(s.queue) < longestQueue; i += 8 {
 		addr := binary.LittleEndian.Uint64(data[i:])
+		if addr < s.wanted[0].Addr {
+			continue
+		}
 		if _, found := snapshot.Find(s.wanted, addr); !found {
 			continue
 		}
@@ -75,25 +92,28 @@ func (s *search) pointers(data []byte, queue []image.Range) []image.Range {
 				size = max(size, min(8*length, sliceBytes))
 			}
 		}
-		queue = append(queue, image.Range{Addr: addr, Size: size})
+		s.queue = append(s.queue, image.Range{Addr: addr, Size: size})
 	}
-	return queue
 }
 
 // noteStack recognises a runtime.g, which begins with its stack's bounds, and then has where it last left that.
 func (s *search) noteStack(addr uint64) {
 	const savedSP, gBytes, leastStack = 56, 512, 2 << 10
 	word := func(addr uint64) uint64 {
-		if data := s.page(addr &^ (snapshot.PageSize - 1)); data != nil {
-			return binary.LittleEndian.Uint64(data[addr%snapshot.PageSize:])
+		if p := s.page(addr &^ (snapshot.PageSize - 1)); p.data != nil {
+			return binary.LittleEndian.Uint64(p.data[addr%snapshot.PageSize:])
 		}
 		return 0
 	}
-	if addr%8 != 0 || s.goroutines[addr] {
+	if addr%8 != 0 {
 		return
 	}
-	low, high := word(addr), word(addr+8)
-	if high < low+leastStack || low%leastStack != 0 || bits.OnesCount64(high-low) != 1 {
+	low := word(addr)
+	if low == 0 || low%leastStack != 0 {
+		return
+	}
+	high := word(addr + 8)
+	if high < low+leastStack || bits.OnesCount64(high-low) != 1 || s.goroutines[addr] {
 		return
 	}
 	s.goroutines[addr] = true
@@ -105,19 +125,16 @@ func (s *search) noteStack(addr uint64) {
 	s.stacks = append(s.stacks, image.Range{Addr: addr, Size: gBytes}, image.Range{Addr: low, Size: min(high-low, stackBytes)})
 }
 
-func (s *search) page(addr uint64) []byte {
-	data, known := s.pages[addr]
-	if known || s.count*snapshot.PageSize == s.room.size() {
-		return data
+func (s *search) page(addr uint64) *page {
+	if p := s.pages[addr]; p != nil {
+		return p
 	}
-	if _, wanted := snapshot.Find(s.wanted, addr); wanted {
-		data = s.room.page(s.count)
-		if _, err := s.from.Memory.ReadAt(data, int64(addr)); err != nil {
-			data = nil
-		} else {
-			s.copied, s.count = add(s.copied, pageAt(addr)), s.count+1
+	p := new(page)
+	s.pages[addr] = p
+	if _, wanted := snapshot.Find(s.wanted, addr); wanted && s.count*snapshot.PageSize < s.room.size() {
+		if _, err := s.from.Memory.ReadAt(s.room.page(s.count), int64(addr)); err == nil {
+			p.data, s.copied, s.count = s.room.page(s.count), add(s.copied, pageAt(addr)), s.count+1
 		}
 	}
-	s.pages[addr] = data
-	return data
+	return p
 }
