@@ -61,6 +61,16 @@ func TestThePageShowsAHitToAColleague(t *testing.T) {
 	b.click("#hits a", quoteLocation)
 	b.shows("#hit", "A recording", "cents = 42")
 
+	s.Do("clear", "--all")
+	s.Do("break", "pricing", quoteLocation, "--record", "1")
+	equal(t, "the price of a recorded order", s.order(2)(), "15")
+	b.click("a", "The fleet")
+	b.shows("#hits", "snapshot")
+	b.do(chromedp.Navigate(strings.Split(words[len(words)-1], "#")[0] + "#/hit/" + rig.Ask[api.HitList](s.User, "hits", "--last", "1").Hits[0].ID))
+	b.shows("#hit", "Step 0 of 1", "cents = 14")
+	b.click("#steps a", "Forward")
+	b.shows("#hit", "Step 1 of 1", "cents = 15")
+
 	s.Do("revoke", "olga")
 	b.shows("form", "revoked")
 	equal(t, "whether any of the fleet is still shown", strings.Contains(b.text("body"), "pricing"), false)

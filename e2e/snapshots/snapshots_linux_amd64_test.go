@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -243,4 +244,40 @@ func TestASnapshotThatCannotBeStoredSaysSo(t *testing.T) {
 	u.Finish()
 	has(t, answer(), "9c2")
 	equal(t, "the files left", len(rig.Must(os.ReadDir(filepath.Join(a.Coordinator.Home, "snapshots")))), 0)
+}
+
+// A record of many steps is under way when each daemon is killed.
+func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	u := a.Admin
+	for i, kill := range []func(api.Status){
+		func(s api.Status) { rig.Check(t, syscall.Kill(s.Readers[0].PID, syscall.SIGKILL)) },
+		func(api.Status) {
+			a.Coordinator.Crash()
+			rig.Check(t, a.Coordinator.Restart())
+		},
+		func(api.Status) {
+			rig.Check(t, syscall.Kill(rig.Must(a.Hosts[1].AgentPID(t.Context())), syscall.SIGKILL))
+		},
+	} {
+		status := rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 3 && len(s.Readers) > 0 }))
+		b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--record", "150", "--into")
+		answer := a.ask(i)
+		rig.Until(t, "it is being stored", func() bool {
+			return len(rig.Must(filepath.Glob(filepath.Join(a.Coordinator.Home, "snapshots", "*.unfinished")))) > 0
+		})
+		kill(status)
+		has(t, answer(), fmt.Sprint(3*i+3, "c", i))
+		hits := awaitHits(u, b.ID, 1)
+		if hit := hits[0]; len(hits) > 1 || !hit.Kept && hit.Note == "" {
+			t.Fatalf("after fault %d the hits are %+v", i, hits)
+		} else if hit.Kept {
+			equal(t, "the city", u.Print("start.Name", "--hit", hit.ID), fmt.Sprintf(`"c%d"`, i))
+		}
+		rig.Until(t, "no file is left unfinished", func() bool {
+			return len(rig.Must(filepath.Glob(filepath.Join(a.Coordinator.Home, "snapshots", "*.unfinished")))) == 0
+		})
+	}
+	equal(t, "the next snapshot's note", a.take(u, 4, "router", route, "--snapshot").Note, "")
 }

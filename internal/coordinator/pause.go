@@ -125,15 +125,21 @@ func (c *pauseService) expireHolds(ctx context.Context) {
 		if removed, _ := c.breakpoints.removeBreakpoints(func(id int, _ hostapi.Intent) bool { return id == hit.Breakpoint }); len(removed.ByID) > 0 {
 			why = fmt.Sprintf("its time ran out, so breakpoint %d was cleared; `lull pause` extends a hold", hit.Breakpoint)
 		}
-		if parked := c.parked(hit.ID); parked != nil {
-			if _, err := c.keeping.keep(parked, hit.Owner); err != nil {
-				why += "; its stop could not be kept: " + err.Error()
-			} else {
-				why += "; its stop was kept, and reads with --hit " + hit.ID
-			}
-		}
+		why += c.rescueStop(func(who floor.Holder) bool { return who.User == hit.Owner })
 	}
 	c.clock.awaitRunning(ctx, c.floor.Tell(floor.Expire{Before: now, Why: why}).Resumed)
+}
+
+// rescueStop keeps the stop that is shown, if its holder is about to lose it unasked. It returns the end of the notice.
+func (c *pauseService) rescueStop(loses func(floor.Holder) bool) string {
+	shown, _ := c.floor.Hits()
+	if shown == nil || !loses(floor.Holder{User: shown.Owner, Session: shown.Holder.Session}) {
+		return ""
+	}
+	if _, err := c.keeping.keep(shown.Reading.(*stoppedHit), shown.Owner); err != nil {
+		return "; its stop could not be kept: " + err.Error()
+	}
+	return "; its stop was kept, and reads with --hit " + shown.ID
 }
 
 // resumeForShutdown spares the fleet the seconds that it would take to resume by itself.

@@ -55,7 +55,8 @@ func (s *sessions) takeExpired() map[floor.Holder]bool {
 
 func (c *pauseService) expireSessions(ctx context.Context) {
 	if expired := c.sessions.takeExpired(); len(expired) > 0 {
-		c.evict(ctx, "its prompt or editor went away", func(who floor.Holder) bool { return expired[who] })
+		gone := func(who floor.Holder) bool { return expired[who] }
+		c.evict(ctx, "its prompt or editor went away"+c.rescueStop(gone), gone)
 	}
 }
 

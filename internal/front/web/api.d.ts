@@ -41,9 +41,10 @@ interface Methods {
   timeline: [object, { hosts: HostStop[] | null }];
   breakpoints: [object, { breakpoints: Breakpoint[] }];
   hits: [{ latest: number; mine: boolean }, { hits: Hit[] | null }];
-  stack: [{ hit: string }, { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean }];
+  stack: [{ hit: string }, { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean; snapshot?: boolean }];
+  steps: [{ hit: string }, { steps: Hit[] }];
   tree: [{ hit: string }, Call];
   locals: [Scope, { variables: Variable[] | null }];
   eval: [Scope & { expr: string; start?: number }, Variable];
-  source: [{ process: string; file: string; sum?: string }, { text: string; notice?: string }];
+  source: [{ hit: string; process: string; file: string; sum?: string }, { text: string; notice?: string }];
 }

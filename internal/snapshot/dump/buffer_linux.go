@@ -21,16 +21,20 @@ const defaultBudget = 256 << 20
 // idleLife is how long the buffer stays in memory with no use in sight.
 const idleLife = time.Minute
 
+// checkPeriod is how often a buffer that is in use makes sure that its memory can still be spared.
+const checkPeriod = time.Second
+
 // A Buffer is the memory that copies go into. It lies outside Go's heap, and takes
 // room only from Warm or the first copy until it has been idle for a while.
 type Buffer struct {
 	budget int
 
-	mu     sync.Mutex
-	memory []byte // nil while it is idle
-	free   []int  // chunks, the lowest last
-	warm   int    // bytes at its start that have been touched
-	idle   *time.Timer
+	mu      sync.Mutex
+	memory  []byte // nil while it is idle
+	free    []int  // chunks, the lowest last
+	warm    int    // bytes at its start that have been touched
+	idle    *time.Timer
+	checked time.Time // against the spare memory
 }
 
 // NewBuffer returns a buffer of at most budget bytes. Zero is the default.
@@ -43,7 +47,12 @@ func NewBuffer(budget int) *Buffer {
 // open maps the buffer. It leaves three quarters of the spare memory to the
 // services, which may be under the same limit. The caller holds b.mu.
 func (b *Buffer) open() (err error) {
-	if b.idle.Reset(idleLife); b.memory != nil {
+	if b.idle.Reset(idleLife); b.memory != nil && time.Since(b.checked) > checkPeriod {
+		if b.checked = time.Now(); proc.SpareMemory() < 2*int64(len(b.memory)) { // they have grown since
+			b.unmapIfFree()
+		}
+	}
+	if b.memory != nil {
 		return nil
 	}
 	chunks := max(1, min(b.budget, int(proc.SpareMemory()/4))/snapshot.ChunkSize)
@@ -63,9 +72,13 @@ func (b *Buffer) open() (err error) {
 func (b *Buffer) drop() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.free)*snapshot.ChunkSize < len(b.memory) {
+	if b.unmapIfFree(); b.memory != nil {
 		b.idle.Reset(idleLife)
-	} else if b.memory != nil {
+	}
+}
+
+func (b *Buffer) unmapIfFree() {
+	if b.memory != nil && len(b.free)*snapshot.ChunkSize == len(b.memory) {
 		_ = unix.Munmap(b.memory) // it fails only for what was not mapped
 		b.memory, b.free, b.warm = nil, nil, 0
 	}

@@ -11,11 +11,11 @@ const radius = 200;
 /** @param {string} id empty for the hit at which the fleet is stopped */
 export function hitView(id) {
   return el("div", { id: "hit" }, el("p", "", el("a", { href: "#/" }, "← The fleet")), loading(async () => {
-    const { hit, frames, live, running } = await call("stack", { hit: id });
+    const { hit, frames, live, running, snapshot } = await call("stack", { hit: id });
     const [source, values] = [el("div", ""), el("div", "")];
     /** @param {number} index */
     const select = (index) => {
-      fill(source, sourcePanel(frames[index]));
+      fill(source, sourcePanel(frames[index], id));
       fill(values, panel("Variables", variables({ hit: id, frame: index })));
     };
     const stack = stackList(frames, select);
@@ -23,9 +23,18 @@ export function hitView(id) {
     const tree = loading(async () => [el("ul", "tree", callItem(await call("tree", { hit: id })))]);
     return [
       hit && heading(hit, live, running),
+      snapshot && loading(async () => [stepLinks(id, (await call("steps", { hit: id })).steps)]),
       el("div", "columns stacked", el("div", "", panel("Stack", stack)), el("div", "", source, values, panel("Calls of this request", tree))),
     ];
   }));
+}
+
+/** @param {string} id @param {Hit[]} steps */
+function stepLinks(id, steps) {
+  const at = steps.findIndex((step) => step.id === id);
+  /** @param {number} to @param {string} text */
+  const link = (to, text) => steps[to] && el("a", { href: `#/hit/${encodeURIComponent(steps[to].id)}` }, text);
+  return el("p", { id: "steps" }, link(at - 1, "← Back"), steps.length > 1 && ` Step ${at} of ${steps.length - 1} `, link(at + 1, "Forward →"));
 }
 
 /** @param {Hit} hit @param {boolean} live @param {boolean} [running] */
@@ -75,10 +84,10 @@ function stackList(frames, select) {
   return list;
 }
 
-/** @param {Frame} frame */
-function sourcePanel(frame) {
+/** @param {Frame} frame @param {string} hit */
+function sourcePanel(frame, hit) {
   return panel(`${position(frame)} in ${frame.process}`, loading(async () => {
-    const source = await call("source", { process: frame.process, file: frame.file, sum: frame.source_sum });
+    const source = await call("source", { hit, process: frame.process, file: frame.file, sum: frame.source_sum });
     const lines = source.text.trimEnd().split("\n");
     const first = Math.max(1, frame.line - radius);
     const rows = lines.slice(first - 1, frame.line + radius).map((text, i) =>
