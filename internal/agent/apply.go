@@ -55,6 +55,7 @@ func (a *armService) apply(ctx context.Context, request hostapi.ApplyRequest) (*
 	if err := ctx.Err(); err != nil { // its session may be over, and the next one counts versions afresh
 		return nil, err
 	}
+	defer a.brakeToArm(request.Intents)()
 	old := a.orders.get()
 	orders := *old
 	if request.Version > a.orders.version { // a call that was given up on may arrive late

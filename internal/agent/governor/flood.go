@@ -39,6 +39,12 @@ func (g *Governor) NoteFull() {
 	g.flood.fullUntil = g.meter.Now().Add(fullMemory)
 }
 
+// Full reports whether that has lately been noted.
+func (g *Governor) Full() bool {
+	full, _ := g.strain()
+	return full
+}
+
 // strain reports whether the host has lately been full, and if so whether the agent takes too much of it.
 func (g *Governor) strain() (full, overdrawn bool) {
 	g.mu.Lock()
