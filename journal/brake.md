@@ -114,6 +114,6 @@ Each cost as much as the whole machine, so fifty agents on one paid fifty times.
 The suite on two cores failed with elections in two tests. They did so in 5 of 14 runs, one of them at the commit before the changes above. The fleet alone took 85 to 90% of
 the cores, and one test added 30 processes. With a quarter of the load and a surge of 6 on small machines, 3 of 116 runs failed, all three on cores 0 and 1 under `go test`.
 
-**This is not fixed.** Five of the six surge elections came 6.9 to 7.4 s after the fleet was steady, which is when the rate is back at 1 and the horizon lifts. One profile
+Five of the six surge elections came 6.9 to 7.4 s after the fleet was steady, which is when the rate is back at 1 and the horizon lifts. One profile
 has the four daemons at 35 to 40% of both cores for those 400 ms, against about 15% before. The likely cause is that grants come more often as the rate rises.
-Not tried: lifting the horizon before the ramp is over, when no stopping breakpoint is armed.
+That was wrong too: [crowded hosts](crowded-hosts.md) has the cause and the cure.
