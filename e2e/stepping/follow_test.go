@@ -15,9 +15,9 @@ import (
 
 func TestStepsFollowARequest(t *testing.T) {
 	t.Parallel()
-	roles := []string{"front", "middle", "middle", "back", "back"}
-	w := startProgram(t, "e2e/stepping/testdata/relay", roles)
-	rig.Until(t, "all members listen", func() bool { return len(rig.Must(filepath.Glob(filepath.Join(w.dir, "*@*")))) == len(roles) })
+	roles := []string{"front", "middle", "middle", "back", "back", "client"}
+	w := startProgram(t, "testdata/shapes/relay", roles)
+	rig.Until(t, "all members listen", func() bool { return len(rig.Must(filepath.Glob(filepath.Join(w.dir, "*@*")))) == len(roles)-1 })
 	for _, test := range []struct {
 		name string
 		run  func(walk)
@@ -26,6 +26,8 @@ func TestStepsFollowARequest(t *testing.T) {
 		{"UntilInAPool", untilInAPool},
 		{"CallInFlight", callInFlight},
 		{"RequestEnds", requestEnds},
+		{"OneTurnOfAClient", oneTurnOfAClient},
+		{"SharedStream", sharedStream},
 		{"BadPlaces", badPlaces},
 		{"Libraries", throughLibraries},
 		{"Goroutines", inAndOutOfGoroutines},
@@ -137,10 +139,43 @@ func requestEnds(w walk) {
 	w.finish(answer, "nothing")
 }
 
+// oneTurnOfAClient stops in a program that serves nobody, of which only every other call goes on to back.
+func oneTurnOfAClient(w walk) {
+	for _, parity := range []string{"0", "1"} {
+		w.breakAt("client", "turn", "--if", "id%2 == "+parity, "--times", "1")
+		w.Wait()
+		if id := w.Print("id"); parity == "0" {
+			w.until("back", "back-reply")
+			w.expectValue("id", id)
+		} else {
+			w.expectFailure(api.StepRequest{Kind: api.StepRemote, Group: "back"}, "the request ended before")
+		}
+		w.Finish()
+	}
+}
+
+// sharedStream has all of front's requests send on one stream to middle, which calls back for even ids.
+func sharedStream(w walk) {
+	w.load("/front?how=stream&")
+	for _, id := range []int{30, 31} {
+		<-w.get("/front?how=stream&", 32)
+		w.breakAt("middle", "message", "--if", fmt.Sprint("id == ", id), "--times", "1")
+		answer := w.get("/front?how=stream&", id)
+		w.Wait()
+		if id%2 == 0 {
+			w.run("back", "back", "step", "--remote")
+			w.expectValue("r.URL.RawQuery", `"id=30"`)
+		} else {
+			w.expectFailure(api.StepRequest{Kind: api.StepRemote}, "the request ended before")
+		}
+		w.finish(answer, "sent")
+	}
+}
+
 // badPlaces are refused before anything moves.
 func badPlaces(w walk) {
 	answer := w.stopRequest("front", "/front?how=direct&", 10)
-	w.expectFailure(api.StepRequest{Kind: api.StepRemote, Group: "bakc"}, "bakc")
+	w.expectFailure(api.StepRequest{Kind: api.StepRemote, Group: "rear"}, "rear")
 	w.expectFailure(api.StepRequest{Kind: api.StepUntil, Group: "back", Location: "nowhere.go:3"}, "nowhere.go")
 	w.expectFailure(api.StepRequest{Kind: api.StepUntil, Group: "back"}, "a group and a location")
 	w.expectFailure(api.StepRequest{Kind: api.StepOver, Wait: time.Hour}, "at most")
@@ -198,6 +233,14 @@ func inAndOutOfGoroutines(w walk) {
 	w.expect(api.StepOut, "front", "receive", "received")
 	w.expectValue("id", "21")
 	w.finish(answer, "21 <nil>")
+
+	answer = w.stopRequest("closure-1", "/joins?", 24) // the waiter is woken a line before the end
+	from := w.Wait()
+	if hit := w.leaveGoroutine(from); hit.Function != "main.joins" {
+		w.T.Fatalf("the goroutine's end led to %+v", hit)
+	}
+	w.expectValue("id", "24")
+	w.finish(answer, "24 <nil>")
 
 	for from, to := range map[string]string{"go-interface": "main.counter.count", "go-value": "main.counter.count", "go-tiny": "main.tiny"} {
 		answer = w.stopRequest(from, "/starts?", 23)

@@ -90,16 +90,35 @@ func (a *stepService) followCalls(_ context.Context, request hostapi.FollowReque
 			continue
 		}
 		release := a.pausing.holdStill(m)
-		if request.Up.IsZero() {
+		switch {
+		case !request.Up.IsZero():
+			err = a.followUp(request, m, records, &found)
+		case !request.Shared.IsZero():
+			err = limitToOneMessage(request, m, records)
+		default:
 			err = a.followDown(request, m, records, &found)
-		} else if chain, _ := records.Resolve(request.Up); chain.Inbound != 0 && !chain.Unproven {
-			found.Above = chain.Token.Caller
-			err = cmp.Or(a.join(request.Course, m, chain.Inbound, token.Goroutine{}), a.listCalls(request.Course, m, &found))
 		}
 		release()
 		a.failToFollow(request.Course, m, err)
 	}
 	return found, nil
+}
+
+func (a *stepService) followUp(request hostapi.FollowRequest, m *members.Member, records *token.Process, found *hostapi.Followed) error {
+	chain, err := records.Resolve(request.Up)
+	if found.Shared = errors.Is(err, token.ErrShared) || chain.Opener && chain.Unproven; chain.Inbound == 0 || chain.Unproven {
+		return nil
+	}
+	found.Above = chain.Token.Caller
+	return cmp.Or(a.join(request.Course, m, chain.Inbound, token.Goroutine{}), a.listCalls(request.Course, m, found))
+}
+
+func limitToOneMessage(request hostapi.FollowRequest, m *members.Member, records *token.Process) error {
+	handlers, err := records.Handlers([]token.Link{request.Shared})
+	for _, chain := range handlers {
+		err = cmp.Or(err, records.MarkGoroutine(m.Local, chain.Goroutines[0], token.MarkOf(request.Step)))
+	}
+	return err
 }
 
 func (a *stepService) followDown(request hostapi.FollowRequest, m *members.Member, records *token.Process, found *hostapi.Followed) error {

@@ -65,9 +65,13 @@ func (c *pauseService) follow(s *floor.Step, from hostapi.Followed) {
 		return found
 	}
 	calls, seen := from.Calls, map[token.Link]bool{}
-	for up := from.Above; !up.IsZero() && !seen[up]; {
+	for up, callee := from.Above, s.From.At.Incarnation; !up.IsZero() && !seen[up]; {
 		found := ask(c.hosts.Find(uint64(up.Incarnation)), hostapi.FollowRequest{Up: up})
-		seen[up], up, calls = true, found.Above, append(calls, found.Calls...)
+		if found.Shared {
+			ask(c.hosts.Find(callee), hostapi.FollowRequest{Shared: up})
+		}
+		seen[up], callee = true, uint64(up.Incarnation)
+		up, calls = found.Above, append(calls, found.Calls...)
 	}
 	for {
 		var down []token.Link
@@ -100,7 +104,8 @@ func (c *pauseService) watchStep(s *floor.Step) {
 			return
 		case <-time.After(checkPeriod):
 		}
-		outlook, why := c.outlookOf(s), ""
+		var why string
+		outlook := c.outlookOf(s)
 		if idle++; outlook.Busy || !s.Follows() {
 			idle = 0
 		}

@@ -66,11 +66,12 @@ type BeginStepRequest struct {
 	At Start `json:"at"`
 }
 
-// A FollowRequest has one of its two fields.
+// A FollowRequest has one of its three fields.
 type FollowRequest struct {
 	Course
-	Up   token.Link   `json:"up,omitzero"`    // the call whose caller is here
-	Down []token.Link `json:"down,omitempty"` // calls whose callees may be here, now or later
+	Up     token.Link   `json:"up,omitzero"`     // the call whose caller is here
+	Down   []token.Link `json:"down,omitempty"`  // calls whose callees may be here, now or later
+	Shared token.Link   `json:"shared,omitzero"` // a stream to here whose next message may be another request's
 }
 
 // Followed is where a request leads from a host.
@@ -78,6 +79,8 @@ type Followed struct {
 	Processes []uint64     `json:"processes,omitempty"` // those that now mark its calls
 	Above     token.Link   `json:"above,omitzero"`
 	Calls     []token.Link `json:"calls,omitempty"` // in flight
+	// Shared says that the call which was followed Up is a stream that other requests may send on.
+	Shared bool `json:"shared,omitempty"`
 }
 
 // A StepOutlook is one host's view of a step that has not arrived.

@@ -244,6 +244,12 @@ func (p *Process) idleChildren(request uint64, except []Goroutine) (idle []Gorou
 	return idle, err
 }
 
+// Starter returns the address of the g that started the goroutine at addr, or zero.
+func (p *Process) Starter(addr uint64) (uint64, error) {
+	r, err := p.readRecord(addr)
+	return r.starter.g, err
+}
+
 // starters lists r, the goroutine that started it, and so on, while each is still on the
 // same work. One that the request did not start counts only while it waits for its child.
 func starters(r record, request uint64, read func(addr uint64) (record, error)) ([]record, error) {

@@ -32,7 +32,8 @@ func (p *Process) SetMark(mem io.WriterAt, m Mark) error {
 	return writeWord(mem, p.coreAddr+uint64(unsafe.Offsetof(abi.LullCore{}.Step)), uint64(m))
 }
 
-// MarkGoroutine marks the calls of a goroutine, unless it has ended.
+// MarkGoroutine marks the calls of a goroutine, unless it has ended. On a stream's handler, a mark
+// with no heirs lasts only until the next message, and so then does the request's.
 func (p *Process) MarkGoroutine(mem io.WriterAt, g Goroutine, m Mark) error {
 	if g.Addr == 0 {
 		return nil

@@ -17,7 +17,7 @@ import (
 // comes round to the same place, or takes something from a channel.
 func (s *Step) beginFollowing(st *still) error {
 	if s.process.build.callRecords == 0 {
-		return errors.New("its program was not built by `lull build`, so its request cannot be followed")
+		return errors.New("its program was not built by `lull build` of this version, so its request cannot be followed")
 	}
 	chain, err := st.trace(st.contexts)
 	if err != nil {
@@ -35,11 +35,11 @@ func (s *Step) beginFollowing(st *still) error {
 		s.marked, s.watches = token.Goroutine{}, nil
 		return Going, nil
 	}
+	s.watch(st.at.PC(), 0, unmark)
 	// A process that serves nobody has no other request's work to take.
 	if s.heirs = chain.Origin == token.Root; s.heirs {
 		return nil
 	}
-	s.watch(st.at.PC(), 0, unmark)
 	for _, pc := range st.addressesIn(st.frames[0].Current.Fn, func(in instruction) bool {
 		return strings.HasPrefix(in.callee, "runtime.chanrecv") || in.callee == "runtime.selectgo" || in.callee == "runtime.selectnbrecv"
 	}) {

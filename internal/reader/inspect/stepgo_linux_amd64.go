@@ -137,16 +137,27 @@ func (st *still) waiters() []token.Goroutine {
 		return nil
 	}
 	// With no request to share, a parent counts if it now waits, or the process serves nobody.
-	id, _ := st.mem.word(st.at.g + st.layout.g.parent)
-	addr, err := st.layout.findGoroutine(st.mem, int64(id))
+	parent, err := st.parent()
 	if err != nil {
 		return nil
 	}
-	parent := token.Goroutine{Addr: addr, ID: id}
 	if wait := st.waitOf(parent); chain.Origin != token.Root && !isJoin(wait) && !strings.HasPrefix(wait, "chan receive") && wait != "select" {
 		return nil
 	}
 	return []token.Goroutine{parent}
+}
+
+// parent returns the goroutine that started the still's, which may have ended. With no hooks it must be searched for.
+func (st *still) parent() (parent token.Goroutine, err error) {
+	if parent.ID, err = st.mem.word(st.at.g + st.layout.g.parent); err != nil {
+		return parent, err
+	}
+	if records, err := st.process.callRecords(st.mem); err == nil {
+		parent.Addr, err = records.Starter(st.at.g)
+		return parent, err
+	}
+	parent.Addr, err = st.layout.findGoroutine(st.mem, int64(parent.ID))
+	return parent, err
 }
 
 func isJoin(wait string) bool { return strings.HasPrefix(wait, "sync.WaitGroup.Wait") }

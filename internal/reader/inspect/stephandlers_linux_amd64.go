@@ -39,7 +39,7 @@ func (s *symbols) handlers() []uint64 {
 		fn := &s.info.Functions[i]
 		own := s.inOwnPackage(fn)
 		servesHTTP := !own && fn.BaseName() == "ServeHTTP"
-		if fn.Entry == 0 || !own && (fn.Trampoline || !servesHTTP && !served[fn.BaseName()]) || !isHandler(s.parameters(fn)) || servesHTTP && !s.answersItself(fn) {
+		if fn.Entry == 0 || !own && (fn.Trampoline || !servesHTTP && !served[fn.BaseName()]) || !isHandler(s.methodParameters(fn)) || servesHTTP && !s.answersItself(fn) {
 			continue
 		}
 		var pc uint64
@@ -75,7 +75,7 @@ func (st *still) inHandler() bool {
 		return true
 	case st.firstOwnFrame() != 0:
 		return isHTTPHandler(st.parameters(st.frames[0].Current.Fn))
-	case !isUnaryMethod(st.parameters(st.frames[0].Current.Fn)):
+	case !isUnaryMethod(st.methodParameters(st.frames[0].Current.Fn)):
 		return true
 	}
 	for _, f := range frames[1:] {
@@ -135,7 +135,7 @@ func isHandler(types []string) bool {
 	case has("net/http.ResponseWriter") && has("*net/http.Request"):
 	case strings.HasSuffix(last, ".Context") && strings.Contains(last, "/") && len(types) <= 2: // as in gin and echo
 	case isUnaryMethod(types):
-	case strings.HasPrefix(last, "*connectrpc.com/connect.") && strings.Contains(last, "Stream[") && has("context.Context"):
+	case strings.HasPrefix(last, "*connectrpc.com/connect.") && (strings.Contains(last, "Stream[") || strings.Contains(last, ".Request[")) && has("context.Context"):
 	case last == grpc+"UnaryServerInterceptor": // one that is described by hand
 	case last == grpc+"ServerStream", strings.HasPrefix(last, grpc) && strings.Contains(last, "StreamingServer["):
 	case strings.HasSuffix(last, "Server") && strings.Contains(last, "_"): // a stream, as older generators name it
@@ -143,6 +143,14 @@ func isHandler(types []string) bool {
 		return false
 	}
 	return true
+}
+
+// methodParameters is parameters, with a stand-in for the receiver of a method value, whose wrapper may have the method inlined.
+func (s *symbols) methodParameters(fn *proc.Function) []string {
+	if strings.HasSuffix(fn.Name, "-fm") {
+		return append([]string{""}, s.parameters(fn)...)
+	}
+	return s.parameters(fn)
 }
 
 // parameters returns the names of the types of a function's receiver and parameters.

@@ -3,13 +3,14 @@ package inspect
 import (
 	"debug/dwarf"
 	"encoding/binary"
-	"path"
 	"slices"
 	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
 	"github.com/go-delve/delve/pkg/proc"
+
+	"lull.example/lull/internal/target"
 )
 
 // A step needs to know two things about a dependency that it has never heard of: whether
@@ -21,33 +22,30 @@ func (s *symbols) isClient(bp *proc.Breakpoint) bool {
 	if fn == nil || s.isOwnCode(fn, bp.File) {
 		return false
 	}
-	pkg := fn.PackageName()
-	if first, _, _ := strings.Cut(pkg, "/"); !strings.Contains(first, ".") && (s.inOwnPackage(fn) || !s.isDependency(bp.File)) {
-		return s.isDependency(bp.File) // it is inlined
-	}
-	return slices.Contains(s.parameters(fn), "context.Context") || s.makesCalls(pkg)
-}
-
-// isDependency reports whether a file is of a module other than the program's own and the standard library.
-func (s *symbols) isDependency(file string) bool {
-	return slices.ContainsFunc(s.libraries.markers, func(marker string) bool { return strings.Contains("/"+path.Dir(file)+"/", marker) })
-}
-
-// makesCalls reports whether a package's module seems to call net/http or gRPC. It looks for the bytes of such a call.
-func (s *symbols) makesCalls(pkg string) bool {
 	for _, dep := range s.exe.info.Deps {
-		if strings.HasPrefix(pkg, dep.Path+"/") {
-			pkg = dep.Path
+		inlined := strings.Contains(bp.File, target.EscapeModule(dep.Path)+"@") || strings.Contains(bp.File, "/vendor/"+dep.Path+"/")
+		if within := isOfModule(fn, dep.Path); (within || inlined) && s.makesCalls(dep.Path) || within && slices.Contains(s.parameters(fn), "context.Context") {
+			return true
 		}
 	}
-	if makes, known := s.clients[pkg]; known {
+	return false
+}
+
+func isOfModule(fn *proc.Function, module string) bool {
+	rest, ok := strings.CutPrefix(strings.ReplaceAll(fn.Name, "%2e", "."), module)
+	return ok && (strings.HasPrefix(rest, ".") || strings.HasPrefix(rest, "/"))
+}
+
+// makesCalls reports whether a module seems to call net/http or gRPC. It looks for the bytes of such a call.
+func (s *symbols) makesCalls(module string) bool {
+	if makes, known := s.clients[module]; known {
 		return makes
 	}
 	if s.clients == nil {
 		s.clients = map[string]bool{}
 	}
-	s.clients[pkg] = slices.ContainsFunc(s.info.Functions, func(fn proc.Function) bool {
-		if rest, ok := strings.CutPrefix(fn.Name, pkg); !ok || fn.Entry == 0 || !strings.HasPrefix(rest, ".") && !strings.HasPrefix(rest, "/") {
+	s.clients[module] = slices.ContainsFunc(s.info.Functions, func(fn proc.Function) bool {
+		if fn.Entry == 0 || !isOfModule(&fn, module) {
 			return false
 		}
 		const call, callSize = 0xe8, 5
@@ -64,7 +62,7 @@ func (s *symbols) makesCalls(pkg string) bool {
 		}
 		return false
 	})
-	return s.clients[pkg]
+	return s.clients[module]
 }
 
 // isHTTPHandler takes the names of the types of a function's receiver and parameters.

@@ -32,7 +32,7 @@ type symbols struct {
 	group       *proc.TargetGroup
 	replay      replay
 	inlined     []debuginfo.InlinedCall
-	clients     map[string]bool // by package: see makesCalls
+	clients     map[string]bool // by module: see makesCalls
 	handlerPCs  []uint64        // nil until they have been looked for
 	threads     int             // stand-ins made, each with an ID of its own
 	libraries   *libraries

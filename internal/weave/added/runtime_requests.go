@@ -101,7 +101,11 @@ func LullServe(c *LullCarrier) {
 // LullReadMessage notes that this goroutine has gone on to a stream's next message,
 // which may be another request's.
 func LullReadMessage() {
-	r := getg().lull.Record
+	gp := getg()
+	r := gp.lull.Record
+	if r.Step != 0 && r.Step == lullCore.Step && r.Handler { // a step follows only the last message
+		r.Step, gp.lull.Serving.Token.Followed = 0, 0
+	}
 	r.Messages = min(r.Messages+1, 2)
 	r.Turn++
 }

@@ -82,6 +82,9 @@ func front(w http.ResponseWriter, r *http.Request) {
 		go func() { answer <- call(ctx, "middle", "/slow", id) }()
 		time.Sleep(20 * time.Millisecond)
 		sink.Add(1) // at in-flight
+	case "stream":
+		send(id)
+		answer <- "sent"
 	case "file":
 		answer <- fmt.Sprint(strings.Contains(call(ctx, "back", "/files/", id), "back@"))
 	case "missing":
@@ -104,6 +107,13 @@ func middle(w http.ResponseWriter, r *http.Request) { // at middle
 func back(w http.ResponseWriter, r *http.Request) { // at back
 	id := idOf(r)
 	fmt.Fprint(w, "back", id) // at back-reply
+}
+
+//go:noinline
+func onMessage(ctx context.Context, id int) {
+	if sink.Add(int64(id)); id%2 == 0 { // at message
+		call(ctx, "back", "/back", id)
+	}
 }
 
 func library(w http.ResponseWriter, r *http.Request) {
@@ -151,8 +161,8 @@ func joins(w http.ResponseWriter, r *http.Request) {
 	wg.Wait() // at wait
 	done := make(chan int)
 	go func() { // at closure
-		sink.Add(1) // at closure-1
-		done <- id  // at send
+		sink.Add(int64(id)) // at closure-1
+		done <- id          // at send
 	}() // at closure-end
 	got := <-done            // at receive
 	var group errgroup.Group // at received
@@ -174,7 +184,22 @@ func waits(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, "late")
 }
 
+func client() {
+	for id := 5000; ; id++ {
+		sink.Add(int64(id)) // at turn
+		path := "/front"
+		if id%2 == 0 {
+			path = "/middle"
+		}
+		call(context.Background(), "middle", path, id)
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
 func main() {
+	if os.Args[2] == "client" {
+		client()
+	}
 	for range 2 {
 		go func() {
 			for j := range jobs {
@@ -193,6 +218,7 @@ func main() {
 		err = os.WriteFile(filepath.Join(dir, os.Args[2]+"@"+l.Addr().String()), nil, 0o600)
 	}
 	if err == nil {
+		go serveStream()
 		err = http.Serve(l, nil)
 	}
 	panic(err)
