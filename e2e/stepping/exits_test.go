@@ -76,6 +76,12 @@ func TestStepsOutOfFramesThatDoNotReturn(t *testing.T) {
 			w.expect(api.StepOut, "exits", "inlining", "guarded")
 			w.Finish()
 
+			w.stopAt("raise") // which returns to the first instruction of an inlined call
+			w.expect(api.StepOut, "exits", "nested")
+			w.expectValue("n", "2")
+			w.expect(api.StepOver, "exits", "after-nested")
+			w.Finish()
+
 			w.stopAt("fault")
 			w.expect(api.StepOut, "exits", "clean-up", "clean-up-1")
 			w.Finish()

@@ -191,6 +191,9 @@ func (a *stepService) advance(l *leg, p *parked.Thread) {
 			a.failStep(l, "the fleet could not be stopped; see `lull status`")
 			break
 		}
+		if plan.Depth > 0 {
+			l.member.ShowAs(l.trapID, &hostapi.Plan{Depths: map[uint64]int{l.member.Local.ToFile(p.PC): plan.Depth}})
+		}
 		l.finished.Store(true)
 		a.steps.remove(l)
 		a.pausing.refreeze(l.member)

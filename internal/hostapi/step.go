@@ -189,6 +189,8 @@ type LegPlan struct {
 	Outlook StepOutlook `json:"outlook,omitzero"`
 	// At is where the hit is, unless the leg is Going.
 	At api.Frame `json:"at,omitzero"`
+	// Depth, if it is not zero, is the hit's target.Thread.Depth.
+	Depth int `json:"depth,omitempty"`
 	// Note says why a step has arrived somewhere odd.
 	Note string `json:"note,omitempty"`
 }

@@ -3,6 +3,7 @@ package reader
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -59,8 +60,8 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		}
 		r.legs.Delete(request.Leg)
 		segment, err := p.AtHit(hit, api.Detail{})
-		if len(segment.Frames) > 0 {
-			plan.At = segment.Frames[0]
+		if i := slices.IndexFunc(segment.Frames, func(f api.Frame) bool { return f.Place.Depth >= plan.Depth }); i >= 0 {
+			plan.At = segment.Frames[i]
 		}
 		return plan, err
 	})

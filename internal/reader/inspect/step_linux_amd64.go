@@ -28,6 +28,8 @@ type Step struct {
 	inbound   uint64          // the request that it follows
 	link      token.Link
 	note      string
+	callers   []activation
+	depth     int // of the frame that it has ended in
 
 	waiter  *Step // of the goroutine that waits for this one to end
 	ended   bool  // its own goroutine has no further line
@@ -71,6 +73,11 @@ func (p *Process) Step(hit trap.Hit, kind api.StepKind) (*Step, error) {
 			return s.beginFollowing(st)
 		}
 		waiters = st.waiters()
+		if kind == api.StepInto {
+			s.noteCallers(st, st.callerOf(0))
+		} else {
+			s.noteCallers(st, st.top)
+		}
 		if st.top > 0 && st.top < len(st.frames) {
 			return s.beginAbove(st, kind)
 		}
@@ -92,7 +99,7 @@ func (st *still) goroutine() token.Goroutine {
 
 // Plan says what the step now needs.
 func (s *Step) Plan() hostapi.LegPlan {
-	plan := hostapi.LegPlan{Places: s.Places(), Link: s.link, Mark: s.marked, Heirs: s.heirs, Inbound: s.inbound, Goroutine: s.goroutine, Note: s.note}
+	plan := hostapi.LegPlan{Places: s.Places(), Link: s.link, Mark: s.marked, Heirs: s.heirs, Inbound: s.inbound, Goroutine: s.goroutine, Note: s.note, Depth: s.depth}
 	if s.ended && s.waiter != nil {
 		plan.Goroutine, plan.Link = s.waiter.goroutine, s.waiter.link
 	}
@@ -123,7 +130,7 @@ func (s *Step) Advance(p *Process, hit trap.Hit) (progress Progress, err error) 
 			advance = w.hit
 		}
 		if progress, err = advance(st); progress != Going {
-			s.note = st.deadEnd()
+			s.note, s.depth = st.deadEnd(), mover.depthOfCaller(st)
 		}
 		return err
 	})

@@ -94,6 +94,7 @@ func (s *Step) awaitReply(st *still) error {
 func (s *Step) awaitReturn(st *still, depth int) {
 	s.places, s.advance, s.goroutine = st.returnTo(depth), s.surface, st.goroutine()
 	s.watchExits(st, depth)
+	s.noteCallers(st, depth)
 }
 
 func (st *still) returnTo(depth int) []trap.Place {

@@ -91,9 +91,29 @@ func round() {
 func main() {
 	for {
 		round()
+		nest(2)
 		if _, err := os.Stat(os.Args[1] + "/die"); err == nil {
 			load(nil) // at die
 		}
 		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+var nested int
+
+//go:noinline
+func nest(n int) {
+	count(raise(n)) // at nested
+	note(11)        // at after-nested
+}
+
+//go:noinline
+func raise(n int) int {
+	return n + 1 // at raise
+}
+
+func count(n int) {
+	if n > 1 {
+		nested += n
 	}
 }
