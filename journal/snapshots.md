@@ -23,6 +23,8 @@ at leisure, but the copy has to be quick, whole, and harmless to a service near 
 
 - The first search for a partial copy looked a map up for every 64 bytes. With a 1 GB heap the fleet was held for 407 ms,
   longer than a whole copy of 100 MB. With one look-up for each page it was 43 ms. Both runs were on busy, shared cores.
+- With 250 users and a starved reader, the buffers filled, and a copy got so little room that it lacked its own stack. A copy
+  now waits in the pause for those that are being fetched, takes stacks first, and is refused below 2 MiB.
 - The parked threads that a process lists have no hit numbers, so the hit's thread is kept apart from the process's dump.
   That also lets hits that coincide share one dump.
 - The floor's random test found that a record's holder was shown to a user who paused during it.

@@ -81,6 +81,9 @@ func timeOne(b *testing.B, c *rpc.Client, spec api.BreakpointSpec, provoke func(
 	}
 	list := rig.Must(api.GetSnapshots.Call(ctx, c, api.None{})).Snapshots
 	about = list[slices.IndexFunc(list, func(s api.Snapshot) bool { return s.Hit.ID == hits[0].ID })]
+	if about.Hit.Note != "" {
+		s.add("partial", 1)
+	}
 	s.add("held-ms", about.HeldMS)
 	s.add("MB", float64(about.Bytes)/1e6)
 	return about, stack
@@ -187,7 +190,7 @@ func BenchmarkCrowd(b *testing.B) {
 	}
 	crowd.Wait()
 	b.ReportMetric(1-(rig.Must(fleet.Status(b.Context())).Clock.LagSeconds-lag)/time.Since(began).Seconds(), "clock-rate")
-	b.Logf("%d snapshots, and %d hits with none", len(s.byName["held-ms"]), len(s.byName["missed"]))
+	b.Logf("%d snapshots, of which %d are partial, and %d hits with none", len(s.byName["held-ms"]), len(s.byName["partial"]), len(s.byName["missed"]))
 	s.report(b)
 	check(b, fleet, fernhill)
 }

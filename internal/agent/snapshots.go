@@ -213,12 +213,17 @@ func (a *snapshotService) copyMember(m *members.Member, request hostapi.DumpRequ
 		return err
 	})
 	c, err := a.buffer.Copy(dump.Source{PID: m.PID, Memory: m.Local, Roots: func() (roots []image.Range) {
-		if typed, err := a.imageAt(m, request.Start, copier.Options{Size: rootsSize, Frozen: true}); err == nil {
-			roots = typed.Memory.Ranges
+		var objects []image.Range
+		goroutines := request.Goroutines
+		for _, size := range []int{image.MinSize, image.DefaultSize, rootsSize} { // so that the nearest come first
+			if typed, err := a.imageAt(m, request.Start, copier.Options{Size: size, Frozen: true}); err == nil {
+				goroutines, objects = slices.Concat(typed.Stacks, request.Goroutines), append(objects, typed.Memory.Ranges...)
+			}
 		}
-		for _, g := range request.Goroutines {
+		for _, g := range goroutines {
 			roots = append(roots, image.Range{Addr: g, Size: 1})
 		}
+		roots = append(roots, objects...)
 		return roots
 	}}, request.Record != "", last)
 	if err = errors.Join(err, reads.Wait()); c != nil {

@@ -278,7 +278,7 @@ func (t *taking) finish(note string) (_ api.Hit, err error) {
 	if err := t.snapshots.Finish(kept); err != nil {
 		return api.Hit{}, err
 	}
-	t.audit.post(kept.Owner, "snapshot", fmt.Sprintf("hit %s: %d processes, %d steps", kept.ID(), len(first.Members), len(kept.Moments)-1))
+	t.audit.post(kept.Owner, "snapshot", fmt.Sprintf("hit %s (processes: %d, steps: %d)", kept.ID(), len(first.Members), len(kept.Moments)-1))
 	return first.Hit, nil
 }
 

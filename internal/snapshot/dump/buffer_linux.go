@@ -21,6 +21,9 @@ const defaultBudget = 256 << 20
 // idleLife is how long the buffer stays in memory with no use in sight.
 const idleLife = time.Minute
 
+// roomPatience is how long a copy keeps the fleet waiting for room.
+const roomPatience = time.Second
+
 // checkPeriod is how often a buffer that is in use makes sure that its memory can still be spared.
 const checkPeriod = time.Second
 
@@ -28,10 +31,12 @@ const checkPeriod = time.Second
 // room only from Warm or the first copy until it has been idle for a while.
 type Buffer struct {
 	budget int
+	freed  notify.Signal
 
 	mu      sync.Mutex
 	memory  []byte // nil while it is idle
 	free    []int  // chunks, the lowest last
+	leaving int    // chunks of copies that are being fetched
 	warm    int    // bytes at its start that have been touched
 	idle    *time.Timer
 	checked time.Time // against the spare memory
@@ -104,17 +109,32 @@ func (b *Buffer) warmMore(size int) bool {
 	return unix.Madvise(next, unix.MADV_POPULATE_WRITE) == nil
 }
 
-// take lends room for a whole process, if that leaves some for partial ones. Otherwise it lends room for a part.
+// take lends room for a whole process, if that leaves some for partial ones. Otherwise it lends room for a part, or none.
+// It waits for copies that are being fetched if they are in the way, since the wait is erased and a part is for good.
 func (b *Buffer) take(whole int) (r *room, err error) {
-	const mostOfPart, partsInReserve = 16 << 20, 4
+	const leastOfPart, mostOfPart, partsInReserve = 2 << 20 / snapshot.ChunkSize, 16 << 20 / snapshot.ChunkSize, 4
+	count := (whole + snapshot.ChunkSize - 1) / snapshot.ChunkSize
+	spare := func() int { return len(b.free) - len(b.memory)/snapshot.ChunkSize/8 }
+	patient, cancel := context.WithTimeout(context.Background(), roomPatience)
+	defer cancel()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err := b.open(); err != nil {
-		return nil, err
+	for {
+		if err := b.open(); err != nil {
+			return nil, err
+		}
+		if count <= spare() || count > spare()+b.leaving || patient.Err() != nil {
+			break
+		}
+		freed := b.freed.Next()
+		b.mu.Unlock()
+		_ = notify.Await(patient, freed)
+		b.mu.Lock()
 	}
-	count := (whole + snapshot.ChunkSize - 1) / snapshot.ChunkSize
-	if reserve := len(b.memory) / snapshot.ChunkSize / 8; count > len(b.free)-reserve {
-		count = min(count, mostOfPart/snapshot.ChunkSize, len(b.free)/partsInReserve)
+	if count > spare() {
+		if count = min(count, mostOfPart, max(leastOfPart, len(b.free)/partsInReserve)); count > len(b.free) {
+			count = 0
+		}
 	}
 	r = &room{buffer: b, memory: b.memory, chunks: slices.Clone(b.free[len(b.free)-count:])}
 	b.free = b.free[:len(b.free)-count]
@@ -127,6 +147,16 @@ type room struct {
 	buffer *Buffer
 	memory []byte
 	chunks []int
+	leaves bool // guarded by the buffer
+}
+
+// leave says that the room will soon be given back.
+func (r *room) leave() {
+	r.buffer.mu.Lock()
+	defer r.buffer.mu.Unlock()
+	if !r.leaves {
+		r.leaves, r.buffer.leaving = true, r.buffer.leaving+len(r.chunks)
+	}
 }
 
 func (r *room) size() int { return len(r.chunks) * snapshot.ChunkSize }
@@ -145,6 +175,10 @@ func (r *room) shrink(size int) {
 	b, kept := r.buffer, (size+snapshot.ChunkSize-1)/snapshot.ChunkSize
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	defer b.freed.Broadcast()
+	if r.leaves {
+		b.leaving -= len(r.chunks) - kept
+	}
 	b.free, r.chunks = append(b.free, r.chunks[kept:]...), r.chunks[:kept]
 	slices.SortFunc(b.free, func(a, b int) int { return b - a })
 }

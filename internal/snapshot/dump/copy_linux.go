@@ -151,6 +151,7 @@ func (c *Copy) Chunks(first, count int) ([]byte, bool) {
 	if c.room == nil || first < 0 || count <= 0 || count > len(c.room.chunks)-first {
 		return nil, false
 	}
+	c.room.leave()
 	chunks := make([][]byte, count)
 	for i := range chunks {
 		chunks[i] = c.room.from((first + i) * snapshot.ChunkSize)

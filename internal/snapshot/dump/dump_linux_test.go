@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -95,6 +96,24 @@ func TestEachStepReadsAsItWas(t *testing.T) {
 	}
 }
 
+func TestACopyWaitsForOneThatIsBeingFetched(t *testing.T) {
+	memory, addr, self := area(t, 5<<20)
+	for i := range memory {
+		memory[i] = 7
+	}
+	buffer, l := NewBuffer(8<<20), layoutOf(addr, len(memory))
+	first := must.Get(buffer.copyOf(self, l, false, nil))
+	part := must.Get(buffer.copyOf(self, l, false, nil))
+	if part.Close(); first.Lacks != "" || part.Lacks == "" {
+		t.Fatalf("the first lacks %q, and the second %q", first.Lacks, part.Lacks)
+	}
+	first.Chunks(0, 1)
+	time.AfterFunc(10*time.Millisecond, first.Close)
+	if next := must.Get(buffer.copyOf(self, l, false, nil)); next.Lacks != "" {
+		t.Errorf("the next lacks %q", next.Lacks)
+	}
+}
+
 func TestAPartFollowsPointersAndNeverLies(t *testing.T) {
 	memory, addr, self := area(t, 16<<20)
 	for i := range memory {
@@ -102,8 +121,8 @@ func TestAPartFollowsPointersAndNeverLies(t *testing.T) {
 	}
 	const far = 9<<20 + 64
 	*(*int64)(unsafe.Pointer(&memory[0])) = addr + far
-	c := must.Get(NewBuffer(4<<20).copyOf(self, layoutOf(addr, len(memory)), false, nil))
-	if c.Lacks == "" || c.Size() > 1<<20 {
+	c := must.Get(NewBuffer(8<<20).copyOf(self, layoutOf(addr, len(memory)), false, nil))
+	if c.Lacks == "" || c.Size() > 2<<20 {
 		t.Fatalf("the copy has %d bytes, and lacks %q", c.Size(), c.Lacks)
 	}
 	var f file

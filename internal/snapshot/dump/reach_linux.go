@@ -38,12 +38,12 @@ type page struct {
 	searched uint64 // a bit for each unit
 }
 
-// reach gives a third of the room to the request, and the rest to globals and other goroutines.
+// reach gives half of the room to the request, and the rest to globals and other goroutines.
 func reach(from Source, l layout, r *room) []image.Range {
 	s := &search{from: from, wanted: l.wanted, room: r, pages: map[uint64]*page{}, goroutines: map[uint64]bool{}}
 	pages := r.size() / snapshot.PageSize
 	s.queue = from.Roots()
-	s.follow(pages / 3)
+	s.follow(pages / 2)
 	s.queue = l.globals
 	for _, p := range s.pages { // what they point to has left the queue
 		p.searched = 0
