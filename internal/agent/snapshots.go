@@ -309,6 +309,7 @@ func (a *snapshotService) setBase(key baseKey, b *base) {
 }
 
 func (a *snapshotService) getChunks(ctx context.Context, request hostapi.ChunksRequest) ([]byte, error) {
+	a.governor.Busy() // so that the brake covers it on a full host
 	gone := rpc.Errorf(rpc.NotFound, "its host no longer has the copy")
 	a.mu.Lock()
 	l := a.leases[request.Name]
