@@ -256,6 +256,7 @@ func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
 		func(api.Status) {
 			a.Coordinator.Crash()
 			rig.Check(t, a.Coordinator.Restart())
+			rig.Must(a.Until(t.Context(), func(api.Status) bool { return true }))
 		},
 		func(api.Status) {
 			rig.Check(t, syscall.Kill(rig.Must(a.Hosts[1].AgentPID(t.Context())), syscall.SIGKILL))
@@ -264,9 +265,7 @@ func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
 		status := rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 3 && len(s.Readers) > 0 }))
 		b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--record", "150", "--into")
 		answer := a.ask(i)
-		rig.Until(t, "it is being stored", func() bool {
-			return len(rig.Must(filepath.Glob(filepath.Join(a.Coordinator.Home, "snapshots", "*.unfinished")))) > 0
-		})
+		rig.Until(t, "its pause has begun", func() bool { return strings.Count(u.Do("audit"), " pause ") > i })
 		kill(status)
 		has(t, answer(), fmt.Sprint(3*i+3, "c", i))
 		hits := awaitHits(u, b.ID, 1)

@@ -201,7 +201,7 @@ func (a *snapshotService) dump(ctx context.Context, request hostapi.DumpRequest)
 	if request.Record != "" {
 		a.setBase(key, &base{Copy: c, moment: moment})
 	}
-	return hostapi.Dumped{Dump: &c.Dump, Hit: hit}, nil
+	return hostapi.Dumped{Dump: &c.Dump, Hit: hit, Crowded: a.buffer.Crowded()}, nil
 }
 
 func (a *snapshotService) copyMember(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*dump.Copy, error) {

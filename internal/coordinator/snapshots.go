@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
@@ -64,11 +66,11 @@ func (c *snapshotService) take(hit *stoppedHit, pause uint32, spec api.Breakpoin
 	if spec.Record > 0 {
 		t.record = hit.ID
 	}
-	fetch, err := t.add(hit)
+	err := t.add(hit)
 	c.floor.AwaitStop(c.ctx, pause)
 	c.floor.Tell(floor.Copied{Hit: hit.ID})
 	if spec.Record > 0 {
-		if fetch(); err == nil {
+		if err == nil {
 			note = c.record(t, spec)
 		}
 		pause = cmp.Or(c.floor.Tell(floor.Recorded{Holder: floor.Recorder(hit.ID)}).Resumed, pause)
@@ -77,7 +79,6 @@ func (c *snapshotService) take(hit *stoppedHit, pause uint32, spec api.Breakpoin
 	defer cancel()
 	c.clock.awaitRunning(patient, pause)
 	t.held = time.Since(began)
-	fetch()
 	kept, errStore := t.finish(note)
 	if err != nil {
 		return kept, err
@@ -91,29 +92,31 @@ func (c *snapshotService) record(t *taking, spec api.BreakpointSpec) (note strin
 	if spec.Into {
 		kind = api.StepInto
 	}
-	step := func(from *floor.Hit) (*floor.Hit, error) {
-		if from == nil {
-			return nil, errors.New("someone else had the fleet")
-		}
-		if err := c.pauses.takeStep(c.ctx, floor.BeginStep{Holder: recorder, Admin: true}, hostapi.Course{Kind: kind, Patience: hostapi.StepPatience}, recordedStepLimit, nil); err != nil {
-			return nil, err
+	patient, cancel := context.WithTimeout(c.ctx, turnPatience)
+	defer cancel()
+	var err error
+	if c.floor.AwaitTurn(patient, recorder) == nil {
+		err = errors.New("someone else had the fleet")
+	}
+	copying := new(errgroup.Group) // of the last step, while the next is planned
+	for done := 0; done < spec.Record && err == nil; done++ {
+		err = c.pauses.takeStep(c.ctx, floor.BeginStep{Holder: recorder, Admin: true}, hostapi.Course{Kind: kind, Patience: hostapi.StepPatience}, recordedStepLimit, nil)
+		if err = cmp.Or(copying.Wait(), err); err != nil {
+			break
 		}
 		at := c.floor.AwaitTurn(c.ctx, recorder)
 		if at == nil {
-			return nil, errors.New("its pause ended")
+			err = errors.New("its pause ended")
+			break
 		}
-		fetch, err := t.add(at.Reading.(*stoppedHit))
-		fetch()
-		return at, err
+		c.floor.Tell(floor.Copy{Hit: at.ID})
+		copying.Go(func() error {
+			defer c.floor.Tell(floor.Copied{Hit: at.ID})
+			return t.add(at.Reading.(*stoppedHit))
+		})
 	}
-	patient, cancel := context.WithTimeout(c.ctx, turnPatience)
-	defer cancel()
-	at := c.floor.AwaitTurn(patient, recorder)
-	for done := range spec.Record {
-		var err error
-		if at, err = step(at); err != nil {
-			return fmt.Sprintf("%d of %d steps were recorded: %v", done, spec.Record, err)
-		}
+	if err = cmp.Or(copying.Wait(), err); err != nil {
+		return fmt.Sprintf("%d of %d steps were recorded: %v", len(t.moments)-1, spec.Record, err)
 	}
 	return ""
 }
@@ -128,8 +131,7 @@ func (c *snapshotService) keep(hit *stoppedHit, owner string) (api.Hit, error) {
 		}()
 	}
 	t := c.newTaking(owner)
-	fetch, err := t.add(hit)
-	fetch()
+	err := t.add(hit)
 	kept, errStore := t.finish("")
 	if err == nil {
 		err = errStore

@@ -41,7 +41,6 @@ func (c *pauseService) step(ctx context.Context, request api.StepRequest) (api.F
 func (c *pauseService) takeStep(ctx context.Context, begin floor.BeginStep, course hostapi.Course, limit time.Duration, allowed func() error) error {
 	defer c.clock.wantStops()()
 	c.fresh.await(ctx)
-	c.floor.AwaitCopies(ctx)
 	s, err := c.floor.BeginStep(begin, course, allowed)
 	if err != nil {
 		return err
@@ -194,5 +193,9 @@ func (c *pauseService) planLeg(ctx context.Context, request hostapi.LegRequest) 
 	if err != nil {
 		return hostapi.LegPlan{}, err
 	}
-	return read(ctx, c.fleet, readerapi.PlanLeg, process, request)
+	plan, err := read(ctx, c.fleet, readerapi.PlanLeg, process, request)
+	if request.Move == hostapi.FromHit { // the process runs once it has its plan
+		c.floor.AwaitCopies(ctx)
+	}
+	return plan, err
 }

@@ -28,6 +28,8 @@ const (
 	gatherPatience = 4 * time.Second
 	// maxSurveyed bounds the calls that one moment follows. Links come from the network, so they may lead anywhere.
 	maxSurveyed = 1000
+	// fetchDelay is how long a record leaves its copies on their hosts, so that its steps have the cores.
+	fetchDelay = 2 * time.Second
 	// fetchesAtOnce, for each process, keeps a far host's link busy.
 	fetchesAtOnce = 3
 )
@@ -39,6 +41,8 @@ type taking struct {
 	draft   func() (*snapshots.Kept, error)
 	held    time.Duration
 	moments []*gathering
+	waiting []*copied // on their hosts
+	fetched time.Time
 	fetches sync.WaitGroup
 	last    sync.Map // of *copied, by incarnation
 }
@@ -63,15 +67,16 @@ type gathering struct {
 	seen    map[token.Link]bool
 	members map[uint64]*copied
 	thread  target.Thread
+	hurry   bool // some host is short of room for a record's next steps
 	unasked bool
 }
 
 func (c *fleet) newTaking(owner string) *taking {
-	return &taking{fleet: c, draft: sync.OnceValues(func() (*snapshots.Kept, error) { return c.snapshots.Begin(owner) })}
+	return &taking{fleet: c, fetched: time.Now(), draft: sync.OnceValues(func() (*snapshots.Kept, error) { return c.snapshots.Begin(owner) })}
 }
 
-// add copies the processes of a parked hit's request. They may run again when it returns, and fetch then moves the copies.
-func (t *taking) add(hit *stoppedHit) (fetch func(), err error) {
+// add copies the processes of a parked hit's request. They may run again when it returns.
+func (t *taking) add(hit *stoppedHit) error {
 	ctx, cancel := context.WithTimeout(t.ctx, gatherPatience)
 	defer cancel()
 	g := &gathering{taking: t, hit: hit, seen: map[token.Link]bool{}, members: map[uint64]*copied{}}
@@ -79,23 +84,25 @@ func (t *taking) add(hit *stoppedHit) (fetch func(), err error) {
 	g.visit(ctx, hit.at)
 	g.work.Wait()
 	after := t.clock.Status()
-	fetch = func() {
-		for _, c := range g.members {
-			if c.dump != nil && c.name != "" {
-				name := c.name
-				c.name = ""
-				t.fetches.Go(func() { c.err = t.fetch(c, name) })
-			}
-		}
+	if g.hurry || time.Since(t.fetched) > fetchDelay {
+		t.fetchWaiting()
 	}
 	if own := g.members[hit.at.Incarnation]; own.dump == nil {
-		return fetch, own.err
+		return own.err
 	}
 	if !after.Paused || after.Pause != pause { // so the copies may be of different pauses
-		return fetch, errors.New("the pause ended while its processes were being copied")
+		return errors.New("the pause ended while its processes were being copied")
 	}
 	t.moments = append(t.moments, g)
-	return fetch, nil
+	return nil
+}
+
+// fetchWaiting starts to move the copies that are still on their hosts.
+func (t *taking) fetchWaiting() {
+	for _, c := range t.waiting {
+		t.fetches.Go(func() { c.err = t.fetch(c) })
+	}
+	t.waiting, t.fetched = nil, time.Now()
 }
 
 // unseen returns those of some links that are new.
@@ -174,7 +181,7 @@ func (g *gathering) copy(ctx context.Context, process hosts.Resident, request ho
 			reply, c.err = hosts.Ask(ctx, hostapi.Dump, process, request)
 		}
 		if c.err != nil {
-			go g.dropDump(c, request.Name) // it may have been made all the same
+			go g.dropDump(c) // it may have been made all the same
 			return
 		}
 		g.mu.Lock()
@@ -184,18 +191,20 @@ func (g *gathering) copy(ctx context.Context, process hosts.Resident, request ho
 		}
 		if c.dump = reply.Dump; c.dump == nil && c.base != nil {
 			g.members[id] = c.base
+		} else if c.dump != nil {
+			g.waiting, g.hurry = append(g.waiting, c), g.hurry || reply.Crowded && g.record != ""
 		}
 		g.last.Store(id, g.members[id])
 	})
 }
 
-func (t *taking) dropDump(c *copied, name string) {
-	_, _ = hosts.Ask(t.ctx, hostapi.DropDump, c.Resident, name) // or else it expires
+func (t *taking) dropDump(c *copied) {
+	_, _ = hosts.Ask(t.ctx, hostapi.DropDump, c.Resident, c.name) // or else it expires
 }
 
 // fetch moves a copy's chunks from its host to the file, through a reader.
-func (t *taking) fetch(c *copied, name string) error {
-	defer t.dropDump(c, name)
+func (t *taking) fetch(c *copied) error {
+	defer t.dropDump(c)
 	kept, err := t.draft()
 	if err != nil {
 		return err
@@ -205,7 +214,7 @@ func (t *taking) fetch(c *copied, name string) error {
 	parts.SetLimit(fetchesAtOnce)
 	for first := 0; first < len(c.dump.Chunks); first += hostapi.MaxChunks {
 		parts.Go(func() error {
-			request := hostapi.ChunksRequest{Name: name, First: first, Count: min(hostapi.MaxChunks, len(c.dump.Chunks)-first)}
+			request := hostapi.ChunksRequest{Name: c.name, First: first, Count: min(hostapi.MaxChunks, len(c.dump.Chunks)-first)}
 			blocks, err := read(ctx, t.fleet, readerapi.Compress, c.Resident, request)
 			if err != nil {
 				return err
@@ -245,6 +254,7 @@ func (t *taking) store(kept *snapshots.Kept, c *copied) error {
 
 // finish stores the snapshot. Its hit has a note of all that it lacks, which begins with the one given.
 func (t *taking) finish(note string) (_ api.Hit, err error) {
+	t.fetchWaiting()
 	t.fetches.Wait()
 	kept, err := t.draft()
 	if err != nil {

@@ -42,6 +42,8 @@ type DumpRequest struct {
 type Dumped struct {
 	Dump *snapshot.Dump `json:"dump"`
 	Hit  *target.Thread `json:"hit,omitempty"` // the thread of the start's hit
+	// Crowded says that the host has little room for more, until its copies are fetched.
+	Crowded bool `json:"crowded,omitempty"`
 }
 
 // MaxChunks is the most that one ChunksRequest asks for.

@@ -106,6 +106,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.follow(e)
 	case Unclaimed:
 		m.resumeUnclaimed(e.Pause)
+	case Copy:
+		m.copy(e.Hit)
 	case Copied:
 		m.copied(e.Hit)
 	case Recorded:

@@ -14,6 +14,8 @@ import (
 
 // What a snapshot's maker reports.
 type (
+	// Copy keeps the pause for the copying of a record's step, if that is still the current hit.
+	Copy struct{ Hit string }
 	// Copied says that a hit's processes may run again.
 	Copied struct{ Hit string }
 	// Recorded ends a record's turn, or its wait for one.
@@ -40,6 +42,12 @@ func (h *Hit) holder() Holder {
 // isHeld reports whether some user holds the pause.
 func (m *Machine) isHeld() bool {
 	return slices.ContainsFunc(m.holds, func(h hold) bool { return !h.records() })
+}
+
+func (m *Machine) copy(hit string) {
+	if m.current != nil && m.current.ID == hit {
+		m.copying = append(m.copying, hit)
+	}
 }
 
 func (m *Machine) copied(hit string) {

@@ -75,6 +75,8 @@ func (s *stage) do(command string) {
 			h.Holder = Recorder(h.ID)
 		}
 		s.send(Announce{h})
+	case "copy":
+		s.send(Copy{who.User + words[2]})
 	case "copied":
 		s.send(Copied{who.User + words[2]})
 	case "record-step":

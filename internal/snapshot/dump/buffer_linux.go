@@ -109,6 +109,13 @@ func (b *Buffer) warmMore(size int) bool {
 	return unix.Madvise(next, unix.MADV_POPULATE_WRITE) == nil
 }
 
+// Crowded reports whether more than a third of the buffer is in use. A step needs room for a whole process, however little it has changed.
+func (b *Buffer) Crowded() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return 3*len(b.free)*snapshot.ChunkSize < 2*len(b.memory)
+}
+
 // take lends room for a whole process, if that leaves some for partial ones. Otherwise it lends room for a part, or none.
 // It waits for copies that are being fetched if they are in the way, since the wait is erased and a part is for good.
 func (b *Buffer) take(whole int) (r *room, err error) {
