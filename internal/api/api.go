@@ -25,6 +25,7 @@ var (
 	EvalGroup      = rpc.NewMethod[EvalGroupRequest, GroupValues]("eval-group")
 	GetGoroutines  = rpc.NewMethod[GoroutinesRequest, GoroutineList]("goroutines")
 	GetSource      = rpc.NewMethod[SourceRequest, Source]("source")
+	GetSymbols     = rpc.NewMethod[SymbolsRequest, SymbolList]("symbols")
 	GetTimeline    = rpc.NewMethod[None, Timeline]("timeline")
 )
 

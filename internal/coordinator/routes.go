@@ -35,6 +35,7 @@ func (c *coordinator) routes() http.Handler {
 	api.GetSource.Handle(mux, limit, look, c.reading.getSource)
 	api.GetSnapshots.Handle(mux, limit, look, c.keeping.getSnapshots)
 	api.GetSteps.Handle(mux, limit, look, c.keeping.getSteps)
+	api.GetSymbols.Handle(mux, limit, look, c.reading.getSymbols)
 	api.GetTimeline.Handle(mux, limit, look, c.status.getTimeline)
 	api.Diagnose.Handle(mux, limit, look, c.status.diagnose)
 	api.EndSession.Handle(mux, limit, look, c.pauses.endSession)

@@ -114,16 +114,25 @@ func (c *readService) goroutineStack(ctx context.Context, request api.StackReque
 }
 
 func (c *readService) getSource(ctx context.Context, request api.SourceRequest) (api.Source, error) {
-	if in, _ := c.sceneOf(ctx, request.Hit); in.kept != nil {
-		if picked, _ := in.pick(request.Process, ""); len(picked) > 0 {
-			return readIn(ctx, in, readerapi.Source, picked[0].Incarnation, request)
+	return readBuild(ctx, c.fleet, readerapi.Source, request.Hit, request.Process, request)
+}
+
+func (c *readService) getSymbols(ctx context.Context, request api.SymbolsRequest) (api.SymbolList, error) {
+	return readBuild(ctx, c.fleet, readerapi.Symbols, request.Hit, request.Process, request)
+}
+
+// readBuild asks about the build of a process, which may run or be in a hit's snapshot.
+func readBuild[Request, Reply any](ctx context.Context, c *fleet, method rpc.Method[readerapi.About[Request], Reply], hit, name string, request Request) (reply Reply, _ error) {
+	if in, _ := c.sceneOf(ctx, hit); in.kept != nil {
+		if picked, _ := in.pick(name, ""); len(picked) > 0 {
+			return readIn(ctx, in, method, picked[0].Incarnation, request)
 		}
 	}
-	process, err := c.hosts.Named(request.Process)
+	process, err := c.hosts.Named(name)
 	if err != nil {
-		return api.Source{}, err
+		return reply, err
 	}
-	return read(ctx, c.fleet, readerapi.Source, process, request)
+	return read(ctx, c, method, process, request)
 }
 
 func (c *readService) getHits(ctx context.Context, request api.HitsRequest) (api.HitList, error) {

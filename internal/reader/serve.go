@@ -24,6 +24,7 @@ func (r *reader) routes() http.Handler {
 	readerapi.PlanSet.Handle(mux, limit, r.guard, r.planSet)
 	readerapi.Goroutines.Handle(mux, limit, r.guard, r.goroutines)
 	readerapi.Source.Handle(mux, limit, r.guard, r.source)
+	readerapi.Symbols.Handle(mux, limit, r.guard, r.symbols)
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
 	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
 	readerapi.Roots.Handle(mux, limit, r.guard, r.roots)
@@ -156,6 +157,10 @@ func (r *reader) goroutines(ctx context.Context, about readerapi.About[api.None]
 
 func (r *reader) source(ctx context.Context, about readerapi.About[api.SourceRequest]) (api.Source, error) {
 	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (api.Source, error) { return p.Source(about.Request) })
+}
+
+func (r *reader) symbols(ctx context.Context, about readerapi.About[api.SymbolsRequest]) (api.SymbolList, error) {
+	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (api.SymbolList, error) { return p.Symbols(about.Request) })
 }
 
 func (r *reader) workers(ctx context.Context, about readerapi.About[readerapi.WorkersRequest]) ([]stitch.Worker, error) {

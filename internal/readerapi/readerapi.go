@@ -35,6 +35,7 @@ var (
 	PlanSet    = rpc.NewMethod[About[SetRequest], hostapi.SetRequest]("reader/plan-set")
 	Goroutines = rpc.NewMethod[About[api.None], api.GoroutineList]("reader/goroutines")
 	Source     = rpc.NewMethod[About[api.SourceRequest], api.Source]("reader/source")
+	Symbols    = rpc.NewMethod[About[api.SymbolsRequest], api.SymbolList]("reader/symbols")
 	Workers    = rpc.NewMethod[About[WorkersRequest], []stitch.Worker]("reader/workers")
 	PlanLeg    = rpc.NewMethod[About[hostapi.LegRequest], hostapi.LegPlan]("reader/leg")
 )

@@ -56,6 +56,10 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 		return err
 	}
 	s.awaitServices(ctx, services)
+	count := len(services)
+	if err := s.serveRestarts(ctx, processes, services); err != nil {
+		return err
+	}
 	ticket, err := coordinatorHome.Ticket()
 	if err != nil {
 		return err
@@ -64,7 +68,7 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 		return err
 	}
 	if ctx.Err() == nil {
-		s.sayf("the fleet is up at https://%s/ with %s on %s; Ctrl-C ends it", ticket.Address, render.Count(len(services), "service"), render.Count(len(hosts), "host"))
+		s.sayf("the fleet is up at https://%s/ with %s on %s; Ctrl-C ends it", ticket.Address, render.Count(count, "service"), render.Count(len(hosts), "host"))
 	}
 	<-ctx.Done()
 	return nil

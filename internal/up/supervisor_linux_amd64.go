@@ -181,7 +181,11 @@ func (s *supervisor) runHost(ctx context.Context, processes []fleetfile.Process)
 	if err := await(ctx, agent, "the agent", func() bool { return listens(s.Home) }); err != nil {
 		return err
 	}
-	if _, err := s.startServices(ctx, processes); err != nil {
+	services, err := s.startServices(ctx, processes)
+	if err != nil {
+		return err
+	}
+	if err := s.serveRestarts(ctx, processes, services); err != nil {
 		return err
 	}
 	select {

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +16,7 @@ import (
 )
 
 func hostCommands() []*cobra.Command {
-	return append([]*cobra.Command{upCommand(), coordinatorCommand(), readerCommand(), agentCommand(), runCommand(), buildCommand(), doctorCommand(), toolexecCommand()}, hiddenCommands()...)
+	return append([]*cobra.Command{upCommand(), restartCommand(), coordinatorCommand(), readerCommand(), agentCommand(), runCommand(), buildCommand(), doctorCommand(), toolexecCommand()}, hiddenCommands()...)
 }
 
 // inHome adapts a command that works in the home.
@@ -75,6 +76,20 @@ func upCommand() *cobra.Command {
 		return runUp(cmd, config)
 	})
 	return cmd
+}
+
+func restartCommand() *cobra.Command {
+	type outcome struct {
+		Restarted []string `json:"restarted"`
+	}
+	cmd := &cobra.Command{Use: "restart NAME | GROUP", Short: "Restart a service that `lull up` runs here, or a group's one by one", Args: takes(1, 1)}
+	return reporting(cmd, func(in *invocation) (o outcome, _ error) {
+		h, err := home.Find()
+		if err == nil {
+			o.Restarted, err = runRestart(cmd, h, in.args[0])
+		}
+		return o, err
+	}, func(in *invocation, o outcome) { in.out.Linef("Restarted %s.", strings.Join(o.Restarted, ", ")) })
 }
 
 func coordinatorCommand() *cobra.Command {

@@ -40,6 +40,10 @@ func runUp(cmd *cobra.Command, config up.Config) error {
 	return err
 }
 
+func runRestart(_ *cobra.Command, h home.Home, name string) ([]string, error) {
+	return up.Restart(h, name)
+}
+
 func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
 	config := coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit}
 	config.Snapshots = snapshots.Limits{Bytes: int64(o.snapshotDisk), Life: o.snapshotLife}

@@ -18,6 +18,10 @@ func unsupported(cmd *cobra.Command) error {
 
 func runUp(cmd *cobra.Command, _ up.Config) error { return unsupported(cmd) }
 
+func runRestart(cmd *cobra.Command, _ home.Home, _ string) ([]string, error) {
+	return nil, unsupported(cmd)
+}
+
 func runCoordinator(cmd *cobra.Command, _ home.Home, _ coordinatorOptions) error {
 	return unsupported(cmd)
 }

@@ -167,18 +167,20 @@ func goroutinesCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.Group, "group", "", "list those of every member of the group with this `name`")
 	cmd.MarkFlagsMutuallyExclusive("process", "group")
 	all := cmd.Flags().Bool("all", false, "unfold library frames")
-	return asking(cmd, api.GetGoroutines, &request, func(in *invocation) error {
-		if request != (api.GoroutinesRequest{}) {
-			return nil
+	var filter client.GoroutineFilter
+	filter.Flags(cmd.Flags())
+	return reporting(cmd, func(in *invocation) (api.GoroutineList, error) {
+		if request == (api.GoroutinesRequest{}) {
+			status, err := call(in, api.GetStatus, api.None{})
+			if err != nil {
+				return api.GoroutineList{}, err
+			}
+			if status.Hit == nil {
+				return api.GoroutineList{}, errors.New("the fleet is not stopped at a hit; name a --process or a --group")
+			}
+			request.Process = status.Hit.Process
 		}
-		status, err := call(in, api.GetStatus, api.None{})
-		if err != nil {
-			return err
-		}
-		if status.Hit == nil {
-			return errors.New("the fleet is not stopped at a hit; name a --process or a --group")
-		}
-		request.Process = status.Hit.Process
-		return nil
+		list, err := call(in, api.GetGoroutines, request)
+		return filter.Apply(list), err
 	}, func(in *invocation, list api.GoroutineList) { in.out.Goroutines(list, *all) })
 }

@@ -80,7 +80,7 @@ func topics() []topic {
 			{names("up"), "[COUNT]", "Select the caller, passing over library frames", (*prompt).up, nothing, true},
 			{names("down"), "[COUNT]", "Select the callee, passing over library frames", (*prompt).down, nothing, true},
 			{names("list ls l"), "[[FILE:]LINE]", "Show the source; again, to go on", (*prompt).list, locations, true},
-			{names("goroutines grs"), "[-all] [PROCESS | GROUP]", "List goroutines, merged by equal stacks", (*prompt).goroutines, members, false},
+			{names("goroutines grs"), "[-all] [-with | -without FIELD [TEXT]]... [PROCESS | GROUP]", "List goroutines, merged by equal stacks", (*prompt).goroutines, members, false},
 			{names("goroutine gr"), "[PROCESS] [ID]", "Select a goroutine, or a process's globals; alone, go back to the hit", (*prompt).goroutine, members, false},
 		}},
 		{"Variables", []command{
@@ -89,6 +89,10 @@ func topics() []topic {
 			{names("args"), "[REGEXP]", "Show the frame's arguments", (*prompt).arguments, nothing, false},
 			{names("locals"), "[REGEXP]", "Show the frame's local variables", (*prompt).locals, nothing, false},
 			{names("set"), "VARIABLE = VALUE", "Change a variable", (*prompt).set, expressions, false},
+			{names("display"), "[-a EXPR | -d NUMBER]", "Show an expression at every stop and step", (*prompt).display, expressions, false},
+			{names("vars"), "[REGEXP]", "Show the process's globals", (*prompt).globals, nothing, false},
+			{names("funcs"), "[REGEXP]", "List the process's functions", listing(api.Functions), nothing, false},
+			{names("types"), "[REGEXP]", "List the process's types", listing(api.Types), nothing, false},
 			{names("each"), "GROUP EXPR", "Evaluate over globals in every member of a group", (*prompt).each, members, false},
 		}},
 		{"The fleet", []command{
@@ -204,6 +208,11 @@ func parse(flags *pflag.FlagSet, args string, most int) ([]string, error) {
 	for i, word := range words {
 		if name, ok := strings.CutPrefix(word, "-"); ok && flags.Lookup(name) != nil {
 			words[i] = "--" + name
+		}
+	}
+	for i := 0; i+2 < len(words); i++ { // as in Delve, a goroutine filter may be two words
+		if (words[i] == "--with" || words[i] == "--without") && client.TakesText(words[i+1]) && !strings.Contains(words[i+1], " ") {
+			words = slices.Replace(words, i+1, i+3, words[i+1]+" "+words[i+2])
 		}
 	}
 	if err := flags.Parse(words); err != nil {

@@ -49,6 +49,7 @@ func (p *prompt) arrive(ctx context.Context, state api.FleetState) {
 	}
 	// A file that cannot be found is reported by `list`, not at every step.
 	_ = p.source(ctx, api.Frame{Process: state.Hit.Process, File: state.Hit.File, Line: state.Hit.Line})
+	_ = p.showDisplays(ctx, 0) // only the loss of the stop fails it, and that is shown next
 }
 
 // continueAndWait is Delve's continue. The fleet may have stopped since the

@@ -29,10 +29,14 @@ func (p *prompt) visit(ctx context.Context, scope api.Scope) error {
 	if err != nil {
 		return err
 	}
+	moved := scope.Hit != p.scope.Hit
 	p.choose(scope)
 	p.out.Frame(scope.Frame, frame)
 	if err := p.source(ctx, frame); err != nil {
 		p.out.Warnf("%v", err)
+	}
+	if moved && scope.Hit != "" {
+		return p.showDisplays(ctx, 0)
 	}
 	return nil
 }
@@ -179,6 +183,8 @@ func (p *prompt) process(ctx context.Context) (string, error) {
 func (p *prompt) goroutines(ctx context.Context, args string) error {
 	flags := newFlags()
 	all := flags.Bool("all", false, "")
+	var filter client.GoroutineFilter
+	filter.Flags(flags)
 	words, err := parse(flags, args, 1)
 	if err != nil {
 		return err
@@ -191,7 +197,7 @@ func (p *prompt) goroutines(ctx context.Context, args string) error {
 	} else if groups, _ := p.members(ctx); slices.Contains(groups, request.Process) {
 		request = api.GoroutinesRequest{Hit: p.scope.Hit, Group: request.Process}
 	}
-	return show(ctx, p, api.GetGoroutines, request, func(list api.GoroutineList) { p.out.Goroutines(list, *all) })
+	return show(ctx, p, api.GetGoroutines, request, func(list api.GoroutineList) { p.out.Goroutines(filter.Apply(list), *all) })
 }
 
 func (p *prompt) goroutine(ctx context.Context, args string) (err error) {

@@ -40,8 +40,9 @@ type prompt struct {
 	scope api.Scope      // the selected frame
 	// listed is where the last listing was centred; it is zero after the frame changes.
 	listed   api.Frame
-	unopened string // a snapshot that came while no command was waiting for it
-	repeat   string // what an empty line runs
+	unopened string   // a snapshot that came while no command was waiting for it
+	displays []string // expressions to show at each stop; "" where one was removed
+	repeat   string   // what an empty line runs
 
 	recheck <-chan time.Time // nil until a condition has been set
 	told    client.FaultNews

@@ -11,6 +11,9 @@ import (
 // Goroutines writes merged stacks. Unless told to unfold, it leaves out most
 // library frames.
 func (p *Printer) Goroutines(list api.GoroutineList, unfold bool) {
+	if len(list.Stacks) == 0 {
+		p.Linef("No goroutines.")
+	}
 	for _, stack := range list.Stacks {
 		var members []string
 		for _, m := range stack.Members {

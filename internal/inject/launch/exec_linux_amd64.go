@@ -136,7 +136,7 @@ func CheckKernel() error {
 // away, it asks the next one.
 func askToBeTraced(socket string, h hello) error {
 	for lastSeen := time.Now(); ; time.Sleep(retryInterval) {
-		conn, err := dial(socket)
+		conn, err := Dial(socket)
 		if err == nil {
 			var v refusal
 			if json.NewEncoder(conn).Encode(h) == nil {

@@ -56,14 +56,15 @@ func Listen(path string) (*net.UnixListener, error) {
 
 // Listening reports whether an agent has its socket open at path.
 func Listening(path string) bool {
-	conn, err := dial(path)
+	conn, err := Dial(path)
 	if err == nil {
 		_ = conn.Close()
 	}
 	return err == nil
 }
 
-func dial(path string) (*net.UnixConn, error) {
+// Dial connects to a socket of Listen.
+func Dial(path string) (*net.UnixConn, error) {
 	return viaShortPath(path, func(addr *net.UnixAddr) (*net.UnixConn, error) { return net.DialUnix("unix", nil, addr) })
 }
 

@@ -1,0 +1,118 @@
+package prompt
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+)
+
+// maxGlobals is the most whose values `vars` reads.
+const maxGlobals = 200
+
+func (p *prompt) symbols(ctx context.Context, kind api.SymbolKind, filter string) (api.SymbolList, error) {
+	process, err := p.process(ctx)
+	if err != nil {
+		return api.SymbolList{}, fmt.Errorf("%w; `goroutine PROCESS` selects one", err)
+	}
+	return api.GetSymbols.Call(ctx, p.rpc, api.SymbolsRequest{Hit: p.scope.Hit, Process: process, Kind: kind, Filter: filter})
+}
+
+func listing(kind api.SymbolKind) func(*prompt, context.Context, string) error {
+	return func(p *prompt, ctx context.Context, filter string) error {
+		list, err := p.symbols(ctx, kind, filter)
+		if err == nil {
+			p.showNames(list)
+		}
+		return err
+	}
+}
+
+func (p *prompt) showNames(list api.SymbolList) {
+	for _, name := range list.Names {
+		p.out.Linef("%s", name)
+	}
+	if len(list.Names) == 0 {
+		p.out.Linef("Nothing matches.")
+	} else if list.More > 0 {
+		p.out.Warnf("%d more match; narrow the pattern.", list.More)
+	}
+}
+
+func (p *prompt) globals(ctx context.Context, filter string) error {
+	if word, rest := cutWord(filter); word == "-v" {
+		filter = rest
+	}
+	list, err := p.symbols(ctx, api.Globals, filter)
+	if err != nil {
+		return err
+	}
+	if len(list.Names) == 0 || len(list.Names) > maxGlobals {
+		if p.showNames(list); len(list.Names) > 0 {
+			p.out.Warnf("Values are shown when at most %d match.", maxGlobals)
+		}
+		return nil
+	}
+	var all []api.Variable
+	for _, name := range list.Names {
+		source := name
+		if dot := strings.LastIndexByte(name, '.'); dot > 0 {
+			source = strconv.Quote(name[:dot]) + name[dot:]
+		}
+		v, err := p.evaluate(ctx, name, source)
+		if err != nil {
+			return err
+		}
+		all = append(all, v)
+	}
+	p.out.Variables(all)
+	return nil
+}
+
+// evaluate gives an expression that has no value its reason instead. It fails only if no other would have one.
+func (p *prompt) evaluate(ctx context.Context, name, source string) (api.Variable, error) {
+	v, err := api.Eval.Call(ctx, p.rpc, api.EvalRequest{Scope: p.scope, Expr: source})
+	if code := rpc.CodeOf(err); err != nil && code != rpc.Conflict && code != rpc.Unavailable && ctx.Err() == nil {
+		v, err = api.Variable{Value: "<" + err.Error() + ">"}, nil
+	}
+	v.Name = name
+	return v, err
+}
+
+func (p *prompt) display(ctx context.Context, args string) error {
+	switch option, rest := cutWord(args); {
+	case args == "":
+		return p.showDisplays(ctx, 0)
+	case option == "-a" && rest != "":
+		p.displays = append(p.displays, rest)
+		_ = p.showDisplays(ctx, len(p.displays)-1) // while the fleet runs, it waits for the next stop
+		return nil
+	case option == "-d":
+		i, err := number(rest, required)
+		if err == nil && (i >= len(p.displays) || p.displays[i] == "") {
+			return fmt.Errorf("there is no display %d", i)
+		} else if err == nil {
+			p.displays[i] = ""
+		}
+		return err
+	}
+	return errUsage
+}
+
+// showDisplays shows those from a number on.
+func (p *prompt) showDisplays(ctx context.Context, first int) error {
+	for i, source := range p.displays[first:] {
+		if source == "" {
+			continue
+		}
+		v, err := p.evaluate(ctx, source, source)
+		if err != nil {
+			return err
+		}
+		p.out.Linef("%d: %s = %s", first+i, source, v.Value)
+	}
+	return nil
+}

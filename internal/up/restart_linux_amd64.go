@@ -1,0 +1,148 @@
+package up
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/fleetfile"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/inject/launch"
+)
+
+// restartSocket, in the home, takes the name of a service or a group, and answers with a restartReply.
+const restartSocket = "up.sock"
+
+type restartReply struct {
+	Restarted []string `json:"restarted"`
+	Error     string   `json:"error,omitempty"`
+}
+
+// Restart has the supervisor of a home restart one service, or each member of a group in turn. It returns their names.
+func Restart(h home.Home, name string) ([]string, error) {
+	conn, err := launch.Dial(h.Path(restartSocket))
+	if err != nil {
+		return nil, fmt.Errorf("no `lull up` or `lull agent --fleet` runs in %s; restart a service where it was started", h)
+	}
+	defer conn.Close()
+	var reply restartReply
+	if err := errors.Join(json.NewEncoder(conn).Encode(name), json.NewDecoder(conn).Decode(&reply)); err != nil {
+		return nil, fmt.Errorf("the fleet's supervisor did not answer: %w", err)
+	}
+	if reply.Error != "" {
+		return reply.Restarted, errors.New(reply.Error)
+	}
+	return reply.Restarted, nil
+}
+
+// serveRestarts takes requests one at a time, until ctx ends. The services are its own from then on.
+func (s *supervisor) serveRestarts(ctx context.Context, processes []fleetfile.Process, services map[string]*child) error {
+	listener, err := launch.Listen(s.Home.Path(restartSocket))
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	go func() {
+		for ctx.Err() == nil {
+			conn, err := listener.AcceptUnix()
+			if err != nil {
+				time.Sleep(pollPeriod)
+				continue
+			}
+			var reply restartReply
+			name, err := readRestart(conn)
+			if err == nil {
+				reply.Restarted, err = s.restart(ctx, name, processes, services)
+			}
+			if err != nil {
+				reply.Error = err.Error()
+			}
+			_ = json.NewEncoder(conn).Encode(reply) // its user may have left
+			_ = conn.Close()
+		}
+	}()
+	return nil
+}
+
+func readRestart(conn *net.UnixConn) (name string, err error) {
+	const maxBytes = 4096
+	if err := errors.Join(conn.SetReadDeadline(time.Now().Add(probeTimeout)), json.NewDecoder(io.LimitReader(conn, maxBytes)).Decode(&name)); err != nil {
+		return "", fmt.Errorf("read the service's name: %w", err)
+	}
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return "", err
+	}
+	var peer *unix.Ucred
+	failure := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	if err = errors.Join(failure, err); err == nil && peer.Uid != 0 && int(peer.Uid) != os.Geteuid() {
+		err = errors.New("only the user who started the fleet may restart its services")
+	}
+	return name, err
+}
+
+func (s *supervisor) restart(ctx context.Context, name string, processes []fleetfile.Process, services map[string]*child) (restarted []string, _ error) {
+	var known []string
+	for _, process := range processes {
+		if known = append(known, process.Name, process.Group); process.Name != name && process.Group != name {
+			continue
+		}
+		if err := check(process); err != nil {
+			return restarted, fmt.Errorf("%s was left as it is: %w", process.Name, err)
+		}
+		if s.isPaused(ctx) {
+			return restarted, fmt.Errorf("the fleet is stopped, so %s could not shut down; continue first", process.Name)
+		}
+		s.sayf("restarting %s", process.Name)
+		s.children.endGroup(services[process.Name])
+		started, err := s.startServices(ctx, []fleetfile.Process{process})
+		if err != nil {
+			return restarted, err
+		}
+		service := started[process.Name]
+		if services[process.Name] = service; s.admin != nil {
+			s.awaitServices(ctx, started)
+		}
+		if service.gone() && service.status != 0 {
+			return restarted, fmt.Errorf("%s was started again, and %s", process.Name, service.outcome())
+		}
+		restarted = append(restarted, process.Name)
+	}
+	if len(restarted) == 0 {
+		return nil, fmt.Errorf("no service or group %.80q was started here%s", name, suggest.Hint(name, known))
+	}
+	return restarted, nil
+}
+
+func (s *supervisor) isPaused(ctx context.Context) bool {
+	if s.admin == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status, _ := api.GetStatus.Call(ctx, s.admin, api.None{}) // with no coordinator there is no pause
+	return status.State == api.Paused
+}
+
+// endGroup is end for one child's process group. Once the child has been reaped, its pid may be another's.
+func (c *children) endGroup(child *child) {
+	if child.gone() {
+		return
+	}
+	next := syscall.SIGTERM
+	for start := time.Now(); syscall.Kill(-child.pid, next) == nil && time.Since(start) < 2*grace; time.Sleep(pollPeriod) {
+		if next = 0; time.Since(start) > grace {
+			next = syscall.SIGKILL
+		}
+	}
+}
