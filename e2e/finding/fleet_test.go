@@ -93,6 +93,6 @@ func (f *fleet) hits(flags ...string) (byName map[string]api.Hit, names string) 
 func (f *fleet) expect(names string, flags ...string) {
 	f.t.Helper()
 	if _, got := f.hits(flags...); got != names {
-		f.t.Errorf("hits %v lists %q; want %q", flags, got, names)
+		f.t.Errorf("hits %v lists %q; want %q\n%s", flags, got, names, f.Admin.Do("hits"))
 	}
 }

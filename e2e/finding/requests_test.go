@@ -65,9 +65,20 @@ func TestHitsHaveTheirRequestsTrace(t *testing.T) {
 		if name := f.Admin.Print("name"); hit.Trace != wanted || name != `"y"` {
 			t.Errorf("%s stopped the fleet for %s, with the trace %q", path, name, hit.Trace)
 		}
+		if step := rig.Ask[api.FleetState](f.Admin, "next").Hit; step.Trace != wanted {
+			t.Errorf("%s: a step has the trace %q", path, step.Trace)
+		}
 		finish()
 	}
 	f.Admin.Do("clear", "--all")
+	record := set(f.Admin, "main.leaf", "--record", "1", "--trace", wanted)
+	f.send("/here/x", "Traceparent", parent(other))
+	f.send("/here/y", "Traceparent", parent(wanted))
+	rig.Until(t, "the record is listed", func() bool { return len(rig.Ask[api.HitList](f.Admin, "hits", "--breakpoint", record).Hits) > 0 })
+	kept, _ := f.hits("--breakpoint", record, "--trace", wanted)
+	if steps := rig.Ask[api.StepList](f.Admin, "steps", "--hit", kept["y"].ID).Steps; len(steps) != 2 || steps[0].Trace != wanted || steps[1].Trace != wanted {
+		t.Errorf("the record has the steps %+v", steps)
+	}
 	set(f.Admin, "main.leaf")
 	hit, finish := f.stop("/pool/z", "Traceparent", parent(other))
 	if finish(); hit.Trace != other {

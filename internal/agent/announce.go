@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -21,8 +20,6 @@ const (
 	announcePatience = 3 * time.Second
 	// snapshotPatience is how long a hit waits to hear of its snapshot, before it is listed all the same.
 	snapshotPatience = 2 * time.Minute
-	// tracePatience is how long a stop waits for a reader to prove its trace id.
-	tracePatience = 500 * time.Millisecond
 	// stopSize is the size of each image of a stop, for which the cores are idle.
 	stopSize = 3 * image.DefaultSize / 2
 	// recordAgain is the time between attempts at a stop's stack, while some caller's host does not answer.
@@ -65,8 +62,8 @@ func (a *hitService) stop(p *pass) {
 		traced = new(image.Image)
 	}
 	p.record.Kind, p.record.Goroutine = api.HitStop, traced.Goroutine
-	if p.record.Trace = cmp.Or(p.record.Trace, traced.SureTrace()); p.record.Trace == "" && traced.GuessesTrace() {
-		p.record.Trace = a.proveTrace(p)
+	if p.record.Trace == "" {
+		p.record.Trace = a.traceIn(traced, p.Thread)
 	}
 	switch ruling, err := a.announce(p.Thread, &p.record, originOf(traced.Chain)); {
 	case err != nil:
@@ -100,18 +97,6 @@ func (a *hitService) listSnapshot(p *pass) {
 	}
 	p.record.Kind, p.record.Note, p.record.Skipped = api.HitSnapshot, taken.Note, !taken.Kept
 	a.list(p)
-}
-
-// proveTrace has a reader say which trace id a stop's goroutine has by its context.
-func (a *hitService) proveTrace(p *pass) string {
-	m, err := p.Member.CopyHit(p.Hit, copier.Options{Size: image.MinSize})
-	if err != nil {
-		return ""
-	}
-	ctx, cancel := context.WithTimeout(a.ctx, tracePatience)
-	defer cancel()
-	reading, _ := a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m)}) // with no answer, there is no proof
-	return reading.Trace
 }
 
 // meetsTest has a reader evaluate a stop's condition, and dismisses the pass if that is false.

@@ -31,6 +31,9 @@ func (a *armService) adoptOrders(orders hostapi.Orders, newRoster bool) {
 	for id, was := range a.orders.get().Intents.ByID {
 		now, stands := orders.Intents.ByID[id]
 		if stands && now.Condition != was.Condition {
+			if now.Disabled {
+				a.drain(id, a.members.Living()...)
+			}
 			a.losses.NewCondition(id)
 		}
 		if stands && now.Revision != was.Revision && a.suspensions.lift(id) {

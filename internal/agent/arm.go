@@ -126,10 +126,8 @@ func (a *armService) planOf(m *members.Member, intent hostapi.Intent) *hostapi.P
 
 // armOne makes a site true of the process.
 func (a *armService) armOne(m *members.Member, id int, intent hostapi.Intent, s members.Site) {
-	if old, _ := m.Site(id); old.Plan != nil && old.Goal.Condition != s.Goal.Condition {
-		// A pass that the old condition let through must get the rest of that, and not of the new one.
-		_ = m.Traps.Disarm(uint32(id)) // arming fails too, and says why
-		a.hits.scanRings()
+	if old, _ := m.Site(id); old.Plan != nil && (s.Plan == nil && !s.Unsettled || old.Goal.Condition != s.Goal.Condition) {
+		a.drain(id, m)
 	}
 	m.SetSite(id, s) // first, since a hit may come at once
 	if s.Plan != nil {
@@ -146,6 +144,17 @@ func (a *armService) armOne(m *members.Member, id int, intent hostapi.Intent, s 
 	if s.Plan == nil && m.Traps != nil && !s.Unsettled {
 		_ = m.Traps.Disarm(uint32(id)) // it may have been armed for an earlier goal
 	}
+}
+
+// drain disarms a breakpoint, and starts on its passes while its plan and its intent are still theirs.
+// A pass that one condition let through must get the rest of that, and not of the next.
+func (a *armService) drain(id int, members ...*members.Member) {
+	for _, m := range members {
+		if m.Traps != nil {
+			_ = m.Traps.Disarm(uint32(id)) // what comes next fails too, and says why
+		}
+	}
+	a.hits.scanRings()
 }
 
 // inventory describes the living members and their breakpoints.

@@ -14,7 +14,7 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-func (a *hitService) partOf(m *members.Member, copied *image.Image) image.Part {
+func (a *host) partOf(m *members.Member, copied *image.Image) image.Part {
 	return image.Part{
 		Caller: copied.Chain.Token.Caller, Above: copied.Chain.Token.Above,
 		Incarnation: m.Incarnation, Process: m.Name, Group: m.Group, Host: a.uplink.HostName(),

@@ -213,7 +213,7 @@ func (a *stepService) advance(l *leg, p *parked.Thread) {
 // arrive offers a parked thread as the end of a step.
 func (a *stepService) arrive(step uint64, p *parked.Thread, plan hostapi.LegPlan) {
 	record := a.describe(p, hostapi.Intent{}, nil)
-	record.Kind, record.Note = api.HitStep, plan.Note
+	record.Kind, record.Note, record.Trace = api.HitStep, plan.Note, a.traceOf(p)
 	record.File, record.Line, record.Function, record.Goroutine = plan.At.File, plan.At.Line, plan.At.Function, plan.At.Place.Goroutine
 	report := hostapi.StepReport{StepID: hostapi.StepID{Step: step}}
 	report.Arrived = &hostapi.Announcement{Hit: record, At: hostapi.Start{Incarnation: p.Member.Incarnation, Hit: p.Seq}}

@@ -196,7 +196,7 @@ func (q *unreadQueue) store(passes []unreadPass) {
 	}
 }
 
-func (a *hitService) readPass(ctx context.Context, p hostapi.Pass) (hostapi.Reading, error) {
+func (a *host) readPass(ctx context.Context, p hostapi.Pass) (hostapi.Reading, error) {
 	list, err := uplink.Call(ctx, &a.uplink, hostapi.ReadPasses, hostapi.PassList{Passes: []hostapi.Pass{p}})
 	if err != nil || len(list.Readings) != 1 {
 		return hostapi.Reading{}, errors.Join(errors.New("no reader answered"), err)

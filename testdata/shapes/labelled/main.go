@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -125,7 +126,7 @@ func fail(w http.ResponseWriter, r *http.Request) {
 	case "fmt":
 		_, _ = fmt.Fprint(w, badText{})
 	case "json":
-		_, _ = fmt.Fprint(w, json.NewEncoder(w).Encode(jobs))
+		_, _ = fmt.Fprint(w, json.NewEncoder(w).Encode(math.NaN()))
 	case "library":
 		parse()
 	case "nil":
@@ -148,7 +149,9 @@ func guard(next http.Handler, rethrow bool) http.HandlerFunc {
 	}
 }
 
-//line /modules/parser@v1.0.0/parser.go:1
+// What follows stands for a dependency.
+//
+//line parser@v1.0.0/parser.go:1
 func parse() {
 	defer func() { _ = recover() }()
 	giveUp()

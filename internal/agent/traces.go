@@ -1,0 +1,41 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"lull.example/lull/internal/agent/parked"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/copier"
+)
+
+// tracePatience is how long a stop waits for a reader to prove its trace id.
+const tracePatience = 500 * time.Millisecond
+
+// traceOf returns the trace id of the request that a stopped thread is proven to work for, or "".
+func (a *host) traceOf(p *parked.Thread) string {
+	if records, err := p.Member.Local.CallRecords(p.Member.Local); err != nil || !records.HasTraces() {
+		return ""
+	}
+	traced, err := p.Member.CopyHit(p.Hit, copier.Options{StacksOnly: true})
+	if err != nil {
+		return ""
+	}
+	return a.traceIn(traced, p)
+}
+
+// traceIn is traceOf for a thread whose stacks have been copied. If only a context would prove the id, a reader is asked.
+func (a *host) traceIn(traced *image.Image, p *parked.Thread) string {
+	if !traced.GuessesTrace() {
+		return traced.SureTrace()
+	}
+	m, err := p.Member.CopyHit(p.Hit, copier.Options{Size: image.MinSize})
+	if err != nil {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, tracePatience)
+	defer cancel()
+	reading, _ := a.readPass(ctx, hostapi.Pass{Part: a.partOf(p.Member, m)}) // with no answer, there is no proof
+	return reading.Trace
+}
