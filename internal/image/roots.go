@@ -31,6 +31,8 @@ const (
 	RootInterface
 	// RootStamp is no pointer. It holds how many collections had begun when its frame did.
 	RootStamp
+	// RootFunc is a func value, whose first word names its code.
+	RootFunc
 )
 
 // A Global is a package's variable. Addr is that in the file, and Type is like a Root's, or 0.

@@ -15,14 +15,14 @@ const (
 	maxDoubted = 128
 )
 
-func (c *copying) addEvidence() {
+func (c *copying) addEvidence(frozen bool) {
 	begun := c.cycles
 	if begun == 0 && len(c.roots.Collector) > 0 { // a plain build
 		begun = c.roots.Collector[len(c.roots.Collector)-1].Addr
 	}
 	var doubted []uint64
 	for _, s := range c.stacks {
-		if begun == 0 || !c.needsRecords(s, uint32(c.tables.u32(begun+c.bias))) {
+		if !frozen && (begun == 0 || !c.needsRecords(s, uint32(c.tables.u32(begun+c.bias)))) { // a pause has time for them all
 			continue
 		}
 		for _, w := range s.words {

@@ -47,9 +47,9 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool) {
 		m.Memory.Changed = slices.DeleteFunc(m.Memory.Changed, image.Range{Addr: s.addr, Size: gSize}.Contains)
 		m.Stacks = append(m.Stacks, s.addr)
 	}
-	c.assemble(m)
 	identity := c.mem.Identity()
 	m.Build, m.Entry, m.Plugins, m.Running = string(identity.Build), identity.Entry, identity.Plugins, !options.Frozen
+	c.assemble(m)
 }
 
 func (c *copying) addGlobal(global image.Global) {
@@ -70,7 +70,7 @@ func (c *copying) assemble(m *image.Image) {
 	// These never change, so a thread's own copy can do without them.
 	c.keepGlobals(image.Range{Addr: c.module, Size: moduleBytes},
 		image.Range{Addr: c.seeds.UsesAES, Size: 1}, image.Range{Addr: c.seeds.Schedule, Size: 128}, image.Range{Addr: c.seeds.Fallback, Size: 32})
-	c.addEvidence()
+	c.addEvidence(!m.Running)
 	m.Memory.Ranges = slices.Clone(image.Merge(c.kept))
 	var size uint64
 	for _, r := range m.Memory.Ranges {

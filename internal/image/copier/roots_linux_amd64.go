@@ -55,6 +55,10 @@ func (c *copying) addTypedRoot(root image.Root, w, next *stackWord) {
 			c.findInterface(w.value, next.value, rankOf(*next))
 		}
 		w = next
+	case image.RootFunc:
+		if c.arenaOf(w.value) != 0 {
+			c.keep(w.value, wordSize)
+		}
 	case image.RootStamp:
 	}
 	for _, found := range c.found {

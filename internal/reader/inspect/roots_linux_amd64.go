@@ -173,6 +173,8 @@ func (f *rootFinder) pointersIn(typ godwarf.Type, offset uint64) (words []typedW
 		return typed(image.RootSlice, t.ElemType)
 	case *godwarf.MapType:
 		return typed(image.RootMap, t)
+	case *godwarf.FuncType:
+		return []typedWord{{offset, image.RootFunc, 0}}
 	case *godwarf.InterfaceType:
 		return []typedWord{{offset, image.RootInterface, 0}}
 	case *godwarf.StructType:
