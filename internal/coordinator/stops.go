@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -83,6 +84,13 @@ func (c *pauseService) stopFor(host string, intent hostapi.Intent, request hosta
 // readAhead reads a hit's stack as the fleet stops, so that it is ready when asked for.
 func (c *readService) readAhead(hit *stoppedHit, origin hostapi.Origin) {
 	defer close(hit.recorded)
+	if shown, _ := c.parkedHits(); shown != nil && shown != hit { // someone is waiting for that one
+		const headStart = 100 * time.Millisecond
+		select {
+		case <-shown.recorded:
+		case <-time.After(headStart):
+		}
+	}
 	_, _ = c.readStop(c.ctx, hit, origin) // whoever asks for it gets any error
 }
 
