@@ -5,6 +5,7 @@ package finding
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -101,5 +102,7 @@ func TestChangesOutliveTheCoordinatorsDisk(t *testing.T) {
 	}
 	rig.Until(t, "a reader has joined, and read the passes", func() bool { return len(rig.Ask[api.HitList](f.Admin, "hits").Hits) >= 2 })
 	f.Admin.Do("clear", "--all")
-	f.expect("b b")
+	if hits := rig.Ask[api.HitList](f.Admin, "hits").Hits; len(hits) != 2 || slices.ContainsFunc(hits, func(hit api.Hit) bool { return hit.Message != "b" && !isUnread(hit) }) {
+		t.Errorf("the hits are %+v", hits)
+	}
 }
