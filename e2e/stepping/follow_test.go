@@ -15,7 +15,7 @@ import (
 
 func TestStepsFollowARequest(t *testing.T) {
 	t.Parallel()
-	roles := []string{"front", "middle", "middle", "back", "back", "client"}
+	roles := []string{"front", "middle", "middle", "back", "back", "late", "client"}
 	w := startProgram(t, "testdata/shapes/relay", roles)
 	rig.Until(t, "all members listen", func() bool { return len(rig.Must(filepath.Glob(filepath.Join(w.dir, "*@*")))) == len(roles)-1 })
 	for _, test := range []struct {
@@ -25,6 +25,7 @@ func TestStepsFollowARequest(t *testing.T) {
 		{"OnAnyGoroutine", onAnyGoroutine},
 		{"UntilInAPool", untilInAPool},
 		{"CallInFlight", callInFlight},
+		{"FanOut", fanOut},
 		{"RequestEnds", requestEnds},
 		{"OneTurnOfAClient", oneTurnOfAClient},
 		{"SharedStream", sharedStream},
@@ -125,6 +126,26 @@ func callInFlight(w walk) {
 	w.until("back", "back-reply")
 	w.expectValue("id", "7")
 	w.finish(answer, "back7")
+
+	answer = w.stopRequest("in-transit", "/front?how=in-transit&", 13)
+	w.run("late", "back", "step", "--remote")
+	w.expectValue("r.URL.RawQuery", `"id=13"`)
+	w.finish(answer, "back13")
+}
+
+// fanOut has four calls race for the end of each step.
+func fanOut(w walk) {
+	w.load("/front?how=fan-out&")
+	for id := range 3 {
+		answer := w.stopRequest("front", "/front?how=fan-out&", id)
+		w.run("middle", "middle", "step", "--remote")
+		w.expectValue("r.URL.RawQuery", fmt.Sprintf(`"id=%d"`, id))
+		w.run("back", "back", "step", "--remote", "back")
+		w.expectValue("r.URL.RawQuery", fmt.Sprintf(`"id=%d"`, id))
+		w.until("front", "answer")
+		w.expectValue("id", fmt.Sprint(id))
+		w.finish(answer, "<nil>")
+	}
 }
 
 // requestEnds has other requests pass the place, and one that only the stop's request started.

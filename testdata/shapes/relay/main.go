@@ -82,6 +82,16 @@ func front(w http.ResponseWriter, r *http.Request) {
 		go func() { answer <- call(ctx, "middle", "/slow", id) }()
 		time.Sleep(20 * time.Millisecond)
 		sink.Add(1) // at in-flight
+	case "in-transit":
+		go func() { answer <- call(ctx, "late", "/back", id) }()
+		time.Sleep(20 * time.Millisecond)
+		sink.Add(2) // at in-transit
+	case "fan-out":
+		var group errgroup.Group
+		for range 4 {
+			group.Go(func() error { work(ctx, id); return nil })
+		}
+		answer <- fmt.Sprint(group.Wait())
 	case "stream":
 		send(id)
 		answer <- "sent"
@@ -184,6 +194,15 @@ func waits(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, "late")
 }
 
+// A lateListener leaves each call in its socket for a while.
+type lateListener struct{ net.Listener }
+
+func (l lateListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	time.Sleep(100 * time.Millisecond)
+	return conn, err
+}
+
 func client() {
 	for id := 5000; ; id++ {
 		sink.Add(int64(id)) // at turn
@@ -219,6 +238,9 @@ func main() {
 	}
 	if err == nil {
 		go serveStream()
+		if os.Args[2] == "late" {
+			l = lateListener{l}
+		}
 		err = http.Serve(l, nil)
 	}
 	panic(err)
