@@ -184,6 +184,10 @@ func (a *stepService) advance(l *leg, p *parked.Thread) {
 	case err != nil:
 		a.failStep(l, err.Error())
 	case plan.Progress == hostapi.Going:
+	case plan.Progress == hostapi.Early:
+		release()
+		time.AfterFunc(alonePatience, func() { a.advance(l, p) })
+		return
 	case plan.Progress == hostapi.Leaving && a.reportStep(hostapi.StepReport{StepID: id, Leaving: plan.Link}).Step != 0:
 		a.steps.remove(l)
 	default:

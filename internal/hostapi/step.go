@@ -170,6 +170,8 @@ const (
 	Leaving
 	// NoOwnCaller means that a caller has only library frames, as a proxy has.
 	NoOwnCaller
+	// Early means that the thread must wait a moment while the rest of its process runs, and then be shown again.
+	Early
 )
 
 // A LegPlan answers a LegRequest. Its addresses are the process's.

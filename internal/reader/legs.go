@@ -52,7 +52,7 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		}
 		progress := plan.Progress
 		plan = step.Plan()
-		if plan.Progress = progress; progress == hostapi.Going {
+		if plan.Progress = progress; progress == hostapi.Going || progress == hostapi.Early {
 			if _, known := r.legs.Swap(request.Leg, step); !known {
 				time.AfterFunc(hostapi.StepLimit, func() { r.legs.Delete(request.Leg) })
 			}

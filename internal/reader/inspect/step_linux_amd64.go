@@ -33,7 +33,8 @@ type Step struct {
 
 	waiter  *Step // of the goroutine that waits for this one to end
 	ended   bool  // its own goroutine has no further line
-	replans int   // of the waiter
+	early   *earlyWaiter
+	replans int // of the waiter
 
 	watches []watch
 	watched int64 // the goroutine
@@ -112,6 +113,9 @@ func (s *Step) Advance(p *Process, hit trap.Hit) (progress Progress, err error) 
 	if s.waiter != nil {
 		s.waiter.process = p
 	}
+	if s.early != nil && s.early.hit == hit.Seq {
+		return s.judgeWaiter(), nil
+	}
 	st, err := p.stillAtHit(hit)
 	if err != nil {
 		return Going, err
@@ -134,9 +138,9 @@ func (s *Step) Advance(p *Process, hit trap.Hit) (progress Progress, err error) 
 		}
 		return err
 	})
-	if mover != s && progress != Going && !s.hasEnded() {
-		s.replanWaiter()
-		return Going, nil
+	if mover != s && progress != Going && err == nil {
+		s.early = &earlyWaiter{hit: hit.Seq, progress: progress, note: s.note, depth: s.depth}
+		return s.judgeWaiter(), nil
 	}
 	return progress, err
 }

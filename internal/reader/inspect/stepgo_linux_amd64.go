@@ -11,6 +11,7 @@ import (
 	"golang.org/x/arch/x86/x86asm"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/token"
@@ -195,14 +196,35 @@ func (s *Step) planWaiter(candidates ...token.Goroutine) {
 	}
 }
 
-// replanWaiter keeps up for a few lines with a waiter that has gone on first.
-func (s *Step) replanWaiter() {
-	const maxReplans = 4
+// An earlyWaiter has reached its line, perhaps before the step's goroutine has ended.
+type earlyWaiter struct {
+	hit      uint64
+	progress Progress
+	note     string
+	depth    int
+	looks    int
+}
+
+// judgeWaiter keeps the waiter at its line for a moment, since what woke it may be the last thing that
+// the step's goroutine does. If that has more to do, the step keeps up with the waiter for a few lines.
+func (s *Step) judgeWaiter() Progress {
+	const maxLooks, maxReplans = 5, 2
+	early := s.early
+	s.note, s.depth = "", 0
+	switch early.looks++; {
+	case s.waiter == nil:
+		return Going
+	case s.hasEnded():
+		s.note, s.depth = early.note, early.depth
+		return early.progress
+	case early.looks < maxLooks:
+		return hostapi.Early
+	}
 	g := s.waiter.goroutine
-	s.waiter, s.note = nil, ""
-	if s.replans++; s.replans <= maxReplans {
+	if s.waiter, s.replans = nil, s.replans+1; s.replans <= maxReplans {
 		s.planWaiter(g)
 	}
+	return Going
 }
 
 // hasEnded reports whether the step's goroutine has no frame of the program's own left. Its hit may not have been seen yet.
