@@ -263,7 +263,7 @@ func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
 		},
 	} {
 		status := rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 3 && len(s.Readers) > 0 }))
-		b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--record", "150", "--into")
+		b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--record", "60", "--into")
 		answer := a.ask(i)
 		rig.Until(t, "its pause has begun", func() bool { return strings.Count(u.Do("audit"), " pause ") > i })
 		kill(status)

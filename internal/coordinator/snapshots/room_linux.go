@@ -13,7 +13,7 @@ func checkRoom(dir string, size int64) error {
 		return err
 	}
 	if free, spare := int64(disk.Bavail)*disk.Bsize, min(int64(disk.Blocks)*disk.Bsize/10, 1<<30); free-size < spare {
-		return fmt.Errorf("the coordinator's disk has %d MiB free, and snapshots leave it %d", free>>20, spare>>20)
+		return fmt.Errorf("the coordinator's disk has %.1f MiB free, and snapshots leave it %.1f", float64(free)/(1<<20), float64(spare)/(1<<20))
 	}
 	return nil
 }
