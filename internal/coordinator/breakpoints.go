@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -82,13 +83,15 @@ func (c *breakpointService) addIntent(ctx context.Context, intent hostapi.Intent
 	return id, version, err
 }
 
-// awaitProgram waits a little if no member of a group can be debugged, since a
+func isGo(member hosts.Resident) bool { return !member.NotGo }
+
+// awaitProgram waits a little if no member of a group is a Go program, since a
 // wrapper script is a member before its program is.
 func (c *breakpointService) awaitProgram(ctx context.Context, group string) {
 	ctx, cancel := context.WithTimeout(ctx, wrapperPatience)
 	defer cancel()
 	for ; ctx.Err() == nil; notify.Sleep(ctx, 20*time.Millisecond) {
-		if members, err := c.hosts.Members(group); err != nil || members[0].Note == "" {
+		if members, err := c.hosts.Members(group); err != nil || slices.ContainsFunc(members, isGo) {
 			return
 		}
 	}
