@@ -33,6 +33,8 @@ const (
 	RootStamp
 	// RootFunc is a func value, whose first word names its code.
 	RootFunc
+	// RootString has its length at Next.
+	RootString
 )
 
 // A Global is a package's variable. Addr is that in the file, and Type is like a Root's, or 0.

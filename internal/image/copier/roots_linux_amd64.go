@@ -59,7 +59,7 @@ func (c *copying) addTypedRoot(root image.Root, w, next *stackWord) {
 		if c.arenaOf(w.value) != 0 {
 			c.keep(w.value, wordSize)
 		}
-	case image.RootStamp:
+	case image.RootStamp, image.RootString:
 	}
 	for _, found := range c.found {
 		if found.addr == w.value && found.shape != nil {
@@ -79,6 +79,13 @@ func (c *copying) addOtherRoots(s *stack) {
 			c.push(label)
 		} else if word != s.addr {
 			c.findGuess(word, next, r)
+			c.pushRoots()
+		}
+	}
+	for _, root := range s.roots { // a string whose slot or address has been taken for another variable's
+		w, length := s.words[root.Slot], s.words[root.Next].value
+		if _, taken := c.labels[w.value]; root.Kind == image.RootString && (taken || w.wanted) && length <= image.MaxSize {
+			c.findValues(w.value, length, oneByte.shape.Load(), rankOf(w))
 			c.pushRoots()
 		}
 	}

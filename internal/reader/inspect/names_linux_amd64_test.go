@@ -14,6 +14,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/expr"
 )
@@ -193,4 +194,10 @@ func TestAMethodsWholeNameIsNotAmbiguous(t *testing.T) {
 	_, err := x.Resolve("sync.Mutex.Lock", "") // internal/sync has one too
 	_, errPointer := x.Resolve("sync.(*Mutex).Lock", "")
 	equal(t, "the outcome", fmt.Sprint(err), fmt.Sprint(errPointer))
+}
+
+func TestACopyHasAStringAtAnotherVariablesAddress(t *testing.T) {
+	x := startNames(t, true)
+	copied := x.copyHit(x.parkAt(namesMark("main.go", "label"), "go"), copier.Options{Alone: true})
+	equal(t, "text", copied.print("main.label", "text"), `"order 100"`)
 }

@@ -144,7 +144,7 @@ func (f *rootFinder) add(typ godwarf.Type, pieces []piece) {
 	for _, word := range words {
 		at, found := slotOf(word.offset)
 		root := image.Root{Slot: at, Next: at, Kind: word.kind, Type: word.typ}
-		if next, ok := slotOf(word.offset + wordSize); ok && (word.kind == image.RootSlice || word.kind == image.RootInterface) {
+		if next, ok := slotOf(word.offset + wordSize); ok && (word.kind == image.RootSlice || word.kind == image.RootInterface || word.kind == image.RootString) {
 			root.Next = next
 		}
 		if found && !slices.Contains(f.found, root) {
@@ -171,6 +171,8 @@ func (f *rootFinder) pointersIn(typ godwarf.Type, offset uint64) (words []typedW
 		return typed(image.RootPointer, t.Type)
 	case *godwarf.SliceType:
 		return typed(image.RootSlice, t.ElemType)
+	case *godwarf.StringType:
+		return []typedWord{{offset, image.RootString, 0}}
 	case *godwarf.MapType:
 		return typed(image.RootMap, t)
 	case *godwarf.FuncType:

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"sync/atomic"
+	"unsafe"
 
 	"example.test/names/b/config"
 	. "example.test/names/dotted" //nolint:revive,staticcheck // a way to import
@@ -74,9 +75,17 @@ func main() {
 		first("s", "t")
 		first(yaml.Root, nil)
 		sink(later())
+		text := fmt.Sprint("order ", limit)
+		label(unsafe.StringData(text), text)
 		current.Store(yaml.Root)
 		serve(http.Header{"X-Id": {"7", "8"}}, url.Values{"q": {"hat"}}, &os.PathError{Op: "open"})
 		(&shelf[*yaml.Node]{}).put(yaml.Root)
 		fmt.Println("ok")
 	}
+}
+
+//go:noinline
+func label(first *byte, text string) {
+	sink()
+	sink(first, text) // @label
 }
