@@ -16,6 +16,13 @@ None of the first three was built. The price of the last is that a service sees 
 Three more headers would have been three more map look-ups for each request. The hook that already sees each HTTP/1.1 line now notes, from a
 name's first letter and length, whether any could matter. So a plain request makes no look-up, where it made one or two. HTTP/2 makes four.
 
+| Empty HTTP/1.1 calls with no such header | Before | After |
+|---|---|---|
+| User instructions a call (cachegrind, one caller, no collections, 3 runs; plain is 79,940 to 80,063) | 83,494 to 83,636 | 83,407 to 83,492 |
+| BenchmarkEcho/http, 15 rounds, in turns on a loaded machine (each about ±2, and controls from -1.5 to +2.0) | -3.8, -3.9, -3.7% | -3.3, -5.0, -5.8% |
+
+So no work was added, but the timed runs were too noisy to show that this echo stays under 5%.
+
 A goroutine that is not the handler has an id only by a context, and the copier only guesses at contexts. Such a hit goes to a reader before it gets its id.
 Logpoints skip all of this in a process that has never seen a `traceparent`.
 
