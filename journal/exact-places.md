@@ -70,3 +70,10 @@ with plugins runs another build: one file that holds the executable and then eac
 The price is a copy of the executable for each set of plugins, and loading its symbols again.
 
 A plugin lies too far from the trap's slots for a displacement, so those jump through a word, and borrow a register for a relative operand.
+
+## With no source
+
+The counters above had the source. On Caddy and CoreDNS, built with `-trimpath` and run away from their source, a loop's line had more hits than
+the line before it. The same test with the source withheld (`-run ArmedLines/none`) then found 242 loop lines and one function literal that were miscounted.
+A line that has a loop's test and its step is now armed on the way in. One with only the test looks the same as an `if` that leaves a bare `for`, so it is refused.
+Over the four lists none differs, optimised (5,757 lines armed, 2,588 refused) or not (7,802 and 543).

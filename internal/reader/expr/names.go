@@ -368,5 +368,9 @@ func (c *checker) unknown(e ast.Expr) error {
 		}
 		names = c.Frame.Names()
 	}
+	if c.Frame != nil && c.File == nil {
+		return fmt.Errorf("the build has no trace of %s here: it may be optimised away, and this host lacks the source that would tell%s",
+			c.text(e), suggest.Hint(root, names))
+	}
 	return fmt.Errorf("there is no variable %s here%s", c.text(e), suggest.Hint(root, names))
 }

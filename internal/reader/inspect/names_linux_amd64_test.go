@@ -90,7 +90,7 @@ func TestAmbiguousNamesAreRefusedWithNoSource(t *testing.T) {
 	x := startNames(t, false, "-trimpath", unoptimisedNames)
 	x.expectAt(namesMark("main.go", "visit"), map[string]string{
 		"config.Region": "!ambiguous", "config.OnlyA": `!write "example.test/names/a/config".OnlyA`, "config.OnlyB": `!write "example.test/names/b/config".OnlyB`, `"example.test/names/b/config".Region`: `"b"`, "tools.Count": "4", "yaml.Root.Line": "3",
-		"time.Second": "1000000000", "sides / 2": "2", "sides / 2.0": "!convert it",
+		"time.Second": "1000000000", "sides / 2": "2", "entries": "!may be optimised away", "sides / 2.0": "!convert it",
 	})
 	for _, condition := range []string{"limit == 3", "sides == 5"} { // the function's constant hides the first
 		_, err := x.Resolve(namesMark("main.go", "visit"), condition)

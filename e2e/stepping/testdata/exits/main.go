@@ -99,7 +99,7 @@ func main() {
 	}
 }
 
-var nested int
+var nested int //nolint:unused // it only gives count something to do
 
 //go:noinline
 func nest(n int) {
