@@ -282,10 +282,9 @@ func TestPowerLossMidPause(t *testing.T) {
 	time.Sleep(resumeWithin + observed)
 
 	status := rig.Ask[api.Status](r.Admin, "status")
-	if status.State != api.Running || !strings.Contains(status.Clock.StopsOff, "lull forget h4") {
-		t.Fatalf("state %s; stops are off because %q", status.State, status.Clock.StopsOff)
+	if status.State != api.Running || len(status.Hosts) != 3 || !status.Clock.Engaged {
+		t.Fatalf("state %s with %d hosts; stops are off because %q", status.State, len(status.Hosts), status.Clock.StopsOff)
 	}
-	r.Admin.Do("forget", "h4")
 	r.hit()
 	r.Admin.Do("clear", "--all")
 	r.resume()

@@ -133,6 +133,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	a.judging.followCounts()
 	tasks.Go(a.session.stayJoined)
 	tasks.Go(a.families.guardConnections)
+	tasks.Go(a.families.trackVitals)
 	go a.arming.armAll()
 	select {
 	case <-working.Done():

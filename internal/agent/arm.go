@@ -160,7 +160,7 @@ func (a *armService) drain(id int, members ...*members.Member) {
 // inventory describes the living members and their breakpoints.
 func (a *armService) inventory() hostapi.Inventory {
 	inventory := hostapi.Inventory{Serial: a.uplink.InventorySerial(), Arming: map[int]hostapi.Arming{}}
-	inventory.Kept = *a.keptBuilds.Load()
+	inventory.Kept, inventory.Vitals = *a.keptBuilds.Load(), a.vitals.Load()
 	living := a.members.Living()
 	for _, m := range living {
 		inventory.Processes = append(inventory.Processes, m.Describe())

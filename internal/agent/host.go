@@ -52,6 +52,7 @@ type host struct {
 	suspensions suspensions
 	outbox      *outbox.Outbox
 	governor    *governor.Governor
+	vitals      atomic.Pointer[hostapi.Vitals]
 }
 
 // stopFleet begins a pause, or joins one. It reports false if stops are off.

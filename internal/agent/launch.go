@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"debug/elf"
 	"errors"
@@ -46,6 +47,9 @@ func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
 	if err := a.uplink.AwaitFirstWelcome(patient); err != nil && ctx.Err() == nil {
 		slog.Warn("starting a service without word from the coordinator; it may lack breakpoints", "group", p.Group)
 	}
+	if err := a.awaitCompany(ctx); err != nil {
+		return err
+	}
 	if host := a.clock.Load(); host != nil {
 		if welcomed := a.uplink.FirstWelcomed(); !welcomed.IsZero() { // a service on the wrong clock would keep stops off for as long as the fleet lags
 			patient, cancel = context.WithDeadline(ctx, welcomed.Add(syncPatience))
@@ -53,8 +57,10 @@ func (a launchHooks) Admit(ctx context.Context, p launch.Process) error {
 		}
 		_ = notify.Await(patient, host.Synced())
 	}
-	if err := a.awaitTurnToStart(ctx); err != nil {
-		return err
+	for host := a.clock.Load(); host != nil && !host.Running(); {
+		if err := cmp.Or(a.awaitTurnToStart(ctx), a.awaitCompany(ctx)); err != nil { // a cut may be what ended the pause
+			return err
+		}
 	}
 	return a.answerProbes(p.ID, p.Probes)
 }

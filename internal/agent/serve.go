@@ -34,6 +34,7 @@ func (a *agent) routes() http.Handler {
 	hostapi.Dump.Handle(mux, limit, a.session.guard, a.keeping.dump)
 	hostapi.DropDump.Handle(mux, limit, a.session.guard, a.keeping.dropDump)
 	hostapi.GetChunks.Handle(mux, limit, a.session.guardReading, a.keeping.getChunks)
+	hostapi.Witness.Handle(mux, limit, a.session.guard, a.families.witness)
 	hostapi.Examine.Handle(mux, limit, a.session.guard, a.families.examine)
 	return mux
 }

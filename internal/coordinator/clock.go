@@ -71,7 +71,15 @@ func (c *fleetClock) stopsOff(status pacer.Status) string {
 	if severed := c.severed(status); len(severed) > 0 {
 		return nameFirst(severed) + ": " + severed[0].Note
 	}
-	return status.StopsOff(c.hostName)
+	reason := status.StopsOff(c.hostName)
+	if len(status.Silent) > 0 && !status.Engaged {
+		if link := c.hosts.Link(c.orders.Get().HostWith(status.Silent[0])); link == nil {
+			reason += " (it stays in the fleet because it has not been heard since the coordinator started)"
+		} else if doubt := link.Doubt(); doubt != "" {
+			reason += fmt.Sprintf(" (%s stays in the fleet because %s)", link.Name, doubt)
+		}
+	}
+	return reason
 }
 
 // severed lists the processes that keep stops off until someone ends them.

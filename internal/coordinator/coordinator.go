@@ -53,6 +53,8 @@ type Config struct {
 	TightestTimeout time.Duration
 	HoldLimit       time.Duration // how long a hold lasts unless it is extended
 	Snapshots       snapshots.Limits
+	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
+	UnreachableIsGone bool
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
 	Reader []string
 }
@@ -69,6 +71,8 @@ type coordinator struct {
 	admin       *adminService
 	status      *statusService
 	metrics     *metrics
+
+	unreachableIsGone bool
 }
 
 func newCoordinator(f *fleet) *coordinator {
@@ -145,6 +149,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	background.Go(func() { c.roster.recover(running, keyErr == nil) })
 	background.Go(func() { c.followClock(running) })
 	background.Go(func() { c.keepHouse(running) })
+	background.Go(func() { c.dropGoneHosts(running) })
 	background.Go(func() { c.reading.briefReaders(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
@@ -172,7 +177,7 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 		number := strconv.Itoa(int(port.Address().Port()))
 		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(endpoint.PublicHost(c.ctx), number)
 	}
-	c.address = cmp.Or(config.Advertise, public)
+	c.address, c.unreachableIsGone = cmp.Or(config.Advertise, public), config.UnreachableIsGone
 	c.roster.everywhere = port.Address().Addr().IsUnspecified()
 	if err := config.Home.Login(c.tickets.issuer.Issue(local, ticket.Claim{User: api.User{Name: administrator, Role: api.RoleAdmin}})); err != nil {
 		return err

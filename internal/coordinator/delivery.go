@@ -37,7 +37,7 @@ func (c *rosterService) deliver(link *hosts.Link, have *intents.Orders) {
 			return
 		}
 		request := c.applyRequest(have, want, unsure)
-		request.Serial = c.hosts.SerialOf(link)
+		request.Serial = c.hosts.InventoryOf(link).Serial
 		inventory, err := hostapi.Apply.Call(link.Ctx, link.Client, request)
 		if unsure = err != nil; unsure {
 			slog.Debug("cannot deliver orders", "host", link.Name, "error", err)

@@ -3,7 +3,6 @@ package doctor
 import (
 	"cmp"
 	"maps"
-	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -27,22 +26,11 @@ func Sockets(groups map[int]string) (_ []hostapi.Socket, failure error) {
 		namespace, _ := os.Readlink(proc.Path(pid, "ns/net")) // whatever fails this fails the listing too
 		network := strings.TrimSpace(string(boot)) + namespace
 		failure = cmp.Or(failure, proc.EachSocket(id, func(s proc.Socket) {
-			local, remote := endpoint(unix.Getsockname(s.FD)), endpoint(unix.Getpeername(s.FD))
+			local, remote := s.Local(), s.Remote()
 			if s.State == unix.BPF_TCP_LISTEN || s.State == unix.BPF_TCP_ESTABLISHED && remote.IsValid() {
 				sockets[s.Cookie] = hostapi.Socket{Group: group, Network: network, Local: local, Remote: remote}
 			}
 		}))
 	}
 	return slices.Collect(maps.Values(sockets)), failure
-}
-
-// endpoint returns an address that is not valid if the socket has no such end.
-func endpoint(address unix.Sockaddr, _ error) netip.AddrPort {
-	switch a := address.(type) {
-	case *unix.SockaddrInet4:
-		return netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
-	case *unix.SockaddrInet6:
-		return netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
-	}
-	return netip.AddrPort{}
 }

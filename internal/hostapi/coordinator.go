@@ -74,6 +74,7 @@ type Inventory struct {
 	Processes []api.Process    `json:"processes"`
 	Arming    map[int]Arming   `json:"arming,omitempty"` // by breakpoint
 	Kept      []target.BuildID `json:"kept,omitempty"`   // builds of which the host has a copy
+	Vitals    *Vitals          `json:"vitals,omitempty"`
 }
 
 // Arming is the state of one breakpoint on one host.

@@ -3,6 +3,7 @@ package proc
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"strconv"
 	"strings"
@@ -15,6 +16,23 @@ type Socket struct {
 	*unix.TCPInfo
 	FD     int
 	Cookie uint64 // names the socket until the next boot
+}
+
+// Local returns the socket's own address.
+func (s Socket) Local() netip.AddrPort { return endpoint(unix.Getsockname(s.FD)) }
+
+// Remote returns its peer's.
+func (s Socket) Remote() netip.AddrPort { return endpoint(unix.Getpeername(s.FD)) }
+
+// endpoint returns an address that is not valid if the socket has no such end.
+func endpoint(address unix.Sockaddr, _ error) netip.AddrPort {
+	switch a := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
+	}
+	return netip.AddrPort{}
 }
 
 // EachSocket lends visit each TCP socket of a process. One that has exited has none.

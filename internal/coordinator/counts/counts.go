@@ -119,6 +119,21 @@ func (c *Counts) Describe(breakpoint int) (passes int, awaited []string, err err
 	return passes, awaited, nil
 }
 
+// Needs reports whether a host may have counted passes that it has not reported.
+func (c *Counts) Needs(breakpoint int, host string) (needs bool) {
+	n, err := c.get(breakpoint)
+	if err != nil {
+		return true
+	}
+	n.locked(func() {
+		needs = !n.whole && !n.heard[host]
+		for _, entry := range n.book.Hosts {
+			needs = needs || entry.Host == host && entry.Limit > entry.Through
+		}
+	})
+	return needs
+}
+
 var errOvertaken = rpc.Errorf(rpc.Conflict, "a later report of the count has come")
 
 // Report answers hostapi.Count.

@@ -35,6 +35,7 @@ type Link struct {
 	lingering atomic.Bool // the agent has made the call whose end ends the session
 	ended     atomic.Pointer[time.Time]
 	disk      atomic.Value      // what is wrong with it, as a string
+	doubt     atomic.Value      // why a silent host is not taken for gone, as a string
 	inventory hostapi.Inventory // guarded by the Table; replaced, never edited
 }
 
@@ -80,3 +81,12 @@ func (l *Link) Disk() string {
 
 // SetDisk takes in the agent's word on that.
 func (l *Link) SetDisk(problem string) { l.disk.Store(problem) }
+
+// Doubt says why the host, if it is silent, is not taken for gone.
+func (l *Link) Doubt() string {
+	doubt, _ := l.doubt.Load().(string)
+	return doubt
+}
+
+// SetDoubt takes in the latest inquest's word on that.
+func (l *Link) SetDoubt(doubt string) { l.doubt.Store(doubt) }

@@ -85,11 +85,11 @@ func (t *Table) Report(link *Link, inventory hostapi.Inventory) {
 	}
 }
 
-// SerialOf returns the serial of a session's inventory.
-func (t *Table) SerialOf(link *Link) uint64 {
+// InventoryOf returns a session's inventory, which must not be edited.
+func (t *Table) InventoryOf(link *Link) hostapi.Inventory {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return link.inventory.Serial
+	return link.inventory
 }
 
 // Applied notes that an agent has a version of the orders.

@@ -46,6 +46,7 @@ func runRestart(_ *cobra.Command, h home.Home, name string) ([]string, error) {
 
 func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
 	config := coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit}
+	config.UnreachableIsGone = o.unreachableIsGone
 	config.Snapshots = snapshots.Limits{Bytes: int64(o.snapshotDisk), Life: o.snapshotLife}
 	if !o.noReader {
 		config.Reader = []string{"reader", "--child", "--listen=127.0.0.1:0"}

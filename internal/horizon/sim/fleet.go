@@ -183,6 +183,10 @@ func (h *host) apply(s Step) {
 	case Crowd:
 		h.do(func() { h.core.SetCrowded(true) })
 		w.after(s.For, func() { h.do(func() { h.core.SetCrowded(false) }) })
+	case Drop:
+		c := w.coordinator
+		c.do(func() { c.core.Forget(h.id) })
+		w.after(s.For, h.connect)
 	case Crash, PowerLoss, Leave:
 		h.machine, h.frozen = nil, false // a dead tracer thaws its processes
 		if s.Op != Crash {

@@ -32,6 +32,7 @@ const (
 	Amnesia   Op = "amnesia"    // the coordinator dies, and restarts with an empty disk
 	PowerLoss Op = "power-loss" // the host loses its processes and its page
 	Leave     Op = "leave"      // the host ends its processes and leaves, and joins again
+	Drop      Op = "drop"       // the coordinator takes the host for gone, until its agent connects again after For
 	CutDown   Op = "cut-down"   // the coordinator cannot reach the host (0: any host)
 	CutUp     Op = "cut-up"     // the host (0: every host) cannot reach the coordinator
 	Cut       Op = "cut"        // both

@@ -1,0 +1,123 @@
+package churn
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+)
+
+func (s *site) destroyVictim() time.Time {
+	s.setCable(s.victim, false)
+	s.victim.destroy()
+	return time.Now()
+}
+
+func (s *site) killVictimsProcesses() time.Time {
+	s.signal(s.victim, "STOP", rig.Lull())
+	s.signal(s.victim, "KILL", ticker())
+	s.signal(s.victim, "KILL", rig.Lull())
+	return time.Now()
+}
+
+func TestIdleHostDestroyedInAPause(t *testing.T) {
+	s := newSite(t)
+	s.engage()
+	s.admin.Do("pause")
+	s.expectDropped(s.destroyVictim(), "no other host can reach it")
+}
+
+func TestHostLosesItsProcessesAndReturns(t *testing.T) {
+	s := newSite(t)
+	s.run(s.victim, ":8000")
+	s.engage()
+	s.expectDropped(s.killVictimsProcesses(), "all its ports refuse")
+	s.startAgent(s.victim)
+	s.run(s.victim, ":8000")
+	s.stopAtHit(4)
+}
+
+func TestBusyHostDestroyedWhereSilenceIsTrusted(t *testing.T) {
+	s := newSite(t, "--unreachable-is-gone")
+	s.run(s.victim, ":8000")
+	s.engage()
+	s.expectDropped(s.destroyVictim(), "no other host can reach it")
+}
+
+func TestIdleHostThatWasCutOffReturnsInStep(t *testing.T) {
+	t.Parallel()
+	for _, paused := range []bool{false, true} {
+		t.Run(fmt.Sprint("paused=", paused), func(t *testing.T) {
+			s := newSite(t)
+			if s.engage(); paused { // its service is then admitted before the cut, and would start as the pause lapses
+				s.admin.Do("pause")
+				s.launch(s.victim, ":8000")
+				time.Sleep(time.Second)
+			}
+			s.setCable(s.victim, false)
+			cut := time.Now()
+			if !paused {
+				s.launch(s.victim, ":8000")
+			}
+			s.expectDropped(cut, "no other host can reach it")
+			s.setCable(s.victim, true)
+			s.until("engaged with its service", func(status api.Status) bool {
+				if runsOn(status, s.victim) && strings.Contains(status.Clock.StopsOff, "h4 is being brought") {
+					t.Fatal(status.Clock.StopsOff)
+				}
+				return runsOn(status, s.victim) && status.Clock.Engaged
+			})
+			s.stopAtHit(4)
+		})
+	}
+}
+
+func TestHostsThatMayLiveAreKept(t *testing.T) {
+	t.Parallel()
+	killAgent := func(s *site) { s.signal(s.victim, "STOP", rig.Lull()); s.signal(s.victim, "KILL", rig.Lull()) }
+	startAgent := func(s *site) { s.startAgent(s.victim) }
+	for name, c := range map[string]struct {
+		ports      []string
+		begin, end func(*site)
+		doubt      string
+	}{
+		"agent killed":          {[]string{":8000"}, killAgent, startAgent, "its services still answer"},
+		"agent killed, no port": {[]string{"127.0.0.1:8000"}, killAgent, startAgent, "ticker-h4 has no port"},
+		"agent stopped": {
+			[]string{":8000"}, func(s *site) { s.signal(s.victim, "STOP", rig.Lull()) },
+			func(s *site) { s.signal(s.victim, "CONT", rig.Lull()) }, "its agent's port still answers",
+		},
+		"agent cut off": {
+			[]string{":8000"}, func(s *site) { s.shell(s.victim, "ip route add blackhole 10.9.0.100") },
+			func(s *site) { s.shell(s.victim, "ip route del blackhole 10.9.0.100") }, "its agent's port still answers",
+		},
+		"host cut off": {
+			[]string{":8000"}, func(s *site) { s.setCable(s.victim, false) },
+			func(s *site) { s.setCable(s.victim, true) }, "may be only cut off",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.run(s.victim, c.ports...)
+			s.engage()
+			c.begin(s)
+			s.expectKept(c.doubt)
+			c.end(s)
+			s.stopAtHit(4)
+		})
+	}
+}
+
+func TestHostWithPartOfACountIsKept(t *testing.T) {
+	s := newSite(t)
+	s.run(s.victim, ":8000")
+	s.admin.Do("break", "ticker", "main.tick", "--capture", "--hit-count", "1000000")
+	s.engage()
+	s.killVictimsProcesses()
+	s.expectKept("hit count of breakpoint 1")
+	s.admin.Do("clear", "1")
+	s.expectDropped(time.Now(), "all its ports refuse")
+}

@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/inquest"
+	"lull.example/lull/internal/hostapi"
+)
+
+const (
+	// inquestPause comes before each inquest. The first gives a watchdog time to restart its agent.
+	inquestPause   = 2 * time.Second
+	witnessTimeout = 6 * time.Second
+)
+
+// dropGoneHosts holds inquests on each host for as long as it is silent.
+func (c *coordinator) dropGoneHosts(ctx context.Context) {
+	var inquests sync.WaitGroup
+	defer inquests.Wait()
+	open := map[*hosts.Link]context.CancelFunc{}
+	for ; ctx.Err() == nil; notify.Sleep(ctx, housekeepingPeriod) {
+		silent := map[*hosts.Link]bool{}
+		for _, clockID := range c.clock.Status().Silent {
+			link := c.hosts.Link(c.orders.Get().HostWith(clockID))
+			if link == nil {
+				continue
+			}
+			if silent[link] = true; open[link] == nil {
+				lasting, end := context.WithCancel(ctx)
+				open[link] = end
+				inquests.Go(func() { c.inquire(lasting, link) })
+			}
+		}
+		for link, end := range open {
+			if !silent[link] {
+				end()
+				delete(open, link)
+			}
+		}
+	}
+}
+
+func (c *coordinator) inquire(ctx context.Context, link *hosts.Link) {
+	q := inquest.Inquest{Machine: link.Site.Machine, TrustSilence: c.unreachableIsGone}
+	defer link.SetDoubt("")
+	for notify.Sleep(ctx, inquestPause); ctx.Err() == nil; notify.Sleep(ctx, inquestPause) {
+		roster := c.orders.Get().Roster.ByID
+		q.Address, q.Inventory = roster[link.ID].Address, c.hosts.InventoryOf(link)
+		gone, why := q.Hold(ctx, c.witnesses(), len(roster))
+		if !gone {
+			link.SetDoubt(why)
+		} else if id := c.countThatNeeds(link.Name); id != 0 {
+			link.SetDoubt(fmt.Sprintf("it seems gone, but holds part of the hit count of breakpoint %d, and will leave once that is cleared", id))
+		} else if ctx.Err() == nil && c.roster.dropIfSilent(link, why) {
+			return
+		}
+	}
+}
+
+// witnesses returns the hosts that answer, in a random order.
+func (c *coordinator) witnesses() (witnesses []inquest.Witness) {
+	silent := c.clock.Status().Silent
+	for _, link := range c.hosts.Connected() {
+		if slices.Contains(silent, hostapi.ClockID(link.ID)) {
+			continue
+		}
+		ask := func(ctx context.Context, request hostapi.WitnessRequest) (hostapi.Testimony, error) {
+			ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+			defer cancel()
+			return hostapi.Witness.Call(ctx, link.Client, request)
+		}
+		witnesses = append(witnesses, inquest.Witness{Name: link.Name, Machine: link.Site.Machine, Ask: ask})
+	}
+	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
+	return witnesses
+}
+
+// countThatNeeds returns a breakpoint whose count would be wrong without the passes that a host has yet to report, or 0.
+func (c *coordinator) countThatNeeds(host string) int {
+	intents := c.orders.Get().Intents
+	for _, id := range intents.IDs() {
+		if intent := intents.ByID[id]; (intent.HitCondition != "" || intent.Times > 0) && c.breakpoints.counts.Needs(id, host) {
+			return id
+		}
+	}
+	return 0
+}
+
+// dropIfSilent removes a host, unless it has come back meanwhile. A pause that it missed must end first.
+func (c *rosterService) dropIfSilent(link *hosts.Link, why string) bool {
+	c.naming.Lock()
+	defer c.naming.Unlock()
+	if clock := c.clock.Status(); c.hosts.Link(link.ID) != link || clock.Paused || !slices.Contains(clock.Silent, hostapi.ClockID(link.ID)) {
+		return false
+	}
+	slog.Info("a host is gone, and leaves the fleet", "host", link.Name, "evidence", why)
+	c.removeHost(link.ID)
+	c.audit.post("lull", "host gone", link.Name+": "+why)
+	return true
+}

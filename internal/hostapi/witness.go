@@ -1,0 +1,48 @@
+package hostapi
+
+import (
+	"net/netip"
+
+	"lull.example/lull/internal/base/rpc"
+)
+
+// Witness makes an agent look for signs of life from a silent host.
+var Witness = rpc.NewMethod[WitnessRequest, Testimony]("agent/witness")
+
+// Vitals say where others can look for a host's services once its agent is silent.
+type Vitals struct {
+	// Page is the clock page, which the agent and every service keep in use.
+	Page  string `json:"page"`
+	Inode uint64 `json:"inode"`
+	// Address is the agent's own. If its host is unspecified, then so are those of Ports.
+	Address netip.AddrPort `json:"address"`
+	// Ports has, by incarnation, a few TCP ports on which a process listens at that address.
+	Ports map[uint64][]uint16 `json:"ports,omitempty"`
+	Forks bool                `json:"forks,omitempty"` // there are services that the inventory does not list
+	// Waits means that the host starts no first service while it is cut off from everyone.
+	Waits bool `json:"waits,omitempty"`
+}
+
+// WitnessRequest describes the silent host.
+type WitnessRequest struct {
+	Machine string         `json:"machine"` // of its Site
+	Page    string         `json:"page"`
+	Inode   uint64         `json:"inode"`
+	Agent   netip.AddrPort `json:"agent"`
+	Ports   []uint16       `json:"ports,omitempty"` // of its services, at the agent's address
+}
+
+// A Testimony is what a witness found.
+type Testimony string
+
+// The first two are certain, and come only from an agent on the same machine.
+const (
+	PageInUse  Testimony = "page in use"
+	PageUnused Testimony = "page unused"
+
+	AgentAnswers   Testimony = "agent answers"
+	ServiceAnswers Testimony = "service answers" // or one of the witness's own services is in touch with it
+	AllRefuse      Testimony = "all refuse"
+	NoneAnswers    Testimony = "none answers"
+	SomeRefuse     Testimony = "some refuse" // and the rest do not answer
+)
