@@ -23,9 +23,8 @@ func TestMain(m *testing.M) { rig.Main(m) }
 // A machine has its own network, pids and /dev/shm, so that no other can see into it.
 type machine struct {
 	fleettest.Client
-	name  string
-	init  *exec.Cmd
-	agent *fleettest.Process
+	name string
+	init *exec.Cmd
 }
 
 // A site is a coordinator whose machine is also the switch, and hosts h1 to h4. The first two run a ticker.
@@ -96,8 +95,9 @@ func (s *site) shell(m *machine, script string) {
 	}
 }
 
-func (s *site) start(m *machine, args ...string) *fleettest.Process {
-	return rig.Must(fleettest.Background(m.Command(context.Background(), args...), m.Home+".log"))
+func (s *site) start(m *machine, args ...string) {
+	p := rig.Must(fleettest.Background(m.Command(context.Background(), args...), m.Home+".log"))
+	s.Cleanup(func() { _ = p.Signal(syscall.SIGCONT) }) // nsenter stops with its child, and must be able to reap it
 }
 
 func (s *site) addHost(n int) *machine {
@@ -111,7 +111,7 @@ func (s *site) addHost(n int) *machine {
 }
 
 func (s *site) startAgent(m *machine) {
-	m.agent = s.start(m, "agent", "--name", m.name, "--join", strings.TrimSpace(s.admin.Do("invite", "--host")))
+	s.start(m, "agent", "--name", m.name, "--join", strings.TrimSpace(s.admin.Do("invite", "--host")))
 }
 
 // setCable takes a machine off the switch, or puts it back.
