@@ -2,6 +2,7 @@ package churn
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -120,4 +121,20 @@ func TestHostWithPartOfACountIsKept(t *testing.T) {
 	s.expectKept("hit count of breakpoint 1")
 	s.admin.Do("clear", "1")
 	s.expectDropped(time.Now(), "all its ports refuse")
+}
+
+func TestIdleHostThatCanOnlyCallOutIsKept(t *testing.T) {
+	s := newSite(t)
+	s.engage()
+	_, port, _ := strings.Cut(rig.Ask[api.Status](s.admin, "status").Hosts[3].Address, ":")
+	s.shell(s.victim, "ip rule add sport "+port+" blackhole")
+	rig.Until(t, "an inquest has ended", func() bool {
+		log, _ := os.ReadFile(s.hub.Home + ".log")
+		return strings.Count(string(log), "host joined host=h4") > 1
+	})
+	if audit := s.admin.Do("audit"); strings.Contains(audit, "host gone") {
+		t.Fatal(audit)
+	}
+	s.shell(s.victim, "ip rule del sport "+port+" blackhole")
+	s.stopAtHit(4)
 }

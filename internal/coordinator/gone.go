@@ -19,6 +19,7 @@ const (
 	// inquestPause comes before each inquest. The first gives a watchdog time to restart its agent.
 	inquestPause   = 2 * time.Second
 	witnessTimeout = 6 * time.Second
+	rejoinPatience = time.Second
 )
 
 // dropGoneHosts holds inquests on each host for as long as it is silent.
@@ -59,10 +60,20 @@ func (c *coordinator) inquire(ctx context.Context, link *hosts.Link) {
 			link.SetDoubt(why)
 		} else if id := c.countThatNeeds(link.Name); id != 0 {
 			link.SetDoubt(fmt.Sprintf("it seems gone, but holds part of the hit count of breakpoint %d, and will leave once that is cleared", id))
-		} else if ctx.Err() == nil && c.roster.dropIfSilent(link, why) {
+		} else if c.failsToRejoin(ctx, link, q.Inventory.Serial) && c.roster.dropIfSilent(link, why) {
 			return
 		}
 	}
+}
+
+// failsToRejoin ends a session, and reports whether its agent has said nothing since an inventory.
+// One behind a firewall cannot be called, but joins again at once.
+func (c *coordinator) failsToRejoin(ctx context.Context, link *hosts.Link, serial uint64) bool {
+	if ctx.Err() == nil && link.Ctx.Err() == nil {
+		link.End()
+		notify.Sleep(ctx, rejoinPatience)
+	}
+	return ctx.Err() == nil && c.hosts.Link(link.ID) == link && c.hosts.InventoryOf(link).Serial == serial
 }
 
 // witnesses returns the hosts that answer, in a random order.
