@@ -2,6 +2,7 @@ package churn
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,6 +18,11 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 )
+
+var allFaults = flag.Bool("all-faults", false, "try every fault; each takes about 20 s, mostly waiting")
+
+// quick names the tests that run by default.
+var quick = []string{"TestIdleHostDestroyedInAPause", "TestHostsThatMayLiveAreKept/agent_killed"}
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
@@ -37,6 +43,9 @@ type site struct {
 }
 
 func newSite(t *testing.T, coordinatorArgs ...string) *site {
+	if !*allFaults && !slices.Contains(quick, t.Name()) {
+		t.Skip("needs -all-faults")
+	}
 	if out, err := exec.Command("unshare", "--net", "nsenter", "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
 		t.Skipf("machines need root, nsenter and ip: %v: %s", err, out)
 	}
