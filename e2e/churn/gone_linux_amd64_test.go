@@ -64,6 +64,10 @@ func TestIdleHostThatWasCutOffReturnsInStep(t *testing.T) {
 				s.launch(s.victim, ":8000")
 			}
 			s.expectDropped(cut, "no other host can reach it")
+			rig.Until(t, "its service is kept waiting", func() bool {
+				log, _ := os.ReadFile(s.victim.Home + ".log")
+				return strings.Contains(string(log), "waits to start")
+			})
 			s.setCable(s.victim, true)
 			s.until("engaged with its service", func(status api.Status) bool {
 				if runsOn(status, s.victim) && strings.Contains(status.Clock.StopsOff, "h4 is being brought") {

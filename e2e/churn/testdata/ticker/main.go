@@ -20,4 +20,4 @@ func main() {
 }
 
 //go:noinline
-func tick() { now = time.Now().UnixMilli() }
+func tick() { now = max(now, time.Now().UnixMilli()) }
