@@ -1,0 +1,65 @@
+# Hosts that are gone
+
+## The problem
+
+On real machines an idle host was destroyed in a pause. A minute later stops were still off, waiting for `lull forget`.
+The aim was that a host which is gone leaves within 15 s, and that lull causes nothing which the same fault would not cause without it.
+
+## Silence is not proof
+
+The first plan dropped any host that no peer could reach. The simulator shows what that costs
+(`TestADroppedHostThatWasOnlyCutOffReturnsAhead`: one host of 7 is cut off for 22 s, and a 5 s pause is asked for meanwhile).
+
+| The cut-off host is | Skew 1 to 2 s after it returns |
+|---|---|
+| Kept, so the pause is refused | 0.17 ms |
+| Dropped | 4.7 s |
+
+Nothing on the network tells a destroyed machine from one with its cable out, and the cut-off host cannot learn of pauses.
+Two remedies were thought through and not built:
+
+- **It sits out on its return, until the fleet catches up.** Its services talk from the moment that the cut heals, and its kernel sends what they had queued.
+  The agent learns later. So messages from the future get through, and freezing it then is a second outage that the fault would not have caused.
+- **It freezes itself when it is alone.** It cannot tell that from the loss of everyone else, and a fleet must run again within 10 s.
+
+## What counts as evidence
+
+| Evidence | Why it is enough |
+|---|---|
+| A neighbour on the same kernel gets a write lease on the clock page | Every service and fork maps that page. A missing file shows nothing, since it may have been removed under living services. |
+| All ports refuse all hosts | Each process must have a known port. A service that is draining has closed its port, so an established connection from any member is a veto. |
+| Nobody reaches a host that had no services | An unused clock can be stepped. The agent starts no first service while nobody answers it, so the host stays idle. |
+
+A host that had services and answers nobody is dropped only with `--unreachable-is-gone`, where the operator supplies the missing fact. That is the
+common way for a real machine to go, so the default meets the aim only in part. An orchestrator's word would close the gap.
+
+A sentinel process that holds a port for as long as any service lives would cover services with no port. But whatever kills the agent may kill it too, and its
+refusal would then be false evidence.
+
+## Mistakes on the way
+
+- The wait for company first came only before a launch waited out a pause. A cut ends the pause, and the service would then start on a host about to be dropped. It now comes after too.
+- An idle host whose firewall lets nothing in answers nobody, yet its agent calls the coordinator. It would have been dropped over and over. So its session is ended first, and it stays if it joins again.
+- Dropping a host cancels its share of a hit count. If it returns with passes that it counted alone, the total jumps and can skip a hit. So a host with a share stays until that breakpoint is cleared.
+- Listeners could have been found by borrowing sockets, as `lull doctor` does. A borrowed listener holds its port for a moment after its owner closes it, so `/proc/net/tcp` is read, as far as its listeners go.
+
+## Measured
+
+Machines made of namespaces, on one loaded computer; seconds from the fault until stops were back, over two runs.
+
+| Fault | Seconds |
+|---|---|
+| All of a host's processes killed | 3.4, 3.7 |
+| An idle host destroyed in a pause | 7.4, 8.5 |
+| An idle host cut off | 8.5, 8.6 |
+| A busy host destroyed, with `--unreachable-is-gone` | 10.6, 10.7 |
+
+With its agent killed, stopped or cut off, or the whole of a busy host cut off, the host was kept, and stops came back when the fault ended.
+None of this has run on separate machines.
+
+## Still open
+
+- A firewall that rejects all of a host's traffic looks like its kernel refusing.
+- A dropped host that boots again, reaches its peers and not the coordinator, starts services outside the fleet, as a new host would.
+- A service that starts between a host's last report and the first inquest, about 3 s, is unknown to the coordinator. That matters only if a second fault follows within that time.
+- What the coordinator knows of a host's ports is not stored, so a host that is lost across its restart needs `lull forget`.
