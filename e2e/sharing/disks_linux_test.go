@@ -3,6 +3,7 @@ package sharing
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,6 +42,19 @@ func (c counters) stopOnce(word string) string {
 	c.Admin.Finish()
 	<-reply
 	return hit.ID
+}
+
+func TestHitCountsAreExactOnAFullDisk(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "% 3")
+	defer fill(t, rig.Must(c.Hosts[0].AgentPID(t.Context())))()
+	for i := range 30 {
+		<-c.send(i%2, "word", "")
+	}
+	c.awaitPasses(30)
+	if hits := awaitHits(c.Admin, 10); len(hits) != 10 || slices.ContainsFunc(hits, func(h api.Hit) bool { return h.Note != "" }) {
+		t.Errorf("got %+v, want one in three", hits)
+	}
 }
 
 func TestAHostWithAFullDiskGoesOn(t *testing.T) {

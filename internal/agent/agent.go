@@ -124,7 +124,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.launcher.Serve(working, socket) })
 	tasks.Go(func() error { return a.families.watchStrays(working) })
 	tasks.Go(func() error { return rpc.Serve(working, a.port.Calls, a.session.identity, a.routes()) })
-	tasks.Go(func() error { return a.outbox.Write(working, a.session.keepElsewhere) })
+	tasks.Go(func() error { return a.outbox.Write(working, a.judging.judgeStored, a.session.keepElsewhere) })
 	tasks.Go(func() error { return a.hits.unread.run(working) })
 	tasks.Go(func() error { return a.governor.Run(working, a.fleetTime, a.brake) })
 	tasks.Go(a.hits.watchRings)

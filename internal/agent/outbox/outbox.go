@@ -103,7 +103,8 @@ func (o *Outbox) Flush(ctx context.Context) error {
 
 // Write saves queued hits until ctx ends. Those that this disk refuses are given
 // to spare, and if that fails too they wait, as they still do in their rings.
-func (o *Outbox) Write(ctx context.Context, spare func([]hostapi.HitRecord) error) error {
+// A pass then waits in the queue for its verdict: judge is as for JudgeOldest.
+func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool, spare func([]hostapi.HitRecord) error) error {
 	for pace := rate.NewLimiter(writesPerSecond, writeBurst); pace.Wait(ctx) == nil; {
 		var waiting []queuedHit
 		if o.Changed.Until(ctx, func() bool {
@@ -114,8 +115,12 @@ func (o *Outbox) Write(ctx context.Context, spare func([]hostapi.HitRecord) erro
 		}
 		saved := len(waiting)
 		if o.save(waiting) != nil {
-			records := firstLoad(waiting)
-			if saved = len(records); spare(records) != nil {
+			var records []hostapi.HitRecord
+			if records, saved = firstLoad(waiting, judge); saved == 0 {
+				notify.Sleep(ctx, time.Second/writesPerSecond)
+				continue
+			}
+			if len(records) > 0 && spare(records) != nil {
 				notify.Sleep(ctx, DiskPause)
 				continue
 			}
@@ -133,13 +138,19 @@ func (o *Outbox) Write(ctx context.Context, spare func([]hostapi.HitRecord) erro
 	return nil
 }
 
-func firstLoad(hits []queuedHit) (records []hostapi.HitRecord) {
-	for load := new(hitlog.Load); len(records) < len(hits) && !load.IsFull(); {
-		record := load.Add(hits[len(records)].record)
-		record.GiveUpVerdict()
-		records = append(records, record)
+// firstLoad returns the hits among the first of a queue, and how many it took. It stops at a pass that has no verdict yet.
+func firstLoad(queue []queuedHit, judge func(*hostapi.HitRecord) bool) (hits []hostapi.HitRecord, taken int) {
+	for load := new(hitlog.Load); taken < len(queue) && !load.IsFull(); taken++ {
+		record := queue[taken].record
+		if record.AwaitsVerdict() && !judge(&record) {
+			continue
+		}
+		if record.AwaitsVerdict() {
+			break
+		}
+		hits = append(hits, load.Add(record))
 	}
-	return records
+	return hits, taken
 }
 
 func (o *Outbox) save(batch []queuedHit) error {
