@@ -56,3 +56,10 @@ The control itself is at the edge there: its longest lock in a run was 65 to 215
 On a crowded host's fleet, the clock runs at half rate while a stopping breakpoint is set, and at a quarter while a hot line is captured or logged.
 Load from inside the fleet falls with it, and the wall clock falls behind. At 75% busy a hot capture was harmless without the early brake on another workload,
 so there the quarter is more than is needed. A rate between the two is not built.
+
+## What is missed
+
+With the load sent from outside the fleet (`--outside`), a slow clock makes no room. In three runs of each, the control had 29 aborts, a false condition 302 and a capture 3,114.
+
+On two cores, TestSurgeMidPause had no election in 39 runs, and TestHundredStepsInsideALock had one in 24. It came about when the first `break` ran, while the machine's other
+cores were overloaded, and its cause was not found. The code before these changes had none in 16 runs on the same cores, so those counts show no gain.
