@@ -136,7 +136,7 @@ func (s *shelf) dropIdle() {
 		select {
 		case <-entry.opened:
 			if time.Since(entry.used) > idleLife && !slices.Contains(s.running, id) {
-				entry.Build.Unload()
+				entry.Unload()
 				delete(s.builds, id)
 			}
 		default:

@@ -29,7 +29,7 @@ func (e *executable) readFixups(headers *elf.File) (fixups []fixup) {
 		for at := uint64(0); section.Type == elf.SHT_DYNAMIC && at < section.Size; at += wordSize {
 			fixups = append(fixups, fixup{addr: section.Addr + e.bias + at, foreign: true})
 		}
-		if section.Type != elf.SHT_RELA || section.Flags&elf.SHF_ALLOC == 0 {
+		if section.Type != elf.SHT_RELA || section.Flags&elf.SHF_ALLOC == 0 { //nolint:misspell // it is ELF's name
 			continue
 		}
 		data, _ := section.Data()
