@@ -1,6 +1,7 @@
 """Blocks in many transfers. Each SIGUSR1 lets them go a little further, and SIGUSR2 to the end."""
 
 import ctypes
+import itertools
 import mmap
 import os
 import signal
@@ -76,13 +77,15 @@ def messages() -> None:
     count = 16
     entries = (ctypes.c_char * 64 * count)()
 
+    unsent = iter(range(count))  # two signals may come as one, so the steps are not counted on
+
     def give(many: int) -> None:
-        for _ in range(many):
+        for _ in itertools.islice(unsent, many):
             ours.send(b"")
 
     give(2)
     steps.append(lambda: give(2))
-    ends.append(lambda: give(count - 2 * 4))
+    ends.append(lambda: give(count))
     begin("recvmmsg", lambda: libc.recvmmsg(theirs.fileno(), entries, count, 0, None) == count)
 
 
