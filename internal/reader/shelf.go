@@ -122,7 +122,13 @@ func (s *shelf) warm(id target.BuildID) {
 	defer s.stocking.Unlock()
 	build, err := s.get(s.ctx, id)
 	if err == nil {
+		began, spent := time.Now(), proc.OwnCPU()
 		err = build.Warm()
+		// Where it shares full cores with services, being nice still takes a tenth of them. So the next build waits.
+		const starved, rest = 4, 30 * time.Second
+		if time.Since(began) > starved*max(proc.OwnCPU()-spent, 100*time.Millisecond) {
+			notify.Sleep(s.ctx, rest)
+		}
 	}
 	if err != nil && s.ctx.Err() == nil { // whoever needs it tries again
 		slog.Info("cannot load a build ahead of its first breakpoint", "error", err)

@@ -1,16 +1,16 @@
 package vitals
 
 import (
-	"bufio"
 	"encoding/binary"
-	"encoding/hex"
+	"fmt"
 	"net/netip"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
 )
@@ -18,8 +18,8 @@ import (
 const (
 	// mostPorts is how many are kept for each process.
 	mostPorts = 4
-	// A process is read again after half its age, since most listen soon after they start.
-	longestGap = time.Minute
+	// Most processes listen soon after they start. So one is read again when its age has doubled, and later if it has a port.
+	settledGap, longestGap = 5 * time.Second, time.Minute
 )
 
 // Ports remembers where processes listen. It is not safe for concurrent use.
@@ -44,7 +44,11 @@ func (p *Ports) Update(pids map[uint64]int, now time.Time) (ports map[uint64][]u
 			l.found = now
 		}
 		if !now.Before(l.next) {
-			l.ports, l.next, looked = portsOf(pid, listeners()), now.Add(min(now.Sub(l.found)/2, longestGap)), true
+			gap := now.Sub(l.found)
+			if l.ports, looked = portsOf(pid, listeners()), true; len(l.ports) > 0 {
+				gap = max(4*gap, settledGap)
+			}
+			l.next = now.Add(min(gap, longestGap))
 		}
 		if known[incarnation] = l; len(l.ports) > 0 {
 			ports[incarnation] = l.ports
@@ -70,36 +74,56 @@ func portsOf(pid int, listeners map[string]uint16) (ports []uint16) {
 
 // listenersAt returns the ports of this network namespace's listeners, by their names in /proc/PID/fd.
 func listenersAt(address netip.Addr) map[string]uint16 {
-	const localField, stateField, inodeField, listenState = 1, 3, 9, "0A"
+	const port, source, inode, size = 4, 8, 68, 72 // in a struct inet_diag_msg
 	listeners := map[string]uint16{}
-	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
-		file, err := os.Open(table)
-		if err != nil {
-			continue
-		}
-		lines := bufio.NewScanner(file)
-		for lines.Scan(); lines.Scan(); {
-			fields := strings.Fields(lines.Text())
-			if len(fields) <= inodeField || fields[stateField] != listenState {
-				break // listeners come first, and the rest may be very long
+	for family, length := range map[byte]int{unix.AF_INET: 4, unix.AF_INET6: 16} {
+		for _, m := range askForListeners(family) {
+			if len(m.Data) < size {
+				continue
 			}
-			if local := parseAddress(fields[localField]); local.Addr() == address || local.Addr().IsUnspecified() && (address.Is4() || local.Addr().Is6()) {
-				listeners["socket:["+fields[inodeField]+"]"] = local.Port()
+			local, _ := netip.AddrFromSlice(m.Data[source:][:length])
+			if local = local.Unmap(); local == address || local.IsUnspecified() && (address.Is4() || local.Is6()) {
+				listeners[fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(m.Data[inode:]))] = binary.BigEndian.Uint16(m.Data[port:])
 			}
 		}
-		_ = file.Close()
 	}
 	return listeners
 }
 
-// parseAddress reads the kernel's form, in which each word of the address is in the machine's byte order.
-func parseAddress(text string) netip.AddrPort {
-	host, port, _ := strings.Cut(text, ":")
-	raw, _ := hex.DecodeString(host)
-	for word := raw; len(word) >= 4; word = word[4:] {
-		binary.NativeEndian.PutUint32(word, binary.BigEndian.Uint32(word))
+// askForListeners uses sock_diag, since reading /proc/net/tcp walks the machine's whole table of connections.
+// After a failure some ports are not known, and their host is not taken for gone.
+func askForListeners(family byte) (all []syscall.NetlinkMessage) {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return nil
 	}
-	address, _ := netip.AddrFromSlice(raw)
-	number, _ := strconv.ParseUint(port, 16, 16)
-	return netip.AddrPortFrom(address.Unmap(), uint16(number))
+	defer func() { _ = unix.Close(fd) }()
+	type request struct { // a struct inet_diag_req_v2, after its header
+		unix.NlMsghdr
+		Family, Protocol, _, _ byte
+		States                 uint32
+		_                      [48]byte
+	}
+	header := unix.NlMsghdr{Len: uint32(binary.Size(request{})), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
+	asked, _ := binary.Append(nil, binary.NativeEndian, request{NlMsghdr: header, Family: family, Protocol: unix.IPPROTO_TCP, States: 1 << unix.BPF_TCP_LISTEN}) // its size is fixed
+	if _, err := unix.Write(fd, asked); err != nil {
+		return nil
+	}
+	for {
+		reply := make([]byte, 32<<10)
+		n, err := unix.Read(fd, reply)
+		if err != nil {
+			return all
+		}
+		messages, err := syscall.ParseNetlinkMessage(reply[:n])
+		for _, m := range messages {
+			if m.Header.Type != unix.SOCK_DIAG_BY_FAMILY { // the end, or an error
+				return all
+			}
+			all = append(all, m)
+		}
+		if err != nil {
+			return all
+		}
+	}
 }
