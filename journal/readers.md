@@ -46,6 +46,14 @@ Delve's types are for one goroutine at a time, so readings of one build take tur
 record, and two starts of `lull`. Releasing the symbols during a fetch was rejected, since Delve keeps state for the current call in them. Not tried: sharing one copy between
 the reading and the record, and reading only the frame that is shown before the others' variables.
 
+## What it costs with nothing armed
+
+A saturated Fernhill lost 13% of its throughput in 5 s rounds, against 2% before. The first guess was the reader, which loads every build ahead. `perf` also
+showed the agents walking the kernel's table of connections, to find their services' ports. They now ask sock_diag for listeners alone, and less often.
+
+Waiting for idle cores before each load did not help in that benchmark, which moves processes between cores. The reader now rests for 30 s after a load that was starved.
+Rounds of 30 s then lost 5.4%, against 2.9%. In one profile the daemons took next to nothing after the first ten seconds. Sending builds ahead is not paced, and is the next thing to try.
+
 ## The agent and the coordinator
 
 Each was one type with over a hundred methods. They are now packages that own one piece of state each, and small services that embed the shared part.
