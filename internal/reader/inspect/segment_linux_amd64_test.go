@@ -66,7 +66,12 @@ func TestLinksLeadToCallers(t *testing.T) {
 		t.Errorf("a released hit: %v", err)
 	}
 	x.kill()
-	if _, err := x.AtLink(segment.Caller, api.Detail{}); !errors.Is(err, ErrExited) {
+	// The kernel keeps a dead process's memory while anyone else is looking at it through /proc.
+	_, err := x.AtLink(segment.Caller, api.Detail{})
+	for deadline := time.Now().Add(5 * time.Second); err == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		_, err = x.AtLink(segment.Caller, api.Detail{})
+	}
+	if !errors.Is(err, ErrExited) {
 		t.Errorf("a process that has exited: %v", err)
 	}
 }
