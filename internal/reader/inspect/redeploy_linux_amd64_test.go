@@ -95,9 +95,9 @@ func TestFullPathMeansOneServicesFile(t *testing.T) {
 		{"main.go", "", "[true true]"},
 		{"/elsewhere/checkout/main.go", "", "[false true]"},
 		{`C:\elsewhere\cart\main.go`, "", "[true false]"},
-		{"/home/kim/work/main.go", "example.test/checkout/main.go", "[false true]"},
+		{"/home/dev/src/main.go", "example.test/checkout/main.go", "[false true]"},
 		{"/home/kim/cart/main.go", "example.test/billing/main.go", "[false false]"},
-		{"/home/kim/work/main.go", "", "ambiguous"},
+		{"/home/dev/src/main.go", "", "ambiguous"},
 	} {
 		spec := api.BreakpointSpec{Group: api.AnyGroup, Location: fmt.Sprint(c.path, ":", lineMarked(firstRelease, "price")), InModule: c.inModule}
 		var statements []string
