@@ -81,3 +81,17 @@ names (`os/signal.signal_ignored`, `time.now`). All code up to `runtime.sigtramp
 test follows the calls from the signal handler, start-up and fork to check the list. The run also showed
 that a line table's statement need not be an instruction: `BYTE` lines spell one in pieces. So each address is
 checked by decoding its function.
+
+## More ways to undo a trap
+
+`TestOtherWaysToUndoATrap` has a C program block or reset SIGTRAP by `syscall()`, block it by `setcontext` and `swapcontext`, turn off a
+thread's signal stack, and give back its code with `MADV_DONTNEED`. Each killed it, with a shared or a static C library. `madvise` first lost every hit in silence,
+and then killed at the next trap, because the jump from Go's signal handler to the stub had gone too. All now pass the guard.
+
+| Problem | Chosen | Not chosen |
+|---|---|---|
+| No signal stack | The thread gets the one that Go made for it, which lives as long as its m. | Ignoring the call: the program may go on to free its stack. A new stack: nothing would free it. |
+| Dropped code | Advice that touches patched code becomes `MADV_NORMAL`. | `mlock`, which makes the call fail. Arming again later: hits in between are lost. |
+
+A `SYSCALL` instruction in the program's own code passes no guard. Only a seccomp filter or a tracer would see it, and
+[both were refused](process-trees.md#options) for what they do to every system call or signal.

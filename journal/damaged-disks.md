@@ -34,3 +34,11 @@ a logpoint, and 20 of a `% 10` count, were listed once there was room.
 
 Six runs of real daemons under a capture had 12 faults each, one at a time: a file cut, zeroed, changed, removed or replaced by an old one, some under
 the running daemon, and then a kill. 50 files were set aside. All 9,623 requests were listed and counted once, and the 965 stacks that were sampled could be read.
+
+## The meta pages
+
+bbolt has two, and takes the older in silence if the newer has a wrong checksum, at any transaction. That was taken for an old disk, but nobody else has
+the audit log. Setting the file aside would lose all of that log for one entry. So one flipped bit is found by trying each of the 512, and mended. After worse damage the daemon
+keeps a copy, goes on from the older version, and says so in `lull status`. A transaction that sees a lower version than was written makes the daemon open the file again.
+
+Each file mapped 8 GiB, so that no write waits for a scrub. Under a limit on address space it maps its size and a thirty-second of the limit.

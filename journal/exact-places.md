@@ -40,6 +40,9 @@ was mended after its run, so another rare shape is likely.
 | The four lists, by Go 1.27.3 | 13,687 | 2 | A `break` or `continue` whose moves are on only one way into it |
 | 26 more packages, under another program | 6,578 | 3 | A nested `if` turned into conditional moves; a test that an earlier, equal one had settled |
 
+Counts do not show order. The checks of [steps](stepping.md) and of variables found lines whose marked instruction had been hoisted above an earlier line's, or sunk below a later line's
+stores. Such an instruction is no longer a line's place.
+
 ## What to do with a line that has no exact place
 
 | Option | Why not, or why |

@@ -29,12 +29,7 @@ by reading the design against the rule of proof, and both now end the following.
 
 **A goroutine's end.** `wg.Done` runs before the end, so by then the waiter has gone on. Its trap is therefore armed from the start of any step in a goroutine's last frame.
 
-**A `go` statement.** Delve's own way needs a trap in the scheduler, where there can be none. The step stops at the call to `newproc`, and knows the child by its parent and
-closure. Having Delve step on through the wrapper ran to the goroutine's end, so the wrapper's calls are watched directly.
-
-**A dependency's handler.** Middleware and handlers have the same parameters. One that can reach no handler through the types of its variables must answer by itself.
-Others are known only once they begin the reply. That fallback hid a miss with connect-go, whose small unary handlers are inlined in their method values: the step
-ended in connect's `ServeHTTP`.
+**A `go` statement.** The scheduler can have no trap. So the step stops at the call to `newproc`, and knows the child by its parent and closure.
 
 **Blocked lines.** Nothing can tell a channel that never delivers from a slow one. A timer can be read, so a step waits for one that is due, and gives anything else 5.5 s
 of fleet time. Real time would not do, since the clock starts at 1/256 of its rate.

@@ -63,3 +63,11 @@ None of this has run on separate machines.
 - A dropped host that boots again, reaches its peers and not the coordinator, starts services outside the fleet, as a new host would.
 - A service that starts between a host's last report and the first inquest, about 3 s, is unknown to the coordinator. That matters only if a second fault follows within that time.
 - What the coordinator knows of a host's ports is not stored, so a host that is lost across its restart needs `lull forget`.
+
+## A refusal needs a control
+
+A service that listened only for IPv6 refused IPv4 all its life, and its host was dropped when the agent died. So would one that is bound to a
+device, or behind a firewall. Reading each such setting is a list with no end. Connecting to a service to try its port shows in its log, and can use up a server that accepts once.
+
+Another host now sends a SYN from a socket whose filter drops the SYN-ACK, and reads that socket's count of drops. It needs no privilege, and the service
+sees nothing. Only a port that was found open counts later. A service that closes all those ports and lives on, with no member connected, still looks gone.

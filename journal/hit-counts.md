@@ -33,3 +33,14 @@ one; or wait. Only waiting is never wrong. Tests with small numbers give out no 
 
 The hit log's highest number looked like a safe floor for the count. It is not while a lone host holds the whole count: its hit
 number 1,000 can be listed before its report of passes 900 to 1,000, which would then be added on top. The floor is used only when no share is out.
+
+## A host that reboots
+
+Its counter goes, and passes that wait on its disk were numbered again, though the coordinator might have counted them. The first number
+was then skipped, and `--times 1` never fired. Numbering only what is on a disk would put a sync before each stop.
+
+The book now keeps each counter's last spans that had a hit, and the host asks for them. Once it has reported all that is left of that counter, or has left the fleet,
+the hits that were given and never listed are owed, and the next passes take their places. A host that has left and returns with such a hit makes one too many.
+That was judged better than a breakpoint that never fires.
+
+A first version forgot the passes that wait for a reader, and made up for a hit that was still on the disk. The test with real processes found that; the model had no reader.

@@ -50,6 +50,29 @@ libc does not know of that thread, which brought three cases to handle. A fork m
 (`MADV_WIPEONFORK`). `setuid` must replace the thread, or it would keep its privileges. And an alarm
 must survive an exec, so the kernel's timer is set centuries ahead, with the deadline as its interval.
 
+## Harms of the hook
+
+Each was reproduced first, with a shared and a static glibc 2.36.
+
+**A timerfd stopped at an exec,** since the keeper goes and the kernel's timer was disarmed. The hook now arms the kernel's timer first, puts back the unread count,
+which setting a timerfd clears, and undoes both if the exec fails. Only a process that has armed a timerfd takes this path. The new program does not take the timer over: it would
+have to search its descriptors at every exec, or the agent would have to carry a list across. After SIGKILL no code runs, and arming the kernel's timer all along would fire it in a pause.
+
+**A cancelled thread ran 0 of 6 destructors.** glibc unwinds from the handler of signal 32, and the hook has no unwind tables.
+
+| Option | Verdict |
+|---|---|
+| Register tables for the hook | Not built: it needs a call into libgcc, which is loaded late, or a patch of each way to find them |
+| Wait at the library's own `SYSCALL` | Not built: the deadline would have no frame to live in |
+| **Wrap the handler, and move the thread's context back to that `SYSCALL`** | Chosen: 6 of 6, and a wait costs nothing more |
+
+It covers a thread that is in the kernel, entering it or leaving it. One that is elsewhere in the hook still skips its destructors.
+
+**`PR_SET_TSC` killed a program that never reads the counter,** because the hook reads the clock for a `usleep`. The hook now rewrites the word through which the stub calls the vDSO,
+so no read pays for a test. An exec keeps the setting, so the start routine asks for it, which is one more system call.
+
+**`MADV_DONTNEED` on code took out the hook,** as it [did traps](breakpoint-engine.md#more-ways-to-undo-a-trap). Such a call now succeeds and does nothing.
+
 ## TCP
 
 The guard could run from the freeze, but it watches the clock instead, ten times a second. So a stop

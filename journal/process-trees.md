@@ -73,6 +73,20 @@ Not tried: an exec from FUSE, which a pending signal can fail (it is retried wit
 and recovery under Yama. There, an exec by a thread other than the main one loses consent, so a
 death inside it leaves a program that only root could trace. It is let run, and named as on real time.
 
+### When no agent follows
+
+The wait had no end. The process cannot end it, since in the exec it is held by a SIGSTOP and runs no code. Only a SIGCONT helps:
+
+| Sender | Verdict |
+|---|---|
+| A POSIX timer in the process | An exec deletes it. The one timer that survives, `setitimer`, sends only SIGALRM. |
+| `F_SETSIG` on a pipe to the agent | It comes at the death, so an agent that restarts in 50 ms would lose the member. |
+| The watchdog | Misses a kill of the watchdog and its agent together, which is how a host comes to have no agent. |
+| **A standby process, in a session of its own** | Chosen. It sleeps on a pipe, and adds nothing to an exec. |
+
+After its agent's death the standby ends at once if no launch is recorded. Otherwise it waits 10 s, and unless a later agent has claimed the
+folder, it runs the usual recovery with hooks that refuse the process. If it is killed too, nothing is left that could send a signal.
+
 ## What a start costs
 
 The target is 20 ms. These are medians of 150 interleaved runs on a 32-core virtual machine that was

@@ -32,7 +32,7 @@ The second row's gain is not the reader's: a stack now waits only for its own ho
 
 ## Where a remote reading's time went
 
-Delve's types are for one goroutine at a time, so readings of one build take turns.
+Delve's types are for one goroutine at a time, so readings of one build took turns. That, and the 30 s rest below, ended with [tables of lull's own](immutable-tables.md).
 
 | Step | What it showed |
 |---|---|

@@ -1,5 +1,7 @@
 # Loading symbols
 
+The outline, the warming and the loading ahead have since given way to [tables of lull's own](immutable-tables.md).
+
 The first breakpoint cost each Fernhill host 2.1 s of CPU ([scale](scale.md#loading-symbols-on-busy-hosts)). A host there runs
 three to five builds, and loads each. Times are from a 32-thread AMD EPYC virtual machine that other work shared, with Go 1.26.8
 and Delve 1.27.2. Its speed drifted by up to a factor of two, so compare only within a row. "Before" is abfdf2d.

@@ -27,6 +27,8 @@ It is refused once the stack is over 32 KiB, below which spans are pooled. No ru
 
 ## Keeping variables
 
+This was the first design, with two compiles. [The present one](kept-variables.md) keeps its idea of slots.
+
 The workload is a module with copies of encoding/json, encoding/xml, text/template, regexp, go/parser, go/printer and compress/flate as its own code, and an
 HTTP handler that uses three of them over loopback. Each figure is CPU for one operation against `go build`: the best of 24 runs in each of 7 alternating
 rounds, with `GOMAXPROCS=1`, on reserved cores of a busy virtual machine. The same build moves by about 2 points between series.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,15 @@ var forgeries = map[string]map[string]forgery{
 	"backward": {"a step back": clocks(func(c *record.Clock) { c.Back = 1 })},
 	"jumps": {
 		"a leaked pause": clocks(func(c *record.Clock) { c.Gap = check.PromisedJump + time.Millisecond }),
+		"a freeze with no time erased, and work only at its start": func(events []record.Event) []record.Event {
+			end := events[slices.IndexFunc(events, func(e record.Event) bool { return e.Milestone == record.End })].At
+			since := end.Add(-time.Second)
+			events = append(events,
+				record.Event{At: since.Add(time.Millisecond), Process: "witness9"},
+				record.Event{At: end, Process: "witness9", Clock: &record.Clock{Since: since, Gap: time.Second, Stopped: true}})
+			slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
+			return events
+		},
 		"a jump, and a stall only while the clock stood": func(events []record.Event) []record.Event {
 			events = slices.DeleteFunc(events, func(e record.Event) bool { return e.Stall != nil })
 			var stops []record.Event
@@ -37,6 +47,45 @@ var forgeries = map[string]map[string]forgery{
 			return append(events, record.Event{At: middle, Stall: &record.Stall{Since: middle.Add(-stop.Clock.Gap), Lost: stop.Clock.Gap}})
 		},
 	},
+	"frozen": {
+		"a process that is frozen while the fleet runs": pulses(false, 2*wait),
+		"a process that is thawed late":                 pulses(true, 2*check.PromisedJump),
+	},
+	"held": {
+		"a fleet that stands through a cut": standing("cut-calls-agent"),
+		"a record that outlives its user":   standing("revoke-user"),
+	},
+	"joined": {"a host that comes back on real time": each(func(e *record.Event) {
+		if e.Start != nil && e.Group == layout.Witness {
+			e.Start.Clock = int64(e.At)
+		}
+	})},
+	"kept": {
+		"a kept stop without its caller": func(events []record.Event) []record.Event {
+			kept := map[string]bool{}
+			return commands(func(c *record.Command) {
+				if c.Reply.Kept != nil {
+					kept[c.Reply.Kept.ID] = true
+				} else if c.Again && kept[c.About.ID] && c.Exit == 0 {
+					c.Reply.Frames = append(c.Reply.Frames[:1], record.Frame{Gap: "not-kept"})
+				}
+			})(events)
+		},
+		"a keep that keeps nothing": commands(func(c *record.Command) { c.Reply.Kept = nil }),
+		"a snapshot that is evicted": lastHits(func(hits []record.Hit) []record.Hit {
+			i := slices.IndexFunc(hits, func(h record.Hit) bool { return h.Kept })
+			hits[i].Kept, hits[i].Note = false, "gone"
+			return hits
+		}),
+		"a snapshot that fails in silence": lastHits(func(hits []record.Hit) []record.Hit {
+			return append(hits, record.Hit{ID: "new", Kind: "snapshot"})
+		}),
+		"a snapshot that cannot be read": commands(func(c *record.Command) {
+			if c.Args[0] == "goroutines" {
+				c.Exit = 1
+			}
+		}),
+	},
 	"skew": {"a clock ahead": clocks(func(c *record.Clock) { c.Behind = check.PromisedSkew + time.Millisecond })},
 	"stopped": {"work in a pause": func(events []record.Event) []record.Event {
 		var work []record.Event
@@ -47,11 +96,20 @@ var forgeries = map[string]map[string]forgery{
 		slices.SortStableFunc(events, func(a, b record.Event) int { return int(a.At - b.At) })
 		return events
 	}},
-	"resume": {"a late resume": each(func(e *record.Event) {
-		if e.Clock != nil && e.Clock.Stopped {
-			e.At = e.At.Add(10 * time.Second)
-		}
-	})},
+	"resume": {
+		"a late resume": each(func(e *record.Event) {
+			if e.Clock != nil && e.Clock.Stopped {
+				e.At = e.At.Add(10 * time.Second)
+			}
+		}),
+		"a hold that outlasts its prompt": func(events []record.Event) []record.Event {
+			begin := events[slices.IndexFunc(events, func(e record.Event) bool { return e.Milestone == record.Begin })].At
+			events = slices.DeleteFunc(events, func(e record.Event) bool { return e.Fault != nil })
+			return append(events,
+				record.Event{At: begin.Add(time.Second), Command: &record.Command{User: "ada", Args: []string{"debug"}}},
+				record.Event{At: begin.Add(12 * time.Second), Process: "witness0", Clock: &record.Clock{Since: begin, Stopped: true}})
+		},
+	},
 	"released": {"a thread left at the line": func(events []record.Event) []record.Event {
 		return slices.DeleteFunc(events, func(e record.Event) bool { return e.Pass != nil && e.Pass.Done && e.Group == layout.Store })
 	}},
@@ -102,9 +160,18 @@ var forgeries = map[string]map[string]forgery{
 		"a hit too many": times(func(w *record.Watch) { w.Times-- }),
 		"a hit too few":  times(func(w *record.Watch) { w.Times++ }),
 	},
-	"armed": {"unarmed starters": lastHits(func(hits []record.Hit) []record.Hit {
-		return slices.DeleteFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })
-	})},
+	"armed": {
+		"unarmed starters": lastHits(func(hits []record.Hit) []record.Hit {
+			return slices.DeleteFunc(hits, func(h record.Hit) bool { return strings.HasPrefix(h.Process, layout.Late) })
+		}),
+		"a breakpoint that misses a host in a failure, and does not name it": func(events []record.Event) []record.Event {
+			fault := faultNamed(events, "reboot-host")
+			return append(events, record.Event{At: fault.At, Command: &record.Command{
+				User: "ada", Args: []string{"break"}, Sent: fault.At, Reply: record.Reply{ID: 9999},
+				Intent: record.Intent{Watch: &record.Watch{Group: layout.Witness, Modulus: 1}},
+			}})
+		},
+	},
 	"hits-kept": {
 		"a forgotten hit":    lastHits(func(hits []record.Hit) []record.Hit { return hits[1:] }),
 		"a hit listed twice": lastHits(func(hits []record.Hit) []record.Hit { return append(hits, hits[0]) }),
@@ -174,6 +241,36 @@ var forgeries = map[string]map[string]forgery{
 			}
 		})(events)
 	}},
+}
+
+func pulses(stopped bool, gap time.Duration) forgery {
+	return each(func(e *record.Event) {
+		if e.Pulse != nil && e.Pulse.Stopped == stopped && e.Process == "router4" {
+			e.Pulse.Gap = gap
+		}
+	})
+}
+
+func faultNamed(events []record.Event, name string) record.Event {
+	return events[slices.IndexFunc(events, func(e record.Event) bool { return e.Fault != nil && e.Fault.Name == name })]
+}
+
+// standing stops every clock while a fault lasts, and has nobody see a stop then.
+func standing(name string) forgery {
+	return func(events []record.Event) []record.Event {
+		fault := faultNamed(events, name)
+		var stood int64
+		return each(func(e *record.Event) {
+			switch {
+			case e.At < fault.At || e.At > fault.At.Add(fault.Fault.For):
+			case e.Clock != nil:
+				stood = cmp.Or(stood, e.Clock.Now)
+				e.Clock.Now = stood
+			case e.Command != nil:
+				e.Command.Reply.Holds = nil
+			}
+		})(events)
+	}
 }
 
 func times(change func(*record.Watch)) forgery {

@@ -57,13 +57,17 @@ func untouched(events []record.Event) []record.Event { return events }
 
 func TestPromisesHold(t *testing.T) {
 	records := run(t, local.Config{
-		Mode: local.Debugged, Election: election, Calm: 8 * time.Second, Faults: []string{"revoke-host", "kill-coordinator", "kill-agents", "kill-agent-at-hit"},
+		Mode: local.Debugged, Election: election, Calm: 8 * time.Second, Faults: []string{
+			"revoke-host", "kill-coordinator", "kill-agents", "kill-agent-at-hit",
+			"stall-coordinator@waiting-step", "nothing@keep", "cut-calls-agent@announcement", "revoke-user@record", "reboot-host@start",
+		},
 	})
 	options := check.Options{Jump: check.PromisedJump, Skew: check.PromisedSkew, Wait: wait}
 	report := judge(t, records, options, untouched)
 	t.Log(report)
 	for _, result := range report.Results {
 		t.Run(result.Name, func(t *testing.T) {
+			t.Parallel()
 			if len(result.Violations) > 0 {
 				t.Fatalf("%d violations, such as %s", len(result.Violations), result.Violations[0])
 			}
@@ -87,9 +91,9 @@ func TestPromisesHold(t *testing.T) {
 
 func TestPlainStopsAreNoticed(t *testing.T) {
 	records := run(t, local.Config{Mode: local.Signals, Election: election / 4, Calm: time.Second})
-	report := judge(t, records, check.Options{Control: true, Jump: check.PromisedJump}, untouched)
+	report := judge(t, records, check.Options{Control: true, Jump: check.PromisedJump, Wait: wait}, untouched)
 	t.Log(report)
-	for _, name := range []string{"jumps", "elections"} {
+	for _, name := range []string{"jumps", "frozen", "elections"} {
 		if !slices.Contains(report.Broken(), name) {
 			t.Errorf("stops by SIGSTOP pass the check of %s", name)
 		}

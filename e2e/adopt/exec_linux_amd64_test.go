@@ -12,6 +12,14 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
+func TestTimerfdsOfALullBuildOutliveItsExec(t *testing.T) {
+	r := newSite(t)
+	out, err := r.host.Command(t.Context(), "run", "--group", "api", "--", rig.Program(rig.Lull(), "e2e/adopt/testdata/heir")).CombinedOutput()
+	if err != nil || string(out) != "1\n1\n" {
+		t.Errorf("%v; they expired %q times", err, out)
+	}
+}
+
 // BenchmarkExec reports what a whole agent adds to each program that a member runs, with nothing armed.
 func BenchmarkExec(b *testing.B) {
 	host := rig.Start(b, fleettest.Config{Hosts: 1}).Hosts[0]

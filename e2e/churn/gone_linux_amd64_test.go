@@ -116,6 +116,27 @@ func TestHostsThatMayLiveAreKept(t *testing.T) {
 	}
 }
 
+// The service's socket is bound to another device, so its kernel refuses the other hosts, as a firewall would.
+func TestHostWhoseLiveServiceRefusesIsKept(t *testing.T) {
+	s := newSite(t)
+	s.run(s.victim, "only-lo:8000")
+	s.engage()
+	s.signal(s.victim, "STOP", rig.Lull())
+	s.signal(s.victim, "KILL", rig.Lull())
+	s.expectKept("ticker-h4 has no port")
+}
+
+// The coordinator takes it for idle, and then nobody can reach it.
+func TestHostThatStartedAServiceUnheardIsKept(t *testing.T) {
+	s := newSite(t)
+	s.engage()
+	s.shell(s.victim, "ip rule add to 10.9.0.100 ipproto tcp blackhole")
+	s.launch(s.victim, ":8000")
+	rig.Until(t, "its service runs", func() bool { return s.listens(s.victim) })
+	s.setCable(s.victim, false)
+	s.expectKept("its agent's port still answers")
+}
+
 func TestHostWithPartOfACountIsKept(t *testing.T) {
 	s := newSite(t)
 	s.run(s.victim, ":8000")

@@ -22,7 +22,10 @@ import (
 var allFaults = flag.Bool("all-faults", false, "try every fault; each takes about 20 s, mostly waiting")
 
 // quick names the tests that run by default.
-var quick = []string{"TestIdleHostDestroyedInAPause", "TestHostsThatMayLiveAreKept/agent_killed"}
+var quick = []string{
+	"TestIdleHostDestroyedInAPause", "TestHostsThatMayLiveAreKept/agent_killed",
+	"TestHostWhoseLiveServiceRefusesIsKept", "TestFirstServiceAfterARebootHasTheFleetsClock", "TestMemberOnACutHostStartsArmed",
+}
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
@@ -39,6 +42,7 @@ type site struct {
 	dir    string
 	hub    *machine
 	admin  rig.User
+	hosts  []*machine
 	victim *machine // h4
 }
 
@@ -110,12 +114,19 @@ func (s *site) start(m *machine, args ...string) {
 }
 
 func (s *site) addHost(n int) *machine {
+	m := s.plugIn(n)
+	s.startAgent(m)
+	s.hosts = append(s.hosts, m)
+	return m
+}
+
+// plugIn boots a host's machine, and starts nothing on it.
+func (s *site) plugIn(n int) *machine {
 	m := s.boot(fmt.Sprint("h", n))
 	plug := exec.Command("ip", "link", "add", m.name, "netns", fmt.Sprint(s.hub.init.Process.Pid), "type", "veth", "peer", "eth0", "netns", fmt.Sprint(m.init.Process.Pid))
 	rig.Check(s, plug.Run())
 	s.shell(s.hub, fmt.Sprintf("ip link set %s master switch up", m.name))
-	s.shell(m, fmt.Sprintf("ip address add 10.9.0.%d/24 dev eth0 && ip link set eth0 up", n))
-	s.startAgent(m)
+	s.shell(m, fmt.Sprintf("ip link set eth0 address 02:00:00:00:00:%02[1]d && ip address add 10.9.0.%[1]d/24 dev eth0 && ip link set eth0 up", n))
 	return m
 }
 
@@ -143,6 +154,15 @@ func (s *site) launch(m *machine, args ...string) {
 func (s *site) run(m *machine, args ...string) {
 	s.launch(m, args...)
 	s.until("joined by a ticker", func(status api.Status) bool { return runsOn(status, m) })
+}
+
+// listens reports whether a machine has a service at port 8000.
+func (s *site) listens(m *machine) bool {
+	tables := ""
+	for _, name := range []string{"tcp", "tcp6"} {
+		tables += string(rig.Must(os.ReadFile(fmt.Sprintf("/proc/%d/net/%s", m.init.Process.Pid, name))))
+	}
+	return strings.Contains(tables, ":1F40 0000")
 }
 
 func runsOn(status api.Status, m *machine) bool {

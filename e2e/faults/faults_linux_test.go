@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"strconv"
 	"strings"
@@ -41,10 +42,11 @@ const (
 	whileEngaging stage = "engaging"
 	whileStopping stage = "stopping"
 	whilePaused   stage = "paused"
+	whileStepping stage = "stepping"
 	whileResuming stage = "resuming"
 )
 
-var stages = []stage{whileRunning, whileEngaging, whileStopping, whilePaused, whileResuming}
+var stages = []stage{whileRunning, whileEngaging, whileStopping, whilePaused, whileStepping, whileResuming}
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
@@ -114,6 +116,23 @@ func (r run) at(now stage, fault func()) {
 		during(4*far, "pause")
 	case whilePaused:
 		r.hit()
+	case whileStepping: // over calls to other services, inside one of the store's locks
+		source := string(rig.Must(os.ReadFile("../../examples/fernhill/internal/shipping/writes.go")))
+		before, _, _ := strings.Cut(source, `s.ask(ctx, "quotes"`)
+		r.Admin.Do("break", "booking", fmt.Sprint("writes.go:", strings.Count(before, "\n")+1), "--times", "1")
+		r.Admin.Wait()
+		r.Network.Set("h3", fleettest.Conditions{Delay: far})
+		client := r.Admin.API()
+		state := rig.Ask[api.Status](r.Admin, "status").FleetState
+		commands.Go(func() {
+			for err := error(nil); err == nil; { // until the fault fails one
+				_, err = api.Step.Call(ctx, client, api.StepRequest{Kind: api.StepOver})
+			}
+		})
+		for state.State == api.Paused { // until the fleet runs for a step
+			state = rig.Must(api.Watch.Call(ctx, client, api.WatchRequest{After: state.Version}))
+		}
+		time.Sleep(time.Duration(r.random.Int64N(int64(far))))
 	case whileResuming:
 		r.Admin.Do("pause")
 		r.Network.Set("h3", fleettest.Conditions{Delay: far})
@@ -201,7 +220,7 @@ func TestLostCoordinator(t *testing.T) {
 		quick      stage // the one stage to try by default, if any
 	}{
 		{"killed", coordinator.Crash, func() { rig.Check(r.T, coordinator.Restart()) }, whilePaused},
-		{"stopped", signal(syscall.SIGSTOP), signal(syscall.SIGCONT), ""},
+		{"stopped", signal(syscall.SIGSTOP), signal(syscall.SIGCONT), whileStepping},
 		{"cut off from all", func() { network.Isolate(name) }, network.Heal, ""},
 		{"cut off from some", func() { network.Isolate(name, "h2") }, network.Heal, whileStopping},
 		{"unheard by one", func() { network.Cut(name, "h1") }, network.Heal, ""},

@@ -5,9 +5,7 @@ package finding
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"testing"
 
@@ -68,10 +66,7 @@ func TestNoPassFallsBetweenTwoConditions(t *testing.T) {
 	f.Admin.Do("condition", id, conditions[1])
 	f.sendEach("y")
 	f.Admin.Do("disable", id)
-	// On a busy host the one hit may be listed without its message.
-	if hits := rig.Ask[api.HitList](f.Admin, "hits").Hits; len(hits) != 1 || strings.Contains(hits[0].Message, "a") {
-		t.Errorf("the hits are %+v", hits)
-	}
+	f.expect("y")
 }
 
 func TestChangesOutliveTheCoordinatorsDisk(t *testing.T) {
@@ -102,7 +97,5 @@ func TestChangesOutliveTheCoordinatorsDisk(t *testing.T) {
 	}
 	rig.Until(t, "a reader has joined, and read the passes", func() bool { return len(rig.Ask[api.HitList](f.Admin, "hits").Hits) >= 2 })
 	f.Admin.Do("clear", "--all")
-	if hits := rig.Ask[api.HitList](f.Admin, "hits").Hits; len(hits) != 2 || slices.ContainsFunc(hits, func(hit api.Hit) bool { return hit.Message != "b" && !isUnread(hit) }) {
-		t.Errorf("the hits are %+v", hits)
-	}
+	f.expect("b b")
 }

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -75,36 +74,11 @@ func set(u rig.User, location string, flags ...string) string {
 	return strconv.Itoa(rig.Ask[api.Breakpoint](u, "break", append([]string{group, location}, flags...)...).ID)
 }
 
-// insist sends a request until each of some breakpoints has read a hit of it. A host with no CPU to spare lists some unread.
-func (f *fleet) insist(breakpoints []string, path string, header ...string) {
-	f.t.Helper()
-	client := f.Admin.API()
-	list := func(after api.Cursor) api.HitList {
-		return rig.Must(api.GetHits.Call(f.t.Context(), client, api.HitsRequest{After: after}))
-	}
-	rig.Until(f.t, path+" has been read", func() bool {
-		var fresh []api.Hit
-		before := list(api.Cursor{}).Next
-		f.send(path, header...)
-		rig.Until(f.t, path+" has hit", func() bool {
-			fresh = slices.DeleteFunc(list(before).Hits, func(hit api.Hit) bool { return !slices.Contains(breakpoints, strconv.Itoa(hit.Breakpoint)) })
-			return len(fresh) >= len(breakpoints)
-		})
-		if slices.ContainsFunc(fresh, isUnread) {
-			time.Sleep(time.Second / 2) // or the line would stay hot
-			return false
-		}
-		return true
-	})
-}
-
-func isUnread(hit api.Hit) bool { return strings.HasPrefix(hit.Note, "not read") }
-
-// hits lists the hits that were read by their message, or else by the name that leaf was given.
+// hits lists some hits by their message, or else by the name that leaf was given.
 func (f *fleet) hits(flags ...string) (byName map[string]api.Hit, names string) {
 	byName = map[string]api.Hit{}
 	var all []string
-	for _, hit := range slices.DeleteFunc(rig.Ask[api.HitList](f.Admin, "hits", flags...).Hits, isUnread) {
+	for _, hit := range rig.Ask[api.HitList](f.Admin, "hits", flags...).Hits {
 		name := hit.Message
 		if hit.Kind != api.HitLog {
 			name = f.Admin.Print("name", "--hit", hit.ID)
@@ -113,7 +87,7 @@ func (f *fleet) hits(flags ...string) (byName map[string]api.Hit, names string) 
 		byName[name], all = hit, append(all, name)
 	}
 	slices.Sort(all)
-	return byName, strings.Join(slices.Compact(all), " ")
+	return byName, strings.Join(all, " ")
 }
 
 func (f *fleet) expect(names string, flags ...string) {

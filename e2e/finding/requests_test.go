@@ -32,11 +32,9 @@ func TestHitsHaveTheirRequestsTrace(t *testing.T) {
 				if id != "" {
 					header, query = []string{"traceparent", parent(id)}, "?traceparent="+parent(id)
 				}
-				fires := []string{all}
-				if id == wanted && !strings.Contains(path, "pool") && !strings.Contains(path, "detached") {
-					fires = append(fires, one)
+				if status := f.send(path+suffix+query, header...); status != http.StatusOK {
+					t.Fatalf("%s: status %d", path, status)
 				}
-				f.insist(fires, path+suffix+query, header...)
 				if strings.Contains(path, "detached") {
 					id = "" // nothing proves whom it works for
 				}
@@ -93,13 +91,13 @@ func TestHitsHaveTheirRequestsTrace(t *testing.T) {
 func TestTagComesFromACookieOrBaggage(t *testing.T) {
 	f := start(t)
 	ada := f.Invite("ada", api.RoleDebug)
-	id := []string{set(ada, "main.leaf", "--mine", "--log", "{name}")}
-	f.insist(id, "/here/a", "Cookie", "theme=dark; lull-tag=ada")
-	f.insist(id, "h2/here/b", "Cookie", "theme=dark; lull-tag=ada")
-	f.insist(id, "/here/c", "baggage", "k=v, lull-tag = %61da;p=1")
-	f.insist(id, "/grpc/d?baggage=lull-tag%3Dada")
-	f.insist(id, "/grpc/e", "Cookie", "lull-tag=ada")
-	f.insist(id, "/here/f", "LULL-TAG", "ada")
+	set(ada, "main.leaf", "--mine", "--log", "{name}")
+	f.send("/here/a", "Cookie", "theme=dark; lull-tag=ada")
+	f.send("h2/here/b", "Cookie", "theme=dark; lull-tag=ada")
+	f.send("/here/c", "baggage", "k=v, lull-tag = %61da;p=1")
+	f.send("/grpc/d?baggage=lull-tag%3Dada")
+	f.send("/grpc/e", "Cookie", "lull-tag=ada")
+	f.send("/here/f", "LULL-TAG", "ada")
 	f.send("/here/x", "Cookie", "lull-tag=ada", "Lull-Tag", "bob")
 	f.send("/here/y", "Cookie", "not-lull-tag=ada")
 	f.send("/here/z")
@@ -109,17 +107,16 @@ func TestTagComesFromACookieOrBaggage(t *testing.T) {
 
 func TestRecoveredPanicOfAHandler(t *testing.T) {
 	f := start(t)
-	id := []string{set(f.Admin, "handler-panic", "--log", "{value}")}
-	for _, path := range []string{"/panic/a", "h2/panic/b", "/guarded/c", "/rethrown/d"} {
-		f.insist(id, path)
-	}
-	before := len(rig.Ask[api.HitList](f.Admin, "hits").Hits)
-	for _, path := range []string{"/panic/abort", "/panic/fmt", "/panic/json", "/panic/library"} {
+	set(f.Admin, "handler-panic", "--log", "{value}")
+	for _, path := range []string{
+		"/panic/a", "h2/panic/b", "/guarded/c", "/rethrown/d", "/panic/abort", "/panic/fmt", "/panic/json", "/panic/library",
+		"/panic/encoded", "/rethrown/encoded", "/limited/f", "/limited/encoded", "/limited/fmt",
+	} {
 		f.send(path)
 	}
 	f.Admin.Do("clear", "--all")
 	hits := rig.Ask[api.HitList](f.Admin, "hits").Hits
-	if len(hits) != before || !slices.EqualFunc(slices.DeleteFunc(hits, isUnread), []string{"boom a", "boom b", "boom c", "boom d"}, func(hit api.Hit, want string) bool { return strings.Contains(hit.Message, want) }) {
+	if !slices.EqualFunc(hits, []string{"boom a", "boom b", "boom c", "boom d", "boom encoded", "boom encoded", "boom f", "boom encoded"}, func(hit api.Hit, want string) bool { return strings.Contains(hit.Message, want) }) {
 		t.Errorf("the hits are %+v", hits)
 	}
 

@@ -54,14 +54,14 @@ func TestConditions(t *testing.T) {
 	})
 }
 
-func TestConditionOnAnUnsureVariableIsRefused(t *testing.T) {
+func TestWithNoSourceAnUnprovenVariableIsRefused(t *testing.T) {
 	program, location := plain("-trimpath"), mark("quote")
 	rig.Lull()           // which is built from here
 	t.Chdir(t.TempDir()) // so that the source cannot be found
 	d := start(t, program)
-	d.Refused("parcel is unsure", "break", group, location, "--if", "parcel.ID == 4")
-	d.arm(location)
-	equal(t, "the parcel", d.valuesAtStops(d.members[0].send("quote", 4), "parcel.ID"), "(unsure) 4")
+	d.Refused("parcel is optimised away", "break", group, location, "--if", "parcel.ID == 4")
+	d.arm("main.quote")
+	equal(t, "the parcel, on entry", d.valuesAtStops(d.members[0].send("quote", 4), "parcel.ID"), "4")
 }
 
 func TestFalseConditionNeverStopsTheFleet(t *testing.T) {

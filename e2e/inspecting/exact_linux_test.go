@@ -147,6 +147,21 @@ func TestNewMembersHitOnTheirFirstRequest(t *testing.T) {
 	f.expect(d, want)
 }
 
+func TestAMemberThatEndsAsItIsArmedLeavesTheBreakpointStanding(t *testing.T) {
+	d := start(t, woven())
+	for round := range 40 {
+		m := d.members[len(d.members)-1]
+		killer := time.AfterFunc(time.Duration(round)*time.Millisecond, func() { _ = m.Kill() })
+		d.arm(mark("quote"), "--capture")
+		if killer.Stop() {
+			rig.Check(t, m.Kill())
+		}
+		m.Wait()
+		d.Do("clear", "--all")
+		d.members = append(d.members, d.launch(woven()))
+	}
+}
+
 func TestNoServiceDiesOfATrap(t *testing.T) {
 	d := start(t, woven(), woven())
 	stop := d.load(time.Millisecond, d.members...)

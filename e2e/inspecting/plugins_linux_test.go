@@ -49,6 +49,7 @@ func TestPlugins(t *testing.T) {
 	stopAt(at("rule/rule.go", "doubled"), "--if", "n%3 == 0 && calls > 1")
 	equal("a local", u.Print("doubled == 2*n && n%3 == 0"), "true")
 	equal("a global", u.Print("title"), `"RULE"`)
+	equal("a call", u.Print(`strings.Repeat((&Outcome{}).Label(2), 2)`), `"RULERULERULERULE"`)
 	equal("the step", u.Do("step"), "main.report")
 	equal("the stack", u.Do("stack"), "rule.Apply")
 	equal("the step out", u.Do("stepout"), "rule.Apply")

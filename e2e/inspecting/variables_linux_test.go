@@ -74,7 +74,7 @@ func TestSetAndPrintAcrossAGroup(t *testing.T) {
 		for _, assignment := range []string{"fee = 1000", "parcel.ID = 20", "rate = rate + 2"} {
 			d.Do("set", assignment)
 		}
-		d.Refused("calls no functions", "print", "quote(parcel)")
+		equal(t, "a call, which sees what was set and passes its own breakpoint", d.Print("quote(parcel) == 10 + 20*rate"), "true")
 		remote := slices.IndexFunc(d.frames(), func(f api.Frame) bool { return f.Function == "main.forward" })
 		equal(t, "the caller's global", d.Print("address", "--frame", fmt.Sprint(remote)), strconv.Quote(caller.address))
 		d.Do("set", "rate = 7", "--frame", fmt.Sprint(remote))

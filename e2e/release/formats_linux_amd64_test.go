@@ -1,9 +1,14 @@
 package release
 
 import (
+	"archive/zip"
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,15 +21,32 @@ import (
 	"lull.example/lull/internal/home"
 )
 
-// The archives were written by the last commit of each format, with testdata/formats/write.sh.
+// A fixture is what one release left, as testdata/formats/write.sh wrote it.
+type fixture struct {
+	name      string
+	stacks    int // of its hits
+	adasHits  int
+	snapshots bool // it has one, and a saved file
+}
+
+var fixtures = []fixture{{"format1", 11, 11, false}, {"format2", 11, 11, false}, {"format3", 12, 12, true}}
+
+// Breakpoints and snapshots expire, so the coordinator runs at a date that follows from the fixture's.
+const (
+	soonAfter = time.Minute
+	longAfter = 365 * 24 * time.Hour
+)
+
 func TestOlderFormatsOpenWhole(t *testing.T) {
 	t.Parallel()
-	for _, format := range []string{"format1", "format2"} {
-		t.Run(format+"/coordinator", func(t *testing.T) {
+	for _, format := range fixtures {
+		t.Run(format.name+"/coordinator", func(t *testing.T) {
 			old := unpack(t, format)
-			old.startCoordinator()
+			old.startCoordinator(soonAfter)
+			old.expect(old.shown("audit.json"), "audit")
 			old.expectHits()
 			old.expectBreakpoints()
+			old.expectSnapshots()
 			old.expectUsers()
 			old.expect(old.shown("audit.json"), "audit")
 
@@ -32,41 +54,99 @@ func TestOlderFormatsOpenWhole(t *testing.T) {
 			old.expectHits()
 			old.expectBreakpoints()
 		})
-		t.Run(format+"/agents", func(t *testing.T) {
+		t.Run(format.name+"/expired", func(t *testing.T) {
+			old := unpack(t, format)
+			old.startCoordinator(longAfter)
+			old.snapshotsLost = true
+			old.expectExpiry()
+			old.expectHits()
+		})
+		t.Run(format.name+"/agents", func(t *testing.T) {
 			old := unpack(t, format)
 			rig.Check(t, os.Remove(old.home("coordinator").CoordinatorDB()))
-			old.startCoordinator()
+			old.startCoordinator(soonAfter)
 			old.startAgents()
-			old.verdictsLost = format == "format1"
+			old.verdictsLost = format.name == "format1"
 			old.expectHits()
 			old.expectUsers()
 		})
 	}
 }
 
+func TestOlderSavedFilesOpenWhole(t *testing.T) {
+	t.Parallel()
+	for _, format := range fixtures {
+		if !format.snapshots {
+			continue
+		}
+		t.Run(format.name, func(t *testing.T) {
+			old := unpack(t, format)
+			old.expectSteps(func(want any, command string, args ...string) {
+				cmd := old.commandAt(longAfter, "nowhere", slices.Concat([]string{"open", savedFile, command, "--json"}, args)...)
+				var problem strings.Builder
+				cmd.Stderr = &problem
+				output, err := cmd.Output()
+				var got any
+				if err := cmp.Or(err, json.Unmarshal(output, &got)); err != nil {
+					t.Fatalf("%s: %v: %s", cmd, err, &problem)
+				}
+				old.compare(command+" "+strings.Join(args, " "), want, got)
+			})
+		})
+	}
+}
+
+const savedFile = "saved.lull"
+
 // An oldFleet is the files that an earlier release left, and what it showed of them.
 type oldFleet struct {
 	desk
+	fixture
 	address string
 	admin   rig.User
 	// In format 1 only the coordinator kept the verdicts of a hit count. Without them each pass is listed, and says so.
-	verdictsLost bool
+	verdictsLost  bool
+	snapshotsLost bool
 }
 
-func unpack(t *testing.T, format string) oldFleet {
+func unpack(t *testing.T, format fixture) oldFleet {
 	t.Parallel()
 	d := newDesk(t, rig.Lull())
-	run(t, "", nil, "tar", "-xzf", "testdata/formats/"+format+".tar.gz", "--no-same-owner", "-C", d.dir)
+	run(t, "", nil, "tar", "-xzf", "testdata/formats/"+format.name+".tar.gz", "--no-same-owner", "-C", d.dir)
+	if format.snapshots {
+		restoreBuilds(t, d.dir)
+	}
 	if os.Geteuid() == 0 {
 		run(t, "", nil, "chown", "-R", fmt.Sprint(nobody), d.dir)
 	}
-	return oldFleet{d, rig.Must(fleettest.FreeAddress()).String(), d.user("coordinator"), false}
+	return oldFleet{desk: d, fixture: format, address: rig.Must(fleettest.FreeAddress()).String(), admin: d.user("coordinator")}
+}
+
+// restoreBuilds fills the coordinator's binaries, which the archive has only once, in the saved file.
+func restoreBuilds(t *testing.T, dir string) {
+	saved := rig.Must(zip.OpenReader(filepath.Join(dir, savedFile)))
+	defer saved.Close()
+	for _, path := range rig.Must(filepath.Glob(filepath.Join(dir, "coordinator/builds/*"))) {
+		build, _, _ := strings.Cut(filepath.Base(path), ".")
+		rig.Check(t, os.WriteFile(path, rig.Must(fs.ReadFile(saved, "builds/"+build)), 0o600))
+	}
 }
 
 func (f oldFleet) home(name string) home.Home { return home.Home(filepath.Join(f.dir, name)) }
 
-func (f oldFleet) startCoordinator() {
-	f.start("coordinator", "coordinator", "--listen", f.address)
+// commandAt returns a lull command whose clock starts some time after the fixture was written.
+func (f oldFleet) commandAt(age time.Duration, home string, args ...string) *exec.Cmd {
+	entries := f.shown("audit.json")["entries"].([]any)
+	written := rig.Must(time.Parse(time.RFC3339, entries[len(entries)-1].(map[string]any)["time"].(string)))
+	user := f.user(home)
+	user.Binary = rig.Program("go", "e2e/release/testdata/formats/at")
+	cmd := user.Command(context.Background(), append([]string{home + ".clock", written.Add(age).Format(time.RFC3339), f.lull}, args...)...)
+	cmd.Dir, cmd.SysProcAttr = f.dir, asUser()
+	return cmd
+}
+
+func (f oldFleet) startCoordinator(age time.Duration) {
+	f.background("coordinator", f.commandAt(age, "coordinator", "coordinator", "--listen", f.address))
 	rig.Must(f.admin.Until(f.t.Context(), func(api.Status) bool { return true }))
 }
 
@@ -109,29 +189,72 @@ func (f oldFleet) expectHits() {
 		if i < 0 {
 			f.t.Fatalf("hit %s is gone", id)
 		}
-		if f.compare("hits", hit, got[i]); got[i]["kind"] != string(api.HitLog) {
-			f.expect(f.shown(id+".stack.json"), "stack", "--hit", id, "--locals")
-			f.expect(f.shown(id+".print.json"), "print", "--hit", id, "o")
-			stacks++
+		if f.snapshotsLost && hit.(map[string]any)["kept"] == true {
+			hit.(map[string]any)["kept"] = nil
 		}
+		f.compare("hits", hit, got[i])
+		switch {
+		case got[i]["kind"] == string(api.HitLog):
+			continue
+		case got[i]["kind"] == string(api.HitSnapshot) && f.snapshotsLost:
+			f.admin.Refused("snapshot", "stack", "--hit", id)
+		default:
+			f.expectStack(id, f.expect)
+		}
+		stacks++
 	}
-	if stacks != 11 {
+	if stacks != f.stacks {
 		f.t.Errorf("%d stacks were compared", stacks)
 	}
 }
 
-// A breakpoint lasts a week at most, so one that has run out since must be in the audit log.
+// An expectation compares the JSON of a command with what the old release printed.
+type expectation func(want any, command string, args ...string)
+
+func (f oldFleet) expectStack(id string, expect expectation) {
+	expect(f.shown(id+".stack.json"), "stack", "--hit", id, "--locals")
+	expect(f.shown(id+".print.json"), "print", "--hit", id, "o")
+}
+
+func (f oldFleet) expectSnapshots() {
+	if f.snapshots {
+		f.expect(f.shown("snapshots.json"), "snapshots")
+		f.expectSteps(f.expect)
+	}
+}
+
+func (f oldFleet) expectSteps(expect expectation) {
+	var ids []string
+	for _, step := range f.shown("steps.json")["steps"].([]any) {
+		ids = append(ids, step.(map[string]any)["id"].(string))
+	}
+	for _, command := range []string{"steps", "goroutines", "tree"} {
+		expect(f.shown(command+".json"), command, "--hit", ids[0])
+	}
+	for _, id := range ids {
+		f.expectStack(id, expect)
+	}
+}
+
+// expectExpiry wants each breakpoint's end in the audit log.
+func (f oldFleet) expectExpiry() {
+	for _, shown := range f.shown("breakpoints.json")["breakpoints"].([]any) {
+		want := shown.(map[string]any)
+		rig.Until(f.t, "the breakpoint expires", func() bool {
+			return slices.ContainsFunc(rig.Ask[api.AuditLog](f.admin, "audit").Entries, func(e api.AuditEntry) bool {
+				return e.Action == "breakpoint expired" && e.User == want["owner"] && e.Detail == fmt.Sprint(want["id"])
+			})
+		})
+	}
+	rig.Until(f.t, "the snapshots expire", func() bool { return len(rig.Ask[api.SnapshotList](f.admin, "snapshots").Snapshots) == 0 })
+	if left := rig.Ask[api.BreakpointList](f.admin, "breakpoints").Breakpoints; len(left) > 0 {
+		f.t.Errorf("%d breakpoints still stand", len(left))
+	}
+}
+
 func (f oldFleet) expectBreakpoints() {
 	for _, shown := range f.shown("breakpoints.json")["breakpoints"].([]any) {
 		want := shown.(map[string]any)
-		if time.Until(rig.Must(time.Parse(time.RFC3339, want["expires"].(string)))) < rig.Patience {
-			rig.Until(f.t, "the breakpoint expires", func() bool {
-				return slices.ContainsFunc(rig.Ask[api.AuditLog](f.admin, "audit").Entries, func(e api.AuditEntry) bool {
-					return e.Action == "breakpoint expired" && e.User == want["owner"] && e.Detail == fmt.Sprint(want["id"])
-				})
-			})
-			continue
-		}
 		got := rig.Ask[map[string][]map[string]any](f.admin, "breakpoints")["breakpoints"]
 		i := slices.IndexFunc(got, func(b map[string]any) bool { return b["id"] == want["id"] })
 		if i < 0 {
@@ -149,7 +272,7 @@ func (f oldFleet) expectUsers() {
 		rig.Check(f.t, f.home(name).Login(ticket))
 	}
 	f.user("eve").Refused("revoked", "status")
-	if mine := rig.Ask[api.HitList](f.user("ada"), "hits", "--mine").Hits; len(mine) != 11 && (!f.verdictsLost || len(mine) != 17) {
+	if mine := rig.Ask[api.HitList](f.user("ada"), "hits", "--mine").Hits; len(mine) != f.adasHits && (!f.verdictsLost || len(mine) != 17) {
 		f.t.Errorf("ada has %d hits", len(mine))
 	}
 }

@@ -16,7 +16,10 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
-var previous = flag.String("previous", "", "a binary of the last release, for TestUpgradeStrandsNoHitOrTrap")
+var (
+	previous   = flag.String("previous", "", "a binary of an earlier release, for TestUpgradeStrandsNoHitOrTrap")
+	sameLayout = flag.Bool("same-layout", false, "that release put the same stubs into services, so they must stay armed")
+)
 
 func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
 	if *previous == "" {
@@ -54,15 +57,21 @@ func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
 	next.start("admin", "coordinator")
 	next.start("host", "agent")
 	admin := next.user("admin")
-	next.await("the services are told to restart", func(s api.Status) bool {
-		return len(s.Processes) == 2 && !slices.ContainsFunc(s.Processes, func(p api.Process) bool { return !strings.Contains(p.Note, "restart it") })
+	next.await("the services are told to restart, if they must", func(s api.Status) bool {
+		return len(s.Processes) == 2 && !slices.ContainsFunc(s.Processes, func(p api.Process) bool { return strings.Contains(p.Note, "restart it") == *sameLayout })
 	})
 	rig.Until(t, "the unread hits are listed", func() bool { return len(rig.Ask[api.HitList](admin, "hits").Hits) == 6+3 })
 	order()
+	armed, passes := 0, 6
+	if *sameLayout {
+		order()
+		armed, passes = 1, 8
+		rig.Until(t, "the new hits are listed", func() bool { return len(rig.Ask[api.HitList](admin, "hits").Hits) == 8+4 })
+	}
 	admin.Do("pause")
 	admin.Do("continue")
 	for _, b := range rig.Ask[api.BreakpointList](admin, "breakpoints").Breakpoints {
-		if b.Armed != 0 || len(b.Unarmed) != 1 || b.Hits != 6/b.ID {
+		if b.Armed != armed || len(b.Unarmed) != 1-armed || b.Hits != passes/b.ID {
 			t.Errorf("got %+v", b)
 		}
 	}

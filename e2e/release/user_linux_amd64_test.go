@@ -57,6 +57,12 @@ func (d desk) start(home string, args ...string) *fleettest.Process {
 	d.t.Helper()
 	cmd := d.user(home).Command(context.Background(), args...)
 	cmd.Dir, cmd.SysProcAttr = d.dir, asUser()
+	return d.background(home, cmd)
+}
+
+// background runs a command until the test ends, with its output in a home's log.
+func (d desk) background(home string, cmd *exec.Cmd) *fleettest.Process {
+	d.t.Helper()
 	process, err := fleettest.Background(cmd, filepath.Join(d.dir, home+".log"))
 	rig.Check(d.t, err)
 	d.t.Cleanup(func() {

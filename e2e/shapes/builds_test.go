@@ -49,6 +49,7 @@ func TestBuilds(t *testing.T) {
 	lull := rig.Lull()
 	for _, b := range []recipe{
 		{name: "default"},
+		{name: "go1.28", env: "GOTOOLCHAIN=go1.28rc1", fetch: "version"},
 		{name: "go1.27", env: "GOTOOLCHAIN=go1.27.3", fetch: "version"},
 		{name: "go1.25", env: "GOTOOLCHAIN=go1.25.5", fetch: "mod download", requires: oldest},
 		withGRPC("v1.67.3"), withGRPC("v1.72.2"), withGRPC("v1.80.0"), withGRPC("v1.86.0"),
@@ -63,11 +64,15 @@ func TestBuilds(t *testing.T) {
 		{name: "cgo", file: "package main\n\n// #include <unistd.h>\nimport \"C\"\n\nvar pid = C.getpid()\n"},
 	} {
 		t.Run(b.name, func(t *testing.T) {
-			build{woven: b.run(t, lull), marksMayBeUnread: true}.eachShape(t)
+			programs := b.run(t, lull)
+			build{woven: filepath.Join(programs, "shapes"), marksMayBeUnread: true}.eachShape(t)
+			startOwners(t, filepath.Join(programs, "owners")).checkStops()
+			startOwners(t, filepath.Join(programs, "owners")).checkMine()
 		})
 	}
 }
 
+// run returns the folder of the programs.
 func (b recipe) run(t *testing.T, lull string) string {
 	dir := t.TempDir()
 	rig.Check(t, os.CopyFS(dir, os.DirFS("../../"+source)))
@@ -95,7 +100,7 @@ func (b recipe) run(t *testing.T, lull string) string {
 		run(t.Fatalf, "go", b.prepare)
 	}
 	before := rig.Must(os.ReadFile(filepath.Join(dir, "go.mod")))
-	run(t.Fatalf, lull, "build -o woven "+b.flags)
+	run(t.Fatalf, lull, "build -o woven/ "+b.flags+" . ./owners")
 	if after := rig.Must(os.ReadFile(filepath.Join(dir, "go.mod"))); string(after) != string(before) {
 		t.Errorf("lull build changed go.mod to:\n%s", after)
 	}

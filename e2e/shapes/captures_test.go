@@ -35,8 +35,8 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 	before, _, _ := strings.Cut(string(rig.Must(os.ReadFile("../../"+source+"/checkout/main.go"))), "// the capture is here")
 	line := fmt.Sprint("checkout/main.go:", strings.Count(before, "\n")+1)
 
-	// On a busy machine the reply may not wait for the door's host, or a large copy may be cut short. Both say so.
-	capture := func(expr string, flags ...string) (hit string, door, proxy int) {
+	// On a busy machine the reply may not wait for the door's host, and the stack then says so.
+	capture := func(flags ...string) (hit string, door, proxy int) {
 		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
 		defer f.Admin.Do("clear", "--all")
 		rig.Until(t, "a capture has its caller", func() bool {
@@ -56,16 +56,12 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 			stack := rig.Ask[api.Stack](f.Admin, "stack", "--hit", hit)
 			door = slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return f.Function == "main.(*member).ServeHTTP" })
 			proxy = slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.Function, "ReverseProxy).ServeHTTP") })
-			return door >= 0 && proxy >= 0 && stack.Running && !stack.Live && !slices.ContainsFunc([]int{0, door}, func(frame int) bool {
-				v, err := api.Eval.Call(t.Context(), f.Admin.API(), api.EvalRequest{Scope: api.Scope{Hit: hit, Frame: frame}, Expr: expr})
-				return err != nil || v.Unavailable
-			})
+			return door >= 0 && proxy >= 0 && stack.Running && !stack.Live
 		})
 		return hit, door, proxy
 	}
-	const session = "m.sessions[598][2]"
-	hit, door, proxy := capture("m")
-	large, largeDoor, _ := capture(session, "--capture-size", "1MB")
+	hit, door, proxy := capture()
+	large, largeDoor, _ := capture("--capture-size", "4MB")
 	for _, member := range members {
 		rig.Check(t, member.Kill())
 		member.Wait()
@@ -78,6 +74,7 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 		{0, "err", "card 4242 has expired"},
 		{0, "err", "PermissionDenied"},
 		{0, `request.Service + "!"`, `"card 4242!"`},
+		{0, "ctx", "customer"},
 		{door, "r.URL.Path", `"/baskets/7"`},
 		{door, `r.Header["Customer"][0]`, `"ada"`},
 		{door, `len(r.Header["Extra-17"][0]) * 2`, "16"},
@@ -91,9 +88,9 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 		t.Errorf("the locals are %s", got)
 	}
 	f.Admin.Refused("not captured", "print", "served == 0", "--hit", hit)
-	f.Admin.Refused("not captured", "print", `m.sessions[598][2] + m.sessions[300][2] + m.sessions[7][2]`, "--hit", hit)
+	f.Admin.Refused("not captured", "print", `m.sessions[2998][2] + m.sessions[1500][2] + m.sessions[7][2]`, "--hit", hit)
 	for _, frame := range []int{0, largeDoor} {
-		if got := f.Admin.Print(session, "--hit", large, "--frame", strconv.Itoa(frame)); got != `"598"` {
+		if got := f.Admin.Print(`m.sessions[2998][2]`, "--hit", large, "--frame", strconv.Itoa(frame)); got != `"2998"` {
 			t.Errorf("frame %d of the larger capture has %s", frame, got)
 		}
 	}

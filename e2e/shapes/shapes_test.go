@@ -315,7 +315,7 @@ func TestTree(t *testing.T) {
 	f.breakAtLeaf(false)
 	// The reply of a flushed call waits a moment, in which the fan-out's two other calls arrive.
 	route := requestRoute{{"direct", "grpc", "m1"}, {"fanout", "grpc", "m2"}, {"direct", "body1", "m3"}}
-	const want, wantFromTop = "driver*(m1*(m2*(m3*) m1(m2) m1(m2)))", "driver*(m1(m1(m2(m3)) m1(m2) m1(m2)))"
+	const want, wantFromTop = "driver*(m1*(m1*(m2*(m3*)) m1(m2) m1(m2)))", "driver*(m1(m1(m2(m3)) m1(m2) m1(m2)))"
 	var got api.Call
 	for try := 0; try < 10 && (try == 0 || outline(got) != want); try++ {
 		if try > 0 {

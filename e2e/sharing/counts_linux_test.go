@@ -2,11 +2,13 @@ package sharing
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -143,4 +145,40 @@ func TestNewPassesWaitForAHostThatHasOldOnes(t *testing.T) {
 
 	rig.Check(t, c.Hosts[0].Restart())
 	c.expectHits()
+}
+
+// The coordinator numbers the pass, and its host never reads the answer.
+func TestRebootSkipsNoNumber(t *testing.T) {
+	for disk, want := range map[string]string{"kept": "second", "lost": "third"} {
+		t.Run(disk, func(t *testing.T) {
+			c := startCounters(t)
+			host, file := c.Hosts[0], home.Home(c.Hosts[0].Home).AgentDB()
+			c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "2")
+			<-c.send(0, "first", "")
+			c.awaitPasses(1)
+			agent := rig.Must(host.AgentPID(t.Context()))
+			rig.Check(t, c.Coordinator.Signal(syscall.SIGSTOP))
+			<-c.send(0, "second", "")
+			awaitOnDisk(t, file, `-2","breakpoint"`)
+			<-c.send(0, "uncounted", "")
+			awaitOnDisk(t, file, `-3","breakpoint"`) // so the last write is whole
+			rig.Check(t, errors.Join(host.Signal(syscall.SIGSTOP), syscall.Kill(agent, syscall.SIGSTOP), c.Coordinator.Signal(syscall.SIGCONT)))
+			c.awaitPasses(2)
+			rig.Check(t, host.LoseMemory())
+			if disk == "lost" {
+				rig.Check(t, os.Remove(file))
+			}
+			rig.Check(t, host.Restart())
+			if disk == "lost" {
+				awaitOnDisk(t, home.Home(c.Coordinator.Home).CoordinatorDB(), `"owed":1`)
+			}
+			<-c.send(1, "third", "")
+			awaitHits(c.Admin, 1)
+			<-c.send(1, "fourth", "")
+			c.Admin.Do("clear", "--all")
+			if hits := awaitHits(c.Admin, 1); len(hits) != 1 || strings.Trim(hits[0].Message, `"`) != want {
+				t.Errorf("the hits are %+v, want only the %s", hits, want)
+			}
+		})
+	}
 }

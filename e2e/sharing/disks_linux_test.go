@@ -129,3 +129,17 @@ func TestDamageThatIsFoundLater(t *testing.T) {
 		t.Errorf("it came back with %+v", hits)
 	}
 }
+
+// Each session begins with hits that the coordinator cannot store.
+func TestCountsGoOnThoughTheCoordinatorCannotCatchUp(t *testing.T) {
+	c := startCounters(t)
+	defer fill(t, c.Coordinator.Pid)()
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	<-c.send(0, "refused", "")
+	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), `-1","breakpoint"`)
+	agent := rig.Must(c.Hosts[0].AgentPID(t.Context()))
+	rig.Check(t, unix.Kill(agent, unix.SIGKILL))
+	c.awaitStatus("the agent is back", func(s api.Status) bool { return s.Hosts[0].AgentPID != agent && !s.Hosts[0].Silent })
+	c.Admin.Do("break", "counter", "main.serve", "--times", "1")
+	c.stopOnce("counted")
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/base/proc"
 )
 
 // The requests are answered while the agent is stopped, so all that it can read
@@ -33,5 +34,27 @@ func TestCaptureOutlivesAnAbsentAgent(t *testing.T) {
 		if !seen[`"`+word+`"`] {
 			t.Errorf("no capture has %s: %v", word, seen)
 		}
+	}
+}
+
+func TestConditionalHitOutlivesItsProcessAndItsAgent(t *testing.T) {
+	c := startCounters(t)
+	member, address := c.launch(c.Hosts[0], "brief", counterProgram())
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", `word == "kept"`)
+	agent := rig.Must(proc.Identify(rig.Must(c.Hosts[0].AgentPID(t.Context()))))
+	watchdog := rig.Must(proc.ReadStat(agent.Pid)).Parent
+	rig.Check(t, syscall.Kill(watchdog, syscall.SIGSTOP))
+	rig.Check(t, syscall.Kill(agent.Pid, syscall.SIGKILL))
+	for _, word := range []string{"dropped", "kept", "dropped"} {
+		<-sendTo(address+"/", word, "")
+	}
+	rig.Check(t, member.Kill())
+	member.Wait()
+	rig.Check(t, syscall.Kill(watchdog, syscall.SIGCONT))
+
+	awaitHits(c.Admin, 1)
+	c.Admin.Do("clear", "--all")
+	if hits := awaitHits(c.Admin, 1); len(hits) != 1 || hits[0].Process != "brief" {
+		t.Errorf("the hits are %+v", hits)
 	}
 }

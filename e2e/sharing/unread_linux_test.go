@@ -1,9 +1,12 @@
 package sharing
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -89,4 +92,45 @@ func TestConditionThatNeedsAReaderTooOftenIsSuspended(t *testing.T) {
 	if hit := awaitHits(c.Admin, 1)[0]; hit.Host != c.Hosts[1].Name {
 		t.Errorf("the hit is %+v", hit)
 	}
+}
+
+func TestStopThatNoReaderCanTestIsListedLater(t *testing.T) {
+	for name, flags := range map[string][]string{"stop": nil, "counted": {"--times", "1"}, "snapshot": {"--snapshot"}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCounters(t)
+			c.Admin.Do(append([]string{"break", "counter", "main.serve", "--if", needsReader}, flags...)...)
+			reader := rig.Must(c.Fleet.Status(t.Context())).Readers[0].PID
+			rig.Check(t, syscall.Kill(reader, syscall.SIGSTOP))
+			<-c.send(0, "kept", "")
+			_ = syscall.Kill(reader, syscall.SIGKILL) // unless the coordinator has ended it
+			hit := awaitHits(c.Admin, 1)[0]
+			if word := c.Admin.Print("word", "--hit", hit.ID); word != `"kept"` || !strings.Contains(hit.Note, "no reader answered") {
+				t.Errorf("the hit is %+v, for %s", hit, word)
+			}
+		})
+	}
+}
+
+// Every pass meets both conditions, and the count shows any that neither saw.
+func TestChangeOfConditionMissesNoPass(t *testing.T) {
+	c := startCounters(t)
+	conditions := []string{`len(word) > 0`, `len(word) > 1`}
+	c.Admin.Do("break", "counter", "main.serve", "--log", "passed", "--if", conditions[0], "--hit-count", "1000000000")
+	var sent atomic.Int64
+	var sending sync.WaitGroup
+	changing, done := context.WithCancel(t.Context())
+	for range 4 {
+		sending.Go(func() {
+			for changing.Err() == nil {
+				<-c.send(0, "kept", "")
+				sent.Add(1)
+			}
+		})
+	}
+	for i := range 40 {
+		c.Admin.Do("condition", "1", conditions[(i+1)%2])
+	}
+	done()
+	sending.Wait()
+	c.awaitPasses(int(sent.Load()))
 }

@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -30,12 +32,16 @@ type atlas struct {
 }
 
 func startAtlas(t testing.TB, config fleettest.Config, routerMegabytes int) atlas {
+	return startCrowdedAtlas(t, config, routerMegabytes, 0)
+}
+
+func startCrowdedAtlas(t testing.TB, config fleettest.Config, routerMegabytes, idleGoroutines int) atlas {
 	config.Hosts = 2
 	a := atlas{Fleet: rig.Start(t, config)}
 	program := rig.Program(rig.Lull(), "e2e/snapshots/testdata/atlas", "--debug-main", "-trimpath")
 	for i, role := range []string{"front", "router", "ledger"} {
 		megabytes := map[string]int{"router": routerMegabytes}[role]
-		a.processes = append(a.processes, rig.Must(a.Hosts[i%2].Launch(role, role, program, role, a.Dir, fmt.Sprint(megabytes))))
+		a.processes = append(a.processes, rig.Must(a.Hosts[i%2].Launch(role, role, program, role, a.Dir, fmt.Sprint(megabytes), fmt.Sprint(idleGoroutines))))
 		rig.Until(t, role+" listens", func() bool { return a.address(role) != "" })
 	}
 	return a
@@ -87,6 +93,20 @@ func (a atlas) killAll() {
 	a.Coordinator.Crash()
 	rig.Check(a.T, a.Coordinator.Restart())
 	rig.Must(a.Until(a.T.Context(), func(s api.Status) bool { return len(s.Processes) == 0 && len(s.Readers) > 0 }))
+}
+
+// openIn returns a process's descriptors of files in a folder, with names or not.
+func openIn(pid int, folder string) []string {
+	return slices.DeleteFunc(rig.Must(filepath.Glob(proc.Path(pid, "fd/*"))), func(fd string) bool {
+		file, _ := os.Readlink(fd)
+		return filepath.Dir(file) != folder
+	})
+}
+
+// drafts returns the coordinator's unfinished snapshots.
+func (a atlas) drafts() []string {
+	folder := filepath.Join(a.Coordinator.Home, "snapshots")
+	return append(openIn(a.Coordinator.Pid, folder), rig.Must(filepath.Glob(filepath.Join(folder, "*unfinished*")))...)
 }
 
 func has(t testing.TB, text string, parts ...string) {

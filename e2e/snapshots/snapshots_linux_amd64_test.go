@@ -3,6 +3,8 @@ package snapshots
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,8 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleettest"
 )
@@ -212,7 +217,9 @@ func TestALargeHeapIsKeptInPart(t *testing.T) {
 	has(t, u.Do("stack", "--hit", hit.ID), "router: only the", "main.router", "main.front")
 	equal(t, "a value near the request", u.Print("start.Next.Next.Miles[1]", "--hit", hit.ID), "121")
 	equal(t, "a global", u.Print("len(main.ballast)", "--hit", hit.ID), "64")
-	has(t, u.Do("goroutines", "--hit", hit.ID), "main.main")
+	goroutines := u.Do("goroutines", "--hit", hit.ID)
+	has(t, goroutines, "main.main")
+	equal(t, "whether some goroutines were left out", strings.Contains(goroutines, "perhaps ended"), false)
 	equal(t, "the last step's total", u.Print("total", "--hit", rig.Ask[api.StepList](u, "steps", "--hit", hit.ID).Steps[3].ID), "9")
 	lacking := 0
 	for i := range 16 {
@@ -226,6 +233,30 @@ func TestALargeHeapIsKeptInPart(t *testing.T) {
 	}
 	if lacking == 0 {
 		t.Error("nothing was left out")
+	}
+}
+
+var idleGoroutines = flag.Int("goroutines", 100_000, "how many idle goroutines each process of TestARequestIsKeptAmongManyGoroutines has")
+
+func TestARequestIsKeptAmongManyGoroutines(t *testing.T) {
+	t.Parallel()
+	a := startCrowdedAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "64MB"}}, 0, *idleGoroutines)
+	u := a.Admin
+	hit := a.take(u, 9, "router", route, "--snapshot")
+	has(t, hit.Note, "only the", "and 2 more processes are not whole")
+	has(t, u.Do("stack", "--hit", hit.ID), "main.router", "main.ask", "main.front")
+	has(t, u.Do("tree", "--hit", hit.ID), "main.ledger")
+	has(t, u.Do("goroutines", "--hit", hit.ID), "not captured, and perhaps ended")
+	equal(t, "a value near the request", u.Print("start.Next.Name", "--hit", hit.ID), `"c10"`)
+	frames := rig.Ask[api.Stack](u, "stack", "--hit", hit.ID).Frames
+	front := slices.IndexFunc(frames, func(f api.Frame) bool { return f.Function == "main.front" })
+	equal(t, "a caller's value", u.Print("r.URL.RawQuery", "--hit", hit.ID, "--frame", fmt.Sprint(front)), `"from=c9"`)
+	t.Logf("the fleet was held for %.0f ms", rig.Ask[api.SnapshotList](u, "snapshots").Snapshots[0].HeldMS)
+	for i, host := range a.Hosts {
+		peak := rig.Must(rig.Must(procfs.NewProc(rig.Must(host.AgentPID(t.Context())))).NewStatus()).VmHWM >> 20
+		if t.Logf("agent %d had %d MiB at most", i, peak); peak > 64+100 {
+			t.Errorf("that is far more than its buffer")
+		}
 	}
 }
 
@@ -243,7 +274,44 @@ func TestASnapshotThatCannotBeStoredSaysSo(t *testing.T) {
 	equal(t, "the city", u.Print("start.Name"), `"c2"`)
 	u.Finish()
 	has(t, answer(), "9c2")
-	equal(t, "the files left", len(rig.Must(os.ReadDir(filepath.Join(a.Coordinator.Home, "snapshots")))), 0)
+	equal(t, "the files left", len(rig.Must(os.ReadDir(filepath.Join(a.Coordinator.Home, "snapshots"))))+len(a.drafts()), 0)
+}
+
+func TestAKilledSaveOrOpenLeavesNoMemory(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{}, 0)
+	hit, folder := a.take(a.Admin, 1, "router", route, "--snapshot"), t.TempDir()
+	file := filepath.Join(folder, "bug.lull")
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		save := a.Admin.Command(t.Context(), "save", "--hit", hit.ID, file)
+		rig.Check(t, save.Start())
+		must.Happen(t, "it has written a part", func() bool {
+			return slices.ContainsFunc(openIn(save.Process.Pid, folder), func(fd string) bool {
+				info, err := os.Stat(fd)
+				return err == nil && info.Size() > 0
+			}) || len(rig.Must(os.ReadDir(folder))) > 0
+		})
+		rig.Check(t, save.Process.Signal(signal))
+		_ = save.Wait() // it may have finished first, and its file is then whole
+		if _, err := os.Stat(file); err == nil {
+			has(t, a.Admin.Do("open", file, "print", "start.Name"), `"c1"`)
+			rig.Check(t, os.Remove(file))
+		}
+		equal(t, "the files left", fmt.Sprint(rig.Must(os.ReadDir(folder))), "[]")
+	}
+
+	a.Admin.Do("save", "--hit", hit.ID, file)
+	open := a.Admin.Command(t.Context(), "open", file)
+	open.Env = append(open.Environ(), "TMPDIR="+folder)
+	input, output := rig.Must(open.StdinPipe()), rig.Must(open.StdoutPipe())
+	rig.Check(t, open.Start())
+	rig.Must(output.Read(make([]byte, 1)))
+	unpacked := rig.Must(filepath.Glob(filepath.Join(folder, "*", "snapshots", "*")))
+	_ = errors.Join(open.Process.Kill(), input.Close(), open.Wait())
+	equal(t, "the files of snapshots", len(unpacked), 1)
+	if _, err := os.Stat(unpacked[0]); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the snapshot outlives `open` (%v)", err)
+	}
 }
 
 // A record of many steps is under way when each daemon is killed.
@@ -251,6 +319,7 @@ func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{}, 0)
 	u := a.Admin
+	record := []string{"router", fmt.Sprint("main.go:", lineOf("// SURVEY")), "--record", "150", "--into"}
 	for i, kill := range []func(api.Status){
 		func(s api.Status) { rig.Check(t, syscall.Kill(s.Readers[0].PID, syscall.SIGKILL)) },
 		func(api.Status) {
@@ -263,7 +332,7 @@ func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
 		},
 	} {
 		status := rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 3 && len(s.Readers) > 0 }))
-		b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--record", "60", "--into")
+		b := rig.Ask[api.Breakpoint](u, "break", record...)
 		answer := a.ask(i)
 		rig.Until(t, "its pause has begun", func() bool { return strings.Count(u.Do("audit"), " pause ") > i })
 		kill(status)
@@ -275,8 +344,27 @@ func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
 			equal(t, "the city", u.Print("start.Name", "--hit", hit.ID), fmt.Sprintf(`"c%d"`, i))
 		}
 		rig.Until(t, "no file is left unfinished", func() bool {
-			return len(rig.Must(filepath.Glob(filepath.Join(a.Coordinator.Home, "snapshots", "*.unfinished")))) == 0
+			return len(a.drafts()) == 0
 		})
 	}
 	equal(t, "the next snapshot's note", a.take(u, 4, "router", route, "--snapshot").Note, "")
+	equal(t, "the steps with no fault", len(rig.Ask[api.StepList](u, "steps", "--hit", a.take(u, 5, record...).ID).Steps), 1+150)
+}
+
+func TestAStopIsKeptWithItsCallersOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{Proxies: true}, 0)
+	u := a.Admin
+	u.Do("break", "router", route, "--times", "1")
+	answer := a.ask(4)
+	hit := u.Wait().ID
+	has(t, u.Do("stack"), "main.router", "main.front")
+	a.Network.CutCalls("h1") // the caller's host, whose clock stays in the pause
+	u.Refused("front could not be copied", "continue", "--keep")
+	equal(t, "the snapshots", len(rig.Ask[api.SnapshotList](u, "snapshots").Snapshots), 0)
+	a.Network.Heal()
+	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return !s.Hosts[0].Silent }))
+	equal(t, "the kept hit", rig.Ask[api.FleetState](u, "continue", "--keep").Kept.ID, hit)
+	has(t, answer(), "15c4")
+	has(t, u.Do("stack", "--hit", hit), "main.router", "main.front")
 }

@@ -114,7 +114,15 @@ func TestStepsThroughCodeThatIsNotGo(t *testing.T) {
 	t.Parallel()
 	w := startProgram(t, "e2e/stepping/testdata/foreign", []string{"exits"}, "--debug-main")
 	w.stopAt("into-c")
-	w.expect(api.StepInto, "exits", "after-c")
+	w.expect(api.StepInto, "exits", "called")
+	w.Finish()
+	w.stopAt("into-c")
+	w.expect(api.StepOver, "exits", "after-c")
+	w.Finish()
+	w.stopAt("after-c") // C that calls nothing back
+	w.expect(api.StepOver, "exits", "spawn")
+	w.expect(api.StepInto, "exits", "reflect")
+	w.expect(api.StepInto, "exits", "reflected-entry")
 	w.Finish()
 
 	w.expectPath("callback", "main.round", "called round")

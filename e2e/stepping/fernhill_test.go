@@ -64,9 +64,11 @@ func TestHundredStepsInsideALock(t *testing.T) {
 	var local, across []time.Duration
 	for range 100 {
 		time.Sleep(thinkingTime)
-		kind := api.StepInto
+		kind := api.StepLibraries
 		if !strings.Contains(hit.File, "/fernhill/") {
 			kind = api.StepOut
+		} else if strings.HasSuffix(hit.Function, "Peer.call") { // on into the callee
+			kind = api.StepInto
 		}
 		last, began := hit, time.Now()
 		if hit = d.step(kind); hit.Process == last.Process {

@@ -37,6 +37,12 @@ func TestMain(m *testing.M) { rig.Main(m) }
 func TestStaticGoWaits(t *testing.T) {
 	start(t).waits(rig.Program("go", "e2e/stock/testdata/waits", "-tags", "netgo"))
 }
+
+// Only lull build can put the fleet's clock in the system calls that a Go program makes by itself.
+func TestGoSystemCalls(t *testing.T) {
+	start(t).waits(rig.Program(rig.Lull(), "e2e/stock/testdata/syscalls"))
+}
+
 func TestPythonWaits(t *testing.T) { start(t).waits(find(t, "python3"), scripts+"waits.py") }
 func TestJavaWaits(t *testing.T)   { start(t).waits(find(t, "java"), scripts+"Waits.java") }
 func TestNodeWaits(t *testing.T)   { start(t).waits(find(t, "node"), scripts+"waits.js") }

@@ -1,11 +1,7 @@
 package agent
 
 import (
-	"cmp"
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,16 +9,28 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lull.example/lull/internal/agent/admission"
+	"lull.example/lull/internal/agent/arming"
+	"lull.example/lull/internal/agent/binaries"
 	"lull.example/lull/internal/agent/counts"
 	"lull.example/lull/internal/agent/governor"
+	"lull.example/lull/internal/agent/lend"
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/orders"
 	"lull.example/lull/internal/agent/outbox"
+	"lull.example/lull/internal/agent/pass"
+	"lull.example/lull/internal/agent/pause"
+	"lull.example/lull/internal/agent/peers"
 	"lull.example/lull/internal/agent/plans"
+	"lull.example/lull/internal/agent/processes"
+	"lull.example/lull/internal/agent/session"
+	"lull.example/lull/internal/agent/step"
+	"lull.example/lull/internal/agent/unread"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/inject/clock"
@@ -45,7 +53,7 @@ type Config struct {
 // Ways for an agent to end that are not failures.
 var (
 	// ErrRestart asks for a new agent in this one's place.
-	ErrRestart = errors.New("the agent must restart")
+	ErrRestart = session.ErrRestart
 	// ErrAbandoned, as the cause of the context's end, leaves the breakpoints armed for the next agent.
 	ErrAbandoned = errors.New("the agent's watchdog has gone")
 )
@@ -53,33 +61,13 @@ var (
 // An agent is its services, which share a host.
 type agent struct {
 	*host
-	session   *sessionService
-	launching *memberService
-	families  *familyService
-	arming    *armService
-	hits      *hitService
-	judging   *countService
-	pausing   *pauseService
-	stepping  *stepService
-	lending   *lendService
-	keeping   *snapshotService
+	hits    *hitService
+	lending *lend.Lender
+	keeping *lend.Copies
 }
 
 func newAgent(h *host) *agent {
-	a := &agent{host: h, judging: &countService{h}, session: &sessionService{host: h}, launching: &memberService{host: h}, arming: &armService{host: h}}
-	a.pausing = &pauseService{host: h, stills: map[*members.Member]int{}, alone: map[*members.Member]bool{}}
-	a.families = &familyService{host: h, arming: a.arming, launching: a.launching, pausing: a.pausing}
-	a.stepping = &stepService{host: h, arming: a.arming, pausing: a.pausing}
-	a.lending = &lendService{host: h, pausing: a.pausing}
-	a.hits = &hitService{host: h, arming: a.arming, judging: a.judging, launching: a.launching, pausing: a.pausing, stepping: a.stepping}
-	a.keeping = newSnapshotService(h, a.pausing)
-	a.arming.keeping = a.keeping
-	// These call each other.
-	a.session.arming, a.session.pausing, a.pausing.families = a.arming, a.pausing, a.families
-	a.launching.arming, a.launching.families, a.launching.pausing = a.arming, a.families, a.pausing
-	a.arming.hits, a.arming.judging, a.arming.session = a.hits, a.judging, a.session
-	a.hits.unread.agent = a.hits
-	return a
+	return &agent{host: h, hits: &hitService{host: h}}
 }
 
 // Run serves until ctx ends.
@@ -110,31 +98,25 @@ func Run(ctx context.Context, config Config) (err error) {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	tasks, working := errgroup.WithContext(working)
-	a := newAgent(&host{ctx: working, config: config, started: time.Now(), db: db, governor: governor.New(new(governor.HostMeter))})
+	a := newAgent(&host{ctx: working, config: config, db: db, governor: governor.New(new(governor.HostMeter))})
 	if err := a.open(); err != nil {
 		return err
 	}
 	defer a.close()
-	socket, err := launch.Listen(config.Home.AgentSocket())
-	if err != nil {
+	if err := a.processes.Start(tasks); err != nil {
 		return err
 	}
-
-	a.launching.adoptProbes()
-	tasks.Go(func() error { return a.launcher.Serve(working, socket) })
-	tasks.Go(func() error { return a.families.watchStrays(working) })
-	tasks.Go(func() error { return rpc.Serve(working, a.port.Calls, a.session.identity, a.routes()) })
-	tasks.Go(func() error { return a.outbox.Write(working, a.judging.judgeStored, a.session.keepElsewhere) })
-	tasks.Go(func() error { return a.hits.unread.run(working) })
+	tasks.Go(func() error { return rpc.Serve(working, a.session.Port.Calls, a.session.Identity, a.routes()) })
+	tasks.Go(func() error { return a.outbox.Write(working, a.counts.JudgeStored, a.session.KeepElsewhere) })
+	tasks.Go(func() error { return a.hits.unread.Run(working) })
+	tasks.Go(func() error { return a.watchCores(working) })
 	tasks.Go(func() error { return a.governor.Run(working, a.fleetTime, a.brake) })
 	tasks.Go(a.hits.watchRings)
-	tasks.Go(a.keeping.keepWarm)
-	tasks.Go(a.judging.judgePasses)
-	a.judging.followCounts()
-	tasks.Go(a.session.stayJoined)
-	tasks.Go(a.families.guardConnections)
-	tasks.Go(a.families.trackVitals)
-	go a.arming.armAll()
+	tasks.Go(a.keeping.KeepWarm)
+	tasks.Go(func() error { return a.counts.Run(working) })
+	a.counts.Follow()
+	tasks.Go(a.session.Run)
+	go a.arming.ArmAll()
 	select {
 	case <-working.Done():
 	case <-db.Damaged():
@@ -147,80 +129,100 @@ func Run(ctx context.Context, config Config) (err error) {
 
 // open takes up what the last agent left, and opens the port.
 func (a *agent) open() (err error) {
-	if a.session.ticket, err = loadTicket(a.config); err != nil {
-		return err
-	}
 	if a.dir, err = members.OpenRunDir(a.config.Home); err != nil {
 		return err
 	}
-	if a.orders, err = openOrderCopy(a.db, a.dir); err != nil {
+	if a.orders, err = orders.Open(a.db, a.dir); err != nil {
 		return err
 	}
-	if a.losses, err = losses.Open(a.dir, *a.orders.get(), func() { a.uplink.InventoryChanged() }); err != nil {
+	if a.losses, err = losses.Open(a.dir, *a.orders.Get(), func() { a.uplink.InventoryChanged() }); err != nil {
 		return err
 	}
 	if a.outbox, err = outbox.Open(a.db); err != nil {
 		return err
 	}
-	a.outbox.GiveTo(*a.orders.get())
-	if a.enrolment, err = openEnrolment(a.db, a.config.Home); err != nil {
-		return err
-	}
-	if err := a.enrolment.findCoordinator(a.session.ticket); err != nil {
-		return err
-	}
-	enrolled := a.enrolment.get()
-	a.uplink.SetJoining(cmp.Or(a.config.Name, enrolled.Name), "")
-	if a.port, err = a.session.listen(enrolled); err != nil {
-		return err
-	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	a.outbox.GiveTo(*a.orders.Get())
+	a.session, err = session.Open(session.Config{
+		Ctx: a.ctx, Home: a.config.Home, Join: a.config.Join, Name: a.config.Name, Listen: a.config.Listen, Advertise: a.config.Advertise,
+		DB: a.db, Uplink: &a.uplink, Outbox: a.outbox, Orders: a.orders, Host: sessionHost{a},
+	})
 	if err != nil {
 		return err
 	}
-	if a.session.identity, err = rpc.NewIdentity(key); err != nil {
-		return err
-	}
+	admitting := &admitHost{agent: a}
+	a.peers = peers.New(admitting)
+	a.session.Identity.Shared = a.peers.Identity
 	if a.page, err = clock.OpenPage(a.dir.ClockPage()); err != nil {
 		return err
 	}
-	a.counts = &counts.Table{Now: a.page.Real}
-	if a.counts.Counters, err = trap.OpenCounters(a.dir.Path("counts")); err != nil {
+	if err := a.openPasses(); err != nil {
 		return err
 	}
+	a.binaries = binaries.Open(a.config.Home.AgentBuilds(), &a.members, func() { a.uplink.InventoryChanged() })
+	maker := &plans.Maker{Ctx: a.ctx, Book: plans.Open(a.config.Home.Plans()), Uplink: &a.uplink, Binaries: a.binaries, Brake: a.brake}
+	a.arming = arming.New(arming.Config{
+		Ctx: a.ctx, Orders: a.orders, Members: &a.members, Uplink: &a.uplink, Counts: a.counts, Losses: a.losses,
+		Plans: maker, Host: armingHost{a}, PluginDir: a.config.Home.AgentBuilds(),
+	})
 	a.freezer = freeze.New()
-	a.arming.plans, a.arming.builds = plans.Open(a.config.Home.Plans()), builds.Open(a.config.Home.AgentBuilds())
-	a.arming.listBuilds()
-	if err := a.families.openFamilies(); err != nil {
+	freezing := &pauseHost{ctx: a.ctx, clock: &a.clock, page: a.page, freezer: a.freezer, members: &a.members, uplink: &a.uplink}
+	a.pauses = pause.NewOwner(a.ctx, freezing)
+	a.parked.Pauses = a.pauses
+	a.lending = &lend.Lender{Members: &a.members, Parked: &a.parked, Pauses: a.pauses}
+	a.keeping = lend.NewCopies(a.ctx, *a.lending, a.config.SnapshotMemory, a.orders, a.governor)
+	a.steps = step.NewRunner(a.ctx, step.Config{
+		Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Uplink: &a.uplink, Page: a.page, Plans: maker.Get, Describe: a.describeStep,
+	})
+	a.processes, err = processes.Open(processes.Config{
+		Ctx: a.ctx, Home: a.config.Home, Users: a.config.Users, Dir: a.dir, Members: &a.members, Clock: memberClock{a.host},
+		Page: a.page, Counters: a.counts.Counters(), Freezer: a.freezer, Orders: a.orders, Arming: a.arming,
+		Gate: admission.New(admitting, a.peers.Poll), Pauses: a.pauses, Uplink: &a.uplink, Session: a.session, Peers: a.peers,
+	})
+	if err != nil {
 		return err
 	}
-	if err := a.launching.adoptMembers(); err != nil {
-		return err
-	}
-	a.families.adoptUnrecorded()
-	if a.enrolment.isCurrent(a.session.ticket) {
-		return a.pausing.startClock(enrolled) // the host's peers need it back, coordinator or not
+	freezing.processes = a.processes // before the clock can ask for a freeze
+	if a.session.IsCurrent() && len(a.members.All()) > 0 {
+		return a.startClock(a.session.Enrolment()) // its services need it back, coordinator or not
 	}
 	return nil
+}
+
+// openPasses takes up the passes that wait for a reader or for their numbers.
+func (a *agent) openPasses() error {
+	counters, err := trap.OpenCounters(a.dir.Path("counts"))
+	if err != nil {
+		return err
+	}
+	a.hits.unread, err = unread.Open(unread.Config{
+		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
+		Fleet:  func() string { return a.orders.Get().Fleet },
+		Report: func(id int, p *pass.Pass) { a.hits.report(id, p, false) },
+	})
+	a.counts = counts.New(counts.Config{
+		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
+		Unread: a.hits.unread.HasPassesBesides, Now: a.page.Real, Lost: a.losses.Add, Busy: a.governor.Busy,
+	})
+	return err
 }
 
 // signOff prepares the host to go on with no agent.
 func (a *agent) signOff(cause error) {
 	if !errors.Is(cause, ErrAbandoned) {
-		a.launcher.Gate.Shut()
+		a.processes.Shut()
 		for _, m := range a.members.All() {
 			m.Disarm()
 		}
-		a.launching.awaitDying(FrozenPatience, a.pausing.isFrozen)
+		a.processes.AwaitDying(FrozenPatience, a.pauses.Paused)
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)
 	defer cancel()
 	every := func(int) bool { return true }
 	a.hits.flushHits(ctx, every)
-	a.launching.awaitDying(dyingPatience, func() bool { return true })
+	a.processes.AwaitDying(dyingPatience, func() bool { return true })
 	a.hits.flushHits(ctx, every)
 	if !errors.Is(cause, ErrAbandoned) && a.uplink.Connected() {
-		giving, cancel := context.WithTimeout(ctx, flushPatience/4)
+		giving, cancel := context.WithTimeout(ctx, arming.FlushPatience/4)
 		defer cancel()
 		a.counts.Flush(giving)
 	}
@@ -233,13 +235,13 @@ func (a *agent) signOff(cause error) {
 			a.dir.Drop(m.Incarnation)
 		}
 	}
-	patience := LeavePatience
+	patience := session.LeavePatience
 	if errors.Is(cause, ErrAbandoned) { // the next agent waits for this one to end
 		patience = time.Second
 	}
 	leaving, giveUp := context.WithDeadline(a.ctx, a.uplink.LastHeard().Add(patience))
 	defer giveUp()
-	a.session.leave(leaving)
+	a.session.Leave(leaving)
 }
 
 // How long an agent that is told to stop waits for services that may be ending with it.
@@ -255,6 +257,6 @@ func (a *agent) close() {
 	}
 	a.page.Unpin()
 	a.freezer.Close()
-	a.port.Close()
+	a.session.Port.Close()
 	a.dir.RemoveIfUnused()
 }

@@ -7,6 +7,7 @@ import (
 
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/hostapi"
 )
@@ -43,32 +44,45 @@ func (a *host) brakeWithin(patience time.Duration) (release func()) {
 
 // brakeToArm slows the clock before a full host arms a breakpoint that records every pass.
 // Engaging the horizon is a burst of work too, and with a flood beside it would be too much.
-func (a *host) brakeToArm(changes *hostapi.Patch[hostapi.Intent]) (release func()) {
-	if changes != nil && a.governor.Full() {
-		for id, intent := range changes.Changed.ByID {
-			_, known := a.orders.intent(id)
-			recordsAll := (intent.Capture || intent.Log != "") && intent.Condition == "" && intent.HitCondition == ""
-			if !known && recordsAll && slices.ContainsFunc(a.members.All(), func(m *members.Member) bool { return intent.Covers(m.Group) }) {
-				return a.brakeWithin(armingPatience)
-			}
-		}
+func (a *host) brakeToArm(added []hostapi.Intent) (release func()) {
+	floods := func(intent hostapi.Intent) bool {
+		recordsAll := (intent.Capture || intent.Log != "") && intent.Condition == "" && intent.HitCondition == ""
+		return recordsAll && slices.ContainsFunc(a.members.All(), func(m *members.Member) bool { return intent.Covers(m.Group) })
+	}
+	if slices.ContainsFunc(added, floods) && a.governor.Full() {
+		return a.brakeWithin(armingPatience)
 	}
 	return func() {}
 }
 
-// crowding returns what tells the clock that the host's cores are nearly full.
-func (a *host) crowding() func() bool {
-	var cores governor.CoreWatch
-	return func() bool {
-		full := cores.Full(a.agentsOnMachine())
-		if full {
-			a.governor.NoteFull()
-		}
-		return full
+// sendBuild slows the clock before a full host sends a binary. That happens once for each
+// build, and with the loading of its symbols it takes more than such a host has to spare.
+func (a *agent) sendBuild(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
+	if request.Offset == 0 && a.governor.Full() {
+		time.AfterFunc(startingTime, a.brakeWithin(armingPatience))
 	}
+	return a.binaries.Part(ctx, request)
 }
 
-func (a *host) agentsOnMachine() int { return a.orders.get().OnMachineOf(a.uplink.HostName()) }
+// watchCores tells the governor and the clock how full the host's cores are.
+func (a *host) watchCores(ctx context.Context) error {
+	var cores governor.CoreWatch
+	for ctx.Err() == nil {
+		full, exhausted := cores.Sense(a.agentsOnMachine())
+		a.governor.NoteCores(full)
+		if host := a.clock.Load(); host != nil {
+			host.SetCrowded(exhausted)
+		}
+		period := time.Second
+		if a.governor.Full() {
+			period = governor.FullSensePeriod
+		}
+		notify.Sleep(ctx, period)
+	}
+	return nil
+}
+
+func (a *host) agentsOnMachine() int { return a.orders.Get().OnMachineOf(a.uplink.HostName()) }
 
 func (a *host) fleetTime() time.Duration {
 	now, _ := a.page.Now()

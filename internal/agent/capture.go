@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/pass"
+	"lull.example/lull/internal/agent/unread"
 	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
@@ -44,17 +46,17 @@ type shotKey struct {
 	breakpoint        uint32 // if it needs something of its own
 }
 
-// capture copies a pass that does not stop the fleet, and lets its request go on.
-func (a *hitService) capture(p *pass) {
+// capture copies a pass that does not stop the fleet. Its request goes on, unless it is a logpoint's.
+func (a *hitService) capture(p *visit) {
 	id := int(p.Breakpoint)
 	if wait := a.governor.Admit(id); wait > 0 {
 		a.postpone(p, wait)
-		a.skip(p, tooMany)
+		p.uncaptured(tooMany)
 		return
 	}
 	depth, line := p.Member.Shown(p.Hit)
 	key := shotKey{member: p.Member, park: p.Park, size: p.intent.CaptureSize, depth: depth, line: line, logs: p.intent.Log != "", selector: p.intent.Selector()}
-	if p.test != "" || len(p.needs.Values) > 0 {
+	if p.state.NeedsVerdict() || len(p.needs.Values)+len(a.lacks.of(p)) > 0 {
 		key.breakpoint = p.Breakpoint
 	}
 	found, underWay := a.shots.LoadOrStore(key, &shot{done: make(chan struct{})})
@@ -67,29 +69,25 @@ func (a *hitService) capture(p *pass) {
 		a.shots.Delete(key)
 		close(s.done)
 	}
-	defer p.Release() // after a logpoint's pass is in the queue, so that one goroutine's stay in order
 	a.postpone(p, a.governor.Delayed(id, min(time.Duration(a.page.Real()-p.Real), longestDelay)))
-
-	p.doubt(s.unproven)
-	switch p.record.Goroutine, p.record.Trace = s.goroutine, cmp.Or(p.record.Trace, s.trace); {
-	case s.err != nil:
-		a.skip(p, s.err.Error())
-	case !p.isOwn(s.chain), !a.judging.judgeOwn(p), s.reading != nil && !a.accept(p, *s.reading):
-		a.dismiss(p)
-	case key.logs:
-		a.unread.add(p, p.question(s.stack[0]))
-	case p.test != "", s.guesses && s.reading == nil && p.record.Trace == "":
+	p.record.Goroutine, p.record.Trace = s.goroutine, cmp.Or(p.record.Trace, s.trace)
+	if s.err != nil {
+		p.uncaptured(s.err.Error())
+		return
+	}
+	if p.part = s.stack[0]; !key.logs {
 		attach(&p.record, s.stack)
-		a.unread.add(p, p.question(s.stack[0]))
-	default:
-		attach(&p.record, s.stack)
-		a.list(p)
+	}
+	p.state.Captured(p.whose(s.chain, s.unproven), key.logs || s.guesses && p.record.Trace == "")
+	if s.reading != nil {
+		unread.Apply(&p.state, &p.record, p.question(p.part, p.state.NeedsVerdict()), *s.reading)
 	}
 }
 
 // shoot keeps the thread parked only while its own process is copied. The callers
-// stay where they are because the reply is delayed.
-func (a *hitService) shoot(p *pass, s *shot) {
+// stay where they are because the reply is delayed. That is too short for a large
+// capture, so its thread waits for them too, up to the end of its park.
+func (a *hitService) shoot(p *visit, s *shot) {
 	callers := callerSearch{agent: a, pass: p}
 	defer callers.releaseReplies()
 	options := p.copyOptions()
@@ -100,17 +98,18 @@ func (a *hitService) shoot(p *pass, s *shot) {
 	if s.err = err; err != nil {
 		return
 	}
-	if p.intent.Log == "" {
+	if p.intent.Log == "" && p.intent.CaptureSize <= image.DefaultSize {
 		p.Release()
 	}
 	s.stack, s.chain, s.unproven, s.goroutine = image.Stack{a.partOf(p.Member, m)}, m.Chain, m.Unproven, m.Goroutine
 	if s.trace, s.guesses = m.SureTrace(), m.GuessesTrace(); p.intent.Log != "" || !p.isOwn(m.Chain) {
 		return
 	}
-	if p.doubt(m.Unproven); p.test != "" {
+	if p.state.NeedsVerdict() || p.whose(m.Chain, m.Unproven) == pass.Unknown {
 		ctx, cancel := context.WithTimeout(a.ctx, testPatience)
 		defer cancel()
-		if reading, err := a.readPass(ctx, p.question(s.stack[0])); err == nil {
+		if reading, err := a.readPass(ctx, p.question(s.stack[0], true)); err == nil {
+			a.lacks.note(p, reading)
 			if s.reading = &reading; !reading.Met {
 				return
 			}
@@ -119,14 +118,14 @@ func (a *hitService) shoot(p *pass, s *shot) {
 	s.stack = append(s.stack, callers.above(m.Chain)()...)
 }
 
-func (p *pass) copyOptions() copier.Options {
-	return copier.Options{Size: p.intent.CaptureSize, Needs: p.needs, Alone: p.intent.Log != "" && !p.intent.Selects()}
+func (p *visit) copyOptions() copier.Options {
+	return copier.Options{Size: p.intent.CaptureSize, Needs: p.needs, Also: p.hits.lacks.of(p), Alone: p.intent.Log != "" && !p.intent.Selects()}
 }
 
 // A callerSearch gets the callers of one pass copied. It is for one goroutine.
 type callerSearch struct {
 	agent  *hitService
-	pass   *pass
+	pass   *visit
 	held   []token.Request
 	origin hostapi.Origin
 	result func() []image.Part
@@ -138,7 +137,7 @@ func (c *callerSearch) traced(chain token.Chain) {
 	if records, err := m.Local.CallRecords(m.Local); err == nil && !chain.Token.Caller.IsZero() && c.pass.isOwn(chain) {
 		_ = records.HoldReply(m.Local, chain.Request) // without it, the callers may have returned
 	}
-	if c.held = append(c.held, chain.Request); c.pass.test == "" && c.pass.isOwn(chain) {
+	if c.held = append(c.held, chain.Request); !c.pass.state.NeedsVerdict() && c.pass.isOwn(chain) {
 		go c.above(chain)()
 	}
 }
@@ -174,7 +173,7 @@ func (a *hitService) askForCallers(request hostapi.CallersRequest) ([]image.Part
 }
 
 // postpone spares threads a wait at a breakpoint whose hits would not be read.
-func (a *hitService) postpone(p *pass, wait time.Duration) {
+func (a *hitService) postpone(p *visit, wait time.Duration) {
 	if wait <= 0 {
 		return
 	}
@@ -192,4 +191,5 @@ func originOf(chain token.Chain) hostapi.Origin {
 
 func attach(record *hostapi.HitRecord, stack image.Stack) {
 	record.Stack, record.Builds, record.Revision = stack.Bytes(), stack.Builds(), stack.Images()
+	record.Note = cmp.Or(record.Note, stack.Note())
 }

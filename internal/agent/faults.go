@@ -15,13 +15,13 @@ const faultScan = 200 * time.Millisecond
 func (a *hitService) countFaults(m *members.Member, exited bool) (conditional bool) {
 	now := a.page.Real()
 	due := exited || now-m.Ring.FaultsSeen >= int64(faultScan/2)
-	for id, intent := range a.orders.get().Intents.ByID {
+	for id, intent := range a.orders.Get().Intents.ByID {
 		if intent.Condition == "" || intent.Disabled || m.Traps == nil || !intent.Covers(m.Group) {
 			continue
 		}
 		if conditional = true; due {
 			m.Ring.FaultsSeen = now
-			a.losses.Faulted(m.Incarnation, id, m.Traps.Faults(uint32(id)))
+			a.losses.Faulted(m.Incarnation, id, m.Traps.FaultsOf(uint32(id), a.orders.Edition(id, intent.Condition)))
 		}
 	}
 	return conditional

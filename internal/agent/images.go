@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"time"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
@@ -18,12 +17,12 @@ func (a *host) partOf(m *members.Member, copied *image.Image) image.Part {
 	return image.Part{
 		Caller: copied.Chain.Token.Caller, Above: copied.Chain.Token.Above,
 		Incarnation: m.Incarnation, Process: m.Name, Group: m.Group, Host: a.uplink.HostName(),
-		Build: copied.Build, Image: copied.Pack(), Running: copied.Running,
+		Build: copied.Build, Image: copied.Pack(), Running: copied.Running, CutShort: copied.CutShort,
 	}
 }
 
 func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) (hostapi.Copied, error) {
-	return reading(a.host, uint64(request.Link.Incarnation), func(m *members.Member) (reply hostapi.Copied, _ error) {
+	return members.Read(&a.members, uint64(request.Link.Incarnation), func(m *members.Member) (reply hostapi.Copied, _ error) {
 		p, err := m.Copier()
 		if err != nil {
 			return reply, err
@@ -31,7 +30,7 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 		if request.Stop == "" {
 			reply.Wait = a.governor.Serve(request.Breakpoint, m.PID)
 		}
-		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: request.Stop != "" && a.pausing.stopsSoon(m)}); {
+		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: request.Stop != "" && a.pauses.StopsSoon(m)}); {
 		case err == nil:
 			reply.Part = a.partOf(m, copied)
 		case m.Local.Exited():
@@ -46,6 +45,3 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 		return reply, nil
 	})
 }
-
-// rootsPatience is how long setting a breakpoint waits for the roots of its possible callers.
-const rootsPatience = 200 * time.Millisecond

@@ -20,10 +20,8 @@ func (a *hitService) watchRings() error {
 			return nil
 		}
 		conditional := a.scanRings()
-		if _, held := a.page.Now(); held && !a.parked.HoldClock() && !a.pausing.holdsStill() {
-			if host := a.clock.Load(); host != nil {
-				host.Release(mark)
-			}
+		if _, held := a.page.Now(); held {
+			a.pauses.Scanned(uint32(mark))
 		}
 		wait := idleScan
 		if conditional {
@@ -54,7 +52,7 @@ func (a *hitService) scanRings() (conditional bool) {
 		}
 		conditional = a.countFaults(m, exited) || conditional
 		if exited && m.Ring.IsSettled() {
-			a.launching.retire(m)
+			a.processes.Retire(m)
 		}
 	}
 	return conditional

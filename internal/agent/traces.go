@@ -8,10 +8,23 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/token"
 )
 
 // tracePatience is how long a stop waits for a reader to prove its trace id.
 const tracePatience = 500 * time.Millisecond
+
+// giveTagKey is for members that began before this host knew the fleet's key.
+func (a *host) giveTagKey(key token.TagKey) {
+	for _, m := range a.members.Living() {
+		if m.Local == nil {
+			continue
+		}
+		if records, err := m.Local.CallRecords(m.Local); err == nil {
+			_ = records.SetTagKey(m.Local, key) // it has ended, or is an older lull's
+		}
+	}
+}
 
 // traceOf returns the trace id of the request that a stopped thread is proven to work for, or "".
 func (a *host) traceOf(p *parked.Thread) string {
@@ -30,7 +43,7 @@ func (a *host) traceIn(traced *image.Image, p *parked.Thread) string {
 	if !traced.GuessesTrace() {
 		return traced.SureTrace()
 	}
-	m, err := p.Member.CopyHit(p.Hit, copier.Options{Size: image.MinSize})
+	m, err := p.Member.CopyHit(p.Hit, copier.Options{})
 	if err != nil {
 		return ""
 	}

@@ -59,18 +59,19 @@ func (s BreakpointSpec) Counts() bool { return s.HitCondition != "" || s.Times >
 type Breakpoint struct {
 	ID int `json:"id"`
 	BreakpointSpec
-	Owner    string    `json:"owner"`
-	Expires  time.Time `json:"expires"`
-	File     string    `json:"file,omitempty"` // where it resolved
-	Line     int       `json:"line,omitempty"`
-	Function string    `json:"function,omitempty"`
-	Armed    int       `json:"armed"`
-	Pending  bool      `json:"pending,omitempty"` // the group has no members yet
-	Unarmed  []Unarmed `json:"unarmed,omitempty"`
-	Hits     int       `json:"hits"`
-	Skipped  int       `json:"skipped,omitempty"` // hits that a limit left without a stack or a record
-	Faults   []Fault   `json:"faults,omitempty"`
-	Warning  string    `json:"warning,omitempty"`
+	Owner     string    `json:"owner"`
+	Expires   time.Time `json:"expires"`
+	File      string    `json:"file,omitempty"` // where it resolved
+	Line      int       `json:"line,omitempty"`
+	Function  string    `json:"function,omitempty"`
+	Armed     int       `json:"armed"`
+	Pending   bool      `json:"pending,omitempty"` // the group has no members yet
+	Unarmed   []Unarmed `json:"unarmed,omitempty"`
+	Unreached []string  `json:"unreached,omitempty"` // hosts that are not known to have it
+	Hits      int       `json:"hits"`
+	Skipped   int       `json:"skipped,omitempty"` // hits that a limit left without a stack or a record
+	Faults    []Fault   `json:"faults,omitempty"`
+	Warning   string    `json:"warning,omitempty"`
 	// Passes is the count that HitCondition tests, as it was up to a second ago.
 	Passes int `json:"passes,omitempty"`
 }
@@ -139,8 +140,12 @@ type Hit struct {
 	Message    string    `json:"message,omitempty"` // a logpoint's
 	// Kept, in a list of hits, says that a snapshot of the hit can be read now.
 	Kept bool `json:"kept,omitempty"`
+	// Storing, likewise, says that its snapshot is not yet safe on a disk. A reading waits until it is.
+	Storing bool `json:"storing,omitempty"`
 	// Note says why the hit did not stop the fleet, or has no stack, or what its snapshot lacks.
 	Note string `json:"note,omitempty"`
+	// Returned has the results of the function that a step has just left.
+	Returned []Variable `json:"returned,omitempty"`
 }
 
 // A Cursor is a place in the list of hits. The zero Cursor is its start.

@@ -52,7 +52,40 @@ type Status struct {
 	Processes []Process `json:"processes"`
 	Disk      string    `json:"disk,omitempty"` // what is wrong with the coordinator's disk
 	Readers   []Reader  `json:"readers"`
+	Jobs      []Job     `json:"jobs,omitempty"`
 }
+
+// A Job is work that lull does for a user, and that may hold the fleet or slow it. It ends with its user, or when it expires.
+type Job struct {
+	Kind    JobKind   `json:"kind"`
+	Owner   string    `json:"owner"`
+	Hit     string    `json:"hit"` // from which it began
+	Stage   JobStage  `json:"stage"`
+	Steps   int       `json:"steps,omitempty"` // recorded so far
+	Expires time.Time `json:"expires"`
+}
+
+// A JobKind says what a job is for.
+type JobKind string
+
+// The kinds of job.
+const (
+	JobStep     JobKind = "step"
+	JobSnapshot JobKind = "snapshot"
+	JobRecord   JobKind = "record"
+	JobKeep     JobKind = "keep"   // of a stop, as its user asked
+	JobRescue   JobKind = "rescue" // of a stop whose hold ended unasked
+)
+
+// A JobStage says how far a job is. Storing holds nobody.
+type JobStage string
+
+// The stages of a job.
+const (
+	Copying  JobStage = "copying"
+	Stepping JobStage = "stepping"
+	Storing  JobStage = "storing"
+)
 
 // A Reader is a process that has symbols, and reads stacks and values for the coordinator.
 type Reader struct {
@@ -129,17 +162,21 @@ type ContinueRequest struct {
 	Keep  bool   `json:"keep,omitempty"`  // first keep the stop as a snapshot
 }
 
-// A StepKind is a way to step: one of Delve's three, or one that follows the request on all of its goroutines.
+// A StepKind is a way to step: one that moves a goroutine by a statement, or one that follows the request on all of its goroutines.
 type StepKind string
 
 // Step kinds.
 const (
-	StepOver   StepKind = "next"
-	StepInto   StepKind = "step"
-	StepOut    StepKind = "stepout"
-	StepRemote StepKind = "remote" // to a handler in another service
-	StepUntil  StepKind = "until"  // to a location
+	StepOver      StepKind = "next"
+	StepInto      StepKind = "step"
+	StepOut       StepKind = "stepout"
+	StepLibraries StepKind = "libraries" // as StepInto, but into libraries too
+	StepRemote    StepKind = "remote"    // to a handler in another service
+	StepUntil     StepKind = "until"     // to a location
 )
+
+// LeftOwnCode is the note of a step that has had to end in a library.
+const LeftOwnCode = "none of the program's own code is left on this goroutine's stack"
 
 // StepRequest steps the current hit's request.
 type StepRequest struct {

@@ -7,6 +7,7 @@ import (
 )
 
 // Methods about snapshots. Every role may list them. Only the owner or an administrator may save or discard one.
+// A stop that was kept unasked is read and saved only by its owner.
 var (
 	GetSnapshots = rpc.NewMethod[None, SnapshotList]("snapshots")
 	GetSteps     = rpc.NewMethod[HitRequest, StepList]("steps")

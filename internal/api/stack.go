@@ -11,6 +11,7 @@ const (
 	GapReturned    Gap = "returned"    // the caller no longer waits for this call
 	GapUnreachable Gap = "unreachable" // the caller's host did not answer
 	GapUntraced    Gap = "untraced"    // the call came with no caller context
+	GapUnserved    Gap = "unserved"    // in a tree: no process with caller context is serving the call
 	GapNotKept     Gap = "not-kept"    // the process is not in the snapshot
 )
 
@@ -32,6 +33,8 @@ type Place struct {
 	Goroutine   int64  `json:"goroutine"`
 	G           uint64 `json:"g,string"` // the goroutine's address, or 0 if it must be looked up
 	Depth       int    `json:"depth"`
+	// Line, if not zero, is the one that the frame is on. It has no code, so its breakpoint is at the branch that leads there.
+	Line int `json:"line,omitempty"`
 }
 
 // A Frame is one function call, or a gap.
@@ -41,6 +44,7 @@ type Frame struct {
 	Group     string     `json:"group,omitempty"`
 	Host      string     `json:"host,omitempty"`
 	Function  string     `json:"function,omitempty"`
+	Name      string     `json:"name,omitempty"` // Function as source has it, if its package is not named as its path ends
 	File      string     `json:"file,omitempty"`
 	Line      int        `json:"line,omitempty"`
 	SourceSum string     `json:"source_sum,omitempty"` // of File as it was built, if that is the program's own

@@ -8,6 +8,10 @@ type Variable struct {
 	// Unavailable is set if the value cannot be read, and Value then says why.
 	Unavailable bool `json:"unavailable,omitempty"`
 	Argument    bool `json:"argument,omitempty"`
+	// Dynamic is the type of what an interface holds.
+	Dynamic string `json:"dynamic,omitempty"`
+	// Readable is set if Value is what the value says of itself, such as an error's message, and not its fields.
+	Readable bool `json:"readable,omitempty"`
 	// Expr evaluates to this value in the same frame. Use it to read more of it.
 	Expr string `json:"expr,omitempty"`
 	// Len counts all of its elements, entries or fields, or a string's bytes.
@@ -36,7 +40,16 @@ const MaxPage = 500
 type Page struct {
 	Start int `json:"start,omitempty"`
 	Count int `json:"count,omitempty"`
+	// Depth is how many pointers in a row are followed, or Whole. Children then have their own, where one line
+	// cannot hold them. If it is zero, there is one level of children.
+	Depth int `json:"depth,omitempty"`
 }
+
+// Whole is the Depth that follows all of a request's data, but not the servers and locks that it leads to.
+const Whole = -1
+
+// MaxDepth is the greatest Depth.
+const MaxDepth = 50
 
 // EvalRequest evaluates a Go expression. If the result is a string, it comes whole.
 type EvalRequest struct {

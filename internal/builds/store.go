@@ -12,29 +12,28 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/base/memo"
+	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/target"
 )
 
-// A Store is a folder of binaries. They are large and can be fetched again, so they are
-// not synced: a checksum in each name tells if a crash has damaged the file.
+// A Store is a folder of binaries. They are large and a stop may be waiting for one, so they reach
+// the disk only with Sync: a checksum in each name tells if a crash has damaged the file.
 type Store struct {
 	dir  string
 	sums memo.Cache[string]
+	// pruning is held from the answer that a build is not needed until it is gone.
+	pruning sync.Mutex
 }
 
 // Open returns the store in a folder, which is made when it is needed.
 func Open(dir string) *Store {
-	unfinished, _ := filepath.Glob(filepath.Join(dir, unfinishedPrefix+"*"))
-	for _, path := range unfinished {
-		_ = os.Remove(path) // it only takes room
-	}
+	statefile.Sweep(dir)
 	return &Store{dir: dir}
 }
-
-const unfinishedPrefix = "unfinished-"
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -70,16 +69,15 @@ func idOf(entry fs.DirEntry) target.BuildID {
 
 // Put stores what fill writes, if that is the build.
 func (s *Store) Put(id target.BuildID, fill func(*os.File) error) error {
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+	if err := statefile.MakeFolder(s.dir); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(s.dir, unfinishedPrefix)
+	file, err := statefile.Begin(s.dir)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
 	defer file.Close()
-	if err := fill(file); err != nil {
+	if err := fill(file.File); err != nil {
 		return err
 	}
 	if err := verify(id, file); err != nil {
@@ -89,7 +87,19 @@ func (s *Store) Put(id target.BuildID, fill func(*os.File) error) error {
 	if err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), filepath.Join(s.dir, string(id)+sum))
+	return file.Publish(filepath.Join(s.dir, string(id)+sum))
+}
+
+// Sync puts a build on the disk, or fails as Get does. If Prune is by now told that it is needed, it stays there.
+func (s *Store) Sync(id target.BuildID) error {
+	s.pruning.Lock()
+	file, err := s.Get(id)
+	s.pruning.Unlock()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return statefile.Sync(file)
 }
 
 func verify(id target.BuildID, file io.ReaderAt) error {
@@ -121,6 +131,8 @@ func (s *Store) List() (list []Kept) {
 
 // Prune removes the builds that are not needed, but for the newest that fit in spare bytes.
 func (s *Store) Prune(spare int64, needed func(target.BuildID) bool) {
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
 	for _, kept := range s.List() {
 		if needed(kept.ID) {
 			continue

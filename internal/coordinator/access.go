@@ -44,7 +44,7 @@ func (c *tickets) needs(role api.Role) rpc.Guard {
 		ctx := context.WithValue(r.Context(), callerKey{}, caller{claim, session, r.RemoteAddr})
 		// Until the agents have answered, even the list of revoked tickets may be out of date.
 		if role != api.RoleHost {
-			if err := c.recoveries.await(ctx); err != nil {
+			if err := c.recoveries.Await(ctx); err != nil {
 				return nil, err
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
 )
@@ -21,7 +22,7 @@ import (
 // The adminService invites and revokes.
 type adminService struct {
 	*fleet
-	roster *rosterService
+	roster *roster.Roster
 	pauses *pauseService
 }
 
@@ -77,7 +78,7 @@ func (c *adminService) revoke(ctx context.Context, owner api.User) (api.Revocati
 		}
 	}
 	slices.Sort(result.Hosts)
-	c.roster.changeRoster(func(orders *hostapi.Orders) {
+	c.roster.Change(func(orders *hostapi.Orders) {
 		orders.Revocations = maps.Clone(orders.Revocations)
 		orders.Revocations[c.tickets.revocationName(owner.Role, inAnyCase(owner.Name))]++
 	})
@@ -86,7 +87,7 @@ func (c *adminService) revoke(ctx context.Context, owner api.User) (api.Revocati
 	if owner.Role == api.RoleHost {
 		detail = strings.TrimSpace("host tickets " + owner.Name)
 	} else {
-		c.pauses.evict(ctx, revokedNote, func(who floor.Holder) bool { return strings.EqualFold(who.User, owner.Name) })
+		c.pauses.evict(ctx, floor.Evict{Why: revokedNote, Match: func(who floor.Holder) bool { return strings.EqualFold(who.User, owner.Name) }})
 		result.Warning, doubt = c.doubtName(owner.Name)
 	}
 	c.hosts.AwaitApplied(ctx, version)

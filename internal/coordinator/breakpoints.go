@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/plans"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -28,7 +28,7 @@ const (
 // The breakpointService sets, resolves, counts and clears breakpoints.
 type breakpointService struct {
 	*fleet
-	plans  memo.Cache[hostapi.Plan]
+	plans  plans.Cache
 	counts *counts.Counts
 }
 
@@ -120,11 +120,25 @@ func (c *breakpointService) describe(id int, intent hostapi.Intent) (api.Breakpo
 	if trouble := c.db.Trouble(); trouble != nil {
 		breakpoint.Warning = "hits wait on their hosts, because the coordinator " + trouble.Error()
 	}
-	if breakpoint.Warning != "" && arming.Warning != "" {
-		breakpoint.Warning += "; "
+	orders := c.orders.Get()
+	if _, stands := orders.Intents.ByID[id]; stands { // no host has one that has cleared itself
+		breakpoint.Unreached = c.hosts.Lacking(orders.Roster, id, intent)
 	}
-	breakpoint.Warning += arming.Warning
+	warnings := []string{breakpoint.Warning, arming.Warning, warnOfHosts(breakpoint.Unreached)}
+	breakpoint.Warning = strings.Join(slices.DeleteFunc(warnings, func(w string) bool { return w == "" }), "; ")
 	return breakpoint, err
+}
+
+func warnOfHosts(unreached []string) string {
+	const most = 5
+	if len(unreached) == 0 {
+		return ""
+	}
+	names := strings.Join(unreached[:min(len(unreached), most)], ", ")
+	if len(unreached) > most {
+		names += fmt.Sprintf(" and %d more", len(unreached)-most)
+	}
+	return "no answer from host " + names + ", where a new member is armed only if another host can be asked"
 }
 
 func (c *breakpointService) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.BreakpointList, error) {
@@ -161,6 +175,7 @@ func (c *breakpointService) clear(ctx context.Context, request api.ClearRequest)
 	list, err := c.describeAll(removed)
 	for i := range list.Breakpoints {
 		list.Breakpoints[i].Unarmed, list.Breakpoints[i].Warning, list.Breakpoints[i].Pending = nil, "", false
+		list.Breakpoints[i].Unreached = nil
 	}
 	return list, err
 }

@@ -36,7 +36,7 @@ func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Du
 	c.clock = &fleetClock{orders: c.orders, hosts: c.hosts}
 	c.clock.Coordinator, err = pacer.StartCoordinator(pacer.CoordinatorConfig{
 		Conn:      port.Datagrams,
-		Key:       c.tickets.clockKey(c.orders.Get()),
+		Key:       c.tickets.ClockKey(c.orders.Get()),
 		Epoch:     epoch + 1,
 		Tolerance: min(tightestTimeout/100*tolerancePercent, time.Second), // the most that the protocol allows
 		Roster:    c.orders.Get().Addresses(),

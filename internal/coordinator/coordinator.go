@@ -17,8 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/notify"
@@ -31,6 +29,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/ticket"
@@ -62,7 +61,7 @@ type Config struct {
 // A coordinator is its services, each of which answers a part of the API.
 type coordinator struct {
 	*fleet
-	roster      *rosterService
+	roster      *roster.Roster
 	breakpoints *breakpointService
 	images      *imageService
 	reading     *readService
@@ -71,18 +70,14 @@ type coordinator struct {
 	admin       *adminService
 	status      *statusService
 	metrics     *metrics
-
-	unreachableIsGone bool
 }
 
 func newCoordinator(f *fleet) *coordinator {
 	c := &coordinator{fleet: f, breakpoints: &breakpointService{fleet: f}, images: &imageService{fleet: f}, status: &statusService{fleet: f}}
-	c.roster = &rosterService{fleet: f, refusals: rate.Sometimes{Interval: refusalLogPeriod}}
 	c.reading = &readService{f, c.images}
 	c.keeping = &snapshotService{fleet: f}
-	c.pauses = &pauseService{f, c.breakpoints, c.reading, c.keeping}
-	c.keeping.pauses = c.pauses
-	c.admin = &adminService{f, c.roster, c.pauses}
+	c.pauses = &pauseService{f, c.breakpoints, c.reading}
+	c.admin = &adminService{fleet: f, pauses: c.pauses}
 	return c
 }
 
@@ -131,25 +126,22 @@ func serve(ctx context.Context, config Config) (err error) {
 
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := newCoordinator(&fleet{ctx: ctx, db: db, audit: auditLog{db}, hosts: hosts.NewTable(), hits: hits.New(db)})
-	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, c.audit.post)
-	c.readers = readers.New(ctx, builds.Open(config.Home.Builds()), c.census)
-	c.recoveries.begin()
+	binaries := builds.Open(config.Home.Builds())
+	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.post)
+	c.readers = readers.New(ctx, binaries, c.census)
 	if err := c.open(config, port); err != nil {
 		return err
 	}
 	defer c.clock.Close()
-	if keyErr == nil && len(c.orders.Get().Roster.ByID) == 0 {
-		c.roster.graceEnds = time.Now().Add(recoveryGrace)
-	}
+	c.openRoster(config, port, keyErr == nil)
 
 	var background sync.WaitGroup
 	defer background.Wait()
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	background.Go(func() { c.roster.recover(running, keyErr == nil) })
+	background.Go(func() { c.roster.Run(running) })
 	background.Go(func() { c.followClock(running) })
 	background.Go(func() { c.keepHouse(running) })
-	background.Go(func() { c.dropGoneHosts(running) })
 	background.Go(func() { c.reading.briefReaders(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
@@ -167,7 +159,7 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 	if c.tickets.issuer, err = ticket.OpenIssuer(config.Home.Identity()); err != nil {
 		return err
 	}
-	if c.orders, err = intents.Open(c.db, c.tickets.ownFleet()); err != nil {
+	if c.orders, err = intents.Open(c.db, c.tickets.OwnFleet(), c.tickets.tagKey()); err != nil {
 		return err
 	}
 	c.tickets.orders = c.orders
@@ -177,26 +169,46 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 		number := strconv.Itoa(int(port.Address().Port()))
 		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(endpoint.PublicHost(c.ctx), number)
 	}
-	c.address, c.unreachableIsGone = cmp.Or(config.Advertise, public), config.UnreachableIsGone
-	c.roster.everywhere = port.Address().Addr().IsUnspecified()
+	c.address = cmp.Or(config.Advertise, public)
 	if err := config.Home.Login(c.tickets.issuer.Issue(local, ticket.Claim{User: api.User{Name: administrator, Role: api.RoleAdmin}})); err != nil {
 		return err
 	}
 	if err := c.startClock(port, cmp.Or(config.TightestTimeout, defaultTightestTimeout)); err != nil {
 		return err
 	}
-	c.floor = floor.New(c.clock, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.post)
+	c.floor = floor.New(c.ctx, c.clock, c.pauses, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.post)
 	c.breakpoints.counts, c.metrics = c.breakpoints.openCounts(), newMetrics(c)
 	return nil
 }
 
+func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefore bool) {
+	c.roster = roster.New(roster.Config{
+		Ctx: c.ctx, Address: c.address, Everywhere: port.Address().Addr().IsUnspecified(), RanBefore: ranBefore, UnreachableIsGone: config.UnreachableIsGone,
+		Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.breakpoints.counts, Recoveries: &c.recoveries, Clock: c.clock, Tickets: c.tickets,
+		Caller: func(ctx context.Context) roster.Caller {
+			who := callerOf(ctx)
+			return roster.Caller{Claim: who.Claim, Session: who.session, From: who.from}
+		},
+		CheckName:    func(name string) error { return checkName("host", name) },
+		Audit:        c.audit.post,
+		HostsChanged: func() { c.clock.updateDemand(0) },
+		Recovered: func() { // their prompts and editors have yet to call this coordinator
+			for _, intent := range c.orders.Get().Intents.ByID {
+				c.sessions.touch(holderOf(intent))
+			}
+		},
+	})
+	c.admin.roster = c.roster
+}
+
 func (c *coordinator) keepHouse(ctx context.Context) {
-	_ = c.recoveries.await(ctx) // the loop sees the end of ctx
+	_ = c.recoveries.Await(ctx) // the loop sees the end of ctx
 	for ctx.Err() == nil {
 		c.pauses.expireHolds(ctx)
 		c.pauses.expireSessions(ctx)
 		c.breakpoints.expireBreakpoints()
 		c.breakpoints.clearFinished()
+		c.breakpoints.counts.FollowRoster()
 		c.snapshots.Expire(time.Now())
 		c.orders.Retry()
 		notify.Sleep(ctx, housekeepingPeriod)

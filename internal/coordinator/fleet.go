@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/memo"
@@ -15,13 +14,14 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/stitch"
 )
 
 // The fleet is what all services share. Each part guards its own state. A lock is held across a call to another part only in these orders:
 //
-//	rosterService, orders, and then hosts or the disk
+//	the roster, orders, and then hosts or the disk
 //	floor or fleetClock, and then the pacer
 //	floor, and then the disk's queue, which never waits
 type fleet struct {
@@ -35,14 +35,13 @@ type fleet struct {
 	floor      *floor.Floor
 	readers    *readers.Pool
 	snapshots  *snapshots.Store
-	takings    sync.Map // of *pendingSnapshot, by hit
 	keptFrames memo.Cache[[]api.Frame]
 	clock      *fleetClock
 	tickets    *tickets
 	audit      auditLog
 	sessions   sessions
 	fresh      freshStacks
-	recoveries recoveries
+	recoveries roster.Recoveries
 }
 
 // calling returns the session in which an agent makes a call.

@@ -27,8 +27,8 @@ const (
 func (c *pauseService) courseOf(ctx context.Context, request api.StepRequest) (hostapi.Course, error) {
 	course := hostapi.Course{Kind: request.Kind, Group: request.Group, Patience: cmp.Or(request.Wait, hostapi.StepPatience)}
 	switch until := request.Kind == api.StepUntil; {
-	case !course.Follows() && !slices.Contains([]api.StepKind{api.StepOver, api.StepInto, api.StepOut}, request.Kind):
-		return course, rpc.Errorf(rpc.Invalid, "a step is remote, until, next, step or stepout")
+	case !course.Follows() && !slices.Contains([]api.StepKind{api.StepOver, api.StepInto, api.StepLibraries, api.StepOut}, request.Kind):
+		return course, rpc.Errorf(rpc.Invalid, "a step is remote, until, libraries, next, step or stepout")
 	case request.Wait < 0 || request.Wait > hostapi.StepLimit:
 		return course, rpc.Errorf(rpc.Invalid, "a step can wait for at most %v", hostapi.StepLimit)
 	case until && (strings.TrimSpace(request.Group) == "" || strings.TrimSpace(request.Location) == ""):
@@ -57,7 +57,7 @@ func (c *pauseService) follow(s *floor.Step, from hostapi.Followed) {
 	ask := func(process hosts.Resident, request hostapi.FollowRequest) hostapi.Followed {
 		involve(s, process.Link)
 		request.Course = s.Course
-		found, _ := hosts.Ask(c.ctx, hostapi.FollowCalls, process, request) // the request cannot go on in a process that is gone
+		found, _ := hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request) // the request cannot go on in a process that is gone
 		for _, incarnation := range found.Processes {
 			s.Marking.Store(incarnation, true)
 			c.depend(s, process.Link)
@@ -100,7 +100,7 @@ func (c *pauseService) follow(s *floor.Step, from hostapi.Followed) {
 func (c *pauseService) watchStep(s *floor.Step) {
 	for idle := 0; ; {
 		select {
-		case <-s.Done():
+		case <-s.Ctx.Done():
 			return
 		case <-time.After(checkPeriod):
 		}
@@ -130,7 +130,7 @@ func (c *pauseService) outlookOf(s *floor.Step) (all hostapi.StepOutlook) {
 		}
 	}
 	for _, one := range each(links, func(link *hosts.Link) hostapi.StepOutlook {
-		outlook, err := hosts.Ask(c.ctx, hostapi.CheckStep, hosts.Resident{Link: link}, s.Course)
+		outlook, err := hosts.Ask(s.Ctx, hostapi.CheckStep, hosts.Resident{Link: link}, s.Course)
 		outlook.Busy = outlook.Busy || err != nil
 		return outlook
 	}) {

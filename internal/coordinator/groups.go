@@ -9,8 +9,8 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/reader/inspect"
 	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/stitch"
 )
 
 // maxParallelCalls bounds the calls to agents that one request has in flight.
@@ -68,7 +68,7 @@ func (c *readService) getGoroutines(ctx context.Context, request api.GoroutinesR
 	if in.kept != nil {
 		merged.Errors = append(merged.Errors, lacksOf(in.moment, members...)...)
 	}
-	merged.Stacks = inspect.MergeGoroutines(stacks...)
+	merged.Stacks = stitch.MergeGoroutines(stacks...)
 	return merged, nil
 }
 

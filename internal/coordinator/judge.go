@@ -33,12 +33,19 @@ func (c *breakpointService) openCounts() *counts.Counts {
 func (c *breakpointService) count(ctx context.Context, request hostapi.CountRequest) (hitcount.Grant, error) {
 	link, err := c.calling(ctx)
 	if err == nil {
-		err = c.recoveries.await(ctx)
+		err = c.recoveries.Await(ctx)
 	}
 	if err != nil {
 		return hitcount.Grant{}, err
 	}
 	return c.counts.Report(ctx, link.Name, request)
+}
+
+func (c *breakpointService) pastCount(ctx context.Context, request hostapi.CountRequest) (hitcount.Past, error) {
+	if _, err := c.calling(ctx); err != nil {
+		return hitcount.Past{}, err
+	}
+	return c.counts.Past(request)
 }
 
 func (c *breakpointService) awaitRecall(ctx context.Context, request hostapi.CountRequest) (api.None, error) {

@@ -38,7 +38,7 @@ func (c *instantClock) Resume(uint32, pacer.Pace) { c.status.Paused = false }
 func (c *instantClock) Status() pacer.Status { return c.status }
 
 func floorWith(hits ...*stoppedHit) *floor.Floor {
-	f := floor.New(new(instantClock), time.Minute, func(_, _, _ string) {})
+	f := floor.New(context.Background(), new(instantClock), nil, time.Minute, func(_, _, _ string) {})
 	for _, hit := range hits {
 		f.Tell(floor.Announce{Hit: hit.forFloor(floor.Holder{User: hit.Owner})})
 	}

@@ -21,12 +21,11 @@ const (
 	resumeTimeout = 10 * time.Second
 )
 
-// The pauseService brings users' commands and hosts' hits to the floor.
+// The pauseService brings users' commands and hosts' hits to the floor, and is its crew.
 type pauseService struct {
 	*fleet
 	breakpoints *breakpointService
 	reading     *readService
-	keeping     *snapshotService
 }
 
 func (c *pauseService) watch(ctx context.Context, request api.WatchRequest) (api.FleetState, error) {
@@ -84,7 +83,7 @@ func (c *pauseService) resume(ctx context.Context, request api.ContinueRequest) 
 	c.fresh.await(ctx)
 	var kept *api.Hit
 	if request.Keep {
-		hit, err := c.keepStop(who.User, request.Stop)
+		hit, err := c.keepStop(ctx, request.Stop)
 		if kept = &hit; err != nil {
 			return api.FleetState{}, err
 		}
@@ -96,20 +95,13 @@ func (c *pauseService) resume(ctx context.Context, request api.ContinueRequest) 
 }
 
 // keepStop leaves the stop as it is, so that one which cannot be kept is not lost.
-func (c *pauseService) keepStop(who api.User, stop uint64) (api.Hit, error) {
-	hit, err := c.reading.liveHit("")
-	switch state := c.floor.State(); {
-	case state.State == api.Running:
-		return api.Hit{}, rpc.Errorf(rpc.Conflict, "the fleet is running, so there is no stop to keep")
-	case err != nil:
-		return api.Hit{}, rpc.Errorf(rpc.Conflict, "the fleet was paused by hand, so there is no request to keep; continue without --keep")
-	case state.Stop != stop:
-		return api.Hit{}, rpc.Errorf(rpc.Conflict, "that stop has ended, so it cannot be kept")
-	}
-	if _, err := c.floor.Ask(floor.Change{User: who}, nil); err != nil {
+func (c *pauseService) keepStop(ctx context.Context, stop uint64) (api.Hit, error) {
+	who := callerOf(ctx)
+	begun, err := c.floor.Ask(floor.Keep{User: who.User, Session: who.session, Stop: stop}, func() error { return c.tickets.checkRevoked(ctx) })
+	if err != nil {
 		return api.Hit{}, err
 	}
-	kept, err := c.keeping.keep(hit, who.Name)
+	kept, err := begun.Job.Await(ctx)
 	if err != nil {
 		err = rpc.Errorf(rpc.Failed, "the stop could not be kept, so the fleet was not resumed: %v", err)
 	}
@@ -125,21 +117,8 @@ func (c *pauseService) expireHolds(ctx context.Context) {
 		if removed, _ := c.breakpoints.removeBreakpoints(func(id int, _ hostapi.Intent) bool { return id == hit.Breakpoint }); len(removed.ByID) > 0 {
 			why = fmt.Sprintf("its time ran out, so breakpoint %d was cleared; `lull pause` extends a hold", hit.Breakpoint)
 		}
-		why += c.rescueStop(func(who floor.Holder) bool { return who.User == hit.Owner })
 	}
 	c.clock.awaitRunning(ctx, c.floor.Tell(floor.Expire{Before: now, Why: why}).Resumed)
-}
-
-// rescueStop keeps the stop that is shown, if its holder is about to lose it unasked. It returns the end of the notice.
-func (c *pauseService) rescueStop(loses func(floor.Holder) bool) string {
-	shown, _ := c.floor.Hits()
-	if shown == nil || !loses(floor.Holder{User: shown.Owner, Session: shown.Holder.Session}) {
-		return ""
-	}
-	if _, err := c.keeping.keep(shown.Reading.(*stoppedHit), shown.Owner); err != nil {
-		return "; its stop could not be kept: " + err.Error()
-	}
-	return "; its stop was kept, and reads with --hit " + shown.ID
 }
 
 // resumeForShutdown spares the fleet the seconds that it would take to resume by itself.

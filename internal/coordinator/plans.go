@@ -2,69 +2,67 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/reader/source"
 	"lull.example/lull/internal/readerapi"
 )
 
-type planKey struct {
-	build string
-	goal  hostapi.Goal
+// plan resolves breakpoints for a process's build. After an error it returns the first that it has.
+func (c *breakpointService) plan(ctx context.Context, process hosts.Resident, goals ...hostapi.Goal) ([]hostapi.Plan, error) {
+	return c.plans.Get(ctx, process.Build, goals, func(batch []hostapi.Goal) ([]hostapi.Plan, error) {
+		plans, err := read(c.ctx, c.fleet, readerapi.Plans, process, batch)
+		if err == nil && len(plans) != len(batch) {
+			err = rpc.Errorf(rpc.Failed, "a reader gave %d plans for %d breakpoints", len(plans), len(batch))
+		}
+		return plans, err
+	})
 }
 
-// plan resolves a breakpoint for a process's build, once for all who run that.
-func (c *breakpointService) plan(ctx context.Context, process hosts.Resident, goal hostapi.Goal) (plan hostapi.Plan, err error) {
-	done := make(chan struct{})
-	var made hostapi.Plan
-	var failure error
-	go func() { // others may be waiting for it when this caller leaves
-		defer close(done)
-		made, failure = c.plans.Get(planKey{process.Build, goal}, func() (hostapi.Plan, error) {
-			return read(c.ctx, c.fleet, readerapi.Plan, process, goal)
-		})
-	}()
-	if err := notify.Await(ctx, done); err != nil {
-		return plan, err
-	}
-	return made, failure
-}
-
-func (c *breakpointService) getPlan(ctx context.Context, request hostapi.PlanRequest) (*hostapi.Plan, error) {
+func (c *breakpointService) getPlans(ctx context.Context, request hostapi.PlanRequest) ([]hostapi.Plan, error) {
 	link, err := c.calling(ctx)
 	if err != nil {
 		return nil, err
 	}
 	poll, cancel := context.WithTimeout(ctx, hostapi.PlanPoll)
 	defer cancel()
-	plan, err := c.plan(poll, hosts.Resident{Process: request.Process, Link: link}, request.Goal)
-	if err != nil && poll.Err() != nil {
-		return nil, nil
+	plans, err := c.plan(poll, hosts.Resident{Process: request.Process, Link: link}, request.Goals...)
+	if err != nil && poll.Err() == nil && len(plans) == 0 {
+		return nil, err
 	}
-	if plan.Statement != "" {
-		c.pin(request, plan)
-	}
-	return &plan, err
+	c.pin(request, plans)
+	return plans, nil
 }
 
-// pin settles what a breakpoint means, if this is the first build to have its location.
-func (c *breakpointService) pin(request hostapi.PlanRequest, plan hostapi.Plan) {
+// pin settles what breakpoints mean, if this is the first build to have their locations.
+func (c *breakpointService) pin(request hostapi.PlanRequest, plans []hostapi.Plan) {
+	found := map[hostapi.Goal]hostapi.Plan{}
+	for i, plan := range plans {
+		if plan.Statement != "" {
+			found[request.Goals[i]] = plan
+		}
+	}
+	if len(found) == 0 {
+		return
+	}
 	c.orders.Change(func(orders *hostapi.Orders) {
+		orders.Intents.ByID = maps.Clone(orders.Intents.ByID)
 		for id, intent := range orders.Intents.ByID {
-			if intent.Goal() != request.Goal || !intent.Covers(request.Process.Group) {
+			plan, planned := found[intent.Goal()]
+			byNumber := intent.File != "" && intent.Statement == "" // as an earlier release set it
+			if !planned || byNumber || !intent.Covers(request.Process.Group) {
 				continue
 			}
-			if agreed, _ := inspect.Agree(intent.BreakpointSpec, intent.Statement, plan.Statement); agreed != intent.Statement {
-				if intent.Statement = agreed; intent.File == "" {
-					intent.File, intent.Line, intent.Function = plan.File, plan.Line, plan.Function
-				}
-				orders.Intents = orders.Intents.With(id, intent)
+			intent.Statement, _ = source.Agree(intent.BreakpointSpec, intent.Statement, plan.Statement) // if it is ambiguous, the first stays
+			if intent.File == "" {
+				intent.File, intent.Line, intent.Function = plan.File, plan.Line, plan.Function
 			}
+			orders.Intents.ByID[id] = intent
 		}
 	})
 }
@@ -98,7 +96,9 @@ func (c *breakpointService) tryBuilds(ctx context.Context, intent hostapi.Intent
 		}
 		const attempts = 3
 		for _, member := range members[:min(len(members), attempts)] {
-			if t.Plan, t.err = c.plan(ctx, member, intent.Goal()); t.err == nil {
+			var plans []hostapi.Plan
+			if plans, t.err = c.plan(ctx, member, intent.Goal()); t.err == nil {
+				t.Plan = plans[0]
 				break
 			}
 		}
@@ -113,7 +113,7 @@ func (c *breakpointService) resolve(ctx context.Context, intent *hostapi.Intent)
 	for _, t := range trials {
 		statements = append(statements, t.Statement)
 	}
-	if intent.Statement, err = inspect.Agree(intent.BreakpointSpec, statements...); err != nil {
+	if intent.Statement, err = source.Agree(intent.BreakpointSpec, statements...); err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	if intent.Statement != "" {

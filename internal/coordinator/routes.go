@@ -55,7 +55,7 @@ func (c *coordinator) routes() http.Handler {
 	admin := c.userWith(api.RoleAdmin)
 	api.Invite.Handle(mux, limit, admin, c.admin.invite)
 	api.Revoke.Handle(mux, limit, admin, c.admin.revoke)
-	api.Forget.Handle(mux, limit, admin, c.roster.forget)
+	api.Forget.Handle(mux, limit, admin, c.roster.Forget)
 	api.CatchUp.Handle(mux, limit, admin, c.admin.catchUp)
 	api.GetAudit.Handle(mux, limit, admin, c.audit.getAudit)
 	readerapi.Join.Handle(mux, limit, admin, c.reading.joinReader)
@@ -66,12 +66,14 @@ func (c *coordinator) routes() http.Handler {
 
 	host := c.tickets.needs(api.RoleHost)
 	hostapi.PlanLeg.Handle(mux, limit, host, c.pauses.planLeg)
-	hostapi.GetPlan.Handle(mux, limit, host, c.breakpoints.getPlan)
-	hostapi.Join.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.join)
-	hostapi.Linger.Handle(mux, limit, host, c.roster.linger)
-	hostapi.Leave.Handle(mux, limit, host, c.roster.leave)
-	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.report)
+	hostapi.GetPlans.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.getPlans)
+	hostapi.Join.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Join)
+	hostapi.Linger.Handle(mux, limit, host, c.roster.Linger)
+	hostapi.Leave.Handle(mux, limit, host, c.roster.Leave)
+	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Report)
 	hostapi.Count.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.count)
+	hostapi.CatchUp.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.CatchUp)
+	hostapi.PastCount.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.pastCount)
 	hostapi.AwaitRecall.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.awaitRecall)
 	hostapi.Announce.Handle(mux, limit, host, c.pauses.announce)
 	hostapi.AwaitSnapshot.Handle(mux, limit, host, c.keeping.awaitSnapshot)
@@ -80,7 +82,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Callers.Handle(mux, hostapi.MaxRequestBytes, host, c.images.copyCallers)
 	hostapi.ReadPasses.Handle(mux, hostapi.MaxRequestBytes, host, c.images.readPasses)
 	hostapi.GetRoots.Handle(mux, limit, host, c.images.getRoots)
-	hostapi.Keep.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.keep)
+	hostapi.Keep.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Keep)
 	return mux
 }
 

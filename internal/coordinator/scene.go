@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/readers"
@@ -29,14 +28,34 @@ type scene struct {
 	moment *snapshot.Moment
 }
 
-// keptAs returns the snapshot that has a hit or a step, or nil. It waits for one that is being stored.
-func (c *fleet) keptAs(ctx context.Context, hit string) (*snapshots.Kept, error) {
-	if pending, found := c.takings.Load(hit); found {
-		if err := notify.Await(ctx, pending.(*pendingSnapshot).done); err != nil {
-			return nil, err
+// stored returns the snapshot that has a hit or a step, or nil. It waits for one that is being stored.
+func (c *fleet) stored(ctx context.Context, hit string) (*snapshots.Kept, error) {
+	if job := c.floor.JobOf(hit); job != nil {
+		if _, _ = job.Await(ctx); ctx.Err() != nil { // if it failed, the hit's note says why
+			return nil, ctx.Err()
 		}
 	}
 	return c.snapshots.Find(hit), nil
+}
+
+// keptAs is stored for a user who wants to read. To others, a stop that was kept unasked has only its recorded stack.
+func (c *fleet) keptAs(ctx context.Context, hit string) (*snapshots.Kept, error) {
+	if job := c.floor.JobOf(hit); job != nil && job.Kind == api.JobRescue && job.User != callerOf(ctx).Name {
+		return nil, nil
+	}
+	kept, err := c.stored(ctx, hit)
+	if !mayRead(ctx, kept) {
+		return nil, err
+	}
+	return kept, err
+}
+
+func mayRead(ctx context.Context, kept *snapshots.Kept) bool {
+	return kept != nil && (!kept.Private || kept.Owner == callerOf(ctx).Name)
+}
+
+func errPrivate(kept *snapshots.Kept) error {
+	return rpc.Errorf(rpc.Denied, "hit %s was kept unasked when %s's hold ended, so only they may read its snapshot", kept.ID(), kept.Owner)
 }
 
 // sceneOf returns the snapshot of a hit that has one and has gone on. For any other it is the paused fleet.
@@ -64,6 +83,9 @@ func (c *fleet) wholeSceneOf(ctx context.Context, hit string) (scene, error) {
 }
 
 func (c *fleet) noSnapshot(hit string) error {
+	if kept := c.snapshots.Find(hit); kept != nil && kept.Private {
+		return errPrivate(kept)
+	}
 	record, err := c.hits.Recording(hit)
 	switch {
 	case err != nil:

@@ -55,20 +55,19 @@ func (s *sessions) takeExpired() map[floor.Holder]bool {
 
 func (c *pauseService) expireSessions(ctx context.Context) {
 	if expired := c.sessions.takeExpired(); len(expired) > 0 {
-		gone := func(who floor.Holder) bool { return expired[who] }
-		c.evict(ctx, "its prompt or editor went away"+c.rescueStop(gone), gone)
+		c.evict(ctx, floor.Evict{Why: "its prompt or editor went away", Vanished: true, Match: func(who floor.Holder) bool { return expired[who] }})
 	}
 }
 
 func (c *pauseService) endSession(ctx context.Context, _ api.None) (api.None, error) {
 	if ending := callerOf(ctx).holder(); ending.Session != "" {
-		c.evict(ctx, "its prompt or editor was closed", func(who floor.Holder) bool { return who == ending })
+		c.evict(ctx, floor.Evict{Why: "its prompt or editor was closed", Match: func(who floor.Holder) bool { return who == ending }})
 	}
 	return api.None{}, nil
 }
 
-// evict removes the breakpoints of some holders, and then their holds and their step.
-func (c *pauseService) evict(ctx context.Context, why string, match func(floor.Holder) bool) {
-	c.breakpoints.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return match(holderOf(intent)) })
-	c.clock.awaitRunning(ctx, c.floor.Tell(floor.Evict{Match: match, Why: why}).Resumed)
+// evict removes the breakpoints of some holders, and then their holds and their jobs.
+func (c *pauseService) evict(ctx context.Context, eviction floor.Evict) {
+	c.breakpoints.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return eviction.Match(holderOf(intent)) })
+	c.clock.awaitRunning(ctx, c.floor.Tell(eviction).Resumed)
 }

@@ -1,20 +1,14 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
@@ -23,139 +17,27 @@ import (
 )
 
 const (
-	// turnPatience is how long a record waits for others to be done with its pause.
-	turnPatience = 5 * time.Second
-	// recordedStepLimit is how long one recorded step may wait. Nobody is there to interrupt it, and stops are off meanwhile.
-	recordedStepLimit = 2 * time.Second
-	// resumePatience is how long copies wait to be fetched, while the cores are needed for other copies or the resume.
-	resumePatience = 200 * time.Millisecond
-	// outcomeLife is how long the agent of a hit has to ask what came of its snapshot.
-	outcomeLife    = time.Minute
 	savedPartBytes = 4 << 20
 )
 
-// The snapshotService takes snapshots and records, and answers for their files.
-type snapshotService struct {
-	*fleet
-	pauses *pauseService
-}
-
-// A pendingSnapshot has its outcome once done is closed.
-type pendingSnapshot struct {
-	done chan struct{}
-	hostapi.Taken
-}
-
-// begin starts on the snapshot of a hit that the floor has just admitted. It does not wait.
-func (c *snapshotService) begin(hit *stoppedHit, pause uint32, spec api.BreakpointSpec) {
-	pending := &pendingSnapshot{done: make(chan struct{})}
-	c.takings.Store(hit.ID, pending)
-	go func() {
-		kept, err := c.take(hit, pause, spec)
-		if pending.Kept, pending.Note = err == nil, kept.Note; err != nil {
-			pending.Note = "no snapshot was kept: " + err.Error()
-		}
-		close(pending.done)
-		time.AfterFunc(outcomeLife, func() { c.takings.Delete(hit.ID) })
-	}()
-}
-
-func (c *snapshotService) take(hit *stoppedHit, pause uint32, spec api.BreakpointSpec) (api.Hit, error) {
-	defer c.clock.wantStops()()
-	t, note, began := c.newTaking(hit.Owner), "", time.Now()
-	if spec.Record > 0 {
-		t.record = hit.ID
-	}
-	err := t.add(hit)
-	c.floor.AwaitStop(c.ctx, pause)
-	c.floor.Tell(floor.Copied{Hit: hit.ID})
-	if spec.Record > 0 {
-		if err == nil {
-			note = c.record(t, spec)
-		}
-		pause = cmp.Or(c.floor.Tell(floor.Recorded{Holder: floor.Recorder(hit.ID)}).Resumed, pause)
-	}
-	patient, cancel := context.WithTimeout(c.ctx, resumePatience)
-	defer cancel()
-	c.clock.awaitRunning(patient, pause)
-	t.held = time.Since(began)
-	kept, errStore := t.finish(note)
-	if err != nil {
-		return kept, err
-	}
-	return kept, errStore
-}
-
-// record steps a request and adds each step to its snapshot. It says why, if there are fewer than were asked for.
-func (c *snapshotService) record(t *taking, spec api.BreakpointSpec) (note string) {
-	recorder, kind := floor.Recorder(t.record), api.StepOver
-	if spec.Into {
-		kind = api.StepInto
-	}
-	patient, cancel := context.WithTimeout(c.ctx, turnPatience)
-	defer cancel()
-	var err error
-	if c.floor.AwaitTurn(patient, recorder) == nil {
-		err = errors.New("someone else had the fleet")
-	}
-	copying := new(errgroup.Group) // of the last step, while the next is planned
-	for done := 0; done < spec.Record && err == nil; done++ {
-		err = c.pauses.takeStep(c.ctx, floor.BeginStep{Holder: recorder, Admin: true}, hostapi.Course{Kind: kind, Patience: hostapi.StepPatience}, recordedStepLimit, nil)
-		if err = cmp.Or(copying.Wait(), err); err != nil {
-			break
-		}
-		at := c.floor.AwaitTurn(c.ctx, recorder)
-		if at == nil {
-			err = errors.New("its pause ended")
-			break
-		}
-		c.floor.Tell(floor.Copy{Hit: at.ID})
-		copying.Go(func() error {
-			defer c.floor.Tell(floor.Copied{Hit: at.ID})
-			return t.add(at.Reading.(*stoppedHit))
-		})
-	}
-	if err = cmp.Or(copying.Wait(), err); err != nil {
-		return fmt.Sprintf("%d of %d steps were recorded: %v", len(t.moments)-1, spec.Record, err)
-	}
-	return ""
-}
-
-// keep stores a stop that is being shown, for a user, while it is still held.
-func (c *snapshotService) keep(hit *stoppedHit, owner string) (api.Hit, error) {
-	if old := c.snapshots.Find(hit.ID); old != nil { // a variable may have been set since
-		defer func() {
-			if c.snapshots.Find(hit.ID) != old {
-				c.snapshots.Remove(old, owner, "snapshot replaced")
-			}
-		}()
-	}
-	t := c.newTaking(owner)
-	err := t.add(hit)
-	kept, errStore := t.finish("")
-	if err == nil {
-		err = errStore
-	}
-	if err == nil && hit.Kind == api.HitStep { // no log has it, and it is not a hit of its breakpoint
-		listed := kept
-		listed.Breakpoint = 0
-		c.hits.KeepSoon(hit.Host, hostapi.HitRecord{Hit: listed})
-	}
-	return kept, err
-}
+// The snapshotService answers for the files of snapshots and records.
+type snapshotService struct{ *fleet }
 
 func (c *snapshotService) awaitSnapshot(ctx context.Context, hit string) (hostapi.Taken, error) {
 	if _, err := c.calling(ctx); err != nil {
 		return hostapi.Taken{}, err
 	}
-	kept, err := c.keptAs(ctx, hit)
-	if kept != nil {
+	failure := errors.New("the coordinator restarted")
+	if job := c.floor.JobOf(hit); job != nil {
+		_, failure = job.Await(ctx)
+	}
+	if kept := c.snapshots.Find(hit); kept != nil {
 		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note}, nil
 	}
-	if pending, found := c.takings.Load(hit); found && err == nil {
-		return pending.(*pendingSnapshot).Taken, nil
+	if failure == nil { // it has been discarded since
+		return hostapi.Taken{Kept: true}, nil
 	}
-	return hostapi.Taken{Note: "no snapshot was kept: the coordinator restarted"}, err
+	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error()}, ctx.Err()
 }
 
 func (c *snapshotService) getBlock(_ context.Context, request readerapi.BlockRequest) ([]byte, error) {
@@ -188,7 +70,7 @@ func (c *snapshotService) getSteps(ctx context.Context, request api.HitRequest) 
 
 // own returns a snapshot that the caller may save or discard.
 func (c *snapshotService) own(ctx context.Context, hit string) (*snapshots.Kept, error) {
-	kept, err := c.keptAs(ctx, hit)
+	kept, err := c.stored(ctx, hit)
 	switch who := callerOf(ctx); {
 	case err != nil:
 		return nil, err
@@ -215,6 +97,9 @@ func (c *snapshotService) getSaved(ctx context.Context, request api.SavedRequest
 		return part, err
 	}
 	who := callerOf(ctx).Name
+	if !mayRead(ctx, kept) {
+		return part, errPrivate(kept)
+	}
 	if _, again := kept.Savers.Load(who); !again || request.Build == "" && request.Offset == 0 { // no byte leaves without a record
 		if err := c.audit.write(who, "save snapshot", "hit "+kept.ID()); err != nil {
 			return part, err

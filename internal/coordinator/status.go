@@ -35,6 +35,7 @@ func (c *statusService) getStatus(context.Context, api.None) (api.Status, error)
 		Hosts:     []api.Host{},
 		Processes: []api.Process{},
 		Readers:   c.readers.List(),
+		Jobs:      c.floor.Jobs(),
 	}
 	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned) > 0 {
 		status.Clock.StopsOff = c.clock.stopsOff(clock)

@@ -30,51 +30,47 @@ func (c *pauseService) step(ctx context.Context, request api.StepRequest) (api.F
 		return api.FleetState{}, err
 	}
 	who := callerOf(ctx)
-	begin := floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin)}
-	if err := c.takeStep(ctx, begin, course, hostapi.StepLimit, func() error { return c.tickets.checkRevoked(ctx) }); err != nil {
+	begin := floor.BeginStep{Holder: who.holder(), Admin: who.Role.Includes(api.RoleAdmin), Course: course}
+	begun, err := c.floor.Ask(begin, func() error { return c.tickets.checkRevoked(ctx) })
+	if err != nil {
 		return api.FleetState{}, err
+	}
+	ended := c.floor.AwaitStep(ctx, begun.Step)
+	c.forgetStacks() // before the user can ask for one
+	switch {
+	case ended.Refusal != nil:
+		return api.FleetState{}, ended.Refusal
+	case ended.Failure != "":
+		c.floor.AwaitStop(c.ctx, c.clock.Status().Pause)
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the step did not finish: %s", ended.Failure)
+	case !c.floor.AwaitStop(ctx, ended.Pause):
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
 	}
 	return c.floor.State(), nil
 }
 
-// takeStep returns once the fleet is stopped at the step's end. A user's step has allowed, which is floor.Ask's.
-func (c *pauseService) takeStep(ctx context.Context, begin floor.BeginStep, course hostapi.Course, limit time.Duration, allowed func() error) error {
+// Step implements floor.Crew. It returns when the step has ended.
+func (c *pauseService) Step(s *floor.Step) {
 	defer c.clock.wantStops()()
-	c.fresh.await(ctx)
-	s, err := c.floor.BeginStep(begin, course, allowed)
-	if err != nil {
-		return err
-	}
 	defer c.endStep(s)
-	defer c.forgetStacks() // the queued hits' process may have run
-	if allowed != nil {    // a record has one entry for all its steps
-		c.audit.post(begin.User, string(course.Kind), "from hit "+s.From.ID)
-	}
-
-	// The thread may move even if the client leaves, so the answer must be awaited.
+	c.fresh.await(s.Ctx)
 	process := c.hosts.Find(s.From.At.Incarnation)
 	c.depend(s, process.Link)
 	s.Marking.Store(process.Incarnation, true)
-	reply, err := hosts.Ask(c.ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{Course: s.Course, At: s.From.At})
-	if err != nil {
-		return err
-	}
-	if reply.NeedsFleet {
+	reply, err := hosts.Ask(s.Ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{Course: s.Course, At: s.From.At})
+	switch {
+	case rpc.CodeOf(err) == rpc.Unavailable: // the thread may have moved all the same
+		c.floor.Tell(floor.FailStep{Step: s.Step, Why: err.Error()})
+	case err != nil:
+		c.floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
+	case reply.NeedsFleet:
 		c.follow(s, reply.Followed)
 		c.warnOfStep(s)
-		c.fresh.await(ctx)
+		c.fresh.await(s.Ctx)
 		c.floor.Tell(floor.RunForStep{Step: s.Step})
-		go c.watchStep(s)
+		c.watchStep(s)
 	}
-	pause, failure := c.floor.AwaitStep(ctx, s, limit)
-	if failure != "" {
-		c.floor.AwaitStop(c.ctx, c.clock.Status().Pause)
-		return rpc.Errorf(rpc.Conflict, "the step did not finish: %s", failure)
-	}
-	if !c.floor.AwaitStop(ctx, pause) {
-		return rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
-	}
-	return nil
+	<-s.Ctx.Done()
 }
 
 // warnOfStep tells the hosts that have stopping breakpoints to capture their hits.
@@ -101,7 +97,7 @@ func (c *pauseService) warnOfStep(s *floor.Step) {
 
 // endStep clears a step's traps. A host that does not hear drops them at the step's limit.
 func (c *pauseService) endStep(s *floor.Step) {
-	c.floor.Tell(floor.CancelStep{Step: s.Step})
+	c.forgetStacks() // the queued hits' process may have run
 	s.Hosts.Range(func(link, _ any) bool {
 		go func() { _, _ = hosts.Ask(c.ctx, hostapi.EndStep, hosts.Resident{Link: link.(*hosts.Link)}, s.StepID) }()
 		return true
@@ -129,9 +125,6 @@ func (c *pauseService) reportStep(ctx context.Context, report hostapi.StepReport
 		c.floor.Tell(floor.FailStep{Step: s.Step, Why: report.Failed, Stop: true})
 	case c.returnToCaller(ctx, s, report.Leaving):
 		ruling.StepID = s.StepID
-	}
-	if report.Arrived != nil && ruling.Pause == 0 {
-		c.resumeUnclaimed()
 	}
 	return ruling, nil
 }
@@ -163,7 +156,7 @@ func (c *pauseService) depend(s *floor.Step, link *hosts.Link) {
 	}
 	go func() {
 		select {
-		case <-s.Done():
+		case <-s.Ctx.Done():
 		case <-link.Ctx.Done():
 			c.floor.Tell(floor.FailStep{Step: s.Step, Why: "the agent of host " + link.Name + " was lost", Stop: true})
 		}
@@ -194,8 +187,8 @@ func (c *pauseService) planLeg(ctx context.Context, request hostapi.LegRequest) 
 		return hostapi.LegPlan{}, err
 	}
 	plan, err := read(ctx, c.fleet, readerapi.PlanLeg, process, request)
-	if request.Move == hostapi.FromHit { // the process runs once it has its plan
-		c.floor.AwaitCopies(ctx)
+	if err == nil && request.Move == hostapi.FromHit { // the process runs once it has its plan
+		err = c.floor.AwaitCopies(ctx)
 	}
 	return plan, err
 }

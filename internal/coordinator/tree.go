@@ -22,7 +22,7 @@ func (c *readService) getTree(ctx context.Context, request api.StackRequest) (ap
 	if in, _ := c.sceneOf(ctx, request.Hit); stack.Snapshot && in.kept != nil {
 		tree := stitch.Tree(ctx, stack.Frames, keptFleet{in, request.Detail})
 		if renameGaps(&tree, api.GapUnreachable); request.Process != "" { // another request's servers were not looked for
-			renameGaps(&tree, api.GapUntraced)
+			renameGaps(&tree, api.GapUnserved, api.GapUntraced)
 		}
 		return tree, nil
 	}

@@ -73,7 +73,9 @@ func (c *readService) set(ctx context.Context, request api.SetRequest) (api.Vari
 		return api.Variable{}, err
 	}
 	c.fresh.await(ctx)
-	c.floor.AwaitCopies(ctx)
+	if err := c.floor.AwaitCopies(ctx); err != nil {
+		return api.Variable{}, err
+	}
 	if _, err := c.floor.Ask(change, func() error { return c.tickets.checkRevoked(ctx) }); err != nil { // it may have waited
 		return api.Variable{}, err
 	}

@@ -39,8 +39,12 @@ func Binary(path, name string) api.Finding {
 	if file.Section(".symtab") == nil || file.Section(".debug_info") == nil && file.Section(".zdebug_info") == nil {
 		return say(api.Warning, "stripped: it pauses, but takes no breakpoints; build it with `lull build`, without -s or -w")
 	}
-	if _, err := token.Locate(file); err != nil {
+	woven, err := token.Locate(file)
+	if err != nil {
 		return say(api.Warning, "stacks do not cross into or out of it: "+err.Error())
+	}
+	if warning := woven.Warning(); warning != "" {
+		return say(api.Warning, warning)
 	}
 	return say(api.Fine, info.GoVersion+", with symbols and caller context")
 }

@@ -3,6 +3,7 @@ package fleettest
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -51,4 +52,16 @@ func (h *Host) PowerOff() error {
 		}
 	}
 	return nil
+}
+
+// LoseMemory is PowerOff, and also removes what the host had in /dev/shm, as a reboot does.
+func (h *Host) LoseMemory() error {
+	err := h.PowerOff()
+	links, _ := filepath.Glob("/dev/shm/lull-*/home") // the pattern is valid
+	for _, link := range links {
+		if home, _ := os.Readlink(link); home == h.Home {
+			err = errors.Join(err, os.RemoveAll(filepath.Dir(link)))
+		}
+	}
+	return err
 }

@@ -30,6 +30,7 @@ type Network struct {
 	names      map[netip.AddrPort]string
 	conditions map[string]Conditions
 	cuts       map[direction]bool
+	callsCut   map[string]bool
 	random     *rand.Rand
 }
 
@@ -37,7 +38,7 @@ type Network struct {
 func NewNetwork() *Network {
 	n := &Network{
 		addresses: map[string]netip.AddrPort{}, names: map[netip.AddrPort]string{},
-		conditions: map[string]Conditions{}, cuts: map[direction]bool{},
+		conditions: map[string]Conditions{}, cuts: map[direction]bool{}, callsCut: map[string]bool{},
 		random: rand.New(rand.NewPCG(1, 1)),
 	}
 	n.ctx, n.close = context.WithCancel(context.Background())
@@ -89,6 +90,19 @@ func (n *Network) Isolate(node string, from ...string) {
 	})
 }
 
+// CutCalls stops a node's connections in both directions, and leaves its datagrams alone.
+func (n *Network) CutCalls(node string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.callsCut[node] = true
+}
+
+func (n *Network) cutsCalls(d direction) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return d.from != d.to && (n.callsCut[d.from] || n.callsCut[d.to])
+}
+
 func (n *Network) eachPeer(node string, peers []string, do func(peer string)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -107,6 +121,7 @@ func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.cuts)
+	clear(n.callsCut)
 }
 
 // Reset ends every cut and removes all conditions.
@@ -114,6 +129,7 @@ func (n *Network) Reset() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.cuts)
+	clear(n.callsCut)
 	clear(n.conditions)
 }
 

@@ -98,5 +98,5 @@ func (p proxy) pump(from, to *net.TCPConn, way direction) {
 
 func (p proxy) isCut(way direction) bool {
 	_, _, cut := p.network.fate(way)
-	return cut
+	return cut || p.network.cutsCalls(way)
 }

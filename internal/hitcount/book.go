@@ -12,6 +12,8 @@ const leastFree = 32
 type Book struct {
 	Total uint64            `json:"total"` // of the passes that were reported
 	Hosts map[uint64]*Entry `json:"hosts"` // by epoch
+	// Owed is how many hits were lost with their hosts. The next passes take their places.
+	Owed uint64 `json:"owed,omitempty"`
 
 	known     uint64
 	recalling bool
@@ -23,6 +25,29 @@ type Entry struct {
 	Through uint64 `json:"through"` // its passes up to this one are in the total
 	Limit   uint64 `json:"limit"`
 	Latest  Span   `json:"latest"` // is sent again if it did not arrive
+	Share   Span   `json:"share,omitzero"`
+	Hits    uint64 `json:"hits,omitempty"` // among the passes up to Through
+	Met     []Span `json:"met,omitempty"`  // the last spans that had any
+	// A counter is lost once its host has another, and settled once its hits have been accounted for.
+	Lost    bool `json:"lost,omitempty"`
+	Settled bool `json:"settled,omitempty"`
+}
+
+// keptMet bounds an Entry. A stored pass that is further behind is taken for unmet, and its hit is owed.
+const keptMet = 8
+
+// use counts the hits of a span whose passes have happened.
+func (e *Entry) use(test Test, s Span) {
+	hits := s.hits(test)
+	if hits == 0 {
+		return
+	}
+	e.Hits += hits
+	if n := len(e.Met); n > 0 && e.Met[n-1].continuesIn(s) {
+		e.Met[n-1].Last = s.Last
+		return
+	}
+	e.Met = append(e.Met[max(0, len(e.Met)+1-keptMet):], s)
 }
 
 // A Grant answers a Report.
@@ -32,20 +57,25 @@ type Grant struct {
 }
 
 // Note takes in a host's report, which must be its newest.
-func (b *Book) Note(host string, r Report) {
+func (b *Book) Note(test Test, host string, r Report) {
 	if b.Hosts == nil {
 		b.Hosts = map[uint64]*Entry{}
 	}
 	e := b.Hosts[r.Epoch]
 	if e == nil {
-		b.Cancel(func(h string) bool { return h == host }) // it has lost its last counter
+		for _, earlier := range b.Hosts {
+			if earlier.Host == host {
+				earlier.lose()
+			}
+		}
 		e = &Entry{}
 		b.Hosts[r.Epoch] = e
 	}
 	if r.Decided > e.Through {
+		e.use(test, e.Share.within(e.Through+1, r.Decided))
 		b.Total, e.Through = b.Total+r.Decided-e.Through, r.Decided
 	}
-	e.Host, e.Limit = host, max(r.Limit, e.Through)
+	e.Host, e.Limit, e.Lost, e.Settled = host, max(r.Limit, e.Through), false, false
 	b.Reached(r.Known)
 }
 
@@ -94,6 +124,9 @@ func (b *Book) Answer(test Test, r Report, sharers int) (Grant, bool) {
 	}
 	var g Grant
 	shared := b.Shared()
+	if b.Owed > 0 {
+		return b.makeUp(test, e, r), true
+	}
 	free := func() uint64 {
 		if end := test.runEnd(b.Total + 1); end < forever {
 			return end - min(end, b.Total+shared)
@@ -111,6 +144,7 @@ func (b *Book) Answer(test Test, r Report, sharers int) (Grant, bool) {
 		}
 		e.Latest = Span{First: e.Through + 1, Last: e.Through + n, Number: b.Total + 1}
 		e.Through, e.Limit, b.Total = e.Latest.Last, e.Latest.Last, b.Total+n
+		e.use(test, e.Latest)
 		g.Spans = append(g.Spans, e.Latest)
 	}
 	g.Total = b.Total
@@ -130,6 +164,6 @@ func (b *Book) Answer(test Test, r Report, sharers int) (Grant, bool) {
 	default:
 		share.Last = e.Through + max(1, free()/uint64(2*sharers))
 	}
-	e.Limit, g.Spans = share.Last, append(g.Spans, share)
+	e.Limit, e.Share, g.Spans = share.Last, share, append(g.Spans, share)
 	return g, true
 }

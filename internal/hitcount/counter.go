@@ -14,6 +14,45 @@ type Span struct {
 	Met    bool   `json:"met,omitempty"`
 }
 
+func (s Span) verdict(test Test, pass uint64) (Verdict, uint64) {
+	met, number := s.Met, uint64(0)
+	if s.Number != 0 {
+		number = s.Number + pass - s.First
+		met = test.Met(number)
+	}
+	if met {
+		return Met, number
+	}
+	return Unmet, number
+}
+
+// within returns the part of a span between two passes, which may be empty.
+func (s Span) within(first, last uint64) Span {
+	if first > s.First && s.Number != 0 {
+		s.Number += first - s.First
+	}
+	s.First, s.Last = max(s.First, first), min(s.Last, last)
+	return s
+}
+
+func (s Span) hits(test Test) uint64 {
+	switch {
+	case s.Last < s.First:
+	case s.Number != 0:
+		return test.metThrough(s.Number+s.Last-s.First) - test.metThrough(s.Number-1)
+	case s.Met:
+		return s.Last - s.First + 1
+	}
+	return 0
+}
+
+// continuesIn reports whether two spans could be one.
+func (s Span) continuesIn(next Span) bool {
+	adjoins := next.First == s.Last+1
+	s.Last = next.Last
+	return adjoins && s.within(next.First, next.Last) == next
+}
+
 // keptSpans is how many answers a pass may be behind when its verdict is asked for.
 const keptSpans = 1000
 
@@ -86,19 +125,9 @@ func (a *Account) Verdict(pass uint64) (Verdict, uint64) {
 		return Undecided, 0
 	}
 	for age := range min(a.counter.made.Load(), keptSpans-1) {
-		s := a.counter.span(age)
-		if pass < s.First {
-			continue
+		if s := a.counter.span(age); pass >= s.First {
+			return s.verdict(a.test, pass)
 		}
-		met, number := s.Met, uint64(0)
-		if s.Number != 0 {
-			number = s.Number + pass - s.First
-			met = a.test.Met(number)
-		}
-		if met {
-			return Met, number
-		}
-		return Unmet, number
 	}
 	return Forgotten, 0
 }

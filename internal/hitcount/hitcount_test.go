@@ -114,7 +114,7 @@ func (f *fleet) ask(h *host, sharers int, arrives bool) {
 		sharers = 0
 	}
 	r := h.Report()
-	f.book.Note(h.name, r)
+	f.book.Note(f.test, h.name, r)
 	if grant, ok := f.book.Answer(f.test, r, sharers); ok && arrives {
 		h.Apply(grant)
 	}
@@ -167,7 +167,7 @@ func TestFaultsChangeNoCount(t *testing.T) {
 			f.book = &Book{}
 			must.Get(0, json.Unmarshal(disk, f.book))
 			for _, h := range f.hosts {
-				f.book.Note(h.name, h.Report())
+				f.book.Note(f.test, h.name, h.Report())
 			}
 		}
 		for range 60 {
@@ -223,5 +223,65 @@ func TestFewPassesLeaveTheirProcess(t *testing.T) {
 		if t.Logf("%q on %d hosts: %d of 100,000", c.test, c.hosts, left); left > c.most {
 			t.Errorf("that is over %d", c.most)
 		}
+	}
+}
+
+// reboot gives a host a new counter. Its passes that wait are on its disk, unless that is lost too.
+func (f *fleet) reboot(h *host, epoch uint64, disk bool) (hits int) {
+	old, stored, listed := h.counter.Epoch.Load(), h.waiting, h.hits
+	counter := new(Counter)
+	counter.Reset(epoch)
+	*h = host{name: h.name, Account: Open(counter, f.test)}
+	f.ask(h, 0, true)
+	for _, pass := range stored {
+		switch past := f.book.Lose(old); {
+		case !disk:
+		case pass > past.Through:
+			h.waiting = append(h.waiting, counter.Passes.Add(1))
+		default:
+			if verdict, _ := past.Verdict(f.test, pass); verdict == Met {
+				listed++
+			}
+		}
+	}
+	for _, epoch := range f.book.Unsettled(func(host string) bool { return host == h.name }) {
+		f.book.Settle(f.test, epoch, uint64(listed), 0)
+	}
+	return listed
+}
+
+// The passes that a host never reported go with it, so the count may be lower than the truth. The hits must fit it.
+func TestRebootsSkipNoHit(t *testing.T) {
+	property := func(t *rapid.T) {
+		test, want := drawTest(t)
+		f := newFleet(test, rapid.IntRange(2, 4).Draw(t, "hosts"))
+		hits := 0
+		for step := range 60 {
+			switch h := rapid.SampledFrom(f.hosts).Draw(t, "host"); rapid.IntRange(0, 6).Draw(t, "event") {
+			case 0, 1, 2:
+				for range rapid.IntRange(1, 100).Draw(t, "passes") {
+					h.pass()
+				}
+			case 3, 4, 5:
+				h.judge()
+				f.ask(h, rapid.IntRange(0, 4).Draw(t, "sharers"), rapid.Bool().Draw(t, "arrives"))
+			case 6:
+				f.ask(h, 0, false) // so that no hit is listed which the count lacks
+				hits += f.reboot(h, uint64(100+step), rapid.Bool().Draw(t, "disk"))
+			}
+		}
+		for f.settle(t); f.book.Owed > 0; f.settle(t) {
+			f.hosts[0].pass()
+		}
+		for _, h := range f.hosts {
+			f.ask(h, 0, true)
+			hits += h.hits
+		}
+		if due := len(want(f.book.Count())); hits != due {
+			t.Fatalf("%d passes gave %d hits, not %d", f.book.Count(), hits, due)
+		}
+	}
+	for range 10 {
+		rapid.Check(t, property)
 	}
 }

@@ -73,6 +73,18 @@ func parse(text string) (Test, error) {
 // Met reports whether the pass with a number is a hit.
 func (t Test) Met(n uint64) bool { return n != t.except && t.next(n) == n }
 
+// metThrough counts the numbers up to n that are met.
+func (t Test) metThrough(n uint64) uint64 {
+	if n = min(n, t.to); n < t.from {
+		return 0
+	}
+	met := (n-t.from)/t.period + 1
+	if t.except != 0 && t.except <= n {
+		met--
+	}
+	return met
+}
+
 // next is the first number from n on that is met or the exception, or else forever.
 func (t Test) next(n uint64) uint64 {
 	n = t.from + (max(n, t.from)-t.from+t.period-1)/t.period*t.period

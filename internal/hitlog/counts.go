@@ -1,9 +1,26 @@
 package hitlog
 
-import "lull.example/lull/internal/base/store"
+import (
+	"strconv"
+
+	"lull.example/lull/internal/base/store"
+)
 
 // Tallies has each breakpoint's Tally, at its id.
 var Tallies = store.Log[Tally]("tallies")
+
+// byCounter has, for each breakpoint, how many hits each counter has numbered.
+var byCounter = store.Logs[int]("hits-by-counter")
+
+// HitsOf counts the hits that one of a breakpoint's counters has numbered.
+func HitsOf(tx *store.Tx, breakpoint int, epoch uint64) int {
+	return byCounter.At(tx, strconv.Itoa(breakpoint), epoch)
+}
+
+type counter struct {
+	breakpoint int
+	epoch      uint64
+}
 
 // A Tally counts what happened at one breakpoint, hits that have since been dropped included.
 type Tally struct {
@@ -37,6 +54,8 @@ const (
 type Judgement struct {
 	Verdict Verdict `json:"verdict,omitempty"`
 	Pass    int     `json:"pass,omitempty"` // in the fleet-wide count; 0 in files of format 1, or if not known
+	// Epoch names the counter that numbered a hit.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Waits is set while there is no verdict.
 	Waits Place `json:"waits,omitzero"`
 }

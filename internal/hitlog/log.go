@@ -53,7 +53,7 @@ func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record)
 // Reset empties the log, and goes on as another run.
 func (l *Log) Reset(tx *store.Tx, run Run) {
 	l.Run = run
-	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, stacks, postings, writes, versions, usages, needs, Tallies} {
+	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, stacks, postings, writes, versions, usages, needs, Tallies, byCounter} {
 		table.Drop(tx)
 	}
 }
@@ -87,6 +87,7 @@ type change struct {
 	tx      *store.Tx
 	last    uint64
 	tallies map[int]*Tally
+	counted map[counter]int   // to be added
 	usages  map[string]*usage // of all owners
 	touched map[string]bool
 	written map[string]Stamp // the last write of this run, by host
@@ -94,7 +95,7 @@ type change struct {
 }
 
 func (l *Log) begin(tx *store.Tx) *change {
-	c := &change{Limits: l.Limits, tx: tx, last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, touched: map[string]bool{}, written: map[string]Stamp{}}
+	c := &change{Limits: l.Limits, tx: tx, last: entries.Last(tx), tallies: map[int]*Tally{}, counted: map[counter]int{}, usages: map[string]*usage{}, touched: map[string]bool{}, written: map[string]Stamp{}}
 	for _, used := range usages.From(tx, "") {
 		c.usages[used.Owner] = &used
 	}
@@ -133,10 +134,10 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 	}
 	if isBest = !known || next.beats(&best); isBest {
 		if known {
-			c.tally(best.Breakpoint).add(&best.Record, -1)
+			c.tally(&best.Record, -1)
 			c.unlink(index, &best)
 		}
-		c.tally(next.Breakpoint).add(&next.Record, +1)
+		c.tally(&next.Record, +1)
 		c.link(index, &next, record.Stack)
 		next.Writes = best.Writes
 		best = next
@@ -147,12 +148,17 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 	return isBest
 }
 
-func (c *change) tally(breakpoint int) *Tally {
+// tally counts a record once more, or once less.
+func (c *change) tally(record *Record, times int) {
+	breakpoint := record.Breakpoint
 	if c.tallies[breakpoint] == nil {
 		tally, _ := Tallies.Get(c.tx, uint64(breakpoint))
 		c.tallies[breakpoint] = &tally
 	}
-	return c.tallies[breakpoint]
+	c.tallies[breakpoint].add(record, times)
+	if record.Epoch != 0 {
+		c.counted[counter{breakpoint, record.Epoch}] += times
+	}
 }
 
 func (c *change) finish() []Record {
@@ -162,6 +168,9 @@ func (c *change) finish() []Record {
 	}
 	for breakpoint, tally := range c.tallies {
 		Tallies.Put(c.tx, uint64(breakpoint), *tally)
+	}
+	for of, more := range c.counted {
+		byCounter.Put(c.tx, strconv.Itoa(of.breakpoint), of.epoch, HitsOf(c.tx, of.breakpoint, of.epoch)+more)
 	}
 	for owner := range c.touched {
 		if used := c.usages[owner]; used.Hits > 0 {

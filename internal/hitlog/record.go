@@ -29,6 +29,14 @@ type Record struct {
 	Revision int `json:"revision,omitempty"`
 }
 
+// WithUnread returns the record of a hit that lacks its stack or message, unless why is empty.
+func (r Record) WithUnread(why string) Record {
+	if why != "" {
+		r.Skipped, r.Note = true, "not read: "+why
+	}
+	return r
+}
+
 // An entry is the best reading of a hit. Its stack is stored apart.
 type entry struct {
 	Record

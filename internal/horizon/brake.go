@@ -10,19 +10,17 @@ const BrakeRate = 0.25
 // brakeDoubling has the clock back at full rate just as the horizon stops lingering.
 const brakeDoubling = lingering / 2
 
-// CrowdedRate is the clock's rate under the horizon while some host's cores are nearly
-// full. The rounds of grants take CPU time, which its services could not otherwise spare.
+// CrowdedRate is the clock's rate under the horizon while some host has next to no CPU time to spare.
+// It is a last resort: even the rounds of grants make such a host's services miss their deadlines.
+// journal/crowded-hosts.md has the measurements.
 const CrowdedRate = 0.5
 
 // crowdedDoubling is in fleet time, since a stopped host only looks idle. It is long
 // enough for a host to find itself crowded again before the rate has risen much.
 const crowdedDoubling = 3 * second
 
-// SetCrowded says whether the host's cores are nearly full. Unlike the brake, that engages nothing.
+// SetCrowded says whether the host has next to no CPU time to spare. Unlike the brake, that engages nothing.
 func (h *Host) SetCrowded(crowded bool) { h.crowded = crowded }
-
-// Paced reports whether the host is under the horizon, where its crowding counts at once.
-func (h *Host) Paced() bool { return h.Synced() && h.grant.Period < watchPeriod }
 
 // SetBrake asks for the fleet's clock to be slowed, or ends that. The request is
 // part of every report, so it ends with the agent.

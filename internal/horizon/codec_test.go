@@ -9,12 +9,12 @@ import (
 
 func sampleMessages() []Message {
 	grant := Grant{
-		Plan:      Plan{Start: 5, Fleet: 18e17, Rate: 0.25, Ceiling: 18e17 + 7, Release: -9, Before: -11, Switch: 6},
+		Plan:      Plan{Start: 5, Fleet: 18e17, Rate: 0.25, Ceiling: 18e17 + 7, Release: -9, Full: 6},
 		Tolerance: 15, Period: 3, Members: 1000, Pause: 4, Paused: true, MayStop: true,
 	}
 	reports := make([]Report, maxReports)
 	for i := range reports {
-		reports[i] = Report{Host: HostID(i), Echo: 1, Count: 2, State: Frozen, Busy: true, Pause: 3, Clock: 4, Gap: -5, Release: 6, HeldAt: -7, FrozenAt: 8}
+		reports[i] = Report{Host: HostID(i), Echo: 1, Count: 2, State: Frozen, Busy: true, Pause: 3, Clock: 4, Gap: -5, HeldAt: -7, FrozenAt: 8}
 	}
 	return []Message{
 		{Kind: KindGrant, Session: 1, Grant: grant, Children: []HostID{2, 999}},
@@ -45,6 +45,8 @@ func TestUnsafeGrantsAreRefused(t *testing.T) {
 		"no rate":        func(g *Grant) { g.Rate = math.NaN() },
 		"backward":       func(g *Grant) { g.Rate = -1 },
 		"held too long":  func(g *Grant) { g.Release = g.Start + 60*second },
+		"slow too long":  func(g *Grant) { g.Full = g.Release + 60*second },
+		"ends too soon":  func(g *Grant) { g.Full = g.Release - 1 },
 		"would overflow": func(g *Grant) { g.Ceiling = math.MaxInt64 },
 	} {
 		m := sampleMessages()[0]

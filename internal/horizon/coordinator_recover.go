@@ -6,7 +6,7 @@ const (
 	// A new coordinator waits this long for the hosts that it knows to speak.
 	recoveryPatience = 2 * second
 	// By then, everything that the last coordinator granted has run out.
-	grantLife = lead + rampLength
+	grantLife = lead + longestRamp
 	// farOff is more than a host can close by rate in the longest round. Moving the
 	// reference for less would chase hosts that are themselves moving toward it.
 	farOff = 300 * millisecond
@@ -67,7 +67,7 @@ func (c *Coordinator) recover(now int64) bool {
 		return false
 	}
 	g := &c.grant
-	g.Plan = Plan{Start: max(g.Start, now-1), Fleet: c.cfg.Wall(), Release: now - rampLength}
+	g.Plan = Plan{Start: max(g.Start, now-1), Fleet: c.cfg.Wall(), Release: now - longestRamp, Full: now}
 	if len(c.scratch) > 0 {
 		g.Fleet = now + median(c.scratch)
 	}

@@ -8,6 +8,8 @@ import (
 const (
 	// mostDirect is the largest fleet for which one sender is quicker than two hops.
 	mostDirect = 48
+	// mostUngathered is the largest in which each host reports to the coordinator itself. That saves a hop, and costs a datagram for each.
+	mostUngathered = 128
 	// directFor is how long a host that fell behind stays off the relays.
 	directFor = second
 	// mostLaggards is how many of those get each grant directly.
@@ -18,6 +20,7 @@ const (
 // host of each group relays it to the others. The choice is made anew for each
 // grant, so a relay that fails is replaced as soon as it falls behind.
 func (c *Coordinator) broadcast(now int64) {
+	c.grant.Gathered = len(c.members) > mostUngathered
 	c.out.Grant, c.out.Children = c.grant, c.out.Children[:0]
 	for _, m := range c.members {
 		if m.owed == 0 {

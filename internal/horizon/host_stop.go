@@ -2,6 +2,10 @@ package horizon
 
 import "math"
 
+// keepNotice is the least that a kept hold still lasts. It is the time in which the
+// watchdog kills a hung agent, which thaws the processes that the agent could not.
+const keepNotice = 1500 * millisecond
+
 type stopPhase uint8
 
 const (
@@ -18,6 +22,7 @@ type stop struct {
 	phase  stopPhase
 	pause  uint32
 	asking bool   // the coordinator has not begun that pause yet
+	kept   bool   // see Keep
 	serial uint64 // of the current task
 	mark   uint32 // the holds that the agent has dealt with
 
@@ -68,7 +73,8 @@ func (h *Host) Stop() bool {
 	if s.phase == freezing || s.phase == frozen {
 		return true
 	}
-	if h.Synced() && !h.grant.MayStop || !h.cfg.Page.Hold() {
+	lapsing := h.cfg.Page.Real() >= h.holdUntil-lapseLead
+	if h.Synced() && !h.grant.MayStop || lapsing || !h.cfg.Page.Hold() {
 		return false
 	}
 	s.asking = s.phase != inherited
@@ -77,9 +83,41 @@ func (h *Host) Stop() bool {
 	return true
 }
 
-// Release ends a stub's hold that is not to become a stop, unless there has been
+// Keep holds this host's clock without asking for a pause, so that the owner may freeze
+// a process. The hold lasts until Release, or until the next thaw is done, and that thaw
+// comes before the hold could run out. The owner may call Keep again during a thaw.
+// It returns false if stops are off, or may soon be.
+func (h *Host) Keep() bool {
+	if h.cfg.Page.Real() >= h.keepUntil() || !h.cfg.Page.Hold() {
+		return false
+	}
+	h.stop.kept = true
+	return true
+}
+
+// keepUntil returns the real time at which a kept hold must begin to end.
+func (h *Host) keepUntil() int64 {
+	if h.Synced() && !h.grant.MayStop {
+		return 0
+	}
+	return h.holdUntil - keepNotice
+}
+
+// thawAt returns the real time at which the host must thaw, unless a grant comes first.
+func (h *Host) thawAt() int64 {
+	switch s := &h.stop; {
+	case s.lasts():
+		return h.holdUntil - lapseLead
+	case s.kept && s.phase == running:
+		return h.keepUntil()
+	}
+	return never
+}
+
+// Release ends a kept hold, or a stub's that is not to become a stop, unless there has been
 // another hold since the mark.
 func (h *Host) Release(mark uint32) {
+	h.stop.kept = false
 	if mark == h.cfg.Page.Mark() {
 		h.stop.mark = mark // for the end of a thaw
 	}
@@ -90,7 +128,7 @@ func (h *Host) Release(mark uint32) {
 
 // Over returns the highest pause that the host knows to be over.
 func (h *Host) Over() uint32 {
-	if h.grant.Paused && h.cfg.Page.Real() < h.rampStart {
+	if h.grant.Paused && h.cfg.Page.Real() < h.rampStart-lapseLead {
 		return h.grant.Pause - 1
 	}
 	return h.grant.Pause
@@ -110,11 +148,11 @@ func (h *Host) obey(first bool) {
 	}
 }
 
-// holdForPause joins the grant's pause, unless its ramp has begun already.
+// holdForPause joins the grant's pause, unless that is about to lapse.
 func (h *Host) holdForPause() {
 	s := &h.stop
 	joined := (s.phase == freezing || s.phase == frozen) && s.pause == h.grant.Pause
-	if !joined && h.cfg.Page.Hold() {
+	if !joined && h.Over() < h.grant.Pause && h.cfg.Page.Hold() {
 		h.beginFreeze(h.grant.Pause)
 	}
 }
@@ -127,7 +165,7 @@ func (h *Host) beginFreeze(pause uint32) {
 
 func (h *Host) beginThaw() {
 	s := &h.stop
-	s.phase, s.asking, s.mark = thawing, false, h.cfg.Page.Mark()
+	s.phase, s.asking, s.kept, s.mark = thawing, false, false, h.cfg.Page.Mark()
 	s.serial++
 }
 

@@ -24,7 +24,7 @@ type Message struct {
 	Session uint64
 
 	Grant    Grant
-	Children []HostID // with a grant: pass it to these hosts, and gather their reports
+	Children []HostID // with a grant: pass it to these hosts
 	Reports  []Report
 	Probe    Probe
 	Answer   Answer
@@ -40,6 +40,7 @@ type Grant struct {
 	Pause     uint32 // the number of the latest pause
 	Paused    bool   // it is not over
 	MayStop   bool   // every host is engaged
+	Gathered  bool   // reports go back through the relays
 	NoBrake   bool   // some host keeps the fleet from engaging, so asking for the brake is in vain
 }
 
@@ -63,13 +64,11 @@ type Report struct {
 	State State
 	Busy  bool // processes use its clock, so it cannot be stepped
 	Brake bool // it has work that its services must not feel, and wants the fleet's clock slowed
-	// Crowded means that its cores are nearly full.
+	// Crowded means that it has next to no CPU time to spare.
 	Crowded bool
 	Pause   uint32
 	Clock   int64
 	Gap     int64 // how far Clock is behind the reference
-	// Release is the grant's, repeated so that the coordinator needs no history.
-	Release int64
 	// HeldAt and FrozenAt are in microseconds after Echo.
 	HeldAt, FrozenAt int32
 }

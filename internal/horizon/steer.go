@@ -78,8 +78,8 @@ func (s steering) rate(p piece, gap int64) float64 {
 	case gap > 0:
 		push := max(min(float64(gap)/float64(fencedClosing), s.push), leastPush)
 		// The plan's rate counts even while the reference waits at the ceiling. Else
-		// this clock would stay behind, which keeps the ceiling low, and so on.
-		return min(s.plan.Rate+push, fencedFastest)
+		// this clock would stay behind, which keeps the ceiling low, and so on. But not just after a thaw.
+		return min(max(p.rate, min(s.plan.Rate, s.push))+push, fencedFastest)
 	}
 	// A clock that is ahead must not reach the ceiling before the reference does.
 	room := s.plan.Ceiling - p.fleet

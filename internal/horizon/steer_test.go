@@ -10,9 +10,8 @@ import (
 func randomPlan(r *rand.Rand) Plan {
 	p := Plan{Start: 100 * second, Fleet: 18e17, Rate: max(r.Float64(), leastRate)}
 	p.Ceiling = p.Fleet + r.Int64N(20*millisecond) - 5*millisecond
-	p.Before = p.Start + lead - r.Int64N(12*second)
-	p.Release = min(p.Before+r.Int64N(2*longestStep)-longestStep, p.Start+lead)
-	p.Switch = p.Start + r.Int64N(longestStep)
+	p.Release = p.Start + lead - r.Int64N(12*second)
+	p.Full = p.Release + shortestRamp + r.Int64N(longestRamp-shortestRamp)
 	return p
 }
 
@@ -49,14 +48,14 @@ func TestSteeringMeetsTheReferenceWithoutPassingTheCeiling(t *testing.T) {
 		if len(c.Segments) > clock.MaxSegments || c.At(real) != fleet || abs(c.At(later)-p.At(later+s.offset)) > 2*microsecond {
 			t.Fatalf("%+v from %d, %d gave %+v", p, real, fleet, c)
 		}
-		if fenced := min(p.Before, p.Release) - s.offset; fenced > real && c.At(fenced) > max(fleet, p.Fleet, p.Ceiling)+2*microsecond {
+		if fenced := p.Release - s.offset; fenced > real && c.At(fenced) > max(fleet, p.Fleet, p.Ceiling)+2*microsecond {
 			t.Fatalf("%+v from %d, %d passed the ceiling: %+v", p, real, fleet, c)
 		}
 	}
 }
 
 func BenchmarkFollow(b *testing.B) {
-	p := Plan{Rate: 1, Ceiling: 10 * millisecond, Release: lead}
+	p := Plan{Rate: 1, Ceiling: 10 * millisecond, Release: lead, Full: lead + longestRamp}
 	var segments []clock.Segment
 	for b.Loop() {
 		segments = steering{plan: &p, push: 1}.follow(segments[:0], 0, -millisecond)

@@ -10,7 +10,7 @@ import (
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
-const Protocol = 5
+const Protocol = 6
 
 // MaxRequestBytes limits every request in either direction.
 const MaxRequestBytes = 64 << 20
@@ -27,8 +27,8 @@ var (
 	Report = rpc.NewMethod[ReportRequest, *hitlog.Message]("host/report")
 	// Keep stores hits that the agent's own disk has refused.
 	Keep = rpc.NewMethod[KeepRequest, api.None]("host/keep")
-	// Unclaim ends a pause that the host began for a pass which has turned out not to be a hit.
-	Unclaim = rpc.NewMethod[api.None, api.None]("host/unclaim")
+	// Unclaim ends a pause that the host began for a pass which will not stay to be shown.
+	Unclaim = rpc.NewMethod[UnclaimRequest, api.None]("host/unclaim")
 	// Announce asks what to do with a thread that is parked at a stopping breakpoint.
 	// A hit that awaits its verdict is only judged; if it is Met, save it and announce it again.
 	Announce = rpc.NewMethod[Announcement, Ruling]("host/announce")
@@ -128,4 +128,9 @@ type Ruling struct {
 	Note  string `json:"note,omitempty"`
 	// Keeps says that the coordinator takes a snapshot, so the agent lists the hit only after AwaitSnapshot.
 	Keeps bool `json:"keeps,omitempty"`
+}
+
+// UnclaimRequest names threads that the host has given up. Their announcements may have come, or may come yet.
+type UnclaimRequest struct {
+	Withdrawn []Start `json:"withdrawn,omitempty"`
 }

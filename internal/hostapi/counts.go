@@ -10,6 +10,8 @@ import (
 var (
 	// Count reports a host's count. It is answered once some of the passes that wait can be numbered.
 	Count = rpc.NewMethod[CountRequest, hitcount.Grant]("host/count")
+	// PastCount says what became of a counter that its host has lost. Of the Report, only Epoch is set.
+	PastCount = rpc.NewMethod[CountRequest, hitcount.Past]("host/past-count")
 	// AwaitRecall returns when the host must give back its share.
 	AwaitRecall = rpc.NewMethod[CountRequest, api.None]("host/await-recall")
 )
@@ -23,4 +25,8 @@ type CountRequest struct {
 	Serial     int64           `json:"serial"`
 	Report     hitcount.Report `json:"report"`
 	WantsShare bool            `json:"wants_share"`
+	// Listed is the highest number among the host's hits, which the coordinator's disk may have refused.
+	Listed uint64 `json:"listed,omitempty"`
+	// CaughtUp says that the coordinator has all the hits that are left of the host's earlier counters.
+	CaughtUp bool `json:"caught_up,omitempty"`
 }

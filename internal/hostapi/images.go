@@ -64,7 +64,12 @@ type Pass struct {
 	Log  string     `json:"log,omitempty"`
 	// For is part of the test: the work must be proven to be for such a request.
 	For token.Selector `json:"for,omitzero"`
+	// Holds says that the fleet waits for the answer.
+	Holds bool `json:"holds,omitempty"`
 }
+
+// IsOptional reports whether the reader is asked only for a trace id, without which a capture is still whole.
+func (p Pass) IsOptional() bool { return p.Test == "" && p.Log == "" }
 
 // A PassList is some passes of one host.
 type PassList struct {
@@ -79,6 +84,10 @@ type Reading struct {
 	Trace string `json:"trace,omitempty"`
 	// Problem says why the condition has no value or, if Met, why there is no message.
 	Problem string `json:"problem,omitempty"`
+	// Lacked has memory that the image would have needed, for the test or the message.
+	Lacked []image.Range `json:"lacked,omitempty"`
+	// Failed says that the problem is the reader's, so another attempt may do better.
+	Failed bool `json:"failed,omitempty"`
 }
 
 // A ReadingList has a Reading for each pass.

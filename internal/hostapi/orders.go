@@ -1,6 +1,7 @@
 package hostapi
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"net/netip"
@@ -16,7 +17,9 @@ import (
 // disk, and a coordinator that lost its own rebuilds them with Merge.
 type Orders struct {
 	// Fleet tells these orders from another fleet's, whose ids mean something else.
-	Fleet   string           `json:"fleet"`
+	Fleet string `json:"fleet"`
+	// TagKey hides tags on the wire. Like Fleet, it outlives a coordinator's identity.
+	TagKey  token.TagKey     `json:"tag_key,omitzero"`
 	Intents Registry[Intent] `json:"intents"`
 	Roster  Registry[Member] `json:"roster"`
 	// Revocations counts, for each user, how often their tickets were revoked.
@@ -65,13 +68,18 @@ func (o Orders) Merge(other Orders) Orders {
 	for user, count := range other.Revocations {
 		revocations[user] = max(revocations[user], count)
 	}
-	intents := o.Intents.merge(other.Intents)
+	return Orders{o.Fleet, cmp.Or(o.TagKey, other.TagKey), MergeIntents(o.Intents, other.Intents), o.Roster.merge(other.Roster), revocations}
+}
+
+// MergeIntents is Merge for the breakpoints alone.
+func MergeIntents(own, other Registry[Intent]) Registry[Intent] {
+	intents := own.merge(other)
 	for id, intent := range intents.ByID {
-		if theirs := other.Intents.ByID[id]; theirs.Revision > intent.Revision && theirs.Expires.Equal(intent.Expires) {
+		if theirs := other.ByID[id]; theirs.Revision > intent.Revision && theirs.Expires.Equal(intent.Expires) {
 			intents.ByID[id] = theirs
 		}
 	}
-	return Orders{o.Fleet, intents, o.Roster.merge(other.Roster), revocations}
+	return intents
 }
 
 // A Registry holds values under ids that are never reused, so an id that is

@@ -12,15 +12,18 @@ import (
 )
 
 var (
-	// GetPlan, from an agent, has a reader resolve a breakpoint for the build of one of its processes.
-	// If that takes more than PlanPoll it answers nil, so that a slow reader is told from a lost coordinator.
-	GetPlan = rpc.NewMethod[PlanRequest, *Plan]("host/plan")
+	// GetPlans, from an agent, has readers resolve breakpoints for the build of one of its processes. After
+	// PlanPoll it answers with the first that are done, so that a slow reader is told from a lost coordinator.
+	GetPlans = rpc.NewMethod[PlanRequest, []Plan]("host/plans")
 	// GetBuild, from the coordinator, reads a part of a binary that the host runs or has kept.
 	GetBuild = rpc.NewMethod[BuildRequest, BuildPart]("agent/build")
 )
 
-// PlanPoll is the longest that GetPlan keeps an agent waiting.
+// PlanPoll is the longest that GetPlans keeps an agent waiting.
 const PlanPoll = 500 * time.Millisecond
+
+// MaxGoals keeps a PlanRequest within MaxRequestBytes.
+const MaxGoals = 2048
 
 // A Goal is all of a breakpoint that its plan depends on.
 type Goal struct {
@@ -38,10 +41,10 @@ func (i Intent) Goal() Goal {
 	return Goal{Location: i.Location, InModule: i.InModule, OwnCopy: i.OwnCopy, AnyGroup: i.Group == api.AnyGroup, Statement: i.Statement, Condition: i.Condition, Log: i.Log}
 }
 
-// PlanRequest asks for the plan of a process's build. The coordinator may not know the process yet.
+// PlanRequest asks for plans of a process's build. The coordinator may not know the process yet.
 type PlanRequest struct {
 	Process api.Process `json:"process"`
-	Goal    Goal        `json:"goal"`
+	Goals   []Goal      `json:"goals"`
 }
 
 // A Plan is a breakpoint resolved for one build. Its addresses are those of the binary's file.
@@ -59,10 +62,13 @@ type Plan struct {
 	Statement string `json:"statement,omitempty"`
 	// Places has one entry for each generic or inlined copy of the code.
 	Places []trap.Place `json:"places,omitempty"`
-	// Ahead says that the places are branches that lead into Line.
+	// Ahead says that some places only lead into Line, as a branch does.
 	Ahead bool `json:"ahead,omitempty"`
 	// Depths has each place's target.Thread.Depth, by its address.
 	Depths map[uint64]int `json:"depths,omitempty"`
+	// Functions has, by address, the function of each place that is not in Function.
+	// A literal has another name wherever the function that makes it is inlined.
+	Functions map[uint64]string `json:"functions,omitempty"`
 	// AgentTests says that the process cannot test all of the condition.
 	AgentTests bool `json:"agent_tests,omitempty"`
 	// Tests has the rest of it, by the address of each place.

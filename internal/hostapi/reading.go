@@ -44,8 +44,6 @@ type LookRequest struct {
 	Start
 	// Goroutines are the addresses of more goroutines whose stacks will be read.
 	Goroutines []uint64 `json:"goroutines,omitempty"`
-	// Globals are blocks that will be read, by their distance from the entry point.
-	Globals []uint64 `json:"globals,omitempty"`
 	// Follow is how many bytes to add of what those stacks point to.
 	Follow int `json:"follow,omitempty"`
 }

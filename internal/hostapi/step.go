@@ -12,6 +12,12 @@ import (
 // StepLimit is the longest that a step may take. Each side ends it by then.
 const StepLimit = time.Minute
 
+// ReaderLimit is the longest that a host holds its clock for a reader's answer.
+const ReaderLimit = 8 * time.Second
+
+// TestLimit is the longest that the fleet stands still while a reader tests the conditions of stops.
+const TestLimit = 5 * time.Second
+
 // StepPatience is how much fleet time a step waits for something that may never come. It outlasts a timeout of 5 s.
 const StepPatience = 5500 * time.Millisecond
 
@@ -142,6 +148,7 @@ const (
 	ToPlaces                 // to where the followed request, or the one of Goroutines, reaches one of the Places
 	Foresee                  // what the Goroutines wait for; this is of no leg
 	Advance                  // past a Hit of the leg's traps
+	Review                   // a leg whose plan asks for that, and that has had no hit for a while; the answer is Going
 )
 
 // A LegRequest is one move of a leg. The reader keeps the leg until StepLimit has passed.
@@ -163,10 +170,11 @@ type Progress uint8
 const (
 	// Going means that the thread must go on, once the new places are armed.
 	Going Progress = iota
-	// Arrived means that the step ends at the hit.
+	// Arrived means that the step ends at the hit. That may be the one that it is from.
 	Arrived
 	// Leaving means that a handler has returned, so the step should end in the
-	// remote caller. Failing that, it can end at the hit.
+	// remote caller. Failing that, it can end at the hit. If the plan has
+	// Places, the leg goes on to those too, and the first to arrive ends the step.
 	Leaving
 	// NoOwnCaller means that a caller has only library frames, as a proxy has.
 	NoOwnCaller
@@ -193,6 +201,12 @@ type LegPlan struct {
 	At api.Frame `json:"at,omitzero"`
 	// Depth, if it is not zero, is the hit's target.Thread.Depth.
 	Depth int `json:"depth,omitempty"`
+	// Line, if it is not zero, is the hit's target.Thread.Line.
+	Line int `json:"line,omitempty"`
+	// Review says that some Places are in code that other requests run, so a leg that waits should be planned again.
+	Review bool `json:"review,omitempty"`
+	// Returned has the results of the call at whose end it has arrived.
+	Returned []api.Variable `json:"returned,omitempty"`
 	// Note says why a step has arrived somewhere odd.
 	Note string `json:"note,omitempty"`
 }

@@ -2,6 +2,7 @@ package hostapi
 
 import (
 	"net/netip"
+	"time"
 
 	"lull.example/lull/internal/base/rpc"
 )
@@ -16,7 +17,7 @@ type Vitals struct {
 	Inode uint64 `json:"inode"`
 	// Address is the agent's own. If its host is unspecified, then so are those of Ports.
 	Address netip.AddrPort `json:"address"`
-	// Ports has, by incarnation, a few TCP ports on which a process listens at that address.
+	// Ports has, by incarnation, a few TCP ports at that address which a process listens on, and another host has found open.
 	Ports map[uint64][]uint16 `json:"ports,omitempty"`
 	Forks bool                `json:"forks,omitempty"` // there are services that the inventory does not list
 	// Waits means that the host starts no first service while it is cut off from everyone.
@@ -30,6 +31,8 @@ type WitnessRequest struct {
 	Inode   uint64         `json:"inode"`
 	Agent   netip.AddrPort `json:"agent"`
 	Ports   []uint16       `json:"ports,omitempty"` // of its services, at the agent's address
+	// Unheard is the time since the host's last report. If it has asked the witness's leave to start a service since, that report is out of date.
+	Unheard time.Duration `json:"unheard"`
 }
 
 // A Testimony is what a witness found.

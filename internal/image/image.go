@@ -40,12 +40,23 @@ type Image struct {
 	Stacks []uint64    `cbor:"10,keyasint"`
 	Chain  token.Chain `cbor:"4,keyasint"`
 	// Proofs, if there are any, are the words on the stack that looked like contexts of
-	// Chain's request. Unless one is a variable's, the chain is Unproven instead.
+	// Chain's request. Unless one is a variable's, the chain is Unproven instead. If that
+	// is disputed, they are another request's, and it is the chain only if one is a variable's.
 	Proofs   []uint64     `cbor:"5,keyasint,omitempty"`
 	Unproven *token.Chain `cbor:"6,keyasint,omitempty"`
 	// Running says that other goroutines ran meanwhile, so shared objects may be of different moments.
 	Running bool   `cbor:"7,keyasint,omitempty"`
 	Memory  Memory `cbor:"8,keyasint"`
+	// CutShort says that the request went on before a larger size than usual could be copied.
+	CutShort bool `cbor:"21,keyasint,omitempty"`
+	// Clock is zero in the images of older releases.
+	Clock Clock `cbor:"30,keyasint,omitzero"`
+}
+
+// A Clock is what a process would have read from its own at some moment, in nanoseconds.
+type Clock struct {
+	Wall      int64 `json:"wall"`
+	Monotonic int64 `json:"monotonic"`
 }
 
 // GuessesTrace reports whether only a reader can say that Chain's trace id is the goroutine's.

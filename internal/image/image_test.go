@@ -10,7 +10,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
+
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/weighed"
 	"lull.example/lull/internal/token"
 )
 
@@ -98,6 +101,30 @@ func FuzzUnpack(f *testing.F) {
 		if m, err := Packed(data).Unpack(); err == nil {
 			if n, err := m.Memory.ReadAt(make([]byte, 2), int64(addr)); err == nil && n != 2 {
 				t.Errorf("a read gave %d bytes", n)
+			}
+		}
+	})
+}
+
+func TestASmallImageCannotStandForALargeValue(t *testing.T) {
+	nulls := append([]byte{0x9a, 0, 0x10, 0, 0}, bytes.Repeat([]byte{0xf6}, 1<<20)...)
+	if _, err := ParseStack(nulls); !errors.Is(err, weighed.ErrTooHeavy) {
+		t.Errorf("a million parts give %v", err)
+	}
+	if _, err := Packed(s2.Encode(nil, append([]byte{0xa1, 8, 0xa1, 1}, nulls...))).Unpack(); !errors.Is(err, weighed.ErrTooHeavy) { //nolint:staticcheck // as Pack does
+		t.Errorf("a million ranges give %v", err)
+	}
+}
+
+// FuzzImage gets past the compression, which FuzzUnpack seldom does.
+func FuzzImage(f *testing.F) {
+	_, sample := sampleStack()
+	f.Add(must.Get(packing.Marshal(sample)), uint64(0x100), uint8(4))
+	f.Fuzz(func(t *testing.T, data []byte, addr uint64, size uint8) {
+		if m, err := Packed(s2.Encode(nil, data)).Unpack(); err == nil { //nolint:staticcheck // as Pack does
+			buf := make([]byte, size)
+			if n, err := m.Memory.ReadAt(buf, int64(addr)); err == nil && (n != len(buf) || !bytes.Contains(m.Memory.Bytes, buf)) {
+				t.Errorf("a read gave %d bytes, %x", n, buf)
 			}
 		}
 	})

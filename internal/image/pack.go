@@ -3,11 +3,12 @@ package image
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/s2"
+
+	"lull.example/lull/internal/base/weighed"
 )
 
 // Sizes of what one process's image may hold besides its stacks.
@@ -19,14 +20,15 @@ const (
 
 const maxUnpacked = 8 * MaxSize
 
+// leastWeight is the memory that the smallest image or stack may take.
+const leastWeight = 64 << 10
+
 // Packed is an image as it is sent and stored: CBOR in an S2 block.
 type Packed []byte
 
-// A program's strings need not be UTF-8. Only a bad option is an error.
 var (
-	packing, _   = cbor.EncOptions{}.UserBufferEncMode()
-	unpacking, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
-	buffers      = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	packing, _ = cbor.EncOptions{}.UserBufferEncMode() // only a bad option is an error
+	buffers    = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
 
 // Pack packs the image.
@@ -48,7 +50,7 @@ func (p Packed) Unpack() (*Image, error) {
 	m := new(Image)
 	data, err := s2.Decode(nil, p)
 	if err == nil {
-		err = unpacking.Unmarshal(data, m)
+		_, err = weighed.Unmarshal(data, m, min(4*len(data)+leastWeight, 2*maxUnpacked))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errDamaged, err)

@@ -7,6 +7,8 @@ type Roots struct {
 	Frames map[uint64][]Root `json:"frames"`
 	// Collector has the globals with which a reader judges dead pointers, in the order in which to read them.
 	Collector []Range `json:"collector"`
+	// Globals never change once a program has started. A reader needs them to run the methods of common values.
+	Globals []Range `json:"globals,omitempty"`
 }
 
 // A Root is a word of a frame that holds a variable's pointer at some time.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lull.example/lull/internal/base/weighed"
 	"lull.example/lull/internal/token"
 )
 
@@ -24,8 +25,9 @@ type Part struct {
 	Image Packed `cbor:"9,keyasint,omitempty"`
 	// Gap is the api.Gap that stands in for a part with no image.
 	Gap string `cbor:"10,keyasint,omitempty"`
-	// Running is the image's.
-	Running bool `cbor:"11,keyasint,omitempty"`
+	// Running and CutShort are the image's.
+	Running  bool `cbor:"11,keyasint,omitempty"`
+	CutShort bool `cbor:"21,keyasint,omitempty"`
 }
 
 // A Stack is a hit's own part, and then its callers'.
@@ -39,6 +41,16 @@ func (s Stack) Builds() (builds []string) {
 		}
 	}
 	return builds
+}
+
+// Note says which process has less than the size that was asked for, if one does.
+func (s Stack) Note() string {
+	for _, part := range s {
+		if part.CutShort {
+			return "the request went on before all of --capture-size was copied from " + part.Process
+		}
+	}
+	return ""
 }
 
 // Images counts the parts that are not gaps.
@@ -65,7 +77,7 @@ func IsStack(data []byte) bool {
 
 // ParseStack undoes Bytes.
 func ParseStack(data []byte) (s Stack, err error) {
-	if err := unpacking.Unmarshal(data, &s); err != nil {
+	if _, err := weighed.Unmarshal(data, &s, 32*len(data)+leastWeight); err != nil {
 		return nil, fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	if len(s) == 0 {

@@ -73,5 +73,6 @@ func imagePass(p *inspect.Process, m *image.Image, request readerapi.PassRequest
 	if err != nil {
 		reading.Problem = err.Error()
 	}
+	reading.Lacked = p.Lacked()
 	return reading, nil
 }

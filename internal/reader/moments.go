@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// keptBlocks bounds the memory that is kept of one process.
-	keptBlocks = 64 << 20 / target.BlockSize
+	// keptBlocks is about the most that one moment holds.
+	keptBlocks = 32 << 20 / target.BlockSize
 	// momentLife is how long it is kept after the last reading.
 	momentLife = 30 * time.Second
 )
@@ -22,7 +22,7 @@ type moments struct {
 	byProcess map[uint64]*moment
 }
 
-// A moment is the known part of a process's memory.
+// A moment is the known part of a process's memory. It only grows: whoever finds it full begins another.
 type moment struct {
 	hostapi.Moment
 	expiry *time.Timer
@@ -31,14 +31,22 @@ type moment struct {
 	blocks map[uint64][]byte // nil for one that is unmapped
 }
 
+func newMoment(at hostapi.Moment) *moment { return &moment{Moment: at, blocks: map[uint64][]byte{}} }
+
+func (m *moment) isFull() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return len(m.blocks) > keptBlocks
+}
+
 func (t *moments) get(at hostapi.Moment) *moment {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if m := t.byProcess[at.Incarnation]; m != nil && m.expiry.Stop() && m.Moment == at {
+	if m := t.byProcess[at.Incarnation]; m != nil && m.expiry.Stop() && m.Moment == at && !m.isFull() {
 		m.expiry.Reset(momentLife)
 		return m
 	}
-	m := &moment{Moment: at, blocks: map[uint64][]byte{}}
+	m := newMoment(at)
 	m.expiry = time.AfterFunc(momentLife, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -56,9 +64,6 @@ func (t *moments) get(at hostapi.Moment) *moment {
 func (m *moment) add(excerpt target.Excerpt) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if len(m.blocks) > keptBlocks {
-		clear(m.blocks)
-	}
 	for i, addr := range excerpt.Addrs[:min(len(excerpt.Addrs), len(excerpt.Data)/target.BlockSize)] {
 		m.blocks[addr] = excerpt.Data[i*target.BlockSize:][:target.BlockSize]
 	}

@@ -11,12 +11,20 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/reader/source"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/target"
 )
 
-func (r *reader) plan(ctx context.Context, about readerapi.About[hostapi.Goal]) (hostapi.Plan, error) {
-	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (hostapi.Plan, error) { return planOf(p, about.Request), nil })
+func (r *reader) plans(ctx context.Context, about readerapi.About[[]hostapi.Goal]) ([]hostapi.Plan, error) {
+	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) ([]hostapi.Plan, error) { return plansOf(p, about.Request), nil })
+}
+
+func plansOf(p *inspect.Process, goals []hostapi.Goal) (plans []hostapi.Plan) {
+	for _, goal := range goals {
+		plans = append(plans, planOf(p, goal))
+	}
+	return plans
 }
 
 func planOf(p *inspect.Process, goal hostapi.Goal) hostapi.Plan {
@@ -24,13 +32,13 @@ func planOf(p *inspect.Process, goal hostapi.Goal) hostapi.Plan {
 	if goal.AnyGroup {
 		spec.Group = api.AnyGroup
 	}
-	found, err := p.ResolveLog(inspect.Pinned(spec, goal.Statement), goal.Condition, goal.Log)
+	found, err := p.ResolveLog(source.Pinned(spec, goal.Statement), goal.Condition, goal.Log)
 	if err != nil {
-		return hostapi.Plan{Problem: err.Error(), Lacks: errors.As(err, new(*inspect.NotFoundError))}
+		return hostapi.Plan{Problem: err.Error(), Lacks: errors.As(err, new(*source.NotFoundError))}
 	}
 	return hostapi.Plan{
 		File: found.File, Line: found.Line, Function: found.Function, Warning: found.Warning, Statement: found.Statement,
-		Places: found.Places, Depths: found.Depths, Ahead: found.Ahead, AgentTests: found.AgentTests, Tests: found.Tests, Sure: found.Sure, Needs: found.Needs,
+		Places: found.Places, Depths: found.Depths, Functions: found.Functions, Ahead: found.Ahead, AgentTests: found.AgentTests, Tests: found.Tests, Sure: found.Sure, Needs: found.Needs,
 	}
 }
 
@@ -46,9 +54,5 @@ func PlanAlone(binary *os.File, in io.Reader, out io.Writer) error {
 		return err
 	}
 	p := build.Unloaded(func(query target.SourceQuery) (string, error) { return query.Find(order.PID) })
-	var plans []hostapi.Plan
-	for _, goal := range order.Goals {
-		plans = append(plans, planOf(p, goal))
-	}
-	return json.NewEncoder(out).Encode(plans)
+	return json.NewEncoder(out).Encode(plansOf(p, order.Goals))
 }

@@ -48,7 +48,7 @@ type reader struct {
 	moments moments
 	keptIn  string // where the coordinator's snapshots are, if it has this home
 	blocks  snapshot.Cache
-	legs    sync.Map // of *inspect.Step, by name
+	legs    sync.Map // of *inspect.Leg, by name
 }
 
 // Run serves until ctx ends, or the coordinator refuses the reader.
@@ -82,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	request.Contact = readerapi.Contact{Address: cmp.Or(config.Advertise, address), Fingerprint: identity.Fingerprint, Secret: r.secret}
 	tasks.Go(func() error { return rpc.Serve(ctx, listener, identity, r.routes()) })
 	tasks.Go(func() error { return r.stayJoined(ctx, coordinator, request) })
+	tasks.Go(func() error { return feedWatchdog(ctx, rpc.NewClient(local.String(), identity.Fingerprint, r.secret)) })
 	return tasks.Wait()
 }
 
@@ -103,7 +104,7 @@ func (r *reader) stayJoined(ctx context.Context, coordinator *rpc.Client, reques
 	return ctx.Err()
 }
 
-// followAgenda gets ready for the first hit: it loads symbols, and connects to agents.
+// followAgenda learns which builds run, and connects to agents ahead of the first hit.
 func (r *reader) followAgenda(ctx context.Context, coordinator *rpc.Client) {
 	for request := (readerapi.AgendaRequest{Secret: r.secret}); ; {
 		agenda, err := readerapi.GetAgenda.Call(ctx, coordinator, request)
@@ -111,7 +112,7 @@ func (r *reader) followAgenda(ctx context.Context, coordinator *rpc.Client) {
 			return
 		}
 		request.Serial = agenda.Serial
-		r.shelf.stock(agenda.Builds)
+		r.shelf.keep(agenda.Builds)
 		r.agents.keepOnly(agenda.Agents)
 	}
 }

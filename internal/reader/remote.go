@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
@@ -21,25 +19,19 @@ type remote struct {
 	agent  *agent
 	view   hostapi.View
 	memory *moment
-	build  *shelved
 	frozen func() ([]target.Frozen, error)
 	misses int
 	hinted []target.Range
-	// A call holds its build's symbols while it reads, so it must not wait long for the agent, nor at all while others want them.
-	// Unless it is patient, it goes without. What it missed is then fetched in one batch, and the call made again.
-	patient bool
-	missed  []target.Range
 	// lost is why a call to the agent failed, which no answer may hide.
 	lost error
 }
 
-func (r *reader) look(ctx context.Context, a *agent, build *shelved, request hostapi.LookRequest) (*remote, error) {
-	request.Globals = build.habits.list()
+func (r *reader) look(ctx context.Context, a *agent, request hostapi.LookRequest) (*remote, error) {
 	view, err := call(ctx, a, hostapi.Look, request)
 	if err != nil {
 		return nil, err
 	}
-	p := &remote{ctx: ctx, agent: a, build: build, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: request.Incarnation, Number: view.Moment})}
+	p := &remote{ctx: ctx, agent: a, view: view, memory: r.moments.get(hostapi.Moment{Incarnation: request.Incarnation, Number: view.Moment})}
 	p.frozen = sync.OnceValues(func() ([]target.Frozen, error) { return ask(p, hostapi.Threads, p.memory.Moment) })
 	p.memory.add(view.Memory)
 	return p, nil
@@ -82,13 +74,12 @@ func (p *remote) ReadAt(buf []byte, addr int64) (n int, err error) {
 // miss fetches a range. The more a call has missed, the more it is likely to read, so the more comes with that.
 func (p *remote) miss(wanted target.Range) error {
 	const missesPerDoubling, mostDoublings = 8, 7
-	p.build.habits.note(p.view.Identity, wanted.Addr)
+	if p.memory.isFull() {
+		p.memory = newMoment(p.memory.Moment)
+	}
 	if hinted := p.hinted; len(hinted) > 0 {
 		p.hinted = nil
 		return p.fetchAll(append([]target.Range{wanted}, hinted...))
-	}
-	if len(p.missed) > 0 {
-		return p.fetch([]target.Range{wanted}, 0)
 	}
 	p.misses++
 	scale := 1 << min(p.misses/missesPerDoubling, mostDoublings)
@@ -103,7 +94,7 @@ const maxFetch = target.MaxExcerpt / 4
 func (p *remote) Prefetch(ranges []target.Range) { p.hinted = ranges }
 
 func (p *remote) fetchAll(ranges []target.Range) (err error) {
-	ranges = slices.DeleteFunc(slices.Clone(ranges), func(r target.Range) bool { return r.Size > maxFetch || !p.memory.lacks(r) })
+	ranges = joined(slices.DeleteFunc(slices.Clone(ranges), func(r target.Range) bool { return r.Size > maxFetch || !p.memory.lacks(r) }))
 	for len(ranges) > 0 {
 		n := 0
 		for size := uint64(0); n < len(ranges) && size < maxFetch; n++ {
@@ -114,36 +105,23 @@ func (p *remote) fetchAll(ranges []target.Range) (err error) {
 	return err
 }
 
-// soon is the longest that a call waits for memory unless it is patient.
-const soon = 10 * time.Millisecond
-
-var errPutOff = fmt.Errorf("%w yet", target.ErrNotCaptured)
-
-func (p *remote) fetch(ranges []target.Range, follow int) error {
-	request := hostapi.ReadRequest{Moment: p.memory.Moment, Ranges: ranges, Follow: follow}
-	if p.patient {
-		excerpt, err := ask(p, hostapi.Read, request)
-		p.memory.add(excerpt)
-		return err
-	}
-	if len(p.missed) == 0 && p.build.readings.Load() == 1 && time.Duration(p.agent.roundTrip.Load()) < soon/4 {
-		ctx, cancel := context.WithTimeout(p.ctx, soon)
-		defer cancel()
-		if excerpt, err := call(ctx, p.agent, hostapi.Read, request); err == nil {
-			p.memory.add(excerpt)
-			return nil
+// joined sorts some ranges, and makes one of those that share or adjoin a block, since each costs the agent a system call.
+func joined(ranges []target.Range) (runs []target.Range) {
+	slices.SortFunc(ranges, func(a, b target.Range) int { return cmp.Compare(a.Addr, b.Addr) })
+	for _, r := range ranges {
+		if last := len(runs) - 1; last >= 0 && r.Addr/target.BlockSize <= (runs[last].Addr+runs[last].Size)/target.BlockSize && runs[last].Size < maxFetch {
+			runs[last].Size = max(runs[last].Size, r.Addr+r.Size-runs[last].Addr)
+		} else {
+			runs = append(runs, r)
 		}
 	}
-	p.missed = append(p.missed, ranges...)
-	return errPutOff
+	return runs
 }
 
-// catchUp fetches what a call went without, and reports whether there was any.
-func (p *remote) catchUp() bool {
-	missed := p.missed
-	p.missed, p.patient = nil, true
-	_ = p.fetchAll(missed) // see lost
-	return len(missed) > 0
+func (p *remote) fetch(ranges []target.Range, follow int) error {
+	excerpt, err := ask(p, hostapi.Read, hostapi.ReadRequest{Moment: p.memory.Moment, Ranges: ranges, Follow: follow})
+	p.memory.add(excerpt)
+	return err
 }
 
 func (p *remote) Original(pc, sp uint64) (uint64, uint64) {

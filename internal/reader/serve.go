@@ -17,7 +17,8 @@ import (
 func (r *reader) routes() http.Handler {
 	mux := http.NewServeMux()
 	const limit = hostapi.MaxRequestBytes
-	readerapi.Plan.Handle(mux, limit, r.guard, r.plan)
+	readerapi.Ping.Handle(mux, limit, r.guard, func(context.Context, api.None) (api.None, error) { return api.None{}, nil })
+	readerapi.Plans.Handle(mux, limit, r.guard, r.plans)
 	readerapi.Segment.Handle(mux, limit, r.guard, r.segment)
 	readerapi.Locals.Handle(mux, limit, r.guard, r.locals)
 	readerapi.Eval.Handle(mux, limit, r.guard, r.eval)
@@ -39,8 +40,7 @@ func (r *reader) routes() http.Handler {
 }
 
 // reading runs read on a frozen process. The agent sends ahead what look names.
-// Unless it must run only once, read may be called again, and only its last answer counts.
-func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, look hostapi.LookRequest, once bool, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
+func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subject, look hostapi.LookRequest, read func(*inspect.Process, hostapi.View) (Reply, error)) (reply Reply, err error) {
 	if subject.Kept != nil {
 		return readingKept(ctx, r, subject, read)
 	}
@@ -48,24 +48,16 @@ func reading[Reply any](ctx context.Context, r *reader, subject readerapi.Subjec
 	if err != nil {
 		return reply, err
 	}
-	build.readings.Add(1)
-	defer build.readings.Add(-1)
 	agent, _ := r.agents.get(subject.Agent)
 	look.Incarnation, look.Follow = subject.Incarnation, look.Follow*agent.follow()
-	process, err := r.look(ctx, agent, build, look)
+	process, err := r.look(ctx, agent, look)
 	if err != nil {
 		return reply, err
 	}
-	const maxRounds = 32 // pointers in a row, after which one long wait is the quicker way
-	for round := 0; ; round++ {
-		process.patient = once || round == maxRounds
-		reply, err = read(build.Open(process), process.view)
-		if again := process.catchUp(); process.lost != nil {
-			return reply, process.lost
-		} else if !again {
-			return reply, err
-		}
+	if reply, err = read(build.Open(process), process.view); process.lost != nil {
+		return reply, process.lost
 	}
+	return reply, err
 }
 
 // unloaded runs read on a process's build, with its host to ask for source.
@@ -109,7 +101,7 @@ func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.Segm
 	if request.Locals {
 		look.Follow = stackFollow
 	}
-	return reading(ctx, r, about.Subject, look, false, func(p *inspect.Process, view hostapi.View) (segment api.Segment, err error) {
+	return reading(ctx, r, about.Subject, look, func(p *inspect.Process, view hostapi.View) (segment api.Segment, err error) {
 		switch {
 		case request.Hit != 0 && view.Hit == nil:
 			return segment, rpc.Errorf(rpc.NotFound, "the hit's thread has gone on")
@@ -126,27 +118,27 @@ func (r *reader) segment(ctx context.Context, about readerapi.About[hostapi.Segm
 }
 
 func (r *reader) locals(ctx context.Context, about readerapi.About[api.Place]) (api.VariableList, error) {
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, _ hostapi.View) (api.VariableList, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.VariableList, error) {
 		variables, err := p.Locals(about.Request)
 		return api.VariableList{Variables: variables}, err
 	})
 }
 
 func (r *reader) eval(ctx context.Context, about readerapi.About[readerapi.EvalRequest]) (api.Variable, error) {
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, _ hostapi.View) (api.Variable, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.Variable, error) {
 		return p.Eval(about.Request.Place, about.Request.Expr, about.Request.Page)
 	})
 }
 
 func (r *reader) planSet(ctx context.Context, about readerapi.About[readerapi.SetRequest]) (hostapi.SetRequest, error) {
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, view hostapi.View) (hostapi.SetRequest, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, view hostapi.View) (hostapi.SetRequest, error) {
 		change, err := p.PlanSet(about.Request.Place, about.Request.Target, about.Request.Value)
 		return hostapi.SetRequest{Moment: hostapi.Moment{Incarnation: about.Subject.Incarnation, Number: view.Moment}, Change: change}, err
 	})
 }
 
 func (r *reader) goroutines(ctx context.Context, about readerapi.About[api.None]) (api.GoroutineList, error) {
-	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, _ hostapi.View) (api.GoroutineList, error) {
+	return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) (api.GoroutineList, error) {
 		stacks, err := p.Goroutines()
 		for _, stack := range stacks {
 			stack.Members[0].Process = about.Subject.Name
@@ -168,7 +160,7 @@ func (r *reader) workers(ctx context.Context, about readerapi.About[readerapi.Wo
 	for _, activity := range about.Request.Activities {
 		look.Goroutines = append(look.Goroutines, activity.Goroutine.Addr)
 	}
-	return reading(ctx, r, about.Subject, look, false, func(p *inspect.Process, _ hostapi.View) (workers []stitch.Worker, _ error) {
+	return reading(ctx, r, about.Subject, look, func(p *inspect.Process, _ hostapi.View) (workers []stitch.Worker, _ error) {
 		for _, activity := range about.Request.Activities {
 			frames, err := p.Frames(activity.Goroutine, about.Request.Detail)
 			if err != nil {

@@ -2,12 +2,10 @@ package reader
 
 import (
 	"context"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/base/notify"
@@ -29,7 +27,6 @@ type shelf struct {
 	coordinator *rpc.Client
 	dir         string // where the coordinator's builds are, if it has this home
 	cache       *inspect.Cache
-	stocking    sync.Mutex // one build at a time is loaded ahead
 
 	mu      sync.Mutex
 	builds  map[target.BuildID]*shelved
@@ -39,10 +36,8 @@ type shelf struct {
 type shelved struct {
 	opened chan struct{} // closed once Build or err is set
 	*inspect.Build
-	habits   habits
-	readings atomic.Int32 // of frozen processes, now under way
-	err      error
-	used     time.Time // guarded by shelf.mu
+	err  error
+	used time.Time // guarded by shelf.mu
 }
 
 func newShelf(ctx context.Context, coordinator *rpc.Client, dir string) *shelf {
@@ -105,34 +100,11 @@ func (s *shelf) fetch(id target.BuildID) (*os.File, error) {
 	})
 }
 
-// stock loads the builds that have begun to run.
-func (s *shelf) stock(running []target.BuildID) {
+// keep names the builds that run. None is fetched or loaded until it is used, but once it is, it stays.
+func (s *shelf) keep(running []target.BuildID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, id := range running {
-		if !slices.Contains(s.running, id) {
-			go s.warm(id)
-		}
-	}
 	s.running = running
-}
-
-func (s *shelf) warm(id target.BuildID) {
-	s.stocking.Lock()
-	defer s.stocking.Unlock()
-	build, err := s.get(s.ctx, id)
-	if err == nil {
-		began, spent := time.Now(), proc.OwnCPU()
-		err = build.Warm()
-		// Where it shares full cores with services, being nice still takes a tenth of them. So the next build waits.
-		const starved, rest = 4, 30 * time.Second
-		if time.Since(began) > starved*max(proc.OwnCPU()-spent, 100*time.Millisecond) {
-			notify.Sleep(s.ctx, rest)
-		}
-	}
-	if err != nil && s.ctx.Err() == nil { // whoever needs it tries again
-		slog.Info("cannot load a build ahead of its first breakpoint", "error", err)
-	}
 }
 
 func (s *shelf) dropIdle() {

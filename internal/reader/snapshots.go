@@ -90,7 +90,7 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 // activities returns the handler of a walk of call records.
 func activities[Request any](r *reader, walk func(*token.Process, Request) ([]token.Activity, error)) func(context.Context, readerapi.About[Request]) ([]token.Activity, error) {
 	return func(ctx context.Context, about readerapi.About[Request]) ([]token.Activity, error) {
-		return reading(ctx, r, about.Subject, hostapi.LookRequest{}, false, func(p *inspect.Process, _ hostapi.View) ([]token.Activity, error) {
+		return reading(ctx, r, about.Subject, hostapi.LookRequest{}, func(p *inspect.Process, _ hostapi.View) ([]token.Activity, error) {
 			records, err := p.CallRecords()
 			if errors.Is(err, token.ErrNotWoven) {
 				return nil, nil

@@ -28,7 +28,8 @@ var (
 
 // Calls from the coordinator to a reader.
 var (
-	Plan       = rpc.NewMethod[About[hostapi.Goal], hostapi.Plan]("reader/plan")
+	Ping       = rpc.NewMethod[api.None, api.None]("reader/ping")
+	Plans      = rpc.NewMethod[About[[]hostapi.Goal], []hostapi.Plan]("reader/plans")
 	Segment    = rpc.NewMethod[About[hostapi.SegmentRequest], api.Segment]("reader/segment")
 	Locals     = rpc.NewMethod[About[api.Place], api.VariableList]("reader/locals")
 	Eval       = rpc.NewMethod[About[EvalRequest], api.Variable]("reader/eval")
@@ -67,7 +68,7 @@ type AgendaRequest struct {
 	Serial uint64 `json:"serial"`
 }
 
-// An Agenda is what a reader should have ready before anyone asks.
+// An Agenda is the builds and agents that a reader may soon be asked about.
 type Agenda struct {
 	Serial uint64           `json:"serial"`
 	Builds []target.BuildID `json:"builds"`

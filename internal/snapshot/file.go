@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/weighed"
 	"lull.example/lull/internal/target"
 )
 
@@ -32,6 +32,8 @@ const MaxBlock = 32 << 20
 type Manifest struct {
 	Owner   string   `json:"owner"`
 	Moments []Moment `json:"moments"`
+	// Private marks one that nobody asked for, which only its owner may read.
+	Private bool `json:"private,omitempty"`
 	// Held is how long the fleet waited for it, or 0 if that was stopped anyway.
 	Held time.Duration `json:"held"`
 	// Sources is a block of Sources.
@@ -65,15 +67,25 @@ type Member struct {
 func (m *Manifest) ID() string { return m.Moments[0].Hit.ID }
 
 // Builds returns the builds that are needed to read the snapshot.
-func (m *Manifest) Builds() (builds []string) {
+func (m *Manifest) Builds() []string {
+	return m.distinct(func(p api.Process) string { return p.Build })
+}
+
+// Processes returns the names of those that were copied.
+func (m *Manifest) Processes() []string {
+	return m.distinct(func(p api.Process) string { return p.Name })
+}
+
+func (m *Manifest) distinct(of func(api.Process) string) (list []string) {
+	seen := map[string]bool{}
 	for _, moment := range m.Moments {
 		for _, member := range moment.Members {
-			if member.Gap == "" && !slices.Contains(builds, member.Process.Build) {
-				builds = append(builds, member.Process.Build)
+			if value := of(member.Process); member.Gap == "" && !seen[value] {
+				list, seen[value] = append(list, value), true
 			}
 		}
 	}
-	return builds
+	return list
 }
 
 // ErrDamaged says that a file is not what was written.
@@ -82,7 +94,6 @@ var ErrDamaged = errors.New("the snapshot's file is damaged")
 // Only a bad option is an error.
 var (
 	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		atOnce := min(8, max(1, runtime.GOMAXPROCS(0)*2/3)) // the other cores are for those who read
@@ -90,7 +101,7 @@ var (
 		return e
 	})
 	expander = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxBlock))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxBlock), zstd.WithDecodeAllCapLimit(true))
 		return d
 	})
 )
@@ -104,9 +115,15 @@ func Pack(value any) []byte {
 	return Compress(data)
 }
 
-func expand(file io.ReaderAt, at Block) ([]byte, error) {
-	if at.Offset < 0 || at.Size <= 0 || at.Size > MaxBlock {
+// expand refuses a block that has more than most bytes.
+func expand(file io.ReaderAt, at Block, most int) ([]byte, error) {
+	if at.Offset < 0 || at.Size <= 0 || at.Size > MaxBlock || at.Offset > math.MaxInt64-at.Size {
 		return nil, ErrDamaged
+	}
+	if at.Size > 2*ChunkSize { // so that a size which only claims to be there costs nothing
+		if _, err := file.ReadAt(make([]byte, 1), at.Offset+at.Size-1); errors.Is(err, io.EOF) {
+			return nil, ErrDamaged
+		}
 	}
 	packed := make([]byte, at.Size)
 	if _, err := file.ReadAt(packed, at.Offset); errors.Is(err, io.EOF) {
@@ -114,19 +131,29 @@ func expand(file io.ReaderAt, at Block) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := expander().DecodeAll(packed, nil)
+	var header zstd.Header
+	if header.Decode(packed) == nil && header.HasFCS {
+		most = int(min(uint64(most), header.FrameContentSize))
+	}
+	const slack = 16 // which lets the decoder take its quick way
+	data, err := expander().DecodeAll(packed, make([]byte, 0, most+slack))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return data, nil
 }
 
-func unpack(file io.ReaderAt, at Block, value any) (size int, err error) {
-	data, err := expand(file, at)
-	if err == nil && decoding.Unmarshal(data, value) != nil {
-		err = ErrDamaged
+// unpack decodes a value of at most some bytes, and returns the memory that it takes.
+func unpack(file io.ReaderAt, at Block, most int, value any) (weight int, _ error) {
+	const swelling, least = 2, 16 << 10 // from CBOR to Go
+	data, err := expand(file, at, most)
+	if err != nil {
+		return 0, err
 	}
-	return len(data), err
+	if weight, err = weighed.Unmarshal(data, value, swelling*most+least); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return weight, nil
 }
 
 // A file ends with its manifest, the size of that, and this mark, which has the format's number.
@@ -146,9 +173,11 @@ func ReadManifest(file io.ReaderAt, size int64) (*Manifest, error) {
 		return nil, fmt.Errorf("%w, or is of a newer lull", ErrDamaged)
 	}
 	m, length := new(Manifest), int64(binary.LittleEndian.Uint32(tail[:]))
-	_, err := unpack(file, Block{Offset: end - length, Size: length}, m)
-	if err == nil && len(m.Moments) == 0 {
-		err = ErrDamaged
+	if _, err := unpack(file, Block{Offset: end - length, Size: length}, MaxBlock, m); err != nil {
+		return nil, err
 	}
-	return m, err
+	if len(m.Moments) == 0 || len(m.Moments) > 1+api.MaxRecord {
+		return nil, fmt.Errorf("%w: it lists %d steps, and a record has at most %d", ErrDamaged, len(m.Moments)-1, api.MaxRecord)
+	}
+	return m, nil
 }

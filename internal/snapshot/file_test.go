@@ -2,11 +2,19 @@ package snapshot
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/target"
 )
 
 const sampleAddr = 1 << 20
@@ -63,6 +71,128 @@ func FuzzDump(f *testing.F) {
 	f.Fuzz(func(t *testing.T, dump []byte) {
 		if got, err := readSample(sample(func(Block) []byte { return Compress(dump) })); err == nil && got != 7 && got != 0 {
 			t.Errorf("read %d", got)
+		}
+	})
+}
+
+func format1() []byte {
+	return must.Get(hex.DecodeString(string(bytes.TrimSpace(must.Get(os.ReadFile("testdata/format1.hex"))))))
+}
+
+// The file must never change: it stands for the snapshots on users' disks.
+func TestASnapshotOfFormat1Opens(t *testing.T) {
+	data := format1()
+	m := must.Get(ReadManifest(bytes.NewReader(data), int64(len(data))))
+	file := File{ReaderAt: bytes.NewReader(data), Cache: new(Cache)}
+	text, _, err := file.Source(m.Sources, "b", "main.go")
+	got := []any{m.Owner, m.Held, m.Builds(), m.Processes(), m.Moments[0].Hit.Time.UnixNano(), text, err}
+	for _, moment := range m.Moments {
+		p := must.Get(file.Open(moment.Members[0].Dump))
+		pc, sp := p.Original(1, 10)
+		got = append(got, moment.Hit.ID, moment.Unasked, len(moment.Members), p.Identity(), must.Get(p.Frozen())[2].Registers.PC, pc, sp)
+		for page := range int64(4) {
+			value := []byte{9}
+			_, err := p.ReadAt(value, sampleAddr+page*PageSize)
+			got = append(got, value[0], errors.Is(err, target.ErrNotCaptured))
+		}
+	}
+	const want = "[ada 1s [b] [p] 1000000000000000005 text <nil> " +
+		"a-1 false 2 {5 b 4194304 [9] {0 0}} 77 2 13 1 false 2 false 0 false 9 true " +
+		"a-2 true 1 {5 b 4194304 [9] {0 0}} 77 2 13 1 false 3 false 0 false 9 true]"
+	if fmt.Sprint(got) != want {
+		t.Errorf("got %v", got)
+	}
+}
+
+// allocatedBy counts the bytes that a function allocates.
+func allocatedBy(f func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// list returns a CBOR map with one key, whose value has an item many times.
+func list(key string, count int, item []byte) []byte {
+	head := binary.BigEndian.AppendUint32(append(append([]byte{0xa1}, must.Get(encoding.Marshal(key))...), 0x9a), uint32(count))
+	return append(head, bytes.Repeat(item, count)...)
+}
+
+func withManifest(manifest []byte) []byte {
+	packed := Compress(manifest)
+	return append(binary.LittleEndian.AppendUint32(packed, uint32(len(packed))), mark...)
+}
+
+func TestASmallFileCostsLittle(t *testing.T) {
+	const many = 30_000_000
+	null := []byte{0xf6}
+	withDump := func(dump []byte) []byte { return sample(func(Block) []byte { return Compress(dump) }) }
+	for name, file := range map[string][]byte{
+		"steps":                 withManifest(list("moments", many, null)),
+		"a step too many":       withManifest(list("moments", 2+api.MaxRecord, null)),
+		"members of every step": withManifest(list("moments", 1000, list("members", many/1000, null))),
+		"threads":               withDump(list("threads", many, null)),
+		"ranges":                withDump(list("zero", many/4, []byte{0x82, 1, 1})),
+		"a block's size":        withManifest(must.Get(encoding.Marshal(Manifest{Moments: []Moment{{Members: []Member{{Dump: Block{Size: MaxBlock}}}}}}))),
+		"a chunk": func() []byte {
+			chunk := Compress(make([]byte, MaxBlock))
+			dump := sampleDump(Block{Size: int64(len(chunk))})
+			at := Block{Offset: int64(len(chunk)), Size: int64(len(dump))}
+			return slices.Concat(chunk, dump, (&Manifest{Moments: []Moment{{Members: []Member{{Dump: at}}}}}).Ending())
+		}(),
+	} {
+		var err error
+		if cost := allocatedBy(func() { _, err = readSample(file) }); !errors.Is(err, ErrDamaged) || cost > MaxBlock+4<<20 {
+			t.Errorf("%s: %d bytes cost %d MiB, and give %v", name, len(file), cost>>20, err)
+		}
+	}
+}
+
+// The limits must let through the most regular dump that a process can have.
+func TestAVeryRegularDumpOpens(t *testing.T) {
+	d := Dump{Threads: make([]target.Frozen, 10_000)}
+	for i := range d.Threads {
+		d.Threads[i].Registers.General[7] = 0x7f00_0000_0000 + uint64(i)<<23 // only their stacks differ
+	}
+	threads := Pack(d)
+	d.Threads = nil
+	for i := range uint64(1 << 20) {
+		d.Zero = append(d.Zero, image.Range{Addr: 0xc0_0000_0000 + 2*i*PageSize, Size: PageSize})
+	}
+	for _, packed := range [][]byte{threads, Pack(d)} {
+		_, err := File{ReaderAt: bytes.NewReader(packed), Cache: new(Cache)}.Open(Block{Size: int64(len(packed))})
+		must.Succeed(t, err)
+	}
+}
+
+// FuzzManifest gives any manifest good checksums, and the blocks of a real file to name.
+func FuzzManifest(f *testing.F) {
+	blocks := format1()
+	f.Add(must.Get(encoding.Marshal(must.Get(ReadManifest(bytes.NewReader(blocks), int64(len(blocks)))))))
+	f.Add(list("moments", 3, list("members", 3, []byte{0xa0})))
+	f.Fuzz(func(t *testing.T, manifest []byte) {
+		data := slices.Concat(blocks, withManifest(manifest))
+		check := func(err error) bool {
+			if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, target.ErrUnmapped) {
+				t.Fatal(err)
+			}
+			return err == nil
+		}
+		m, err := ReadManifest(bytes.NewReader(data), int64(len(data)))
+		if !check(err) {
+			return
+		}
+		file := File{ReaderAt: bytes.NewReader(data), Name: m.ID(), Cache: new(Cache)}
+		_, _, err = file.Source(m.Sources, "b", "main.go")
+		check(err)
+		for _, member := range m.Moments[0].Members {
+			if p, err := file.Open(member.Dump); check(err) {
+				got := []byte{1}
+				if _, err := p.ReadAt(got, sampleAddr); check(err) && got[0] != 1 {
+					t.Errorf("read %d", got[0])
+				}
+			}
 		}
 	})
 }

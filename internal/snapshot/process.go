@@ -2,14 +2,18 @@ package snapshot
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"sync"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
 )
 
 // A File is a snapshot's bytes, and a name that no other bytes have.
@@ -26,18 +30,20 @@ type Cache struct {
 	bytesOfYoung int
 }
 
-const cacheBytes = 96 << 20
+const cacheBytes, entryBytes = 96 << 20, 256
 
 type cacheKey struct {
 	file  string
 	block Block
+	kind  reflect.Type // a damaged file may name one block as two things
 }
 
 func cached[Value any](f File, at Block, load func() (Value, int, error)) (Value, error) {
-	c, key := f.Cache, cacheKey{f.Name, at}
+	c, key := f.Cache, cacheKey{f.Name, at, reflect.TypeFor[Value]()}
 	type sized struct {
 		value Value
 		size  int
+		err   error // damage is kept too, since finding it again may cost as much
 	}
 	c.mu.Lock()
 	entry, isYoung := c.young[key].(sized)
@@ -47,13 +53,14 @@ func cached[Value any](f File, at Block, load func() (Value, int, error)) (Value
 	}
 	c.mu.Unlock()
 	if isYoung {
-		return entry.value, nil
+		return entry.value, entry.err
 	}
 	if !found {
-		var err error
-		if entry.value, entry.size, err = load(); err != nil {
-			return entry.value, err
+		entry.value, entry.size, entry.err = load()
+		if entry.err != nil && !errors.Is(entry.err, ErrDamaged) {
+			return entry.value, entry.err
 		}
+		entry.size += entryBytes
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -61,7 +68,7 @@ func cached[Value any](f File, at Block, load func() (Value, int, error)) (Value
 		c.old, c.young, c.bytesOfYoung = c.young, map[cacheKey]any{}, entry.size
 	}
 	c.young[key] = entry
-	return entry.value, nil
+	return entry.value, entry.err
 }
 
 // Source returns the kept text of a build's file, if there is one.
@@ -70,7 +77,7 @@ func (f File) Source(at Block, build, name string) (text string, found bool, err
 		return "", false, nil
 	}
 	sources, err := cached(f, at, func() (sources Sources, size int, err error) {
-		size, err = unpack(f, at, &sources)
+		size, err = unpack(f, at, MaxBlock, &sources)
 		return sources, size, err
 	})
 	text, found = sources[build][name]
@@ -84,21 +91,42 @@ type indexed struct {
 	offsets map[uint64]uint64
 }
 
+// A dump's addresses and registers do not pack this well. The limit keeps what a file can cost in step with its size.
+const bestDumpRatio = 1024
+
 func (f File) dump(at Block) (*indexed, error) {
 	return cached(f, at, func() (*indexed, int, error) {
 		d := &indexed{offsets: map[uint64]uint64{}}
-		size, err := unpack(f, at, &d.Dump)
+		weight, err := unpack(f, at, int(min(at.Size, MaxBlock/bestDumpRatio))*bestDumpRatio, &d.Dump)
+		if err != nil {
+			return nil, 0, err
+		}
+		d.copied = slices.SortedFunc(slices.Values(d.Copied), func(a, b image.Range) int { return cmp.Compare(a.Addr, b.Addr) })
+		hasEarlierBase := d.Base.Size > 0 && d.Base.Offset >= 0 && d.Base.Size <= at.Offset-d.Base.Offset // so no chain of them is endless
+		if !arePages(d.copied, d.Same, d.Zero, d.Mapped) || len(d.Same) > 0 && !hasEarlierBase {
+			return nil, 0, ErrDamaged
+		}
 		var offset uint64
 		for _, r := range d.Copied {
 			d.offsets[r.Addr], offset = offset, offset+r.Size
 		}
-		d.copied = slices.SortedFunc(slices.Values(d.Copied), func(a, b image.Range) int { return cmp.Compare(a.Addr, b.Addr) })
-		if err == nil && d.Base.Size != 0 && d.Base.Offset >= at.Offset { // so no chain of them is endless
-			err = ErrDamaged
-		}
-		const swelling = 4 // from CBOR to Go
-		return d, swelling * size, err
+		const indexBytes = 64 // for each range
+		return d, weight + indexBytes*len(d.Copied), nil
 	})
+}
+
+// arePages reports whether each list has whole pages, in order, and none twice.
+func arePages(lists ...[]image.Range) bool {
+	for _, ranges := range lists {
+		var end uint64
+		for _, r := range ranges {
+			if r.Addr < end || r.End() <= r.Addr || (r.Addr|r.Size)%PageSize != 0 {
+				return false
+			}
+			end = r.End()
+		}
+	}
+	return true
 }
 
 // Find returns the one of some ordered ranges that has an address.
@@ -131,7 +159,7 @@ func (f File) Open(at Block) (*Process, error) {
 
 var (
 	zeroPage   [PageSize]byte
-	errLeftOut = fmt.Errorf("%w in this snapshot", target.ErrNotCaptured)
+	errLeftOut = fmt.Errorf("%w %w", target.ErrNotCaptured, token.ErrLeftOut)
 )
 
 // rest returns the bytes from an address to the end of its page.
@@ -141,7 +169,10 @@ func (p *Process) rest(addr uint64) (_ []byte, err error) {
 		return found
 	}
 	d := p.dump
-	for has(d.Same) {
+	for steps := 0; has(d.Same); steps++ {
+		if steps == api.MaxRecord {
+			return nil, ErrDamaged
+		}
 		if d, err = p.file.dump(d.Base); err != nil {
 			return nil, err
 		}
@@ -162,7 +193,7 @@ func (p *Process) rest(addr uint64) (_ []byte, err error) {
 	}
 	at := d.Chunks[offset/ChunkSize]
 	chunk, err := cached(p.file, at, func() ([]byte, int, error) {
-		data, err := expand(p.file, at)
+		data, err := expand(p.file, at, ChunkSize)
 		return data, cap(data), err
 	})
 	start := offset % ChunkSize

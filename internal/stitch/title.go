@@ -1,10 +1,15 @@
 package stitch
 
-import "lull.example/lull/internal/api"
+import (
+	"slices"
+
+	"lull.example/lull/internal/api"
+)
 
 // pickTitles gives each call of a tree the frame that best tells it from the
 // others. Services share their plumbing, so that is the innermost frame of
 // their own code among those whose function the fewest calls have.
+// Where the stack starts, it is simply the innermost.
 func pickTitles(root *api.Call) {
 	shared := map[string]int{}
 	eachCall(root, func(call *api.Call) {
@@ -18,8 +23,9 @@ func pickTitles(root *api.Call) {
 	})
 	eachCall(root, func(call *api.Call) {
 		fewest := 0
+		isStart := call.OnPath && !slices.ContainsFunc(call.Calls, func(c api.Call) bool { return c.OnPath })
 		for i, frame := range call.Frames {
-			if n := shared[frame.Function]; frame.Gap == "" && !frame.Library && (fewest == 0 || n < fewest) {
+			if n := shared[frame.Function]; frame.Gap == "" && !frame.Library && (fewest == 0 || n < fewest && !isStart) {
 				call.Title, fewest = i, n
 			}
 		}

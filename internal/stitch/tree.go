@@ -48,18 +48,47 @@ func Tree(ctx context.Context, stack []api.Frame, fleet Fleet) api.Call {
 	callees := findCallees(ctx, slices.Concat(sides...), fleet)
 	var root api.Call
 	for hop, frames := range path {
-		node := api.Call{Frames: frames, OnPath: true}
+		var below []api.Call
 		if hop > 0 {
-			if frames[len(frames)-1].Tie == api.StartedBy {
-				root.Tie = api.StartedBy
-			}
-			node.Calls = []api.Call{root}
+			below = []api.Call{root}
 		}
-		node.Calls = append(node.Calls, callees.branches(sides[hop])...)
-		root = node
+		root = callees.onPath(frames, sides[hop], below)
 	}
 	pickTitles(&root)
 	return root
+}
+
+// onPath returns the node of one hop of the stack, given the node of the hop below, if there is one.
+// The hop's last goroutine, usually its handler, has a node of its own above the others if the stack
+// starts here, or if the request branches here. Otherwise one would seem to make the other's calls.
+func (c callees) onPath(frames []api.Frame, sides []Worker, below []api.Call) api.Call {
+	var first, last uint64
+	split := 0
+	for i, f := range frames {
+		if f.Place.G != 0 && f.Place.G != last {
+			first, last, split = cmp.Or(first, f.Place.G), f.Place.G, i
+		}
+	}
+	tie := func(calls []api.Call, to api.Frame) []api.Call {
+		if len(calls) > 0 && to.Tie == api.StartedBy {
+			calls[0].Tie = api.StartedBy
+		}
+		return calls
+	}
+	var ofFirst, ofOthers []Worker
+	for _, w := range sides {
+		if w.g == first && first != last {
+			ofFirst = append(ofFirst, w)
+		} else {
+			ofOthers = append(ofOthers, w)
+		}
+	}
+	inner, outer := c.branches(ofFirst), c.branches(ofOthers)
+	if first == last || below != nil && len(outer) == 0 {
+		return api.Call{Frames: frames, OnPath: true, Calls: slices.Concat(tie(below, frames[len(frames)-1]), inner, outer)}
+	}
+	worker := api.Call{Frames: frames[:split], OnPath: true, Calls: slices.Concat(tie(below, frames[0]), inner)}
+	return api.Call{Frames: frames[split:], OnPath: true, Calls: slices.Concat(tie([]api.Call{worker}, frames[split]), outer)}
 }
 
 func splitHops(stack []api.Frame) (path [][]api.Frame) {
@@ -147,7 +176,7 @@ func findCallees(ctx context.Context, level []Worker, fleet Fleet) callees {
 			case err != nil:
 				found[link] = []Worker{{Frames: Missing(api.GapUnreachable, "").Frames}}
 			default:
-				found[link] = []Worker{{Frames: Missing(api.GapUntraced, "").Frames}}
+				found[link] = []Worker{{Frames: Missing(api.GapUnserved, "").Frames}}
 			}
 		}
 	}

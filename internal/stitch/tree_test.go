@@ -52,11 +52,24 @@ func TestTreeHasEveryBranch(t *testing.T) {
 	add("forged", 0, 5, 3)
 
 	for want, down := range map[string]error{
-		"child*(hit* untraced sibling(callee(forged helper)))":    nil,
-		"child*(hit* unreachable sibling(callee(forged helper)))": errors.New("no answer"),
+		"handler*(child*(hit*) unserved sibling(callee(forged helper)))":    nil,
+		"handler*(child*(hit*) unreachable sibling(callee(forged helper)))": errors.New("no answer"),
 	} {
 		if got := outline(Tree(t.Context(), []api.Frame{hit, child, handler}, fakeFleet{workers, down})); got != want {
 			t.Errorf("got %s, want %s", got, want)
 		}
+	}
+}
+
+func TestWorkerAtAStopIsBelowItsHandler(t *testing.T) {
+	frame := func(name string, g uint64) api.Frame { return api.Frame{Function: name, Place: api.Place{G: g}} }
+	stack := []api.Frame{frame("ask", 1), frame("work", 1), frame("handle", 2)}
+	fleet := fakeFleet{workers: []Worker{
+		{Frames: stack[2:], Serves: linkTo(1)},
+		{Frames: []api.Frame{frame("ask", 3)}, Serves: linkTo(1), Call: linkTo(2)},
+		{Frames: []api.Frame{frame("slow", 4)}, Serves: linkTo(2)},
+	}}
+	if got, want := outline(Tree(t.Context(), stack, fleet)), "handle*(ask* ask(slow))"; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }

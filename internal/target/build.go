@@ -13,10 +13,10 @@ import (
 	"strings"
 )
 
-// The Go releases whose programs can be read. A test of the reader holds them to Delve's.
+// The Go releases whose programs can be read.
 const (
 	OldestGo = "go1.25"
-	NewestGo = "go1.27"
+	NewestGo = "go1.28"
 )
 
 // Errors from CheckBuild. Such a process still pauses with the fleet.
@@ -82,7 +82,7 @@ func Identify(file io.ReaderAt) (BuildID, error) {
 		for _, section := range headers.Sections {
 			fmt.Fprint(hash, section.SectionHeader)
 			if section.Type == elf.SHT_NOTE {
-				_, err = io.Copy(hash, section.Open())
+				_, err = io.Copy(hash, io.LimitReader(section.Open(), int64(section.Size)))
 			}
 			if section.Type != elf.SHT_NOBITS {
 				rest = max(rest, section.Offset+section.FileSize)

@@ -1,6 +1,7 @@
 package target
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"os"
@@ -30,21 +31,36 @@ func writeBundle(to io.Writer, files []*os.File) error {
 	return err
 }
 
-// Unbundle returns the executable and then the plugins in a build's bytes.
-func Unbundle(build []byte) (parts [][]byte) {
+// PartsOf returns the executable and then the plugins in a build's file.
+func PartsOf(build io.ReaderAt, size int64) (parts []*io.SectionReader) {
 	const word = 8
-	end := len(build) - len(bundleMagic) - word
-	if end < 0 || string(build[end+word:]) != bundleMagic {
-		return [][]byte{build}
+	whole := []*io.SectionReader{io.NewSectionReader(build, 0, size)}
+	var tail [word + len(bundleMagic)]byte
+	end := size - int64(len(tail))
+	if _, err := build.ReadAt(tail[:], end); err != nil || string(tail[word:]) != bundleMagic {
+		return whole
 	}
-	count := binary.LittleEndian.Uint64(build[end:])
+	count := binary.LittleEndian.Uint64(tail[:])
 	if count == 0 || count > min(1+MaxPlugins, uint64(end/word)) {
-		return [][]byte{build}
+		return whole
 	}
-	rest := build[:end-int(count)*word]
-	for index := build[len(rest):end]; len(index) > 0; index = index[word:] {
-		size := min(binary.LittleEndian.Uint64(index), uint64(len(rest)))
-		parts, rest = append(parts, rest[:size:size]), rest[size:]
+	index := make([]byte, count*word)
+	end -= int64(len(index))
+	if _, err := build.ReadAt(index, end); err != nil {
+		return whole
+	}
+	for at := int64(0); len(index) > 0; index = index[word:] {
+		size := int64(min(binary.LittleEndian.Uint64(index), uint64(end-at)))
+		parts, at = append(parts, io.NewSectionReader(build, at, size)), at+size
+	}
+	return parts
+}
+
+// Unbundle is PartsOf for a build's bytes.
+func Unbundle(build []byte) (parts [][]byte) {
+	for _, part := range PartsOf(bytes.NewReader(build), int64(len(build))) {
+		_, start, size := part.Outer()
+		parts = append(parts, build[start:start+size:start+size])
 	}
 	return parts
 }

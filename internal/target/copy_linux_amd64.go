@@ -26,7 +26,7 @@ func (t Thread) Copied() image.Thread {
 
 // Identity implements Process.
 func (c *Copy) Identity() Identity {
-	return Identity{Incarnation: c.Incarnation, Build: BuildID(c.Build), Entry: c.Entry, Plugins: c.Plugins}
+	return Identity{Incarnation: c.Incarnation, Build: BuildID(c.Build), Entry: c.Entry, Plugins: c.Plugins, Clock: c.Clock}
 }
 
 // ReadAt implements Process.

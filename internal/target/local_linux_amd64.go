@@ -26,7 +26,9 @@ import (
 type Local struct {
 	// Shown, if it is set, gives each Thread its depth and its line.
 	Shown func(trap.Hit) (depth, line int)
-	Traps *trap.Process // nil if the process can have no breakpoints
+	// Clocks, if it is set, reads the process's.
+	Clocks func() (wall, monotonic int64)
+	Traps  *trap.Process // nil if the process can have no breakpoints
 
 	identity Identity
 	program  program
@@ -56,7 +58,7 @@ func readProgram(file io.ReaderAt) (p program, err error) {
 	if err != nil {
 		return p, err
 	}
-	woven, notWoven := token.Locate(headers)
+	woven, notWoven := token.LocateToRead(headers)
 	p.entry, p.callRecords, p.notWoven = headers.Entry, woven.Core, notWoven
 	for _, segment := range headers.Progs {
 		if p.end = max(p.end, segment.Vaddr+segment.Memsz); segment.Type == elf.PT_DYNAMIC {
@@ -116,6 +118,15 @@ func (p *Local) Identity() Identity {
 	identity := p.identity
 	if loaded := p.plugins.Load(); loaded != nil {
 		identity.Build, identity.Plugins = loaded.id, loaded.biases
+	}
+	return identity
+}
+
+// IdentityNow is Identity with the time.
+func (p *Local) IdentityNow() Identity {
+	identity := p.Identity()
+	if p.Clocks != nil {
+		identity.Clock.Wall, identity.Clock.Monotonic = p.Clocks()
 	}
 	return identity
 }
@@ -230,7 +241,7 @@ func (p *Local) Frozen() ([]Frozen, error) {
 		regs := trap.Registers{PC: r.Rip, General: [...]uint64{
 			r.Rax, r.Rdx, r.Rcx, r.Rbx, r.Rsi, r.Rdi, r.Rbp, r.Rsp, r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15,
 		}}
-		if t.Signal == syscall.SIGTRAP && p.trapBefore(regs.PC) {
+		if t.Trapped {
 			regs.PC--
 		}
 		if !t.InKernel {
@@ -243,14 +254,6 @@ func (p *Local) Frozen() ([]Frozen, error) {
 		frozen[i] = Frozen{regs, t.InKernel}
 	}
 	return frozen, nil
-}
-
-// trapBefore reports whether a trap's one byte ends at pc.
-func (p *Local) trapBefore(pc uint64) bool {
-	const int3 = 0xcc
-	var code [1]byte
-	_, err := p.ReadAt(code[:], int64(pc-1))
-	return err == nil && code[0] == int3
 }
 
 // Original implements Process.

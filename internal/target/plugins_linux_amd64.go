@@ -115,7 +115,7 @@ func (p *Local) sharedObjects(yield func(path string, bias uint64) bool) {
 		return binary.LittleEndian.Uint64(data[:])
 	}
 	entry := p.program.dynamic + p.Bias()
-	for p.program.dynamic != 0 && word(entry) != uint64(elf.DT_DEBUG) && word(entry) != uint64(elf.DT_NULL) {
+	for n := 0; n < most && p.program.dynamic != 0 && word(entry) != uint64(elf.DT_DEBUG) && word(entry) != uint64(elf.DT_NULL); n++ {
 		entry += entrySize
 	}
 	if p.program.dynamic == 0 || word(entry) != uint64(elf.DT_DEBUG) {

@@ -55,6 +55,8 @@ type Identity struct {
 	Entry uint64 `json:"entry"`
 	// Plugins has the bias of each plugin in the build.
 	Plugins []uint64 `json:"plugins,omitempty"`
+	// Clock, unless it is zero, is the moment at which it is seen.
+	Clock image.Clock `json:"clock,omitzero"`
 }
 
 // A Range is some of a process's memory.

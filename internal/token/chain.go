@@ -1,9 +1,10 @@
 package token
 
-// One rule says whom a goroutine works for. A context, or being the handler's own
-// goroutine, proves its request. With neither, all that is known is who started it.
+// One rule says whom a goroutine works for. A context, or running the handler, proves its
+// request, unless the two name different ones. With neither, all that is known is who started it.
 
 import (
+	"io"
 	"slices"
 
 	"lull.example/lull/internal/token/abi"
@@ -27,6 +28,10 @@ type Chain struct {
 	Returned bool
 	// Unproven says that the request only started the work, which may be another's.
 	Unproven bool
+	// Disputed says that it is Unproven though the request's handler does it, since that has another request's context.
+	Disputed bool `json:",omitzero"`
+	// Hijacked says that it is Unproven since the request has become a connection, such as a WebSocket.
+	Hijacked bool `json:",omitzero"`
 	Origin   Origin
 	// Trace is the request's, if it came with one.
 	Trace TraceID `json:",omitzero"`
@@ -38,6 +43,11 @@ type Chain struct {
 	Inbound uint64
 }
 
+// LacksContext reports whether a context of its request would prove the chain.
+func (c Chain) LacksContext() bool {
+	return c.Unproven && c.Inbound != 0 && !c.Disputed && !c.Hijacked
+}
+
 // Request names an inbound call whose handler is running.
 type Request struct {
 	ID      uint64
@@ -46,8 +56,9 @@ type Request struct {
 
 // A claim is the address of the request that some work is for, or zero.
 type claim struct {
-	request uint64
-	proven  bool
+	request  uint64
+	proven   bool
+	disputed bool
 }
 
 // Trace returns the chain of the goroutine whose g is at addr.
@@ -56,6 +67,7 @@ type claim struct {
 // innermost first, and may be left out. The first that comes from a request
 // proves that the goroutine works for it.
 func (p *Process) Trace(addr uint64, contexts ...uint64) (Chain, error) {
+	p = p.walk()
 	r, err := p.readRecord(addr)
 	if err != nil {
 		return Chain{}, err
@@ -66,6 +78,7 @@ func (p *Process) Trace(addr uint64, contexts ...uint64) (Chain, error) {
 // Resolve returns the chain of the goroutine that waits on link, or else of the one that
 // left it open. The link may come from the network. It fails with ErrReturned or ErrShared.
 func (p *Process) Resolve(link Link) (Chain, error) {
+	p = p.walk()
 	opener, err := p.recordOf(link)
 	if err != nil {
 		return Chain{}, err
@@ -108,7 +121,7 @@ func (p *Process) recordOf(link Link) (record, error) {
 
 func (r record) waitsOn(call uint64) bool { return r.alive && r.call.id == call }
 
-func (o open) claim() claim { return claim{o.serving, o.proven && !o.relayed} }
+func (o open) claim() claim { return claim{request: o.serving, proven: o.proven && !o.relayed} }
 
 // hasOpened reports whether r opened the call, and is not known to have moved on.
 func (r record) hasOpened(o open) bool {
@@ -144,29 +157,45 @@ func (p *Process) chainOfOpen(o open, opener record) (Chain, error) {
 }
 
 func (p *Process) claimOf(r record, contexts []uint64) claim {
-	if r.handler {
-		return claim{r.serving, true}
+	runsHandler := r.handler || r.acting
+	if r.call.id != 0 && (!runsHandler || r.call.open == 0) {
+		return claim{r.call.serving, r.call.proven, runsHandler && !r.call.proven}
 	}
-	if r.call.id != 0 {
-		return claim{r.call.serving, r.call.proven}
-	}
+	var named uint64
 	for _, ctx := range contexts {
-		if in := p.requestInContext(ctx); in != 0 {
-			return claim{in, true}
+		if named = RequestIn(p.mem, ctx); named != 0 {
+			break
 		}
+	}
+	switch {
+	case runsHandler:
+		disputed := named != 0 && named != r.serving && p.isServed(named)
+		return claim{r.serving, !disputed, disputed}
+	case named != 0:
+		return claim{request: named, proven: true}
 	}
 	return claim{request: r.serving}
 }
 
-// requestInContext walks up a context. The standard contexts, and most others,
-// begin with their parent. Any other ends the walk at memory with no seal.
-func (p *Process) requestInContext(ctx uint64) uint64 {
-	const (
-		maxDepth   = 256
-		parentSize = 2 * wordSize
-	)
-	for range maxDepth {
-		node, err := readBlock(p.mem, ctx, parentSize+2*wordSize) // and an abi.LullCarrier
+// isServed reports whether a request's handler may still be at work on it.
+func (p *Process) isServed(request uint64) bool {
+	in, err := p.readInbound(request)
+	if err != nil || !in.sealed {
+		return err != nil
+	}
+	handler, err := p.readRecord(in.handler)
+	return err != nil || handler.handler && handler.serving == request
+}
+
+// RequestIn is the function of that name, on the process's memory.
+func (p *Process) RequestIn(ctx uint64) uint64 { return RequestIn(p.mem, ctx) }
+
+// RequestIn takes the data word of a context, and returns the address of its request or zero. The
+// standard contexts, and most others, begin with their parent. Any other ends the walk at memory with no seal.
+func RequestIn(mem io.ReaderAt, ctx uint64) uint64 {
+	const parentSize = 2 * wordSize
+	for depth := 0; ctx != 0 && depth < abi.LullMaxContextDepth; depth++ {
+		node, err := readBlock(mem, ctx, parentSize+2*wordSize) // and an abi.LullCarrier
 		if err != nil {
 			return 0
 		}
@@ -188,7 +217,7 @@ func (p *Process) chainFrom(r record, work claim) (Chain, error) {
 
 // chain joins a line of goroutines, which is empty if the first has moved on, to their request.
 func (p *Process) chain(line []record, work claim) (Chain, error) {
-	c := Chain{Unproven: work.request != 0 && !work.proven}
+	c := Chain{Unproven: work.request != 0 && !work.proven, Disputed: work.disputed}
 	for _, r := range line {
 		c.Goroutines = append(c.Goroutines, r.Goroutine)
 	}
@@ -209,6 +238,9 @@ func (p *Process) chain(line []record, work claim) (Chain, error) {
 	handler, err := p.readRecord(in.handler)
 	if err != nil {
 		return Chain{}, err
+	}
+	if in.hijacked && (len(line) == 0 || line[0].Addr != in.handler) { // the handler may be on a later message
+		c.Unproven, c.Hijacked = true, true
 	}
 	c.Inbound = work.request
 	if c.Returned = !handler.handler || handler.serving != work.request; c.Returned {

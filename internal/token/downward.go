@@ -17,6 +17,7 @@ type Activity struct {
 // Serving returns the goroutines that work for any of the inbound calls that
 // links name, handlers first.
 func (p *Process) Serving(links ...Link) ([]Activity, error) {
+	p = p.walk()
 	all, err := p.records()
 	if err != nil {
 		return nil, err
@@ -29,31 +30,65 @@ func (p *Process) Serving(links ...Link) ([]Activity, error) {
 // Related returns the goroutine whose g is at addr and those below it. For a handler
 // they are all that work for its request. For any other they are those that it started.
 func (p *Process) Related(addr uint64) ([]Activity, error) {
+	p = p.walk()
 	start, err := p.readRecord(addr)
 	if err != nil {
 		return nil, err
 	}
-	all, err := p.records()
+	if start.handler {
+		all, err := p.records()
+		if err != nil {
+			return nil, err
+		}
+		return p.activities(all, func(_ record, work claim, _ Link) bool { return work.request == start.serving })
+	}
+	started, work := descent{start: start, below: map[uint64]bool{start.Addr: true}}, map[uint64]claim{}
+	all, err := p.scan(func(paged *Process, r record) (bool, error) {
+		isBelow, err := started.has(r, paged.readRecord)
+		if isBelow {
+			work[r.Addr] = p.claimOf(r, nil)
+		}
+		return isBelow || r.isInvolved(), err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if start.handler {
-		return p.activities(all, func(_ record, work claim, _ Link) bool { return work.request == start.serving })
-	}
-	byAddr := map[uint64]record{}
-	for _, r := range all {
-		byAddr[r.Addr] = r
-	}
 	own := p.claimOf(start, nil)
 	found, err := p.activities(all, func(r record, _ claim, _ Link) bool {
-		line, _ := starters(r, start.serving, func(addr uint64) (record, error) { return byAddr[addr], nil })
-		return slices.ContainsFunc(line, func(r record) bool { return r.Goroutine == start.Goroutine })
+		_, isBelow := work[r.Addr]
+		return isBelow
 	})
 	for i, activity := range found {
-		work := p.claimOf(byAddr[activity.Goroutine.Addr], nil)
-		found[i].Unproven = activity.Goroutine != start.Goroutine && (!own.proven || work != own)
+		found[i].Unproven = activity.Goroutine != start.Goroutine && (!own.proven || work[activity.Goroutine.Addr] != own)
 	}
 	return found, err
+}
+
+// A descent tells the goroutines that one started, directly or not. It follows each line of starters only once.
+type descent struct {
+	start record
+	below map[uint64]bool // of those that have started another
+}
+
+func (d descent) has(r record, read func(addr uint64) (record, error)) (bool, error) {
+	if isBelow, known := d.below[r.Addr]; known {
+		return isBelow, nil
+	}
+	line, err := starters(r, d.start.serving, func(addr uint64) (record, error) {
+		parent, err := read(addr)
+		if _, known := d.below[addr]; known {
+			parent.starter = moment{} // so the line ends here
+		}
+		return parent, err
+	})
+	if err != nil {
+		return false, err
+	}
+	isBelow := d.below[line[len(line)-1].Addr]
+	for _, starter := range line[1:] {
+		d.below[starter.Addr] = isBelow
+	}
+	return isBelow, nil
 }
 
 func (p *Process) activities(all []record, wanted func(r record, work claim, serves Link) bool) ([]Activity, error) {

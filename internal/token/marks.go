@@ -87,13 +87,14 @@ func (p *Process) Await(mem io.WriterAt, calls []Link) error {
 
 // Handlers returns the chains of the goroutines that handle any of some calls.
 func (p *Process) Handlers(calls []Link) (chains []Chain, _ error) {
+	p = p.walk()
 	all, err := p.records()
 	for _, r := range all {
 		if !r.alive || !r.handler {
 			continue
 		}
 		if in, err := p.readInbound(r.serving); err == nil && slices.Contains(calls, in.token.Caller) {
-			chain, err := p.chain([]record{r}, claim{r.serving, true})
+			chain, err := p.chain([]record{r}, claim{request: r.serving, proven: true})
 			if err != nil {
 				return nil, err
 			}
@@ -105,6 +106,7 @@ func (p *Process) Handlers(calls []Link) (chains []Chain, _ error) {
 
 // CallsOf returns the calls in flight that are proven to be for a marked request.
 func (p *Process) CallsOf(m Mark) (calls []Link, _ error) {
+	p = p.walk()
 	all, err := p.records()
 	if err != nil {
 		return nil, err
@@ -128,6 +130,7 @@ func (p *Process) CallsOf(m Mark) (calls []Link, _ error) {
 
 // Marked returns the goroutines that have a mark, or that work for or were started by a request which has it.
 func (p *Process) Marked(m Mark) (marked []Goroutine, _ error) {
+	p = p.walk()
 	all, err := p.records()
 	for _, r := range all {
 		if r.alive && (r.has(m) || p.IsMarked(r.serving, m) || r.call.id != 0 && p.IsMarked(r.call.serving, m)) {
@@ -139,13 +142,20 @@ func (p *Process) Marked(m Mark) (marked []Goroutine, _ error) {
 
 // Offsets is what a condition needs to tell whose work a goroutine may be doing.
 type Offsets struct {
-	Serving           uint64 // in a g: its request
-	Handler, Followed uint64 // in a request: its handler's g, and the low two bytes of its mark
+	Serving, Sheltered uint64 // in a g: its request, and whether it is inside a library's call
+	Handler, Followed  uint64 // in a request: its handler's g, and the low two bytes of its mark
 }
+
+// ShelteredBytes is the size of what is at Offsets.Sheltered.
+const ShelteredBytes = int(unsafe.Sizeof(abi.LullG{}.Sheltered))
 
 // Offsets returns those of the process's build.
 func (p *Process) Offsets() Offsets {
-	return Offsets{p.core.stateOffset + uint64(unsafe.Offsetof(abi.LullG{}.Serving)), uint64(unsafe.Offsetof(abi.LullInbound{}.Handler)), followedOffset}
+	var g abi.LullG
+	return Offsets{
+		Serving: p.core.stateOffset + uint64(unsafe.Offsetof(g.Serving)), Sheltered: p.core.stateOffset + uint64(unsafe.Offsetof(g.Sheltered)),
+		Handler: uint64(unsafe.Offsetof(abi.LullInbound{}.Handler)), Followed: followedOffset,
+	}
 }
 
 // HasMark reports whether MarkGoroutine was last given this mark for a goroutine, or for one that it is an heir of.

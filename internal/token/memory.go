@@ -6,6 +6,7 @@ import (
 	"io"
 	"unsafe"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/token/abi"
 )
 
@@ -37,7 +38,7 @@ func readWord(mem io.ReaderAt, addr uint64) (uint64, error) {
 
 type core struct {
 	incarnation                           Incarnation
-	serves, traces                        bool
+	serves, traces, outdated              bool
 	stateOffset, goidOffset, statusOffset uint64
 	gSize                                 uint64 // of the part that is read
 	allGs, allGCount                      uint64
@@ -52,12 +53,14 @@ func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 	if string(b[:len(c.Magic)]) != abi.LullMagic {
 		return core{}, ErrNotWoven
 	}
-	if b.u64(unsafe.Offsetof(c.Version)) != abi.LullVersion {
+	version := b.u64(unsafe.Offsetof(c.Version))
+	if version < abi.LullOldestVersion || version > abi.LullVersion {
 		return core{}, ErrOtherVersion
 	}
 	found := core{
 		incarnation:  Incarnation(b.u64(unsafe.Offsetof(c.Incarnation))),
 		serves:       b.u64(unsafe.Offsetof(c.Serves)) != 0,
+		outdated:     version < abi.LullVersion,
 		traces:       b.u64(unsafe.Offsetof(c.Traces)) != 0,
 		stateOffset:  b.u64(unsafe.Offsetof(c.StateOffset)),
 		goidOffset:   b.u64(unsafe.Offsetof(c.GoidOffset)),
@@ -78,6 +81,7 @@ type record struct {
 	Goroutine
 	addr                    uint64
 	alive, handler, spawned bool
+	acting                  bool
 	serving, mark, open     uint64
 	turn, joins, messages   uint32
 	starter                 moment
@@ -96,14 +100,6 @@ type call struct {
 	proven, sends     bool
 }
 
-// Values of runtime.g.atomicstatus, which are the same in every supported Go.
-const (
-	statusIdle      = 0
-	statusDead      = 6
-	statusDeadExtra = 11
-	statusScanBit   = 0x1000
-)
-
 func (p *Process) readRecord(addr uint64) (record, error) {
 	g, err := readBlock(p.mem, addr, uintptr(p.core.gSize))
 	if err != nil {
@@ -121,12 +117,13 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 	if state[unsafe.Offsetof(s.Started)] == 0 {
 		starter = make(block, unsafe.Sizeof(s.Starter))
 	}
-	status := g.u32(uintptr(p.core.statusOffset)) &^ statusScanBit
+	status := g.u32(uintptr(p.core.statusOffset)) &^ goruntime.StatusScanBit
 	return record{
 		Goroutine: Goroutine{Addr: addr, ID: g.u64(uintptr(p.core.goidOffset))},
 		addr:      stateAddr,
-		alive:     status != statusIdle && status != statusDead && status != statusDeadExtra,
+		alive:     status != goruntime.StatusIdle && status != goruntime.StatusDead && status != goruntime.StatusDeadExtra,
 		handler:   state[unsafe.Offsetof(s.Handler)] != 0,
+		acting:    inG[unsafe.Offsetof(abi.LullG{}.Acting)] != 0,
 		spawned:   state[unsafe.Offsetof(s.Spawned)] != 0,
 		serving:   inG.u64(unsafe.Offsetof(abi.LullG{}.Serving)),
 		mark:      state.u64(unsafe.Offsetof(s.Step)),
@@ -151,11 +148,11 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 
 // inbound is an abi.LullInbound. It is not sealed if the memory holds something else.
 type inbound struct {
-	trace       TraceID
-	sealed      bool
-	id, handler uint64
-	followed    uint16
-	token       Token
+	trace            TraceID
+	sealed, hijacked bool
+	id, handler      uint64
+	followed         uint16
+	token            Token
 }
 
 func (p *Process) readInbound(addr uint64) (inbound, error) {
@@ -176,7 +173,8 @@ func (p *Process) readInbound(addr uint64) (inbound, error) {
 	link := func(offset uintptr) abi.LullLink {
 		return abi.LullLink{Incarnation: t.u64(offset), Call: t.u64(offset + unsafe.Offsetof(in.Token.Caller.Call))}
 	}
-	return inbound{
+	found := inbound{
+		hijacked: b.u64(unsafe.Offsetof(in.ID))&abi.LullHijacked != 0,
 		trace:    trace,
 		sealed:   b.u64(unsafe.Offsetof(in.Seal)) == addr^abi.LullSeal,
 		id:       b.u64(unsafe.Offsetof(in.ID)),
@@ -189,7 +187,11 @@ func (p *Process) readInbound(addr uint64) (inbound, error) {
 			Step:      t[unsafe.Offsetof(in.Token.Step)],
 			Forwarded: t[unsafe.Offsetof(in.Token.Forwarded)] != 0,
 		}),
-	}, nil
+	}
+	if found.hijacked {
+		found.token = Token{Tag: found.token.Tag}
+	}
+	return found, nil
 }
 
 // open is an abi.LullOpen.
@@ -215,69 +217,4 @@ func (p *Process) readOpen(addr uint64) (open, error) {
 		shared:    b.u32(unsafe.Offsetof(o.Shared)) != 0,
 		relayed:   b.u32(unsafe.Offsetof(o.Relayed)) != 0,
 	}, nil
-}
-
-// openCalls reads the calls that any goroutine with r's g has left open.
-func (p *Process) openCalls(r record) (calls []open, _ error) {
-	for addr, seen := r.open, map[uint64]bool{}; addr != 0 && !seen[addr]; {
-		o, err := p.readOpen(addr)
-		if err != nil {
-			return nil, err
-		}
-		if seen[addr], addr = true, o.next; o.id != 0 {
-			calls = append(calls, o)
-		}
-	}
-	return calls, nil
-}
-
-// table returns the address and length of the runtime's table of goroutines.
-// The length is read first, as the runtime's own lock-free readers do.
-func (p *Process) table() (addr, count uint64, err error) {
-	if count, err = readWord(p.mem, p.core.allGCount); err != nil {
-		return 0, 0, err
-	}
-	addr, err = readWord(p.mem, p.core.allGs)
-	return addr, min(count, 1<<abi.LullRecordBits), err
-}
-
-// records reads the record of every g, live or not.
-func (p *Process) records() ([]record, error) {
-	addr, count, err := p.table()
-	if err != nil || count == 0 {
-		return nil, err
-	}
-	table, err := readBlock(p.mem, addr, uintptr(count*wordSize))
-	if err != nil {
-		return nil, err
-	}
-	all, paged := make([]record, count), Process{mem: pages{p.mem, map[int64][]byte{}}, core: p.core}
-	for i := range all {
-		if all[i], err = paged.readRecord(table.u64(uintptr(i) * wordSize)); err != nil {
-			return nil, err
-		}
-	}
-	return all, nil
-}
-
-// pages reads the heap a page at a time, since goroutines and their records lie side by side.
-type pages struct {
-	mem  io.ReaderAt
-	read map[int64][]byte
-}
-
-func (p pages) ReadAt(buf []byte, addr int64) (int, error) {
-	const size = 8 << 10 // the allocator's, so all of a page is mapped if any is
-	start := addr &^ (size - 1)
-	if addr+int64(len(buf)) > start+size {
-		return p.mem.ReadAt(buf, addr)
-	}
-	if p.read[start] == nil {
-		page := make([]byte, size)
-		if _, err := p.mem.ReadAt(page, start); err != nil {
-			return p.mem.ReadAt(buf, addr) // a copy of the process may have only a part
-		}
-		p.read[start] = page
-	}
-	return copy(buf, p.read[start][addr-start:]), nil
 }

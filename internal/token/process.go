@@ -24,6 +24,7 @@ type Process struct {
 	mem      io.ReaderAt
 	coreAddr uint64
 	core     core
+	limit    *limit // nil but in a walk
 }
 
 // Open reads a process whose core is at the given run-time address. The process
@@ -32,6 +33,9 @@ func Open(mem io.ReaderAt, coreAddr uint64) (*Process, error) {
 	c, err := readCore(mem, coreAddr)
 	if err != nil {
 		return nil, err
+	}
+	if c.outdated && c.incarnation == 0 { // only an older lull turns such hooks on
+		return nil, ErrOtherVersion
 	}
 	return &Process{mem: mem, coreAddr: coreAddr, core: c}, nil
 }

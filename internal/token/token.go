@@ -46,6 +46,20 @@ type Tag uint32
 // TagOf returns the tag of requests whose TagHeader is name.
 func TagOf(name string) Tag { return Tag(abi.LullTagOf(name)) }
 
+// A TagKey is the secret with which a fleet hides tags on the wire.
+type TagKey abi.LullTagKey
+
+// TagKeyFrom takes at least 16 secret bytes.
+func TagKeyFrom(secret []byte) TagKey {
+	return TagKey{binary.LittleEndian.Uint64(secret), binary.LittleEndian.Uint64(secret[wordSize:])}
+}
+
+// Mask turns a token's tag into the one on the wire, or that back again.
+func (key TagKey) Mask(t Token) Token {
+	t.Tag = Tag(abi.LullTagKey(key).Mask(uint32(t.Tag), t.Caller.wire()))
+	return t
+}
+
 // Link names one outbound call. The zero Link names none.
 type Link struct {
 	Incarnation Incarnation `json:"incarnation"`

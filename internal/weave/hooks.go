@@ -13,6 +13,7 @@ type plan struct {
 	transport string
 	added     []string // files of the folder "added"
 	hooks     []hook
+	imports   string // a package whose own plan this one relies on
 }
 
 // A fileSet is the source files of a package, which tell its version and build tags.
@@ -26,21 +27,25 @@ func (files fileSet) has(prefix string) bool {
 func planFor(importPath string, files fileSet) (plan, bool) {
 	switch importPath {
 	case "runtime":
-		return runtimePlan.with(keepHooks...), true
+		return runtimePlan.with(keepHooks...).and(runtimeHandlers).withSyscalls(files), true
+	case "syscall":
+		return syscallPlan, files.has("syscall_linux_amd64.")
+	case "reflect":
+		return plan{added: []string{"reflect.go"}}, true
 	case "net":
 		return netPlan, true
 	case "net/textproto":
 		return textprotoPlan, true
 	case "net/http":
-		return httpPlan(files), true
-	case "net/http/internal/http2":
+		return httpPlan(files).and(http1Handlers), true
+	case http2Package:
 		return http2Plan, true
 	case "golang.org/x/net/http2":
 		return xnetPlan, !files.has("transport_wrap.") // from Go 1.27 it only wraps net/http
 	case "golang.org/x/net/http2/hpack", "vendor/golang.org/x/net/http2/hpack":
 		return hpackPlan, true
 	case "google.golang.org/grpc":
-		return grpcPlan, true
+		return grpcPlan.and(grpcHandlers), true
 	case "google.golang.org/grpc/internal/transport":
 		return grpcTransportPlan(files), true
 	}
@@ -58,14 +63,15 @@ func (p plan) with(more ...hook) plan {
 const shelter = "lullShelter(); defer lullUnshelter()"
 
 var runtimePlan = plan{
-	added: []string{"runtime_calls.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_panics.go", "runtime_requests.go"},
+	added: []string{"runtime_calls.go", "runtime_contexts.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_panics.go", "runtime_requests.go"},
 	hooks: []hook{
 		{in: "g", at: afterField("goid"), code: "lull LullG"}, // these two are in lines of the cache that are hot anyway
 		{in: "g", at: afterField("bubble"), code: "lullCarried *LullCall"},
+		{in: "_panic", at: lastField, code: "lull lullPanic"},
 		{in: "allgadd", at: entry, code: "$0.lull.Record = lullNewRecord()"},
 		{in: "allgadd", at: before("append"), code: "$0.lull.Record.Index = uint32(len(allgs))"},
 		{in: "newproc1", at: before("gostartcallfn"), code: "lullStart(newg, $1)"},
-		{in: "gorecover", at: returns, code: "if value := any($first); value != nil { lullRecovered(value) }"},
+		{in: "*", at: afterEach("p.recovered = true"), code: "lullRecovered(p.arg)"},
 		{in: "gdestroy", at: before("dropg"), code: "lullExit($0)"},
 		{in: "sync_runtime_SemacquireWaitGroup", at: before("semacquire1"), code: "getg().lull.Record.Joins++"},
 		{in: "sync_runtime_SemacquireWaitGroup", at: after("semacquire1"), code: "getg().lull.Record.Joins++"},

@@ -15,14 +15,27 @@ var textprotoPlan = plan{
 	},
 }
 
+// http2Package is net/http's HTTP/2, from Go 1.27.
+const http2Package = "net/http/internal/http2"
+
 func httpPlan(files fileSet) plan {
+	const serve = "defer lullServed(LullServe($1))"
+	if files.has("http2server.") || files.has("omithttp2server.") { // from Go 1.28, every protocol goes this way
+		p := http1Plan.with(hook{in: "Server.serveHTTP", at: entry, code: serve})
+		if files.has("http2server.") || files.has("http2client.") {
+			p.imports = http2Package
+		}
+		return p
+	}
+	p := http1Plan.with(hook{in: "serverHandler.ServeHTTP", at: entry, code: serve})
 	switch {
 	case files.has("omithttp2."):
-		return http1Plan
+		return p
 	case files.has("h2_bundle."): // until Go 1.26
-		return http1Plan.with(http2Hooks("http2")...)
+		return p.with(http2Hooks("http2")...)
 	}
-	return http1Plan.with(hook{in: "Server.serveHTTP2Conn", at: entry, code: "$2 = lullHandler{$2}"})
+	p.imports = http2Package
+	return p.with(hook{in: "Server.serveHTTP2Conn", at: entry, code: "$2 = lullHandler{$2}"})
 }
 
 var http1Plan = plan{
@@ -31,15 +44,19 @@ var http1Plan = plan{
 	hooks: []hook{
 		{in: "*", at: before("parseRequestLine"), code: "lullSetTokenAside(tp)"},
 		{in: "*", at: before("readTransfer").beside("parseRequestLine"), code: "lullHear(tp, req.Header)"},
-		{in: "serverHandler.ServeHTTP", at: entry, code: "defer lullServed(LullServe($1))"},
+		{in: "HandlerFunc.ServeHTTP", at: entry, code: actFor("$1")},
+		{in: "ServeMux.ServeHTTP", at: entry, code: actFor("$1")},
+		{in: "timeoutHandler.ServeHTTP", at: insteadOf("h.handler.ServeHTTP"), code: actFor("$1") + "; h.handler.ServeHTTP"},
+		{in: "response.Hijack", at: entry, code: "lullHijack($recv.req)"},
 		{in: "chunkWriter.Write", at: entry, code: "lullHold()"},
 		{in: "connReader.startBackgroundRead", at: entry, code: shelter},
 
 		{in: "Transport.RoundTrip", at: entry, code: shelter},
-		{in: "transportRequest", at: lastField, code: "lull lullCall"},
+		{in: "transportRequest", at: lastField, code: "lull lullCall; lullBody *bodyEOFSignal"},
 		{in: "persistConn", at: lastField, code: "lull lullConn"},
 		{in: "Transport.dialConn", at: before("NewReaderSize"), code: "pconn.lull.isSocket = lullIsSocket(pconn.conn)"},
-		{in: "persistConn.roundTrip", at: entry, code: "defer lullAnswered($0.lull.begin($0.Context()), $recv, &$result)"},
+		{in: "persistConn.roundTrip", at: entry, code: "defer lullAnswered($0.lull.begin($0.Context()), $recv, $0, &$result)"},
+		{in: "persistConn.readLoop", at: after("bodyEOFSignal"), code: "rc.treq.lullBody = $lhs"},
 		{in: "persistConn.writeLoop", at: before("write"), code: "$recv.lull.carry(wr.req)"},
 		{in: "Request.write", at: before("newTransferWriter"), code: "lullHeader := lullWriteToken($0, $recv.Header)"},
 		{in: "Request.write", at: insteadOf("r.Header.writeSubset"), code: "lullHeader.writeSubset"},
@@ -51,6 +68,11 @@ var http1Plan = plan{
 	},
 }
 
+// actFor is for a function that runs a request's handler, on whichever goroutine middleware has chosen.
+func actFor(request string) string {
+	return "if in := lullActsFor(" + request + "); in != nil { defer lullActed(lullAct(in)) }"
+}
+
 // http2Hooks fit each copy of HTTP/2. The one bundled in net/http prefixes its names.
 func http2Hooks(prefix string) []hook {
 	const decoder = "$recv.framer.ReadMetaHeaders"
@@ -60,6 +82,7 @@ func http2Hooks(prefix string) []hook {
 		{in: prefix + "serverConn.processHeaders", at: after("newStream"), code: "copy($lhs.lull[:], " + decoder + ".LullToken())"},
 		{in: prefix + "serverConn.runHandler", at: entry, code: "$0.rws.stream.lull.hear()"},
 		{in: prefix + "responseWriterState.writeChunk", at: entry, code: "lullHold()"},
+		http2Handlers(prefix),
 
 		{in: prefix + "clientStream", at: lastField, code: "lull lullCall"},
 		{in: prefix + "ClientConn", at: lastField, code: "lull lullWriter"},

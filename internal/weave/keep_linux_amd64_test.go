@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/token/abi"
 )
 
 func TestKeptVariablesChangeNoResultLineOrAllocation(t *testing.T) {
@@ -23,7 +24,7 @@ func TestKeptVariablesChangeNoResultLineOrAllocation(t *testing.T) {
 	if got := must.Get(exec.Command(program).Output()); !bytes.Equal(got, want) {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
-	if kept := bytes.Count(must.Get(os.ReadFile(program)), []byte("lullSlot_ffff")); kept < 20 {
-		t.Errorf("only %d variables have slots", kept)
+	if kept := bytes.Count(must.Get(os.ReadFile(program)), []byte(abi.Address)); kept < 20 {
+		t.Errorf("only %d variables are kept", kept)
 	}
 }

@@ -16,6 +16,7 @@ type place struct {
 	pos    token.Pos
 	skip   int               // bytes that the code replaces
 	format string            // joins the code to its neighbours
+	shared bool              // other declarations may have a place too
 	names  map[string]string // for the code's $ variables
 }
 
@@ -99,6 +100,18 @@ func beside(name string, at func(ast.Stmt) place) locator {
 		if len(places) != 1 {
 			return nil
 		}
+		return places
+	}}
+}
+
+// afterEach is behind every assignment that reads so, in any number of functions.
+func afterEach(assignment string) locator {
+	return locator{"the statement " + assignment, func(decl ast.Node) (places []place) {
+		statements(decl, func(stmt ast.Stmt) {
+			if s, ok := stmt.(*ast.AssignStmt); ok && len(s.Lhs) == 1 && types.ExprString(s.Lhs[0])+" = "+types.ExprString(s.Rhs[0]) == assignment {
+				places = append(places, place{pos: stmt.End(), format: "; %s", shared: true})
+			}
+		})
 		return places
 	}}
 }

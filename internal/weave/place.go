@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"lull.example/lull/internal/base/goparse"
 )
 
 // A hook is one line of code, put in without moving any other line.
@@ -40,7 +42,7 @@ type edit struct {
 // parseSource parses as much as it can. The toolchain may know newer syntax than
 // lull does, and real mistakes are for the compiler to report.
 func parseSource(path string, text []byte) *source {
-	tree, _ := parser.ParseFile(token.NewFileSet(), path, text, parser.SkipObjectResolution|parser.AllErrors)
+	tree, _ := goparse.File(token.NewFileSet(), path, text, parser.SkipObjectResolution)
 	return &source{path: path, text: text, tree: tree}
 }
 
@@ -98,7 +100,9 @@ func (h hook) place(sources []*source) error {
 				}
 				s.edits = append(s.edits, edit{s.offset(p.pos), p.skip, fmt.Sprintf(p.format, code)})
 			}
-			placed += min(len(places), 1)
+			if len(places) > 0 && (placed == 0 || !places[0].shared) {
+				placed++
+			}
 		}
 	}
 	if placed != 1 {

@@ -182,7 +182,7 @@ func TestTagTravelsFromTheFrontDoor(t *testing.T) {
 		var inG [4]byte
 		_, err := middle.mem.ReadAt(inG[:], int64(middle.resolve(t, sent.Caller).Goroutines[0].Addr+middle.binary.TagOffset))
 		must.Succeed(t, err)
-		if want := token.TagOf(name); sent.Tag != want || token.Tag(binary.LittleEndian.Uint32(inG[:])) != want {
+		if want := token.TagOf(name); tagKey.Mask(sent).Tag != want || want != 0 && sent.Tag == want || token.Tag(binary.LittleEndian.Uint32(inG[:])) != want {
 			t.Errorf("%q: tag %v on the wire and %v in the goroutine, want %v", name, sent.Tag, inG, want)
 		}
 		callee.answer()

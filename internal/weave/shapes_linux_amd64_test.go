@@ -23,7 +23,10 @@ import (
 
 const shapesModule = "../../testdata/shapes"
 
-var binDir string
+var (
+	binDir string
+	tagKey = token.TagKey{1, 2}
+)
 
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == ToolexecCommand {
@@ -62,7 +65,7 @@ func locate(t testing.TB, path string) token.Binary {
 // startActive starts cmd with an incarnation, as an agent would.
 func startActive(t testing.TB, cmd *exec.Cmd) {
 	core := locate(t, cmd.Path).Core
-	must.Succeed(t, tracee.Start(cmd, func(p *tracee.Tracee) error { return token.Activate(p, core, token.NewIncarnation()) }))
+	must.Succeed(t, tracee.Start(cmd, func(p *tracee.Tracee) error { return token.Activate(p, core, token.NewIncarnation(), tagKey) }))
 }
 
 type member struct {

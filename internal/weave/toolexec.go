@@ -14,12 +14,13 @@ import (
 	"slices"
 	"strings"
 
+	"lull.example/lull/internal/base/goparse"
 	"lull.example/lull/internal/token/abi"
 )
 
 // recipe is all of this package, so that nothing which decides what a woven package holds is left out.
 //
-//go:embed added *.go
+//go:embed added *.go keep/*.go
 var recipe embed.FS
 
 // Toolexec runs one tool for the go command, which passes its path and arguments.
@@ -56,7 +57,7 @@ func Toolexec(args []string) error {
 	if err := runTool(args); err != nil {
 		return err
 	}
-	const remedy = "Use Go 1.25 to 1.27 and grpc-go 1.56 or later, or a newer lull."
+	const remedy = "Use Go 1.25 to 1.28 and grpc-go 1.56 or later, or a newer lull."
 	folder := filepath.Dir(args[len(args)-1])
 	if p.transport == "" {
 		return fmt.Errorf("cannot add caller context to %s in %s: %w\n%s A plain go build still works with lull, without stacks across services",
@@ -64,7 +65,7 @@ func Toolexec(args []string) error {
 	}
 	fmt.Fprintf(os.Stderr, "lull: warning: stacks will end in `untraced` at calls over %s, since the hooks do not fit %s: %v\n%s\n",
 		p.transport, folder, err, remedy)
-	return nil
+	return p.compileUnhooked(args[:firstFile], args[firstFile:])
 }
 
 // errKilled is no fault of the hooks, so a package without them must not be cached.
@@ -72,8 +73,10 @@ var errKilled = errors.New("the compiler did not finish")
 
 // compile runs the compiler on the woven files. What it prints is shown only if it succeeds.
 func (p plan) compile(importPath string, command, files []string) error {
-	// The go command removes its own work folder, and -trimpath hides it.
-	files, err := p.apply(importPath, files, filepath.Join(filepath.Dir(flagValue(command, "-o")), "lull"))
+	if err := p.checkImports(command); err != nil {
+		return err
+	}
+	files, err := p.apply(importPath, files, workFolder(command))
 	if err != nil {
 		return err
 	}
@@ -105,7 +108,7 @@ func printVersion(args []string) error {
 		return err
 	}
 	hash := sha256.New()
-	for _, files := range []embed.FS{recipe, abi.Source} {
+	for _, files := range []embed.FS{recipe, abi.Source, goparse.Source} {
 		err := fs.WalkDir(files, ".", func(path string, d fs.DirEntry, err error) error {
 			if err != nil || d.IsDir() || strings.HasSuffix(path, "_test.go") {
 				return err
@@ -184,7 +187,7 @@ func (p plan) addedSources(importPath string, sibling *source) ([]*source, error
 		errs = append(errs, add(recipe, "added/"+name))
 	}
 	if importPath == "runtime" {
-		errs = append(errs, add(abi.Source, "labels.go"), add(abi.Source, "layout.go"), add(abi.Source, "wire.go"))
+		errs = append(errs, add(abi.Source, "labels.go"), add(abi.Source, "layout.go"), add(abi.Source, "tags.go"), add(abi.Source, "wire.go"))
 	}
 	return added, errors.Join(errs...)
 }

@@ -33,6 +33,20 @@ func runTool(args []string) error {
 	return cmd.Run()
 }
 
+// outputs returns the files that a compile writes. From Go 1.28 the object is apart from the export data.
+func outputs(command []string) []string {
+	if object := flagValue(command, "-linkobj"); object != "" {
+		return []string{object, flagValue(command, "-o")}
+	}
+	return []string{flagValue(command, "-o")}
+}
+
+// workFolder is for one compile's woven files. The go command removes it, and -trimpath hides it.
+// It is beside the object, since packages share the folder of their export data.
+func workFolder(command []string) string {
+	return filepath.Join(filepath.Dir(outputs(command)[0]), "lull")
+}
+
 var stripFlag = regexp.MustCompile(`^--?[sw](=(1|t|T|true|TRUE|True))?$`)
 
 // link keeps the symbols that -ldflags would strip, since a program takes no breakpoints without them.

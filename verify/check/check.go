@@ -101,7 +101,7 @@ func (f *finding) violate(at record.Time, format string, args ...any) {
 	when := fmt.Sprintf("%.3fs", at.Sub(f.run.begin).Seconds())
 	for _, fault := range slices.Backward(f.run.faults) {
 		if fault.At <= at {
-			when += fmt.Sprintf(" (%s +%.1fs)", fault.Fault.Name, at.Sub(fault.At).Seconds())
+			when += fmt.Sprintf(" (%s +%.1fs)", fault.Fault, at.Sub(fault.At).Seconds())
 			break
 		}
 	}
@@ -115,11 +115,14 @@ var checks = []struct {
 }{
 	{"backward", false, (*run).checkBackward},
 	{"jumps", false, (*run).checkJumps},
+	{"frozen", false, (*run).checkFrozen},
 	{"skew", true, (*run).checkSkew},
 	{"stopped", true, (*run).checkStopped},
 	{"resume", true, (*run).checkResume},
+	{"held", true, (*run).checkHeld},
 	{"released", true, (*run).checkReleased},
 	{"mid-pause", true, (*run).checkMidPause},
+	{"joined", true, (*run).checkJoined},
 	{"full-rate", true, (*run).checkFullRate},
 	{"hits", true, (*run).checkHits},
 	{"hit-count", true, (*run).checkHitCounts},
@@ -130,6 +133,7 @@ var checks = []struct {
 	{"breakpoints", true, (*run).checkBreakpoints},
 	{"stacks", true, (*run).checkStacks},
 	{"recordings", true, (*run).checkRecordings},
+	{"kept", true, (*run).checkKept},
 	{"steps", true, (*run).checkSteps},
 	{"late", true, (*run).checkLateContinues},
 	{"revoked", true, (*run).checkRevoked},
@@ -155,7 +159,7 @@ func Check(events []record.Event, options Options) (Report, error) {
 		case e.Milestone == record.End:
 			r.end = e.At
 		case e.Fault != nil:
-			r.faults, faults = append(r.faults, e), append(faults, e.Fault.Name)
+			r.faults, faults = append(r.faults, e), append(faults, e.Fault.String())
 		case e.Command != nil:
 			r.commands = append(r.commands, e)
 		case e.Stall != nil:
@@ -170,7 +174,7 @@ func Check(events []record.Event, options Options) (Report, error) {
 		return Report{}, errors.New("the record has no beginning or no end; copy the driver's file too, once it has finished")
 	}
 	report := Report{Summary: fmt.Sprintf("%d hosts, %d processes, %v, %d faults: %s",
-		len(hosts), len(r.starts), r.end.Sub(r.begin).Round(time.Second), len(faults), strings.Join(faults, " "))}
+		len(hosts), len(r.starts), r.end.Sub(r.begin).Round(time.Second), len(faults), strings.Join(faults, " ")) + r.aims()}
 	for _, c := range checks {
 		if !c.needLull || !r.Control {
 			f := finding{Result{Name: c.name}, r}
@@ -204,6 +208,11 @@ func harmsServices(f *record.Fault) bool {
 // harms matches the faults that stop, cut off or kill a host's services.
 func harms(host string) func(*record.Fault) bool {
 	return func(f *record.Fault) bool { return harmsServices(f) && slices.Contains(f.Hosts, host) }
+}
+
+// outageOf matches the faults that stop or cut off a host's services, and let them live.
+func outageOf(host string) func(*record.Fault) bool {
+	return func(f *record.Fault) bool { return f.Effect == record.Outage && slices.Contains(f.Hosts, host) }
 }
 
 // kills matches the faults that kill a host's services.

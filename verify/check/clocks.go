@@ -2,11 +2,13 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
 	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
+	"lull.example/lull/verify/tally"
 )
 
 // clocks returns the witnesses' reports from the judged part of the run.
@@ -35,12 +37,12 @@ func (r *run) checkJumps(f *finding) {
 	for _, e := range r.clocks() {
 		switch {
 		case r.struck(e.Clock.Since, e.At, harms(e.Host)):
-		case e.Clock.Stopped:
+		case e.Clock.Stopped && !r.onlyStarved(e):
 			jumps = append(jumps, e.Clock.Gap)
 			if f.Checked++; e.Clock.Gap <= r.Jump {
 				continue
 			}
-			if e.Clock.Gap-r.stalledAround(e) <= r.Jump {
+			if e.Clock.Gap-r.stalledAround(span{e.Clock.Since, e.At}, e.Clock.Gap) <= r.Jump {
 				excused++
 			} else {
 				f.violate(e.At, "%s's clock moved %v across a stop of %v", e.Process, e.Clock.Gap, e.At.Sub(e.Clock.Since))
@@ -53,13 +55,28 @@ func (r *run) checkJumps(f *finding) {
 		spread(jumps), excused, spread(elsewhere))
 }
 
+// onlyStarved reports whether what a witness took for a stop was its own thread's wait for Go's scheduler:
+// no time was erased, and the same process went on writing events, so it was not frozen.
+func (r *run) onlyStarved(stop record.Event) bool {
+	if stop.At.Sub(stop.Clock.Since)-stop.Clock.Gap > tally.StopAtLeast {
+		return false
+	}
+	heard := stop.Clock.Since
+	for _, e := range between(r.events, heard, stop.At) {
+		if e.Process == stop.Process && e.At.Sub(heard) <= tally.StopAtLeast {
+			heard = e.At
+		}
+	}
+	return heard > stop.Clock.Since && stop.At.Sub(heard) <= tally.StopAtLeast
+}
+
 // stalledAround returns the longest stall of the machine at either end of a stop. One in its
 // middle explains nothing, since the clock stood still then.
-func (r *run) stalledAround(stop record.Event) (longest time.Duration) {
+func (r *run) stalledAround(stop span, moved time.Duration) (longest time.Duration) {
 	const nap = time.Millisecond
-	since, gap := stop.Clock.Since, stop.Clock.Gap+nap
+	gap := moved + nap
 	for _, e := range r.stalls {
-		for _, end := range []span{{since, since.Add(gap)}, {stop.At.Add(-gap), stop.At}} {
+		for _, end := range []span{{stop.from, stop.from.Add(gap)}, {stop.to.Add(-gap), stop.to}} {
 			if e.Stall.Since < end.to && end.from < e.At {
 				longest = max(longest, e.Stall.Lost)
 			}
@@ -100,7 +117,7 @@ func (r *run) pauses() (spans []span) {
 			if c.Exit == 0 && (c.Args[0] == "pause" || c.Reply.Hit != nil && c.Reply.Hit.Kind == "stop") {
 				since[c.User] = e.At
 			}
-		case "continue", "next", "step", "stepout", "clear":
+		case "continue", "next", "step", "stepout", "clear", "debug":
 			if from, paused := since[c.User]; paused && !r.struck(from, c.Sent, failure) {
 				spans = append(spans, span{from, c.Sent})
 			}
@@ -123,7 +140,7 @@ func (r *run) checkStopped(f *finding) {
 	}
 }
 
-// checkResume judges the stops that were on when the coordinator was lost.
+// checkResume judges the stops that were on when the coordinator was lost, or their prompt.
 func (r *run) checkResume(f *finding) {
 	var waits []time.Duration
 	for _, fault := range r.faults {
@@ -141,7 +158,29 @@ func (r *run) checkResume(f *finding) {
 			}
 		}
 	}
-	f.Summary = spread(waits)
+	f.Summary = fmt.Sprintf("%s; after a prompt: %s", spread(waits), spread(r.checkVanished(f)))
+}
+
+// checkVanished judges the stops whose prompt was killed. A failure meanwhile may take its own 10 s.
+func (r *run) checkVanished(f *finding) (waits []time.Duration) {
+	for _, killed := range r.answered("debug") {
+		from := killed.At
+		for _, fault := range r.faults {
+			if failure(fault.Fault) && from < fault.At && fault.At < from.Add(promisedResume) {
+				from = fault.At
+			}
+		}
+		for _, e := range r.referenceClock() {
+			if !e.Clock.Stopped || e.At < killed.At || e.Clock.Since > killed.At {
+				continue
+			}
+			waits = append(waits, e.At.Sub(killed.At))
+			if f.Checked++; e.At.Sub(from) > promisedResume+slack {
+				f.violate(e.At, "the fleet resumed only %v after its prompt was killed", e.At.Sub(killed.At))
+			}
+		}
+	}
+	return waits
 }
 
 // checkReleased wants no thread to be left at the watched line while its host's clock runs. It takes
@@ -226,4 +265,44 @@ func (r *run) checkMidPause(f *finding) {
 			f.violate(start.At, "%s began with a clock %v from its host's", start.Process, time.Duration(start.Start.Clock-after))
 		}
 	}
+}
+
+// referenceClock returns the reports of the first host's witness. No fault harms that host's services.
+func (r *run) referenceClock() []record.Event {
+	first := layout.Member(layout.Witness, "", 0).Name
+	return slices.DeleteFunc(r.clocks(), func(e record.Event) bool { return e.Process != first })
+}
+
+// clockAround returns a witness's last reading before a time and its first after it, or 0 for one that is missing.
+func clockAround(reports []record.Event, at record.Time) (before, after int64) {
+	i := sort.Search(len(reports), func(i int) bool { return reports[i].At >= at })
+	if i > 0 {
+		before = reports[i-1].Clock.Now
+	}
+	if i < len(reports) {
+		after = reports[i].Clock.Now
+	}
+	return before, after
+}
+
+// checkJoined wants each process to start with the fleet's clock, even if its whole host has just started.
+func (r *run) checkJoined(f *finding) {
+	reports := r.referenceClock()
+	var worst time.Duration
+	for _, e := range r.events {
+		if e.Start == nil || e.Group == "" || r.struck(e.At, e.At, outageOf(e.Host)) {
+			continue
+		}
+		before, _ := clockAround(reports, e.At.Add(-slack))
+		_, after := clockAround(reports, e.At.Add(slack))
+		if before == 0 || after == 0 {
+			continue
+		}
+		off := time.Duration(max(before-e.Start.Clock, e.Start.Clock-after))
+		worst = max(worst, off)
+		if f.Checked++; off > r.Skew {
+			f.violate(e.At, "%s began with a clock at least %v from the first host's", e.Process, off)
+		}
+	}
+	f.Summary = fmt.Sprintf("the worst was at least %v off", worst)
 }

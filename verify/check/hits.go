@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"lull.example/lull/verify/record"
 )
@@ -40,8 +41,9 @@ func (r *run) addPass(e record.Event) {
 type breakpoint struct {
 	id int
 	record.Watch
-	certain  span // from the confirmation until the first attempt to clear it
-	possible span // from the request until the confirmed clearing
+	certain   span     // from the confirmation until the first attempt to clear it
+	possible  span     // from the request until the confirmed clearing
+	unreached []string // the hosts that its confirmation named as not known to have it
 }
 
 func (b *breakpoint) takesAll() bool { return b.Every == 0 && b.Times == 0 }
@@ -51,16 +53,20 @@ func (r *run) breakpoints() (all []*breakpoint) {
 	for _, e := range r.commands {
 		switch c := e.Command; {
 		case c.Watch != nil && c.Exit == 0:
-			b := &breakpoint{c.Reply.ID, *c.Watch, span{e.At, never}, span{c.Sent, never}}
+			b := &breakpoint{c.Reply.ID, *c.Watch, span{e.At, never}, span{c.Sent, never}, c.Reply.Unreached}
 			all, open[c.User] = append(all, b), append(open[c.User], b)
-		case c.Args[0] == "clear":
-			for _, b := range open[c.User] {
+		case c.Args[0] == "clear" || c.Args[0] == "revoke":
+			owner := c.User
+			if c.Args[0] == "revoke" {
+				owner = c.Args[1]
+			}
+			for _, b := range open[owner] {
 				if b.certain.to = min(b.certain.to, c.Sent); c.Exit == 0 {
 					b.possible.to = e.At
 				}
 			}
 			if c.Exit == 0 {
-				delete(open, c.User)
+				delete(open, owner)
 			}
 		}
 	}
@@ -101,6 +107,10 @@ func (r *run) ledgers() map[ledgerKey]*ledger {
 		return ledgers[key]
 	}
 	byID := map[int]*breakpoint{}
+	hits, names := r.listings(func(record.Time, []record.Hit) {}), map[string]string{}
+	for _, hit := range hits {
+		names[r.starts[hit.Process].Host] = hit.Host
+	}
 	passes := slices.SortedFunc(maps.Values(r.passes), func(a, b *pass) int { return cmp.Compare(a.from, b.from) })
 	for _, b := range r.breakpoints() {
 		byID[b.id] = b
@@ -108,18 +118,18 @@ func (r *run) ledgers() map[ledgerKey]*ledger {
 			if p.group != b.Group || p.ticket%b.Modulus != b.Remainder || p.to < b.possible.from.Add(-slack) {
 				continue
 			}
-			// A host that is out of reach is armed, and disarmed, when it comes back.
+			// A host that is out of reach is disarmed when it comes back. It may be armed as late, if lull said so.
 			if p.from <= b.possible.to.Add(slack) || r.struck(b.possible.to, b.possible.to, failure) && r.struck(p.from, p.from, failure) {
 				of(b, p.process).possible++
 			}
-			late := r.struck(b.certain.from, b.certain.from, failure) && r.struck(p.from, p.from, failure)
+			late := slices.Contains(b.unreached, names[p.host]) && r.struck(b.certain.from, b.certain.from, failure) && r.mayBeUnarmed(p, b)
 			if p.from > b.certain.from.Add(slack) && p.to < b.certain.to.Add(-slack) && !late && !r.diedWith(p) {
 				l := of(b, p.process)
 				l.due = append(l.due, p)
 			}
 		}
 	}
-	for _, hit := range r.listings(func(record.Time, []record.Hit) {}) {
+	for _, hit := range hits {
 		if b := byID[hit.Breakpoint]; b != nil {
 			l := of(b, hit.Process)
 			l.hits++
@@ -129,6 +139,16 @@ func (r *run) ledgers() map[ledgerKey]*ledger {
 		}
 	}
 	return ledgers
+}
+
+// mayBeUnarmed judges a pass on a host that a breakpoint has not reached. A member that
+// starts there gets it from the other hosts, if only the coordinator is out of reach.
+func (r *run) mayBeUnarmed(p *pass, b *breakpoint) bool {
+	const starting = 5 * time.Second // it asks for them before its first instruction
+	if r.starts[p.process].At.Sub(b.certain.from) > starting {
+		return r.struck(p.from, p.from, func(f *record.Fault) bool { return failure(f) && f.Effect != record.Uplink })
+	}
+	return r.struck(p.from, p.from, failure)
 }
 
 // diedWith reports whether a host lost power so soon after a pass that it could not report it.

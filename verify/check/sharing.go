@@ -8,11 +8,15 @@ import (
 	"lull.example/lull/verify/record"
 )
 
+func isStep(c *record.Command) bool {
+	return slices.Contains([]string{"next", "step", "stepout"}, c.Args[0])
+}
+
 // stepsOnAHold reports whether a step was refused for another user's hold, as it must be. The
 // refusal must name that user, and the record must have that user's pause at the time.
 func (r *run) stepsOnAHold(step record.Event) bool {
 	c := step.Command
-	return slices.Contains([]string{"next", "step", "stepout"}, c.Args[0]) &&
+	return isStep(c) &&
 		slices.ContainsFunc(r.answered("pause"), func(pause record.Event) bool {
 			holder := pause.Command.User
 			return holder != c.User && strings.Contains(c.Error, "held by "+holder+" ") &&

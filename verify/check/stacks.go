@@ -90,7 +90,7 @@ func (r *run) checkRecordings(f *finding) {
 		if !known && c.Exit == 0 && len(c.Reply.Frames) > 0 {
 			first[c.About.ID] = e
 		}
-		if !c.Again || !known || c.Exit != 0 && e.At < r.end { // checkCommands judges such a refusal
+		if !c.Again || !known || c.Exit != 0 && e.At < r.end || r.readsLostSnapshot(e) { // checkCommands judges such a refusal
 			continue
 		}
 		f.Checked++
@@ -135,6 +135,8 @@ func hops(frames []record.Frame) (names []string) {
 	return names
 }
 
+func isGap(hop string) bool { return hop[0] == '(' }
+
 // follows reports whether a stack is a trail read backward, in which only gaps skip processes.
 // After steps, the innermost processes may have been left.
 func follows(frames []record.Frame, trail []string, stepped bool) bool {
@@ -145,7 +147,7 @@ func matches(shown, trail []string, maySkip bool) bool {
 	switch {
 	case len(shown) == 0:
 		return len(trail) == 0 || maySkip
-	case shown[0][0] == '(':
+	case isGap(shown[0]):
 		return matches(shown[1:], trail, true)
 	case len(trail) == 0:
 		return false

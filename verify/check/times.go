@@ -32,6 +32,11 @@ func (r *run) checkTimes(f *finding) {
 		if n := hits[b.id]; n > b.Times || n < min(b.Times, len(passes)) && !lostPower {
 			f.violate(b.certain.from, "breakpoint %d has %d hits, for the first %d of at least %d passes", b.id, n, b.Times, len(passes))
 		}
+		for _, set := range r.answered("break") { // a record's hit is listed, and its breakpoint spent, once it has ended
+			if set.Command.Reply.ID == b.id && slices.Contains(set.Command.Args, "--record") {
+				spent = max(spent, r.recordEnd(set))
+			}
+		}
 		for _, e := range lists {
 			late := e.Command.Sent.Sub(spent) > recovery && !r.struck(e.Command.Sent, e.At, failure)
 			if late && slices.Contains(e.Command.Reply.Breakpoints, record.Breakpoint{ID: b.id}) {

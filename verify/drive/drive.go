@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -19,8 +20,11 @@ import (
 	"lull.example/lull/verify/tally"
 )
 
+// Stopper is the engineer who stops the fleet, and plays the moments.
+const Stopper = "stopper"
+
 // Users are the engineers' names. Each has a home of that name, which is logged in.
-var Users = []string{"stopper", "capturer", "pauser", "counter"}
+var Users = []string{Stopper, "capturer", "pauser", "counter"}
 
 // Config says what to drive. The driver runs on the layout's first host.
 type Config struct {
@@ -37,8 +41,11 @@ type Driver struct {
 	Config
 	record                             *record.Writer
 	stopper, capturer, pauser, counter *user
-	floor                              sync.Mutex // lull refuses a step while another user holds the fleet
-	started                            int
+	floor                              sync.Mutex  // lull refuses a step while another user holds the fleet
+	turn                               sync.Mutex  // whoever has it plays the stopper; it is taken before the floor
+	wanted                             atomic.Bool // Play waits for the turn
+	started                            atomic.Int64
+	lasting                            []int  // the logpoints that take every pass, or count it, for the whole run
 	lastStop                           uint64 // the number that the stopper saw last
 }
 
@@ -62,11 +69,18 @@ func (d *Driver) Arm() error {
 		{Group: layout.Gate, Modulus: 1}, {Group: layout.Router, Modulus: 1}, {Group: layout.Store, Modulus: 1}, {Group: layout.Late, Modulus: 1},
 		{Group: layout.Store, Modulus: tally.TaggedEvery, Tagged: true},
 		{Group: layout.Gate, Modulus: 1, Every: 3},
+		{Group: layout.Witness, Modulus: 1},
 	} {
-		if _, ok := d.counter.watch(w, "--new-group", "--log", "{ticket}"); !ok {
+		id, ok := d.counter.watch(w, "--new-group", "--log", "{ticket}")
+		if !ok {
 			return fmt.Errorf("cannot set a logpoint in %s; the driver's record has the error", w.Group)
 		}
+		if !w.Tagged {
+			d.lasting = append(d.lasting, id)
+		}
 	}
+	status, _ := d.stopper.ask(record.Intent{}, "status")
+	d.lastStop = status.Stop
 	return nil
 }
 
@@ -89,8 +103,6 @@ func (d *Driver) Begin(ctx context.Context) error {
 
 // Work plays the engineers until ctx ends. Each then finishes its round.
 func (d *Driver) Work(ctx context.Context) {
-	status, _ := d.stopper.ask(record.Intent{}, "status")
-	d.lastStop = status.Stop
 	var all sync.WaitGroup
 	for i, round := range []func(context.Context, *rand.Rand){d.stopRound, d.captureRound, d.pauseRound, d.countRound} {
 		all.Go(func() {
@@ -125,7 +137,7 @@ func (d *Driver) rest() {
 }
 
 // End floods the fleet with hits and lets it rest. Then it clears the logpoints, and lists the hits
-// once the last have had time to arrive. Last, each stack that a user has seen is read again.
+// once the last have had time to arrive. Last, each snapshot is opened, and each stack that a user has seen is read again.
 func (d *Driver) End() error {
 	defer d.record.Close()
 	d.flood()
@@ -135,6 +147,11 @@ func (d *Driver) End() error {
 	time.Sleep(3 * time.Second)
 	if !cleared || !d.counter.listHits() {
 		return errors.New("lull did not answer at the end of the run; the driver's record has the error")
+	}
+	for _, hit := range d.counter.listed {
+		if hit.Kept {
+			d.stopper.openSnapshot(hit)
+		}
 	}
 	d.stopper.readAgain(d.stopper.read...)
 	d.capturer.readAgain(d.capturer.read...)

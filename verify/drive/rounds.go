@@ -2,7 +2,6 @@ package drive
 
 import (
 	"context"
-	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -25,19 +24,32 @@ func someGroup(random *rand.Rand) string {
 }
 
 func (d *Driver) stopRound(ctx context.Context, random *rand.Rand) {
+	d.turn.Lock()
 	u := d.stopper
 	if _, ok := u.watch(record.Watch{Group: someGroup(random), Modulus: 8 * tally.WatchedEvery}); ok {
-		for stops := 0; stops < 5 && ctx.Err() == nil; stops++ {
+		for stops := 0; stops < 5 && ctx.Err() == nil && !d.wanted.Load(); stops++ {
 			if reply, _ := u.ask(record.Intent{}, "wait", "--timeout", "3s"); reply.Hit != nil {
 				d.continueLate(reply)
-				d.examine(reply.Hit, random)
+				stepped := d.examine(reply.Hit, random)
 				idle(ctx, random, 0, 700*time.Millisecond)
-				u.ask(record.Intent{}, "continue")
+				if random.IntN(6) == 0 && !stepped && reply.Hit.Kind == "stop" {
+					u.keep(reply.Hit)
+				} else {
+					u.ask(record.Intent{}, "continue")
+				}
 			} else {
 				idle(ctx, random, 200*time.Millisecond, 400*time.Millisecond)
 			}
 		}
 	}
+	d.letGo(random)
+	d.turn.Unlock()
+	idle(ctx, random, 300*time.Millisecond, 2500*time.Millisecond)
+}
+
+// letGo ends the stopper's breakpoints and its hold.
+func (d *Driver) letGo(random *rand.Rand) {
+	u := d.stopper
 	u.clearAll()
 	for range 100 { // hits may be queued
 		if reply, _ := u.ask(record.Intent{}, "continue"); reply.Hit == nil {
@@ -45,7 +57,6 @@ func (d *Driver) stopRound(ctx context.Context, random *rand.Rand) {
 		}
 		idle(context.Background(), random, 100*time.Millisecond, 200*time.Millisecond)
 	}
-	idle(ctx, random, 300*time.Millisecond, 2500*time.Millisecond)
 }
 
 // continueLate names the stop before this one, as a script whose continue was delayed would.
@@ -60,27 +71,22 @@ func (d *Driver) continueLate(now record.Reply) {
 }
 
 // examine reads a stop, and walks the request some way back toward its client.
-func (d *Driver) examine(hit *record.Hit, random *rand.Rand) {
+func (d *Driver) examine(hit *record.Hit, random *rand.Rand) (stepped bool) {
 	u, about := d.stopper, record.Intent{About: hit}
 	if hit.Kind != "stop" {
-		return
+		return false
 	}
 	u.readStack(*hit)
 	u.ask(about, "print", "ticket", "--hit", hit.ID)
 	if random.IntN(2) == 0 || !d.floor.TryLock() {
-		return
+		return false
 	}
 	defer d.floor.Unlock()
 	if reply, _ := u.ask(record.Intent{}, "status"); reply.Hit == nil || reply.Hit.ID != hit.ID {
-		return
+		return false
 	}
-	about.Stepped = true
-	for _, step := range append([]string{"next", "step"}, slices.Repeat([]string{"stepout"}, random.IntN(7))...) {
-		if _, ok := u.ask(about, step); !ok {
-			return
-		}
-	}
-	u.ask(about, "stack", "--locals")
+	u.walk(hit, append([]string{"next", "step"}, slices.Repeat([]string{"stepout"}, random.IntN(7))...)...)
+	return true
 }
 
 func (d *Driver) captureRound(ctx context.Context, random *rand.Rand) {
@@ -91,11 +97,7 @@ func (d *Driver) captureRound(ctx context.Context, random *rand.Rand) {
 	if !ok {
 		return
 	}
-	var reply struct{ Hits []record.Hit }
-	if c, output := u.run(record.Intent{}, "hits", "--mine", "--last", "8"); c.Exit != 0 || json.Unmarshal(output, &reply) != nil {
-		return
-	}
-	for _, hit := range reply.Hits {
+	for _, hit := range u.hits("--mine", "--last", "8") {
 		if hit.Breakpoint == id {
 			u.readStack(hit)
 		}
@@ -111,9 +113,7 @@ func (d *Driver) pauseRound(ctx context.Context, random *rand.Rand) {
 	var members sync.WaitGroup
 	if _, ok := d.pauser.ask(record.Intent{}, "pause"); ok {
 		for range d.Starters {
-			d.started++
-			member := layout.Member(layout.Late, d.Layout.Hosts[0], d.started)
-			members.Go(func() { d.start(member) })
+			members.Go(func() { d.start(d.Host, d.newMember(0)) })
 		}
 		idle(context.Background(), random, time.Second, 3*time.Second)
 	}
@@ -129,13 +129,20 @@ func (d *Driver) pauseRound(ctx context.Context, random *rand.Rand) {
 	members.Wait()
 }
 
+func (d *Driver) newMember(host int) layout.Service {
+	return layout.Member(layout.Late, d.Layout.Hosts[host], int(d.started.Add(1)))
+}
+
 // start runs a member that passes the watched line and exits.
-func (d *Driver) start(member layout.Service) {
+func (d *Driver) start(agent fleettest.Client, member layout.Service) {
 	ctx, cancel := context.WithTimeout(context.Background(), commandLimit)
 	defer cancel()
 	c := record.Command{User: d.pauser.name, Args: []string{"run", member.Name}, Sent: record.Now()}
-	if _, err := d.Host.Run(ctx, RunArgs(d.Layout, d.Tally, member)...); err != nil {
+	if _, err := agent.Run(ctx, RunArgs(d.Layout, d.Tally, member)...); err != nil {
 		c.Exit, c.Error = 1, err.Error()
+		if ctx.Err() != nil {
+			c.Exit = -1 // no failure excuses a hang
+		}
 	}
 	d.record.Write(record.Event{Command: &c})
 }
@@ -147,6 +154,8 @@ func RunArgs(l layout.Layout, program string, s layout.Service) []string {
 
 func (d *Driver) countRound(ctx context.Context, random *rand.Rand) {
 	d.counter.watch(record.Watch{Group: someGroup(random), Modulus: 1, Times: 1 + random.IntN(60)}, "--log", "{ticket}")
+	// Every pass meets the old condition and the new one, so none may be missed between them.
+	d.counter.ask(record.Intent{}, "condition", strconv.Itoa(d.lasting[random.IntN(len(d.lasting))]), "ticket != "+strconv.Itoa(1+2*random.IntN(1000)))
 	for range 8 {
 		d.counter.ask(record.Intent{}, "breakpoints")
 		idle(ctx, random, 200*time.Millisecond, 600*time.Millisecond)

@@ -17,7 +17,7 @@ import (
 // commandLimit is longer than any command may take, so reaching it is a finding.
 const commandLimit = 75 * time.Second
 
-// A user runs lull commands, and records each with its answer. One goroutine uses it at a time.
+// A user runs lull commands, and records each with its answer. One goroutine at a time reads stacks and lists hits with it.
 type user struct {
 	name   string
 	client fleettest.Client
@@ -56,10 +56,46 @@ func (u *user) run(intent record.Intent, args ...string) (record.Command, []byte
 }
 
 // readStack reads a hit's stack for the first time.
-func (u *user) readStack(hit record.Hit) {
-	if reply, ok := u.ask(record.Intent{About: &hit}, "stack", "--locals", "--hit", hit.ID); ok && len(reply.Frames) > 0 {
+func (u *user) readStack(hit record.Hit) []record.Frame {
+	reply, ok := u.ask(record.Intent{About: &hit}, "stack", "--locals", "--hit", hit.ID)
+	if ok && len(reply.Frames) > 0 {
 		u.read = append(u.read, hit)
 	}
+	return reply.Frames
+}
+
+// walk makes steps until one fails, or else reads where they ended.
+func (u *user) walk(from *record.Hit, steps ...string) {
+	about := record.Intent{About: from, Stepped: true}
+	for _, step := range steps {
+		if _, ok := u.ask(about, step); !ok {
+			return
+		}
+	}
+	u.ask(about, "stack", "--locals")
+}
+
+// keep ends a stop, and reads its snapshot if it got one.
+func (u *user) keep(hit *record.Hit) {
+	if _, ok := u.ask(record.Intent{About: hit}, "continue", "--keep"); ok {
+		u.readAgain(*hit)
+	} else {
+		u.ask(record.Intent{}, "continue")
+	}
+}
+
+// openSnapshot asks for what only a snapshot has.
+func (u *user) openSnapshot(hit record.Hit) {
+	u.ask(record.Intent{About: &hit}, "goroutines", "--hit", hit.ID, "--process", hit.Process)
+}
+
+// hits returns some of the hits, or none if lull does not answer.
+func (u *user) hits(flags ...string) []record.Hit {
+	var reply struct{ Hits []record.Hit }
+	if c, output := u.run(record.Intent{}, append([]string{"hits"}, flags...)...); c.Exit != 0 || json.Unmarshal(output, &reply) != nil {
+		return nil
+	}
+	return reply.Hits
 }
 
 // readAgain reads stacks that the user has seen before.

@@ -15,11 +15,15 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/verify/drive"
 	"lull.example/lull/verify/record"
 )
 
 // longOutage outlasts the 10 s in which a paused fleet must resume.
 const longOutage = 11 * time.Second
+
+// longerOutage also outlasts the time after which a fleet counts as held for nobody.
+const longerOutage = 15 * time.Second
 
 // A fault strikes, and returns once it has been undone.
 type fault struct {
@@ -36,32 +40,48 @@ type scene struct {
 }
 
 var faults = map[string]fault{
-	"kill-coordinator":         {record.Coordinator, func(s scene) error { return s.restartCoordinator(longOutage, keepDisk) }},
-	"old-coordinator":          {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.oldDisk) }},
-	"empty-coordinator":        {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, emptyDisk) }},
-	"new-coordinator":          {record.Coordinator, scene.replaceCoordinator},
-	"stop-coordinator":         {record.Coordinator, func(s scene) error { return s.suspend(s.fleet.Coordinator.Pid, longOutage) }},
-	"cut-coordinator":          {record.Coordinator, func(s scene) error { return s.cut(fleettest.CoordinatorName, longOutage) }},
-	"kill-agents":              {record.Daemon, scene.killAgents},
-	"kill-agent-at-hit":        {record.Daemon, scene.killAgentAtHit},
-	"stop-agent":               {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGSTOP) }},
-	"cut-agent":                {record.Daemon, func(s scene) error { return s.cut(s.host().Name, 6*time.Second) }},
-	"empty-agent":              {record.Daemon, func(s scene) error { return s.restartAgent(emptyDisk) }},
-	"old-agent":                {record.Daemon, func(s scene) error { return s.restartAgent(s.oldDisk) }},
-	"revoke-host":              {record.Daemon, scene.revokeHost},
-	"damaged-coordinator":      {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.damagedDisk) }},
-	"damaged-agent":            {record.Daemon, func(s scene) error { return s.restartAgent(s.damagedDisk) }},
-	"full-coordinator-running": {record.Daemon, func(s scene) error { return s.fillDisk(s.fleet.Coordinator.Pid) }},
-	"full-agent-running":       {record.Daemon, scene.fillAgentsDisk},
-	"unseen-build":             {record.Coordinator, scene.startUnseenBuild},
-	"kill-readers":             {record.Reader, scene.killReaders},
-	"kill-readers-running":     {record.Reader, scene.killReaders},
-	"stop-readers":             {record.Reader, scene.stopReaders},
-	"stop-readers-running":     {record.Reader, scene.stopReaders},
-	"slow-agent":               {record.Slow, scene.slow},
-	"empty-host":               {record.PowerLoss, func(s scene) error { return s.powerCycle(emptyDisk) }},
-	"old-store-host":           {record.PowerLoss, func(s scene) error { return s.powerCycle(s.oldDisk) }},
+	"kill-coordinator":           {record.Coordinator, func(s scene) error { return s.restartCoordinator(longOutage, keepDisk) }},
+	"old-coordinator":            {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.oldDisk) }},
+	"empty-coordinator":          {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, emptyDisk) }},
+	"new-coordinator":            {record.Coordinator, scene.replaceCoordinator},
+	"stop-coordinator":           {record.Coordinator, func(s scene) error { return s.suspend(s.fleet.Coordinator.Pid, longOutage) }},
+	"cut-coordinator":            {record.Coordinator, func(s scene) error { return s.cut(fleettest.CoordinatorName, longOutage) }},
+	"kill-agents":                {record.Daemon, scene.killAgents},
+	"kill-agent-at-hit":          {record.Daemon, scene.killAgentAtHit},
+	"stop-agent":                 {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGSTOP) }},
+	"cut-agent":                  {record.Daemon, func(s scene) error { return s.cut(s.host().Name, 6*time.Second) }},
+	"empty-agent":                {record.Daemon, func(s scene) error { return s.restartAgent(4*time.Second, emptyDisk) }},
+	"old-agent":                  {record.Daemon, func(s scene) error { return s.restartAgent(4*time.Second, s.oldDisk) }},
+	"revoke-host":                {record.Daemon, scene.revokeHost},
+	"damaged-coordinator":        {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.damagedDisk) }},
+	"damaged-agent":              {record.Daemon, func(s scene) error { return s.restartAgent(4*time.Second, s.damagedDisk) }},
+	"full-coordinator-running":   {record.Daemon, func(s scene) error { return s.fillDisk(s.fleet.Coordinator.Pid) }},
+	"full-agent-running":         {record.Daemon, scene.fillAgentsDisk},
+	"unseen-build":               {record.Coordinator, scene.startUnseenBuild},
+	"kill-readers":               {record.Reader, scene.killReaders},
+	"kill-readers-running":       {record.Reader, scene.killReaders},
+	"stop-readers":               {record.Reader, scene.stopReaders},
+	"stop-readers-running":       {record.Reader, scene.stopReaders},
+	"slow-agent":                 {record.Slow, scene.slow},
+	"stall-coordinator":          {record.Coordinator, func(s scene) error { return s.suspend(s.fleet.Coordinator.Pid, 2*time.Second) }},
+	"cut-calls-coordinator":      {record.Daemon, func(s scene) error { return s.cutCalls(fleettest.CoordinatorName) }},
+	"cut-calls-agent":            {record.Daemon, func(s scene) error { return s.cutCalls(s.host().Name) }},
+	"cut-uplink":                 {record.Uplink, func(s scene) error { return s.cutUplink(longerOutage) }},
+	"long-cut-uplink":            {record.Uplink, func(s scene) error { return s.cutUplink(3 * longerOutage) }}, // until break gives up on the host
+	"cut-one-way":                {record.Daemon, scene.cutOneWay},
+	"nothing":                    {record.Slow, func(scene) error { return nil }}, // a moment's control
+	"kill-agent":                 {record.Daemon, func(s scene) error { return s.signalAgent(s.host(), syscall.SIGKILL) }},
+	"restart-agent":              {record.Daemon, func(s scene) error { return s.restartAgent(time.Second, keepDisk) }},
+	"kill-idle-agents":           {record.Daemon, scene.killIdleAgents},
+	"revoke-user":                {record.Daemon, scene.revokeStopper},
+	"reboot-host":                {record.PowerLoss, scene.reboot},
+	"reboot-without-coordinator": {record.PowerLoss, scene.rebootWithoutCoordinator},
+	"empty-host":                 {record.PowerLoss, func(s scene) error { return s.powerCycle(emptyDisk) }},
+	"old-store-host":             {record.PowerLoss, func(s scene) error { return s.powerCycle(s.oldDisk) }},
 }
+
+// losesSnapshots lists the faults that take the coordinator's disk.
+var losesSnapshots = []string{"old-coordinator", "empty-coordinator", "new-coordinator", "damaged-coordinator"}
 
 // FaultNames lists the faults. The revocation comes first, so that it must outlive the lost disks. The
 // coordinator with a new identity comes last, since the other faults restart agents with their first tickets.
@@ -73,8 +93,8 @@ func FaultNames() []string {
 
 func checkFaults(names []string) error {
 	for _, name := range names {
-		if _, ok := faults[name]; !ok {
-			return fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultNames(), ", "))
+		if _, _, err := parseFault(name); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -85,7 +105,7 @@ func (r *run) injectAll(ctx context.Context) error {
 		return err
 	}
 	random := rand.New(rand.NewPCG(r.Seed, 0xfa17))
-	for _, name := range r.Faults {
+	for _, text := range r.Faults {
 		if err := fleettest.Sleep(ctx, r.Calm); err != nil {
 			return err
 		}
@@ -94,28 +114,43 @@ func (r *run) injectAll(ctx context.Context) error {
 				return err
 			}
 		}
+		name, moment, err := parseFault(text)
+		if err != nil {
+			return err
+		}
 		f, among := faults[name], r.layout.Hosts[1:]
 		if strings.Contains(name, "store") {
 			among = r.layout.StoreHosts()
 		} else if f.effect == record.PowerLoss {
 			among = r.layout.TierHosts()
 		}
-		host := among[random.IntN(len(among))]
-		paused := f.effect != record.Slow && !strings.HasSuffix(name, "-running") // the worst moment for most is in a pause
-		if paused {
+		s := scene{r, ctx, random, slices.Index(r.layout.Hosts, among[random.IntN(len(among))])}
+		switch {
+		case moment != "":
+			err = s.aim(name, moment)
+		case f.effect == record.Slow || strings.HasSuffix(name, "-running"):
+			err = s.strike(name, "")
+		default: // the worst moment for most is in a pause
 			r.admin.Do("pause", "--for", "15s")
-		}
-		began := record.Now()
-		err := f.strike(scene{r, ctx, random, slices.Index(r.layout.Hosts, host)})
-		r.notes.Write(record.Event{At: began, Fault: &record.Fault{Name: name, Effect: f.effect, Hosts: []string{host}, For: record.Now().Sub(began)}})
-		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-		if paused {
+			err = s.strike(name, "")
 			r.admin.Do("continue")
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", text, err)
 		}
 	}
 	return fleettest.Sleep(ctx, r.Calm)
+}
+
+// strike also notes the fault in the record.
+func (s scene) strike(name string, moment record.Moment) error {
+	began := record.Now()
+	err := faults[name].strike(s)
+	s.notes.Write(record.Event{At: began, Fault: &record.Fault{
+		Name: name, Effect: faults[name].effect, Hosts: []string{s.layout.Hosts[s.victim]}, For: record.Now().Sub(began),
+		Moment: moment, LosesSnapshots: slices.Contains(losesSnapshots, name),
+	}})
+	return err
 }
 
 func (s scene) host() *fleettest.Host { return s.fleet.Hosts[s.victim] }
@@ -188,10 +223,15 @@ func (s scene) inviteAgain(host *fleettest.Host, flags ...string) (ticket string
 	return ticket, err
 }
 
-// killDaemons kills a host's watchdog and the agent that is its child.
-func killDaemons(host *fleettest.Host) error {
+// revokeStopper invites that user again once whatever it had under way must be over.
+func (s scene) revokeStopper() error {
+	s.admin.Do("revoke", drive.Stopper)
+	return errors.Join(fleettest.Sleep(s.ctx, longerOutage), s.logInAs(s.ctx, drive.Stopper))
+}
+
+// agentsOf returns the children of a host's watchdog. That is quicker than asking lull.
+func agentsOf(host *fleettest.Host) (children []int, err error) {
 	lists, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", host.Pid))
-	var children []int
 	for _, list := range lists {
 		text, _ := os.ReadFile(list) // a thread may have ended
 		for word := range strings.FieldsSeq(string(text)) {
@@ -201,6 +241,12 @@ func killDaemons(host *fleettest.Host) error {
 			}
 		}
 	}
+	return children, err
+}
+
+// killDaemons kills a host's watchdog and the agent that is its child.
+func killDaemons(host *fleettest.Host) error {
+	children, err := agentsOf(host)
 	host.Crash()
 	for _, pid := range children {
 		_ = syscall.Kill(pid, syscall.SIGKILL) // it may have died with its parent
@@ -212,24 +258,27 @@ func (s scene) suspend(pid int, length time.Duration) error {
 	return errors.Join(syscall.Kill(pid, syscall.SIGSTOP), fleettest.Sleep(s.ctx, length), syscall.Kill(pid, syscall.SIGCONT))
 }
 
-func (s scene) cut(node string, length time.Duration) error {
-	s.fleet.Network.Isolate(node)
-	defer s.fleet.Network.Heal()
-	return fleettest.Sleep(s.ctx, length)
-}
-
-func (s scene) slow() error {
-	s.fleet.Network.Set(s.host().Name, fleettest.Conditions{Delay: 40 * time.Millisecond, Loss: 0.03})
-	defer s.fleet.Network.Reset()
-	return fleettest.Sleep(s.ctx, 8*time.Second)
-}
-
 func (s scene) signalAgent(host *fleettest.Host, signal syscall.Signal) error {
-	pid, err := host.AgentPID(s.ctx)
-	if err != nil {
-		return err
+	return errors.Join(signalAgentNow(host, signal), fleettest.Sleep(s.ctx, 500*time.Millisecond))
+}
+
+func signalAgentNow(host *fleettest.Host, signal syscall.Signal) error {
+	pids, err := agentsOf(host)
+	if len(pids) == 0 {
+		return errors.Join(err, errors.New(host.Name+" has no live agent"))
 	}
-	return errors.Join(syscall.Kill(pid, signal), fleettest.Sleep(s.ctx, 500*time.Millisecond))
+	for _, pid := range pids {
+		err = errors.Join(err, syscall.Kill(pid, signal))
+	}
+	return err
+}
+
+// killIdleAgents kills at once the agents of the hosts with no services. In a large fleet, most relays are among them.
+func (s scene) killIdleAgents() (err error) {
+	for _, host := range s.fleet.Hosts[s.Hosts:] {
+		err = errors.Join(err, signalAgentNow(host, syscall.SIGKILL))
+	}
+	return errors.Join(err, fleettest.Sleep(s.ctx, time.Second))
 }
 
 // killAgents kills every agent in turn, and so every relay.
@@ -258,8 +307,8 @@ func (s scene) killAgentAtHit() error {
 }
 
 // restartAgent leaves the host's services running.
-func (s scene) restartAgent(change disk) error {
-	return errors.Join(killDaemons(s.host()), fleettest.Sleep(s.ctx, 4*time.Second), change(s.host().Home), s.host().Restart())
+func (s scene) restartAgent(after time.Duration, change disk) error {
+	return errors.Join(killDaemons(s.host()), fleettest.Sleep(s.ctx, after), change(s.host().Home), s.host().Restart())
 }
 
 func (s scene) powerCycle(change disk) error {
@@ -268,4 +317,19 @@ func (s scene) powerCycle(change disk) error {
 		return err
 	}
 	return errors.Join(fleettest.Sleep(s.ctx, time.Second), s.launch(s.victim))
+}
+
+// reboot keeps the host's disk, and loses what it had in memory.
+func (s scene) reboot() error {
+	host := s.host()
+	if err := errors.Join(host.LoseMemory(), fleettest.Sleep(s.ctx, time.Second), host.Restart()); err != nil {
+		return err
+	}
+	return errors.Join(fleettest.Sleep(s.ctx, time.Second), s.launch(s.victim))
+}
+
+// rebootWithoutCoordinator leaves the host only its peers to learn the fleet's clock from.
+func (s scene) rebootWithoutCoordinator() error {
+	s.fleet.Coordinator.Crash()
+	return errors.Join(s.reboot(), fleettest.Sleep(s.ctx, longerOutage), s.fleet.Coordinator.Restart())
 }

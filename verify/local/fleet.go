@@ -36,7 +36,8 @@ type Config struct {
 	Dir      string // for programs, homes, logs and the record
 	Lull     string // a lull binary; by default the checkout's is built
 	Hosts    int
-	Faults   []string      // from FaultNames, in order
+	Idle     int           // further hosts, with no services; there is always one
+	Faults   []string      // NAME or NAME@MOMENT, in order
 	Calm     time.Duration // before the first fault, and after each
 	Election time.Duration
 	Think    time.Duration
@@ -54,6 +55,8 @@ type run struct {
 	fleet  *fleettest.Fleet
 	notes  *record.Writer
 	admin  *drive.Admin
+	driver *drive.Driver
+	missed error // the moments that never came; they fail the run, but do not end it
 	// A host's and a user's ticket that no longer work, if there are any yet.
 	revoked, revokedUser string
 }
@@ -100,7 +103,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (r *run) debugged(ctx context.Context) (err error) {
-	config := fleettest.Config{Lull: r.Lull, Dir: r.Dir, Hosts: r.Hosts + 1, Proxies: true} // the last has no services
+	config := fleettest.Config{Lull: r.Lull, Dir: r.Dir, Hosts: r.Hosts + max(r.Idle, 1), Proxies: true}
 	if r.fleet, err = fleettest.Start(ctx, config); err != nil {
 		return err
 	}
@@ -115,6 +118,7 @@ func (r *run) debugged(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.driver = driver
 	if err := driver.Arm(); err != nil {
 		return err
 	}
@@ -132,7 +136,7 @@ func (r *run) debugged(ctx context.Context) (err error) {
 	if err := context.Cause(working); !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return errors.Join(ctx.Err(), driver.End())
+	return errors.Join(ctx.Err(), driver.End(), r.missed)
 }
 
 func begin(ctx context.Context, driver *drive.Driver) error {
@@ -143,16 +147,21 @@ func begin(ctx context.Context, driver *drive.Driver) error {
 
 func (r *run) logIn(ctx context.Context) error {
 	for _, name := range drive.Users {
-		ticket, err := r.fleet.Run(ctx, "invite", "--user", name)
-		if err != nil {
-			return err
-		}
-		user := fleettest.Client{Binary: r.Lull, Home: filepath.Join(r.Dir, name)}
-		if _, err := user.Run(ctx, "login", strings.TrimSpace(ticket)); err != nil {
+		if err := r.logInAs(ctx, name); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *run) logInAs(ctx context.Context, name string) error {
+	ticket, err := r.fleet.Run(ctx, "invite", "--user", name)
+	if err != nil {
+		return err
+	}
+	user := fleettest.Client{Binary: r.Lull, Home: filepath.Join(r.Dir, name)}
+	_, err = user.Run(ctx, "login", strings.TrimSpace(ticket))
+	return err
 }
 
 // launch starts a host's services.

@@ -26,6 +26,7 @@ type Event struct {
 	Pass      *Pass     `json:"pass,omitempty"`
 	Role      *Role     `json:"role,omitempty"`
 	Clock     *Clock    `json:"clock,omitempty"`
+	Pulse     *Pulse    `json:"pulse,omitempty"`
 	Stall     *Stall    `json:"stall,omitempty"`
 	Context   *Context  `json:"context,omitempty"`
 	Command   *Command  `json:"command,omitempty"`
@@ -86,6 +87,15 @@ type Clock struct {
 	Retransmits int64 `json:"retransmits,omitempty"`
 }
 
+// A Pulse is the most that a service's clock moved in one nap since its previous event,
+// less that nap and the time spent waiting for a core.
+type Pulse struct {
+	From    Time          `json:"from"`
+	To      Time          `json:"to"`
+	Gap     time.Duration `json:"gap"`
+	Stopped bool          `json:"stopped,omitempty"` // time was erased in this nap
+}
+
 // A Stall is time that a thread outside lull lost on some core, and that no wait for that
 // core explains. It ended at its event's time.
 type Stall struct {
@@ -137,6 +147,9 @@ type Reply struct {
 	Frames      []Frame      `json:"frames,omitempty"`
 	Value       string       `json:"value,omitempty"`
 	Breakpoints []Breakpoint `json:"breakpoints,omitempty"`
+	Kept        *Hit         `json:"kept,omitempty"`
+	Unreached   []string     `json:"unreached,omitempty"` // the hosts that are not known to have a new breakpoint
+	Notice      string       `json:"notice,omitempty"`
 }
 
 // A Hold keeps the fleet paused.
@@ -154,10 +167,13 @@ type Hit struct {
 	ID         string `json:"id"`
 	Breakpoint int    `json:"breakpoint"`
 	Process    string `json:"process"`
+	Host       string `json:"host,omitempty"` // as lull names it
 	Goroutine  int    `json:"goroutine,omitempty"`
 	Kind       string `json:"kind,omitempty"`
 	Message    string `json:"message,omitempty"`
 	Note       string `json:"note,omitempty"`
+	Kept       bool   `json:"kept,omitempty"`
+	Storing    bool   `json:"storing,omitempty"`
 }
 
 // Frame is a frame or a gap of `lull stack`.
@@ -182,11 +198,39 @@ type Listing struct {
 
 // A Fault began at its event's time.
 type Fault struct {
-	Name   string
-	Effect Effect
-	Hosts  []string
-	For    time.Duration
+	Name           string
+	Effect         Effect
+	Hosts          []string
+	For            time.Duration
+	Moment         Moment `json:",omitempty"` // at which it was aimed
+	LosesSnapshots bool   `json:",omitempty"` // the coordinator's disk does not survive it
 }
+
+func (f *Fault) String() string {
+	if f.Moment == "" {
+		return f.Name
+	}
+	return f.Name + "@" + string(f.Moment)
+}
+
+// A Moment is a short time in which lull has much under way.
+type Moment string
+
+// The moments.
+const (
+	InStep         Moment = "step"         // of a request, from service to service
+	InWaitingStep  Moment = "waiting-step" // over a sleep
+	InKeep         Moment = "keep"         // continue --keep
+	InSnapshot     Moment = "snapshot"
+	InRecord       Moment = "record"
+	InAnnouncement Moment = "announcement" // a stopping hit is on its way to the coordinator
+	InCondition    Moment = "condition"    // of a stop, which a reader must test
+	InRescue       Moment = "rescue"       // of a stop whose prompt has vanished
+	InStart        Moment = "start"        // of members, while breakpoints are set for them
+)
+
+// Moments lists them all.
+var Moments = []Moment{InStep, InWaitingStep, InKeep, InSnapshot, InRecord, InAnnouncement, InCondition, InRescue, InStart}
 
 // An Effect says what a fault does by itself, and so what it may excuse.
 type Effect string
@@ -196,6 +240,7 @@ const (
 	Slow        Effect = "slow"        // delay or loss; it excuses nothing that services see
 	Reader      Effect = "reader"      // only readers fail; it excuses a refused command, and nothing else
 	Daemon      Effect = "daemon"      // only lull's processes, links or disks fail
+	Uplink      Effect = "uplink"      // the hosts cannot reach the coordinator, but can their peers
 	Coordinator Effect = "coordinator" // the same, and no host can reach the coordinator
 	Outage      Effect = "outage"      // the hosts' services are stopped or cut off too
 	PowerLoss   Effect = "power-loss"  // the hosts' services die too

@@ -12,17 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
-
-// Now returns real time, also under lull: it asks the kernel, not the vDSO.
-func Now() Time {
-	var ts unix.Timespec
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&ts)), 0)
-	return Time(ts.Nano())
-}
 
 // A Writer appends events, each in one write, so a killed process loses none.
 // It is safe for concurrent use.

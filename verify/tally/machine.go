@@ -48,7 +48,7 @@ func watchCore(ctx context.Context, core int, notes *record.Writer) error {
 	for ctx.Err() == nil {
 		runtime.Gosched() // between naps, so that this process's own scheduler is not taken for the machine
 		queued, since := queuedTime(schedstat), record.Now()
-		nap()
+		record.Nap(witnessNap)
 		now := record.Now()
 		if lost := now.Sub(since) - witnessNap - (queuedTime(schedstat) - queued); lost > witnessNap {
 			notes.Write(record.Event{At: now, Stall: &record.Stall{Since: since, Lost: lost}})

@@ -5,6 +5,7 @@ package tally
 
 import (
 	"fmt"
+	"log"
 	"slices"
 	"sync/atomic"
 
@@ -56,6 +57,10 @@ func Run(l layout.Layout, member layout.Service) error {
 		return err
 	}
 	s := &service{member, l, w}
+	motto = "tally"
+	if s.Group != layout.Witness && s.Group != layout.Late {
+		go func() { log.Fatal(s.pulse()) }()
+	}
 	switch s.Group {
 	case layout.Client:
 		return runClient(s)
@@ -90,10 +95,16 @@ func (s *service) pass(ticket uint64, trail []string) {
 	s.record.Write(record.Event{Pass: &record.Pass{Ticket: ticket, Done: true}})
 }
 
-var checksum atomic.Uint64
+// ReaderCondition always holds, but joins strings, which a process cannot do in a trap.
+const ReaderCondition = `motto + "!" == "tally!"`
+
+var (
+	checksum atomic.Uint64
+	motto    string
+)
 
 //go:noinline
 func checkpoint(ticket uint64) {
 	checksum.Add(ticket)
-	checksum.Add(ticket >> 8)
+	checksum.Add(ticket>>8 + uint64(len(motto)))
 }

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -20,8 +19,8 @@ import (
 const (
 	witnessNap    = time.Millisecond
 	witnessReport = 100 * time.Millisecond
-	// stopAtLeast is how much time must be erased, or missed, between two readings to count as a stop.
-	stopAtLeast = 50 * time.Millisecond
+	// StopAtLeast is how much time must be erased, or missed, between two readings to count as a stop.
+	StopAtLeast = 50 * time.Millisecond
 )
 
 // A witness watches its host's clock, and sends its readings to the other witnesses.
@@ -59,6 +58,7 @@ func runWitness(s *service) (err error) {
 		}
 	}
 	go w.listen()
+	go w.stroll()
 	return w.watch()
 }
 
@@ -95,11 +95,11 @@ func (w *witness) watch() error {
 	}
 	for turn := 0; ; turn++ {
 		queuedBefore := last.queued
-		nap()
+		record.Nap(witnessNap)
 		now := read(schedstat)
 		queued := max(queuedTime(schedstat), now.queued) - queuedBefore
 		moved := now.clock.Sub(last.clock)
-		if now.real.Sub(last.real)-min(queued, moved) > stopAtLeast {
+		if now.real.Sub(last.real)-min(queued, moved) > StopAtLeast {
 			report(last)
 			seen.Stopped = true
 		}
@@ -114,11 +114,6 @@ func (w *witness) watch() error {
 		}
 		last = now
 	}
-}
-
-func nap() {
-	length := unix.NsecToTimespec(int64(witnessNap))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
 }
 
 func openSchedstat() (int, error) {

@@ -11,9 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lull.example/lull/internal/agent/outbox"
+	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -36,34 +39,66 @@ type Spec struct {
 	Times        int
 }
 
-// A Table is safe for concurrent use.
-type Table struct {
-	Counters *trap.Counters
-	// Now is the host's real time, which outlives the agent.
-	Now func() int64
-	// Changed tells of new verdicts, and of new counts.
-	Changed notify.Signal
-
-	mu     sync.Mutex
-	counts map[int]*Count
+// Orders are the host's breakpoints.
+type Orders interface {
+	Get() *hostapi.Orders
+	// Intent also finds one that has been cleared.
+	Intent(id int) (hostapi.Intent, bool)
 }
 
-// A Count is one breakpoint's.
-type Count struct {
+// Config is what a Table needs of the agent.
+type Config struct {
+	Counters *trap.Counters
+	Orders   Orders
+	Outbox   *outbox.Outbox
+	Uplink   *uplink.Link
+	// Unread is Outbox.HasPassesBesides for those that wait for a reader.
+	Unread func(breakpoint int, epoch uint64) bool
+	// Now is the host's real time, which outlives the agent.
+	Now func() int64
+	// Lost tells a breakpoint's owner of a pass whose verdict was asked for too late.
+	Lost func(breakpoint int)
+	// Busy tells the governor of work.
+	Busy func()
+}
+
+// A Table is safe for concurrent use.
+type Table struct {
+	config  Config
+	changed notify.Signal // of new verdicts, and of new counts
+
+	mu     sync.Mutex
+	counts map[int]*count
+}
+
+// A count is one breakpoint's.
+type count struct {
 	Spec
 	*trap.Counter
+	test    hitcount.Test
 	account *hitcount.Account
 	table   *Table
 
-	wake    chan struct{}
-	cleared atomic.Int64 // when, or 0 while the breakpoint stands
-	awaited atomic.Int32 // threads that wait for a verdict
-	armed   atomic.Bool  // in some member, so that it is worth a share
-	settled atomic.Bool  // it was cleared, and the coordinator knows its last state
+	wake     chan struct{}
+	cleared  atomic.Int64 // when, or 0 while the breakpoint stands
+	awaited  atomic.Int32 // threads that wait for a verdict
+	armed    atomic.Bool  // in some member, so that it is worth a share
+	settled  atomic.Bool  // it was cleared, and the coordinator knows its last state
+	caughtUp atomic.Bool  // see catchUp
+
+	mu      sync.Mutex                // nothing of the agent's is taken under it
+	numbers [2]map[string]uint64      // of the latest passes, by id
+	pasts   map[uint64]*hitcount.Past // by epoch; nil until the coordinator has answered
 }
 
-// Get returns a breakpoint's count, which goes on from the last agent's if there is one.
-func (t *Table) Get(spec Spec) (*Count, error) {
+// New returns a table with no counts. See Follow.
+func New(config Config) *Table { return &Table{config: config, counts: map[int]*count{}} }
+
+// Counters is the file in which members count.
+func (t *Table) Counters() *trap.Counters { return t.config.Counters }
+
+// get returns a breakpoint's count, which goes on from the last agent's if there is one.
+func (t *Table) get(spec Spec) (*count, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if c := t.counts[spec.Breakpoint]; c != nil && c.Key == spec.Key {
@@ -73,75 +108,90 @@ func (t *Table) Get(spec Spec) (*Count, error) {
 	if err != nil {
 		return nil, err
 	}
-	counter, err := t.Counters.Get(spec.Key)
+	counter, err := t.config.Counters.Get(spec.Key)
 	if err != nil {
 		return nil, err
 	}
-	if t.counts == nil {
-		t.counts = map[int]*Count{}
+	c := &count{
+		Spec: spec, Counter: counter, test: test, account: hitcount.Open(counter.Counter, test),
+		table: t, wake: make(chan struct{}, 1), pasts: map[uint64]*hitcount.Past{},
 	}
-	c := &Count{Spec: spec, Counter: counter, account: hitcount.Open(counter.Counter, test), table: t, wake: make(chan struct{}, 1)}
 	t.counts[spec.Breakpoint] = c
-	t.Changed.Broadcast()
+	t.changed.Broadcast()
 	return c, nil
 }
 
-func (t *Table) all() []*Count {
+func (t *Table) all() []*count {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Collect(maps.Values(t.counts))
 }
 
 // Follow makes the counts of the breakpoints that stand, and winds up the others.
-// Those stay while needed says so, and until the coordinator has their shares back.
-func (t *Table) Follow(standing []Spec, needed func(breakpoint int) bool) {
-	for _, spec := range standing {
-		_, _ = t.Get(spec) // arming fails in the same way, and says so
+// Those stay while their passes wait, and until the coordinator has their shares back.
+func (t *Table) Follow() {
+	standing := map[Spec]bool{}
+	for id, intent := range t.config.Orders.Get().Intents.ByID {
+		if intent.Counts() {
+			spec := t.specOf(id, intent)
+			standing[spec] = true
+			_, _ = t.get(spec) // arming fails in the same way, and says so
+		}
+	}
+	needed := func(id int) bool {
+		waiting, err := t.config.Outbox.Unjudged()
+		return err != nil || slices.Contains(waiting, id)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for id, c := range t.counts {
 		switch {
-		case slices.Contains(standing, c.Spec):
-		case c.cleared.CompareAndSwap(0, t.Now()):
+		case standing[c.Spec]:
+		case c.cleared.CompareAndSwap(0, t.config.Now()):
 			c.ask()
-		case c.settled.Load() && t.Now()-c.cleared.Load() > int64(lingerTime) && !needed(id):
+		case c.settled.Load() && t.config.Now()-c.cleared.Load() > int64(lingerTime) && !needed(id):
 			delete(t.counts, id)
-			t.Changed.Broadcast()
-			t.Counters.Free(c.Key)
+			t.changed.Broadcast()
+			t.config.Counters.Free(c.Key)
 		}
 	}
 }
 
-func (c *Count) ask() {
+func (c *count) ask() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
 	}
 }
 
-// Arm says that a member counts in c, which is then worth a share.
-func (c *Count) Arm() {
+// arm says that a member counts in c, which is then worth a share.
+func (c *count) arm() {
 	if !c.armed.Swap(true) {
 		c.ask()
 	}
 }
 
-// Verdict returns a pass's verdict and its number in the fleet, and asks for them if they are not known.
-func (c *Count) Verdict(pass uint64) (hitcount.Verdict, uint64) {
-	verdict, number := c.account.Verdict(pass)
+// verdict returns a pass's verdict and its number in the fleet, and asks for them if they are not known.
+func (c *count) verdict(place hitlog.Place) (hitcount.Verdict, uint64) {
+	if place.Epoch != c.Epoch.Load() {
+		if past := c.pastOf(place.Epoch); past != nil && place.Pass <= past.Through {
+			return past.Verdict(c.test, place.Pass)
+		}
+		return hitcount.Undecided, 0
+	}
+	verdict, number := c.account.Verdict(place.Pass)
 	if verdict == hitcount.Undecided {
 		c.ask()
 	}
 	return verdict, number
 }
 
-// Await waits until a pass has its verdict.
-func (c *Count) Await(ctx context.Context, pass uint64) {
+// await waits until a pass has its verdict.
+func (c *count) await(ctx context.Context, pass uint64) {
 	c.awaited.Add(1)
 	defer c.awaited.Add(-1)
-	_ = c.table.Changed.Until(ctx, func() bool {
-		verdict, _ := c.Verdict(pass)
+	_ = c.table.changed.Until(ctx, func() bool {
+		verdict, _ := c.verdict(hitlog.Place{Epoch: c.Epoch.Load(), Pass: pass})
 		return verdict != hitcount.Undecided
 	})
 }
@@ -149,9 +199,10 @@ func (c *Count) Await(ctx context.Context, pass uint64) {
 // Serve speaks for every count in one session, and returns why it has ended. Each
 // has calls of its own, since the coordinator may have to put one off.
 func (t *Table) Serve(ctx context.Context, client *rpc.Client) error {
+	t.config.Uplink.AwaitOffered(ctx, t.config.Outbox.Newest()) // a count goes on from the hits that it has had
 	calls, ctx := errgroup.WithContext(ctx)
-	served := map[*Count]context.CancelFunc{}
-	_ = t.Changed.Until(ctx, func() bool {
+	served := map[*count]context.CancelFunc{}
+	_ = t.changed.Until(ctx, func() bool {
 		counts := t.all()
 		for c, stop := range served {
 			if !slices.Contains(counts, c) {
@@ -176,41 +227,46 @@ func (t *Table) Serve(ctx context.Context, client *rpc.Client) error {
 	return calls.Wait()
 }
 
-func (c *Count) request(wantsShare bool) hostapi.CountRequest {
+func (c *count) request() hostapi.CountRequest {
 	return hostapi.CountRequest{
 		Breakpoint: c.Breakpoint, HitCondition: c.HitCondition, Times: c.Times,
-		Serial: c.table.Now(), Report: c.account.Report(), WantsShare: wantsShare,
+		Listed: c.table.config.Outbox.Numbered(c.Breakpoint),
+		Serial: c.table.config.Now(), Report: c.account.Report(), CaughtUp: c.caughtUp.Load(),
 	}
 }
 
-func (c *Count) serve(ctx context.Context, client *rpc.Client) error {
+func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 	ticker := time.NewTicker(reportPeriod)
 	defer ticker.Stop()
 	var recalled chan error // while a recall is awaited
-	var sent hitcount.Report
+	var sent hostapi.CountRequest
+	go c.catchUp(ctx)
 	pace := rate.NewLimiter(answersPerSecond, answerBurst)
 	for asked := false; ; {
+		if err := c.askPasts(ctx, client); err != nil {
+			return err
+		}
 		cleared := c.cleared.Load() != 0
 		if cleared {
 			c.account.GiveBack()
 		}
-		request := c.request(false)
+		request := c.request()
 		r, first := request.Report, !asked && c.armed.Load()
 		request.WantsShare, asked = !cleared && (first || r.Wanted > r.Decided), asked || first
-		if r != sent || request.WantsShare || r.Wanted > r.Decided {
+		if r != sent.Report || request.CaughtUp != sent.CaughtUp || request.WantsShare || r.Wanted > r.Decided {
 			grant, err := hostapi.Count.Call(ctx, client, request)
 			if err != nil {
 				return err
 			}
 			paced := r.Wanted > r.Decided && c.awaited.Load() == 0
 			c.account.Apply(grant)
-			c.table.Changed.Broadcast()
-			if sent = r; paced && !pace.Allow() {
+			c.table.changed.Broadcast()
+			if sent = request; paced && !pace.Allow() {
 				notify.Sleep(ctx, time.Second/answersPerSecond)
 			}
 		}
 		if cleared && !c.settled.Swap(true) {
-			c.table.Changed.Broadcast()
+			c.table.changed.Broadcast()
 		}
 		if r = c.account.Report(); r.Wanted > r.Decided {
 			continue
@@ -228,7 +284,7 @@ func (c *Count) serve(ctx context.Context, client *rpc.Client) error {
 				return err
 			}
 			c.account.GiveBack()
-			recalled, sent = nil, hitcount.Report{}
+			recalled, sent = nil, hostapi.CountRequest{}
 		case <-c.wake:
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -240,10 +296,10 @@ func (c *Count) serve(ctx context.Context, client *rpc.Client) error {
 // Flush reports every count as it stands, and gives back all shares, before the agent leaves.
 func (t *Table) Flush(ctx context.Context) {
 	for _, c := range t.all() {
-		c.cleared.CompareAndSwap(0, t.Now())
+		c.cleared.CompareAndSwap(0, t.config.Now())
 		c.ask()
 	}
-	_ = t.Changed.Until(ctx, func() bool {
-		return !slices.ContainsFunc(t.all(), func(c *Count) bool { return !c.settled.Load() })
+	_ = t.changed.Until(ctx, func() bool {
+		return !slices.ContainsFunc(t.all(), func(c *count) bool { return !c.settled.Load() })
 	})
 }

@@ -13,10 +13,14 @@ import (
 )
 
 const (
-	// fullUse is the share of its cores above which a host has no room for the clock's rounds.
+	// fullUse is the share of its cores above which a host has no room for a burst of captures.
 	fullUse = 0.7
-	// With roomyCores for each agent, the rounds take too small a share to matter.
+	// burstCores are enough for one, whatever share of a larger host they are.
+	burstCores = 1.5
+	// With roomyCores for each agent, lull takes too small a share to matter.
 	roomyCores = 8
+	// leastSpare is the idle cores for each agent below which the clock's rounds take over a tenth of them.
+	leastSpare = 0.2
 )
 
 // A CoreWatch tells whether the agent competes with its services for cores. It is for one goroutine.
@@ -27,17 +31,28 @@ type CoreWatch struct {
 	throttled   int
 }
 
-// Full reports whether the agent's cores, or its quota, were nearly used up since the last
-// call. The agents are those that share the machine.
-func (w *CoreWatch) Full(agents int) bool {
-	if proc.Cores >= roomyCores*max(agents, 1) {
-		return false
+// Sense reports how much of the agent's cores, or of its quota, has been in use since the last call: whether they were
+// nearly full, and whether next to nothing was left. The agents are those that share the machine.
+func (w *CoreWatch) Sense(agents int) (full, exhausted bool) {
+	if agents = max(agents, 1); proc.Cores >= roomyCores*agents {
+		return false, false
 	}
 	last := *w
 	w.at, w.spent, w.throttled = time.Now(), quotaSpent(), throttlesOf(os.Getpid())
-	w.busy, w.total = coreSeconds()
-	return !last.at.IsZero() && (w.busy-last.busy > fullUse*(w.total-last.total) ||
-		w.throttled > last.throttled || (w.spent-last.spent).Seconds() > fullUse*w.at.Sub(last.at).Seconds())
+	if w.busy, w.total = coreSeconds(); last.at.IsZero() {
+		return false, false
+	}
+	throttled := w.throttled > last.throttled
+	use := (w.spent - last.spent).Seconds() / w.at.Sub(last.at).Seconds()
+	if w.total > last.total {
+		use = max(use, (w.busy-last.busy)/(w.total-last.total))
+	}
+	if throttled || use <= fullUse {
+		return throttled, throttled
+	}
+	spare := (1 - use) * allowedCores()
+	exhausted = spare < leastSpare*float64(agents)
+	return exhausted || spare < burstCores, exhausted
 }
 
 // quotaSpent adds up processes, since the first version of cgroups keeps no account beside a quota.

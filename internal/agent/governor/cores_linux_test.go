@@ -23,12 +23,19 @@ func TestBusyCoreIsFullUnlessTheHostIsLarge(t *testing.T) {
 	}
 	must.Succeed(t, unix.SchedSetaffinity(0, &one))
 	var shared, alone CoreWatch
-	if shared.Full(proc.Cores) || alone.Full(1) {
+	isFull := func(w *CoreWatch, agents int) bool {
+		full, exhausted := w.Sense(agents)
+		if exhausted && !full || full && !exhausted && agents == proc.Cores {
+			t.Errorf("with %d agents it is full: %v, and exhausted: %v", agents, full, exhausted)
+		}
+		return full
+	}
+	if isFull(&shared, proc.Cores) || isFull(&alone, 1) {
 		t.Error("it is full before anything was measured")
 	}
 	for began := cpuOf(os.Getpid()); cpuOf(os.Getpid())-began < 200*time.Millisecond; {
 	}
-	if shared, alone := shared.Full(proc.Cores), alone.Full(1); !shared || alone != (proc.Cores < roomyCores) {
+	if shared, alone := isFull(&shared, proc.Cores), isFull(&alone, 1); !shared || alone != (proc.Cores < roomyCores) {
 		t.Errorf("with an agent for each of %d cores it is full: %v; with one agent: %v", proc.Cores, shared, alone)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	fullCredit = 250 * time.Millisecond
 	// fullMemory is long because a host under the brake only looks idle.
 	fullMemory = 10 * time.Second
+	// FullSensePeriod is how often the cores of a host that has lately been full should be sensed.
+	FullSensePeriod = 500 * time.Millisecond
 )
 
 type flood struct {
@@ -29,41 +31,45 @@ type flood struct {
 
 	// These need the governor's lock.
 	fullUntil time.Time
+	fullNow   bool      // by the latest reading
 	paidAt    time.Time // of the debt to a full host's allowance
 }
 
-// NoteFull says that the host's cores are nearly full.
-func (g *Governor) NoteFull() {
+// NoteCores says whether the host's cores are nearly full.
+func (g *Governor) NoteCores(full bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.flood.fullUntil = g.meter.Now().Add(fullMemory)
+	if g.flood.fullNow = full; full {
+		g.flood.fullUntil = g.meter.Now().Add(fullMemory)
+	}
 }
 
-// Full reports whether that has lately been noted.
+// Full reports whether they have lately been.
 func (g *Governor) Full() bool {
-	full, _ := g.strain()
+	full, _ := g.strain(false)
 	return full
 }
 
 // strain reports whether the host has lately been full, and if so whether the agent takes too much of it.
-func (g *Governor) strain() (full, overdrawn bool) {
+// A host that has no brake on, and has room now, was only full for a moment, perhaps of lull's own work.
+func (g *Governor) strain(braking bool) (full, overdrawn bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.settle()
 	full = now.Before(g.flood.fullUntil)
-	return full, full && until(g.flood.paidAt, now) > fullCredit
+	return full, full && (braking || g.flood.fullNow) && until(g.flood.paidAt, now) > fullCredit
 }
 
 // awaitPeriod ends early if the host becomes overdrawn.
-func (g *Governor) awaitPeriod(ctx context.Context) (overdrawn bool) {
-	full, was := g.strain()
+func (g *Governor) awaitPeriod(ctx context.Context, braking bool) (overdrawn bool) {
+	full, was := g.strain(braking)
 	if !full {
 		notify.Sleep(ctx, period)
 		return false
 	}
 	for range period / fullPeriod {
 		notify.Sleep(ctx, fullPeriod)
-		if _, overdrawn = g.strain(); overdrawn && !was {
+		if _, overdrawn = g.strain(braking); overdrawn && !was {
 			break
 		}
 	}
@@ -98,10 +104,10 @@ func (g *Governor) watch(ctx context.Context, fleetTime func() time.Duration, br
 	g.review(period)
 	g.flood.watching.Store(true)
 	defer g.flood.watching.Store(false)
-	release := func() {}
+	release, braking := func() {}, false
 	for idle := 0; idle < idlePeriods && ctx.Err() == nil; idle++ {
 		began := fleetTime()
-		overdrawn := g.awaitPeriod(ctx)
+		overdrawn := g.awaitPeriod(ctx, braking)
 		select {
 		case <-g.flood.wake:
 			idle = 0
@@ -109,7 +115,8 @@ func (g *Governor) watch(ctx context.Context, fleetTime func() time.Duration, br
 		}
 		releaseLast := release
 		release = func() {}
-		if load := g.review(max(fleetTime()-began, time.Duration(float64(period)*horizon.BrakeRate))); (load > 1 || overdrawn) && idle == 0 {
+		load := g.review(max(fleetTime()-began, time.Duration(float64(period)*horizon.BrakeRate)))
+		if braking = (load > 1 || overdrawn) && idle == 0; braking {
 			release = brake()
 		}
 		releaseLast()

@@ -1,7 +1,8 @@
 // Package governor rations what breakpoints cost a host while its services run: the
 // agent's CPU time, and the time for which requests are delayed. Both are measured.
 //
-// The agent's CPU time runs up a debt, which a share of the cores pays off. While under
+// A quiet breakpoint is always read, however busy the host: see quiet.go. Beyond that, the
+// agent's CPU time runs up a debt, which a share of the cores pays off. While under
 // half of the credit is in use, any breakpoint may work. After that only those within
 // an equal part of the share may, so a hot line cannot crowd out a quiet one. Work that
 // cannot be refused, such as listing hits, puts the brake on once all the credit is gone.
@@ -64,6 +65,7 @@ type Governor struct {
 	paidAt   time.Time     // of the debt
 	recent   tally         // since the last period
 	meanCost time.Duration
+	quiet    time.Time        // when the host's allowance for quiet breakpoints is whole again
 	accounts map[int]*account // of the breakpoints that have lately been passed
 }
 
@@ -79,6 +81,7 @@ type account struct {
 	cpuPaid    time.Time // of its debt to its equal part
 	delayPaid  time.Time
 	notBefore  time.Time
+	passage
 }
 
 // New returns a host's governor.
@@ -100,6 +103,7 @@ func (g *Governor) Passed(breakpoint, pid int) {
 	if a.passesPaid = owe(a.passesPaid, now, time.Second, hotPerSecond, most); until(a.passesPaid, now) == most {
 		a.hotUntil = now.Add(time.Second)
 	}
+	a.pass(now)
 	g.pid = pid
 }
 
@@ -124,6 +128,7 @@ func (g *Governor) Serve(breakpoint, pid int) (wait time.Duration) {
 	now := g.settle()
 	a := g.account(breakpoint, now)
 	g.pid = pid
+	a.serve(now)
 	g.charge(a, now)
 	return g.wait(a, now)
 }
@@ -134,7 +139,7 @@ func (g *Governor) Delayed(breakpoint int, delay time.Duration) (wait time.Durat
 	defer g.mu.Unlock()
 	now := g.settle()
 	a, allowed := g.account(breakpoint, now), delayAllowed[g.crowded]
-	if now.Before(a.hotUntil) {
+	if a.lastDelay = delay; now.Before(a.hotUntil) {
 		allowed.share = hotDelayShare[g.crowded]
 	}
 	a.delayPaid = owe(a.delayPaid, now, delay, allowed.share, allowed.credit+longestWait)
@@ -176,6 +181,9 @@ func (g *Governor) settle() (now time.Time) {
 
 func (g *Governor) charge(a *account, now time.Time) {
 	allowed := cpuAllowed[g.crowded]
+	if g.isQuiet(a, now) {
+		g.quiet = owe(g.quiet, now, time.Second, hostQuietPerSecond, hostQuietBurst)
+	}
 	if g.recent.works++; until(g.paidAt, now) > allowed.credit/2 {
 		part := allowed.share * g.cores / 2 / float64(len(g.accounts))
 		a.cpuPaid = owe(a.cpuPaid, now, g.meanCost, part, 10*longestWait)
@@ -183,6 +191,9 @@ func (g *Governor) charge(a *account, now time.Time) {
 }
 
 func (g *Governor) wait(a *account, now time.Time) time.Duration {
+	if g.isQuiet(a, now) {
+		return until(a.notBefore, now)
+	}
 	wait := min(until(a.cpuPaid, now)-ownCredit, until(g.paidAt, now)-cpuAllowed[g.crowded].credit/2)
 	if wait = max(wait, until(a.delayPaid, now)-delayAllowed[g.crowded].credit, until(a.notBefore, now)); wait > 0 {
 		wait = max(wait, retryEach*time.Duration(len(g.accounts)))
@@ -216,6 +227,8 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 		load = float64(g.recent.cpu) / float64(fleetTime) / (max(allowed.share, floodShare) * g.cores)
 	}
 	g.cores, g.crowded, g.recent = cores, crowded, tally{}
-	maps.DeleteFunc(g.accounts, func(_ int, a *account) bool { return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) })
+	maps.DeleteFunc(g.accounts, func(_ int, a *account) bool {
+		return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) && now.After(a.paid)
+	})
 	return load
 }

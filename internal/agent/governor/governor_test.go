@@ -62,6 +62,37 @@ func TestOrdinaryUseIsNeverRefused(t *testing.T) {
 	}
 }
 
+// On a starved machine, each capture takes long.
+func TestQuietLinesAreAlwaysRead(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		hot := &line{every: 1, read: 4 * time.Millisecond, delay: 50 * time.Millisecond}
+		steady := &line{every: 110, read: 20 * time.Millisecond, delay: 50 * time.Millisecond}
+		h := simulate(crowded, hot, steady)
+		if steady.admitted != steady.passes {
+			t.Errorf("crowded %v: %d of %d were read", crowded, steady.admitted, steady.passes)
+		}
+		for request := range 90 { // each as soon as the last is answered
+			const id, takes = 7, 8 * time.Millisecond
+			h.Passed(id, 1)
+			admitted := h.Admit(id)
+			h.now, h.cpu = h.now.Add(takes), h.cpu+takes
+			if away := h.Delayed(id, takes); admitted != 0 || away != 0 {
+				t.Fatalf("crowded %v: request %d is told to wait %v, and then %v", crowded, request, admitted, away)
+			}
+		}
+	}
+}
+
+func TestManyQuietLinesStayWithinTheirShare(t *testing.T) {
+	var lines []*line
+	for range 250 {
+		lines = append(lines, &line{every: 200, read: time.Millisecond})
+	}
+	if got := simulate(true, lines...).share(); got > 1.3*cpuAllowed[true].share {
+		t.Errorf("they took %.3f of the cores", got)
+	}
+}
+
 func TestCPUStaysWithinItsShareWhateverWorkCosts(t *testing.T) {
 	for _, cost := range []time.Duration{time.Millisecond, 4 * time.Millisecond} {
 		for crowded, allowed := range cpuAllowed {
@@ -107,17 +138,22 @@ func TestFullHostIsOverdrawnByABurstButNotByOneCapture(t *testing.T) {
 	h := simulate(false)
 	overdrawnAfter := func(work time.Duration) bool {
 		h.now, h.cpu = h.now.Add(fullPeriod), h.cpu+work
-		_, overdrawn := h.strain()
+		_, overdrawn := h.strain(false)
 		return overdrawn
 	}
 	if overdrawnAfter(30 * time.Millisecond) {
 		t.Error("a host with room is overdrawn")
 	}
 	h.now = h.now.Add(time.Second)
-	h.NoteFull()
+	h.NoteCores(true)
 	if one, burst := overdrawnAfter(4*time.Millisecond), overdrawnAfter(15*time.Millisecond); one || !burst {
 		t.Errorf("overdrawn by one capture: %v; by a burst: %v", one, burst)
 	}
+	h.NoteCores(false)
+	if _, underTheBrake := h.strain(true); !underTheBrake || overdrawnAfter(15*time.Millisecond) {
+		t.Error("a host that has room now must keep a brake that is on, and begin none")
+	}
+	h.NoteCores(true)
 	if h.now = h.now.Add(time.Second); overdrawnAfter(0) {
 		t.Error("the debt is never paid")
 	}

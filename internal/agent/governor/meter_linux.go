@@ -22,9 +22,11 @@ const (
 	// Go queues its goroutines where the kernel cannot see them, so cores that are this busy are crowded too.
 	crowdedUse = 0.55
 	// leastRun is the time that says something about that.
-	leastRun   = 5 * time.Millisecond
-	maxThreads = 32
-	maxSensed  = 256
+	leastRun = 5 * time.Millisecond
+	// sensePeriod spares the agent, since sensing reads some fifty files.
+	sensePeriod = 500 * time.Millisecond
+	maxThreads  = 32
+	maxSensed   = 256
 )
 
 // A HostMeter measures this host. Sense is for one goroutine at a time.
@@ -35,6 +37,7 @@ type HostMeter struct {
 	busy, total float64 // seconds, of the agent's cores
 	cores       float64
 	checked     time.Time
+	sensed      time.Time
 }
 
 type usage struct {
@@ -50,11 +53,12 @@ func (*HostMeter) CPU() time.Duration { return cpuOf(os.Getpid()) }
 
 // Sense implements Meter.
 func (m *HostMeter) Sense(pid int) (cores float64, crowded bool) {
+	if time.Since(m.sensed) < sensePeriod {
+		return m.cores, m.kept || m.full
+	}
+	m.sensed = time.Now()
 	if time.Since(m.checked) > 10*time.Second {
-		m.cores, m.checked = float64(proc.Cores), time.Now()
-		for _, dir := range cgroupsOf(os.Getpid()) {
-			m.cores = min(m.cores, quotaOf(dir))
-		}
+		m.cores, m.checked = allowedCores(), time.Now()
 	}
 	if m.last == nil || len(m.last) > maxSensed {
 		m.last = map[int]usage{}
@@ -72,6 +76,15 @@ func (m *HostMeter) Sense(pid int) (cores float64, crowded bool) {
 		m.busy, m.total, m.full = busy, total, busy-m.busy > crowdedUse*(total-m.total)
 	}
 	return m.cores, m.kept || m.full
+}
+
+// allowedCores returns how many cores this process may use, by its affinity and its quotas.
+func allowedCores() float64 {
+	cores := float64(proc.Cores)
+	for _, dir := range cgroupsOf(os.Getpid()) {
+		cores = min(cores, quotaOf(dir))
+	}
+	return cores
 }
 
 // coreSeconds adds up the time of the cores that this process may run on.

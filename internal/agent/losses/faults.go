@@ -56,6 +56,9 @@ func (l *Table) NewCondition(breakpoint int) {
 	defer l.mu.Unlock()
 	delete(l.counts.Faults, breakpoint)
 	delete(l.savedFaults, breakpoint)
+	for _, byBreakpoint := range l.counts.ByStub { // the stubs count a new edition's from 0
+		delete(byBreakpoint, breakpoint)
+	}
 	l.charge(breakpoint, 0)
 }
 

@@ -3,6 +3,7 @@ package members
 import (
 	"encoding/binary"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
@@ -13,9 +14,6 @@ import (
 // StacksAhead returns the memory that a reading is likely to need. The reader asks for whatever is missing.
 func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) target.Excerpt {
 	memory := target.NewExcerpter(m.Local)
-	for _, offset := range request.Globals {
-		_ = memory.Add(target.Range{Addr: view.Identity.Entry + offset, Size: target.BlockSize}) // the reader meets any error
-	}
 	var chain token.Chain
 	goroutines := request.Goroutines
 	if view.Hit != nil {
@@ -33,13 +31,12 @@ func (m *Member) StacksAhead(request hostapi.LookRequest, view hostapi.View) tar
 	}
 	var stacks []target.Range
 	for _, g := range goroutines {
-		// A runtime.g begins with its stack's bounds, and then has where it last left that.
-		const gBytes, stackEnd, savedSP, maxStack = 512, 8, 56, 32 << 10
+		const gBytes, maxStack = 512, 32 << 10
 		var data [gBytes]byte
 		if _, err := memory.ReadAt(data[:], int64(g)); err != nil {
 			continue
 		}
-		sp, end := binary.LittleEndian.Uint64(data[savedSP:]), binary.LittleEndian.Uint64(data[stackEnd:])
+		sp, end := binary.LittleEndian.Uint64(data[goruntime.GSavedSP:]), binary.LittleEndian.Uint64(data[goruntime.GStackHi:])
 		for _, thread := range view.Parked {
 			if thread.Registers.G() == g {
 				sp = thread.Registers.SP()

@@ -10,7 +10,6 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
-	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
@@ -32,6 +31,8 @@ type Member struct {
 	Traps  *trap.Process                   // nil if it cannot have breakpoints
 	Local  *target.Local                   // nil if it cannot be read; Note then says why
 	Copier func() (*copier.Process, error) // nil if Local is
+	// RecordedBuild is what an earlier agent knew it to run, which outlives the process.
+	RecordedBuild target.BuildID
 
 	Starting      atomic.Bool // still at its exec stop
 	ListedIn      uint64      // the serial of an inventory that has it
@@ -42,12 +43,13 @@ type Member struct {
 	Unwatch       func()                 // stops waiting for its exit
 	Ring          ringProgress
 
-	arming     sync.Mutex            // held for a whole change of breakpoints, which may wait for plans
-	Replanning atomic.Bool           // another attempt at its plans is due
-	mu         sync.Mutex            // taken after arming
-	sites      map[int]Site          // by breakpoint
-	cleared    map[int]*hostapi.Plan // see Shown
+	arming     sync.Mutex   // held for a whole change of breakpoints, which may wait for plans
+	Replanning atomic.Bool  // another attempt at its plans is due
+	mu         sync.Mutex   // taken after arming
+	sites      map[int]Site // by breakpoint
+	replaced   map[int]Site // the last that each had before, for hits that are read late
 	until      until
+	stepped    stepEnd
 }
 
 // Table lists the host's processes. One that has exited stays until its last hit is safe.
@@ -65,6 +67,15 @@ func (t *Table) All() []*Member {
 
 func (t *Table) Living() []*Member {
 	return slices.DeleteFunc(slices.Clone(t.All()), func(m *Member) bool { return m.Exited.Load() })
+}
+
+// LivingPids returns the set of the living members' pids.
+func (t *Table) LivingPids() map[int]bool {
+	pids := map[int]bool{}
+	for _, m := range t.Living() {
+		pids[m.PID] = true
+	}
+	return pids
 }
 
 // Find returns the living member that matches, or nil.

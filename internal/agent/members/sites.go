@@ -14,6 +14,7 @@ import (
 // A Site is what came of a breakpoint in one member.
 type Site struct {
 	Goal      hostapi.Goal
+	Edition   uint8         // of its condition
 	Plan      *hostapi.Plan // nil if it is not armed
 	Problem   string
 	Lacks     bool // the member simply is not a program with that location
@@ -86,7 +87,7 @@ func (m *Member) SetSite(id int, s Site) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.sites == nil {
-		m.sites, m.cleared = map[int]Site{}, map[int]*hostapi.Plan{}
+		m.sites, m.replaced = map[int]Site{}, map[int]Site{}
 	}
 	m.keepPlan(id)
 	m.sites[id] = s
@@ -97,25 +98,40 @@ const maxCleared = 256
 
 // keepPlan is called with m.mu held, for a site that is about to go.
 func (m *Member) keepPlan(id int) {
-	plan := m.sites[id].Plan
-	if plan == nil {
+	if m.sites[id].Plan == nil {
 		return
 	}
-	if len(m.cleared) >= maxCleared {
-		delete(m.cleared, slices.Min(slices.Collect(maps.Keys(m.cleared))))
+	if len(m.replaced) >= maxCleared {
+		delete(m.replaced, slices.Min(slices.Collect(maps.Keys(m.replaced))))
 	}
-	m.cleared[id] = &hostapi.Plan{Line: plan.Line, Ahead: plan.Ahead, Depths: plan.Depths}
+	m.replaced[id] = m.sites[id]
+}
+
+// PlanOf returns the plan with which a breakpoint was armed under a condition, if that is one of its last two.
+func (m *Member) PlanOf(id int, condition string) *hostapi.Plan {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range []Site{m.sites[id], m.replaced[id]} {
+		if s.Plan != nil && s.Goal.Condition == condition {
+			return s.Plan
+		}
+	}
+	return nil
 }
 
 // Shown returns the frame and the line that a hit stands for, as in a target.Thread.
 // A hit outlives its breakpoint, so that may have been cleared.
 func (m *Member) Shown(hit trap.Hit) (depth, line int) {
 	m.mu.Lock()
-	plan := cmp.Or(m.sites[int(hit.Breakpoint)].Plan, m.cleared[int(hit.Breakpoint)], &hostapi.Plan{})
+	plan := cmp.Or(m.sites[int(hit.Breakpoint)].Plan, m.replaced[int(hit.Breakpoint)].Plan, &hostapi.Plan{})
 	if m.until.plan != nil && m.until.trap == hit.Breakpoint {
 		plan = m.until.plan
 	}
+	stepped := m.stepped
 	m.mu.Unlock()
+	if stepped.hit == hit.Seq && hit.Seq != 0 {
+		return stepped.depth, stepped.line
+	}
 	if plan.Ahead {
 		line = plan.Line
 	}
@@ -133,6 +149,19 @@ func (m *Member) ShowAs(trap uint32, plan *hostapi.Plan) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.until = until{trap, plan}
+}
+
+// A stepEnd is how the hit at which the last step ended is shown.
+type stepEnd struct {
+	hit         uint64
+	depth, line int
+}
+
+// ShowStepEnd makes one hit stand for a frame and a line, as in a target.Thread.
+func (m *Member) ShowStepEnd(hit trap.Hit, depth, line int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stepped = stepEnd{hit.Seq, depth, line}
 }
 
 func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {

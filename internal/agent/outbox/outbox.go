@@ -91,6 +91,19 @@ func (o *Outbox) AddAndWait(ctx context.Context, records ...hostapi.HitRecord) e
 	return o.Flush(ctx)
 }
 
+// Move stores hits that were kept elsewhere on this disk, in one write with the change that removes them there.
+// If the disk refuses, they go the usual way first, so a crash may repeat them.
+func (o *Outbox) Move(ctx context.Context, records []hostapi.HitRecord, remove func(*store.Tx)) error {
+	if err := o.save(records, remove); err == nil {
+		o.Touch()
+		return nil
+	}
+	if err := o.AddAndWait(ctx, records...); err != nil {
+		return err
+	}
+	return o.db.Update(remove)
+}
+
 // Flush waits until the hits that are queued now are on a disk.
 func (o *Outbox) Flush(ctx context.Context) error {
 	var added uint64
@@ -114,8 +127,11 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 			return nil
 		}
 		saved := len(waiting)
-		if o.save(waiting) != nil {
-			var records []hostapi.HitRecord
+		var records []hostapi.HitRecord
+		for _, hit := range waiting {
+			records = append(records, hit.record)
+		}
+		if o.save(records, func(*store.Tx) {}) != nil {
 			if records, saved = firstLoad(waiting, judge); saved == 0 {
 				notify.Sleep(ctx, time.Second/writesPerSecond)
 				continue
@@ -153,13 +169,13 @@ func firstLoad(queue []queuedHit, judge func(*hostapi.HitRecord) bool) (hits []h
 	return hits, taken
 }
 
-func (o *Outbox) save(batch []queuedHit) error {
+func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	var hits, passes []hostapi.HitRecord
-	for _, hit := range batch {
-		if hit.record.AwaitsVerdict() {
-			passes = append(passes, hit.record)
+	for _, record := range records {
+		if record.AwaitsVerdict() {
+			passes = append(passes, record)
 		} else {
-			hits = append(hits, hit.record)
+			hits = append(hits, record)
 		}
 	}
 	if len(passes) > 0 {
@@ -168,6 +184,7 @@ func (o *Outbox) save(batch []queuedHit) error {
 	return o.update(func(tx *store.Tx) {
 		o.log.Add(tx, "", hits...)
 		putPasses(tx, passes)
+		also(tx)
 	})
 }
 

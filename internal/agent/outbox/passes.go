@@ -44,7 +44,7 @@ func breakpointsWithPasses(tx *store.Tx) (breakpoints []int) {
 func (o *Outbox) Unjudged() ([]int, error) { return store.Read(o.db, breakpointsWithPasses) }
 
 // JudgeOldest offers a breakpoint's oldest passes to judge, which says whether each may be
-// a hit. It moves those that are to the log, and returns how many it has moved or dropped.
+// a hit. It moves those that are to the log, and returns how many it has changed.
 func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool) (int, error) {
 	log, passes, indexes := passesOf(breakpoint), []hostapi.HitRecord(nil), []uint64(nil)
 	err := o.db.View(func(tx *store.Tx) {
@@ -72,7 +72,7 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		return 0, err
 	}
 	defer o.Touch()
-	return len(done), o.update(func(tx *store.Tx) {
+	return len(done) + len(renumbered), o.update(func(tx *store.Tx) {
 		if first, _ := log.Get(tx, indexes[0]); first.ID != passes[0].ID { // they have been dropped
 			return
 		}
@@ -89,4 +89,28 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		log.Drop(tx)
 		withPasses.Delete(tx, uint64(breakpoint))
 	})
+}
+
+// HasPassesBesides reports whether some of a breakpoint's passes may still have a number from another counter than one.
+func (o *Outbox) HasPassesBesides(breakpoint int, epoch uint64) bool {
+	found, err := store.Read(o.db, func(tx *store.Tx) bool {
+		for _, pass := range passesOf(breakpoint).After(tx, 0) {
+			if pass.Waits.Epoch != epoch && pass.Waits.Epoch != 0 {
+				return true
+			}
+		}
+		return false
+	})
+	return found || err != nil
+}
+
+// Numbered returns the highest number among a breakpoint's hits here.
+func (o *Outbox) Numbered(breakpoint int) uint64 {
+	tally, _ := store.Read(o.db, func(tx *store.Tx) (tally hitlog.Tally) { // a damaged file restarts the agent
+		if logNames.At(tx, "fleet") == o.owner() {
+			tally, _ = hitlog.Tallies.Get(tx, uint64(breakpoint))
+		}
+		return tally
+	})
+	return uint64(tally.Numbered)
 }

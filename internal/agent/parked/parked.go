@@ -1,13 +1,13 @@
-// Package parked follows the threads that wait at breakpoints, so that each is let go
-// once, and no sooner than the pause that shows it is over.
+// Package parked follows the threads that wait at breakpoints, so that each is let go once.
+// Package pause decides how long those that hold the clock may stay.
 package parked
 
 import (
-	"maps"
-	"slices"
+	"context"
 	"sync"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/pause"
 	"lull.example/lull/internal/inject/trap"
 )
 
@@ -16,47 +16,57 @@ type Thread struct {
 	trap.Hit
 	Member *members.Member
 	set    *Set
-	bell   func()
+	ctx    context.Context
 
-	// These are guarded by the set.
-	stopping  bool   // it stops the fleet, so its thread stays until a pause has shown it
-	pause     uint32 // the pause that shows it, or 0 until the coordinator has said
-	orphaned  bool   // the session in which that was said is over
-	onRelease func()
+	onRelease func() // guarded by the set
 }
 
-// Set is the set of hits that are not released. Its zero value is ready.
+// Set is the set of hits that are not released.
 type Set struct {
-	mu   sync.Mutex
-	hits map[*Thread]bool
+	Pauses *pause.Owner
+
+	mu   sync.Mutex // no other lock is taken under it
+	hits map[pause.Thread]*Thread
 }
 
-// Add takes charge of a hit. The bell is rung when one that may hold the clock is released.
-func (s *Set) Add(m *members.Member, hit trap.Hit, bell func()) *Thread {
-	p := &Thread{Hit: hit, Member: m, set: s, bell: bell}
-	if hit.Outcome.Parks() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.hits == nil {
-			s.hits = map[*Thread]bool{}
-		}
-		s.hits[p] = true
+// Add takes charge of a hit.
+func (s *Set) Add(m *members.Member, hit trap.Hit) *Thread {
+	p := &Thread{Hit: hit, Member: m, set: s, ctx: context.Background()}
+	if !hit.Outcome.Parks() {
+		return p
+	}
+	s.mu.Lock()
+	if s.hits == nil {
+		s.hits = map[pause.Thread]*Thread{}
+	}
+	s.hits[p.At()] = p
+	s.mu.Unlock()
+	if hit.Outcome == trap.Held {
+		p.ctx = s.Pauses.Parked(p.At(), p.Release)
 	}
 	return p
 }
 
+// At names the thread.
+func (p *Thread) At() pause.Thread {
+	return pause.Thread{Incarnation: p.Member.Incarnation, Hit: p.Seq}
+}
+
+// Context ends when a thread that holds the clock may wait for nothing more. For any other it never ends.
+func (p *Thread) Context() context.Context { return p.ctx }
+
 // Release lets the hit's thread go on. A second call does nothing.
 func (p *Thread) Release() {
 	p.set.mu.Lock()
-	parked, then := p.set.hits[p], p.onRelease
-	delete(p.set.hits, p)
+	parked, then := p.set.hits[p.At()] == p, p.onRelease
+	delete(p.set.hits, p.At())
 	p.set.mu.Unlock()
 	if !parked {
 		return
 	}
 	p.Member.Traps.Release(p.Hit)
 	if p.Outcome == trap.Held {
-		p.bell()
+		p.set.Pauses.Released(p.At())
 	}
 	if then != nil {
 		then()
@@ -66,7 +76,7 @@ func (p *Thread) Release() {
 // AfterRelease calls then once the hit is released, which may be now.
 func (p *Thread) AfterRelease(then func()) {
 	p.set.mu.Lock()
-	parked := p.set.hits[p]
+	parked := p.set.hits[p.At()] == p
 	p.onRelease = then
 	p.set.mu.Unlock()
 	if !parked {
@@ -74,59 +84,14 @@ func (p *Thread) AfterRelease(then func()) {
 	}
 }
 
-// SetStopping says whether the hit stops the fleet, and which pause shows it if that is known.
-func (p *Thread) SetStopping(stopping bool, pause uint32) {
-	p.set.mu.Lock()
-	defer p.set.mu.Unlock()
-	p.stopping, p.pause = stopping, pause
-}
-
-// matching calls match with the set locked.
-func (s *Set) matching(match func(*Thread) bool) []*Thread {
+// At returns a thread that has not been released, or nil.
+func (s *Set) At(at pause.Thread) *Thread {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Keys(s.hits)), func(p *Thread) bool { return !match(p) })
-}
-
-// HoldClock reports whether some hit has a claim on the host's clock.
-func (s *Set) HoldClock() bool {
-	return len(s.matching(func(p *Thread) bool { return p.Outcome == trap.Held })) > 0
+	return s.hits[at]
 }
 
 // Find returns a member's hit with that number, or nil.
 func (s *Set) Find(m *members.Member, seq uint64) *Thread {
-	for _, p := range s.matching(func(p *Thread) bool { return p.Member == m && p.Seq == seq }) {
-		return p
-	}
-	return nil
-}
-
-// Dismiss releases the hits that pauses up to over have shown, and reports
-// whether others still wait to be shown.
-func (s *Set) Dismiss(over uint32) (unshown bool) {
-	for _, p := range s.matching(func(p *Thread) bool {
-		done := p.pause != 0 && p.pause <= over || p.orphaned || !p.Member.Traps.IsParked(p.Hit)
-		unshown = unshown || p.stopping && !done
-		return p.stopping && done
-	}) {
-		p.Release()
-	}
-	return unshown
-}
-
-// DismissAll releases every hit that would have stopped the fleet.
-func (s *Set) DismissAll() {
-	for _, p := range s.matching(func(p *Thread) bool { return p.stopping }) {
-		p.Release()
-	}
-}
-
-// Orphan makes the next resume release the hits that the coordinator has taken,
-// since a restarted one numbers its pauses afresh.
-func (s *Set) Orphan() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for p := range s.hits {
-		p.orphaned = p.pause != 0
-	}
+	return s.At(pause.Thread{Incarnation: m.Incarnation, Hit: seq})
 }

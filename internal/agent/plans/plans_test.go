@@ -2,8 +2,12 @@ package plans
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/target"
 )
@@ -32,4 +36,28 @@ func TestPlansAreMadeOnceForEachBuild(t *testing.T) {
 	expect("after a restart", Open(dir), "a", false)
 	book.KeepOnly(nil)
 	expect("once it was cleared", book, "a", true)
+}
+
+func TestAFileThatWasCutShortLosesOnlyItsLastPlan(t *testing.T) {
+	dir := t.TempDir()
+	var made []string
+	get := func(locations ...string) {
+		var goals []hostapi.Goal
+		for _, location := range locations {
+			goals = append(goals, hostapi.Goal{Location: location})
+		}
+		must.Get(Open(dir).Get("a", goals, func(lacking []hostapi.Goal) ([]hostapi.Plan, error) {
+			for _, goal := range lacking {
+				made = append(made, goal.Location)
+			}
+			return make([]hostapi.Plan, len(lacking)), nil
+		}))
+	}
+	get("x", "y", "y")
+	path := filepath.Join(dir, "a"+suffix)
+	must.Succeed(t, os.Truncate(path, must.Get(os.Stat(path)).Size()-3))
+	get("x", "y")
+	if get("x", "y"); !slices.Equal(made, []string{"x", "y", "y"}) {
+		t.Errorf("it made %v", made)
+	}
 }

@@ -27,13 +27,15 @@ type linkState struct {
 	secret   string      // what the coordinator calls back with
 	joining  string      // the secret of a session that is being opened
 	name     string
-	welcomed time.Time // when the agent's first session began
+	welcomed bool
+	tried    bool      // some session has failed or ended
 	lost     time.Time // when the last session ended
 	leaving  bool      // no other session should
 	serial   uint64    // counts changes of the inventory
 	// What the coordinator has confirmed.
 	reportedSerial uint64
 	reportedHits   uint64
+	refusedHits    bool // its disk has, in this session
 }
 
 // edit changes the state and tells those who wait.
@@ -64,10 +66,7 @@ func (u *Link) state() (s linkState) {
 func (u *Link) Connected() bool { return u.state().client != nil }
 
 // WasWelcomed reports whether some session has begun since the agent started.
-func (u *Link) WasWelcomed() bool { return !u.FirstWelcomed().IsZero() }
-
-// FirstWelcomed returns when the first began.
-func (u *Link) FirstWelcomed() time.Time { return u.state().welcomed }
+func (u *Link) WasWelcomed() bool { return u.state().welcomed }
 
 // LastHeard returns when there last was a session.
 func (u *Link) LastHeard() time.Time {
@@ -94,7 +93,10 @@ func (u *Link) Joined(name, secret string) { u.edit(func() { u.name, u.secret = 
 
 // Begin begins a session, which lasts until end is called.
 func (u *Link) Begin(client *rpc.Client) (end func()) {
-	u.edit(func() { u.client, u.welcomed, u.reportedHits = client, cmp.Or(u.welcomed, time.Now()), 0 })
+	u.edit(func() {
+		u.client, u.welcomed = client, true
+		u.reportedHits, u.refusedHits = 0, false
+	})
 	return func() { u.edit(func() { u.client, u.lost = nil, time.Now() }) }
 }
 
@@ -134,14 +136,30 @@ func (u *Link) InventoryChanged() (serial uint64) {
 	return serial
 }
 
-// AwaitFirstWelcome waits until wasWelcomed.
-func (u *Link) AwaitFirstWelcome(ctx context.Context) error {
-	return u.await(ctx, func() bool { return !u.welcomed.IsZero() })
+// Failed notes that an attempt at a session has failed.
+func (u *Link) Failed() { u.edit(func() { u.tried = true }) }
+
+// AwaitAttempt waits for the outcome of the agent's first attempt at a session, and reports whether there is one now.
+func (u *Link) AwaitAttempt(ctx context.Context) bool {
+	_ = u.await(ctx, func() bool { return u.client != nil || u.tried })
+	return u.Connected()
 }
 
-// AwaitReported waits until the coordinator has an inventory and a version of the outbox, or is away.
-func (u *Link) AwaitReported(ctx context.Context, serial, hits uint64) {
-	_ = u.await(ctx, func() bool { return u.client == nil || u.reportedSerial >= serial && u.reportedHits >= hits })
+// AwaitReported waits until the coordinator has an inventory and a version of the outbox, or is away. It reports which.
+func (u *Link) AwaitReported(ctx context.Context, serial, hits uint64) (reported bool) {
+	_ = u.await(ctx, func() bool {
+		reported = u.client != nil && u.reportedSerial >= serial && u.reportedHits >= hits
+		return reported || u.client == nil
+	})
+	return reported
+}
+
+// Refused notes that the coordinator's disk does not take hits.
+func (u *Link) Refused() { u.edit(func() { u.refusedHits = true }) }
+
+// AwaitOffered waits until the coordinator has a version of the outbox, cannot store it, or is away.
+func (u *Link) AwaitOffered(ctx context.Context, hits uint64) {
+	_ = u.await(ctx, func() bool { return u.client == nil || u.refusedHits || u.reportedHits >= hits })
 }
 
 // Call makes one call in the current session.

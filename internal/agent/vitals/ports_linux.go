@@ -82,12 +82,26 @@ func listenersAt(address netip.Addr) map[string]uint16 {
 				continue
 			}
 			local, _ := netip.AddrFromSlice(m.Data[source:][:length])
-			if local = local.Unmap(); local == address || local.IsUnspecified() && (address.Is4() || local.Is6()) {
+			takesFamily := local.Unmap().Is4() == address.Is4() || address.Is4() && !isV6Only(m.Data[size:])
+			if local = local.Unmap(); local == address || local.IsUnspecified() && takesFamily {
 				listeners[fmt.Sprintf("socket:[%d]", binary.NativeEndian.Uint32(m.Data[inode:]))] = binary.BigEndian.Uint16(m.Data[port:])
 			}
 		}
 	}
 	return listeners
+}
+
+// isV6Only reads the attributes of a struct inet_diag_msg.
+func isV6Only(attributes []byte) bool {
+	const skV6Only = 11 // INET_DIAG_SKV6ONLY
+	for len(attributes) > unix.SizeofRtAttr {
+		length, kind := int(binary.NativeEndian.Uint16(attributes)), binary.NativeEndian.Uint16(attributes[2:])
+		if kind == skV6Only {
+			return attributes[unix.SizeofRtAttr] != 0
+		}
+		attributes = attributes[min(len(attributes), max(unix.SizeofRtAttr, (length+3)&^3)):]
+	}
+	return true // so nothing rests on it
 }
 
 // askForListeners uses sock_diag, since reading /proc/net/tcp walks the machine's whole table of connections.

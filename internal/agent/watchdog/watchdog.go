@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent"
+	"lull.example/lull/internal/agent/session"
 	"lull.example/lull/internal/base/notify"
 )
 
@@ -68,7 +69,7 @@ func watchOne(ctx context.Context, config Config) error {
 	// In a session of its own, Ctrl-Z cannot stop the agent while it has processes frozen.
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-	child.WaitDelay = 5*time.Second + agent.FrozenPatience + agent.LeavePatience
+	child.WaitDelay = 5*time.Second + agent.FrozenPatience + session.LeavePatience
 	if err := errors.Join(child.Start(), writeEnd.Close()); err != nil {
 		return err
 	}
@@ -118,7 +119,9 @@ func RunAgent(ctx context.Context) error {
 	if err := json.NewDecoder(os.Stdin).Decode(&config); err != nil {
 		return errors.New("this command is only for `lull agent` to run")
 	}
-	watchdog := os.NewFile(3, "watchdog")
+	const notes = 3
+	syscall.CloseOnExec(notes) // the watchdog learns of our death when the last copy closes
+	watchdog := os.NewFile(notes, "watchdog")
 	tell := func(n note) error { return json.NewEncoder(watchdog).Encode(n) }
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -4,10 +4,12 @@ package keyhash
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 )
 
-// Seeds has the addresses of the runtime's variables that its hashes depend on.
+// Seeds has the addresses of the runtime's variables that its hashes depend on. UsesAES is
+// a bool, or from Go 1.28 the least size that is hashed with AES, which is 9 or else all ones.
 type Seeds struct {
 	_                           struct{} `cbor:",toarray"`
 	UsesAES, Schedule, Fallback uint64
@@ -15,30 +17,41 @@ type Seeds struct {
 
 // A Hasher is one process's hash.
 type Hasher struct {
-	schedule []byte    // nil if the process does not use AES
-	fallback [4]uint64 // otherwise
+	leastForAES int
+	schedule    []byte
+	fallback    [4]uint64 // for less than that
 }
 
 // New reads the seeds of a process, whose addresses are greater by shift.
 func New(at Seeds, shift uint64, read func(buf []byte, addr uint64) error) (*Hasher, error) {
-	h, data := &Hasher{}, make([]byte, 8*blockSize)
+	h, data := &Hasher{schedule: make([]byte, 8*blockSize)}, make([]byte, 8*4)
 	if err := read(data[:1], at.UsesAES+shift); err != nil {
 		return nil, err
 	}
-	if data[0] != 0 {
-		h.schedule = data
-		return h, read(data, at.Schedule+shift)
+	switch data[0] {
+	case 0, math.MaxUint8:
+		h.leastForAES = math.MaxInt
+	case 1:
+	default:
+		h.leastForAES = int(data[0])
 	}
-	err := read(data[:8*len(h.fallback)], at.Fallback+shift)
-	for i := range h.fallback {
-		h.fallback[i] = binary.LittleEndian.Uint64(data[8*i:])
+	if h.leastForAES > 0 {
+		if err := read(data, at.Fallback+shift); err != nil {
+			return nil, err
+		}
+		for i := range h.fallback {
+			h.fallback[i] = binary.LittleEndian.Uint64(data[8*i:])
+		}
 	}
-	return h, err
+	if h.leastForAES == math.MaxInt {
+		return h, nil
+	}
+	return h, read(h.schedule, at.Schedule+shift)
 }
 
 // Bytes is runtime.memhash, as for a string.
 func (h *Hasher) Bytes(data []byte, seed uint64) uint64 {
-	if h.schedule == nil {
+	if len(data) < h.leastForAES {
 		return h.withoutAES(data, seed)
 	}
 	return h.withAES(data, seed)
@@ -46,7 +59,7 @@ func (h *Hasher) Bytes(data []byte, seed uint64) uint64 {
 
 // Plain is the hash of a type that is compared as bytes. Four and eight have their own.
 func (h *Hasher) Plain(data []byte, seed uint64) uint64 {
-	if h.schedule == nil || len(data) != 4 && len(data) != 8 {
+	if len(data) < h.leastForAES || len(data) != 4 && len(data) != 8 {
 		return h.Bytes(data, seed)
 	}
 	state := blockOf(append(binary.LittleEndian.AppendUint64(nil, seed), data...))

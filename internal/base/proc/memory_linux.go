@@ -2,9 +2,10 @@ package proc
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
-	"strconv"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -15,11 +16,8 @@ func Memory() int64 {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // it fails only for a bad address
 	limit := int64(info.Totalram) * int64(info.Unit)
-	for _, dir := range cgroupFolders() {
-		text, _ := os.ReadFile(path.Join(dir, "memory.max"))
-		if bytes, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			limit = min(limit, bytes)
-		}
+	for _, group := range memoryGroups(os.DirFS("/")) {
+		limit = min(limit, group.limit)
 	}
 	return limit
 }
@@ -35,33 +33,77 @@ func MemoryFile(name string) (*os.File, error) {
 
 // SpareMemory is how many more bytes this process can take before the machine, or one of its cgroups, runs out.
 func SpareMemory() int64 {
-	number := func(file, after string) (n int64, found bool) {
-		text, _ := os.ReadFile(file)
-		_, rest, _ := strings.Cut(string(text), after)
-		_, err := fmt.Sscan(rest, &n)
-		return n, err == nil
-	}
-	kilobytes, _ := number("/proc/meminfo", "MemAvailable:")
+	return spareMemory(os.DirFS("/"))
+}
+
+func spareMemory(root fs.FS) int64 {
+	kilobytes, _ := numberIn(root, "proc/meminfo", "MemAvailable:")
 	spare := kilobytes << 10
-	for _, dir := range cgroupFolders() {
-		if limit, limited := number(path.Join(dir, "memory.max"), ""); limited {
-			used, _ := number(path.Join(dir, "memory.current"), "")
-			idleCache, _ := number(path.Join(dir, "memory.stat"), "\ninactive_file")
-			spare = min(spare, limit-used+idleCache)
-		}
+	for _, group := range memoryGroups(root) {
+		spare = min(spare, group.limit-group.used)
 	}
 	return max(0, spare)
 }
 
-// cgroupFolders returns this process's cgroup and those above it.
-func cgroupFolders() (folders []string) {
-	groups, _ := os.ReadFile("/proc/self/cgroup")
-	_, group, _ := strings.Cut(string(groups), "0::")
-	for dir := path.Clean("/" + strings.TrimSpace(group)); ; dir = path.Dir(dir) {
-		if folders = append(folders, path.Join("/sys/fs/cgroup", dir)); dir == "/" {
-			return folders
+// numberIn reads the number after a label that begins a line, or the first in a file if there is no label.
+func numberIn(root fs.FS, file, label string) (n int64, found bool) {
+	text, _ := fs.ReadFile(root, file)
+	_, rest, _ := strings.Cut("\n"+string(text), "\n"+label)
+	_, err := fmt.Sscan(rest, &n)
+	return n, err == nil
+}
+
+// A memoryGroup is a cgroup with a limit. What it has used leaves out the cache that the kernel would drop first.
+type memoryGroup struct{ limit, used int64 }
+
+// cgroupFiles says where one version of cgroups has those numbers.
+type cgroupFiles struct {
+	mount           string
+	limits          [][2]string // a file, and a label in it
+	used, idleCache string
+}
+
+var (
+	// In a container, only memory.stat shows the limits of the groups above.
+	cgroupV1 = cgroupFiles{
+		"sys/fs/cgroup/memory", [][2]string{{"memory.limit_in_bytes"}, {"memory.stat", "hierarchical_memory_limit "}},
+		"memory.usage_in_bytes", "total_inactive_file ",
+	}
+	// Past memory.high, the kernel stalls all the group's processes.
+	cgroupV2 = cgroupFiles{"sys/fs/cgroup", [][2]string{{"memory.max"}, {"memory.high"}}, "memory.current", "inactive_file "}
+)
+
+// memoryGroups returns this process's cgroups and those above them. A container may show its own as the root.
+func memoryGroups(root fs.FS) (groups []memoryGroup) {
+	text, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(text)) {
+		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
+		controllers, group, _ := strings.Cut(rest, ":")
+		files := cgroupV2
+		if slices.Contains(strings.Split(controllers, ","), "memory") {
+			files = cgroupV1
+		} else if controllers != "" {
+			continue
+		}
+		for dir := path.Clean("/" + group); ; dir = path.Dir(dir) {
+			groups = append(groups, files.read(root, path.Join(files.mount, dir))...)
+			if dir == "/" {
+				break
+			}
 		}
 	}
+	return groups
+}
+
+func (c cgroupFiles) read(root fs.FS, dir string) (groups []memoryGroup) {
+	for _, place := range c.limits {
+		if limit, limited := numberIn(root, path.Join(dir, place[0]), place[1]); limited {
+			used, _ := numberIn(root, path.Join(dir, c.used), "")
+			idleCache, _ := numberIn(root, path.Join(dir, "memory.stat"), c.idleCache)
+			groups = append(groups, memoryGroup{limit, max(0, used-idleCache)})
+		}
+	}
+	return groups
 }
 
 // Written is how many bytes of a process's memory are its own and resident, or 0 if it has gone.

@@ -24,13 +24,6 @@ func SpareCores() float64 {
 	return float64(Cores) - max(lastMinute, now-1) // the caller is running too
 }
 
-// OwnCPU returns all the time that this process has run for.
-func OwnCPU() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // every kernel has that clock
-	return time.Duration(now.Nano())
-}
-
 // shortSlice is the least that the kernel allows.
 const shortSlice = 100 * time.Microsecond
 

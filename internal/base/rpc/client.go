@@ -37,6 +37,13 @@ func NewClient(address string, server Fingerprint, secret string) *Client {
 	}}}
 }
 
+// NewSharedClient is NewClient for the identity that a server shares with others of its kind.
+func NewSharedClient(address string, shared Fingerprint, secret string) *Client {
+	client := NewClient(address, shared, secret)
+	client.line.config.ServerName = sharedName
+	return client
+}
+
 // Address returns the server's address.
 func (c *Client) Address() string { return c.line.address }
 

@@ -26,6 +26,19 @@ func fingerprintOf(cert *x509.Certificate) Fingerprint {
 type Identity struct {
 	Fingerprint Fingerprint
 	certificate tls.Certificate
+	// Shared, if set, returns the identity for callers from NewSharedClient.
+	Shared func() (Identity, error)
+}
+
+// sharedName is the server name by which a caller asks for the shared identity.
+const sharedName = "shared.lull.invalid"
+
+func (i Identity) certificateFor(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	if hello.ServerName != sharedName || i.Shared == nil {
+		return &i.certificate, nil
+	}
+	shared, err := i.Shared()
+	return &shared.certificate, err
 }
 
 // NewIdentity makes the identity for a key.
@@ -44,7 +57,7 @@ func NewIdentity(key *ecdsa.PrivateKey) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	return Identity{fingerprintOf(leaf), tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}}, nil
+	return Identity{Fingerprint: fingerprintOf(leaf), certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}}, nil
 }
 
 // Serve answers calls and HTTPS requests on a listener until ctx ends.
@@ -56,7 +69,7 @@ func Serve(ctx context.Context, listener net.Listener, identity Identity, handle
 		Handler: handler,
 		TLSConfig: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
-			Certificates:                []tls.Certificate{identity.certificate},
+			GetCertificate:              identity.certificateFor,
 			NextProtos:                  []string{protocol},
 			DynamicRecordSizingDisabled: true,
 		},

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -71,7 +72,6 @@ func spoil(file []byte, random *rand.Rand) []byte {
 	return file
 }
 
-// Damage to the newest meta page leaves the version before, which is just an old disk.
 func TestDamageIsHarmlessOrFoundAtOpen(t *testing.T) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	file, versions := sample(t)
@@ -89,11 +89,15 @@ func TestDamageIsHarmlessOrFoundAtOpen(t *testing.T) {
 		got := must.Get(contents(db))
 		switch {
 		case len(db.asides) > 0:
-			if found++; len(got) > 0 || !bytes.Equal(must.Get(os.ReadFile(db.asides[0])), spoilt) || !strings.Contains(db.Problem(), db.asides[0]) {
+			metasAlone := len(spoilt) == len(file) && bytes.Equal(spoilt[2*4096:], file[2*4096:])
+			usable := metasAlone && slices.ContainsFunc(versions, func(v Memory) bool { return reflect.DeepEqual(got, v) })
+			if found++; len(got) > 0 && !usable || !bytes.Equal(must.Get(os.ReadFile(db.asides[0])), spoilt) || !strings.Contains(db.Problem(), db.asides[0]) {
 				t.Fatalf("seed %d: the file was not replaced and kept", seed)
 			}
-			must.Succeed(t, os.Remove(db.asides[0]))
-		case !reflect.DeepEqual(got, versions[0]) && !reflect.DeepEqual(got, versions[1]):
+			for _, aside := range db.asides {
+				must.Succeed(t, os.Remove(aside))
+			}
+		case !reflect.DeepEqual(got, versions[1]):
 			t.Fatalf("seed %d: the contents have changed", seed)
 		}
 		db.bolt.NoSync = true
@@ -101,6 +105,43 @@ func TestDamageIsHarmlessOrFoundAtOpen(t *testing.T) {
 	}
 	if found < *damageRuns/4 || found == *damageRuns {
 		t.Errorf("%d of %d files were set aside", found, *damageRuns)
+	}
+}
+
+func TestAFlippedBitInAMetaPageLosesNothing(t *testing.T) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	file, versions := sample(t)
+	path := filepath.Join(t.TempDir(), "db")
+	for n := range 2 * metaEnd {
+		spoilt := bytes.Clone(file)
+		spoilt[n/metaEnd*4096+n%metaEnd] ^= 1 << (n % 8)
+		must.Succeed(t, os.WriteFile(path, spoilt, 0o600))
+		db := must.Get(Open(path, Migration{}))
+		if got := must.Get(contents(db)); !reflect.DeepEqual(got, versions[1]) || db.Problem() != "" {
+			t.Fatalf("byte %d of page %d: an entry is lost, or %q", n%metaEnd, n/metaEnd, db.Problem())
+		}
+		must.Succeed(t, db.Close())
+	}
+}
+
+func TestAMetaPageIsDamagedWhileTheFileIsOpen(t *testing.T) {
+	for name, spoil := range map[string]byte{"mended": 1, "reported": 0xff} {
+		path := filepath.Join(t.TempDir(), "db")
+		db := mustOpen(t, path)
+		must.Succeed(t, errors.Join(numbers.appendTo(db), numbers.appendTo(db)))
+		at, b := db.version.Load()%2*4096+rootAt, []byte{0}
+		must.Get(db.file.ReadAt(b, at))
+		must.Get(db.file.WriteAt([]byte{b[0] ^ spoil}, at))
+		if _, err := Read(db, numbers.Last); !errors.Is(err, ErrDamaged) || db.Close() != nil {
+			t.Fatalf("%s: got %v", name, err)
+		}
+		for range 2 {
+			db = must.Get(Open(path, Migration{}))
+			got := fmt.Sprint(must.Get(Read(db, numbers.Last)), len(db.asides))
+			if want := map[string]string{"mended": "2 0", "reported": "1 1"}[name]; got != want || db.Close() != nil {
+				t.Errorf("%s: it has %s entries and copies, want %s", name, got, want)
+			}
+		}
 	}
 }
 

@@ -93,7 +93,9 @@ func (db *DB) run(writable bool, do func(*fileTables)) error {
 		defer file.end()
 		db.shed(file)
 		do(file)
-		file.commit()
+		if version := file.tx.ID(); file.commit() {
+			db.version.Store(int64(version))
+		}
 	})
 	db.condemn(err)
 	return err
@@ -119,8 +121,16 @@ type fileTables struct {
 
 func (db *DB) begin(writable bool) *fileTables {
 	defer blameFile()
+	least := db.version.Load()
+	if writable {
+		least++
+	}
 	tx, err := db.bolt.Begin(writable)
 	check(err)
+	if int64(tx.ID()) < least {
+		_ = tx.Rollback() // it has done nothing
+		check(errFellBack)
+	}
 	return &fileTables{tx: tx}
 }
 
@@ -129,13 +139,14 @@ func (f *fileTables) end() {
 	_ = f.tx.Rollback() // fails after a commit
 }
 
-func (f *fileTables) commit() {
+func (f *fileTables) commit() (wrote bool) {
 	defer blameFile()
 	if f.changed {
 		_, sum := f.summary()
 		f.put(formatTable, summaryKey, binary.BigEndian.AppendUint64([]byte{format}, sum+f.added))
 		check(f.tx.Commit())
 	}
+	return f.changed
 }
 
 func (f *fileTables) summary() (format int, sum uint64) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"lull.example/lull/internal/base/statefile"
 )
 
 // format is the version of everything that lull stores. A change to a stored
@@ -41,10 +44,10 @@ type Migration struct {
 
 // Open opens or creates the file at path. One that is damaged is set aside, and an empty one takes its place.
 func Open(path string, migration Migration) (db *DB, err error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := statefile.MakeFolder(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	for range 3 {
+	for range 5 {
 		if db, err = open(path, migration); !errors.Is(err, ErrDamaged) && !errors.Is(err, errReplaced) {
 			break
 		}
@@ -66,11 +69,18 @@ func open(path string, migration Migration) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := db.readFormat()
+	var found int
+	doubtful, err := db.checkMetas()
+	if err == nil && doubtful {
+		err = db.goOnFromOlder()
+	}
+	if err == nil {
+		found, err = db.readFormat()
+	}
 	switch {
 	case err != nil:
 	case found == 0:
-		err = db.Update(writeFormat)
+		err = cmp.Or(db.Update(writeFormat), statefile.Sync(db.file))
 	case found < format:
 		if err = db.migrate(migration); err == nil {
 			err = errReplaced
@@ -78,18 +88,31 @@ func open(path string, migration Migration) (*DB, error) {
 	case found > format:
 		err = fmt.Errorf("it has format %d, and this lull reads format %d; upgrade lull", found, format)
 	default:
-		err = db.startScrub(scrubPatience)
+		if err = db.startScrub(scrubPatience); err == nil && doubtful {
+			_ = db.Update(writeFormat) // over the damaged meta page, as the next write would
+		}
 	}
 	if db.condemn(err); err != nil {
 		_ = db.Close() // it has no unwritten change
 		return nil, err
 	}
+	_ = db.run(false, func(file *fileTables) { db.version.Store(int64(file.tx.ID())) }) // damage shows at the next call
 	return db, nil
+}
+
+// roomFor returns how much to map. A write that outgrows that waits for every read, so under
+// a limit on address space it is still enough for the file to grow while it is scrubbed.
+func roomFor(path string) int {
+	room := addressSpace() / 32
+	if info, err := os.Stat(path); err == nil {
+		room += uint64(info.Size())
+	}
+	return int(min(room, mappedBytes))
 }
 
 func openBolt(path string) (*DB, error) {
 	db := &DB{path: path, damaged: make(chan struct{})}
-	options := &bolt.Options{Timeout: lockPatience, FreelistType: bolt.FreelistMapType, InitialMmapSize: mappedBytes}
+	options := &bolt.Options{Timeout: lockPatience, FreelistType: bolt.FreelistMapType, InitialMmapSize: roomFor(path)}
 	options.OpenFile = func(name string, flag int, mode fs.FileMode) (_ *os.File, err error) {
 		db.file, err = os.OpenFile(name, flag, mode)
 		return db.file, err
@@ -172,19 +195,12 @@ func (db *DB) migrate(migration Migration) error {
 		}
 	})
 	if err == nil {
-		err = next.bolt.Sync()
+		err = statefile.Rename(path, db.path)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot convert it to format %d, which needs room for a second copy: %w", format, err)
 	}
-	if err := os.Rename(path, db.path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return nil
 }
 
 func copyTable(table Table[[]byte], old *Tx, db *DB) error {

@@ -33,6 +33,7 @@ type DB struct {
 	asides     []string // damaged files that were beside it when it was opened
 	failed     atomic.Pointer[failure]
 	posted     atomic.Int64 // writes that nobody waits for, until they are done
+	version    atomic.Int64 // the last that was written
 	shedAt     atomic.Int64
 	scrubbing  sync.WaitGroup
 	closing    atomic.Bool
@@ -156,7 +157,7 @@ func (db *DB) Problem() string {
 	}
 	for _, aside := range db.asides {
 		if _, err := os.Stat(aside); err == nil {
-			return fmt.Sprintf("%s was damaged and has been replaced; the old file is kept as %s, until you remove it", filepath.Base(db.path), aside)
+			return fmt.Sprintf("%s was damaged, and other daemons restore what it has lost; it is kept as it was in %s, until you remove it", filepath.Base(db.path), aside)
 		}
 	}
 	return ""
@@ -175,6 +176,10 @@ func (db *DB) IsDamaged() bool {
 	}
 }
 
+func (db *DB) asidePath() string {
+	return db.path + asideSuffix + time.Now().UTC().Format("20060102T150405.000000")
+}
+
 // condemn sets the file aside, if an error says that it is damaged.
 func (db *DB) condemn(err error) {
 	if !errors.Is(err, ErrDamaged) {
@@ -182,7 +187,11 @@ func (db *DB) condemn(err error) {
 	}
 	db.condemning.Do(func() {
 		defer close(db.damaged)
-		aside := db.path + asideSuffix + time.Now().UTC().Format("20060102T150405.000")
+		if errors.Is(err, errFellBack) {
+			slog.Error("opening a damaged file again", "file", db.path, "error", err)
+			return
+		}
+		aside := db.asidePath()
 		slog.Error("setting a damaged file aside, and going on as with an empty disk", "file", db.path, "kept", aside, "error", err)
 		if err := os.Rename(db.path, aside); err != nil {
 			slog.Error("cannot set it aside", "error", err)

@@ -3,8 +3,10 @@ package counts
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/base/notify"
@@ -37,19 +39,24 @@ type Counts struct {
 	db    *store.DB
 	fleet Fleet
 	byID  sync.Map // of *count
+
+	followed []string    // the hosts at the last FollowRoster
+	taken    atomic.Bool // some count has been taken up since
 }
 
 type count struct {
 	changed notify.Signal
 
-	mu      sync.Mutex // may be taken in a transaction; nothing is taken under it
+	mu      sync.Mutex    // may be taken in a transaction; nothing is taken under it
+	test    hitcount.Test // once a host has reported
 	book    hitcount.Book
 	serials map[uint64]int64 // by epoch
 	// A coordinator cannot tell that its disk is old, so a count is whole only once
 	// every host has been heard from.
-	heard map[string]bool
-	whole bool
-	saved time.Time
+	heard  map[string]bool
+	whole  bool
+	saved  time.Time
+	listed uint64 // the highest number in any host's log
 }
 
 // New takes up the counts in a database.
@@ -66,6 +73,10 @@ func (n *count) locked(do func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	do()
+}
+
+func (n *count) put(breakpoint int) func(*store.Tx) {
+	return func(tx *store.Tx) { n.locked(func() { books.Put(tx, uint64(breakpoint), n.book) }) }
 }
 
 // Begin starts the count of a new breakpoint.
@@ -146,12 +157,24 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 	if err != nil {
 		return grant, err
 	}
+	var newest bool
 	n.locked(func() {
-		if r := request.Report; request.Serial > n.serials[r.Epoch] {
+		if n.test != test {
+			n.test = test
+			c.taken.Store(true)
+		}
+		r := request.Report
+		if newest = request.Serial > n.serials[r.Epoch]; newest {
 			n.serials[r.Epoch], n.heard[host] = request.Serial, true
-			n.book.Note(host, r)
+			n.book.Note(test, host, r)
+			n.listed = max(n.listed, request.Listed)
 		}
 	})
+	if request.CaughtUp && newest {
+		if err := c.settle(request.Breakpoint, n, func(other string) bool { return other == host }); err != nil {
+			return grant, err
+		}
+	}
 	n.changed.Broadcast()
 	for {
 		changed := n.changed.Next()
@@ -168,6 +191,66 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 		case <-time.After(rosterPeriod):
 		case <-ctx.Done():
 			return grant, ctx.Err()
+		}
+	}
+}
+
+// Past answers hostapi.PastCount.
+func (c *Counts) Past(request hostapi.CountRequest) (past hitcount.Past, err error) {
+	n, err := c.get(request.Breakpoint)
+	if err != nil {
+		return past, err
+	}
+	epoch := request.Report.Epoch
+	n.locked(func() {
+		past = n.book.Lose(epoch)
+		n.serials[epoch] = math.MaxInt64 // a call of the last boot may still wait here
+	})
+	n.changed.Broadcast()
+	return past, nil
+}
+
+// settle finds the hits that some hosts' lost counters were given, and that never reached a disk.
+func (c *Counts) settle(breakpoint int, n *count, of func(host string) bool) error {
+	var epochs []uint64
+	n.locked(func() { epochs = n.book.Unsettled(of) })
+	if len(epochs) == 0 {
+		return nil
+	}
+	c.db.Settle()
+	err := c.db.View(func(tx *store.Tx) {
+		tally, _ := hitlog.Tallies.Get(tx, uint64(breakpoint))
+		for _, epoch := range epochs {
+			listed := hitlog.HitsOf(tx, breakpoint, epoch)
+			n.locked(func() { n.book.Settle(n.test, epoch, uint64(listed), uint64(tally.Hits)) })
+		}
+	})
+	n.changed.Broadcast()
+	c.db.Post(n.put(breakpoint), func(error) {}) // the database reports its own trouble
+	return err
+}
+
+// FollowRoster makes up for the hits that hosts have taken along as they left. It is for one goroutine.
+func (c *Counts) FollowRoster() {
+	hosts := c.fleet.Hosts()
+	slices.Sort(hosts)
+	if c.db.Trouble() != nil { // their hits may only have been refused
+		return
+	}
+	if taken := c.taken.Swap(false); !taken && slices.Equal(hosts, c.followed) {
+		return
+	}
+	c.followed = hosts
+	left := func(host string) bool { _, found := slices.BinarySearch(hosts, host); return !found }
+	for breakpoint, value := range c.byID.Range {
+		n, known := value.(*count), false
+		n.locked(func() {
+			if known = n.test != (hitcount.Test{}); known {
+				n.book.Leave(left)
+			}
+		})
+		if known && c.fleet.Stands(breakpoint.(int)) {
+			_ = c.settle(breakpoint.(int), n, left) // a damaged file restarts the coordinator
 		}
 	}
 }
@@ -199,6 +282,7 @@ func (c *Counts) answer(n *count, test hitcount.Test, request hostapi.CountReque
 	}
 	if n.book.Shared() == 0 { // the log knows more if a host was lost with its share, or an older lull counted
 		n.book.Reached(uint64(max(listed.Numbered, listed.Passes)))
+		n.book.Reached(n.listed)
 	}
 	if grant, answered = n.book.Answer(test, r, sharers); n.book.Recalling() != wasRecalling {
 		n.changed.Broadcast()
@@ -209,7 +293,7 @@ func (c *Counts) answer(n *count, test hitcount.Test, request hostapi.CountReque
 // save waits for the disk only if something was granted. If that fails it is
 // still granted: the hosts' own counts stand in for the book.
 func (c *Counts) save(breakpoint int, n *count, grant hitcount.Grant) {
-	put := func(tx *store.Tx) { n.locked(func() { books.Put(tx, uint64(breakpoint), n.book) }) }
+	put := n.put(breakpoint)
 	var due bool
 	n.locked(func() {
 		if due = time.Since(n.saved) > savePeriod; due {

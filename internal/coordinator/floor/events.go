@@ -3,7 +3,9 @@
 // when the last hold ends. The stop belongs to the first hold: the owner of the
 // hit being shown, or else whoever paused first. Only they may step or set.
 //
-// Machine has the rules, and does no I/O. Floor runs it against a clock.
+// Steps, snapshots, records and keeps are its jobs. Each has a user and a deadline, and ends with either.
+//
+// Machine has the rules, and does no I/O. Floor runs it against a clock, and has a Crew do the work.
 package floor
 
 import (
@@ -25,8 +27,11 @@ type Hit struct {
 	api.Hit
 	Holder Holder
 	At     hostapi.Start
-	// Copy says that its processes are to be copied. It is then shown only to a Recorder, if that is its holder.
+	// Copy says that its processes are to be copied, and that it is shown to nobody.
 	Copy bool
+	// Record is how many steps are then recorded, into calls if Into.
+	Record int
+	Into   bool
 	// Reading is for whoever reads its stack. The floor only carries it.
 	Reading any
 }
@@ -55,14 +60,23 @@ type (
 	// BeginStep starts the one step, from the hit being shown.
 	BeginStep struct {
 		Holder
-		Admin bool
+		Admin  bool
+		Course hostapi.Course
+	}
+	// Keep begins a job that keeps a stop. The user's hold stays.
+	Keep struct {
+		api.User
+		Session string
+		Stop    uint64
 	}
 )
 
-// What hosts report.
+// What hosts and the crew report.
 type (
 	// Announce queues a hit. One that was announced before gets the same answer.
 	Announce struct{ *Hit }
+	// Withdraw says that some threads have gone on, since their host had no answer in time.
+	Withdraw struct{ Threads []hostapi.Start }
 	// RunForStep ends the pause, slowly, for a step that cannot finish inside it.
 	RunForStep struct{ Step uint64 }
 	// Arrive shows the end of a step.
@@ -78,19 +92,37 @@ type (
 		Stop bool
 	}
 	// CancelStep gives up a step that could not begin.
-	CancelStep struct{ Step uint64 }
+	CancelStep struct {
+		Step uint64
+		Why  error
+	}
+	// Copied answers Copy. Lacks says which host's part is missing, if any is.
+	Copied struct {
+		Job   uint64
+		Lacks string
+		Err   error
+	}
+	// Stored answers Store.
+	Stored struct {
+		Job uint64
+		Err error
+	}
 )
 
 // What the coordinator notices.
 type (
 	// Dequeue takes the hits of cleared breakpoints out of the queue.
 	Dequeue struct{ Breakpoints []int }
-	// Evict ends the holds, queued hits and step of holders who have gone.
+	// Evict ends the holds, queued hits and jobs of holders who have gone.
 	Evict struct {
 		Match func(Holder) bool
 		Why   string
+		// Vanished says that they did not ask to go, so their stop is kept for them.
+		Vanished bool
 	}
-	// Expire ends the holds whose time had run out at some moment.
+	// Tick ends the step and the jobs whose deadlines have passed. It must come by Due.
+	Tick struct{}
+	// Expire ends the holds whose time had run out at some moment, and keeps their stop.
 	Expire struct {
 		Before time.Time
 		Why    string
@@ -129,9 +161,9 @@ type (
 	}
 	// Audit is an entry for the audit log.
 	Audit struct{ User, Action, Detail string }
-	// StepBegun accepts a BeginStep.
+	// StepBegun accepts a BeginStep, or begins a record's step.
 	StepBegun struct {
-		Step uint64
+		hostapi.Course
 		From *Hit
 	}
 	// StepEnded has the pause that shows a step's arrival, or why there is none.
@@ -139,6 +171,33 @@ type (
 		Step    uint64
 		Pause   uint32
 		Failure string
+		Refusal error // if it could not begin
+	}
+	// JobBegun accepts a Keep, or begins the job of a hit or of a hold that has run out.
+	JobBegun struct {
+		Job  uint64
+		Kind api.JobKind
+		User string
+		Hit  *Hit
+	}
+	// Copy asks for a job's next moment, or as much of it as can be had within a limit.
+	Copy struct {
+		Job   uint64
+		Hit   *Hit
+		Limit time.Duration
+	}
+	// Store ends any Copy of a job, and asks for its first moments to be stored and the rest dropped.
+	Store struct {
+		Job     uint64
+		Moments int
+		Whole   bool   // it must fail if any process is lost on the way
+		After   uint32 // the pause whose resume needs the cores first
+		Note    string
+	}
+	// JobEnded has why the job kept nothing, if so.
+	JobEnded struct {
+		Job uint64
+		Err error
 	}
 	// Granted names the pause that a hold, hit or arrival is in.
 	Granted struct {

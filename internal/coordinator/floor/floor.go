@@ -2,8 +2,6 @@ package floor
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +9,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/horizon/pacer"
-	"lull.example/lull/internal/hostapi"
 )
 
 // A Stopper stops and resumes the fleet's clock.
@@ -23,39 +20,34 @@ type Stopper interface {
 
 // A Floor runs a Machine. It is safe for concurrent use.
 type Floor struct {
+	ctx     context.Context
 	clock   Stopper
+	crew    Crew
 	audit   func(user, action, detail string) // must not wait
 	changed notify.Signal
 
-	mu      sync.Mutex // taken before the clock's, and the disk's queue
-	machine *Machine
-	step    *Step
+	mu       sync.Mutex // taken before the clock's, and the disk's queue
+	machine  *Machine
+	alarm    notify.Alarm
+	step     *Step
+	jobs     map[uint64]*Job // under way
+	jobOfHit map[string]*Job // those, and the ones that have just ended
 }
-
-// A Step is one that has begun.
-type Step struct {
-	hostapi.Course
-	From    *Hit
-	Hosts   sync.Map // for the caller: those that must hear of its end
-	Marking sync.Map // for the caller: the incarnations of the processes whose calls it follows
-
-	ended StepEnded
-	done  chan struct{}
-}
-
-// Done is closed once the step has ended.
-func (s *Step) Done() <-chan struct{} { return s.done }
 
 // An Outcome is what an event's sender needs to know of its effects.
 type Outcome struct {
 	Granted
 	Resumed uint32 // the pause that it ended
 	State   api.FleetState
+	Step    *Step // that it began
+	Job     *Job  // likewise
 }
 
-// New returns the floor of a running fleet.
-func New(clock Stopper, holdLimit time.Duration, audit func(user, action, detail string)) *Floor {
-	return &Floor{clock: clock, audit: audit, machine: NewMachine(holdLimit, time.Now())}
+// New returns the floor of a running fleet. Its crew's work ends with ctx.
+func New(ctx context.Context, clock Stopper, crew Crew, holdLimit time.Duration, audit func(user, action, detail string)) *Floor {
+	f := &Floor{ctx: ctx, clock: clock, crew: crew, audit: audit, machine: NewMachine(holdLimit, time.Now()), jobs: map[uint64]*Job{}, jobOfHit: map[string]*Job{}}
+	f.alarm.Ring = func() { f.Tell(Tick{}) }
+	return f
 }
 
 // Tell takes in an event that cannot be refused.
@@ -80,6 +72,7 @@ func (f *Floor) ask(event Event, allowed func() error) (outcome Outcome, err err
 	}
 	version := f.machine.version
 	err = f.apply(event, &outcome)
+	f.alarm.Set(f.machine.Due())
 	if outcome.State = f.machine.State(); outcome.State.Version != version {
 		f.changed.Broadcast()
 	}
@@ -103,16 +96,12 @@ func (f *Floor) apply(event Event, outcome *Outcome) (err error) {
 			time.AfterFunc(e.After, func() { f.Tell(e.Event) })
 		case Audit:
 			f.audit(e.User, e.Action, e.Detail)
-		case StepBegun:
-			f.step = &Step{Course: hostapi.Course{StepID: hostapi.StepID{Step: e.Step}}, From: e.From, done: make(chan struct{})}
-		case StepEnded:
-			f.step.ended = e
-			close(f.step.done)
-			f.step = nil
 		case Granted:
 			outcome.Granted = e
 		case Refused:
 			err = e.Err
+		default:
+			f.work(effect, outcome)
 		}
 	}
 	return err
@@ -166,7 +155,7 @@ func (f *Floor) Hits() (current *Hit, all []*Hit) {
 
 // Announce is Ask for the event of that name, and returns the hit's pause. A repeated hit gets the same one
 // without asking allowed. For a new one, admitted is called under the lock, before anyone can see the hit.
-func (f *Floor) Announce(hit *Hit, allowed func() error, admitted func(pause uint32)) (uint32, error) {
+func (f *Floor) Announce(hit *Hit, allowed func() error, admitted func()) (uint32, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if _, ruled := f.machine.rulings[hit.ID]; ruled {
@@ -174,41 +163,7 @@ func (f *Floor) Announce(hit *Hit, allowed func() error, admitted func(pause uin
 	}
 	outcome, err := f.ask(Announce{hit}, allowed)
 	if err == nil && !outcome.Repeated {
-		admitted(outcome.Pause)
+		admitted()
 	}
 	return outcome.Pause, err
-}
-
-// BeginStep is Ask for the event of that name.
-func (f *Floor) BeginStep(event BeginStep, course hostapi.Course, allowed func() error) (*Step, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if _, err := f.ask(event, allowed); err != nil {
-		return nil, err
-	}
-	course.StepID = f.step.StepID
-	f.step.Course = course
-	return f.step, nil
-}
-
-// Stepping returns the step that is under way, or nil.
-func (f *Floor) Stepping() *Step {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.step
-}
-
-// AwaitStep returns the pause in which a step arrived, or why it did not. It fails at the limit, or if ctx ends first.
-func (f *Floor) AwaitStep(ctx context.Context, s *Step, limit time.Duration) (pause uint32, failure string) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	if notify.Await(ctx, s.done) != nil {
-		failure := FailStep{Step: s.Step, Why: "it was interrupted"}
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			failure.Why, failure.Stop = fmt.Sprintf("its goroutine was still waiting after %v", limit), true
-		}
-		f.Tell(failure)
-	}
-	<-s.done
-	return s.ended.Pause, s.ended.Failure
 }

@@ -23,8 +23,9 @@ const (
 
 // Why a hit or a hold does not stop the fleet.
 var (
-	ErrStopsOff = errors.New("stops are off")
-	ErrStepping = errors.New(hostapi.StepNote)
+	ErrStopsOff  = errors.New("stops are off")
+	ErrStepping  = errors.New(hostapi.StepNote)
+	errWithdrawn = errors.New("its host gave up waiting for the coordinator")
 )
 
 type hold struct {
@@ -43,15 +44,17 @@ type Machine struct {
 	holds     []hold // the first owns the stop
 	current   *Hit
 	queue     []*Hit
-	copying   []string // the hits whose processes are being copied
-	step      *step    // under way, or nil
+	jobs      []*job
+	lastJob   uint64
+	step      *step // under way, or nil
 	notice    string
 	version   uint64
 	stop      uint64
-	steps     uint64            // the number of the last
-	lastTurn  map[string]uint64 // the stop at which each user's hit was last shown
-	rulings   map[string]uint32 // the pause in which each recent hit was queued
-	unclaimed uint32            // the last pause that was seen with no hold
+	steps     uint64                 // the number of the last
+	lastTurn  map[string]uint64      // the stop at which each user's hit was last shown
+	rulings   map[string]uint32      // the pause in which each recent hit was queued
+	withdrawn map[hostapi.Start]bool // recent threads whose announcements must be refused, should they come late
+	unclaimed uint32                 // the last pause that was seen with no hold
 
 	// These last for one Step.
 	now     time.Time
@@ -61,7 +64,7 @@ type Machine struct {
 // NewMachine counts from the time, which keeps a client from mistaking a new coordinator's state for the old one's.
 func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 	start := uint64(now.UnixMicro())
-	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, rulings: map[string]uint32{}}
+	return &Machine{holdLimit: holdLimit, version: start, stop: start, steps: start, lastTurn: map[string]uint64{}, rulings: map[string]uint32{}, withdrawn: map[hostapi.Start]bool{}}
 }
 
 // State is what everyone is shown.
@@ -90,6 +93,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.emit(Stop{e})
 	case Announce:
 		m.announce(e)
+	case Withdraw:
+		m.withdraw(e.Threads)
 	case Stopped:
 		m.inPause(e)
 	case Continue:
@@ -101,22 +106,42 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 	case Evict:
 		m.evict(e)
 	case Expire:
-		m.drop(func(h hold) bool { return e.Before.After(h.expires) }, e.Why)
+		m.drop(func(h hold) bool { return e.Before.After(h.expires) }, e.Why, copyLimit)
 	case Clock:
 		m.follow(e)
 	case Unclaimed:
 		m.resumeUnclaimed(e.Pause)
-	case Copy:
-		m.copy(e.Hit)
+	case Keep:
+		m.keep(e)
 	case Copied:
-		m.copied(e.Hit)
-	case Recorded:
-		m.recorded(e.Holder)
+		m.copied(e)
+	case Stored:
+		m.stored(e)
+	case Tick:
+		m.expireJobs()
+		m.expireStep()
 	default:
 		m.stepEvent(event)
 	}
 	m.endOvertakenStep()
+	m.runForStep()
+	m.advanceJobs()
 	return m.effects
+}
+
+// Due returns the next deadline of the step or a job, or the zero time.
+func (m *Machine) Due() time.Time {
+	var deadlines []time.Time
+	if m.step != nil {
+		deadlines = append(deadlines, m.step.deadline)
+	}
+	for _, j := range m.jobs {
+		deadlines = append(deadlines, j.due())
+	}
+	if deadlines == nil {
+		return time.Time{}
+	}
+	return slices.MinFunc(deadlines, time.Time.Compare)
 }
 
 func (m *Machine) emit(effect Effect) { m.effects = append(m.effects, effect) }
@@ -126,7 +151,12 @@ func (m *Machine) holdOf(user string) int {
 }
 
 func (m *Machine) clear() {
-	m.pause, m.stopped, m.holds, m.current, m.queue, m.copying = 0, false, nil, nil, nil, nil
+	m.pause, m.stopped, m.holds, m.current, m.queue = 0, false, nil, nil, nil
+	for _, j := range m.jobs {
+		if j.copies() {
+			m.endCopy(j, ErrPauseEnded)
+		}
+	}
 	m.version++
 }
 
@@ -174,13 +204,13 @@ func (m *Machine) hold(e Hold) {
 	} else {
 		m.holds = append(m.holds, hold{e.Holder, cmp.Or(e.Reason, "paused by hand"), expires, m.stop})
 	}
-	if !e.records() {
-		m.emit(Audit{e.User, "pause", e.Reason})
-	}
+	m.emit(Audit{e.User, "pause", e.Reason})
 }
 
 func (m *Machine) announce(e Announce) {
 	switch pause, ruled := m.rulings[e.ID]; {
+	case m.withdrawn[e.At]:
+		m.emit(Refused{errWithdrawn})
 	case ruled:
 		m.emit(Granted{pause, true})
 	case m.step != nil && m.step.running:
@@ -190,12 +220,32 @@ func (m *Machine) announce(e Announce) {
 	}
 }
 
+// withdraw keeps the fleet from being held at hits whose threads have gone on.
+func (m *Machine) withdraw(threads []hostapi.Start) {
+	if len(m.withdrawn) >= rememberedRulings {
+		clear(m.withdrawn)
+	}
+	for _, at := range threads {
+		m.withdrawn[at] = true
+	}
+	m.dequeue(func(hit *Hit) bool { return m.withdrawn[hit.At] })
+	if hit := m.current; hit != nil && m.withdrawn[hit.At] {
+		why := fmt.Sprintf("hit %s went on, because %v", hit.ID, errWithdrawn)
+		m.emit(Audit{hit.Owner, "hold ended", why})
+		m.release(func(h hold) bool { return h.User == hit.holder().User }, why)
+	}
+}
+
 func (m *Machine) admit(hit *Hit) {
 	if len(m.rulings) >= rememberedRulings && len(m.holds) == 0 {
 		clear(m.rulings)
 	}
-	if m.rulings[hit.ID] = m.pause; hit.Copy {
-		m.copying = append(m.copying, hit.ID)
+	m.rulings[hit.ID] = m.pause
+	switch {
+	case hit.Record > 0:
+		m.beginRecord(hit)
+	case hit.Copy:
+		m.beginJob(api.JobSnapshot, hit.Holder, hit, copyLimit)
 	}
 	if (!hit.Copy || hit.Holder.records()) && !m.current.overtakes(hit) {
 		m.queue = append(m.queue, hit)
@@ -264,20 +314,25 @@ func (m *Machine) refuseHeld(user string) {
 	m.emit(Refused{rpc.Errorf(rpc.Denied, "the fleet is held by %s; ask them, or an administrator", strings.Join(holds, " and "))})
 }
 
-func (m *Machine) mayChange(e Change) {
+// mayChange reports whether a user may, and refuses if not.
+func (m *Machine) mayChange(e Change) bool {
 	queued := slices.IndexFunc(m.queue, func(hit *Hit) bool { return hit.ID == e.Hit })
 	switch {
 	case !m.stopped || !m.isHeld() || m.step != nil:
 		m.emit(Refused{rpc.Errorf(rpc.Conflict, "the fleet is running, or a step is under way; wait for it to stop")})
 	case e.Role.Includes(api.RoleAdmin):
+		return true
 	case m.holds[0].User != e.Name:
 		m.refuseHeld(e.Name)
 	case queued >= 0 && m.queue[queued].Owner != e.Name:
 		m.emit(Refused{rpc.Errorf(rpc.Denied, "hit %s belongs to %s; ask them, or an administrator", e.Hit, m.queue[queued].Owner)})
+	default:
+		return true
 	}
+	return false
 }
 
-// release ends the holds that match, and reports whether any did. The next hit is then shown; with no hold left, the fleet resumes.
+// release ends the holds that match, and reports whether any did. The next hit is then shown.
 func (m *Machine) release(match func(hold) bool, notice string) bool {
 	if !slices.ContainsFunc(m.holds, match) {
 		return false
@@ -290,14 +345,17 @@ func (m *Machine) release(match func(hold) bool, notice string) bool {
 		m.showNext()
 	}
 	if len(m.holds) == 0 {
-		m.resumeIfFree()
 		m.notice = notice
 	}
 	return true
 }
 
 // drop ends holds whose owners did not ask for it, and skips their queued hits.
-func (m *Machine) drop(match func(hold) bool, why string) {
+// If there is time for a rescue, their stop is kept.
+func (m *Machine) drop(match func(hold) bool, why string, rescue time.Duration) {
+	if rescue > 0 {
+		why += m.rescue(match, rescue)
+	}
 	for _, h := range m.holds {
 		if match(h) {
 			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User })
@@ -312,7 +370,12 @@ func (m *Machine) evict(e Evict) {
 	if s := m.step; s != nil && (e.Match(s.by) || e.Match(s.from.Holder)) {
 		m.failStep(s.id, e.Why)
 	}
-	m.drop(func(h hold) bool { return e.Match(h.Holder) }, e.Why)
+	m.evictJobs(e)
+	var rescue time.Duration
+	if e.Vanished {
+		rescue = partingLimit
+	}
+	m.drop(func(h hold) bool { return e.Match(h.Holder) }, e.Why, rescue)
 }
 
 func (m *Machine) follow(e Clock) {

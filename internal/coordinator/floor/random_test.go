@@ -20,7 +20,8 @@ func randomCommands(seed uint64) (commands []string) {
 	forms := []string{
 		"hit U N", "hit U N", "hit U N", "pause U", "pause U 1h", "continue U", "continue U", "continue U N", "continue root --force", "set U", "set U",
 		"step U", "step U", "step U", "run", "run", "arrive step N", "arrive step N", "fail", "cancel", "clear U", "revoke U", "close U", "after 8m",
-		"snapshot U 3K", "copied U 3K", "copied U 3K", "record U 4K", "copied U 4K", "record-step U 4K", "record-step U 4K", "recorded U 4K",
+		"snapshot U 3K", "copied U 3K", "copied U 3K", "record U 4K", "copied U 4K", "copied U 4K", "not-copied U 4K", "stored U 4K",
+		"keep U", "vanish U", "copied U N", "copied-in-part U N", "stored U N", "not-stored U N", "withdraw U N", "after 3s",
 		"clock slow", "clock off", "clock well", "clock well", "clock confirms", "clock lapses", "clock stops", "clock waits",
 	}
 	for range 60 {
@@ -52,13 +53,13 @@ func (r *referee) check(command string) error {
 		delete(r.barred, user)
 	}
 	for _, effect := range r.effects {
-		switch effect.(type) {
+		switch e := effect.(type) {
 		case Resume:
-			if len(r.copying) > 0 && r.clock.Pause == r.pause {
+			if r.Copying() && r.clock.Pause == r.pause {
 				return errors.New("the fleet resumes while it is being copied")
 			}
 		case StepBegun:
-			if words[0] == "record-step" {
+			if !e.From.isShown() {
 				r.stepper = "a recorder"
 				break
 			}
@@ -75,16 +76,19 @@ func (r *referee) check(command string) error {
 	same := after
 	same.Version = before.Version
 	for broken, problem := range map[string]bool{
-		"the fleet is paused with no hold":         after.State == api.Paused && len(after.Holds) == 0,
-		"it is shown as paused, and runs":          after.State == api.Paused && !r.clock.Paused,
-		"a hit is shown without its owner's hold":  after.Hit != nil && after.Holds[0].Owner != after.Hit.Owner,
-		"a snapshot is shown":                      after.Hit != nil && after.Hit.Kind != api.HitStep && after.Hit.Goroutine >= 30,
-		"a hit is shown twice":                     isNew && r.shown[after.Hit.ID],
-		"a new hit has the number of the old stop": isNew && after.Stop == before.Stop && before.State == api.Paused,
-		"a change is not announced":                after.Version == before.Version && !reflect.DeepEqual(same, before),
-		"a user who was put out has a hold":        slices.ContainsFunc(after.Holds, func(h api.Hold) bool { return r.barred[h.Owner] }),
-		"a step outlives its user":                 words[0] == "revoke" && r.stepper == user || words[2] == "--force" && r.stepper != "",
-		"a user changes another's stop":            words[0] == "set" && !refused && user != "root" && before.Holds[0].Owner != user,
+		"the fleet is paused with no hold":                 after.State == api.Paused && len(after.Holds) == 0,
+		"it is shown as paused, and runs":                  after.State == api.Paused && !r.clock.Paused,
+		"a hit is shown without its owner's hold":          after.Hit != nil && after.Holds[0].Owner != after.Hit.Owner,
+		"a snapshot is shown":                              after.Hit != nil && after.Hit.Kind != api.HitStep && after.Hit.Goroutine >= 30,
+		"a hit is shown twice":                             isNew && r.shown[after.Hit.ID],
+		"a new hit has the number of the old stop":         isNew && after.Stop == before.Stop && before.State == api.Paused,
+		"a change is not announced":                        after.Version == before.Version && !reflect.DeepEqual(same, before),
+		"a user who was put out has a hold":                slices.ContainsFunc(after.Holds, func(h api.Hold) bool { return r.barred[h.Owner] }),
+		"a step outlives its user":                         words[0] == "revoke" && r.stepper == user || words[2] == "--force" && r.stepper != "",
+		"a job holds the fleet for a user who was revoked": words[0] == "revoke" && slices.ContainsFunc(r.Jobs(), func(j api.Job) bool { return j.Owner == user && j.Stage != api.Storing }),
+		"a job is overdue":                                 !r.Due().IsZero() && !r.Due().After(r.time),
+		"the floor keeps a pause for nobody":               r.pause != 0 && len(after.Holds) == 0 && len(r.holds) == 0 && !r.Copying(),
+		"a user changes another's stop":                    words[0] == "set" && !refused && user != "root" && before.Holds[0].Owner != user,
 		"a user ends another's hold": words[0] == "continue" && user != "root" && slices.ContainsFunc(before.Holds, func(h api.Hold) bool {
 			return h.Owner != user && !slices.ContainsFunc(after.Holds, func(kept api.Hold) bool { return kept.Owner == h.Owner })
 		}),
@@ -101,19 +105,13 @@ func (r *referee) check(command string) error {
 
 func play(commands []string) (transcript string, err error) {
 	r := referee{stage: newStage(), shown: map[string]bool{}, barred: map[string]bool{}}
-	commands = slices.Clip(commands)
-	for _, command := range commands { // every snapshot's maker reports in the end
-		if verb, hit, _ := strings.Cut(command, " "); verb == "snapshot" || verb == "record" {
-			commands = append(commands, "copied "+hit, "recorded "+hit)
-		}
-	}
-	for _, command := range append(commands, "fail", "after 5h", "after 5h", "after 5h", "clock waits") {
+	for _, command := range slices.Concat(commands, slices.Repeat([]string{"after 5h"}, 5), []string{"clock waits"}) {
 		err := r.check(command)
 		if transcript += command + " => " + r.describe() + "\n"; err != nil {
 			return transcript, err
 		}
 	}
-	if r.clock.Paused || r.stepper != "" {
+	if r.clock.Paused || r.stepper != "" || len(r.Jobs()) > 0 {
 		err = errors.New("left alone, the fleet does not resume")
 	}
 	return transcript, err

@@ -8,16 +8,20 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
 )
 
 // A step first runs its one process, within the pause that it began in. If that
 // is not enough, the pause ends, and the step's arrival begins the next one.
 type step struct {
-	id      uint64
-	by      Holder
-	from    *Hit
-	running bool      // the fleet runs for it
-	held    time.Time // when the hold that it gave up to run the fleet would have ended
+	id         uint64
+	by         Holder
+	from       *Hit
+	limit      time.Duration
+	deadline   time.Time
+	needsFleet bool      // the fleet is to run for it, once nothing is being copied
+	running    bool      // the fleet runs for it
+	held       time.Time // when the hold that it gave up to run the fleet would have ended
 }
 
 func (m *Machine) stepEvent(event Event) {
@@ -25,22 +29,22 @@ func (m *Machine) stepEvent(event Event) {
 	case BeginStep:
 		m.beginStep(e)
 	case RunForStep:
-		m.runForStep(e.Step)
+		if m.isStep(e.Step) {
+			m.step.needsFleet = true
+		}
 	case Arrive:
-		if pause, ruled := m.rulings[e.ID]; ruled {
+		if m.withdrawn[e.At] {
+			m.failStep(e.Step, errWithdrawn.Error())
+		} else if pause, ruled := m.rulings[e.ID]; ruled {
 			m.emit(Granted{pause, true})
 		} else if m.isStep(e.Step) {
 			m.emit(Stop{e})
 		}
 	case FailStep:
-		if e.Stop && m.isStep(e.Step) && m.step.running {
-			m.emit(Stop{e})
-		} else {
-			m.failStep(e.Step, e.Why)
-		}
+		m.giveUpStep(e)
 	case CancelStep:
 		if m.isStep(e.Step) {
-			m.endStep(0, "it could not begin")
+			m.endStep(StepEnded{Failure: e.Why.Error(), Refusal: e.Why})
 		}
 	default:
 		panic(fmt.Sprintf("%T is not an event", event))
@@ -54,32 +58,55 @@ func (m *Machine) beginStep(e BeginStep) {
 	switch {
 	case m.step != nil:
 		conflict("a step is under way; wait for it, or end it with `lull pause`")
-	case !m.stopped || !m.isHeld() && !e.records():
+	case !m.stopped || !m.isHeld():
 		conflict("the fleet is running; wait for a hit with `lull wait`, then step")
 	case m.current == nil:
 		conflict("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
-	case len(m.holds) > 1 || m.current.Holder.records() != e.records() || m.current.Owner != e.User && !e.Admin:
+	case len(m.holds) > 1 || !m.current.isShown() || m.current.Owner != e.User && !e.Admin:
 		m.refuseHeld(e.User)
 	default:
-		m.steps++
-		m.step = &step{id: m.steps, by: e.Holder, from: m.current}
-		m.emit(StepBegun{m.steps, m.current})
+		m.emit(Audit{e.User, string(e.Course.Kind), "from hit " + m.current.ID})
+		m.startStep(e.Holder, e.Course, hostapi.StepLimit)
 	}
 }
 
-func (m *Machine) runForStep(id uint64) {
-	switch {
-	case !m.isStep(id) || m.step.running:
+func (m *Machine) startStep(by Holder, course hostapi.Course, limit time.Duration) {
+	m.steps++
+	m.step = &step{id: m.steps, by: by, from: m.current, limit: limit, deadline: m.now.Add(limit)}
+	course.Step = m.steps
+	m.emit(StepBegun{course, m.current})
+}
+
+// runForStep ends the pause for a step that needs that, once it may.
+func (m *Machine) runForStep() {
+	switch s := m.step; {
+	case s == nil || !s.needsFleet || s.running:
 	case len(m.holds) > 1:
-		m.failStep(id, "someone else took a hold of the fleet")
-	case len(m.copying) > 0:
-		m.emit(Remind{time.Millisecond, RunForStep{id}})
-	case m.step.by.records() && slices.ContainsFunc(m.queue, (*Hit).isShown):
-		m.failStep(id, "another hit was waiting to be shown")
+		m.failStep(s.id, "someone else took a hold of the fleet")
+	case m.Copying():
+	case s.by.records() && slices.ContainsFunc(m.queue, (*Hit).isShown):
+		m.failStep(s.id, "another hit was waiting to be shown")
 	default:
-		m.step.running, m.step.held = true, m.holds[0].expires
+		if s.running, s.held = true, m.holds[0].expires; s.by.records() {
+			s.limit, s.deadline = recordedStepLimit, m.now.Add(recordedStepLimit)
+		}
 		m.emit(Resume{m.pause, pacer.Step})
 		m.clear()
+	}
+}
+
+// giveUpStep leaves a user with the fleet stopped, if that is asked for. Nobody would look at a record's.
+func (m *Machine) giveUpStep(e FailStep) {
+	if e.Stop && m.isStep(e.Step) && m.step.running && !m.step.by.records() {
+		m.emit(Stop{e})
+	} else {
+		m.failStep(e.Step, e.Why)
+	}
+}
+
+func (m *Machine) expireStep() {
+	if s := m.step; s != nil && !m.now.Before(s.deadline) {
+		m.giveUpStep(FailStep{Step: s.id, Why: fmt.Sprintf("its goroutine was still waiting after %v", s.limit), Stop: true})
 	}
 }
 
@@ -89,7 +116,7 @@ func (m *Machine) arrive(hit *Hit) {
 	m.rulings[hit.ID] = m.pause
 	m.dequeue(hit.overtakes)
 	m.show(hit, s.held)
-	m.endStep(m.pause, "")
+	m.endStep(StepEnded{Pause: m.pause})
 }
 
 // overtakes reports whether h is the end of a step that has taken in another hit.
@@ -102,7 +129,7 @@ func (m *Machine) failStep(id uint64, why string) {
 	if !m.isStep(id) {
 		return
 	}
-	if m.step.running {
+	if m.step.running && !m.step.by.records() {
 		why += "; the fleet is running"
 	}
 	if m.current = nil; !m.step.by.records() {
@@ -110,7 +137,7 @@ func (m *Machine) failStep(id uint64, why string) {
 	}
 	m.stop++
 	m.version++
-	m.endStep(0, why)
+	m.endStep(StepEnded{Failure: why})
 }
 
 // endOvertakenStep ends a step that another command, or a lapse, has overtaken.
@@ -118,13 +145,16 @@ func (m *Machine) endOvertakenStep() {
 	switch s := m.step; {
 	case s == nil:
 	case s.running && len(m.holds) > 0:
-		m.endStep(0, m.holds[0].User+" paused the fleet")
+		m.endStep(StepEnded{Failure: m.holds[0].User + " paused the fleet"})
 	case !s.running && m.current != s.from:
-		m.endStep(0, "its pause ended")
+		m.endStep(StepEnded{Failure: "its pause ended"})
 	}
 }
 
-func (m *Machine) endStep(pause uint32, failure string) {
-	m.emit(StepEnded{m.step.id, pause, failure})
+func (m *Machine) endStep(ended StepEnded) {
+	if ended.Step = m.step.id; ended.Failure != "" {
+		m.stepFailed(m.step.by, ended.Failure)
+	}
+	m.emit(ended)
 	m.step = nil
 }

@@ -2,9 +2,8 @@ package floor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,7 +11,9 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/transcript"
 	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
 )
 
 // A stage runs a Machine against a clock that confirms at once, unless it is told to be slow or off.
@@ -21,12 +22,14 @@ type stage struct {
 	time      time.Time
 	clock     pacer.Status
 	slow, off bool
-	effects   []Effect // of the last command
+	effects   []Effect          // of the last command
+	jobOf     map[string]uint64 // the latest, by hit
+	hitOf     map[uint64]string
 }
 
 func newStage() *stage {
 	start := time.UnixMicro(0)
-	return &stage{Machine: NewMachine(15*time.Minute, start), time: start}
+	return &stage{Machine: NewMachine(15*time.Minute, start), time: start, jobOf: map[string]uint64{}, hitOf: map[uint64]string{}}
 }
 
 func (s *stage) send(event Event) {
@@ -42,6 +45,8 @@ func (s *stage) send(event Event) {
 				s.send(Stopped{For: e.For})
 			}
 			continue
+		case JobBegun:
+			s.jobOf[e.Hit.ID], s.hitOf[e.Job] = e.Job, e.Hit.ID
 		case Resume:
 			s.clock.Paused = s.clock.Paused && e.Pause != s.clock.Pause
 		}
@@ -51,6 +56,7 @@ func (s *stage) send(event Event) {
 
 // do runs one command. A user is NAME or NAME/SESSION, and "root" is an administrator. A hit
 // is its owner and a number, which is also its goroutine; its breakpoint is its owner's initial, from a.
+// A job is named by its first hit, and a record has two steps.
 func (s *stage) do(command string) {
 	s.effects = nil
 	words := append(strings.Fields(command), "", "")
@@ -62,27 +68,33 @@ func (s *stage) do(command string) {
 	}
 	number, _ := strconv.ParseUint(words[2], 10, 64)
 	hit := func(kind api.HitKind) *Hit {
-		return &Hit{Holder: who, Hit: api.Hit{
+		return &Hit{Holder: who, At: hostapi.Start{Incarnation: 1, Hit: number<<8 | uint64(words[1][0])}, Hit: api.Hit{
 			ID: who.User + words[2], Owner: who.User, Breakpoint: int(words[1][0]-'a') + 1, Kind: kind, Process: "p", Goroutine: int64(number),
 		}}
 	}
-	switch words[0] {
+	switch job := s.jobOf[who.User+words[2]]; words[0] {
 	case "hit":
 		s.send(Announce{hit(api.HitStop)})
 	case "snapshot", "record":
 		h := hit(api.HitStop)
 		if h.Copy = true; words[0] == "record" {
-			h.Holder = Recorder(h.ID)
+			h.Record = 2
 		}
 		s.send(Announce{h})
-	case "copy":
-		s.send(Copy{who.User + words[2]})
+	case "keep":
+		s.send(Keep{user, who.Session, s.stop})
 	case "copied":
-		s.send(Copied{who.User + words[2]})
-	case "record-step":
-		s.send(BeginStep{Recorder(who.User + words[2]), true})
-	case "recorded":
-		s.send(Recorded{Recorder(who.User + words[2])})
+		s.send(Copied{Job: job})
+	case "copied-in-part":
+		s.send(Copied{Job: job, Lacks: "a caller is missing"})
+	case "not-copied":
+		s.send(Copied{Job: job, Err: errors.New("its process exited")})
+	case "stored":
+		s.send(Stored{Job: job})
+	case "not-stored":
+		s.send(Stored{job, errors.New("the disk is full")})
+	case "withdraw":
+		s.send(Withdraw{[]hostapi.Start{hit("").At}})
 	case "pause":
 		s.send(Hold{Holder: who, For: must.Get(time.ParseDuration(cmp.Or(words[2], "0s")))})
 	case "continue":
@@ -90,7 +102,7 @@ func (s *stage) do(command string) {
 	case "set":
 		s.send(Change{user, words[2]})
 	case "step":
-		s.send(BeginStep{who, user.Role == api.RoleAdmin})
+		s.send(BeginStep{Holder: who, Admin: user.Role == api.RoleAdmin})
 	case "run":
 		s.send(RunForStep{s.steps})
 	case "arrive":
@@ -98,15 +110,18 @@ func (s *stage) do(command string) {
 	case "fail":
 		s.send(FailStep{Step: s.steps, Why: "its process exited", Stop: true})
 	case "cancel":
-		s.send(CancelStep{s.steps})
+		s.send(CancelStep{s.steps, errors.New("it could not begin")})
 	case "clear":
 		s.send(Dequeue{[]int{hit("").Breakpoint}})
 	case "revoke":
-		s.send(Evict{func(h Holder) bool { return h.User == who.User }, "revoked"})
+		s.send(Evict{Match: func(h Holder) bool { return h.User == who.User }, Why: "revoked"})
 	case "close":
-		s.send(Evict{func(h Holder) bool { return h == who }, "closed"})
+		s.send(Evict{Match: func(h Holder) bool { return h == who }, Why: "closed"})
+	case "vanish":
+		s.send(Evict{Match: func(h Holder) bool { return h == who }, Why: "vanished", Vanished: true})
 	case "after":
 		s.time = s.time.Add(must.Get(time.ParseDuration(words[1])))
+		s.send(Tick{})
 		s.send(Expire{s.time, "time ran out"})
 	case "clock":
 		s.changeClock(words[1])
@@ -133,7 +148,7 @@ func (s *stage) changeClock(how string) {
 	s.send(Clock{s.clock, "no answer from h2"})
 }
 
-// describe says what came of the last command: refusals, resumes and ends of steps, and then the state.
+// describe says what came of the last command: refusals, resumes, ends of steps and the work of jobs, and then the state.
 func (s *stage) describe() string {
 	var parts []string
 	for _, effect := range s.effects {
@@ -143,11 +158,26 @@ func (s *stage) describe() string {
 			return "refused: " + reason
 		case Resume:
 			parts = append(parts, map[pacer.Pace]string{pacer.Normal: "resume", pacer.Step: "resume slowly"}[e.Pace])
+		case StepBegun:
+			if !e.From.isShown() {
+				parts = append(parts, "record steps")
+			}
+		case Copy:
+			parts = append(parts, "copy "+e.Hit.ID)
+		case Store:
+			parts = append(parts, fmt.Sprintf("store %d of %s%s", e.Moments, s.hitOf[e.Job], strings.TrimSuffix(": "+e.Note, ": ")))
+		case JobEnded:
+			parts = append(parts, strings.TrimSuffix(fmt.Sprintf("%s ends: %v", s.hitOf[e.Job], e.Err), ": <nil>"))
 		case StepEnded:
 			parts = append(parts, "step ends"+strings.TrimSuffix(": "+e.Failure, ": "))
 		}
 	}
 	state := s.State()
+	for _, j := range s.Jobs() {
+		if j.Kind != api.JobStep {
+			parts = append(parts, fmt.Sprintf("[%s's %s: %s]", j.Owner, j.Kind, j.Stage))
+		}
+	}
 	if state.State == api.Running {
 		return strings.Join(append(parts, "running"+strings.TrimSuffix(" ("+state.Notice+")", " ()")), " | ")
 	}
@@ -164,17 +194,13 @@ func (s *stage) describe() string {
 	return strings.Join(append(parts, text), " | ")
 }
 
-// Each paragraph of a transcript starts with a running fleet. A line is a command, "=>", and what comes of it.
+// Each paragraph of a transcript starts with a running fleet.
 func TestTranscripts(t *testing.T) {
-	for _, file := range must.Get(filepath.Glob("testdata/*.txt")) {
+	transcript.Check(t, func() func(string) string {
 		s := newStage()
-		for i, line := range strings.Split(string(must.Get(os.ReadFile(file))), "\n") {
-			command, want, _ := strings.Cut(line, "=>")
-			if line == "" || line[0] == '#' {
-				s = newStage()
-			} else if s.do(command); s.describe() != strings.TrimSpace(want) {
-				t.Errorf("%s:%d: %s=> %s", file, i+1, command, s.describe())
-			}
+		return func(command string) string {
+			s.do(command)
+			return s.describe()
 		}
-	}
+	})
 }

@@ -29,10 +29,12 @@ type Link struct {
 
 	session   string
 	cancel    context.CancelFunc
-	version   atomic.Uint64 // of the orders that the agent has applied
+	version   atomic.Uint64                                    // of the orders that the agent has applied
+	intents   atomic.Pointer[hostapi.Registry[hostapi.Intent]] // of that version, or else as it joined with them
 	changed   notify.Signal
-	caughtUp  atomic.Bool // the coordinator has every hit that the agent kept for it
-	lingering atomic.Bool // the agent has made the call whose end ends the session
+	caughtUp  atomic.Bool               // the coordinator has every hit that the agent kept for it
+	lingering atomic.Bool               // the agent has made the call whose end ends the session
+	reported  atomic.Pointer[time.Time] // its inventory
 	ended     atomic.Pointer[time.Time]
 	disk      atomic.Value      // what is wrong with it, as a string
 	doubt     atomic.Value      // why a silent host is not taken for gone, as a string
@@ -46,6 +48,7 @@ func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.Add
 		Client:  rpc.NewClient(address.String(), request.Fingerprint, request.Session),
 		Contact: readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
 	}
+	l.intents.Store(&request.Orders.Intents)
 	l.Ctx, l.cancel = context.WithCancel(ctx)
 	context.AfterFunc(l.Ctx, l.Client.Close)
 	time.AfterFunc(lingerPatience, func() {
@@ -54,6 +57,11 @@ func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.Add
 		}
 	})
 	return l
+}
+
+func (l *Link) has(id int, intent hostapi.Intent) bool {
+	theirs, found := l.intents.Load().ByID[id]
+	return found && theirs.Revision >= intent.Revision && theirs.Expires.Equal(intent.Expires)
 }
 
 // End ends the session.
@@ -72,6 +80,9 @@ func (l *Link) Linger(call context.Context) (lost bool) {
 	l.End()
 	return true
 }
+
+// Unheard is the time since the agent last reported its inventory.
+func (l *Link) Unheard() time.Duration { return time.Since(*l.reported.Load()) }
 
 // Disk says what is wrong with the host's disk, if anything.
 func (l *Link) Disk() string {

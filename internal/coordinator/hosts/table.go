@@ -93,10 +93,11 @@ func (t *Table) InventoryOf(link *Link) hostapi.Inventory {
 }
 
 // Applied notes that an agent has a version of the orders.
-func (t *Table) Applied(link *Link, version uint64, inventory *hostapi.Inventory) {
+func (t *Table) Applied(link *Link, version uint64, intents hostapi.Registry[hostapi.Intent], inventory *hostapi.Inventory) {
 	if inventory != nil {
 		t.Report(link, *inventory)
 	}
+	link.intents.Store(&intents)
 	link.version.Store(version)
 	link.changed.Broadcast()
 }
@@ -117,6 +118,7 @@ func (t *Table) replaceInventory(link *Link, inventory hostapi.Inventory) {
 		}
 	}
 	link.inventory = inventory
+	link.reported.Store(new(time.Now()))
 }
 
 func (t *Table) rememberExit(process api.Process) {
@@ -211,6 +213,17 @@ func (t *Table) Behind(roster hostapi.Registry[hostapi.Member]) (names []string)
 			names = append(names, member.Name)
 		}
 	}
+	return names
+}
+
+// Lacking names the hosts of a roster that are not known to have a breakpoint as it is now.
+func (t *Table) Lacking(roster hostapi.Registry[hostapi.Member], id int, intent hostapi.Intent) (names []string) {
+	for host, member := range roster.ByID {
+		if link := t.Link(host); link == nil || !link.has(id, intent) {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
 	return names
 }
 

@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/token"
 )
 
 var ordersTable = store.Table[hostapi.Orders]("orders")
@@ -33,10 +34,10 @@ type Orders struct {
 }
 
 // Open reads the orders, or starts blank ones for a fleet of that name.
-func Open(db *store.DB, fleet string) (*Book, error) {
+func Open(db *store.DB, fleet string, key token.TagKey) (*Book, error) {
 	book := &Book{db: db}
 	stored, err := ordersTable.Load(db, "orders")
-	book.current.Store(&Orders{Orders: hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet)}.Merge(stored), Version: 1})
+	book.current.Store(&Orders{Orders: hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet), TagKey: cmp.Or(stored.TagKey, key)}.Merge(stored), Version: 1})
 	return book, err
 }
 

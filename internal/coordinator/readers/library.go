@@ -60,7 +60,7 @@ func (l *Library) Offer(build target.BuildID, agent *rpc.Client) {
 	l.holders[build] = h
 }
 
-// follow returns the builds that readers should load, in order. One that ran only for a moment is not among them.
+// follow returns the builds that readers should keep, in order. One that ran only for a moment is not among them.
 func (l *Library) follow(census Census) (ready []target.BuildID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -139,6 +139,11 @@ func (l *Library) fetch(build target.BuildID) (path string, err error) {
 		if file, err = l.store.Get(build); err != nil {
 			return "", err
 		}
+		go func() { // stored hits need it after a loss of power, but no stop waits for the disk
+			if err := l.store.Sync(build); err != nil {
+				slog.Warn("cannot sync a build", "error", err)
+			}
+		}()
 	}
 	return file.Name(), file.Close()
 }

@@ -2,6 +2,9 @@ package snapshots
 
 import (
 	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,3 +20,10 @@ func checkRoom(dir string, size int64) error {
 	}
 	return nil
 }
+
+func punchHole(file *os.File, offset, size int64) error {
+	return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
+}
+
+// allocated is a file's size without its holes.
+func allocated(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Blocks * 512 }

@@ -15,15 +15,21 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/statefile"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
 )
 
 // Extension ends the name of a snapshot's file.
 const Extension = ".snapshot"
 
-const unfinished = ".unfinished"
+// oldUnfinished ended the names of the drafts of earlier releases.
+const oldUnfinished = ".unfinished"
 
 // Limits say how much a store keeps, and for how long. Zero is the default.
 type Limits struct {
@@ -38,16 +44,21 @@ const (
 	userShare    = 4
 )
 
+// Builds has the binaries without which a snapshot cannot be read.
+type Builds interface {
+	Sync(target.BuildID) error
+}
+
 // A Store is a folder of snapshots. It is safe for concurrent use.
 type Store struct {
 	dir    string
 	limits Limits
+	builds Builds
 	audit  func(user, action, detail string)
 
 	mu     sync.Mutex // no file is touched under it
 	byName map[string]*Kept
 	byHit  map[string]*Kept // those that are finished, by each moment's id
-	used   map[string]int64 // by owner
 }
 
 // A Kept snapshot's Manifest does not change once it is finished.
@@ -58,19 +69,22 @@ type Kept struct {
 	Readers, Savers sync.Map
 
 	// These are guarded by the store until it is finished.
-	size     int64
+	size     int64 // on the disk, which is less than its end if blocks have been dropped
+	end      int64
+	needs    []string // builds
 	finished time.Time
-	draft    *os.File
+	draft    *statefile.Draft
 }
 
 // Open takes up the snapshots in a folder, which is made when it is needed.
-func Open(dir string, limits Limits, audit func(user, action, detail string)) *Store {
+func Open(dir string, limits Limits, builds Builds, audit func(user, action, detail string)) *Store {
 	limits = Limits{cmp.Or(limits.Bytes, defaultBytes), cmp.Or(limits.Life, defaultLife)}
-	s := &Store{dir: dir, limits: limits, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, used: map[string]int64{}}
+	s := &Store{dir: dir, limits: limits, builds: builds, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}}
+	statefile.Sweep(dir)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		switch path := filepath.Join(dir, entry.Name()); filepath.Ext(path) {
-		case unfinished:
+		case oldUnfinished:
 			_ = os.Remove(path) // the next start tries again
 		case Extension:
 			if err := s.load(path); err != nil {
@@ -98,16 +112,14 @@ func (s *Store) load(path string) error {
 	if err != nil {
 		return err
 	}
-	k := &Kept{Manifest: *manifest, Name: info.Name(), size: info.Size()}
+	k := &Kept{Manifest: *manifest, Name: info.Name(), size: min(info.Size(), allocated(info)), end: info.Size(), needs: manifest.Builds()}
 	s.byName[k.Name] = k
-	s.used[k.Owner] += k.size
 	s.index(k, info.ModTime())
 	return nil
 }
 
+// index needs s.mu, once the store is open.
 func (s *Store) index(k *Kept, finished time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	k.finished, k.draft = finished, nil
 	for _, moment := range k.Moments {
 		s.byHit[moment.Hit.ID] = k
@@ -117,9 +129,9 @@ func (s *Store) index(k *Kept, finished time.Time) {
 // Begin starts a user's snapshot, which must be finished or removed.
 func (s *Store) Begin(owner string) (*Kept, error) {
 	k := &Kept{Manifest: snapshot.Manifest{Owner: owner}, Name: rand.Text() + Extension}
-	err := os.MkdirAll(s.dir, 0o700)
+	err := statefile.MakeFolder(s.dir)
 	if err == nil {
-		k.draft, err = os.OpenFile(s.path(k)+unfinished, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+		k.draft, err = statefile.Begin(s.dir)
 	}
 	if err != nil {
 		return nil, err
@@ -132,7 +144,7 @@ func (s *Store) Begin(owner string) (*Kept, error) {
 
 func (s *Store) path(k *Kept) string { return filepath.Join(s.dir, k.Name) }
 
-// Append adds blocks to an unfinished snapshot. Older snapshots go to make room for them.
+// Append adds blocks to an unfinished snapshot.
 func (s *Store) Append(k *Kept, blocks ...[]byte) ([]snapshot.Block, error) {
 	data := slices.Concat(blocks...)
 	if err := checkRoom(s.dir, int64(len(data))); err != nil {
@@ -152,73 +164,71 @@ func (s *Store) Append(k *Kept, blocks ...[]byte) ([]snapshot.Block, error) {
 	return places, nil
 }
 
-func (s *Store) reserve(k *Kept, size int64) (offset int64, _ error) {
-	for {
-		s.mu.Lock()
-		victim, err := s.inTheWay(k, size)
-		if victim == nil && err == nil {
-			offset = k.size
-			k.size += size
-			s.used[k.Owner] += size
-		}
-		s.mu.Unlock()
-		if victim == nil {
-			return offset, err
-		}
-		s.Remove(victim, victim.Owner, "snapshot dropped for room")
+// Drop gives back the room of some blocks that an unfinished snapshot will not use, such as those of a process that did not fit.
+func (s *Store) Drop(k *Kept, blocks []snapshot.Block) {
+	var ranges []image.Range
+	for _, block := range blocks {
+		ranges = append(ranges, image.Range{Addr: uint64(block.Offset), Size: uint64(block.Size)})
 	}
+	var freed int64
+	for _, r := range image.Merge(ranges) {
+		if punchHole(k.draft.File, int64(r.Addr), int64(r.Size)) == nil {
+			freed += int64(r.Size)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	k.size -= freed
 }
 
-// inTheWay returns the oldest snapshot of a user who is over their share, or of whoever has the most if all together are over.
-func (s *Store) inTheWay(k *Kept, size int64) (oldest *Kept, _ error) {
-	var total int64
-	owner, share := k.Owner, s.limits.Bytes/userShare
-	for _, used := range s.used {
-		total += used
-	}
-	isOver := s.used[owner]+size > share
-	switch {
-	case k.size+size > share:
-		return nil, fmt.Errorf("it is larger than a user's quota of %.1f MiB, a quarter of the coordinator's --snapshot-disk", float64(share)/(1<<20))
-	case !isOver && total+size <= s.limits.Bytes:
-		return nil, nil
-	}
-	for _, other := range s.byName {
-		if other.finished.IsZero() || isOver && other.Owner != owner {
-			continue
-		}
-		if oldest == nil || cmp.Or(cmp.Compare(s.used[other.Owner], s.used[oldest.Owner]), oldest.finished.Compare(other.finished)) > 0 {
-			oldest = other
-		}
-	}
-	if oldest == nil {
-		return nil, errors.New("snapshots that are still being stored fill the quota; see the coordinator's --snapshot-disk")
-	}
-	return oldest, nil
-}
-
-// Finish stores a snapshot's manifest. It can be found once it is safe on the disk.
+// Finish stores a snapshot's manifest. It can be found once it and its builds are safe on the disk.
+// Only then do older snapshots go to make room, so one that fails costs nothing.
 func (s *Store) Finish(k *Kept) error {
-	if _, err := s.Append(k, k.Ending()); err != nil {
-		return err
-	}
-	draft := k.draft
-	if err := draft.Sync(); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), s.path(k)); err != nil {
-		return err
-	}
-	folder, err := os.Open(s.dir)
+	places, err := s.Append(k, k.Ending())
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(folder.Sync(), folder.Close()); err != nil {
+	draft, needs := k.draft, k.Builds()
+	if _, err := snapshot.ReadManifest(draft, places[0].Offset+places[0].Size); err != nil { // or else a restart would lose it
+		return fmt.Errorf("its list of steps and processes cannot be read back, so it may be too long: %w", err)
+	}
+	s.mu.Lock()
+	k.needs = needs
+	s.mu.Unlock()
+	var syncs errgroup.Group
+	for _, build := range needs {
+		syncs.Go(func() error { return s.builds.Sync(target.BuildID(build)) })
+	}
+	if err := syncs.Wait(); err != nil {
+		return fmt.Errorf("storing its binaries: %w", err)
+	}
+	if err := draft.Commit(s.path(k)); err != nil {
 		return err
 	}
-	s.index(k, time.Now())
+	evicted := s.admit(k)
 	_ = draft.Close() // it has been synced
+	for _, old := range evicted {
+		s.erase(old, old.Owner, "snapshot dropped for room")
+	}
 	return nil
+}
+
+// admit lists a snapshot, and unlists those that must make room for it.
+func (s *Store) admit(k *Kept) (evicted []*Kept) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.index(k, time.Now())
+	for old := s.inTheWay(k); old != nil; old = s.inTheWay(k) {
+		s.unlist(old)
+		evicted = append(evicted, old)
+	}
+	return evicted
+}
+
+// unlist needs s.mu.
+func (s *Store) unlist(k *Kept) {
+	delete(s.byName, k.Name)
+	maps.DeleteFunc(s.byHit, func(_ string, other *Kept) bool { return other == k })
 }
 
 // Remove deletes a snapshot. If it was finished, the audit log says who did, or whose it was.
@@ -226,22 +236,21 @@ func (s *Store) Remove(k *Kept, user, action string) {
 	s.mu.Lock()
 	present, draft := s.byName[k.Name] == k, k.draft
 	if present {
-		delete(s.byName, k.Name)
-		maps.DeleteFunc(s.byHit, func(_ string, other *Kept) bool { return other == k })
-		if s.used[k.Owner] -= k.size; s.used[k.Owner] == 0 {
-			delete(s.used, k.Owner)
-		}
+		s.unlist(k)
 	}
 	s.mu.Unlock()
-	if !present {
-		return
+	switch {
+	case !present:
+	case draft != nil:
+		_ = errors.Join(draft.Close(), os.Remove(s.path(k))) // it has that name only if its folder could not be synced
+	default:
+		s.erase(k, user, action)
 	}
-	if draft != nil {
-		_ = errors.Join(draft.Close(), os.Remove(draft.Name())) // the next start tries again
-	} else {
-		s.audit(user, action, "hit "+k.ID())
-	}
-	if err := os.Remove(s.path(k)); err != nil && draft == nil {
+}
+
+func (s *Store) erase(k *Kept, user, action string) {
+	s.audit(user, action, "hit "+k.ID())
+	if err := statefile.Remove(s.path(k)); err != nil {
 		slog.Warn("cannot remove a snapshot", "error", err)
 	}
 }
@@ -273,19 +282,20 @@ func (s *Store) Find(hit string) *Kept {
 
 // Needs reports whether some snapshot needs a build.
 func (s *Store) Needs(build string) bool {
-	return slices.ContainsFunc(s.List(), func(k *Kept) bool { return slices.Contains(k.Builds(), build) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, k := range s.byName {
+		if slices.Contains(k.needs, build) {
+			return true
+		}
+	}
+	return false
 }
 
 // Describe sums up a finished snapshot.
 func (s *Store) Describe(k *Kept) api.Snapshot {
 	about := api.Snapshot{Hit: k.Moments[0].Hit, Steps: len(k.Moments) - 1, Builds: k.Builds(), Bytes: k.size, HeldMS: float64(k.Held.Microseconds()) / 1000, Expires: k.finished.Add(s.limits.Life).UTC()}
-	for _, moment := range k.Moments {
-		for _, member := range moment.Members {
-			if member.Gap == "" && !slices.Contains(about.Processes, member.Process.Name) {
-				about.Processes = append(about.Processes, member.Process.Name)
-			}
-		}
-	}
+	about.Processes = k.Processes()
 	return about
 }
 
@@ -296,20 +306,28 @@ func (s *Store) Read(name string, at snapshot.Block) ([]byte, error) {
 	}
 	s.mu.Lock()
 	k := s.byName[name]
-	isDraft := k != nil && k.draft != nil
+	var draft *statefile.Draft
+	if k != nil {
+		draft = k.draft
+	}
 	s.mu.Unlock()
 	if k == nil {
 		return nil, rpc.Errorf(rpc.NotFound, "the snapshot has expired, or was removed")
 	}
-	path := s.path(k)
-	if isDraft {
-		path += unfinished
+	if draft != nil {
+		if data, err := readBlock(draft, at); !errors.Is(err, os.ErrClosed) { // or else it has just been finished
+			return data, err
+		}
 	}
-	file, err := os.Open(path)
+	file, err := os.Open(s.path(k))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	return readBlock(file, at)
+}
+
+func readBlock(file io.ReaderAt, at snapshot.Block) ([]byte, error) {
 	data := make([]byte, at.Size)
 	n, err := file.ReadAt(data, at.Offset)
 	if errors.Is(err, io.EOF) {

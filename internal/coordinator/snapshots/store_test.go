@@ -1,9 +1,11 @@
 package snapshots
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
 )
 
 func put(s *Store, owner, hit string, size int) error {
@@ -35,7 +38,7 @@ func listed(s *Store) (hits []string) {
 
 func TestQuotas(t *testing.T) {
 	dir, audited := t.TempDir(), 0
-	open := func() *Store { return Open(dir, Limits{Bytes: 400_000}, func(_, _, _ string) { audited++ }) }
+	open := func() *Store { return Open(dir, Limits{Bytes: 400_000}, nil, func(_, _, _ string) { audited++ }) }
 	s := open()
 	for _, step := range []struct {
 		hit  string // its owner's initial, and a number
@@ -64,14 +67,14 @@ func TestQuotas(t *testing.T) {
 	if s.Expire(time.Now().Add(defaultLife - time.Minute)); len(s.List()) != 6 {
 		t.Fatalf("before their time, only %v are left", listed(s))
 	}
-	if s.Expire(time.Now().Add(defaultLife + time.Minute)); len(must.Get(os.ReadDir(dir))) != 0 || len(s.used) != 0 || audited != 8 {
+	if s.Expire(time.Now().Add(defaultLife + time.Minute)); len(must.Get(os.ReadDir(dir))) != 0 || len(s.byName) != 0 || audited != 8 {
 		t.Fatalf("after their time %v are left, and %d removals were audited", listed(s), audited)
 	}
 }
 
 func TestADamagedFileCostsOnlyItself(t *testing.T) {
 	dir := t.TempDir()
-	s := Open(dir, Limits{}, nil)
+	s := Open(dir, Limits{}, nil, nil)
 	for _, hit := range []string{"cut", "whole"} {
 		if err := put(s, "ada", hit, 100); err != nil {
 			t.Fatal(err)
@@ -80,7 +83,7 @@ func TestADamagedFileCostsOnlyItself(t *testing.T) {
 	if err := os.Truncate(filepath.Join(dir, s.Find("cut").Name), 120); err != nil {
 		t.Fatal(err)
 	}
-	if got := fmt.Sprint(listed(Open(dir, Limits{}, nil))); got != "[whole]" {
+	if got := fmt.Sprint(listed(Open(dir, Limits{}, nil, nil))); got != "[whole]" {
 		t.Errorf("the store has %s", got)
 	}
 }
@@ -88,5 +91,74 @@ func TestADamagedFileCostsOnlyItself(t *testing.T) {
 func TestTheDiskIsNotFilled(t *testing.T) {
 	if err := checkRoom(t.TempDir(), 1<<60); err == nil || !strings.Contains(err.Error(), "snapshots leave it") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func quietly(_, _, _ string) {}
+
+func TestAKeepThatFailsCostsNoOther(t *testing.T) {
+	s := Open(t.TempDir(), Limits{Bytes: 4 << 20}, nil, quietly)
+	for _, hit := range []string{"a1", "a2", "a3"} {
+		must.Succeed(t, put(s, "a", hit, 200<<10))
+	}
+	fill := func(k *Kept) (blocks []snapshot.Block) {
+		for {
+			places, err := s.Append(k, make([]byte, 64<<10))
+			if err != nil {
+				return blocks
+			}
+			blocks = append(blocks, places...)
+		}
+	}
+	k := must.Get(s.Begin("a"))
+	fill(k)
+	if s.Remove(k, "", ""); fmt.Sprint(listed(s)) != "[a1 a2 a3]" {
+		t.Fatalf("after a snapshot that was too large, the store has %v", listed(s))
+	}
+
+	// Nor does a process that did not fit in one that is kept.
+	k = must.Get(s.Begin("a"))
+	k.Moments = []snapshot.Moment{{Hit: api.Hit{ID: "a4"}}}
+	s.Drop(k, fill(k))
+	kept := must.Get(s.Append(k, []byte("kept")))[0]
+	must.Succeed(t, s.Finish(k))
+	s = Open(s.dir, s.limits, nil, quietly)
+	must.Succeed(t, put(s, "a", "a5", 200<<10))
+	if got := fmt.Sprint(slices.Sorted(slices.Values(listed(s)))); got != "[a1 a2 a3 a4 a5]" || string(must.Get(s.Read(k.Name, kept))) != "kept" {
+		t.Fatalf("after a snapshot that lacks a process, the store has %s", got)
+	}
+}
+
+func TestDraftsTakeAtMostAQuarterMore(t *testing.T) {
+	s, total := Open(t.TempDir(), Limits{Bytes: 400_000}, nil, quietly), 0
+	for i := range 20 {
+		k := must.Get(s.Begin(fmt.Sprint("user", i%10)))
+		defer s.Remove(k, "", "")
+		if _, err := s.Append(k, make([]byte, 50_000)); err == nil {
+			total += 50_000
+		}
+	}
+	if total != 500_000 {
+		t.Errorf("the drafts have %d bytes", total)
+	}
+}
+
+type syncer func(target.BuildID) error
+
+func (s syncer) Sync(id target.BuildID) error { return s(id) }
+
+func TestASnapshotIsListedOnlyAfterItsBuildIsSafe(t *testing.T) {
+	for _, fault := range []error{nil, os.ErrNotExist} {
+		var s *Store
+		synced := false
+		s = Open(t.TempDir(), Limits{}, syncer(func(id target.BuildID) error {
+			synced = id == "b" && s.Needs("b") && s.Find("hit") == nil && len(must.Get(filepath.Glob(s.dir+"/*"+Extension))) == 0
+			return fault
+		}), quietly)
+		k := must.Get(s.Begin("ada"))
+		k.Moments = []snapshot.Moment{{Hit: api.Hit{ID: "hit"}, Members: []snapshot.Member{{Process: api.Process{Build: "b"}}}}}
+		if err := s.Finish(k); !synced || !errors.Is(err, fault) || (s.Find("hit") != nil) != (fault == nil) {
+			t.Errorf("with the fault %v, it gives %v; its build was synced in time: %t", fault, err, synced)
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/reader/source"
 	"lull.example/lull/internal/weave"
 )
 
@@ -40,12 +40,12 @@ func toolexecCommand() *cobra.Command {
 		Hidden:             true,
 		DisableFlagParsing: true,
 		RunE: func(_ *cobra.Command, args []string) error {
+			debug.SetGCPercent(400) // it parses and checks much, and soon ends
 			if err := weave.Toolexec(args); err != nil {
 				return passExit(err)
 			}
 			if output := slices.Index(args, "-o"); output > 0 && strings.TrimSuffix(filepath.Base(args[0]), ".exe") == "link" {
-				debug.SetGCPercent(400) // it parses every file of the program, and keeps little
-				return inspect.Annotate(args[output+1])
+				return source.Annotate(args[output+1])
 			}
 			return nil
 		},

@@ -151,13 +151,11 @@ func stepCommand(kind api.StepKind, summary string) *cobra.Command {
 
 func stepIntoCommand() *cobra.Command {
 	request := api.StepRequest{Kind: api.StepInto}
-	cmd := &cobra.Command{Use: "step [--remote [GROUP]]", Short: "Step into a call, in this service or a remote one", Args: takes(0, 1), ValidArgsFunction: completeGroup}
-	remote := cmd.Flags().Bool("remote", false, "run the request to a handler in another service: the next one, or one of GROUP")
+	cmd := &cobra.Command{Use: "step [--libraries | --remote [GROUP]]", Short: "Step to the program's own next statement, in this service or a remote one", Args: takes(0, 1), ValidArgsFunction: completeGroup}
+	into := client.IntoFlags(cmd.Flags())
 	return stepping(cmd, &request, func(in *invocation) error {
-		if *remote {
-			request.Kind, request.Group = api.StepRemote, strings.Join(in.args, "")
-		} else if len(in.args) > 0 {
-			return usageError(cmd, "a group goes with --remote")
+		if err := into.Apply(&request, strings.Join(in.args, "")); err != nil {
+			return usageError(cmd, "%v", err)
 		}
 		return nil
 	})

@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/reader"
 	"lull.example/lull/internal/up"
 )
@@ -99,6 +100,10 @@ func hiddenCommands() []*cobra.Command {
 		Use:    watchdog.ChildCommand,
 		Hidden: true,
 		RunE:   func(cmd *cobra.Command, _ []string) error { return untilSignal(cmd, watchdog.RunAgent) },
+	}, {
+		Use:    launch.StandbyCommand,
+		Hidden: true,
+		RunE:   func(*cobra.Command, []string) error { return launch.Standby(os.Stdin) },
 	}, {
 		Use:    hostapi.PlanCommand,
 		Hidden: true,

@@ -81,6 +81,8 @@ func printCommand() *cobra.Command {
 		Use:   "print EXPRESSION",
 		Short: "Evaluate a Go expression in any frame, remote ones too",
 		Example: `  lull print 'order.Items[0]' --frame 12
+  lull print 'err.Error()'
+  lull print req --depth 2
   lull print cache --start 100 --count 50
   lull print main.config.Region --group pricing`,
 		Args: takes(1, many),
@@ -88,7 +90,7 @@ func printCommand() *cobra.Command {
 	scopeFlags(cmd, &request.Scope)
 	client.PageFlags(cmd.Flags(), &request.Page)
 	group := cmd.Flags().String("group", "", "evaluate over globals in every member of the group with this `name`")
-	for _, other := range []string{"process", "goroutine", "frame", "start", "count"} {
+	for _, other := range []string{"process", "goroutine", "frame", "start", "count", "depth"} {
 		cmd.MarkFlagsMutuallyExclusive("group", other)
 	}
 	return reporting(cmd, func(in *invocation) (any, error) {

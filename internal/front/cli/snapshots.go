@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"os"
+	"os/signal"
+	"syscall"
+
 	"github.com/spf13/cobra"
 
 	"lull.example/lull/internal/api"
@@ -54,7 +58,10 @@ func saveCommand() *cobra.Command {
 		if err != nil {
 			return api.Snapshot{}, err
 		}
-		return client.Save(in.ctx, c, hit, in.args[0])
+		// Where an unfinished file must have a name, Save has to outlive a signal to remove it.
+		ctx, stop := signal.NotifyContext(in.ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		return client.Save(ctx, c, hit, in.args[0])
 	}, func(in *invocation, _ api.Snapshot) {
 		in.out.Linef("Saved. `lull open %s` reads it with no fleet.", in.args[0])
 		in.out.Warnf("The file has the services' memory, with any secrets in it.")

@@ -59,6 +59,13 @@ func (s *ByteSize) Set(text string) error {
 func PageFlags(flags *pflag.FlagSet, page *api.Page) {
 	flags.IntVar(&page.Start, "start", 0, "the first element of an array, slice or map to show")
 	flags.IntVar(&page.Count, "count", 0, "how many elements to show")
+	page.Depth = api.Whole
+	flags.Func("depth", "follow pointers this many `levels` down; by default, all of a request's data is shown", func(text string) (err error) {
+		if page.Depth, err = strconv.Atoi(text); err != nil || page.Depth < 1 || page.Depth > api.MaxDepth {
+			return fmt.Errorf("it must be a number from 1 to %d", api.MaxDepth)
+		}
+		return nil
+	})
 }
 
 // leastTimeout is the shortest that clocks can be kept within.
@@ -107,4 +114,30 @@ func problemWith(flag *pflag.Flag, all *pflag.FlagSet) string {
 // StepFlags adds the options that every step has.
 func StepFlags(flags *pflag.FlagSet, request *api.StepRequest) {
 	flags.DurationVar(&request.Wait, "wait", 0, "give up after this much fleet time of waiting, up to 1m (default 5.5s)")
+}
+
+// Into is where a step's flags send it.
+type Into struct{ Remote, Libraries bool }
+
+// IntoFlags adds those that only `step` has.
+func IntoFlags(flags *pflag.FlagSet) *Into {
+	var into Into
+	flags.BoolVar(&into.Remote, "remote", false, "run the request to a handler in another service: the next one, or one of GROUP")
+	flags.BoolVar(&into.Libraries, "libraries", false, "end in a library's function too, and not only in the program's own code")
+	return &into
+}
+
+// Apply gives a request its kind and its group, which may be empty.
+func (into Into) Apply(request *api.StepRequest, group string) error {
+	switch {
+	case into.Remote && into.Libraries:
+		return errors.New("a step is either --remote or --libraries")
+	case into.Remote:
+		request.Kind, request.Group = api.StepRemote, group
+	case group != "":
+		return errors.New("a group goes with --remote")
+	case into.Libraries:
+		request.Kind = api.StepLibraries
+	}
+	return nil
 }

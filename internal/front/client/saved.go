@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/statefile"
 )
 
 // A saved snapshot is a zip file with these entries. Its comment is the hit's id.
@@ -24,11 +24,10 @@ func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snaps
 	if _, err := os.Lstat(path); err == nil {
 		return about, fmt.Errorf("%s exists; remove it, or name another file", path)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".lull-save-")
+	file, err := statefile.Begin(filepath.Dir(path))
 	if err != nil {
 		return about, err
 	}
-	defer os.Remove(file.Name())
 	defer file.Close()
 	archive := zip.NewWriter(file)
 	fetch := func(name, build string, method uint16) error {
@@ -51,21 +50,10 @@ func Save(ctx context.Context, c *rpc.Client, hit, path string) (about api.Snaps
 			return about, err
 		}
 	}
-	if err := errors.Join(archive.SetComment(hit), archive.Close(), file.Sync()); err != nil {
+	if err := errors.Join(archive.SetComment(hit), archive.Close()); err != nil {
 		return about, err
 	}
-	return about, os.Rename(file.Name(), path)
-}
-
-// Extract copies an entry of a saved snapshot.
-func Extract(entry *zip.File, into io.Writer) error {
-	from, err := entry.Open()
-	if err != nil {
-		return err
-	}
-	defer from.Close()
-	_, err = io.Copy(into, from)
-	return err
+	return about, file.Commit(path)
 }
 
 // HitVariable names the hit that commands read unless they are given another. `lull open` sets it.

@@ -14,7 +14,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
-	"lull.example/lull/internal/reader/inspect"
+	"lull.example/lull/internal/reader/source"
 )
 
 // Source returns the file of a frame: this machine's copy if that fits the build, or else
@@ -61,7 +61,7 @@ func Locate(spec *api.BreakpointSpec) {
 		return
 	}
 	if text, err := os.ReadFile(file); err == nil {
-		spec.OwnCopy = inspect.StatementIn(string(text), line)
+		spec.OwnCopy = source.StatementIn(string(text), line)
 	}
 	if root, module := enclosingModule(filepath.Dir(file)); module != "" && module != "std" {
 		spec.InModule = module + filepath.ToSlash(strings.TrimPrefix(file, root))

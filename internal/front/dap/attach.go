@@ -20,6 +20,7 @@ type options struct {
 	Into              bool           `json:"into"`
 	Hit               string         `json:"hit"` // to open at once
 	ShowLibraryFrames bool           `json:"showLibraryFrames"`
+	StepIntoLibraries bool           `json:"stepIntoLibraries"`
 	SubstitutePath    []substitution `json:"substitutePath"`
 	Cwd               string         `json:"cwd"`
 	Secret            string         `json:"secret"`

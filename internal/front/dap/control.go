@@ -70,6 +70,9 @@ func (s *stop) describe(armed []*breakpoint) protocol.StoppedEventBody {
 	case hit == nil:
 	case hit.Kind == api.HitStep:
 		body.Reason, body.Description = "step", render.Escape(hit.Note)
+		if len(hit.Returned) > 0 {
+			body.Description = render.Escape(render.Returned(hit))
+		}
 	default:
 		body.Reason = "breakpoint"
 		if state.Queued > 0 {

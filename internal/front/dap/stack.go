@@ -64,7 +64,7 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 			sources[fileOf(f)] = a.sourceOf(ctx, fileOf(f))
 		}
 		frame := protocol.StackFrame{
-			Id: a.newID(), Name: render.Escape(fmt.Sprintf("%s [%s]", render.Function(f.Function), f.Process)),
+			Id: a.newID(), Name: render.Escape(fmt.Sprintf("%s [%s]", render.FrameName(f), f.Process)),
 			Source: sources[fileOf(f)], Line: a.toEditor(f.Line), Column: a.firstColumn,
 		}
 		if f.Library {

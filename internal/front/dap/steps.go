@@ -62,7 +62,7 @@ func (a *adapter) endStep(ctx context.Context, err error) {
 	a.followFleet(ctx)
 }
 
-// stepInTargets offers `step --remote`, alone and for each group.
+// stepInTargets offers `step --remote`, alone and for each group, and `step --libraries`.
 func (a *adapter) stepInTargets(ctx context.Context, _ anything) (any, error) {
 	status, err := api.GetStatus.Call(ctx, a.session.Client, api.None{})
 	a.targets = []string{""}
@@ -75,11 +75,14 @@ func (a *adapter) stepInTargets(ctx context.Context, _ anything) (any, error) {
 	for i, group := range a.targets[1:] {
 		body.Targets = append(body.Targets, protocol.StepInTarget{Id: i + 2, Label: "This request's handler in " + group})
 	}
+	body.Targets = append(body.Targets, protocol.StepInTarget{Id: len(a.targets) + 1, Label: "The next function, even a library's"})
 	return body, err
 }
 
 func (a *adapter) stepIn(ctx context.Context, arguments protocol.StepInArguments) (any, error) {
 	switch id := arguments.TargetId; {
+	case id == 0 && a.options.StepIntoLibraries, id > 0 && id == len(a.targets)+1:
+		return nil, a.beginStep(ctx, api.StepRequest{Kind: api.StepLibraries})
 	case id == 0:
 		return nil, a.beginStep(ctx, api.StepRequest{Kind: api.StepInto})
 	case id < 0 || id > len(a.targets):
@@ -89,9 +92,9 @@ func (a *adapter) stepIn(ctx context.Context, arguments protocol.StepInArguments
 	}
 }
 
-// isStepCommand reports whether words typed in the console are `step --remote` or `until`, neither of which is an expression.
+// isStepCommand reports whether words typed in the console are `step` with a flag or `until`, neither of which is an expression.
 func isStepCommand(words []string) bool {
-	return len(words) > 1 && words[0] == "step" && slices.Contains(words, "--remote") ||
+	return len(words) > 1 && words[0] == "step" && (slices.Contains(words, "--remote") || slices.Contains(words, "--libraries")) ||
 		len(words) > 2 && words[0] == "until" && !isExpression(strings.Join(words, " "))
 }
 
@@ -104,18 +107,20 @@ func (a *adapter) stepFromConsole(ctx context.Context, words []string) (any, err
 	request, flags := api.StepRequest{Kind: api.StepRemote}, pflag.NewFlagSet(words[0], pflag.ContinueOnError)
 	flags.SetOutput(io.Discard)
 	client.StepFlags(flags, &request)
-	remote := flags.Bool("remote", false, "")
+	into := client.IntoFlags(flags)
 	switch err := flags.Parse(words[1:]); {
 	case err != nil:
 		return nil, err
 	case words[0] == "step" && flags.NArg() <= 1:
-		request.Group = flags.Arg(0)
-	case words[0] == "until" && flags.NArg() == 2 && !*remote:
+		if err := into.Apply(&request, flags.Arg(0)); err != nil {
+			return nil, err
+		}
+	case words[0] == "until" && flags.NArg() == 2 && *into == client.Into{}:
 		spec := api.BreakpointSpec{Group: flags.Arg(0), Location: flags.Arg(1)}
 		client.Locate(&spec)
 		request.Until(spec)
 	default:
-		return nil, errors.New("type `step --remote [GROUP]` or `until GROUP LOCATION`")
+		return nil, errors.New("type `step --remote [GROUP]`, `step --libraries` or `until GROUP LOCATION`")
 	}
 	return protocol.EvaluateResponseBody{}, a.beginStep(ctx, request)
 }

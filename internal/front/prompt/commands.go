@@ -60,7 +60,7 @@ func topics() []topic {
 			{names("resume"), "", "Resume, and don't wait", (*prompt).resumeOnly, nothing, false},
 			{names("wait"), "", "Wait for your next hit; Ctrl-C gives up", (*prompt).wait, nothing, false},
 			{names("next n"), "[COUNT]", "Run this request to its next line", step(api.StepOver), nothing, true},
-			{names("step s"), "[COUNT | --remote [GROUP]]", "Step into a call, or run this request to its next handler in another service", step(api.StepInto), members, true},
+			{names("step s"), "[--libraries] [COUNT] | --remote [GROUP]", "Step into a call, or run this request to its next handler in another service", step(api.StepInto), members, true},
 			{names("stepout so"), "[COUNT]", "Step out to the caller, remote ones too", step(api.StepOut), nothing, true},
 			{names("until u"), "[GROUP] LOCATION", "Run this request to a place in any service", (*prompt).until, locations, false},
 			{names("hold halt pause"), "[DURATION] [REASON]", "Stop the fleet, or extend your hold on it", (*prompt).hold, nothing, false},
@@ -84,7 +84,7 @@ func topics() []topic {
 			{names("goroutine gr"), "[PROCESS] [ID]", "Select a goroutine, or a process's globals; alone, go back to the hit", (*prompt).goroutine, members, false},
 		}},
 		{"Variables", []command{
-			{names("print p"), "EXPR [--start N] [--count N]", "Evaluate a Go expression", (*prompt).print, expressions, false},
+			{names("print p"), "EXPR [--depth N] [--start N] [--count N]", "Evaluate a Go expression", (*prompt).print, expressions, false},
 			{names("whatis"), "EXPR", "Show an expression's type", (*prompt).whatis, expressions, false},
 			{names("args"), "[REGEXP]", "Show the frame's arguments", (*prompt).arguments, nothing, false},
 			{names("locals"), "[REGEXP]", "Show the frame's local variables", (*prompt).locals, nothing, false},

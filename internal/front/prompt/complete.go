@@ -111,7 +111,7 @@ func (p *prompt) locations(ctx context.Context) []string {
 	stack, _ := api.GetStack.Call(ctx, p.rpc, client.StackOf(p.scope))
 	for _, f := range stack.Frames {
 		if f.Gap == "" && !f.Library {
-			words = append(words, path.Base(f.File)+":", render.Function(f.Function))
+			words = append(words, path.Base(f.File)+":", render.FrameName(f))
 		}
 	}
 	_ = filepath.WalkDir(".", func(name string, entry fs.DirEntry, err error) error {

@@ -113,19 +113,23 @@ func (p *prompt) wait(ctx context.Context, _ string) error {
 }
 
 func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error {
-	request, flags, remote := api.StepRequest{Kind: kind}, newFlags(), false
+	request, flags, into := api.StepRequest{Kind: kind}, newFlags(), &client.Into{}
 	if client.StepFlags(flags, &request); kind == api.StepInto {
-		flags.BoolVar(&remote, "remote", false, "")
+		into = client.IntoFlags(flags)
 	}
 	words, err := parse(flags, args, 1)
 	if err != nil {
 		return err
 	}
-	if !remote && p.scope.Hit != "" && kind != api.StepOut && !p.session.Holds(p.shown) {
-		return p.forward(ctx, args)
+	if !into.Remote && p.scope.Hit != "" && kind != api.StepOut && !p.session.Holds(p.shown) {
+		return p.forward(ctx, strings.Join(words, ""))
 	}
-	if remote {
-		request.Kind, request.Group, words = api.StepRemote, strings.Join(words, ""), nil
+	var group string
+	if into.Remote {
+		group, words = strings.Join(words, ""), nil
+	}
+	if err := into.Apply(&request, group); err != nil {
+		return err
 	}
 	count, err := number(strings.Join(words, ""), 1)
 	for ; err == nil && count > 0; count-- {

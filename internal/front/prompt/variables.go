@@ -13,7 +13,7 @@ import (
 
 func (p *prompt) print(ctx context.Context, args string) error {
 	request := api.EvalRequest{Scope: p.scope}
-	options := regexp.MustCompile(`( +--(start|count)[ =]+\d+)+$`).FindString(args)
+	options := regexp.MustCompile(`( +--(start|count|depth)[ =]+\d+)+$`).FindString(args)
 	flags := newFlags()
 	client.PageFlags(flags, &request.Page)
 	if _, err := parse(flags, options, 0); err != nil {

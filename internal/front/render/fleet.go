@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -28,6 +29,9 @@ func (p *Printer) State(s api.FleetState) {
 		}
 		p.line(append([]span{marked.of("%s", cause), plain.of(": "), strong.of("%s", Function(h.Function)), plain.of(" at %s in ", Position(h.File, h.Line))},
 			where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host})...)...)
+		if len(h.Returned) > 0 {
+			p.Linef("%s", Returned(h))
+		}
 		if h.Kind == api.HitStep && h.Note != "" {
 			p.Warnf("Note: %s.", h.Note)
 		}
@@ -38,6 +42,15 @@ func (p *Printer) State(s api.FleetState) {
 	if s.Notice != "" {
 		p.Warnf("Note: %s", s.Notice)
 	}
+}
+
+// Returned says what the function that a step has left gave its caller.
+func Returned(h *api.Hit) string {
+	var values []string
+	for _, v := range h.Returned {
+		values = append(values, v.Value)
+	}
+	return "Returned: " + strings.Join(values, ", ")
 }
 
 // Holds says who keeps the fleet paused.
@@ -51,6 +64,7 @@ func (p *Printer) Holds(holds []api.Hold) {
 func (p *Printer) Status(s api.Status, all bool) {
 	p.State(s.FleetState)
 	p.Holds(s.Holds)
+	p.jobs(s.Jobs)
 	p.clock(s.Clock)
 	var hosts, silent []string
 	for _, h := range s.Hosts {
@@ -76,6 +90,16 @@ func (p *Printer) Status(s api.Status, all bool) {
 		p.processes(s.Processes)
 	} else {
 		p.groups(s.Processes)
+	}
+}
+
+func (p *Printer) jobs(jobs []api.Job) {
+	for _, j := range jobs {
+		progress := ""
+		if j.Steps > 0 {
+			progress = ", with " + Count(j.Steps, "step") + " so far"
+		}
+		p.line(faint.of("A %s of %s's from hit %s is %s for up to %s%s.", j.Kind, j.Owner, j.Hit, j.Stage, until(j.Expires), progress))
 	}
 }
 

@@ -17,12 +17,16 @@ func (p *Printer) Goroutines(list api.GoroutineList, unfold bool) {
 	for _, stack := range list.Stacks {
 		var members []string
 		for _, m := range stack.Members {
+			if len(m.IDs) == 0 {
+				members = append(members, m.Process)
+				continue
+			}
 			members = append(members, fmt.Sprintf("%s [%s]", m.Process, some(strings.Fields(strings.Trim(fmt.Sprint(m.IDs), "[]")), 5)))
 		}
 		p.line(strong.of("%s, %s", Count(stack.Count, "goroutine"), stack.State), plain.of(": %s", some(members, 4)))
 		for i, f := range stack.Frames {
 			if unfold || telling(stack.Frames, i) {
-				p.line(plain.of("    %s", Function(f.Function)), faint.of("  %s", Position(f.File, f.Line)))
+				p.line(plain.of("    %s", FrameName(f)), faint.of("  %s", Position(f.File, f.Line)))
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 	}
 	column := 0
 	for i, f := range frames {
-		if n := width(Function(f.Function)); !folded(i) && n <= widestFunction {
+		if n := width(FrameName(f)); !folded(i) && n <= widestFunction {
 			column = max(column, n)
 		}
 	}
@@ -59,7 +59,7 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 			if f.Library {
 				look = plain
 			}
-			p.line(number(i, options.Selected), look.of("%-*s", column, Function(f.Function)), faint.of("  %s", Position(f.File, f.Line)))
+			p.line(number(i, options.Selected), look.of("%-*s", column, FrameName(f)), faint.of("  %s", Position(f.File, f.Line)))
 			if options.Locals {
 				p.variables("         ", f.Locals)
 			}
@@ -128,7 +128,7 @@ func number(i, selected int) span {
 func packages(frames []api.Frame) []string {
 	var names []string
 	for _, f := range frames {
-		if name, _, _ := strings.Cut(Function(f.Function), "."); !slices.Contains(names, name) {
+		if name, _, _ := strings.Cut(FrameName(f), "."); !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
@@ -141,5 +141,5 @@ func (p *Printer) Frame(i int, f api.Frame) {
 		p.line(plain.of("Frame %d: ", i), warning.of("%s", Gap(f)))
 		return
 	}
-	p.line(append([]span{plain.of("Frame %d: ", i), strong.of("%s", Function(f.Function)), plain.of(" at %s in ", Position(f.File, f.Line))}, where(f)...)...)
+	p.line(append([]span{plain.of("Frame %d: ", i), strong.of("%s", FrameName(f)), plain.of(" at %s in ", Position(f.File, f.Line))}, where(f)...)...)
 }

@@ -3,6 +3,7 @@ package render
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -41,8 +42,17 @@ func Function(name string) string {
 	if end := strings.IndexAny(name, "(["); end >= 0 {
 		path = name[:end]
 	}
-	return name[strings.LastIndexByte(path, '/')+1:]
+	slash := strings.LastIndexByte(path, '/')
+	if slash >= 0 && majorVersion.MatchString(path[slash+1:]) { // which alone would say nothing
+		slash = strings.LastIndexByte(path[:slash], '/')
+	}
+	return name[slash+1:]
 }
+
+var majorVersion = regexp.MustCompile(`^v\d+\.`)
+
+// FrameName names a frame's function by its package's name.
+func FrameName(f api.Frame) string { return cmp.Or(f.Name, Function(f.Function)) }
 
 // Position names a line by its file and the folder around that.
 func Position(file string, line int) string {
@@ -77,6 +87,8 @@ func Gap(f api.Frame) string {
 		return fmt.Sprintf("unreachable: the host of %s did not answer", caller)
 	case api.GapNotKept:
 		return "not kept: " + cmp.Or(f.Process, "the process at the other end") + " is not in this snapshot"
+	case api.GapUnserved:
+		return "unserved: the call or its reply is on its way, or its server is outside the fleet or not built with `lull build`"
 	case api.GapUntraced:
 		return "untraced: a caller outside the fleet or not built with `lull build`, or work handed over with no context"
 	}

@@ -19,7 +19,7 @@ func (p *Printer) call(c api.Call, branch, indent string) {
 		if f.Gap != "" {
 			spans = append(spans, warning.of("%s", Gap(f)))
 		} else {
-			spans = append(append(spans, where(f)...), strong.of("  %s", Function(f.Function)), faint.of("  %s", Position(f.File, f.Line)))
+			spans = append(append(spans, where(f)...), strong.of("  %s", FrameName(f)), faint.of("  %s", Position(f.File, f.Line)))
 		}
 		if c.OnPath && !slices.ContainsFunc(c.Calls, func(c api.Call) bool { return c.OnPath }) {
 			spans = append(spans, marked.of("  ← here"))

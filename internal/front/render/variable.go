@@ -2,6 +2,7 @@ package render
 
 import (
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"lull.example/lull/internal/api"
@@ -39,17 +40,46 @@ func value(v api.Variable) span {
 func (p *Printer) Value(v api.Variable, page api.Page) {
 	end := int64(page.Start + len(v.Children))
 	partial := v.Indexed && (page.Start > 0 || end < v.Len)
-	if len(v.Children) == 0 && page.Start == 0 || !partial && len(v.Value) <= widestValue {
+	unfolded := slices.ContainsFunc(v.Children, func(child api.Variable) bool { return len(child.Children) > 0 })
+	if len(v.Children) == 0 && page.Start == 0 || !partial && (v.Readable || !unfolded && len(v.Value) <= widestValue) {
 		p.line(value(v))
 		return
 	}
-	if v.Indexed {
-		p.line(strong.of("%s", v.Type), plain.of(", length %d", v.Len))
-	} else {
-		p.line(strong.of("%s", v.Type))
-	}
-	p.variables("    ", v.Children)
+	p.line(strong.of("%s", typeOf(v)), lengthOf(v))
+	p.children(indentation, v.Children)
 	if v.Indexed && end < v.Len {
-		p.line(faint.of("    … %d more; see them with --start %d", v.Len-end, end))
+		p.line(faint.of("%s… %d more; see them with --start %d", indentation, v.Len-end, end))
+	}
+}
+
+const indentation = "    "
+
+func typeOf(v api.Variable) string {
+	if v.Dynamic != "" {
+		return v.Type + "(" + v.Dynamic + ")"
+	}
+	return v.Type
+}
+
+func lengthOf(v api.Variable) span {
+	if v.Indexed {
+		return plain.of(", length %d", v.Len)
+	}
+	return plain.of("")
+}
+
+// children writes each on a line, or with its own children below it.
+func (p *Printer) children(indent string, list []api.Variable) {
+	for _, v := range list {
+		name := plain.of("%s%s", indent, v.Name)
+		if len(v.Children) == 0 {
+			p.line(name, faint.of(" = "), value(v))
+			continue
+		}
+		p.line(name, faint.of(" = "), strong.of("%s", v.Value), lengthOf(v))
+		p.children(indent+indentation, v.Children)
+		if more := v.Len - int64(len(v.Children)); v.Indexed && more > 0 {
+			p.line(faint.of("%s%s… %d more", indent, indentation, more))
+		}
 	}
 }

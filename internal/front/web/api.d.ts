@@ -26,9 +26,9 @@ interface Variable {
   len?: number; indexed?: boolean; nested?: boolean; children?: Variable[];
 }
 interface Frame {
-  gap?: "crashed" | "returned" | "unreachable" | "untraced" | "not-kept";
+  gap?: "crashed" | "returned" | "unreachable" | "untraced" | "unserved" | "not-kept";
   process: string; group: string; host: string; function: string; file: string; line: number;
-  source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean; forwarded?: boolean;
+  name?: string; source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean; forwarded?: boolean;
 }
 interface Call { frames: Frame[] | null; title: number; on_path?: boolean; calls?: Call[] }
 interface Scope { hit: string; frame: number }

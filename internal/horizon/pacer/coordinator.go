@@ -60,8 +60,7 @@ func StartCoordinator(cfg CoordinatorConfig) (*Coordinator, error) {
 		Hosts: slices.Collect(maps.Keys(cfg.Roster)), Network: l, Real: real, Wall: wall,
 	})}
 	c.driver = driver{link: l, machine: c.core, real: real, settled: c.announce}
-	c.start()
-	return c, nil
+	return c, c.start()
 }
 
 func (c *Coordinator) announce() {

@@ -24,19 +24,31 @@ type driver struct {
 
 	mu      sync.Mutex
 	closed  bool
-	timer   *time.Timer
+	alarm   *alarm
 	armed   int64
 	workers sync.WaitGroup
 }
 
-func (d *driver) start() {
-	d.do(func() {
-		d.armed = math.MaxInt64
-		d.timer = time.AfterFunc(time.Hour, func() { d.do(func() { d.armed = math.MaxInt64 }) })
-	})
+func (d *driver) start() (err error) {
+	if d.alarm, err = newAlarm(); err != nil {
+		return err
+	}
+	ring := func() { d.do(func() { d.armed = math.MaxInt64 }) }
+	ring()
+	d.workers.Go(func() { d.alarm.each(ring) })
 	d.workers.Go(func() {
-		d.link.receive(func(m *horizon.Message) { d.do(func() { d.machine.Receive(m) }) })
+		var m horizon.Message
+		d.link.receive(func(datagrams [][]byte) {
+			d.do(func() {
+				for _, datagram := range datagrams {
+					if d.link.open(datagram, &m) {
+						d.machine.Receive(&m)
+					}
+				}
+			})
+		})
 	})
+	return nil
 }
 
 // do runs f on the machine, then whatever is due. It does nothing after close.
@@ -51,7 +63,7 @@ func (d *driver) do(f func()) {
 	// A timer that fires early is cheaper than one that is moved with each grant.
 	if due := d.machine.Due(); due < d.armed {
 		d.armed = due
-		d.timer.Reset(time.Duration(due - d.real()))
+		d.alarm.set(time.Duration(due - d.real()))
 	}
 	d.settled()
 }
@@ -63,11 +75,11 @@ func (d *driver) close() error {
 	d.mu.Lock()
 	wasClosed := d.closed
 	d.closed = true
-	d.timer.Stop()
 	d.mu.Unlock()
 	if wasClosed {
 		return nil
 	}
+	d.alarm.close()
 	err := d.link.conn.Close()
 	d.workers.Wait()
 	return err

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"time"
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/horizon"
@@ -31,8 +30,6 @@ type HostConfig struct {
 	// and may call the Host. Either may come twice in a row. If Thaw calls Stop,
 	// the clock stays held and that is the next pause.
 	Freeze, Thaw func()
-	// Crowded, if set, says whether the host's cores were nearly full since it was last called.
-	Crowded func() bool
 }
 
 // A Host keeps one host's clock page in step with the fleet. Its methods are
@@ -67,26 +64,12 @@ func StartHost(cfg HostConfig) (*Host, error) {
 	})}
 	h.core.SetSevered(cfg.Severed)
 	h.driver = driver{link: l, machine: h.core, real: cfg.Page.Real, settled: h.announce}
-	h.start()
+	if err := h.start(); err != nil {
+		cancel()
+		return nil, err
+	}
 	h.workers.Go(func() { h.work(ctx, cfg.Freeze, cfg.Thaw) })
-	if cfg.Crowded != nil {
-		h.workers.Go(func() { h.watchCores(ctx, cfg.Crowded) })
-	}
 	return h, nil
-}
-
-// watchCores also runs while the horizon is lifted, so that a crowded host is spared from the first round.
-func (h *Host) watchCores(ctx context.Context, isCrowded func() bool) {
-	const pacedPeriod, freePeriod = 200 * time.Millisecond, time.Second
-	for ctx.Err() == nil {
-		crowded, period := isCrowded(), freePeriod
-		h.do(func() {
-			if h.core.SetCrowded(crowded); h.core.Paced() {
-				period = pacedPeriod
-			}
-		})
-		notify.Sleep(ctx, period)
-	}
 }
 
 func (h *Host) announce() {
@@ -151,6 +134,9 @@ func (h *Host) Synced() <-chan struct{} { return h.synced }
 // first one does, because the clock of a host that is not busy may be stepped.
 func (h *Host) SetBusy(busy bool) { h.do(func() { h.core.SetBusy(busy) }) }
 
+// SetCrowded says whether the host has next to no CPU time to spare.
+func (h *Host) SetCrowded(crowded bool) { h.do(func() { h.core.SetCrowded(crowded) }) }
+
 // SetSevered says whether the host has processes on another clock, which turns stops off.
 func (h *Host) SetSevered(severed bool) { h.do(func() { h.core.SetSevered(severed) }) }
 
@@ -196,7 +182,14 @@ func (h *Host) Stop() (stopped bool) {
 	return stopped
 }
 
-// Release ends a stub's hold that is not to become a stop, unless there has been
+// Keep holds the clock for a process that is to be frozen outside a pause. Thaw is
+// called before that hold could run out. It returns false if stops are off, or may soon be.
+func (h *Host) Keep() (kept bool) {
+	h.do(func() { kept = h.core.Keep() })
+	return kept
+}
+
+// Release ends a kept hold, or a stub's that is not to become a stop, unless there has been
 // another since the mark. It does not end a stop.
 func (h *Host) Release(mark clock.Mark) { h.do(func() { h.core.Release(uint32(mark)) }) }
 

@@ -23,9 +23,9 @@ const (
 )
 
 // A link seals and sends messages, and opens those that arrive. Send and the
-// addresses need the owner's lock; receive runs on its own goroutine.
+// addresses need the owner's lock.
 type link struct {
-	conn      *net.UDPConn
+	*socket
 	aead      atomic.Pointer[cipher.AEAD]
 	log       *slog.Logger
 	addresses Roster
@@ -44,7 +44,11 @@ func newLink(conn *net.UDPConn, key Key, log *slog.Logger) (*link, error) {
 		log = slog.New(slog.DiscardHandler)
 	}
 	_ = conn.SetReadBuffer(socketBuffer) // a smaller one only loses more datagrams
-	l := &link{conn: conn, log: log, addresses: Roster{}, buffer: make([]byte, 0, maxDatagram)}
+	s, err := newSocket(conn)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{socket: s, log: log, addresses: Roster{}, buffer: make([]byte, 0, maxDatagram)}
 	rand.Read(l.nonce[:])
 	l.setKey(key)
 	return l, nil
@@ -66,7 +70,7 @@ func (l *link) Send(to HostID, m *horizon.Message) {
 	if !known {
 		return
 	}
-	_, err := l.conn.WriteToUDPAddrPort(l.seal(m), address)
+	err := l.send(l.seal(m), address)
 	if err != nil && !errors.Is(err, net.ErrClosed) && time.Since(l.warned) > time.Minute {
 		l.warned = time.Now()
 		l.log.Warn("cannot send clock datagrams", "to", address, "error", err)
@@ -88,19 +92,4 @@ func (l *link) open(datagram []byte, m *horizon.Message) bool {
 	nonce, sealed := datagram[:nonceSize], datagram[nonceSize:]
 	plain, err := (*l.aead.Load()).Open(sealed[:0], nonce, sealed, nil)
 	return err == nil && m.Decode(plain) == nil
-}
-
-// receive handles each authentic message until the socket is closed.
-func (l *link) receive(handle func(*horizon.Message)) {
-	buffer := make([]byte, maxDatagram)
-	var m horizon.Message
-	for {
-		n, err := l.conn.Read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err == nil && l.open(buffer[:n], &m) {
-			handle(&m)
-		}
-	}
 }

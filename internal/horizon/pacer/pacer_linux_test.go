@@ -205,6 +205,24 @@ func TestFleetOutlivesItsCoordinator(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 3)
 	f.paused(must.Get(f.Pause()))
+	page := f.hosts[0].page
+	must.Happen(t, "the ramp has grown", func() bool { return page.Curve().RateAt(page.Real()+int64(9500*time.Millisecond)) < 1 })
+	if lag := f.outliveCoordinator(); lag < 5*time.Second {
+		t.Errorf("a whole ramp left it only %v behind", lag)
+	}
+}
+
+// The ramp may still be growing, so it may be short.
+func TestYoungPauseOutlivesItsCoordinator(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 3)
+	f.paused(must.Get(f.Pause()))
+	f.outliveCoordinator()
+}
+
+// outliveCoordinator replaces the coordinator of a paused fleet, and returns the fleet's lag after that.
+func (f *testFleet) outliveCoordinator() time.Duration {
+	t := f.t
 	f.Close()
 	for _, h := range f.hosts {
 		if err := h.WaitRunning(t.Context()); err != nil || h.frozen.Load() || h.Stop() {
@@ -212,14 +230,19 @@ func TestFleetOutlivesItsCoordinator(t *testing.T) {
 		}
 	}
 
+	wall := time.Now()
+	clock, _ := f.hosts[0].page.Now()
+	lost := wall.Sub(time.Unix(0, clock))
 	f.startCoordinator() // with an empty disk
 	for id, address := range f.roster {
 		f.Join(id, address)
 	}
 	f.WantStops(true)
-	if s := f.until("engaged", func(s Status) bool { return s.Engaged }); s.Epoch != 2 || s.Lag < 5*time.Second {
-		t.Errorf("it did not go on from the hosts' clock: %+v", s)
+	s := f.until("engaged", func(s Status) bool { return s.Engaged })
+	if s.Epoch != 2 || lost < 2*time.Second || s.Lag < lost-horizon.DefaultTolerance {
+		t.Errorf("it did not go on from the hosts' clock, which was %v behind: %+v", lost, s)
 	}
+	return s.Lag
 }
 
 func TestOnlySealedDatagramsAreOpened(t *testing.T) {

@@ -111,6 +111,28 @@ func TestCrowdedFleetGetsHalfTheGrants(t *testing.T) {
 	}
 }
 
+// A fleet's load returns with its rate, so a host is often crowded just then.
+func TestLiftingClockIsNotSlowedAgain(t *testing.T) {
+	r := clean(t, fleet(7, Link{}, 16*sec, Step{At: 7 * sec, Op: Disarm}, Step{At: 8100 * ms, Op: Crowd, Host: 3, For: time.Hour}))
+	wantRate(t, r, 8, 15, 1)
+	if _, host := r.Traffic(9, 10); host == 0 || host > 2*int(sec/(5*ms)) || r.Status.Phase != horizon.Free {
+		t.Errorf("%d datagrams a second, and it ends %+v", host, r.Status)
+	}
+}
+
+func TestCrowdedFleetGetsNoBurstOfRounds(t *testing.T) {
+	r := clean(t, fleet(7, Link{}, 20*sec, Step{At: sec, Op: Crowd, Host: 3, For: time.Hour}, Step{At: 8 * sec, Op: Disarm}))
+	busiest := 0
+	for second := 2; second < 19; second++ {
+		_, host := r.Traffic(second, second+1)
+		busiest = max(busiest, host)
+	}
+	atMost(t, "datagrams in the busiest second", busiest, 2*int(sec/(6*ms))+10)
+	if len(r.Engaging) != 1 || r.Status.Phase != horizon.Free {
+		t.Errorf("it engaged in %v, and ends %+v", r.Engaging, r.Status)
+	}
+}
+
 // The random scripts again, with hosts braking or crowded at any moment.
 func TestRandomScriptsWithBrakes(t *testing.T) {
 	checkRandomScripts(t, func(s Script) Script {

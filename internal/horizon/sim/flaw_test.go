@@ -17,6 +17,11 @@ func onGrants(alter func(to horizon.HostID, g *horizon.Grant)) Flaw {
 	}
 }
 
+// releaseAt moves the whole ramp.
+func releaseAt(g *horizon.Grant, release int64) {
+	g.Release, g.Full = release, g.Full+release-g.Release
+}
+
 // broadcast has no ceiling: a host runs at full rate until it hears of the pause.
 func broadcast() Flaw {
 	var paused, lag int64 // since when, and for how long before that
@@ -73,7 +78,7 @@ func fixedStep(step, roundTrip time.Duration) Flaw {
 			sent = sent[1:]
 		}
 		if g.Paused {
-			g.Release = min(g.Release, sent[0].Release+int64(step))
+			releaseAt(g, min(g.Release, sent[0].Release+int64(step)))
 		}
 		sent = append(sent, g.Plan)
 	})
@@ -92,7 +97,8 @@ func TestFlawsAreCaught(t *testing.T) {
 			fleet(7, Link{}, 10*sec, Step{At: 3*sec + 5*ms, Op: Isolate, Host: 2, For: time.Hour}),
 			onGrants(func(to horizon.HostID, g *horizon.Grant) {
 				if to != 2 && g.Rate > 0 {
-					g.Release, g.Switch, g.Fleet = g.Start+int64(2*sec), 0, min(g.Fleet, g.Ceiling)
+					releaseAt(g, g.Start+int64(2*sec))
+					g.Fleet = min(g.Fleet, g.Ceiling)
 				}
 			}),
 		},
@@ -100,7 +106,7 @@ func TestFlawsAreCaught(t *testing.T) {
 			fleet(7, Link{}, 20*sec, Step{At: armedBy, Op: Isolate, Host: 2, For: time.Hour}, Step{At: armedBy, Op: Disarm}),
 			onGrants(func(_ horizon.HostID, g *horizon.Grant) {
 				if !g.MayStop && g.Release > g.Start+int64(sec) {
-					g.Release = g.Start - int64(10*sec)
+					releaseAt(g, g.Start-int64(10*sec))
 				}
 			}),
 		},
@@ -125,7 +131,7 @@ func TestFlawsAreCaught(t *testing.T) {
 		},
 		"a ramp that begins too late": {stops, onGrants(func(_ horizon.HostID, g *horizon.Grant) {
 			if g.MayStop {
-				g.Release = g.Start + int64(4*sec)
+				releaseAt(g, g.Start+int64(4*sec))
 			}
 		})},
 	}

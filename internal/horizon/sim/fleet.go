@@ -51,6 +51,9 @@ func (c *coordinator) start() {
 	}
 	c.core, c.forgot, c.version = horizon.NewCoordinator(cfg), false, 0
 	c.core.WantStops(c.wanted)
+	if w.daemons != nil {
+		c.daemon = w.daemons.StartCoordinator(Daemon{0, c.node, c.core}, c.core)
+	}
 	c.boot(c.core)
 }
 
@@ -114,9 +117,13 @@ func (h *host) start() {
 	}
 	h.core.SetPeers(peers)
 	h.working, h.left = false, false
+	if h.w.daemons != nil {
+		h.daemon = h.w.daemons.StartAgent(Daemon{int(h.id), h.node, h.core}, h.core)
+	}
 	h.boot(h.core)
-	h.connect()
-	h.do(h.answerBell)
+	if h.connect(); h.daemon == nil {
+		h.do(h.answerBell)
+	}
 }
 
 // connect stands for the agent's control connection.
@@ -133,7 +140,7 @@ func (h *host) settle() {
 		h.core.SetBusy(true)
 	}
 	task, core := h.core.Task(), h.core
-	if task.Serial == 0 || h.working {
+	if task.Serial == 0 || h.working || h.daemon != nil {
 		return
 	}
 	h.working = true

@@ -13,6 +13,7 @@ type page struct {
 	*host
 	curve   clock.Curve
 	held    bool
+	pinned  bool
 	heldAt  int64
 	holds   uint32
 	written time.Duration
@@ -23,7 +24,7 @@ func (p *page) Now() (fleet int64, held bool) {
 	if !p.held {
 		return p.curve.At(real), false
 	}
-	if real < p.curve.HoldUntil {
+	if p.pinned || real < p.curve.HoldUntil {
 		return p.curve.At(p.heldAt), true
 	}
 	return p.curve.At(p.heldAt) + p.curve.At(real) - p.curve.At(p.curve.HoldUntil), false
@@ -32,7 +33,7 @@ func (p *page) Now() (fleet int64, held bool) {
 // moving reports whether a thread that reads the clock gets an answer.
 func (p *page) moving() bool {
 	real := p.Real()
-	return (!p.held || real >= p.curve.HoldUntil) && p.curve.RateAt(real) > 0
+	return (!p.held || !p.pinned && real >= p.curve.HoldUntil) && p.curve.RateAt(real) > 0
 }
 
 func (p *page) Curve() clock.Curve {
@@ -52,7 +53,7 @@ func (p *page) Update(plan func(real, fleet int64) clock.Curve) {
 	c := plan(real, fleet)
 	p.w.judge.checkCurve(p.host, c, real, fleet)
 	p.curve = clock.Curve{Segments: append(p.curve.Segments[:0], c.Segments...), HoldUntil: c.HoldUntil}
-	p.held, p.heldAt, p.written = held && real < c.HoldUntil, real, p.w.now
+	p.held, p.heldAt, p.written = held && (p.pinned || real < c.HoldUntil), real, p.w.now
 }
 
 func (p *page) Hold() bool {
@@ -63,6 +64,16 @@ func (p *page) Hold() bool {
 		p.held, p.heldAt = true, p.Real()
 	}
 	return true
+}
+
+func (p *page) Pin() { _, p.pinned = p.Now() }
+
+func (p *page) Unpin() {
+	fleet, _ := p.Now()
+	if real := p.Real(); p.pinned && real >= p.curve.HoldUntil {
+		p.curve, p.held = p.curve.Through(real, fleet), false
+	}
+	p.pinned = false
 }
 
 func (p *page) Mark() uint32 { return p.holds }

@@ -3,6 +3,8 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,4 +49,28 @@ func agreement(s Script) time.Duration {
 		}
 	}
 	return 2 * time.Millisecond
+}
+
+// Engineers arm, stop, step and clear at random, while agents stall for up to 300 ms and nothing else fails.
+func TestRandomStallsNeverPassTheTolerance(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, n := rand.New(rand.NewPCG(seed, 3)), networks[seed%uint64(len(networks))]
+			s := fleet(n.hosts, n.slow, turmoil+5*sec)
+			s.Seed, s.Weather = seed, n.weather
+			s.Steps = slices.DeleteFunc(Random(seed, n.hosts).Steps, func(s Step) bool { return slices.Contains(faults, s.Op) || s.Op == CatchUp })
+			for host := 2; host <= 6; host++ {
+				longestGap := sec << r.IntN(4)
+				for at := 2 * sec; at < s.Length; at += 310*ms + time.Duration(r.Int64N(int64(longestGap))) {
+					s.Steps = append(s.Steps, Step{At: at, Op: Stall, Host: host, For: min(300*ms, time.Duration(r.Int64N(int64(600*ms))))})
+				}
+			}
+			result := clean(t, s)
+			t.Log(result.Pauses, "pauses,", result.Lapses, "lapses")
+			if result.WorstSkew > horizon.DefaultTolerance {
+				t.Errorf("the skew is %v\n%v", result.WorstSkew, s)
+			}
+		})
+	}
 }

@@ -61,6 +61,7 @@ type world struct {
 	nodes       []*node // the coordinator's, then the hosts'
 	inbox       horizon.Message
 	judge       *judge
+	daemons     Daemons // or nil
 }
 
 // Run plays a script up to its end, or to the first broken promise.
@@ -72,6 +73,9 @@ func Run(script Script) Result {
 		w.hosts = append(w.hosts, newHost(w, horizon.HostID(id)))
 	}
 	w.judge = newJudge(w)
+	if script.Daemons != nil {
+		w.daemons = script.Daemons(World{w})
+	}
 	w.coordinator.start()
 	for _, h := range w.hosts {
 		h.start()
@@ -85,6 +89,9 @@ func Run(script Script) Result {
 		w.now = next.at
 		next.run()
 		w.judge.afterEvent()
+	}
+	if w.daemons != nil && w.judge.result.Violation == nil {
+		w.daemons.Finish()
 	}
 	return w.judge.finish()
 }
@@ -100,6 +107,9 @@ func (w *world) upTo(d time.Duration) time.Duration {
 }
 
 func (w *world) apply(s Step) {
+	if w.daemons != nil {
+		defer w.daemons.Apply(s)
+	}
 	n := w.nodes[s.Host]
 	during := func(counters ...*int) {
 		for _, c := range counters {

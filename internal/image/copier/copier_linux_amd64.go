@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lull.example/lull/internal/base/budget"
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/target"
@@ -38,7 +40,9 @@ func Open(pid int, local *target.Local) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Process{program: p, learnt: p.share(), pid: pid, mem: local, bias: local.Identity().Entry - p.entry}, nil
+	process := &Process{program: p, learnt: p.share(), pid: pid, mem: local, bias: local.Identity().Entry - p.entry}
+	_, _ = process.layoutOfG() // ahead of the first hit, which tries again
+	return process, nil
 }
 
 // HasRoots reports whether SetRoots has been called for a process of this build.
@@ -57,6 +61,8 @@ type Options struct {
 	Alone bool
 	// Needs come first, at a breakpoint.
 	Needs image.Needs
+	// Also is copied as it is, and nothing in it is followed.
+	Also []image.Range
 	// StacksOnly copies nothing, and only finds the goroutine and its chain.
 	StacksOnly bool
 	// Traced, if it is set, gets the chain as soon as that is known, and again after each new start.
@@ -71,12 +77,16 @@ type copying struct {
 	*Process
 	scratch
 	roots   image.Roots
+	g       *goruntime.G
 	records *token.Process // nil in a plain build
 
 	size int
 	room [tiers]int
 
-	deadline  time.Time // for going beyond the usual size, unless it is zero
+	// limit is for the walk. The checks and the evidence that follow it have budgets of their own, so that a walk which has run out still gives an image.
+	limit, callLimit budget.Budget
+	stackRoom        uint64
+
 	inHeap    uint64
 	lastArena struct{ index, record uint64 }
 	stacks    []*stack
@@ -98,33 +108,48 @@ type scratch struct {
 // spare keeps a few warm between captures, which a sync.Pool would not.
 var spare = make(chan *copying, 4)
 
-// A caller's walk, and the second read, fit in the time for which a reply can be delayed.
-const callerWalk = 10 * time.Millisecond
+// parkFor is how long a thread at a breakpoint may wait for a copy of some size, and for those of its callers.
+// The first copy at a place also decodes its frames and types, which takes ten times as long as a later one.
+func parkFor(size int, isFirst bool) time.Duration {
+	const least, eachMiB, longest = 20 * time.Millisecond, 60 * time.Millisecond, 200 * time.Millisecond
+	if size <= image.DefaultSize && !isFirst {
+		return trap.DefaultParkLimit
+	}
+	return trap.DefaultParkLimit + min(least+eachMiB*time.Duration(size)>>20, longest)
+}
 
-// hitWalk is how long a thread at a breakpoint waits for a copy of some size.
-func hitWalk(size int) time.Duration {
-	const eachMiB, longest = 30 * time.Millisecond, 100 * time.Millisecond
-	return min(callerWalk+eachMiB*time.Duration(size)>>20, longest)
+const (
+	// allStackBytes is the most that an image has of stacks.
+	allStackBytes = 16 << 20
+	// callSteps is enough to search a million goroutines several times, and callBytes is what is kept of call records.
+	callSteps, callBytes = 1 << 26, 256 << 10
+)
+
+// newBudget returns many times what a sound process needs for an image of some size.
+func newBudget(size int) budget.Budget {
+	return budget.New(1<<21+8*uint64(size), allStackBytes+8<<20+12*uint64(size))
 }
 
 // Parts of the usual size that may go to what is shared. All of any more may, and a part of that to what is foreign.
 const sharedAtHit, sharedAtCaller, foreignPart = 4, 16, 8
 
-func (p *Process) begin(from source, options Options, sharedPart int, patience time.Duration) *copying {
+func (p *Process) begin(from source, options Options, sharedPart int) (*copying, error) {
+	g, err := p.layoutOfG()
+	if err != nil {
+		return nil, err
+	}
 	var c *copying
 	select {
 	case c = <-spare:
 	default:
 		c = &copying{scratch: scratch{spans: map[uint64]span{}, labels: map[uint64]want{}}}
 	}
-	size := cmp.Or(options.Size, image.DefaultSize)
+	size := min(cmp.Or(options.Size, image.DefaultSize), image.MaxSize)
 	usual, more := min(size, image.DefaultSize)/sharedPart, max(0, size-image.DefaultSize)
-	*c = copying{Process: p, scratch: c.scratch, size: size, room: [tiers]int{own: size, shared: usual + more, foreign: usual + more/foreignPart}}
-	if !options.Frozen {
-		c.deadline = time.Now().Add(patience)
-	}
-	c.data.reset(from, objectBlock)
-	c.tables.reset(p.readLive, tableBlock)
+	*c = copying{Process: p, scratch: c.scratch, g: g, size: size, room: [tiers]int{own: size, shared: usual + more, foreign: usual + more/foreignPart}}
+	c.limit, c.callLimit, c.stackRoom = newBudget(size), budget.New(callSteps, 0), allStackBytes
+	c.data.reset(from, objectBlock, &c.limit)
+	c.tables.reset(p.readLive, tableBlock, &c.limit)
 	c.queue.reset()
 	clear(c.spans)
 	c.kept, c.found = c.kept[:0], c.found[:0]
@@ -133,12 +158,13 @@ func (p *Process) begin(from source, options Options, sharedPart int, patience t
 		c.roots = *roots
 	}
 	c.findHeap()
-	c.records, _ = p.mem.CallRecords(overlay{&c.data, p.mem})
-	return c
+	c.records, _ = p.mem.CallRecords(&overlay{&c.data, callBytes, c.callLimit.Reader(p.mem)})
+	return c, nil
 }
 
 func (c *copying) end() {
-	if *c = (copying{scratch: c.scratch}); cap(c.data.bytes) <= 16*image.DefaultSize {
+	isSmall := !c.limit.Spent() && cap(c.tables.bytes) <= 64*image.DefaultSize
+	if *c = (copying{scratch: c.scratch}); cap(c.data.bytes) <= 16*image.DefaultSize && isSmall {
 		select {
 		case spare <- c:
 		default:
@@ -154,19 +180,28 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	if err != nil {
 		return nil, err
 	}
-	longer := trap.DefaultParkLimit
-	if options.Size > image.DefaultSize {
-		longer += 2 * hitWalk(options.Size)
-	}
-	if local.Traps.ExtendBy(hit, longer) {
-		if m, err := p.copyThread(thread.Copied(), nil, options); local.Traps.IsParked(hit) {
+	place := thread.Registers.PC - p.bias
+	_, isKnown := p.learnt.places.Load(place)
+	if local.Traps.ExtendBy(hit, parkFor(options.Size, !isKnown)) {
+		isParked := func() bool { return local.Traps.IsParked(hit) }
+		m, err := p.copyThread(thread.Copied(), nil, options, isParked)
+		if !isKnown && !options.StacksOnly {
+			p.learnt.places.Store(place, true)
+		}
+		if isChecked := err == nil && !options.StacksOnly; isChecked || isParked() {
 			return m, err
 		}
 	}
-	return p.copyThread(thread.Copied(), func(page *[pageSize]byte, addr uint64) bool { return local.Traps.ReadCopy(hit, page, addr) }, options)
+	own := func(page *[pageSize]byte, addr uint64) bool { return local.Traps.ReadCopy(hit, page, addr) }
+	m, err := p.copyThread(thread.Copied(), own, options, func() bool { return true })
+	if err == nil {
+		m.CutShort = options.Size > image.DefaultSize
+	}
+	return m, err
 }
 
-func (p *Process) copyThread(thread image.Thread, pages pages, options Options) (*image.Image, error) {
+// copyThread reads the thread's own copy of some pages, or else the process, which counts for as long as the thread stays.
+func (p *Process) copyThread(thread image.Thread, pages pages, options Options, stays func() bool) (*image.Image, error) {
 	from := p.readLive
 	if pages != nil {
 		from = pages.read
@@ -175,9 +210,12 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options) 
 	if options.Alone {
 		part = sharedAtCaller
 	}
-	c := p.begin(from, options, part, hitWalk(options.Size))
+	c, err := p.begin(from, options, part)
+	if err != nil {
+		return nil, err
+	}
 	defer c.end()
-	g := readGoroutine(&c.data, thread.G)
+	g := c.readGoroutine(&c.data, thread.G)
 	if g.addr == 0 {
 		return nil, ErrMoved
 	}
@@ -204,10 +242,15 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options) 
 			c.addWaiting(m.Chain, g.addr)
 		}
 	}
-	if m.Goroutine = int64(g.id); !options.StacksOnly {
-		c.finish(m, options, pages == nil)
+	if m.Goroutine = int64(g.id); options.StacksOnly {
+		return m, nil
 	}
-	return m, nil
+	return c.finish(m, options, pages == nil, func([]*stack) error {
+		if !stays() {
+			return ErrMoved
+		}
+		return nil
+	})
 }
 
 // addServed adds the goroutine for which a thread runs on its system stack, and returns it.
@@ -216,7 +259,7 @@ func (c *copying) addServed(system goroutine) goroutine {
 	thread := slices.Clone(c.keep(system.thread, threadBytes))
 	for ; len(thread) >= wordSize; thread = thread[wordSize:] {
 		if addr := wordOf(thread, 0); c.arenaOf(addr) != 0 {
-			if g := readGoroutine(&c.data, addr); g.thread == system.thread && g.id != 0 {
+			if g := c.readGoroutine(&c.data, addr); g.thread == system.thread && g.id != 0 {
 				c.stacks = append(c.stacks, c.readStack(g, nil))
 				return g
 			}
@@ -234,24 +277,32 @@ func (c *copying) trace(m *image.Image, g goroutine, s *stack) (err error) {
 		}
 		return nil
 	}
-	if m.Chain, err = c.records.Trace(g.addr); err != nil || m.Chain.Request.Handler.Addr == g.addr {
+	if m.Chain, err = c.records.Trace(g.addr); err != nil {
 		return err
 	}
-	unproven := m.Chain
-	for _, context := range c.contexts(s) {
-		if slices.Contains(m.Proofs, context) {
+	// What the goroutine's record says, and each context on its stack. Any of those may be left over from earlier work.
+	recorded := m.Chain
+	live, dead := c.contexts(s)
+	for i, context := range slices.Concat(live, dead) {
+		if request := c.records.RequestIn(context); request == 0 || request == recorded.Inbound && !recorded.Unproven {
 			continue
 		}
 		chain, err := c.records.Trace(g.addr, context)
-		if err != nil || reflect.DeepEqual(chain, unproven) {
-			continue
-		}
-		if m.Unproven == nil || m.Chain.Returned && !chain.Returned { // what an earlier goroutine left is mostly of a request that is over
-			m.Chain, m.Unproven, m.Proofs = chain, &unproven, nil
-		}
-		if reflect.DeepEqual(chain, m.Chain) {
+		switch {
+		case err != nil || reflect.DeepEqual(chain, recorded):
+		case chain.Disputed:
+			m.Unproven, m.Proofs = &chain, append(m.Proofs, context)
+		case recorded.Request.ID != 0 && chain.Inbound != recorded.Inbound && (chain.Returned || i >= len(live)):
+			// Too weak a guess to copy its callers in place of those of the request that started the goroutine.
+		case m.Unproven == nil || m.Chain.Returned && !chain.Returned: // what an earlier goroutine left is mostly of a request that is over
+			m.Chain, m.Unproven, m.Proofs = chain, &recorded, []uint64{context}
+		case reflect.DeepEqual(chain, m.Chain):
 			m.Proofs = append(m.Proofs, context)
 		}
+	}
+	// A reader knows types, so it may find the request where this finds no context. It is asked if a label depends on that.
+	if m.Unproven == nil && recorded.LacksContext() && (recorded.Token.Tag != 0 || !recorded.Trace.IsZero()) {
+		m.Chain.Unproven, m.Unproven = false, &recorded
 	}
 	return nil
 }
@@ -261,7 +312,7 @@ func (c *copying) addWaiting(chain token.Chain, except uint64) {
 	const maxGoroutines = 64
 	all := slices.Concat(chain.Goroutines, chain.Between)
 	for _, named := range all[:min(len(all), maxGoroutines)] {
-		if g := readGoroutine(&c.data, named.Addr); named.Addr != except && g.id == named.ID && g.waits() {
+		if g := c.readGoroutine(&c.data, named.Addr); named.Addr != except && g.id == named.ID && g.waits() {
 			c.stacks = append(c.stacks, c.readStack(g, nil))
 		}
 	}
@@ -281,7 +332,10 @@ func (p *Process) Link(link token.Link, options Options) (m *image.Image, err er
 }
 
 func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*image.Image, error) {
-	c := p.begin(p.readLive, options, sharedAtCaller, callerWalk)
+	c, err := p.begin(p.readLive, options, sharedAtCaller)
+	if err != nil {
+		return nil, err
+	}
 	defer c.end()
 	if c.records == nil {
 		_, err := p.mem.CallRecords(p.mem)
@@ -291,33 +345,35 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 	if err != nil {
 		return nil, err
 	}
-	// The frames belong to this call only if it is in flight after they have been read.
-	isWhole := func() bool {
+	isWhole := func(stacks []*stack) bool {
 		needed := chain.Goroutines
 		if lastTry {
 			needed = needed[:1]
 		}
 		return !slices.ContainsFunc(needed, func(g token.Goroutine) bool {
-			return !slices.ContainsFunc(c.stacks, func(s *stack) bool { return s.addr == g.Addr })
+			return !slices.ContainsFunc(stacks, func(s *stack) bool { return s.addr == g.Addr })
 		})
 	}
-	if c.addWaiting(chain, 0); !isWhole() {
+	if c.addWaiting(chain, 0); !isWhole(c.stacks) {
 		return nil, ErrMoved
 	}
 	if options.Traced != nil {
 		options.Traced(chain)
 	}
 	m := &image.Image{Chain: chain, Goroutine: int64(chain.Goroutines[0].ID)}
-	if c.finish(m, options, true); !isWhole() {
-		return nil, ErrMoved
-	}
-	records, err := p.mem.CallRecords(&c.again)
-	if err != nil {
-		return nil, err
-	}
-	after, err := records.Resolve(link)
-	if err == nil && (!slices.Equal(after.Goroutines, chain.Goroutines) || after.Request != chain.Request) {
-		err = ErrMoved
-	}
-	return m, err
+	// The frames belong to this call only if it is in flight after they have been read.
+	return c.finish(m, options, true, func(stacks []*stack) error {
+		if !isWhole(stacks) {
+			return ErrMoved
+		}
+		records, err := p.mem.CallRecords(&overlay{&c.again, callBytes, c.callLimit.Reader(p.mem)})
+		if err != nil {
+			return err
+		}
+		after, err := records.Resolve(link)
+		if err == nil && (!slices.Equal(after.Goroutines, chain.Goroutines) || after.Request != chain.Request) {
+			err = ErrMoved
+		}
+		return err
+	})
 }

@@ -9,7 +9,10 @@
 //	roots     what they point to
 //	walk      the order in which objects are copied
 //	evidence  what a reader needs to judge dead pointers
-//	memory    batched reads, of each block once
+//	memory    batched reads, of each block once, paid for from a budget
+//
+// The process's memory may hold anything. Every look at it and all that is queued are paid for from one
+// budget, which ends the walk when it runs out.
 //
 // A wrong guess here costs bytes, or leaves a value "not captured". It cannot make one wrong,
 // since the bytes are never changed, and the reader decides which pointers are still good.

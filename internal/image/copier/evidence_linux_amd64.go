@@ -3,6 +3,7 @@ package copier
 import (
 	"slices"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
 )
 
@@ -15,34 +16,44 @@ const (
 	maxDoubted = 128
 )
 
-func (c *copying) addEvidence(frozen bool) {
+// addEvidence reports false if the process has gone.
+func (c *copying) addEvidence(frozen bool) bool {
 	begun := c.cycles
 	if begun == 0 && len(c.roots.Collector) > 0 { // a plain build
 		begun = c.roots.Collector[len(c.roots.Collector)-1].Addr
 	}
 	var doubted []uint64
+	isDoubted := map[uint64]bool{}
 	for _, s := range c.stacks {
 		if !frozen && (begun == 0 || !c.needsRecords(s, uint32(c.tables.u32(begun+c.bias)))) { // a pause has time for them all
 			continue
 		}
 		for _, w := range s.words {
-			if w.own && !w.live && c.arenaOf(w.value) != 0 && len(doubted) < maxDoubted && !slices.Contains(doubted, w.value) {
-				doubted = append(doubted, w.value)
+			if w.own && !w.live && len(doubted) < maxDoubted && !isDoubted[w.value] && c.arenaOf(w.value) != 0 {
+				doubted, isDoubted[w.value] = append(doubted, w.value), true
 			}
 		}
 	}
+	rest := newBudget(0) // however many words the stacks had
+	c.data.limit = &rest
+	wordNow := func(addr uint64) uint64 {
+		if data := c.keepNow(addr, wordSize); data != nil {
+			return wordOf(data, 0)
+		}
+		return 0
+	}
 	for _, addr := range doubted {
-		arena := wordOf(c.keepNow(arenaEntry(c.arenaTable.Load(), addr), wordSize), 0)
-		if record := wordOf(c.keepNow(spanEntry(arena, addr), wordSize), 0); record != 0 {
+		arena := wordNow(goruntime.ArenaEntry(c.arenaTable.Load(), addr))
+		if record := wordNow(goruntime.SpanEntry(arena, addr)); record != 0 {
 			if s := decodeSpan(c.keepNow(record, spanBytes)); s.Contains(addr) {
 				c.keepNow(s.survivors+(addr-s.Addr)/s.objectSize/8, 1)
 			}
 		}
 	}
-	if len(doubted) > 0 {
-		c.keepGlobals(c.roots.Collector...)
+	if len(doubted) > 0 && !c.keepGlobals(c.roots.Collector...) {
+		return false
 	}
-	c.keepGlobals(image.Range{Addr: c.phase, Size: 4}, image.Range{Addr: c.cycles, Size: 4})
+	return c.keepGlobals(image.Range{Addr: c.phase, Size: 4}, image.Range{Addr: c.cycles, Size: 4})
 }
 
 // needsRecords reports whether the allocator could vouch for more of a stack than its stamps do.
@@ -56,16 +67,20 @@ func (c *copying) needsRecords(s *stack, begun uint32) bool {
 	})
 }
 
-// keepNow puts a range in the image as it is now, and returns it. Where there is no memory, the process has gone.
+// keepNow puts a range in the image as it is now, and returns it, or nil if it cannot be read.
 func (c *copying) keepNow(addr, size uint64) []byte {
-	c.data.refresh(image.Range{Addr: addr, Size: size}, c.mem)
+	if !c.data.refresh(image.Range{Addr: addr, Size: size}, c.mem) {
+		return nil
+	}
 	return c.keep(addr, size)
 }
 
-func (c *copying) keepGlobals(globals ...image.Range) {
+// keepGlobals reports whether it could read them all.
+func (c *copying) keepGlobals(globals ...image.Range) bool {
 	for _, r := range globals {
-		if r.Addr != 0 {
-			c.keepNow(r.Addr+c.bias, r.Size)
+		if r.Addr != 0 && r.Size != 0 && c.keepNow(r.Addr+c.bias, r.Size) == nil {
+			return false
 		}
 	}
+	return true
 }

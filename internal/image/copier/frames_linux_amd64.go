@@ -21,6 +21,7 @@ func (c *copying) frameAt(pc uint64, atCall bool) *frameShape {
 	if atCall {
 		pc--
 	}
+	const maxFrameBytes = 1 << 30
 	key := pc - c.bias
 	if known, ok := c.learnt.frames.Load(key); ok {
 		return known.(*frameShape)
@@ -31,7 +32,7 @@ func (c *copying) frameAt(pc uint64, atCall bool) *frameShape {
 		return nil
 	}
 	size, name := f.FrameBytes(pc), f.Name()
-	if size < 0 {
+	if size < 0 || size > maxFrameBytes {
 		return nil
 	}
 	frame := &frameShape{
@@ -39,7 +40,7 @@ func (c *copying) frameAt(pc uint64, atCall bool) *frameShape {
 		live: f.LiveSlots(pc), own: c.owns(name), last: name == "runtime.goexit",
 		injected: name == "runtime.sigpanic" || name == "runtime.asyncPreempt",
 	}
-	if !c.tables.failed {
+	if c.mayLearn(wordSize * len(frame.live)) {
 		c.learnt.frames.Store(key, frame)
 	}
 	return frame

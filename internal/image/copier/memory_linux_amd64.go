@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/budget"
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
 )
 
@@ -15,6 +17,8 @@ const (
 	// The size of a block weighs the kernel's cost for each against the copying of neighbours.
 	objectBlock, tableBlock = 256, 1024
 	maxRanges               = 128 // of one system call
+	// blockSteps is what reading a block costs in a budget, as one of many in a call.
+	blockSteps = budget.ReadSteps / 4
 )
 
 func wordOf(data []byte, offset uint64) uint64 { return binary.LittleEndian.Uint64(data[offset:]) }
@@ -66,47 +70,78 @@ func (has pages) read(buf []byte, addrs []uint64, missing func(uint64)) {
 	}
 }
 
-// A memory reads each block once, and many in one call. It is for one goroutine.
+// A memory reads each block once, and many in one call. It pays for every look and every block, and
+// has nothing more to show once its budget is spent, so no walk through it can run away. It is for one goroutine.
 type memory struct {
+	limit   *budget.Budget
 	source  source
 	block   uint64         // the size of each
 	blocks  map[uint64]int // offsets in bytes, or absent
 	bytes   []byte
 	pending []uint64
 	joined  []byte
-	failed  bool // some block could not be read
+	last    struct {
+		block uint64
+		at    int
+	}
+	failed bool // some block could not be read
 }
 
 const absent = -1
 
-func (m *memory) reset(from source, block uint64) {
+func (m *memory) reset(from source, block uint64, limit *budget.Budget) {
 	if m.blocks == nil {
 		m.blocks = map[uint64]int{}
 	}
 	clear(m.blocks)
+	m.limit, m.last.at = limit, absent
 	m.source, m.block, m.bytes, m.pending, m.failed = from, block, m.bytes[:0], m.pending[:0], false
 }
 
-// need adds a range to the next read.
-func (m *memory) need(addr, size uint64) {
-	for block := addr &^ (m.block - 1); block < addr+size; block += m.block {
-		if _, known := m.blocks[block]; !known {
-			m.blocks[block] = len(m.bytes) + len(m.pending)*int(m.block)
-			m.pending = append(m.pending, block)
-		}
-	}
+// isMemory reports whether a process could have a range. No sum of two numbers that pass can wrap.
+func isMemory(addr, size uint64) bool {
+	const end = 1 << goruntime.AddressBits
+	return addr < end && size <= end-addr
 }
 
-// refresh reads a range again. It leaves the rest of its blocks as they were, if they were there.
-func (m *memory) refresh(r image.Range, from io.ReaderAt) {
+// need adds a range to the next read. It reports false if that cannot be had.
+func (m *memory) need(addr, size uint64) bool {
+	if !isMemory(addr, size) || !m.limit.Work(1+size/m.block) {
+		m.failed = m.failed || m.limit.Spent()
+		return false
+	}
+	for block := addr &^ (m.block - 1); block < addr+size; block += m.block {
+		if _, known := m.blocks[block]; known {
+			continue
+		}
+		if !m.limit.Hold(m.block) || !m.limit.Work(blockSteps) {
+			m.failed = true
+			return false
+		}
+		m.blocks[block] = len(m.bytes) + len(m.pending)*int(m.block)
+		m.pending = append(m.pending, block)
+	}
+	return true
+}
+
+// refresh reads a range again, and reports whether it could. It leaves the rest of its blocks as they were, if they were there.
+func (m *memory) refresh(r image.Range, from io.ReaderAt) bool {
+	if !isMemory(r.Addr, r.Size) || !m.limit.Hold(r.Size+2*m.block) {
+		return false
+	}
+	now := make([]byte, r.Size)
+	if _, err := m.limit.Reader(from).ReadAt(now, int64(r.Addr)); err != nil {
+		return false
+	}
+	m.fetch()
 	for addr := r.Addr; addr < r.End(); addr = (addr | (m.block - 1)) + 1 {
 		block := addr &^ (m.block - 1)
 		if at, known := m.blocks[block]; !known || at == absent {
 			m.blocks[block], m.bytes = len(m.bytes), append(m.bytes, make([]byte, m.block)...)
 		}
-		part := m.bytes[m.blocks[block]:][addr-block : min(r.End()-block, m.block)]
-		_, _ = from.ReadAt(part, int64(addr)) // a process that has gone leaves no image
+		copy(m.bytes[m.blocks[block]:][addr-block:m.block], now[addr-r.Addr:])
 	}
+	return true
 }
 
 func (m *memory) fetch() {
@@ -125,15 +160,37 @@ func (m *memory) fetch() {
 
 // view returns as much of the start of a range as there is. It lasts until the next view.
 func (m *memory) view(addr, size uint64) []byte {
-	m.need(addr, size)
+	if offset := addr & (m.block - 1); size <= m.block-offset && m.isRead(addr-offset) && m.limit.Work(1) { // as most are
+		return m.bytes[m.last.at+int(offset):][:size]
+	}
+	if !m.need(addr, size) {
+		return nil
+	}
 	m.fetch()
+	return m.held(addr, size)
+}
+
+// isRead reports whether a block is there, and if so makes it the last.
+func (m *memory) isRead(block uint64) bool {
+	if m.last.at != absent && m.last.block == block {
+		return true
+	}
+	at, known := m.blocks[block]
+	if !known || at == absent || at >= len(m.bytes) { // it may be pending
+		return false
+	}
+	m.last.block, m.last.at = block, at
+	return true
+}
+
+// held is view for a range that has been read and paid for.
+func (m *memory) held(addr, size uint64) []byte {
 	m.joined = m.joined[:0]
 	for end := addr + size; addr < end; {
-		at := m.blocks[addr&^(m.block-1)]
-		if at == absent {
+		if !m.isRead(addr &^ (m.block - 1)) {
 			break
 		}
-		part := m.bytes[at+int(addr%m.block) : at+int(m.block)]
+		part := m.bytes[m.last.at:][addr&(m.block-1) : m.block]
 		if part = part[:min(uint64(len(part)), end-addr)]; uint64(len(part)) == size {
 			return part
 		}
@@ -162,12 +219,19 @@ func (m *memory) ReadAt(buf []byte, addr int64) (int, error) {
 	return n, nil
 }
 
-// An overlay reads from its second reader what its first lacks.
-type overlay [2]io.ReaderAt
+// An overlay reads call records through a memory, so that they are of the same moment as the stacks, and what that lacks from
+// the process. A search of all goroutines goes past the memory, which would keep them all.
+type overlay struct {
+	first *memory
+	room  int
+	rest  io.ReaderAt
+}
 
-func (o overlay) ReadAt(buf []byte, addr int64) (int, error) {
-	if n, err := o[0].ReadAt(buf, addr); err == nil {
-		return n, nil
+func (o *overlay) ReadAt(buf []byte, addr int64) (int, error) {
+	if o.room -= max(len(buf), objectBlock); o.room >= 0 {
+		if n, err := o.first.ReadAt(buf, addr); err == nil {
+			return n, nil
+		}
 	}
-	return o[1].ReadAt(buf, addr)
+	return o.rest.ReadAt(buf, addr)
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"weak"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/keyhash"
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/symtab"
@@ -30,9 +31,10 @@ type program struct {
 	allGoroutines             uint64
 	phase, cycles             uint64 // of the collector; cycles is 0 in a plain build
 	seeds                     keyhash.Seeds
-	heap                      image.Range
+	heap, gAllocator          image.Range
 
-	arenas atomic.Uint64 // the address of the heap's table of arenas, once it has been found
+	goroutines atomic.Pointer[goruntime.G] // once a process has been read
+	arenas     atomic.Uint64               // the address of the heap's table of arenas, once it has been found
 
 	mu     sync.Mutex
 	learnt weak.Pointer[learnt]
@@ -44,6 +46,14 @@ type learnt struct {
 	frames     sync.Map // of *frameShape, by address
 	shapes     sync.Map // of *shape, by the address of the type
 	interfaces sync.Map // of dynamicType, by the first word of an interface
+	places     sync.Map // the breakpoints at which a thread has been copied, by address
+	bytes      atomic.Int64
+}
+
+// mayLearn reports whether something of a size, which has just been decoded, is sound and may be kept for later copies.
+func (c *copying) mayLearn(bytes int) bool {
+	const entryBytes, most = 128, 64 << 20
+	return !c.tables.failed && !c.limit.Spent() && c.learnt.bytes.Add(int64(entryBytes+bytes)) <= most
 }
 
 var programs memo.Cache[*program]
@@ -100,16 +110,19 @@ func (p *program) findTables(file *elf.File) error {
 		{"runtime.text", &p.text}, {"runtime.pclntab", &p.functions}, {"go:func.*", &p.funcData},
 		{"runtime.types", &p.types}, {"runtime.etypes", &p.typesEnd}, {"runtime.firstmoduledata", &p.module},
 		{"runtime.allgs", &p.allGoroutines}, {"runtime.mheap_", &p.heap.Addr},
-		{"runtime.gcphase", &p.phase},
+		{"runtime.gcphase", &p.phase}, {goruntime.GAllocator, &p.gAllocator.Addr},
 	}
 	const maps = "internal/runtime/maps." // since Go 1.27
 	all := append([]place{
 		{"runtime.lullCycles", &p.cycles},
 		{"runtime.useAeshash", &p.seeds.UsesAES}, {"runtime.aeskeysched", &p.seeds.Schedule}, {"runtime.hashkey", &p.seeds.Fallback},
-		{maps + "UseAeshash", &p.seeds.UsesAES}, {maps + "aeskeysched", &p.seeds.Schedule}, {maps + "hashkey", &p.seeds.Fallback},
+		{maps + "MinAeshashSize", &p.seeds.UsesAES}, {maps + "UseAeshash", &p.seeds.UsesAES}, {maps + "aeskeysched", &p.seeds.Schedule}, {maps + "hashkey", &p.seeds.Fallback},
 	}, wanted...)
 	for symbol := range table.All() {
 		if elf.ST_TYPE(symbol.Info) == elf.STT_FUNC && symbol.Size > 0 && p.text != 0 {
+			if p.gAllocator.Size == 0 && table.IsNamed(symbol, goruntime.GAllocator) {
+				p.gAllocator = image.Range{Addr: symbol.Value, Size: symbol.Size}
+			}
 			continue
 		}
 		for _, w := range all {
@@ -126,6 +139,19 @@ func (p *program) findTables(file *elf.File) error {
 		}
 	}
 	return nil
+}
+
+// layoutOfG reads a process that has been relocated.
+func (p *Process) layoutOfG() (*goruntime.G, error) {
+	if g := p.goroutines.Load(); g != nil {
+		return g, nil
+	}
+	g, err := goruntime.ReadG(p.mem, p.gAllocator.Addr+p.bias, p.gAllocator.End()+p.bias, p.types+p.bias)
+	if err != nil {
+		return nil, err
+	}
+	p.goroutines.Store(&g)
+	return &g, nil
 }
 
 func (p *program) share() *learnt {

@@ -5,26 +5,8 @@ import (
 	"reflect"
 	"strings"
 	"sync/atomic"
-)
 
-// Offsets in the runtime's type descriptors.
-const (
-	typePointerBytes, typeFlags, typeKind, typeName, typeEnd = 8, 20, 23, 40, 48
-
-	elemType, arrayLength, mapGroupType = 48, 64, 64
-	structFields, structFieldCount      = 56, 64
-	fieldType, fieldOffset, fieldSize   = 8, 16, 24
-	itabType, itabSize                  = 8, 32
-
-	kindMask      = 1<<5 - 1
-	directBit     = 1 << 5 // of the kind until Go 1.25, and of the flags since
-	extraStarFlag = 1 << 1
-)
-
-// Offsets in the runtime's maps.
-const (
-	mapDirectory, mapDirectoryLength, mapSize = 16, 24, 48
-	tableGroups, tableGroupMask, tableSize    = 16, 24, 32
+	"lull.example/lull/internal/base/goruntime"
 )
 
 // A shape says where values of one type have pointers.
@@ -37,6 +19,8 @@ type shape struct {
 	ofRequest bool
 	// direct types lie in an interface's own second word.
 	direct bool
+	// isLearnt says that it is kept for later copies.
+	isLearnt bool
 }
 
 type pointerKind uint8
@@ -57,6 +41,9 @@ type pointer struct {
 	to     *pointee
 }
 
+// pointerBytes is about the memory that a pointer takes, with its pointee.
+const pointerBytes = 64
+
 // A pointee is decoded only when a pointer to it is met.
 type pointee struct {
 	typ   uint64 // its address in the file
@@ -74,7 +61,7 @@ var oneByte = pointeeOf(&shape{size: 1})
 func (c *copying) resolve(t *pointee) *shape {
 	s := t.shape.Load()
 	if s == nil {
-		if s = c.shapeOf(t.typ + c.bias); !c.tables.failed {
+		if s = c.shapeOf(t.typ + c.bias); s.isLearnt {
 			t.shape.Store(s)
 		}
 	}
@@ -83,28 +70,29 @@ func (c *copying) resolve(t *pointee) *shape {
 
 func (c *copying) isType(addr uint64) bool {
 	addr -= c.bias
-	if addr < c.types || addr+typeEnd > c.typesEnd || addr%wordSize != 0 {
+	if addr < c.types || addr >= c.typesEnd || c.typesEnd-addr < goruntime.TypeSize || addr%wordSize != 0 {
 		return false
 	}
 	addr += c.bias
 	kind, size := c.kindOf(addr), c.tables.word(addr)
-	return kind > reflect.Invalid && kind <= reflect.UnsafePointer && size < 1<<32 && c.tables.word(addr+typePointerBytes) <= size &&
-		c.tables.u32(addr+typeName) < c.typesEnd-c.types
+	return kind > reflect.Invalid && kind <= reflect.UnsafePointer && size < 1<<32 && c.tables.word(addr+goruntime.TypePointerBytes) <= size &&
+		c.tables.u32(addr+goruntime.TypeName) < c.typesEnd-c.types
 }
 
 func (c *copying) kindOf(typ uint64) reflect.Kind {
-	return reflect.Kind(c.tables.number(typ+typeKind, 1) & kindMask)
+	return reflect.Kind(c.tables.number(typ+goruntime.TypeKind, 1) & goruntime.KindMask)
 }
 
 // nameAt decodes the name of a type or a field.
 func (c *copying) nameAt(addr uint64) string {
+	const longEnough = 64 // to tell the few names that matter
 	length, n := binary.Uvarint(c.tables.view(addr+1, binary.MaxVarintLen16))
-	return string(c.tables.view(addr+1+uint64(max(n, 0)), length))
+	return string(c.tables.view(addr+1+uint64(max(n, 0)), min(length, longEnough)))
 }
 
 func (c *copying) nameOf(typ uint64) string {
-	name := c.nameAt(c.types + c.bias + c.tables.u32(typ+typeName))
-	if c.tables.number(typ+typeFlags, 1)&extraStarFlag != 0 {
+	name := c.nameAt(c.types + c.bias + c.tables.u32(typ+goruntime.TypeName))
+	if c.tables.number(typ+goruntime.TypeFlags, 1)&goruntime.ExtraStarFlag != 0 {
 		return strings.TrimPrefix(name, "*")
 	}
 	return name
@@ -119,11 +107,11 @@ func (c *copying) shapeOf(typ uint64) *shape {
 	s := new(shape)
 	if c.isType(typ) {
 		s.size = c.tables.word(typ)
-		s.direct = (c.tables.number(typ+typeFlags, 1)|c.tables.number(typ+typeKind, 1))&directBit != 0
+		s.direct = (c.tables.number(typ+goruntime.TypeFlags, 1)|c.tables.number(typ+goruntime.TypeKind, 1))&goruntime.DirectBit != 0
 		s.ofRequest = c.nameOf(typ) == "http.Request"
 		c.addPointers(s, typ, 0, 0)
 	}
-	if !c.tables.failed {
+	if s.isLearnt = c.mayLearn(pointerBytes * len(s.pointers)); s.isLearnt {
 		c.learnt.shapes.Store(typ-c.bias, s)
 	}
 	return s
@@ -132,20 +120,27 @@ func (c *copying) shapeOf(typ uint64) *shape {
 // addPointers adds to a shape those of the type that lies at an offset in it.
 func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 	const maxPointers, maxDepth = 4096, 16
-	if !c.isType(typ) || c.tables.word(typ) == 0 || len(s.pointers) >= maxPointers || depth > maxDepth {
+	if len(s.pointers) >= maxPointers || depth > maxDepth || !c.isType(typ) {
 		return
 	}
-	add := func(kind pointerKind, to *pointee) { s.pointers = append(s.pointers, pointer{offset, kind, to}) }
+	if size := c.tables.word(typ); size == 0 || offset > s.size || size > s.size-offset {
+		return
+	}
+	add := func(kind pointerKind, to *pointee) {
+		if s.size-offset >= wordSize && c.limit.Hold(pointerBytes) {
+			s.pointers = append(s.pointers, pointer{offset, kind, to})
+		}
+	}
 	linked := func(field uint64) *pointee { return &pointee{typ: c.tables.word(typ+field) - c.bias} }
 	switch c.kindOf(typ) {
 	case reflect.Pointer:
-		add(toValue, linked(elemType))
+		add(toValue, linked(goruntime.ElemType))
 	case reflect.String:
 		add(toElements, oneByte)
 	case reflect.Slice:
-		add(toElements, linked(elemType))
+		add(toElements, linked(goruntime.ElemType))
 	case reflect.Map:
-		add(toValue, mapOf(linked(mapGroupType)))
+		add(toValue, mapOf(linked(goruntime.MapGroupType)))
 	case reflect.Func, reflect.Chan, reflect.UnsafePointer:
 		add(toUnknown, nil)
 	case reflect.Interface:
@@ -155,8 +150,8 @@ func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 			add(toMethods, nil)
 		}
 	case reflect.Array:
-		elem := c.tables.word(typ + elemType)
-		for i := uint64(0); c.tables.word(typ+typePointerBytes) > 0 && i < min(c.tables.word(typ+arrayLength), maxPointers); i++ {
+		elem := c.tables.word(typ + goruntime.ElemType)
+		for i := uint64(0); c.tables.word(typ+goruntime.TypePointerBytes) > 0 && i < min(c.tables.word(typ+goruntime.ArrayLength), maxPointers); i++ {
 			c.addPointers(s, elem, offset+i*c.tables.word(elem), depth+1)
 		}
 	case reflect.Struct:
@@ -166,10 +161,10 @@ func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 		case "impl.MessageState": // every protobuf message points to its descriptors
 			s.ofRequest = s.ofRequest || depth == 1
 		default:
-			fields := c.tables.word(typ + structFields)
-			for i := range min(c.tables.word(typ+structFieldCount), maxPointers) {
-				field := fields + i*fieldSize
-				c.addPointers(s, c.tables.word(field+fieldType), offset+c.tables.word(field+fieldOffset), depth+1)
+			fields := c.tables.word(typ + goruntime.StructFields)
+			for i := range min(c.tables.word(typ+goruntime.StructFieldCount), maxPointers) {
+				field := fields + i*goruntime.FieldSize
+				c.addPointers(s, c.tables.word(field+goruntime.FieldType), offset+c.tables.word(field+goruntime.FieldOffset), depth+1)
 			}
 		}
 	default:
@@ -178,9 +173,9 @@ func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 
 // mapOf returns the header of a map. Its second pointer is followed in place of the first if the map is small.
 func mapOf(group *pointee) *pointee {
-	table := pointeeOf(&shape{size: tableSize, pointers: []pointer{{tableGroups, toGroups, group}}})
+	table := pointeeOf(&shape{size: goruntime.TableSize, pointers: []pointer{{goruntime.TableGroups, toGroups, group}}})
 	entry := pointeeOf(&shape{size: wordSize, pointers: []pointer{{0, toValue, table}}})
-	return pointeeOf(&shape{size: mapSize, pointers: []pointer{{mapDirectory, toElements, entry}, {mapDirectory, toDirectory, group}}})
+	return pointeeOf(&shape{size: goruntime.MapSize, pointers: []pointer{{goruntime.MapDirectory, toElements, entry}, {goruntime.MapDirectory, toDirectory, group}}})
 }
 
 const contextName = "context.Context"
@@ -193,7 +188,7 @@ type dynamicType struct {
 
 // dynamicTypeOf decodes a word that is a type, or a table of methods, or neither.
 func (c *copying) dynamicTypeOf(word uint64) (d dynamicType) {
-	if word%wordSize != 0 || word < pageSize || word>>addressBits != 0 {
+	if word%wordSize != 0 || word < pageSize || word>>goruntime.AddressBits != 0 {
 		return d
 	}
 	// The runtime makes some tables of methods as it runs, so those are one process's alone.
@@ -206,15 +201,15 @@ func (c *copying) dynamicTypeOf(word uint64) (d dynamicType) {
 		return found.(dynamicType)
 	}
 	var head [2 * wordSize]byte
-	if _, err := c.mem.ReadAt(head[:], int64(word)); err != nil {
+	if _, err := c.limit.Reader(c.mem).ReadAt(head[:], int64(word)); err != nil {
 		return d
 	}
-	if inter, typ := wordOf(head[:], 0), wordOf(head[:], itabType); c.isType(inter) && c.kindOf(inter) == reflect.Interface && c.isType(typ) {
+	if inter, typ := wordOf(head[:], 0), wordOf(head[:], goruntime.ItabType); c.isType(inter) && c.kindOf(inter) == reflect.Interface && c.isType(typ) {
 		d = dynamicType{c.shapeOf(typ), c.nameOf(inter) == contextName}
 	} else if c.isType(word) {
 		d.shape = c.shapeOf(word)
 	}
-	if !c.tables.failed && (constant || d.shape != nil) {
+	if (d.shape == nil && constant || d.shape != nil && d.shape.isLearnt) && c.mayLearn(0) {
 		known.Store(key, d)
 	}
 	return d

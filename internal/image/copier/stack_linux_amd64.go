@@ -3,22 +3,8 @@ package copier
 import (
 	"slices"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
-)
-
-// Offsets in the runtime's g.
-const (
-	gStackStart, gStackEnd, gThread, gSP, gPC = 0, 8, 48, 56, 64
-	gSyscallSP, gSyscallPC, gStatus, gID      = 104, 112, 144, 152
-
-	gSize = 640 // at least
-)
-
-// Values of a g's status.
-const (
-	statusRunnable, statusRunning, statusSyscall, statusWaiting, statusPreempted = 1, 2, 3, 4, 9
-
-	statusScanBit = 0x1000
 )
 
 // A goroutine says where one is. While two of these are equal and it is not running, its stack stays as it is.
@@ -28,24 +14,49 @@ type goroutine struct {
 	sp, pc                   uint64
 }
 
-func readGoroutine(m *memory, addr uint64) goroutine {
-	data := m.view(addr, gID+wordSize)
-	if len(data) < gID+wordSize {
+// Goroutines returns where a frozen process has its table of goroutines and each runtime.g, unless they have more than some bytes.
+func (p *Process) Goroutines(most uint64) []image.Range {
+	g, err := p.layoutOfG()
+	if err != nil {
+		return nil
+	}
+	var header [2 * wordSize]byte
+	if _, err := p.mem.ReadAt(header[:], int64(p.allGoroutines+p.bias)); err != nil {
+		return nil
+	}
+	addr, count := wordOf(header[:], 0), wordOf(header[:], wordSize)
+	if count > most/(wordSize+g.Size) {
+		return nil
+	}
+	table := make([]byte, count*wordSize)
+	if _, err := p.mem.ReadAt(table, int64(addr)); err != nil {
+		return nil
+	}
+	all := []image.Range{{Addr: addr, Size: count * wordSize}}
+	for i := range count {
+		all = append(all, image.Range{Addr: wordOf(table, i*wordSize), Size: g.Size})
+	}
+	return all
+}
+
+func (c *copying) readGoroutine(m *memory, addr uint64) goroutine {
+	data := m.view(addr, c.g.Size)
+	if uint64(len(data)) < c.g.Size {
 		return goroutine{}
 	}
 	g := goroutine{
-		addr: addr, id: wordOf(data, gID), status: uint64(uint32(wordOf(data, gStatus))) &^ statusScanBit, thread: wordOf(data, gThread),
-		stack: image.Range{Addr: wordOf(data, gStackStart), Size: wordOf(data, gStackEnd) - wordOf(data, gStackStart)},
-		sp:    wordOf(data, gSP), pc: wordOf(data, gPC),
+		addr: addr, id: wordOf(data, c.g.ID), status: uint64(uint32(wordOf(data, c.g.Status))) &^ goruntime.StatusScanBit, thread: wordOf(data, c.g.M),
+		stack: image.Range{Addr: wordOf(data, c.g.StackLo), Size: wordOf(data, c.g.StackHi) - wordOf(data, c.g.StackLo)},
+		sp:    wordOf(data, c.g.SP), pc: wordOf(data, c.g.PC),
 	}
-	if g.status == statusSyscall {
-		g.sp, g.pc = wordOf(data, gSyscallSP), wordOf(data, gSyscallPC)
+	if g.status == goruntime.StatusSyscall {
+		g.sp, g.pc = wordOf(data, c.g.SyscallSP), wordOf(data, c.g.SyscallPC)
 	}
 	return g
 }
 
 func (g goroutine) waits() bool {
-	return slices.Contains([]uint64{statusRunnable, statusSyscall, statusWaiting, statusPreempted}, g.status) && g.stack.Contains(g.sp)
+	return slices.Contains([]uint64{goruntime.StatusRunnable, goruntime.StatusSyscall, goruntime.StatusWaiting, goruntime.StatusPreempted}, g.status) && g.stack.Contains(g.sp)
 }
 
 // A stack is the copy of one goroutine's.
@@ -75,10 +86,11 @@ func (c *copying) readStack(g goroutine, thread *image.Thread) *stack {
 		g.sp, g.pc = thread.General[registerSP], thread.PC
 	}
 	s := &stack{goroutine: g, thread: thread}
-	if !g.stack.Contains(g.sp) {
+	if !isMemory(g.stack.Addr, g.stack.Size) || !g.stack.Contains(g.sp) {
 		return s
 	}
-	data := c.data.view(g.sp, min(g.stack.End()-g.sp, max(uint64(c.size), minStackRoom)))
+	data := c.data.view(g.sp, min(g.stack.End()-g.sp, max(uint64(c.size), minStackRoom), c.stackRoom))
+	c.stackRoom -= uint64(len(data))
 	s.used, s.words = image.Range{Addr: g.sp, Size: uint64(len(data))}, make([]stackWord, len(data)/wordSize)
 	for i := range s.words {
 		s.words[i].value = wordOf(data, uint64(i)*wordSize)
@@ -92,7 +104,7 @@ func (c *copying) unwind(s *stack) {
 	pc, bottom, marked, atCall := s.pc, 0, 0, s.thread == nil
 	for depth := 0; depth < maxFrames && bottom < len(s.words); depth++ {
 		frame := c.frameAt(pc, atCall)
-		if frame == nil || frame.last {
+		if frame == nil || frame.last || !c.limit.Work(uint64(min(frame.words+frame.args, len(s.words))+len(frame.live))/wordSize) {
 			return
 		}
 		args := bottom + frame.words + 1
@@ -128,10 +140,9 @@ func (s *stack) keepInnermost() {
 	}
 }
 
-// contexts returns the second words of what look like contexts: those in use first, and innermost first.
-func (c *copying) contexts(s *stack) []uint64 {
-	const maxSearched = 64
-	var live, dead []uint64
+// contexts returns the second words of what look like contexts: those in use and the rest, innermost first.
+func (c *copying) contexts(s *stack) (live, dead []uint64) {
+	const maxSearched, maxContexts = 64, 256
 	isContext := func(first, second uint64) bool {
 		return c.looksLikeInterface(first, second) && c.dynamicTypeOf(first).isContext
 	}
@@ -149,7 +160,16 @@ func (c *copying) contexts(s *stack) []uint64 {
 			dead = append(dead, w.value)
 		}
 	}
-	return append(live, dead...)
+	seen := map[uint64]bool{}
+	isKnown := func(context uint64) bool {
+		known := seen[context] || len(seen) == maxContexts
+		if !known {
+			seen[context] = true
+		}
+		return known
+	}
+	live = slices.DeleteFunc(live, isKnown)
+	return live, slices.DeleteFunc(dead, isKnown)
 }
 
 func (c *copying) inStacks(addr uint64) bool {

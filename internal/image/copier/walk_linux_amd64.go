@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"time"
+	"unsafe"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
 )
 
@@ -23,8 +24,9 @@ const (
 	requestReach = 2*sharedCost + 2 // within which a request that is found is likely to be this one
 	maxCost      = 63               // beyond which the order is that of discovery
 
-	firstPart   = 256 // bytes of a large object; each further part is twice the last
-	freeBytes   = 64  // that add nothing to an object's cost
+	firstPart   = 256     // bytes of a large object; each further part is twice the last
+	freeBytes   = 64      // that add nothing to an object's cost
+	maxFound    = 1 << 17 // pointers in one part of an object
 	batchSize   = 128
 	batchCosts  = 3  // that one batch may span
 	globalBytes = 64 // copied at a pointer of unknown type to a global
@@ -111,7 +113,7 @@ func (q *queue) isNew(w want) bool {
 }
 
 func (c *copying) push(w want) {
-	if c.hasRoom(w.rank) {
+	if c.hasRoom(w.rank) && c.limit.Work(1) && c.limit.Hold(uint64(unsafe.Sizeof(w))) {
 		cost := min(max(w.cost, 0)+w.sizeCost(), maxCost)
 		c.queue.wants[cost] = append(c.queue.wants[cost], w)
 	}
@@ -131,12 +133,15 @@ func (c *copying) nextBatch() []want {
 	return c.batch
 }
 
-// walk copies what is wanted, and what that points to, until the size is used up.
-func (c *copying) walk() {
+// walk copies what is wanted, and what that points to, until it has some bytes in all. It reports whether there is no more to copy.
+func (c *copying) walk(goal int) (isDone bool) {
 	for c.room[own] > 0 && !c.hasReadEnough() {
+		if c.size-c.room[own] >= goal {
+			return false
+		}
 		batch := c.nextBatch()
 		if len(batch) == 0 {
-			return
+			break
 		}
 		c.findSpans(batch)
 		admitted := batch[:0]
@@ -156,12 +161,12 @@ func (c *copying) walk() {
 			c.pushFound()
 		}
 	}
+	return true
 }
 
 // hasReadEnough bounds the time and memory that a heap of tiny, scattered objects can take.
 func (c *copying) hasReadEnough() bool {
-	late := c.size-c.room[own] > image.DefaultSize && !c.deadline.IsZero() && time.Now().After(c.deadline)
-	return late || len(c.data.bytes)+len(c.tables.bytes) > 1<<20+min(16*c.size, 3*image.MaxSize/2)
+	return c.limit.Spent() || len(c.data.bytes)+len(c.tables.bytes) > 1<<20+min(16*c.size, 3*image.MaxSize/2)
 }
 
 // admit settles how much of a want to copy now, and charges for it.
@@ -191,7 +196,7 @@ func (c *copying) admit(w *want) bool {
 
 // close finds the extent of a slice whose length is in doubt.
 func (c *copying) close(w *want) {
-	if s := c.spans[w.addr>>heapPageShift]; s.Contains(w.addr) {
+	if s := c.spans[w.addr>>goruntime.PageShift]; s.Contains(w.addr) {
 		whole := s.objectAt(w.addr).End() - w.addr
 		whole = max(whole-whole%w.shape.size, w.shape.size)
 		if w.size = min(w.size, whole); whole > w.size {
@@ -207,7 +212,7 @@ func (c *copying) close(w *want) {
 // bound finds the extent of an object of unknown type, and reports whether it has yet to be copied.
 func (c *copying) bound(w *want) bool {
 	const headerFrom, maxElement = 512, 16
-	s, length := c.spans[w.addr>>heapPageShift], w.size
+	s, length := c.spans[w.addr>>goruntime.PageShift], w.size
 	if c.loaded.Contains(w.addr - c.bias) {
 		w.addr, w.size, w.shape, w.rank = w.addr&^(wordSize-1), max(globalBytes, length+wordSize), guessed, w.sharing()
 		return true
@@ -255,7 +260,7 @@ func (c *copying) keep(addr, size uint64) []byte {
 
 // find notes a pointer of the object that is being scanned.
 func (c *copying) find(w want) {
-	if w.addr >= pageSize && w.addr>>addressBits == 0 && !c.isConstant(w.addr) && !c.inStacks(w.addr) {
+	if len(c.found) < maxFound && w.addr >= pageSize && w.addr>>goruntime.AddressBits == 0 && !c.isConstant(w.addr) && !c.inStacks(w.addr) && c.limit.Work(1) {
 		c.found = append(c.found, w)
 	}
 }
@@ -284,7 +289,7 @@ func (c *copying) scanValues(data []byte, s *shape, holder rank) {
 	if s.locked {
 		r = r.sharing()
 	}
-	for ; uint64(len(data)) >= s.size; data = data[s.size:] {
+	for ; uint64(len(data)) >= s.size && c.limit.Work(uint64(len(s.pointers))); data = data[s.size:] {
 		for _, p := range s.pointers {
 			word, next := wordOf(data, p.offset), uint64(0)
 			if word == 0 {
@@ -325,7 +330,7 @@ func (c *copying) findInterface(first, second uint64, r rank) bool {
 	if s == nil {
 		return false
 	}
-	c.find(want{addr: first, size: itabSize, shape: oneByte.shape.Load(), rank: r})
+	c.find(want{addr: first, size: goruntime.ItabSize, shape: oneByte.shape.Load(), rank: r})
 	if s.direct && s.size == wordSize {
 		var word [wordSize]byte
 		putWord(word[:], second)
@@ -360,7 +365,7 @@ func (c *copying) mayPoint(word uint64) bool {
 
 func (c *copying) looksLikeInterface(first, second uint64) bool {
 	const mappedFrom = 0x7000_0000_0000 // where the kernel puts what the runtime allocates for itself
-	return (c.isConstant(first) || first > mappedFrom && first>>addressBits == 0) && c.mayPoint(second)
+	return (c.isConstant(first) || first > mappedFrom && first>>goruntime.AddressBits == 0) && c.mayPoint(second)
 }
 
 // findGuess notes a word that may be a pointer, with a length after it.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -44,6 +45,9 @@ type Stub struct {
 	Peek uint64
 	// RealClockGettime is the kernel's function. It may need a page of stack.
 	RealClockGettime uint64
+	// Source is a word of the stub's code that says where real time comes from. It starts
+	// as RealClockGettime. AskKernel does the same by a system call, with no time-stamp counter.
+	Source, AskKernel uint64
 }
 
 // FullRate is the rate 1, as Stub.Peek gives it.
@@ -69,7 +73,7 @@ type routines struct {
 	data                             *byte
 	clockGettime, gettimeofday, time *byte
 	realTime, holdUntil, hold, ring  *byte
-	look, end                        *byte
+	look, askKernel, end             *byte
 }
 
 // linked is set by the assembly.
@@ -122,6 +126,7 @@ func (p *Page) install(proc Process) (Stub, error) {
 		Start: start, End: at(linked.end),
 		Real: at(linked.realTime), HoldUntil: at(linked.holdUntil), Hold: at(linked.hold), Ring: at(linked.ring),
 		Peek: at(linked.look), RealClockGettime: data.realClockGettime,
+		Source: start + uint64(unsafe.Offsetof(data.realClockGettime)), AskKernel: at(linked.askKernel),
 	}, err
 }
 

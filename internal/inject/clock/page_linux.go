@@ -156,10 +156,17 @@ func kernelTime(id uintptr) int64 {
 
 // Monotonic returns what a process would now read from CLOCK_MONOTONIC.
 func (p *Page) Monotonic() int64 {
+	_, monotonic := p.Clocks()
+	return monotonic
+}
+
+// Clocks returns what a process would now read from CLOCK_REALTIME and CLOCK_MONOTONIC.
+func (p *Page) Clocks() (wall, monotonic int64) {
 	fleet, _ := p.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return fleet + p.slot(atomic.LoadUint64(&p.mem.control)).offsets[unix.CLOCK_MONOTONIC]
+	offsets := &p.slot(atomic.LoadUint64(&p.mem.control)).offsets
+	return fleet + offsets[unix.CLOCK_REALTIME], fleet + offsets[unix.CLOCK_MONOTONIC]
 }
 
 // Now returns the fleet time, and whether the clock is held. It never waits for the clock.

@@ -13,6 +13,7 @@
 
 #define CLOCK_MONOTONIC  1
 #define SYS_futex        202
+#define SYS_clock_gettime 228
 
 #define PAGE      data<>+stubData_page(SB)
 #define REALCLOCK data<>+stubData_realClockGettime(SB)
@@ -481,6 +482,12 @@ call:
 done:
 	RET
 
+// askKernel is Stub.AskKernel.
+TEXT askKernel<>(SB), BARE, $0
+	MOVL $SYS_clock_gettime, AX
+	SYSCALL
+	RET
+
 TEXT end<>(SB), BARE, $0
 	INT $3
 
@@ -494,4 +501,5 @@ DATA ·linked+routines_holdUntil(SB)/8, $holdUntil<>(SB)
 DATA ·linked+routines_hold(SB)/8, $hold<>(SB)
 DATA ·linked+routines_ring(SB)/8, $ring<>(SB)
 DATA ·linked+routines_look(SB)/8, $look<>(SB)
+DATA ·linked+routines_askKernel(SB)/8, $askKernel<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

@@ -19,7 +19,7 @@ var Finisher = hookAddress + offsetOf(linked.finish)
 
 // HasFinisher reports whether a process has that code.
 func HasFinisher(pid int) bool {
-	want := x86.Between(linked.finish, linked.end)
+	want := x86.Between(linked.finish, linked.execute)
 	found := make([]byte, len(want))
 	return proc.Peek(pid, Finisher, found) == nil && bytes.Equal(found, want)
 }

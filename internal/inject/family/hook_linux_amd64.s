@@ -237,6 +237,19 @@ TEXT finish<>(SB), BARE, $0
 	MOVQ    FinishFrame_SP(SP), SP
 	JMP     CX
 
+// execute comes just before the SYSCALL of an exec. It sets ZF if the ExecHook has made the call.
+TEXT execute<>(SB), BARE, $0
+	MOVL  $const_ExecHook, CX
+	MOVQ  (CX), CX
+	TESTQ CX, CX
+	JEQ   plain
+	JMP   CX
+
+plain:
+	CALL  knock<>(SB)
+	TESTQ SP, SP
+	RET
+
 TEXT end<>(SB), BARE, $0
 	INT $3
 
@@ -246,4 +259,5 @@ DATA ·linked+routines_consent(SB)/8, $consent<>(SB)
 DATA ·linked+routines_installs(SB)/8, $installs<>(SB)
 DATA ·linked+routines_vet(SB)/8, $vet<>(SB)
 DATA ·linked+routines_finish(SB)/8, $finish<>(SB)
+DATA ·linked+routines_execute(SB)/8, $execute<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

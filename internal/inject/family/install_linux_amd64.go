@@ -162,6 +162,9 @@ func detour(s site, from, addr uint64) []byte {
 		code = slices.Concat(code, x86.Jump(addr+uint64(len(code)), resume), call(linked.vet))
 	} else if s.isFork() { // parent and child both consent; only the child needs to
 		code, resume = slices.Concat(s.bytes(), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
+	} else if s.direct {
+		code = slices.Concat(s.bytes(), call(linked.execute))
+		code = append(code, x86.Branch(addr+uint64(len(code)), resume+uint64(len(syscallInstruction)), 0x0f, 0x84)...) // JEQ
 	}
 	return append(code, x86.Jump(addr+uint64(len(code)), resume)...)
 }

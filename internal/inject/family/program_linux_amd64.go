@@ -90,7 +90,7 @@ func readProgram(exe *os.File) (*program, error) {
 		}
 		code := image[segment.Off:][:min(segment.Filesz, size-segment.Off)]
 		for _, s := range findSites(code, p.kind == Go) {
-			p.sites = append(p.sites, site{segment.Vaddr + s.offset, s.number})
+			p.sites = append(p.sites, site{segment.Vaddr + s.offset, s.number, s.direct})
 		}
 	}
 	return p, nil

@@ -15,6 +15,7 @@ import (
 type site struct {
 	offset uint64 // in the code that was searched
 	number uint32
+	direct bool // the next instruction is the SYSCALL
 }
 
 const (
@@ -52,7 +53,7 @@ func findSites(code []byte, isGo bool) []site {
 	if isGo {
 		numbers = numbers[:1]
 		if at := bytes.Index(code, append([]byte(syscall6Start+syscall6End), syscallInstruction...)); at >= 0 {
-			sites = append(sites, site{uint64(at + len(syscall6Start)), anyCall})
+			sites = append(sites, site{offset: uint64(at + len(syscall6Start)), number: anyCall})
 		}
 	}
 	for _, number := range numbers {
@@ -66,8 +67,9 @@ func findSites(code []byte, isGo bool) []site {
 			if at > 0 && code[at-1] == rexB {
 				continue
 			}
-			if bytes.HasPrefix(code[at+siteSize:], syscallInstruction) || !s.isFork() && leadsToSyscall(code, at+siteSize, isGo) {
-				sites = append(sites, site{uint64(at), number})
+			direct := bytes.HasPrefix(code[at+siteSize:], syscallInstruction)
+			if direct || !s.isFork() && leadsToSyscall(code, at+siteSize, isGo) {
+				sites = append(sites, site{uint64(at), number, direct})
 			}
 		}
 	}

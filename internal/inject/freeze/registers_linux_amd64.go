@@ -23,9 +23,10 @@ const maxXState = 16 << 10
 type Thread struct {
 	TID  int
 	Regs unix.PtraceRegs
-	// Signal is one that the thread was about to take. After a breakpoint's
-	// SIGTRAP, Regs.Rip is one past the trap.
+	// Signal is one that the thread was about to take.
 	Signal unix.Signal
+	// Trapped says that it is a trap's SIGTRAP, not a single step's, so that Regs.Rip is one past the trap.
+	Trapped bool
 	// InKernel means that the thread is blocked where it cannot be stopped, as
 	// in fsync. Of its registers, only Rip and Rsp are known.
 	InKernel bool
@@ -61,7 +62,7 @@ func (f *Freezer) Since(pid int) (since time.Time, err error) {
 func describe(tid int) (Thread, bool) {
 	th := Thread{TID: tid}
 	if state, signal := peek(tid, unix.WNOTHREAD); state != running {
-		th.Signal = signal
+		th.Signal, th.Trapped = signal, signal == unix.SIGTRAP && isFromTrap(tid)
 		ok := unix.PtraceGetRegs(tid, &th.Regs) == nil
 		if frame, finishing := finishFrame(tid, &th.Regs); finishing {
 			th.Regs.Rip, th.Regs.Rsp = frame.IP, frame.SP
@@ -78,6 +79,13 @@ func describe(tid int) (Thread, bool) {
 	th.Regs.Rsp, _ = strconv.ParseUint(fields[len(fields)-2], 0, 64)
 	th.Regs.Rip, _ = strconv.ParseUint(fields[len(fields)-1], 0, 64)
 	return th, th.Regs.Rip != 0
+}
+
+func isFromTrap(tid int) bool {
+	const siKernel = 0x80
+	var info unix.Siginfo
+	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(tid), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
+	return errno == 0 && info.Code == siKernel
 }
 
 // XState returns a frozen thread's floating-point and vector registers, in the

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -132,19 +133,30 @@ func CheckKernel() error {
 	return nil
 }
 
+// awaitRefusal returns nothing if the agent goes away.
+func awaitRefusal(conn io.ReadWriter, h hello) (why string) {
+	if json.NewEncoder(conn).Encode(h) != nil {
+		return ""
+	}
+	for replies := json.NewDecoder(conn); ; {
+		var v refusal
+		if replies.Decode(&v) != nil || v.Waits == "" {
+			return v.Error
+		}
+		fmt.Fprintf(os.Stderr, "lull: this service waits to start, because %s\n", v.Waits)
+	}
+}
+
 // askToBeTraced returns only why the service cannot start. If the agent goes
 // away, it asks the next one.
 func askToBeTraced(socket string, h hello) error {
 	for lastSeen := time.Now(); ; time.Sleep(retryInterval) {
 		conn, err := Dial(socket)
 		if err == nil {
-			var v refusal
-			if json.NewEncoder(conn).Encode(h) == nil {
-				_ = json.NewDecoder(conn).Decode(&v)
-			}
+			refused := awaitRefusal(conn, h)
 			_ = conn.Close()
-			if v.Error != "" {
-				return errors.New(v.Error)
+			if refused != "" {
+				return errors.New(refused)
 			}
 			lastSeen = time.Now()
 			continue

@@ -28,6 +28,10 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 3 && os.Args[1] == "agent" {
 		playAgent(os.Args[2], os.Args[3])
 	}
+	if len(os.Args) == 2 && os.Args[1] == StandbyCommand {
+		must.Get(0, Standby(os.Stdin))
+		return
+	}
 	dir := must.Get(os.MkdirTemp("", "launch"))
 	defer func() { _ = os.RemoveAll(dir) }()
 	runner = filepath.Join(dir, "run")

@@ -50,12 +50,16 @@ func IsUnfinished(dir string, id proc.ID) bool {
 	return slices.ContainsFunc(unfinished(dir), func(r *record) bool { return r.Process.ID == id })
 }
 
+func recordFiles(dir string) []string {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"+recordSuffix))
+	return paths
+}
+
 // unfinished returns the newest record of each living thread, and drops the rest.
 // One that is cut short was written before anything was done to its thread.
 func unfinished(dir string) []*record {
-	paths, _ := filepath.Glob(filepath.Join(dir, "*"+recordSuffix))
 	byThread := map[int]*record{}
-	for _, path := range slices.Backward(paths) {
+	for _, path := range slices.Backward(recordFiles(dir)) {
 		r := &record{path: path}
 		data, _ := os.ReadFile(path)
 		if json.Unmarshal(data, r) == nil && r.Process.ID.Alive() && byThread[r.Thread] == nil {

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,8 +42,18 @@ func (m *mortal) Prepare(_ context.Context, _ Process, t *tracee.Tracee) error {
 func playAgent(dir, fatalStage string) {
 	m := &mortal{}
 	m.on = map[string]func() error{fatalStage: func() error { _ = unix.Kill(os.Getpid(), unix.SIGKILL); select {} }}
+	if fatalStage == "second release" {
+		var releases atomic.Int32
+		m.on["release"] = func() error {
+			if releases.Add(1) == 2 {
+				return m.call(fatalStage)
+			}
+			return nil
+		}
+	}
 	m.page = pageInThePast(dir)
 	server := Server{Hooks: m, Dir: dir, Gate: must.Get(family.Open(filepath.Join(dir, "gate")))}
+	must.Get(0, server.StartStandby())
 	l := must.Get(Listen(filepath.Join(dir, "sock")))
 	fmt.Println("listening")
 	must.Get(0, server.Serve(context.Background(), l))
@@ -133,6 +144,57 @@ func TestSignalEndsAParkedLaunch(t *testing.T) {
 	must.Get(0, service.Process.Signal(unix.SIGTERM))
 	if err := service.Wait(); err == nil || !strings.Contains(err.Error(), "terminated") {
 		t.Fatalf("ended with %v, want SIGTERM", err)
+	}
+}
+
+func TestWhatAnExecInherits(t *testing.T) {
+	t.Parallel()
+	archive, err := exec.Command("gcc", "-print-file-name=libc.a").Output()
+	if err != nil || !bytes.Contains(archive, []byte("/")) {
+		t.Skip("there is no static C library")
+	}
+	s := newSuccession(t)
+	s.agent("never")
+	timers := map[string]string{"exec": "3 1 1 1", "by-number": "3 1 1 1", "failed": "2 0 1 1"}
+	for link, scenarios := range map[string]map[string]string{"-pie": timers, "-static-pie": timers, "-static": {"no-counter": "3"}} {
+		program := filepath.Join(t.TempDir(), "heir")
+		if out, code := result(exec.Command("gcc", link, "-o", program, "testdata/heir.c")); code != 0 {
+			t.Fatal(out)
+		}
+		for scenario, want := range scenarios {
+			t.Run(link+"/"+scenario, func(t *testing.T) {
+				t.Parallel()
+				if out, code := result(underShell("", lullRun(s.socket, program, scenario)...)); out != want+"\n" {
+					t.Errorf("got %q and exit code %d, want %q", out, code, want)
+				}
+			})
+		}
+	}
+}
+
+// A member's child runs as it would without lull. A service, which asked for the fleet, fails.
+func TestNoExecWaitsForEver(t *testing.T) {
+	t.Parallel()
+	argv := []string{"env", witness(t), "a b"}
+	alone, _ := result(underShell(oddSetup, argv...))
+	for stage, want := range map[string]struct {
+		out  string
+		code int
+	}{"second release": {alone, 0}, "prepare": {errAbandoned.Error(), exitFailed}, "release": {errAbandoned.Error(), exitFailed}} {
+		t.Run(stage, func(t *testing.T) {
+			t.Parallel()
+			s := newSuccession(t)
+			s.agent(stage)
+			var out bytes.Buffer
+			service := underShell(oddSetup, lullRun(s.socket, argv...)...)
+			service.Stdout, service.Stderr = &out, &out
+			service.SysProcAttr = &unix.SysProcAttr{Setpgid: true}
+			must.Get(0, service.Start())
+			defer time.AfterFunc(6*restartPatience, func() { _ = unix.Kill(-service.Process.Pid, unix.SIGKILL) }).Stop()
+			if err := service.Wait(); service.ProcessState.ExitCode() != want.code || !strings.Contains(out.String(), want.out) {
+				t.Errorf("%v; got\n%swant\n%s", err, &out, want.out)
+			}
+		})
 	}
 }
 

@@ -157,7 +157,7 @@ func (s *Server) handle(ctx context.Context, conn *net.UnixConn) {
 		return // a client that is still waiting asks again
 	}
 	s.log().Warn("a service did not start", "group", r.Process.Group, "pid", r.Process.ID.Pid, "err", err)
-	_ = json.NewEncoder(conn).Encode(refusal{err.Error()}) // it may have died
+	_ = json.NewEncoder(conn).Encode(refusal{Error: err.Error()}) // it may have died
 }
 
 func (s *Server) readHello(conn *net.UnixConn) (*record, error) {
@@ -194,6 +194,15 @@ func (s *Server) readHello(conn *net.UnixConn) (*record, error) {
 	return r, err
 }
 
+type waitsKey struct{}
+
+// TellWaiting shows the user of `lull run` why Admit, whose context this is, has not returned.
+func TellWaiting(ctx context.Context, why string) {
+	if tell, ok := ctx.Value(waitsKey{}).(func(string)); ok {
+		tell(why)
+	}
+}
+
 // admit waits for the agent's consent, or returns io.EOF if the client leaves.
 func (s *Server) admit(ctx context.Context, conn net.Conn, p Process) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -202,7 +211,8 @@ func (s *Server) admit(ctx context.Context, conn net.Conn, p Process) error {
 		_, _ = io.Copy(io.Discard, conn)
 		cancel()
 	}()
-	err := s.Hooks.Admit(ctx, p)
+	tell := func(why string) { _ = json.NewEncoder(conn).Encode(refusal{Waits: why}) } // it may have died
+	err := s.Hooks.Admit(context.WithValue(ctx, waitsKey{}, tell), p)
 	if ctx.Err() != nil {
 		return io.EOF
 	}

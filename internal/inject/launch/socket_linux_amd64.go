@@ -26,9 +26,10 @@ type hello struct {
 	Mask       uint64  `json:"mask"`       // the signals that the service is to have blocked
 }
 
-// A refusal is the only reply: success replaces the client with the service.
+// A refusal is the only reply: success replaces the client with the service. One that only Waits is not the last.
 type refusal struct {
 	Error string `json:"error,omitempty"`
+	Waits string `json:"waits,omitempty"`
 }
 
 // Listen opens the agent's socket, at a path of any length. It replaces one that

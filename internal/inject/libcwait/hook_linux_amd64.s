@@ -56,6 +56,16 @@ TEXT data<>(SB), BARE, $0
 	QUAD $0
 	QUAD $0
 	QUAD $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
+	QUAD $0
 
 // hook takes the registers of a system call, and like one it destroys only CX
 // and R11. It sets ZF if it has made the call.
@@ -118,6 +128,8 @@ TEXT start<>(SB), BARE, $0
 #include "timer_linux_amd64.h"
 #include "clocks_linux_amd64.h"
 #include "sandbox_linux_amd64.h"
+#include "counter_linux_amd64.h"
+#include "cancel_linux_amd64.h"
 
 // load converts the timespec or timeval at SI to nanoseconds in AX, or gives -1
 // for one that the kernel would refuse. It destroys CX and DX.
@@ -214,6 +226,8 @@ DATA ·linked+routines_closeTimer(SB)/8, $closeTimer<>(SB)
 DATA ·linked+routines_leaveTimers(SB)/8, $leaveTimers<>(SB)
 DATA ·linked+routines_exec(SB)/8, $exec<>(SB)
 DATA ·linked+routines_unmap(SB)/8, $unmap<>(SB)
+DATA ·linked+routines_advise(SB)/8, $advise<>(SB)
 DATA ·linked+routines_filter(SB)/8, $filter<>(SB)
 DATA ·linked+routines_alone(SB)/8, $alone<>(SB)
+DATA ·linked+routines_setAction(SB)/8, $setAction<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

@@ -25,7 +25,7 @@ import (
 // threads and timers had libraries of their own.
 var libraryName = regexp.MustCompile(`^(libc|libpthread|librt)(\.so\.\d+|-[\d.]+\.so)$`)
 
-const wordSize = 8
+const wordSize, pageSize = 8, 4096
 
 // An Installer hooks processes, and remembers what it has learnt of their
 // libraries. The zero value is ready, and safe for concurrent use.
@@ -64,7 +64,11 @@ func (in *Installer) install(t *tracee.Tracee, stub clock.Stub) error {
 	if err != nil {
 		return err
 	}
-	data := hookData{Peek: stub.Peek, Timers: timers, RealClockGettime: stub.RealClockGettime, Forbidden: t.Forbidden(), Installs: family.Installs, Vet: family.Vet}
+	data := hookData{
+		Peek: stub.Peek, Timers: timers, RealClockGettime: stub.RealClockGettime,
+		Source: stub.Source, AskKernel: stub.AskKernel, Forbidden: t.Forbidden(), Installs: family.Installs, Vet: family.Vet,
+		Patched: [...][2]uint64{2: {stub.Start, stub.End}, 3: {stub.RealClockGettime, stub.RealClockGettime + 1}},
+	}
 	if data.Forbidden == 0 { // outside a family, nothing is ever forbidden
 		data.Forbidden, data.Vet = timers+uint64(unsafe.Offsetof(timerTable{}.nothing)), 0
 	}
@@ -178,14 +182,17 @@ func (in *Installer) runLoader(t *tracee.Tracee, loader placed) (libraries []pla
 	return libraries, err
 }
 
+// mapTimers returns the address of the timerTable.
 func mapTimers(t *tracee.Tracee) (uint64, error) {
-	const size = uint64(unsafe.Sizeof(timerTable{}))
+	const size = pageSize + uint64(unsafe.Sizeof(timerTable{}))
 	calls := []tracee.Call{{unix.SYS_MMAP, 0, size, unix.PROT_READ | unix.PROT_WRITE, unix.MAP_PRIVATE | unix.MAP_ANONYMOUS, ^uint64(0)}}
 	if !t.Sandbox().Forbidden.Has(unix.SYS_MADVISE) { // without it, a fork's timers are left to the kernel
-		calls = append(calls, tracee.Call{unix.SYS_MADVISE, tracee.FirstResult, size, unix.MADV_WIPEONFORK})
+		calls = append(calls,
+			tracee.Call{unix.SYS_MADVISE, tracee.FirstResult, size, unix.MADV_WIPEONFORK},
+			tracee.Call{unix.SYS_MADVISE, tracee.FirstResult, pageSize, unix.MADV_KEEPONFORK})
 	}
 	results, err := t.Syscalls(calls...)
-	return results[0], err
+	return results[0] + pageSize, err
 }
 
 // patch puts the hook and its detours near the object, then sends each site
@@ -211,6 +218,8 @@ func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
 		return 0, err
 	}
 	data.Rules = base + uint64(offsetOf(linked.end))
+	data.Patched[0] = [2]uint64{p.bias + p.sites[0].address, p.bias + p.sites[len(p.sites)-1].address + x86.JumpSize}
+	data.Patched[1] = [2]uint64{base, base + uint64(size)}
 	if _, err := binary.Encode(image, binary.LittleEndian, data); err != nil {
 		return 0, err
 	}

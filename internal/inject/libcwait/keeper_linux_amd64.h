@@ -159,22 +159,13 @@ deliver:
 	JNE   gone
 
 	// Arming a timerfd would forget the expirations that have not been read.
-	LEAQ  frame_setting(BP), DI
-	MOVL  R12, 0(DI)
-	MOVL  $POLLIN, 4(DI)
-	MOVL  $1, SI
-	XORL  DX, DX
-	SYS(SYS_poll)
-	TESTQ AX, AX
+	CALL  isUnread<>(SB)
 	JLE   count
 	ADDQ  timer_unread(R13), R8
 
 count:
 	MOVQ  R8, timer_unread(R13)
-	MOVL  R12, DI
-	MOVL  $TFD_IOC_SET_TICKS, SI
-	LEAQ  timer_unread(R13), DX
-	SYS(SYS_ioctl)
+	CALL  setTicks<>(SB)
 	TESTQ AX, AX
 	JNE   arm // a kernel without CONFIG_CHECKPOINT_RESTORE
 	RET
@@ -186,6 +177,27 @@ arm:
 gone:
 	MOVQ $0, timer_key(R13)
 	MOVQ $0, timer_deadline(R13)
+	RET
+
+// isUnread compares with zero whether timerfd R12 can be read.
+TEXT isUnread<>(SB), BARE, $0
+	PUSHQ $0
+	MOVQ  SP, DI
+	MOVL  R12, 0(DI)
+	MOVL  $POLLIN, 4(DI)
+	MOVL  $1, SI
+	XORL  DX, DX
+	SYS(SYS_poll)
+	POPQ  CX
+	TESTQ AX, AX
+	RET
+
+// setTicks makes a read of timerfd R12 give the count in entry R13.
+TEXT setTicks<>(SB), BARE, $0
+	MOVL R12, DI
+	MOVL $TFD_IOC_SET_TICKS, SI
+	LEAQ timer_unread(R13), DX
+	SYS(SYS_ioctl)
 	RET
 
 // closeTimer is close. The keeper can no longer fire that timerfd, and a copy of it may live on, so the kernel gets it.

@@ -60,7 +60,6 @@ func readObject(r io.ReaderAt) (*object, error) {
 		return nil, err
 	}
 	o.sites, o.missed = text{section.Addr, code, functionStarts(file)}.findSites()
-	const pageSize = 4096
 	for i, s := range o.sites {
 		if i == 0 || s.address/pageSize > o.sites[i-1].address/pageSize+1 {
 			o.runs = append(o.runs, nil)

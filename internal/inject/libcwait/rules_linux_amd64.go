@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/sandbox"
 	"lull.example/lull/internal/inject/x86"
 )
@@ -43,8 +44,8 @@ type routines struct {
 	sleep, futex, futexVector                                *byte
 	create, remove, set, get, alarm, inherit, changeIdentity *byte
 	clockTime, dayTime, seconds, adjust, ticks, uptime       *byte
-	closeTimer, leaveTimers, exec, unmap                     *byte
-	filter, alone, end                                       *byte
+	closeTimer, leaveTimers, exec, unmap, advise             *byte
+	filter, alone, setAction, end                            *byte
 }
 
 // linked is set by the assembly, whose routines can be moved as one.
@@ -92,6 +93,8 @@ var rules = func() (table [callCount]rule) {
 
 	timer(unix.SYS_CLOSE, linked.closeTimer, fdTimer, timespecUnit, 0)
 	timer(unix.SYS_EXIT_GROUP, linked.leaveTimers, fdTimer, timespecUnit, 0)
+	timer(unix.SYS_EXECVE, linked.exec, fdTimer, timespecUnit, 0)
+	timer(unix.SYS_EXECVEAT, linked.exec, fdTimer, timespecUnit, 0)
 
 	for _, number := range []int{unix.SYS_SETUID, unix.SYS_SETREUID, unix.SYS_SETRESUID} {
 		table[number] = rule{handler: offsetOf(linked.changeIdentity)}
@@ -100,7 +103,7 @@ var rules = func() (table [callCount]rule) {
 		unix.SYS_CLOCK_GETTIME: linked.clockTime, unix.SYS_GETTIMEOFDAY: linked.dayTime, unix.SYS_TIME: linked.seconds,
 		unix.SYS_ADJTIMEX: linked.adjust, unix.SYS_TIMES: linked.ticks, unix.SYS_SYSINFO: linked.uptime,
 		unix.SYS_SECCOMP: linked.filter, unix.SYS_PRCTL: linked.filter, unix.SYS_UNSHARE: linked.alone, unix.SYS_SETNS: linked.alone,
-		unix.SYS_EXECVE: linked.exec, unix.SYS_EXECVEAT: linked.exec, unix.SYS_MUNMAP: linked.unmap,
+		unix.SYS_MUNMAP: linked.unmap, unix.SYS_MADVISE: linked.advise, unix.SYS_RT_SIGACTION: linked.setAction,
 	} {
 		table[number] = rule{handler: offsetOf(handler)}
 	}
@@ -129,8 +132,11 @@ const (
 	keeperStack = 1 << 14
 	keeperFlags = sandbox.ThreadFlags
 
-	sliceMark   = x86.SliceMark
-	largestVDSO = 1 << 16
+	sliceMark    = x86.SliceMark
+	largestVDSO  = 1 << 16
+	patchedSpans = len(hookData{}.Patched)
+	execHook     = family.ExecHook
+	unskipBytes  = len(x86.UnskipRedZone)
 
 	clockTick = second / 100 // USER_HZ
 )
@@ -138,8 +144,11 @@ const (
 // hookData is the hook's first bytes.
 type hookData struct {
 	Peek, Rules, Timers, RealClockGettime uint64
+	Source, AskKernel                     uint64 // as in clock.Stub
 	Forbidden                             uint64 // the address of the process's sandbox.Calls
 	Installs, Vet                         uint64 // as in package family, or 0
+	// Patched has the start and end of the library's sites, the hook, the clock's stub and the vDSO's function.
+	Patched [4][2]uint64
 }
 
 // A frame holds the hook's variables for one call.
@@ -154,6 +163,15 @@ type frame struct {
 	sets, setWords   uint64   // the saved descriptor sets of a select
 	signals, oldMask uint64
 	hadKeeper        uint64
+	visit            uint64 // see eachTimerFD
+}
+
+// inherited is in the page below the timerTable, which a fork keeps.
+//
+//nolint:unused // the assembly uses its offsets
+type inherited struct {
+	cancelHandler uint64 // the C library's, for the signal that cancels a thread
+	cancelWrapper uint64 // what the kernel has in its place
 }
 
 // timerTable is in memory that a fork wipes, as it does the kernel's timers.

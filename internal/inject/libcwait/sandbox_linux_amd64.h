@@ -1,7 +1,12 @@
 // Go assembly, included by hook_linux_amd64.s: calls with which a process confines itself.
 // The program does not know of the keeper, so that is ended before each, and begun again after.
 
-#define EINVAL 22
+#define EINVAL     22
+#define SYS_prctl  157
+#define PR_SET_TSC 26
+
+#define MADV_DONTNEED        4
+#define MADV_DONTNEED_LOCKED 24
 
 // A thread gets this many milliseconds to end.
 #define PATIENCE 500
@@ -11,6 +16,13 @@
 
 // filter is seccomp and prctl.
 TEXT filter<>(SB), BARE, $0
+	CMPQ frame_number(BP), $SYS_prctl
+	JNE  seccomp
+	CMPL GIVEN(0), $PR_SET_TSC
+	JNE  seccomp
+	JMP  setCounter<>(SB)
+
+seccomp:
 	CMPQ data<>+hookData_Vet(SB), $0
 	JEQ  pass
 	CALL_FAMILY(hookData_Installs)
@@ -31,16 +43,73 @@ call:
 pass:
 	PASS
 
-// exec is execve and execveat. Package family finds only those whose number is in the code.
+// watchExecs has every exec come to the hook from now on. Until then only those by syscall() do.
+TEXT watchExecs<>(SB), BARE, $0
+	CMPQ data<>+hookData_Vet(SB), $0
+	JEQ  done
+	LEAQ hook<>(SB), AX
+	MOVL $const_execHook, CX
+	MOVQ AX, (CX)
+
+done:
+	RET
+
+// exec is execve and execveat. A timerfd outlives them and the keeper does
+// not, so the kernel gets each, and gives it back if the exec fails.
 TEXT exec<>(SB), BARE, $0
 	CMPQ data<>+hookData_Vet(SB), $0
 	JEQ  pass
+	CALL endKeeper<>(SB)
+	LEAQ lendToKernel<>(SB), AX
+	CALL eachTimerFD<>(SB)
 	CALL_FAMILY(hookData_Vet)
 	SYSCALL
-	HANDLED
+	MOVQ AX, frame_result(BP)
+	LEAQ takeBack<>(SB), AX
+	CALL eachTimerFD<>(SB)
+	CALL resumeTimers<>(SB)
+	ANSWER
 
 pass:
 	PASS
+
+// takeBack undoes lendToKernel for a timerfd.
+TEXT takeBack<>(SB), BARE, $0
+	LEAQ frame_passed(BP), DI
+	MOVL $4, CX
+	XORL AX, AX
+	REP
+	STOSQ
+	JMP  setKeepingTicks<>(SB)
+
+// eachTimerFD calls the routine at AX for each armed timerfd, if endKeeper has ended a keeper.
+TEXT eachTimerFD<>(SB), BARE, $0
+	CMPQ frame_hadKeeper(BP), $0
+	JEQ  done
+	MOVQ AX, frame_visit(BP)
+	CALL enter<>(SB)
+	LEAQ (timerTable_timers-timer__size)(R14), R13
+
+next:
+	ADDQ $timer__size, R13
+	LEAQ timerTable_timers(R14), AX
+	ADDQ timerTable_used(R14), AX
+	CMPQ R13, AX
+	JEQ  leave
+	CMPL (timer_key+4)(R13), $const_fdTimer
+	JNE  next
+	CMPQ timer_deadline(R13), $0
+	JEQ  next
+	MOVQ timer_key(R13), R12
+	MOVQ frame_visit(BP), AX
+	CALL AX
+	JMP  next
+
+leave:
+	CALL leave<>(SB)
+
+done:
+	RET
 
 // unmap is munmap. It spares the vDSO, which the clock's stub calls, and which valgrind and its like would drop.
 TEXT unmap<>(SB), BARE, $0
@@ -52,6 +121,35 @@ TEXT unmap<>(SB), BARE, $0
 	JHI  pass
 	XORL AX, AX
 	HANDLED
+
+pass:
+	PASS
+
+// advise is madvise. Dropping patched code would drop the patches, and to the program it reads the same if it stays.
+TEXT advise<>(SB), BARE, $0
+	CMPL GIVEN(2), $MADV_DONTNEED
+	JEQ  3(PC)
+	CMPL GIVEN(2), $MADV_DONTNEED_LOCKED
+	JNE  pass
+	MOVQ GIVEN(0), DI
+	MOVQ GIVEN(1), SI
+	LEAQ (const_pageSize-1)(DI)(SI*1), SI
+	ANDQ $-const_pageSize, SI
+	LEAQ data<>+hookData_Patched(SB), AX
+	MOVL $const_patchedSpans, CX
+
+next:
+	CMPQ DI, 8(AX)
+	JCC  apart
+	CMPQ SI, 0(AX)
+	JLS  apart
+	XORL AX, AX
+	HANDLED
+
+apart:
+	ADDQ $16, AX
+	DECL CX
+	JNE  next
 
 pass:
 	PASS

@@ -194,6 +194,7 @@ pass:
 
 // inherit takes over an alarm from before the exec: see exchange.
 TEXT inherit<>(SB), BARE, $0
+	CALL  inheritCounter<>(SB)
 	FORBIDDEN(SYS_setitimer)
 	JCS   pass
 	XORL  DI, DI
@@ -288,6 +289,9 @@ relative:
 
 arm:
 	MOVQ R15, timer_deadline(R13)
+	CMPB rule_timer(BX), $const_fdTimer
+	JNE  2(PC)
+	CALL watchExecs<>(SB)
 	CMPB rule_timer(BX), $const_alarmTimer
 	JNE  keep
 
@@ -325,12 +329,42 @@ pass:
 
 // giveToKernel is for entry R13 when no thread can be had: real time is better than never firing.
 TEXT giveToKernel<>(SB), BARE, $0
+	CALL lendToKernel<>(SB)
+	MOVQ $0, timer_deadline(R13)
+	RET
+
+// lendToKernel arms the kernel's timer as entry R13 says, and leaves the entry armed.
+TEXT lendToKernel<>(SB), BARE, $0
 	LEAQ frame_passed(BP), R15
 	CALL describe<>(SB)
-	MOVQ $0, timer_deadline(R13)
+	CMPL (timer_key+4)(R13), $const_fdTimer
+	JEQ  descriptor
 	MOVQ R15, SI
 	XORL DX, DX
 	JMP  callSettime<>(SB)
+
+descriptor:
+	JMP setKeepingTicks<>(SB)
+
+// setKeepingTicks gives the timerfd of entry R13 the setting in the frame's passed. It puts back
+// the expirations that the keeper has counted and nobody has read, which the kernel would forget.
+TEXT setKeepingTicks<>(SB), BARE, $0
+	CALL  isUnread<>(SB)
+	JGT   set
+	MOVQ  $0, timer_unread(R13)
+
+set:
+	LEAQ  frame_passed(BP), SI
+	XORL  DX, DX
+	CALL  callSettime<>(SB)
+	TESTQ AX, AX // if it fails, the number now stands for another kind of file
+	JNE   done
+	CMPQ  timer_unread(R13), $0
+	JEQ   done
+	CALL  setTicks<>(SB)
+
+done:
+	RET
 
 // now peeks at the clock of entry R13.
 TEXT now<>(SB), BARE, $0

@@ -167,7 +167,8 @@ again:
 	MOVQ  AX, frame_value(BP)
 	MOVQ  R12, DI
 	LEAQ  frame_setting(BP), SI
-	MOVQ  data<>+hookData_RealClockGettime(SB), AX
+	MOVQ  data<>+hookData_Source(SB), AX
+	MOVQ  (AX), AX
 	CALL  AX
 	TESTL AX, AX
 	JNE   pass

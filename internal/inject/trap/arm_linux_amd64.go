@@ -64,8 +64,14 @@ func (p *Process) Disarm(id uint32) error {
 
 // Faults counts, by cond.Fault, the passes on which a breakpoint's condition has
 // had no value while it has been armed.
-func (p *Process) Faults(id uint32) (counts [cond.Faults]uint64) {
+func (p *Process) Faults(id uint32) [cond.Faults]uint64 { return p.FaultsOf(id, 0) }
+
+// FaultsOf is Faults for a breakpoint that has editions. Only the one that is armed has any.
+func (p *Process) FaultsOf(id uint32, edition uint8) (counts [cond.Faults]uint64) {
 	p.eachTrigger(id, func(t *trigger) {
+		if t.id != joinEdition(id, edition) {
+			return
+		}
 		for fault := range counts {
 			counts[fault] += t.faults[fault].Load()
 		}
@@ -78,6 +84,8 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 	switch {
 	case b.Mode > Record:
 		return fmt.Errorf("breakpoint %d has a bad mode", b.ID)
+	case b.Edition >= Editions, b.ID >= EditedIDs && (b.Edition > 0 || b.ID < Editions*EditedIDs):
+		return fmt.Errorf("a breakpoint's number must be under %d", EditedIDs)
 	case p.header.outdated:
 		return ErrOutdated
 	case !p.alive():
@@ -121,7 +129,11 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 			continue
 		}
 		if _, old, n := p.find(site, b.ID); old == nil && n >= MaxSharers {
-			return code.last.refuse(place.PC, fmt.Sprintf("it has %d breakpoints already", n))
+			f, err := code.functionAt(place.PC)
+			if err != nil {
+				return err
+			}
+			return f.refuse(place.PC, fmt.Sprintf("it has %d breakpoints already", n))
 		}
 		condition, err := cond.Compile(cmp.Or(both(filter, place.Condition), cond.Const(1)), program.bias, p.pluginBiases()...)
 		if err != nil {
@@ -138,13 +150,18 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 }
 
 func (p *Process) describe(t *trigger, b Breakpoint) {
-	t.id, t.mode, t.holdsReply = b.ID, uint8(b.Mode), b.HoldsReply
+	t.id, t.mode, t.holdsReply = joinEdition(b.ID, b.Edition), uint8(b.Mode), b.HoldsReply
 	if t.waits = 1; b.Patient {
 		t.waits = math.MaxUint8
 	}
 	if b.Counter != nil {
 		t.counter, t.epoch = p.header.counters+b.Counter.at, b.Counter.Epoch.Load()
 	}
+}
+
+func (t *trigger) breakpoint() uint32 {
+	id, _ := splitEdition(t.id)
+	return id
 }
 
 // replace makes triggers the only ones of a breakpoint.
@@ -162,14 +179,17 @@ func (p *Process) replace(id uint32, triggers map[*site]uint32) error {
 		if old != nil {
 			t := p.triggerAt(at)
 			t.next.Store(old.next.Load())
-			for fault := range t.faults {
-				t.faults[fault].Store(old.faults[fault].Load())
+			if t.id == old.id {
+				for fault := range t.faults {
+					t.faults[fault].Store(old.faults[fault].Load())
+				}
 			}
 			p.heap.retired = append(p.heap.retired, retiredTrigger{site, link.Load()})
 		}
 		link.Store(at)
-		p.armed[id] = append(p.armed[id], site)
-		errs = append(errs, p.syncTrap(site))
+		if p.armed[id] = append(p.armed[id], site); old == nil {
+			errs = append(errs, p.syncTrap(site))
+		}
 	}
 	return errors.Join(errs...)
 }
@@ -193,7 +213,7 @@ func (p *Process) links(site *site) iter.Seq2[*atomic.Uint32, *trigger] {
 // before it. If there is none, the link is the list's end.
 func (p *Process) find(site *site, id uint32) (link *atomic.Uint32, t *trigger, before int) {
 	for link, t = range p.links(site) {
-		if t == nil || t.id == id {
+		if t == nil || t.breakpoint() == id {
 			return link, t, before
 		}
 		before++

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -190,15 +191,20 @@ func TestLongSearchFails(t *testing.T) {
 
 // maps fills the target's maps, and returns the addresses of the elements under a key in each.
 func (x *target) maps(size uint64) (byNumber func(*cond.Expr) *cond.Expr, byName func(cond.String) *cond.Expr) {
-	var numbers, numberHasher, names, nameHasher uint64
-	must.Get(fmt.Sscan(x.ask("maps", size), &numbers, &numberHasher, &names, &nameHasher))
+	answer := strings.NewReader(x.ask("maps", size))
+	next := func() (m *cond.Expr, layout cond.Map) {
+		var address, hasher uint64
+		must.Get(fmt.Fscan(answer, &address, &hasher, &layout.GroupBytes, &layout.KeyAt, &layout.KeyStride, &layout.ElemAt, &layout.ElemStride))
+		layout.Hasher = cond.Const(hasher)
+		return cond.Const(address), layout
+	}
+	numbers, numberLayout := next()
+	names, nameLayout := next()
 	byNumber = func(key *cond.Expr) *cond.Expr {
-		layout := cond.Map{Hasher: cond.Const(numberHasher), GroupBytes: 8 + 8*16, KeyAt: 8, KeyStride: 16, ElemAt: 16, ElemStride: 16}
-		return layout.Lookup(cond.Const(numbers), []*cond.Expr{key}, func(at *cond.Expr) *cond.Expr { return cond.Equal(cond.Load(at, 8), key) })
+		return numberLayout.Lookup(numbers, []*cond.Expr{key}, func(at *cond.Expr) *cond.Expr { return cond.Equal(cond.Load(at, 8), key) })
 	}
 	return byNumber, func(key cond.String) *cond.Expr {
-		layout := cond.Map{Hasher: cond.Const(nameHasher), GroupBytes: 8 + 8*24, KeyAt: 8, KeyStride: 24, ElemAt: 24, ElemStride: 24}
-		return layout.Lookup(cond.Const(names), []*cond.Expr{key.Data, key.Len}, func(at *cond.Expr) *cond.Expr {
+		return nameLayout.Lookup(names, []*cond.Expr{key.Data, key.Len}, func(at *cond.Expr) *cond.Expr {
 			return cond.StringEqual(cond.String{Data: cond.Load(at, 8), Len: cond.Load(cond.Offset(at, 8), 8)}, key)
 		})
 	}
@@ -229,7 +235,7 @@ func TestMapLookup(t *testing.T) {
 	}
 }
 
-// The assembly of crypto/md5 keeps data in R14.
+// The assembly of crypto/sha3 keeps data in R14.
 func TestGoroutineInAssembly(t *testing.T) {
 	t.Parallel()
 	for _, flags := range [][]string{nil, {"-buildmode=pie"}, {"-ldflags=-linkmode=external"}} {
@@ -237,13 +243,13 @@ func TestGoroutineInAssembly(t *testing.T) {
 			continue
 		}
 		x := start(t, flags...)
-		places := x.instructions("crypto/md5.block.abi0")
+		places := x.instructions("crypto/internal/fips140/sha3.keccakF1600.abi0")
 		stack := func(end int64) *cond.Expr { return cond.Load(cond.Offset(cond.Reg(cond.G), end), 8) }
 		for i := range places {
 			places[i].Condition = cond.And(cond.Less(stack(0), cond.Reg(cond.SP), false), cond.Less(cond.Reg(cond.SP), stack(8), false))
 		}
 		x.arm(Breakpoint{ID: 1, Mode: Record, Places: places})
-		x.arm(Breakpoint{ID: 2, Mode: Record, Places: x.instructions("crypto/md5.block.abi0")})
+		x.arm(Breakpoint{ID: 2, Mode: Record, Places: x.instructions("crypto/internal/fips140/sha3.keccakF1600.abi0")})
 		x.ask("digest", 1)
 		var counts [3]int
 		for _, hit := range x.fresh() {

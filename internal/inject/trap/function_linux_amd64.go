@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"golang.org/x/arch/x86/x86asm"
+	"lull.example/lull/internal/base/goruntime"
 
 	"lull.example/lull/internal/inject/x86"
 )
@@ -56,7 +57,7 @@ func (f *function) decode() {
 
 // stackGuardOffset is that of stackguard0 in runtime.g. A function's stack check
 // changes only R12 and R14, and ends with a comparison against it and a JBE.
-const stackGuardOffset = 16
+const stackGuardOffset = goruntime.GStackGuard
 
 // trapAddress returns where the trap for an address goes. The stack check runs
 // again when the stack grows or the goroutine yields, so a trap moves past it.

@@ -9,24 +9,34 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/x86"
 )
 
-// A trap kills a thread that has SIGTRAP blocked, and means a crash to any handler
-// but the stub. So a guard stands in front of the functions by which a program,
-// outside Go's runtime, can bring about either.
+// A trap kills a thread that has SIGTRAP blocked, or that runs Go with no signal stack. It
+// means a crash to any handler but the stub, and it is lost if its page is given back. So a guard
+// stands in front of the functions by which a program, outside Go's runtime, can bring any of that about.
 
 func guardStart() *byte
 
 const (
 	setAction = unix.SYS_RT_SIGACTION
 	setMask   = unix.SYS_RT_SIGPROCMASK
+	setStack  = unix.SYS_SIGALTSTACK
+	advise    = unix.SYS_MADVISE
+
+	// These stand for the calls of other functions.
+	anyFromGo   = 0       // Go's Syscall6
+	anyFromC    = 1 << 16 // syscall(); the guard gets it added to the number
+	setContext  = anyFromC + 1
+	swapContext = anyFromC + 2
 
 	// The stub catches its own faults too.
 	guardedSignals = 1<<unix.SIGTRAP | 1<<unix.SIGBUS | 1<<unix.SIGSEGV
@@ -40,51 +50,97 @@ const (
 type guardFrame struct {
 	words                        [cActionWords]uint64 // a changed copy of the argument
 	number, old, front, previous uint64
+	byNumber                     uint64 // not zero if the arguments are the kernel's own
 }
 
+// Offsets that lead from a g to the signal stack that Go made for its thread.
+//
+//nolint:unused // the guard uses them
+const gThread, threadSignalG, threadOwnSignalStack = goruntime.GM, goruntime.MSignalG, goruntime.MOwnSignalStack
+
 // guardedInC has the system call that each function of the C library makes. Others call these.
-var guardedInC = map[string]uint32{"sigaction": setAction, "pthread_sigmask": setMask, "sigprocmask": setMask}
+var guardedInC = map[string]uint32{
+	"sigaction": setAction, "pthread_sigmask": setMask, "sigprocmask": setMask, "sigaltstack": setStack, "madvise": advise,
+	"syscall": anyFromC, "setcontext": setContext, "swapcontext": swapContext,
+}
 
 // A guarded is a function to guard, at its address in its file.
 type guarded struct {
 	addr uint64
-	call uint32 // 0 for Go's Syscall6, which makes any
+	call uint32
 }
 
-const (
-	detourBytes = 96
-	maxDetours  = 4 // in one file
-)
+// The first half of a detour goes on into the function, and the second into the guard.
+const detourBytes = 96
 
-// guard sends some functions to the guard, by detours that it writes at an address near them.
-func (p *Process) guard(t *tracee.Tracee, functions []guarded, bias, at uint64) error {
-	for i, f := range functions[:min(len(functions), maxDetours)] {
-		from, here := f.addr+bias, at+uint64(i)*detourBytes
-		// The first half goes on into the function, and the second into the guard.
-		var code []byte
-		if f.call == 0 {
-			code = []byte{0x44, 0x8D, 0x58, 256 - setAction, 0x41, 0x83, 0xFB, setMask - setAction} // LEAL -13(AX), R11; CMPL R11, $1
-			code = append(code, x86.Branch(here+uint64(len(code)), here+detourBytes/2, 0x0F, 0x86)...)
-		}
-		prologue, err := displacePrologue(t, from, here+uint64(len(code)))
-		if err != nil {
-			return err
-		}
-		code = append(append(code, prologue...), make([]byte, detourBytes/2-len(code)-len(prologue))...)
-		entry, original := here, uint64(0)
-		if f.call != 0 {
-			entry, original = here+detourBytes/2, here
-			code = binary.LittleEndian.AppendUint32(append(code, 0xB8), f.call) // MOVL $call, AX
-		}
-		code = loadWord(loadWord(loadWord(code, 8, p.header.base), 9, original), 11, p.header.guard)
-		if _, err := t.WriteAt(append(code, 0x41, 0xFF, 0xE3), int64(here)); err != nil { // JMP R11
-			return err
-		}
-		if _, err := t.WriteAt(x86.Jump(from, entry), int64(from)); err != nil {
-			return err
-		}
+// guard sends a function to the guard, by a detour that it writes at an address near it.
+func (p *Process) guard(t *tracee.Tracee, function uint64, call uint32, at uint64) error {
+	const ax, si, di = 0, 6, 7
+	var first, second []byte
+	entry := at
+	switch call {
+	case anyFromGo:
+		first = pickGuardedCalls(ax)
+	case anyFromC:
+		first = pickGuardedCalls(di)
+		second = binary.LittleEndian.AppendUint32([]byte{0x4D, 0x89, 0xC2, 0x8D, 0x87}, anyFromC) // MOVQ R8, R10; LEAL anyFromC(DI), AX
+	case setContext:
+		first = openTrapInContext(di)
+	case swapContext:
+		first = openTrapInContext(si)
+	default:
+		entry, second = at+detourBytes/2, binary.LittleEndian.AppendUint32([]byte{0xB8}, call) // MOVL $call, AX
 	}
-	return nil
+	original := at + uint64(len(first))
+	prologue, err := displacePrologue(t, function, original)
+	if err != nil {
+		return err
+	}
+	if first = append(first, prologue...); len(first) > detourBytes/2 {
+		return fmt.Errorf("the function at %#x cannot be diverted: its first instructions are too long", function)
+	}
+	if call == anyFromGo {
+		original = 0
+	}
+	second = loadWord(loadWord(loadWord(second, 8, p.header.base), 9, original), 11, p.header.guard)
+	code := slices.Concat(first, make([]byte, detourBytes/2-len(first)), second, []byte{0x41, 0xFF, 0xE3}) // JMP R11
+	if _, err := t.WriteAt(code, int64(at)); err != nil {
+		return err
+	}
+	_, err = t.WriteAt(x86.Jump(function, entry), int64(function))
+	return err
+}
+
+// pickGuardedCalls begins a detour. It goes to the second half if a register has the number of a guarded call.
+func pickGuardedCalls(register byte) []byte {
+	const ifAtMost, ifEqual = 0x76, 0x74
+	code := []byte{0x44, 0x8D, 0x58 + register, 256 - setAction} // LEAL -setAction(register), R11
+	for _, test := range [][2]byte{{setMask, ifAtMost}, {advise, ifEqual}, {setStack, ifEqual}} {
+		code = append(code, 0x41, 0x83, 0xFB, test[0]-setAction, test[1]) // CMPL R11, $n
+		code = append(code, byte(detourBytes/2-len(code)-1))
+	}
+	return code
+}
+
+// openTrapInContext takes SIGTRAP out of the mask of the C library's ucontext_t at a register.
+func openTrapInContext(register byte) []byte {
+	const contextMask = 0x128
+	return append(binary.LittleEndian.AppendUint32([]byte{0x80, 0xA0 + register}, contextMask), ^byte(1<<(unix.SIGTRAP-1))) // ANDB
+}
+
+// guardC guards functions of a C library, which is loaded with a bias.
+func (p *Process) guardC(t *tracee.Tracee, functions []guarded, bias uint64) error {
+	if len(functions) == 0 {
+		return nil
+	}
+	at, err := t.MapAnonymous(functions[0].addr+bias, len(functions)*detourBytes, unix.PROT_READ|unix.PROT_EXEC)
+	if err != nil {
+		return err
+	}
+	for i, f := range functions {
+		err = errors.Join(err, p.guard(t, f.addr+bias, f.call, at+uint64(i)*detourBytes))
+	}
+	return err
 }
 
 // loadWord appends a MOVQ of a constant to one of R8 to R15.
@@ -97,12 +153,9 @@ var (
 	libraries   memo.Cache[[]guarded]
 )
 
-// GuardLibraries guards a C library that is not part of the program's file. Call it
-// at the exec stop, once the loader has mapped the libraries.
+// GuardLibraries guards a C library that is not part of the program's file, and keeps all
+// that has been patched from being dropped. Call it at the exec stop, once the loader has mapped the libraries.
 func (p *Process) GuardLibraries(t *tracee.Tracee) error {
-	if loader, _ := t.Auxv(tracee.AtBase); loader == 0 {
-		return nil
-	}
 	mappings, err := t.Mappings()
 	for _, m := range mappings {
 		if m.Offset == 0 && libraryName.MatchString(path.Base(m.Path)) {
@@ -111,7 +164,7 @@ func (p *Process) GuardLibraries(t *tracee.Tracee) error {
 			}
 		}
 	}
-	return err
+	return errors.Join(err, p.keepPatches(t))
 }
 
 func (p *Process) guardLibrary(t *tracee.Tracee, m tracee.Mapping) error {
@@ -124,14 +177,10 @@ func (p *Process) guardLibrary(t *tracee.Tracee, m tracee.Mapping) error {
 	}
 	defer file.Close()
 	functions, err := libraries.OfFile(file, readLibrary)
-	if err != nil || len(functions) == 0 {
-		return err
-	}
-	at, err := t.MapAnonymous(m.Start, pageBytes, unix.PROT_READ|unix.PROT_EXEC)
 	if err != nil {
 		return err
 	}
-	return p.guard(t, functions, m.Start, at)
+	return p.guardC(t, functions, m.Start)
 }
 
 func readLibrary(r io.ReaderAt) (functions []guarded, err error) {

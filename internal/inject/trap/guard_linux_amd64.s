@@ -4,11 +4,16 @@
 #define SIGTRAP      5
 #define SIG_UNBLOCK  1
 #define SIG_IGN      1
+#define SS_DISABLE   2
 #define SYS_getpid   39
 #define SA_SIGINFO   4
 #define SA_RESTORER  0x04000000
 #define SA_ONSTACK   0x08000000
 #define SA_RESETHAND 31 // a bit's number
+
+#define MADV_NORMAL          0
+#define MADV_DONTNEED        4
+#define MADV_DONTNEED_LOCKED 24
 
 // func guardStart() *byte
 TEXT ·guardStart(SB), NOSPLIT, $0-8
@@ -17,24 +22,43 @@ TEXT ·guardStart(SB), NOSPLIT, $0-8
 	RET
 
 // guard is copied into each process, so it may refer to no symbol. It stands in
-// front of the calls that set a signal mask or a handler. AX is the number of the
-// system call, and R8 the shared file. If R9 is not zero it is the C function that
-// was called, and DI, SI and DX are its arguments. Otherwise this is Go's Syscall6.
+// front of the calls that set a signal mask, handler or stack, and of madvise. AX is the
+// number of the system call, and R8 the shared file. If R9 is zero, this is Go's Syscall6.
+// Otherwise R9 is the C function that was called, and DI, SI and DX are its arguments.
+// If that is syscall(), AX has anyFromC too, and R10 the argument that was in R8.
 TEXT guard<>(SB), NOSPLIT|NOFRAME, $0-0
+	SUBQ  $(guardFrame__size|8), SP
+	MOVQ  SP, R11
+	MOVQ  $1, guardFrame_byNumber(R11)
 	TESTQ R9, R9
-	JNZ   enter
-	MOVQ  SI, R10
-	MOVQ  DI, DX
-	MOVQ  CX, SI
-	MOVQ  BX, DI
+	JZ    fromGo
+	TESTL $const_anyFromC, AX
+	JNZ   fromC
+	MOVQ  $0, guardFrame_byNumber(R11)
+	JMP   enter
+
+fromC:
+	MOVL DI, AX
+	MOVQ SI, DI
+	MOVQ DX, SI
+	MOVQ CX, DX
+	JMP  enter
+
+fromGo:
+	MOVQ SI, R10
+	MOVQ DI, DX
+	MOVQ CX, SI
+	MOVQ BX, DI
 
 enter:
-	SUBQ $(guardFrame__size|8), SP
-	MOVQ SP, R11
 	MOVQ AX, guardFrame_number(R11)
 	MOVQ $0, guardFrame_old(R11)
 	CMPL AX, $const_setAction
 	JEQ  action
+	CMPL AX, $const_setStack
+	JEQ  stack
+	CMPL AX, $const_advise
+	JEQ  advice
 
 	// Never block SIGTRAP. The kernel reads only a set's first word.
 	TESTQ SI, SI
@@ -46,6 +70,52 @@ enter:
 	MOVQ  AX, guardFrame_words(R11)
 	MOVQ  R11, SI
 	JMP   call
+
+stack:
+	// A thread that Go knows gets Go's own signal stack in place of none. Go has
+	// put that aside if the thread came with another, which may be about to be freed.
+	TESTQ DI, DI
+	JZ    call
+	TESTL $SS_DISABLE, 8(DI)
+	JZ    call
+	MOVQ  header_gAt(R8), AX
+	MOVQ  (AX)(FS), AX
+	TESTQ AX, AX
+	JZ    call
+	MOVQ  const_gThread(AX), AX
+	LEAQ  const_threadOwnSignalStack(AX), CX
+	CMPQ  (CX), $0
+	JNE   2(PC)
+	MOVQ  const_threadSignalG(AX), CX
+	MOVQ  (CX), AX // both begin with a stack's bounds
+	MOVQ  8(CX), CX
+	SUBQ  AX, CX
+	MOVQ  AX, 0(R11)
+	MOVQ  $0, 8(R11)
+	MOVQ  CX, 16(R11)
+	MOVQ  R11, DI
+	JMP   call
+
+advice:
+	// Dropping code would drop its patches. To the program it reads the same if it stays.
+	CMPL DX, $MADV_DONTNEED
+	JEQ  3(PC)
+	CMPL DX, $MADV_DONTNEED_LOCKED
+	JNE  call
+	MOVQ header_guard(R8), AX
+	ADDQ $(const_keptAt-const_guardAt-span__size), AX
+	LEAQ (DI)(SI*1), CX
+
+nextKept:
+	ADDQ $span__size, AX
+	CMPQ span_End(AX), $0
+	JEQ  call
+	CMPQ DI, span_End(AX)
+	JCC  nextKept
+	CMPQ CX, span_Start(AX)
+	JLS  nextKept
+	MOVL $MADV_NORMAL, DX
+	JMP  call
 
 action:
 	// Put the stub in front of a handler of the signals that it needs. A child of
@@ -82,8 +152,8 @@ action:
 
 	// Copy the action. C's is handler, mask and flags; the kernel's is handler, flags, restorer and mask.
 	MOVL  $const_cActionWords, CX
-	TESTQ R9, R9
-	JNZ   copyWord
+	CMPQ  guardFrame_byNumber(R11), $0
+	JEQ   copyWord
 	MOVL  $4, CX
 
 copyWord:
@@ -93,8 +163,8 @@ copyWord:
 	JNZ  copyWord
 	LEAQ 8(R11), SI
 	LEAQ 136(R11), CX
-	TESTQ R9, R9
-	JNZ  change
+	CMPQ guardFrame_byNumber(R11), $0
+	JEQ  change
 	LEAQ 24(R11), SI
 	LEAQ 8(R11), CX
 	TESTL $SA_RESTORER, (CX)
@@ -121,9 +191,18 @@ change:
 call:
 	TESTQ R9, R9
 	JZ    callKernel
-	CALL  R9
-	MOVL  AX, CX
-	JMP   called
+	CMPQ  guardFrame_byNumber(R11), $0
+	JEQ   callC
+	MOVQ  R10, R8
+	MOVQ  DX, CX
+	MOVQ  SI, DX
+	MOVQ  DI, SI
+	MOVQ  guardFrame_number(R11), DI
+
+callC:
+	CALL R9
+	MOVL AX, CX
+	JMP  called
 
 callKernel:
 	// Go returns the result in AX, and the error's number in CX.

@@ -71,6 +71,27 @@ func TestCThatBlocksOrHandlesSignals(t *testing.T) {
 	}
 }
 
+// Each scenario would lose its hits or its life, and is followed by one that shows the guard to be still there.
+func TestOtherWaysToUndoATrap(t *testing.T) {
+	t.Parallel()
+	for link, flags := range map[string][]string{"shared": nil, "static": {"-ldflags=-extldflags=-static"}} {
+		if out, _ := exec.Command("gcc", "-print-file-name=libc.a").Output(); flags != nil && !bytes.Contains(out, []byte("/")) {
+			continue
+		}
+		for scenario, want := range map[string]string{"block-by-number": "4", "reset-by-number": "3", "context": "3", "no-stack": "3", "drop": "3"} {
+			t.Run(link+"/"+scenario, func(t *testing.T) {
+				x := startNative(t, flags...)
+				x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+				for _, c := range [][2]string{{scenario, want}, {"block", "3"}} {
+					if got, hits := x.ask(c[0]), len(x.fresh()); got != c[1] || hits != 3 {
+						t.Errorf("%s gave %s and %d hits", c[0], got, hits)
+					}
+				}
+			})
+		}
+	}
+}
+
 func TestGoThatBlocksOrResetsSignals(t *testing.T) {
 	t.Parallel()
 	x := start(t)

@@ -32,7 +32,8 @@ func (p *Process) Hits(after uint64) []Hit {
 				continue // it died while writing, before the line ran
 			}
 		}
-		hit := Hit{Seq: seq, Breakpoint: e.id, Real: e.real, Outcome: Outcome(e.site & outcomeMask), Park: e.park, Pass: e.pass}
+		hit := Hit{Seq: seq, Real: e.real, Outcome: Outcome(e.site & outcomeMask), Park: e.park, Pass: e.pass}
+		hit.Breakpoint, hit.Edition = splitEdition(e.id)
 		if s := inHeap[site](p.mapping, e.site&^outcomeMask); s != nil {
 			hit.PC = s.pc
 		}
@@ -84,7 +85,8 @@ func (p *Process) LostBy() map[uint32]uint64 {
 	lost := map[uint32]uint64{}
 	for i := range p.header.lostBy {
 		if l := &p.header.lostBy[i]; l.count.Load() > 0 {
-			lost[l.id.Load()] = uint64(l.count.Load())
+			id, _ := splitEdition(l.id.Load())
+			lost[id] = uint64(l.count.Load())
 		}
 	}
 	return lost

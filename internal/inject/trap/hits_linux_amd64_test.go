@@ -141,7 +141,7 @@ func TestUnmetPassesStayInTheProcess(t *testing.T) {
 	account, book := hitcount.Open(counter.Counter, test), hitcount.Book{}
 	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Record, Counter: counter})
 	x.ask("work", 1, 3)
-	book.Note("", account.Report())
+	book.Note(test, "", account.Report())
 	grant, _ := book.Answer(test, account.Report(), 1)
 	account.Apply(grant)
 	x.ask("work", 4, 2500)

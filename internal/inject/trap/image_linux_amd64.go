@@ -21,12 +21,13 @@ type image struct {
 	entry                  uint64
 	text                   elf.SectionHeader
 	sigtramp               uint64
-	gAt                    int64  // where a thread keeps its g, from its FS base
-	stepEntry              uint64 // token.StepFunction, or 0
-	ownTrap                uint64 // the trap that runtime.Breakpoint executes, or 0
-	guarded                []guarded
-	pluginOpen, pluginInit uint64   // see PluginLoaded
-	beforeFork             []uint64 // the hooks that block signals for a fork
+	gAt                    int64     // where a thread keeps its g, from its FS base
+	stepEntry              uint64    // token.StepFunction, or 0
+	ownTrap                uint64    // the trap that runtime.Breakpoint executes, or 0
+	syscall6               uint64    // through which Go code makes any system call
+	guarded                []guarded // in a static C library
+	pluginOpen, pluginInit uint64    // see PluginLoaded
+	beforeFork             []uint64  // the hooks that block signals for a fork
 	fipsStart, fipsEnd     uint64
 	functions              []symbol // by address; one function may have several names
 	namesStart             int64    // the string table's offset in the file
@@ -96,7 +97,7 @@ func readImage(exe io.ReaderAt) (*image, error) {
 		case table.IsNamed(s, "_rt0_amd64_linux_lib"):
 			return nil, ErrEmbedded
 		case table.IsNamed(s, "internal/runtime/syscall/linux.Syscall6"), table.IsNamed(s, "internal/runtime/syscall.Syscall6"):
-			img.guarded = slices.Insert(img.guarded, 0, guarded{addr: s.Value})
+			img.syscall6 = s.Value
 		case static:
 			for _, name := range namesInC {
 				if table.IsNamed(s, name) {

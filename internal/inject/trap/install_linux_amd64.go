@@ -111,8 +111,9 @@ const (
 	restorerAt  = 48
 	goHandlerAt = 64 // the start of runtime.sigtramp, which the jump to the entry overwrites
 	detoursAt   = 128
-	guardAt     = detoursAt + maxDetours*detourBytes
-	stubAt      = 1536
+	guardAt     = 512 // an agent finds the mapping by it, also in a process of the last release
+	keptAt      = 1536
+	stubAt      = keptAt + keptBytes
 )
 
 func (p *Process) inject(t *tracee.Tracee, img *image, bias uint64) (err error) {
@@ -149,10 +150,13 @@ func (p *Process) inject(t *tracee.Tracee, img *image, bias uint64) (err error) 
 	if _, err := t.WriteAt(x86.Jump(sigtramp, at+entryAt), int64(sigtramp)); err != nil {
 		return err
 	}
-	if len(img.guarded) > 0 && img.guarded[0].call == 0 {
-		h.syscallEntry = img.guarded[0].addr + bias
+	if img.syscall6 != 0 {
+		h.syscallEntry = img.syscall6 + bias
+		if err := p.guard(t, h.syscallEntry, anyFromGo, at+detoursAt); err != nil {
+			return err
+		}
 	}
-	return p.guard(t, img.guarded, bias, at+detoursAt)
+	return p.guardC(t, img.guarded, bias)
 }
 
 // displacePrologue returns code for address to that stands in for the first

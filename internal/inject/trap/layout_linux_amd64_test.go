@@ -39,7 +39,7 @@ func TestMagicMovesWithTheLayout(t *testing.T) {
 	if got := fmt.Sprintf("%x", sum.Sum(nil)[:8]); layouts[fileMagic] != got {
 		t.Errorf("the layout is now %s: give it a new fileMagic, and make convert read the last release's", got)
 	}
-	if stub, guard := len(machineCode(stubStart())), len(machineCode(guardStart())); stubAt+stub > slotsAt || guardAt+guard > stubAt {
+	if stub, guard := len(machineCode(stubStart())), len(machineCode(guardStart())); stubAt+stub > slotsAt || guardAt+guard > keptAt {
 		t.Errorf("the stub's %d bytes or the guard's %d do not fit", stub, guard)
 	}
 }

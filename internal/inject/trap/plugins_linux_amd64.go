@@ -47,6 +47,7 @@ func (p *Process) AddPlugin(file *os.File, bias uint64) error {
 	if err != nil {
 		return err
 	}
+	p.keepPlugin(span{img.text.Addr + bias, img.text.Addr + bias + img.text.Size})
 	p.arming.Lock()
 	defer p.arming.Unlock()
 	if !slices.ContainsFunc(p.plugins, func(known *codeReader) bool { return known.bias == bias }) {

@@ -37,6 +37,7 @@ type Process struct {
 
 	arming       sync.Mutex
 	siteAt       map[uint64]*site   // by PC
+	siteAsked    map[uint64]*site   // by the address of a place, which may be a little before
 	sites        []*site            // by slot
 	armed        map[uint32][]*site // each breakpoint's sites
 	heap         allocator
@@ -53,6 +54,7 @@ func newProcess(pid int, m *mapping) *Process {
 		pid: pid, mapping: m,
 		nestedNamespace: sync.OnceValue(func() bool { return len(namespaceIDs(proc.Path(pid, "."))) > 1 }),
 		siteAt:          map[uint64]*site{},
+		siteAsked:       map[uint64]*site{},
 		armed:           map[uint32][]*site{},
 		trappedPage:     map[uint64][]*site{},
 		released:        map[uint32]releases{},

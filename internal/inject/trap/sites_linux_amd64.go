@@ -15,7 +15,17 @@ import (
 const nop = 0x90
 
 // siteFor returns the site that traps an address, which it makes if need be.
-func (p *Process) siteFor(program *codeReader, pc uint64) (*site, error) {
+func (p *Process) siteFor(program *codeReader, pc uint64) (s *site, err error) {
+	if s = p.siteAsked[pc]; s != nil { // a step asks for the same ones again and again
+		return s, nil
+	}
+	if s, err = p.findSite(program, pc); err == nil {
+		p.siteAsked[pc] = s
+	}
+	return s, err
+}
+
+func (p *Process) findSite(program *codeReader, pc uint64) (*site, error) {
 	f, err := program.functionAt(pc)
 	if err != nil {
 		return nil, err
@@ -124,7 +134,7 @@ func (p *Process) recoverSites() error {
 		p.remember(s)
 		for _, t := range p.links(s) {
 			if t != nil {
-				p.armed[t.id] = append(p.armed[t.id], s)
+				p.armed[t.breakpoint()] = append(p.armed[t.breakpoint()], s)
 			}
 		}
 	}

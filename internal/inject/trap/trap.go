@@ -63,9 +63,12 @@ const (
 // A Breakpoint is one logical breakpoint in one process. Any number of them, up
 // to MaxSharers, may share an address.
 type Breakpoint struct {
-	ID     uint32
-	Places []Place
-	Mode   Mode
+	ID uint32
+	// Edition comes back in each hit, so that it is known which arming let that through. It is
+	// under Editions, and must be 0 unless the ID is under EditedIDs.
+	Edition uint8
+	Places  []Place
+	Mode    Mode
 	// Owner, if not zero, limits hits to requests that carry this owner tag.
 	// The program must have been built by lull build.
 	Owner token.Tag
@@ -84,6 +87,21 @@ type Breakpoint struct {
 	HoldsReply bool
 	// Patient makes a Capture wait 255 park limits, for a hit that is rare and must not be missed.
 	Patient bool
+}
+
+// The stub knows a breakpoint by one word. A low ID leaves room in it for the edition.
+const (
+	Editions  = 16
+	EditedIDs = 1 << 26
+)
+
+func joinEdition(id uint32, edition uint8) uint32 { return id + uint32(edition)*EditedIDs }
+
+func splitEdition(word uint32) (id uint32, edition uint8) {
+	if word >= Editions*EditedIDs {
+		return word, 0
+	}
+	return word % EditedIDs, uint8(word / EditedIDs)
 }
 
 // A Counter is one of a host's Counters.
@@ -138,6 +156,7 @@ func (o Outcome) Parks() bool { return o == Held || o == Parked || o == Copied }
 type Hit struct {
 	Seq        uint64 // counts from 1 in each process, with no gaps while it lives
 	Breakpoint uint32
+	Edition    uint8
 	PC         uint64
 	Real       int64 // the host's CLOCK_MONOTONIC, in nanoseconds
 	Outcome    Outcome

@@ -26,7 +26,8 @@ var signalPath = []string{
 // ordinaryRuntime lists the runtime's functions through which a program panics, traps
 // or dies, and those at which a step can end. They run with signals open.
 var ordinaryRuntime = append([]string{
-	"runtime.gopanic", "runtime.fatalpanic", "runtime.Goexit", "runtime.goexit", "runtime.goexit1", "runtime.main", "runtime.Breakpoint", "runtime.breakpoint", token.StepFunction, token.PanicFunction,
+	"runtime.gopanic", "runtime.deferreturn", "runtime.fatalpanic", "runtime.Goexit", "runtime.goexit", "runtime.goexit1", "runtime.main", "runtime.Breakpoint", "runtime.breakpoint",
+	token.StepFunction, token.ReplyFunction, token.PanicFunction,
 }, fatalRuntime...)
 
 // fatalRuntime lists those that a signal handler may call too. Once one has a trap,

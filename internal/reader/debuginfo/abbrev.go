@@ -7,7 +7,7 @@ import (
 )
 
 // The forms of attribute that Go writes (DWARF 5, section 7.5.6). C compilers use
-// others too, so their units are left as they are.
+// others too, so package dwarf reads their units.
 const (
 	formAddr      = 0x01
 	formData2     = 0x05
@@ -112,38 +112,4 @@ func readAbbreviations(data []byte) (table abbreviations) {
 		}
 		table = append(table, a)
 	}
-}
-
-// isCovered reports whether an outline hides the children of such an entry.
-func (a *abbreviation) isCovered() bool {
-	switch a.tag {
-	case dwarf.TagSubprogram, dwarf.TagStructType, dwarf.TagSubroutineType, dwarf.TagArrayType:
-		return a.hasChildren
-	}
-	return false
-}
-
-// appendOutlined encodes the table for an outline, in which what is covered is no longer
-// children but one last attribute: a block, of a name that means nothing to Delve.
-func (table abbreviations) appendOutlined(data []byte) []byte {
-	put := func(numbers ...uint64) {
-		for _, n := range numbers {
-			data = binary.AppendUvarint(data, n)
-		}
-	}
-	for i, a := range table {
-		var children uint64
-		if a.hasChildren && !a.isCovered() {
-			children = 1
-		}
-		put(uint64(i+1), uint64(a.tag), children)
-		for _, attribute := range a.attributes {
-			put(uint64(attribute.name), attribute.form)
-		}
-		if a.isCovered() {
-			put(uint64(dwarf.AttrDescription), formBlock)
-		}
-		put(0, 0)
-	}
-	return append(data, 0)
 }

@@ -1,7 +1,5 @@
-// Package debuginfo gets a binary's DWARF ready for Delve at a fraction of what
-// Delve's own loader costs. That inflates each section twice, and decodes every
-// variable, field and inlined call in the program only to step over most of them.
-// Here each section is read once, and Delve indexes an [Outline].
+// Package debuginfo decodes a binary's DWARF at a fraction of what package dwarf costs, which
+// allocates for every variable and field only for an index to step over most of them.
 package debuginfo
 
 import (
@@ -13,6 +11,7 @@ import (
 	"fmt"
 	"hash/adler32"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -22,30 +21,28 @@ import (
 // Sections holds a binary's DWARF sections, by their names without ".debug_".
 type Sections map[string][]byte
 
-// nameOf returns a section's key in Sections, if it is one that Delve reads.
+// nameOf returns a section's key in Sections, if it is DWARF.
 func nameOf(section *elf.Section) (string, bool) {
 	name := strings.TrimPrefix(strings.TrimPrefix(section.Name, ".debug_"), ".zdebug_")
-	switch name {
-	case "abbrev", "addr", "frame", "info", "line", "line_str", "loc", "loclists", "ranges", "rnglists", "str", "str_offsets":
-		return name, name != section.Name
-	}
-	return "", false
+	return name, name != section.Name
 }
 
-// Size returns the bytes in all the sections.
-func (s Sections) Size() (total int64) {
-	for _, section := range s {
-		total += int64(len(section))
+// Size returns the bytes in all of a file's DWARF, uncompressed.
+func Size(headers *elf.File) (total int64) {
+	for _, section := range headers.Sections {
+		if _, ok := nameOf(section); ok {
+			total += int64(section.Size)
+		}
 	}
 	return total
 }
 
-// Read reads the sections of a 64-bit file, side by side.
-func Read(file io.ReaderAt, headers *elf.File) (Sections, error) {
+// Inflate reads some sections of a 64-bit file, side by side. They share no memory with it.
+func Inflate(file []byte, headers *elf.File, names ...string) (Sections, error) {
 	data, errs := make([][]byte, len(headers.Sections)), make([]error, len(headers.Sections))
 	var reading sync.WaitGroup
 	for i, section := range headers.Sections {
-		if _, ok := nameOf(section); ok {
+		if name, ok := nameOf(section); ok && slices.Contains(names, name) {
 			reading.Go(func() { data[i], errs[i] = readSection(file, section) })
 		}
 	}
@@ -55,7 +52,7 @@ func Read(file io.ReaderAt, headers *elf.File) (Sections, error) {
 		if errs[i] != nil {
 			return nil, fmt.Errorf("%s: %w", section.Name, errs[i])
 		}
-		if name, ok := nameOf(section); ok {
+		if name, _ := nameOf(section); data[i] != nil {
 			sections[name] = data[i]
 		}
 	}
@@ -64,17 +61,16 @@ func Read(file io.ReaderAt, headers *elf.File) (Sections, error) {
 
 // readSection does the two usual cases more quickly than debug/elf, which grows its
 // buffer as it goes and has a slower inflater.
-func readSection(file io.ReaderAt, section *elf.Section) ([]byte, error) {
+func readSection(file []byte, section *elf.Section) ([]byte, error) {
 	if strings.HasPrefix(section.Name, ".zdebug_") || section.FileSize == 0 {
 		return section.Data()
 	}
-	// A damaged header must not make the agent ask for more memory than there is.
-	if _, err := file.ReadAt(make([]byte, 1), int64(section.Offset+section.FileSize-1)); err != nil {
-		return nil, err
+	if section.Offset > uint64(len(file)) || section.FileSize > uint64(len(file))-section.Offset {
+		return nil, io.ErrUnexpectedEOF
 	}
-	stored := make([]byte, section.FileSize)
-	if _, err := file.ReadAt(stored, int64(section.Offset)); err != nil || section.Flags&elf.SHF_COMPRESSED == 0 {
-		return stored, err
+	stored := file[section.Offset:][:section.FileSize]
+	if section.Flags&elf.SHF_COMPRESSED == 0 {
+		return bytes.Clone(stored), nil
 	}
 	const headers = 24 + 2 // ELF's and zlib's
 	const maxRatio = 1032  // of deflate

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/reader/interp"
 )
 
 // A Scope is a place in a program's source, and what its names mean there.
@@ -34,8 +35,6 @@ type Frame interface {
 	Names() []string
 	// Unknown may say why a name that means nothing here does not.
 	Unknown(name string) error
-	// Uses reports whether the function's own code uses some of a global.
-	Uses(addr, size uint64) bool
 }
 
 // A Variable is a local.
@@ -44,8 +43,6 @@ type Variable struct {
 	// Type is nil if it will be known only at a hit.
 	Type types.Type
 	Line int // of its declaration
-	// Unsure says that it has this value at some time, but perhaps not now.
-	Unsure bool
 	// Missing, if not nil, says why no part of it can be read here.
 	Missing error
 	// Value is for a scope with an Image.
@@ -65,10 +62,11 @@ type Expr struct {
 
 	scope *Scope
 	root  *node
-	// hideable is a name of the package that the function may have given another meaning.
-	hideable string
 	// operands are the nodes that names and selectors gave, kept if root leaves some out.
 	operands []*node
+	// assigned says that it is the right side of an assignment, and result is what Eval last returned.
+	assigned bool
+	result   Value
 }
 
 // Check parses an expression, and finds its type.
@@ -76,10 +74,13 @@ func (s *Scope) Check(source string) (*Expr, error) { return s.CheckAs(source, n
 
 // CheckAs is Check for a value that is assigned to a variable of a type, and converted to it.
 func (s *Scope) CheckAs(source string, typ types.Type) (*Expr, error) {
-	e := &Expr{scope: s}
+	e := &Expr{scope: s, assigned: typ != nil}
 	c := &checker{Scope: s, shared: &shared{expr: e}}
 	var err error
-	if e.root, err = c.parsed(source, func(root ast.Expr) (*node, error) { return c.operand(root, typ) }); errors.Is(err, errNeedsValues) {
+	if e.root, err = c.parsed(source, func(root ast.Expr) (*node, error) {
+		c.whole = ast.Unparen(root)
+		return c.operand(root, typ)
+	}); errors.Is(err, errNeedsValues) {
 		e.root, err = &node{kind: failed, text: source, err: err}, nil
 	}
 	if err != nil {
@@ -91,23 +92,12 @@ func (s *Scope) CheckAs(source string, typ types.Type) (*Expr, error) {
 	return e, nil
 }
 
-// Unsure says why the expression's value may not be Go's, or returns nil.
-func (e *Expr) Unsure() error {
-	for _, v := range e.Variables {
-		if v.Unsure {
-			return fmt.Errorf("%s is unsure, since this host lacks the source: build with `lull build`", v.Name)
-		}
-	}
-	if e.hideable != "" {
-		return fmt.Errorf("%s is unsure, since this host lacks the source, and a constant in the function may hide the package's: write %s.%[1]s",
-			e.hideable, e.scope.packageName())
-	}
-	return nil
-}
-
 // IsAssignable reports whether the expression names a variable, or a part of one. That
-// includes the parts of a map's element.
+// includes the parts of a map's element. It is called after Eval, since what a call has made or changed is only in a copy.
 func (e *Expr) IsAssignable() bool {
+	if interp.IsOwn(e.result.Addr) || e.scope.Image.isChanged() {
+		return false
+	}
 	for n := e.root; ; n = n.in[0] {
 		switch {
 		case n.kind == local || n.kind == global || n.kind == deref:
@@ -126,6 +116,10 @@ var errNeedsValues = errors.New("its type is known only when the program gets th
 // shared is what all the checkers of one expression have in common.
 type shared struct {
 	expr *Expr
+	// whole is its syntax. Only that may be a call with several results.
+	whole ast.Expr
+	// static has the runtime's types, if there is no process.
+	static *Image
 	// values counts the times that a value was needed, and work the pieces of source checked.
 	values, work, rewrites int
 	deferred               bool // see failing
@@ -146,10 +140,15 @@ type checker struct {
 // maxWork bounds the constants, aliases and getters that one expression leads to.
 const maxWork = 1000
 
+// searchWork is what a search of the whole binary counts as.
+const searchWork = 20
+
+var errTooManyDeclarations = errors.New("the expression leads to too many declarations")
+
 // parsed runs check on the syntax of some source.
 func (c *checker) parsed(source string, check func(ast.Expr) (*node, error)) (*node, error) {
 	if c.work++; c.work > maxWork {
-		return nil, errors.New("the expression leads to too many declarations")
+		return nil, errTooManyDeclarations
 	}
 	root, err := Parse(source)
 	if err != nil {
@@ -204,7 +203,7 @@ func (c *checker) finish(e ast.Expr, target types.Type) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return converted(n, target)
+	return c.converted(n, target)
 }
 
 // isOnlyUnsigned reports whether a constant, such as an address, is too large for int but not for uint64.
@@ -325,7 +324,7 @@ func (c *checker) rewrite(e ast.Expr) (out ast.Expr, err error) {
 	case *ast.CompositeLit:
 		n, err = c.composite(e, nil)
 	case *ast.FuncLit:
-		err = ErrCall
+		err = errors.New("a function literal would have to be compiled: call a function that the build has")
 	default:
 		err = fmt.Errorf("%s is not a value", c.text(e))
 	}
@@ -373,13 +372,19 @@ func (c *checker) failing(e ast.Expr, err error) ast.Expr {
 	return untyped
 }
 
-// now evaluates a node whose value decides a type.
-func (c *checker) now(n *node) (Value, error) {
+// now evaluates a node whose value decides a type, and has find say which. What its calls do is then forgotten.
+func (c *checker) now(n *node, find func(Value) error) error {
 	if c.values++; c.Image == nil {
 		c.expr.operands = append(c.expr.operands, n)
-		return Value{}, errNeedsValues
+		return errNeedsValues
 	}
-	return c.Image.eval(n)
+	return c.Image.aside(func() error {
+		v, err := c.Image.eval(n)
+		if err == nil {
+			err = find(v)
+		}
+		return about(n, err)
+	})
 }
 
 // packageName is how an expression can name the scope's own package.

@@ -5,6 +5,7 @@ import (
 	"go/types"
 	"math"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/inject/trap/cond"
 )
 
@@ -54,16 +55,16 @@ func (x operand) text() cond.String { return cond.String{Data: x.word(0), Len: x
 // A compiler turns a typed tree into the stub's language. After a failure its code is nonsense.
 type compiler struct {
 	*Program
-	err       error
-	undecided bool // some passes are let by for a reader to test
-	leftOut   bool // some term is not compiled at all
-	mayFail   bool
-	receivers map[*node]operand
-	work      int
-	forCopy   bool // the code is for image.Needs, not for the stub
+	err        error
+	undecided  bool // some passes are let by for a reader to test
+	leftOut    bool // some term is not compiled at all
+	mayFail    bool
+	parameters map[*node]operand
+	work       int
+	forCopy    bool // the code is for image.Needs, not for the stub
 }
 
-func newCompiler(p *Program) *compiler { return &compiler{Program: p, receivers: map[*node]operand{}} }
+func newCompiler(p *Program) *compiler { return &compiler{Program: p, parameters: map[*node]operand{}} }
 
 func (c *compiler) fail(err error) *cond.Expr {
 	c.err = firstError(c.err, err)
@@ -148,13 +149,14 @@ func (c *compiler) with(n *node, use body) *cond.Expr {
 		}
 	case composite:
 		return c.composite(n, nil, use)
-	case getter:
-		return c.with(n.in[0].in[0], func(x operand) *cond.Expr {
-			c.receivers[n.in[0]] = x
-			return c.with(n.in[1], use)
-		})
-	case receiver:
-		if x, ok := c.receivers[n]; ok {
+	case let:
+		return c.let(n.in, use)
+	case either:
+		if model, err := n.model(); err == nil {
+			return c.with(model, use)
+		}
+	case parameter:
+		if x, ok := c.parameters[n]; ok {
 			return use(x)
 		}
 		return first(use)
@@ -162,6 +164,17 @@ func (c *compiler) with(n *node, use body) *cond.Expr {
 		return cond.Let(c.word(n.in[0]), func(chosen *cond.Expr) *cond.Expr { return c.choose(n, chosen, nil, use) })
 	}
 	return c.fail(ErrNotInStub)
+}
+
+// let evaluates the parameters that are not yet done, and then the last node.
+func (c *compiler) let(in []*node, use body) *cond.Expr {
+	if len(in) == 1 {
+		return c.with(in[0], use)
+	}
+	return c.with(in[0].in[0], func(x operand) *cond.Expr {
+		c.parameters[in[0]] = x
+		return c.let(in[1:], use)
+	})
 }
 
 func (c *compiler) global(addr uint64) *cond.Expr {
@@ -248,7 +261,7 @@ func typeWordCode(x operand) *cond.Expr {
 		return x.word(0)
 	}
 	return cond.Let(x.word(0), func(itab *cond.Expr) *cond.Expr {
-		return cond.If(itab, cond.Load(cond.Offset(itab, itabType), wordSize), no)
+		return cond.If(itab, cond.Load(cond.Offset(itab, goruntime.ItabType), wordSize), no)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/inject/trap/cond"
 )
 
@@ -184,9 +185,9 @@ func (c *compiler) equalInterfaces(x, y operand, guess *cond.Expr) *cond.Expr {
 	c.undecided = true
 	return cond.Let(typeWordCode(x), func(typ *cond.Expr) *cond.Expr {
 		const regularMemory = 1 << 3
-		flags := cond.Load(cond.Offset(typ, typeFlags), 4)
+		flags := cond.Load(cond.Offset(typ, goruntime.TypeFlags), 4)
 		isKind := func(kind reflect.Kind) *cond.Expr {
-			return cond.Equal(cond.BitAnd(cond.Load(cond.Offset(typ, typeKind), 1), cond.Const(kindMask)), cond.Const(uint64(kind)))
+			return cond.Equal(cond.BitAnd(cond.Load(cond.Offset(typ, goruntime.TypeKind), 1), cond.Const(goruntime.KindMask)), cond.Const(uint64(kind)))
 		}
 		a, b := x.word(1), y.word(1)
 		plain := cond.If(cond.BitAnd(flags, cond.Const(directFlag)), cond.Equal(a, b), cond.MemoryEqual(a, b, cond.Load(typ, wordSize)))

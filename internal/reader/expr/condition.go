@@ -18,7 +18,7 @@ func (e *Expr) checkCondition() error {
 	if e.Type != nil && !has(e.Type, types.IsBoolean) {
 		return fmt.Errorf("%s: it is not true or false: compare it with something", e.root.text)
 	}
-	return e.Unsure()
+	return nil
 }
 
 // A Condition is one that has been compiled for a place.
@@ -127,9 +127,9 @@ func (c *compiler) test(n *node, wanted bool) *cond.Expr {
 		code = c.equalNodes(n.in[0], n.in[1], guess)
 	case n.kind == operation && n.op == token.NEQ:
 		code = cond.Not(c.equalNodes(n.in[0], n.in[1], cond.Not(guess)))
-	case n.kind == call && n.name == "errors.Is":
+	case n.kind == let && n.name == "errors.Is":
 		c.undecided = true
-		code = c.both(n.in[0], n.in[1], func(err, target operand) *cond.Expr {
+		code = c.both(n.in[0].in[0], n.in[1].in[0], func(err, target operand) *cond.Expr {
 			return cond.If(cond.And(err.word(0), target.word(0)), cond.Or(c.equalInterfaces(err, target, no), guess), cond.Equal(err.word(0), target.word(0)))
 		})
 	default:

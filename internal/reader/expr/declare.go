@@ -15,6 +15,8 @@ type File struct {
 	Package      string        `json:"p,omitempty"`
 	Imports      []Import      `json:"i,omitempty"`
 	Declarations []Declaration `json:"d,omitempty"`
+	// LocalTypes are the names of those that its functions define, in order.
+	LocalTypes []string `json:"l,omitempty"`
 	// Unverified says that the file was not read when the program was built. Its names are
 	// believed, but not its values, which may have been edited since.
 	Unverified bool `json:"-"`
@@ -26,15 +28,18 @@ type Import struct {
 	Path string `json:"p"`
 }
 
-// A Declaration is a constant, a type or a getter. Its Type and Value are source text.
+// A Declaration is a constant, a variable, a type, a method, or a function of which the DWARF does not say enough.
+// Its Type and Value are source text.
 type Declaration struct {
-	// Kind is token.CONST, VAR, TYPE, FUNC, or INTERFACE for a type parameter. A type has a Value if it is an alias.
+	// Kind is token.CONST, VAR, TYPE, FUNC, or INTERFACE for a type parameter. A type has a Value if it is
+	// an alias, and a Type if it is defined from another name.
 	Kind token.Token `json:"k"`
 	// Name is Type.Method for a method, which has a Value only if it is a getter.
 	Name  string `json:"n"`
 	Type  string `json:"t,omitempty"`
 	Value string `json:"v,omitempty"`
-	Iota  int    `json:"i,omitempty"`
+	// Iota is a constant's, and for a type in a function its place in LocalTypes.
+	Iota int `json:"i,omitempty"`
 	// From and To are the lines of its scope, if it is inside a function.
 	From int `json:"f,omitempty"`
 	To   int `json:"e,omitempty"`
@@ -43,13 +48,23 @@ type Declaration struct {
 	// condition and what is returned if it holds, which come before the Value.
 	Receiver string   `json:"r,omitempty"`
 	Guards   []string `json:"g,omitempty"`
-	// Parameter is that of an error's Is method. No other getter has one.
+	// Parameter is that of a getter named Is, and Takes is its type. No other getter has one.
 	Parameter string `json:"a,omitempty"`
+	Takes     string `json:"y,omitempty"`
+
+	// Variadic says that a function's last parameter has three dots.
+	Variadic bool `json:"d,omitempty"`
+	// Results is a function type with its results, if the DWARF may lack some: see Function.
+	Results string `json:"o,omitempty"`
 }
 
 // LocalNames returns a file's imports, and what it declares inside functions.
 func LocalNames(files *token.FileSet, file *ast.File) *File {
 	names := &File{Package: file.Name.Name, Imports: importsOf(file)}
+	var lines []int
+	for _, spec := range localTypes(file) {
+		names.LocalTypes, lines = append(names.LocalTypes, spec.Name.Name), append(lines, files.Position(spec.Pos()).Line)
+	}
 	ast.Inspect(file, func(node ast.Node) bool {
 		var list []ast.Stmt
 		switch node := node.(type) {
@@ -69,6 +84,11 @@ func LocalNames(files *token.FileSet, file *ast.File) *File {
 			if statement, ok := statement.(*ast.DeclStmt); ok && statement.Decl.(*ast.GenDecl).Tok != token.VAR {
 				for _, d := range declarations(statement.Decl.(*ast.GenDecl), func(pos token.Pos) int { return files.Position(pos).Line }) {
 					d.To = files.Position(node.End()).Line
+					for i, line := range lines {
+						if d.Kind == token.TYPE && line == d.From && names.LocalTypes[i] == d.Name {
+							d.Iota = i
+						}
+					}
 					names.Declarations = append(names.Declarations, d)
 				}
 			}
@@ -76,6 +96,21 @@ func LocalNames(files *token.FileSet, file *ast.File) *File {
 		return true
 	})
 	return names
+}
+
+// localTypes returns those that a file defines inside functions, in the order in which the compiler numbers them.
+func localTypes(file *ast.File) (specs []*ast.TypeSpec) {
+	ast.Inspect(file, func(node ast.Node) bool {
+		if statement, ok := node.(*ast.DeclStmt); ok {
+			for _, spec := range statement.Decl.(*ast.GenDecl).Specs {
+				if spec, ok := spec.(*ast.TypeSpec); ok && !spec.Assign.IsValid() {
+					specs = append(specs, spec)
+				}
+			}
+		}
+		return true
+	})
+	return specs
 }
 
 func typeParameters(fn *ast.FuncDecl) (names []*ast.Ident) {
@@ -96,28 +131,69 @@ func typeParameters(fn *ast.FuncDecl) (names []*ast.Ident) {
 	return names
 }
 
-// PackageNames returns a file's imports, and its top-level constants, variables, types and methods.
+// PackageNames returns a file's imports, and its top-level declarations.
 func PackageNames(file *ast.File) File {
 	var names File
+	for _, spec := range localTypes(file) {
+		names.LocalTypes = append(names.LocalTypes, spec.Name.Name)
+	}
 	for _, declaration := range file.Decls {
 		switch declaration := declaration.(type) {
 		case *ast.GenDecl:
 			names.Declarations = append(names.Declarations, declarations(declaration, func(token.Pos) int { return 0 })...)
 		case *ast.FuncDecl:
-			if declaration.Recv.NumFields() != 1 || declaration.Type.Params.NumFields() != map[string]int{"Is": 1}[declaration.Name.Name] || declaration.Type.Results.NumFields() != 1 {
-				continue
+			if d := functionOf(declaration); declaration.Recv != nil || d.Results != "" || endsWithSlice(declaration.Type.Params) {
+				names.Declarations = append(names.Declarations, d)
 			}
-			d, ok := getterOf(declaration)
-			if !ok {
-				d = Declaration{Kind: token.FUNC, Name: d.Name}
-			}
-			names.Declarations = append(names.Declarations, d)
 		}
 	}
-	if len(names.Declarations) > 0 {
+	if len(names.Declarations) > 0 || len(names.LocalTypes) > 0 {
 		names.Imports = importsOf(file)
 	}
 	return names
+}
+
+func functionOf(fn *ast.FuncDecl) Declaration {
+	d := Declaration{Kind: token.FUNC, Name: fn.Name.Name}
+	params := fn.Type.Params
+	if fn.Recv.NumFields() == 1 {
+		owner, _, _ := strings.Cut(strings.Trim(types.ExprString(fn.Recv.List[0].Type), "(*)"), "[")
+		d.Name = owner + "." + d.Name
+		if params.NumFields() == map[string]int{"Is": 1}[fn.Name.Name] && fn.Type.Results.NumFields() == 1 {
+			if getter, ok := getterOf(d, fn); ok {
+				return getter
+			}
+		}
+	}
+	d.Variadic = params.NumFields() > 0 && is[*ast.Ellipsis](params.List[len(params.List)-1].Type)
+	if returnsFromLoop(fn) {
+		d.Results = sourceOf(&ast.FuncType{Params: &ast.FieldList{}, Results: fn.Type.Results})
+	}
+	return d
+}
+
+func endsWithSlice(params *ast.FieldList) bool {
+	if params.NumFields() == 0 {
+		return false
+	}
+	last := params.List[len(params.List)-1].Type
+	array, isArray := last.(*ast.ArrayType)
+	return is[*ast.Ellipsis](last) || isArray && array.Len == nil
+}
+
+// returnsFromLoop reports whether a function returns a result with no name from inside a range loop.
+func returnsFromLoop(fn *ast.FuncDecl) (found bool) {
+	isUnnamed := func(result *ast.Field) bool {
+		return len(result.Names) == 0 || slices.ContainsFunc(result.Names, func(name *ast.Ident) bool { return name.Name == "_" })
+	}
+	if fn.Body == nil || fn.Type.Results == nil || !slices.ContainsFunc(fn.Type.Results.List, isUnnamed) {
+		return false
+	}
+	ast.PreorderStack(fn.Body, nil, func(node ast.Node, around []ast.Node) bool {
+		found = found || is[*ast.ReturnStmt](node) && slices.ContainsFunc(around, func(outer ast.Node) bool { return is[*ast.RangeStmt](outer) })
+		return !found && !is[ast.Expr](node)
+	})
+	return found
 }
 
 func importsOf(file *ast.File) (list []Import) {
@@ -156,6 +232,8 @@ func declarations(group *ast.GenDecl, line func(token.Pos) int) (list []Declarat
 			d := Declaration{Kind: token.TYPE, Name: spec.Name.Name, From: line(spec.Pos())}
 			if spec.Assign.IsValid() && spec.TypeParams == nil {
 				d.Value = sourceOf(spec.Type)
+			} else if base := withoutArguments(spec.Type); is[*ast.Ident](base) || is[*ast.SelectorExpr](base) {
+				d.Type = sourceOf(base)
 			}
 			list = append(list, d)
 		case *ast.ValueSpec:
@@ -179,13 +257,24 @@ func declarations(group *ast.GenDecl, line func(token.Pos) int) (list []Declarat
 	return list
 }
 
+// withoutArguments returns the name of a generic type, given one of its instances.
+func withoutArguments(typ ast.Expr) ast.Expr {
+	switch typ := ast.Unparen(typ).(type) {
+	case *ast.IndexExpr:
+		return typ.X
+	case *ast.IndexListExpr:
+		return typ.X
+	default:
+		return typ
+	}
+}
+
 // getterOf recognises a method with no parameters that only returns one value, perhaps after
 // some statements of the form "if condition { return value }".
-func getterOf(fn *ast.FuncDecl) (d Declaration, ok bool) {
+func getterOf(d Declaration, fn *ast.FuncDecl) (_ Declaration, ok bool) {
 	receiver := fn.Recv.List[0]
-	owner, isPointer := strings.CutPrefix(types.ExprString(receiver.Type), "*")
-	owner, _, _ = strings.Cut(owner, "[")
-	d = Declaration{Kind: token.FUNC, Name: owner + "." + fn.Name.Name, Receiver: "_"}
+	isPointer := is[*ast.StarExpr](ast.Unparen(receiver.Type))
+	d.Receiver = "_"
 	if fn.Body == nil || len(fn.Body.List) == 0 || len(fn.Type.Results.List[0].Names) > 0 {
 		return d, false
 	}
@@ -193,7 +282,7 @@ func getterOf(fn *ast.FuncDecl) (d Declaration, ok bool) {
 		d.Receiver = receiver.Names[0].Name
 	}
 	if params := fn.Type.Params.List; len(params) > 0 {
-		if d.Parameter = "_"; len(params[0].Names) > 0 {
+		if d.Parameter, d.Takes = "_", sourceOf(params[0].Type); len(params[0].Names) > 0 {
 			d.Parameter = params[0].Names[0].Name
 		}
 	}

@@ -1,25 +1,19 @@
 package expr
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"go/types"
-	"reflect"
 	"slices"
-)
 
-// Offsets in internal/abi's Type and ITab, which are the same in every Go that lull reads.
-const (
-	typeHash, typeFlags, typeKind = 16, 20, 23
-	itabType                      = 8
+	"lull.example/lull/internal/base/goruntime"
 )
 
 // directFlag is in a type's flags or, in Go 1.25, its kind. See IsDirect.
 const directFlag = 1<<5 | 1<<29
 
-// A module is the executable or a plugin, and where its runtime types are.
-type module struct{ types, end uint64 }
+// A module is the executable or a plugin, and where its runtime types and its code are.
+type module struct{ types, end, text uint64 }
 
 func (im *Image) module(wanted func(int, module) bool) (int, module, error) {
 	if im.modules == nil {
@@ -30,7 +24,8 @@ func (im *Image) module(wanted func(int, module) bool) (int, module, error) {
 			start, errStart := im.member(at, record, "types")
 			end, errEnd := im.member(at, record, "etypes")
 			next, errNext := im.member(at, record, "next")
-			found, at, err = append(found, module{start, end}), next, firstError(errStart, errEnd, errNext)
+			text, errText := im.member(at, record, "text")
+			found, at, err = append(found, module{start, end, text}), next, firstError(errStart, errEnd, errText, errNext)
 		}
 		if err != nil {
 			return 0, module{}, err
@@ -43,6 +38,12 @@ func (im *Image) module(wanted func(int, module) bool) (int, module, error) {
 		}
 	}
 	return 0, module{}, errUnknownType
+}
+
+// knowsModules reports false if no runtime type can be found, as in a copy that lacks the table.
+func (im *Image) knowsModules() bool {
+	_, _, err := im.module(func(int, module) bool { return true })
+	return err == nil
 }
 
 func (im *Image) moduleOf(addr uint64) (int, module, error) {
@@ -90,7 +91,7 @@ func (v Value) typeWord() (uint64, error) {
 	if err != nil || word == 0 || !HasMethods(v.Type) {
 		return word, err
 	}
-	return v.Image.Word(word + itabType)
+	return v.Image.Word(word + goruntime.ItabType)
 }
 
 // Dynamic returns what an interface holds. Its Type is nil if the interface is.
@@ -105,7 +106,7 @@ func (v Value) Dynamic() (Value, error) {
 	}
 	direct := v.Image.IsDirect(typ)
 	if direct && !IsTemporary(addr) { // but for a pointer to what is never in the heap, such as C's incomplete types
-		flags, err := v.Image.number(addr+typeFlags, 4)
+		flags, err := v.Image.number(addr+goruntime.TypeFlags, 4)
 		if err != nil || flags&directFlag != 0 {
 			return v.part(typ, wordSize), err
 		}
@@ -170,7 +171,7 @@ func (im *Image) iface(typ types.Type, descriptor, data uint64) (Value, error) {
 	return im.Words(typ, itab, data), err
 }
 
-// itab returns the runtime's own if it has made one, and otherwise a temporary one with no methods.
+// itab returns the process's own if it has one, or else one that the copy makes. Failing that, it is a temporary one with no methods.
 func (im *Image) itab(typ types.Type, descriptor uint64) (uint64, error) {
 	inter, err := im.TypeAddr(typ)
 	if err != nil {
@@ -189,6 +190,16 @@ func (im *Image) itab(typ types.Type, descriptor uint64) (uint64, error) {
 	if missing != "" {
 		return 0, panics("interface conversion: %s is not %s: missing method %s", im.nameAt(descriptor), TypeName(typ), missing)
 	}
+	code, err := im.build.Code()
+	if err == nil {
+		var made Value
+		getitab := im.toProcess(code.Landmark(0, "runtime.getitab") + im.build.Bias(0))
+		arguments := []Value{im.Words(uintptrType, inter), im.Words(uintptrType, descriptor), im.boolean(boolType, false)}
+		if made, err = im.invoke(getitab, 0, arguments, uintptrType); err == nil {
+			return made.Uint()
+		}
+	}
+	im.makeshift = err
 	return im.Words(uintptrType, inter, descriptor).Addr, nil
 }
 
@@ -209,13 +220,13 @@ func (im *Image) findItab(inter, descriptor uint64) (uint64, error) {
 	r := reading{im: im}
 	table := r.word(pointer.Addr)
 	size, entries := r.word(table), table+2*wordSize
-	slot := r.number(inter+typeHash, 4) ^ r.number(descriptor+typeHash, 4)
+	slot := r.number(inter+goruntime.TypeHash, 4) ^ r.number(descriptor+goruntime.TypeHash, 4)
 	for i := uint64(1); i <= size && r.err == nil; slot, i = slot+i, i+1 {
 		const firstMethod = 24 // which is zero in the record of a failed assertion
 		switch itab := r.word(entries + slot&(size-1)*wordSize); {
 		case itab == 0:
 			return 0, r.err
-		case r.word(itab) == inter && r.word(itab+itabType) == descriptor && r.word(itab+firstMethod) != 0:
+		case r.word(itab) == inter && r.word(itab+goruntime.ItabType) == descriptor && r.word(itab+firstMethod) != 0:
 			return itab, r.err
 		}
 	}
@@ -236,84 +247,3 @@ func (r *reading) number(addr, size uint64) (n uint64) {
 }
 
 func (r *reading) word(addr uint64) uint64 { return r.number(addr, wordSize) }
-
-// name reads an internal/abi.Name.
-func (r *reading) name(addr uint64) string {
-	length, width := binary.Uvarint(binary.LittleEndian.AppendUint16(nil, uint16(r.number(addr+1, 2))))
-	text := make([]byte, length)
-	if r.err == nil {
-		r.err = r.im.Read(text, addr+1+uint64(max(width, 0)))
-	}
-	return string(text)
-}
-
-// A method is one in a runtime type's list. Its signature is zero if the linker dropped that.
-type method struct {
-	name      string
-	signature uint64
-}
-
-// methodList reads records that start with the offsets of a name and a type.
-func (r *reading) methodList(owner, first, count, step uint64) (list []method) {
-	if count == 0 || r.err != nil {
-		return nil
-	}
-	var m module
-	_, m, r.err = r.im.moduleOf(owner)
-	for i := uint64(0); i < count && r.err == nil; i++ {
-		found := method{name: r.name(m.types + r.number(first+i*step, 4))}
-		if offset := int32(r.number(first+i*step+4, 4)); offset > 0 {
-			found.signature = m.types + uint64(offset)
-		}
-		list = append(list, found)
-	}
-	return list
-}
-
-var descriptorNames = map[reflect.Kind]string{
-	reflect.Array: "ArrayType", reflect.Chan: "ChanType", reflect.Func: "FuncType", reflect.Interface: "InterfaceType",
-	reflect.Map: "MapType", reflect.Pointer: "PtrType", reflect.Slice: "SliceType", reflect.Struct: "StructType",
-}
-
-// uncommon returns the address of the record that has a type's package and methods.
-func (r *reading) uncommon(descriptor uint64) uint64 {
-	name := descriptorNames[reflect.Kind(r.number(descriptor+typeKind, 1)&kindMask)]
-	if name == "" {
-		return descriptor + descriptorBytes
-	}
-	for _, prefix := range []string{"internal/abi.", "internal/abi.Swiss"} { // the second for Go 1.25's maps
-		if record := r.im.build.Type(prefix + name); record != nil {
-			return descriptor + uint64(record.Size())
-		}
-	}
-	r.err = firstError(r.err, fmt.Errorf("this Go version's runtime has no %s", name))
-	return 0
-}
-
-// methods returns those of a runtime type that is not an interface.
-func (im *Image) methods(descriptor uint64) ([]method, error) {
-	r := reading{im: im}
-	if r.number(descriptor+typeFlags, 1)&uncommonFlag == 0 {
-		return nil, r.err
-	}
-	at := r.uncommon(descriptor)
-	list := r.methodList(descriptor, at+r.number(at+8, 4), r.number(at+4, 2), 16)
-	return list, r.err
-}
-
-// missingMethod names one that an interface has and a type lacks.
-func (im *Image) missingMethod(inter, descriptor uint64) (string, error) {
-	own, err := im.methods(descriptor)
-	r := reading{im, err}
-	const methodsAt = 56
-	for _, wanted := range r.methodList(inter, r.word(inter+methodsAt), r.word(inter+methodsAt+wordSize), wordSize) {
-		i := slices.IndexFunc(own, func(m method) bool { return m.name == wanted.name })
-		switch {
-		case i >= 0 && own[i].signature == 0:
-			return "", fmt.Errorf("the linker has dropped the method %s, so its type is not known", wanted.name)
-		case i < 0 || own[i].signature != wanted.signature:
-			return wanted.name, r.err
-		}
-	}
-	return "", r.err
-}

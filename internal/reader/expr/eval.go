@@ -2,7 +2,6 @@ package expr
 
 import (
 	"errors"
-	"fmt"
 	"go/constant"
 	"go/token"
 	"go/types"
@@ -14,8 +13,17 @@ func (e *Expr) Eval() (Value, error) {
 	if e.scope.Image == nil {
 		return Value{}, errNeedsValues
 	}
-	return e.scope.Image.eval(e.root)
+	im := e.scope.Image
+	im.forgetCalls()
+	v, err := im.eval(e.root)
+	e.result = v
+	if err == nil && e.assigned && im.isChanged() {
+		return Value{}, errChanges
+	}
+	return v, err
 }
+
+var errChanges = errors.New("the call changes the service's memory, which it can do only to a copy, so its result cannot be stored")
 
 // Test evaluates a condition.
 func (s *Scope) Test(source string) (bool, error) {
@@ -26,6 +34,7 @@ func (s *Scope) Test(source string) (bool, error) {
 	if err := e.checkCondition(); err != nil {
 		return false, err
 	}
+	s.Image.forgetCalls()
 	return s.Image.truth(e.root)
 }
 
@@ -58,6 +67,10 @@ func blame(n *node, in []Value, err error) error {
 }
 
 func (im *Image) eval(n *node) (Value, error) {
+	const nodeSteps = 4 * partSteps // which also bounds the temporaries
+	if err := im.spend(nodeSteps); err != nil {
+		return Value{}, err
+	}
 	switch {
 	case n.kind == operation && (n.op == token.LAND || n.op == token.LOR):
 		result, err := im.truth(n.in[0])
@@ -65,8 +78,13 @@ func (im *Image) eval(n *node) (Value, error) {
 			result, err = im.truth(n.in[1])
 		}
 		return im.boolean(n.typ, result), err
-	case n.kind == receiver && n.value.Type != nil:
+	case n.kind == parameter && n.value.Type != nil:
 		return n.value, nil
+	case n.kind == let:
+		v, err := im.let(n)
+		return v, about(n, err)
+	case n.kind == either:
+		return im.either(n)
 	case n.kind == choice:
 		chosen, err := im.truth(n.in[0])
 		if err != nil {
@@ -110,11 +128,14 @@ func (im *Image) apply(n *node, in []Value) (Value, error) {
 		return im.Words(n.typ, im.Words(uintptrType, im.toProcess(n.addr)).Addr), nil
 	case known:
 		return n.value, nil
-	case receiver:
-		n.value = in[0]
-		return n.value, nil
-	case getter:
-		return in[1].Copy()
+	case parameter: // outside its let, as when a type depends on it
+		return in[0], nil
+	case run:
+		return im.run(n, in)
+	case dispatch:
+		return im.dispatch(n, in)
+	case captured:
+		return im.captured(n, in[0])
 	case field:
 		return in[0].Field(n.index), nil
 	case deref:
@@ -151,7 +172,7 @@ func (im *Image) addressOf(n *node, v Value) (Value, error) {
 	for root.kind == field || root.kind == index && is[*types.Array](root.in[0].typ.Underlying()) {
 		root = root.in[0]
 	}
-	if root.kind == local && IsTemporary(v.Addr) && n.op == token.AND { // a getter's receiver needs no real one
+	if root.kind == local && IsTemporary(v.Addr) && n.op == token.AND { // a method's receiver needs no real one
 		return Value{}, errNoAddress
 	}
 	return im.Words(n.typ, v.Addr), nil
@@ -312,8 +333,5 @@ func (im *Image) call(n *node, in []Value) (Value, error) {
 	case "min", "max":
 		return im.extreme(n.name == "max", in)
 	}
-	if fn, ok := library[n.name]; ok {
-		return fn.run(im, in)
-	}
-	return Value{}, fmt.Errorf("%s: %w", n.name, ErrCall)
+	return library[n.name].run(im, in)
 }

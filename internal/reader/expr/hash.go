@@ -3,6 +3,7 @@ package expr
 import (
 	"go/types"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/keyhash"
 )
 
@@ -19,7 +20,8 @@ func (p *Program) Seeds() keyhash.Seeds {
 		_, moved := p.build.Global("internal/runtime/maps." + fromGo127)
 		return max(addr, moved)
 	}
-	return keyhash.Seeds{UsesAES: find("useAeshash", "UseAeshash"), Schedule: find("aeskeysched", "aeskeysched"), Fallback: find("hashkey", "hashkey")}
+	usesAES := max(find("useAeshash", "UseAeshash"), find("useAeshash", "MinAeshashSize"))
+	return keyhash.Seeds{UsesAES: usesAES, Schedule: find("aeskeysched", "aeskeysched"), Fallback: find("hashkey", "hashkey")}
 }
 
 func (im *Image) newHasher() (*hasher, error) {
@@ -32,7 +34,7 @@ func (im *Image) newHasher() (*hasher, error) {
 func (h *hasher) key(v Value, seed uint64) (_ uint64, err error) {
 	if h.im.isAtLeast("go1.27") {
 		runs := runHasher{hasher: h, seed: seed}
-		runs.add(v)
+		runs.expand(v)
 		runs.flush()
 		return runs.seed, runs.err
 	}
@@ -80,7 +82,18 @@ func (r *runHasher) flush() {
 	r.size = 0
 }
 
+// add takes a part of the key. From Go 1.28, a large one is hashed by a function of its own.
 func (r *runHasher) add(v Value) {
+	const maxExpanded = 1 << 10 // types bigger than this we do not inline into an equality function
+	apart := v.Size() > maxExpanded && !r.im.isPlain(v.Type) && r.im.isAtLeast("go1.28")
+	if apart {
+		r.flush()
+		defer r.flush()
+	}
+	r.expand(v)
+}
+
+func (r *runHasher) expand(v Value) {
 	switch typ := v.Type.Underlying(); {
 	case v.Size() == 0:
 	case r.im.isPlain(typ):
@@ -145,6 +158,13 @@ func (h *hasher) value(v Value, seed uint64) (_ uint64, err error) {
 		if err != nil || inner.Type == nil {
 			return seed, err
 		}
+		if h.im.isAtLeast("go1.28") {
+			salt, err := h.typeHash(v)
+			if err != nil {
+				return 0, err
+			}
+			seed ^= salt
+		}
 		hash, err := h.value(inner, seed^c0)
 		return c1 * hash, err
 	}
@@ -154,6 +174,15 @@ func (h *hasher) value(v Value, seed uint64) (_ uint64, err error) {
 		}
 	}
 	return seed, nil
+}
+
+// typeHash returns the hash that the compiler gave the type in an interface.
+func (h *hasher) typeHash(v Value) (uint64, error) {
+	typ, err := v.typeWord()
+	if err != nil || IsTemporary(typ) { // no key has a type that the build lacks, so any hash will do
+		return 0, err
+	}
+	return h.im.number(typ+goruntime.TypeHash, 4)
 }
 
 // memory is runtime.memhash or, if sized, its variant for four or eight bytes.

@@ -2,20 +2,35 @@ package expr
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"go/types"
+	"slices"
 
+	"lull.example/lull/internal/reader/interp"
 	"lull.example/lull/internal/target"
 )
 
 // Memory is a process's memory, or a copy of some of it.
 type Memory interface {
-	// Read fills buf from an address of the process, or fails.
-	Read(buf []byte, addr uint64) error
+	interp.Memory
+	Identity() target.Identity
+	// ToProcess converts a symbol's address to the process's, and ToSymbols is its inverse.
+	ToProcess(addr uint64) uint64
+	ToSymbols(addr uint64) uint64
 }
 
 // ErrNotCaptured is what a Memory's error wraps if its copy lacks the bytes.
 var ErrNotCaptured = target.ErrNotCaptured
+
+// A Missing error says which bytes a copy lacks some of.
+type Missing struct {
+	Addr, Size uint64
+	err        error
+}
+
+func (m *Missing) Error() string { return m.err.Error() }
+func (m *Missing) Unwrap() error { return m.err }
 
 // A Panic says that Go would have panicked.
 type Panic struct{ Reason string }
@@ -35,19 +50,31 @@ const MaxTemporaries = 32 << 20
 
 var errTooLarge = fmt.Errorf("the expression needs over %d MiB for its own values: ask for a smaller part", MaxTemporaries>>20)
 
-// IsTemporary reports whether an address is one that an Image has made up.
+// maxSteps bounds all the work on one Image: its reads, and the instructions of its calls. It is about half a second's.
+const maxSteps = 20_000_000
+
+var errTooLong = errors.New("the expression takes more work than the limit allows: ask for a smaller part")
+
+// IsTemporary reports whether an address is one that an Image has made up, or that a call has allocated.
 func IsTemporary(addr uint64) bool { return addr>>48 == temporaryBase>>48 }
 
 // An Image is a program at one moment: its memory, and the temporary values of
 // expressions over it.
 type Image struct {
 	*Program
-	memory    Memory
-	toProcess func(uint64) uint64
+	memory Memory
+	steps  int // that are left
+	depth  int // of callMethod
+
+	// copies has what calls have done to the memory, each on top of the one before. One is nil until a call needs it.
+	copies []*interp.Machine
+	// makeshift, if not nil, says why there is an itab with no methods. No call may see that.
+	makeshift error
 
 	temporaries [][]byte
 	spent       uint64
 	holes       []hole
+	corrections map[uint64]uint64     // words, by address
 	invented    map[uint64]types.Type // by descriptor, those that the DWARF lacks; see TypeAt and TypeAddr
 	modules     []module
 }
@@ -56,12 +83,34 @@ type Image struct {
 type hole struct {
 	start, end uint64
 	why        error
+	fitsOne    bool // a read of just these bytes is allowed
 }
 
-// NewImage takes the conversion of a symbol's address to the process's.
-func NewImage(program *Program, memory Memory, toProcess func(uint64) uint64) *Image {
-	return &Image{Program: program, memory: memory, toProcess: toProcess, invented: map[uint64]types.Type{}}
+// NewImage reads nothing.
+func NewImage(program *Program, memory Memory) *Image {
+	return &Image{Program: program, memory: memory, steps: maxSteps, copies: []*interp.Machine{nil}, invented: map[uint64]types.Type{}}
 }
+
+func (im *Image) toProcess(addr uint64) uint64 { return im.memory.ToProcess(addr) }
+
+// spend counts some work.
+func (im *Image) spend(steps int) error {
+	if im.steps -= steps; im.steps < 0 {
+		return errTooLong
+	}
+	return nil
+}
+
+// descend counts the work on one part of a value.
+func (im *Image) descend(depth int) error {
+	if depth > maxNesting {
+		return errTooDeep
+	}
+	return im.spend(partSteps)
+}
+
+// partSteps is the price of a read, or of looking at a type, in instructions.
+const partSteps = 8
 
 // At is the value at an address.
 func (im *Image) At(typ types.Type, addr uint64) Value {
@@ -99,13 +148,37 @@ func (im *Image) zero(typ types.Type) (Value, error) {
 
 // Hide makes every read of a range fail with a reason.
 func (im *Image) Hide(addr, size uint64, why error) {
-	im.holes = append(im.holes, hole{addr, addr + size, why})
+	im.holes = append(im.holes, hole{addr, addr + size, why, false})
+}
+
+// HideUnlessOne hides a range unless it is read as one value, which is then neither more nor less than it.
+func (im *Image) HideUnlessOne(addr, size uint64, why error) {
+	im.holes = append(im.holes, hole{addr, addr + size, why, true})
+}
+
+// Correct makes every read of a word give another value.
+func (im *Image) Correct(addr, word uint64) {
+	if im.corrections == nil {
+		im.corrections = map[uint64]uint64{}
+	}
+	im.corrections[addr] = word
+}
+
+// applyCorrections edits bytes that were read from an address.
+func (im *Image) applyCorrections(buf []byte, addr uint64) {
+	for at, word := range im.corrections {
+		for i := range uint64(wordSize) {
+			if offset := at + i - addr; offset < uint64(len(buf)) {
+				buf[offset] = byte(word >> (8 * i))
+			}
+		}
+	}
 }
 
 // Hidden returns the reason why some of a range is hidden, or nil.
 func (im *Image) Hidden(addr, size uint64) error {
 	for _, h := range im.holes {
-		if size > 0 && h.start < addr+size && addr < h.end {
+		if size > 0 && h.start < addr+size && addr < h.end && (!h.fitsOne || addr != h.start || addr+size != h.end) {
 			return h.why
 		}
 	}
@@ -122,11 +195,30 @@ func (im *Image) Read(buf []byte, addr uint64) error {
 
 // readAll reads holes too.
 func (im *Image) readAll(buf []byte, addr uint64) error {
+	const bytesPerStep = 32
+	if err := im.spend(partSteps + len(buf)/bytesPerStep); err != nil {
+		return err
+	}
+	return im.readBelow(len(im.copies), buf, addr)
+}
+
+// readBelow reads memory as it is before the calls of one level.
+func (im *Image) readBelow(level int, buf []byte, addr uint64) error {
 	if len(buf) == 0 {
 		return nil
 	}
+	for _, machine := range slices.Backward(im.copies[:level]) {
+		if machine != nil && machine.Holds(addr, uint64(len(buf))) {
+			return machine.Read(buf, addr)
+		}
+	}
+	defer im.applyCorrections(buf, addr)
 	if !IsTemporary(addr) {
-		return im.memory.Read(buf, addr)
+		err := im.memory.Read(buf, addr)
+		if errors.Is(err, ErrNotCaptured) {
+			return &Missing{addr, uint64(len(buf)), err}
+		}
+		return err
 	}
 	data := im.temporary(addr)
 	if len(data) < len(buf) {
@@ -150,8 +242,9 @@ func (im *Image) store(addr uint64, v Value) error {
 	size := v.Size()
 	for _, h := range im.holes {
 		if start, end := max(h.start, v.Addr), min(h.end, v.Addr+size); start < end {
-			im.Hide(addr+start-v.Addr, end-start, h.why)
-			if end-start == size {
+			fitsOne := h.fitsOne && start == h.start && end == h.end
+			im.holes = append(im.holes, hole{addr + start - v.Addr, addr + end - v.Addr, h.why, fitsOne})
+			if end-start == size && !fitsOne {
 				return nil
 			}
 		}

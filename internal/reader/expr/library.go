@@ -2,6 +2,7 @@ package expr
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"go/types"
 	"math"
@@ -9,7 +10,8 @@ import (
 	"strings"
 )
 
-// A libraryFunction is one of the standard library's, repeated here over values in memory.
+// A libraryFunction is a model of one of the standard library's. Most are inlined wherever
+// they are used, so that a binary has no code for them, and the stub can test some.
 type libraryFunction struct {
 	params []types.Type
 	result types.Type
@@ -55,7 +57,7 @@ func init() {
 	library["errors.New"] = libraryFunction{[]types.Type{stringType}, errorType, func(im *Image, in []Value) (Value, error) {
 		typ := im.Lookup("*errors.errorString")
 		if typ == nil {
-			return Value{}, ErrCall
+			return Value{}, errNoCode
 		}
 		text, err := in[0].Copy()
 		if err != nil {
@@ -83,7 +85,8 @@ func narrowed(test string, whole, part Value) (Value, error) {
 	return whole.Image.Words(stringType, first.Addr, uint64(needed)), nil
 }
 
-// libraryGetters say what some methods return, where their source takes locks or calls assembly.
+// libraryGetters are models of methods whose source takes locks or calls assembly. Each is one that
+// the stub can test, or that needs globals which a capture lacks.
 var libraryGetters = map[string]Declaration{
 	"context.cancelCtx.Err":    stated("*c", "error", "c.err.v == nil", "nil", "c.err.v.(error)"),
 	"sync/atomic.Value.Load":   stated("*v", "any", "v.v"),
@@ -93,21 +96,21 @@ var libraryGetters = map[string]Declaration{
 	"sync/atomic.Uint32.Load":  stated("*x", "uint32", "x.v"),
 	"sync/atomic.Uint64.Load":  stated("*x", "uint64", "x.v"),
 	"sync/atomic.Uintptr.Load": stated("*x", "uintptr", "x.v"),
-	"sync/atomic.Pointer.Load": {}, // see callGetter
+	"sync/atomic.Pointer.Load": stated("*x", "", "v"), // see callGetter
 	"net/http.Header.Get":      firstValue,
 	"net/url.Values.Get":       firstValue,
 	"time.Duration.Seconds":    stated("d", "float64", "float64(d/Second) + float64(d%Second)/1e9"),
-	"syscall.Errno.Is": {Receiver: "e", Parameter: "target", Type: "bool", Value: `(e == EACCES || e == EPERM) && target == "internal/oserror".ErrPermission ||
+	"syscall.Errno.Is": {Receiver: "e", Parameter: "target", Takes: "error", Type: "bool", Value: `(e == EACCES || e == EPERM) && target == "internal/oserror".ErrPermission ||
 		(e == EEXIST || e == ENOTEMPTY) && target == "internal/oserror".ErrExist || e == ENOENT && target == "internal/oserror".ErrNotExist ||
 		(e == ENOSYS || e == ENOTSUP || e == EOPNOTSUPP) && target == "errors".ErrUnsupported`},
 }
 
-var firstValue = Declaration{Receiver: "m", Parameter: "key", Type: "string", Guards: []string{"len(m[key]) == 0", `""`}, Value: "m[key][0]"}
+var firstValue = Declaration{Receiver: "m", Parameter: "key", Takes: "string", Type: "string", Guards: []string{"len(m[key]) == 0", `""`}, Value: "m[key][0]"}
 
 // maxErrors bounds the tree that errors.Is searches.
 const maxErrors = 1000
 
-// errorIs is errors.Is. It fails if it meets an Is or an Unwrap that is not a getter.
+// errorIs is errors.Is. It serves if the program does not use that, or if the copy cannot run all of it.
 func errorIs(err, target Value, budget *int) (bool, error) {
 	im := err.Image
 	if *budget--; *budget < 0 {
@@ -128,30 +131,32 @@ func errorIs(err, target Value, budget *int) (bool, error) {
 		return false, failure
 	}
 	methods, failure := im.methods(descriptor)
-	declares := func(name string) bool {
-		return slices.ContainsFunc(methods, func(m method) bool { return m.name == name })
+	if failure != nil {
+		return false, failure
 	}
-	call := func(name string, argument *node) (Value, error) {
-		c := &checker{Scope: &Scope{Program: im.Program, Image: im}, shared: &shared{expr: &Expr{}}}
-		n, err := c.method(&node{kind: known, typ: inner.Type, value: inner}, name, argument, 0)
-		if err != nil {
-			return Value{}, fmt.Errorf("the %s method of %s: %w", name, TypeName(inner.Type), err)
+	// call returns no value if the error has no such method, or one with other parameters.
+	call := func(name string, arguments ...Value) (Value, error) {
+		if !slices.ContainsFunc(methods, func(m method) bool { return m.name == name }) {
+			return Value{}, nil
 		}
-		return im.eval(n)
+		v, err := im.callMethod(inner, methodName{name: name}, arguments)
+		if errors.Is(err, errSignature) || errors.Is(err, errNoResult) {
+			return Value{}, nil
+		} else if err != nil {
+			return v, fmt.Errorf("the %s method of %s: %w", name, TypeName(inner.Type), err)
+		}
+		return v, nil
 	}
-	if declares("Is") {
-		answer, failure := call("Is", &node{kind: known, typ: errorType, value: target})
-		if failure != nil {
-			return false, failure
-		}
+	answer, failure := call("Is", target.As(errorType))
+	if failure != nil {
+		return false, failure
+	}
+	if answer.Type == boolType {
 		if same, failure := answer.Bool(); same || failure != nil {
 			return same, failure
 		}
 	}
-	if failure != nil || !declares("Unwrap") {
-		return false, failure
-	}
-	wrapped, failure := call("Unwrap", nil)
+	wrapped, failure := call("Unwrap")
 	if failure != nil {
 		return false, failure
 	}

@@ -43,7 +43,7 @@ func (c *checker) lower(e ast.Expr, info *types.Info) (n *node, err error) {
 		if parts(e.X, e.Index); err == nil {
 			n.in[0] = throughPointer(n.in[0])
 			if m, ok := n.in[0].typ.Underlying().(*types.Map); ok {
-				n.in[1], err = converted(n.in[1], m.Key())
+				n.in[1], err = c.converted(n.in[1], m.Key())
 			}
 		}
 	case *ast.SliceExpr:
@@ -61,7 +61,7 @@ func (c *checker) lower(e ast.Expr, info *types.Info) (n *node, err error) {
 		parts(e.X, e.Y)
 	case *ast.CallExpr:
 		if parts(e.Args...); err == nil && info.Types[e.Fun].IsType() {
-			return converted(n.in[0], n.typ)
+			return c.converted(n.in[0], n.typ)
 		}
 		n.kind, n.name = call, e.Fun.(*ast.Ident).Name
 	}
@@ -77,24 +77,14 @@ func (c *checker) checkOperands(n *node) error {
 		switch {
 		case in == nil || c.Image != nil && n.kind != operation:
 		case n.kind == operation && HasMethods(in.typ):
-			if err := checkImplements(n.in[1-i], in.typ); err != nil {
+			other := n.in[1-i].typ // either may be the one that is converted
+			if err := c.checkImplements(other, in.typ); err != nil && (!types.IsInterface(other) || c.checkImplements(in.typ, other) != nil) {
 				return err
 			}
 		case c.Image != nil:
 		case n.kind == deref && is[*types.Named](in.typ) && IsShape(in.typ),
 			n.kind == operation && types.IsInterface(in.typ) && IsShape(n.in[1-i].typ):
 			return errNeedsValues
-		}
-	}
-	return nil
-}
-
-// checkImplements refuses a type that cannot have methods.
-func checkImplements(n *node, iface types.Type) error {
-	switch n.typ.(type) {
-	case *types.Basic, *types.Slice, *types.Array, *types.Map, *types.Chan, *types.Signature:
-		if !isNil(n.typ) {
-			return fmt.Errorf("mismatched types: %s, of type %s, does not implement %s", n.text, TypeName(n.typ), TypeName(iface))
 		}
 	}
 	return nil
@@ -131,7 +121,7 @@ func throughPointer(n *node) *node {
 }
 
 // converted returns a node as a type that it is convertible to.
-func converted(n *node, typ types.Type) (*node, error) {
+func (c *checker) converted(n *node, typ types.Type) (*node, error) {
 	switch {
 	case isNil(n.typ):
 		return &node{typ: typ, text: n.text}, nil
@@ -139,10 +129,8 @@ func converted(n *node, typ types.Type) (*node, error) {
 	case types.Identical(n.typ, typ):
 		return n, nil
 	}
-	if HasMethods(typ) {
-		if err := checkImplements(n, typ); err != nil {
-			return nil, err
-		}
+	if err := c.checkImplements(n.typ, typ); err != nil {
+		return nil, err
 	}
 	return &node{kind: conversion, typ: typ, text: n.text, in: []*node{n}}, nil
 }

@@ -6,6 +6,8 @@ import (
 	"go/types"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+
+	"lull.example/lull/internal/base/goruntime"
 )
 
 // A MapLayout gives the offsets in one type of Swiss map.
@@ -21,18 +23,18 @@ type MapLayout struct {
 }
 
 // GroupSlots is how many entries a group has room for.
-const GroupSlots = 8
+const GroupSlots = goruntime.GroupSlots
 
 // A control byte is one of these, or the low bits of a key's hash.
 const (
-	controlEmpty = 0x80
+	controlEmpty = goruntime.EmptySlot
 	hashBits     = 7
 )
 
 // MapLayout takes a map type.
 func (p *Program) MapLayout(typ types.Type) (*MapLayout, error) {
 	typ = typ.Underlying()
-	if layout := p.layouts[typ]; layout != nil {
+	if layout, ok := p.types.layouts.Load(typ); ok {
 		return layout, nil
 	}
 	entry, ok := godwarf.ResolveTypedef(p.Entry(typ)).(*godwarf.MapType)
@@ -77,8 +79,7 @@ func (p *Program) MapLayout(typ types.Type) (*MapLayout, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.layouts[typ] = l
-	return l, nil
+	return p.types.layouts.Store(typ, l), nil
 }
 
 var (
@@ -226,8 +227,8 @@ func (s search) checkHash(group uint64) error {
 
 // checkHashable panics as Go does if a key holds an interface with a map, slice or function.
 func checkHashable(key Value, depth int) error {
-	if depth > maxNesting {
-		return errTooDeep
+	if err := key.Image.descend(depth); err != nil {
+		return err
 	}
 	switch typ := key.Type.Underlying().(type) {
 	case *types.Interface:
@@ -253,6 +254,9 @@ func checkHashable(key Value, depth int) error {
 
 // parts yields an array's elements, or the fields of a struct that have names.
 func (v Value) parts(yield func(Value) bool) {
+	if v.Size() == 0 { // it may have any number, which are all alike
+		return
+	}
 	switch typ := v.Type.Underlying().(type) {
 	case *types.Array:
 		for i := range typ.Len() {

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"go/ast"
@@ -72,7 +73,7 @@ func (c *checker) lookup(name string, instance string) (meaning, error) {
 	}
 	if d := c.localDeclaration(name); d != nil {
 		if d.Kind == token.TYPE && d.Value == "" {
-			return c.localType(name)
+			return c.localType(d)
 		}
 		return c.declared(d, &Scope{Program: c.Program, Package: c.Package, File: c.File, Line: d.From}, false)
 	}
@@ -85,7 +86,7 @@ func (c *checker) lookup(name string, instance string) (meaning, error) {
 	for _, path := range paths {
 		if found, err := c.member(path, name, instance); err != nil || found.exists() {
 			if c.mayBeHidden(found.value) {
-				c.expr.hideable = name
+				return meaning{}, fmt.Errorf("%s may be a constant of this function, and only the source would tell: write %s.%[1]s, or build with `lull build`", name, c.packageName())
 			}
 			return found, err
 		}
@@ -104,10 +105,7 @@ func (c *checker) lookup(name string, instance string) (meaning, error) {
 // mayBeHidden reports whether a global or a constant may not be what its name means in the frame.
 // Only the source has a function's constants, and the variables that were folded like them.
 func (c *checker) mayBeHidden(n *node) bool {
-	if n == nil || c.Frame == nil || c.File != nil {
-		return false
-	}
-	return n.constant != nil || n.kind == global && !c.Frame.Uses(n.addr, c.Program.Size(n.typ))
+	return n != nil && c.Frame != nil && c.File == nil && (n.constant != nil || n.kind == global)
 }
 
 func (m meaning) or(object *types.TypeName) meaning {
@@ -115,33 +113,6 @@ func (m meaning) or(object *types.TypeName) meaning {
 		m.typ = basic
 	}
 	return m
-}
-
-// localType finds a type that is declared in a function. The linker tells those of one
-// name apart by a number, so it is sought among the types of the frame's variables.
-func (c *checker) localType(name string) (meaning, error) {
-	const maxLocalTypes = 500
-	var all, used []types.Type
-	for i := 1; i <= maxLocalTypes; i++ {
-		if entry := c.Program.build.Type(fmt.Sprint(Symbol(c.Package, name), "·", i)); entry != nil {
-			all = append(all, c.Program.TypeOf(entry))
-		}
-	}
-	for _, typ := range all {
-		if c.Frame != nil && slices.ContainsFunc(c.Frame.Names(), func(local string) bool {
-			v := c.Frame.Variable(local)
-			return v != nil && v.Type != nil && strings.HasSuffix(linkName(v.Type), linkName(typ))
-		}) {
-			used = append(used, typ)
-		}
-	}
-	switch {
-	case len(used) == 1:
-		return meaning{typ: used[0]}, nil
-	case len(all) == 1:
-		return meaning{typ: all[0]}, nil
-	}
-	return meaning{}, fmt.Errorf("the build has %d types named %s in functions, and does not say which is this one's", len(all), name)
 }
 
 func (c *checker) imports() []Import {
@@ -194,11 +165,11 @@ func (c *checker) member(path, name, instance string) (meaning, error) {
 	if typ := c.Image.seen(full + instance); typ != nil {
 		return meaning{instance: typ}, nil
 	}
-	if entry, params, results := build.Function(full); entry != 0 {
-		return meaning{value: &node{kind: function, typ: c.Program.signature(params, results, false), addr: entry}}, nil
+	if fn := build.Function(full); fn != nil {
+		return meaning{value: c.functionValue(path, name, fn)}, nil
 	}
 	var compiled *node
-	if entry, value := build.Constant(full); entry != nil {
+	if entry, value := build.Constant(path, name); entry != nil {
 		compiled = integerNode(c.Program.TypeOf(entry), value)
 		if has(compiled.typ, types.IsUnsigned) {
 			compiled.constant = constant.MakeUint64(c.Program.wrap(uint64(value), compiled.typ))
@@ -235,9 +206,15 @@ func (c *checker) declared(d *Declaration, scope *Scope, checked bool) (found me
 	switch {
 	case d.Kind == token.VAR:
 		return found, fmt.Errorf("%s is not in the program: the linker has dropped it, as no code uses it", d.Name)
+	case d.Kind == token.FUNC:
+		return found, &Failure{d.Name, errNoCode}
 	case d.Kind == token.INTERFACE:
 		return found, fmt.Errorf("%s is a type parameter: write the type that it stands for", d.Name)
 	case d.Value == "":
+		isLocalToo := func(file File) bool { return slices.Contains(file.LocalTypes, d.Name) }
+		if !slices.ContainsFunc(c.Program.build.Source(scope.Package), isLocalToo) {
+			return c.undescribedType(scope.Package, d.Name)
+		}
 		return found, fmt.Errorf("the type %s is %w", d.Name, errUndescribed)
 	case scope.File.Unverified && !checked:
 		return found, unverified(d)
@@ -266,9 +243,20 @@ func (c *checker) declared(d *Declaration, scope *Scope, checked bool) (found me
 	return found, nil
 }
 
+// importNamed returns the path of the package that the file imports under a name, or "".
+// One that has left no trace in the build is taken to be named after its folder.
+func (c *checker) importNamed(name string) string {
+	for _, spec := range c.imports() {
+		path := c.linked(spec.Path)
+		if cmp.Or(spec.Name, c.Program.build.Packages()[path], path[strings.LastIndex(path, "/")+1:]) == name {
+			return path
+		}
+	}
+	return ""
+}
+
 // packagesNamed returns the paths that the left side of a selector may mean: none if it is not a package.
 func (c *checker) packagesNamed(e ast.Expr) (paths []string, imported bool) {
-	packages := c.Program.build.Packages()
 	if path, err := strconv.Unquote(c.text(e)); err == nil && is[*ast.Ident](e) { // see hidePaths
 		return []string{c.linked(Unescape(path))}, true
 	}
@@ -276,11 +264,8 @@ func (c *checker) packagesNamed(e ast.Expr) (paths []string, imported bool) {
 	if !ok || c.bound[name.Name] != nil || c.variable(name.Name) != nil || c.localDeclaration(name.Name) != nil {
 		return nil, false
 	}
-	for _, spec := range c.imports() {
-		path := c.linked(spec.Path)
-		if spec.Name == name.Name || spec.Name == "" && (packages[path] == name.Name || packages[path] == "" && GuessName(path) == name.Name) {
-			return []string{path}, true
-		}
+	if path := c.importNamed(name.Name); path != "" {
+		return []string{path}, true
 	}
 	if found, err := c.member(c.Package, name.Name, ""); err != nil || found.value != nil && found.value.kind != function {
 		return nil, false
@@ -288,8 +273,8 @@ func (c *checker) packagesNamed(e ast.Expr) (paths []string, imported bool) {
 	if name.Name == "unsafe" {
 		return []string{"unsafe"}, true
 	}
-	for path, packageName := range packages {
-		if packageName == name.Name {
+	for path, packageName := range c.Program.build.Packages() {
+		if packageName == name.Name || distinctName(path, packageName) == name.Name {
 			paths = append(paths, path)
 		}
 	}
@@ -350,8 +335,12 @@ func (c *checker) named(name *ast.Ident) (*node, error) {
 
 func (c *checker) valueOf(e ast.Expr, found meaning, err error) (*node, error) {
 	switch {
-	case err != nil || found.value != nil:
-		return found.value, err
+	case err != nil:
+		return nil, err
+	case found.value != nil && found.value.kind == function:
+		return found.value, found.value.err
+	case found.value != nil:
+		return found.value, nil
 	case found.exists():
 		return nil, fmt.Errorf("%s is a type, not a value", c.text(e))
 	}
@@ -369,8 +358,10 @@ func (c *checker) unknown(e ast.Expr) error {
 		names = c.Frame.Names()
 	}
 	if c.Frame != nil && c.File == nil {
-		return fmt.Errorf("the build has no trace of %s here: it may be optimised away, and this host lacks the source that would tell%s",
-			c.text(e), suggest.Hint(root, names))
+		return &unknownName{fmt.Errorf("the build has no trace of %s here: it may be optimised away, and this host lacks the source that would tell%s",
+			c.text(e), suggest.Hint(root, names))}
 	}
-	return fmt.Errorf("there is no variable %s here%s", c.text(e), suggest.Hint(root, names))
+	return &unknownName{fmt.Errorf("there is no variable %s here%s", c.text(e), suggest.Hint(root, names))}
 }
+
+type unknownName struct{ error }

@@ -1,7 +1,9 @@
 package expr
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
@@ -12,18 +14,26 @@ import (
 func (s *Scope) Needs(sources ...string) image.Needs {
 	var needs image.Needs
 	seen := map[*node]bool{}
+	var code []*node
 	var visit func(n *node)
 	visit = func(n *node) {
 		if n == nil || seen[n] || len(needs.Values) == image.MaxNeeds {
 			return
 		}
-		seen[n] = true
+		if seen[n] = true; n.kind == run || n.kind == dispatch || n.kind == let && n.name == "errors.Is" {
+			code = append(code, n)
+		}
 		if need, ok := s.Program.need(n); ok {
 			needs.Values = append(needs.Values, need)
 			return
 		}
 		for _, in := range n.in {
 			visit(in)
+		}
+		if n.kind == either {
+			if model, err := n.model(); err == nil {
+				visit(model)
+			}
 		}
 	}
 	for _, source := range sources {
@@ -34,6 +44,9 @@ func (s *Scope) Needs(sources ...string) image.Needs {
 			}
 		}
 	}
+	for _, n := range s.Program.globalsOf(code) {
+		visit(n)
+	}
 	if len(needs.Values) > 0 {
 		linked := func(addr uint64) uint64 {
 			addr, _ = s.Program.build.Linked(addr)
@@ -43,6 +56,56 @@ func (s *Scope) Needs(sources ...string) image.Needs {
 		needs.Seeds.UsesAES, needs.Seeds.Schedule, needs.Seeds.Fallback = linked(seeds.UsesAES), linked(seeds.Schedule), linked(seeds.Fallback)
 	}
 	return needs
+}
+
+// callsMethods has functions that call those of whatever they are given.
+var callsMethods = map[string][]string{"errors.is": {"Is", "Unwrap"}, "errors.as": {"As", "Unwrap"}, "fmt.Sprint": {"Error"}, "fmt.Sprintf": {"Error"}}
+
+// globalsOf returns those that some calls may read. Which method an interface leads to is known only
+// at a hit, so each of that name counts, but its own calls are not followed far.
+func (p *Program) globalsOf(calls []*node) (list []*node) {
+	const directDepth, methodDepth = 6, 2
+	code, err := p.build.Code()
+	if len(calls) == 0 || err != nil {
+		return nil
+	}
+	var direct []uint64
+	names := map[string]bool{}
+	for _, n := range calls {
+		switch {
+		case n.kind == let:
+			names["Is"], names["Unwrap"] = true, true
+		case n.kind == dispatch:
+			names[n.method.name] = true
+		case n.addr != 0:
+			direct = append(direct, n.addr)
+		}
+	}
+	bias, seen := p.build.Bias(0), map[uint64]bool{}
+	// meet notes a function, and reports whether it is one whose globals a copy has, or makes up.
+	meet := func(entry uint64) (isPlumbing bool) {
+		name := p.build.FunctionAt(entry + bias)
+		for _, method := range callsMethods[name] {
+			names[method] = true
+		}
+		return slices.ContainsFunc([]string{"runtime.", "internal/", "sync.", "fmt.", "reflect."}, func(start string) bool { return strings.HasPrefix(name, start) })
+	}
+	search := func(entries []uint64, depth int) {
+		for i := range entries {
+			entries[i] -= bias
+			meet(entries[i])
+		}
+		for _, addr := range code.Globals(entries, depth, meet) {
+			if typ, start := p.build.GlobalAt(addr + bias); typ != nil && !seen[start] {
+				seen[start], list = true, append(list, &node{kind: global, typ: p.TypeOf(typ), addr: start})
+			}
+		}
+	}
+	search(direct, directDepth)
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		search(p.build.Methods(name), methodDepth)
+	}
+	return list
 }
 
 // need says how to find a node that is in memory outside the frame.

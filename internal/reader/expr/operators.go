@@ -180,9 +180,10 @@ func equal(x, y Value, depth int) (bool, error) {
 	if isNil(x.Type) || types.IsInterface(y.Type) && !types.IsInterface(x.Type) {
 		x, y = y, x
 	}
+	if err := x.Image.descend(depth); err != nil {
+		return false, err
+	}
 	switch typ := x.Type.Underlying(); {
-	case depth > maxNesting:
-		return false, errTooDeep
 	case isNil(y.Type):
 		return x.IsNil()
 	case types.IsInterface(typ):

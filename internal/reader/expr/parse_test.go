@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 )
 
 func TestMessagesSplitAtTheBraceThatEndsAnExpression(t *testing.T) {
@@ -24,15 +26,29 @@ func TestMessagesSplitAtTheBraceThatEndsAnExpression(t *testing.T) {
 	}
 }
 
+// namedPackages is a build that knows only those.
+type namedPackages struct {
+	Build
+	names map[string]string
+}
+
+func (b namedPackages) PackageName(path string) string { return b.names[path] }
+func (namedPackages) Type(string) godwarf.Type         { return nil }
+
 func TestNamesAreSpelledAsGoSpellsThem(t *testing.T) {
+	program := NewProgram(namedPackages{names: map[string]string{
+		"gopkg.in/yaml.v3": "yaml", "math/rand/v2": "rand", "net/http": "http", "main": "main", "a/b": "b", "k8s.io/api/core/v1": "v1", "a/c++": "plus",
+	}}, &Types{})
 	for _, c := range [][3]string{
 		{"*gopkg.in/yaml%2ev3.Node", "*gopkg.in/yaml.v3.Node", "*yaml.Node"},
 		{"map[math/rand/v2.PCG][]net/http.Header", "map[math/rand/v2.PCG][]net/http.Header", "map[rand.PCG][]http.Header"},
+		{"[]*k8s.io/api/core/v1.Pod", "[]*k8s.io/api/core/v1.Pod", "[]*v1.Pod"},
+		{"func(...a/c++.T) a/unknown.T", "func(...a/c++.T) a/unknown.T", `func(...plus.T) "a/unknown".T`},
 		{"main.Box[main.entry·2]", "main.Box[main.entry]", "main.Box[main.entry]"},
 		{"main.Box[struct { a/b.x int; a/b.T }]", "main.Box[struct { x int; a/b.T }]", "main.Box[struct { x int; b.T }]"},
 	} {
-		if typ := newNamed(c[0], intType); TypeName(typ) != c[1] || ShortName(typ) != c[2] {
-			t.Errorf("%s is spelled %s and %s", c[0], TypeName(typ), ShortName(typ))
+		if typ := newNamed(c[0], intType); TypeName(typ) != c[1] || program.ShortName(typ) != c[2] {
+			t.Errorf("%s is spelled %s and %s", c[0], TypeName(typ), program.ShortName(typ))
 		}
 	}
 }

@@ -14,19 +14,24 @@ func (c *checker) selector(e *ast.SelectorExpr) (*node, error) {
 	if found, isPackage, err := c.qualified(e, ""); isPackage {
 		return c.valueOf(e, found, err)
 	}
-	if name, ok := e.X.(*ast.Ident); ok {
-		if found, err := c.lookup(name.Name, ""); err == nil && !found.exists() {
-			return nil, c.unknown(e)
-		}
-	}
-	x, err := c.operand(e.X, nil)
+	x, err := c.base(e)
 	if err != nil {
 		return nil, err
 	}
 	return c.field(x, e.Sel.Name)
 }
 
-// field selects as Go does. Beyond that, it looks inside an interface, a channel and any number of pointers.
+// base checks the left side of a selector, which is not a package.
+func (c *checker) base(e *ast.SelectorExpr) (*node, error) {
+	if name, ok := e.X.(*ast.Ident); ok {
+		if found, err := c.lookup(name.Name, ""); err == nil && !found.exists() {
+			return nil, c.unknown(e)
+		}
+	}
+	return c.operand(e.X, nil)
+}
+
+// field selects as Go does. Beyond that, it looks inside an interface, a channel, a function value and any number of pointers.
 func (c *checker) field(x *node, name string) (_ *node, err error) {
 	for range maxNesting {
 		if c.Image == nil && strings.HasPrefix(linkName(x.typ), shapePrefix) && !is[*types.Struct](x.typ.Underlying()) {
@@ -40,8 +45,10 @@ func (c *checker) field(x *node, name string) (_ *node, err error) {
 		case *types.Chan:
 			header, failure := c.Program.quotedType("*" + chanHeader)
 			x, err = &node{kind: reinterpret, typ: header, text: x.text, in: []*node{x}}, failure
+		case *types.Signature:
+			return c.capturedBy(x, name)
 		default:
-			return selectField(x, name)
+			return c.selectField(x, name)
 		}
 		if err != nil {
 			return nil, err
@@ -50,18 +57,17 @@ func (c *checker) field(x *node, name string) (_ *node, err error) {
 	return nil, errTooDeep
 }
 
-func selectField(x *node, name string) (*node, error) {
-	object, path, _ := types.LookupFieldOrMethod(x.typ, true, everyone, name)
-	switch {
-	case object == nil && path != nil:
-		return nil, fmt.Errorf("%s.%s is ambiguous: name the embedded field too", x.text, name)
-	case object == nil:
+func (c *checker) selectField(x *node, name string) (*node, error) {
+	switch s, err := c.selectMember(x, name); {
+	case err != nil:
+		return nil, err
+	case s.found == nil:
 		return nil, noField(x.typ, name)
+	case !s.found.isField:
+		return nil, fmt.Errorf("%s.%s is a method: call it", x.text, name)
+	default:
+		return s.found.follow(x), nil
 	}
-	for _, i := range path {
-		x = fieldNode(throughPointer(x), i)
-	}
-	return x, nil
 }
 
 func fieldNode(x *node, i int) *node {
@@ -79,16 +85,25 @@ func noField(typ types.Type, name string) error {
 	return fmt.Errorf("%s has no field %s%s", TypeName(typ), name, suggest.Hint(name, names))
 }
 
-// inside returns what an interface holds now.
+func (c *checker) noMethod(typ types.Type, name string) error {
+	all, _ := c.runtimeTypes().methodsOf(typ)
+	var names []string
+	for _, m := range all {
+		names = append(names, m.name)
+	}
+	return fmt.Errorf("%s has no method %s%s", TypeName(typ), name, suggest.Hint(name, names))
+}
+
+// inside asserts the type that an interface holds now.
 func (c *checker) inside(x *node) (*node, error) {
-	v, err := c.now(x)
-	if err == nil {
-		v, err = v.Dynamic()
-	}
-	if err == nil && v.Type == nil {
-		err = panics("%s is nil", x.text)
-	}
-	return &node{kind: known, typ: v.Type, text: x.text, value: v}, about(x, err)
+	n := &node{kind: assertion, text: x.text, in: []*node{x}}
+	return n, c.now(x, func(v Value) error {
+		v, err := v.Dynamic()
+		if n.typ = v.Type; err == nil && v.Type == nil {
+			err = panics("%s is nil", x.text)
+		}
+		return err
+	})
 }
 
 // assertion checks x.(T), and x.(data) for whatever x holds.
@@ -103,8 +118,11 @@ func (c *checker) assertion(e *ast.TypeAssertExpr) (*node, error) {
 		errType = nil
 	}
 	if errType != nil && errX == nil && types.IsInterface(x.typ) && (c.Image != nil || errors.Is(errType, errUndescribed)) {
+		before := c.values
 		if _, err := c.inside(x); err == nil { // only the value may know its type
-			typ, errType = c.mustType(e.Type)
+			if typ, errType = c.mustType(e.Type); errType == nil {
+				c.values = before // it is the type that is written, so a mistake with it is one whatever the value
+			}
 		} else if errors.Is(errType, errUndescribed) {
 			errType = err
 		}
@@ -118,8 +136,8 @@ func (c *checker) assertion(e *ast.TypeAssertExpr) (*node, error) {
 		return c.inside(x)
 	}
 	n := &node{kind: assertion, typ: typ, text: c.text(e), in: []*node{x}}
-	if HasMethods(x.typ) && !types.IsInterface(typ) {
-		return n, checkImplements(n, x.typ)
+	if !types.IsInterface(typ) {
+		return n, c.checkImplements(typ, x.typ)
 	}
 	return n, nil
 }

@@ -12,8 +12,8 @@ const (
 	literal     kind = iota // a constant, or nil of some type
 	local                   // variable
 	global                  // addr
+	known                   // value
 	function                // addr
-	known                   // value, which checking has already found
 	failed                  // err, if it is ever evaluated
 	field                   // in[0], index
 	deref                   // in[0]
@@ -28,8 +28,12 @@ const (
 	call                    // name(in...)
 	composite               // in[i] is part number parts[i]; index is the length
 	choice                  // if in[0] then in[1] else in[2]
-	getter                  // in[1], in which the receiver in[0] may stand many times
-	receiver                // in[0], which is evaluated once and kept in value
+	let                     // the last of in, in which the parameters before it may each stand many times
+	parameter               // in[0], which its let evaluates once and keeps in value
+	run                     // the code at addr or, if that is zero, the function value in[0]; on the rest of in
+	dispatch                // method, of whatever the interface in[0] holds; on the rest of in
+	either                  // in[0] or, if the copy cannot run that, its model
+	captured                // what the function value in[0] has captured under name
 )
 
 // A node is a part of a typed tree.
@@ -47,6 +51,9 @@ type node struct {
 	parts    []int
 	name     string
 	err      error
-	// doubtful marks an integer constant that may have the type int, or none.
+	method   methodName
+	// model is worked out only when it is needed, since that may read the source.
+	model func() (*node, error)
+	// doubtful marks an integer constant that may have the type int, or none, and a function that may be variadic.
 	doubtful bool
 }

@@ -36,7 +36,15 @@ func (c *checker) mustType(e ast.Expr) (types.Type, error) {
 }
 
 // typeExpr resolves any spelling of a type, and also the linker's name for one in quotes.
-func (c *checker) typeExpr(e ast.Expr) (typ types.Type, err error) {
+func (c *checker) typeExpr(e ast.Expr) (types.Type, error) {
+	typ, err := c.spelledType(e)
+	if err == nil {
+		err = checkWeight(typ)
+	}
+	return typ, err
+}
+
+func (c *checker) spelledType(e ast.Expr) (typ types.Type, err error) {
 	part := func(e ast.Expr) types.Type {
 		if err != nil {
 			return intType
@@ -228,10 +236,13 @@ func (c *checker) structType(e *ast.StructType, part func(ast.Expr) types.Type) 
 		}
 	}
 	typ := types.NewStruct(fields, tags)
+	if err := checkWeight(typ); err != nil {
+		return nil, err
+	}
 	if entry := c.Program.build.Type(speller{c.Package}.name(typ)); entry != nil {
 		return c.Program.TypeOf(entry), nil
 	}
-	if gcSizes.Sizeof(typ) < 0 || gcSizes.Sizeof(typ) > MaxTemporaries {
+	if c.Program.Size(typ) > MaxTemporaries {
 		return nil, errTooLarge
 	}
 	return typ, nil
@@ -276,7 +287,7 @@ func (c *checker) composite(e *ast.CompositeLit, implied types.Type) (n *node, e
 		return nil, err
 	}
 	if is[*types.Map](n.typ.Underlying()) {
-		return nil, ErrCall
+		return nil, errors.New("lull makes no maps: use one that the service has")
 	}
 	next := 0
 	for _, element := range e.Elts {

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"fmt"
 	"go/token"
 	"go/types"
@@ -14,23 +15,51 @@ import (
 // TypeName spells a type with whole import paths, as in *net/http.Request.
 func TypeName(typ types.Type) string { return readable(linkName(typ)) }
 
-// ShortName spells a type with only the last part of each path, as in *http.Request.
-func ShortName(typ types.Type) string { return readable(shorten(linkName(typ))) }
+// ShortName spells a type with the names of packages, as in *http.Request.
+func (p *Program) ShortName(typ types.Type) string {
+	name := linkName(typ)
+	if !strings.ContainsAny(name, "/%") {
+		return readable(name)
+	}
+	return readable(qualified.ReplaceAllStringFunc(name, func(word string) string {
+		dot := strings.LastIndex(word, ".")
+		return p.nameOfPackage(Unescape(word[:dot]), word) + word[dot:]
+	}))
+}
+
+// nameOfPackage takes a path, and the linker's name for one of its types. If the build does not say, it returns the path in quotes.
+func (p *Program) nameOfPackage(path, typeName string) string {
+	if name := cmp.Or(p.build.PackageName(path), p.QualifierOf(p.build.Type(typeName))); name != "" {
+		return distinctName(path, name)
+	}
+	return strconv.Quote(path)
+}
+
+// distinctName is a package's name, but for a plugin's main package, which goes by its folder.
+func distinctName(path, name string) string {
+	if name == "main" {
+		return path[strings.LastIndex(path, "/")+1:]
+	}
+	return name
+}
 
 // TypeSource spells a type so that an expression in any scope can use it.
-func (p *Program) TypeSource(typ types.Type) string {
-	if entry := p.entries[typ]; entry != nil && entry.Common().Name != "" { // which has the packages of its fields
-		return strconv.Quote(entry.Common().Name)
+func (p *Program) TypeSource(typ types.Type) string { return strconv.Quote(p.linkerName(typ)) }
+
+// linkerName is linkName with the packages of fields, if the build has the type.
+func (p *Program) linkerName(typ types.Type) string {
+	if entry := p.converted(typ); entry != nil && entry.Common().Name != "" {
+		return entry.Common().Name
 	} else if structure, ok := entry.(*godwarf.StructType); ok {
-		return strconv.Quote(structure.StructName)
+		return structure.StructName
 	}
-	return strconv.Quote(linkName(typ))
+	return linkName(typ)
 }
 
 var (
 	escapedByte = regexp.MustCompile(`%[0-9a-f]{2}`)
 	localNumber = regexp.MustCompile(`·\d+`)
-	fieldPrefix = regexp.MustCompile(`(struct \{ |; |interface \{ )[\w./%~-]+\.([\pL_][\pL\d_]*(?: [^;}]|\())`)
+	fieldPrefix = regexp.MustCompile(`(struct \{ |; |interface \{ )([\w./%~+-]+)\.([\pL_][\pL\d_]*(?: [^;}]|\())`)
 )
 
 // readable undoes what the linker does to names.
@@ -38,30 +67,12 @@ func readable(name string) string {
 	if !strings.ContainsAny(name, "%·{") {
 		return name
 	}
-	name = fieldPrefix.ReplaceAllString(localNumber.ReplaceAllString(name, ""), "$1$2")
+	name = fieldPrefix.ReplaceAllString(localNumber.ReplaceAllString(name, ""), "$1$3")
 	return Unescape(name)
 }
 
-func shorten(name string) string {
-	if !strings.ContainsAny(name, "/%") {
-		return name
-	}
-	return qualified.ReplaceAllStringFunc(name, func(word string) string {
-		dot := strings.LastIndex(word, ".")
-		return strings.ReplaceAll(GuessName(Unescape(word[:dot])), ".", "%2e") + word[dot:]
-	})
-}
-
-var (
-	qualified    = regexp.MustCompile(`\w[\w./%~-]*\.[\pL_]`)
-	majorVersion = regexp.MustCompile(`[/.]v\d+$`)
-)
-
-// GuessName returns the name that a package with a path is likely to have.
-func GuessName(path string) string {
-	path = majorVersion.ReplaceAllString(path, "")
-	return strings.TrimPrefix(path[strings.LastIndex(path, "/")+1:], "go-")
-}
+// qualified matches a name with its package's path, in which the linker has escaped all that go.dev/ref/mod does not allow.
+var qualified = regexp.MustCompile(`[\w%][\w./%~+-]*\.[\pL_][\pL\d_]*`)
 
 // Unescape turns the linker's form of a path into the one that is imported.
 func Unescape(name string) string {

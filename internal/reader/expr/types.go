@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"fmt"
 	"go/token"
 	"go/types"
 	"reflect"
@@ -44,6 +45,29 @@ func isLiteral(name string) bool {
 
 // TypeOf converts a type of the DWARF.
 func (p *Program) TypeOf(entry godwarf.Type) types.Type {
+	t := p.types
+	t.mu.RLock()
+	typ := t.byEntry[entry]
+	t.mu.RUnlock()
+	if typ != nil {
+		return typ
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byEntry == nil {
+		t.byEntry, t.byName = map[godwarf.Type]types.Type{}, map[string]types.Type{}
+		t.entries, t.structs = map[types.Type]godwarf.Type{}, map[*types.Struct]structLayout{}
+	}
+	return converter{t, p.build}.typeOf(entry)
+}
+
+// A converter works while the Types are locked.
+type converter struct {
+	*Types
+	build Build
+}
+
+func (p converter) typeOf(entry godwarf.Type) types.Type {
 	typ := p.byEntry[entry]
 	if typ == nil {
 		typ = p.convert(entry)
@@ -52,13 +76,13 @@ func (p *Program) TypeOf(entry godwarf.Type) types.Type {
 	return typ
 }
 
-func (p *Program) convert(entry godwarf.Type) types.Type {
+func (p converter) convert(entry godwarf.Type) types.Type {
 	name := entry.Common().Name
 	switch entry := entry.(type) {
 	case *godwarf.ParametricType:
-		return p.TypeOf(entry.Type)
+		return p.typeOf(entry.Type)
 	case *godwarf.QualType:
-		return p.TypeOf(entry.Type)
+		return p.typeOf(entry.Type)
 	}
 	switch {
 	case name == "error":
@@ -88,7 +112,7 @@ func (p *Program) convert(entry godwarf.Type) types.Type {
 }
 
 // underlying converts what a type is made of, whatever its name.
-func (p *Program) underlying(entry godwarf.Type) types.Type {
+func (p converter) underlying(entry godwarf.Type) types.Type {
 	switch entry := godwarf.ResolveTypedef(entry).(type) {
 	case *godwarf.StringType:
 		return stringType
@@ -96,17 +120,17 @@ func (p *Program) underlying(entry godwarf.Type) types.Type {
 		if _, void := entry.Type.(*godwarf.VoidType); void {
 			return types.Typ[types.UnsafePointer]
 		}
-		return types.NewPointer(p.TypeOf(entry.Type))
+		return types.NewPointer(p.typeOf(entry.Type))
 	case *godwarf.SliceType:
-		return types.NewSlice(p.TypeOf(entry.ElemType))
+		return types.NewSlice(p.typeOf(entry.ElemType))
 	case *godwarf.ArrayType:
-		return types.NewArray(p.TypeOf(entry.Type), max(entry.Count, 0))
+		return types.NewArray(p.typeOf(entry.Type), max(entry.Count, 0))
 	case *godwarf.MapType:
-		typ := types.NewMap(p.TypeOf(entry.KeyType), p.TypeOf(entry.ElemType))
+		typ := types.NewMap(p.typeOf(entry.KeyType), p.typeOf(entry.ElemType))
 		p.entries[typ] = entry
 		return typ
 	case *godwarf.ChanType:
-		return types.NewChan(direction(entry.Name), p.TypeOf(entry.ElemType))
+		return types.NewChan(direction(entry.Name), p.typeOf(entry.ElemType))
 	case *godwarf.InterfaceType:
 		if entryField(entry.Type, "tab") != nil {
 			return withMethods
@@ -138,10 +162,10 @@ func direction(name string) types.ChanDir {
 	return types.SendRecv
 }
 
-func (p *Program) signature(params, results []godwarf.Type, variadic bool) *types.Signature {
+func (p converter) signature(params, results []godwarf.Type, variadic bool) *types.Signature {
 	convert := func(entries []godwarf.Type) (list []types.Type) {
 		for _, entry := range entries {
-			list = append(list, p.TypeOf(entry))
+			list = append(list, p.typeOf(entry))
 		}
 		return list
 	}
@@ -160,7 +184,7 @@ func newSignature(params, results []types.Type, variadic bool) *types.Signature 
 	return types.NewSignatureType(nil, nil, nil, tuple(params), tuple(results), variadic)
 }
 
-func (p *Program) structure(entry *godwarf.StructType) types.Type {
+func (p converter) structure(entry *godwarf.StructType) types.Type {
 	var fields []*types.Var
 	var offsets []uint64
 	seen := map[string]bool{}
@@ -173,11 +197,11 @@ func (p *Program) structure(entry *godwarf.StructType) types.Type {
 			name = "_"
 		}
 		seen[name] = true
-		fields = append(fields, types.NewField(token.NoPos, everyone, name, p.TypeOf(field.Type), field.Embedded))
+		fields = append(fields, types.NewField(token.NoPos, everyone, name, p.typeOf(field.Type), field.Embedded))
 		offsets = append(offsets, uint64(field.ByteOffset))
 	}
 	typ := types.NewStruct(fields, nil)
-	p.sizes[typ], p.offsets[typ] = uint64(max(entry.ByteSize, 0)), offsets
+	p.structs[typ] = structLayout{uint64(max(entry.ByteSize, 0)), offsets}
 	return typ
 }
 
@@ -227,4 +251,41 @@ const shapePrefix = "go.shape."
 // elem returns the type of what a pointer, array, slice, map or channel holds.
 func elem(typ types.Type) types.Type {
 	return typ.Underlying().(interface{ Elem() types.Type }).Elem()
+}
+
+// maxWeight bounds a type that an expression spells or that memory describes. With a few
+// bytes, either can make one whose name and whose fields would take for ever to go through.
+const maxWeight = 2000
+
+var errHeavyType = fmt.Errorf("the type has over %d parts", maxWeight)
+
+// checkWeight counts a type's parts, as far as those that have names.
+func checkWeight(typ types.Type) error {
+	work := []types.Type{typ}
+	for weight := 0; len(work) > 0; weight++ {
+		if weight+len(work) > maxWeight {
+			return errHeavyType
+		}
+		work = append(work[:len(work)-1], partsOf(work[len(work)-1])...)
+	}
+	return nil
+}
+
+// partsOf returns the types that a type literal is made of.
+func partsOf(typ types.Type) (parts []types.Type) {
+	var variables []*types.Var
+	switch typ := typ.(type) {
+	case *types.Struct:
+		variables = slices.Collect(typ.Fields())
+	case *types.Signature:
+		variables = slices.AppendSeq(slices.Collect(typ.Params().Variables()), typ.Results().Variables())
+	case *types.Map:
+		return []types.Type{typ.Key(), typ.Elem()}
+	case interface{ Elem() types.Type }:
+		return []types.Type{typ.Elem()}
+	}
+	for _, v := range variables {
+		parts = append(parts, v.Type())
+	}
+	return parts
 }

@@ -13,7 +13,9 @@ import (
 	"lull.example/lull/internal/target"
 )
 
-var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad, TestSymbolsMatchDelves and TestEveryFunctionCanBeAnalysed; for the last it must keep running")
+var benchProgram = flag.String("program", "", "a Go program for BenchmarkLoad and TestEveryFunctionCanBeAnalysed; for the last it must keep running")
+
+var benchLocation = flag.String("location", "main.main", "where BenchmarkLoad sets a breakpoint")
 
 // BenchmarkLoad measures the symbols of one build, against the cache's estimate.
 func BenchmarkLoad(b *testing.B) {
@@ -33,8 +35,7 @@ func BenchmarkLoad(b *testing.B) {
 		b.StartTimer()
 		build := must.Get(cache.Open(must.Get(os.Open(path))))
 		p := build.Unloaded(func(query target.SourceQuery) (string, error) { return query.Find(os.Getpid()) })
-		must.Get(p.Resolve("main.main", ""))
-		must.Succeed(b, build.Warm())
+		must.Get(p.Resolve(*benchLocation, ""))
 		b.StopTimer()
 		b.ReportMetric(heap()-before, "MiB")
 		b.ReportMetric(float64(cache.Bytes())/(1<<20), "estimated-MiB")
@@ -52,7 +53,6 @@ func BenchmarkStack(b *testing.B) {
 			b.StopTimer()
 			x.Process = must.Get(NewCache(math.MaxInt64).Open(must.Get(x.file.OpenBinary()))).Open(x.file)
 			must.Get(x.Resolve(mark("work"), ""))
-			must.Succeed(b, x.build.Warm())
 			runtime.GC()
 			b.StartTimer()
 			read()
@@ -72,5 +72,20 @@ func BenchmarkGoroutines(b *testing.B) {
 	x.freeze()
 	for b.Loop() {
 		must.Get(x.Goroutines())
+	}
+}
+
+// BenchmarkRoots measures what the first breakpoint asks of each build that lull build made, once that is loaded.
+func BenchmarkRoots(b *testing.B) {
+	path := *benchProgram
+	if path == "" {
+		path = buildSubject(b, woven)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		build := must.Get(NewCache(math.MaxInt64).Open(must.Get(os.Open(path))))
+		must.Get(build.load())
+		b.StartTimer()
+		b.ReportMetric(float64(len(must.Get(build.Roots()).Frames)), "functions")
 	}
 }

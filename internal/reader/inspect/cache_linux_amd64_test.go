@@ -14,6 +14,7 @@ import (
 	"github.com/go-delve/delve/pkg/goversion"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/reader/memory"
 	"lull.example/lull/internal/target"
 )
 
@@ -52,7 +53,8 @@ func TestUnreadableProgramsSayWhy(t *testing.T) {
 	wantError(t, target.CheckVersion("go1.19.3"), "go1.19.3", "Go 1.25 to")
 	wantError(t, target.CheckVersion("go1.99"), "go1.99")
 	must.Succeed(t, target.CheckVersion("go1.26.1-X:nodwarf5"))
-	equal(t, "oldest Go", target.OldestGo, fmt.Sprint("go1.", goversion.MinSupportedVersionOfGoMinor))
+	must.Succeed(t, target.CheckVersion("go1.25.0"))
+	wantError(t, target.CheckVersion("go1.24.9"), "go1.24.9")
 	equal(t, "newest Go", target.NewestGo, fmt.Sprint("go1.", goversion.MaxSupportedVersionOfGoMinor))
 }
 
@@ -72,15 +74,16 @@ func TestConstantsAreAsTheProcessHasThem(t *testing.T) {
 	eachBuild(t, func(t *testing.T, x *subject) {
 		x.run("request", 0)
 		compared := 0
-		for _, segment := range x.build.constant {
-			const size = 61 // so that reads begin and end inside words
-			for addr := segment.start; addr+size < segment.end && !x.build.code.contains(addr); addr += 5 * size {
-				got, want := make([]byte, size), make([]byte, size)
-				if x.build.readConstant(got, addr, x.relocation) {
-					must.Get(x.file.ReadAt(want, int64(x.toProcess(addr))))
-					if compared++; string(got) != string(want) {
-						t.Fatalf("at %#x: got %x, want %x", addr, got, want)
-					}
+		file := x.build.file
+		fromFile := memory.NewView(file.Unloaded(), file, x.Relocation) // which has no memory of its own
+		const size = 61                                                 // so that reads begin and end inside words
+		for addr := file.Image.Start; addr+size < file.Image.End; addr += 5 * size {
+			got, want := make([]byte, size), make([]byte, size)
+			if !file.IsCode(addr) && file.ReadConstant(got, addr) {
+				must.Succeed(t, fromFile.Read(got, addr))
+				must.Get(x.file.ReadAt(want, int64(x.ToProcess(addr))))
+				if compared++; string(got) != string(want) {
+					t.Fatalf("at %#x: got %x, want %x", addr, got, want)
 				}
 			}
 		}
@@ -117,7 +120,7 @@ func TestTheHeapKeepsToTheCap(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "another")
 		must.Succeed(t, exec.Command("cp", original, path).Run())
 		must.Succeed(t, os.Truncate(path, must.Get(os.Stat(path)).Size()+int64(i))) // which makes it another build
-		must.Succeed(t, open(t, cache, path).build.Warm())
+		must.Get(open(t, cache, path).Resolve(mark("price"), ""))
 	}
 	if grown := goal() - before; grown > limit || len(cache.recent) == builds {
 		t.Errorf("with %d of %d builds loaded, the heap may grow by %d MiB", len(cache.recent), builds, grown>>20)

@@ -91,7 +91,8 @@ func TestBadConditionsAreRefusedWhenSet(t *testing.T) {
 		"n == nil":                      "mismatched types",
 		"n == sku":                      "mismatched types",
 		`order.Weight == "x"`:           "mismatched types",
-		"pass(n) == 1":                  "calls no functions",
+		"pass(n, n) == 1":               "no instance that fits",
+		"strings.Repeat(sku) == sku":    "strings.Repeat",
 		"order.Err == 5":                "does not implement",
 	} {
 		_, err := x.Resolve(mark("price"), condition)

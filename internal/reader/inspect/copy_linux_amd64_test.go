@@ -136,8 +136,7 @@ func TestCopyGrowsWithItsSize(t *testing.T) {
 	t.Parallel()
 	x := start(t, optimised)
 	hit := x.parkAt(mark("long"), "long", 1<<20)
-	x.freeze() // so that a busy machine cannot cut the copy short
-	small, large := x.copyHit(hit, copier.Options{}), x.copyHit(hit, copier.Options{Size: 2 << 20, Frozen: true})
+	small, large := x.copyHit(hit, copier.Options{}), x.copyHit(hit, copier.Options{Size: 2 << 20})
 	equal(t, "length", small.print("main.long", "len(text)"), "1048576")
 	equal(t, "start", small.print("main.long", "text[:3]"), `"xxx"`)
 	small.lacks("main.long", "text[500000:500003]", "not captured")

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ import (
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/interp"
 )
 
 var (
@@ -68,9 +70,15 @@ func checkWorld() *world {
 	return w
 }
 
+// refusal returns why Go does not accept an expression, or nil.
+func (w *world) refusal(source string) error {
+	_, err := types.Eval(w.files, w.pkg, w.inProbe, "show("+source+")")
+	return err
+}
+
 // compiles returns the type of an expression that Go accepts, or nil.
 func (w *world) compiles(source string) types.Type {
-	if _, err := types.Eval(w.files, w.pkg, w.inProbe, "show("+source+")"); err != nil {
+	if w.refusal(source) != nil {
 		return nil
 	}
 	return types.Default(must.Get(types.Eval(w.files, w.pkg, w.inProbe, source)).Type)
@@ -136,10 +144,14 @@ func TestRandomExpressionsAgreeWithGo(t *testing.T) {
 	}
 }
 
+// goesBeyondGo matches what Go says of the forms that the manual adds: a member of what an interface or a function value holds, and a pointer as a number.
+var goesBeyondGo = regexp.MustCompile(`undefined \(type (any|error|fmt.Stringer|context.Context|func.*) has no|cannot convert .* \*\S+\) to type (u?int|u?int64|uintptr|time.Duration)$`)
+
 func compareBatch(t *testing.T, seed uint64, count int, how string, outcomes *tally) {
 	w := checkWorld()
 	g := newGrammar(seed, w.scope)
-	var sources, wrong []string
+	var sources []string
+	wrong := []string{"false && boxes[13].(Box[int]).Value-huge > 1"} // its type is found only by way of the value
 	for seen := map[string]bool{}; len(sources) < count; {
 		source := g.random()
 		if seen[source] || len(source) > 1000 || strings.Contains(source, "none") {
@@ -148,6 +160,11 @@ func compareBatch(t *testing.T, seed uint64, count int, how string, outcomes *ta
 		if seen[source] = true; w.compiles(source) != nil {
 			sources = append(sources, source)
 		} else {
+			wrong = append(wrong, source)
+		}
+	}
+	for range 2 * count {
+		if source := g.mistyped(); !strings.Contains(source, "none") && w.refusal(source) != nil && !goesBeyondGo.MatchString(w.refusal(source).Error()) {
 			wrong = append(wrong, source)
 		}
 	}
@@ -168,15 +185,15 @@ func compareBatch(t *testing.T, seed uint64, count int, how string, outcomes *ta
 		default:
 			outcomes.add(map[bool]string{true: "agreed on a panic", false: "agreed on a value"}[got == "panic"])
 			x.comparePartial(place, source, got, g.Rand, outcomes)
+			x.compareModels(place, source, got, outcomes)
 			if condition, want := conditionFor(source, w.compiles(source), got); condition != "" {
 				conditions = append(conditions, [2]string{condition, want})
 			}
 		}
 	}
 	for _, source := range wrong {
-		if got, err := x.spellValue(place, source); err == nil && got != "panic" {
-			outcomes.add("accepted, though Go refuses it")
-			t.Logf("accepted %s as %s", source, got)
+		if got, err := x.spellValue(place, source); err == nil {
+			t.Errorf("accepted %s as %s, though Go says %v", source, got, w.refusal(source))
 		} else {
 			outcomes.add("refused, as by Go")
 		}
@@ -220,7 +237,7 @@ func (r recorder) ReadAt(buf []byte, addr int64) (int, error) {
 // spellPartly is spellValue with some memory missing.
 func (x *subject) spellPartly(place api.Place, source string, lacks func(s *scope, addr uint64) bool) (string, error) {
 	return x.spellIn(place, source, func(s *scope) {
-		s.im = expr.NewImage(s.symbols.programFor(s.process), partialMemory{s.mem, func(addr uint64) bool { return lacks(s, addr) }}, s.mem.toProcess)
+		s.im = expr.NewImage(s.tables.programFor(s.process), partialMemory{s.mem, func(addr uint64) bool { return lacks(s, addr) }})
 	})
 }
 
@@ -232,6 +249,25 @@ func (x *subject) comparePartial(place api.Place, source, want string, r *rand.R
 		outcomes.add("not captured, in a partial copy")
 	case got != want:
 		x.t.Errorf("in a partial copy, %s is %s (%v), want %s", source, got, err, want)
+	}
+}
+
+// codeless is a build in which nothing can be run.
+type codeless struct{ expr.Build }
+
+func (codeless) Code() (*interp.Program, error) { return nil, interp.ErrUnsupported }
+
+// compareModels checks that the models of functions and getters say what their code does.
+func (x *subject) compareModels(place api.Place, source, want string, outcomes *tally) {
+	switch got, err := x.spellIn(place, source, func(s *scope) {
+		program := expr.NewProgram(codeless{&index{s.tables, s.process}}, &s.tables.names.types)
+		s.im = expr.NewImage(program, s.mem)
+		s.typed().Program = program
+	}); {
+	case errors.Is(err, interp.ErrUnsupported):
+		outcomes.add("with no model")
+	case got != want:
+		x.t.Errorf("by its models, %s is %s (%v), want %s", source, got, err, want)
 	}
 }
 
@@ -256,7 +292,7 @@ func TestNeedsCoverEntriesOfLargeMaps(t *testing.T) {
 				must.Get(copied.ReadAt(make([]byte, value.Size), int64(value.Addr+machine.Bias)))
 			}
 			got, err := x.spellPartly(place, source, func(s *scope, addr uint64) bool {
-				always := s.mem.exe.isConstant(s.mem.toSymbols(addr)) || addr-thread.SP() < pageSize || s.mem.toSymbols(addr)-s.symbols.layout.moduleData < 640
+				always := s.mem.File.IsConstant(s.mem.ToSymbols(addr)) || addr-thread.SP() < pageSize || s.mem.ToSymbols(addr)-s.tables.layout.ModuleData < 640
 				return !always && !copied.kept[addr]
 			})
 			if got != truths[i] || len(copied.kept) > 2000 {
@@ -333,9 +369,9 @@ func (x *subject) spellIn(place api.Place, source string, prepare func(*scope)) 
 			}
 		}()
 		prepare(s)
-		v, _, err := s.value(source)
+		v, err := s.value(source)
 		if err == nil {
-			text = expr.ShortName(v.Type) + " = " + spellAll(v)
+			text = v.Image.ShortName(v.Type) + " = " + spellAll(v)
 		}
 		return err
 	})
@@ -357,7 +393,7 @@ func spellAll(v expr.Value) string {
 		if inner.Type == nil {
 			return "nil"
 		}
-		return expr.ShortName(inner.Type) + ":" + spellAll(inner)
+		return v.Image.ShortName(inner.Type) + ":" + spellAll(inner)
 	case *types.Struct:
 		for i := range typ.NumFields() {
 			parts = append(parts, spellAll(v.Field(i)))
@@ -411,7 +447,7 @@ func FuzzExpression(f *testing.F) {
 		_, errCondition := x.Resolve("main.probe", source)
 		_, errValue := x.Eval(place, source, api.Page{})
 		errReads := x.inScope(place, func(s *scope) error {
-			_, _, err := s.value(source)
+			_, err := s.value(source)
 			return err
 		})
 		_, _ = expr.ParseMessage(source)

@@ -1,12 +1,10 @@
 // Package inspect reads stacks and variables out of Go processes that are frozen, or
 // out of copies of them, and resolves breakpoints and steps.
 //
-// Delve's pkg/proc does the DWARF and some unwinding. This package is its backend,
-// and differs from Delve's own in three ways. Symbols and Delve's target are shared by
-// all processes of one build. A goroutine is found by its address, never by a scan. And
-// the variables of optimised code are located here, from the machine code, because
-// Go's DWARF for them is often wrong.
+// It puts the reader's parts together for one build and one process. Package symbols has the build's
+// tables, and memory the process's bytes. stack unwinds, locations and places put breakpoints, step
+// plans steps, variables finds them in a frame, and expr and values evaluate and show.
 //
-// Open a Build from a Cache, and a Process from that. All exported methods are safe for concurrent use;
-// those that use the symbols of one build take turns.
+// Open a Build from a Cache, and a Process from that. All exported methods are safe for concurrent use,
+// and none waits for another reading. A Process is for one reading at a time.
 package inspect

@@ -1,9 +1,10 @@
 package inspect
 
 import (
-	"archive/zip"
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/source"
 )
 
 // startNames runs testdata/names, built with some flags, and with lull's annotations or without.
@@ -90,15 +92,16 @@ func TestAmbiguousNamesAreRefusedWithNoSource(t *testing.T) {
 	x := startNames(t, false, "-trimpath", unoptimisedNames)
 	x.expectAt(namesMark("main.go", "visit"), map[string]string{
 		"config.Region": "!ambiguous", "config.OnlyA": `!write "example.test/names/a/config".OnlyA`, "config.OnlyB": `!write "example.test/names/b/config".OnlyB`, `"example.test/names/b/config".Region`: `"b"`, "tools.Count": "4", "yaml.Root.Line": "3",
-		"time.Second": "1000000000", "sides / 2": "2", "entries": "!may be optimised away", "sides / 2.0": "!convert it",
+		"time.Second": "1000000000", "main.sides / 2": "2", "entries": "!may be optimised away", "main.sides / 2.0": "!convert it",
 	})
 	for _, condition := range []string{"limit == 3", "sides == 5"} { // the function's constant hides the first
 		_, err := x.Resolve(namesMark("main.go", "visit"), condition)
-		wantError(t, err, "unsure", "write main."+strings.Fields(condition)[0])
+		wantError(t, err, "may be a constant of this function", "write main."+strings.Fields(condition)[0])
 		must.Get(x.Resolve(namesMark("main.go", "visit"), "main."+condition))
 	}
-	must.Get(x.Resolve(namesMark("main.go", "uses"), "limit == 100"))
-	_, err := x.Resolve(namesMark("main.go", "visit"), `config.Region == "b"`)
+	_, err := x.Resolve(namesMark("main.go", "uses"), "limit == 100") // another block could still declare it
+	wantError(t, err, "write main.limit")
+	_, err = x.Resolve(namesMark("main.go", "visit"), `config.Region == "b"`)
 	wantError(t, err, "ambiguous", `"example.test/names/a/config".Region`)
 }
 
@@ -110,7 +113,7 @@ func TestTypesAreShownAsGoSpellsThem(t *testing.T) {
 		"shape.(data)": "map[string]struct { x uint8; Y uint8 }", "pairs.(data)": "main.pair[string,*example.test/names/yaml.v3.Node]", "[2]T{}": "[2]main.T",
 	} {
 		must.Succeed(t, x.inScope(top.Place, func(s *scope) error {
-			v, _, err := s.value(source)
+			v, err := s.value(source)
 			if err == nil {
 				equal(t, source, expr.TypeName(v.Type), want)
 			}
@@ -153,12 +156,11 @@ func TestDeclarationsAreRecordedHoweverAProgramIsNamed(t *testing.T) {
 		build.Stderr = os.Stderr
 		must.Succeed(t, build.Run())
 		annotateBinary(t, "testdata/names", path)
-		archive := must.Get(zip.OpenReader(path))
-		var files []expr.File
-		if !readAnnotation(&archive.Reader, packageEntry("example.test/names/limits"), &files) || len(files) == 0 {
+		built := must.Get(os.ReadFile(path))
+		annotations := source.OpenAnnotations(io.NewSectionReader(bytes.NewReader(built), 0, int64(len(built))))
+		if files, ok := annotations.Package("example.test/names/limits"); !ok || len(files) == 0 {
 			t.Errorf("go %v has no declarations", command)
 		}
-		must.Succeed(t, archive.Close())
 	}
 }
 

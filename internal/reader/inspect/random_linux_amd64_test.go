@@ -234,3 +234,23 @@ func (g *grammar) random() string {
 	}
 	return g.expression(common[g.IntN(len(common))], 1+g.IntN(4))
 }
+
+// mistyped writes an expression in which one part has a type that is picked at random. Go refuses most of them.
+func (g *grammar) mistyped() string {
+	pick := func() string {
+		list := [][]string{g.types, g.types, {"error", "any", "fmt.Stringer", "context.Context"}}[g.IntN(3)]
+		return list[g.IntN(len(list))]
+	}
+	rules := g.rules[[]string{"bool", pick(), pick()}[g.IntN(3)]]
+	if len(rules) == 0 {
+		return "none"
+	}
+	template := rules[g.IntN(len(rules))]
+	wrong := g.IntN(max(len(placeholder.FindAllString(template, -1)), 1))
+	return placeholder.ReplaceAllStringFunc(template, func(hole string) string {
+		if wrong--; wrong == -1 {
+			return g.expression(pick(), 0)
+		}
+		return g.expression(strings.Trim(hole, "‹›"), 0)
+	})
+}

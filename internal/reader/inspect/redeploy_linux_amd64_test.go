@@ -13,6 +13,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/reader/source"
 	"lull.example/lull/internal/target"
 )
 
@@ -40,14 +41,14 @@ func lineMarked(text, name string) int {
 	return 1 + slices.IndexFunc(strings.Split(text, "\n"), func(line string) bool { return strings.HasSuffix(line, "// "+name) })
 }
 
-// release builds a module of one file. With no source, it is a plain build on a host that lacks that.
-func release(t *testing.T, module, text string, source bool) *Process {
+// release builds a module of one file. Unless it is annotated, it is a plain build on a host that lacks its source.
+func release(t *testing.T, module, text string, annotated bool) *Process {
 	dir := filepath.Join(t.TempDir(), filepath.Base(module))
 	must.Succeed(t, errors.Join(os.Mkdir(dir, 0o700), os.WriteFile(dir+"/main.go", []byte(text), 0o600), os.WriteFile(dir+"/go.mod", []byte("module "+module), 0o600)))
 	build := exec.Command("go", "build", "-buildvcs=false", "-o", "program")
 	build.Dir, build.Stderr = dir, os.Stderr
 	must.Succeed(t, build.Run())
-	if source {
+	if annotated {
 		annotate(t, dir+"/program")
 	}
 	return must.Get(NewCache(math.MaxInt64).Open(must.Get(os.Open(dir + "/program")))).Unloaded(func(target.SourceQuery) (string, error) { return "", os.ErrNotExist })
@@ -56,8 +57,8 @@ func release(t *testing.T, module, text string, source bool) *Process {
 func TestBreakpointFollowsItsStatementOrDoesNotBind(t *testing.T) {
 	t.Parallel()
 	const taxes, price = "\tstep(\"taxes\") // taxes\n", "\tstep(\"price\") // price\n"
-	for _, source := range []bool{true, false} {
-		first := release(t, "shop", firstRelease, source)
+	for _, annotated := range []bool{true, false} {
+		first := release(t, "shop", firstRelease, annotated)
 		for _, c := range []struct {
 			name, old, new string
 			lost           []string // with source
@@ -69,15 +70,15 @@ func TestBreakpointFollowsItsStatementOrDoesNotBind(t *testing.T) {
 			{"rewritten", `step("price")`, `step("cost")`, []string{"price"}, false},
 			{"one twin removed", "\tif err := step(\"weigh\"); err != nil {\n\t\treturn step(\"undo\") // weighed\n\t}\n", "", []string{"weighed"}, false},
 		} {
-			t.Run(fmt.Sprint(c.name, " ", source), func(t *testing.T) {
+			t.Run(fmt.Sprint(c.name, " ", annotated), func(t *testing.T) {
 				t.Parallel()
 				text := strings.Replace(firstRelease, c.old, c.new, 1)
-				second := release(t, "shop", text, source)
+				second := release(t, "shop", text, annotated)
 				for _, name := range []string{"weighed", "routed", "taxes", "price"} {
 					spec := api.BreakpointSpec{Group: "shop", Location: fmt.Sprint("main.go:", lineMarked(firstRelease, name))}
-					agreed := must.Get(Agree(spec, must.Get(first.Resolve(Pinned(spec, ""), "")).Statement))
-					equal(t, "in the first build", must.Get(first.Resolve(Pinned(spec, agreed), "")).Line, lineMarked(firstRelease, name))
-					if found, err := second.Resolve(Pinned(spec, agreed), ""); slices.Contains(c.lost, name) || !source && !c.sameCode {
+					agreed := must.Get(source.Agree(spec, must.Get(first.Resolve(source.Pinned(spec, ""), "")).Statement))
+					equal(t, "in the first build", must.Get(first.Resolve(source.Pinned(spec, agreed), "")).Line, lineMarked(firstRelease, name))
+					if found, err := second.Resolve(source.Pinned(spec, agreed), ""); slices.Contains(c.lost, name) || !annotated && !c.sameCode {
 						wantError(t, err, "set it again")
 					} else if err != nil || found.Line != lineMarked(text, name) || (found.Note != "") != (found.Line != lineMarked(firstRelease, name)) {
 						t.Errorf("%s: got %+v, %v, want line %d", name, found, err, lineMarked(text, name))
@@ -102,19 +103,19 @@ func TestFullPathMeansOneServicesFile(t *testing.T) {
 		spec := api.BreakpointSpec{Group: api.AnyGroup, Location: fmt.Sprint(c.path, ":", lineMarked(firstRelease, "price")), InModule: c.inModule}
 		var statements []string
 		for _, build := range builds {
-			if found, err := build.Resolve(Pinned(spec, ""), ""); err == nil {
+			if found, err := build.Resolve(source.Pinned(spec, ""), ""); err == nil {
 				statements = append(statements, found.Statement)
 			}
 		}
-		agreed, err := Agree(spec, statements...)
+		agreed, err := source.Agree(spec, statements...)
 		if err != nil {
 			wantError(t, err, c.want)
 			continue
 		}
 		var armed []bool
 		for _, build := range builds {
-			_, err := build.Resolve(Pinned(spec, agreed), "")
-			armed = append(armed, !errors.As(err, new(*NotFoundError)))
+			_, err := build.Resolve(source.Pinned(spec, agreed), "")
+			armed = append(armed, !errors.As(err, new(*source.NotFoundError)))
 		}
 		equal(t, "armed by "+c.path, fmt.Sprint(armed), c.want)
 	}
@@ -151,4 +152,27 @@ func TestDependencysFileNeedsNoVersion(t *testing.T) {
 			equal(t, path, must.Get(x.Resolve(fmt.Sprint(path, ":", wait.Line), "")).File, wait.File)
 		}
 	}, optimised, trimmed)
+}
+
+func TestEachProgramOfAGroupHasItsOwnStatement(t *testing.T) {
+	t.Parallel()
+	const launcherText = "package main\n\nfunc main() {\n" + "\tprintln(1)\n\tprintln(2)\n\tprintln(3)\n\tprintln(4)\n\tprintln(5)\n" +
+		"\tprintln(6)\n\tprintln(7)\n\tprintln(8)\n\tprintln(9)\n\tprintln(10)\n\tprintln(11)\n}\n"
+	moved := strings.Replace(firstRelease, "package main\n", "package main\n// one\n", 1)
+	launcher, service := release(t, "launcher", launcherText, true), release(t, "shop", firstRelease, true)
+	line := lineMarked(firstRelease, "taxes")
+	spec := api.BreakpointSpec{Group: "shop", Location: fmt.Sprint("main.go:", line)}
+	place := func(p *Process, agreed string) *Location { return must.Get(p.Resolve(source.Pinned(spec, agreed), "")) }
+
+	first := must.Get(source.Agree(spec, place(launcher, "").Statement))
+	equal(t, "a service that starts after the breakpoint is set", place(service, first).Line, line)
+	for _, agreed := range []string{
+		must.Get(source.Agree(spec, first, place(service, first).Statement)),
+		must.Get(source.Agree(spec, place(launcher, "").Statement, place(service, "").Statement)),
+	} {
+		equal(t, "the launcher", place(launcher, agreed).Line, line)
+		equal(t, "the service", place(service, agreed).Line, line)
+		equal(t, "its next build", place(release(t, "shop", moved, true), agreed).Line, line+1)
+		equal(t, "that under a new name", place(release(t, "store", moved, true), agreed).Line, line+1)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/source"
 )
 
 func TestEachRunOfALineIsOneHit(t *testing.T) {
@@ -60,14 +60,15 @@ func TestDoubtfulBreakpointsSaySo(t *testing.T) {
 		}{
 			{mark("putOff"), "", fmt.Sprint("is on line ", lineOf("putOff")+1), []string{optimised}},
 			{mark("values"), "", "", nil},
-			{mark("loop"), "outer == `outer`", "unsure", []string{trimmed}},  // from around a range-over-func body
-			{mark("values"), "name == `sku-1`", "unsure", []string{trimmed}}, // which has no source
-			{mark("values"), "limit == 7 && ratio > 2.5", "unsure", []string{trimmed}},
-			{mark("values"), "limit == 7", "", nil},
+			{mark("loop"), "outer == `outer`", "optimised away", []string{trimmed}},  // from around a range-over-func body
+			{mark("values"), "name == `sku-1`", "optimised away", []string{trimmed}}, // which has no source
+			{mark("values"), "main.limit == 7 && ratio > 2.5", "optimised away", []string{trimmed}},
+			{mark("values"), "limit == 7", "write main.limit", []string{trimmed}},
+			{mark("values"), "main.limit == 7", "", nil},
 			{"main.values", "n == 42", "", nil},
 		} {
 			found, err := x.Resolve(c.location, c.condition)
-			if c.want == "unsure" && slices.Contains(c.in, x.how) {
+			if c.condition != "" && slices.Contains(c.in, x.how) {
 				wantError(t, err, c.want, "lull build")
 				continue
 			}
@@ -117,10 +118,10 @@ func TestFilesAreFoundByAnyPath(t *testing.T) {
 		serve := must.Get(x.Resolve("http.HandlerFunc.ServeHTTP", ""))
 		equal(t, "function", must.Get(x.Resolve(fmt.Sprint("/opt/go/src/net/http/server.go:", serve.Line), "")).Function, serve.Function)
 
-		other := Pinned(api.BreakpointSpec{Location: "/home/someone/checkout/left/twin.go" + line, InModule: "other/left/twin.go"}, "")
+		other := source.Pinned(api.BreakpointSpec{Location: "/home/someone/checkout/left/twin.go" + line, InModule: "other/left/twin.go"}, "")
 		for _, path := range []string{"/home/someone/checkout/middle/twin.go" + line, other} {
-			if _, err := x.Resolve(path, ""); !errors.As(err, new(*NotFoundError)) {
-				t.Errorf("%s: got %v, want a NotFoundError", path, err)
+			if _, err := x.Resolve(path, ""); !errors.As(err, new(*source.NotFoundError)) {
+				t.Errorf("%s: got %v, want a source.NotFoundError", path, err)
 			}
 		}
 	}, optimised, trimmed)
@@ -151,7 +152,7 @@ func TestBadLocationsSayWhatToDo(t *testing.T) {
 	} {
 		_, err := x.Resolve(c.location, "")
 		wantError(t, err, c.want)
-		equal(t, c.location+" is a NotFoundError", errors.As(err, new(*NotFoundError)), c.notFound)
+		equal(t, c.location+" is a source.NotFoundError", errors.As(err, new(*source.NotFoundError)), c.notFound)
 	}
 }
 
@@ -220,10 +221,4 @@ func TestSource(t *testing.T) {
 		_, err := x.Source(api.SourceRequest{File: subjectDir + "/go.mod"})
 		wantError(t, err, "the build has no file")
 	}, optimised, trimmed)
-}
-
-func TestFilesOfAFetchedToolchainAreFoundByAnyPath(t *testing.T) {
-	const goroot = "/go/pkg/mod/golang.org/toolchain@v0.0.1-go1.27.3.linux-amd64/src/"
-	s := &symbols{libraries: newLibraries(&debug.BuildInfo{}, goroot+"runtime/proc.go")}
-	equal(t, "the fixed part", s.fixedPart(goroot+"net/http/server.go"), "src/net/http/server.go")
 }

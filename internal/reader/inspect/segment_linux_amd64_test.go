@@ -3,16 +3,19 @@ package inspect
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/go-delve/delve/pkg/proc"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/target"
 )
 
 // callers follows the links of a segment, all of which lead back into the subject.
@@ -71,7 +74,7 @@ func TestLinksLeadToCallers(t *testing.T) {
 	for deadline := time.Now().Add(5 * time.Second); err == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		_, err = x.AtLink(segment.Caller, api.Detail{})
 	}
-	if !errors.Is(err, ErrExited) {
+	if !errors.Is(err, target.ErrExited) {
 		t.Errorf("a process that has exited: %v", err)
 	}
 }
@@ -185,34 +188,37 @@ func TestGoroutinesAreMerged(t *testing.T) {
 
 	second := slices.Clone(stacks[len(stacks)-1:])
 	second[0].Members = []api.GoroutineIDs{{Process: "other", IDs: second[0].Members[0].IDs}}
-	merged := MergeGoroutines(second, stacks)
+	merged := stitch.MergeGoroutines(second, stacks)
 	equal(t, "stacks in two processes", len(merged), len(stacks))
 	equal(t, "their commonest", fmt.Sprint(merged[len(merged)-1].Count, len(merged[len(merged)-1].Members)), "4000 2")
 }
 
-func TestBothUnwindersAgree(t *testing.T) {
-	t.Parallel()
-	x := start(t, woven)
-	x.run("idle", 1)
-	x.stopAt(mark("work"), "request", 2)
-	s, compared := must.Get(x.symbols()), 0
-	must.Succeed(t, s.layout.eachGoroutine(x.newMemory(), func(g goroutine) bool {
-		st := must.Get(x.stillOf(s, g.addr, g.id))
-		must.Succeed(t, st.read(MaxFrames, func() error {
-			want := st.listFrames(api.Detail{Locals: true, Library: true})
-			if st.unwindQuickly(MaxFrames) {
-				compared++
-				if got := st.listFrames(api.Detail{Locals: true, Library: true}); !reflect.DeepEqual(got, want) {
-					t.Errorf("goroutine %d: got %+v, want %+v", g.id, got, want)
-				}
-			}
-			return nil
-		}))
-		return true
-	}))
-	if compared < 15 {
-		t.Errorf("only %d goroutines could be unwound quickly", compared)
-	}
+func TestFramesAgreeWithDelves(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		x.run("idle", 1)
+		x.stopAt(mark("work"), "request", 2)
+		s := must.Get(x.tables())
+		groups := must.Get(x.stacks(s, x.newMemory()).Groups(MaxFrames))
+		for _, group := range groups {
+			st := must.Get(x.stillOf(s, group.First.Addr, group.First.ID))
+			must.Succeed(t, st.read(MaxFrames, func() error {
+				return st.withDelve(func(d *delveTarget, thread *thread) error {
+					var got, want []string
+					for _, f := range st.frames {
+						got = append(got, fmt.Sprintln(f.Func.Name, f.File, f.Line, f.PC, f.Offset()))
+					}
+					for _, f := range must.Get(proc.GoroutineStacktrace(d.target, must.Get(proc.GetG(thread)), MaxFrames, 0)) {
+						want = append(want, fmt.Sprintln(f.Call.Fn.Name, f.Call.File, f.Call.Line, f.Current.PC, f.FrameOffset()))
+					}
+					equal(t, "frames", fmt.Sprint(got), fmt.Sprint(want))
+					return nil
+				})
+			}))
+		}
+		if len(groups) < 15 {
+			t.Errorf("only %d stacks were compared", len(groups))
+		}
+	}, woven, pie, unoptimised)
 }
 
 func TestDeepStackIsCut(t *testing.T) {

@@ -89,7 +89,7 @@ func (m countingMemory) Read(buf []byte, addr uint64) error {
 
 func (x *subject) showWithout(source string, lacks func(addr uint64) bool) (v api.Variable, bytes int, err error) {
 	err = x.inScope(api.Place{}, func(s *scope) (err error) {
-		s.im = expr.NewImage(s.symbols.programFor(s.process), countingMemory{s.mem, &bytes, lacks}, s.mem.toProcess)
+		s.im = expr.NewImage(s.tables.programFor(s.process), countingMemory{s.mem, &bytes, lacks})
 		v, err = s.show(source, values.Limits{Width: maxLine, Text: MaxString, Nest: 2, Depth: 1, Page: api.Page{Count: MaxPage}})
 		return err
 	})
@@ -139,7 +139,13 @@ func TestAVariableHasItsValueOrSaysWhyNot(t *testing.T) {
 		_, err := x.Eval(caller.Place, "total", api.Page{})
 		wantError(t, err, "total is declared here, and has no value")
 		equal(t, "an unfinished declaration", variable(caller.Locals, "total").Value, "(not listed)")
-		equal(t, "a constant", variable(caller.Locals, "scale").Value, "(not listed)")
+		equal(t, "a constant among the variables", variable(caller.Locals, "scale").Value, "(not listed)")
+		if x.how == woven {
+			equal(t, "a constant", x.eval(caller, "scale").Value, "3")
+		} else { // a plain build has neither its value nor a hash of its file
+			_, err := x.Eval(caller.Place, "scale", api.Page{})
+			wantError(t, err, "scale is only in the source, which may have changed since the build")
+		}
 		// A global has this name too.
 		if limit := x.eval(caller, "limit").Value; limit != "4" && (x.how != optimised || !strings.Contains(limit, "optimised away")) {
 			t.Errorf("a variable that is never used is %s", limit)

@@ -23,6 +23,8 @@ import (
 	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/memory"
+	"lull.example/lull/internal/reader/source"
 	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 	"lull.example/lull/internal/weave"
@@ -51,7 +53,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	maxReadTime = must.Patience // a busy machine needs more to search a million entries
+	memory.MaxReadTime = must.Patience // a busy machine needs more to search a million entries
 	if len(os.Args) > 1 && os.Args[1] == weave.ToolexecCommand {
 		if weave.Toolexec(os.Args[2:]) != nil {
 			os.Exit(1)
@@ -59,7 +61,7 @@ func TestMain(m *testing.M) {
 		return
 	}
 	if len(os.Args) == 3 && os.Args[1] == "annotate" {
-		if err := Annotate(os.Args[2]); err != nil {
+		if err := source.Annotate(os.Args[2]); err != nil {
 			panic(err)
 		}
 		return
@@ -92,7 +94,11 @@ func buildSubject(t testing.TB, how string) string {
 		args := []string{"-C", subjectDir, "-buildvcs=false", "-o", path, how, "./cmd/subject"}
 		args = slices.DeleteFunc(args, func(arg string) bool { return arg == optimised || arg == woven })
 		if how == woven || how == debugWoven {
-			return path, weave.Build(context.Background(), args, weave.Stdio{Out: os.Stderr, Err: os.Stderr})
+			err := weave.Build(context.Background(), args, weave.Stdio{Out: os.Stderr, Err: os.Stderr})
+			if err == nil {
+				annotateBinary(t, subjectDir, path)
+			}
+			return path, err
 		}
 		build := exec.Command("go", append([]string{"build"}, args...)...)
 		build.Stderr = os.Stderr
@@ -196,7 +202,7 @@ func startProgram(t testing.TB, path, how string, atExec ...func(*subject)) *sub
 		if how == woven {
 			exe := must.Get(elf.Open(path))
 			defer exe.Close()
-			return token.Activate(tr, must.Get(token.Locate(exe)).Core, incarnation)
+			return token.Activate(tr, must.Get(token.Locate(exe)).Core, incarnation, token.TagKey{})
 		}
 		return nil
 	}))

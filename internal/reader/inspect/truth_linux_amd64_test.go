@@ -18,6 +18,8 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/source"
+	"lull.example/lull/internal/reader/values"
 )
 
 var (
@@ -34,7 +36,7 @@ type writer struct {
 	wide  bool // it also writes what wideStatement does
 }
 
-type variables map[string][]string // by type
+type inScope map[string][]string // by type
 
 func (w *writer) line(format string, args ...any) {
 	w.lines = append(w.lines, strings.Split(fmt.Sprintf(format, args...), "\n")...)
@@ -42,7 +44,7 @@ func (w *writer) line(format string, args ...any) {
 
 func (w *writer) pick(choices []string) string { return choices[w.IntN(len(choices))] }
 
-func (w *writer) value(typ string, vars variables) string {
+func (w *writer) value(typ string, vars inScope) string {
 	n, s, p := w.pick(vars["int"]), w.pick(vars["string"]), w.pick(vars["item"])
 	return w.pick(map[string][]string{
 		"int":    {"number(" + n + ")", "number(len(" + s + "))", n + "*3 + " + w.pick(vars["int"]), p + ".count + 1", "inlined(" + n + ")", fmt.Sprint(w.IntN(99))},
@@ -51,8 +53,8 @@ func (w *writer) value(typ string, vars variables) string {
 	}[typ])
 }
 
-func (w *writer) block(outer variables, depth, length int) {
-	vars := variables{}
+func (w *writer) block(outer inScope, depth, length int) {
+	vars := inScope{}
 	for typ, names := range outer {
 		vars[typ] = slices.Clone(names)
 	}
@@ -88,7 +90,7 @@ func (w *writer) block(outer variables, depth, length int) {
 }
 
 // wideStatement writes copies, counters, jumps and the other forms of assignment.
-func (w *writer) wideStatement(vars variables, typ string, depth int) {
+func (w *writer) wideStatement(vars inScope, typ string, depth int) {
 	v, other, n := w.pick(vars[typ]), w.pick(vars[typ]), w.pick(vars["int"])
 	w.names++
 	name := fmt.Sprint("v", w.names)
@@ -162,7 +164,7 @@ func randomProgram(seed uint64, functions int, wide bool) []string {
 	for i := range functions {
 		names = append(names, fmt.Sprint("f", i))
 		w.line("func f%d(a, b int, s string, p item) {", i)
-		w.block(variables{"int": {"a", "b"}, "string": {"s"}, "item": {"p"}}, 2, 20)
+		w.block(inScope{"int": {"a", "b"}, "string": {"s"}, "item": {"p"}}, 2, 20)
 		w.line("}")
 	}
 	w.line("var functions = []func(int, int, string, item){%s}", strings.Join(names, ", "))
@@ -221,16 +223,16 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 		r := reading{frame.Function, frame.Line, map[string]string{}, map[string]string{}}
 		must.Succeed(t, x.inScope(frame.Place, func(s *scope) error {
 			flatten(s.locals(localsChildren), r.lull)
-			st := s.still
-			for _, list := range []func(proc.LoadConfig) ([]*proc.Variable, error){
-				proc.FrameToScope(st.target, st.mem, nil, 0, st.frames[frame.Place.Depth]).FunctionArguments,
-				proc.FrameToScope(st.target, st.mem, nil, 0, st.frames[frame.Place.Depth]).LocalVariables,
-			} {
-				for _, v := range must.Get(list(proc.LoadConfig{MaxVariableRecurse: 1, MaxStringLen: 200, MaxArrayValues: 16, MaxStructFields: 64})) {
-					flattenDelve(delve.ConvertVar(v), v.Name, r.delve)
+			return s.still.withDelve(func(d *delveTarget, t *thread) error {
+				frames := must.Get(proc.ThreadStacktrace(d.target, t, frame.Place.Depth))
+				scope := proc.FrameToScope(d.target, d.memory, nil, 0, frames[frame.Place.Depth])
+				for _, list := range []func(proc.LoadConfig) ([]*proc.Variable, error){scope.FunctionArguments, scope.LocalVariables} {
+					for _, v := range must.Get(list(proc.LoadConfig{MaxVariableRecurse: 1, MaxStringLen: 200, MaxArrayValues: 16, MaxStructFields: 64})) {
+						flattenDelve(delve.ConvertVar(v), v.Name, r.delve)
+					}
 				}
-			}
-			return nil
+				return nil
+			})
 		}))
 		readings = append(readings, r)
 		x.release(hit)
@@ -240,7 +242,7 @@ func probeAll(t *testing.T, dir string, lines []string, flags string) (readings 
 
 // annotate leaves a copy that another process wrote. A child of a parallel test may hold the original open, so that it cannot be run.
 func annotate(t testing.TB, program string) {
-	must.Succeed(t, Annotate(program))
+	must.Succeed(t, source.Annotate(program))
 	must.Succeed(t, exec.Command("cp", program, program+".copy").Run())
 	must.Succeed(t, os.Rename(program+".copy", program))
 }
@@ -309,22 +311,12 @@ func compareBuilds(t *testing.T, how string, lines []string) {
 		}
 	}
 	t.Logf("lull: %+v; Delve: %+v", lull, delve)
-	if *truthAnnotate {
-		equal(t, "unsure values", lull.doubtedRight+lull.doubtedWrong, 0)
-	}
-	if how == woven && lull.unavailable > lull.right/4 || how != woven && delve.wrong == 0 || lull.right+lull.doubtedRight < delve.right*2/3 {
+	if how == woven && lull.unavailable > lull.right/4 || how != woven && delve.wrong == 0 || lull.right < delve.right*2/3 {
 		t.Fail()
 	}
 }
 
-type score struct{ right, wrong, doubtedRight, doubtedWrong, unavailable int }
-
-func doubtOf(value string) string {
-	if strings.HasPrefix(value, unsureMark) {
-		return unsureMark
-	}
-	return ""
-}
+type score struct{ right, wrong, unavailable int }
 
 func (s *score) add(shown map[string]string, expr, want string) (wrong bool) {
 	switch value, ok := shown[expr]; {
@@ -332,10 +324,6 @@ func (s *score) add(shown map[string]string, expr, want string) (wrong bool) {
 		s.unavailable++
 	case value == want:
 		s.right++
-	case value == unsureMark+want:
-		s.doubtedRight++
-	case doubtOf(value) != "":
-		s.doubtedWrong++
 	default:
 		s.wrong++
 		return true
@@ -343,15 +331,18 @@ func (s *score) add(shown map[string]string, expr, want string) (wrong bool) {
 	return false
 }
 
-func TestValuesWithNoSourceSayThatTheyAreUnsure(t *testing.T) {
+func TestWithNoSourceOnlyWhatIsProvenIsShown(t *testing.T) {
 	t.Parallel()
 	x := start(t, trimmed) // and not annotated
 	top := x.frames(x.stopAt(mark("values"), "values", 42))[0]
-	equal(t, "in a stack", variable(top.Locals, "ratio").Value, unsureMark+"10.5")
-	equal(t, "in an expression", x.eval(top, "ratio * 2").Value, unsureMark+"21")
-	equal(t, "a global", x.eval(top, "limit").Value, "7")
-	_, err := x.Set(top.Place, "ratio", "1")
-	wantError(t, err, "unsure")
+	equal(t, "in a stack", variable(top.Locals, "ratio").Value, values.Unavailable(errOptimised))
+	_, err := x.Eval(top.Place, "ratio * 2", api.Page{})
+	wantError(t, err, "ratio is optimised away")
+	equal(t, "a global", x.eval(top, "main.limit").Value, "7")
+	_, err = x.Eval(top.Place, "limit", api.Page{})
+	wantError(t, err, "may be a constant of this function", "write main.limit")
+	_, err = x.Set(top.Place, "ratio", "1")
+	wantError(t, err, "optimised away")
 
 	x = start(t, trimmed)
 	top = x.frames(x.stopAt("main.values", "values", 42))[0]

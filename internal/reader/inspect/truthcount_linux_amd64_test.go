@@ -8,6 +8,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"maps"
 	"os"
 	"os/exec"
@@ -29,6 +30,11 @@ var (
 	countFlags    = flag.String("count.gcflags", "", "the compiler's flags for them")
 	countFolder   = flag.String("count.folder", "", "a module with a program like testdata/stock, to count packages of that as lull build compiles them")
 )
+
+type fileLine struct {
+	file string
+	line int
+}
 
 // A counted line is one that begins one statement or function.
 type counted struct {
@@ -58,12 +64,16 @@ func withCounters(name, importPath string, list *[]counted) string {
 			if owner = len(*list); node.Body == nil || node.Name.Name == "init" {
 				return false
 			}
-			function := slices.Collect(maps.Keys(declarationsOf(files, &ast.File{Decls: []ast.Decl{node}})))[0]
+			function := node.Name.Name
+			if node.Recv != nil {
+				function = strings.TrimPrefix(types.ExprString(node.Recv.List[0].Type), "*") + "." + function
+			}
 			count(node, node.Body.Lbrace+1, importPath+"."+function, "")
 		case *ast.GenDecl:
 			return false
 		case *ast.BlockStmt, *ast.LabeledStmt, *ast.CaseClause, *ast.CommClause, *ast.EmptyStmt:
-			begun[files.Position(node.Pos()).Line] = begun[files.Position(node.Pos()).Line] || !isNode[*ast.BlockStmt](node)
+			_, isBlock := node.(*ast.BlockStmt)
+			begun[files.Position(node.Pos()).Line] = begun[files.Position(node.Pos()).Line] || !isBlock
 		case ast.Stmt:
 			switch parent := around[len(around)-1].(type) {
 			case *ast.IfStmt:

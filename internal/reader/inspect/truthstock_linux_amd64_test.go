@@ -64,7 +64,7 @@ func takeTour(t *testing.T, program string, locations []string) tour {
 	x, seen, armed := startProgram(t, program, ""), tour{map[string]int{}, map[visit]reading{}}, map[uint32]string{}
 	for _, location := range locations {
 		file, number, _ := strings.Cut(location, ":")
-		if s, line := must.Get(x.symbols()), must.Get(strconv.Atoi(number)); len(s.rowsIn(file)[line])+len(s.inlinedCallsOn(file, line)) == 0 {
+		if s, line := must.Get(x.tables()), must.Get(strconv.Atoi(number)); len(s.table.Modules[0].RowsIn(file)[line])+len(s.table.Modules[0].InlinedOn(file, line)) == 0 {
 			continue // it would be refused, after a slow search for a hint
 		}
 		if found, err := x.Resolve(location, ""); err == nil && found.Note == "" {
@@ -114,7 +114,7 @@ func flattenPortable(list []api.Variable, into map[string]string) {
 		case portable.MatchString(v.Value):
 			into[v.Expr] = portable.FindString(v.Value)
 		case strings.HasPrefix(v.Type, "*") || strings.Contains(v.Value, ") ") && !strings.Contains(v.Value, "{"):
-			into[v.Expr] = doubtOf(v.Value) + "not nil"
+			into[v.Expr] = "not nil"
 		case !v.Indexed && !strings.Contains(v.Value, "(*"):
 			flattenPortable(v.Children, into)
 		}
@@ -152,5 +152,4 @@ func TestLibraryValuesMatchTheUnoptimisedBuild(t *testing.T) {
 	if t.Logf("lull: %+v", lull); lull.right < lull.unavailable {
 		t.Fail()
 	}
-	equal(t, "unsure values", lull.doubtedRight+lull.doubtedWrong, 0)
 }

@@ -11,11 +11,12 @@ import (
 	"testing"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
-	"github.com/go-delve/delve/pkg/proc"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/places"
 )
 
 func TestLocalsAndExpressions(t *testing.T) {
@@ -78,8 +79,8 @@ func TestBadExpressionsAreRefused(t *testing.T) {
 		"order.Nope":                       "no field Nope",
 		"order.":                           "not a Go expression",
 		"limit = 8":                        "not a Go expression",
-		"pass(1)":                          "pass",
-		"callback(1)":                      "calls no functions",
+		"pass(1, 2)":                       "pass",
+		"callback(1)":                      "it has no result",
 		"1 << (1 << 40)":                   "invalid shift count",
 		"*(*[99999][99999]byte)(0x400000)": "at most 65536 elements",
 		strings.Repeat("1+", 4000) + "1":   "limit is 4096",
@@ -160,36 +161,32 @@ func TestEveryFunctionCanBeAnalysed(t *testing.T) {
 	t.Parallel()
 	path := cmp.Or(*benchProgram, buildSubject(t, optimised))
 	p := open(t, NewCache(math.MaxInt64), path)
-	s := must.Get(p.symbols())
+	s := must.Get(p.tables())
 	found, listed, checked := 0, 0, map[godwarf.Type]bool{}
-	for i := range s.info.Functions {
-		fn := &s.info.Functions[i]
-		if file, _ := s.info.EntryLineForFunc(fn); fn.Entry == 0 || !strings.HasSuffix(file, ".go") || i%5 != 0 && *benchProgram == "" {
+	for i, fn := range s.table.Funcs() {
+		if fn.Entry == 0 || !strings.HasSuffix(fn.File(), ".go") || i%5 != 0 && *benchProgram == "" {
 			continue
 		}
-		must.Succeed(t, s.use(zeros{}, func() error {
-			code := must.Get(s.analyse(fn)).code
+		must.Succeed(t, guard(p.newMemory(), func() error {
+			code := s.places.Machine.Code(fn)
 			if code == nil {
 				t.Errorf("%s cannot be decoded", fn.Name)
 			}
-			last := slices.IndexFunc(code[len(code)/2:], func(in instruction) bool { return in.isCall })
-			at, ok := s.siteAt(code[len(code)/2+max(last, 0)].pc, func(proc.Location) bool { return true })
-			if !ok {
-				return nil
-			}
-			scope := p.scopeAt(s, at)
+			last := slices.IndexFunc(code[len(code)/2:], func(in machine.Instruction) bool { return in.IsCall })
+			pc := code[len(code)/2+max(last, 0)].PC
+			scope := p.scopeAt(s, places.Site{PC: pc, Call: s.table.CallsAt(pc)[0]})
 			for _, b := range scope.bindings() {
-				if listed++; b.found() {
+				if listed++; b.Found() {
 					found++
 				}
-				if b.typ == nil || checked[b.typ] {
+				if b.Type == nil || checked[b.Type] {
 					continue
 				}
-				checked[b.typ] = true
+				checked[b.Type] = true
 				typ := scope.typeOf(b)
 				e, err := scope.typed().Check("*(*" + scope.typed().Program.TypeSource(typ) + ")(8)")
-				if err != nil || !types.Identical(e.Type, typ) || scope.typed().Program.Size(typ) != uint64(b.typ.Size()) {
-					t.Errorf("%s in %s: its type %s cannot be named: %v", b.name, fn.Name, typeName(b.typ), err)
+				if err != nil || !types.Identical(e.Type, typ) || scope.typed().Program.Size(typ) != uint64(b.Type.Size()) {
+					t.Errorf("%s in %s: its type %s cannot be named: %v", b.Name, fn.Name, typeName(b.Type), err)
 				}
 			}
 			return nil
@@ -273,7 +270,7 @@ func TestSet(t *testing.T) {
 		}
 		for _, c := range [][3]string{
 			{"order.Small", "300", "overflows"}, {"order.ID", "true", "cannot use true"}, {"maxCount", "1", "not a variable"},
-			{"order.SKU", "left.Twin()", "calls no functions"}, {"region[0]", "65", "not a variable"},
+			{"left.Twin()", `"x"`, "not a variable"}, {"region[0]", "65", "not a variable"},
 		} {
 			_, err := x.Set(frames[1].Place, c[0], c[1])
 			wantError(t, err, c[2])

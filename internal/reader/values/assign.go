@@ -7,6 +7,7 @@ import (
 	"go/types"
 
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/interp"
 	"lull.example/lull/internal/target"
 )
 
@@ -135,7 +136,7 @@ func referent(v expr.Value) (inner expr.Value, fixed bool) {
 		capacity, _ := v.Cap()
 		inner.Type = types.NewArray(typ.Elem(), capacity)
 	case *types.Signature:
-		if expr.IsTemporary(addr) { // a function with no variables of its own
+		if expr.IsTemporary(addr) && !interp.IsOwn(addr) { // a function with no variables of its own
 			return v.Image.At(types.Typ[types.Uintptr], addr), true
 		}
 	case *types.Basic:
@@ -153,7 +154,7 @@ func (a *Assignment) box(out *target.Bytes, at uint64, v expr.Value) error {
 		clear(out.Data[at:][:v.Size()])
 		return nil
 	case expr.IsTemporary(table):
-		return fmt.Errorf("the service never makes a %s from that type, so it has no record of how to", expr.ShortName(v.Type))
+		return fmt.Errorf("the service never makes a %s from that type, so it has no record of how to", v.Image.ShortName(v.Type))
 	}
 	inner, err := v.Dynamic()
 	if err != nil { // a type that reflect made

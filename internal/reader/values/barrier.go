@@ -21,7 +21,16 @@ const marking = 1 // runtime._GCmark
 // it has yet to say so.
 func IsEndingMarking(im *expr.Image) (bool, error) {
 	var r reading
-	ending := r.number(r.global(im, "runtime.gcphase")) != 0 && r.number(r.global(im, "runtime.sched"), "gcwaiting", "u", "value") != 0
+	if r.number(r.global(im, "runtime.gcphase")) == 0 {
+		return false, r.err
+	}
+	waiting := r.member(r.global(im, "runtime.sched"), "gcwaiting")
+	if r.err != nil {
+		return false, r.err
+	}
+	var low [1]byte // it is a bool, or from Go 1.28 a word that holds one
+	r.keep(im.Read(low[:], waiting.Addr))
+	ending := low[0] != 0
 	return ending, r.err
 }
 

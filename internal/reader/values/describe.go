@@ -3,7 +3,7 @@
 // A value is read as it is written out, so the work and the memory follow the size of
 // the answer and never that of the value. What could not be read says so in its place.
 //
-//	showing   describe, line, collections; explain, errors, contexts
+//	showing   describe, unfold, line, collections; explain, errors, contexts, messages
 //	setting   assign, barrier
 package values
 
@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/target"
 )
@@ -33,6 +34,9 @@ type Limits struct {
 	Plain bool
 	// Verb, if set, is one of fmt's for integers. One for hexadecimal serves strings and bytes too.
 	Verb string
+
+	// pointers is how many more in a row may be followed, if the value is being unfolded.
+	pointers int
 }
 
 // Limits on what is inside a value.
@@ -52,10 +56,17 @@ type Renderer struct {
 	Prefetch func([]target.Range)
 	// Budget is how many more children of children may be listed.
 	Budget int
+
+	steps int // that methods have run: see ask
+	// unfolding is nil but in Unfold.
+	unfolding *unfolding
 }
 
-// Types remembers what is worked out about one build's types. The zero value is ready.
-type Types struct{ known map[types.Type]*facts }
+// Types remembers what is worked out about one build's types. It is safe for concurrent use, and the zero value is ready.
+type Types struct {
+	known  memo.Map[types.Type, *facts]
+	errors memo.Map[types.Type, bool] // whether each has an Error method
+}
 
 type facts struct {
 	name, short string
@@ -63,31 +74,22 @@ type facts struct {
 	fields      []int // of a struct: those worth showing
 }
 
-// protobufFields are in every generated message, and say nothing about it.
-var protobufFields = []string{"state", "sizeCache", "unknownFields"}
-
-func (t *Types) of(typ types.Type) *facts {
-	if f := t.known[typ]; f != nil {
-		return f
-	}
-	const maxKnown = 1 << 13
-	if t.known == nil || len(t.known) >= maxKnown {
-		t.known = map[types.Type]*facts{}
-	}
-	f := &facts{name: expr.TypeName(typ), short: expr.ShortName(typ), machinery: isMachinery(typ, machineryLevels)}
-	if s, ok := typ.Underlying().(*types.Struct); ok {
-		for i := range s.NumFields() {
-			if name := s.Field(i).Name(); name != "_" && (!isMessage(s) || !slices.Contains(protobufFields, name)) {
-				f.fields = append(f.fields, i)
+func (r *Renderer) facts(v expr.Value) *facts {
+	return r.Types.known.Get(v.Type, func() *facts {
+		f := &facts{name: expr.TypeName(v.Type), short: v.Image.ShortName(v.Type), machinery: IsMachinery(v.Type)}
+		if s, ok := v.Type.Underlying().(*types.Struct); ok {
+			for i := range s.NumFields() {
+				if name := s.Field(i).Name(); name != "_" && (!isMessage(s) || !slices.Contains(protobufFields, name)) {
+					f.fields = append(f.fields, i)
+				}
 			}
 		}
-	}
-	t.known[typ] = f
-	return f
+		return f
+	})
 }
 
 // IsMachinery reports whether Limits.Plain leaves anything out of a type.
-func (t *Types) IsMachinery(typ types.Type) bool { return t.of(typ).machinery }
+func IsMachinery(typ types.Type) bool { return isMachinery(typ, machineryLevels) }
 
 // definedName is the name of a defined type without its arguments, and empty for any other.
 func definedName(typ types.Type) string {
@@ -96,10 +98,6 @@ func definedName(typ types.Type) string {
 		return name
 	}
 	return ""
-}
-
-func isMessage(s *types.Struct) bool {
-	return s.NumFields() > 0 && strings.HasSuffix(definedName(s.Field(0).Type()), ".MessageState")
 }
 
 const machineryLevels = 2
@@ -132,12 +130,12 @@ func has(typ types.Type, info types.BasicInfo) bool {
 }
 
 // shownFields returns the numbers of a struct's fields that are listed, and how many it has.
-func (t *Types) shownFields(typ types.Type, plain bool) (shown []int, all int) {
-	f := t.of(typ)
+func (r *Renderer) shownFields(v expr.Value, plain bool) (shown []int, all int) {
+	f := r.facts(v)
 	if shown = f.fields[:min(len(f.fields), maxFields)]; plain && f.machinery {
 		shown = slices.DeleteFunc(slices.Clone(shown), func(i int) bool {
-			field := typ.Underlying().(*types.Struct).Field(i).Type()
-			return types.IsInterface(field) && definedName(field) != "error" || t.of(field).machinery
+			field := v.Field(i)
+			return types.IsInterface(field.Type) && definedName(field.Type) != "error" || r.facts(field).machinery
 		})
 	}
 	return shown, len(f.fields)
@@ -152,13 +150,31 @@ func (r *Renderer) Describe(v expr.Value, source string, limits Limits) api.Vari
 }
 
 func (r *Renderer) describe(v expr.Value, source string, limits Limits, top bool) api.Variable {
-	out := api.Variable{Type: r.Types.of(v.Type).name, Expr: source}
-	text, err := r.Line(v, limits)
+	out := api.Variable{Type: r.facts(v).name, Expr: source}
+	l := r.write(v, limits)
+	if l.readable && l.cut && r.unfolding != nil {
+		wide := limits
+		wide.Width = maxReadable
+		l = r.write(v, wide)
+	}
+	text, err := l.result()
 	if err != nil {
 		out.Value, out.Unavailable = Unavailable(err), true
 		return out
 	}
-	out.Value = text
+	out.Value, out.Readable = text, l.readable
+	if !top {
+		r.Budget -= len(text) / (2 * ChildWidth) // a long string counts as several children
+	}
+	label := r.facts(v).short
+	if types.IsInterface(v.Type) {
+		if inner, err := v.Dynamic(); err == nil && inner.Type != nil {
+			out.Dynamic, label = r.facts(inner).name, label+"("+r.facts(inner).short+")"
+		}
+	}
+	if r.unfolding != nil && !r.unfolding.opens(v, l, &limits, top) {
+		limits.Depth = 0
+	}
 	if inner, innerSource, ok := contentsOf(v, source); ok {
 		v, source = inner, innerSource
 	}
@@ -173,7 +189,12 @@ func (r *Renderer) describe(v expr.Value, source string, limits Limits, top bool
 		parts, out.Len = r.parts(v, source, limits.Plain)
 		out.Nested = len(parts) > 0
 	}
-	if listing {
+	switch {
+	case listing && r.unfolding != nil:
+		if r.postpone(&out, parts, limits); !top && len(parts) > 0 {
+			out.Value = label // its children have the rest
+		}
+	case listing:
 		out.Children = r.children(parts, limits)
 		r.Budget -= len(out.Children)
 	}
@@ -185,6 +206,8 @@ type part struct {
 	name, source string
 	value        expr.Value
 	err          error
+	// getter, if it is set, is the method of value that gives the part.
+	getter string
 }
 
 // contentsOf looks through an interface and a pointer for a struct or a collection,
@@ -207,10 +230,16 @@ func contentsOf(v expr.Value, source string) (_ expr.Value, _ string, ok bool) {
 func (r *Renderer) parts(v expr.Value, source string, plain bool) (parts []part, length int64) {
 	switch typ := v.Type.Underlying().(type) {
 	case *types.Struct:
-		shown, all := r.Types.shownFields(v.Type, plain)
+		shown, all := r.shownFields(v, plain)
 		for _, i := range shown {
 			name := typ.Field(i).Name()
-			parts = append(parts, part{name: name, source: extend(source, "%s.%s", name), value: v.Field(i)})
+			p := part{name: name, source: extend(source, "%s.%s", name), value: v.Field(i), getter: lazyGetter(v, i)}
+			if p.getter != "" {
+				p.source, p.value = extend(source, "%s.%s()", p.getter), v
+			} else if expr.IsResults(v.Type) {
+				p.source = ""
+			}
+			parts = append(parts, p)
 		}
 		return parts, int64(all)
 	case *types.Pointer:
@@ -220,6 +249,10 @@ func (r *Renderer) parts(v expr.Value, source string, plain bool) (parts []part,
 	case *types.Interface:
 		if inner, err := v.Dynamic(); err == nil && inner.Type != nil {
 			parts = []part{{name: "data", source: extend(source, "%s.(data)"), value: inner}}
+		}
+	case *types.Signature:
+		for _, c := range v.Captured() {
+			parts = append(parts, part{name: c.Name, source: extend(source, "%s.%s", c.Name), value: c.Value, err: c.Err})
 		}
 	case *types.Basic:
 		if has(typ, types.IsString) {
@@ -284,13 +317,22 @@ func (r *Renderer) children(parts []part, limits Limits) (list []api.Variable) {
 		inner[i] = p.value
 	}
 	r.Warm(inner)
-	limits = Limits{ChildWidth, ShortText, max(limits.Nest-1, 1), limits.Depth - 1, api.Page{Count: ShortPage}, limits.Plain, limits.Verb}
+	if limits.Width = ChildWidth; r.unfolding == nil {
+		limits.Text, limits.Nest, limits.Depth, limits.Page = ShortText, max(limits.Nest-1, 1), limits.Depth-1, api.Page{Count: ShortPage}
+	} else {
+		limits.Text, limits.Page = maxReadable, api.Page{Count: unfoldedPage}
+	}
 	for _, p := range parts {
-		if p.err != nil {
-			list = append(list, api.Variable{Name: p.name, Value: Unavailable(p.err), Unavailable: true})
-			continue
+		var child api.Variable
+		describe := func(v expr.Value) { child = r.describe(v, p.source, limits, false) }
+		if p.getter != "" {
+			p.err = r.decoded(p.value, p.getter, func(v expr.Value) { r.now(func() { describe(v) }) })
+		} else if p.err == nil {
+			describe(p.value)
 		}
-		child := r.describe(p.value, p.source, limits, false)
+		if p.err != nil {
+			child = api.Variable{Value: Unavailable(p.err), Unavailable: true}
+		}
 		child.Name = p.name
 		list = append(list, child)
 	}

@@ -21,13 +21,13 @@ import (
 
 const protobuf = "google.golang.org/protobuf/types/known/"
 
-// spellings give the text of a value, by the name of its type.
+// spellings give the text of a value, by the name of its type. They are not left to the
+// types' own methods, which a binary has only if the program happens to use them.
 var spellings = map[string]func(*reading, expr.Value) string{
 	"time.Duration": func(r *reading, v expr.Value) string {
 		n := int64(r.number(v))
 		return fmt.Sprintf("%v (%d)", time.Duration(n), n)
 	},
-	"time.Time": spellTime,
 	protobuf + "timestamppb.Timestamp": func(r *reading, v expr.Value) string {
 		return time.Unix(int64(r.number(v, "Seconds")), int64(r.number(v, "Nanos"))).UTC().Format(time.RFC3339Nano)
 	},
@@ -60,7 +60,11 @@ func (l *line) explain(v expr.Value, nest int, typed bool) bool {
 	}
 	var r reading
 	typed = typed && !is[*types.Basic](v.Type)
-	if spell := spellings[name]; spell != nil {
+	spell := spellings[name]
+	if name == "time.Time" {
+		spell = l.spellTime
+	}
+	if spell != nil {
 		text := spell(&r, v)
 		if r.err == nil {
 			l.label(v, typed)
@@ -94,14 +98,14 @@ func (l *line) explain(v expr.Value, nest int, typed bool) bool {
 // explainInterface writes what an error or a context says, or reports false.
 func (l *line) explainInterface(outer, inner expr.Value, nest int) bool {
 	if definedName(outer.Type) == contextType {
-		return nest > 0 && l.context(inner, nest)
+		return nest > 0 && l.context(outer, inner, nest)
 	}
-	var r reading
-	text := messageOf(&r, inner, 0)
-	return l.say(strconv.Quote(text), r.err) == nil
+	text, err := l.message(outer, int64(max(l.Width, ShortText)))
+	return l.say(text, err) == nil
 }
 
-func spellTime(r *reading, v expr.Value) string {
+// spellTime gives the offset that the time's own zone does. If that is not to be had, UTC is the same instant.
+func (l *line) spellTime(r *reading, v expr.Value) string {
 	const hasMonotonic, nanosecondBits = 1 << 63, 30
 	const from1, from1885 = 62135596800, 2682288000 // seconds from those years to 1970
 	wall, seconds := r.number(v, "wall"), int64(r.number(v, "ext"))-from1
@@ -109,9 +113,22 @@ func spellTime(r *reading, v expr.Value) string {
 		seconds = int64(wall&^hasMonotonic>>nanosecondBits) - from1885
 	}
 	t := time.Unix(seconds, int64(wall%(1<<nanosecondBits))).UTC()
-	var z reading // if the zone is not at hand, UTC is the same instant
-	if zone := z.member(v, "loc"); int64(z.number(zone, "cacheStart")) <= seconds && seconds < int64(z.number(zone, "cacheEnd")) {
-		t = t.In(time.FixedZone("", int(z.number(zone, "cacheZone", "offset"))))
+	var z reading
+	zone := z.member(v, "loc")
+	inZone := func(offset uint64) {
+		if z.err == nil {
+			t = t.In(time.FixedZone("", int(offset)))
+		}
+	}
+	switch {
+	case z.number(zone) == 0 || z.word(v.Image, z.member(zone, "zone").Addr) == 0: // UTC, or a local zone that is not loaded
+	case int64(z.number(zone, "cacheStart")) <= seconds && seconds < int64(z.number(zone, "cacheEnd")): // which spares a call
+		inZone(z.number(zone, "cacheZone", "offset"))
+	default:
+		_ = l.ask(zone, "lookup", func(results expr.Value) error {
+			inZone(z.number(results, "~r1"))
+			return nil
+		}, v.Image.Words(types.Typ[types.Int64], uint64(seconds)))
 	}
 	return t.Format(time.RFC3339Nano)
 }

@@ -23,16 +23,29 @@ type line struct {
 	text    []byte
 	known   int   // how many things it has said that were read
 	failure error // the first
+	// readable says that the whole value has explained itself, and cut that some of it is left out for want of room.
+	readable, cut bool
+	// depth counts the structs and collections that are open, and path has the pointers that led into them.
+	depth int
+	path  []uint64
 }
 
 // Line returns a value as one line. It fails if none of the value can be read.
 func (r *Renderer) Line(v expr.Value, limits Limits) (string, error) {
-	l := line{Renderer: r, Limits: limits, text: make([]byte, 0, 64)}
+	return r.write(v, limits).result()
+}
+
+func (r *Renderer) write(v expr.Value, limits Limits) *line {
+	l := &line{Renderer: r, Limits: limits, text: make([]byte, 0, 64)}
 	if has(v.Type, types.IsString) {
 		l.check(l.quoted(v, limits.Text))
 	} else if l.value(v, limits.Nest, true); l.isFull() {
-		l.text = append([]byte(strings.ToValidUTF8(string(l.text[:l.Width]), "")), "..."...)
+		l.text, l.cut = append([]byte(strings.ToValidUTF8(string(l.text[:l.Width]), "")), "..."...), true
 	}
+	return l
+}
+
+func (l *line) result() (string, error) {
 	if l.known == 0 && l.failure != nil {
 		return "", l.failure
 	}
@@ -63,7 +76,7 @@ func (l *line) check(err error) {
 	}
 }
 
-func (l *line) short(v expr.Value) string { return l.Types.of(v.Type).short }
+func (l *line) short(v expr.Value) string { return l.facts(v).short }
 
 func (l *line) label(v expr.Value, typed bool) {
 	if typed {
@@ -73,7 +86,14 @@ func (l *line) label(v expr.Value, typed bool) {
 
 // value opens nest more levels. It names the type of what is not basic if typed is set.
 func (l *line) value(v expr.Value, nest int, typed bool) {
-	if l.isFull() || l.explain(v, nest, typed) {
+	if l.unfolding != nil && l.unfolding.sparing && l.depth > 0 && l.facts(v).machinery {
+		nest = min(nest, machineryLevels-l.depth)
+	}
+	if l.isFull() {
+		return
+	}
+	if l.explain(v, nest, typed) {
+		l.readable = l.readable || l.depth == 0 && containers[definedName(v.Type)] == nil && wrappers[definedName(v.Type)] == ""
 		return
 	}
 	switch typ := v.Type.Underlying().(type) {
@@ -86,7 +106,11 @@ func (l *line) value(v expr.Value, nest int, typed bool) {
 	case *types.Signature:
 		l.check(l.function(v))
 	case *types.Struct:
-		l.structure(v, nest, typed)
+		if expr.IsResults(v.Type) {
+			l.results(v, typ.NumFields(), nest)
+		} else {
+			l.structure(v, nest, typed)
+		}
 	default:
 		l.check(l.collection(v, nest, typed))
 	}
@@ -193,7 +217,7 @@ func (l *line) quoted(v expr.Value, limit int64) error {
 	if err != nil {
 		return err
 	}
-	if l.isHexadecimal() {
+	if l.cut = l.cut || rest != ""; l.isHexadecimal() {
 		return l.say(fmt.Sprintf(l.Verb, text)+rest, nil)
 	}
 	return l.say(strconv.Quote(string(text)+rest), nil)
@@ -202,6 +226,7 @@ func (l *line) quoted(v expr.Value, limit int64) error {
 func (l *line) isHexadecimal() bool { return strings.ContainsAny(l.Verb, "xX") }
 
 func (l *line) pointer(v expr.Value, nest int, typed bool) error {
+	defer func(path []uint64) { l.path = path }(l.path)
 	for hops := 0; ; hops++ {
 		addr, err := v.Word(0)
 		const maxHops = 4 // a pointer may point to itself
@@ -211,10 +236,11 @@ func (l *line) pointer(v expr.Value, nest int, typed bool) error {
 		case addr == 0:
 			l.label(v, typed)
 			return l.say("nil", nil)
-		case (nest <= 0 || hops == maxHops) && !expr.IsTemporary(addr):
+		case (nest <= 0 || hops == maxHops || !l.follows(v, addr)) && (!expr.IsTemporary(addr) || len(l.path) > maxNest):
 			return l.say(fmt.Sprintf("(%s)(%#x)", l.short(v), addr), nil)
 		}
 		l.add("*")
+		l.path = append(l.path, addr)
 		if v, _ = v.Deref(); l.isFull() {
 			return nil
 		}
@@ -240,6 +266,7 @@ func (l *line) dynamic(v expr.Value, nest int, typed bool) error {
 		l.add(l.short(v), "(", l.short(inner), ") ")
 	}
 	if nest >= 0 && l.explainInterface(v, inner, nest) {
+		l.readable = l.readable || l.depth == 0
 		return nil
 	}
 	if nest <= 0 && typed && !is[*types.Basic](inner.Type) {
@@ -258,13 +285,24 @@ func (l *line) function(v expr.Value) error {
 	return l.say(cmp.Or(l.Function(pc), fmt.Sprintf("(code at %#x)", pc)), err)
 }
 
+// results writes those of a call that has several.
+func (l *line) results(v expr.Value, count, nest int) {
+	defer l.open()()
+	for i := range count {
+		l.add(map[bool]string{true: "(", false: ", "}[i == 0])
+		l.value(v.Field(i), nest, true)
+	}
+	l.add(")")
+}
+
 func (l *line) structure(v expr.Value, nest int, typed bool) {
-	shown, all := l.Types.shownFields(v.Type, l.Plain)
+	shown, all := l.shownFields(v, l.Plain)
 	if l.label(v, typed); nest <= 0 && all > 0 {
 		l.check(l.say("{...}", v.Image.Hidden(v.Addr, 1)))
 		return
 	}
 	l.add("{")
+	defer l.open()()
 	for n, i := range shown {
 		if l.isFull() {
 			return
@@ -273,13 +311,24 @@ func (l *line) structure(v expr.Value, nest int, typed bool) {
 			l.add(", ")
 		}
 		l.add(v.Type.Underlying().(*types.Struct).Field(i).Name(), ": ")
-		l.value(v.Field(i), nest-1, true)
+		if getter := lazyGetter(v, i); getter != "" {
+			l.check(l.decoded(v, getter, func(field expr.Value) { l.value(field, nest-1, true) }))
+		} else {
+			l.value(v.Field(i), nest-1, true)
+		}
 	}
 	l.rest(len(shown), int64(all))
 	l.add("}")
 }
 
+// open goes into a struct or a collection, and returns the way out.
+func (l *line) open() func() {
+	l.depth++
+	return func() { l.depth-- }
+}
+
 func (l *line) rest(shown int, all int64) {
+	l.cut = l.cut || int64(shown) < all
 	if shown > 0 && int64(shown) < all {
 		l.add(",")
 	}
@@ -358,6 +407,7 @@ func readableBytes(v expr.Value) (string, bool) {
 
 func (l *line) items(c collection, nest int) {
 	l.add("[")
+	defer l.open()()
 	shown, limit := 0, ShortPage
 	if nest == l.Nest {
 		limit = max(limit, l.Page.Count)

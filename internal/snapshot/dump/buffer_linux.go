@@ -116,11 +116,12 @@ func (b *Buffer) Crowded() bool {
 	return 3*len(b.free)*snapshot.ChunkSize < 2*len(b.memory)
 }
 
-// take lends room for a whole process, if that leaves some for partial ones. Otherwise it lends room for a part, or none.
+// take lends room for a whole process, if that leaves some for partial ones. Otherwise it lends room for its
+// private memory and some more, or for a small part, or none.
 // It waits for copies that are being fetched if they are in the way, since the wait is erased and a part is for good.
-func (b *Buffer) take(whole int) (r *room, err error) {
+func (b *Buffer) take(whole, private int) (r *room, err error) {
 	const leastOfPart, mostOfPart, partsInReserve = 2 << 20 / snapshot.ChunkSize, 16 << 20 / snapshot.ChunkSize, 4
-	count := (whole + snapshot.ChunkSize - 1) / snapshot.ChunkSize
+	count, least := chunksOf(whole), chunksOf(private)
 	spare := func() int { return len(b.free) - len(b.memory)/snapshot.ChunkSize/8 }
 	patient, cancel := context.WithTimeout(context.Background(), roomPatience)
 	defer cancel()
@@ -130,7 +131,8 @@ func (b *Buffer) take(whole int) (r *room, err error) {
 		if err := b.open(); err != nil {
 			return nil, err
 		}
-		if count <= spare() || count > spare()+b.leaving || patient.Err() != nil {
+		waitHelps := func(count int) bool { return count > spare() && count <= spare()+b.leaving }
+		if !waitHelps(count) && !waitHelps(least) || patient.Err() != nil {
 			break
 		}
 		freed := b.freed.Next()
@@ -138,7 +140,11 @@ func (b *Buffer) take(whole int) (r *room, err error) {
 		_ = notify.Await(patient, freed)
 		b.mu.Lock()
 	}
-	if count > spare() {
+	switch {
+	case count <= spare():
+	case least <= spare():
+		count = least + min(mostOfPart, (spare()-least)/partsInReserve)
+	default:
 		if count = min(count, mostOfPart, max(leastOfPart, len(b.free)/partsInReserve)); count > len(b.free) {
 			count = 0
 		}
@@ -148,6 +154,8 @@ func (b *Buffer) take(whole int) (r *room, err error) {
 	slices.Reverse(r.chunks)
 	return r, nil
 }
+
+func chunksOf(size int) int { return (size + snapshot.ChunkSize - 1) / snapshot.ChunkSize }
 
 // A room is some chunks of a buffer.
 type room struct {
@@ -179,7 +187,7 @@ func (r *room) page(number int) []byte {
 
 // shrink gives back all but the chunks that hold the first size bytes.
 func (r *room) shrink(size int) {
-	b, kept := r.buffer, (size+snapshot.ChunkSize-1)/snapshot.ChunkSize
+	b, kept := r.buffer, chunksOf(size)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	defer b.freed.Broadcast()

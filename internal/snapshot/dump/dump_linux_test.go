@@ -2,7 +2,9 @@ package dump
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -50,15 +52,9 @@ func area(t *testing.T, size int) (memory []byte, addr int64, self Source) {
 }
 
 // layoutOf wants only an area, since the rest of this process is not frozen.
-func layoutOf(addr int64, size int) layout {
-	l := must.Get(readLayout(os.Getpid()))
-	all := l.wanted
-	l.wanted, l.globals = nil, nil
-	for _, r := range all {
-		if start, end := max(r.Addr, uint64(addr)), min(r.End(), uint64(addr)+uint64(size)); start < end {
-			l.wanted = add(l.wanted, image.Range{Addr: start, Size: end - start})
-		}
-	}
+func layoutOf(self Source, addr int64, size int) layout {
+	l := must.Get(readLayout(self, bestLister()))
+	l.wanted, l.external, l.globals = within(l.wanted, []image.Range{{Addr: uint64(addr), Size: uint64(size)}}), nil, nil
 	return l
 }
 
@@ -76,7 +72,7 @@ func TestEachStepReadsAsItWas(t *testing.T) {
 		if step == 3 { // as the scavenger does
 			must.Get(0, unix.Madvise(memory[:len(memory)/2], unix.MADV_DONTNEED))
 		}
-		last = must.Get(buffer.copyOf(self, layoutOf(addr, len(memory)), true, last))
+		last = must.Get(buffer.copyOf(self, layoutOf(self, addr, len(memory)), true, last))
 		if step > 0 && len(last.Same) == 0 || last.Lacks != "" {
 			t.Fatalf("step %d shares nothing with the last, or lacks %q", step, last.Lacks)
 		}
@@ -101,7 +97,7 @@ func TestACopyWaitsForOneThatIsBeingFetched(t *testing.T) {
 	for i := range memory {
 		memory[i] = 7
 	}
-	buffer, l := NewBuffer(8<<20), layoutOf(addr, len(memory))
+	buffer, l := NewBuffer(8<<20), layoutOf(self, addr, len(memory))
 	first := must.Get(buffer.copyOf(self, l, false, nil))
 	part := must.Get(buffer.copyOf(self, l, false, nil))
 	if part.Close(); first.Lacks != "" || part.Lacks == "" {
@@ -121,7 +117,7 @@ func TestAPartFollowsPointersAndNeverLies(t *testing.T) {
 	}
 	const far = 9<<20 + 64
 	*(*int64)(unsafe.Pointer(&memory[0])) = addr + far
-	c := must.Get(NewBuffer(8<<20).copyOf(self, layoutOf(addr, len(memory)), false, nil))
+	c := must.Get(NewBuffer(8<<20).copyOf(self, layoutOf(self, addr, len(memory)), false, nil))
 	if c.Lacks == "" || c.Size() > 2<<20 {
 		t.Fatalf("the copy has %d bytes, and lacks %q", c.Size(), c.Lacks)
 	}
@@ -137,4 +133,118 @@ func TestAPartFollowsPointersAndNeverLies(t *testing.T) {
 	if lacking == 0 {
 		t.Error("it lacks nothing")
 	}
+}
+
+func TestAPartHasEveryGoroutineOrSpendsNothingOnThem(t *testing.T) {
+	memory, addr, self := area(t, 16<<20)
+	for i := 0; i < len(memory); i += 8 { // so that the globals would fill any room
+		binary.LittleEndian.PutUint64(memory[i:], uint64(addr))
+	}
+	l := layoutOf(self, addr, len(memory))
+	l.globals = []image.Range{{Addr: uint64(addr), Size: 4 << 20}}
+	for count, fits := range map[uint64]bool{50: true, 100: false} {
+		records := []image.Range{{Addr: math.MaxUint64 - 15, Size: 576}}
+		for i := range count { // each across two pages
+			records = append(records, image.Range{Addr: uint64(addr) + 8<<20 + 3*i*snapshot.PageSize - 100, Size: 576})
+		}
+		self.Goroutines = func(uint64) []image.Range { return slices.Clone(records) }
+		var f file
+		p := f.open(f.store(must.Get(NewBuffer(8<<20).copyOf(self, l, false, nil)), snapshot.Block{}))
+		for _, r := range records[1:] {
+			if _, err := p.ReadAt(make([]byte, r.Size), int64(r.Addr)); (err == nil) != fits {
+				t.Fatalf("of %d goroutines, the one at %#x gives %v", count, r.Addr, err)
+			}
+		}
+	}
+}
+
+func TestLargeSharedMemoryDoesNotCostThePrivate(t *testing.T) {
+	private, addr, self := area(t, 4<<20)
+	shared := must.Get(unix.Mmap(-1, 0, 40<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANONYMOUS))
+	defer func() { must.Succeed(t, unix.Munmap(shared)) }()
+	sharedAddr := uint64(uintptr(unsafe.Pointer(&shared[0])))
+	copy(private, bytes.Repeat([]byte{7}, len(private)))
+	copy(shared, bytes.Repeat([]byte{8}, len(shared)))
+	const rooted = 30<<20 + 5
+	self.Roots = func() []image.Range { return []image.Range{{Addr: sharedAddr + rooted, Size: 8}} }
+	both := image.Merge([]image.Range{{Addr: uint64(addr), Size: uint64(len(private))}, {Addr: sharedAddr, Size: uint64(len(shared))}})
+	l := must.Get(readLayout(self, bestLister()))
+	l.wanted, l.external = within(l.wanted, both), within(l.external, both)
+
+	for room, isWhole := range map[int]bool{64 << 20: true, 16 << 20: false} {
+		c := must.Get(NewBuffer(room).copyOf(self, l, false, nil))
+		var f file
+		p, got := f.open(f.store(c, snapshot.Block{})), make([]byte, len(shared))
+		if _, err := p.ReadAt(got[:len(private)], addr); err != nil || !bytes.Equal(got[:len(private)], private) {
+			t.Errorf("with %d bytes, the private memory differs (%v)", room, err)
+		}
+		if _, err := p.ReadAt(got[:1], int64(sharedAddr+rooted)); err != nil || got[0] != 8 {
+			t.Errorf("with %d bytes, the request's shared page has %d (%v)", room, got[0], err)
+		}
+		n, err := p.ReadAt(got, int64(sharedAddr))
+		if (err == nil) != isWhole || (c.Lacks == "") != isWhole || !bytes.Equal(got[:n], shared[:n]) {
+			t.Errorf("with %d bytes, the shared memory gives %v and lacks %q", room, err, c.Lacks)
+		}
+	}
+}
+
+func TestWithoutAndWithinAgreeWithSets(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	rangesOf := func(set uint64) (ranges []image.Range) {
+		for addr := range uint64(64) {
+			if set>>addr&1 != 0 {
+				ranges = add(ranges, image.Range{Addr: addr, Size: 1})
+			}
+		}
+		return ranges
+	}
+	for range 2000 {
+		a, b := random.Uint64()|random.Uint64(), random.Uint64()|random.Uint64()>>random.IntN(64)
+		if !slices.Equal(without(rangesOf(a), rangesOf(b)), rangesOf(a&^b)) || !slices.Equal(within(rangesOf(a), rangesOf(b)), rangesOf(a&b)) {
+			t.Fatalf("wrong for %b and %b", a, b)
+		}
+	}
+}
+
+// FuzzReach searches memory whose words are the input's, or point among each other.
+func FuzzReach(f *testing.F) {
+	const base, size = 0xc000000000, 64 * snapshot.PageSize
+	words := func(values ...uint64) []byte { return must.Get(binary.Append(nil, binary.LittleEndian, values)) }
+	f.Add(words(base+8, math.MaxUint64-15, base, 1<<32-1), uint64(base), uint64(8))
+	f.Add(words(1<<63, 0, base, 0), uint64(base), uint64(math.MaxUint64))
+	f.Add(words(math.MaxUint64&^2047, 0), uint64(base), uint64(1))
+	f.Add(words(2048, 2048+1<<63, 0, 0, 0, 0, 0, 4096), uint64(base), uint64(1<<62))
+	f.Fuzz(func(t *testing.T, pattern []byte, root, rootSize uint64) {
+		memory := make([]byte, size)
+		for i := 0; len(pattern) > 0 && i < size; i += copy(memory[i:], pattern) {
+		}
+		for i := 0; i < size; i += 8 {
+			if word := binary.LittleEndian.Uint64(memory[i:]); word%3 == 1 {
+				binary.LittleEndian.PutUint64(memory[i:], base+(word+uint64(i)*977)%size)
+			}
+		}
+		all := []image.Range{{Addr: base, Size: size}}
+		r := &room{memory: make([]byte, 2*snapshot.ChunkSize), chunks: []int{1, 0}}
+		source := Source{Memory: offsetReader{memory, base}, Roots: func() []image.Range { return []image.Range{{Addr: root, Size: rootSize}} }}
+		number := 0
+		for _, pages := range reach(source, layout{wanted: all, globals: all}, r) {
+			for addr := pages.Addr; addr < pages.End(); addr, number = addr+snapshot.PageSize, number+1 {
+				if !bytes.Equal(r.page(number), memory[addr-base:][:snapshot.PageSize]) {
+					t.Fatalf("the page at %#x differs", addr)
+				}
+			}
+		}
+		if number*snapshot.PageSize != r.size() {
+			t.Errorf("it copied %d pages, though the globals would fill its room", number)
+		}
+	})
+}
+
+type offsetReader struct {
+	memory []byte
+	base   int64
+}
+
+func (r offsetReader) ReadAt(buf []byte, addr int64) (int, error) {
+	return bytes.NewReader(r.memory).ReadAt(buf, addr-r.base)
 }

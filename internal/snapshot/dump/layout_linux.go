@@ -1,31 +1,23 @@
 package dump
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
-	"unsafe"
+	"sync"
 
+	"lull.example/lull/internal/base/budget"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/snapshot"
 )
 
 const (
-	// largestMapping leaves out the shadow memory of sanitizers, which would take seconds to list.
-	largestMapping = 256 << 30
-	// mappedFileBytes bounds what is taken of files that the process has mapped and read, as bbolt does.
-	mappedFileBytes = 16 << 20
-)
-
-// Bits of an entry in /proc/PID/pagemap.
-const (
-	pageGuard   = 1 << 58
-	pageOfFile  = 1 << 61
-	pageSwapped = 1 << 62
-	pagePresent = 1 << 63
+	// fileBytes bounds what is taken of files on the chance that it matters: pages that the process
+	// has only read, as bbolt does, and pages that it may have written but the kernel has put away.
+	fileBytes = 16 << 20
+	// A listing may read the entries of about a terabyte, and note a million ranges.
+	listingSteps, listingBytes, rangeBytes = 1 << 25, 1 << 24, 16
 )
 
 // A layout says what is where in a process. Each list is in order.
@@ -33,84 +25,151 @@ type layout struct {
 	mapped, zero []image.Range
 	// wanted has what the process has written, and some of the files that it has read.
 	wanted []image.Range
+	// external is the part of that which lies in files or shared memory, and away is the part that is not in the page tables.
+	external, away []image.Range
 	// globals are the executable's variables.
 	globals []image.Range
+	// lacks says if some memory that the process may have written could not be listed.
+	lacks string
 }
 
-func add(ranges []image.Range, r image.Range) []image.Range {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].End() == r.Addr {
-		ranges[last].Size += r.Size
-		return ranges
-	}
-	return append(ranges, r)
-}
+// A listing is the making of a layout.
+type listing struct {
+	layout
+	Source
+	pagemap    *os.File
+	list       lister
+	limit      budget.Budget
+	executable string
+	programs   map[fileID]bool // the files that have code
+	media      func() map[string]medium
 
-func pageAt(addr uint64) image.Range { return image.Range{Addr: addr, Size: snapshot.PageSize} }
+	fileRoom uint64
+	putAway  []image.Range // of files on a disk, which get what is left of fileRoom
+}
 
 // readLayout wants no page that the process has never touched, since reading one would charge it to the process.
-func readLayout(pid int) (l layout, err error) {
-	maps, err := os.ReadFile(proc.Path(pid, "maps"))
+func readLayout(from Source, list lister) (layout, error) {
+	pid := from.PID
+	mappings, err := readMappings(pid)
 	if err != nil {
-		return l, err
+		return layout{}, err
 	}
-	pagemap, err := os.Open(proc.Path(pid, "pagemap"))
-	if err != nil {
-		return l, err
+	l := listing{
+		Source: from, list: list, limit: budget.New(listingSteps, listingBytes), programs: map[fileID]bool{}, fileRoom: fileBytes,
+		media: sync.OnceValue(func() map[string]medium { return readMedia(pid) }),
 	}
-	defer pagemap.Close()
-	executable, _ := os.Readlink(proc.Path(pid, "exe")) // with none, its pages count as any file's
-	entries, filePages := make([]uint64, 8<<10), mappedFileBytes/snapshot.PageSize
-	for line := range strings.Lines(string(maps)) {
-		fields := strings.SplitN(strings.TrimSpace(line), " ", 6) // addresses, permissions, offset, device, inode, name
-		first, last, _ := strings.Cut(fields[0], "-")
-		start, errStart := strconv.ParseUint(first, 16, 64)
-		end, errEnd := strconv.ParseUint(last, 16, 64)
-		if errStart != nil || errEnd != nil || len(fields) < 5 {
-			return l, fmt.Errorf("unreadable mapping %q", line)
-		}
-		whole, name := image.Range{Addr: start, Size: end - start}, strings.TrimSpace(strings.Join(fields[5:], ""))
-		mode, ofFile := fields[1], fields[4] != "0"
-		l.mapped = add(l.mapped, whole)
-		isData := mode == "rw-p"
-		if n := len(l.globals); isData && (ofFile && name == executable || !ofFile && n == 1 && l.globals[0].End() == start) {
-			l.globals = append(l.globals, whole)
-		}
-		if mode[0] != 'r' || mode[2] == 'x' && mode[1] != 'w' || whole.Size > largestMapping || !isMemory(name, mode[3] == 's') {
-			continue
-		}
-		if isData && ofFile && name == executable { // the variables that still have their first values too
-			l.wanted = add(l.wanted, whole)
-			continue
-		}
-		for addr := start; addr < end; {
-			batch := entries[:min(uint64(len(entries)), (end-addr)/snapshot.PageSize)]
-			if _, err := pagemap.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(&batch[0])), 8*len(batch)), int64(addr/snapshot.PageSize*8)); err != nil {
-				return l, err
-			}
-			for _, entry := range batch {
-				switch touched := entry&(pagePresent|pageSwapped) != 0; {
-				case !touched && !ofFile:
-					l.zero = add(l.zero, pageAt(addr))
-				case !touched, entry&pageGuard != 0:
-				case entry&pageOfFile == 0:
-					l.wanted = add(l.wanted, pageAt(addr))
-				case name != executable && filePages > 0:
-					l.wanted, filePages = add(l.wanted, pageAt(addr)), filePages-1
-				}
-				addr += snapshot.PageSize
-			}
+	if l.pagemap, err = os.Open(proc.Path(pid, "pagemap")); err != nil {
+		return layout{}, err
+	}
+	defer l.pagemap.Close()
+	l.executable, _ = os.Readlink(proc.Path(pid, "exe")) // with none, its pages count as any file's
+	for _, m := range mappings {
+		l.survey(m)
+	}
+	// The smallest come first, so that a large one cannot use up what they need.
+	slices.SortStableFunc(mappings, func(a, b mapping) int { return cmp.Compare(a.Size, b.Size) })
+	for _, m := range mappings {
+		if err := l.addMapping(m); err != nil {
+			return layout{}, err
 		}
 	}
-	return l, nil
+	l.addExternal(first(l.putAway, &l.fileRoom), true)
+	for _, ranges := range []*[]image.Range{&l.zero, &l.wanted, &l.external, &l.away} {
+		*ranges = image.Merge(*ranges)
+	}
+	return l.layout, nil
 }
 
-// isMemory tells the program's memory and files from what belongs to the kernel, a device or lull.
-func isMemory(name string, isShared bool) bool {
-	begins := func(prefixes ...string) bool {
-		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+// survey takes the mappings in the order of their addresses.
+func (l *listing) survey(m mapping) {
+	l.mapped = add(l.mapped, m.Range)
+	if m.code && !m.shared && !m.isAnonymous() {
+		l.programs[m.file] = true
 	}
-	if isShared && begins("/dev/shm/lull-", "/memfd:lull") {
-		return false
+	followsData := m.isAnonymous() && len(l.globals) == 1 && l.globals[0].End() == m.Addr
+	if m.writable && !m.shared && (l.isExecutable(m) || followsData) {
+		l.globals = append(l.globals, m.Range)
 	}
-	return begins("/dev/shm/", "/dev/zero") || !begins("[v", "anon_inode:", "socket:", "/dev/", "/sys/")
+}
+
+func (l *listing) isExecutable(m mapping) bool { return !m.isAnonymous() && m.name == l.executable }
+
+func (l *listing) addMapping(m mapping) error {
+	switch {
+	case !m.isMemory(), l.isExecutable(m) && m.code && !m.writable: // the build has the code, and without the traps
+		return nil
+	case l.isExecutable(m) && m.writable && !m.shared: // the variables that still have their first values too
+		l.wanted = append(l.wanted, m.Range)
+		return nil
+	}
+	var listed, inFile []image.Range
+	end, err := l.list(l.pagemap, m, &l.limit, func(pages run) {
+		r := image.Range{Addr: pages.start, Size: pages.end - pages.start}
+		l.limit.Hold(rangeBytes) // the lister stops at its next read
+		listed = add(listed, r)
+		switch s := pages.state; {
+		case s&guard != 0:
+		case s&zeroed != 0, s == present|ofFile && m.isAnonymous(): // the huge page of zeros is the only one there that is not its own
+			l.zero = append(l.zero, r)
+		case s&present == 0:
+			l.wanted, l.away = append(l.wanted, r), append(l.away, r)
+		case s&ofFile == 0:
+			l.wanted = append(l.wanted, r)
+		default:
+			inFile = add(inFile, r)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if end < m.End() && m.writable {
+		l.lacks = fmt.Sprintf("a part of its mapping of %d MiB at %#x was left out, since listing its pages would take too long", m.Size>>20, m.Addr)
+	}
+	unlisted := without([]image.Range{{Addr: m.Addr, Size: end - m.Addr}}, listed)
+	switch {
+	case !m.isAnonymous():
+		l.addFile(m, inFile, unlisted)
+	case m.readable && len(unlisted) > 0 && l.fillsWithZeros(unlisted[0].Addr):
+		l.zero = append(l.zero, unlisted...)
+	}
+	return nil
+}
+
+// fillsWithZeros reads one missing page of an anonymous mapping, which fails if a userfaultfd supplies such pages.
+// Otherwise it maps the kernel's page of zeros. smaps would tell too, but the kernel visits every page to write that.
+func (l *listing) fillsWithZeros(addr uint64) bool {
+	_, err := l.Memory.ReadAt(make([]byte, 1), int64(addr))
+	return err == nil
+}
+
+// addFile chooses among the pages that a mapping has straight from its file.
+func (l *listing) addFile(m mapping, present, absent []image.Range) {
+	mayBeWritten := m.shared && (m.writable || m.isNameless()) // the page tables do not say who wrote a shared page
+	isLibraryData := !m.shared && m.writable && l.programs[m.file]
+	switch {
+	case l.isExecutable(m), m.code && !m.shared: // no variable is there
+		return
+	case mayBeWritten:
+		l.addExternal(present, false)
+	default:
+		l.addExternal(first(present, &l.fileRoom), false)
+	}
+	if len(absent) == 0 || !mayBeWritten && !isLibraryData {
+		return
+	}
+	switch m.medium(l.media) {
+	case inMemory:
+		l.addExternal(within(absent, m.stored(l.PID, &l.limit)), true)
+	case onDisk:
+		l.putAway = append(l.putAway, within(absent, m.stored(l.PID, &l.limit))...)
+	case elsewhere:
+	}
+}
+
+func (l *listing) addExternal(pages []image.Range, areAway bool) {
+	l.wanted, l.external = append(l.wanted, pages...), append(l.external, pages...)
+	if areAway {
+		l.away = append(l.away, pages...)
+	}
 }

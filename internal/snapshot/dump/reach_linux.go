@@ -3,7 +3,10 @@ package dump
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
+	"lull.example/lull/internal/base/budget"
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/snapshot"
 )
@@ -13,6 +16,8 @@ const (
 	objectBytes = 256
 	sliceBytes  = 128 << 10
 	stackBytes  = 256 << 10
+	// endOfMemory is above every address of a process, and so far below the largest number that no sum of two wraps.
+	endOfMemory = 1 << 57
 	// searchedUnit is the least that is searched for pointers.
 	searchedUnit = snapshot.PageSize / 64
 )
@@ -23,37 +28,58 @@ type search struct {
 	from   Source
 	wanted []image.Range
 	room   *room
-	pages  map[uint64]*page
+	pages  map[uint64]*searchedPage
 	copied []image.Range
 	count  int
+	limit  budget.Budget
 
 	queue      []image.Range
 	goroutines map[uint64]bool
 	stacks     []image.Range // of those, which come before the queue
 }
 
-// A page has no data if it cannot be had.
-type page struct {
+// A searchedPage has no data if it cannot be had.
+type searchedPage struct {
 	data     []byte
 	searched uint64 // a bit for each unit
 }
 
 // reach gives half of the room to the request, and the rest to globals and other goroutines.
 func reach(from Source, l layout, r *room) []image.Range {
-	s := &search{from: from, wanted: l.wanted, room: r, pages: map[uint64]*page{}, goroutines: map[uint64]bool{}}
+	s := &search{from: from, wanted: l.wanted, room: r, pages: map[uint64]*searchedPage{}, goroutines: map[uint64]bool{}}
 	pages := r.size() / snapshot.PageSize
-	s.queue = from.Roots()
-	s.follow(pages / 2)
-	s.queue = l.globals
+	s.follow(from.Roots(), pages/2)
 	for _, p := range s.pages { // what they point to has left the queue
 		p.searched = 0
 	}
-	s.follow(pages)
+	if from.Goroutines != nil {
+		s.takeGoroutines(uint64(r.size() / 4))
+	}
+	s.follow(l.globals, pages)
 	return s.copied
 }
 
-func (s *search) follow(limit int) {
-	for s.count < limit && len(s.queue)+len(s.stacks) > 0 {
+// takeGoroutines copies the record of every goroutine if they fit, so that a listing is whole.
+// A search could fill the room before it met one that has exited, to which little points.
+func (s *search) takeGoroutines(most uint64) {
+	records := slices.DeleteFunc(s.from.Goroutines(most), func(r image.Range) bool { return r.Addr >= endOfMemory })
+	pages := pagesOf(records)
+	if snapshot.SizeOf(pages) > most {
+		return
+	}
+	s.limit = budget.New(budget.ReadSteps*(1+most/snapshot.PageSize), 0)
+	for _, run := range pages {
+		for addr := run.Addr; addr < run.End(); addr += snapshot.PageSize {
+			s.page(addr)
+		}
+	}
+}
+
+// follow copies until the room has some number of pages. Many pointers lead to the same few, so that alone would not bound its work.
+func (s *search) follow(roots []image.Range, limit int) {
+	const stepsForPage, leastSteps = 2048, 1 << 16
+	s.queue, s.limit = roots, budget.New(leastSteps+stepsForPage*uint64(limit), 0)
+	for s.count < limit && len(s.queue)+len(s.stacks) > 0 && s.limit.Work(1) {
 		var r image.Range
 		if len(s.stacks) > 0 {
 			r, s.stacks = s.stacks[0], s.stacks[1:]
@@ -61,7 +87,11 @@ func (s *search) follow(limit int) {
 			r, s.queue = s.queue[0], s.queue[1:]
 			s.noteStack(r.Addr)
 		}
-		for start := r.Addr &^ (snapshot.PageSize - 1); start < r.End() && s.count < limit; start += snapshot.PageSize {
+		if r.Size == 0 || r.Addr >= endOfMemory {
+			continue
+		}
+		r.Size = min(r.Size, endOfMemory-r.Addr)
+		for start := r.Addr &^ (snapshot.PageSize - 1); start < r.End() && s.count < limit && s.limit.Work(1); start += snapshot.PageSize {
 			p := s.page(start)
 			if p.data == nil {
 				continue
@@ -98,7 +128,7 @@ func (s *search) addPointers(data []byte) {
 
 // noteStack recognises a runtime.g, which begins with its stack's bounds, and then has where it last left that.
 func (s *search) noteStack(addr uint64) {
-	const savedSP, gBytes, leastStack = 56, 512, 2 << 10
+	const gBytes, leastStack = 512, 2 << 10
 	word := func(addr uint64) uint64 {
 		if p := s.page(addr &^ (snapshot.PageSize - 1)); p.data != nil {
 			return binary.LittleEndian.Uint64(p.data[addr%snapshot.PageSize:])
@@ -108,30 +138,30 @@ func (s *search) noteStack(addr uint64) {
 	if addr%8 != 0 {
 		return
 	}
-	low := word(addr)
+	low := word(addr + goruntime.GStackLo)
 	if low == 0 || low%leastStack != 0 {
 		return
 	}
-	high := word(addr + 8)
-	if high < low+leastStack || bits.OnesCount64(high-low) != 1 || s.goroutines[addr] {
+	high := word(addr + goruntime.GStackHi)
+	if high >= endOfMemory || high < low || high-low < leastStack || bits.OnesCount64(high-low) != 1 || s.goroutines[addr] {
 		return
 	}
 	s.goroutines[addr] = true
-	if sp := word(addr + savedSP); sp > low && sp < high {
-		low = sp - 16
+	if sp := word(addr + goruntime.GSavedSP); sp > low && sp < high {
+		low = max(low, sp-16)
 	} else { // it is running
 		low = max(low, high-min(high, stackBytes))
 	}
 	s.stacks = append(s.stacks, image.Range{Addr: addr, Size: gBytes}, image.Range{Addr: low, Size: min(high-low, stackBytes)})
 }
 
-func (s *search) page(addr uint64) *page {
+func (s *search) page(addr uint64) *searchedPage {
 	if p := s.pages[addr]; p != nil {
 		return p
 	}
-	p := new(page)
-	s.pages[addr] = p
-	if _, wanted := snapshot.Find(s.wanted, addr); wanted && s.count*snapshot.PageSize < s.room.size() {
+	p := new(searchedPage)
+	if _, wanted := snapshot.Find(s.wanted, addr); wanted && s.count*snapshot.PageSize < s.room.size() && s.limit.Work(budget.ReadSteps) {
+		s.pages[addr] = p
 		if _, err := s.from.Memory.ReadAt(s.room.page(s.count), int64(addr)); err == nil {
 			p.data, s.copied, s.count = s.room.page(s.count), add(s.copied, pageAt(addr)), s.count+1
 		}

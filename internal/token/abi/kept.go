@@ -6,96 +6,74 @@ import (
 	"strings"
 )
 
-// The variables that lull build adds to the program's own functions.
-const (
-	// LullStampName holds how many collections had begun when a function, or a turn of a loop, began.
-	LullStampName = "lullCycle"
+// LullStampName is the variable in which a function, or a turn of a loop, notes how many
+// collections had begun when it began. The count is in its low four bytes.
+const LullStampName = "lullCycle"
 
-	copyPrefix, markPrefix = "lullKept_", "lullSlot_"
+// A Keeping is one way in which lull build keeps a variable readable. Each adds a
+// variable to the function, whose name says which variable it serves.
+type Keeping string
+
+const (
+	// Mark is an empty variable. It says that the one it serves has a stack slot of its own for
+	// all of its life, from which the code loads it afresh after each call or assignment.
+	Mark Keeping = "lullMark_"
+	// Address points to a variable that is kept as a marked one is, but whose place the DWARF may not
+	// give: one with no pointers in it, an argument, or one that may be in the heap or another frame.
+	Address Keeping = "lullAddress_"
+	// Copy is assigned whenever the variable is, which itself stays as the optimiser wants it.
+	// A copy with no pointers in it has an Address.
+	Copy Keeping = "lullCopy_"
+
+	// Programs in stored hits and snapshots may have these, from releases that compiled twice.
+	oldSlot Keeping = "lullSlot_"
+	oldCopy Keeping = "lullKept_"
 )
 
-// IsAdded reports whether lull build added a variable.
-func IsAdded(name string) bool {
-	return name == LullStampName || strings.HasPrefix(name, copyPrefix) || IsMark(name)
-}
-
-// IsMark reports whether a variable is there only for its name.
-func IsMark(name string) bool { return strings.HasPrefix(name, markPrefix) }
-
-// A Variable is a name, and the line that declares it.
+// A Variable is a name, and the line that declares it. That is zero for one that a literal captures, and for a Copy.
 type Variable struct {
 	Name string
 	Line int
 }
 
-func (v Variable) spell(prefix, detail string) string {
-	return fmt.Sprintf("%s%s_%d_%s", prefix, detail, v.Line, v.Name)
+// IsAdded reports whether lull build added a variable.
+func IsAdded(name string) bool {
+	_, _, ok := Kept(name)
+	return ok || name == LullStampName
 }
 
-func parse(added, prefix string) (v Variable, detail string, ok bool) {
-	rest, ok := strings.CutPrefix(added, prefix)
-	parts := strings.SplitN(rest, "_", 3)
-	if !ok || len(parts) != 3 {
-		return v, "", false
+// Name returns that of the variable which keeps another. The number makes it unique in its file.
+func (k Keeping) Name(v Variable, number int) string {
+	return fmt.Sprintf("%s%d_%d_%s", k, number, v.Line, v.Name)
+}
+
+// Kept is the inverse of Name.
+func Kept(added string) (Keeping, Variable, bool) {
+	prefix, rest, _ := strings.Cut(added, "_")
+	switch k := Keeping(prefix + "_"); k {
+	case Mark, Address, Copy, oldSlot, oldCopy:
+		_, rest, _ = strings.Cut(rest, "_")
+		digits, name, _ := strings.Cut(rest, "_")
+		line, err := strconv.Atoi(digits)
+		return k, Variable{name, line}, err == nil
 	}
-	line, err := strconv.Atoi(parts[1])
-	return Variable{parts[2], line}, parts[0], err == nil
+	return "", Variable{}, false
 }
 
-// Copy names a copy of a variable. The number tells apart those of one line. If the variable
-// is selected from, a method or an assignment may change it, unless it is a pointer or an interface.
-func (v Variable) Copy(number int, selected bool) string {
-	if selected {
-		return v.spell(copyPrefix, strconv.Itoa(number)+"s")
-	}
-	return v.spell(copyPrefix, strconv.Itoa(number))
+// OldSlot returns a variable's offset from its frame's CFA, if an earlier release wrote that in
+// the name of a mark and it covers all of the variable.
+func OldSlot(added string, size, align int64) (at int64, ok bool) {
+	const digits, byAddressBit, largestInPlace = 12, 1 << 15, 32
+	rest, isOld := strings.CutPrefix(added, string(oldSlot))
+	n, err := strconv.ParseUint(rest[:min(digits, len(rest))], 16, 4*digits)
+	at, unused := int64(int32(n>>16)), size-int64(uint16(n)&^byAddressBit)
+	return at, isOld && err == nil && unused >= 0 && at%align == 0 && (unused < align || n&byAddressBit != 0 && size > largestInPlace)
 }
 
-// CopyOf is the inverse of Copy.
-func CopyOf(added string) (v Variable, selected, ok bool) {
-	v, detail, ok := parse(added, copyPrefix)
-	return v, strings.HasSuffix(detail, "s"), ok
-}
-
-// A Slot is where a variable is, for all of its life. The compiler leaves that out of the DWARF,
-// so it goes in the name of a mark: an empty variable, which is renamed in the object file.
-type Slot struct {
-	At int32 // from the frame's CFA
-	// Bytes is how far from At the code reaches, and ByAddress says that the declaration takes that address.
-	Bytes     uint16
-	ByAddress bool
-}
-
-// Fits reports whether a slot is all of a variable. It is only a part if the code never touches the rest.
-func (s Slot) Fits(size, align int64) bool {
-	const largestInPlace = 32
-	unused := size - int64(s.Bytes)
-	return unused >= 0 && int64(s.At)%align == 0 && (unused < align || s.ByAddress && size > largestInPlace)
-}
-
-const byAddressBit = 1 << 15
-
-const slotDigits = 12
-
-// Mark names a variable's mark as it is compiled.
-func (v Variable) Mark(number int) string {
-	return v.spell(markPrefix, fmt.Sprintf("x%0*d", slotDigits-1, number))
-}
-
-// Marked is as long as Mark, and is what that is renamed to.
-func (v Variable) Marked(s Slot) string {
-	if s.ByAddress {
-		s.Bytes |= byAddressBit
-	}
-	return v.spell(markPrefix, fmt.Sprintf("%08x%04x", uint32(s.At), s.Bytes))
-}
-
-// SlotOf is the inverse of Marked.
-func SlotOf(added string) (v Variable, s Slot, ok bool) {
-	v, detail, ok := parse(added, markPrefix)
-	if !ok {
-		return v, s, false
-	}
-	n, err := strconv.ParseUint(detail, 16, 4*slotDigits)
-	return v, Slot{int32(n >> 16), uint16(n) &^ byAddressBit, n&byAddressBit != 0}, err == nil
+// IsOldCopy reports whether an earlier release made a copy of a variable that never changes, or of its
+// address. If the variable is selected from, that holds only for a pointer or an interface.
+func IsOldCopy(added string) (isCopy, selected bool) {
+	rest, isCopy := strings.CutPrefix(added, string(oldCopy))
+	number, _, _ := strings.Cut(rest, "_")
+	return isCopy, strings.HasSuffix(number, "s")
 }

@@ -3,8 +3,12 @@ package abi
 const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
+	// LullUnhooked marks there each line that names a transport which the hooks did not fit.
+	LullUnhooked = "lull has no hooks in "
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 7
+	LullVersion = 8
+	// LullOldestVersion is that of the oldest snapshots. Since then fields have only been added, where there were zeros or at the end of LullCore.
+	LullOldestVersion = 7
 )
 
 // LullCore is the one root from which a process's call records are found.
@@ -32,6 +36,9 @@ type LullCore struct {
 
 	// Awaited has calls of the step's request that were made before it began. They count as marked when they come in.
 	Awaited *[LullMaxAwaited]LullLink
+
+	// TagKey is written by the agent. While it is zero, calls carry no tag.
+	TagKey LullTagKey
 }
 
 const (
@@ -48,10 +55,12 @@ type LullG struct {
 	Serving *LullInbound
 	// Hold is set by the agent to Serving.ID, to delay that request's reply.
 	Hold uint64
-	// Tag is the owner tag of Serving. Only in a handler does it prove whose work this is.
+	// Tag is the owner tag of Serving. Only where a handler runs does it prove whose work this is.
 	Tag uint32
 	// Sheltered is non-zero inside library code, whose goroutines belong to no request.
-	Sheltered uint32
+	Sheltered uint16
+	// Acting is set while it runs a handler for Serving, whose server called that on another goroutine.
+	Acting bool
 	// Record is nil for a system stack.
 	Record *LullRecord
 }
@@ -89,6 +98,17 @@ type LullRecord struct {
 	Open *LullOpen
 	// Joins is odd while it waits on a WaitGroup.
 	Joins uint32
+	// Method is that of the last gRPC call that it served, and MethodFor the low half of that call's ID.
+	MethodFor uint32
+	Method    *LullMethod
+	// Passed stands for a panic that has been reported, and that has left a handler on a goroutine which this one started.
+	Passed uintptr
+}
+
+// LullMethod is what a gRPC server has registered for a method.
+type LullMethod struct {
+	// Code is the entry of the function that the server calls. Service is the data word of the value whose method that calls in turn.
+	Code, Service uintptr
 }
 
 // LullMoment is a goroutine at one point of its work. It is still on that work
@@ -137,7 +157,7 @@ type LullOpen struct {
 type LullInbound struct {
 	// Seal is the address of this value xor LullSeal.
 	Seal uintptr
-	// ID is unique within the process, and never zero. It may have LullTraced.
+	// ID is unique within the process, and never zero. It may have flags.
 	ID uint64
 	// Handler is the handler's g. The handler has returned once that serves something else.
 	Handler uintptr
@@ -154,8 +174,13 @@ type LullTracedInbound struct {
 	Trace   LullTraceID
 }
 
-// LullTraced is set in the ID of a request that is part of a LullTracedInbound.
-const LullTraced = 1 << 62
+// Flags in a request's ID.
+const (
+	// LullTraced says that it is part of a LullTracedInbound.
+	LullTraced = 1 << 62
+	// LullHijacked says that its handler has taken over the connection. Nothing says whose messages come on that.
+	LullHijacked = 1 << 61
+)
 
 // LullCarrier follows the parent context in the context that a handler is given.
 type LullCarrier struct {
@@ -163,6 +188,9 @@ type LullCarrier struct {
 	Seal    uintptr
 	Request *LullInbound
 }
+
+// LullMaxContextDepth bounds a walk from a context up to its carrier.
+const LullMaxContextDepth = 256
 
 // LullSeal lets a reader tell a request from other memory.
 const LullSeal = 0x6c756c6c

@@ -11,11 +11,12 @@ import (
 	"testing"
 )
 
-// layouts has the hash of the structures in each version. Never change a line: add one.
+// layouts has the hash of the structures in each version. Never change the line of a released one: add one.
 var layouts = map[int]string{
 	5: "7279a9cf617a4ea2",
 	6: "813434f6b727b54f",
 	7: "716a5099dddad206",
+	8: "ffe3f31d6ca0c1c0",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {

@@ -97,15 +97,3 @@ func lullUnspell(x uint64) (uint64, bool) {
 	x = x&0x0fff00000fff0000>>4 | x&0x00000fff00000fff
 	return x>>32<<24 | x&0xffffff, ok
 }
-
-// LullTagOf hashes a user's name (FNV-1a). Only the empty name gives zero.
-func LullTagOf(name string) uint32 {
-	if name == "" {
-		return 0
-	}
-	hash := uint32(2166136261)
-	for i := 0; i < len(name); i++ {
-		hash = (hash ^ uint32(name[i])) * 16777619
-	}
-	return max(hash, 1)
-}

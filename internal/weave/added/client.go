@@ -13,9 +13,12 @@ import (
 type lullCall struct{ call runtime.LullCall }
 
 func lullBegin(ctx context.Context) runtime.LullCall {
-	var in *runtime.LullInbound
-	if runtime.LullNeedsContext() {
-		in, _ = ctx.Value(runtime.LullKey{}).(*runtime.LullInbound)
+	if !runtime.LullServes() {
+		return runtime.LullBegin(nil)
+	}
+	in, _ := ctx.Value(runtime.LullKey{}).(*runtime.LullInbound)
+	if in == nil {
+		in = runtime.LullHeldBy(&ctx)
 	}
 	return runtime.LullBegin(in)
 }

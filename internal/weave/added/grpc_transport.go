@@ -43,7 +43,7 @@ func lullReadToken(decoder *hpack.Decoder, fields []hpack.HeaderField) *lullInbo
 		switch f := &fields[i]; f.Name {
 		case runtime.LullField:
 			if !found {
-				found = in.Token.Decode(f.Value)
+				found = runtime.LullRead(&in.Token, f.Value)
 				in.Token.Forwarded = found
 			}
 		case runtime.LullTagField, runtime.LullBaggageField, runtime.LullCookieField, runtime.LullTraceField:
@@ -71,7 +71,6 @@ func (s *lullServerStream) LullServe() bool {
 		}
 	}
 	s.ctx = s.lull.serve(s.ctx, in)
-	runtime.LullStepIn()
 	return true
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/textproto"
 	"runtime"
 	"strings"
+	"unsafe"
 )
 
 // lullPrefix has two spaces. A proxy that parses the header writes one, so a
@@ -38,9 +39,13 @@ func lullReadHeader(in *runtime.LullInbound, header Header) *runtime.LullInbound
 	if in == nil {
 		// A token that came through a proxy stays in the header, which the proxy may have signed.
 		in = new(runtime.LullInbound)
-		in.Token.Forwarded = in.Token.Decode(header.get(runtime.LullHeader))
+		in.Token.Forwarded = runtime.LullRead(&in.Token, header.get(runtime.LullHeader))
 	}
-	var labels runtime.LullLabels
+	labels := lullLabelsIn(header)
+	return runtime.LullLabel(in, &labels)
+}
+
+func lullLabelsIn(header Header) (labels runtime.LullLabels) {
 	read := func(field string, values []string) {
 		for _, value := range values {
 			labels.Read(field, value)
@@ -50,10 +55,13 @@ func lullReadHeader(in *runtime.LullInbound, header Header) *runtime.LullInbound
 	read(runtime.LullBaggageField, header[runtime.LullBaggageHeader])
 	read(runtime.LullCookieField, header[runtime.LullCookieHeader])
 	read(runtime.LullTraceField, header[runtime.LullTraceHeader])
-	return runtime.LullLabel(in, &labels)
+	return labels
 }
 
-func init() { runtime.LullAbort = ErrAbortHandler }
+func init() {
+	runtime.LullAbort = ErrAbortHandler
+	runtime.LullKnowRequests((*Request)(nil), unsafe.Offsetof(Request{}.ctx))
+}
 
 // LullServe makes this goroutine the request's handler. Its result is for runtime.LullServed.
 func LullServe(req *Request) bool {
@@ -65,11 +73,40 @@ func LullServe(req *Request) bool {
 		in = lullReadHeader(in, req.Header)
 	}
 	req.ctx = new(lullContext).serve(req.Context(), in)
-	// A gRPC server behind this one runs its handler on another goroutine.
-	if in.Token.Step != 0 && !strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
+	if in.Token.Step != 0 && strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
+		runtime.LullDispatch(&runtime.LullNoMethod)
+	} else {
 		runtime.LullStepIn()
 	}
 	return true
+}
+
+// lullInboundOf returns the request that a server made req for, or nil.
+func lullInboundOf(req *Request) *runtime.LullInbound {
+	if req == nil || req.ctx == nil {
+		return nil
+	}
+	in, _ := req.ctx.Value(runtime.LullKey{}).(*runtime.LullInbound)
+	return in
+}
+
+// lullActsFor returns the request of a handler that is called on a goroutine other than the server's, or nil.
+func lullActsFor(req *Request) *runtime.LullInbound {
+	if !runtime.LullMayAct() {
+		return nil
+	}
+	return lullInboundOf(req)
+}
+
+func lullAct(in *runtime.LullInbound) *runtime.LullInbound { return runtime.LullAct(in) }
+
+func lullActed(before *runtime.LullInbound) { runtime.LullActed(before) }
+
+func lullHijack(req *Request) {
+	if in := lullInboundOf(req); in != nil {
+		labels := lullLabelsIn(req.Header)
+		runtime.LullHijack(in, labels.Tag(0))
+	}
 }
 
 // lullHandler is for HTTP/2 connections that are served without serverHandler.
@@ -128,8 +165,10 @@ func lullWriteToken(w io.Writer, header Header) Header {
 }
 
 // lullAnswered keeps the call open for as long as its response has a body.
-func lullAnswered(outer runtime.LullCall, pc *persistConn, resp **Response) {
-	if body := lullBodyOf(*resp); body != nil && runtime.LullActive() {
+func lullAnswered(outer runtime.LullCall, pc *persistConn, req *transportRequest, resp **Response) {
+	// With no response, the connection's reader may yet write lullBody.
+	if *resp != nil && req.lullBody != nil && runtime.LullActive() {
+		body := req.lullBody
 		runtime.LullKeepOpen(false)
 		body.lull.call = runtime.LullCurrent()
 		pc.mu.Lock()
@@ -139,17 +178,4 @@ func lullAnswered(outer runtime.LullCall, pc *persistConn, resp **Response) {
 		pc.mu.Unlock()
 	}
 	runtime.LullEnd(outer)
-}
-
-func lullBodyOf(resp *Response) *bodyEOFSignal {
-	if resp == nil {
-		return nil
-	}
-	switch body := resp.Body.(type) {
-	case *bodyEOFSignal:
-		return body
-	case *gzipReader:
-		return body.body
-	}
-	return nil
 }

@@ -6,6 +6,8 @@ package http2
 
 import "runtime"
 
+func lullReply() { runtime.LullReply() }
+
 // lullWriter is the call whose headers a connection is writing, if it sends a token.
 type lullWriter struct{ call *runtime.LullCall }
 

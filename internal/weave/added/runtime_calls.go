@@ -9,11 +9,11 @@ import (
 	"unsafe"
 )
 
-// LullNeedsContext reports whether only a call's context can prove its request.
-func LullNeedsContext() bool { return lullCore.Serves != 0 && !getg().lull.Record.Handler }
+// LullServes reports whether any context can have a request.
+func LullServes() bool { return lullCore.Serves != 0 }
 
-// LullBegin starts an outbound call for request in, or for this goroutine's if
-// in is nil. Its result is for LullEnd.
+// LullBegin starts an outbound call whose context has the request in, or none if
+// that is nil. Its result is for LullEnd.
 func LullBegin(in *LullInbound) (outer LullCall) {
 	gp := getg()
 	gp.lull.Sheltered++
@@ -23,8 +23,11 @@ func LullBegin(in *LullInbound) (outer LullCall) {
 		r.Call.ID = 0
 		return outer
 	}
-	proven := in != nil || r.Handler
-	if in == nil {
+	proven := in != nil
+	if r.Handler || gp.lull.Acting {
+		// A handler may do others' work, as the leader of a group commit does. Or it may only have kept a context.
+		in, proven = gp.lull.Serving, in == nil || in == gp.lull.Serving || !lullIsServed(in)
+	} else if in == nil {
 		in = gp.lull.Serving
 	} else if r.Named != in.ID {
 		if r.Named != 0 {
@@ -130,7 +133,7 @@ func LullSend(call *LullCall) {
 	switch {
 	case atomic.Load64(&o.Sender) != actor:
 		atomic.Store(&o.Shared, 1)
-	case r.Handler, first && call.ID == uint64(r.Index)<<LullSequenceBits|uint64(r.Sequence) && o.Turn == r.Turn:
+	case r.Handler, gp.lull.Acting, first && call.ID == uint64(r.Index)<<LullSequenceBits|uint64(r.Sequence) && o.Turn == r.Turn:
 	case atomic.Load(&o.Relayed) == 0:
 		atomic.Store(&o.Relayed, 1)
 	}
@@ -159,9 +162,11 @@ func LullText(call *LullCall, buf *[LullTextLen]byte) string {
 	var t LullToken
 	t.Caller.Incarnation, t.Caller.Call, t.Step = lullCore.Incarnation, call.ID, call.Step
 	if call.Proven {
-		t.Tag = call.Serving.Token.Tag
+		if tag := call.Serving.Token.Tag; tag != 0 {
+			t.Tag = lullCore.TagKey.Mask(tag, t.Caller)
+		}
 		// Other requests may come to use a stream, and only its sender would know.
-		if !call.Sends {
+		if !call.Sends && call.Serving.ID&LullHijacked == 0 {
 			t.Above = call.Serving.Token.Caller
 		}
 	}

@@ -53,7 +53,7 @@ func lullStart(child, parent *g) {
 // lullMoveOn ends a goroutine's tie to its request.
 func lullMoveOn(gp *g) {
 	r := gp.lull.Record
-	gp.lull.Serving, gp.lull.Tag = nil, 0
+	gp.lull.Serving, gp.lull.Tag, gp.lull.Acting = nil, 0, false
 	r.Handler, r.Started, r.Step = false, false, 0
 	r.Turn++
 }

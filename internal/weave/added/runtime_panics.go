@@ -5,6 +5,7 @@ package runtime
 // A request's panic is known to be recovered only when it is, and its frames are then still there.
 
 import (
+	"internal/abi"
 	"internal/bytealg"
 	"internal/runtime/sys"
 	"internal/stringslite"
@@ -14,58 +15,112 @@ import (
 // LullAbort is the value with which a handler panics only to drop its connection.
 var LullAbort any
 
-// lullGuards are the prefixes of the standard library's functions that turn a panic into an error or a text.
-var lullGuards = [...]string{
-	"fmt.", "encoding/", "text/template", "html/template.", "log/slog.", "math/big.", "regexp/", "go/", "debug/",
-	"bytes.", "reflect.", "internal/", "net/http.lull",
+// lullPanic is what the hooks have seen of a panic.
+type lullPanic struct {
+	reported    bool
+	leftHandler bool // so what recovers it is a server, or middleware that stands for one
+	acted       bool // that handler ran under LullAct
 }
 
-// lullRecovered is called as recover returns a value.
+// lullRecovered is called as recover returns a value. A panic is reported once, however often it is
+// raised again, by the first recover that is not a library's own affair.
 //
 //go:noinline
 func lullRecovered(value any) {
 	gp := getg()
 	p := gp._panic
-	again := p.link != nil && p.link.recovered // whoever recovered it has passed it on
-	if gp.lull.Serving == nil || again || value == LullAbort {
+	if gp.lull.Serving == nil {
 		return
 	}
-	pc, sp, contained := sys.GetCallerPC(), sys.GetCallerSP(), false
-	systemstack(func() { contained = lullIsContained(gp, pc, sp) })
-	if !contained {
-		lullHandlerPanic(value)
+	r := gp.lull.Record
+	p.lull.reported = r.Passed == lullSign(gp, value)
+	for earlier := p.link; earlier != nil; earlier = earlier.link { // which this one has passed on, or replaced
+		p.lull.reported = p.lull.reported || earlier.recovered && earlier.lull.reported
+		p.lull.acted, earlier.lull.acted = p.lull.acted || earlier.lull.acted, false
+	}
+	if r.Passed = 0; !p.lull.reported && value != nil && value != LullAbort {
+		pc, sp, contained := sys.GetCallerPC(), sys.GetCallerSP(), false
+		if !p.lull.leftHandler {
+			systemstack(func() { contained = lullIsContained(gp, pc, sp) })
+		}
+		if p.lull.reported = !contained; p.lull.reported {
+			lullHandlerPanic(value)
+		}
+	}
+	if p.lull.acted {
+		if lullIsServed(gp.lull.Serving) { // its goroutine may raise it again
+			(*g)(unsafe.Pointer(gp.lull.Serving.Handler)).lull.Record.Passed = lullSign(gp, value)
+		}
+		lullStopActing(gp, nil)
 	}
 }
 
-// lullIsContained reports whether the panic that gp has recovered is a library's own affair:
-// one of lullGuards stops it, or it began and ended in one package of a dependency.
+// lullSign stands for one value in gp's request. It is never zero.
+func lullSign(gp *g, value any) uintptr {
+	return uintptr(efaceOf(&value).data)<<1 ^ uintptr(gp.lull.Serving.ID)<<1 | 1
+}
+
+// lullIsContained reports whether a panic that gp has recovered inside a handler is a library's own
+// affair: the standard library stops it, or it began and ended in one package of a dependency.
 func lullIsContained(gp *g, pc, sp uintptr) bool {
 	var u unwinder
+	u.initAt(pc, sp, 0, gp, unwindSilentErrors)
+	runtimeFolder := lullFolderOf(&u)
+	root := runtimeFolder[:max(0, len(runtimeFolder)-len("runtime/"))]
 	unwound, crossed, folder := false, false, ""
-	for u.initAt(pc, sp, 0, gp, unwindSilentErrors); u.valid(); u.next() {
-		name := funcname(u.frame.fn)
-		if unwound && !stringslite.HasPrefix(name, "runtime.") && !stringslite.HasPrefix(name, "reflect.") {
-			file, _ := funcline(u.frame.fn, u.symPC())
-			here := file[:bytealg.LastIndexByteString(file, '/')+1]
+	for ; u.valid(); u.next() {
+		here := lullFolderOf(&u)
+		if unwound && here != runtimeFolder && here != root+"reflect/" {
 			crossed, folder = crossed || folder != "" && here != folder, here
 		}
-		if unwound && u.frame.sp >= uintptr(unsafe.Pointer(gp._panic.sp)) {
-			for _, prefix := range &lullGuards {
-				if stringslite.HasPrefix(name, prefix) {
-					return true
-				}
-			}
-			return !crossed && lullIsDependency(folder)
+		if unwound && u.frame.sp >= lullDeferrer(gp) {
+			return lullIsStandard(here, root) || !crossed && lullIsDependency(folder)
 		}
-		unwound = unwound || name == "runtime.gopanic"
+		unwound = unwound || u.frame.fn.funcID == abi.FuncID_gopanic
 	}
 	return false
 }
 
-// lullIsDependency knows a module's folder by its version. A toolchain that go has fetched has one too.
+func lullFolderOf(u *unwinder) string {
+	file, _ := funcline(u.frame.fn, u.symPC())
+	return file[:bytealg.LastIndexByteString(file, '/')+1]
+}
+
+// lullIsStandard takes the folder of the standard library's source. With -trimpath that is
+// empty, and any other folder starts with the path of one of the build's modules.
+func lullIsStandard(folder, root string) bool {
+	if root != "" {
+		return stringslite.HasPrefix(folder, root)
+	}
+	first, _, _ := stringslite.Cut(folder, "/")
+	if first == "" || bytealg.IndexByteString(first, '.') >= 0 {
+		return false
+	}
+	for rest := modinfo; rest != ""; { // its lines are a kind, a tab, a path and more
+		var line string
+		line, rest, _ = stringslite.Cut(rest, "\n")
+		kind, line, _ := stringslite.Cut(line, "\t")
+		path, _, _ := stringslite.Cut(line, "\t")
+		if inside, ok := stringslite.CutPrefix(folder, path); (kind == "mod" || kind == "dep") && ok && inside != "" && (inside[0] == '/' || inside[0] == '@') {
+			return false
+		}
+	}
+	return true
+}
+
+// lullDeferrer returns the stack pointer of the frame whose deferred calls gp's panic is running.
+func lullDeferrer(gp *g) uintptr {
+	sp := gp._panic.sp
+	if _, ok := any(sp).(unsafe.Pointer); ok {
+		return uintptr(sp)
+	}
+	return gp.stack.hi - uintptr(sp) // from Go 1.28
+}
+
+// lullIsDependency knows a module's folder by its version.
 func lullIsDependency(folder string) bool {
 	has := func(part string) bool { return stringslite.Index(folder, part) >= 0 }
-	return (has("@v") || has("/vendor/")) && !has("/src/net/http/")
+	return has("@v") || has("/vendor/")
 }
 
 // lullHandlerPanic is a place for a breakpoint.

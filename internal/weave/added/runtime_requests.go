@@ -29,9 +29,20 @@ func LullAccepted() {
 // LullIsHandler reports whether a server has called a handler on this goroutine.
 func LullIsHandler() bool { return getg().lull.Record.Handler }
 
-// LullDecode is t.Decode for text in a buffer.
+// LullDecode is LullRead for text in a buffer.
 func LullDecode(t *LullToken, text []byte) bool {
-	return t.Decode(unsafe.String(unsafe.SliceData(text), len(text)))
+	return LullRead(t, unsafe.String(unsafe.SliceData(text), len(text)))
+}
+
+// LullRead takes a token from the network. It leaves t alone unless the text is one.
+func LullRead(t *LullToken, text string) bool {
+	if !t.Decode(text) {
+		return false
+	}
+	if t.Tag != 0 {
+		t.Tag = lullCore.TagKey.Mask(t.Tag, t.Caller)
+	}
+	return true
 }
 
 // LullHear notes the token, if text is one, of the request that this goroutine will serve next.
@@ -98,6 +109,62 @@ func LullServe(c *LullCarrier) {
 	}
 }
 
+// lullIsServed reports whether a request's handler is still at work on it.
+func lullIsServed(in *LullInbound) bool {
+	handler := &(*g)(unsafe.Pointer(in.Handler)).lull
+	return in.Handler != 0 && handler.Serving == in && handler.Record.Handler
+}
+
+// LullMayAct reports whether this goroutine has yet to run a handler.
+func LullMayAct() bool {
+	gp := getg()
+	return !gp.lull.Record.Handler && !gp.lull.Acting && LullServes()
+}
+
+// LullAct notes that this goroutine runs a handler for a request in place of the server's
+// goroutine, as under http.TimeoutHandler. Its result is for LullActed.
+func LullAct(in *LullInbound) (before *LullInbound) {
+	gp := getg()
+	before, gp.lull.Acting = gp.lull.Serving, true
+	lullTurnTo(gp, in)
+	return before
+}
+
+// LullActed is deferred, and ends a LullAct.
+func LullActed(before *LullInbound) {
+	gp := getg()
+	if p := gp._panic; p != nil && !p.goexit && !p.recovered {
+		// A stop on the panic should still find the request, so this ends only as that is recovered.
+		p.lull.leftHandler, p.lull.acted = true, true
+		return
+	}
+	lullStopActing(gp, before)
+}
+
+func lullStopActing(gp *g, before *LullInbound) {
+	gp.lull.Acting = false
+	lullTurnTo(gp, before)
+}
+
+func lullTurnTo(gp *g, in *LullInbound) {
+	if gp.lull.Serving == in {
+		return
+	}
+	if gp.lull.Serving, gp.lull.Tag = in, 0; in != nil {
+		gp.lull.Tag = in.Token.Tag
+	}
+	gp.lull.Record.Turn++
+}
+
+// LullHijack notes that a request's handler has taken over the connection. Only a tag
+// that the client itself sent, and that is given here, holds for what comes on that.
+func LullHijack(in *LullInbound, tag uint32) {
+	in.ID, in.Token.Tag = in.ID&^LullTraced|LullHijacked, tag
+	if gp := getg(); gp.lull.Serving == in {
+		gp.lull.Tag = tag
+	}
+}
+
 // LullReadMessage notes that this goroutine has gone on to a stream's next message,
 // which may be another request's.
 func LullReadMessage() {
@@ -125,8 +192,12 @@ func lullStepIn() {}
 // LullServed is deferred with whether LullServe was called.
 func LullServed(served bool) {
 	gp := getg()
+	if !served {
+		return
+	}
 	// A panic ends the goroutine, and a stop on it should still find the callers.
-	if !served || gp._panic != nil {
+	if p := gp._panic; p != nil {
+		p.lull.leftHandler = true
 		return
 	}
 	LullHold(nil)

@@ -39,7 +39,7 @@ func main() {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	m := &member{sessions: map[int][]string{}}
-	for i := range 600 {
+	for i := range 3000 {
 		m.sessions[i] = strings.Fields(fmt.Sprint("session number ", i))
 	}
 	if len(os.Args) > 3 {

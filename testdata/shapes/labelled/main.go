@@ -15,6 +15,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -50,6 +51,10 @@ type badText struct{}
 
 func (badText) String() string { panic("in String") }
 
+type badJSON struct{}
+
+func (badJSON) MarshalJSON() ([]byte, error) { panic("boom encoded") }
+
 func main() {
 	go func() {
 		for j := range jobs {
@@ -69,6 +74,7 @@ func main() {
 	mux.Handle("/nested/{name}", relay(plain.Addr()))
 	mux.HandleFunc("/panic/{name}", fail)
 	mux.Handle("/guarded/{name}", guard(http.HandlerFunc(fail), false))
+	mux.Handle("/limited/{name}", http.TimeoutHandler(http.HandlerFunc(fail), time.Hour, ""))
 	mux.Handle("/rethrown/{name}", guard(http.HandlerFunc(fail), true))
 	web := http.Server{Handler: mux, Protocols: new(http.Protocols), ErrorLog: log.New(io.Discard, "", 0)}
 	web.Protocols.SetHTTP1(true)
@@ -127,6 +133,8 @@ func fail(w http.ResponseWriter, r *http.Request) {
 		_, _ = fmt.Fprint(w, badText{})
 	case "json":
 		_, _ = fmt.Fprint(w, json.NewEncoder(w).Encode(math.NaN()))
+	case "encoded": // the encoder recovers it, and raises it again
+		_ = json.NewEncoder(w).Encode(badJSON{})
 	case "library":
 		parse()
 	case "nil":

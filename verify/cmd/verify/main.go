@@ -63,14 +63,20 @@ func runLocal(flags *flag.FlagSet) func(context.Context) error {
 	flags.StringVar((*string)(&c.Mode), "mode", string(local.Debugged), "debugged, or a control without lull: idle or signals")
 	flags.StringVar(&c.Lull, "lull", "", "the lull `binary` (default: build the checkout's)")
 	flags.IntVar(&c.Hosts, "hosts", 9, "the number of hosts")
+	flags.IntVar(&c.Idle, "idle", 1, "further hosts, with no services; over 48 in all use relays")
 	flags.DurationVar(&c.Calm, "calm", 15*time.Second, "the time between faults")
 	flags.DurationVar(&c.Election, "election", 100*time.Millisecond, "the store's election timeout")
 	flags.DurationVar(&c.Think, "think", 20*time.Millisecond, "a client's wait between requests")
 	flags.IntVar(&c.Starters, "starters", 30, "members to start in each manual pause")
 	flags.Uint64Var(&c.Seed, "seed", 1, "the seed of the engineers' and the faults' choices")
-	faults := flags.String("faults", strings.Join(local.FaultNames(), ","), "the faults, in order")
+	faults := flags.String("faults", strings.Join(local.FaultNames(), ","), "the faults, in order; NAME@MOMENT aims one")
+	aimed := flags.Int("aimed", 0, "in place of --faults, draw this many pairs of a fault and a moment")
+	keep := flags.Bool("keep", false, "keep the record and the logs of a run that passes")
 	return func(ctx context.Context) (err error) {
 		c.Faults = strings.FieldsFunc(*faults, func(r rune) bool { return r == ',' })
+		if *aimed > 0 {
+			c.Faults = local.AimedFaults(*aimed, c.Seed)
+		}
 		if c.Dir, err = fleettest.TempDir(); err != nil {
 			return err
 		}
@@ -79,6 +85,10 @@ func runLocal(flags *flag.FlagSet) func(context.Context) error {
 		}
 		if err != nil {
 			return fmt.Errorf("%w\nthe record and the logs are in %s", err, c.Dir)
+		}
+		if *keep {
+			fmt.Println("the record and the logs are in", c.Dir)
+			return nil
 		}
 		return os.RemoveAll(c.Dir)
 	}
@@ -143,11 +153,12 @@ func runNote(flags *flag.FlagSet) func(context.Context) error {
 	records := flags.String("records", "records", "the `folder` for the record")
 	hosts := flags.String("hosts", "", "the `addresses` of the hosts that it strikes, with commas")
 	flags.StringVar(&f.Name, "name", "", "what to call the fault")
-	flags.StringVar((*string)(&f.Effect), "effect", "", "slow, reader, daemon, coordinator, outage or power-loss")
+	flags.StringVar((*string)(&f.Effect), "effect", "", "slow, reader, daemon, uplink, coordinator, outage or power-loss")
+	flags.BoolVar(&f.LosesSnapshots, "loses-snapshots", false, "the coordinator's disk does not survive it")
 	flags.DurationVar(&f.For, "for", 0, "how long it lasts, from now")
 	return func(context.Context) error {
 		switch f.Effect {
-		case record.Slow, record.Reader, record.Daemon, record.Coordinator, record.Outage, record.PowerLoss:
+		case record.Slow, record.Reader, record.Daemon, record.Uplink, record.Coordinator, record.Outage, record.PowerLoss:
 		default:
 			return fmt.Errorf("there is no effect %q; see verify note --help", f.Effect)
 		}

@@ -1,10 +1,17 @@
+//go:build linux
+
 // Ticker calls a function twenty times a second, and listens on the address that it is given, if any.
 package main
 
 import (
+	"context"
+	"errors"
 	"log"
+	"net"
 	"net/http"
 	"os"
+	"strings"
+	"syscall"
 	"time"
 )
 
@@ -12,11 +19,28 @@ var now int64 // at the last call, in milliseconds
 
 func main() {
 	if len(os.Args) > 1 {
-		go func() { log.Fatal(http.ListenAndServe(os.Args[1], nil)) }()
+		go serve(os.Args[1])
 	}
 	for range time.Tick(50 * time.Millisecond) {
 		tick()
 	}
+}
+
+// serve takes only connections over loopback if the address's host is only-lo.
+func serve(address string) {
+	var config net.ListenConfig
+	address, bound := strings.CutPrefix(address, "only-lo")
+	if bound {
+		config.Control = func(_, _ string, socket syscall.RawConn) (failure error) {
+			err := socket.Control(func(fd uintptr) { failure = syscall.BindToDevice(int(fd), "lo") })
+			return errors.Join(err, failure)
+		}
+	}
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err == nil {
+		err = http.Serve(listener, nil)
+	}
+	log.Fatal(err)
 }
 
 //go:noinline

@@ -6,6 +6,11 @@ import "strings"
 // An Outcome is a type that only the plugin has.
 type Outcome struct{ Doubled int }
 
+// Label is for a debugger to call.
+//
+//go:noinline
+func (o *Outcome) Label(times int) string { return strings.Repeat(title, times) }
+
 var (
 	calls int //nolint:unused // the test reads it
 	title = "rule"

@@ -9,7 +9,8 @@ cd "$(dirname "$0")/till"
 cd "$work"
 mkdir shown
 as() { LULL_HOME=$work/$1 "$lull" "${@:2}"; }
-start() { LULL_HOME=$work/$1 "$lull" "${@:2}" >>log 2>&1 & sleep 1; }
+# A snapshot has its processes' environment, so they get none.
+start() { env -i LULL_HOME="$work/$1" "$lull" "${@:2}" >>log 2>&1 & sleep 1; }
 send() { curl -s "http://$(cat "$1")/${3:+$(cat "$3")}?$2" >>log; }
 
 start coordinator coordinator --listen 127.0.0.1:0
@@ -29,6 +30,11 @@ as ada wait
 as ada stack
 as ada continue
 as ada clear --all
+as ada break till main.price --record 1
+send h1.address kept h2.address
+sleep 2
+snapshot=$(as ada hits --json | jq -r '.hits[] | select(.kind == "snapshot").id')
+as ada save --hit "$snapshot" saved.lull
 as ada break till main.price --capture --for 168h
 as coordinator break till main.price --log 'priced {word} at {o.Prices}' --for 168h
 as ada break till main.price --capture --hit-count '% 3' --for 168h
@@ -41,7 +47,8 @@ done
 sleep 1
 
 for command in hits breakpoints audit; do as coordinator $command --json >shown/$command.json; done
-for id in $(grep -oE '[0-9a-f]{12}-[0-9]+' shown/hits.json); do
+for command in steps goroutines tree; do as ada $command --hit "$snapshot" --json >shown/$command.json; done
+for id in $(grep -ohE '[0-9a-f]{12}-[0-9]+' shown/{hits,steps}.json | sort -u); do
 	if as coordinator stack --hit "$id" --locals --json >stack.json 2>>log; then
 		mv stack.json "shown/$id.stack.json"
 		as coordinator print --hit "$id" --json o >"shown/$id.print.json"
@@ -50,5 +57,9 @@ done
 kill $agents && wait $agents
 kill $coordinator && wait $coordinator
 kill $services
-tar -czf "$archive" --owner=0 --group=0 shown coordinator/{coordinator.db,identity.pem} h?/agent.db {ada,eve}/login
+start coordinator coordinator # after a restart, a snapshot's expiry follows its file's time
+as coordinator snapshots --json >shown/snapshots.json
+kill $! && wait $!
+truncate -s 0 coordinator/builds/* # the saved file has the same bytes, and the test puts them back
+tar --format=posix -czf "$archive" --owner=0 --group=0 shown coordinator/{coordinator.db,identity.pem,builds,snapshots} h?/agent.db {ada,eve}/login saved.lull
 rm -r "$work"

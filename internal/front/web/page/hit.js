@@ -71,7 +71,7 @@ function stackList(frames, select) {
     }
     const choice = el("input", { type: "radio", name: "frame", onclick: () => select(index) });
     const row = el("label", { className: "frame", title: `${frame.function}\n${frame.file}:${frame.line}` }, choice,
-      el("span", "number", String(index)), el("code", "name", shortFunction(frame.function)), el("span", "faint", position(frame)));
+      el("span", "number", String(index)), el("code", "name", frame.name ?? shortFunction(frame.function)), el("span", "faint", position(frame)));
     if (!frame.library || index === 0) {
       list.append(row);
       fold = undefined;
@@ -110,6 +110,6 @@ function callItem({ frames, title, on_path: onPath, calls = [] }) {
   return el("li", onPath ? "on-path" : "",
     frame && (frame.gap
       ? el("span", "warning", gapText(frame))
-      : el("span", "", el("b", "service", frame.process), " ", el("code", "", shortFunction(frame.function)), el("span", "faint", ` ${position(frame)}`))),
+      : el("span", "", el("b", "service", frame.process), " ", el("code", "", frame.name ?? shortFunction(frame.function)), el("span", "faint", ` ${position(frame)}`))),
     calls.length > 0 && el("ul", "", ...calls.map(callItem)));
 }

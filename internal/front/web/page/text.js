@@ -36,6 +36,7 @@ export function gapText({ gap, process }) {
     case "returned": return `returned: ${caller} no longer waits for this call`;
     case "not-kept": return `not kept: ${caller} is not in this snapshot`;
     case "unreachable": return `unreachable: the host of ${caller} did not answer`;
+    case "unserved": return "unserved: the call or its reply is on its way, or its server is outside the fleet or not built with lull build";
     default: return "untraced: a caller outside the fleet or not built with lull build, or work handed over with no context";
   }
 }

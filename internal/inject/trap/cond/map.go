@@ -1,5 +1,7 @@
 package cond
 
+import "lull.example/lull/internal/base/goruntime"
+
 // Hash calls a map type's Hasher in the process, on a key whose bytes are those
 // of some words. hasher is the func value, that is, the address of a closure.
 //
@@ -17,32 +19,22 @@ type Map struct {
 	ElemAt, ElemStride uint64
 }
 
-// Offsets in Map and table of internal/runtime/maps, and a control byte.
-const (
-	mapUsed, mapSeed, mapDirectory, mapDirectoryLen, mapDepth, mapShift, mapWriting = 0, 8, 16, 24, 32, 33, 34
-
-	tableGroups, tableMask = 16, 24
-
-	groupSlots = 8
-	emptySlot  = 0x80
-)
-
 // Lookup is the address of a key's element in map m, or zero if there is none.
 // key is as for Hash, and equal says whether the key at an address is that one.
 func (t Map) Lookup(m *Expr, key []*Expr, equal func(addr *Expr) *Expr) *Expr {
 	return Let(m, func(m *Expr) *Expr {
 		field := func(offset int64, size int) *Expr { return Load(Offset(m, offset), size) }
-		found := Let(Hash(t.Hasher, field(mapSeed, 8), key...), func(hash *Expr) *Expr {
-			index := If(field(mapDepth, 1), Shr(hash, field(mapShift, 1)), Const(0))
-			table := If(field(mapDirectoryLen, 8), Load(Add(field(mapDirectory, 8), Mul(index, Const(8))), 8), Const(0))
+		found := Let(Hash(t.Hasher, field(goruntime.MapSeed, 8), key...), func(hash *Expr) *Expr {
+			index := If(field(goruntime.MapDepth, 1), Shr(hash, field(goruntime.MapShift, 1)), Const(0))
+			table := If(field(goruntime.MapDirectoryLength, 8), Load(Add(field(goruntime.MapDirectory, 8), Mul(index, Const(8))), 8), Const(0))
 			return Let(table, func(table *Expr) *Expr { // a small map has one group, and no table
-				groups := If(table, Load(Offset(table, tableGroups), 8), field(mapDirectory, 8))
-				return Let(If(table, Load(Offset(table, tableMask), 8), Const(0)), func(mask *Expr) *Expr {
+				groups := If(table, Load(Offset(table, goruntime.TableGroups), 8), field(goruntime.MapDirectory, 8))
+				return Let(If(table, Load(Offset(table, goruntime.TableGroupMask), 8), Const(0)), func(mask *Expr) *Expr {
 					return t.probe(groups, mask, hash, equal)
 				})
 			})
 		})
-		return If(And(m, field(mapUsed, 8)), Require(Not(field(mapWriting, 1)), MapInUse, found), Const(0))
+		return If(And(m, field(goruntime.MapUsed, 8)), Require(Not(field(goruntime.MapWriting, 1)), MapInUse, found), Const(0))
 	})
 }
 
@@ -53,7 +45,7 @@ func (t Map) probe(groups, mask, hash *Expr, equal func(*Expr) *Expr) *Expr {
 		number := BitAnd(Add(Shr(hash, Const(7)), Shr(Mul(i, Add(i, Const(1))), Const(1))), mask)
 		return Let(Add(groups, Mul(number, Const(t.GroupBytes))), func(group *Expr) *Expr {
 			return Let(t.search(group, BitAnd(hash, Const(0x7F)), equal), func(elem *Expr) *Expr {
-				return If(elem, elem, hasByte(Load(group, 8), Const(emptySlot))) // true is absent
+				return If(elem, elem, hasByte(Load(group, 8), Const(goruntime.EmptySlot))) // true is absent
 			})
 		})
 	})
@@ -62,7 +54,7 @@ func (t Map) probe(groups, mask, hash *Expr, equal func(*Expr) *Expr) *Expr {
 
 func (t Map) search(group, control *Expr, equal func(*Expr) *Expr) *Expr {
 	return Let(control, func(control *Expr) *Expr {
-		slots := Mul(hasByte(Load(group, 8), control), Const(groupSlots))
+		slots := Mul(hasByte(Load(group, 8), control), Const(goruntime.GroupSlots))
 		return Find(slots, func(slot *Expr) *Expr {
 			at := func(first, stride uint64) *Expr { return Add(Offset(group, int64(first)), Mul(slot, Const(stride))) }
 			matches := And(Equal(Load(Add(group, slot), 1), control), Let(at(t.KeyAt, t.KeyStride), equal))

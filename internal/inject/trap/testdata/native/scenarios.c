@@ -1,7 +1,12 @@
+#define _GNU_SOURCE
+#include <errno.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #include "_cgo_export.h"
@@ -23,6 +28,39 @@ static void *onSmallStack(void *sum) {
 static volatile int caught;
 static void count(int signal) { caught++; }
 static void crash(int signal) { _exit(100 + signal); }
+
+// workUnlessBare does not let a trap overwrite a goroutine's stack, which kills only now and then.
+static int workUnlessBare(void) {
+	stack_t now;
+	sigaltstack(0, &now);
+	return now.ss_flags & SS_DISABLE ? -100 : work(0);
+}
+
+// withNoSignalStack gives its thread a signal stack, calls Go, frees that stack and calls Go again.
+static void *withNoSignalStack(void *sum) {
+	stack_t stack = {.ss_sp = mmap(0, guard, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), .ss_size = guard};
+	stack_t none = {.ss_flags = SS_DISABLE};
+	sigaltstack(&stack, 0);
+	*(int *)sum += work(0);
+	*(int *)sum += sigaltstack(&none, 0) + mprotect(stack.ss_sp, guard, PROT_NONE);
+	*(int *)sum += workUnlessBare();
+	return 0;
+}
+
+// dropCode gives back the pages of every executable mapping, and returns how many calls failed.
+static int dropCode(int byNumber) {
+	char line[512], perms[5];
+	unsigned long start, end;
+	int failed = 0;
+	FILE *maps = fopen("/proc/self/maps", "r");
+	while (fgets(line, sizeof line, maps)) {
+		if (sscanf(line, "%lx-%lx %4s", &start, &end, perms) == 3 && perms[2] == 'x' && !strstr(line, "[vsyscall]")) {
+			failed += 0 != (byNumber ? syscall(SYS_madvise, start, end - start, MADV_DONTNEED) : madvise((void *)start, end - start, MADV_DONTNEED));
+		}
+	}
+	fclose(maps);
+	return failed;
+}
 
 int scenario(const char *name) {
 	int sum = 0;
@@ -51,6 +89,46 @@ int scenario(const char *name) {
 		sum += work(0);
 		sigaction(SIGSEGV, &segv, 0);
 		sigaction(SIGTRAP, &trap, 0);
+	}
+	if (!strcmp(name, "block-by-number")) {
+		unsigned long all = -1, old;
+		sum = work(0) + syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all, &old, 8) + work(0);
+		sum += (syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all, 0, 7) == -1 && errno == EINVAL) + work(0);
+		syscall(SYS_rt_sigprocmask, SIG_SETMASK, &old, 0, 8);
+	}
+	if (!strcmp(name, "reset-by-number")) {
+		unsigned long none[4] = {0}, old[4], seen[4] = {1};
+		sum = work(0) + syscall(SYS_rt_sigaction, SIGTRAP, none, old, 8) + work(0);
+		sum += work(0) + syscall(SYS_rt_sigaction, SIGTRAP, old, seen, 8) + seen[0];
+	}
+	if (!strcmp(name, "context")) {
+		static ucontext_t here, left;
+		static sigset_t old;
+		static volatile int turn, calls;
+		turn = calls = 0;
+		pthread_sigmask(SIG_BLOCK, 0, &old);
+		getcontext(&here);
+		calls += work(0);
+		sigfillset(&here.uc_sigmask);
+		if (++turn == 1) setcontext(&here);
+		if (turn == 2) swapcontext(&left, &here);
+		pthread_sigmask(SIG_SETMASK, &old, 0);
+		sum = calls;
+	}
+	if (!strcmp(name, "no-stack")) {
+		stack_t none = {.ss_flags = SS_DISABLE};
+		pthread_t t;
+		pthread_create(&t, 0, withNoSignalStack, &sum);
+		pthread_join(t, 0);
+		sum += disableSignalStackInGo() + sigaltstack(&none, 0) + syscall(SYS_sigaltstack, &none, 0);
+		sum += workUnlessBare();
+	}
+	if (!strcmp(name, "drop")) {
+		char *data = mmap(0, small, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+		*data = 100;
+		sum = dropCode(0) + work(0) + dropCode(1) + work(0) + dropCodeInGo() + work(0);
+		sum += madvise(data, small, MADV_DONTNEED);
+		sum += *data;
 	}
 	if (!strcmp(name, "default")) {
 		signal(SIGTRAP, SIG_DFL);

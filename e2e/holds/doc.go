@@ -1,0 +1,2 @@
+// Package holds tests, on real fleets, that nothing stands still for longer than somebody needs it to.
+package holds

@@ -1,0 +1,139 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"lull.example/lull/internal/agent/peers"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hostapi"
+)
+
+const (
+	// answerTimeout is how long a start waits for a coordinator that the host has a session with.
+	answerTimeout = time.Second
+	// expectedFor is how long a new agent expects a coordinator that does not answer.
+	expectedFor = 10 * time.Second
+	// retryPause is the time between polls, unless the session changes. It is less than `lull break` waits for a host that it has lost.
+	retryPause = 500 * time.Millisecond
+	// cutOffPause keeps each exec on a host that reaches nobody from waiting for a poll of its own.
+	cutOffPause = 10 * time.Second
+	// quietFor is how long a service waits before it is told why.
+	quietFor = 2 * time.Second
+)
+
+// A Host is the rest of the agent.
+type Host interface {
+	// Standing leaves Joined, Expected and Noticed to the gate.
+	Standing() Standing
+	// Confirm brings the breakpoints up to date from the coordinator, and reports whether it could.
+	// It waits for a session that is being opened.
+	Confirm(context.Context) bool
+	// Learn merges another host's breakpoints into this one's.
+	Learn(hostapi.Registry[hostapi.Intent])
+	// Knock reports whether the ports of the coordinator and of the other hosts refuse, as far as they answer at all.
+	Knock(context.Context) bool
+	// SetClock steps an unused clock to some time after the host's real time, or to its wall clock for nil. It may refuse.
+	SetClock(lead *int64) bool
+	// AwaitChange returns when there is a new session, or its clock has come.
+	AwaitChange(context.Context)
+}
+
+// A Gate is safe for concurrent use.
+type Gate struct {
+	host    Host
+	poll    func(ctx context.Context, wantsTime bool) peers.Poll
+	started time.Time
+	flights singleflight.Group // a wave of starts shares its calls
+
+	mu    sync.Mutex
+	fresh time.Time // until when the last poll stands for another
+}
+
+// New returns the gate of an agent that has just started.
+func New(host Host, poll func(ctx context.Context, wantsTime bool) peers.Poll) *Gate {
+	return &Gate{host: host, poll: poll, started: time.Now()}
+}
+
+// Admit waits until a service may start on the host's clock. If that takes long, it tells why, and again if the reason changes.
+func (g *Gate) Admit(ctx context.Context, tell func(why string)) error {
+	for began, told := time.Now(), ""; ctx.Err() == nil; {
+		result, _, _ := g.flights.Do("clock", func() (any, error) { return g.settleClock(context.WithoutCancel(ctx)), nil })
+		why := result.(string)
+		if why == "" {
+			break
+		}
+		if why != told && time.Since(began) > quietFor {
+			told = why
+			tell(why)
+		}
+		pause, cancel := context.WithTimeout(ctx, retryPause)
+		g.host.AwaitChange(pause)
+		cancel()
+	}
+	return ctx.Err()
+}
+
+// settleClock returns why services must wait, if they must.
+func (g *Gate) settleClock(ctx context.Context) (why string) {
+	if s := g.host.Standing(); s.Busy && s.HasClock {
+		return ""
+	}
+	joined := g.confirm(ctx)
+	s := g.host.Standing()
+	s.Joined, s.Expected = joined, time.Since(g.started) < expectedFor
+	var others peers.Poll
+	if _, _, sure := DecideAlone(s); !sure {
+		others = g.ask(ctx, !s.HasClock)
+		s.Noticed = s.HasClock && others.Others > 0 && others.Answers == 0 && g.host.Knock(ctx)
+	}
+	clock, why := Decide(s, others)
+	if clock == Peers && !g.host.SetClock(&others.Lead) || clock == Wall && !g.host.SetClock(nil) {
+		return "the coordinator has yet to send the fleet's clock"
+	}
+	return why
+}
+
+func (g *Gate) confirm(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	return g.host.Confirm(ctx)
+}
+
+func (g *Gate) ask(ctx context.Context, wantsTime bool) peers.Poll {
+	others := g.poll(ctx, wantsTime)
+	for _, intents := range others.Intents {
+		g.host.Learn(intents)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.fresh = time.Now().Add(retryPause); others.Answers == 0 {
+		g.fresh = time.Now().Add(cutOffPause)
+	}
+	return others
+}
+
+// CatchUp brings the breakpoints up to date for a new member. If nobody answers, the host's own copy
+// has to do: the coordinator names a host that it cannot reach to whoever sets a breakpoint.
+func (g *Gate) CatchUp(ctx context.Context) {
+	if g.confirm(ctx) {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_, _, _ = g.flights.Do("breakpoints", func() (any, error) {
+			g.mu.Lock()
+			fresh := time.Now().Before(g.fresh)
+			g.mu.Unlock()
+			if !fresh {
+				g.ask(context.WithoutCancel(ctx), false)
+			}
+			return struct{}{}, nil
+		})
+	}()
+	_ = notify.Await(ctx, done) // the process has gone
+}

@@ -1,0 +1,129 @@
+package agent
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/internal/agent/admission"
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/peers"
+	"lull.example/lull/internal/agent/uplink"
+	"lull.example/lull/internal/agent/vitals"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/clock"
+)
+
+// mostKnocks is how many hosts stand for the fleet, when this one asks whether it is cut off.
+const mostKnocks = 16
+
+// An admitHost is the agent as its gate and its peers see it: an admission.Host and a peers.Host.
+type admitHost struct {
+	*agent
+	clockSet atomic.Bool // by SetClock
+}
+
+func (a *admitHost) Place() (id int, key [32]byte) { return a.session.Place() }
+
+func (a *admitHost) Orders() *hostapi.Orders { return a.orders.Get() }
+
+func (a *admitHost) Real() int64 { return a.page.Real() }
+
+func (a *admitHost) Standing() admission.Standing {
+	id, _ := a.Place()
+	busy := len(a.members.Living()) > 0
+	return admission.Standing{Busy: busy, Session: a.uplink.Connected(), Enrolled: a.orders.Get().Fleet != "" && (id != 0 || busy), HasClock: a.hasClock()}
+}
+
+func (a *admitHost) hasClock() bool {
+	if host := a.clock.Load(); host != nil {
+		select {
+		case <-host.Synced():
+			return true
+		default:
+		}
+	}
+	return a.clockSet.Load()
+}
+
+func (a *admitHost) Clock() (now hostapi.Time, isFleets bool) {
+	curve, real := a.page.Curve(), a.page.Real()
+	fleet, held := a.page.Now()
+	changes := slices.ContainsFunc(curve.Segments, func(s clock.Segment) bool { return s.Real > real })
+	isFleets = a.hasClock() || slices.ContainsFunc(a.members.Living(), func(m *members.Member) bool { return !m.Severed })
+	return hostapi.Time{Fleet: fleet, Steady: isFleets && !held && !changes && curve.RateAt(real) == 1}, isFleets
+}
+
+func (a *admitHost) Confirm(ctx context.Context) bool {
+	if !a.uplink.AwaitAttempt(ctx) {
+		return false
+	}
+	orders := a.orders.Get()
+	newer, err := uplink.Call(ctx, &a.uplink, hostapi.CatchUp, hostapi.Stamp(orders.Intents))
+	if newer != nil {
+		a.arming.Learn(orders.Fleet, *newer)
+	}
+	return err == nil
+}
+
+func (a *admitHost) Learn(intents hostapi.Registry[hostapi.Intent]) {
+	a.arming.Learn(a.orders.Get().Fleet, intents)
+}
+
+func (a *admitHost) Knock(ctx context.Context) bool {
+	enrolled := a.session.Enrolment()
+	others := peers.Others(a.orders.Get(), enrolled.ID)
+	answers, _ := vitals.Knock(ctx, append([]netip.AddrPort{enrolled.Reached}, others[:min(len(others), mostKnocks)]...)...)
+	return slices.Max(answers) == vitals.Refused // one that accepts may have news
+}
+
+func (a *admitHost) SetClock(lead *int64) (set bool) {
+	a.members.Edit(func(list []*members.Member) []*members.Member { // which keeps both a member and the pacer from starting
+		if set = a.clock.Load() == nil && len(a.members.Living()) == 0; !set {
+			return list
+		}
+		if lead != nil {
+			a.page.Set(a.page.Real() + *lead)
+		} else {
+			a.page.Set(time.Now().UnixNano())
+		}
+		a.clockSet.Store(true)
+		return list
+	})
+	return set
+}
+
+func (a *admitHost) AwaitChange(ctx context.Context) {
+	if !a.uplink.Connected() {
+		_ = a.uplink.AwaitSession(ctx) // the gate looks again either way
+	} else if host := a.clock.Load(); host != nil && !a.hasClock() {
+		_ = notify.Await(ctx, host.Synced())
+	} else {
+		notify.Sleep(ctx, uplink.RetryPause)
+	}
+}
+
+// A memberClock is the host's clock as its processes' keeper sees it: a processes.Clock.
+type memberClock struct{ *host }
+
+func (a memberClock) SetMembers(list []*members.Member) {
+	if host := a.clock.Load(); host != nil {
+		host.SetBusy(len(list) > 0)
+		host.SetSevered(slices.ContainsFunc(list, members.IsSevered))
+	}
+}
+
+func (a memberClock) Running() bool {
+	host := a.clock.Load()
+	return host == nil || host.Running()
+}
+
+func (a memberClock) AwaitTurn(ctx context.Context) error { return a.awaitTurnToStart(ctx) }
+
+func (a memberClock) IsPaused() bool {
+	_, held := a.page.Now()
+	return held || a.page.Curve().RateAt(a.page.Real()) == 0
+}

@@ -1,0 +1,55 @@
+package arming
+
+import (
+	"context"
+	"time"
+
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/uplink"
+	"lull.example/lull/internal/hostapi"
+)
+
+// rootsPatience is how long setting a breakpoint waits for the roots of its possible callers.
+const rootsPatience = 200 * time.Millisecond
+
+// PrepareImages readies members for the first hit, since any of them may turn up in its stack.
+// Until its build has roots, a member is copied without types.
+func (a *Armer) PrepareImages(members ...*members.Member) (await func()) {
+	ctx, cancel := context.WithTimeout(a.config.Ctx, rootsPatience)
+	go func() {
+		defer cancel()
+		a.preparing.Lock()
+		defer a.preparing.Unlock()
+		for _, m := range members {
+			a.fetchRoots(a.config.Ctx, m)
+		}
+	}()
+	return func() { <-ctx.Done() }
+}
+
+// ownRootsLimit is how long it waits for those of a member that captures, should the reader that has just planned for it hang.
+const ownRootsLimit = 5 * time.Second
+
+// awaitOwnRoots waits for the roots of a member in which a breakpoint captures. A capture is not made
+// again, and without them it lacks the evidence that a variable which is out of use is still good.
+func (a *Armer) awaitOwnRoots(m *members.Member) {
+	for _, intent := range a.config.Orders.Get().Intents.ByID {
+		if intent.Capture && !intent.Disabled && intent.Covers(m.Group) {
+			ctx, cancel := context.WithTimeout(a.config.Ctx, ownRootsLimit)
+			defer cancel()
+			a.fetchRoots(ctx, m)
+			return
+		}
+	}
+}
+
+func (a *Armer) fetchRoots(ctx context.Context, m *members.Member) {
+	if m.Local == nil {
+		return
+	}
+	if p, err := m.Copier(); err == nil && !p.HasRoots() {
+		if roots, err := uplink.Call(ctx, a.config.Uplink, hostapi.GetRoots, m.Process); err == nil {
+			p.SetRoots(roots)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package governor
+
+import "time"
+
+// On a busy machine each capture is slow, so the measured budgets alone would refuse a person who sends a few
+// requests in a row. A breakpoint is quiet, and exempt from them, while its passes are few and come one at a time.
+const (
+	// A quiet breakpoint is passed quietPerSecond at most, or as many times at once as would take quietBurst.
+	quietPerSecond = 10
+	quietBurst     = 10 * time.Second
+	// A pass that comes while the last is being read counts so many times, so a hot line is known at once.
+	overlapWeight = 12
+	// partsPerPass is about how many of one request's processes a host has, at most.
+	partsPerPass = 4
+
+	// All of a host's quiet breakpoints together get no more than this.
+	hostQuietPerSecond = 25
+	hostQuietBurst     = 16 * time.Second
+)
+
+// A passage is how a breakpoint has been passed lately.
+type passage struct {
+	last      time.Time
+	lastDelay time.Duration // of the last pass that was read
+	paid      time.Time     // when its allowance is whole again
+}
+
+func (p *passage) pass(now time.Time) {
+	cost := time.Second
+	if now.Sub(p.last) <= max(p.lastDelay/2, time.Millisecond/2) {
+		cost *= overlapWeight
+	}
+	p.last = now
+	p.spend(cost, now)
+}
+
+// serve notes a part of a capture that began on another host.
+func (p *passage) serve(now time.Time) { p.spend(time.Second/partsPerPass, now) }
+
+// spend lets the debt pass the allowance, so that a line which stays hot never looks quiet.
+func (p *passage) spend(cost time.Duration, now time.Time) {
+	p.paid = owe(p.paid, now, cost, quietPerSecond, quietBurst+time.Second)
+}
+
+func (g *Governor) isQuiet(a *account, now time.Time) bool {
+	return until(a.paid, now) < quietBurst && until(g.quiet, now) < hostQuietBurst-time.Second
+}

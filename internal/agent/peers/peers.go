@@ -1,0 +1,273 @@
+// Package peers is what agents tell each other while one of them cannot reach the coordinator:
+// the fleet's breakpoints, and its clock. The key of the clock's datagrams admits both sides.
+package peers
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lull.example/lull/internal/agent/vitals"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hostapi"
+)
+
+const (
+	// Timeout allows for a handshake with a far host, and for that one's call to the coordinator.
+	Timeout = 2 * time.Second
+	atOnce  = 16
+	// maxClockError is half of what clocks may differ by.
+	maxClockError = 7 * time.Millisecond
+	timeSamples   = 5
+)
+
+// A Host is the agent's own side.
+type Host interface {
+	// Place is the host's id on the roster, and the fleet's key. Both are zero if it has none.
+	Place() (id int, key [32]byte)
+	Orders() *hostapi.Orders
+	// Confirm brings the breakpoints up to date from the coordinator, and reports whether it could.
+	Confirm(context.Context) bool
+	// Clock reads the host's.
+	Clock() (now hostapi.Time, isFleets bool)
+	// Real is the host's real time.
+	Real() int64
+}
+
+// A Circle is a host among its peers. It is safe for concurrent use.
+type Circle struct {
+	host Host
+
+	mu    sync.Mutex
+	pass  credentials
+	asked map[netip.AddrPort]time.Time // when each other host last did
+}
+
+// credentials follow from the fleet's key.
+type credentials struct {
+	key      [32]byte
+	identity rpc.Identity
+	secret   string
+}
+
+func (c credentials) dial(peer netip.AddrPort) *rpc.Client {
+	return rpc.NewSharedClient(peer.String(), c.identity.Fingerprint, c.secret)
+}
+
+// New returns a host's circle.
+func New(host Host) *Circle { return &Circle{host: host, asked: map[netip.AddrPort]time.Time{}} }
+
+func (c *Circle) credentials() (credentials, error) {
+	_, key := c.host.Place()
+	if key == [32]byte{} {
+		return credentials{}, errors.New("this host has not joined a fleet")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pass.key == key {
+		return c.pass, nil
+	}
+	derived, err := hkdf.Key(sha256.New, key[:], nil, "lull peers", 64)
+	if err != nil {
+		return credentials{}, err
+	}
+	derived[0] &= 0x7f // so that it is less than the curve's order
+	private, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), derived[:32])
+	if err != nil {
+		return credentials{}, err
+	}
+	identity, err := rpc.NewIdentity(private)
+	if err == nil {
+		c.pass = credentials{key, identity, hex.EncodeToString(derived[32:])}
+	}
+	return c.pass, err
+}
+
+// Identity is the one that all the fleet's agents show each other.
+func (c *Circle) Identity() (rpc.Identity, error) {
+	pass, err := c.credentials()
+	return pass.identity, err
+}
+
+// Handle serves the peers' calls.
+func (c *Circle) Handle(mux *http.ServeMux) {
+	const limit = 1 << 10
+	hostapi.Ask.Handle(mux, limit, c.guard, c.answer)
+	hostapi.TryPorts.Handle(mux, limit, c.guard, c.tryPorts)
+	hostapi.TellTime.Handle(mux, limit, c.guard, func(context.Context, struct{}) (hostapi.Time, error) {
+		now, _ := c.host.Clock()
+		return now, nil
+	})
+}
+
+func (c *Circle) guard(r *http.Request) (context.Context, error) {
+	offered, _ := rpc.Credentials(r)
+	if pass, err := c.credentials(); err != nil || subtle.ConstantTimeCompare([]byte(offered), []byte(pass.secret)) != 1 {
+		return nil, rpc.Errorf(rpc.Unauthenticated, "this call is only for the fleet's other agents")
+	}
+	return r.Context(), nil
+}
+
+func (c *Circle) answer(ctx context.Context, question hostapi.Question) (word hostapi.Word, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, Timeout/2)
+	defer cancel()
+	word.Current = c.host.Confirm(ctx)
+	orders := c.host.Orders()
+	if orders.Fleet != question.Fleet {
+		return word, rpc.Errorf(rpc.Conflict, "this host is in another fleet")
+	}
+	if hostapi.Stamp(orders.Intents) != question.Stamp {
+		word.Intents = &orders.Intents
+	}
+	word.Dropped = question.ID <= orders.Roster.LastID && orders.Roster.ByID[question.ID].Address != question.Address
+	_, word.HasClock = c.host.Clock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.asked, func(_ netip.AddrPort, at time.Time) bool { return time.Since(at) > remembered })
+	c.asked[question.Address] = time.Now()
+	return word, nil
+}
+
+// remembered is far longer than a host stays on the roster with no session and no inquest.
+const remembered = 7 * 24 * time.Hour
+
+// AskedWithin reports whether a host has lately asked this one. It does that to start a service.
+func (c *Circle) AskedWithin(host netip.AddrPort, lately time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at, asked := c.asked[host]
+	return asked && time.Since(at) < lately+Timeout/4 // for the time that the question took to come
+}
+
+func (c *Circle) tryPorts(ctx context.Context, request hostapi.PortsRequest) ([]uint16, error) {
+	member, listed := c.host.Orders().Roster.ByID[request.ID]
+	if !listed || len(request.Ports) > vitals.MostLooks {
+		return nil, rpc.Errorf(rpc.Invalid, "only a host on the roster may ask, and for %d ports at most", vitals.MostLooks)
+	}
+	return vitals.Listening(ctx, member.Address.Addr(), request.Ports), nil
+}
+
+// TryPorts has some other host say which of this one's ports are open to it.
+func (c *Circle) TryPorts(ctx context.Context, ports []uint16) (open []uint16, answered bool) {
+	id, _ := c.host.Place()
+	others := Others(c.host.Orders(), id)
+	pass, err := c.credentials()
+	if err != nil || len(others) == 0 {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*Timeout)
+	defer cancel()
+	client := pass.dial(others[0])
+	defer client.Close()
+	open, err = hostapi.TryPorts.Call(ctx, client, hostapi.PortsRequest{ID: id, Ports: ports})
+	return open, err == nil
+}
+
+// A Poll is what the other hosts have said.
+type Poll struct {
+	Others, Answers int
+	Dropped         bool // see hostapi.Word
+	HasClock        bool
+	Intents         []hostapi.Registry[hostapi.Intent]
+	// Lead is the fleet's time less this host's real time, if Timed.
+	Lead  int64
+	Timed bool
+}
+
+// Poll asks other hosts, in a random order, until one that hears the coordinator has answered, or
+// enough have. To find the time it goes on until it has that, or has asked all.
+func (c *Circle) Poll(ctx context.Context, wantsTime bool) (poll Poll) {
+	id, _ := c.host.Place()
+	orders := c.host.Orders()
+	question := hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents)}
+	others := Others(orders, id)
+	poll.Others = len(others)
+	pass, err := c.credentials()
+	if err != nil {
+		return poll
+	}
+	if !wantsTime {
+		others = others[:min(len(others), atOnce)]
+	}
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(atOnce)
+	for _, address := range others {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, Timeout)
+			defer cancel()
+			client := pass.dial(address)
+			defer client.Close()
+			word, err := hostapi.Ask.Call(ctx, client, question)
+			if err != nil {
+				return err
+			}
+			var lead int64
+			var timed bool
+			if wantsTime && word.HasClock {
+				lead, timed = c.time(ctx, client)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if poll.add(word, lead, timed); poll.Timed || word.Current && !wantsTime {
+				enough()
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // those that fail are not among the answers
+	return poll
+}
+
+func (p *Poll) add(word hostapi.Word, lead int64, timed bool) {
+	p.Answers++
+	p.Dropped, p.HasClock = p.Dropped || word.Dropped, p.HasClock || word.HasClock
+	if word.Intents != nil {
+		p.Intents = append(p.Intents, *word.Intents)
+	}
+	if timed {
+		p.Lead, p.Timed = lead, true
+	}
+}
+
+// Others returns the addresses of all hosts but one, in a random order.
+func Others(orders *hostapi.Orders, own int) (addresses []netip.AddrPort) {
+	for id, member := range orders.Roster.ByID {
+		if id != own {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	return addresses
+}
+
+// time reads a peer's clock, by the quickest of a few round trips.
+func (c *Circle) time(ctx context.Context, peer *rpc.Client) (lead int64, ok bool) {
+	best := int64(2 * maxClockError)
+	for range timeSamples {
+		sent := c.host.Real()
+		theirs, err := hostapi.TellTime.Call(ctx, peer, struct{}{})
+		if err != nil || !theirs.Steady {
+			return 0, false
+		}
+		if trip := c.host.Real() - sent; trip <= best {
+			best, lead, ok = trip, theirs.Fleet-(sent+trip/2), true
+		}
+	}
+	return lead, ok
+}

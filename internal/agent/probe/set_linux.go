@@ -1,0 +1,59 @@
+package probe
+
+import (
+	"context"
+	"sync"
+
+	"lull.example/lull/internal/base/proc"
+)
+
+// A Set answers the probes of a host's services, each for as long as it lives. It is safe for concurrent use.
+type Set struct {
+	ctx      context.Context
+	isPaused func() bool
+	services sync.Map // of proc.ID
+}
+
+// NewSet returns one that lasts until ctx ends.
+func NewSet(ctx context.Context, isPaused func() bool) *Set {
+	return &Set{ctx: ctx, isPaused: isPaused}
+}
+
+// Answer answers a new service's probes, or says why it cannot.
+func (s *Set) Answer(service proc.ID, probes []string) error {
+	return s.forEach(service, probes, func(ctx context.Context, spec Spec) error { return Serve(ctx, spec, s.isPaused) })
+}
+
+// Adopt takes over the probes that the last agent answered.
+func (s *Set) Adopt(service proc.ID, probes []string, warn func(error)) {
+	err := s.forEach(service, probes, func(ctx context.Context, spec Spec) error {
+		TakeOver(ctx, spec, s.isPaused, warn)
+		return nil
+	})
+	if err != nil {
+		warn(err)
+	}
+}
+
+// forEach calls serve with a context that lasts as long as the service, unless one call fails.
+func (s *Set) forEach(service proc.ID, probes []string, serve func(context.Context, Spec) error) error {
+	if len(probes) == 0 {
+		return nil
+	}
+	if _, already := s.services.LoadOrStore(service, nil); already { // a launch can be admitted twice
+		return nil
+	}
+	ctx, exited := context.WithCancel(s.ctx)
+	context.AfterFunc(ctx, func() { s.services.Delete(service) })
+	err := proc.Watch(ctx, service, exited)
+	for i := 0; err == nil && i < len(probes); i++ {
+		var spec Spec
+		if spec, err = Parse(probes[i]); err == nil {
+			err = serve(ctx, spec)
+		}
+	}
+	if err != nil {
+		exited()
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+package processes
+
+import (
+	"cmp"
+	"context"
+	"debug/elf"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/inject/cputicks"
+	"lull.example/lull/internal/inject/family"
+	"lull.example/lull/internal/inject/launch"
+	"lull.example/lull/internal/inject/tracee"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
+)
+
+// ReportPatience is how long a new process waits for the coordinator to hear of it.
+const ReportPatience = time.Second
+
+const loadedNote = "it was started by naming the dynamic loader, so it pauses but takes no breakpoints; run the program itself"
+
+// launchHooks is the agent's part in `lull run`.
+type launchHooks struct{ *Keeper }
+
+func (k launchHooks) Admit(ctx context.Context, p launch.Process) error {
+	if p.Group == api.AnyGroup {
+		return fmt.Errorf("%q stands for every group; choose another name", p.Group)
+	}
+	tell := func(why string) {
+		slog.Warn("a service waits to start, because "+why, "group", p.Group)
+		launch.TellWaiting(ctx, why)
+	}
+	if err := k.config.Gate.Admit(ctx, tell); err != nil {
+		return err
+	}
+	for !k.config.Clock.Running() {
+		if err := cmp.Or(k.config.Clock.AwaitTurn(ctx), k.config.Gate.Admit(ctx, tell)); err != nil { // a cut may be what ended the pause
+			return err
+		}
+	}
+	return k.probes.Answer(p.ID, p.Probes)
+}
+
+func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
+	incarnation := token.NewIncarnation()
+	m := &members.Member{Record: members.Record{
+		Process: api.Process{Name: k.nameFor(p, incarnation), Group: p.Group, PID: p.ID.Pid, Incarnation: uint64(incarnation)},
+		ID:      p.ID,
+		Began:   k.config.Page.Real(),
+	}}
+	m.Executable, _ = os.Readlink(proc.Path(m.PID, "exe")) // only for show
+	m.Starting.Store(true)
+	m.Sandboxed.Store(new(t.Sandbox().Warning()))
+	_ = k.config.Dir.Create() // in case it has been removed; what needs it says so
+	stub, err := k.config.Page.Install(t)
+	if err != nil {
+		return err
+	}
+	if p.Kind == family.Other {
+		m.Note, m.NotGo = trap.ErrNotGo.Error(), true
+	} else if err := k.prepareGo(m, t, stub); err != nil {
+		return err
+	}
+	if err := k.hookWaits(m, t, stub); err != nil {
+		return err
+	}
+	if p.Kind == family.Other && k.launcher.Gate.LoadedGo(t) {
+		m.Note, m.NotGo = loadedNote, false
+	}
+	m.GuardLibraries(t)
+	k.openReader(m)
+	if err := k.addMember(m); err != nil {
+		return err
+	}
+	m.ListedIn = k.config.Uplink.InventorySerial()
+	k.config.Dir.Save(m.Record)
+	return nil
+}
+
+// prepareGo puts in what only a Go program has.
+func (k launchHooks) prepareGo(m *members.Member, t *tracee.Tracee, stub clock.Stub) (err error) {
+	if m.Note, err = activateCallerContext(t, token.Incarnation(m.Incarnation), k.config.Orders.Get().TagKey); errors.Is(err, token.ErrOtherVersion) {
+		m.Note = err.Error()
+	} else if err != nil && !errors.Is(err, token.ErrNotWoven) {
+		return err
+	}
+	if m.Traps, err = trap.Install(t, k.config.Dir.TrapFile(m.Incarnation), stub); err != nil {
+		m.Note, m.NotGo = err.Error(), errors.Is(err, trap.ErrNotGo)
+	} else {
+		_ = m.Traps.Share(t, k.config.Counters) // or else a breakpoint with a hit count says so
+	}
+	if err := cputicks.Install(t); err != nil && m.ID.Alive() {
+		slog.Warn("pauses will show in this process's mutex and block profiles", "process", m.Name, "error", err)
+	}
+	return nil
+}
+
+// activateCallerContext turns on the hooks of a program from `lull build`.
+func activateCallerContext(t *tracee.Tracee, incarnation token.Incarnation, key token.TagKey) (warning string, _ error) {
+	file, err := t.OpenExecutable()
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	program, err := elf.NewFile(file)
+	if err != nil {
+		return "", err
+	}
+	binary, err := token.Locate(program)
+	if err != nil {
+		return "", err
+	}
+	entry, _ := t.Auxv(tracee.AtEntry)
+	return binary.Warning(), token.Activate(t, binary.Core+entry-program.Entry, incarnation, key)
+}
+
+func (k launchHooks) Release(ctx context.Context, p launch.Process) {
+	m := k.config.Members.WithID(p.ID)
+	if m == nil {
+		return
+	}
+	m.ArmStepEntry()
+	m.ArmOwnTrap()
+	k.config.Arming.WatchPlugins(m)
+	var catchingUp sync.WaitGroup
+	if m.Traps != nil {
+		catchingUp.Go(func() { k.config.Gate.CatchUp(ctx) })
+	}
+	serial, armed := m.ListedIn, k.config.Arming.Arm(m)
+	if armed {
+		serial = k.config.Uplink.InventoryChanged()
+	}
+	if m.Traps != nil && (armed || m.MayCall() || !p.Inherited) {
+		// Otherwise a hit or a stack could name a process that the coordinator has never heard of.
+		patient, cancel := context.WithTimeout(ctx, ReportPatience)
+		defer cancel()
+		k.config.Uplink.AwaitReported(patient, serial, 0)
+	}
+	if catchingUp.Wait(); k.config.Arming.Arm(m) {
+		k.config.Uplink.InventoryChanged()
+	}
+	_ = k.config.Clock.AwaitTurn(ctx)
+}
+
+func (k launchHooks) Started(p launch.Process) {
+	if m := k.config.Members.WithID(p.ID); m != nil {
+		m.Starting.Store(false)
+		k.config.Pauses.Started(m.PID)
+	}
+}

@@ -1,0 +1,49 @@
+package processes
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"lull.example/lull/internal/agent/vitals"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/hostapi"
+)
+
+const vitalsPeriod = 500 * time.Millisecond
+
+// trackVitals keeps the coordinator told where to look for this host's services.
+func (k *Keeper) trackVitals() error {
+	now := hostapi.Vitals{Page: k.config.Dir.ClockPage(), Inode: vitals.Inode(k.config.Dir.ClockPage()), Address: k.config.Session.Port.Address()}
+	ports := vitals.Ports{Address: now.Address.Addr()}
+	var proofs vitals.Proofs
+	for k.config.Ctx.Err() == nil {
+		pids := map[uint64]int{}
+		for _, m := range k.config.Members.Living() {
+			pids[m.Incarnation] = m.PID
+		}
+		listening, looked := ports.Update(pids, time.Now())
+		now.Ports = proofs.Keep(listening, time.Now(), func(ports []uint16) ([]uint16, bool) { return k.config.Peers.TryPorts(k.config.Ctx, ports) })
+		if looked || k.vitals.Load() == nil || now.Forks && len(pids) == 0 {
+			now.Forks = len(k.forks(k.config.Members.LivingPids())) > 0
+		}
+		now.Waits = len(k.config.Orders.Get().Roster.ByID) > 1
+		if !reflect.DeepEqual(k.vitals.Swap(new(now)), &now) {
+			k.config.Uplink.InventoryChanged()
+		}
+		notify.Sleep(k.config.Ctx, vitalsPeriod)
+	}
+	return nil
+}
+
+func (k *Keeper) Witness(ctx context.Context, request hostapi.WitnessRequest) (hostapi.Testimony, error) {
+	if k.config.Peers.AskedWithin(request.Agent, request.Unheard) {
+		return hostapi.AgentAnswers, nil
+	}
+	var services []proc.ID
+	for _, m := range k.config.Members.Living() {
+		services = append(services, m.ID)
+	}
+	return vitals.Testify(ctx, request, k.config.Session.Machine(), services)
+}

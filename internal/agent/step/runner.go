@@ -1,0 +1,329 @@
+package step
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/parked"
+	"lull.example/lull/internal/agent/pause"
+	"lull.example/lull/internal/agent/uplink"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/clock"
+)
+
+// Config is what a Runner works with.
+type Config struct {
+	Members *members.Table
+	Parked  *parked.Set
+	Pauses  *pause.Owner
+	Uplink  *uplink.Link
+	Page    *clock.Page
+	// Plans finds some locations in a member's build.
+	Plans func(*members.Member, []hostapi.Goal) (map[hostapi.Goal]*hostapi.Plan, error)
+	// Describe returns what is known of a thread's hit with no reader.
+	Describe func(*parked.Thread) hostapi.HitRecord
+}
+
+// A Runner runs a Machine, and answers the coordinator's calls about steps. It is safe for concurrent use.
+type Runner struct {
+	config Config
+	ctx    context.Context
+
+	mu      sync.Mutex // taken before the pauses'; guards the rest, the course and each leg's traps
+	machine *Machine
+	alarm   notify.Alarm
+	course  *course // of the step that is open
+	legs    map[LegID]*legTraps
+}
+
+// NewRunner returns a runner that works until ctx ends.
+func NewRunner(ctx context.Context, config Config) *Runner {
+	made := uint32(time.Now().UnixMilli()) // unlike the IDs in an earlier agent's hits
+	nextLeg := func() LegID {
+		made++
+		return members.EntryTrap + 1 + made%(1<<30)
+	}
+	r := &Runner{config: config, ctx: ctx, machine: NewMachine(config.Pauses, nextLeg), legs: map[LegID]*legTraps{}}
+	r.alarm.Ring = func() { r.do(func(m *Machine) { m.Tick(time.Now()) }) }
+	return r
+}
+
+// do calls the machine, and carries out what comes of that.
+func (r *Runner) do(call func(*Machine)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	call(r.machine)
+	for _, effect := range r.machine.Effects() {
+		r.carryOut(effect)
+	}
+	r.alarm.Set(r.machine.Due())
+}
+
+func (r *Runner) carryOut(effect Effect) {
+	switch e := effect.(type) {
+	case Plan:
+		go r.advance(r.legs[e.Leg], e)
+	case Release:
+		if p := r.config.Parked.At(e.Thread); p != nil {
+			p.Release()
+		}
+	case AwaitThaw:
+		go func() {
+			r.config.Pauses.Settle()
+			r.do(func(m *Machine) { m.Thawed(e.Leg, time.Now()) })
+		}()
+	case RanAlone:
+		if l := r.legs[e.Leg]; l != nil {
+			l.ranAlone <- e.Ended
+		}
+	case Leave:
+		go r.leave(r.legs[e.Leg], r.legs[e.Leg].plan, r.config.Parked.At(e.Thread))
+	case Arrive:
+		l, p := r.legs[e.Leg], r.config.Parked.At(e.Thread)
+		show(p, l.plan)
+		go r.arrive(l.course.step, p, l.plan, e.Lease)
+	case Fail:
+		go r.fail(e.Step, e.Why.Error())
+	case Closed:
+		r.legs[e.Leg].disarm()
+		delete(r.legs, e.Leg)
+	case Ended:
+		r.course.end()
+		r.course = nil
+	}
+}
+
+// open returns the course of a step that has not ended.
+func (r *Runner) open(step uint64) (c *course, err error) {
+	r.do(func(m *Machine) { err = m.Open(step, time.Now()) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil || r.machine.step != step {
+		return nil, ErrOver
+	}
+	if r.course == nil {
+		r.course = newCourse(r.ctx, step)
+	}
+	return r.course, nil
+}
+
+// Begin arms a step, and lets its process run for a moment.
+func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (hostapi.StepBegun, error) {
+	return members.Read(r.config.Members, request.At.Incarnation, func(m *members.Member) (begun hostapi.StepBegun, err error) {
+		c, err := r.open(request.Step)
+		if err != nil {
+			return begun, err
+		}
+		from := r.config.Parked.Find(m, request.At.Hit)
+		if from == nil || !r.config.Pauses.AwaitShown(ctx, from.At()) {
+			return begun, rpc.Errorf(rpc.Conflict, "the hit's thread has gone on")
+		}
+		var l *legTraps
+		var plan hostapi.LegPlan
+		err = r.frozen(c, m, func(ctx context.Context) (err error) {
+			if l, plan, err = r.startLeg(ctx, c, m, hostapi.LegRequest{Move: hostapi.FromHit, Start: request.At, Kind: request.Kind}, true); err == nil && request.Follows() {
+				err = r.followFrom(ctx, c, request.Course, m, plan, &begun.Followed)
+			}
+			return err
+		})
+		if err != nil {
+			return begun, err
+		}
+		if plan.Progress == hostapi.Arrived {
+			r.arriveInPlace(request.Step, from, plan)
+			return begun, nil
+		}
+		m.Traps.Resume(from.Hit) // other users' hits may share the thread
+		from.Release()
+		begun.NeedsFleet = request.Follows() || !r.runAlone(l)
+		return begun, nil
+	})
+}
+
+// runAlone reports whether the step has ended.
+func (r *Runner) runAlone(l *legTraps) bool {
+	r.do(func(m *Machine) { m.RunAlone(l.id, time.Now()) })
+	select {
+	case ended := <-l.ranAlone:
+		return ended
+	case <-l.ctx.Done():
+		return len(l.ranAlone) == 0 || <-l.ranAlone
+	}
+}
+
+// AwaitReturn makes a step end where a remote call returns.
+func (r *Runner) AwaitReturn(_ context.Context, request hostapi.ReturnRequest) (hostapi.ReturnPlan, error) {
+	return members.Read(r.config.Members, uint64(request.Link.Incarnation), func(m *members.Member) (reply hostapi.ReturnPlan, err error) {
+		c, err := r.open(request.Step)
+		if err != nil {
+			return reply, err
+		}
+		err = r.frozen(c, m, func(ctx context.Context) error {
+			l, plan, err := r.startLeg(ctx, c, m, hostapi.LegRequest{Move: hostapi.ToCaller, Start: hostapi.Start{Link: request.Link}}, true)
+			if reply.Armed = l != nil; !reply.Armed {
+				reply.Above = plan.Link
+			}
+			return err
+		})
+		return reply, err
+	})
+}
+
+// RunFor says that the fleet is about to run for a step.
+func (r *Runner) RunFor(_ context.Context, id hostapi.StepID) (api.None, error) {
+	r.do(func(m *Machine) { m.FleetWillRun(id.Step, time.Now()) })
+	return api.None{}, nil
+}
+
+// End removes what is left of a step and of all earlier ones.
+func (r *Runner) End(_ context.Context, id hostapi.StepID) (api.None, error) {
+	r.do(func(m *Machine) { m.End(id.Step) })
+	return api.None{}, nil
+}
+
+// SessionEnded ends the step.
+func (r *Runner) SessionEnded() { r.do((*Machine).SessionEnded) }
+
+// FleetStopped says that a pause has begun.
+func (r *Runner) FleetStopped() { r.do((*Machine).FleetStopped) }
+
+// FleetRuns reports whether the fleet runs only for a step, so that no other hit may stop it.
+func (r *Runner) FleetRuns() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.machine.FleetRuns()
+}
+
+// Dispatch starts on a thread at a step's trap. It waits for no reader.
+func (r *Runner) Dispatch(p *parked.Thread) {
+	var known bool
+	r.do(func(m *Machine) { known = m.Trapped(p.Breakpoint, p.Member.PID, p.At(), time.Now()) })
+	switch {
+	case known:
+	case p.Member.Local == nil || !p.Member.Traps.IsParked(p.Hit):
+		p.Release()
+	case p.Breakpoint == members.EntryTrap:
+		go r.enter(p)
+	default: // the last agent may have left it on show; the coordinator knows where it is, if it still shows it
+		go r.arrive(0, p, hostapi.LegPlan{}, 0)
+	}
+}
+
+// frozen calls work with a member frozen. Its context ends with the lease, or with the step.
+func (r *Runner) frozen(c *course, m *members.Member, work func(context.Context) error) error {
+	lease, err := r.config.Pauses.Lease(m.PID, time.Now())
+	if err != nil {
+		return err
+	}
+	defer r.config.Pauses.Return(lease)
+	ctx, cancel := context.WithCancelCause(r.config.Pauses.Frozen(lease))
+	defer cancel(nil)
+	defer context.AfterFunc(c.ctx, func() { cancel(ErrOver) })()
+	return work(ctx)
+}
+
+// ask asks a reader about a member, which is frozen for as long as ctx lasts.
+func (r *Runner) ask(ctx context.Context, m *members.Member, request hostapi.LegRequest) (hostapi.LegPlan, error) {
+	request.Incarnation = m.Incarnation
+	plan, err := uplink.Call(ctx, r.config.Uplink, hostapi.PlanLeg, request)
+	return plan, cmp.Or(context.Cause(ctx), err)
+}
+
+// startLeg has a leg planned, and arms it. There is none for a caller with no code of its own, or a step that need not move.
+// If the leg is vital, the step fails with its process.
+func (r *Runner) startLeg(ctx context.Context, c *course, m *members.Member, move hostapi.LegRequest, vital bool) (*legTraps, hostapi.LegPlan, error) {
+	move.Leg = rand.Text()
+	plan, err := r.ask(ctx, m, move)
+	if err != nil || plan.Progress != hostapi.Going {
+		return nil, plan, err
+	}
+	l := newLegTraps(c, m, move.Leg)
+	r.do(func(machine *Machine) {
+		if l.id, err = machine.AddLeg(c.step, m.PID, vital, plan.Review, time.Now()); err != nil {
+			return
+		}
+		r.legs[l.id] = l
+		if err = l.arm(plan); err == nil && vital {
+			exited := errors.New("process " + m.Name + " exited")
+			err = proc.Watch(l.ctx, m.ID, func() { go r.do(func(machine *Machine) { machine.Exited(l.id, exited) }) })
+		}
+		if err != nil {
+			machine.Drop(l.id)
+		}
+	})
+	if err != nil {
+		return nil, plan, err
+	}
+	return l, plan, nil
+}
+
+// advance carries out a Plan.
+func (r *Runner) advance(l *legTraps, e Plan) {
+	move := hostapi.LegRequest{Leg: l.name, Move: hostapi.Advance, Start: e.Thread}
+	if e.Thread == (pause.Thread{}) {
+		move.Move = hostapi.Review
+	}
+	plan, err := r.ask(r.config.Pauses.Frozen(e.Lease), l.member, move)
+	r.do(func(m *Machine) {
+		if l.plan = plan; err == nil && (plan.Progress == hostapi.Going || plan.Progress == hostapi.Leaving && len(plan.Places) > 0) {
+			err = l.arm(plan)
+		}
+		m.Planned(l.id, plan, err, time.Now())
+	})
+}
+
+func (r *Runner) leave(l *legTraps, plan hostapi.LegPlan, p *parked.Thread) {
+	goesOn := p != nil && r.report(p.Context(), hostapi.StepReport{StepID: hostapi.StepID{Step: l.course.step}, Leaving: plan.Link}).Step != 0
+	r.do(func(m *Machine) { m.Left(l.id, goesOn, time.Now()) })
+}
+
+// arrive offers a parked thread as the end of a step.
+func (r *Runner) arrive(step uint64, p *parked.Thread, plan hostapi.LegPlan, lease pause.Lease) {
+	if p == nil { // its hold ran out just now
+		r.config.Pauses.Return(lease)
+		r.fail(step, "its goroutine ran on, because "+pause.ErrStopsOff.Error())
+		return
+	}
+	ruling := r.report(p.Context(), r.arrival(step, p, plan))
+	r.config.Pauses.Return(lease)
+	if ruling.Pause == 0 || !r.config.Pauses.Shown(p.At(), ruling.Pause) {
+		p.Release()
+	}
+}
+
+// arriveInPlace ends a step in a call that is inlined at the very instruction where it began. The thread stays parked for its pause.
+func (r *Runner) arriveInPlace(step uint64, p *parked.Thread, plan hostapi.LegPlan) {
+	show(p, plan)
+	report := r.arrival(step, p, plan)
+	report.Arrived.Hit.ID += fmt.Sprint(".", plan.Depth) // it is another moment of the same hit
+	r.report(p.Context(), report)
+}
+
+func (r *Runner) arrival(step uint64, p *parked.Thread, plan hostapi.LegPlan) hostapi.StepReport {
+	record := r.config.Describe(p)
+	record.Kind, record.Note, record.Returned = api.HitStep, plan.Note, plan.Returned
+	record.File, record.Line, record.Function, record.Goroutine = plan.At.File, plan.At.Line, plan.At.Function, plan.At.Place.Goroutine
+	return hostapi.StepReport{StepID: hostapi.StepID{Step: step}, Arrived: &hostapi.Announcement{Hit: record, At: p.At()}}
+}
+
+// fail holds nothing while it waits, so it may insist for as long as the step can last.
+func (r *Runner) fail(step uint64, why string) {
+	ctx, cancel := context.WithTimeout(r.ctx, hostapi.StepLimit)
+	defer cancel()
+	r.report(ctx, hostapi.StepReport{StepID: hostapi.StepID{Step: step}, Failed: why})
+}
+
+func (r *Runner) report(ctx context.Context, report hostapi.StepReport) hostapi.StepRuling {
+	ruling, _ := uplink.Insist(ctx, r.config.Uplink, hostapi.ReportStep, report) // with no answer, the step is over
+	return ruling
+}

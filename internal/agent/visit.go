@@ -1,0 +1,294 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"lull.example/lull/internal/agent/parked"
+	"lull.example/lull/internal/agent/pass"
+	"lull.example/lull/internal/agent/pause"
+	"lull.example/lull/internal/agent/unread"
+	"lull.example/lull/internal/agent/uplink"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/token"
+)
+
+const tooMany = "hits came too fast for the CPU and the delay that can be spared; narrow the breakpoint with --if or --mine"
+
+// A visit is one thread at one breakpoint. It does what its pass.Pass decides, on one goroutine at a time.
+type visit struct {
+	*parked.Thread
+	hits   *hitService
+	intent hostapi.Intent // with the condition under which the thread trapped
+	state  pass.Pass
+	record hostapi.HitRecord
+
+	test   string // what is left of the condition, for a reader to evaluate
+	needs  image.Needs
+	stacks *image.Image // see copyStacks
+	part   image.Part   // its own process, once it is copied
+}
+
+// begin sees a pass through. The plan is nil if the process has gone, and none was kept.
+func (v *visit) begin(plan *hostapi.Plan) {
+	v.record = v.hits.describe(v.Thread, v.intent, plan)
+	v.test = v.intent.Condition // with no plan, there is no telling how much of it the process has tested
+	if plan != nil && !plan.AgentTests {
+		v.test = ""
+	}
+	if plan != nil && v.Member.Local != nil {
+		place := v.Member.Local.ToFile(v.PC)
+		v.test, v.needs = plan.Tests[place], plan.Needs[place]
+		if sure := plan.Sure[place]; sure != nil && v.Outcome.Parks() && v.Member.Local.Holds(v.Hit, sure) {
+			v.test = ""
+		}
+	}
+	v.state = pass.Arrive(pass.Arrival{Holds: v.Outcome == trap.Held, Untested: v.test != "", Selects: v.intent.Selects(), Counts: v.intent.Counts()})
+	if why := v.whyUnreadable(plan); why != "" {
+		v.state.Unreadable(why)
+	} else if v.intent.Stops() && v.Outcome != trap.Held {
+		v.state.Refused(pause.ErrStopsOff.Error())
+	}
+	v.run()
+}
+
+func (v *visit) whyUnreadable(plan *hostapi.Plan) string {
+	switch {
+	case v.Member.Local == nil, plan == nil && v.test != "":
+		return "its process had gone"
+	case v.test != "" && !v.hits.arming.MayTest(int(v.Breakpoint), v.Outcome == trap.Held), v.Outcome == trap.RateLimited:
+		return tooMany
+	case v.Outcome == trap.Forked:
+		return "it was in a child that its process forked"
+	case v.Outcome == trap.Recorded:
+		return "it came before lull was upgraded"
+	case !v.Outcome.Parks():
+		return "its process was being delayed too much by other hits"
+	}
+	return ""
+}
+
+// run goes on until the pass ends, or waits for a reader.
+func (v *visit) run() {
+	a := v.hits
+	for {
+		switch v.state.Next() {
+		case pass.Trace:
+			v.trace()
+		case pass.Count:
+			v.count()
+		case pass.Test:
+			v.testInPause()
+		case pass.Stop:
+			v.stop()
+		case pass.Capture:
+			if v.Outcome == trap.Held {
+				a.pauses.Withdraw(v.At())
+			}
+			a.capture(v)
+		case pass.Ask:
+			v.ask()
+			return
+		case pass.List:
+			v.Release()
+			v.record = v.finalRecord()
+			a.list(v)
+			return
+		case pass.Report:
+			a.report(int(v.Breakpoint), &v.state, v.Outcome == trap.Overloaded)
+			v.dismiss()
+			return
+		case pass.Drop:
+			v.dismiss()
+			return
+		case pass.Done:
+			return
+		}
+	}
+}
+
+// copyStacks is enough to find the thread's request.
+func (v *visit) copyStacks() (_ *image.Image, err error) {
+	if v.stacks == nil {
+		v.stacks, err = v.Member.CopyHit(v.Hit, copier.Options{StacksOnly: true})
+	}
+	return v.stacks, err
+}
+
+func (v *visit) trace() {
+	if stacks, err := v.copyStacks(); err != nil {
+		v.state.Unreadable(err.Error())
+	} else {
+		v.state.Traced(v.whose(stacks.Chain, stacks.Unproven))
+	}
+}
+
+// whose says whether a request is one that the breakpoint is for. A reader must, if that rests on the copier's guess at a context.
+func (v *visit) whose(chain token.Chain, unproven *token.Chain) pass.Answer {
+	if v.isOwn(chain) && unproven != nil && !v.isOwn(*unproven) {
+		return pass.Unknown
+	}
+	return pass.Known(v.isOwn(chain))
+}
+
+func (v *visit) isOwn(chain token.Chain) bool { return chain.IsFor(v.intent.Selector()) }
+
+func (v *visit) count() {
+	ctx := noWait
+	if v.state.Holds() {
+		ctx = v.Context()
+	}
+	v.state.Counted(v.hits.counts.Judge(ctx, v.intent, &v.record, func(c *trap.Counter) uint64 { return v.Member.Traps.Count(v.Hit, c) }))
+}
+
+var noWait = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// testInPause has a reader evaluate a stop's condition. The fleet stops meanwhile,
+// since the thread may hold a lock that other hosts are timing.
+func (v *visit) testInPause() {
+	a, options := v.hits, v.copyOptions()
+	options.Frozen = !a.steps.FleetRuns() && a.stopFor(v, pause.TestLimit) == nil && a.pauses.StopsSoon(v.Member)
+	for attempt := 1; ; attempt++ {
+		m, err := v.Member.CopyHit(v.Hit, options)
+		if err != nil {
+			v.state.Unreadable(err.Error())
+			return
+		}
+		v.part = a.partOf(v.Member, m)
+		question := v.question(v.part, true)
+		question.Holds = true
+		reading, err := a.readPass(v.Context(), question)
+		if err != nil {
+			v.state.Refused("no reader answered in time to test its condition")
+			return
+		}
+		a.lacks.note(v, reading)
+		more := a.lacks.of(v)
+		if len(reading.Lacked) == 0 || slices.Equal(more, options.Also) || attempt == maxLacked/2 {
+			unread.Apply(&v.state, &v.record, question, reading)
+			return
+		}
+		options.Also = more // the thread has not moved, so it can be copied again
+	}
+}
+
+func (v *visit) stop() {
+	if refusal := v.hits.stop(v); refusal != "" {
+		v.record.Kind = api.HitCapture
+		v.state.Refused(refusal)
+		return
+	}
+	v.state.Handed()
+}
+
+// uncaptured makes do with the copy on which the pass was tested, if it has one.
+func (v *visit) uncaptured(why string) {
+	if v.part.Image == nil {
+		v.state.Unreadable(why)
+		return
+	}
+	v.Release()
+	attach(&v.record, image.Stack{v.part})
+	v.state.Captured(pass.Unknown, false)
+}
+
+// question is what a reader must evaluate.
+func (v *visit) question(part image.Part, verdict bool) hostapi.Pass {
+	question := hostapi.Pass{Part: part, Log: v.intent.Log}
+	if verdict {
+		question.Test, question.For = cmp.Or(v.test, "true"), v.intent.Selector()
+	}
+	return question
+}
+
+// ask queues the pass for a reader. The thread goes on only after that, so that one goroutine's messages stay in order.
+func (v *visit) ask() {
+	a := v.hits
+	waiting := unread.Copy{Fleet: a.orders.Get().Fleet, Record: v.finalRecord(), Pass: v.question(v.part, v.state.NeedsVerdict())}
+	if v.state.NeedsVerdict() && v.intent.Counts() {
+		a.counts.Unnumbered(v.intent, &waiting.Record)
+	}
+	a.unread.Add(waiting, v)
+	v.Release()
+}
+
+// Read implements unread.Waiter.
+func (v *visit) Read(reading hostapi.Reading) {
+	v.hits.lacks.note(v, reading)
+	unread.Apply(&v.state, &v.record, v.question(v.part, v.state.NeedsVerdict()), reading)
+	v.run()
+}
+
+// Stored implements unread.Waiter.
+func (v *visit) Stored(err error) {
+	if err != nil {
+		v.state.Unreadable("no reader answered, and it could not be kept for one: " + err.Error())
+		v.run()
+		return
+	}
+	v.hits.binaries.KeepSoon(v.Member.Local) // the reader may come after the process has gone
+	v.dismiss()
+}
+
+// finalRecord says what the hit lacks, and why it did not stop the fleet.
+func (v *visit) finalRecord() hostapi.HitRecord {
+	record := v.record
+	if refusal := v.state.Refusal(); refusal != "" && !record.Uncounted {
+		record.Note = "it did not stop the fleet, because " + refusal
+	}
+	return record.WithUnread(v.state.Unread())
+}
+
+// dismiss frees a pass's thread and its place in the ring, with nothing listed.
+func (v *visit) dismiss() {
+	v.Release()
+	v.hits.outbox.Cancel(int(v.Breakpoint))
+	v.hits.settle(v.Member, v.Hit)
+}
+
+// list logs a pass as a hit.
+func (a *hitService) list(v *visit) {
+	a.outbox.Add(v.record, func() { v.AfterRelease(func() { a.settle(v.Member, v.Hit) }) })
+}
+
+// report tells a breakpoint's owner of a pass that may have been a hit. One that is passed too often to be tested is suspended.
+func (a *hitService) report(id int, p *pass.Pass, overloaded bool) {
+	if p.Unread() != "" {
+		a.losses.Add(id)
+	}
+	if p.Unread() == tooMany || overloaded {
+		a.arming.Suspend(id)
+	} else {
+		a.losses.Fail(id, p.Problem())
+	}
+}
+
+func (a *host) readPasses(ctx context.Context, passes []hostapi.Pass) ([]hostapi.Reading, error) {
+	list, err := uplink.Call(ctx, &a.uplink, hostapi.ReadPasses, hostapi.PassList{Passes: passes})
+	if err != nil || len(list.Readings) != len(passes) {
+		return nil, errors.Join(errors.New("no reader answered"), err)
+	}
+	return list.Readings, nil
+}
+
+// readPass also fails if the reader does.
+func (a *host) readPass(ctx context.Context, p hostapi.Pass) (hostapi.Reading, error) {
+	readings, err := a.readPasses(ctx, []hostapi.Pass{p})
+	if err != nil {
+		return hostapi.Reading{}, err
+	}
+	if readings[0].Failed {
+		return hostapi.Reading{}, errors.New(readings[0].Problem)
+	}
+	return readings[0], nil
+}

@@ -1,0 +1,262 @@
+package floor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/horizon/pacer"
+)
+
+// A job copies a hit's processes, perhaps records steps from there, and then stores the copies.
+// It keeps the fleet paused only while it copies or steps, and those end with its user. Storing
+// holds nobody. While only jobs keep a pause, everyone is told that the fleet runs.
+
+const (
+	// copyLimit is the longest that the fleet waits for one moment's copies.
+	copyLimit = 4 * time.Second
+	// partingLimit is that for a user who has vanished, whose hold must end within 10 s.
+	partingLimit = 1250 * time.Millisecond
+	// copyGrace is how long a copier has, past its limit, to hand in what it got.
+	copyGrace = 250 * time.Millisecond
+	// jobLimit is how long a record may step, and how long storing may take.
+	jobLimit = 15 * time.Minute
+)
+
+// ErrPauseEnded fails a copy whose parts may be of different pauses.
+var ErrPauseEnded = errors.New("the pause ended while its processes were being copied")
+
+type job struct {
+	id       uint64
+	kind     api.JobKind
+	user     Holder
+	hit      *Hit
+	deadline time.Time
+
+	last    *Hit      // the latest that it was to copy
+	copyBy  time.Time // zero unless that copy is under way
+	pause   uint32    // that it was in
+	moments int       // copied so far
+	record  *record   // nil once it takes no more steps
+	failure error     // why it has fewer moments than it should
+	storing bool
+}
+
+func (j *job) copies() bool { return !j.copyBy.IsZero() }
+
+// ofStop reports whether the job keeps a stop that was shown. Its snapshot takes the place
+// of that stop's recorded stack, so it is whole or it is not kept.
+func (j *job) ofStop() bool { return j.kind == api.JobKeep || j.kind == api.JobRescue }
+
+// Copying reports whether some process must not run or change yet.
+func (m *Machine) Copying() bool { return slices.ContainsFunc(m.jobs, (*job).copies) }
+
+// Jobs describes the step and the jobs that are under way.
+func (m *Machine) Jobs() (list []api.Job) {
+	if s := m.step; s != nil && !s.by.records() {
+		list = append(list, api.Job{Kind: api.JobStep, Owner: s.by.User, Hit: s.from.ID, Stage: api.Stepping, Expires: s.deadline})
+	}
+	for _, j := range m.jobs {
+		about := api.Job{Kind: j.kind, Owner: j.user.User, Hit: j.hit.ID, Stage: api.Copying, Steps: max(0, j.moments-1), Expires: j.deadline}
+		switch {
+		case j.storing:
+			about.Stage = api.Storing
+		case j.record == nil:
+			about.Expires = j.copyBy
+		case j.moments > 0:
+			about.Stage = api.Stepping
+		}
+		list = append(list, about)
+	}
+	return list
+}
+
+func (m *Machine) findJob(match func(*job) bool) *job {
+	if i := slices.IndexFunc(m.jobs, match); i >= 0 {
+		return m.jobs[i]
+	}
+	return nil
+}
+
+func (m *Machine) beginJob(kind api.JobKind, user Holder, hit *Hit, limit time.Duration) *job {
+	m.lastJob++
+	j := &job{id: m.lastJob, kind: kind, user: user, hit: hit, deadline: m.now.Add(jobLimit)}
+	m.jobs = append(m.jobs, j)
+	m.emit(JobBegun{j.id, kind, user.User, hit})
+	m.copy(j, hit, limit)
+	return j
+}
+
+func (m *Machine) copy(j *job, hit *Hit, limit time.Duration) {
+	j.last, j.pause, j.copyBy = hit, m.pause, m.now.Add(limit+copyGrace)
+	m.emit(Copy{j.id, hit, limit})
+}
+
+func (m *Machine) keep(e Keep) {
+	conflict := func(text string) { m.emit(Refused{rpc.Errorf(rpc.Conflict, "%s", text)}) }
+	switch {
+	case !m.stopped || !m.isHeld():
+		conflict("the fleet is running, so there is no stop to keep")
+	case !m.current.isShown():
+		conflict("the fleet was paused by hand, so there is no request to keep; continue without --keep")
+	case m.stop != e.Stop:
+		conflict("that stop has ended, so it cannot be kept")
+	case m.isBeingKept(m.current):
+		conflict("that stop is already being kept")
+	case m.mayChange(Change{User: e.User}):
+		m.beginJob(api.JobKeep, Holder{e.Name, e.Session}, m.current, copyLimit)
+	}
+}
+
+func (m *Machine) isBeingKept(hit *Hit) bool {
+	return m.findJob(func(j *job) bool { return j.hit == hit }) != nil
+}
+
+// rescue keeps the stop that is shown, if its holder is about to lose it unasked. It returns the end of the notice.
+func (m *Machine) rescue(loses func(hold) bool, limit time.Duration) string {
+	if !m.current.isShown() || m.step != nil || !loses(m.holds[0]) {
+		return ""
+	}
+	if !m.isBeingKept(m.current) {
+		m.beginJob(api.JobRescue, Holder{User: m.current.Owner}, m.current, limit)
+	}
+	return keepingNotice(m.current)
+}
+
+func keepingNotice(hit *Hit) string { return "; its stop is being kept, as hit " + hit.ID + "." }
+
+func (m *Machine) copied(e Copied) {
+	j := m.findJob(func(j *job) bool { return j.id == e.Job && j.copies() })
+	if j == nil {
+		return
+	}
+	if e.Err == nil && e.Lacks != "" && j.ofStop() {
+		e.Err = errors.New(e.Lacks)
+	}
+	m.endCopy(j, e.Err)
+}
+
+func (m *Machine) endCopy(j *job, err error) {
+	if j.copyBy = (time.Time{}); err == nil {
+		j.moments++
+	} else {
+		m.endRecord(j, err)
+	}
+	m.version++
+}
+
+// cutShort ends the parts of a job that hold the fleet.
+func (m *Machine) cutShort(j *job, why error) {
+	switch {
+	case j.copies():
+		m.endCopy(j, why)
+	case j.record != nil:
+		m.endRecord(j, why)
+	}
+}
+
+// evictJobs ends the jobs of holders who have gone. What they have copied is still stored.
+func (m *Machine) evictJobs(e Evict) {
+	for _, j := range m.jobs {
+		switch why := errors.New(e.Why); {
+		case !e.Match(j.user):
+		case e.Vanished && j.copies():
+			j.copyBy = slices.MinFunc([]time.Time{j.copyBy, m.now.Add(partingLimit + copyGrace)}, time.Time.Compare)
+			if j.record != nil {
+				m.endRecord(j, why)
+			}
+		default:
+			m.cutShort(j, why)
+		}
+	}
+}
+
+// advanceJobs does whatever the last event has made possible.
+func (m *Machine) advanceJobs() {
+	for again := true; again; { // one record's end may be another's turn
+		again = false
+		for _, j := range m.jobs {
+			if j.record != nil {
+				m.advanceRecord(j)
+				again = again || j.record == nil
+			}
+		}
+	}
+	m.resumeIfFree()
+	for _, j := range m.jobs {
+		if !j.storing && !j.copies() && j.record == nil {
+			m.store(j)
+		}
+	}
+}
+
+func (m *Machine) resumeIfFree() {
+	if m.pause != 0 && len(m.holds) == 0 && !m.Copying() {
+		m.emit(Resume{m.pause, pacer.Normal})
+		m.clear()
+	}
+}
+
+func (m *Machine) store(j *job) {
+	j.storing, j.deadline = true, m.now.Add(jobLimit)
+	store := Store{Job: j.id, Moments: j.moments, Whole: j.ofStop()}
+	if j.kind != api.JobKeep { // whose user resumes only once it is stored
+		store.After = j.pause
+	}
+	if j.failure != nil && j.moments > 0 {
+		store.Note = fmt.Sprintf("%d of %d steps were recorded: %v", j.moments-1, j.hit.Record, j.failure)
+	}
+	m.emit(store)
+}
+
+func (m *Machine) stored(e Stored) {
+	if j := m.findJob(func(j *job) bool { return j.id == e.Job && j.storing }); j != nil {
+		m.endJob(j, e.Err)
+	}
+}
+
+func (m *Machine) endJob(j *job, err error) {
+	if j.moments == 0 {
+		err = cmp.Or(j.failure, err)
+	}
+	m.jobs = slices.DeleteFunc(m.jobs, func(other *job) bool { return other == j })
+	m.emit(JobEnded{j.id, err})
+	outcome := "; its stop was kept, and reads with --hit " + j.hit.ID
+	if err != nil {
+		outcome = "; its stop could not be kept: " + err.Error()
+	}
+	m.notice = strings.Replace(m.notice, keepingNotice(j.hit), outcome, 1)
+	m.version++
+}
+
+// due returns the job's nearest deadline.
+func (j *job) due() time.Time {
+	switch {
+	case j.copies():
+		return j.copyBy
+	case j.record != nil && !j.record.turnBy.IsZero():
+		return j.record.turnBy
+	}
+	return j.deadline
+}
+
+func (m *Machine) expireJobs() {
+	for _, j := range slices.Clone(m.jobs) {
+		switch {
+		case m.now.Before(j.due()):
+		case j.storing:
+			m.endJob(j, fmt.Errorf("it was not stored in %v", jobLimit))
+		case j.copies():
+			m.endCopy(j, errors.New("its processes were not copied in time"))
+		case m.now.Before(j.deadline):
+			m.endRecord(j, errNoTurn)
+		default:
+			m.endRecord(j, fmt.Errorf("a record may take %v", jobLimit))
+		}
+	}
+}

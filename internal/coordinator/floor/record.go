@@ -1,0 +1,110 @@
+package floor
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+)
+
+// A record takes its turn like any hit, under a holder that nobody is shown. It then steps,
+// and each step's processes are copied while the next is planned.
+
+const (
+	// turnLimit is how long a record waits for others to be done with its pause.
+	turnLimit = 5 * time.Second
+	// recordedStepLimit is how long the fleet runs for one recorded step. Nobody is there to interrupt it, and stops are off meanwhile.
+	recordedStepLimit = 2 * time.Second
+
+	recorderPrefix = "the record of hit " // no user's name has a space
+)
+
+var errNoTurn = errors.New("someone else had the fleet")
+
+type record struct {
+	Holder
+	turnBy time.Time // zero once it has had its turn
+	steps  int       // begun so far
+}
+
+func (h Holder) records() bool { return strings.HasPrefix(h.User, recorderPrefix) }
+
+func (h *Hit) isShown() bool { return h != nil && !h.Holder.records() }
+
+// holder is whoever has the stop while the hit is the current one.
+func (h *Hit) holder() Holder {
+	if h.Holder.records() {
+		return h.Holder
+	}
+	return Holder{h.Owner, h.Holder.Session}
+}
+
+// isHeld reports whether some user holds the pause.
+func (m *Machine) isHeld() bool {
+	return slices.ContainsFunc(m.holds, func(h hold) bool { return !h.records() })
+}
+
+// beginRecord also gives the hit to its recorder.
+func (m *Machine) beginRecord(hit *Hit) {
+	j := m.beginJob(api.JobRecord, hit.Holder, hit, copyLimit)
+	hit.Holder = Holder{User: recorderPrefix + hit.ID}
+	j.record = &record{Holder: hit.Holder, turnBy: m.now.Add(turnLimit)}
+}
+
+func (m *Machine) advanceRecord(j *job) {
+	r := j.record
+	if m.current == nil || m.current.Holder != r.Holder {
+		stepping := m.step != nil && m.step.by == r.Holder
+		if !stepping && !slices.ContainsFunc(m.queue, func(hit *Hit) bool { return hit.Holder == r.Holder }) {
+			m.endRecord(j, errNoTurn)
+		}
+		return
+	}
+	r.turnBy = time.Time{}
+	if m.step != nil || !m.stopped || j.copies() {
+		return
+	}
+	if m.current.Note == api.LeftOwnCode {
+		m.endRecord(j, errors.New(api.LeftOwnCode))
+		return
+	}
+	if m.current != j.last {
+		m.copy(j, m.current, copyLimit)
+	}
+	switch {
+	case r.steps == j.hit.Record:
+		m.endRecord(j, nil)
+	case len(m.holds) > 1:
+		m.endRecord(j, errors.New(m.holds[1].User+" paused the fleet"))
+	default:
+		course := hostapi.Course{Kind: api.StepOver, Patience: hostapi.StepPatience}
+		if r.steps++; j.hit.Into {
+			course.Kind = api.StepInto
+		}
+		m.startStep(r.Holder, course, hostapi.ReaderLimit+time.Second)
+	}
+}
+
+// endRecord ends a job's steps, if it has any, and notes why if that is early. A copy that is under way goes on.
+func (m *Machine) endRecord(j *job, why error) {
+	r := j.record
+	if j.record, j.failure = nil, cmp.Or(j.failure, why); r == nil {
+		return
+	}
+	if m.step != nil && m.step.by == r.Holder {
+		m.endStep(StepEnded{Failure: "its record ended"})
+	}
+	m.dequeue(func(hit *Hit) bool { return hit.Holder == r.Holder })
+	m.release(func(h hold) bool { return h.Holder == r.Holder }, m.notice)
+}
+
+// stepFailed notes why a recorder's step did. The record ends once the event is over.
+func (m *Machine) stepFailed(by Holder, why string) {
+	if j := m.findJob(func(j *job) bool { return j.record != nil && j.record.Holder == by }); j != nil {
+		j.failure, j.record.steps = errors.New("the step did not finish: "+why), j.hit.Record
+	}
+}

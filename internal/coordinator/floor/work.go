@@ -1,0 +1,165 @@
+package floor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/hostapi"
+)
+
+// outcomeLife is how long the agent of a hit has to ask what came of its job.
+const outcomeLife = time.Minute
+
+// A Crew does the floor's work on the hosts and the disk.
+type Crew interface {
+	// Step is called on a goroutine of its own, and reports with events.
+	Step(*Step)
+	// Taker must not wait.
+	Taker(JobBegun) Taker
+}
+
+// A Taker does one job's work, one call at a time. Store comes last, and always.
+type Taker interface {
+	// Copy adds a moment. If that is not whole for want of a host's answer, lacks says so.
+	Copy(context.Context, *Hit) (lacks string, err error)
+	Store(context.Context, Store) (api.Hit, error)
+}
+
+// A Step is one that has begun.
+type Step struct {
+	hostapi.Course
+	From    *Hit
+	Ctx     context.Context // ends with the step
+	Hosts   sync.Map        // for the crew: those that must hear of its end
+	Marking sync.Map        // for the crew: the incarnations of the processes whose calls it follows
+
+	cancel context.CancelFunc
+	ended  StepEnded
+}
+
+// A Job is one that has begun.
+type Job struct {
+	JobBegun
+	taker Taker
+	// These are guarded by the floor until done is closed.
+	cancel context.CancelFunc // of the latest call of the taker
+	idle   chan struct{}      // closed once that has returned
+	kept   api.Hit
+	err    error
+	done   chan struct{}
+}
+
+// Await returns the hit of the job's snapshot, once that is safe on the disk.
+func (j *Job) Await(ctx context.Context) (api.Hit, error) {
+	if err := notify.Await(ctx, j.done); err != nil {
+		return api.Hit{}, err
+	}
+	return j.kept, j.err
+}
+
+// JobOf returns the job of a hit that is under way or has just ended, or nil.
+func (f *Floor) JobOf(hit string) *Job {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.jobOfHit[hit]
+}
+
+// Jobs describes those that are under way, and the step.
+func (f *Floor) Jobs() []api.Job {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Jobs()
+}
+
+// work carries out an effect that is for the crew.
+func (f *Floor) work(effect Effect, outcome *Outcome) {
+	switch e := effect.(type) {
+	case StepBegun:
+		s := &Step{Course: e.Course, From: e.From}
+		s.Ctx, s.cancel = context.WithCancel(f.ctx)
+		f.step, outcome.Step = s, s
+		go f.crew.Step(s)
+	case StepEnded:
+		f.step.ended = e
+		f.step.cancel()
+		f.step = nil
+	case JobBegun:
+		j := &Job{JobBegun: e, taker: f.crew.Taker(e), cancel: func() {}, idle: make(chan struct{}), done: make(chan struct{})}
+		close(j.idle)
+		f.jobs[e.Job], f.jobOfHit[e.Hit.ID], outcome.Job = j, j, j
+	case Copy:
+		j := f.jobs[e.Job]
+		f.call(j, func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, e.Limit)
+			defer cancel()
+			lacks, err := j.taker.Copy(ctx, e.Hit)
+			f.Tell(Copied{e.Job, lacks, err})
+		})
+	case Store:
+		j := f.jobs[e.Job]
+		f.call(j, func(ctx context.Context) {
+			kept, err := j.taker.Store(ctx, e)
+			_, _ = f.Ask(Stored{e.Job, err}, func() error {
+				if f.jobs[e.Job] != nil {
+					j.kept = kept
+				}
+				return nil
+			})
+		})
+	case JobEnded:
+		f.endJob(f.jobs[e.Job], e.Err)
+	}
+}
+
+// call ends a job's last call of its taker, and then makes the next.
+func (f *Floor) call(j *Job, work func(context.Context)) {
+	j.cancel()
+	ctx, cancel := context.WithCancel(f.ctx)
+	last, idle := j.idle, make(chan struct{})
+	j.cancel, j.idle = cancel, idle
+	go func() {
+		defer close(idle)
+		<-last
+		work(ctx)
+	}()
+}
+
+func (f *Floor) endJob(j *Job, err error) {
+	j.cancel()
+	j.err = err
+	close(j.done)
+	delete(f.jobs, j.Job)
+	time.AfterFunc(outcomeLife, func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.jobOfHit[j.Hit.ID] == j {
+			delete(f.jobOfHit, j.Hit.ID)
+		}
+	})
+}
+
+// Stepping returns the step that is under way, or nil.
+func (f *Floor) Stepping() *Step {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.step
+}
+
+// AwaitStep returns how a step ended. It interrupts the step if ctx ends first.
+func (f *Floor) AwaitStep(ctx context.Context, s *Step) StepEnded {
+	_ = notify.Await(ctx, s.Ctx.Done())
+	f.Tell(FailStep{Step: s.Step, Why: "it was interrupted"}) // which does nothing to one that has ended
+	return s.ended
+}
+
+// AwaitCopies waits until no process is being copied, so that a step may let them run.
+func (f *Floor) AwaitCopies(ctx context.Context) error {
+	return f.changed.Until(ctx, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return !f.machine.Copying()
+	})
+}

@@ -1,0 +1,166 @@
+package roster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/version"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/hostapi"
+)
+
+const (
+	pingTimeout = 2 * time.Second
+	// refusalLogPeriod keeps the agents that try again and again from filling the log.
+	refusalLogPeriod = 10 * time.Second
+)
+
+// Join answers hostapi.Join.
+func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi.Welcome, error) {
+	if err := r.checkVersion(request); err != nil {
+		return hostapi.Welcome{}, err
+	}
+	if err := r.config.CheckName(request.Name); err != nil {
+		return hostapi.Welcome{}, err
+	}
+	address, err := r.agentAddress(request.Address, r.config.Caller(ctx).From)
+	if err != nil {
+		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "cannot use the agent's address %q: %v", request.Address, err)
+	}
+	r.learnFrom(request)
+	if err := r.awaitAdmission(ctx, request.Name); err != nil {
+		return hostapi.Welcome{}, err
+	}
+	link, err := r.enroll(ctx, request, address)
+	if err != nil {
+		return hostapi.Welcome{}, err
+	}
+	orders := r.config.Orders.Get()
+	if orders.Roster.ByID[link.ID].Name != link.Name { // a takeover came in between
+		link.End()
+		return hostapi.Welcome{}, rpc.Errorf(rpc.Conflict, "the roster has changed; join again")
+	}
+	if err := r.config.Tickets.RefuseRevoked(link.Ticket, orders); err != nil { // or a revocation
+		link.End()
+		return hostapi.Welcome{}, err
+	}
+	go r.deliver(link, orders)
+	r.config.HostsChanged()
+	slog.Info("host joined", "host", link.Name, "address", address)
+	return hostapi.Welcome{ID: link.ID, Name: link.Name, Key: r.config.Tickets.ClockKey(orders), Orders: orders.Orders, Version: orders.Version}, nil
+}
+
+// checkVersion refuses an agent that speaks another protocol. Releases may differ, so that a rolling upgrade keeps stops on.
+func (r *Roster) checkVersion(request hostapi.JoinRequest) error {
+	if request.Protocol == hostapi.Protocol {
+		return nil
+	}
+	err := rpc.Errorf(rpc.Invalid, "the agent is lull %s (protocol %d) and the coordinator is lull %s (protocol %d); upgrade the older one",
+		request.Version, request.Protocol, version.String(), hostapi.Protocol)
+	r.refusals.Do(func() { slog.Warn("refused a host", "host", request.Name, "error", err) })
+	return err
+}
+
+// agentAddress fills in the host of an agent that listens everywhere. One beside the
+// coordinator may have called over loopback, where the other hosts cannot reach it.
+func (r *Roster) agentAddress(advertised, from string) (netip.AddrPort, error) {
+	host, port, err := net.SplitHostPort(advertised)
+	if err == nil && host == "" {
+		if host, _, err = net.SplitHostPort(from); r.config.Everywhere && net.ParseIP(host).IsLoopback() {
+			host = endpoint.OwnAddress(r.config.Address)
+		}
+	}
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return endpoint.Resolve(net.JoinHostPort(host, port))
+}
+
+// enroll puts a host on the roster and begins its session.
+func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) (*hosts.Link, error) {
+	name, rival, err := r.chooseName(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	link := hosts.NewLink(r.config.Ctx, request, address)
+	link.Ticket = r.config.Caller(ctx).Claim
+	r.naming.Lock()
+	defer r.naming.Unlock()
+	r.Change(func(orders *hostapi.Orders) {
+		link.Name, link.ID = name, hostID(orders.Roster, name)
+		switch {
+		case r.config.Hosts.Link(link.ID) != rival:
+			err = rpc.Errorf(rpc.Conflict, "another agent has just joined as %q; join again", name)
+		case link.ID == 0 && len(orders.Roster.ByID) >= hostapi.MaxHosts:
+			err = rpc.Errorf(rpc.Invalid, "this fleet has %d hosts, which is the limit", hostapi.MaxHosts)
+		default:
+			link.ID = cmp.Or(link.ID, orders.NextHost())
+			orders.Roster = orders.Roster.With(link.ID, hostapi.Member{Name: name, Address: address})
+		}
+	})
+	if err != nil {
+		link.End()
+		return nil, err
+	}
+	r.config.Hosts.Add(link, request.Inventory)
+	r.config.Clock.Join(hostapi.ClockID(link.ID), address)
+	return link, nil
+}
+
+// chooseName returns a host's name, and the session that it replaces, if any. An agent may be a
+// host's next one, even with an empty disk, or another machine's with a copy of that disk or the same hostname.
+func (r *Roster) chooseName(ctx context.Context, request hostapi.JoinRequest) (string, *hosts.Link, error) {
+	for _, link := range r.config.Hosts.Latest() {
+		if request.AnyName && link.Site == request.Site && !r.isAnother(ctx, link, request) {
+			return link.Name, link, nil
+		}
+	}
+	for n := 0; ctx.Err() == nil; n++ {
+		name := []string{request.Name, request.Hostname, fmt.Sprintf("%s-%d", request.Hostname, n)}[min(n, 2)]
+		if err := r.config.CheckName(name); err != nil {
+			return "", nil, err
+		}
+		id := hostID(r.config.Orders.Get().Roster, name)
+		rival := r.config.Hosts.Link(id)
+		if n > 0 && id != 0 {
+			continue
+		}
+		if rival != nil && rival.Site != request.Site {
+			rival = cmp.Or(r.config.Hosts.Successor(ctx, rival), rival) // its agent may be only restarting
+		}
+		switch {
+		case rival == nil:
+			return name, nil, nil
+		case request.AnyName && rival.Site.Machine == request.Site.Machine && rival.Site != request.Site: // two homes side by side
+		case !r.isAnother(ctx, rival, request):
+			return name, rival, nil
+		case !request.AnyName:
+			return "", nil, rpc.Errorf(rpc.Invalid, "another agent is already called %q; choose another name with --name", name)
+		}
+	}
+	return "", nil, ctx.Err()
+}
+
+// isAnother reports whether a session is that of a living agent other than the one that asks to join.
+func (r *Roster) isAnother(ctx context.Context, link *hosts.Link, request hostapi.JoinRequest) bool {
+	return link.Contact.Fingerprint != request.Fingerprint && r.answers(ctx, link)
+}
+
+// answers reports whether a session's agent is still there, with a ticket that would let it join again.
+func (r *Roster) answers(ctx context.Context, l *hosts.Link) bool {
+	if r.config.Tickets.RefuseRevoked(l.Ticket, r.config.Orders.Get()) != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, err := hostapi.Ping.Call(ctx, l.Client, api.None{})
+	return err == nil
+}

@@ -1,0 +1,230 @@
+// Package roster admits hosts, keeps their copies of the orders up to date, takes their reports, and drops those that are gone.
+package roster
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/coordinator/counts"
+	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/ticket"
+)
+
+// Config is what a Roster needs of the coordinator.
+type Config struct {
+	Ctx        context.Context // ends at shutdown
+	Address    string          // the coordinator's
+	Everywhere bool            // it listens on every interface
+	// RanBefore says that it has an identity from an earlier run, so hosts may know more than its disk.
+	RanBefore bool
+	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
+	UnreachableIsGone bool
+
+	Orders     *intents.Book
+	Hosts      *hosts.Table
+	Hits       *hits.Store
+	Counts     *counts.Counts
+	Recoveries *Recoveries
+	Clock      Clock
+	Tickets    Tickets
+
+	Caller    func(context.Context) Caller
+	CheckName func(host string) error
+	Audit     func(user, action, detail string)
+	// HostsChanged follows a join or a recovery. Recovered comes before it, at the end of a recovery.
+	HostsChanged, Recovered func()
+}
+
+// A Clock is the coordinator's side of the clock protocol.
+type Clock interface {
+	Join(pacer.HostID, netip.AddrPort)
+	Forget(pacer.HostID)
+	Relearn()
+	SetKey(pacer.Key)
+	Status() pacer.Status
+}
+
+// Tickets decide which hosts may join.
+type Tickets interface {
+	RefuseRevoked(ticket.Claim, *intents.Orders) error
+	StoreRevocations()
+	ClockKey(*intents.Orders) pacer.Key
+	// OwnFleet is the name of a fleet that began with this identity.
+	OwnFleet() string
+}
+
+// A Caller is whoever makes the call that a method serves.
+type Caller struct {
+	ticket.Claim
+	Session string
+	From    string // network address
+}
+
+// A Roster is safe for concurrent use.
+type Roster struct {
+	config    Config
+	graceEnds time.Time      // of recoveryGrace, if it started with a key and no host
+	refusals  rate.Sometimes // logs hosts of another protocol
+
+	// Lock order: naming, enrolling, and then those of the orders, the hosts and the clock, one at a time.
+	// An edit of the orders may read the hosts.
+	naming    sync.Mutex // from taking a name until its session has begun
+	enrolling sync.Mutex // orders changes of the roster
+}
+
+// New begins a recovery, which Run ends.
+func New(config Config) *Roster {
+	r := &Roster{config: config, refusals: rate.Sometimes{Interval: refusalLogPeriod}}
+	if config.RanBefore && len(config.Orders.Get().Roster.ByID) == 0 {
+		r.graceEnds = time.Now().Add(recoveryGrace)
+	}
+	config.Recoveries.begin()
+	return r
+}
+
+// Run lets the hosts bring the coordinator up to date, and drops those that are gone, until ctx ends.
+func (r *Roster) Run(ctx context.Context) {
+	var recovering sync.WaitGroup
+	defer recovering.Wait()
+	recovering.Go(func() { r.recover(ctx, r.config.RanBefore) })
+	r.dropGoneHosts(ctx)
+}
+
+// calling returns the session in which an agent makes a call.
+func (r *Roster) calling(ctx context.Context) (*hosts.Link, error) {
+	return r.config.Hosts.InSession(r.config.Caller(ctx).Session)
+}
+
+func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
+	for id, member := range roster.ByID {
+		if member.Name == name {
+			return id
+		}
+	}
+	return 0
+}
+
+// Change edits the orders, and tells the clock which hosts came and went.
+func (r *Roster) Change(edit func(*hostapi.Orders)) {
+	r.enrolling.Lock()
+	defer r.enrolling.Unlock()
+	before := r.config.Orders.Get()
+	r.config.Orders.Change(edit)
+	after := r.config.Orders.Get()
+	if intents.Difference(before, after).Revocations {
+		r.shutOutRevoked(after)
+		r.config.Tickets.StoreRevocations()
+	}
+	sameFleet := before.Fleet == after.Fleet
+	for id, member := range before.Roster.ByID {
+		if _, stays := after.Roster.ByID[id]; !stays || !sameFleet {
+			r.config.Clock.Forget(hostapi.ClockID(id))
+			r.config.Hosts.Remove(id)
+			r.config.Hits.Forget(member.Name)
+		}
+	}
+	for id, member := range after.Roster.ByID {
+		if before.Roster.ByID[id] != member || !sameFleet {
+			r.config.Clock.Join(hostapi.ClockID(id), member.Address)
+		}
+	}
+}
+
+func (r *Roster) removeHost(id int) {
+	r.Change(func(orders *hostapi.Orders) { orders.Roster = orders.Roster.Without(id) })
+}
+
+// Linger answers hostapi.Linger.
+func (r *Roster) Linger(ctx context.Context, _ api.None) (api.None, error) {
+	link, err := r.calling(ctx)
+	if err != nil {
+		return api.None{}, err
+	}
+	if link.Linger(ctx) {
+		slog.Info("lost the connection to a host", "host", link.Name)
+	}
+	return api.None{}, nil
+}
+
+// Leave answers hostapi.Leave.
+func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
+	link, err := r.calling(ctx)
+	if err != nil {
+		return api.None{}, err
+	}
+	slog.Info("host left", "host", link.Name)
+	r.removeHost(link.ID)
+	return api.None{}, nil
+}
+
+// Forget answers api.Forget.
+func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None, error) {
+	roster := r.config.Orders.Get().Roster
+	id := hostID(roster, request.Name)
+	if id == 0 {
+		var names []string
+		for _, member := range roster.ByID {
+			names = append(names, member.Name)
+		}
+		return api.None{}, rpc.Errorf(rpc.NotFound, "no host is named %q%s", request.Name, suggest.Hint(request.Name, names))
+	}
+	if link := r.config.Hosts.Link(id); link != nil && r.answers(ctx, link) {
+		return api.None{}, rpc.Errorf(rpc.Conflict, "host %s still answers, and would join again; stop its agent first", request.Name)
+	}
+	r.removeHost(id)
+	r.config.Audit(r.config.Caller(ctx).Name, "forget", request.Name)
+	return api.None{}, nil
+}
+
+// Report answers hostapi.Report.
+func (r *Roster) Report(ctx context.Context, request hostapi.ReportRequest) (reply *hitlog.Message, err error) {
+	link, err := r.calling(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if link.SetDisk(request.Disk); request.Inventory != nil {
+		r.config.Hosts.Report(link, *request.Inventory)
+	}
+	if request.Hits != nil {
+		if answer, err := r.config.Hits.Exchange(link.Name, *request.Hits); err == nil { // a full disk must not end the session
+			reply = &answer
+		}
+	}
+	if request.NoHits || reply != nil && reply.Have.Covers(request.Hits.Have) {
+		r.config.Hosts.CaughtUp(link)
+	}
+	return reply, nil
+}
+
+// Keep answers hostapi.Keep.
+func (r *Roster) Keep(ctx context.Context, request hostapi.KeepRequest) (api.None, error) {
+	link, err := r.calling(ctx)
+	if err != nil {
+		return api.None{}, err
+	}
+	return api.None{}, r.config.Hits.Keep(link.Name, request.Hits...)
+}
+
+// shutOutRevoked ends the sessions of hosts whose tickets the orders revoke, and takes up the
+// orders' key. Those hosts stay on the roster, since their services may still run.
+func (r *Roster) shutOutRevoked(orders *intents.Orders) {
+	for _, link := range r.config.Hosts.Connected() {
+		if r.config.Tickets.RefuseRevoked(link.Ticket, orders) != nil {
+			link.End()
+		}
+	}
+	r.config.Clock.SetKey(r.config.Tickets.ClockKey(orders))
+}

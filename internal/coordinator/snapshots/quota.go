@@ -1,0 +1,55 @@
+package snapshots
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+)
+
+// reserve finds the place of some more bytes of a draft. Nothing is evicted for a draft, which
+// may yet fail, so all of them together may take one user's share more than the limit.
+func (s *Store) reserve(k *Kept, size int64) (offset int64, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var total, ownDrafts int64
+	for _, other := range s.byName {
+		total += other.size
+		if other.draft != nil && other.Owner == k.Owner {
+			ownDrafts += other.size
+		}
+	}
+	switch share := s.limits.Bytes / userShare; {
+	case k.size+size > share:
+		return 0, fmt.Errorf("it is larger than a user's quota of %.1f MiB, a quarter of the coordinator's --snapshot-disk", float64(share)/(1<<20))
+	case ownDrafts+size > share || total+size > s.limits.Bytes+share:
+		return 0, errors.New("snapshots that are still being stored fill the quota; see the coordinator's --snapshot-disk")
+	}
+	offset = k.end
+	k.end, k.size = k.end+size, k.size+size
+	return offset, nil
+}
+
+// inTheWay returns a snapshot that must go now that another is finished: the oldest of that one's owner if they are over
+// their share, or of whoever has the most if all together are over. The caller holds s.mu.
+func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
+	var total int64
+	used := map[string]int64{}
+	for _, k := range s.byName {
+		if k.draft == nil {
+			used[k.Owner], total = used[k.Owner]+k.size, total+k.size
+		}
+	}
+	isOver := used[newest.Owner] > s.limits.Bytes/userShare
+	if !isOver && total <= s.limits.Bytes {
+		return nil
+	}
+	for _, k := range s.byName {
+		if k == newest || k.draft != nil || isOver && k.Owner != newest.Owner {
+			continue
+		}
+		if oldest == nil || cmp.Or(cmp.Compare(used[k.Owner], used[oldest.Owner]), oldest.finished.Compare(k.finished)) > 0 {
+			oldest = k
+		}
+	}
+	return oldest
+}

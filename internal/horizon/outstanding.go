@@ -1,0 +1,124 @@
+package horizon
+
+// outstanding has the plans that hosts may hold: the one that all have acknowledged, and those sent since.
+type outstanding struct {
+	plans []sentPlan
+	// carried is how far the ramp has moved along with the clock's resting value, which is no step.
+	carried int64
+}
+
+type sentPlan struct {
+	Plan
+	carried int64
+}
+
+// restart gives a plan a ramp of some length, just where it has no effect. No host may hold one that has.
+func (o *outstanding) restart(p *Plan, length int64) {
+	p.Release = min(p.Release, p.Start)
+	p.Full = p.guidedUntil()
+	p.Release = p.Full - length
+	o.plans = append(o.plans[:0], sentPlan{*p, o.carried})
+}
+
+func (o *outstanding) last() *Plan { return &o.plans[len(o.plans)-1].Plan }
+
+// add notes a plan that is about to be sent, unless it only goes on from the last.
+func (o *outstanding) add(p *Plan) {
+	if last := o.last(); last.Release != p.Release || last.Full != p.Full || last.Ceiling != p.Ceiling || last.Rate != p.Rate {
+		o.plans = append(o.plans, sentPlan{*p, o.carried})
+	}
+}
+
+// acknowledge drops the plans that no host holds any more, and reports whether there were any.
+func (o *outstanding) acknowledge(oldestEcho int64) (dropped bool) {
+	for len(o.plans) > 1 && o.plans[1].Start <= oldestEcho {
+		o.plans, dropped = o.plans[1:], true
+	}
+	return dropped
+}
+
+func (o *outstanding) earliestRelease() int64 {
+	release := never
+	for i := range o.plans {
+		release = min(release, o.plans[i].Release)
+	}
+	return release
+}
+
+// rampIsOver reports whether every host's clock has nothing but full rate ahead of it.
+func (o *outstanding) rampIsOver(now int64) bool {
+	for i := range o.plans {
+		if o.plans[i].Full > now {
+			return false
+		}
+	}
+	return true
+}
+
+// sameRamp reports whether all hosts have the same ramp.
+func (o *outstanding) sameRamp() bool {
+	for i := range o.plans {
+		if o.plans[i].Full != o.plans[0].Full {
+			return false
+		}
+	}
+	return true
+}
+
+// move takes each end of a plan's ramp toward its goal, but no further than a step from where any host may have it.
+func (o *outstanding) move(p *Plan, release, full, step int64) {
+	toward := func(from, to int64, end func(*Plan) int64) int64 {
+		least, most := -never, never
+		for i := range o.plans {
+			at := end(&o.plans[i].Plan) + o.carried - o.plans[i].carried
+			least, most = max(least, at-step), min(most, at+step)
+		}
+		return min(max(to, min(least, from)), max(most, from))
+	}
+	full = toward(p.Full, full, func(p *Plan) int64 { return p.Full })
+	release = toward(p.Release, min(release, full-shortestRamp), func(p *Plan) int64 { return p.Release })
+	p.Release = min(release, p.Start+lead)
+	p.Full = min(max(full, p.Release), p.Release+longestRamp)
+}
+
+// admits reports whether a plan stays within a limit of each that a host may hold, until
+// some time. Where the last plan is further than that from one, it may be as far.
+func (o *outstanding) admits(p *Plan, limit, until int64) bool {
+	for i := range o.plans {
+		held := &o.plans[i].Plan
+		if d := distance(p, held, p.Start, until); d > limit && d > distance(o.last(), held, p.Start, until)+microsecond {
+			return false
+		}
+	}
+	return true
+}
+
+// furthest returns the plan nearest to one that is not admitted, on the way from one that is. Only their ramps differ.
+func (o *outstanding) furthest(good, bad Plan, limit, until int64) Plan {
+	for range 6 {
+		middle := good
+		middle.Release, middle.Full = good.Release+(bad.Release-good.Release)/2, good.Full+(bad.Full-good.Full)/2
+		if o.admits(&middle, limit, until) {
+			good = middle
+		} else {
+			bad = middle
+		}
+	}
+	return good
+}
+
+// distance returns the most by which two plans differ in a span of real time.
+func distance(p, q *Plan, from, to int64) (most int64) {
+	a, b := p.pieceAt(from), q.pieceAt(from)
+	for at := from; ; at = min(a.end, b.end, to) {
+		if most = max(most, abs(a.at(at)-b.at(at))); at == to {
+			return most
+		}
+		if a.end == at {
+			a = p.after(a)
+		}
+		if b.end == at {
+			b = q.after(b)
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package expr
+
+import (
+	"errors"
+	"fmt"
+	"go/ast"
+	"go/types"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+)
+
+// Generic code is compiled once for all type arguments of one shape. It gets the true types in a
+// dictionary, which is an extra argument after any receiver. So an instance can be called if the binary has both.
+
+// dictionaries returns the address of the dictionary of each instance of a generic function or type, by its type arguments in brackets.
+func (p *Program) dictionaries(path, name string) map[string]uint64 {
+	code, err := p.build.Code()
+	if err != nil {
+		return nil
+	}
+	prefix, all := Symbol(path, ".dict."+name), map[string]uint64{}
+	for symbol, addr := range code.Symbols(prefix + "[") {
+		all[symbol[len(prefix):]] = addr + p.build.Bias(0)
+	}
+	return all
+}
+
+// typeArguments finds the types in the first list in brackets that a name has. Those that the build lacks are nil.
+func (p *Program) typeArguments(name string) (list []types.Type) {
+	depth, start, inTag := 0, 0, false
+	for i := 0; i < len(name); i++ {
+		switch b := name[i]; {
+		case inTag && b == '\\':
+			i++
+		case b == '"' || inTag:
+			inTag = inTag != (b == '"')
+		case start == 0 && b == '[':
+			start = i + 1
+		case start == 0:
+		case depth == 0 && (b == ',' || b == ']'):
+			if list, start = append(list, p.Lookup(name[start:i])), i+1; b == ']' {
+				return list
+			}
+		case strings.IndexByte("[({", b) >= 0:
+			depth++
+		case strings.IndexByte("])}", b) >= 0:
+			depth--
+		}
+	}
+	return nil
+}
+
+func hasShape(typ, shape types.Type) bool {
+	if typ == nil || shape == nil {
+		return false
+	}
+	return types.Identical(typ.Underlying(), shape.Underlying()) || is[*types.Pointer](typ.Underlying()) && linkName(shape) == shapePrefix+"*uint8"
+}
+
+// instanceOf finds the code of an instance, given a generic function's name with no type arguments. The code's only operand is the dictionary.
+func (c *checker) instanceOf(path, symbol, declared, arguments string, dictionary uint64) (callee, error) {
+	wanted := c.Program.typeArguments(arguments)
+	shaped := slices.DeleteFunc(c.Program.build.Shaped(Symbol(path, symbol)), func(name string) bool {
+		return !slices.EqualFunc(wanted, c.Program.typeArguments(name), hasShape)
+	})
+	if len(shaped) != 1 || dictionary == 0 {
+		return callee{}, errNoCode
+	}
+	fn, im := c.Program.build.Function(shaped[0]), c.runtimeTypes()
+	if fn == nil || fn.Entry == 0 {
+		return callee{}, errNoCode
+	}
+	var err error
+	s, errSignature := c.signatureOf(fn, path, declared, func(entry godwarf.Type) types.Type {
+		typ := c.Program.TypeOf(entry)
+		if parameter, ok := entry.(*godwarf.ParametricType); ok {
+			descriptor, failure := im.Word(im.toProcess(dictionary) + uint64(parameter.DictIndex)*wordSize)
+			if failure == nil {
+				typ, failure = im.TypeAt(descriptor)
+			}
+			if failure != nil {
+				err = failure
+				return intType
+			}
+		}
+		return typ
+	})
+	if err = firstError(err, errSignature); err == nil && IsShape(s.Signature) {
+		err = fmt.Errorf("the build does not say all the types of %s%s", declared, readable(arguments))
+	}
+	table := &node{kind: address, typ: types.NewPointer(byteType), in: []*node{{kind: global, typ: byteType, addr: dictionary}}}
+	return callee{signature: s, code: &node{kind: run, addr: fn.Entry, in: []*node{table}}}, err
+}
+
+// genericMethod finds the code of a method of an instance of a generic type.
+func (c *checker) genericMethod(owner *node, d definition, name string) (callee, error) {
+	dictionary := c.Program.dictionaries(d.path, d.name)[d.arguments]
+	f, err := c.instanceOf(d.path, "(*"+d.name+")."+name, d.name+"."+name, d.arguments, dictionary)
+	byPointer := !errors.Is(err, errNoCode)
+	if !byPointer {
+		f, err = c.instanceOf(d.path, d.name+"."+name, d.name+"."+name, d.arguments, dictionary)
+	}
+	if err != nil {
+		return callee{}, err
+	}
+	x, err := receiverFor(owner, byPointer)
+	f.code.in = append([]*node{x}, f.code.in...)
+	return f, err
+}
+
+// genericCall checks a call of a generic function, or returns nil if it is not one. The
+// type arguments are those that are written, and then those of the instance that fits the arguments.
+func (c *checker) genericCall(e *ast.CallExpr) (*node, error) {
+	fun, written := ast.Unparen(e.Fun), []ast.Expr(nil)
+	switch indexed := fun.(type) {
+	case *ast.IndexExpr:
+		fun, written = indexed.X, []ast.Expr{indexed.Index}
+	case *ast.IndexListExpr:
+		fun, written = indexed.X, indexed.Indices
+	}
+	paths, name := []string{c.Package}, c.text(fun)
+	if selector, ok := fun.(*ast.SelectorExpr); ok {
+		paths, _ = c.packagesNamed(selector.X)
+		name = selector.Sel.Name
+	} else if found, _ := c.lookup(name, ""); found.exists() {
+		return nil, nil
+	}
+	var fitting []*node
+	var others []string
+	for _, path := range paths {
+		if c.work += searchWork; c.work > maxWork {
+			return nil, errTooManyDeclarations
+		}
+		all := c.Program.dictionaries(path, name)
+		for _, arguments := range slices.Sorted(maps.Keys(all)) {
+			others = append(others, name+readable(arguments))
+			if n := c.callOfInstance(e, written, path, name, arguments, all[arguments]); n != nil {
+				fitting = append(fitting, n)
+			}
+		}
+	}
+	switch {
+	case len(others) == 0:
+		return nil, nil
+	case len(fitting) == 1:
+		return fitting[0], nil
+	case len(fitting) > 1:
+		return nil, fmt.Errorf("%s fits several instances: write its type arguments", c.text(e))
+	}
+	return nil, fmt.Errorf("%s: the binary has code for no instance that fits; it has at most %.300s", c.text(e), strings.Join(others, ", "))
+}
+
+// callOfInstance returns nil unless Go would infer that instance. Each type argument must be written, or be a part of one that is, or of an argument's type.
+func (c *checker) callOfInstance(e *ast.CallExpr, written []ast.Expr, path, name, arguments string, dictionary uint64) *node {
+	wanted := c.Program.typeArguments(arguments)
+	if len(written) > len(wanted) || slices.Contains(wanted, nil) {
+		return nil
+	}
+	for i, e := range written {
+		if typ, err := c.mustType(e); err != nil || !types.Identical(typ, wanted[i]) {
+			return nil
+		}
+	}
+	own := slices.Clone(wanted[:len(written)])
+	for _, argument := range e.Args {
+		if n, err := c.operand(argument, nil); err == nil {
+			own = append(own, n.typ)
+		}
+	}
+	for _, typ := range wanted[len(written):] {
+		if !slices.ContainsFunc(own, func(whole types.Type) bool { return isPartOf(typ, whole) }) {
+			return nil
+		}
+	}
+	f, err := c.instanceOf(path, name, name, arguments, dictionary)
+	if err != nil {
+		return nil
+	}
+	n, _ := c.callOf(f, c.written(e))
+	return n
+}
+
+func isPartOf(part, whole types.Type) bool {
+	parts := partsOf(whole.Underlying())
+	if is[*types.Struct](whole.Underlying()) {
+		parts = nil
+	}
+	return types.Identical(part, whole) || slices.ContainsFunc(parts, func(inner types.Type) bool {
+		return types.Identical(part, inner) || !is[*types.Named](inner) && isPartOf(part, inner)
+	})
+}

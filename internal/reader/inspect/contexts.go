@@ -1,0 +1,140 @@
+package inspect
+
+import (
+	"go/types"
+	"iter"
+	"slices"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/token"
+)
+
+// The contexts in a goroutine's frames say which request it works for. An argument that is or
+// holds an HTTP request counts too, since it lasts only as long as the call. A captured or local one does
+// not: a worker may keep the request that started it. The hooks look into contexts by the same rules.
+
+const contextType, requestType = "context.Context", "*net/http.Request"
+
+// contexts yields the data words of the unwound frames' contexts, innermost first. In a handler they can only
+// cast doubt, so there it looks at just the program's own frames, but also at the contexts that arguments hold.
+func (st *still) contexts(ofHandler bool) iter.Seq[uint64] {
+	const maxFrames = 64
+	wanted := func(b *binding) bool {
+		return isContext(b) || b.Argument && !b.Captured && (nameOfType(b.Type) == requestType ||
+			hasField(b.Type, requestType) || ofHandler && hasField(b.Type, contextType) || !ofHandler && isInterfaceType(b.Type))
+	}
+	return func(yield func(uint64) bool) {
+		for depth, f := range st.frames[:min(len(st.frames), maxFrames)] {
+			if f.Func == nil || ofHandler && st.libraries.Contains(f.File) {
+				continue
+			}
+			s := st.scope(depth)
+			for _, b := range slices.Backward(s.frames[0].bindings(func(b *binding) bool { return b.Type != nil && wanted(b) })) {
+				search := contextSearch{yield: yield, left: maxHolders, inContext: ofHandler}
+				if !search.in(s.valueOf(b), true) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func isContext(b *binding) bool { return b.Type != nil && nameOfType(b.Type) == contextType }
+
+func nameOfType(typ godwarf.Type) string { return typ.Common().Name }
+
+func isInterfaceType(typ godwarf.Type) bool {
+	_, ok := godwarf.ResolveTypedef(typ).(*godwarf.InterfaceType)
+	return ok
+}
+
+// hasField reports whether a struct, or the one that a pointer leads to, has a field of a type.
+func hasField(typ godwarf.Type, fieldType string) bool {
+	if pointer, ok := godwarf.ResolveTypedef(typ).(*godwarf.PtrType); ok {
+		typ = pointer.Type
+	}
+	owner, ok := godwarf.ResolveTypedef(typ).(*godwarf.StructType)
+	return ok && slices.ContainsFunc(owner.Field, func(f *godwarf.StructField) bool { return nameOfType(f.Type) == fieldType })
+}
+
+const maxHolders = 64
+
+// A contextSearch looks into one variable.
+type contextSearch struct {
+	yield     func(uint64) bool
+	left      int  // values to look into
+	inContext bool // so the contexts in fields count, and not only the requests
+}
+
+// in reports whether to go on. Unless a value is opened, it counts only if it is a context or a request.
+func (s *contextSearch) in(v expr.Value, opened bool) bool {
+	var err error
+	switch name := types.TypeString(v.Type, nil); {
+	case name == requestType:
+		if v, err = v.Member("ctx"); err != nil {
+			return true
+		}
+		fallthrough
+	case name == contextType && (opened || s.inContext):
+		if word, err := v.Word(1); err != nil || word == 0 {
+			return true
+		} else if !s.yield(word) {
+			return false
+		}
+		s.inContext = true
+	case !opened || v.Type == nil:
+		return true
+	}
+	if types.IsInterface(v.Type) {
+		v, err = v.Dynamic()
+	}
+	if err != nil || v.Type == nil {
+		return true
+	}
+	if _, ok := v.Type.Underlying().(*types.Pointer); ok {
+		if types.TypeString(v.Type, nil) == requestType {
+			return s.in(v, false)
+		}
+		v, err = v.Deref()
+	}
+	if s.left--; err != nil || s.left < 0 {
+		return true
+	}
+	holder, ok := v.Type.Underlying().(*types.Struct)
+	for i := 0; ok && i < holder.NumFields(); i++ {
+		embedded := holder.Field(i).Embedded() && !types.IsInterface(holder.Field(i).Type())
+		if !s.in(v.Field(i), embedded) {
+			return false
+		}
+	}
+	return true
+}
+
+// chainIn checks a copier's guesses at which words of the stack are contexts, and looks for those that it could not know.
+func (st *still) chainIn(m *image.Image) token.Chain {
+	if m.Unproven == nil && !m.Chain.LacksContext() {
+		return m.Chain
+	}
+	disputed := m.Unproven != nil && m.Unproven.Disputed
+	guessed, recorded := m.Chain, m.Chain
+	if disputed {
+		guessed = *m.Unproven
+	} else if m.Unproven != nil {
+		recorded = *m.Unproven
+	}
+	for context := range st.contexts(disputed && slices.Index(m.Chain.Goroutines, m.Chain.Request.Handler) == 0) {
+		if slices.Contains(m.Proofs, context) {
+			return guessed
+		}
+		if request := token.RequestIn(st.mem, context); request != 0 {
+			if recorded.LacksContext() && request == recorded.Inbound {
+				recorded.Unproven = false
+			}
+			break
+		}
+	}
+	return recorded
+}

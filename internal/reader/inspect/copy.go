@@ -1,0 +1,51 @@
+package inspect
+
+import (
+	"slices"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/reader/stack"
+	"lull.example/lull/internal/token"
+)
+
+// AtCopy returns the segment that an image holds. The process must be a target.Copy of it.
+func (p *Process) AtCopy(m *image.Image, detail api.Detail) (api.Segment, error) {
+	framesOf := func(g token.Goroutine) ([]api.Frame, error) {
+		if !slices.Contains(m.Stacks, g.Addr) {
+			return nil, stack.NoGoroutineError(g.ID)
+		}
+		return p.Frames(g, detail)
+	}
+	var first []api.Frame
+	var err error
+	chain := m.Chain
+	if m.Thread != nil {
+		first, chain, err = p.atCopiedHit(m, detail)
+	} else if len(chain.Goroutines) > 0 {
+		first, err = framesOf(chain.Goroutines[0])
+	}
+	if err != nil {
+		return api.Segment{}, err
+	}
+	return p.assemble(first, chain, framesOf)
+}
+
+// ChainOf returns the chain of an image's thread.
+func (p *Process) ChainOf(m *image.Image) (token.Chain, error) {
+	_, chain, err := p.atCopiedHit(m, api.Detail{})
+	return chain, err
+}
+
+func (p *Process) atCopiedHit(m *image.Image, detail api.Detail) (frames []api.Frame, chain token.Chain, err error) {
+	st, err := p.stillAtHit(trap.Hit{})
+	if err != nil {
+		return nil, chain, err
+	}
+	err = st.read(MaxFrames, func() error {
+		frames, chain = st.listFrames(detail), st.chainIn(m)
+		return nil
+	})
+	return frames, chain, err
+}

@@ -1,0 +1,94 @@
+package inspect
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/places"
+	"lull.example/lull/internal/reader/stack"
+	"lull.example/lull/internal/reader/variables"
+)
+
+// scope returns the scope of one of the unwound frames.
+func (st *still) scope(depth int) *scope {
+	f := st.frames[depth]
+	if depth == st.top && st.topLine != 0 {
+		f.Line = st.topLine
+	}
+	frames := []stack.Frame{f}
+	if places.IsLoopBody(f.Func) {
+		frames = append(frames, st.framesAroundLoop(depth)...)
+	}
+	// A literal that is inlined where it was written captures nothing: its variables stay in the frame around it.
+	if f.Inlined() && len(frames) == 1 && strings.HasPrefix(f.Func.Name, st.frames[depth+1].Func.Name+".func") {
+		frames = append(frames, st.frames[depth+1])
+	}
+	s := st.process.newScope(st.tables, frames...)
+	s.mem, s.still = st.mem, st
+	if st.id != 0 && st.owner.Addr == st.at.G {
+		s.lifetimes = &lifetimes{heap: heap{&st.layout.Heap, st.mem}, still: st, owner: st.owner}
+	}
+	return s
+}
+
+// newScope returns the scope of a frame, which the frames around a loop may follow.
+func (p *Process) newScope(s *tables, frames ...stack.Frame) *scope {
+	own := &scope{process: p, tables: s}
+	for _, f := range frames {
+		own.frames = append(own.frames, &frame{Frame: f, process: p, tables: s, inCall: f.Regs == nil && f.SP != stack.ImaginedSP})
+	}
+	return own
+}
+
+// framesAroundLoop returns those of the loop bodies and the function around a range-over-func
+// body, innermost first. It returns nil unless it is sure which call of that function is the body's.
+func (st *still) framesAroundLoop(depth int) (around []stack.Frame) {
+	whole, _ := st.stacks.Unwind(st.at, MaxFrames)
+	body := st.frames[depth]
+	parent, calls := variables.LoopOwner(body.Func.Name), 0
+	candidates := slices.DeleteFunc(whole.Frames[min(depth+1, len(whole.Frames)):], func(f stack.Frame) bool {
+		return f.Func == nil || variables.LoopOwner(f.Func.Name) != parent
+	})
+	for _, f := range candidates {
+		if f.Func.Name == parent {
+			calls++
+		}
+	}
+	for _, f := range candidates {
+		if calls != 1 && !st.madeClosureOf(f, body) {
+			continue
+		}
+		if body, around = f, append(around, f); f.Func.Name == parent {
+			return around
+		}
+	}
+	return nil
+}
+
+// madeClosureOf reports whether a frame is known to be the one whose loop a body belongs to.
+func (st *still) madeClosureOf(f, body stack.Frame) bool {
+	if body.Inlined() {
+		return f.CFA == body.CFA
+	}
+	return slices.ContainsFunc(st.pointersNamed(body, ".closureptr"), func(closure uint64) bool {
+		return f.SP <= closure && closure < f.CFA || slices.Contains(st.pointersNamed(f, "#yield"), closure)
+	})
+}
+
+// pointersNamed returns those of the compiler's own variables in a frame whose names have a prefix, where the DWARF puts them.
+func (st *still) pointersNamed(f stack.Frame, prefix string) (pointers []uint64) {
+	for _, c := range st.variables.ClaimedWords(f, prefix) {
+		var pointer uint64
+		if c.Kind == machine.Slot {
+			pointer, _ = st.mem.Word(f.CFA + uint64(c.At))
+		} else if data := f.Register(uint64(c.At)); len(data) == wordSize {
+			pointer = binary.LittleEndian.Uint64(data)
+		}
+		if pointer != 0 {
+			pointers = append(pointers, pointer)
+		}
+	}
+	return pointers
+}

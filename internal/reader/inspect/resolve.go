@@ -1,0 +1,130 @@
+package inspect
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/symbols"
+)
+
+// A Location is where a breakpoint goes in one process. It is shared: do not
+// change it.
+type Location struct {
+	File     string
+	Line     int
+	Function string
+	// Statement identifies the line across builds: see source.Agree. It is empty for a function.
+	Statement string
+	// Note, if not empty, says why Line is not the one that was asked for.
+	Note string
+	// Ahead says that some places only lead into the line, as a branch does: see target.Thread.Line.
+	Ahead bool
+	// Places has one entry for each generic or inlined copy of the code.
+	Places []trap.Place
+	// AgentTests says that the stub cannot test all of the condition, so each hit
+	// must be passed to Test.
+	AgentTests bool
+	// Warning, if not empty, says why the hits may not be those that were asked for.
+	Warning string
+
+	// Depths has, for the address of each place, the depth of the frame that was asked for: see target.Thread.
+	Depths map[uint64]int
+	// Functions has, by address, the function of each place that is not in Function.
+	Functions map[uint64]string
+
+	// Tests has, for the address of each place, the part of the condition that Test evaluates.
+	Tests map[uint64]string
+	// Sure has, for some of those, code that is true only if that part is.
+	Sure map[uint64]*cond.Expr
+	// Needs has, likewise, what a copy of the process must hold for that and for a logpoint's message.
+	Needs map[uint64]image.Needs
+}
+
+type resolveKey struct {
+	location, condition, message string
+	relocation                   string
+}
+
+// maxResolved bounds the locations that one build remembers.
+const maxResolved = 1024
+
+// Resolve finds a location: file.go:LINE, a function, function:OFFSET, "panic"
+// for one that nothing recovers, or "fatal". The condition may be empty. It reads
+// nothing from the process, and fails with a *source.NotFoundError if the build has no
+// such file or function.
+func (p *Process) Resolve(location, condition string) (*Location, error) {
+	return p.ResolveLog(location, condition, "")
+}
+
+// ResolveLog is Resolve for a breakpoint that may have a message.
+func (p *Process) ResolveLog(location, condition, message string) (found *Location, err error) {
+	defer recoverInto(&err)
+	s, err := p.tables()
+	if err != nil {
+		return nil, err
+	}
+	key := resolveKey{strings.TrimSpace(location), strings.TrimSpace(condition), message, p.Key()}
+	if found, ok := s.resolved.Load(key); ok {
+		return found, nil
+	}
+	if found, err = p.resolve(s, key.location, key.condition, message); err == nil && !p.host.Unasked {
+		s.resolved.Store(key, found)
+	}
+	return found, err
+}
+
+func (p *Process) resolve(s *tables, location, condition, message string) (*Location, error) {
+	parts, err := expr.ParseMessage(message)
+	if err != nil {
+		return nil, err
+	}
+	placed, err := p.finder(s).Find(location)
+	if err != nil {
+		return nil, err
+	}
+	sites := placed.Sites
+	first := sites[0].Call
+	found := &Location{File: first.File, Line: first.Line, Function: symbols.DisplayName(first.Func.Name), Tests: map[uint64]string{}, Sure: map[uint64]*cond.Expr{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}, Functions: map[uint64]string{}}
+	found.Statement, found.Note = placed.Statement, placed.Note
+	for i, site := range sites {
+		const maxWarmed = 16
+		if i < maxWarmed {
+			p.scopeAt(s, site).bindings() // so that the first hit finds them located
+		}
+		found.Depths[p.ToProcess(site.PC)] = site.Depth
+		place := trap.Place{PC: p.ToProcess(site.PC)}
+		if name := symbols.DisplayName(site.Func.Name); name != found.Function {
+			found.Functions[place.PC] = name
+		}
+		if condition != "" {
+			compiled, err := p.scopeAt(s, site).typed().Condition(condition)
+			if err != nil {
+				return nil, fmt.Errorf("condition: %w", err)
+			}
+			if place.Condition = compiled.Code; compiled.Rest != "" {
+				found.Tests[place.PC], found.AgentTests = compiled.Rest, true
+			}
+			if compiled.Sure != nil {
+				found.Sure[place.PC] = compiled.Sure
+			}
+		}
+		if found.Tests[place.PC] != "" || len(parts) > 1 {
+			sources := []string{found.Tests[place.PC]}
+			for _, part := range parts {
+				sources = append(sources, part.Source)
+			}
+			found.Needs[place.PC] = p.scopeAt(s, site).typed().Needs(sources...)
+		}
+		if found.Ahead = found.Ahead || site.Ahead; site.When != nil {
+			place.Condition = cond.And(site.When, cmp.Or(place.Condition, cond.Const(1)))
+		}
+		found.Places = append(found.Places, place)
+	}
+	found.Warning = found.Note
+	return found, nil
+}

@@ -1,0 +1,43 @@
+package inspect
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/go-delve/delve/pkg/dwarf/regnum"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/step"
+	"lull.example/lull/internal/reader/values"
+)
+
+// resultRegisters are in the order in which Go's ABI uses them.
+var resultRegisters = [...]uint64{
+	regnum.AMD64_Rax, regnum.AMD64_Rbx, regnum.AMD64_Rcx, regnum.AMD64_Rdi, regnum.AMD64_Rsi, regnum.AMD64_R8, regnum.AMD64_R9, regnum.AMD64_R10, regnum.AMD64_R11,
+}
+
+// returned describes the results of the call at whose end a step has stopped.
+func (st *still) returned(r step.Return) (list []api.Variable) {
+	signature := signatureOf(r.Callee)
+	if len(signature.Results) == 0 || signature.MayLackResults {
+		return nil
+	}
+	word := func(register uint64) uint64 { return binary.LittleEndian.Uint64(r.Caller.Register(register)) }
+	at := expr.Return{
+		Integer: func(n uint64) uint64 { return st.process.ToProcess(word(resultRegisters[n])) },
+		Float:   func(n uint64) uint64 { return word(regnum.AMD64_XMM0 + n) },
+		SP:      r.Caller.SP,
+	}
+	if frame, ok := st.table.GoFrameAt(r.Callee.Entry); ok && r.IsDirect {
+		at.ArgumentBytes = frame.ArgumentBytes
+	}
+	s := &scope{process: st.process, tables: st.tables, mem: st.mem}
+	renderer := s.renderer()
+	for i, v := range s.image().Returned(signature, at) {
+		described := renderer.Describe(v, "", values.Limits{Width: maxLocalLine, Text: values.ShortText, Nest: 2})
+		described.Name = fmt.Sprint("~r", i)
+		list = append(list, described)
+	}
+	return list
+}

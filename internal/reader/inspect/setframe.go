@@ -1,0 +1,153 @@
+package inspect
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/variables"
+	"lull.example/lull/internal/target"
+)
+
+// Optimised code keeps copies of a variable. An assignment reaches every copy, or is refused.
+
+// A frameWriter gathers the writes of one assignment.
+type frameWriter struct {
+	*setter
+	own        *binding             // nil if the variable is not in a frame
+	assignment variables.Assignment // to that variable
+
+	slots     []variables.Span
+	registers []machine.Cell
+	err       error
+}
+
+// maxArgumentBytes is how far above a frame its arguments are looked for.
+const maxArgumentBytes = 4096
+
+func (w *frameWriter) toRegister(c machine.Cell, offset uint64, data target.Bytes) {
+	w.change.Registers = append(w.change.Registers, target.RegisterWrite{Number: uint64(c.At), Offset: offset, Bytes: data})
+	w.registers = append(w.registers, c)
+}
+
+func (w *frameWriter) toMemory(addr uint64, data target.Bytes) {
+	was, written := make([]byte, len(data.Data)), variables.Span{Start: addr, End: addr + uint64(len(data.Data))}
+	w.err = errors.Join(w.err, w.mem.Read(was, addr))
+	w.change.Writes, w.slots = append(w.change.Writes, target.Write{Addr: addr, Was: was, Bytes: data}), append(w.slots, written)
+	w.err = errors.Join(w.err, w.checkLoaded(written, was))
+	for _, c := range w.copiesIn(written) {
+		if !slices.Contains(w.registers, c.register) {
+			w.toRegister(c.register, 0, data.Part(c.Start-addr, c.End-addr))
+		}
+	}
+}
+
+// checkLoaded fails if the innermost frame may go on using what it has stored in some memory outside it, or loaded from there. A store
+// counts unless it is known to have gone elsewhere. A load's address is not known any more, so any that has the same value counts.
+func (w *frameWriter) checkLoaded(memory variables.Span, was []byte) error {
+	if w.still == nil || w.still.frames[0].Regs == nil || w.still.frames[0].Compiled == nil {
+		return nil
+	}
+	top := w.still.frames[0]
+	if memory.Overlaps(variables.Span{Start: top.SP, End: top.CFA}) {
+		return nil
+	}
+	for _, store := range w.tables.variables.RecentStores(top.At) {
+		if addr, ok := w.addressOf(store, top); !ok || memory.Overlaps(variables.Span{Start: addr, End: addr + uint64(store.Size)}) {
+			return fmt.Errorf("%s cannot be set here, since the optimised code may go on using a value that it has just stored: step, and try again, or %s", w.name, debugMain)
+		}
+	}
+	for _, c := range w.tables.variables.LoadedCells(top.At) {
+		held := make([]byte, wordSize)
+		if c.Kind == machine.Register {
+			held = top.Register(uint64(c.At))
+		} else if err := w.mem.Read(held, top.CFA+uint64(c.At)); err != nil {
+			return err
+		}
+		for word := range slices.Chunk(was, wordSize) {
+			if bytes.HasPrefix(held, word) {
+				return fmt.Errorf("%s cannot be set here, since the optimised code may have its value in a register: step, and try again, or %s", w.name, debugMain)
+			}
+		}
+	}
+	return nil
+}
+
+// A registerCopy holds the same as some of the stack.
+type registerCopy struct {
+	variables.Span
+	register machine.Cell
+}
+
+// copiesIn returns the copies of some of the innermost frame that its code will read.
+func (w *frameWriter) copiesIn(memory variables.Span) (copies []registerCopy) {
+	st := w.still
+	if st == nil || st.at.Saved || st.frames[0].Compiled == nil {
+		return nil
+	}
+	cfa := int64(st.frames[0].CFA)
+	if !memory.Overlaps(variables.Span{Start: st.at.SP(), End: uint64(cfa) + maxArgumentBytes}) {
+		return nil
+	}
+	for _, c := range st.variables.RegisterCopies(st.frames[0].Compiled, st.at.PC(), int64(memory.Start)-cfa, int64(memory.End)-cfa) {
+		copies = append(copies, registerCopy{variables.Span{Start: uint64(cfa + c.At), End: uint64(cfa + c.At + c.Size)}, c.Register})
+	}
+	return copies
+}
+
+func (w *frameWriter) finish() error {
+	if len(w.registers) > 0 {
+		i := slices.IndexFunc(w.process.target.Parked(), func(t target.Thread) bool {
+			w.change.Hit = t.Hit
+			return t.Registers.G() == w.mem.ToProcess(w.still.at.G)
+		})
+		if i < 0 {
+			return fmt.Errorf("%s is in a register of a goroutine that is not at a breakpoint", w.name)
+		}
+	}
+	if w.err != nil || w.own == nil {
+		return w.err
+	}
+	if why, remedy := w.obstacle(), "step, and try again"; why != "" {
+		if w.own.frame.Compiled.Unit.Optimised {
+			remedy += ", or " + debugMain
+		}
+		return fmt.Errorf("%s cannot be set here, since %s: %s", w.name, why, remedy)
+	}
+	return nil
+}
+
+// obstacle says what the optimiser has done that an assignment cannot undo.
+func (w *frameWriter) obstacle() string {
+	own := w.own
+	for depth, f := range w.still.frames {
+		if f.CFA != own.frame.CFA || f.Func == nil {
+			continue
+		}
+		for _, other := range w.still.scope(depth).frames[0].bindings(func(b *binding) bool { return b.Found() }) {
+			isOwn := other.Name == own.Name && other.Line == own.Line && other.frame.Func.Offset == own.frame.Func.Offset
+			if !isOwn && w.shares(other) {
+				return "the compiler keeps " + other.Name + " in the same place"
+			}
+		}
+	}
+	return w.tables.variables.Obstacle(own.frame.withSource(), w.assignment)
+}
+
+func (w *frameWriter) shares(other *binding) bool {
+	for _, p := range other.Pieces {
+		for _, c := range p.Cells {
+			memory := variables.Span{Start: other.frame.address(c), End: other.frame.address(c) + uint64(p.Size())}
+			switch {
+			case c.Kind == machine.Register && slices.Contains(w.registers, c), c.Kind == machine.Slot && slices.ContainsFunc(w.slots, memory.Overlaps):
+				return true
+			case c.Kind == machine.Slot && len(w.registers) > 0 &&
+				slices.ContainsFunc(w.copiesIn(memory), func(c registerCopy) bool { return slices.Contains(w.registers, c.register) }):
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,166 @@
+package inspect
+
+import (
+	"errors"
+	"go/types"
+	"slices"
+	"strings"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+
+	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/stack"
+	"lull.example/lull/internal/reader/symbols"
+	"lull.example/lull/internal/reader/variables"
+)
+
+// typed returns the scope in which expressions are checked. It has an image if s has a process's memory.
+func (s *scope) typed() *expr.Scope {
+	if s.checked != nil {
+		return s.checked
+	}
+	s.checked = &expr.Scope{Program: s.tables.programFor(s.process), Package: "main"}
+	if s.mem != nil {
+		s.checked.Image = s.image()
+	}
+	if len(s.frames) > 0 {
+		f := s.frames[0]
+		s.checked.Package, s.checked.Line = f.Func.Package(), f.Line
+		s.checked.File = s.process.finder(s.tables).Digest(f.File).Names
+		if s.checked.File != nil && strings.Contains(f.Func.Name, ".func") {
+			s.checked.Package = (&index{s.tables, s.process}).packageOfFile(s.checked.Package, s.checked.File.Package, f.File)
+		}
+		s.checked.Frame = &frameNames{s, map[string]*expr.Variable{}}
+	}
+	return s.checked
+}
+
+func (s *scope) value(source string) (v expr.Value, err error) {
+	e, err := s.typed().Check(source)
+	if err != nil {
+		return v, err
+	}
+	v, err = e.Eval()
+	return v, explained(err)
+}
+
+// explained says what to do about a part of an expression that is optimised away.
+func explained(err error) error {
+	if failure, ok := errors.AsType[*expr.Failure](err); ok && errors.Is(err, errOptimised) {
+		return missingValue(failure.Part, errOptimised)
+	}
+	return err
+}
+
+// frameNames implements expr.Frame.
+type frameNames struct {
+	*scope
+	variables map[string]*expr.Variable
+}
+
+func (f *frameNames) Names() (names []string) {
+	for _, b := range f.bindings() {
+		names = append(names, b.Name)
+	}
+	return names
+}
+
+func (f *frameNames) Variable(name string) *expr.Variable {
+	v, known := f.variables[name]
+	if !known {
+		v = f.find(name)
+		f.variables[name] = v
+	}
+	return v
+}
+
+func (f *frameNames) find(name string) *expr.Variable {
+	if name == "runtime.curg" {
+		return f.goroutine(name)
+	}
+	// In a range-over-func body, the function around the loop has variables that are found only at a hit.
+	at := f.local(name)
+	if f.loopParent != "" && (at == nil && f.aroundLoop(name) || at != nil && at.Captured && !at.Found()) {
+		if f.checked.File == nil && f.frames[0].Compiled.Unit.Optimised { // only the source would show where it is
+			return &expr.Variable{Name: name, Missing: missingValue(name, errOptimised)}
+		}
+		return &expr.Variable{Name: name}
+	}
+	if at == nil {
+		if why := f.absence(name); why != nil && !errors.Is(why, errNotAssigned) {
+			return &expr.Variable{Name: name, Missing: missingValue(name, why)}
+		}
+		return nil
+	}
+	v := &expr.Variable{Name: name, Line: at.Line, Code: at.stubCode, Addr: at.stubAddr}
+	if f.mem == nil && f.mayHide(f.frames[0].Frame) { // only a reader can tell what is out of date
+		v.Code = func(int64, int64) (*cond.Expr, error) { return nil, expr.ErrNotInStub }
+		v.Addr = func() (*cond.Expr, error) { return nil, expr.ErrNotInStub }
+	}
+	if !at.Found() {
+		v.Missing = missingValue(name, at.why())
+	}
+	if at.Type != nil {
+		v.Type, v.Value = f.typeOf(at), func() (expr.Value, error) { return f.valueOf(at), nil }
+	}
+	return v
+}
+
+// Unknown implements expr.Frame.
+func (f *frameNames) Unknown(name string) error {
+	if why := f.absence(name); why != nil {
+		return missingValue(name, why)
+	}
+	return nil
+}
+
+func (f *frameNames) goroutine(name string) *expr.Variable {
+	typ := f.checked.Program.Lookup("runtime.g")
+	return &expr.Variable{
+		Name: name, Type: types.NewPointer(typ),
+		Value: func() (expr.Value, error) {
+			return f.checked.Image.Words(types.NewPointer(typ), f.mem.ToProcess(f.still.at.G)), nil
+		},
+		Code: func(int64, int64) (*cond.Expr, error) { return cond.Reg(cond.G), nil },
+		Addr: func() (*cond.Expr, error) { return nil, expr.ErrNotInStub },
+	}
+}
+
+// aroundLoop reports whether a function around a range-over-func body has a variable of the name.
+func (s *scope) aroundLoop(name string) bool {
+	return slices.ContainsFunc(s.frames[0].Compiled.Unit.Funcs(), func(fn *symbols.Func) bool {
+		return variables.LoopOwner(fn.Name) == s.loopParent && s.tables.variables.Declares(fn, name)
+	})
+}
+
+// stubCode returns the stub's code for size bytes of the variable.
+func (b *binding) stubCode(offset, size int64) (*cond.Expr, error) {
+	if !b.Escaped && b.InClosure == 0 {
+		return b.code(offset, size)
+	}
+	addr, err := b.stubAddr()
+	if err != nil {
+		return nil, err
+	}
+	return cond.Load(cond.Offset(addr, offset), int(size)), nil
+}
+
+// stubAddr returns the stub's code for the address of a variable that is whole in memory.
+func (b *binding) stubAddr() (*cond.Expr, error) {
+	switch addr, whole := b.inOneSlot(); {
+	case b.InClosure != 0:
+	case b.Escaped:
+		return b.code(0, wordSize)
+	case whole:
+		return cond.Frame(int64(addr - stack.ImaginedSP)), nil
+	}
+	return nil, expr.ErrNotInStub
+}
+
+func typeName(typ godwarf.Type) string {
+	if name := typ.Common().Name; name != "" {
+		return name
+	}
+	return typ.String()
+}

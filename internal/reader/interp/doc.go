@@ -1,0 +1,13 @@
+// Package interp calls a Go program's own functions on a private copy of its memory, by
+// interpreting their x86-64 code. Nothing runs in the process, and nothing is written to it.
+//
+// The copy knows of each byte whether it has it, so a call on a partial image gives the
+// right result or fails with the image's error. A call runs on a goroutine, an M and a P
+// that are made up for it, so it does not matter what the process's own were doing.
+//
+//	program, globals, reach   what is known of an executable; shared by all goroutines
+//	machine, refusal   a call, and why one gives no result
+//	memory             the copy
+//	hooks, routines, race   the few functions of the runtime that are not interpreted
+//	decode, cpu, integer, float, vector   the processor
+package interp

@@ -1,0 +1,89 @@
+package locations
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/reader/source"
+	"lull.example/lull/internal/reader/symbols"
+)
+
+var initFunction = regexp.MustCompile(`\.init\.\d+$`)
+
+// plainName spells a method the same whether or not its receiver is a pointer.
+var plainName = strings.NewReplacer("(*", "", ")", "")
+
+// findFunctions returns the functions that a name means: one, or the copies of a
+// generic one, or a package's init functions.
+func (b *Build) findFunctions(name string) ([]string, error) {
+	base := symbols.BaseName(name)
+	matches := map[string][]string{} // by the name that a user would write
+	for _, fn := range b.Table.Funcs() {
+		if fn.Wrapper || !strings.Contains(fn.Name, base) {
+			continue
+		}
+		written := symbols.WithoutTypeArguments(fn.Name, "")
+		if base == "init" {
+			if strings.HasSuffix(written, ".init") && symbols.ReceiverName(written) == "" {
+				continue // the compiler's own, which sets the package's variables
+			}
+			written = initFunction.ReplaceAllString(written, ".init")
+		}
+		if b.isSpelt(written, name) && !slices.Contains(matches[written], fn.Name) {
+			matches[written] = append(matches[written], fn.Name)
+		}
+	}
+	for written, names := range matches {
+		if plainName.Replace(written) == plainName.Replace(name) {
+			return names, nil
+		}
+	}
+	switch names := preferOwn(slices.Collect(maps.Keys(matches)), func(written string) bool { return b.isLibrary(matches[written][0]) }); len(names) {
+	case 0:
+		return nil, &source.NotFoundError{Message: fmt.Sprintf("the build has no function %s%s", name, b.hintFunction(name))}
+	case 1:
+		return matches[names[0]], nil
+	default:
+		return nil, source.Ambiguous(name, names, "give its package and type")
+	}
+}
+
+// isSpelt reports whether a name may mean a function. It can leave out the package, the receiver or
+// both, and can give the package by the end of its path or by its name.
+func (b *Build) isSpelt(function, name string) bool {
+	importPath, base, receiver := symbols.PackageOf(function), symbols.BaseName(function), plainName.Replace(symbols.ReceiverName(function))
+	if hasPathSuffix(function, name) {
+		return true
+	}
+	qualifier, ok := strings.CutSuffix("."+plainName.Replace(name), "."+base)
+	qualifier = strings.TrimPrefix(qualifier, ".")
+	isPackage := func(given string) bool {
+		return given != "" && (hasPathSuffix(importPath, given) || b.Table.Packages()[importPath] == given)
+	}
+	inPackage, hasReceiver := strings.CutSuffix(qualifier, "."+receiver)
+	return ok && (qualifier == "" || qualifier == receiver || isPackage(qualifier) || hasReceiver && isPackage(inPackage))
+}
+
+func (b *Build) isLibrary(function string) bool {
+	switch fn := b.Table.Func(function); {
+	case fn.Entry != 0:
+		return b.Libraries.Contains(fn.File())
+	default:
+		return !b.Libraries.OwnsPackage(fn.Package())
+	}
+}
+
+func (b *Build) hintFunction(name string) string {
+	var candidates []string
+	for _, fn := range b.Table.Funcs() {
+		if !fn.Wrapper && b.Libraries.OwnsPackage(fn.Package()) {
+			written := symbols.WithoutTypeArguments(fn.Name, "")
+			candidates = append(candidates, written[strings.LastIndex(written, "/")+1:], symbols.BaseName(written))
+		}
+	}
+	return suggest.Hint(name[strings.LastIndex(name, "/")+1:], candidates)
+}

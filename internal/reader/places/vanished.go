@@ -1,0 +1,194 @@
+package places
+
+import (
+	"cmp"
+	"debug/dwarf"
+	"fmt"
+	"go/token"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/symbols"
+)
+
+// An inlined call whose work is folded, shared or unused leaves no trace in the binary. So
+// a function that only calculates takes a breakpoint only if each call that the source makes
+// by its name is still there, inlined or not.
+
+var generatedByTools = regexp.MustCompile(`(^|/)(_cgo_\w+|_testmain)\.go$`)
+
+// A callCheck follows the calls of a function in one module, and those of its callers that may have vanished with them.
+type callCheck struct {
+	Finder
+	module *symbols.Module
+	seen   map[dwarf.Offset]bool // by origin
+}
+
+// checkCalls fails if calls of a site's function may have vanished.
+func (f Finder) checkCalls(at Site) error {
+	return callCheck{f, at.Func.Unit.Module, map[dwarf.Offset]bool{}}.function(at.File, at.Func)
+}
+
+// function takes any copy of one.
+func (f callCheck) function(file string, instance *symbols.Func) (err error) {
+	if f.seen[instance.Origin] || !instance.Unit.Optimised || !f.mayVanish(instance, len(f.seen) > 0) {
+		return nil
+	}
+	f.seen[instance.Origin] = true
+	if wrapper := f.emptiedWrapper(instance.Name); wrapper != "" {
+		return &inexactError{"has left no code for its call in " + wrapper}
+	}
+	base, inlined := symbols.BaseName(instance.Name), f.module.IsInlined(instance.Origin)
+	isMethod := symbols.ReceiverName(instance.Compiled().Name) != ""
+	for _, other := range f.Table.Files() {
+		near := path.Dir(other) == path.Dir(file)
+		if path.Ext(other) != ".go" || !near && (!token.IsExported(base) || !f.mayUse(other, file)) {
+			continue
+		}
+		calls, known := f.Calls(other)
+		if !known && (inlined || isMethod) && (near || !f.Libraries.Contains(other)) && !generatedByTools.MatchString(other) {
+			return &inexactError{"only calculates, and its host lacks the source that would show whether all of its calls are still there"}
+		}
+		for _, call := range calls[base] {
+			if !inlined && f.isCalledAt(other, call[0], instance.Name) {
+				return nil // so it cannot be inlined
+			}
+			if err == nil {
+				err = f.call(other, call, base, calls)
+			}
+			if err != nil && inlined {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+func (f callCheck) isCalledAt(file string, line int, name string) bool {
+	return slices.ContainsFunc(f.functionsOn(f.module, file, line), func(caller *symbols.Func) bool {
+		return slices.ContainsFunc(f.Machine.Outline(caller).Calls, func(call machine.Call) bool {
+			callee := f.Machine.Callee(call)
+			return callee != nil && callee.Name == name
+		})
+	})
+}
+
+// emptiedWrapper names a wrapper that the compiler made for a method, and in which its call has vanished.
+func (f callCheck) emptiedWrapper(method string) string {
+	base, plain := symbols.BaseName(method), strings.NewReplacer("(*", "", ")", "", "-fm", "")
+	for _, wrapper := range f.Table.Funcs() {
+		if !wrapper.Wrapper || wrapper.Entry == 0 || wrapper.Unit.Module != f.module || !strings.HasSuffix(strings.TrimSuffix(wrapper.Name, "-fm"), "."+base) {
+			continue
+		}
+		if wrapped := plain.Replace(wrapper.Name); wrapped != plain.Replace(method) && f.Table.Func(wrapped) != nil {
+			continue
+		}
+		if len(wrapper.Inlines()) == 0 && !slices.ContainsFunc(f.Machine.Code(wrapper), func(in machine.Instruction) bool {
+			return lasts(&in) || in.Transfer.IsTail && in.Callee == "" || symbols.BaseName(in.Callee) == base
+		}) {
+			return symbols.DisplayName(wrapper.Name)
+		}
+	}
+	return ""
+}
+
+// mayUse rules out a library as a user of the program's own code, and the standard library as one of any other.
+func (b *Build) mayUse(user, file string) bool {
+	l := b.Libraries
+	return !l.Contains(user) || l.Contains(file) && (!l.IsStandard(user) || l.IsStandard(file))
+}
+
+// call looks for a line's calls of a name, in each copy of the function that they are in.
+func (f callCheck) call(file string, call [2]int, callee string, calls map[string][][2]int) error {
+	line, begins := call[0], call[1]
+	var wanted callCount
+	for name, list := range calls {
+		for _, other := range list {
+			if other == call {
+				wanted.add(name == callee)
+			}
+		}
+	}
+	vanished := &inexactError{fmt.Sprintf("has left no code for its call at %s:%d", path.Base(file), line)}
+	holders := f.functionsOn(f.module, file, line)
+	for on := cmp.Or(begins, line); on < line; on++ {
+		for _, row := range f.module.RowsIn(file)[on] {
+			if fn := f.Table.FuncAt(row.PC); fn != nil && !slices.Contains(holders, fn) {
+				holders = append(holders, fn)
+			}
+		}
+	}
+	if begins == 0 && len(holders) == 0 { // the value of a global, which the compiler has worked out itself
+		return vanished
+	}
+	for _, compiled := range holders {
+		fn := f.Function(compiled)
+		if fn == nil {
+			return errUndecoded
+		}
+		for _, instance := range append([]*symbols.Func{compiled}, compiled.Inlines()...) {
+			if begins == 0 && instance != compiled || begins != 0 && (instance.Wrapper || instance.DeclLine() != begins) {
+				continue
+			}
+			// A call through an interface has no name, and counts if no other is missing.
+			found, unnamed := fn.countCalls(instance, line, callee)
+			if found.named < wanted.named && (found.named+unnamed < wanted.named || found.all < wanted.all) {
+				return vanished
+			}
+			if err := f.function(file, instance); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// A callCount counts the calls on a line, and those of them that are of some name.
+type callCount struct{ all, named int }
+
+func (t *callCount) add(named bool) {
+	if t.all++; named {
+		t.named++
+	}
+}
+
+// mayVanish reports whether a function could be inlined with no trace. It must not begin with
+// a call, and if it is a caller it must make none, as it has some code already.
+func (f callCheck) mayVanish(instance *symbols.Func, isCaller bool) bool {
+	fn := f.Function(instance.Compiled())
+	if fn == nil || IsLoopBody(instance) || IsLiteral(instance) {
+		return false
+	}
+	c := fn.copyOf(instance, "", wholeCopy)
+	first := slices.IndexFunc(c.anchors, func(i int) bool { return lasts(&c.Code[i]) || !isCaller && c.forks(i) })
+	if first >= 0 && lasts(&c.Code[c.anchors[first]]) {
+		return false
+	}
+	// One that is inlined nowhere may have vanished everywhere, and be kept only as a value or for an interface.
+	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return in.IsLandmark() })
+}
+
+// countCalls counts the calls that an instance makes on a line, inlined or not.
+func (f *Function) countCalls(instance *symbols.Func, line int, callee string) (found callCount, unnamed int) {
+	within := map[*symbols.Func]bool{instance: true}
+	for _, inlined := range f.Inlines() {
+		switch {
+		case !within[inlined.Inlined.Into]:
+		case inlined.Inlined.Line == line:
+			found.add(symbols.BaseName(inlined.Name) == callee)
+		default: // it may lead to the body of a range-over-func loop
+			within[inlined] = true
+		}
+	}
+	for i := range f.Code {
+		if in := &f.Code[i]; (lasts(in) || in.Callee != "" && symbols.BaseName(in.Callee) == callee) && f.lineIn(instance, "", i) == line {
+			if found.add(symbols.BaseName(in.Callee) == callee); in.Callee == "" {
+				unnamed++
+			}
+		}
+	}
+	return found, unnamed
+}

@@ -1,0 +1,142 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"debug/buildinfo"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"go/parser"
+	"go/token"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/base/goparse"
+	"lull.example/lull/internal/reader/expr"
+)
+
+// packageList is the annotation that has the name of each package, by its path.
+const packageList = "packages.json"
+
+func packageEntry(importPath string) string { return path.Join("packages", importPath+".json") }
+
+// A listedPackage is what go list says of one.
+type listedPackage struct {
+	ImportPath, Name, Dir string
+	GoFiles, CgoFiles     []string
+	Module                *struct{ Path, Version string }
+}
+
+// describePackages adds the annotations that say what a program's packages declare: their constants, aliases and getters.
+func (a *annotator) describePackages(file *os.File, mainFiles []string) {
+	info, err := buildinfo.Read(file)
+	if err != nil {
+		return
+	}
+	packages, err := listPackages(info, mainFiles)
+	if err != nil {
+		warnOfLoss("expressions will not know all the program's constants and imports", err)
+		return
+	}
+	inParallel(maps.Values(packages), a.describePackage)
+	names := map[string]string{}
+	for importPath, listed := range packages {
+		names[importPath] = listed.Name
+	}
+	data, _ := json.Marshal(names)
+	a.add(packageList, pack(data))
+}
+
+func (a *annotator) describePackage(listed listedPackage) {
+	names := slices.Concat(listed.GoFiles, listed.CgoFiles)
+	texts := make([]string, len(names))
+	for i, name := range names {
+		text, err := os.ReadFile(inFolder(listed.Dir, name))
+		if texts[i] = string(text); err != nil {
+			warnOfLoss("expressions will not know the constants of "+listed.ImportPath, err)
+			return
+		}
+	}
+	entry, err := a.cache.get("package", texts, func() ([]byte, error) {
+		files := []expr.File{}
+		for i, text := range texts {
+			parsed, err := goparse.File(token.NewFileSet(), names[i], text, parser.SkipObjectResolution)
+			if err != nil {
+				return nil, cannotParse(err)
+			}
+			if found := expr.PackageNames(parsed); len(found.Declarations)+len(found.LocalTypes) > 0 {
+				files = append(files, found)
+			}
+		}
+		return json.Marshal(files)
+	})
+	if err != nil {
+		warnOfLoss("expressions will not know the constants of "+listed.ImportPath, err)
+		return
+	}
+	a.add(packageEntry(listed.ImportPath), entry)
+}
+
+// inFolder leaves alone the generated main of a test, whose name is whole.
+func inFolder(folder, name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(folder, name)
+}
+
+// listPackages asks about a main package and all that it imports, with the build's own settings.
+func listPackages(info *buildinfo.BuildInfo, mainFiles []string) (map[string]listedPackage, error) {
+	command := exec.Command("go", "list", "-deps", "-json=ImportPath,Name,Dir,GoFiles,CgoFiles,Module")
+	command.Env = append(os.Environ(), "GOPROXY=off")
+	for _, setting := range info.Settings {
+		if setting.Key == "-tags" || setting.Key == "-race" {
+			command.Args = append(command.Args, setting.Key+"="+setting.Value)
+		} else if strings.HasPrefix(setting.Key, "GO") || setting.Key == "CGO_ENABLED" {
+			command.Env = append(command.Env, setting.Key+"="+setting.Value)
+		}
+	}
+	switch tested, isTest := strings.CutSuffix(info.Path, ".test"); {
+	case info.Path == "command-line-arguments" && len(mainFiles) > 0:
+		command.Args = append(command.Args, mainFiles...)
+	case isTest:
+		command.Args = append(command.Args, "-test", "--", tested)
+	default:
+		command.Args = append(command.Args, "--", cmp.Or(info.Path, "?"))
+	}
+	list := map[string]listedPackage{}
+	out, err := command.Output()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return nil, fmt.Errorf("go list failed: %s", bytes.TrimSpace(exit.Stderr))
+	} else if err != nil {
+		return nil, err
+	}
+	for decoder := json.NewDecoder(bytes.NewReader(out)); decoder.More(); {
+		var listed listedPackage
+		if err := decoder.Decode(&listed); err != nil {
+			return nil, err
+		}
+		isOtherVersion := func(built *debug.Module) bool {
+			return listed.Module != nil && listed.Module.Version != "" && built.Path == listed.Module.Path && built.Version != listed.Module.Version
+		}
+		if slices.ContainsFunc(info.Deps, isOtherVersion) { // as with -modfile
+			listed.GoFiles, listed.CgoFiles = nil, nil
+		}
+		name, _, forTest := strings.Cut(listed.ImportPath, " ")
+		if name == info.Path {
+			name = "main"
+		}
+		if _, known := list[name]; !known || forTest {
+			listed.ImportPath = name
+			list[name] = listed
+		}
+	}
+	return list, nil
+}

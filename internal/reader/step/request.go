@@ -1,0 +1,134 @@
+package step
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/reader/stack"
+	"lull.example/lull/internal/token"
+)
+
+var errNoHooks = errors.New("its program was not built by `lull build` of this version, so its request cannot be followed")
+
+// followRequest plans a step of the whole request that a goroutine works for.
+//
+// The calls of a goroutine that is no handler may have no context. They are followed
+// too, but only while it cannot have gone on to other work: until its function returns,
+// comes round to the same place, or takes something from a channel.
+func (l *Leg) followRequest(g *Goroutine) error {
+	if l.Records == nil {
+		return errNoHooks
+	}
+	chain, err := l.Request(g, true)
+	if err != nil {
+		return err
+	}
+	if !chain.Unproven && chain.Inbound != 0 {
+		l.plan.Inbound, l.plan.Link = chain.Inbound, chain.Token.Caller
+	}
+	if chain.Request.Handler == l.goroutine {
+		return nil
+	}
+	l.plan.Mark = l.goroutine
+	unmark := func(*Goroutine) (hostapi.Progress, error) {
+		l.plan.Mark = token.Goroutine{}
+		l.reset(l.goroutine)
+		return hostapi.Going, nil
+	}
+	l.add(watch{pc: g.Frames[0].PC, hit: unmark})
+	// A process that serves nobody has no other request's work to take.
+	if l.plan.Heirs = chain.Origin == token.Root; l.plan.Heirs {
+		return nil
+	}
+	for _, call := range l.Build.Machine.Outline(g.Frames[0].Compiled).Calls {
+		if l.Build.receives(call) {
+			l.add(watch{pc: call.PC, hit: unmark})
+		}
+	}
+	if caller := callerOf(g.Frames, 0); caller < len(g.Frames) && canTrap(g.Frames[caller]) {
+		l.onResume(g.Frames[caller], unmark)
+	}
+	return nil
+}
+
+// maxStrangers bounds the goroutines of no request that a condition leaves out.
+const maxStrangers = 32
+
+// toPlaces plans for a marked request, or one goroutine while it has the mark, to reach any of some places of the process.
+func (p *Process) toPlaces(places []trap.Place, mark token.Mark, own token.Goroutine) (*Leg, error) {
+	if p.Records == nil {
+		return nil, errNoHooks
+	}
+	// The process lets pass the goroutines of other requests that are being served. Any
+	// other may be a worker, and only the contexts in its frames say for whom.
+	at := p.Records.Offsets()
+	serving := goroutineField(at.Serving)
+	served := cond.And(serving, cond.Equal(wordAt(wordAt(serving, at.Handler), at.Serving), serving))
+	followed := cond.Load(cond.Offset(serving, int64(at.Followed)), 2)
+	marked := cond.Or(p.Build.isGoroutine(own.ID), cond.And(serving, cond.Equal(followed, cond.Const(uint64(uint16(mark))))))
+	worker, strangers := cond.Not(served), 0
+
+	l := p.newLeg(token.Goroutine{})
+	hit := func(g *Goroutine) (hostapi.Progress, error) {
+		chain, err := l.Request(g, true)
+		if err != nil {
+			return hostapi.Going, err
+		}
+		proven := !chain.Unproven && chain.Inbound != 0
+		switch {
+		case proven && l.Records.IsMarked(chain.Inbound, mark), !proven && l.Records.HasMark(g.name(), mark):
+			return l.arriveAs(g, g.Top, cmp.Or(g.Line, g.Frames[g.Top].Line))
+		case !proven && strangers < maxStrangers: // it has no context here, and would slow the step at each pass
+			worker, strangers = cond.And(worker, cond.Not(l.Build.isGoroutine(uint64(g.Owner.ID)))), strangers+1
+		}
+		return hostapi.Going, nil
+	}
+	for _, place := range places {
+		filter := func() *cond.Expr { return both(cond.Or(marked, worker), place.Condition) }
+		l.add(watch{pc: p.Stacks.Memory.ToSymbols(place.PC), ofAnyone: true, isVital: true, filter: filter, hit: hit})
+	}
+	return l, nil
+}
+
+// outlook says whether any of a step's goroutines is sure to go on by a monotonic time, and if not, what one waits for.
+func (p *Process) outlook(goroutines []token.Goroutine, deadline int64) (outlook hostapi.StepOutlook) {
+	for _, name := range goroutines {
+		g, err := p.state(name)
+		if err != nil {
+			continue
+		}
+		state := p.Stacks.State(g)
+		if outlook.Stuck == "" {
+			outlook.Stuck = fmt.Sprintf("goroutine %d was still waiting (%s)", g.ID, state)
+		}
+		outlook.Due = outlook.Due || g.Status != stack.Waiting && g.Status != stack.InSyscall && g.Status != stack.Leaked ||
+			slices.ContainsFunc(p.timersOf(g, state), func(when int64) bool { return when > 0 && when < deadline })
+	}
+	return outlook
+}
+
+// timersOf returns when a goroutine's sleep ends, or the timers among the channels that it waits on fire.
+func (p *Process) timersOf(g stack.Goroutine, state string) (times []int64) {
+	layout := p.Build.layout
+	follow := func(addr uint64, offsets ...uint64) uint64 {
+		for _, offset := range offsets {
+			if addr != 0 {
+				addr, _ = p.Stacks.Memory.Word(addr + offset) // what cannot be read is no timer
+			}
+		}
+		return addr
+	}
+	if state == "sleep" {
+		return []int64{int64(follow(g.Addr, layout.G.SleepTimer, layout.TimerWhen))}
+	}
+	const maxCases = 1 << 10
+	for wait := follow(g.Addr, layout.G.Waiting); wait != 0 && len(times) < maxCases; wait = follow(wait, layout.Waiter.Next) {
+		times = append(times, int64(follow(wait, layout.Waiter.Channel, layout.ChannelTimer, layout.TimerWhen)))
+	}
+	return times
+}

@@ -1,0 +1,144 @@
+package variables
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+	"github.com/go-delve/delve/pkg/dwarf/leb128"
+	"github.com/go-delve/delve/pkg/dwarf/op"
+
+	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/stack"
+)
+
+// A Piece is a part of a variable, and the cells that hold it, the best first.
+type Piece struct {
+	Span  // of offsets in the variable
+	Cells []machine.Cell
+}
+
+// Size is in bytes.
+func (p Piece) Size() int64 { return int64(p.End - p.Start) }
+
+// A Span is a range of offsets or addresses, without its end.
+type Span struct{ Start, End uint64 }
+
+// Contains reports whether an offset or an address is in the span.
+func (s Span) Contains(at uint64) bool { return s.Start <= at && at < s.End }
+
+// Overlaps reports whether two spans have a byte in common.
+func (s Span) Overlaps(t Span) bool { return s.Start < t.End && t.Start < s.End }
+
+// A claim is what the DWARF says of a variable for a range of addresses.
+type claim struct {
+	Span
+	pieces []Piece
+}
+
+// readClaims parses a location list of the one form that Go's compiler writes.
+func readClaims(list []byte, entry uint64, place func(expression []byte) []Piece) (claims []claim) {
+	const baseAddress, offsetPair = 1, 4
+	in := bytes.NewBuffer(list)
+	number := func() uint64 {
+		n, _ := leb128.DecodeUnsigned(in)
+		return n
+	}
+	for {
+		switch kind, _ := in.ReadByte(); kind {
+		case baseAddress: // always the function's entry
+			number()
+		case offsetPair:
+			pcs := Span{entry + number(), entry + number()}
+			if pieces := place(in.Next(int(number()))); pcs.Start < pcs.End {
+				claims = append(claims, claim{pcs, pieces})
+			}
+		default:
+			return claims
+		}
+	}
+}
+
+// A shape is how a variable can be stored.
+type shape struct {
+	size uint64
+	// words are the parts that the optimiser keeps apart, or nil if it stays whole.
+	words []Span
+}
+
+// place returns the pieces that a location expression can be trusted for.
+//
+// The optimiser leaves padding, and the words that it never needs, out of a
+// location, so that later words seem to come earlier. Delve would show those in
+// the wrong fields, and a word that it has no place for as zero.
+func (s shape) place(expression []byte) (pieces []Piece) {
+	regs := op.DwarfRegisters{CFA: stack.ImaginedSP, FrameBase: stack.ImaginedSP}
+	addr, parts, err := op.ExecuteStackProgram(regs, expression, wordSize, nil)
+	if err != nil {
+		return nil
+	}
+	if len(parts) <= 1 {
+		if parts == nil {
+			parts = []op.Piece{{Kind: op.AddrPiece, Val: uint64(addr)}}
+		}
+		if len(s.words) > 1 || parts[0].Kind == op.RegPiece && s.size > wordSize {
+			return nil // one of its words, but which?
+		}
+		parts[0].Size = int(s.size)
+	}
+	var end uint64
+	for _, part := range parts {
+		p := Piece{Span: Span{end, end + uint64(part.Size)}}
+		switch part.Kind {
+		case op.RegPiece:
+			p.Cells = []machine.Cell{{Kind: machine.Register, At: int64(part.Val)}}
+		case op.AddrPiece:
+			p.Cells = []machine.Cell{{Kind: machine.Slot, At: int64(part.Val - stack.ImaginedSP)}}
+		}
+		pieces, end = append(pieces, p), p.End
+	}
+	if onlyPadding := s.words == nil && end <= s.size && s.size-end < wordSize; end != s.size && !onlyPadding {
+		if !slices.EqualFunc(pieces, s.words, func(p Piece, word Span) bool { return p.Size() == int64(word.End-word.Start) }) {
+			return nil
+		}
+		for i := range pieces {
+			pieces[i].Span = s.words[i]
+		}
+	}
+	return slices.DeleteFunc(pieces, func(p Piece) bool { return p.Cells == nil })
+}
+
+// splitWords returns the parts that the compiler can split a type into, or nil
+// if it keeps the type whole.
+func splitWords(typ godwarf.Type, offset uint64) (words []Span) {
+	const maxSplitSize, maxSplitFields = 4 * wordSize, 4
+	size := uint64(typ.Size())
+	if size > maxSplitSize {
+		return nil
+	}
+	step := size
+	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	case *godwarf.StringType, *godwarf.SliceType, *godwarf.InterfaceType:
+		step = wordSize
+	case *godwarf.ComplexType:
+		step = size / 2
+	case *godwarf.ArrayType:
+		if typ.Count != 1 {
+			return nil
+		}
+		return splitWords(typ.Type, offset)
+	case *godwarf.StructType:
+		for _, field := range typ.Field {
+			more := splitWords(field.Type, offset+uint64(field.ByteOffset))
+			if len(typ.Field) > maxSplitFields || more == nil && field.Type.Size() > 0 {
+				return nil
+			}
+			words = append(words, more...)
+		}
+		return words
+	}
+	for at := offset; at < offset+size; at += step {
+		words = append(words, Span{at, at + step})
+	}
+	return words
+}

@@ -1,0 +1,38 @@
+//go:build ignore
+
+package grpc
+
+import (
+	"runtime"
+	"strings"
+)
+
+// lullMethods is written only before the server serves.
+type lullMethods map[string]*runtime.LullMethod
+
+func (s *Server) lullRegister(sd *ServiceDesc, service interface{}) {
+	if s.lullMethods == nil {
+		s.lullMethods = lullMethods{}
+	}
+	for _, d := range sd.Streams {
+		s.lullMethods[sd.ServiceName+"/"+d.StreamName] = runtime.LullNewMethod(d.Handler, service)
+	}
+	for _, d := range sd.Methods {
+		s.lullMethods[sd.ServiceName+"/"+d.MethodName] = runtime.LullNewMethod(d.Handler, service)
+	}
+}
+
+func (s *Server) lullDispatch(name string) {
+	if !runtime.LullActive() {
+		return
+	}
+	method := s.lullMethods[strings.TrimPrefix(name, "/")]
+	switch unknown := s.opts.unknownStreamDesc; {
+	case method != nil:
+	case unknown != nil:
+		method = runtime.LullNewMethod(unknown.Handler, nil)
+	default:
+		method = &runtime.LullNoMethod
+	}
+	runtime.LullDispatch(method)
+}

@@ -1,0 +1,99 @@
+//go:build ignore
+
+package runtime
+
+// A framework's context may hold its request, and yet not pass on that request's values.
+
+import (
+	"internal/abi"
+	"internal/goarch"
+	"unsafe"
+)
+
+// lullHTTPRequest is the type *http.Request, and where a request has its context.
+var lullHTTPRequest struct {
+	typ     *abi.Type
+	context uintptr
+}
+
+// LullKnowRequests takes a nil *http.Request, and the offset of a request's context.
+func LullKnowRequests(request any, context uintptr) {
+	lullHTTPRequest.typ, lullHTTPRequest.context = efaceOf(&request)._type, context
+}
+
+// LullHeldBy returns the one request that a context or its parents have in a field, or nil.
+// It takes the context by a pointer, which gives the type context.Context too.
+func LullHeldBy(context any) *LullInbound {
+	e := efaceOf(&context)
+	s := lullSearch{context: (*abi.Type)(noescape(unsafe.Pointer(e._type))).Elem(), left: 64}
+	s.inInterface((*iface)(noescape(e.data)))
+	if s.several {
+		return nil
+	}
+	return s.found
+}
+
+type lullSearch struct {
+	context *abi.Type
+	left    int // structs to look into
+	found   *LullInbound
+	several bool
+}
+
+func (s *lullSearch) inInterface(i *iface) {
+	if i.tab == nil {
+		return
+	}
+	if t := i.tab.Type; t.IsDirectIface() {
+		s.inValue(t, unsafe.Pointer(&i.data), true)
+	} else {
+		s.inValue(t, i.data, true)
+	}
+}
+
+// inValue looks into a struct or a pointer to one. What an interface holds by value is fixed.
+func (s *lullSearch) inValue(t *abi.Type, at unsafe.Pointer, fixed bool) {
+	if t.Kind() == abi.Pointer {
+		t, at, fixed = t.Elem(), *(*unsafe.Pointer)(at), false
+	}
+	if s.left--; s.left < 0 || at == nil || t.Kind() != abi.Struct || !t.Pointers() {
+		return
+	}
+	for _, field := range t.StructType().Fields {
+		switch value := add(at, field.Offset); {
+		case field.Typ == lullHTTPRequest.typ:
+			if request := *(*unsafe.Pointer)(value); request != nil {
+				s.inChanging(add(request, lullHTTPRequest.context))
+			}
+		case field.Typ == s.context && (fixed || field.Embedded()): // its methods read an embedded one with no lock
+			s.inInterface((*iface)(value))
+		case field.Typ == s.context:
+			s.inChanging(value)
+		case field.Embedded():
+			s.inValue(field.Typ, value, fixed)
+		}
+	}
+}
+
+// inChanging takes a context that another goroutine may be replacing, so that its two words may not
+// belong together. It trusts no type: most contexts begin with their parent, and a request's is sealed.
+func (s *lullSearch) inChanging(context unsafe.Pointer) {
+	type node struct {
+		methods, parent uintptr
+		seal, request   uintptr // a LullCarrier
+	}
+	at := *(*uintptr)(add(context, goarch.PtrSize))
+	for range LullMaxContextDepth {
+		span := spanOfHeap(at)
+		if span == nil || at%goarch.PtrSize != 0 || at+unsafe.Sizeof(node{}) > span.base()+span.npages*pageSize {
+			return
+		}
+		n := *(*node)(unsafe.Pointer(at))
+		if n.request != 0 && n.seal == n.request^LullSeal {
+			in := (*LullInbound)(unsafe.Pointer(n.request))
+			s.found, s.several = in, s.several || s.found != nil && s.found != in
+			return
+		}
+		at = n.parent
+	}
+}

@@ -1,0 +1,180 @@
+package weave
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"go/parser"
+	"go/token"
+	"go/version"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"lull.example/lull/internal/base/goparse"
+	"lull.example/lull/internal/weave/keep"
+)
+
+// isOwn reports whether a compile is of the program's own code, for a machine whose variables lull can read.
+func isOwn(command, files []string) bool {
+	return !slices.Contains(command, "-std") && os.Getenv("GOARCH") == "amd64" && len(files) > 0 && !slices.ContainsFunc(files, func(file string) bool {
+		file = "/" + filepath.ToSlash(file)
+		return strings.Contains(file, "@v") || strings.Contains(file, "/vendor/")
+	})
+}
+
+// Any other of the compiler's debugging flags, or -m, would make it use one core.
+const (
+	// keepFlags stop the compiler from giving one slot to two variables.
+	keepFlags = "-d=mergelocals=0"
+	// debugFlags stop it from taking a variable that is never assigned for a constant, which it does even with -N.
+	debugFlags = keepFlags + ",literalallochash=qn"
+)
+
+// An ownCompile is one of a package whose variables are to stay readable.
+type ownCompile struct {
+	command, files []string
+	dir            string // for the edited files; the go command removes it
+	imports        *importConfig
+	sources        []*source // by file
+	positions      *token.FileSet
+	// unparsed has the errors of files with syntax that lull does not know, or with mistakes.
+	unparsed []error
+}
+
+// compileOwn compiles a package once, with the edits of package keep.
+func compileOwn(command, files []string) error {
+	c := &ownCompile{command: command, files: files, dir: workFolder(command), positions: token.NewFileSet()}
+	var err error
+	if c.imports, err = readImportConfig(flagValue(command, "-importcfg")); err != nil {
+		return err
+	}
+	if err := errors.Join(os.MkdirAll(c.dir, 0o777), c.parse()); err != nil {
+		return err
+	}
+	edited, mistake := c.edit()
+	if !edited || mistake != nil {
+		// The compiler says what is wrong, in the source as it was written. If it finds nothing, its Go is newer than lull's.
+		if err := c.compileUnedited(); err != nil {
+			return err
+		}
+	}
+	for _, err := range c.unparsed {
+		if err != nil {
+			fmt.Fprintf(os.Stderr, "lull: warning: few variables of this file will be readable, since lull, built with %s, cannot parse it: %v\n", runtime.Version(), err)
+		}
+	}
+	if !edited {
+		return nil
+	}
+	return c.compileEdited()
+}
+
+func (c *ownCompile) compileUnedited() error { return runTool(slices.Concat(c.command, c.files)) }
+
+func (c *ownCompile) parse() error {
+	c.sources, c.unparsed = make([]*source, len(c.files)), make([]error, len(c.files))
+	var parsers errgroup.Group
+	parsers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, file := range c.files {
+		parsers.Go(func() error {
+			path, errPath := filepath.Abs(file)
+			text, errRead := os.ReadFile(file)
+			s := &source{path: path, text: bytes.TrimPrefix(text, []byte("\ufeff"))}
+			s.tree, c.unparsed[i] = goparse.File(c.positions, path, s.text, parser.ParseComments|parser.SkipObjectResolution)
+			c.sources[i] = s
+			return errors.Join(errPath, errRead)
+		})
+	}
+	return parsers.Wait()
+}
+
+// edit gives the sources their edits, and returns the first mistake that it found in them.
+func (c *ownCompile) edit() (edited bool, mistake error) {
+	p := keep.Package{Path: flagValue(c.command, "-p"), Positions: c.positions, Importer: c.imports.importer(c.positions), Optimised: !slices.Contains(c.command, "-N")}
+	for _, arg := range c.command {
+		if language, ok := strings.CutPrefix(arg, "-lang="); ok {
+			p.SharesLoopVariables = version.Compare(language, "go1.22") < 0
+		}
+	}
+	for i, s := range c.sources {
+		if c.unparsed[i] == nil {
+			p.Files = append(p.Files, s.tree)
+		}
+	}
+	edits, mistake := keep.Edits(p)
+	for _, s := range c.sources {
+		if strings.HasPrefix(filepath.Base(s.path), "_") { // the go command's own file
+			continue
+		}
+		for _, e := range edits[s.tree] {
+			s.edits, edited = append(s.edits, edit{s.offset(e.At), e.Skip, e.Text}), true
+		}
+	}
+	return edited, errors.Join(append(c.unparsed, mistake)...)
+}
+
+// diagnostic matches a complaint about the source, which every run of the compiler would repeat.
+var diagnostic = regexp.MustCompile(`^\S.*\.go:\d+(:\d+)?: `)
+
+func (c *ownCompile) compileEdited() error {
+	command, err := c.write()
+	if err != nil {
+		return err
+	}
+	var borrowed *runtimeStub
+	if c.imports.archives["runtime"] == "" {
+		if borrowed, err = lendRuntime(command, c.imports, c.dir); err != nil {
+			return err
+		}
+	}
+	out, err := toolCommand(command).CombinedOutput()
+	if err == nil {
+		_, err = os.Stdout.Write(out)
+		return errors.Join(err, borrowed.takeBack(outputs(command)[0]))
+	}
+	// The go command caches a package that compiles, so a failure that may not come again must fail the build.
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || !exit.Exited() || !diagnostic.Match(out) {
+		return fmt.Errorf("%w: %w\n%s", errKilled, err, out)
+	}
+	if err := c.compileUnedited(); err != nil {
+		return err
+	}
+	// It caches this warning too, and repeats it in each build.
+	fmt.Fprintf(os.Stderr, "lull: warning: few variables of %s will be readable, since it does not compile with lull's additions:\n%s", flagValue(command, "-p"), out)
+	return nil
+}
+
+// write returns the command that compiles the edited files.
+func (c *ownCompile) write() ([]string, error) {
+	flags := keepFlags
+	if slices.Contains(c.command, "-N") {
+		flags = debugFlags
+	}
+	command, name := append(slices.Clone(c.command), flags), ""
+	for i, s := range c.sources {
+		file := c.files[i]
+		if len(s.edits) > 0 {
+			name, file = s.tree.Name.Name, filepath.Join(c.dir, filepath.Base(file))
+			if err := os.WriteFile(file, s.woven(), 0o666); err != nil {
+				return nil, err
+			}
+		}
+		command = append(command, file)
+	}
+	support := filepath.Join(c.dir, "_lull_cycles.go")
+	return append(command, support), os.WriteFile(support, []byte("package "+name+keep.Support), 0o666)
+}
+
+// keepHooks record what can make a pointer stale once its function is done with it.
+var keepHooks = []hook{
+	{in: "setGCPhase", at: entry, code: "if $0 == _GCmark { lullCycles++ }"},
+	{in: "g", at: lastField, code: "lullLeft lullStacks"},
+	{in: "copystack", at: entry, code: "$0.lullLeft.note($0.stack)"},
+}

@@ -1,0 +1,20 @@
+package weave
+
+// A system call that a Go program makes by itself passes neither the vDSO nor libc, where lull puts the fleet's clock.
+
+var syscallPlan = plan{
+	added: []string{"syscall.go"},
+	hooks: []hook{
+		{in: "RawSyscall6", at: entry, code: "if lullIsTimed($0) { return lullTimed($0, $1, $2, $3, $4, $5, $6) }"},
+		{in: "Syscall", at: entry, code: "lullBeforeSyscall($0)"},
+		{in: "Syscall6", at: entry, code: "lullBeforeSyscall($0)"},
+	},
+}
+
+// withSyscalls adds the runtime's part, if the program is for the one system on which lull runs it.
+func (p plan) withSyscalls(runtime fileSet) plan {
+	if runtime.has("vdso_linux_amd64.") {
+		p.added = append([]string{"runtime_syscalls.go", "runtime_timers.go"}, p.added...)
+	}
+	return p
+}

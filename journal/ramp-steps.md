@@ -1,0 +1,69 @@
+# Moving the ramp without skew
+
+## The problem
+
+The skew's bound held under the ceiling, but not while the horizon engaged or lifted. The ramp was 7.2 s long and had to move by 9.8 s, in strides
+that grew with haste, up to 600 ms. A host that stalled between two strides ran on the old ramp for a while. One that was cut off kept it for good.
+
+The old test tried one stall, on two quick networks. `changing_test.go` now tries five stalls (at once, overlapping, and in turn) and one isolation, at 22 moments of engaging
+and 22 of lifting, on six networks. On the old protocol, 12 of the first 18 cases passed 15 ms, and the worst was 97 ms. An isolated host ended 81 to 756 ms apart.
+
+## The bound
+
+A grant is a whole future F(t), which ends at real time less some debt. Engaging must raise that debt by the lead and by what the ramp loses. The coordinator never knows whether a
+silent host has the last grant or the one before. So if the debt D is built in n rounds, some cut leaves D / n. Nothing avoids that; one can only choose D and n.
+
+A stall is different, since the host comes back. Only the next 350 ms of F matter to it, and whatever lies beyond may move freely.
+
+## The design
+
+- The ramp has two ends, which move apart. It begins at 240 ms, and grows to 7.2 s on the ordinary rounds, after stops are allowed. That cut D from 8 s to 2 s.
+- The ceiling is booked ahead, by the time that engaging should take. The clock runs at full rate while the ramp is built behind it. That replaced the announced switch between two ramps.
+- Each new plan is compared, as a function, with all that hosts may hold. Whatever differs by more than 14 ms within 350 ms and a round is taken back.
+
+| Simulated network | Engaging, ms: old | new | Isolated host, ms: new | Lifting, s: old | new |
+|---|---|---|---|---|---|
+| Local | 158 | 148 | 22 | 0.4 | 2.1 |
+| 4 ms of jitter, 5% loss | 382 | 329 | 81 | 0.5 | 4.6 |
+| 12 idle virtual machines | 239 | 250 | 81 | 0.4 | 3.7 |
+| 12 busy ones | 429 | 352 | 77 | 0.5 | 5.8 |
+| Five hosts 30 ms away | 1,482 | 1,525 | 117 | 1.1 | 4.0 |
+| 80 ms away | 2,917 | 2,600 | 311 | 2.1 | 4.5 |
+| 300 ms away | 9,019 | 6,813 | 945 (it was 620) | 4.2 | 6.8 |
+| 56 idle; 56 busy; 250 busy | 561; 861; 1,173 | 377; 637; 884 | | 0.6 to 0.9 | 4.5 to 4.8 |
+
+The lifting column is from before a slow fleet was given longer steps to lift with. Lifting is slower in any case, and the clock has its paced rate until then.
+No stall of 300 ms now passes the tolerance in those cases, nor in random scripts of stops, steps and stalls.
+
+On 56 real machines, with five agents stopped for 300 ms every second or two, one run each gave a skew of 13.99 ms, and 14.06 on the old protocol. So that run does not
+tell them apart. The first breakpoint took 5.8 s there, against 2.5 s: a booking must allow for the longest stall seen.
+
+## What was tried
+
+| Try | Result |
+|---|---|
+| Steps of one tolerance, limited by formulas for each case | 48 ms. A ramp that had passed was begun afresh though a stalled host had not heard of the last. |
+| The same, mended | 22 ms. Clocks that were off their plans used up the same tolerance. |
+| Subtracting those gaps | Clean at 22 moments, but 26 ms at 61. A rise of the rate and a step added up, and each formula had another such hole. |
+| **Comparing the plans themselves** | 14.6 ms at 61 moments. The formulas remain only as proposals. |
+| Allowing stops at a lead of 400 ms | Engaged locally in 60 ms, and an isolated host ended 15 to 38 ms apart on all four near networks. Dropped: a hung agent keeps its processes frozen for 1.5 s, so its clock would run meanwhile. |
+| Near fleets with no booked ceiling | Fell into a standstill on jittery networks, and took 1.3 s. Waits at the ceiling made gaps, and the gaps left no room for steps. |
+| Carrying the ramp along with every rise of the ceiling | 71 ms on a lopsided link. Once the ramp outruns the rate, a rise gains nothing. |
+
+The first limits in the test of isolation, 15 to 40 ms, were written for the lead of 400 ms. With a lead of 1.85 s they would need a second to engage. The choice was to keep
+the time to engage, so the test now holds the step that follows from it.
+
+The table is for a lead of 1.85 s. A test then showed that a young pause outlasted less than the promised 2 s, so it is now 2.15 s.
+
+Not tried: a watchdog that reads the clock page, and kills a hung agent just before its hold runs out. That would allow the short lead, and so both the 60 ms and the tighter bound. Nor
+sending the others the middle of the two plans that a silent host may hold, which would halve its gap.
+
+## A pause that lapses
+
+With a short ramp, the clock no longer crawls for long while processes thaw. So a host now thaws 50 ms before its ramp. That showed a host that had hit, but never heard of the pause,
+racing to its old ceiling: 8 ms in the 15 after its thaw. Catching up is now as slow after any thaw as after a resume.
+
+## Left
+
+The joint simulation has two seeds in 2,000 with a silence over 50 ms, both with two faults. In one, an agent hangs just as a pause lapses. In the other, a coordinator with an empty
+disk engages without a host whose agent has been down for over 10 s.
