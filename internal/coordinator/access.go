@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"regexp"
@@ -47,6 +48,7 @@ func (c *tickets) needs(role api.Role) rpc.Guard {
 			if err := c.recoveries.Await(ctx); err != nil {
 				return nil, err
 			}
+			return ctx, cmp.Or(c.checkRevoked(ctx), c.refuseUnvouched(claim))
 		}
 		return ctx, c.checkRevoked(ctx)
 	}

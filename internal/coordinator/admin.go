@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -78,19 +77,17 @@ func (c *adminService) revoke(ctx context.Context, owner api.User) (api.Revocati
 		}
 	}
 	slices.Sort(result.Hosts)
-	c.roster.Change(func(orders *hostapi.Orders) {
-		orders.Revocations = maps.Clone(orders.Revocations)
-		orders.Revocations[c.tickets.revocationName(owner.Role, inAnyCase(owner.Name))]++
-	})
-	version, detail := c.orders.Get().Version, owner.Name
+	c.roster.Change(func(orders *hostapi.Orders) { c.tickets.revoke(owner, orders) })
+	detail := owner.Name
 	var doubt error
 	if owner.Role == api.RoleHost {
 		detail = strings.TrimSpace("host tickets " + owner.Name)
 	} else {
+		// This also takes the breakpoints that do not name their ticket, and waits for the fleet to run.
 		c.pauses.evict(ctx, floor.Evict{Why: revokedNote, Match: func(who floor.Holder) bool { return strings.EqualFold(who.User, owner.Name) }})
 		result.Warning, doubt = c.doubtName(owner.Name)
 	}
-	c.hosts.AwaitApplied(ctx, version)
+	c.hosts.AwaitApplied(ctx, c.orders.Get().Version)
 	return result, cmp.Or(c.audit.write(callerOf(ctx).Name, "revoke", detail), doubt)
 }
 

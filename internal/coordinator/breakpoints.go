@@ -71,9 +71,13 @@ func (c *breakpointService) setBreakpoint(ctx context.Context, spec api.Breakpoi
 
 // addIntent stores a breakpoint, unless its owner was revoked or reached the quota while it was resolved.
 func (c *breakpointService) addIntent(ctx context.Context, intent hostapi.Intent) (id int, version uint64, err error) {
+	nextMayBeTaken := c.recoveries.MayLack(c.orders.Get(), c.hosts)
+	intent.Ticket = callerOf(ctx).Serial + 1
 	version = c.orders.Change(func(orders *hostapi.Orders) {
 		if err = cmp.Or(c.tickets.checkRevoked(ctx), c.checkQuota(intent.Owner)); err == nil {
-			id = orders.Intents.LastID + 1
+			if id = orders.Intents.LastID + 1; nextMayBeTaken {
+				orders.Intents, id = orders.Intents.Reserve(c.began)
+			}
 			orders.Intents = orders.Intents.With(id, intent)
 			if intent.Counts() {
 				c.counts.Begin(id)
@@ -129,16 +133,21 @@ func (c *breakpointService) describe(id int, intent hostapi.Intent) (api.Breakpo
 	return breakpoint, err
 }
 
-func warnOfHosts(unreached []string) string {
+// nameSome lists the first few of some hosts.
+func nameSome(hosts []string) string {
 	const most = 5
+	names := strings.Join(hosts[:min(len(hosts), most)], ", ")
+	if len(hosts) > most {
+		names += fmt.Sprintf(" and %d more", len(hosts)-most)
+	}
+	return names
+}
+
+func warnOfHosts(unreached []string) string {
 	if len(unreached) == 0 {
 		return ""
 	}
-	names := strings.Join(unreached[:min(len(unreached), most)], ", ")
-	if len(unreached) > most {
-		names += fmt.Sprintf(" and %d more", len(unreached)-most)
-	}
-	return "no answer from host " + names + ", where a new member is armed only if another host can be asked"
+	return "no answer from host " + nameSome(unreached) + ", where a new member is armed only if another host can be asked"
 }
 
 func (c *breakpointService) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.BreakpointList, error) {

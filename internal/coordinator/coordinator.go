@@ -125,7 +125,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
 	_, keyErr := os.Stat(config.Home.Identity())
-	c := newCoordinator(&fleet{ctx: ctx, db: db, audit: auditLog{db}, hosts: hosts.NewTable(), hits: hits.New(db)})
+	c := newCoordinator(&fleet{ctx: ctx, began: time.Now(), db: db, audit: auditLog{db}, hosts: hosts.NewTable(), hits: hits.New(db)})
 	binaries := builds.Open(config.Home.Builds())
 	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.post)
 	c.readers = readers.New(ctx, binaries, c.census)
@@ -155,7 +155,7 @@ func serve(ctx context.Context, config Config) (err error) {
 }
 
 func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
-	c.tickets = &tickets{recoveries: &c.recoveries}
+	c.tickets = &tickets{recoveries: &c.recoveries, hosts: c.hosts}
 	if c.tickets.issuer, err = ticket.OpenIssuer(config.Home.Identity()); err != nil {
 		return err
 	}
@@ -191,6 +191,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefor
 		},
 		CheckName:    func(name string) error { return checkName("host", name) },
 		Audit:        c.audit.post,
+		Revoked:      c.admin.cutOff,
 		HostsChanged: func() { c.clock.updateDemand(0) },
 		Recovered: func() { // their prompts and editors have yet to call this coordinator
 			for _, intent := range c.orders.Get().Intents.ByID {

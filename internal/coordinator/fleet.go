@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/memo"
@@ -26,6 +27,7 @@ import (
 //	floor, and then the disk's queue, which never waits
 type fleet struct {
 	ctx     context.Context // ends at shutdown
+	began   time.Time
 	address string
 	db      *store.DB
 

@@ -8,9 +8,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/horizon/pacer"
@@ -26,6 +28,8 @@ type tickets struct {
 	issuer     *ticket.Issuer
 	orders     *intents.Book
 	recoveries *roster.Recoveries
+	hosts      *hosts.Table
+	readers    readerTickets
 }
 
 // revocationName is what a ticket's revocations are counted under. No name has a colon or a star.
@@ -40,9 +44,29 @@ func (c *tickets) revocationName(role api.Role, name string) string {
 // inAnyCase stands for a name however it is capitalised.
 func inAnyCase(name string) string { return "*" + strings.ToLower(name) }
 
-// serial counts how often someone's tickets were revoked. Formats 1 and 2 counted for each spelling.
+// serial is that of someone's next ticket, and the lowest that works. Formats 1 and 2 counted for each spelling.
 func (c *tickets) serial(owner api.User, orders *intents.Orders) int {
 	return orders.Revocations[c.revocationName(owner.Role, owner.Name)] + orders.Revocations[c.revocationName(owner.Role, inAnyCase(owner.Name))]
+}
+
+// revoke ends someone's tickets. The serial follows real time, so that a coordinator with an old disk
+// also ends those that were issued after revocations which it has lost.
+func (c *tickets) revoke(owner api.User, orders *hostapi.Orders) {
+	name := c.revocationName(owner.Role, inAnyCase(owner.Name))
+	orders.Revocations = maps.Clone(orders.Revocations)
+	orders.Revocations[name] = max(orders.Revocations[name]+1, int(time.Now().UnixMilli()))
+}
+
+// refuseUnvouched fails while the disk may be an old one, and none of the hosts that it knows has said what was revoked since.
+func (c *tickets) refuseUnvouched(claim ticket.Claim) error {
+	if claim.Name == administrator || c.recoveries.Vouched() {
+		return nil
+	}
+	if unheard := c.recoveries.Unheard(c.orders.Get(), c.hosts); len(unheard) > 0 {
+		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets were revoked until a host calls it; "+
+			"try again, or run `lull forget` in the coordinator's home for those that are gone (it waits for %s)", nameSome(unheard))
+	}
+	return nil
 }
 
 // RefuseRevoked fails if the orders revoke a ticket.

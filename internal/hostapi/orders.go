@@ -22,7 +22,7 @@ type Orders struct {
 	TagKey  token.TagKey     `json:"tag_key,omitzero"`
 	Intents Registry[Intent] `json:"intents"`
 	Roster  Registry[Member] `json:"roster"`
-	// Revocations counts, for each user, how often their tickets were revoked.
+	// Revocations has, for each user, the lowest serial that their tickets may have. It only rises.
 	Revocations map[string]int `json:"revocations,omitempty"`
 }
 
@@ -40,6 +40,8 @@ type Intent struct {
 	// Revision rises with each change by a user. It follows real time, so that a change
 	// which a coordinator made with an old disk still wins over earlier ones that it had lost.
 	Revision int64 `json:"revision,omitempty"`
+	// Ticket is one more than the serial of the ticket that set it, or 0 if an earlier release did.
+	Ticket int `json:"ticket,omitempty"`
 }
 
 // Covers reports whether the intent is meant for members of a group.
@@ -83,10 +85,12 @@ func MergeIntents(own, other Registry[Intent]) Registry[Intent] {
 }
 
 // A Registry holds values under ids that are never reused, so an id that is
-// missing and not above LastID was removed. Its methods return changed copies.
+// missing and that it Knows was removed. Its methods return changed copies.
 type Registry[V comparable] struct {
 	LastID int       `json:"last_id"`
 	ByID   map[int]V `json:"by_id,omitempty"`
+	// Apart has the ids that were given out while those after LastID might be taken.
+	Apart []Span `json:"apart,omitempty"`
 }
 
 // With returns the registry with a value set.
@@ -94,7 +98,10 @@ func (r Registry[V]) With(id int, value V) Registry[V] {
 	byID := make(map[int]V, len(r.ByID)+1)
 	maps.Copy(byID, r.ByID)
 	byID[id] = value
-	return Registry[V]{max(r.LastID, id), byID}
+	if r.ByID = byID; !r.Knows(id) {
+		r.LastID = id
+	}
+	return r
 }
 
 // Without returns the registry with some ids removed.
@@ -110,14 +117,14 @@ func (r Registry[V]) Without(ids ...int) Registry[V] {
 func (r Registry[V]) IDs() []int { return slices.Sorted(maps.Keys(r.ByID)) }
 
 func (r Registry[V]) merge(other Registry[V]) Registry[V] {
-	merged := Registry[V]{max(r.LastID, other.LastID), make(map[int]V)}
+	merged := Registry[V]{max(r.LastID, other.LastID), make(map[int]V), joinSpans(r.Apart, other.Apart)}
 	for id, value := range other.ByID {
-		if id > r.LastID {
+		if !r.Knows(id) {
 			merged.ByID[id] = value
 		}
 	}
 	for id, value := range r.ByID {
-		if _, kept := other.ByID[id]; kept || id > other.LastID {
+		if _, kept := other.ByID[id]; kept || !other.Knows(id) {
 			merged.ByID[id] = value
 		}
 	}
@@ -126,7 +133,7 @@ func (r Registry[V]) merge(other Registry[V]) Registry[V] {
 
 // Equal reports whether two registries hold the same.
 func (r Registry[V]) Equal(other Registry[V]) bool {
-	return r.LastID == other.LastID && maps.Equal(r.ByID, other.ByID)
+	return r.LastID == other.LastID && maps.Equal(r.ByID, other.ByID) && slices.Equal(r.Apart, other.Apart)
 }
 
 // OnMachineOf counts the hosts that share a host's IP address, itself included.

@@ -14,7 +14,7 @@ func (r Registry[V]) PatchFrom(old Registry[V], whole bool) *Patch[V] {
 	if whole {
 		return &Patch[V]{Changed: r, Whole: true}
 	}
-	patch := &Patch[V]{Changed: Registry[V]{r.LastID, map[int]V{}}}
+	patch := &Patch[V]{Changed: Registry[V]{r.LastID, map[int]V{}, r.Apart}}
 	for id, value := range r.ByID {
 		if was, had := old.ByID[id]; !had || was != value {
 			patch.Changed.ByID[id] = value
@@ -36,7 +36,7 @@ func (r Registry[V]) Patched(patch *Patch[V]) Registry[V] {
 	case patch.Whole:
 		return patch.Changed
 	}
-	patched := Registry[V]{patch.Changed.LastID, make(map[int]V, len(r.ByID)+len(patch.Changed.ByID))}
+	patched := Registry[V]{patch.Changed.LastID, make(map[int]V, len(r.ByID)+len(patch.Changed.ByID)), patch.Changed.Apart}
 	maps.Copy(patched.ByID, r.ByID)
 	maps.Copy(patched.ByID, patch.Changed.ByID)
 	for _, id := range patch.Removed {

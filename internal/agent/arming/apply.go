@@ -105,7 +105,7 @@ func addedBy(patch *hostapi.Patch[hostapi.Intent], before hostapi.Registry[hosta
 		return nil
 	}
 	for id, intent := range patch.Changed.ByID {
-		if id > before.LastID {
+		if !before.Knows(id) {
 			intents = append(intents, intent)
 		}
 	}

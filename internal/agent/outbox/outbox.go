@@ -223,7 +223,7 @@ func (o *Outbox) owner() (fleet string) {
 // else. They stay until this one has had a breakpoint, since until then its
 // coordinator may yet take that fleet over.
 func (o *Outbox) GiveTo(orders hostapi.Orders) {
-	if owner := o.owner(); (orders.Intents.LastID > 0 || owner == "") && owner != orders.Fleet {
+	if owner := o.owner(); (!orders.Intents.IsBlank() || owner == "") && owner != orders.Fleet {
 		o.locked(func() { o.fleet = orders.Fleet })
 		o.Touch()
 	}

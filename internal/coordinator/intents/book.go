@@ -23,6 +23,8 @@ type Book struct {
 	unsaved bool       // the disk refused the last change
 	current atomic.Pointer[Orders]
 	Changed notify.Signal
+	// WasLost says that the disk had no orders at all.
+	WasLost bool
 }
 
 // Orders are one version of them.
@@ -37,6 +39,8 @@ type Orders struct {
 func Open(db *store.DB, fleet string, key token.TagKey) (*Book, error) {
 	book := &Book{db: db}
 	stored, err := ordersTable.Load(db, "orders")
+	book.WasLost = stored.Fleet == ""
+	book.unsaved = book.WasLost
 	book.current.Store(&Orders{Orders: hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet), TagKey: cmp.Or(stored.TagKey, key)}.Merge(stored), Version: 1})
 	return book, err
 }

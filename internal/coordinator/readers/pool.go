@@ -136,7 +136,7 @@ func (p *Pool) GetAgenda(ctx context.Context, request readerapi.AgendaRequest) (
 		})
 		return agenda.Serial != request.Serial
 	})
-	return agenda, err
+	return agenda, cmp.Or(err, ctx.Err()) // its ticket may have been revoked meanwhile
 }
 
 // A Census is what the fleet runs and needs at one time.

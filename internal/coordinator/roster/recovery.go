@@ -3,10 +3,13 @@ package roster
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -22,6 +25,10 @@ const (
 type Recoveries struct {
 	pending atomic.Int32
 	changed notify.Signal
+
+	returning atomic.Bool // the fleet is older than this run
+	vouched   atomic.Bool // some agent has brought its orders
+	hasRoster atomic.Bool // some host has called, and the roster is the disk's or an agent's
 }
 
 func (r *Recoveries) begin() { r.pending.Add(1) }
@@ -34,6 +41,28 @@ func (r *Recoveries) end() {
 // Await waits until the agents have said what they know.
 func (r *Recoveries) Await(ctx context.Context) error {
 	return r.changed.Until(ctx, func() bool { return r.pending.Load() == 0 })
+}
+
+// Unheard names the hosts that have not joined since the start, and so may know of later orders.
+func (r *Recoveries) Unheard(orders *intents.Orders, table *hosts.Table) (names []string) {
+	if !r.returning.Load() {
+		return nil
+	}
+	for id, member := range orders.Roster.ByID {
+		if table.Link(id) == nil {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Vouched reports whether some agent has brought its copy of the orders since the start.
+func (r *Recoveries) Vouched() bool { return r.vouched.Load() }
+
+// MayLack reports whether some host, known or not, may have orders or hits of which the coordinator has not heard.
+func (r *Recoveries) MayLack(orders *intents.Orders, table *hosts.Table) bool {
+	return r.returning.Load() && !r.hasRoster.Load() || len(r.Unheard(orders, table)) > 0
 }
 
 // recover waits until the agents have brought the orders and hits up to date,
@@ -67,17 +96,26 @@ func (r *Roster) awaitAdmission(ctx context.Context, name string) error {
 
 // learnFrom merges an agent's copy of the orders, if they are this fleet's.
 func (r *Roster) learnFrom(request hostapi.JoinRequest) {
-	var tookOver bool
+	var tookOver, vouches bool
 	r.Change(func(orders *hostapi.Orders) {
 		if tookOver = r.shouldTakeOver(*orders, request); tookOver {
 			r.config.Recoveries.begin()
+			r.config.Recoveries.returning.Store(true)
 			// Hosts that came first have ids that mean others in that fleet. They will join again.
 			*orders = hostapi.Orders{Fleet: request.Orders.Fleet, TagKey: cmp.Or(request.Orders.TagKey, orders.TagKey), Revocations: orders.Revocations}
 		}
 		if orders.Fleet == request.Orders.Fleet {
+			// A host that a blank coordinator has enrolled knows only what that has told it.
+			vouches = !r.config.Orders.WasLost || hostID(orders.Roster, request.Name) == 0
 			*orders = orders.Merge(request.Orders)
 		}
 	})
+	if vouches {
+		r.config.Recoveries.vouched.Store(true)
+	}
+	if vouches || !r.config.Orders.WasLost {
+		r.config.Recoveries.hasRoster.Store(true)
+	}
 	if tookOver { // it started as a new fleet's coordinator, and must now start as a returning one
 		r.config.Clock.Relearn()
 		go r.recover(r.config.Ctx, true)
@@ -87,6 +125,6 @@ func (r *Roster) learnFrom(request hostapi.JoinRequest) {
 // shouldTakeOver reports whether this coordinator, having a new identity and no
 // breakpoint yet, replaces the one of an agent whose processes still run.
 func (r *Roster) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinRequest) bool {
-	isNew := orders.Fleet == r.config.Tickets.OwnFleet() && orders.Intents.LastID == 0
+	isNew := orders.Fleet == r.config.Tickets.OwnFleet() && orders.Intents.IsBlank()
 	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && len(request.Inventory.Processes) > 0
 }

@@ -46,6 +46,8 @@ type Config struct {
 	Audit     func(user, action, detail string)
 	// HostsChanged follows a join or a recovery. Recovered comes before it, at the end of a recovery.
 	HostsChanged, Recovered func()
+	// Revoked follows each change of the revocations, however the coordinator has come by it.
+	Revoked func(before, after *intents.Orders)
 }
 
 // A Clock is the coordinator's side of the clock protocol.
@@ -91,6 +93,7 @@ func New(config Config) *Roster {
 	if config.RanBefore && len(config.Orders.Get().Roster.ByID) == 0 {
 		r.graceEnds = time.Now().Add(recoveryGrace)
 	}
+	config.Recoveries.returning.Store(config.RanBefore)
 	config.Recoveries.begin()
 	return r
 }
@@ -119,11 +122,17 @@ func hostID(roster hostapi.Registry[hostapi.Member], name string) int {
 
 // Change edits the orders, and tells the clock which hosts came and went.
 func (r *Roster) Change(edit func(*hostapi.Orders)) {
+	if before, after := r.change(edit); intents.Difference(before, after).Revocations {
+		r.config.Revoked(before, after)
+	}
+}
+
+func (r *Roster) change(edit func(*hostapi.Orders)) (before, after *intents.Orders) {
 	r.enrolling.Lock()
 	defer r.enrolling.Unlock()
-	before := r.config.Orders.Get()
+	before = r.config.Orders.Get()
 	r.config.Orders.Change(edit)
-	after := r.config.Orders.Get()
+	after = r.config.Orders.Get()
 	if intents.Difference(before, after).Revocations {
 		r.shutOutRevoked(after)
 		r.config.Tickets.StoreRevocations()
@@ -141,6 +150,7 @@ func (r *Roster) Change(edit func(*hostapi.Orders)) {
 			r.config.Clock.Join(hostapi.ClockID(id), member.Address)
 		}
 	}
+	return before, after
 }
 
 func (r *Roster) removeHost(id int) {

@@ -1,0 +1,161 @@
+package sharing
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+)
+
+// backUp copies the coordinator's key, and perhaps its database. The result restarts it
+// with only those, while all agents are away.
+func (c counters) backUp(withDatabase bool) (restore func()) {
+	t, h := c.Admin.T.(*testing.T), home.Home(c.Coordinator.Home)
+	key, db := rig.Must(os.ReadFile(h.Identity())), rig.Must(os.ReadFile(h.CoordinatorDB()))
+	return func() {
+		for _, host := range c.Hosts {
+			crashAgent(t, host)
+		}
+		c.Coordinator.Crash()
+		rig.Check(t, os.WriteFile(h.Identity(), key, 0o600))
+		rig.Check(t, os.Remove(h.CoordinatorDB()))
+		if withDatabase {
+			rig.Check(t, os.WriteFile(h.CoordinatorDB(), db, 0o600))
+		}
+		rig.Check(t, c.Coordinator.Restart())
+		rig.Must(c.Until(t.Context(), func(api.Status) bool { return true }))
+	}
+}
+
+func (c counters) bringAgentsBack() {
+	for _, host := range c.Hosts {
+		rig.Check(c.Admin.T, host.Restart())
+	}
+	c.awaitStatus("the agents are back", func(s api.Status) bool { return len(s.Processes) == len(c.Hosts) })
+}
+
+func (c counters) logMessages() (messages []string) {
+	for _, breakpoint := range rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints {
+		messages = append(messages, breakpoint.Log)
+	}
+	slices.Sort(messages)
+	return messages
+}
+
+func TestBreakpointsOfBeforeAndAfterALossBothStand(t *testing.T) {
+	for disk, withDatabase := range map[string]bool{"old": true, "empty": false} {
+		t.Run(disk, func(t *testing.T) {
+			c := startCounters(t)
+			restore := c.backUp(withDatabase)
+			c.Admin.Do("break", "counter", "main.serve", "--log", "before")
+			c.Admin.Do("break", "counter", "main.serve", "--log", "cleared")
+			c.Admin.Do("clear", "2")
+			restore()
+			for _, message := range []string{"during 1", "during 2"} {
+				c.Admin.Do("break", "counter", "main.serve", "--log", message, "--new-group")
+			}
+			c.bringAgentsBack()
+			if id := rig.Ask[api.Breakpoint](c.Admin, "break", "counter", "main.serve", "--log", "later").ID; id != 3 {
+				t.Errorf("once all hosts are back, the next id is %d", id)
+			}
+			want := []string{"before", "during 1", "during 2", "later"}
+			if got := c.logMessages(); !slices.Equal(got, want) {
+				t.Fatalf("the breakpoints are %q", got)
+			}
+			<-c.send(0, "word", "")
+			var got []string
+			for _, hit := range awaitHits(c.Admin, len(want)) {
+				got = append(got, hit.Message)
+			}
+			if slices.Sort(got); !slices.Equal(got, want) {
+				t.Errorf("the hits are %q", got)
+			}
+		})
+	}
+}
+
+func TestRevokingAfterARestoreEndsEveryTicket(t *testing.T) {
+	c := startCounters(t)
+	c.Invite("ada", api.RoleDebug)
+	restore := c.backUp(true)
+	c.Admin.Do("revoke", "ada")
+	ada := c.Invite("ada", api.RoleDebug)
+	restore()
+	c.Admin.Do("revoke", "ada")
+	c.bringAgentsBack()
+	ada.Refused("was revoked", "status")
+	c.Invite("ada", api.RoleDebug).Do("status")
+}
+
+func TestARestoredCoordinatorAdmitsNoUserBeforeAHostHasCalled(t *testing.T) {
+	c := startCounters(t)
+	ada, bob := c.Invite("ada", api.RoleDebug), c.Invite("bob", api.RoleDebug)
+	restore := c.backUp(true)
+	c.Admin.Do("revoke", "ada")
+	restore()
+	ada.Refused("waits for h1, h2", "status")
+	c.bringAgentsBack()
+	ada.Refused("was revoked", "status")
+	bob.Do("status")
+}
+
+func TestARevocationThatAnAgentBringsEndsBreakpoints(t *testing.T) {
+	c := startCounters(t)
+	ada := c.Invite("ada", api.RoleDebug)
+	restore := c.backUp(false)
+	c.Admin.Do("revoke", "ada")
+	again := rig.User{Client: fleettest.Client{Binary: c.Binary, Home: filepath.Join(c.Dir, "again")}, T: t}
+	again.Do("login", rig.Ask[api.Invitation](c.Admin, "invite", "--user", "ada").Ticket)
+	again.Do("break", "counter", "main.serve", "--log", "by her new ticket")
+	restore()
+	ada.Do("break", "counter", "main.serve", "--log", "by her old ticket", "--new-group") // nothing says that the fleet has hosts
+	c.bringAgentsBack()
+	if got := c.logMessages(); !slices.Equal(got, []string{"by her new ticket"}) {
+		t.Errorf("the breakpoints are %q", got)
+	}
+}
+
+func TestARevokedReaderKeepsNothing(t *testing.T) {
+	c := startCounters(t)
+	operator := c.Invite("readers", api.RoleAdmin)
+	reader := rig.Must(fleettest.Background(operator.Command(t.Context(), "reader", "--listen", "127.0.0.1:0"), filepath.Join(c.Dir, "reader.log")))
+	defer fleettest.Stop(reader)
+	c.awaitStatus("both readers have joined", func(s api.Status) bool { return len(s.Readers) == 2 })
+	var agenda readerapi.Agenda
+	for len(agenda.Agents) < len(c.Hosts) {
+		agenda = rig.Must(readerapi.GetAgenda.Call(t.Context(), operator.API(), readerapi.AgendaRequest{Serial: agenda.Serial}))
+	}
+	ping := func(agent readerapi.Contact) error {
+		client := agent.Dial()
+		defer client.Close()
+		_, err := hostapi.Ping.Call(t.Context(), client, api.None{})
+		return err
+	}
+	rig.Check(t, ping(agenda.Agents[0]))
+	c.Admin.Do("break", "counter", "main.serve")
+	reply := c.send(0, "secret", "")
+	c.Admin.Wait()
+
+	c.Admin.Do("revoke", "readers")
+	for _, agent := range agenda.Agents {
+		if err := ping(agent); rpc.CodeOf(err) != rpc.Unauthenticated {
+			t.Fatalf("the reader's secret for an agent gave %v", err)
+		}
+	}
+	if reader.Wait().Success() {
+		t.Error("the reader did not fail")
+	}
+	if got := c.Admin.Print("word + `!`"); got != `"secret!"` {
+		t.Errorf("the other reader read %s", got)
+	}
+	c.Admin.Finish()
+	<-reply
+}
