@@ -72,3 +72,30 @@ func TestSourceThatHasChangedSinceItsBuild(t *testing.T) {
 	}
 	rig.Until(t, "the third build is named", func() bool { return strings.Contains(u.Do("breakpoints"), "was changed or removed") })
 }
+
+func TestOldHitIsComparedWithItsOwnBuild(t *testing.T) {
+	fleet := rig.Start(t, fleettest.Config{Hosts: 1})
+	u := user{fleet.Admin, rig.Dir(t)}
+	u.write("go.mod", "module ticker\n")
+	members := func() int { return len(rig.Ask[api.Status](u.User, "status").Processes) }
+	deploy := func(text string) *fleettest.Process {
+		u.write("main.go", text)
+		program := filepath.Join(rig.Dir(t), "ticker")
+		build := exec.Command("go", "build", "-buildvcs=false", "-o", program)
+		build.Dir, build.Stderr = u.dir, os.Stderr
+		rig.Check(t, build.Run())
+		process := rig.Must(fleet.Hosts[0].Launch("ticker", "ticker", program))
+		rig.Until(t, "it joins", func() bool { return members() == 1 })
+		return process
+	}
+	old := deploy(ticker)
+	u.Do("break", "ticker", "main.go:8", "--capture", "--times", "1")
+	var hits []api.Hit
+	rig.Until(t, "a hit", func() bool { hits = rig.Ask[api.HitList](u.User, "hits").Hits; return len(hits) > 0 })
+	u.Do("stack", "--hit", hits[0].ID)
+	fleettest.Stop(old)
+	rig.Until(t, "it leaves", func() bool { return members() == 0 })
+	deploy(strings.Replace(ticker, "func main", "func refund() {\n\tprintln(1)\n\tprintln(2)\n}\n\nfunc init() { refund() }\n\nfunc main", 1))
+	_, stdout, stderr := u.try("", "list", "--hit", hits[0].ID)
+	inOrder(t, stdout+stderr, "main.go has changed since the program was built")
+}

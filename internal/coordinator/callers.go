@@ -85,5 +85,5 @@ func (c scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 	if err := failure.Load(); err != nil {
 		return nil, *err
 	}
-	return frames, nil
+	return frames, c.checkStill()
 }

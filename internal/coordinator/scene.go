@@ -26,6 +26,20 @@ type scene struct {
 	*fleet
 	kept   *snapshots.Kept // nil for the paused fleet
 	moment *snapshot.Moment
+	// standstill is the floor's, from before anything in the paused fleet was looked up.
+	standstill uint64
+}
+
+func (c *fleet) liveScene() scene { return scene{fleet: c, standstill: c.floor.Standstill()} }
+
+var errMovedOn = rpc.Errorf(rpc.Conflict, "the fleet went on, or took a step, while that was being read: ask again")
+
+// checkStill follows a read. An agent lends whichever pause it is in by then, and only the floor knows if that is still the scene's.
+func (s scene) checkStill() error {
+	if s.kept == nil && (s.standstill == 0 || s.standstill != s.floor.Standstill()) {
+		return errMovedOn
+	}
+	return nil
 }
 
 // stored returns the snapshot that has a hit or a step, or nil. It waits for one that is being stored.
@@ -60,17 +74,18 @@ func errPrivate(kept *snapshots.Kept) error {
 
 // sceneOf returns the snapshot of a hit that has one and has gone on. For any other it is the paused fleet.
 func (c *fleet) sceneOf(ctx context.Context, hit string) (scene, error) {
+	live := c.liveScene()
 	if hit == "" || c.parked(hit) != nil {
-		return scene{fleet: c}, nil
+		return live, nil
 	}
 	kept, err := c.keptAs(ctx, hit)
 	if kept == nil {
-		return scene{fleet: c}, err
+		return live, err
 	}
 	if _, again := kept.Readers.LoadOrStore(callerOf(ctx).Name, true); !again {
 		c.audit.post(callerOf(ctx).Name, "read snapshot", "hit "+kept.ID())
 	}
-	return scene{c, kept, &kept.Moments[slices.IndexFunc(kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == hit })]}, nil
+	return scene{fleet: c, kept: kept, moment: &kept.Moments[slices.IndexFunc(kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == hit })]}, nil
 }
 
 // wholeSceneOf is sceneOf for a request that needs whole processes, which a capture does not have.
@@ -165,7 +180,8 @@ func (s scene) gapFor(incarnation uint64, err error) (api.Segment, error) {
 // readIn asks a reader about a process of a scene.
 func readIn[Request, Reply any](ctx context.Context, s scene, method rpc.Method[readerapi.About[Request], Reply], incarnation uint64, request Request) (reply Reply, err error) {
 	if s.kept == nil {
-		return read(ctx, s.fleet, method, s.hosts.Find(incarnation), request)
+		reply, err = read(ctx, s.fleet, method, s.hosts.Find(incarnation), request)
+		return reply, cmp.Or(s.checkStill(), err)
 	}
 	member := s.member(incarnation)
 	if member.Gap != "" {

@@ -15,6 +15,7 @@ import (
 )
 
 func (c *readService) getTree(ctx context.Context, request api.StackRequest) (api.Call, error) {
+	live := c.liveScene()
 	stack, err := c.getStack(ctx, request)
 	if err != nil {
 		return api.Call{}, err
@@ -30,7 +31,8 @@ func (c *readService) getTree(ctx context.Context, request api.StackRequest) (ap
 		return stitch.Tree(ctx, stack.Frames, recordedFleet{}), nil
 	}
 	c.floor.AwaitStop(ctx, c.clock.Status().Pause) // its calls may be on any host
-	return stitch.Tree(ctx, stack.Frames, pausedFleet{c.fleet, request.Detail}), nil
+	tree := stitch.Tree(ctx, stack.Frames, pausedFleet{c.fleet, request.Detail})
+	return tree, live.checkStill()
 }
 
 // A recordedFleet has no workers: a recording holds only the stack's own path.

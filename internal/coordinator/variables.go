@@ -68,26 +68,28 @@ func (c *readService) set(ctx context.Context, request api.SetRequest) (api.Vari
 		return api.Variable{}, err
 	}
 	process := c.hosts.Find(frame.Place.Incarnation)
-	// The record comes first, so that no change can be made without one.
-	if err := c.audit.write(who.Name, "set", fmt.Sprintf("%s = %s in %s %s", request.Target, request.Value, process.Name, frame.Function)); err != nil {
-		return api.Variable{}, err
-	}
 	c.fresh.await(ctx)
 	if err := c.floor.AwaitCopies(ctx); err != nil {
 		return api.Variable{}, err
 	}
-	if _, err := c.floor.Ask(change, func() error { return c.tickets.checkRevoked(ctx) }); err != nil { // it may have waited
-		return api.Variable{}, err
-	}
 	defer c.forgetStacks()
-	planned, err := read(ctx, c.fleet, readerapi.PlanSet, process, readerapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
-	if err == nil {
-		_, err = hosts.Ask(ctx, hostapi.Set, process, planned)
-	}
+	planned, err := readIn(ctx, stack.in, readerapi.PlanSet, frame.Place.Incarnation, readerapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
 	if err != nil {
 		return api.Variable{}, err
 	}
-	result, err := read(ctx, c.fleet, readerapi.Eval, process, readerapi.EvalRequest{Place: frame.Place, Expr: request.Target})
+	// The record comes first, so that no change can be made without one.
+	assignment := fmt.Sprintf("%s = %s in %s %s", request.Target, request.Value, process.Name, frame.Function)
+	if err := c.audit.write(who.Name, "set", assignment); err != nil {
+		return api.Variable{}, err
+	}
+	if _, err = c.floor.Ask(change, func() error { return c.tickets.checkRevoked(ctx) }); err == nil { // it may have waited
+		_, err = hosts.Ask(ctx, hostapi.Set, process, planned)
+	}
+	if err != nil {
+		c.audit.post(who.Name, "set not confirmed", assignment+": "+err.Error())
+		return api.Variable{}, err
+	}
+	result, err := readIn(ctx, stack.in, readerapi.Eval, frame.Place.Incarnation, readerapi.EvalRequest{Place: frame.Place, Expr: request.Target})
 	if err != nil { // the assignment may have changed what its own target means
 		return api.Variable{Name: request.Target, Value: "(set, but it cannot be read again: " + err.Error() + ")", Unavailable: true}, nil
 	}

@@ -26,6 +26,8 @@ func (p *Local) Apply(c Change) error {
 			return err
 		}
 	}
+	p.endReadings()
+	defer p.endReadings()
 	base, err := p.keep(c.Kept)
 	if err != nil {
 		return err

@@ -33,7 +33,8 @@ type Local struct {
 	identity Identity
 	program  program
 	plugins  atomic.Pointer[loadout] // nil until it has any
-	changes  atomic.Uint64
+	changes  atomic.Uint64           // counts writes
+	assigned atomic.Uint64           // that count when a user last changed the process
 	pid      int
 	memory   *os.File // /proc/PID/mem, which stays with this run even if the pid is reused
 	freezer  *freeze.Freezer
@@ -149,8 +150,16 @@ func (p *Local) Moment() (number uint64, frozen bool) {
 	return uint64(since.UnixNano()) + p.changes.Load(), err == nil
 }
 
-// Changed ends the moment, after a write.
-func (p *Local) Changed() { p.changes.Add(1) }
+// IsAsAt reports whether the program's own state is still as it was at a moment. lull's writes to its
+// own records begin a new moment, so that readers fetch afresh, but they spoil no reading that is under way.
+func (p *Local) IsAsAt(moment uint64) bool {
+	since, err := p.freezer.Since(p.pid)
+	changes := moment - uint64(since.UnixNano())
+	return err == nil && p.assigned.Load() <= changes && changes <= p.changes.Load()
+}
+
+// endReadings makes IsAsAt false for every moment so far.
+func (p *Local) endReadings() { p.assigned.Store(p.changes.Add(1)) }
 
 // OpenBinary opens the file of the process's build.
 func (p *Local) OpenBinary() (*os.File, error) {
@@ -193,7 +202,7 @@ func (p *Local) ReadAt(buf []byte, addr int64) (int, error) {
 
 // WriteAt writes the process's memory.
 func (p *Local) WriteAt(data []byte, addr int64) (int, error) {
-	defer p.Changed()
+	defer p.changes.Add(1)
 	return p.memory.WriteAt(data, addr)
 }
 

@@ -29,7 +29,7 @@ var errMomentOver = rpc.Errorf(rpc.Conflict, "the fleet is running again")
 func during[Reply any](table *members.Table, at hostapi.Moment, read func(*members.Member) (Reply, error)) (Reply, error) {
 	return members.Read(table, at.Incarnation, func(m *members.Member) (Reply, error) {
 		reply, err := read(m)
-		if now, frozen := m.Local.Moment(); err == nil && (!frozen || now != at.Number) {
+		if err == nil && !m.Local.IsAsAt(at.Number) {
 			err = errMomentOver
 		}
 		return reply, err
@@ -75,13 +75,12 @@ func (a *Lender) Set(_ context.Context, request hostapi.SetRequest) (api.None, e
 		}
 		defer a.Pauses.Return(lease)
 		held := a.Pauses.Frozen(lease)
-		switch now, frozen := m.Local.Moment(); {
+		switch _, frozen := m.Local.Moment(); {
 		case held.Err() != nil || !frozen || !a.Pauses.Paused():
 			return api.None{}, errMomentOver
-		case now != request.Number:
+		case !m.Local.IsAsAt(request.Number):
 			return api.None{}, rpc.Errorf(rpc.Conflict, "%s changed while the assignment was worked out: try it again", m.Name)
 		}
-		defer m.Local.Changed()
 		return api.None{}, m.Local.Apply(request.Change)
 	})
 }

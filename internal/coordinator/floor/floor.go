@@ -114,6 +114,13 @@ func (f *Floor) State() api.FleetState {
 	return f.machine.State()
 }
 
+// Standstill is the machine's.
+func (f *Floor) Standstill() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Standstill()
+}
+
 // AwaitState returns the first state that is wanted, or the last one if ctx ends.
 func (f *Floor) AwaitState(ctx context.Context, wanted func(api.FleetState) bool) (state api.FleetState) {
 	_ = f.changed.Until(ctx, func() bool {

@@ -51,6 +51,7 @@ type Machine struct {
 	version   uint64
 	stop      uint64
 	steps     uint64                 // the number of the last
+	moves     uint64                 // grows whenever a process may have run
 	lastTurn  map[string]uint64      // the stop at which each user's hit was last shown
 	rulings   map[string]uint32      // the pause in which each recent hit was queued
 	withdrawn map[hostapi.Start]bool // recent threads whose announcements must be refused, should they come late
@@ -83,6 +84,14 @@ func (m *Machine) State() api.FleetState {
 		}
 	}
 	return state
+}
+
+// Standstill returns a number that stays the same for as long as no process may run. It is zero while one may.
+func (m *Machine) Standstill() uint64 {
+	if m.pause == 0 || m.step != nil {
+		return 0
+	}
+	return m.moves
 }
 
 // Step takes in one event.
@@ -152,6 +161,7 @@ func (m *Machine) holdOf(user string) int {
 
 func (m *Machine) clear() {
 	m.pause, m.stopped, m.holds, m.current, m.queue = 0, false, nil, nil, nil
+	m.moves++
 	for _, j := range m.jobs {
 		if j.copies() {
 			m.endCopy(j, ErrPauseEnded)

@@ -72,6 +72,7 @@ func (m *Machine) beginStep(e BeginStep) {
 
 func (m *Machine) startStep(by Holder, course hostapi.Course, limit time.Duration) {
 	m.steps++
+	m.moves++
 	m.step = &step{id: m.steps, by: by, from: m.current, limit: limit, deadline: m.now.Add(limit)}
 	course.Step = m.steps
 	m.emit(StepBegun{course, m.current})
