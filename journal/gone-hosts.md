@@ -59,7 +59,6 @@ None of this has run on separate machines.
 
 ## Still open
 
-- A firewall that rejects all of a host's traffic looks like its kernel refusing.
 - A dropped host that boots again, reaches its peers and not the coordinator, starts services outside the fleet, as a new host would.
 - A service that starts between a host's last report and the first inquest, about 3 s, is unknown to the coordinator. That matters only if a second fault follows within that time.
 - What the coordinator knows of a host's ports is not stored, so a host that is lost across its restart needs `lull forget`.
@@ -71,3 +70,8 @@ device, or behind a firewall. Reading each such setting is a list with no end. C
 
 Another host now sends a SYN from a socket whose filter drops the SYN-ACK, and reads that socket's count of drops. It needs no privilege, and the service
 sees nothing. Only a port that was found open counts later. A service that closes all those ports and lives on, with no member connected, still looks gone.
+
+## Refusals are not evidence
+
+The control did not help against a firewall that begins to reject later. A refusal no longer drops a host that had services, and the SYN probe is gone:
+[rejecting-host-dropped](bugs/rejecting-host-dropped.md). The second row of the evidence above now holds only for idle hosts.

@@ -3,6 +3,7 @@ package churn
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 )
+
+const refusalIsNoProof = "does not show that its services have ended"
 
 func (s *site) destroyVictim() time.Time {
 	s.setCable(s.victim, false)
@@ -35,7 +38,11 @@ func TestHostLosesItsProcessesAndReturns(t *testing.T) {
 	s := newSite(t)
 	s.run(s.victim, ":8000")
 	s.engage()
-	s.expectDropped(s.killVictimsProcesses(), "all its ports refuse")
+	s.killVictimsProcesses()
+	s.expectKept(refusalIsNoProof)
+	forgotten := time.Now()
+	s.admin.Do("forget", "h4")
+	s.expectStopsBack(forgotten)
 	s.startAgent(s.victim)
 	s.run(s.victim, ":8000")
 	s.stopAtHit(4)
@@ -90,7 +97,7 @@ func TestHostsThatMayLiveAreKept(t *testing.T) {
 		doubt      string
 	}{
 		"agent killed":          {[]string{":8000"}, killAgent, startAgent, "its services still answer"},
-		"agent killed, no port": {[]string{"127.0.0.1:8000"}, killAgent, startAgent, "ticker-h4 has no port"},
+		"agent killed, no port": {[]string{"127.0.0.1:8000"}, killAgent, startAgent, refusalIsNoProof},
 		"agent stopped": {
 			[]string{":8000"}, func(s *site) { s.signal(s.victim, "STOP", rig.Lull()) },
 			func(s *site) { s.signal(s.victim, "CONT", rig.Lull()) }, "its agent's port still answers",
@@ -123,7 +130,46 @@ func TestHostWhoseLiveServiceRefusesIsKept(t *testing.T) {
 	s.engage()
 	s.signal(s.victim, "STOP", rig.Lull())
 	s.signal(s.victim, "KILL", rig.Lull())
-	s.expectKept("ticker-h4 has no port")
+	s.expectKept(refusalIsNoProof)
+}
+
+// The port was open to the other hosts, until a firewall began to reject them.
+func TestHostThatBeginsToRefuseIsKept(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip(err)
+	}
+	s := newSite(t)
+	s.run(s.victim, ":8000")
+	s.engage()
+	s.shell(s.victim, `nft 'add table inet f; add chain inet f in { type filter hook input priority 0; }
+		add rule inet f in meta l4proto tcp reject with tcp reset; add rule inet f in meta l4proto udp drop'`)
+	s.expectKept(refusalIsNoProof)
+}
+
+// Were it to start a service, the fleet would have dropped it by then.
+func TestIdleHostThatEveryoneRefusesStartsNothing(t *testing.T) {
+	if _, err := exec.LookPath("nft"); err != nil {
+		t.Skip(err)
+	}
+	s := newSite(t)
+	s.engage()
+	s.shell(s.victim, `nft 'add table inet f; add chain inet f out { type filter hook output priority 0; }
+		add rule inet f out tcp flags syn / syn,ack reject with tcp reset; add rule inet f out oif eth0 drop'`)
+	s.expectDropped(time.Now(), "no other host can reach it")
+	s.launch(s.victim, ":8000")
+	rig.Until(t, "its service runs or waits", func() bool {
+		log, _ := os.ReadFile(s.victim.Home + ".log")
+		return s.listens(s.victim) || strings.Contains(string(log), "waits to start")
+	})
+	if s.listens(s.victim) {
+		t.Error("its service runs outside the fleet")
+	}
+}
+
+func TestIdleHostWhoseAgentIsKilledLeaves(t *testing.T) {
+	s := newSite(t)
+	s.engage()
+	s.expectDropped(s.killVictimsProcesses(), "it had no services, and its agent's port refuses")
 }
 
 // The coordinator takes it for idle, and then nobody can reach it.
@@ -138,14 +184,14 @@ func TestHostThatStartedAServiceUnheardIsKept(t *testing.T) {
 }
 
 func TestHostWithPartOfACountIsKept(t *testing.T) {
-	s := newSite(t)
+	s := newSite(t, "--unreachable-is-gone")
 	s.run(s.victim, ":8000")
 	s.admin.Do("break", "ticker", "main.tick", "--capture", "--hit-count", "1000000")
 	s.engage()
-	s.killVictimsProcesses()
+	s.destroyVictim()
 	s.expectKept("hit count of breakpoint 1")
 	s.admin.Do("clear", "1")
-	s.expectDropped(time.Now(), "all its ports refuse")
+	s.expectDropped(time.Now(), "no other host can reach it")
 }
 
 func TestIdleHostThatCanOnlyCallOutIsKept(t *testing.T) {

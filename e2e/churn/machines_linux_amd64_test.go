@@ -24,6 +24,7 @@ var allFaults = flag.Bool("all-faults", false, "try every fault; each takes abou
 // quick names the tests that run by default.
 var quick = []string{
 	"TestIdleHostDestroyedInAPause", "TestHostsThatMayLiveAreKept/agent_killed",
+	"TestHostBesideTheCoordinatorCanBeReached", "TestHostThatBeginsToRefuseIsKept", "TestIdleHostThatEveryoneRefusesStartsNothing",
 	"TestHostWhoseLiveServiceRefusesIsKept", "TestFirstServiceAfterARebootHasTheFleetsClock", "TestMemberOnACutHostStartsArmed",
 }
 
@@ -211,13 +212,18 @@ func (s *site) stopAtHit(hosts int) {
 // expectDropped checks that the victim leaves for a reason, and that stops are back in time.
 func (s *site) expectDropped(lost time.Time, evidence string) {
 	s.Helper()
+	s.expectStopsBack(lost)
+	if audit := s.admin.Do("audit"); !strings.Contains(audit, "h4: "+evidence) {
+		s.Errorf("the audit log has\n%s", audit)
+	}
+}
+
+func (s *site) expectStopsBack(lost time.Time) {
+	s.Helper()
 	s.until("rid of h4", func(status api.Status) bool { return len(status.Hosts) == 3 && status.Clock.Engaged })
 	took := time.Since(lost)
 	if s.Logf("stops were back after %.1f s", took.Seconds()); took > 15*time.Second {
 		s.Error("that is too late")
-	}
-	if audit := s.admin.Do("audit"); !strings.Contains(audit, "h4: "+evidence) {
-		s.Errorf("the audit log has\n%s", audit)
 	}
 	s.stopAtHit(3)
 }

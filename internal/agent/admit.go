@@ -2,23 +2,17 @@ package agent
 
 import (
 	"context"
-	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/agent/admission"
 	"lull.example/lull/internal/agent/members"
-	"lull.example/lull/internal/agent/peers"
 	"lull.example/lull/internal/agent/uplink"
-	"lull.example/lull/internal/agent/vitals"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/clock"
 )
-
-// mostKnocks is how many hosts stand for the fleet, when this one asks whether it is cut off.
-const mostKnocks = 16
 
 // An admitHost is the agent as its gate and its peers see it: an admission.Host and a peers.Host.
 type admitHost struct {
@@ -71,13 +65,6 @@ func (a *admitHost) Confirm(ctx context.Context) bool {
 
 func (a *admitHost) Learn(intents hostapi.Registry[hostapi.Intent]) {
 	a.arming.Learn(a.orders.Get().Fleet, intents)
-}
-
-func (a *admitHost) Knock(ctx context.Context) bool {
-	enrolled := a.session.Enrolment()
-	others := peers.Others(a.orders.Get(), enrolled.ID)
-	answers, _ := vitals.Knock(ctx, append([]netip.AddrPort{enrolled.Reached}, others[:min(len(others), mostKnocks)]...)...)
-	return slices.Max(answers) == vitals.Refused // one that accepts may have news
 }
 
 func (a *admitHost) SetClock(lead *int64) (set bool) {

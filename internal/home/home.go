@@ -73,6 +73,9 @@ func (h Home) AgentBuilds() string { return h.Path("agent-builds") }
 // Plans holds the agent's breakpoints, as resolved for each build.
 func (h Home) Plans() string { return h.Path("plans") }
 
+// LastRunDir names the folder that the last agent shared with its services.
+func (h Home) LastRunDir() string { return h.Path("run-dir") }
+
 // HostTicket holds the ticket with which the agent joined.
 func (h Home) HostTicket() string { return h.Path("host-ticket") }
 

@@ -16,15 +16,7 @@ var (
 	Ask = rpc.NewMethod[Question, Word]("peer/ask")
 	// TellTime, likewise, is kept short, since its round trip is the answer's error.
 	TellTime = rpc.NewMethod[struct{}, Time]("peer/time")
-	// TryPorts, likewise, returns those of the caller's ports that would take a connection from the host that it asks.
-	TryPorts = rpc.NewMethod[PortsRequest, []uint16]("peer/try-ports")
 )
-
-// PortsRequest names ports at a host's address on the roster.
-type PortsRequest struct {
-	ID    int      `json:"id"`
-	Ports []uint16 `json:"ports"`
-}
 
 // A Question says who asks.
 type Question struct {

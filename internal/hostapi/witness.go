@@ -15,9 +15,7 @@ type Vitals struct {
 	// Page is the clock page, which the agent and every service keep in use.
 	Page  string `json:"page"`
 	Inode uint64 `json:"inode"`
-	// Address is the agent's own. If its host is unspecified, then so are those of Ports.
-	Address netip.AddrPort `json:"address"`
-	// Ports has, by incarnation, a few TCP ports at that address which a process listens on, and another host has found open.
+	// Ports has, by incarnation, a few TCP ports at the agent's address which a process listens on. They can only show that it lives.
 	Ports map[uint64][]uint16 `json:"ports,omitempty"`
 	Forks bool                `json:"forks,omitempty"` // there are services that the inventory does not list
 	// Waits means that the host starts no first service while it is cut off from everyone.

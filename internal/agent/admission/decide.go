@@ -13,8 +13,6 @@ type Standing struct {
 	HasClock bool // its clock has been set since the agent started
 	// Expected says that the agent is new, and the coordinator may be starting too.
 	Expected bool
-	// Noticed says that other machines answer it, though no daemon runs on them.
-	Noticed bool
 }
 
 // A Clock is where the clock of a service comes from.
@@ -35,7 +33,7 @@ func DecideAlone(s Standing) (clock Clock, why string, sure bool) {
 	case s.Joined && s.HasClock, s.Joined && s.Busy && !s.Expected, !s.Joined && s.Busy && s.Enrolled:
 		return Own, "", true
 	case s.Joined, s.Session && !s.HasClock:
-		return None, "the coordinator has yet to send the fleet's clock; if that lasts, let UDP through to the ports of both", true
+		return None, "the coordinator has yet to send the fleet's clock; if that lasts, see `lull status`, and let UDP through to the ports of both", true
 	case !s.Enrolled:
 		return None, "this host has yet to join the coordinator", true
 	}
@@ -54,7 +52,7 @@ func Decide(s Standing, others peers.Poll) (clock Clock, why string) {
 		return Own, ""
 	case others.Dropped:
 		return None, "this host has left the fleet, and the coordinator does not answer"
-	case s.HasClock && (others.Answers > 0 || s.Noticed):
+	case s.HasClock && others.Answers > 0:
 		return Own, ""
 	case s.HasClock: // the fleet drops an idle host that nobody can reach, and pauses without it
 		return None, "neither the coordinator nor any other host answers"

@@ -27,15 +27,13 @@ const (
 
 // A Host is the rest of the agent.
 type Host interface {
-	// Standing leaves Joined, Expected and Noticed to the gate.
+	// Standing leaves Joined and Expected to the gate.
 	Standing() Standing
 	// Confirm brings the breakpoints up to date from the coordinator, and reports whether it could.
 	// It waits for a session that is being opened.
 	Confirm(context.Context) bool
 	// Learn merges another host's breakpoints into this one's.
 	Learn(hostapi.Registry[hostapi.Intent])
-	// Knock reports whether the ports of the coordinator and of the other hosts refuse, as far as they answer at all.
-	Knock(context.Context) bool
 	// SetClock steps an unused clock to some time after the host's real time, or to its wall clock for nil. It may refuse.
 	SetClock(lead *int64) bool
 	// AwaitChange returns when there is a new session, or its clock has come.
@@ -88,7 +86,6 @@ func (g *Gate) settleClock(ctx context.Context) (why string) {
 	var others peers.Poll
 	if _, _, sure := DecideAlone(s); !sure {
 		others = g.ask(ctx, !s.HasClock)
-		s.Noticed = s.HasClock && others.Others > 0 && others.Answers == 0 && g.host.Knock(ctx)
 	}
 	clock, why := Decide(s, others)
 	if clock == Peers && !g.host.SetClock(&others.Lead) || clock == Wall && !g.host.SetClock(nil) {

@@ -11,9 +11,9 @@ import (
 )
 
 type fakeHost struct {
-	standing        Standing
-	joined, noticed bool
-	others          peers.Poll
+	standing Standing
+	joined   bool
+	others   peers.Poll
 
 	clock   string
 	learned int
@@ -21,7 +21,6 @@ type fakeHost struct {
 
 func (h *fakeHost) Standing() Standing                     { return h.standing }
 func (h *fakeHost) Confirm(context.Context) bool           { return h.joined }
-func (h *fakeHost) Knock(context.Context) bool             { return h.noticed }
 func (h *fakeHost) AwaitChange(ctx context.Context)        { <-ctx.Done() }
 func (h *fakeHost) Learn(hostapi.Registry[hostapi.Intent]) { h.learned++ }
 
@@ -44,21 +43,20 @@ func TestWhenAServiceStarts(t *testing.T) {
 		after time.Duration
 		clock string
 	}{
-		"joined":                     {fakeHost{standing: idle, joined: true}, 0, ""},
-		"joined, with no datagram":   {fakeHost{standing: rebooted, joined: true}, never, ""},
-		"its only session is slow":   {fakeHost{standing: Standing{Enrolled: true, Session: true}}, never, ""},
-		"never joined":               {fakeHost{}, never, ""},
-		"busy and cut off":           {fakeHost{standing: Standing{Busy: true, Enrolled: true}, others: peers.Poll{Others: 2}}, 0, ""},
-		"rebooted, with a peer":      {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 1, HasClock: true, Timed: true}}, 0, "peers"},
-		"rebooted, with a far peer":  {fakeHost{standing: rebooted, others: peers.Poll{Others: 1, Answers: 1, HasClock: true}}, never, ""},
-		"rebooted and dropped":       {fakeHost{standing: rebooted, others: peers.Poll{Others: 1, Answers: 1, Timed: true, Dropped: true}}, never, ""},
-		"rebooted, and no agent":     {fakeHost{standing: rebooted, noticed: true, others: peers.Poll{Others: 1}}, never, ""},
-		"all rebooted":               {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 2}}, expectedFor, "wall"},
-		"all rebooted, but for one":  {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 1}}, never, ""},
-		"the only host, rebooted":    {fakeHost{standing: rebooted}, expectedFor, ""},
-		"idle and cut off":           {fakeHost{standing: idle, others: peers.Poll{Others: 2}}, never, ""},
-		"idle, with a peer":          {fakeHost{standing: idle, others: peers.Poll{Others: 2, Answers: 1}}, 0, ""},
-		"idle, and the rest is down": {fakeHost{standing: idle, noticed: true, others: peers.Poll{Others: 2}}, 0, ""},
+		"joined":                    {fakeHost{standing: idle, joined: true}, 0, ""},
+		"joined, with no datagram":  {fakeHost{standing: rebooted, joined: true}, never, ""},
+		"its only session is slow":  {fakeHost{standing: Standing{Enrolled: true, Session: true}}, never, ""},
+		"never joined":              {fakeHost{}, never, ""},
+		"busy and cut off":          {fakeHost{standing: Standing{Busy: true, Enrolled: true}, others: peers.Poll{Others: 2}}, 0, ""},
+		"rebooted, with a peer":     {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 1, HasClock: true, Timed: true}}, 0, "peers"},
+		"rebooted, with a far peer": {fakeHost{standing: rebooted, others: peers.Poll{Others: 1, Answers: 1, HasClock: true}}, never, ""},
+		"rebooted and dropped":      {fakeHost{standing: rebooted, others: peers.Poll{Others: 1, Answers: 1, Timed: true, Dropped: true}}, never, ""},
+		"rebooted, and no agent":    {fakeHost{standing: rebooted, others: peers.Poll{Others: 1}}, never, ""},
+		"all rebooted":              {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 2}}, expectedFor, "wall"},
+		"all rebooted, but for one": {fakeHost{standing: rebooted, others: peers.Poll{Others: 2, Answers: 1}}, never, ""},
+		"the only host, rebooted":   {fakeHost{standing: rebooted}, expectedFor, ""},
+		"idle and cut off":          {fakeHost{standing: idle, others: peers.Poll{Others: 2}}, never, ""},
+		"idle, with a peer":         {fakeHost{standing: idle, others: peers.Poll{Others: 2, Answers: 1}}, 0, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -33,6 +33,9 @@ func OpenRunDir(h home.Home) (RunDir, error) {
 	}
 	sum := sha256.Sum256([]byte(real))
 	dir := RunDir(fmt.Sprintf("%s%x", prefix, sum[:8]))
+	if err := dir.succeed(h); err != nil {
+		return "", err
+	}
 	if err := dir.Create(); err != nil {
 		return "", err
 	}

@@ -20,7 +20,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lull.example/lull/internal/agent/vitals"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 )
@@ -106,7 +105,6 @@ func (c *Circle) Identity() (rpc.Identity, error) {
 func (c *Circle) Handle(mux *http.ServeMux) {
 	const limit = 1 << 10
 	hostapi.Ask.Handle(mux, limit, c.guard, c.answer)
-	hostapi.TryPorts.Handle(mux, limit, c.guard, c.tryPorts)
 	hostapi.TellTime.Handle(mux, limit, c.guard, func(context.Context, struct{}) (hostapi.Time, error) {
 		now, _ := c.host.Clock()
 		return now, nil
@@ -150,30 +148,6 @@ func (c *Circle) AskedWithin(host netip.AddrPort, lately time.Duration) bool {
 	defer c.mu.Unlock()
 	at, asked := c.asked[host]
 	return asked && time.Since(at) < lately+Timeout/4 // for the time that the question took to come
-}
-
-func (c *Circle) tryPorts(ctx context.Context, request hostapi.PortsRequest) ([]uint16, error) {
-	member, listed := c.host.Orders().Roster.ByID[request.ID]
-	if !listed || len(request.Ports) > vitals.MostLooks {
-		return nil, rpc.Errorf(rpc.Invalid, "only a host on the roster may ask, and for %d ports at most", vitals.MostLooks)
-	}
-	return vitals.Listening(ctx, member.Address.Addr(), request.Ports), nil
-}
-
-// TryPorts has some other host say which of this one's ports are open to it.
-func (c *Circle) TryPorts(ctx context.Context, ports []uint16) (open []uint16, answered bool) {
-	id, _ := c.host.Place()
-	others := Others(c.host.Orders(), id)
-	pass, err := c.credentials()
-	if err != nil || len(others) == 0 {
-		return nil, false
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*Timeout)
-	defer cancel()
-	client := pass.dial(others[0])
-	defer client.Close()
-	open, err = hostapi.TryPorts.Call(ctx, client, hostapi.PortsRequest{ID: id, Ports: ports})
-	return open, err == nil
 }
 
 // A Poll is what the other hosts have said.

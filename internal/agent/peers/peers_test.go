@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -64,9 +63,6 @@ func TestAPeerGivesItsBreakpointsAndItsClock(t *testing.T) {
 	}
 	if !peer.AskedWithin(asker.address, time.Hour) || peer.AskedWithin(peer.address, time.Hour) {
 		t.Error("it does not know who has asked")
-	}
-	if open, answered := asker.TryPorts(t.Context(), []uint16{asker.address.Port()}); !answered || !slices.Equal(open, []uint16{asker.address.Port()}) {
-		t.Errorf("the open ports are %v", open)
 	}
 }
 

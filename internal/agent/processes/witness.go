@@ -15,16 +15,15 @@ const vitalsPeriod = 500 * time.Millisecond
 
 // trackVitals keeps the coordinator told where to look for this host's services.
 func (k *Keeper) trackVitals() error {
-	now := hostapi.Vitals{Page: k.config.Dir.ClockPage(), Inode: vitals.Inode(k.config.Dir.ClockPage()), Address: k.config.Session.Port.Address()}
-	ports := vitals.Ports{Address: now.Address.Addr()}
-	var proofs vitals.Proofs
+	now := hostapi.Vitals{Page: k.config.Dir.ClockPage(), Inode: vitals.Inode(k.config.Dir.ClockPage())}
+	ports := vitals.Ports{Address: k.config.Session.Port.Address().Addr()}
 	for k.config.Ctx.Err() == nil {
 		pids := map[uint64]int{}
 		for _, m := range k.config.Members.Living() {
 			pids[m.Incarnation] = m.PID
 		}
-		listening, looked := ports.Update(pids, time.Now())
-		now.Ports = proofs.Keep(listening, time.Now(), func(ports []uint16) ([]uint16, bool) { return k.config.Peers.TryPorts(k.config.Ctx, ports) })
+		var looked bool
+		now.Ports, looked = ports.Update(pids, time.Now())
 		if looked || k.vitals.Load() == nil || now.Forks && len(pids) == 0 {
 			now.Forks = len(k.forks(k.config.Members.LivingPids())) > 0
 		}

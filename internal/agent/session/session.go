@@ -223,7 +223,11 @@ func (s *Session) listen(enrolled Enrolment) (endpoint.Endpoint, error) {
 		return endpoint.Endpoint{}, fmt.Errorf("there is no route to the coordinator: %w", err)
 	}
 	defer route.Close()
-	host := route.LocalAddr().(*net.UDPAddr).IP.String()
+	source := route.LocalAddr().(*net.UDPAddr).IP
+	host := source.String()
+	if source.IsLoopback() && !endpoint.IsLocal(s.ticket.Address) {
+		host = "" // Debian gives a machine's own name a loopback address, at which no other host could reach this one
+	}
 	if port, err := endpoint.Listen(net.JoinHostPort(host, strconv.Itoa(int(enrolled.Port)))); err == nil {
 		return port, nil
 	}

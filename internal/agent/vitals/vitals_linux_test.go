@@ -1,7 +1,6 @@
 package vitals
 
 import (
-	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -73,40 +72,4 @@ func TestAPortForIPv6AloneSaysNothingOfIPv4(t *testing.T) {
 			t.Errorf("at %s it has the ports %v", address, got[7])
 		}
 	}
-}
-
-func TestAServiceDoesNotSeeThatItsPortIsTried(t *testing.T) {
-	listener, open := listen(t, "127.0.0.4:0")
-	gone, closed := listen(t, "127.0.0.4:0")
-	must.Succeed(t, gone.Close())
-	if got := Listening(t.Context(), open.Addr(), []uint16{closed.Port(), open.Port()}); !slices.Equal(got, []uint16{open.Port()}) {
-		t.Errorf("got %v, want only %v", got, open)
-	}
-	client := must.Get(net.Dial("tcp", open.String()))
-	defer client.Close()
-	first := must.Get(listener.Accept())
-	defer first.Close()
-	if first.RemoteAddr().String() != client.LocalAddr().String() {
-		t.Errorf("its first connection is from %v", first.RemoteAddr())
-	}
-}
-
-func TestOnlyPortsThatAnotherHostHasFoundOpenAreKept(t *testing.T) {
-	var proofs Proofs
-	now := time.Now()
-	expect := func(ports map[uint64][]uint16, open []uint16, answered bool, wantAsked, want string) {
-		t.Helper()
-		var asked []uint16
-		got := proofs.Keep(ports, now, func(due []uint16) ([]uint16, bool) { asked = due; return open, answered })
-		if fmt.Sprint(asked) != wantAsked || fmt.Sprint(got) != want {
-			t.Errorf("it asked about %v and kept %v", asked, got)
-		}
-	}
-	ports := map[uint64][]uint16{1: {80, 81}}
-	expect(ports, nil, false, "[80 81]", "map[]")
-	expect(ports, []uint16{80}, true, "[80 81]", "map[1:[80]]")
-	expect(ports, nil, true, "[]", "map[1:[80]]")
-	now = now.Add(time.Minute)
-	expect(ports, []uint16{81}, true, "[81]", "map[1:[80 81]]")
-	expect(map[uint64][]uint16{2: {80}}, nil, true, "[80]", "map[]") // another process may have bound it otherwise
 }

@@ -23,29 +23,29 @@ const (
 	recently = 3 * time.Second
 )
 
-// An Answer is what a kernel does with a connection. A frozen process's kernel still accepts.
-type Answer uint8
+// An answer is what a kernel does with a connection. A frozen process's kernel still accepts.
+type answer uint8
 
 // The answers, from the least sign of life to the most.
 const (
-	Nothing Answer = iota
-	Refused
-	Accepted
+	nothing answer = iota
+	refused
+	accepted
 )
 
-// Knock connects to some ports at once, and sends nothing. An error is this host's own trouble.
-func Knock(ctx context.Context, addresses ...netip.AddrPort) ([]Answer, error) {
-	answers, errs := make([]Answer, len(addresses)), make([]error, len(addresses))
+// knock connects to some ports at once, and sends nothing. An error is this host's own trouble.
+func knock(ctx context.Context, addresses ...netip.AddrPort) ([]answer, error) {
+	answers, errs := make([]answer, len(addresses)), make([]error, len(addresses))
 	var knocks sync.WaitGroup
 	for i, address := range addresses {
 		knocks.Go(func() {
 			conn, err := (&net.Dialer{Timeout: knockPatience}).DialContext(ctx, "tcp", address.String())
 			switch failure, _ := errors.AsType[net.Error](err); {
 			case err == nil:
-				answers[i] = Accepted
+				answers[i] = accepted
 				_ = conn.Close()
 			case errors.Is(err, unix.ECONNREFUSED):
-				answers[i] = Refused
+				answers[i] = refused
 			case failure != nil && failure.Timeout(), errors.Is(err, unix.EHOSTUNREACH), errors.Is(err, unix.ENETUNREACH):
 			default:
 				errs[i] = err
@@ -72,18 +72,18 @@ func Testify(ctx context.Context, request hostapi.WitnessRequest, machine string
 			return hostapi.PageUnused, nil
 		}
 	}
-	answers, err := Knock(ctx, request.Agent) // first, so that services are left alone if it answers
-	if err != nil || answers[0] == Accepted {
+	answers, err := knock(ctx, request.Agent) // first, so that services are left alone if it answers
+	if err != nil || answers[0] == accepted {
 		return hostapi.AgentAnswers, err
 	}
 	var ports []netip.AddrPort
 	for _, port := range request.Ports {
 		ports = append(ports, netip.AddrPortFrom(request.Agent.Addr(), port))
 	}
-	more, err := Knock(ctx, ports...)
+	more, err := knock(ctx, ports...)
 	answers = append(answers, more...)
 	least, most := slices.Min(answers), slices.Max(answers)
-	if err != nil || most == Accepted {
+	if err != nil || most == accepted {
 		return hostapi.ServiceAnswers, err
 	}
 	// A service that has closed its port may go on talking. Connections to a lost machine linger, but hear nothing.
@@ -91,11 +91,11 @@ func Testify(ctx context.Context, request hostapi.WitnessRequest, machine string
 		return slices.Contains(ports, peer) || peer.Addr() == request.Agent.Addr() && !peer.Addr().IsLoopback()
 	})
 	switch {
-	case err != nil || heard || connected && most == Refused:
+	case err != nil || heard || connected && most == refused:
 		return hostapi.ServiceAnswers, err
-	case least == Refused:
+	case least == refused:
 		return hostapi.AllRefuse, nil
-	case most == Nothing:
+	case most == nothing:
 		return hostapi.NoneAnswers, nil
 	}
 	return hostapi.SomeRefuse, nil

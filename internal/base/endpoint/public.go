@@ -40,3 +40,10 @@ func interfaceAddress() string {
 	}
 	return "127.0.0.1"
 }
+
+// IsLocal reports whether an address, as it is written, leads every machine to itself.
+func IsLocal(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip := net.ParseIP(host)
+	return host == "" || host == "localhost" || ip.IsLoopback() || ip.IsUnspecified()
+}

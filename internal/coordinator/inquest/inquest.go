@@ -47,10 +47,8 @@ func (q *Inquest) Hold(ctx context.Context, witnesses []Witness, hosts int) (gon
 	if slices.ContainsFunc(q.Inventory.Processes, func(p api.Process) bool { return p.Severed }) {
 		request.Inode = 0 // they use an earlier page
 	}
-	if q.hidden() == "" {
-		for _, process := range q.Inventory.Processes {
-			request.Ports = append(request.Ports, vitals.Ports[process.Incarnation]...)
-		}
+	for _, process := range q.Inventory.Processes {
+		request.Ports = append(request.Ports, vitals.Ports[process.Incarnation]...)
 	}
 
 	// One is asked first, so that a host which lives is not called by the whole fleet.
@@ -62,7 +60,9 @@ func (q *Inquest) Hold(ctx context.Context, witnesses []Witness, hosts int) (gon
 	if doubt := q.doubt(first, found, err); doubt != "" {
 		return false, doubt
 	}
-	if found == hostapi.NoneAnswers && (len(witnesses) < leastWitnesses || 2*len(witnesses) <= hosts) {
+	// An idle host starts a service only if another answers it, which a witness would remember.
+	most, everyOther := len(witnesses) >= leastWitnesses && 2*len(witnesses) > hosts, len(witnesses) >= hosts-1
+	if !most && (found != hostapi.AllRefuse || !everyOther) {
 		return false, "too few hosts are left to tell it from a split network"
 	}
 
@@ -85,7 +85,7 @@ func (q *Inquest) Hold(ctx context.Context, witnesses []Witness, hosts int) (gon
 		}
 	}
 	if found == hostapi.AllRefuse {
-		return true, "all its ports refuse every other host"
+		return true, "it had no services, and its agent's port refuses every other host"
 	}
 	return true, "no other host can reach it"
 }
@@ -104,30 +104,20 @@ func (q *Inquest) doubt(w Witness, found hostapi.Testimony, err error) string {
 		return "its services still answer " + w.Name
 	case found == hostapi.NoneAnswers && q.TrustSilence:
 		return ""
-	case found == hostapi.NoneAnswers && (len(q.Inventory.Processes) > 0 || !q.Inventory.Vitals.Waits):
+	case found == hostapi.NoneAnswers && q.mayServe():
 		return "it cannot be reached, so it may be only cut off, with its services running"
 	case found != hostapi.NoneAnswers && found != hostapi.AllRefuse:
 		return "only some of its ports refuse " + w.Name
+	case q.mayServe():
+		// So does a firewall, a socket that is bound otherwise, or another machine that has the address.
+		return "its ports refuse " + w.Name + ", which does not show that its services have ended"
 	case q.outlived:
 		return "its agent ran on after it fell silent, and may have started services"
 	}
-	return q.hidden()
+	return ""
 }
 
-// hidden says why the host's ports do not speak for all its services, if they do not.
-func (q *Inquest) hidden() string {
-	vitals := q.Inventory.Vitals
-	own := vitals.Address
-	if len(q.Inventory.Processes) > 0 && (own.Port() != q.Address.Port() || !own.Addr().IsUnspecified() && own.Addr() != q.Address.Addr()) {
-		return "its services are behind address translation"
-	}
-	for _, process := range q.Inventory.Processes {
-		if len(vitals.Ports[process.Incarnation]) == 0 {
-			return process.Name + " has no port at which others could look for it"
-		}
-	}
-	if vitals.Forks {
-		return "its services have forked, and the copies may live on"
-	}
-	return ""
+// mayServe reports whether the host had services, or would start one with nobody's leave.
+func (q *Inquest) mayServe() bool {
+	return len(q.Inventory.Processes) > 0 || q.Inventory.Vitals.Forks || !q.Inventory.Vitals.Waits
 }

@@ -36,7 +36,7 @@ func busyHost() *Inquest {
 	address := netip.MustParseAddrPort("192.0.2.4:7000")
 	return &Inquest{Machine: "m", Address: address, Inventory: hostapi.Inventory{
 		Processes: []api.Process{{Name: "db", Incarnation: 1}},
-		Vitals:    &hostapi.Vitals{Inode: 9, Address: address, Ports: map[uint64][]uint16{1: {80}}, Waits: true},
+		Vitals:    &hostapi.Vitals{Inode: 9, Ports: map[uint64][]uint16{1: {80}}, Waits: true},
 	}}
 }
 
@@ -54,18 +54,23 @@ func TestAnyDoubtKeepsAHost(t *testing.T) {
 	}{
 		{portless, said{hostapi.PageUnused}, 2, true, "same machine"},
 		{busy, said{hostapi.PageInUse, refuse}, 3, false, "still run"},
-		{busy, said{refuse, refuse}, 3, true, "refuse every"},
-		{busy, said{refuse, refuse, hostapi.ServiceAnswers}, 4, false, "still answer w2"},
-		{busy, said{refuse, failed}, 3, false, "w1 could not look"},
-		{busy, said{refuse, none}, 3, false, "only cut off"},
+		{busy, said{refuse, refuse}, 3, false, "does not show"},
+		{trusting, said{refuse, refuse}, 3, false, "does not show"},
+		{idle, said{refuse, refuse}, 3, true, "refuses every"},
+		{idle, said{refuse}, 2, true, "refuses every"},
+		{idle, said{refuse}, 3, false, "too few"},
+		{func(q *Inquest) { idle(q); q.Inventory.Vitals.Waits = false }, said{refuse}, 2, false, "does not show"},
+		{idle, said{refuse, refuse, hostapi.ServiceAnswers}, 4, false, "still answer w2"},
+		{idle, said{refuse, failed}, 3, false, "w1 could not look"},
+		{busy, said{none, refuse}, 3, false, "only cut off"},
 		{busy, said{hostapi.SomeRefuse}, 2, false, "only some"},
 		{busy, said{"from a later release"}, 2, false, ""},
 		{busy, said{none, none}, 3, false, "only cut off"},
 		{busy, nil, 1, false, "no other host"},
-		{portless, said{refuse}, 2, false, "db has no port"},
-		{func(q *Inquest) { q.Inventory.Vitals.Forks = true }, said{refuse}, 2, false, "forked"},
+		{portless, said{refuse}, 2, false, "does not show"},
+		{func(q *Inquest) { idle(q); q.Inventory.Vitals.Forks = true }, said{refuse}, 2, false, "does not show"},
 		{func(q *Inquest) { q.Inventory.Vitals = nil }, said{refuse}, 2, false, "has not said"},
-		{func(q *Inquest) { q.Address = netip.MustParseAddrPort("192.0.2.9:7000") }, said{refuse}, 2, false, "translation"},
+		{func(q *Inquest) { q.Address = netip.MustParseAddrPort("192.0.2.9:7000") }, said{refuse}, 2, false, "does not show"},
 		{idle, said{none, none}, 3, true, "can reach it"},
 		{idle, said{none, refuse}, 3, false, "different states"},
 		{idle, said{none}, 2, false, "too few"},

@@ -102,6 +102,16 @@ func InUse(path string) (bool, error) {
 	return false, err
 }
 
+// HasAgent reports whether the page at path is known to be open as a Page.
+func HasAgent(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
+}
+
 // lock allows a moment for a previous agent to finish dying.
 func lock(fd int) error {
 	for range 200 {
