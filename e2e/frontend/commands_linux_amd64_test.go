@@ -115,9 +115,12 @@ func TestRolesAndRecordings(t *testing.T) {
 	debugger.background("follow.log", "hits", "--follow", "--mine")
 	debugger.Do("break", "pricing", quoteLocation, "--log", "costs {cents}")
 	debugger.Do("break", "pricing", "main.quote", "--capture")
-	// A request waits only a few milliseconds for a busy agent, so a hit may go unread.
+	// A reply waits only 20 ms for a busy host, so a capture may lack its caller.
 	rig.Until(t, "a message and a whole capture are listed", func() bool {
 		equal(t, "the price", s.order(2)(), "15")
+		if hits := onlooker.Do("hits"); strings.Contains(hits, "not read") {
+			t.Fatalf("a quiet breakpoint was not read:\n%s", hits)
+		}
 		for _, hit := range onlooker.json("hits", "--last", "2")["hits"].([]any) {
 			if _, stack, _ := onlooker.try("", "stack", "--hit", hit.(object)["id"].(string)); strings.Contains(stack, "main.checkout") {
 				inOrder(t, stack, "A recording", "main.quote", "main.checkout")

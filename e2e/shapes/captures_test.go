@@ -49,6 +49,9 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 			rig.Check(t, err)
 			reply.Body.Close()
 			hits := rig.Ask[api.HitList](f.Admin, "hits").Hits
+			if i := slices.IndexFunc(hits, func(h api.Hit) bool { return strings.Contains(h.Note, "not read") }); i >= 0 {
+				t.Fatalf("a quiet breakpoint was not read: %+v", hits[i])
+			}
 			if len(hits) == 0 || hits[len(hits)-1].Breakpoint != b.ID || hits[len(hits)-1].Note != "" {
 				return false
 			}

@@ -54,7 +54,7 @@ type Config struct {
 var (
 	// ErrRestart asks for a new agent in this one's place.
 	ErrRestart = session.ErrRestart
-	// ErrAbandoned, as the cause of the context's end, leaves the breakpoints armed for the next agent.
+	// ErrAbandoned, as the cause of the context's end, says that the next agent is waiting for this one to end.
 	ErrAbandoned = errors.New("the agent's watchdog has gone")
 )
 
@@ -197,7 +197,7 @@ func (a *agent) openPasses() error {
 	a.hits.unread, err = unread.Open(unread.Config{
 		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
 		Fleet:  func() string { return a.orders.Get().Fleet },
-		Report: func(id int, p *pass.Pass) { a.hits.report(id, p, false) },
+		Report: func(id int, p *pass.Pass) { a.hits.report(id, p) },
 	})
 	a.counts = counts.New(counts.Config{
 		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
@@ -206,13 +206,9 @@ func (a *agent) openPasses() error {
 	return err
 }
 
-// signOff prepares the host to go on with no agent.
+// signOff prepares the host to go on with no agent. Its members stay armed, and their rings keep the hits for the next one.
 func (a *agent) signOff(cause error) {
 	if !errors.Is(cause, ErrAbandoned) {
-		a.processes.Shut()
-		for _, m := range a.members.All() {
-			m.Disarm()
-		}
 		a.processes.AwaitDying(FrozenPatience, a.pauses.Paused)
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)
@@ -229,6 +225,9 @@ func (a *agent) signOff(cause error) {
 	if count := len(a.members.Living()); count > 0 {
 		slog.Warn("services still run here, so stops stay off until the agent returns or the host is forgotten", "processes", count)
 		return
+	}
+	if !errors.Is(cause, ErrAbandoned) {
+		a.processes.Shut()
 	}
 	if ctx.Err() == nil { // their hits are on disk, even those that still waited for a pause to end
 		for _, m := range a.members.All() {
@@ -255,6 +254,7 @@ func (a *agent) close() {
 	if host := a.clock.Load(); host != nil {
 		_ = host.Close()
 	}
+	a.losses.Flush()
 	a.page.Unpin()
 	a.freezer.Close()
 	a.session.Port.Close()

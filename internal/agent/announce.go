@@ -97,7 +97,7 @@ func (a *hitService) recordStop(p *visit) (whole bool) {
 		return true
 	}
 	first := a.partOf(p.Member, m)
-	callers, err := a.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: originOf(m.Chain), First: &first})
+	callers, err := p.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: originOf(m.Chain), First: &first})
 	stack := append(image.Stack{first}, callers...)
 	if stack.Images() > p.record.Revision {
 		attach(&p.record, stack)

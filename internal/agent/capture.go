@@ -48,8 +48,7 @@ type shotKey struct {
 
 // capture copies a pass that does not stop the fleet. Its request goes on, unless it is a logpoint's.
 func (a *hitService) capture(p *visit) {
-	id := int(p.Breakpoint)
-	if wait := a.governor.Admit(id); wait > 0 {
+	if wait := a.governor.Admit(p.account()); wait > 0 {
 		a.postpone(p, wait)
 		p.uncaptured(tooMany)
 		return
@@ -69,7 +68,7 @@ func (a *hitService) capture(p *visit) {
 		a.shots.Delete(key)
 		close(s.done)
 	}
-	a.postpone(p, a.governor.Delayed(id, min(time.Duration(a.page.Real()-p.Real), longestDelay)))
+	a.postpone(p, a.governor.Delayed(p.account(), min(p.age(), longestDelay)))
 	p.record.Goroutine, p.record.Trace = s.goroutine, cmp.Or(p.record.Trace, s.trace)
 	if s.err != nil {
 		p.uncaptured(s.err.Error())
@@ -88,7 +87,7 @@ func (a *hitService) capture(p *visit) {
 // stay where they are because the reply is delayed. That is too short for a large
 // capture, so its thread waits for them too, up to the end of its park.
 func (a *hitService) shoot(p *visit, s *shot) {
-	callers := callerSearch{agent: a, pass: p}
+	callers := callerSearch{pass: p}
 	defer callers.releaseReplies()
 	options := p.copyOptions()
 	if p.intent.Log == "" {
@@ -124,7 +123,6 @@ func (p *visit) copyOptions() copier.Options {
 
 // A callerSearch gets the callers of one pass copied. It is for one goroutine.
 type callerSearch struct {
-	agent  *hitService
 	pass   *visit
 	held   []token.Request
 	origin hostapi.Origin
@@ -147,7 +145,7 @@ func (c *callerSearch) above(chain token.Chain) func() []image.Part {
 		c.origin, c.result = origin, sync.OnceValue(func() (callers []image.Part) {
 			if !origin.Caller.IsZero() { // with the coordinator away, they are left as a gap
 				purpose := hostapi.Purpose{Breakpoint: int(c.pass.Breakpoint), Size: c.pass.intent.CaptureSize}
-				callers, _ = c.agent.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: origin})
+				callers, _ = c.pass.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: origin})
 			}
 			return callers
 		})
@@ -164,11 +162,12 @@ func (c *callerSearch) releaseReplies() {
 	}
 }
 
-func (a *hitService) askForCallers(request hostapi.CallersRequest) ([]image.Part, error) {
+func (p *visit) askForCallers(request hostapi.CallersRequest) ([]image.Part, error) {
+	a := p.hits
 	ctx, cancel := context.WithTimeout(a.ctx, callersPatience)
 	defer cancel()
 	list, err := uplink.Call(ctx, &a.uplink, hostapi.Callers, request)
-	a.governor.Postpone(request.Breakpoint, list.Wait)
+	a.governor.Postpone(p.account(), list.Wait)
 	return list.Callers, err
 }
 
@@ -180,7 +179,7 @@ func (a *hitService) postpone(p *visit, wait time.Duration) {
 	until := a.page.Real() + int64(wait)
 	for _, m := range a.members.All() {
 		if m.Traps != nil && m.Group == p.Member.Group {
-			m.Traps.Postpone(p.Breakpoint, until)
+			m.Traps.Postpone(p.Breakpoint, p.Edition, until)
 		}
 	}
 }

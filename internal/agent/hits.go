@@ -41,14 +41,14 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 	if id == members.OwnTrap {
 		intent, known = members.OwnTrapIntent, true
 	}
-	if !known {
+	if !known || hit.Marks&trap.Settled != 0 {
 		m.Traps.Release(hit)
 		a.settle(m, hit)
 		return
 	}
 	a.outbox.Expect(id)
-	a.governor.Passed(id, m.PID)
 	v := &visit{hits: a, Thread: a.parked.Add(m, hit), intent: intent}
+	a.governor.Passed(v.account(), m.PID, v.age())
 	plan := m.PlanOf(id, intent.Condition)
 	if plan != nil && !hit.Outcome.Parks() {
 		v.begin(plan) // quick, and so these stay in order

@@ -95,6 +95,7 @@ func (a *host) describeStep(p *parked.Thread) hostapi.HitRecord {
 
 // settle says that a hit needs its place in the ring no more.
 func (a *host) settle(m *members.Member, hit trap.Hit) {
+	m.Traps.Mark(hit, trap.Settled) // it stays in the ring until those before it are
 	if through := m.Ring.Settle(hit.Seq); through != 0 {
 		m.Traps.Ack(through)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -28,7 +29,8 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 			return reply, err
 		}
 		if request.Stop == "" {
-			reply.Wait = a.governor.Serve(request.Breakpoint, m.PID)
+			intent, _ := a.orders.Intent(request.Breakpoint)
+			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision}, m.PID)
 		}
 		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: request.Stop != "" && a.pauses.StopsSoon(m)}); {
 		case err == nil:

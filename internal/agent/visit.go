@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/agent/pause"
@@ -19,7 +21,10 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-const tooMany = "hits came too fast for the CPU and the delay that can be spared; narrow the breakpoint with --if or --mine"
+const (
+	tooMany       = "hits came too fast for the CPU and the delay that can be spared; narrow the breakpoint with --if or --mine"
+	tooManyToTest = "they came too fast for a reader, and the passes that followed while the breakpoint was suspended were not seen"
+)
 
 // A visit is one thread at one breakpoint. It does what its pass.Pass decides, on one goroutine at a time.
 type visit struct {
@@ -49,7 +54,13 @@ func (v *visit) begin(plan *hostapi.Plan) {
 			v.test = ""
 		}
 	}
-	v.state = pass.Arrive(pass.Arrival{Holds: v.Outcome == trap.Held, Untested: v.test != "", Selects: v.intent.Selects(), Counts: v.intent.Counts()})
+	if v.Marks&trap.Met != 0 {
+		v.test = ""
+	}
+	v.state = pass.Arrive(pass.Arrival{
+		Holds: v.Outcome == trap.Held, Untested: v.test != "", Counts: v.intent.Counts(),
+		Selects: v.intent.Selects() && v.Marks&trap.Own == 0, Handles: v.Marks&trap.InHandler != 0,
+	})
 	if why := v.whyUnreadable(plan); why != "" {
 		v.state.Unreadable(why)
 	} else if v.intent.Stops() && v.Outcome != trap.Held {
@@ -62,7 +73,9 @@ func (v *visit) whyUnreadable(plan *hostapi.Plan) string {
 	switch {
 	case v.Member.Local == nil, plan == nil && v.test != "":
 		return "its process had gone"
-	case v.test != "" && !v.hits.arming.MayTest(int(v.Breakpoint), v.Outcome == trap.Held), v.Outcome == trap.RateLimited:
+	case v.test != "" && !v.hits.arming.MayTest(int(v.Breakpoint), v.intent.Revision, v.Outcome == trap.Held, v.age()):
+		return tooManyToTest
+	case v.Outcome == trap.RateLimited:
 		return tooMany
 	case v.Outcome == trap.Forked:
 		return "it was in a child that its process forked"
@@ -74,10 +87,20 @@ func (v *visit) whyUnreadable(plan *hostapi.Plan) string {
 	return ""
 }
 
+func (v *visit) age() time.Duration { return time.Duration(v.hits.page.Real() - v.Real) }
+
+// account is what the governor charges for the pass.
+func (v *visit) account() governor.Key {
+	return governor.Key{Breakpoint: int(v.Breakpoint), Revision: v.intent.Revision}
+}
+
 // run goes on until the pass ends, or waits for a reader.
 func (v *visit) run() {
 	a := v.hits
 	for {
+		if v.state.Qualifies() && v.Outcome.Parks() {
+			v.Member.Traps.Mark(v.Hit, trap.Met|trap.Own) // a second test might fail, or find a variable changed
+		}
 		switch v.state.Next() {
 		case pass.Trace:
 			v.trace()
@@ -101,7 +124,7 @@ func (v *visit) run() {
 			a.list(v)
 			return
 		case pass.Report:
-			a.report(int(v.Breakpoint), &v.state, v.Outcome == trap.Overloaded)
+			a.report(int(v.Breakpoint), &v.state)
 			v.dismiss()
 			return
 		case pass.Drop:
@@ -258,19 +281,16 @@ func (v *visit) dismiss() {
 
 // list logs a pass as a hit.
 func (a *hitService) list(v *visit) {
-	a.outbox.Add(v.record, func() { v.AfterRelease(func() { a.settle(v.Member, v.Hit) }) })
+	t := v.Thread // without the visit's copies
+	a.outbox.Add(v.record, func() { t.AfterRelease(func() { a.settle(t.Member, t.Hit) }) })
 }
 
-// report tells a breakpoint's owner of a pass that may have been a hit. One that is passed too often to be tested is suspended.
-func (a *hitService) report(id int, p *pass.Pass, overloaded bool) {
+// report tells a breakpoint's owner of a pass that may have been a hit.
+func (a *hitService) report(id int, p *pass.Pass) {
 	if p.Unread() != "" {
 		a.losses.Add(id)
 	}
-	if p.Unread() == tooMany || overloaded {
-		a.arming.Suspend(id)
-	} else {
-		a.losses.Fail(id, p.Problem())
-	}
+	a.losses.Fail(id, p.Problem())
 }
 
 func (a *host) readPasses(ctx context.Context, passes []hostapi.Pass) ([]hostapi.Reading, error) {

@@ -121,7 +121,7 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 			s.Problem, s.Unsettled = err.Error(), true
 		case plan.Problem != "":
 			s.Problem, s.Lacks = plan.Problem, plan.Lacks
-		case a.suspensions.of(id).suspended:
+		case a.suspensions.of(id, intent).suspended:
 			s.Problem = suspendedNote
 		default:
 			s.Plan = plan
@@ -133,7 +133,10 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 
 func (a *Armer) isSettled(id int, intent hostapi.Intent, s members.Site) bool {
 	same := s.Goal == intent.Goal() && s.Edition == a.config.Orders.Edition(id, intent.Condition)
-	return same && !s.Unsettled && (s.Plan == nil || !a.suspensions.of(id).suspended)
+	if a.suspensions.of(id, intent).suspended {
+		return same && !s.Unsettled && s.Plan == nil
+	}
+	return same && !s.Unsettled && s.Problem != suspendedNote
 }
 
 // replanPause is the time between attempts at a plan that could not be made.
@@ -185,7 +188,7 @@ func (a *Armer) Inventory() hostapi.Inventory {
 		inventory.Processes = append(inventory.Processes, m.Describe())
 	}
 	for id, intent := range a.config.Orders.Get().Intents.ByID {
-		arming := hostapi.Arming{Lost: a.config.Losses.At(id), Faults: a.config.Losses.FaultsAt(id), Warning: a.suspensions.of(id).warning}
+		arming := hostapi.Arming{Lost: a.config.Losses.At(id), Faults: a.config.Losses.FaultsAt(id), Warning: a.suspensions.of(id, intent).warning}
 		for _, m := range living {
 			switch s, _ := m.Site(id); {
 			case s.Plan != nil:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -14,7 +15,7 @@ import (
 // A test that pauses the fleet costs everyone a resume, so there may be fewer of those.
 const testsPerSecond, pausesPerSecond, testBurst = 100, 5, 200
 
-var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which can test %d passes a second on a host with CPU to spare, or %d for a stop; "+
+var suspendedNote = fmt.Sprintf("suspended: its condition needs a reader, which can test %d passes a second on a host, or %d for a stop; "+
 	"give its condition a first term that the process can test, or set it again with --mine", testsPerSecond, pausesPerSecond)
 
 // suspensions follows the breakpoints whose conditions need a reader. No pass goes untested in silence:
@@ -24,34 +25,43 @@ type suspensions struct {
 	byID map[int]*standing
 }
 
+// A standing is of one revision of a breakpoint, so a change gives that a fresh start.
 type standing struct {
+	revision      int64
 	tests, pauses *rate.Limiter
 	warning       string
 	suspended     bool
 }
 
-func (s *suspensions) edit(id int, change func(*standing)) {
+// MayTest reports whether a reader may test a pass of some time ago. If not, the breakpoint is disarmed on this host until it is changed.
+// Only the rate of the passes counts, so those that piled up while the agent was away suspend nothing.
+func (a *Armer) MayTest(id int, revision int64, pauses bool, ago time.Duration) bool {
+	s := &a.suspensions
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byID == nil {
 		s.byID = map[int]*standing{}
 	}
-	if s.byID[id] == nil {
-		s.byID[id] = &standing{tests: rate.NewLimiter(testsPerSecond, testBurst), pauses: rate.NewLimiter(pausesPerSecond, testBurst)}
+	b := s.byID[id]
+	if b == nil || b.revision < revision {
+		b = &standing{revision: revision, tests: rate.NewLimiter(testsPerSecond, testBurst), pauses: rate.NewLimiter(pausesPerSecond, testBurst)}
+		s.byID[id] = b
 	}
-	change(s.byID[id])
+	then := time.Now().Add(-ago)
+	if b.revision > revision || b.tests.AllowN(then, 1) && (!pauses || b.pauses.AllowN(then, 1)) {
+		return true
+	}
+	if !b.suspended {
+		b.suspended, b.warning = true, suspendedNote
+		go a.ArmAll()
+	}
+	return false
 }
 
-// MayTest reports whether a reader may test one more pass of a breakpoint.
-func (a *Armer) MayTest(id int, pauses bool) (allowed bool) {
-	a.suspensions.edit(id, func(b *standing) { allowed = b.tests.Allow() && (!pauses || b.pauses.Allow()) })
-	return allowed
-}
-
-func (s *suspensions) of(id int) (b standing) {
+func (s *suspensions) of(id int, intent hostapi.Intent) (b standing) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if found := s.byID[id]; found != nil {
+	if found := s.byID[id]; found != nil && found.revision == intent.Revision {
 		b = *found
 	}
 	return b
@@ -71,14 +81,4 @@ func (s *suspensions) keepOnly(intents map[int]hostapi.Intent) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.byID, func(id int, _ *standing) bool { _, stands := intents[id]; return !stands })
-}
-
-// Suspend disarms a breakpoint on this host, until it is changed.
-func (a *Armer) Suspend(id int) {
-	a.suspensions.edit(id, func(b *standing) {
-		if !b.suspended {
-			b.suspended, b.warning = true, suspendedNote
-			go a.ArmAll()
-		}
-	})
 }

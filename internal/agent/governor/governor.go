@@ -66,7 +66,13 @@ type Governor struct {
 	recent   tally         // since the last period
 	meanCost time.Duration
 	quiet    time.Time        // when the host's allowance for quiet breakpoints is whole again
-	accounts map[int]*account // of the breakpoints that have lately been passed
+	accounts map[Key]*account // of the breakpoints that have lately been passed
+}
+
+// A Key names a breakpoint as it is between two changes. Each starts afresh, since it may match quite other passes.
+type Key struct {
+	Breakpoint int
+	Revision   int64
 }
 
 type tally struct {
@@ -86,29 +92,29 @@ type account struct {
 
 // New returns a host's governor.
 func New(meter Meter) *Governor {
-	g := &Governor{meter: meter, charged: meter.CPU(), meanCost: longestWork, accounts: map[int]*account{}}
+	g := &Governor{meter: meter, charged: meter.CPU(), meanCost: longestWork, accounts: map[Key]*account{}}
 	g.flood.wake = make(chan struct{}, 1)
 	g.cores, _ = meter.Sense(0)
 	return g
 }
 
-// Passed notes a hit, whether or not it will be read.
-func (g *Governor) Passed(breakpoint, pid int) {
+// Passed notes a hit of some time ago, whether or not it will be read. Those that are read late together did not come together.
+func (g *Governor) Passed(breakpoint Key, pid int, ago time.Duration) {
 	g.Busy()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now := g.meter.Now()
-	a := g.account(breakpoint, now)
+	a := g.account(breakpoint, g.meter.Now())
+	then := a.asked.Add(-ago)
 	most := time.Duration(hotBurst[g.crowded]) * time.Second / hotPerSecond
-	if a.passesPaid = owe(a.passesPaid, now, time.Second, hotPerSecond, most); until(a.passesPaid, now) == most {
-		a.hotUntil = now.Add(time.Second)
+	if a.passesPaid = owe(a.passesPaid, then, time.Second, hotPerSecond, most); until(a.passesPaid, then) == most {
+		a.hotUntil = then.Add(time.Second)
 	}
-	a.pass(now)
+	a.pass(then)
 	g.pid = pid
 }
 
 // Admit asks to read a hit. If that is refused, it says how long the breakpoint should stay away.
-func (g *Governor) Admit(breakpoint int) (wait time.Duration) {
+func (g *Governor) Admit(breakpoint Key) (wait time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.settle()
@@ -121,7 +127,7 @@ func (g *Governor) Admit(breakpoint int) (wait time.Duration) {
 
 // Serve notes a part of a capture that began on another host. A refusal would waste the
 // other parts, so it returns how long that host should wait before the next.
-func (g *Governor) Serve(breakpoint, pid int) (wait time.Duration) {
+func (g *Governor) Serve(breakpoint Key, pid int) (wait time.Duration) {
 	g.Busy()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -134,7 +140,7 @@ func (g *Governor) Serve(breakpoint, pid int) (wait time.Duration) {
 }
 
 // Delayed says for how long a hit held up its request. It returns what Admit would.
-func (g *Governor) Delayed(breakpoint int, delay time.Duration) (wait time.Duration) {
+func (g *Governor) Delayed(breakpoint Key, delay time.Duration) (wait time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.settle()
@@ -147,7 +153,7 @@ func (g *Governor) Delayed(breakpoint int, delay time.Duration) (wait time.Durat
 }
 
 // Postpone makes a breakpoint wait, because another host has asked for that.
-func (g *Governor) Postpone(breakpoint int, wait time.Duration) {
+func (g *Governor) Postpone(breakpoint Key, wait time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.meter.Now()
@@ -201,7 +207,7 @@ func (g *Governor) wait(a *account, now time.Time) time.Duration {
 	return min(wait, longestWait)
 }
 
-func (g *Governor) account(breakpoint int, now time.Time) *account {
+func (g *Governor) account(breakpoint Key, now time.Time) *account {
 	a := g.accounts[breakpoint]
 	if a == nil {
 		a = new(account)
@@ -227,7 +233,7 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 		load = float64(g.recent.cpu) / float64(fleetTime) / (max(allowed.share, floodShare) * g.cores)
 	}
 	g.cores, g.crowded, g.recent = cores, crowded, tally{}
-	maps.DeleteFunc(g.accounts, func(_ int, a *account) bool {
+	maps.DeleteFunc(g.accounts, func(_ Key, a *account) bool {
 		return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) && now.After(a.paid)
 	})
 	return load

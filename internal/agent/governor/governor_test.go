@@ -40,11 +40,11 @@ func simulate(crowded bool, lines ...*line) *host {
 			if ms%l.every != 0 {
 				continue
 			}
-			h.Passed(id, 1)
+			h.Passed(Key{Breakpoint: id}, 1, 0)
 			l.passes, h.cpu = l.passes+1, h.cpu+l.list
-			if h.Admit(id) == 0 {
+			if h.Admit(Key{Breakpoint: id}) == 0 {
 				l.admitted, h.cpu = l.admitted+1, h.cpu+l.read
-				h.Delayed(id, l.delay)
+				h.Delayed(Key{Breakpoint: id}, l.delay)
 			}
 		}
 	}
@@ -73,10 +73,10 @@ func TestQuietLinesAreAlwaysRead(t *testing.T) {
 		}
 		for request := range 90 { // each as soon as the last is answered
 			const id, takes = 7, 8 * time.Millisecond
-			h.Passed(id, 1)
-			admitted := h.Admit(id)
+			h.Passed(Key{Breakpoint: id}, 1, 0)
+			admitted := h.Admit(Key{Breakpoint: id})
 			h.now, h.cpu = h.now.Add(takes), h.cpu+takes
-			if away := h.Delayed(id, takes); admitted != 0 || away != 0 {
+			if away := h.Delayed(Key{Breakpoint: id}, takes); admitted != 0 || away != 0 {
 				t.Fatalf("crowded %v: request %d is told to wait %v, and then %v", crowded, request, admitted, away)
 			}
 		}
@@ -128,8 +128,8 @@ func TestWorkThatCannotBeRefusedIsAFlood(t *testing.T) {
 
 func TestAnotherHostCanPostponeABreakpoint(t *testing.T) {
 	h := simulate(false)
-	h.Postpone(1, time.Second)
-	if first, second := h.Admit(1), h.Admit(2); first != time.Second || second != 0 {
+	h.Postpone(Key{Breakpoint: 1}, time.Second)
+	if first, second := h.Admit(Key{Breakpoint: 1}), h.Admit(Key{Breakpoint: 2}); first != time.Second || second != 0 {
 		t.Errorf("the waits are %v and %v", first, second)
 	}
 }

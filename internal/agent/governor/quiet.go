@@ -27,7 +27,7 @@ type passage struct {
 
 func (p *passage) pass(now time.Time) {
 	cost := time.Second
-	if now.Sub(p.last) <= max(p.lastDelay/2, time.Millisecond/2) {
+	if now.Sub(p.last).Abs() <= max(p.lastDelay/2, time.Millisecond/2) {
 		cost *= overlapWeight
 	}
 	p.last = now

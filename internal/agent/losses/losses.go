@@ -98,6 +98,16 @@ func (l *Table) charge(breakpoint, count int) {
 	}
 }
 
+// Flush saves what has been counted, before the agent ends.
+func (l *Table) Flush() {
+	l.mu.Lock()
+	due := l.due
+	l.mu.Unlock()
+	if due {
+		l.save()
+	}
+}
+
 func (l *Table) save() {
 	defer l.tell()
 	l.mu.Lock()

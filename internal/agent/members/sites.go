@@ -165,7 +165,7 @@ func (m *Member) ShowStepEnd(hit trap.Hit, depth, line int) {
 }
 
 func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {
-	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places)}
+	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places), Whole: !plan.AgentTests}
 	for i := range breakpoint.Places {
 		breakpoint.Places[i].PC = m.Local.ToProcess(breakpoint.Places[i].PC)
 	}

@@ -106,12 +106,14 @@ func (k *knownOrders) intent(id int) (hostapi.Intent, bool) {
 // Intent returns a breakpoint, even one that has been cleared.
 func (o *Copy) Intent(id int) (hostapi.Intent, bool) { return o.current.Load().intent(id) }
 
-// IntentAt is Intent with the condition of some edition.
+// IntentAt is Intent with the condition of some edition. An earlier one has no Revision.
 func (o *Copy) IntentAt(id int, edition uint8) (hostapi.Intent, bool) {
 	known := o.current.Load()
 	intent, found := known.intent(id)
 	if e, changed := known.Conditions[id]; changed {
-		intent.Condition = e.Texts[edition]
+		if intent.Condition = e.Texts[edition]; edition != e.Latest {
+			intent.Revision = 0
+		}
 	}
 	return intent, found
 }

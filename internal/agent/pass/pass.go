@@ -63,6 +63,7 @@ type Arrival struct {
 	Holds    bool // its thread holds the host's clock
 	Untested bool // the process could not test all of its condition
 	Selects  bool // the breakpoint is only for some requests; the process has tested just the one that started the goroutine
+	Handles  bool // its goroutine runs that request's handler, so the process's test can stand in for a copy
 	Counts   bool // the breakpoint has a hit count
 }
 
@@ -74,6 +75,7 @@ type Pass struct {
 	condition, request, count Answer
 
 	holds        bool
+	handles      bool
 	traced       bool // a copy has been searched for its request
 	numbered     bool
 	captured     bool
@@ -92,7 +94,7 @@ func Arrive(a Arrival) Pass {
 		}
 		return Yes
 	}
-	return Pass{condition: unless(a.Untested), request: unless(a.Selects), count: unless(a.Counts), holds: a.Holds, numbered: !a.Counts}
+	return Pass{condition: unless(a.Untested), request: unless(a.Selects), count: unless(a.Counts), holds: a.Holds, handles: a.Handles, numbered: !a.Counts}
 }
 
 // Resume takes up a copy that has waited on a disk for its reader. One that is untested has no number yet.
@@ -120,9 +122,9 @@ func (p *Pass) Next() Action {
 		return Drop
 	case p.handed:
 		return Done
-	case p.noValue != "", p.unreadable != "" && p.NeedsVerdict():
+	case p.noValue != "", p.unreadable != "" && !p.Qualifies():
 		return Report
-	case p.condition == Yes && p.request == Yes && !p.numbered:
+	case p.Qualifies() && !p.numbered:
 		return Count // only now, so that no number goes to a pass that does not count
 	case p.unreadable != "":
 		return List
@@ -139,6 +141,9 @@ func (p *Pass) Next() Action {
 	}
 	return List
 }
+
+// Qualifies reports whether the pass is known to meet its condition, and to be for the right request.
+func (p *Pass) Qualifies() bool { return p.condition == Yes && p.request == Yes }
 
 // Holds reports whether the pass may yet stop the fleet.
 func (p *Pass) Holds() bool { return p.holds }
@@ -202,10 +207,10 @@ func (p *Pass) ReaderFailed(why string) {
 func (p *Pass) Refused(why string) { p.holds, p.refusal = false, why }
 
 // Unreadable says that there will be no copy of the thread, or no reading of it. With no copy to
-// say otherwise, the process's own test of the request stands.
+// say otherwise, a handler works for its own request. Whom any other goroutine works for is not known.
 func (p *Pass) Unreadable(why string) {
 	p.holds, p.unreadable = false, why
-	if p.request == Unknown && !p.traced {
+	if p.request == Unknown && !p.traced && p.handles {
 		p.request = Yes
 	}
 }

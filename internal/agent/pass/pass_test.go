@@ -56,7 +56,7 @@ func (w *world) run(t *testing.T) (Action, *Pass) {
 		case Trace:
 			w.either(func() { p.Traced(w.whose()) }, unreadable)
 		case Count:
-			if w.numbers++; !w.met || !w.own && p.Unread() == "" {
+			if w.numbers++; !w.met || !w.own {
 				t.Fatalf("%+v: a pass that does not count took a number", w)
 			}
 			w.either(func() { p.Counted(Known(w.counted)) }, func() { p.Counted(Unknown) })
@@ -99,10 +99,10 @@ func (w *world) next() []int {
 
 func TestEveryFaultInEveryOrder(t *testing.T) {
 	runs := 0
-	for bits := range 1 << 7 {
+	for bits := range 1 << 8 {
 		bit := func(n int) bool { return bits>>n&1 == 1 }
-		truth := world{Arrival: Arrival{Holds: bit(0), Untested: bit(1), Selects: bit(2), Counts: bit(3)}}
-		truth.met, truth.own, truth.counted = bit(4) || !truth.Untested, bit(5) || !truth.Selects, bit(6) || !truth.Counts
+		truth := world{Arrival: Arrival{Holds: bit(0), Untested: bit(1), Selects: bit(2), Counts: bit(3), Handles: bit(7)}}
+		truth.met, truth.own, truth.counted = bit(4) || !truth.Untested, bit(5) || !truth.Selects || truth.Handles, bit(6) || !truth.Counts
 		for choices := []int{}; choices != nil; runs++ {
 			w := truth
 			w.choices = choices
@@ -122,7 +122,7 @@ func (w *world) judge(end Action, p *Pass) (wrong string) {
 		return "a hit was dropped"
 	case end == Report && (w.faults == 0 || p.Problem() == ""):
 		return "it was given up for no reason"
-	case end == List && (!w.met || !w.own && p.Unread() == "" || !w.counted && p.Outcome() == Yes && !slices.Contains(w.story, "stored")):
+	case end == List && (!w.met || !w.own || !w.counted && p.Outcome() == Yes && !slices.Contains(w.story, "stored")):
 		return "a pass that is no hit was listed as one"
 	case end == List && w.Holds && p.Refusal()+p.Unread() == "" && !slices.Contains(w.story, "stored"):
 		return "nothing says why it did not stop the fleet"

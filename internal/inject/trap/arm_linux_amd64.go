@@ -1,7 +1,6 @@
 package trap
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -112,7 +111,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 	if b.HoldsReply {
 		b.HoldsReply = p.locateHolds(exe)
 	}
-	filter, err := b.filter(exe)
+	filter, verdict, err := b.filter(exe)
 	if err != nil {
 		return err
 	}
@@ -135,7 +134,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 			}
 			return f.refuse(place.PC, fmt.Sprintf("it has %d breakpoints already", n))
 		}
-		condition, err := cond.Compile(cmp.Or(both(filter, place.Condition), cond.Const(1)), program.bias, p.pluginBiases()...)
+		condition, err := cond.Compile(onlyIf(both(filter, place.Condition), verdict), program.bias, p.pluginBiases()...)
 		if err != nil {
 			return err
 		}

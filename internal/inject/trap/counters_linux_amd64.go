@@ -103,8 +103,8 @@ func (p *Process) Count(hit Hit, c *Counter) uint64 {
 	if e == nil {
 		return c.Passes.Add(1)
 	}
-	if e.pass == 0 {
-		e.pass = c.Passes.Add(1)
+	if e.pass.Load()&numberMask == 0 {
+		e.pass.Or(c.Passes.Add(1))
 	}
-	return e.pass
+	return e.pass.Load() & numberMask
 }

@@ -11,18 +11,21 @@ import (
 	"lull.example/lull/internal/token/abi"
 )
 
-// filter returns the condition that stands for b's Owner, Trace and G, or nil.
-func (b Breakpoint) filter(exe io.ReaderAt) (*cond.Expr, error) {
-	var filter *cond.Expr
+// filter returns the condition that stands for b's Owner, Trace and G, or nil, and the value of a pass that is a hit.
+func (b Breakpoint) filter(exe io.ReaderAt) (filter, verdict *cond.Expr, _ error) {
+	var marks Marks
+	if b.Whole {
+		marks = Met
+	}
 	if b.G != 0 {
 		filter = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
 	}
 	if b.Owner == 0 && b.Trace.IsZero() {
-		return filter, nil
+		return filter, marked(marks), nil
 	}
 	woven, err := locateRecords(exe)
 	if err != nil {
-		return nil, fmt.Errorf("cannot tell whose a request is: %w", err)
+		return nil, nil, fmt.Errorf("cannot tell whose a request is: %w", err)
 	}
 	if b.Owner != 0 {
 		tag := cond.Load(cond.Offset(cond.Reg(cond.G), int64(woven.TagOffset)), 4)
@@ -33,7 +36,28 @@ func (b Breakpoint) filter(exe io.ReaderAt) (*cond.Expr, error) {
 		serving := woven.TagOffset - uint64(unsafe.Offsetof(state.Tag)) + uint64(unsafe.Offsetof(state.Serving))
 		filter = both(filter, hasTrace(cond.Load(cond.Offset(cond.Reg(cond.G), int64(serving)), 8), b.Trace))
 	}
-	return filter, nil
+	return filter, cond.If(runsHandler(woven), marked(marks|InHandler), marked(marks)), nil
+}
+
+func marked(marks Marks) *cond.Expr { return cond.Const(uint64(marks)<<marksAt | 1) }
+
+// onlyIf is a verdict if a test, which may be nil, is true.
+func onlyIf(test, verdict *cond.Expr) *cond.Expr {
+	if test == nil {
+		return verdict
+	}
+	return cond.If(test, verdict, cond.Const(0))
+}
+
+// runsHandler tests whether the goroutine runs the handler of the request that it serves.
+func runsHandler(woven token.Binary) *cond.Expr {
+	var state abi.LullG
+	field := func(offset uintptr, size int) *cond.Expr {
+		return cond.Load(cond.Offset(cond.Reg(cond.G), int64(woven.TagOffset)-int64(unsafe.Offsetof(state.Tag))+int64(offset)), size)
+	}
+	record := field(unsafe.Offsetof(state.Record), 8)
+	handler := cond.And(record, cond.Load(cond.Offset(record, int64(unsafe.Offsetof(abi.LullRecord{}.Handler))), 1))
+	return cond.Or(handler, field(unsafe.Offsetof(state.Acting), 1))
 }
 
 // hasTrace tests a *abi.LullInbound, which may be nil.

@@ -32,7 +32,8 @@ func (p *Process) Hits(after uint64) []Hit {
 				continue // it died while writing, before the line ran
 			}
 		}
-		hit := Hit{Seq: seq, Real: e.real, Outcome: Outcome(e.site & outcomeMask), Park: e.park, Pass: e.pass}
+		pass := e.pass.Load()
+		hit := Hit{Seq: seq, Real: e.real, Outcome: Outcome(e.site & outcomeMask), Park: e.park, Pass: pass & numberMask, Marks: Marks(pass >> marksAt)}
 		hit.Breakpoint, hit.Edition = splitEdition(e.id)
 		if s := inHeap[site](p.mapping, e.site&^outcomeMask); s != nil {
 			hit.PC = s.pc
@@ -42,6 +43,17 @@ func (p *Process) Hits(after uint64) []Hit {
 		}
 	}
 	return hits
+}
+
+// Mark adds to what the next agent would know of a hit that has not been acknowledged.
+func (p *Process) Mark(hit Hit, marks Marks) {
+	if !p.use() {
+		return
+	}
+	defer p.done()
+	if e := p.entry(hit.Seq); e != nil {
+		e.pass.Or(uint64(marks) << marksAt)
+	}
 }
 
 // Ack lets the ring reuse the room of all hits up to a sequence number. Call it

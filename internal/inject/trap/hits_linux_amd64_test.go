@@ -161,7 +161,7 @@ func TestPostponedHitsNeitherParkNorRingWhileHushed(t *testing.T) {
 	x.SetParkLimit(time.Hour)
 	x.arm(Breakpoint{ID: 1, Places: x.entry("main.work"), Mode: Capture})
 	later, bell := x.page.Real()+int64(time.Hour), x.page.Bell()
-	x.Postpone(1, later)
+	x.Postpone(1, 0, later)
 	x.Hush(later)
 	x.ask("work", 1, 50)
 	if count := outcomes(x.fresh()); count[RateLimited] != 50 || x.page.Bell() != bell {

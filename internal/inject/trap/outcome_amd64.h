@@ -4,6 +4,9 @@
 end:
 	TESTQ AX, AX
 	JZ    nextTrigger
+	SHRQ  $const_marksAt, AX
+	SHLQ  $const_marksAt, AX
+	MOVQ  AX, (frame_matches+match_pass)(BP)(R15*1)
 	XORL  R10, R10
 	MOVQ  trigger_counter(R14), SI
 	TESTQ SI, SI
@@ -41,7 +44,7 @@ unmet:
 	JEQ  nextTrigger
 
 hit:
-	MOVQ  R10, (frame_matches+match_pass)(BP)(R15*1)
+	ORQ   R10, (frame_matches+match_pass)(BP)(R15*1)
 	TESTL R15, R15
 	JNZ   chooseOutcome
 	CLOCK(header_clockNow)

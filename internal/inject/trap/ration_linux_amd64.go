@@ -5,9 +5,13 @@ import "time"
 // The stub knows only its own process. These let the agent, which knows the whole
 // host, make hits cheaper for a while. Times are those of Hit.Real.
 
-// Postpone makes a breakpoint's hits RateLimited until a time, unless they are Held.
-func (p *Process) Postpone(id uint32, until int64) {
-	p.eachTrigger(id, func(t *trigger) { t.postponed.Store(max(until, t.postponed.Load())) })
+// Postpone makes the hits of one edition of a breakpoint RateLimited until a time, unless they are Held.
+func (p *Process) Postpone(id uint32, edition uint8, until int64) {
+	p.eachTrigger(id, func(t *trigger) {
+		if t.id == joinEdition(id, edition) {
+			t.postponed.Store(max(until, t.postponed.Load()))
+		}
+	})
 }
 
 // HushTime is how long Hush lasts.

@@ -87,7 +87,24 @@ type Breakpoint struct {
 	HoldsReply bool
 	// Patient makes a Capture wait 255 park limits, for a hit that is rare and must not be missed.
 	Patient bool
+	// Whole says that the places' conditions leave nothing to be tested afterwards. Its hits are Met.
+	Whole bool
 }
+
+// Marks are what is known of a hit. The ring keeps them, so they outlive the agent and the process.
+type Marks uint8
+
+const (
+	// Met says that the pass meets all of its condition.
+	Met Marks = 1 << iota
+	// InHandler says that its goroutine runs the handler of a request with the Owner and the Trace.
+	// Any other goroutine was only started by one, and may work for another.
+	InHandler
+	// Own says that an agent has proven its request to be one that the breakpoint is for.
+	Own
+	// Settled says that an agent has finished with it.
+	Settled
+)
 
 // The stub knows a breakpoint by one word. A low ID leaves room in it for the edition.
 const (
@@ -164,7 +181,8 @@ type Hit struct {
 	// together and have the same Park. It is zero unless Outcome.Parks.
 	Park uint32
 	// Pass is the number that the breakpoint's Counter gave it, or 0.
-	Pass uint64
+	Pass  uint64
+	Marks Marks
 }
 
 // Registers is the state of a thread just before a breakpoint's instruction.

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +46,16 @@ func (j job) run() {
 	close(j.done)
 }
 
-var jobs = make(chan job)
+var jobs, lazyJobs = make(chan job), make(chan job)
+
+// startWorker is for a pool that the first request starts.
+var startWorker = sync.OnceFunc(func() {
+	go func() {
+		for j := range lazyJobs {
+			j.run()
+		}
+	}()
+})
 
 type badText struct{}
 
@@ -104,6 +114,9 @@ func handOver(_ http.ResponseWriter, r *http.Request) {
 		go j.run()
 	case "pool":
 		jobs <- j
+	case "lazy":
+		startWorker()
+		lazyJobs <- j
 	case "detached":
 		j.ctx = context.Background()
 		go j.run()
