@@ -81,6 +81,10 @@ import _ "unsafe"
 func KeepAlive(any) {}
 `
 
+// stubPath is as long as "runtime", which takes its place in the compiled stub. Under that name the compiler would
+// give the stub an init task. The package would then wait for it, and be initialised after others that it should precede.
+const stubPath = "lull_rt"
+
 // lendRuntime compiles the stub, and changes a command to import it.
 func lendRuntime(command []string, imports *importConfig, dir string) (*runtimeStub, error) {
 	source, archive, config := filepath.Join(dir, "_runtime.go"), filepath.Join(dir, "_runtime.a"), filepath.Join(dir, "_importcfg")
@@ -91,7 +95,7 @@ func lendRuntime(command []string, imports *importConfig, dir string) (*runtimeS
 	if err != nil {
 		return nil, err
 	}
-	if out, err := exec.Command(command[0], "-p", "runtime", "-dwarf=false", "-pack", "-o", archive, source).CombinedOutput(); err != nil {
+	if out, err := exec.Command(command[0], "-p", stubPath, "-dwarf=false", "-pack", "-o", archive, source).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("compile a stub of the runtime: %w\n%s", err, out)
 	}
 	command[slices.Index(command, "-importcfg")+1] = config
@@ -103,7 +107,7 @@ func lendRuntime(command []string, imports *importConfig, dir string) (*runtimeS
 	if err != nil {
 		return nil, err
 	}
-	return &runtimeStub{object[fingerprintAt:][:fingerprintSize]}, nil
+	return &runtimeStub{object[fingerprintAt:][:fingerprintSize]}, os.WriteFile(archive, bytes.ReplaceAll(data, []byte(stubPath), []byte("runtime")), 0o666)
 }
 
 // An object file begins with its magic, its fingerprint, four bytes of flags, and the offset of each of its blocks. The first

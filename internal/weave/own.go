@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"go/ast"
 	"go/parser"
 	"go/token"
-	"go/version"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -98,14 +98,11 @@ func (c *ownCompile) parse() error {
 // edit gives the sources their edits, and returns the first mistake that it found in them.
 func (c *ownCompile) edit() (edited bool, mistake error) {
 	p := keep.Package{Path: flagValue(c.command, "-p"), Positions: c.positions, Importer: c.imports.importer(c.positions), Optimised: !slices.Contains(c.command, "-N")}
-	for _, arg := range c.command {
-		if language, ok := strings.CutPrefix(arg, "-lang="); ok {
-			p.SharesLoopVariables = version.Compare(language, "go1.22") < 0
-		}
-	}
+	p.SharesLoopVariables, p.BarsLineDirectives = map[*ast.File]bool{}, map[*ast.File]bool{}
 	for i, s := range c.sources {
 		if c.unparsed[i] == nil {
 			p.Files = append(p.Files, s.tree)
+			p.SharesLoopVariables[s.tree], p.BarsLineDirectives[s.tree] = sharesLoopVariables(c.command, s.tree), barsLineDirectives(c.command, s.tree)
 		}
 	}
 	edits, mistake := keep.Edits(p)
@@ -157,19 +154,14 @@ func (c *ownCompile) write() ([]string, error) {
 	if slices.Contains(c.command, "-N") {
 		flags = debugFlags
 	}
-	command, name := append(slices.Clone(c.command), flags), ""
-	for i, s := range c.sources {
-		file := c.files[i]
-		if len(s.edits) > 0 {
-			name, file = s.tree.Name.Name, filepath.Join(c.dir, filepath.Base(file))
-			if err := os.WriteFile(file, s.woven(), 0o666); err != nil {
-				return nil, err
-			}
-		}
-		command = append(command, file)
+	command, files, err := writeWoven(c.command, c.sources)
+	if err != nil {
+		return nil, err
 	}
+	edited := c.sources[slices.IndexFunc(c.sources, func(s *source) bool { return len(s.edits) > 0 })]
+	// It goes first. An initialiser that reaches a kept function waits for this file's variable, and so for all that are declared before that.
 	support := filepath.Join(c.dir, "_lull_cycles.go")
-	return append(command, support), os.WriteFile(support, []byte("package "+name+keep.Support), 0o666)
+	return slices.Concat(command, []string{flags, support}, files), os.WriteFile(support, []byte("package "+edited.tree.Name.Name+keep.Support), 0o666)
 }
 
 // keepHooks record what can make a pointer stale once its function is done with it.

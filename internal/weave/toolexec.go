@@ -76,8 +76,11 @@ func (p plan) compile(importPath string, command, files []string) error {
 	if err := p.checkImports(command); err != nil {
 		return err
 	}
-	files, err := p.apply(importPath, files, workFolder(command))
+	sources, err := p.apply(importPath, files)
 	if err != nil {
+		return err
+	}
+	if command, files, err = writeWoven(command, sources); err != nil {
 		return err
 	}
 	out, err := toolCommand(slices.Concat(command, files)).CombinedOutput()
@@ -126,8 +129,8 @@ func printVersion(args []string) error {
 	return err
 }
 
-// apply writes the changed and added files to dir, and returns the files to compile.
-func (p plan) apply(importPath string, files []string, dir string) ([]string, error) {
+// apply returns a package's sources with their edits, and the added ones.
+func (p plan) apply(importPath string, files []string) ([]*source, error) {
 	sources := make([]*source, len(files))
 	for i, file := range files {
 		path, err := filepath.Abs(file)
@@ -148,24 +151,7 @@ func (p plan) apply(importPath string, files []string, dir string) ([]string, er
 		return nil, err
 	}
 	added, err := p.addedSources(importPath, sources[0])
-	if err != nil {
-		return nil, err
-	}
-	if err := os.MkdirAll(dir, 0o777); err != nil {
-		return nil, err
-	}
-	var result []string
-	for _, s := range slices.Concat(sources, added) {
-		path := s.path
-		if len(s.edits) > 0 {
-			path = filepath.Join(dir, filepath.Base(s.path))
-			if err := os.WriteFile(path, s.woven(), 0o666); err != nil {
-				return nil, err
-			}
-		}
-		result = append(result, path)
-	}
-	return result, nil
+	return slices.Concat(sources, added), err
 }
 
 // addedSources returns the plan's new files, as if they lay beside sibling.

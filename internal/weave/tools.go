@@ -47,11 +47,20 @@ func workFolder(command []string) string {
 	return filepath.Join(filepath.Dir(outputs(command)[0]), "lull")
 }
 
-var stripFlag = regexp.MustCompile(`^--?[sw](=(1|t|T|true|TRUE|True))?$`)
+var (
+	stripFlag = regexp.MustCompile(`^--?[sw](=(1|t|T|true|TRUE|True))?$`)
+	// takesFlags matches the linker's flags whose value is free text, and so may look like a flag.
+	takesFlags = regexp.MustCompile(`^--?(extldflags|buildid|installsuffix)$`)
+)
 
 // link keeps the symbols that -ldflags would strip, since a program takes no breakpoints without them.
 func link(args []string) error {
-	kept := slices.DeleteFunc(slices.Clone(args), stripFlag.MatchString)
+	var kept []string
+	for i, arg := range args {
+		if !stripFlag.MatchString(arg) || i > 0 && takesFlags.MatchString(args[i-1]) {
+			kept = append(kept, arg)
+		}
+	}
 	// The go command strips by itself what it only runs, and gives that another name.
 	if len(kept) == len(args) || filepath.Base(flagValue(args, "-o")) != "a.out" {
 		return runTool(args)

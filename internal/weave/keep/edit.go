@@ -14,9 +14,10 @@ import (
 type editor struct {
 	Package
 	*costs
-	edits       []Edit
-	added       int // variables
-	isGenerated bool
+	edits          []Edit
+	added          int // variables
+	isGenerated    bool
+	barsDirectives bool
 
 	// These are of the declaration in hand.
 	interests map[*function]interest
@@ -270,7 +271,7 @@ func (e *editor) write(m mention) {
 // onLineOf gives code the first line of a head that takes several. Steps would otherwise stop at the head's brace.
 func (e *editor) onLineOf(head ast.Node, at token.Pos, code string) string {
 	first, here := e.Positions.Position(head.Pos()), e.Positions.Position(at)
-	if first.Line == here.Line || first.Filename != here.Filename {
+	if first.Line == here.Line || first.Filename != here.Filename || e.barsDirectives {
 		return code
 	}
 	return fmt.Sprintf("/*line :%d:1*/%s/*line :%d:%d*/", first.Line, code, here.Line, max(here.Column, 1))

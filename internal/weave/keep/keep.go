@@ -25,8 +25,10 @@ type Package struct {
 	Importer  types.Importer
 	// Optimised is false for --debug-main.
 	Optimised bool
-	// SharesLoopVariables is true for a language before Go 1.22.
-	SharesLoopVariables bool
+	// SharesLoopVariables is true of a file in a language before Go 1.22.
+	SharesLoopVariables map[*ast.File]bool
+	// BarsLineDirectives is true of a file in which the edits may have none.
+	BarsLineDirectives map[*ast.File]bool
 }
 
 // An Edit puts text in place of some bytes, which are usually none.
@@ -73,10 +75,10 @@ func Edits(p Package) (edits map[*ast.File][]Edit, err error) {
 }
 
 func editFile(p Package, costs *costs, file *ast.File) []Edit {
-	e := &editor{Package: p, costs: costs, isGenerated: ast.IsGenerated(file)}
+	e := &editor{Package: p, costs: costs, isGenerated: ast.IsGenerated(file), barsDirectives: p.BarsLineDirectives[file]}
 	for _, decl := range file.Decls {
 		if fn, ok := decl.(*ast.FuncDecl); !ok || fn.Body != nil && !hasPragma(fn) {
-			e.declaration(survey(decl, costs.Info, p.SharesLoopVariables), file.Name.Name == "main")
+			e.declaration(survey(decl, costs.Info, p.SharesLoopVariables[file]), file.Name.Name == "main")
 		}
 	}
 	if len(e.edits) == 0 {
