@@ -7,14 +7,17 @@
 
 #define BARE NOSPLIT|NOFRAME
 
+#define SYS_mmap           9
 #define SYS_rt_sigprocmask 14
 #define SYS_getpid         39
+#define SYS_clone          56
 #define SYS_execve         59
 #define SYS_prctl          157
 #define SYS_gettid         186
 #define SYS_futex          202
 #define SYS_seccomp        317
 #define SYS_execveat       322
+#define SYS_clone3         435
 
 #define SIG_SETMASK    2
 #define FUTEX_WAIT     0
@@ -23,6 +26,11 @@
 #define PR_SET_SECCOMP 22
 
 #define SECCOMP_SET_MODE_FILTER 1
+
+#define CLONE_VM             0x100
+#define CLONE_VFORK          0x4000
+#define CLONE_CHILD_CLEARTID 0x200000
+#define CLONE_CHILD_SETTID   0x1000000
 
 // IF_FORBIDDEN jumps if the process's seccomp filters forbid a call. It destroys R11.
 #define IF_FORBIDDEN(call, label) \
@@ -198,7 +206,7 @@ strict:
 // vet is Vet.
 TEXT vet<>(SB), BARE, $0
 	CMPL  AX, $SYS_execve
-	JEQ   exec
+	JEQ   move
 	CMPL  AX, $SYS_execveat
 	JEQ   exec
 	PUSHQ AX
@@ -221,6 +229,9 @@ done:
 
 exec:
 	JMP knock<>(SB)
+
+move:
+	JMP moveOut<>(SB)
 
 // finish is Finisher. After an error the result is what had been transferred, as in the kernel.
 TEXT finish<>(SB), BARE, $0
@@ -250,6 +261,205 @@ plain:
 	TESTQ SP, SP
 	RET
 
+// vfork stands in for the SYSCALL of Go's rawVforkSyscall, and returns to R13. The parent waits as in a
+// vfork, but only until the child has moved into a room. Both have one stack till then, so the parent leaves it alone.
+//	BX  the room    R12 Go's return address    R14 the goroutine    R15 the call's number, and then its result
+TEXT vfork<>(SB), BARE, $0
+	MOVQ AX, R15
+	IF_FORBIDDEN(SYS_clone, plain) // which stands for mmap and futex too
+	IF_FORBIDDEN(const_sharingFork, plain)
+	MOVQ DI, CX
+	CMPL AX, $SYS_clone
+	JEQ  flags
+	CMPL AX, $SYS_clone3
+	JNE  plain
+	MOVQ (DI), CX
+
+flags:
+	ANDL $(CLONE_VM|CLONE_VFORK|CLONE_CHILD_CLEARTID|CLONE_CHILD_SETTID), CX
+	CMPL CX, $(CLONE_VM|CLONE_VFORK)
+	JNE  plain
+	MOVL $const_roomsAddress, BX
+
+search:
+	MOVQ  room_next(BX), BX
+	TESTQ BX, BX
+	JEQ   build
+	XORL  AX, AX
+	LOCK
+	CMPXCHGQ R14, room_parent(BX)
+	JNE   search
+	CMPL  room_child(BX), $0
+	JEQ   fork
+	MOVQ  $0, room_parent(BX)
+	JMP   search
+
+build:
+	PUSHQ DI; PUSHQ SI; PUSHQ DX
+	XORL  DI, DI
+	MOVL  $const_roomBytes, SI
+	MOVL  $3, DX     // PROT_READ|PROT_WRITE
+	MOVL  $0x22, R10 // MAP_PRIVATE|MAP_ANONYMOUS
+	MOVQ  $-1, R8
+	MOVL  $SYS_mmap, AX
+	SYSCALL
+	XORL  R8, R8
+	XORL  R10, R10
+	POPQ  DX; POPQ SI; POPQ DI
+	MOVQ  AX, BX
+	TESTQ AX, AX
+	JMI   plain
+	MOVQ  R14, room_parent(BX)
+	MOVL  $const_roomsAddress, CX
+	MOVQ  (CX), AX
+
+list:
+	MOVQ AX, room_next(BX)
+	LOCK
+	CMPXCHGQ BX, (CX)
+	JNE  list
+
+fork:
+	MOVL $const_onParentsStack, room_child(BX)
+	LEAQ room_child(BX), R10
+	MOVQ R15, AX
+	CMPL AX, $SYS_clone3
+	JEQ  inMemory
+	XORQ $(CLONE_VFORK|CLONE_CHILD_CLEARTID), DI
+	JMP  clone
+
+inMemory:
+	XORQ $(CLONE_VFORK|CLONE_CHILD_CLEARTID), (DI)
+	MOVQ R10, 16(DI) // child_tid
+
+clone:
+	SYSCALL
+	MOVQ  AX, R15
+	TESTQ AX, AX
+	JEQ   done
+	JPL   wait
+	MOVL  $0, room_child(BX)
+
+wait:
+	CMPL room_child(BX), $const_onParentsStack
+	JNE  leave
+	LEAQ room_child(BX), DI
+	MOVL $FUTEX_WAIT, SI
+	MOVL $const_onParentsStack, DX
+	XORL R10, R10
+	MOVL $SYS_futex, AX
+	SYSCALL
+	JMP  wait
+
+leave:
+	MOVQ $0, room_parent(BX)
+	MOVQ R15, AX
+
+done:
+	JMP R13
+
+plain:
+	MOVQ R15, AX
+	SYSCALL
+	JMP  R13
+
+// While an exec's arguments are copied, lists grow up at R8 and strings down at R9.
+#define IF_FULL(label) \
+	LEAQ 32(R8), AX; \
+	CMPQ R9, AX;     \
+	JLT  label
+
+// copyString copies the string at SI to R9, if it fits. It destroys AX, CX, SI and DI.
+TEXT copyString<>(SB), BARE, $0
+	MOVQ SI, DI
+	XORL AX, AX
+	MOVQ $-1, CX
+	REPN
+	SCASB
+	NOTQ CX
+	SUBQ CX, R9
+	IF_FULL(done)
+	MOVQ R9, DI
+	REP
+	MOVSB
+
+done:
+	RET
+
+// copyList copies the list of strings at DX, as far as it fits.
+TEXT copyList<>(SB), BARE, $0
+next:
+	MOVQ  (DX), SI
+	TESTQ SI, SI
+	JEQ   done
+	CALL  copyString<>(SB)
+	IF_FULL(done)
+	MOVQ  R9, (R8)
+	ADDQ  $8, R8
+	ADDQ  $8, DX
+	JMP   next
+
+done:
+	MOVQ $0, (R8)
+	ADDQ $8, R8
+	RET
+
+// moveOut comes before the knock of an execve. A child of vfork<> copies into its room all that it still
+// needs of its parent: the arguments, and the frames that report a failure. Then it lets the parent go.
+//	BX  the room    8(SP) the environment    16(SP) the arguments    24(SP) the path
+TEXT moveOut<>(SB), BARE, $0
+	MOVL $const_roomsAddress, R11
+
+search:
+	MOVQ  room_next(R11), R11
+	TESTQ R11, R11
+	JEQ   knock
+	CMPQ  room_parent(R11), R14
+	JNE   search
+	CMPL  room_child(R11), $const_onParentsStack
+	JNE   search
+
+	PUSHQ AX; PUSHQ R8; PUSHQ R9; PUSHQ DI; PUSHQ SI; PUSHQ DX; PUSHQ BX
+	MOVQ  R11, BX
+	LEAQ  room_arguments(BX), R8
+	LEAQ  const_roomBytes(BX), R9
+	MOVQ  SI, DX
+	CALL  copyList<>(SB)
+	MOVQ  R8, R11
+	MOVQ  8(SP), DX
+	CALL  copyList<>(SB)
+	MOVQ  24(SP), SI
+	CALL  copyString<>(SB)
+	IF_FULL(stay)
+	MOVQ  R11, 8(SP)
+	LEAQ  room_arguments(BX), AX
+	MOVQ  AX, 16(SP)
+	MOVQ  R9, 24(SP)
+
+	MOVQ    8(R14), CX // the top of the goroutine's stack
+	SUBQ    SP, CX
+	MOVL    $const_framesBytes, AX
+	CMPQ    CX, AX
+	CMOVQHI AX, CX
+	MOVQ    SP, SI
+	LEAQ    room_frames(BX), DI
+	REP
+	MOVSB
+	LEAQ    room_frames(BX), SP
+
+	MOVL $const_inRoom, room_child(BX)
+	LEAQ room_child(BX), DI
+	MOVL $FUTEX_WAKE, SI
+	MOVL $1, DX
+	MOVL $SYS_futex, AX
+	SYSCALL
+
+stay:
+	POPQ BX; POPQ DX; POPQ SI; POPQ DI; POPQ R9; POPQ R8; POPQ AX
+
+knock:
+	JMP knock<>(SB)
+
 TEXT end<>(SB), BARE, $0
 	INT $3
 
@@ -260,4 +470,5 @@ DATA ·linked+routines_installs(SB)/8, $installs<>(SB)
 DATA ·linked+routines_vet(SB)/8, $vet<>(SB)
 DATA ·linked+routines_finish(SB)/8, $finish<>(SB)
 DATA ·linked+routines_execute(SB)/8, $execute<>(SB)
+DATA ·linked+routines_vfork(SB)/8, $vfork<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

@@ -150,6 +150,12 @@ const maxDetour = 96
 
 // detour returns the code, to be put at addr, that stands in for the site at from.
 func detour(s site, from, addr uint64) []byte {
+	if s.number == goVfork {
+		code := bytes.TrimSuffix(s.bytes(), syscallInstruction)
+		code = binary.LittleEndian.AppendUint64(append(code, 0x49, 0xbd), from+uint64(len(s.bytes())))          // MOVQ $resume, R13
+		code = binary.LittleEndian.AppendUint32(append(code, 0xb9), uint32(hookAddress+offsetOf(linked.vfork))) // MOVL $vfork, CX
+		return append(code, 0xff, 0xe1)                                                                         // JMP CX
+	}
 	code, resume := slices.Concat(s.bytes(), call(linked.knock)), from+siteSize
 	if s.number == anyCall { // most calls go straight back
 		code, resume = s.bytes(), from+uint64(len(s.bytes()))

@@ -35,9 +35,19 @@ const (
 	syscall6End   = "\x48\x89\xce\x48\x89\xdf" // MOVQ CX, SI; MOVQ BX, DI
 )
 
+// goVfork stands for the number at the site in Go's rawVforkSyscall.
+const (
+	goVfork   = unix.SYS_VFORK
+	vforkCall = "\x48\x8b\x44\x24\x08\x41\x5c\x0f\x05" // MOVQ 8(SP), AX; POPQ R12; SYSCALL
+	vforkEnd  = "\x41\x54"                             // PUSHQ R12
+)
+
 func (s site) bytes() []byte {
-	if s.number == anyCall {
+	switch s.number {
+	case anyCall:
 		return []byte(syscall6End)
+	case goVfork:
+		return []byte(vforkCall)
 	}
 	return binary.LittleEndian.AppendUint32([]byte{movEAX}, s.number)
 }
@@ -54,8 +64,12 @@ func findSites(code []byte, isGo bool) []site {
 		numbers = numbers[:1]
 		if at := bytes.Index(code, append([]byte(syscall6Start+syscall6End), syscallInstruction...)); at >= 0 {
 			sites = append(sites, site{offset: uint64(at + len(syscall6Start)), number: anyCall})
+			if at := bytes.Index(code, []byte(vforkCall+vforkEnd)); at >= 0 {
+				sites = append(sites, site{offset: uint64(at), number: goVfork})
+			}
 		}
 	}
+	vetted := len(sites) > 0 // Go's own execs knock there, and no sooner, since a child first moves to its room
 	for _, number := range numbers {
 		s := site{number: number}
 		for at, pattern := 0, s.bytes(); ; at += siteSize {
@@ -68,7 +82,7 @@ func findSites(code []byte, isGo bool) []site {
 				continue
 			}
 			direct := bytes.HasPrefix(code[at+siteSize:], syscallInstruction)
-			if direct || !s.isFork() && leadsToSyscall(code, at+siteSize, isGo) {
+			if direct || !s.isFork() && !vetted && leadsToSyscall(code, at+siteSize, isGo) {
 				sites = append(sites, site{uint64(at), number, direct})
 			}
 		}

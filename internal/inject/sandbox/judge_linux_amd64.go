@@ -23,6 +23,8 @@ const (
 
 	readWrite = unix.PROT_READ | unix.PROT_WRITE
 	anonymous = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS
+
+	sharingFlags = unix.CLONE_VM | unix.CLONE_CHILD_CLEARTID | uint64(unix.SIGCHLD)
 )
 
 // uses has the arguments of the calls that filters tell apart by them. Any other is tried with zeros.
@@ -60,7 +62,7 @@ var (
 func (s *State) Add(filter []bpf.RawInstruction) {
 	program, _ := bpf.Disassemble(filter)
 	machine, err := bpf.NewVM(program)
-	for number := range uintptr(callCount) {
+	for number := range uintptr(SharingFork) {
 		tries := uses[number]
 		if tries == nil {
 			tries = make([][6]uint64, 1)
@@ -71,6 +73,11 @@ func (s *State) Add(filter []bpf.RawInstruction) {
 	}
 	if slices.ContainsFunc(threadCalls, s.Forbidden.Has) { // start no thread that could not do its work
 		s.Forbidden.add(unix.SYS_CLONE)
+	}
+	for _, flags := range []uint64{sharingFlags, sharingFlags | unix.CLONE_PIDFD} {
+		if !s.Forbidden.Has(unix.SYS_CLONE) && !allows(machine, unix.SYS_CLONE, [6]uint64{flags, 0, pointer, pointer}) {
+			s.Forbidden.add(SharingFork)
+		}
 	}
 }
 

@@ -10,6 +10,9 @@ type Calls [callCount / 8]byte
 
 const callCount = 512
 
+// SharingFork is no call's number. It stands for a clone with which a child shares its parent's memory, and that is no vfork.
+const SharingFork = callCount - 1
+
 // Has reports whether a call is in the set.
 func (c Calls) Has(number uintptr) bool { return c[number/8]&(1<<(number%8)) != 0 }
 

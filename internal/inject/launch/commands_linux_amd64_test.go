@@ -1,0 +1,42 @@
+package launch
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"lull.example/lull/internal/base/must"
+)
+
+func TestGoServiceRunsOnWhileItsCommandsWaitForTheAgent(t *testing.T) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		t.Skip(err)
+	}
+	for name, flags := range map[string][]string{"plain": nil, "stripped pie": {"-buildmode=pie", "-ldflags=-s -w"}, "unoptimised": {"-gcflags=all=-N -l"}} {
+		t.Run(name, func(t *testing.T) {
+			commander := filepath.Join(t.TempDir(), "commander")
+			if out, code := result(exec.Command("go", append(append([]string{"build", "-o", commander}, flags...), "./testdata/commander")...)); code != 0 {
+				t.Fatal(out)
+			}
+			h := newHost(t)
+			d := h.talk(t, "env", "GOMAXPROCS=1", commander)
+			pid := d.pid()
+			defer time.AfterFunc(must.Patience, func() { _ = syscall.Kill(pid, syscall.SIGKILL) }).Stop()
+			for range 2 { // the second time, in the rooms of the first
+				h.stop()
+				d.proceed()
+				if got := d.line(); got != "collected while 3 waited" {
+					t.Fatalf("with no agent it said %q", got)
+				}
+				h.serve(t)
+				const want = fleetYear + " <nil>;  fork/exec /no/such/file: no such file or directory; 100000 100001 hello <nil>"
+				if got := d.line(); got != want {
+					t.Fatalf("got %q, want %q", got, want)
+				}
+			}
+		})
+	}
+}
