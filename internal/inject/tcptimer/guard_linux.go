@@ -9,7 +9,10 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
@@ -24,7 +27,8 @@ const (
 	// Scans are at least scanGap apart, and take at most one part in scanShare of a core.
 	scanGap   = 300 * time.Millisecond
 	scanShare = 10
-	// longPause is how long the clock must stand before buffers are grown, which cannot be undone.
+	// longPause is how long the clock must stand before buffers are grown, which cannot always be undone.
+	// There is no such wait for a peer that is known to have closed.
 	longPause = 5 * time.Second
 )
 
@@ -56,7 +60,7 @@ type debt struct {
 	Value   int     `json:"value"`
 }
 
-func key(s socket, limit string) string { return fmt.Sprint(s.Cookie, " ", limit) }
+func key(cookie uint64, limit string) string { return fmt.Sprint(cookie, " ", limit) }
 
 // Run relaxes limits whenever the clock runs at less than half its rate, and
 // restores them afterwards. It returns when ctx ends.
@@ -110,10 +114,17 @@ func (g *Guard) sleepWhileFree(ctx context.Context) (slept bool) {
 // relax changes a limit only once its value is in the file, so it needs two
 // passes over a process that has any to change.
 func (g *Guard) relax() (err error) {
-	changed, pressed := false, map[proc.ID]bool{}
+	changed, pressed, queues := false, map[proc.ID]bool{}, map[uint64]queue{}
+	closed := closedSenders{}
+	isDue := func(id proc.ID, s socket, l limit) bool {
+		return !l.late || g.stood >= longPause || closed.isPeerOf(id, s)
+	}
 	for _, id := range g.Members() {
 		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, value int) {
-			if value == l.relaxed || l.brief && g.stood < longPause || !l.pressing(s, value) {
+			if _, known := queues[s.Cookie]; !known && s.State == unix.BPF_TCP_LISTEN && s.Unacked > 0 {
+				queues[s.Cookie] = queueOf(id, s)
+			}
+			if value == l.relaxed || !l.pressing(s, value) || !isDue(id, s, l) {
 				return
 			}
 			pressed[id] = true
@@ -128,16 +139,36 @@ func (g *Guard) relax() (err error) {
 	for id := range pressed {
 		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, value int) {
 			d, owed := g.debts[key]
-			if !owed || l.brief && g.stood < longPause {
+			if !owed || !isDue(id, s, l) {
 				return
 			}
 			_ = l.set(s, l.relaxed) // fails only for a socket that has just closed
 			if l.brief {
 				_ = l.set(s, min(value, d.Value)) // the service may have lowered it since the last pause
+				announceRoom(s)
 			}
 		}))
 	}
+	for _, q := range queues {
+		err = errors.Join(err, g.growQueued(q))
+	}
 	return err
+}
+
+// growQueued makes room in the full connections that a listener has yet to accept.
+func (g *Guard) growQueued(q queue) error {
+	full, err := q.fullConnections()
+	full = slices.DeleteFunc(full, func(cookie uint64) bool {
+		_, grown := g.debts[key(cookie, queuedBuffer)]
+		return grown
+	})
+	if len(full) == 0 {
+		return err
+	}
+	for _, cookie := range full {
+		g.debts[key(cookie, queuedBuffer)] = debt{q.process, q.lockedSize}
+	}
+	return errors.Join(err, g.save(), q.grow(full))
 }
 
 // restore puts back each limit that no longer presses, or has had its grace in
@@ -147,9 +178,11 @@ func (g *Guard) restore(since time.Duration) (err error) {
 	for _, d := range g.debts {
 		owners[d.Process] = true
 	}
-	waiting := map[string]debt{}
+	waiting := maps.Clone(g.debts) // a connection that is still queued has no descriptor, like a closed one
+	maps.DeleteFunc(waiting, func(key string, _ debt) bool { return !strings.HasSuffix(key, queuedBuffer) || since >= drainTime })
 	for id := range owners {
 		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, value int) {
+			delete(waiting, key)
 			switch d, owed := g.debts[key]; {
 			case !owed, !l.isRelaxed(value, d.Value): // the service has set it since
 			case l.pressing(s, d.Value) && since < l.grace(d.Value):
@@ -170,7 +203,7 @@ func eachLimit(id proc.ID, visit func(s socket, l limit, key string, value int))
 	return proc.EachSocket(id, func(s socket) {
 		for name, l := range limits {
 			if value, ok := l.get(s); ok {
-				visit(s, l, key(s, name), value)
+				visit(s, l, key(s.Cookie, name), value)
 			}
 		}
 	})

@@ -22,7 +22,9 @@ type limit struct {
 	relaxed int
 	// capped means that the kernel lowers relaxed to a maximum of its own.
 	capped bool
-	// brief means that setting it does the work, so it is put back at once. That waits for a long pause.
+	// late means that it is relaxed only in a long pause, or for a peer that has closed.
+	late bool
+	// brief means that setting it does the work, so it is put back at once.
 	brief bool
 	// grace is how much fleet time a socket that is still pressed has after a pause.
 	grace func(value int) time.Duration
@@ -42,6 +44,15 @@ const (
 	connectTime = 127 * time.Second
 	// acceptTime lets a server work off the connections that a pause queued.
 	acceptTime = 10 * time.Second
+	// drainTime lets it read what a pause let into a buffer.
+	drainTime = time.Minute
+
+	// unlocked stands for the size of a receive buffer that the kernel tunes.
+	unlocked = 0
+	// receiveLock is SOCK_RCVBUF_LOCK.
+	receiveLock = 2
+
+	queuedBuffer = "queued buffer"
 )
 
 var limits = map[string]limit{
@@ -77,18 +88,67 @@ var limits = map[string]limit{
 	// has no descriptor to borrow. So its peer makes room for the data. Raising this mark grows
 	// the buffer as the kernel's own tuning would; SO_RCVBUF would end that tuning, and has a low maximum.
 	"receive mark": {
-		pressing: func(s socket, _ int) bool {
-			memory, err := unix.GetsockoptUint64(s.FD, unix.SOL_SOCKET, unix.SO_MEMINFO)
-			used, size := uint32(memory), uint32(memory>>32)
-			return err == nil && used >= size/2
-		},
-		get:     option(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
-		set:     setOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
-		relaxed: mostUnsent,
-		capped:  true,
-		brief:   true,
-		grace:   func(int) time.Duration { return 0 },
+		pressing: func(s socket, _ int) bool { return isFull(s, math.MaxInt32) },
+		get:      option(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
+		set:      setOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
+		relaxed:  mostUnsent,
+		capped:   true,
+		late:     true,
+		brief:    true,
+		grace:    func(int) time.Duration { return 0 },
 	},
+	// The mark grows no buffer whose size the service has set.
+	"buffer lock": {
+		pressing: isFull,
+		get:      lockedSize,
+		set:      setLockedSize,
+		relaxed:  unlocked,
+		late:     true,
+		grace:    func(int) time.Duration { return drainTime },
+	},
+	// This one is only put back. See queue.
+	queuedBuffer: {
+		pressing: func(socket, int) bool { return false },
+		get:      lockedSize,
+		set:      setLockedSize,
+		relaxed:  mostUnsent,
+		capped:   true,
+	},
+}
+
+// isFull reports whether a socket has data for half of its receive buffer, or of some smaller size.
+func isFull(s socket, smaller int) bool {
+	memory, err := unix.GetsockoptUint64(s.FD, unix.SOL_SOCKET, unix.SO_MEMINFO)
+	used, size := uint32(memory), uint32(memory>>32)
+	return err == nil && used >= min(size, uint32(smaller))/2
+}
+
+// lockedSize returns the size that has been set for a receive buffer. Before Linux 5.14 that cannot be told, or undone.
+func lockedSize(s socket) (int, bool) {
+	if locks, ok := option(unix.SOL_SOCKET, unix.SO_BUF_LOCK)(s); locks&receiveLock == 0 || !ok {
+		return unlocked, ok
+	}
+	return option(unix.SOL_SOCKET, unix.SO_RCVBUF)(s)
+}
+
+func setLockedSize(s socket, size int) error {
+	if size == unlocked {
+		locks, _ := option(unix.SOL_SOCKET, unix.SO_BUF_LOCK)(s)
+		return unix.SetsockoptInt(s.FD, unix.SOL_SOCKET, unix.SO_BUF_LOCK, locks&^receiveLock)
+	}
+	// The kernel doubles it. A service with the privilege may have gone past the usual maximum.
+	if unix.SetsockoptInt(s.FD, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size/2) == nil {
+		return nil
+	}
+	return unix.SetsockoptInt(s.FD, unix.SOL_SOCKET, unix.SO_RCVBUF, size/2)
+}
+
+// announceRoom tells the peer of a buffer that has grown, as any read does. Its next probe may be due after it has given up.
+func announceRoom(s socket) {
+	offset, hasOffset := option(unix.SOL_SOCKET, unix.SO_PEEK_OFF)(s)
+	if unread, _ := unix.IoctlGetInt(s.FD, unix.SIOCINQ); unread > 0 && (!hasOffset || offset < 0) {
+		_, _, _ = unix.Recvfrom(s.FD, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	}
 }
 
 func option(level, name int) func(socket) (int, bool) {
