@@ -98,7 +98,7 @@ func (g *Gate) Members(known map[int]bool) (found []int) {
 }
 
 // MayFork reports whether there may be members that never knocked. Go programs
-// fork only to exec, so a fleet of them needs no search.
+// fork only to exec, so a fleet of them needs no search until the hook has seen one do otherwise.
 func (g *Gate) MayFork() bool { return g.page.forks.Load() != 0 }
 
 // Strays lists the processes that have lost their stubs, among known and among

@@ -11,6 +11,7 @@
 #define SYS_rt_sigprocmask 14
 #define SYS_getpid         39
 #define SYS_clone          56
+#define SYS_fork           57
 #define SYS_execve         59
 #define SYS_prctl          157
 #define SYS_gettid         186
@@ -29,6 +30,7 @@
 
 #define CLONE_VM             0x100
 #define CLONE_VFORK          0x4000
+#define CLONE_THREAD         0x10000
 #define CLONE_CHILD_CLEARTID 0x200000
 #define CLONE_CHILD_SETTID   0x1000000
 
@@ -209,6 +211,7 @@ TEXT vet<>(SB), BARE, $0
 	JEQ   move
 	CMPL  AX, $SYS_execveat
 	JEQ   exec
+	CALL  forking<>(SB)
 	PUSHQ AX
 	PUSHQ DI
 	CALL  installs<>(SB)
@@ -259,6 +262,22 @@ TEXT execute<>(SB), BARE, $0
 plain:
 	CALL  knock<>(SB)
 	TESTQ SP, SP
+	RET
+
+// forking tells the agent to look for forks from now on, if the call in AX makes one. It destroys RCX and the flags.
+TEXT forking<>(SB), BARE, $0
+	CMPL  AX, $SYS_fork
+	JEQ   tell
+	CMPL  AX, $SYS_clone
+	JNE   done
+	TESTL $(CLONE_THREAD|CLONE_VFORK), DI
+	JNE   done
+
+tell:
+	MOVL $const_gateAddress, CX
+	MOVL $1, shared_forks(CX)
+
+done:
 	RET
 
 // vfork stands in for the SYSCALL of Go's rawVforkSyscall, and returns to R13. The parent waits as in a
@@ -470,5 +489,6 @@ DATA ·linked+routines_installs(SB)/8, $installs<>(SB)
 DATA ·linked+routines_vet(SB)/8, $vet<>(SB)
 DATA ·linked+routines_finish(SB)/8, $finish<>(SB)
 DATA ·linked+routines_execute(SB)/8, $execute<>(SB)
+DATA ·linked+routines_forking(SB)/8, $forking<>(SB)
 DATA ·linked+routines_vfork(SB)/8, $vfork<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

@@ -61,11 +61,11 @@ func (g *Gate) Hook(t *tracee.Tracee) error {
 		return err
 	}
 	entry, _ := t.Auxv(tracee.AtEntry)
+	if p.kind == Other || p.hasOwnLibc {
+		g.page.forks.Store(1)
+	}
 	if err := g.patch(t, entry-p.entry, p.sites); err != nil {
 		return err
-	}
-	if p.kind == Other {
-		g.page.forks.Store(1)
 	}
 	if loader, _ := t.Auxv(tracee.AtBase); loader == 0 && !p.isLoader {
 		return nil
@@ -117,7 +117,7 @@ func (g *Gate) hookLibrary(t *tracee.Tracee, m tracee.Mapping) (err error) {
 
 // patch sends each site, which is at base plus its offset, through a detour.
 func (g *Gate) patch(t *tracee.Tracee, base uint64, sites []site) error {
-	sites = slices.DeleteFunc(slices.Clone(sites), func(s site) bool { return s.isFork() && !g.NeedsConsent() })
+	sites = slices.DeleteFunc(slices.Clone(sites), func(s site) bool { return s.isFork() && g.MayFork() && !g.NeedsConsent() })
 	if len(sites) == 0 {
 		return nil
 	}
@@ -159,7 +159,7 @@ func detour(s site, from, addr uint64) []byte {
 	code, resume := slices.Concat(s.bytes(), call(linked.knock)), from+siteSize
 	if s.number == anyCall { // most calls go straight back
 		code, resume = s.bytes(), from+uint64(len(s.bytes()))
-		vetted := []uint32{unix.SYS_SECCOMP, unix.SYS_PRCTL, unix.SYS_EXECVE, unix.SYS_EXECVEAT}
+		vetted := []uint32{unix.SYS_SECCOMP, unix.SYS_PRCTL, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_FORK, unix.SYS_CLONE}
 		for i, number := range vetted {
 			const testSize = 7
 			code = binary.LittleEndian.AppendUint32(append(code, 0x3d), number)      // CMPL AX, number
@@ -167,7 +167,7 @@ func detour(s site, from, addr uint64) []byte {
 		}
 		code = slices.Concat(code, x86.Jump(addr+uint64(len(code)), resume), call(linked.vet))
 	} else if s.isFork() { // parent and child both consent; only the child needs to
-		code, resume = slices.Concat(s.bytes(), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
+		code, resume = slices.Concat(s.bytes(), call(linked.forking), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
 	} else if s.direct {
 		code = slices.Concat(s.bytes(), call(linked.execute))
 		code = append(code, x86.Branch(addr+uint64(len(code)), resume+uint64(len(syscallInstruction)), 0x0f, 0x84)...) // JEQ

@@ -20,8 +20,10 @@ const lullCommand = "lull.example/lull/cmd/lull"
 type program struct {
 	kind     Kind
 	entry    uint64
-	isLoader bool   // glibc's, which maps the program that its arguments name
-	sites    []site // an executable's are at link-time addresses
+	isLoader bool // glibc's, which maps the program that its arguments name
+	// hasOwnLibc means that it is in Go, and has a C library linked in, whose forks have no hook.
+	hasOwnLibc bool
+	sites      []site // an executable's are at link-time addresses
 }
 
 // KindOf tells what sort of program a process runs.
@@ -77,6 +79,7 @@ func readProgram(exe *os.File) (*program, error) {
 		if info, err := buildinfo.Read(exe); err == nil && info.Path == lullCommand {
 			return &program{kind: Lull}, nil
 		}
+		p.hasOwnLibc = file.Section(".interp") == nil && file.Section(".init") != nil
 	}
 	// Mapping is quicker than reading, and safe: a running program cannot be truncated.
 	image, err := unix.Mmap(int(exe.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_PRIVATE)
