@@ -16,7 +16,7 @@ const (
 	familyAddress  = hookAddress + pageSize
 	familyBytes    = pageSize - 128
 	sandboxAddress = familyAddress + familyBytes
-	roomsAddress   = ExecHook - 8 //nolint:unused // the assembly uses it
+	roomsAddress   = ExecHook - 8
 
 	// ExecHook is the last word of the private page. Unless it is 0, a C library's execs go to the
 	// routine at that address, which takes a system call's registers, calls Vet, makes the call and sets ZF.
