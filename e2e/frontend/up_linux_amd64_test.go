@@ -53,13 +53,12 @@ services:
 
 func TestUpLeavesNothingBehind(t *testing.T) {
 	for name, test := range map[string]struct {
-		end     func(u user, guard *os.Process) error
-		orderly bool
+		end func(u user, guard *os.Process) error
 	}{
-		"SIGINT":            {func(_ user, guard *os.Process) error { return guard.Signal(syscall.SIGINT) }, true},
-		"SIGTERM":           {func(_ user, guard *os.Process) error { return guard.Signal(syscall.SIGTERM) }, true},
-		"killed":            {func(_ user, guard *os.Process) error { return guard.Kill() }, true},
-		"supervisor killed": {func(u user, guard *os.Process) error { u.kill("up", guard.Pid); return nil }, false},
+		"SIGINT":            {func(_ user, guard *os.Process) error { return guard.Signal(syscall.SIGINT) }},
+		"SIGTERM":           {func(_ user, guard *os.Process) error { return guard.Signal(syscall.SIGTERM) }},
+		"killed":            {func(_ user, guard *os.Process) error { return guard.Kill() }},
+		"supervisor killed": {func(u user, guard *os.Process) error { u.kill("up", guard.Pid); return nil }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -70,9 +69,7 @@ func TestUpLeavesNothingBehind(t *testing.T) {
 			rig.Check(t, test.end(u, guard.Process))
 			equal(t, "a clean exit", guard.Wait().Success(), strings.HasPrefix(name, "SIG"))
 			rig.Until(t, "every process is gone", func() bool { return len(u.running()) == 0 })
-			if test.orderly {
-				equal(t, "the service's own clean-up", u.read("tidied"), "yes\n")
-			}
+			equal(t, "the service's own clean-up", u.read("tidied"), "yes\n")
 
 			// The home works again, though host h2 is no longer part of it.
 			u.up("services: [{group: idle, command: [sleep, 1000]}]")

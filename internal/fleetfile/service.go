@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/google/shlex"
 	"go.yaml.in/yaml/v3"
+
+	"lull.example/lull/internal/agent/probe"
 )
 
 const maxName = 56 // leaves room for a replica's number
@@ -85,7 +88,7 @@ func (p *parser) service(node *yaml.Node) (service Process, replicas int, err er
 		case "env":
 			service.Env, err = p.env(value)
 		case "probes":
-			service.Probes, err = p.list(value, "`probes`")
+			service.Probes, err = p.probes(value)
 		case "dir":
 			service.Dir, err = p.text(value, "`dir`")
 			service.Dir = p.absolute(service.Dir)
@@ -155,11 +158,41 @@ func (p *parser) commandLine(node *yaml.Node) ([]string, error) {
 	if line = strings.TrimSpace(line); strings.ContainsAny(line, "|&;<>$`#\n") {
 		return nil, p.errorAt(node, "`command` is not run by a shell; write it as a list, or as [sh, -c, \"...\"] if it needs one")
 	}
-	words, err := shlex.Split(line)
+	words, err := shlex.Split(keepBackslashes(line))
 	if err != nil {
 		return nil, p.errorAt(node, "`command` has an unclosed quote; close it, or write the command as a list")
 	}
 	return words, nil
+}
+
+// keepBackslashes doubles those that a shell would keep and shlex would drop: in double quotes, before an ordinary character.
+func keepBackslashes(line string) string {
+	return quoting.ReplaceAllStringFunc(line, func(part string) string {
+		if part[0] != '"' {
+			return part
+		}
+		return escape.ReplaceAllStringFunc(part, func(pair string) string {
+			if pair == `\"` || pair == `\\` {
+				return pair
+			}
+			return `\` + pair
+		})
+	})
+}
+
+var (
+	escape  = regexp.MustCompile(`\\.`)
+	quoting = regexp.MustCompile(`\\.|'[^']*'|"(?:\\.|[^"\\])*"`)
+)
+
+func (p *parser) probes(node *yaml.Node) ([]string, error) {
+	probes, err := p.list(node, "`probes`")
+	for i, text := range probes {
+		if _, err := probe.Parse(text); err != nil {
+			return nil, p.errorAt(resolve(node).Content[i], "%v", err)
+		}
+	}
+	return probes, err
 }
 
 func (p *parser) list(node *yaml.Node, what string) ([]string, error) {

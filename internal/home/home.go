@@ -95,12 +95,31 @@ func (h Home) Login(t ticket.Ticket) error {
 	return statefile.Write(h.login(), []byte(t.String()+"\n"))
 }
 
-// Logout makes the home know no fleet. Its ticket is kept as login.old.
-func (h Home) Logout() error {
-	if err := os.Rename(h.login(), h.login()+".old"); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// Logout makes the home know no fleet. Unless its ticket is for the coordinator own, which
+// issues another, it is kept as login.old, and those before it as login.old.1 and so on.
+func (h Home) Logout(own rpc.Fingerprint) error {
+	if t, err := h.Ticket(); err == nil && t.Coordinator == own {
+		return os.Remove(h.login())
 	}
-	return nil
+	if !exists(h.login()) {
+		return nil
+	}
+	kept := h.login() + ".old"
+	free := kept
+	for n := 1; exists(free); n++ {
+		free = fmt.Sprint(kept, ".", n)
+	}
+	if free != kept {
+		if err := os.Rename(kept, free); err != nil {
+			return err
+		}
+	}
+	return os.Rename(h.login(), kept)
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // Ticket returns the ticket that the home logged in with. A coordinator logs

@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"lull.example/lull/internal/base/proc"
 )
 
 const pollPeriod = 20 * time.Millisecond
@@ -86,47 +83,6 @@ func (c *children) signal(child *child, s syscall.Signal) {
 	if c.running[child.pid] == child {
 		_ = syscall.Kill(child.pid, s)
 	}
-}
-
-// end sends SIGTERM to the process group of each child and orphan that is not
-// spared, and SIGKILL after grace. It returns when they are gone, or have
-// outlasted SIGKILL by as long again.
-func (c *children) end(spared func(pid int) bool) {
-	asked := map[int]bool{}
-	for start := time.Now(); time.Since(start) < 2*grace; time.Sleep(pollPeriod) {
-		left := 0
-		c.mu.Lock() // no pid is reaped, and so none is used again
-		for _, pid := range childPIDs() {
-			group, err := syscall.Getpgid(pid)
-			if err != nil || spared(pid) {
-				continue
-			}
-			left++
-			if time.Since(start) > grace {
-				_ = syscall.Kill(-group, syscall.SIGKILL)
-			} else if !asked[group] {
-				asked[group] = true
-				_ = syscall.Kill(-group, syscall.SIGTERM)
-			}
-		}
-		c.mu.Unlock()
-		if left == 0 {
-			return
-		}
-	}
-}
-
-func childPIDs() []int {
-	entries, _ := os.ReadDir("/proc") // nothing in lull works without it
-	var pids []int
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			if stat, err := proc.ReadStat(pid); err == nil && stat.Parent == os.Getpid() {
-				pids = append(pids, pid)
-			}
-		}
-	}
-	return pids
 }
 
 func (c *child) gone() bool {

@@ -33,10 +33,11 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 	if c, ok := probe(ctx, s.Home); ok {
 		return fmt.Errorf("%s belongs to the fleet at %s, which is running; set %s to another folder for a fleet of your own", s.Home, c.Address(), home.Variable)
 	}
-	if err := s.Home.Logout(); err != nil {
+	coordinatorHome := home.Home(s.Home.Path(coordinatorFolder))
+	own, _ := coordinatorHome.Ticket() // there is none at first
+	if err := s.Home.Logout(own.Coordinator); err != nil {
 		return err
 	}
-	coordinatorHome := home.Home(s.Home.Path(coordinatorFolder))
 	coordinator, err := s.startCoordinator(ctx)
 	if err != nil {
 		return err
@@ -55,7 +56,7 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 	if err != nil {
 		return err
 	}
-	s.awaitServices(ctx, services)
+	s.awaitServices(ctx, services, false)
 	count := len(services)
 	if err := s.serveRestarts(ctx, processes, services); err != nil {
 		return err
@@ -165,8 +166,8 @@ func (s *supervisor) forgetOthers(ctx context.Context, hosts []string) {
 	}
 }
 
-// awaitServices returns once each service is in the fleet or has exited.
-func (s *supervisor) awaitServices(ctx context.Context, services map[string]*child) {
+// awaitServices reports whether each service is in the fleet or has exited, before patience ends. In a pause, none can start.
+func (s *supervisor) awaitServices(ctx context.Context, services map[string]*child, outlastPauses bool) bool {
 	for start := time.Now(); ctx.Err() == nil && time.Since(start) < startPatience; time.Sleep(pollPeriod) {
 		status, _ := api.GetStatus.Call(ctx, s.admin, api.None{}) // asked again until it answers
 		listed := map[int]bool{}
@@ -177,8 +178,11 @@ func (s *supervisor) awaitServices(ctx context.Context, services map[string]*chi
 		for _, service := range services {
 			waiting = waiting || !listed[service.pid] && !service.gone()
 		}
-		if !waiting || status.State == api.Paused { // in a pause, the rest wait for a user
-			return
+		if !waiting || status.State == api.Paused && !outlastPauses {
+			return !waiting
+		} else if status.State == api.Paused {
+			start = time.Now()
 		}
 	}
+	return false
 }

@@ -57,7 +57,7 @@ func guard(ctx context.Context, h home.Home, children *children) error {
 
 	// A shell that became this process by exec may have left children of its own.
 	ownSession, _ := unix.Getsid(0)
-	children.end(func(pid int) bool { session, _ := unix.Getsid(pid); return session == ownSession })
+	children.endServices(startStopwatch(agentHomes(h)...), func(pid int) bool { session, _ := unix.Getsid(pid); return session == ownSession })
 	switch {
 	case supervisor.status.Signaled() && ctx.Err() == nil:
 		return fmt.Errorf("the supervisor %s, so the fleet was ended", supervisor.outcome())

@@ -2,10 +2,12 @@ package up
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"lull.example/lull/internal/front/render"
@@ -37,6 +39,12 @@ func (o *output) pipe(w io.Writer, name string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	// One that can also read gets no SIGPIPE if the supervisor is killed, so a last line does not cut its shutdown short.
+	defer writer.Close()
+	both, err := syscall.Open(fmt.Sprint("/proc/self/fd/", writer.Fd()), syscall.O_RDWR|syscall.O_CLOEXEC, 0) // os would make it non-blocking
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
 	o.copies.Go(func() {
 		defer reader.Close()
 		for lines := bufio.NewReaderSize(reader, longestLine); ; {
@@ -47,7 +55,7 @@ func (o *output) pipe(w io.Writer, name string) (*os.File, error) {
 			o.linef(w, "%s | %s", name, line)
 		}
 	})
-	return writer, nil
+	return os.NewFile(uintptr(both), name), nil
 }
 
 // drain waits for the last lines of processes that have ended.

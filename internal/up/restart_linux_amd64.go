@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -104,14 +103,14 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 			return restarted, fmt.Errorf("the fleet is stopped, so %s could not shut down; continue first", process.Name)
 		}
 		s.sayf("restarting %s", process.Name)
-		s.children.endGroup(services[process.Name])
+		s.children.endService(startStopwatch(s.homeOf(process.Host)), services[process.Name], process.Name)
 		started, err := s.startServices(ctx, []fleetfile.Process{process})
 		if err != nil {
 			return restarted, err
 		}
 		service := started[process.Name]
-		if services[process.Name] = service; s.admin != nil {
-			s.awaitServices(ctx, started)
+		if services[process.Name] = service; s.admin != nil && !s.awaitServices(ctx, started, true) {
+			return restarted, fmt.Errorf("%s was started again, but has yet to join the fleet; its output may say why", process.Name)
 		}
 		if service.gone() && service.status != 0 {
 			return restarted, fmt.Errorf("%s was started again, and %s", process.Name, service.outcome())
@@ -132,17 +131,4 @@ func (s *supervisor) isPaused(ctx context.Context) bool {
 	defer cancel()
 	status, _ := api.GetStatus.Call(ctx, s.admin, api.None{}) // with no coordinator there is no pause
 	return status.State == api.Paused
-}
-
-// endGroup is end for one child's process group. Once the child has been reaped, its pid may be another's.
-func (c *children) endGroup(child *child) {
-	if child.gone() {
-		return
-	}
-	next := syscall.SIGTERM
-	for start := time.Now(); syscall.Kill(-child.pid, next) == nil && time.Since(start) < 2*grace; time.Sleep(pollPeriod) {
-		if next = 0; time.Since(start) > grace {
-			next = syscall.SIGKILL
-		}
-	}
 }

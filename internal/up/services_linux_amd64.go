@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
+	probes "lull.example/lull/internal/agent/probe"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/fleetfile"
 	"lull.example/lull/internal/home"
@@ -41,6 +42,9 @@ func (s *supervisor) load() ([]fleetfile.Process, error) {
 			return nil, fmt.Errorf("%s: %w", process.Source, err)
 		}
 	}
+	if err := checkProbes(processes); err != nil {
+		return nil, err
+	}
 	if s.Logs != "" {
 		err = os.MkdirAll(s.Logs, 0o755)
 	}
@@ -59,6 +63,26 @@ func check(process fleetfile.Process) error {
 		return fmt.Errorf("%w; build it, or correct `command` (paths are relative to the fleet file)", err)
 	case !ownPath:
 		return fmt.Errorf("%w; write ./%s for a program beside the fleet file", err, program)
+	}
+	return nil
+}
+
+// checkProbes refuses two probes at one port, of which the second would keep its service from starting.
+func checkProbes(processes []fleetfile.Process) error {
+	type listener struct{ host, name string }
+	isEvery := func(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+	taken := map[string][]listener{}
+	for _, process := range processes {
+		for _, text := range process.Probes {
+			spec, _ := probes.Parse(text) // the file has been checked
+			host, port, _ := net.SplitHostPort(spec.Listen)
+			for _, other := range taken[port] {
+				if host == other.host || isEvery(host) || isEvery(other.host) {
+					return fmt.Errorf("%s: %s and %s both have a probe at port %s; list each service by itself, with a port of its own", process.Source, other.name, process.Name, port)
+				}
+			}
+			taken[port] = append(taken[port], listener{host, process.Name})
+		}
 	}
 	return nil
 }
@@ -99,7 +123,7 @@ func (s *supervisor) startServices(ctx context.Context, processes []fleetfile.Pr
 		}
 		args = append(append(args, "--"), process.Command...)
 		env := append([]string{"PWD=" + process.Dir}, process.Env...)
-		service, err := s.spawn(s.homeOf(process.Host), args, env, process.Dir, out, syscall.SIGKILL)
+		service, err := s.spawn(s.homeOf(process.Host), args, env, process.Dir, out)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", process.Source, err)
 		}

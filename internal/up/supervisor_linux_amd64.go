@@ -12,13 +12,11 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleetfile"
 	"lull.example/lull/internal/home"
 )
-
-// grace is how long a process has between SIGTERM and SIGKILL.
-const grace = 5 * time.Second
 
 type supervisor struct {
 	Config
@@ -65,8 +63,8 @@ func (s *supervisor) sayf(format string, args ...any) {
 }
 
 // spawn runs lull in a home, with its output going to a file that it closes.
-// If both supervisor and guard are killed, the child gets the signal orphaned.
-func (s *supervisor) spawn(h home.Home, args, env []string, dir string, out *os.File, orphaned syscall.Signal) (*child, error) {
+// If the supervisor is killed, the child gets SIGTERM, even if the guard has been killed too.
+func (s *supervisor) spawn(h home.Home, args, env []string, dir string, out *os.File) (*child, error) {
 	defer out.Close()
 	nothing, err := os.Open(os.DevNull)
 	if err != nil {
@@ -77,7 +75,7 @@ func (s *supervisor) spawn(h home.Home, args, env []string, dir string, out *os.
 		Dir:   dir,
 		Env:   environment(append(slices.Clip(env), home.Variable+"="+string(h))),
 		Files: []uintptr{nothing.Fd(), out.Fd(), out.Fd()},
-		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: orphaned},
+		Sys:   &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM},
 	})
 }
 
@@ -99,7 +97,7 @@ func (s *supervisor) startDaemon(name string, h home.Home, args []string, env ..
 	if err != nil {
 		return nil, err
 	}
-	return s.spawn(h, args, env, "", out, syscall.SIGTERM)
+	return s.spawn(h, args, env, "", out)
 }
 
 func (s *supervisor) startAgent(h home.Home, host Host) (*child, error) {
@@ -139,30 +137,44 @@ func (s *supervisor) shutDown() {
 	var resuming sync.WaitGroup
 	if s.admin != nil {
 		resuming.Go(func() { s.keepRunning(ctx) })
+	} else if s.Host != nil {
+		defer time.AfterFunc(2*grace, func() {
+			s.sayf("the services have %v of the fleet's time to end, so a pause keeps this waiting", grace)
+		}).Stop()
 	}
-	s.children.end(isDaemon)
+	s.children.endServices(startStopwatch(agentHomes(s.Home)...), isDaemon)
 	cancel()
 	resuming.Wait()
 	if s.admin != nil {
 		s.clearBreakpoints()
 	}
-	s.children.end(isCoordinator)
-	s.children.end(func(int) bool { return false })
+	s.children.endDaemons(isCoordinator)
+	s.children.endDaemons(func(int) bool { return false })
 	s.output.drain()
 }
 
 // keepRunning ends every pause, since a frozen service cannot act on SIGTERM.
 func (s *supervisor) keepRunning(ctx context.Context) {
-	for cleared := false; ; cleared = true {
-		state, err := api.Wait.Call(ctx, s.admin, api.None{})
-		if err != nil || state.State != api.Paused {
-			return
+	for ; ctx.Err() == nil; notify.Sleep(ctx, pollPeriod) {
+		if state, err := api.Wait.Call(ctx, s.admin, api.None{}); err == nil && state.State == api.Paused {
+			s.disableStops(ctx)
+			_, _ = api.Continue.Call(ctx, s.admin, api.ContinueRequest{Force: true}) // it is tried again
 		}
-		if !cleared {
-			s.clearBreakpoints()
-		}
-		_, _ = api.Continue.Call(ctx, s.admin, api.ContinueRequest{Force: true}) // SIGKILL follows in any case
 	}
+}
+
+// disableStops keeps everyone's breakpoints from stopping the fleet again. After a failure, the next pause brings another try.
+func (s *supervisor) disableStops(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	list, _ := api.GetBreakpoints.Call(ctx, s.admin, api.None{})
+	var changes sync.WaitGroup
+	for _, b := range list.Breakpoints {
+		if b.CanStop() {
+			changes.Go(func() { _, _ = api.Change.Call(ctx, s.admin, api.ChangeRequest{ID: b.ID, Disabled: new(true)}) })
+		}
+	}
+	changes.Wait()
 }
 
 // clearBreakpoints keeps this run's breakpoints from stopping the next one.

@@ -24,15 +24,21 @@ const SharedMemory = "/dev/shm"
 // It outlives the agent, and not the boot.
 type RunDir string
 
+func runDirPrefix() string { return filepath.Join(SharedMemory, fmt.Sprintf("lull-%d-", os.Geteuid())) }
+
+// RunDirOf names the folder of this user's agent in a home, and returns the home's path without links.
+func RunDirOf(h home.Home) (_ RunDir, real string, err error) {
+	real, err = filepath.EvalSymlinks(string(h))
+	sum := sha256.Sum256([]byte(real))
+	return RunDir(fmt.Sprintf("%s%x", runDirPrefix(), sum[:8])), real, err
+}
+
 func OpenRunDir(h home.Home) (RunDir, error) {
-	prefix := filepath.Join(SharedMemory, fmt.Sprintf("lull-%d-", os.Geteuid()))
-	sweepRunDirs(prefix)
-	real, err := filepath.EvalSymlinks(string(h))
+	sweepRunDirs(runDirPrefix())
+	dir, real, err := RunDirOf(h)
 	if err != nil {
 		return "", err
 	}
-	sum := sha256.Sum256([]byte(real))
-	dir := RunDir(fmt.Sprintf("%s%x", prefix, sum[:8]))
 	if err := dir.succeed(h); err != nil {
 		return "", err
 	}

@@ -35,7 +35,10 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 // A ByteSize is an option that is written as a number, with K, M or G for KiB, MiB or GiB.
 type ByteSize int
 
-var sizePattern = regexp.MustCompile(`^(?i)([0-9]{1,9}) ?(?:([KMG])(?:i?B)?|B)?$`)
+// mostBytes has 18 digits, so Set takes whatever String gives.
+const mostBytes = 1 << 59
+
+var sizePattern = regexp.MustCompile(`^(?i)([0-9]{1,18}) ?(?:([KMG])(?:i?B)?|B)?$`)
 
 func (s *ByteSize) String() string { return strconv.Itoa(int(*s)) }
 
@@ -49,9 +52,14 @@ func (s *ByteSize) Set(text string) error {
 		return errors.New("write a size such as 256KB or 2MB")
 	}
 	number, _ := strconv.Atoi(match[1])
-	if *s = ByteSize(number << map[string]int{"K": 10, "M": 20, "G": 30}[strings.ToUpper(match[2])]); number == 0 {
+	shift := map[string]int{"K": 10, "M": 20, "G": 30}[strings.ToUpper(match[2])]
+	switch {
+	case number == 0:
 		return errors.New("a size cannot be zero")
+	case number > mostBytes>>shift:
+		return errors.New("that size is too large")
 	}
+	*s = ByteSize(number << shift)
 	return nil
 }
 

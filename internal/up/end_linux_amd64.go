@@ -1,0 +1,86 @@
+package up
+
+import (
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/family"
+)
+
+// grace is how long a process has between SIGTERM and SIGKILL.
+const grace = 5 * time.Second
+
+// endAll sends SIGTERM to each process group that find returns, and SIGKILL once they have had grace by the stopwatch.
+// It returns when they are gone, or have outlasted SIGKILL by as long again.
+func (c *children) endAll(watch *stopwatch, find func(first bool) (groups map[int]bool)) {
+	asked := map[int]bool{}
+	for killed := (time.Time{}); killed.IsZero() || time.Since(killed) < grace; time.Sleep(pollPeriod) {
+		if killed.IsZero() && watch.elapsed() > grace {
+			killed = time.Now()
+		}
+		c.mu.Lock() // no pid is reaped, and so none is used again
+		groups := find(len(asked) == 0)
+		for group := range groups {
+			if !killed.IsZero() {
+				_ = syscall.Kill(-group, syscall.SIGKILL)
+			} else if !asked[group] {
+				asked[group] = true
+				_ = syscall.Kill(-group, syscall.SIGTERM)
+			}
+		}
+		c.mu.Unlock()
+		if len(groups) == 0 {
+			return
+		}
+	}
+}
+
+// endServices ends each child and orphan that is not spared, with all that it has started.
+// What a service starts in order to shut down is left to it.
+func (c *children) endServices(watch *stopwatch, spared func(pid int) bool) {
+	c.endAll(watch, func(first bool) map[int]bool { return groupsBelow(spared, first, anyProcess) })
+}
+
+// endDaemons ends each child and orphan that is not spared. A daemon ends its own children, in its own order.
+func (c *children) endDaemons(spared func(pid int) bool) {
+	c.endAll(startStopwatch(), func(bool) map[int]bool { return groupsBelow(spared, false, anyProcess) })
+}
+
+// endService ends one child's process group, and what it has left in others as a daemon does. Either may outlive the child.
+func (c *children) endService(watch *stopwatch, child *child, name string) {
+	c.endAll(watch, func(bool) map[int]bool {
+		return groupsBelow(func(int) bool { return false }, true, func(pid, group int) bool {
+			if _, taken := c.running[child.pid]; group == child.pid && (!taken || !child.gone()) {
+				return true
+			}
+			f, err := new(family.Gate).FamilyOf(pid)
+			return err == nil && f.Root.Pid == child.pid && f.Name == name
+		})
+	})
+}
+
+func anyProcess(_, _ int) bool { return true }
+
+// groupsBelow returns the process groups of those children that are not spared, and if deep of their descendants, as far as they match.
+func groupsBelow(spared func(pid int) bool, deep bool, match func(pid, group int) bool) map[int]bool {
+	pids, _ := proc.All() // nothing in lull works without /proc
+	byParent := map[int][]int{}
+	for _, pid := range pids {
+		if stat, err := proc.ReadStat(pid); err == nil {
+			byParent[stat.Parent] = append(byParent[stat.Parent], pid)
+		}
+	}
+	groups := map[int]bool{}
+	for next := slices.DeleteFunc(byParent[os.Getpid()], spared); len(next) > 0; next = next[1:] {
+		if group, err := syscall.Getpgid(next[0]); err == nil && match(next[0], group) {
+			groups[group] = true
+		}
+		if deep {
+			next = append(next, byParent[next[0]]...)
+		}
+	}
+	return groups
+}
