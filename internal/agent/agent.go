@@ -138,7 +138,7 @@ func (a *agent) open() (err error) {
 	if a.losses, err = losses.Open(a.dir, *a.orders.Get(), func() { a.uplink.InventoryChanged() }); err != nil {
 		return err
 	}
-	if a.outbox, err = outbox.Open(a.db); err != nil {
+	if a.outbox, err = outbox.Open(a.db, a.losses); err != nil {
 		return err
 	}
 	a.outbox.GiveTo(*a.orders.Get())
@@ -196,8 +196,9 @@ func (a *agent) openPasses() error {
 	}
 	a.hits.unread, err = unread.Open(unread.Config{
 		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
-		Fleet:  func() string { return a.orders.Get().Fleet },
-		Report: func(id int, p *pass.Pass) { a.hits.report(id, p) },
+		Fleet:   func() string { return a.orders.Get().Fleet },
+		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog("unread", now) },
+		Report:  func(id int, p *pass.Pass) { a.hits.report(id, p) },
 	})
 	a.counts = counts.New(counts.Config{
 		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,

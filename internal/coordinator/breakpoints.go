@@ -129,6 +129,9 @@ func (c *breakpointService) describe(id int, intent hostapi.Intent) (api.Breakpo
 		breakpoint.Unreached = c.hosts.Lacking(orders.Roster, id, intent)
 	}
 	warnings := []string{breakpoint.Warning, arming.Warning, warnOfHosts(breakpoint.Unreached)}
+	if intent.Disabled {
+		warnings = append(warnings, c.warnOfStillArmed(id))
+	}
 	breakpoint.Warning = strings.Join(slices.DeleteFunc(warnings, func(w string) bool { return w == "" }), "; ")
 	return breakpoint, err
 }
@@ -147,7 +150,14 @@ func warnOfHosts(unreached []string) string {
 	if len(unreached) == 0 {
 		return ""
 	}
-	return "no answer from host " + nameSome(unreached) + ", where a new member is armed only if another host can be asked"
+	return "no answer from host " + nameSome(unreached) + ", where a member may lack its last change, and a new member is armed only if another host can be asked"
+}
+
+func (c *breakpointService) warnOfStillArmed(id int) string {
+	if members := c.hosts.StillArmed(id); len(members) > 0 {
+		return "still armed in " + nameSome(members) + ", until lull can reach the agent there"
+	}
+	return ""
 }
 
 func (c *breakpointService) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.BreakpointList, error) {
@@ -183,7 +193,7 @@ func (c *breakpointService) clear(ctx context.Context, request api.ClearRequest)
 	c.hosts.AwaitApplied(ctx, version)
 	list, err := c.describeAll(removed)
 	for i := range list.Breakpoints {
-		list.Breakpoints[i].Unarmed, list.Breakpoints[i].Warning, list.Breakpoints[i].Pending = nil, "", false
+		list.Breakpoints[i].Unarmed, list.Breakpoints[i].Warning, list.Breakpoints[i].Pending = nil, c.warnOfStillArmed(list.Breakpoints[i].ID), false
 		list.Breakpoints[i].Unreached = nil
 	}
 	return list, err

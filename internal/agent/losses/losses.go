@@ -28,6 +28,7 @@ type Table struct {
 	counts lossCounts
 	saved  map[int]int // by breakpoint
 	due    bool        // counts has changed, and will be saved
+	news   bool        // and then told
 
 	savedFaults map[int][]api.Fault
 }
@@ -39,11 +40,14 @@ type lossCounts struct {
 
 	Faults map[int][]api.Fault            `json:"faults"`
 	ByStub map[uint64]map[int]faultCounts `json:"by_stub"` // how many of each process's faults are counted
+
+	Backlogs map[string]Backlog `json:"backlogs"`
 }
 
 func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error) {
 	l := &Table{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
+	l.counts.Backlogs = map[string]Backlog{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -62,6 +66,9 @@ func (l *Table) KeepOnly(orders hostapi.Orders) {
 	}
 	maps.DeleteFunc(l.counts.ByBreakpoint, gone)
 	maps.DeleteFunc(l.saved, gone)
+	for _, backlog := range l.counts.Backlogs {
+		maps.DeleteFunc(backlog.Waiting, gone)
+	}
 	l.forgetFaults(func(id int) bool { return gone(id, 0) })
 	l.counts.Fleet = orders.Fleet
 }
@@ -92,7 +99,13 @@ func (l *Table) Overflowed(incarnation, total uint64, breakpoint int) {
 }
 
 func (l *Table) charge(breakpoint, count int) {
-	if l.counts.ByBreakpoint[breakpoint] += count; !l.due {
+	l.counts.ByBreakpoint[breakpoint] += count
+	l.news = true
+	l.saveSoon()
+}
+
+func (l *Table) saveSoon() {
+	if !l.due {
 		l.due = true
 		time.AfterFunc(lossDelay, l.save)
 	}
@@ -109,7 +122,12 @@ func (l *Table) Flush() {
 }
 
 func (l *Table) save() {
-	defer l.tell()
+	if l.write() {
+		l.tell()
+	}
+}
+
+func (l *Table) write() (news bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ended := func(incarnation uint64) bool {
@@ -123,4 +141,6 @@ func (l *Table) save() {
 	}
 	l.saved, l.due = maps.Clone(l.counts.ByBreakpoint), false
 	l.savedFaults = maps.Clone(l.counts.Faults)
+	news, l.news = l.news, false
+	return news
 }

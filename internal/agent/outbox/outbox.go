@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
@@ -32,11 +33,14 @@ var (
 type Outbox struct {
 	db            *store.DB
 	log           hitlog.Log
+	losses        *losses.Table
+	noting        sync.Mutex // see noteBacklog
 	Changed       notify.Signal
 	PassesChanged notify.Signal // of those that await their verdicts
 
 	mu             sync.Mutex // may be taken in a transaction; nothing is taken under it
 	queue          []queuedHit
+	queued         int         // its bytes
 	expected       map[int]int // hits that are on their way to a disk, by breakpoint
 	added, written uint64      // hits that have joined the queue, and that have reached a disk
 	version        uint64      // rises whenever the coordinator's log and this one may have come to differ
@@ -48,9 +52,10 @@ type queuedHit struct {
 	saved  func()
 }
 
-func Open(db *store.DB) (o *Outbox, err error) {
-	o = &Outbox{db: db, log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, version: 1}
+func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
+	o = &Outbox{db: db, losses: lost, log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, version: 1}
 	o.fleet, err = logNames.Load(db, "fleet")
+	o.noteBacklog()
 	return o, err
 }
 
@@ -76,7 +81,10 @@ func (o *Outbox) Cancel(breakpoint int) {
 func (o *Outbox) Add(record hostapi.HitRecord, saved func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.added++
+	if o.queued >= queueBytes {
+		record = stripped(record, "no disk had room for it, or kept up")
+	}
+	o.added, o.queued = o.added+1, o.queued+bytesOf(&record)
 	if o.queue = append(o.queue, queuedHit{record, saved}); len(o.queue) == 1 {
 		o.Changed.Broadcast()
 	}
@@ -121,7 +129,7 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 	for pace := rate.NewLimiter(writesPerSecond, writeBurst); pace.Wait(ctx) == nil; {
 		var waiting []queuedHit
 		if o.Changed.Until(ctx, func() bool {
-			o.locked(func() { waiting = o.queue })
+			o.locked(func() { waiting = firstWrite(o.queue) })
 			return len(waiting) > 0
 		}) != nil {
 			return nil
@@ -144,6 +152,9 @@ func (o *Outbox) Write(ctx context.Context, judge func(*hostapi.HitRecord) bool,
 		o.locked(func() {
 			o.queue, o.written = append([]queuedHit(nil), o.queue[saved:]...), o.written+uint64(saved)
 			o.version++
+			for i := range saved {
+				o.queued -= bytesOf(&waiting[i].record)
+			}
 		})
 		for _, hit := range waiting[:saved] {
 			hit.saved()
@@ -181,11 +192,20 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	if len(passes) > 0 {
 		defer o.PassesChanged.Broadcast()
 	}
-	return o.update(func(tx *store.Tx) {
+	var refused []int
+	err := o.update(func(tx *store.Tx) {
 		o.log.Add(tx, "", hits...)
-		putPasses(tx, passes)
+		refused = putPasses(tx, passes)
 		also(tx)
 	})
+	if err != nil || len(passes) == 0 {
+		return err
+	}
+	for _, breakpoint := range refused {
+		o.losses.Add(breakpoint)
+	}
+	o.noteBacklog()
+	return nil
 }
 
 // Newest returns the present version.

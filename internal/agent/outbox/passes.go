@@ -18,12 +18,22 @@ func passesOf(breakpoint int) store.Log[hostapi.HitRecord] {
 	return store.Log[hostapi.HitRecord]("waiting-passes-" + strconv.Itoa(breakpoint))
 }
 
-func putPasses(tx *store.Tx, passes []hostapi.HitRecord) {
-	for _, pass := range passes {
-		log := passesOf(pass.Breakpoint)
-		log.Delete(tx, log.Append(tx, pass)-uint64(KeptHits.Hits))
-		withPasses.Put(tx, uint64(pass.Breakpoint), true)
+// putPasses returns the breakpoint of each pass for which there is no room.
+func putPasses(tx *store.Tx, passes []hostapi.HitRecord) (refused []int) {
+	if len(passes) == 0 {
+		return nil
 	}
+	editRoom(tx, func(room *waitingRoom) {
+		for _, pass := range passes {
+			if room.Waiting[pass.Breakpoint] >= KeptHits.Hits {
+				refused = append(refused, pass.Breakpoint)
+				continue
+			}
+			passesOf(pass.Breakpoint).Append(tx, room.enter(pass))
+			withPasses.Put(tx, uint64(pass.Breakpoint), true)
+		}
+	})
+	return refused
 }
 
 func dropAllPasses(tx *store.Tx) {
@@ -31,6 +41,7 @@ func dropAllPasses(tx *store.Tx) {
 		passesOf(breakpoint).Drop(tx)
 	}
 	withPasses.Drop(tx)
+	editRoom(tx, func(room *waitingRoom) { room.Waiting, room.Bytes = nil, nil })
 }
 
 func breakpointsWithPasses(tx *store.Tx) (breakpoints []int) {
@@ -56,14 +67,14 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		}
 	})
 	var hits []hostapi.HitRecord
-	var done []uint64
+	var done []int // of passes
 	renumbered := map[uint64]hostapi.HitRecord{}
 	for i, pass := range passes {
 		switch keep := judge(&pass); {
 		case !keep:
-			done = append(done, indexes[i])
+			done = append(done, i)
 		case !pass.AwaitsVerdict():
-			done, hits = append(done, indexes[i]), append(hits, pass)
+			done, hits = append(done, i), append(hits, pass)
 		case pass.Waits != passes[i].Waits:
 			renumbered[indexes[i]] = pass
 		}
@@ -72,6 +83,7 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		return 0, err
 	}
 	defer o.Touch()
+	defer o.noteBacklog()
 	return len(done) + len(renumbered), o.update(func(tx *store.Tx) {
 		if first, _ := log.Get(tx, indexes[0]); first.ID != passes[0].ID { // they have been dropped
 			return
@@ -79,9 +91,12 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 		for index, pass := range renumbered {
 			log.Put(tx, index, pass)
 		}
-		for _, index := range done {
-			log.Delete(tx, index)
-		}
+		editRoom(tx, func(room *waitingRoom) {
+			for _, i := range done {
+				log.Delete(tx, indexes[i])
+				room.leave(&passes[i])
+			}
+		})
 		o.log.Add(tx, "", hits...)
 		for range log.After(tx, 0) {
 			return

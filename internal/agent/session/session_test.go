@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
 	"lull.example/lull/internal/agent/outbox"
@@ -51,7 +52,7 @@ func newConfig(t *testing.T, host Host) Config {
 	t.Cleanup(func() { _ = db.Close() })
 	return Config{
 		Ctx: t.Context(), Home: h, DB: db, Uplink: new(uplink.Link), Host: host,
-		Outbox: must.Get(outbox.Open(db)), Orders: must.Get(orders.Open(db, members.RunDir(filepath.Join(t.TempDir(), "run")))),
+		Outbox: must.Get(outbox.Open(db, new(losses.Table))), Orders: must.Get(orders.Open(db, members.RunDir(filepath.Join(t.TempDir(), "run")))),
 	}
 }
 

@@ -1,4 +1,5 @@
 // Package unread takes copies of passes to a reader, in order. While no reader answers, they wait on the disk.
+// Those of a breakpoint that is slow to send or to read wait apart, and hold up no other's.
 package unread
 
 import (
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
@@ -22,7 +24,10 @@ const (
 	maxBytes = 256 << 20
 )
 
-var log = store.Log[Copy]("unread")
+var (
+	log        = store.Log[Copy]("unread")
+	everStored = store.Table[uint64]("unread-count")
+)
 
 // A Copy has a message, a condition or a trace id that a reader has yet to evaluate.
 type Copy struct {
@@ -46,6 +51,8 @@ type Config struct {
 	Listed func()
 	// Report tells a breakpoint's owner of a pass that will never be read.
 	Report func(breakpoint int, p *pass.Pass)
+	// Backlog says what waits on the disk, at first and after each change.
+	Backlog func(losses.Backlog)
 	// Retry is the time between attempts at the copies on the disk.
 	Retry time.Duration
 }
@@ -69,7 +76,9 @@ type Queue struct {
 	changed notify.Signal
 
 	// Only Run uses these.
-	stored  int                   // bytes
+	stored  int // bytes
+	backlog losses.Backlog
+	lanes   lanes
 	failing map[uint64]*pass.Pass // by index, those on which a reader has failed
 
 	mu       sync.Mutex
@@ -86,16 +95,26 @@ type counter struct {
 // Open returns a queue that goes on with the copies in a database.
 func Open(config Config) (*Queue, error) {
 	q := &Queue{config: config, failing: map[uint64]*pass.Pass{}, numbered: map[counter]int{}}
-	return q, config.DB.View(func(tx *store.Tx) {
-		for _, c := range log.After(tx, 0) {
+	q.backlog.Waiting = map[int]int{}
+	err := config.DB.View(func(tx *store.Tx) {
+		q.backlog.Stored = everStored.At(tx, "ever")
+		for index, c := range log.After(tx, 0) {
 			q.account(c, +1)
+			q.lanes.add(ticket{index, c.Record.Breakpoint, c.bytes()})
 		}
 	})
+	if err == nil {
+		config.Backlog(q.backlog)
+	}
+	return q, err
 }
 
 // account notes that a copy has reached the disk, or left it.
 func (q *Queue) account(c Copy, sign int) {
 	q.stored += sign * c.bytes()
+	if q.backlog.Waiting[c.Record.Breakpoint] += sign; q.backlog.Waiting[c.Record.Breakpoint] == 0 {
+		delete(q.backlog.Waiting, c.Record.Breakpoint)
+	}
 	if by := (counter{c.Record.Breakpoint, cmp.Or(c.Record.Epoch, c.Record.Waits.Epoch)}); by.epoch != 0 {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -129,32 +148,33 @@ func (q *Queue) Add(c Copy, waiter Waiter) {
 func (q *Queue) Run(ctx context.Context) error {
 	var nextAttempt time.Time
 	for ctx.Err() == nil {
-		if q.stored > 0 && !time.Now().Before(nextAttempt) {
+		if len(q.lanes) > 0 && !time.Now().Before(nextAttempt) {
 			nextAttempt = time.Now().Add(q.readStored(ctx))
 		}
-		q.store(q.readFresh(ctx, q.take(ctx, nextAttempt)))
+		waiting, cancel := ctx, func() {}
+		if len(q.lanes) > 0 {
+			waiting, cancel = context.WithDeadline(ctx, nextAttempt)
+		}
+		q.store(q.readFresh(ctx, q.take(waiting)))
+		cancel()
 	}
-	q.store(q.take(ctx, nextAttempt))
+	q.store(q.take(ctx))
 	return nil
 }
 
-func firstBatch(entries []entry) []entry {
+// firstBatch returns as many items as go in one request.
+func firstBatch[Item any](items []Item, most int, bytes func(Item) int) []Item {
 	size := 0
-	for i, e := range entries {
-		if size += e.bytes(); i == readBatch || i > 0 && size > hostapi.MaxRequestBytes/8 {
-			return entries[:i]
+	for i, item := range items {
+		if size += bytes(item); i == most || i > 0 && size > hostapi.MaxRequestBytes/8 {
+			return items[:i]
 		}
 	}
-	return entries
+	return items
 }
 
-// take waits for passes, but only until a time if others are on the disk.
-func (q *Queue) take(ctx context.Context, until time.Time) (entries []entry) {
-	if q.stored > 0 {
-		var cancel func()
-		ctx, cancel = context.WithDeadline(ctx, until)
-		defer cancel()
-	}
+// take waits for passes until ctx ends.
+func (q *Queue) take(ctx context.Context) (entries []entry) {
 	_ = q.changed.Until(ctx, func() bool {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -164,21 +184,35 @@ func (q *Queue) take(ctx context.Context, until time.Time) (entries []entry) {
 	return entries
 }
 
-func (q *Queue) ask(ctx context.Context, entries []entry) ([]hostapi.Reading, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+var errSlow = errors.New("the reader took too long")
+
+func (q *Queue) ask(ctx context.Context, entries []entry, patience time.Duration) ([]hostapi.Reading, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlow)
 	defer cancel()
 	var passes []hostapi.Pass
 	for _, e := range entries {
 		passes = append(passes, e.Pass)
 	}
-	return q.config.Read(ctx, passes)
+	readings, err := q.config.Read(ctx, passes)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return readings, nil
 }
 
-// readFresh returns those that must wait. None overtakes the copies on the disk.
-func (q *Queue) readFresh(ctx context.Context, fresh []entry) (left []entry) {
-	for q.stored == 0 && len(fresh) > 0 {
-		batch := firstBatch(fresh)
-		readings, err := q.ask(ctx, batch)
+// readFresh returns those that must wait. None overtakes the copies in its lane.
+func (q *Queue) readFresh(ctx context.Context, arrived []entry) (left []entry) {
+	var fresh []entry
+	for _, e := range arrived {
+		if q.lanes.of(e.Record.Breakpoint) != nil {
+			left = append(left, e)
+		} else {
+			fresh = append(fresh, e)
+		}
+	}
+	for len(fresh) > 0 {
+		batch := firstBatch(fresh, readBatch, entry.bytes)
+		readings, err := q.ask(ctx, batch, readTimeout)
 		if err != nil {
 			break
 		}
@@ -194,23 +228,39 @@ func (q *Queue) readFresh(ctx context.Context, fresh []entry) (left []entry) {
 	return append(left, fresh...)
 }
 
-// readStored reads the oldest copies on the disk, and returns how long to wait before the next.
+// askAtLength is ask for a patience that fresh passes should not have to wait out.
+func (q *Queue) askAtLength(ctx context.Context, entries []entry, patience time.Duration) (readings []hostapi.Reading, err error) {
+	asking, answered := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer answered()
+		readings, err = q.ask(ctx, entries, patience)
+	}()
+	for notify.Sleep(asking, readTimeout/8); asking.Err() == nil; {
+		q.store(q.readFresh(ctx, q.take(asking)))
+	}
+	return readings, err
+}
+
+// readStored reads the oldest copies of the lane whose turn it is, and returns how long to wait before the next.
 func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
-	if _, err := q.ask(ctx, nil); err != nil { // so the disk is not read in vain
+	if _, err := q.ask(ctx, nil, readTimeout); err != nil { // so the disk is not read in vain
 		return q.config.Retry
 	}
-	batch, err := store.Read(q.config.DB, oldest)
-	if err == nil && len(batch) == 0 {
-		q.stored = 0
-		return 0
+	lane := q.lanes.next()
+	batch, err := store.Read(q.config.DB, lane.oldest)
+	if err != nil {
+		return q.config.Retry
 	}
-	var readings []hostapi.Reading
-	if err == nil {
-		readings, err = q.ask(ctx, batch)
+	began := time.Now()
+	readings, err := q.askAtLength(ctx, batch, lane.patience)
+	if errors.Is(err, errSlow) {
+		q.lanes.slowDown(lane, len(batch))
+		return 0
 	}
 	if err != nil {
 		return q.config.Retry
 	}
+	lane.answeredIn(time.Since(began))
 	var hits []hostapi.HitRecord
 	var ended []entry
 	var reports []func()
@@ -238,8 +288,10 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 	}
 	for _, e := range ended {
 		q.account(e.Copy, -1)
+		q.lanes.remove(lane, e.index)
 		delete(q.failing, e.index)
 	}
+	q.config.Backlog(q.backlog)
 	q.config.Listed()
 	for _, report := range reports {
 		report()
@@ -249,15 +301,6 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 
 // failurePause gives a reader time to get a binary, or a disk time to find room.
 const failurePause = time.Second
-
-func oldest(tx *store.Tx) (batch []entry) {
-	for index, c := range log.After(tx, 0) {
-		if batch = append(batch, entry{Copy: c, index: index}); len(firstBatch(batch)) < len(batch) {
-			break
-		}
-	}
-	return firstBatch(batch)
-}
 
 // resume gives a stored pass its reading.
 func (q *Queue) resume(e *entry, reading hostapi.Reading) *pass.Pass {
@@ -292,15 +335,19 @@ func (q *Queue) store(entries []entry) {
 	err := errors.New("too many wait for a reader")
 	if q.stored < maxBytes {
 		err = q.config.DB.Update(func(tx *store.Tx) {
-			for _, e := range entries {
-				log.Append(tx, e.Copy)
+			for i, e := range entries {
+				entries[i].index = log.Append(tx, e.Copy)
 			}
+			everStored.Put(tx, "ever", q.backlog.Stored+uint64(len(entries)))
 		})
 	}
 	for _, e := range entries {
 		if err == nil {
+			q.backlog.Stored++
 			q.account(e.Copy, +1)
+			q.lanes.add(ticket{e.index, e.Record.Breakpoint, e.bytes()})
 		}
 		e.waiter.Stored(err)
 	}
+	q.config.Backlog(q.backlog)
 }

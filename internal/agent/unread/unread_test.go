@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
@@ -66,8 +67,8 @@ func (w waiter) Stored(error)         { w.note("stored " + w.test) }
 // agent runs a queue for a minute.
 func (h *host) agent(tests ...string) {
 	q := must.Get(Open(Config{
-		Listed: func() {},
-		DB:     h.db, Read: h.read, Retry: time.Second, Fleet: func() string { return "" },
+		Listed: func() {}, Backlog: func(losses.Backlog) {},
+		DB: h.db, Read: h.read, Retry: time.Second, Fleet: func() string { return "" },
 		Report: func(_ int, p *pass.Pass) { h.note("reported " + p.Problem()) },
 		List: func(_ context.Context, hits []hostapi.HitRecord, change func(*store.Tx)) error {
 			for _, hit := range hits {

@@ -88,30 +88,51 @@ func (t *Table) KnownGroups() []string {
 }
 
 // Arming adds up a breakpoint's state over the hosts. Members of a host that has
-// not answered for it count as unarmed.
+// not answered for it as it is now count as unarmed.
 func (t *Table) Arming(id int, intent hostapi.Intent) hostapi.Arming {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	var total hostapi.Arming
 	for _, link := range t.byID {
 		arming, answered := link.inventory.Arming[id]
+		reason := "its host " + link.Name + " has not answered"
+		if theirs, found := link.intents.Load().ByID[id]; found && theirs.Revision < intent.Revision {
+			arming.Armed, arming.Unarmed, answered = 0, nil, false
+			reason += ", and still has the breakpoint as it was before"
+		}
 		total.Armed += arming.Armed
 		total.Lost += arming.Lost
 		total.Faults = api.AddFaults(total.Faults, arming.Faults...)
 		total.Warning = max(total.Warning, arming.Warning) // the same one, in any order
 		total.Unarmed = append(total.Unarmed, arming.Unarmed...)
-		if answered {
+		if answered || intent.Disabled {
 			continue
 		}
 		for _, process := range link.inventory.Processes {
 			if intent.Covers(process.Group) {
-				total.Unarmed = append(total.Unarmed, api.Unarmed{Process: process.Name, Reason: "its host " + link.Name + " has not answered"})
+				total.Unarmed = append(total.Unarmed, api.Unarmed{Process: process.Name, Reason: reason})
 			}
 		}
 	}
 	slices.SortFunc(total.Faults, func(a, b api.Fault) int { return cmp.Compare(a.Reason, b.Reason) })
 	slices.SortFunc(total.Unarmed, func(a, b api.Unarmed) int { return cmp.Compare(a.Process, b.Process) })
 	return total
+}
+
+// StillArmed names the members whose hosts have not heard that a breakpoint has been disabled or cleared.
+func (t *Table) StillArmed(id int) (names []string) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, link := range t.byID {
+		theirs, found := link.intents.Load().ByID[id]
+		for _, process := range link.inventory.Processes {
+			if found && !theirs.Disabled && theirs.Covers(process.Group) && !process.NotGo {
+				names = append(names, process.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // hostTimeout is how long one read may take before its host counts as unreachable.

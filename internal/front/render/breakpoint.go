@@ -49,6 +49,9 @@ func (p *Printer) Cleared(breakpoints []api.Breakpoint) {
 	}
 	for _, b := range breakpoints {
 		p.Linef("Cleared breakpoint %d on %s at %s.", b.ID, group(b), location(b))
+		if b.Warning != "" {
+			p.Warnf("Breakpoint %d: %s", b.ID, b.Warning)
+		}
 	}
 }
 

@@ -1,0 +1,55 @@
+package sharing
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/home"
+)
+
+func (c counters) stopAgent(host int) {
+	rig.Check(c.T, c.Hosts[host].Signal(syscall.SIGTERM))
+	c.Hosts[host].Wait()
+}
+
+func TestPassesThatWaitedOnALostDiskAreOwnedUpTo(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "5")
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	c.Coordinator.Crash()
+	const passes = 10
+	for range passes {
+		<-c.send(0, "kept", "")
+	}
+	c.stopAgent(0)
+	rig.Check(t, os.Remove(home.Home(c.Hosts[0].Home).AgentDB()))
+	rig.Check(t, c.Coordinator.Restart())
+	rig.Check(t, c.Hosts[0].Restart())
+	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
+	rig.Until(t, "the owner is told", func() bool {
+		all := c.breakpoints()
+		return all[0].Skipped > 0 && all[1].Skipped == passes && strings.Contains(c.Admin.Do("breakpoints"), "disk that was lost")
+	})
+}
+
+func TestChangeNamesTheMembersThatLackIt(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--if", `word == "old"`)
+	c.stopAgent(1)
+	const away = "counter-h2"
+	b := rig.Ask[api.Breakpoint](c.Admin, "condition", "1", `word == "new"`)
+	if b.Armed != 1 || !slices.ContainsFunc(b.Unarmed, func(u api.Unarmed) bool { return u.Process == away }) {
+		t.Errorf("with a new condition, it is %+v", b)
+	}
+	if b := rig.Ask[api.Breakpoint](c.Admin, "disable", "1"); len(b.Unarmed) > 0 || !strings.Contains(b.Warning, away) {
+		t.Errorf("disabled, it is %+v", b)
+	}
+	if b := rig.Ask[api.BreakpointList](c.Admin, "clear", "1").Breakpoints[0]; !strings.Contains(b.Warning, away) {
+		t.Errorf("cleared, it is %+v", b)
+	}
+}

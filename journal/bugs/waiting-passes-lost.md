@@ -1,0 +1,12 @@
+# Passes that waited on an agent's disk went with it in silence
+
+Found by a model tester of stored data. The coordinator was away, ten passes of `--hit-count 5` waited to be counted, and the agent lost its database. The breakpoint showed no hit and no warning.
+
+Such passes, and those that wait for a reader, leave their ring once they are on the disk, and nobody else has them.
+
+The agent now keeps beside the services, in `/dev/shm`, how many passes have ever been stored and how many of each breakpoint wait. A disk that has seen fewer is old
+or empty. The passes are then counted as skipped, and `lull breakpoints` gives the reason. They are not brought back: leaving them in the ring would use up the room that other breakpoints need.
+
+`TestPassesThatWaitedOnALostDiskAreOwnedUpTo` shows it.
+
+Cost: one small write to `/dev/shm`, at most ten times a second while passes wait. An agent that is killed and also loses its disk does not own up to its last 100 ms.
