@@ -136,14 +136,21 @@ func TestNewPassesWaitForAHostThatHasOldOnes(t *testing.T) {
 		t.Errorf("the warning is %q", warning)
 	}
 
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "1")
+	id := rig.Ask[api.Breakpoint](c.Admin, "break", "counter", "main.serve", "--log", "{word}", "--hit-count", "1").ID
+	if id <= 4 {
+		t.Errorf("the new breakpoint has the id %d", id)
+	}
 	<-c.begin(1)
-	c.want = append(c.want, "5:9")
+	c.want = append(c.want, fmt.Sprint(id, ":9"))
+	client := c.Admin.API()
 	rig.Until(t, "a new breakpoint counts meanwhile", func() bool {
-		return slices.ContainsFunc(awaitHits(c.Admin, 1), func(hit api.Hit) bool { return hit.Breakpoint == 5 })
+		list := rig.Must(api.GetHits.Call(t.Context(), client, api.HitsRequest{}))
+		return slices.ContainsFunc(list.Hits, func(hit api.Hit) bool { return hit.Breakpoint == id })
 	})
+	c.Admin.Refused("host "+c.Hosts[0].Name, "hits")
 
 	rig.Check(t, c.Hosts[0].Restart())
+	c.awaitStatus("the host is back", func(s api.Status) bool { return len(s.Processes) == 2 })
 	c.expectHits()
 }
 

@@ -43,7 +43,7 @@ func BenchmarkAMillionHits(b *testing.B) {
 	fleet := rig.Start(b, fleettest.Config{})
 	fleet.Coordinator.Crash()
 	db := rig.Must(store.Open(home.Home(fleet.Coordinator.Home).CoordinatorDB(), store.Migration{}))
-	log, records := hits.New(db), make([]hitlog.Record, batch)
+	log, records := hits.New(db, nil), make([]hitlog.Record, batch)
 	for n := range total {
 		records[n%batch].Hit = api.Hit{
 			ID: fmt.Sprintf("%012x-%d", n%600*7919, n/600), Breakpoint: 2, Process: "pricing~1", Group: "pricing", Host: "h1", Owner: "ada", Kind: api.HitLog,

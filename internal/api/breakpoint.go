@@ -141,6 +141,7 @@ type Hit struct {
 	// Kept, in a list of hits, says that a snapshot of the hit can be read now.
 	Kept bool `json:"kept,omitempty"`
 	// Storing, likewise, says that its snapshot is not yet safe on a disk. A reading waits until it is.
+	// Of a stop or its live stack, it says that the coordinator's disk does not have that yet.
 	Storing bool `json:"storing,omitempty"`
 	// Note says why the hit did not stop the fleet, or has no stack, or what its snapshot lacks.
 	Note string `json:"note,omitempty"`

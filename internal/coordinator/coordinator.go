@@ -125,7 +125,8 @@ func serve(ctx context.Context, config Config) (err error) {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
 	_, keyErr := os.Stat(config.Home.Identity())
-	c := newCoordinator(&fleet{ctx: ctx, began: time.Now(), db: db, audit: auditLog{db}, hosts: hosts.NewTable(), hits: hits.New(db)})
+	c := newCoordinator(&fleet{ctx: ctx, began: time.Now(), db: db, audit: auditLog{db}, hosts: hosts.NewTable()})
+	c.hits = hits.New(db, c.awaitHosts)
 	binaries := builds.Open(config.Home.Builds())
 	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.post)
 	c.readers = readers.New(ctx, binaries, c.census)
@@ -191,6 +192,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefor
 		},
 		CheckName:    func(name string) error { return checkName("host", name) },
 		Audit:        c.audit.post,
+		Leaving:      c.readers.Gather,
 		Revoked:      c.admin.cutOff,
 		HostsChanged: func() { c.clock.updateDemand(0) },
 		Recovered: func() { // their prompts and editors have yet to call this coordinator

@@ -42,7 +42,13 @@ func (c *pauseService) wait(ctx context.Context, _ api.None) (api.FleetState, er
 
 // awaitState returns the first state that is wanted, or the last one if ctx ends.
 func (c *pauseService) awaitState(ctx context.Context, wanted func(api.FleetState) bool) api.FleetState {
-	return c.withUnstopped(c.floor.AwaitState(ctx, wanted))
+	return c.shown(c.floor.AwaitState(ctx, wanted))
+}
+
+// shown returns a state as a user is told it.
+func (c *pauseService) shown(state api.FleetState) api.FleetState {
+	state.Hit = c.fresh.show(c.ctx, state.Hit)
+	return c.withUnstopped(state)
 }
 
 func (c *pauseService) pause(ctx context.Context, request api.PauseRequest) (api.FleetState, error) {
@@ -67,7 +73,7 @@ func (c *pauseService) pause(ctx context.Context, request api.PauseRequest) (api
 	if !c.floor.AwaitStop(ctx, granted.Pause) {
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.floor.State().Notice, "someone resumed it"))
 	}
-	return c.withUnstopped(c.floor.State()), nil
+	return c.shown(c.floor.State()), nil
 }
 
 func (c *pauseService) resume(ctx context.Context, request api.ContinueRequest) (api.FleetState, error) {
@@ -90,7 +96,7 @@ func (c *pauseService) resume(ctx context.Context, request api.ContinueRequest) 
 	}
 	outcome, err := c.floor.Ask(floor.Continue{User: who.User, ContinueRequest: request}, nil)
 	c.clock.awaitRunning(ctx, outcome.Resumed)
-	outcome.State.Kept = kept
+	outcome.State.Kept, outcome.State.Hit = kept, c.fresh.show(ctx, outcome.State.Hit)
 	return outcome.State, err
 }
 

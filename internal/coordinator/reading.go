@@ -56,6 +56,7 @@ func (c *readService) briefReaders(ctx context.Context) {
 
 func (c *fleet) census() readers.Census {
 	census := c.hosts.Census()
+	census.Whole = c.hasEveryHit()
 	census.Needed = func(build target.BuildID) bool {
 		needed, err := c.hits.Builds()
 		return err != nil || slices.Contains(needed, string(build)) || c.snapshots.Needs(string(build))

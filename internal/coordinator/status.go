@@ -18,7 +18,7 @@ type statusService struct {
 	warned sync.Map // users who were told what will notice a pause
 }
 
-func (c *statusService) getStatus(context.Context, api.None) (api.Status, error) {
+func (c *statusService) getStatus(ctx context.Context, _ api.None) (api.Status, error) {
 	clock := c.clock.Status()
 	status := api.Status{
 		FleetState: c.floor.State(),
@@ -37,6 +37,7 @@ func (c *statusService) getStatus(context.Context, api.None) (api.Status, error)
 		Readers:   c.readers.List(),
 		Jobs:      c.floor.Jobs(),
 	}
+	status.Hit = c.fresh.show(ctx, status.Hit)
 	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned) > 0 {
 		status.Clock.StopsOff = c.clock.stopsOff(clock)
 	}

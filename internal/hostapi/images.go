@@ -49,6 +49,8 @@ type CallerList struct {
 type CopyRequest struct {
 	Purpose
 	Link token.Link `json:"link"`
+	// HasBuild says that the coordinator has the process's binary, so the host need not keep it.
+	HasBuild bool `json:"has_build,omitempty"`
 }
 
 // Copied answers a CopyRequest.

@@ -34,8 +34,9 @@ type DumpRequest struct {
 	Goroutines []uint64 `json:"goroutines,omitempty"` // the addresses of more that work for it
 	Name       string   `json:"name"`
 	// Record is set for the steps of one, and Follows if the coordinator has the process's last dump for it.
-	Record  string `json:"record,omitempty"`
-	Follows bool   `json:"follows,omitempty"`
+	Record   string `json:"record,omitempty"`
+	Follows  bool   `json:"follows,omitempty"`
+	HasBuild bool   `json:"has_build,omitempty"` // as in a CopyRequest
 }
 
 // Dumped has no dump if the process has not run since the one that it follows.

@@ -3,6 +3,7 @@ package binaries
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/hostapi"
@@ -25,8 +27,8 @@ type Keeper struct {
 	members *members.Table
 	changed func()
 
-	kept    atomic.Pointer[[]target.BuildID]
-	copying sync.Map // of target.BuildID
+	kept   atomic.Pointer[[]target.BuildID]
+	copies sync.Map // by target.BuildID: a channel that is closed once the copy is made
 }
 
 // Open takes up the copies in a folder. It calls changed when Kept has.
@@ -49,7 +51,7 @@ func (k *Keeper) list() {
 }
 
 // Part answers hostapi.GetBuild. The host that is chosen for that keeps a copy, in case the coordinator loses its own.
-func (k *Keeper) Part(_ context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
+func (k *Keeper) Part(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
 	for _, m := range k.members.Living() {
 		if m.Describe().Build != string(request.Build) {
 			continue
@@ -67,6 +69,7 @@ func (k *Keeper) Part(_ context.Context, request hostapi.BuildRequest) (hostapi.
 		}
 		return part, err
 	}
+	k.awaitCopy(ctx, request.Build)
 	file, err := k.store.Get(request.Build)
 	if err != nil {
 		return hostapi.BuildPart{}, rpc.Errorf(rpc.NotFound, "its host no longer has it")
@@ -74,40 +77,88 @@ func (k *Keeper) Part(_ context.Context, request hostapi.BuildRequest) (hostapi.
 	return builds.Part(file, request.Offset)
 }
 
-// KeepSoon is Keep in the background.
+// KeepSoon copies a process's binary in the background, unless there is a copy. The process may end as soon as it returns.
 func (k *Keeper) KeepSoon(p *target.Local) {
-	id := p.Identity().Build
-	if _, underWay := k.copying.LoadOrStore(id, true); !underWay {
-		go func() {
-			defer k.copying.Delete(id)
-			k.Keep(p)
-		}()
+	id, done := p.Identity().Build, make(chan struct{})
+	if _, begun := k.copies.LoadOrStore(id, done); begun {
+		return
+	}
+	binary, err := pin(p)
+	go func() {
+		defer close(done)
+		if err == nil {
+			defer binary.Close()
+			err = k.copy(id, binary)
+		}
+		if err != nil {
+			k.copies.Delete(id)
+			slog.Info("cannot keep a copy of a build", "error", err)
+		}
+	}()
+}
+
+// Keep is KeepSoon, and waits for the copy.
+func (k *Keeper) Keep(p *target.Local) {
+	k.KeepSoon(p)
+	k.awaitCopy(context.Background(), p.Identity().Build)
+}
+
+func (k *Keeper) awaitCopy(ctx context.Context, id target.BuildID) {
+	if done, begun := k.copies.Load(id); begun {
+		_ = notify.Await(ctx, done.(chan struct{})) // the store then has it or not
 	}
 }
 
-// Keep copies a process's binary, unless there is a copy.
-func (k *Keeper) Keep(p *target.Local) {
-	id := p.Identity().Build
-	if file, err := k.store.Get(id); err == nil {
+// A pinned binary was opened while a process ran it, and so while nobody could write to it.
+type pinned struct {
+	*os.File
+	was os.FileInfo
+}
+
+func pin(p *target.Local) (pinned, error) {
+	file, err := p.OpenBinary()
+	if err != nil {
+		return pinned{}, err
+	}
+	was, err := file.Stat()
+	if err == nil && p.Exited() {
+		err = target.ErrExited
+	}
+	if err != nil {
 		file.Close()
-		return
+	}
+	return pinned{file, was}, err
+}
+
+func (k *Keeper) copy(id target.BuildID, binary pinned) error {
+	if file, err := k.store.Get(id); err == nil {
+		return file.Close()
 	}
 	err := k.store.Put(id, func(copied *os.File) error {
-		binary, err := p.OpenBinary()
-		if err != nil {
+		if _, err := io.Copy(copied, binary.File); err != nil {
 			return err
 		}
-		defer binary.Close()
-		if _, err = io.Copy(copied, binary); err == nil && p.Exited() {
-			err = target.ErrExited
+		now, err := binary.Stat()
+		if err == nil && (!now.ModTime().Equal(binary.was.ModTime()) || now.Size() != binary.was.Size()) {
+			err = errors.New("its file was written to after its process had ended")
 		}
 		return err
 	})
-	if err != nil {
-		slog.Info("cannot keep a copy of a build", "error", err)
-	}
-	k.store.Prune(spareBytes, func(id target.BuildID) bool {
-		return k.members.Find(func(m *members.Member) bool { return m.Describe().Build == string(id) }) != nil
-	})
+	k.prune(id)
 	k.list()
+	if err == nil {
+		go func() { _ = k.store.Sync(id) }() // if this disk fails, the coordinator's copy must do
+	}
+	return err
+}
+
+// prune spares the builds that run here, and the newest.
+func (k *Keeper) prune(newest target.BuildID) {
+	k.store.Prune(spareBytes, func(id target.BuildID) bool {
+		if id == newest || k.members.Find(func(m *members.Member) bool { return m.Describe().Build == string(id) }) != nil {
+			return true
+		}
+		k.copies.Delete(id) // if it goes, the next of its processes is copied again
+		return false
+	})
 }

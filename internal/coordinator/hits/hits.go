@@ -24,12 +24,22 @@ type Store struct {
 	log     hitlog.Log
 	readers sync.Map      // of *notify.Signal, by owner, so that a hit wakes only those who want it
 	added   atomic.Uint64 // hits since the start
-	refused sync.Map      // hosts whose last hits could not be stored, with the error
+	refused sync.Map      // of errors, by the source whose last hits could not be stored
+	behind  Behind
+}
+
+// Behind says which hosts' earlier hits may be missing. If it is patient, it first waits a little for them.
+type Behind func(ctx context.Context, patient bool) string
+
+// A source is a host's log, or the hits that its own disk has refused.
+type source struct {
+	host     string
+	unlogged bool
 }
 
 // New begins a run on a disk.
-func New(db *store.DB) *Store {
-	return &Store{db: db, log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
+func New(db *store.DB, behind Behind) *Store {
+	return &Store{db: db, behind: behind, log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
 }
 
 // signalFor announces new hits of one owner, or of anyone for "".
@@ -64,29 +74,39 @@ func (s *Store) Added() uint64 { return s.added.Load() }
 func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, error) {
 	if len(message.Parts) > 0 {
 		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Take(tx, host, message) }); err != nil {
-			s.refused.Store(host, err)
+			s.refused.Store(source{host: host}, err)
 			return hitlog.Message{}, err
 		}
-		s.refused.Delete(host)
+		s.Forget(host) // if its own disk still refuses some, it says so again
 	}
 	return store.Read(s.db, func(tx *store.Tx) hitlog.Message { return hitlog.Offer(tx, host, &message) })
 }
 
 // Forget stops waiting for the hits of a host that is gone.
-func (s *Store) Forget(host string) { s.refused.Delete(host) }
+func (s *Store) Forget(host string) {
+	s.refused.Delete(source{host, false})
+	s.refused.Delete(source{host, true})
+}
 
 // Keep stores readings that their agent's disk does not have. The next exchange takes them there.
 func (s *Store) Keep(host string, records ...hitlog.Record) error {
-	return s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Add(tx, host, records...) })
+	err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Add(tx, host, records...) })
+	if err != nil {
+		s.refused.Store(source{host, true}, err)
+	} else {
+		s.refused.Delete(source{host, true})
+	}
+	return err
 }
 
-// KeepSoon is Keep for a stop, which must not wait for the disk. Readers do.
-func (s *Store) KeepSoon(host string, record hitlog.Record) {
+// KeepSoon is Keep for a stop, which must not wait for the disk. Readers do, and done gets the result.
+func (s *Store) KeepSoon(host string, record hitlog.Record, done func(error)) {
 	var added []hitlog.Record
 	s.db.Post(func(tx *store.Tx) { added = s.log.Add(tx, host, record) }, func(err error) {
 		if err == nil { // or else it comes with its agent's log
 			s.announce(added)
 		}
+		done(err)
 	})
 }
 
@@ -101,10 +121,11 @@ func (s *Store) Builds() ([]string, error) { return store.Read(s.db, hitlog.Buil
 
 // Recording returns a hit with the stack that was recorded for it, if any.
 func (s *Store) Recording(id string) (record hitlog.Record, err error) {
+	missing := s.missing(context.Background(), false) // first, so that it holds for what is read
 	s.db.Settle()
 	err = s.db.View(func(tx *store.Tx) { record, _ = hitlog.Find(tx, id) })
 	if err == nil && (record.ID == "" || record.Verdict == hitlog.Unmet) {
-		if missing := s.missing(); missing != "" {
+		if missing != "" {
 			return record, rpc.Errorf(rpc.NotFound, "hit %.80q is not here: %s", id, missing)
 		}
 		err = rpc.Errorf(rpc.NotFound, "there is no hit %.80q; `lull hits` lists them", id)
@@ -112,8 +133,18 @@ func (s *Store) Recording(id string) (record hitlog.Record, err error) {
 	return record, err
 }
 
-// missing says why some hits are known to be lacking.
-func (s *Store) missing() string {
+// Refuses reports whether hits wait on their hosts for this disk.
+func (s *Store) Refuses() bool { return s.refusal() != "" }
+
+// missing says why some hits may be lacking.
+func (s *Store) missing(ctx context.Context, patient bool) string {
+	if refusal := s.refusal(); refusal != "" {
+		return refusal
+	}
+	return s.behind(ctx, patient)
+}
+
+func (s *Store) refusal() string {
 	for _, err := range s.refused.Range {
 		return "newer hits wait on their hosts, because the coordinator " + err.(error).Error()
 	}
@@ -121,7 +152,18 @@ func (s *Store) missing() string {
 }
 
 // List reads one page. An owner limits it to that user's breakpoints.
-func (s *Store) List(ctx context.Context, request api.HitsRequest, owner string) (list api.HitList, err error) {
+func (s *Store) List(ctx context.Context, request api.HitsRequest, owner string) (api.HitList, error) {
+	missing := s.missing(ctx, false) // first, so that it holds for what is read
+	list, err := s.page(ctx, request, owner)
+	if missing != "" && err == nil && !list.More && !request.Wait {
+		missing = s.missing(ctx, true)
+		list, err = s.page(ctx, request, owner)
+	}
+	list.Incomplete = missing
+	return list, err
+}
+
+func (s *Store) page(ctx context.Context, request api.HitsRequest, owner string) (list api.HitList, err error) {
 	filter := hitlog.Filter{Owner: owner, Breakpoint: request.Breakpoint, Trace: request.Trace}
 	ctx, cancel := context.WithTimeout(ctx, api.WatchPeriod)
 	defer cancel()
@@ -136,6 +178,5 @@ func (s *Store) List(ctx context.Context, request api.HitsRequest, owner string)
 		})
 		return err != nil || len(list.Hits) > 0 || list.More || list.Restarted || !request.Wait
 	})
-	list.Incomplete = s.missing()
 	return list, err
 }

@@ -27,6 +27,8 @@ const (
 	fetchBytesPerSecond = 200 << 20
 	// memory is how long a host is taken to have a build, with no word of it.
 	memory = time.Minute
+	// fetchAgain is the time between attempts at a build that stored hits need.
+	fetchAgain = 5 * time.Second
 )
 
 // A Library fetches each build once for the whole fleet, from one of the hosts that have it.
@@ -39,6 +41,9 @@ type Library struct {
 	mu      sync.Mutex
 	holders map[target.BuildID]holding
 	pruned  time.Time
+	stored  map[target.BuildID]bool      // at the last census
+	wanted  map[target.BuildID]time.Time // when a fetch for stored hits last began
+	synced  sync.Map                     // of target.BuildID
 }
 
 type holding struct {
@@ -77,12 +82,73 @@ func (l *Library) follow(census Census) (ready []target.BuildID) {
 		}
 	}
 	maps.DeleteFunc(l.holders, func(_ target.BuildID, h holding) bool { return now.Sub(h.at) > memory })
-	if now.Sub(l.pruned) > memory {
+	if census.Whole && now.Sub(l.pruned) > memory {
 		l.pruned = now
 		go l.store.Prune(spareBytes, func(build target.BuildID) bool { return census.Running[build] != nil || census.Needed(build) })
 	}
 	slices.Sort(ready)
 	return ready
+}
+
+// Has reports whether a build was stored at the last census.
+func (l *Library) Has(build string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.stored[target.BuildID(build)]
+}
+
+// lacking returns the builds that stored hits need, and that only hosts have.
+func (l *Library) lacking(census Census) []target.BuildID {
+	stored := map[target.BuildID]bool{}
+	for _, kept := range l.store.List() {
+		stored[kept.ID] = true
+	}
+	l.mu.Lock()
+	l.stored = stored
+	l.mu.Unlock()
+	offered := slices.AppendSeq(slices.Collect(maps.Keys(census.Kept)), maps.Keys(census.Running))
+	return slices.DeleteFunc(offered, func(build target.BuildID) bool { return stored[build] || !census.Needed(build) })
+}
+
+// fetchSoon begins to fetch builds that nobody has asked for yet, since their hosts may go first.
+func (l *Library) fetchSoon(lacking []target.BuildID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.wanted, func(_ target.BuildID, at time.Time) bool { return time.Since(at) > fetchAgain })
+	for _, build := range lacking {
+		if l.wanted[build].IsZero() {
+			l.wanted[build] = time.Now()
+			go func() { _, _ = l.FindBuild(l.ctx, build) }() // it is tried again
+		}
+	}
+}
+
+// Gather fetches the builds that stored hits need and that would go with a host.
+func (l *Library) Gather(ctx context.Context, leaving *rpc.Client) {
+	census := l.census()
+	for _, build := range l.lacking(census) {
+		if slices.Contains(census.Kept[build], leaving) {
+			l.Offer(build, leaving)
+			if err := l.Secure(ctx, build); err != nil {
+				slog.Warn("a host is leaving with a build that stored hits need", "build", build, "error", err)
+			}
+		}
+	}
+}
+
+// Secure returns once a build is on the disk.
+func (l *Library) Secure(ctx context.Context, build target.BuildID) error {
+	if _, done := l.synced.Load(build); done && l.Has(string(build)) {
+		return nil
+	}
+	_, err := l.FindBuild(ctx, build)
+	if err == nil {
+		err = l.store.Sync(build)
+	}
+	if err == nil {
+		l.synced.Store(build, true)
+	}
+	return err
 }
 
 // fromHolders calls try with some of the agents that have a build, until one will do.
@@ -125,6 +191,7 @@ func (l *Library) FindBuild(ctx context.Context, build target.BuildID) (string, 
 func (l *Library) fetch(build target.BuildID) (path string, err error) {
 	file, err := l.store.Get(build)
 	if err != nil {
+		l.synced.Delete(build)
 		pace := rate.NewLimiter(fetchBytesPerSecond, hostapi.BuildPartBytes)
 		if err := l.fromHolders(build, func(agent *rpc.Client) error {
 			return l.store.Put(build, func(file *os.File) error {

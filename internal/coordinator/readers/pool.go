@@ -43,7 +43,7 @@ type reader struct {
 
 // New returns a pool with no readers, which keeps binaries in a store.
 func New(ctx context.Context, store *builds.Store, census func() Census) *Pool {
-	return &Pool{Library: &Library{ctx: ctx, store: store, census: census, holders: map[target.BuildID]holding{}}}
+	return &Pool{Library: &Library{ctx: ctx, store: store, census: census, holders: map[target.BuildID]holding{}, wanted: map[target.BuildID]time.Time{}}}
 }
 
 // Join serves readerapi.Join, for a call from a network address.
@@ -146,12 +146,15 @@ type Census struct {
 	Running, Kept map[target.BuildID][]*rpc.Client
 	// Needed reports whether a stored hit needs a build.
 	Needed func(target.BuildID) bool
+	// Whole says that the coordinator has every host's hits, so a build that is not Needed may go.
+	Whole bool
 }
 
 // Brief takes a census, and has the readers get its builds ready.
 func (p *Pool) Brief() {
 	census := p.census()
 	ready := p.follow(census)
+	p.fetchSoon(p.lacking(census))
 	slices.SortFunc(census.Agents, func(a, b readerapi.Contact) int { return cmp.Compare(a.Secret, b.Secret) })
 	p.mu.Lock()
 	same := slices.Equal(ready, p.agenda.Builds) && slices.Equal(census.Agents, p.agenda.Agents)

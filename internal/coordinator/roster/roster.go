@@ -46,6 +46,8 @@ type Config struct {
 	Audit     func(user, action, detail string)
 	// HostsChanged follows a join or a recovery. Recovered comes before it, at the end of a recovery.
 	HostsChanged, Recovered func()
+	// Leaving fetches what only a host has, before it goes.
+	Leaving func(context.Context, *rpc.Client)
 	// Revoked follows each change of the revocations, however the coordinator has come by it.
 	Revoked func(before, after *intents.Orders)
 }
@@ -175,6 +177,7 @@ func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
 	if err != nil {
 		return api.None{}, err
 	}
+	r.config.Leaving(ctx, link.Client)
 	slog.Info("host left", "host", link.Name)
 	r.removeHost(link.ID)
 	return api.None{}, nil

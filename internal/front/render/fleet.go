@@ -35,6 +35,7 @@ func (p *Printer) State(s api.FleetState) {
 		if h.Kind == api.HitStep && h.Note != "" {
 			p.Warnf("Note: %s.", h.Note)
 		}
+		p.storing(h, "this stop")
 		if s.Queued > 0 && h.Kind != api.HitStep {
 			p.Linef("%s queued in this pause; `continue` shows the next.", Count(s.Queued, "more hit"))
 		}
@@ -164,4 +165,10 @@ func (p *Printer) groups(processes []api.Process) {
 	}
 	p.Table([]string{"GROUP", "PROCESSES", "HOSTS", ""}, rows)
 	p.line(faint.of("`status --all` lists every process."))
+}
+
+func (p *Printer) storing(hit *api.Hit, what string) {
+	if hit != nil && hit.Storing {
+		p.Warnf("Note: %s is not yet known to be on a disk, so a crash may lose it.", what)
+	}
 }

@@ -1,0 +1,156 @@
+package sharing
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+)
+
+func hasFrame(stack api.Stack, function string) bool {
+	return slices.ContainsFunc(stack.Frames, func(f api.Frame) bool { return f.Function == function })
+}
+
+func TestAStopThatTheDiskRefusesSaysSo(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve")
+	defer fill(t, c.Coordinator.Pid)()
+	reply := c.send(0, "word", "")
+	if hit := c.Admin.Wait(); !hit.Storing {
+		t.Errorf("the stop is %+v", hit)
+	}
+	if text := c.Admin.Do("stack"); !strings.Contains(text, "not yet known to be on a disk") {
+		t.Errorf("the stack is shown as\n%s", text)
+	}
+	c.Admin.Finish()
+	<-reply
+}
+
+func TestAStackThatHealsInThePauseIsStoredWhole(t *testing.T) {
+	t.Parallel()
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 2, Proxies: true})}
+	_, caller := c.launch(c.Hosts[0], "caller", counterProgram())
+	_, server := c.launch(c.Hosts[1], "server", counterProgram())
+	c.Admin.Do("break", "counter", "main.serve")
+	c.Network.CutCalls("h1")
+	reply := sendTo(caller+"/"+server, "word", "")
+	hit := c.Admin.Wait()
+	if hasFrame(rig.Ask[api.Stack](c.Admin, "stack"), "main.relay") {
+		t.Fatal("the caller was read through the cut")
+	}
+	c.Network.Heal()
+	client := c.Admin.API()
+	rig.Until(t, "the caller is shown", func() bool {
+		return hasFrame(rig.Must(api.GetStack.Call(t.Context(), client, api.StackRequest{})), "main.relay")
+	})
+	rig.Must(api.Continue.Call(t.Context(), client, api.ContinueRequest{}))
+	<-reply
+	if stack := rig.Ask[api.Stack](c.Admin, "stack", "--hit", hit.ID); !hasFrame(stack, "main.relay") {
+		t.Errorf("later the stack is %+v", stack.Frames)
+	}
+}
+
+func TestACallerThatEndsAtOnceCanBeRead(t *testing.T) {
+	job := rig.Program(rig.Lull(), "e2e/sharing/testdata/job")
+	for _, mode := range []string{"--capture", "--snapshot"} {
+		t.Run(mode, func(t *testing.T) {
+			c := startCounters(t)
+			c.Admin.Do("break", "counter", "main.serve", mode)
+			rig.Must(c.Hosts[1].Launch("job", "job", job, c.addresses[0])).Wait()
+			stack := rig.Ask[api.Stack](c.Admin, "stack", "--hit", awaitHits(c.Admin, 1)[0].ID)
+			// A capture holds its reply for only 20 ms, so on crowded cores it may find that the caller has gone on.
+			last := stack.Frames[len(stack.Frames)-1].Gap
+			if tooLate := mode == "--capture" && (last == api.GapCrashed || last == api.GapReturned); !hasFrame(stack, "main.main") && !tooLate {
+				t.Errorf("the stack is %+v", stack.Frames)
+			}
+		})
+	}
+}
+
+// captureNewBuild has a member of a new build hit and end. The counters must have a breakpoint that captures.
+func (c counters) captureNewBuild() {
+	member, address := c.launch(c.Hosts[0], "newcomer", rig.Program("go", "e2e/sharing/testdata/counter", "-gcflags=-N -l"))
+	<-sendTo(address+"/", "first", "")
+	fleettest.Stop(member)
+}
+
+func TestALeavingHostLeavesItsBuilds(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	for _, process := range rig.Ask[api.Status](c.Admin, "status").Processes {
+		rig.Check(t, syscall.Kill(process.PID, syscall.SIGKILL))
+	}
+	c.Coordinator.Crash()
+	c.captureNewBuild()
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the hosts are back", func(s api.Status) bool { return !s.Hosts[0].Silent && !s.Hosts[1].Silent })
+	hit := awaitHits(c.Admin, 1)[0]
+	fleettest.Stop(c.Hosts[0].Process)
+	if got := c.Admin.Print("word", "--hit", hit.ID); got != `"first"` {
+		t.Errorf("word is %s", got)
+	}
+}
+
+func TestAnEmptyDatabasePrunesNoBuild(t *testing.T) {
+	c := startCounters(t)
+	restore := c.backUp(false)
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	c.captureNewBuild()
+	hit := awaitHits(c.Admin, 1)[0]
+	c.Admin.Print("word", "--hit", hit.ID)
+	// It is the newest, and takes all the room for builds that nothing needs.
+	filler := filepath.Join(home.Home(c.Coordinator.Home).Builds(), strings.Repeat("f", len(rig.Ask[api.Status](c.Admin, "status").Processes[0].Build))+".00000000")
+	rig.Check(t, os.WriteFile(filler, nil, 0o600))
+	rig.Check(t, os.Truncate(filler, 1<<30+1))
+	restore()
+	for _, host := range c.Hosts {
+		rig.Check(t, os.RemoveAll(home.Home(host.Home).AgentBuilds()))
+	}
+	c.bringAgentsBack()
+	rig.Until(t, "the builds are pruned", func() bool {
+		_, err := os.Stat(filler)
+		return err != nil
+	})
+	if got := c.Admin.Print("word", "--hit", hit.ID); got != `"first"` {
+		t.Errorf("word is %s", got)
+	}
+}
+
+func TestHitsThatNoDiskTakesAreSaidToBeMissing(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	undoHost, undo := fill(t, rig.Must(c.Hosts[0].AgentPID(t.Context()))), fill(t, c.Coordinator.Pid)
+	<-c.send(0, "word", "")
+	rig.Until(t, "the list says what it lacks", func() bool {
+		_, err := c.Run(t.Context(), "hits")
+		return err != nil && strings.Contains(err.Error(), "newer hits wait")
+	})
+	undo()
+	rig.Until(t, "the list is whole", func() bool {
+		list, err := c.Run(t.Context(), "hits")
+		return err == nil && strings.Contains(list, "word")
+	})
+	undoHost()
+}
+
+func TestHitsOfAHostThatIsBehindAreSaidToBeMissing(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	restore := c.backUp(true)
+	<-c.send(0, "word", "")
+	hit := awaitHits(c.Admin, 1)[0]
+	restore()
+	c.Admin.Refused("host h1, h2 has not yet given", "hits")
+	c.Admin.Refused("host h1, h2 has not yet given", "stack", "--hit", hit.ID)
+	c.bringAgentsBack()
+	if hits := rig.Ask[api.HitList](c.Admin, "hits").Hits; len(hits) != 1 {
+		t.Errorf("the hits are %+v", hits)
+	}
+}

@@ -1,0 +1,42 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+)
+
+func TestAStopAndItsStackAreStoredWithoutTheirHostsDisk(t *testing.T) {
+	c, db := newTestCoordinator(t), newTestDB(t)
+	c.hits = hits.New(db, func(context.Context, bool) string { return "" })
+	c.readers = readers.New(t.Context(), builds.Open(t.TempDir()), func() readers.Census { return readers.Census{} })
+	stalled, recovered := make(chan struct{}), make(chan struct{})
+	db.Post(func(*store.Tx) {
+		close(stalled)
+		<-recovered
+	}, func(error) {})
+	<-stalled
+	hit := api.Hit{ID: "a1", Kind: api.HitStop}
+	c.expectStack("h1", hostapi.HitRecord{Hit: hit})
+	if !c.fresh.show(t.Context(), &hit).Storing {
+		t.Error("a stop that no disk has is shown as safe")
+	}
+	close(recovered)
+	must.Happen(t, "the stop is shown as safe", func() bool { return !c.fresh.show(t.Context(), &hit).Storing })
+
+	c.storeStack(hit.ID, "h1", image.Stack{{Incarnation: 1, Build: "lost", Image: []byte{1}}})
+	if !c.fresh.showFrames(t.Context(), hit.ID, []api.Frame{{Place: api.Place{Incarnation: 1}}}) {
+		t.Error("a stack whose binary is on no disk is shown as safe")
+	}
+	if record := must.Get(c.hits.Recording(hit.ID)); record.Stack == nil {
+		t.Error("the stack was not stored")
+	}
+}
