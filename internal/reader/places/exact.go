@@ -106,7 +106,7 @@ func (f Finder) checkCopies(sites []Site) error {
 		}
 	}
 	// A call is left out only of a copy that cannot reach it.
-	if !slices.ContainsFunc(sites, func(at Site) bool { return !at.lasting }) {
+	if !slices.ContainsFunc(sites, func(at Site) bool { return !at.isInEachCopy }) {
 		return nil
 	}
 	if lacksCopies(sites) {

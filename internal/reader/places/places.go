@@ -61,6 +61,8 @@ type Site struct {
 	doubt string
 	// lasting says that its line makes a call, which the optimiser keeps.
 	lasting bool
+	// isInEachCopy says that each run makes such a call, whatever the arguments, so no copy that runs can have been folded away.
+	isInEachCopy bool
 }
 
 // cgoWrapper matches the functions that cgo writes, whose lines run on from a line of the program's.

@@ -29,6 +29,8 @@ type Placings struct {
 	// Runs are the lines of statements that follow one another, and so run equally often.
 	// Each line but the first is given by its distance from the one before.
 	Runs [][]int `json:"runs,omitempty"`
+	// Skippable have a call that a run of the line may leave out, such as one after an &&.
+	Skippable []int `json:"skippable,omitempty"`
 	// Calls has, by the name that is called, the line of each call and that on which its function begins, if it is in one.
 	Calls map[string][][2]int `json:"calls,omitempty"`
 }
@@ -71,6 +73,11 @@ func (p Placings) companions(line int) (others []int) {
 		}
 	}
 	return others
+}
+
+// runsWithHead reports whether a line runs in each call of the function that begins on another.
+func (p Placings) runsWithHead(head, line int) bool {
+	return line == head || slices.ContainsFunc(p.companions(head), func(other int) bool { return other == line || p.IsOneStatement(other, line) })
 }
 
 // followsStraight reports whether a line's statement comes after another of its run, and is not a jump or an assignment where paths meet.
@@ -166,6 +173,7 @@ func (f *placingFinder) note(node ast.Node, around []ast.Node) {
 		}
 	case *ast.CallExpr:
 		f.noteCall(node, around)
+		f.noteSkippable(node, around)
 	}
 }
 
@@ -290,6 +298,31 @@ func (f *placingFinder) noteCall(call *ast.CallExpr, around []ast.Node) {
 		}
 	}
 	f.Calls[name.Name] = append(f.Calls[name.Name], [2]int{f.lineOf(call.Lparen), begins})
+}
+
+// noteSkippable takes a call.
+func (f *placingFinder) noteSkippable(call *ast.CallExpr, around []ast.Node) {
+	line := f.lineOf(call.Lparen)
+	if name, ok := call.Fun.(*ast.Ident); ok && name.Obj == nil && types.Universe.Lookup(name.Name) != nil && !isPanic(name) {
+		return
+	}
+	for _, outer := range slices.Backward(around) {
+		isSkippable := false
+		switch outer := outer.(type) {
+		case *ast.FuncLit, *ast.FuncDecl:
+			return
+		case *ast.BinaryExpr:
+			isSkippable = (outer.Op == token.LAND || outer.Op == token.LOR) && call.Pos() > outer.OpPos
+		case *ast.IfStmt:
+			isSkippable = call.Pos() > outer.Body.Lbrace && line == f.lineOf(outer.Body.Lbrace)
+		}
+		if isSkippable {
+			if !slices.Contains(f.Skippable, line) {
+				f.Skippable = append(f.Skippable, line)
+			}
+			return
+		}
+	}
 }
 
 func branches(statement ast.Stmt) bool {

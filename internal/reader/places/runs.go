@@ -67,6 +67,7 @@ func (f Finder) atStartOfRun(fn *Function, at Site, line int, marked bool) Site 
 	}
 	trap := c.Find(at.PC)
 	at.lasting = slices.ContainsFunc(c.anchors, func(i int) bool { return lasts(&c.Code[i]) })
+	at.isInEachCopy = f.alwaysCalls(fn, at.Func, c)
 	switch around := c.Avoiding(c.body, trap); {
 	case mayBeLoop && !isLoop:
 		at.doubt = "may begin a loop or be in one, and its host lacks the source that would tell"
@@ -106,7 +107,7 @@ func (f *Function) otherWaysIn(at Site) (others []Site) {
 		}
 		traps = append(traps, c.leadIn(anchor))
 		if other, ok := f.siteIn(at.Func, c.leadIn(anchor)); ok {
-			other.lasting = at.lasting
+			other.lasting, other.isInEachCopy = at.lasting, at.isInEachCopy
 			others = append(others, other)
 		}
 	}

@@ -34,7 +34,7 @@ func (f Finder) checkCalls(at Site) error {
 
 // function takes any copy of one.
 func (f callCheck) function(file string, instance *symbols.Func) (err error) {
-	if f.seen[instance.Origin] || !instance.Unit.Optimised || !f.mayVanish(instance, len(f.seen) > 0) {
+	if f.seen[instance.Origin] || !instance.Unit.Optimised || !f.mayVanish(instance) {
 		return nil
 	}
 	f.seen[instance.Origin] = true
@@ -155,20 +155,46 @@ func (t *callCount) add(named bool) {
 	}
 }
 
-// mayVanish reports whether a function could be inlined with no trace. It must not begin with
-// a call, and if it is a caller it must make none, as it has some code already.
-func (f callCheck) mayVanish(instance *symbols.Func, isCaller bool) bool {
+// mayVanish reports whether a function could be inlined with no trace.
+func (f callCheck) mayVanish(instance *symbols.Func) bool {
 	fn := f.Function(instance.Compiled())
 	if fn == nil || IsLoopBody(instance) || IsLiteral(instance) {
 		return false
 	}
 	c := fn.copyOf(instance, "", wholeCopy)
-	first := slices.IndexFunc(c.anchors, func(i int) bool { return lasts(&c.Code[i]) || !isCaller && c.forks(i) })
-	if first >= 0 && lasts(&c.Code[c.anchors[first]]) {
+	if f.alwaysCalls(fn, instance, c) {
 		return false
 	}
 	// One that is inlined nowhere may have vanished everywhere, and be kept only as a value or for an interface.
 	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return in.IsLandmark() })
+}
+
+// alwaysCalls reports whether each run of a line, or of a whole function, makes a call that the optimiser keeps. One copy's
+// code does not show that, as a constant argument may have settled a test there. So the source must agree.
+func (f Finder) alwaysCalls(fn *Function, instance *symbols.Func, c lineCopy) bool {
+	return slices.ContainsFunc(c.anchors, func(i int) bool {
+		if !lasts(&c.Code[i]) {
+			return false
+		}
+		for _, call := range fn.CallsAt(i) {
+			source, isOwnLine := f.Source(call.File), call.Func == instance && c.line != wholeCopy
+			switch {
+			case slices.Contains(source.Skippable, call.Line):
+				return false
+			case isOwnLine:
+			case source.IsMissing:
+				if inner := fn.copyOf(call.Func, "", wholeCopy); slices.ContainsFunc(inner.anchors[:max(slices.Index(inner.anchors, i), 0)], inner.forks) {
+					return false
+				}
+			case !source.runsWithHead(call.Func.DeclLine(), call.Line):
+				return false
+			}
+			if call.Func == instance {
+				break
+			}
+		}
+		return true
+	})
 }
 
 // countCalls counts the calls that an instance makes on a line, inlined or not.
