@@ -12,8 +12,9 @@ import (
 // records of the object. All this is read after the objects, and the count of collections last, so it errs late.
 
 const (
-	spanBytes  = 256 // cover an mspan
-	maxDoubted = 128
+	spanBytes = 256 // cover an mspan
+	// A thread waits while its copy is made. A pause has time for all that a stack can show.
+	maxDoubted, maxDoubtedInPause = 128, 4096
 )
 
 // addEvidence reports false if the process has gone.
@@ -23,13 +24,18 @@ func (c *copying) addEvidence(frozen bool) bool {
 		begun = c.roots.Collector[len(c.roots.Collector)-1].Addr
 	}
 	var doubted []uint64
-	isDoubted := map[uint64]bool{}
+	isDoubted, most := map[uint64]bool{}, maxDoubted
+	if frozen {
+		most = maxDoubtedInPause
+	}
 	for _, s := range c.stacks {
-		if !frozen && (begun == 0 || !c.needsRecords(s, uint32(c.tables.u32(begun+c.bias)))) { // a pause has time for them all
+		if !frozen && (begun == 0 || !c.needsRecords(s, uint32(c.tables.u32(begun+c.bias)))) {
 			continue
 		}
 		for _, w := range s.words {
-			if w.own && !w.live && len(doubted) < maxDoubted && !isDoubted[w.value] && c.arenaOf(w.value) != 0 {
+			// The table of arenas also shows that a pointer is outside the heap, and so is never freed.
+			mayBeAddress := frozen && w.value >= pageSize && w.value>>goruntime.AddressBits == 0
+			if w.own && !w.live && len(doubted) < most && !isDoubted[w.value] && (mayBeAddress || c.arenaOf(w.value) != 0) {
 				doubted, isDoubted[w.value] = append(doubted, w.value), true
 			}
 		}
@@ -42,8 +48,17 @@ func (c *copying) addEvidence(frozen bool) bool {
 		}
 		return 0
 	}
+	arenas := map[uint64]uint64{} // by their entries in the table
 	for _, addr := range doubted {
-		arena := wordNow(goruntime.ArenaEntry(c.arenaTable.Load(), addr))
+		entry := goruntime.ArenaEntry(c.arenaTable.Load(), addr)
+		arena, isKept := arenas[entry]
+		if !isKept {
+			arena = wordNow(entry)
+			arenas[entry] = arena
+		}
+		if arena == 0 {
+			continue
+		}
 		if record := wordNow(goruntime.SpanEntry(arena, addr)); record != 0 {
 			if s := decodeSpan(c.keepNow(record, spanBytes)); s.Contains(addr) {
 				c.keepNow(s.survivors+(addr-s.Addr)/s.objectSize/8, 1)

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"errors"
+	"fmt"
 	"go/types"
 	"slices"
 
@@ -20,6 +21,8 @@ import (
 // in a frame is followed only if something proves that it still leads to its object.
 
 var errStale = errors.New("no longer in use, so its memory may have been freed")
+
+var errUnjudged = fmt.Errorf("%w: its function is done with it, and the copy does not show whether its memory was freed", expr.ErrNotCaptured)
 
 // lifetimes judges the pointers in the frames of one goroutine.
 type lifetimes struct {
@@ -47,7 +50,10 @@ func (l *lifetimes) vouch(s *scope, b *binding, cells []machine.Cell, pointer ui
 	if held := l.holds[pointer]; held >= b.frame.CFA && !l.isArgument(s, b.frame, held) {
 		return nil // a caller has had it since before this frame began
 	}
-	if state, err := l.stateOf(pointer); err == nil && state == outsideHeap {
+	switch state, err := l.stateOf(pointer); {
+	case errors.Is(err, expr.ErrNotCaptured):
+		return errUnjudged
+	case err == nil && state == outsideHeap:
 		return nil
 	}
 	return errStale
