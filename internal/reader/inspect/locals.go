@@ -85,7 +85,6 @@ func (s *scope) limitsFor(b *binding, typ types.Type, children int) values.Limit
 
 // ownsType reports whether a type is made of basic types and the program's own.
 func (s *tables) ownsType(name string) bool {
-	name, _, _ = strings.Cut(strings.TrimLeft(name, "*[]0123456789"), "[")
-	dot := strings.LastIndex(name, ".")
-	return dot < 0 || s.libraries.OwnsPackage(name[:dot])
+	importPath := symbols.PackageOf(strings.TrimLeft(name, "*[]0123456789"))
+	return importPath == "" || s.libraries.OwnsPackage(importPath)
 }

@@ -20,6 +20,7 @@ var plainName = strings.NewReplacer("(*", "", ")", "")
 // findFunctions returns the functions that a name means: one, or the copies of a
 // generic one, or a package's init functions.
 func (b *Build) findFunctions(name string) ([]string, error) {
+	name = strings.ReplaceAll(name, "[...]", "") // as lull shows generic code
 	base := symbols.BaseName(name)
 	matches := map[string][]string{} // by the name that a user would write
 	for _, fn := range b.Table.Funcs() {
@@ -38,7 +39,7 @@ func (b *Build) findFunctions(name string) ([]string, error) {
 		}
 	}
 	for written, names := range matches {
-		if plainName.Replace(written) == plainName.Replace(name) {
+		if given := plainName.Replace(name); plainName.Replace(written) == given || plainName.Replace(symbols.DisplayName(written)) == given {
 			return names, nil
 		}
 	}
@@ -48,6 +49,9 @@ func (b *Build) findFunctions(name string) ([]string, error) {
 	case 1:
 		return matches[names[0]], nil
 	default:
+		for i, written := range names {
+			names[i] = symbols.DisplayName(written)
+		}
 		return nil, source.Ambiguous(name, names, "give its package and type")
 	}
 }
@@ -56,7 +60,7 @@ func (b *Build) findFunctions(name string) ([]string, error) {
 // both, and can give the package by the end of its path or by its name.
 func (b *Build) isSpelt(function, name string) bool {
 	importPath, base, receiver := symbols.PackageOf(function), symbols.BaseName(function), plainName.Replace(symbols.ReceiverName(function))
-	if hasPathSuffix(function, name) {
+	if hasPathSuffix(function, name) || hasPathSuffix(symbols.DisplayName(function), name) {
 		return true
 	}
 	qualifier, ok := strings.CutSuffix("."+plainName.Replace(name), "."+base)
@@ -81,7 +85,7 @@ func (b *Build) hintFunction(name string) string {
 	var candidates []string
 	for _, fn := range b.Table.Funcs() {
 		if !fn.Wrapper && b.Libraries.OwnsPackage(fn.Package()) {
-			written := symbols.WithoutTypeArguments(fn.Name, "")
+			written := symbols.DisplayName(symbols.WithoutTypeArguments(fn.Name, ""))
 			candidates = append(candidates, written[strings.LastIndex(written, "/")+1:], symbols.BaseName(written))
 		}
 	}
