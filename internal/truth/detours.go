@@ -10,7 +10,7 @@ var detoursSource string
 
 // GenerateDetours is Generate for a program that also panics and recovers, and that libraries call back.
 func GenerateDetours(seed uint64, functions int) Program {
-	p := generate(seed, functions, true)
+	p := generate(seed, functions, generator{common: commonKinds, detours: true})
 	p.Files["model/detours.go"] = detoursSource
 	return p
 }

@@ -34,6 +34,7 @@ type generator struct {
 	*rand.Rand
 	out     strings.Builder
 	names   int
+	common  []string // the kinds that it picks from
 	detours bool
 	callees []string // templates of calls that give an int
 	calls   int      // how many more of those the function may have
@@ -49,11 +50,13 @@ type block struct {
 }
 
 // Generate returns the same program for the same arguments. Each of its three packages has that many random functions.
-func Generate(seed uint64, functions int) Program { return generate(seed, functions, false) }
+func Generate(seed uint64, functions int) Program {
+	return generate(seed, functions, generator{common: commonKinds})
+}
 
-func generate(seed uint64, functions int, detours bool) Program {
+func generate(seed uint64, functions int, g generator) Program {
 	p := Program{map[string]string{"go.mod": goMod, "go.sum": goSum, "model/model.go": modelSource}}
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), detours: detours}
+	g.Rand = rand.New(rand.NewPCG(seed, 0))
 	below := ""
 	for _, name := range []string{"stock", "shop", "main"} {
 		g.out.Reset()
@@ -112,7 +115,7 @@ func (g *generator) function(name string) string {
 	}
 	add("int")
 	for range 1 + g.IntN(4) {
-		add(g.pick(commonKinds...))
+		add(g.pick(g.common...))
 	}
 	header, call, result := name, "§"+name, "int"
 	switch g.IntN(5) {

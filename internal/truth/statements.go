@@ -71,6 +71,27 @@ var kinds = map[string]kind{
 	},
 	"box": {"model.Box[string]", []string{"(model.Box[string]{Value: model.Word(‹int›)})"}, []string{"model.UseString($.Value)"}, []string{"$.Swap(‹string›)"}},
 	"any": {"any", []string{"any(‹int›)", "any(‹string›)"}, []string{"model.UseString(fmt.Sprint($))"}, []string{"$ = ‹bool›"}},
+	"sack": {
+		"model.Sack",
+		[]string{"model.MakeSack(‹int›)", "model.Sack{Grams: ‹#›, Label: ‹string›, Cents: model.Number(‹int›)}", "‹sack›"},
+		[]string{"model.UseInt($.Grams + $.Cents)", "model.UseString($.Label)", "model.BackOff(0)\nmodel.BackOff($.Cents)"},
+		[]string{"$.Grams += ‹#›", "$.Fragile = ‹bool›"},
+	},
+	"load": {
+		"*model.Load",
+		[]string{"(&model.Load{Holder: ‹pointer›, Status: ‹string›, Route: model.Route{Depot: ‹string›}})", "‹load›"},
+		[]string{"model.UseString($.Status)", "model.UseString($.Route.Depot)"},
+		[]string{
+			"$.Holder = nil\n$.Status = \"sent\"\n$.Route = model.Route{}", "$.Route = ‹load›.Route\n$.Closed = ‹bool›",
+			"$.Closed = true\n$.Route.Stops[1] = ‹int›\n$.Status = ‹string›",
+		},
+	},
+	"fee": {
+		"int",
+		[]string{"model.WithFee(‹int›)", "model.WithFee(‹fee›)", "‹fee› + 2"},
+		[]string{"model.UseInt($)"},
+		[]string{"$ = model.WithFee($)\n$ += 2", "$ = model.WithFee($)\n$ = model.WithFee($)"},
+	},
 	"context": {
 		"context.Context",
 		[]string{"context.Background()"},
@@ -103,7 +124,7 @@ func (g *generator) declare(b *block, kind, value string) {
 }
 
 func (g *generator) simple(b *block) {
-	name := g.pick(commonKinds...)
+	name := g.pick(g.common...)
 	k, targets := kinds[name], b.named(name, true)
 	on := func(templates ...string) {
 		g.write(b, strings.ReplaceAll(g.pick(templates...), "$", g.pick(targets...)))

@@ -22,7 +22,7 @@ func (v Value) Captured() (list []Captured) {
 		return nil
 	}
 	for _, capture := range v.Image.build.Captures(v.Image.memory.ToSymbols(entry)) {
-		found := Captured{Name: capture.Name, Value: v.Image.At(v.Image.TypeOf(capture.Type), closure+capture.Offset)}
+		found := Captured{Name: capture.Name, Value: v.Image.At(v.Image.TypeOf(capture.Type), closure+capture.Offset), Err: capture.Err}
 		if capture.Shared {
 			found.Value, found.Err = found.Value.Deref()
 		}

@@ -70,6 +70,7 @@ type Capture struct {
 	Type   godwarf.Type // of what the value has
 	Offset uint64
 	Shared bool
+	Err    error // why it cannot be read
 }
 
 // A Descriptor locates a runtime type: Module is 0 for the executable, then counts its plugins.

@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/interp"
 	"lull.example/lull/internal/reader/symbols"
+	"lull.example/lull/internal/reader/variables"
 	"lull.example/lull/internal/token/abi"
 )
 
@@ -232,10 +233,20 @@ func (x *index) Captures(addr uint64) []expr.Capture {
 		for _, child := range tree.Children {
 			offset, isCaptured := child.Val(godwarf.AttrGoClosureOffset).(int64)
 			name, _ := child.Val(dwarf.AttrName).(string)
-			name, shared := strings.CutPrefix(name, "&")
-			if typ := typeOfEntry(fn, child); isCaptured && typ != nil && token.IsIdentifier(name) && !abi.IsAdded(name) {
-				list = append(list, expr.Capture{Name: name, Type: typ, Offset: uint64(offset), Shared: shared})
+			name, isAddress := strings.CutPrefix(name, "&")
+			typ := typeOfEntry(fn, child)
+			if !isCaptured || typ == nil || !token.IsIdentifier(name) || abi.IsAdded(name) {
+				continue
 			}
+			how := x.variables.Capturing(fn, child)
+			if pointer, ok := godwarf.ResolveTypedef(typ).(*godwarf.PtrType); ok && isAddress && how == variables.ByValue {
+				typ = pointer.Type
+			}
+			capture := expr.Capture{Name: name, Type: typ, Offset: uint64(offset), Shared: how == variables.ByAddress}
+			if how == variables.UnknownCapturing {
+				capture.Err = missingValue(name, errOptimised)
+			}
+			list = append(list, capture)
 		}
 		return list
 	})

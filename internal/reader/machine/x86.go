@@ -39,6 +39,8 @@ type Instruction struct {
 	Next    []int // the instructions that may follow
 	Reached bool  // from the function's entry
 	Joins   bool  // from more than one instruction
+	// HasLeftFrame says that it is on the way to a return, with the stack pointer already above the frame's slots.
+	HasLeftFrame bool
 
 	To, From           Cell   // what it writes, and what it copies there if it is a plain move
 	Size               int64  // of its slot
@@ -123,6 +125,9 @@ func (p *Program) decode(fn *symbols.Func) (c Code) {
 		if callee := p.Callee(c[i].Transfer); callee != nil {
 			c[i].Callee = callee.Name
 		}
+		if c[i].Returns {
+			markEpilogue(c, insts, i)
+		}
 	}
 	type visit struct {
 		index int
@@ -156,6 +161,19 @@ func (p *Program) decode(fn *symbols.Func) (c Code) {
 		}
 	}
 	return c
+}
+
+// markEpilogue takes a return. Just before, Go's code gives up the frame and pops the frame pointer: in one instruction, or in two.
+func markEpilogue(c Code, insts []x86.Inst, ret int) {
+	first, hasFrame := ret, false
+	for first > 0 && (insts[first-1].Op == x86asm.NOP || insts[first-1].Op == x86asm.POP) {
+		first--
+		hasFrame = hasFrame || insts[first].Op == x86asm.POP
+	}
+	hasFrame = hasFrame || first > 0 && insts[first-1].Op == x86asm.LEAVE
+	for i := first; i <= ret; i++ {
+		c[i].HasLeftFrame = hasFrame
+	}
 }
 
 // Find returns the index of the instruction that holds pc.

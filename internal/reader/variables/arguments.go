@@ -175,7 +175,7 @@ func (f *function) pinnedIn(argument *godwarf.Tree, typ godwarf.Type) (home mach
 	}
 	first := passed[0]
 	if first.Cells[0].Kind == machine.Slot {
-		claimed := claimedAt(claimsOn(f.Func, argument, shape{size: uint64(typ.Size())}), f.Entry)
+		claimed := claimedAt(claimsOn(f.Func, argument, wholeShape(typ)), f.Entry)
 		return first.Cells[0], false, len(claimed) > 0 && claimed[0].Start == 0 && claimed[0].Cells[0] == first.Cells[0]
 	}
 	claimed := claimedAt(claimsOn(f.Func, argument, shapeOf(f.Func, typ)), f.Entry)

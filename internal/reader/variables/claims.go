@@ -64,6 +64,8 @@ type shape struct {
 	size uint64
 	// words are the parts that the optimiser keeps apart, or nil if it stays whole.
 	words []Span
+	// fields are the parts in which registers pass it, even if it stays whole.
+	fields []Span
 }
 
 // place returns the pieces that a location expression can be trusted for.
@@ -81,7 +83,7 @@ func (s shape) place(expression []byte) (pieces []Piece) {
 		if parts == nil {
 			parts = []op.Piece{{Kind: op.AddrPiece, Val: uint64(addr)}}
 		}
-		if len(s.words) > 1 || parts[0].Kind == op.RegPiece && s.size > wordSize {
+		if len(s.words) > 1 || parts[0].Kind == op.RegPiece && (s.size > wordSize || len(s.fields) > 1) {
 			return nil // one of its words, but which?
 		}
 		parts[0].Size = int(s.size)
@@ -97,31 +99,35 @@ func (s shape) place(expression []byte) (pieces []Piece) {
 		}
 		pieces, end = append(pieces, p), p.End
 	}
-	if onlyPadding := s.words == nil && end <= s.size && s.size-end < wordSize; end != s.size && !onlyPadding {
-		if !slices.EqualFunc(pieces, s.words, func(p Piece, word Span) bool { return p.Size() == int64(word.End-word.Start) }) {
+	isNowhere := func(p Piece) bool { return p.Cells == nil }
+	if len(pieces) > 1 && !s.layOut(pieces) {
+		// Unoptimised code has a piece for the padding between fields, and none for that at the end.
+		if pieces = slices.DeleteFunc(pieces, isNowhere); !s.layOut(pieces) && end != s.size {
 			return nil
 		}
-		for i := range pieces {
-			pieces[i].Span = s.words[i]
-		}
 	}
-	return slices.DeleteFunc(pieces, func(p Piece) bool { return p.Cells == nil })
+	return slices.DeleteFunc(pieces, isNowhere)
+}
+
+// layOut gives pieces the offsets of the fields, if there is one for each.
+func (s shape) layOut(pieces []Piece) bool {
+	if !slices.EqualFunc(pieces, s.fields, func(p Piece, field Span) bool { return p.Size() == int64(field.End-field.Start) }) {
+		return false
+	}
+	for i := range pieces {
+		pieces[i].Span = s.fields[i]
+	}
+	return true
 }
 
 // splitWords returns the parts that the compiler can split a type into, or nil
 // if it keeps the type whole.
 func splitWords(typ godwarf.Type, offset uint64) (words []Span) {
 	const maxSplitSize, maxSplitFields = 4 * wordSize, 4
-	size := uint64(typ.Size())
-	if size > maxSplitSize {
+	if typ.Size() > maxSplitSize {
 		return nil
 	}
-	step := size
 	switch typ := godwarf.ResolveTypedef(typ).(type) {
-	case *godwarf.StringType, *godwarf.SliceType, *godwarf.InterfaceType:
-		step = wordSize
-	case *godwarf.ComplexType:
-		step = size / 2
 	case *godwarf.ArrayType:
 		if typ.Count != 1 {
 			return nil
@@ -137,8 +143,34 @@ func splitWords(typ godwarf.Type, offset uint64) (words []Span) {
 		}
 		return words
 	}
-	for at := offset; at < offset+size; at += step {
-		words = append(words, Span{at, at + step})
+	return fieldsOf(typ, offset)
+}
+
+// fieldsOf returns the numbers and pointers that a type is made of, and so none of its padding. Of an array it takes only the two ends.
+func fieldsOf(typ godwarf.Type, offset uint64) (fields []Span) {
+	size := uint64(typ.Size())
+	step := size
+	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	case *godwarf.StringType, *godwarf.SliceType, *godwarf.InterfaceType:
+		step = wordSize
+	case *godwarf.ComplexType:
+		step = size / 2
+	case *godwarf.ArrayType:
+		if typ.Count > 0 {
+			fields = fieldsOf(typ.Type, offset)
+		}
+		if typ.Count > 1 {
+			fields = append(fields, fieldsOf(typ.Type, offset+size-size/uint64(typ.Count))...)
+		}
+		return fields
+	case *godwarf.StructType:
+		for _, field := range typ.Field {
+			fields = append(fields, fieldsOf(field.Type, offset+uint64(field.ByteOffset))...)
+		}
+		return fields
 	}
-	return words
+	for at := offset; at < offset+size; at += step {
+		fields = append(fields, Span{at, at + step})
+	}
+	return fields
 }

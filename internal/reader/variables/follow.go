@@ -41,7 +41,7 @@ func (f *function) follow(q query, parts []Span, claims []claim) (pieces []Piece
 			v = f.arrival(t, q.entry, part)
 		case !known, isAddressed, f.mayBeAssignedInLoopBody(q), !q.escaped && f.isCapturedCounter(source):
 		case q.escaped && slices.ContainsFunc(t.named, t.isCarried): // a loop's variable, which is new in each turn
-			v = only(t.named, func(v datum) bool { return t.isCarried(v) && slices.Contains(state, v) })
+			v = only(t.named, func(v datum) bool { return t.isCarried(v) && !t.isAdvanced(v) && slices.Contains(state, v) })
 		case line == nil:
 			v = t.soleValue(source)
 		case line.VersionAt(q.line, q.inCall) != history.NoVersion:

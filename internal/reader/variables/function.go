@@ -124,8 +124,3 @@ func (f *function) lineAt(instance *godwarf.Tree, i int) int {
 	}
 	return 0
 }
-
-// alwaysPasses reports whether every way from the function's entry to an instruction first runs one of some others.
-func (f *function) alwaysPasses(goal int, wanted func(*machine.Instruction) bool) bool {
-	return !f.code.Reach([]int{0}, func(i int) bool { return i != goal && wanted(&f.code[i]) })[goal]
-}

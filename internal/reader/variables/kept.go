@@ -77,7 +77,7 @@ func (x *lister) findKept(v *Variable) bool {
 		}
 		return false
 	case !ok && v.Name == abi.LullStampName:
-		if own, ok := x.fn.slotOf(v.entry, wordSize); ok && x.isFilled(own, wordSize) {
+		if own, ok := x.fn.slotOf(v.entry, wordSize); ok && x.isFilled(v, own, wordType) {
 			v.Pieces = wholeIn(own, wordSize)
 		}
 		return true
@@ -114,16 +114,6 @@ func slotOf(fn *symbols.Func, entry *godwarf.Tree, size int64) (own machine.Cell
 	return own, ok
 }
 
-// isFilled reports whether the code has stored to both ends of a slot, or passed on its address, on every way here.
-func (x *lister) isFilled(own machine.Cell, size int64) bool {
-	const mostPadding = wordSize - 1
-	last := machine.Cell{Kind: machine.Slot, At: own.At + max(size-1-mostPadding, 0)}
-	return size == 0 || x.fn.alwaysPasses(x.goal, func(in *machine.Instruction) bool {
-		isStackCheck := in.PC == x.fn.Entry
-		return in.Writes(last, min(size, wordSize)) || touches(in, own, size) && in.Exposes.Kind == machine.Slot && !isStackCheck
-	})
-}
-
 func (x *lister) findMarked(v *Variable) bool {
 	if v.Escaped {
 		return false
@@ -135,7 +125,7 @@ func (x *lister) findMarked(v *Variable) bool {
 	if !ok {
 		return false
 	}
-	v.home, v.Pieces = pinned, x.settled(v, own, v.Type.Size(), !x.isFilled(own, v.Type.Size()))
+	v.home, v.Pieces = pinned, x.settled(v, own, v.Type.Size(), !x.isFilled(v, own, v.Type))
 	return true
 }
 
@@ -145,7 +135,7 @@ func (x *lister) findArgument(v *Variable) bool {
 	if !ok {
 		return false
 	}
-	isEmpty := isStored && !x.isFilled(own, v.Type.Size())
+	isEmpty := isStored && !x.isFilled(v, own, v.Type)
 	if v.Pieces = x.settled(v, own, v.Type.Size(), isEmpty); !isEmpty {
 		v.home = pinned
 	}
@@ -185,7 +175,7 @@ func (x *lister) findAddressed(v *Variable, k keeper) bool {
 		return false
 	}
 	// It is stored after the variable, so it proves that an argument has moved in.
-	isStored := x.isFilled(p.own, wordSize)
+	isStored := x.isFilled(v, p.own, wordType)
 	if !isStored && (p.to == machine.Cell{} || v.Captured) {
 		return false
 	}
@@ -197,7 +187,7 @@ func (x *lister) findAddressed(v *Variable, k keeper) bool {
 		v.Type = pointee(typ)
 	}
 	if p.to != (machine.Cell{}) {
-		v.Declared, v.Escaped, v.Pieces = v.Type, false, x.settled(v, p.to, v.Type.Size(), !isStored && !x.isFilled(p.to, v.Type.Size()))
+		v.Declared, v.Escaped, v.Pieces = v.Type, false, x.settled(v, p.to, v.Type.Size(), !isStored && !x.isFilled(v, p.to, v.Type))
 		return true
 	}
 	v.Pieces = x.withEquals(wholeIn(p.own, wordSize), v, typ)
@@ -226,7 +216,7 @@ func (x *lister) findCopy(v *Variable, k keeper) bool {
 	if !ok {
 		return false
 	}
-	pieces := x.settled(v, own, typ.Size(), !x.isFilled(own, typ.Size()))
+	pieces := x.settled(v, own, typ.Size(), !x.isFilled(v, own, typ))
 	if !covers(pieces, typ) && typ.Size() > 0 && (len(pieces) == 0 || v.Argument && x.Line <= v.Line) {
 		return false
 	}

@@ -60,6 +60,11 @@ func (x *lister) list() []Variable {
 			x.find(v)
 		}
 	}
+	if x.goal >= 0 && x.fn.code[x.goal].HasLeftFrame { // so anything may have written to its slots
+		for i := range x.found {
+			x.found[i].Pieces = without(x.found[i].Pieces, func(c machine.Cell) bool { return c.Kind == machine.Slot && !c.IsHome() })
+		}
+	}
 	return x.found
 }
 
@@ -78,9 +83,7 @@ func (x *lister) variableOf(entry *godwarf.Tree) (v Variable, ok bool) {
 	v.Argument = entry.Tag == dwarf.TagFormalParameter && !isResult
 	inClosure, captured := entry.Val(godwarf.AttrGoClosureOffset).(int64)
 	if v.Captured = captured; captured {
-		if v.Line == x.Line && x.isEntering() {
-			v.InClosure = inClosure
-		}
+		x.findInClosure(&v, inClosure)
 		return v, true
 	}
 	if _, first := declaredAs(x.instance); line == 0 { // a parameter of an inlined call
@@ -101,11 +104,6 @@ func pointee(typ godwarf.Type) godwarf.Type {
 		return pointer.Type
 	}
 	return typ
-}
-
-// isEntering reports whether the closure's address is still in its register.
-func (x *lister) isEntering() bool {
-	return !x.InCall && x.instance.Tag == dwarf.TagSubprogram && x.At <= x.Compiled.PrologueEnd()
 }
 
 var wordType = godwarf.FakeBasicType("uint", 64)
@@ -131,18 +129,31 @@ func (x *lister) find(v *Variable) {
 	if isInMemory || !x.fn.isOptimised() {
 		v.home = max(v.home, inSlot)
 	}
-	if len(v.Pieces) == 0 || v.Captured || !isInMemory && !x.livesAtHome(v, q) {
+	if len(v.Pieces) == 0 || !isInMemory && !x.livesAtHome(v, q) {
 		return
 	}
 	own := v.Pieces[0].Cells[0]
 	own.At -= int64(v.Pieces[0].Start)
-	if !x.isStored(v, wholeIn(own, q.typ.Size())[0]) {
+	if isInMemory && x.goal >= 0 && !x.cameIn(v, own) && !x.isFilled(v, own, q.typ) {
+		v.Pieces = nil
+	} else if v.Captured {
+		return
+	} else if !x.isStored(v, wholeIn(own, q.typ.Size())[0]) {
 		v.Pieces = nil
 	} else if x.fn.isOptimised() && !x.InCall && x.goal >= 0 {
 		if late, ok := x.lateStores(v, own, q.typ.Size(), false); !ok || len(late) > 0 || x.isBetweenStores(own, q.typ.Size()) {
 			v.Pieces = nil
 		}
 	}
+}
+
+// cameIn reports whether a slot is one in which the caller has passed an argument.
+func (x *lister) cameIn(v *Variable, own machine.Cell) bool {
+	if !v.Argument || v.Escaped || !own.IsHome() {
+		return false
+	}
+	passed := x.fn.passedIn(v.entry)
+	return len(passed) == 0 || passed[0].Cells[0].Kind == machine.Slot
 }
 
 // isBetweenStores reports whether some of a slot has been written since the last call, and some will be before
@@ -163,9 +174,7 @@ func (x *lister) livesAtHome(v *Variable, q query) bool {
 	return v.Argument && !v.Escaped && first.Cells[0].IsHome() && x.fn.isOptimised() && (splitWords(q.typ, 0) == nil || x.fn.exposes(start, start+q.typ.Size()))
 }
 
-// isStored reports whether a variable's slot has been given its value. With no source, the
-// code must have touched the slot by now. And the optimiser drops a store
-// that nothing can read.
+// isStored reports whether a variable's slot has been given the value that the line sees. The optimiser drops a store that nothing can read.
 func (x *lister) isStored(v *Variable, whole Piece) bool {
 	own, size, code := whole.Cells[0], whole.Size(), x.fn.code
 	if own.Kind != machine.Slot || size == 0 || x.goal < 0 {
@@ -173,11 +182,7 @@ func (x *lister) isStored(v *Variable, whole Piece) bool {
 	}
 	touches := func(in machine.Instruction) bool { return touches(&in, own, size) }
 	switch {
-	case v.Source == nil && v.Argument:
-		return true
-	case v.Source == nil:
-		return slices.ContainsFunc(code[:x.goal], touches) || !slices.ContainsFunc(code[x.goal:], touches)
-	case !x.fn.isOptimised():
+	case v.Source == nil, !x.fn.isOptimised():
 		return true
 	case v.Source.Opaque: // a literal assigns it, and may have lost that store if it was inlined
 		return !slices.ContainsFunc(x.Compiled.Inlines(), places.IsLiteral)
@@ -292,12 +297,16 @@ func (x *lister) addDropped() {
 }
 
 // usable leaves out the registers of a frame that has lost them.
-func (x *lister) usable(pieces []Piece) (kept []Piece) {
+func (x *lister) usable(pieces []Piece) []Piece {
 	if !x.InCall {
 		return pieces
 	}
+	return without(pieces, func(c machine.Cell) bool { return c.Kind == machine.Register })
+}
+
+func without(pieces []Piece, isLost func(machine.Cell) bool) (kept []Piece) {
 	for _, p := range pieces {
-		if p.Cells = slices.DeleteFunc(slices.Clone(p.Cells), func(c machine.Cell) bool { return c.Kind == machine.Register }); len(p.Cells) > 0 {
+		if p.Cells = slices.DeleteFunc(slices.Clone(p.Cells), isLost); len(p.Cells) > 0 {
 			kept = append(kept, p)
 		}
 	}

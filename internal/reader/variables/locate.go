@@ -42,9 +42,13 @@ func claimsOn(fn *symbols.Func, entry *godwarf.Tree, form shape) []claim {
 // shapeOf is for a variable that the optimiser may have taken apart.
 func shapeOf(fn *symbols.Func, typ godwarf.Type) shape {
 	if fn.Unit.Optimised {
-		return shape{uint64(typ.Size()), splitWords(typ, 0)}
+		return shape{uint64(typ.Size()), splitWords(typ, 0), fieldsOf(typ, 0)}
 	}
-	return shape{size: uint64(typ.Size())}
+	return wholeShape(typ)
+}
+
+func wholeShape(typ godwarf.Type) shape {
+	return shape{size: uint64(typ.Size()), fields: fieldsOf(typ, 0)}
 }
 
 // onlySlot returns that of a variable which is in memory for all of its life. One place for the whole

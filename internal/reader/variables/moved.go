@@ -33,7 +33,6 @@ func (x *lister) allocatesBy(last int) bool {
 
 // mayBeCapturedByReference reports false for a small variable that is assigned only once, since a literal has a copy of that.
 func (x *lister) mayBeCapturedByReference(v *Variable) bool {
-	const largestCopied = 128
 	if !v.Source.Opaque && v.Source.Timelines == nil && v.Type.Size() <= largestCopied {
 		return false
 	}

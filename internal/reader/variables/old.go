@@ -34,7 +34,7 @@ func (x *lister) findOld(v *Variable, k keeper) bool {
 	}
 	size := v.Declared.Size()
 	own, ok := oldSlot(k, v.Declared)
-	if !ok || v.Argument && x.Line <= v.Line || !own.IsHome() && !x.isFilled(own, size) || !x.isStored(v, wholeIn(own, size)[0]) {
+	if !ok || v.Argument && x.Line <= v.Line || !own.IsHome() && !x.isFilled(v, own, v.Declared) || !x.isStored(v, wholeIn(own, size)[0]) {
 		return false
 	}
 	if v.home, v.Pieces = inSlot, x.settled(v, own, size, false); isCopy {

@@ -108,6 +108,17 @@ func (t *trail) isCarried(v datum) bool {
 	return v.kind == merged && t.StartsLoop(t.Of[v.at]) && t.isUsed(v) && !slices.ContainsFunc(t.choices(v), func(c datum) bool { return !t.isNamed(c) })
 }
 
+// isAdvanced reports whether a loop calculates the next of a value, as one does that copies from a variable's address.
+func (t *trail) isAdvanced(v datum) bool {
+	return slices.ContainsFunc(t.returning(v), func(next datum) bool {
+		if next.kind != produced {
+			return false
+		}
+		in := &t.code[next.at]
+		return !in.IsCall && in.Width == 0 && t.reads(int(next.at), v)
+	})
+}
+
 // valueOf returns the value of a version, or none.
 func (t *trail) valueOf(versions []history.Version, index int) datum {
 	t.versions, t.own = versions, map[int]datum{}
