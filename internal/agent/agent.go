@@ -159,7 +159,7 @@ func (a *agent) open() (err error) {
 		return err
 	}
 	a.binaries = binaries.Open(a.config.Home.AgentBuilds(), &a.members, func() { a.uplink.InventoryChanged() })
-	maker := &plans.Maker{Ctx: a.ctx, Book: plans.Open(a.config.Home.Plans()), Uplink: &a.uplink, Binaries: a.binaries, Brake: a.brake}
+	maker := &plans.Maker{Ctx: a.ctx, Book: plans.Open(a.config.Home.Plans()), Uplink: &a.uplink, Binaries: a.binaries, Brake: a.brake, Erase: a.eraseStart}
 	a.arming = arming.New(arming.Config{
 		Ctx: a.ctx, Orders: a.orders, Members: &a.members, Uplink: &a.uplink, Counts: a.counts, Losses: a.losses,
 		Plans: maker, Host: armingHost{a}, PluginDir: a.config.Home.AgentBuilds(),

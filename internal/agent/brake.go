@@ -9,6 +9,7 @@ import (
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -34,12 +35,36 @@ func (a *host) brakeWithin(patience time.Duration) (release func()) {
 	if host == nil || host.Running() && proc.SpareCores() > a.coresNeeded() { // a paused host only looks idle
 		return func() {}
 	}
+	return a.brakeAnyway(host, patience)
+}
+
+func (a *host) brakeAnyway(host *pacer.Host, patience time.Duration) (release func()) {
 	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
 	if !a.uplink.Connected() { // with no coordinator, there is nothing to wait for
 		cancel()
 	}
 	return host.Brake(ctx)
+}
+
+// eraseStart holds the clock while a starting process waits for its plans, since its parent's timeouts
+// are running. The brake engages the other hosts for that, and is all there is if the reader takes too long.
+func (a *host) eraseStart(pid int) (release func()) {
+	host := a.clock.Load()
+	if host == nil {
+		return func() {}
+	}
+	unbrake := a.brakeAnyway(host, armingPatience)
+	lease, err := a.pauses.Lease(pid, time.Now())
+	if err != nil {
+		return unbrake
+	}
+	limit := time.AfterFunc(hostapi.ReaderLimit/2, func() { a.pauses.Return(lease) }) // one that ran out would put the coordinator in doubt
+	return func() {
+		limit.Stop()
+		a.pauses.Return(lease)
+		unbrake()
+	}
 }
 
 // brakeToArm slows the clock before a full host arms a breakpoint that records every pass.

@@ -35,6 +35,7 @@ type Member struct {
 	RecordedBuild target.BuildID
 
 	Starting      atomic.Bool // still at its exec stop
+	Awaited       atomic.Bool // and running code may be waiting for it, as for a command
 	ListedIn      uint64      // the serial of an inventory that has it
 	Exited        atomic.Bool
 	Sandboxed     atomic.Pointer[string] // what its seccomp filters keep on real time

@@ -32,6 +32,8 @@ type Maker struct {
 	Binaries *binaries.Keeper
 	// Brake slows the fleet's clock, if the host has no cores to spare.
 	Brake func() (release func())
+	// Erase keeps a starting process's wait off the fleet's clock.
+	Erase func(pid int) (release func())
 }
 
 // Get returns the plans of a member's build for some goals. After an error it returns the rest.
@@ -48,6 +50,9 @@ func (k *Maker) Get(m *members.Member, goals []hostapi.Goal) (map[hostapi.Goal]*
 // make asks the fleet's readers. If they cannot be asked, it runs one here, so that
 // a new member is armed whatever has become of the coordinator.
 func (k *Maker) make(m *members.Member, goals []hostapi.Goal) (plans []hostapi.Plan, err error) {
+	if m.Awaited.Load() {
+		defer k.Erase(m.PID)()
+	}
 	joining, cancel := context.WithTimeout(k.Ctx, sessionPatience)
 	defer cancel()
 	_ = k.Uplink.AwaitSession(joining)

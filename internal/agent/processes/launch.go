@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"sync"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/cputicks"
@@ -25,6 +25,10 @@ import (
 
 // ReportPatience is how long a new process waits for the coordinator to hear of it.
 const ReportPatience = time.Second
+
+// commandPatience takes its place, and limits the wait for the coordinator's breakpoints, when running
+// code may be waiting for the process. Both calls go on without it, and the coordinator sends the breakpoints unasked.
+const commandPatience = 20 * time.Millisecond
 
 const loadedNote = "it was started by naming the dynamic loader, so it pauses but takes no breakpoints; run the program itself"
 
@@ -59,6 +63,9 @@ func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	}}
 	m.Executable, _ = os.Readlink(proc.Path(m.PID, "exe")) // only for show
 	m.Starting.Store(true)
+	// Nobody waits for the program with which a wrapper replaces itself.
+	earlier := k.config.Members.WithID(p.ID)
+	m.Awaited.Store(p.Inherited && (p.ID != p.Root || earlier == nil || !earlier.NotGo))
 	m.Sandboxed.Store(new(t.Sandbox().Warning()))
 	_ = k.config.Dir.Create() // in case it has been removed; what needs it says so
 	stub, err := k.config.Page.Install(t)
@@ -131,21 +138,32 @@ func (k launchHooks) Release(ctx context.Context, p launch.Process) {
 	m.ArmStepEntry()
 	m.ArmOwnTrap()
 	k.config.Arming.WatchPlugins(m)
-	var catchingUp sync.WaitGroup
-	if m.Traps != nil {
-		catchingUp.Go(func() { k.config.Gate.CatchUp(ctx) })
+	patience, caughtUp := ReportPatience, make(chan struct{})
+	catchingUp := ctx
+	if m.Awaited.Load() {
+		var cancel func()
+		patience = commandPatience
+		catchingUp, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
 	}
+	go func() {
+		defer close(caughtUp)
+		if m.Traps != nil || !p.Inherited { // a wrapper waits in place of the programs that it runs
+			k.config.Gate.CatchUp(ctx)
+		}
+	}()
 	serial, armed := m.ListedIn, k.config.Arming.Arm(m)
 	if armed {
 		serial = k.config.Uplink.InventoryChanged()
 	}
 	if m.Traps != nil && (armed || m.MayCall() || !p.Inherited) {
 		// Otherwise a hit or a stack could name a process that the coordinator has never heard of.
-		patient, cancel := context.WithTimeout(ctx, ReportPatience)
+		patient, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		k.config.Uplink.AwaitReported(patient, serial, 0)
 	}
-	if catchingUp.Wait(); k.config.Arming.Arm(m) {
+	_ = notify.Await(catchingUp, caughtUp)
+	if k.config.Arming.Arm(m) {
 		k.config.Uplink.InventoryChanged()
 	}
 	_ = k.config.Clock.AwaitTurn(ctx)
@@ -154,6 +172,7 @@ func (k launchHooks) Release(ctx context.Context, p launch.Process) {
 func (k launchHooks) Started(p launch.Process) {
 	if m := k.config.Members.WithID(p.ID); m != nil {
 		m.Starting.Store(false)
+		m.Awaited.Store(false)
 		k.config.Pauses.Started(m.PID)
 	}
 }
