@@ -161,6 +161,7 @@ deliver:
 	// Arming a timerfd would forget the expirations that have not been read.
 	CALL  isUnread<>(SB)
 	JLE   count
+	CALL  takeUnread<>(SB)
 	ADDQ  timer_unread(R13), R8
 
 count:
@@ -190,6 +191,30 @@ TEXT isUnread<>(SB), BARE, $0
 	SYS(SYS_poll)
 	POPQ  CX
 	TESTQ AX, AX
+	RET
+
+// takeUnread reads timerfd R12 into entry R13's count, so that the program cannot get
+// those expirations both now and as part of the next count. Before Linux 6.10 it does nothing.
+TEXT takeUnread<>(SB), BARE, $0
+	PUSHQ R8
+	LEAQ  timer_unread(R13), AX
+	PUSHQ $8
+	PUSHQ AX
+	MOVL  R12, DI
+	MOVQ  SP, SI
+	MOVL  $1, DX
+	MOVQ  $-1, R10
+	XORL  R8, R8
+	MOVL  $RWF_NOWAIT, R9
+	SYS(SYS_preadv2)
+	POPQ  CX
+	POPQ  CX
+	POPQ  R8
+	CMPQ  AX, $-WOULD_BLOCK
+	JNE   done
+	MOVQ  $0, timer_unread(R13)
+
+done:
 	RET
 
 // setTicks makes a read of timerfd R12 give the count in entry R13.

@@ -21,10 +21,13 @@
 #define SYS_timer_settime   223
 #define SYS_timerfd_settime 286
 #define SYS_timerfd_gettime 287
+#define SYS_preadv2         327
 
 #define FUTEX_WAIT_PRIVATE 128
 #define FUTEX_WAKE_PRIVATE 129
 #define SIG_SETMASK        2
+#define RWF_NOWAIT         8
+#define WOULD_BLOCK        11
 #define POLLIN             1
 #define TFD_IOC_SET_TICKS  0x40085400
 #define UNKNOWN_CLOCK      -1
