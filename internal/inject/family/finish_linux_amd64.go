@@ -3,6 +3,8 @@ package family
 import (
 	"bytes"
 
+	"golang.org/x/sys/unix"
+
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/x86"
 )
@@ -17,9 +19,17 @@ type FinishFrame struct {
 // interrupted one. The code after it adds up the two results, and puts back the FinishFrame.
 var Finisher = hookAddress + offsetOf(linked.finish)
 
+// IsPolling reports whether a stopped thread waits in the hook's epoll_wait, and so has a FinishFrame too.
+func IsPolling(tid int, regs *unix.PtraceRegs) bool {
+	start, end := hookAddress+offsetOf(linked.epollWait), hookAddress+offsetOf(linked.end)
+	return start <= regs.Rip && regs.Rip < end && int64(regs.Orig_rax) >= 0 && hasRoutine(tid, linked.epollWait, linked.end)
+}
+
 // HasFinisher reports whether a process has that code.
-func HasFinisher(pid int) bool {
-	want := x86.Between(linked.finish, linked.execute)
+func HasFinisher(pid int) bool { return hasRoutine(pid, linked.finish, linked.execute) }
+
+func hasRoutine(pid int, routine, next *byte) bool {
+	want := x86.Between(routine, next)
 	found := make([]byte, len(want))
-	return proc.Peek(pid, Finisher, found) == nil && bytes.Equal(found, want)
+	return proc.Peek(pid, hookAddress+offsetOf(routine), found) == nil && bytes.Equal(found, want)
 }

@@ -7,15 +7,20 @@
 
 #define BARE NOSPLIT|NOFRAME
 
+#define SYS_close          3
 #define SYS_mmap           9
 #define SYS_rt_sigprocmask 14
 #define SYS_getpid         39
+#define SYS_getsockopt     55
 #define SYS_clone          56
 #define SYS_fork           57
 #define SYS_execve         59
+#define SYS_fcntl          72
 #define SYS_prctl          157
 #define SYS_gettid         186
 #define SYS_futex          202
+#define SYS_epoll_wait     232
+#define SYS_ppoll          271
 #define SYS_seccomp        317
 #define SYS_execveat       322
 #define SYS_clone3         435
@@ -28,7 +33,11 @@
 
 #define SECCOMP_SET_MODE_FILTER 1
 
+#define EINTR 4
+#define EBADF 9
+
 #define CLONE_VM             0x100
+#define CLONE_FILES          0x400
 #define CLONE_VFORK          0x4000
 #define CLONE_THREAD         0x10000
 #define CLONE_CHILD_CLEARTID 0x200000
@@ -295,7 +304,7 @@ TEXT vfork<>(SB), BARE, $0
 	MOVQ (DI), CX
 
 flags:
-	ANDL $(CLONE_VM|CLONE_VFORK|CLONE_CHILD_CLEARTID|CLONE_CHILD_SETTID), CX
+	ANDL $(CLONE_VM|CLONE_FILES|CLONE_VFORK|CLONE_CHILD_CLEARTID|CLONE_CHILD_SETTID), CX
 	CMPL CX, $(CLONE_VM|CLONE_VFORK)
 	JNE  plain
 	MOVL $const_roomsAddress, BX
@@ -423,6 +432,47 @@ done:
 	ADDQ $8, R8
 	RET
 
+// closeSockets closes those that the exec is about to, or a port that the parent has closed would stay
+// in use while the child waits. It ends at a long gap in the numbers. It destroys AX, BX, CX, DX, SI, DI, R8, R9 and R11.
+TEXT closeSockets<>(SB), BARE, $0
+	PUSHQ R10
+	PUSHQ $4 // the length of an option, and above it the option
+	IF_FORBIDDEN(SYS_getsockopt, done)
+	IF_FORBIDDEN(SYS_fcntl, done)
+	IF_FORBIDDEN(SYS_close, done)
+	MOVL  $2, BX
+
+found:
+	MOVL $const_longestGap, R9
+
+next:
+	INCL BX
+	DECL R9
+	JEQ  done
+	MOVL BX, DI
+	MOVL $1, SI // F_GETFD
+	MOVL $SYS_fcntl, AX
+	SYSCALL
+	CMPQ AX, $-EBADF
+	JEQ  next
+	CMPQ AX, $1 // FD_CLOEXEC
+	JNE  found
+	MOVL $3, DX // SO_TYPE; SI is now SOL_SOCKET
+	MOVQ SP, R8
+	LEAQ 4(SP), R10
+	MOVL $SYS_getsockopt, AX
+	SYSCALL
+	TESTQ AX, AX
+	JNE  found
+	MOVL $SYS_close, AX
+	SYSCALL
+	JMP  found
+
+done:
+	POPQ AX
+	POPQ R10
+	RET
+
 // moveOut comes before the knock of an execve. A child of vfork<> copies into its room all that it still
 // needs of its parent: the arguments, and the frames that report a failure. Then it lets the parent go.
 //	BX  the room    8(SP) the environment    16(SP) the arguments    24(SP) the path
@@ -472,12 +522,76 @@ search:
 	MOVL $1, DX
 	MOVL $SYS_futex, AX
 	SYSCALL
+	CALL closeSockets<>(SB)
 
 stay:
 	POPQ BX; POPQ DX; POPQ SI; POPQ DI; POPQ R9; POPQ R8; POPQ AX
 
 knock:
 	JMP knock<>(SB)
+
+// epollWait stands in for the SYSCALL of a Go program's own epoll_wait, and returns to CX. A stop fails that call if it has a timeout,
+// and loses what was left of it. ppoll keeps the rest and goes on by itself, so the waiting is done there.
+// The stack has a FinishFrame, then a timespec and a pollfd.
+#define REST   (FinishFrame__size+0)
+#define POLLED (FinishFrame__size+16)
+
+TEXT epollWait<>(SB), BARE, $0
+	TESTL R10, R10
+	JLE   plain
+	IF_FORBIDDEN(SYS_ppoll, plain)
+	MOVQ  SP, R11
+	SUBQ  $(POLLED+8), SP
+	MOVQ  R11, FinishFrame_SP(SP)
+	MOVQ  CX, FinishFrame_IP(SP)
+	MOVQ  DI, FinishFrame_DI(SP)
+	MOVQ  SI, FinishFrame_SI(SP)
+	MOVQ  DX, FinishFrame_DX(SP)
+	MOVQ  R10, FinishFrame_R10(SP)
+	MOVL  DI, POLLED(SP)
+	MOVL  $1, (POLLED+4)(SP) // POLLIN
+	MOVL  R10, AX
+	XORL  DX, DX
+	MOVL  $1000, CX
+	DIVL  CX
+	IMUL3Q $1000000, DX, DX
+	MOVQ  AX, REST(SP)
+	MOVQ  DX, (REST+8)(SP)
+
+look:
+	XORL R10, R10
+
+call:
+	MOVQ  FinishFrame_DI(SP), DI
+	MOVQ  FinishFrame_SI(SP), SI
+	MOVQ  FinishFrame_DX(SP), DX
+	MOVL  $SYS_epoll_wait, AX
+	SYSCALL
+	TESTQ AX, AX
+	JNE   done
+	TESTL R10, R10
+	JNE   done
+	LEAQ  POLLED(SP), DI
+	MOVL  $1, SI
+	LEAQ  REST(SP), DX
+	MOVL  $SYS_ppoll, AX
+	SYSCALL
+	TESTQ AX, AX
+	JGT   look
+	JEQ   done
+	CMPQ  AX, $-EINTR
+	JEQ   done
+	MOVQ  FinishFrame_R10(SP), R10 // it cannot be used, as with no descriptors allowed
+	JMP   call
+
+done:
+	MOVQ FinishFrame_IP(SP), CX
+	MOVQ FinishFrame_SP(SP), SP
+	JMP  CX
+
+plain:
+	SUBQ $2, CX // to the program's own SYSCALL
+	JMP  CX
 
 TEXT end<>(SB), BARE, $0
 	INT $3
@@ -491,4 +605,5 @@ DATA ·linked+routines_finish(SB)/8, $finish<>(SB)
 DATA ·linked+routines_execute(SB)/8, $execute<>(SB)
 DATA ·linked+routines_forking(SB)/8, $forking<>(SB)
 DATA ·linked+routines_vfork(SB)/8, $vfork<>(SB)
+DATA ·linked+routines_epollWait(SB)/8, $epollWait<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

@@ -146,19 +146,22 @@ func (g *Gate) patch(t *tracee.Tracee, base uint64, sites []site) error {
 	return err
 }
 
-const maxDetour = 96
+const maxDetour = 128
 
 // detour returns the code, to be put at addr, that stands in for the site at from.
 func detour(s site, from, addr uint64) []byte {
 	if s.number == goVfork {
 		code := bytes.TrimSuffix(s.bytes(), syscallInstruction)
-		code = binary.LittleEndian.AppendUint64(append(code, 0x49, 0xbd), from+uint64(len(s.bytes())))          // MOVQ $resume, R13
-		code = binary.LittleEndian.AppendUint32(append(code, 0xb9), uint32(hookAddress+offsetOf(linked.vfork))) // MOVL $vfork, CX
-		return append(code, 0xff, 0xe1)                                                                         // JMP CX
+		code = binary.LittleEndian.AppendUint64(append(code, 0x49, 0xbd), from+uint64(len(s.bytes()))) // MOVQ $resume, R13
+		return append(code, jumpTo(linked.vfork)...)
 	}
 	code, resume := slices.Concat(s.bytes(), call(linked.knock)), from+siteSize
 	if s.number == anyCall { // most calls go straight back
 		code, resume = s.bytes(), from+uint64(len(s.bytes()))
+		wait := binary.LittleEndian.AppendUint64([]byte{0x48, 0xb9}, resume+uint64(len(syscallInstruction))) // MOVQ $after, CX
+		wait = append(wait, jumpTo(linked.epollWait)...)
+		code = binary.LittleEndian.AppendUint32(append(code, 0x3d), unix.SYS_EPOLL_WAIT) // CMPL AX, number
+		code = append(append(code, 0x75, byte(len(wait))), wait...)                      // JNE past it
 		vetted := []uint32{unix.SYS_SECCOMP, unix.SYS_PRCTL, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_FORK, unix.SYS_CLONE}
 		for i, number := range vetted {
 			const testSize = 7
@@ -173,6 +176,12 @@ func detour(s site, from, addr uint64) []byte {
 		code = append(code, x86.Branch(addr+uint64(len(code)), resume+uint64(len(syscallInstruction)), 0x0f, 0x84)...) // JEQ
 	}
 	return append(code, x86.Jump(addr+uint64(len(code)), resume)...)
+}
+
+// jumpTo returns code that jumps to a routine of the hook. It destroys R11.
+func jumpTo(routine *byte) []byte {
+	code := binary.LittleEndian.AppendUint32([]byte{0x41, 0xbb}, uint32(hookAddress+offsetOf(routine))) // MOVL $routine, R11
+	return append(code, 0x41, 0xff, 0xe3)                                                               // JMP R11
 }
 
 // call returns code that calls a routine of the hook from below the red zone.

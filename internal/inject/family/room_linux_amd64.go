@@ -29,6 +29,9 @@ const (
 	roomBytes   = unsafe.Sizeof(room{})
 	framesBytes = 4 * pageSize
 
+	// longestGap is how many free descriptors in a row are taken for the end of those in use.
+	longestGap = 256
+
 	sharingFork = sandbox.SharingFork
 )
 

@@ -62,6 +62,10 @@ func (p *process) seize() (excused int) {
 		p.giveUp(err)
 		return 0
 	}
+	if isDumpingCore(p.pid) { // it will run no more, and an interrupt would end the dump
+		p.release()
+		return 0
+	}
 	defer reapDuringExec(tids)()
 	known := make(map[int]bool, len(p.threads))
 	for _, th := range p.threads {
@@ -89,6 +93,11 @@ func (p *process) seize() (excused int) {
 		}
 	}
 	return excused
+}
+
+func isDumpingCore(pid int) bool {
+	dumping, err := proc.Status(pid, "CoreDumping")
+	return err == nil && dumping[0] == "1"
 }
 
 // refused handles a thread that the kernel would not let us trace, and reports
@@ -208,6 +217,7 @@ func (p *process) collect(overdue bool) (late []int) {
 				late = append(late, th.tid)
 			case stopped:
 				th.stopped = true
+				p.hideInterruption(th.tid) // now, since we may die before the thaw
 			}
 		}
 		kept = append(kept, th)
@@ -260,7 +270,10 @@ func (p *process) release() {
 	}
 	p.threads = slices.DeleteFunc(p.threads, func(th thread) bool {
 		state, signal := peek(th.tid, unix.WNOTHREAD)
-		return state == gone || state == stopped && p.detach(th.tid, signal)
+		if state == stopped && !th.stopped {
+			p.hideInterruption(th.tid)
+		}
+		return state == gone || state == stopped && detach(th.tid, signal)
 	})
 	for i := range p.threads {
 		p.threads[i].stopped = false

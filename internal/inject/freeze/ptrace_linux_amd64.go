@@ -38,8 +38,7 @@ func peek(tid, flags int) (threadState, unix.Signal) {
 	return stopped, unix.Signal(info.Status)
 }
 
-func (p *process) detach(tid int, signal unix.Signal) bool {
-	p.hideInterruption(tid)
+func detach(tid int, signal unix.Signal) bool {
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_DETACH, uintptr(tid), 0, uintptr(signal), 0, 0)
 	return errno == 0
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/family"
 )
 
 // ErrNotFrozen reports a process that is running or has exited.
@@ -65,6 +66,8 @@ func describe(tid int) (Thread, bool) {
 		th.Signal, th.Trapped = signal, signal == unix.SIGTRAP && isFromTrap(tid)
 		ok := unix.PtraceGetRegs(tid, &th.Regs) == nil
 		if frame, finishing := finishFrame(tid, &th.Regs); finishing {
+			th.Regs.Rip, th.Regs.Rsp = frame.IP, frame.SP
+		} else if family.IsPolling(tid, &th.Regs) && proc.Peek(tid, th.Regs.Rsp, &frame) == nil {
 			th.Regs.Rip, th.Regs.Rsp = frame.IP, frame.SP
 		}
 		return th, ok

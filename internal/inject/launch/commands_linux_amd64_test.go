@@ -11,18 +11,37 @@ import (
 	"lull.example/lull/internal/base/must"
 )
 
-func TestGoServiceRunsOnWhileItsCommandsWaitForTheAgent(t *testing.T) {
+func buildCommander(t *testing.T, flags ...string) string {
 	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
 		t.Skip(err)
 	}
+	commander := filepath.Join(t.TempDir(), "commander")
+	if out, code := result(exec.Command("go", append(append([]string{"build", "-o", commander}, flags...), "./testdata/commander")...)); code != 0 {
+		t.Fatal(out)
+	}
+	return commander
+}
+
+func TestWaitingCommandKeepsOnlyTheSocketsThatItInherits(t *testing.T) {
+	h := newHost(t)
+	d := h.talk(t, buildCommander(t), "port")
+	d.pid()
+	h.stop()
+	d.proceed()
+	if got := d.line(); got != "<nil>" {
+		t.Errorf("the address could not be used again: %s", got)
+	}
+	h.serve(t)
+	if got := d.line(); got != "<nil>" {
+		t.Errorf("the command lacks its socket: %s", got)
+	}
+}
+
+func TestGoServiceRunsOnWhileItsCommandsWaitForTheAgent(t *testing.T) {
 	for name, flags := range map[string][]string{"plain": nil, "stripped pie": {"-buildmode=pie", "-ldflags=-s -w"}, "unoptimised": {"-gcflags=all=-N -l"}} {
 		t.Run(name, func(t *testing.T) {
-			commander := filepath.Join(t.TempDir(), "commander")
-			if out, code := result(exec.Command("go", append(append([]string{"build", "-o", commander}, flags...), "./testdata/commander")...)); code != 0 {
-				t.Fatal(out)
-			}
 			h := newHost(t)
-			d := h.talk(t, "env", "GOMAXPROCS=1", commander)
+			d := h.talk(t, "env", "GOMAXPROCS=1", buildCommander(t, flags...))
 			pid := d.pid()
 			defer time.AfterFunc(must.Patience, func() { _ = syscall.Kill(pid, syscall.SIGKILL) }).Stop()
 			for range 2 { // the second time, in the rooms of the first

@@ -32,10 +32,11 @@ var uses = map[uintptr][][6]uint64{
 	unix.SYS_CLONE: {{ThreadFlags, pointer}},
 	unix.SYS_FCNTL: {{anyFD, unix.F_GETFD}},
 	// WAKE and WAIT, shared and private, and WAIT_BITSET.
-	unix.SYS_FUTEX:    {{pointer, 0}, {pointer, 1}, {pointer, 9}, {pointer, 128}, {pointer, 129}},
-	unix.SYS_IOCTL:    {{anyFD, 0x40085400, pointer}}, // TFD_IOC_SET_TICKS
-	unix.SYS_MADVISE:  {{pointer, page, unix.MADV_WIPEONFORK}, {pointer, page, unix.MADV_KEEPONFORK}},
-	unix.SYS_MPROTECT: {{pointer, page, readWrite | unix.PROT_EXEC}, {pointer, page, unix.PROT_READ | unix.PROT_EXEC}},
+	unix.SYS_FUTEX:      {{pointer, 0}, {pointer, 1}, {pointer, 9}, {pointer, 128}, {pointer, 129}},
+	unix.SYS_GETSOCKOPT: {{anyFD, unix.SOL_SOCKET, unix.SO_TYPE, pointer, pointer}},
+	unix.SYS_IOCTL:      {{anyFD, 0x40085400, pointer}}, // TFD_IOC_SET_TICKS
+	unix.SYS_MADVISE:    {{pointer, page, unix.MADV_WIPEONFORK}, {pointer, page, unix.MADV_KEEPONFORK}},
+	unix.SYS_MPROTECT:   {{pointer, page, readWrite | unix.PROT_EXEC}, {pointer, page, unix.PROT_READ | unix.PROT_EXEC}},
 	unix.SYS_MMAP: {
 		{0, page, readWrite, anonymous, ^uint64(0)},
 		{pointer, page, unix.PROT_READ | unix.PROT_EXEC, anonymous | unix.MAP_FIXED_NOREPLACE, ^uint64(0)},
