@@ -55,12 +55,16 @@ type NameRequest struct {
 
 // AuditRequest asks for the last entries of the audit log.
 type AuditRequest struct {
-	Latest int `json:"latest"`
+	Latest int `json:"latest"` // 0 for all
+	// After, if set, takes the place of Latest, and is the Next of the page before.
+	After uint64 `json:"after,omitempty"`
 }
 
 // AuditLog is a list of actions, oldest first.
 type AuditLog struct {
 	Entries []AuditEntry `json:"entries"`
+	// Next is set if more entries follow.
+	Next uint64 `json:"next,omitempty"`
 }
 
 // An AuditEntry records who did what.

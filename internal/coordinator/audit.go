@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -39,17 +41,39 @@ func (c *auditLog) post(user, action, detail string) {
 }
 
 func (c *auditLog) getAudit(_ context.Context, request api.AuditRequest) (api.AuditLog, error) {
-	count := uint64(maxAuditPage)
-	if request.Latest > 0 {
-		count = min(count, uint64(request.Latest))
-	}
 	log := api.AuditLog{Entries: []api.AuditEntry{}}
 	c.db.Settle()
 	err := c.db.View(func(tx *store.Tx) {
 		last := auditEntries.Last(tx)
-		for _, entry := range auditEntries.After(tx, last-min(last, count)) {
-			log.Entries = append(log.Entries, entry)
+		if request.After == 0 && request.Latest > 0 {
+			request.After = last - min(last, uint64(request.Latest))
+		}
+		for index, entry := range auditEntries.After(tx, request.After) {
+			if log.Entries = append(log.Entries, entry); len(log.Entries) == maxAuditPage && index < last {
+				log.Next = index
+				break
+			}
 		}
 	})
 	return log, err
+}
+
+// salvage begins an empty log with what is left of the last one, in a file that was set aside as damaged.
+func (c *auditLog) salvage() {
+	if last, err := store.Read(c.db, auditEntries.Last); err != nil || last > 0 {
+		return
+	}
+	entries, err := auditEntries.Salvage(c.db)
+	if err == nil {
+		err = store.InBatches(c.db, slices.Values(entries), func(entry api.AuditEntry) int { return len(entry.Detail) }, func(tx *store.Tx, entries []api.AuditEntry) {
+			for _, entry := range entries {
+				auditEntries.AppendWithin(tx, entry, keptAuditBytes)
+			}
+		})
+	}
+	if err != nil {
+		slog.Error("cannot take the audit log out of the damaged file", "error", err)
+	} else if len(entries) > 0 {
+		c.post(administrator, "audit log salvaged", fmt.Sprintf("%d entries from a damaged file; any that were damaged are missing", len(entries)))
+	}
 }

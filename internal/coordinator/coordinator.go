@@ -127,6 +127,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := newCoordinator(&fleet{ctx: ctx, began: time.Now(), db: db, audit: auditLog{db}, hosts: hosts.NewTable()})
 	c.hits = hits.New(db, c.awaitHosts)
+	c.audit.salvage()
 	binaries := builds.Open(config.Home.Builds())
 	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.post)
 	c.readers = readers.New(ctx, binaries, c.census)

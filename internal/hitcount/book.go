@@ -31,6 +31,8 @@ type Entry struct {
 	// A counter is lost once its host has another, and settled once its hits have been accounted for.
 	Lost    bool `json:"lost,omitempty"`
 	Settled bool `json:"settled,omitempty"`
+	// Hearsay is how much of Through only other hosts have spoken for.
+	Hearsay uint64 `json:"hearsay,omitempty"`
 }
 
 // keptMet bounds an Entry. A stored pass that is further behind is taken for unmet, and its hit is owed.
@@ -54,6 +56,8 @@ func (e *Entry) use(test Test, s Span) {
 type Grant struct {
 	Spans []Span `json:"spans"`
 	Total uint64 `json:"total"`
+	// Departed is set if the host's copy is out of date.
+	Departed Departed `json:"departed,omitempty"`
 }
 
 // Note takes in a host's report, which must be its newest.
@@ -71,6 +75,7 @@ func (b *Book) Note(test Test, host string, r Report) {
 		e = &Entry{}
 		b.Hosts[r.Epoch] = e
 	}
+	b.Total, e.Through, e.Hearsay = b.Total-e.Hearsay, e.Through-e.Hearsay, 0
 	if r.Decided > e.Through {
 		e.use(test, e.Share.within(e.Through+1, r.Decided))
 		b.Total, e.Through = b.Total+r.Decided-e.Through, r.Decided

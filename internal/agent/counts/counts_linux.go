@@ -80,11 +80,12 @@ type count struct {
 	table   *Table
 
 	wake     chan struct{}
-	cleared  atomic.Int64 // when, or 0 while the breakpoint stands
-	awaited  atomic.Int32 // threads that wait for a verdict
-	armed    atomic.Bool  // in some member, so that it is worth a share
-	settled  atomic.Bool  // it was cleared, and the coordinator knows its last state
-	caughtUp atomic.Bool  // see catchUp
+	cleared  atomic.Int64      // when, or 0 while the breakpoint stands
+	awaited  atomic.Int32      // threads that wait for a verdict
+	armed    atomic.Bool       // in some member, so that it is worth a share
+	settled  atomic.Bool       // it was cleared, and the coordinator knows its last state
+	caughtUp atomic.Bool       // see catchUp
+	departed hitcount.Departed // used by one session at a time
 
 	mu      sync.Mutex                // nothing of the agent's is taken under it
 	numbers [2]map[string]uint64      // of the latest passes, by id
@@ -240,6 +241,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 	defer ticker.Stop()
 	var recalled chan error // while a recall is awaited
 	var sent hostapi.CountRequest
+	leavers := -1 // how many hosts had left the roster at the last call, if there has been one
 	go c.catchUp(ctx)
 	pace := rate.NewLimiter(answersPerSecond, answerBurst)
 	for asked := false; ; {
@@ -253,12 +255,21 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 		request := c.request()
 		r, first := request.Report, !asked && c.armed.Load()
 		request.WantsShare, asked = !cleared && (first || r.Wanted > r.Decided), asked || first
-		if r != sent.Report || request.CaughtUp != sent.CaughtUp || request.WantsShare || r.Wanted > r.Decided {
+		roster := c.table.config.Orders.Get().Roster
+		left := roster.LastID - len(roster.ByID)
+		if request.DepartedSum = c.departed.Sum(); leavers < 0 {
+			request.Departed = c.departed
+		}
+		if left != leavers || r != sent.Report || request.CaughtUp != sent.CaughtUp || request.WantsShare || r.Wanted > r.Decided {
 			grant, err := hostapi.Count.Call(ctx, client, request)
 			if err != nil {
 				return err
 			}
 			paced := r.Wanted > r.Decided && c.awaited.Load() == 0
+			if leavers = left; grant.Departed != nil {
+				c.departed = grant.Departed
+			}
+			request.Departed = nil
 			c.account.Apply(grant)
 			c.table.changed.Broadcast()
 			if sent = request; paced && !pace.Allow() {

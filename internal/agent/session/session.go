@@ -159,11 +159,15 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 	name := cmp.Or(s.config.Name, old.Name, machine)
 	s.config.Uplink.SetJoining(name, secret)
 	defer func() { s.config.Uplink.SetJoining(s.config.Uplink.HostName(), "") }()
+	orders := *s.config.Orders.Get()
+	if old.Coordinator != s.ticket.Coordinator && old.Coordinator != (rpc.Fingerprint{}) {
+		orders.Revocations = nil // they are of another key's tickets, and would end this one's
+	}
 	welcome, err := hostapi.Join.Call(s.config.Ctx, client, hostapi.JoinRequest{
 		Protocol: hostapi.Protocol, Version: version.String(),
 		Name: name, AnyName: s.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
-		Site: s.enrolment.site, Orders: *s.config.Orders.Get(), Inventory: s.config.Host.Inventory(),
+		Site: s.enrolment.site, Orders: orders, Inventory: s.config.Host.Inventory(),
 	})
 	if err != nil {
 		return err

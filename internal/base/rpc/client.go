@@ -12,7 +12,10 @@ import (
 // sessionHeader names the prompt or editor on whose behalf a call is made.
 const sessionHeader = "Lull-Session"
 
-var errWrongKey = errors.New("the server has another key")
+var (
+	errWrongKey  = errors.New("the server has another key")
+	errOldServer = errors.New("the server speaks another protocol")
+)
 
 // A Client calls one server. It is safe for concurrent use.
 type Client struct {
@@ -83,6 +86,8 @@ func (c *Client) unreachable(ctx context.Context, err error) error {
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case errors.Is(err, errOldServer):
+		return Errorf(Invalid, "the server at %s is an older version of lull, and speaks another protocol; upgrade it", c.Address())
 	case errors.Is(err, errWrongKey):
 		return Errorf(Unauthenticated, "the server at %s is not the one that this ticket names; ask for a new ticket (`lull invite`)", c.Address())
 	}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"math"
 	"net"
 	"slices"
@@ -165,5 +166,9 @@ func (l *line) dial(ctx context.Context) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return dialed.(*tls.Conn), nil
+	conn := dialed.(*tls.Conn)
+	if conn.ConnectionState().NegotiatedProtocol != protocol {
+		return nil, errors.Join(errOldServer, conn.Close())
+	}
+	return conn, nil
 }

@@ -168,6 +168,11 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 			n.serials[r.Epoch], n.heard[host] = request.Serial, true
 			n.book.Note(test, host, r)
 			n.listed = max(n.listed, request.Listed)
+			for epoch, through := range request.Departed {
+				if !n.whole && n.serials[epoch] == 0 { // later the total may have them by another way
+					n.book.Recall(epoch, through)
+				}
+			}
 		}
 	})
 	if request.CaughtUp && newest {
@@ -286,6 +291,13 @@ func (c *Counts) answer(n *count, test hitcount.Test, request hostapi.CountReque
 	}
 	if grant, answered = n.book.Answer(test, r, sharers); n.book.Recalling() != wasRecalling {
 		n.changed.Broadcast()
+	}
+	present := make(map[string]bool, len(hosts))
+	for _, host := range hosts {
+		present[host] = true
+	}
+	if departed := n.book.Departed(func(host string) bool { return !present[host] }); departed.Sum() != request.DepartedSum {
+		grant.Departed = departed
 	}
 	return grant, answered, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // reserve finds the place of some more bytes of a draft. Nothing is evicted for a draft, which
@@ -52,4 +53,17 @@ func (s *Store) inTheWay(newest *Kept) (oldest *Kept) {
 		}
 	}
 	return oldest
+}
+
+// fit drops what is over limits that may be lower than when the snapshots were taken. Nobody else uses the store yet.
+func (s *Store) fit() {
+	used := map[string]int64{}
+	for _, k := range slices.Backward(s.List()) {
+		if used[k.Owner] += k.size; used[k.Owner] > s.limits.Bytes/userShare {
+			s.Remove(k, k.Owner, "snapshot dropped for room")
+		}
+	}
+	for old := s.inTheWay(new(Kept)); old != nil; old = s.inTheWay(new(Kept)) {
+		s.Remove(old, old.Owner, "snapshot dropped for room")
+	}
 }

@@ -95,6 +95,7 @@ func Open(dir string, limits Limits, builds Builds, audit func(user, action, det
 			}
 		}
 	}
+	s.fit()
 	return s
 }
 

@@ -123,5 +123,16 @@ func auditCommand() *cobra.Command {
 	var request api.AuditRequest
 	cmd := &cobra.Command{Use: "audit", Short: "Show who paused, resumed or changed what"}
 	cmd.Flags().IntVar(&request.Latest, "last", 100, "how many entries to show")
-	return asking(cmd, api.GetAudit, &request, nil, func(in *invocation, log api.AuditLog) { in.out.Audit(log.Entries) })
+	return reporting(cmd, func(in *invocation) (log api.AuditLog, err error) {
+		log, err = call(in, api.GetAudit, request)
+		for err == nil && log.Next != 0 {
+			var page api.AuditLog
+			page, err = call(in, api.GetAudit, api.AuditRequest{After: log.Next})
+			log = api.AuditLog{Entries: append(log.Entries, page.Entries...), Next: page.Next}
+		}
+		if request.Latest > 0 { // some may have come meanwhile
+			log.Entries = log.Entries[max(0, len(log.Entries)-request.Latest):]
+		}
+		return log, err
+	}, func(in *invocation, log api.AuditLog) { in.out.Audit(log.Entries) })
 }
