@@ -167,6 +167,16 @@ func checkProgram(t *testing.T, program truth.Program, record *truth.Record, boa
 }
 
 func checkBuilds(t *testing.T, builds string, program truth.Program, record *truth.Record, board *scoreboard, seed uint64, sets int) {
+	eachTrial(t, builds, program, record, board, seed, func(r *trial) {
+		r.checkValues()
+		r.checkConditions()
+		for i := 0; i < sets && len(r.exact) > 0; i++ {
+			r.Run("set", r.checkSet)
+		}
+	})
+}
+
+func eachTrial(t *testing.T, builds string, program truth.Program, record *truth.Record, board *scoreboard, seed uint64, check func(*trial)) {
 	stepsOf := make([][]int, len(record.Sites))
 	for i, step := range record.Steps {
 		stepsOf[step.Site] = append(stepsOf[step.Site], i)
@@ -181,11 +191,7 @@ func checkBuilds(t *testing.T, builds string, program truth.Program, record *tru
 			r := &trial{T: t, Record: record, build: build, dir: t.TempDir(), board: board, random: rand.New(rand.NewPCG(seed, 2)), stepsOf: stepsOf}
 			must.Succeed(t, program.Write(r.dir))
 			r.compile()
-			r.checkValues()
-			r.checkConditions()
-			for i := 0; i < sets && len(r.exact) > 0; i++ {
-				t.Run("set", r.checkSet)
-			}
+			check(r)
 		})
 	}
 }
@@ -204,6 +210,9 @@ func (r *trial) compile() {
 		if err = weave.Build(r.Context(), args, weave.Stdio{Err: &complaints}); err == nil {
 			annotateBinary(r.T, r.dir, r.binary)
 		}
+	case "unoptimised":
+		args = append(args, "-gcflags=-N -l")
+		fallthrough
 	default:
 		command := exec.Command("go", append([]string{"build"}, args...)...)
 		command.Stderr = &complaints
@@ -212,7 +221,7 @@ func (r *trial) compile() {
 	if err != nil || strings.Contains(complaints.String(), "lull:") {
 		r.Fatal(err, complaints.String())
 	}
-	if r.build != "plain" {
+	if r.build != "plain" && r.build != "unoptimised" {
 		must.Succeed(r.T, os.RemoveAll(r.dir))
 	}
 }
@@ -448,9 +457,14 @@ func (r *trial) checkConditions() {
 	}
 }
 
-// checkSet makes one assignment, and compares what the program then prints with a twin that made the same.
 func (r *trial) checkSet(t *testing.T) {
-	site := r.exact[r.random.IntN(len(r.exact))]
+	r.checkSetAt(t, r.exact[r.random.IntN(len(r.exact))], func(settings []recorded.Setting) recorded.Setting {
+		return settings[r.random.IntN(len(settings))]
+	})
+}
+
+// checkSetAt makes one assignment, and compares what the program then prints with a twin that made the same.
+func (r *trial) checkSetAt(t *testing.T, site int, choose func(possible []recorded.Setting) recorded.Setting) {
 	x, index := r.start(t), r.stepsOf[site][0]
 	r.arm(x, site, "")
 	x.send()
@@ -467,7 +481,7 @@ func (r *trial) checkSet(t *testing.T) {
 	if len(settings) == 0 {
 		return
 	}
-	set := settings[r.random.IntN(len(settings))]
+	set := choose(settings)
 	frame := frames[set.Frame]
 	f := finding{question: "set", text: fmt.Sprintf("%s:%d (%s of %s): %s = %s", filepath.Base(frame.File), frame.Line, frameKind(set.Frame), r.Sites[site].Location(""), set.Target, set.Source)}
 	_, refusal := x.Set(frame.Place, set.Target, set.Source)

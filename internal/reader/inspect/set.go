@@ -178,13 +178,16 @@ func (x *setter) store(to expr.Value, data target.Bytes) error {
 	w := frameWriter{setter: x, own: own}
 	if own != nil {
 		w.assignment = variables.Assignment{Variable: own.Variable, Span: variables.Span{Start: offset, End: offset + to.Size()}, ChangesCode: changesCode(to, data)}
+		w.isInHand = x.tables.variables.IsInHand(own.frame.withSource(), w.assignment)
 	}
 	if !expr.IsTemporary(to.Addr) {
 		w.toMemory(to.Addr, data)
 		return w.finish()
 	}
-	for i := 0; own != nil && i < len(own.Pieces); i++ {
-		p := own.Pieces[i]
+	if own == nil {
+		return w.finish()
+	}
+	for _, p := range x.tables.variables.WithSpills(own.frame.withSource(), own.Variable) {
 		start, end := max(p.Start, offset), min(p.End, offset+to.Size())
 		for j := 0; j < len(p.Cells) && start < end; j++ {
 			if c, part := p.Cells[j], data.Part(start-offset, end-offset); c.Kind == machine.Slot {

@@ -18,6 +18,7 @@ type frameWriter struct {
 	*setter
 	own        *binding             // nil if the variable is not in a frame
 	assignment variables.Assignment // to that variable
+	isInHand   bool                 // the code will take that variable from a register, and not from its slot
 
 	slots     []variables.Span
 	registers []machine.Cell
@@ -37,6 +38,9 @@ func (w *frameWriter) toMemory(addr uint64, data target.Bytes) {
 	w.err = errors.Join(w.err, w.mem.Read(was, addr))
 	w.change.Writes, w.slots = append(w.change.Writes, target.Write{Addr: addr, Was: was, Bytes: data}), append(w.slots, written)
 	w.err = errors.Join(w.err, w.checkLoaded(written, was))
+	if w.own != nil && w.own.HasOwnSlot() && !w.isInHand {
+		return // a register that equals it is there for something that an earlier line made of it
+	}
 	for _, c := range w.copiesIn(written) {
 		if !slices.Contains(w.registers, c.register) {
 			w.toRegister(c.register, 0, data.Part(c.Start-addr, c.End-addr))
@@ -45,7 +49,7 @@ func (w *frameWriter) toMemory(addr uint64, data target.Bytes) {
 }
 
 // checkLoaded fails if the innermost frame may go on using what it has stored in some memory outside it, or loaded from there. A store
-// counts unless it is known to have gone elsewhere. A load's address is not known any more, so any that has the same value counts.
+// or a comparison counts unless it is known to have gone elsewhere. If a load's address is not known any more, it counts if it has the same value.
 func (w *frameWriter) checkLoaded(memory variables.Span, was []byte) error {
 	if w.still == nil || w.still.frames[0].Regs == nil || w.still.frames[0].Compiled == nil {
 		return nil
@@ -54,9 +58,15 @@ func (w *frameWriter) checkLoaded(memory variables.Span, was []byte) error {
 	if memory.Overlaps(variables.Span{Start: top.SP, End: top.CFA}) {
 		return nil
 	}
-	for _, store := range w.tables.variables.RecentStores(top.At) {
+	for _, store := range w.tables.variables.RecentStores(top.Compiled, top.At) {
 		if addr, ok := w.addressOf(store, top); !ok || memory.Overlaps(variables.Span{Start: addr, End: addr + uint64(store.Size)}) {
-			return fmt.Errorf("%s cannot be set here, since the optimised code may go on using a value that it has just stored: step, and try again, or %s", w.name, debugMain)
+			return fmt.Errorf("%s cannot be set here, since the code may go on using a value that it has just stored: step past a call, and try again", w.name)
+		}
+	}
+	errLoaded := fmt.Errorf("%s cannot be set here, since the optimised code may go on using the value that it has just read: step past a call, and try again, or %s", w.name, debugMain)
+	for _, load := range w.tables.variables.RecentLoads(top.At) {
+		if addr, ok := w.addressOf(load, top); ok && memory.Overlaps(variables.Span{Start: addr, End: addr + uint64(load.Size)}) || !ok && load.SetsFlags {
+			return errLoaded
 		}
 	}
 	for _, c := range w.tables.variables.LoadedCells(top.At) {
@@ -68,7 +78,7 @@ func (w *frameWriter) checkLoaded(memory variables.Span, was []byte) error {
 		}
 		for word := range slices.Chunk(was, wordSize) {
 			if bytes.HasPrefix(held, word) {
-				return fmt.Errorf("%s cannot be set here, since the optimised code may have its value in a register: step, and try again, or %s", w.name, debugMain)
+				return errLoaded
 			}
 		}
 	}
@@ -91,7 +101,7 @@ func (w *frameWriter) copiesIn(memory variables.Span) (copies []registerCopy) {
 	if !memory.Overlaps(variables.Span{Start: st.at.SP(), End: uint64(cfa) + maxArgumentBytes}) {
 		return nil
 	}
-	for _, c := range st.variables.RegisterCopies(st.frames[0].Compiled, st.at.PC(), int64(memory.Start)-cfa, int64(memory.End)-cfa) {
+	for _, c := range st.variables.RegisterCopies(st.frames[0].Compiled, st.at.PC(), int64(memory.Start)-cfa, int64(memory.End)-cfa, w.isInHand) {
 		copies = append(copies, registerCopy{variables.Span{Start: uint64(cfa + c.At), End: uint64(cfa + c.At + c.Size)}, c.Register})
 	}
 	return copies
@@ -111,7 +121,7 @@ func (w *frameWriter) finish() error {
 		return w.err
 	}
 	if why, remedy := w.obstacle(), "step, and try again"; why != "" {
-		if w.own.frame.Compiled.Unit.Optimised {
+		if w.own.frame.Compiled.Unit.Optimised || !w.own.IsPinned() {
 			remedy += ", or " + debugMain
 		}
 		return fmt.Errorf("%s cannot be set here, since %s: %s", w.name, why, remedy)

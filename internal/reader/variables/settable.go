@@ -1,7 +1,9 @@
 package variables
 
 import (
+	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
@@ -30,7 +32,7 @@ func (f *Finder) Obstacle(frame Frame, a Assignment) string {
 	x, v := f.listerOf(frame), a.Variable
 	switch {
 	case v.home == pinned && x != nil:
-		return ""
+		return x.obstacleInHand(a)
 	case v.Captured:
 		return "this function literal has only a copy of it"
 	case x == nil || x.goal < 0:
@@ -44,7 +46,7 @@ func (f *Finder) Obstacle(frame Frame, a Assignment) string {
 	case a.ChangesCode && x.mayBeDevirtualised(v):
 		return "the compiler may have tied its calls to the value that it has"
 	case v.home == inSlot:
-		return x.obstacleInSlot(a)
+		return cmp.Or(x.obstacleInSlot(a), x.obstacleInHand(a))
 	}
 	if v.Source.Index && isNumber(v.Type) || v.Source.Indexed && hasBounds(v.Type) {
 		return "the optimised code may have checked its bounds or its type already"
@@ -99,50 +101,6 @@ func (x *lister) mayBeDevirtualised(v *Variable) bool {
 	return x.fn.isOptimised() || isInterface && slices.ContainsFunc(x.fn.code, func(in machine.Instruction) bool { return in.Callee == "runtime.panicdottypeI" })
 }
 
-// obstacleInSlot looks at the code since the last call. Up to the next, the compiler uses
-// what it last stored in the slot or loaded from it, even in unoptimised code.
-func (x *lister) obstacleInSlot(a Assignment) string {
-	v := a.Variable
-	if x.InCall || len(v.Pieces) != 1 || v.Pieces[0].Cells[0].Kind != machine.Slot {
-		return ""
-	}
-	own, size := machine.Cell{Kind: machine.Slot, At: v.Pieces[0].Cells[0].At + int64(a.Start)}, int64(a.End-a.Start)
-	loads := func(in *machine.Instruction) bool {
-		return slices.ContainsFunc([]machine.Cell{in.Loads, in.From}, func(c machine.Cell) bool {
-			return c.Kind == machine.Slot && c.At < own.At+size && own.At < c.At+max(in.Size, 1)
-		})
-	}
-	recent := x.fn.sinceLastCall(x.goal)
-	if x.fn.isOptimised() {
-		whole := v.Pieces[0]
-		if slices.ContainsFunc(recent, func(in *machine.Instruction) bool { return loads(in) || touches(in, whole.Cells[0], whole.Size()) }) {
-			return "the optimised code may go on using the value that it has just had"
-		}
-		return ""
-	}
-	i := slices.IndexFunc(recent, func(in *machine.Instruction) bool { return in.Writes(own, size) })
-	if i < 0 || !recent[i].IsFixed && recent[i].From != zeroRegister {
-		return ""
-	}
-	last, loaded := x.Line, map[int]bool{}
-	for work, seen := []int{x.goal}, map[int]bool{}; len(work) > 0; work = work[1:] {
-		if i, in := work[0], &x.fn.code[work[0]]; !seen[i] && (!in.Joins || i == x.goal) {
-			line := x.fn.lineAt(x.instance, i)
-			seen[i], last = true, max(last, line)
-			loaded[line] = loaded[line] || loads(in) || touches(in, own, size) && !in.Writes(own, size)
-			if !in.IsCall {
-				work = append(work, in.Next...)
-			}
-		}
-	}
-	for _, r := range reads(v) {
-		if x.Line <= r.Line() && r.Line() <= last && !loaded[r.Line()] {
-			return fmt.Sprintf("the compiler has already put its value into line %d", r.Line())
-		}
-	}
-	return ""
-}
-
 // sinceLastCall returns the instructions that may have run since one, the latest first.
 func (f *function) sinceLastCall(goal int) (recent []*machine.Instruction) {
 	type stretch struct{ block, end int }
@@ -181,24 +139,55 @@ func (x *lister) obstacleInValues(v *Variable, p Piece) string {
 			return "the compiler keeps a copy of it that may be another variable's"
 		}
 	}
-	isCompared := value.kind == merged
+	isCompared, withConstant := value.kind == merged, false
 	for i := range x.fn.code {
 		if in := &x.fn.code[i]; in.Reached && in.Width == 0 && !in.IsCall && n.precedes(i, x.goal) && n.reads(i, value) {
+			withConstant = withConstant || bits.OnesCount64(in.Uses) == 1
 			if isCompared = true; !in.SetsFlags {
 				return "the optimised code has worked something out from it, and may use that again"
 			}
 		}
 	}
+	isInLoop := x.fn.isInLoop(x.goal)
+	compares := func(line int, hasRun bool) bool {
+		return x.lineHas(line, func(i int) bool {
+			return x.fn.code[i].SetsFlags && n.reads(i, value) && (!hasRun || n.precedes(i, x.goal))
+		})
+	}
 	for _, r := range reads(v) {
 		switch line, use := r.Line(), r.Use(); {
-		case use == history.Compared && isCompared && line >= x.Line && !x.lineHas(line, func(i int) bool { return x.fn.code[i].SetsFlags && n.reads(i, value) }):
+		case use == history.Compared && isCompared && line >= x.Line && !compares(line, false):
 			return fmt.Sprintf("the optimiser may have settled the comparison on line %d", line)
+		case isCompared && hasRange(v.Type) && (line >= x.Line || isInLoop) && x.mayUseRange(r, n, value, withConstant):
+			return fmt.Sprintf("the optimiser may have built line %d on what a comparison has proved of it", line)
 		case !x.hasRun(line, since):
-		case use == history.Shared, use == history.Argument && !x.callsOutOfLine(line):
-			return fmt.Sprintf("the compiler may keep what line %d made of it in the same place", line)
+		case use == history.Operand && line == v.Source.Declared && value.kind == merged: // the end of a for statement's turn, which is yet to come
+		case use == history.Argument && x.callsOutOfLine(line), use == history.Compared && compares(line, true):
+		default:
+			return fmt.Sprintf("the compiler may keep what line %d made of it in the same place, or work it out later", line)
 		}
 	}
 	return ""
+}
+
+// mayUseRange reports false if a line's code only adds to a value, compares it or passes it on, which it does the same
+// way in any range. But a value that was compared with a constant may have become that constant.
+func (x *lister) mayUseRange(r history.Read, n *numbering, value datum, withConstant bool) bool {
+	has := func(test func(*machine.Instruction) bool) bool {
+		return x.lineHas(r.Line(), func(i int) bool { return test(&x.fn.code[i]) && n.reads(i, value) })
+	}
+	switch {
+	case x.lineHas(r.Line(), func(i int) bool {
+		in := &x.fn.code[i]
+		return !in.Adds && !in.OnlyMoves && !in.Operand.IsLoaded && !in.SetsFlags && !in.IsLandmark()
+	}):
+		return true
+	case r.Use() == history.Operand:
+		return !has(func(in *machine.Instruction) bool { return in.Adds })
+	case r.Use() == history.Compared:
+		return !has(func(in *machine.Instruction) bool { return in.SetsFlags })
+	}
+	return withConstant || r.Use() != history.Argument
 }
 
 // origin returns the first line of the assignment that the frame sees, and whether only this variable was given its value.
@@ -278,6 +267,15 @@ func isNumber(typ godwarf.Type) bool {
 	return false
 }
 
+// hasRange reports false for a type of which a comparison proves nothing but another comparison.
+func hasRange(typ godwarf.Type) bool {
+	switch godwarf.ResolveTypedef(typ).(type) {
+	case *godwarf.PtrType, *godwarf.MapType, *godwarf.ChanType, *godwarf.FuncType, *godwarf.InterfaceType, *godwarf.FloatType:
+		return false
+	}
+	return true
+}
+
 func hasBounds(typ godwarf.Type) bool {
 	switch godwarf.ResolveTypedef(typ).(type) {
 	case *godwarf.PtrType, *godwarf.MapType:
@@ -286,88 +284,5 @@ func hasBounds(typ godwarf.Type) bool {
 	return !isNumber(typ)
 }
 
-// A RegisterCopy holds the same as some bytes of a frame.
-type RegisterCopy struct {
-	At, Size int64 // from the CFA
-	Register machine.Cell
-}
-
-// RegisterCopies returns the registers that are sure to equal some of the slots between two offsets, and that the
-// code will read. Even unoptimised code goes on using them in place of the slots.
-func (f *Finder) RegisterCopies(compiled *symbols.Func, pc uint64, from, to int64) (copies []RegisterCopy) {
-	fn := f.function(compiled)
-	if fn == nil || fn.code == nil {
-		return nil
-	}
-	goal, seen := fn.code.Find(pc), map[[2]int64]bool{}
-	for _, in := range fn.code {
-		for _, c := range []machine.Cell{in.From, in.To} {
-			if c.Kind != machine.Slot || seen[[2]int64{c.At, in.Size}] || in.Size == 0 || c.At < from || c.At+in.Size > to {
-				continue
-			}
-			seen[[2]int64{c.At, in.Size}] = true
-			n := fn.number(in.Size, []machine.Cell{c})
-			if n == nil || n.before(goal) == nil {
-				continue
-			}
-			state := n.before(goal)
-			held := state[n.placeOf(c)]
-			for _, other := range n.cellsOf(held, state)[1:] {
-				// A register that was given the same number is no copy.
-				if held.kind != fixed && fn.code.WillRead(other, goal) {
-					copies = append(copies, RegisterCopy{c.At, in.Size, other})
-				}
-			}
-		}
-	}
-	return copies
-}
-
 // zeroRegister is one that Go keeps so.
 var zeroRegister = machine.Cell{Kind: machine.Register, At: regnum.AMD64_XMM0 + 15}
-
-// RecentStores returns those that optimised code may have made outside its frame since its last call. In place of a load
-// from there, it may use what it stored: as a constant, from a copy, or in what it has worked out.
-func (f *Finder) RecentStores(pc uint64) (stores []Access) {
-	fn := f.optimisedAt(pc)
-	if fn == nil {
-		return nil
-	}
-	goal, n := fn.code.Find(pc), fn.number(wordSize, nil)
-	for _, in := range fn.sinceLastCall(goal) {
-		i := fn.code.Find(in.PC)
-		if !in.Stores || fn.isBarrier(fn.blocks.Of[i]) {
-			continue
-		}
-		hasChanged := func(c machine.Cell) bool {
-			return c.Kind == machine.Register && (n == nil || n.before(i) == nil || n.before(goal) == nil || n.before(i)[c.At] != n.before(goal)[c.At])
-		}
-		stores = append(stores, Access{in, hasChanged(in.Operand.Base) || hasChanged(in.Operand.Index)})
-	}
-	return stores
-}
-
-// LoadedCells returns those in which optimised code has what it has loaded from outside its frame since its
-// last call, and which it will read. It may use them in place of that memory.
-func (f *Finder) LoadedCells(pc uint64) (cells []machine.Cell) {
-	fn := f.optimisedAt(pc)
-	if fn == nil {
-		return nil
-	}
-	goal, n := fn.code.Find(pc), fn.number(1, fn.allSlots(nil))
-	if n == nil || n.before(goal) == nil {
-		return nil
-	}
-	state := n.before(goal)
-	for _, in := range fn.sinceLastCall(goal) {
-		if in.Operand == (machine.Operand{}) || in.Operand.IsResult || in.To.Kind != machine.Register {
-			continue
-		}
-		for _, c := range n.cellsOf(datum{int64(fn.code.Find(in.PC)), int32(in.To.At), produced}, state) {
-			if fn.code.WillRead(c, goal) {
-				cells = append(cells, c)
-			}
-		}
-	}
-	return cells
-}
