@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -28,3 +30,5 @@ func (a *agent) dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.
 	}
 	return a.keeping.Dump(ctx, request)
 }
+
+func (a *agent) neededBuilds() ([]string, error) { return store.Read(a.db, hitlog.Builds) }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,14 +27,15 @@ type Keeper struct {
 	store   *builds.Store
 	members *members.Table
 	changed func()
+	needed  func() ([]string, error)
 
 	kept   atomic.Pointer[[]target.BuildID]
 	copies sync.Map // by target.BuildID: a channel that is closed once the copy is made
 }
 
-// Open takes up the copies in a folder. It calls changed when Kept has.
-func Open(dir string, members *members.Table, changed func()) *Keeper {
-	k := &Keeper{store: builds.Open(dir), members: members, changed: changed}
+// Open takes up the copies in a folder. It calls changed when Kept has, and needed for the builds that stored hits need.
+func Open(dir string, members *members.Table, changed func(), needed func() ([]string, error)) *Keeper {
+	k := &Keeper{store: builds.Open(dir), members: members, changed: changed, needed: needed}
 	k.list()
 	return k
 }
@@ -152,10 +154,14 @@ func (k *Keeper) copy(id target.BuildID, binary pinned) error {
 	return err
 }
 
-// prune spares the builds that run here, and the newest.
+// prune spares the builds that run here, those that the host's hits need, and the newest.
 func (k *Keeper) prune(newest target.BuildID) {
+	needed, err := k.needed()
+	if err != nil {
+		return
+	}
 	k.store.Prune(spareBytes, func(id target.BuildID) bool {
-		if id == newest || k.members.Find(func(m *members.Member) bool { return m.Describe().Build == string(id) }) != nil {
+		if id == newest || slices.Contains(needed, string(id)) || k.members.Find(func(m *members.Member) bool { return m.Describe().Build == string(id) }) != nil {
 			return true
 		}
 		k.copies.Delete(id) // if it goes, the next of its processes is copied again
