@@ -15,11 +15,12 @@ import (
 type hitService struct {
 	*host
 
-	unread   *unread.Queue
-	shots    sync.Map     // of *shot, by shotKey, while each is taken
-	scanning sync.Mutex   // one reader of the rings at a time
-	lastHits atomic.Int64 // when a ring last had hits, in real time
-	lacks    lacks
+	unread    *unread.Queue
+	shots     sync.Map     // of *shot, by shotKey, while each is taken
+	scanning  sync.Mutex   // one reader of the rings at a time
+	lastHits  atomic.Int64 // when a ring last had hits, in real time
+	lacks     lacks
+	uncounted uncounted
 }
 
 // dispatch starts on a hit. It must not wait, since all rings wait for it.

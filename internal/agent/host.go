@@ -61,9 +61,9 @@ type host struct {
 
 func (a *host) describe(p *parked.Thread, intent hostapi.Intent, plan *hostapi.Plan) hostapi.HitRecord {
 	m := p.Member
-	fleet, _ := a.page.Now()
-	if p.Outcome != trap.Held {
-		fleet -= a.page.Real() - p.Real
+	fleet := a.page.At(p.Real)
+	if now, _ := a.page.Now(); p.Outcome == trap.Held && m.Traps.IsParked(p.Hit) { // its clock has stood since
+		fleet = now
 	}
 	hit := api.Hit{
 		ID:         hitID(m, p.Hit),

@@ -50,6 +50,7 @@ func (a *hitService) scanRings() (conditional bool) {
 		if m.Traps != nil {
 			a.countOverflow(m)
 		}
+		a.settleCounted(m)
 		conditional = a.countFaults(m, exited) || conditional
 		if exited && m.Ring.IsSettled() {
 			a.processes.Retire(m)

@@ -282,7 +282,11 @@ func (v *visit) dismiss() {
 // list logs a pass as a hit.
 func (a *hitService) list(v *visit) {
 	t := v.Thread // without the visit's copies
-	a.outbox.Add(v.record, func() { t.AfterRelease(func() { a.settle(t.Member, t.Hit) }) })
+	saved := func() { a.settle(t.Member, t.Hit) }
+	if waiting := (uncountedPass{t, v.record.Waits}); v.record.AwaitsVerdict() {
+		saved = func() { a.keepInRing(waiting) }
+	}
+	a.outbox.Add(v.record, func() { t.AfterRelease(saved) })
 }
 
 // report tells a breakpoint's owner of a pass that may have been a hit.

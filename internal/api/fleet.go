@@ -21,6 +21,8 @@ type FleetState struct {
 	Hit    *Hit   `json:"hit"`
 	Queued int    `json:"queued"` // further hits waiting in this pause
 	Holds  []Hold `json:"holds,omitempty"`
+	// Stopping says that the fleet is still running, but hits wait for it to stop.
+	Stopping bool `json:"stopping,omitempty"`
 	// Notice says why the last pause or step ended, if nobody asked for that.
 	Notice string `json:"notice,omitempty"`
 	// Kept, in the reply to a Continue that keeps its stop, is the hit of the snapshot.

@@ -37,7 +37,7 @@ func (c *breakpointService) setBreakpoint(ctx context.Context, spec api.Breakpoi
 	if spec.Keeps() {
 		spec.Times = cmp.Or(spec.Times, 1)
 	}
-	if err := cmp.Or(tidyTrace(&spec.Trace), checkSpec(spec), c.checkGroup(spec), c.checkQuota(who.Name)); err != nil {
+	if err := cmp.Or(tidyTrace(&spec.Trace), checkSpec(spec), c.checkGroup(spec), checkQuota(c.orders.Get().Intents.ByID, who.Name, spec)); err != nil {
 		return api.Breakpoint{}, err
 	}
 	if spec.Stops() {
@@ -72,9 +72,9 @@ func (c *breakpointService) setBreakpoint(ctx context.Context, spec api.Breakpoi
 // addIntent stores a breakpoint, unless its owner was revoked or reached the quota while it was resolved.
 func (c *breakpointService) addIntent(ctx context.Context, intent hostapi.Intent) (id int, version uint64, err error) {
 	nextMayBeTaken := c.recoveries.MayLack(c.orders.Get(), c.hosts)
-	intent.Ticket = callerOf(ctx).Serial + 1
+	intent.Ticket = cmp.Or(intent.Ticket, callerOf(ctx).Serial+1)
 	version = c.orders.Change(func(orders *hostapi.Orders) {
-		if err = cmp.Or(c.tickets.checkRevoked(ctx), c.checkQuota(intent.Owner)); err == nil {
+		if err = cmp.Or(c.tickets.checkRevoked(ctx), checkQuota(orders.Intents.ByID, intent.Owner, intent.BreakpointSpec)); err == nil {
 			if id = orders.Intents.LastID + 1; nextMayBeTaken {
 				orders.Intents, id = orders.Intents.Reserve(c.began)
 			}

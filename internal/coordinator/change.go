@@ -56,6 +56,27 @@ func (c *breakpointService) change(ctx context.Context, request api.ChangeReques
 	return c.describe(request.ID, intent)
 }
 
+// recount replaces a breakpoint, since the hosts share out its count by its test. The new one
+// means the same statement, and lasts as long.
+func (c *breakpointService) recount(ctx context.Context, request api.RecountRequest) (api.Breakpoint, error) {
+	intent, err := c.ownIntent(ctx, request.ID)
+	if err != nil {
+		return api.Breakpoint{}, err
+	}
+	intent.HitCondition = request.HitCondition
+	if err := checkSpec(intent.BreakpointSpec); err != nil {
+		return api.Breakpoint{}, err
+	}
+	id, _, err := c.addIntent(ctx, intent)
+	if err != nil {
+		return api.Breakpoint{}, err
+	}
+	_, version := c.removeBreakpoints(func(old int, _ hostapi.Intent) bool { return old == request.ID })
+	c.audit.post(callerOf(ctx).Name, "break", fmt.Sprintf("%d: %s %s, in place of %d", id, intent.Group, intent.Location, request.ID))
+	c.hosts.AwaitApplied(ctx, version)
+	return c.describe(id, intent)
+}
+
 func describeChange(request api.ChangeRequest) string {
 	words := []string{fmt.Sprintf("%d:", request.ID)}
 	if request.Disabled != nil {

@@ -44,6 +44,7 @@ func (c *coordinator) routes() http.Handler {
 	debug := c.userWith(api.RoleDebug)
 	api.Break.Handle(mux, limit, debug, c.breakpoints.setBreakpoint)
 	api.Change.Handle(mux, limit, debug, c.breakpoints.change)
+	api.Recount.Handle(mux, limit, debug, c.breakpoints.recount)
 	api.Clear.Handle(mux, limit, debug, c.breakpoints.clear)
 	api.GetSaved.Handle(mux, limit, debug, c.keeping.getSaved)
 	api.Discard.Handle(mux, limit, debug, c.keeping.discard)

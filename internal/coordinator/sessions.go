@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ import (
 // gone. A living one calls at least once in each api.WatchPeriod.
 const sessionTimeout = 8 * time.Second
 
+// longestStall is how long the coordinator may stand still before a living session could look gone.
+const longestStall = sessionTimeout - api.WatchPeriod - 2*time.Second
+
 func (c caller) holder() floor.Holder { return floor.Holder{User: c.Name, Session: c.session} }
 
 func holderOf(intent hostapi.Intent) floor.Holder {
@@ -25,6 +29,7 @@ func holderOf(intent hostapi.Intent) floor.Holder {
 type sessions struct {
 	mu       sync.Mutex
 	lastCall map[floor.Holder]time.Time
+	looked   time.Time // for those that have gone quiet
 }
 
 func (s *sessions) touch(who floor.Holder) {
@@ -43,9 +48,16 @@ func (s *sessions) touch(who floor.Holder) {
 func (s *sessions) takeExpired() map[floor.Holder]bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := time.Now()
+	if now.Sub(s.looked) > longestStall && !s.looked.IsZero() { // the silence was not theirs
+		for who := range s.lastCall {
+			s.lastCall[who] = now
+		}
+	}
+	s.looked = now
 	expired := map[floor.Holder]bool{}
 	maps.DeleteFunc(s.lastCall, func(who floor.Holder, at time.Time) bool {
-		if time.Since(at) > sessionTimeout {
+		if now.Sub(at) > sessionTimeout {
 			expired[who] = true
 		}
 		return expired[who]
@@ -68,6 +80,11 @@ func (c *pauseService) endSession(ctx context.Context, _ api.None) (api.None, er
 
 // evict removes the breakpoints of some holders, and then their holds and their jobs.
 func (c *pauseService) evict(ctx context.Context, eviction floor.Evict) {
-	c.breakpoints.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return eviction.Match(holderOf(intent)) })
+	removed, _ := c.breakpoints.removeBreakpoints(func(_ int, intent hostapi.Intent) bool { return eviction.Match(holderOf(intent)) })
+	for _, id := range removed.IDs() {
+		if eviction.Vanished {
+			c.audit.post(removed.ByID[id].Owner, "breakpoint removed", fmt.Sprintf("%d: %s", id, eviction.Why))
+		}
+	}
 	c.clock.awaitRunning(ctx, c.floor.Tell(eviction).Resumed)
 }

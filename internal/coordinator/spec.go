@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/token"
@@ -81,12 +82,18 @@ func looksMistyped(name, nearest string, edits int) bool {
 	return stem(name) != stem(nearest) && edits <= min(2, len(nearest)/3)
 }
 
-func (c *breakpointService) checkQuota(user string) error {
-	count := 0
-	for _, intent := range c.orders.Get().Intents.ByID {
+func checkQuota(standing map[int]hostapi.Intent, user string, spec api.BreakpointSpec) error {
+	count, counted := 0, 0
+	for _, intent := range standing {
 		if intent.Owner == user {
 			count++
 		}
+		if intent.Counts() {
+			counted++
+		}
+	}
+	if (hostapi.Intent{BreakpointSpec: spec}).Counts() && counted >= hitcount.MaxCounted {
+		return rpc.Errorf(rpc.Conflict, "the fleet has %d breakpoints with --hit-count, --times, --snapshot or --record, which is the limit; some must be cleared", counted)
 	}
 	if count >= maxBreakpointsPerUser {
 		return rpc.Errorf(rpc.Conflict, "you have %d breakpoints, which is the limit; clear some", count)

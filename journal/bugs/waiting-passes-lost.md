@@ -4,8 +4,11 @@ Found by a model tester of stored data. The coordinator was away, ten passes of 
 
 Such passes, and those that wait for a reader, leave their ring once they are on the disk, and nobody else has them.
 
-The agent now keeps beside the services, in `/dev/shm`, how many passes have ever been stored and how many of each breakpoint wait. A disk that has seen fewer is old
-or empty. The passes are then counted as skipped, and `lull breakpoints` gives the reason. They are not brought back: leaving them in the ring would use up the room that other breakpoints need.
+A pass that waits to be counted now keeps its place in the ring too, and an agent with an empty disk takes it from there, without its stack. It gives that place up if its
+process ends, or once it holds up 4,096 entries, since other breakpoints need the room.
+
+For those, and for the passes that wait for a reader, the agent keeps beside the services, in `/dev/shm`, how many passes have ever been stored and how many of each breakpoint wait. A disk that has seen fewer is old
+or empty. The passes are then counted as skipped, and `lull breakpoints` gives the reason.
 
 `TestPassesThatWaitedOnALostDiskAreOwnedUpTo` shows it.
 

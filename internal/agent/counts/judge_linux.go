@@ -76,6 +76,18 @@ func (t *Table) decide(c *count, record *hostapi.HitRecord) pass.Answer {
 	return pass.No
 }
 
+// Awaits reports whether a pass with a number still lacks its verdict.
+func (t *Table) Awaits(breakpoint int, place hitlog.Place) bool {
+	t.mu.Lock()
+	c := t.counts[breakpoint]
+	t.mu.Unlock()
+	if c == nil || c.Key != place.Key {
+		return false
+	}
+	verdict, _ := c.verdict(place)
+	return verdict == hitcount.Undecided
+}
+
 // JudgeStored gives a pass in the outbox its verdict if there is one, and reports whether it may be a hit.
 func (t *Table) JudgeStored(record *hostapi.HitRecord) bool {
 	waits := &record.Waits

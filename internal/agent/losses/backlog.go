@@ -6,10 +6,23 @@ import (
 	"lull.example/lull/internal/api"
 )
 
-// A Backlog is the passes that wait in one queue on the host's disk, and nowhere else.
+// A Backlog is the passes that wait in one queue on the host's disk.
 type Backlog struct {
 	Stored  uint64      `json:"stored"`            // how many have ever joined it
 	Waiting map[int]int `json:"waiting,omitempty"` // by breakpoint
+}
+
+// The queues, by what their passes lack.
+const Uncounted, Unread = "uncounted", "unread"
+
+// InRing says that a pass which waits to be counted has begun to keep its place in its ring, or ceased to.
+func (l *Table) InRing(breakpoint, sign int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.counts.InRings[breakpoint] += sign; l.counts.InRings[breakpoint] == 0 {
+		delete(l.counts.InRings, breakpoint)
+	}
+	l.saveSoon()
 }
 
 // NoteBacklog says what a queue has now. If fewer have joined it than before, the disk is an old or empty one, and the owners are told.
@@ -23,8 +36,13 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 	if now.Stored < was.Stored {
 		for breakpoint, waiting := range was.Waiting {
 			lost := min(waiting, int(was.Stored-now.Stored))
-			l.chargeFault(breakpoint, api.Fault{Reason: "they waited on a disk that was lost", Passes: lost})
-			l.charge(breakpoint, lost)
+			if queue == Uncounted {
+				lost -= l.comeAgain[breakpoint]
+			}
+			if lost > 0 {
+				l.chargeFault(breakpoint, api.Fault{Reason: "they waited on a disk that was lost", Passes: lost})
+				l.charge(breakpoint, lost)
+			}
 		}
 	}
 	l.counts.Backlogs[queue] = Backlog{now.Stored, maps.Clone(now.Waiting)}

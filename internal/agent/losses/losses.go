@@ -31,6 +31,7 @@ type Table struct {
 	news   bool        // and then told
 
 	savedFaults map[int][]api.Fault
+	comeAgain   map[int]int // the last agent's InRings
 }
 
 type lossCounts struct {
@@ -42,15 +43,17 @@ type lossCounts struct {
 	ByStub map[uint64]map[int]faultCounts `json:"by_stub"` // how many of each process's faults are counted
 
 	Backlogs map[string]Backlog `json:"backlogs"`
+	InRings  map[int]int        `json:"in_rings"` // those of the queue Uncounted that their rings have too
 }
 
 func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error) {
 	l := &Table{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
-	l.counts.Backlogs = map[string]Backlog{}
+	l.counts.Backlogs, l.counts.InRings = map[string]Backlog{}, map[int]int{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	l.comeAgain, l.counts.InRings = l.counts.InRings, map[int]int{}
 	l.KeepOnly(orders)
 	l.saved, l.savedFaults = maps.Clone(l.counts.ByBreakpoint), maps.Clone(l.counts.Faults)
 	return l, nil

@@ -39,8 +39,11 @@ func (r *ringProgress) Settle(seq uint64) (through uint64) {
 	return through
 }
 
-func (r *ringProgress) IsSettled() bool {
+func (r *ringProgress) IsSettled() bool { return r.Open() == 0 }
+
+// Open returns how many hits are taken and not acknowledged.
+func (r *ringProgress) Open() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.open) == 0
+	return len(r.open)
 }

@@ -86,6 +86,6 @@ func (o *Outbox) noteBacklog() {
 	o.noting.Lock()
 	defer o.noting.Unlock()
 	if room, err := waitingRooms.Load(o.db, "passes"); err == nil { // a damaged file restarts the agent
-		o.losses.NoteBacklog("uncounted", room.Backlog)
+		o.losses.NoteBacklog(losses.Uncounted, room.Backlog)
 	}
 }

@@ -72,6 +72,7 @@ func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 func (m *Machine) State() api.FleetState {
 	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Notice: m.notice}
 	if !m.stopped || !m.isHeld() {
+		state.Stopping = m.current.isShown() || slices.ContainsFunc(m.queue, (*Hit).isShown)
 		return state
 	}
 	state.State, state.Queued = api.Paused, len(m.queue)

@@ -17,6 +17,9 @@ const endTimeout = 3 * time.Second
 // lastHits is enough to hold the newest hit, though hosts report theirs out of turn.
 const lastHits = 200
 
+// waitingStops is how many stops may wait in a pause before they hold up the other hits.
+const waitingStops = 256
+
 // A Session is the stay of one prompt or editor. The coordinator drops its
 // breakpoints and holds when it ends or vanishes.
 type Session struct {
@@ -24,8 +27,12 @@ type Session struct {
 	User   api.User
 	// Changed gets a value when the fleet's state or the link to it may have changed.
 	Changed <-chan struct{}
-	// Hits brings the user's hits that did not stop the fleet, from the session's start on.
+	// Hits brings the user's hits from the session's start on, and each stop only once it is over. See Tells.
 	Hits <-chan api.Hit
+	// Rejoined gets a value when the coordinator answers again, after long enough to have ended the session.
+	Rejoined <-chan struct{}
+
+	shown []api.Hit // see Shows
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -46,23 +53,29 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 		return nil, err
 	}
 	changed, hits := make(chan struct{}, 1), make(chan api.Hit)
-	s := &Session{Client: c, User: user, Changed: changed, Hits: hits}
+	rejoined, stops := make(chan struct{}, 1), make(chan api.Hit, waitingStops)
+	s := &Session{Client: c, User: user, Changed: changed, Hits: hits, Rejoined: rejoined}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
-	s.workers.Go(func() { s.watch(ctx, changed) })
-	s.workers.Go(func() { s.follow(ctx, past, hits) })
+	s.workers.Go(func() { s.watch(ctx, changed, rejoined) })
+	s.workers.Go(func() { s.awaitOver(ctx, stops, hits) })
+	s.workers.Go(func() { s.follow(ctx, past, hits, stops) })
 	return s, nil
 }
 
 // watch never waits for the session's owner, whose slowness must not end the session.
-func (s *Session) watch(ctx context.Context, changed chan<- struct{}) {
+func (s *Session) watch(ctx context.Context, changed, rejoined chan<- struct{}) {
 	var version uint64
+	heard := time.Now().Round(0) // by the wall clock, which also counts a laptop's sleep
 	for ctx.Err() == nil {
 		state, err := api.Watch.Call(ctx, s.Client, api.WatchRequest{After: version})
 		if state.Version != version && ctx.Err() == nil {
-			select {
-			case changed <- struct{}{}:
-			default:
+			signal(changed)
+		}
+		if err == nil {
+			if time.Since(heard) > api.WatchPeriod*3/2 {
+				signal(rejoined)
 			}
+			heard = time.Now().Round(0)
 		}
 		version = state.Version
 		if err != nil || version == 0 {
@@ -71,7 +84,14 @@ func (s *Session) watch(ctx context.Context, changed chan<- struct{}) {
 	}
 }
 
-func (s *Session) follow(ctx context.Context, past api.HitList, hits chan<- api.Hit) {
+func signal(to chan<- struct{}) {
+	select {
+	case to <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Session) follow(ctx context.Context, past api.HitList, hits, stops chan<- api.Hit) {
 	shown := newSieve(rememberedHits, time.Time{})
 	for _, hit := range past.Hits {
 		if hit.Time.After(shown.start) {
@@ -79,11 +99,13 @@ func (s *Session) follow(ctx context.Context, past api.HitList, hits chan<- api.
 		}
 	}
 	visit := func(hit api.Hit) {
-		if hit.Kind != api.HitStop {
-			select {
-			case hits <- hit:
-			case <-ctx.Done():
-			}
+		to := hits
+		if hit.Kind == api.HitStop {
+			to = stops
+		}
+		select {
+		case to <- hit:
+		case <-ctx.Done():
 		}
 	}
 	// Only the first page can find the coordinator unavailable. Other failures

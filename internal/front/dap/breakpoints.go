@@ -207,6 +207,9 @@ func (a *adapter) armed() []*breakpoint {
 
 // reportHit shows a hit that did not stop the fleet.
 func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
+	if !a.session.Tells(hit) {
+		return
+	}
 	if hit.Kind == api.HitSnapshot && hit.Kept {
 		a.sayf("%s %s: snapshot %s. %s", hit.Process, render.Position(hit.File, hit.Line), hit.ID, hit.Note)
 		if hit.Breakpoint != 0 && (a.options.Snapshot || a.options.Record > 0) {

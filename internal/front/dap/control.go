@@ -56,6 +56,7 @@ func (a *adapter) followFleet(ctx context.Context) {
 		a.openWaiting(ctx)
 	case a.stop == nil || a.stop.state.Stop != state.Stop:
 		a.stop = newStop(state)
+		a.session.Shows(state.Hit)
 		if a.stop.failure = a.failureAt(ctx, state.Hit); a.stop.failure != nil {
 			a.sayf("%s: %s: %s", state.Hit.Process, a.stop.failure.kind, a.stop.failure.message)
 		}

@@ -131,27 +131,40 @@ func (p *prompt) ownBreakpoint(ctx context.Context, id int) (api.Breakpoint, err
 	return api.Breakpoint{}, cmp.Or(err, fmt.Errorf("you have no breakpoint %d; `breakpoints` lists them", id))
 }
 
-// recount replaces a breakpoint, since the hosts share out its count by its test.
 func (p *prompt) recount(ctx context.Context, id int, test string) error {
-	old, err := p.ownBreakpoint(ctx, id)
-	if err != nil {
+	if _, err := p.ownBreakpoint(ctx, id); err != nil {
 		return err
 	}
-	spec := old.BreakpointSpec
-	spec.HitCondition = test
-	b, err := api.Break.Call(ctx, p.rpc, spec)
-	if err != nil {
-		return err
-	}
-	p.showNew(b)
-	if _, err = api.Clear.Call(ctx, p.rpc, api.ClearRequest{ID: id}); err == nil {
+	return show(ctx, p, api.Recount, api.RecountRequest{ID: id, HitCondition: test}, func(b api.Breakpoint) {
+		p.forget(id)
+		p.showNew(b)
 		p.out.Linef("It replaces breakpoint %d.", id)
+	})
+}
+
+func (p *prompt) forget(id int) {
+	p.made = slices.DeleteFunc(p.made, func(other int) bool { return other == id })
+}
+
+// reportLost tells of the breakpoints that have gone while the prompt was out of touch, and reports whether any have.
+func (p *prompt) reportLost(ctx context.Context) (lost bool) {
+	own, err := p.ownBreakpoints(ctx)
+	if err != nil {
+		return false
 	}
-	return err
+	for _, id := range slices.Clone(p.made) {
+		if !slices.ContainsFunc(own, func(b api.Breakpoint) bool { return b.ID == id }) {
+			p.out.Warnf("Breakpoint %d is gone. A prompt loses its breakpoints if the coordinator does not hear from it for 8 s.", id)
+			p.forget(id)
+			lost = true
+		}
+	}
+	return lost
 }
 
 // showNew shows a breakpoint that has just been set, and keeps an eye on its condition.
 func (p *prompt) showNew(b api.Breakpoint) {
+	p.made = append(p.made, b.ID)
 	if p.out.Breakpoint(b); b.Condition != "" && p.recheck == nil {
 		p.recheck, p.told = time.Tick(client.FaultPeriod), client.FaultNews{}
 	}
@@ -189,5 +202,10 @@ func (p *prompt) clearAll(ctx context.Context, _ string) error {
 }
 
 func (p *prompt) remove(ctx context.Context, request api.ClearRequest) error {
-	return show(ctx, p, api.Clear, request, func(list api.BreakpointList) { p.out.Cleared(list.Breakpoints) })
+	return show(ctx, p, api.Clear, request, func(list api.BreakpointList) {
+		for _, b := range list.Breakpoints {
+			p.forget(b.ID)
+		}
+		p.out.Cleared(list.Breakpoints)
+	})
 }

@@ -2,6 +2,7 @@ package prompt
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,7 @@ func (p *prompt) catchUp(ctx context.Context) {
 // arrive shows a state, and selects its innermost frame unless the user is reading a recording.
 func (p *prompt) arrive(ctx context.Context, state api.FleetState) {
 	own := p.session.Holds(state)
+	p.session.Shows(state.Hit)
 	if p.shown = state; own || p.scope.Hit == "" {
 		p.choose(api.Scope{})
 	}
@@ -71,7 +73,7 @@ func (p *prompt) continueAndWait(ctx context.Context, _ string) error {
 		}
 		if p.unopened != "" || slices.ContainsFunc(own, api.Breakpoint.CanStop) {
 			p.arrive(ctx, state)
-			return p.wait(ctx, "")
+			return p.awaitStop(ctx, true)
 		}
 	}
 	p.arrive(ctx, state)
@@ -83,7 +85,24 @@ func (p *prompt) resumeOnly(ctx context.Context, _ string) error {
 }
 
 // wait returns when the fleet is stopped for the user. It outlasts a coordinator's restart.
-func (p *prompt) wait(ctx context.Context, _ string) error {
+func (p *prompt) wait(ctx context.Context, _ string) error { return p.awaitStop(ctx, false) }
+
+// tell shows a hit that did not stop the fleet for the user, and reports whether it was one.
+func (p *prompt) tell(hit api.Hit) bool {
+	news := p.session.Tells(hit)
+	if news {
+		p.out.Hit(hit)
+	}
+	return news
+}
+
+func (p *prompt) nothingCanStop(ctx context.Context) bool {
+	own, err := p.ownBreakpoints(ctx)
+	return err == nil && !slices.ContainsFunc(own, api.Breakpoint.CanStop)
+}
+
+// awaitStop is wait. If that is for the user's breakpoints, it also ends with the last of them.
+func (p *prompt) awaitStop(ctx context.Context, forBreakpoints bool) error {
 	if p.unopened != "" {
 		return p.hit(ctx, p.unopened)
 	}
@@ -102,9 +121,17 @@ func (p *prompt) wait(ctx context.Context, _ string) error {
 		case <-p.session.Changed:
 		case <-p.recheck:
 			p.reportFaults(ctx)
+		case <-p.session.Rejoined:
+			if p.reportLost(ctx) && p.nothingCanStop(ctx) {
+				return errors.New("no breakpoint is left to wait for")
+			}
 		case hit := <-p.session.Hits:
-			if p.out.Hit(hit); hit.Kind == api.HitSnapshot && hit.Breakpoint != 0 {
+			switch {
+			case !p.tell(hit):
+			case hit.Kind == api.HitSnapshot && hit.Breakpoint != 0:
 				return p.hit(ctx, hit.ID)
+			case hit.Kind == api.HitStop && forBreakpoints && p.nothingCanStop(ctx):
+				return nil
 			}
 		case <-ctx.Done():
 			return ctx.Err()

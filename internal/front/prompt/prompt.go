@@ -46,6 +46,7 @@ type prompt struct {
 
 	recheck <-chan time.Time // nil until a condition has been set
 	told    client.FaultNews
+	made    []int // the breakpoints that it has set, and not cleared
 }
 
 // Run reads and runs commands until the input ends, `exit`, or ctx ends.
@@ -127,8 +128,10 @@ func (p *prompt) read(ctx context.Context, completions <-chan completion) (strin
 			p.catchUp(ctx)
 		case <-p.recheck:
 			p.reportFaults(ctx)
+		case <-p.session.Rejoined:
+			p.reportLost(ctx)
 		case hit := <-p.session.Hits:
-			if p.out.Hit(hit); hit.Kind == api.HitSnapshot && hit.Breakpoint != 0 {
+			if p.tell(hit) && hit.Kind == api.HitSnapshot && hit.Breakpoint != 0 {
 				p.unopened = hit.ID
 			}
 		case c := <-completions:

@@ -31,6 +31,7 @@ type Page struct {
 
 	mu      sync.Mutex // the slots have one writer
 	pinned  bool
+	past    []point // up to the last write; see At
 	written notify.Signal
 }
 

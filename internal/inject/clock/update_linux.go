@@ -47,6 +47,7 @@ func (p *Page) Set(fleet int64) {
 	_ = s.fill(Curve{Segments: []Segment{{real, fleet, 1}}}, real, fleet) // this curve is valid
 	s.heldAt, s.pinned, p.mem.mayPin = unrecorded(control), 0, 1
 	atomic.StoreUint64(&p.mem.control, control)
+	p.past = nil
 }
 
 // Update replaces the clock's future. A hold stays, until the new HoldUntil. A
@@ -99,6 +100,8 @@ func (p *Page) publish(plan Planner, release *Mark) (bool, error) {
 			if wake {
 				p.wakeReaders(p.slot(next).movesAt(real, next&held != 0) == real)
 			}
+			fleet, _ := p.valueAt(control, real)
+			p.remember(control, point{real, fleet})
 			return true, nil
 		}
 		atomic.AndUint64(word, ^uint64(pending))

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	maxCounters  = 1024
+	// maxCounters has room for a fleet's counted breakpoints, and as many that have just been cleared.
+	maxCounters  = 2 * hitcount.MaxCounted
 	counterBytes = int64(unsafe.Sizeof(counterSlot{}))
 	countersSize = int(maxCounters * counterBytes)
 )

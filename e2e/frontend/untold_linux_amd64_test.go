@@ -1,0 +1,83 @@
+package frontend
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+func TestPromptThatWasOutOfTouchSaysWhatItLost(t *testing.T) {
+	s := startShop(t)
+	p := s.openPrompt()
+	p.press("break pricing "+quoteLocation+"\r", "Breakpoint 1 on", "(lull) ")
+	p.press("continue\r", "The fleet is running.")
+	rig.Check(t, p.cmd.Process.Signal(syscall.SIGSTOP))
+	s.awaitBreakpoints(0)
+	rig.Check(t, p.cmd.Process.Signal(syscall.SIGCONT))
+	p.shows("Breakpoint 1 is gone", "no breakpoint is left", "(lull) ")
+	inOrder(t, s.Do("audit"), "breakpoint removed")
+}
+
+// Both breakpoints are at one address, so one hit waits behind the other.
+func TestHitThatIsLetGoIsToldToItsOwner(t *testing.T) {
+	s := startShop(t)
+	prompts := map[string]*screen{}
+	for _, name := range []string{"ada", "bob"} {
+		prompts[name] = s.invite(name, "debug").openPrompt()
+		prompts[name].press("break pricing "+quoteLocation+" --times 1\r", "on pricing", "(lull) ")
+		prompts[name].press("continue\r", "The fleet is running.")
+	}
+	price := s.order(6)
+	rig.Until(t, "one hit is shown, and the other waits", func() bool {
+		return s.status().Queued == 1 && len(rig.Ask[api.HitList](s.User, "hits").Hits) == 2
+	})
+	shown := s.status().Hit
+	s.Do("continue", "--force")
+	equal(t, "the price", price(), "43")
+	for _, hit := range rig.Ask[api.HitList](s.User, "hits").Hits {
+		if hit.ID != shown.ID {
+			prompts[hit.Owner].shows(hit.ID, "let go", "(lull) ")
+			prompts[hit.Owner].press("breakpoints\r", "No breakpoints.")
+		}
+	}
+}
+
+func TestNewHitCountKeepsTheStatementAndTheLife(t *testing.T) {
+	const priceLine = 8
+	t.Parallel()
+	fleet := rig.Start(t, fleettest.Config{Hosts: 1})
+	u := user{fleet.Admin, rig.Dir(t)}
+	u.write("go.mod", "module ticker\n")
+	deploy := func(name, text string) *fleettest.Process {
+		u.write("main.go", text)
+		build := exec.Command("go", "build", "-buildvcs=false", "-o", name)
+		build.Dir, build.Stderr = u.dir, os.Stderr
+		rig.Check(t, build.Run())
+		process := rig.Must(fleet.Hosts[0].Launch("ticker", name, filepath.Join(u.dir, name)))
+		rig.Until(t, name+" alone is a member", func() bool { all := u.status().Processes; return len(all) == 1 && all[0].Name == name })
+		return process
+	}
+	old := deploy("old", ticker)
+	before := rig.Ask[api.Breakpoint](u.User, "break", "ticker", fmt.Sprint("main.go:", priceLine), "--log", "passed", "--for", "100h")
+	fleettest.Stop(old)
+	deploy("new", strings.Replace(ticker, "\n", "\n// one\n", 1))
+	_, stdout, stderr := u.try("condition -hitcount 1 % 2\n", "debug")
+	inOrder(t, stdout+stderr, "Breakpoint 2", "It replaces breakpoint 1.")
+	if all := rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints; len(all) != 1 || !all[0].Expires.Equal(before.Expires) {
+		t.Fatalf("after the prompt has ended, the breakpoints are %+v", all)
+	}
+	var hits []api.Hit
+	rig.Until(t, "it has a hit", func() bool {
+		hits = rig.Ask[api.HitList](u.User, "hits", "--breakpoint", "2").Hits
+		return len(hits) > 0
+	})
+	equal(t, "the line", hits[0].Line, priceLine+1)
+}
