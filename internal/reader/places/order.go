@@ -24,7 +24,7 @@ func (f Finder) doubtOfOrder(fn *Function, at Site, calculates bool, line int) s
 		case guard != 0 && calculates && !c.isDecidedFrom(guard, trap), c.isSpeculated(trap, guard):
 			return "runs whether or not the condition before it holds"
 		case !calculates:
-		case c.isDisplaced(trap), depth > at.Depth && c.isHoisted(trap, source), depth > at.Depth && c.isDecidedOnLine(trap, calls[depth-1].Func):
+		case c.isDisplaced(trap), depth > at.Depth && (c.isHoisted(trap, source) || c.isSunk(trap, source)), depth > at.Depth && c.isDecidedOnLine(trap, calls[depth-1].Func):
 			return "is a calculation that has been moved to another line's place"
 		case source.IsMissing && c.mayBeChosen(trap):
 			return "is a calculation that may run whether or not an if holds, and its host lacks the source that would tell"
@@ -127,15 +127,12 @@ func (c lineCopy) pastEarlierLines(start int) int {
 	return start
 }
 
-// isSunk reports whether an instruction comes straight after a store of a statement that follows its own.
+// isSunk reports whether an instruction comes after a store of a statement that follows its own.
 func (c lineCopy) isSunk(i int, source Source) bool {
-	first, _ := c.StraightFrom(i)
-	for before := max(first, c.body); before < i && !source.IsMissing; before++ {
-		if line := c.lineAt(before); line > c.line && c.hasEffect(before) && !source.IsOneStatement(line, c.line) {
-			return true
-		}
-	}
-	return false
+	return !source.IsMissing && slices.ContainsFunc(c.leadingTo(i, c.hasEffect), func(before int) bool {
+		line := c.lineAt(before)
+		return line > c.line && !source.IsOneStatement(line, c.line)
+	})
 }
 
 // isHoisted reports whether an instruction runs straight into a call or a store of a statement that comes before its own.
@@ -153,14 +150,19 @@ func (c lineCopy) isHoisted(i int, source Source) bool {
 	return false
 }
 
-// landmarksBefore lists those that lead to an instruction with no turn of a loop between.
-func (c lineCopy) landmarksBefore(i int) (landmarks []int) {
+// landmarksBefore lists the calls and decisions that lead to an instruction.
+func (c lineCopy) landmarksBefore(i int) []int {
+	return c.leadingTo(i, func(j int) bool { return c.Code[j].IsCall && !c.Code[j].IsBarrier || c.forks(j) })
+}
+
+// leadingTo lists the wanted instructions that lead to one with no turn of a loop between.
+func (c lineCopy) leadingTo(i int, wanted func(int) bool) (found []int) {
 	seen := map[int]bool{}
 	var visit func(block, end int)
 	visit = func(block, end int) {
 		for j := max(c.flow.Firsts[block], c.body); j < end; j++ {
-			if c.Code[j].IsCall && !c.Code[j].IsBarrier || c.forks(j) {
-				landmarks = append(landmarks, j)
+			if wanted(j) {
+				found = append(found, j)
 			}
 		}
 		for _, from := range c.flow.Previous[block] {
@@ -171,7 +173,7 @@ func (c lineCopy) landmarksBefore(i int) (landmarks []int) {
 		}
 	}
 	visit(c.flow.Of[i], i)
-	return landmarks
+	return found
 }
 
 // forks reports whether an instruction is a branch, other than to the panic of a failed check.
