@@ -59,7 +59,6 @@ None of this has run on separate machines.
 
 ## Still open
 
-- A dropped host that boots again, reaches its peers and not the coordinator, starts services outside the fleet, as a new host would.
 - A service that starts between a host's last report and the first inquest, about 3 s, is unknown to the coordinator. That matters only if a second fault follows within that time.
 - What the coordinator knows of a host's ports is not stored, so a host that is lost across its restart needs `lull forget`.
 

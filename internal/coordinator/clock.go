@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,16 +22,25 @@ import (
 const (
 	// engageTimeout allows for hosts with a round trip of 600 ms.
 	engageTimeout = 30 * time.Second
+	// joinTimeout is many of an agent's attempts.
+	joinTimeout = 5 * time.Second
 	// tolerancePercent of the tightest timeout is how far clocks may differ. A
 	// node can see twice that as silence, which must fit in half a timeout (a
 	// leader's lease) together with a heartbeat interval.
 	tolerancePercent = 15
 )
 
-var epochTable = store.Table[uint64]("epoch")
+var (
+	epochTable   = store.Table[uint64]("epoch")
+	catchUpTable = store.Table[bool]("catch-up") // it lasts hours, so it must outlive a restart
+)
 
 func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Duration) error {
 	epoch, err := epochTable.Load(c.db, "epoch")
+	if err != nil {
+		return err
+	}
+	catchingUp, err := catchUpTable.Load(c.db, "on")
 	if err != nil {
 		return err
 	}
@@ -42,12 +53,16 @@ func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Du
 		Roster:    c.orders.Get().Addresses(),
 		Log:       slog.Default(),
 	})
+	if err == nil {
+		c.clock.CatchUp(catchingUp)
+	}
 	return err
 }
 
 // followClock passes each change of the clock's state on to the floor.
 func (c *coordinator) followClock(ctx context.Context) {
 	var epoch uint64
+	var catchingUp bool
 	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool {
 		event := floor.Clock{Status: status}
 		if !status.Engaged {
@@ -55,9 +70,13 @@ func (c *coordinator) followClock(ctx context.Context) {
 		}
 		c.floor.Tell(event)
 		c.metrics.observe(status)
-		if status.Epoch != epoch { // it rises if the hosts know a later one
-			epoch = status.Epoch
-			c.db.Post(func(tx *store.Tx) { epochTable.Put(tx, "epoch", status.Epoch) }, func(error) {}) // the disk reports its own trouble
+		c.clock.updateDemand(0)                                       // a host may have come or gone
+		if status.Epoch != epoch || status.CatchingUp != catchingUp { // the epoch rises if the hosts know a later one
+			epoch, catchingUp = status.Epoch, status.CatchingUp
+			c.db.Post(func(tx *store.Tx) {
+				epochTable.Put(tx, "epoch", status.Epoch)
+				catchUpTable.Put(tx, "on", status.CatchingUp)
+			}, func(error) {}) // the disk reports its own trouble
 		}
 		return false
 	})
@@ -71,6 +90,9 @@ func (c *fleetClock) stopsOff(status pacer.Status) string {
 	if severed := c.severed(status); len(severed) > 0 {
 		return nameFirst(severed) + ": " + severed[0].Note
 	}
+	if names := c.unjoined(); len(names) > 0 && len(status.Silent) == 0 && !status.Engaged && status.Phase != pacer.Recovering {
+		return fmt.Sprintf("%s has not joined since the coordinator started; its agent's log says why, and it may need upgrading", names[0])
+	}
 	reason := status.StopsOff(c.hostName)
 	if len(status.Silent) > 0 && !status.Engaged {
 		if link := c.hosts.Link(c.orders.Get().HostWith(status.Silent[0])); link == nil {
@@ -80,6 +102,18 @@ func (c *fleetClock) stopsOff(status pacer.Status) string {
 		}
 	}
 	return reason
+}
+
+// unjoined names the hosts that have had no session with this coordinator. One may still answer
+// datagrams, as an earlier release does, and would then hold the fleet at hits that nobody hears of.
+func (c *fleetClock) unjoined() (names []string) {
+	for id, member := range c.orders.Get().Roster.ByID {
+		if c.hosts.Link(id) == nil {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // severed lists the processes that keep stops off until someone ends them.
@@ -117,7 +151,7 @@ func (c *fleetClock) updateDemand(commands int) {
 	for _, intent := range c.orders.Get().Intents.ByID {
 		wanted = wanted || intent.CanStop()
 	}
-	c.WantStops(wanted)
+	c.WantStops(wanted && len(c.unjoined()) == 0)
 }
 
 // wantStops keeps the horizon engaged until done is called.
@@ -128,6 +162,11 @@ func (c *fleetClock) wantStops() (done func()) {
 
 // awaitEngaged waits until the fleet can be stopped, or says why it cannot.
 func (c *fleetClock) awaitEngaged(ctx context.Context) error {
+	joining, stop := context.WithTimeout(ctx, joinTimeout)
+	defer stop()
+	if c.hosts.Until(joining, func() bool { return len(c.unjoined()) == 0 }) != nil {
+		return rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", cmp.Or(c.stopsOff(c.Status()), "a host has yet to join"))
+	}
 	ctx, cancel := context.WithTimeout(ctx, engageTimeout)
 	defer cancel()
 	_, _ = c.Until(ctx, func(status pacer.Status) bool {

@@ -50,20 +50,23 @@ func (c *Coordinator) Relearn() {
 // recover lets the last coordinator's ramp finish, then goes on from the hosts' clock.
 func (c *Coordinator) recover(now int64) bool {
 	waited := now - c.changed
-	unmet := c.missesHosts(now)
+	unmet, unknown := false, c.missesHosts(now)
 	c.scratch = c.scratch[:0]
 	for _, m := range c.members {
 		switch {
 		case !m.met:
-			unmet = true
+			if unmet = true; !m.silent && now-c.started >= grantLife && waited >= recoveryPatience {
+				m.silent = true
+				c.version++
+			}
 		case m.probe.Busy && m.probe.Ramping && waited < grantLife+2*probePeriod:
 			return false
 		case m.probe.Busy:
 			c.scratch = append(c.scratch, m.probe.Ahead)
 		}
 	}
-	// One host with processes speaks for the rest. Without one, only time tells.
-	if unmet && (waited < recoveryPatience || len(c.scratch) == 0 && now-c.started < grantLife) {
+	// One host with processes speaks for the rest. Without one, any that has not spoken may have the fleet's clock.
+	if (unmet || unknown) && (waited < recoveryPatience || len(c.scratch) == 0) {
 		return false
 	}
 	g := &c.grant

@@ -94,6 +94,9 @@ func (s Status) StopsOff(name func(HostID) string) string {
 	switch {
 	case s.Engaged:
 		return ""
+	case len(s.Silent) > 0 && s.Phase == Recovering:
+		return fmt.Sprintf("no answer from %s, which may have the fleet's clock, so hosts with no clock start no services; restart its agent, "+
+			"open its UDP port, or if it is gone run `lull forget %s`", list(s.Silent), name(s.Silent[0]))
 	case len(s.Silent) > 0:
 		return fmt.Sprintf("no answer from %s, which may still serve traffic; restart its agent, "+
 			"open its UDP port, or if it is gone run `lull forget %s`", list(s.Silent), name(s.Silent[0]))

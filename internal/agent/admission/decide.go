@@ -52,6 +52,8 @@ func Decide(s Standing, others peers.Poll) (clock Clock, why string) {
 		return Own, ""
 	case others.Dropped:
 		return None, "this host has left the fleet, and the coordinator does not answer"
+	case others.Answers > 0 && !others.Witnessed(): // the rest may have dropped it
+		return None, "the coordinator does not answer, and too few other hosts do"
 	case s.HasClock && others.Answers > 0:
 		return Own, ""
 	case s.HasClock: // the fleet drops an idle host that nobody can reach, and pauses without it

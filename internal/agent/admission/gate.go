@@ -43,7 +43,7 @@ type Host interface {
 // A Gate is safe for concurrent use.
 type Gate struct {
 	host    Host
-	poll    func(ctx context.Context, wantsTime bool) peers.Poll
+	poll    func(ctx context.Context, first bool) peers.Poll
 	started time.Time
 	flights singleflight.Group // a wave of starts shares its calls
 
@@ -52,7 +52,7 @@ type Gate struct {
 }
 
 // New returns the gate of an agent that has just started.
-func New(host Host, poll func(ctx context.Context, wantsTime bool) peers.Poll) *Gate {
+func New(host Host, poll func(ctx context.Context, first bool) peers.Poll) *Gate {
 	return &Gate{host: host, poll: poll, started: time.Now()}
 }
 
@@ -85,7 +85,7 @@ func (g *Gate) settleClock(ctx context.Context) (why string) {
 	s.Joined, s.Expected = joined, time.Since(g.started) < expectedFor
 	var others peers.Poll
 	if _, _, sure := DecideAlone(s); !sure {
-		others = g.ask(ctx, !s.HasClock)
+		others = g.ask(ctx, true)
 	}
 	clock, why := Decide(s, others)
 	if clock == Peers && !g.host.SetClock(&others.Lead) || clock == Wall && !g.host.SetClock(nil) {
@@ -100,8 +100,8 @@ func (g *Gate) confirm(ctx context.Context) bool {
 	return g.host.Confirm(ctx)
 }
 
-func (g *Gate) ask(ctx context.Context, wantsTime bool) peers.Poll {
-	others := g.poll(ctx, wantsTime)
+func (g *Gate) ask(ctx context.Context, first bool) peers.Poll {
+	others := g.poll(ctx, first)
 	for _, intents := range others.Intents {
 		g.host.Learn(intents)
 	}

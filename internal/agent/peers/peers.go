@@ -155,15 +155,22 @@ type Poll struct {
 	Others, Answers int
 	Dropped         bool // see hostapi.Word
 	HasClock        bool
+	Current         bool // one of them hears the coordinator
 	Intents         []hostapi.Registry[hostapi.Intent]
 	// Lead is the fleet's time less this host's real time, if Timed.
 	Lead  int64
 	Timed bool
 }
 
-// Poll asks other hosts, in a random order, until one that hears the coordinator has answered, or
-// enough have. To find the time it goes on until it has that, or has asked all.
-func (c *Circle) Poll(ctx context.Context, wantsTime bool) (poll Poll) {
+// Witnessed reports whether any inquest on this host will hear that it has asked. An inquest
+// needs most of the fleet, so a few hosts that are cut off together cannot vouch for each other.
+func (p Poll) Witnessed() bool { return p.Current || p.Answers > 0 && 2*(p.Answers+1) >= p.Others+1 }
+
+// Poll asks a few other hosts, in a random order, until one that hears the coordinator has answered.
+// For a host's first service it goes on until it is witnessed and has the time, or has asked all.
+func (c *Circle) Poll(ctx context.Context, first bool) (poll Poll) {
+	_, hasClock := c.host.Clock()
+	wantsTime := first && !hasClock
 	id, _ := c.host.Place()
 	orders := c.host.Orders()
 	question := hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents)}
@@ -173,7 +180,7 @@ func (c *Circle) Poll(ctx context.Context, wantsTime bool) (poll Poll) {
 	if err != nil {
 		return poll
 	}
-	if !wantsTime {
+	if !first {
 		others = others[:min(len(others), atOnce)]
 	}
 	ctx, enough := context.WithCancel(ctx)
@@ -198,7 +205,7 @@ func (c *Circle) Poll(ctx context.Context, wantsTime bool) (poll Poll) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if poll.add(word, lead, timed); poll.Timed || word.Current && !wantsTime {
+			if poll.add(word, lead, timed); word.Current && !first || first && poll.Witnessed() && (poll.Timed || hasClock) {
 				enough()
 			}
 			return nil
@@ -210,6 +217,7 @@ func (c *Circle) Poll(ctx context.Context, wantsTime bool) (poll Poll) {
 
 func (p *Poll) add(word hostapi.Word, lead int64, timed bool) {
 	p.Answers++
+	p.Current = p.Current || word.Current
 	p.Dropped, p.HasClock = p.Dropped || word.Dropped, p.HasClock || word.HasClock
 	if word.Intents != nil {
 		p.Intents = append(p.Intents, *word.Intents)

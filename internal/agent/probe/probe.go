@@ -17,6 +17,8 @@ import (
 type Spec struct {
 	Listen string   // host:port
 	Target *url.URL // its scheme is http or tcp
+	// Memo, if set, is a file in which the last answer waits for the next agent.
+	Memo string
 }
 
 // Parse reads LISTEN=TARGET. LISTEN is host:port, or a port on loopback. TARGET
@@ -30,7 +32,7 @@ func Parse(text string) (Spec, error) {
 	if err != nil || !hasPort(listen) || u.Hostname() == "" || u.Scheme != "http" && (u.Scheme != "tcp" || !hasPort(u.Host)) {
 		return Spec{}, fmt.Errorf("cannot read the probe %q; write LISTEN=TARGET, as in :9090=http://127.0.0.1:8080/healthz or :9091=tcp://127.0.0.1:5432", text)
 	}
-	return Spec{listen, u}, nil
+	return Spec{Listen: listen, Target: u}, nil
 }
 
 func hasPort(address string) bool {

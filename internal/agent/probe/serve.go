@@ -2,12 +2,16 @@ package probe
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"os"
+	"sync"
 	"time"
+
+	"lull.example/lull/internal/base/statefile"
 )
 
 const (
@@ -24,6 +28,19 @@ var errPaused = errors.New("the fleet is paused")
 // Serve starts answering probes, and goes on until ctx ends, which it should when
 // the service exits. paused must be safe for concurrent use.
 func Serve(ctx context.Context, spec Spec, paused func() bool) error {
+	_ = os.Remove(spec.Memo) // an earlier service's, if any
+	return serve(ctx, spec, paused)
+}
+
+func serve(ctx context.Context, spec Spec, paused func() bool) error {
+	p := &prober{Spec: spec, paused: paused, status: http.StatusOK} // all that is known is that it lives
+	if memo, err := os.ReadFile(spec.Memo); err == nil && len(memo) == 2 {
+		p.status = int(binary.BigEndian.Uint16(memo))
+	}
+	if p.status != http.StatusOK && spec.Target.Scheme == "tcp" {
+		go p.serveTCP(ctx, nil)
+		return nil
+	}
 	l, err := net.Listen("tcp", spec.Listen)
 	for began := time.Now(); err != nil && time.Since(began) < bindPatience; {
 		time.Sleep(pausePoll)
@@ -32,12 +49,10 @@ func Serve(ctx context.Context, spec Spec, paused func() bool) error {
 	if err != nil {
 		return fmt.Errorf("cannot answer probes: %w; choose a free address of this host for --probe", err)
 	}
-	p := &prober{Spec: spec, paused: paused}
 	if spec.Target.Scheme == "tcp" {
 		go p.serveTCP(ctx, l)
 		return nil
 	}
-	p.lastStatus.Store(http.StatusOK) // all that is known is that it lives
 	server := &http.Server{Handler: p, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	go func() { _ = server.Serve(l) }() // it ends only when closed
@@ -48,20 +63,37 @@ func Serve(ctx context.Context, spec Spec, paused func() bool) error {
 // have taken the port since the last agent, so it goes on trying, and tells warn once.
 func TakeOver(ctx context.Context, spec Spec, paused func() bool, warn func(error)) {
 	go func() {
-		err := Serve(ctx, spec, paused)
+		err := serve(ctx, spec, paused)
 		if err != nil {
 			warn(err)
 		}
 		for err != nil && ctx.Err() == nil {
-			err = Serve(ctx, spec, paused)
+			err = serve(ctx, spec, paused)
 		}
 	}()
 }
 
 type prober struct {
 	Spec
-	paused     func() bool
-	lastStatus atomic.Int32
+	paused func() bool
+
+	mu     sync.Mutex
+	status int // the last answer; a TCP target's is 200 or 503
+}
+
+func (p *prober) remember(status int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if status != p.status && p.Memo != "" {
+		_ = statefile.Write(p.Memo, binary.BigEndian.AppendUint16(nil, uint16(status))) // only the next agent needs it
+	}
+	p.status = status
+}
+
+func (p *prober) last() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.status
 }
 
 // unlessPaused runs ask, and gives it up with errPaused if a pause begins.
@@ -97,22 +129,24 @@ func (p *prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return err
 		}
-		p.lastStatus.Store(int32(response.StatusCode))
+		p.remember(response.StatusCode)
 		return response.Body.Close()
 	})
 	if errors.Is(err, errPaused) {
 		w.Header().Set("Lull-Paused", "true")
 	} else if err != nil {
-		p.lastStatus.Store(http.StatusServiceUnavailable)
+		p.remember(http.StatusServiceUnavailable)
 	}
-	status := int(p.lastStatus.Load())
+	status := p.last()
 	http.Error(w, http.StatusText(status), status)
 }
 
 // serveTCP listens only while the target does: to a TCP probe, being accepted is
 // the whole answer.
 func (p *prober) serveTCP(ctx context.Context, l net.Listener) {
-	go acceptAll(l)
+	if l != nil {
+		go acceptAll(l)
+	}
 	for ctx.Err() == nil {
 		err := p.unlessPaused(ctx, func(ctx context.Context) error {
 			conn, err := (&net.Dialer{Timeout: tcpInterval}).DialContext(ctx, "tcp", p.Target.Host)
@@ -124,8 +158,10 @@ func (p *prober) serveTCP(ctx context.Context, l net.Listener) {
 		switch {
 		case errors.Is(err, errPaused):
 		case err != nil && l != nil:
+			p.remember(http.StatusServiceUnavailable)
 			_, l = l.Close(), nil
 		case err == nil && l == nil:
+			p.remember(http.StatusOK)
 			if l, err = net.Listen("tcp", p.Listen); err == nil {
 				go acceptAll(l)
 			}

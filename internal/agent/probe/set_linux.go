@@ -2,6 +2,8 @@ package probe
 
 import (
 	"context"
+	"net/url"
+	"path/filepath"
 	"sync"
 
 	"lull.example/lull/internal/base/proc"
@@ -10,13 +12,14 @@ import (
 // A Set answers the probes of a host's services, each for as long as it lives. It is safe for concurrent use.
 type Set struct {
 	ctx      context.Context
+	dir      string // for the last answers
 	isPaused func() bool
 	services sync.Map // of proc.ID
 }
 
 // NewSet returns one that lasts until ctx ends.
-func NewSet(ctx context.Context, isPaused func() bool) *Set {
-	return &Set{ctx: ctx, isPaused: isPaused}
+func NewSet(ctx context.Context, dir string, isPaused func() bool) *Set {
+	return &Set{ctx: ctx, dir: dir, isPaused: isPaused}
 }
 
 // Answer answers a new service's probes, or says why it cannot.
@@ -49,6 +52,7 @@ func (s *Set) forEach(service proc.ID, probes []string, serve func(context.Conte
 	for i := 0; err == nil && i < len(probes); i++ {
 		var spec Spec
 		if spec, err = Parse(probes[i]); err == nil {
+			spec.Memo = filepath.Join(s.dir, "probe-"+url.PathEscape(spec.Listen))
 			err = serve(ctx, spec)
 		}
 	}

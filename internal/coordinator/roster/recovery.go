@@ -122,9 +122,19 @@ func (r *Roster) learnFrom(request hostapi.JoinRequest) {
 	}
 }
 
-// shouldTakeOver reports whether this coordinator, having a new identity and no
-// breakpoint yet, replaces the one of an agent whose processes still run.
+// shouldTakeOver reports whether this coordinator, having a new identity and neither a
+// breakpoint nor a service yet, replaces the one of an agent whose processes still run.
 func (r *Roster) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinRequest) bool {
 	isNew := orders.Fleet == r.config.Tickets.OwnFleet() && orders.Intents.IsBlank()
-	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && len(request.Inventory.Processes) > 0
+	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && len(request.Inventory.Processes) > 0 && r.isIdle(orders)
+}
+
+// isIdle reports whether every host is known to have no processes.
+func (r *Roster) isIdle(orders hostapi.Orders) bool {
+	for id := range orders.Roster.ByID {
+		if link := r.config.Hosts.Link(id); link == nil || len(r.config.Hosts.InventoryOf(link).Processes) > 0 {
+			return false
+		}
+	}
+	return true
 }

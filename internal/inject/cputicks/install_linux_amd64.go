@@ -27,7 +27,10 @@ const (
 )
 
 // A build has the two functions' distances from the entry point. Both are 0 if it is not in Go.
-type build struct{ ticks, nanotime uint64 }
+type build struct {
+	ticks, nanotime uint64
+	poll            []patch
+}
 
 var builds memo.Cache[build]
 
@@ -39,11 +42,14 @@ func Install(t *tracee.Tracee) error {
 	}
 	defer exe.Close()
 	b, err := builds.OfFile(exe, readBuild)
-	if err != nil || b == (build{}) {
+	if err != nil || b.ticks == 0 {
 		return err
 	}
 	entry, _ := t.Auxv(tracee.AtEntry)
 	_, err = t.WriteAt(x86.Jump(b.ticks, b.nanotime), int64(entry+b.ticks))
+	for i := 0; err == nil && i < len(b.poll); i++ {
+		_, err = t.WriteAt(b.poll[i].code, int64(entry+b.poll[i].at))
+	}
 	return err
 }
 
@@ -64,6 +70,9 @@ func readBuild(exe io.ReaderAt) (b build, err error) {
 		}
 		if at := find(code[:n], nanotimeStart, nanotimeEnd, overlap/2); at >= 0 {
 			b.nanotime = text.Addr + from + uint64(at) - file.Entry
+		}
+		if b.poll == nil {
+			b.poll = shortenPoll(code[:n], text.Addr+from-file.Entry)
 		}
 		if b.ticks != 0 && b.nanotime != 0 {
 			return b, nil

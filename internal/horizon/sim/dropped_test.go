@@ -1,0 +1,21 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/horizon"
+)
+
+func TestAHostThatIsDroppedOnSilenceReturnsInStep(t *testing.T) {
+	t.Parallel()
+	s := fleet(7, Link{}, 28*sec, Step{At: 4 * sec, Op: Isolate, Host: 7, For: 22 * sec}, Step{At: 19 * sec, Op: Drop, Host: 7, For: 7 * sec},
+		Step{At: 20 * sec, Op: Hit, Host: 1}, Step{At: 25 * sec, Op: Resume})
+	s.Persist = true
+	var err error
+	if skew := Run(s).FinalSkew; skew > horizon.DefaultTolerance {
+		err = fmt.Errorf("it is %v ahead", skew)
+	}
+	knownbug.Expect(t, "unreachable-host-returns-ahead", err)
+}
