@@ -197,12 +197,12 @@ func (a *agent) openPasses() error {
 	a.hits.unread, err = unread.Open(unread.Config{
 		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
 		Fleet:   func() string { return a.orders.Get().Fleet },
-		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog("unread", now) },
+		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog(losses.Unread, now) },
 		Report:  func(id int, p *pass.Pass) { a.hits.report(id, p) },
 	})
 	a.counts = counts.New(counts.Config{
 		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
-		Unread: a.hits.unread.HasPassesBesides, Now: a.page.Real, Lost: a.losses.Add, Busy: a.governor.Busy,
+		Unread: a.hits.unread.HasPassesBesides, Parked: a.parked.HasAt, Now: a.page.Real, Lost: a.losses.Add, Busy: a.governor.Busy,
 	})
 	return err
 }

@@ -77,14 +77,16 @@ func (a *hitService) listSnapshot(p *visit) {
 		defer cancel()
 		return uplink.Insist(ctx, &a.uplink, hostapi.AwaitSnapshot, p.record.ID)
 	}
+	p.record.Kind = api.HitSnapshot
+	done := p.yieldWhileSlow("its snapshot")
 	taken, err := await()
 	for errors.Is(err, context.DeadlineExceeded) && a.uplink.Connected() { // the job is under way, and has its own deadline
 		taken, err = await()
 	}
-	if err != nil {
+	if done(); err != nil {
 		taken.Note = "the coordinator did not say whether its snapshot was kept"
 	}
-	p.record.Kind, p.record.Note, p.record.Skipped = api.HitSnapshot, taken.Note, !taken.Kept
+	p.record.Note, p.record.Skipped = taken.Note, !taken.Kept
 	a.list(p)
 }
 

@@ -58,6 +58,7 @@ func (a *hitService) capture(p *visit) {
 	if p.state.NeedsVerdict() || len(p.needs.Values)+len(a.lacks.of(p)) > 0 {
 		key.breakpoint = p.Breakpoint
 	}
+	defer p.yieldWhileSlow("its callers")()
 	found, underWay := a.shots.LoadOrStore(key, &shot{done: make(chan struct{})})
 	s := found.(*shot)
 	if underWay {

@@ -56,7 +56,10 @@ func (c *breakpointService) awaitRecall(ctx context.Context, request hostapi.Cou
 func (c *breakpointService) describeCount(breakpoint *api.Breakpoint) (err error) {
 	var awaited []string
 	breakpoint.Passes, awaited, err = c.counts.Describe(breakpoint.ID)
-	away := slices.DeleteFunc(c.hostsBehind(), func(host string) bool { return !slices.Contains(awaited, host) })
+	away := awaited
+	if !c.counts.IsStalled(breakpoint.ID) { // a host that is there may be about to answer
+		away = slices.DeleteFunc(c.hostsBehind(), func(host string) bool { return !slices.Contains(awaited, host) })
+	}
 	if len(away) > 0 {
 		breakpoint.Warning = fmt.Sprintf("new passes wait to be counted until host %s is back; if it is gone, run `lull forget %[1]s`", slices.Min(away))
 	}

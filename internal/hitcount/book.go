@@ -56,6 +56,8 @@ func (e *Entry) use(test Test, s Span) {
 type Grant struct {
 	Spans []Span `json:"spans"`
 	Total uint64 `json:"total"`
+	// Stalled is no answer. It says that the count has been waiting for some host, so no thread should wait for it.
+	Stalled bool `json:"stalled,omitempty"`
 	// Departed is set if the host's copy is out of date.
 	Departed Departed `json:"departed,omitempty"`
 }

@@ -25,6 +25,8 @@ type CountRequest struct {
 	Serial     int64           `json:"serial"`
 	Report     hitcount.Report `json:"report"`
 	WantsShare bool            `json:"wants_share"`
+	// KnowsStall says that the last Grant was Stalled, so this request waits for its answer.
+	KnowsStall bool `json:"knows_stall,omitempty"`
 	// Listed is the highest number among the host's hits, which the coordinator's disk may have refused.
 	Listed uint64 `json:"listed,omitempty"`
 	// CaughtUp says that the coordinator has all the hits that are left of the host's earlier counters.

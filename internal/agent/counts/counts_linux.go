@@ -54,6 +54,8 @@ type Config struct {
 	Uplink   *uplink.Link
 	// Unread is Outbox.HasPassesBesides for those that wait for a reader.
 	Unread func(breakpoint int, epoch uint64) bool
+	// Parked reports whether a thread waits at a breakpoint. The next agent would ask for its verdict again.
+	Parked func(breakpoint int) bool
 	// Now is the host's real time, which outlives the agent.
 	Now func() int64
 	// Lost tells a breakpoint's owner of a pass whose verdict was asked for too late.
@@ -85,6 +87,7 @@ type count struct {
 	armed    atomic.Bool       // in some member, so that it is worth a share
 	settled  atomic.Bool       // it was cleared, and the coordinator knows its last state
 	caughtUp atomic.Bool       // see catchUp
+	stalled  atomic.Bool       // the fleet's count waits for another host
 	departed hitcount.Departed // used by one session at a time
 
 	mu      sync.Mutex                // nothing of the agent's is taken under it
@@ -141,7 +144,7 @@ func (t *Table) Follow() {
 	}
 	needed := func(id int) bool {
 		waiting, err := t.config.Outbox.Unjudged()
-		return err != nil || slices.Contains(waiting, id)
+		return err != nil || slices.Contains(waiting, id) || t.config.Parked(id)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -187,13 +190,13 @@ func (c *count) verdict(place hitlog.Place) (hitcount.Verdict, uint64) {
 	return verdict, number
 }
 
-// await waits until a pass has its verdict.
+// await waits until a pass has its verdict, unless that is known to be far off.
 func (c *count) await(ctx context.Context, pass uint64) {
 	c.awaited.Add(1)
 	defer c.awaited.Add(-1)
 	_ = c.table.changed.Until(ctx, func() bool {
 		verdict, _ := c.verdict(hitlog.Place{Epoch: c.Epoch.Load(), Pass: pass})
-		return verdict != hitcount.Undecided
+		return verdict != hitcount.Undecided || c.stalled.Load()
 	})
 }
 
@@ -232,7 +235,7 @@ func (c *count) request() hostapi.CountRequest {
 	return hostapi.CountRequest{
 		Breakpoint: c.Breakpoint, HitCondition: c.HitCondition, Times: c.Times,
 		Listed: c.table.config.Outbox.Numbered(c.Breakpoint),
-		Serial: c.table.config.Now(), Report: c.account.Report(), CaughtUp: c.caughtUp.Load(),
+		Serial: c.table.config.Now(), Report: c.account.Report(), CaughtUp: c.caughtUp.Load(), KnowsStall: c.stalled.Load(),
 	}
 }
 
@@ -271,7 +274,10 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 			}
 			request.Departed = nil
 			c.account.Apply(grant)
-			c.table.changed.Broadcast()
+			c.stalled.Store(grant.Stalled)
+			if c.table.changed.Broadcast(); grant.Stalled {
+				continue
+			}
 			if sent = request; paced && !pace.Allow() {
 				notify.Sleep(ctx, time.Second/answersPerSecond)
 			}

@@ -28,6 +28,9 @@ func (r *ringProgress) Take(seq uint64) {
 func (r *ringProgress) Settle(seq uint64) (through uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.open) == 0 || seq < r.open[0] { // it has given up its place before
+		return 0
+	}
 	if r.settled == nil {
 		r.settled = map[uint64]bool{}
 	}

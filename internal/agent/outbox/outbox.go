@@ -3,6 +3,7 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -40,11 +41,12 @@ type Outbox struct {
 
 	mu             sync.Mutex // may be taken in a transaction; nothing is taken under it
 	queue          []queuedHit
-	queued         int         // its bytes
-	expected       map[int]int // hits that are on their way to a disk, by breakpoint
-	added, written uint64      // hits that have joined the queue, and that have reached a disk
-	version        uint64      // rises whenever the coordinator's log and this one may have come to differ
-	fleet          string      // whose hits the log is to have
+	queued         int             // its bytes
+	standingIn     map[string]bool // the hits that have stand-ins, by id
+	expected       map[int]int     // hits that are on their way to a disk, by breakpoint
+	added, written uint64          // hits that have joined the queue, and that have reached a disk
+	version        uint64          // rises whenever the coordinator's log and this one may have come to differ
+	fleet          string          // whose hits the log is to have
 }
 
 type queuedHit struct {
@@ -53,10 +55,10 @@ type queuedHit struct {
 }
 
 func Open(db *store.DB, lost *losses.Table) (o *Outbox, err error) {
-	o = &Outbox{db: db, losses: lost, log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, version: 1}
+	o = &Outbox{db: db, losses: lost, log: hitlog.Log{Limits: KeptHits, Run: hitlog.NewRun()}, expected: map[int]int{}, standingIn: map[string]bool{}, version: 1}
 	o.fleet, err = logNames.Load(db, "fleet")
 	o.noteBacklog()
-	return o, err
+	return o, errors.Join(err, o.queueStandIns())
 }
 
 func (o *Outbox) locked(do func()) {
@@ -195,6 +197,7 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	var refused []int
 	err := o.update(func(tx *store.Tx) {
 		o.log.Add(tx, "", hits...)
+		o.dropStandIns(tx, hits)
 		refused = putPasses(tx, passes)
 		also(tx)
 	})
@@ -203,6 +206,7 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	}
 	for _, breakpoint := range refused {
 		o.losses.Add(breakpoint)
+		o.losses.Fail(breakpoint, "a million passes were already waiting to be counted")
 	}
 	o.noteBacklog()
 	return nil
@@ -255,6 +259,7 @@ func (o *Outbox) update(change func(*store.Tx)) error {
 		if fleet := o.owner(); logNames.At(tx, "fleet") != fleet {
 			o.log.Reset(tx, hitlog.NewRun())
 			dropAllPasses(tx)
+			standIns.Drop(tx)
 			logNames.Put(tx, "fleet", fleet)
 		}
 		change(tx)

@@ -91,6 +91,18 @@ func (s *Set) At(at pause.Thread) *Thread {
 	return s.hits[at]
 }
 
+// HasAt reports whether a thread that has not been released is at a breakpoint.
+func (s *Set) HasAt(breakpoint int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.hits {
+		if int(p.Breakpoint) == breakpoint {
+			return true
+		}
+	}
+	return false
+}
+
 // Find returns a member's hit with that number, or nil.
 func (s *Set) Find(m *members.Member, seq uint64) *Thread {
 	return s.At(pause.Thread{Incarnation: m.Incarnation, Hit: seq})

@@ -24,6 +24,8 @@ const (
 	savePeriod = time.Second
 	// rosterPeriod is how often a call that waits looks for hosts that have been forgotten.
 	rosterPeriod = 100 * time.Millisecond
+	// stallTime is how long passes wait for some host before the count is stalled. A stop waits as long for its number.
+	stallTime = 3 * time.Second
 )
 
 // A Fleet answers questions about the rest of the coordinator. No lock is held meanwhile.
@@ -56,7 +58,32 @@ type count struct {
 	heard  map[string]bool
 	whole  bool
 	saved  time.Time
-	listed uint64 // the highest number in any host's log
+	listed uint64    // the highest number in any host's log
+	waits  time.Time // since when passes have waited for some host, if they do
+}
+
+// noteWait follows each attempt at an answer.
+func (n *count) noteWait(r hitcount.Report, answered bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case answered && (r.Wanted > r.Decided || n.whole && !n.book.Recalling()):
+		n.waits = time.Time{}
+	case !answered && n.waits.IsZero():
+		n.waits = time.Now()
+	}
+}
+
+func (n *count) isStalled() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.waits.IsZero() && time.Since(n.waits) >= stallTime
+}
+
+// IsStalled reports whether a breakpoint's passes have been waiting for the hosts that Describe names.
+func (c *Counts) IsStalled(breakpoint int) bool {
+	n, found := c.byID.Load(breakpoint)
+	return found && n.(*count).isStalled()
 }
 
 // New takes up the counts in a database.
@@ -187,9 +214,12 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 		if err != nil {
 			return grant, err
 		}
-		if answered {
+		if n.noteWait(request.Report, answered); answered {
 			c.save(request.Breakpoint, n, grant)
 			return grant, nil
+		}
+		if !request.KnowsStall && n.isStalled() {
+			return hitcount.Grant{Stalled: true}, nil
 		}
 		select {
 		case <-changed:
