@@ -39,3 +39,6 @@ A condition is partly tested in the process and partly by a reader. Arming the n
 from `name+"x" == "y"`, which lets everything through, to `name == "y"`, which leaves nothing to test, it would be a false hit. So the agent disarms,
 drains its rings, and arms again. The first version drained only a breakpoint that was still armed. Under load a test then listed three false hits: the breakpoint had been
 suspended, and its last passes, which ring no bell, were still in the ring. So a suspension drains too. A thread that loses its core inside the stub for the whole change can still be late.
+
+That left a moment with neither condition. It has since been replaced by editions: the new condition is armed over the old in one write, and each hit says which let it through.
+`TestChangeOfConditionMissesNoPass` and `TestNoPassFallsBetweenTwoConditions` show both halves.

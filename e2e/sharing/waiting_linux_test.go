@@ -56,3 +56,26 @@ func TestChangeNamesTheMembersThatLackIt(t *testing.T) {
 		t.Errorf("cleared, it is %+v", b)
 	}
 }
+
+func TestPassesThatWaitedForAReaderAreCountedOnce(t *testing.T) {
+	const passes = 6
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "% 3")
+	reader := rig.Must(c.Status(t.Context())).Readers[0].PID
+	rig.Check(t, syscall.Kill(reader, syscall.SIGSTOP))
+	for range passes {
+		<-c.send(0, "word", "")
+	}
+	c.awaitPasses(passes)
+	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), `-6","breakpoint"`)
+	rig.Check(t, c.Hosts[0].LoseMemory())
+	_ = syscall.Kill(reader, syscall.SIGKILL) // unless the coordinator has ended it
+	rig.Check(t, c.Hosts[0].Restart())
+	awaitHits(c.Admin, 2)
+	<-c.send(1, "last", "")
+	c.awaitPasses(passes + 1)
+	c.Admin.Do("clear", "--all")
+	if hits := awaitHits(c.Admin, 2); len(hits) != 2 {
+		t.Errorf("the hits are %+v", hits)
+	}
+}

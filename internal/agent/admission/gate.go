@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -17,7 +18,7 @@ const (
 	answerTimeout = time.Second
 	// expectedFor is how long a new agent expects a coordinator that does not answer.
 	expectedFor = 10 * time.Second
-	// retryPause is the time between polls, unless the session changes. It is less than `lull break` waits for a host that it has lost.
+	// retryPause is the time between polls, unless the session changes.
 	retryPause = 500 * time.Millisecond
 	// cutOffPause keeps each exec on a host that reaches nobody from waiting for a poll of its own.
 	cutOffPause = 10 * time.Second
@@ -46,9 +47,10 @@ type Gate struct {
 	poll    func(ctx context.Context, first bool) peers.Poll
 	started time.Time
 	flights singleflight.Group // a wave of starts shares its calls
+	rounds  atomic.Uint64      // of asking for breakpoints, that have begun
 
-	mu    sync.Mutex
-	fresh time.Time // until when the last poll stands for another
+	mu     sync.Mutex
+	cutOff time.Time // until when a poll that nobody answered stands for another
 }
 
 // New returns the gate of an agent that has just started.
@@ -107,8 +109,8 @@ func (g *Gate) ask(ctx context.Context, first bool) peers.Poll {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.fresh = time.Now().Add(retryPause); others.Answers == 0 {
-		g.fresh = time.Now().Add(cutOffPause)
+	if g.cutOff = (time.Time{}); others.Answers == 0 {
+		g.cutOff = time.Now().Add(cutOffPause)
 	}
 	return others
 }
@@ -119,18 +121,25 @@ func (g *Gate) CatchUp(ctx context.Context) {
 	if g.confirm(ctx) {
 		return
 	}
-	done := make(chan struct{})
+	done, earlier := make(chan struct{}), g.rounds.Load()
 	go func() {
 		defer close(done)
-		_, _, _ = g.flights.Do("breakpoints", func() (any, error) {
-			g.mu.Lock()
-			fresh := time.Now().Before(g.fresh)
-			g.mu.Unlock()
-			if !fresh {
-				g.ask(context.WithoutCancel(ctx), false)
-			}
-			return struct{}{}, nil
-		})
+		for round := earlier; round <= earlier; { // one that had begun may have missed a breakpoint
+			result, _, _ := g.flights.Do("breakpoints", func() (any, error) { return g.askRound(context.WithoutCancel(ctx)), nil })
+			round = result.(uint64)
+		}
 	}()
 	_ = notify.Await(ctx, done) // the process has gone
+}
+
+// askRound returns its number.
+func (g *Gate) askRound(ctx context.Context) uint64 {
+	round := g.rounds.Add(1)
+	g.mu.Lock()
+	cutOff := time.Now().Before(g.cutOff)
+	g.mu.Unlock()
+	if !cutOff {
+		g.ask(ctx, false)
+	}
+	return round
 }

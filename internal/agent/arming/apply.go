@@ -45,11 +45,6 @@ func (a *Armer) adoptOrders(orders hostapi.Orders, newRoster bool) {
 		if stands && now.Condition != was.Condition {
 			a.config.Losses.NewCondition(id)
 		}
-		if stands && now.Revision != was.Revision && a.suspensions.lift(id) {
-			for _, m := range a.config.Members.Living() {
-				m.Unsettle()
-			}
-		}
 	}
 	a.config.Host.Follow(orders, newRoster)
 	a.config.Orders.Set(orders)

@@ -67,18 +67,12 @@ func (s *suspensions) of(id int, intent hostapi.Intent) (b standing) {
 	return b
 }
 
-// lift gives a breakpoint that has been changed a fresh start, and reports whether it was suspended.
-func (s *suspensions) lift(id int) (was bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	was = s.byID[id] != nil && s.byID[id].suspended
-	delete(s.byID, id)
-	return was
-}
-
-// keepOnly forgets all other breakpoints.
+// keepOnly forgets all other breakpoints, and other revisions.
 func (s *suspensions) keepOnly(intents map[int]hostapi.Intent) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.byID, func(id int, _ *standing) bool { _, stands := intents[id]; return !stands })
+	maps.DeleteFunc(s.byID, func(id int, b *standing) bool {
+		intent, stands := intents[id]
+		return !stands || intent.Revision != b.revision
+	})
 }
