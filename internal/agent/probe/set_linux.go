@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"lull.example/lull/internal/base/proc"
 )
@@ -22,9 +23,11 @@ func NewSet(ctx context.Context, dir string, isPaused func() bool) *Set {
 	return &Set{ctx: ctx, dir: dir, isPaused: isPaused}
 }
 
-// Answer answers a new service's probes, or says why it cannot.
-func (s *Set) Answer(service proc.ID, probes []string) error {
-	return s.forEach(service, probes, func(ctx context.Context, spec Spec) error { return Serve(ctx, spec, s.isPaused) })
+// Answer answers a new service's probes, or says why it cannot. The service counts as paused until release is called.
+func (s *Set) Answer(service proc.ID, probes []string) (release func(), _ error) {
+	var released atomic.Bool
+	isPaused := func() bool { return !released.Load() || s.isPaused() }
+	return func() { released.Store(true) }, s.forEach(service, probes, func(ctx context.Context, spec Spec) error { return Serve(ctx, spec, isPaused) })
 }
 
 // Adopt takes over the probes that the last agent answered.

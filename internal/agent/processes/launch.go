@@ -46,12 +46,17 @@ func (k launchHooks) Admit(ctx context.Context, p launch.Process) error {
 	if err := k.config.Gate.Admit(ctx, tell); err != nil {
 		return err
 	}
+	release, err := k.probes.Answer(p.ID, p.Probes) // or an orchestrator would kill it for waiting out a pause
+	if err != nil {
+		return err
+	}
+	defer release()
 	for !k.config.Clock.Running() {
 		if err := cmp.Or(k.config.Clock.AwaitTurn(ctx), k.config.Gate.Admit(ctx, tell)); err != nil { // a cut may be what ended the pause
 			return err
 		}
 	}
-	return k.probes.Answer(p.ID, p.Probes)
+	return nil
 }
 
 func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
