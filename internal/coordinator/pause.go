@@ -36,8 +36,12 @@ func (c *pauseService) watch(ctx context.Context, request api.WatchRequest) (api
 }
 
 func (c *pauseService) wait(ctx context.Context, _ api.None) (api.FleetState, error) {
-	state := c.awaitState(ctx, func(state api.FleetState) bool { return state.State == api.Paused })
-	return state, cmp.Or(ctx.Err(), c.tickets.checkRevoked(ctx))
+	var state api.FleetState
+	for state.State != api.Paused && ctx.Err() == nil {
+		c.floor.AwaitState(ctx, func(state api.FleetState) bool { return state.State == api.Paused })
+		state = c.floor.AwaitStill(ctx)
+	}
+	return c.shown(state), cmp.Or(ctx.Err(), c.tickets.checkRevoked(ctx))
 }
 
 // awaitState returns the first state that is wanted, or the last one if ctx ends.
@@ -73,7 +77,7 @@ func (c *pauseService) pause(ctx context.Context, request api.PauseRequest) (api
 	if !c.floor.AwaitStop(ctx, granted.Pause) {
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.floor.State().Notice, "someone resumed it"))
 	}
-	return c.shown(c.floor.State()), nil
+	return c.shown(c.floor.AwaitStill(ctx)), ctx.Err()
 }
 
 func (c *pauseService) resume(ctx context.Context, request api.ContinueRequest) (api.FleetState, error) {
@@ -85,11 +89,14 @@ func (c *pauseService) resume(ctx context.Context, request api.ContinueRequest) 
 	if before.State == api.Running && !request.Force && !request.Keep {
 		return before, nil // a hit that comes meanwhile must not be skipped
 	}
-	request.Stop = cmp.Or(request.Stop, before.Stop)
+	stop := cmp.Or(request.Stop, before.Stop)
+	if !request.Force { // with no number, that ends whichever stop there is by then
+		request.Stop = stop
+	}
 	c.fresh.await(ctx)
 	var kept *api.Hit
 	if request.Keep {
-		hit, err := c.keepStop(ctx, request.Stop)
+		hit, err := c.keepStop(ctx, stop)
 		if kept = &hit; err != nil {
 			return api.FleetState{}, err
 		}

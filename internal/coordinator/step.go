@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/token"
@@ -19,6 +20,8 @@ const (
 	// warningPatience is how long a step waits for hosts to hear that the fleet
 	// will run for it. One that hears late may stop the fleet for a moment.
 	warningPatience = 5 * time.Millisecond
+	// strayPatience is the same once one has. The fleet is stopped then, so the wait costs it no time.
+	strayPatience = 200 * time.Millisecond
 	// maxProxies bounds the walk up through callers that have no code of their own.
 	maxProxies = 16
 )
@@ -57,7 +60,13 @@ func (c *pauseService) Step(s *floor.Step) {
 	process := c.hosts.Find(s.From.At.Incarnation)
 	c.depend(s, process.Link)
 	s.Marking.Store(process.Incarnation, true)
-	reply, err := hosts.Ask(s.Ctx, hostapi.BeginStep, process, hostapi.BeginStepRequest{Course: s.Course, At: s.From.At})
+	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At}
+	for id, intent := range c.orders.Get().Intents.ByID {
+		if s.IsRecorded() && intent.Stops() && !intent.Keeps() { // or a record would take that stop's thread away, unseen
+			begin.GivesWayTo = append(begin.GivesWayTo, id)
+		}
+	}
+	reply, err := hosts.Ask(s.Ctx, hostapi.BeginStep, process, begin)
 	switch {
 	case rpc.CodeOf(err) == rpc.Unavailable: // the thread may have moved all the same
 		c.floor.Tell(floor.FailStep{Step: s.Step, Why: err.Error()})
@@ -65,7 +74,7 @@ func (c *pauseService) Step(s *floor.Step) {
 		c.floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
 	case reply.NeedsFleet:
 		c.follow(s, reply.Followed)
-		c.warnOfStep(s)
+		c.warnOfStep(s, warningPatience)
 		c.fresh.await(s.Ctx)
 		c.floor.Tell(floor.RunForStep{Step: s.Step})
 		c.watchStep(s)
@@ -74,7 +83,7 @@ func (c *pauseService) Step(s *floor.Step) {
 }
 
 // warnOfStep tells the hosts that have stopping breakpoints to capture their hits.
-func (c *pauseService) warnOfStep(s *floor.Step) {
+func (c *pauseService) warnOfStep(s *floor.Step, patience time.Duration) {
 	groups, links := map[string]bool{}, map[*hosts.Link]bool{}
 	for _, intent := range c.orders.Get().Intents.ByID {
 		groups[intent.Group] = groups[intent.Group] || intent.Stops()
@@ -82,7 +91,7 @@ func (c *pauseService) warnOfStep(s *floor.Step) {
 	for _, process := range c.hosts.Residents(func(p api.Process) bool { return groups[p.Group] || groups[api.AnyGroup] }) {
 		links[process.Link] = true
 	}
-	patient, told := context.WithTimeout(c.ctx, warningPatience)
+	patient, told := context.WithTimeout(c.ctx, patience)
 	var calls sync.WaitGroup
 	for link := range links {
 		involve(s, link)
@@ -92,16 +101,35 @@ func (c *pauseService) warnOfStep(s *floor.Step) {
 		calls.Wait()
 		told()
 	}()
-	notify.Sleep(patient, warningPatience)
+	notify.Sleep(patient, patience)
 }
 
 // endStep clears a step's traps. A host that does not hear drops them at the step's limit.
 func (c *pauseService) endStep(s *floor.Step) {
 	c.forgetStacks() // the queued hits' process may have run
-	s.Hosts.Range(func(link, _ any) bool {
-		go func() { _, _ = hosts.Ask(c.ctx, hostapi.EndStep, hosts.Resident{Link: link.(*hosts.Link)}, s.StepID) }()
-		return true
-	})
+	own, frozen := c.hosts.Find(s.From.At.Incarnation).Link, sync.WaitGroup{}
+	for link := range s.Hosts.Range {
+		end := func() { _, _ = hosts.Ask(c.ctx, hostapi.EndStep, hosts.Resident{Link: link.(*hosts.Link)}, s.StepID) }
+		if link == own { // which may be running its process alone
+			frozen.Go(end)
+		} else {
+			go end()
+		}
+	}
+	frozen.Wait()
+}
+
+// warnAgain is for a pause that a host began in a step, since it had no breakpoint when the others were warned.
+// Each host forgets its warning as it stops, so they are all told once they have.
+func (c *pauseService) warnAgain(ctx context.Context) {
+	s := c.floor.Running()
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, strayPatience)
+	defer cancel()
+	_, _ = c.clock.Until(ctx, func(status pacer.Status) bool { return !status.Paused || status.Confirmed })
+	c.warnOfStep(s, strayPatience)
 }
 
 // reportStep rules on what an agent has seen of a step.

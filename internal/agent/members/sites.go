@@ -202,5 +202,15 @@ func (m *Member) ArmStepEntry() {
 	}
 }
 
+// ClearStepMark takes back an earlier agent's, with which calls would go on stopping in their callees.
+func (m *Member) ClearStepMark() {
+	if m.Local == nil {
+		return
+	}
+	if records, err := m.Local.CallRecords(m.Local); err == nil {
+		_ = records.SetMark(m.Local, 0) // it fails only if the process is gone
+	}
+}
+
 // EntryTrap is where marked calls come in. Legs have the trap IDs above it.
 const EntryTrap = 1 << 31

@@ -4,6 +4,7 @@ package parked
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"lull.example/lull/internal/agent/members"
@@ -97,6 +98,18 @@ func (s *Set) HasAt(breakpoint int) bool {
 	defer s.mu.Unlock()
 	for _, p := range s.hits {
 		if int(p.Breakpoint) == breakpoint {
+			return true
+		}
+	}
+	return false
+}
+
+// IsAlsoAt reports whether a hit's thread is parked for any of some breakpoints too.
+func (s *Set) IsAlsoAt(p *Thread, breakpoints []int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, other := range s.hits {
+		if other.Member == p.Member && other.Park == p.Park && slices.Contains(breakpoints, int(other.Breakpoint)) {
 			return true
 		}
 	}

@@ -121,6 +121,7 @@ func (k *Keeper) adoptMembers() error {
 		}
 		k.openReader(m)
 		m.ArmStepEntry()
+		m.ClearStepMark()
 		k.config.Arming.WatchPlugins(m)
 		if err := k.addMember(m); err != nil {
 			return err

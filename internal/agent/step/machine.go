@@ -25,6 +25,8 @@ const (
 	// A leg with traps in shared code is reviewed once it has been quiet for firstReview, and then half as often each time.
 	firstReview   = 16 * time.Millisecond
 	longestReview = 64 * time.Millisecond
+	// latestCall is more steps than can begin while one call is on its way.
+	latestCall = 1 << 12
 )
 
 // ErrOver refuses a part of a step that has ended.
@@ -143,8 +145,12 @@ func (m *Machine) emit(effect Effect) { m.effects = append(m.effects, effect) }
 
 // Open makes a step the host's, and ends any earlier one. It may be repeated.
 func (m *Machine) Open(step uint64, now time.Time) error {
-	if step <= m.over {
+	if step <= m.over && m.over-step < latestCall {
 		return ErrOver
+	}
+	if step <= m.over { // it is of a coordinator that began to count from an earlier time of day
+		m.End(m.step)
+		m.over = 0
 	}
 	if step != m.step {
 		m.End(step - 1)

@@ -128,6 +128,9 @@ func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (h
 		if from == nil || !r.config.Pauses.AwaitShown(ctx, from.At()) {
 			return begun, rpc.Errorf(rpc.Conflict, "the hit's thread has gone on")
 		}
+		if r.config.Parked.IsAlsoAt(from, request.GivesWayTo) {
+			return begun, rpc.Errorf(rpc.Conflict, "another hit was waiting to be shown")
+		}
 		var l *legTraps
 		var plan hostapi.LegPlan
 		err = r.frozen(c, m, func(ctx context.Context) (err error) {
@@ -185,9 +188,10 @@ func (r *Runner) RunFor(_ context.Context, id hostapi.StepID) (api.None, error) 
 	return api.None{}, nil
 }
 
-// End removes what is left of a step and of all earlier ones.
+// End removes what is left of a step and of all earlier ones. If one was running its process alone, that is frozen on return.
 func (r *Runner) End(_ context.Context, id hostapi.StepID) (api.None, error) {
 	r.do(func(m *Machine) { m.End(id.Step) })
+	r.config.Pauses.Settle()
 	return api.None{}, nil
 }
 

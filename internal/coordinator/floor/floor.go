@@ -30,6 +30,7 @@ type Floor struct {
 	machine  *Machine
 	alarm    notify.Alarm
 	step     *Step
+	failed   map[*Step]bool  // those steps whose processes may still be running alone
 	jobs     map[uint64]*Job // under way
 	jobOfHit map[string]*Job // those, and the ones that have just ended
 }
@@ -45,7 +46,7 @@ type Outcome struct {
 
 // New returns the floor of a running fleet. Its crew's work ends with ctx.
 func New(ctx context.Context, clock Stopper, crew Crew, holdLimit time.Duration, audit func(user, action, detail string)) *Floor {
-	f := &Floor{ctx: ctx, clock: clock, crew: crew, audit: audit, machine: NewMachine(holdLimit, time.Now()), jobs: map[uint64]*Job{}, jobOfHit: map[string]*Job{}}
+	f := &Floor{ctx: ctx, clock: clock, crew: crew, audit: audit, machine: NewMachine(holdLimit, time.Now()), failed: map[*Step]bool{}, jobs: map[uint64]*Job{}, jobOfHit: map[string]*Job{}}
 	f.alarm.Ring = func() { f.Tell(Tick{}) }
 	return f
 }

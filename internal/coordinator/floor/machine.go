@@ -196,6 +196,9 @@ func (m *Machine) inPause(e Stopped) {
 	switch cause := e.For.(type) {
 	case Hold:
 		m.hold(cause)
+		if m.step != nil && !m.step.running { // or its process would run alone in this hold
+			m.failStep(m.step.id, cause.User+" paused the fleet")
+		}
 	case Announce:
 		m.admit(cause.Hit)
 	case Arrive:
@@ -210,6 +213,9 @@ func (m *Machine) inPause(e Stopped) {
 
 func (m *Machine) hold(e Hold) {
 	expires := m.now.Add(cmp.Or(e.For, m.holdLimit))
+	if s := m.step; s != nil && s.by.User == e.User && e.For == 0 && s.held.After(expires) {
+		expires = s.held
+	}
 	if i := m.holdOf(e.User); i >= 0 {
 		m.holds[i].reason, m.holds[i].expires = cmp.Or(e.Reason, m.holds[i].reason), expires
 	} else {
@@ -296,6 +302,7 @@ func (m *Machine) dequeue(match func(*Hit) bool) {
 func (m *Machine) proceed(e Continue) {
 	holdsIt, everyones := m.holdOf(e.Name) >= 0, e.Name+" resumed the fleet as an administrator"
 	switch {
+	case e.Stop > m.stop, e.Force && e.Stop != 0 && e.Stop != m.stop: // it is an earlier coordinator's stop, or has ended
 	case e.Force:
 		m.dequeue(func(*Hit) bool { return true })
 		m.failStep(m.steps, everyones)

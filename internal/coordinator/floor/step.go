@@ -21,7 +21,7 @@ type step struct {
 	deadline   time.Time
 	needsFleet bool      // the fleet is to run for it, once nothing is being copied
 	running    bool      // the fleet runs for it
-	held       time.Time // when the hold that it gave up to run the fleet would have ended
+	held       time.Time // when the hold that it began in would have ended
 }
 
 func (m *Machine) stepEvent(event Event) {
@@ -73,7 +73,7 @@ func (m *Machine) beginStep(e BeginStep) {
 func (m *Machine) startStep(by Holder, course hostapi.Course, limit time.Duration) {
 	m.steps++
 	m.moves++
-	m.step = &step{id: m.steps, by: by, from: m.current, limit: limit, deadline: m.now.Add(limit)}
+	m.step = &step{id: m.steps, by: by, from: m.current, limit: limit, deadline: m.now.Add(limit), held: m.holds[0].expires}
 	course.Step = m.steps
 	m.emit(StepBegun{course, m.current})
 }
@@ -88,7 +88,7 @@ func (m *Machine) runForStep() {
 	case s.by.records() && slices.ContainsFunc(m.queue, (*Hit).isShown):
 		m.failStep(s.id, "another hit was waiting to be shown")
 	default:
-		if s.running, s.held = true, m.holds[0].expires; s.by.records() {
+		if s.running = true; s.by.records() {
 			s.limit, s.deadline = recordedStepLimit, m.now.Add(recordedStepLimit)
 		}
 		m.emit(Resume{m.pause, pacer.Step})
@@ -120,9 +120,9 @@ func (m *Machine) arrive(hit *Hit) {
 	m.endStep(StepEnded{Pause: m.pause})
 }
 
-// overtakes reports whether h is the end of a step that has taken in another hit.
+// overtakes reports whether h is the end of a step that has taken in another hit. A record's takes in none, since nobody sees it.
 func (h *Hit) overtakes(other *Hit) bool {
-	return h != nil && h.Kind == api.HitStep && h.At.Incarnation == other.At.Incarnation && h.Goroutine == other.Goroutine
+	return h.isShown() && h.Kind == api.HitStep && h.At.Incarnation == other.At.Incarnation && h.Goroutine == other.Goroutine
 }
 
 // failStep leaves a pause that is still held as if it had been taken by hand.
@@ -158,4 +158,5 @@ func (m *Machine) endStep(ended StepEnded) {
 	}
 	m.emit(ended)
 	m.step = nil
+	m.version++
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -98,7 +99,7 @@ func (s *stage) do(command string) {
 	case "pause":
 		s.send(Hold{Holder: who, For: must.Get(time.ParseDuration(cmp.Or(words[2], "0s")))})
 	case "continue":
-		s.send(Continue{user, api.ContinueRequest{Stop: cmp.Or(number, s.stop), Force: words[2] == "--force"}})
+		s.send(Continue{user, api.ContinueRequest{Stop: cmp.Or(number, s.stop), Force: slices.Contains(words, "--force")}})
 	case "set":
 		s.send(Change{user, words[2]})
 	case "step":

@@ -15,7 +15,7 @@ const outcomeLife = time.Minute
 
 // A Crew does the floor's work on the hosts and the disk.
 type Crew interface {
-	// Step is called on a goroutine of its own, and reports with events.
+	// Step is called on a goroutine of its own, and reports with events. It returns once the step has ended, and its process is frozen again.
 	Step(*Step)
 	// Taker must not wait.
 	Taker(JobBegun) Taker
@@ -39,6 +39,9 @@ type Step struct {
 	cancel context.CancelFunc
 	ended  StepEnded
 }
+
+// IsRecorded reports whether it is a record's, which nobody watches.
+func (s *Step) IsRecorded() bool { return !s.From.isShown() }
 
 // A Job is one that has begun.
 type Job struct {
@@ -81,8 +84,11 @@ func (f *Floor) work(effect Effect, outcome *Outcome) {
 		s := &Step{Course: e.Course, From: e.From}
 		s.Ctx, s.cancel = context.WithCancel(f.ctx)
 		f.step, outcome.Step = s, s
-		go f.crew.Step(s)
+		go f.runStep(s)
 	case StepEnded:
+		if e.Failure != "" {
+			f.failed[f.step] = true
+		}
 		f.step.ended = e
 		f.step.cancel()
 		f.step = nil
@@ -112,6 +118,25 @@ func (f *Floor) work(effect Effect, outcome *Outcome) {
 	case JobEnded:
 		f.endJob(f.jobs[e.Job], e.Err)
 	}
+}
+
+func (f *Floor) runStep(s *Step) {
+	f.crew.Step(s)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.failed, s)
+	f.changed.Broadcast()
+}
+
+// AwaitStill returns the first state in which no step may be running a process alone, so that "paused" is true.
+func (f *Floor) AwaitStill(ctx context.Context) (state api.FleetState) {
+	_ = f.changed.Until(ctx, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		state = f.machine.State()
+		return state.State != api.Paused || f.step == nil && len(f.failed) == 0
+	})
+	return state
 }
 
 // call ends a job's last call of its taker, and then makes the next.
@@ -145,6 +170,16 @@ func (f *Floor) endJob(j *Job, err error) {
 func (f *Floor) Stepping() *Step {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.step
+}
+
+// Running returns the step for which the fleet runs, or nil.
+func (f *Floor) Running() *Step {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if s := f.machine.step; s == nil || !s.running {
+		return nil
+	}
 	return f.step
 }
 
