@@ -167,7 +167,13 @@ type HitsRequest struct {
 	Breakpoint int `json:"breakpoint,omitempty"`
 	// Trace, if set, selects the hits of the request with that trace id.
 	Trace string `json:"trace,omitempty"`
+	// Marks and Writes ask for those fields of the HitList.
+	Marks  bool `json:"marks,omitempty"`
+	Writes bool `json:"writes,omitempty"`
 }
+
+// Marks are places in the hosts' own logs of hits. Unlike a Cursor, they mean the same to a coordinator that has lost its disk.
+type Marks map[string]uint64
 
 // HitList is one page of hits.
 type HitList struct {
@@ -178,4 +184,8 @@ type HitList struct {
 	Restarted bool `json:"restarted,omitempty"`
 	// Incomplete says why later hits are known to be missing.
 	Incomplete string `json:"incomplete,omitempty"`
+	// Marks, on a last page, says how far each log has come. Writes, which a page that has Restarted always
+	// has, says where in them each of Hits is. A hit with any write up to some Marks came before those.
+	Marks  Marks   `json:"marks,omitempty"`
+	Writes []Marks `json:"writes,omitempty"`
 }

@@ -54,6 +54,8 @@ type Config struct {
 	Snapshots       snapshots.Limits
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
 	UnreachableIsGone bool
+	// Saved says that its snapshot came in a file, which whoever has may read.
+	Saved bool
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
 	Reader []string
 }
@@ -130,6 +132,9 @@ func serve(ctx context.Context, config Config) (err error) {
 	c.audit.salvage()
 	binaries := builds.Open(config.Home.Builds())
 	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.post)
+	for _, kept := range c.snapshots.List() {
+		kept.Private = kept.Private && !config.Saved
+	}
 	c.readers = readers.New(ctx, binaries, c.census)
 	if err := c.open(config, port); err != nil {
 		return err
@@ -143,7 +148,8 @@ func serve(ctx context.Context, config Config) (err error) {
 	defer stop()
 	background.Go(func() { c.roster.Run(running) })
 	background.Go(func() { c.followClock(running) })
-	background.Go(func() { c.keepHouse(running) })
+	background.Go(func() { c.keepHouse(running, c.endWhatIsDue) })
+	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
 	background.Go(func() { c.reading.briefReaders(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
@@ -205,16 +211,23 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefor
 	c.admin.roster = c.roster
 }
 
-func (c *coordinator) keepHouse(ctx context.Context) {
+func (c *coordinator) keepHouse(ctx context.Context, chores func(context.Context)) {
 	_ = c.recoveries.Await(ctx) // the loop sees the end of ctx
-	for ctx.Err() == nil {
-		c.pauses.expireHolds(ctx)
-		c.pauses.expireSessions(ctx)
-		c.breakpoints.expireBreakpoints()
-		c.breakpoints.clearFinished()
-		c.breakpoints.counts.FollowRoster()
-		c.snapshots.Expire(time.Now())
-		c.orders.Retry()
-		notify.Sleep(ctx, housekeepingPeriod)
+	for ; ctx.Err() == nil; notify.Sleep(ctx, housekeepingPeriod) {
+		chores(ctx)
 	}
+}
+
+// endWhatIsDue must not hang on the disk, since the fleet may be waiting for it.
+func (c *coordinator) endWhatIsDue(ctx context.Context) {
+	c.pauses.expireHolds(ctx)
+	c.pauses.expireSessions(ctx)
+	c.breakpoints.expireBreakpoints()
+}
+
+func (c *coordinator) tidyDisk(context.Context) {
+	c.breakpoints.clearFinished()
+	c.breakpoints.counts.FollowRoster()
+	c.snapshots.Expire(time.Now())
+	c.orders.Retry()
 }

@@ -92,7 +92,7 @@ func (c *coordinator) userWith(role api.Role) rpc.Guard {
 	guard := c.tickets.needs(role)
 	return func(r *http.Request) (context.Context, error) {
 		ctx, err := guard(r)
-		if err == nil {
+		if err == nil || ctx != nil && rpc.CodeOf(err) == rpc.Unavailable { // one that is told to wait is alive too
 			c.sessions.touch(callerOf(ctx).holder())
 		}
 		return ctx, err

@@ -44,6 +44,16 @@ func (s *sessions) touch(who floor.Holder) {
 	s.lastCall[who] = time.Now()
 }
 
+// expect starts the time of a session that has not called this coordinator.
+func (s *sessions) expect(who floor.Holder) {
+	s.mu.Lock()
+	_, known := s.lastCall[who]
+	s.mu.Unlock()
+	if !known {
+		s.touch(who)
+	}
+}
+
 // takeExpired forgets the sessions that have gone quiet, and returns them.
 func (s *sessions) takeExpired() map[floor.Holder]bool {
 	s.mu.Lock()
@@ -66,6 +76,9 @@ func (s *sessions) takeExpired() map[floor.Holder]bool {
 }
 
 func (c *pauseService) expireSessions(ctx context.Context) {
+	for _, intent := range c.orders.Get().Intents.ByID { // an agent may bring one at any time
+		c.sessions.expect(holderOf(intent))
+	}
 	if expired := c.sessions.takeExpired(); len(expired) > 0 {
 		c.evict(ctx, floor.Evict{Why: "its prompt or editor went away", Vanished: true, Match: func(who floor.Holder) bool { return expired[who] }})
 	}

@@ -175,6 +175,7 @@ func (s *Store) page(ctx context.Context, request api.HitsRequest, owner string)
 				list.Next = filter.BeforeLast(tx, request.Latest)
 			}
 			list = filter.Page(tx, list.Next)
+			hitlog.Mark(tx, &list, request)
 		})
 		return err != nil || len(list.Hits) > 0 || list.More || list.Restarted || !request.Wait
 	})

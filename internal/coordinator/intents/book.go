@@ -7,6 +7,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
@@ -16,11 +17,16 @@ import (
 
 var ordersTable = store.Table[hostapi.Orders]("orders")
 
+// savePatience is how long a change waits for the disk. A hold may not end until its breakpoint has been removed.
+const savePatience = time.Second
+
 // A Book holds the orders. Readers get a snapshot that never changes.
 type Book struct {
 	db      *store.DB
-	writing sync.Mutex // taken before the disk's
-	unsaved bool       // the disk refused the last change
+	writing sync.Mutex    // taken before the disk's
+	saving  chan struct{} // closed once the disk has answered the last write
+	stalled bool          // it has kept a change waiting, and has not caught up since
+	saved   atomic.Uint64 // the newest version on the disk
 	current atomic.Pointer[Orders]
 	Changed notify.Signal
 	// WasLost says that the disk had no orders at all.
@@ -37,10 +43,12 @@ type Orders struct {
 
 // Open reads the orders, or starts blank ones for a fleet of that name.
 func Open(db *store.DB, fleet string, key token.TagKey) (*Book, error) {
-	book := &Book{db: db}
+	book := &Book{db: db, saving: make(chan struct{})}
+	close(book.saving)
 	stored, err := ordersTable.Load(db, "orders")
-	book.WasLost = stored.Fleet == ""
-	book.unsaved = book.WasLost
+	if book.WasLost = stored.Fleet == ""; !book.WasLost {
+		book.saved.Store(1)
+	}
 	book.current.Store(&Orders{Orders: hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet), TagKey: cmp.Or(stored.TagKey, key)}.Merge(stored), Version: 1})
 	return book, err
 }
@@ -49,7 +57,7 @@ func Open(db *store.DB, fleet string, key token.TagKey) (*Book, error) {
 func (b *Book) Get() *Orders { return b.current.Load() }
 
 // Change edits a copy of the orders, stores it, and returns its version. The edit must
-// replace any map that it changes. If the disk is full, the agents' copies have to do.
+// replace any map that it changes. If the disk is full or stalls, the agents' copies have to do.
 func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
 	b.writing.Lock()
 	defer b.writing.Unlock()
@@ -60,7 +68,14 @@ func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
 	if Difference(old, next) == (Changes{}) && old.Fleet == next.Fleet {
 		return old.Version
 	}
-	b.unsaved = ordersTable.Save(b.db, "orders", next.Orders) != nil
+	b.stalled = b.stalled && b.isSaving()
+	if b.save(next); !b.stalled {
+		select {
+		case <-b.saving:
+		case <-time.After(savePatience):
+			b.stalled = true
+		}
+	}
 	b.current.Store(next)
 	b.Changed.Broadcast()
 	return next.Version
@@ -70,7 +85,30 @@ func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
 func (b *Book) Retry() {
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	b.unsaved = b.unsaved && ordersTable.Save(b.db, "orders", b.Get().Orders) != nil
+	if orders := b.Get(); !b.isSaving() && b.saved.Load() != orders.Version {
+		b.save(orders)
+	}
+}
+
+// save begins a write. The caller holds b.writing.
+func (b *Book) save(orders *Orders) {
+	earlier, done := b.saving, make(chan struct{})
+	b.saving = done
+	b.db.Post(func(tx *store.Tx) { ordersTable.Put(tx, "orders", orders.Orders) }, func(err error) {
+		defer close(done)
+		if <-earlier; err == nil {
+			b.saved.Store(orders.Version)
+		}
+	})
+}
+
+func (b *Book) isSaving() bool {
+	select {
+	case <-b.saving:
+		return false
+	default:
+		return true
+	}
 }
 
 // follow makes these orders the version after old.

@@ -6,58 +6,65 @@ import (
 	"errors"
 	"math"
 	"sync"
-	"time"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 )
 
-// rememberedHits bounds the ids that a follower of hits keeps.
-const rememberedHits = 10_000
+// rememberedHits is how many ids a follower of hits gathers before it asks for marks in their place.
+const rememberedHits = 5_000
 
-// A sieve keeps hits from being shown twice. A coordinator that lost its disk lists
-// them again from the start, in another order. Only each host's own stay roughly in theirs.
+// A sieve keeps hits from being shown twice. A coordinator that lost its disk lists them again from the start, in another order.
 type sieve struct {
-	limit  int // of remembered ids
-	seen   map[string]bool
-	recent []sighting // oldest first
-	// Hits up to these times were shown and forgotten, or came before the first that was wanted.
-	start     time.Time
-	forgotten map[string]time.Time // by host
-	restarted bool
+	limit int // of ids since the last marks
+	// Hits up to the marks were shown, or came before the first that was wanted.
+	marks api.Marks
+	// seen has the ids since then. Those of the time before stay too, since the one write that marks a new hit may be lost.
+	seen, seenBefore map[string]bool
+	restarted        bool
 }
 
-type sighting struct {
-	id, host string
-	at       time.Time
+func newSieve(limit int) *sieve { return &sieve{limit: limit, seen: map[string]bool{}} }
+
+// ask adds what the sieve needs to a request.
+func (s *sieve) ask(request api.HitsRequest) api.HitsRequest {
+	request.Marks, request.Writes = s.marks == nil || len(s.seen) >= s.limit, s.restarted
+	return request
 }
 
 func (s *sieve) pass(page api.HitList, visit func(api.Hit)) {
 	s.restarted = s.restarted || page.Restarted
-	for _, hit := range page.Hits {
-		if s.seen[hit.ID] || s.restarted && (!hit.Time.After(s.start) || !hit.Time.After(s.forgotten[hit.Host])) {
-			continue
+	for i, hit := range page.Hits {
+		if !s.seen[hit.ID] && !s.seenBefore[hit.ID] && (i >= len(page.Writes) || !s.covers(page.Writes[i])) {
+			s.seen[hit.ID] = true
+			visit(hit)
 		}
-		s.seen[hit.ID], s.recent = true, append(s.recent, sighting{hit.ID, hit.Host, hit.Time})
-		if oldest := s.recent[0]; len(s.recent) > s.limit {
-			delete(s.seen, oldest.id)
-			if s.recent = s.recent[1:]; oldest.at.After(s.forgotten[oldest.host]) {
-				s.forgotten[oldest.host] = oldest.at
-			}
-		}
-		visit(hit)
+	}
+	if s.marks == nil && !page.More { // an empty log has none to give
+		s.marks = api.Marks{}
+	}
+	for log, last := range page.Marks {
+		s.marks[log] = max(s.marks[log], last)
+	}
+	if len(page.Marks) > 0 {
+		s.seen, s.seenBefore = map[string]bool{}, s.seen
 	}
 }
 
-func newSieve(limit int, start time.Time) *sieve {
-	return &sieve{limit: limit, seen: map[string]bool{}, start: start, forgotten: map[string]time.Time{}}
+func (s *sieve) covers(writes api.Marks) bool {
+	for log, number := range writes {
+		if number <= s.marks[log] {
+			return true
+		}
+	}
+	return false
 }
 
 // Hits passes each hit that a request selects to visit, once and in order.
 // With request.Wait it follows new hits until ctx ends.
 func Hits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit func(api.Hit)) error {
 	if request.Wait {
-		return newSieve(rememberedHits, time.Time{}).follow(ctx, c, request, visit)
+		return newSieve(rememberedHits).follow(ctx, c, request, visit)
 	}
 	left := cmp.Or(request.Latest, math.MaxInt)
 	page, err := api.GetHits.Call(ctx, c, request)
@@ -86,14 +93,11 @@ func Hits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit fun
 
 func (s *sieve) follow(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit func(api.Hit)) error {
 	request.Wait = false // so that the first page shows whether the fleet answers
-	page, err := api.GetHits.Call(ctx, c, request)
-	if request.Latest > 0 && (len(page.Hits) >= request.Latest || page.More && len(page.Hits) > 0) {
-		s.start = page.Hits[0].Time
-	}
+	page, err := api.GetHits.Call(ctx, c, s.ask(request))
 	for err == nil {
 		s.pass(page, visit)
 		request.After, request.Latest, request.Wait = page.Next, 0, true
-		page, err = Retry(ctx, c, api.GetHits, request)
+		page, err = Retry(ctx, c, api.GetHits, s.ask(request))
 	}
 	return err
 }

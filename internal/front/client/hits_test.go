@@ -2,29 +2,55 @@ package client
 
 import (
 	"fmt"
-	"slices"
 	"testing"
-	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/hitlog"
 )
 
+// Each hit's id is its host's name and a number.
 func TestHitsAreNotShownAgainAfterALostDisk(t *testing.T) {
-	hits := func(host string, seconds ...int64) (list []api.Hit) {
-		for _, at := range seconds {
-			list = append(list, api.Hit{ID: fmt.Sprint(host, at), Host: host, Time: time.Unix(at, 0)})
+	log, agents, disk := hitlog.Log{Limits: hitlog.Limits{Hits: 100}, Run: 1}, map[string]store.Memory{"a": {}, "b": {}}, store.Memory{}
+	hit := func(ids ...string) {
+		for _, id := range ids {
+			log.Add(agents[id[:1]].Tx(), "", hitlog.Record{Hit: api.Hit{ID: id}})
 		}
-		return list
+	}
+	report := func(host string) {
+		log.Take(disk.Tx(), host, hitlog.Offer(agents[host].Tx(), "", new(hitlog.Offer(disk.Tx(), host, nil))))
 	}
 	var shown []string
-	s, visit := newSieve(3, time.Unix(10, 0)), func(hit api.Hit) { shown = append(shown, hit.ID) }
-	s.pass(api.HitList{Hits: slices.Concat(hits("a", 11, 15, 16), hits("b", 12), hits("a", 18, 17))}, visit)
-	s.pass(api.HitList{Restarted: true, Hits: hits("b", 9, 12, 13)}, visit)
-	s.pass(api.HitList{Hits: hits("a", 1, 10, 11, 15, 16, 17, 18, 19)}, visit)
-	if got, want := fmt.Sprint(shown), "[a11 a15 a16 b12 a18 a17 b13 a19]"; got != want {
-		t.Errorf("shown %s, want %s", got, want)
+	var cursor api.Cursor
+	s := newSieve(2)
+	follow := func() {
+		page := hitlog.Filter{}.Page(disk.Tx(), cursor)
+		hitlog.Mark(disk.Tx(), &page, s.ask(api.HitsRequest{}))
+		s.pass(page, func(hit api.Hit) { shown = append(shown, hit.ID) })
+		cursor = page.Next
 	}
-	if len(s.seen) != 3 || len(s.recent) != 3 {
-		t.Errorf("%d ids are kept, and %d in order, want 3", len(s.seen), len(s.recent))
+	hit("a1", "b1")
+	report("b")
+	hit("b2", "a2", "a3") // b2 is older than the first that is wanted, and late
+	report("a")
+	cursor = hitlog.Filter{}.BeforeLast(disk.Tx(), 1)
+	follow()
+	for _, id := range []string{"a4", "a5", "a6", "a7", "a8", "a9", "a10", "a11"} {
+		hit(id)
+		report("a")
+		follow()
+	}
+	if len(s.seen)+len(s.seenBefore) > 2*(s.limit+1) || s.seen["a4"] || s.seenBefore["a4"] {
+		t.Errorf("the ids %v and %v are kept", s.seen, s.seenBefore)
+	}
+
+	disk = store.Memory{}
+	hit("a12", "b3")
+	for _, host := range []string{"b", "a"} {
+		report(host)
+		follow()
+	}
+	if got, want := fmt.Sprint(shown), "[a3 a4 a5 a6 a7 a8 a9 a10 a11 b2 b3 a12]"; got != want {
+		t.Errorf("shown %s, want %s", got, want)
 	}
 }

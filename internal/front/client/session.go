@@ -14,9 +14,6 @@ import (
 // endTimeout bounds the goodbye. A coordinator that misses it ends the session by itself.
 const endTimeout = 3 * time.Second
 
-// lastHits is enough to hold the newest hit, though hosts report theirs out of turn.
-const lastHits = 200
-
 // waitingStops is how many stops may wait in a pause before they hold up the other hits.
 const waitingStops = 256
 
@@ -45,9 +42,9 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	past, err := api.GetHits.Call(ctx, c, api.HitsRequest{Latest: lastHits})
-	for err == nil && past.More { // long messages
-		past, err = api.GetHits.Call(ctx, c, api.HitsRequest{After: past.Next})
+	past, err := api.GetHits.Call(ctx, c, api.HitsRequest{Latest: 1, Marks: true})
+	for err == nil && past.More {
+		past, err = api.GetHits.Call(ctx, c, api.HitsRequest{After: past.Next, Marks: true})
 	}
 	if err != nil {
 		return nil, err
@@ -92,12 +89,8 @@ func signal(to chan<- struct{}) {
 }
 
 func (s *Session) follow(ctx context.Context, past api.HitList, hits, stops chan<- api.Hit) {
-	shown := newSieve(rememberedHits, time.Time{})
-	for _, hit := range past.Hits {
-		if hit.Time.After(shown.start) {
-			shown.start = hit.Time
-		}
-	}
+	shown := newSieve(rememberedHits)
+	shown.pass(past, func(api.Hit) {})
 	visit := func(hit api.Hit) {
 		to := hits
 		if hit.Kind == api.HitStop {

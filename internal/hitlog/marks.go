@@ -1,0 +1,32 @@
+package hitlog
+
+import (
+	"cmp"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/store"
+)
+
+// Mark adds to a page what a follower needs to tell new hits from old ones in another order.
+func Mark(tx *store.Tx, list *api.HitList, request api.HitsRequest) {
+	if request.Marks && !list.More {
+		list.Marks = api.Marks{}
+		for key, last := range store.Table[uint64](versions).From(tx, "") {
+			host, _, _ := strings.Cut(key, "\x00")
+			list.Marks[Run(store.Number(key)).on(host)] = last
+		}
+	}
+	if !request.Writes && !list.Restarted {
+		return
+	}
+	for _, hit := range list.Hits {
+		e, _ := entries.Get(tx, indexes.At(tx, hit.ID))
+		first := api.Marks{}
+		for _, w := range e.Writes {
+			log := w.Run.on(w.Host)
+			first[log] = min(cmp.Or(first[log], w.Number), w.Number)
+		}
+		list.Writes = append(list.Writes, first)
+	}
+}
