@@ -37,7 +37,7 @@ type Stub struct {
 	Start, End uint64 // the stub's code
 
 	Real      uint64 // returns real time
-	HoldUntil uint64 // returns the current curve's HoldUntil
+	HoldUntil uint64 // returns the current curve's HoldUntil; RDX is 0 unless the clock is held
 	Hold      uint64 // as Page.Hold; returns HoldUntil, or 0 if that has passed
 	Ring      uint64 // as Page.Ring
 	// Peek returns the clock whose id is in RDI, or -1 if that is not one of the

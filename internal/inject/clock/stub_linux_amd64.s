@@ -205,6 +205,8 @@ again:
 	MOVQ slot_holdUntil(R12), AX
 	CMPQ shared_control(DI), BX
 	JNE  again
+	MOVL BX, DX
+	ANDL $const_held, DX
 	POPQ R12
 	POPQ BX
 	RET

@@ -27,6 +27,9 @@
 // A held thread looks this often for a HoldUntil that has been brought forward.
 #define LONGEST_WAIT 20000000
 
+// A thread whose hold has been ended without it goes on after this many waits. Its agent cannot read this file.
+#define UNHELD_WAITS 25
+
 #define IF_FORBIDDEN(call, label) TESTB $(1<<(call&7)), (call>>3)(CX); JNZ label
 // LOSE counts a lost hit of a breakpoint. It destroys CX.
 #define LOSE(file, id) \
@@ -272,6 +275,7 @@ tookPark:
 	MOVQ AX, frame_deadline(BP)
 	CMPB frame_holds(BP), $0
 	JEQ  ringBell
+	MOVQ $UNHELD_WAITS, frame_deadline(BP) // the hold has the deadline, so this counts down instead
 	CLOCK(header_clockHold)
 
 ringBell:
@@ -288,6 +292,10 @@ wait:
 	CMPB  frame_holds(BP), $0
 	JEQ   sleep
 	CLOCK(header_clockHoldUntil) // second, as a freeze may come between the two
+	TESTL DX, DX
+	JNE   sleep
+	DECQ  frame_deadline(BP)
+	JEQ   unpark
 
 sleep:
 	MOVQ    AX, CX
