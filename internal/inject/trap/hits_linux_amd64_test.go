@@ -276,6 +276,8 @@ func TestLateAgentFindsACopy(t *testing.T) {
 	x.arm(Breakpoint{Places: x.entry("main.consume"), Mode: Capture, HoldsReply: true})
 	const calls = copySlots + 4
 	for i := range calls {
+		// Every other call begins with all the debt that still allows a copy. Left alone, the debt depends on how often the target is preempted.
+		x.header.debtEnd = x.page.Real() + int64(i%2*copyDebtLimits)*int64(DefaultParkLimit)
 		x.ask("consume", 100+i)
 	}
 	hits := x.fresh()
