@@ -18,6 +18,7 @@ func (k *Keeper) Examine(_ context.Context, request api.DiagnoseRequest) (e host
 	}
 	groups := map[int]string{os.Getpid(): ""}
 	programs := map[string]bool{}
+	var notGo []int
 	for _, m := range k.config.Members.Living() {
 		if m.Note == strayNote {
 			e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckClock, "%s (pid %d, %s) runs %s", m.Name, m.PID, m.Executable, m.Note))
@@ -32,7 +33,9 @@ func (k *Keeper) Examine(_ context.Context, request api.DiagnoseRequest) (e host
 				"%s (pid %d) is paused with SIGSTOP if at all, and the programs that it runs are on real time: %v", m.Name, m.PID, err))
 			continue
 		}
-		groups[m.PID] = m.Group
+		if groups[m.PID] = m.Group; m.NotGo {
+			notGo = append(notGo, m.PID)
+		}
 		if !request.BeforePause && !m.NotGo && !programs[m.Executable] {
 			if f := doctor.Binary(proc.Path(m.PID, "exe"), m.Executable); m.ID.Alive() {
 				e.Findings, programs[m.Executable] = append(e.Findings, f), true
@@ -41,10 +44,10 @@ func (k *Keeper) Examine(_ context.Context, request api.DiagnoseRequest) (e host
 	}
 	for _, pid := range k.forks(k.config.Members.LivingPids()) {
 		f, _ := k.launcher.Gate.FamilyOf(pid) // with no group, its sockets still count as the fleet's
-		groups[pid] = f.Group
+		groups[pid], notGo = f.Group, append(notGo, pid)
 	}
 	var err error
-	if e.Sockets, err = doctor.Sockets(groups); err != nil {
+	if e.Sockets, err = doctor.Sockets(groups, notGo...); err != nil {
 		e.Findings = append(e.Findings, doctor.Findingf(api.Warning, doctor.CheckPermissions,
 			"cannot %v; its connections may time out in a long pause, and show as outside the fleet; give the agent CAP_SYS_PTRACE", err))
 	}

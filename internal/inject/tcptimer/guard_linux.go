@@ -58,6 +58,7 @@ type Guard struct {
 type debt struct {
 	Process proc.ID `json:"process"`
 	Value   int     `json:"value"`
+	Inode   uint64  `json:"inode,omitempty"` // the socket's, if it is known
 }
 
 func key(cookie uint64, limit string) string { return fmt.Sprint(cookie, " ", limit) }
@@ -91,13 +92,19 @@ func (g *Guard) Run(ctx context.Context) {
 		if wasSlow = slow; real < nextScan && !stopped {
 			continue
 		}
-		if slow {
+		if slow && g.isSlowNow() {
 			g.report(g.relax())
-		} else if len(g.debts) > 0 {
+		} else if !slow && len(g.debts) > 0 {
 			g.report(g.restore(time.Duration(fleet - resumed)))
 		}
 		nextScan = real + max(int64(scanGap), scanShare*(g.Clock.Real()-real))
 	}
+}
+
+// isSlowNow keeps the guard from borrowing the sockets of processes that have just been resumed.
+func (g *Guard) isSlowNow() bool {
+	_, held := g.Clock.Now()
+	return held || g.Clock.Curve().RateAt(g.Clock.Real()) < 1
 }
 
 // sleepWhileFree waits until the clock has a curve on which it can be slow, and reports whether it had to.
@@ -120,7 +127,7 @@ func (g *Guard) relax() (err error) {
 		return !l.late || g.stood >= longPause || closed.isPeerOf(id, s)
 	}
 	for _, id := range g.Members() {
-		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, value int) {
+		err = errors.Join(err, eachLimit(id, anySocket, func(s socket, l limit, key string, value int) {
 			if _, known := queues[s.Cookie]; !known && s.State == unix.BPF_TCP_LISTEN && s.Unacked > 0 {
 				queues[s.Cookie] = queueOf(id, s)
 			}
@@ -129,7 +136,7 @@ func (g *Guard) relax() (err error) {
 			}
 			pressed[id] = true
 			if d, owed := g.debts[key]; !owed || !l.isRelaxed(value, d.Value) {
-				g.debts[key], changed = debt{id, value}, true
+				g.debts[key], changed = debt{id, value, s.Inode}, true
 			}
 		}))
 	}
@@ -137,7 +144,7 @@ func (g *Guard) relax() (err error) {
 		err = errors.Join(err, g.save()) // a lost limit is better than a lost connection
 	}
 	for id := range pressed {
-		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, value int) {
+		err = errors.Join(err, eachLimit(id, anySocket, func(s socket, l limit, key string, value int) {
 			d, owed := g.debts[key]
 			if !owed || !isDue(id, s, l) {
 				return
@@ -166,7 +173,7 @@ func (g *Guard) growQueued(q queue) error {
 		return err
 	}
 	for _, cookie := range full {
-		g.debts[key(cookie, queuedBuffer)] = debt{q.process, q.lockedSize}
+		g.debts[key(cookie, queuedBuffer)] = debt{Process: q.process, Value: q.lockedSize}
 	}
 	return errors.Join(err, g.save(), q.grow(full))
 }
@@ -174,14 +181,17 @@ func (g *Guard) growQueued(q queue) error {
 // restore puts back each limit that no longer presses, or has had its grace in
 // the fleet time since the pause. Closed sockets are forgotten.
 func (g *Guard) restore(since time.Duration) (err error) {
-	owners := map[proc.ID]bool{}
+	owners := map[proc.ID]map[uint64]bool{} // with the inodes to borrow; 0 stands for all
 	for _, d := range g.debts {
-		owners[d.Process] = true
+		if owners[d.Process] == nil {
+			owners[d.Process] = map[uint64]bool{}
+		}
+		owners[d.Process][d.Inode] = true
 	}
 	waiting := maps.Clone(g.debts) // a connection that is still queued has no descriptor, like a closed one
 	maps.DeleteFunc(waiting, func(key string, _ debt) bool { return !strings.HasSuffix(key, queuedBuffer) || since >= drainTime })
-	for id := range owners {
-		err = errors.Join(err, eachLimit(id, func(s socket, l limit, key string, value int) {
+	for id, inodes := range owners {
+		err = errors.Join(err, eachLimit(id, func(inode uint64) bool { return inodes[inode] || inodes[0] }, func(s socket, l limit, key string, value int) {
 			delete(waiting, key)
 			switch d, owed := g.debts[key]; {
 			case !owed, !l.isRelaxed(value, d.Value): // the service has set it since
@@ -199,8 +209,10 @@ func (g *Guard) restore(since time.Duration) (err error) {
 	return g.save()
 }
 
-func eachLimit(id proc.ID, visit func(s socket, l limit, key string, value int)) error {
-	return proc.EachSocket(id, func(s socket) {
+func anySocket(uint64) bool { return true }
+
+func eachLimit(id proc.ID, wanted func(inode uint64) bool, visit func(s socket, l limit, key string, value int)) error {
+	return proc.EachWantedSocket(id, wanted, func(s socket) {
 		for name, l := range limits {
 			if value, ok := l.get(s); ok {
 				visit(s, l, key(s.Cookie, name), value)
