@@ -195,7 +195,7 @@ func TestRemovedSharedMemory(t *testing.T) {
 	r.pause(pid)
 
 	rig.Check(t, os.RemoveAll(dir))
-	r.killAgent()
+	r.restartWatchdog() // which might have kept the files
 	r.process(func(p api.Process) bool { return p.PID == pid && p.Severed })
 	soon, cancel := context.WithTimeout(t.Context(), 15*time.Second) // waiting would mend nothing
 	defer cancel()

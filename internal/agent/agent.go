@@ -48,6 +48,8 @@ type Config struct {
 	Advertise      string // where others reach it, if not at Listen
 	Users          []int  // who may start services, besides its own user and root
 	SnapshotMemory int    // the most that it lends to snapshots at a time
+	// Hold, if set, has the watchdog keep the files of a folder that has been removed.
+	Hold func(members.RunDir) `json:"-"`
 }
 
 // Ways for an agent to end that are not failures.
@@ -115,6 +117,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(a.keeping.KeepWarm)
 	tasks.Go(func() error { return a.counts.Run(working) })
 	a.counts.Follow()
+	if config.Hold != nil {
+		tasks.Go(func() error { a.dir.WatchForRemoval(working, config.Home, &a.members, config.Hold); return nil })
+	}
 	tasks.Go(a.session.Run)
 	go a.arming.ArmAll()
 	select {

@@ -42,19 +42,30 @@ func OpenRunDir(h home.Home) (RunDir, error) {
 	if err := dir.succeed(h); err != nil {
 		return "", err
 	}
-	if err := dir.Create(); err != nil {
-		return "", err
+	if dir.isPrivate() {
+		dir.dropDeadLinks()
 	}
-	if err := dir.claim(); err != nil {
+	if err := dir.prepare(real); err != nil {
 		return "", err
 	}
 	if _, err := os.Stat(dir.ClockPage()); err != nil {
 		_ = os.Remove(dir.Gate()) // the processes that have it read another clock
 	}
-	if err := os.Symlink(real, dir.Path("home")); !errors.Is(err, fs.ErrExist) {
-		return dir, err
-	}
 	return dir, nil
+}
+
+// prepare makes the folder, and notes whose it is.
+func (d RunDir) prepare(home string) error {
+	if err := d.Create(); err != nil {
+		return err
+	}
+	if err := d.claim(); err != nil {
+		return err
+	}
+	if err := os.Symlink(home, d.Path("home")); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // claim refuses an agent that could not see the last one's services, or would set their clock wrongly.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent"
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/session"
 	"lull.example/lull/internal/base/notify"
 )
@@ -33,16 +34,18 @@ const (
 // Config says how to run the agent.
 type Config = agent.Config
 
-// A note is one line from the agent to the watchdog: a heartbeat, or the error that ends both.
+// A note is one line from the agent to the watchdog: a heartbeat, a folder whose files have been removed, or the error that ends both.
 type note struct {
-	Fatal string `json:"fatal,omitempty"`
+	Fatal string         `json:"fatal,omitempty"`
+	Hold  members.RunDir `json:"hold,omitempty"`
 }
 
 // Run keeps an agent running until ctx ends, or until the agent says that it cannot work.
 func Run(ctx context.Context, config Config) error {
+	held := members.HeldFiles{}
 	for ctx.Err() == nil {
 		began := time.Now()
-		if err := watchOne(ctx, config); err != nil {
+		if err := watchOne(ctx, config, held); err != nil {
 			return err
 		}
 		if time.Since(began) < steadyAfter {
@@ -53,7 +56,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // watchOne runs one agent to its end.
-func watchOne(ctx context.Context, config Config) error {
+func watchOne(ctx context.Context, config Config, held members.HeldFiles) error {
 	settings, err := json.Marshal(config)
 	if err != nil {
 		return err
@@ -73,7 +76,7 @@ func watchOne(ctx context.Context, config Config) error {
 	if err := errors.Join(child.Start(), writeEnd.Close()); err != nil {
 		return err
 	}
-	fatal := listen(notes, child.Process)
+	fatal := listen(notes, child.Process, held)
 	if err := child.Wait(); fatal == nil && ctx.Err() == nil {
 		slog.Warn("the agent ended; starting another", "status", err)
 	}
@@ -81,7 +84,7 @@ func watchOne(ctx context.Context, config Config) error {
 }
 
 // listen reads an agent's notes until it ends, and kills it if they stop coming.
-func listen(notes *os.File, child *os.Process) (fatal error) {
+func listen(notes *os.File, child *os.Process, held members.HeldFiles) (fatal error) {
 	lines := bufio.NewReader(notes)
 	for missed := 0; ; {
 		beats := 1
@@ -110,6 +113,9 @@ func listen(notes *os.File, child *os.Process) (fatal error) {
 		if missed = 0; n.Fatal != "" {
 			fatal = errors.New(n.Fatal)
 		}
+		if held.Prune(); n.Hold != "" {
+			held.Hold(n.Hold, child.Pid)
+		}
 	}
 }
 
@@ -131,6 +137,7 @@ func RunAgent(ctx context.Context) error {
 		}
 		stop(agent.ErrAbandoned)
 	}()
+	config.Hold = func(dir members.RunDir) { _ = tell(note{Hold: dir}) } // the next beat fails too
 	err := agent.Run(ctx, config)
 	if err == nil || errors.Is(err, agent.ErrRestart) {
 		return err
