@@ -16,7 +16,7 @@ func TestRecordHoldsUpNoOtherHit(t *testing.T) {
 	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
 	_, address := c.launch(c.Hosts[0], "packer", rig.Program(rig.Lull(), "e2e/sharing/testdata/packer", "--debug-main"))
 	c.Admin.Do("break", "counter", "main.pack", "--log", "packed")
-	c.Admin.Do("break", "counter", "main.poll", "--record", "200")
+	c.Admin.Do("break", "counter", "packer/main.go:21", "--record", "200")
 	c.awaitStatus("the record is under way", func(s api.Status) bool { return len(s.Jobs) > 0 })
 	for round := 1; round <= rounds; round++ {
 		<-sendTo(address+"/", strconv.Itoa(each), "")

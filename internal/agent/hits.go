@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/unread"
 	"lull.example/lull/internal/inject/trap"
@@ -49,7 +50,7 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 	}
 	a.outbox.Expect(id)
 	v := &visit{hits: a, Thread: a.parked.Add(m, hit), intent: intent}
-	a.governor.Passed(v.account(), m.PID, v.age())
+	a.governor.Passed(v.account(), governor.Seat{PID: m.PID, Number: hit.Seat()}, v.age())
 	plan := m.PlanOf(id, intent.Condition)
 	if plan != nil && !hit.Outcome.Parks() {
 		v.begin(plan) // quick, and so these stay in order

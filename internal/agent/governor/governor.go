@@ -99,7 +99,7 @@ func New(meter Meter) *Governor {
 }
 
 // Passed notes a hit of some time ago, whether or not it will be read. Those that are read late together did not come together.
-func (g *Governor) Passed(breakpoint Key, pid int, ago time.Duration) {
+func (g *Governor) Passed(breakpoint Key, at Seat, ago time.Duration) {
 	g.Busy()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -109,8 +109,8 @@ func (g *Governor) Passed(breakpoint Key, pid int, ago time.Duration) {
 	if a.passesPaid = owe(a.passesPaid, then, time.Second, hotPerSecond, most); until(a.passesPaid, then) == most {
 		a.hotUntil = then.Add(time.Second)
 	}
-	a.pass(then)
-	g.pid = pid
+	a.pass(at, then)
+	g.pid = at.PID
 }
 
 // Admit asks to read a hit. If that is refused, it says how long the breakpoint should stay away.

@@ -40,7 +40,7 @@ func simulate(crowded bool, lines ...*line) *host {
 			if ms%l.every != 0 {
 				continue
 			}
-			h.Passed(Key{Breakpoint: id}, 1, 0)
+			h.Passed(Key{Breakpoint: id}, Seat{PID: 1}, 0)
 			l.passes, h.cpu = l.passes+1, h.cpu+l.list
 			if h.Admit(Key{Breakpoint: id}) == 0 {
 				l.admitted, h.cpu = l.admitted+1, h.cpu+l.read
@@ -73,7 +73,7 @@ func TestQuietLinesAreAlwaysRead(t *testing.T) {
 		}
 		for request := range 90 { // each as soon as the last is answered
 			const id, takes = 7, 8 * time.Millisecond
-			h.Passed(Key{Breakpoint: id}, 1, 0)
+			h.Passed(Key{Breakpoint: id}, Seat{PID: 1}, 0)
 			admitted := h.Admit(Key{Breakpoint: id})
 			h.now, h.cpu = h.now.Add(takes), h.cpu+takes
 			if away := h.Delayed(Key{Breakpoint: id}, takes); admitted != 0 || away != 0 {

@@ -18,19 +18,23 @@ const (
 	hostQuietBurst     = 16 * time.Second
 )
 
+// A Seat is where a pass's thread waited, one at a time. Its Number is 0 if the thread did not wait.
+type Seat struct{ PID, Number int }
+
 // A passage is how a breakpoint has been passed lately.
 type passage struct {
 	last      time.Time
+	lastAt    Seat
 	lastDelay time.Duration // of the last pass that was read
 	paid      time.Time     // when its allowance is whole again
 }
 
-func (p *passage) pass(now time.Time) {
+func (p *passage) pass(at Seat, now time.Time) {
 	cost := time.Second
-	if now.Sub(p.last).Abs() <= max(p.lastDelay/2, time.Millisecond/2) {
+	if inTurn := at.Number != 0 && at == p.lastAt; !inTurn && now.Sub(p.last).Abs() <= max(p.lastDelay/2, time.Millisecond/2) {
 		cost *= overlapWeight
 	}
-	p.last = now
+	p.last, p.lastAt = now, at
 	p.spend(cost, now)
 }
 

@@ -20,7 +20,7 @@ func (p *Process) Hits(after uint64) []Hit {
 	}
 	defer p.done()
 	after = max(after, p.header.acked.Load())
-	head := min(p.header.head.Load(), after+largestWindow)
+	head := min(p.header.head.Load(), after+lightWindow)
 	var hits []Hit
 	for seq := after + 1; seq <= head; seq++ {
 		e := p.entry(seq)

@@ -44,6 +44,33 @@ unmet:
 	JEQ  nextTrigger
 
 hit:
+	// One breakpoint's flood must leave room for the others. AX is how many hits wait.
+	MOVQ header_acked(R12), CX
+	MOVQ header_head(R12), AX
+	SUBQ CX, AX
+	CMPQ AX, $const_smallWindow
+	JCC  behind
+	CMPQ trigger_backlog(R14), $0
+	JEQ  fits
+	MOVQ $0, trigger_backlog(R14)
+	JMP  fits
+
+behind:
+	INCQ   trigger_backlog(R14)
+	CMPQ   trigger_backlog(R14), $const_lightBacklog
+	JLS    fits
+	IMUL3Q $match__size, AX, AX
+	ADDQ   R15, AX
+	CMPQ   AX, $(const_largestWindow*match__size)
+	JCS    heavy
+	MOVL   trigger_id(R14), DI
+	LOSE(R12, DI)
+	JMP    nextTrigger
+
+heavy:
+	MOVB $1, frame_heavy(BP)
+
+fits:
 	ORQ   R10, (frame_matches+match_pass)(BP)(R15*1)
 	TESTL R15, R15
 	JNZ   chooseOutcome

@@ -27,6 +27,15 @@ func (p *Process) parkOf(hit Hit) *park {
 	return nil
 }
 
+// Seat says where a hit's thread waited, from 1, or is 0. A thread takes the first that is free,
+// so one that has an earlier thread's seat came after that had gone.
+func (h Hit) Seat() int {
+	if h.Park == 0 {
+		return 0
+	}
+	return 1 + int(h.Park%parkSlots)
+}
+
 // IsParked reports whether a hit's thread is still at the breakpoint. If so, it
 // has been there since the hit, and whatever was read of its stack is valid.
 func (p *Process) IsParked(hit Hit) bool {

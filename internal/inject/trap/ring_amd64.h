@@ -20,7 +20,15 @@ touch:
 	JLS  inRing
 	ADDQ $ring__size, R10
 	CMPQ AX, ring_window(R10)
+	JHI  full
+	CMPQ AX, $const_largestWindow
 	JLS  spill
+	CMPL R15, $match__size // another thread took the last place; if it has company, it may stay
+	JNE  spill
+	CMPB frame_heavy(BP), $0
+	JEQ  spill
+
+full:
 	CMPQ R9, header_acked(R12)
 	JNE  number
 	JMP  overflow

@@ -8,7 +8,7 @@ const lastRing = ringTiers - 1
 
 // makeRings makes the rings that a breakpoint needs.
 func (m *mapping) makeRings(transient bool) error {
-	windows := []uint32{smallWindow, reservedWindow, largestWindow}
+	windows := []uint32{smallWindow, reservedWindow, lightWindow}
 	if transient {
 		windows = windows[:1]
 	}

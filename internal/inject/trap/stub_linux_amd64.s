@@ -177,6 +177,7 @@ enter:
 	MOVL R15, frame_parkName(BP)
 	MOVB R15, frame_holds(BP)
 	MOVB R15, frame_waits(BP)
+	MOVB R15, frame_heavy(BP)
 	MOVB R15, frame_holdsReply(BP)
 	MOVB R15, frame_copying(BP)
 
