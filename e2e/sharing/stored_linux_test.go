@@ -67,7 +67,7 @@ func TestACallerThatEndsAtOnceCanBeRead(t *testing.T) {
 			stack := rig.Ask[api.Stack](c.Admin, "stack", "--hit", awaitHits(c.Admin, 1)[0].ID)
 			// A capture holds its reply for only 20 ms, so on crowded cores it may find that the caller has gone on.
 			last := stack.Frames[len(stack.Frames)-1].Gap
-			if tooLate := mode == "--capture" && (last == api.GapCrashed || last == api.GapReturned); !hasFrame(stack, "main.main") && !tooLate {
+			if tooLate := mode == "--capture" && (last == api.GapCrashed || last == api.GapNotRead); !hasFrame(stack, "main.main") && !tooLate {
 				t.Errorf("the stack is %+v", stack.Frames)
 			}
 		})

@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/agent/unread"
 	"lull.example/lull/internal/agent/uplink"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
@@ -148,10 +149,25 @@ func (c *callerSearch) above(chain token.Chain) func() []image.Part {
 				purpose := hostapi.Purpose{Breakpoint: int(c.pass.Breakpoint), Size: c.pass.intent.CaptureSize}
 				callers, _ = c.pass.askForCallers(hostapi.CallersRequest{Purpose: purpose, Origin: origin})
 			}
+			for i := range callers {
+				if callers[i].Gap == string(api.GapReturned) && !c.stillHolds(chain) { // it may have waited at the hit, and have had its reply since
+					callers[i].Gap = string(api.GapNotRead)
+				}
+			}
 			return callers
 		})
 	}
 	return c.result
+}
+
+// stillHolds reports whether a request has not been answered since its pass.
+func (c *callerSearch) stillHolds(chain token.Chain) bool {
+	if chain.Returned || chain.Orphaned { // its handler was done before
+		return true
+	}
+	local := c.pass.Member.Local
+	records, err := local.CallRecords(local)
+	return err == nil && records.IsReplyHeld(chain.Request)
 }
 
 func (c *callerSearch) releaseReplies() {

@@ -7,6 +7,7 @@ import (
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
@@ -33,12 +34,16 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision}, m.PID)
 		}
 		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: request.Stop != "" && a.pauses.StopsSoon(m)}); {
+		case proc.IsDumpingCore(m.PID):
+			return reply, trap.ErrExited
 		case err == nil:
 			reply.Part = a.partOf(m, copied)
 		case m.Local.Exited():
 			return reply, trap.ErrExited
-		case errors.Is(err, token.ErrReturned), errors.Is(err, copier.ErrMoved):
+		case errors.Is(err, token.ErrReturned):
 			reply.Part.Gap = string(api.GapReturned)
+		case errors.Is(err, copier.ErrMoved):
+			reply.Part.Gap = string(api.GapNotRead)
 		case errors.Is(err, token.ErrShared), errors.Is(err, token.ErrNotWoven):
 			reply.Part.Gap = string(api.GapUntraced)
 		default:

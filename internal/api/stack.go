@@ -12,6 +12,8 @@ const (
 	GapUnreachable Gap = "unreachable" // the caller's host did not answer
 	GapUntraced    Gap = "untraced"    // the call came with no caller context
 	GapUnserved    Gap = "unserved"    // in a tree: no process with caller context is serving the call
+	GapUnknown     Gap = "unknown"     // no host has reported the caller's process
+	GapNotRead     Gap = "not-read"    // reading the caller failed, or it had gone on by then
 	GapNotKept     Gap = "not-kept"    // the process is not in the snapshot
 )
 

@@ -74,12 +74,22 @@ func (c *fleet) needPause() error {
 func (c *fleet) missing(process hosts.Resident, err error) api.Segment {
 	gap := api.GapUnreachable
 	switch code := rpc.CodeOf(err); {
-	case code == rpc.NotFound && (process.Name != "" || c.knowsAllProcesses()):
+	case code == rpc.NotFound && process.Name != "":
 		gap = api.GapCrashed
-	case code == rpc.Failed: // it cannot be read, being stripped for one
-		gap = api.GapUntraced
+	case code == rpc.NotFound && c.knowsAllProcesses(): // it may be another fleet's, or its host's report may be late
+		gap = api.GapUnknown
+	case code == rpc.Failed:
+		gap = unreadable(process.Process)
 	}
 	return stitch.Missing(gap, process.Name)
+}
+
+// unreadable returns the gap for a caller whose reading has failed.
+func unreadable(process api.Process) api.Gap {
+	if process.Build == "" { // it never can be read, being stripped for one
+		return api.GapUntraced
+	}
+	return api.GapNotRead
 }
 
 // ownProcess returns a process of the agent that is calling, which may ask about no other.

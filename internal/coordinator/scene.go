@@ -173,7 +173,7 @@ func (s scene) gapFor(incarnation uint64, err error) (api.Segment, error) {
 	case member.Lacks != "":
 		return stitch.Missing(api.GapNotKept, member.Process.Name), nil
 	default:
-		return stitch.Missing(api.GapUntraced, member.Process.Name), nil
+		return stitch.Missing(unreadable(member.Process), member.Process.Name), nil
 	}
 }
 

@@ -197,6 +197,9 @@ func (c *pauseService) returnToCaller(ctx context.Context, s *floor.Step, link t
 		caller := c.hosts.Find(uint64(link.Incarnation))
 		involve(s, caller.Link)
 		plan, err := hosts.Ask(ctx, hostapi.AwaitReturn, caller, hostapi.ReturnRequest{StepID: s.StepID, Link: link})
+		if code := rpc.CodeOf(err); err != nil && code != rpc.NotFound && caller.Build != "" { // there may be a caller, so the step must not end elsewhere
+			c.floor.Tell(floor.FailStep{Step: s.Step, Why: "it cannot go on in the caller " + caller.Name + ": " + err.Error(), Stop: true})
+		}
 		if err != nil || plan.Armed {
 			if plan.Armed {
 				c.depend(s, caller.Link)

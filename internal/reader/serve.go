@@ -164,7 +164,7 @@ func (r *reader) workers(ctx context.Context, about readerapi.About[readerapi.Wo
 		for _, activity := range about.Request.Activities {
 			frames, err := p.Frames(activity.Goroutine, about.Request.Detail)
 			if err != nil {
-				frames = []api.Frame{{Gap: api.GapUntraced}}
+				frames = []api.Frame{{Gap: api.GapNotRead}}
 			}
 			label(frames, about.Subject.Process)
 			workers = append(workers, stitch.Worker{Frames: frames, Call: activity.Call, Serves: activity.Serves, Unproven: activity.Unproven})

@@ -16,14 +16,19 @@ func (p *Process) holdAddr(r Request) uint64 {
 // that write the reply wait. Both are harmless once the request has ended.
 func (p *Process) HoldReply(mem io.WriterAt, r Request) error { return p.setHold(mem, r, r.ID) }
 
-// ReleaseReply ends a HoldReply.
-func (p *Process) ReleaseReply(mem io.WriterAt, r Request) error {
+// IsReplyHeld reports whether a HoldReply has neither been ended nor run out.
+func (p *Process) IsReplyHeld(r Request) bool {
 	if r == (Request{}) {
-		return nil
+		return false
 	}
 	held, err := readWord(p.mem, p.holdAddr(r))
-	if err != nil || held != r.ID {
-		return err // the g may serve, and be held for, a later request by now
+	return err == nil && held == r.ID
+}
+
+// ReleaseReply ends a HoldReply.
+func (p *Process) ReleaseReply(mem io.WriterAt, r Request) error {
+	if !p.IsReplyHeld(r) {
+		return nil // the g may serve, and be held for, a later request by now
 	}
 	return p.setHold(mem, r, 0)
 }

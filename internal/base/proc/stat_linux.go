@@ -196,3 +196,9 @@ func goneOr(err error) error {
 	}
 	return err
 }
+
+// IsDumpingCore reports whether a process has crashed, and the kernel is still writing its core file.
+func IsDumpingCore(pid int) bool {
+	dumping, err := Status(pid, "CoreDumping")
+	return err == nil && dumping[0] == "1"
+}

@@ -85,6 +85,10 @@ func Gap(f api.Frame) string {
 		return fmt.Sprintf("returned: %s no longer waits for this call", caller)
 	case api.GapUnreachable:
 		return fmt.Sprintf("unreachable: the host of %s did not answer", caller)
+	case api.GapUnknown:
+		return "unknown: no host has reported the caller; it may be in another fleet, on a host that was cut off, or gone"
+	case api.GapNotRead:
+		return fmt.Sprintf("not read: %s could not be read, or had gone on by then", caller)
 	case api.GapNotKept:
 		return "not kept: " + cmp.Or(f.Process, "the process at the other end") + " is not in this snapshot"
 	case api.GapUnserved:

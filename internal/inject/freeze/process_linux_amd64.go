@@ -62,7 +62,7 @@ func (p *process) seize() (excused int) {
 		p.giveUp(err)
 		return 0
 	}
-	if isDumpingCore(p.pid) { // it will run no more, and an interrupt would end the dump
+	if proc.IsDumpingCore(p.pid) { // it will run no more, and an interrupt would end the dump
 		p.release()
 		return 0
 	}
@@ -93,11 +93,6 @@ func (p *process) seize() (excused int) {
 		}
 	}
 	return excused
-}
-
-func isDumpingCore(pid int) bool {
-	dumping, err := proc.Status(pid, "CoreDumping")
-	return err == nil && dumping[0] == "1"
 }
 
 // refused handles a thread that the kernel would not let us trace, and reports

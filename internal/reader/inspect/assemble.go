@@ -52,7 +52,9 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 		switch more, err := framesOf(g); {
 		case err == nil:
 			add(tie, more...)
-		case errors.Is(err, target.ErrRunning), errors.Is(err, target.ErrNotCaptured), errors.As(err, new(stack.NoGoroutineError)):
+		case errors.Is(err, target.ErrRunning), errors.Is(err, target.ErrNotCaptured):
+			gap(api.GapNotRead)
+		case errors.As(err, new(stack.NoGoroutineError)):
 			gap(api.GapReturned)
 		default:
 			return api.Segment{}, err
