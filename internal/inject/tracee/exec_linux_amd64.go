@@ -72,7 +72,7 @@ func (t *Tracee) Leave() {
 	if t.stopSent {
 		signal = unix.SIGSTOP
 	}
-	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_DETACH, uintptr(t.pid), 0, uintptr(signal), 0, 0); errno != 0 {
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_DETACH, uintptr(t.pid), 0, uintptr(t.orContinue(signal)), 0, 0); errno != 0 {
 		_, _ = t.wait()
 	}
 }
@@ -107,7 +107,7 @@ func (t *Tracee) enter(e Exec, err error) error {
 			return err
 		}
 	}
-	for t.stopQueued { // take it back; a SIGCONT may have done so already
+	for t.stopQueued || t.owesContinue { // take it back; a SIGCONT may have done so already
 		if status, err := t.step(); err != nil || status.StopSignal() == syscallStop {
 			break
 		}
@@ -118,7 +118,7 @@ func (t *Tracee) enter(e Exec, err error) error {
 
 // step runs the thread to its next stop, passing on the signal of this one.
 func (t *Tracee) step() (unix.WaitStatus, error) {
-	_ = unix.PtraceSyscall(t.pid, int(t.signal)) // if it has died, wait says so
+	_ = unix.PtraceSyscall(t.pid, t.orContinue(t.signal)) // if it has died, wait says so
 	return t.wait()
 }
 
@@ -154,6 +154,8 @@ func (t *Tracee) exec(e Exec) error {
 		// delivered, unless the tracer dies before there is code to park in.
 		if _, _, errno := unix.RawSyscall(unix.SYS_TKILL, uintptr(t.pid), uintptr(unix.SIGSTOP), 0); errno == 0 {
 			t.stopQueued = true
+		} else if errno == unix.EPERM { // it goes with the step into the exec
+			t.stopQueued, t.signal = true, unix.SIGSTOP
 		}
 	}
 	t.regs.Orig_rax = e.Number

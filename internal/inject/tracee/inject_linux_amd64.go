@@ -93,7 +93,7 @@ func (t *Tracee) nextSyscallStop() error { return t.runUntil(unix.PtraceSyscall,
 // runUntil runs the process, whose signals are blocked, to a stop of some kind.
 func (t *Tracee) runUntil(resume func(pid, signal int) error, stop unix.Signal) error {
 	for {
-		if err := resume(t.pid, 0); err != nil {
+		if err := resume(t.pid, t.orContinue(0)); err != nil {
 			return t.failed("run a system call", err)
 		}
 		status, err := t.wait()

@@ -42,7 +42,15 @@ func (t *Tracee) Recover(e Exec) error {
 }
 
 // wake ends the stop that the last tracer's SIGSTOP caused, or is about to.
-func (t *Tracee) wake() { _ = unix.Kill(t.pid, unix.SIGCONT) }
+func (t *Tracee) wake() { t.owesContinue = errors.Is(unix.Kill(t.pid, unix.SIGCONT), unix.EPERM) }
+
+// orContinue returns the signal to resume with: the given one, or else the SIGCONT that wake could not send.
+func (t *Tracee) orContinue(signal unix.Signal) int {
+	if signal == 0 && t.atSyscall && t.owesContinue {
+		signal, t.owesContinue = unix.SIGCONT, false
+	}
+	return int(signal)
+}
 
 // execAgain replaces a program that has not yet run by a clean copy. The tracer's
 // mappings and handler go with the old one, and so do its descriptors.

@@ -53,6 +53,8 @@ type Tracee struct {
 	signal     unix.Signal        // the one that it is stopped on its way to take
 	stopQueued bool               // a SIGSTOP of ours is pending
 	stopSent   bool               // another SIGSTOP arrived, and is owed to the program
+	// A tracer with no CAP_KILL can signal another user's process only as it resumes it from a system call's stop.
+	atSyscall, owesContinue bool
 }
 
 // Start starts cmd, calls prepare at its exec stop, and lets it run. If prepare
@@ -237,6 +239,7 @@ func (t *Tracee) wait() (unix.WaitStatus, error) {
 		const stopped = 0x7f
 		status := unix.WaitStatus(child.Status<<8 | stopped)
 		t.pid, t.signal = int(child.Pid), status.StopSignal()
+		t.atSyscall = t.signal == syscallStop
 		if event(status) == unix.PTRACE_EVENT_EXEC { // until it is consumed, a renumbered thread takes no requests
 			_, _ = proc.Wait(t.pid, unix.WNOHANG|waitTracees)
 		}
