@@ -99,7 +99,7 @@ func (e *editor) methodFor(v *variable) method {
 		return pinned
 	case level < serving && (e.mayGrowInFrame(v) || e.isAssignedInTightLoop(v)), level == hot && v.isResult && !hasPointers(v.Type()):
 		return notKept
-	case (level > hot || v.isParameter()) && !e.isBusy(v):
+	case (level > hot || v.isParameter()) && !e.isBusy(v) && !e.outlivesAPointer(v):
 		return pinned
 	case v.canBeCopied():
 		return copied
