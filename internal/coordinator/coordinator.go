@@ -69,6 +69,7 @@ type coordinator struct {
 	reading     *readService
 	pauses      *pauseService
 	keeping     *snapshotService
+	sources     *sourceKeeper
 	admin       *adminService
 	status      *statusService
 	metrics     *metrics
@@ -135,6 +136,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	for _, kept := range c.snapshots.List() {
 		kept.Private = kept.Private && !config.Saved
 	}
+	c.sources = &sourceKeeper{fleet: c.fleet, store: builds.Sources(config.Home.Sources())}
 	c.readers = readers.New(ctx, binaries, c.census)
 	if err := c.open(config, port); err != nil {
 		return err
@@ -150,6 +152,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	background.Go(func() { c.followClock(running) })
 	background.Go(func() { c.keepHouse(running, c.endWhatIsDue) })
 	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
+	background.Go(func() { c.keepHouse(running, c.sources.look) })
 	background.Go(func() { c.reading.briefReaders(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })

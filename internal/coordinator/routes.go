@@ -62,6 +62,7 @@ func (c *coordinator) routes() http.Handler {
 	readerapi.Join.Handle(mux, limit, c.tickets.asReader(admin), c.reading.joinReader)
 	readerapi.GetAgenda.Handle(mux, limit, c.tickets.asReader(admin), c.readers.GetAgenda)
 	readerapi.FindBuild.Handle(mux, limit, admin, c.readers.FindBuild)
+	readerapi.GetSource.Handle(mux, limit, admin, c.sources.getSource)
 	readerapi.GetBlock.Handle(mux, limit, admin, c.keeping.getBlock)
 	readerapi.GetBuild.Handle(mux, limit, admin, c.readers.GetBuild)
 

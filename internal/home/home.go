@@ -64,6 +64,9 @@ func (h Home) AgentDB() string { return h.Path("agent.db") }
 // Builds holds the coordinator's copies of the fleet's binaries.
 func (h Home) Builds() string { return h.Path("builds") }
 
+// Sources holds the coordinator's copies of plain builds' source files.
+func (h Home) Sources() string { return h.Path("sources") }
+
 // Snapshots holds the coordinator's snapshots.
 func (h Home) Snapshots() string { return h.Path("snapshots") }
 

@@ -21,6 +21,13 @@ func (r *reader) roots(ctx context.Context, about readerapi.About[api.None]) (im
 	return build.Roots()
 }
 
+func (r *reader) listSources(ctx context.Context, about readerapi.About[api.None]) (readerapi.SourceList, error) {
+	return unloaded(ctx, r, about.Subject, func(p *inspect.Process) (list readerapi.SourceList, err error) {
+		list.Own, list.Libraries, err = p.NeededSources()
+		return list, err
+	})
+}
+
 // inImage returns the handler of a call that reads an image.
 func inImage[Request, Reply any](r *reader, read func(*inspect.Process, *image.Image, Request) (Reply, error)) func(context.Context, readerapi.InImage[Request]) (Reply, error) {
 	return func(ctx context.Context, in readerapi.InImage[Request]) (reply Reply, err error) {
@@ -33,6 +40,10 @@ func inImage[Request, Reply any](r *reader, read func(*inspect.Process, *image.I
 			return reply, err
 		}
 		return read(build.Open(&target.Copy{Image: m, Incarnation: in.Part.Incarnation, FindSource: func(query target.SourceQuery) (string, error) {
+			kept := readerapi.KeptSource{Build: target.BuildID(in.Part.Build), File: query.File}
+			if text, err := readerapi.GetSource.Call(ctx, r.shelf.coordinator, kept); err == nil {
+				return text, nil
+			}
 			if in.Twin == nil {
 				return "", target.ErrNotAsked
 			}

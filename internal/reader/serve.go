@@ -29,6 +29,7 @@ func (r *reader) routes() http.Handler {
 	readerapi.Workers.Handle(mux, limit, r.guard, r.workers)
 	readerapi.PlanLeg.Handle(mux, limit, r.guard, r.planLeg)
 	readerapi.Roots.Handle(mux, limit, r.guard, r.roots)
+	readerapi.ListSources.Handle(mux, limit, r.guard, r.listSources)
 	readerapi.ImageSegment.Handle(mux, limit, r.guard, inImage(r, (*inspect.Process).AtCopy))
 	readerapi.ImageLocals.Handle(mux, limit, r.guard, inImage(r, imageLocals))
 	readerapi.ImageEval.Handle(mux, limit, r.guard, inImage(r, imageEval))

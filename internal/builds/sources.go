@@ -1,0 +1,113 @@
+package builds
+
+import (
+	"archive/zip"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"lull.example/lull/internal/base/statefile"
+	"lull.example/lull/internal/target"
+)
+
+// maxSourceBytes bounds one part of a build's source, since a host may send anything.
+const maxSourceBytes = 256 << 20
+
+// Sources is a folder with an archive for each part of a build's source.
+type Sources string
+
+// A SourcePart is some of a build's files. The program's own are few, and are kept first.
+type SourcePart string
+
+// The parts, which end the archives' names.
+const (
+	OwnSource     SourcePart = ".own"
+	LibrarySource SourcePart = ".libraries"
+)
+
+func (s Sources) path(id target.BuildID, part SourcePart) string {
+	return filepath.Join(string(s), string(id)+string(part))
+}
+
+// Has reports whether a part has been kept.
+func (s Sources) Has(id target.BuildID, part SourcePart) bool {
+	_, err := os.Stat(s.path(id, part))
+	return err == nil
+}
+
+// Keep stores the files that find has, unless it fails.
+func (s Sources) Keep(id target.BuildID, part SourcePart, files []target.SourceQuery, find func(target.SourceQuery) (text string, found bool, err error)) error {
+	if len(files) == 0 || !id.IsValid() || s.Has(id, part) {
+		return nil
+	}
+	if err := statefile.MakeFolder(string(s)); err != nil {
+		return err
+	}
+	draft, err := statefile.Begin(string(s))
+	if err != nil {
+		return err
+	}
+	defer draft.Close()
+	archive, size := zip.NewWriter(draft), 0
+	for _, file := range files {
+		text, found, err := find(file)
+		if size += len(text); found && size <= maxSourceBytes {
+			var entry io.Writer
+			if entry, err = archive.Create(file.File); err == nil {
+				_, err = io.WriteString(entry, text)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := archive.Close(); err != nil {
+		return err
+	}
+	return draft.Commit(s.path(id, part))
+}
+
+// Get returns a file, or fails with fs.ErrNotExist.
+func (s Sources) Get(id target.BuildID, file string) (string, error) {
+	for _, part := range []SourcePart{OwnSource, LibrarySource} {
+		if text, err := s.read(id, part, file); !errors.Is(err, fs.ErrNotExist) {
+			return text, err
+		}
+	}
+	return "", fs.ErrNotExist
+}
+
+func (s Sources) read(id target.BuildID, part SourcePart, file string) (string, error) {
+	if !id.IsValid() {
+		return "", fs.ErrNotExist
+	}
+	archive, err := zip.OpenReader(s.path(id, part))
+	if err != nil && !errors.Is(err, zip.ErrInsecurePath) { // nothing is unpacked to its path
+		return "", err
+	}
+	defer archive.Close()
+	i := slices.IndexFunc(archive.File, func(entry *zip.File) bool { return entry.Name == file })
+	if i < 0 {
+		return "", fs.ErrNotExist
+	}
+	entry, err := archive.File[i].Open()
+	if err != nil {
+		return "", err
+	}
+	defer entry.Close()
+	text, err := io.ReadAll(entry)
+	return string(text), err
+}
+
+// Prune removes the source of the builds that are not needed.
+func (s Sources) Prune(needed func(target.BuildID) bool) {
+	entries, _ := os.ReadDir(string(s))
+	for _, entry := range entries {
+		if id := idOf(entry); id.IsValid() && !needed(id) {
+			_ = os.Remove(filepath.Join(string(s), entry.Name())) // the next pruning tries again
+		}
+	}
+}

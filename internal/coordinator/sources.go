@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/target"
+)
+
+const (
+	// sourcesPerSecond keeps the files from costing their host more than a few percent of a core.
+	sourcesPerSecond, sourcesAtFirst = 200, 50
+	sourcesAgain                     = 5 * time.Second
+	sourcesPrunePeriod               = time.Minute
+)
+
+// A sourceKeeper copies the source of plain builds while they run, since their stored hits cannot be read without it.
+type sourceKeeper struct {
+	*fleet
+	store builds.Sources
+
+	begun  sync.Map // of the builds that are being kept, or have been
+	pruned time.Time
+}
+
+// look begins on the builds that have a stored hit or may get one. It is for one goroutine.
+func (c *sourceKeeper) look(ctx context.Context) {
+	needed, _ := c.hits.Builds() // a damaged file restarts the coordinator
+	groups := map[string]bool{}
+	for intent := range maps.Values(c.orders.Get().Intents.ByID) {
+		groups[intent.Group] = true
+	}
+	for _, process := range c.hosts.Residents(func(p api.Process) bool {
+		_, begun := c.begun.Load(p.Build)
+		return !begun && p.Build != "" && (groups[p.Group] || groups[api.AnyGroup] || slices.Contains(needed, p.Build))
+	}) {
+		if process.Link.Ctx.Err() != nil {
+			continue
+		}
+		if _, begun := c.begun.LoadOrStore(process.Build, true); !begun {
+			go func() {
+				if c.keep(ctx, process) != nil {
+					notify.Sleep(ctx, sourcesAgain)
+					c.begun.Delete(process.Build)
+				}
+			}()
+		}
+	}
+	if time.Since(c.pruned) > sourcesPrunePeriod && c.hasEveryHit() {
+		c.pruned = time.Now()
+		c.prune()
+	}
+}
+
+func (c *sourceKeeper) keep(ctx context.Context, process hosts.Resident) error {
+	build := target.BuildID(process.Build)
+	if c.store.Has(build, builds.LibrarySource) {
+		return nil
+	}
+	list, err := read(ctx, c.fleet, readerapi.ListSources, process, api.None{})
+	if err != nil {
+		return err
+	}
+	pace := rate.NewLimiter(sourcesPerSecond, sourcesAtFirst)
+	find := func(query target.SourceQuery) (string, bool, error) {
+		_ = pace.Wait(ctx) // the call sees the end of ctx
+		text, err := hosts.Ask(ctx, hostapi.FindSource, process, hostapi.FindSourceRequest{Incarnation: process.Incarnation, Query: query})
+		if rpc.CodeOf(err) == rpc.Failed { // the host has looked
+			return "", false, nil
+		}
+		return text, err == nil, err
+	}
+	if err := c.store.Keep(build, builds.OwnSource, list.Own, find); err != nil {
+		return err
+	}
+	return c.store.Keep(build, builds.LibrarySource, list.Libraries, find)
+}
+
+// prune lets a build's source go with its binary.
+func (c *sourceKeeper) prune() {
+	census := c.census()
+	c.store.Prune(func(build target.BuildID) bool {
+		if c.readers.Has(string(build)) || census.Running[build] != nil || census.Needed(build) {
+			return true
+		}
+		c.begun.Delete(string(build))
+		return false
+	})
+}
+
+func (c *sourceKeeper) getSource(_ context.Context, request readerapi.KeptSource) (string, error) {
+	return c.store.Get(request.Build, request.File)
+}
