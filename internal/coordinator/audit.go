@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -19,11 +21,14 @@ const (
 // The auditLog says who did what.
 type auditLog struct{ db *store.DB }
 
+// auditEntries has each at its time in microseconds, so that copies from before and after a lost disk merge in order. Earlier releases counted from 1.
 var auditEntries = store.Log[api.AuditEntry]("audit")
 
 func appendAudit(user, action, detail string) func(*store.Tx) {
 	entry := api.AuditEntry{Time: time.Now(), User: user, Action: action, Detail: detail}
-	return func(tx *store.Tx) { auditEntries.AppendWithin(tx, entry, keptAuditBytes) }
+	return func(tx *store.Tx) {
+		auditEntries.PutWithin(tx, max(auditEntries.Last(tx)+1, uint64(entry.Time.UnixMicro())), entry, keptAuditBytes)
+	}
 }
 
 // write records an action, and returns when the record is on disk.
@@ -45,8 +50,12 @@ func (c *auditLog) getAudit(_ context.Context, request api.AuditRequest) (api.Au
 	c.db.Settle()
 	err := c.db.View(func(tx *store.Tx) {
 		last := auditEntries.Last(tx)
-		if request.After == 0 && request.Latest > 0 {
-			request.After = last - min(last, uint64(request.Latest))
+		if left := request.Latest; request.After == 0 && left > 0 {
+			for index := range auditEntries.Before(tx, math.MaxUint64) {
+				if request.After, left = index-1, left-1; left == 0 {
+					break
+				}
+			}
 		}
 		for index, entry := range auditEntries.After(tx, request.After) {
 			if log.Entries = append(log.Entries, entry); len(log.Entries) == maxAuditPage && index < last {
@@ -65,15 +74,21 @@ func (c *auditLog) salvage() {
 	}
 	entries, err := auditEntries.Salvage(c.db)
 	if err == nil {
-		err = store.InBatches(c.db, slices.Values(entries), func(entry api.AuditEntry) int { return len(entry.Detail) }, func(tx *store.Tx, entries []api.AuditEntry) {
-			for _, entry := range entries {
-				auditEntries.AppendWithin(tx, entry, keptAuditBytes)
-			}
-		})
+		err = c.restore(entries)
 	}
 	if err != nil {
 		slog.Error("cannot take the audit log out of the damaged file", "error", err)
 	} else if len(entries) > 0 {
 		c.post(administrator, "audit log salvaged", fmt.Sprintf("%d entries from a damaged file; any that were damaged are missing", len(entries)))
 	}
+}
+
+// restore adds the entries that the log lacks.
+func (c *auditLog) restore(entries map[uint64]api.AuditEntry) error {
+	size := func(index uint64) int { return len(entries[index].Detail) }
+	return store.InBatches(c.db, slices.Values(slices.Sorted(maps.Keys(entries))), size, func(tx *store.Tx, indexes []uint64) {
+		for _, index := range indexes {
+			auditEntries.PutWithin(tx, index, entries[index], keptAuditBytes)
+		}
+	})
 }

@@ -70,6 +70,7 @@ type coordinator struct {
 	pauses      *pauseService
 	keeping     *snapshotService
 	sources     *sourceKeeper
+	copier      *auditCopier
 	admin       *adminService
 	status      *statusService
 	metrics     *metrics
@@ -130,6 +131,10 @@ func serve(ctx context.Context, config Config) (err error) {
 	_, keyErr := os.Stat(config.Home.Identity())
 	c := newCoordinator(&fleet{ctx: ctx, began: time.Now(), db: db, audit: auditLog{db}, hosts: hosts.NewTable()})
 	c.hits = hits.New(db, c.awaitHosts)
+	lastAudited, err := store.Read(db, auditEntries.Last)
+	if err != nil {
+		return err
+	}
 	c.audit.salvage()
 	binaries := builds.Open(config.Home.Builds())
 	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.post)
@@ -142,6 +147,9 @@ func serve(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer c.clock.Close()
+	if c.copier, err = newAuditCopier(c.fleet, lastAudited); err != nil {
+		return err
+	}
 	c.openRoster(config, port, keyErr == nil)
 
 	var background sync.WaitGroup
@@ -152,6 +160,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	background.Go(func() { c.followClock(running) })
 	background.Go(func() { c.keepHouse(running, c.endWhatIsDue) })
 	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
+	background.Go(func() { c.keepHouse(running, c.copier.exchange) })
 	background.Go(func() { c.keepHouse(running, c.sources.look) })
 	background.Go(func() { c.reading.briefReaders(running) })
 	if config.Reader != nil {

@@ -58,7 +58,7 @@ func (c *coordinator) routes() http.Handler {
 	api.Revoke.Handle(mux, limit, admin, c.admin.revoke)
 	api.Forget.Handle(mux, limit, admin, c.roster.Forget)
 	api.CatchUp.Handle(mux, limit, admin, c.admin.catchUp)
-	api.GetAudit.Handle(mux, limit, admin, c.audit.getAudit)
+	api.GetAudit.Handle(mux, limit, admin, c.copier.getAudit)
 	readerapi.Join.Handle(mux, limit, c.tickets.asReader(admin), c.reading.joinReader)
 	readerapi.GetAgenda.Handle(mux, limit, c.tickets.asReader(admin), c.readers.GetAgenda)
 	readerapi.FindBuild.Handle(mux, limit, admin, c.readers.FindBuild)

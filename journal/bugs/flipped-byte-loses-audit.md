@@ -2,7 +2,7 @@
 
 Found by a model tester of stored data, who changed a byte in a logpoint's message.
 
-**Cause.** A damaged file is set aside, and agents restore everything but the audit log.
+**Cause.** A damaged file is set aside, and agents restored everything but the audit log.
 
 **Fix.** A coordinator whose log is empty reads every page of the newest such file, and takes each entry whose checksum proves it to be of that log. It follows no pointers, so damage hides only what it touches. The log then says that it was salvaged.
 

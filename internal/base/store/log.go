@@ -33,11 +33,20 @@ var logBytes = Table[int]("log-bytes")
 // AppendWithin is Append for a log that keeps only as many of its newest entries
 // as fit in a budget of bytes, and at least one. Nothing else may write to it.
 func (l Log[V]) AppendWithin(tx *Tx, value V, budget int) {
-	index := l.Append(tx, value)
+	l.PutWithin(tx, l.Last(tx)+1, value, budget)
+}
+
+// PutWithin is AppendWithin at some index, unless that has an entry.
+func (l Log[V]) PutWithin(tx *Tx, index uint64, value V, budget int) {
+	if tx.get(string(l), Key(index)) != nil {
+		return
+	}
+	l.Put(tx, index, value)
+	last := l.Last(tx)
 	size := logBytes.At(tx, string(l)) + len(tx.get(string(l), Key(index)))
 	var dropped []string
 	for key, data := range tx.scan(string(l), "", false) {
-		if size <= budget || Number(key) == index {
+		if size <= budget || Number(key) == last {
 			break
 		}
 		size, dropped = size-len(data), append(dropped, key)

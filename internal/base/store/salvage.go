@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"maps"
 	"os"
 	"slices"
 )
@@ -14,10 +13,10 @@ import (
 // largestSalvaged bounds an entry, since its size is read from a damaged file.
 const largestSalvaged = 1 << 20
 
-// Salvage returns, in their order, the entries that are still sound in the newest file that was set aside.
+// Salvage returns, by index, the entries that are still sound in the newest file that was set aside.
 // It follows no pointer between pages, but knows an entry by its checksum, which covers the table's name.
 // So it also finds those in pages that were freed, and suits only a log whose entries never change.
-func (l Log[V]) Salvage(db *DB) (entries []V, err error) {
+func (l Log[V]) Salvage(db *DB) (entries map[uint64]V, err error) {
 	if len(db.asides) == 0 {
 		return nil, nil
 	}
@@ -39,9 +38,10 @@ func (l Log[V]) Salvage(db *DB) (entries []V, err error) {
 			pages.Reset(io.NewSectionReader(file, at+int64(len(page)), 1<<62))
 		}
 	}
+	entries = map[uint64]V{}
 	err = catch(func() {
-		for _, index := range slices.Sorted(maps.Keys(s.found)) {
-			entries = append(entries, Table[V](l).decode(s.found[index]))
+		for index, data := range s.found {
+			entries[index] = Table[V](l).decode(data)
 		}
 	})
 	return entries, err

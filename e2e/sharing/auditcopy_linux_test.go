@@ -1,0 +1,67 @@
+package sharing
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+)
+
+// awaitAuditCopy adds an entry to the audit log, and returns once some host has begun to write it.
+func (c counters) awaitAuditCopy() {
+	c.Admin.Do("catch-up", "--stop")
+	index := store.Key(uint64(rig.Ask[api.AuditLog](c.Admin, "audit", "--last", "1").Entries[0].Time.UnixMicro()))
+	rig.Until(c.T, "a host has the entry", func() bool {
+		return slices.ContainsFunc(c.Hosts, func(host *fleettest.Host) bool {
+			return bytes.Contains(rig.Must(os.ReadFile(home.Home(host.Home).AgentDB())), []byte(index))
+		})
+	})
+}
+
+func TestTheAuditLogOutlivesTheCoordinatorsDisk(t *testing.T) {
+	for disk, withDatabase := range map[string]bool{"old": true, "empty": false} {
+		t.Run(disk, func(t *testing.T) {
+			c := startCounters(t)
+			restore := c.backUp(withDatabase)
+			c.Invite("unreadable", api.RoleLook)
+			c.fillAudit(1500)
+			c.awaitAuditCopy()
+			want := rig.Ask[api.AuditLog](c.Admin, "audit", "--last", "5000").Entries
+			c.awaitAuditCopy() // so the write before is complete
+			restore()
+			c.Admin.Do("invite", "--user", "meanwhile")
+			rig.Check(t, c.Coordinator.Restart()) // before any host has been asked
+			c.bringAgentsBack()
+			got := rig.Ask[api.AuditLog](c.Admin, "audit", "--last", "5000").Entries
+			if len(got) <= len(want) || !slices.Equal(got[:len(want)], want) || got[len(got)-1].Detail != "debug meanwhile" {
+				t.Errorf("it has %d entries for %d, and begins with %v", len(got), len(want), got[:min(len(got), 4)])
+			}
+			for _, host := range c.Hosts {
+				if bytes.Contains(rig.Must(os.ReadFile(home.Home(host.Home).AgentDB())), []byte("look unreadable")) {
+					t.Errorf("%s can read the log", host.Name)
+				}
+			}
+		})
+	}
+}
+
+func TestASnapshotOutlivesTheCoordinatorsDisk(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
+	<-c.send(0, "word", "")
+	id := awaitHits(c.Admin, 1)[0].ID
+	c.Admin.Print("word", "--hit", id)
+	c.Coordinator.Crash()
+	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Snapshots()))
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
+	_, err := c.Run(t.Context(), "print", "word", "--hit", id)
+	knownbug.Expect(t, "snapshot-has-one-copy", err)
+}
