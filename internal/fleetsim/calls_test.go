@@ -32,9 +32,13 @@ type call struct {
 
 // carries reports whether calls pass between a host and the coordinator, which needs both directions.
 func (f *fleet) carries(host int) bool {
+	return f.reaches(host) && f.Now() >= f.hosts[host-1].callsCutUntil
+}
+
+func (f *fleet) reaches(host int) bool {
 	_, up := f.Path(host, 0)
 	_, down := f.Path(0, host)
-	return up && down && f.Now() >= f.hosts[host-1].callsCutUntil
+	return up && down
 }
 
 func (s *session) isOpen() bool { return !s.over && s.carries(s.agent.Node) }

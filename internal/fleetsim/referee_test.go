@@ -76,7 +76,9 @@ func (f *fleet) checkStandstill() {
 		f.moved, f.gained = make([]progress, len(f.hosts)), make([]progress, len(f.hosts))
 	}
 	for i, h := range f.hosts {
-		if h.page == nil || f.busy && f.coordinator.Alive() && h.session != nil && h.session.isOpen() {
+		// A host that has lost only its calls still hears the clock, and must not run through someone's pause.
+		hearsPause := h.session != nil && h.session.isOpen() || f.Now() < h.callsCutUntil && f.reaches(h.id)
+		if h.page == nil || f.busy && f.coordinator.Alive() && hearsPause {
 			f.moved[i], f.gained[i] = progress{at: f.Now()}, progress{at: f.Now()}
 			continue
 		}
