@@ -10,3 +10,5 @@ is dropped, a restart of the coordinator too. `continue` then returns if no brea
 `TestHitThatIsLetGoIsToldToItsOwner` shows it.
 
 Cost: one more call for each stop. Stops that the user dismissed from another terminal before this one showed them, or by clearing their breakpoint, are mentioned too.
+
+The first version gave finished stops to every reader of a session's hits, and `TestCrowd` then saw one twice. Only the prompt and the adapter ask for them now.

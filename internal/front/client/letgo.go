@@ -11,7 +11,10 @@ import (
 
 // A stop that waits behind another is let go if the pause ends first, as for a step. Its owner must still hear of it.
 
-// awaitOver passes on each stop once it can no longer be shown. See Tells.
+// FollowStops makes Hits bring each stop too, once it is over. Shows and Tells then say which of them the user has missed.
+func (s *Session) FollowStops() { s.followsStops.Store(true) }
+
+// awaitOver passes on each stop once it can no longer be shown.
 func (s *Session) awaitOver(ctx context.Context, stops <-chan api.Hit, hits chan<- api.Hit) {
 	for ctx.Err() == nil {
 		var hit api.Hit

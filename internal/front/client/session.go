@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -24,12 +25,13 @@ type Session struct {
 	User   api.User
 	// Changed gets a value when the fleet's state or the link to it may have changed.
 	Changed <-chan struct{}
-	// Hits brings the user's hits from the session's start on, and each stop only once it is over. See Tells.
+	// Hits brings the user's hits that did not stop the fleet, from the session's start on. See also FollowStops.
 	Hits <-chan api.Hit
 	// Rejoined gets a value when the coordinator answers again, after long enough to have ended the session.
 	Rejoined <-chan struct{}
 
-	shown []api.Hit // see Shows
+	shown        []api.Hit // see Shows
+	followsStops atomic.Bool
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -94,7 +96,9 @@ func (s *Session) follow(ctx context.Context, past api.HitList, hits, stops chan
 	visit := func(hit api.Hit) {
 		to := hits
 		if hit.Kind == api.HitStop {
-			to = stops
+			if to = stops; !s.followsStops.Load() {
+				return
+			}
 		}
 		select {
 		case to <- hit:

@@ -74,6 +74,7 @@ func (a *adapter) attach(ctx context.Context, o options) (any, error) {
 	if a.session, err = client.Open(ctx, c); err != nil {
 		return nil, client.Advise(err)
 	}
+	a.session.FollowStops()
 	o.Group = cmp.Or(o.Group, api.AnyGroup)
 	if o.Hit = cmp.Or(o.Hit, client.DefaultHit()); o.Hit != "" {
 		a.waiting = []string{o.Hit}

@@ -56,6 +56,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer session.Close()
+	session.FollowStops()
 	p := &prompt{session: session, rpc: session.Client, interrupts: config.Interrupts, shown: api.FleetState{State: api.Running}}
 	completions := make(chan completion)
 	if terminal, ok := openTerminal(config, completions); ok {
