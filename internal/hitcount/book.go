@@ -33,6 +33,8 @@ type Entry struct {
 	Settled bool `json:"settled,omitempty"`
 	// Hearsay is how much of Through only other hosts have spoken for.
 	Hearsay uint64 `json:"hearsay,omitempty"`
+
+	decided uint64 // as the host has last said
 }
 
 // keptMet bounds an Entry. A stored pass that is further behind is taken for unmet, and its hit is owed.
@@ -60,6 +62,8 @@ type Grant struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Departed is set if the host's copy is out of date.
 	Departed Departed `json:"departed,omitempty"`
+	// Unconfirmed goes with Total.
+	Unconfirmed Unconfirmed `json:"unconfirmed,omitempty"`
 }
 
 // Note takes in a host's report, which must be its newest.
@@ -83,6 +87,7 @@ func (b *Book) Note(test Test, host string, r Report) {
 		b.Total, e.Through = b.Total+r.Decided-e.Through, r.Decided
 	}
 	e.Host, e.Limit, e.Lost, e.Settled = host, max(r.Limit, e.Through), false, false
+	e.decided = r.Decided
 	b.Reached(r.Known)
 }
 

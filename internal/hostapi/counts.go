@@ -34,4 +34,6 @@ type CountRequest struct {
 	// Departed is the host's copy, in the first request of a session. DepartedSum is its Sum, in each.
 	Departed    hitcount.Departed `json:"departed,omitempty"`
 	DepartedSum uint64            `json:"departed_sum,omitempty"`
+	// Unconfirmed, in the first request of a session, is what came with the last total.
+	Unconfirmed hitcount.Unconfirmed `json:"unconfirmed,omitempty"`
 }

@@ -81,14 +81,15 @@ type count struct {
 	account *hitcount.Account
 	table   *Table
 
-	wake     chan struct{}
-	cleared  atomic.Int64      // when, or 0 while the breakpoint stands
-	awaited  atomic.Int32      // threads that wait for a verdict
-	armed    atomic.Bool       // in some member, so that it is worth a share
-	settled  atomic.Bool       // it was cleared, and the coordinator knows its last state
-	caughtUp atomic.Bool       // see catchUp
-	stalled  atomic.Bool       // the fleet's count waits for another host
-	departed hitcount.Departed // used by one session at a time
+	wake        chan struct{}
+	cleared     atomic.Int64         // when, or 0 while the breakpoint stands
+	awaited     atomic.Int32         // threads that wait for a verdict
+	armed       atomic.Bool          // in some member, so that it is worth a share
+	settled     atomic.Bool          // it was cleared, and the coordinator knows its last state
+	caughtUp    atomic.Bool          // see catchUp
+	stalled     atomic.Bool          // the fleet's count waits for another host
+	departed    hitcount.Departed    // used by one session at a time
+	unconfirmed hitcount.Unconfirmed // likewise
 
 	mu      sync.Mutex                // nothing of the agent's is taken under it
 	numbers [2]map[string]uint64      // of the latest passes, by id
@@ -261,7 +262,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 		roster := c.table.config.Orders.Get().Roster
 		left := roster.LastID - len(roster.ByID)
 		if request.DepartedSum = c.departed.Sum(); leavers < 0 {
-			request.Departed = c.departed
+			request.Departed, request.Unconfirmed = c.departed, c.unconfirmed
 		}
 		if left != leavers || r != sent.Report || request.CaughtUp != sent.CaughtUp || request.WantsShare || r.Wanted > r.Decided {
 			grant, err := hostapi.Count.Call(ctx, client, request)
@@ -272,7 +273,10 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 			if leavers = left; grant.Departed != nil {
 				c.departed = grant.Departed
 			}
-			request.Departed = nil
+			if grant.Total > 0 {
+				c.unconfirmed = grant.Unconfirmed
+			}
+			request.Departed, request.Unconfirmed = nil, nil
 			c.account.Apply(grant)
 			c.stalled.Store(grant.Stalled)
 			if c.table.changed.Broadcast(); grant.Stalled {

@@ -55,11 +55,12 @@ type count struct {
 	serials map[uint64]int64 // by epoch
 	// A coordinator cannot tell that its disk is old, so a count is whole only once
 	// every host has been heard from.
-	heard  map[string]bool
-	whole  bool
-	saved  time.Time
-	listed uint64    // the highest number in any host's log
-	waits  time.Time // since when passes have waited for some host, if they do
+	heard       map[string]bool
+	whole       bool
+	saved       time.Time
+	listed      uint64                 // the highest number in any host's log
+	unconfirmed []hitcount.Unconfirmed // as the hosts have brought them, until the count is whole
+	waits       time.Time              // since when passes have waited for some host, if they do
 }
 
 // noteWait follows each attempt at an answer.
@@ -195,6 +196,9 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 			n.serials[r.Epoch], n.heard[host] = request.Serial, true
 			n.book.Note(test, host, r)
 			n.listed = max(n.listed, request.Listed)
+			if !n.whole && len(request.Unconfirmed) > 0 {
+				n.unconfirmed = append(n.unconfirmed, request.Unconfirmed)
+			}
 			for epoch, through := range request.Departed {
 				if !n.whole && n.serials[epoch] == 0 { // later the total may have them by another way
 					n.book.Recall(epoch, through)
@@ -311,6 +315,12 @@ func (c *Counts) answer(n *count, test hitcount.Test, request hostapi.CountReque
 	if stands && len(n.awaited(hosts)) > 0 {
 		return grant, r.Wanted == r.Decided, nil
 	}
+	for _, spans := range n.unconfirmed {
+		for epoch, span := range spans {
+			n.book.Resend(test, epoch, span)
+		}
+	}
+	n.unconfirmed = nil
 	wasRecalling := n.book.Recalling()
 	if wasRecalling {
 		n.book.Cancel(func(host string) bool { return !slices.Contains(hosts, host) })
@@ -322,6 +332,7 @@ func (c *Counts) answer(n *count, test hitcount.Test, request hostapi.CountReque
 	if grant, answered = n.book.Answer(test, r, sharers); n.book.Recalling() != wasRecalling {
 		n.changed.Broadcast()
 	}
+	grant.Unconfirmed = n.book.Unconfirmed(r.Epoch)
 	present := make(map[string]bool, len(hosts))
 	for _, host := range hosts {
 		present[host] = true
