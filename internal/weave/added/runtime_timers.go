@@ -97,9 +97,25 @@ func (t *lullTimer) addTicks(count uint64) bool {
 	}{fd: t.id, events: readable}
 	if lullCallKernel(lullPoll, uintptr(unsafe.Pointer(&asked)), 1, 0, 0) != 1 {
 		t.unread = 0
+	} else {
+		t.takeUnread()
 	}
 	t.unread += count
 	return lullCallKernel(lullIoctl, uintptr(t.id), setTicks, uintptr(unsafe.Pointer(&t.unread)), 0) == 0
+}
+
+// takeUnread keeps the program from getting expirations both now and as part of the next count.
+// It leaves a blocking descriptor alone: the call that reads one at once is one that a seccomp filter may forbid.
+func (t *lullTimer) takeUnread() {
+	const read, fcntl, getFlags = 0, 72, 3
+	var setting lullSetting
+	if lullCallKernel(lullTimerfdGettime, uintptr(t.id), uintptr(unsafe.Pointer(&setting)), 0, 0) != 0 { // it was closed unseen
+		return
+	}
+	if flags := lullCallKernel(fcntl, uintptr(t.id), getFlags, 0, 0); flags > 0 && flags&_O_NONBLOCK != 0 {
+		t.unread = 0
+		lullCallKernel(read, uintptr(t.id), uintptr(unsafe.Pointer(&t.unread)), 8, 0)
+	}
 }
 
 func (t *lullTimer) unit() int64 {
