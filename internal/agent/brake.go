@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/agent/governor"
@@ -22,6 +23,8 @@ const (
 	brakePatience = 10 * time.Second
 	// armingPatience is less, since a user waits.
 	armingPatience = time.Second
+	// leaseRetry is short, since the clock can be slow a round before every host is engaged.
+	leaseRetry = 2 * time.Millisecond
 	// startingTime is how long a new process is taken to be busy starting.
 	startingTime = time.Second
 )
@@ -55,14 +58,19 @@ func (a *host) eraseStart(pid int) (release func()) {
 		return func() {}
 	}
 	unbrake := a.brakeAnyway(host, armingPatience)
-	lease, err := a.pauses.Lease(pid, time.Now())
-	if err != nil {
-		return unbrake
-	}
-	limit := time.AfterFunc(hostapi.ReaderLimit/2, func() { a.pauses.Return(lease) }) // one that ran out would put the coordinator in doubt
+	holding, end := context.WithTimeout(a.ctx, hostapi.ReaderLimit/2) // a lease that ran out would put the coordinator in doubt
+	var holder sync.WaitGroup
+	holder.Go(func() {
+		for ; holding.Err() == nil; notify.Sleep(holding, leaseRetry) {
+			if lease, err := a.pauses.Lease(pid, time.Now()); err == nil {
+				<-holding.Done()
+				a.pauses.Return(lease)
+			}
+		}
+	})
 	return func() {
-		limit.Stop()
-		a.pauses.Return(lease)
+		end()
+		holder.Wait()
 		unbrake()
 	}
 }
