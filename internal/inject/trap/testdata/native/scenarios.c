@@ -96,6 +96,13 @@ int scenario(const char *name) {
 		sum += (syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all, 0, 7) == -1 && errno == EINVAL) + work(0);
 		syscall(SYS_rt_sigprocmask, SIG_SETMASK, &old, 0, 8);
 	}
+	if (!strcmp(name, "block-by-instruction")) {
+		unsigned long all = -1;
+		register long size __asm__("r10") = 8;
+		long result = SYS_rt_sigprocmask;
+		__asm__ volatile("syscall" : "+a"(result) : "D"(SIG_BLOCK), "S"(&all), "d"(0), "r"(size) : "rcx", "r11", "memory");
+		sum = work(0) + result;
+	}
 	if (!strcmp(name, "reset-by-number")) {
 		unsigned long none[4] = {0}, old[4], seen[4] = {1};
 		sum = work(0) + syscall(SYS_rt_sigaction, SIGTRAP, none, old, 8) + work(0);
