@@ -38,6 +38,11 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if len(args) > 1 && args[0] == "--json" { // it is the command's flag
 		args = slices.Concat(args[1:2], args[:1], args[2:])
 	}
+	if len(args) > 0 { // with no command among them, they are options that the root has passed over
+		root.RunE = func(*cobra.Command, []string) error {
+			return exitError{exitUsage, fmt.Errorf("%.40q is no command, and options follow their command (`lull --help` lists them)", args[0])}
+		}
+	}
 	root.SetArgs(args)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -109,6 +114,14 @@ func rootCommand() *cobra.Command {
 	group("Keep a stop for later", snapshotCommands()...)
 	group("Share a fleet", accessCommands()...)
 	root.AddCommand(versionCommand())
+	root.InitDefaultHelpCmd()
+	help, _, _ := root.Find([]string{"help"}) // it has just been added
+	help.Args = func(_ *cobra.Command, args []string) error {
+		if topic, _, _ := root.Find(args); topic == root {
+			return root.Args(root, args)
+		}
+		return nil
+	}
 	return root
 }
 

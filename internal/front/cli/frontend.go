@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/dap"
@@ -35,10 +37,15 @@ func debugCommand() *cobra.Command {
 		interrupts := make(chan os.Signal, 1)
 		signal.Notify(interrupts, os.Interrupt)
 		defer signal.Stop(interrupts)
+		stdout, piped := cmd.OutOrStdout(), &output{w: cmd.OutOrStdout(), lost: stop}
+		if file, ok := stdout.(*os.File); !ok || !term.IsTerminal(int(file.Fd())) { // the prompt needs a terminal as it is
+			stdout = piped
+		}
 		err = prompt.Run(ctx, prompt.Config{
 			Client: c, History: h.History(), Interrupts: interrupts,
-			Stdin: cmd.InOrStdin(), Stdout: cmd.OutOrStdout(), Stderr: cmd.ErrOrStderr(),
+			Stdin: cmd.InOrStdin(), Stdout: stdout, Stderr: cmd.ErrOrStderr(),
 		})
+		err = cmp.Or(piped.err, err)
 		if errors.Is(err, prompt.ErrCommandFailed) {
 			return exitError{code: exitFailure}
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -28,7 +29,9 @@ type invocation struct {
 	cmd  *cobra.Command
 	args []string
 	json bool
-	out  *render.Printer
+	out  *render.Printer // to stdout
+
+	stdout io.Writer
 
 	connection *rpc.Client // made on first use
 }
@@ -65,12 +68,31 @@ func invoking(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		debug.SetGCPercent(clientGCPercent)
-		stdout := cmd.OutOrStdout()
-		in := &invocation{ctx: cmd.Context(), cmd: cmd, args: args, json: *asJSON, out: render.New(stdout, render.WantsColour(stdout))}
+		ctx, cancel := context.WithCancel(cmd.Context())
+		defer cancel()
+		stdout := &output{w: cmd.OutOrStdout(), lost: cancel}
+		in := &invocation{ctx: ctx, cmd: cmd, args: args, json: *asJSON, stdout: stdout, out: render.New(stdout, render.WantsColour(stdout.w))}
 		defer in.close()
-		return client.Advise(run(in))
+		err := client.Advise(run(in))
+		return cmp.Or(stdout.err, err)
 	}
 	return cmd
+}
+
+// An output keeps the first failure to write, since a Printer returns none. It is for one goroutine.
+type output struct {
+	w    io.Writer
+	lost func() // ends a command that would go on printing
+	err  error
+}
+
+func (o *output) Write(text []byte) (n int, err error) {
+	if o.err == nil {
+		if n, o.err = o.w.Write(text); o.err != nil {
+			o.lost()
+		}
+	}
+	return n, o.err
 }
 
 // asking completes a command that makes one call. If the command has
@@ -136,7 +158,7 @@ func connect() (*rpc.Client, error) {
 
 func (in *invocation) printJSON(pointer any) error {
 	fillLists(reflect.ValueOf(pointer))
-	return newEncoder(in.cmd.OutOrStdout()).Encode(pointer)
+	return newEncoder(in.stdout).Encode(pointer)
 }
 
 func newEncoder(w io.Writer) *json.Encoder {

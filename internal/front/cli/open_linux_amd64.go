@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -34,7 +35,9 @@ func runOpen(cmd *cobra.Command, path string, args []string) error {
 	defer os.RemoveAll(dir)
 	h := home.Home(dir)
 	hit, memory, err := unpackSaved(path, h)
-	if err != nil {
+	if _, isSystems := errors.AsType[*fs.PathError](err); isSystems { // such as a missing file or a full disk
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%s is not a whole file from `lull save`: %w", path, err)
 	}
 	defer memory.Close()
