@@ -8,11 +8,14 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/fleetfile"
 	"lull.example/lull/internal/home"
@@ -99,7 +102,7 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 		if err := check(process); err != nil {
 			return restarted, fmt.Errorf("%s was left as it is: %w", process.Name, err)
 		}
-		if s.isPaused(ctx) {
+		if s.isPaused(ctx, s.homeOf(process.Host)) {
 			return restarted, fmt.Errorf("the fleet is stopped, so %s could not shut down; continue first", process.Name)
 		}
 		s.sayf("restarting %s", process.Name)
@@ -112,6 +115,9 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 		if services[process.Name] = service; s.admin != nil && !s.awaitServices(ctx, started, true) {
 			return restarted, fmt.Errorf("%s was started again, but has yet to join the fleet; its output may say why", process.Name)
 		}
+		if !awaitRunning(ctx, s.homeOf(process.Host), service) {
+			return restarted, fmt.Errorf("%s was started again, but still waits for the fleet or for its breakpoints; its output may say why", process.Name)
+		}
 		if service.gone() && service.status != 0 {
 			return restarted, fmt.Errorf("%s was started again, and %s", process.Name, service.outcome())
 		}
@@ -123,12 +129,32 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 	return restarted, nil
 }
 
-func (s *supervisor) isPaused(ctx context.Context) bool {
-	if s.admin == nil {
-		return false
+// awaitRunning reports whether a service runs or has exited, before patience ends. Its agent
+// records it while it holds it at its first instruction, and lets go of it once it is armed.
+func awaitRunning(ctx context.Context, h home.Home, service *child) bool {
+	dir, _, err := members.RunDirOf(h)
+	for watch := startStopwatch(h); err == nil && ctx.Err() == nil && watch.elapsed() < startPatience; time.Sleep(pollPeriod) {
+		records, _ := dir.Records() // one may go while they are read
+		isRecorded := slices.ContainsFunc(records, func(r members.Record) bool { return r.ID.Pid == service.pid })
+		if service.gone() || isRecorded && proc.Tracer(service.pid) == 0 {
+			return true
+		}
 	}
+	return false
+}
+
+func (s *supervisor) isPaused(ctx context.Context, h home.Home) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	if s.admin == nil { // a host's ticket cannot ask, but its clock shows
+		watch := startStopwatch(h)
+		for start := watch.elapsed(); watch.elapsed() == start; time.Sleep(pollPeriod) {
+			if ctx.Err() != nil {
+				return true
+			}
+		}
+		return false
+	}
 	status, _ := api.GetStatus.Call(ctx, s.admin, api.None{}) // with no coordinator there is no pause
 	return status.State == api.Paused
 }

@@ -1,0 +1,9 @@
+# `restart` returned before the new process was armed, and hung in a pause under `agent --fleet`
+
+Found by model testers of the operator's tools.
+
+- **How it showed.** Right after `restart` of a rebuilt service, its breakpoint was still pending. On a host of `agent --fleet`, `restart` neither refused in a pause nor waited for the new process.
+- **Cause.** The supervisor waited for the coordinator to list the process, which it does while a reader still plans the breakpoints. A lone host has no ticket with which to ask the coordinator anything.
+- **Fix.** Both are read from the host itself. A service is armed once its agent has recorded it and no longer traces it. A lone host is stopped if its clock stands still for 2 s.
+- **Test.** `TestRestartReturnsWithBreakpointsArmed` in e2e/frontend.
+- **Cost.** `restart` takes as long as arming does. If the service is a wrapper script, it still waits only for the script.
