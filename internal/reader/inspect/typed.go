@@ -93,7 +93,8 @@ func (f *frameNames) find(name string) *expr.Variable {
 		}
 		return nil
 	}
-	v := &expr.Variable{Name: name, Line: at.Line, Code: at.stubCode, Addr: at.stubAddr}
+	v := &expr.Variable{Name: name, Line: at.Line, Addr: func() (*cond.Expr, error) { return f.followedAddr(at) }}
+	v.Code = func(offset, size int64) (*cond.Expr, error) { return f.followedCode(at, offset, size) }
 	if f.mem == nil && f.mayHide(f.frames[0].Frame) { // only a reader can tell what is out of date
 		v.Code = func(int64, int64) (*cond.Expr, error) { return nil, expr.ErrNotInStub }
 		v.Addr = func() (*cond.Expr, error) { return nil, expr.ErrNotInStub }
@@ -132,18 +133,6 @@ func (s *scope) aroundLoop(name string) bool {
 	return slices.ContainsFunc(s.frames[0].Compiled.Unit.Funcs(), func(fn *symbols.Func) bool {
 		return variables.LoopOwner(fn.Name) == s.loopParent && s.tables.variables.Declares(fn, name)
 	})
-}
-
-// stubCode returns the stub's code for size bytes of the variable.
-func (b *binding) stubCode(offset, size int64) (*cond.Expr, error) {
-	if !b.Escaped && b.InClosure == 0 {
-		return b.code(offset, size)
-	}
-	addr, err := b.stubAddr()
-	if err != nil {
-		return nil, err
-	}
-	return cond.Load(cond.Offset(addr, offset), int(size)), nil
 }
 
 // stubAddr returns the stub's code for the address of a variable that is whole in memory.
