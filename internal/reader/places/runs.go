@@ -48,10 +48,10 @@ func (f Finder) atStartOfRun(fn *Function, at Site, line int, marked bool) Site 
 	}
 	isAstray := func(i int) bool { return c.isDisplaced(i) || c.isHoisted(i, source) || c.isSunk(i, source) }
 	switch {
-	case !fn.Unit.Optimised || line == wholeCopy:
-	case len(c.anchors) > 0:
+	case line == wholeCopy:
+	case len(c.anchors) > 0: // even unoptimised code makes a comparison ahead of the write barrier of the line before
 		start = c.pastEarlierLines(start)
-	case isAstray(start):
+	case fn.Unit.Optimised && isAstray(start):
 		if i := slices.IndexFunc(c.work, func(i int) bool { return !isAstray(i) }); i >= 0 {
 			start = c.leadIn(c.work[i])
 		}
