@@ -73,7 +73,11 @@ func (l *Leg) planFrame(g *Goroutine, first, end int, begins bool) (returns bool
 			}
 			s.within = s.shown
 		}
-		return s.run(s.from, begins)
+		start := s.from
+		if begins && s.hasJustReturned() {
+			s.from--
+		}
+		return s.run(start, begins)
 	}
 	if f.PC >= fn.End { // its call does not return
 		return false

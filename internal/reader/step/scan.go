@@ -23,6 +23,15 @@ type scan struct {
 	within, shown []symbols.Call
 }
 
+// hasJustReturned reports whether the frame is shown on the line of a call that has returned to the top of a loop. In
+// the order of the code it is then still at that call, and all of the loop is yet to come round.
+func (s *scan) hasJustReturned() bool {
+	if s.from == 0 || !s.fn.Code[s.from-1].IsCall || !s.fn.Precedes(s.from, s.from-1) || !slices.Contains(s.fn.CallsAt(s.from-1), s.shown[0]) {
+		return false
+	}
+	return !slices.ContainsFunc(s.stopsAt(s.from), func(stop places.Stop) bool { return stop.Call == s.shown[0] })
+}
+
 // run reports whether the function can return with no stop on the way.
 func (s *scan) run(start int, begins bool) (returns bool) {
 	code := s.fn.Code

@@ -39,7 +39,7 @@ func (p *Process) waiters(g *Goroutine) []token.Goroutine {
 	}
 	chain, err := p.Request(g, false)
 	switch {
-	case err != nil:
+	case err != nil, chain.Inbound == 0 && p.isCalledInLoop(g):
 		return nil
 	case len(chain.Goroutines) > 1:
 		return chain.Goroutines[1:]
@@ -55,6 +55,19 @@ func (p *Process) waiters(g *Goroutine) []token.Goroutine {
 		return nil
 	}
 	return []token.Goroutine{parent}
+}
+
+// isCalledInLoop reports whether a caller of the frame on show may make its call again, as a library's worker does.
+// The goroutine is then not about to end, and whoever started it does not wait for this call.
+func (p *Process) isCalledInLoop(g *Goroutine) bool {
+	return slices.ContainsFunc(g.Frames[callerOf(g.Frames, g.Top):], func(f stack.Frame) bool {
+		if !canTrap(f) || !isOpen(f) {
+			return false
+		}
+		code := p.Build.Machine.Code(f.Compiled)
+		call := code.Find(f.At)
+		return call >= 0 && code.Reach(code[call].Next, func(int) bool { return false })[call]
+	})
 }
 
 // isServer tells a handler's stack in a build with no hooks. Nobody waits for its goroutine.
