@@ -238,6 +238,8 @@ type callee struct {
 	code *node
 	// model may be nil. It takes the arguments.
 	model func([]*node) (*node, error)
+	// inDictionary has, for each parameter of generic code, the index of its type in the dictionary, or notGeneric.
+	inDictionary []int64
 }
 
 // callOf makes a call in which the arguments are evaluated once, after any receiver.

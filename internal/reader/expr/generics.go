@@ -74,9 +74,12 @@ func (c *checker) instanceOf(path, symbol, declared, arguments string, dictionar
 		return callee{}, errNoCode
 	}
 	var err error
+	var inDictionary []int64
 	s, errSignature := c.signatureOf(fn, path, declared, func(entry godwarf.Type) types.Type {
 		typ := c.Program.TypeOf(entry)
+		inDictionary = append(inDictionary, notGeneric)
 		if parameter, ok := entry.(*godwarf.ParametricType); ok {
+			inDictionary[len(inDictionary)-1] = parameter.DictIndex
 			descriptor, failure := im.Word(im.toProcess(dictionary) + uint64(parameter.DictIndex)*wordSize)
 			if failure == nil {
 				typ, failure = im.TypeAt(descriptor)
@@ -92,7 +95,7 @@ func (c *checker) instanceOf(path, symbol, declared, arguments string, dictionar
 		err = fmt.Errorf("the build does not say all the types of %s%s", declared, readable(arguments))
 	}
 	table := &node{kind: address, typ: types.NewPointer(byteType), in: []*node{{kind: global, typ: byteType, addr: dictionary}}}
-	return callee{signature: s, code: &node{kind: run, addr: fn.Entry, in: []*node{table}}}, err
+	return callee{signature: s, inDictionary: inDictionary, code: &node{kind: run, addr: fn.Entry, in: []*node{table}}}, err
 }
 
 // genericMethod finds the code of a method of an instance of a generic type.
@@ -176,11 +179,60 @@ func (c *checker) callOfInstance(e *ast.CallExpr, written []ast.Expr, path, name
 		}
 	}
 	f, err := c.instanceOf(path, name, name, arguments, dictionary)
-	if err != nil {
+	if err != nil || !c.constantsInfer(e, f, wanted, len(written)) {
 		return nil
 	}
 	n, _ := c.callOf(f, c.written(e))
 	return n
+}
+
+const notGeneric = -1
+
+// constantsInfer reports whether a call's untyped arguments lead Go to an instance, whose first type arguments may be written.
+// A type parameter that nothing else settles gets the default type of the widest of its constants.
+func (c *checker) constantsInfer(e *ast.CallExpr, f callee, wanted []types.Type, written int) bool {
+	widest, targets, settled := map[int64]*types.Basic{}, map[int64]types.Type{}, map[int64]bool{}
+	known := slices.Clone(wanted[:written])
+	for i, argument := range e.Args {
+		at := min(i, f.Params().Len()-1)
+		if at < 0 || f.inDictionary[at] == notGeneric {
+			continue
+		}
+		index, target := f.inDictionary[at], f.Params().At(at).Type()
+		switch untyped := c.untypedKindOf(argument); {
+		case untyped == nil:
+			known, settled[index] = append(known, target), true
+		case !isNil(untyped) && (widest[index] == nil || untyped.Kind() > widest[index].Kind()):
+			if slice, isVariadic := target.(*types.Slice); isVariadic {
+				target = slice.Elem()
+			}
+			widest[index], targets[index] = untyped, target
+		}
+	}
+	for index, target := range targets {
+		// The binary does not say which type parameter is which, so another argument's type counts only if just one has it.
+		others := slices.DeleteFunc(slices.Clone(wanted), func(typ types.Type) bool { return !types.Identical(typ, target) })
+		isWritten := !slices.ContainsFunc(wanted[written:], func(typ types.Type) bool { return types.Identical(typ, target) })
+		isKnown := len(others) == 1 && slices.ContainsFunc(known, func(whole types.Type) bool { return isPartOf(target, whole) })
+		if !settled[index] && !isWritten && !isKnown && !types.Identical(target, types.Default(widest[index])) {
+			return false
+		}
+	}
+	return true
+}
+
+// untypedKindOf returns nil for an expression that has a type, or that is wrong.
+func (c *checker) untypedKindOf(e ast.Expr) *types.Basic {
+	rewritten, err := c.rewrite(e)
+	if err != nil {
+		return nil
+	}
+	info, err := c.infer(rewritten)
+	if err != nil || !has(info.Types[rewritten].Type, types.IsUntyped) {
+		return nil
+	}
+	untyped, _ := info.Types[rewritten].Type.(*types.Basic)
+	return untyped
 }
 
 func isPartOf(part, whole types.Type) bool {

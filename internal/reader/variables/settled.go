@@ -52,7 +52,7 @@ func (x *lister) lateStores(v *Variable, own machine.Cell, size int64, isEmpty b
 			continue
 		}
 		if !in.Writes(own, size) {
-			if isKeeper := i+1 < len(code) && code[i+1].To.Kind == machine.Slot && code[i+1].From == in.To; isKeeper || isEmpty {
+			if isKeeper := i+1 < len(code) && code[i+1].To.Kind == machine.Slot && code[i+1].From == in.To; isKeeper || isEmpty || !x.mayUseAddress(i) {
 				continue
 			}
 			return nil, false // it may be changed through that address
@@ -70,6 +70,21 @@ func (x *lister) lateStores(v *Variable, own machine.Cell, size int64, isEmpty b
 		}
 	}
 	return late, true
+}
+
+// mayUseAddress reports false for an instruction that takes a slot's address for nothing, as a barrier can in a loop.
+func (x *lister) mayUseAddress(exposure int) bool {
+	code := x.fn.code
+	address := code[exposure].To
+	for i := exposure + 1; i <= x.fn.blocks.Last(x.fn.blocks.Of[exposure]); i++ {
+		if code[i].Spoils>>address.At&1 != 0 { // a call or a string instruction, which names no register that it reads
+			return x.order(i) < 0 || code.WillRead(address, exposure+1)
+		}
+		if code[i].Writes(address, wordSize) {
+			break
+		}
+	}
+	return code.WillRead(address, exposure+1)
 }
 
 // order is negative for an instruction of an earlier line than the frame is on, and positive for one
