@@ -34,3 +34,12 @@ func TestStepsInGoroutinesThatLoopForGood(t *testing.T) {
 		})
 	}
 }
+
+func TestAGenericResultHasItsTrueType(t *testing.T) {
+	t.Parallel()
+	w := startProgram(t, "e2e/stepping/testdata/workers", []string{"exits"})
+	w.stopAt("generic")
+	if got := w.step(api.StepOut).Returned; len(got) != 1 || got[0].Type != "*main.order" || !strings.Contains(got[0].Value, "964") {
+		t.Errorf("the call returned %+v, want order 964", got)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
 
 	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/symbols"
 	"lull.example/lull/internal/reader/variables"
 )
 
@@ -26,15 +27,23 @@ func (s *scope) dictionaryOf(f *frame) uint64 {
 		return 0
 	}
 	returnTo, err := s.mem.Word(f.CFA - wordSize)
+	if err != nil {
+		return 0
+	}
+	return s.dictionaryPassed(f.Compiled, returnTo)
+}
+
+// dictionaryPassed returns the address of the one that a call has in its code, or zero.
+func (s *scope) dictionaryPassed(callee *symbols.Func, returnTo uint64) uint64 {
 	caller := s.tables.table.FuncAt(returnTo - 1)
-	if err != nil || caller == nil {
+	if caller == nil {
 		return 0
 	}
 	code := s.tables.places.Machine.Code(caller)
-	if code == nil || code[code.Find(returnTo-1)].Callee != f.Compiled.Name {
+	if code == nil || code[code.Find(returnTo-1)].Callee != callee.Name {
 		return 0
 	}
-	if addr := constantIn(code, dictionaryRegister(f.Compiled.Name), code.Find(returnTo-1)); addr != 0 {
+	if addr := constantIn(code, dictionaryRegister(callee.Name), code.Find(returnTo-1)); addr != 0 {
 		return s.mem.ToProcess(addr)
 	}
 	return 0

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
 
 	"lull.example/lull/internal/api"
@@ -35,6 +36,11 @@ func (st *still) returned(r step.Return) (list []api.Variable) {
 	s := &scope{process: st.process, tables: st.tables, mem: st.mem}
 	renderer := s.renderer()
 	for i, v := range s.image().Returned(signature, at) {
+		if parameter, ok := signature.Results[i].(*godwarf.ParametricType); ok {
+			if typ, ok := s.typeIn(s.dictionaryPassed(r.Callee, r.Caller.PC), parameter); ok && s.hasShape(typ, v.Type) {
+				v = v.As(typ)
+			}
+		}
 		described := renderer.Describe(v, "", values.Limits{Width: maxLocalLine, Text: values.ShortText, Nest: 2})
 		described.Name = fmt.Sprint("~r", i)
 		list = append(list, described)

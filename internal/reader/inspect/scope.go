@@ -147,22 +147,31 @@ func (s *scope) typeOf(b *binding) types.Type {
 	if parameter == nil || s.mem == nil {
 		return shape
 	}
-	dictionary := s.dictionaryOf(b.frame)
-	if dictionary == 0 {
-		return shape
-	}
-	addr, err := s.image().Word(dictionary + uint64(parameter.DictIndex)*wordSize)
-	if err != nil {
-		return shape
-	}
-	typ, err := s.image().TypeAt(addr)
-	if pointer, ok := typ.(*types.Pointer); ok && isWhole && b.Escaped {
+	typ, ok := s.typeIn(s.dictionaryOf(b.frame), parameter)
+	if pointer, isPointer := typ.(*types.Pointer); isPointer && isWhole && b.Escaped {
 		typ = pointer.Elem()
 	}
-	if err != nil || s.image().Size(typ) != s.image().Size(shape) || types.IsInterface(typ) != types.IsInterface(shape) {
+	if !ok || !s.hasShape(typ, shape) {
 		return shape
 	}
 	return typ
+}
+
+// typeIn takes the address of a dictionary, which may be zero.
+func (s *scope) typeIn(dictionary uint64, parameter *godwarf.ParametricType) (types.Type, bool) {
+	if dictionary == 0 {
+		return nil, false
+	}
+	addr, err := s.image().Word(dictionary + uint64(parameter.DictIndex)*wordSize)
+	if err != nil {
+		return nil, false
+	}
+	typ, err := s.image().TypeAt(addr)
+	return typ, err == nil
+}
+
+func (s *scope) hasShape(typ, shape types.Type) bool {
+	return s.image().Size(typ) == s.image().Size(shape) && types.IsInterface(typ) == types.IsInterface(shape)
 }
 
 // valueOf takes a variable that has a type. Reads fail in what is missing from it, and in
