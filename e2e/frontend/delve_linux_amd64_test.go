@@ -26,12 +26,14 @@ types ^main\.order$
 vars ^(main\.role|net/http\.ErrAbortHandler)$
 funcs nosuch
 goroutines -with running -with userloc main.quote pricing
-goroutines -without anyloc main.quote -with running
+goroutines -without anyloc main.quote -with anyloc main.price
+goroutines -without running -with anyloc main.quote
+goroutines -with running -without state running
 `
 	code, stdout, stderr := s.try(script, "debug")
 	equal(t, "the exit code and errors", fmt.Sprint(code, stderr), "0")
 	inOrder(t, stdout, "// QUOTE", "0: nosuch = <", "1: quantity*2 = 12\n", "1: quantity*2 = 12\n", "main.price\nmain.quote\nmain.order\n",
-		"main.role", `"pricing"`, "net/http.ErrAbortHandler", "abort Handler", "Nothing matches.\n1 goroutine, running", "main.quote", "No goroutines.")
+		"main.role", `"pricing"`, "net/http.ErrAbortHandler", "abort Handler", "Nothing matches.\n1 goroutine, running", "main.quote", "No goroutines.", "No goroutines.", "No goroutines.")
 	equal(t, "how often the removed display was shown", strings.Count(stdout, "0: nosuch"), 1)
 	equal(t, "how many stacks were listed", strings.Count(stdout, " goroutine, "), 1)
 	s.fails([]string{"goroutines", "--with", "label a=b"}, "a filter is")

@@ -40,7 +40,7 @@ var (
 	Step     = rpc.NewMethod[StepRequest, FleetState]("step") // returns at the new stop
 	Set      = rpc.NewMethod[SetRequest, Variable]("set")
 	// EndSession drops the calling session's holds and breakpoints at once.
-	EndSession = rpc.NewMethod[None, None]("end-session")
+	EndSession = rpc.NewMethod[EndSessionRequest, None]("end-session")
 )
 
 // Methods that need RoleAdmin.

@@ -103,6 +103,8 @@ type Stack struct {
 	Lacks    []string `json:"lacks,omitempty"`
 	// Running says that other goroutines ran while it was copied, so shared objects may be of different moments.
 	Running bool `json:"running,omitempty"`
+	// Address is where anyone reaches the coordinator's web page, which may not be where this client does.
+	Address string `json:"address,omitempty"`
 }
 
 // A Call is one node in the tree of a request: the frames that serve one call,

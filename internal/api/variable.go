@@ -43,6 +43,8 @@ type Page struct {
 	// Depth is how many pointers in a row are followed, or Whole. Children then have their own, where one line
 	// cannot hold them. If it is zero, there is one level of children.
 	Depth int `json:"depth,omitempty"`
+	// OneLine asks for no children, and for all that Whole follows in the value's own line.
+	OneLine bool `json:"one_line,omitempty"`
 }
 
 // Whole is the Depth that follows all of a request's data, but not the servers and locks that it leads to.

@@ -19,6 +19,8 @@ const sessionTimeout = 8 * time.Second
 // longestStall is how long the coordinator may stand still before a living session could look gone.
 const longestStall = sessionTimeout - api.WatchPeriod - 2*time.Second
 
+const wentAway = "its prompt or editor went away"
+
 func (c caller) holder() floor.Holder { return floor.Holder{User: c.Name, Session: c.session} }
 
 func holderOf(intent hostapi.Intent) floor.Holder {
@@ -80,13 +82,17 @@ func (c *pauseService) expireSessions(ctx context.Context) {
 		c.sessions.expect(holderOf(intent))
 	}
 	if expired := c.sessions.takeExpired(); len(expired) > 0 {
-		c.evict(ctx, floor.Evict{Why: "its prompt or editor went away", Vanished: true, Match: func(who floor.Holder) bool { return expired[who] }})
+		c.evict(ctx, floor.Evict{Why: wentAway, Vanished: true, Match: func(who floor.Holder) bool { return expired[who] }})
 	}
 }
 
-func (c *pauseService) endSession(ctx context.Context, _ api.None) (api.None, error) {
+func (c *pauseService) endSession(ctx context.Context, request api.EndSessionRequest) (api.None, error) {
+	why := "its prompt or editor was closed"
+	if request.Vanished {
+		why = wentAway
+	}
 	if ending := callerOf(ctx).holder(); ending.Session != "" {
-		c.evict(ctx, floor.Evict{Why: "its prompt or editor was closed", Match: func(who floor.Holder) bool { return who == ending }})
+		c.evict(ctx, floor.Evict{Why: why, Vanished: request.Vanished, Match: func(who floor.Holder) bool { return who == ending }})
 	}
 	return api.None{}, nil
 }

@@ -28,13 +28,6 @@ var (
 	errWithdrawn = errors.New("its host gave up waiting for the coordinator")
 )
 
-type hold struct {
-	Holder
-	reason  string
-	expires time.Time
-	since   uint64 // the stop at which it began
-}
-
 // A Machine is the floor's state.
 type Machine struct {
 	holdLimit time.Duration
@@ -81,7 +74,7 @@ func (m *Machine) State() api.FleetState {
 	}
 	for _, h := range m.holds {
 		if !h.records() {
-			state.Holds = append(state.Holds, api.Hold{Owner: h.User, Reason: h.reason, Expires: h.expires})
+			state.Holds = append(state.Holds, api.Hold{Owner: h.User, Reason: h.reason(), Expires: h.expires()})
 		}
 	}
 	return state
@@ -116,7 +109,7 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 	case Evict:
 		m.evict(e)
 	case Expire:
-		m.drop(func(h hold) bool { return e.Before.After(h.expires) }, e.Why, copyLimit)
+		m.expireHolds(e)
 	case Clock:
 		m.follow(e)
 	case Unclaimed:
@@ -213,14 +206,19 @@ func (m *Machine) inPause(e Stopped) {
 
 func (m *Machine) hold(e Hold) {
 	expires := m.now.Add(cmp.Or(e.For, m.holdLimit))
-	if s := m.step; s != nil && s.by.User == e.User && e.For == 0 && s.held.After(expires) {
-		expires = s.held
+	if s := m.step; s != nil && s.by.User == e.User && e.For == 0 {
+		expires = later(expires, s.held.expires())
 	}
-	if i := m.holdOf(e.User); i >= 0 {
-		m.holds[i].reason, m.holds[i].expires = cmp.Or(e.Reason, m.holds[i].reason), expires
+	i, reason := m.holdOf(e.User), "paused by hand"
+	if i >= 0 {
+		reason = m.holds[i].reason()
 	} else {
-		m.holds = append(m.holds, hold{e.Holder, cmp.Or(e.Reason, "paused by hand"), expires, m.stop})
+		i, m.holds = len(m.holds), append(m.holds, hold{User: e.User, since: m.stop})
+		if s := m.step; s != nil && s.held.User == e.User { // the fleet ran for their step
+			m.holds[i].claims = s.held.claims
+		}
 	}
+	m.holds[i] = m.holds[i].with(claim{e.Session, cmp.Or(e.Reason, reason), expires})
 	m.emit(Audit{e.User, "pause", e.Reason})
 }
 
@@ -275,21 +273,28 @@ func (m *Machine) admit(hit *Hit) {
 
 // showNext shows the waiting hit whose owner has gone longest without a turn.
 func (m *Machine) showNext() {
-	m.show(slices.MinFunc(m.queue, func(a, b *Hit) int { return cmp.Compare(m.lastTurn[a.Owner], m.lastTurn[b.Owner]) }), time.Time{})
+	hit := slices.MinFunc(m.queue, func(a, b *Hit) int { return cmp.Compare(m.lastTurn[a.Owner], m.lastTurn[b.Owner]) })
+	m.show(hit, []claim{{session: hit.holder().Session}})
 }
 
-// show makes a hit the current one, and gives its owner the stop. That hold lasts the
-// usual time, unless it was extended to later than that, or the owner's present hold is.
-func (m *Machine) show(hit *Hit, extended time.Time) {
-	ends := []time.Time{m.now.Add(m.holdLimit), extended}
-	if i := m.holdOf(hit.holder().User); i >= 0 {
-		ends, m.holds = append(ends, m.holds[i].expires), slices.Delete(m.holds, i, i+1)
+// show makes a hit the current one, and gives the stop to some clients of its owner.
+// Each has it for the usual time, unless it has been granted longer.
+func (m *Machine) show(hit *Hit, clients []claim) {
+	h := hold{User: hit.holder().User}
+	if i := m.holdOf(h.User); i >= 0 {
+		h = m.holds[i]
+		m.holds = slices.Delete(m.holds, i, i+1)
 	}
 	m.stop++
 	m.current, m.lastTurn[hit.Owner] = hit, m.stop
 	m.dequeue(func(other *Hit) bool { return other == hit })
 	reason := fmt.Sprintf("breakpoint %d in %s", hit.Breakpoint, hit.Process)
-	m.holds = slices.Insert(m.holds, 0, hold{hit.holder(), reason, slices.MaxFunc(ends, time.Time.Compare), m.stop})
+	for _, c := range clients {
+		granted := later(c.expires, h.expiryOf(c.session))
+		h = h.with(claim{c.session, reason, later(granted, m.now.Add(m.holdLimit))})
+	}
+	h.since = m.stop
+	m.holds = slices.Insert(m.holds, 0, h)
 }
 
 func (m *Machine) dequeue(match func(*Hit) bool) {
@@ -326,7 +331,7 @@ func (m *Machine) refuseHeld(user string) {
 	var holds []string
 	for _, h := range m.holds {
 		if h.User != user {
-			holds = append(holds, fmt.Sprintf("%s (%s, for at most %v more)", h.User, h.reason, h.expires.Sub(m.now).Round(time.Second)))
+			holds = append(holds, fmt.Sprintf("%s (%s, for at most %v more)", h.User, h.reason(), h.expires().Sub(m.now).Round(time.Second)))
 		}
 	}
 	m.emit(Refused{rpc.Errorf(rpc.Denied, "the fleet is held by %s; ask them, or an administrator", strings.Join(holds, " and "))})
@@ -368,7 +373,19 @@ func (m *Machine) release(match func(hold) bool, notice string) bool {
 	return true
 }
 
-// drop ends holds whose owners did not ask for it, and skips their queued hits.
+// expireHolds also skips the queued hits of a breakpoint whose hit was left on show, since that
+// is cleared, and those of a user who left a pause by hand, since they are away.
+func (m *Machine) expireHolds(e Expire) {
+	expired := func(h hold) bool { return e.Before.After(h.expires()) }
+	for i, h := range m.holds {
+		if atHit := i == 0 && m.current != nil; expired(h) {
+			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User && (!atHit || hit.Breakpoint == m.current.Breakpoint) })
+		}
+	}
+	m.drop(expired, e.Why, copyLimit)
+}
+
+// drop ends holds whose owners did not ask for it.
 // If there is time for a rescue, their stop is kept.
 func (m *Machine) drop(match func(hold) bool, why string, rescue time.Duration) {
 	if rescue > 0 {
@@ -376,7 +393,6 @@ func (m *Machine) drop(match func(hold) bool, why string, rescue time.Duration) 
 	}
 	for _, h := range m.holds {
 		if match(h) {
-			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User })
 			m.emit(Audit{h.User, "hold ended", why})
 		}
 	}
@@ -385,15 +401,22 @@ func (m *Machine) drop(match func(hold) bool, why string, rescue time.Duration) 
 
 func (m *Machine) evict(e Evict) {
 	m.dequeue(func(hit *Hit) bool { return e.Match(hit.Holder) })
-	if s := m.step; s != nil && (e.Match(s.by) || e.Match(s.from.Holder)) {
-		m.failStep(s.id, e.Why)
+	if s := m.step; s != nil {
+		if s.held = s.held.without(e.Match); e.Match(s.by) || s.held.isUnclaimed() {
+			m.failStep(s.id, e.Why)
+		}
 	}
 	m.evictJobs(e)
 	var rescue time.Duration
 	if e.Vanished {
 		rescue = partingLimit
 	}
-	m.drop(func(h hold) bool { return e.Match(h.Holder) }, e.Why, rescue)
+	for i, h := range m.holds {
+		if m.holds[i] = h.without(e.Match); len(m.holds[i].claims) < len(h.claims) {
+			m.version++
+		}
+	}
+	m.drop(hold.isUnclaimed, e.Why, rescue)
 }
 
 func (m *Machine) follow(e Clock) {

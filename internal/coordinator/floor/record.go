@@ -99,7 +99,7 @@ func (m *Machine) endRecord(j *job, why error) {
 		m.endStep(StepEnded{Failure: "its record ended"})
 	}
 	m.dequeue(func(hit *Hit) bool { return hit.Holder == r.Holder })
-	m.release(func(h hold) bool { return h.Holder == r.Holder }, m.notice)
+	m.release(func(h hold) bool { return h.User == r.User }, m.notice)
 }
 
 // stepFailed notes why a recorder's step did. The record ends once the event is over.

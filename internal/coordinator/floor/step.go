@@ -19,9 +19,9 @@ type step struct {
 	from       *Hit
 	limit      time.Duration
 	deadline   time.Time
-	needsFleet bool      // the fleet is to run for it, once nothing is being copied
-	running    bool      // the fleet runs for it
-	held       time.Time // when the hold that it began in would have ended
+	needsFleet bool // the fleet is to run for it, once nothing is being copied
+	running    bool // the fleet runs for it
+	held       hold // that it began in
 }
 
 func (m *Machine) stepEvent(event Event) {
@@ -66,6 +66,9 @@ func (m *Machine) beginStep(e BeginStep) {
 		m.refuseHeld(e.User)
 	default:
 		m.emit(Audit{e.User, string(e.Course.Kind), "from hit " + m.current.ID})
+		if h := m.holds[0]; h.User == e.User && e.Session != "" && h.expiryOf(e.Session).IsZero() { // the stop is this client's too
+			m.holds[0] = h.with(claim{e.Session, h.reason(), h.expires()})
+		}
 		m.startStep(e.Holder, e.Course, hostapi.StepLimit)
 	}
 }
@@ -73,7 +76,7 @@ func (m *Machine) beginStep(e BeginStep) {
 func (m *Machine) startStep(by Holder, course hostapi.Course, limit time.Duration) {
 	m.steps++
 	m.moves++
-	m.step = &step{id: m.steps, by: by, from: m.current, limit: limit, deadline: m.now.Add(limit), held: m.holds[0].expires}
+	m.step = &step{id: m.steps, by: by, from: m.current, limit: limit, deadline: m.now.Add(limit), held: m.holds[0]}
 	course.Step = m.steps
 	m.emit(StepBegun{course, m.current})
 }
@@ -116,7 +119,7 @@ func (m *Machine) arrive(hit *Hit) {
 	hit.Breakpoint, hit.Owner, hit.Holder = s.from.Breakpoint, s.from.Owner, s.from.Holder
 	m.rulings[hit.ID] = m.pause
 	m.dequeue(hit.overtakes)
-	m.show(hit, s.held)
+	m.show(hit, s.held.claims)
 	m.endStep(StepEnded{Pause: m.pause})
 }
 

@@ -64,7 +64,7 @@ func stackCommand() *cobra.Command {
 		}
 		return stack, err
 	}, func(in *invocation, stack api.Stack) {
-		in.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Address: in.connection.Address()})
+		in.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Address: stack.Address})
 	})
 }
 

@@ -41,12 +41,16 @@ func (s *Session) awaitOver(ctx context.Context, stops <-chan api.Hit, hits chan
 // Shows notes the hit at which the user has been shown the fleet, if any. It and Tells are for one goroutine.
 func (s *Session) Shows(hit *api.Hit) {
 	if hit != nil {
+		s.debts.settled[hit.ID] = true
 		s.shown = append(s.shown[max(len(s.shown)-rememberedHits, 0):], *hit)
 	}
 }
 
 // Tells reports whether a hit from Hits is news. A step that ends on a breakpoint has shown that stop too.
 func (s *Session) Tells(hit api.Hit) bool {
+	if isAwaited(hit) {
+		s.debts.settled[hit.ID] = true
+	}
 	return hit.Kind != api.HitStop || !slices.ContainsFunc(s.shown, func(h api.Hit) bool {
 		return h.ID == hit.ID || h.Kind == api.HitStep && h.Process == hit.Process && h.Goroutine == hit.Goroutine && h.File == hit.File && h.Line == hit.Line
 	})

@@ -32,6 +32,7 @@ type Session struct {
 
 	shown        []api.Hit // see Shows
 	followsStops atomic.Bool
+	debts        debts
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -53,7 +54,7 @@ func Open(ctx context.Context, c *rpc.Client) (*Session, error) {
 	}
 	changed, hits := make(chan struct{}, 1), make(chan api.Hit)
 	rejoined, stops := make(chan struct{}, 1), make(chan api.Hit, waitingStops)
-	s := &Session{Client: c, User: user, Changed: changed, Hits: hits, Rejoined: rejoined}
+	s := &Session{Client: c, User: user, Changed: changed, Hits: hits, Rejoined: rejoined, debts: newDebts(past)}
 	ctx, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	s.workers.Go(func() { s.watch(ctx, changed, rejoined) })
 	s.workers.Go(func() { s.awaitOver(ctx, stops, hits) })
@@ -122,12 +123,17 @@ func (s *Session) Holds(state api.FleetState) bool {
 	return state.State == api.Paused && slices.ContainsFunc(state.Holds, func(h api.Hold) bool { return h.Owner == s.User.Name })
 }
 
-// Close ends the session.
-func (s *Session) Close() {
+// Close ends the session at its user's word.
+func (s *Session) Close() { s.end(api.EndSessionRequest{}) }
+
+// Abandon ends the session of a user who has vanished, so their stop is kept.
+func (s *Session) Abandon() { s.end(api.EndSessionRequest{Vanished: true}) }
+
+func (s *Session) end(request api.EndSessionRequest) {
 	s.stop()
 	s.workers.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), endTimeout)
 	defer cancel()
-	_, _ = api.EndSession.Call(ctx, s.Client, api.None{}) // see endTimeout
+	_, _ = api.EndSession.Call(ctx, s.Client, request) // see endTimeout
 	s.Client.Close()
 }

@@ -11,8 +11,10 @@ import (
 	protocol "github.com/google/go-dap"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/render"
+	"lull.example/lull/internal/reader/source"
 )
 
 // A breakpoint is one that the editor asked for.
@@ -22,27 +24,35 @@ type breakpoint struct {
 	file    string // as the build names it
 	view    protocol.Breakpoint
 	told    client.FaultNews
+	astray  bool // the file was edited, and its statement cannot be found there
 }
 
 func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBreakpointsArguments) (any, error) {
-	source := arguments.Source
-	file, fetched := a.paths.fileOf(source)
+	path := arguments.Source.Path
+	file, fetched := a.paths.fileOf(arguments.Source)
 	var specs []api.BreakpointSpec
 	for _, b := range arguments.Breakpoints {
 		specs = append(specs, api.BreakpointSpec{
 			Location: fmt.Sprintf("%s:%d", file, a.fromEditor(b.Line)), Condition: b.Condition, HitCondition: b.HitCondition, Log: b.LogMessage,
 		})
 	}
-	for i := range specs {
-		if !fetched {
-			client.Locate(&specs[i])
+	key := "file " + file
+	if !fetched {
+		text, readable := readSource(path)
+		if !readable && arguments.SourceModified {
+			return a.refuseEdited(ctx, key, arguments.Breakpoints)
+		}
+		a.followEdit(key, text)
+		for i, b := range arguments.Breakpoints {
+			if client.Locate(&specs[i]); readable { // which may not be the file that a substitution leads to
+				specs[i].OwnCopy = source.StatementIn(text, a.fromEditor(b.Line))
+			}
 		}
 	}
-	key := "file " + file
 	body, err := a.replace(ctx, key, specs)
 	for _, b := range a.breakpoints[key] {
 		if !fetched && b.file != "" {
-			a.paths.learn(source.Path, b.file)
+			a.paths.learn(path, b.file)
 		}
 	}
 	return body, err
@@ -67,6 +77,11 @@ func (a *adapter) setExceptionBreakpoints(ctx context.Context, arguments protoco
 // replace makes specs the breakpoints under a key. Those that are unchanged
 // stay armed throughout, and keep their counts.
 func (a *adapter) replace(ctx context.Context, key string, specs []api.BreakpointSpec) (any, error) {
+	if len(a.breakpoints[key]) > 0 && !a.recheckBreakpoints(ctx) { // one that the fleet has cleared must be set anew
+		for _, b := range a.breakpoints[key] {
+			b.view.Verified, b.view.Message = false, "the coordinator does not answer"
+		}
+	}
 	old := a.breakpoints[key]
 	var current []*breakpoint
 	views := []protocol.Breakpoint{}
@@ -91,7 +106,7 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 		if b.fleetID == 0 {
 			continue
 		}
-		if _, err := api.Clear.Call(ctx, a.session.Client, api.ClearRequest{ID: b.fleetID}); err != nil {
+		if _, err := api.Clear.Call(ctx, a.session.Client, api.ClearRequest{ID: b.fleetID}); err != nil && rpc.CodeOf(err) != rpc.NotFound {
 			a.sayf("Breakpoint %d was not cleared: %v", b.fleetID, err)
 			current = append(current, b) // so that the next change tries again
 		}
@@ -102,12 +117,12 @@ func (a *adapter) replace(ctx context.Context, key string, specs []api.Breakpoin
 
 // same reports whether spec asks for b. An editor may name the line that b was moved to.
 func (a *adapter) same(b *breakpoint, spec api.BreakpointSpec) bool {
-	spec.OwnCopy = b.spec.OwnCopy // which changes whenever the file does
+	spec.OwnCopy = b.spec.OwnCopy // which changes whenever the file does: see followEdit
 	moved := b.spec
 	if colon := strings.LastIndexByte(moved.Location, ':'); colon >= 0 {
 		moved.Location = fmt.Sprintf("%s:%d", moved.Location[:colon], a.fromEditor(b.view.Line))
 	}
-	return spec == b.spec || spec == moved
+	return !b.astray && (spec == b.spec || spec == moved)
 }
 
 // differsByCondition reports whether spec is b with another condition, and the editor wants b no more as it is.
@@ -125,13 +140,14 @@ func (a *adapter) recondition(ctx context.Context, b *breakpoint, condition stri
 		return false
 	}
 	b.spec.Condition, b.told = condition, client.FaultNews{}
-	a.watchCondition(b.spec)
+	a.watchClosely(b.spec)
 	a.describe(b, set)
 	return true
 }
 
-func (a *adapter) watchCondition(spec api.BreakpointSpec) {
-	if spec.Condition != "" && a.conditions == nil {
+// watchClosely is for a breakpoint whose condition may fail, or which ends with its hit.
+func (a *adapter) watchClosely(spec api.BreakpointSpec) {
+	if (spec.Condition != "" || spec.Keeps()) && a.conditions == nil {
 		a.conditions = time.Tick(client.FaultPeriod)
 	}
 }
@@ -141,7 +157,7 @@ func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint 
 	if line, err := strconv.Atoi(spec.Location[strings.LastIndexByte(spec.Location, ':')+1:]); err == nil {
 		b.view.Line = a.toEditor(line) // nvim-dap takes an answer with no line to be about the whole file
 	}
-	if a.watchCondition(spec); spec.Stops() {
+	if a.watchClosely(spec); spec.Stops() {
 		a.warnOfPause(ctx)
 	}
 	set, err := api.Break.Call(ctx, a.session.Client, spec)
@@ -149,6 +165,10 @@ func (a *adapter) arm(ctx context.Context, spec api.BreakpointSpec) *breakpoint 
 		b.view.Message = render.Escape(err.Error())
 	} else {
 		a.describe(b, set)
+		// Line is the first build's. It is the editor's too only now, and if the reader says that it chose another.
+		if strings.Contains(set.Warning, fmt.Sprintf("is on line %d,", set.Line)) && !strings.Contains(set.Warning, api.OtherCopy) {
+			b.view.Line = a.toEditor(set.Line)
+		}
 	}
 	if b.view.Message != "" { // not every editor shows it by the line
 		a.sayf("Breakpoint at %s: %s", spec.Location, b.view.Message)
@@ -166,19 +186,16 @@ func (a *adapter) describe(b *breakpoint, set api.Breakpoint) {
 	}
 	b.fleetID, b.file = set.ID, set.File
 	b.view.Verified, b.view.Message = set.Armed > 0, render.Escape(strings.Join(problems, "; "))
-	if set.Line != 0 && strings.Contains(b.spec.Location, ":") && !strings.Contains(set.Warning, api.OtherCopy) {
-		b.view.Line = a.toEditor(set.Line)
-	}
 }
 
-// recheckBreakpoints tells the editor of breakpoints that have changed by themselves.
-func (a *adapter) recheckBreakpoints(ctx context.Context) {
-	if len(a.breakpoints) == 0 {
-		return
+// recheckBreakpoints tells the editor of breakpoints that have changed by themselves, and reports whether it could ask.
+func (a *adapter) recheckBreakpoints(ctx context.Context) bool {
+	if len(a.armed()) == 0 {
+		return true
 	}
 	list, err := api.GetBreakpoints.Call(ctx, a.session.Client, api.None{})
 	if err != nil {
-		return // the next period tries again
+		return false // the next period tries again
 	}
 	for _, b := range a.armed() {
 		before := b.view
@@ -190,10 +207,11 @@ func (a *adapter) recheckBreakpoints(ctx context.Context) {
 		} else {
 			b.fleetID, b.view.Verified, b.view.Message = 0, false, "it expired or was cleared; set it again"
 		}
-		if b.view != before {
+		if b.view != before && !b.astray {
 			a.event("breakpoint", protocol.BreakpointEventBody{Reason: "changed", Breakpoint: b.view})
 		}
 	}
+	return true
 }
 
 // armed lists the editor's breakpoints that the fleet has.

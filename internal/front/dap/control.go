@@ -44,7 +44,7 @@ func (a *adapter) followFleet(ctx context.Context) {
 	case !a.session.Holds(state):
 		if a.stop != nil && !a.inSnapshot() {
 			a.stop = nil
-			a.event("continued", protocol.ContinuedEventBody{ThreadId: thread, AllThreadsContinued: true})
+			a.continued()
 			if state.Notice != "" {
 				a.sayf("%s", state.Notice)
 			}
@@ -62,6 +62,10 @@ func (a *adapter) followFleet(ctx context.Context) {
 		}
 		a.event("stopped", a.stop.describe(a.armed()))
 	}
+}
+
+func (a *adapter) continued() {
+	a.event("continued", protocol.ContinuedEventBody{ThreadId: thread, AllThreadsContinued: true})
 }
 
 func (s *stop) describe(armed []*breakpoint) protocol.StoppedEventBody {

@@ -29,7 +29,7 @@ type Connect func() (*rpc.Client, error)
 
 // An adapter serves one editor. Its fields belong to the goroutine that runs serve.
 type adapter struct {
-	conditions <-chan time.Time // nil until one has been set
+	conditions <-chan time.Time // nil until a breakpoint needs it: see watchClosely
 
 	connect Connect
 	admit   func(secret string) error // checks the secret that came with attach
@@ -46,6 +46,7 @@ type adapter struct {
 	done        bool
 
 	breakpoints map[string][]*breakpoint // by the request that sets them together
+	texts       map[string]string        // by the same: the file whose lines they are numbered by
 	stop        *stop                    // nil while the editor takes the fleet to be running
 	waiting     []string                 // snapshots that it has yet to show
 	foreignStop uint64                   // the last stop for someone else that was mentioned
@@ -60,10 +61,10 @@ func Serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer) er
 }
 
 func serve(ctx context.Context, connect Connect, in io.Reader, out io.Writer, admit func(string) error) error {
-	a := &adapter{connect: connect, admit: admit, out: out, firstLine: 1, firstColumn: 1, breakpoints: map[string][]*breakpoint{}}
+	a := &adapter{connect: connect, admit: admit, out: out, firstLine: 1, firstColumn: 1, breakpoints: map[string][]*breakpoint{}, texts: map[string]string{}}
 	defer func() {
-		if a.session != nil {
-			a.session.Close()
+		if a.session != nil { // the editor has gone without a disconnect request
+			a.session.Abandon()
 		}
 	}()
 	ctx, cancel := context.WithCancel(ctx)

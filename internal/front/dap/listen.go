@@ -25,6 +25,10 @@ const (
 	attachBytes   = 1 << 20
 )
 
+// longestSilence is how long an editor's machine may leave the adapter unanswered. With
+// the time that it takes to keep its stop, a vanished editor's hold ends within 10 s.
+const longestSilence = 7 * time.Second
+
 // A Server serves editors on a port. It acts with its user's ticket, so it
 // admits only that user's own connections, and those that know its secret.
 type Server struct {
@@ -40,7 +44,10 @@ func Listen(address string) (net.Listener, error) {
 	if port := strings.TrimPrefix(address, ":"); !strings.Contains(port, ":") {
 		address = "127.0.0.1:" + port
 	}
-	listener, err := net.Listen("tcp", address)
+	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{
+		Enable: true, Idle: time.Second, Interval: time.Second, Count: int(longestSilence / time.Second),
+	}}
+	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%w; give --listen a free port, such as 127.0.0.1:4711", err)
 	}
@@ -73,6 +80,14 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s Server) serveEditor(ctx context.Context, conn net.Conn, secret string) {
 	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		if awaitSilence(ctx, conn) {
+			s.Report(fmt.Errorf("%s: its machine has not answered for %v", conn.RemoteAddr(), longestSilence))
+			cancel()
+		}
+	}()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	timeout := time.AfterFunc(attachTimeout, func() { _ = conn.Close() })
 	defer timeout.Stop()

@@ -1,11 +1,17 @@
 package dap
 
 import (
+	"context"
 	"net"
 	"os"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/notify"
 )
 
 // isOwn reports whether the other end of a connection is an open socket of this user, on this machine.
@@ -36,4 +42,22 @@ func peerUser(conn net.Conn) (uid int, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// awaitSilence reports whether the other machine stops answering before ctx ends. Keep-alive alone would
+// miss that once something has been sent, and TCP_USER_TIMEOUT would also drop an editor that is slow to read.
+func awaitSilence(ctx context.Context, conn net.Conn) (silent bool) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	for err == nil && !silent && ctx.Err() == nil {
+		notify.Sleep(ctx, 250*time.Millisecond)
+		err = raw.Control(func(fd uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			silent = err == nil && (info.Retransmits > 0 || info.Probes > 1) && time.Duration(info.Last_ack_recv)*time.Millisecond > longestSilence
+		})
+	}
+	return silent
 }

@@ -2,7 +2,13 @@
 
 package dap
 
-import "net"
+import (
+	"context"
+	"net"
+)
 
 // isOwn cannot tell on this system, so every editor needs the secret.
 func isOwn(net.Conn) bool { return false }
+
+// awaitSilence cannot tell on this system, so only the connection's keep-alive notices.
+func awaitSilence(context.Context, net.Conn) bool { return false }

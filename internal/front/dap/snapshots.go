@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/front/render"
 )
 
 // The editor sees a snapshot as a stop, and moves between its steps with no word to the fleet.
@@ -44,6 +45,42 @@ func (a *adapter) travel(ctx context.Context, by int) {
 		}
 		a.showStep(ctx, r.steps, to)
 	})
+}
+
+// stepInRecord goes to the next step that is in no deeper a frame, or for Step Out in a caller's. Step Into takes any.
+func (a *adapter) stepInRecord(ctx context.Context, kind api.StepKind) error {
+	r := a.stop.record
+	if kind != api.StepOver && kind != api.StepOut {
+		a.travel(ctx, 1)
+		return nil
+	}
+	from, err := a.depthOf(ctx, r.steps[r.at])
+	for to := r.at + 1; err == nil && to < len(r.steps); to++ {
+		var depth int // and it stays 0 if the record has gone on in another goroutine
+		if r.steps[to].Process == r.steps[r.at].Process && r.steps[to].Goroutine == r.steps[r.at].Goroutine {
+			depth, err = a.depthOf(ctx, r.steps[to])
+		}
+		if err == nil && (depth < from || depth == from && kind == api.StepOver) {
+			a.travel(ctx, to-r.at)
+			return nil
+		}
+	}
+	a.afterwards(func() {
+		if err == nil {
+			a.sayf("The record ends before that step does.")
+		}
+		a.showStep(ctx, r.steps, r.at)
+	})
+	return err
+}
+
+// depthOf counts the frames of a step's own goroutine.
+func (a *adapter) depthOf(ctx context.Context, step api.Hit) (depth int, _ error) {
+	stack, err := api.GetStack.Call(ctx, a.session.Client, api.StackRequest{Hit: step.ID})
+	for depth < len(stack.Frames) && render.SameHop(stack.Frames[0], stack.Frames[depth]) && stack.Frames[depth].Place.Goroutine == stack.Frames[0].Place.Goroutine {
+		depth++
+	}
+	return depth, err
 }
 
 // goBack returns the handler that goes back so many steps.

@@ -34,8 +34,7 @@ func (a *adapter) beginStep(ctx context.Context, request api.StepRequest) error 
 	case a.inSnapshot() && (request.Kind == api.StepRemote || request.Kind == api.StepUntil):
 		return errors.New("a snapshot's request cannot be run; only its recorded steps can be shown")
 	case a.inSnapshot():
-		a.travel(ctx, 1)
-		return nil
+		return a.stepInRecord(ctx, request.Kind)
 	case a.stop.state.Hit == nil:
 		a.stopAgain(ctx)
 		return errors.New("the fleet was paused by hand, so there is no request to step; set a breakpoint and continue")
@@ -122,5 +121,9 @@ func (a *adapter) stepFromConsole(ctx context.Context, words []string) (any, err
 	default:
 		return nil, errors.New("type `step --remote [GROUP]`, `step --libraries` or `until GROUP LOCATION`")
 	}
-	return protocol.EvaluateResponseBody{}, a.beginStep(ctx, request)
+	err := a.beginStep(ctx, request)
+	if err == nil && a.stepping != nil { // unlike a step's response, this one does not say that the thread runs
+		a.afterwards(a.continued)
+	}
+	return protocol.EvaluateResponseBody{}, err
 }

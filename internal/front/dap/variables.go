@@ -16,7 +16,7 @@ import (
 
 const (
 	// largestPage limits the elements that one request reads.
-	largestPage = 10_000
+	largestPage = 1 << 20
 	// longestHover limits a value that is only pointed at.
 	longestHover = 4096
 )
@@ -77,7 +77,10 @@ func (a *adapter) variables(ctx context.Context, arguments protocol.VariablesArg
 	if arguments.Filter != "" && (arguments.Filter == "indexed") != indexed && c.start == 0 {
 		return protocol.VariablesResponseBody{Variables: views}, nil
 	}
-	page := api.Page{Start: c.start + max(0, arguments.Start), Count: min(max(0, arguments.Count), largestPage)}
+	page := api.Page{Start: c.start + max(0, arguments.Start), Count: max(0, arguments.Count)}
+	if indexed && min(int64(page.Count), c.value.Len-int64(page.Start)) > largestPage {
+		return nil, fmt.Errorf("one request reads at most %d elements", largestPage)
+	}
 	children, err := a.children(ctx, c, page)
 	if err != nil {
 		return nil, err
@@ -100,11 +103,12 @@ func (a *adapter) children(ctx context.Context, c *container, page api.Page) ([]
 	switch {
 	case c.value == nil:
 		list, err := api.GetLocals.Call(ctx, a.session.Client, api.LocalsRequest{Scope: c.scope})
-		return list.Variables, err
+		return api.PageOf(list.Variables, page), err
 	case c.value.Expr == "":
 		return api.PageOf(c.value.Children, page), nil
 	case !c.value.Indexed:
-		page = api.Page{}
+		v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: c.scope, Expr: c.value.Expr})
+		return api.PageOf(v.Children, page), err
 	}
 	var children []api.Variable
 	for { // the fleet may answer with less than was asked for
@@ -142,7 +146,7 @@ func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArgum
 	if hit := a.stop.state.Hit; hit != nil {
 		scope.Hit = hit.ID
 	}
-	v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: arguments.Expression})
+	v, err := api.Eval.Call(ctx, a.session.Client, api.EvalRequest{Scope: scope, Expr: arguments.Expression, Page: api.Page{OneLine: arguments.Context == "clipboard"}})
 	if err != nil {
 		return nil, err
 	}

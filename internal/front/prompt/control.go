@@ -67,11 +67,11 @@ func (p *prompt) continueAndWait(ctx context.Context, _ string) error {
 		}
 	}
 	if !p.session.Holds(state) {
-		own, err := p.ownBreakpoints(ctx)
+		more, err := p.moreMayCome(ctx)
 		if err != nil {
 			return err
 		}
-		if p.unopened != "" || slices.ContainsFunc(own, api.Breakpoint.CanStop) {
+		if more {
 			p.arrive(ctx, state)
 			return p.awaitStop(ctx, true)
 		}
@@ -96,15 +96,24 @@ func (p *prompt) tell(hit api.Hit) bool {
 	return news
 }
 
-func (p *prompt) nothingCanStop(ctx context.Context) bool {
+// moreMayCome reports whether the user has a stop or a snapshot to wait for.
+func (p *prompt) moreMayCome(ctx context.Context) (bool, error) {
 	own, err := p.ownBreakpoints(ctx)
-	return err == nil && !slices.ContainsFunc(own, api.Breakpoint.CanStop)
+	if err != nil || len(p.unopened) > 0 || slices.ContainsFunc(own, api.Breakpoint.CanStop) {
+		return true, err
+	}
+	return p.session.Owes(ctx) // last, since a hit is listed before its breakpoint finishes
+}
+
+func (p *prompt) nothingCanStop(ctx context.Context) bool {
+	more, err := p.moreMayCome(ctx)
+	return err == nil && !more
 }
 
 // awaitStop is wait. If that is for the user's breakpoints, it also ends with the last of them.
 func (p *prompt) awaitStop(ctx context.Context, forBreakpoints bool) error {
-	if p.unopened != "" {
-		return p.hit(ctx, p.unopened)
+	if len(p.unopened) > 0 {
+		return p.hit(ctx, p.unopened[0])
 	}
 	for {
 		state, err := p.session.State(ctx)
@@ -126,11 +135,10 @@ func (p *prompt) awaitStop(ctx context.Context, forBreakpoints bool) error {
 				return errors.New("no breakpoint is left to wait for")
 			}
 		case hit := <-p.session.Hits:
-			switch {
-			case !p.tell(hit):
-			case hit.Kind == api.HitSnapshot && hit.Breakpoint != 0:
+			switch news := p.tell(hit); {
+			case news && hit.Kind == api.HitSnapshot && hit.Breakpoint != 0:
 				return p.hit(ctx, hit.ID)
-			case hit.Kind == api.HitStop && forBreakpoints && p.nothingCanStop(ctx):
+			case hit.Kind != api.HitLog && forBreakpoints && p.nothingCanStop(ctx):
 				return nil
 			}
 		case <-ctx.Done():

@@ -67,7 +67,7 @@ func (p *prompt) stack(ctx context.Context, args string) error {
 		if depth > 0 {
 			stack.Frames = stack.Frames[:min(depth+1, len(stack.Frames))]
 		}
-		p.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Selected: p.scope.Frame, Address: p.rpc.Address()})
+		p.out.Stack(stack, render.StackOptions{Unfold: *all, Locals: request.Locals, Selected: p.scope.Frame, Address: stack.Address})
 	})
 }
 
@@ -227,6 +227,6 @@ func (p *prompt) goroutine(ctx context.Context, args string) (err error) {
 }
 
 func (p *prompt) hit(ctx context.Context, id string) error {
-	p.unopened = ""
+	p.unopened = slices.DeleteFunc(p.unopened, func(other string) bool { return other == id })
 	return p.visit(ctx, api.Scope{Hit: id})
 }

@@ -18,6 +18,8 @@ import (
 // longestLine is the limit on a command that is read from a pipe or file.
 const longestLine = 64 << 10
 
+var errTerminalLost = errors.New("the terminal has gone")
+
 // An input gives commands, to one caller at a time.
 type input interface {
 	readLine() (string, error)
@@ -112,7 +114,7 @@ func (*terminal) interactive() bool { return true }
 func (t *terminal) readLine() (string, error) {
 	cooked, err := term.MakeRaw(t.in)
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("%w: %w", errTerminalLost, err)
 	}
 	t.mu.Lock()
 	t.cooked = cooked
@@ -145,5 +147,8 @@ type keys struct{ io.Reader }
 func (k keys) Read(p []byte) (int, error) {
 	const ctrlC, toEndAndErase = "\x03", "\x05\x15"
 	n, err := k.Reader.Read(p[:len(p)/len(toEndAndErase)])
+	if err != nil { // Ctrl-D is a byte here, so even the end of input is nobody's choice
+		err = errTerminalLost
+	}
 	return copy(p, bytes.ReplaceAll(p[:n], []byte(ctrlC), []byte(toEndAndErase))), err
 }

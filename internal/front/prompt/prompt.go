@@ -40,7 +40,7 @@ type prompt struct {
 	scope api.Scope      // the selected frame
 	// listed is where the last listing was centred; it is zero after the frame changes.
 	listed   api.Frame
-	unopened string   // a snapshot that came while no command was waiting for it
+	unopened []string // snapshots that came while no command was waiting for them
 	displays []string // expressions to show at each stop; "" where one was removed
 	repeat   string   // what an empty line runs
 
@@ -50,13 +50,19 @@ type prompt struct {
 }
 
 // Run reads and runs commands until the input ends, `exit`, or ctx ends.
-func Run(ctx context.Context, config Config) error {
+func Run(ctx context.Context, config Config) (err error) {
 	session, err := client.Open(ctx, config.Client)
 	if err != nil {
 		return err
 	}
-	defer session.Close()
 	session.FollowStops()
+	defer func() {
+		if ctx.Err() != nil || errors.Is(err, errTerminalLost) {
+			session.Abandon()
+		} else {
+			session.Close()
+		}
+	}()
 	p := &prompt{session: session, rpc: session.Client, interrupts: config.Interrupts, shown: api.FleetState{State: api.Running}}
 	completions := make(chan completion)
 	if terminal, ok := openTerminal(config, completions); ok {
@@ -133,7 +139,7 @@ func (p *prompt) read(ctx context.Context, completions <-chan completion) (strin
 			p.reportLost(ctx)
 		case hit := <-p.session.Hits:
 			if p.tell(hit) && hit.Kind == api.HitSnapshot && hit.Breakpoint != 0 {
-				p.unopened = hit.ID
+				p.unopened = append(p.unopened, hit.ID)
 			}
 		case c := <-completions:
 			c.words <- p.complete(ctx, c.before)

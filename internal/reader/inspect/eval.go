@@ -48,8 +48,12 @@ func (p *Process) Eval(place api.Place, source string, page api.Page) (result ap
 		return result, err
 	}
 	page.Count = cmp.Or(page.Count, DefaultPage)
+	limits := values.Limits{Width: maxLine, Text: MaxString, Nest: 2, Depth: 1, Page: page, Verb: verb}
+	if page.OneLine {
+		limits.Width, limits.Depth, limits.Page.Depth = MaxString, 0, api.Whole
+	}
 	err = p.inScope(place, func(s *scope) error {
-		result, err = s.show(source, values.Limits{Width: maxLine, Text: MaxString, Nest: 2, Depth: 1, Page: page, Verb: verb})
+		result, err = s.show(source, limits)
 		return err
 	})
 	return result, err

@@ -152,7 +152,7 @@ func (r *Renderer) Describe(v expr.Value, source string, limits Limits) api.Vari
 func (r *Renderer) describe(v expr.Value, source string, limits Limits, top bool) api.Variable {
 	out := api.Variable{Type: r.facts(v).name, Expr: source}
 	l := r.write(v, limits)
-	if l.readable && l.cut && r.unfolding != nil {
+	if l.readable && l.cut && r.unfolding != nil && limits.Width < maxReadable {
 		wide := limits
 		wide.Width = maxReadable
 		l = r.write(v, wide)

@@ -54,6 +54,14 @@ func (l *line) result() (string, error) {
 
 func (l *line) isFull() bool { return len(l.text) > l.Width }
 
+// longestText is how many bytes of a text inside the value are shown.
+func (l *line) longestText() int64 {
+	if l.Page.OneLine {
+		return int64(max(l.Width-len(l.text), ShortText))
+	}
+	return ShortText
+}
+
 func (l *line) add(parts ...string) {
 	for _, part := range parts {
 		l.text = append(l.text, part...)
@@ -119,7 +127,7 @@ func (l *line) value(v expr.Value, nest int, typed bool) {
 func (l *line) basic(v expr.Value, typ *types.Basic) error {
 	switch {
 	case has(typ, types.IsString):
-		return l.quoted(v, ShortText)
+		return l.quoted(v, l.longestText())
 	case has(typ, types.IsBoolean):
 		b, err := v.Bool()
 		return l.say(strconv.FormatBool(b), err)
@@ -373,7 +381,7 @@ func (l *line) collection(v expr.Value, nest int, typed bool) error {
 	if l.isHexadecimal() && holdsBytes(v.Type) {
 		return l.quoted(v, int64(l.Width/2))
 	}
-	if text, ok := readableBytes(v); ok && nest >= 0 && l.Verb == "" {
+	if text, ok := readableBytes(v, l.longestText()); ok && nest >= 0 && l.Verb == "" {
 		return l.say(text, nil)
 	}
 	c, _ := collectionOf(v)
@@ -392,11 +400,11 @@ func holdsBytes(typ types.Type) bool {
 }
 
 // readableBytes quotes a slice of bytes that holds text.
-func readableBytes(v expr.Value) (string, bool) {
+func readableBytes(v expr.Value, longest int64) (string, bool) {
 	if !is[*types.Slice](v.Type) || !holdsBytes(v.Type) {
 		return "", false
 	}
-	text, rest, err := start(v, ShortText)
+	text, rest, err := start(v, longest)
 	whole := text
 	for rest != "" && len(whole) > max(len(text)-utf8.UTFMax+1, 0) && !utf8.Valid(whole) { // it was cut inside a character
 		whole = whole[:len(whole)-1]
@@ -409,7 +417,9 @@ func (l *line) items(c collection, nest int) {
 	l.add("[")
 	defer l.open()()
 	shown, limit := 0, ShortPage
-	if nest == l.Nest {
+	if l.Page.OneLine {
+		limit = l.Width
+	} else if nest == l.Nest {
 		limit = max(limit, l.Page.Count)
 	}
 	if nest > 0 && c.count > 0 {
