@@ -43,6 +43,7 @@ func TestOlderFormatsOpenWhole(t *testing.T) {
 		t.Run(format.name+"/coordinator", func(t *testing.T) {
 			old := unpack(t, format)
 			old.startCoordinator(soonAfter)
+			old.hostsAway = true
 			old.expect(old.shown("audit.json"), "audit")
 			old.expectHits()
 			old.expectBreakpoints()
@@ -51,13 +52,15 @@ func TestOlderFormatsOpenWhole(t *testing.T) {
 			old.expect(old.shown("audit.json"), "audit")
 
 			old.startAgents() // which have the same hits
+			old.hostsAway = false
 			old.expectHits()
 			old.expectBreakpoints()
+			old.expectUsers()
 		})
 		t.Run(format.name+"/expired", func(t *testing.T) {
 			old := unpack(t, format)
 			old.startCoordinator(longAfter)
-			old.snapshotsLost = true
+			old.snapshotsLost, old.hostsAway = true, true
 			old.expectExpiry()
 			old.expectHits()
 		})
@@ -107,6 +110,8 @@ type oldFleet struct {
 	// In format 1 only the coordinator kept the verdicts of a hit count. Without them each pass is listed, and says so.
 	verdictsLost  bool
 	snapshotsLost bool
+	// Until a host calls, the coordinator cannot tell that its file is the newest, and says so.
+	hostsAway bool
 }
 
 func unpack(t *testing.T, format fixture) oldFleet {
@@ -172,8 +177,18 @@ func (f oldFleet) awaitHits() {
 	})
 }
 
+func (f oldFleet) listHits() (hits []map[string]any) {
+	if !f.hostsAway {
+		return rig.Ask[map[string][]map[string]any](f.admin, "hits")["hits"]
+	}
+	f.admin.Refused("host h1, h2 has not yet given", "hits")
+	list := rig.Must(api.GetHits.Call(f.t.Context(), f.admin.API(), api.HitsRequest{}))
+	rig.Check(f.t, json.Unmarshal(rig.Must(json.Marshal(list.Hits)), &hits))
+	return hits
+}
+
 func (f oldFleet) expectHits() {
-	want, got := f.shown("hits.json")["hits"].([]any), rig.Ask[map[string][]map[string]any](f.admin, "hits")["hits"]
+	want, got := f.shown("hits.json")["hits"].([]any), f.listHits()
 	if f.verdictsLost {
 		got = slices.DeleteFunc(got, func(h map[string]any) bool {
 			return strings.Contains(fmt.Sprint(h["note"]), "not known whether") && !slices.ContainsFunc(want, func(w any) bool { return w.(map[string]any)["id"] == h["id"] })
@@ -272,6 +287,10 @@ func (f oldFleet) expectUsers() {
 		rig.Check(f.t, f.home(name).Login(ticket))
 	}
 	f.user("eve").Refused("revoked", "status")
+	if f.hostsAway {
+		f.user("ada").Refused("waits for h1, h2", "status")
+		return
+	}
 	if mine := rig.Ask[api.HitList](f.user("ada"), "hits", "--mine").Hits; len(mine) != f.adasHits && (!f.verdictsLost || len(mine) != 17) {
 		f.t.Errorf("ada has %d hits", len(mine))
 	}

@@ -63,7 +63,7 @@ func (c *tickets) refuseUnvouched(claim ticket.Claim) error {
 		return nil
 	}
 	if unheard := c.recoveries.Unheard(c.orders.Get(), c.hosts); len(unheard) > 0 {
-		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets were revoked until a host calls it; "+
+		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets still hold until a host calls it; "+
 			"try again, or run `lull forget` in the coordinator's home for those that are gone (it waits for %s)", nameSome(unheard))
 	}
 	return nil
