@@ -23,7 +23,7 @@ const (
 	brakePatience = 10 * time.Second
 	// armingPatience is less, since a user waits.
 	armingPatience = time.Second
-	// leaseRetry is short, since the clock can be slow a round before every host is engaged.
+	// leaseRetry is short, since the clock runs until every host is engaged and a lease is granted.
 	leaseRetry = 2 * time.Millisecond
 	// startingTime is how long a new process is taken to be busy starting.
 	startingTime = time.Second
@@ -57,7 +57,6 @@ func (a *host) eraseStart(pid int) (release func()) {
 	if host == nil {
 		return func() {}
 	}
-	unbrake := a.brakeAnyway(host, armingPatience)
 	holding, end := context.WithTimeout(a.ctx, hostapi.ReaderLimit/2) // a lease that ran out would put the coordinator in doubt
 	var holder sync.WaitGroup
 	holder.Go(func() {
@@ -68,6 +67,7 @@ func (a *host) eraseStart(pid int) (release func()) {
 			}
 		}
 	})
+	unbrake := a.brakeAnyway(host, armingPatience)
 	return func() {
 		end()
 		holder.Wait()
