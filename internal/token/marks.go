@@ -143,6 +143,7 @@ func (p *Process) Marked(m Mark) (marked []Goroutine, _ error) {
 // Offsets is what a condition needs to tell whose work a goroutine may be doing.
 type Offsets struct {
 	Serving, Sheltered uint64 // in a g: its request, and whether it is inside a library's call
+	Acting             uint64 // in a g: a byte that says whether it runs that request's handler for a middleware
 	Handler, Followed  uint64 // in a request: its handler's g, and the low two bytes of its mark
 }
 
@@ -154,6 +155,7 @@ func (p *Process) Offsets() Offsets {
 	var g abi.LullG
 	return Offsets{
 		Serving: p.core.stateOffset + uint64(unsafe.Offsetof(g.Serving)), Sheltered: p.core.stateOffset + uint64(unsafe.Offsetof(g.Sheltered)),
+		Acting:  p.core.stateOffset + uint64(unsafe.Offsetof(g.Acting)),
 		Handler: uint64(unsafe.Offsetof(abi.LullInbound{}.Handler)), Followed: followedOffset,
 	}
 }

@@ -56,22 +56,19 @@ func (l *Leg) followRequest(g *Goroutine) error {
 	return nil
 }
 
-// maxStrangers bounds the goroutines of no request that a condition leaves out.
-const maxStrangers = 32
-
 // toPlaces plans for a marked request, or one goroutine while it has the mark, to reach any of some places of the process.
 func (p *Process) toPlaces(places []trap.Place, mark token.Mark, own token.Goroutine) (*Leg, error) {
 	if p.Records == nil {
 		return nil, errNoHooks
 	}
-	// The process lets pass the goroutines of other requests that are being served. Any
-	// other may be a worker, and only the contexts in its frames say for whom.
+	// The process lets pass the goroutines that run other requests' handlers. Any other may be a worker, whoever
+	// started it and whatever its last job was, and only the contexts in its frames say for whom it works now.
 	at := p.Records.Offsets()
 	serving := goroutineField(at.Serving)
-	served := cond.And(serving, cond.Equal(wordAt(wordAt(serving, at.Handler), at.Serving), serving))
+	acts := cond.Load(cond.Offset(cond.Reg(cond.G), int64(at.Acting)), 1)
+	runsHandler := cond.And(serving, cond.Or(acts, cond.Equal(wordAt(serving, at.Handler), cond.Reg(cond.G))))
 	followed := cond.Load(cond.Offset(serving, int64(at.Followed)), 2)
 	marked := cond.Or(p.Build.isGoroutine(own.ID), cond.And(serving, cond.Equal(followed, cond.Const(uint64(uint16(mark))))))
-	worker, strangers := cond.Not(served), 0
 
 	l := p.newLeg(token.Goroutine{})
 	hit := func(g *Goroutine) (hostapi.Progress, error) {
@@ -80,16 +77,13 @@ func (p *Process) toPlaces(places []trap.Place, mark token.Mark, own token.Gorou
 			return hostapi.Going, err
 		}
 		proven := !chain.Unproven && chain.Inbound != 0
-		switch {
-		case proven && l.Records.IsMarked(chain.Inbound, mark), !proven && l.Records.HasMark(g.name(), mark):
+		if proven && l.Records.IsMarked(chain.Inbound, mark) || !proven && l.Records.HasMark(g.name(), mark) {
 			return l.arriveAs(g, g.Top, cmp.Or(g.Line, g.Frames[g.Top].Line))
-		case !proven && strangers < maxStrangers: // it has no context here, and would slow the step at each pass
-			worker, strangers = cond.And(worker, cond.Not(l.Build.isGoroutine(uint64(g.Owner.ID)))), strangers+1
 		}
 		return hostapi.Going, nil
 	}
 	for _, place := range places {
-		filter := func() *cond.Expr { return both(cond.Or(marked, worker), place.Condition) }
+		filter := func() *cond.Expr { return both(cond.Or(marked, cond.Not(runsHandler)), place.Condition) }
 		l.add(watch{pc: p.Stacks.Memory.ToSymbols(place.PC), ofAnyone: true, isVital: true, filter: filter, hit: hit})
 	}
 	return l, nil
