@@ -225,7 +225,10 @@ func (l *Leg) leave(g *Goroutine) (hostapi.Progress, error) {
 		return hostapi.Going, err
 	}
 	isHandler := chain.Request.Handler == g.name()
-	if isHandler && l.search != nil && l.deadEnd(g) == "" && !l.methodOf(chain).IsGRPC {
+	if !isHandler && l.answering.goroutine == g.name() {
+		isHandler, chain = true, l.answering.Chain
+	}
+	if isHandler && l.search != nil && !l.search.inLibraries && l.deadEnd(g) == "" && !l.methodOf(chain).IsGRPC {
 		l.serving = chain.Inbound // a router may have more handlers to run
 		l.planFrames(g, false)
 	} else {
@@ -248,7 +251,7 @@ func (l *Leg) isRequestOver(g *Goroutine) (bool, error) {
 		return false, nil
 	}
 	chain, err := l.Request(g, false)
-	return chain.Inbound != l.serving || chain.Request.Handler != l.goroutine, err
+	return chain.Inbound != l.serving || chain.Request == token.Request{}, err
 }
 
 // endWithRequest ends the leg. If the request has a remote caller, the step goes on there.

@@ -27,6 +27,9 @@ type Leg struct {
 	// serving, if it is not zero, is a request that has no frame of the program's own. The leg lasts only while its goroutine serves that.
 	serving uint64
 
+	// answering is the request whose handler the goroutine ran as the step began, if any. What proves that may be gone as it returns.
+	answering answering
+
 	// outsideCalls, if it is set, holds unless a goroutine has gone into a transport to make a remote call. What the
 	// request runs next is then the callee's handler, and not a codec or a tracer that the transport calls back.
 	outsideCalls *cond.Expr
@@ -81,7 +84,7 @@ func (p *Process) fromHit(hit trap.Hit, kind api.StepKind) (*Leg, hostapi.Progre
 		return l, progress, err
 	}
 	l.planWaiter(l.waiters(g)...)
-	l.scope = l.scopeOf(g, g.Top, kind == api.StepOut)
+	l.scope, l.answering = l.scopeOf(g, g.Top, kind == api.StepOut), l.answeringOf(g)
 	l.planFrames(g, true)
 	progress, err := l.fire(g, true)
 	return l, progress, err

@@ -26,6 +26,8 @@ type scope struct {
 	base uint64
 	// libraries says that the step began in one, so its callers there count.
 	libraries bool
+	// servers has the functions of the frames that outlive the request. A step goes on in the remote caller, and not in those.
+	servers map[*symbols.Func]bool
 }
 
 func (s scope) has(a activation) bool {
@@ -40,13 +42,14 @@ func (l *Leg) scopeOf(g *Goroutine, depth int, out bool) scope {
 		root = owner
 	}
 	s := scope{frames: map[activation]bool{}, base: baseOf(g.Frames[root]), libraries: !l.isOwn(calls[depth])}
+	s.servers = l.serversAbove(g, root)
 	if out {
 		depth = root + 1
 	}
 	intercepts := l.interceptors(g)
 	for withLoops := !out; depth < len(calls); {
 		owner := loopOwner(calls, depth)
-		if f := g.Frames[depth]; canEndIn(f.Call) && !f.System && !intercepts[depth] && (s.libraries || l.isOwn(f.Call)) {
+		if f := g.Frames[depth]; canEndIn(f.Call) && !f.System && !intercepts[depth] && !s.servers[f.Func] && (s.libraries || l.isOwn(f.Call)) {
 			s.frames[activationOf(f)] = withLoops
 		}
 		depth, withLoops = max(owner, depth+1), owner >= 0

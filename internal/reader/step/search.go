@@ -32,7 +32,7 @@ type search struct {
 func (l *Leg) newSearch(libraries bool) *search {
 	s := &search{Leg: l, inLibraries: libraries, followed: map[*symbols.Func]bool{}, watched: map[uint64]bool{}}
 	s.wants = func(call symbols.Call) bool {
-		return l.isOwn(call) || libraries && canEndIn(call) && !isHook(call.File)
+		return l.isOwn(call) || libraries && canEndIn(call) && !isHook(call.File) && !l.scope.servers[call.Func]
 	}
 	return s
 }
