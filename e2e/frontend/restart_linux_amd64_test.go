@@ -62,3 +62,20 @@ func TestCommandsFailIfTheirOutputIsLost(t *testing.T) {
 		inOrder(t, stderr.String(), "no space left")
 	}
 }
+
+// The new process is frozen, and so traced again, soon after it has been let go.
+func TestRestartReturnsAtAStopInStartUp(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.up(fmt.Sprintf("services: [{group: pricing, command: [%q, pricing, %q]}]", rig.Program("go", shopFolder), u.dir))
+	rig.Until(t, "it listens", func() bool { return u.read("pricing.address") != "" })
+	u.Do("break", "pricing", "main.main")
+	for range 8 {
+		restart := u.background("restart.log", "restart", "pricing")
+		u.Wait()
+		rig.Until(t, "restart returns", func() bool { return strings.Contains(u.read("restart.log"), "Restarted") })
+		equal(t, "the exit code", restart.Wait().ExitCode(), 0)
+		rig.Check(t, os.Remove(filepath.Join(u.dir, "restart.log")))
+		u.Do("continue")
+	}
+}

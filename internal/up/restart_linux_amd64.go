@@ -15,7 +15,6 @@ import (
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/fleetfile"
 	"lull.example/lull/internal/home"
@@ -130,13 +129,13 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 }
 
 // awaitRunning reports whether a service runs or has exited, before patience ends. Its agent
-// records it while it holds it at its first instruction, and lets go of it once it is armed.
+// records it during its launch, which ends once it is armed.
 func awaitRunning(ctx context.Context, h home.Home, service *child) bool {
 	dir, _, err := members.RunDirOf(h)
 	for watch := startStopwatch(h); err == nil && ctx.Err() == nil && watch.elapsed() < startPatience; time.Sleep(pollPeriod) {
 		records, _ := dir.Records() // one may go while they are read
 		isRecorded := slices.ContainsFunc(records, func(r members.Record) bool { return r.ID.Pid == service.pid })
-		if service.gone() || isRecorded && proc.Tracer(service.pid) == 0 {
+		if service.gone() || isRecorded && !launch.IsUnderWay(string(dir), service.pid) {
 			return true
 		}
 	}

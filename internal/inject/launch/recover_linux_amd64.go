@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,6 +49,12 @@ func HasUnfinished(dir string) bool { return len(unfinished(dir)) > 0 }
 // IsUnfinished reports whether a process waits for the next Server in dir.
 func IsUnfinished(dir string, id proc.ID) bool {
 	return slices.ContainsFunc(unfinished(dir), func(r *record) bool { return r.Process.ID == id })
+}
+
+// IsUnderWay reports whether a thread's launch is. It tidies nothing, so others than the Server in dir may ask.
+func IsUnderWay(dir string, thread int) bool {
+	suffix := fmt.Sprintf("-%d%s", thread, recordSuffix)
+	return slices.ContainsFunc(recordFiles(dir), func(path string) bool { return strings.HasSuffix(path, suffix) })
 }
 
 func recordFiles(dir string) []string {
