@@ -17,6 +17,8 @@ type FleetState struct {
 	State   State  `json:"state"`
 	// Stop changes at each new thing to show: a pause, the next queued hit, the end of a step.
 	Stop uint64 `json:"stop"`
+	// Sets grows whenever a variable may have been set, so that whoever shows one can read it again.
+	Sets uint64 `json:"sets,omitempty"`
 	// Hit is the hit being shown. It is nil while running and after a manual pause.
 	Hit    *Hit   `json:"hit"`
 	Queued int    `json:"queued"` // further hits waiting in this pause

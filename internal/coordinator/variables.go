@@ -72,6 +72,7 @@ func (c *readService) set(ctx context.Context, request api.SetRequest) (api.Vari
 	if err := c.floor.AwaitCopies(ctx); err != nil {
 		return api.Variable{}, err
 	}
+	defer c.floor.Tell(floor.Changed{})
 	defer c.forgetStacks()
 	planned, err := readIn(ctx, stack.in, readerapi.PlanSet, frame.Place.Incarnation, readerapi.SetRequest{Place: frame.Place, Target: request.Target, Value: request.Value})
 	if err != nil {

@@ -57,6 +57,8 @@ type (
 		api.User
 		Hit string
 	}
+	// Changed says that a variable may have been.
+	Changed struct{}
 	// BeginStep starts the one step, from the hit being shown.
 	BeginStep struct {
 		Holder

@@ -43,6 +43,7 @@ type Machine struct {
 	notice    string
 	version   uint64
 	stop      uint64
+	sets      uint64
 	steps     uint64                 // the number of the last
 	moves     uint64                 // grows whenever a process may have run
 	lastTurn  map[string]uint64      // the stop at which each user's hit was last shown
@@ -63,7 +64,7 @@ func NewMachine(holdLimit time.Duration, now time.Time) *Machine {
 
 // State is what everyone is shown.
 func (m *Machine) State() api.FleetState {
-	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Notice: m.notice}
+	state := api.FleetState{Version: m.version, State: api.Running, Stop: m.stop, Sets: m.sets, Notice: m.notice}
 	if !m.stopped || !m.isHeld() {
 		state.Stopping = m.current.isShown() || slices.ContainsFunc(m.queue, (*Hit).isShown)
 		return state
@@ -104,6 +105,9 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.proceed(e)
 	case Change:
 		m.mayChange(e)
+	case Changed:
+		m.sets++
+		m.version++
 	case Dequeue:
 		m.dequeue(func(hit *Hit) bool { return slices.Contains(e.Breakpoints, hit.Breakpoint) })
 	case Evict:

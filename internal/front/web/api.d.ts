@@ -9,17 +9,18 @@ interface Hit {
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
-  hit: Hit | null; queued: number; holds?: Hold[]; notice?: string;
+  hit: Hit | null; queued: number; sets?: number; holds?: Hold[]; notice?: string;
 }
 interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean }
 interface Host { name: string; address: string; silent?: boolean }
-interface Process { name: string; group: string; host: string; pid: number; note?: string }
+interface Process { name: string; group: string; host: string; pid: number; note?: string; warning?: string }
 interface Status extends FleetState { clock: Clock; hosts: Host[] | null; processes: Process[] | null }
 interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;
   condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean; trace?: string; disabled?: boolean;
   armed: number; pending?: boolean; hits: number; skipped?: number; faults?: { reason: string; passes: number }[];
+  hit_condition?: string; unarmed?: { process: string; reason: string }[]; warning?: string;
 }
 interface Variable {
   name: string; type: string; value: string; unavailable?: boolean; expr?: string;
@@ -30,7 +31,7 @@ interface Frame {
   process: string; group: string; host: string; function: string; file: string; line: number;
   name?: string; source_sum?: string; library?: boolean; hop: number; tie?: string; unproven?: boolean; forwarded?: boolean;
 }
-interface Call { frames: Frame[] | null; title: number; on_path?: boolean; calls?: Call[] }
+interface Call { frames: Frame[] | null; title: number; on_path?: boolean; tie?: string; calls?: Call[] }
 interface Scope { hit: string; frame: number }
 
 // Each method's request and reply.
@@ -41,7 +42,7 @@ interface Methods {
   timeline: [object, { hosts: HostStop[] | null }];
   breakpoints: [object, { breakpoints: Breakpoint[] }];
   hits: [{ latest: number; mine: boolean }, { hits: Hit[] | null }];
-  stack: [{ hit: string }, { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean; snapshot?: boolean }];
+  stack: [{ hit: string }, { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean; snapshot?: boolean; lacks?: string[] }];
   steps: [{ hit: string }, { steps: Hit[] }];
   tree: [{ hit: string }, Call];
   locals: [Scope, { variables: Variable[] | null }];

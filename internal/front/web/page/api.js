@@ -4,8 +4,14 @@ const secretKey = "lull-secret";
 const ticketPrefix = "lull1_";
 const fingerprintBytes = 32;
 
-/** Fires "refused" when the coordinator does not accept the secret. */
+/** Fires "refused" when the coordinator does not accept the secret, and "changed" when another tab logs in or out. */
 export const access = new EventTarget();
+
+addEventListener("storage", ({ key }) => {
+  if (key === secretKey || key === null) {
+    access.dispatchEvent(new Event("changed"));
+  }
+});
 
 export const loggedIn = () => localStorage.getItem(secretKey) !== null;
 

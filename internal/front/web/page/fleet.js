@@ -53,7 +53,8 @@ function tilePanel(title, key) {
   });
   const drawList = redrawer(list, (/** @type {Process[]} */ processes) => [
     processes.length > 0 && table(["Process", "Group", "Host", "PID", ""],
-      processes.toSorted((a, b) => byName(a.name, b.name)).slice(0, listedProcesses).map((p) => [p.name, p.group, p.host, String(p.pid), p.note])),
+      processes.toSorted((a, b) => byName(a.name, b.name)).slice(0, listedProcesses).map((p) =>
+        [p.name, p.group, p.host, String(p.pid), el("span", "", p.note, p.warning && el("span", "aside warning", p.warning))])),
     processes.length > listedProcesses && note(`And ${processes.length - listedProcesses} more. For all of them, run: lull status --all`),
   ]);
   function redraw() {

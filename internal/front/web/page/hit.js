@@ -8,25 +8,48 @@ import { variables } from "./variables.js";
 /** Lines of source shown on each side of a frame's line. */
 const radius = 200;
 
-/** @param {string} id empty for the hit at which the fleet is stopped */
-export function hitView(id) {
-  return el("div", { id: "hit" }, el("p", "", el("a", { href: "#/" }, "← The fleet")), loading(async () => {
-    const { hit, frames, live, running, snapshot } = await call("stack", { hit: id });
+/**
+ * @param {string} asked a hit's ID, or empty for the hit at which the fleet is stopped
+ * @param {AbortSignal} signal
+ * @param {EventTarget} fleet fires "changed" when what was read from a stopped process may no longer be so
+ */
+export function hitView(asked, signal, fleet) {
+  const body = el("div", "");
+  let shown = { isRecording: false };
+  let picked = { id: "", frame: 0 };
+
+  /** @param {typeof shown} reading */
+  async function read(reading) {
+    const { hit, frames, live, running, snapshot, lacks = [] } = await call("stack", { hit: asked });
+    const id = hit?.id ?? asked; // so that nothing is read from a later stop
+    reading.isRecording = asked !== "" && !live;
     const [source, values] = [el("div", ""), el("div", "")];
     /** @param {number} index */
     const select = (index) => {
+      picked = { id, frame: index };
       fill(source, sourcePanel(frames[index], id));
       fill(values, panel("Variables", variables({ hit: id, frame: index })));
     };
     const stack = stackList(frames, select);
-    stack.querySelector("input")?.click();
+    const again = picked.id === id && stack.querySelector(`input[value="${picked.frame}"]`);
+    /** @type {HTMLElement | null} */ (again || stack.querySelector("input"))?.click();
     const tree = loading(async () => [el("ul", "tree", callItem(await call("tree", { hit: id })))]);
     return [
       hit && heading(hit, live, running),
+      ...lacks.map((lack) => el("p", "warning", `Note: ${lack}.`)),
       snapshot && loading(async () => [stepLinks(id, (await call("steps", { hit: id })).steps)]),
       el("div", "columns stacked", el("div", "", panel("Stack", stack)), el("div", "", source, values, panel("Calls of this request", tree))),
     ];
-  }));
+  }
+  function load() {
+    if (!shown.isRecording) {
+      shown = { isRecording: false };
+      fill(body, loading(() => read(shown)));
+    }
+  }
+  fleet.addEventListener("changed", load, { signal });
+  load();
+  return el("div", { id: "hit" }, el("p", "", el("a", { href: "#/" }, "← The fleet")), body);
 }
 
 /** @param {string} id @param {Hit[]} steps */
@@ -69,7 +92,7 @@ function stackList(frames, select) {
       list.append(el("p", "hop", before && el("span", "faint", `${frame.tie ?? "called by"} `), ...service(frame), caveats));
       fold = undefined;
     }
-    const choice = el("input", { type: "radio", name: "frame", onclick: () => select(index) });
+    const choice = el("input", { type: "radio", name: "frame", value: String(index), onclick: () => select(index) });
     const row = el("label", { className: "frame", title: `${frame.function}\n${frame.file}:${frame.line}` }, choice,
       el("span", "number", String(index)), el("code", "name", frame.name ?? shortFunction(frame.function)), el("span", "faint", position(frame)));
     if (!frame.library || index === 0) {
@@ -105,9 +128,10 @@ function sourcePanel(frame, hit) {
  * @param {Call} node
  * @returns {HTMLElement}
  */
-function callItem({ frames, title, on_path: onPath, calls = [] }) {
+function callItem({ frames, title, on_path: onPath, tie, calls = [] }) {
   const frame = frames?.[title];
   return el("li", onPath ? "on-path" : "",
+    tie === "started by" && el("span", "warning", "(only started by the request above) "),
     frame && (frame.gap
       ? el("span", "warning", gapText(frame))
       : el("span", "", el("b", "service", frame.process), " ", el("code", "", frame.name ?? shortFunction(frame.function)), el("span", "faint", ` ${position(frame)}`))),

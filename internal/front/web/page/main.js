@@ -12,6 +12,12 @@ const part = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 let visit = new AbortController(); // ends at logout
 let view = new AbortController(); // ends when another view is shown
 
+/** Fires "changed" when the stop does, or a variable in it, or the coordinator is lost. */
+const fleet = new EventTarget();
+
+/** Twice the longest that a coordinator takes to answer a watch. */
+const watchLimitMs = 6000;
+
 /** @param {unknown} [problem] */
 function showLogin(problem) {
   visit.abort();
@@ -47,7 +53,7 @@ function route() {
   view = new AbortController();
   const [, name, id = ""] = location.hash.split("/");
   try {
-    fill(part("view"), name === "hit" || name === "stop" ? hitView(decodeURIComponent(id)) : overview(view.signal));
+    fill(part("view"), name === "hit" || name === "stop" ? hitView(decodeURIComponent(id), view.signal, fleet) : overview(view.signal));
   } catch (error) { // a link that was damaged
     fill(part("view"), failure(error));
   }
@@ -79,37 +85,46 @@ function start() {
     state ? describe(state) : [el("span", "pill lost", "No answer"), el("span", "", "The coordinator does not answer, so this page may be out of date.")]);
   /** @type {FleetState | null} */
   let last = null;
+  let isFirst = true;
   repeat(signal, 200, async () => {
     const before = last;
+    const limited = () => AbortSignal.any([signal, AbortSignal.timeout(watchLimitMs)]);
     try {
       if (!last) {
-        const user = await call("whoami", {}, signal);
+        const user = await call("whoami", {}, limited());
         fill(part("user"), `${user.name} (${user.role})`, el("button", { onclick: () => showLogin() }, "Log out"));
       }
-      last = await call("watch", { after: last?.version ?? 0 }, signal);
+      last = await call("watch", { after: last?.version ?? 0 }, limited());
     } catch {
       last = null;
     }
-    if (!signal.aborted) {
-      draw(last);
-      countDown();
-      if (location.hash === "#/stop" && before && last && before.stop !== last.stop) {
-        route();
-      }
+    if (signal.aborted) {
+      return;
     }
+    draw(last);
+    countDown();
+    if (isFirst || !before && last) { // a view is read after the state, so that no change goes unseen, and again after an outage
+      route();
+    } else if (stopOf(before) !== stopOf(last)) {
+      fleet.dispatchEvent(new Event("changed"));
+    }
+    isFirst = false;
   });
-  route();
+  view.abort();
+  fill(part("view"), note("Loading…"));
 }
 
+/** @param {FleetState | null} state */
+const stopOf = (state) => state && [state.state, state.stop, state.hit?.id, state.queued, state.sets].join();
+
+const begin = () => (loggedIn() ? start() : showLogin());
+
 access.addEventListener("refused", (event) => {
-  if (loggedIn()) {
+  if (!visit.signal.aborted) {
     showLogin(/** @type {CustomEvent} */ (event).detail);
   }
 });
+access.addEventListener("changed", begin);
 addEventListener("hashchange", route);
 setInterval(countDown, 1000);
-if (loggedIn()) {
-  start();
-} else {
-  showLogin();
-}
+begin();

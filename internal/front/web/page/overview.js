@@ -35,18 +35,28 @@ export function overview(signal) {
 function hitsPanel(signal) {
   let latest = hitsAtFirst;
   const list = el("div", { id: "hits", className: "scroll" });
-  const mine = el("input", { type: "checkbox", onchange: refresh });
+  const mine = el("input", { type: "checkbox", onchange: () => refresh() });
   const older = el("button", { onclick: () => { latest = Math.min(mostHits, latest * 4); refresh(); } }, "Show older hits");
   const draw = redrawer(list, (/** @type {Hit[]} */ hits) => hits.length === 0 ? [note("No hits yet.")] : [
     table(["Fleet time", "Kind", "Process", "Where", "Owner"], hits.toSorted((a, b) => Date.parse(b.time) - Date.parse(a.time)).map(hitRow)),
     hits.length === latest && (latest < mostHits ? older : note("For older hits, run: lull hits")),
   ]);
-  async function refresh() {
+  const held = el("span", "faint");
+  // Rows that moved under the pointer would have a click open another hit.
+  const isAimedAt = () => list.querySelector("table:hover, a:focus-visible") !== null;
+  async function refresh(mustWait = () => false) {
     // The header says so if the coordinator does not answer.
-    await call("hits", { latest, mine: mine.checked }, signal).then(({ hits }) => draw(hits ?? []), () => {});
+    await call("hits", { latest, mine: mine.checked }, signal).then(({ hits }) => {
+      if (mustWait()) {
+        fill(held, "held while you pick ");
+      } else {
+        fill(held);
+        draw(hits ?? []);
+      }
+    }, () => {});
   }
-  repeat(signal, 1000, refresh);
-  return panel("Hits", el("label", "tool", mine, " only mine"), list);
+  repeat(signal, 1000, () => refresh(isAimedAt));
+  return panel("Hits", el("span", "tool wide", held, el("label", "", mine, " only mine")), list);
 }
 
 /** @param {Hit} hit */
@@ -60,6 +70,15 @@ const hitRow = (hit) => [
     hit.note && el("span", "aside warning", hit.note)),
   hit.owner,
 ];
+
+/** @param {Breakpoint} breakpoint */
+function unarmed({ unarmed: members = [] }) {
+  const named = 5;
+  return [...new Set(members.map(({ reason }) => reason))].map((reason) => {
+    const names = members.filter((member) => member.reason === reason).map(({ process }) => process);
+    return `not armed in ${names.slice(0, named).join(", ")}${names.length > named ? ` and ${names.length - named} more` : ""}: ${reason}`;
+  });
+}
 
 /** @param {Breakpoint[]} breakpoints */
 function breakpointTable(breakpoints) {
@@ -75,6 +94,9 @@ function breakpointTable(breakpoints) {
       el("span", "",
         b.file ? position({ file: b.file, line: b.line ?? 0 }) : b.location,
         b.condition && el("code", "aside", `if ${b.condition}`),
+        b.hit_condition && el("code", "aside", `hit count ${b.hit_condition}`),
+        ...unarmed(b).map((text) => el("span", "aside warning", text)),
+        b.warning && el("span", "aside warning", b.warning),
         ...(b.faults ?? []).map((fault) => el("span", "aside warning", `not evaluated ${fault.passes}×: ${fault.reason}`)),
         b.mine && el("span", "aside", "its owner's requests only"),
         b.trace && el("span", "aside", `trace ${b.trace} only`)),

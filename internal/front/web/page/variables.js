@@ -10,7 +10,8 @@ export function variables(scope) {
   const form = el("form", "row", expr, el("button", "", "Evaluate"));
   form.onsubmit = (event) => {
     event.preventDefault();
-    fill(result, loading(async () => [item(scope, { ...(await call("eval", { ...scope, expr: expr.value })), name: expr.value })]));
+    const asked = expr.value; // the box may have another by the time of the answer
+    fill(result, loading(async () => [item(scope, { ...(await call("eval", { ...scope, expr: asked })), name: asked })]));
   };
   const list = loading(async () => {
     const all = (await call("locals", scope)).variables ?? [];
