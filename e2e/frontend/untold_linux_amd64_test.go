@@ -14,9 +14,12 @@ import (
 	"lull.example/lull/internal/fleettest"
 )
 
+func (s *screen) kill() { _ = s.cmd.Process.Kill() }
+
 func TestPromptThatWasOutOfTouchSaysWhatItLost(t *testing.T) {
 	s := startShop(t)
 	p := s.openPrompt()
+	defer p.kill()
 	p.press("break pricing "+quoteLocation+"\r", "Breakpoint 1 on", "(lull) ")
 	p.press("continue\r", "The fleet is running.")
 	rig.Check(t, p.cmd.Process.Signal(syscall.SIGSTOP))
@@ -32,6 +35,7 @@ func TestHitThatIsLetGoIsToldToItsOwner(t *testing.T) {
 	prompts := map[string]*screen{}
 	for _, name := range []string{"ada", "bob"} {
 		prompts[name] = s.invite(name, "debug").openPrompt()
+		defer prompts[name].kill()
 		prompts[name].press("break pricing "+quoteLocation+" --times 1\r", "on pricing", "(lull) ")
 		prompts[name].press("continue\r", "The fleet is running.")
 	}
