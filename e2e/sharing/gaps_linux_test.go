@@ -90,3 +90,20 @@ func isRunning(p *fleettest.Process) bool {
 		return true
 	}
 }
+
+func TestAStepEndsLocallyIfItsCallerHasGivenUp(t *testing.T) {
+	t.Parallel()
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
+	callee, address := c.launch(c.Hosts[0], "callee", counterProgram())
+	c.Admin.Do("break", "counter", "main.serve", "--times", "1")
+	rig.Check(t, callee.Signal(syscall.SIGSTOP))
+	gaveUp := filepath.Join(c.Dir, "gave-up")
+	rig.Must(c.Hosts[0].Launch("hasty", "hasty", rig.Program(rig.Lull(), "e2e/sharing/testdata/hasty"), address, gaveUp))
+	rig.Until(t, "the caller gives up", func() bool { _, err := os.Stat(gaveUp); return err == nil })
+	rig.Check(t, callee.Signal(syscall.SIGCONT))
+	c.Admin.Wait()
+	c.Admin.Do("stepout")
+	if hit := rig.Ask[api.FleetState](c.Admin, "stepout").Hit; hit.Process != "callee" {
+		t.Errorf("the step ended at %+v", hit)
+	}
+}

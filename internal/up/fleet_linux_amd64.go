@@ -56,13 +56,21 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 	if err != nil {
 		return err
 	}
-	s.awaitServices(ctx, services, false)
-	count := len(services)
-	if err := s.serveRestarts(ctx, processes, services); err != nil {
-		return err
-	}
 	ticket, err := coordinatorHome.Ticket()
 	if err != nil {
+		return err
+	}
+	if name := s.silentHost(ctx); name != "" {
+		if err := s.Home.Login(ticket); err != nil {
+			return err
+		}
+		s.sayf("host %s does not answer, and may have the fleet's clock; start its agent, or run `lull forget %s`", name, name)
+	}
+	for !s.awaitServices(ctx, services, false) && s.silentHost(ctx) != "" {
+		time.Sleep(pollPeriod)
+	}
+	count := len(services)
+	if err := s.serveRestarts(ctx, processes, services); err != nil {
 		return err
 	}
 	if err := s.Home.Login(ticket); err != nil {
@@ -73,6 +81,15 @@ func (s *supervisor) runFleet(ctx context.Context, processes []fleetfile.Process
 	}
 	<-ctx.Done()
 	return nil
+}
+
+// silentHost names one that joined an earlier run from elsewhere, and for which services may wait. It is empty if there is none.
+func (s *supervisor) silentHost(ctx context.Context) string {
+	status, _ := api.GetStatus.Call(ctx, s.admin, api.None{}) // with no answer, nothing is known to be waited for
+	if i := slices.IndexFunc(status.Hosts, func(h api.Host) bool { return h.Silent }); i >= 0 {
+		return status.Hosts[i].Name
+	}
+	return ""
 }
 
 // probe returns a client for a home's fleet, if that answers.

@@ -6,6 +6,7 @@
 package step
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -95,7 +96,7 @@ func (p *Process) Move(l *Leg, move hostapi.LegRequest, hit trap.Hit) (_ *Leg, p
 	case hostapi.ToPlaces:
 		l, err = p.toPlaces(move.Places, move.Mark, move.Goroutines[0])
 	case hostapi.ToCaller:
-		if l, plan.Link, err = p.toCaller(move.Link); l == nil && err == nil {
+		if l, plan.Link, err = p.toCaller(move.Link); l == nil && (err == nil || provesNoCaller(err)) {
 			return nil, hostapi.LegPlan{Progress: hostapi.NoOwnCaller, Link: plan.Link}, nil
 		}
 	case hostapi.Advance:
@@ -147,4 +148,9 @@ func (p *Process) find(name token.Goroutine) (*Goroutine, error) {
 	}
 	unwound, err := p.Stacks.Unwind(at, maxFrames)
 	return &Goroutine{Stack: unwound, Position: at}, err
+}
+
+// provesNoCaller tells a call that nobody waits on from one whose caller could not be read.
+func provesNoCaller(err error) bool {
+	return errors.Is(err, token.ErrReturned) || errors.Is(err, token.ErrShared) || errors.Is(err, token.ErrNotWoven) || errors.As(err, new(stack.NoGoroutineError))
 }
