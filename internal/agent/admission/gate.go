@@ -118,9 +118,13 @@ func (g *Gate) ask(ctx context.Context, first bool) peers.Poll {
 // CatchUp brings the breakpoints up to date for a new member. If nobody answers, the host's own copy
 // has to do: the coordinator names a host that it cannot reach to whoever sets a breakpoint.
 func (g *Gate) CatchUp(ctx context.Context) {
-	if g.confirm(ctx) {
-		return
+	if !g.confirm(ctx) {
+		g.AskPeers(ctx)
 	}
+}
+
+// AskPeers is CatchUp for a host that has no session.
+func (g *Gate) AskPeers(ctx context.Context) {
 	done, earlier := make(chan struct{}), g.rounds.Load()
 	go func() {
 		defer close(done)

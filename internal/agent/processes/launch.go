@@ -30,6 +30,9 @@ const ReportPatience = time.Second
 // code may be waiting for the process. Both calls go on without it, and the coordinator sends the breakpoints unasked.
 const commandPatience = 20 * time.Millisecond
 
+// peerPatience is for a host with no session, to which nobody sends anything unasked. A poll takes four round trips.
+const peerPatience = 500 * time.Millisecond
+
 const loadedNote = "it was started by naming the dynamic loader, so it pauses but takes no breakpoints; run the program itself"
 
 // launchHooks is the agent's part in `lull run`.
@@ -144,17 +147,21 @@ func (k launchHooks) Release(ctx context.Context, p launch.Process) {
 	m.ArmOwnTrap()
 	k.config.Arming.WatchPlugins(m)
 	patience, caughtUp := ReportPatience, make(chan struct{})
-	catchingUp := ctx
+	catchingUp, catchUp := ctx, k.config.Gate.CatchUp
 	if m.Awaited.Load() {
 		var cancel func()
 		patience = commandPatience
-		catchingUp, cancel = context.WithTimeout(ctx, patience)
+		limit := commandPatience
+		if m.Traps != nil && !k.config.Uplink.Connected() {
+			limit, catchUp = peerPatience, k.config.Gate.AskPeers
+		}
+		catchingUp, cancel = context.WithTimeout(ctx, limit)
 		defer cancel()
 	}
 	go func() {
 		defer close(caughtUp)
 		if m.Traps != nil || !p.Inherited { // a wrapper waits in place of the programs that it runs
-			k.config.Gate.CatchUp(ctx)
+			catchUp(ctx)
 		}
 	}()
 	serial, armed := m.ListedIn, k.config.Arming.Arm(m)
