@@ -30,7 +30,7 @@ func TestClosedPromptLeavesItsUsersOtherHold(t *testing.T) {
 	d := startDepot(t, fleettest.Config{Hosts: 1})
 	first, second := d.openPrompt(), d.openPrompt()
 	first.press("hold\r", "Held by")
-	second.press("hold 30m reading\r", "reading")
+	second.press("hold 30m reading\r", "hold 30m reading", "Held by", "reading")
 	first.press("exit\r")
 	rig.Check(t, first.cmd.Wait())
 	equal(t, "the state", d.status().State, api.Paused)
