@@ -108,24 +108,24 @@ func TestPipedContinueSelectsEachSnapshotInTurn(t *testing.T) {
 	inOrder(t, output(), "\n101\n", "\n102\n", "\n103\n")
 }
 
-// A breakpoint's last hit is listed, and the breakpoint cleared, while another host has yet to stop.
+// Both breakpoints are at one address, so one's last hit is listed, and it is cleared, while that hit waits its turn.
 func TestPipedContinueWaitsForTheHitOfAFinishedBreakpoint(t *testing.T) {
-	d := startDepot(t, fleettest.Config{Hosts: 2})
-	d.launch(1, "bystander")
-	script, output := d.pipeToPrompt()
-	fmt.Fprintf(script, "break parcels %s --times 1\n", parcelsAt("RESERVE"))
-	d.awaitBreakpoints(1)
-	slow, c := rig.Must(d.fleet.Hosts[1].AgentPID(t.Context())), d.API()
-	rig.Check(t, syscall.Kill(slow, syscall.SIGSTOP))
-	defer func() { _ = syscall.Kill(slow, syscall.SIGCONT) }()
+	d := startDepot(t, fleettest.Config{Hosts: 1})
+	users := []user{shop{d.user}.invite("ada", "debug"), shop{d.user}.invite("bob", "debug")}
+	scripts, outputs := make([]io.Writer, 2), make([]func() string, 2)
+	for i, u := range users {
+		scripts[i], outputs[i] = u.pipeToPrompt()
+		fmt.Fprintf(scripts[i], "break parcels %s --times 1\n", parcelsAt("RESERVE"))
+		rig.Until(t, "it is armed", func() bool { return strings.Contains(u.read("prompt.log"), "armed") })
+	}
 	d.ship()
-	rig.Until(t, "the breakpoint has finished", func() bool {
-		return slices.ContainsFunc(rig.Must(api.GetAudit.Call(t.Context(), c, api.AuditRequest{})).Entries, func(e api.AuditEntry) bool { return e.Action == "breakpoint finished" })
-	})
-	fmt.Fprint(script, "continue\nprint id\n")
-	rig.Until(t, "it has found the fleet running", func() bool { return strings.Contains(d.read("prompt.log"), "The fleet is running.") })
-	rig.Check(t, syscall.Kill(slow, syscall.SIGCONT))
-	inOrder(t, output(), "// RESERVE", "\n101\n")
+	first := slices.Index([]string{"ada", "bob"}, d.Wait().Owner)
+	second := 1 - first
+	d.awaitBreakpoints(0)
+	fmt.Fprint(scripts[second], "continue\nprint id\n")
+	rig.Until(t, "it has found the other's stop", func() bool { return strings.Contains(users[second].read("prompt.log"), "Held by") })
+	users[first].Do("continue")
+	inOrder(t, outputs[second](), "// RESERVE", "\n101\n")
 }
 
 // pipeToPrompt starts a prompt. Output ends its script, and returns what it printed.

@@ -7,4 +7,5 @@ The prompt took no breakpoint to mean no stop.
 
 It now waits while any listed stop of its user has been neither shown nor reported as let go.
 
-`TestPipedContinueWaitsForTheHitOfAFinishedBreakpoint` shows it. The cost is that of [the snapshots' fix](piped-continue-skips-snapshots.md).
+`TestPipedContinueWaitsForTheHitOfAFinishedBreakpoint` shows it, with a hit that waits its turn. Its first version stopped another host's agent instead.
+On crowded cores the hit was then sometimes listed only after the watchdog had killed that agent, for a reason that was not found. The cost is that of [the snapshots' fix](piped-continue-skips-snapshots.md).
