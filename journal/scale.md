@@ -129,6 +129,25 @@ These used commit e1eb5e8, or 6a5f071 for 48 hosts, at 600 processes and 20,000 
 
 The main job at that commit was not clean. Its surge was followed by 355 aborts and 8,078 deadline errors, against 11 aborts for a surge with nothing armed.
 
+## Overloaded machines, at d185a64
+
+600 processes at 20,300 requests/s on 48 hosts of 4 cores, with 20 stops a run: three runs each, in turn. The machines were slower than those of the other runs, and the
+fleet aborted by itself before any breakpoint in five of the six runs. So this compares the two commits, and does not show that either is clean.
+
+| | Target | 1920e80 | d185a64 |
+|---|---|---|---|
+| Worst skew | 15 | 10.7 to 13.8 | 9.4 to 13.2 |
+| Hit to last process stopped, median; worst | worst 25 | 10; 14 to 19 | 8 to 14; 14 to **38** |
+| Hit to a 10-service stack, median | 15 | 57 to 73 | **66 to 81** |
+| Jumps, p99; worst | 1; 5 | 7.1 to 8.3; 37 to 42 | 0.8 to **3.9**; **14 to 127** |
+| The first breakpoint | 250 | 1,254 to 1,854 | **1,054 to 1,637** |
+| Clock rate while armed | 0.9 | 0.57 to 0.68 | **0.37 to 0.49** |
+| Aborts in the 8 s before the first breakpoint | | 83, 2, 0 | 98, 8, 95 |
+| Aborts from then on | none | 0, 0, 0 | **16, 5, 3** |
+
+No run had an election. d185a64's first abort came within 0.5 s of the first `break` each time. Whether lull added to the fleet's own is not known: the second release
+slows the clock at once, to load symbols, which also ends those.
+
 ## Runs that are not in the manual
 
 - Six runs against the baseline, and one whole main job, lost part of their record to a mistake in the scripts that gathered it. They were repeated.

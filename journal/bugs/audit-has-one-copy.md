@@ -1,6 +1,6 @@
 # The audit log went with the coordinator's disk
 
-The manual said so. A lost `coordinator.db`, or one from a backup, lost every entry since.
+Known from the manual, which stated it as a limit. A lost `coordinator.db`, or one from a backup, lost every entry since.
 
 **Cause.** Agents kept copies of everything in that file but the audit log.
 

@@ -1,6 +1,6 @@
 # A prompt's breakpoint stayed, if a late agent restored it
 
-Found by a model tester of leads on hits and stored data. The prompt had exited while the coordinator was down and its database lost. The breakpoint later stopped the fleet for nobody.
+Found by a model tester of hits and stored data. The prompt had exited while the coordinator was down and its database lost. The breakpoint later stopped the fleet for nobody.
 
 **Cause.** Sessions' timers were started once, when the wait for the agents ended.
 

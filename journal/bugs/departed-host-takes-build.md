@@ -1,6 +1,6 @@
 # A host that left in good order took the only copy of a build along
 
-Found by a model tester of leads on hits and stored data. The build had run and ended while the coordinator was down. Its hit was listed, and unreadable once the host had left.
+Found by a model tester of hits and stored data. The build had run and ended while the coordinator was down. Its hit was listed, and unreadable once the host had left.
 
 **Cause.** A build that no longer ran was fetched only when someone read it.
 

@@ -1,6 +1,6 @@
 # After a lost database, followers and prompts skipped hits that had come late
 
-Found by a model tester of leads on hits and stored data. Three hits waited on a held-up host as the clients started. They were listed later, and never shown.
+Found by a model tester of hits and stored data. Three hits waited on a held-up host as the clients started. They were listed later, and never shown.
 
 **Cause.** When the list began again, a client took every hit up to some time for one that it had seen. A late hit is older than that.
 

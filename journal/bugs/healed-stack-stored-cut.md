@@ -1,6 +1,6 @@
 # A stack that was shown whole was stored with an unreachable caller
 
-Found by a model tester of leads on hits and stored data. A caller's host was cut off as the fleet stopped and came back in the pause. The user saw all frames and continued at once.
+Found by a model tester of hits and stored data. A caller's host was cut off as the fleet stopped and came back in the pause. The user saw all frames and continued at once.
 
 **Cause.** The live stack and the stored one are read apart. The agent tries again twice a second, and `continue` waited only for its first attempt.
 

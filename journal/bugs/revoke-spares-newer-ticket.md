@@ -1,6 +1,6 @@
 # After a restore, `lull revoke` left a ticket working
 
-Found by a model tester of leads on hits and stored data. A user was revoked and invited again after the backup. Revoking her on the restored coordinator succeeded, and her second ticket worked for good.
+Found by a model tester of hits and stored data. A user was revoked and invited again after the backup. Revoking her on the restored coordinator succeeded, and her second ticket worked for good.
 
 **Cause.** A revocation added one to a count, and counts merge by their maximum. The restored coordinator chose the number that the lost revocation had used.
 

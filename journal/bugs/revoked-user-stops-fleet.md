@@ -1,6 +1,6 @@
 # A revoked user's breakpoint outlived the return of her revocation
 
-Found by a model tester of leads on hits and stored data. A coordinator that was restored from an older backup admitted her after 4 s. When the agent returned her ticket was refused again, but her breakpoint later stopped the fleet.
+Found by a model tester of hits and stored data. A coordinator that was restored from an older backup admitted her after 4 s. When the agent returned her ticket was refused again, but her breakpoint later stopped the fleet.
 
 **Cause.** Only the `revoke` command evicted. And the coordinator took a time-out for the agents' word that nobody was revoked.
 

@@ -1,6 +1,6 @@
 # Going back to the second release let a revoked ticket in again
 
-Found by a model tester of leads on services and tools, who revoked a user after the upgrade, and then started 1920e80 with the saved database and the present `identity.pem`.
+Found by a model tester of services and tools, who revoked a user after the upgrade, and then started 1920e80 with the saved database and the present `identity.pem`.
 
 **Cause.** Revocations are now stored under a name that ignores capitals, which that release does not look up.
 

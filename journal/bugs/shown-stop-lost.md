@@ -1,6 +1,6 @@
 # A stop that `lull wait` had printed was gone after a loss of power
 
-Found by a model tester of leads on hits and stored data, who cut the power of a one-machine fleet just after the stop was printed.
+Found by a model tester of hits and stored data, who cut the power of a one-machine fleet just after the stop was printed.
 
 **Cause.** The write was only queued, and `wait` read the floor in memory.
 

@@ -1,0 +1,46 @@
+# Runs of the checker
+
+[Promises](../docs/promises.md) has each promise's latest result. These are the runs behind it, and earlier ones.
+
+## On 21 machines, at 45a4960
+
+Four scripted engineers worked throughout. There were 31 faults, most of them in a pause:
+
+- **Coordinator (13):** killed, stopped, and cut off from all hosts, from some, and one way; a slow, lossy link; a slow disk; power losses;
+  back with an old disk, an empty disk and another identity.
+- **Agents (8):** all killed in turn, and all at once; 21 hung; 18 stopped again and again; 12 back with an empty disk, and 12 with an old one; one revoked.
+- **Hosts (10):** five slowed; stopped; cut off alone, as two store members and as five; back from a power loss with the same, an old and an empty disk.
+
+The run broke no check. No fault harmed the services of the store's leader, so it never failed over.
+
+The worst proven skew was 13.6 ms, and none of 156,412 requests was aborted. There were 4 changes of role, by two followers that were cut off. There were 238 failed requests while gates and routers were themselves cut off or killed, or within 8 s after.
+
+## Controls
+
+| Control | Result |
+|---|---|
+| The same machines and commit for 120 s, with no breakpoint, pause or fault | 96,816 requests, no failure, no election, 19 retransmitted segments. The machines alone made gaps of up to 5.9 ms between clock readings. |
+| 50 hosts on one machine for 45 s, without lull | 31,013 requests, no failure, no election |
+| One machine, stopped twice by SIGSTOP for 600 ms | Jumps of 600 ms, elections and aborts, as there must be |
+| A forged record for each check (verify: TestPromisesHold) | Every forgery is caught |
+
+## The request that failed
+
+In the run on 21 machines at commit 91ddf38, one request of 182,633 missed its deadline. About 2 s after a resume, with the clock at full rate,
+19 requests stalled for 180 to 500 ms. No witness saw a gap, and a router on a stalled path answered other callers meanwhile. That fits lost packets, but packets were not counted, so lull is not cleared.
+
+It did not recur in the 337,613 requests of the two runs since. The checker now counts retransmitted TCP segments: the hosts had 3,766 at 45a4960, over half of them around partitions.
+
+## 50 hosts on one machine
+
+At commit 45a4960, 50 hosts on 22 threads had no election or abort in 183,651 requests. **Miss:** one jump of 6.2 ms in 36,109 resumes. The same run had 15 gaps of 5 to 11 ms with no stop, so
+the machine may have stalled; that is not proven.
+
+## Aimed faults, at 8a9f150
+
+| Run | Faults | Operations; hits |
+|---|---|---|
+| Six chosen faults, which give four violations on 8092e76 | 6 | 7,162; 5,328 |
+| `--aimed 10 --seed 7` | 10 | 4,477; 4,477 |
+| `--idle 44 --seed 8`, with relays | 7 | 4,049; 4,364 |
+| `kill-agent@start`, again and again | 24 | 3,775; 4,393 |
