@@ -4,7 +4,7 @@ Found by a model that read the manual against the promises. Once 131,072 hits wa
 
 The ring's room went to whichever came first.
 
-Each breakpoint now counts its hits while the agent is behind. One that has made over 1,024 may fill the ring only as far as before, and 16,384 more places are left for the others.
+Each breakpoint now counts its hits while the agent is behind. One that has made over 200 may fill the ring only as far as before, and 16,384 more places are left for the others.
 
 `TestFloodLeavesRoomForAnotherBreakpoint` shows it.
 

@@ -50,15 +50,20 @@ hit:
 	SUBQ CX, AX
 	CMPQ AX, $const_smallWindow
 	JCC  behind
-	CMPQ trigger_backlog(R14), $0
+	CMPB trigger_backlog(R14), $0
 	JEQ  fits
-	MOVQ $0, trigger_backlog(R14)
+	MOVB $0, trigger_backlog(R14)
 	JMP  fits
 
 behind:
-	INCQ   trigger_backlog(R14)
-	CMPQ   trigger_backlog(R14), $const_lightBacklog
-	JLS    fits
+	MOVBLZX trigger_backlog(R14), CX
+	CMPL    CX, $const_lightBacklog
+	JHI     flooding
+	INCL    CX
+	MOVB    CX, trigger_backlog(R14)
+	JMP     fits
+
+flooding:
 	IMUL3Q $match__size, AX, AX
 	ADDQ   R15, AX
 	CMPQ   AX, $(const_largestWindow*match__size)
