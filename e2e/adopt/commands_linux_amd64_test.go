@@ -30,7 +30,7 @@ func TestCommandsDoNotWaitForAStalledCoordinator(t *testing.T) {
 	address := freeAddress()
 	r.start(nil, "--", tool, address)
 	rig.Until(t, "the service answers", func() bool { return strings.HasSuffix(get(address, "/time?"+tool), "s") })
-	rig.Check(t, unix.Kill(r.Coordinator.Pid, unix.SIGSTOP))
+	rig.Halt(t, r.Coordinator.Pid)
 	defer func() { rig.Check(t, unix.Kill(r.Coordinator.Pid, unix.SIGCONT)) }()
 	if took := min(timeCommand(t, address, tool), timeCommand(t, address, tool), timeCommand(t, address, tool)); took >= processes.ReportPatience {
 		t.Errorf("each command took %v or more", took)
@@ -52,7 +52,7 @@ func TestACommandsWaitToBeArmedIsErased(t *testing.T) {
 		t.Fatal("there is no reader")
 	}
 	for _, pid := range readers {
-		rig.Check(t, unix.Kill(pid, unix.SIGSTOP))
+		rig.Halt(t, pid)
 		time.AfterFunc(delay, func() { _ = unix.Kill(pid, unix.SIGCONT) })
 	}
 	began := time.Now()

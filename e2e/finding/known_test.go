@@ -5,7 +5,6 @@ package finding
 import (
 	"errors"
 	"strings"
-	"syscall"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -33,7 +32,7 @@ func TestAHostsLastHitOutlivesItsPower(t *testing.T) {
 	f := start(t)
 	set(f.Admin, "main.leaf", "--log", "{name}")
 	host := f.Hosts[0]
-	rig.Check(t, syscall.Kill(rig.Must(host.AgentPID(t.Context())), syscall.SIGSTOP))
+	rig.Halt(t, rig.Must(host.AgentPID(t.Context())))
 	f.send("/here/a")
 	rig.Check(t, host.LoseMemory())
 	rig.Check(t, host.Restart())

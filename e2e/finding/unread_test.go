@@ -20,8 +20,9 @@ import (
 func (f *fleet) withoutAgent(meanwhile func()) {
 	agent := rig.Must(f.Hosts[0].AgentPID(f.t.Context()))
 	watchdog := rig.Must(proc.ReadStat(agent)).Parent
-	rig.Check(f.t, syscall.Kill(watchdog, syscall.SIGSTOP))
+	rig.Halt(f.t, watchdog)
 	rig.Check(f.t, syscall.Kill(agent, syscall.SIGKILL))
+	rig.Until(f.t, "the agent has ended", func() bool { return proc.HasExited(agent) })
 	meanwhile()
 	rig.Check(f.t, syscall.Kill(watchdog, syscall.SIGCONT))
 	rig.Must(f.Until(f.t.Context(), func(s api.Status) bool { return s.Hosts[0].AgentPID != agent && !s.Hosts[0].Silent }))

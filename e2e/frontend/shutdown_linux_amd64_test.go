@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -64,6 +65,9 @@ func TestUpEndsInOrderAtAnotherUsersBreakpoint(t *testing.T) {
   - {group: ticker, command: [sh, -c, 'trap "" TERM; %s & trap "sleep 1; echo yes > saved; kill -9 $!; exit" TERM; echo yes > ready; wait']}
 `, rig.Program("go", "e2e/frontend/testdata/busy")))
 	rig.Until(t, "it is ready", func() bool { return u.read("ready") != "" })
+	rig.Until(t, "its program has joined", func() bool {
+		return slices.ContainsFunc(u.status().Processes, func(p api.Process) bool { return p.Build != "" })
+	})
 	ada.Do("login", strings.TrimSpace(u.Do("invite", "--user", "ada")))
 	ada.Do("break", "ticker", "main.work")
 	ada.Wait()

@@ -69,7 +69,7 @@ func (b band) awaitJob(kind api.JobKind, stage api.JobStage) (job api.Job) {
 
 // stall stops a process until resume is called, or the test ends.
 func (b band) stall(pid int) (resume func()) {
-	rig.Check(b.T, syscall.Kill(pid, syscall.SIGSTOP))
+	rig.Halt(b.T, pid)
 	resume = func() { _ = syscall.Kill(pid, syscall.SIGCONT) } // a hung reader may have been replaced
 	b.T.Cleanup(resume)
 	return resume

@@ -16,10 +16,10 @@ func TestANumberThatWasOnItsWayOutlivesTheDatabase(t *testing.T) {
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--times", "3")
 	host := c.Hosts[0]
 	agent := rig.Must(host.AgentPID(t.Context()))
-	rig.Check(t, c.Coordinator.Signal(syscall.SIGSTOP))
+	rig.Halt(t, c.Coordinator.Pid)
 	<-c.send(0, "first", "")
 	awaitOnDisk(t, home.Home(host.Home).AgentDB(), `-1","breakpoint"`)
-	rig.Check(t, syscall.Kill(agent, syscall.SIGSTOP))
+	rig.Halt(t, agent)
 	rig.Check(t, c.Coordinator.Signal(syscall.SIGCONT))
 	<-c.send(1, "second", "")
 	awaitHits(c.Admin, 1)

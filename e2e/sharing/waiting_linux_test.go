@@ -62,7 +62,7 @@ func TestPassesThatWaitedForAReaderAreCountedOnce(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "% 3")
 	reader := rig.Must(c.Status(t.Context())).Readers[0].PID
-	rig.Check(t, syscall.Kill(reader, syscall.SIGSTOP))
+	rig.Halt(t, reader)
 	for range passes {
 		<-c.send(0, "word", "")
 	}
