@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,19 +60,32 @@ func TestAStackThatHealsInThePauseIsStoredWhole(t *testing.T) {
 
 func TestACallerThatEndsAtOnceCanBeRead(t *testing.T) {
 	job := rig.Program(rig.Lull(), "e2e/sharing/testdata/job")
-	for _, mode := range []string{"--capture", "--snapshot"} {
-		t.Run(mode, func(t *testing.T) {
-			c := startCounters(t)
-			c.Admin.Do("break", "counter", "main.serve", mode)
-			rig.Must(c.Hosts[1].Launch("job", "job", job, c.addresses[0])).Wait()
-			stack := rig.Ask[api.Stack](c.Admin, "stack", "--hit", awaitHits(c.Admin, 1)[0].ID)
-			// A capture holds its reply for only 20 ms, so on crowded cores it may find that the caller has gone on.
-			last := stack.Frames[len(stack.Frames)-1].Gap
-			if tooLate := mode == "--capture" && (last == api.GapCrashed || last == api.GapNotRead); !hasFrame(stack, "main.main") && !tooLate {
-				t.Errorf("the stack is %+v", stack.Frames)
-			}
-		})
+	expectJob := func(c counters) {
+		if stack := rig.Ask[api.Stack](c.Admin, "stack", "--hit", awaitHits(c.Admin, 1)[0].ID); !hasFrame(stack, "main.main") {
+			c.T.Errorf("the stack is %+v", stack.Frames)
+		}
 	}
+	t.Run("snapshot", func(t *testing.T) {
+		c := startCounters(t)
+		c.Admin.Do("break", "counter", "main.serve", "--snapshot")
+		rig.Must(c.Hosts[1].Launch("job", "job", job, c.addresses[0])).Wait()
+		expectJob(c)
+	})
+	// A capture holds its reply for only 20 ms, so the call is relayed to a port that does not answer, and the job ends once it is copied.
+	t.Run("capture", func(t *testing.T) {
+		c := startCounters(t)
+		silent := rig.Must(net.Listen("tcp", "127.0.0.1:0"))
+		defer silent.Close()
+		c.Admin.Do("break", "counter", "main.relay", "--capture")
+		client := c.Admin.API()
+		caller := rig.Must(c.Hosts[1].Launch("job", "job", job, c.addresses[0]+"/"+silent.Addr().String()))
+		rig.Until(t, "the hit is listed", func() bool {
+			return len(rig.Must(api.GetHits.Call(t.Context(), client, api.HitsRequest{})).Hits) > 0
+		})
+		rig.Check(t, caller.Kill())
+		caller.Wait()
+		expectJob(c)
+	})
 }
 
 // captureNewBuild has a member of a new build hit and end. The counters must have a breakpoint that captures.

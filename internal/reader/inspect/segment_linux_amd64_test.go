@@ -3,6 +3,8 @@ package inspect
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -68,13 +70,17 @@ func TestLinksLeadToCallers(t *testing.T) {
 	if _, err := x.AtHit(hit, api.Detail{}); !errors.Is(err, trap.ErrNotParked) {
 		t.Errorf("a released hit: %v", err)
 	}
-	x.kill()
-	// The kernel keeps a dead process's memory while anyone else is looking at it through /proc.
-	_, err := x.AtLink(segment.Caller, api.Detail{})
-	for deadline := time.Now().Add(5 * time.Second); err == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		_, err = x.AtLink(segment.Caller, api.Detail{})
+	memory := must.Get(os.Open(fmt.Sprintf("/proc/%d/mem", x.cmd.Process.Pid)))
+	defer memory.Close()
+	if x.kill(); !x.file.Exited() {
+		t.Error("a process that was killed has not exited")
 	}
-	if !errors.Is(err, target.ErrExited) {
+	// The kernel keeps a dead process's memory while anyone else is looking at it through /proc.
+	must.Happen(t, "the kernel frees its memory", func() bool {
+		_, err := memory.Read(make([]byte, 1))
+		return errors.Is(err, io.EOF)
+	})
+	if _, err := x.AtLink(segment.Caller, api.Detail{}); !errors.Is(err, target.ErrExited) {
 		t.Errorf("a process that has exited: %v", err)
 	}
 }
