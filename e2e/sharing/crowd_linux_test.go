@@ -141,7 +141,7 @@ func (e *engineer) examine(stackTimes, printTimes *timings) error {
 			request.Frame, request.Expr = frame, "order.ID"
 			e.whole++
 		}
-	} else if last := stack.Frames[len(stack.Frames)-1]; hit.Kind == api.HitStop || last.Gap != api.GapNotRead {
+	} else if last := stack.Frames[len(stack.Frames)-1]; hit.Kind == api.HitStop || last.Gap != api.GapTooLate {
 		return fmt.Errorf("the stack of %s ends early, with %+v", hit.ID, last)
 	}
 	order, err := timed(ctx, printTimes, api.Eval, e.session.Client, request)

@@ -40,10 +40,10 @@ func TestACallerInAnotherFleetHasNotCrashed(t *testing.T) {
 func TestACallerThatWasReachedLateHadNotReturned(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
-	rig.Check(t, c.Coordinator.Signal(syscall.SIGSTOP))
+	rig.Halt(t, c.Coordinator.Pid)
 	<-relayed(c.addresses[1], c.addresses[0])
 	rig.Check(t, c.Coordinator.Signal(syscall.SIGCONT))
-	if gap := firstGap(rig.Ask[api.Stack](c.Admin, "stack", "--hit", awaitHits(c.Admin, 1)[0].ID)); gap != api.GapNotRead && gap != api.GapUnreachable {
+	if gap := firstGap(rig.Ask[api.Stack](c.Admin, "stack", "--hit", awaitHits(c.Admin, 1)[0].ID)); gap != api.GapTooLate && gap != api.GapUnreachable {
 		t.Errorf("the caller is %q", gap)
 	}
 }

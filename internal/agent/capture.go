@@ -151,7 +151,7 @@ func (c *callerSearch) above(chain token.Chain) func() []image.Part {
 			}
 			for i := range callers {
 				if callers[i].Gap == string(api.GapReturned) && !c.stillHolds(chain) { // it may have waited at the hit, and have had its reply since
-					callers[i].Gap = string(api.GapNotRead)
+					callers[i].Gap = string(api.GapTooLate)
 				}
 			}
 			return callers

@@ -43,7 +43,7 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 		case errors.Is(err, token.ErrReturned):
 			reply.Part.Gap = string(api.GapReturned)
 		case errors.Is(err, copier.ErrMoved):
-			reply.Part.Gap = string(api.GapNotRead)
+			reply.Part.Gap = string(api.GapTooLate)
 		case errors.Is(err, token.ErrShared), errors.Is(err, token.ErrNotWoven):
 			reply.Part.Gap = string(api.GapUntraced)
 		default:

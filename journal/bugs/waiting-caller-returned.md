@@ -8,7 +8,8 @@ Found by a model tester who stalled the coordinator for 0.2 s.
 goroutine that moved during the copy, or was not in it, got the same label.
 
 **Fix.** The hit's agent believes `returned` only if the reply is still held when the callers arrive, or the handler was done before the hit. The rest
-are the new gap `not-read`. The crowd test and `verify` had accepted the false label, and no longer do.
+are the new gap `too-late`. The crowd test and `verify` had accepted the false label, and no longer do.
+At first they shared `not-read` with readings that fail. A review of the tests found that the checks, which must allow a late capture, then allowed a failed one too.
 
 **Test.** `TestACallerThatWasReachedLateHadNotReturned` in e2e/sharing.
 

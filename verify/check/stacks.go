@@ -115,11 +115,11 @@ func (r *run) explains(gap record.Frame, hit *record.Hit, p *pass, read record.T
 		return r.struck(p.from, read, func(f *record.Fault) bool {
 			return slices.ContainsFunc(p.trail, func(process string) bool { return kills(r.starts[process].Host)(f) })
 		})
-	case "unreachable", "unknown":
+	case "unreachable", "unknown", "not-read":
 		return r.struck(p.from, read, anyFault)
 	case "returned":
 		return r.struck(p.from, read, failure)
-	case "not-read": // a captured request goes on while its callers are read
+	case "too-late": // a captured request goes on while its callers are read
 		return hit.Kind != "stop" || r.struck(p.from, read, failure)
 	}
 	return false

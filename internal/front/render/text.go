@@ -88,7 +88,9 @@ func Gap(f api.Frame) string {
 	case api.GapUnknown:
 		return "unknown: no host has reported the caller; it may be in another fleet, on a host that was cut off, or gone"
 	case api.GapNotRead:
-		return fmt.Sprintf("not read: %s could not be read, or had gone on by then", caller)
+		return fmt.Sprintf("not read: %s could not be read", caller)
+	case api.GapTooLate:
+		return fmt.Sprintf("too late: %s was running, and was not reached before it went on", caller)
 	case api.GapNotKept:
 		return "not kept: " + cmp.Or(f.Process, "the process at the other end") + " is not in this snapshot"
 	case api.GapUnserved:

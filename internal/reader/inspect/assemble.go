@@ -53,7 +53,7 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 		case err == nil:
 			add(tie, more...)
 		case errors.Is(err, target.ErrRunning), errors.Is(err, target.ErrNotCaptured):
-			gap(api.GapNotRead)
+			gap(api.GapTooLate)
 		case errors.As(err, new(stack.NoGoroutineError)):
 			gap(api.GapReturned)
 		default:

@@ -35,7 +35,8 @@ export function gapText({ gap, process }) {
     case "crashed": return `crashed: ${caller} is gone, and its frames with it`;
     case "returned": return `returned: ${caller} no longer waits for this call`;
     case "unknown": return "unknown: no host has reported the caller; it may be in another fleet, on a host that was cut off, or gone";
-    case "not-read": return `not read: ${caller} could not be read, or had gone on by then`;
+    case "not-read": return `not read: ${caller} could not be read`;
+    case "too-late": return `too late: ${caller} was running, and was not reached before it went on`;
     case "not-kept": return `not kept: ${caller} is not in this snapshot`;
     case "unreachable": return `unreachable: the host of ${caller} did not answer`;
     case "unserved": return "unserved: the call or its reply is on its way, or its server is outside the fleet or not built with lull build";
