@@ -24,6 +24,8 @@ type Question struct {
 	ID      int            `json:"id"`
 	Address netip.AddrPort `json:"address"` // as the roster has it
 	Stamp   uint64         `json:"stamp"`
+	// Hurried says that a command waits for the answer, so a stalled coordinator must not delay it.
+	Hurried bool `json:"hurried,omitempty"`
 }
 
 // A Word is what one host knows.

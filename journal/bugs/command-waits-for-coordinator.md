@@ -8,6 +8,8 @@ Found by a model tester of what lull does inside a service. With nothing armed a
 Arming needs neither: the host has the breakpoints already, or `lull break` has named it as out of reach, and a report of hits carries any inventory that is due. So that a wrapper's program
 loses nothing by this, the wrapper now confirms the breakpoints when `lull run` starts it.
 
+**Wrong guess.** That the host's own breakpoints will do after those 20 ms. It must ask its peers: see [wrapped-member-starts-unarmed](wrapped-member-starts-unarmed.md).
+
 **Test.** `TestCommandsDoNotWaitForAStalledCoordinator` in `e2e/adopt`.
 
 **Cost.** While the coordinator is far or stalled, a command still takes about 20 ms longer, and a stack that it is in at once may show it as missing. `lull run` of a program that is not in Go may now wait a second too.

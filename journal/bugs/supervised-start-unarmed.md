@@ -4,10 +4,7 @@ Found by a model tester of the fixes. It came with the fix of [command-waits-for
 
 A program that a member runs waited only 20 ms for newer breakpoints, which is less than a poll of such peers takes.
 
-If its host has no session, it now asks the peers at once, and waits up to 500 ms for them.
+The first fix asked the peers if the host had no session, and waited 500 ms. That missed far peers, and the ten seconds in which a dead session still looks alive.
+[wrapped-member-starts-unarmed](wrapped-member-starts-unarmed.md) has the fix for both, and its cost.
 
 `TestSupervisedStartOnACutOffHostAsksItsPeers` shows it.
-
-Cost: while a host has no session, each Go command waits for a poll, so up to 500 ms more.
-
-What remains: a worker can still start unarmed if its peers are over about 120 ms away, or if the host has been cut off and its agent has yet to notice.

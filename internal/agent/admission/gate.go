@@ -104,9 +104,7 @@ func (g *Gate) confirm(ctx context.Context) bool {
 
 func (g *Gate) ask(ctx context.Context, first bool) peers.Poll {
 	others := g.poll(ctx, first)
-	for _, intents := range others.Intents {
-		g.host.Learn(intents)
-	}
+	g.learn(others)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.cutOff = (time.Time{}); others.Answers == 0 {
@@ -115,35 +113,60 @@ func (g *Gate) ask(ctx context.Context, first bool) peers.Poll {
 	return others
 }
 
+func (g *Gate) learn(others peers.Poll) {
+	for _, intents := range others.Intents {
+		g.host.Learn(intents)
+	}
+}
+
 // CatchUp brings the breakpoints up to date for a new member. If nobody answers, the host's own copy
 // has to do: the coordinator names a host that it cannot reach to whoever sets a breakpoint.
 func (g *Gate) CatchUp(ctx context.Context) {
 	if !g.confirm(ctx) {
-		g.AskPeers(ctx)
+		g.share(ctx, "breakpoints", g.askUnlessCutOff)
 	}
 }
 
-// AskPeers is CatchUp for a host that has no session.
-func (g *Gate) AskPeers(ctx context.Context) {
+// CatchUpCommand is CatchUp for a member that running code may be waiting for. A coordinator that does not answer
+// at once may be stalled or cut off, and only the other hosts can tell, so it takes whichever answer comes first.
+func (g *Gate) CatchUpCommand(ctx context.Context, poll func(context.Context) peers.Poll) {
+	waiting, confirmed := context.WithCancel(ctx)
+	defer confirmed()
+	patient, giveUp := context.WithTimeout(waiting, peers.CommandPatience)
+	defer giveUp()
+	go func() {
+		defer giveUp()
+		if g.confirm(ctx) {
+			confirmed()
+		}
+	}()
+	if <-patient.Done(); waiting.Err() == nil {
+		g.share(waiting, "command", func(ctx context.Context) { g.learn(poll(ctx)) })
+	}
+}
+
+// share waits for a round of asking that begins after the call, and that all who wait under that name have in common.
+func (g *Gate) share(ctx context.Context, name string, ask func(context.Context)) {
 	done, earlier := make(chan struct{}), g.rounds.Load()
 	go func() {
 		defer close(done)
 		for round := earlier; round <= earlier; { // one that had begun may have missed a breakpoint
-			result, _, _ := g.flights.Do("breakpoints", func() (any, error) { return g.askRound(context.WithoutCancel(ctx)), nil })
+			result, _, _ := g.flights.Do(name, func() (any, error) {
+				round := g.rounds.Add(1)
+				ask(context.WithoutCancel(ctx))
+				return round, nil
+			})
 			round = result.(uint64)
 		}
 	}()
-	_ = notify.Await(ctx, done) // the process has gone
+	_ = notify.Await(ctx, done) // the process has gone, or needs no answer now
 }
 
-// askRound returns its number.
-func (g *Gate) askRound(ctx context.Context) uint64 {
-	round := g.rounds.Add(1)
+func (g *Gate) askUnlessCutOff(ctx context.Context) {
 	g.mu.Lock()
 	cutOff := time.Now().Before(g.cutOff)
 	g.mu.Unlock()
 	if !cutOff {
 		g.ask(ctx, false)
 	}
-	return round
 }

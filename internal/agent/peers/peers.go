@@ -53,6 +53,8 @@ type Circle struct {
 	mu    sync.Mutex
 	pass  credentials
 	asked map[netip.AddrPort]time.Time // when each other host last did
+
+	mute sync.Map // by address, when a host let its last hurried question time out
 }
 
 // credentials follow from the fleet's key.
@@ -120,7 +122,11 @@ func (c *Circle) guard(r *http.Request) (context.Context, error) {
 }
 
 func (c *Circle) answer(ctx context.Context, question hostapi.Question) (word hostapi.Word, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, Timeout/2)
+	patience := Timeout / 2
+	if question.Hurried {
+		patience = CommandPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	word.Current = c.host.Confirm(ctx)
 	orders := c.host.Orders()
@@ -171,10 +177,7 @@ func (p Poll) Witnessed() bool { return p.Current || p.Answers > 0 && 2*(p.Answe
 func (c *Circle) Poll(ctx context.Context, first bool) (poll Poll) {
 	_, hasClock := c.host.Clock()
 	wantsTime := first && !hasClock
-	id, _ := c.host.Place()
-	orders := c.host.Orders()
-	question := hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents)}
-	others := Others(orders, id)
+	question, others := c.question()
 	poll.Others = len(others)
 	pass, err := c.credentials()
 	if err != nil {
@@ -213,6 +216,13 @@ func (c *Circle) Poll(ctx context.Context, first bool) (poll Poll) {
 	}
 	_ = calls.Wait() // those that fail are not among the answers
 	return poll
+}
+
+// question returns what this host asks, and whom it can ask.
+func (c *Circle) question() (hostapi.Question, []netip.AddrPort) {
+	id, _ := c.host.Place()
+	orders := c.host.Orders()
+	return hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents)}, Others(orders, id)
 }
 
 func (p *Poll) add(word hostapi.Word, lead int64, timed bool) {

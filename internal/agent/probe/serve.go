@@ -19,8 +19,8 @@ const (
 	pausePoll = 20 * time.Millisecond
 	// tcpInterval is how often a TCP target is tried, and how long it may take.
 	tcpInterval = 500 * time.Millisecond
-	// bindPatience lets the listener of a service that has just exited close.
-	bindPatience = time.Second
+	// BindPatience lets the listener of a service that has just exited close.
+	BindPatience = time.Second
 )
 
 var errPaused = errors.New("the fleet is paused")
@@ -42,7 +42,7 @@ func serve(ctx context.Context, spec Spec, paused func() bool) error {
 		return nil
 	}
 	l, err := net.Listen("tcp", spec.Listen)
-	for began := time.Now(); err != nil && time.Since(began) < bindPatience; {
+	for began := time.Now(); err != nil && time.Since(began) < BindPatience; {
 		time.Sleep(pausePoll)
 		l, err = net.Listen("tcp", spec.Listen)
 	}

@@ -50,7 +50,6 @@ func (s *Set) forEach(service proc.ID, probes []string, serve func(context.Conte
 		return nil
 	}
 	ctx, exited := context.WithCancel(s.ctx)
-	context.AfterFunc(ctx, func() { s.services.Delete(service) })
 	err := proc.Watch(ctx, service, exited)
 	for i := 0; err == nil && i < len(probes); i++ {
 		var spec Spec
@@ -61,6 +60,9 @@ func (s *Set) forEach(service proc.ID, probes []string, serve func(context.Conte
 	}
 	if err != nil {
 		exited()
+		s.services.Delete(service) // at once, since the caller may try again
+		return err
 	}
-	return err
+	context.AfterFunc(ctx, func() { s.services.Delete(service) })
+	return nil
 }

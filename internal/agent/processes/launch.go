@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/peers"
+	"lull.example/lull/internal/agent/probe"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/proc"
@@ -25,13 +28,6 @@ import (
 
 // ReportPatience is how long a new process waits for the coordinator to hear of it.
 const ReportPatience = time.Second
-
-// commandPatience takes its place, and limits the wait for the coordinator's breakpoints, when running
-// code may be waiting for the process. Both calls go on without it, and the coordinator sends the breakpoints unasked.
-const commandPatience = 20 * time.Millisecond
-
-// peerPatience is for a host with no session, to which nobody sends anything unasked. A poll takes four round trips.
-const peerPatience = 500 * time.Millisecond
 
 const loadedNote = "it was started by naming the dynamic loader, so it pauses but takes no breakpoints; run the program itself"
 
@@ -49,7 +45,7 @@ func (k launchHooks) Admit(ctx context.Context, p launch.Process) error {
 	if err := k.config.Gate.Admit(ctx, tell); err != nil {
 		return err
 	}
-	release, err := k.probes.Answer(p.ID, p.Probes) // or an orchestrator would kill it for waiting out a pause
+	release, err := k.answerProbes(ctx, p) // or an orchestrator would kill it for waiting out a pause
 	if err != nil {
 		return err
 	}
@@ -60,6 +56,20 @@ func (k launchHooks) Admit(ctx context.Context, p launch.Process) error {
 		}
 	}
 	return nil
+}
+
+// answerProbes waits for a port in the fleet's time, since the service that has it cannot end in a pause.
+func (k launchHooks) answerProbes(ctx context.Context, p launch.Process) (release func(), err error) {
+	began, _ := k.config.Page.Now()
+	for {
+		release, err = k.probes.Answer(p.ID, p.Probes)
+		if now, _ := k.config.Page.Now(); !errors.Is(err, syscall.EADDRINUSE) || time.Duration(now-began) >= probe.BindPatience {
+			return release, err
+		}
+		if err := cmp.Or(k.config.Clock.AwaitTurn(ctx), ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
@@ -146,22 +156,16 @@ func (k launchHooks) Release(ctx context.Context, p launch.Process) {
 	m.ArmStepEntry()
 	m.ArmOwnTrap()
 	k.config.Arming.WatchPlugins(m)
-	patience, caughtUp := ReportPatience, make(chan struct{})
-	catchingUp, catchUp := ctx, k.config.Gate.CatchUp
-	if m.Awaited.Load() {
-		var cancel func()
-		patience = commandPatience
-		limit := commandPatience
-		if m.Traps != nil && !k.config.Uplink.Connected() {
-			limit, catchUp = peerPatience, k.config.Gate.AskPeers
-		}
-		catchingUp, cancel = context.WithTimeout(ctx, limit)
-		defer cancel()
+	patience, caughtUp, awaited := ReportPatience, make(chan struct{}), m.Awaited.Load()
+	if awaited {
+		patience = peers.CommandPatience
 	}
 	go func() {
 		defer close(caughtUp)
-		if m.Traps != nil || !p.Inherited { // a wrapper waits in place of the programs that it runs
-			catchUp(ctx)
+		if m.Traps != nil && awaited {
+			k.config.Gate.CatchUpCommand(ctx, k.config.Peers.PollHurriedly)
+		} else if m.Traps != nil || !p.Inherited { // a wrapper waits in place of the programs that it runs
+			k.config.Gate.CatchUp(ctx)
 		}
 	}()
 	serial, armed := m.ListedIn, k.config.Arming.Arm(m)
@@ -174,7 +178,7 @@ func (k launchHooks) Release(ctx context.Context, p launch.Process) {
 		defer cancel()
 		k.config.Uplink.AwaitReported(patient, serial, 0)
 	}
-	_ = notify.Await(catchingUp, caughtUp)
+	_ = notify.Await(ctx, caughtUp)
 	if k.config.Arming.Arm(m) {
 		k.config.Uplink.InventoryChanged()
 	}

@@ -1,0 +1,27 @@
+package adopt
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/agent/probe"
+	"lull.example/lull/internal/api"
+)
+
+func TestAReplacementThatStartsInAPauseGetsTheProbesPort(t *testing.T) {
+	r := newSite(t)
+	address, port := freeAddress(), freeAddress()
+	r.start(nil, "--probe", port+"=http://"+address, "--", "sh", "-c", `trap "exit 0" TERM; while :; do sleep 0.05; done`)
+	old := r.process(func(p api.Process) bool { return p.Name == "api1" }).PID
+	rig.Until(t, "it has begun its loop", func() bool { return len(childrenOf(old)) > 0 })
+	r.Admin.Do("pause")
+	rig.Check(t, unix.Kill(old, unix.SIGTERM))
+	r.start(nil, "--probe", port+"=http://"+address+"/now", "--", service(), address)
+	time.Sleep(2 * probe.BindPatience)
+	r.Admin.Do("continue")
+	r.lag(address)
+	rig.Until(t, "its probe passes", func() bool { return get(port, "/") == "OK\n" })
+}
