@@ -1,0 +1,39 @@
+package sharing
+
+import (
+	"errors"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/fleettest"
+)
+
+func TestSkippedPassesOutliveTheirHost(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	leaving := rig.Must(c.AddHost(t.Context()))
+	member, address := c.launch(leaving, "leaving", counterProgram())
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", `word+"." == "never."`) // only a reader can test it
+	skipped := func() bool { return rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0].Skipped > 0 }
+	rig.Until(t, "a flood suspends the condition", func() bool {
+		var replies []<-chan string
+		for range 200 {
+			replies = append(replies, sendTo(address+"/", "word", ""))
+		}
+		for _, reply := range replies {
+			<-reply
+		}
+		return skipped()
+	})
+	fleettest.Stop(member)
+	rig.Must(c.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 1 }))
+	fleettest.Stop(leaving.Process)
+	rig.Must(c.Until(t.Context(), func(s api.Status) bool { return len(s.Hosts) == 1 }))
+	var err error
+	if !skipped() {
+		err = errors.New("the breakpoint has no skipped pass any more")
+	}
+	knownbug.Expect(t, "departed-host-takes-skips", err)
+}
