@@ -47,7 +47,23 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	return report(stderr, root.Execute())
+	// Cobra shows help before it checks the arguments, and drops the errors of writing it.
+	var helpErr error
+	showHelp := root.HelpFunc()
+	root.SetHelpFunc(func(cmd *cobra.Command, line []string) {
+		if cmd == root && len(line) > 0 && !strings.HasPrefix(line[0], "-") {
+			helpErr = root.Args(root, line)
+			return
+		}
+		var text strings.Builder
+		cmd.SetOut(&text)
+		showHelp(cmd, line)
+		_, helpErr = io.WriteString(stdout, text.String())
+	})
+	if err := root.Execute(); err != nil {
+		return report(stderr, err)
+	}
+	return report(stderr, helpErr)
 }
 
 // report prints a command's error, if any, and returns its exit code.
