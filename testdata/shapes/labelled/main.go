@@ -46,7 +46,7 @@ func (j job) run() {
 	close(j.done)
 }
 
-var jobs, lazyJobs = make(chan job), make(chan job)
+var jobs, lazyJobs, ledJobs = make(chan job), make(chan job), make(chan job)
 
 // startWorker is for a pool that the first request starts.
 var startWorker = sync.OnceFunc(func() {
@@ -117,6 +117,11 @@ func handOver(_ http.ResponseWriter, r *http.Request) {
 	case "lazy":
 		startWorker()
 		lazyJobs <- j
+	case "follow":
+		ledJobs <- j
+	case "lead": // as in a group commit, it does another request's job
+		j = <-ledJobs
+		j.run()
 	case "detached":
 		j.ctx = context.Background()
 		go j.run()

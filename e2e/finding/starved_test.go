@@ -1,0 +1,42 @@
+//go:build linux
+
+package finding
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/proc"
+)
+
+// The agent is stopped, which stands for one that gets no core.
+func TestAQuietRunIsReadByAnAgentThatComesLate(t *testing.T) {
+	f := start(t)
+	set(f.Admin, "main.leaf", "--log", "{name}")
+	const passes = 40
+	agent := rig.Must(f.Hosts[0].AgentPID(t.Context()))
+	watchdog := rig.Must(proc.ReadStat(agent)).Parent
+	for _, pid := range []int{watchdog, agent} {
+		rig.Check(t, syscall.Kill(pid, syscall.SIGSTOP))
+		rig.Until(t, "it has stopped", func() bool { return rig.Must(proc.ReadStat(pid)).State == 'T' })
+	}
+	f.sendEach(slices.Repeat([]string{"a"}, passes)...)
+	rig.Check(t, syscall.Kill(agent, syscall.SIGCONT))
+	rig.Check(t, syscall.Kill(watchdog, syscall.SIGCONT))
+	var hits []api.Hit
+	rig.Until(t, "all are listed", func() bool {
+		hits = rig.Ask[api.HitList](f.Admin, "hits").Hits
+		return len(hits) >= passes
+	})
+	var err error
+	if unread := slices.DeleteFunc(hits, func(hit api.Hit) bool { return strings.Trim(hit.Message, `"`) == "a" }); len(unread) > 0 {
+		err = fmt.Errorf("%d of %d hits have no message", len(unread), passes)
+	}
+	knownbug.Expect(t, "starved-agent-leaves-hits-unread", err)
+}
