@@ -106,7 +106,7 @@ func (x *lister) lineWithItsConstant(v *Variable) int {
 	return 0
 }
 
-// lineWithItInHand returns a line that reads a variable before the next call and may not load it, or zero.
+// lineWithItInHand returns a line ahead that reads a variable and may not load it, or zero.
 func (x *lister) lineWithItInHand(a Assignment) int {
 	if x.InCall || x.goal < 0 {
 		return 0
@@ -135,7 +135,12 @@ func (x *lister) lineWithItInHand(a Assignment) int {
 		}
 	}
 	for _, r := range reads(a.Variable) {
-		if x.Line <= r.Line() && r.Line() <= last && !loaded[r.Line()] {
+		// A line further on may still be of this statement, and have no code of its own left to run.
+		loadsLater := r.Line() > last && x.lineHas(r.Line(), func(i int) bool {
+			in := &x.fn.code[i]
+			return !slices.Contains(recent, in) && slices.ContainsFunc(slots, func(s frameBytes) bool { return s.isReadBy(in) })
+		})
+		if x.Line <= r.Line() && !loaded[r.Line()] && !loadsLater {
 			return r.Line()
 		}
 	}
@@ -172,7 +177,11 @@ func (x *lister) movesFreshValue(move *machine.Instruction, isStore bool, recent
 	if isStore && value.kind != entered && (value.kind != produced || !x.fn.code[value.at].IsCall && !x.fn.code[value.at].Operand.IsLoaded) {
 		return false
 	}
-	return !slices.ContainsFunc(recent, func(in *machine.Instruction) bool { return !in.OnlyMoves && n.reads(x.fn.code.Find(in.PC), value) })
+	return !slices.ContainsFunc(recent, func(in *machine.Instruction) bool {
+		i := x.fn.code.Find(in.PC)
+		storesEarly := in != move && in.To.Kind == machine.Slot && x.fn.lineAt(x.instance, i) >= x.Line
+		return (!in.OnlyMoves || storesEarly) && n.reads(i, value)
+	})
 }
 
 // HasOwnSlot reports false for a variable that is wherever the optimiser has put its latest value.
