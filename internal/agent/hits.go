@@ -50,6 +50,9 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 	}
 	a.outbox.Expect(id)
 	v := &visit{hits: a, Thread: a.parked.Add(m, hit), intent: intent}
+	if intent.Stops() && !intent.Keeps() {
+		v.MarkAsStop()
+	}
 	a.governor.Passed(v.account(), governor.Seat{PID: m.PID, Number: hit.Seat()}, v.age())
 	plan := m.PlanOf(id, intent.Condition)
 	if plan != nil && !hit.Outcome.Parks() {

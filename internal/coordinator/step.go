@@ -60,12 +60,7 @@ func (c *pauseService) Step(s *floor.Step) {
 	process := c.hosts.Find(s.From.At.Incarnation)
 	c.depend(s, process.Link)
 	s.Marking.Store(process.Incarnation, true)
-	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At}
-	for id, intent := range c.orders.Get().Intents.ByID {
-		if s.IsRecorded() && intent.Stops() && !intent.Keeps() { // or a record would take that stop's thread away, unseen
-			begin.GivesWayTo = append(begin.GivesWayTo, id)
-		}
-	}
+	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At, GivesWay: s.IsRecorded()} // or a record would take a stop's thread away, unseen
 	reply, err := hosts.Ask(s.Ctx, hostapi.BeginStep, process, begin)
 	switch {
 	case rpc.CodeOf(err) == rpc.Unavailable: // the thread may have moved all the same

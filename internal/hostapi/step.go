@@ -70,8 +70,8 @@ func (c Course) MayEndIn(group string) bool {
 type BeginStepRequest struct {
 	Course
 	At Start `json:"at"`
-	// GivesWayTo has breakpoints. The step must not begin if its thread is also parked for one of them.
-	GivesWayTo []int `json:"gives_way_to,omitempty"`
+	// GivesWay says that the step must not begin if its thread is also parked for a user's stop.
+	GivesWay bool `json:"gives_way,omitempty"`
 }
 
 // A FollowRequest has one of its three fields.

@@ -4,7 +4,6 @@ package parked
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"lull.example/lull/internal/agent/members"
@@ -20,6 +19,7 @@ type Thread struct {
 	ctx    context.Context
 
 	onRelease func() // guarded by the set
+	isStop    bool   // likewise
 }
 
 // Set is the set of hits that are not released.
@@ -104,12 +104,19 @@ func (s *Set) HasAt(breakpoint int) bool {
 	return false
 }
 
-// IsAlsoAt reports whether a hit's thread is parked for any of some breakpoints too.
-func (s *Set) IsAlsoAt(p *Thread, breakpoints []int) bool {
+// MarkAsStop says that a user may be shown the hit, even if its breakpoint has ended by then.
+func (p *Thread) MarkAsStop() {
+	p.set.mu.Lock()
+	defer p.set.mu.Unlock()
+	p.isStop = true
+}
+
+// IsAlsoAtStop reports whether a hit's thread is parked for a hit that was marked so.
+func (s *Set) IsAlsoAtStop(p *Thread) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, other := range s.hits {
-		if other.Member == p.Member && other.Park == p.Park && slices.Contains(breakpoints, int(other.Breakpoint)) {
+		if other.Member == p.Member && other.Park == p.Park && other.isStop {
 			return true
 		}
 	}

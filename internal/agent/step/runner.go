@@ -128,7 +128,7 @@ func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (h
 		if from == nil || !r.config.Pauses.AwaitShown(ctx, from.At()) {
 			return begun, rpc.Errorf(rpc.Conflict, "the hit's thread has gone on")
 		}
-		if r.config.Parked.IsAlsoAt(from, request.GivesWayTo) {
+		if request.GivesWay && r.config.Parked.IsAlsoAtStop(from) {
 			return begun, rpc.Errorf(rpc.Conflict, "another hit was waiting to be shown")
 		}
 		var l *legTraps
