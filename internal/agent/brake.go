@@ -91,18 +91,23 @@ func (a *host) brakeToArm(added []hostapi.Intent) (release func()) {
 // sendBuild slows the clock before a full host sends a binary. That happens once for each
 // build, and with the loading of its symbols it takes more than such a host has to spare.
 func (a *agent) sendBuild(ctx context.Context, request hostapi.BuildRequest) (hostapi.BuildPart, error) {
-	if request.Offset == 0 && a.governor.Full() {
+	if request.Offset == 0 && a.governor.StaysFull() {
 		time.AfterFunc(startingTime, a.brakeWithin(armingPatience))
 	}
+	a.governor.Sending()
 	return a.binaries.Part(ctx, request)
 }
 
 // watchCores tells the governor and the clock how full the host's cores are.
 func (a *host) watchCores(ctx context.Context) error {
 	var cores governor.CoreWatch
+	atFullRate := false // since the last reading; a slowed host only looks idle
 	for ctx.Err() == nil {
 		full, exhausted := cores.Sense(a.agentsOnMachine())
 		a.governor.NoteCores(full)
+		if !full && atFullRate {
+			a.governor.NoteRoom()
+		}
 		if host := a.clock.Load(); host != nil {
 			host.SetCrowded(exhausted)
 		}
@@ -110,7 +115,9 @@ func (a *host) watchCores(ctx context.Context) error {
 		if a.governor.Full() {
 			period = governor.FullSensePeriod
 		}
+		began, fleetBegan := time.Now(), a.fleetTime()
 		notify.Sleep(ctx, period)
+		atFullRate = a.fleetTime()-fleetBegan > time.Since(began)*19/20
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ const (
 	fullCredit = 250 * time.Millisecond
 	// fullMemory is long because a host under the brake only looks idle.
 	fullMemory = 10 * time.Second
+	// roomMemory outlasts the reading of a first breakpoint's builds, which may itself fill the cores.
+	roomMemory = 3 * time.Second
 	// FullSensePeriod is how often the cores of a host that has lately been full should be sensed.
 	FullSensePeriod = 500 * time.Millisecond
 )
@@ -31,6 +33,8 @@ type flood struct {
 
 	// These need the governor's lock.
 	fullUntil time.Time
+	roomUntil time.Time
+	sendUntil time.Time
 	fullNow   bool      // by the latest reading
 	paidAt    time.Time // of the debt to a full host's allowance
 }
@@ -50,6 +54,29 @@ func (g *Governor) Full() bool {
 	return full
 }
 
+// NoteRoom says that the cores were not full though the fleet's clock ran at its full rate.
+func (g *Governor) NoteRoom() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.flood.roomUntil = g.meter.Now().Add(roomMemory)
+}
+
+// StaysFull is Full for more than a burst, such as that of starting the services.
+func (g *Governor) StaysFull() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.meter.Now()
+	return now.Before(g.flood.fullUntil) && !now.Before(g.flood.roomUntil)
+}
+
+// Sending notes that a part of a build is being sent. That is no flood, and ends by itself,
+// so for a moment the agent's CPU time is not charged, unless hits are coming too.
+func (g *Governor) Sending() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.flood.sendUntil = g.settle().Add(2 * period)
+}
+
 // strain reports whether the host has lately been full, and if so whether the agent takes too much of it.
 // A host that has no brake on, and has room now, was only full for a moment, perhaps of lull's own work.
 func (g *Governor) strain(braking bool) (full, overdrawn bool) {
@@ -57,7 +84,8 @@ func (g *Governor) strain(braking bool) (full, overdrawn bool) {
 	defer g.mu.Unlock()
 	now := g.settle()
 	full = now.Before(g.flood.fullUntil)
-	return full, full && (braking || g.flood.fullNow) && until(g.flood.paidAt, now) > fullCredit
+	burst := len(g.accounts) == 0 && now.Before(g.flood.roomUntil) // with no hits, no flood is beginning
+	return full, full && (braking || g.flood.fullNow && !burst) && until(g.flood.paidAt, now) > fullCredit
 }
 
 // awaitPeriod ends early if the host becomes overdrawn.

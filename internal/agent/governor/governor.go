@@ -177,7 +177,8 @@ func until(t, now time.Time) time.Duration {
 // settle adds the CPU time that the agent has used to its debt. Time that passed unwatched has paid for itself.
 func (g *Governor) settle() (now time.Time) {
 	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), cpuAllowed[g.crowded]
-	if used := cpu - g.charged; g.flood.watching.Load() {
+	onlySending := len(g.accounts) == 0 && now.Before(g.flood.sendUntil)
+	if used := cpu - g.charged; g.flood.watching.Load() && !onlySending {
 		g.paidAt, g.recent.cpu = owe(g.paidAt, now, used, allowed.share*g.cores, allowed.credit*5/4), g.recent.cpu+used
 		g.flood.paidAt = owe(g.flood.paidAt, now, used, fullShare*g.cores, 2*fullCredit)
 	}

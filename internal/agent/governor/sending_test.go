@@ -1,0 +1,36 @@
+package governor
+
+import "testing"
+
+func TestABurstDoesNotKeepAHostFull(t *testing.T) {
+	h := simulate(false)
+	h.NoteCores(true)
+	h.NoteRoom()
+	if h.NoteCores(true); h.StaysFull() {
+		t.Error("it stays full, though it has just had room")
+	}
+	h.cpu += period
+	if _, overdrawn := h.strain(false); overdrawn {
+		t.Error("it would brake, with no hits")
+	}
+	h.now = h.now.Add(roomMemory)
+	if h.NoteCores(false); !h.StaysFull() {
+		t.Error("it is not full, though it only looks idle under the brake")
+	}
+}
+
+func TestSendingABuildIsNoFlood(t *testing.T) {
+	for _, hits := range []bool{false, true} {
+		h := simulate(true)
+		h.NoteCores(true)
+		if hits {
+			h.Passed(Key{Breakpoint: 1}, Seat{PID: 1}, 0)
+		}
+		h.Sending()
+		h.now, h.cpu = h.now.Add(period), h.cpu+period
+		_, overdrawn := h.strain(false)
+		if load := h.review(period); overdrawn != hits || load > 1 != hits {
+			t.Errorf("with hits: %v, it is overdrawn: %v, and the load is %.1f", hits, overdrawn, load)
+		}
+	}
+}
