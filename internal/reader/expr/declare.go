@@ -56,6 +56,8 @@ type Declaration struct {
 	Variadic bool `json:"d,omitempty"`
 	// Results is a function type with its results, if the DWARF may lack some: see Function.
 	Results string `json:"o,omitempty"`
+	// Mentions is set for a function with several type parameters.
+	Mentions *Mentions `json:"m,omitempty"`
 }
 
 // LocalNames returns a file's imports, and what it declares inside functions.
@@ -142,7 +144,7 @@ func PackageNames(file *ast.File) File {
 		case *ast.GenDecl:
 			names.Declarations = append(names.Declarations, declarations(declaration, func(token.Pos) int { return 0 })...)
 		case *ast.FuncDecl:
-			if d := functionOf(declaration); declaration.Recv != nil || d.Results != "" || endsWithSlice(declaration.Type.Params) {
+			if d := functionOf(declaration); declaration.Recv != nil || d.Results != "" || d.Mentions != nil || endsWithSlice(declaration.Type.Params) {
 				names.Declarations = append(names.Declarations, d)
 			}
 		}
@@ -154,7 +156,7 @@ func PackageNames(file *ast.File) File {
 }
 
 func functionOf(fn *ast.FuncDecl) Declaration {
-	d := Declaration{Kind: token.FUNC, Name: fn.Name.Name}
+	d := Declaration{Kind: token.FUNC, Name: fn.Name.Name, Mentions: mentionsOf(fn)}
 	params := fn.Type.Params
 	if fn.Recv.NumFields() == 1 {
 		owner, _, _ := strings.Cut(strings.Trim(types.ExprString(fn.Recv.List[0].Type), "(*)"), "[")

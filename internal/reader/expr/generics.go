@@ -179,7 +179,7 @@ func (c *checker) callOfInstance(e *ast.CallExpr, written []ast.Expr, path, name
 		}
 	}
 	f, err := c.instanceOf(path, name, name, arguments, dictionary)
-	if err != nil || !c.constantsInfer(e, f, wanted, len(written)) {
+	if err != nil || !c.constantsInfer(e, f, wanted, len(written), c.Program.mentions(path, name, len(wanted), f.Params().Len())) {
 		return nil
 	}
 	n, _ := c.callOf(f, c.written(e))
@@ -189,10 +189,11 @@ func (c *checker) callOfInstance(e *ast.CallExpr, written []ast.Expr, path, name
 const notGeneric = -1
 
 // constantsInfer reports whether a call's untyped arguments lead Go to an instance, whose first type arguments may be written.
-// A type parameter that nothing else settles gets the default type of the widest of its constants.
-func (c *checker) constantsInfer(e *ast.CallExpr, f callee, wanted []types.Type, written int) bool {
+// A type parameter that nothing else settles gets the default type of the widest of its constants. The declaration may be nil.
+func (c *checker) constantsInfer(e *ast.CallExpr, f callee, wanted []types.Type, written int, declared *Mentions) bool {
 	widest, targets, settled := map[int64]*types.Basic{}, map[int64]types.Type{}, map[int64]bool{}
-	known := slices.Clone(wanted[:written])
+	known, paramOf := slices.Clone(wanted[:written]), map[int64]int{}
+	var typed []int
 	for i, argument := range e.Args {
 		at := min(i, f.Params().Len()-1)
 		if at < 0 || f.inDictionary[at] == notGeneric {
@@ -201,19 +202,22 @@ func (c *checker) constantsInfer(e *ast.CallExpr, f callee, wanted []types.Type,
 		index, target := f.inDictionary[at], f.Params().At(at).Type()
 		switch untyped := c.untypedKindOf(argument); {
 		case untyped == nil:
-			known, settled[index] = append(known, target), true
+			known, typed, settled[index] = append(known, target), append(typed, at), true
 		case !isNil(untyped) && (widest[index] == nil || untyped.Kind() > widest[index].Kind()):
 			if slice, isVariadic := target.(*types.Slice); isVariadic {
 				target = slice.Elem()
 			}
-			widest[index], targets[index] = untyped, target
+			widest[index], targets[index], paramOf[index] = untyped, target, at
 		}
 	}
 	for index, target := range targets {
-		// The binary does not say which type parameter is which, so another argument's type counts only if just one has it.
+		// Only the declaration says which type parameter is which. With none, another argument's type counts only if just one has it.
 		others := slices.DeleteFunc(slices.Clone(wanted), func(typ types.Type) bool { return !types.Identical(typ, target) })
 		isWritten := !slices.ContainsFunc(wanted[written:], func(typ types.Type) bool { return types.Identical(typ, target) })
 		isKnown := len(others) == 1 && slices.ContainsFunc(known, func(whole types.Type) bool { return isPartOf(target, whole) })
+		if declared != nil {
+			isKnown = declared.settles(paramOf[index], written, typed)
+		}
 		if !settled[index] && !isWritten && !isKnown && !types.Identical(target, types.Default(widest[index])) {
 			return false
 		}
