@@ -144,6 +144,8 @@ func (p *Process) Marked(m Mark) (marked []Goroutine, _ error) {
 type Offsets struct {
 	Serving, Sheltered uint64 // in a g: its request, and whether it is inside a library's call
 	Acting             uint64 // in a g: a byte that says whether it runs that request's handler for a middleware
+	Record             uint64 // in a g: its record
+	Call, Step         uint64 // in a record: the ID of the call that it is in, and its mark
 	Handler, Followed  uint64 // in a request: its handler's g, and the low two bytes of its mark
 }
 
@@ -153,9 +155,12 @@ const ShelteredBytes = int(unsafe.Sizeof(abi.LullG{}.Sheltered))
 // Offsets returns those of the process's build.
 func (p *Process) Offsets() Offsets {
 	var g abi.LullG
+	var r abi.LullRecord
 	return Offsets{
 		Serving: p.core.stateOffset + uint64(unsafe.Offsetof(g.Serving)), Sheltered: p.core.stateOffset + uint64(unsafe.Offsetof(g.Sheltered)),
-		Acting:  p.core.stateOffset + uint64(unsafe.Offsetof(g.Acting)),
+		Acting: p.core.stateOffset + uint64(unsafe.Offsetof(g.Acting)),
+		Record: p.core.stateOffset + uint64(unsafe.Offsetof(g.Record)),
+		Call:   uint64(unsafe.Offsetof(r.Call) + unsafe.Offsetof(r.Call.ID)), Step: uint64(unsafe.Offsetof(r.Step)),
 		Handler: uint64(unsafe.Offsetof(abi.LullInbound{}.Handler)), Followed: followedOffset,
 	}
 }

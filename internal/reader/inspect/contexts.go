@@ -21,18 +21,13 @@ const contextType, requestType = "context.Context", "*net/http.Request"
 // contexts yields the data words of the unwound frames' contexts, innermost first. In a handler they can only
 // cast doubt, so there it looks at just the program's own frames, but also at the contexts that arguments hold.
 func (st *still) contexts(ofHandler bool) iter.Seq[uint64] {
-	const maxFrames = 64
-	wanted := func(b *binding) bool {
-		return isContext(b) || b.Argument && !b.Captured && (nameOfType(b.Type) == requestType ||
-			hasField(b.Type, requestType) || ofHandler && hasField(b.Type, contextType) || !ofHandler && isInterfaceType(b.Type))
-	}
 	return func(yield func(uint64) bool) {
-		for depth, f := range st.frames[:min(len(st.frames), maxFrames)] {
+		for depth, f := range st.frames[:min(len(st.frames), maxContextFrames)] {
 			if f.Func == nil || ofHandler && st.libraries.Contains(f.File) {
 				continue
 			}
 			s := st.scope(depth)
-			for _, b := range slices.Backward(s.frames[0].bindings(func(b *binding) bool { return b.Type != nil && wanted(b) })) {
+			for _, b := range slices.Backward(s.frames[0].bindings(func(b *binding) bool { return mayProve(b, ofHandler) })) {
 				search := contextSearch{yield: yield, left: maxHolders, inContext: ofHandler}
 				if !search.in(s.valueOf(b), true) {
 					return
@@ -40,6 +35,14 @@ func (st *still) contexts(ofHandler bool) iter.Seq[uint64] {
 			}
 		}
 	}
+}
+
+const maxContextFrames = 64
+
+// mayProve reports whether a variable is looked into for contexts.
+func mayProve(b *binding, ofHandler bool) bool {
+	return isContext(b) || b.Type != nil && b.Argument && !b.Captured && (nameOfType(b.Type) == requestType ||
+		hasField(b.Type, requestType) || ofHandler && hasField(b.Type, contextType) || !ofHandler && isInterfaceType(b.Type))
 }
 
 func isContext(b *binding) bool { return b.Type != nil && nameOfType(b.Type) == contextType }

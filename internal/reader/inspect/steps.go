@@ -5,6 +5,7 @@ import (
 
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/step"
 	"lull.example/lull/internal/token"
 )
@@ -45,9 +46,14 @@ func (st *still) forSteps() (*step.Process, error) {
 	if err != nil && !errors.Is(err, token.ErrNotWoven) {
 		return nil, err
 	}
-	request := func(g *step.Goroutine, byContexts bool) (token.Chain, error) {
+	stillOf := func(g *step.Goroutine) *still {
 		of := *st
-		if of.at, of.id, of.owner, of.frames = g.Position, g.Owner.ID, g.Owner, g.Frames; byContexts {
+		of.at, of.id, of.owner, of.frames = g.Position, g.Owner.ID, g.Owner, g.Frames
+		return &of
+	}
+	request := func(g *step.Goroutine, byContexts bool) (token.Chain, error) {
+		of := stillOf(g)
+		if byContexts {
 			return of.trace(of.contexts)
 		}
 		return of.trace(nil)
@@ -55,5 +61,6 @@ func (st *still) forSteps() (*step.Process, error) {
 	return &step.Process{
 		Build: st.steps, Finder: p.finder(st.tables).Sites(), Stacks: st.stacks, Records: records,
 		Thread: p.target.Thread, ToProcess: p.ToProcess, Request: request, Results: st.returned,
+		Contextless: func(g *step.Goroutine) *cond.Expr { return stillOf(g).contextless() },
 	}, nil
 }

@@ -70,23 +70,61 @@ func (p *Process) toPlaces(places []trap.Place, mark token.Mark, own token.Gorou
 	followed := cond.Load(cond.Offset(serving, int64(at.Followed)), 2)
 	marked := cond.Or(p.Build.isGoroutine(own.ID), cond.And(serving, cond.Equal(followed, cond.Const(uint64(uint16(mark))))))
 
-	l := p.newLeg(token.Goroutine{})
-	hit := func(g *Goroutine) (hostapi.Progress, error) {
-		chain, err := l.Request(g, true)
-		if err != nil {
-			return hostapi.Going, err
-		}
-		proven := !chain.Unproven && chain.Inbound != 0
-		if proven && l.Records.IsMarked(chain.Inbound, mark) || !proven && l.Records.HasMark(g.name(), mark) {
-			return l.arriveAs(g, g.Top, cmp.Or(g.Line, g.Frames[g.Top].Line))
-		}
-		return hostapi.Going, nil
-	}
+	// A call in flight or the step's mark is proof that no frame has.
+	record := goroutineField(at.Record)
+	hasMark := cond.Equal(cond.BitOr(wordAt(record, at.Step), cond.Const(uint64(token.Mark(0).WithHeirs()))), cond.Const(uint64(mark.WithHeirs())))
+	onlyFramesTell := cond.Not(cond.Or(wordAt(record, at.Call), hasMark))
+
+	l, room := p.newLeg(token.Goroutine{}), bystanderBytes
 	for _, place := range places {
-		filter := func() *cond.Expr { return both(cond.Or(marked, cond.Not(runsHandler)), place.Condition) }
+		var seen bystanders
+		hit := func(g *Goroutine) (hostapi.Progress, error) {
+			chain, err := l.Request(g, true)
+			if err != nil {
+				return hostapi.Going, err
+			}
+			proven := !chain.Unproven && chain.Inbound != 0
+			if proven && l.Records.IsMarked(chain.Inbound, mark) || !proven && l.Records.HasMark(g.name(), mark) {
+				return l.arriveAs(g, g.Top, cmp.Or(g.Line, g.Frames[g.Top].Line))
+			}
+			if !proven {
+				room -= seen.add(l.Contextless(g), room)
+			}
+			return hostapi.Going, nil
+		}
+		filter := func() *cond.Expr {
+			passes := runsHandler
+			if seen.any != nil {
+				passes = cond.Or(passes, cond.Try(cond.And(onlyFramesTell, seen.any), cond.Const(0)))
+			}
+			return both(cond.Or(marked, cond.Not(passes)), place.Condition)
+		}
 		l.add(watch{pc: p.Stacks.Memory.ToSymbols(place.PC), ofAnyone: true, isVital: true, filter: filter, hit: hit})
 	}
 	return l, nil
+}
+
+// bystanderBytes is how much of a trap's room for conditions bystanders may take.
+const bystanderBytes = cond.MaxBytes / 4
+
+// bystanders are the kinds of pass by one place that have proved to be no request's.
+// The process tells them itself from then on, since a reader for each would starve the fleet.
+type bystanders struct {
+	any   *cond.Expr
+	known []string // the code of each
+}
+
+// add takes in one, which may be nil, if it is new and fits. It returns how much room that took.
+func (b *bystanders) add(kind *cond.Expr, room int) int {
+	if kind == nil {
+		return 0
+	}
+	code, err := cond.Compile(kind, 0)
+	if err != nil || len(code) > room || slices.Contains(b.known, string(code)) {
+		return 0
+	}
+	b.any, b.known = either(b.any, kind), append(b.known, string(code))
+	return len(code)
 }
 
 // outlook says whether any of a step's goroutines is sure to go on by a monotonic time, and if not, what one waits for.

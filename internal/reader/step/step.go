@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/reader/symbols"
@@ -58,6 +59,9 @@ type Process struct {
 	Results func(Return) []api.Variable
 	// Request returns what a goroutine works for. With byContexts, the contexts in its frames count as proof.
 	Request func(g *Goroutine, byContexts bool) (token.Chain, error)
+	// Contextless returns a condition for the trap that a goroutine is at, or nil. It holds for
+	// that goroutine, and for no other whose frames have a request's context, unless it runs a handler.
+	Contextless func(g *Goroutine) *cond.Expr
 }
 
 // A Return is the end of a call, at the instruction that follows it.
