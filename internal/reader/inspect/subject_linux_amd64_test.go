@@ -297,6 +297,7 @@ func (x *subject) next() (trap.Hit, bool) {
 			x.answer()
 			return trap.Hit{}, false
 		}
+		x.freeClock() // a stub that was kept from its core holds the clock only after its hit has been read and released
 		if x.page.WaitBell(bell, time.Millisecond); time.Now().After(deadline) {
 			x.t.Fatal("the subject neither hit nor answered")
 		}
@@ -311,9 +312,14 @@ func (x *subject) release(hit trap.Hit) {
 	x.thaw()
 	for !x.traps.Release(hit) && x.traps.IsParked(hit) {
 	}
-	// The stub may hold the clock just after its release.
-	for _, held := x.page.Now(); held || len(x.traps.Parked()) > 0 && x.traps.IsParked(hit); _, held = x.page.Now() {
-		must.Get(x.page.Release(x.page.Mark(), runFreely))
+	x.freeClock()
+}
+
+// freeClock ends a hold that no parked thread has a claim on, as an agent does.
+func (x *subject) freeClock() {
+	mark := x.page.Mark()
+	if _, held := x.page.Now(); held && len(x.traps.Parked()) == 0 {
+		must.Get(x.page.Release(mark, runFreely))
 	}
 }
 
