@@ -225,7 +225,8 @@ func (l *Leg) leave(g *Goroutine) (hostapi.Progress, error) {
 		return hostapi.Going, err
 	}
 	isHandler := chain.Request.Handler == g.name()
-	if !isHandler && l.answering.goroutine == g.name() {
+	// A middleware's goroutine ends before its request does, which leaves a step nowhere to be but in a remote caller.
+	if !isHandler && l.answering.goroutine == g.name() && l.answering.Origin == token.Remote {
 		isHandler, chain = true, l.answering.Chain
 	}
 	if isHandler && l.search != nil && !l.search.inLibraries && l.deadEnd(g) == "" && !l.methodOf(chain).IsGRPC {
