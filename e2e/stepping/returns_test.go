@@ -37,6 +37,9 @@ func (w walk) stepBackTo(caller *api.Hit, kind api.StepKind) {
 		if hit.Process == caller.Process && hit.Goroutine == caller.Goroutine {
 			return
 		}
+		if strings.HasPrefix(hit.Function, "net/http.(*timeoutHandler).ServeHTTP.func") {
+			w.T.Fatalf("%s went on to %s:%d, where the reply is let go before the caller is watched", kind, hit.Function, hit.Line)
+		}
 		if hit.Note == api.LeftOwnCode || !isCalledBy(rig.Ask[api.Stack](w.User, "stack").Frames, caller) {
 			w.T.Fatalf("%s lost the request at %s:%d (%s)", kind, hit.Function, hit.Line, hit.Note)
 		}

@@ -20,7 +20,7 @@ func TestNoWaitingPassIsGivenUp(t *testing.T) {
 		passes = append(passes, pass)
 	}
 	must.Succeed(t, o.update(func(tx *store.Tx) {
-		editRoom(tx, func(room *waitingRoom) { room.Waiting[1] = KeptHits.Hits - 2 })
+		editRoom(tx, func(room *waitingRoom) { room.Waiting[1], room.Bytes[1] = KeptHits.Hits-2, 0 })
 	}))
 	must.Succeed(t, o.save(passes, func(*store.Tx) {}))
 	kept := ""

@@ -1,11 +1,9 @@
 package inspect
 
 import (
-	"fmt"
 	"testing"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -18,9 +16,7 @@ func TestAConstantIsNotTakenForAnotherArgumentsElement(t *testing.T) {
 	x := r.start(t)
 	place := x.frames(x.stopAt("main.report"))[0].Place
 	x.expectShown(place, map[string]string{"halfOf(prices, seven)": "3.5"})
-	var showed error
 	if got, err := x.Eval(place, "halfOf(prices, 3)", api.Page{}); err == nil && got.Value != "1" {
-		showed = fmt.Errorf("halfOf(prices, 3) is %s, and 1 in Go", got.Value)
+		t.Errorf("halfOf(prices, 3) is %s, and 1 in Go", got.Value)
 	}
-	knownbug.Expect(t, "constant-taken-for-element", showed)
 }

@@ -21,7 +21,7 @@ type answering struct {
 // answeringOf is zero unless a goroutine is the server's, or one to which a library's middleware has handed the request. Such a one
 // is proven to work for it, or was started for that alone, and neither it nor the server's goroutine was brought there by the program's own code.
 func (p *Process) answeringOf(g *Goroutine) answering {
-	first := lastIndex(g.Frames, func(f stack.Frame) bool { return isOpen(f) && !f.Func.Wrapper })
+	first := firstFrame(g)
 	if p.Records == nil || first < 0 || p.isOwn(g.Frames[first].Call) {
 		return answering{}
 	}
@@ -39,6 +39,11 @@ func (p *Process) answeringOf(g *Goroutine) answering {
 	return answering{g.name(), chain}
 }
 
+// firstFrame returns the depth of the function that a goroutine began in, or -1.
+func firstFrame(g *Goroutine) int {
+	return lastIndex(g.Frames, func(f stack.Frame) bool { return isOpen(f) && !f.Func.Wrapper })
+}
+
 // isErrandOf reports whether a goroutine's function is written in one that another is still running, and takes no jobs from a channel.
 func (b *Build) isErrandOf(fn *symbols.Func, starter *Goroutine) bool {
 	return !slices.ContainsFunc(b.Machine.Outline(fn).Calls, b.receives) &&
@@ -52,6 +57,9 @@ func (p *Process) serversAbove(g *Goroutine, depth int) map[*symbols.Func]bool {
 		return nil
 	}
 	taker, servers := lastIndex(g.Frames, p.Build.takesRequests), map[*symbols.Func]bool{}
+	if taker < 0 && p.answeringOf(g).Origin == token.Remote { // a middleware's goroutine lets the reply go once its handler has returned
+		taker = firstFrame(g)
+	}
 	if taker >= depth {
 		for _, f := range g.Frames[taker:] {
 			servers[f.Func] = !p.isOwn(f.Call) && baseOf(f) < baseOf(g.Frames[depth])
