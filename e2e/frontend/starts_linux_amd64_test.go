@@ -43,3 +43,15 @@ func TestUpSaysThatItWaitsForAHostOfItsLastRun(t *testing.T) {
 	rig.Until(t, "it is up", func() bool { return strings.Contains(u.read("again.log"), "is up") })
 	equal(t, "the services", len(rig.Ask[api.Status](u.User, "status").Processes), 1)
 }
+
+// The script outlives SIGTERM, so the worker is never an orphan.
+func TestRestartAsksAWorkerInAnotherGroupToEnd(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.write("worker", `trap "echo yes > saved; exit" TERM; echo ready >> ready; while :; do sleep 0.1; done`)
+	u.write("service", `trap : TERM; setsid -w sh worker; true`)
+	u.up("services: [{group: app, command: [sh, service]}]")
+	rig.Until(t, "it has its trap", func() bool { return u.read("ready") != "" })
+	u.Do("restart", "app")
+	equal(t, "what it saved", u.read("saved"), "yes\n")
+}

@@ -50,10 +50,10 @@ func (c *children) endDaemons(spared func(pid int) bool) {
 }
 
 // endService ends one child's process group, and what it has left in others as a daemon does. Either may outlive the child.
-// A process in another group whose parent lives is left to that parent, which may have started it in order to shut down.
+// What it starts in order to shut down is left to it.
 func (c *children) endService(watch *stopwatch, child *child, name string) {
-	c.endAll(watch, func(bool) map[int]bool {
-		return groupsBelow(func(int) bool { return false }, false, func(pid, group int) bool {
+	c.endAll(watch, func(first bool) map[int]bool {
+		return groupsBelow(func(int) bool { return false }, first, func(pid, group int) bool {
 			if _, taken := c.running[child.pid]; group == child.pid && (!taken || !child.gone()) {
 				return true
 			}

@@ -6,7 +6,7 @@ Found by a model tester of the fix for [restart-spares-old-copy](restart-spares-
 
 **Cause.** Each round of the search for what a service had left also looked below living processes.
 
-**Fix.** Only the service's own group and its orphans are signalled.
+**Fix.** After the first round, only the service's own group and its orphans are signalled ([restart-skips-sigterm](restart-skips-sigterm.md)).
 
 **Test.** `TestRestartLeavesAServiceItsHelpers` in e2e/frontend.
 

@@ -115,9 +115,9 @@ func (r *run) explains(gap record.Frame, hit *record.Hit, p *pass, read record.T
 		return r.struck(p.from, read, func(f *record.Fault) bool {
 			return slices.ContainsFunc(p.trail, func(process string) bool { return kills(r.starts[process].Host)(f) })
 		})
-	case "unreachable", "unknown", "not-read":
+	case "unreachable", "unknown":
 		return r.struck(p.from, read, anyFault)
-	case "returned":
+	case "returned", "not-read":
 		return r.struck(p.from, read, failure)
 	case "too-late": // a captured request goes on while its callers are read
 		return hit.Kind != "stop" || r.struck(p.from, read, failure)

@@ -17,11 +17,16 @@ func TestSetsAgainstWhatTheCompilerAssumedAreRightOrRefused(t *testing.T) {
 		r.checkValues()
 		for _, site := range r.exact {
 			_, assignment, _ := strings.Cut(lines[r.Sites[site].Line-1], "// set ")
+			assignment, isNeeded := strings.CutSuffix(assignment, ", which must be allowed")
 			if target, source, ok := strings.Cut(assignment, " = "); ok {
 				r.Run("set", func(t *testing.T) {
+					refused := board.scores[r.build+": set"].refused
 					r.checkSetAt(t, site, func([]recorded.Setting) recorded.Setting {
 						return recorded.Setting{Step: r.stepsOf[site][0], Target: target, Source: source}
 					})
+					if isNeeded && r.build != "plain" && board.scores[r.build+": set"].refused > refused {
+						t.Errorf("%s was refused", assignment)
+					}
 				})
 			}
 		}

@@ -136,10 +136,14 @@ func (x *lister) lineWithItInHand(a Assignment) int {
 	}
 	for _, r := range reads(a.Variable) {
 		// A line further on may still be of this statement, and have no code of its own left to run.
-		loadsLater := r.Line() > last && x.lineHas(r.Line(), func(i int) bool {
-			in := &x.fn.code[i]
-			return !slices.Contains(recent, in) && slices.ContainsFunc(slots, func(s frameBytes) bool { return s.isReadBy(in) })
-		})
+		// But a statement of several lines may also load it under the number of an earlier one.
+		loadsLater := false
+		for line := last + 1; line <= r.Line() && !loadsLater; line++ {
+			loadsLater = x.lineHas(line, func(i int) bool {
+				in := &x.fn.code[i]
+				return !slices.Contains(recent, in) && slices.ContainsFunc(slots, func(s frameBytes) bool { return s.isReadBy(in) })
+			})
+		}
 		if x.Line <= r.Line() && !loaded[r.Line()] && !loadsLater {
 			return r.Line()
 		}
