@@ -7,7 +7,7 @@ a fraction and a reset: one had yet to accept, one had called `SetReadBuffer`, a
 descriptor and an unlocked buffer, and came only after 5 s. Nor was the sender told of the room, so it could give up before its next probe.
 
 **Fix.**
-- `sock_diag` lists the closed senders in the receiver's network, and their peers grow at once.
+- A buffer whose peer [may have closed](remote-closed-sender-loses-data.md) grows at once.
 - A buffer whose size was set is unlocked with `SO_BUF_LOCK`, and gets its size back once it has been read.
 - A peek at one byte sends the window update.
 - A full connection in a listener's queue is reached by a BPF iterator, which sets `SO_RCVBUF`. That is undone after the accept.
@@ -16,10 +16,10 @@ descriptor and an unlocked buffer, and came only after 5 s. Nor was the sender t
 
 **Test.** `TestClosedSendersLoseNothingInAPause` in `internal/inject/tcptimer`.
 
-**Cost.** In a pause, one `sock_diag` dump a scan for each listener with a queue, and two for each process with a full buffer. The agent links `cilium/ebpf`. Not measured.
+**Cost.** In a pause, one `sock_diag` dump a scan for each listener with a queue. The agent links `cilium/ebpf`. Not measured.
 
 **Left.** Data can still be lost:
 - if the receiver has yet to accept, and the agent is not root, the kernel has no BPF iterators or BTF, or `net.core.rmem_max` is too low for the data. A listener's options do not reach the sockets
   in its queue, and an accepted one cannot be put back. Such a socket sends no window update either, so the sender needs time for one more probe. The agent's log says when it cannot reach one.
-- if the sender is on another host, with less than 5 s of its timeout left. The receiver cannot tell it from a live one.
+- if the sender is on another host, and [about to give up](remote-closed-sender-loses-data.md) as the pause begins.
 - with a set buffer before Linux 5.14.

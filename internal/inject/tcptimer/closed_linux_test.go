@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -99,6 +100,36 @@ func TestClosedSendersLoseNothingInAPause(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The sender shuts down and goes to a process that is no member. Like one on another host, it can then be neither changed nor seen to have closed.
+func TestAClosedSenderOnAnotherHostLosesNothing(t *testing.T) {
+	h := newHost(t)
+	listener := must.Get(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	sender := must.Get(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	receiver := must.Get(listener.AcceptTCP())
+	defer receiver.Close()
+	must.Succeed(t, sender.SetWriteBuffer(closedBytes))
+	must.Succeed(t, sender.SetWriteDeadline(time.Now().Add(must.Patience)))
+	must.Get(sender.Write(make([]byte, closedBytes)))
+	must.Succeed(t, sender.CloseWrite())
+	control(t, sender, func(fd int) {
+		must.Succeed(t, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeout))
+	})
+	outsider, file := exec.CommandContext(t.Context(), "sleep", "600"), must.Get(sender.File())
+	outsider.ExtraFiles = []*os.File{file}
+	must.Succeed(t, outsider.Start())
+	t.Cleanup(func() { _ = outsider.Wait() })
+	must.Succeed(t, file.Close())
+	must.Succeed(t, sender.Close())
+
+	h.startGuard()
+	h.setRate(0)
+	awaitOutcome(t, listener)
+	h.setRate(1)
+	must.Succeed(t, receiver.SetReadDeadline(time.Now().Add(must.Patience)))
+	must.Succeed(t, lostBytes(receiver))
 }
 
 func self() proc.ID { return must.Get(proc.Identify(os.Getpid())) }

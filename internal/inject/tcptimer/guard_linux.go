@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,7 +30,7 @@ const (
 	scanGap   = 300 * time.Millisecond
 	scanShare = 10
 	// longPause is how long the clock must stand before buffers are grown, which cannot always be undone.
-	// There is no such wait for a peer that is known to have closed.
+	// Only a peer that is a member's open socket is waited for: any other may have closed, and be about to give up.
 	longPause = 5 * time.Second
 )
 
@@ -122,16 +124,17 @@ func (g *Guard) sleepWhileFree(ctx context.Context) (slept bool) {
 // passes over a process that has any to change.
 func (g *Guard) relax() (err error) {
 	changed, pressed, queues := false, map[proc.ID]bool{}, map[uint64]queue{}
-	closed := closedSenders{}
-	isDue := func(id proc.ID, s socket, l limit) bool {
-		return !l.late || g.stood >= longPause || closed.isPeerOf(id, s)
+	members := g.Members()
+	guarded := sync.OnceValue(func() map[ends]bool { return connectionsOf(members) })
+	isDue := func(s socket, l limit) bool {
+		return !l.late || g.stood >= longPause || !guarded()[ends{s.Remote(), s.Local()}]
 	}
-	for _, id := range g.Members() {
+	for _, id := range members {
 		err = errors.Join(err, eachLimit(id, anySocket, func(s socket, l limit, key string, value int) {
 			if _, known := queues[s.Cookie]; !known && s.State == unix.BPF_TCP_LISTEN && s.Unacked > 0 {
 				queues[s.Cookie] = queueOf(id, s)
 			}
-			if value == l.relaxed || !l.pressing(s, value) || !isDue(id, s, l) {
+			if value == l.relaxed || !l.pressing(s, value) || !isDue(s, l) {
 				return
 			}
 			pressed[id] = true
@@ -146,7 +149,7 @@ func (g *Guard) relax() (err error) {
 	for id := range pressed {
 		err = errors.Join(err, eachLimit(id, anySocket, func(s socket, l limit, key string, value int) {
 			d, owed := g.debts[key]
-			if !owed || !isDue(id, s, l) {
+			if !owed || !isDue(s, l) {
 				return
 			}
 			_ = l.set(s, l.relaxed) // fails only for a socket that has just closed
@@ -160,6 +163,18 @@ func (g *Guard) relax() (err error) {
 		err = errors.Join(err, g.growQueued(q))
 	}
 	return err
+}
+
+// ends are a socket's own address and its peer's.
+type ends struct{ local, remote netip.AddrPort }
+
+// connectionsOf returns the sockets that some processes have open, and whose limits can therefore be relaxed.
+func connectionsOf(processes []proc.ID) map[ends]bool {
+	open := map[ends]bool{}
+	for _, id := range processes {
+		_ = proc.EachSocket(id, func(s socket) { open[ends{s.Local(), s.Remote()}] = true }) // relax reports the same failure
+	}
+	return open
 }
 
 // growQueued makes room in the full connections that a listener has yet to accept.

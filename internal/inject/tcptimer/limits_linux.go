@@ -22,7 +22,7 @@ type limit struct {
 	relaxed int
 	// capped means that the kernel lowers relaxed to a maximum of its own.
 	capped bool
-	// late means that it is relaxed only in a long pause, or for a peer that has closed.
+	// late means that it is relaxed only in a long pause, or for a peer that may have closed.
 	late bool
 	// brief means that setting it does the work, so it is put back at once.
 	brief bool

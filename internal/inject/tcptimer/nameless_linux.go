@@ -15,24 +15,9 @@ import (
 
 // A nameless socket has no descriptor: it has been closed, or has yet to be accepted.
 type nameless struct {
-	local, remote netip.AddrPort
-	cookie        uint64
-	used, size    uint32 // of its receive buffer
-}
-
-// closedSenders has, for each process that has been asked about, the ends of the sockets in its network that were closed with data unsent.
-type closedSenders map[proc.ID]map[[2]netip.AddrPort]bool
-
-// isPeerOf knows no peer in another network, or where the agent may not look. Those must wait for a long pause.
-func (c closedSenders) isPeerOf(id proc.ID, s socket) bool {
-	if c[id] == nil {
-		c[id] = map[[2]netip.AddrPort]bool{}
-		const sending = 1<<unix.BPF_TCP_FIN_WAIT1 | 1<<unix.BPF_TCP_CLOSING | 1<<unix.BPF_TCP_LAST_ACK
-		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-			_ = eachNameless(id, family, sending, 0, func(s nameless) { c[id][[2]netip.AddrPort{s.local, s.remote}] = true })
-		}
-	}
-	return c[id][[2]netip.AddrPort{s.Remote(), s.Local()}]
+	local      netip.AddrPort
+	cookie     uint64
+	used, size uint32 // of its receive buffer
 }
 
 // These are the structs of linux/inet_diag.h. Ports are big-endian.
@@ -69,18 +54,18 @@ func eachNameless(id proc.ID, family uint8, states uint32, port uint16, visit fu
 		return dumpSockets(request, func(reply diagReply, attributes []byte) {
 			if reply.Inode == 0 {
 				used, size := memoryIn(attributes)
-				visit(nameless{reply.end(family, 0), reply.end(family, 1), reply.Cookie, used, size})
+				visit(nameless{reply.local(family), reply.Cookie, used, size})
 			}
 		})
 	})
 }
 
-func (id diagID) end(family uint8, which int) netip.AddrPort {
-	address := netip.AddrFrom16(id.Addresses[which]).Unmap()
+func (id diagID) local(family uint8) netip.AddrPort {
+	address := netip.AddrFrom16(id.Addresses[0]).Unmap()
 	if family == unix.AF_INET {
-		address = netip.AddrFrom4([4]byte(id.Addresses[which][:]))
+		address = netip.AddrFrom4([4]byte(id.Addresses[0][:]))
 	}
-	return netip.AddrPortFrom(address, binary.BigEndian.Uint16(id.Ports[which][:]))
+	return netip.AddrPortFrom(address, binary.BigEndian.Uint16(id.Ports[0][:]))
 }
 
 func memoryIn(attributes []byte) (used, size uint32) {
