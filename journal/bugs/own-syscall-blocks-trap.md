@@ -1,12 +1,16 @@
-# A breakpoint kills a program that blocks SIGTRAP with an instruction of its own
-
-Open.
+# A breakpoint killed a program that blocked SIGTRAP with an instruction of its own
 
 Found by a model tester of services with C in them.
 
-**Cause.** The kernel kills a thread that traps with SIGTRAP blocked. lull guards Go's runtime and the C library, `syscall()` included, but not a
-`SYSCALL` instruction elsewhere.
+**Cause.** The kernel kills a thread that traps with SIGTRAP blocked. lull guarded Go's `Syscall6` and the C library's functions, but not a `SYSCALL` instruction elsewhere.
 
-**Not tried yet.** Refusing breakpoints in any binary with such an instruction would refuse far more programs than it saves.
+**Fix.** At the exec, lull searches the program's C and assembly, and the libraries that it starts with, as it does the C library for waits. Each `SYSCALL` whose number is that of a guarded call, or is not a constant,
+gets a detour that tests the number and calls the same guard. A trap in the few bytes that the jump replaces is refused.
 
-**Test.** `TestCThatBlocksSignalsWithItsOwnInstruction` in internal/inject/trap, as an expected failure.
+The guard also read the mask of a call whose first argument is not valid. Some unwinders make that call to test an address, and it would have crashed them. Such a call now goes to the kernel as it is.
+
+**Tests.** `TestOtherWaysToUndoATrap`, `TestAssemblyThatBlocksSignals` and `TestALibraryThatBlocksSignalsWithItsOwnInstruction` in `internal/inject/trap`.
+
+**Cost.** A build's first start on a host takes 12 to 18 ms more for 12 MB of code. Each library is searched once too.
+
+**Left.** Code that is loaded with `dlopen` or made at run time is not searched. Nor is an instruction guarded that has no room for a jump, which takes five bytes of plain instructions with no branch into them.

@@ -15,6 +15,7 @@ import (
 
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/callsite"
 	"lull.example/lull/internal/inject/clock"
 	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/tracee"
@@ -201,11 +202,11 @@ func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
 	spans := make([][]byte, len(p.runs))
 	for i, run := range p.runs {
 		last := run[len(run)-1]
-		spans[i] = make([]byte, last.address-run[0].address+uint64(len(last.code)))
-		if _, err := t.ReadAt(spans[i], int64(p.bias+run[0].address)); err != nil {
+		spans[i] = make([]byte, last.Address-run[0].Address+uint64(len(last.Code)))
+		if _, err := t.ReadAt(spans[i], int64(p.bias+run[0].Address)); err != nil {
 			return 0, err
 		}
-		if slices.ContainsFunc(run, func(s site) bool { return !bytes.HasPrefix(spans[i][s.address-run[0].address:], s.code) }) {
+		if slices.ContainsFunc(run, func(s callsite.Site) bool { return !bytes.HasPrefix(spans[i][s.Address-run[0].Address:], s.Code) }) {
 			return 0, fmt.Errorf("%s is not the file that was loaded; start the service again", p.path)
 		}
 	}
@@ -213,12 +214,12 @@ func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
 		x86.Between(linked.data, linked.end),
 		unsafe.Slice((*byte)(unsafe.Pointer(&rules)), unsafe.Sizeof(rules)))
 	size := len(image) + p.detourBytes
-	base, err := t.MapAnonymous(p.bias+p.sites[0].address, size, unix.PROT_READ|unix.PROT_EXEC)
+	base, err := t.MapAnonymous(p.bias+p.sites[0].Address, size, unix.PROT_READ|unix.PROT_EXEC)
 	if err != nil {
 		return 0, err
 	}
 	data.Rules = base + uint64(offsetOf(linked.end))
-	data.Patched[0] = [2]uint64{p.bias + p.sites[0].address, p.bias + p.sites[len(p.sites)-1].address + x86.JumpSize}
+	data.Patched[0] = [2]uint64{p.bias + p.sites[0].Address, p.bias + p.sites[len(p.sites)-1].Address + x86.JumpSize}
 	data.Patched[1] = [2]uint64{base, base + uint64(size)}
 	if _, err := binary.Encode(image, binary.LittleEndian, data); err != nil {
 		return 0, err
@@ -226,16 +227,16 @@ func (p placed) patch(t *tracee.Tracee, data hookData) (uint64, error) {
 	image = slices.Grow(image, p.detourBytes)
 	for i, run := range p.runs {
 		for _, s := range run {
-			detour := base + uint64(len(image))
-			image = append(image, s.detour(p.bias+s.address, detour, base+uint64(offsetOf(linked.hook)))...)
-			copy(spans[i][s.address-run[0].address:], x86.Jump(p.bias+s.address, detour))
+			at := base + uint64(len(image))
+			image = append(image, detour(s, p.bias+s.Address, at, base+uint64(offsetOf(linked.hook)))...)
+			copy(spans[i][s.Address-run[0].Address:], x86.Jump(p.bias+s.Address, at))
 		}
 	}
 	if _, err := t.WriteAt(image, int64(base)); err != nil {
 		return 0, err
 	}
 	for i, run := range p.runs {
-		if _, err := t.WriteAt(spans[i], int64(p.bias+run[0].address)); err != nil {
+		if _, err := t.WriteAt(spans[i], int64(p.bias+run[0].Address)); err != nil {
 			return 0, err
 		}
 	}

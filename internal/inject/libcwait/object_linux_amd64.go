@@ -2,10 +2,11 @@ package libcwait
 
 import (
 	"debug/elf"
-	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
+
+	"lull.example/lull/internal/inject/callsite"
 )
 
 // An object is what Install needs to know of a C library, a dynamic loader or a
@@ -16,8 +17,8 @@ type object struct {
 	// after it maps libraries. It is 0 in any other object.
 	loaded      uint64
 	state       uint64 // of the loader: _r_debug.r_state
-	sites       []site
-	runs        [][]site // the sites, by unbroken runs of pages: each is read and written at once
+	sites       []callsite.Site
+	runs        [][]callsite.Site // the sites, by unbroken runs of pages: each is read and written at once
 	detourBytes int
 	missed      []uint64
 }
@@ -59,35 +60,13 @@ func readObject(r io.ReaderAt) (*object, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.sites, o.missed = text{section.Addr, code, functionStarts(file)}.findSites()
+	o.sites, o.missed = callsite.Text{Address: section.Addr, Code: code, Starts: callsite.FunctionStarts(file)}.Find(mayWait)
 	for i, s := range o.sites {
-		if i == 0 || s.address/pageSize > o.sites[i-1].address/pageSize+1 {
+		if i == 0 || s.Address/pageSize > o.sites[i-1].Address/pageSize+1 {
 			o.runs = append(o.runs, nil)
 		}
 		o.runs[len(o.runs)-1] = append(o.runs[len(o.runs)-1], s)
-		o.detourBytes += len(s.detour(0, 0, 0))
+		o.detourBytes += len(detour(s, 0, 0, 0))
 	}
 	return o, nil
-}
-
-// functionStarts reads the unwinder's index, which stripping leaves in place.
-func functionStarts(file *elf.File) (starts []uint64) {
-	const (
-		usualEncodings = "\x01\x1b\x03\x3b"
-		headerSize     = 12
-		entrySize      = 8
-	)
-	section := file.Section(".eh_frame_hdr")
-	if section == nil {
-		return nil
-	}
-	index, err := section.Data()
-	if err != nil || len(index) < headerSize || string(index[:len(usualEncodings)]) != usualEncodings {
-		return nil
-	}
-	for entries := index[headerSize:]; len(entries) >= entrySize; entries = entries[entrySize:] {
-		starts = append(starts, section.Addr+uint64(int32(binary.LittleEndian.Uint32(entries))))
-	}
-	slices.Sort(starts)
-	return starts
 }

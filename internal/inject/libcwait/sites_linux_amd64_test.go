@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/callsite"
 	"lull.example/lull/internal/inject/x86"
 )
 
@@ -28,7 +29,7 @@ func TestSitesAgreeWithObjdump(t *testing.T) {
 			}
 			hooked := map[uint64]bool{}
 			for _, s := range o.sites {
-				hooked[s.address+uint64(s.call)] = true
+				hooked[s.Address+uint64(s.Call)] = true
 			}
 			ops, targets, last := map[uint64]string{}, map[uint64]bool{}, ""
 			for _, m := range line.FindAllStringSubmatch(string(must.Get(command(t, "objdump", "-d", "--no-show-raw-insn", path).Output())), -1) {
@@ -45,13 +46,13 @@ func TestSitesAgreeWithObjdump(t *testing.T) {
 				last = m[2] + " " + m[3]
 			}
 			for _, s := range o.sites {
-				end := s.address + uint64(len(s.code))
-				if ops[s.address] == "" || ops[end] == "" || ops[s.address+uint64(s.call)] != "syscall" {
-					t.Errorf("the site at %#x is not whole instructions at a system call", s.address)
+				end := s.Address + uint64(len(s.Code))
+				if ops[s.Address] == "" || ops[end] == "" || ops[s.Address+uint64(s.Call)] != "syscall" {
+					t.Errorf("the site at %#x is not whole instructions at a system call", s.Address)
 				}
-				for address := s.address + 1; address < end; address++ {
+				for address := s.Address + 1; address < end; address++ {
 					if targets[address] {
-						t.Errorf("a jump leads into the site at %#x", s.address)
+						t.Errorf("a jump leads into the site at %#x", s.Address)
 					}
 				}
 			}
@@ -63,14 +64,14 @@ func FuzzFindSites(f *testing.F) {
 	f.Add([]byte("\xb8\x07\x00\x00\x00\x0f\x05\xc3"))
 	f.Add([]byte("\x74\x03\x48\x89\xf8\x0f\x05\x48\x3d\x00\xf0\xff\xff\x0f\x05\xc3"))
 	f.Fuzz(func(t *testing.T, code []byte) {
-		sites, _ := text{code: code, starts: []uint64{uint64(len(code) / 2)}}.findSites()
+		sites, _ := callsite.Text{Code: code, Starts: []uint64{uint64(len(code) / 2)}}.Find(mayWait)
 		var end uint64
 		for _, s := range sites {
-			call := must.Get(x86.Decode(code[s.address+uint64(s.call):]))
-			if s.address < end || len(s.code) < x86.JumpSize || !slices.Equal(code[s.address+uint64(s.call):][:call.Len], syscallBytes) {
+			call := must.Get(x86.Decode(code[s.Address+uint64(s.Call):]))
+			if s.Address < end || len(s.Code) < x86.JumpSize || !slices.Equal(code[s.Address+uint64(s.Call):][:call.Len], []byte(callsite.Syscall)) {
 				t.Fatalf("bad site %+v", s)
 			}
-			end = s.address + uint64(max(len(s.code), s.call+call.Len))
+			end = s.Address + uint64(max(len(s.Code), s.Call+call.Len))
 		}
 	})
 }

@@ -10,12 +10,14 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/inject/callsite"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/x86"
 )
@@ -150,15 +152,22 @@ func loadWord(code []byte, register byte, word uint64) []byte {
 
 var (
 	libraryName = regexp.MustCompile(`^((libc|libpthread)(\.so\.\d+|-[\d.]+\.so)|ld-musl-.*|libc\.so)$`)
-	libraries   memo.Cache[[]guarded]
+	// otherLibcName matches the rest of the C library, which calls no Go.
+	otherLibcName = regexp.MustCompile(`^(ld-|librt[.-])`)
+	libraries     memo.Cache[[]guarded]
+	libraryCalls  memo.Cache[[]callsite.Site]
 )
 
-// GuardLibraries guards a C library that is not part of the program's file, and keeps all
+// GuardLibraries guards the libraries that are not part of the program's file, and keeps all
 // that has been patched from being dropped. Call it at the exec stop, once the loader has mapped the libraries.
 func (p *Process) GuardLibraries(t *tracee.Tracee) error {
 	mappings, err := t.Mappings()
+	mappings = slices.Clone(mappings) // guarding adds to them
 	for _, m := range mappings {
-		if m.Offset == 0 && libraryName.MatchString(path.Base(m.Path)) {
+		hasLibraryCode := func(part tracee.Mapping) bool {
+			return part.Path == m.Path && strings.Contains(part.Perms, "x") && (part.End <= p.header.text || part.Start >= p.header.text+p.header.textBytes)
+		}
+		if m.Offset == 0 && path.IsAbs(m.Path) && slices.ContainsFunc(mappings, hasLibraryCode) {
 			if failure := p.guardLibrary(t, m); failure != nil {
 				err = errors.Join(err, fmt.Errorf("guard the signals that %s sets: %w", m.Path, failure))
 			}
@@ -168,6 +177,10 @@ func (p *Process) GuardLibraries(t *tracee.Tracee) error {
 }
 
 func (p *Process) guardLibrary(t *tracee.Tracee, m tracee.Mapping) error {
+	isLibc := libraryName.MatchString(path.Base(m.Path))
+	if !isLibc && otherLibcName.MatchString(path.Base(m.Path)) {
+		return nil
+	}
 	file, err := os.Open(proc.Path(p.pid, "root") + m.Path)
 	if errors.Is(err, os.ErrNotExist) { // after a chroot, the path is ours
 		file, err = os.Open(m.Path)
@@ -176,6 +189,13 @@ func (p *Process) guardLibrary(t *tracee.Tracee, m tracee.Mapping) error {
 		return err
 	}
 	defer file.Close()
+	if !isLibc {
+		sites, err := libraryCalls.OfFile(file, readOwnCalls)
+		if err != nil {
+			return err
+		}
+		return p.guardOwnCalls(t, sites, m.Start)
+	}
 	functions, err := libraries.OfFile(file, readLibrary)
 	if err != nil {
 		return err

@@ -2,7 +2,7 @@
 #include "textflag.h"
 
 #define SIGTRAP      5
-#define SIG_UNBLOCK  1
+#define SIG_SETMASK  2
 #define SIG_IGN      1
 #define SS_DISABLE   2
 #define SYS_getpid   39
@@ -63,8 +63,8 @@ enter:
 	// Never block SIGTRAP. The kernel reads only a set's first word.
 	TESTQ SI, SI
 	JZ    call
-	CMPL  DI, $SIG_UNBLOCK
-	JEQ   call
+	TESTL $~SIG_SETMASK, DI // SIG_BLOCK is 0. Unwinders test an address with a value that is not valid.
+	JNE   call
 	MOVQ  (SI), AX
 	BTRQ  $(SIGTRAP-1), AX
 	MOVQ  AX, guardFrame_words(R11)

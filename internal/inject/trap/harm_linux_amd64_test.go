@@ -78,7 +78,10 @@ func TestOtherWaysToUndoATrap(t *testing.T) {
 		if out, _ := exec.Command("gcc", "-print-file-name=libc.a").Output(); flags != nil && !bytes.Contains(out, []byte("/")) {
 			continue
 		}
-		for scenario, want := range map[string]string{"block-by-number": "4", "reset-by-number": "3", "context": "3", "no-stack": "3", "drop": "3"} {
+		for scenario, want := range map[string]string{
+			"block-by-number": "4", "reset-by-number": "3", "context": "3", "no-stack": "3", "drop": "3",
+			"block-by-instruction": "3", "any-by-instruction": "6", "test-address": "5",
+		} {
 			t.Run(link+"/"+scenario, func(t *testing.T) {
 				x := startNative(t, flags...)
 				x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})

@@ -12,6 +12,7 @@ import (
 
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/symtab"
+	"lull.example/lull/internal/inject/callsite"
 	"lull.example/lull/internal/token"
 )
 
@@ -26,8 +27,9 @@ type image struct {
 	ownTrap                uint64    // the trap that runtime.Breakpoint executes, or 0
 	syscall6               uint64    // through which Go code makes any system call
 	guarded                []guarded // in a static C library
-	pluginOpen, pluginInit uint64    // see PluginLoaded
-	beforeFork             []uint64  // the hooks that block signals for a fork
+	ownCalls               []callsite.Site
+	pluginOpen, pluginInit uint64   // see PluginLoaded
+	beforeFork             []uint64 // the hooks that block signals for a fork
 	fipsStart, fipsEnd     uint64
 	functions              []symbol // by address; one function may have several names
 	namesStart             int64    // the string table's offset in the file
@@ -68,7 +70,13 @@ func readImage(exe io.ReaderAt) (*image, error) {
 	static := f.Section(".interp") == nil // so any C library is part of it
 	namesInC := slices.Collect(maps.Keys(guardedInC))
 	img.gAt = -8 // unless the system's linker has laid out the thread's storage
+	var goCode span
 	for s := range table.All() {
+		if table.IsNamed(s, "runtime.text") {
+			goCode.Start = s.Value
+		} else if table.IsNamed(s, "runtime.etext") {
+			goCode.End = s.Value
+		}
 		if elf.ST_TYPE(s.Info) == elf.STT_TLS && table.IsNamed(s, "runtime.tlsg") {
 			img.gAt = threadOffset(f, s.Value)
 		}
@@ -110,7 +118,11 @@ func readImage(exe io.ReaderAt) (*image, error) {
 		return nil, ErrStripped
 	}
 	slices.SortFunc(img.functions, func(a, b symbol) int { return cmp.Compare(a.start, b.start) })
-	return img, nil
+	img.ownCalls, err = img.findOwnCalls(exe, goCode, func(s symbol) string {
+		name, _, _ := bytes.Cut(table.Names[s.name:], []byte{0})
+		return string(name)
+	})
+	return img, err
 }
 
 // threadOffset places a variable of the program's thread storage, which ends at the FS base.

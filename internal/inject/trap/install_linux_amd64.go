@@ -156,7 +156,7 @@ func (p *Process) inject(t *tracee.Tracee, img *image, bias uint64) (err error) 
 			return err
 		}
 	}
-	return p.guardC(t, img.guarded, bias)
+	return errors.Join(p.guardC(t, img.guarded, bias), p.guardOwnCalls(t, img.ownCalls, bias))
 }
 
 // displacePrologue returns code for address to that stands in for the first

@@ -1,20 +1,41 @@
 package trap
 
 import (
-	"fmt"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
-	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/must"
 )
 
-func TestCThatBlocksSignalsWithItsOwnInstruction(t *testing.T) {
+func TestAssemblyThatBlocksSignals(t *testing.T) {
 	t.Parallel()
-	x := startNative(t)
+	x := must.Get(converse(t, exec.Command(goBuild(t, "build", "./testdata/assembly"))))
 	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
-	x.send("block-by-instruction")
-	_, err := x.out.ReadString('\n')
-	if err != nil {
-		err = fmt.Errorf("the program ended: %w", x.cmd.Wait())
+	if got, hits := x.ask("work"), len(x.fresh()); got != "1" || hits != 1 {
+		t.Errorf("got %s and %d hits", got, hits)
 	}
-	knownbug.Expect(t, "own-syscall-blocks-trap", err)
+	const lastArgument = 20 // the offset of the instruction before the SYSCALL
+	err := x.Arm(Breakpoint{ID: 1, Places: []Place{{PC: x.symbol("main.setMask.abi0").Value + lastArgument}}})
+	if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Reason != divertedReason {
+		t.Errorf("a trap in the jump to the detour gave %v", err)
+	}
+}
+
+func TestALibraryThatBlocksSignalsWithItsOwnInstruction(t *testing.T) {
+	t.Parallel()
+	needC(t)
+	library := filepath.Join(t.TempDir(), "libown.so")
+	build := exec.Command("gcc", "-O2", "-shared", "-fPIC", "-DownCall=libraryCall", "-o", library, "testdata/native/instructions.c")
+	build.Stderr = os.Stderr
+	must.Succeed(t, build.Run())
+	cmd := exec.Command(goBuild(t, "build", "./testdata/native"))
+	cmd.Env = append(cmd.Environ(), "LD_PRELOAD="+library)
+	x := must.Get(converse(t, cmd))
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+	if got, hits := x.ask("library"), len(x.fresh()); got != "6" || hits != 3 {
+		t.Errorf("got %s and %d hits", got, hits)
+	}
 }

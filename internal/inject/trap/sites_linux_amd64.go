@@ -33,6 +33,9 @@ func (p *Process) findSite(program *codeReader, pc uint64) (*site, error) {
 	if pc, err = f.trapAddress(pc); err != nil {
 		return nil, err
 	}
+	if program.isDiverted(pc - program.bias) {
+		return nil, f.refuse(pc, divertedReason)
+	}
 	if f.isAny(fatalRuntime) {
 		p.header.openSignals.Store(1 << (unix.SIGTRAP - 1))
 	}

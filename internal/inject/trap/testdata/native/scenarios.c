@@ -62,6 +62,22 @@ static int dropCode(int byNumber) {
 	return failed;
 }
 
+typedef long anyCall(long number, long a, long b, long c, long d);
+extern anyCall ownCall, libraryCall __attribute__((weak));
+
+// undoWith blocks signals and resets SIGTRAP, and checks the results of other calls.
+static int undoWith(anyCall *call) {
+	unsigned long all = -1, mask, none[4] = {0}, action[4];
+	int sum = call(SYS_rt_sigprocmask, SIG_BLOCK, (long)&all, (long)&mask, 8);
+	sum += work(0);
+	sum += call(SYS_rt_sigprocmask, SIG_SETMASK, (long)&mask, 0, 8);
+	sum += call(SYS_rt_sigaction, SIGTRAP, (long)none, (long)action, 8);
+	sum += work(0);
+	sum += call(SYS_rt_sigaction, SIGTRAP, (long)action, 0, 8);
+	sum += (call(SYS_rt_sigprocmask, SIG_BLOCK, (long)&all, 0, 7) == -EINVAL) + (call(SYS_getpid, 0, 0, 0, 0) == getpid());
+	return sum + (call(SYS_close, -1, 0, 0, 0) == -EBADF) + work(0);
+}
+
 int scenario(const char *name) {
 	int sum = 0;
 	if (!strcmp(name, "small")) {
@@ -101,7 +117,13 @@ int scenario(const char *name) {
 		register long size __asm__("r10") = 8;
 		long result = SYS_rt_sigprocmask;
 		__asm__ volatile("syscall" : "+a"(result) : "D"(SIG_BLOCK), "S"(&all), "d"(0), "r"(size) : "rcx", "r11", "memory");
-		sum = work(0) + result;
+		sum = work(0) + work(0) + work(0) + result;
+	}
+	if (!strcmp(name, "any-by-instruction")) sum = undoWith(ownCall);
+	if (!strcmp(name, "library")) sum = undoWith(libraryCall);
+	if (!strcmp(name, "test-address")) {
+		sum = work(0) + (syscall(SYS_rt_sigprocmask, -1, 8, 0, 8) == -1 && errno == EFAULT);
+		sum += work(0) + (ownCall(SYS_rt_sigprocmask, -1, 8, 0, 8) == -EFAULT) + work(0);
 	}
 	if (!strcmp(name, "reset-by-number")) {
 		unsigned long none[4] = {0}, old[4], seen[4] = {1};
