@@ -1,8 +1,6 @@
 package adopt
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +9,7 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/agent/probe"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/proc"
 )
 
 func TestAReplacementThatWaitsAnswersAProbeWhosePortComesFree(t *testing.T) {
@@ -23,11 +21,11 @@ func TestAReplacementThatWaitsAnswersAProbeWhosePortComesFree(t *testing.T) {
 	r.start(nil, "--probe", port+"=http://"+address+"/now", "--", service(), address)
 	time.Sleep(2 * probe.BindPatience)
 	rig.Check(t, unix.Kill(old, unix.SIGKILL))
-	time.Sleep(2 * probe.BindPatience)
-	var err error
-	if strings.Contains(get(port, "/"), "connection refused") {
-		err = errors.New("nobody answers the probe")
+	rig.Until(t, "the old copy has gone", func() bool { return proc.HasExited(old) })
+	time.Sleep(2 * probe.BindPatience) // until its own listener has closed
+	rig.Until(t, "the probe is answered", func() bool { return get(port, "/") == "OK\n" })
+	if state := rig.Ask[api.Status](r.Admin, "status").State; state != api.Paused {
+		t.Errorf("the fleet is %v", state)
 	}
 	r.Admin.Do("continue")
-	knownbug.Expect(t, "replacement-probe-unanswered", err)
 }

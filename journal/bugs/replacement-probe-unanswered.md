@@ -1,12 +1,12 @@
-# A replacement that waits out a pause does not take over its probe's port
-
-Open.
+# A replacement that waited out a pause did not take over its probe's port
 
 Found by a model tester of the fix for [replacement-fails-in-pause](replacement-fails-in-pause.md).
 
-**Cause.** It tries for the port for a second, and then waits for the resume. If the frozen old copy is killed meanwhile, the port refuses, and an
-orchestrator may kill the replacement too.
+**Cause.** It tried for the port for a second, and then waited for the resume. If the frozen old copy was killed meanwhile, the port refused, and an
+orchestrator could kill the replacement too.
 
-**Not tried yet.** It should go on trying the port during the pause.
+**Fix.** It goes on trying during the pause, and keeps the ports that it has already. The old copy's stored answer is removed only once the port is free.
 
-**Test.** `TestAReplacementThatWaitsAnswersAProbeWhosePortComesFree` in e2e/adopt, as an expected failure.
+**Test.** `TestAReplacementThatWaitsAnswersAProbeWhosePortComesFree` in `e2e/adopt`.
+
+**Cost.** One `bind` each 20 ms while it waits, which is also about how long the port refuses.

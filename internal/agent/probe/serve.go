@@ -28,12 +28,19 @@ var errPaused = errors.New("the fleet is paused")
 // Serve starts answering probes, and goes on until ctx ends, which it should when
 // the service exits. paused must be safe for concurrent use.
 func Serve(ctx context.Context, spec Spec, paused func() bool) error {
-	_ = os.Remove(spec.Memo) // an earlier service's, if any
-	return serve(ctx, spec, paused)
+	l, err := listen(spec.Listen)
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(spec.Memo) // an earlier service's, which needed it while it had the port
+
+	(&prober{Spec: spec, paused: paused, status: http.StatusOK}).serve(ctx, l) // all that is known is that it lives
+	return nil
 }
 
-func serve(ctx context.Context, spec Spec, paused func() bool) error {
-	p := &prober{Spec: spec, paused: paused, status: http.StatusOK} // all that is known is that it lives
+// resume is Serve with the last agent's answer.
+func resume(ctx context.Context, spec Spec, paused func() bool) error {
+	p := &prober{Spec: spec, paused: paused, status: http.StatusOK}
 	if memo, err := os.ReadFile(spec.Memo); err == nil && len(memo) == 2 {
 		p.status = int(binary.BigEndian.Uint16(memo))
 	}
@@ -41,34 +48,45 @@ func serve(ctx context.Context, spec Spec, paused func() bool) error {
 		go p.serveTCP(ctx, nil)
 		return nil
 	}
-	l, err := net.Listen("tcp", spec.Listen)
+	l, err := listen(spec.Listen)
+	if err == nil {
+		p.serve(ctx, l)
+	}
+	return err
+}
+
+func listen(address string) (net.Listener, error) {
+	l, err := net.Listen("tcp", address)
 	for began := time.Now(); err != nil && time.Since(began) < BindPatience; {
 		time.Sleep(pausePoll)
-		l, err = net.Listen("tcp", spec.Listen)
+		l, err = net.Listen("tcp", address)
 	}
 	if err != nil {
-		return fmt.Errorf("cannot answer probes: %w; choose a free address of this host for --probe", err)
+		return nil, fmt.Errorf("cannot answer probes: %w; choose a free address of this host for --probe", err)
 	}
-	if spec.Target.Scheme == "tcp" {
+	return l, nil
+}
+
+func (p *prober) serve(ctx context.Context, l net.Listener) {
+	if p.Target.Scheme == "tcp" {
 		go p.serveTCP(ctx, l)
-		return nil
+		return
 	}
 	server := &http.Server{Handler: p, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	go func() { _ = server.Serve(l) }() // it ends only when closed
-	return nil
 }
 
 // TakeOver is Serve for a service that already runs, and returns at once. Another socket may
 // have taken the port since the last agent, so it goes on trying, and tells warn once.
 func TakeOver(ctx context.Context, spec Spec, paused func() bool, warn func(error)) {
 	go func() {
-		err := serve(ctx, spec, paused)
+		err := resume(ctx, spec, paused)
 		if err != nil {
 			warn(err)
 		}
 		for err != nil && ctx.Err() == nil {
-			err = serve(ctx, spec, paused)
+			err = resume(ctx, spec, paused)
 		}
 	}()
 }

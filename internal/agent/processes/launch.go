@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"syscall"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -61,15 +60,10 @@ func (k launchHooks) Admit(ctx context.Context, p launch.Process) error {
 // answerProbes waits for a port in the fleet's time, since the service that has it cannot end in a pause.
 func (k launchHooks) answerProbes(ctx context.Context, p launch.Process) (release func(), err error) {
 	began, _ := k.config.Page.Now()
-	for {
-		release, err = k.probes.Answer(p.ID, p.Probes)
-		if now, _ := k.config.Page.Now(); !errors.Is(err, syscall.EADDRINUSE) || time.Duration(now-began) >= probe.BindPatience {
-			return release, err
-		}
-		if err := cmp.Or(k.config.Clock.AwaitTurn(ctx), ctx.Err()); err != nil {
-			return nil, err
-		}
-	}
+	return k.probes.Answer(p.ID, p.Probes, func() bool {
+		now, _ := k.config.Page.Now()
+		return ctx.Err() == nil && time.Duration(now-began) < probe.BindPatience
+	})
 }
 
 func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Tracee) error {
