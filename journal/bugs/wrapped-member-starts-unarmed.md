@@ -10,4 +10,4 @@ The question is marked as hurried, so that a peer gives its own copy after 20 ms
 **Tests.** `TestSupervisedStartJustAfterACutWaitsForItsPeer` in `e2e/sharing`, and `TestCommandsWaitOnlyOnceForASilentPeer`.
 
 **Cost.** While the coordinator is stalled or away, a Go command waits for a poll. If no peer hears the coordinator and one is silent, that takes 2 s, which the parent sees: with no coordinator the clock cannot be held.
-Later commands ask that peer without waiting for it, until it answers or has not been asked for 10 s. So the one command that finds it back may still miss a breakpoint that only it has.
+Later commands ask that peer without waiting for it, [until it answers](cut-host-stalls-command.md).

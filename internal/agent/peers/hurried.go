@@ -3,20 +3,18 @@ package peers
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"time"
 
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 )
 
-const (
-	// CommandPatience is how long a command waits for the coordinator, since the clock of its parent runs meanwhile.
-	CommandPatience = 20 * time.Millisecond
-	// muteFor keeps each command from waiting anew for a host that does not answer.
-	muteFor = 10 * time.Second
-)
+// CommandPatience is how long a command waits for the coordinator, since the clock of its parent runs meanwhile.
+const CommandPatience = 20 * time.Millisecond
 
 // PollHurriedly is Poll for a command. The others answer with the breakpoints that they have if the coordinator is
-// slow. One that has lately not answered is asked but not waited for, and is waited for again once it answers.
+// slow. One that has been silent is asked but not waited for, and is waited for again once it answers.
 func (c *Circle) PollHurriedly(ctx context.Context) (poll Poll) {
 	question, others := c.question()
 	question.Hurried, poll.Others = true, len(others)
@@ -31,8 +29,8 @@ func (c *Circle) PollHurriedly(ctx context.Context) (poll Poll) {
 	}
 	replies, awaited := make(chan reply, atOnce), 0
 	for _, address := range others[:min(len(others), atOnce)] {
-		since, mute := c.mute.Load(address)
-		r := reply{awaited: !mute || time.Since(since.(time.Time)) > muteFor}
+		_, mute := c.mute.Load(address)
+		r := reply{awaited: !mute}
 		if r.awaited {
 			awaited++
 		}
@@ -53,17 +51,40 @@ func (c *Circle) PollHurriedly(ctx context.Context) (poll Poll) {
 	return poll
 }
 
-func (c *Circle) askHurriedly(ctx context.Context, pass credentials, peer netip.AddrPort, question hostapi.Question) (hostapi.Word, error) {
+func (c *Circle) askHurriedly(ctx context.Context, pass credentials, peer netip.AddrPort, question hostapi.Question) (word hostapi.Word, err error) {
+	silent := isSilent(ctx, pass, peer, func(ctx context.Context, client *rpc.Client) error {
+		word, err = hostapi.Ask.Call(ctx, client, question)
+		return err
+	})
+	if silent {
+		if _, known := c.mute.LoadOrStore(peer, nil); !known {
+			go c.awaitVoice(ctx, pass, peer)
+		}
+	}
+	return word, err
+}
+
+// awaitVoice keeps a peer mute until it answers or leaves the roster, so that no command has to find that out.
+// It asks only for the time, since a peer takes a question as a sign that a service is starting.
+func (c *Circle) awaitVoice(ctx context.Context, pass credentials, peer netip.AddrPort) {
+	defer c.mute.Delete(peer)
+	askTime := func(ctx context.Context, client *rpc.Client) error {
+		_, err := hostapi.TellTime.Call(ctx, client, struct{}{})
+		return err
+	}
+	for isSilent(ctx, pass, peer, askTime) {
+		if _, others := c.question(); !slices.Contains(others, peer) {
+			return
+		}
+	}
+}
+
+// isSilent makes a call, and reports whether that was a long wait for nothing. A refusal costs no wait.
+func isSilent(ctx context.Context, pass credentials, peer netip.AddrPort, call func(context.Context, *rpc.Client) error) bool {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	client := pass.dial(peer)
 	defer client.Close()
-	word, err := hostapi.Ask.Call(ctx, client, question)
-	if err == nil || time.Since(began) < Timeout/2 { // a refusal costs no wait
-		c.mute.Delete(peer)
-	} else {
-		c.mute.Store(peer, time.Now())
-	}
-	return word, err
+	return call(ctx, client) != nil && time.Since(began) >= Timeout/2
 }

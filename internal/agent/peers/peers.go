@@ -54,7 +54,7 @@ type Circle struct {
 	pass  credentials
 	asked map[netip.AddrPort]time.Time // when each other host last did
 
-	mute sync.Map // by address, when a host let its last hurried question time out
+	mute sync.Map // the addresses of hosts that let a hurried question time out, and have not answered since
 }
 
 // credentials follow from the fleet's key.

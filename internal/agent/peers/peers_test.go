@@ -44,13 +44,17 @@ func pair(t *testing.T, edit func(asker, peer *fakeHost)) (asker, peer *fakeHost
 	asker.orders.Roster, peer.orders.Roster = roster, roster
 	edit(asker, peer)
 	for h, listener := range listeners {
-		identity := must.Get(rpc.NewIdentity(must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
-		identity.Shared = h.Identity
-		mux := http.NewServeMux()
-		h.Handle(mux)
-		go func() { _ = rpc.Serve(t.Context(), listener, identity, mux) }()
+		h.serve(t, listener)
 	}
 	return asker, peer
+}
+
+func (h *fakeHost) serve(t *testing.T, listener net.Listener) {
+	identity := must.Get(rpc.NewIdentity(must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+	identity.Shared = h.Identity
+	mux := http.NewServeMux()
+	h.Handle(mux)
+	go func() { _ = rpc.Serve(t.Context(), listener, identity, mux) }()
 }
 
 func TestAPeerGivesItsBreakpointsAndItsClock(t *testing.T) {
