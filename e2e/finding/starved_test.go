@@ -15,20 +15,24 @@ import (
 	"lull.example/lull/internal/base/proc"
 )
 
-// The agent is stopped, which stands for one that gets no core.
+// whileAgentIsStopped stands for an agent that gets no core.
+func (f *fleet) whileAgentIsStopped(do func()) {
+	agent := rig.Must(f.Hosts[0].AgentPID(f.t.Context()))
+	watchdog := rig.Must(proc.ReadStat(agent)).Parent
+	for _, pid := range []int{watchdog, agent} {
+		rig.Check(f.t, syscall.Kill(pid, syscall.SIGSTOP))
+		rig.Until(f.t, "it has stopped", func() bool { return rig.Must(proc.ReadStat(pid)).State == 'T' })
+	}
+	do()
+	rig.Check(f.t, syscall.Kill(agent, syscall.SIGCONT))
+	rig.Check(f.t, syscall.Kill(watchdog, syscall.SIGCONT))
+}
+
 func TestAQuietRunIsReadByAnAgentThatComesLate(t *testing.T) {
 	f := start(t)
 	set(f.Admin, "main.leaf", "--log", "{name}")
 	const passes = 40
-	agent := rig.Must(f.Hosts[0].AgentPID(t.Context()))
-	watchdog := rig.Must(proc.ReadStat(agent)).Parent
-	for _, pid := range []int{watchdog, agent} {
-		rig.Check(t, syscall.Kill(pid, syscall.SIGSTOP))
-		rig.Until(t, "it has stopped", func() bool { return rig.Must(proc.ReadStat(pid)).State == 'T' })
-	}
-	f.sendEach(slices.Repeat([]string{"a"}, passes)...)
-	rig.Check(t, syscall.Kill(agent, syscall.SIGCONT))
-	rig.Check(t, syscall.Kill(watchdog, syscall.SIGCONT))
+	f.whileAgentIsStopped(func() { f.sendEach(slices.Repeat([]string{"a"}, passes)...) })
 	var hits []api.Hit
 	rig.Until(t, "all are listed", func() bool {
 		hits = rig.Ask[api.HitList](f.Admin, "hits").Hits

@@ -219,6 +219,9 @@ func (a *agent) signOff(cause error) {
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)
 	defer cancel()
+	for _, m := range a.members.All() {
+		m.Listing.Abandon() // there may be no time to wait for a reader
+	}
 	every := func(int) bool { return true }
 	a.hits.flushHits(ctx, every)
 	a.processes.AwaitDying(dyingPatience, func() bool { return true })

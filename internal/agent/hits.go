@@ -53,6 +53,9 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 	if intent.Stops() && !intent.Keeps() {
 		v.MarkAsStop()
 	}
+	if intent.Log != "" && hit.Outcome != trap.Held {
+		v.asking, v.listing = m.Asking.Take(), m.Listing.Take()
+	}
 	a.governor.Passed(v.account(), governor.Seat{PID: m.PID, Number: hit.Seat()}, v.age())
 	plan := m.PlanOf(id, intent.Condition)
 	if plan != nil && !hit.Outcome.Parks() {

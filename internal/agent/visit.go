@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/governor"
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/agent/pause"
@@ -33,6 +34,8 @@ type visit struct {
 	intent hostapi.Intent // with the condition under which the thread trapped
 	state  pass.Pass
 	record hostapi.HitRecord
+
+	asking, listing *members.Turn // nil unless it is a logpoint's
 
 	test   string // what is left of the condition, for a reader to evaluate
 	needs  image.Needs
@@ -234,15 +237,15 @@ func (v *visit) question(part image.Part, verdict bool) hostapi.Pass {
 	return question
 }
 
-// ask queues the pass for a reader. The thread goes on only after that, so that one goroutine's messages stay in order.
+// ask queues the pass for a reader.
 func (v *visit) ask() {
 	a := v.hits
 	waiting := unread.Copy{Fleet: a.orders.Get().Fleet, Record: v.finalRecord(), Pass: v.question(v.part, v.state.NeedsVerdict())}
 	if v.state.NeedsVerdict() && v.intent.Counts() {
 		a.counts.Unnumbered(v.intent, &waiting.Record)
 	}
-	a.unread.Add(waiting, v)
 	v.Release()
+	v.asking.End(func() { a.unread.Add(waiting, v) })
 }
 
 // Read implements unread.Waiter.
@@ -275,6 +278,8 @@ func (v *visit) finalRecord() hostapi.HitRecord {
 // dismiss frees a pass's thread and its place in the ring, with nothing listed.
 func (v *visit) dismiss() {
 	v.Release()
+	v.asking.Skip()
+	v.listing.Skip()
 	v.hits.outbox.Cancel(int(v.Breakpoint))
 	v.hits.settle(v.Member, v.Hit)
 }
@@ -286,7 +291,9 @@ func (a *hitService) list(v *visit) {
 	if waiting := (uncountedPass{t, v.record.Waits}); v.record.AwaitsVerdict() {
 		saved = func() { a.keepInRing(waiting) }
 	}
-	a.outbox.Add(v.record, func() { t.AfterRelease(saved) })
+	record := v.record
+	v.asking.Skip()
+	v.listing.End(func() { a.outbox.Add(record, func() { t.AfterRelease(saved) }) })
 }
 
 // report tells a breakpoint's owner of a pass that may have been a hit.

@@ -43,6 +43,8 @@ type Member struct {
 	PluginProblem atomic.Pointer[string] // why one cannot be read
 	Unwatch       func()                 // stops waiting for its exit
 	Ring          ringProgress
+	// Asking and Listing keep its logpoints' passes in the ring's order, on the way to a reader and to the log.
+	Asking, Listing Turns
 
 	arming     sync.Mutex   // held for a whole change of breakpoints, which may wait for plans
 	Replanning atomic.Bool  // another attempt at its plans is due
