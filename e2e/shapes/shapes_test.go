@@ -360,7 +360,7 @@ func TestMineNeedsProof(t *testing.T) {
 			rig.Check(t, send(id))
 		}
 		var ids []string
-		rig.Until(t, "the last request has hit", func() bool {
+		rig.Until(t, "her requests have hit", func() bool {
 			ids = nil
 			for _, hit := range rig.Ask[api.HitList](ada, "hits").Hits[before:] {
 				mark := strings.Trim(hit.Message, `"`)
@@ -370,7 +370,7 @@ func TestMineNeedsProof(t *testing.T) {
 				id, _, _ := strings.Cut(mark, "/")
 				ids = append(ids, id)
 			}
-			return slices.Contains(ids, "5") && slices.Contains(ids, "3")
+			return slices.Contains(ids, "5") && slices.Contains(ids, "3") && slices.Contains(ids, "1") // captures come in any order
 		})
 		if slices.Sort(ids); !slices.Equal(ids, []string{"1", "3", "5"}) {
 			t.Errorf("%v fired for the requests %v of %v", kind, ids, routes)
