@@ -15,6 +15,10 @@ var syscallPlan = plan{
 func (p plan) withSyscalls(runtime fileSet) plan {
 	if runtime.has("vdso_linux_amd64.") {
 		p.added = append([]string{"runtime_syscalls.go", "runtime_timers.go"}, p.added...)
+		p = p.with( // the runtime's own mark of a fork is lost when a goroutine is asked to yield
+			hook{in: "m", at: lastField, code: "lullForking bool"},
+			hook{in: "syscall_runtime_BeforeFork", at: entry, code: "getg().m.lullForking = true"},
+			hook{in: "syscall_runtime_AfterFork", at: entry, code: "getg().m.lullForking = false"})
 	}
 	return p
 }

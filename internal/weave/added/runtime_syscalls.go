@@ -58,7 +58,7 @@ func LullIsTimed(trap uintptr) bool {
 	}
 	// The thread of a fork or a signal handler may have no g, or another's.
 	gp := getg()
-	return LullActive() && gp != nil && gp == gp.m.curg && gp.stackguard0 != stackFork
+	return LullActive() && gp != nil && gp == gp.m.curg && !gp.m.lullForking
 }
 
 // lullKernel makes a call as it is. It returns the result, or an error's number negated.
