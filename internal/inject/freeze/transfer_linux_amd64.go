@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -15,10 +16,10 @@ import (
 const (
 	syscallSize = 2
 	redZone     = 128
-	// These keep a rest within the stack that Go leaves free below a system call, and on others within a signal's frame.
-	mostVectorsInGo = 16
-	mostVectors     = 192
-	mostParts       = 1024 // UIO_MAXIOV: vectors or messages in one call
+	alignment   = 16
+	// mostVectors keeps a rest within the size of a signal's frame, for which a stack must have room unless it is Go's.
+	mostVectors = 192
+	mostParts   = 1024 // UIO_MAXIOV: vectors or messages in one call
 	// mostTransfer is MAX_RW_COUNT, at which the kernel ends a transfer by itself.
 	mostTransfer = 0x7ffff000
 )
@@ -33,7 +34,7 @@ type rest struct {
 	family.FinishFrame
 	Message message
 	Vectors [mostVectors]vector
-	room    int // how many of them go on the stack
+	room    int // how many of them go on the stack; with none, the message does not either
 }
 
 // finishTransfer is for a thread whose stop came at the end of a system call. If that was a
@@ -46,11 +47,13 @@ func finishTransfer(pid int, regs *unix.PtraceRegs) bool {
 	}
 	r.Done += regs.Rax
 	next := *regs
-	if r.room = mostVectorsInGo; hasVectors(regs) && !onGoStack(pid, regs) {
-		r.room = mostVectors
+	free := sync.OnceValue(func() int { return freeStack(pid, regs.R14, r.SP) - redZone - alignment })
+	if hasVectors(regs) {
+		r.room = max(0, min(mostVectors, (free()-binary.Size(r.FinishFrame)-binary.Size(r.Message))/binary.Size(vector{})))
 	}
-	next.Rsp = (r.SP - redZone - uint64(len(r.bytes()))) &^ 15
-	if !r.aim(pid, &next) || !family.HasFinisher(pid) || proc.Poke(pid, next.Rsp, r.bytes()) != nil {
+	size := len(r.bytes())
+	next.Rsp = (r.SP - redZone - uint64(size)) &^ (alignment - 1)
+	if !r.aim(pid, &next) || size > free() || !family.HasFinisher(pid) || proc.Poke(pid, next.Rsp, r.bytes()) != nil {
 		return false
 	}
 	next.Rip, next.Rax = family.Finisher+syscallSize, restartUnlessHandled
@@ -59,7 +62,11 @@ func finishTransfer(pid int, regs *unix.PtraceRegs) bool {
 }
 
 func (r *rest) bytes() (data []byte) {
-	for _, part := range []any{r.FinishFrame, r.Message, r.Vectors[:r.room]} {
+	parts := []any{r.FinishFrame}
+	if r.room > 0 {
+		parts = append(parts, r.Message, r.Vectors[:r.room])
+	}
+	for _, part := range parts {
 		data, _ = binary.Append(data, binary.LittleEndian, part) // each has a fixed size
 	}
 	return data
@@ -69,10 +76,13 @@ func hasVectors(regs *unix.PtraceRegs) bool {
 	return slices.Contains([]uint64{unix.SYS_WRITEV, unix.SYS_PWRITEV2, unix.SYS_SENDMSG, unix.SYS_RECVMSG}, regs.Orig_rax)
 }
 
-// onGoStack reports whether R14 is a goroutine, which begins with the bounds of the stack that is in use.
-func onGoStack(pid int, regs *unix.PtraceRegs) bool {
+// freeStack returns the bytes below a stack pointer, if g is a goroutine, which begins with the bounds of its stack. No other has a known end.
+func freeStack(pid int, g, sp uint64) int {
 	var stack struct{ Low, High uint64 }
-	return proc.Peek(pid, regs.R14, &stack) == nil && stack.Low <= regs.Rsp && regs.Rsp < stack.High
+	if proc.Peek(pid, g, &stack) != nil || sp < stack.Low || sp >= stack.High {
+		return math.MaxInt32
+	}
+	return int(min(sp-stack.Low, math.MaxInt32))
 }
 
 // finishFrame returns the frame of a thread that is in the call that does a rest.
