@@ -64,5 +64,6 @@ func TestAPauseDoesNotRestartASocketsTimeout(t *testing.T) {
 }
 
 func TestAPauseEndsNoTimedWaitOfAPlainGoProgram(t *testing.T) {
-	knownbug.Expect(t, "plain-build-gets-eintr", pauseDuring(t, 0, "epoll_pwait"))
+	rig.Check(t, pauseDuring(t, 0, "epoll_pwait", "sigtimedwait", "semtimedop", "io_getevents",
+		"epoll_pwait-expires", "sigtimedwait-expires", "semtimedop-expires", "io_getevents-expires"))
 }

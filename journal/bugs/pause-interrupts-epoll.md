@@ -11,4 +11,4 @@ The freezer shows such a thread at its caller, so that its stack can be read. Th
 
 **Cost.** Three system calls in place of one for a wait that does sleep, and all the threads that wait on one set wake for an event. Not measured.
 
-**Left.** Without `lull build`, a timed `epoll_pwait`, `semtimedop`, `sigtimedwait` or `io_getevents` from Go still gets EINTR, as it may from Go's own signals.
+The other timed waits have [a detour of their own](plain-build-gets-eintr.md).

@@ -19,7 +19,7 @@ type FinishFrame struct {
 // interrupted one. The code after it adds up the two results, and puts back the FinishFrame.
 var Finisher = hookAddress + offsetOf(linked.finish)
 
-// IsPolling reports whether a stopped thread waits in the hook's epoll_wait, and so has a FinishFrame too.
+// IsPolling reports whether a stopped thread waits in the hook's epollWait or timedWait, and so has a FinishFrame too.
 func IsPolling(tid int, regs *unix.PtraceRegs) bool {
 	start, end := hookAddress+offsetOf(linked.epollWait), hookAddress+offsetOf(linked.end)
 	return start <= regs.Rip && regs.Rip < end && int64(regs.Orig_rax) >= 0 && hasRoutine(tid, linked.epollWait, linked.end)

@@ -17,12 +17,18 @@
 #define SYS_execve         59
 #define SYS_fcntl          72
 #define SYS_prctl          157
+#define SYS_rt_sigtimedwait 128
 #define SYS_gettid         186
 #define SYS_futex          202
+#define SYS_io_getevents   208
+#define SYS_semtimedop     220
+#define SYS_clock_gettime  228
 #define SYS_epoll_wait     232
 #define SYS_ppoll          271
+#define SYS_epoll_pwait    281
 #define SYS_seccomp        317
 #define SYS_execveat       322
+#define SYS_io_pgetevents  333
 #define SYS_clone3         435
 
 #define SIG_SETMASK    2
@@ -33,8 +39,11 @@
 
 #define SECCOMP_SET_MODE_FILTER 1
 
-#define EINTR 4
-#define EBADF 9
+#define EINTR  4
+#define EBADF  9
+#define EAGAIN 11
+
+#define CLOCK_MONOTONIC 1
 
 #define CLONE_VM             0x100
 #define CLONE_FILES          0x400
@@ -593,6 +602,112 @@ plain:
 	SUBQ $2, CX // to the program's own SYSCALL
 	JMP  CX
 
+// timedWait is epollWait for the other calls that a stop fails. It notes when each try begins, so that CutWait can tell what is left.
+//	BX  the call's number    R13 the timeout's address, and then its nanoseconds
+TEXT timedWait<>(SB), BARE, $0
+	IF_FORBIDDEN(SYS_clock_gettime, plain)
+	MOVQ const_gThread(R14), R11
+	CMPQ (R11), R14 // on the system stack, the runtime or lull build's code looks at the clock itself
+	JEQ  plain
+	CMPL AX, $SYS_epoll_pwait
+	JNE  byAddress
+	MOVLQSX R10, R13
+	IMUL3Q  $1000000, R13, R13
+	JMP  enter
+
+byAddress:
+	MOVQ    R10, R13
+	CMPL    AX, $SYS_rt_sigtimedwait
+	CMOVQEQ DX, R13
+	CMPL    AX, $SYS_io_getevents
+	CMOVQEQ R8, R13
+	CMPL    AX, $SYS_io_pgetevents
+	CMOVQEQ R8, R13
+	CMPQ    R13, $const_pageSize
+	JCS     plain
+	MOVQ    8(R13), R11
+	CMPQ    R11, $1000000000
+	JCC     plain // which the kernel refuses
+	MOVQ    (R13), R13
+	TESTQ   R13, R13
+	JMI     plain
+	MOVL    $-1, BX // over a century
+	CMPQ    R13, BX
+	CMOVQHI BX, R13
+	IMUL3Q  $1000000000, R13, R13
+	ADDQ    R11, R13
+
+enter:
+	TESTQ R13, R13
+	JLE   plain
+	MOVL  AX, BX
+	MOVQ  SP, R11
+	SUBQ  $waitFrame__size, SP
+	MOVQ  R11, FinishFrame_SP(SP)
+	MOVQ  CX, FinishFrame_IP(SP)
+	MOVQ  DI, FinishFrame_DI(SP)
+	MOVQ  SI, FinishFrame_SI(SP)
+	MOVQ  DX, FinishFrame_DX(SP)
+	MOVQ  R13, waitFrame_Left(SP)
+
+try:
+	MOVQ $0, waitFrame_Cut(SP)
+	MOVQ waitFrame_Left(SP), AX
+	XORL DX, DX
+	CMPL BX, $SYS_epoll_pwait
+	JNE  split
+	ADDQ $999999, AX
+	MOVL $1000000, CX
+	DIVQ CX
+	MOVQ AX, R10
+	MOVQ FinishFrame_DX(SP), DX
+	JMP  begin
+
+split:
+	MOVL    $1000000000, CX
+	DIVQ    CX
+	LEAQ    waitFrame_Timeout(SP), CX
+	MOVQ    AX, (CX)
+	MOVQ    DX, 8(CX)
+	MOVQ    FinishFrame_DX(SP), DX
+	CMPL    BX, $SYS_rt_sigtimedwait
+	CMOVQEQ CX, DX
+	JEQ     begin
+	CMPL    BX, $SYS_io_getevents
+	CMOVQEQ CX, R8
+	JEQ     begin
+	CMPL    BX, $SYS_io_pgetevents
+	CMOVQEQ CX, R8
+	CMOVQNE CX, R10
+
+begin:
+	MOVL $CLOCK_MONOTONIC, DI
+	LEAQ waitFrame_Began(SP), SI
+	MOVL $SYS_clock_gettime, AX
+	SYSCALL
+	MOVQ FinishFrame_DI(SP), DI
+	MOVQ FinishFrame_SI(SP), SI
+	MOVL BX, AX
+	SYSCALL
+	QUAD $const_waitMark
+	CMPQ waitFrame_Cut(SP), $0
+	JEQ  done
+	CMPQ AX, $-EAGAIN
+	JEQ  try
+	CMPL BX, $SYS_semtimedop // whose 0 is success
+	JEQ  done
+	TESTQ AX, AX
+	JEQ  try
+
+done:
+	MOVQ FinishFrame_IP(SP), CX
+	MOVQ FinishFrame_SP(SP), SP
+	JMP  CX
+
+plain:
+	SUBQ $2, CX
+	JMP  CX
+
 TEXT end<>(SB), BARE, $0
 	INT $3
 
@@ -606,4 +721,5 @@ DATA ·linked+routines_execute(SB)/8, $execute<>(SB)
 DATA ·linked+routines_forking(SB)/8, $forking<>(SB)
 DATA ·linked+routines_vfork(SB)/8, $vfork<>(SB)
 DATA ·linked+routines_epollWait(SB)/8, $epollWait<>(SB)
+DATA ·linked+routines_timedWait(SB)/8, $timedWait<>(SB)
 DATA ·linked+routines_end(SB)/8, $end<>(SB)

@@ -146,7 +146,7 @@ func (g *Gate) patch(t *tracee.Tracee, base uint64, sites []site) error {
 	return err
 }
 
-const maxDetour = 128
+const maxDetour = 192
 
 // detour returns the code, to be put at addr, that stands in for the site at from.
 func detour(s site, from, addr uint64) []byte {
@@ -158,17 +158,10 @@ func detour(s site, from, addr uint64) []byte {
 	code, resume := slices.Concat(s.bytes(), call(linked.knock)), from+siteSize
 	if s.number == anyCall { // most calls go straight back
 		code, resume = s.bytes(), from+uint64(len(s.bytes()))
-		wait := binary.LittleEndian.AppendUint64([]byte{0x48, 0xb9}, resume+uint64(len(syscallInstruction))) // MOVQ $after, CX
-		wait = append(wait, jumpTo(linked.epollWait)...)
-		code = binary.LittleEndian.AppendUint32(append(code, 0x3d), unix.SYS_EPOLL_WAIT) // CMPL AX, number
-		code = append(append(code, 0x75, byte(len(wait))), wait...)                      // JNE past it
-		vetted := []uint32{unix.SYS_SECCOMP, unix.SYS_PRCTL, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_FORK, unix.SYS_CLONE}
-		for i, number := range vetted {
-			const testSize = 7
-			code = binary.LittleEndian.AppendUint32(append(code, 0x3d), number)      // CMPL AX, number
-			code = append(code, 0x74, byte((len(vetted)-1-i)*testSize+x86.JumpSize)) // JEQ past the jump back
-		}
-		code = slices.Concat(code, x86.Jump(addr+uint64(len(code)), resume), call(linked.vet))
+		after := binary.LittleEndian.AppendUint64([]byte{0x48, 0xb9}, resume+uint64(len(syscallInstruction))) // MOVQ $after, CX
+		code = append(code, ifCall([]uint32{unix.SYS_EPOLL_WAIT}, slices.Concat(after, jumpTo(linked.epollWait)))...)
+		code = append(code, ifCall(timedCalls, slices.Concat(after, jumpTo(linked.timedWait)))...)
+		code = append(code, ifCall([]uint32{unix.SYS_SECCOMP, unix.SYS_PRCTL, unix.SYS_EXECVE, unix.SYS_EXECVEAT, unix.SYS_FORK, unix.SYS_CLONE}, call(linked.vet))...)
 	} else if s.isFork() { // parent and child both consent; only the child needs to
 		code, resume = slices.Concat(s.bytes(), call(linked.forking), syscallInstruction, call(linked.consent)), resume+uint64(len(syscallInstruction))
 	} else if s.direct {
@@ -176,6 +169,20 @@ func detour(s site, from, addr uint64) []byte {
 		code = append(code, x86.Branch(addr+uint64(len(code)), resume+uint64(len(syscallInstruction)), 0x0f, 0x84)...) // JEQ
 	}
 	return append(code, x86.Jump(addr+uint64(len(code)), resume)...)
+}
+
+// ifCall returns code that runs some other code only if AX has one of some numbers.
+func ifCall(numbers []uint32, then []byte) (code []byte) {
+	const testSize = 7
+	for i, number := range numbers {
+		code = binary.LittleEndian.AppendUint32(append(code, 0x3d), number) // CMPL AX, number
+		if rest := len(numbers) - 1 - i; rest > 0 {
+			code = append(code, 0x74, byte(rest*testSize)) // JEQ then
+		} else {
+			code = append(code, 0x75, byte(len(then))) // JNE past it
+		}
+	}
+	return append(code, then...)
 }
 
 // jumpTo returns code that jumps to a routine of the hook. It destroys R11.

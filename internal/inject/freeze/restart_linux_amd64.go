@@ -75,10 +75,13 @@ func mayRepeat(regs *unix.PtraceRegs) bool {
 	return false
 }
 
-// endSlice takes the timeout from a wait of the C library's hook, which then waits again for what is left.
+// endSlice takes the timeout from a wait of one of lull's hooks, which then waits again for what is left.
 func endSlice(tid int, regs *unix.PtraceRegs) bool {
 	var next [8]byte
-	if _, err := unix.PtracePeekText(tid, uintptr(regs.Rip), next[:]); err != nil || binary.LittleEndian.Uint64(next[:]) != x86.SliceMark {
+	if _, err := unix.PtracePeekText(tid, uintptr(regs.Rip), next[:]); err != nil {
+		return false
+	}
+	if mark := binary.LittleEndian.Uint64(next[:]); mark != x86.SliceMark && !family.CutWait(tid, regs, mark) {
 		return false
 	}
 	var timeout uint64
