@@ -4,10 +4,10 @@ Found by a model tester of services and tools: a service that ran ten commands a
 
 **Cause.** The child waits for the agent before its exec, with a copy of each of its parent's descriptors.
 
-**Fix.** A Go program's child closes its close-on-exec sockets before it waits. After a failed exec it needs only its pipe. Files stay open, since the program may be named by one.
+**Fix.** A Go program's child closes its close-on-exec sockets before it waits. After a failed exec it needs only its pipe. It closes files too, since a `flock` that the service had given up stayed held in the same way, but not executable ones, by which the program may be named.
 
-**Test.** `TestWaitingCommandKeepsOnlyTheSocketsThatItInherits` in `internal/inject/launch`.
+**Tests.** `TestWaitingCommandKeepsOnlyTheSocketsThatItInherits` and `TestWaitingCommandKeepsNoFileLocked` in `internal/inject/launch`.
 
-**Cost.** Up to three system calls for each open descriptor, and 256 more, in each command of a Go service. Not measured.
+**Cost.** Up to four system calls for each open descriptor, and 256 more, in each command of a Go service. Not measured.
 
-**Left.** Sockets beyond a gap of 256 free numbers, file locks, pipes, and the children of programs in other languages.
+**Left.** Descriptors beyond a gap of 256 free numbers, locks on folders and on executable files, pipes, and the children of programs in other languages.

@@ -8,6 +8,7 @@
 #define BARE NOSPLIT|NOFRAME
 
 #define SYS_close          3
+#define SYS_fstat          5
 #define SYS_mmap           9
 #define SYS_rt_sigprocmask 14
 #define SYS_getpid         39
@@ -44,6 +45,12 @@
 #define EAGAIN 11
 
 #define CLOCK_MONOTONIC 1
+
+#define S_IFMT     0xF000
+#define S_IFREG    0x8000
+#define S_IXUGO    0x49
+#define STAT_BYTES 144
+#define STAT_MODE  24
 
 #define CLONE_VM             0x100
 #define CLONE_FILES          0x400
@@ -441,10 +448,12 @@ done:
 	ADDQ $8, R8
 	RET
 
-// closeSockets closes those that the exec is about to, or a port that the parent has closed would stay
-// in use while the child waits. It ends at a long gap in the numbers. It destroys AX, BX, CX, DX, SI, DI, R8, R9 and R11.
-TEXT closeSockets<>(SB), BARE, $0
+// closeEarly closes the sockets and files that the exec is about to, or a port or a lock that the parent has given up would stay in use
+// while the child waits. An executable file may be the program, and a pipe is for a failure.
+// It ends at a long gap in the numbers. It destroys AX, BX, CX, DX, SI, DI, R8, R9 and R11.
+TEXT closeEarly<>(SB), BARE, $0
 	PUSHQ R10
+	SUBQ  $STAT_BYTES, SP
 	PUSHQ $4 // the length of an option, and above it the option
 	IF_FORBIDDEN(SYS_getsockopt, done)
 	IF_FORBIDDEN(SYS_fcntl, done)
@@ -472,13 +481,26 @@ next:
 	MOVL $SYS_getsockopt, AX
 	SYSCALL
 	TESTQ AX, AX
+	JEQ  close
+	IF_FORBIDDEN(SYS_fstat, found)
+	LEAQ 8(SP), SI
+	MOVL $SYS_fstat, AX
+	SYSCALL
+	TESTQ AX, AX
 	JNE  found
+	MOVL STAT_MODE(SI), AX
+	ANDL $(S_IFMT|S_IXUGO), AX
+	CMPL AX, $S_IFREG
+	JNE  found
+
+close:
 	MOVL $SYS_close, AX
 	SYSCALL
 	JMP  found
 
 done:
 	POPQ AX
+	ADDQ $STAT_BYTES, SP
 	POPQ R10
 	RET
 
@@ -531,7 +553,7 @@ search:
 	MOVL $1, DX
 	MOVL $SYS_futex, AX
 	SYSCALL
-	CALL closeSockets<>(SB)
+	CALL closeEarly<>(SB)
 
 stay:
 	POPQ BX; POPQ DX; POPQ SI; POPQ DI; POPQ R9; POPQ R8; POPQ AX

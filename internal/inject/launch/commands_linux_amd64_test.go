@@ -37,6 +37,21 @@ func TestWaitingCommandKeepsOnlyTheSocketsThatItInherits(t *testing.T) {
 	}
 }
 
+func TestWaitingCommandKeepsNoFileLocked(t *testing.T) {
+	h := newHost(t)
+	d := h.talk(t, buildCommander(t), "lock", filepath.Join(t.TempDir(), "lock"))
+	d.pid()
+	h.stop()
+	d.proceed()
+	if got := d.line(); got != "<nil>" {
+		t.Errorf("the file could not be locked again: %s", got)
+	}
+	h.serve(t)
+	if got := d.line(); got != "<nil>" {
+		t.Errorf("the command lacks its program or its file: %s", got)
+	}
+}
+
 func TestGoServiceRunsOnWhileItsCommandsWaitForTheAgent(t *testing.T) {
 	for name, flags := range map[string][]string{"plain": nil, "stripped pie": {"-buildmode=pie", "-ldflags=-s -w"}, "unoptimised": {"-gcflags=all=-N -l"}} {
 		t.Run(name, func(t *testing.T) {
