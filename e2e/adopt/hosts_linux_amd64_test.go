@@ -233,7 +233,7 @@ func TestUntraceableProcessesStopAndOutliveTheAgent(t *testing.T) {
 	r.Admin.Do("pause")
 	want('T')
 	agent := rig.Must(r.host.AgentPID(t.Context()))
-	rig.Check(t, r.host.Signal(unix.SIGSTOP)) // no other agent will come
+	rig.Halt(t, r.host.Pid) // no other agent will come
 	rig.Check(t, unix.Kill(agent, unix.SIGKILL))
 	want('S')
 	rig.Check(t, r.host.Signal(unix.SIGCONT))

@@ -50,7 +50,7 @@ func TestProbeWaitsForAPortThatWasTakenBetweenAgents(t *testing.T) {
 	rig.Until(t, "the probes pass", func() bool { return get(taken, "/") == "OK\n" && get(spared, "/") == "OK\n" })
 
 	watchdog := r.host.Pid // it would start the next agent at once
-	rig.Check(t, unix.Kill(watchdog, unix.SIGSTOP))
+	rig.Halt(t, watchdog)
 	rig.Check(t, unix.Kill(rig.Must(r.host.AgentPID(t.Context())), unix.SIGKILL))
 	var squatter net.Listener
 	rig.Until(t, "the port is free", func() bool { squatter, _ = net.Listen("tcp", taken); return squatter != nil })

@@ -20,8 +20,7 @@ func (f *fleet) whileAgentIsStopped(do func()) {
 	agent := rig.Must(f.Hosts[0].AgentPID(f.t.Context()))
 	watchdog := rig.Must(proc.ReadStat(agent)).Parent
 	for _, pid := range []int{watchdog, agent} {
-		rig.Check(f.t, syscall.Kill(pid, syscall.SIGSTOP))
-		rig.Until(f.t, "it has stopped", func() bool { return rig.Must(proc.ReadStat(pid)).State == 'T' })
+		rig.Halt(f.t, pid)
 	}
 	do()
 	rig.Check(f.t, syscall.Kill(agent, syscall.SIGCONT))

@@ -52,7 +52,7 @@ func TestAHostWithAnEmptyDiskKeepsItsName(t *testing.T) {
 	d.awaitHosts("the host joins", machine)
 	for _, place := range []string{"the same machine", "another boot"} {
 		pid := rig.Ask[api.Status](d.user("admin"), "status").Hosts[0].AgentPID
-		rig.Check(t, agent.Signal(syscall.SIGSTOP))
+		rig.Halt(t, agent.Pid)
 		rig.Check(t, syscall.Kill(pid, syscall.SIGKILL))
 		rig.Check(t, agent.Kill())
 		d.await("the host is silent", func(s api.Status) bool { return s.Hosts[0].Silent })

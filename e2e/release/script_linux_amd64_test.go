@@ -72,7 +72,7 @@ func TestAgentRestartsAtOnceWithACoordinatorThatHangs(t *testing.T) {
 	d.await("the host joins", func(s api.Status) bool { return len(s.Hosts) == 1 })
 	socket := filepath.Join(d.dir, "host", "agent.sock")
 	oldSocket := rig.Must(os.Stat(socket))
-	rig.Check(t, coordinator.Signal(syscall.SIGSTOP))
+	rig.Halt(t, coordinator.Pid)
 	rig.Check(t, first.Kill())
 	second := d.start("host", "agent")
 	rig.Until(t, "the second agent takes over or gives up", func() bool {

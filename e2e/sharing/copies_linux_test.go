@@ -56,9 +56,16 @@ func TestOldDisksOfOneMomentCatchUp(t *testing.T) {
 	}
 }
 
+// startTolerantCounters is for a request that must reach its breakpoint after an agent has been halted.
+// Services then run on only for the clocks' tolerance, which is otherwise 15 ms.
+func startTolerantCounters(t *testing.T) counters {
+	t.Parallel()
+	return countersOn(t, 2, "--tightest-timeout", "6s")
+}
+
 // The coordinator is frozen while it waits for a stop's caller, until the agent has saved the stop without one.
 func TestStackReachesItsAgentLate(t *testing.T) {
-	c := startCounters(t)
+	c := startTolerantCounters(t)
 	agentFile := home.Home(c.Hosts[0].Home).AgentDB()
 	c.Admin.Do("break", "counter", "main.serve")
 	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
@@ -80,7 +87,7 @@ func TestStackReachesItsAgentLate(t *testing.T) {
 
 // The agent dies while the caller's host has yet to answer, so the next agent records the stack.
 func TestStackIsRecordedThoughItsAgentRestarts(t *testing.T) {
-	c := startCounters(t)
+	c := startTolerantCounters(t)
 	c.Admin.Do("break", "counter", "main.serve")
 	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
 	watchdog, agent := c.Hosts[0].Pid, rig.Must(c.Hosts[0].AgentPID(t.Context()))
@@ -98,7 +105,11 @@ func TestStackIsRecordedThoughItsAgentRestarts(t *testing.T) {
 
 func signal(t *testing.T, signal syscall.Signal, pids ...int) {
 	for _, pid := range pids {
-		rig.Check(t, syscall.Kill(pid, signal))
+		if signal == syscall.SIGSTOP {
+			rig.Halt(t, pid)
+		} else {
+			rig.Check(t, syscall.Kill(pid, signal))
+		}
 	}
 }
 

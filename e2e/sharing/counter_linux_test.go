@@ -28,9 +28,9 @@ func startCounters(t *testing.T) counters {
 	return countersOn(t, 2)
 }
 
-func countersOn(t testing.TB, hosts int) counters {
+func countersOn(t testing.TB, hosts int, coordinatorArgs ...string) counters {
 	t.Helper()
-	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: hosts})}
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: hosts, CoordinatorArgs: coordinatorArgs})}
 	for _, host := range c.Hosts {
 		_, address := c.launch(host, "counter-"+host.Name, counterProgram())
 		c.addresses = append(c.addresses, address)

@@ -2,7 +2,6 @@ package sharing
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -164,12 +163,14 @@ func TestRebootSkipsNoNumber(t *testing.T) {
 			<-c.send(0, "first", "")
 			c.awaitPasses(1)
 			agent := rig.Must(host.AgentPID(t.Context()))
-			rig.Check(t, c.Coordinator.Signal(syscall.SIGSTOP))
+			rig.Halt(t, c.Coordinator.Pid)
 			<-c.send(0, "second", "")
 			awaitOnDisk(t, file, `-2","breakpoint"`)
 			<-c.send(0, "uncounted", "")
 			awaitOnDisk(t, file, `-3","breakpoint"`) // so the last write is whole
-			rig.Check(t, errors.Join(host.Signal(syscall.SIGSTOP), syscall.Kill(agent, syscall.SIGSTOP), c.Coordinator.Signal(syscall.SIGCONT)))
+			rig.Halt(t, host.Pid)
+			rig.Halt(t, agent)
+			rig.Check(t, c.Coordinator.Signal(syscall.SIGCONT))
 			c.awaitPasses(2)
 			rig.Check(t, host.LoseMemory())
 			if disk == "lost" {

@@ -70,7 +70,7 @@ func TestACallerThatIsDumpingCoreHasCrashed(t *testing.T) {
 	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
 	callee, address := c.launch(c.Hosts[0], "callee", counterProgram())
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
-	rig.Check(t, callee.Signal(syscall.SIGSTOP))
+	rig.Halt(t, callee.Pid)
 	command := c.Hosts[0].Command(t.Context(), "run", "--group", "heavy", "--", rig.Program(rig.Lull(), "e2e/sharing/testdata/heavy"), address)
 	command.Dir = c.Dir
 	caller := rig.Must(fleettest.Background(command, filepath.Join(c.Dir, "heavy.out")))
@@ -96,7 +96,7 @@ func TestAStepEndsLocallyIfItsCallerHasGivenUp(t *testing.T) {
 	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
 	callee, address := c.launch(c.Hosts[0], "callee", counterProgram())
 	c.Admin.Do("break", "counter", "main.serve", "--times", "1")
-	rig.Check(t, callee.Signal(syscall.SIGSTOP))
+	rig.Halt(t, callee.Pid)
 	gaveUp := filepath.Join(c.Dir, "gave-up")
 	rig.Must(c.Hosts[0].Launch("hasty", "hasty", rig.Program(rig.Lull(), "e2e/sharing/testdata/hasty"), address, gaveUp))
 	rig.Until(t, "the caller gives up", func() bool { _, err := os.Stat(gaveUp); return err == nil })

@@ -14,7 +14,7 @@ import (
 func TestCaptureOutlivesAnAbsentAgent(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
-	rig.Check(t, syscall.Kill(rig.Must(c.Hosts[0].AgentPID(t.Context())), syscall.SIGSTOP)) // its watchdog replaces it
+	rig.Halt(t, rig.Must(c.Hosts[0].AgentPID(t.Context()))) // its watchdog replaces it
 	words := []string{"one", "two", "three", "four", "five"}
 	for _, word := range words {
 		sent := time.Now()
@@ -43,7 +43,7 @@ func TestConditionalHitOutlivesItsProcessAndItsAgent(t *testing.T) {
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", `word == "kept"`)
 	agent := rig.Must(proc.Identify(rig.Must(c.Hosts[0].AgentPID(t.Context()))))
 	watchdog := rig.Must(proc.ReadStat(agent.Pid)).Parent
-	rig.Check(t, syscall.Kill(watchdog, syscall.SIGSTOP))
+	rig.Halt(t, watchdog)
 	rig.Check(t, syscall.Kill(agent.Pid, syscall.SIGKILL))
 	for _, word := range []string{"dropped", "kept", "dropped"} {
 		<-sendTo(address+"/", word, "")

@@ -26,7 +26,7 @@ func TestSupervisedStartJustAfterACutWaitsForItsPeer(t *testing.T) {
 	c.Network.Isolate(far.Name, fleettest.CoordinatorName)
 	c.Admin.Do("break", "counter", "main.main", "--capture")
 
-	rig.Check(t, unix.Kill(agent, unix.SIGSTOP))
+	rig.Halt(t, agent)
 	rig.Check(t, os.WriteFile(start, nil, 0o600))
 	time.Sleep(800 * time.Millisecond) // as a poll of a peer that is 200 ms away takes
 	rig.Check(t, unix.Kill(agent, unix.SIGCONT))

@@ -24,7 +24,7 @@ func TestPassesWaitForAReader(t *testing.T) {
 	for name, lose := range map[string]func(counters) (restore func()){
 		"the reader hangs": func(c counters) func() {
 			reader := rig.Must(c.Fleet.Status(c.T.Context())).Readers[0].PID
-			rig.Check(c.T, syscall.Kill(reader, syscall.SIGSTOP))
+			rig.Halt(c.T, reader)
 			return func() { rig.Check(c.T, syscall.Kill(reader, syscall.SIGKILL)) }
 		},
 		"the coordinator is away": func(c counters) func() {
@@ -100,7 +100,7 @@ func TestStopThatNoReaderCanTestIsListedLater(t *testing.T) {
 			c := startCounters(t)
 			c.Admin.Do(append([]string{"break", "counter", "main.serve", "--if", needsReader}, flags...)...)
 			reader := rig.Must(c.Fleet.Status(t.Context())).Readers[0].PID
-			rig.Check(t, syscall.Kill(reader, syscall.SIGSTOP))
+			rig.Halt(t, reader)
 			<-c.send(0, "kept", "")
 			_ = syscall.Kill(reader, syscall.SIGKILL) // unless the coordinator has ended it
 			hit := awaitHits(c.Admin, 1)[0]
