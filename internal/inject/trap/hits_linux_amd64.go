@@ -88,7 +88,7 @@ func (p *Process) Lost() uint64 {
 	return p.header.lost.Load()
 }
 
-// LostBy is Lost for each breakpoint. Two whose IDs differ by a multiple of 128 share a count.
+// LostBy is Lost for each breakpoint. Once 128 have lost hits in a process, the next share their counts.
 func (p *Process) LostBy() map[uint32]uint64 {
 	if !p.use() {
 		return nil
@@ -98,7 +98,7 @@ func (p *Process) LostBy() map[uint32]uint64 {
 	for i := range p.header.lostBy {
 		if l := &p.header.lostBy[i]; l.count.Load() > 0 {
 			id, _ := splitEdition(l.id.Load())
-			lost[id] = uint64(l.count.Load())
+			lost[id] += uint64(l.count.Load())
 		}
 	}
 	return lost

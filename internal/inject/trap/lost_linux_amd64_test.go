@@ -1,11 +1,6 @@
 package trap
 
-import (
-	"fmt"
-	"testing"
-
-	"lull.example/lull/internal/base/knownbug"
-)
+import "testing"
 
 func TestEachBreakpointHasItsOwnCountOfLostHits(t *testing.T) {
 	const first, second, later = 3, 3 + 128, 50
@@ -18,9 +13,7 @@ func TestEachBreakpointHasItsOwnCountOfLostHits(t *testing.T) {
 	for _, hit := range x.Hits(0) {
 		total[hit.Breakpoint]++
 	}
-	var err error
 	if total[first] != passes || total[second] != passes {
-		err = fmt.Errorf("of %d passes each, these were kept or counted as lost: %v", passes, total)
+		t.Errorf("of %d passes each, these were kept or counted as lost: %v", passes, total)
 	}
-	knownbug.Expect(t, "breakpoints-share-skipped-count", err)
 }

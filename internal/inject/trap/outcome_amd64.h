@@ -69,7 +69,7 @@ flooding:
 	CMPQ   AX, $(const_largestWindow*match__size)
 	JCS    heavy
 	MOVL   trigger_id(R14), DI
-	LOSE(R12, DI)
+	LOSE(R12, DI, probeFlood, addFlood, countedFlood)
 	JMP    nextTrigger
 
 heavy:

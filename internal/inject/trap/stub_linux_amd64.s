@@ -31,12 +31,27 @@
 #define UNHELD_WAITS 25
 
 #define IF_FORBIDDEN(call, label) TESTB $(1<<(call&7)), (call>>3)(CX); JNZ label
-// LOSE counts a lost hit of a breakpoint. It destroys CX.
-#define LOSE(file, id) \
-	MOVL id, CX                                        \
-	ANDL $(const_lossSlots-1), CX                      \
-	MOVL id, (header_lostBy+loss_id)(file)(CX*8)       \
-	LOCK; INCL (header_lostBy+loss_count)(file)(CX*8)  \
+// LOSE counts a lost hit of a breakpoint, in the first count from its id on that is its own or
+// free. With none, it takes the first. It destroys AX, CX, R10 and R11, and needs three new labels.
+#define LOSE(file, id, probe, add, counted) \
+	MOVL  id, R11                                     \
+	BTSQ  $32, R11                                    \
+	MOVL  $const_lossSlots, R10                       \
+	MOVL  id, CX                                      \
+	ANDL  $(const_lossSlots-1), CX                    \
+probe:                                                \
+	XORL  AX, AX                                      \
+	LOCK; CMPXCHGQ R11, header_lostBy(file)(CX*8)     \
+	JEQ   counted                                     \
+	CMPL  AX, id                                      \
+	JEQ   add                                         \
+	INCL  CX                                          \
+	ANDL  $(const_lossSlots-1), CX                    \
+	DECL  R10                                         \
+	JNZ   probe                                       \
+add:                                                  \
+	LOCK; INCL (header_lostBy+loss_count)(file)(CX*8) \
+counted:                                              \
 	LOCK; INCQ header_lost(file)
 
 #define CLOCK(entry) MOVQ entry(R12), AX; CALL AX
@@ -346,7 +361,7 @@ copied:
 
 overflow:
 	MOVL (frame_matches-match__size+match_id)(BP)(R15*1), DI
-	LOSE(R12, DI)
+	LOSE(R12, DI, probeOverflow, addOverflow, countedOverflow)
 	SUBL $match__size, R15
 	JNZ  overflow
 	CMPL frame_parkName(BP), $0
@@ -382,13 +397,15 @@ resume:
 	RET
 
 sandboxed:
+	MOVQ AX, R9
 	MOVL site_triggers(R8)(AX*1), SI
 
 loseTrigger:
 	TESTL SI, SI
 	JZ    goOn
 	MOVL  trigger_id(R8)(SI*1), DI
-	LOSE(R8, DI)
+	LOSE(R8, DI, probeSandboxed, addSandboxed, countedSandboxed)
+	MOVQ  R9, AX
 	MOVL  trigger_next(R8)(SI*1), SI
 	JMP   loseTrigger
 
