@@ -2,27 +2,43 @@ package frontend
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
-func TestRestartOfAWrapperReturnsWithItsProgramArmed(t *testing.T) {
+// startWrapper runs a script whose first run starts the shop at once. Any later one runs other commands, which may call shop.
+func startWrapper(t *testing.T, first, later string) user {
 	t.Parallel()
 	u := newUser(t)
-	const script = "if [ -e pricing.address ]; then sleep 3; fi; exec %q pricing %q" // only a restart is slow
 	program := rig.Program("go", shopFolder)
-	u.write("service", fmt.Sprintf(script, program, u.dir))
+	u.write("shop", fmt.Sprintf("exec %q pricing %q", program, u.dir))
+	u.write("service", fmt.Sprintf("if [ -e pricing.address ]; then\n%s\nelse\n%s\nfi", later, first))
 	u.up("services: [{group: pricing, command: [sh, service]}]")
 	rig.Until(t, "it listens", func() bool { return u.read("pricing.address") != "" })
-	rig.Must(u.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 1 && s.Processes[0].Executable == program }))
+	rig.Must(u.Until(t.Context(), func(s api.Status) bool {
+		return slices.ContainsFunc(s.Processes, func(p api.Process) bool { return p.Executable == program })
+	}))
 	u.Do("break", "pricing", quoteLocation)
-	u.Do("restart", "pricing")
-	var err error
-	if armed := rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints[0].Armed; armed != 1 {
-		err = fmt.Errorf("restart returned with %d members armed", armed)
+	return u
+}
+
+func TestRestartOfAWrapperReturnsWithItsProgramArmed(t *testing.T) {
+	for name, script := range map[string][2]string{
+		"exec":   {"exec sh shop", "sleep 3; exec sh shop"},
+		"child":  {"sh shop; true", "sleep 3; sh shop; true"},
+		"daemon": {"setsid sh shop &", "setsid sh -c 'sleep 3; sh shop' &"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := startWrapper(t, script[0], script[1])
+			u.Do("restart", "pricing")
+			equal(t, "the members armed", rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints[0].Armed, 1)
+		})
 	}
-	knownbug.Expect(t, "restart-waits-only-for-wrapper", err)
+}
+
+func TestRestartOfAWrapperThatFailsSaysSo(t *testing.T) {
+	startWrapper(t, "exec sh shop", "sleep 1; exit 3").Refused("exited with code 3", "restart", "pricing")
 }

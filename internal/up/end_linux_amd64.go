@@ -52,15 +52,31 @@ func (c *children) endDaemons(spared func(pid int) bool) {
 // endService ends one child's process group, and what it has left in others as a daemon does. Either may outlive the child.
 // What it starts in order to shut down is left to it.
 func (c *children) endService(watch *stopwatch, child *child, name string) {
-	c.endAll(watch, func(first bool) map[int]bool {
-		return groupsBelow(func(int) bool { return false }, first, func(pid, group int) bool {
-			if _, taken := c.running[child.pid]; group == child.pid && (!taken || !child.gone()) {
-				return true
-			}
-			f, err := new(family.Gate).FamilyOf(pid)
-			return err == nil && f.Root.Pid == child.pid && f.Name == name
-		})
+	c.endAll(watch, func(first bool) map[int]bool { return c.groupsOf(child, name, first) })
+}
+
+// groupsOf is groupsBelow for one service. It needs c.mu.
+func (c *children) groupsOf(child *child, name string, deep bool) map[int]bool {
+	return groupsBelow(func(int) bool { return false }, deep, func(pid, group int) bool {
+		if _, taken := c.running[child.pid]; group == child.pid && (!taken || !child.gone()) {
+			return true
+		}
+		_, descends := rootOf(pid, child, name)
+		return descends
 	})
+}
+
+// hasEnded reports whether a service has exited, and has left nothing.
+func (c *children) hasEnded(child *child, name string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return child.gone() && len(c.groupsOf(child, name, false)) == 0
+}
+
+// rootOf returns the process that a service began as, if another process came from that.
+func rootOf(pid int, child *child, name string) (proc.ID, bool) {
+	f, err := new(family.Gate).FamilyOf(pid)
+	return f.Root, err == nil && f.Root.Pid == child.pid && f.Name == name
 }
 
 func anyProcess(_, _ int) bool { return true }

@@ -105,6 +105,7 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 			return restarted, fmt.Errorf("the fleet is stopped, so %s could not shut down; continue first", process.Name)
 		}
 		s.sayf("restarting %s", process.Name)
+		program := programOf(s.homeOf(process.Host), services[process.Name], process.Name)
 		s.children.endService(startStopwatch(s.homeOf(process.Host)), services[process.Name], process.Name)
 		started, err := s.startServices(ctx, []fleetfile.Process{process})
 		if err != nil {
@@ -116,6 +117,9 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 		}
 		if !awaitRunning(ctx, s.homeOf(process.Host), service) {
 			return restarted, fmt.Errorf("%s was started again, but still waits for the fleet or for its breakpoints; its output may say why", process.Name)
+		}
+		if program != "" && !s.awaitProgram(ctx, process, service, program) {
+			return restarted, fmt.Errorf("%s was started again, but has yet to run %s; its output may say why", process.Name, program)
 		}
 		if service.gone() && service.status != 0 {
 			return restarted, fmt.Errorf("%s was started again, and %s", process.Name, service.outcome())
