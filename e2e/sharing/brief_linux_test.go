@@ -1,13 +1,11 @@
 package sharing
 
 import (
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -20,12 +18,11 @@ func TestACaptureOfAPlainBuildThatEndsAtOnceKeepsItsVariables(t *testing.T) {
 	<-sendTo(address+"/"+address, "word", "")
 	id := awaitHits(c.Admin, 1)[0].ID
 	rig.Check(t, member.Signal(syscall.SIGKILL))
-	ended, err := c.Run(t.Context(), "stack", "--locals", "--all", "--hit", id)
+	ended := c.Admin.Do("stack", "--locals", "--all", "--hit", id)
 	_, address = c.launch(c.Hosts[0], "lasting", program)
 	<-sendTo(address+"/"+address, "word", "")
 	running := c.Admin.Do("stack", "--locals", "--all", "--hit", awaitHits(c.Admin, 2)[1].ID)
 	if lost := strings.Count(ended, "optimised away") - strings.Count(running, "optimised away"); lost > 0 {
-		err = fmt.Errorf("%d more variables are optimised away than while the build runs", lost)
+		t.Errorf("%d more variables are optimised away than while the build runs", lost)
 	}
-	knownbug.Expect(t, "brief-plain-build-loses-variables", err)
 }

@@ -26,12 +26,13 @@ const (
 	sourcesPrunePeriod               = time.Minute
 )
 
-// A sourceKeeper copies the source of plain builds while they run, since their stored hits cannot be read without it.
+// A sourceKeeper copies the source of plain builds while they run, or just after, since their stored hits cannot be read without it.
 type sourceKeeper struct {
 	*fleet
 	store builds.Sources
 
 	begun  sync.Map // of the builds that are being kept, or have been
+	late   sync.Map // by build: the incarnation whose host no longer knew where to look
 	pruned time.Time
 }
 
@@ -42,26 +43,46 @@ func (c *sourceKeeper) look(ctx context.Context) {
 	for intent := range maps.Values(c.orders.Get().Intents.ByID) {
 		groups[intent.Group] = true
 	}
-	for _, process := range c.hosts.Residents(func(p api.Process) bool {
+	isNew := func(p api.Process) bool {
 		_, begun := c.begun.Load(p.Build)
-		return !begun && p.Build != "" && (groups[p.Group] || groups[api.AnyGroup] || slices.Contains(needed, p.Build))
+		return !begun && p.Build != ""
+	}
+	for _, process := range c.hosts.Residents(func(p api.Process) bool {
+		return isNew(p) && (groups[p.Group] || groups[api.AnyGroup] || slices.Contains(needed, p.Build))
 	}) {
-		if process.Link.Ctx.Err() != nil {
-			continue
+		c.begin(ctx, process)
+	}
+	seen := map[string]bool{}
+	for _, process := range c.hosts.Ended(func(p api.Process) bool { return isNew(p) && slices.Contains(needed, p.Build) }) {
+		if late, _ := c.late.Load(process.Build); !seen[process.Build] && late != process.Incarnation {
+			c.begin(ctx, process)
 		}
-		if _, begun := c.begun.LoadOrStore(process.Build, true); !begun {
-			go func() {
-				if c.keep(ctx, process) != nil {
-					notify.Sleep(ctx, sourcesAgain)
-					c.begun.Delete(process.Build)
-				}
-			}()
-		}
+		seen[process.Build] = true
 	}
 	if time.Since(c.pruned) > sourcesPrunePeriod && c.hasEveryHit() {
 		c.pruned = time.Now()
 		c.prune()
 	}
+}
+
+func (c *sourceKeeper) begin(ctx context.Context, process hosts.Resident) {
+	if process.Link.Ctx.Err() != nil {
+		return
+	}
+	if _, begun := c.begun.LoadOrStore(process.Build, true); begun {
+		return
+	}
+	go func() {
+		err := c.keep(ctx, process)
+		if err == nil {
+			return
+		}
+		if rpc.CodeOf(err) == rpc.NotFound {
+			c.late.Store(process.Build, process.Incarnation)
+		}
+		notify.Sleep(ctx, sourcesAgain)
+		c.begun.Delete(process.Build)
+	}()
 }
 
 func (c *sourceKeeper) keep(ctx context.Context, process hosts.Resident) error {
@@ -96,6 +117,7 @@ func (c *sourceKeeper) prune() {
 			return true
 		}
 		c.begun.Delete(string(build))
+		c.late.Delete(string(build))
 		return false
 	})
 }

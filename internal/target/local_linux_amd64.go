@@ -29,6 +29,8 @@ type Local struct {
 	// Clocks, if it is set, reads the process's.
 	Clocks func() (wall, monotonic int64)
 	Traps  *trap.Process // nil if the process can have no breakpoints
+	// Leaves is where its source may be once it has ended, or nil.
+	Leaves *Surroundings
 
 	identity Identity
 	program  program
@@ -72,7 +74,7 @@ func readProgram(file io.ReaderAt) (p program, err error) {
 // Open prepares to read a process, which may be running, frozen, or at its exec stop.
 // It fails as CheckBuild does if the program cannot be read.
 func Open(pid int, incarnation uint64, traps *trap.Process, freezer *freeze.Freezer) (_ *Local, err error) {
-	p := &Local{Traps: traps, identity: Identity{Incarnation: incarnation}, pid: pid, freezer: freezer}
+	p := &Local{Traps: traps, Leaves: LastingSurroundings(pid), identity: Identity{Incarnation: incarnation}, pid: pid, freezer: freezer}
 	defer func() {
 		if err != nil {
 			p.Close()

@@ -31,17 +31,42 @@ type SourceQuery struct {
 	Sum string `json:"sum,omitempty"`
 }
 
+// Surroundings are where a process's source may be.
+type Surroundings struct {
+	root string    // the way to its files, or "" if they are the host's
+	near [2]string // its folder and its binary
+}
+
+func surroundingsOf(pid int) Surroundings {
+	process := fmt.Sprintf("/proc/%d/", pid)
+	s := Surroundings{root: process + "root"}
+	for i, link := range []string{"cwd", "exe"} {
+		s.near[i], _ = os.Readlink(process + link)
+	}
+	return s
+}
+
+// LastingSurroundings returns those that a process will leave when it ends, or nil if its files go with it.
+func LastingSurroundings(pid int) *Surroundings {
+	s := surroundingsOf(pid)
+	its, errIts := os.Stat(s.root)
+	ours, errOurs := os.Stat("/")
+	if errIts != nil || errOurs != nil || !os.SameFile(its, ours) {
+		return nil
+	}
+	return &Surroundings{near: s.near}
+}
+
 // places lists where a file may be: where it was built, in a checkout around
 // a process or its binary, or in this host's Go installation.
-func (q SourceQuery) places(pid int) (places []string) {
-	process := fmt.Sprintf("/proc/%d/", pid)
+func (q SourceQuery) places(s Surroundings) (places []string) {
 	if path.IsAbs(q.File) {
-		places = append(places, process+"root"+q.File, q.File)
+		places = append(places, s.root+q.File, q.File)
 	} else if q.GoVersion != "" {
 		places = LibraryPlaces(q.File, q.GoVersion)
 	}
-	for _, link := range []string{"cwd", "exe"} {
-		if near, _ := os.Readlink(process + link); q.Module != "" {
+	for _, near := range s.near {
+		if q.Module != "" {
 			if root, module := FindModule(near); module == q.Module {
 				places = append(places, path.Join(root, q.InModule))
 			}
@@ -50,10 +75,13 @@ func (q SourceQuery) places(pid int) (places []string) {
 	return places
 }
 
-// Find returns the text of the file, if this host has it near a process. A build can name any
-// file of the host, so one that is neither Go nor assembly is read only if the build has its sum.
-func (q SourceQuery) Find(pid int) (string, error) {
-	places := q.places(pid)
+// Find returns the text of the file, if this host has it near a process.
+func (q SourceQuery) Find(pid int) (string, error) { return q.FindIn(surroundingsOf(pid)) }
+
+// FindIn is Find for a process that may have ended. A build can name any file of
+// the host, so one that is neither Go nor assembly is read only if the build has its sum.
+func (q SourceQuery) FindIn(s Surroundings) (string, error) {
+	places := q.places(s)
 	if text, ok := FirstText(places, func(text string) bool { return api.SourceSum(text) == q.Sum }); ok {
 		return text, nil
 	}

@@ -97,5 +97,12 @@ func (a *Lender) Original(_ context.Context, at hostapi.Position) (hostapi.Posit
 }
 
 func (a *Lender) FindSource(_ context.Context, request hostapi.FindSourceRequest) (string, error) {
-	return members.Read(a.Members, request.Incarnation, func(m *members.Member) (string, error) { return m.Local.Source(request.Query) })
+	text, err := members.Read(a.Members, request.Incarnation, func(m *members.Member) (string, error) { return m.Local.Source(request.Query) })
+	if rpc.CodeOf(err) != rpc.NotFound {
+		return text, err
+	}
+	if left := a.Members.SurroundingsOf(request.Incarnation); left != nil {
+		return request.Query.FindIn(*left)
+	}
+	return "", err
 }

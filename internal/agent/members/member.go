@@ -59,6 +59,8 @@ type Member struct {
 type Table struct {
 	mu   sync.Mutex
 	list atomic.Pointer[[]*Member] // replaced, never edited, so that a scan takes no lock
+
+	surroundings sync.Map // see SurroundingsOf
 }
 
 func (t *Table) All() []*Member {
@@ -99,7 +101,10 @@ func (t *Table) WithID(id proc.ID) *Member {
 func (t *Table) Edit(edit func([]*Member) []*Member) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.list.Store(new(edit(slices.Clone(t.All()))))
+	before := t.All()
+	after := edit(slices.Clone(before))
+	t.noteEnded(before, after)
+	t.list.Store(&after)
 }
 
 func IsSevered(m *Member) bool { return m.Severed }
