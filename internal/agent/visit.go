@@ -155,12 +155,15 @@ func (v *visit) trace() {
 	}
 }
 
-// whose says whether a request is one that the breakpoint is for. A reader must, if that rests on the copier's guess at a context.
+// whose says whether a request is one that the breakpoint is for. A reader must, if that has no proof, or only the copier's guess at a context.
 func (v *visit) whose(chain token.Chain, unproven *token.Chain) pass.Answer {
-	if v.isOwn(chain) && unproven != nil && !v.isOwn(*unproven) {
+	switch {
+	case !chain.MayBeFor(v.intent.Selector()):
+		return pass.No
+	case !v.isOwn(chain), unproven != nil && !v.isOwn(*unproven):
 		return pass.Unknown
 	}
-	return pass.Known(v.isOwn(chain))
+	return pass.Yes
 }
 
 func (v *visit) isOwn(chain token.Chain) bool { return chain.IsFor(v.intent.Selector()) }

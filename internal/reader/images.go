@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"errors"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hostapi"
@@ -62,21 +63,27 @@ func imageEval(p *inspect.Process, _ *image.Image, request readerapi.EvalRequest
 	return p.Eval(request.Place, request.Expr, request.Page)
 }
 
+var errUnproven = errors.New("nothing proves whose work it was: a goroutine of the request had dropped its context, or had another request's; pass the context on, or use --if")
+
 func imagePass(p *inspect.Process, m *image.Image, request readerapi.PassRequest) (reading hostapi.Reading, err error) {
+	proven := true
 	if selects := request.For != (token.Selector{}); selects || m.GuessesTrace() {
 		switch chain, err := p.ChainOf(m); {
 		case err != nil && selects:
 			return hostapi.Reading{Problem: err.Error()}, nil
 		case err != nil:
-		case !chain.IsFor(request.For):
+		case !chain.MayBeFor(request.For):
 			return reading, nil
 		default:
-			reading.Trace = chain.ProvenTrace()
+			reading.Trace, proven = chain.ProvenTrace(), chain.IsFor(request.For)
 		}
 	}
 	if reading.Met = true; request.Test != "" && m.Thread != nil {
 		at := &inspect.Location{Tests: map[uint64]string{m.Thread.PC: request.Test}, Depths: map[uint64]int{m.Thread.PC: m.Thread.Depth}}
 		reading.Met, err = p.Test(at, trap.Hit{})
+	}
+	if reading.Met && !proven {
+		reading.Met, err = false, errUnproven
 	}
 	if err == nil && reading.Met && request.Log != "" {
 		reading.Message, err = p.Log(trap.Hit{}, request.Log)

@@ -42,7 +42,12 @@ type Selector struct {
 
 // IsFor reports whether the work is proven to be for a request that s picks. The zero Selector picks all work.
 func (c Chain) IsFor(s Selector) bool {
-	return s == Selector{} || !c.Unproven && (s.Owner == 0 || c.Token.Tag == s.Owner) && (s.Trace.IsZero() || c.Trace == s.Trace)
+	return s == Selector{} || !c.Unproven && c.MayBeFor(s)
+}
+
+// MayBeFor is IsFor with no need of proof: it is enough that such a request started the work.
+func (c Chain) MayBeFor(s Selector) bool {
+	return (s.Owner == 0 || c.Token.Tag == s.Owner) && (s.Trace.IsZero() || c.Trace == s.Trace)
 }
 
 // ProvenTrace returns the trace id of the request that the work is proven to be for, or "".

@@ -1,13 +1,14 @@
-# `--mine` and `--trace` miss a goroutine that dropped its context, in silence
-
-Open.
+# `--mine` and `--trace` missed a goroutine that dropped its context, in silence
 
 Found by a model tester who read the manual's limits.
 
-**Cause.** Only a context or a handler proves whose work a goroutine does. A pass with neither is dropped like another user's, since a worker that one
-request started may be doing any job.
+**Cause.** Only a context or a handler proves whose work a goroutine does. A pass with neither was dropped like another user's, though it had not been judged.
 
-**Not tried yet.** Firing there would list strangers' requests. Counting the passes of goroutines that the owner's request started, and saying so on
-the breakpoint, would end the silence.
+**Fix.** A pass that meets its condition, in a goroutine of the owner's request with no proof either way, is counted on the breakpoint with that reason.
+`lull breakpoints`, the prompt and editors show it. It is no hit, since a worker that one request started may be doing any job. The same goes for a handler that has another request's context.
 
-**Test.** `TestMineTellsOfAPassThatDroppedItsContext` in e2e/finding, as an expected failure.
+**Cost.** None: a reader already looked at these passes.
+
+**What is left.** As the manual says, `--mine` does not fire in a worker that the request did not start. The process lets those pass, so they are not counted.
+
+**Test.** `TestMineTellsOfAPassThatDroppedItsContext` in e2e/finding.

@@ -63,7 +63,7 @@ type Arrival struct {
 	Holds    bool // its thread holds the host's clock
 	Untested bool // the process could not test all of its condition
 	Selects  bool // the breakpoint is only for some requests; the process has tested just the one that started the goroutine
-	Handles  bool // its goroutine runs that request's handler, so the process's test can stand in for a copy
+	Handles  bool // its goroutine runs that request's handler with no other's context, so the process's test can stand in for a copy
 	Counts   bool // the breakpoint has a hit count
 }
 
@@ -206,8 +206,8 @@ func (p *Pass) ReaderFailed(why string) {
 // Refused says why the pass cannot stop the fleet. It goes on as a capture.
 func (p *Pass) Refused(why string) { p.holds, p.refusal = false, why }
 
-// Unreadable says that there will be no copy of the thread, or no reading of it. With no copy to
-// say otherwise, a handler works for its own request. Whom any other goroutine works for is not known.
+// Unreadable says that there will be no copy of the thread, or no reading of it. Whom it works for
+// is then known only if the process has proven that.
 func (p *Pass) Unreadable(why string) {
 	p.holds, p.unreadable = false, why
 	if p.request == Unknown && !p.traced && p.handles {

@@ -8,6 +8,9 @@ const GStackLo, GStackHi, GStackGuard, GM, GSavedSP = 0, 8, 16, 48, 56
 // In an m: the g of its signal stack, and the bounds that this had if the thread came with a stack of its own.
 const MSignalG, MOwnSignalStack = 72, 80
 
+// ArgumentRegisters are x86-64's, by their DWARF numbers, in the order in which Go passes the words of arguments.
+var ArgumentRegisters = []int{0, 3, 2, 5, 4, 8, 9, 10, 11}
+
 // Values of a g's status.
 const (
 	StatusIdle, StatusRunnable, StatusRunning, StatusSyscall, StatusWaiting = 0, 1, 2, 3, 4
@@ -44,6 +47,7 @@ const (
 	StructFields, StructFieldCount      = 56, 64
 	FieldType, FieldOffset, FieldSize   = 8, 16, 24
 	ItabType, ItabSize                  = 8, 32
+	InterfaceMethodCount                = 64
 
 	KindMask      = 1<<5 - 1
 	DirectBit     = 1 << 5 // of the kind until Go 1.25, and of the flags since
@@ -95,13 +99,14 @@ var records = map[string]map[string]uint64{
 	},
 	"runtime.inlinedCall": {"parentPc": InlinedCallSite, size: InlinedSize},
 
-	"internal/abi.Type":        {"PtrBytes": TypePointerBytes, "Hash": TypeHash, "TFlag": TypeFlags, "Kind_": TypeKind, "Str": TypeName, size: TypeSize},
-	"internal/abi.PtrType":     {"Elem": ElemType},
-	"internal/abi.SliceType":   {"Elem": ElemType},
-	"internal/abi.ArrayType":   {"Elem": ElemType, "Len": ArrayLength},
-	"internal/abi.StructType":  {"Fields": StructFields, "Fields.len": StructFieldCount},
-	"internal/abi.StructField": {"Name": 0, "Typ": FieldType, "Offset": FieldOffset, size: FieldSize},
-	"internal/abi.ITab":        {"Type": ItabType, size: ItabSize},
+	"internal/abi.Type":          {"PtrBytes": TypePointerBytes, "Hash": TypeHash, "TFlag": TypeFlags, "Kind_": TypeKind, "Str": TypeName, size: TypeSize},
+	"internal/abi.PtrType":       {"Elem": ElemType},
+	"internal/abi.SliceType":     {"Elem": ElemType},
+	"internal/abi.ArrayType":     {"Elem": ElemType, "Len": ArrayLength},
+	"internal/abi.StructType":    {"Fields": StructFields, "Fields.len": StructFieldCount},
+	"internal/abi.StructField":   {"Name": 0, "Typ": FieldType, "Offset": FieldOffset, size: FieldSize},
+	"internal/abi.InterfaceType": {"Methods.len": InterfaceMethodCount},
+	"internal/abi.ITab":          {"Type": ItabType, size: ItabSize},
 
 	"internal/abi.MapType internal/abi.SwissMapType": {"Group": MapGroupType},
 	"internal/runtime/maps.Map": {

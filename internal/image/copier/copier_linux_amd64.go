@@ -194,10 +194,14 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	}
 	own := func(page *[pageSize]byte, addr uint64) bool { return local.Traps.ReadCopy(hit, page, addr) }
 	m, err := p.copyThread(thread.Copied(), own, options, func() bool { return true })
-	if err == nil {
-		m.CutShort = options.Size > image.DefaultSize
+	if err != nil {
+		return nil, err
 	}
-	return m, err
+	if hit.Marks&(trap.Doubted|trap.Own) == trap.Doubted && (m.Unproven == nil || !m.Unproven.Disputed) { // the other request may have ended since
+		return nil, errors.New("it was copied too late to tell whether its handler was doing another request's job")
+	}
+	m.CutShort = options.Size > image.DefaultSize
+	return m, nil
 }
 
 // copyThread reads the thread's own copy of some pages, or else the process, which counts for as long as the thread stays.

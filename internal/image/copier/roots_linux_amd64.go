@@ -1,6 +1,9 @@
 package copier
 
-import "lull.example/lull/internal/image"
+import (
+	"lull.example/lull/internal/base/goruntime"
+	"lull.example/lull/internal/image"
+)
 
 func rankOf(w stackWord) (r rank) {
 	if !w.live && w.depth > 0 {
@@ -23,8 +26,8 @@ func (c *copying) addTypedRoots(s *stack) {
 			c.addTypedRoot(image.Root{Kind: image.RootInterface}, first, second)
 		}
 	}
-	for i := 1; s.thread != nil && i < len(argumentRegisters); i++ {
-		first, second := s.thread.General[argumentRegisters[i-1]], s.thread.General[argumentRegisters[i]]
+	for i := 1; s.thread != nil && i < len(goruntime.ArgumentRegisters); i++ {
+		first, second := s.thread.General[goruntime.ArgumentRegisters[i-1]], s.thread.General[goruntime.ArgumentRegisters[i]]
 		c.addTypedRoot(image.Root{Kind: image.RootInterface}, &stackWord{value: first}, &stackWord{value: second, own: true, live: true})
 	}
 }

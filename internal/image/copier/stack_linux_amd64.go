@@ -146,8 +146,8 @@ func (c *copying) contexts(s *stack) (live, dead []uint64) {
 	isContext := func(first, second uint64) bool {
 		return c.looksLikeInterface(first, second) && c.dynamicTypeOf(first).isContext
 	}
-	for i := 1; i < len(argumentRegisters); i++ {
-		if word := s.thread.General[argumentRegisters[i]]; isContext(s.thread.General[argumentRegisters[i-1]], word) {
+	for i := 1; i < len(goruntime.ArgumentRegisters); i++ {
+		if word := s.thread.General[goruntime.ArgumentRegisters[i]]; isContext(s.thread.General[goruntime.ArgumentRegisters[i-1]], word) {
 			live = append(live, word)
 		}
 	}

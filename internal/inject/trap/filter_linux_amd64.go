@@ -2,6 +2,7 @@ package trap
 
 import (
 	"debug/elf"
+	"errors"
 	"fmt"
 	"io"
 	"unsafe"
@@ -12,7 +13,8 @@ import (
 )
 
 // filter returns the condition that stands for b's Owner, Trace and G, or nil, and the value of a pass that is a hit.
-func (b Breakpoint) filter(exe io.ReaderAt) (filter, verdict *cond.Expr, _ error) {
+// That may come in several forms, of which the later ones are smaller and prove less.
+func (b Breakpoint) filter(exe io.ReaderAt) (filter *cond.Expr, verdicts []*cond.Expr, _ error) {
 	var marks Marks
 	if b.Whole {
 		marks = Met
@@ -21,9 +23,9 @@ func (b Breakpoint) filter(exe io.ReaderAt) (filter, verdict *cond.Expr, _ error
 		filter = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
 	}
 	if b.Owner == 0 && b.Trace.IsZero() {
-		return filter, marked(marks), nil
+		return filter, []*cond.Expr{marked(marks)}, nil
 	}
-	woven, err := locateRecords(exe)
+	program, woven, err := locateRecords(exe)
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot tell whose a request is: %w", err)
 	}
@@ -32,11 +34,23 @@ func (b Breakpoint) filter(exe io.ReaderAt) (filter, verdict *cond.Expr, _ error
 		filter = both(filter, cond.Equal(tag, cond.Const(uint64(b.Owner))))
 	}
 	if !b.Trace.IsZero() {
-		var state abi.LullG
-		serving := woven.TagOffset - uint64(unsafe.Offsetof(state.Tag)) + uint64(unsafe.Offsetof(state.Serving))
-		filter = both(filter, hasTrace(cond.Load(cond.Offset(cond.Reg(cond.G), int64(serving)), 8), b.Trace))
+		filter = both(filter, hasTrace(servedBy(woven, cond.Reg(cond.G)), b.Trace))
 	}
-	return filter, cond.If(runsHandler(woven), marked(marks|InHandler), marked(marks)), nil
+	searched := cond.If(mayBeDisputed(program, woven), marked(marks|Doubted), marked(marks|InHandler))
+	for _, inHandler := range []*cond.Expr{searched, marked(marks | Doubted)} {
+		verdicts = append(verdicts, cond.If(runsHandler(woven), inHandler, marked(marks)))
+	}
+	return filter, verdicts, nil
+}
+
+// compile returns the code of a test with the first verdict that fits.
+func (p *Process) compile(test *cond.Expr, verdicts []*cond.Expr, bias uint64) (code []byte, err error) {
+	for _, verdict := range verdicts {
+		if code, err = cond.Compile(onlyIf(test, verdict), bias, p.pluginBiases()...); !errors.Is(err, cond.ErrTooComplex) {
+			break
+		}
+	}
+	return code, err
 }
 
 func marked(marks Marks) *cond.Expr { return cond.Const(uint64(marks)<<marksAt | 1) }
@@ -51,13 +65,23 @@ func onlyIf(test, verdict *cond.Expr) *cond.Expr {
 
 // runsHandler tests whether the goroutine runs the handler of the request that it serves.
 func runsHandler(woven token.Binary) *cond.Expr {
-	var state abi.LullG
-	field := func(offset uintptr, size int) *cond.Expr {
-		return cond.Load(cond.Offset(cond.Reg(cond.G), int64(woven.TagOffset)-int64(unsafe.Offsetof(state.Tag))+int64(offset)), size)
-	}
-	record := field(unsafe.Offsetof(state.Record), 8)
-	handler := cond.And(record, cond.Load(cond.Offset(record, int64(unsafe.Offsetof(abi.LullRecord{}.Handler))), 1))
-	return cond.Or(handler, field(unsafe.Offsetof(state.Acting), 1))
+	g := cond.Reg(cond.G)
+	return cond.Or(isHandler(woven, g), stateOf(woven, g, unsafe.Offsetof(abi.LullG{}.Acting), 1))
+}
+
+// stateOf loads a field of a goroutine's abi.LullG.
+func stateOf(woven token.Binary, g *cond.Expr, offset uintptr, size int) *cond.Expr {
+	return cond.Load(cond.Offset(g, int64(woven.TagOffset)-int64(unsafe.Offsetof(abi.LullG{}.Tag))+int64(offset)), size)
+}
+
+func servedBy(woven token.Binary, g *cond.Expr) *cond.Expr {
+	return stateOf(woven, g, unsafe.Offsetof(abi.LullG{}.Serving), 8)
+}
+
+// isHandler tests whether a server has called a handler on a goroutine.
+func isHandler(woven token.Binary, g *cond.Expr) *cond.Expr {
+	record := stateOf(woven, g, unsafe.Offsetof(abi.LullG{}.Record), 8)
+	return cond.And(record, cond.Load(cond.Offset(record, int64(unsafe.Offsetof(abi.LullRecord{}.Handler))), 1))
 }
 
 // hasTrace tests a *abi.LullInbound, which may be nil.
@@ -71,12 +95,13 @@ func hasTrace(request *cond.Expr, id token.TraceID) *cond.Expr {
 	})
 }
 
-func locateRecords(exe io.ReaderAt) (token.Binary, error) {
+func locateRecords(exe io.ReaderAt) (*elf.File, token.Binary, error) {
 	f, err := elf.NewFile(exe)
 	if err != nil {
-		return token.Binary{}, fmt.Errorf("read the program: %w", err)
+		return nil, token.Binary{}, fmt.Errorf("read the program: %w", err)
 	}
-	return token.Locate(f)
+	woven, err := token.Locate(f)
+	return f, woven, err
 }
 
 // locateHolds tells the stub how to hold a reply, and reports whether it can.
@@ -84,7 +109,7 @@ func (p *Process) locateHolds(exe io.ReaderAt) bool {
 	if p.header.gHold != 0 {
 		return true
 	}
-	woven, err := locateRecords(exe)
+	_, woven, err := locateRecords(exe)
 	if err != nil {
 		return false
 	}

@@ -97,13 +97,15 @@ type Marks uint8
 const (
 	// Met says that the pass meets all of its condition.
 	Met Marks = 1 << iota
-	// InHandler says that its goroutine runs the handler of a request with the Owner and the Trace.
-	// Any other goroutine was only started by one, and may work for another.
+	// InHandler says that its goroutine runs the handler of a request with the Owner and the Trace, and has
+	// no context of another that is being served. Any other goroutine may be doing another's job.
 	InHandler
 	// Own says that an agent has proven its request to be one that the breakpoint is for.
 	Own
 	// Settled says that an agent has finished with it.
 	Settled
+	// Doubted is in place of InHandler, for a handler that may have such a context.
+	Doubted
 )
 
 // The stub knows a breakpoint by one word. A low ID leaves room in it for the edition.

@@ -1,0 +1,98 @@
+package trap
+
+import (
+	"debug/elf"
+	"math"
+	"reflect"
+	"slices"
+	"unsafe"
+
+	"lull.example/lull/internal/base/goruntime"
+	"lull.example/lull/internal/inject/trap/cond"
+	"lull.example/lull/internal/token"
+	"lull.example/lull/internal/token/abi"
+)
+
+// A handler may be doing another request's job, as the leader of a group commit does. A copy shows
+// that by the contexts in its registers and stack. This is the same search, for a pass that gets no copy.
+
+const (
+	wordBytes      = 8
+	contextMethods = 4
+	// searchedParents is how far up a context is followed. The machine has no loop for it, so each takes room.
+	searchedParents = 24
+	// tooDeep stands for the request of a context with more parents than that.
+	tooDeep = 1
+)
+
+// mayBeDisputed is false only if the goroutine has no context of another request that is still being served.
+func mayBeDisputed(exe *elf.File, woven token.Binary) *cond.Expr {
+	registers := cond.Const(uint64(len(goruntime.ArgumentRegisters)))
+	stackBytes := cond.Sub(wordAt(cond.Reg(cond.G), goruntime.GStackHi), cond.Reg(cond.SP))
+	pairs := cond.Offset(cond.Add(registers, cond.Quo(stackBytes, cond.Const(wordBytes), false)), -1)
+	isAnothers := func(request *cond.Expr) *cond.Expr {
+		handler := wordAt(request, int64(unsafe.Offsetof(abi.LullInbound{}.Handler)))
+		isServed := cond.And(cond.Equal(servedBy(woven, handler), request), isHandler(woven, handler))
+		isOwn := cond.Equal(request, servedBy(woven, cond.Reg(cond.G)))
+		return cond.And(request, cond.Or(cond.Equal(request, cond.Const(tooDeep)), cond.And(cond.Not(isOwn), isServed)))
+	}
+	found := cond.Find(pairs, func(i *cond.Expr) *cond.Expr {
+		return cond.Let(threadWord(i), func(table *cond.Expr) *cond.Expr {
+			return cond.And(mayBeAddress(table), cond.Let(cond.Let(cond.Offset(i, 1), threadWord), func(data *cond.Expr) *cond.Expr {
+				disputes := cond.And(mayBeContexts(exe, table), cond.Let(requestIn(data, searchedParents), isAnothers))
+				return cond.And(mayBeAddress(data), cond.Try(disputes, cond.Const(0))) // what cannot be read is no request's context
+			}))
+		})
+	})
+	return cond.Try(found, cond.Const(1))
+}
+
+func wordAt(addr *cond.Expr, offset int64) *cond.Expr {
+	return cond.Load(cond.Offset(addr, offset), wordBytes)
+}
+
+// threadWord counts through the registers that have arguments, and on through the stack.
+func threadWord(i *cond.Expr) *cond.Expr {
+	registers := goruntime.ArgumentRegisters
+	inRegister := cond.Const(0)
+	for n, register := range slices.Backward(registers) {
+		inRegister = cond.If(cond.Equal(i, cond.Const(uint64(n))), cond.Reg(cond.Register(register)), inRegister)
+	}
+	onStack := wordAt(cond.Add(cond.Reg(cond.SP), cond.Mul(i, cond.Const(wordBytes))), -int64(len(registers))*wordBytes)
+	return cond.If(cond.Less(i, cond.Const(uint64(len(registers))), false), inRegister, onStack)
+}
+
+// mayBeAddress rules out most numbers, since a fault costs as much as the trap.
+func mayBeAddress(word *cond.Expr) *cond.Expr {
+	const lowest = 1 << 20
+	inRange := cond.Less(cond.Offset(word, -lowest), cond.Const(1<<goruntime.AddressBits-lowest), false)
+	return cond.And(inRange, cond.Not(cond.BitAnd(word, cond.Const(wordBytes-1))))
+}
+
+// mayBeContexts tests whether a table of methods is that of an interface with as many as context.Context has.
+func mayBeContexts(exe *elf.File, table *cond.Expr) *cond.Expr {
+	start, end := uint64(math.MaxUint64), uint64(0)
+	for _, segment := range exe.Progs {
+		if segment.Type == elf.PT_LOAD {
+			start, end = min(start, segment.Vaddr), max(end, segment.Vaddr+segment.Filesz)
+		}
+	}
+	return cond.Let(wordAt(table, 0), func(typ *cond.Expr) *cond.Expr {
+		inProgram := cond.Less(cond.Sub(typ, cond.Global(start)), cond.Const(end-start), false)
+		kind := cond.BitAnd(cond.Load(cond.Offset(typ, goruntime.TypeKind), 1), cond.Const(goruntime.KindMask))
+		hasAsMany := cond.Equal(wordAt(typ, goruntime.InterfaceMethodCount), cond.Const(contextMethods))
+		return cond.And(inProgram, cond.And(cond.Equal(kind, cond.Const(uint64(reflect.Interface))), hasAsMany))
+	})
+}
+
+// requestIn is token.RequestIn, which may also give tooDeep.
+func requestIn(context *cond.Expr, parents int) *cond.Expr {
+	if parents < 0 {
+		return cond.Const(tooDeep)
+	}
+	return cond.Let(context, func(context *cond.Expr) *cond.Expr {
+		seal, request := wordAt(context, 2*wordBytes), wordAt(context, 3*wordBytes)
+		inCarrier := cond.If(cond.Equal(cond.BitXor(seal, request), cond.Const(abi.LullSeal)), request, requestIn(wordAt(context, wordBytes), parents-1))
+		return cond.If(wordAt(context, 0), inCarrier, cond.Const(0))
+	})
+}
