@@ -4,28 +4,12 @@ package finding
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/knownbug"
 )
-
-func TestMineTellsOfAPassThatDroppedItsContext(t *testing.T) {
-	f := start(t)
-	ada := f.Invite("ada", api.RoleDebug)
-	set(ada, "main.leaf", "--mine", "--log", "{name}")
-	f.send("/detached/a", "Lull-Tag", "ada")
-	f.send("/here/b", "Lull-Tag", "ada")
-	var names string
-	rig.Until(t, "the later pass is listed", func() bool { _, names = f.hits(); return strings.Contains(names, "b") })
-	var err error
-	if names == "b" && rig.Ask[api.BreakpointList](ada, "breakpoints").Breakpoints[0].Warning == "" {
-		err = errors.New("the pass has no hit, and the breakpoint no warning")
-	}
-	knownbug.Expect(t, "mine-misses-dropped-context", err)
-}
 
 // The agent is stopped, which stands for the moment between a pass and its first disk.
 func TestAHostsLastHitOutlivesItsPower(t *testing.T) {

@@ -4,13 +4,14 @@ package finding
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 // A process keeps 16 copies, so most of these passes have none.
@@ -27,15 +28,55 @@ func TestMineListsNoUncopiedPassOfALeaderForAStranger(t *testing.T) {
 		}
 	})
 	f.send("/here/last", "Lull-Tag", "ada")
-	ada.Do("clear", "--all")
-	var err error
-	if hits := rig.Ask[api.HitList](f.Admin, "hits").Hits; len(hits) > 1 {
-		err = fmt.Errorf("%d passes for a stranger's job are listed as the owner's", len(hits)-1)
-	}
-	knownbug.Expect(t, "mine-lists-uncopied-leader", err)
+	rig.Until(t, "each pass is listed or told of", func() bool { return f.accountedFor() == 41 })
+	f.expect("last")
 }
 
-func TestUntilStopsWhereALeaderDoesTheJob(t *testing.T) {
+// accountedFor counts the newest breakpoint's hits, and the passes of which it says that they could not be judged.
+func (f *fleet) accountedFor() int {
+	b := slices.MaxFunc(f.breakpoints(), func(a, b api.Breakpoint) int { return a.ID - b.ID })
+	passes := b.Hits
+	for _, fault := range b.Faults {
+		passes += fault.Passes
+	}
+	return passes
+}
+
+// The owner's connection is older than the stranger's, so its stack has nothing that the stranger's left.
+func TestMineListsUncopiedPassesWhileAStrangerIsServed(t *testing.T) {
+	f := start(t)
+	ada := f.Invite("ada", api.RoleDebug)
+	connection := &http.Transport{MaxConnsPerHost: 1}
+	defer connection.CloseIdleConnections()
+	sendOwn := func() {
+		request := rig.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+f.address+"/here/own", nil))
+		request.Header.Set("Lull-Tag", "ada")
+		response, err := connection.RoundTrip(request)
+		rig.Check(t, err)
+		rig.Check(t, response.Body.Close())
+	}
+	sendOwn()
+	set(f.Admin, "main.handOver", "--log", "begun", "--times", "1")
+	var follower sync.WaitGroup
+	follower.Go(func() { f.send("/follow/stranger") })
+	rig.Until(t, "the stranger waits", func() bool { _, names := f.hits(); return names == "begun" })
+	id := set(ada, "main.leaf", "--mine", "--log", "{name}")
+	const passes = 40
+	f.withoutAgent(func() {
+		for range passes {
+			sendOwn()
+		}
+	})
+	f.send("/lead/other")
+	follower.Wait()
+	rig.Until(t, "each pass is listed or told of", func() bool { return f.accountedFor() == passes })
+	if hits := rig.Ask[api.HitList](f.Admin, "hits", "--breakpoint", id).Hits; len(hits) != passes {
+		t.Errorf("%d hits are listed for %d requests of the owner's", len(hits), passes)
+	}
+}
+
+// Nothing proves whose work a leader does, so a step does not stop there.
+func TestUntilSaysThatItLostItsRequestToALeader(t *testing.T) {
 	f := start(t)
 	set(f.Admin, "main.handOver")
 	_, finish := f.stop("/follow/job")
@@ -43,10 +84,26 @@ func TestUntilStopsWhereALeaderDoesTheJob(t *testing.T) {
 	var leader sync.WaitGroup
 	leader.Go(func() { f.send("/lead/other") })
 	output, err := f.Run(t.Context(), "until", group, "main.leaf")
-	if err == nil && !strings.Contains(output, "main.leaf") {
-		err = fmt.Errorf("it ended elsewhere: %s", output)
+	if said := fmt.Sprint(output, err); err == nil || !strings.Contains(said, "it lost its request") || !strings.Contains(said, "another request's handler") {
+		t.Errorf("until said: %s", said)
 	}
-	knownbug.Expect(t, "until-misses-leader", err)
 	finish()
 	leader.Wait()
+}
+
+func TestMineTellsOfAPassThatDroppedItsContext(t *testing.T) {
+	for name, kind := range map[string][]string{"log": {"--log", "{name}"}, "capture": {"--capture"}, "stop": nil} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			ada := f.Invite("ada", api.RoleDebug)
+			set(ada, "main.leaf", append(kind, "--mine", "--if", `name+"x" != "unmetx"`)...)
+			f.send("/detached/stranger")
+			f.send("/detached/unmet", "Lull-Tag", "ada")
+			f.send("/detached/a", "Lull-Tag", "ada")
+			rig.Until(t, "the owner is told", func() bool { return f.accountedFor() > 0 })
+			if b := f.breakpoints()[0]; f.accountedFor() != 1 || b.Hits != 0 || !strings.Contains(b.Faults[0].Reason, "dropped its context") {
+				t.Errorf("the breakpoint is %+v", b)
+			}
+		})
+	}
 }

@@ -152,11 +152,11 @@ func fanOut(w walk) {
 func requestEnds(w walk) {
 	w.load("/front?how=direct&")
 	answer := w.stopRequest("front", "/front?how=no-context&", 8)
-	w.expectFailure(api.StepRequest{Kind: api.StepUntil, Group: "back", Location: w.place("back-reply")}, "the request ended before")
+	w.expectFailure(api.StepRequest{Kind: api.StepUntil, Group: "back", Location: w.place("back-reply")}, "it lost its request")
 	w.finish(answer, "back8")
 
 	answer = w.stopRequest("front", "/front?", 9)
-	w.expectFailure(api.StepRequest{Kind: api.StepRemote}, "the request ended before")
+	w.expectFailure(api.StepRequest{Kind: api.StepRemote}, "it lost its request")
 	w.finish(answer, "nothing")
 }
 
@@ -169,7 +169,7 @@ func oneTurnOfAClient(w walk) {
 			w.until("back", "back-reply")
 			w.expectValue("id", id)
 		} else {
-			w.expectFailure(api.StepRequest{Kind: api.StepRemote, Group: "back"}, "the request ended before")
+			w.expectFailure(api.StepRequest{Kind: api.StepRemote, Group: "back"}, "it lost its request")
 		}
 		w.Finish()
 	}
@@ -187,7 +187,7 @@ func sharedStream(w walk) {
 			w.run("back", "back", "step", "--remote")
 			w.expectValue("r.URL.RawQuery", `"id=30"`)
 		} else {
-			w.expectFailure(api.StepRequest{Kind: api.StepRemote}, "the request ended before")
+			w.expectFailure(api.StepRequest{Kind: api.StepRemote}, "it lost its request")
 		}
 		w.finish(answer, "sent")
 	}

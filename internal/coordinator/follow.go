@@ -96,7 +96,7 @@ func (c *pauseService) follow(s *floor.Step, from hostapi.Followed) {
 	}
 }
 
-// watchStep fails a step for which the fleet runs, once its request has ended or it has waited long enough.
+// watchStep fails a step for which the fleet runs, once nothing is known to work for its request or it has waited long enough.
 func (c *pauseService) watchStep(s *floor.Step) {
 	for idle := 0; ; {
 		select {
@@ -111,7 +111,8 @@ func (c *pauseService) watchStep(s *floor.Step) {
 		}
 		switch {
 		case idle >= idleChecks:
-			why = "the request ended before it reached " + destinationOf(s.Course) + "; only work that a handler's goroutine or a context proves to be the request's is followed"
+			why = "it lost its request on the way to " + destinationOf(s.Course) + ": either that request ended, or its work went on where a step " +
+				"cannot follow, as in a goroutine with no context or in another request's handler; a breakpoint would stop there"
 		case outlook.Stuck != "" && !outlook.Due:
 			why = fmt.Sprintf("after %v of fleet time, %s; --wait gives a step longer", s.Patience, outlook.Stuck)
 		default:

@@ -1,11 +1,13 @@
-# `until` passes a line where another request's handler does this one's job
+# `until` said that the request had ended, when another request's handler had done its job
 
-Open.
+Found while fixing [until-misses-worker](until-misses-worker.md). A group commit's leader ran the line with the stopped request's context. `until` said that the request had ended before it.
 
-Found while fixing [until-misses-worker](until-misses-worker.md). A group commit's leader ran the line with the stopped request's context. `until` said that the request had ended before it, and that only proven work is followed.
+**Cause.** The step fails once no goroutine is known to work for its request. That does not prove that the line was never reached: a leader, or a goroutine with no context, may have run it.
 
-**Cause.** The process lets pass every goroutine that runs another request's handler, with no look at its contexts.
+**Fix.** The step says that it lost its request, names both explanations, and points to a breakpoint. It still does not stop in a leader.
 
-**Why it stays.** No fix has been tried. A look at each would hold the clock for every other request that passes the line.
+**Tried and undone.** Stopping in a leader that has the request's context made `until` stop in others' work too, since a leader has the contexts of its whole batch.
 
-**Test.** `TestUntilStopsWhereALeaderDoesTheJob` in e2e/finding, as an expected failure.
+**Cost.** A script that looks for "the request ended before" must look for "it lost its request".
+
+**Test.** `TestUntilSaysThatItLostItsRequestToALeader` in e2e/finding.
