@@ -4,12 +4,9 @@ package stepping
 
 import (
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
-	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 // stopOrder stops a request that waits for more passes of a consumer than a reader could look at within a step's limit.
@@ -23,7 +20,7 @@ func stopOrder(t *testing.T, kind string) (walk, <-chan string) {
 }
 
 func TestUntilOutlastsConsumersOfNoRequest(t *testing.T) {
-	for _, kind := range []string{"bare", "background", "service", "interface"} {
+	for _, kind := range []string{"bare", "background", "service", "interface", "custom", "request"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			w, answer := stopOrder(t, kind)
@@ -32,16 +29,4 @@ func TestUntilOutlastsConsumersOfNoRequest(t *testing.T) {
 			w.finish(answer, "stored")
 		})
 	}
-}
-
-func TestUntilOutlastsAConsumerWithItsOwnTypeOfContext(t *testing.T) {
-	t.Parallel()
-	w, _ := stopOrder(t, "custom")
-	_, err := api.Step.Call(t.Context(), w.client, api.StepRequest{Kind: api.StepUntil, Group: "front", Location: w.place("store")})
-	if err == nil {
-		w.expectValue("name", `"order"`)
-	} else if !strings.Contains(err.Error(), "still waiting") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "until-starved-by-custom-contexts", err)
 }

@@ -8,7 +8,7 @@ Found by a model tester of the clients.
 
 **Fix.** The dictionary is taken from the call's own code, as it is for a frame that has dropped it.
 
-**What is left.** The shape is still shown if the call has no constant dictionary: through an interface or a function value, from other generic code, or for a method with a value receiver.
+**What it left.** [indirect-result-shown-as-shape](indirect-result-shown-as-shape.md).
 
 **Test.** `TestAGenericResultHasItsTrueType` in e2e/stepping.
 

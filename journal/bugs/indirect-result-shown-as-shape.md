@@ -1,11 +1,13 @@
-# What a generic method returns through an interface has the compiler's shape for its type
-
-Open.
+# What a generic method returned through an interface had the compiler's shape for its type
 
 Found while fixing [generic-result-shown-as-shape](generic-result-shown-as-shape.md). After `stepout`, an `*order` was an `unsafe.Pointer` of type `go.shape.*uint8`.
 
-**Cause.** The dictionary is taken from the call's code, and this call has none. Nor has one through a function value, from generic code, or to a value receiver; those have no test.
+**Cause.** The dictionary was taken from the code of the call that the step ended at, and an indirect call has none.
 
-**Why it stays.** No fix has been tried. The dictionary could be read before the step, where the frame still has it.
+**Fix.** It is read when the step is planned, as for the frame's own variables: from the frame, or else from the call in the wrapper that is still above it.
 
-**Test.** `TestAGenericResultThroughAnInterfaceHasItsTrueType` in e2e/stepping, as an expected failure.
+**Cost.** A few reads for each step in generic code.
+
+**What is left.** [dropped-dictionary-shows-shape](dropped-dictionary-shows-shape.md).
+
+**Test.** `TestAGenericResultOfAnIndirectCallHasItsTrueType` in e2e/stepping.

@@ -1,11 +1,10 @@
-# `until` can run out of time behind workers whose contexts the process cannot judge
-
-Open.
+# `until` ran out of time behind workers with other requests' contexts, or with types of their own
 
 It is what [until-starved-by-workers](until-starved-by-workers.md) left, and its author found it.
 
-- **How it shows.** Workers pass the line hundreds of times a second. The fleet crawls, and if the request needs over a minute at that rate, the step fails with "still waiting" and leaves the fleet stopped.
-- **Cause.** These passes still go to a reader: those with a request's context, a context of a type that is not the standard library's or with more than eight parents, an argument that can hold an HTTP request, or an interface argument of a type parameter's type; and any kind that no longer fits in 4 KiB of conditions.
-- **Why it stays.** Leaving such a goroutine out would bring back [until-misses-worker](until-misses-worker.md), where the step passes its line and says that the request never reached it. That is a wrong answer, and this is a failure. A cure needs the whole search for contexts in the trap's condition; it was not tried.
-- **To avoid it.** Use a breakpoint with a condition, or a line that only the request's work passes.
-- **Test.** `TestUntilOutlastsAConsumerWithItsOwnTypeOfContext` in e2e/stepping is expected to fail.
+- **How it showed.** Workers passed the line hundreds of times a second. The fleet crawled, and after a minute the step failed with "still waiting".
+- **Cause.** The process could let pass only contexts of four standard types, with no request. Every other pass went to a reader, with the clock held.
+- **Fix.** The condition that a reader gives the trap now covers any type of context that begins with its parent and holds no other, for 16 parents. At the context that carries a request, it tests that this is not the step's.
+- **Test.** `TestUntilOutlastsConsumersOfNoRequest/custom` and `/request` in e2e/stepping. In each, the step's own job comes by the same calls, and with the same type of context, as one that is let pass.
+- **What is left.** These passes still go to a reader: those with a context that keeps its request in a field, as gin's does, an argument that can hold an HTTP request, or an interface argument of a type parameter's type;
+  and any kind that no longer fits in 4 KiB of conditions. A step behind hundreds of them a second can still fail, and says so.

@@ -3,6 +3,7 @@ package inspect
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 	"github.com/go-delve/delve/pkg/dwarf/regnum"
@@ -16,6 +17,15 @@ import (
 // resultRegisters are in the order in which Go's ABI uses them.
 var resultRegisters = [...]uint64{
 	regnum.AMD64_Rax, regnum.AMD64_Rbx, regnum.AMD64_Rcx, regnum.AMD64_Rdi, regnum.AMD64_Rsi, regnum.AMD64_R8, regnum.AMD64_R9, regnum.AMD64_R10, regnum.AMD64_R11,
+}
+
+// dictionaryAt is dictionaryOf for one of the unwound frames. Once that has returned, neither it nor a wrapper that called it is left to ask.
+func (st *still) dictionaryAt(depth int) uint64 {
+	if !strings.Contains(st.frames[depth].Func.Name, "[") {
+		return 0
+	}
+	s := st.scope(depth)
+	return s.dictionaryOf(s.frames[0])
 }
 
 // returned describes the results of the call at whose end a step has stopped.
@@ -37,7 +47,7 @@ func (st *still) returned(r step.Return) (list []api.Variable) {
 	renderer := s.renderer()
 	for i, v := range s.image().Returned(signature, at) {
 		if parameter, ok := signature.Results[i].(*godwarf.ParametricType); ok {
-			if typ, ok := s.typeIn(s.dictionaryPassed(r.Callee, r.Caller.PC), parameter); ok && s.hasShape(typ, v.Type) {
+			if typ, ok := s.typeIn(r.Dictionary, parameter); ok && s.hasShape(typ, v.Type) {
 				v = v.As(typ)
 			}
 		}

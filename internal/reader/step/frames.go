@@ -97,9 +97,9 @@ func (l *Leg) showResults(g *Goroutine, caller int) {
 	if !g.Position.AtHit || g.Top >= caller || !isOpen(callee) || callee.Inlined() || slices.ContainsFunc(between, func(f stack.Frame) bool { return f.Func == nil || !f.Func.Wrapper }) {
 		return
 	}
-	f := g.Frames[caller]
+	f, dictionary := g.Frames[caller], l.Dictionary(g, g.Top)
 	l.at[f.PC] = slices.Insert(l.at[f.PC], 0, &watch{pc: f.PC, depth: f.Depth(), hit: func(g *Goroutine) (hostapi.Progress, error) {
-		l.plan.Returned = l.Results(Return{Callee: callee.Func, Caller: g.Frames[0], IsDirect: len(between) == 0})
+		l.plan.Returned = l.Results(Return{Callee: callee.Func, Caller: g.Frames[0], IsDirect: len(between) == 0, Dictionary: dictionary})
 		return hostapi.Going, nil
 	}})
 }

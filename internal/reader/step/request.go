@@ -67,8 +67,11 @@ func (p *Process) toPlaces(places []trap.Place, mark token.Mark, own token.Gorou
 	serving := goroutineField(at.Serving)
 	acts := cond.Load(cond.Offset(cond.Reg(cond.G), int64(at.Acting)), 1)
 	runsHandler := cond.And(serving, cond.Or(acts, cond.Equal(wordAt(serving, at.Handler), cond.Reg(cond.G))))
-	followed := cond.Load(cond.Offset(serving, int64(at.Followed)), 2)
-	marked := cond.Or(p.Build.isGoroutine(own.ID), cond.And(serving, cond.Equal(followed, cond.Const(uint64(uint16(mark))))))
+	isFollowed := func(request *cond.Expr) *cond.Expr {
+		return cond.Equal(cond.Load(cond.Offset(request, int64(at.Followed)), 2), cond.Const(uint64(uint16(mark))))
+	}
+	isOther := func(request *cond.Expr) *cond.Expr { return cond.Not(isFollowed(request)) }
+	marked := cond.Or(p.Build.isGoroutine(own.ID), cond.And(serving, isFollowed(serving)))
 
 	// A call in flight or the step's mark is proof that no frame has.
 	record := goroutineField(at.Record)
@@ -87,9 +90,7 @@ func (p *Process) toPlaces(places []trap.Place, mark token.Mark, own token.Gorou
 			if proven && l.Records.IsMarked(chain.Inbound, mark) || !proven && l.Records.HasMark(g.name(), mark) {
 				return l.arriveAs(g, g.Top, cmp.Or(g.Line, g.Frames[g.Top].Line))
 			}
-			if !proven {
-				room -= seen.add(l.Contextless(g), room)
-			}
+			room -= seen.add(l.Contextless(g, isOther), room)
 			return hostapi.Going, nil
 		}
 		filter := func() *cond.Expr {
@@ -107,7 +108,7 @@ func (p *Process) toPlaces(places []trap.Place, mark token.Mark, own token.Gorou
 // bystanderBytes is how much of a trap's room for conditions bystanders may take.
 const bystanderBytes = cond.MaxBytes / 4
 
-// bystanders are the kinds of pass by one place that have proved to be no request's.
+// bystanders are the kinds of pass by one place that have proved not to be the step's request's.
 // The process tells them itself from then on, since a reader for each would starve the fleet.
 type bystanders struct {
 	any   *cond.Expr

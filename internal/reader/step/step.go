@@ -57,11 +57,13 @@ type Process struct {
 	ToProcess func(addr uint64) uint64
 	// Results describes those of a call.
 	Results func(Return) []api.Variable
+	// Dictionary returns the address of the types of a goroutine's call at a depth, if that is generic and they are known, or else zero.
+	Dictionary func(g *Goroutine, depth int) uint64
 	// Request returns what a goroutine works for. With byContexts, the contexts in its frames count as proof.
 	Request func(g *Goroutine, byContexts bool) (token.Chain, error)
-	// Contextless returns a condition for the trap that a goroutine is at, or nil. It holds for
-	// that goroutine, and for no other whose frames have a request's context, unless it runs a handler.
-	Contextless func(g *Goroutine) *cond.Expr
+	// Contextless returns a condition for the trap that a goroutine is at, or nil. It holds for that goroutine, and for no other whose
+	// frames prove a request, unless it runs a handler or isOther holds for the address of that request.
+	Contextless func(g *Goroutine, isOther func(request *cond.Expr) *cond.Expr) *cond.Expr
 }
 
 // A Return is the end of a call, at the instruction that follows it.
@@ -70,6 +72,8 @@ type Return struct {
 	Caller stack.Frame
 	// IsDirect says that no wrapper was between them.
 	IsDirect bool
+	// Dictionary is what Process.Dictionary gave while the call ran.
+	Dictionary uint64
 }
 
 // A Goroutine is one at one moment.

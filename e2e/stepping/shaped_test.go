@@ -1,0 +1,36 @@
+//go:build linux
+
+package stepping
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
+)
+
+// stepOutOfGeneric steps out of some calls that each return an *order.
+func stepOutOfGeneric(t *testing.T, places ...string) (wrong error) {
+	t.Parallel()
+	w := startProgram(t, "e2e/stepping/testdata/shaped", []string{"exits"})
+	for _, place := range places {
+		w.stopAt(place)
+		if got := w.step(api.StepOut).Returned; len(got) != 1 || got[0].Type != "*main.order" {
+			wrong = errors.Join(wrong, fmt.Errorf("%s returned %+v", place, got))
+		}
+		w.Finish()
+	}
+	return wrong
+}
+
+func TestAGenericResultOfAnIndirectCallHasItsTrueType(t *testing.T) {
+	if err := stepOutOfGeneric(t, "take", "same"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAGenericResultHasItsTrueTypeWithNoDictionary(t *testing.T) {
+	knownbug.Expect(t, "dropped-dictionary-shows-shape", stepOutOfGeneric(t, "peek", "inner"))
+}
