@@ -10,4 +10,4 @@ Found by a model tester of the operator's tools. After the process had ended, va
 
 **Cost.** For each such build one host reads up to 200 files a second, for a few seconds, and the coordinator keeps them compressed. Not measured. Builds from `lull build` cost one call to a reader.
 
-**Left.** A build whose last process ends before the copy is done, within about half a second for its own files, still loses them, and the reason given is still "optimised away". So do hits that were stored before this change.
+**Left.** Hits that were stored before this change still lose them. It also left [brief-plain-build-loses-variables](brief-plain-build-loses-variables.md).

@@ -14,4 +14,4 @@ owner's own floods.
 
 Cost: the owner's passes in a goroutine that their request started are only counted as skipped when they cannot be copied. Three more instructions for each hit; not measured.
 
-What remains: a handler that works with another request's context, such as a group commit's leader, is taken to work for its own if it cannot be copied.
+It left [mine-lists-uncopied-leader](mine-lists-uncopied-leader.md).

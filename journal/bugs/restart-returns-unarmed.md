@@ -7,4 +7,4 @@ Found by model testers of the operator's tools.
 - **Fix.** Both are read from the host itself. A service is armed once its agent has recorded it and its launch has ended. A lone host is stopped if its clock stands still for 2 s.
 - **Wrong guesses.** The first fix waited until nobody traced the process. A freeze traces it too, so with a breakpoint in start-up code `restart` hung until someone continued. A model tester found that.
 - **Test.** `TestRestartReturnsWithBreakpointsArmed` and `TestRestartReturnsAtAStopInStartUp` in e2e/frontend.
-- **Cost.** `restart` takes as long as arming does. If the service is a wrapper script, it still waits only for the script.
+- **Cost.** `restart` takes as long as arming does. It left [restart-waits-only-for-wrapper](restart-waits-only-for-wrapper.md).

@@ -8,4 +8,4 @@ Found by a model tester of the readers' fixes. The fix of [until-misses-worker](
 - **Not taken.** Counting the limit in fleet time would leave the fleet crawling for as long as it takes. A context's address is no proof, since the collector gives it to another.
 - **Test.** `TestUntilOutlastsConsumersOfNoRequest` in e2e/stepping.
 - **Cost.** One reader's look for each kind of pass, and up to 4 KiB of conditions.
-- **What is left.** [until-starved-by-custom-contexts](until-starved-by-custom-contexts.md).
+- **What it left.** [until-starved-by-custom-contexts](until-starved-by-custom-contexts.md).
