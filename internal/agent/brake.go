@@ -78,6 +78,9 @@ func (a *host) eraseStart(pid int) (release func()) {
 // brakeToArm slows the clock before a full host arms a breakpoint that records every pass.
 // Engaging the horizon is a burst of work too, and with a flood beside it would be too much.
 func (a *host) brakeToArm(added []hostapi.Intent) (release func()) {
+	if len(added) > 0 {
+		a.governor.Arming()
+	}
 	floods := func(intent hostapi.Intent) bool {
 		recordsAll := (intent.Capture || intent.Log != "") && intent.Condition == "" && intent.HitCondition == ""
 		return recordsAll && slices.ContainsFunc(a.members.All(), func(m *members.Member) bool { return intent.Covers(m.Group) })
@@ -103,13 +106,13 @@ func (a *host) watchCores(ctx context.Context) error {
 	var cores governor.CoreWatch
 	atFullRate := false // since the last reading; a slowed host only looks idle
 	for ctx.Err() == nil {
-		full, exhausted := cores.Sense(a.agentsOnMachine())
-		a.governor.NoteCores(full)
-		if !full && atFullRate {
+		fullness := cores.Sense(a.agentsOnMachine())
+		a.governor.NoteCores(fullness >= governor.Full)
+		if fullness < governor.Cramped && atFullRate {
 			a.governor.NoteRoom()
 		}
 		if host := a.clock.Load(); host != nil {
-			host.SetCrowded(exhausted)
+			host.SetCrowded(fullness == governor.Exhausted)
 		}
 		period := time.Second
 		if a.governor.Full() {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,6 +26,19 @@ func AllowedCores() (Cores, error) {
 		}
 	}
 	return cores, nil
+}
+
+// IdleSeconds adds up the time for which the cores have been idle.
+func (c Cores) IdleSeconds() (idle float64, err error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := fs.Stat()
+	for _, core := range c {
+		idle += stat.CPU[int64(core)].Idle
+	}
+	return idle, err
 }
 
 // Pin moves every thread of the processes that still exist to the cores.

@@ -12,4 +12,27 @@ Found by `TestFirstBreakpointDoesNotSlowSmallHosts`, which failed now and then w
 
 **Tests.** That one, and `TestABurstDoesNotKeepAHostFull` and `TestSendingABuildIsNoFlood` in `internal/agent/governor`.
 
-**Cost.** A host that has become full in the last 3 s sends a build with no brake. The harm of that was not measured. Cores that other work keeps full still bring the brake, as they should, so the first test needs its cores to itself.
+**Cost.** A host that has become full in the last 3 s sends a build with no brake. The harm of that was not measured.
+
+## It came back
+
+The test failed on another machine, 3.2 s behind. Four busy loops on its eight cores gave the same figure, and the log had the brake on from the first build that was sent.
+
+1. An agent took the idle share of all its cores, and multiplied that by its own limit, which is `GOMAXPROCS` or a quota. With a limit of two, eight cores that were 71% busy seemed to have 0.6 idle, and not 2.3. The host also called itself crowded, which halved the rate while the horizon lifted.
+2. Sending a build wanted the 1.5 idle cores that a burst of captures needs.
+3. The first breakpoint has every build read, seven here. That filled the cores for as long as the 3 s that room was remembered, or longer. Under the brake no room is noted, so each later build renewed it.
+
+**Fix.** Cores and quota are each judged by what is left of them. One idle core is room for builds. A host that has room when a breakpoint comes, or a build is sent, is taken to have it for 10 s more.
+
+| The test, on eight cores | Cores idle | Runs that slowed the clock |
+|---|---|---|
+| Before, with four busy loops | 1.8 to 2.1 | 6 of 6, by 2.8 to 3.5 s |
+| After, the same | 1.1 to 2.1 | 0 of 6 |
+| After, with five | 0.7 to 1.1 | 2 of 4, both with under 0.8 idle |
+
+**Failed attempt.** No brake for sending at all, nor for one change of the breakpoints. In `go run ./bench/harm --kinds none,quiet --length 3s`, on a noisy machine, 12 of 12 runs then had aborts. With the brake 6 of 12 had, as many as with no breakpoint.
+
+**The test.** So a host with no idle core must brake, and there the test was wrong. It now reads the kernel's idle time before the `break`. With under 1.25 cores idle, a slowed clock makes it skip, once it has checked that the services noticed nothing.
+`TestFullnessGoesByIdleCores` and `TestTheReadingOfBuildsDoesNotTakeAHostsRoom` are new.
+
+**Cost.** A host that fills up within 13 s of a new breakpoint sends builds with no brake, as does one with 1 to 1.5 cores idle.

@@ -17,6 +17,8 @@ const (
 	fullUse = 0.7
 	// burstCores are enough for one, whatever share of a larger host they are.
 	burstCores = 1.5
+	// buildCores are enough for sending builds, and for a reader on the same host to load them.
+	buildCores = 1
 	// With roomyCores for each agent, lull takes too small a share to matter.
 	roomyCores = 8
 	// leastSpare is the idle cores for each agent below which the clock's rounds take over a tenth of them.
@@ -31,28 +33,51 @@ type CoreWatch struct {
 	throttled   int
 }
 
-// Sense reports how much of the agent's cores, or of its quota, has been in use since the last call: whether they were
-// nearly full, and whether next to nothing was left. The agents are those that share the machine.
-func (w *CoreWatch) Sense(agents int) (full, exhausted bool) {
+// A Fullness says what a host has no room for. Each includes those before it.
+type Fullness int
+
+const (
+	Roomy     Fullness = iota
+	Full               // no room for a burst of captures
+	Cramped            // nor for the reading of its builds
+	Exhausted          // nor for the clock's rounds
+)
+
+// Sense judges the use of the agent's cores, and of its quota, since the last call. The agents are those that share the machine.
+func (w *CoreWatch) Sense(agents int) Fullness {
 	if agents = max(agents, 1); proc.Cores >= roomyCores*agents {
-		return false, false
+		return Roomy
 	}
 	last := *w
 	w.at, w.spent, w.throttled = time.Now(), quotaSpent(), throttlesOf(os.Getpid())
-	if w.busy, w.total = coreSeconds(); last.at.IsZero() {
-		return false, false
+	var cores int
+	if w.busy, w.total, cores = coreSeconds(); last.at.IsZero() {
+		return Roomy
 	}
-	throttled := w.throttled > last.throttled
-	use := (w.spent - last.spent).Seconds() / w.at.Sub(last.at).Seconds()
-	if w.total > last.total {
-		use = max(use, (w.busy-last.busy)/(w.total-last.total))
+	if w.throttled > last.throttled {
+		return Exhausted
 	}
-	if throttled || use <= fullUse {
-		return throttled, throttled
+	fullness := fullnessOf((w.spent-last.spent).Seconds()/w.at.Sub(last.at).Seconds(), allowedCores(), agents)
+	if w.total > last.total { // the services may use all these cores, however few the agent's own limits leave it
+		fullness = max(fullness, fullnessOf((w.busy-last.busy)/(w.total-last.total), float64(cores), agents))
 	}
-	spare := (1 - use) * allowedCores()
-	exhausted = spare < leastSpare*float64(agents)
-	return exhausted || spare < burstCores, exhausted
+	return fullness
+}
+
+// fullnessOf judges the use of a share of some cores.
+func fullnessOf(use, cores float64, agents int) Fullness {
+	if use <= fullUse {
+		return Roomy
+	}
+	switch spare := (1 - use) * cores; {
+	case spare < leastSpare*float64(agents):
+		return Exhausted
+	case spare < buildCores:
+		return Cramped
+	case spare < burstCores:
+		return Full
+	}
+	return Roomy
 }
 
 // quotaSpent adds up processes, since the first version of cgroups keeps no account beside a quota.

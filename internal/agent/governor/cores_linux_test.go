@@ -24,7 +24,8 @@ func TestBusyCoreIsFullUnlessTheHostIsLarge(t *testing.T) {
 	must.Succeed(t, unix.SchedSetaffinity(0, &one))
 	var shared, alone CoreWatch
 	isFull := func(w *CoreWatch, agents int) bool {
-		full, exhausted := w.Sense(agents)
+		fullness := w.Sense(agents)
+		full, exhausted := fullness >= Full, fullness == Exhausted
 		if exhausted && !full || full && !exhausted && agents == proc.Cores {
 			t.Errorf("with %d agents it is full: %v, and exhausted: %v", agents, full, exhausted)
 		}
@@ -37,5 +38,25 @@ func TestBusyCoreIsFullUnlessTheHostIsLarge(t *testing.T) {
 	}
 	if shared, alone := isFull(&shared, proc.Cores), isFull(&alone, 1); !shared || alone != (proc.Cores < roomyCores) {
 		t.Errorf("with an agent for each of %d cores it is full: %v; with one agent: %v", proc.Cores, shared, alone)
+	}
+}
+
+func TestFullnessGoesByIdleCores(t *testing.T) {
+	for _, c := range []struct {
+		use, cores float64
+		agents     int
+		want       Fullness
+	}{
+		{0.65, 1, 3, Roomy},
+		{0.8, 8, 3, Roomy},
+		{0.85, 8, 3, Full},
+		{0.9, 8, 3, Cramped},
+		{0.85, 2, 1, Cramped},
+		{0.85, 2, 3, Exhausted},
+		{0.8, 8, 50, Exhausted},
+	} {
+		if got := fullnessOf(c.use, c.cores, c.agents); got != c.want {
+			t.Errorf("%+v gave %d", c, got)
+		}
 	}
 }

@@ -21,8 +21,10 @@ const (
 	fullCredit = 250 * time.Millisecond
 	// fullMemory is long because a host under the brake only looks idle.
 	fullMemory = 10 * time.Second
-	// roomMemory outlasts the reading of a first breakpoint's builds, which may itself fill the cores.
+	// roomMemory outlasts a burst, such as that of starting the services.
 	roomMemory = 3 * time.Second
+	// readingTime outlasts the reading of a first breakpoint's builds, which may itself fill the cores.
+	readingTime = 10 * time.Second
 	// FullSensePeriod is how often the cores of a host that has lately been full should be sensed.
 	FullSensePeriod = 500 * time.Millisecond
 )
@@ -33,7 +35,8 @@ type flood struct {
 
 	// These need the governor's lock.
 	fullUntil time.Time
-	roomUntil time.Time
+	roomUntil time.Time // by the latest reading that found room
+	keptUntil time.Time // see keepRoom
 	sendUntil time.Time
 	fullNow   bool      // by the latest reading
 	paidAt    time.Time // of the debt to a full host's allowance
@@ -54,7 +57,7 @@ func (g *Governor) Full() bool {
 	return full
 }
 
-// NoteRoom says that the cores were not full though the fleet's clock ran at its full rate.
+// NoteRoom says that the cores were not cramped though the fleet's clock ran at its full rate.
 func (g *Governor) NoteRoom() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -66,7 +69,25 @@ func (g *Governor) StaysFull() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.meter.Now()
-	return now.Before(g.flood.fullUntil) && !now.Before(g.flood.roomUntil)
+	return now.Before(g.flood.fullUntil) && !g.flood.hasRoom(now)
+}
+
+func (f *flood) hasRoom(now time.Time) bool {
+	return now.Before(f.roomUntil) || now.Before(f.keptUntil)
+}
+
+// keepRoom judges the host as it was before builds began to be read. Only a recent reading counts, so this cannot go on for ever.
+func (f *flood) keepRoom(now time.Time) {
+	if now.Before(f.roomUntil) {
+		f.keptUntil = now.Add(readingTime)
+	}
+}
+
+// Arming notes a new breakpoint, for which the host's builds may be read.
+func (g *Governor) Arming() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.flood.keepRoom(g.meter.Now())
 }
 
 // Sending notes that a part of a build is being sent. That is no flood, and ends by itself,
@@ -74,7 +95,9 @@ func (g *Governor) StaysFull() bool {
 func (g *Governor) Sending() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.flood.sendUntil = g.settle().Add(2 * period)
+	now := g.settle()
+	g.flood.sendUntil = now.Add(2 * period)
+	g.flood.keepRoom(now)
 }
 
 // strain reports whether the host has lately been full, and if so whether the agent takes too much of it.
@@ -84,7 +107,7 @@ func (g *Governor) strain(braking bool) (full, overdrawn bool) {
 	defer g.mu.Unlock()
 	now := g.settle()
 	full = now.Before(g.flood.fullUntil)
-	burst := len(g.accounts) == 0 && now.Before(g.flood.roomUntil) // with no hits, no flood is beginning
+	burst := len(g.accounts) == 0 && g.flood.hasRoom(now) // with no hits, no flood is beginning
 	return full, full && (braking || g.flood.fullNow && !burst) && until(g.flood.paidAt, now) > fullCredit
 }
 

@@ -72,7 +72,7 @@ func (m *HostMeter) Sense(pid int) (cores float64, crowded bool) {
 		m.kept = false
 	}
 	const leastSeconds = 0.3 // the kernel counts in hundredths
-	if busy, total := coreSeconds(); total-m.total >= leastSeconds {
+	if busy, total, _ := coreSeconds(); total-m.total >= leastSeconds {
 		m.busy, m.total, m.full = busy, total, busy-m.busy > crowdedUse*(total-m.total)
 	}
 	return m.cores, m.kept || m.full
@@ -87,12 +87,12 @@ func allowedCores() float64 {
 	return cores
 }
 
-// coreSeconds adds up the time of the cores that this process may run on.
-func coreSeconds() (busy, total float64) {
+// coreSeconds adds up the time of the cores that this process may run on, and counts them.
+func coreSeconds() (busy, total float64, cores int) {
 	var allowed unix.CPUSet
 	fs, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, 0
+		return 0, 0, 0
 	}
 	stat, _ := fs.Stat() // with no numbers, run-queue delay is all that counts
 	for core, t := range stat.CPU {
@@ -101,7 +101,7 @@ func coreSeconds() (busy, total float64) {
 			busy, total = busy+used, total+used+t.Idle+t.Iowait
 		}
 	}
-	return busy, total
+	return busy, total, allowed.Count()
 }
 
 func usageOf(pid int) (u usage) {

@@ -1,6 +1,9 @@
 package governor
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestABurstDoesNotKeepAHostFull(t *testing.T) {
 	h := simulate(false)
@@ -31,6 +34,28 @@ func TestSendingABuildIsNoFlood(t *testing.T) {
 		_, overdrawn := h.strain(false)
 		if load := h.review(period); overdrawn != hits || load > 1 != hits {
 			t.Errorf("with hits: %v, it is overdrawn: %v, and the load is %.1f", hits, overdrawn, load)
+		}
+	}
+}
+
+func TestTheReadingOfBuildsDoesNotTakeAHostsRoom(t *testing.T) {
+	for name, work := range map[string]func(*Governor){"arming": (*Governor).Arming, "sending": (*Governor).Sending} {
+		h := simulate(false)
+		h.NoteRoom()
+		// fillFor reports whether the host stays full after so long with full cores, and work all the while.
+		fillFor := func(length time.Duration) bool {
+			for range length / FullSensePeriod {
+				work(h.Governor)
+				h.now = h.now.Add(FullSensePeriod)
+				h.NoteCores(true)
+			}
+			return h.StaysFull()
+		}
+		if fillFor(2 * roomMemory) {
+			t.Errorf("%s: it would brake for the load that its own builds bring", name)
+		}
+		if !fillFor(readingTime) {
+			t.Errorf("%s: it is never found full", name)
 		}
 	}
 }
