@@ -50,8 +50,10 @@ func Run(processes []*record.Process, o Options) (*Report, error) {
 	if r.WorstSkew > millis(int64(o.MaxSkew)) {
 		r.problem("clocks differed by %v, over the limit of %v", r.WorstSkew, o.MaxSkew)
 	}
-	if r.Jumps.Max > millis(int64(o.MaxJump)) {
-		r.problem("a clock jumped by %v across a pause, over the limit of %v", r.Jumps.Max, o.MaxJump)
+	if r.Jumps.Count > 0 && r.Jumps.Max > millis(int64(o.MaxJump)) {
+		g := r.worstJump
+		r.problem("a clock jumped by %v across a pause, over the limit of %v; in %s, which took no sample from %v to %v of %v",
+			g.jump, o.MaxJump, g.process.Name, rounded(g.before.Real-w.from), rounded(g.after.Real-w.from), rounded(w.to-w.from))
 	}
 	r.Clean = len(r.Problems) == 0
 	return r, nil

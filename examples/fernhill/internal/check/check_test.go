@@ -89,7 +89,7 @@ func TestEachFaultIsFound(t *testing.T) {
 				p.Trace[2].Clock, p.Trace[3].Clock = 10*second, 20*second
 			}
 		},
-		"a clock jumped by 8.00 ms": func(r run) { // it woke late
+		"a clock jumped by 8.00 ms across a pause, over the limit of 5ms; in store-1,": func(r run) { // it woke late
 			r.store.Trace[2] = record.Knot{Real: 10*second + 9*ms, Clock: 5*second + 9*ms}
 		},
 		"lost writes: 1, such as load-1's write 5": func(r run) { // found at first, and lost later

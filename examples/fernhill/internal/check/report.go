@@ -55,6 +55,8 @@ type Report struct {
 	OtherGaps   Spread  `json:"gaps_elsewhere"`    // ordinary scheduling
 	Pauses      []Pause `json:"pauses"`
 	Joiners     []Join  `json:"joiners"`
+
+	worstJump gap
 }
 
 // A Pause is a stretch of real time in which no process ran.
