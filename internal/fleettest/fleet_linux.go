@@ -97,7 +97,7 @@ func (f *Fleet) AddHost(ctx context.Context) (*Host, error) {
 		return nil, err
 	}
 	args := append([]string{"agent", "--join", strings.TrimSpace(ticket), "--name", name}, f.config.AgentArgs...)
-	if spare := f.config.SpareHosts > 0 && len(f.Hosts) >= f.config.Hosts; f.config.FleetFile != "" && !spare {
+	if f.config.FleetFile != "" && !f.isSpare(len(f.Hosts)) {
 		args = append(args, "--fleet", f.config.FleetFile)
 	}
 	daemon, err := f.startDaemon(name, args)
@@ -107,6 +107,8 @@ func (f *Fleet) AddHost(ctx context.Context) (*Host, error) {
 	f.Hosts = append(f.Hosts, &Host{Daemon: daemon, fleet: f})
 	return f.Hosts[len(f.Hosts)-1], nil
 }
+
+func (f *Fleet) isSpare(host int) bool { return f.config.SpareHosts > 0 && host >= f.config.Hosts }
 
 func (f *Fleet) startDaemon(name string, args []string) (*Daemon, error) {
 	address, err := FreeAddress()
@@ -191,11 +193,16 @@ func (f *Fleet) Close() {
 			_, _ = f.Run(ctx, "continue", "--force")
 		}
 	}
-	agents := slices.Clone(f.members)
-	for _, h := range f.Hosts {
-		agents = append(agents, h.Process)
+	first, spares := slices.Clone(f.members), []*Process{}
+	for i, h := range f.Hosts {
+		if f.isSpare(i) {
+			spares = append(spares, h.Process)
+		} else {
+			first = append(first, h.Process)
+		}
 	}
-	Stop(agents...)
+	Stop(first...)
+	Stop(spares...) // the exits of many would keep the services from their cores, while their record still counts
 	Stop(f.Coordinator.Process)
 	for _, h := range f.Hosts {
 		_ = h.PowerOff() // only what a fault left behind
