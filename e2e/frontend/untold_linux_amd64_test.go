@@ -85,3 +85,33 @@ func TestNewHitCountKeepsTheStatementAndTheLife(t *testing.T) {
 	})
 	equal(t, "the line", hits[0].Line, priceLine+1)
 }
+
+func TestContinueEndsWithItsLastBreakpoint(t *testing.T) {
+	s := startShop(t)
+	p := s.openPrompt()
+	defer p.kill()
+	p.press("break pricing "+quoteLocation+"\r", "Breakpoint 1 on", "(lull) ")
+	p.press("continue\r", "The fleet is running.")
+	s.Do("clear", "1")
+	p.shows("no breakpoint is left", "(lull) ")
+}
+
+func TestStopThatAColleaguesStepTakesInIsToldToItsOwner(t *testing.T) {
+	s := startShop(t)
+	s.Do("break", "pricing", quoteLocation, "--times", "1")
+	price := s.order(6)
+	s.Do("wait")
+	bob := s.invite("bob", "debug").openPrompt()
+	defer bob.kill()
+	bob.press(fmt.Sprintf("break pricing shop.go:%d --times 1\r", quoteLine+1), "on pricing", "(lull) ")
+	bob.press("wait\r")
+	s.Do("next")
+	rig.Until(t, "the step is shown", func() bool { // before the stop is told, or after
+		bob.mu.Lock()
+		defer bob.mu.Unlock()
+		return strings.Contains(bob.unread, "Stepped")
+	})
+	s.Do("continue")
+	equal(t, "the price", price(), "43")
+	bob.shows("let go")
+}

@@ -145,7 +145,7 @@ func (m *Machine) emit(effect Effect) { m.effects = append(m.effects, effect) }
 
 // Open makes a step the host's, and ends any earlier one. It may be repeated.
 func (m *Machine) Open(step uint64, now time.Time) error {
-	if step <= m.over && m.over-step < latestCall {
+	if step == 0 || step <= m.over && m.over-step < latestCall {
 		return ErrOver
 	}
 	if step <= m.over { // it is of a coordinator that began to count from an earlier time of day

@@ -215,7 +215,9 @@ func (m *Machine) hold(e Hold) {
 	}
 	i, reason := m.holdOf(e.User), "paused by hand"
 	if i >= 0 {
-		reason = m.holds[i].reason()
+		if reason = m.holds[i].reason(); e.For == 0 {
+			expires = later(expires, m.holds[i].expiryOf(e.Session))
+		}
 	} else {
 		i, m.holds = len(m.holds), append(m.holds, hold{User: e.User, since: m.stop})
 		if s := m.step; s != nil && s.held.User == e.User { // the fleet ran for their step

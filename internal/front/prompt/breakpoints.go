@@ -154,7 +154,7 @@ func (p *prompt) reportLost(ctx context.Context) (lost bool) {
 	}
 	for _, id := range slices.Clone(p.made) {
 		if !slices.ContainsFunc(own, func(b api.Breakpoint) bool { return b.ID == id }) {
-			p.out.Warnf("Breakpoint %d is gone. A prompt loses its breakpoints if the coordinator does not hear from it for 8 s.", id)
+			p.out.Warnf("Breakpoint %d is gone. It has ended or been cleared, or the coordinator did not hear from this prompt for 8 s.", id)
 			p.forget(id)
 			lost = true
 		}

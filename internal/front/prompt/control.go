@@ -40,7 +40,9 @@ func (p *prompt) catchUp(ctx context.Context) {
 // arrive shows a state, and selects its innermost frame unless the user is reading a recording.
 func (p *prompt) arrive(ctx context.Context, state api.FleetState) {
 	own := p.session.Holds(state)
-	p.session.Shows(state.Hit)
+	if own { // a colleague's step may have taken in a stop of this user's, who must still hear of it
+		p.session.Shows(state.Hit)
+	}
 	if p.shown = state; own || p.scope.Hit == "" {
 		p.choose(api.Scope{})
 	}
@@ -110,10 +112,16 @@ func (p *prompt) nothingCanStop(ctx context.Context) bool {
 	return err == nil && !more
 }
 
+var errNothingToAwait = errors.New("no breakpoint is left to wait for")
+
 // awaitStop is wait. If that is for the user's breakpoints, it also ends with the last of them.
 func (p *prompt) awaitStop(ctx context.Context, forBreakpoints bool) error {
 	if len(p.unopened) > 0 {
 		return p.hit(ctx, p.unopened[0])
+	}
+	var review <-chan time.Time // no event says that a breakpoint has expired, or was cleared elsewhere
+	if forBreakpoints {
+		review = time.Tick(client.FaultPeriod)
 	}
 	for {
 		state, err := p.session.State(ctx)
@@ -132,7 +140,12 @@ func (p *prompt) awaitStop(ctx context.Context, forBreakpoints bool) error {
 			p.reportFaults(ctx)
 		case <-p.session.Rejoined:
 			if p.reportLost(ctx) && p.nothingCanStop(ctx) {
-				return errors.New("no breakpoint is left to wait for")
+				return errNothingToAwait
+			}
+		case <-review:
+			if p.nothingCanStop(ctx) {
+				p.reportLost(ctx)
+				return errNothingToAwait
 			}
 		case hit := <-p.session.Hits:
 			switch news := p.tell(hit); {
