@@ -121,3 +121,31 @@ func TestTCPFollowsTheTargetUnlessPaused(t *testing.T) {
 		t.Errorf("on a busy port: %v", err)
 	}
 }
+
+func TestAProberThatGivesUpChangesNoAnswer(t *testing.T) {
+	impatient, giveUp := context.WithCancel(t.Context())
+	service := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		giveUp()
+		<-r.Context().Done()
+	}))
+	defer service.Close()
+	var paused atomic.Bool
+	p := &prober{Spec: must.Get(Parse("9090=" + service.URL)), paused: paused.Load, status: http.StatusOK}
+	p.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(impatient, http.MethodGet, "/", nil))
+	paused.Store(true)
+	answer := httptest.NewRecorder()
+	if p.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil)); answer.Code != http.StatusOK {
+		t.Errorf("in the pause the status is %d", answer.Code)
+	}
+}
+
+// The next agent would take that for the target's last answer.
+func TestAnAgentThatEndsDuringATryChangesNoAnswer(t *testing.T) {
+	service := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = service.Close() }()
+	ctx, end := context.WithCancel(t.Context())
+	p := &prober{Spec: must.Get(Parse("9090=tcp://" + service.Addr().String())), paused: func() bool { end(); return false }, status: http.StatusOK}
+	if p.serveTCP(ctx, must.Get(net.Listen("tcp", "127.0.0.1:0"))); p.last() != http.StatusOK {
+		t.Errorf("the last status is %d", p.last())
+	}
+}

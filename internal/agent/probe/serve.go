@@ -150,12 +150,15 @@ func (p *prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		p.remember(response.StatusCode)
 		return response.Body.Close()
 	})
+	status := p.last()
 	if errors.Is(err, errPaused) {
 		w.Header().Set("Lull-Paused", "true")
 	} else if err != nil {
-		p.remember(http.StatusServiceUnavailable)
+		status = http.StatusServiceUnavailable
+		if r.Context().Err() == nil { // a prober that gave up has learnt nothing of the target
+			p.remember(status)
+		}
 	}
-	status := p.last()
 	http.Error(w, http.StatusText(status), status)
 }
 
@@ -174,7 +177,7 @@ func (p *prober) serveTCP(ctx context.Context, l net.Listener) {
 			return conn.Close()
 		})
 		switch {
-		case errors.Is(err, errPaused):
+		case errors.Is(err, errPaused), ctx.Err() != nil:
 		case err != nil && l != nil:
 			p.remember(http.StatusServiceUnavailable)
 			_, l = l.Close(), nil
