@@ -3,6 +3,7 @@ package frontend
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/fleettest"
 )
 
 // The new build is one that no reader has seen, so its breakpoint takes a while to plan.
@@ -78,4 +81,36 @@ func TestRestartReturnsAtAStopInStartUp(t *testing.T) {
 		rig.Check(t, os.Remove(filepath.Join(u.dir, "restart.log")))
 		u.Do("continue")
 	}
+}
+
+func TestRestartEndsOnlyWhatItCanStart(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	binary, logs := filepath.Join(u.dir, "lull"), filepath.Join(u.dir, "logs")
+	rig.Check(t, exec.Command("cp", rig.Lull(), binary).Run()) // another test's fork could keep a file of ours open, and so busy
+	up := u.command("up", u.write("fleet.yaml", "services: [{group: nap, command: sleep 1000}]"), "--listen", "127.0.0.1:0", "--logs", logs)
+	up.Path = binary
+	process := rig.Must(fleettest.Background(up, filepath.Join(u.dir, "up.log")))
+	t.Cleanup(func() { fleettest.Stop(process) })
+	serviceAfter := func(old int) (pid int) {
+		rig.Until(t, "a new process has joined", func() bool {
+			if status, err := u.Status(t.Context()); err == nil && len(status.Processes) == 1 {
+				pid = status.Processes[0].PID
+			}
+			return pid != 0 && pid != old
+		})
+		return pid
+	}
+	pid := serviceAfter(0)
+	for _, removed := range []string{logs, binary} {
+		rig.Check(t, os.RemoveAll(removed))
+		u.Do("restart", "nap")
+		pid = serviceAfter(pid)
+	}
+
+	service := rig.Must(proc.Identify(pid))
+	rig.Check(t, os.RemoveAll(logs))
+	u.write("logs", "")
+	u.fails([]string{"restart", "nap"}, "nap-1 was left as it is", "logs")
+	equal(t, "whether it lives", service.Alive(), true)
 }

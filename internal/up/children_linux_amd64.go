@@ -68,12 +68,23 @@ func (c *children) start(args []string, attributes *syscall.ProcAttr) (*child, e
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	pid, err := syscall.ForkExec(self, append([]string{self}, args...), attributes)
+	pid, err := syscall.ForkExec(ownProgram(self), append([]string{self}, args...), attributes)
 	if err != nil {
 		return nil, fmt.Errorf("start %s %s: %w", self, args[0], err)
 	}
 	c.running[pid] = &child{pid: pid, exited: make(chan struct{})}
 	return c.running[pid], nil
+}
+
+// ownProgram returns path, which gives a child its name in ps, unless an upgrade has removed or replaced that file.
+func ownProgram(path string) string {
+	const running = "/proc/self/exe"
+	there, errThere := os.Stat(path)
+	own, errOwn := os.Stat(running)
+	if errThere == nil && errOwn == nil && os.SameFile(there, own) {
+		return path
+	}
+	return running
 }
 
 // signal signals a child, unless it was reaped and its pid may be another's.

@@ -98,7 +98,7 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 		if known = append(known, process.Name, process.Group); process.Name != name && process.Group != name {
 			continue
 		}
-		if err := check(process); err != nil {
+		if err := errors.Join(check(process), s.checkOutput(process.Name)); err != nil {
 			return restarted, fmt.Errorf("%s was left as it is: %w", process.Name, err)
 		}
 		if s.isPaused(ctx, s.homeOf(process.Host)) {

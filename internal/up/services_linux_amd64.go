@@ -137,7 +137,18 @@ func (s *supervisor) outputOf(name string) (*os.File, error) {
 	if s.Logs == "" {
 		return s.output.pipe(s.Stdout, name)
 	}
+	if err := os.MkdirAll(s.Logs, 0o755); err != nil { // it may have been cleared away
+		return nil, err
+	}
 	return os.OpenFile(filepath.Join(s.Logs, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+}
+
+func (s *supervisor) checkOutput(name string) error {
+	out, err := s.outputOf(name)
+	if err != nil {
+		return err
+	}
+	return out.Close()
 }
 
 func (s *supervisor) reportExit(ctx context.Context, name string, child *child) {
