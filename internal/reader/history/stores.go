@@ -6,30 +6,32 @@ import (
 	"slices"
 )
 
-// A Store is the first line of a function, and a line of it that assigns to what may be in memory. There is one for each target.
-type Store [2]int
+// A Store is the first line of a function, a line of it that assigns to what may be in memory, and a mark. There is one for each target.
+type Store [3]int
 
-// Stores lists those of a file whose names the parser has resolved.
+// NeedsLoopBody reports whether its target is in memory only if a range statement is over a function, whose body captures it.
+func (s Store) NeedsLoopBody() bool { return s[2] != 0 }
+
+// Stores lists those of a file whose names the parser has resolved. The body of a range statement may be compiled as a function.
 func Stores(files *token.FileSet, file *ast.File) (all []Store) {
 	lineOf := func(at token.Pos) int { return files.PositionFor(at, false).Line }
-	shared := sharedIn(file)
+	shared, ranged := sharedIn(file)
 	ast.PreorderStack(file, nil, func(node ast.Node, around []ast.Node) bool {
-		var targets []ast.Expr
-		switch node := node.(type) {
-		case *ast.AssignStmt:
-			if node.Tok != token.DEFINE {
-				targets = node.Lhs
+		targets := targetsOf(node)
+		store := Store{1: lineOf(node.Pos())}
+		if !slices.ContainsFunc(targets, func(target ast.Expr) bool { return mayBeInMemory(target, shared) }) {
+			if store[2] = 1; !slices.ContainsFunc(targets, func(target ast.Expr) bool { return mayBeInMemory(target, ranged) }) {
+				return true
 			}
-		case *ast.IncDecStmt:
-			targets = []ast.Expr{node.X}
 		}
-		for i := len(around) - 1; i >= 0 && targets != nil; i-- {
-			switch function := around[i].(type) {
-			case *ast.FuncDecl, *ast.FuncLit:
-				if slices.ContainsFunc(targets, func(target ast.Expr) bool { return mayBeInMemory(target, shared) }) {
-					all = append(all, slices.Repeat([]Store{{lineOf(function.Pos()), lineOf(node.Pos())}}, len(targets))...)
-				}
-				targets = nil
+		for _, owner := range slices.Backward(around) {
+			_, isRange := owner.(*ast.RangeStmt)
+			if isRange || isFunction(owner) {
+				store[0] = lineOf(owner.Pos())
+				all = append(all, slices.Repeat([]Store{store}, len(targets))...)
+			}
+			if isFunction(owner) {
+				break
 			}
 		}
 		return true
@@ -37,21 +39,66 @@ func Stores(files *token.FileSet, file *ast.File) (all []Store) {
 	return all
 }
 
-// sharedIn returns the variables that a literal captures, or whose addresses are taken, by what the parser resolves their names to.
-func sharedIn(file *ast.File) map[any]bool {
-	shared := map[any]bool{}
+func targetsOf(node ast.Node) []ast.Expr {
+	switch node := node.(type) {
+	case *ast.AssignStmt:
+		return node.Lhs
+	case *ast.IncDecStmt:
+		return []ast.Expr{node.X}
+	case *ast.ExprStmt: // a literal that is called by its name may be inlined, and leave no trace of what it assigns
+		if call, ok := node.X.(*ast.CallExpr); ok && isNamedLiteral(call.Fun) {
+			return []ast.Expr{call}
+		}
+	case *ast.ValueSpec:
+		if node.Values != nil {
+			return expressions(node.Names)
+		}
+	}
+	return nil
+}
+
+func isNamedLiteral(callee ast.Expr) bool {
+	name, ok := callee.(*ast.Ident)
+	if !ok || name.Obj == nil {
+		return false
+	}
+	declaration, ok := name.Obj.Decl.(*ast.AssignStmt)
+	return ok && slices.ContainsFunc(declaration.Rhs, func(value ast.Expr) bool { return isFunction(value) })
+}
+
+func isFunction(node ast.Node) bool {
+	switch node.(type) {
+	case *ast.FuncDecl, *ast.FuncLit:
+		return true
+	}
+	return false
+}
+
+// sharedIn returns the variables that a literal captures, or whose addresses are taken, and those that the
+// body of a range statement would capture. They are given by what the parser resolves their names to.
+func sharedIn(file *ast.File) (shared, ranged map[any]bool) {
+	shared, ranged = map[any]bool{}, map[any]bool{}
 	ast.PreorderStack(file, nil, func(node ast.Node, around []ast.Node) bool {
-		if name, ok := node.(*ast.Ident); ok && name.Obj != nil {
-			operation, _ := around[len(around)-1].(*ast.UnaryExpr)
-			shared[name.Obj] = shared[name.Obj] || operation != nil && operation.Op == token.AND || slices.ContainsFunc(around, func(outer ast.Node) bool {
-				_, isLiteral := outer.(*ast.FuncLit)
-				_, isDeclared := outer.(*ast.FuncDecl)
-				return (isLiteral || isDeclared) && (name.Obj.Pos() < outer.Pos() || name.Obj.Pos() > outer.End())
-			})
+		name, ok := node.(*ast.Ident)
+		if !ok || name.Obj == nil {
+			return true
+		}
+		if operation, _ := around[len(around)-1].(*ast.UnaryExpr); operation != nil && operation.Op == token.AND {
+			shared[name.Obj] = true
+		}
+		for _, outer := range around {
+			if name.Obj.Pos() >= outer.Pos() && name.Obj.Pos() <= outer.End() {
+				continue
+			}
+			if _, isRange := outer.(*ast.RangeStmt); isRange {
+				ranged[name.Obj] = true
+			} else if isFunction(outer) {
+				shared[name.Obj] = true
+			}
 		}
 		return true
 	})
-	return shared
+	return shared, ranged
 }
 
 // mayBeInMemory reports false for a whole variable that only its own function uses.

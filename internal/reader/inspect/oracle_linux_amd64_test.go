@@ -303,7 +303,8 @@ func (r *trial) checkValues() {
 	})
 	for _, site := range slices.Sorted(maps.Keys(hits)) {
 		if hits[site] != len(r.stepsOf[site]) { // then it is not known which step a hit was
-			r.board.add(r.build+": lines with exact hits", verdicts{refused: 1})
+			text := fmt.Sprintf("%s: %d hits, want %d", r.Sites[site].Location(""), hits[site], len(r.stepsOf[site]))
+			r.report(r.T, finding{"lines with exact hits", text, verdicts{wrong: 1}})
 			continue
 		}
 		r.board.add(r.build+": lines with exact hits", verdicts{right: 1})

@@ -109,24 +109,42 @@ func (f Finder) checkCopies(sites []Site) error {
 	if !slices.ContainsFunc(sites, func(at Site) bool { return !at.isInEachCopy }) {
 		return nil
 	}
-	if lacksCopies(sites) {
+	if f.lacksCopies(sites) || slices.ContainsFunc(sites, f.isInVanishingLiteral) {
 		return &inexactError{"has no code in some of the places where it is inlined"}
 	}
 	return f.checkCalls(sites[0])
 }
 
 // lacksCopies reports whether the sites' function is inlined somewhere that has none of them.
-func lacksCopies(sites []Site) bool {
+func (f Finder) lacksCopies(sites []Site) bool {
 	has, named := map[*symbols.Func]bool{}, map[string]*symbols.Func{}
 	for _, at := range sites {
 		has[at.Func], named[at.Func.Name] = true, at.Func
 	}
+	lacks := func(other *symbols.Func) bool { return !has[other] }
 	for _, fn := range named {
-		if slices.ContainsFunc(fn.Copies(), func(inlined *symbols.Func) bool { return !has[inlined] }) {
+		if slices.ContainsFunc(fn.Copies(), lacks) {
 			return true
 		}
 	}
-	return false
+	return (IsLiteral(sites[0].Func) || strings.Contains(sites[0].Func.Name, "[")) && slices.ContainsFunc(f.renamedCopies(sites[0]), lacks)
+}
+
+// renamedCopies returns the copies of a site's function that have code on its earlier lines. Generic code has a name for each shape,
+// and a literal gets a new one wherever the function around it is inlined, so only their place in the source tells them.
+func (f Finder) renamedCopies(at Site) (copies []*symbols.Func) {
+	first := at.Func.DeclLine()
+	for line := first + 1; first > 0 && line < at.Line; line++ {
+		for _, compiled := range f.functionsOn(at.Func.Unit.Module, at.File, line) {
+			for _, instance := range append([]*symbols.Func{compiled}, compiled.Inlines()...) {
+				if instance.Unit.Optimised && !instance.Wrapper && IsLiteral(instance) == IsLiteral(at.Func) && instance.DeclLine() == first &&
+					instance.File() == at.File && startOf(instance) != 0 {
+					copies = append(copies, instance)
+				}
+			}
+		}
+	}
+	return copies
 }
 
 // Entries returns the sites at which some functions begin.

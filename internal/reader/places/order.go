@@ -23,6 +23,8 @@ func (f Finder) doubtOfOrder(fn *Function, at Site, calculates bool, line int) s
 		switch guard := source.guardOf(place.Line); {
 		case guard != 0 && calculates && !c.isDecidedFrom(guard, trap), c.isSpeculated(trap, guard):
 			return "runs whether or not the condition before it holds"
+		case c.isAnothersBranch(trap, source), c.hasLentItsBranch(trap):
+			return "has a test whose branch the compiler has given to another line"
 		case !calculates:
 		case c.isDisplaced(trap), depth > at.Depth && (c.isHoisted(trap, source) || c.isSunk(trap, source)), depth > at.Depth && c.isDecidedOnLine(trap, calls[depth-1].Func):
 			return "is a calculation that has been moved to another line's place"
@@ -31,6 +33,36 @@ func (f Finder) doubtOfOrder(fn *Function, at Site, calculates bool, line int) s
 		}
 	}
 	return ""
+}
+
+// comparisonFor returns the instruction whose flags a branch tests, or -1.
+func (c lineCopy) comparisonFor(branch int) int {
+	if len(c.Code[branch].Next) < 2 {
+		return -1
+	}
+	i := branch - 1
+	for i >= c.flow.Firsts[c.flow.Of[branch]] && !c.Code[i].SetsFlags && c.Code[i].OnlyMoves {
+		i--
+	}
+	if i < c.flow.Firsts[c.flow.Of[branch]] || !c.Code[i].SetsFlags {
+		return -1
+	}
+	return i
+}
+
+// isAnothersBranch reports whether an instruction is the branch of a later statement's comparison, or of another
+// line's check. A test that needs no branch leaves its line number to be taken by the next that does.
+func (c lineCopy) isAnothersBranch(i int, source Source) bool {
+	test := c.comparisonFor(i)
+	return test >= 0 && !c.owns(test) && (!c.forks(i) || c.lineAt(test) > c.line) && !source.IsOneStatement(c.line, c.lineAt(test))
+}
+
+// hasLentItsBranch reports whether a comparison of the line's own decides, by a branch that bears another line, if an instruction runs.
+func (c lineCopy) hasLentItsBranch(i int) bool {
+	return slices.ContainsFunc(c.landmarksBefore(i), func(branch int) bool {
+		test := c.comparisonFor(branch)
+		return test >= 0 && c.owns(test) && c.lineAt(branch) != 0 && c.lineAt(branch) < c.line && c.decides(branch, i)
+	})
 }
 
 // isSpeculated reports whether the compiler always runs a line that a test should decide on, and then picks

@@ -81,7 +81,8 @@ func IsLoopBody(fn *symbols.Func) bool {
 	return fn != nil && strings.Contains(symbols.BaseName(fn.Name), "-range")
 }
 
-var literal = regexp.MustCompile(`\.func\d+(\.\d+)*$`)
+// A literal in a literal has only a number, after the names of any calls that were inlined to bring it there.
+var literal = regexp.MustCompile(`\.func\d+(\.(.*\.)?\d+)?$`)
 
 // IsLiteral reports whether a function is written as a literal.
 func IsLiteral(fn *symbols.Func) bool { return literal.MatchString(fn.Name) }

@@ -32,6 +32,33 @@ func (f Finder) checkCalls(at Site) error {
 	return callCheck{f, at.Func.Unit.Module, map[dwarf.Offset]bool{}}.function(at.File, at.Func)
 }
 
+// isInVanishingLiteral reports whether a site is in an inlined literal or loop body that makes no call,
+// and whose caller has another call by the same name, of which nothing is left.
+func (f Finder) isInVanishingLiteral(at Site) bool {
+	fn := f.Function(at.Func.Compiled())
+	for instance := at.Func; instance.Inlined != nil; instance = instance.Inlined.Into {
+		if !IsLiteral(instance) && !IsLoopBody(instance) ||
+			slices.ContainsFunc(fn.copyOf(instance, "", wholeCopy).anchors, func(i int) bool { return lasts(&fn.Code[i]) }) {
+			continue
+		}
+		from := instance.Inlined
+		calls, _ := f.Calls(from.File)
+		for _, namesakes := range calls {
+			own := slices.IndexFunc(namesakes, func(call [2]int) bool { return call[0] == from.Line })
+			if own >= 0 && slices.ContainsFunc(namesakes, func(call [2]int) bool {
+				if call[1] != namesakes[own][1] {
+					return false
+				}
+				found, _ := fn.countCalls(from.Into, call[0], "")
+				return found.all == 0
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // function takes any copy of one.
 func (f callCheck) function(file string, instance *symbols.Func) (err error) {
 	if f.seen[instance.Origin] || !instance.Unit.Optimised || !f.mayVanish(instance) {
@@ -53,10 +80,15 @@ func (f callCheck) function(file string, instance *symbols.Func) (err error) {
 			return &inexactError{"only calculates, and its host lacks the source that would show whether all of its calls are still there"}
 		}
 		for _, call := range calls[base] {
-			if !inlined && f.isCalledAt(other, call[0], instance.Name) {
+			var callers []*symbols.Func
+			if !inlined {
+				callers = f.callersAt(other, call[0], instance.Name)
+			}
+			// In a literal or the body of a loop, the compiler may leave a call that it inlines elsewhere.
+			if slices.ContainsFunc(callers, func(caller *symbols.Func) bool { return !IsLiteral(caller) && !IsLoopBody(caller) }) {
 				return nil // so it cannot be inlined
 			}
-			if err == nil {
+			if err == nil && len(callers) == 0 {
 				err = f.call(other, call, base, calls)
 			}
 			if err != nil && inlined {
@@ -67,9 +99,10 @@ func (f callCheck) function(file string, instance *symbols.Func) (err error) {
 	return err
 }
 
-func (f callCheck) isCalledAt(file string, line int, name string) bool {
-	return slices.ContainsFunc(f.functionsOn(f.module, file, line), func(caller *symbols.Func) bool {
-		return slices.ContainsFunc(f.Machine.Outline(caller).Calls, func(call machine.Call) bool {
+// callersAt returns the functions with code on a line that call one of some name.
+func (f callCheck) callersAt(file string, line int, name string) []*symbols.Func {
+	return slices.DeleteFunc(f.functionsOn(f.module, file, line), func(caller *symbols.Func) bool {
+		return !slices.ContainsFunc(f.Machine.Outline(caller).Calls, func(call machine.Call) bool {
 			callee := f.Machine.Callee(call)
 			return callee != nil && callee.Name == name
 		})
@@ -121,6 +154,13 @@ func (f callCheck) call(file string, call [2]int, callee string, calls map[strin
 			}
 		}
 	}
+	if isOwner := func(fn *symbols.Func) bool { return fn != nil && fn.DeclLine() == begins }; begins != 0 && !slices.ContainsFunc(holders, isOwner) {
+		for on, rows := range f.module.RowsIn(file) { // all that is left of it may be the closing brace
+			if fn := f.Table.FuncAt(rows[0].PC); on > line && isOwner(fn) {
+				holders = append(holders, fn)
+			}
+		}
+	}
 	if begins == 0 && len(holders) == 0 { // the value of a global, which the compiler has worked out itself
 		return vanished
 	}
@@ -166,20 +206,22 @@ func (f callCheck) mayVanish(instance *symbols.Func) bool {
 		return false
 	}
 	// One that is inlined nowhere may have vanished everywhere, and be kept only as a value or for an interface.
-	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return in.IsLandmark() })
+	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return in.IsCall })
 }
 
 // alwaysCalls reports whether each run of a line, or of a whole function, makes a call that the optimiser keeps. One copy's
 // code does not show that, as a constant argument may have settled a test there. So the source must agree.
 func (f Finder) alwaysCalls(fn *Function, instance *symbols.Func, c lineCopy) bool {
 	return slices.ContainsFunc(c.anchors, func(i int) bool {
-		if !lasts(&c.Code[i]) {
+		if !lasts(&c.Code[i]) || c.Code[i].Callee == "" && c.line != wholeCopy { // another copy may know the callee, and inline it to nothing
 			return false
 		}
 		for _, call := range fn.CallsAt(i) {
 			source, isOwnLine := f.Source(call.File), call.Func == instance && c.line != wholeCopy
 			switch {
 			case slices.Contains(source.Skippable, call.Line):
+				return false
+			case call.Func != instance && (IsLiteral(call.Func) || IsLoopBody(call.Func)): // another copy may be given another
 				return false
 			case isOwnLine:
 			case source.IsMissing:

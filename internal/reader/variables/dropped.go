@@ -6,6 +6,7 @@ import (
 
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/symbols"
 )
 
@@ -68,8 +69,9 @@ func (f *function) anyStoring(instance *symbols.Func, file string, lines history
 ) bool {
 	first := instance.DeclLine()
 	targets := map[int]int{} // by line
+	hasLoopBody := len(f.allLoopBodies) > 0 || places.IsLoopBody(f.Func)
 	for _, store := range stores(file) {
-		if store[0] == first && lines.Contain(store[1]) {
+		if store[0] == first && lines.Contain(store[1]) && (hasLoopBody || !store.NeedsLoopBody()) {
 			targets[store[1]]++
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
+	"lull.example/lull/internal/reader/places"
 )
 
 // follow finds the parts of an optimised variable.
@@ -30,7 +31,11 @@ func (f *function) follow(q query, parts []Span, claims []claim) (pieces []Piece
 		state := t.before(goal)
 		if home, ok := f.residence(t, q, part, isAddressed); ok && !f.isEntering(q) {
 			if held := state[t.placeOf(home)]; held != t.starts[0][t.placeOf(home)] || t.isNamed(held) { // it has moved in
-				pieces = append(pieces, Piece{part, t.cellsOf(held, state)})
+				cells := t.cellsOf(held, state)
+				if f.isExposed(home) { // a callee may have changed it, and not the slots that were equal to it
+					cells = append([]machine.Cell{home}, slices.DeleteFunc(cells, func(c machine.Cell) bool { return c.Kind == machine.Slot })...)
+				}
+				pieces = append(pieces, Piece{part, cells})
 				continue
 			}
 		}
@@ -43,7 +48,9 @@ func (f *function) follow(q query, parts []Span, claims []claim) (pieces []Piece
 		case q.escaped && slices.ContainsFunc(t.named, t.isCarried): // a loop's variable, which is new in each turn
 			v = only(t.named, func(v datum) bool { return t.isCarried(v) && !t.isAdvanced(v) && slices.Contains(state, v) })
 		case line == nil:
-			v = t.soleValue(source)
+			if v = t.soleValue(source); v.kind != entered && f.isYielded(q) {
+				continue
+			}
 		case line.VersionAt(q.line, q.inCall) != history.NoVersion:
 			index := line.VersionAt(q.line, q.inCall)
 			v, subtracts = t.valueOf(line.Versions, index), line.Versions[index].Subtracts
@@ -59,6 +66,11 @@ func (f *function) follow(q query, parts []Span, claims []claim) (pieces []Piece
 		}
 	}
 	return pieces
+}
+
+// isYielded reports whether a query is of a variable of a range-over-func loop, whose body gets its value as an argument.
+func (f *function) isYielded(q query) bool {
+	return places.IsLoopBody(f.Func) && q.instance.Tag == dwarf.TagSubprogram && !q.escaped && q.history.Declared == f.DeclLine()
 }
 
 // isEntering reports whether a query is of an argument, in code that comes before any of its function's statements.

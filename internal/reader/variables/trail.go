@@ -84,10 +84,10 @@ func (t *trail) soleValue(source *history.Variable) datum {
 	return v
 }
 
-// isTakenIn reports false for an argument of the function, or a call's result, that an inlined call does nothing with.
+// isTakenIn reports false for an argument of the function, something that it captures, or a call's result, that an inlined call does nothing with.
 // The name of a parameter that the compiler has dropped can pass to one of those.
 func (t *trail) isTakenIn(v datum) bool {
-	if v.kind != entered && (v.kind != produced || !t.code[v.at].IsCall || t.lineAt(int(v.at)) != 0) {
+	if v.kind != entered && (v.kind != produced || !t.code[v.at].IsCall && t.code[v.at].Operand.Base != closureRegister || t.lineAt(int(v.at)) != 0) {
 		return true
 	}
 	for i := range t.code {
