@@ -31,6 +31,10 @@ func TestRareShapesMatchTheirRecord(t *testing.T) {
 		"a callee assigns one of two equal arguments": {5142, "plain"},
 		"a parameter's name passes to a capture":      {5119, "default"},
 		"a loop variable's name passes to a capture":  {5409, "plain"},
+		"a counter is copied for a body that is gone": {5452, "plain"},
+		"a shape has left only a return":              {5404, "default"},
+		"growing the stack spoils unused arguments":   {6000, "plain"},
+		"a loop's body drops an argument's store":     {6032, "plain"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -130,11 +130,16 @@ func (f Finder) lacksCopies(sites []Site) bool {
 	return (IsLiteral(sites[0].Func) || strings.Contains(sites[0].Func.Name, "[")) && slices.ContainsFunc(f.renamedCopies(sites[0]), lacks)
 }
 
-// renamedCopies returns the copies of a site's function that have code on its earlier lines. Generic code has a name for each shape,
+// renamedCopies returns the copies of a site's function that have code on any of its lines. Generic code has a name for each shape,
 // and a literal gets a new one wherever the function around it is inlined, so only their place in the source tells them.
 func (f Finder) renamedCopies(at Site) (copies []*symbols.Func) {
-	first := at.Func.DeclLine()
-	for line := first + 1; first > 0 && line < at.Line; line++ {
+	first, last := at.Func.DeclLine(), at.Line
+	for _, call := range f.Function(at.Func.Compiled()).innermost {
+		if call.Func == at.Func && call.File == at.File {
+			last = max(last, call.Line)
+		}
+	}
+	for line := first + 1; first > 0 && line <= last; line++ {
 		for _, compiled := range f.functionsOn(at.Func.Unit.Module, at.File, line) {
 			for _, instance := range append([]*symbols.Func{compiled}, compiled.Inlines()...) {
 				if instance.Unit.Optimised && !instance.Wrapper && IsLiteral(instance) == IsLiteral(at.Func) && instance.DeclLine() == first &&

@@ -167,6 +167,12 @@ func (f *function) arrival(t *trail, argument *godwarf.Tree, part Span) datum {
 	return datum{}
 }
 
+// losesInGrowing reports whether the call that grows the stack spoils the register of an argument. A function that uses none need not save them.
+func (f *function) losesInGrowing(c machine.Cell) bool {
+	grows := slices.IndexFunc(f.code, func(in machine.Instruction) bool { return strings.HasPrefix(in.Callee, "runtime.morestack") })
+	return grows >= 0 && c.Kind == machine.Register && !slices.ContainsFunc(f.code[grows+1:], func(in machine.Instruction) bool { return in.To == c })
+}
+
 // pinnedIn returns the slot of an argument whose address is taken, and whether the function itself stores it there.
 func (f *function) pinnedIn(argument *godwarf.Tree, typ godwarf.Type) (home machine.Cell, isStored, ok bool) {
 	passed := f.passedIn(argument)

@@ -54,8 +54,14 @@ func (f *function) follow(q query, parts []Span, claims []claim) (pieces []Piece
 		case line.VersionAt(q.line, q.inCall) != history.NoVersion:
 			index := line.VersionAt(q.line, q.inCall)
 			v, subtracts = t.valueOf(line.Versions, index), line.Versions[index].Subtracts
+			if line.Versions[0].Crowded && t.isChosenOn(source.Declared, v) {
+				continue
+			}
 		}
 		if !subtracts && mayCount(q.typ) && t.countsDown(v) || v.kind == entered && !q.escaped && !f.mayHaveComeAs(t.cellAt(int(v.place)), q.typ, part) {
+			continue
+		}
+		if v.kind == entered && f.losesInGrowing(t.cellAt(int(v.place))) {
 			continue
 		}
 		if q.instance.Tag == dwarf.TagInlinedSubroutine && q.entry.Tag == dwarf.TagFormalParameter && !t.isTakenIn(v) {
@@ -101,6 +107,17 @@ func (f *function) isCapturedCounter(source *history.Variable) bool {
 	line := source.Timelines[history.Whole]
 	return line != nil && line.Versions[0].Crowded && (slices.ContainsFunc(f.allLoopBodies, source.IsInScope) ||
 		slices.ContainsFunc(source.Reads, func(r history.Read) bool { return r.Use() == history.Captured }))
+}
+
+// isChosenOn reports whether a conditional move on a line takes a merged value. That is how the compiler makes this turn's
+// copy of a counter that a loop's body captures, even if nothing is left of that body.
+func (t *trail) isChosenOn(line int, v datum) bool {
+	for i := range t.code {
+		if v.kind == merged && t.code[i].Selects && t.code[i].Reached && t.lineAt(i) == line && t.reads(i, v) {
+			return true
+		}
+	}
+	return false
 }
 
 // slotsFor lists the slots that may hold a variable: those claimed for it, and arguments' own.

@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/places"
+	"lull.example/lull/internal/reader/symbols"
 	"lull.example/lull/internal/token/abi"
 )
 
@@ -190,6 +191,9 @@ func (x *lister) isStored(v *Variable, whole Piece) bool {
 	for _, line := range v.Source.Timelines {
 		index := line.VersionAt(x.Line, x.InCall)
 		if index == history.NoVersion {
+			if slices.Contains(x.fn.loopBodies, x.Line) && !x.storesInLoopBody(line, touches) {
+				return false
+			}
 			continue
 		}
 		for _, seen := range append([]int{index}, line.Versions[index].Merges...) {
@@ -204,6 +208,15 @@ func (x *lister) isStored(v *Variable, whole Piece) bool {
 		}
 	}
 	return true
+}
+
+// storesInLoopBody reports whether each assignment below the frame's line, where a loop's body is inlined, has left a store.
+func (x *lister) storesInLoopBody(line *history.Timeline, stores func(machine.Instruction) bool) bool {
+	return !slices.ContainsFunc(line.Versions, func(version history.Version) bool {
+		return version.IsAssignment() && version.First > x.Line && !slices.ContainsFunc(x.fn.code, func(in machine.Instruction) bool {
+			return stores(in) && slices.ContainsFunc(x.fn.table.CallsAt(in.PC), func(call symbols.Call) bool { return version.Contain(call.Line) })
+		})
+	})
 }
 
 // touches reports whether an instruction writes to some bytes of the frame, or takes their address.
