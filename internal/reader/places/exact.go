@@ -123,15 +123,15 @@ func (f Finder) lacksCopies(sites []Site) bool {
 	}
 	lacks := func(other *symbols.Func) bool { return !has[other] }
 	for _, fn := range named {
-		if slices.ContainsFunc(fn.Copies(), lacks) {
+		if slices.ContainsFunc(fn.CopiesOfAnyShape(), lacks) {
 			return true
 		}
 	}
-	return (IsLiteral(sites[0].Func) || strings.Contains(sites[0].Func.Name, "[")) && slices.ContainsFunc(f.renamedCopies(sites[0]), lacks)
+	return IsLiteral(sites[0].Func) && slices.ContainsFunc(f.renamedCopies(sites[0]), lacks)
 }
 
-// renamedCopies returns the copies of a site's function that have code on any of its lines. Generic code has a name for each shape,
-// and a literal gets a new one wherever the function around it is inlined, so only their place in the source tells them.
+// renamedCopies returns the copies of a site's literal that have code on any of its lines. A literal gets a
+// new name wherever the function around it is inlined, so only its place in the source tells them.
 func (f Finder) renamedCopies(at Site) (copies []*symbols.Func) {
 	first, last := at.Func.DeclLine(), at.Line
 	for _, call := range f.Function(at.Func.Compiled()).innermost {
@@ -142,8 +142,7 @@ func (f Finder) renamedCopies(at Site) (copies []*symbols.Func) {
 	for line := first + 1; first > 0 && line <= last; line++ {
 		for _, compiled := range f.functionsOn(at.Func.Unit.Module, at.File, line) {
 			for _, instance := range append([]*symbols.Func{compiled}, compiled.Inlines()...) {
-				if instance.Unit.Optimised && !instance.Wrapper && IsLiteral(instance) == IsLiteral(at.Func) && instance.DeclLine() == first &&
-					instance.File() == at.File && startOf(instance) != 0 {
+				if instance.Unit.Optimised && IsLiteral(instance) && instance.DeclLine() == first && instance.File() == at.File && startOf(instance) != 0 {
 					copies = append(copies, instance)
 				}
 			}

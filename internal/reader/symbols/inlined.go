@@ -122,13 +122,23 @@ func (m *Module) IsInlined(origin dwarf.Offset) bool {
 
 // Copies returns the inlined copies of the function that its module has. They are found by name,
 // since a package that does not inline its own function describes that apart from the copies.
-func (f *Func) Copies() (copies []*Func) {
+func (f *Func) Copies() []*Func {
+	return f.copiesNamed(func(name string) bool { return name == f.Name })
+}
+
+// CopiesOfAnyShape adds those of generic code's other shapes, each of which has a name of its own.
+func (f *Func) CopiesOfAnyShape() []*Func {
+	own := withoutShapes(f.Name)
+	return f.copiesNamed(func(name string) bool { return withoutShapes(name) == own })
+}
+
+func (f *Func) copiesNamed(isWanted func(name string) bool) (copies []*Func) {
 	m, isCallee := f.Unit.Module, map[dwarf.Offset]bool{}
 	for _, unit := range indexed(f.possibleCallers()) {
 		for i, call := range unit.index().calls {
 			wanted, known := isCallee[call.callee]
 			if !known {
-				wanted = m.nameAt(call.callee) == f.Name
+				wanted = isWanted(m.nameAt(call.callee))
 				isCallee[call.callee] = wanted
 			}
 			if wanted {

@@ -218,6 +218,8 @@ func (f *function) mayHaveComeAs(c machine.Cell, typ godwarf.Type, part Span) bo
 				offset = uint64(inside)
 			} else if c != p.Cells[0] {
 				continue
+			} else if p.Size() != int64(part.End-part.Start) {
+				return false
 			}
 			own, ownIsPointer := wordAt(typ, part.Start)
 			other, otherIsPointer := wordAt(typeOf(f.Func, argument), offset)
