@@ -23,7 +23,7 @@ func (f Finder) doubtOfOrder(fn *Function, at Site, calculates bool, line int) s
 		switch guard := source.guardOf(place.Line); {
 		case guard != 0 && calculates && !c.isDecidedFrom(guard, trap), c.isSpeculated(trap, guard):
 			return "runs whether or not the condition before it holds"
-		case c.isAnothersBranch(trap, source), c.hasLentItsBranch(trap):
+		case depth > 0 && c.testsLaterLine(trap, source), c.isAnothersCheck(trap), c.hasLentItsBranch(trap):
 			return "has a test whose branch the compiler has given to another line"
 		case !calculates:
 		case c.isDisplaced(trap), depth > at.Depth && (c.isHoisted(trap, source) || c.isSunk(trap, source)), depth > at.Depth && c.isDecidedOnLine(trap, calls[depth-1].Func):
@@ -50,11 +50,19 @@ func (c lineCopy) comparisonFor(branch int) int {
 	return i
 }
 
-// isAnothersBranch reports whether an instruction is the branch of a later statement's comparison, or of another
-// line's check. A test that needs no branch leaves its line number to be taken by the next that does.
-func (c lineCopy) isAnothersBranch(i int, source Source) bool {
+// testsLaterLine reports whether an instruction is the branch of a later statement's comparison.
+// An inlined test that needs no branch leaves its line number to be taken by the next that does.
+func (c lineCopy) testsLaterLine(i int, source Source) bool {
 	test := c.comparisonFor(i)
-	return test >= 0 && !c.owns(test) && (!c.forks(i) || c.lineAt(test) > c.line) && !source.IsOneStatement(c.line, c.lineAt(test))
+	return test >= 0 && c.lineAt(test) > c.line && !source.IsOneStatement(c.line, c.lineAt(test))
+}
+
+// isAnothersCheck reports whether an instruction branches to the panic of another line.
+func (c lineCopy) isAnothersCheck(i int) bool {
+	return len(c.Code[i].Next) > 1 && slices.ContainsFunc(c.Code[i].Next, func(to int) bool {
+		end := c.flow.Last(c.flow.Of[c.PastMoves(to)])
+		return c.Code[end].IsCheck && !c.owns(end)
+	})
 }
 
 // hasLentItsBranch reports whether a comparison of the line's own decides, by a branch that bears another line, if an instruction runs.

@@ -81,8 +81,13 @@ func IsLoopBody(fn *symbols.Func) bool {
 	return fn != nil && strings.Contains(symbols.BaseName(fn.Name), "-range")
 }
 
-// A literal in a literal has only a number, after the names of any calls that were inlined to bring it there.
-var literal = regexp.MustCompile(`\.func\d+(\.(.*\.)?\d+)?$`)
+// A literal that is in a literal, or was inlined into one, has only a number. So has a package's init function.
+var (
+	literal     = regexp.MustCompile(`\.(func)?\d+$`)
+	initialiser = regexp.MustCompile(`\.init\.\d+$`)
+)
 
 // IsLiteral reports whether a function is written as a literal.
-func IsLiteral(fn *symbols.Func) bool { return literal.MatchString(fn.Name) }
+func IsLiteral(fn *symbols.Func) bool {
+	return literal.MatchString(fn.Name) && !initialiser.MatchString(fn.Name)
+}

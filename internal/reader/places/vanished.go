@@ -206,7 +206,8 @@ func (f callCheck) mayVanish(instance *symbols.Func) bool {
 		return false
 	}
 	// One that is inlined nowhere may have vanished everywhere, and be kept only as a value or for an interface.
-	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return in.IsCall })
+	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return in.IsCall }) &&
+		!slices.ContainsFunc(c.flow.Order, c.flow.StartsLoop)
 }
 
 // alwaysCalls reports whether each run of a line, or of a whole function, makes a call that the optimiser keeps. One copy's
