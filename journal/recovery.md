@@ -63,7 +63,7 @@ uncopied until the agent reports it with its stack. The agent asks for those aft
 
 ## What is not covered
 
-The hits of a host that never returns, or returns under another name, have one copy.
+The hits of a host that never returns had one copy, until they got [backups](bugs/departed-hosts-hits-have-one-copy.md).
 
 The audit log has one copy. If a coordinator has an empty disk *and* no agent reaches it within a second, it starts a
 new history, and breakpoint ids can then collide with those that the agents bring later; its own win.

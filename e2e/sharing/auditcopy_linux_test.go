@@ -8,7 +8,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
@@ -50,18 +49,4 @@ func TestTheAuditLogOutlivesTheCoordinatorsDisk(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestASnapshotOutlivesTheCoordinatorsDisk(t *testing.T) {
-	c := startCounters(t)
-	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
-	<-c.send(0, "word", "")
-	id := awaitHits(c.Admin, 1)[0].ID
-	c.Admin.Print("word", "--hit", id)
-	c.Coordinator.Crash()
-	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Snapshots()))
-	rig.Check(t, c.Coordinator.Restart())
-	c.awaitStatus("the hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
-	_, err := c.Run(t.Context(), "print", "word", "--hit", id)
-	knownbug.Expect(t, "snapshot-has-one-copy", err)
 }

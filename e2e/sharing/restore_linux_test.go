@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -107,6 +108,61 @@ func TestARestoredCoordinatorAdmitsNoUserBeforeAHostHasCalled(t *testing.T) {
 	bob.Do("status")
 }
 
+func TestACoordinatorWithNoDatabaseAdmitsNoRevokedUser(t *testing.T) {
+	c := startCounters(t)
+	ada, bob := c.Invite("ada", api.RoleDebug), c.Invite("bob", api.RoleDebug)
+	keyFile := rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).Identity()))
+	stale, aware := c.Hosts[0], c.Hosts[1]
+	crashAgent(t, stale)
+	c.Admin.Do("revoke", "ada")
+	crashAgent(t, aware)
+	c.loseDatabase(keyFile)
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
+	ada.Refused("has lost its database", "status")
+	c.Admin.Refused("has lost its database", "hits")
+	c.Invite("cy", api.RoleDebug).Do("status")
+
+	rig.Check(t, stale.Restart())
+	c.awaitStatus("the host that missed the revocation is back", func(s api.Status) bool { return len(s.Processes) == 1 })
+	ada.Refused("waits for "+aware.Name, "status")
+	rig.Check(t, aware.Restart())
+	c.awaitStatus("both are back", func(s api.Status) bool { return len(s.Processes) == 2 })
+	ada.Refused("was revoked", "status")
+	bob.Do("status")
+}
+
+func TestANewHostDoesNotVouchForALostDatabase(t *testing.T) {
+	c := startCounters(t)
+	ada := c.Invite("ada", api.RoleDebug)
+	restore := c.backUp(false)
+	c.Admin.Do("revoke", "ada")
+	restore()
+	newcomer := rig.Must(c.AddHost(t.Context()))
+	c.launch(newcomer, "new", counterProgram())
+	for _, loseAgain := range []bool{false, true} {
+		c.Coordinator.Crash()
+		if loseAgain {
+			rig.Check(t, os.Remove(home.Home(c.Coordinator.Home).CoordinatorDB()))
+		}
+		rig.Check(t, c.Coordinator.Restart())
+		c.awaitStatus("the new host is back", func(s api.Status) bool { return len(s.Processes) == 1 })
+		ada.Refused("has lost its database", "status")
+		c.Admin.Refused("has lost its database", "hits")
+	}
+}
+
+func TestClearNamesAHostThatHasNotCalledSinceARestart(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	away := c.Hosts[1]
+	crashAgent(t, away)
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the other host is back", func(s api.Status) bool { return len(s.Processes) > 0 })
+	if output, err := c.Command(t.Context(), "clear", "1").CombinedOutput(); !strings.Contains(string(output), away.Name) {
+		t.Errorf("%s is still armed, and clear says only %q (%v)", away.Name, output, err)
+	}
+}
+
 func TestARevocationThatAnAgentBringsEndsBreakpoints(t *testing.T) {
 	c := startCounters(t)
 	ada := c.Invite("ada", api.RoleDebug)
@@ -116,7 +172,8 @@ func TestARevocationThatAnAgentBringsEndsBreakpoints(t *testing.T) {
 	again.Do("login", rig.Ask[api.Invitation](c.Admin, "invite", "--user", "ada").Ticket)
 	again.Do("break", "counter", "main.serve", "--log", "by her new ticket")
 	restore()
-	ada.Do("break", "counter", "main.serve", "--log", "by her old ticket", "--new-group") // nothing says that the fleet has hosts
+	c.Admin.Do("forget", "earlier-hosts") // though they will return
+	ada.Do("break", "counter", "main.serve", "--log", "by her old ticket", "--new-group")
 	c.bringAgentsBack()
 	if got := c.logMessages(); !slices.Equal(got, []string{"by her new ticket"}) {
 		t.Errorf("the breakpoints are %q", got)

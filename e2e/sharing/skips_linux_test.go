@@ -1,12 +1,11 @@
 package sharing
 
 import (
-	"errors"
+	"slices"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -31,9 +30,13 @@ func TestSkippedPassesOutliveTheirHost(t *testing.T) {
 	rig.Must(c.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 1 }))
 	fleettest.Stop(leaving.Process)
 	rig.Must(c.Until(t.Context(), func(s api.Status) bool { return len(s.Hosts) == 1 }))
-	var err error
 	if !skipped() {
-		err = errors.New("the breakpoint has no skipped pass any more")
+		t.Fatal("the breakpoint has no skipped pass any more")
 	}
-	knownbug.Expect(t, "departed-host-takes-skips", err)
+	want := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0]
+	c.loseDisk()
+	c.awaitStatus("the other host is back", func(s api.Status) bool { return len(s.Processes) == 1 })
+	if got := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0]; got.Skipped != want.Skipped || len(got.Faults) == 0 || !slices.Equal(got.Faults, want.Faults) {
+		t.Errorf("after a lost disk it has %d skipped passes for %d, with the reasons %v for %v", got.Skipped, want.Skipped, got.Faults, want.Faults)
+	}
 }

@@ -28,11 +28,15 @@ type Snapshot struct {
 	// HeldMS is the real time from the announcement of its hit until every host ran again. It is 0 for a kept stop.
 	HeldMS  float64   `json:"held_ms"`
 	Expires time.Time `json:"expires"`
+	// Backup names a host that has a second copy, with its binaries. Only a list has it.
+	Backup string `json:"backup,omitempty"`
 }
 
 // SnapshotList has everyone's snapshots, oldest first.
 type SnapshotList struct {
 	Snapshots []Snapshot `json:"snapshots"`
+	// Incomplete says why some may be missing.
+	Incomplete string `json:"incomplete,omitempty"`
 }
 
 // HitRequest names a snapshot by its hit, or by any of its steps.

@@ -48,7 +48,8 @@ func (c *tickets) needs(role api.Role) rpc.Guard {
 			if err := c.recoveries.Await(ctx); err != nil {
 				return nil, err
 			}
-			return ctx, cmp.Or(c.checkRevoked(ctx), c.refuseUnvouched(claim))
+			unvouched := c.refuseUnvouched(claim) // first, so that a host which ends the doubt has brought its revocations
+			return ctx, cmp.Or(c.checkRevoked(ctx), unvouched)
 		}
 		return ctx, c.checkRevoked(ctx)
 	}

@@ -32,7 +32,7 @@ func (c *adminService) invite(ctx context.Context, request api.InviteRequest) (a
 	if err := checkHolder(request.User); err != nil {
 		return api.Invitation{}, err
 	}
-	claim := ticket.Claim{User: request.User, Serial: c.tickets.serial(request.User, c.orders.Get())}
+	claim := ticket.Claim{User: request.User, Serial: c.tickets.nextSerial(request.User)}
 	address := c.address
 	if request.Address != "" {
 		address = request.Address

@@ -108,8 +108,9 @@ func (c *breakpointService) describe(id int, intent hostapi.Intent) (api.Breakpo
 		ID: id, BreakpointSpec: intent.BreakpointSpec, Owner: intent.Owner, Expires: intent.Expires,
 		File: intent.File, Line: intent.Line, Function: intent.Function,
 		Armed: arming.Armed, Unarmed: arming.Unarmed, Pending: !intent.Disabled && arming.Armed == 0 && len(arming.Unarmed) == 0,
-		Hits: counts.Hits, Skipped: counts.Skipped + arming.Lost, Faults: arming.Faults,
+		Hits: counts.Hits, Skipped: counts.Skipped,
 	}
+	c.backups.notebook.addSkips(&breakpoint)
 	if known := c.hosts.KnownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {
 		breakpoint.Warning = fmt.Sprintf("no process has joined group %q yet%s", intent.Group, suggest.Hint(intent.Group, known))
 	} else if members, _ := c.hosts.Members(intent.Group); breakpoint.Pending && len(members) > 0 && members[0].NotGo {
@@ -160,6 +161,15 @@ func (c *breakpointService) warnOfStillArmed(id int) string {
 	return ""
 }
 
+// warnOfUncleared also names the hosts whose members this coordinator has never seen.
+func (c *breakpointService) warnOfUncleared(id int) string {
+	warning := c.warnOfStillArmed(id)
+	if unheard := c.recoveries.Unheard(c.orders.Get(), c.hosts); len(unheard) > 0 {
+		warning = strings.TrimPrefix(warning+"; it may still be armed on host "+nameSome(unheard)+", until the agent there calls", "; ")
+	}
+	return warning
+}
+
 func (c *breakpointService) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.BreakpointList, error) {
 	list := api.BreakpointList{Breakpoints: []api.Breakpoint{}}
 	for _, id := range intents.IDs() {
@@ -172,7 +182,8 @@ func (c *breakpointService) describeAll(intents hostapi.Registry[hostapi.Intent]
 	return list, nil
 }
 
-func (c *breakpointService) getBreakpoints(context.Context, api.None) (api.BreakpointList, error) {
+func (c *breakpointService) getBreakpoints(ctx context.Context, _ api.None) (api.BreakpointList, error) {
+	c.backups.awaitReadable(ctx, c.backups.ofNotes, c.backups.ofHits)
 	c.clearFinished()
 	return c.describeAll(c.orders.Get().Intents)
 }
@@ -193,7 +204,7 @@ func (c *breakpointService) clear(ctx context.Context, request api.ClearRequest)
 	c.hosts.AwaitApplied(ctx, version)
 	list, err := c.describeAll(removed)
 	for i := range list.Breakpoints {
-		list.Breakpoints[i].Unarmed, list.Breakpoints[i].Warning, list.Breakpoints[i].Pending = nil, c.warnOfStillArmed(list.Breakpoints[i].ID), false
+		list.Breakpoints[i].Unarmed, list.Breakpoints[i].Warning, list.Breakpoints[i].Pending = nil, c.warnOfUncleared(list.Breakpoints[i].ID), false
 		list.Breakpoints[i].Unreached = nil
 	}
 	return list, err

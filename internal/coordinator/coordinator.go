@@ -143,11 +143,14 @@ func serve(ctx context.Context, config Config) (err error) {
 	}
 	c.sources = &sourceKeeper{fleet: c.fleet, store: builds.Sources(config.Home.Sources())}
 	c.readers = readers.New(ctx, binaries, c.census)
-	if err := c.open(config, port); err != nil {
+	if err := c.open(config, port, keyErr == nil); err != nil {
 		return err
 	}
 	defer c.clock.Close()
 	if c.copier, err = newAuditCopier(c.fleet, lastAudited); err != nil {
+		return err
+	}
+	if c.backups, err = openBackups(c.fleet, binaries, c.breakpoints.counts); err != nil {
 		return err
 	}
 	c.openRoster(config, port, keyErr == nil)
@@ -162,6 +165,9 @@ func serve(ctx context.Context, config Config) (err error) {
 	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
 	background.Go(func() { c.keepHouse(running, c.copier.exchange) })
 	background.Go(func() { c.keepHouse(running, c.sources.look) })
+	for _, kind := range c.backups.kinds() {
+		background.Go(func() { c.keepHouse(running, func(ctx context.Context) { c.backups.Run(ctx, kind) }) })
+	}
 	background.Go(func() { c.reading.briefReaders(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
@@ -174,7 +180,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	return rpc.Serve(running, port.Calls, c.tickets.issuer.Identity, c.routes())
 }
 
-func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
+func (c *coordinator) open(config Config, port endpoint.Endpoint, ranBefore bool) (err error) {
 	c.tickets = &tickets{recoveries: &c.recoveries, hosts: c.hosts}
 	if c.tickets.issuer, err = ticket.OpenIssuer(config.Home.Identity()); err != nil {
 		return err
@@ -183,7 +189,8 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint) (err error) {
 		return err
 	}
 	c.tickets.orders = c.orders
-	c.tickets.recallRevocations()
+	c.tickets.recallRevocations(ranBefore && c.orders.WasLost)
+	c.orders.Retry() // or the next start would take a new fleet's for a lost one
 	local, public := port.Address().String(), port.Address().String()
 	if port.Address().Addr().IsUnspecified() {
 		number := strconv.Itoa(int(port.Address().Port()))
@@ -209,9 +216,12 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefor
 			who := callerOf(ctx)
 			return roster.Caller{Claim: who.Claim, Session: who.session, From: who.from}
 		},
-		CheckName:    func(name string) error { return checkName("host", name) },
-		Audit:        c.audit.post,
-		Leaving:      c.readers.Gather,
+		CheckName: func(name string) error { return checkName("host", name) },
+		Audit:     c.audit.post,
+		Leaving: func(ctx context.Context, link *hosts.Link) {
+			c.readers.Gather(ctx, link.Client)
+			c.backups.takeOver(ctx, link)
+		},
 		Revoked:      c.admin.cutOff,
 		HostsChanged: func() { c.clock.updateDemand(0) },
 		Recovered: func() { // their prompts and editors have yet to call this coordinator
@@ -239,7 +249,9 @@ func (c *coordinator) endWhatIsDue(ctx context.Context) {
 
 func (c *coordinator) tidyDisk(context.Context) {
 	c.breakpoints.clearFinished()
-	c.breakpoints.counts.FollowRoster()
+	if len(c.backups.Unread(c.backups.ofHits)) == 0 { // or else hits that are on their way would be made up for
+		c.breakpoints.counts.FollowRoster()
+	}
 	c.snapshots.Expire(time.Now())
 	c.orders.Retry()
 }

@@ -37,6 +37,7 @@ type fleet struct {
 	floor      *floor.Floor
 	readers    *readers.Pool
 	snapshots  *snapshots.Store
+	backups    *backups
 	keptFrames memo.Cache[[]api.Frame]
 	clock      *fleetClock
 	tickets    *tickets

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -35,9 +36,13 @@ func (c *breakpointService) count(ctx context.Context, request hostapi.CountRequ
 	if err == nil {
 		err = c.recoveries.Await(ctx)
 	}
+	if err == nil { // the count goes on from the passes and hits of hosts that have left
+		err = cmp.Or(c.backups.AwaitRead(ctx, c.backups.ofNotes), c.backups.AwaitReadable(ctx, c.backups.ofHits))
+	}
 	if err != nil {
 		return hitcount.Grant{}, err
 	}
+	request.Departed = request.Departed.Merge(c.backups.notebook.departed(request.Breakpoint))
 	return c.counts.Report(ctx, link.Name, request)
 }
 

@@ -54,15 +54,32 @@ func (c *tickets) serial(owner api.User, orders *intents.Orders) int {
 func (c *tickets) revoke(owner api.User, orders *hostapi.Orders) {
 	name := c.revocationName(owner.Role, inAnyCase(owner.Name))
 	orders.Revocations = maps.Clone(orders.Revocations)
-	orders.Revocations[name] = max(orders.Revocations[name]+1, int(time.Now().UnixMilli()))
+	orders.Revocations[name] = max(orders.Revocations[name]+1, int(time.Now().UnixMilli()), roster.UnsureBefore(*orders)+1)
+	orders.Revocations[c.revocationName(owner.Role, owner.Name)]++ // all that format 1 looks at, should the fleet go back to it
+}
+
+// nextSerial is that of a new ticket, which no revocation that was lost with a database can have ended.
+func (c *tickets) nextSerial(owner api.User) int {
+	orders := c.orders.Get()
+	return max(c.serial(owner, orders), roster.UnsureBefore(orders.Orders))
 }
 
 // refuseUnvouched fails while the disk may be an old one, and none of the hosts that it knows has said what was revoked since.
+// After a lost database, an earlier ticket waits for all hosts.
 func (c *tickets) refuseUnvouched(claim ticket.Claim) error {
-	if claim.Name == administrator || c.recoveries.Vouched() {
+	if claim.Name == administrator {
 		return nil
 	}
-	if unheard := c.recoveries.Unheard(c.orders.Get(), c.hosts); len(unheard) > 0 {
+	orders := c.orders.Get()
+	isUnsure := claim.Serial < roster.UnsureBefore(orders.Orders)
+	if isUnsure && roster.LacksRoster(orders.Orders) {
+		return rpc.Errorf(rpc.Unavailable, "the coordinator has lost its database, and cannot tell which tickets still hold until its hosts call it; "+
+			"try again, or ask an administrator for a new ticket")
+	}
+	if !isUnsure && c.recoveries.Vouched() {
+		return nil
+	}
+	if unheard := c.recoveries.Unheard(orders, c.hosts); len(unheard) > 0 {
 		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets still hold until a host calls it; "+
 			"try again, or run `lull forget` in the coordinator's home for those that are gone (it waits for %s)", nameSome(unheard))
 	}
@@ -83,9 +100,12 @@ func (c *tickets) checkRevoked(ctx context.Context) error {
 }
 
 // recallRevocations adds those in the key's file to a database that may be old or empty.
-func (c *tickets) recallRevocations() {
+func (c *tickets) recallRevocations(lostDatabase bool) {
 	c.orders.Change(func(orders *hostapi.Orders) {
 		*orders = orders.Merge(hostapi.Orders{Revocations: c.issuer.Revocations()})
+		if lostDatabase {
+			roster.NoteLoss(orders, time.Now())
+		}
 	})
 	c.StoreRevocations()
 }
@@ -93,7 +113,9 @@ func (c *tickets) recallRevocations() {
 // StoreRevocations copies them to the key's file. A fleet can do without, since
 // the database and the agents have them too.
 func (c *tickets) StoreRevocations() {
-	if err := c.issuer.StoreRevocations(c.orders.Get().Revocations); err != nil {
+	revocations := maps.Clone(c.orders.Get().Revocations)
+	maps.DeleteFunc(revocations, roster.IsMark)
+	if err := c.issuer.StoreRevocations(revocations); err != nil {
 		slog.Error("cannot store the revocations with the key", "error", err)
 	}
 }

@@ -49,6 +49,9 @@ func (c *fleet) stored(ctx context.Context, hit string) (*snapshots.Kept, error)
 			return nil, ctx.Err()
 		}
 	}
+	if c.snapshots.Find(hit) == nil && len(c.backups.Unread(c.backups.ofSnapshots)) > 0 {
+		c.backups.awaitSnapshots(ctx)
+	}
 	return c.snapshots.Find(hit), nil
 }
 
@@ -98,13 +101,19 @@ func (c *fleet) wholeSceneOf(ctx context.Context, hit string) (scene, error) {
 }
 
 func (c *fleet) noSnapshot(hit string) error {
-	if kept := c.snapshots.Find(hit); kept != nil && kept.Private {
+	missing := c.backups.missingSnapshots() // first, so that it holds for what is read
+	kept := c.snapshots.Find(hit)
+	if kept != nil && kept.Private {
 		return errPrivate(kept)
 	}
 	record, err := c.hits.Recording(hit)
 	switch {
 	case err != nil:
 		return err
+	case kept != nil:
+		return rpc.Errorf(rpc.Unavailable, "the snapshot of hit %s has only just come; try again", hit)
+	case missing != "" && (record.Kind == api.HitSnapshot || record.Kind == api.HitStop): // a stop may have been kept
+		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot here: %s", hit, missing)
 	case record.Kind == api.HitSnapshot:
 		return rpc.Errorf(rpc.NotFound, "the snapshot of hit %s is gone: it expired, was discarded, or made room for newer ones", hit)
 	}

@@ -44,9 +44,13 @@ func (c *snapshotService) getBlock(_ context.Context, request readerapi.BlockReq
 	return c.snapshots.Read(request.File, request.Block)
 }
 
-func (c *snapshotService) getSnapshots(context.Context, api.None) (list api.SnapshotList, _ error) {
+func (c *snapshotService) getSnapshots(ctx context.Context, _ api.None) (list api.SnapshotList, _ error) {
+	c.backups.awaitSnapshots(ctx)
+	list.Incomplete = c.backups.missingSnapshots()
 	for _, kept := range c.snapshots.List() {
-		list.Snapshots = append(list.Snapshots, c.snapshots.Describe(kept))
+		about := c.snapshots.Describe(kept)
+		about.Backup = c.backups.holderOf(kept)
+		list.Snapshots = append(list.Snapshots, about)
 	}
 	return list, nil
 }
@@ -88,6 +92,7 @@ func (c *snapshotService) discard(ctx context.Context, request api.HitRequest) (
 		return api.Snapshot{}, err
 	}
 	c.snapshots.Remove(kept, callerOf(ctx).Name, "discard snapshot")
+	c.backups.noteRemovals(ctx)
 	return c.snapshots.Describe(kept), nil
 }
 

@@ -31,6 +31,8 @@ type Entry struct {
 	// A counter is lost once its host has another, and settled once its hits have been accounted for.
 	Lost    bool `json:"lost,omitempty"`
 	Settled bool `json:"settled,omitempty"`
+	// Replaced is how many of its hits went with a disk, while it lived on.
+	Replaced uint64 `json:"replaced,omitempty"`
 	// Hearsay is how much of Through only other hosts have spoken for.
 	Hearsay uint64 `json:"hearsay,omitempty"`
 

@@ -12,6 +12,17 @@ func (d Departed) Sum() (passes uint64) {
 	return passes
 }
 
+// Merge returns a new list with all that either knows.
+func (d Departed) Merge(other Departed) Departed {
+	merged := Departed{}
+	for _, list := range []Departed{d, other} {
+		for epoch, through := range list {
+			merged[epoch] = max(merged[epoch], through)
+		}
+	}
+	return merged
+}
+
 // Departed lists the counters that are lost, or whose hosts have left.
 func (b *Book) Departed(left func(host string) bool) Departed {
 	departed := Departed{}

@@ -57,12 +57,31 @@ func (b *Book) Settle(test Test, epoch, listed, all uint64) {
 	if e.Settled {
 		return
 	}
-	due := test.metThrough(b.Count())
-	b.Owed = max(b.Owed, min(b.Owed+e.Hits-min(e.Hits, listed), due-min(due, all)))
+	b.owe(test, e.Hits-min(e.Hits, listed), all)
 	e.Settled, e.Hits = true, listed
 	e.Met, e.Latest = nil, Span{First: e.Latest.First, Last: e.Latest.Last} // so a host that does return gets no hit twice
+}
+
+// Replace is Settle for a counter that has outlived its disk, on which it had stored some hits. It may be repeated.
+func (b *Book) Replace(test Test, epoch, stored, listed, all uint64) (changed bool) {
+	e := b.Hosts[epoch]
+	if e == nil || stored <= listed+e.Replaced {
+		return false
+	}
+	lost := stored - listed - e.Replaced
+	e.Replaced, e.Hits = e.Replaced+lost, e.Hits-min(e.Hits, lost)
+	b.owe(test, lost, all)
+	return true
+}
+
+func (b *Book) owe(test Test, lost, all uint64) {
+	due := test.metThrough(b.Count())
+	b.Owed = max(b.Owed, min(b.Owed+lost, due-min(due, all)))
 	b.recalling = b.recalling || b.Owed > 0 && b.Shared() > 0
 }
+
+// Most returns how many hits a test can have, if that is limited.
+func (t Test) Most() (hits uint64, isLimited bool) { return t.metThrough(t.to), t.to < forever }
 
 // makeUp answers a report while hits are owed. The passes that take their places were in the count already.
 func (b *Book) makeUp(test Test, e *Entry, r Report) Grant {

@@ -1,6 +1,7 @@
 package hitlog
 
 import (
+	"slices"
 	"strconv"
 
 	"lull.example/lull/internal/base/store"
@@ -15,6 +16,40 @@ var byCounter = store.Logs[int]("hits-by-counter")
 // HitsOf counts the hits that one of a breakpoint's counters has numbered.
 func HitsOf(tx *store.Tx, breakpoint int, epoch uint64) int {
 	return byCounter.At(tx, strconv.Itoa(breakpoint), epoch)
+}
+
+// closedCounters has, for each breakpoint and each counter whose host has left, the most hits that the breakpoint may have.
+var closedCounters = store.Logs[uint64]("closed-counters")
+
+// CloseCounters says that later passes take the places of whatever hits of some counters are not in the log.
+func CloseCounters(tx *store.Tx, breakpoint int, epochs []uint64, most uint64) {
+	for _, epoch := range epochs {
+		closedCounters.Put(tx, strconv.Itoa(breakpoint), epoch, most)
+	}
+}
+
+// DropSurplus makes Unmet the new hits of closed counters for which their breakpoints have no place left. It returns the others.
+func (l *Log) DropSurplus(tx *store.Tx, host string, added []Record) []Record {
+	var surplus []Record
+	dropped := map[int]int{}
+	for i, record := range slices.Backward(added) {
+		if record.Epoch == 0 || record.Verdict != Met {
+			continue
+		}
+		most := closedCounters.At(tx, strconv.Itoa(record.Breakpoint), record.Epoch)
+		if most == 0 {
+			continue
+		}
+		if tally, _ := Tallies.Get(tx, uint64(record.Breakpoint)); uint64(tally.Hits-dropped[record.Breakpoint]) > most {
+			dropped[record.Breakpoint]++
+			surplus = append(surplus, Record{Hit: record.Hit, Judgement: Judgement{Verdict: Unmet}})
+			added = slices.Delete(added, i, i+1)
+		}
+	}
+	if len(surplus) > 0 {
+		l.Add(tx, host, surplus...)
+	}
+	return added
 }
 
 type counter struct {

@@ -73,6 +73,9 @@ func (h Home) Snapshots() string { return h.Path("snapshots") }
 // AgentBuilds holds the binaries of which the agent keeps a second copy.
 func (h Home) AgentBuilds() string { return h.Path("agent-builds") }
 
+// AgentBackups holds the sealed files that the agent keeps for the coordinator.
+func (h Home) AgentBackups() string { return h.Path("agent-backups") }
+
 // Plans holds the agent's breakpoints, as resolved for each build.
 func (h Home) Plans() string { return h.Path("plans") }
 

@@ -51,6 +51,7 @@ type JoinRequest struct {
 	Site      Site      `json:"site"`
 	Orders    Orders    `json:"orders"`
 	Inventory Inventory `json:"inventory"`
+	Backups   []string  `json:"backups,omitempty"` // that the host keeps
 }
 
 // A Site is where an agent runs. Two agents with one site are one host, whatever their disks hold.
@@ -75,6 +76,13 @@ type Inventory struct {
 	Arming    map[int]Arming   `json:"arming,omitempty"` // by breakpoint
 	Kept      []target.BuildID `json:"kept,omitempty"`   // builds of which the host has a copy
 	Vitals    *Vitals          `json:"vitals,omitempty"`
+	Skips     SkipsStamp       `json:"skips,omitzero"`
+}
+
+// A SkipsStamp dates each Arming's Lost and Faults.
+type SkipsStamp struct {
+	Epoch   uint64 `json:"epoch"` // another one begins from nothing, as after a reboot
+	Version uint64 `json:"version"`
 }
 
 // Arming is the state of one breakpoint on one host.

@@ -31,6 +31,8 @@ type CountRequest struct {
 	Listed uint64 `json:"listed,omitempty"`
 	// CaughtUp says that the coordinator has all the hits that are left of the host's earlier counters.
 	CaughtUp bool `json:"caught_up,omitempty"`
+	// Stored is set after a lost disk. The counter has had so many hits, and the coordinator has all that are left of them.
+	Stored uint64 `json:"stored,omitempty"`
 	// Departed is the host's copy, in the first request of a session. DepartedSum is its Sum, in each.
 	Departed    hitcount.Departed `json:"departed,omitempty"`
 	DepartedSum uint64            `json:"departed_sum,omitempty"`

@@ -1,11 +1,9 @@
-# `clear` does not name a host that the coordinator has not heard from since it started
+# `clear` did not name a host that the coordinator had not heard from since it started
 
-Open.
+Found while fixing [condition-skips-host](condition-skips-host.md). That host's members stay armed until its agent returns, and `clear` said nothing of them.
 
-Found while fixing [condition-skips-host](condition-skips-host.md). That host's members stay armed until its agent returns, and `clear` says nothing of them.
+**Cause.** `clear` named the members that were still armed, and a restarted coordinator knows none of such a host's.
 
-**Cause.** `clear` names the members that are still armed, and a restarted coordinator knows none of such a host's.
+**Fix.** It names those hosts too.
 
-**Why it stays.** No fix has been tried.
-
-**Test.** `TestClearNamesAHostThatHasNotCalledSinceARestart` in e2e/sharing, as an expected failure.
+**Test.** TestClearNamesAHostThatHasNotCalledSinceARestart in e2e/sharing.

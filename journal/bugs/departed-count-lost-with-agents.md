@@ -1,11 +1,9 @@
-# A hit count forgets the passes of a host that left, if the database is lost and the agents restart
+# A hit count forgot the passes of a host that left, if the database was lost and the agents restarted
 
-Open.
+Found while fixing [lost-db-shrinks-count](lost-db-shrinks-count.md). A host made 20 passes and left. Ten more came while the coordinator and the other agent were away, and `--hit-count 300` fired on pass 310.
 
-Found while fixing [lost-db-shrinks-count](lost-db-shrinks-count.md). A host made 20 passes and left. Ten more came while the coordinator and the other agent were away, and `--hit-count 300` fired on pass 310. With none in that time, it was right.
+**Cause.** The other agents kept a departed host's count only in memory.
 
-**Cause.** The other agents keep a departed host's count only in memory.
+**Fix.** Those counts are among the coordinator's notes, which have a [backup](snapshot-has-one-copy.md) before the host has left. No pass is numbered until the notes that hosts have brought are read.
 
-**Why it stays.** No fix has been tried. They would have to store it.
-
-**Test.** `TestTheCountOfAHostThatLeftOutlivesTheDatabaseAndTheAgents` in e2e/sharing, as an expected failure.
+**Test.** TestTheCountOfAHostThatLeftOutlivesTheDatabaseAndTheAgents in e2e/sharing.

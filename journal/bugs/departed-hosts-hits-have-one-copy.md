@@ -1,11 +1,14 @@
-# The hits of a host that never returns go with the coordinator's database
-
-Open.
+# The hits of a host that never returned went with the coordinator's database
 
 Known from [recovery](../recovery.md). A host died after its hit was listed. The database was then lost, and `lull hits` listed only the other host's.
 
-**Cause.** A hit is kept by the coordinator and by its own host. When the host leaves, no other takes over its copy.
+**Cause.** A hit was kept by the coordinator and by its own host. When the host left, no other took over its copy.
 
-**Why it stays.** No fix has been tried. Hosts would have to store each other's hits.
+**Fix.** Once a host leaves, or has had no session for 1 s, its hits and their binaries get a [backup](snapshot-has-one-copy.md) on another. It has the messages of the usual exchange, so restoring it twice does no harm.
+`hits` fails while such a backup has not been read.
 
-**Test.** `TestHitsOfAHostThatLeftOutliveTheDatabase` in e2e/sharing, as an expected failure.
+**Cost.** A host's leaving waits up to 3 s for that. A backup keeps stacks that the coordinator has evicted since, until all hits of that host are gone.
+
+**Left.** From a host's death until its backup is made, its hits have one copy.
+
+**Test.** TestHitsOfAHostThatLeftOutliveTheDatabase in e2e/sharing.

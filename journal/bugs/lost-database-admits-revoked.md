@@ -1,11 +1,16 @@
-# With no database and an old key's file, a revoked ticket works until an agent calls
+# With no database and an old key's file, a revoked ticket worked until an agent called
 
-Open.
+Found while fixing [revoked-user-stops-fleet](revoked-user-stops-fleet.md). Such a coordinator also gave an empty list of hits as whole.
 
-Found while fixing [revoked-user-stops-fleet](revoked-user-stops-fleet.md).
+**Cause.** The revocation was only on the hosts, and the coordinator knew of none. It took itself for a new fleet's, which must serve.
 
-**Cause.** The revocation is only on the hosts, and nothing that the coordinator has says that there are any.
+**Fix.** A key with no database is a loss, and its time goes into the orders. An earlier ticket is refused until a host from before the loss has brought the roster, and all hosts on that have called.
+`hits` and `snapshots` fail until then. It still serves: a ticket that is issued afterwards has the time of the loss as its serial, so no lost revocation can concern it.
+The mark reaches every host, so one that joined after the loss never vouches, through restarts and further losses. `lull forget earlier-hosts` says that none will return.
 
-**Why it stays.** Such a coordinator cannot be told from that of a new fleet, which must serve.
+**Cost.** After a lost database, one absent host keeps earlier users out until it is forgotten, or they get new tickets.
 
-**Test.** `TestACoordinatorWithNoDatabaseAdmitsNoRevokedUser` in e2e/sharing, as an expected failure.
+**Left.** A host's own revoked ticket is admitted until another host brings the news, since some host must be first. With an old database, as opposed to none, one host's word is enough,
+though it may have been away for the revocation. An old database that knows no host admits users at once.
+
+**Test.** TestACoordinatorWithNoDatabaseAdmitsNoRevokedUser and TestANewHostDoesNotVouchForALostDatabase in e2e/sharing.

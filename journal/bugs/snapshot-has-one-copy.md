@@ -1,10 +1,23 @@
-# Snapshots go with the coordinator's disk
+# Snapshots went with the coordinator's disk
 
-Open.
+Known from the manual, which said that `snapshots` was their only copy.
 
-The manual says so: `snapshots` is their only copy. Their hits stay listed, and `lull save` makes a second copy by hand.
+**Fix.** `coordinator/backup` gives one host a sealed copy of each snapshot and of its binaries. It prefers another machine, and then the oldest host.
+A backup never changes, and an agent names its own as it joins. The coordinator reads any that it does not know before it may drop it, so an old or empty disk needs no special case.
 
-No fix was written. A second copy needs up to 10 GiB on hosts that have 1 core and a small disk, a quota there, sealing (a snapshot holds other hosts' memory), its binaries, and a way to make `discard` and expiry last on a host that is away.
-The audit log's copy, which is small, shows the shape: sealed parts that a host keeps and gives back.
+| Trap | Answer |
+|---|---|
+| A short list looks whole | `snapshots` fails until every host has called and been read. |
+| A discarded snapshot returns from a host that was away | `discard` leaves a note, on the disk and on a host. None is restored until every host has called, since any may have that note. |
+| An expired one returns | A backup has its snapshot's time. |
+| A restored one evicts a newer | It takes its place by age. |
+| The host with the backup leaves | Another gets it at once, or after 10 s if that host only went silent. |
+| A host's disk is full | It refuses below a tenth or 1 GiB free, and the next host is tried. |
+| Copying delays a stop or a resume | Nothing waits for it. It runs at 50 MiB/s at most, and stands still until every host runs again. |
 
-**Test.** TestASnapshotOutlivesTheCoordinatorsDisk, which is expected to fail.
+**Cost.** One host's disk holds as much as the coordinator's `snapshots`, with the binaries. `snapshots` fails while a host has not called since the coordinator started.
+
+**Left.** A snapshot is shown before it has its backup; `backup` in `lull snapshots --json` says when it has. Waiting was rejected on paper: a kept stop's reader would wait for every later pause.
+The `sources` folder has no backup, so a restored plain build that runs nowhere lacks [what is read from its source](brief-plain-build-loses-variables.md).
+
+**Test.** TestASnapshotOutlivesTheCoordinatorsDisk, TestASnapshotsBackupMovesWhenItsHostLeaves and TestADiscardedSnapshotDoesNotComeBack in e2e/sharing, TestOnlyALostSnapshotIsRestored, and the tests of `coordinator/backup`.

@@ -87,6 +87,7 @@ type count struct {
 	armed       atomic.Bool          // in some member, so that it is worth a share
 	settled     atomic.Bool          // it was cleared, and the coordinator knows its last state
 	caughtUp    atomic.Bool          // see catchUp
+	stored      atomic.Uint64        // as in hostapi.CountRequest, for this session
 	stalled     atomic.Bool          // the fleet's count waits for another host
 	departed    hitcount.Departed    // used by one session at a time
 	unconfirmed hitcount.Unconfirmed // likewise
@@ -237,6 +238,7 @@ func (c *count) request() hostapi.CountRequest {
 		Breakpoint: c.Breakpoint, HitCondition: c.HitCondition, Times: c.Times,
 		Listed: c.table.config.Outbox.Numbered(c.Breakpoint),
 		Serial: c.table.config.Now(), Report: c.account.Report(), CaughtUp: c.caughtUp.Load(), KnowsStall: c.stalled.Load(),
+		Stored: c.stored.Load(),
 	}
 }
 
@@ -246,6 +248,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 	var recalled chan error // while a recall is awaited
 	var sent hostapi.CountRequest
 	leavers := -1 // how many hosts had left the roster at the last call, if there has been one
+	c.stored.Store(0)
 	go c.catchUp(ctx)
 	pace := rate.NewLimiter(answersPerSecond, answerBurst)
 	for asked := false; ; {
@@ -264,7 +267,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 		if request.DepartedSum = c.departed.Sum(); leavers < 0 {
 			request.Departed, request.Unconfirmed = c.departed, c.unconfirmed
 		}
-		if left != leavers || r != sent.Report || request.CaughtUp != sent.CaughtUp || request.WantsShare || r.Wanted > r.Decided {
+		if left != leavers || r != sent.Report || request.CaughtUp != sent.CaughtUp || request.Stored != sent.Stored || request.WantsShare || r.Wanted > r.Decided {
 			grant, err := hostapi.Count.Call(ctx, client, request)
 			if err != nil {
 				return err

@@ -88,7 +88,9 @@ func (c *count) catchUp(ctx context.Context) {
 	err := box.PassesChanged.Until(ctx, func() bool { // they move from the first place to the second
 		return !c.table.config.Unread(c.Breakpoint, epoch) && !box.HasPassesBesides(c.Breakpoint, epoch)
 	})
+	stored := box.StoredBeforeLoss(c.Breakpoint, epoch)
 	if err == nil && c.table.config.Uplink.AwaitReported(ctx, 0, box.Newest()) {
+		c.stored.Store(stored)
 		c.caughtUp.Store(true)
 		c.ask()
 	}

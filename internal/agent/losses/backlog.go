@@ -48,3 +48,28 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 	l.counts.Backlogs[queue] = Backlog{now.Stored, maps.Clone(now.Waiting)}
 	l.saveSoon()
 }
+
+// Waiting counts the passes in all queues.
+func (l *Table) Waiting() (passes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, backlog := range l.counts.Backlogs {
+		for _, waiting := range backlog.Waiting {
+			passes += waiting
+		}
+	}
+	return passes
+}
+
+// GiveUpWaiting tells the owners of the passes that a host takes along.
+func (l *Table) GiveUpWaiting() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, backlog := range l.counts.Backlogs {
+		for breakpoint, waiting := range backlog.Waiting {
+			l.chargeFault(breakpoint, api.Fault{Reason: "they still waited on a host as it left", Passes: waiting})
+			l.charge(breakpoint, waiting)
+		}
+		clear(backlog.Waiting)
+	}
+}

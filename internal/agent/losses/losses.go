@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -30,17 +31,21 @@ type Table struct {
 	due    bool        // counts has changed, and will be saved
 	news   bool        // and then told
 
+	savedStamp  hostapi.SkipsStamp
 	savedFaults map[int][]api.Fault
 	comeAgain   map[int]int // the last agent's InRings
 }
 
 type lossCounts struct {
+	Stamp        hostapi.SkipsStamp        `json:"stamp"`
 	Fleet        string                    `json:"fleet"`
 	ByBreakpoint map[int]int               `json:"by_breakpoint"`
 	ByRing       map[uint64]map[int]uint64 `json:"by_process"` // how much of each process's overflow is counted
 
 	Faults map[int][]api.Fault            `json:"faults"`
 	ByStub map[uint64]map[int]faultCounts `json:"by_stub"` // how many of each process's faults are counted
+
+	Stored map[int]map[uint64]uint64 `json:"stored"` // hits, by breakpoint and counter
 
 	Backlogs map[string]Backlog `json:"backlogs"`
 	InRings  map[int]int        `json:"in_rings"` // those of the queue Uncounted that their rings have too
@@ -50,13 +55,25 @@ func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error
 	l := &Table{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
 	l.counts.Backlogs, l.counts.InRings = map[string]Backlog{}, map[int]int{}
+	l.counts.Stored = map[int]map[uint64]uint64{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	l.comeAgain, l.counts.InRings = l.counts.InRings, map[int]int{}
 	l.KeepOnly(orders)
 	l.saved, l.savedFaults = maps.Clone(l.counts.ByBreakpoint), maps.Clone(l.counts.Faults)
+	if l.savedStamp = l.counts.Stamp; l.savedStamp.Epoch == 0 {
+		l.counts.Stamp.Epoch = rand.Uint64() | 1
+		l.write() // so that no count is told under two epochs
+	}
 	return l, nil
+}
+
+// Stamp dates the counts that are read after it.
+func (l *Table) Stamp() hostapi.SkipsStamp {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.savedStamp
 }
 
 // KeepOnly forgets the breakpoints that are not in some orders.
@@ -69,6 +86,7 @@ func (l *Table) KeepOnly(orders hostapi.Orders) {
 	}
 	maps.DeleteFunc(l.counts.ByBreakpoint, gone)
 	maps.DeleteFunc(l.saved, gone)
+	maps.DeleteFunc(l.counts.Stored, func(id int, _ map[uint64]uint64) bool { return gone(id, 0) })
 	for _, backlog := range l.counts.Backlogs {
 		maps.DeleteFunc(backlog.Waiting, gone)
 	}
@@ -103,6 +121,7 @@ func (l *Table) Overflowed(incarnation, total uint64, breakpoint int) {
 
 func (l *Table) charge(breakpoint, count int) {
 	l.counts.ByBreakpoint[breakpoint] += count
+	l.counts.Stamp.Version++
 	l.news = true
 	l.saveSoon()
 }
@@ -143,7 +162,7 @@ func (l *Table) write() (news bool) {
 		slog.Warn("cannot save the counts of skipped passes, so a restart would lower them", "error", err)
 	}
 	l.saved, l.due = maps.Clone(l.counts.ByBreakpoint), false
-	l.savedFaults = maps.Clone(l.counts.Faults)
+	l.savedFaults, l.savedStamp = maps.Clone(l.counts.Faults), l.counts.Stamp
 	news, l.news = l.news, false
 	return news
 }

@@ -195,11 +195,12 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 		defer o.PassesChanged.Broadcast()
 	}
 	var refused []int
-	err := o.update(func(tx *store.Tx) {
-		o.log.Add(tx, "", hits...)
+	err := o.addHits(func(tx *store.Tx) []hostapi.HitRecord {
+		added := o.log.Add(tx, "", hits...)
 		o.dropStandIns(tx, hits)
 		refused = putPasses(tx, passes)
 		also(tx)
+		return added
 	})
 	if err != nil || len(passes) == 0 {
 		return err
@@ -210,6 +211,25 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 	}
 	o.noteBacklog()
 	return nil
+}
+
+// addHits is update for a change that returns the hits that it has added to the log.
+func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
+	var added []hostapi.HitRecord
+	err := o.update(func(tx *store.Tx) { added = change(tx) })
+	if err == nil {
+		o.losses.NoteStored(added)
+	}
+	return err
+}
+
+// StoredBeforeLoss returns how many of a counter's hits have been in the log, if it now has fewer, and otherwise 0.
+func (o *Outbox) StoredBeforeLoss(breakpoint int, epoch uint64) uint64 {
+	ever := o.losses.Stored(breakpoint, epoch)
+	if now, err := store.Read(o.db, func(tx *store.Tx) int { return hitlog.HitsOf(tx, breakpoint, epoch) }); err != nil || uint64(now) >= ever {
+		return 0
+	}
+	return ever
 }
 
 // Newest returns the present version.

@@ -84,9 +84,9 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 	}
 	defer o.Touch()
 	defer o.noteBacklog()
-	return len(done) + len(renumbered), o.update(func(tx *store.Tx) {
+	return len(done) + len(renumbered), o.addHits(func(tx *store.Tx) (added []hostapi.HitRecord) {
 		if first, _ := log.Get(tx, indexes[0]); first.ID != passes[0].ID { // they have been dropped
-			return
+			return added
 		}
 		for index, pass := range renumbered {
 			log.Put(tx, index, pass)
@@ -97,12 +97,13 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 				room.leave(&passes[i])
 			}
 		})
-		o.log.Add(tx, "", hits...)
+		added = o.log.Add(tx, "", hits...)
 		for range log.After(tx, 0) {
-			return
+			return added
 		}
 		log.Drop(tx)
 		withPasses.Delete(tx, uint64(breakpoint))
+		return added
 	})
 }
 

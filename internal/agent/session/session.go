@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"lull.example/lull/internal/agent/backups"
 	"lull.example/lull/internal/agent/orders"
 	"lull.example/lull/internal/agent/outbox"
 	"lull.example/lull/internal/agent/uplink"
@@ -57,6 +58,8 @@ type Host interface {
 	Welcomed(welcome hostapi.Welcome, old, now Enrolment) error
 	// Begin tells of a session, and end of its end.
 	Begin() (end func())
+	// HandOver gives the coordinator what would go with the host.
+	HandOver(context.Context)
 	// Serve does the host's own calls in a session, which ends when it fails.
 	Serve(context.Context, *rpc.Client) error
 }
@@ -64,7 +67,8 @@ type Host interface {
 // A Session is one after another with the coordinator. It is safe for concurrent use.
 type Session struct {
 	Port     endpoint.Endpoint
-	Identity rpc.Identity // new for each run of the agent
+	Identity rpc.Identity    // new for each run of the agent
+	Backups  *backups.Folder // the coordinator's, which each join names
 
 	config    Config
 	ticket    ticket.Ticket
@@ -73,7 +77,7 @@ type Session struct {
 
 // Open reads what the host knows of its fleet, and opens its port.
 func Open(config Config) (s *Session, err error) {
-	s = &Session{config: config}
+	s = &Session{config: config, Backups: backups.Open(config.Home.AgentBackups())}
 	if s.ticket, err = loadTicket(config); err != nil {
 		return nil, err
 	}
@@ -167,7 +171,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		Protocol: hostapi.Protocol, Version: version.String(),
 		Name: name, AnyName: s.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
-		Site: s.enrolment.site, Orders: orders, Inventory: s.config.Host.Inventory(),
+		Site: s.enrolment.site, Orders: orders, Inventory: s.config.Host.Inventory(), Backups: s.Backups.ForNewSession(),
 	})
 	if err != nil {
 		return err
@@ -193,17 +197,28 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 // say that it leaves. Whatever ends the agent may be moving the coordinator too.
 const LeavePatience = 10 * time.Second
 
-// lastReportTimeout lets a host leave whose hits the coordinator cannot store.
+// lastReportTimeout lets a host leave whose last inventory the coordinator does not take.
 const lastReportTimeout = 2 * time.Second
 
-// Leave takes a host with no processes off the roster. It tries until ctx ends.
+// handOver leaves a third of the time for the last report and the leaving. With next to none, another agent is waiting to go on.
+func (s *Session) handOver(ctx context.Context) {
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) > time.Second {
+		ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)*2/3)
+		defer cancel()
+		s.config.Host.HandOver(ctx)
+	}
+}
+
+// Leave takes a host with no processes off the roster, once the coordinator has its hits or has refused them. It tries until the deadline of ctx.
 func (s *Session) Leave(ctx context.Context) {
 	if !s.config.Uplink.Connected() && ctx.Err() == nil {
 		slog.Info("waiting a little for the coordinator, to tell it that this host is leaving")
 	}
 	for s.config.Uplink.AwaitSession(ctx) == nil && ctx.Err() == nil {
+		s.handOver(ctx)
+		s.config.Uplink.AwaitOffered(ctx, s.config.Outbox.Newest())
 		patient, cancel := context.WithTimeout(ctx, lastReportTimeout)
-		s.config.Uplink.AwaitReported(patient, 0, s.config.Outbox.Newest())
+		s.config.Uplink.AwaitReported(patient, s.config.Uplink.InventorySerial(), 0)
 		cancel()
 		s.config.Uplink.SetLeaving(true)
 		if _, err := uplink.Call(ctx, s.config.Uplink, hostapi.Leave, api.None{}); err == nil {

@@ -26,6 +26,7 @@ import (
 type fakeHost struct{ busy bool }
 
 func (h fakeHost) HasMembers() bool                                   { return h.busy }
+func (fakeHost) HandOver(context.Context)                             {}
 func (fakeHost) Inventory() hostapi.Inventory                         { return hostapi.Inventory{} }
 func (fakeHost) Welcomed(hostapi.Welcome, Enrolment, Enrolment) error { return ErrRestart }
 func (fakeHost) Begin() func()                                        { return func() {} }

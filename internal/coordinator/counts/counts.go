@@ -158,6 +158,14 @@ func (c *Counts) Describe(breakpoint int) (passes int, awaited []string, err err
 	return passes, awaited, nil
 }
 
+// Departed returns the counts that no host will report again, as far as they are known.
+func (c *Counts) Departed(breakpoint int, left func(host string) bool) (departed hitcount.Departed) {
+	if n, err := c.get(breakpoint); err == nil { // a damaged file restarts the coordinator
+		n.locked(func() { departed = n.book.Departed(left) })
+	}
+	return departed
+}
+
 // Needs reports whether a host may have counted passes that it has not reported.
 func (c *Counts) Needs(breakpoint int, host string) (needs bool) {
 	n, err := c.get(breakpoint)
@@ -208,6 +216,11 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 	})
 	if request.CaughtUp && newest {
 		if err := c.settle(request.Breakpoint, n, func(other string) bool { return other == host }); err != nil {
+			return grant, err
+		}
+	}
+	if request.Stored > 0 && newest {
+		if err := c.replace(n, request); err != nil {
 			return grant, err
 		}
 	}
@@ -269,6 +282,37 @@ func (c *Counts) settle(breakpoint int, n *count, of func(host string) bool) err
 	return err
 }
 
+// replace makes up for the hits that went with a host's disk, while its counter lived on.
+func (c *Counts) replace(n *count, request hostapi.CountRequest) error {
+	var changed bool
+	err := c.db.View(func(tx *store.Tx) {
+		tally, _ := hitlog.Tallies.Get(tx, uint64(request.Breakpoint))
+		listed := hitlog.HitsOf(tx, request.Breakpoint, request.Report.Epoch)
+		n.locked(func() {
+			changed = n.book.Replace(n.test, request.Report.Epoch, request.Stored, uint64(listed), uint64(tally.Hits))
+		})
+	})
+	if changed {
+		c.db.Post(n.put(request.Breakpoint), func(error) {}) // the database reports its own trouble
+	}
+	return err
+}
+
+// closeCounters keeps hosts that have left from bringing back hits whose places have gone to others.
+// Only of a host that this run has heard is it certain that no such hit was ever listed.
+func (c *Counts) closeCounters(breakpoint int, n *count, left func(host string) bool) {
+	var epochs []uint64
+	var most uint64
+	var isLimited bool
+	n.locked(func() {
+		most, isLimited = n.test.Most()
+		epochs = n.book.Unsettled(func(host string) bool { return n.heard[host] && left(host) })
+	})
+	if isLimited && len(epochs) > 0 {
+		c.db.Post(func(tx *store.Tx) { hitlog.CloseCounters(tx, breakpoint, epochs, most) }, func(error) {})
+	}
+}
+
 // FollowRoster makes up for the hits that hosts have taken along as they left. It is for one goroutine.
 func (c *Counts) FollowRoster() {
 	hosts := c.fleet.Hosts()
@@ -289,6 +333,7 @@ func (c *Counts) FollowRoster() {
 			}
 		})
 		if known && c.fleet.Stands(breakpoint.(int)) {
+			c.closeCounters(breakpoint.(int), n, left)
 			_ = c.settle(breakpoint.(int), n, left) // a damaged file restarts the coordinator
 		}
 	}

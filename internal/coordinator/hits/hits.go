@@ -73,7 +73,7 @@ func (s *Store) Added() uint64 { return s.added.Load() }
 // Exchange stores an agent's message, and answers it.
 func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, error) {
 	if len(message.Parts) > 0 {
-		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Take(tx, host, message) }); err != nil {
+		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.DropSurplus(tx, host, s.log.Take(tx, host, message)) }); err != nil {
 			s.refused.Store(source{host: host}, err)
 			return hitlog.Message{}, err
 		}

@@ -23,6 +23,7 @@ type Link struct {
 	PID     int
 	Site    hostapi.Site
 	Ticket  ticket.Claim
+	Backups []string // that the host had as it joined
 	Client  *rpc.Client
 	Contact readerapi.Contact // for readers
 	Ctx     context.Context   // ends with the session
@@ -44,7 +45,7 @@ type Link struct {
 // NewLink begins a session, which ends with ctx at the latest.
 func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) *Link {
 	l := &Link{
-		PID: request.PID, Site: request.Site, session: request.Session,
+		PID: request.PID, Site: request.Site, Backups: request.Backups, session: request.Session,
 		Client:  rpc.NewClient(address.String(), request.Fingerprint, request.Session),
 		Contact: readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
 	}
@@ -69,6 +70,14 @@ func (l *Link) End() {
 	l.ended.CompareAndSwap(nil, new(time.Now()))
 	l.cancel()
 	l.changed.Broadcast()
+}
+
+// Away is the time since the session ended, or 0.
+func (l *Link) Away() time.Duration {
+	if ended := l.ended.Load(); ended != nil {
+		return max(1, time.Since(*ended))
+	}
+	return 0
 }
 
 // Linger returns when the session is over, and reports whether that is because the agent's call has ended.

@@ -87,7 +87,7 @@ func (t *Table) KnownGroups() []string {
 	return slices.Collect(maps.Keys(t.groups))
 }
 
-// Arming adds up a breakpoint's state over the hosts. Members of a host that has
+// Arming adds up a breakpoint's state over the hosts, but for its Skips. Members of a host that has
 // not answered for it as it is now count as unarmed.
 func (t *Table) Arming(id int, intent hostapi.Intent) hostapi.Arming {
 	t.mu.RLock()
@@ -101,8 +101,6 @@ func (t *Table) Arming(id int, intent hostapi.Intent) hostapi.Arming {
 			reason += ", and still has the breakpoint as it was before"
 		}
 		total.Armed += arming.Armed
-		total.Lost += arming.Lost
-		total.Faults = api.AddFaults(total.Faults, arming.Faults...)
 		total.Warning = max(total.Warning, arming.Warning) // the same one, in any order
 		total.Unarmed = append(total.Unarmed, arming.Unarmed...)
 		if answered || intent.Disabled {
@@ -114,9 +112,30 @@ func (t *Table) Arming(id int, intent hostapi.Intent) hostapi.Arming {
 			}
 		}
 	}
-	slices.SortFunc(total.Faults, func(a, b api.Fault) int { return cmp.Compare(a.Reason, b.Reason) })
 	slices.SortFunc(total.Unarmed, func(a, b api.Unarmed) int { return cmp.Compare(a.Process, b.Process) })
 	return total
+}
+
+// Skips are the passes that one boot of a host could not list at a breakpoint.
+type Skips struct {
+	Version   uint64      `json:"version"` // a higher one is newer
+	Lost      int         `json:"lost,omitempty"`
+	Condition string      `json:"condition,omitempty"` // to which the faults belong
+	Faults    []api.Fault `json:"faults,omitempty"`
+}
+
+// Skips returns those of the hosts' latest inventories, by epoch.
+func (t *Table) Skips(id int) map[uint64]Skips {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	all := map[uint64]Skips{}
+	for _, link := range t.byID {
+		stamp := link.inventory.Skips
+		if arming, answered := link.inventory.Arming[id]; answered && (stamp.Version > 0 || arming.Lost > 0 || len(arming.Faults) > 0) {
+			all[stamp.Epoch] = Skips{stamp.Version, arming.Lost, link.intents.Load().ByID[id].Condition, arming.Faults}
+		}
+	}
+	return all
 }
 
 // StillArmed names the members whose hosts have not heard that a breakpoint has been disabled or cleared.

@@ -227,6 +227,9 @@ func (t *Table) Lacking(roster hostapi.Registry[hostapi.Member], id int, intent 
 	return names
 }
 
+// Next returns a channel that is closed once a session has begun or a host has gone, if not sooner.
+func (t *Table) Next() <-chan struct{} { return t.changed.Next() }
+
 // Until waits for something that depends on which sessions there are, and which have caught up.
 func (t *Table) Until(ctx context.Context, done func() bool) error { return t.changed.Until(ctx, done) }
 

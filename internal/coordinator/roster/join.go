@@ -43,6 +43,7 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 	if err != nil {
 		return hostapi.Welcome{}, err
 	}
+	r.noteFound()
 	orders := r.config.Orders.Get()
 	if orders.Roster.ByID[link.ID].Name != link.Name { // a takeover came in between
 		link.End()

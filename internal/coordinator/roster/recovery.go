@@ -28,7 +28,7 @@ type Recoveries struct {
 
 	returning atomic.Bool // the fleet is older than this run
 	vouched   atomic.Bool // some agent has brought its orders
-	hasRoster atomic.Bool // some host has called, and the roster is the disk's or an agent's
+	called    atomic.Bool // some host has called
 }
 
 func (r *Recoveries) begin() { r.pending.Add(1) }
@@ -62,7 +62,7 @@ func (r *Recoveries) Vouched() bool { return r.vouched.Load() }
 
 // MayLack reports whether some host, known or not, may have orders or hits of which the coordinator has not heard.
 func (r *Recoveries) MayLack(orders *intents.Orders, table *hosts.Table) bool {
-	return r.returning.Load() && !r.hasRoster.Load() || len(r.Unheard(orders, table)) > 0
+	return r.returning.Load() && !r.called.Load() || LacksRoster(orders.Orders) || len(r.Unheard(orders, table)) > 0
 }
 
 // recover waits until the agents have brought the orders and hits up to date,
@@ -105,21 +105,25 @@ func (r *Roster) learnFrom(request hostapi.JoinRequest) {
 			*orders = hostapi.Orders{Fleet: request.Orders.Fleet, TagKey: cmp.Or(request.Orders.TagKey, orders.TagKey), Revocations: orders.Revocations}
 		}
 		if orders.Fleet == request.Orders.Fleet {
-			// A host that a blank coordinator has enrolled knows only what that has told it.
-			vouches = !r.config.Orders.WasLost || hostID(orders.Roster, request.Name) == 0
-			*orders = orders.Merge(request.Orders)
+			// A host that this run or a blank coordinator has enrolled knows only what that has told it.
+			vouches = !LacksRoster(request.Orders) && (!r.hasJoined(*orders, request.Name) || LacksRoster(*orders))
+			if *orders = orders.Merge(request.Orders); vouches {
+				raise(orders, vouchedMark, orders.Revocations[lostMark])
+			}
 		}
 	})
 	if vouches {
 		r.config.Recoveries.vouched.Store(true)
 	}
-	if vouches || !r.config.Orders.WasLost {
-		r.config.Recoveries.hasRoster.Store(true)
-	}
+	r.config.Recoveries.called.Store(true)
 	if tookOver { // it started as a new fleet's coordinator, and must now start as a returning one
 		r.config.Clock.Relearn()
 		go r.recover(r.config.Ctx, true)
 	}
+}
+
+func (r *Roster) hasJoined(orders hostapi.Orders, name string) bool {
+	return r.config.Hosts.Link(hostID(orders.Roster, name)) != nil
 }
 
 // shouldTakeOver reports whether this coordinator, having a new identity and neither a

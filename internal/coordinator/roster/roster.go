@@ -47,7 +47,7 @@ type Config struct {
 	// HostsChanged follows a join or a recovery. Recovered comes before it, at the end of a recovery.
 	HostsChanged, Recovered func()
 	// Leaving fetches what only a host has, before it goes.
-	Leaving func(context.Context, *rpc.Client)
+	Leaving func(context.Context, *hosts.Link)
 	// Revoked follows each change of the revocations, however the coordinator has come by it.
 	Revoked func(before, after *intents.Orders)
 }
@@ -157,6 +157,7 @@ func (r *Roster) change(edit func(*hostapi.Orders)) (before, after *intents.Orde
 
 func (r *Roster) removeHost(id int) {
 	r.Change(func(orders *hostapi.Orders) { orders.Roster = orders.Roster.Without(id) })
+	r.noteFound()
 }
 
 // Linger answers hostapi.Linger.
@@ -177,7 +178,7 @@ func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
 	if err != nil {
 		return api.None{}, err
 	}
-	r.config.Leaving(ctx, link.Client)
+	r.config.Leaving(ctx, link)
 	slog.Info("host left", "host", link.Name)
 	r.removeHost(link.ID)
 	return api.None{}, nil
@@ -187,6 +188,10 @@ func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
 func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None, error) {
 	roster := r.config.Orders.Get().Roster
 	id := hostID(roster, request.Name)
+	if id == 0 && request.Name == EarlierHosts && LacksRoster(r.config.Orders.Get().Orders) {
+		r.forgetEarlierHosts(ctx)
+		return api.None{}, nil
+	}
 	if id == 0 {
 		var names []string
 		for _, member := range roster.ByID {

@@ -5,20 +5,24 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/base/statefile"
 )
 
-// checkRoom leaves a tenth of a folder's disk free, or 1 GiB of a large one, for the hits and the audit log.
+// checkRoom leaves some of the disk for the hits and the audit log.
 func checkRoom(dir string, size int64) error {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(dir, &disk); err != nil {
-		return err
-	}
-	if free, spare := int64(disk.Bavail)*disk.Bsize, min(int64(disk.Blocks)*disk.Bsize/10, 1<<30); free-size < spare {
-		return fmt.Errorf("the coordinator's disk has %.1f MiB free, and snapshots leave it %.1f", float64(free)/(1<<20), float64(spare)/(1<<20))
+	if err := statefile.CheckRoom(dir, size, "snapshots"); err != nil {
+		return fmt.Errorf("the coordinator's %w", err)
 	}
 	return nil
+}
+
+func setTime(file *os.File, to time.Time) error {
+	at := unix.NsecToTimeval(to.UnixNano())
+	return unix.Futimes(int(file.Fd()), []unix.Timeval{at, at})
 }
 
 func punchHole(file *os.File, offset, size int64) error {

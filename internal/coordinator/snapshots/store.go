@@ -56,9 +56,10 @@ type Store struct {
 	builds Builds
 	audit  func(user, action, detail string)
 
-	mu     sync.Mutex // no file is touched under it
-	byName map[string]*Kept
-	byHit  map[string]*Kept // those that are finished, by each moment's id
+	mu      sync.Mutex // no file is touched under it
+	byName  map[string]*Kept
+	byHit   map[string]*Kept     // those that are finished, by each moment's id
+	removed map[string]time.Time // by name, so that no backup brings them back
 }
 
 // A Kept snapshot's Manifest does not change once it is finished.
@@ -79,7 +80,7 @@ type Kept struct {
 // Open takes up the snapshots in a folder, which is made when it is needed.
 func Open(dir string, limits Limits, builds Builds, audit func(user, action, detail string)) *Store {
 	limits = Limits{cmp.Or(limits.Bytes, defaultBytes), cmp.Or(limits.Life, defaultLife)}
-	s := &Store{dir: dir, limits: limits, builds: builds, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}}
+	s := &Store{dir: dir, limits: limits, builds: builds, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, removed: map[string]time.Time{}}
 	statefile.Sweep(dir)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
@@ -206,20 +207,25 @@ func (s *Store) Finish(k *Kept) error {
 	if err := draft.Commit(s.path(k)); err != nil {
 		return err
 	}
-	evicted := s.admit(k)
+	evicted := s.admit(k, time.Now(), k)
 	_ = draft.Close() // it has been synced
-	for _, old := range evicted {
-		s.erase(old, old.Owner, "snapshot dropped for room")
-	}
+	s.evict(evicted)
 	return nil
 }
 
-// admit lists a snapshot, and unlists those that must make room for it.
-func (s *Store) admit(k *Kept) (evicted []*Kept) {
+func (s *Store) evict(evicted []*Kept) {
+	for _, old := range evicted {
+		s.erase(old, old.Owner, "snapshot dropped for room")
+	}
+}
+
+// admit lists a snapshot, and unlists those that must make room, which newest never does.
+func (s *Store) admit(k *Kept, finished time.Time, newest *Kept) (evicted []*Kept) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.index(k, time.Now())
-	for old := s.inTheWay(k); old != nil; old = s.inTheWay(k) {
+	s.byName[k.Name] = k
+	s.index(k, finished)
+	for old := s.inTheWay(newest); old != nil; old = s.inTheWay(newest) {
 		s.unlist(old)
 		evicted = append(evicted, old)
 	}
@@ -228,7 +234,9 @@ func (s *Store) admit(k *Kept) (evicted []*Kept) {
 
 // unlist needs s.mu.
 func (s *Store) unlist(k *Kept) {
-	delete(s.byName, k.Name)
+	if delete(s.byName, k.Name); k.draft == nil {
+		s.removed[k.Name] = time.Now()
+	}
 	maps.DeleteFunc(s.byHit, func(_ string, other *Kept) bool { return other == k })
 }
 
@@ -282,15 +290,16 @@ func (s *Store) Find(hit string) *Kept {
 }
 
 // Needs reports whether some snapshot needs a build.
-func (s *Store) Needs(build string) bool {
+func (s *Store) Needs(build string) bool { return slices.Contains(s.Needed(), build) }
+
+// Needed returns the builds of every snapshot.
+func (s *Store) Needed() (builds []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, k := range s.byName {
-		if slices.Contains(k.needs, build) {
-			return true
-		}
+		builds = append(builds, k.needs...)
 	}
-	return false
+	return builds
 }
 
 // Describe sums up a finished snapshot.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -27,8 +28,20 @@ func needsHit(cmd *cobra.Command, hit *string) func(*invocation) error {
 }
 
 func snapshotsCommand() *cobra.Command {
-	return asking(&cobra.Command{Use: "snapshots", Short: "List everyone's snapshots"}, api.GetSnapshots, &api.None{}, nil,
-		func(in *invocation, list api.SnapshotList) { in.out.Snapshots(list.Snapshots) })
+	return invoking(&cobra.Command{Use: "snapshots", Short: "List everyone's snapshots"}, func(in *invocation) error {
+		list, err := call(in, api.GetSnapshots, api.None{})
+		switch {
+		case err != nil:
+		case in.json:
+			err = in.printJSON(&list)
+		case len(list.Snapshots) > 0 || list.Incomplete == "":
+			in.out.Snapshots(list.Snapshots)
+		}
+		if err == nil && list.Incomplete != "" {
+			return errors.New(list.Incomplete)
+		}
+		return err
+	})
 }
 
 func stepsCommand() *cobra.Command {

@@ -1,0 +1,242 @@
+package sharing
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+)
+
+// loseDisk restarts the coordinator with nothing but its key.
+func (c counters) loseDisk() {
+	h := home.Home(c.Coordinator.Home)
+	c.Coordinator.Crash()
+	for _, path := range []string{h.CoordinatorDB(), h.Snapshots(), h.Builds()} {
+		rig.Check(c.T, os.RemoveAll(path))
+	}
+	rig.Check(c.T, c.Coordinator.Restart())
+}
+
+func backupsOn(host *fleettest.Host, kind string) []string {
+	return rig.Must(filepath.Glob(filepath.Join(home.Home(host.Home).AgentBackups(), "*-"+kind+"-*")))
+}
+
+// killMembers ends a host's services, and waits until the coordinator knows.
+func (c counters) killMembers(host *fleettest.Host) {
+	isThere := func(p api.Process) bool { return p.Host == host.Name }
+	for _, process := range rig.Ask[api.Status](c.Admin, "status").Processes {
+		if isThere(process) {
+			rig.Check(c.T, syscall.Kill(process.PID, syscall.SIGKILL))
+		}
+	}
+	c.awaitStatus("its members are gone", func(s api.Status) bool { return !slices.ContainsFunc(s.Processes, isThere) })
+}
+
+func (c counters) awaitProcesses(count int) {
+	c.awaitStatus("the hosts are back", func(s api.Status) bool { return len(s.Processes) == count })
+}
+
+// takeSnapshot returns the id of a new one.
+func (c counters) takeSnapshot(word string) string {
+	before := len(awaitHits(c.Admin, 0))
+	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
+	<-c.send(0, word, "")
+	id := awaitHits(c.Admin, before+1)[before].ID
+	c.Admin.Print("word", "--hit", id)
+	return id
+}
+
+// awaitBackup returns a snapshot once some host but one has it, with that host and the other.
+func (c counters) awaitBackup(id, notOn string) (snapshot api.Snapshot, holder, other *fleettest.Host) {
+	rig.Until(c.T, "a host has the snapshot", func() bool {
+		return slices.ContainsFunc(rig.Ask[api.SnapshotList](c.Admin, "snapshots").Snapshots, func(s api.Snapshot) bool {
+			snapshot = s
+			return s.Hit.ID == id && s.Backup != "" && s.Backup != notOn
+		})
+	})
+	if snapshot.Backup == c.Hosts[0].Name {
+		return snapshot, c.Hosts[0], c.Hosts[1]
+	}
+	return snapshot, c.Hosts[1], c.Hosts[0]
+}
+
+// awaitPrint waits out only the answers that say that something is still on its way.
+func (c counters) awaitPrint(id, want string) {
+	rig.Until(c.T, "the hit is back", func() bool {
+		got, err := c.Run(c.T.Context(), "print", "word", "--hit", id)
+		if err != nil && strings.Contains(err.Error(), "may be missing") {
+			return false
+		}
+		if err != nil || !strings.Contains(got, strconv.Quote(want)) {
+			c.T.Fatalf("it reads %s, %v", got, err)
+		}
+		return true
+	})
+}
+
+// wholeList returns the first answer to a command that does not say that something may be missing.
+func wholeList[List any](c counters, command string) (list List) {
+	rig.Until(c.T, "the list is whole", func() bool {
+		var err error
+		list, err = fleettest.Ask[List](c.T.Context(), c.Admin.Client, command)
+		return err == nil
+	})
+	return list
+}
+
+func TestASnapshotOutlivesTheCoordinatorsDisk(t *testing.T) {
+	c := startCounters(t)
+	const secret = "only-the-service-has-this"
+	id := c.takeSnapshot(secret)
+	want, holder, other := c.awaitBackup(id, "")
+	for _, file := range backupsOn(holder, "*") {
+		if data := rig.Must(os.ReadFile(file)); bytes.Contains(data, []byte("main.serve")) || bytes.Contains(data, []byte(".snapshot")) {
+			t.Errorf("the host can read %s", file)
+		}
+	}
+	for _, member := range rig.Ask[api.Status](c.Admin, "status").Processes { // so that only the backup has the binary
+		crashAgent(t, c.Host(member.Host))
+		rig.Check(t, syscall.Kill(member.PID, syscall.SIGKILL))
+		rig.Check(t, os.RemoveAll(home.Home(c.Host(member.Host).Home).AgentBuilds()))
+	}
+	c.loseDisk()
+	c.awaitProcesses(0)
+	c.Admin.Refused("has lost its database", "snapshots")
+	rig.Check(t, other.Restart())
+	c.awaitStatus("a host is back", func(s api.Status) bool { return len(s.Hosts) > 0 })
+	c.Admin.Refused("host "+holder.Name, "snapshots")
+	rig.Check(t, holder.Restart())
+	if got := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(got) != 1 || !got[0].Expires.Equal(want.Expires) {
+		t.Fatalf("the snapshots are %+v, and not %+v", got, want)
+	}
+	c.awaitPrint(id, secret)
+}
+
+func TestASnapshotsBackupMovesWhenItsHostLeaves(t *testing.T) {
+	c := startCounters(t)
+	id := c.takeSnapshot("word")
+	_, holder, _ := c.awaitBackup(id, "")
+	c.killMembers(holder)
+	fleettest.Stop(holder.Process)
+	c.awaitBackup(id, holder.Name)
+	c.Coordinator.Crash()
+	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Snapshots()))
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitProcesses(1)
+	c.awaitPrint(id, "word")
+}
+
+func TestADiscardedSnapshotDoesNotComeBack(t *testing.T) {
+	c := startCounters(t)
+	discarded := c.takeSnapshot("discarded")
+	_, holder, other := c.awaitBackup(discarded, "")
+	file := backupsOn(holder, "snapshot")[0]
+	kept := c.takeSnapshot("kept")
+	c.awaitBackup(kept, "")
+	crashAgent(t, holder)
+	c.Admin.Do("discard", "--hit", discarded)
+	rig.Until(t, "the other host knows", func() bool { return len(backupsOn(other, "notes")) > 0 })
+	crashAgent(t, other)
+	c.loseDisk()
+	rig.Check(t, holder.Restart())
+	c.awaitProcesses(1)
+	if listed, err := c.Run(t.Context(), "snapshots"); err == nil || strings.Contains(listed, discarded) {
+		t.Errorf("with the host away that knows better, the list is %q, %v", listed, err)
+	}
+	rig.Check(t, other.Restart())
+	if got := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(got) != 1 || got[0].Hit.ID != kept {
+		t.Errorf("the snapshots are %+v", got)
+	}
+	rig.Until(t, "its backup is gone", func() bool { return !slices.Contains(backupsOn(holder, "snapshot"), file) })
+}
+
+func TestHitsOfAHostThatLeftOutliveTheDatabase(t *testing.T) {
+	for _, way := range []string{"dies", "leaves"} {
+		t.Run(way, func(t *testing.T) {
+			c := startCounters(t)
+			c.Admin.Do("break", "counter", "main.serve", "--capture")
+			<-c.send(1, "leaves", "")
+			id := awaitHits(c.Admin, 1)[0].ID
+			if way == "dies" {
+				rig.Check(t, c.Hosts[1].LoseMemory())
+			} else {
+				c.killMembers(c.Hosts[1])
+				fleettest.Stop(c.Hosts[1].Process)
+			}
+			rig.Until(t, "the other host has its hits", func() bool { return len(backupsOn(c.Hosts[0], "hits")) > 0 })
+			<-c.send(0, "stays", "")
+			awaitHits(c.Admin, 2)
+
+			c.loseDisk()
+			c.awaitProcesses(1)
+			_, _ = c.Run(t.Context(), "forget", c.Hosts[1].Name) // it may be off the roster already
+			if hits := wholeList[api.HitList](c, "hits").Hits; len(hits) != 2 {
+				t.Fatalf("the hits are %+v", hits)
+			}
+			c.awaitPrint(id, "leaves")
+		})
+	}
+}
+
+func TestAHostThatLeavesAccountsForItsWaitingPasses(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "2")
+	crashAgent(t, c.Hosts[0])
+	rig.Check(t, c.Coordinator.Restart()) // its count now waits for that host
+	c.awaitProcesses(1)
+	const passes = 100
+	for range passes {
+		<-c.send(1, "word", "")
+	}
+	c.killMembers(c.Hosts[1])
+	fleettest.Stop(c.Hosts[1].Process)
+	if got := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0]; got.Hits == 0 && got.Skipped == 0 {
+		t.Errorf("%d passes went in silence: %+v", passes, got)
+	}
+}
+
+func TestTheCountOfAHostThatLeftOutlivesTheDatabaseAndTheAgents(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "300")
+	passes := 0
+	send := func(member, count int) {
+		for range count {
+			passes++
+			<-c.send(member, strconv.Itoa(passes), "")
+		}
+	}
+	send(1, 20)
+	c.awaitPasses(passes)
+	for _, process := range rig.Ask[api.Status](c.Admin, "status").Processes {
+		if process.Host == c.Hosts[1].Name {
+			rig.Check(t, syscall.Kill(process.PID, syscall.SIGKILL))
+		}
+	}
+	c.awaitStatus("its member is gone", func(s api.Status) bool { return len(s.Processes) == 1 })
+	fleettest.Stop(c.Hosts[1].Process)
+	for range 2 { // the second report shows that the answer to the first has arrived
+		send(0, 1)
+		c.awaitPasses(passes)
+	}
+
+	crashAgent(t, c.Hosts[0])
+	c.Coordinator.Crash()
+	send(0, 10)
+	rig.Check(t, os.Remove(home.Home(c.Coordinator.Home).CoordinatorDB()))
+	rig.Check(t, c.Coordinator.Restart())
+	rig.Check(t, c.Hosts[0].Restart())
+	c.awaitStatus("the host is back", func(s api.Status) bool { return len(s.Processes) == 1 })
+	send(0, 300)
+	if hit := awaitHits(c.Admin, 1)[0]; strings.Trim(hit.Message, `"`) != "300" {
+		t.Errorf("--hit-count 300 fired on pass %s", hit.Message)
+	}
+}

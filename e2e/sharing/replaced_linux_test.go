@@ -1,0 +1,79 @@
+package sharing
+
+import (
+	"os"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+)
+
+// shareWholeCount sets a breakpoint whose next pass is its one hit. The only host with a member can tell that by itself.
+func (c counters) shareWholeCount() {
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "3")
+	for pass := 1; pass <= 2; pass++ { // the second report shows that the answer to the first has arrived
+		<-c.send(0, "early", "")
+		c.awaitPasses(pass)
+	}
+}
+
+// storeHit makes that pass, and waits until its host has stored it.
+func (c counters) storeHit(t *testing.T) {
+	<-c.send(0, "due", "")
+	dir := members.RunDir(rig.Must(os.ReadFile(home.Home(c.Hosts[0].Home).LastRunDir())))
+	awaitOnDisk(t, dir.LossesFile(), `"stored":{"1"`)
+}
+
+func (c counters) passUntilHit(address string) {
+	rig.Until(c.T, "a later pass is a hit", func() bool {
+		<-sendTo(address+"/", "later", "")
+		return rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0].Hits > 0
+	})
+}
+
+func (c counters) expectOneHit() {
+	c.Admin.Do("clear", "--all")
+	if hits := wholeList[api.HitList](c, "hits").Hits; len(hits) != 1 {
+		c.T.Errorf("the hits are %+v", hits)
+	}
+}
+
+func TestACountedHitThatGoesWithItsAgentsDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	host := c.Hosts[0]
+	c.shareWholeCount()
+	agent := rig.Must(proc.Identify(rig.Must(host.AgentPID(t.Context()))))
+	c.Coordinator.Crash()
+	c.storeHit(t)
+	host.Crash()
+	rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
+	rig.Check(t, os.Remove(home.Home(host.Home).AgentDB()))
+	rig.Check(t, c.Coordinator.Restart())
+	rig.Check(t, host.Restart())
+	c.awaitProcesses(1)
+	c.passUntilHit(c.addresses[0])
+	c.expectOneHit()
+}
+
+func TestAForgottenHostBringsBackNoHitThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	lost, other := c.Hosts[0], rig.Must(c.AddHost(t.Context()))
+	fleettest.Stop(other.Process)
+	c.rejoin(other, "--label", "new")
+	c.shareWholeCount()
+	c.Admin.Do("revoke", "--host") // it cuts the first off
+	c.storeHit(t)
+	rig.Check(t, lost.LoseMemory())
+	c.Admin.Do("forget", lost.Name)
+	awaitOnDisk(t, home.Home(c.Coordinator.Home).CoordinatorDB(), "closed-counters")
+	_, address := c.launch(other, "other", counterProgram())
+	c.passUntilHit(address)
+	c.rejoin(lost, "--label", "new")
+	c.expectOneHit()
+}

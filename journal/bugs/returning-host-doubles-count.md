@@ -1,0 +1,12 @@
+# A forgotten host returned with hits that others had made up for
+
+Found by a model tester of the core. A host lost power with three hits that only its disk had, and was forgotten. Another's passes took their places. When it returned, `--times 3` listed 6.
+
+**Cause.** Hits that already had their verdicts entered the coordinator's log unchecked.
+
+**Fix.** When a host leaves, its counters of limited counts are closed. A hit that such a counter brings later is listed only while the breakpoint has a place left.
+
+**Left.** That needs proof that nobody has seen the hit, so the coordinator must have heard from the host since it started. Otherwise it is listed, as it is for a count with no end, such as `% 10`.
+Dropping those was rejected: after an old disk they may be hits that were confirmed.
+
+**Test.** TestAForgottenHostBringsBackNoHitThatWasReplaced in e2e/sharing.
