@@ -211,8 +211,17 @@ func (p *Local) WriteAt(data []byte, addr int64) (int, error) {
 // Prefetch implements Process.
 func (*Local) Prefetch([]Range) {}
 
-// Thread implements Process.
+// Thread implements Process. One whose hold has run out has gone on, so it is not to be read with the live memory.
 func (p *Local) Thread(hit trap.Hit) (Thread, error) {
+	thread, err := p.ThreadAtHit(hit)
+	if err == nil && hit.Outcome == trap.Held && !p.Traps.IsParked(hit) {
+		return Thread{}, trap.ErrNotParked
+	}
+	return thread, err
+}
+
+// ThreadAtHit is Thread, but also gives one that has left a copy of itself as its hold ran out.
+func (p *Local) ThreadAtHit(hit trap.Hit) (Thread, error) {
 	if p.Traps == nil {
 		return Thread{}, trap.ErrNotParked
 	}

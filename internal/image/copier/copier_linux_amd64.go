@@ -176,7 +176,7 @@ func (c *copying) end() {
 // thread goes on first, the image is made from the copy that it left of itself.
 func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	local := p.mem
-	thread, err := local.Thread(hit)
+	thread, err := local.ThreadAtHit(hit)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-// A thread that leaves a park without a hold, unreleased, first copies itself. So
+// A thread whose park or hold runs out first copies itself. So
 // what a hit shows does not depend on the agent being prompt, or even alive.
 
 func (p *Process) readScratch(buf []byte, at uintptr) bool {

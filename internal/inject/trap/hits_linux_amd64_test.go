@@ -100,6 +100,9 @@ func TestHoldEndsByItself(t *testing.T) {
 	if x.answer(); x.Release(hit) {
 		t.Error("the thread ran on, yet was still parked")
 	}
+	if thread, err := x.Thread(hit); err != nil || thread.PC != hit.PC {
+		t.Errorf("it left no copy of itself: %+v, %v", thread, err)
+	}
 }
 
 func TestParksWithNoAgentDoNotAddUp(t *testing.T) {

@@ -331,9 +331,6 @@ sleep:
 	JMP     wait
 
 expired:
-	CMPB frame_holds(BP), $0
-	JNE  unpark
-
 #include "copy_amd64.h"
 
 copied:
