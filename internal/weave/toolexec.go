@@ -37,6 +37,11 @@ func Toolexec(args []string) error {
 	if slices.Contains(args, "-V=full") {
 		return printVersion(args)
 	}
+	return compileKeepingTexts(args)
+}
+
+// compile runs the compiler on one package, with the edits that it needs.
+func compile(args []string) error {
 	importPath := flagValue(args, "-p")
 	firstFile := len(args)
 	for firstFile > 1 && strings.HasSuffix(args[firstFile-1], ".go") {

@@ -45,7 +45,11 @@ func toolexecCommand() *cobra.Command {
 				return passExit(err)
 			}
 			if output := slices.Index(args, "-o"); output > 0 && strings.TrimSuffix(filepath.Base(args[0]), ".exe") == "link" {
-				return source.Annotate(args[output+1])
+				texts, err := weave.CompiledTexts(args)
+				if err != nil {
+					return err
+				}
+				return source.Compiled(texts).Annotate(args[output+1])
 			}
 			return nil
 		},

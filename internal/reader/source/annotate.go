@@ -28,13 +28,20 @@ import (
 	"lull.example/lull/internal/target"
 )
 
+// Compiled has the files that the compiler read, which the disk may not have by the time of the link: by import
+// path, and then by the program's name for a file. Any that is missing or empty is taken as the disk has it.
+type Compiled map[string]map[string]string
+
+// Annotate is Compiled.Annotate for a program whose files are all as the disk has them.
+func Annotate(binary string) error { return Compiled{}.Annotate(binary) }
+
 // Annotate appends to a newly linked program a digest of each of its files, for
 // hosts that do not have the source. Without it few optimised variables can be proven. They go
 // in a zip archive, which the loader ignores, and hold no source text but names, hashes, constants
 // and the expressions that getters return.
 //
 // It must run in the program's module, and does nothing to a binary that lull cannot read.
-func Annotate(binary string) error {
+func (c Compiled) Annotate(binary string) error {
 	file, err := os.OpenFile(binary, os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -48,7 +55,10 @@ func Annotate(binary string) error {
 	if err != nil {
 		return err
 	}
-	a := &annotator{cache: openAnnotationCache(), entries: map[string]packed{}}
+	a := &annotator{compiled: c, texts: map[string]string{}, cache: openAnnotationCache(), entries: map[string]packed{}}
+	for texts := range maps.Values(c) {
+		maps.Copy(a.texts, texts)
+	}
 	defer a.cache.trim()
 	var mainFiles []string
 	for _, name := range slices.Sorted(maps.Keys(sources)) {
@@ -72,7 +82,9 @@ func Annotate(binary string) error {
 
 // An annotator gathers the annotations of one program.
 type annotator struct {
-	cache annotationCache
+	compiled Compiled
+	texts    map[string]string // those of all its packages
+	cache    annotationCache
 
 	mu      sync.Mutex // guards entries
 	entries map[string]packed
@@ -102,9 +114,12 @@ func inParallel[T any](items iter.Seq[T], do func(T)) {
 }
 
 func (a *annotator) describeFile(name string, file sourceFile) {
-	text, ok := target.FirstText(file.places, func(string) bool { return true })
-	if !ok { // a file may be generated in a folder that has gone
-		return
+	text := a.texts[name]
+	if text == "" {
+		var ok bool
+		if text, ok = target.FirstText(file.places, func(string) bool { return true }); !ok { // a file may be generated in a folder that has gone
+			return
+		}
 	}
 	entry, err := a.cache.get(fmt.Sprint("digest ", file.library), []string{text}, func() ([]byte, error) {
 		found := DigestOf(text)

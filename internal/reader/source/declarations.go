@@ -32,6 +32,8 @@ type listedPackage struct {
 	ImportPath, Name, Dir string
 	GoFiles, CgoFiles     []string
 	Module                *struct{ Path, Version string }
+
+	linkedAs string // the import path that the linker knows, which for a program is not main
 }
 
 // describePackages adds the annotations that say what a program's packages declare: their constants, aliases and getters.
@@ -54,15 +56,38 @@ func (a *annotator) describePackages(file *os.File, mainFiles []string) {
 	a.add(packageList, pack(data))
 }
 
+// textsOf returns a package's files by their base names. Only those that the compiler did not get as they are come from the disk.
+func (a *annotator) textsOf(listed listedPackage) (map[string]string, error) {
+	texts, compiled := map[string]string{}, a.compiled[listed.linkedAs]
+	for name, text := range compiled {
+		if text != "" {
+			texts[path.Base(name)] = text
+		}
+	}
+	if len(texts) > 0 && len(texts) == len(compiled) {
+		return texts, nil
+	}
+	for _, name := range slices.Concat(listed.GoFiles, listed.CgoFiles) {
+		if texts[name] == "" {
+			text, err := os.ReadFile(inFolder(listed.Dir, name))
+			if texts[name] = string(text); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return texts, nil
+}
+
 func (a *annotator) describePackage(listed listedPackage) {
-	names := slices.Concat(listed.GoFiles, listed.CgoFiles)
+	byName, err := a.textsOf(listed)
+	if err != nil {
+		warnOfLoss("expressions will not know the constants of "+listed.ImportPath, err)
+		return
+	}
+	names := slices.Sorted(maps.Keys(byName))
 	texts := make([]string, len(names))
 	for i, name := range names {
-		text, err := os.ReadFile(inFolder(listed.Dir, name))
-		if texts[i] = string(text); err != nil {
-			warnOfLoss("expressions will not know the constants of "+listed.ImportPath, err)
-			return
-		}
+		texts[i] = byName[name]
 	}
 	entry, err := a.cache.get("package", texts, func() ([]byte, error) {
 		files := []expr.File{}
@@ -130,7 +155,7 @@ func listPackages(info *buildinfo.BuildInfo, mainFiles []string) (map[string]lis
 			listed.GoFiles, listed.CgoFiles = nil, nil
 		}
 		name, _, forTest := strings.Cut(listed.ImportPath, " ")
-		if name == info.Path {
+		if listed.linkedAs = name; name == info.Path {
 			name = "main"
 		}
 		if _, known := list[name]; !known || forTest {
