@@ -227,6 +227,15 @@ func (w *lullWait) timeout(c *LullSyscall) int64 {
 	return lullTimeAt(given).nanoseconds(w.unit)
 }
 
+// lullRealWait returns how long the kernel may wait for some fleet time. Even a slow clock may
+// speed up at any moment, and a catch-up runs it 4% fast. To gain under a millisecond is not worth a second wait.
+func lullRealWait(left int64) int64 {
+	if gain := left / 26; gain >= lullMillis {
+		return left - gain
+	}
+	return left
+}
+
 func (w *lullWait) make(c LullSyscall) (result int) {
 	const shortest = 100e3 // of the repeats, which a slow clock would otherwise make without end
 	deadline := w.timeout(&c)
@@ -241,8 +250,8 @@ func (w *lullWait) make(c LullSyscall) (result int) {
 		deadline += now
 	}
 	for {
-		// The time that is left counts as real time, even if the clock is slow, since it may speed up at any moment.
 		var passed lullTimespec
+		left = lullRealWait(left)
 		if w.absolute {
 			lullCallKernel(lullClockGettime, uintptr(w.clock), uintptr(unsafe.Pointer(&passed)), 0, 0)
 		}

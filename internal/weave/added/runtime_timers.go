@@ -66,7 +66,7 @@ func lullKeepTimers() {
 			}
 		}
 		unlock(&lullTimers.lock)
-		futexsleep(&lullTimers.changes, changes, sleep)
+		futexsleep(&lullTimers.changes, changes, lullRealWait(sleep))
 	}
 }
 
