@@ -23,10 +23,24 @@ import (
 
 // isOwn reports whether a compile is of the program's own code, for a machine whose variables lull can read.
 func isOwn(command, files []string) bool {
-	return !slices.Contains(command, "-std") && os.Getenv("GOARCH") == "amd64" && len(files) > 0 && !slices.ContainsFunc(files, func(file string) bool {
-		file = "/" + filepath.ToSlash(file)
-		return strings.Contains(file, "@v") || strings.Contains(file, "/vendor/")
-	})
+	return !slices.Contains(command, "-std") && os.Getenv("GOARCH") == "amd64" && len(files) > 0 && !slices.ContainsFunc(files, isDependency)
+}
+
+// isDependency reports whether a file is in the module cache, which the go command names to its tools, or was vendored.
+func isDependency(file string) bool {
+	file, _ = filepath.Abs(file)
+	cache := filepath.Clean(os.Getenv("GOMODCACHE"))
+	for folder := filepath.Dir(file); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+		if folder == cache {
+			return true
+		}
+		if filepath.Base(folder) == "vendor" {
+			if _, err := os.Stat(filepath.Join(folder, "modules.txt")); err == nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Any other of the compiler's debugging flags, or -m, would make it use one core.

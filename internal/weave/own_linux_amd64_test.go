@@ -94,3 +94,28 @@ func TestEditsHideNoMistake(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnCodeIsKeptInAFolderThatLooksLikeALibrarys(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "me@vm", "vendor", "own")
+	must.Succeed(t, os.CopyFS(dir, os.DirFS(ownProgram(t, "sum := n + n\nreturn sum"))))
+	// From another folder, the compiler is given whole paths.
+	must.Succeed(t, os.Mkdir(filepath.Join(dir, "other"), 0o700))
+	if said, err := buildOwn(t, filepath.Join(dir, "other"), "-o", "../program", ".."); err != nil || said != "" {
+		t.Fatal(err, said)
+	}
+	expectKept(t, dir)
+}
+
+func TestLibrariesAreKnownByTheirFolders(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("GOARCH", "amd64")
+	t.Setenv("GOMODCACHE", filepath.Join(dir, "mod"))
+	must.Succeed(t, os.MkdirAll(filepath.Join(dir, "app", "vendor"), 0o700))
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, "app", "vendor", "modules.txt"), nil, 0o600))
+	for file, want := range map[string]bool{"mod/a.b/c@v1.0.0/c.go": false, "app/vendor/a.b/c/c.go": false, "app/c.go": true, "models/c.go": true, "me@vm/c.go": true, "vendor/c.go": true} {
+		if got := isOwn(nil, []string{filepath.Join(dir, file)}); got != want {
+			t.Errorf("%s is own: %t", file, got)
+		}
+	}
+}

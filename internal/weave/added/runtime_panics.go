@@ -96,16 +96,21 @@ func lullIsStandard(folder, root string) bool {
 	if first == "" || bytealg.IndexByteString(first, '.') >= 0 {
 		return false
 	}
+	return !lullIsInModule(folder, "mod") && !lullIsInModule(folder, "dep")
+}
+
+// lullIsInModule reports whether a folder starts with the path of the main module, of kind "mod", or of a "dep".
+func lullIsInModule(folder, wantedKind string) bool {
 	for rest := modinfo; rest != ""; { // its lines are a kind, a tab, a path and more
 		var line string
 		line, rest, _ = stringslite.Cut(rest, "\n")
 		kind, line, _ := stringslite.Cut(line, "\t")
 		path, _, _ := stringslite.Cut(line, "\t")
-		if inside, ok := stringslite.CutPrefix(folder, path); (kind == "mod" || kind == "dep") && ok && inside != "" && (inside[0] == '/' || inside[0] == '@') {
-			return false
+		if inside, ok := stringslite.CutPrefix(folder, path); kind == wantedKind && ok && inside != "" && (inside[0] == '/' || inside[0] == '@') {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // lullDeferrer returns the stack pointer of the frame whose deferred calls gp's panic is running.
@@ -117,10 +122,18 @@ func lullDeferrer(gp *g) uintptr {
 	return gp.stack.hi - uintptr(sp) // from Go 1.28
 }
 
-// lullIsDependency knows a module's folder by its version.
+// lullIsDependency knows a module's folder by its version, or by its path after "vendor".
 func lullIsDependency(folder string) bool {
-	has := func(part string) bool { return stringslite.Index(folder, part) >= 0 }
-	return has("@v") || has("/vendor/")
+	for folder != "" {
+		var name string
+		name, folder, _ = stringslite.Cut(folder, "/")
+		_, version, _ := stringslite.Cut(name, "@v")
+		major, _, hasMinor := stringslite.Cut(version, ".")
+		if hasMinor && major != "" && major[0] >= '0' && major[0] <= '9' || name == "vendor" && lullIsInModule(folder, "dep") {
+			return true
+		}
+	}
+	return false
 }
 
 // lullHandlerPanic is a place for a breakpoint.
