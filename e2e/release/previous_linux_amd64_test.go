@@ -122,7 +122,9 @@ func TestUpgradeStepsLoseNoPassOrPause(t *testing.T) {
 	rig.Check(t, os.WriteFile(filepath.Join(old.dir, "go"), nil, 0o600))
 	old.addressOf("started")
 	for range passes {
-		rig.Check(t, rig.Must(http.Get("http://"+address+"/?quantity=6")).Body.Close())
+		response, err := http.Get("http://" + address + "/?quantity=6")
+		rig.Check(t, err)
+		rig.Check(t, response.Body.Close())
 	}
 	next.start("host", "agent")
 
