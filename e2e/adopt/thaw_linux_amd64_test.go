@@ -1,38 +1,96 @@
 package adopt
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/proc"
 )
 
-func TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced(t *testing.T) {
-	r, worker := newSite(t), rig.Program("go", "e2e/adopt/testdata/worker")
-	output := filepath.Join(r.Dir, "jobs")
-	jobs := func() int { done, _ := os.ReadFile(output); return len(done) }
-	status := func() api.Status { return rig.Ask[api.Status](r.Admin, "status") }
-	r.start(nil, "--", worker, output)
-	rig.Until(t, "it works", func() bool { return jobs() > 0 })
-	pid, agent := r.process(func(p api.Process) bool { return p.Executable == worker }).PID, status().Hosts[0].AgentPID
-	r.Admin.Do("pause")
-	rig.Until(t, "it is frozen", func() bool { return isFrozen(pid) })
-	before := jobs()
+// A pausedWorker is a service that reads no clock, in a pause.
+type pausedWorker struct {
+	site
+	pid, agent int
+	holder     proc.ID // its tracer
+}
 
-	rig.Check(t, unix.Kill(agent, unix.SIGKILL))
-	rig.Until(t, "the next agent has it frozen, or the pause is over", func() bool {
-		s := status()
-		return s.State != api.Paused || len(s.Hosts) == 1 && s.Hosts[0].AgentPID != agent && isFrozen(pid)
+func pauseWorker(t *testing.T) pausedWorker {
+	w, worker := pausedWorker{site: newSite(t)}, rig.Program("go", "e2e/adopt/testdata/worker")
+	w.start(nil, "--", worker, filepath.Join(w.Dir, "jobs"))
+	w.awaitWork()
+	w.pid, w.agent = w.process(func(p api.Process) bool { return p.Executable == worker }).PID, w.status().Hosts[0].AgentPID
+	w.Admin.Do("pause")
+	rig.Until(t, "it is frozen", func() bool { return isFrozen(w.pid) })
+	w.holder = rig.Must(proc.Identify(rig.Must(strconv.Atoi(rig.Must(proc.Status(proc.Tracer(w.pid), "Tgid"))[0]))))
+	return w
+}
+
+func (w pausedWorker) status() api.Status { return rig.Ask[api.Status](w.Admin, "status") }
+
+func (w pausedWorker) jobs() int {
+	done, _ := os.ReadFile(filepath.Join(w.Dir, "jobs"))
+	return len(done)
+}
+
+func (w pausedWorker) awaitWork() {
+	before := w.jobs()
+	rig.Until(w.T, "it works", func() bool { return w.jobs() > before })
+}
+
+// awaitAgent waits until the next one has the worker frozen, or the pause is over.
+func (w *pausedWorker) awaitAgent() {
+	rig.Until(w.T, "the next agent has joined", func() bool {
+		s := w.status()
+		joined := len(s.Hosts) == 1 && s.Hosts[0].AgentPID != w.agent && s.Hosts[0].AgentPID != 0 && (s.State != api.Paused || isFrozen(w.pid))
+		if joined {
+			w.agent = s.Hosts[0].AgentPID
+		}
+		return joined
 	})
-	var showed error
-	if more := jobs() - before; more > 0 && status().State == api.Paused {
-		showed = fmt.Errorf("it did %d jobs in the pause", more)
+}
+
+func TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced(t *testing.T) {
+	w := pauseWorker(t)
+	before := w.jobs()
+	for range 2 {
+		rig.Check(t, unix.Kill(w.agent, unix.SIGKILL))
+		w.awaitAgent()
 	}
-	knownbug.Expect(t, "service-works-in-pause", showed)
+	if more := w.jobs() - before; w.status().State == api.Paused {
+		if w.Admin.Do("continue"); more > 0 {
+			t.Errorf("it did %d jobs in the pause", more)
+		}
+	}
+	w.awaitWork()
+}
+
+func TestAServiceThatReadsNoClockGoesOnIfNoAgentComes(t *testing.T) {
+	w := pauseWorker(t)
+	rig.Check(t, unix.Kill(w.host.Pid, unix.SIGSTOP)) // or it would start the next
+	rig.Check(t, unix.Kill(w.agent, unix.SIGKILL))
+	rig.Check(t, unix.Kill(w.host.Pid, unix.SIGKILL))
+	w.awaitWork()
+	rig.Until(t, "the holder ends", func() bool { return !w.holder.Alive() })
+}
+
+func TestAPauseIsTakenUpAgainIfItsHolderIsKilled(t *testing.T) {
+	w := pauseWorker(t)
+	rig.Check(t, unix.Kill(w.holder.Pid, unix.SIGKILL))
+	if w.awaitAgent(); w.status().State == api.Paused {
+		w.Admin.Do("continue")
+	}
+	w.awaitWork()
+}
+
+func TestAPauseEndsThoughItsHolderHangs(t *testing.T) {
+	w := pauseWorker(t)
+	rig.Halt(t, w.holder.Pid)
+	_, _ = w.Run(t.Context(), "continue") // it may give up on the host
+	w.awaitWork()
 }

@@ -114,6 +114,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.watchCores(working) })
 	tasks.Go(func() error { return a.governor.Run(working, a.fleetTime, a.brake) })
 	tasks.Go(a.hits.watchRings)
+	tasks.Go(func() error { return watchFreezer(working, a.freezer) })
 	tasks.Go(a.keeping.KeepWarm)
 	tasks.Go(func() error { return a.counts.Run(working) })
 	a.counts.Follow()
@@ -169,7 +170,9 @@ func (a *agent) open() (err error) {
 		Ctx: a.ctx, Orders: a.orders, Members: &a.members, Uplink: &a.uplink, Counts: a.counts, Losses: a.losses,
 		Plans: maker, Host: armingHost{a}, PluginDir: a.config.Home.AgentBuilds(),
 	})
-	a.freezer = freeze.New()
+	if a.freezer, err = freeze.Open(a.page.Path()); err != nil {
+		return err
+	}
 	freezing := &pauseHost{ctx: a.ctx, clock: &a.clock, page: a.page, freezer: a.freezer, members: &a.members, uplink: &a.uplink}
 	a.pauses = pause.NewOwner(a.ctx, freezing)
 	a.parked.Pauses = a.pauses

@@ -1,15 +1,21 @@
-# A service that reads no clock works on in a pause while its agent is replaced
-
-Open.
+# A service that read no clock worked on in a pause while its agent was replaced
 
 Found by a model tester of what lull does inside a service. The agent was killed in a pause, and a worker wrote some hundred jobs before the next agent froze it. The status showed the same pause throughout.
 
 **Cause.** The kernel lets a tracee go when its tracer dies. After that only a read of the held clock stops a thread.
 
-**Test.** `TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced` in `e2e/adopt` is expected to fail.
+**Fix.** The tracer is a process of its own, `lull freezer`, which the agent calls over a socket. If the agent dies in a pause, it keeps the stops, and the next agent takes it over. It thaws them and ends when the clock goes on, or when
+the hold that the dead agent left runs out. Outside a pause it ends with its agent. If it dies, or leaves a call unanswered for 5 s, the agent restarts.
+
+**Tests.** `TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced` and the three beside it in `e2e/adopt`.
+
+**Cost.** One more process on each host, and a call over a socket for each freeze, thaw and reading of registers.
+
+**Left.** Such a thread still runs until the next agent freezes it if the freezer itself is killed, or if `lull agent` is stopped in good order and started again within the pause.
 
 **Considered, and not built.**
-- A SIGSTOP that the kernel sends when the agent's pipe closes. If no agent or standby follows, nothing ends it, and a service must outlive all of lull's processes.
-- Pointing each frozen thread at code that waits for the hold to end. A thread in Go's assembly has no stack that is known to be free, one that is blocked in a read would have to be caught on its way out, and
-  the next agent, steps and `set` would all have to see through that code.
-- Ending the pause whenever an agent is replaced. That takes back the promise that a pause outlasts a restart, for every fleet, though most services do stop at their next read of the clock.
+- A SIGSTOP that the kernel sends when the agent's pipe closes. If no agent follows, nothing ends it, and a shell would see its job stop.
+- Pointing each frozen thread at code that waits for the hold to end. A thread in Go's assembly has no stack that is known to be free, and steps and `set` would have to see through that code.
+- Ending the pause whenever an agent is replaced. That takes back the promise that a pause outlasts a restart.
+
+An earlier attempt of this kind was dropped when `TestPowerLossMidPause` failed. On three cores that test fails with and without the fix, since a crowded host halves the clock's rate. With that halving taken out for a trial, it passed with both.

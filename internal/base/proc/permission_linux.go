@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,10 +22,18 @@ func Tracer(tid int) int {
 	return tracer
 }
 
-// TracedByCaller reports whether some thread of this process traces a thread.
+var partner atomic.Int64
+
+// SetPartner names the process with which the caller shares its tracing: an agent's holder of stops, or the reverse.
+func SetPartner(pid int) { partner.Store(int64(pid)) }
+
+// TracedByCaller reports whether some thread of this process, or of its partner, traces a thread.
 func TracedByCaller(tid int) bool {
-	_, err := os.Stat(Path(os.Getpid(), "task/"+strconv.Itoa(Tracer(tid))))
-	return err == nil
+	tracer := "task/" + strconv.Itoa(Tracer(tid))
+	return slices.ContainsFunc([]int{os.Getpid(), int(partner.Load())}, func(pid int) bool {
+		_, err := os.Stat(Path(pid, tracer))
+		return err == nil
+	})
 }
 
 // YamaScope returns kernel.yama.ptrace_scope, or 0 on a kernel without Yama.

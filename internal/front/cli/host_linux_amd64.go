@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/freeze"
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/reader"
 	"lull.example/lull/internal/up"
@@ -104,6 +105,11 @@ func hiddenCommands() []*cobra.Command {
 		Use:    launch.StandbyCommand,
 		Hidden: true,
 		RunE:   func(*cobra.Command, []string) error { return launch.Standby(os.Stdin) },
+	}, {
+		Use:    freeze.HolderCommand,
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE:   func(_ *cobra.Command, args []string) error { return freeze.Hold(os.Stdin, args[0]) },
 	}, {
 		Use:    hostapi.PlanCommand,
 		Hidden: true,

@@ -105,27 +105,41 @@ func InUse(path string) (bool, error) {
 
 // Read returns the fleet time on the page at path, for a process that is neither its agent nor a service.
 func Read(path string) (fleet int64, err error) {
+	err = visit(path, func(p *Page) { fleet, _ = p.Now() })
+	return fleet, err
+}
+
+// HeldUntil is Read for whether the clock is held, and when that hold runs out. A page that cannot be read holds nothing.
+func HeldUntil(path string) (until time.Time, isHeld bool) {
+	_ = visit(path, func(p *Page) {
+		_, isHeld = p.Now()
+		until = time.Now().Add(time.Duration(p.Curve().HoldUntil - p.Real()))
+	})
+	return until, isHeld
+}
+
+func visit(path string, read func(*Page)) error {
 	identity, err := pageIdentity()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR, 0) // whoever first reads a held clock notes when
 	if err != nil {
-		return 0, err
+		return err
 	}
 	p := &Page{file: file, real: func() int64 { return kernelTime(unix.CLOCK_MONOTONIC) }}
 	defer p.Close()
 	if _, err := file.ReadAt(make([]byte, 1), int64(pageSize-1)); err != nil { // mapping a short file would be a SIGBUS
-		return 0, err
+		return err
 	}
 	if p.mapping, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
-		return 0, err
+		return err
 	}
 	if p.mem = (*shared)(unsafe.Pointer(&p.mapping[0])); p.mem.identity != identity {
-		return 0, errors.New("the clock page is not set up")
+		return errors.New("the clock page is not set up")
 	}
-	fleet, _ = p.Now()
-	return fleet, nil
+	read(p)
+	return nil
 }
 
 // HasAgent reports whether the page at path is known to be open as a Page.

@@ -18,6 +18,7 @@ const maxTracers = 4
 // A Freezer freezes and thaws processes. It is safe for concurrent use.
 type Freezer struct {
 	tracers []*tracer
+	holder  *remote // does the work instead; see Open
 }
 
 // An Error lists the processes that Freeze could not stop, each with the cause.
@@ -51,6 +52,17 @@ func newFreezer(tracers int) *Freezer {
 // or have not stopped when ctx ends, it returns an *Error. The rest are frozen
 // all the same, and the slow ones stop when they can.
 func (f *Freezer) Freeze(ctx context.Context, pids ...int) error {
+	freeze := f.freeze
+	if f.holder != nil {
+		freeze = f.holder.freeze
+	}
+	if causes := freeze(ctx, pids); len(causes) > 0 {
+		return &Error{Causes: causes}
+	}
+	return nil
+}
+
+func (f *Freezer) freeze(ctx context.Context, pids []int) map[int]error {
 	var mu sync.Mutex
 	causes := map[int]error{}
 	f.each(pids, func(t *tracer, pids []int) {
@@ -59,19 +71,38 @@ func (f *Freezer) Freeze(ctx context.Context, pids ...int) error {
 		defer mu.Unlock()
 		maps.Copy(causes, failed)
 	})
-	if len(causes) > 0 {
-		return &Error{Causes: causes}
+	return causes
+}
+
+// renew returns the frozen processes, and counts them as frozen since now: the next agent numbers their moments afresh.
+func (f *Freezer) renew() (pids []int) {
+	for _, t := range f.tracers {
+		t.do(func() {
+			for pid, p := range t.processes {
+				if !p.thawing {
+					pids, p.since = append(pids, pid), time.Now()
+				}
+			}
+		})
 	}
-	return nil
+	return pids
 }
 
 // Thaw lets processes run again. It ignores those that are not frozen.
 func (f *Freezer) Thaw(pids ...int) {
+	if f.holder != nil {
+		_ = f.holder.call("Thaw", nil, pids...) // see Lost
+		return
+	}
 	f.each(pids, func(t *tracer, pids []int) { t.do(func() { t.thaw(pids) }) })
 }
 
 // ThawAll thaws every frozen process but some.
 func (f *Freezer) ThawAll(except ...int) {
+	if f.holder != nil {
+		_ = f.holder.call("ThawAll", nil, except...) // see Lost
+		return
+	}
 	var wg sync.WaitGroup
 	for _, t := range f.tracers {
 		wg.Go(func() { t.do(func() { t.thawAll(except...) }) })
@@ -81,6 +112,10 @@ func (f *Freezer) ThawAll(except ...int) {
 
 // Close thaws every process. After it, Freeze fails.
 func (f *Freezer) Close() {
+	if f.holder != nil {
+		f.ThawAll()
+		_ = f.holder.client.Close()
+	}
 	for _, t := range f.tracers {
 		t.do(func() {
 			t.thawAll()

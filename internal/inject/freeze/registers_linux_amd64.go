@@ -35,6 +35,10 @@ type Thread struct {
 
 // Threads returns the threads of a frozen process.
 func (f *Freezer) Threads(pid int) (threads []Thread, err error) {
+	if f.holder != nil {
+		err = f.holder.call("Threads", &threads, pid)
+		return threads, err
+	}
 	err = f.withFrozen(pid, func(p *process) error {
 		for _, th := range p.threads {
 			if thread, ok := describe(th.tid); ok {
@@ -51,6 +55,10 @@ func (f *Freezer) Threads(pid int) (threads []Thread, err error) {
 
 // Since returns when a frozen process was last frozen.
 func (f *Freezer) Since(pid int) (since time.Time, err error) {
+	if f.holder != nil {
+		err = f.holder.call("Since", &since, pid)
+		return since, err
+	}
 	err = f.withFrozen(pid, func(p *process) error {
 		if since = p.since; p.thawing {
 			return ErrNotFrozen
@@ -93,10 +101,14 @@ func isFromTrap(tid int) bool {
 
 // XState returns a frozen thread's floating-point and vector registers, in the
 // layout of XSAVE. The first 512 bytes are those of FXSAVE.
-func (f *Freezer) XState(pid, tid int) ([]byte, error) {
-	state := make([]byte, maxXState)
+func (f *Freezer) XState(pid, tid int) (state []byte, err error) {
+	if f.holder != nil {
+		err = f.holder.call("XState", &state, pid, tid)
+		return state, err
+	}
+	state = make([]byte, maxXState)
 	iov := unix.Iovec{Base: &state[0], Len: maxXState}
-	err := f.withFrozen(pid, func(*process) error {
+	err = f.withFrozen(pid, func(*process) error {
 		_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETREGSET, uintptr(tid), unix.NT_X86_XSTATE, uintptr(unsafe.Pointer(&iov)), 0, 0)
 		if errno != 0 {
 			return fmt.Errorf("read the vector registers of thread %d: %w", tid, errno)

@@ -105,6 +105,10 @@ func endSlice(tid int, regs *unix.PtraceRegs) bool {
 // Rouse makes a frozen Go process read the clock as soon as it runs, even if the caller has died.
 // In one that is idle, it ends the sleep of the runtime's monitor.
 func (f *Freezer) Rouse(pid int) {
+	if f.holder != nil {
+		_ = f.holder.call("Rouse", nil, pid) // see Lost
+		return
+	}
 	const futexWaitPrivate = 128
 	_ = f.withFrozen(pid, func(p *process) error {
 		for _, th := range p.threads[:min(len(p.threads), 2)] { // the monitor is the first thread that the runtime starts
