@@ -9,7 +9,7 @@ Found by generated programs from new seeds.
 - Copies of a function were found by name. But a literal is renamed wherever it is inlined, and generic code has a name for each shape. Some literals' names were not known as literals at all.
 - A call through a value, or into a literal, was taken to be in every copy of its line.
 - A function that is called in a literal was taken never to be inlined, and one with a branch never to vanish.
-- A loop's body or a literal can be inlined twice and vanish once.
+- A loop's body or a literal can be inlined twice and vanish once, or vanish with a call in it.
 - An inlined test that needs no branch leaves its line number to another line's branch.
 
 **Fix.** Such a line moves to one that runs as often, or is refused. The check now fails on a wrong count.

@@ -30,8 +30,9 @@ type Variable struct {
 	// Ends is the last line of its declaration, and Literal says that this gives it a literal.
 	Ends    int  `json:"e,omitempty"`
 	Literal bool `json:"l,omitempty"`
-	// Subtracts is that of its declaration.
-	Subtracts bool `json:"u,omitempty"`
+	// Subtracts is that of its declaration, and Calculated says that this gives it the result of an operator.
+	Subtracts  bool `json:"u,omitempty"`
+	Calculated bool `json:"k,omitempty"`
 	// Until is the last line of its scope, and Owner the first of its function.
 	Until int `json:"n,omitempty"`
 	Owner int `json:"w,omitempty"`
@@ -147,6 +148,7 @@ func Of(files *token.FileSet, file *ast.File) File {
 				} else {
 					h := v.Variable
 					h.Declared, h.Ends, h.Literal, h.Subtracts = line, max(line, first.Last), first.Kind == Literal, first.Subtracts
+					h.Calculated = first.Kind == Calculated
 					if h.Owner = fn.lineOf(fn.signature.Pos()); v.clauseEnds != nil {
 						h.Until = v.clauseEnds[line]
 					} else if h.Until == 0 {

@@ -35,6 +35,8 @@ func TestRareShapesMatchTheirRecord(t *testing.T) {
 		"a shape has left only a return":              {5404, "default"},
 		"growing the stack spoils unused arguments":   {6000, "plain"},
 		"a loop's body drops an argument's store":     {6032, "plain"},
+		"a folded sum's name passes to its operand":   {7091, "plain"},
+		"a literal is gone with its call":             {7103, "plain"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

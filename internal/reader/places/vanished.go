@@ -154,10 +154,14 @@ func (f callCheck) call(file string, call [2]int, callee string, calls map[strin
 			}
 		}
 	}
-	if isOwner := func(fn *symbols.Func) bool { return fn != nil && fn.DeclLine() == begins }; begins != 0 && !slices.ContainsFunc(holders, isOwner) {
+	isGone := false // its function is a literal in one that has code, and has yet to be found itself
+	if isOwner := func(fn *symbols.Func) bool { return fn.DeclLine() == begins }; begins != 0 && !slices.ContainsFunc(holders, isOwner) {
 		for on, rows := range f.module.RowsIn(file) { // all that is left of it may be the closing brace
-			if fn := f.Table.FuncAt(rows[0].PC); on > line && isOwner(fn) {
-				holders = append(holders, fn)
+			if at := f.Table.CallsAt(rows[0].PC); on > line && len(at) > 0 && at[0].Func != nil {
+				if isOwner(at[0].Func) {
+					holders = append(holders, at[0].Func.Compiled())
+				}
+				isGone = isGone || 0 < at[0].Func.DeclLine() && at[0].Func.DeclLine() < begins && at[0].File == file && !at[0].Func.Wrapper && symbols.BaseName(at[0].Func.Name) != "init"
 			}
 		}
 	}
@@ -173,6 +177,7 @@ func (f callCheck) call(file string, call [2]int, callee string, calls map[strin
 			if begins == 0 && instance != compiled || begins != 0 && (instance.Wrapper || instance.DeclLine() != begins) {
 				continue
 			}
+			isGone = false
 			// A call through an interface has no name, and counts if no other is missing.
 			found, unnamed := fn.countCalls(instance, line, callee)
 			if found.named < wanted.named && (found.named+unnamed < wanted.named || found.all < wanted.all) {
@@ -182,6 +187,9 @@ func (f callCheck) call(file string, call [2]int, callee string, calls map[strin
 				return err
 			}
 		}
+	}
+	if isGone {
+		return vanished
 	}
 	return nil
 }

@@ -78,7 +78,8 @@ func (t *trail) soleValue(source *history.Variable) datum {
 	}
 	v := t.named[0]
 	late := source.Ends != 0 && v.kind == produced && !t.isSelected(v) && t.code[v.at].Width == 0 && t.lineAt(int(v.at)) > source.Ends
-	if late || source.Literal && v.kind != fixed {
+	early := source.Calculated && (v.kind == entered || v.kind == produced && t.lineAt(int(v.at)) < source.Declared) // so it may be an operand
+	if late || early || source.Literal && v.kind != fixed {
 		return datum{}
 	}
 	return v
