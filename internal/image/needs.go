@@ -30,6 +30,15 @@ func StringHasher() *cond.Expr { return cond.Const(0) }
 // PlainHasher is StringHasher for keys that are compared as bytes.
 func PlainHasher(size uint64) *cond.Expr { return cond.Const(size) }
 
+// BytesHasher is PlainHasher with none of the special cases of keyhash's Plain.
+func BytesHasher(size uint64) *cond.Expr { return cond.Const(size | otherHash) }
+
+// PointedHasher is PlainHasher for bytes that are given as a string is.
+func PointedHasher() *cond.Expr { return cond.Const(otherHash) }
+
+// otherHash, in a hasher, exchanges keyhash's Plain and Bytes.
+const otherHash = 1 << 32
+
 // Find works out where the values are at a hit. All that it reads on the way must be copied too.
 // A value that cannot be found is left out, as the expression will fail there in the same way.
 func (n Needs) Find(machine cond.Machine) (found []Global) {
@@ -41,9 +50,13 @@ func (n Needs) Find(machine cond.Machine) (found []Global) {
 		return nil
 	}
 	hasher, errSeeds := keyhash.New(n.Seeds, machine.Bias, read)
-	machine.Hash = func(size, seed uint64, key []uint64, load func(addr, size uint64) (uint64, error)) (uint64, error) {
+	machine.Hash = func(kind, seed uint64, key []uint64, load func(addr, size uint64) (uint64, error)) (uint64, error) {
 		const maxKey = 1 << 16
 		var data []byte
+		size, hash := kind&^otherHash, hasher.Bytes
+		if (size > 0) != (kind&otherHash != 0) {
+			hash = hasher.Plain
+		}
 		switch {
 		case errSeeds != nil:
 			return 0, errSeeds
@@ -51,7 +64,7 @@ func (n Needs) Find(machine cond.Machine) (found []Global) {
 			for _, word := range key {
 				data = binary.LittleEndian.AppendUint64(data, word)
 			}
-			return hasher.Plain(data[:min(size, uint64(len(data)))], seed), nil
+			return hash(data[:min(size, uint64(len(data)))], seed), nil
 		case len(key) != 2 || key[1] > maxKey:
 			return 0, cond.TooLong
 		}
@@ -62,7 +75,7 @@ func (n Needs) Find(machine cond.Machine) (found []Global) {
 			}
 			data = append(data, byte(b))
 		}
-		return hasher.Bytes(data, seed), nil
+		return hash(data, seed), nil
 	}
 	for _, need := range n.Values {
 		if addr, err := machine.Eval(need.Addr); err == nil && addr != 0 {

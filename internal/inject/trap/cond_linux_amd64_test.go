@@ -192,19 +192,20 @@ func TestLongSearchFails(t *testing.T) {
 // maps fills the target's maps, and returns the addresses of the elements under a key in each.
 func (x *target) maps(size uint64) (byNumber func(*cond.Expr) *cond.Expr, byName func(cond.String) *cond.Expr) {
 	answer := strings.NewReader(x.ask("maps", size))
-	next := func() (m *cond.Expr, layout cond.Map) {
+	next := func() (m *cond.Expr, layout cond.Map, hash func(key ...*cond.Expr) func(*cond.Expr) *cond.Expr) {
 		var address, hasher uint64
 		must.Get(fmt.Fscan(answer, &address, &hasher, &layout.GroupBytes, &layout.KeyAt, &layout.KeyStride, &layout.ElemAt, &layout.ElemStride))
-		layout.Hasher = cond.Const(hasher)
-		return cond.Const(address), layout
+		return cond.Const(address), layout, func(key ...*cond.Expr) func(*cond.Expr) *cond.Expr {
+			return func(seed *cond.Expr) *cond.Expr { return cond.Hash(cond.Const(hasher), seed, key...) }
+		}
 	}
-	numbers, numberLayout := next()
-	names, nameLayout := next()
+	numbers, numberLayout, hashNumber := next()
+	names, nameLayout, hashName := next()
 	byNumber = func(key *cond.Expr) *cond.Expr {
-		return numberLayout.Lookup(numbers, []*cond.Expr{key}, func(at *cond.Expr) *cond.Expr { return cond.Equal(cond.Load(at, 8), key) })
+		return numberLayout.Lookup(numbers, hashNumber(key), func(at *cond.Expr) *cond.Expr { return cond.Equal(cond.Load(at, 8), key) })
 	}
 	return byNumber, func(key cond.String) *cond.Expr {
-		return nameLayout.Lookup(names, []*cond.Expr{key.Data, key.Len}, func(at *cond.Expr) *cond.Expr {
+		return nameLayout.Lookup(names, hashName(key.Data, key.Len), func(at *cond.Expr) *cond.Expr {
 			return cond.StringEqual(cond.String{Data: cond.Load(at, 8), Len: cond.Load(cond.Offset(at, 8), 8)}, key)
 		})
 	}

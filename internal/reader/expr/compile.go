@@ -132,7 +132,11 @@ func (c *compiler) with(n *node, use body) *cond.Expr {
 	case deref:
 		return cond.Let(c.word(n.in[0]), func(p *cond.Expr) *cond.Expr { return c.require(p, cond.NilPointer, use(inMemory(n.typ, p))) })
 	case index:
-		return c.both(n.in[0], n.in[1], func(x, i operand) *cond.Expr { return c.index(n, x, i, use) })
+		key := n.in[1]
+		if c.forCopy && key.kind == conversion && types.IsInterface(key.typ) && !types.IsInterface(key.in[0].typ) && types.Comparable(key.in[0].typ) && !isNil(key.in[0].typ) {
+			key = key.in[0] // see hashOnHost
+		}
+		return c.both(n.in[0], key, func(x, i operand) *cond.Expr { return c.index(n, x, i, use) })
 	case slice:
 		return first(func(x operand) *cond.Expr { return c.slice(n, x, use) })
 	case conversion:

@@ -184,17 +184,23 @@ func (c *compiler) equalInterfaces(x, y operand, guess *cond.Expr) *cond.Expr {
 	}
 	c.undecided = true
 	return cond.Let(typeWordCode(x), func(typ *cond.Expr) *cond.Expr {
-		const regularMemory = 1 << 3
-		flags := cond.Load(cond.Offset(typ, goruntime.TypeFlags), 4)
-		isKind := func(kind reflect.Kind) *cond.Expr {
-			return cond.Equal(cond.BitAnd(cond.Load(cond.Offset(typ, goruntime.TypeKind), 1), cond.Const(goruntime.KindMask)), cond.Const(uint64(kind)))
-		}
 		a, b := x.word(1), y.word(1)
-		plain := cond.If(cond.BitAnd(flags, cond.Const(directFlag)), cond.Equal(a, b), cond.MemoryEqual(a, b, cond.Load(typ, wordSize)))
+		plain := cond.If(hasFlagCode(typ, directFlag), cond.Equal(a, b), cond.MemoryEqual(a, b, cond.Load(typ, wordSize)))
 		texts := cond.StringEqual(inMemory(stringType, a).text(), inMemory(stringType, b).text())
-		same := cond.If(cond.BitAnd(flags, cond.Const(regularMemory)), plain, cond.If(isKind(reflect.String), texts, guess))
+		same := cond.If(hasFlagCode(typ, regularMemory), plain, cond.If(isKindCode(typ, reflect.String), texts, guess))
 		return cond.And(cond.Equal(typ, typeWordCode(y)), cond.Or(cond.Not(typ), same))
 	})
+}
+
+// regularMemory is the flag of a runtime type that is plain.
+const regularMemory = 1 << 3
+
+func hasFlagCode(typ *cond.Expr, flag uint64) *cond.Expr {
+	return cond.BitAnd(cond.Load(cond.Offset(typ, goruntime.TypeFlags), 4), cond.Const(flag))
+}
+
+func isKindCode(typ *cond.Expr, kind reflect.Kind) *cond.Expr {
+	return cond.Equal(cond.BitAnd(cond.Load(cond.Offset(typ, goruntime.TypeKind), 1), cond.Const(goruntime.KindMask)), cond.Const(uint64(kind)))
 }
 
 var textTests = map[string]func(x, y cond.String) *cond.Expr{

@@ -3,7 +3,6 @@ package expr
 import (
 	"go/types"
 
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 )
 
@@ -59,35 +58,26 @@ func (c *compiler) slice(n *node, x operand, use body) *cond.Expr {
 	})
 }
 
-// lookup has the process hash the key, which it can do for a string or plain memory.
+// lookup finds a key by its hash.
 func (c *compiler) lookup(m, key operand, use body) *cond.Expr {
-	const hasherAt, maxKeyWords = 72, 4 // in internal/abi.MapType
 	layout, err := c.MapLayout(m.typ)
-	var words []*cond.Expr
-	switch size := c.Size(key.typ); {
-	case err != nil:
-		return c.fail(ErrNotInStub)
-	case has(key.typ, types.IsString):
-		words = []*cond.Expr{key.word(0), key.word(1)}
-	case c.isPlain(key.typ) && size > 0 && size <= maxKeyWords*wordSize:
-		words = make([]*cond.Expr, (size+wordSize-1)/wordSize)
-		c.pack(words, key, 0)
-	default:
+	if err != nil {
 		return c.fail(ErrNotInStub)
 	}
 	table := cond.Map{
 		GroupBytes: layout.GroupSize, KeyAt: layout.Keys, KeyStride: layout.KeyStride, ElemAt: layout.Elems, ElemStride: layout.ElemStride,
 	}
-	switch {
-	case !c.forCopy:
-		table.Hasher = cond.Load(cond.Offset(c.descriptorCode(m.typ), hasherAt), wordSize)
-	case has(key.typ, types.IsString):
-		table.Hasher = image.StringHasher()
-	default:
-		table.Hasher = image.PlainHasher(c.Size(key.typ))
+	hash, guess := c.hashInProcess, (*cond.Expr)(nil)
+	if c.forCopy {
+		hash, guess = c.hashOnHost, yes // it can hash no interface that needs a guess
 	}
 	c.mayFail = true
-	found := table.Lookup(m.word(0), words, func(addr *cond.Expr) *cond.Expr { return c.equal(key, inMemory(key.typ, addr), nil) })
+	found := table.Lookup(m.word(0), hash(m.typ, key), func(addr *cond.Expr) *cond.Expr {
+		if layout.IndirectKey {
+			addr = cond.Load(addr, wordSize)
+		}
+		return c.equal(key, inMemory(m.typ.Underlying().(*types.Map).Key(), addr), guess)
+	})
 	return cond.Let(found, func(slot *cond.Expr) *cond.Expr {
 		addr := slot
 		if layout.IndirectElem {
@@ -99,19 +89,6 @@ func (c *compiler) lookup(m, key operand, use body) *cond.Expr {
 		}
 		return use(operand{typ: element.typ, read: func(offset, size uint64) *cond.Expr { return cond.If(slot, element.read(offset, size), no) }})
 	})
-}
-
-// pack puts the bytes of a plain value into words.
-func (c *compiler) pack(words []*cond.Expr, x operand, at uint64) {
-	if c.eachPart(x, func(part operand, offset uint64) { c.pack(words, part, at+offset) }) {
-		return
-	}
-	size := c.Size(x.typ)
-	bits := cond.Extend(x.read(0, size), int(size), false)
-	if word := words[at/wordSize]; word != nil {
-		bits = cond.BitOr(word, cond.Shl(bits, cond.Const(at%wordSize*8)))
-	}
-	words[at/wordSize] = bits
 }
 
 // eachPart visits a struct's named fields or an array's elements. It reports false for other types.

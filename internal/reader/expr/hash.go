@@ -11,7 +11,19 @@ import (
 type hasher struct {
 	*keyhash.Hasher
 	im *Image
+	// plan, if it is set, is told of each piece of a key at address zero, and nothing is read.
+	plan func(keyPiece)
 }
+
+// A keyPiece is a string, a float, an interface or, with no type, a run of plain bytes.
+type keyPiece struct {
+	typ      types.Type
+	at, size uint64
+	sized    bool // see memory
+}
+
+// The runtime mixes these into the hashes of interfaces, and of floats that are zero.
+const hashC0, hashC1 = 33054211828000289, 23344194077549503
 
 // Seeds returns where the build's symbols have the seeds of its hashes.
 func (p *Program) Seeds() keyhash.Seeds {
@@ -27,7 +39,7 @@ func (p *Program) Seeds() keyhash.Seeds {
 func (im *Image) newHasher() (*hasher, error) {
 	_, inRuntime := im.build.Global("runtime.firstmoduledata")
 	h, err := keyhash.New(im.Seeds(), im.toProcess(inRuntime)-inRuntime, im.Read)
-	return &hasher{h, im}, err
+	return &hasher{Hasher: h, im: im}, err
 }
 
 // key hashes as the function that the compiler makes for a map's key type does.
@@ -133,10 +145,12 @@ func (r *runHasher) addArray(v Value) {
 
 // value is runtime.typehash.
 func (h *hasher) value(v Value, seed uint64) (_ uint64, err error) {
-	const c0, c1 = 33054211828000289, 23344194077549503
 	switch typ := v.Type.Underlying(); {
 	case h.im.isPlain(typ):
 		return h.memory(v.Addr, v.Size(), seed, true)
+	case h.plan != nil && (has(typ, types.IsString|types.IsFloat) || types.IsInterface(typ)):
+		h.plan(keyPiece{typ: v.Type, at: v.Addr, size: v.Size()})
+		return 0, nil
 	case has(typ, types.IsString):
 		first, count, err := v.Elements()
 		if err != nil {
@@ -145,7 +159,7 @@ func (h *hasher) value(v Value, seed uint64) (_ uint64, err error) {
 		return h.memory(first.Addr, uint64(count), seed, false)
 	case has(typ, types.IsFloat):
 		if f, err := v.Float(); f == 0 || err != nil {
-			return c1 * (c0 ^ seed), err
+			return hashC1 * (hashC0 ^ seed), err
 		}
 		return h.memory(v.Addr, v.Size(), seed, false)
 	case has(typ, types.IsComplex):
@@ -165,8 +179,8 @@ func (h *hasher) value(v Value, seed uint64) (_ uint64, err error) {
 			}
 			seed ^= salt
 		}
-		hash, err := h.value(inner, seed^c0)
-		return c1 * hash, err
+		hash, err := h.value(inner, seed^hashC0)
+		return hashC1 * hash, err
 	}
 	for part := range v.parts {
 		if seed, err = h.value(part, seed); err != nil {
@@ -187,6 +201,10 @@ func (h *hasher) typeHash(v Value) (uint64, error) {
 
 // memory is runtime.memhash or, if sized, its variant for four or eight bytes.
 func (h *hasher) memory(addr, size, seed uint64, sized bool) (uint64, error) {
+	if h.plan != nil {
+		h.plan(keyPiece{at: addr, size: size, sized: sized})
+		return 0, nil
+	}
 	if size > MaxTemporaries {
 		return 0, errTooLarge
 	}

@@ -23,6 +23,7 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/inject/trap/cond"
@@ -89,7 +90,8 @@ func startWorld(t testing.TB, sources []string, how string) (x *subject, truths 
 	dir := t.TempDir()
 	must.Succeed(t, os.CopyFS(dir, os.DirFS("testdata/world")))
 	var cases strings.Builder
-	cases.WriteString(worldImports + "func init() { cases = []arguments{\n")
+	const longText = `var longText = strings.Repeat("N", 3<<20) + "EEDLE"` // too long to print, so random expressions do not know it
+	cases.WriteString(worldImports + longText + "\nfunc init() { cases = []arguments{\n")
 	for _, source := range sources {
 		fmt.Fprintf(&cases, "func(%s) string { return show(%s) },\n", worldParameters, source)
 	}
@@ -280,6 +282,15 @@ func TestNeedsCoverEntriesOfLargeMaps(t *testing.T) {
 	for i := range 100 { // some of which pass other keys with the same control byte
 		sources = append(sources, fmt.Sprintf("byText.m[byText.keys[%d]]", 1000+i), fmt.Sprintf("byPacked.m[byPacked.keys[%d]]", i))
 	}
+	for _, name := range []string{"byPair", "byPadded", "byFloat", "byComplex", "byLarge", "byTriple"} {
+		sources = append(sources, name+".m["+name+".keys[0]]", name+".m["+name+".keys[1201]]")
+	}
+	// The host cannot work out the hashes of these, which is an open bug.
+	unhashed := []string{"byAny.m[byAny.keys[1202]]", `byText.m["kk" + "2"[:len(s)*0+1]]`}
+	sources = append(sources, `byPair.m[Pair{n, s}]`, "byError.m[byError.keys[1200]]", "byAny.m[n]", "byAny.m[2000]", "byAny.m[nil]", `byAny.m[Pair{1202, "b"}]`,
+		"byAny.m[float32(1208)]", "byAny.m[byAny.keys[1200]]", "byAny.m[byAny.keys[1201]]")
+	sources = append(sources, unhashed...)
+	var showed error
 	for _, how := range []string{pie, withoutAES} {
 		x, truths := startWorld(t, sources, how)
 		hit := x.stopAt("main.probe", "go")
@@ -295,8 +306,28 @@ func TestNeedsCoverEntriesOfLargeMaps(t *testing.T) {
 				always := s.mem.File.IsConstant(s.mem.ToSymbols(addr)) || addr-thread.SP() < pageSize || s.mem.ToSymbols(addr)-s.tables.layout.ModuleData < 640
 				return !always && !copied.kept[addr]
 			})
-			if got != truths[i] || len(copied.kept) > 2000 {
+			if slices.Contains(unhashed, source) && errors.Is(err, expr.ErrNotCaptured) {
+				showed = err
+			} else if got != truths[i] || len(copied.kept) > 2000 {
 				t.Errorf("%s is %s (%v) from %d bytes, want %s", source, got, err, len(copied.kept), truths[i])
+			}
+		}
+	}
+	knownbug.Expect(t, "computed-key-not-captured", showed)
+}
+
+func TestTheProcessTestsKeysOfSeveralPartsAndLongTexts(t *testing.T) {
+	t.Parallel()
+	sources := []string{"byPair.m[byPair.keys[1201]]", `byPair.m[Pair{n, s}]`, "byLarge.m[byLarge.keys[1201]]", `strings.Contains(longText, "NEEDLE")`, `strings.Contains(longText, "NO")`}
+	for _, how := range []string{pie, withoutAES} {
+		x, truths := startWorld(t, sources, how)
+		for i, source := range sources {
+			_, value, _ := strings.Cut(truths[i], " = ")
+			for operator, want := range map[string]string{" == ": "true", " != ": "false"} {
+				if must.Get(x.Resolve("main.probe", source+operator+value)).AgentTests {
+					t.Errorf("%s needs a reader", source)
+				}
+				x.compareCondition(source+operator+value, want, &tally{counts: map[string]int{}})
 			}
 		}
 	}

@@ -232,11 +232,12 @@ func (v *evaluation) compare(x, xLen, y, yLen uint64) (uint64, error) {
 }
 
 func (v *evaluation) contains(s, sLen, part, partLen uint64) (uint64, error) {
+	steps := MaxSteps + StepsPerByte
 	for matched := uint64(0); sLen >= partLen; {
 		if matched == partLen {
 			return 1, nil
 		}
-		if v.steps--; v.steps < 0 {
+		if steps--; steps < 0 {
 			return 0, TooLong
 		}
 		order, err := v.order(s+matched, part+matched)
@@ -244,7 +245,7 @@ func (v *evaluation) contains(s, sLen, part, partLen uint64) (uint64, error) {
 			return 0, err
 		}
 		if matched++; order != 0 {
-			s, sLen, matched = s+1, sLen-1, 0
+			s, sLen, matched, steps = s+1, sLen-1, 0, steps+StepsPerByte
 		}
 	}
 	return 0, nil

@@ -5,26 +5,25 @@ import "lull.example/lull/internal/base/goruntime"
 // Hash calls a map type's Hasher in the process, on a key whose bytes are those
 // of some words. hasher is the func value, that is, the address of a closure.
 //
-// The hasher runs on no goroutine. So the key must be a string or plain memory,
-// for which Go uses one of the runtime's own functions, and hold no float or interface.
+// The hasher runs on no goroutine. So the key must hold no float or interface,
+// and the hasher must not call a sanitizer.
 func Hash(hasher, seed *Expr, key ...*Expr) *Expr {
 	return node(OpHash, uint64(len(key)), append([]*Expr{hasher, seed}, key...)...)
 }
 
 // A Map is the layout of one type of Go's maps. Offsets are within a group of eight slots.
 type Map struct {
-	Hasher             *Expr // see Hash
 	GroupBytes         uint64
 	KeyAt, KeyStride   uint64
 	ElemAt, ElemStride uint64
 }
 
 // Lookup is the address of a key's element in map m, or zero if there is none.
-// key is as for Hash, and equal says whether the key at an address is that one.
-func (t Map) Lookup(m *Expr, key []*Expr, equal func(addr *Expr) *Expr) *Expr {
+// hashOf gives the key's Hash, and equal says whether the key at an address is that one.
+func (t Map) Lookup(m *Expr, hashOf func(seed *Expr) *Expr, equal func(addr *Expr) *Expr) *Expr {
 	return Let(m, func(m *Expr) *Expr {
 		field := func(offset int64, size int) *Expr { return Load(Offset(m, offset), size) }
-		found := Let(Hash(t.Hasher, field(goruntime.MapSeed, 8), key...), func(hash *Expr) *Expr {
+		found := Let(hashOf(field(goruntime.MapSeed, 8)), func(hash *Expr) *Expr {
 			index := If(field(goruntime.MapDepth, 1), Shr(hash, field(goruntime.MapShift, 1)), Const(0))
 			table := If(field(goruntime.MapDirectoryLength, 8), Load(Add(field(goruntime.MapDirectory, 8), Mul(index, Const(8))), 8), Const(0))
 			return Let(table, func(table *Expr) *Expr { // a small map has one group, and no table

@@ -38,5 +38,5 @@ func HasSuffix(s, suffix String) *Expr {
 	})
 }
 
-// Contains is strings.Contains. Each byte that it compares takes one of MaxSteps.
+// Contains is strings.Contains. Each byte that it compares is a step. It has MaxSteps of its own, and StepsPerByte.
 func Contains(s, part String) *Expr { return node(OpContains, 0, s.Data, s.Len, part.Data, part.Len) }
