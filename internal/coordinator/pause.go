@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxHold is the longest hold that one command can take.
-	maxHold = 4 * time.Hour
 	// maxReason limits the text that everyone is shown with a hold.
 	maxReason     = 200
 	resumeTimeout = 10 * time.Second
@@ -56,8 +54,8 @@ func (c *pauseService) shown(state api.FleetState) api.FleetState {
 }
 
 func (c *pauseService) pause(ctx context.Context, request api.PauseRequest) (api.FleetState, error) {
-	if request.For < 0 || request.For > maxHold {
-		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a hold lasts at most %v at a time; extend it with another `lull pause`", maxHold)
+	if request.For < 0 || request.For > hostapi.MaxHold {
+		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a hold lasts at most %v at a time; extend it with another `lull pause`", hostapi.MaxHold)
 	}
 	if len(request.Reason) > maxReason {
 		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a reason has at most %d bytes", maxReason)

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 
 	"lull.example/lull/internal/api"
@@ -11,13 +10,11 @@ import (
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/hostapi"
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/token"
 )
 
 const (
-	maxBreakpointLife     = 7 * 24 * time.Hour
 	maxBreakpointsPerUser = 500
 	maxSpecBytes          = 4096
 )
@@ -28,21 +25,9 @@ func checkSpec(spec api.BreakpointSpec) error {
 		return rpc.Errorf(rpc.Invalid, "a breakpoint needs a group and a location, such as `lull break pricing quote.go:42`")
 	case len(spec.Group)+len(spec.Location)+len(spec.Condition)+len(spec.Log) > maxSpecBytes:
 		return rpc.Errorf(rpc.TooLarge, "a breakpoint's location, condition and message may have %d bytes in all", maxSpecBytes)
-	case spec.For < 0 || spec.For > maxBreakpointLife:
-		return rpc.Errorf(rpc.Invalid, "a breakpoint lasts at most %v", maxBreakpointLife)
-	case spec.CaptureSize != 0 && (spec.CaptureSize < image.MinSize || spec.CaptureSize > image.MaxSize):
-		return rpc.Errorf(rpc.Invalid, "a capture's size is from %d KiB to %d MiB for each process", image.MinSize>>10, image.MaxSize>>20)
-	case spec.Keeps() && !spec.Stops():
-		return rpc.Errorf(rpc.Invalid, "a breakpoint either takes snapshots, captures or logs; set two for both")
-	case spec.Record < 0 || spec.Record > api.MaxRecord:
-		return rpc.Errorf(rpc.Invalid, "a record has from 1 to %d steps", api.MaxRecord)
-	case spec.Into && spec.Record == 0:
-		return rpc.Errorf(rpc.Invalid, "--into is for the steps of --record")
-	case spec.Capture && spec.Log != "":
-		return rpc.Errorf(rpc.Invalid, "a breakpoint either captures or logs; set two for both")
 	}
-	if _, err := hitcount.Parse(spec.HitCondition, spec.Times); err != nil {
-		return rpc.Errorf(rpc.Invalid, "%v", err)
+	if err := hostapi.CheckOptions(spec); err != nil {
+		return err
 	}
 	_, err := expr.ParseMessage(spec.Log)
 	return err

@@ -28,7 +28,7 @@ func (r *reader) planLeg(ctx context.Context, about readerapi.About[hostapi.LegR
 		if view.Hit != nil {
 			hit = view.Hit.Hit
 		} else if request.Move == hostapi.FromHit || request.Move == hostapi.Advance {
-			return hostapi.LegPlan{}, errors.New("its goroutine ran on, because stops were off; see `lull status`")
+			return hostapi.LegPlan{}, errors.New("its goroutine had run on, for another step or record, or because its host could hold it no longer")
 		}
 		next, plan, err := p.PlanLeg(leg, request, hit)
 		if next == nil {

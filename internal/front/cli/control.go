@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/front/client"
+	"lull.example/lull/internal/hostapi"
 )
 
 // completionTimeout keeps a shell responsive when the fleet is not.
@@ -46,6 +47,9 @@ func breakCommand() *cobra.Command {
 	return asking(cmd, api.Break, &spec,
 		func(in *invocation) error {
 			spec.Group, spec.Location = in.args[0], in.args[1]
+			if err := hostapi.CheckOptions(spec); err != nil {
+				return usageError(cmd, "%v", err)
+			}
 			if client.Locate(&spec); !spec.Stops() {
 				return nil
 			}
@@ -132,6 +136,7 @@ func pauseCommand() *cobra.Command {
 	var request api.PauseRequest
 	cmd := &cobra.Command{Use: "pause", Short: "Stop the fleet, or extend your hold on it"}
 	cmd.Flags().DurationVar(&request.For, "for", 0, "how long to hold the fleet at most (default: the coordinator's hold limit)")
+	client.Limit(cmd.Flags().Lookup("for"), hostapi.MaxHold)
 	cmd.Flags().StringVar(&request.Reason, "reason", "", "what others see in the status")
 	return asking(cmd, api.Pause, &request, warnOfPause, showState)
 }

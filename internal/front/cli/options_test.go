@@ -29,6 +29,15 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"break g f --log=":                   "cannot be empty",
 		"stack --hit=":                       "cannot be empty",
 		"revoke --host --label=":             "cannot be empty",
+		"break g f --hit-count x":            "not a hit count",
+		"break g f --record 1001":            "from 1 to 1000",
+		"break g f --into":                   "is for the steps",
+		"break g f --for 200h":               "at most 168h",
+		"break g f --capture-size 9MB":       "8 MiB",
+		"hits --trace x":                     "not a trace id",
+		"pause --for 5h":                     "at most 4h",
+		"next --wait 2m":                     "at most 1m",
+		"print x --count 1000000":            "at most",
 		"locals --goroutine 7":               "needs --process",
 	} {
 		expectRefused(t, want, strings.Fields(command)...)

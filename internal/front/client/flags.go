@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/token"
 )
 
 // BreakpointFlags defines the options of a breakpoint.
@@ -85,6 +87,13 @@ var (
 	notEmpty = strings.Fields("if hit process group log hit-count trace label user fleet")
 )
 
+const longestKey = "longest"
+
+// Limit has CheckFlags refuse a longer duration.
+func Limit(flag *pflag.Flag, longest time.Duration) {
+	flag.Annotations = map[string][]string{longestKey: {longest.String()}}
+}
+
 // CheckFlags refuses the first option that was given a value which makes no sense, whichever command has it.
 func CheckFlags(flags *pflag.FlagSet) (err error) {
 	flags.Visit(func(flag *pflag.Flag) {
@@ -99,6 +108,8 @@ func problemWith(flag *pflag.Flag, all *pflag.FlagSet) string {
 	name, kind, value := flag.Name, flag.Value.Type(), flag.Value.String()
 	isNumber := kind == "duration" || strings.Contains(kind, "int") || strings.Contains(kind, "float")
 	length, _ := time.ParseDuration(value)
+	longest, errLongest := time.ParseDuration(strings.Join(flag.Annotations[longestKey], ""))
+	number, _ := strconv.Atoi(value)
 	switch {
 	case isNumber && strings.Contains(value, "-"):
 		return "cannot be negative"
@@ -108,6 +119,14 @@ func problemWith(flag *pflag.Flag, all *pflag.FlagSet) string {
 		return "cannot be empty"
 	case name == "tightest-timeout" && length < leastTimeout:
 		return fmt.Sprintf("must be at least %v, since clocks cannot be kept closer", leastTimeout)
+	case errLongest == nil && length > longest:
+		return fmt.Sprint("can be at most ", longest)
+	case name == "count" && number > api.MaxPage:
+		return fmt.Sprint("can be at most ", api.MaxPage)
+	case name == "trace":
+		if _, err := token.ParseTrace(value); err != nil {
+			return "is wrong: " + err.Error()
+		}
 	case name == "goroutine" && !all.Changed("process"):
 		return "needs --process"
 	case value != "" && strings.Contains(flag.Usage, "`host:port`"):
@@ -122,6 +141,7 @@ func problemWith(flag *pflag.Flag, all *pflag.FlagSet) string {
 // StepFlags adds the options that every step has.
 func StepFlags(flags *pflag.FlagSet, request *api.StepRequest) {
 	flags.DurationVar(&request.Wait, "wait", 0, "give up after this much fleet time of waiting, up to 1m (default 5.5s)")
+	Limit(flags.Lookup("wait"), hostapi.StepLimit)
 }
 
 // Into is where a step's flags send it.

@@ -29,14 +29,15 @@ type breakpoint struct {
 
 func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBreakpointsArguments) (any, error) {
 	path := arguments.Source.Path
-	file, fetched := a.paths.fileOf(arguments.Source)
+	file, reference := a.paths.fileOf(arguments.Source)
+	fetched := reference != 0
 	var specs []api.BreakpointSpec
 	for _, b := range arguments.Breakpoints {
 		specs = append(specs, api.BreakpointSpec{
 			Location: fmt.Sprintf("%s:%d", file, a.fromEditor(b.Line)), Condition: b.Condition, HitCondition: b.HitCondition, Log: b.LogMessage,
 		})
 	}
-	key := "file " + file
+	key := fmt.Sprint("file ", reference, " ", file) // each view of a file has its own breakpoints
 	if !fetched {
 		text, readable := readSource(path)
 		if !readable && arguments.SourceModified {

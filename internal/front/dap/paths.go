@@ -30,15 +30,15 @@ type paths struct {
 // neovimBuffer matches nvim-dap's name for a file that it has fetched. It sends that in place of the source reference.
 var neovimBuffer = regexp.MustCompile(`^dap-src://\d+/(\d+)/`)
 
-// fileOf returns the build's name for an editor's source, and whether that was fetched from a host.
-func (p *paths) fileOf(source protocol.Source) (file string, fetched bool) {
+// fileOf returns the build's name for an editor's source, and its reference if it was fetched from a host.
+func (p *paths) fileOf(source protocol.Source) (file string, reference int) {
 	if match := neovimBuffer.FindStringSubmatch(source.Path); match != nil {
 		source.SourceReference, _ = strconv.Atoi(match[1]) // one that is too large is unknown
 	}
 	if remote, ok := p.remote(source.SourceReference); ok {
-		return remote.File, true
+		return remote.File, source.SourceReference
 	}
-	return p.toBuild(source.Path), source.SourceReference != 0
+	return p.toBuild(source.Path), source.SourceReference
 }
 
 func (p *paths) toBuild(path string) string {

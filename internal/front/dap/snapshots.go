@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/front/render"
+	"lull.example/lull/internal/front/client"
 )
 
 // The editor sees a snapshot as a stop, and moves between its steps with no word to the fleet.
@@ -54,16 +54,10 @@ func (a *adapter) stepInRecord(ctx context.Context, kind api.StepKind) error {
 		a.travel(ctx, 1)
 		return nil
 	}
-	from, err := a.depthOf(ctx, r.steps[r.at])
-	for to := r.at + 1; err == nil && to < len(r.steps); to++ {
-		var depth int // and it stays 0 if the record has gone on in another goroutine
-		if r.steps[to].Process == r.steps[r.at].Process && r.steps[to].Goroutine == r.steps[r.at].Goroutine {
-			depth, err = a.depthOf(ctx, r.steps[to])
-		}
-		if err == nil && (depth < from || depth == from && kind == api.StepOver) {
-			a.travel(ctx, to-r.at)
-			return nil
-		}
+	to, err := client.StepInRecord(ctx, a.session.Client, r.steps, r.at, kind)
+	if to != 0 {
+		a.travel(ctx, to-r.at)
+		return nil
 	}
 	a.afterwards(func() {
 		if err == nil {
@@ -72,15 +66,6 @@ func (a *adapter) stepInRecord(ctx context.Context, kind api.StepKind) error {
 		a.showStep(ctx, r.steps, r.at)
 	})
 	return err
-}
-
-// depthOf counts the frames of a step's own goroutine.
-func (a *adapter) depthOf(ctx context.Context, step api.Hit) (depth int, _ error) {
-	stack, err := api.GetStack.Call(ctx, a.session.Client, api.StackRequest{Hit: step.ID})
-	for depth < len(stack.Frames) && render.SameHop(stack.Frames[0], stack.Frames[depth]) && stack.Frames[depth].Place.Goroutine == stack.Frames[0].Place.Goroutine {
-		depth++
-	}
-	return depth, err
 }
 
 // goBack returns the handler that goes back so many steps.

@@ -92,11 +92,19 @@ func (a *adapter) variables(ctx context.Context, arguments protocol.VariablesArg
 		views = append(views, view)
 	}
 	// An editor that does not page opens the rest like a child.
-	if end := page.Start + len(children); indexed && page.Count == 0 && len(children) > 0 && int64(end) < c.value.Len {
+	end := page.Start + len(children)
+	if c.value != nil && c.value.Expr == "" && c.lacks(end) && (page.Count == 0 || len(children) < page.Count) {
+		views = append(views, protocol.Variable{Name: "…", Value: "(unavailable: no expression names this value, so no more of it can be read)"})
+	} else if indexed && page.Count == 0 && len(children) > 0 && int64(end) < c.value.Len {
 		rest := container{scope: c.scope, value: c.value, start: end}
 		views = append(views, protocol.Variable{Name: "…", Value: fmt.Sprintf("%d more", c.value.Len-int64(end)), VariablesReference: a.contain(rest)})
 	}
 	return protocol.VariablesResponseBody{Variables: views}, nil
+}
+
+// lacks reports whether a value has children from some place on, which did not come with it.
+func (c *container) lacks(from int) bool {
+	return c.value.Indexed && int64(from) < c.value.Len || len(c.value.Children) == 0 && from == 0
 }
 
 func (a *adapter) children(ctx context.Context, c *container, page api.Page) ([]api.Variable, error) {

@@ -169,7 +169,10 @@ func (p *prompt) step(ctx context.Context, kind api.StepKind, args string) error
 	if err != nil {
 		return err
 	}
-	if !into.Remote && p.scope.Hit != "" && kind != api.StepOut && !p.session.Holds(p.shown) {
+	if !into.Remote && p.scope.Hit != "" && !p.session.Holds(p.shown) {
+		if kind == api.StepOut {
+			return p.stepOutInRecord(ctx, strings.Join(words, ""))
+		}
 		return p.forward(ctx, strings.Join(words, ""))
 	}
 	var group string

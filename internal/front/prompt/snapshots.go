@@ -1,10 +1,12 @@
 package prompt
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
@@ -46,6 +48,25 @@ func (p *prompt) steps(ctx context.Context, _ string) error {
 func (p *prompt) back(ctx context.Context, args string) error { return p.travel(ctx, args, -1) }
 
 func (p *prompt) forward(ctx context.Context, args string) error { return p.travel(ctx, args, 1) }
+
+// stepOutInRecord goes to the first recorded step in a caller.
+func (p *prompt) stepOutInRecord(ctx context.Context, args string) error {
+	count, err := number(args, 1)
+	if err != nil {
+		return err
+	}
+	steps, from, err := p.recorded(ctx)
+	if err != nil {
+		return err
+	}
+	to := max(from, 0)
+	for ; count > 0 && len(steps) > 1; count-- {
+		if to, err = client.StepInRecord(ctx, p.rpc, steps, to, api.StepOut); to == 0 {
+			return cmp.Or(err, errors.New("the record ends before that step does"))
+		}
+	}
+	return p.forward(ctx, strconv.Itoa(to-from))
+}
 
 // travel selects another step of a record, and shows how its frame's variables differ.
 func (p *prompt) travel(ctx context.Context, args string, direction int) error {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"go/ast"
 	"go/types"
+	"regexp"
+	"strconv"
 	"strings"
 
 	"lull.example/lull/internal/base/suggest"
@@ -14,12 +16,26 @@ func (c *checker) selector(e *ast.SelectorExpr) (*node, error) {
 	if found, isPackage, err := c.qualified(e, ""); isPackage {
 		return c.valueOf(e, found, err)
 	}
+	if isResultName(e.Sel.Name) {
+		defer func(whole ast.Expr) { c.whole = whole }(c.whole)
+		c.whole = ast.Unparen(e.X)
+	}
 	x, err := c.base(e)
 	if err != nil {
 		return nil, err
 	}
+	if IsResults(x.typ) {
+		i, _ := strconv.Atoi(e.Sel.Name[1:]) // or else base has refused it
+		if i >= x.typ.Underlying().(*types.Struct).NumFields() {
+			return nil, fmt.Errorf("%s has no result %s", x.text, e.Sel.Name)
+		}
+		return fieldNode(x, i), nil
+	}
 	return c.field(x, e.Sel.Name)
 }
+
+// isResultName matches r0, r1 and so on, which select one of a call's several results.
+var isResultName = regexp.MustCompile(`^r[0-9]{1,4}$`).MatchString
 
 // base checks the left side of a selector, which is not a package.
 func (c *checker) base(e *ast.SelectorExpr) (*node, error) {

@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"cmp"
 	"go/types"
 	"slices"
 	"strings"
@@ -53,15 +52,15 @@ func (s *scope) locals(children int) []api.Variable {
 	r.Warm(found)
 	list := make([]api.Variable, 0, len(bindings))
 	for i, b := range bindings {
-		source := b.Name
+		name, source := b.Name, s.nameOf(b)
 		if b.shadowed {
-			source = ""
+			name = "(" + name + ")"
 		}
 		described := api.Variable{Value: values.Unavailable(b.why()), Unavailable: true, Expr: source}
 		if b.Type != nil {
 			described = r.Describe(found[i], source, s.limitsFor(b, found[i].Type, children))
 		}
-		described.Name, described.Argument = cmp.Or(source, "("+b.Name+")"), b.Argument
+		described.Name, described.Argument = name, b.Argument
 		list = append(list, described)
 	}
 	return list

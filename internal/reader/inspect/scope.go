@@ -107,7 +107,26 @@ func (s *scope) local(name string) *binding {
 	if i := slices.IndexFunc(s.bindings(), func(b *binding) bool { return b.Name == name && !b.shadowed }); i >= 0 {
 		return s.all[i]
 	}
+	for _, b := range s.bindings() {
+		if b.shadowed && s.nameOf(b) == name {
+			return b
+		}
+	}
 	return nil
+}
+
+// prime is a letter to Go, so a name may end with it.
+const prime = "ʹ"
+
+// nameOf spells a variable in an expression: with a prime for each later one that shadows it.
+func (s *scope) nameOf(b *binding) string {
+	name := b.Name
+	for _, later := range s.all[slices.Index(s.all, b)+1:] {
+		if b.shadowed && later.Name == b.Name {
+			name += prime
+		}
+	}
+	return name
 }
 
 // isUsedHere reports whether a variable is one that a frame's literal captures, or a parameter of its function that is on the frame's line.

@@ -237,7 +237,7 @@ func (r *Renderer) parts(v expr.Value, source string, plain bool) (parts []part,
 			if p.getter != "" {
 				p.source, p.value = extend(source, "%s.%s()", p.getter), v
 			} else if expr.IsResults(v.Type) {
-				p.source = ""
+				p.source = extend(source, "%s.r%d", i)
 			}
 			parts = append(parts, p)
 		}

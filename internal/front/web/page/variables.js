@@ -47,6 +47,9 @@ function children(scope, variable, start) {
     const { expr, indexed, len = 0 } = variable;
     const page = (expr ? await call("eval", { ...scope, expr, start }) : variable).children ?? [];
     const end = start + page.length;
+    if (!expr && (page.length === 0 || (indexed && end < len))) {
+      return [...page.map((child) => item(scope, child)), note("No expression names this value, so no more of it can be read.")];
+    }
     if (page.length === 0) {
       return [note("No more of it was recorded.")];
     }
