@@ -62,6 +62,9 @@ func (c *breakpointService) setBreakpoint(ctx context.Context, spec api.Breakpoi
 	c.audit.post(who.Name, "break", fmt.Sprintf("%d: %s %s", id, spec.Group, spec.Location))
 	c.hosts.AwaitApplied(c.ctx, version)
 	breakpoint, err := c.describe(id, intent)
+	if !c.orders.Stands(id) { // it has had all its hits already, and the hosts no longer speak of it
+		breakpoint.Unarmed, breakpoint.Pending = nil, false
+	}
 	if err == nil && breakpoint.Armed == 0 && len(breakpoint.Unarmed) > 0 && c.knowsAllProcesses() {
 		c.removeBreakpoints(func(other int, _ hostapi.Intent) bool { return other == id })
 		err = rpc.Errorf(rpc.Invalid, "%s: %s", breakpoint.Unarmed[0].Process, breakpoint.Unarmed[0].Reason)
