@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
@@ -16,8 +17,9 @@ func TestABreakpointMayFinishBeforeBreakReturns(t *testing.T) {
 		slow, _ = idle.AgentPID(t.Context())
 		return slow > 0
 	})
-	rig.Check(t, syscall.Kill(slow, syscall.SIGSTOP)) // break waits for it
-	defer func() { _ = syscall.Kill(slow, syscall.SIGCONT) }()
+	rig.Check(t, errors.Join(idle.Signal(syscall.SIGSTOP), syscall.Kill(slow, syscall.SIGSTOP))) // break waits for it, and its watchdog must not replace it
+	resume := func() error { return errors.Join(syscall.Kill(slow, syscall.SIGCONT), idle.Signal(syscall.SIGCONT)) }
+	defer func() { _ = resume() }()
 	set := make(chan error, 1)
 	go func() {
 		_, err := c.Run(t.Context(), "break", "counter", "main.serve", "--log", "passed", "--times", "1")
@@ -28,6 +30,6 @@ func TestABreakpointMayFinishBeforeBreakReturns(t *testing.T) {
 		hits := rig.Must(api.GetHits.Call(t.Context(), c.Admin.API(), api.HitsRequest{})).Hits
 		return len(hits) > 0 && len(c.breakpoints()) == 0
 	})
-	rig.Check(t, syscall.Kill(slow, syscall.SIGCONT))
+	rig.Check(t, resume())
 	rig.Check(t, <-set)
 }
