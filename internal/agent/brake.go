@@ -106,13 +106,13 @@ func (a *host) watchCores(ctx context.Context) error {
 	var cores governor.CoreWatch
 	atFullRate := false // since the last reading; a slowed host only looks idle
 	for ctx.Err() == nil {
-		fullness := cores.Sense(a.agentsOnMachine())
-		a.governor.NoteCores(fullness >= governor.Full)
-		if fullness < governor.Cramped && atFullRate {
-			a.governor.NoteRoom()
+		shortage := cores.Sense(a.agentsOnMachine())
+		a.governor.NoteCores(shortage.Full)
+		if (!shortage.Full || !shortage.Cramped) && atFullRate {
+			a.governor.NoteRoom(!shortage.Cramped)
 		}
 		if host := a.clock.Load(); host != nil {
-			host.SetCrowded(fullness == governor.Exhausted)
+			host.SetCrowded(shortage.Exhausted)
 		}
 		period := time.Second
 		if a.governor.Full() {

@@ -22,7 +22,7 @@ The test failed on another machine, 3.2 s behind. Four busy loops on its eight c
 2. Sending a build wanted the 1.5 idle cores that a burst of captures needs.
 3. The first breakpoint has every build read, seven here. That filled the cores for as long as the 3 s that room was remembered, or longer. Under the brake no room is noted, so each later build renewed it.
 
-**Fix.** Cores and quota are each judged by what is left of them. One idle core is room for builds. A host that has room when a breakpoint comes, or a build is sent, is taken to have it for 10 s more.
+**Fix.** Cores and quota are each judged by what is left of them. One idle core is room for builds. A host that has one when a breakpoint comes, or a build is sent, is taken to have it for 10 s more. At first any host that was under 70% busy got those 10 s, and on two cores one run in four then had an election.
 
 | The test, on eight cores | Cores idle | Runs that slowed the clock |
 |---|---|---|
@@ -33,6 +33,6 @@ The test failed on another machine, 3.2 s behind. Four busy loops on its eight c
 **Failed attempt.** No brake for sending at all, nor for one change of the breakpoints. In `go run ./bench/harm --kinds none,quiet --length 3s`, on a noisy machine, 12 of 12 runs then had aborts. With the brake 6 of 12 had, as many as with no breakpoint.
 
 **The test.** So a host with no idle core must brake, and there the test was wrong. It now reads the kernel's idle time before the `break`. With under 1.25 cores idle, a slowed clock makes it skip, once it has checked that the services noticed nothing.
-`TestFullnessGoesByIdleCores` and `TestTheReadingOfBuildsDoesNotTakeAHostsRoom` are new.
+`TestShortageGoesByIdleCores` and `TestTheReadingOfBuildsDoesNotTakeAHostsRoom` are new.
 
-**Cost.** A host that fills up within 13 s of a new breakpoint sends builds with no brake, as does one with 1 to 1.5 cores idle.
+**Cost.** A host that had an idle core, and fills up within 13 s of a new breakpoint, sends builds with no brake. So does one with 1 to 1.5 cores idle.

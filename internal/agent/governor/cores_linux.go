@@ -33,51 +33,41 @@ type CoreWatch struct {
 	throttled   int
 }
 
-// A Fullness says what a host has no room for. Each includes those before it.
-type Fullness int
-
-const (
-	Roomy     Fullness = iota
-	Full               // no room for a burst of captures
-	Cramped            // nor for the reading of its builds
-	Exhausted          // nor for the clock's rounds
-)
+// A Shortage says what a host has no room for.
+type Shortage struct {
+	Full      bool // a burst of captures
+	Exhausted bool // the clock's rounds
+	Cramped   bool // the reading of all its builds, which a small host may lack though it is not full
+}
 
 // Sense judges the use of the agent's cores, and of its quota, since the last call. The agents are those that share the machine.
-func (w *CoreWatch) Sense(agents int) Fullness {
+func (w *CoreWatch) Sense(agents int) Shortage {
 	if agents = max(agents, 1); proc.Cores >= roomyCores*agents {
-		return Roomy
+		return Shortage{}
 	}
 	last := *w
 	w.at, w.spent, w.throttled = time.Now(), quotaSpent(), throttlesOf(os.Getpid())
 	var cores int
 	if w.busy, w.total, cores = coreSeconds(); last.at.IsZero() {
-		return Roomy
+		return Shortage{}
 	}
 	if w.throttled > last.throttled {
-		return Exhausted
+		return Shortage{Full: true, Exhausted: true, Cramped: true}
 	}
-	fullness := fullnessOf((w.spent-last.spent).Seconds()/w.at.Sub(last.at).Seconds(), allowedCores(), agents)
+	var s Shortage
+	s.add((w.spent-last.spent).Seconds()/w.at.Sub(last.at).Seconds(), allowedCores(), agents)
 	if w.total > last.total { // the services may use all these cores, however few the agent's own limits leave it
-		fullness = max(fullness, fullnessOf((w.busy-last.busy)/(w.total-last.total), float64(cores), agents))
+		s.add((w.busy-last.busy)/(w.total-last.total), float64(cores), agents)
 	}
-	return fullness
+	return s
 }
 
-// fullnessOf judges the use of a share of some cores.
-func fullnessOf(use, cores float64, agents int) Fullness {
-	if use <= fullUse {
-		return Roomy
-	}
-	switch spare := (1 - use) * cores; {
-	case spare < leastSpare*float64(agents):
-		return Exhausted
-	case spare < buildCores:
-		return Cramped
-	case spare < burstCores:
-		return Full
-	}
-	return Roomy
+// add judges the use of a share of some cores.
+func (s *Shortage) add(use, cores float64, agents int) {
+	spare, busy := (1-use)*cores, use > fullUse
+	s.Exhausted = s.Exhausted || busy && spare < leastSpare*float64(agents)
+	s.Full = s.Full || s.Exhausted || busy && spare < burstCores
+	s.Cramped = s.Cramped || s.Exhausted || spare < buildCores
 }
 
 // quotaSpent adds up processes, since the first version of cgroups keeps no account beside a quota.

@@ -24,8 +24,8 @@ func TestBusyCoreIsFullUnlessTheHostIsLarge(t *testing.T) {
 	must.Succeed(t, unix.SchedSetaffinity(0, &one))
 	var shared, alone CoreWatch
 	isFull := func(w *CoreWatch, agents int) bool {
-		fullness := w.Sense(agents)
-		full, exhausted := fullness >= Full, fullness == Exhausted
+		shortage := w.Sense(agents)
+		full, exhausted := shortage.Full, shortage.Exhausted
 		if exhausted && !full || full && !exhausted && agents == proc.Cores {
 			t.Errorf("with %d agents it is full: %v, and exhausted: %v", agents, full, exhausted)
 		}
@@ -41,22 +41,24 @@ func TestBusyCoreIsFullUnlessTheHostIsLarge(t *testing.T) {
 	}
 }
 
-func TestFullnessGoesByIdleCores(t *testing.T) {
+func TestShortageGoesByIdleCores(t *testing.T) {
+	all := Shortage{Full: true, Exhausted: true, Cramped: true}
 	for _, c := range []struct {
 		use, cores float64
 		agents     int
-		want       Fullness
+		want       Shortage
 	}{
-		{0.65, 1, 3, Roomy},
-		{0.8, 8, 3, Roomy},
-		{0.85, 8, 3, Full},
-		{0.9, 8, 3, Cramped},
-		{0.85, 2, 1, Cramped},
-		{0.85, 2, 3, Exhausted},
-		{0.8, 8, 50, Exhausted},
+		{0.65, 1, 3, Shortage{Cramped: true}},
+		{0.8, 8, 3, Shortage{}},
+		{0.85, 8, 3, Shortage{Full: true}},
+		{0.9, 8, 3, Shortage{Full: true, Cramped: true}},
+		{0.85, 2, 1, Shortage{Full: true, Cramped: true}},
+		{0.85, 2, 3, all},
+		{0.8, 8, 50, all},
 	} {
-		if got := fullnessOf(c.use, c.cores, c.agents); got != c.want {
-			t.Errorf("%+v gave %d", c, got)
+		var got Shortage
+		if got.add(c.use, c.cores, c.agents); got != c.want {
+			t.Errorf("%+v gave %+v", c, got)
 		}
 	}
 }

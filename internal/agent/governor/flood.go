@@ -36,6 +36,7 @@ type flood struct {
 	// These need the governor's lock.
 	fullUntil time.Time
 	roomUntil time.Time // by the latest reading that found room
+	ample     bool      // see NoteRoom
 	keptUntil time.Time // see keepRoom
 	sendUntil time.Time
 	fullNow   bool      // by the latest reading
@@ -57,11 +58,11 @@ func (g *Governor) Full() bool {
 	return full
 }
 
-// NoteRoom says that the cores were not cramped though the fleet's clock ran at its full rate.
-func (g *Governor) NoteRoom() {
+// NoteRoom says that the cores had room though the fleet's clock ran at its full rate, and whether it would do for reading all the host's builds.
+func (g *Governor) NoteRoom(ample bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.flood.roomUntil = g.meter.Now().Add(roomMemory)
+	g.flood.roomUntil, g.flood.ample = g.meter.Now().Add(roomMemory), ample
 }
 
 // StaysFull is Full for more than a burst, such as that of starting the services.
@@ -78,7 +79,7 @@ func (f *flood) hasRoom(now time.Time) bool {
 
 // keepRoom judges the host as it was before builds began to be read. Only a recent reading counts, so this cannot go on for ever.
 func (f *flood) keepRoom(now time.Time) {
-	if now.Before(f.roomUntil) {
+	if f.ample && now.Before(f.roomUntil) {
 		f.keptUntil = now.Add(readingTime)
 	}
 }

@@ -8,7 +8,7 @@ import (
 func TestABurstDoesNotKeepAHostFull(t *testing.T) {
 	h := simulate(false)
 	h.NoteCores(true)
-	h.NoteRoom()
+	h.NoteRoom(true)
 	if h.NoteCores(true); h.StaysFull() {
 		t.Error("it stays full, though it has just had room")
 	}
@@ -41,7 +41,7 @@ func TestSendingABuildIsNoFlood(t *testing.T) {
 func TestTheReadingOfBuildsDoesNotTakeAHostsRoom(t *testing.T) {
 	for name, work := range map[string]func(*Governor){"arming": (*Governor).Arming, "sending": (*Governor).Sending} {
 		h := simulate(false)
-		h.NoteRoom()
+		h.NoteRoom(true)
 		// fillFor reports whether the host stays full after so long with full cores, and work all the while.
 		fillFor := func(length time.Duration) bool {
 			for range length / FullSensePeriod {
@@ -56,6 +56,9 @@ func TestTheReadingOfBuildsDoesNotTakeAHostsRoom(t *testing.T) {
 		}
 		if !fillFor(readingTime) {
 			t.Errorf("%s: it is never found full", name)
+		}
+		if h.NoteRoom(false); !fillFor(roomMemory) {
+			t.Errorf("%s: a host that had less than a core to spare would not brake", name)
 		}
 	}
 }
