@@ -52,16 +52,33 @@ func Parse(path string, data []byte) ([]Process, error) {
 	if len(data) > MaxBytes {
 		return nil, fmt.Errorf("%s is larger than the limit of %d MiB; use `replicas`, or one file for each host", path, MaxBytes>>20)
 	}
-	dir, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return nil, err
+	dir, _ := filepath.Split(path)
+	base := "/"
+	if !filepath.IsAbs(dir) {
+		var err error
+		if base, err = os.Getwd(); err != nil {
+			return nil, err
+		}
 	}
-	p := &parser{path: path, dir: dir}
+	p := &parser{path: path, dir: join(base, dir)}
 	root, err := p.document(data)
 	if err != nil {
 		return nil, err
 	}
 	return p.fleet(root)
+}
+
+// join is filepath.Join, but for a .. after a symbolic link, which leads to the parent of the link's target.
+func join(dir, path string) string {
+	for part := range strings.SplitSeq(path, "/") {
+		if part == ".." {
+			if target, err := filepath.EvalSymlinks(dir); err == nil { // a folder that is missing is no link
+				dir = target
+			}
+		}
+		dir = filepath.Join(dir, part)
+	}
+	return dir
 }
 
 type parser struct {

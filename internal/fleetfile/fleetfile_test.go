@@ -1,6 +1,8 @@
 package fleetfile
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -144,4 +146,31 @@ func FuzzParse(f *testing.F) {
 			names[p.Name] = true
 		}
 	})
+}
+
+func TestDotsLeadWhereTheKernelTakesThem(t *testing.T) {
+	root := t.TempDir()
+	for _, err := range []error{
+		os.MkdirAll(root+"/project/deploy", 0o755),
+		os.WriteFile(root+"/project/run", nil, 0o755),
+		os.Symlink("project/deploy", root+"/link"),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Chdir(root + "/link")
+	for file, project := range map[string]string{
+		"fleet.yaml": "..", "../fleet.yaml": ".", root + "/link/fleet.yaml": "..", root + "/link/../fleet.yaml": ".", root + "/fleet.yaml": "link/..",
+	} {
+		processes, err := Parse(file, fmt.Appendf(nil, "services: [{group: a, command: [%s/run], dir: %[1]s}]", project))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range []string{processes[0].Command[0], processes[0].Dir + "/run"} {
+			if _, err := os.Stat(path); err != nil {
+				t.Errorf("%s: %v", file, err)
+			}
+		}
+	}
 }

@@ -114,7 +114,7 @@ func (p *parser) absolute(path string) string {
 	if filepath.IsAbs(path) {
 		return path
 	}
-	return filepath.Join(p.dir, path)
+	return join(p.dir, path)
 }
 
 func (p *parser) name(node *yaml.Node, key string) (string, error) {
