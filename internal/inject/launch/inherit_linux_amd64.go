@@ -29,7 +29,6 @@ var parentDeathSignal = func() (sig int32) {
 // originals, so they are read as a debugger would. A stripped lull passes on only
 // what any Go program does, which includes an ignored SIGHUP or SIGINT.
 func restoreInheritedState() error {
-	const sigIgnore = 1
 	var (
 		handlers [65]uint64
 		mask     unix.Sigset_t
@@ -38,7 +37,9 @@ func restoreInheritedState() error {
 	if err == nil {
 		for sig, handler := range handlers {
 			if handler == sigIgnore {
-				signal.Ignore(unix.Signal(sig))
+				if err := ignore(unix.Signal(sig)); err != nil {
+					return err
+				}
 			}
 		}
 		if err := unix.PthreadSigmask(unix.SIG_SETMASK, &mask, nil); err != nil {
@@ -46,6 +47,19 @@ func restoreInheritedState() error {
 		}
 	}
 	return unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0)
+}
+
+const sigIgnore = 1
+
+// ignore also tells the kernel, since Go keeps its handlers for SIGPROF, SIGSYS and the faults.
+func ignore(sig unix.Signal) error {
+	const maskSize = 8
+	signal.Ignore(sig)
+	action := struct{ handler, flags, restorer, mask uint64 }{handler: sigIgnore}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(sig), uintptr(unsafe.Pointer(&action)), 0, maskSize, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // readOwnVariables copies this program's variables, found by symbol name.

@@ -135,7 +135,7 @@ func TestEverythingPassesThrough(t *testing.T) {
 func TestSignalSettingsPassThrough(t *testing.T) {
 	socket := serve(t, socketPath(t), &hooks{})
 	service := []string{"grep", "-E", "^Sig(Blk|Ign)", "/proc/self/status"}
-	settings := []string{"env", "--ignore-signal=HUP,QUIT,PIPE,TERM,TTOU,CHLD", "--block-signal=INT,USR1,SEGV"}
+	settings := []string{"env", "--ignore-signal=HUP,QUIT,PIPE,TERM,TTOU,CHLD,PROF,SEGV,BUS,FPE,ILL,TRAP,SYS,STKFLT,URG,ABRT,RTMIN,RTMAX", "--block-signal=INT,USR1,SEGV"}
 	want, code := result(underShell("", append(settings, service...)...))
 	if code != 0 {
 		t.Skip("env cannot set signals here: ", want)
