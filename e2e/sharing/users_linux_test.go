@@ -1,6 +1,7 @@
 package sharing
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -40,6 +41,29 @@ func TestRolesAndRevocation(t *testing.T) {
 		t.Errorf("a revoked user's hold or breakpoint stayed; the request got %q", got)
 	}
 	c.Invite("ada", api.RoleDebug).Do("status")
+}
+
+func TestARevocationEndsWaits(t *testing.T) {
+	c := startCounters(t)
+	ada := c.Invite("ada", api.RoleLook).API()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	ended := make(chan error, 2)
+	go func() {
+		_, err := api.Wait.Call(ctx, ada, api.None{})
+		ended <- err
+	}()
+	go func() {
+		_, err := api.GetStack.Call(ctx, ada, api.StackRequest{Wait: true})
+		ended <- err
+	}()
+	c.Admin.Do("status") // lets the waits in; one that comes late is refused with the same error
+	c.Admin.Do("revoke", "ada")
+	for range cap(ended) {
+		if err := <-ended; rpc.CodeOf(err) != rpc.Unauthenticated {
+			t.Errorf("a wait ended with %v", err)
+		}
+	}
 }
 
 func TestStrangersGetNothing(t *testing.T) {

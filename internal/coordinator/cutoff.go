@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -33,6 +34,20 @@ func (c *adminService) renewSessions() {
 	}
 	for _, link := range links {
 		c.hosts.Successor(c.ctx, link)
+	}
+}
+
+// untilRevoked makes a call that may wait for ever end with its ticket.
+func untilRevoked[Request, Reply any](c *tickets, handle func(context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
+	return func(ctx context.Context, request Request) (Reply, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			defer cancel()
+			_ = c.orders.Changed.Until(ctx, func() bool { return c.checkRevoked(ctx) != nil }) // fails once the call has ended
+		}()
+		reply, err := handle(ctx, request)
+		return reply, cmp.Or(c.checkRevoked(ctx), err)
 	}
 }
 
