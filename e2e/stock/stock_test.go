@@ -43,6 +43,18 @@ func TestGoSystemCalls(t *testing.T) {
 	start(t).waits(rig.Program(rig.Lull(), "e2e/stock/testdata/syscalls"))
 }
 
+func TestAlarmOutlivesExecIntoGo(t *testing.T) {
+	f := start(t)
+	const script = "import os, signal, sys; signal.alarm(3600); os.execv(sys.argv[1], sys.argv[1:])"
+	for name, builder := range map[string]string{"plain": "go", "woven": rig.Lull()} {
+		f.launch(0, name, find(t, "python3"), "-c", script, rig.Program(builder, "e2e/stock/testdata/alarmed"))
+		left := f.awaitLines(name, `^left (\d+) interval (\d+)\n`, 1)[0]
+		if seconds := rig.Must(strconv.Atoi(left[1])); seconds > 3600 || seconds < 3000 || left[2] != "0" {
+			t.Errorf("%s: %s", name, left[0])
+		}
+	}
+}
+
 func TestPythonWaits(t *testing.T) { start(t).waits(find(t, "python3"), scripts+"waits.py") }
 func TestJavaWaits(t *testing.T)   { start(t).waits(find(t, "java"), scripts+"Waits.java") }
 func TestNodeWaits(t *testing.T)   { start(t).waits(find(t, "node"), scripts+"waits.js") }

@@ -34,6 +34,7 @@ type Process interface {
 // RDI and R8 to R11. They need 512 bytes of stack below RSP, in any alignment,
 // and never wait for the clock.
 type Stub struct {
+	Page       *Page  // which it reads
 	Start, End uint64 // the stub's code
 
 	Real      uint64 // returns real time
@@ -123,7 +124,7 @@ func (p *Page) install(proc Process) (Stub, error) {
 		"time":          at(linked.time),
 	})
 	return Stub{
-		Start: start, End: at(linked.end),
+		Page: p, Start: start, End: at(linked.end),
 		Real: at(linked.realTime), HoldUntil: at(linked.holdUntil), Hold: at(linked.hold), Ring: at(linked.ring),
 		Peek: at(linked.look), RealClockGettime: data.realClockGettime,
 		Source: start + uint64(unsafe.Offsetof(data.realClockGettime)), AskKernel: at(linked.askKernel),

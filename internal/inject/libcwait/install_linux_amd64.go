@@ -9,6 +9,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -59,7 +60,7 @@ func (in *Installer) install(t *tracee.Tracee, stub clock.Stub) error {
 	}
 	objects = slices.DeleteFunc(objects, func(p placed) bool { return len(p.sites) == 0 })
 	if len(objects) == 0 {
-		return nil
+		return returnAlarm(t, stub.Page)
 	}
 	timers, err := mapTimers(t)
 	if err != nil {
@@ -84,6 +85,20 @@ func (in *Installer) install(t *tracee.Tracee, stub clock.Stub) error {
 		}
 	}
 	return errors.Join(missed, callFirst(t, hook+uint64(offsetOf(linked.start))))
+}
+
+// returnAlarm gives the kernel an alarm from before the exec, for a program that has no hook to
+// inherit it. The last hook left its deadline as the timer's interval: see exchange.
+func returnAlarm(t *tracee.Tracee, page *clock.Page) error {
+	carrier, err := t.Alarm()
+	if errors.Is(err, tracee.ErrSandboxed) {
+		return nil
+	}
+	if err != nil || carrier.Value.Sec <= mostSeconds {
+		return err
+	}
+	left := time.Duration(carrier.Interval.Nano() - page.Monotonic())
+	return t.SetAlarm(unix.MakeItimerval(0, max(left, time.Microsecond)))
 }
 
 // callFirst makes the process call a routine when it goes on.

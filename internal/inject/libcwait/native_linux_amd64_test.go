@@ -48,3 +48,8 @@ func TestHookOutlivesDroppedCode(t *testing.T) {
 	t.Parallel()
 	expectNative(t, "drop-code", "1 1")
 }
+
+func TestSemaphoreRefusesWithoutWaiting(t *testing.T) {
+	t.Parallel()
+	expectNative(t, "no-wait", "1 1")
+}

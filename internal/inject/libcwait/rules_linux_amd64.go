@@ -164,6 +164,7 @@ type frame struct {
 	signals, oldMask uint64
 	hadKeeper        uint64
 	visit            uint64 // see eachTimerFD
+	halfway          int64  // through a slice of semtimedop, in real time
 }
 
 // inherited is in the page below the timerTable, which a fork keeps.

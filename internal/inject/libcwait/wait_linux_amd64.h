@@ -2,6 +2,7 @@
 
 #define SYS_fcntl         72
 #define SYS_sigaltstack   131
+#define SYS_semtimedop    220
 
 #define F_GETFD    1
 #define FD_SETSIZE 1024
@@ -17,6 +18,18 @@
 
 // WAIT_BITSET, WAIT_REQUEUE_PI and LOCK_PI2 take a deadline on a clock of the caller's choice.
 #define FUTEX_DEADLINE_OPS ((1<<9)|(1<<11)|(1<<13))
+
+// READ_REAL puts the kernel's clock R12 in AX.
+#define READ_REAL(failed) \
+	MOVQ  R12, DI;                        \
+	LEAQ  frame_setting(BP), SI;          \
+	MOVQ  data<>+hookData_Source(SB), AX; \
+	MOVQ  (AX), AX;                       \
+	CALL  AX;                             \
+	TESTL AX, AX;                         \
+	JNE   failed;                         \
+	LEAQ  frame_setting(BP), SI;          \
+	CALL  load<>(SB)
 
 TEXT relative<>(SB), BARE, $0
 	MOVL $CLOCK_MONOTONIC, R12
@@ -161,20 +174,25 @@ again:
 	NEGQ  AX
 	ADDQ  R15, AX
 	CALL  slice<>(SB)
+	CMPQ  frame_number(BP), $SYS_semtimedop
+	JEQ   readReal
 	TESTL R13, R13
 	JEQ   encode
 
+readReal:
 	MOVQ  AX, frame_value(BP)
-	MOVQ  R12, DI
-	LEAQ  frame_setting(BP), SI
-	MOVQ  data<>+hookData_Source(SB), AX
-	MOVQ  (AX), AX
-	CALL  AX
-	TESTL AX, AX
-	JNE   pass
-	LEAQ  frame_setting(BP), SI
-	CALL  load<>(SB)
+	READ_REAL(pass)
+	TESTL R13, R13
+	JEQ   halfway
 	ADDQ  frame_value(BP), AX
+	JMP   encode
+
+halfway:
+	MOVQ frame_value(BP), CX
+	SHRQ $1, CX
+	ADDQ AX, CX
+	MOVQ CX, frame_halfway(BP)
+	MOVQ frame_value(BP), AX
 
 encode:
 	CMPW rule_unit(BX), $const_milliseconds
@@ -220,11 +238,21 @@ call:
 	JEQ     finish
 	MOVBQSX rule_timedOut(BX), AX
 	MOVQ    AX, frame_result(BP)
+	JMP     sliceEnded
 
 returned:
 	MOVBQSX rule_timedOut(BX), CX
 	CMPQ    AX, CX
 	JNE     finish
+
+	// semtimedop refuses an operation with IPC_NOWAIT by the error of a timeout, but sooner.
+	CMPQ    frame_number(BP), $SYS_semtimedop
+	JNE     sliceEnded
+	READ_REAL(sliceEnded)
+	CMPQ    AX, frame_halfway(BP)
+	JLT     finish
+
+sliceEnded:
 	PEEK(R12)
 	CMPQ    AX, R15
 	JGE     finish

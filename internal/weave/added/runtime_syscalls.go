@@ -148,6 +148,13 @@ func lullNow(clock int32) int64 {
 	return now.nanoseconds(lullNanos)
 }
 
+// lullRealNow reads the kernel's monotonic clock. It returns zero if that is forbidden.
+func lullRealNow() int64 {
+	var now lullTimespec
+	lullCallKernel(lullClockGettime, lullMonotonic, uintptr(unsafe.Pointer(&now)), 0, 0)
+	return now.nanoseconds(lullNanos)
+}
+
 // A lullTimespec is a timespec or a timeval.
 type lullTimespec struct{ seconds, fraction int64 }
 
@@ -251,6 +258,7 @@ func (w *lullWait) make(c LullSyscall) (result int) {
 	}
 	for {
 		var passed lullTimespec
+		var began int64
 		left = lullRealWait(left)
 		if w.absolute {
 			lullCallKernel(lullClockGettime, uintptr(w.clock), uintptr(unsafe.Pointer(&passed)), 0, 0)
@@ -259,7 +267,13 @@ func (w *lullWait) make(c LullSyscall) (result int) {
 		if c.Args[w.arg] = uintptr(unsafe.Pointer(&passed)); w.unit == lullMillis {
 			c.Args[w.arg] = uintptr((left + lullMillis - 1) / lullMillis)
 		}
+		if c.Trap == lullSemtimedop {
+			began = lullRealNow()
+		}
 		if result = c.run(); result != w.timedOut && w.rest == 0 {
+			return result
+		}
+		if began != 0 && lullRealNow()-began < left/2 { // IPC_NOWAIT gives the error of a timeout, but sooner
 			return result
 		}
 		if left = deadline - lullNow(w.clock); left <= 0 || result != w.timedOut {

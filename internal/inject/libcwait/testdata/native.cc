@@ -1,4 +1,5 @@
 // Runs the scenario that its argument names, and prints one line.
+#include <errno.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -8,6 +9,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/select.h>
+#include <sys/sem.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <time.h>
@@ -111,7 +113,20 @@ static void dropCode() {
 	printf("%d %d\n", (ended.tv_sec - began.tv_sec) * 1000000000 + ended.tv_nsec - began.tv_nsec >= 100000000, !*data);
 }
 
+// noWait prints whether a semaphore refuses an operation that must not wait, and whether one that may waits out its time.
+static void noWait() {
+	int set = semget(IPC_PRIVATE, 2, 0600);
+	sembuf refused[] = {{0, 0, 0}, {1, -1, IPC_NOWAIT}}, blocked[] = {{0, 0, IPC_NOWAIT}, {1, -1, 0}};
+	timespec hour = {3600}, brief = {0, 100000000};
+	int isRefused = semtimedop(set, refused, 2, &hour) < 0 && errno == EAGAIN;
+	long began = milliseconds();
+	int hasWaited = semtimedop(set, blocked, 2, &brief) < 0 && errno == EAGAIN && milliseconds() - began >= 100;
+	semctl(set, 0, IPC_RMID);
+	printf("%d %d\n", isRefused, hasWaited);
+}
+
 int main(int, char **argv) {
+	if (!strcmp(argv[1], "no-wait")) noWait();
 	if (!strcmp(argv[1], "cancel")) cancel();
 	if (!strcmp(argv[1], "no-counter")) noCounter();
 	if (!strcmp(argv[1], "drop-code")) dropCode();
