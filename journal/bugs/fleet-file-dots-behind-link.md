@@ -1,6 +1,6 @@
 # `..` in a fleet file led to the wrong folder behind a symbolic link
 
-Found by a model tester. With the file's folder reached through a link, `command: [../run]` and `dir: ..` named the link's parent, where a shell takes the parent of its target.
+Found by a model tester. With the file's folder reached through a link, `command: [../run]` and `dir: ..` named the link's parent, where the kernel takes the parent of its target.
 
 `filepath.Abs` and `filepath.Join` drop a `..` together with the name before it, without a look at the disk.
 
