@@ -3,6 +3,7 @@
 package shapes
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,37 +11,43 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
 )
 
-// The program is optimised, and gone by the time that its capture is read.
-func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
-	t.Parallel()
+// startCheckout returns the address of the first service, and the line to capture in the group "till".
+func startCheckout(t *testing.T) (_ rig.Fleet, members []*fleettest.Process, address, line string) {
 	f, program := rig.Start(t, fleettest.Config{Hosts: 3}), rig.Program(rig.Lull(), source+"/checkout")
 	var next []string
-	var members []*fleettest.Process
 	for i, name := range []string{"bank", "till", "door", "proxy"} {
 		file := filepath.Join(f.Dir, name+".address")
 		members = append(members, rig.Must(f.Hosts[i%len(f.Hosts)].Launch(name, name, append([]string{program, file, name}, next...)...)))
 		rig.Until(t, name+" listens", func() bool {
-			address, _ := os.ReadFile(file)
-			next = []string{string(address)}
-			return len(address) > 0
+			text, _ := os.ReadFile(file)
+			next = []string{string(text)}
+			return len(text) > 0
 		})
 	}
 	before, _, _ := strings.Cut(string(rig.Must(os.ReadFile("../../"+source+"/checkout/main.go"))), "// the capture is here")
-	line := fmt.Sprint("checkout/main.go:", strings.Count(before, "\n")+1)
+	return f, members, next[0], fmt.Sprint("checkout/main.go:", strings.Count(before, "\n")+1)
+}
+
+// The program is optimised, and gone by the time that its capture is read.
+func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
+	t.Parallel()
+	f, members, address, line := startCheckout(t)
 
 	// On a busy machine the reply may not wait for the door's host, and the stack then says so.
 	capture := func(flags ...string) (hit string, door, proxy int) {
 		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
 		defer f.Admin.Do("clear", "--all")
 		rig.Until(t, "a capture has its caller", func() bool {
-			request := rig.Must(http.NewRequest(http.MethodGet, "http://"+next[0]+"/baskets/7?card=4242", nil))
+			request := rig.Must(http.NewRequest(http.MethodGet, "http://"+address+"/baskets/7?card=4242", nil))
 			for i := range 20 {
 				request.Header.Set("Extra-"+strconv.Itoa(i), "value "+strconv.Itoa(i))
 			}
@@ -99,4 +106,40 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 	}
 	f.Admin.Refused("8 MiB", "break", "till", line, "--capture", "--capture-size", "9MB")
 	f.Admin.Refused("256KB", "break", "till", line, "--capture", "--capture-size", "lots")
+}
+
+// A thread that waited for its callers as long as their size allows would take 200 ms at nearly every try.
+func TestALargeCaptureWaitsLittleForAStalledCoordinator(t *testing.T) {
+	t.Parallel()
+	f, _, address, line := startCheckout(t)
+	stopwatch := f.Hosts[0].Command(t.Context(), "run", "--group", "stopwatch", "--", rig.Program("go", "e2e/shapes/testdata/stopwatch"))
+	urls, times := rig.Must(stopwatch.StdinPipe()), rig.Must(stopwatch.StdoutPipe())
+	rig.Check(t, stopwatch.Start())
+	defer func() { _ = errors.Join(urls.Close(), stopwatch.Wait()) }() // a failure shows in the times
+	request := func() time.Duration {
+		var took string
+		rig.Must(fmt.Fprintln(urls, "http://"+address+"/baskets/7?card=4242"))
+		rig.Must(fmt.Fscan(times, &took))
+		return rig.Must(time.ParseDuration(took))
+	}
+	request()
+
+	lead := 0
+	rig.Until(t, "most captured requests are answered within 200 ms", func() bool {
+		f.Admin.Do("break", "till", line, "--capture", "--capture-size", "4MB")
+		defer f.Admin.Do("clear", "--all")
+		rig.Until(t, "the clock would run on without the coordinator", func() bool {
+			clock := rig.Ask[api.Status](f.Admin, "status").Clock
+			return !clock.Engaged && clock.Rate == 1
+		})
+		rig.Halt(t, f.Coordinator.Pid)
+		defer func() { rig.Check(t, f.Coordinator.Signal(syscall.SIGCONT)) }()
+		if took := request(); took < 200*time.Millisecond {
+			lead++
+		} else {
+			lead--
+			t.Log("one took ", took)
+		}
+		return lead == 2
+	})
 }

@@ -91,6 +91,9 @@ func (a *hitService) capture(p *visit) {
 func (a *hitService) shoot(p *visit, s *shot) {
 	callers := callerSearch{pass: p}
 	defer callers.releaseReplies()
+	if p.intent.CaptureSize > image.DefaultSize {
+		defer p.prolongPark()()
+	}
 	options := p.copyOptions()
 	if p.intent.Log == "" {
 		options.Traced = callers.traced

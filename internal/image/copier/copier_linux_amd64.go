@@ -108,14 +108,17 @@ type scratch struct {
 // spare keeps a few warm between captures, which a sync.Pool would not.
 var spare = make(chan *copying, 4)
 
-// parkFor is how long a thread at a breakpoint may wait for a copy of some size, and for those of its callers.
+// LongestPark is the most that a copy makes a thread wait. Its service's timeouts are running.
+const LongestPark = 32 * time.Millisecond
+
+// parkFor is how long a thread at a breakpoint may wait for a copy of some size, beyond its first park limit.
 // The first copy at a place also decodes its frames and types, which takes ten times as long as a later one.
 func parkFor(size int, isFirst bool) time.Duration {
-	const least, eachMiB, longest = 20 * time.Millisecond, 60 * time.Millisecond, 200 * time.Millisecond
+	const least, eachMiB = 20 * time.Millisecond, 60 * time.Millisecond
 	if size <= image.DefaultSize && !isFirst {
 		return trap.DefaultParkLimit
 	}
-	return trap.DefaultParkLimit + min(least+eachMiB*time.Duration(size)>>20, longest)
+	return min(trap.DefaultParkLimit+least+eachMiB*time.Duration(size)>>20, LongestPark-trap.DefaultParkLimit)
 }
 
 const (

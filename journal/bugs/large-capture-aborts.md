@@ -1,0 +1,13 @@
+# A large capture held its thread for 210 ms of fleet time
+
+Found by a model tester of the core.
+
+**How it showed.** With `--capture-size 4MB` and a stalled coordinator or caller's agent, each capture kept a lock past its 200 ms limit. A collection waited for the thread, so the whole process was silent for as long.
+
+**Cause.** The thread waited for its callers' copies, for 20 ms and 60 ms more for each MB, while the clock ran.
+
+**Fix.** A thread waits 32 ms of fleet time at most, which is about what a first capture of the usual size may take. After 10 ms the agent asks for the brake, which makes that about 100 ms of real time, and the delayed reply 80 more. It grants the wait bit by bit, so a stall of the agent itself adds nothing. Letting the thread go after its own copy was not enough: that copy had the same 200 ms.
+
+**Test.** `TestALargeCaptureWaitsLittleForAStalledCoordinator` in e2e/shapes.
+
+**Cost.** A large capture that takes over 10 ms slows the fleet's clock for about a second. Where the clock cannot be slowed, more of them are cut short, and say so.
