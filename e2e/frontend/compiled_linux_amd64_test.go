@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -92,4 +93,14 @@ func TestAReplacedDependencyHasTheSumOfItsReplacement(t *testing.T) {
 	frame := rig.Ask[api.Stack](u.User, "stack", "--hit", hit).Frames[0]
 	source := rig.Must(api.GetSource.Call(t.Context(), u.API(), api.SourceRequest{Hit: hit, Process: frame.Process, File: frame.File, MarksOnly: true}))
 	equal(t, "the sum", source.Marks.Sum, api.SourceSum(fmt.Sprintf(zones, "north")))
+}
+
+// With -trimpath, the program's file and those that cgo writes for package net are all named without a folder.
+func TestAProgramThatIsGivenByItsFileKeepsItsConstants(t *testing.T) {
+	u, said, hit := captureIn(t, "main.go:14", func(u user) []string {
+		u.write("main.go", strings.Replace(fmt.Sprintf(regional, "eu"), `"time"`, "\"net\"\n\"time\"", 1)+`var _, _ = net.LookupPort("tcp", "80")`)
+		return []string{"-trimpath", "main.go"}
+	})
+	equal(t, "what the build said", said, "")
+	equal(t, "region", u.Print("region", "--hit", hit), `"eu"`)
 }

@@ -9,6 +9,8 @@ and with `-trimpath` and a dependency that `go.mod` replaces.
 
 **Fix.** Each compile outside the standard library adds its files to the package's archive, as a member that the linker ignores. The link describes those. A file that changes while the compiler runs fails the build.
 
+**Nearby.** `lull build -trimpath main.go` lost all constants, with a warning: it took the file that cgo writes for `net` as one of the program's. `TestAProgramThatIsGivenByItsFileKeepsItsConstants` shows that.
+
 **Tried first.** Keeping only sums showed the mismatch, but then had no text, so breakpoints in the file were refused.
 
 **Cost.** Go's build cache holds the text of those packages too. The program does not. The time was not measured.

@@ -186,7 +186,8 @@ func sourcesOf(file *os.File) map[string]sourceFile {
 		case trimmed && module != "":
 			places = []string{path.Join(root, inModule)}
 		}
-		sources[name] = sourceFile{places, libraries.Contains(name), path.Dir(name) == mainFolder && path.Ext(name) == ".go"}
+		isGenerated := strings.HasPrefix(path.Base(name), "_") // by cgo, for any package, and with -trimpath in no folder
+		sources[name] = sourceFile{places, libraries.Contains(name), path.Dir(name) == mainFolder && path.Ext(name) == ".go" && !isGenerated}
 	}
 	return sources
 }
