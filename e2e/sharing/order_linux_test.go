@@ -10,9 +10,20 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/home"
 )
 
 func TestPassesThatWaitedAreNumberedInOrder(t *testing.T) {
+	rig.Check(t, checkOrder(t, 0))
+}
+
+func TestManyPassesThatWaitedAreNumberedInOrder(t *testing.T) {
+	knownbug.Expect(t, "waiting-passes-numbered-by-host", checkOrder(t, hitcount.MaxQueued))
+}
+
+// checkOrder has two hosts take turns while the coordinator is away. Then each makes some more passes.
+func checkOrder(t *testing.T, more int) error {
 	const passes, times = 8, 4
 	const apart = 50 * time.Millisecond // at least: nearer passes may be numbered in either order
 	c := startCounters(t)
@@ -25,6 +36,12 @@ func TestPassesThatWaitedAreNumberedInOrder(t *testing.T) {
 		want = append(want, word)
 		time.Sleep(apart)
 	}
+	for pass := range 2 * more {
+		<-c.send(pass%2, "more", "")
+	}
+	for _, host := range c.Hosts {
+		awaitOnDisk(t, home.Home(host.Home).AgentDB(), `-4","breakpoint"`)
+	}
 	rig.Check(t, c.Coordinator.Restart())
 	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
 	for _, hit := range awaitHits(c.Admin, times) {
@@ -33,9 +50,8 @@ func TestPassesThatWaitedAreNumberedInOrder(t *testing.T) {
 	if slices.Sort(got); len(got) != times {
 		t.Fatalf("the hits are %v", got)
 	}
-	var err error
 	if !slices.Equal(got, want[:times]) {
-		err = fmt.Errorf("the first %d passes are taken to be %v", times, got)
+		return fmt.Errorf("the first %d passes are taken to be %v", times, got)
 	}
-	knownbug.Expect(t, "waiting-passes-numbered-by-host", err)
+	return nil
 }

@@ -25,6 +25,8 @@ type CountRequest struct {
 	Serial     int64           `json:"serial"`
 	Report     hitcount.Report `json:"report"`
 	WantsShare bool            `json:"wants_share"`
+	// Queue, unless it would be too long, has the times of the passes that the report asks for.
+	Queue hitcount.Queue `json:"queue,omitempty"`
 	// KnowsStall says that the last Grant was Stalled, so this request waits for its answer.
 	KnowsStall bool `json:"knows_stall,omitempty"`
 	// Listed is the highest number among the host's hits, which the coordinator's disk may have refused.

@@ -95,6 +95,7 @@ type count struct {
 	mu      sync.Mutex                // nothing of the agent's is taken under it
 	numbers [2]map[string]uint64      // of the latest passes, by id
 	pasts   map[uint64]*hitcount.Past // by epoch; nil until the coordinator has answered
+	queue   hitcount.Queue            // of the first passes that wait
 }
 
 // New returns a table with no counts. See Follow.
@@ -120,7 +121,7 @@ func (t *Table) get(spec Spec) (*count, error) {
 	}
 	c := &count{
 		Spec: spec, Counter: counter, test: test, account: hitcount.Open(counter.Counter, test),
-		table: t, wake: make(chan struct{}, 1), pasts: map[uint64]*hitcount.Past{},
+		table: t, wake: make(chan struct{}, 1), pasts: map[uint64]*hitcount.Past{}, queue: hitcount.Queue{},
 	}
 	t.counts[spec.Breakpoint] = c
 	t.changed.Broadcast()
@@ -190,6 +191,26 @@ func (c *count) verdict(place hitlog.Place) (hitcount.Verdict, uint64) {
 		c.ask()
 	}
 	return verdict, number
+}
+
+// enqueue notes the time of a pass that waits.
+func (c *count) enqueue(record *hostapi.HitRecord) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if record.Waits.Epoch == c.Epoch.Load() && len(c.queue) < hitcount.MaxQueued {
+		c.queue[record.Waits.Pass] = record.Time.UnixNano()
+	}
+}
+
+// queueFor returns the times of the passes that a report asks for, if it has them all.
+func (c *count) queueFor(r hitcount.Report) hitcount.Queue {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.queue, func(pass uint64, _ int64) bool { return pass <= r.Decided })
+	if !c.queue.Covers(r) {
+		return nil
+	}
+	return maps.Clone(c.queue)
 }
 
 // await waits until a pass has its verdict, unless that is known to be far off.
@@ -262,6 +283,7 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 		request := c.request()
 		r, first := request.Report, !asked && c.armed.Load()
 		request.WantsShare, asked = !cleared && (first || r.Wanted > r.Decided), asked || first
+		request.Queue = c.queueFor(r)
 		roster := c.table.config.Orders.Get().Roster
 		left := roster.LastID - len(roster.ByID)
 		if request.DepartedSum = c.departed.Sum(); leavers < 0 {

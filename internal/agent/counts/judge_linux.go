@@ -55,7 +55,7 @@ func (t *Table) Judge(ctx context.Context, intent hostapi.Intent, record *hostap
 		return pass.Yes
 	}
 	record.Waits.Epoch, record.Waits.Pass = c.Epoch.Load(), c.numberOnce(record.ID, number)
-	if ctx.Err() == nil {
+	if c.enqueue(record); ctx.Err() == nil {
 		c.await(ctx, record.Waits.Pass)
 	}
 	return t.decide(c, record)
@@ -66,6 +66,7 @@ func (t *Table) decide(c *count, record *hostapi.HitRecord) pass.Answer {
 	verdict, number := c.verdict(record.Waits)
 	switch verdict {
 	case hitcount.Undecided:
+		c.enqueue(record)
 		return pass.Unknown
 	case hitcount.Met:
 		record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number), Epoch: record.Waits.Epoch}

@@ -26,6 +26,8 @@ const (
 	rosterPeriod = 100 * time.Millisecond
 	// stallTime is how long passes wait for some host before the count is stalled. A stop waits as long for its number.
 	stallTime = 3 * time.Second
+	// turnTime is how long a host may leave its turn unused before the others go ahead.
+	turnTime = 10 * time.Second
 )
 
 // A Fleet answers questions about the rest of the coordinator. No lock is held meanwhile.
@@ -61,6 +63,23 @@ type count struct {
 	listed      uint64                 // the highest number in any host's log
 	unconfirmed []hitcount.Unconfirmed // as the hosts have brought them, until the count is whole
 	waits       time.Time              // since when passes have waited for some host, if they do
+	// Passes that waited for the count to be whole take turns by their times, as long as the turns come.
+	queues map[uint64]hitcount.Queue // by epoch
+	turned time.Time
+}
+
+// inTurn returns as much of a report as may be answered now.
+func (n *count) inTurn(r hitcount.Report) hitcount.Report {
+	if n.turned.IsZero() {
+		n.turned = time.Now()
+	}
+	if time.Since(n.turned) > turnTime {
+		clear(n.queues)
+	}
+	if n.queues[r.Epoch] == nil {
+		return r
+	}
+	return n.book.InTurn(r, n.queues)
 }
 
 // noteWait follows each attempt at an answer.
@@ -94,7 +113,7 @@ func newCount(book hitcount.Book) *count {
 	for _, entry := range book.Hosts {
 		entry.Limit = entry.Through // the hosts will say what they hold
 	}
-	return &count{book: book, serials: map[uint64]int64{}, heard: map[string]bool{}}
+	return &count{book: book, serials: map[uint64]int64{}, heard: map[string]bool{}, queues: map[uint64]hitcount.Queue{}}
 }
 
 func (n *count) locked(do func()) {
@@ -203,6 +222,11 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 		if newest = request.Serial > n.serials[r.Epoch]; newest {
 			n.serials[r.Epoch], n.heard[host] = request.Serial, true
 			n.book.Note(test, host, r)
+			if !n.whole {
+				n.queues[r.Epoch] = request.Queue
+			} else if r.Wanted == r.Decided { // they are numbered, or lost
+				delete(n.queues, r.Epoch)
+			}
 			n.listed = max(n.listed, request.Listed)
 			if !n.whole && len(request.Unconfirmed) > 0 {
 				n.unconfirmed = append(n.unconfirmed, request.Unconfirmed)
@@ -374,7 +398,18 @@ func (c *Counts) answer(n *count, test hitcount.Test, request hostapi.CountReque
 		n.book.Reached(uint64(max(listed.Numbered, listed.Passes)))
 		n.book.Reached(n.listed)
 	}
-	if grant, answered = n.book.Answer(test, r, sharers); n.book.Recalling() != wasRecalling {
+	turn := n.inTurn(r)
+	if turn.Wanted < r.Wanted {
+		if sharers = 0; turn.Wanted == r.Decided {
+			return grant, false, nil
+		}
+	}
+	grant, answered = n.book.Answer(test, turn, sharers)
+	if took := len(grant.Spans) > 0 && n.queues[r.Epoch] != nil; took {
+		n.turned = time.Now()
+		n.changed.Broadcast()
+	}
+	if n.book.Recalling() != wasRecalling {
 		n.changed.Broadcast()
 	}
 	grant.Unconfirmed = n.book.Unconfirmed(r.Epoch)

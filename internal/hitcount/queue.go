@@ -1,0 +1,33 @@
+package hitcount
+
+// MaxQueued is the longest Queue. Each turn between hosts costs an answer, and a counter keeps only so many.
+const MaxQueued = 200
+
+// A Queue has the fleet times of a host's passes that wait for their numbers, by the host's own numbers.
+type Queue map[uint64]int64
+
+// Covers reports whether it has all that a report asks for.
+func (q Queue) Covers(r Report) bool {
+	for pass := r.Decided + 1; pass <= r.Wanted; pass++ {
+		if _, found := q[pass]; !found {
+			return false
+		}
+	}
+	return true
+}
+
+// InTurn cuts a report down to the passes that came no later than those that wait in other queues, by epoch.
+func (b *Book) InTurn(r Report, queues map[uint64]Queue) Report {
+	for epoch, queue := range queues {
+		next, waits := queue[b.Hosts[epoch].Through+1]
+		if !waits || epoch == r.Epoch || b.Hosts[epoch].Lost {
+			continue
+		}
+		last := r.Decided
+		for last < r.Wanted && queues[r.Epoch][last+1] <= next {
+			last++
+		}
+		r.Wanted = last
+	}
+	return r
+}
