@@ -43,7 +43,7 @@ func TestSystemCallsWakeInTimeForAFastClock(t *testing.T) {
 	if os.Geteuid() != 0 && proc.YamaScope() != 0 {
 		t.Skip("needs root, to see a thread's system call")
 	}
-	r, program := newSite(t), rig.Program(rig.Lull(), "e2e/adopt/testdata/poller")
+	r, program := newSite(t), rig.Program(rig.Lull(), "e2e/adopt/testdata/longpoll")
 	r.start(nil, "--", program)
 	pid := r.process(func(p api.Process) bool { return p.Executable == program }).PID
 	for _, wait := range []struct {
