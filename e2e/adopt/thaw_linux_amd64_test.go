@@ -72,7 +72,7 @@ func TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced(t *testing.T
 
 func TestAServiceThatReadsNoClockGoesOnIfNoAgentComes(t *testing.T) {
 	w := pauseWorker(t)
-	rig.Check(t, unix.Kill(w.host.Pid, unix.SIGSTOP)) // or it would start the next
+	rig.Halt(t, w.host.Pid) // or it would start the next
 	rig.Check(t, unix.Kill(w.agent, unix.SIGKILL))
 	rig.Check(t, unix.Kill(w.host.Pid, unix.SIGKILL))
 	w.awaitWork()

@@ -107,3 +107,16 @@ func TestMineTellsOfAPassThatDroppedItsContext(t *testing.T) {
 		})
 	}
 }
+
+func TestMineWithNoConditionTellsOfADroppedContextAndListsTheNextPass(t *testing.T) {
+	f := start(t)
+	ada := f.Invite("ada", api.RoleDebug)
+	set(ada, "main.leaf", "--mine", "--log", "{name}")
+	f.send("/detached/a", "Lull-Tag", "ada")
+	f.send("/here/b", "Lull-Tag", "ada")
+	rig.Until(t, "each pass is listed or told of", func() bool { return f.accountedFor() == 2 })
+	f.expect("b")
+	if faults := f.breakpoints()[0].Faults; len(faults) != 1 || !strings.Contains(faults[0].Reason, "dropped its context") {
+		t.Errorf("the owner is told %+v", faults)
+	}
+}

@@ -17,7 +17,8 @@ func TestABreakpointMayFinishBeforeBreakReturns(t *testing.T) {
 		slow, _ = idle.AgentPID(t.Context())
 		return slow > 0
 	})
-	rig.Check(t, errors.Join(idle.Signal(syscall.SIGSTOP), syscall.Kill(slow, syscall.SIGSTOP))) // break waits for it, and its watchdog must not replace it
+	rig.Halt(t, idle.Pid) // or it would replace the agent
+	rig.Halt(t, slow)     // break waits for it
 	resume := func() error { return errors.Join(syscall.Kill(slow, syscall.SIGCONT), idle.Signal(syscall.SIGCONT)) }
 	defer func() { _ = resume() }()
 	set := make(chan error, 1)
