@@ -1,4 +1,6 @@
-# The hits of a host that never returned went with the coordinator's database
+# A dead host's hits go with the coordinator's database, until they have a backup
+
+Open, though only until the backup is made.
 
 Known from [recovery](../recovery.md). A host died after its hit was listed. The database was then lost, and `lull hits` listed only the other host's.
 
@@ -12,3 +14,4 @@ Known from [recovery](../recovery.md). A host died after its hit was listed. The
 **Left.** From a host's death until its backup is made, its hits have one copy.
 
 **Test.** TestHitsOfAHostThatLeftOutliveTheDatabase in e2e/sharing.
+TestHitsOfAHostThatHasJustDiedOutliveTheDatabase there does not wait for the backup, and is an expected failure. It showed the loss in 4 runs of 5.

@@ -1,4 +1,6 @@
-# Snapshots went with the coordinator's disk
+# A snapshot goes with the coordinator's disk, until it has a backup
+
+Open, though only until the backup is made.
 
 Known from the manual, which said that `snapshots` was their only copy.
 
@@ -21,3 +23,4 @@ A backup never changes, and an agent names its own as it joins. The coordinator 
 The `sources` folder has no backup, so a restored plain build that runs nowhere lacks [what is read from its source](brief-plain-build-loses-variables.md).
 
 **Test.** TestASnapshotOutlivesTheCoordinatorsDisk, TestASnapshotsBackupMovesWhenItsHostLeaves and TestADiscardedSnapshotDoesNotComeBack in e2e/sharing, TestOnlyALostSnapshotIsRestored, and the tests of `coordinator/backup`.
+TestANewSnapshotOutlivesTheCoordinatorsDisk in e2e/sharing does not wait for the backup, and is an expected failure. It showed the loss in 5 runs of 5.
