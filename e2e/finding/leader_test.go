@@ -16,13 +16,21 @@ import (
 
 // A process keeps 16 copies, so most of these passes have none.
 func TestMineListsNoUncopiedPassOfALeaderForAStranger(t *testing.T) {
+	leadForAStranger(t, "/follow/stranger")
+}
+
+func TestMineListsNoUncopiedPassForAStrangerWithADeepContext(t *testing.T) {
+	leadForAStranger(t, "/deep/follow/stranger")
+}
+
+func leadForAStranger(t *testing.T, strangersPath string) {
 	f := start(t)
 	ada := f.Invite("ada", api.RoleDebug)
 	set(ada, "main.leaf", "--mine", "--log", "{name}")
 	f.withoutAgent(func() {
 		for range 40 {
 			var follower sync.WaitGroup
-			follower.Go(func() { f.send("/follow/stranger") })
+			follower.Go(func() { f.send(strangersPath) })
 			f.send("/lead/own", "Lull-Tag", "ada")
 			follower.Wait()
 		}
@@ -42,14 +50,22 @@ func (f *fleet) accountedFor() int {
 	return passes
 }
 
-// The owner's connection is older than the stranger's, so its stack has nothing that the stranger's left.
 func TestMineListsUncopiedPassesWhileAStrangerIsServed(t *testing.T) {
+	passBesideAStranger(t, "/here/own")
+}
+
+func TestMineListsUncopiedPassesWithADeepContext(t *testing.T) {
+	passBesideAStranger(t, "/deep/here/own")
+}
+
+// The owner's connection is older than the stranger's, so its stack has nothing that the stranger's left.
+func passBesideAStranger(t *testing.T, ownersPath string) {
 	f := start(t)
 	ada := f.Invite("ada", api.RoleDebug)
 	connection := &http.Transport{MaxConnsPerHost: 1}
 	defer connection.CloseIdleConnections()
 	sendOwn := func() {
-		request := rig.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+f.address+"/here/own", nil))
+		request := rig.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+f.address+ownersPath, nil))
 		request.Header.Set("Lull-Tag", "ada")
 		response, err := connection.RoundTrip(request)
 		rig.Check(t, err)

@@ -10,7 +10,7 @@ Only a handler with none is marked as proven. If one that is in doubt gets no co
 
 **Not taken.** Dropping every uncopied pass is simpler, but loses the owner's floods and spoils their hit counts. A new operation of the stub would be smaller, but running services keep their stub.
 
-**Cost.** The search runs at each of the owner's passes in a handler; its time was not measured. It takes about half of a trap's room for conditions, and a condition that needs that room goes without it.
-The process cannot tell a live word from one that an earlier goroutine left on the stack, and follows a context for 24 parents. So some of the owner's own uncopied passes are only counted.
+**Cost.** The search runs at each of the owner's passes in a handler; its time was not measured. It takes some of a trap's room for conditions, and a condition that needs that room goes without it.
+The process cannot tell a live word from one that an earlier goroutine left on the stack. So some of the owner's own uncopied passes are only counted.
 
 **Tests.** `TestMineListsNoUncopiedPassOfALeaderForAStranger` and `TestMineListsUncopiedPassesWhileAStrangerIsServed` in e2e/finding.

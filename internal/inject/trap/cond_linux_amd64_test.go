@@ -189,6 +189,19 @@ func TestLongSearchFails(t *testing.T) {
 	}
 }
 
+func TestFollowEndsAtZeroOrInACircle(t *testing.T) {
+	t.Parallel()
+	x := start(t)
+	countDown := cond.Follow(cond.Const(1000), func(n *cond.Expr) *cond.Expr { return cond.Offset(n, -1) })
+	endsAtOne := cond.Equal(cond.Const(1), countDown)
+	if modelled, err := new(cond.Machine).Eval(endsAtOne); modelled != 1 || err != nil || !x.holds(endsAtOne, "main.work", "work", 1, 1) {
+		t.Errorf("it did not end at 1; the model gives %d, %v", modelled, err)
+	}
+	if x.holds(cond.Follow(cond.Const(1), func(n *cond.Expr) *cond.Expr { return n }), "main.work", "work", 1, 1) || x.Faults(0)[cond.TooLong] != 1 {
+		t.Errorf("the faults are %v", x.Faults(0))
+	}
+}
+
 // maps fills the target's maps, and returns the addresses of the elements under a key in each.
 func (x *target) maps(size uint64) (byNumber func(*cond.Expr) *cond.Expr, byName func(cond.String) *cond.Expr) {
 	answer := strings.NewReader(x.ask("maps", size))

@@ -19,10 +19,6 @@ import (
 const (
 	wordBytes      = 8
 	contextMethods = 4
-	// searchedParents is how far up a context is followed. The machine has no loop for it, so each takes room.
-	searchedParents = 24
-	// tooDeep stands for the request of a context with more parents than that.
-	tooDeep = 1
 )
 
 // mayBeDisputed is false only if the goroutine has no context of another request that is still being served.
@@ -34,12 +30,12 @@ func mayBeDisputed(exe *elf.File, woven token.Binary) *cond.Expr {
 		handler := wordAt(request, int64(unsafe.Offsetof(abi.LullInbound{}.Handler)))
 		isServed := cond.And(cond.Equal(servedBy(woven, handler), request), isHandler(woven, handler))
 		isOwn := cond.Equal(request, servedBy(woven, cond.Reg(cond.G)))
-		return cond.And(request, cond.Or(cond.Equal(request, cond.Const(tooDeep)), cond.And(cond.Not(isOwn), isServed)))
+		return cond.And(request, cond.And(cond.Not(isOwn), isServed))
 	}
 	found := cond.Find(pairs, func(i *cond.Expr) *cond.Expr {
 		return cond.Let(threadWord(i), func(table *cond.Expr) *cond.Expr {
 			return cond.And(mayBeAddress(table), cond.Let(cond.Let(cond.Offset(i, 1), threadWord), func(data *cond.Expr) *cond.Expr {
-				disputes := cond.And(mayBeContexts(exe, table), cond.Let(requestIn(data, searchedParents), isAnothers))
+				disputes := cond.And(mayBeContexts(exe, table), cond.Let(requestIn(data), isAnothers))
 				return cond.And(mayBeAddress(data), cond.Try(disputes, cond.Const(0))) // what cannot be read is no request's context
 			}))
 		})
@@ -85,14 +81,16 @@ func mayBeContexts(exe *elf.File, table *cond.Expr) *cond.Expr {
 	})
 }
 
-// requestIn is token.RequestIn, which may also give tooDeep.
-func requestIn(context *cond.Expr, parents int) *cond.Expr {
-	if parents < 0 {
-		return cond.Const(tooDeep)
+// requestIn is token.RequestIn, with the condition's steps as its limit. Once they are spent, the whole search fails.
+func requestIn(context *cond.Expr) *cond.Expr {
+	isCarrier := func(context *cond.Expr) *cond.Expr {
+		return cond.Equal(cond.BitXor(wordAt(context, 2*wordBytes), wordAt(context, 3*wordBytes)), cond.Const(abi.LullSeal))
 	}
-	return cond.Let(context, func(context *cond.Expr) *cond.Expr {
-		seal, request := wordAt(context, 2*wordBytes), wordAt(context, 3*wordBytes)
-		inCarrier := cond.If(cond.Equal(cond.BitXor(seal, request), cond.Const(abi.LullSeal)), request, requestIn(wordAt(context, wordBytes), parents-1))
-		return cond.If(wordAt(context, 0), inCarrier, cond.Const(0))
+	last := cond.Follow(context, func(context *cond.Expr) *cond.Expr {
+		hasParent := cond.And(wordAt(context, 0), cond.Not(isCarrier(context)))
+		return cond.If(hasParent, wordAt(context, wordBytes), cond.Const(0))
+	})
+	return cond.Let(last, func(last *cond.Expr) *cond.Expr {
+		return cond.If(cond.And(wordAt(last, 0), isCarrier(last)), wordAt(last, 3*wordBytes), cond.Const(0))
 	})
 }

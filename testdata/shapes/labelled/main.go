@@ -80,6 +80,7 @@ func main() {
 	mux.Handle("/l/Call", server)
 	mux.HandleFunc("/here/{name}", func(_ http.ResponseWriter, r *http.Request) { leaf(r.Context(), r.PathValue("name")) })
 	mux.HandleFunc("/{way}/{name}", handOver)
+	mux.Handle("/deep/{way}/{name}", deepen(http.StripPrefix("/deep", mux)))
 	mux.Handle("/grpc/{name}", relay(rpc.Addr()))
 	mux.Handle("/nested/{name}", relay(plain.Addr()))
 	mux.HandleFunc("/panic/{name}", fail)
@@ -127,6 +128,18 @@ func handOver(_ http.ResponseWriter, r *http.Request) {
 		go j.run()
 	}
 	<-j.done
+}
+
+// deepen gives a request's context as many parents as a great deal of middleware would.
+func deepen(next http.Handler) http.HandlerFunc {
+	type key int
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx := r.Context()
+		for i := range 300 {
+			ctx = context.WithValue(ctx, key(i), i)
+		}
+		next.ServeHTTP(w, r.WithContext(ctx))
+	}
 }
 
 // relay calls gRPC with the metadata that the query has.

@@ -62,6 +62,14 @@ func Let(x *Expr, body func(x *Expr) *Expr) *Expr {
 // Each round takes RoundSteps of the condition's MaxSteps.
 func Find(n *Expr, body func(i *Expr) *Expr) *Expr { return bind(OpFind, n, body) }
 
+// Follow is the last of x, next(x), next(next(x)) and so on, before a zero. It cannot be stored.
+// Each round takes steps as one of Find does, which ends a circle.
+func Follow(x *Expr, next func(x *Expr) *Expr) *Expr {
+	return bind(opFollow, x, func(x *Expr) *Expr {
+		return Find(Const(1), func(*Expr) *Expr { return next(x) })
+	})
+}
+
 // bind picks a name above all that the body binds, so that none hides it.
 func bind(op Op, x *Expr, body func(*Expr) *Expr) *Expr {
 	name := node(OpName, 0)

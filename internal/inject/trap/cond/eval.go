@@ -41,7 +41,7 @@ const (
 
 func (v *evaluation) eval(e *Expr) (uint64, error) {
 	switch e.op {
-	case OpAnd, OpOr, OpIf, OpLet, OpFind:
+	case OpAnd, OpOr, OpIf, OpLet, OpFind, opFollow:
 		x, err := v.eval(e.in[0])
 		if err != nil {
 			return 0, err
@@ -108,6 +108,14 @@ func (v *evaluation) control(e *Expr, x uint64) (uint64, error) {
 		return v.eval(e.in[2])
 	case e.op == OpLet:
 		return v.body(e, x)
+	case e.op == opFollow:
+		for {
+			next, err := v.body(e, x)
+			if next == 0 || err != nil {
+				return x, err
+			}
+			x = next
+		}
 	case e.op != OpFind:
 		return v.eval(e.in[1])
 	}

@@ -21,7 +21,7 @@ type Expr struct {
 
 func node(op Op, arg uint64, in ...*Expr) *Expr {
 	e := &Expr{op: op, arg: arg, in: in}
-	if op == OpLet || op == OpFind {
+	if op == OpLet || op == OpFind || op == opFollow {
 		e.names = arg
 	}
 	for _, operand := range in {
