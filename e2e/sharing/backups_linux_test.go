@@ -135,6 +135,25 @@ func TestASnapshotsBackupMovesWhenItsHostLeaves(t *testing.T) {
 	c.awaitPrint(id, "word")
 }
 
+func TestAHostThatLeavesGivesBackALostSnapshot(t *testing.T) {
+	c := startCounters(t)
+	id := c.takeSnapshot("word")
+	_, holder, other := c.awaitBackup(id, "")
+	c.killMembers(holder)
+	crashAgent(t, other)
+	c.loseDisk()
+	rig.Until(t, "only the other host is awaited", func() bool {
+		_, err := c.Run(t.Context(), "snapshots")
+		return err != nil && strings.Contains(err.Error(), "host "+other.Name) && !strings.Contains(err.Error(), holder.Name)
+	})
+	fleettest.Stop(holder.Process)
+	rig.Check(t, other.Restart())
+	if got := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(got) != 1 {
+		t.Fatalf("the snapshots are %+v", got)
+	}
+	c.awaitPrint(id, "word")
+}
+
 func TestADiscardedSnapshotDoesNotComeBack(t *testing.T) {
 	c := startCounters(t)
 	discarded := c.takeSnapshot("discarded")

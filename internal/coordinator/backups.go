@@ -43,7 +43,7 @@ func openBackups(f *fleet, binaries *builds.Store, counts *counts.Counts) (b *ba
 	b.ofNotes = &backup.Kind{Name: "notes", Items: b.notebook.items, Restore: b.notebook.restore, Replaces: true, Small: true}
 	b.ofBuilds = &backup.Kind{Name: "build", Items: b.buildItems, Restore: b.restoreBuild, MayDrop: f.hasEveryHit}
 	b.ofHits = &backup.Kind{Name: "hits", Items: b.hitItems, Restore: func(from *bufio.Reader) error { return f.hits.Restore(from) }, Replaces: true}
-	b.ofSnapshots = &backup.Kind{Name: "snapshot", Items: b.snapshotItems, Restore: f.snapshots.Restore, MayRestore: b.mayRestoreSnapshots}
+	b.ofSnapshots = &backup.Kind{Name: "snapshot", Items: b.snapshotItems, Restore: f.snapshots.Restore, MayRestore: b.mayRestoreSnapshots, MayRescue: b.hasReadNotesAndBuilds}
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, any host will do
 	b.Keeper, err = backup.New(backup.Config{
 		Hosts: f.hosts, Identity: f.tickets.OwnFleet(), Key: f.tickets.issuer.Key("backups"), Boot: strings.TrimSpace(string(boot)),
@@ -80,6 +80,9 @@ func (b *backups) noteRemovals(ctx context.Context) {
 func (b *backups) takeOver(ctx context.Context, link *hosts.Link) {
 	b.Leaving(link)
 	b.notebook.look()
+	if slices.Contains(b.Unread(b.ofSnapshots), link.Name) {
+		b.awaitReadable(ctx, b.ofNotes, b.ofBuilds) // or else the flush would pass over its snapshots
+	}
 	b.flush(ctx, b.kinds()...)
 }
 
@@ -118,8 +121,10 @@ func (b *backups) snapshotItems() (items []backup.Item, _ error) {
 // mayRestoreSnapshots waits for their binaries, and for every host, since any may know that one was discarded.
 func (b *backups) mayRestoreSnapshots() bool {
 	orders := b.fleet.orders.Get()
-	return !roster.LacksRoster(orders.Orders) && len(b.fleet.recoveries.Unheard(orders, b.fleet.hosts))+len(b.Unread(b.ofNotes))+len(b.Unread(b.ofBuilds)) == 0
+	return !roster.LacksRoster(orders.Orders) && len(b.fleet.recoveries.Unheard(orders, b.fleet.hosts)) == 0 && b.hasReadNotesAndBuilds()
 }
+
+func (b *backups) hasReadNotesAndBuilds() bool { return len(b.unread(b.ofNotes, b.ofBuilds)) == 0 }
 
 // awaitSnapshots waits a little for those that are on their way.
 func (b *backups) awaitSnapshots(ctx context.Context) {

@@ -50,6 +50,8 @@ type Kind struct {
 	Restore func(*bufio.Reader) error
 	// MayRestore and MayDrop, if they are set, put those off.
 	MayRestore, MayDrop func() bool
+	// MayRescue, if it is set, overrules MayRestore for a host that is leaving, which gives no later chance.
+	MayRescue func() bool
 	// Replaces says that an item takes the place of earlier ones, which stay until it has its backup.
 	Replaces bool
 	// Small items are copied even while the fleet is paused.

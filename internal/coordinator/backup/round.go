@@ -71,8 +71,9 @@ func (k *Keeper) restoreAll(ctx context.Context, kind *Kind) (read bool) {
 		}
 	})
 	for _, p := range all {
-		var due bool
-		if k.locked(func() { due = k.isNews(p.name) && p.mayCall(p.name) }); due && allows(kind.MayRestore) {
+		var due, leaving bool
+		k.locked(func() { due, leaving = k.isNews(p.name) && p.mayCall(p.name), p.leaving })
+		if due && (allows(kind.MayRestore) || leaving && kind.MayRescue != nil && kind.MayRescue()) {
 			k.restore(ctx, kind, p)
 			k.changed.Broadcast()
 			read = true
