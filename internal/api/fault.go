@@ -5,11 +5,17 @@ import (
 	"strings"
 )
 
-// A Fault counts the passes on which a condition could not be evaluated, for one reason. They are not hits.
+// A Fault counts the passes on which a condition could not be evaluated, or that were given up, for one reason. They are not hits.
 type Fault struct {
 	Reason string `json:"reason"`
 	Passes int    `json:"passes"`
 }
+
+// The reasons for which passes are given up, whatever their condition.
+const (
+	WaitedOnLostDisk    = "they waited on a disk that was lost"
+	WaitedOnLeavingHost = "they still waited on a host as it left"
+)
 
 // Limits on the faults of one breakpoint. A reason may have a service's values in it.
 const (

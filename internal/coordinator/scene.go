@@ -115,7 +115,7 @@ func (c *fleet) noSnapshot(hit string) error {
 	case missing != "" && (record.Kind == api.HitSnapshot || record.Kind == api.HitStop): // a stop may have been kept
 		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot here: %s", hit, missing)
 	case record.Kind == api.HitSnapshot:
-		return rpc.Errorf(rpc.NotFound, "the snapshot of hit %s is gone: it expired, was discarded, or made room for newer ones", hit)
+		return rpc.Errorf(rpc.NotFound, "the snapshot of hit %s is gone: it expired, was discarded, made room for newer ones, or had no backup left when the coordinator lost its disk", hit)
 	}
 	return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot, so only its own stack can be read; take one with `break --snapshot` or `continue --keep`", hit)
 }

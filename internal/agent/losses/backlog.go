@@ -40,7 +40,7 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 				lost -= l.comeAgain[breakpoint]
 			}
 			if lost > 0 {
-				l.chargeFault(breakpoint, api.Fault{Reason: "they waited on a disk that was lost", Passes: lost})
+				l.chargeFault(breakpoint, api.Fault{Reason: api.WaitedOnLostDisk, Passes: lost})
 				l.charge(breakpoint, lost)
 			}
 		}
@@ -67,7 +67,7 @@ func (l *Table) GiveUpWaiting() {
 	defer l.mu.Unlock()
 	for _, backlog := range l.counts.Backlogs {
 		for breakpoint, waiting := range backlog.Waiting {
-			l.chargeFault(breakpoint, api.Fault{Reason: "they still waited on a host as it left", Passes: waiting})
+			l.chargeFault(breakpoint, api.Fault{Reason: api.WaitedOnLeavingHost, Passes: waiting})
 			l.charge(breakpoint, waiting)
 		}
 		clear(backlog.Waiting)

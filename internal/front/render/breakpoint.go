@@ -89,6 +89,9 @@ func Fault(fault api.Fault) string {
 	if fault.Passes == 1 {
 		passes = "1 pass"
 	}
+	if fault.Reason == api.WaitedOnLostDisk || fault.Reason == api.WaitedOnLeavingHost {
+		return fmt.Sprintf("it gave up %s: %s", passes, fault.Reason)
+	}
 	return fmt.Sprintf("its condition could not be evaluated on %s: %s", passes, fault.Reason)
 }
 

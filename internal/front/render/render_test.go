@@ -15,6 +15,14 @@ func text(show func(*Printer)) string {
 	return b.String()
 }
 
+func TestPassesThatWereGivenUpBlameNoCondition(t *testing.T) {
+	for _, reason := range []string{api.WaitedOnLostDisk, api.WaitedOnLeavingHost} {
+		if got := Fault(api.Fault{Reason: reason, Passes: 3}); got != "it gave up 3 passes: "+reason {
+			t.Errorf("it says %q", got)
+		}
+	}
+}
+
 func TestStack(t *testing.T) {
 	frame := func(hop int, process string, goroutine int64, function string) api.Frame {
 		return api.Frame{
