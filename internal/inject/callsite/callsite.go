@@ -37,6 +37,8 @@ type Text struct {
 	Starts  []uint64 // known starts of functions, in order
 	// Skips, if it is set, says that the function with an address is not to be searched.
 	Skips func(address uint64) bool
+	// Wary gives a function that may have a jump table only sites of one instruction, which nothing can jump into.
+	Wary bool
 }
 
 type instruction struct {
@@ -69,6 +71,9 @@ func (t Text) Find(wanted func(Call) bool) (sites []Site, missed []uint64) {
 				continue
 			}
 			s, ok := t.siteAt(function, i, targets)
+			if ok && t.Wary && t.mayHaveJumpTable(function, from, to) {
+				ok = s.Call == len(s.Code) && s.Call == function[i-1].Len
+			}
 			if last := len(sites) - 1; ok && (last < 0 || sites[last].Address+uint64(len(sites[last].Code)) <= s.Address) {
 				sites = append(sites, s)
 			} else {
@@ -77,6 +82,19 @@ func (t Text) Find(wanted func(Call) bool) (sites []Site, missed []uint64) {
 		}
 		at = to
 	}
+}
+
+// mayHaveJumpTable reports whether a function has an indirect jump, or goes on in
+// another part, hot or cold, which may have one.
+func (t Text) mayHaveJumpTable(function []instruction, from, to int) bool {
+	return slices.ContainsFunc(function, func(inst instruction) bool {
+		offset, direct := inst.Args[0].(x86asm.Rel)
+		if !direct {
+			return inst.Op == x86asm.JMP
+		}
+		target := inst.at + inst.Len + int(offset)
+		return inst.Op != x86asm.CALL && (target < from || target >= to)
+	})
 }
 
 // markFarTargets marks whatever anything that looks like a long jump leads to. That

@@ -38,7 +38,7 @@ func (img *image) findOwnCalls(exe io.ReaderAt, goCode span, nameOf func(symbol)
 	if err != nil {
 		return nil, err
 	}
-	text := callsite.Text{Address: img.text.Addr, Code: code, Starts: make([]uint64, len(img.functions))}
+	text := callsite.Text{Address: img.text.Addr, Code: code, Starts: make([]uint64, len(img.functions)), Wary: true}
 	for i, f := range img.functions {
 		text.Starts[i] = f.start
 	}
@@ -47,7 +47,8 @@ func (img *image) findOwnCalls(exe io.ReaderAt, goCode span, nameOf func(symbol)
 			name := nameOf(f)
 			begins := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
 			compiled := goCode.Start <= addr && addr < goCode.End && strings.Contains(name, ".") && !strings.HasSuffix(name, ".abi0")
-			return compiled || slices.ContainsFunc(signalPath, begins) || slices.ContainsFunc(leftAlone, begins) ||
+			cold := strings.Contains(name, ".cold") // the jump table of its hot part may lead into it
+			return compiled || cold || slices.ContainsFunc(signalPath, begins) || slices.ContainsFunc(leftAlone, begins) ||
 				slices.ContainsFunc(img.guarded, func(g guarded) bool { return g.addr == f.start })
 		})
 	}
@@ -66,7 +67,7 @@ func readOwnCalls(r io.ReaderAt) ([]callsite.Site, error) {
 		return nil, nil
 	}
 	code, err := section.Data()
-	sites, _ := callsite.Text{Address: section.Addr, Code: code, Starts: callsite.FunctionStarts(f)}.Find(mayBeGuarded)
+	sites, _ := callsite.Text{Address: section.Addr, Code: code, Starts: callsite.FunctionStarts(f), Wary: true}.Find(mayBeGuarded)
 	return sites, err
 }
 
