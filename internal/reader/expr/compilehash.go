@@ -18,12 +18,32 @@ func (c *compiler) hashInProcess(m types.Type, key operand) hashCode {
 	size := c.Size(key.typ)
 	// The compiler writes the hasher of any other key, and has that call the sanitizers, which need a goroutine.
 	runtimeHashes := has(key.typ, types.IsString) || c.isPlain(key.typ)
-	if size == 0 || size > cond.MaxDepth*wordSize || !runtimeHashes && (!isPlainOrText(key.typ) || c.isSanitized()) {
+	if size == 0 || size > cond.MaxDepth*wordSize || !runtimeHashes && (!isPlainOrText(key.typ) || hasherStack(key.typ) > maxHasherStack || c.isSanitized()) {
 		c.fail(ErrNotInStub)
 		return func(seed *cond.Expr) *cond.Expr { return seed }
 	}
 	hasher, words := cond.Load(cond.Offset(c.descriptorCode(m), hasherAt), wordSize), c.packed(key, 0, size)
 	return func(seed *cond.Expr) *cond.Expr { return cond.Hash(hasher, seed, words...) }
+}
+
+// maxHasherStack is what the stub allows a hasher (hasherStackBytes), less room for the runtime's part.
+// Beyond that, it would take a fault for the service's own.
+const maxHasherStack = 768
+
+// hasherStack bounds the frames of the hashers that the compiler writes for a key, one for each level of nesting.
+func hasherStack(typ types.Type) int {
+	const frame, perField = 64, 16 // without optimization
+	switch typ := typ.Underlying().(type) {
+	case *types.Array:
+		return frame + hasherStack(typ.Elem())
+	case *types.Struct:
+		deepest := 0
+		for field := range typ.Fields() {
+			deepest = max(deepest, hasherStack(field.Type()))
+		}
+		return frame + perField*typ.NumFields() + deepest
+	}
+	return 0
 }
 
 // isPlainOrText reports whether a key's type has no floats or interfaces.
