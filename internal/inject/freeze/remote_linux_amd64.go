@@ -21,6 +21,8 @@ import (
 const (
 	holderBeat  = 250 * time.Millisecond
 	missedBeats = 20
+	// One that a signal has stopped is not merely slow. It must end before the clock goes on without its processes.
+	stoppedBeats = 6
 )
 
 // A remote is an agent's way to its holder.
@@ -97,15 +99,24 @@ func (r *remote) call(method string, reply any, pids ...int) error {
 func (r *remote) await(call *rpc.Call) error {
 	beats := time.NewTicker(holderBeat)
 	defer beats.Stop()
-	for missed := 0; ; {
+	return r.awaitCounting(call, beats.C)
+}
+
+func (r *remote) awaitCounting(call *rpc.Call, beats <-chan time.Time) error {
+	for missed, stopped := 0, 0; ; {
 		select {
 		case <-call.Done:
 			if errors.Is(call.Error, rpc.ServerError(ErrNotFrozen.Error())) {
 				return ErrNotFrozen
 			}
 			return call.Error
-		case <-beats.C:
-			if missed++; missed == missedBeats {
+		case <-beats:
+			if stat, err := proc.ReadStat(r.process.Pid); err == nil && stat.State == 'T' {
+				stopped++
+			} else {
+				stopped = 0
+			}
+			if missed++; missed == missedBeats || stopped == stoppedBeats {
 				_ = r.process.Kill()
 			}
 		}
