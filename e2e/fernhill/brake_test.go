@@ -4,11 +4,13 @@ package fernhill
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -63,10 +65,13 @@ func TestFirstBreakpointDoesNotSlowSmallHosts(t *testing.T) {
 		t.Errorf("the services noticed: %v", verdict.Problems)
 	}
 	t.Logf("with %.2f cores idle, the first breakpoint put the clock %v behind", idle, more)
+	var slowed error
 	if more > 50*time.Millisecond {
-		if idle < coreToSpare {
-			t.Skip("the cores were full before lull did anything")
-		}
-		t.Error("the hosts had room, and still the clock was slowed")
+		slowed = fmt.Errorf("with %.2f cores idle, the first breakpoint put the clock %v behind", idle, more)
+	}
+	if idle < coreToSpare {
+		knownbug.Expect(t, "first-breakpoint-brakes", slowed)
+	} else if slowed != nil {
+		t.Error(slowed)
 	}
 }

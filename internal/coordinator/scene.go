@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -172,7 +173,12 @@ func (s scene) pick(name, group string) (picked []api.Process, err error) {
 // gapFor returns the segment that stands for a caller which could not be read. It fails if a snapshot has the caller, but cannot be read now.
 func (s scene) gapFor(incarnation uint64, err error) (api.Segment, error) {
 	if s.kept == nil {
-		return s.missing(s.hosts.Find(incarnation), err), nil
+		process := s.hosts.Find(incarnation)
+		gap := s.missing(process, err)
+		if gap.Frames[0].Gap == api.GapNotRead && !errors.Is(err, context.Canceled) { // the gap has no room for the reason
+			slog.Warn("cannot read a caller", "process", process.Name, "error", err)
+		}
+		return gap, nil
 	}
 	switch member := s.member(incarnation); {
 	case member.Gap != "":

@@ -32,7 +32,7 @@ The test failed on another machine, 3.2 s behind. Four busy loops on its eight c
 
 **Failed attempt.** No brake for sending at all, nor for one change of the breakpoints. In `go run ./bench/harm --kinds none,quiet --length 3s`, on a noisy machine, 12 of 12 runs then had aborts. With the brake 6 of 12 had, as many as with no breakpoint.
 
-**The test.** So a host with no idle core must brake, and there the test was wrong. It now reads the kernel's idle time before the `break`. With under 1.25 cores idle, a slowed clock makes it skip, once it has checked that the services noticed nothing.
+**The test.** So a host with no idle core must brake, and there the test was wrong. It now reads the kernel's idle time before the `break`. With under 1.25 cores idle, a slowed clock is an expected failure, though the services must still notice nothing. That asks less than before: lull's own load counts against the idle cores.
 `TestShortageGoesByIdleCores` and `TestTheReadingOfBuildsDoesNotTakeAHostsRoom` are new.
 
 **Cost.** A host that had an idle core, and fills up within 13 s of a new breakpoint, sends builds with no brake. So does one with 1 to 1.5 cores idle.

@@ -9,7 +9,7 @@ the hold that the dead agent left runs out. Outside a pause it ends with its age
 
 **Tests.** `TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced` and the three beside it in `e2e/adopt`.
 
-**Cost.** One more process on each host, and a call over a socket for each freeze, thaw and reading of registers.
+**Cost.** One more process on each host, and a call over a socket for each freeze, thaw and reading of registers. In three runs of 40 stops at f42bcb4, against 8092e76, the median from a hit to the last stop was 0.7 to 0.9 ms (0.6 to 0.8), and to a full stack 30 to 31 ms (27 to 28), at worst 68 (39). Those include every other fix.
 
 **Left.** Such a thread still runs until the next agent freezes it if the freezer itself is killed, or if `lull agent` is stopped in good order and started again within the pause.
 
