@@ -104,5 +104,7 @@ func (a *hitService) recordStop(p *visit) (whole bool) {
 	if stack.Images() > p.record.Revision {
 		attach(&p.record, stack)
 	}
-	return err == nil && !slices.ContainsFunc(stack, func(part image.Part) bool { return part.Gap == string(api.GapUnreachable) })
+	return err == nil && !slices.ContainsFunc(stack, func(part image.Part) bool {
+		return part.Gap == string(api.GapUnreachable) || part.Gap == string(api.GapTooLate) // its host may have been slow to freeze it
+	})
 }

@@ -32,8 +32,11 @@ type Image struct {
 	Entry uint64 `cbor:"2,keyasint"`
 	// Plugins has the bias of each plugin in the build.
 	Plugins []uint64 `cbor:"20,keyasint,omitempty"`
-	// Thread is the thread at a breakpoint. It is nil for a caller, whose goroutines all wait.
+	// Thread is the thread at a breakpoint. It is nil for a caller.
 	Thread *Thread `cbor:"3,keyasint,omitempty"`
+	// Busy has the threads of the request's other goroutines that a pause found running, and Detours is for them.
+	Busy    []Thread `cbor:"31,keyasint,omitempty"`
+	Detours Detours  `cbor:"32,keyasint,omitempty"`
 	// Goroutine is the id of the first of the request's goroutines, which Chain lists.
 	Goroutine int64 `cbor:"9,keyasint,omitempty"`
 	// Stacks has the addresses of those that stayed where they were while they were copied.
@@ -70,7 +73,7 @@ func (m *Image) SureTrace() string {
 	return m.Chain.ProvenTrace()
 }
 
-// A Thread is the state of a thread just before a breakpoint's instruction.
+// A Thread is the state of a thread just before a breakpoint's instruction, or where a pause found it.
 type Thread struct {
 	G       uint64     `cbor:"1,keyasint"` // the address of its goroutine
 	PC      uint64     `cbor:"2,keyasint"`
@@ -80,6 +83,22 @@ type Thread struct {
 	Depth int `cbor:"5,keyasint,omitempty"`
 	// Line, if not zero, is the one that the thread's branch leads into.
 	Line int `cbor:"20,keyasint,omitempty"`
+	// InKernel means that only the PC and the stack pointer are known.
+	InKernel bool `cbor:"21,keyasint,omitempty"`
+}
+
+// Detours say, by PC, where a thread that is in a trap's code would be without it.
+type Detours map[uint64]Detour
+
+// A Detour is such a place, and what has to be added to the stack pointer.
+type Detour struct{ PC, Pushed uint64 }
+
+// Original is trap.Process.Original.
+func (d Detours) Original(pc, sp uint64) (uint64, uint64) {
+	if detour, found := d[pc]; found {
+		return detour.PC, sp + detour.Pushed
+	}
+	return pc, sp
 }
 
 // A Range is Size bytes of a process's addresses.

@@ -19,10 +19,10 @@ const (
 
 // A Dump is one frozen process. Its lists of ranges are of whole pages.
 type Dump struct {
-	Identity target.Identity   `json:"identity"`
-	Parked   []target.Thread   `json:"parked"`
-	Threads  []target.Frozen   `json:"threads"`
-	Detours  map[uint64]Detour `json:"detours"` // by PC
+	Identity target.Identity `json:"identity"`
+	Parked   []target.Thread `json:"parked"`
+	Threads  []target.Frozen `json:"threads"`
+	Detours  image.Detours   `json:"detours"`
 	// Copied has the pages in the order in which the chunks have them.
 	Copied []image.Range `json:"copied"`
 	// These are in order. A page that is only Mapped was not captured.
@@ -36,9 +36,6 @@ type Dump struct {
 	Chunks []Block `json:"chunks"`
 	Base   Block   `json:"base"` // the process's Dump at an earlier step
 }
-
-// A Detour says where a thread that is in a trap's code would be without it.
-type Detour struct{ PC, Pushed uint64 }
 
 // Size counts the bytes that were copied.
 func (d *Dump) Size() int { return int(SizeOf(d.Copied)) }

@@ -237,10 +237,7 @@ func (p *Process) Thread(hit trap.Hit) (target.Thread, error) {
 
 // Original implements target.Process.
 func (p *Process) Original(pc, sp uint64) (uint64, uint64) {
-	if detour, found := p.dump.Detours[pc]; found {
-		return detour.PC, sp + detour.Pushed
-	}
-	return pc, sp
+	return p.dump.Detours.Original(pc, sp)
 }
 
 // Source implements target.Process.

@@ -7,7 +7,7 @@ import (
 	"lull.example/lull/internal/inject/trap"
 )
 
-// A Copy is an image as a Process. Its only thread is the one at a breakpoint, if it has one.
+// A Copy is an image as a Process. Its only threads are those of its request.
 type Copy struct {
 	*image.Image
 	Incarnation uint64
@@ -22,6 +22,32 @@ const floatsStart, floatsEnd = 160, 160 + 16*16
 func (t Thread) Copied() image.Thread {
 	r := &t.Registers
 	return image.Thread{G: r.G(), PC: r.PC, General: r.General, Float: r.Float[floatsStart:floatsEnd], Depth: t.Depth, Line: t.Line}
+}
+
+// Copied returns a thread as an image keeps it.
+func (f Frozen) Copied() image.Thread {
+	copied := Thread{Registers: f.Registers}.Copied()
+	copied.InKernel = f.InKernel
+	return copied
+}
+
+func registersOf(copied image.Thread) trap.Registers {
+	r := trap.Registers{General: copied.General, PC: copied.PC}
+	copy(r.Float[floatsStart:floatsEnd], copied.Float)
+	return r
+}
+
+// Detours returns all that Original would say, as a copy keeps it.
+func (p *Local) Detours() image.Detours {
+	detours := image.Detours{}
+	if p.Traps != nil {
+		for _, pc := range p.Traps.Detoured() {
+			if original, pushed := p.Original(pc, 0); original != pc {
+				detours[pc] = image.Detour{PC: original, Pushed: pushed}
+			}
+		}
+	}
+	return detours
 }
 
 // Identity implements Process.
@@ -41,10 +67,7 @@ func (c *Copy) Thread(hit trap.Hit) (Thread, error) {
 	if copied == nil {
 		return Thread{}, trap.ErrNotParked
 	}
-	t := Thread{Hit: hit, Depth: copied.Depth, Line: copied.Line}
-	t.Registers.General, t.Registers.PC = copied.General, copied.PC
-	copy(t.Registers.Float[floatsStart:floatsEnd], copied.Float)
-	return t, nil
+	return Thread{Hit: hit, Registers: registersOf(*copied), Depth: copied.Depth, Line: copied.Line}, nil
 }
 
 // Parked implements Process.
@@ -56,10 +79,15 @@ func (c *Copy) Parked() []Thread {
 }
 
 // Frozen implements Process.
-func (*Copy) Frozen() ([]Frozen, error) { return nil, nil }
+func (c *Copy) Frozen() (threads []Frozen, _ error) {
+	for _, copied := range c.Busy {
+		threads = append(threads, Frozen{registersOf(copied), copied.InKernel})
+	}
+	return threads, nil
+}
 
 // Original implements Process.
-func (*Copy) Original(pc, sp uint64) (uint64, uint64) { return pc, sp }
+func (c *Copy) Original(pc, sp uint64) (uint64, uint64) { return c.Detours.Original(pc, sp) }
 
 // Source implements Process.
 func (c *Copy) Source(query SourceQuery) (string, error) {

@@ -214,7 +214,7 @@ func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last
 	var rest snapshot.Dump
 	var reads errgroup.Group
 	reads.Go(func() (err error) {
-		rest.Parked, rest.Detours = m.Local.Parked(), detoursOf(m.Local)
+		rest.Parked, rest.Detours = m.Local.Parked(), m.Local.Detours()
 		rest.Threads, err = m.Local.Frozen()
 		return err
 	})
@@ -260,18 +260,6 @@ func (a *Copies) rootsOf(m *members.Member, request hostapi.DumpRequest) (roots 
 		return ranges
 	}
 	return slices.Concat(starts(goroutines), records, objects, starts(others))
-}
-
-func detoursOf(process *target.Local) map[uint64]snapshot.Detour {
-	detours := map[uint64]snapshot.Detour{}
-	if process.Traps != nil {
-		for _, pc := range process.Traps.Detoured() {
-			if original, pushed := process.Original(pc, 0); original != pc {
-				detours[pc] = snapshot.Detour{PC: original, Pushed: pushed}
-			}
-		}
-	}
-	return detours
 }
 
 // lend puts a copy under a name, and reports whether it was made for this call.

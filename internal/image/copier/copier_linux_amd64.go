@@ -90,6 +90,9 @@ type copying struct {
 	inHeap    uint64
 	lastArena struct{ index, record uint64 }
 	stacks    []*stack
+
+	frozen []target.Frozen // all the threads, once a busy goroutine has needed them
+	busy   []image.Thread
 }
 
 // scratch is the part of a copying that the next one reuses.
@@ -246,7 +249,7 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options, 
 			options.Traced(m.Chain)
 		}
 		if pages == nil && !options.StacksOnly {
-			c.addWaiting(m.Chain, g.addr)
+			c.addChain(m.Chain, g.addr, options.Frozen)
 		}
 	}
 	if m.Goroutine = int64(g.id); options.StacksOnly {
@@ -262,14 +265,10 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options, 
 
 // addServed adds the goroutine for which a thread runs on its system stack, and returns it.
 func (c *copying) addServed(system goroutine) goroutine {
-	const threadBytes = 512 // of a runtime.m, which has its goroutines near the start
-	thread := slices.Clone(c.keep(system.thread, threadBytes))
-	for ; len(thread) >= wordSize; thread = thread[wordSize:] {
-		if addr := wordOf(thread, 0); c.arenaOf(addr) != 0 {
-			if g := c.readGoroutine(&c.data, addr); g.thread == system.thread && g.id != 0 {
-				c.stacks = append(c.stacks, c.readStack(g, nil))
-				return g
-			}
+	for _, g := range c.goroutinesOf(system.thread) {
+		if g.id != 0 {
+			c.stacks = append(c.stacks, c.readStack(g, nil))
+			return g
 		}
 	}
 	return system
@@ -314,13 +313,17 @@ func (c *copying) trace(m *image.Image, g goroutine, s *stack) (err error) {
 	return nil
 }
 
-// addWaiting adds the stacks of a chain's goroutines, but for one and any that is running.
-func (c *copying) addWaiting(chain token.Chain, except uint64) {
+// addChain adds the stacks of a chain's goroutines, but for one and any that may move meanwhile.
+func (c *copying) addChain(chain token.Chain, except uint64, frozen bool) {
 	const maxGoroutines = 64
 	all := slices.Concat(chain.Goroutines, chain.Between)
 	for _, named := range all[:min(len(all), maxGoroutines)] {
-		if g := c.readGoroutine(&c.data, named.Addr); named.Addr != except && g.id == named.ID && g.waits() {
+		switch g := c.readGoroutine(&c.data, named.Addr); {
+		case named.Addr == except || g.id != named.ID:
+		case g.waits():
 			c.stacks = append(c.stacks, c.readStack(g, nil))
+		case frozen:
+			c.addBusy(g)
 		}
 	}
 }
@@ -361,7 +364,7 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 			return !slices.ContainsFunc(stacks, func(s *stack) bool { return s.addr == g.Addr })
 		})
 	}
-	if c.addWaiting(chain, 0); !isWhole(c.stacks) {
+	if c.addChain(chain, 0, options.Frozen); !isWhole(c.stacks) {
 		return nil, ErrMoved
 	}
 	if options.Traced != nil {

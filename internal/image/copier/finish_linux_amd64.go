@@ -67,6 +67,9 @@ func (c *copying) finish(m *image.Image, options Options, readAgain bool, stays 
 		m.Memory.Changed = slices.DeleteFunc(m.Memory.Changed, image.Range{Addr: s.addr, Size: c.g.Size}.Contains)
 		m.Stacks = append(m.Stacks, s.addr)
 	}
+	if err := c.addBusyThreads(m); err != nil {
+		return nil, err
+	}
 	identity := c.mem.IdentityNow()
 	m.Clock = identity.Clock
 	m.Build, m.Entry, m.Plugins, m.Running = string(identity.Build), identity.Entry, identity.Plugins, !options.Frozen

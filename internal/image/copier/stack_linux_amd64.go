@@ -62,7 +62,7 @@ func (g goroutine) waits() bool {
 // A stack is the copy of one goroutine's.
 type stack struct {
 	goroutine
-	thread *image.Thread // nil unless it is at a breakpoint
+	thread *image.Thread // nil unless it is at a breakpoint, or was frozen on this stack
 	used   image.Range
 	words  []stackWord
 	roots  []image.Root // with their slots as indexes of words
@@ -77,11 +77,10 @@ type stackWord struct {
 	wanted bool   // what it points to is in the queue
 }
 
-const maxFrames = 1000
+const maxFrames, minStackRoom = 1000, 256 << 10
 
 // readStack copies a stack from sp up, and works out which of its words are live.
 func (c *copying) readStack(g goroutine, thread *image.Thread) *stack {
-	const minStackRoom = 256 << 10
 	if thread != nil {
 		g.sp, g.pc = thread.General[registerSP], thread.PC
 	}

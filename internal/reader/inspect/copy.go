@@ -6,7 +6,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap"
-	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/token"
 )
 
@@ -14,7 +13,7 @@ import (
 func (p *Process) AtCopy(m *image.Image, detail api.Detail) (api.Segment, error) {
 	framesOf := func(g token.Goroutine) ([]api.Frame, error) {
 		if !slices.Contains(m.Stacks, g.Addr) {
-			return nil, stack.NoGoroutineError(g.ID)
+			return nil, image.ErrNotCaptured // it was alive, or the chain would not have it
 		}
 		return p.Frames(g, detail)
 	}
