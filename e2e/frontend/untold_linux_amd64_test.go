@@ -105,12 +105,10 @@ func TestStopThatAColleaguesStepTakesInIsToldToItsOwner(t *testing.T) {
 	defer bob.kill()
 	bob.press(fmt.Sprintf("break pricing shop.go:%d --times 1\r", quoteLine+1), "on pricing", "(lull) ")
 	bob.press("wait\r")
+	undo := rig.FillDisk(t, s.pidOf("coordinator", 0)) // so the hit is listed only after the step has been shown
 	s.Do("next")
-	rig.Until(t, "the step is shown", func() bool { // before the stop is told, or after
-		bob.mu.Lock()
-		defer bob.mu.Unlock()
-		return strings.Contains(bob.unread, "Stepped")
-	})
+	bob.shows("Stepped")
+	undo()
 	s.Do("continue")
 	equal(t, "the price", price(), "43")
 	bob.shows("let go")

@@ -29,16 +29,21 @@ func (u user) running() map[int]string {
 	return found
 }
 
-// kill kills the one process of the user's that runs a command of lull, other than spared.
-func (u user) kill(command string, spared int) {
+// pidOf finds the one process of the user's that runs a command of lull, other than spared.
+func (u user) pidOf(command string, spared int) int {
 	u.T.Helper()
 	for pid, line := range u.running() {
 		if pid != spared && strings.HasPrefix(line, rig.Lull()+" "+command+" ") {
-			rig.Check(u.T, syscall.Kill(pid, syscall.SIGKILL))
-			return
+			return pid
 		}
 	}
 	u.T.Fatalf("no lull %s among %v", command, u.running())
+	return 0
+}
+
+func (u user) kill(command string, spared int) {
+	u.T.Helper()
+	rig.Check(u.T, syscall.Kill(u.pidOf(command, spared), syscall.SIGKILL))
 }
 
 // awkward has a service that cleans up when asked to, and one that leaves a process in another session.

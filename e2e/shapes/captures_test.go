@@ -16,8 +16,11 @@ import (
 	"time"
 
 	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/inject/trap"
 )
 
 // startCheckout returns the address of the first service, and the line to capture in the group "till".
@@ -108,7 +111,8 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 	f.Admin.Refused("256KB", "break", "till", line, "--capture", "--capture-size", "lots")
 }
 
-// A thread that waited for its callers as long as their size allows would take 200 ms at nearly every try.
+// A thread that waited for its callers as long as their size allows would take 200 ms. A busy machine can stretch
+// any request, or slow the clock and so shorten it, so the wait that the agent has granted is checked too.
 func TestALargeCaptureWaitsLittleForAStalledCoordinator(t *testing.T) {
 	t.Parallel()
 	f, _, address, line := startCheckout(t)
@@ -124,7 +128,11 @@ func TestALargeCaptureWaitsLittleForAStalledCoordinator(t *testing.T) {
 	}
 	request()
 
-	lead := 0
+	processes := rig.Ask[api.Status](f.Admin, "status").Processes
+	till := processes[slices.IndexFunc(processes, func(p api.Process) bool { return p.Name == "till" })]
+	traps := members.RunDir(rig.Must(os.ReadFile(home.Home(f.Host(till.Host).Home).LastRunDir()))).TrapFile(till.Incarnation)
+
+	lead, isJudged, parks := 0, false, uint32(0)
 	rig.Until(t, "most captured requests are answered within 200 ms", func() bool {
 		f.Admin.Do("break", "till", line, "--capture", "--capture-size", "4MB")
 		defer f.Admin.Do("clear", "--all")
@@ -134,12 +142,23 @@ func TestALargeCaptureWaitsLittleForAStalledCoordinator(t *testing.T) {
 		})
 		rig.Halt(t, f.Coordinator.Pid)
 		defer func() { rig.Check(t, f.Coordinator.Signal(syscall.SIGCONT)) }()
-		if took := request(); took < 200*time.Millisecond {
+		began := time.Now()
+		took := request()
+		unseen := time.Since(began) - took // no less than what a slow clock has left out
+		uses, granted, err := trap.LastExtension(traps)
+		rig.Check(t, err)
+		if uses > parks && granted > 0 { // the agent came while the thread was there
+			if granted-unseen > 32*time.Millisecond {
+				t.Fatalf("the thread could wait for %v, of which the clock left out %v at most", granted, unseen)
+			}
+			isJudged = isJudged || unseen < 100*time.Millisecond
+		}
+		if parks = uses; took < 200*time.Millisecond {
 			lead++
 		} else {
 			lead--
 			t.Log("one took ", took)
 		}
-		return lead == 2
+		return lead >= 2 && isJudged
 	})
 }

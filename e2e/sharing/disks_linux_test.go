@@ -14,15 +14,6 @@ import (
 	"lull.example/lull/internal/home"
 )
 
-// fill makes every write of a daemon to its database fail, until it is undone. That needs no privilege, as a small file system would.
-func fill(t *testing.T, pid int) (undo func()) {
-	limit := func(bytes uint64) {
-		rig.Check(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil))
-	}
-	limit(8192)
-	return func() { limit(unix.RLIM_INFINITY) }
-}
-
 func (c counters) awaitStatus(what string, test func(api.Status) bool) {
 	c.T.Helper()
 	rig.Until(c.T, what, func() bool {
@@ -47,7 +38,7 @@ func (c counters) stopOnce(word string) string {
 func TestHitCountsAreExactOnAFullDisk(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "% 3")
-	defer fill(t, rig.Must(c.Hosts[0].AgentPID(t.Context())))()
+	defer rig.FillDisk(t, rig.Must(c.Hosts[0].AgentPID(t.Context())))()
 	for i := range 30 {
 		<-c.send(i%2, "word", "")
 	}
@@ -61,7 +52,7 @@ func TestAHostWithAFullDiskGoesOn(t *testing.T) {
 	c := startCounters(t)
 	file, pid := home.Home(c.Hosts[0].Home).AgentDB(), rig.Must(c.Hosts[0].AgentPID(t.Context()))
 	c.Admin.Do("break", "counter", "main.serve") // first, since the limit holds for its room in /dev/shm too
-	undo := fill(t, pid)
+	undo := rig.FillDisk(t, pid)
 	id := c.stopOnce("precious")
 	if hits := awaitHits(c.Admin, 1); len(hits) != 1 || c.Admin.Print("word", "--hit", id) != `"precious"` {
 		t.Errorf("got %+v", hits)
@@ -79,7 +70,7 @@ func TestAHostWithAFullDiskGoesOn(t *testing.T) {
 func TestACoordinatorWithAFullDiskGoesOn(t *testing.T) {
 	c := startCounters(t)
 	file := home.Home(c.Coordinator.Home).CoordinatorDB()
-	undo := fill(t, c.Coordinator.Pid)
+	undo := rig.FillDisk(t, c.Coordinator.Pid)
 	c.Admin.Do("break", "counter", "main.serve")
 	id := c.stopOnce("precious")
 	rig.Until(t, "the list of hits says what it lacks", func() bool {
@@ -133,7 +124,7 @@ func TestDamageThatIsFoundLater(t *testing.T) {
 // Each session begins with hits that the coordinator cannot store.
 func TestCountsGoOnThoughTheCoordinatorCannotCatchUp(t *testing.T) {
 	c := startCounters(t)
-	defer fill(t, c.Coordinator.Pid)()
+	defer rig.FillDisk(t, c.Coordinator.Pid)()
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	<-c.send(0, "refused", "")
 	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), `-1","breakpoint"`)

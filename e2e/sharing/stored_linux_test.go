@@ -22,7 +22,7 @@ func hasFrame(stack api.Stack, function string) bool {
 func TestAStopThatTheDiskRefusesSaysSo(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve")
-	defer fill(t, c.Coordinator.Pid)()
+	defer rig.FillDisk(t, c.Coordinator.Pid)()
 	reply := c.send(0, "word", "")
 	if hit := c.Admin.Wait(); !hit.Storing {
 		t.Errorf("the stop is %+v", hit)
@@ -140,7 +140,7 @@ func TestAnEmptyDatabasePrunesNoBuild(t *testing.T) {
 func TestHitsThatNoDiskTakesAreSaidToBeMissing(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
-	undoHost, undo := fill(t, rig.Must(c.Hosts[0].AgentPID(t.Context()))), fill(t, c.Coordinator.Pid)
+	undoHost, undo := rig.FillDisk(t, rig.Must(c.Hosts[0].AgentPID(t.Context()))), rig.FillDisk(t, c.Coordinator.Pid)
 	<-c.send(0, "word", "")
 	rig.Until(t, "the list says what it lacks", func() bool {
 		_, err := c.Run(t.Context(), "hits")

@@ -8,6 +8,7 @@ Found by a model tester of the core.
 
 **Fix.** A thread waits 32 ms of fleet time at most, which is about what a first capture of the usual size may take. After 10 ms the agent asks for the brake, which makes that about 100 ms of real time, and the delayed reply 80 more. It grants the wait bit by bit, so a stall of the agent itself adds nothing. Letting the thread go after its own copy was not enough: that copy had the same 200 ms.
 
-**Test.** `TestALargeCaptureWaitsLittleForAStalledCoordinator` in e2e/shapes. On a full machine it can pass without the fix, since the brake then stops the clock with the coordinator.
+**Test.** `TestALargeCaptureWaitsLittleForAStalledCoordinator` in e2e/shapes. It first went by the request's time alone, and on a full machine passed without the fix, since the brake then stopped the clock
+with the coordinator. It now also reads the wait that the agent granted: beside bursts of busy loops, 6 runs of 6 failed without the fix, and none with it.
 
 **Cost.** A large capture that takes over 10 ms slows the fleet's clock for about a second. Where the clock cannot be slowed, more of them are cut short, and say so.

@@ -8,6 +8,6 @@ Found by a model tester of the clients.
 
 **Fix.** Only a stop that the user holds counts, as in the editor's adapter.
 
-**Test.** TestStopThatAColleaguesStepTakesInIsToldToItsOwner. Without the fix it passes if the hit happens to arrive before the step.
+**Test.** TestStopThatAColleaguesStepTakesInIsToldToItsOwner. The coordinator's disk is full until the step has been shown, so the hit cannot arrive first.
 
 **Cost.** None.

@@ -63,6 +63,17 @@ func (p *Process) ExtendBy(hit Hit, wait time.Duration) bool {
 	return slot != nil
 }
 
+// LastExtension looks into a process's file, for a test that a busy machine must not sway. It returns
+// how many threads have had the first seat, and the time that was last added to the wait there.
+func LastExtension(path string) (uses uint32, extra time.Duration, err error) {
+	m, err := openFile(path)
+	if err != nil {
+		return 0, 0, err
+	}
+	uses, extra = m.parks[0].uses, time.Duration(m.parks[0].extra.Load())
+	return uses, extra, m.close()
+}
+
 // Release gives up a hit's claim on its thread, which goes on once every hit
 // with the same Park has been released. It reports whether the thread was still
 // parked. Releasing a hit twice does no harm.
