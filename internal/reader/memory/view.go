@@ -1,11 +1,14 @@
 package memory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/target"
 )
@@ -18,6 +21,9 @@ const (
 // MaxReadTime is the longest that one call may spend reading a process. Tests raise it.
 var MaxReadTime = 5 * time.Second
 
+// slowestRead is how many times longer it may take while it waits for a core or for its host.
+const slowestRead = 8
+
 var (
 	errNilPointer = errors.New("nil pointer dereference")
 	errTooSlow    = fmt.Errorf("reading took longer than the limit of %v: ask for a smaller part", MaxReadTime)
@@ -29,16 +35,17 @@ type View struct {
 	File *File
 	Relocation
 
-	target   target.Process
-	deadline time.Time
-	reads    int
-	refused  int
-	failure  error
+	target    target.Process
+	began     time.Time
+	cpuBefore time.Duration // at the first look at the clocks, or 0
+	reads     int
+	refused   int
+	failure   error
 }
 
 // NewView begins a reading of a process that runs a file.
 func NewView(process target.Process, file *File, relocation Relocation) *View {
-	return &View{File: file, Relocation: relocation, target: process, deadline: time.Now().Add(MaxReadTime)}
+	return &View{File: file, Relocation: relocation, target: process, began: time.Now()}
 }
 
 // Identity is the process's.
@@ -52,7 +59,7 @@ func (m *View) Refused() int { return m.refused }
 
 // Read reads the bytes as the process has them, with no word relocated.
 func (m *View) Read(buf []byte, addr uint64) error {
-	if m.reads++; m.reads%1024 == 0 && time.Now().After(m.deadline) {
+	if m.reads++; m.reads%1024 == 0 && m.isOverdue() {
 		m.failure = errTooSlow
 	}
 	if m.failure != nil {
@@ -89,7 +96,16 @@ func (m *View) ReadAt(buf []byte, addr int64) (int, error) {
 }
 
 // Renew gives the reading all of its time again.
-func (m *View) Renew() { m.deadline = time.Now().Add(MaxReadTime) }
+func (m *View) Renew() { m.began, m.cpuBefore = time.Now(), 0 }
+
+// isOverdue spares a small reading that has only waited: a reader yields its cores to any service.
+func (m *View) isOverdue() bool {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // without it, the longer limit holds
+	cpu, took := time.Duration(now.Nano()), time.Since(m.began)
+	m.cpuBefore = cmp.Or(m.cpuBefore, cpu)
+	return min(took, cpu-m.cpuBefore) > MaxReadTime || took > slowestRead*MaxReadTime
+}
 
 // Word reads one as the symbols would have it.
 func (m *View) Word(addr uint64) (uint64, error) {
