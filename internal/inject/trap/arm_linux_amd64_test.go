@@ -109,7 +109,9 @@ func TestHotLoopCanBePreemptedAndProfiled(t *testing.T) {
 	x.ask("profile")
 	x.ask("spin", 2)
 	must.Happen(t, "the loop runs", func() bool { return slices.Max(new(x.Faults(0))[:]) > 1000 })
-	x.ask("collect", 200)
+	for range 200 { // each waits for the loop's threads to get a core, so only one that never ends is a hang
+		x.ask("collect", 1)
+	}
 	x.ask("stop")
 	if x.Head() != 0 {
 		t.Errorf("a faulting condition gave %d hits", x.Head())

@@ -195,7 +195,7 @@ func TestCopiesHaveTheStacksOfTheFrozenProcess(t *testing.T) {
 	for _, command := range []string{"request 2", "fanout", "poller", "loops", "pool"} {
 		x.send(command)
 		hit, _ := x.next()
-		time.Sleep(20 * time.Millisecond) // the other goroutines reach their waits
+		x.awaitWaitingCallers()
 		r := x.copyHit(hit, copier.Options{})
 		frames := r.Frames
 		for link := r.Caller; !link.IsZero(); link = r.Caller {

@@ -85,6 +85,21 @@ func TestLinksLeadToCallers(t *testing.T) {
 	}
 }
 
+// awaitWaitingCallers waits until the handlers and clients above a hit in work have blocked. They may get a core only after the hit.
+func (x *subject) awaitWaitingCallers() {
+	x.t.Helper()
+	isOnItsWay := func(stack api.GoroutineStack) bool {
+		names := strings.Fields(outline(stack.Frames))
+		isCaller := !slices.Contains(names, "work") && (slices.Contains(names, "serve") || slices.Contains(names, "call"))
+		return isCaller && !slices.Contains([]string{"select", "chan receive", "sync.WaitGroup.Wait"}, stack.State)
+	}
+	must.Happen(x.t, "the callers wait", func() bool {
+		x.freeze()
+		defer x.thaw()
+		return !slices.ContainsFunc(must.Get(x.Goroutines()), isOnItsWay)
+	})
+}
+
 func TestWaitingGoroutinesAreShown(t *testing.T) {
 	t.Parallel()
 	for command, want := range map[string]string{
@@ -97,6 +112,7 @@ func TestWaitingGoroutinesAreShown(t *testing.T) {
 		x.arm(trap.Capture, mark("work"), "")
 		x.send(command)
 		hit, _ := x.next()
+		x.awaitWaitingCallers()
 		x.freeze()
 		segment := x.copyHit(hit, copier.Options{}).Segment
 		equal(t, command, outline(x.callers(segment)), want)
