@@ -39,6 +39,8 @@ type Text struct {
 	Skips func(address uint64) bool
 	// Wary gives a function that may have a jump table only sites of one instruction, which nothing can jump into.
 	Wary bool
+	// Data, if it is set, is searched for the jump tables of such functions instead.
+	Data []Data
 }
 
 type instruction struct {
@@ -51,6 +53,7 @@ type instruction struct {
 func (t Text) Find(wanted func(Call) bool) (sites []Site, missed []uint64) {
 	targets := make([]bool, len(t.Code)+1)
 	markFarTargets := sync.OnceFunc(func() { t.markFarTargets(targets) }) // most code has no SYSCALL
+	tableTargets := sync.OnceValue(t.tableTargets)
 	for at := 0; ; {
 		skip := bytes.Index(t.Code[at:], []byte(Syscall))
 		if skip < 0 {
@@ -62,6 +65,11 @@ func (t Text) Find(wanted func(Call) bool) (sites []Site, missed []uint64) {
 			continue
 		}
 		function := t.decode(from, to, targets)
+		if t.Data != nil && t.mayHaveJumpTable(function, from, to) {
+			for i, isTarget := range tableTargets()[from:to] {
+				targets[from+i] = targets[from+i] || isTarget
+			}
+		}
 		for i, inst := range function {
 			if inst.Op != x86asm.SYSCALL || inst.Len != len(Syscall) || !isCode(function[:i]) {
 				continue

@@ -60,7 +60,11 @@ func readObject(r io.ReaderAt) (*object, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.sites, o.missed = callsite.Text{Address: section.Addr, Code: code, Starts: callsite.FunctionStarts(file)}.Find(mayWait)
+	data, err := callsite.ReadData(file)
+	if err != nil {
+		return nil, err
+	}
+	o.sites, o.missed = callsite.Text{Address: section.Addr, Code: code, Starts: callsite.FunctionStarts(file), Data: data}.Find(mayWait)
 	for i, s := range o.sites {
 		if i == 0 || s.Address/pageSize > o.sites[i-1].Address/pageSize+1 {
 			o.runs = append(o.runs, nil)

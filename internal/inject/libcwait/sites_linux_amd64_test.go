@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -74,4 +76,23 @@ func FuzzFindSites(f *testing.F) {
 			end = s.Address + uint64(max(len(s.Code), s.Call+call.Len))
 		}
 	})
+}
+
+func TestASwitchThatJumpsToJustBeforeAWait(t *testing.T) {
+	for name, flags := range map[string][]string{"addresses": {"-fno-pie", "-static"}, "offsets": {"-fpie", "-static-pie"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if archive, _ := command(t, "gcc", "-print-file-name=libc.a").Output(); !bytes.Contains(archive, []byte("/")) {
+				t.Skip("there is no static C library")
+			}
+			program := filepath.Join(t.TempDir(), "switch")
+			if out, err := command(t, "gcc", append(flags, "-o", program, "testdata/switch.c")...).CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+			lines := start(t, newPage(t, 0), exec.Command(program), true) // which fails if some wait is not hooked
+			if lines.Scan(); lines.Text() != "1 1" {
+				t.Errorf("it printed %q", lines.Text())
+			}
+		})
+	}
 }
