@@ -20,7 +20,7 @@ import (
 func (c counters) loseDisk() {
 	h := home.Home(c.Coordinator.Home)
 	c.Coordinator.Crash()
-	for _, path := range []string{h.CoordinatorDB(), h.Snapshots(), h.Builds()} {
+	for _, path := range []string{h.CoordinatorDB(), h.Snapshots(), h.Builds(), h.Sources()} {
 		rig.Check(c.T, os.RemoveAll(path))
 	}
 	rig.Check(c.T, c.Coordinator.Restart())
@@ -93,6 +93,14 @@ func wholeList[List any](c counters, command string) (list List) {
 	return list
 }
 
+// awaitAllBut waits until the list of snapshots lacks only the word of one of the two hosts.
+func (c counters) awaitAllBut(absent, present *fleettest.Host) {
+	rig.Until(c.T, "only the other host is awaited", func() bool {
+		_, err := c.Run(c.T.Context(), "snapshots")
+		return err != nil && strings.Contains(err.Error(), "host "+absent.Name) && !strings.Contains(err.Error(), present.Name)
+	})
+}
+
 func TestASnapshotOutlivesTheCoordinatorsDisk(t *testing.T) {
 	c := startCounters(t)
 	const secret = "only-the-service-has-this"
@@ -142,10 +150,7 @@ func TestAHostThatLeavesGivesBackALostSnapshot(t *testing.T) {
 	c.killMembers(holder)
 	crashAgent(t, other)
 	c.loseDisk()
-	rig.Until(t, "only the other host is awaited", func() bool {
-		_, err := c.Run(t.Context(), "snapshots")
-		return err != nil && strings.Contains(err.Error(), "host "+other.Name) && !strings.Contains(err.Error(), holder.Name)
-	})
+	c.awaitAllBut(other, holder)
 	fleettest.Stop(holder.Process)
 	rig.Check(t, other.Restart())
 	if got := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(got) != 1 {

@@ -1,12 +1,14 @@
 package sharing
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
 )
 
 func TestAPlainBuildsCaptureIsReadAfterItsProcessAndItsReader(t *testing.T) {
@@ -25,5 +27,30 @@ func TestAPlainBuildsCaptureIsReadAfterItsProcessAndItsReader(t *testing.T) {
 	c.awaitStatus("the host and a reader are back", func(s api.Status) bool { return !s.Hosts[0].Silent && len(s.Readers) > 0 })
 	if later := c.Admin.Do("stack", "--locals", "--all", "--hit", id); later != shown {
 		t.Errorf("the capture was\n%s\nand is now\n%s", shown, later)
+	}
+}
+
+func TestAPlainBuildsSourceOutlivesTheCoordinatorsDisk(t *testing.T) {
+	t.Parallel()
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
+	host := c.Hosts[0]
+	member, address := c.launch(host, "plain", rig.Program("go", "e2e/sharing/testdata/counter"))
+	c.Admin.Do("break", "counter", "main.relay", "--snapshot")
+	<-sendTo(address+"/"+address, "word", "")
+	id := awaitHits(c.Admin, 1)[0].ID
+	rig.Until(t, "the host has the snapshot, its binary and both parts of its source", func() bool {
+		return len(backupsOn(host, "snapshot")) == 1 && len(backupsOn(host, "build")) == 3
+	})
+	shown := c.Admin.Do("stack", "--locals", "--all", "--hit", id)
+	crashAgent(t, host) // the next one does not know where the source was
+	fleettest.Stop(member)
+	rig.Check(t, os.RemoveAll(home.Home(host.Home).AgentBuilds()))
+	c.loseDisk()
+	rig.Check(t, host.Restart())
+	wholeList[api.SnapshotList](c, "snapshots")
+	wholeList[api.HitList](c, "hits")
+	c.awaitStatus("a reader is back", func(s api.Status) bool { return len(s.Readers) > 0 })
+	if later := c.Admin.Do("stack", "--locals", "--all", "--hit", id); later != shown {
+		t.Errorf("the snapshot was\n%s\nand is now\n%s", shown, later)
 	}
 }

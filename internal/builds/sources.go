@@ -28,6 +28,9 @@ const (
 	LibrarySource SourcePart = ".libraries"
 )
 
+// SourceParts has them all.
+var SourceParts = []SourcePart{OwnSource, LibrarySource}
+
 func (s Sources) path(id target.BuildID, part SourcePart) string {
 	return filepath.Join(string(s), string(id)+string(part))
 }
@@ -40,7 +43,30 @@ func (s Sources) Has(id target.BuildID, part SourcePart) bool {
 
 // Keep stores the files that find has, unless it fails.
 func (s Sources) Keep(id target.BuildID, part SourcePart, files []target.SourceQuery, find func(target.SourceQuery) (text string, found bool, err error)) error {
-	if len(files) == 0 || !id.IsValid() || s.Has(id, part) {
+	if len(files) == 0 {
+		return nil
+	}
+	return s.put(id, part, func(to io.Writer) error { return pack(to, files, find) })
+}
+
+// Save writes a part's archive, for Restore.
+func (s Sources) Save(id target.BuildID, part SourcePart, to io.Writer) error {
+	archive, err := os.Open(s.path(id, part))
+	if err != nil {
+		return err
+	}
+	defer archive.Close()
+	_, err = io.Copy(to, archive)
+	return err
+}
+
+// Restore stores what Save wrote, unless the part is here.
+func (s Sources) Restore(id target.BuildID, part SourcePart, from io.Reader) error {
+	return s.put(id, part, func(to io.Writer) error { _, err := io.Copy(to, from); return err })
+}
+
+func (s Sources) put(id target.BuildID, part SourcePart, fill func(io.Writer) error) error {
+	if !id.IsValid() || s.Has(id, part) {
 		return nil
 	}
 	if err := statefile.MakeFolder(string(s)); err != nil {
@@ -51,7 +77,14 @@ func (s Sources) Keep(id target.BuildID, part SourcePart, files []target.SourceQ
 		return err
 	}
 	defer draft.Close()
-	archive, size := zip.NewWriter(draft), 0
+	if err := fill(draft); err != nil {
+		return err
+	}
+	return draft.Commit(s.path(id, part))
+}
+
+func pack(to io.Writer, files []target.SourceQuery, find func(target.SourceQuery) (string, bool, error)) error {
+	archive, size := zip.NewWriter(to), 0
 	for _, file := range files {
 		text, found, err := find(file)
 		if size += len(text); found && size <= maxSourceBytes {
@@ -64,15 +97,12 @@ func (s Sources) Keep(id target.BuildID, part SourcePart, files []target.SourceQ
 			return err
 		}
 	}
-	if err := archive.Close(); err != nil {
-		return err
-	}
-	return draft.Commit(s.path(id, part))
+	return archive.Close()
 }
 
 // Get returns a file, or fails with fs.ErrNotExist.
 func (s Sources) Get(id target.BuildID, file string) (string, error) {
-	for _, part := range []SourcePart{OwnSource, LibrarySource} {
+	for _, part := range SourceParts {
 		if text, err := s.read(id, part, file); !errors.Is(err, fs.ErrNotExist) {
 			return text, err
 		}

@@ -27,18 +27,19 @@ const (
 	awayTime = time.Second
 )
 
-// backups says what only the coordinator has: snapshots, the hits of hosts that are not here, the binaries of both, and the notes.
+// backups says what only the coordinator has: snapshots, the hits of hosts that are not here, the binaries and source of both, and the notes.
 type backups struct {
 	*backup.Keeper
 	fleet    *fleet
 	binaries *builds.Store
+	sources  builds.Sources
 	notebook *notebook
 
 	ofNotes, ofBuilds, ofHits, ofSnapshots *backup.Kind
 }
 
-func openBackups(f *fleet, binaries *builds.Store, counts *counts.Counts) (b *backups, err error) {
-	b = &backups{fleet: f, binaries: binaries}
+func openBackups(f *fleet, binaries *builds.Store, sources builds.Sources, counts *counts.Counts) (b *backups, err error) {
+	b = &backups{fleet: f, binaries: binaries, sources: sources}
 	b.notebook = &notebook{fleet: f, counts: counts, stayers: b.stayers}
 	b.ofNotes = &backup.Kind{Name: "notes", Items: b.notebook.items, Restore: b.notebook.restore, Replaces: true, Small: true}
 	b.ofBuilds = &backup.Kind{Name: "build", Items: b.buildItems, Restore: b.restoreBuild, MayDrop: f.hasEveryHit}
@@ -185,8 +186,25 @@ func (b *backups) buildItems() (items []backup.Item, _ error) {
 			item.Write = func(to io.Writer) error { return b.saveBuild(id, to) }
 		}
 		items = append(items, item)
+		for _, part := range builds.SourceParts {
+			items = append(items, b.sourceItem(id, part))
+		}
 	}
 	return items, err
+}
+
+// sourceItem goes with the binaries, so that it is back before any snapshot that is read with it.
+func (b *backups) sourceItem(id target.BuildID, part builds.SourcePart) backup.Item {
+	item := backup.Item{Key: string(id) + string(part)}
+	if b.sources.Has(id, part) {
+		item.Write = func(to io.Writer) error {
+			if _, err := fmt.Fprintln(to, item.Key); err != nil {
+				return err
+			}
+			return b.sources.Save(id, part, to)
+		}
+	}
+	return item
 }
 
 func (b *backups) saveBuild(id target.BuildID, to io.Writer) error {
@@ -201,9 +219,18 @@ func (b *backups) saveBuild(id target.BuildID, to io.Writer) error {
 
 func (b *backups) restoreBuild(from *bufio.Reader) error {
 	line, err := from.ReadString('\n')
-	id := target.BuildID(strings.TrimSpace(line))
-	if err != nil || b.binaries.Sync(id) == nil {
+	if err != nil {
 		return err
+	}
+	key := strings.TrimSpace(line)
+	for _, part := range builds.SourceParts {
+		if build, isSource := strings.CutSuffix(key, string(part)); isSource {
+			return b.sources.Restore(target.BuildID(build), part, from)
+		}
+	}
+	id := target.BuildID(key)
+	if b.binaries.Sync(id) == nil {
+		return nil
 	}
 	if err := b.binaries.Put(id, func(file *os.File) error { _, err := from.WriteTo(file); return err }); err != nil {
 		return err

@@ -150,7 +150,7 @@ func serve(ctx context.Context, config Config) (err error) {
 	if c.copier, err = newAuditCopier(c.fleet, lastAudited); err != nil {
 		return err
 	}
-	if c.backups, err = openBackups(c.fleet, binaries, c.breakpoints.counts); err != nil {
+	if c.backups, err = openBackups(c.fleet, binaries, c.sources.store, c.breakpoints.counts); err != nil {
 		return err
 	}
 	c.openRoster(config, port, keyErr == nil)

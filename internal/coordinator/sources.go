@@ -36,9 +36,10 @@ type sourceKeeper struct {
 	pruned time.Time
 }
 
-// look begins on the builds that have a stored hit or may get one. It is for one goroutine.
+// look begins on the builds that have a stored hit or a snapshot, or may get one. It is for one goroutine.
 func (c *sourceKeeper) look(ctx context.Context) {
 	needed, _ := c.hits.Builds() // a damaged file restarts the coordinator
+	needed = append(needed, c.snapshots.Needed()...)
 	groups := map[string]bool{}
 	for intent := range maps.Values(c.orders.Get().Intents.ByID) {
 		groups[intent.Group] = true

@@ -29,6 +29,11 @@ func (r *reader) listSources(ctx context.Context, about readerapi.About[api.None
 	})
 }
 
+// copiedSource asks for the coordinator's copy of a plain build's file.
+func (r *reader) copiedSource(ctx context.Context, build string, query target.SourceQuery) (string, error) {
+	return readerapi.GetSource.Call(ctx, r.shelf.coordinator, readerapi.KeptSource{Build: target.BuildID(build), File: query.File})
+}
+
 // inImage returns the handler of a call that reads an image.
 func inImage[Request, Reply any](r *reader, read func(*inspect.Process, *image.Image, Request) (Reply, error)) func(context.Context, readerapi.InImage[Request]) (Reply, error) {
 	return func(ctx context.Context, in readerapi.InImage[Request]) (reply Reply, err error) {
@@ -41,8 +46,7 @@ func inImage[Request, Reply any](r *reader, read func(*inspect.Process, *image.I
 			return reply, err
 		}
 		return read(build.Open(&target.Copy{Image: m, Incarnation: in.Part.Incarnation, FindSource: func(query target.SourceQuery) (string, error) {
-			kept := readerapi.KeptSource{Build: target.BuildID(in.Part.Build), File: query.File}
-			if text, err := readerapi.GetSource.Call(ctx, r.shelf.coordinator, kept); err == nil {
+			if text, err := r.copiedSource(ctx, in.Part.Build, query); err == nil {
 				return text, nil
 			}
 			if in.Twin == nil {

@@ -74,6 +74,9 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 		if text, found, _ := file.Source(kept.Sources, subject.Build, query.File); found {
 			return text, nil
 		}
+		if text, err := r.copiedSource(ctx, subject.Build, query); err == nil {
+			return text, nil
+		}
 		if kept.Twin == 0 {
 			return "", notAsked{fmt.Errorf("the snapshot has no source of %s, and nothing runs its build now", query.File)}
 		}
