@@ -1,6 +1,7 @@
 package adopt
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/proc"
 )
 
@@ -93,4 +95,16 @@ func TestAPauseEndsThoughItsHolderHangs(t *testing.T) {
 	rig.Halt(t, w.holder.Pid)
 	_, _ = w.Run(t.Context(), "continue") // it may give up on the host
 	w.awaitWork()
+}
+
+func TestAServiceThatReadsNoClockStaysPausedThoughItsHolderIsKilled(t *testing.T) {
+	w := pauseWorker(t)
+	before := w.jobs()
+	rig.Check(t, unix.Kill(w.holder.Pid, unix.SIGKILL))
+	w.awaitAgent()
+	var err error
+	if more := w.jobs() - before; more > 0 && w.status().State == api.Paused {
+		err = fmt.Errorf("it did %d jobs in the pause", more)
+	}
+	knownbug.Expect(t, "service-works-in-pause", err)
 }

@@ -3,6 +3,7 @@
 package finding
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 // A process keeps 16 copies, so most of these passes have none.
@@ -91,20 +93,31 @@ func passBesideAStranger(t *testing.T, ownersPath string) {
 	}
 }
 
-// Nothing proves whose work a leader does, so a step does not stop there.
-func TestUntilSaysThatItLostItsRequestToALeader(t *testing.T) {
+// untilInLeader runs a request to a line that another request's handler passes for it, and returns how the step ended.
+func untilInLeader(t *testing.T) (output string, err error) {
 	f := start(t)
 	set(f.Admin, "main.handOver")
 	_, finish := f.stop("/follow/job")
 	f.Admin.Do("clear", "--all")
 	var leader sync.WaitGroup
 	leader.Go(func() { f.send("/lead/other") })
-	output, err := f.Run(t.Context(), "until", group, "main.leaf")
+	output, err = f.Run(t.Context(), "until", group, "main.leaf")
+	finish()
+	leader.Wait()
+	return output, err
+}
+
+func TestUntilStopsInALeader(t *testing.T) {
+	_, err := untilInLeader(t)
+	knownbug.Expect(t, "until-misses-leader", err)
+}
+
+// Nothing proves whose work a leader does, so a step does not stop there.
+func TestUntilSaysThatItLostItsRequestToALeader(t *testing.T) {
+	output, err := untilInLeader(t)
 	if said := fmt.Sprint(output, err); err == nil || !strings.Contains(said, "it lost its request") || !strings.Contains(said, "another request's handler") {
 		t.Errorf("until said: %s", said)
 	}
-	finish()
-	leader.Wait()
 }
 
 func TestMineTellsOfAPassThatDroppedItsContext(t *testing.T) {
@@ -135,4 +148,18 @@ func TestMineWithNoConditionTellsOfADroppedContextAndListsTheNextPass(t *testing
 	if faults := f.breakpoints()[0].Faults; len(faults) != 1 || !strings.Contains(faults[0].Reason, "dropped its context") {
 		t.Errorf("the owner is told %+v", faults)
 	}
+}
+
+func TestMineListsOrTellsOfAPassInAPoolsWorker(t *testing.T) {
+	f := start(t)
+	ada := f.Invite("ada", api.RoleDebug)
+	set(ada, "main.leaf", "--mine", "--log", "{name}")
+	f.send("/pool/a", "Lull-Tag", "ada")
+	f.send("/here/b", "Lull-Tag", "ada")
+	rig.Until(t, "the later pass is listed", func() bool { _, names := f.hits(); return strings.HasSuffix(names, "b") })
+	var err error
+	if f.accountedFor() < 2 {
+		err = errors.New("a worker's pass with the owner's context is neither listed nor counted")
+	}
+	knownbug.Expect(t, "mine-misses-pool-worker", err)
 }

@@ -1,12 +1,14 @@
 package sharing
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
@@ -35,11 +37,12 @@ func (c counters) passUntilHit(address string) {
 	})
 }
 
-func (c counters) expectOneHit() {
+func (c counters) checkOneHit() error {
 	c.Admin.Do("clear", "--all")
 	if hits := wholeList[api.HitList](c, "hits").Hits; len(hits) != 1 {
-		c.T.Errorf("the hits are %+v", hits)
+		return fmt.Errorf("%d hits are listed for a count of one:\n%+v", len(hits), hits)
 	}
+	return nil
 }
 
 func TestACountedHitThatGoesWithItsAgentsDiskIsReplaced(t *testing.T) {
@@ -57,7 +60,7 @@ func TestACountedHitThatGoesWithItsAgentsDiskIsReplaced(t *testing.T) {
 	rig.Check(t, host.Restart())
 	c.awaitProcesses(1)
 	c.passUntilHit(c.addresses[0])
-	c.expectOneHit()
+	rig.Check(t, c.checkOneHit())
 }
 
 func TestAForgottenHostBringsBackNoHitThatWasReplaced(t *testing.T) {
@@ -75,5 +78,23 @@ func TestAForgottenHostBringsBackNoHitThatWasReplaced(t *testing.T) {
 	_, address := c.launch(other, "other", counterProgram())
 	c.passUntilHit(address)
 	c.rejoin(lost, "--label", "new")
-	c.expectOneHit()
+	rig.Check(t, c.checkOneHit())
+}
+
+func TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	lost, other := c.Hosts[0], rig.Must(c.AddHost(t.Context()))
+	c.awaitStatus("the other host has joined", func(s api.Status) bool { return len(s.Hosts) == 2 })
+	c.shareWholeCount()
+	c.Coordinator.Crash()
+	c.storeHit(t)
+	rig.Check(t, lost.LoseMemory())
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
+	c.Admin.Do("forget", lost.Name)
+	_, address := c.launch(other, "other", counterProgram())
+	c.passUntilHit(address)
+	c.rejoin(lost, "--label", "new")
+	knownbug.Expect(t, "returning-host-doubles-count", c.checkOneHit())
 }

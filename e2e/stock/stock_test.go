@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -43,16 +44,31 @@ func TestGoSystemCalls(t *testing.T) {
 	start(t).waits(rig.Program(rig.Lull(), "e2e/stock/testdata/syscalls"))
 }
 
+const alarmThenExec = "import os, signal, sys; signal.alarm(3600); os.execv(sys.argv[1], sys.argv[1:])"
+
 func TestAlarmOutlivesExecIntoGo(t *testing.T) {
 	f := start(t)
-	const script = "import os, signal, sys; signal.alarm(3600); os.execv(sys.argv[1], sys.argv[1:])"
 	for name, builder := range map[string]string{"plain": "go", "woven": rig.Lull()} {
-		f.launch(0, name, find(t, "python3"), "-c", script, rig.Program(builder, "e2e/stock/testdata/alarmed"))
+		f.launch(0, name, find(t, "python3"), "-c", alarmThenExec, rig.Program(builder, "e2e/stock/testdata/alarmed"))
 		left := f.awaitLines(name, `^left (\d+) interval (\d+)\n`, 1)[0]
 		if seconds := rig.Must(strconv.Atoi(left[1])); seconds > 3600 || seconds < 3000 || left[2] != "0" {
 			t.Errorf("%s: %s", name, left[0])
 		}
 	}
+}
+
+func TestAnInheritedAlarmStandsStillInAPause(t *testing.T) {
+	f := start(t)
+	resumed := filepath.Join(f.Dir, "resumed")
+	f.launch(0, "alarmed", find(t, "python3"), "-c", alarmThenExec, rig.Program(rig.Lull(), "e2e/stock/testdata/alarmed"), resumed)
+	f.awaitLines("alarmed", "^left", 1)
+	f.pause()
+	rig.Check(t, os.WriteFile(resumed, nil, 0o600))
+	var err error
+	if gained := rig.Must(time.ParseDuration(f.awaitLines("alarmed", `^gained (\S+)\n`, 1)[0][1] + "ms")); gained > *pauseLength/2 {
+		err = fmt.Errorf("the alarm came %v closer in a pause of %v", gained, *pauseLength)
+	}
+	knownbug.Expect(t, "inherited-alarm-counts-real-time", err)
 }
 
 func TestPythonWaits(t *testing.T) { start(t).waits(find(t, "python3"), scripts+"waits.py") }

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -50,6 +52,23 @@ func TestWaitingCommandKeepsNoFileLocked(t *testing.T) {
 	if got := d.line(); got != "<nil>" {
 		t.Errorf("the command lacks its program or its file: %s", got)
 	}
+}
+
+func TestWaitingCommandKeepsNoPipeOpen(t *testing.T) {
+	h := newHost(t)
+	d := h.talk(t, buildCommander(t), "pipe")
+	d.pid()
+	h.stop()
+	d.proceed()
+	var err error
+	if got := d.line(); got != "<nil>" {
+		err = fmt.Errorf("a pipe whose writer was closed has not ended: %s", got)
+	}
+	h.serve(t)
+	if got := d.line(); got != "<nil>" {
+		t.Errorf("the command failed: %s", got)
+	}
+	knownbug.Expect(t, "command-keeps-closed-port", err)
 }
 
 func TestGoServiceRunsOnWhileItsCommandsWaitForTheAgent(t *testing.T) {

@@ -2,11 +2,13 @@ package trap
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -22,6 +24,21 @@ func TestAssemblyThatBlocksSignals(t *testing.T) {
 	if refused, ok := errors.AsType[*RefusedError](err); !ok || refused.Reason != divertedReason {
 		t.Errorf("a trap in the jump to the detour gave %v", err)
 	}
+}
+
+func TestAssemblyThatBlocksSignalsWithNoRoomForAJump(t *testing.T) {
+	t.Parallel()
+	x := must.Get(converse(t, exec.Command(goBuild(t, "build", "./testdata/assembly"))))
+	if got := x.ask("cramped"); got != "1" {
+		t.Fatalf("with no breakpoint it said %s", got)
+	}
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+	x.send("cramped")
+	_, err := x.out.ReadString('\n')
+	if err != nil {
+		err = fmt.Errorf("the process died at the breakpoint: %w", err)
+	}
+	knownbug.Expect(t, "own-syscall-blocks-trap", err)
 }
 
 func TestALibraryThatBlocksSignalsWithItsOwnInstruction(t *testing.T) {
