@@ -209,7 +209,13 @@ func (g *Guard) restore(since time.Duration) (err error) {
 		err = errors.Join(err, eachLimit(id, func(inode uint64) bool { return inodes[inode] || inodes[0] }, func(s socket, l limit, key string, value int) {
 			delete(waiting, key)
 			switch d, owed := g.debts[key]; {
-			case !owed, !l.isRelaxed(value, d.Value): // the service has set it since
+			case !owed:
+			case l.reversed && l.pressing(s, d.Value):
+				_ = l.set(s, d.Value) // at each scan, since the kernel changes it too
+				waiting[key] = d
+			case l.reversed:
+				_ = l.set(s, l.relaxed)
+			case !l.isRelaxed(value, d.Value): // the service has set it since
 			case l.pressing(s, d.Value) && since < l.grace(d.Value):
 				waiting[key] = d
 			default:

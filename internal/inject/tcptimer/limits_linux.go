@@ -26,6 +26,8 @@ type limit struct {
 	late bool
 	// brief means that setting it does the work, so it is put back at once.
 	brief bool
+	// reversed means that the value is wanted back only while the socket is still pressed, and stays relaxed afterwards.
+	reversed bool
 	// grace is how much fleet time a socket that is still pressed has after a pause.
 	grace func(value int) time.Duration
 }
@@ -44,7 +46,7 @@ const (
 	connectTime = 127 * time.Second
 	// acceptTime lets a server work off the connections that a pause queued.
 	acceptTime = 10 * time.Second
-	// drainTime lets it read what a pause let into a buffer.
+	// drainTime lets it accept a connection whose buffer a pause has grown.
 	drainTime = time.Minute
 
 	// unlocked stands for the size of a receive buffer that the kernel tunes.
@@ -104,7 +106,19 @@ var limits = map[string]limit{
 		set:      setLockedSize,
 		relaxed:  unlocked,
 		late:     true,
-		grace:    func(int) time.Duration { return drainTime },
+		// A buffer that shrinks below its data shuts the window until all that has been read.
+		grace: func(int) time.Duration { return math.MaxInt64 },
+	},
+	// A full buffer's window opens again only once a sixteenth of it has been read, or half of this. So a grown
+	// one keeps its old clamp while it is full, or a slow reader would leave its sender waiting far longer than before.
+	"window clamp": {
+		pressing: func(s socket, clamp int) bool { return clamp < mostUnsent && isFull(s, 2*clamp) },
+		get:      windowClamp,
+		set:      setOption(unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP),
+		relaxed:  mostUnsent,
+		capped:   true,
+		late:     true,
+		reversed: true,
 	},
 	// This one is only put back. See queue.
 	queuedBuffer: {
@@ -121,6 +135,13 @@ func isFull(s socket, smaller int) bool {
 	memory, err := unix.GetsockoptUint64(s.FD, unix.SOL_SOCKET, unix.SO_MEMINFO)
 	used, size := uint32(memory), uint32(memory>>32)
 	return err == nil && used >= min(size, uint32(smaller))/2
+}
+
+// windowClamp returns a bound on the window of a socket that has one.
+func windowClamp(s socket) (int, bool) {
+	clamp, _ := option(unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP)(s)
+	size, _ := option(unix.SOL_SOCKET, unix.SO_RCVBUF)(s)
+	return min(clamp, size), clamp > 0 && size > 0
 }
 
 // lockedSize returns the size that has been set for a receive buffer. Before Linux 5.14 that cannot be told, or undone.
