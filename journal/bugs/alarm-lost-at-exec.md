@@ -8,4 +8,4 @@ Now the agent looks at the timer of each such program at its exec, and sets it t
 
 `TestAlarmOutlivesExecIntoGo` shows it.
 
-What is left: the kernel then keeps that alarm, so it counts real time until the program sets it again.
+What is left: [inherited-alarm-counts-real-time](inherited-alarm-counts-real-time.md).

@@ -10,7 +10,6 @@ The mark reaches every host, so one that joined after the loss never vouches, th
 
 **Cost.** After a lost database, one absent host keeps earlier users out until it is forgotten, or they get new tickets.
 
-**Left.** A host's own revoked ticket is admitted until another host brings the news, since some host must be first. With an old database, as opposed to none, one host's word is enough,
-though it may have been away for the revocation. An old database that knows no host admits users at once.
+**Left.** [restore-admits-revoked](restore-admits-revoked.md).
 
 **Test.** TestACoordinatorWithNoDatabaseAdmitsNoRevokedUser and TestANewHostDoesNotVouchForALostDatabase in e2e/sharing.

@@ -9,6 +9,6 @@ Found by a model tester who read the manual's limits.
 
 **Cost.** None: a reader already looked at these passes.
 
-**What is left.** As the manual says, `--mine` does not fire in a worker that the request did not start. The process lets those pass, so they are not counted.
+**What is left.** [mine-misses-pool-worker](mine-misses-pool-worker.md).
 
 **Test.** `TestMineTellsOfAPassThatDroppedItsContext` in e2e/finding.

@@ -1,5 +1,7 @@
 # A breakpoint killed a program that blocked SIGTRAP with an instruction of its own
 
+Open, for the instructions under "Left".
+
 Found by a model tester of services with C in them.
 
 **Cause.** The kernel kills a thread that traps with SIGTRAP blocked. lull guarded Go's `Syscall6` and the C library's functions, but not a `SYSCALL` instruction elsewhere.
@@ -14,3 +16,7 @@ The guard also read the mask of a call whose first argument is not valid. Some u
 **Cost.** A build's first start on a host takes 12 to 18 ms more for 12 MB of code. Each library is searched once too.
 
 **Left.** Code that is loaded with `dlopen` or made at run time is not searched. Nor is an instruction guarded that has no room for a jump, which takes five bytes of plain instructions with no branch into them.
+
+No fix has been built for those. A one-byte trap would fit, but kills in the same way once SIGTRAP is blocked. A seccomp filter sees every call, but needs `no_new_privs` or a privilege, and stays through every exec.
+
+`TestAssemblyThatBlocksSignalsWithNoRoomForAJump` in `internal/inject/trap` is an expected failure.

@@ -1,5 +1,7 @@
 # `lull restart` starts a second copy beside one that a start script has left
 
+Open, for the daemons under "Left".
+
 Found by a model tester of the operator's tools.
 
 **How it showed.** The script had put its program in the background and ended. Nothing was signalled.
@@ -11,3 +13,7 @@ Found by a model tester of the operator's tools.
 **Test.** `TestRestartEndsWhatAStartScriptLeft` in e2e/frontend.
 
 **Cost.** A restart also ends a service's workers in other groups, unless they were started by `lull run`.
+
+**Left.** A daemon in a process group of its own is spared if a nested `lull run` started it, or if the supervisor may not read its record because it is not dumpable.
+The first has the record of a service in its own right, as do those that an autoscaler starts, which a restart of the autoscaler must leave alone. So no rule ends only the one.
+`TestRestartEndsADaemonUnderANestedRun` in e2e/frontend is an expected failure.

@@ -1,5 +1,7 @@
 # A forgotten host returned with hits that others had made up for
 
+Open, for the cases under "Left".
+
 Found by a model tester of the core. A host lost power with three hits that only its disk had, and was forgotten. Another's passes took their places. When it returned, `--times 3` listed 6.
 
 **Cause.** Hits that already had their verdicts entered the coordinator's log unchecked.
@@ -10,3 +12,5 @@ Found by a model tester of the core. A host lost power with three hits that only
 Dropping those was rejected: after an old disk they may be hits that were confirmed.
 
 **Test.** TestAForgottenHostBringsBackNoHitThatWasReplaced in e2e/sharing.
+
+TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced is an expected failure. The coordinator cannot tell that case from one with an old disk, so it must either list a hit too many or risk dropping one that was shown.

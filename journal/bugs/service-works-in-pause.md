@@ -1,5 +1,7 @@
 # A service that read no clock worked on in a pause while its agent was replaced
 
+Open, though only if the freezer ends too.
+
 Found by a model tester of what lull does inside a service. The agent was killed in a pause, and a worker wrote some hundred jobs before the next agent froze it. The status showed the same pause throughout.
 
 **Cause.** The kernel lets a tracee go when its tracer dies. After that only a read of the held clock stops a thread.
@@ -19,3 +21,5 @@ the hold that the dead agent left runs out. Outside a pause it ends with its age
 - Ending the pause whenever an agent is replaced. That takes back the promise that a pause outlasts a restart.
 
 An earlier attempt of this kind was dropped when `TestPowerLossMidPause` failed. On three cores that test fails with and without the fix, since a crowded host halves the clock's rate. With that halving taken out for a trial, it passed with both.
+
+`TestAServiceThatReadsNoClockStaysPausedThoughItsHolderIsKilled` in `e2e/adopt` kills the freezer, and is an expected failure. Only a tracer can hold such a thread, and any tracer can be killed.

@@ -20,7 +20,6 @@ A backup never changes, and an agent names its own as it joins. The coordinator 
 **Cost.** One host's disk holds as much as the coordinator's `snapshots`, with the binaries. `snapshots` fails while a host has not called since the coordinator started.
 
 **Left.** A snapshot is shown before it has its backup; `backup` in `lull snapshots --json` says when it has. Waiting was rejected on paper: a kept stop's reader would wait for every later pause.
-The `sources` folder has no backup, so a restored plain build that runs nowhere lacks [what is read from its source](brief-plain-build-loses-variables.md).
 
 **Test.** TestASnapshotOutlivesTheCoordinatorsDisk, TestASnapshotsBackupMovesWhenItsHostLeaves and TestADiscardedSnapshotDoesNotComeBack in e2e/sharing, TestOnlyALostSnapshotIsRestored, and the tests of `coordinator/backup`.
 TestANewSnapshotOutlivesTheCoordinatorsDisk in e2e/sharing does not wait for the backup, and is an expected failure. It showed the loss in 5 runs of 5.

@@ -1,5 +1,7 @@
 # `until` said that the request had ended, when another request's handler had done its job
 
+Open, though the step now says what happened.
+
 Found while fixing [until-misses-worker](until-misses-worker.md). A group commit's leader ran the line with the stopped request's context. `until` said that the request had ended before it.
 
 **Cause.** The step fails once no goroutine is known to work for its request. That does not prove that the line was never reached: a leader, or a goroutine with no context, may have run it.
@@ -11,3 +13,5 @@ Found while fixing [until-misses-worker](until-misses-worker.md). A group commit
 **Cost.** A script that looks for "the request ended before" must look for "it lost its request".
 
 **Test.** `TestUntilSaysThatItLostItsRequestToALeader` in e2e/finding.
+
+`TestUntilStopsInALeader` is an expected failure.

@@ -1,0 +1,25 @@
+# A short pause stalled a stream a minute later
+
+Open, for a tuned buffer that fills again.
+
+Found by a model tester of the core. A receiver with `SetReadBuffer(64 KB)` took 200 KB/s from a sender with more. A minute after a pause of 1 s the stream stood still, and a write failed at its deadline of 10 s.
+
+**Causes.** The pause [grew the buffer](remote-closed-sender-loses-data.md), and the live sender kept 8 MB in it. After a minute the guard put the size back all the same, which shuts the window until everything has been read.
+And a full buffer's window opens only once a sixteenth of it is free, so a grown one made a slow reader's sender wait longer even before that.
+
+**Fix.** The size comes back only once the data has been read. Until then the socket keeps its old `TCP_WINDOW_CLAMP`, since half of that being free opens the window too.
+
+| Reader | Longest write with no pause | After a pause |
+|---|---|---|
+| 200 KB/s, set buffer | 0.6 s | 1.8 s |
+| 40 KB/s, tuned buffer | 2.8 s | 9.2 s |
+
+The likely cause of the rest is that the kernel frees a queue only in whole packets, which it joins to several hundred KB in a long one.
+
+**Cost.** A stream that never drains keeps its 8 MB queue, and the agent borrows its socket about three times a second.
+
+**Rejected.** Shrinking the buffer step by step takes a privilege above `net.core.rmem_max`.
+
+**Left.** A buffer that the kernel tunes stays grown, and its clamp is lifted once it has drained, since that would cap its throughput for good. If it fills again, its sender waits for a sixteenth of 8 MiB to be read.
+
+**Tests.** `TestASenderKeepsPaceWithItsReaderAfterAPause` in `internal/inject/tcptimer`. `TestASenderKeepsPaceWhenAGrownBufferFillsAgain` is an expected failure.
