@@ -37,6 +37,7 @@ func TestRareShapesMatchTheirRecord(t *testing.T) {
 		"a loop's body drops an argument's store":     {6032, "plain"},
 		"a folded sum's name passes to its operand":   {7091, "plain"},
 		"a literal is gone with its call":             {7103, "plain"},
+		"the epilogue bears an inlined line":          {8116, "default"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -110,12 +110,15 @@ func (f Finder) checkCopies(sites []Site) error {
 		return nil
 	}
 	if f.lacksCopies(sites) || slices.ContainsFunc(sites, f.isInVanishingLiteral) {
+		if strings.Contains(sites[0].Func.Name, "go.shape.") {
+			return &inexactError{"has no code for some of its type arguments, or in some of the places where it is inlined"}
+		}
 		return &inexactError{"has no code in some of the places where it is inlined"}
 	}
 	return f.checkCalls(sites[0])
 }
 
-// lacksCopies reports whether the sites' function is inlined somewhere that has none of them.
+// lacksCopies reports whether the sites' function has a copy, inlined or not, that has none of them.
 func (f Finder) lacksCopies(sites []Site) bool {
 	has, named := map[*symbols.Func]bool{}, map[string]*symbols.Func{}
 	for _, at := range sites {
@@ -123,7 +126,7 @@ func (f Finder) lacksCopies(sites []Site) bool {
 	}
 	lacks := func(other *symbols.Func) bool { return !has[other] }
 	for _, fn := range named {
-		if slices.ContainsFunc(fn.CopiesOfAnyShape(), lacks) {
+		if slices.ContainsFunc(fn.InstancesOfAnyShape(), lacks) {
 			return true
 		}
 	}

@@ -126,10 +126,18 @@ func (f *Func) Copies() []*Func {
 	return f.copiesNamed(func(name string) bool { return name == f.Name })
 }
 
-// CopiesOfAnyShape adds those of generic code's other shapes, each of which has a name of its own.
-func (f *Func) CopiesOfAnyShape() []*Func {
+// InstancesOfAnyShape adds the compiled function, and those of generic code's other shapes, each of which has a name of its own.
+func (f *Func) InstancesOfAnyShape() []*Func {
 	own := withoutShapes(f.Name)
-	return f.copiesNamed(func(name string) bool { return withoutShapes(name) == own })
+	instances := f.copiesNamed(func(name string) bool { return withoutShapes(name) == own })
+	for _, unit := range indexed(f.possibleCallers()) {
+		for _, fn := range unit.index().compiled {
+			if !fn.Wrapper && fn.Entry != 0 && withoutShapes(fn.Name) == own {
+				instances = append(instances, fn)
+			}
+		}
+	}
+	return instances
 }
 
 func (f *Func) copiesNamed(isWanted func(name string) bool) (copies []*Func) {

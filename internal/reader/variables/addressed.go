@@ -28,7 +28,7 @@ func (f *function) takesAddress(typ godwarf.Type, steps []string) bool {
 	if step == history.AddressStep {
 		return true
 	}
-	switch under := godwarf.ResolveTypedef(typ).(type) {
+	switch under := underlying(typ).(type) {
 	case *godwarf.PtrType, *godwarf.InterfaceType:
 		return false
 	case *godwarf.ArrayType:
@@ -50,7 +50,7 @@ func (f *function) takesAddress(typ godwarf.Type, steps []string) bool {
 
 // promotes reports whether a type has a field of a name, itself or in what it embeds.
 func promotes(typ godwarf.Type, name string, within []*godwarf.StructType) bool {
-	structure, ok := godwarf.ResolveTypedef(pointee(typ)).(*godwarf.StructType)
+	structure, ok := underlying(pointee(typ)).(*godwarf.StructType)
 	return ok && !slices.Contains(within, structure) && slices.ContainsFunc(structure.Field, func(field *godwarf.StructField) bool {
 		return field.Name == name || field.Embedded && promotes(field.Type, name, append(within, structure))
 	})

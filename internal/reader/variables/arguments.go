@@ -87,6 +87,34 @@ func (f *function) passedIn(argument *godwarf.Tree) []Piece {
 	return nil
 }
 
+// DictionaryRegister returns the one in which generic code is passed its dictionary, or the zero Cell.
+func (f *Finder) DictionaryRegister(compiled *symbols.Func) machine.Cell {
+	fn := f.function(compiled)
+	if fn == nil || !fn.listsReceiver() {
+		return machine.Cell{}
+	}
+	if pieces := fn.passedIn(nil); pieces != nil && pieces[0].Cells[0].Kind == machine.Register {
+		return pieces[0].Cells[0]
+	}
+	return machine.Cell{}
+}
+
+// listsReceiver reports false for a method whose first argument in the DWARF is of another type.
+func (f *function) listsReceiver() bool {
+	receiver, list := strings.Trim(symbols.ReceiverName(f.Name), "(*)"), f.arguments()
+	if receiver == "" {
+		return true
+	}
+	if len(list) == 0 || list[0] == nil {
+		return false
+	}
+	typ := typeOf(f.Func, list[0])
+	if parameter, ok := typ.(*godwarf.ParametricType); ok {
+		typ = parameter.Type
+	}
+	return typ != nil && strings.HasSuffix(symbols.WithoutTypeArguments(typ.Common().Name, ""), "."+receiver)
+}
+
 // homes returns the slot that a caller reserves for each argument. Those of the
 // arguments that come in registers follow all that goes on the stack, either way.
 func (f *function) homes() []passing {
@@ -121,7 +149,7 @@ func (f *function) homeOf(argument *godwarf.Tree) (machine.Cell, bool) {
 // assign reports false if a value cannot go in registers.
 func (a *assigner) assign(typ godwarf.Type, offset uint64) bool {
 	size, parts, isFloat := uint64(typ.Size()), uint64(1), false
-	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	switch typ := underlying(typ).(type) {
 	case *godwarf.StringType, *godwarf.SliceType, *godwarf.InterfaceType:
 		parts = size / wordSize
 	case *godwarf.FloatType:
@@ -234,7 +262,7 @@ func target(typ godwarf.Type) godwarf.Type {
 	if strings.Contains(typ.Common().Name, "go.shape.") {
 		return nil
 	}
-	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	switch typ := underlying(typ).(type) {
 	case *godwarf.StructType:
 		return typ
 	case *godwarf.IntType, *godwarf.UintType:
@@ -245,7 +273,7 @@ func target(typ godwarf.Type) godwarf.Type {
 
 // wordAt reports whether a type has a pointer at an offset, and to what if that is known.
 func wordAt(typ godwarf.Type, offset uint64) (to godwarf.Type, isPointer bool) {
-	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	switch typ := underlying(typ).(type) {
 	case *godwarf.StructType:
 		for _, field := range typ.Field {
 			if inside := offset - uint64(field.ByteOffset); inside < uint64(field.Type.Size()) {

@@ -127,7 +127,7 @@ func splitWords(typ godwarf.Type, offset uint64) (words []Span) {
 	if typ.Size() > maxSplitSize {
 		return nil
 	}
-	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	switch typ := underlying(typ).(type) {
 	case *godwarf.ArrayType:
 		if typ.Count != 1 {
 			return nil
@@ -150,7 +150,7 @@ func splitWords(typ godwarf.Type, offset uint64) (words []Span) {
 func fieldsOf(typ godwarf.Type, offset uint64) (fields []Span) {
 	size := uint64(typ.Size())
 	step := size
-	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	switch typ := underlying(typ).(type) {
 	case *godwarf.StringType, *godwarf.SliceType, *godwarf.InterfaceType:
 		step = wordSize
 	case *godwarf.ComplexType:

@@ -59,7 +59,7 @@ func (t *trail) isLowered(v datum, seen map[datum]bool) bool {
 
 // mayCount leaves out the types whose lengths fall as they are sliced.
 func mayCount(typ godwarf.Type) bool {
-	switch godwarf.ResolveTypedef(typ).(type) {
+	switch underlying(typ).(type) {
 	case *godwarf.StringType, *godwarf.SliceType:
 		return false
 	}

@@ -203,7 +203,7 @@ func timelineOf(h *history.Variable, typ godwarf.Type, offsets Span) (_ *history
 	changed := func(test func(history.Part) bool) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Keys(h.Timelines)), test)
 	}
-	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	switch typ := underlying(typ).(type) {
 	case *godwarf.StringType, *godwarf.SliceType:
 		if offsets.End <= wordSize {
 			parts = []history.Part{history.Start}
@@ -219,7 +219,7 @@ func timelineOf(h *history.Variable, typ godwarf.Type, offsets Span) (_ *history
 		}
 		field := typ.Field[i]
 		parts = []history.Part{history.Part(field.Name)}
-		switch godwarf.ResolveTypedef(field.Type).(type) {
+		switch underlying(field.Type).(type) {
 		case *godwarf.StructType, *godwarf.ArrayType:
 			parts = []history.Part{history.Part(field.Name).Inside(), history.Part(field.Name)}
 			promoted := func(p history.Part) bool {

@@ -114,6 +114,15 @@ func typeOf(fn *symbols.Func, entry *godwarf.Tree) godwarf.Type {
 	return typ
 }
 
+// underlying also sees through the name that generic code gives a shape, at which godwarf.ResolveTypedef stops.
+func underlying(typ godwarf.Type) godwarf.Type {
+	typ = godwarf.ResolveTypedef(typ)
+	if parameter, ok := typ.(*godwarf.ParametricType); ok {
+		return underlying(parameter.Type)
+	}
+	return typ
+}
+
 // lineAt returns the line of an instruction as one instance sees it: that of the
 // call, for what is inlined into it, and zero for what is outside it.
 func (f *function) lineAt(instance *godwarf.Tree, i int) int {

@@ -101,7 +101,7 @@ func (x *lister) variableOf(entry *godwarf.Tree) (v Variable, ok bool) {
 }
 
 func pointee(typ godwarf.Type) godwarf.Type {
-	if pointer, ok := godwarf.ResolveTypedef(typ).(*godwarf.PtrType); ok {
+	if pointer, ok := underlying(typ).(*godwarf.PtrType); ok {
 		return pointer.Type
 	}
 	return typ

@@ -17,7 +17,7 @@ func (x *lister) findOld(v *Variable, k keeper) bool {
 	}
 	isCopy, selected := abi.IsOldCopy(k.name)
 	if isCopy {
-		switch godwarf.ResolveTypedef(v.Declared).(type) {
+		switch underlying(v.Declared).(type) {
 		case *godwarf.PtrType, *godwarf.InterfaceType:
 		case *godwarf.ArrayType:
 			return false
@@ -49,7 +49,7 @@ func oldSlot(k keeper, typ godwarf.Type) (machine.Cell, bool) {
 }
 
 func alignmentOf(typ godwarf.Type) (align int64) {
-	switch typ := godwarf.ResolveTypedef(typ).(type) {
+	switch typ := underlying(typ).(type) {
 	case *godwarf.StructType:
 		for _, field := range typ.Field {
 			align = max(align, alignmentOf(field.Type))

@@ -97,7 +97,7 @@ func (x *lister) mayBeDevirtualised(v *Variable) bool {
 	if v.Argument && !x.Inlined() {
 		return false
 	}
-	_, isInterface := godwarf.ResolveTypedef(v.Type).(*godwarf.InterfaceType)
+	_, isInterface := underlying(v.Type).(*godwarf.InterfaceType)
 	return x.fn.isOptimised() || isInterface && slices.ContainsFunc(x.fn.code, func(in machine.Instruction) bool { return in.Callee == "runtime.panicdottypeI" })
 }
 
@@ -260,7 +260,7 @@ func (x *lister) callsOutOfLine(line int) bool {
 }
 
 func isNumber(typ godwarf.Type) bool {
-	switch godwarf.ResolveTypedef(typ).(type) {
+	switch underlying(typ).(type) {
 	case *godwarf.IntType, *godwarf.UintType:
 		return true
 	}
@@ -269,7 +269,7 @@ func isNumber(typ godwarf.Type) bool {
 
 // hasRange reports false for a type of which a comparison proves nothing but another comparison.
 func hasRange(typ godwarf.Type) bool {
-	switch godwarf.ResolveTypedef(typ).(type) {
+	switch underlying(typ).(type) {
 	case *godwarf.PtrType, *godwarf.MapType, *godwarf.ChanType, *godwarf.FuncType, *godwarf.InterfaceType, *godwarf.FloatType:
 		return false
 	}
@@ -277,7 +277,7 @@ func hasRange(typ godwarf.Type) bool {
 }
 
 func hasBounds(typ godwarf.Type) bool {
-	switch godwarf.ResolveTypedef(typ).(type) {
+	switch underlying(typ).(type) {
 	case *godwarf.PtrType, *godwarf.MapType:
 		return false
 	}
