@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 // stepOutOfGeneric steps out of some calls that each return an *order.
@@ -32,5 +31,7 @@ func TestAGenericResultOfAnIndirectCallHasItsTrueType(t *testing.T) {
 }
 
 func TestAGenericResultHasItsTrueTypeWithNoDictionary(t *testing.T) {
-	knownbug.Expect(t, "dropped-dictionary-shows-shape", stepOutOfGeneric(t, "peek", "inner"))
+	if err := stepOutOfGeneric(t, "peek", "inner", "wide", "unnamed", "deepest"); err != nil {
+		t.Error(err)
+	}
 }

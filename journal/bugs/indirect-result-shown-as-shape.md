@@ -8,6 +8,6 @@ Found while fixing [generic-result-shown-as-shape](generic-result-shown-as-shape
 
 **Cost.** A few reads for each step in generic code.
 
-**What is left.** [dropped-dictionary-shows-shape](dropped-dictionary-shows-shape.md).
+**The rest** was fixed in [dropped-dictionary-shows-shape](dropped-dictionary-shows-shape.md).
 
 **Test.** `TestAGenericResultOfAnIndirectCallHasItsTrueType` in e2e/stepping.

@@ -3,13 +3,9 @@ package inspect
 import (
 	"go/types"
 	"math"
-	"regexp"
-	"strings"
-
-	"github.com/go-delve/delve/pkg/dwarf/regnum"
 
 	"lull.example/lull/internal/reader/machine"
-	"lull.example/lull/internal/reader/symbols"
+	"lull.example/lull/internal/reader/stack"
 	"lull.example/lull/internal/reader/variables"
 )
 
@@ -18,56 +14,56 @@ import (
 
 // dictionaryOf returns the address of a call's dictionary, or zero.
 func (s *scope) dictionaryOf(f *frame) uint64 {
+	const maxCallers = 16
+	return s.dictionaryWithin(f, maxCallers)
+}
+
+// dictionaryWithin asks a number of callers at most. Generic code passes on a part of its own dictionary.
+func (s *scope) dictionaryWithin(f *frame, callers int) uint64 {
 	if own := f.added(variables.DictionaryName, math.MaxInt); own != nil {
 		if addr, err := s.place(own, types.Typ[types.Uintptr]).Uint(); err == nil {
 			return addr
 		}
 	}
-	if f.Func.Offset != f.Compiled.Offset {
+	if f.Func.Offset != f.Compiled.Offset || callers == 0 {
 		return 0
 	}
 	returnTo, err := s.mem.Word(f.CFA - wordSize)
-	if err != nil {
-		return 0
-	}
-	return s.dictionaryPassed(f.Compiled, returnTo)
-}
-
-// dictionaryPassed returns the address of the one that a call has in its code, or zero.
-func (s *scope) dictionaryPassed(callee *symbols.Func, returnTo uint64) uint64 {
 	caller := s.tables.table.FuncAt(returnTo - 1)
-	if caller == nil {
+	if err != nil || caller == nil {
 		return 0
 	}
-	code := s.tables.places.Machine.Code(caller)
-	if code == nil || code[code.Find(returnTo-1)].Callee != callee.Name {
+	code, held := s.tables.places.Machine.Code(caller), s.tables.variables.DictionaryRegister(f.Compiled)
+	if code == nil || code[code.Find(returnTo-1)].Callee != f.Compiled.Name || held.Kind != machine.Register {
 		return 0
 	}
-	if addr := constantIn(code, dictionaryRegister(callee.Name), code.Find(returnTo-1)); addr != 0 {
-		return s.mem.ToProcess(addr)
-	}
-	return 0
+	frames := stack.FramesAt(s.tables.table, returnTo-1)
+	outer := frames[len(frames)-1]
+	outer.PC, outer.SP, outer.CFA = returnTo, f.CFA, f.CFA+outer.CFA-outer.SP
+	return s.constantIn(s.process.newScope(s.tables, outer).frames[0], held, code.Find(returnTo-1), callers-1)
 }
 
-var pointerMethod = regexp.MustCompile(`\]\)\.[^.\]-]+$`)
-
-// dictionaryRegister is the first argument's, after any receiver. It is unknown for a receiver that is not a pointer.
-func dictionaryRegister(function string) machine.Cell {
-	switch {
-	case strings.HasSuffix(function, "]"):
-		return machine.Cell{Kind: machine.Register, At: regnum.AMD64_Rax}
-	case pointerMethod.MatchString(function):
-		return machine.Cell{Kind: machine.Register, At: regnum.AMD64_Rbx}
+// constantIn returns what the code has just put in a cell before an instruction, or zero. That must be
+// the address of a global, the function's own dictionary, or a constant word that one of those leads to.
+func (s *scope) constantIn(f *frame, held machine.Cell, i, callers int) uint64 {
+	c, own := s.tables.places.Machine.Code(f.Compiled), s.tables.variables.DictionaryRegister(f.Compiled)
+	if own.Kind == machine.Register && c.HoldsArgument(held, own, i) {
+		return s.dictionaryWithin(f, callers)
 	}
-	return machine.Cell{}
-}
-
-// constantIn returns the address of a global that the code has just put in a register before an instruction, or zero.
-func constantIn(c machine.Code, held machine.Cell, i int) uint64 {
 	for first, _ := c.StraightFrom(i); i > first && held.Kind == machine.Register; i-- {
-		if in := &c[i-1]; in.Writes(held, wordSize) && in.IsFixed {
-			return in.Global
-		} else if in.Writes(held, wordSize) {
+		switch in := &c[i-1]; {
+		case !in.Writes(held, wordSize):
+		case in.To != held:
+			return 0
+		case in.IsFixed && in.Global != 0:
+			return s.mem.ToProcess(in.Global)
+		case in.Operand.IsLoaded && in.Operand.Index == machine.Cell{}:
+			addr := s.constantIn(f, in.Operand.Base, i-1, callers) + uint64(in.Operand.Offset)
+			if word, err := s.image().Word(addr); err == nil && s.mem.File.IsConstant(s.mem.ToSymbols(addr)) {
+				return word
+			}
+			return 0
+		default:
 			held = in.From
 		}
 	}

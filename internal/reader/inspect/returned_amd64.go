@@ -52,6 +52,9 @@ func (st *still) returned(r step.Return) (list []api.Variable) {
 			}
 		}
 		described := renderer.Describe(v, "", values.Limits{Width: maxLocalLine, Text: values.ShortText, Nest: 2})
+		if strings.Contains(described.Type, "go.shape.") {
+			described.Value += " (its true type is optimised away)"
+		}
 		described.Name = fmt.Sprint("~r", i)
 		list = append(list, described)
 	}

@@ -63,3 +63,36 @@ func (c Code) StraightFrom(i int) (first, end int) {
 	}
 	return first, end
 }
+
+// HoldsArgument reports whether, on every way to an instruction, a cell has just the word that came in a register.
+// That word must be one whose address is never taken.
+func (c Code) HoldsArgument(held, register Cell, goal int) bool {
+	type visit struct {
+		before int
+		held   Cell
+	}
+	flow, seen := c.Blocks(), map[visit]bool{}
+	var holds func(v visit) bool
+	past := func(i int, held Cell) bool {
+		if in := &c[i]; in.Writes(held, wordSize) {
+			return in.To == held && in.Width == wordSize && in.From != Cell{} && holds(visit{i, in.From})
+		}
+		return holds(visit{i, held})
+	}
+	holds = func(v visit) bool {
+		if v.before == 0 {
+			return v.held == register
+		}
+		if seen[v] {
+			return true
+		}
+		seen[v] = true
+		block := flow.Of[v.before]
+		if v.before != flow.Firsts[block] {
+			return past(v.before-1, v.held)
+		}
+		previous := flow.Previous[block]
+		return len(previous) > 0 && !slices.ContainsFunc(previous, func(from int) bool { return !past(flow.Last(from), v.held) })
+	}
+	return holds(visit{goal, held})
+}
