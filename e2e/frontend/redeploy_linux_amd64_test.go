@@ -28,6 +28,28 @@ func main() {
 }
 `
 
+func TestSourceOfAPlainBuildIsMarkedAsUnchecked(t *testing.T) {
+	const mark = "main.go cannot be checked against this build"
+	fleet := rig.Start(t, fleettest.Config{Hosts: 1})
+	u := user{fleet.Admin, rig.Dir(t)}
+	u.write("go.mod", "module ticker\n")
+	file, program := u.write("main.go", ticker), filepath.Join(u.dir, "plain")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", program)
+	build.Dir, build.Stderr = u.dir, os.Stderr
+	rig.Check(t, build.Run())
+	rig.Must(fleet.Hosts[0].Launch("ticker", "plain", program))
+	rig.Until(t, "it joins", func() bool { return strings.Contains(u.Do("status", "--json"), `"plain"`) })
+	u.write("main.go", strings.Replace(ticker, "weigh", "scale", 1))
+
+	e := u.openEditor()
+	e.attach(object{})
+	e.setBreakpoints(file, dap.SourceBreakpoint{Line: 8})
+	request[*dap.ConfigurationDoneResponse](e, "configurationDone", nil)
+	await[*dap.StoppedEvent](e)
+	inOrder(t, e.frames()[0].Source.Origin, mark)
+	inOrder(t, u.Do("list"), mark, "scale")
+}
+
 // The source is edited under a running service, and then deployed beside it.
 func TestSourceThatHasChangedSinceItsBuild(t *testing.T) {
 	const priceLine = 8

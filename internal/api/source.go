@@ -23,8 +23,10 @@ type SourceRequest struct {
 type Source struct {
 	Text string `json:"text"`
 	// Notice, if not empty, says that the text is not the one that was built, or not the user's own.
-	Notice string      `json:"notice,omitempty"`
-	Marks  SourceMarks `json:"marks,omitzero"`
+	Notice string `json:"notice,omitempty"`
+	// Unchecked, if not empty, says that nothing proves the text to be the one that was built.
+	Unchecked string      `json:"unchecked,omitempty"`
+	Marks     SourceMarks `json:"marks,omitzero"`
 }
 
 // SourceMarks are what a build shows of one of its files.
@@ -64,6 +66,11 @@ func (m SourceMarks) Fit(text string) bool {
 // ChangedSource is the notice for a text that does not fit its build.
 func ChangedSource(file string) string {
 	return path.Base(file) + " has changed since the program was built, so these may not be the lines that it runs"
+}
+
+// UncheckedSource is the mark of a file that the build has no sum of.
+func UncheckedSource(file string) string {
+	return path.Base(file) + " cannot be checked against this build, which has no sum of it"
 }
 
 // OtherCopy is in every message about a user's file that does not fit a build.

@@ -31,7 +31,7 @@ func SourceNear(ctx context.Context, c *rpc.Client, frame api.Frame, path string
 	local := api.Source{Text: string(text), Marks: api.SourceMarks{Sum: frame.SourceSum}}
 	if errLocal == nil && frame.SourceSum == "" {
 		built, err := api.GetSource.Call(ctx, c, api.SourceRequest{Hit: frame.Hit, Process: frame.Process, File: frame.File, MarksOnly: true})
-		if local.Marks = built.Marks; err != nil {
+		if local.Marks, local.Unchecked = built.Marks, built.Unchecked; err != nil {
 			local.Notice = fmt.Sprintf("your copy of %s could not be compared with the build: %v", filepath.Base(path), err)
 		}
 	}

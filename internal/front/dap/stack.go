@@ -91,8 +91,8 @@ func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest) *protoco
 		built, _ := client.SourceNear(ctx, a.session.Client, frameIn(file), local)
 		if ok = built.Text == string(own); built.Notice != "" {
 			a.sayf("Note: %s.", built.Notice)
-			source.Origin = render.Escape(built.Notice)
 		}
+		source.Origin = render.Escape(cmp.Or(built.Notice, built.Unchecked))
 	}
 	if ok {
 		source.Path = local
@@ -111,8 +111,8 @@ func (a *adapter) source(ctx context.Context, arguments protocol.SourceArguments
 		return nil, fmt.Errorf("there is no source %d", arguments.SourceReference)
 	}
 	source, err := client.SourceNear(ctx, a.session.Client, frameIn(remote), "")
-	if source.Notice != "" {
-		a.sayf("Note: %s.", source.Notice)
+	if notice := cmp.Or(source.Notice, source.Unchecked); notice != "" {
+		a.sayf("Note: %s.", notice)
 	}
 	return protocol.SourceResponseBody{Content: source.Text, MimeType: "text/x-go"}, err
 }

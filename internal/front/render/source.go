@@ -13,6 +13,8 @@ func (p *Printer) Source(source api.Source, centre, current, radius int) {
 		p.Warnf("Note: %s.", source.Notice)
 	} else if current > len(lines) {
 		p.Warnf("The file has only %s; is it the one that was built?", Count(len(lines), "line"))
+	} else if source.Unchecked != "" {
+		p.line(faint.of("(%s)", source.Unchecked))
 	}
 	for n := max(1, centre-radius); n <= min(len(lines), centre+radius); n++ {
 		code := strings.ReplaceAll(strings.TrimSuffix(lines[n-1], "\r"), "\t", "    ")

@@ -47,5 +47,5 @@ interface Methods {
   tree: [{ hit: string }, Call];
   locals: [Scope, { variables: Variable[] | null }];
   eval: [Scope & { expr: string; start?: number }, Variable];
-  source: [{ hit: string; process: string; file: string; sum?: string }, { text: string; notice?: string }];
+  source: [{ hit: string; process: string; file: string; sum?: string }, { text: string; notice?: string; unchecked?: string }];
 }

@@ -17,6 +17,9 @@ func (f Finder) Source(request api.SourceRequest) (found api.Source, err error) 
 	if request.Sum != "" {
 		found.Marks = api.SourceMarks{Sum: request.Sum}
 	}
+	if found.Marks.Sum == "" && !f.Libraries.Contains(file) { // a library's version is in its path
+		found.Unchecked = api.UncheckedSource(file)
+	}
 	if request.MarksOnly {
 		return found, nil
 	}

@@ -119,7 +119,7 @@ function sourcePanel(frame, hit) {
     requestAnimationFrame(() => {
       listing.scrollTop = (rows[frame.line - first]?.offsetTop ?? 0) - listing.clientHeight / 2;
     });
-    const notice = source.notice ?? (frame.line > lines.length && "the file is shorter than the one that was built");
+    const notice = source.notice ?? (frame.line > lines.length ? "the file is shorter than the one that was built" : source.unchecked);
     return [notice ? el("p", "warning", `Note: ${notice}.`) : false, listing];
   }));
 }
