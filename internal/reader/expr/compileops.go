@@ -154,7 +154,10 @@ func (c *compiler) equal(x, y operand, guess *cond.Expr) *cond.Expr {
 	size := c.Size(x.typ)
 	switch typ := x.typ.Underlying(); {
 	case isNil(y.typ):
-		return cond.Not(x.word(0))
+		c.onlyForNil = true
+		word := x.word(0)
+		c.onlyForNil = false
+		return cond.Not(word)
 	case types.IsInterface(y.typ):
 		return c.equalInterfaces(x, y, guess)
 	case types.IsInterface(typ):
