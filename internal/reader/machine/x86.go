@@ -41,6 +41,8 @@ type Instruction struct {
 	Joins   bool  // from more than one instruction
 	// HasLeftFrame says that it is on the way to a return, with the stack pointer already above the frame's slots.
 	HasLeftFrame bool
+	// IsEpilogue says that it only gives up the frame, or returns. It may bear the line of any call that is inlined before it.
+	IsEpilogue bool
 
 	To, From           Cell   // what it writes, and what it copies there if it is a plain move
 	Size               int64  // of its slot
@@ -174,7 +176,10 @@ func markEpilogue(c Code, insts []x86.Inst, ret int) {
 	}
 	hasFrame = hasFrame || first > 0 && insts[first-1].Op == x86asm.LEAVE
 	for i := first; i <= ret; i++ {
-		c[i].HasLeftFrame = hasFrame
+		c[i].HasLeftFrame, c[i].IsEpilogue = hasFrame, true
+	}
+	if hasFrame && first > 0 && (insts[first-1].Op == x86asm.LEAVE || insts[first-1].Args[0] == x86asm.RSP) {
+		c[first-1].IsEpilogue = true
 	}
 }
 

@@ -130,13 +130,6 @@ func (f *Function) isAside(block int) bool {
 	return slices.ContainsFunc(f.Code[f.flow.Firsts[block]:f.flow.Firsts[block+1]], func(in machine.Instruction) bool { return in.IsBarrier || in.IsCheck })
 }
 
-// isEpilogue reports whether an instruction only leaves the frame. It may bear the line of any call that is inlined before it.
-func (f *Function) isEpilogue(i int) bool {
-	in := &f.Code[i]
-	raisesSP := in.Adds && in.To == machine.Cell{} && !in.Stores
-	return in.Returns || in.HasLeftFrame || raisesSP && i+1 < len(f.Code) && f.Code[i+1].HasLeftFrame
-}
-
 func (f *Function) copyOf(instance *symbols.Func, file string, line int) lineCopy {
 	flow := f.flow
 	c := lineCopy{Code: f.Code, flow: flow, line: line, body: f.body, lineAt: func(i int) int { return f.lineIn(instance, file, i) }}
@@ -145,7 +138,7 @@ func (f *Function) copyOf(instance *symbols.Func, file string, line int) lineCop
 			continue
 		}
 		for i := max(flow.Firsts[block], c.body); i <= flow.Last(block); i++ {
-			if in := &f.Code[i]; (in.IsLandmark() || !in.OnlyMoves && !in.SetsFlags) && c.owns(i) && (instance.Inlined == nil || !f.isEpilogue(i)) {
+			if in := &f.Code[i]; (in.IsLandmark() || !in.OnlyMoves && !in.SetsFlags) && c.owns(i) && (instance.Inlined == nil || !in.IsEpilogue) {
 				if c.work = append(c.work, i); in.IsLandmark() || in.Stores {
 					c.anchors = append(c.anchors, i)
 				}
