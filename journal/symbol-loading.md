@@ -31,6 +31,9 @@ The price is four more of Delve's unexported functions, and some fields. `TestSy
 and lines with those of Delve's own loader. With `-program` it also passed on the largest Fernhill build, lull itself, cgo builds (plain,
 position-independent and DWARF 4), `-N -l`, and sections that were zstd, `.zdebug` or uncompressed. It passes with Go 1.27.3.
 
+That test went with the outline, and its successors missed globals' addresses, prologues' ends, wrappers, packages and types' descriptors.
+It is back in `internal/reader/symbols`, on Delve's public API and on the file itself. It found no fault.
+
 | Option | Result |
 |---|---|
 | Cover children with an entry of their own (e24885d) | Two more reads for each function. The block is simpler, and about as quick. |

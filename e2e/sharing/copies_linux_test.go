@@ -9,6 +9,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 )
 
@@ -56,51 +57,76 @@ func TestOldDisksOfOneMomentCatchUp(t *testing.T) {
 	}
 }
 
-// startTolerantCounters is for a request that must reach its breakpoint after an agent has been halted.
-// Services then run on only for the clocks' tolerance, which is otherwise 15 ms.
-func startTolerantCounters(t *testing.T) counters {
+// A silentCaller is a fleet that has stopped on its first host, for a request from its second, whose daemons are halted.
+type silentCaller struct {
+	counters
+	hit             api.Hit
+	watchdog, agent int // the first host's
+	callersHost     []int
+}
+
+// withSilentCaller runs a test twice. Services run on only for the clocks' tolerance once an agent is halted, so at the
+// default of 15 ms the caller's host only has its calls cut until the hit. With a wide one it is halted from the start.
+func withSilentCaller(t *testing.T, test func(*testing.T, silentCaller)) {
 	t.Parallel()
-	return countersOn(t, 2, "--tightest-timeout", "6s")
+	for name, cutFirst := range map[string]bool{"cut first": true, "halted first": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var c silentCaller
+			if cutFirst {
+				c.Fleet = rig.Start(t, fleettest.Config{Hosts: 2, Proxies: true})
+				for _, host := range c.Hosts {
+					_, address := c.launch(host, "counter-"+host.Name, counterProgram())
+					c.addresses = append(c.addresses, address)
+				}
+			} else {
+				c.counters = countersOn(t, 2, "--tightest-timeout", "6s")
+			}
+			c.Admin.Do("break", "counter", "main.serve")
+			rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
+			c.watchdog, c.agent = c.Hosts[0].Pid, rig.Must(c.Hosts[0].AgentPID(t.Context()))
+			c.callersHost = []int{c.Hosts[1].Pid, rig.Must(c.Hosts[1].AgentPID(t.Context()))}
+			if cutFirst {
+				c.Network.CutCalls(c.Hosts[1].Name)
+			} else {
+				signal(t, syscall.SIGSTOP, c.callersHost...)
+			}
+			sendTo(c.addresses[1]+"/"+c.addresses[0], "precious", "")
+			if c.hit = awaitHits(c.Admin, 1)[0]; cutFirst {
+				signal(t, syscall.SIGSTOP, c.callersHost...)
+				c.Network.Heal()
+			}
+			test(t, c)
+			if c.hit.Kind != api.HitStop {
+				t.Errorf("it did not stop: %+v", c.hit)
+			}
+		})
+	}
 }
 
 // The coordinator is frozen while it waits for a stop's caller, until the agent has saved the stop without one.
 func TestStackReachesItsAgentLate(t *testing.T) {
-	c := startTolerantCounters(t)
-	agentFile := home.Home(c.Hosts[0].Home).AgentDB()
-	c.Admin.Do("break", "counter", "main.serve")
-	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
-	callersHost := []int{c.Hosts[1].Pid, rig.Must(c.Hosts[1].AgentPID(t.Context()))}
-	signal(t, syscall.SIGSTOP, callersHost...)
-	sendTo(c.addresses[1]+"/"+c.addresses[0], "precious", "")
-	hit := awaitHits(c.Admin, 1)[0]
-	time.Sleep(2 * time.Second) // it waits 1 s for the silent host to stop, and then reads the hit's own process
-	signal(t, syscall.SIGSTOP, c.Coordinator.Pid)
-	awaitOnDisk(t, agentFile, hit.ID)
-	signal(t, syscall.SIGCONT, append(callersHost, c.Coordinator.Pid)...)
-	if hit.Kind != api.HitStop {
-		t.Fatalf("it did not stop: %+v", hit)
-	}
-	awaitOnDisk(t, agentFile, "precious")
-
-	c.expectStopFromAgent(hit.ID)
+	withSilentCaller(t, func(t *testing.T, c silentCaller) {
+		agentFile := home.Home(c.Hosts[0].Home).AgentDB()
+		time.Sleep(2 * time.Second) // it waits 1 s for the silent host to stop, and then reads the hit's own process
+		signal(t, syscall.SIGSTOP, c.Coordinator.Pid)
+		awaitOnDisk(t, agentFile, c.hit.ID)
+		signal(t, syscall.SIGCONT, append(c.callersHost, c.Coordinator.Pid)...)
+		awaitOnDisk(t, agentFile, "precious")
+		c.expectStopFromAgent(c.hit.ID)
+	})
 }
 
 // The agent dies while the caller's host has yet to answer, so the next agent records the stack.
 func TestStackIsRecordedThoughItsAgentRestarts(t *testing.T) {
-	c := startTolerantCounters(t)
-	c.Admin.Do("break", "counter", "main.serve")
-	rig.Must(c.Until(t.Context(), func(status api.Status) bool { return status.Clock.Engaged }))
-	watchdog, agent := c.Hosts[0].Pid, rig.Must(c.Hosts[0].AgentPID(t.Context()))
-	callersHost := []int{c.Hosts[1].Pid, rig.Must(c.Hosts[1].AgentPID(t.Context()))}
-	signal(t, syscall.SIGSTOP, append(callersHost, watchdog)...)
-	sendTo(c.addresses[1]+"/"+c.addresses[0], "precious", "")
-	hit := awaitHits(c.Admin, 1)[0]
-	signal(t, syscall.SIGKILL, agent)
-	signal(t, syscall.SIGCONT, callersHost...)
-	signal(t, syscall.SIGCONT, watchdog)
-	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), "precious")
-	c.Admin.Do("continue")
-	c.expectStopFromAgent(hit.ID)
+	withSilentCaller(t, func(t *testing.T, c silentCaller) {
+		signal(t, syscall.SIGSTOP, c.watchdog)
+		signal(t, syscall.SIGKILL, c.agent)
+		signal(t, syscall.SIGCONT, append(c.callersHost, c.watchdog)...)
+		awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), "precious")
+		c.Admin.Do("continue")
+		c.expectStopFromAgent(c.hit.ID)
+	})
 }
 
 func signal(t *testing.T, signal syscall.Signal, pids ...int) {

@@ -7,6 +7,6 @@ orchestrator could kill the replacement too.
 
 **Fix.** It goes on trying during the pause, and keeps the ports that it has already. The old copy's stored answer is removed only once the port is free.
 
-**Test.** `TestAReplacementThatWaitsAnswersAProbeWhosePortComesFree` in `e2e/adopt`.
+**Test.** `TestAReplacementThatWaitsAnswersAProbeWhosePortComesFree` in `e2e/adopt`. It waits for the answer, so `TestAPortIsTakenSoonAfterItComesFree` in `internal/agent/probe` sets the limit, by a simulated clock.
 
 **Cost.** One `bind` each 20 ms while it waits, which is also about how long the port refuses.
