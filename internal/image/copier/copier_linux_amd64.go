@@ -199,7 +199,8 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 		}
 	}
 	own := func(page *[pageSize]byte, addr uint64) bool { return local.Traps.ReadCopy(hit, page, addr) }
-	m, err := p.copyThread(thread.Copied(), own, options, func() bool { return true })
+	lasts := func() bool { return own(new([pageSize]byte), thread.Registers.G()&^(pageSize-1)) }
+	m, err := p.copyThread(thread.Copied(), own, options, lasts)
 	if err != nil {
 		return nil, err
 	}
@@ -234,15 +235,21 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options, 
 	if c.stacks = append(c.stacks, first); g.id == 0 {
 		g = c.addServed(g)
 	}
+	trace := func() error {
+		if err := c.trace(m, g, first); err != nil || pages == nil {
+			return err
+		}
+		return c.checkRequestsAreCopied(m)
+	}
 	if options.Alone {
-		if c.records != nil && c.records.HasTraces() && c.trace(m, g, first) != nil {
+		if c.records != nil && c.records.HasTraces() && trace() != nil {
 			*m = image.Image{Thread: &thread} // its message can be read all the same
 		}
 		if !m.GuessesTrace() {
 			first.keepInnermost()
 		}
 	} else {
-		if err := c.trace(m, g, first); err != nil {
+		if err := trace(); err != nil {
 			return nil, err
 		}
 		if options.Traced != nil {
@@ -252,15 +259,16 @@ func (p *Process) copyThread(thread image.Thread, pages pages, options Options, 
 			c.addChain(m.Chain, g.addr, options.Frozen)
 		}
 	}
-	if m.Goroutine = int64(g.id); options.StacksOnly {
-		return m, nil
-	}
-	return c.finish(m, options, pages == nil, func([]*stack) error {
+	check := func([]*stack) error {
 		if !stays() {
 			return ErrMoved
 		}
 		return nil
-	})
+	}
+	if m.Goroutine = int64(g.id); options.StacksOnly {
+		return m, check(nil)
+	}
+	return c.finish(m, options, pages == nil, check)
 }
 
 // addServed adds the goroutine for which a thread runs on its system stack, and returns it.
@@ -309,6 +317,16 @@ func (c *copying) trace(m *image.Image, g goroutine, s *stack) (err error) {
 	// A reader knows types, so it may find the request where this finds no context. It is asked if a label depends on that.
 	if m.Unproven == nil && recorded.LacksContext() && (recorded.Token.Tag != 0 || !recorded.Trace.IsZero()) {
 		m.Chain.Unproven, m.Unproven = false, &recorded
+	}
+	return nil
+}
+
+// checkRequestsAreCopied fails if a thread's own copy lacks the record of its request. By now the process may have a later one's there.
+func (c *copying) checkRequestsAreCopied(m *image.Image) error {
+	for _, chain := range []*token.Chain{&m.Chain, m.Unproven} {
+		if chain != nil && chain.Inbound != 0 && len(c.data.view(chain.Inbound, wordSize)) == 0 {
+			return errors.New("it was copied too late to tell which request it was of")
+		}
 	}
 	return nil
 }
