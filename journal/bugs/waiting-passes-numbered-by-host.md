@@ -14,3 +14,4 @@ What is left:
 - A host with more than 200 waiting passes is numbered at once. A grant is one run of numbers and a counter keeps 1,000 runs, so a long backlog needs another form of grant. `TestManyPassesThatWaitedAreNumberedInOrder` is expected to fail.
 - Passes that wait for an absent host are still numbered a host at a time, since a report that waits is not renewed.
 - Passes within a share never leave their process and have no times, so they count as earlier than another host's waiting ones.
+- If an agent restarts while the coordinator is away, the order is off too. A model tester of the core saw `--hit-count 150` take pass 166, and 186. No fix has been tried for that.
