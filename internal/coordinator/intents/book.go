@@ -29,7 +29,7 @@ type Book struct {
 	saved   atomic.Uint64 // the newest version on the disk
 	current atomic.Pointer[Orders]
 	Changed notify.Signal
-	// WasLost says that the disk had no orders at all.
+	// WasLost says that the disk had no orders of this fleet.
 	WasLost bool
 }
 
@@ -46,6 +46,10 @@ func Open(db *store.DB, fleet string, key token.TagKey) (*Book, error) {
 	book := &Book{db: db, saving: make(chan struct{})}
 	close(book.saving)
 	stored, err := ordersTable.Load(db, "orders")
+	if stored.Fleet != fleet && len(stored.Roster.ByID) == 0 && stored.Roster.IsBlank() && stored.Intents.IsBlank() {
+		// A start with no key has made up a fleet that nobody joined. The hosts would drop all that they have of the real one.
+		stored.Fleet, stored.TagKey = "", token.TagKey{}
+	}
 	if book.WasLost = stored.Fleet == ""; !book.WasLost {
 		book.saved.Store(1)
 	}

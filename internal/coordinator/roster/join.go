@@ -35,7 +35,7 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 	if err != nil {
 		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "cannot use the agent's address %q: %v", request.Address, err)
 	}
-	r.learnFrom(request)
+	r.learnFrom(request, r.config.Caller(ctx).Claim)
 	if err := r.awaitAdmission(ctx, request.Name); err != nil {
 		return hostapi.Welcome{}, err
 	}

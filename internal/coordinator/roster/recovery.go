@@ -11,6 +11,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/ticket"
 )
 
 const (
@@ -95,10 +96,10 @@ func (r *Roster) awaitAdmission(ctx context.Context, name string) error {
 }
 
 // learnFrom merges an agent's copy of the orders, if they are this fleet's.
-func (r *Roster) learnFrom(request hostapi.JoinRequest) {
+func (r *Roster) learnFrom(request hostapi.JoinRequest, claim ticket.Claim) {
 	var tookOver, vouches bool
 	r.Change(func(orders *hostapi.Orders) {
-		if tookOver = r.shouldTakeOver(*orders, request); tookOver {
+		if tookOver = r.shouldTakeOver(*orders, request, claim); tookOver {
 			r.config.Recoveries.begin()
 			r.config.Recoveries.returning.Store(true)
 			// Hosts that came first have ids that mean others in that fleet. They will join again.
@@ -127,10 +128,12 @@ func (r *Roster) hasJoined(orders hostapi.Orders, name string) bool {
 }
 
 // shouldTakeOver reports whether this coordinator, having a new identity and neither a
-// breakpoint nor a service yet, replaces the one of an agent whose processes still run.
-func (r *Roster) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinRequest) bool {
+// breakpoint nor a service yet, replaces the one of an agent whose processes still run. So it does for a host
+// from before a lost database: a fleet keeps the name of its first key, which blank orders do not know.
+func (r *Roster) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinRequest, claim ticket.Claim) bool {
+	isEarlier := LacksRoster(orders) && claim.Serial < UnsureBefore(orders)
 	isNew := orders.Fleet == r.config.Tickets.OwnFleet() && orders.Intents.IsBlank()
-	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && len(request.Inventory.Processes) > 0 && r.isIdle(orders)
+	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && (isEarlier || len(request.Inventory.Processes) > 0) && r.isIdle(orders)
 }
 
 // isIdle reports whether every host is known to have no processes.
