@@ -39,6 +39,9 @@ func TestHitsHaveTheirRequestsTrace(t *testing.T) {
 					id = "" // nothing proves whom it works for
 				}
 				traces[path[len(path)-1:]+suffix] = id
+				rig.Until(t, "its hit is listed", func() bool { // a quick run is left unread once the agent has been late twice
+					return len(rig.Ask[api.HitList](f.Admin, "hits", "--breakpoint", all).Hits) >= len(traces)
+				})
 			}
 		}
 		f.Admin.Do("clear", "--all")

@@ -40,12 +40,23 @@ func startCheckout(t *testing.T) (_ rig.Fleet, members []*fleettest.Process, add
 	return f, members, next[0], fmt.Sprint("checkout/main.go:", strings.Count(before, "\n")+1)
 }
 
+// watchTill returns a function that needs no daemon.
+func watchTill(f rig.Fleet) func() trap.Waits {
+	isTill := func(p api.Process) bool { return p.Name == "till" }
+	processes := rig.Must(f.Until(f.T.Context(), func(s api.Status) bool { return slices.ContainsFunc(s.Processes, isTill) })).Processes
+	till := processes[slices.IndexFunc(processes, isTill)]
+	file := members.RunDir(rig.Must(os.ReadFile(home.Home(f.Host(till.Host).Home).LastRunDir()))).TrapFile(till.Incarnation)
+	return func() trap.Waits { return rig.Must(trap.ReadWaits(file)) }
+}
+
 // The program is optimised, and gone by the time that its capture is read.
 func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 	t.Parallel()
 	f, members, address, line := startCheckout(t)
+	waitsOfTill, sent := watchTill(f), 0
 
 	// On a busy machine the reply may not wait for the door's host, and the stack then says so.
+	// Nor may the thread wait for its own agent. It then leaves a smaller copy, which only a large capture notes.
 	capture := func(flags ...string) (hit string, door, proxy int) {
 		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
 		defer f.Admin.Do("clear", "--all")
@@ -55,14 +66,23 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 				request.Header.Set("Extra-"+strconv.Itoa(i), "value "+strconv.Itoa(i))
 			}
 			request.Header.Set("Customer", "ada")
+			ownCopies := waitsOfTill().OwnCopies
 			reply, err := http.DefaultClient.Do(request)
 			rig.Check(t, err)
 			reply.Body.Close()
-			hits := rig.Ask[api.HitList](f.Admin, "hits").Hits
+			sent++
+			var hits []api.Hit
+			rig.Until(t, "its hit is listed", func() bool {
+				hits = rig.Ask[api.HitList](f.Admin, "hits").Hits
+				return len(hits) >= sent
+			})
 			if i := slices.IndexFunc(hits, func(h api.Hit) bool { return strings.Contains(h.Note, "not read") }); i >= 0 {
 				t.Fatalf("a quiet breakpoint was not read: %+v", hits[i])
 			}
-			if len(hits) == 0 || hits[len(hits)-1].Breakpoint != b.ID || hits[len(hits)-1].Note != "" {
+			if hits[len(hits)-1].Breakpoint != b.ID || hits[len(hits)-1].Note != "" {
+				return false
+			}
+			if len(flags) == 0 && waitsOfTill().OwnCopies > ownCopies {
 				return false
 			}
 			hit = hits[len(hits)-1].ID
@@ -112,7 +132,8 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 }
 
 // A thread that waited for its callers as long as their size allows would take 200 ms. A busy machine can stretch
-// any request, or slow the clock and so shorten it, so the wait that the agent has granted is checked too.
+// any request, or slow the clock and so shorten it, so the wait that the agent has granted is checked too:
+// 32 ms of fleet time at most, and 200 ms of real time. The size alone would give it 204.
 func TestALargeCaptureWaitsLittleForAStalledCoordinator(t *testing.T) {
 	t.Parallel()
 	f, _, address, line := startCheckout(t)
@@ -128,10 +149,7 @@ func TestALargeCaptureWaitsLittleForAStalledCoordinator(t *testing.T) {
 	}
 	request()
 
-	processes := rig.Ask[api.Status](f.Admin, "status").Processes
-	till := processes[slices.IndexFunc(processes, func(p api.Process) bool { return p.Name == "till" })]
-	traps := members.RunDir(rig.Must(os.ReadFile(home.Home(f.Host(till.Host).Home).LastRunDir()))).TrapFile(till.Incarnation)
-
+	waitsOfTill := watchTill(f)
 	lead, isJudged, parks := 0, false, uint32(0)
 	rig.Until(t, "most captured requests are answered within 200 ms", func() bool {
 		f.Admin.Do("break", "till", line, "--capture", "--capture-size", "4MB")
@@ -145,15 +163,14 @@ func TestALargeCaptureWaitsLittleForAStalledCoordinator(t *testing.T) {
 		began := time.Now()
 		took := request()
 		unseen := time.Since(began) - took // no less than what a slow clock has left out
-		uses, granted, err := trap.LastExtension(traps)
-		rig.Check(t, err)
-		if uses > parks && granted > 0 { // the agent came while the thread was there
-			if granted-unseen > 32*time.Millisecond {
+		waits := waitsOfTill()
+		if granted := waits.Extension; waits.FirstSeat > parks && granted > 0 { // the agent came while the thread was there
+			if granted > min(32*time.Millisecond+unseen, 200*time.Millisecond) {
 				t.Fatalf("the thread could wait for %v, of which the clock left out %v at most", granted, unseen)
 			}
-			isJudged = isJudged || unseen < 100*time.Millisecond
+			isJudged = true
 		}
-		if parks = uses; took < 200*time.Millisecond {
+		if parks = waits.FirstSeat; took < 200*time.Millisecond {
 			lead++
 		} else {
 			lead--

@@ -63,15 +63,21 @@ func (p *Process) ExtendBy(hit Hit, wait time.Duration) bool {
 	return slot != nil
 }
 
-// LastExtension looks into a process's file, for a test that a busy machine must not sway. It returns
-// how many threads have had the first seat, and the time that was last added to the wait there.
-func LastExtension(path string) (uses uint32, extra time.Duration, err error) {
+// Waits says how a process's threads have fared at breakpoints.
+type Waits struct {
+	FirstSeat uint32        // how many have had it
+	Extension time.Duration // what was last added to the wait there
+	OwnCopies uint32        // how many have run out of time, and copied themselves
+}
+
+// ReadWaits looks into a process's file, for tests that a busy machine must not sway.
+func ReadWaits(path string) (Waits, error) {
 	m, err := openFile(path)
 	if err != nil {
-		return 0, 0, err
+		return Waits{}, err
 	}
-	uses, extra = m.parks[0].uses, time.Duration(m.parks[0].extra.Load())
-	return uses, extra, m.close()
+	waits := Waits{m.parks[0].uses, time.Duration(m.parks[0].extra.Load()), m.header.copiesMade.Load()}
+	return waits, m.close()
 }
 
 // Release gives up a hit's claim on its thread, which goes on once every hit
