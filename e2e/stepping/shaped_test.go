@@ -31,7 +31,19 @@ func TestAGenericResultOfAnIndirectCallHasItsTrueType(t *testing.T) {
 }
 
 func TestAGenericResultHasItsTrueTypeWithNoDictionary(t *testing.T) {
-	if err := stepOutOfGeneric(t, "peek", "inner", "wide", "unnamed", "deepest"); err != nil {
+	if err := stepOutOfGeneric(t, "peek", "inner", "wide", "unnamed", "deepest", "last"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestVariablesOfGenericCodeHaveTheirTrueTypesWithNoDictionary(t *testing.T) {
+	t.Parallel()
+	w := startProgram(t, "e2e/stepping/testdata/shaped", []string{"exits"})
+	for _, place := range []string{"deepest", "last"} {
+		w.stopAt(place)
+		if got := w.Print("v.id"); got != "965" {
+			t.Errorf("in %s, v.id is %s", place, got)
+		}
+		w.Finish()
 	}
 }

@@ -3,6 +3,7 @@ package inspect
 import (
 	"go/types"
 	"math"
+	"slices"
 
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/stack"
@@ -44,11 +45,13 @@ func (s *scope) dictionaryWithin(f *frame, callers int) uint64 {
 }
 
 // constantIn returns what the code has just put in a cell before an instruction, or zero. That must be
-// the address of a global, the function's own dictionary, or a constant word that one of those leads to.
+// the address of a global, the function's own dictionary, a word that a slot still has, or a constant word that one of those leads to.
 func (s *scope) constantIn(f *frame, held machine.Cell, i, callers int) uint64 {
 	c, own := s.tables.places.Machine.Code(f.Compiled), s.tables.variables.DictionaryRegister(f.Compiled)
 	if own.Kind == machine.Register && c.HoldsArgument(held, own, i) {
-		return s.dictionaryWithin(f, callers)
+		if addr := s.dictionaryWithin(f, callers); addr != 0 {
+			return addr
+		}
 	}
 	for first, _ := c.StraightFrom(i); i > first && held.Kind == machine.Register; i-- {
 		switch in := &c[i-1]; {
@@ -63,6 +66,12 @@ func (s *scope) constantIn(f *frame, held machine.Cell, i, callers int) uint64 {
 				return word
 			}
 			return 0
+		case in.From.Kind == machine.Slot: // where a literal keeps the dictionary that its closure has
+			word, err := s.image().Word(f.address(in.From))
+			if err != nil || slices.ContainsFunc(c[i:c.Find(f.At)], func(later machine.Instruction) bool { return later.Writes(in.From, wordSize) }) {
+				return 0
+			}
+			return word
 		default:
 			held = in.From
 		}
