@@ -1,11 +1,15 @@
 package sharing
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/home"
 )
 
@@ -61,4 +65,37 @@ func TestAnIdleHostBringsBackAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
 	c.killMembers(host)
 	c.loseDatabase(keyFile)
 	check()
+}
+
+func TestASnapshotOutlivesALostKeyThatIsFoundLater(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	host, h := c.Hosts[0], home.Home(c.Coordinator.Home)
+	id, keyFile := c.takeSnapshot("before"), rig.Must(os.ReadFile(h.Identity()))
+	rig.Until(t, "the host has the snapshot", func() bool {
+		return slices.ContainsFunc(wholeList[api.SnapshotList](c, "snapshots").Snapshots, func(s api.Snapshot) bool { return s.Backup != "" })
+	})
+	crashAgent(t, host)
+	c.startWithNewKey(c.Coordinator.Home)
+	c.rejoin(host)
+	c.awaitProcesses(1)
+	wholeList[api.HitList](c, "hits")
+	time.Sleep(time.Second) // some rounds, in which nothing should happen to the host's backups
+	var err error
+	if len(wholeList[api.SnapshotList](c, "snapshots").Snapshots) == 0 {
+		err = errors.New("a snapshot has gone with the key, and the list does not say so")
+	}
+	knownbug.Expect(t, "lost-key-deletes-backups", err)
+
+	crashAgent(t, host)
+	c.Coordinator.Crash()
+	rig.Check(t, os.WriteFile(h.Identity(), keyFile, 0o600))
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
+	c.rejoin(host)
+	c.awaitProcesses(1)
+	if list := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(list) != 1 {
+		t.Fatalf("the snapshots are %+v", list)
+	}
+	c.awaitPrint(id, "before")
 }

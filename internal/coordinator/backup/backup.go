@@ -61,7 +61,7 @@ type Kind struct {
 // Config is what a Keeper needs of the coordinator.
 type Config struct {
 	Hosts    *hosts.Table
-	Identity string // in hex; another's backups cannot be read, and are dropped
+	Identity string // in hex; another's backups cannot be read, and are left in case its key is found
 	Key      []byte
 	Boot     string      // names the coordinator's machine, as the start of a host's Site.Machine would
 	Busy     func() bool // the fleet is stopping, paused or resuming
@@ -154,10 +154,10 @@ func (k *Keeper) nearness(h *holder) int {
 	return 0
 }
 
-// held returns a host's backups of a kind. It needs k.mu.
+// held returns a host's backups of a kind, under this identity. It needs k.mu.
 func (k *Keeper) held(h *holder, kind *Kind) (names []string) {
 	for name := range h.names {
-		if _, rest, _ := strings.Cut(name, "-"); strings.HasPrefix(rest, kind.Name) {
+		if strings.HasPrefix(name, k.config.Identity+"-"+kind.Name) {
 			names = append(names, name)
 		}
 	}
@@ -165,9 +165,7 @@ func (k *Keeper) held(h *holder, kind *Kind) (names []string) {
 }
 
 // isNews reports whether a backup may have something that the coordinator lacks. It needs k.mu.
-func (k *Keeper) isNews(name string) bool {
-	return !k.known[name] && strings.HasPrefix(name, k.config.Identity+"-")
-}
+func (k *Keeper) isNews(name string) bool { return !k.known[name] }
 
 func (h *holder) mayCall(about string) bool {
 	return h.Ctx.Err() == nil && time.Now().After(h.rests[""]) && time.Now().After(h.rests[about])
