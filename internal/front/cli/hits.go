@@ -39,7 +39,7 @@ func hitsCommand() *cobra.Command {
 	})
 }
 
-// listHits prints hits as they come. A list that fails is left unclosed, so that no script takes it for whole.
+// listHits prints hits as they come. A list that fails part way ends with the reason, so that no script takes it for whole.
 func listHits(in *invocation, list func(visit func(api.Hit)) error) error {
 	out := bufio.NewWriterSize(in.cmd.OutOrStdout(), 64<<10)
 	printer, none := render.New(out, render.WantsColour(in.cmd.OutOrStdout())), true
@@ -59,6 +59,10 @@ func listHits(in *invocation, list func(visit func(api.Hit)) error) error {
 		none = false
 	})
 	switch {
+	case err != nil && in.json && !none:
+		object.Reset()
+		_ = encoder.Encode(err.Error()) // a string always encodes
+		_, _ = out.WriteString(`],"incomplete":` + string(bytes.TrimSpace(object.Bytes())) + "}\n")
 	case err != nil:
 	case in.json && none:
 		_, _ = out.WriteString(`{"hits":[]}` + "\n")
