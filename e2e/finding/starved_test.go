@@ -43,3 +43,20 @@ func TestAQuietRunIsReadByAnAgentThatComesLate(t *testing.T) {
 	}
 	knownbug.Expect(t, "starved-agent-leaves-hits-unread", err)
 }
+
+func TestAConditionIsTestedByAnAgentThatComesLate(t *testing.T) {
+	f := start(t)
+	set(f.Admin, "main.leaf", "--capture", "--if", `name+"." == "a."`)
+	const passes = 40
+	f.whileAgentIsStopped(func() { f.sendEach(slices.Repeat([]string{"a"}, passes)...) })
+	var b api.Breakpoint
+	rig.Until(t, "each pass is a hit or is counted", func() bool {
+		b = rig.Ask[api.BreakpointList](f.Admin, "breakpoints").Breakpoints[0]
+		return b.Hits+b.Skipped >= passes
+	})
+	var err error
+	if b.Hits < passes {
+		err = fmt.Errorf("%d of %d passes are hits", b.Hits, passes)
+	}
+	knownbug.Expect(t, "starved-agent-leaves-hits-unread", err)
+}

@@ -50,6 +50,11 @@ func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record)
 	return change.finish()
 }
 
+// LastWrite names this run's latest write for a host.
+func (l *Log) LastWrite(tx *store.Tx, host string) Stamp {
+	return Stamp{l.Run, versions.At(tx, host, uint64(l.Run))}
+}
+
 // Reset empties the log, and goes on as another run.
 func (l *Log) Reset(tx *store.Tx, run Run) {
 	l.Run = run

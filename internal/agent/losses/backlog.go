@@ -40,8 +40,7 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 				lost -= l.comeAgain[breakpoint]
 			}
 			if lost > 0 {
-				l.chargeFault(breakpoint, api.Fault{Reason: api.WaitedOnLostDisk, Passes: lost})
-				l.charge(breakpoint, lost)
+				l.chargeLostDisk(breakpoint, lost)
 			}
 		}
 	}

@@ -49,6 +49,8 @@ type lossCounts struct {
 
 	Backlogs map[string]Backlog `json:"backlogs"`
 	InRings  map[int]int        `json:"in_rings"` // those of the queue Uncounted that their rings have too
+
+	Unsent []unsentHits `json:"unsent,omitempty"`
 }
 
 func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error) {
@@ -89,6 +91,9 @@ func (l *Table) KeepOnly(orders hostapi.Orders) {
 	maps.DeleteFunc(l.counts.Stored, func(id int, _ map[uint64]uint64) bool { return gone(id, 0) })
 	for _, backlog := range l.counts.Backlogs {
 		maps.DeleteFunc(backlog.Waiting, gone)
+	}
+	for _, unsent := range l.counts.Unsent {
+		maps.DeleteFunc(unsent.Hits, gone)
 	}
 	l.forgetFaults(func(id int) bool { return gone(id, 0) })
 	l.counts.Fleet = orders.Fleet

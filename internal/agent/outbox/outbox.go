@@ -216,12 +216,20 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 // addHits is update for a change that returns the hits that it has added to the log.
 func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 	var added []hostapi.HitRecord
-	err := o.update(func(tx *store.Tx) { added = change(tx) })
+	var last hitlog.Stamp
+	err := o.update(func(tx *store.Tx) {
+		added = change(tx)
+		last = o.log.LastWrite(tx, "")
+	})
 	if err == nil {
 		o.losses.NoteStored(added)
+		o.losses.NoteUnsent(last, added)
 	}
 	return err
 }
+
+// Compared takes what this log and the coordinator's had in one exchange.
+func (o *Outbox) Compared(here, there hitlog.Versions) { o.losses.SettleUnsent(here, there) }
 
 // StoredBeforeLoss returns how many of a counter's hits have been in the log, if it now has fewer, and otherwise 0.
 func (o *Outbox) StoredBeforeLoss(breakpoint int, epoch uint64) uint64 {

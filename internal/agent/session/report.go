@@ -74,6 +74,9 @@ func (r *reporter) report(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if request.Hits != nil && reply != nil {
+		r.outbox.Compared(request.Hits.Have, reply.Have)
+	}
 	delivered := request.NoHits || reply != nil && reply.Have.Covers(request.Hits.Have)
 	if delivered {
 		r.uplink.Reported(r.serial, version)

@@ -1,0 +1,37 @@
+package losses
+
+import (
+	"os"
+	"testing"
+
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/hostapi"
+)
+
+func TestOnlyHitsThatNeitherDiskHasCountAsLost(t *testing.T) {
+	const run, writes = 7, 3 * maxUnsent
+	orders := hostapi.Orders{Fleet: "ours"}
+	orders.Intents = orders.Intents.With(1, hostapi.Intent{})
+	for _, c := range []struct{ here, there, lost int }{{writes, 0, 0}, {0, writes, 0}, {0, 0, writes}, {10, 4, writes - 10}, {4, writes - 5, 5}} {
+		dir := members.RunDir(t.TempDir())
+		must.Succeed(t, os.Chmod(string(dir), 0o700))
+		killed := must.Get(Open(dir, orders, func() {}))
+		for i := range uint64(writes) {
+			killed.NoteUnsent(hitlog.Stamp{Run: run, Number: i + 1}, []hostapi.HitRecord{{Hit: api.Hit{Breakpoint: 1, Kind: api.HitLog}}})
+		}
+		if killed.SettleUnsent(nil, nil); killed.counts.ByBreakpoint[1] != 0 {
+			t.Fatal("hits that were stored during an exchange count as lost")
+		}
+		next := must.Get(Open(dir, orders, func() {}))
+		next.due = true // so that no timer writes after the folder has gone
+		for range 2 {
+			next.SettleUnsent(hitlog.Versions{run: uint64(c.here)}, hitlog.Versions{run: uint64(c.there)})
+		}
+		if next.Flush(); next.At(1) != c.lost {
+			t.Errorf("with %+v, %d count as lost", c, next.At(1))
+		}
+	}
+}
