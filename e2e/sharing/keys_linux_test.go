@@ -53,6 +53,29 @@ func TestAKeyThatIsRestoredAfterAFirstStartBringsTheFleetBack(t *testing.T) {
 	check()
 }
 
+func TestAKeyThatIsRestoredAfterAHostHasJoinedAnewBringsTheFleetBack(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 2)
+	idle := c.Hosts[1]
+	keyFile, _ := c.leaveOnHosts()
+	c.killMembers(idle)
+	crashAgent(t, idle)
+	c.startWithNewKey(c.Coordinator.Home)
+	c.rejoin(idle)
+	crashAgent(t, idle)
+	c.Coordinator.Crash()
+	rig.Check(t, os.WriteFile(home.Home(c.Coordinator.Home).Identity(), keyFile, 0o600))
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the other host is back", func(s api.Status) bool {
+		return slices.ContainsFunc(s.Hosts, func(h api.Host) bool { return h.Name == c.Hosts[0].Name && h.AgentPID != 0 })
+	})
+	var err error
+	if len(c.logMessages()) == 0 {
+		err = errors.New("the host has dropped its breakpoint")
+	}
+	knownbug.Expect(t, "late-key-wipes-fleet", err)
+}
+
 func TestAnIdleHostBringsBackAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
 	t.Parallel()
 	c := countersOn(t, 1)

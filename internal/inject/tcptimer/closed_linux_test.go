@@ -94,8 +94,12 @@ func TestClosedSendersLoseNothingInAPause(t *testing.T) {
 			}
 			must.Happen(t, "nothing is owed", func() bool { return string(must.Get(os.ReadFile(h.path))) == "{}" })
 			control(t, receiver, func(fd int) {
-				if size, _ := lockedSize(socket{FD: fd}); size != 2*c.buffer {
-					t.Errorf("the buffer's size is set to %d, and was %d", size, 2*c.buffer)
+				want := 2 * c.buffer
+				if want > 0 {
+					want = max(want, 2*int(info(fd).Advmss))
+				}
+				if size, _ := lockedSize(socket{FD: fd}); size != want {
+					t.Errorf("the buffer's size is set to %d, not %d", size, want)
 				}
 			})
 		})

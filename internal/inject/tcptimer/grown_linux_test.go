@@ -111,3 +111,16 @@ func TestASenderKeepsPaceWhenAGrownBufferFillsAgain(t *testing.T) {
 	}
 	knownbug.Expect(t, "pause-stalls-stream-later", err)
 }
+
+func TestASmallBufferStillTakesASegmentAfterAPause(t *testing.T) {
+	s := newPushedStream(t, 32<<10)
+	g, _ := s.pause()
+	s.read(s.sent)
+	must.Succeed(t, g.restore(time.Hour))
+	size, _ := lockedSize(socket{FD: s.fd})
+	control(t, s.sender, func(fd int) {
+		if segment := int(info(fd).Snd_mss); size < 2*segment { // half of a buffer may go to the kernel's records
+			t.Errorf("the buffer is set to %d bytes, and the sender's segments have %d", size, segment)
+		}
+	})
+}

@@ -157,6 +157,8 @@ func setLockedSize(s socket, size int) error {
 		locks, _ := option(unix.SOL_SOCKET, unix.SO_BUF_LOCK)(s)
 		return unix.SetsockoptInt(s.FD, unix.SOL_SOCKET, unix.SO_BUF_LOCK, locks&^receiveLock)
 	}
+	// A sender that has seen a large window keeps its segments large, and sends only probes into one that is smaller than they are.
+	size = max(size, 2*int(s.Advmss))
 	// The kernel doubles it. A service with the privilege may have gone past the usual maximum.
 	if unix.SetsockoptInt(s.FD, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size/2) == nil {
 		return nil
