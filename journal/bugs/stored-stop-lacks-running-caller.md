@@ -15,3 +15,5 @@ does in an open stop. A stop whose caller was not yet frozen is copied again whi
 cut or wrong. With it, 480 of 480 had the open stop's functions and lines.
 
 **Cost.** Such an image has up to 32 KiB more for each stack of the thread, and the goroutine's unused stack if the thread was elsewhere.
+
+A model tester of this fix found 45 of 52 stored stops the same as the open ones. The rest lacked frames of C, or a running caller whose stack of 340 KB is past an image's limit.
