@@ -80,6 +80,9 @@ func (f *function) pass(entries []*godwarf.Tree, onStack int64) (all []passing, 
 
 // passedIn returns where a caller puts one of a function's arguments.
 func (f *function) passedIn(argument *godwarf.Tree) []Piece {
+	if argument != nil && argument.Val(dwarf.AttrName) == DictionaryName {
+		argument = nil // as arguments has it
+	}
 	all, _ := f.pass(f.arguments(), 0)
 	if i := slices.IndexFunc(all, func(p passing) bool { return p.entry == argument }); i >= 0 {
 		return all[i].pieces

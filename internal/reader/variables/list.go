@@ -126,6 +126,11 @@ func (x *lister) find(v *Variable) {
 		return
 	}
 	v.Pieces = x.usable(x.fn.locate(q))
+	if v.Name == DictionaryName && x.goal >= 0 { // from Go 1.27, one that is never stored is given a slot all the same
+		v.Pieces = without(v.Pieces, func(c machine.Cell) bool {
+			return c.Kind == machine.Slot && !x.cameIn(v, c) && !x.isFilled(v, c, wordType)
+		})
+	}
 	_, isInMemory := x.fn.onlySlot(v.entry, q.typ)
 	if isInMemory || !x.fn.isOptimised() {
 		v.home = max(v.home, inSlot)
