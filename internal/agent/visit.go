@@ -57,12 +57,6 @@ func (v *visit) begin(plan *hostapi.Plan) {
 			v.test = ""
 		}
 	}
-	if v.Marks&trap.Untested != 0 {
-		v.test = v.intent.Condition
-		if v.intent.Selects() { // the stub ended before it looked for another request's context
-			v.Marks |= trap.Doubted
-		}
-	}
 	if v.Marks&trap.Met != 0 {
 		v.test = ""
 	}

@@ -73,8 +73,6 @@ type Plan struct {
 	AgentTests bool `json:"agent_tests,omitempty"`
 	// Tests has the rest of it, by the address of each place.
 	Tests map[uint64]string `json:"tests,omitempty"`
-	// MayGiveUp says that some passes may come trap.Untested.
-	MayGiveUp bool `json:"may_give_up,omitempty"`
 	// Sure has, for some places, code that is true only if their test is. No reader is then asked.
 	Sure map[uint64]*cond.Expr `json:"sure,omitempty"`
 	// Needs has what is copied for that, and for a logpoint's message, besides the frame.

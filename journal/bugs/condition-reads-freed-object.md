@@ -1,21 +1,24 @@
-# A condition could read an object that had been freed
+# A condition can read an object that has been freed
+
+Open.
 
 Found by a model while it fixed [condition-reads-old-stack](condition-reads-old-stack.md).
 
-**How it showed.** A condition followed a pointer after its function's last use of it. If a collection had freed the object and its place had been filled again, the condition tested
-the new contents, where `print` said `no longer in use`. In a plain build it also followed a pointer into a stack that had moved.
+**How it shows.** A condition follows a pointer after its function's last use of it. If a collection has freed the object and its place has been filled again, the condition tests
+the new contents, where `print` would say `no longer in use`. Likewise a pointer into a stack that has moved is still followed as it is in a plain build, and in the part of
+a condition that a reader tests.
 
-**Cause.** Neither the stub nor `Test` asked for the proofs in inspect/lifetimes.go.
+**Cause.** Neither the stub nor `Test` asks for the proofs in inspect/lifetimes.go.
 
-**Fix.** The build's stack maps say which pointers are spent at the breakpoint's line. The stub follows one only if it leads outside the heap, if no collection has ended since the frame began,
-or if one has and the object survived it. After that one collection, any other pass is a fault. So is a pass with no such proof, unless the pointer is an argument or a capture:
-then the condition gives up, and a reader, who can see that a caller holds the object, tests all of it. `Test` now makes the same proofs as `print`. A comparison with nil needs none.
-All of this is bytecode, since the stubs of running services cannot change. For that reason too, the fault shares its counter with a bad address.
+**Tried.** A fix was built, and undone. The stub followed a spent pointer only if no collection had ended since the frame began, or one had and the object had survived it. With no such proof, an argument's pass went
+to a reader, who can see that a caller holds the object, and any other counted as a fault. `Test` made the same proofs as `print`. No wrong answer was left in its tests, but a model tester of the clients found it worse than the bug:
 
-Handing every doubtful pass to a reader was weighed, and dropped: each collection would send all the requests under way, and a stop's condition is suspended past 5 passes a second.
+- Slow requests lost every hit. With a handler that waited 200 ms and a collection every 80 ms, `r.URL.Path == "/p3"` on its last line had 0 hits of 10, against 10 without the fix. A reader saved none, as net/http holds
+  `r` only through the heap. As a stop, the condition was suspended. A plain build lost every such pass after its first collection.
+- A hit count with such a condition was left to the agent, since the stub would have numbered the passes that it gave up. 100,000 passes took 3.1 s against 0.21 s, and passes were skipped.
 
-**Test.** `TestAConditionDoesNotReadAFreedObject` in internal/reader/inspect, and `TestConditionFollowsASpentPointerOnlyWithProof` in e2e/inspecting.
+So proofs after the fact are too seldom to be had. What is left to try is to have the runtime of a `lull build` keep such objects alive while a condition needs them.
 
-**Cost.** A pass with no proof is counted and is no hit, though its memory may not have been used again yet. In a plain build that is each pass after the first collection, unless a caller holds the object.
-The proof takes 229 of a condition's 1,024 instructions for each spent pointer, so about four fit, and a reader tests the rest. A reader also tests an array of spent pointers with a computed index.
-The agent, and not the stub, counts the passes of a condition that may give up. The time was not measured.
+**Test.** `TestAConditionDoesNotReadAFreedObject` in internal/reader/inspect is expected to fail.
+
+**To avoid it.** Put the condition on a line before the pointer's last use, or test a value that is not behind it.

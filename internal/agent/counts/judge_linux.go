@@ -32,7 +32,7 @@ func (t *Table) CounterFor(id int, intent hostapi.Intent, plan *hostapi.Plan) (*
 	if err != nil {
 		return nil, err
 	}
-	if c.arm(); plan.AgentTests || plan.MayGiveUp || intent.Selects() {
+	if c.arm(); plan.AgentTests || intent.Selects() {
 		return nil, nil
 	}
 	return c.Counter, nil

@@ -80,7 +80,7 @@ type Breakpoint struct {
 	// step's are. It then needs no room for those that come while that is away.
 	Transient bool
 	// Counter, if not nil, counts the passes that meet the condition, and says
-	// which of them to drop. It must be of the Counters that the process shares, and no condition may give up.
+	// which of them to drop. It must be of the Counters that the process shares.
 	Counter *Counter
 	// HoldsReply makes a thread that is copied also delay the reply to its request,
 	// as token.Process.HoldReply does, so that a late agent still finds the callers.
@@ -106,8 +106,6 @@ const (
 	Settled
 	// Doubted is in place of InHandler, for a handler that may have such a context.
 	Doubted
-	// Untested says that the condition gave up, so all of it has yet to be tested. It is the mark in cond.GivenUp, and comes with no other.
-	Untested
 )
 
 // The stub knows a breakpoint by one word. A low ID leaves room in it for the edition.

@@ -26,8 +26,6 @@ type Scope struct {
 	Line int
 	// Frame is nil among the globals.
 	Frame Frame
-	// Shared has large parts of the variables' Code, for cond.Share. The Frame adds to it.
-	Shared []*cond.Expr
 }
 
 // A Frame has a scope's local variables.
@@ -51,8 +49,7 @@ type Variable struct {
 	Value func() (Value, error)
 	// Code returns the stub's code for size bytes of it; higher bytes are rubbish. Addr is
 	// for one that is whole in memory. Either fails with ErrNotInStub if only a reader can tell.
-	// A pointer that is only compared with nil need not still lead to its object.
-	Code func(offset, size int64, onlyForNil bool) (*cond.Expr, error)
+	Code func(offset, size int64) (*cond.Expr, error)
 	Addr func() (*cond.Expr, error)
 }
 

@@ -62,7 +62,6 @@ type compiler struct {
 	parameters map[*node]operand
 	work       int
 	forCopy    bool // the code is for image.Needs, not for the stub
-	onlyForNil bool // see Variable.Code
 }
 
 func newCompiler(p *Program) *compiler { return &compiler{Program: p, parameters: map[*node]operand{}} }
@@ -225,7 +224,7 @@ func (p *Program) half(typ types.Type) types.Type {
 
 func (c *compiler) local(v *Variable) operand {
 	return operand{v.Type, func(offset, size uint64) *cond.Expr {
-		code, err := v.Code(int64(offset), int64(size), c.onlyForNil)
+		code, err := v.Code(int64(offset), int64(size))
 		if err != nil {
 			return c.fail(err)
 		}

@@ -154,10 +154,7 @@ func (c *compiler) equal(x, y operand, guess *cond.Expr) *cond.Expr {
 	size := c.Size(x.typ)
 	switch typ := x.typ.Underlying(); {
 	case isNil(y.typ):
-		c.onlyForNil = true
-		word := x.word(0)
-		c.onlyForNil = false
-		return cond.Not(word)
+		return cond.Not(x.word(0))
 	case types.IsInterface(y.typ):
 		return c.equalInterfaces(x, y, guess)
 	case types.IsInterface(typ):

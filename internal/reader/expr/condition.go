@@ -47,7 +47,6 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 	}
 	root, _ := Parse(source)
 	var rest []string
-	var soFar *cond.Expr
 	for _, term := range terms(root) {
 		text := textOf(source, term)
 		e, err := s.Check(text)
@@ -62,14 +61,13 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 		if len(rest) > 0 && c.mayFail { // what comes before it may be its guard
 			code, c.undecided = cond.Try(code, yes), true
 		}
-		if code != yes && soFar != nil {
-			code = cond.And(soFar, code)
+		if code != yes && compiled.Code != nil {
+			code = cond.And(compiled.Code, code)
 		}
-		shared := cond.Share(code, s.Shared)
-		if _, err := cond.Compile(shared, 0); err != nil {
+		if _, err := cond.Compile(code, 0); err != nil {
 			c.undecided = true
 		} else if code != yes {
-			compiled.Code, soFar = shared, code
+			compiled.Code = code
 		}
 		if c.undecided {
 			rest = append(rest, text)
@@ -88,7 +86,6 @@ func (s *Scope) sure(source string) *cond.Expr {
 	}
 	c := newCompiler(s.Program)
 	code := c.test(e.root, false)
-	code = cond.Share(code, s.Shared)
 	if _, err := cond.Compile(code, 0); err != nil || c.err != nil || c.leftOut {
 		return nil
 	}

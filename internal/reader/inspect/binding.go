@@ -1,8 +1,6 @@
 package inspect
 
 import (
-	"slices"
-
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/machine"
@@ -69,32 +67,13 @@ func (b *binding) why() error {
 
 func (f *frame) address(c machine.Cell) uint64 { return f.CFA + uint64(c.At) }
 
-func (f *frame) slotCode(c machine.Cell, size int64) *cond.Expr {
-	return cond.Load(cond.Frame(int64(f.address(c)-stack.ImaginedSP)), int(size))
-}
-
-// cellsAt returns those that have one word of the variable, or nil.
-func (b *binding) cellsAt(offset uint64) []machine.Cell {
-	i := slices.IndexFunc(b.Pieces, func(p variables.Piece) bool { return p.Contains(offset) })
-	if i < 0 {
-		return nil
-	}
-	cells := slices.Clone(b.Pieces[i].Cells)
-	for j := range cells {
-		if cells[j].Kind == machine.Slot {
-			cells[j].At += int64(offset - b.Pieces[i].Start)
-		}
-	}
-	return cells
-}
-
 // code returns the stub's code for size bytes of the variable, or of the pointer to it.
 func (b *binding) code(offset, size int64) (*cond.Expr, error) {
 	for _, p := range b.Pieces {
 		switch c, inside := p.Cells[0], offset-int64(p.Start); {
 		case inside < 0 || inside+size > p.Size():
 		case c.Kind == machine.Slot:
-			return b.frame.slotCode(machine.Cell{Kind: machine.Slot, At: c.At + inside}, size), nil
+			return cond.Load(cond.Frame(int64(b.frame.address(c)-stack.ImaginedSP)+inside), int(size)), nil
 		case (c.At < cond.Registers || c.At >= int64(cond.X0) && c.At < int64(cond.G)) && inside == 0:
 			return cond.Reg(cond.Register(c.At)), nil
 		default:

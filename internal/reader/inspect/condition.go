@@ -35,7 +35,9 @@ func (p *Process) Test(location *Location, hit trap.Hit) (met bool, err error) {
 		return true, nil
 	}
 	err = st.read(depth, func() (err error) {
-		met, err = st.scope(depth).typed().Test(rest)
+		s := st.scope(depth)
+		s.lifetimes = nil // as in the stub, pointers are taken as they are: checking them would double the time
+		met, err = s.typed().Test(rest)
 		return err
 	})
 	p.noteLack(err)

@@ -26,9 +26,6 @@ const (
 	unswept  // either of those, or one that is about to be freed
 )
 
-// sweptAndCached is how far ahead of the heap's the generation is of a span that is being allocated from.
-const sweptAndCached = 3
-
 // spanOf returns the record of the span that was last given an address, or nil if
 // the address is outside the heap.
 func (h heap) spanOf(addr uint64) ([]byte, error) {
@@ -49,6 +46,7 @@ func (h heap) spanOf(addr uint64) ([]byte, error) {
 }
 
 func (h heap) stateOf(addr uint64) (objectState, error) {
+	const sweptAndCached = 3
 	record, err := h.spanOf(addr)
 	if record == nil || err != nil {
 		return outsideHeap, err

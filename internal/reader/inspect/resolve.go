@@ -29,8 +29,6 @@ type Location struct {
 	// AgentTests says that the stub cannot test all of the condition, so each hit
 	// must be passed to Test.
 	AgentTests bool
-	// MayGiveUp says that some passes may come trap.Untested, for Test to evaluate all of the condition.
-	MayGiveUp bool
 	// Warning, if not empty, says why the hits may not be those that were asked for.
 	Warning string
 
@@ -103,10 +101,8 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 		if name := symbols.DisplayName(site.Func.Name); name != found.Function {
 			found.Functions[place.PC] = name
 		}
-		var tested string // the most that a reader may have to test
 		if condition != "" {
-			at := p.scopeAt(s, site)
-			compiled, err := at.typed().Condition(condition)
+			compiled, err := p.scopeAt(s, site).typed().Condition(condition)
 			if err != nil {
 				return nil, fmt.Errorf("condition: %w", err)
 			}
@@ -116,18 +112,13 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 			if compiled.Sure != nil {
 				found.Sure[place.PC] = compiled.Sure
 			}
-			if tested = compiled.Rest; at.mayGiveUp {
-				tested, found.MayGiveUp = condition, true
-			}
 		}
-		if tested != "" || len(parts) > 1 {
-			sources := []string{tested}
+		if found.Tests[place.PC] != "" || len(parts) > 1 {
+			sources := []string{found.Tests[place.PC]}
 			for _, part := range parts {
 				sources = append(sources, part.Source)
 			}
-			at := p.scopeAt(s, site)
-			at.guidesCopier = true
-			found.Needs[place.PC] = at.typed().Needs(sources...)
+			found.Needs[place.PC] = p.scopeAt(s, site).typed().Needs(sources...)
 		}
 		if found.Ahead = found.Ahead || site.Ahead; site.When != nil {
 			place.Condition = cond.And(site.When, cmp.Or(place.Condition, cond.Const(1)))

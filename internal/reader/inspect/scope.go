@@ -10,13 +10,13 @@ import (
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 
-	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/memory"
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/values"
+	"lull.example/lull/internal/reader/variables"
 )
 
 // Why a variable has no value.
@@ -50,11 +50,6 @@ type scope struct {
 
 	// loopParent names the function around a range-over-func body, in a scope with no process.
 	loopParent string
-	// guidesCopier says that its code for the stub only finds what to copy, so that needs no proofs.
-	guidesCopier bool
-	// mayGiveUp is set once some of that code may.
-	mayGiveUp bool
-	found     map[spentWord]*cond.Expr // see followed
 
 	all     []*binding
 	located map[*binding]expr.Value
@@ -273,7 +268,8 @@ func (s *scope) freshest(f *frame, cells []machine.Cell) machine.Cell {
 	if len(cells) == 1 || s.lifetimes == nil {
 		return cells[0]
 	}
-	return cells[max(slices.IndexFunc(cells, f.keeps), 0)]
+	i := slices.IndexFunc(cells, func(c machine.Cell) bool { return c.Kind == machine.Register || s.lifetimes.isKept(s, f, c) })
+	return cells[max(i, 0)]
 }
 
 func (s *scope) read(f *frame, c machine.Cell, into []byte) error {
@@ -298,10 +294,16 @@ func (s *scope) hideStale(b *binding, v expr.Value) {
 		return
 	}
 	for _, offset := range values.PointerWords(v.Image.Program, v.Type, v.Size()) {
-		cells := b.cellsAt(offset)
+		i := slices.IndexFunc(b.Pieces, func(p variables.Piece) bool { return p.Contains(offset) })
 		pointer, err := v.Image.Word(v.Addr + offset)
-		if cells == nil || err != nil || offset >= maxJudged && !s.lifetimes.mayMove(pointer) {
+		if i < 0 || err != nil || offset >= maxJudged && !s.lifetimes.mayMove(pointer) {
 			continue
+		}
+		cells := slices.Clone(b.Pieces[i].Cells)
+		for j := range cells {
+			if cells[j].Kind == machine.Slot {
+				cells[j].At += int64(offset - b.Pieces[i].Start)
+			}
 		}
 		size := uint64(wordSize)
 		if offset >= maxJudged {

@@ -94,11 +94,9 @@ func (f *frameNames) find(name string) *expr.Variable {
 		return nil
 	}
 	v := &expr.Variable{Name: name, Line: at.Line, Addr: func() (*cond.Expr, error) { return f.followedAddr(at) }}
-	v.Code = func(offset, size int64, onlyForNil bool) (*cond.Expr, error) {
-		return f.followedCode(at, offset, size, onlyForNil)
-	}
+	v.Code = func(offset, size int64) (*cond.Expr, error) { return f.followedCode(at, offset, size) }
 	if f.mem == nil && f.mayHide(f.frames[0].Frame) { // only a reader can tell what is out of date
-		v.Code = func(int64, int64, bool) (*cond.Expr, error) { return nil, expr.ErrNotInStub }
+		v.Code = func(int64, int64) (*cond.Expr, error) { return nil, expr.ErrNotInStub }
 		v.Addr = func() (*cond.Expr, error) { return nil, expr.ErrNotInStub }
 	}
 	if !at.Found() {
@@ -125,7 +123,7 @@ func (f *frameNames) goroutine(name string) *expr.Variable {
 		Value: func() (expr.Value, error) {
 			return f.checked.Image.Words(types.NewPointer(typ), f.mem.ToProcess(f.still.at.G)), nil
 		},
-		Code: func(int64, int64, bool) (*cond.Expr, error) { return cond.Reg(cond.G), nil },
+		Code: func(int64, int64) (*cond.Expr, error) { return cond.Reg(cond.G), nil },
 		Addr: func() (*cond.Expr, error) { return nil, expr.ErrNotInStub },
 	}
 }

@@ -1,10 +1,5 @@
 package cond
 
-import (
-	"errors"
-	"slices"
-)
-
 // A Fault is why a condition has no value. The stub counts the pass under its
 // fault, and makes no hit of it.
 type Fault uint8
@@ -26,7 +21,7 @@ const (
 
 func (f Fault) Error() string {
 	return [Faults]string{
-		BadAddress:    "memory that is invalid, or no longer in use and may have been freed",
+		BadAddress:    "invalid memory address",
 		NilPointer:    "nil pointer dereference",
 		DivideByZero:  "integer divide by zero",
 		OutOfRange:    "index or slice bounds out of range",
@@ -39,17 +34,6 @@ func (f Fault) Error() string {
 
 // Fail ends the whole condition with a fault.
 func Fail(f Fault) *Expr { return node(OpFail, uint64(f)) }
-
-// GivenUp is the result of a condition that has met GiveUp.
-const GivenUp = 1<<61 | 1
-
-// ErrGivenUp is what Eval makes of GiveUp.
-var ErrGivenUp = errors.New("only a reader can test this pass")
-
-// GiveUp ends the whole condition, even inside Try, and leaves the pass to a reader.
-func GiveUp() *Expr { return node(OpFail, GivenUp) }
-
-func (e *Expr) givesUp() bool { return e.op == OpFail && e.arg == GivenUp }
 
 // Try is x, or fallback if x fails.
 func Try(x, fallback *Expr) *Expr { return node(OpTry, 0, x, fallback) }
@@ -72,48 +56,6 @@ func Let(x *Expr, body func(x *Expr) *Expr) *Expr {
 		return body(x)
 	}
 	return bind(OpLet, x, body)
-}
-
-// Share makes e smaller, by evaluating first, and once, each of some parts that it has in several places.
-// A part must not fail, nor use a name from outside it.
-func Share(e *Expr, parts []*Expr) *Expr {
-	for _, part := range parts {
-		var uses int
-		shared := bind(OpLet, part, func(name *Expr) (inside *Expr) {
-			inside, uses = replace(e, part, name, map[*Expr]replaced{})
-			return inside
-		})
-		if uses > 1 {
-			e = shared
-		}
-	}
-	return e
-}
-
-type replaced struct {
-	e    *Expr
-	uses int
-}
-
-// replace also counts the places, up to two.
-func replace(e, part, by *Expr, done map[*Expr]replaced) (_ *Expr, uses int) {
-	if e == part {
-		return by, 1
-	}
-	result, isDone := done[e]
-	if !isDone {
-		changed := *e
-		changed.in = slices.Clone(e.in)
-		for i := range e.in {
-			changed.in[i], uses = replace(e.in[i], part, by, done)
-			result.uses = min(result.uses+uses, 2)
-		}
-		if result.e = e; result.uses > 0 {
-			result.e = &changed
-		}
-		done[e] = result
-	}
-	return result.e, result.uses
 }
 
 // Find is the first body(i) that is not zero, for i from 0 below n, or else zero.

@@ -61,9 +61,6 @@ func (v *evaluation) eval(e *Expr) (uint64, error) {
 	case OpName:
 		return lookUp(v.scope, e.arg)
 	case OpFail:
-		if e.givesUp() {
-			return 0, ErrGivenUp
-		}
 		return 0, Fault(e.arg)
 	case OpText:
 		at := bytes.Index(v.literals, []byte(e.text))
