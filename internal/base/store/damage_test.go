@@ -217,3 +217,31 @@ func TestDamageIsFoundInTheBackground(t *testing.T) {
 	must.Succeed(t, db.startScrub(0))
 	must.Happen(t, "the damage to be found", db.IsDamaged)
 }
+
+// bbolt copies a small table to the heap, and would read whatever lies beyond the copy.
+func TestAnEntryThatOverrunsASmallTableIsFoundAtOpen(t *testing.T) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	file, _ := sample(t)
+	lastSizes := func(value uint32) []byte { // of the format's table, whose entries follow
+		return append(native.AppendUint32(native.AppendUint32(nil, uint32(len(versionKey))), value), summaryKey...)
+	}
+	spoilt, path := bytes.ReplaceAll(file, lastSizes(1), lastSizes(9)), filepath.Join(t.TempDir(), "db")
+	must.Succeed(t, os.WriteFile(path, spoilt, 0o600))
+	if db := mustOpen(t, path); len(db.asides) != 1 {
+		t.Errorf("these files were set aside: %v", db.asides)
+	}
+}
+
+func TestAFileThatHasLostItsTablesIsNotTakenForNew(t *testing.T) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	file, _ := sample(t)
+	for _, meta := range [][]byte{file, file[4096:]} {
+		root := file[native.Uint64(meta[rootAt:])*4096:]
+		native.PutUint16(root[10:], 0) // with four tables, that is one flipped bit
+	}
+	path := filepath.Join(t.TempDir(), "db")
+	must.Succeed(t, os.WriteFile(path, file, 0o600))
+	if db := mustOpen(t, path); len(db.asides) != 1 {
+		t.Errorf("these files were set aside: %v", db.asides)
+	}
+}

@@ -75,12 +75,17 @@ func open(path string, migration Migration) (*DB, error) {
 		err = db.goOnFromOlder()
 	}
 	if err == nil {
+		err = db.checkInlineTables()
+	}
+	if err == nil {
 		found, err = db.readFormat()
 	}
 	switch {
 	case err != nil:
 	case found == 0:
-		err = cmp.Or(db.Update(writeFormat), statefile.Sync(db.file))
+		if err = db.checkPages(); err == nil { // it may only have lost its list of tables
+			err = cmp.Or(db.Update(writeFormat), statefile.Sync(db.file))
+		}
 	case found < format:
 		if err = db.migrate(migration); err == nil {
 			err = errReplaced
@@ -162,13 +167,18 @@ func (db *DB) startScrub(patience time.Duration) error {
 	}
 }
 
+// checkPages checks a file that has no checksums. Each page must be in use or free.
+func (db *DB) checkPages() error {
+	snapshot, err := db.snapshot()
+	if err != nil {
+		return err
+	}
+	return snapshot.scrub(false)
+}
+
 // migrate writes a file of the present format beside this one, and then puts it in its place.
 func (db *DB) migrate(migration Migration) error {
-	snapshot, err := db.snapshot()
-	if err == nil {
-		err = snapshot.scrub(false)
-	}
-	if err != nil {
+	if err := db.checkPages(); err != nil {
 		return err
 	}
 	slog.Info("converting a file of an older format", "file", db.path)

@@ -78,6 +78,24 @@ func (s *snapshot) scrub(sealed bool) error {
 	})
 }
 
+// checkInlineTables must come before bbolt reads any table. It copies an inline one to the heap, and trusts its offsets.
+func (db *DB) checkInlineTables() error {
+	s, err := db.snapshot()
+	if err != nil {
+		return err
+	}
+	return catch(func() {
+		defer s.held.end()
+		defer blameFile() // an offset out of range
+		s.used = make([]bool, native.Uint64(s.meta[pagesAt:]))
+		s.walk(s.page(native.Uint64(s.meta[rootAt:])), nil, nil, func(_, bucket []byte, _ uint32) {
+			if native.Uint64(bucket) == 0 {
+				s.walk(slices.Clip(bucket[bucketBytes:]), nil, nil, func(_, _ []byte, _ uint32) {})
+			}
+		})
+	})
+}
+
 func expect(holds bool, otherwise string) {
 	if !holds {
 		check(damage("%s", otherwise))
