@@ -1,12 +1,16 @@
 package sharing
 
 import (
+	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/fleettest"
 )
 
 // The requests are answered while the agent is stopped, so all that it can read
@@ -57,4 +61,22 @@ func TestConditionalHitOutlivesItsProcessAndItsAgent(t *testing.T) {
 	if hits := awaitHits(c.Admin, 1); len(hits) != 1 || hits[0].Process != "brief" {
 		t.Errorf("the hits are %+v", hits)
 	}
+}
+
+func TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes(t *testing.T) {
+	t.Parallel()
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
+	member, address := c.launch(c.Hosts[0], "brief", counterProgram())
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	watchdog, agent := c.Hosts[0].Pid, rig.Must(c.Hosts[0].AgentPID(t.Context()))
+	signal(t, syscall.SIGSTOP, watchdog, agent)
+	<-sendTo(address+"/", "last", "")
+	rig.Check(t, member.Kill())
+	member.Wait()
+	signal(t, syscall.SIGCONT, agent, watchdog)
+	got, err := c.Run(t.Context(), "print", "word", "--hit", awaitHits(c.Admin, 1)[0].ID)
+	if err == nil && !strings.Contains(got, `"last"`) {
+		err = fmt.Errorf("word is %s", got)
+	}
+	knownbug.Expect(t, "early-exit-takes-capture", err)
 }

@@ -10,6 +10,7 @@ Found by a model tester of the core.
 
 **Test.** `TestALargeCaptureWaitsLittleForAStalledCoordinator` in e2e/shapes. It first went by the request's time alone, and on a full machine passed without the fix, since the brake then stopped the clock
 with the coordinator. It now also reads the wait that the agent granted: beside bursts of busy loops, 6 runs of 6 failed without the fix, and none with it.
-That form waited for a try in which the clock ran freely, which with a late agent never came in 8 runs of 10. It now judges a try under the brake too.
+That form waited for a try in which the clock ran freely, which with a late agent never came in 8 runs of 10. It now judges a try under the brake too,
+and failed 5 runs of 5 without the fix, two of them braked.
 
 **Cost.** A large capture that takes over 10 ms slows the fleet's clock for about a second. Where the clock cannot be slowed, more of them are cut short, and say so.

@@ -11,3 +11,6 @@ lull did what the manual says in both, and no assertion has changed.
 
 **Tried, with no failure.** Bursts of busy loops of up to 600 ms at a higher priority, and those random stops, on four cores. `TestHundredStepsInsideALock`, which once
 had a lock held for 204 ms on crowded cores, passed 8 such runs. Its steps took 12 ms of fleet time at most, and that failure is still not explained.
+
+**Left.** With the daemons stopped for a quarter of the time, up to 700 ms at once, `TestEachUserGetsTheirOwnRequests` (5 s for a free clock), `TestARecordLosesItsReader` (it never saw
+the job in `status`) and `TestALargeHeapIsKeptInPart` (its record had one step) each failed once. They were not looked into.
