@@ -26,6 +26,8 @@ type Scope struct {
 	Line int
 	// Frame is nil among the globals.
 	Frame Frame
+	// Doubted is the memory that may not be as the source has it. Only a reader can tell what to make of it.
+	Doubted []cond.Span
 }
 
 // A Frame has a scope's local variables.
@@ -51,6 +53,8 @@ type Variable struct {
 	// for one that is whole in memory. Either fails with ErrNotInStub if only a reader can tell.
 	Code func(offset, size int64) (*cond.Expr, error)
 	Addr func() (*cond.Expr, error)
+	// Private has its slots to which nothing points: see cond.Avoid.
+	Private []cond.Span
 }
 
 // An Expr is an expression that has been checked in a scope.

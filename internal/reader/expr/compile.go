@@ -62,6 +62,8 @@ type compiler struct {
 	parameters map[*node]operand
 	work       int
 	forCopy    bool // the code is for image.Needs, not for the stub
+	avoids     bool // the code is for cond.Avoid
+	viewsBytes bool // some string is a slice's bytes, which may be among those to avoid
 }
 
 func newCompiler(p *Program) *compiler { return &compiler{Program: p, parameters: map[*node]operand{}} }
@@ -242,7 +244,9 @@ func (c *compiler) relabel(typ types.Type, x operand) operand {
 	switch {
 	case isBytes(to) && has(from, types.IsString):
 		return inWords(typ, x.word(0), x.word(1), x.word(1))
-	case has(to, types.IsString) && isBytes(from), types.IdenticalIgnoreTags(to, from) && HasMethods(to) == HasMethods(from) && !HasMethods(to):
+	case has(to, types.IsString) && isBytes(from):
+		c.viewsBytes = true
+	case types.IdenticalIgnoreTags(to, from) && HasMethods(to) == HasMethods(from) && !HasMethods(to):
 	default:
 		c.fail(ErrNotInStub)
 	}

@@ -18,7 +18,7 @@ func (c *compiler) hashInProcess(m types.Type, key operand) hashCode {
 	size := c.Size(key.typ)
 	// The compiler writes the hasher of any other key, and has that call the sanitizers, which need a goroutine.
 	runtimeHashes := has(key.typ, types.IsString) || c.isPlain(key.typ)
-	if size == 0 || size > cond.MaxDepth*wordSize || !runtimeHashes && (!isPlainOrText(key.typ) || hasherStack(key.typ) > maxHasherStack || c.isSanitized()) {
+	if c.avoids && c.viewsBytes || size == 0 || size > cond.MaxDepth*wordSize || !runtimeHashes && (!isPlainOrText(key.typ) || hasherStack(key.typ) > maxHasherStack || c.isSanitized()) {
 		c.fail(ErrNotInStub)
 		return func(seed *cond.Expr) *cond.Expr { return seed }
 	}

@@ -102,7 +102,7 @@ func (c *compiler) eachPart(x operand, visit func(part operand, offset uint64)) 
 			}
 		}
 	case *types.Array:
-		if typ.Len() > maxUnrolled || c.Size(typ) > maxUnrolled*maxUnrolled {
+		if typ.Len() > maxUnrolled && !c.forCopy || c.Size(typ) > maxUnrolled*maxUnrolled {
 			c.fail(ErrNotInStub)
 			break
 		}

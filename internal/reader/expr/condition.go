@@ -31,6 +31,9 @@ type Condition struct {
 	Sure *cond.Expr
 }
 
+// maxAvoiding leaves room for what a host adds, such as the test of whose request it is. cond.Avoid multiplies a condition's size.
+const maxAvoiding = cond.MaxBytes * 3 / 4
+
 // Condition compiles as much of a condition as the stub can test. The scope has no Image.
 func (s *Scope) Condition(source string) (compiled Condition, err error) {
 	whole, err := s.Check(source)
@@ -53,8 +56,7 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 		if err != nil {
 			return compiled, err
 		}
-		c := newCompiler(s.Program)
-		code := c.test(e.root, true)
+		c, code := s.compile(e, true)
 		if c.err != nil {
 			return compiled, fmt.Errorf("%s: %w", text, c.err)
 		}
@@ -64,7 +66,7 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 		if code != yes && compiled.Code != nil {
 			code = cond.And(compiled.Code, code)
 		}
-		if _, err := cond.Compile(code, 0); err != nil {
+		if bytecode, err := cond.Compile(code, 0); err != nil || c.avoids && len(bytecode) > maxAvoiding {
 			c.undecided = true
 		} else if code != yes {
 			compiled.Code = code
@@ -78,14 +80,30 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 	return compiled, nil
 }
 
+// compile is test, with a new compiler. A pass that would read what is doubted is taken to be as wanted.
+func (s *Scope) compile(e *Expr, wanted bool) (*compiler, *cond.Expr) {
+	c := newCompiler(s.Program)
+	c.avoids = len(s.Doubted) > 0 && len(e.Variables) > 0
+	code := c.test(e.root, wanted)
+	if c.avoids {
+		var private []cond.Span
+		for _, v := range e.Variables {
+			private = append(private, v.Private...)
+		}
+		if checked := cond.Avoid(code, s.Doubted, private); checked != code {
+			code, c.undecided = cond.Try(checked, truthOf(wanted)), true
+		}
+	}
+	return c, code
+}
+
 // sure compiles a condition with all that the stub cannot decide taken against it.
 func (s *Scope) sure(source string) *cond.Expr {
 	e, err := s.Check(source)
 	if err != nil {
 		return nil
 	}
-	c := newCompiler(s.Program)
-	code := c.test(e.root, false)
+	c, code := s.compile(e, false)
 	if _, err := cond.Compile(code, 0); err != nil || c.err != nil || c.leftOut {
 		return nil
 	}
@@ -101,10 +119,12 @@ func terms(e ast.Expr) []ast.Expr {
 
 var no, yes = cond.Const(0), cond.Const(1)
 
+func truthOf(b bool) *cond.Expr { return map[bool]*cond.Expr{true: yes, false: no}[b] }
+
 // test compiles a boolean. What the stub cannot decide is taken to be as wanted, so that the
 // pass goes on to a reader.
 func (c *compiler) test(n *node, wanted bool) *cond.Expr {
-	guess := map[bool]*cond.Expr{true: yes, false: no}[wanted]
+	guess := truthOf(wanted)
 	switch {
 	case n.kind == unary && n.op == token.NOT:
 		return cond.Not(c.test(n.in[0], !wanted))

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"lull.example/lull/internal/image"
-	"lull.example/lull/internal/inject/trap/cond"
 )
 
 // Needs says what a copy of a process must have, besides the frame, for some expressions to be
@@ -119,6 +118,5 @@ func (p *Program) need(n *node) (image.Need, bool) {
 	if at, described := p.descriptor(n.typ); described && at.Module == 0 {
 		need.Type = uint32(at.Offset)
 	}
-	_, err := cond.Compile(need.Addr, 0)
-	return need, c.err == nil && err == nil
+	return need, c.err == nil && need.Addr.IsEvaluable()
 }

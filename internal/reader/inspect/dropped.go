@@ -2,7 +2,10 @@ package inspect
 
 import (
 	"errors"
+	"go/types"
 
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/stack"
@@ -13,19 +16,8 @@ var errDropped = errors.New("optimised away until a later line assigns it")
 
 var errMerged = errors.New("optimised away until a later line, whose store the compiler may have made early")
 
-// overwriting is variables.Finder.Overwriting, for the innermost frame.
-func (s *scope) overwriting(top stack.Frame) (ahead []*machine.Instruction, inFrame bool) {
-	return s.tables.variables.Overwriting(top.At, s.storesIn)
-}
-
 func (s *scope) storesIn(file string) []history.Store {
 	return s.process.finder(s.tables).Digest(file).Stores
-}
-
-// mayHide reports whether some memory may not be as the source has it, while a frame is the innermost.
-func (s *scope) mayHide(top stack.Frame) bool {
-	ahead, _ := s.overwriting(top)
-	return ahead != nil || len(s.tables.variables.Merged(top.At, s.storesIn)) > 0
 }
 
 // registersOf returns the general ones of the innermost frame.
@@ -49,59 +41,144 @@ func (s *scope) addressOf(a variables.Access, top stack.Frame) (uint64, bool) {
 	return addr, ok && !a.IsLost
 }
 
-// hideMerged hides what a goroutine has just stored, if some of that may belong to a line that has yet to run.
-func (s *scope) hideMerged(top stack.Frame) {
-	const userAddresses = 1 << 47
-	for _, m := range s.tables.variables.Merged(top.At, s.storesIn) {
-		switch addr, ok := s.addressOf(m.Access, top); {
-		case !ok: // it may be anywhere but in this frame
-			s.im.Hide(0, top.SP, errMerged)
-			s.im.Hide(top.CFA, userAddresses-top.CFA, errMerged)
-		case m.IsLikely:
-			s.im.Hide(addr, uint64(m.Size), errMerged)
-		default:
-			s.im.HideUnlessOne(addr, uint64(m.Size), errMerged)
+// A doubter finds the memory that may not be as the source has it, while a frame is the innermost. It works in the stub's
+// language: with constants for a reader, and with code for a condition that is being set.
+type doubter struct {
+	cfa      *cond.Expr
+	outside  [2]cond.Span // all but the frame
+	register func(number int) *cond.Expr
+	global   func(addr uint64) *cond.Expr
+	word     func(addr *cond.Expr) *cond.Expr // nil if it is not known
+	doubt    func(span cond.Span, why error)
+}
+
+const userAddresses = 1 << 47
+
+// hideDoubted hides that memory from a reader.
+func (s *scope) hideDoubted(top stack.Frame) {
+	value := func(constants *cond.Expr) uint64 { return must.Get(new(cond.Machine).Eval(constants)) }
+	s.findDoubts(top.At, doubter{
+		cfa:      cond.Const(top.CFA),
+		outside:  [2]cond.Span{{Addr: cond.Const(0), Size: top.SP}, {Addr: cond.Const(top.CFA), Size: userAddresses - top.CFA}},
+		register: func(number int) *cond.Expr { return cond.Const(s.mem.ToProcess(top.Regs.General[number])) },
+		global:   func(addr uint64) *cond.Expr { return cond.Const(s.mem.ToProcess(addr)) },
+		word: func(addr *cond.Expr) *cond.Expr {
+			if word, err := s.im.Word(value(addr)); err == nil {
+				return cond.Const(word)
+			}
+			return nil
+		},
+		doubt: func(span cond.Span, why error) {
+			if span.FitsOne {
+				s.im.HideUnlessOne(value(span.Addr), span.Size, why)
+			} else {
+				s.im.Hide(value(span.Addr), span.Size, why)
+			}
+		},
+	})
+}
+
+// doubted returns that memory for the stub.
+func (s *scope) doubted(top stack.Frame) (spans []cond.Span) {
+	cfa := cond.Frame(int64(top.CFA - stack.ImaginedSP))
+	s.findDoubts(top.At, doubter{
+		cfa:      cfa,
+		outside:  [2]cond.Span{{Addr: cond.Frame(-userAddresses), Size: userAddresses}, {Addr: cfa, Size: userAddresses}},
+		register: func(number int) *cond.Expr { return cond.Reg(cond.Register(number)) },
+		global: func(addr uint64) *cond.Expr {
+			linked, _ := s.tables.exe.Linked(addr)
+			return cond.Global(linked)
+		},
+		word:  func(addr *cond.Expr) *cond.Expr { return cond.Try(cond.Load(addr, wordSize), cond.Const(0)) },
+		doubt: func(span cond.Span, _ error) { spans = append(spans, span) },
+	})
+	return spans
+}
+
+// privateSlots returns those of a variable that no store through a register can reach. An array's elements can be, with no pointer made.
+func (s *scope) privateSlots(b *binding) (spans []cond.Span) {
+	switch s.typeOf(b).Underlying().(type) {
+	case *types.Array, *types.Struct:
+		return nil
+	}
+	for _, p := range b.Pieces {
+		if c := p.Cells[0]; s.tables.variables.IsPrivate(b.frame.At, c) {
+			spans = append(spans, cond.Span{Addr: cond.Frame(int64(b.frame.address(c) - stack.ImaginedSP)), Size: uint64(p.Size())})
 		}
+	}
+	return spans
+}
+
+func (s *scope) findDoubts(pc uint64, d doubter) {
+	d.dropped(s.tables.variables.Overwriting(pc, s.storesIn))
+	d.merged(s.tables.variables.Merged(pc, s.storesIn))
+}
+
+func (d doubter) registers() map[machine.Cell]*cond.Expr {
+	registers := map[machine.Cell]*cond.Expr{}
+	for number := range cond.Registers {
+		registers[machine.Cell{Kind: machine.Register, At: int64(number)}] = d.register(number)
+	}
+	return registers
+}
+
+// operand returns the address outside the frame that an instruction names, or nil if that is not known.
+func (d doubter) operand(in *machine.Instruction, known map[machine.Cell]*cond.Expr) *cond.Expr {
+	switch o := in.Operand; {
+	case in.Global != 0:
+		return d.global(in.Global)
+	case known[o.Base] == nil:
+	case o.Index == machine.Cell{}:
+		return cond.Offset(known[o.Base], int64(o.Offset))
+	case known[o.Index] != nil:
+		return cond.Offset(cond.Add(known[o.Base], cond.Mul(known[o.Index], cond.Const(uint64(o.Scale)))), int64(o.Offset))
+	}
+	return nil
+}
+
+// merged doubts what a goroutine has just stored, if some of that may belong to a line that has yet to run.
+func (d doubter) merged(merges []variables.Merge) {
+	for _, m := range merges {
+		addr := d.operand(m.Instruction, d.registers())
+		if m.To.Kind == machine.Slot {
+			addr = cond.Offset(d.cfa, m.To.At)
+		} else if addr == nil || m.IsLost && m.Global == 0 { // it may be anywhere but in this frame
+			for _, span := range d.outside {
+				d.doubt(span, errMerged)
+			}
+			continue
+		}
+		d.doubt(cond.Span{Addr: addr, Size: uint64(m.Size), FitsOne: !m.IsLikely}, errMerged)
 	}
 }
 
-// hideDropped hides what a goroutine is about to overwrite, if the compiler may have left out an earlier store for that reason.
-func (s *scope) hideDropped(top stack.Frame) {
-	ahead, inFrame := s.overwriting(top)
+// dropped doubts what a goroutine is about to overwrite, if the compiler may have left out an earlier store for that reason.
+func (d doubter) dropped(ahead []*machine.Instruction, inFrame bool) {
 	if ahead == nil {
 		return
 	}
-	// Following the moves and loads gives the addresses. A cell is missing once its value is not known.
-	known, written := s.registersOf(top), map[machine.Cell]bool{}
+	// Following the moves and loads gives the addresses. A cell is nil once its value is not known.
+	known, written := d.registers(), map[machine.Cell]bool{}
 	for _, in := range ahead {
-		addr, hasAddress := in.Operand.Address(known)
-		if in.Global != 0 {
-			addr, hasAddress = s.mem.ToProcess(in.Global), true
-		}
-		if in.Stores && hasAddress {
-			s.im.Hide(addr, uint64(in.Size), errDropped)
+		addr := d.operand(in, known)
+		if in.Stores && addr != nil {
+			d.doubt(cond.Span{Addr: addr, Size: uint64(in.Size)}, errDropped)
 		} else if inFrame && in.To.Kind == machine.Slot {
-			s.im.Hide(top.CFA+uint64(in.To.At), uint64(in.Size), errDropped)
+			d.doubt(cond.Span{Addr: cond.Offset(d.cfa, in.To.At), Size: uint64(in.Size)}, errDropped)
 		}
-		value, isKnown := known[in.From]
+		value := known[in.From]
 		switch {
 		case in.From.Kind == machine.Slot && !written[in.From]:
-			value, isKnown = s.wordAt(top.CFA + uint64(in.From.At))
+			value = d.word(cond.Offset(d.cfa, in.From.At))
 		case in.Exposes.Kind == machine.Slot:
-			value, isKnown = top.CFA+uint64(in.Exposes.At), true
-		case in.Operand.IsLoaded && hasAddress:
-			value, isKnown = s.wordAt(addr)
+			value = cond.Offset(d.cfa, in.Exposes.At)
+		case in.Operand.IsLoaded && addr != nil:
+			value = d.word(addr)
 		case in.Operand.IsResult:
-			value, isKnown = addr, hasAddress
+			value = addr
 		}
-		delete(known, in.To)
-		if written[in.To] = true; isKnown && in.To != (machine.Cell{}) {
+		if written[in.To] = true; in.To != (machine.Cell{}) {
 			known[in.To] = value
 		}
 	}
-}
-
-func (s *scope) wordAt(addr uint64) (uint64, bool) {
-	word, err := s.im.Word(addr)
-	return word, err == nil
 }

@@ -62,8 +62,7 @@ func (s *scope) image() *expr.Image {
 	if s.im == nil {
 		s.im = expr.NewImage(s.tables.programFor(s.process), s.mem)
 		if s.still != nil && s.still.frames[0].Regs != nil {
-			s.hideDropped(s.still.frames[0])
-			s.hideMerged(s.still.frames[0])
+			s.hideDoubted(s.still.frames[0])
 		}
 	}
 	return s.im

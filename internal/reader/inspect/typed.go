@@ -32,6 +32,9 @@ func (s *scope) typed() *expr.Scope {
 			s.checked.Package = (&index{s.tables, s.process}).packageOfFile(s.checked.Package, s.checked.File.Package, f.File)
 		}
 		s.checked.Frame = &frameNames{s, map[string]*expr.Variable{}}
+		if s.mem == nil {
+			s.checked.Doubted = s.doubted(f.Frame)
+		}
 	}
 	return s.checked
 }
@@ -95,14 +98,13 @@ func (f *frameNames) find(name string) *expr.Variable {
 	}
 	v := &expr.Variable{Name: name, Line: at.Line, Addr: func() (*cond.Expr, error) { return f.followedAddr(at) }}
 	v.Code = func(offset, size int64) (*cond.Expr, error) { return f.followedCode(at, offset, size) }
-	if f.mem == nil && f.mayHide(f.frames[0].Frame) { // only a reader can tell what is out of date
-		v.Code = func(int64, int64) (*cond.Expr, error) { return nil, expr.ErrNotInStub }
-		v.Addr = func() (*cond.Expr, error) { return nil, expr.ErrNotInStub }
-	}
 	if !at.Found() {
 		v.Missing = missingValue(name, at.why())
 	}
 	if at.Type != nil {
+		if len(f.checked.Doubted) > 0 {
+			v.Private = f.privateSlots(at)
+		}
 		v.Type, v.Value = f.typeOf(at), func() (expr.Value, error) { return f.valueOf(at), nil }
 	}
 	return v

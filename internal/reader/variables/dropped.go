@@ -48,6 +48,12 @@ func (f *Finder) Overwriting(pc uint64, stores func(file string) []history.Store
 	return nil, false
 }
 
+// IsPrivate reports whether a cell is an argument's slot of which the optimised code at an address makes no pointer.
+func (f *Finder) IsPrivate(pc uint64, c machine.Cell) bool {
+	fn := f.optimisedAt(pc)
+	return fn != nil && c.IsHome() && !fn.isExposed(c)
+}
+
 // optimisedAt returns nil unless an address is in optimised code that can be decoded.
 func (f *Finder) optimisedAt(pc uint64) *function {
 	if compiled := f.table.FuncAt(pc); compiled != nil && compiled.Unit.Optimised {

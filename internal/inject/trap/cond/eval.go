@@ -21,7 +21,7 @@ type Machine struct {
 	Hash func(hasher, seed uint64, key []uint64, load func(addr, size uint64) (uint64, error)) (uint64, error)
 }
 
-// Eval returns the value of an expression that Compile accepts. An error that the
+// Eval returns the value of an expression that IsEvaluable, or that Compile accepts. An error that the
 // stub would meet too is a Fault.
 func (m *Machine) Eval(e *Expr) (uint64, error) {
 	return (&evaluation{Machine: m, steps: MaxSteps}).eval(e)

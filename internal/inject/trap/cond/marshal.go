@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	endian "encoding/binary"
 	"errors"
+	"slices"
 )
 
 // An expression is written node by node, each before its operands: the
@@ -47,6 +48,16 @@ func (e *Expr) UnmarshalBinary(data []byte) error {
 	}
 	*e = *read
 	return nil
+}
+
+// IsEvaluable reports whether an expression can be sent to a host for Eval, which takes larger ones than the stub does.
+func (e *Expr) IsEvaluable() bool {
+	data, err := e.MarshalBinary()
+	return err == nil && new(Expr).UnmarshalBinary(data) == nil && e.isSound()
+}
+
+func (e *Expr) isSound() bool {
+	return e.check() == nil && !slices.ContainsFunc(e.in, func(operand *Expr) bool { return !operand.isSound() })
 }
 
 // parse returns nil if data does not begin with an expression.

@@ -1,0 +1,152 @@
+package cond
+
+import "slices"
+
+// A Span is some memory. Its Addr must not fail, nor use a name from outside it.
+type Span struct {
+	Addr *Expr
+	Size uint64
+	// FitsOne allows a Load of exactly these bytes.
+	FitsOne bool
+}
+
+// Avoid is e, but fails rather than read from some spans. It may also do so between two that have the same base.
+// It returns e itself if no read can be from them. It does not see what the hasher of a Hash reads.
+// What is private can be reached from no base but its own.
+func Avoid(e *Expr, spans, private []Span) *Expr {
+	a := avoider{areas: areasOf(spans), private: areasOf(private), done: map[*Expr]*Expr{}, free: e.names + 1}
+	return a.guarded(e)
+}
+
+func areasOf(spans []Span) (areas []area) {
+	for _, s := range spans {
+		base, start := split(s.Addr)
+		areas = append(areas, area{base, start, start + int64(s.Size), s.FitsOne})
+	}
+	return areas
+}
+
+// An area is a Span, as offsets from a base.
+type area struct {
+	base       *Expr
+	start, end int64
+	fitsOne    bool
+}
+
+type avoider struct {
+	areas, private []area
+	done           map[*Expr]*Expr
+	free           uint64 // the first name that hides none
+}
+
+// split takes the constants off a sum.
+func split(addr *Expr) (base *Expr, offset int64) {
+	for ; addr.op == OpAdd && addr.in[1].op == OpConst; addr = addr.in[0] {
+		offset += int64(addr.in[1].arg)
+	}
+	return addr, offset
+}
+
+func isSame(x, y *Expr) bool { return x == y || x.op == OpReg && y.op == OpReg && x.arg == y.arg }
+
+func (a *avoider) guarded(e *Expr) *Expr {
+	if len(e.in) == 0 {
+		return e
+	}
+	if a.done[e] != nil {
+		return a.done[e]
+	}
+	in := make([]*Expr, len(e.in))
+	for i := range in {
+		in[i] = a.guarded(e.in[i])
+	}
+	result := e
+	if !slices.Equal(in, e.in) {
+		result = node(e.op, e.arg, in...)
+	}
+	switch e.op {
+	case OpLoad:
+		result = a.load(result)
+	case OpCompare, OpContains:
+		result = a.named(in, func(in []*Expr) *Expr {
+			read := node(e.op, e.arg, in...)
+			for _, area := range hulls(a.areas) {
+				for text := range slices.Chunk(in, 2) {
+					if text[0].op != OpText {
+						read = If(area.meets(text[0], text[1]), Fail(BadAddress), read)
+					}
+				}
+			}
+			return read
+		})
+	}
+	a.done[e] = result
+	return result
+}
+
+// load tests at a pass only what cannot be told beforehand.
+func (a *avoider) load(e *Expr) *Expr {
+	addr, size := e.in[0], int64(e.arg)
+	base, at := split(addr)
+	var unknown []area
+	for _, area := range a.areas {
+		if !isSame(area.base, base) {
+			unknown = append(unknown, area)
+		} else if area.start < at+size && at < area.end && (!area.fitsOne || at != area.start || at+size != area.end) {
+			return Fail(BadAddress)
+		}
+	}
+	if unknown == nil || slices.ContainsFunc(a.private, func(p area) bool { return isSame(p.base, base) && p.start <= at && at+size <= p.end }) {
+		return e
+	}
+	return a.named([]*Expr{addr}, func(in []*Expr) *Expr {
+		read := Load(in[0], int(size))
+		for _, area := range hulls(unknown) {
+			meets := area.meets(in[0], Const(uint64(size)))
+			if area.fitsOne && area.end-area.start == size {
+				meets = And(meets, Not(Equal(in[0], Offset(area.base, area.start))))
+			}
+			read = If(meets, Fail(BadAddress), read)
+		}
+		return read
+	})
+}
+
+// named is Let for several values, which may use any name of the whole expression.
+func (a *avoider) named(values []*Expr, body func(names []*Expr) *Expr) *Expr {
+	names := slices.Clone(values)
+	for i, x := range values {
+		if len(x.in) > 0 {
+			names[i] = node(OpName, a.free+uint64(i))
+		}
+	}
+	e := body(names)
+	for i, x := range slices.Backward(values) {
+		if names[i] != x {
+			e = node(OpLet, names[i].arg, x, e)
+		}
+	}
+	return e
+}
+
+// hulls joins the areas of each base, to keep the code short.
+func hulls(areas []area) (joined []area) {
+	for _, next := range areas {
+		i := slices.IndexFunc(joined, func(a area) bool { return isSame(a.base, next.base) && !a.fitsOne && !next.fitsOne })
+		if i < 0 {
+			joined = append(joined, next)
+		} else {
+			joined[i].start, joined[i].end = min(joined[i].start, next.start), max(joined[i].end, next.end)
+		}
+	}
+	return joined
+}
+
+// meets says whether the area has any of size bytes at an address: whether it ends after their start, and not too long after.
+func (a area) meets(addr, size *Expr) *Expr {
+	reach := Offset(size, a.end-a.start-1)
+	if size.op == OpConst {
+		reach = Const(size.arg + uint64(a.end-a.start-1))
+	}
+	return Less(Sub(Offset(a.base, a.end-1), addr), reach, false)
+}

@@ -1,0 +1,93 @@
+package inspect
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/inject/trap"
+)
+
+// passCounts has first the passes that the stub let by undecided.
+type passCounts struct{ letBy, met, noValue int }
+
+type conditionCase struct {
+	statement, condition string
+	want                 passCounts
+}
+
+func TestConditionsBesideADoubtedStoreKeepTheirHits(t *testing.T) {
+	t.Parallel()
+	const spill, drop, lookUp = "sum += len(text(i))", "p.x, p.tag = i, [4]byte{}", "use(1)"
+	checkPasses(t, "default", []conditionCase{
+		{spill, "i%4 == 0", passCounts{0, 3, 0}},
+		{spill, "byName[name] == i", passCounts{6, 6, 0}},
+		{spill, "byName[name] == 0", passCounts{1, 1, 0}},
+		{spill, `byName[name] == i && name+"x" != "x"`, passCounts{6, 6, 0}},
+		{drop, "i%4 == 0", passCounts{0, 3, 0}},
+		{drop, "p.x == -1", passCounts{6, 0, 6}},
+		{drop, "q.x == -1", passCounts{6, 4, 2}},
+		{drop, "q.x != -1", passCounts{2, 0, 2}},
+		{drop, "p.y == 3", passCounts{1, 1, 0}},
+		{drop, `string(p.tag[:]) == "key-"`, passCounts{6, 0, 6}},
+		{drop, "byName[string(p.tag[:])] == -1", passCounts{6, 0, 6}},
+		{lookUp, "byBoxed[b] == b.zone", passCounts{6, 6, 0}},
+		{lookUp, "byWide[w] == int(w.n)", passCounts{6, 6, 0}},
+	})
+}
+
+func TestAConditionDoesNotReadAGlobalWhoseStoreWasDropped(t *testing.T) {
+	t.Parallel()
+	var showed error
+	if got := compileDoubted(t, "plain").countPasses("state = 2", "state == 1"); got.met+got.noValue != 6 {
+		showed = fmt.Errorf("of 6 true passes, %d were hits and %d had no value", got.met, got.noValue)
+	}
+	knownbug.Expect(t, "condition-reads-stale-global", showed)
+}
+
+func TestAConditionFindsAHugeKeyInALargeMap(t *testing.T) {
+	t.Parallel()
+	var showed error
+	if got := compileDoubted(t, "default").countPasses("use(1)", "byHuge[*h] == h.n"); got.noValue > 0 {
+		showed = fmt.Errorf("%d of %d passes were not captured", got.noValue, got.letBy)
+	} else {
+		equal(t, "hits", got.met, 6)
+	}
+	knownbug.Expect(t, "computed-key-not-captured", showed)
+}
+
+func checkPasses(t *testing.T, build string, cases []conditionCase) {
+	r := compileDoubted(t, build)
+	for _, c := range cases {
+		equal(t, "the passes of "+c.statement+" if "+c.condition, r.countPasses(c.statement, c.condition), c.want)
+	}
+}
+
+func compileDoubted(t *testing.T, build string) *trial {
+	r := &trial{T: t, build: build, dir: t.TempDir()}
+	must.Succeed(t, written("doubted").Write(r.dir))
+	r.compile()
+	return r
+}
+
+// countPasses runs the program of compileDoubted.
+func (r *trial) countPasses(statement, condition string) (got passCounts) {
+	x, lines := r.start(r.T), strings.Split(written("doubted").Files["main.go"], "\n")
+	line := 1 + slices.IndexFunc(lines, func(line string) bool { return strings.TrimSpace(line) == statement })
+	_, found := x.arm(trap.Stop, fmt.Sprint("main.go:", line), condition)
+	r.run(x, func(_ int, hit trap.Hit) {
+		if found.Tests[hit.PC] != "" {
+			got.letBy++
+		}
+		if met, err := x.copyHit(hit, copier.Options{Needs: found.Needs[hit.PC]}).process.Test(found, trap.Hit{}); err != nil {
+			got.noValue++
+		} else if met {
+			got.met++
+		}
+	})
+	return got
+}
