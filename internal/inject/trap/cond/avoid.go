@@ -129,10 +129,18 @@ func (a *avoider) named(values []*Expr, body func(names []*Expr) *Expr) *Expr {
 	return e
 }
 
-// hulls joins the areas of each base, to keep the code short.
-func hulls(areas []area) (joined []area) {
+// hulls joins areas that touch, or all of each base if that leaves too many for the code to be short.
+func hulls(areas []area) []area {
+	const maxApart = 8
+	if joined := join(areas, func(a, b area) bool { return a.start <= b.end && b.start <= a.end }); len(joined) <= maxApart {
+		return joined
+	}
+	return join(areas, func(area, area) bool { return true })
+}
+
+func join(areas []area, isNear func(a, b area) bool) (joined []area) {
 	for _, next := range areas {
-		i := slices.IndexFunc(joined, func(a area) bool { return isSame(a.base, next.base) && !a.fitsOne && !next.fitsOne })
+		i := slices.IndexFunc(joined, func(a area) bool { return isSame(a.base, next.base) && !a.fitsOne && !next.fitsOne && isNear(a, next) })
 		if i < 0 {
 			joined = append(joined, next)
 		} else {
