@@ -9,4 +9,4 @@ Found when `TestALeavingHostLeavesItsBuilds` failed once, with its daemons stopp
 **Tried.** Making the image without them. `print` then says that a string argument was not captured, so the stub's copy would have to hold more. That was undone.
 
 **Test.** `TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes` in e2e/sharing, as an expected failure. Four tests of where builds are kept ended their member at once, and so could
-meet this. They now wait until its hit is on the host's disk.
+meet this. They now wait until its hit is on the host's disk. A reviewer judged that an easing: only the expected failure still ends a member at once.

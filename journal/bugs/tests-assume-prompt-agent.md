@@ -7,7 +7,7 @@ Found by running the tests with their daemons stopped at random for 10 to 200 ms
 | `TestCaptureAloneExplainsAFailedCall` | In 1 run of 20, `ctx` lacked its metadata | The thread had copied itself, which takes less. The reply had waited, so the callers were there, and the test took the capture for a whole one. | It already sent requests until a capture had its callers. It now also reads whether the thread copied itself, and waits for each request's own hit. |
 | `TestHitsHaveTheirRequestsTrace` | Half of its 21 hits were unread | It sent them in one quick run, which is [an open bug](starved-agent-leaves-hits-unread.md) with a test of its own. | It waits for each hit before the next request. |
 
-lull did what the manual says in both, and no assertion has changed.
+lull did what the manual says in both, and no assertion has changed. A reviewer judged both changes to be easings all the same: one paces its requests, and the other has one more reason to try again.
 
 **Tried, with no failure.** Bursts of busy loops of up to 600 ms at a higher priority, and those random stops, on four cores. `TestHundredStepsInsideALock`, which once
 had a lock held for 204 ms on crowded cores, passed 8 such runs. Its steps took 12 ms of fleet time at most, and that failure is still not explained.
