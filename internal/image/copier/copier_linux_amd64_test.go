@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -31,15 +32,15 @@ type subject struct {
 func startSubject(t testing.TB, sessions int) *subject {
 	program := filepath.Join(t.TempDir(), "subject")
 	must.Succeed(t, exec.Command("go", "build", "-o", program, "./testdata/subject").Run())
-	return stopOnceReady(t, exec.Command(program, fmt.Sprint(sessions)), func() {})
+	return stopOnceReady(t, exec.Command(program, fmt.Sprint(sessions)), func(io.Reader) {})
 }
 
-func stopOnceReady(t testing.TB, child *exec.Cmd, started func()) *subject {
+func stopOnceReady(t testing.TB, child *exec.Cmd, started func(output io.Reader)) *subject {
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL} // the kernel wakes a stopped process when its group is orphaned
 	output := must.Get(child.StdoutPipe())
 	must.Succeed(t, child.Start())
 	t.Cleanup(func() { _ = errors.Join(child.Process.Kill(), child.Wait()) })
-	started()
+	started(output)
 	must.Get(output.Read(make([]byte, 1)))
 	pid := child.Process.Pid
 	must.Succeed(t, child.Process.Signal(syscall.SIGSTOP))

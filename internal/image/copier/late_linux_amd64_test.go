@@ -3,6 +3,7 @@ package copier
 import (
 	"debug/elf"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,7 +22,8 @@ func TestALateCopyTakesNoRequestFromTheProcess(t *testing.T) {
 	child, exe := exec.Command(program), must.Get(elf.Open(program))
 	defer exe.Close()
 	input := must.Get(child.StdinPipe())
-	x := stopOnceReady(t, child, func() {
+	x := stopOnceReady(t, child, func(output io.Reader) {
+		must.Get(output.Read(make([]byte, 1))) // Start may return before the kernel has mapped the program
 		memory := must.Get(os.OpenFile(proc.Path(child.Process.Pid, "mem"), os.O_WRONLY, 0))
 		must.Succeed(t, errors.Join(token.Activate(memory, must.Get(token.Locate(exe)).Core, 1, token.TagKey{}), memory.Close(), input.Close()))
 	})
