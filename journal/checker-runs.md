@@ -44,3 +44,23 @@ the machine may have stalled; that is not proven.
 | `--aimed 10 --seed 7` | 10 | 4,477; 4,477 |
 | `--idle 44 --seed 8`, with relays | 7 | 4,049; 4,364 |
 | `kill-agent@start`, again and again | 24 | 3,775; 4,393 |
+
+## Two faults at once, at fb7a448
+
+A model tester of the core recorded what clients sent and got back, and judged it with a checker of its own. Of 57 runs, 39 had two faults at once, 7 had 51 agents, 7 struck Fernhill's leaders, and 7 were controls.
+They had 752 faults, 57 old and 62 empty disks, 36,238 commands and 93,686 hits. Each run had three to eight cores of a busy machine, so jumps were judged at 50 ms.
+
+| Promise | Checks | Flags |
+|---|---|---|
+| No clock goes back | 1,400,529 | 0 |
+| Nothing runs in a stop | 1,018 | 0 |
+| Frames are the request's, in order | 4,758 | 0 |
+| No election or abort | 163 | 0 |
+| An acknowledged write reads back | 43,694 | 0 |
+| No pass is lost | 48,227 | 358: 294 with both disks lost, 29 just before a power loss, 27 where a command had named the member as not reached, and 8 others |
+| The same, for a condition that needs a reader | 9,660 | 331, of which lull counted 250 as faults or skipped. Controls had some too. |
+| A hit that was shown stays listed | 189,794 | 561: 560 with both disks lost, and a new snapshot |
+| Clocks are within 15 ms | 1,401,288 | 10,370, in [five runs](bugs/cut-host-passes-tolerance.md) |
+
+The eight led to [late-capture-wrong-caller](bugs/late-capture-wrong-caller.md) and [lost-disk-takes-unsent-hits](bugs/lost-disk-takes-unsent-hits.md).
+Not explained, and only with 51 agents on three cores: two lost passes, counts that were 1 and 32 hits short after a power loss, three commands of about 30 s, and eight jumps of 50 to 97 ms.
