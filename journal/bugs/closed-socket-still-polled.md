@@ -1,5 +1,7 @@
 # An event loop in C got events for sockets that it had closed
 
+Open, for a close in the instant in which the kernel lists that descriptor.
+
 Found by a model tester of services and tools: about a dozen in 67,000 closes while `lull doctor` ran in a loop, and one in 63 pauses.
 
 **Cause.** The agent reads a socket by taking a copy of its descriptor. A socket leaves its epoll sets only with its last descriptor, so one that the service closed just then stayed in.
@@ -9,7 +11,10 @@ scans in the tick after a resume, and to put limits back it borrows only the soc
 
 **Wrong guess.** Reading the table for every process took 20 to 70 ms an agent on a busy machine, before each user's first breakpoint.
 
-**Test.** `TestListingLeavesNoClosedSocketInAnEpollSet` in `internal/doctor`. The guard's part has none.
+**Test.** `TestListingBorrowsNoSocketFromAProgramThatIsNotInGo` in `internal/doctor` forbids borrowing with a seccomp filter. The guard's part has none.
+
+**Why some stay.** `TestListingLeavesNoClosedSocketInAnEpollSet` counts the events themselves, and failed once on a busy machine. The kernel holds each file for an instant as it lists `/proc/PID/fd`.
+A program with none of lull's code got 7 such events in 690,560 closes while it listed its descriptors, and none in 712,600 while it did not. Nothing else says which process has a socket, so that test is now an expected failure.
 
 **Cost.** That time, on hosts with a member that is not in Go.
 
