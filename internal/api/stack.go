@@ -12,7 +12,7 @@ const (
 	GapUnreachable Gap = "unreachable" // the caller's host did not answer
 	GapUntraced    Gap = "untraced"    // the call came with no caller context
 	GapUnserved    Gap = "unserved"    // in a tree: no process with caller context is serving the call
-	GapUnknown     Gap = "unknown"     // no host has reported the caller's process
+	GapUnknown     Gap = "unknown"     // no host reports the caller's process, or has seen it end
 	GapNotRead     Gap = "not-read"    // reading the caller failed
 	GapTooLate     Gap = "too-late"    // the caller was running, and was not reached before it went on
 	GapNotKept     Gap = "not-kept"    // the process is not in the snapshot

@@ -62,7 +62,7 @@ func (c scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 	w := &walk[api.Segment]{hosts: c.hosts, read: func(link token.Link) (api.Segment, hostapi.Origin) {
 		segment, err := readAt(hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
 		if err != nil {
-			if segment, err = c.gapFor(uint64(link.Incarnation), err); err != nil {
+			if segment, err = c.gapFor(ctx, link, err); err != nil {
 				failure.Store(&err)
 			}
 		}

@@ -75,6 +75,8 @@ func (c *fleet) needPause() error {
 func (c *fleet) missing(process hosts.Resident, err error) api.Segment {
 	gap := api.GapUnreachable
 	switch code := rpc.CodeOf(err); {
+	case code == rpc.NotFound && process.Lost:
+		gap = api.GapUnknown
 	case code == rpc.NotFound && process.Name != "":
 		gap = api.GapCrashed
 	case code == rpc.NotFound && c.knowsAllProcesses(): // it may be another fleet's, or its host's report may be late

@@ -164,6 +164,16 @@ func (f *freshStacks) showFrames(ctx context.Context, hit string, frames []api.F
 	return storing
 }
 
+// shownIn returns the processes whose frames someone has read in a stop.
+func (f *freshStacks) shownIn(hit string) (shown []uint64) {
+	if s := f.find(hit); s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		shown = slices.Clone(s.shown)
+	}
+	return shown
+}
+
 // await keeps a quick `continue` from outrunning the copying of this pause's stacks, as far as they were shown.
 func (f *freshStacks) await(ctx context.Context) {
 	for _, s := range f.byHit.Range {

@@ -171,9 +171,14 @@ func (s scene) pick(name, group string) (picked []api.Process, err error) {
 }
 
 // gapFor returns the segment that stands for a caller which could not be read. It fails if a snapshot has the caller, but cannot be read now.
-func (s scene) gapFor(incarnation uint64, err error) (api.Segment, error) {
+func (s scene) gapFor(ctx context.Context, link token.Link, err error) (api.Segment, error) {
+	incarnation := uint64(link.Incarnation)
 	if s.kept == nil {
 		process := s.hosts.Find(incarnation)
+		if rpc.CodeOf(err) == rpc.NotFound && process.Link != nil { // it may be the binary that was not found
+			_, word := hosts.Ask(ctx, hostapi.Links, process, link)
+			err = cmp.Or(word, rpc.Errorf(rpc.Failed, "%v", err))
+		}
 		gap := s.missing(process, err)
 		if gap.Frames[0].Gap == api.GapNotRead && !errors.Is(err, context.Canceled) { // the gap has no room for the reason
 			slog.Warn("cannot read a caller", "process", process.Name, "error", err)

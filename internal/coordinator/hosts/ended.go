@@ -13,7 +13,7 @@ func (t *Table) Ended(match func(api.Process) bool) (found []Resident) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, incarnation := range slices.Backward(t.exitOrder) {
-		if process := t.exited[incarnation]; match(process) {
+		if process := t.exited[incarnation].Process; match(process) {
 			if i := slices.IndexFunc(links, func(link *Link) bool { return link.Name == process.Host }); i >= 0 {
 				found = append(found, Resident{Process: process, Link: links[i]})
 			}

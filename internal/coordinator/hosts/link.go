@@ -28,6 +28,7 @@ type Link struct {
 	Contact readerapi.Contact // for readers
 	Ctx     context.Context   // ends with the session
 
+	address   netip.AddrPort
 	session   string
 	cancel    context.CancelFunc
 	version   atomic.Uint64                                    // of the orders that the agent has applied
@@ -45,7 +46,7 @@ type Link struct {
 // NewLink begins a session, which ends with ctx at the latest.
 func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) *Link {
 	l := &Link{
-		PID: request.PID, Site: request.Site, Backups: request.Backups, session: request.Session,
+		PID: request.PID, Site: request.Site, Backups: request.Backups, address: address, session: request.Session,
 		Client:  rpc.NewClient(address.String(), request.Fingerprint, request.Session),
 		Contact: readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
 	}

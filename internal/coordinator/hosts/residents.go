@@ -17,6 +17,8 @@ import (
 type Resident struct {
 	api.Process
 	Link *Link
+	// Lost says that no host reports it any more, and that none has seen it end.
+	Lost bool
 }
 
 // Find returns a process. If it has exited, it has no link, and a name only if that is remembered.
@@ -26,7 +28,7 @@ func (t *Table) Find(incarnation uint64) Resident {
 	if process, ok := t.living[incarnation]; ok {
 		return process
 	}
-	return Resident{Process: t.exited[incarnation]}
+	return t.exited[incarnation]
 }
 
 // Residents returns the living processes that match, by group and name.
@@ -172,8 +174,11 @@ func Ask[Request, Reply any](ctx context.Context, method rpc.Method[Request, Rep
 	return reply, err
 }
 
-// Exited is the error for a process that has.
+// Exited is the error for a process that has, or is lost.
 func Exited(process Resident) error {
+	if process.Lost {
+		return rpc.Errorf(rpc.NotFound, "no host reports process %s any more", process.Name)
+	}
 	return rpc.Errorf(rpc.NotFound, "process %s has exited", process.Name)
 }
 

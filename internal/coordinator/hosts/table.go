@@ -32,7 +32,7 @@ type Table struct {
 	byID      map[int]*Link
 	bySession map[string]*Link
 	living    map[uint64]Resident
-	exited    map[uint64]api.Process
+	exited    map[uint64]Resident
 	exitOrder []uint64
 	groups    map[string]bool // every group that has had a member
 	changed   notify.Signal   // a session began or caught up, or a host went
@@ -44,7 +44,7 @@ func NewTable() *Table {
 		byID:      map[int]*Link{},
 		bySession: map[string]*Link{},
 		living:    map[uint64]Resident{},
-		exited:    map[uint64]api.Process{},
+		exited:    map[uint64]Resident{},
 		groups:    map[string]bool{},
 	}
 }
@@ -53,14 +53,36 @@ func NewTable() *Table {
 func (t *Table) Add(link *Link, inventory hostapi.Inventory) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if old := t.byID[link.ID]; old != nil {
+	old := t.byID[link.ID]
+	if old != nil {
 		old.End()
 		delete(t.bySession, old.session)
 		link.inventory = old.inventory
 	}
 	t.byID[link.ID], t.bySession[link.session] = link, link
-	t.replaceInventory(link, inventory)
+	t.replaceInventory(link, inventory, func(process api.Process) bool { return wouldList(old, link, inventory, process) })
 	t.changed.Broadcast()
+}
+
+// wouldList reports whether a new session's first inventory would have a process of the old one's, if that still ran.
+func wouldList(old, link *Link, inventory hostapi.Inventory, process api.Process) bool {
+	if link.Site == old.Site { // an agent that has no record of a process lists it as a new one, which it cannot read
+		return !slices.ContainsFunc(inventory.Processes, func(p api.Process) bool { return p.PID == process.PID && p.Build == "" })
+	}
+	// Only a reboot has ended it. Another machine or home has merely taken the host's name.
+	return link.Site.Home == old.Site.Home && link.address.Addr() == old.address.Addr()
+}
+
+func always(api.Process) bool { return true }
+
+// NoteIdle takes in proof that all of a session's processes have ended.
+func (t *Table) NoteIdle(link *Link) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if inventory := link.inventory; t.byID[link.ID] == link {
+		inventory.Processes = nil
+		t.replaceInventory(link, inventory, always)
+	}
 }
 
 // Remove forgets a host that has left the roster.
@@ -69,7 +91,7 @@ func (t *Table) Remove(id int) {
 	defer t.mu.Unlock()
 	if link := t.byID[id]; link != nil {
 		link.End()
-		t.replaceInventory(link, hostapi.Inventory{})
+		t.replaceInventory(link, hostapi.Inventory{}, func(api.Process) bool { return false })
 		delete(t.byID, id)
 		delete(t.bySession, link.session)
 	}
@@ -81,7 +103,7 @@ func (t *Table) Report(link *Link, inventory hostapi.Inventory) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byID[link.ID] == link && inventory.Serial > link.inventory.Serial {
-		t.replaceInventory(link, inventory)
+		t.replaceInventory(link, inventory, always)
 	}
 }
 
@@ -102,26 +124,29 @@ func (t *Table) Applied(link *Link, version uint64, intents hostapi.Registry[hos
 	link.changed.Broadcast()
 }
 
-func (t *Table) replaceInventory(link *Link, inventory hostapi.Inventory) {
+// replaceInventory asks hasEnded about each process that is no longer listed.
+func (t *Table) replaceInventory(link *Link, inventory hostapi.Inventory, hasEnded func(api.Process) bool) {
 	for _, process := range link.inventory.Processes {
-		delete(t.living, process.Incarnation)
+		if other := t.living[process.Incarnation].Link; other != nil && other.ID == link.ID { // or else its agent has joined under another name
+			delete(t.living, process.Incarnation)
+		}
 	}
 	for i := range inventory.Processes {
 		process := &inventory.Processes[i]
 		process.Host = link.Name
-		t.living[process.Incarnation] = Resident{*process, link}
+		t.living[process.Incarnation] = Resident{Process: *process, Link: link}
 		t.groups[process.Group] = true
 	}
 	for _, process := range link.inventory.Processes {
 		if _, lives := t.living[process.Incarnation]; !lives {
-			t.rememberExit(process)
+			t.rememberExit(Resident{Process: process, Lost: !hasEnded(process)})
 		}
 	}
 	link.inventory = inventory
 	link.reported.Store(new(time.Now()))
 }
 
-func (t *Table) rememberExit(process api.Process) {
+func (t *Table) rememberExit(process Resident) {
 	t.exited[process.Incarnation] = process
 	t.exitOrder = append(t.exitOrder, process.Incarnation)
 	if len(t.exitOrder) > rememberedExits {

@@ -116,6 +116,9 @@ func (r *Roster) dropIfSilent(link *hosts.Link, why string) bool {
 		return false
 	}
 	slog.Info("a host is gone, and leaves the fleet", "host", link.Name, "evidence", why)
+	if !r.config.UnreachableIsGone { // which takes silence for proof
+		r.config.Hosts.NoteIdle(link)
+	}
 	r.removeHost(link.ID)
 	r.config.Audit("lull", "host gone", link.Name+": "+why)
 	return true

@@ -180,6 +180,7 @@ func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
 	}
 	r.config.Leaving(ctx, link)
 	slog.Info("host left", "host", link.Name)
+	r.config.Hosts.NoteIdle(link)
 	r.removeHost(link.ID)
 	return api.None{}, nil
 }

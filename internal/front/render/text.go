@@ -86,7 +86,7 @@ func Gap(f api.Frame) string {
 	case api.GapUnreachable:
 		return fmt.Sprintf("unreachable: the host of %s did not answer", caller)
 	case api.GapUnknown:
-		return "unknown: no host has reported the caller; it may be in another fleet, on a host that was cut off, or gone"
+		return "unknown: no host reports the caller; it may be in another fleet, on a host that was cut off or forgotten, or gone"
 	case api.GapNotRead:
 		return fmt.Sprintf("not read: %s could not be read", caller)
 	case api.GapTooLate:

@@ -34,7 +34,7 @@ export function gapText({ gap, process }) {
   switch (gap) {
     case "crashed": return `crashed: ${caller} is gone, and its frames with it`;
     case "returned": return `returned: ${caller} no longer waits for this call`;
-    case "unknown": return "unknown: no host has reported the caller; it may be in another fleet, on a host that was cut off, or gone";
+    case "unknown": return "unknown: no host reports the caller; it may be in another fleet, on a host that was cut off or forgotten, or gone";
     case "not-read": return `not read: ${caller} could not be read`;
     case "too-late": return `too late: ${caller} was running, and was not reached before it went on`;
     case "not-kept": return `not kept: ${caller} is not in this snapshot`;
