@@ -3,6 +3,7 @@
 package finding
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 const (
@@ -19,45 +21,90 @@ const (
 
 func parent(id string) string { return "00-" + id + "-00f067aa0ba902b7-01" }
 
+var tracedKinds = [][]string{{"--log", "{name}"}, {"--capture"}}
+
+// A tracedRun is a request of each shape with each trace, and the breakpoints that they pass.
+type tracedRun struct {
+	*fleet
+	kind     []string
+	all, one string
+	traces   map[string]string // by the request's name
+}
+
+func (f *fleet) beginTracedRun(kind []string) tracedRun {
+	all := set(f.Admin, "main.leaf", kind...)
+	one := set(f.Admin, "main.leaf", append(kind, "--trace", strings.ToUpper(wanted))...)
+	return tracedRun{f, kind, all, one, map[string]string{}}
+}
+
+func (r tracedRun) sendAll(afterEach func()) {
+	for _, path := range []string{"/here/a", "h2/here/b", "/child/c", "/pool/d", "/detached/e", "/grpc/f", "/nested/g"} {
+		for suffix, id := range map[string]string{"": wanted, "2": other, "3": ""} {
+			var header []string
+			query := ""
+			if id != "" {
+				header, query = []string{"traceparent", parent(id)}, "?traceparent="+parent(id)
+			}
+			if status := r.send(path+suffix+query, header...); status != http.StatusOK {
+				r.t.Fatalf("%s: status %d", path, status)
+			}
+			if strings.Contains(path, "detached") {
+				id = "" // nothing proves whom it works for
+			}
+			r.traces[path[len(path)-1:]+suffix] = id
+			afterEach()
+		}
+	}
+}
+
+func (r tracedRun) awaitHits() {
+	rig.Until(r.t, "the hits are listed", func() bool {
+		return len(rig.Ask[api.HitList](r.Admin, "hits", "--breakpoint", r.all).Hits) >= len(r.traces)
+	})
+}
+
+func (r tracedRun) check() {
+	hits, names := r.hits("--breakpoint", r.all)
+	if len(hits) != len(r.traces) {
+		r.t.Errorf("%v has the hits %s", r.kind, names)
+	}
+	for name, hit := range hits {
+		if hit.Trace != r.traces[name] {
+			r.t.Errorf("%v: hit %s has the trace %q; want %q", r.kind, name, hit.Trace, r.traces[name])
+		}
+	}
+	r.expect("a b c d f g", "--breakpoint", r.all, "--trace", parent(wanted))
+	r.expect("a b c f g", "--breakpoint", r.one)
+	r.expect("a b c f g", "--breakpoint", r.one, "--trace", wanted, "--mine")
+	r.expect("", "--breakpoint", r.one, "--trace", other)
+}
+
+// Only hits that were left unread after the agent had been late are an expected failure.
+func TestHitsOfAQuickRunHaveTheirRequestsTrace(t *testing.T) {
+	for _, kind := range tracedKinds {
+		t.Run(kind[0], func(t *testing.T) {
+			f := start(t)
+			r := f.beginTracedRun(kind)
+			r.sendAll(func() {})
+			f.Admin.Do("clear", "--all")
+			hits := rig.Ask[api.HitList](f.Admin, "hits").Hits
+			unread := slices.DeleteFunc(slices.Clone(hits), func(hit api.Hit) bool { return !strings.HasPrefix(hit.Note, "not read") })
+			if late := f.WatchWaits(group)().OwnCopies; late > 0 && len(unread) > 0 {
+				knownbug.Expect(t, "starved-agent-leaves-hits-unread", fmt.Errorf("the agent was late %d times, and %d of %d hits are unread: %s", late, len(unread), len(hits), unread[0].Note))
+				return
+			}
+			r.check()
+		})
+	}
+}
+
 func TestHitsHaveTheirRequestsTrace(t *testing.T) {
 	f := start(t)
-	for _, kind := range [][]string{{"--log", "{name}"}, {"--capture"}} {
-		all := set(f.Admin, "main.leaf", kind...)
-		one := set(f.Admin, "main.leaf", append(kind, "--trace", strings.ToUpper(wanted))...)
-		traces := map[string]string{}
-		for _, path := range []string{"/here/a", "h2/here/b", "/child/c", "/pool/d", "/detached/e", "/grpc/f", "/nested/g"} {
-			for suffix, id := range map[string]string{"": wanted, "2": other, "3": ""} {
-				var header []string
-				query := ""
-				if id != "" {
-					header, query = []string{"traceparent", parent(id)}, "?traceparent="+parent(id)
-				}
-				if status := f.send(path+suffix+query, header...); status != http.StatusOK {
-					t.Fatalf("%s: status %d", path, status)
-				}
-				if strings.Contains(path, "detached") {
-					id = "" // nothing proves whom it works for
-				}
-				traces[path[len(path)-1:]+suffix] = id
-				rig.Until(t, "its hit is listed", func() bool { // a quick run is left unread once the agent has been late twice
-					return len(rig.Ask[api.HitList](f.Admin, "hits", "--breakpoint", all).Hits) >= len(traces)
-				})
-			}
-		}
+	for _, kind := range tracedKinds {
+		r := f.beginTracedRun(kind)
+		r.sendAll(r.awaitHits) // the test above does not wait
 		f.Admin.Do("clear", "--all")
-		hits, names := f.hits("--breakpoint", all)
-		if len(hits) != len(traces) {
-			t.Errorf("%v has the hits %s", kind, names)
-		}
-		for name, hit := range hits {
-			if hit.Trace != traces[name] {
-				t.Errorf("%v: hit %s has the trace %q; want %q", kind, name, hit.Trace, traces[name])
-			}
-		}
-		f.expect("a b c d f g", "--breakpoint", all, "--trace", parent(wanted))
-		f.expect("a b c f g", "--breakpoint", one)
-		f.expect("a b c f g", "--breakpoint", one, "--trace", wanted, "--mine")
-		f.expect("", "--breakpoint", one, "--trace", other)
+		r.check()
 	}
 
 	set(f.Admin, "main.leaf", "--trace", wanted)

@@ -3,6 +3,7 @@
 package shapes
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,11 +17,9 @@ import (
 	"time"
 
 	"lull.example/lull/e2e/rig"
-	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
-	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/inject/trap"
 )
 
 // startCheckout returns the address of the first service, and the line to capture in the group "till".
@@ -40,67 +39,44 @@ func startCheckout(t *testing.T) (_ rig.Fleet, members []*fleettest.Process, add
 	return f, members, next[0], fmt.Sprint("checkout/main.go:", strings.Count(before, "\n")+1)
 }
 
-// watchTill returns a function that needs no daemon.
-func watchTill(f rig.Fleet) func() trap.Waits {
-	isTill := func(p api.Process) bool { return p.Name == "till" }
-	processes := rig.Must(f.Until(f.T.Context(), func(s api.Status) bool { return slices.ContainsFunc(s.Processes, isTill) })).Processes
-	till := processes[slices.IndexFunc(processes, isTill)]
-	file := members.RunDir(rig.Must(os.ReadFile(home.Home(f.Host(till.Host).Home).LastRunDir()))).TrapFile(till.Incarnation)
-	return func() trap.Waits { return rig.Must(trap.ReadWaits(file)) }
+func failCall(t *testing.T, address string) {
+	request := rig.Must(http.NewRequest(http.MethodGet, "http://"+address+"/baskets/7?card=4242", nil))
+	for i := range 20 {
+		request.Header.Set("Extra-"+strconv.Itoa(i), "value "+strconv.Itoa(i))
+	}
+	request.Header.Set("Customer", "ada")
+	reply, err := http.DefaultClient.Do(request)
+	rig.Check(t, err)
+	reply.Body.Close()
 }
 
-// The program is optimised, and gone by the time that its capture is read.
-func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
-	t.Parallel()
-	f, members, address, line := startCheckout(t)
-	waitsOfTill, sent := watchTill(f), 0
+// A failedCall is a capture of failCall, with the numbers of two callers' frames, or -1.
+type failedCall struct {
+	api.Hit
+	stack       api.Stack
+	door, proxy int
+}
 
-	// On a busy machine the reply may not wait for the door's host, and the stack then says so.
-	// Nor may the thread wait for its own agent. It then leaves a smaller copy, which only a large capture notes.
-	capture := func(flags ...string) (hit string, door, proxy int) {
-		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
-		defer f.Admin.Do("clear", "--all")
-		rig.Until(t, "a capture has its caller", func() bool {
-			request := rig.Must(http.NewRequest(http.MethodGet, "http://"+address+"/baskets/7?card=4242", nil))
-			for i := range 20 {
-				request.Header.Set("Extra-"+strconv.Itoa(i), "value "+strconv.Itoa(i))
-			}
-			request.Header.Set("Customer", "ada")
-			ownCopies := waitsOfTill().OwnCopies
-			reply, err := http.DefaultClient.Do(request)
-			rig.Check(t, err)
-			reply.Body.Close()
-			sent++
-			var hits []api.Hit
-			rig.Until(t, "its hit is listed", func() bool {
-				hits = rig.Ask[api.HitList](f.Admin, "hits").Hits
-				return len(hits) >= sent
-			})
-			if i := slices.IndexFunc(hits, func(h api.Hit) bool { return strings.Contains(h.Note, "not read") }); i >= 0 {
-				t.Fatalf("a quiet breakpoint was not read: %+v", hits[i])
-			}
-			if hits[len(hits)-1].Breakpoint != b.ID || hits[len(hits)-1].Note != "" {
-				return false
-			}
-			if len(flags) == 0 && waitsOfTill().OwnCopies > ownCopies {
-				return false
-			}
-			hit = hits[len(hits)-1].ID
-			stack := rig.Ask[api.Stack](f.Admin, "stack", "--hit", hit)
-			door = slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return f.Function == "main.(*member).ServeHTTP" })
-			proxy = slices.IndexFunc(stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.Function, "ReverseProxy).ServeHTTP") })
-			return door >= 0 && proxy >= 0 && stack.Running && !stack.Live
-		})
-		return hit, door, proxy
+// awaitFailedCall returns the last of some number of hits.
+func awaitFailedCall(f rig.Fleet, count int) (c failedCall) {
+	var hits []api.Hit
+	rig.Until(f.T, "its hit is listed", func() bool {
+		hits = rig.Ask[api.HitList](f.Admin, "hits").Hits
+		return len(hits) >= count
+	})
+	if i := slices.IndexFunc(hits, func(h api.Hit) bool { return strings.Contains(h.Note, "not read") }); i >= 0 {
+		f.T.Fatalf("a quiet breakpoint was not read: %+v", hits[i])
 	}
-	hit, door, proxy := capture()
-	large, largeDoor, _ := capture("--capture-size", "4MB")
-	for _, member := range members {
-		rig.Check(t, member.Kill())
-		member.Wait()
-	}
+	c.Hit = hits[len(hits)-1]
+	c.stack = rig.Ask[api.Stack](f.Admin, "stack", "--hit", c.ID)
+	c.door = slices.IndexFunc(c.stack.Frames, func(f api.Frame) bool { return f.Function == "main.(*member).ServeHTTP" })
+	c.proxy = slices.IndexFunc(c.stack.Frames, func(f api.Frame) bool { return strings.HasSuffix(f.Function, "ReverseProxy).ServeHTTP") })
+	return c
+}
 
-	for _, c := range []struct {
+// explains returns what the capture lacks.
+func (c failedCall) explains(u rig.User) (lacks error) {
+	for _, v := range []struct {
 		frame      int
 		expr, want string
 	}{
@@ -108,15 +84,80 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 		{0, "err", "PermissionDenied"},
 		{0, `request.Service + "!"`, `"card 4242!"`},
 		{0, "ctx", "customer"},
-		{door, "r.URL.Path", `"/baskets/7"`},
-		{door, `r.Header["Customer"][0]`, `"ada"`},
-		{door, `len(r.Header["Extra-17"][0]) * 2`, "16"},
-		{proxy, `req.URL.Path + " " + req.Header["Extra-3"][0]`, `"/baskets/7 value 3"`},
+		{c.door, "r.URL.Path", `"/baskets/7"`},
+		{c.door, `r.Header["Customer"][0]`, `"ada"`},
+		{c.door, `len(r.Header["Extra-17"][0]) * 2`, "16"},
+		{c.proxy, `req.URL.Path + " " + req.Header["Extra-3"][0]`, `"/baskets/7 value 3"`},
 	} {
-		if got := f.Admin.Do("print", c.expr, "--hit", hit, "--frame", strconv.Itoa(c.frame)); !strings.Contains(got, c.want) {
-			t.Errorf("%s is %s, which lacks %s", c.expr, got, c.want)
+		if v.frame < 0 {
+			lacks = errors.Join(lacks, fmt.Errorf("the stack lacks the caller with %s", v.expr))
+		} else if got, err := u.Run(u.T.Context(), "print", v.expr, "--hit", c.ID, "--frame", strconv.Itoa(v.frame)); err != nil || !strings.Contains(got, v.want) {
+			lacks = errors.Join(lacks, fmt.Errorf("%s lacks %s\nit is %s", v.expr, v.want, got), err)
 		}
 	}
+	return lacks
+}
+
+func TestCaptureExplainsAFailedCallThoughItsAgentIsLate(t *testing.T) {
+	t.Parallel()
+	f, _, address, line := startCheckout(t)
+	f.Admin.Do("break", "till", line, "--capture")
+	rig.Until(t, "the clock would run on without the agent", func() bool {
+		clock := rig.Ask[api.Status](f.Admin, "status").Clock
+		return !clock.Engaged && clock.Rate == 1
+	})
+	agent := rig.Must(f.Hosts[1].AgentPID(t.Context())) // the till's
+	rig.Halt(t, agent)
+	failCall(t, address)
+	_ = syscall.Kill(agent, syscall.SIGCONT) // its watchdog may have replaced it
+	knownbug.Expect(t, "late-agent-cuts-capture", awaitFailedCall(f, 1).explains(f.Admin))
+}
+
+// The program is optimised, and gone by the time that its capture is read.
+func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
+	t.Parallel()
+	f, members, address, line := startCheckout(t)
+	waitsOfTill, sent := f.WatchWaits("till"), 0
+
+	// The first request must do. Only if a daemon is shown to have come late for it is that an expected failure, and another is sent.
+	capture := func(flags ...string) (c failedCall) {
+		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
+		defer f.Admin.Do("clear", "--all")
+		var late error
+		rig.Until(t, "the daemons are in time for a capture", func() bool {
+			ownCopies := waitsOfTill().OwnCopies
+			failCall(t, address)
+			sent++
+			switch c = awaitFailedCall(f, sent); {
+			case strings.Contains(c.Note, "the request went on before"):
+				late = cmp.Or(late, errors.New(c.Note))
+			case slices.ContainsFunc(c.stack.Frames, func(f api.Frame) bool { return f.Gap == api.GapTooLate }):
+				late = cmp.Or(late, errors.New("a caller was reached too late"))
+			case len(flags) == 0 && waitsOfTill().OwnCopies > ownCopies && c.explains(f.Admin) != nil:
+				late = cmp.Or(late, errors.New("the thread had to copy itself"))
+			default:
+				return true
+			}
+			return false
+		})
+		if late != nil {
+			knownbug.Expect(t, "late-agent-cuts-capture", late)
+		}
+		if c.Breakpoint != b.ID || c.Note != "" || c.door < 0 || c.proxy < 0 || !c.stack.Running || c.stack.Live {
+			t.Fatalf("the capture is %+v, with the stack\n%s", c.Hit, f.Admin.Do("stack", "--hit", c.ID))
+		}
+		return c
+	}
+	usual, larger := capture(), capture("--capture-size", "4MB")
+	for _, member := range members {
+		rig.Check(t, member.Kill())
+		member.Wait()
+	}
+
+	if err := usual.explains(f.Admin); err != nil {
+		t.Error(err)
+	}
+	hit, large, largeDoor := usual.ID, larger.ID, larger.door
 	if got := f.Admin.Do("locals", "--hit", hit); !strings.Contains(got, "has expired") {
 		t.Errorf("the locals are %s", got)
 	}
@@ -149,7 +190,7 @@ func TestALargeCaptureWaitsLittleForAStalledCoordinator(t *testing.T) {
 	}
 	request()
 
-	waitsOfTill := watchTill(f)
+	waitsOfTill := f.WatchWaits("till")
 	lead, isJudged, parks := 0, false, uint32(0)
 	rig.Until(t, "most captured requests are answered within 200 ms", func() bool {
 		f.Admin.Do("break", "till", line, "--capture", "--capture-size", "4MB")

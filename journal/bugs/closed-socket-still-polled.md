@@ -11,7 +11,7 @@ scans in the tick after a resume, and to put limits back it borrows only the soc
 
 **Wrong guess.** Reading the table for every process took 20 to 70 ms an agent on a busy machine, before each user's first breakpoint.
 
-**Test.** `TestListingBorrowsNoSocketFromAProgramThatIsNotInGo` in `internal/doctor` forbids borrowing with a seccomp filter. The guard's part has none.
+**Test.** `TestListingBorrowsNoSocketFromAProgramThatIsNotInGo` in `internal/doctor` lists a listener, a connected pair, and unconnected, UDP and Unix sockets, in a child that a seccomp filter kills if any thread borrows one. The guard's part has none.
 
 **Why some stay.** `TestListingLeavesNoClosedSocketInAnEpollSet` counts the events themselves, and failed once on a busy machine. The kernel holds each file for an instant as it lists `/proc/PID/fd`.
 A program with none of lull's code got 7 such events in 690,560 closes while it listed its descriptors, and none in 712,600 while it did not. Nothing else says which process has a socket, so that test is now an expected failure.

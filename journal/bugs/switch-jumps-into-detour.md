@@ -8,7 +8,7 @@ Found by a model tester of the core, in the fix for [own-syscall-blocks-trap](ow
 
 **Test.** `TestAJumpTableCannotLeadIntoASite` in `internal/inject/callsite`.
 
-**Cost.** In those functions a `SYSCALL` is unguarded, unless the one instruction before it has five bytes and no direct branch skips it. If it blocks or resets SIGTRAP, the next breakpoint kills the process.
+**Cost.** In those functions a `SYSCALL` is unguarded, unless the one instruction before it has five bytes and no direct branch skips it. If it blocks or resets SIGTRAP, the next breakpoint kills the process. That is part of [an open bug](own-syscall-blocks-trap.md).
 
 **The search for waits** had the same fault, in the C library and in static programs that are not Go. A static program with such a `switch` crashed.
 

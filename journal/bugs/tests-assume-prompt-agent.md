@@ -8,6 +8,8 @@ Found by running the tests with their daemons stopped at random for 10 to 200 ms
 | `TestHitsHaveTheirRequestsTrace` | Half of its 21 hits were unread | It sent them in one quick run, which is [an open bug](starved-agent-leaves-hits-unread.md) with a test of its own. | It waits for each hit before the next request. |
 
 lull did what the manual says in both, and no assertion has changed. A reviewer judged both changes to be easings all the same: one paces its requests, and the other has one more reason to try again.
+So the strict forms are back. `TestHitsOfAQuickRunHaveTheirRequestsTrace` does not wait, and fails for anything but hits that are unread after the stub has counted a late agent, which is an expected failure.
+The other test reports each second try as [a bug](late-agent-cuts-capture.md), and makes one only if it is shown that a daemon was late.
 
 **Tried, with no failure.** Bursts of busy loops of up to 600 ms at a higher priority, and those random stops, on four cores. `TestHundredStepsInsideALock`, which once
 had a lock held for 204 ms on crowded cores, passed 8 such runs. Its steps took 12 ms of fleet time at most, and that failure is still not explained.

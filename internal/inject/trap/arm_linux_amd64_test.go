@@ -3,13 +3,16 @@ package trap
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/token"
 )
@@ -109,13 +112,32 @@ func TestHotLoopCanBePreemptedAndProfiled(t *testing.T) {
 	x.ask("profile")
 	x.ask("spin", 2)
 	must.Happen(t, "the loop runs", func() bool { return slices.Max(new(x.Faults(0))[:]) > 1000 })
-	for range 200 { // each waits for the loop's threads to get a core, so only one that never ends is a hang
+	began := time.Now()
+	ranBefore, queuedBefore := x.coreTimes()
+	for i := range 200 {
 		x.ask("collect", 1)
+		// Only waits for a core are left out of the time. Those of several threads overlap, so what each of the two loops ran is the least that counts.
+		ran, queued := x.coreTimes()
+		took := time.Since(began)
+		if own := max(took-(queued-queuedBefore), min(took, (ran-ranBefore)/2)); own > patience {
+			t.Fatalf("%d collections took %v, and %v without the waits for a core", i+1, took, own)
+		}
 	}
 	x.ask("stop")
 	if x.Head() != 0 {
 		t.Errorf("a faulting condition gave %d hits", x.Head())
 	}
+}
+
+// coreTimes adds up for how long the target's threads have run, and have waited for a core.
+func (x *target) coreTimes() (ran, queued time.Duration) {
+	for _, thread := range must.Get(proc.Threads(x.cmd.Process.Pid)) {
+		var r, q time.Duration
+		text, _ := proc.Read(x.cmd.Process.Pid, "task/"+strconv.Itoa(thread)+"/schedstat") // with no figures, all time counts
+		_, _ = fmt.Sscan(string(text), &r, &q)
+		ran, queued = ran+r, queued+q
+	}
+	return ran, queued
 }
 
 func TestChurnUnderLoadKeepsCountsExact(t *testing.T) {

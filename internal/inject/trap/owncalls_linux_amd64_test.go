@@ -41,6 +41,23 @@ func TestAssemblyThatBlocksSignalsWithNoRoomForAJump(t *testing.T) {
 	knownbug.Expect(t, "own-syscall-blocks-trap", err)
 }
 
+func TestCThatBlocksSignalsInAFunctionWithAJumpTable(t *testing.T) {
+	t.Parallel()
+	x := startNative(t)
+	if got := x.ask("block-after-switch"); got != "1" {
+		t.Fatalf("with no breakpoint it said %s", got)
+	}
+	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
+	x.send("block-after-switch")
+	got, err := x.out.ReadString('\n')
+	if err != nil {
+		err = fmt.Errorf("the process died at the breakpoint: %w", err)
+	} else if hits := len(x.fresh()); got != "1\n" || hits != 1 {
+		t.Errorf("got %q and %d hits", got, hits)
+	}
+	knownbug.Expect(t, "own-syscall-blocks-trap", err)
+}
+
 func TestALibraryThatBlocksSignalsWithItsOwnInstruction(t *testing.T) {
 	t.Parallel()
 	needC(t)

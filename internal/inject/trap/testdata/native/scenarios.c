@@ -78,6 +78,24 @@ static int undoWith(anyCall *call) {
 	return sum + (call(SYS_close, -1, 0, 0, 0) == -EBADF) + work(0);
 }
 
+// switchedCall has a jump table, whose cases run into its instruction.
+__attribute__((noinline, noclone)) long switchedCall(long number, int count, long *arguments) {
+	register long fourth __asm__("r10") = 0, fifth __asm__("r8") = 0, sixth __asm__("r9") = 0;
+	long first = 0, second = 0, third = 0;
+	__asm__("" : "+D"(first), "+S"(second), "+d"(third), "+r"(fourth), "+r"(fifth), "+r"(sixth)); // so that only the table leads to the cases
+	switch (count) {
+	default: __builtin_unreachable();
+	case 6: sixth = arguments[5];
+	case 5: fifth = arguments[4];
+	case 4: fourth = arguments[3];
+	case 3: third = arguments[2];
+	case 2: second = arguments[1];
+	case 1: first = arguments[0];
+	}
+	__asm__ volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third), "r"(fourth), "r"(fifth), "r"(sixth) : "rcx", "r11", "memory");
+	return number;
+}
+
 int scenario(const char *name) {
 	int sum = 0;
 	if (!strcmp(name, "small")) {
@@ -118,6 +136,12 @@ int scenario(const char *name) {
 		long result = SYS_rt_sigprocmask;
 		__asm__ volatile("syscall" : "+a"(result) : "D"(SIG_BLOCK), "S"(&all), "d"(0), "r"(size) : "rcx", "r11", "memory");
 		sum = work(0) + work(0) + work(0) + result;
+	}
+	if (!strcmp(name, "block-after-switch")) {
+		unsigned long all = -1, old;
+		sum = switchedCall(SYS_rt_sigprocmask, 4, (long[]){SIG_BLOCK, (long)&all, (long)&old, 8});
+		sum += work(0);
+		sum += switchedCall(SYS_rt_sigprocmask, 4, (long[]){SIG_SETMASK, (long)&old, 0, 8});
 	}
 	if (!strcmp(name, "any-by-instruction")) sum = undoWith(ownCall);
 	if (!strcmp(name, "library")) sum = undoWith(libraryCall);
