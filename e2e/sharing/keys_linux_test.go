@@ -1,16 +1,22 @@
 package sharing
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/hostapi"
 )
 
 // leaveOnHosts gives the hosts a breakpoint, its hit and a revocation, of which the key's file that it returns knows nothing.
@@ -57,7 +63,7 @@ func TestAKeyThatIsRestoredAfterAHostHasJoinedAnewBringsTheFleetBack(t *testing.
 	t.Parallel()
 	c := countersOn(t, 2)
 	idle := c.Hosts[1]
-	keyFile, _ := c.leaveOnHosts()
+	keyFile, check := c.leaveOnHosts()
 	c.killMembers(idle)
 	crashAgent(t, idle)
 	c.startWithNewKey(c.Coordinator.Home)
@@ -69,8 +75,58 @@ func TestAKeyThatIsRestoredAfterAHostHasJoinedAnewBringsTheFleetBack(t *testing.
 	c.awaitStatus("the other host is back", func(s api.Status) bool {
 		return slices.ContainsFunc(s.Hosts, func(h api.Host) bool { return h.Name == c.Hosts[0].Name && h.AgentPID != 0 })
 	})
-	var err error
 	if len(c.logMessages()) == 0 {
+		t.Fatal("the host has dropped its breakpoint")
+	}
+	_, _ = c.Run(t.Context(), "forget", idle.Name) // it may be off the roster already
+	check()
+}
+
+// useAPassingKey loses the coordinator's home, sets a breakpoint under a new key, and then puts a key's file back.
+func (c counters) useAPassingKey(keyFile []byte) {
+	c.startWithNewKey(c.Coordinator.Home)
+	c.Admin.Do("break", "other", "main.main", "--log", "passing", "--new-group")
+	c.Coordinator.Crash()
+	rig.Check(c.T, os.WriteFile(home.Home(c.Coordinator.Home).Identity(), keyFile, 0o600))
+	rig.Check(c.T, c.Coordinator.Restart())
+}
+
+// isRefusedForItsFleet waits until a host has been told that the coordinator has another fleet, or has joined that.
+func (c counters) isRefusedForItsFleet(host *fleettest.Host) (refused bool) {
+	c.awaitStatus("the host is admitted or refused", func(s api.Status) bool {
+		refused = bytes.Contains(rig.Must(os.ReadFile(host.Home+".log")), []byte("is of another fleet"))
+		return refused || len(s.Processes) > 0
+	})
+	return refused
+}
+
+func TestAKeyThatIsRestoredAfterABreakpointWasSetAnewDestroysNeitherFleet(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	keyFile, check := c.leaveOnHosts()
+	c.useAPassingKey(keyFile)
+	if !c.isRefusedForItsFleet(c.Hosts[0]) {
+		t.Fatal("the host has dropped its breakpoint")
+	}
+	if got := c.logMessages(); !slices.Equal(got, []string{"passing"}) {
+		t.Errorf("the breakpoints are %q", got)
+	}
+	c.loseDatabase(keyFile) // as the refusal advises
+	check()
+}
+
+func TestAKeyThatIsRestoredLateSparesAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	host := c.Hosts[0]
+	crashAgent(t, host)
+	c.startWithNewKey(home.Home(c.Coordinator.Home).Identity())
+	c.rejoin(host)
+	c.awaitProcesses(1)
+	keyFile, _ := c.leaveOnHosts()
+	c.useAPassingKey(keyFile)
+	var err error
+	if !c.isRefusedForItsFleet(host) {
 		err = errors.New("the host has dropped its breakpoint")
 	}
 	knownbug.Expect(t, "late-key-wipes-fleet", err)
@@ -104,11 +160,7 @@ func TestASnapshotOutlivesALostKeyThatIsFoundLater(t *testing.T) {
 	c.awaitProcesses(1)
 	wholeList[api.HitList](c, "hits")
 	time.Sleep(time.Second) // some rounds, in which nothing should happen to the host's backups
-	var err error
-	if len(wholeList[api.SnapshotList](c, "snapshots").Snapshots) == 0 {
-		err = errors.New("a snapshot has gone with the key, and the list does not say so")
-	}
-	knownbug.Expect(t, "lost-key-deletes-backups", err)
+	c.Admin.Refused("sealed with an earlier key", "snapshots")
 
 	crashAgent(t, host)
 	c.Coordinator.Crash()
@@ -121,4 +173,79 @@ func TestASnapshotOutlivesALostKeyThatIsFoundLater(t *testing.T) {
 		t.Fatalf("the snapshots are %+v", list)
 	}
 	c.awaitPrint(id, "before")
+}
+
+// loseKey loses the coordinator's whole home, and gives the first host a new ticket.
+func (c counters) loseKey(t *testing.T) {
+	crashAgent(t, c.Hosts[0])
+	c.startWithNewKey(c.Coordinator.Home)
+	c.rejoin(c.Hosts[0])
+	c.awaitProcesses(1)
+}
+
+func TestACountGoesOnAfterALostKey(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "3")
+	<-c.send(0, "first", "")
+	c.awaitPasses(1)
+	c.loseKey(t)
+	for _, word := range []string{"second", "third", "fourth"} {
+		<-c.send(0, word, "")
+	}
+	c.awaitPasses(4)
+	if hit := awaitHits(c.Admin, 1)[0]; hit.Message != "third" { // its message waits for the new coordinator's reader
+		t.Errorf("the hit is %+v", hit)
+	}
+	rig.Check(t, c.checkOneHit())
+}
+
+func TestHitsThatGoWithALostKeyAreMissed(t *testing.T) {
+	c := startCounters(t)
+	stays, leaves := c.Hosts[0], c.Hosts[1]
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+	<-c.send(1, "leaves", "")
+	awaitHits(c.Admin, 1)
+	c.killMembers(leaves)
+	fleettest.Stop(leaves.Process)
+	rig.Until(t, "the other host has the hit, and knows the roster", func() bool {
+		dir := members.RunDir(rig.Must(os.ReadFile(home.Home(stays.Home).LastRunDir())))
+		var orders hostapi.Orders
+		return len(backupsOn(stays, "hits")) > 0 && members.ReadJSON(dir.OrdersFile(), &orders) == nil && len(orders.Roster.ByID) == 1
+	})
+	c.loseKey(t)
+	var showed error
+	rig.Until(t, "the host has given what it can", func() bool {
+		_, err := c.Run(t.Context(), "hits")
+		if err == nil {
+			showed = errors.New("a hit has gone with the key, and the list does not say so")
+		}
+		return err == nil || !strings.Contains(err.Error(), "has not yet given")
+	})
+	knownbug.Expect(t, "lost-key-deletes-backups", showed)
+}
+
+func TestForgettingALostKeyDeletesOnlyItsBackups(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	host := c.Hosts[0]
+	c.takeSnapshot("lost")
+	rig.Until(t, "the host has the snapshot", func() bool { return len(backupsOn(host, "snapshot")) == 1 })
+	c.loseKey(t)
+	sealed := backupsOn(host, "snapshot")[0]
+	oldKey, _, _ := strings.Cut(filepath.Base(sealed), "-")
+	wholeList[api.HitList](c, "hits")
+	c.Admin.Do("clear", "--all") // its breakpoint may not have finished
+	c.takeSnapshot("kept")
+	rig.Until(t, "the host has the new snapshot", func() bool { return len(backupsOn(host, "snapshot")) == 2 })
+	c.Admin.Refused("sealed with an earlier key", "snapshots")
+	c.Admin.Do("forget", "earlier-key")
+	left := backupsOn(host, "*")
+	if len(backupsOn(host, "snapshot")) != 1 || slices.ContainsFunc(left, func(path string) bool { return strings.Contains(path, oldKey) }) {
+		t.Errorf("the host has %q", left)
+	}
+	if list := rig.Ask[api.SnapshotList](c.Admin, "snapshots").Snapshots; len(list) != 1 {
+		t.Errorf("the snapshots are %+v", list)
+	}
+	c.Admin.Refused("no host has", "forget", "earlier-key")
 }

@@ -15,20 +15,32 @@ import (
 )
 
 func TestPassesThatWaitedAreNumberedInOrder(t *testing.T) {
-	rig.Check(t, checkOrder(t, 0))
+	rig.Check(t, checkOrder(t, 0, 0))
 }
 
 func TestManyPassesThatWaitedAreNumberedInOrder(t *testing.T) {
-	knownbug.Expect(t, "waiting-passes-numbered-by-host", checkOrder(t, hitcount.MaxQueued))
+	rig.Check(t, checkOrder(t, 0, hitcount.MaxQueued))
 }
 
-// checkOrder has two hosts take turns while the coordinator is away. Then each makes some more passes.
-func checkOrder(t *testing.T, more int) error {
+func TestPassesFarBackInALongQueueAreNumberedInOrder(t *testing.T) {
+	knownbug.Expect(t, "waiting-passes-numbered-by-host", checkOrder(t, hitcount.MaxQueued, 0))
+}
+
+// checkOrder has two hosts take turns while the coordinator is away. Each makes some more passes before and after.
+func checkOrder(t *testing.T, before, more int) error {
 	const passes, times = 8, 4
 	const apart = 50 * time.Millisecond // at least: nearer passes may be numbered in either order
 	c := startCounters(t)
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--times", strconv.Itoa(times))
+	const period = 31 // too short for a host to get a share
+	count := []string{"--times", strconv.Itoa(times)}
+	if before > 0 {
+		count = []string{"--hit-count", fmt.Sprint("%", period)}
+	}
+	c.Admin.Do(append([]string{"break", "counter", "main.serve", "--log", "{word}"}, count...)...)
 	c.Coordinator.Crash()
+	for pass := range 2 * before {
+		<-c.send(pass%2, "before", "")
+	}
 	var want, got []string
 	for pass := range passes {
 		word := fmt.Sprint("pass", pass+1)
@@ -40,10 +52,18 @@ func checkOrder(t *testing.T, more int) error {
 		<-c.send(pass%2, "more", "")
 	}
 	for _, host := range c.Hosts {
-		awaitOnDisk(t, home.Home(host.Home).AgentDB(), `-4","breakpoint"`)
+		awaitOnDisk(t, home.Home(host.Home).AgentDB(), fmt.Sprintf(`-%d","breakpoint"`, before+passes/2))
 	}
 	rig.Check(t, c.Coordinator.Restart())
 	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
+	if before > 0 {
+		hits := (2*before + passes) / period
+		due := want[hits*period-2*before-1]
+		if !slices.ContainsFunc(awaitHits(c.Admin, hits), func(hit api.Hit) bool { return hit.Message == due }) {
+			return fmt.Errorf("%s is not taken for number %d", due, hits*period)
+		}
+		return nil
+	}
 	for _, hit := range awaitHits(c.Admin, times) {
 		got = append(got, hit.Message)
 	}

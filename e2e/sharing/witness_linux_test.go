@@ -60,28 +60,49 @@ func TestAHostThatMissedARevocationDoesNotVouchForAnOldDatabase(t *testing.T) {
 	knownbug.Expect(t, "restore-admits-revoked", err)
 }
 
-func TestAHostWithASlowDiskGivesBackALostSnapshotAsItLeaves(t *testing.T) {
-	c := startCounters(t)
-	_, holder, other := c.awaitBackup(c.takeSnapshot("word"), "")
+// loseSnapshotToASlowDisk leaves the only copy of a snapshot on an idle host, which cannot read it until a file is closed. The other host is away.
+func (c counters) loseSnapshotToASlowDisk(t *testing.T) (holder, other *fleettest.Host, file *os.File) {
+	_, holder, other = c.awaitBackup(c.takeSnapshot("word"), "")
 	c.killMembers(holder)
 	crashAgent(t, other)
-	file := rig.Must(os.Open(backupsOn(holder, "snapshot")[0]))
-	defer file.Close()
+	file = rig.Must(os.Open(backupsOn(holder, "snapshot")[0]))
+	t.Cleanup(func() { file.Close() })
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil { // whoever opens it waits until it is closed
 		t.Skip("no lease: ", err)
 	}
 	c.loseDisk()
 	c.awaitAllBut(other, holder)
+	return holder, other, file
+}
+
+func TestAHostWithASlowDiskGivesBackALostSnapshotAsItLeaves(t *testing.T) {
+	c := startCounters(t)
+	holder, other, file := c.loseSnapshotToASlowDisk(t)
 	defer time.AfterFunc(5*time.Second, func() { file.Close() }).Stop()
 	fleettest.Stop(holder.Process)
 	rig.Check(t, other.Restart())
 	c.awaitProcesses(1)
 	_, _ = c.Run(t.Context(), "forget", holder.Name) // it may be off the roster already
-	var err error
 	if len(wholeList[api.SnapshotList](c, "snapshots").Snapshots) == 0 {
-		err = errors.New("the snapshot has gone with the host")
+		t.Error("the snapshot has gone with the host")
 	}
-	knownbug.Expect(t, "leaving-holder-takes-snapshot", err)
+}
+
+func TestAHostStaysUntilItHasGivenBackALostSnapshot(t *testing.T) {
+	c := startCounters(t)
+	holder, other, file := c.loseSnapshotToASlowDisk(t)
+	rig.Check(t, other.Restart())
+	c.Admin.Do("break", "counter", "main.serve") // so that the clock misses a silent host
+	fleettest.Stop(holder.Process)
+	c.awaitStatus("the host is gone, or is known to be needed", func(s api.Status) bool {
+		return len(s.Hosts) == 1 || strings.Contains(s.Clock.StopsOff, "has backups")
+	})
+	c.Admin.Refused("host "+holder.Name, "snapshots")
+	file.Close()
+	rig.Check(t, holder.Restart())
+	if got := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(got) != 1 {
+		t.Errorf("the snapshots are %+v", got)
+	}
 }
 
 func TestAHostThatLeavesGivesBackNoDiscardedSnapshot(t *testing.T) {
@@ -98,9 +119,18 @@ func TestAHostThatLeavesGivesBackNoDiscardedSnapshot(t *testing.T) {
 	c.killMembers(holder)
 	c.awaitAllBut(other, holder)
 	fleettest.Stop(holder.Process)
-	var err error
-	if value, _ := c.Run(t.Context(), "print", "word", "--hit", id); strings.Contains(value, `"discarded"`) {
-		err = errors.New("a snapshot can be read after it was discarded")
+	checkGone := func(when string) {
+		value, _ := c.Run(t.Context(), "print", "word", "--hit", id)
+		if listed, _ := c.Run(t.Context(), "snapshots"); strings.Contains(value, `"discarded"`) || strings.Contains(listed, id) {
+			t.Errorf("a snapshot is back %s: %s%s", when, value, listed)
+		}
 	}
-	knownbug.Expect(t, "discarded-snapshot-returns", err)
+	checkGone("though it was discarded")
+	c.Coordinator.Crash()
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
+	checkGone("after a restart")
+	rig.Check(t, other.Restart())
+	wholeList[api.SnapshotList](c, "snapshots")
+	checkGone("once every host has called")
 }

@@ -204,3 +204,6 @@ func (r *StepRequest) Until(spec BreakpointSpec) {
 type CatchUpRequest struct {
 	On bool `json:"on"`
 }
+
+// EarlierKey is the name by which Forget gives up the backups that were sealed with a lost key.
+const EarlierKey = "earlier-key"

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/backup"
 	"lull.example/lull/internal/coordinator/counts"
@@ -44,7 +45,7 @@ func openBackups(f *fleet, binaries *builds.Store, sources builds.Sources, count
 	b.ofNotes = &backup.Kind{Name: "notes", Items: b.notebook.items, Restore: b.notebook.restore, Replaces: true, Small: true}
 	b.ofBuilds = &backup.Kind{Name: "build", Items: b.buildItems, Restore: b.restoreBuild, MayDrop: f.hasEveryHit}
 	b.ofHits = &backup.Kind{Name: "hits", Items: b.hitItems, Restore: func(from *bufio.Reader) error { return f.hits.Restore(from) }, Replaces: true}
-	b.ofSnapshots = &backup.Kind{Name: "snapshot", Items: b.snapshotItems, Restore: f.snapshots.Restore, MayRestore: b.mayRestoreSnapshots, MayRescue: b.hasReadNotesAndBuilds}
+	b.ofSnapshots = &backup.Kind{Name: "snapshot", Items: b.snapshotItems, Restore: b.restoreSnapshot, MayRestore: b.mayRestoreSnapshots, MayRescue: b.hasReadNotesAndBuilds}
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, any host will do
 	b.Keeper, err = backup.New(backup.Config{
 		Hosts: f.hosts, Identity: f.tickets.OwnFleet(), Key: f.tickets.issuer.Key("backups"), Boot: strings.TrimSpace(string(boot)),
@@ -87,6 +88,11 @@ func (b *backups) takeOver(ctx context.Context, link *hosts.Link) {
 	b.flush(ctx, b.kinds()...)
 }
 
+// owes reports whether a host may have the only copy of a snapshot or of some hits.
+func (b *backups) owes(host string) bool {
+	return slices.Contains(b.unread(b.ofSnapshots, b.ofHits), host)
+}
+
 // stayers returns the names of the hosts that are in the fleet and not about to leave it, with their latest sessions, if any.
 func (b *backups) stayers() map[string]*hosts.Link {
 	stayers := map[string]*hosts.Link{}
@@ -125,6 +131,21 @@ func (b *backups) mayRestoreSnapshots() bool {
 	return !roster.LacksRoster(orders.Orders) && len(b.fleet.recoveries.Unheard(orders, b.fleet.hosts)) == 0 && b.hasReadNotesAndBuilds()
 }
 
+// restoreSnapshot hides one that cannot wait for every host, since its own is leaving.
+func (b *backups) restoreSnapshot(from *bufio.Reader) error {
+	if b.mayRestoreSnapshots() {
+		return b.fleet.snapshots.Restore(from)
+	}
+	return b.fleet.snapshots.RestoreInDoubt(from)
+}
+
+// settleDoubts shows the hidden snapshots, if no host can know that they were discarded.
+func (b *backups) settleDoubts() {
+	if b.fleet.snapshots.HasDoubts() {
+		b.missingSnapshots()
+	}
+}
+
 func (b *backups) hasReadNotesAndBuilds() bool { return len(b.unread(b.ofNotes, b.ofBuilds)) == 0 }
 
 // awaitSnapshots waits a little for those that are on their way.
@@ -132,7 +153,7 @@ func (b *backups) awaitSnapshots(ctx context.Context) {
 	b.awaitReadable(ctx, b.ofNotes, b.ofBuilds, b.ofSnapshots)
 }
 
-// missingSnapshots says why some may be lacking.
+// missingSnapshots says why some may be lacking. It ends the doubts once it no longer speaks for the hidden ones.
 func (b *backups) missingSnapshots() string {
 	orders := b.fleet.orders.Get()
 	if roster.LacksRoster(orders.Orders) {
@@ -142,7 +163,24 @@ func (b *backups) missingSnapshots() string {
 	if len(awaited) == 0 {
 		awaited = b.unread(b.ofNotes, b.ofSnapshots)
 	}
-	return notGiven("snapshots", awaited)
+	if len(awaited) > 0 {
+		return notGiven("snapshots", awaited)
+	}
+	b.fleet.snapshots.EndDoubts()
+	return b.sealedSnapshots()
+}
+
+// sealedSnapshots says that some may have gone with a key. Until a fleet has changed its key, all foreign backups are another fleet's.
+func (b *backups) sealedSnapshots() string {
+	if b.fleet.orders.Get().Fleet == b.fleet.tickets.OwnFleet() {
+		return ""
+	}
+	holders := b.Foreign(b.ofSnapshots)
+	if len(holders) == 0 {
+		return ""
+	}
+	return "snapshots may be missing, since host " + nameSome(holders) + " has some that are sealed with an earlier key; " +
+		"put that identity.pem back, or run `lull forget " + api.EarlierKey + "`, which deletes them"
 }
 
 func (b *backups) unread(kinds ...*backup.Kind) (hosts []string) {

@@ -222,8 +222,10 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefor
 			c.readers.Gather(ctx, link.Client)
 			c.backups.takeOver(ctx, link)
 		},
-		Revoked:      c.admin.cutOff,
-		HostsChanged: func() { c.clock.updateDemand(0) },
+		Owes:             c.backups.owes,
+		ForgetEarlierKey: c.backups.DropForeign,
+		Revoked:          c.admin.cutOff,
+		HostsChanged:     func() { c.clock.updateDemand(0) },
 		Recovered: func() { // their prompts and editors have yet to call this coordinator
 			for _, intent := range c.orders.Get().Intents.ByID {
 				c.sessions.touch(holderOf(intent))
@@ -253,5 +255,6 @@ func (c *coordinator) tidyDisk(context.Context) {
 		c.breakpoints.counts.FollowRoster()
 	}
 	c.snapshots.Expire(time.Now())
+	c.backups.settleDoubts()
 	c.orders.Retry()
 }

@@ -53,6 +53,7 @@ func (c *fleet) stored(ctx context.Context, hit string) (*snapshots.Kept, error)
 	if c.snapshots.Find(hit) == nil && len(c.backups.Unread(c.backups.ofSnapshots)) > 0 {
 		c.backups.awaitSnapshots(ctx)
 	}
+	c.backups.settleDoubts()
 	return c.snapshots.Find(hit), nil
 }
 

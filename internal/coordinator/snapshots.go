@@ -47,7 +47,7 @@ func (c *snapshotService) getBlock(_ context.Context, request readerapi.BlockReq
 func (c *snapshotService) getSnapshots(ctx context.Context, _ api.None) (list api.SnapshotList, _ error) {
 	c.backups.awaitSnapshots(ctx)
 	list.Incomplete = c.backups.missingSnapshots()
-	for _, kept := range c.snapshots.List() {
+	for _, kept := range c.snapshots.Shown() {
 		about := c.snapshots.Describe(kept)
 		about.Backup = c.backups.holderOf(kept)
 		list.Snapshots = append(list.Snapshots, about)

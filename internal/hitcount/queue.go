@@ -4,17 +4,8 @@ package hitcount
 const MaxQueued = 200
 
 // A Queue has the fleet times of a host's passes that wait for their numbers, by the host's own numbers.
+// A pass whose time it lacks waits for no other host.
 type Queue map[uint64]int64
-
-// Covers reports whether it has all that a report asks for.
-func (q Queue) Covers(r Report) bool {
-	for pass := r.Decided + 1; pass <= r.Wanted; pass++ {
-		if _, found := q[pass]; !found {
-			return false
-		}
-	}
-	return true
-}
 
 // InTurn cuts a report down to the passes that came no later than those that wait in other queues, by epoch.
 func (b *Book) InTurn(r Report, queues map[uint64]Queue) Report {

@@ -8,9 +8,15 @@ Found by a model tester of the operator's tools. The coordinator's whole home wa
 
 **Fix.** They are left alone, and come back if the old key is put back. The audit log's copies were not changed.
 
-**Cost.** If it never is, they take room in `agent-backups` until someone removes them. So do those of a fleet that the host was in before.
+In a fleet that has changed its key, `lull snapshots` says so and fails while a host has another key's snapshot that the coordinator has not had.
+`lull forget earlier-key` deletes all backups of other keys, which nothing removed before.
 
-**Left.** Without the key nothing can read them, which is what keeps them from the hosts. The lists do not say that something is missing, since another fleet's backups look the same.
-A count that had hits on a departed host does not make up for them, and never finishes.
+**Cost.** Until then they take room in `agent-backups`. A snapshot that had been discarded, or is another fleet's, causes the same notice.
 
-**Test.** TestASnapshotOutlivesALostKeyThatIsFoundLater in e2e/sharing. Its first half is an expected failure.
+**Left.** Without the key nothing can read them, which is what keeps them from the hosts. `lull hits` and `lull audit` do not say that something is missing.
+A count that had hits on a departed host does not make up for them, so its breakpoint stays until it is cleared or expires.
+
+**Tried.** The same notice for `lull hits` failed TestNewIdentityTakesOverAfterAnIdleHost. A host that had left came back with all its hits, and their old backup still made the list fail.
+A backup's name is a hash of its host and of how far that host's log had come, so a log that has grown since cannot be matched with it.
+
+**Tests.** In e2e/sharing: TestASnapshotOutlivesALostKeyThatIsFoundLater, TestForgettingALostKeyDeletesOnlyItsBackups and TestACountGoesOnAfterALostKey. TestHitsThatGoWithALostKeyAreMissed is an expected failure.

@@ -202,14 +202,11 @@ func (c *count) enqueue(record *hostapi.HitRecord) {
 	}
 }
 
-// queueFor returns the times of the passes that a report asks for, if it has them all.
+// queueFor returns the times of the first passes that a report asks for.
 func (c *count) queueFor(r hitcount.Report) hitcount.Queue {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.queue, func(pass uint64, _ int64) bool { return pass <= r.Decided })
-	if !c.queue.Covers(r) {
-		return nil
-	}
 	return maps.Clone(c.queue)
 }
 

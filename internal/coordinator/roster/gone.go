@@ -62,6 +62,8 @@ func (r *Roster) inquire(ctx context.Context, link *hosts.Link) {
 			link.SetDoubt(why)
 		} else if id := r.countThatNeeds(link.Name); id != 0 {
 			link.SetDoubt(fmt.Sprintf("it seems gone, but holds part of the hit count of breakpoint %d, and will leave once that is cleared", id))
+		} else if r.config.Owes(link.Name) {
+			link.SetDoubt("it seems gone, but " + owing)
 		} else if r.failsToRejoin(ctx, link, q.Inventory.Serial) && r.dropIfSilent(link, why) {
 			return
 		}

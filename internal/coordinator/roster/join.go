@@ -36,6 +36,9 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "cannot use the agent's address %q: %v", request.Address, err)
 	}
 	r.learnFrom(request, r.config.Caller(ctx).Claim)
+	if err := r.refuseDisplaced(request); err != nil {
+		return hostapi.Welcome{}, err
+	}
 	if err := r.awaitAdmission(ctx, request.Name); err != nil {
 		return hostapi.Welcome{}, err
 	}

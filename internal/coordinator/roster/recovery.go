@@ -3,11 +3,15 @@ package roster
 import (
 	"cmp"
 	"context"
+	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hostapi"
@@ -99,11 +103,20 @@ func (r *Roster) awaitAdmission(ctx context.Context, name string) error {
 func (r *Roster) learnFrom(request hostapi.JoinRequest, claim ticket.Claim) {
 	var tookOver, vouches bool
 	r.Change(func(orders *hostapi.Orders) {
-		if tookOver = r.shouldTakeOver(*orders, request, claim); tookOver {
+		returns := r.isDisplaced(*orders, request) && orders.Intents.IsBlank() && !r.hasProcesses()
+		if tookOver = returns || r.shouldTakeOver(*orders, request, claim); tookOver {
 			r.config.Recoveries.begin()
 			r.config.Recoveries.returning.Store(true)
 			// Hosts that came first have ids that mean others in that fleet. They will join again.
 			*orders = hostapi.Orders{Fleet: request.Orders.Fleet, TagKey: cmp.Or(request.Orders.TagKey, orders.TagKey), Revocations: orders.Revocations}
+		}
+		if returns {
+			NoteLoss(orders, time.Now())
+		}
+		if orders.Fleet != request.Orders.Fleet && request.Orders.Fleet == r.config.Tickets.OwnFleet() { // they are of this key's tickets
+			revocations := maps.Clone(request.Orders.Revocations)
+			maps.DeleteFunc(revocations, IsMark)
+			*orders = orders.Merge(hostapi.Orders{Revocations: revocations})
 		}
 		if orders.Fleet == request.Orders.Fleet {
 			// A host that this run or a blank coordinator has enrolled knows only what that has told it.
@@ -134,6 +147,29 @@ func (r *Roster) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinReque
 	isEarlier := LacksRoster(orders) && claim.Serial < UnsureBefore(orders)
 	isNew := orders.Fleet == r.config.Tickets.OwnFleet() && orders.Intents.IsBlank()
 	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && (isEarlier || len(request.Inventory.Processes) > 0) && r.isIdle(orders)
+}
+
+// isDisplaced reports whether a host has breakpoints of the fleet that began with this key, while the
+// database is of another. That happens when a lost key is put back after a start without it.
+func (r *Roster) isDisplaced(orders hostapi.Orders, request hostapi.JoinRequest) bool {
+	own := r.config.Tickets.OwnFleet()
+	return request.Orders.Fleet == own && orders.Fleet != own && !request.Orders.Intents.IsBlank()
+}
+
+// refuseDisplaced keeps a host from dropping its breakpoints and hits for those of a fleet that is in use too.
+func (r *Roster) refuseDisplaced(request hostapi.JoinRequest) error {
+	if !r.isDisplaced(r.config.Orders.Get().Orders, request) {
+		return nil
+	}
+	err := rpc.Errorf(rpc.Invalid, "the coordinator's database is of another fleet than its identity.pem and this host, whose breakpoints and hits would be lost; "+
+		"to get them back, stop the coordinator and move its coordinator.db away; to give them up, end this host's services and agent, and remove its agent.db")
+	r.refusals.Do(func() { slog.Error("refused a host", "host", request.Name, "error", err) })
+	return err
+}
+
+// hasProcesses reports whether some host that has joined has any.
+func (r *Roster) hasProcesses() bool {
+	return len(r.config.Hosts.Residents(func(api.Process) bool { return true })) > 0
 }
 
 // isIdle reports whether every host is known to have no processes.

@@ -48,6 +48,10 @@ type Config struct {
 	HostsChanged, Recovered func()
 	// Leaving fetches what only a host has, before it goes.
 	Leaving func(context.Context, *hosts.Link)
+	// Owes reports whether a host may still have the only copy of something.
+	Owes func(host string) bool
+	// ForgetEarlierKey removes from the hosts what only another key can read.
+	ForgetEarlierKey func(context.Context) error
 	// Revoked follows each change of the revocations, however the coordinator has come by it.
 	Revoked func(before, after *intents.Orders)
 }
@@ -81,7 +85,7 @@ type Caller struct {
 type Roster struct {
 	config    Config
 	graceEnds time.Time      // of recoveryGrace, if it started with a key and no host
-	refusals  rate.Sometimes // logs hosts of another protocol
+	refusals  rate.Sometimes // logs hosts of another protocol or fleet
 
 	// Lock order: naming, enrolling, and then those of the orders, the hosts and the clock, one at a time.
 	// An edit of the orders may read the hosts.
@@ -172,13 +176,17 @@ func (r *Roster) Linger(ctx context.Context, _ api.None) (api.None, error) {
 	return api.None{}, nil
 }
 
+const owing = "has backups that the coordinator has yet to read"
+
 // Leave answers hostapi.Leave.
 func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
 	link, err := r.calling(ctx)
 	if err != nil {
 		return api.None{}, err
 	}
-	r.config.Leaving(ctx, link)
+	if r.config.Leaving(ctx, link); r.config.Owes(link.Name) { // its agent asks again for as long as it can stay
+		return api.None{}, rpc.Errorf(rpc.Conflict, "the host %s", owing)
+	}
 	slog.Info("host left", "host", link.Name)
 	r.config.Hosts.NoteIdle(link)
 	r.removeHost(link.ID)
@@ -192,6 +200,13 @@ func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None,
 	if id == 0 && request.Name == EarlierHosts && LacksRoster(r.config.Orders.Get().Orders) {
 		r.forgetEarlierHosts(ctx)
 		return api.None{}, nil
+	}
+	if id == 0 && request.Name == api.EarlierKey {
+		err := r.config.ForgetEarlierKey(ctx)
+		if rpc.CodeOf(err) != rpc.NotFound { // after any other error, some may have been removed
+			r.config.Audit(r.config.Caller(ctx).Name, "forget", api.EarlierKey)
+		}
+		return api.None{}, err
 	}
 	if id == 0 {
 		var names []string

@@ -47,7 +47,9 @@ func (s *Store) lacks(h heading) bool {
 }
 
 // Restore takes up a snapshot that has been lost. It expires when it would have. Calls must take turns.
-func (s *Store) Restore(from *bufio.Reader) error {
+func (s *Store) Restore(from *bufio.Reader) error { return s.restore(from, false) }
+
+func (s *Store) restore(from *bufio.Reader, inDoubt bool) error {
 	line, err := from.ReadBytes('\n')
 	var h heading
 	if err == nil {
@@ -75,6 +77,11 @@ func (s *Store) Restore(from *bufio.Reader) error {
 	k.Manifest, k.needs = *manifest, manifest.Builds()
 	if err := os.Remove(s.path(k)); err != nil && !errors.Is(err, fs.ErrNotExist) { // it could not be read
 		return err
+	}
+	if inDoubt {
+		if err := s.doubt(k.Name); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(setTime(draft.File, h.Finished), draft.Commit(s.path(k))); err != nil {
 		return err

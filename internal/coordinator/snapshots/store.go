@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -60,6 +61,7 @@ type Store struct {
 	byName  map[string]*Kept
 	byHit   map[string]*Kept     // those that are finished, by each moment's id
 	removed map[string]time.Time // by name, so that no backup brings them back
+	doubted map[string]bool      // by name; see RestoreInDoubt
 }
 
 // A Kept snapshot's Manifest does not change once it is finished.
@@ -80,13 +82,15 @@ type Kept struct {
 // Open takes up the snapshots in a folder, which is made when it is needed.
 func Open(dir string, limits Limits, builds Builds, audit func(user, action, detail string)) *Store {
 	limits = Limits{cmp.Or(limits.Bytes, defaultBytes), cmp.Or(limits.Life, defaultLife)}
-	s := &Store{dir: dir, limits: limits, builds: builds, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, removed: map[string]time.Time{}}
+	s := &Store{dir: dir, limits: limits, builds: builds, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, removed: map[string]time.Time{}, doubted: map[string]bool{}}
 	statefile.Sweep(dir)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		switch path := filepath.Join(dir, entry.Name()); filepath.Ext(path) {
 		case oldUnfinished:
 			_ = os.Remove(path) // the next start tries again
+		case doubtExtension:
+			s.doubted[strings.TrimSuffix(entry.Name(), doubtExtension)] = true
 		case Extension:
 			if err := s.load(path); err != nil {
 				slog.Warn("cannot read a snapshot; it is removed once it has expired", "file", path, "error", err)
@@ -282,11 +286,14 @@ func (s *Store) List() []*Kept {
 	return list
 }
 
-// Find returns the snapshot that has a hit or a step, or nil.
+// Find returns the snapshot that has a hit or a step, or nil if there is none or it is in doubt.
 func (s *Store) Find(hit string) *Kept {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.byHit[hit]
+	if k := s.byHit[hit]; k != nil && !s.doubted[k.Name] {
+		return k
+	}
+	return nil
 }
 
 // Needs reports whether some snapshot needs a build.

@@ -101,7 +101,13 @@ func forgetCommand() *cobra.Command {
 	var request api.NameRequest
 	return asking(&cobra.Command{Use: "forget HOST", Short: "Drop a silent host, so that the fleet can be stopped again", Args: takes(1, 1)}, api.Forget, &request,
 		func(in *invocation) error { request.Name = in.args[0]; return nil },
-		func(in *invocation, _ api.None) { in.out.Linef("Forgot host %s.", request.Name) })
+		func(in *invocation, _ api.None) {
+			if request.Name == api.EarlierKey {
+				in.out.Linef("Deleted the backups of earlier keys.")
+			} else {
+				in.out.Linef("Forgot host %s.", request.Name)
+			}
+		})
 }
 
 func catchUpCommand() *cobra.Command {
