@@ -9,6 +9,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
 )
 
 // The step's sleep ends with the coordinator away, so its process is frozen for a reader that cannot be reached.
@@ -34,6 +35,27 @@ func TestAStepLosesItsCoordinator(t *testing.T) {
 				t.Errorf("the clock jumped: %v", beats)
 			}
 		})
+	}
+}
+
+// The stall leaves the pause less than a step needs in hand. Only if a busy machine draws it out, so that the stop is lost, may the step fail.
+func TestAStepWaitsForAnotherHostsStall(t *testing.T) {
+	b := startBand(t)
+	b.Admin.Do("break", "player", here, "--times", "1")
+	b.play()
+	hit := b.Admin.Wait()
+	resume := b.stall(rig.Must(b.Hosts[0].AgentPID(t.Context())))
+	time.Sleep(1150 * time.Millisecond)
+	time.AfterFunc(200*time.Millisecond, resume)
+	state, err := fleettest.Ask[api.FleetState](t.Context(), b.Admin.Client, "next")
+	if err == nil {
+		if state.Hit == nil || state.Hit.Line != hit.Line+1 {
+			t.Errorf("the step from line %d ended at %+v", hit.Line, state.Hit)
+		}
+	} else if shown := b.status().Hit; shown != nil && shown.ID == hit.ID {
+		t.Errorf("the stop has outlasted the stall, but its step failed: %v", err)
+	} else {
+		t.Log(err)
 	}
 }
 

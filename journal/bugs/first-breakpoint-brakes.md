@@ -36,3 +36,6 @@ The test failed on another machine, 3.2 s behind. Four busy loops on its eight c
 `TestShortageGoesByIdleCores` and `TestTheReadingOfBuildsDoesNotTakeAHostsRoom` are new.
 
 **Cost.** A host that had an idle core, and fills up within 13 s of a new breakpoint, sends builds with no brake. So does one with 1 to 1.5 cores idle.
+
+**By chance.** On three cores of its own the test passed 12 of 12 runs, with 1.15 to 1.68 idle. With two other programs that were busy in bursts, the clock was never slowed with over 0.85 idle, but 2 of 26 runs failed for an election, with under 0.8 idle.
+So the test needs cores that nothing else uses, which `scripts/lanes` gives it.

@@ -15,4 +15,5 @@ The other test reports each second try as [a bug](late-agent-cuts-capture.md), a
 had a lock held for 204 ms on crowded cores, passed 8 such runs. Its steps took 12 ms of fleet time at most, and that failure is still not explained.
 
 **Left.** With the daemons stopped for a quarter of the time, up to 700 ms at once, `TestEachUserGetsTheirOwnRequests` (5 s for a free clock), `TestARecordLosesItsReader` (it never saw
-the job in `status`) and `TestALargeHeapIsKeptInPart` (its record had one step) each failed once. They were not looked into.
+the job in `status`) and `TestALargeHeapIsKeptInPart` (its record had one step) each failed once. [A step that a stall refused](stall-refuses-step.md) fits the last two.
+The first was not repeated in 64 runs with such stops. On full cores its `break` puts the brake on, and the clock was free again after about 2 s, or 3.9 s at most with the stops.

@@ -26,7 +26,10 @@ func (m *Machine) Lease(pid int, now time.Time) (Lease, error) {
 		return 0, ErrUnheard
 	}
 	if !m.clock.Keep() {
-		return 0, ErrStopsOff
+		if !m.paused { // a pause holds the clock anyway, and Resume asks again
+			return 0, ErrStopsOff
+		}
+		m.Refreeze(pid) // as RunAlone would refuse now
 	}
 	m.issued++
 	m.leases = append(m.leases, lease{m.issued, pid, now.Add(hostapi.ReaderLimit)})
@@ -51,6 +54,9 @@ func (m *Machine) revoke(match func(lease) bool, why error) (found bool) {
 	}
 	return found
 }
+
+// IsRunningOut reports whether a pause has too little of its hold left for a step, as after some daemon's stall.
+func (m *Machine) IsRunningOut() bool { return m.paused && !m.clock.Keep() }
 
 // RunAlone thaws one process in the pause, with the clock held, until Refreeze or the
 // pause's end. It refuses if the hold is running out, since that process could then end it.

@@ -146,6 +146,9 @@ func (r *Runner) Begin(ctx context.Context, request hostapi.BeginStepRequest) (h
 			r.arriveInPlace(request.Step, from, plan)
 			return begun, nil
 		}
+		if err := r.config.Pauses.AwaitRenewal(c.ctx); err != nil {
+			return begun, err
+		}
 		m.Traps.Resume(from.Hit) // other users' hits may share the thread
 		from.Release()
 		begun.NeedsFleet = request.Follows() || !r.runAlone(l)
