@@ -266,7 +266,9 @@ func TestASnapshotThatCannotBeStoredSaysSo(t *testing.T) {
 	u := a.Admin
 	hit := a.take(u, 1, "router", route, "--snapshot")
 	has(t, hit.Note, "no snapshot was kept", "quota")
-	u.Refused("quota", "stack", "--hit", hit.ID)
+	for _, command := range []string{"stack", "steps", "goroutines"} {
+		u.Refused("quota", command, "--hit", hit.ID)
+	}
 	u.Do("break", "router", route)
 	answer := a.ask(2)
 	u.Wait()

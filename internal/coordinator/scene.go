@@ -116,6 +116,8 @@ func (c *fleet) noSnapshot(hit string) error {
 		return rpc.Errorf(rpc.Unavailable, "the snapshot of hit %s has only just come; try again", hit)
 	case missing != "" && (record.Kind == api.HitSnapshot || record.Kind == api.HitStop): // a stop may have been kept
 		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot here: %s", hit, missing)
+	case record.Kind == api.HitSnapshot && record.Skipped:
+		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot: %s", hit, record.Note)
 	case record.Kind == api.HitSnapshot:
 		return rpc.Errorf(rpc.NotFound, "the snapshot of hit %s is gone: it expired, was discarded, made room for newer ones, or had no backup left when the coordinator lost its disk", hit)
 	}
