@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -132,13 +133,17 @@ type callerSearch struct {
 	held   []token.Request
 	origin hostapi.Origin
 	result func() []image.Part
+	// inTime says that the thread was still parked when its reply was delayed. Nothing ends a delay that comes after the reply.
+	inTime atomic.Bool
 }
 
 // traced delays a request's reply. Unless a test may yet dismiss the pass, the callers are copied while its own process is.
 func (c *callerSearch) traced(chain token.Chain) {
 	m := c.pass.Member
 	if records, err := m.Local.CallRecords(m.Local); err == nil && !chain.Token.Caller.IsZero() && c.pass.isOwn(chain) {
+		c.inTime.Store(false)
 		_ = records.HoldReply(m.Local, chain.Request) // without it, the callers may have returned
+		c.inTime.Store(m.Traps.IsParked(c.pass.Hit))
 	}
 	if c.held = append(c.held, chain.Request); !c.pass.state.NeedsVerdict() && c.pass.isOwn(chain) {
 		go c.above(chain)()
@@ -170,7 +175,7 @@ func (c *callerSearch) stillHolds(chain token.Chain) bool {
 	}
 	local := c.pass.Member.Local
 	records, err := local.CallRecords(local)
-	return err == nil && records.IsReplyHeld(chain.Request)
+	return err == nil && records.IsReplyHeld(chain.Request) && c.inTime.Load()
 }
 
 func (c *callerSearch) releaseReplies() {

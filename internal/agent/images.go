@@ -33,13 +33,16 @@ func (a *hitService) copyCaller(_ context.Context, request hostapi.CopyRequest) 
 			intent, _ := a.orders.Intent(request.Breakpoint)
 			reply.Wait = a.governor.Serve(governor.Key{Breakpoint: request.Breakpoint, Revision: intent.Revision}, m.PID)
 		}
-		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: request.Stop != "" && a.pauses.StopsSoon(m)}); {
+		frozen := request.Stop != "" && a.pauses.StopsSoon(m)
+		switch copied, err := p.Link(request.Link, copier.Options{Size: request.Size, Frozen: frozen}); {
 		case proc.IsDumpingCore(m.PID):
 			return reply, trap.ErrExited
 		case err == nil:
 			reply.Part = a.partOf(m, copied)
 		case m.Local.Exited():
 			return reply, trap.ErrExited
+		case errors.Is(err, token.ErrReturned) && request.Stop != "" && !frozen: // the pause may have lapsed, and the reply have come since
+			reply.Part.Gap = string(api.GapTooLate)
 		case errors.Is(err, token.ErrReturned):
 			reply.Part.Gap = string(api.GapReturned)
 		case errors.Is(err, copier.ErrMoved):

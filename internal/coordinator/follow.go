@@ -57,7 +57,10 @@ func (c *pauseService) follow(s *floor.Step, from hostapi.Followed) {
 	ask := func(process hosts.Resident, request hostapi.FollowRequest) hostapi.Followed {
 		involve(s, process.Link)
 		request.Course = s.Course
-		found, _ := hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request) // the request cannot go on in a process that is gone
+		found, err := hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request)
+		if err != nil && rpc.CodeOf(err) != rpc.NotFound { // the request cannot go on in a process that is gone, but may in any other
+			c.floor.Tell(floor.FailStep{Step: s.Step, Why: "it cannot follow its request: " + err.Error(), Stop: true})
+		}
 		for _, incarnation := range found.Processes {
 			s.Marking.Store(incarnation, true)
 			c.depend(s, process.Link)
