@@ -270,5 +270,7 @@ func (a *agent) close() {
 	a.page.Unpin()
 	a.freezer.Close()
 	a.session.Port.Close()
-	a.dir.RemoveIfUnused()
+	if a.counts.IsFlushed() { // or else the next agent reports them
+		a.dir.RemoveIfUnused()
+	}
 }

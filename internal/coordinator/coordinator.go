@@ -147,6 +147,7 @@ func serve(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer c.clock.Close()
+	defer c.breakpoints.counts.SaveAll()
 	if c.copier, err = newAuditCopier(c.fleet, lastAudited); err != nil {
 		return err
 	}
@@ -254,6 +255,7 @@ func (c *coordinator) tidyDisk(context.Context) {
 	if len(c.backups.Unread(c.backups.ofHits)) == 0 { // or else hits that are on their way would be made up for
 		c.breakpoints.counts.FollowRoster()
 	}
+	c.breakpoints.counts.SaveDue()
 	c.snapshots.Expire(time.Now())
 	c.backups.settleDoubts()
 	c.orders.Retry()

@@ -342,7 +342,10 @@ func (t *Table) Flush(ctx context.Context) {
 		c.cleared.CompareAndSwap(0, t.config.Now())
 		c.ask()
 	}
-	_ = t.changed.Until(ctx, func() bool {
-		return !slices.ContainsFunc(t.all(), func(c *count) bool { return !c.settled.Load() })
-	})
+	_ = t.changed.Until(ctx, t.IsFlushed)
+}
+
+// IsFlushed reports whether the coordinator has the last state of every count.
+func (t *Table) IsFlushed() bool {
+	return !slices.ContainsFunc(t.all(), func(c *count) bool { return !c.settled.Load() })
 }

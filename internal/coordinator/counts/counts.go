@@ -60,6 +60,7 @@ type count struct {
 	heard       map[string]bool
 	whole       bool
 	saved       time.Time
+	unsaved     bool                   // a report has come since
 	listed      uint64                 // the highest number in any host's log
 	unconfirmed []hitcount.Unconfirmed // as the hosts have brought them, until the count is whole
 	waits       time.Time              // since when passes have waited for some host, if they do
@@ -222,6 +223,7 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 		if newest = request.Serial > n.serials[r.Epoch]; newest {
 			n.serials[r.Epoch], n.heard[host] = request.Serial, true
 			n.book.Note(test, host, r)
+			n.unsaved = true
 			if !n.whole {
 				n.queues[r.Epoch] = request.Queue
 			} else if r.Wanted == r.Decided { // they are numbered, or lost
@@ -430,13 +432,33 @@ func (c *Counts) save(breakpoint int, n *count, grant hitcount.Grant) {
 	var due bool
 	n.locked(func() {
 		if due = time.Since(n.saved) > savePeriod; due {
-			n.saved = time.Now()
+			n.saved, n.unsaved = time.Now(), false
 		}
 	})
 	if len(grant.Spans) > 0 {
 		_ = c.db.Update(put) // the database reports its own trouble
 	} else if due {
 		c.db.Post(put, func(error) {})
+	}
+}
+
+// SaveDue saves the counts whose last report came too soon after the one before, once their time has come.
+func (c *Counts) SaveDue() { c.saveOlderThan(savePeriod) }
+
+// SaveAll is SaveDue for a coordinator that is ending.
+func (c *Counts) SaveAll() { c.saveOlderThan(0) }
+
+func (c *Counts) saveOlderThan(age time.Duration) {
+	for breakpoint, value := range c.byID.Range {
+		n, due := value.(*count), false
+		n.locked(func() {
+			if due = n.unsaved && time.Since(n.saved) >= age; due {
+				n.saved, n.unsaved = time.Now(), false
+			}
+		})
+		if due {
+			c.db.Post(n.put(breakpoint.(int)), func(error) {}) // the database reports its own trouble
+		}
 	}
 }
 
