@@ -61,6 +61,9 @@ func (f Finder) StopsAt(fn *Function, i int, wanted func(symbols.Call) bool) (st
 
 // afterCaptures returns the instruction by which a closure has noted where its variables are.
 func (f *Function) afterCaptures() int {
+	if !f.hasOtherLines(symbols.Call{Func: f.Func, Line: f.firstLine}) { // nothing tells that code from its statements'
+		return f.body
+	}
 	for i := f.body; i < len(f.Code) && (i == f.body || !f.Code[i].Joins); i++ {
 		if in := &f.Code[i]; in.IsCall || in.Stores || !slices.Equal(in.Next, []int{i + 1}) || f.lineIn(f.Func, "", i) != f.firstLine {
 			return i
