@@ -121,3 +121,31 @@ func TestOldHitIsComparedWithItsOwnBuild(t *testing.T) {
 	_, stdout, stderr := u.try("", "list", "--hit", hits[0].ID)
 	inOrder(t, stdout+stderr, "main.go has changed since the program was built")
 }
+
+func TestAnEditorOpensTheRightOneOfTwoServicesBuiltInOneFolder(t *testing.T) {
+	t.Parallel()
+	fleet := rig.Start(t, fleettest.Config{Hosts: 1})
+	u := user{fleet.Admin, rig.Dir(t)}
+	files, app := map[string]string{}, filepath.Join(u.dir, "app")
+	for _, name := range []string{"pricing", "orders"} {
+		checkout, program := filepath.Join(u.dir, name), filepath.Join(u.dir, name+".bin")
+		rig.Check(t, os.Mkdir(app, 0o700))
+		u.write("app/go.mod", "module "+name+"\n")
+		u.write("app/main.go", strings.Replace(ticker, "price", name, 1))
+		build := exec.Command(rig.Lull(), "build", "-buildvcs=false", "-o", program)
+		build.Dir, build.Stderr = app, os.Stderr
+		rig.Check(t, build.Run())
+		rig.Check(t, os.Rename(app, checkout))
+		files[name] = filepath.Join(checkout, "main.go")
+		rig.Must(fleet.Hosts[0].Launch(name, name, program))
+	}
+	rig.Must(fleet.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == len(files) }))
+
+	e := u.openEditor()
+	e.attach(object{})
+	e.setBreakpoints(files["pricing"], dap.SourceBreakpoint{Line: 8, Condition: "n < 0"})
+	e.setBreakpoints(files["orders"], dap.SourceBreakpoint{Line: 8})
+	request[*dap.ConfigurationDoneResponse](e, "configurationDone", nil)
+	await[*dap.StoppedEvent](e)
+	equal(t, "the file of the stop", e.frames()[0].Source.Path, files["orders"])
+}

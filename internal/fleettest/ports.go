@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"lull.example/lull/internal/base/endpoint"
 )
@@ -21,6 +22,8 @@ var (
 // and claims its ports until it ends by names among the abstract sockets.
 func FreeAddress() (address netip.AddrPort, err error) {
 	const firstPort, ports, portsPerProcess = 10_000, 10_000, 211
+	syscall.ForkLock.RLock() // a child that was forked now would keep the port until its exec
+	defer syscall.ForkLock.RUnlock()
 	for range ports {
 		var port endpoint.Endpoint
 		number := firstPort + (int64(os.Getpid())*portsPerProcess+portsTried.Add(1))%ports

@@ -50,22 +50,25 @@ func (p *paths) toBuild(path string) string {
 	return slashes(path)
 }
 
-// toEditor returns the editor's path for a file, if it has one.
-func (p *paths) toEditor(file string) (string, bool) {
+// toEditor returns the editor's paths that may be a file, the likeliest first. Several services may have been built in one folder.
+func (p *paths) toEditor(file string) (found []string) {
 	for _, s := range p.given { // trusted, since the editor may be on another machine
 		if path, ok := rebase(file, s.To, s.From); ok && s.To != "" {
 			if strings.Contains(s.From, `\`) {
 				path = strings.ReplaceAll(path, "/", `\`)
 			}
-			return path, true
+			return []string{path}
 		}
 	}
 	for _, s := range slices.Concat(p.given, p.learnt) {
 		if path, ok := rebase(file, s.To, s.From); ok && client.IsSource(path) {
-			return filepath.FromSlash(path), true
+			found = append(found, filepath.FromSlash(path))
 		}
 	}
-	return client.LocalFile(p.dir, file)
+	if path, ok := client.LocalFile(p.dir, file); ok && !slices.Contains(found, path) {
+		found = append(found, path)
+	}
+	return found
 }
 
 // learn takes in that the editor's path is a build's file. Their folders then

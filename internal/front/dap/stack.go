@@ -86,7 +86,7 @@ func frameIn(file api.SourceRequest) api.Frame {
 // sourceOf gives the editor's own file, unless that is not the one that was built and the host's is.
 func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest) *protocol.Source {
 	source := &protocol.Source{Name: render.Escape(path.Base(file.File))}
-	local, ok := a.paths.toEditor(file.File)
+	local, ok := a.localCopy(ctx, file)
 	if own, err := os.ReadFile(local); ok && err == nil {
 		built, _ := client.SourceNear(ctx, a.session.Client, frameIn(file), local)
 		if ok = built.Text == string(own); built.Notice != "" {
@@ -100,6 +100,20 @@ func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest) *protoco
 		source.SourceReference, source.Origin = a.paths.refer(file), "from the service's host"
 	}
 	return source
+}
+
+// localCopy returns the editor's file that fits the build, or else the likeliest.
+func (a *adapter) localCopy(ctx context.Context, file api.SourceRequest) (string, bool) {
+	found := a.paths.toEditor(file.File)
+	if len(found) == 0 {
+		return "", false
+	}
+	for i := 0; len(found) > 1 && i < len(found); i++ {
+		if built, err := client.SourceNear(ctx, a.session.Client, frameIn(file), found[i]); err == nil && built.Notice == "" {
+			return found[i], true
+		}
+	}
+	return found[0], true
 }
 
 func (a *adapter) source(ctx context.Context, arguments protocol.SourceArguments) (any, error) {

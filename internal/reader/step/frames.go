@@ -94,7 +94,7 @@ func (l *Leg) planFrame(g *Goroutine, first, end int, begins bool) (returns bool
 // showResults is for a step that may end as a frame's call returns. If that is the call on show, the step says what it returned.
 func (l *Leg) showResults(g *Goroutine, caller int) {
 	callee, between := g.Frames[g.Top], g.Frames[min(g.Top+1, caller):caller]
-	if !g.Position.AtHit || g.Top >= caller || !isOpen(callee) || callee.Inlined() || slices.ContainsFunc(between, func(f stack.Frame) bool { return f.Func == nil || !f.Func.Wrapper }) {
+	if l.replanned || !g.Position.AtHit || g.Top >= caller || !isOpen(callee) || callee.Inlined() || slices.ContainsFunc(between, func(f stack.Frame) bool { return f.Func == nil || !f.Func.Wrapper }) {
 		return
 	}
 	f, dictionary := g.Frames[caller], l.Dictionary(g, g.Top)
@@ -105,6 +105,7 @@ func (l *Leg) showResults(g *Goroutine, caller int) {
 }
 
 func (l *Leg) planAgain(g *Goroutine) (hostapi.Progress, error) {
+	l.replanned = true
 	l.planFrames(g, false)
 	return hostapi.Going, nil
 }

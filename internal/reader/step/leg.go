@@ -34,6 +34,9 @@ type Leg struct {
 	// request runs next is then the callee's handler, and not a codec or a tracer that the transport calls back.
 	outsideCalls *cond.Expr
 
+	// replanned says that the call on show has returned to a library, whose results are not its own.
+	replanned bool
+
 	plan hostapi.LegPlan // all but its places
 }
 
