@@ -1,6 +1,8 @@
 package weave
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,11 +10,20 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
 // expectAlike builds a module with and without lull, and compares what the two programs print.
 func expectAlike(t *testing.T, files map[string]string, flags ...string) {
+	t.Helper()
+	if err := differences(t, files, flags...); err != nil {
+		t.Error(err)
+	}
+}
+
+// differences returns those that expectAlike reports.
+func differences(t *testing.T, files map[string]string, flags ...string) (found error) {
 	t.Helper()
 	dir, module := t.TempDir(), fstest.MapFS{}
 	for name, text := range files {
@@ -30,9 +41,10 @@ func expectAlike(t *testing.T, files map[string]string, flags ...string) {
 			t.Fatal(err, said.String())
 		}
 		if got, err := exec.Command(filepath.Join(dir, "woven")).CombinedOutput(); err != nil || string(got) != string(want) {
-			t.Errorf("with %q it printed (%v)\n%s\nand the plain build\n%s", mode, err, got, want)
+			found = errors.Join(found, fmt.Errorf("with %q it printed %q (%s), and the plain build %q", mode, got, fmt.Sprint(err), want))
 		}
 	}
+	return found
 }
 
 // withEachGo runs a test with the usual toolchain, and with the oldest.
@@ -118,6 +130,26 @@ func TestLoopsShareTheirVariablesAsInThePlainBuild(t *testing.T) {
 			}, flags...)
 		}
 	})
+}
+
+// Go leaves open whether v is read before or after the call. The compiler reads it first if nothing takes its address.
+const openOrder = `package main
+
+type pair struct{ a, b int }
+
+//go:noinline
+func show(v any, _ int) { println(v.(pair).a) }
+
+func main() {
+	v := pair{1, 2}
+	g := func() int { v.a = 9; return 0 }
+	show(v, g())
+}
+`
+
+func TestOperandsAreReadInThePlainBuildsOrder(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "build-changes-open-order", differences(t, map[string]string{"go.mod": "module operands\n\ngo 1.25\n", "main.go": openOrder}))
 }
 
 func TestTheExternalLinkersFlagsStay(t *testing.T) {
