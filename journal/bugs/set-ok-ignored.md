@@ -29,3 +29,12 @@ The optimiser could carry the range through that sum into a later line.
 
 **Cost.** In that program, which is made of hard cases, 30% of the assignments are refused in the default build, 2% with `--debug-main`, 47% with `-N -l` and 91% in a plain build.
 In the generated programs it is 7 of 23, 0 of 23 and 9 of 23 for the default, `--debug-main` and plain builds.
+
+A model tester of the clients later set each variable before each statement of a hand-written package, where that changes the output. At 95a7bc4 the default build refused 463 of 1,069, and `--debug-main` 129 of 1,112.
+The manual had only the generated programs' 0.1%. A second run with `--debug-main` refused 128:
+
+| Refused | Reason |
+|---|---|
+| 95 | The variable was stored since the last call, and a line ahead may not load it. In a loop with no call, every store of the last turn counts, so some of these are needless. |
+| 20 | The stop was in a literal that does not use the variable. |
+| 13 | Memory outside the frame was stored since the last call. |
