@@ -11,12 +11,10 @@ import (
 	"time"
 
 	"lull.example/lull/e2e/rig"
-	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/hostapi"
 )
 
 // leaveOnHosts gives the hosts a breakpoint, its hit and a revocation, of which the key's file that it returns knows nothing.
@@ -123,13 +121,30 @@ func TestAKeyThatIsRestoredLateSparesAFleetWhoseKeyWasOnceReplaced(t *testing.T)
 	c.startWithNewKey(home.Home(c.Coordinator.Home).Identity())
 	c.rejoin(host)
 	c.awaitProcesses(1)
-	keyFile, _ := c.leaveOnHosts()
+	keyFile, check := c.leaveOnHosts()
 	c.useAPassingKey(keyFile)
-	var err error
 	if !c.isRefusedForItsFleet(host) {
-		err = errors.New("the host has dropped its breakpoint")
+		t.Fatal("the host has dropped its breakpoint")
 	}
-	knownbug.Expect(t, "late-key-wipes-fleet", err)
+	c.loseDatabase(keyFile)
+	check()
+}
+
+func TestAnIdleHostWithANewTicketBringsBackAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	host := c.Hosts[0]
+	crashAgent(t, host)
+	c.startWithNewKey(home.Home(c.Coordinator.Home).Identity())
+	c.rejoin(host)
+	c.awaitProcesses(1)
+	keyFile, check := c.leaveOnHosts()
+	c.killMembers(host)
+	fleettest.Stop(host.Process)
+	c.loseDatabase(keyFile)
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
+	c.rejoin(host) // as under `lull up`
+	check()
 }
 
 func TestAnIdleHostBringsBackAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
@@ -208,11 +223,8 @@ func TestHitsThatGoWithALostKeyAreMissed(t *testing.T) {
 	awaitHits(c.Admin, 1)
 	c.killMembers(leaves)
 	fleettest.Stop(leaves.Process)
-	rig.Until(t, "the other host has the hit, and knows the roster", func() bool {
-		dir := members.RunDir(rig.Must(os.ReadFile(home.Home(stays.Home).LastRunDir())))
-		var orders hostapi.Orders
-		return len(backupsOn(stays, "hits")) > 0 && members.ReadJSON(dir.OrdersFile(), &orders) == nil && len(orders.Roster.ByID) == 1
-	})
+	awaitRoster(t, stays, 1)
+	rig.Until(t, "the other host has the hit", func() bool { return len(backupsOn(stays, "hits")) > 0 })
 	c.loseKey(t)
 	var showed error
 	rig.Until(t, "the host has given what it can", func() bool {

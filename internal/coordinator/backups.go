@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -88,9 +89,9 @@ func (b *backups) takeOver(ctx context.Context, link *hosts.Link) {
 	b.flush(ctx, b.kinds()...)
 }
 
-// owes reports whether a host may have the only copy of a snapshot or of some hits.
+// owes reports whether a host may have the only copy of a snapshot, of some hits or of their binaries.
 func (b *backups) owes(host string) bool {
-	return slices.Contains(b.unread(b.ofSnapshots, b.ofHits), host)
+	return slices.Contains(b.unread(b.ofSnapshots, b.ofHits, b.ofBuilds), host)
 }
 
 // stayers returns the names of the hosts that are in the fleet and not about to leave it, with their latest sessions, if any.
@@ -206,11 +207,30 @@ func (b *backups) holderOf(kept *snapshots.Kept) string {
 	return b.HolderOf(b.ofSnapshots, kept.Name)
 }
 
+// buildsOnHosts returns those that some host which stays runs or keeps.
+func (b *backups) buildsOnHosts() map[string]bool {
+	found := map[string]bool{}
+	for _, link := range b.stayers() {
+		if link == nil || link.Away() > awayTime {
+			continue
+		}
+		inventory := b.fleet.hosts.InventoryOf(link)
+		for _, build := range inventory.Kept {
+			found[string(build)] = true
+		}
+		for _, process := range inventory.Processes {
+			found[process.Build] = true
+		}
+	}
+	return found
+}
+
 func (b *backups) buildItems() (items []backup.Item, _ error) {
-	var needed []string
-	logs, err := b.absentLogs()
-	if len(logs) > 0 {
-		needed, err = b.fleet.hits.Builds()
+	logs, logsErr := b.absentLogs()
+	needed, err := b.fleet.hits.Builds()
+	if err = cmp.Or(logsErr, err); len(logs) == 0 && len(needed) > 0 {
+		elsewhere := b.buildsOnHosts()
+		needed = slices.DeleteFunc(needed, func(build string) bool { return elsewhere[build] })
 	}
 	needed = append(needed, b.fleet.snapshots.Needed()...)
 	if len(needed) == 0 {

@@ -38,6 +38,19 @@ func (r Registry[V]) Reserve(since time.Time) (Registry[V], int) {
 	return r, id
 }
 
+// ReserveHost is Reserve for the roster, which must have fewer than MaxHosts. The search for a free
+// ClockID begins in the upper half, since the hosts that this copy has not heard of have low ones.
+func (o Orders) ReserveHost(since time.Time) (Registry[Member], int) {
+	const quarter = MaxHosts / 4
+	tick := int(since.UnixMilli() / apartTick.Milliseconds() % apartIDs)
+	id := (firstApart/MaxHosts+1+tick/quarter)*MaxHosts + 2*quarter + tick%quarter
+	for o.Roster.Knows(id) || o.HostWith(ClockID(id)) != 0 {
+		id++
+	}
+	o.Roster.Apart = joinSpans(o.Roster.Apart, []Span{{id, id}})
+	return o.Roster, id
+}
+
 func joinSpans(a, b []Span) (joined []Span) {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(a.First, b.First) })

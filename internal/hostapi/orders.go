@@ -161,6 +161,13 @@ func (o Orders) HostWith(clockID horizon.HostID) int {
 			return id
 		}
 	}
+	for _, span := range o.Roster.Apart {
+		for id := span.First + (int(clockID)-int(ClockID(span.First))+MaxHosts)%MaxHosts; clockID > 0 && id <= span.Last; id += MaxHosts {
+			if _, found := o.Roster.ByID[id]; found {
+				return id
+			}
+		}
+	}
 	return 0
 }
 

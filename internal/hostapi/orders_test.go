@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"testing"
+	"time"
 )
 
 // Merging any two moments of one history gives the later one, whichever is held by whom.
@@ -54,5 +55,24 @@ func TestHostsJoinForEver(t *testing.T) {
 			t.Fatalf("host %d is not found", id)
 		}
 		orders.Roster = orders.Roster.Without(id)
+	}
+}
+
+func TestAReservedHostIsApartFromThoseThatAreNotKnownYet(t *testing.T) {
+	var earlier Orders
+	for range 1000 {
+		earlier.Roster = earlier.Roster.With(earlier.NextHost(), Member{})
+	}
+	for minutes := range 100 {
+		var blank Orders
+		for range 3 {
+			roster, id := blank.ReserveHost(time.Unix(int64(minutes)*61, 0))
+			if blank.Roster = roster.With(id, Member{}); blank.HostWith(ClockID(id)) != id {
+				t.Fatalf("the clock's %d is host %d, not %d", ClockID(id), blank.HostWith(ClockID(id)), id)
+			}
+		}
+		if merged := blank.Merge(earlier); len(merged.Addresses()) != 1003 {
+			t.Fatalf("%d hosts have %d places", len(merged.Roster.ByID), len(merged.Addresses()))
+		}
 	}
 }

@@ -136,7 +136,7 @@ func (c *Circle) answer(ctx context.Context, question hostapi.Question) (word ho
 	if hostapi.Stamp(orders.Intents) != question.Stamp {
 		word.Intents = &orders.Intents
 	}
-	word.Dropped = question.ID <= orders.Roster.LastID && orders.Roster.ByID[question.ID].Address != question.Address
+	word.Dropped = orders.Roster.Knows(question.ID) && orders.Roster.ByID[question.ID].Address != question.Address
 	_, word.HasClock = c.host.Clock()
 	c.mu.Lock()
 	defer c.mu.Unlock()

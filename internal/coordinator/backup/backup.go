@@ -54,7 +54,7 @@ type Kind struct {
 	MayRescue func() bool
 	// Replaces says that an item takes the place of earlier ones, which stay until it has its backup.
 	Replaces bool
-	// Small items are copied even while the fleet is paused.
+	// Small items are copied even while the fleet is paused, and to hosts that are leaving if no other takes them.
 	Small bool
 }
 

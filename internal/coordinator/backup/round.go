@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/base/notify"
@@ -36,7 +37,12 @@ func (k *Keeper) round(ctx context.Context, kind *Kind) {
 	k.locked(func() { stayers = slices.DeleteFunc(slices.Clone(k.all()), func(h *holder) bool { return h.leaving }) })
 	placed := true
 	for name, item := range items {
-		placed = k.place(ctx, kind, name, item, stayers) && placed
+		if k.place(ctx, kind, name, item, stayers) {
+			continue
+		}
+		if placed = false; kind.Small {
+			k.giveToLeavers(ctx, kind, name, item)
+		}
 	}
 	if (placed || !kind.Replaces) && allows(kind.MayDrop) {
 		for _, p := range k.needless(kind, items) {
@@ -137,6 +143,19 @@ func (k *Keeper) place(ctx context.Context, kind *Kind, name string, item Item, 
 	return slices.ContainsFunc(takers[:min(len(takers), attempts)], func(h *holder) bool { return k.give(ctx, kind, placement{h, name}, item) }) || placed
 }
 
+// giveToLeavers is for an item that no other host has taken. They name it if they return, and any of them may be the only one to.
+func (k *Keeper) giveToLeavers(ctx context.Context, kind *Kind, name string, item Item) {
+	var takers []*holder
+	k.locked(func() {
+		takers = slices.DeleteFunc(slices.Clone(k.all()), func(h *holder) bool { return !h.leaving || h.names[name] || !h.mayCall(name) })
+	})
+	var giving sync.WaitGroup
+	defer giving.Wait()
+	for _, h := range takers {
+		giving.Go(func() { k.give(ctx, kind, placement{h, name}, item) })
+	}
+}
+
 func (k *Keeper) give(ctx context.Context, kind *Kind, p placement, item Item) bool {
 	var hostFailed bool
 	to := &sealer{seal: k.seal, next: hostapi.BackupPart{Name: p.name}, put: func(part hostapi.BackupPart) error {
@@ -146,7 +165,7 @@ func (k *Keeper) give(ctx context.Context, kind *Kind, p placement, item Item) b
 				k.changed.Broadcast() // this round no longer ends
 			}
 		}
-		if k.IsLeaving(p.Link) {
+		if !kind.Small && k.IsLeaving(p.Link) {
 			return errLeaving
 		}
 		_, err := call(ctx, p, hostapi.PutBackup, part)

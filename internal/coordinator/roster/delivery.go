@@ -32,7 +32,8 @@ func (r *Roster) deliver(link *hosts.Link, have *intents.Orders) {
 			r.awaitOtherChange(link.Ctx, want, time.Duration(len(want.Roster.ByID))*2*time.Millisecond)
 			want = r.config.Orders.Get()
 		}
-		if r.config.Tickets.RefuseRevoked(link.Ticket, want) != nil { // it must not learn the next key
+		// It must not learn the next key, nor take another fleet's breakpoints for its own.
+		if r.config.Tickets.RefuseRevoked(link.Ticket, want) != nil || want.Fleet != have.Fleet {
 			link.End()
 			return
 		}
@@ -76,10 +77,11 @@ func (r *Roster) applyRequest(have, orders *intents.Orders, whole bool) hostapi.
 
 // CatchUp gives an agent the breakpoints without waiting for their delivery, which may be blocked.
 func (r *Roster) CatchUp(ctx context.Context, stamp uint64) (newer *hostapi.Registry[hostapi.Intent], err error) {
+	orders := r.config.Orders.Get() // first, since a takeover ends the sessions before it changes them
 	if _, err = r.calling(ctx); err != nil {
 		return nil, err
 	}
-	if orders := r.config.Orders.Get(); hostapi.Stamp(orders.Intents) != stamp {
+	if hostapi.Stamp(orders.Intents) != stamp {
 		newer = &orders.Intents
 	}
 	return newer, nil

@@ -98,6 +98,7 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 	link.Ticket = r.config.Caller(ctx).Claim
 	r.naming.Lock()
 	defer r.naming.Unlock()
+	mayLack := r.mayLackHosts()
 	r.Change(func(orders *hostapi.Orders) {
 		link.Name, link.ID = name, hostID(orders.Roster, name)
 		switch {
@@ -106,6 +107,9 @@ func (r *Roster) enroll(ctx context.Context, request hostapi.JoinRequest, addres
 		case link.ID == 0 && len(orders.Roster.ByID) >= hostapi.MaxHosts:
 			err = rpc.Errorf(rpc.Invalid, "this fleet has %d hosts, which is the limit", hostapi.MaxHosts)
 		default:
+			if link.ID == 0 && mayLack {
+				orders.Roster, link.ID = orders.ReserveHost(r.began)
+			}
 			link.ID = cmp.Or(link.ID, orders.NextHost())
 			orders.Roster = orders.Roster.With(link.ID, hostapi.Member{Name: name, Address: address})
 		}

@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"maps"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/hostapi"
@@ -20,10 +21,11 @@ const (
 	foundMark   = ":found"   // the last loss since which all hosts on that roster have called
 )
 
+// servedMark says that a fleet has had a key other than its first, whose name it keeps.
+func servedMark(key, fleet string) string { return ":served:" + key + ":" + fleet }
+
 // IsMark tells the marks from the revocations.
-func IsMark(name string, _ int) bool {
-	return name == lostMark || name == vouchedMark || name == foundMark
-}
+func IsMark(name string, _ int) bool { return strings.HasPrefix(name, ":") }
 
 // NoteLoss marks orders that begin blank, though the fleet does not.
 func NoteLoss(orders *hostapi.Orders, now time.Time) { raise(orders, lostMark, int(now.UnixMilli())) }

@@ -108,12 +108,15 @@ func (r *Roster) learnFrom(request hostapi.JoinRequest, claim ticket.Claim) {
 			r.config.Recoveries.begin()
 			r.config.Recoveries.returning.Store(true)
 			// Hosts that came first have ids that mean others in that fleet. They will join again.
+			for _, link := range r.config.Hosts.Connected() {
+				link.End()
+			}
 			*orders = hostapi.Orders{Fleet: request.Orders.Fleet, TagKey: cmp.Or(request.Orders.TagKey, orders.TagKey), Revocations: orders.Revocations}
 		}
 		if returns {
 			NoteLoss(orders, time.Now())
 		}
-		if orders.Fleet != request.Orders.Fleet && request.Orders.Fleet == r.config.Tickets.OwnFleet() { // they are of this key's tickets
+		if orders.Fleet != request.Orders.Fleet && r.hasServed(request.Orders) { // they are of this key's tickets
 			revocations := maps.Clone(request.Orders.Revocations)
 			maps.DeleteFunc(revocations, IsMark)
 			*orders = orders.Merge(hostapi.Orders{Revocations: revocations})
@@ -124,6 +127,10 @@ func (r *Roster) learnFrom(request hostapi.JoinRequest, claim ticket.Claim) {
 			if *orders = orders.Merge(request.Orders); vouches {
 				raise(orders, vouchedMark, orders.Revocations[lostMark])
 			}
+			orders.Roster = r.withoutTwins(orders.Roster)
+		}
+		if own := r.config.Tickets.OwnFleet(); orders.Fleet != own {
+			raise(orders, servedMark(own, orders.Fleet), 1)
 		}
 	})
 	if vouches {
@@ -136,6 +143,33 @@ func (r *Roster) learnFrom(request hostapi.JoinRequest, claim ticket.Claim) {
 	}
 }
 
+// withoutTwins leaves each name one id. A host with an empty disk may have been given a new one before its old one was known.
+func (r *Roster) withoutTwins(roster hostapi.Registry[hostapi.Member]) hostapi.Registry[hostapi.Member] {
+	var twins []int
+	named := make(map[string]int, len(roster.ByID))
+	for _, id := range roster.IDs() {
+		name := roster.ByID[id].Name
+		switch earlier := named[name]; {
+		case earlier == 0:
+			named[name] = id
+		case r.config.Hosts.Link(earlier) != nil && r.config.Hosts.Link(id) == nil:
+			twins = append(twins, id)
+		default:
+			twins, named[name] = append(twins, earlier), id
+		}
+	}
+	if len(twins) == 0 {
+		return roster
+	}
+	return roster.Without(twins...)
+}
+
+// mayLackHosts reports whether the next ids may be those of hosts that the roster has not heard of.
+func (r *Roster) mayLackHosts() bool {
+	recoveries := r.config.Recoveries
+	return recoveries.returning.Load() && !recoveries.Vouched() || recoveries.MayLack(r.config.Orders.Get(), r.config.Hosts)
+}
+
 func (r *Roster) hasJoined(orders hostapi.Orders, name string) bool {
 	return r.config.Hosts.Link(hostID(orders.Roster, name)) != nil
 }
@@ -144,16 +178,21 @@ func (r *Roster) hasJoined(orders hostapi.Orders, name string) bool {
 // breakpoint nor a service yet, replaces the one of an agent whose processes still run. So it does for a host
 // from before a lost database: a fleet keeps the name of its first key, which blank orders do not know.
 func (r *Roster) shouldTakeOver(orders hostapi.Orders, request hostapi.JoinRequest, claim ticket.Claim) bool {
-	isEarlier := LacksRoster(orders) && claim.Serial < UnsureBefore(orders)
+	isEarlier := LacksRoster(orders) && (claim.Serial < UnsureBefore(orders) || r.hasServed(request.Orders))
 	isNew := orders.Fleet == r.config.Tickets.OwnFleet() && orders.Intents.IsBlank()
 	return isNew && request.Orders.Fleet != "" && request.Orders.Fleet != orders.Fleet && (isEarlier || len(request.Inventory.Processes) > 0) && r.isIdle(orders)
 }
 
-// isDisplaced reports whether a host has breakpoints of the fleet that began with this key, while the
-// database is of another. That happens when a lost key is put back after a start without it.
-func (r *Roster) isDisplaced(orders hostapi.Orders, request hostapi.JoinRequest) bool {
+// hasServed reports whether a host's orders are of a fleet that has had this key.
+func (r *Roster) hasServed(theirs hostapi.Orders) bool {
 	own := r.config.Tickets.OwnFleet()
-	return request.Orders.Fleet == own && orders.Fleet != own && !request.Orders.Intents.IsBlank()
+	return theirs.Fleet == own || theirs.Revocations[servedMark(own, theirs.Fleet)] > 0
+}
+
+// isDisplaced reports whether a host has breakpoints of a fleet that has had this key, while the database is of another.
+// That happens when a lost key is put back after a start without it, or the database is lost after a change of key.
+func (r *Roster) isDisplaced(orders hostapi.Orders, request hostapi.JoinRequest) bool {
+	return r.hasServed(request.Orders) && orders.Fleet != request.Orders.Fleet && !request.Orders.Intents.IsBlank()
 }
 
 // refuseDisplaced keeps a host from dropping its breakpoints and hits for those of a fleet that is in use too.
@@ -161,8 +200,8 @@ func (r *Roster) refuseDisplaced(request hostapi.JoinRequest) error {
 	if !r.isDisplaced(r.config.Orders.Get().Orders, request) {
 		return nil
 	}
-	err := rpc.Errorf(rpc.Invalid, "the coordinator's database is of another fleet than its identity.pem and this host, whose breakpoints and hits would be lost; "+
-		"to get them back, stop the coordinator and move its coordinator.db away; to give them up, end this host's services and agent, and remove its agent.db")
+	err := rpc.Errorf(rpc.Invalid, "the coordinator's database is of another fleet than this host, whose breakpoints and hits would be lost; "+
+		"to get them back, stop the coordinator and the agents that it has admitted, and move coordinator.db away; to give them up, end this host's services and agent, and remove its agent.db")
 	r.refusals.Do(func() { slog.Error("refused a host", "host", request.Name, "error", err) })
 	return err
 }

@@ -84,6 +84,7 @@ type Caller struct {
 // A Roster is safe for concurrent use.
 type Roster struct {
 	config    Config
+	began     time.Time
 	graceEnds time.Time      // of recoveryGrace, if it started with a key and no host
 	refusals  rate.Sometimes // logs hosts of another protocol or fleet
 
@@ -95,7 +96,7 @@ type Roster struct {
 
 // New begins a recovery, which Run ends.
 func New(config Config) *Roster {
-	r := &Roster{config: config, refusals: rate.Sometimes{Interval: refusalLogPeriod}}
+	r := &Roster{config: config, began: time.Now(), refusals: rate.Sometimes{Interval: refusalLogPeriod}}
 	if config.RanBefore && len(config.Orders.Get().Roster.ByID) == 0 {
 		r.graceEnds = time.Now().Add(recoveryGrace)
 	}

@@ -106,3 +106,23 @@ func TestAHostIsNamedUntilItHasABreakpointAsItIsNow(t *testing.T) {
 	table.Applied(link, 1, intents.With(1, changed), nil)
 	expect(1, changed, 1)
 }
+
+func TestAHostGetsNoBreakpointOfAnotherFleetInItsSession(t *testing.T) {
+	r := newRoster(t)
+	agent := &forgetfulAgent{meanwhile: func() {}}
+	mux := http.NewServeMux()
+	hostapi.Apply.Handle(mux, hostapi.MaxRequestBytes, admitAll, agent.apply)
+	link := hosts.NewLink(t.Context(), hostapi.JoinRequest{}, netip.AddrPort{})
+	link.Client = serveAgent(t, mux)
+	r.config.Hosts.Add(link, hostapi.Inventory{})
+	welcomed := r.config.Orders.Get()
+	version := r.config.Orders.Change(func(o *hostapi.Orders) { o.Fleet, o.Intents = "another", o.Intents.With(1, hostapi.Intent{}) })
+	go r.deliver(link, welcomed)
+
+	r.config.Hosts.AwaitApplied(t.Context(), version)
+	agent.mu.Lock()
+	defer agent.mu.Unlock()
+	if !agent.orders.Intents.IsBlank() || link.Ctx.Err() == nil {
+		t.Errorf("the agent has %v", agent.orders.Intents)
+	}
+}
