@@ -89,7 +89,7 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 	if limits.Page.Depth != 0 {
 		describe = s.renderer().Unfold
 	}
-	result := describe(v, expr.Operand(source), limits)
+	result := noteShape(describe(v, expr.Operand(source), limits))
 	result.Name = source
 	return result, nil
 }

@@ -58,12 +58,22 @@ func (s *scope) locals(children int) []api.Variable {
 		}
 		described := api.Variable{Value: values.Unavailable(b.why()), Unavailable: true, Expr: source}
 		if b.Type != nil {
-			described = r.Describe(found[i], source, s.limitsFor(b, found[i].Type, children))
+			described = noteShape(r.Describe(found[i], source, s.limitsFor(b, found[i].Type, children)))
 		}
 		described.Name, described.Argument = name, b.Argument
 		list = append(list, described)
 	}
 	return list
+}
+
+const typeUnknown = " (its true type is optimised away)"
+
+// noteShape keeps a pointer of generic code from passing for an unsafe.Pointer.
+func noteShape(v api.Variable) api.Variable {
+	if v.Type == "go.shape.*uint8" && !v.Unavailable {
+		v.Value += typeUnknown
+	}
+	return v
 }
 
 func (s *scope) limitsFor(b *binding, typ types.Type, children int) values.Limits {

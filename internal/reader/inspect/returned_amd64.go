@@ -53,7 +53,7 @@ func (st *still) returned(r step.Return) (list []api.Variable) {
 		}
 		described := renderer.Describe(v, "", values.Limits{Width: maxLocalLine, Text: values.ShortText, Nest: 2})
 		if strings.Contains(described.Type, "go.shape.") {
-			described.Value += " (its true type is optimised away)"
+			described.Value += typeUnknown
 		}
 		described.Name = fmt.Sprint("~r", i)
 		list = append(list, described)

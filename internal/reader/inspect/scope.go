@@ -162,6 +162,9 @@ func (s *scope) typeOf(b *binding) types.Type {
 	if !isWhole {
 		parameter, _ = b.Type.(*godwarf.ParametricType)
 	}
+	if parameter == nil && b.Captured && s.mem != nil {
+		parameter = s.tables.variables.CapturedType(b.frame.withSource(), b.Name)
+	}
 	if parameter == nil || s.mem == nil {
 		return shape
 	}

@@ -1,6 +1,7 @@
 package variables
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -58,6 +59,43 @@ func capturing(literal *symbols.Func, code machine.Code, entry *godwarf.Tree) Ca
 		return ByAddress
 	}
 	return UnknownCapturing
+}
+
+var literalSuffix = regexp.MustCompile(`(\.(func)?|-range)\d+$`)
+
+// CapturedType returns that of a variable which generic code has captured, with its place in the dictionary, or nil. Only
+// the function that declares the variable has that in its DWARF, and its literals share its dictionary.
+func (f *Finder) CapturedType(frame Frame, name string) *godwarf.ParametricType {
+	if !strings.Contains(frame.Func.Name, "go.shape.") {
+		return nil
+	}
+	begins, declaredOn := frame.Func.DeclLine(), 0
+	for _, source := range frame.Sources[name] {
+		if source.Declared <= begins && begins <= source.Ends || source.Until == begins || source.Declared == declaredOn {
+			return nil // a line does not say which comes first
+		} else if source.IsInScope(begins) {
+			declaredOn = max(declaredOn, source.Declared)
+		}
+	}
+	for function := frame.Func.Name; declaredOn != 0 && literalSuffix.MatchString(function); {
+		function = literalSuffix.ReplaceAllString(function, "")
+		outer := f.table.Func(function)
+		if outer == nil {
+			continue
+		}
+		tree, err := outer.Tree()
+		if err != nil {
+			return nil
+		}
+		for _, entry := range declarations(tree) {
+			if declared, line := declaredAs(entry); declared == name && line == declaredOn {
+				if parameter, ok := typeOf(outer, entry).(*godwarf.ParametricType); ok {
+					return parameter
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // withClosure returns the last instruction before which a function surely has its closure's address in the register that it came in.

@@ -1,0 +1,14 @@
+# What a literal in generic code had captured passed for an `unsafe.Pointer`
+
+Found by a model tester of the clients.
+
+**How it showed.** In a literal in a generic method, a captured `*order` was `unsafe.Pointer(0xc000…)`, in every build. Its address was right, but its fields could not be read, and nothing said why.
+
+**Cause.** The DWARF gives a variable's place in the dictionary of types only in the function that declares it, and not in a literal that captures it.
+
+**Fix.** lull finds that declaration, and takes the place from there. A pointer whose type is still not known says `its true type is optimised away`, as a result does.
+That is so where optimised code has dropped the dictionary, for a local that has moved to the heap, and for one that a range-over-func body declares.
+
+**Cost.** None.
+
+**Test.** `TestWhatAGenericLiteralCapturesHasItsTrueType` in internal/reader/inspect.
