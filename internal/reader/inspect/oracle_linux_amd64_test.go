@@ -247,11 +247,13 @@ func (r *trial) start(t *testing.T) *subject {
 	return x
 }
 
-// arm reports false if the site takes no breakpoint, or that condition.
+// arm reports false if the site takes no breakpoint, or that condition. It returns a location if another line takes it.
 func (r *trial) arm(x *subject, site int, condition string) (*Location, bool) {
 	found, err := x.Resolve(r.Sites[site].Location(r.dir), condition)
-	if err != nil || found.Note != "" {
+	if err != nil {
 		return nil, false
+	} else if found.Note != "" {
+		return found, false
 	}
 	x.Bind(uint32(site+1), found)
 	return found, x.traps.Arm(trap.Breakpoint{ID: uint32(site + 1), Places: found.Places, Mode: trap.Stop}) == nil
@@ -285,8 +287,17 @@ type finding struct {
 func (r *trial) checkValues() {
 	x, hits, findings := r.start(r.T), map[int]int{}, map[int][]finding{}
 	for site := range r.Sites {
-		if r.isComparable(site) {
-			r.arm(x, site, "")
+		if !r.isComparable(site) {
+			continue
+		}
+		found, ok := r.arm(x, site, "")
+		if ok {
+			hits[site] = 0
+		}
+		if found == nil {
+			r.board.add(r.build+": lines armed or moved", verdicts{refused: 1})
+		} else {
+			r.board.add(r.build+": lines armed or moved", verdicts{right: 1})
 		}
 	}
 	r.run(x, func(site int, hit trap.Hit) {

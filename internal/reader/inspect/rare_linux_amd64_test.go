@@ -38,6 +38,7 @@ func TestRareShapesMatchTheirRecord(t *testing.T) {
 		"a folded sum's name passes to its operand":   {7091, "plain"},
 		"a literal is gone with its call":             {7103, "plain"},
 		"the epilogue bears an inlined line":          {8116, "default"},
+		"a kept literal's calls are all gone":         {9304, "default"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -25,7 +25,7 @@ type Build struct {
 	root    string // see moduleRoot
 	digests memo.Map[string, source.Digest]
 	sums    memo.Map[string, string]
-	calls   memo.Map[string, map[string][][2]int] // see callsIn
+	calls   memo.Map[string, places.CallGraph] // see callsIn
 }
 
 // NewBuild takes the file that the build's tables were loaded from.

@@ -3,7 +3,6 @@ package locations
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"strconv"
 	"strings"
@@ -23,22 +22,20 @@ func (f Finder) Sites() places.Finder {
 	}}
 }
 
-// callsIn returns a file's Calls, which it keeps for longer than a digest lasts.
-func (f Finder) callsIn(file string) (calls map[string][][2]int, known bool) {
+// callsIn returns a file's CallGraph, which it keeps for longer than a digest lasts.
+func (f Finder) callsIn(file string) (calls places.CallGraph, known bool) {
 	if calls, known = f.calls.Load(file); known {
-		return calls, calls != nil
+		return calls, calls.Calls != nil
 	}
-	annotations := f.Annotations[f.moduleWith(file)]
-	if noted, ok := annotations.Digest(file); ok || !annotations.IsEmpty() { // a file that is not noted has no code
-		calls = map[string][][2]int{}
-		maps.Copy(calls, noted.Calls)
-	} else {
-		calls = f.Digest(file).Calls
+	if annotations := f.Annotations[f.moduleWith(file)]; annotations.IsEmpty() {
+		calls = f.Digest(file).CallGraph
+	} else if calls = annotations.Calls(file); calls.Calls == nil {
+		calls.Calls = map[string][][2]int{}
 	}
 	if !f.Host.Unasked {
 		f.calls.Store(file, calls)
 	}
-	return calls, calls != nil
+	return calls, calls.Calls != nil
 }
 
 // A Placement is the sites of a location, of which there is at least one.

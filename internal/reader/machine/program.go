@@ -65,6 +65,14 @@ func (p *Program) Callee(call Call) *symbols.Func {
 	return p.table.FuncAt(call.Target)
 }
 
+// FuncValue returns the function whose value an instruction names, or nil.
+func (p *Program) FuncValue(in *Instruction) *symbols.Func {
+	if in.Global == 0 || !in.IsFixed {
+		return nil
+	}
+	return p.table.FuncAt(p.file.PointerAt(in.Global))
+}
+
 // An Outline is what a function has to do with others. It is far smaller than its Code.
 type Outline struct {
 	Calls []Call

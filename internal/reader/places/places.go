@@ -42,8 +42,8 @@ type Source struct {
 type Finder struct {
 	*Build
 	Source func(file string) Source
-	// Calls returns the Calls of a file's Placings, if they are known. It is asked about many files.
-	Calls func(file string) (calls map[string][][2]int, known bool)
+	// Calls returns the CallGraph of a file's Placings, if it is known. It is asked about many files.
+	Calls func(file string) (calls CallGraph, known bool)
 }
 
 // A Site is an address for a trap, with the call that is shown there.

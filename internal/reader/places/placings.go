@@ -31,8 +31,7 @@ type Placings struct {
 	Runs [][]int `json:"runs,omitempty"`
 	// Skippable have a call that a run of the line may leave out, such as one after an &&.
 	Skippable []int `json:"skippable,omitempty"`
-	// Calls has, by the name that is called, the line of each call and that on which its function begins, if it is in one.
-	Calls map[string][][2]int `json:"calls,omitempty"`
+	CallGraph
 }
 
 // Lines are those from one to another of a file.
@@ -101,7 +100,7 @@ func (f *placingFinder) lineOf(at token.Pos) int {
 
 // FindPlacings reads those of a file.
 func FindPlacings(files *token.FileSet, file *ast.File) Placings {
-	f := &placingFinder{Placings{Calls: map[string][][2]int{}}, files, map[int]token.Pos{}}
+	f := &placingFinder{Placings{CallGraph: newCallGraph()}, files, map[int]token.Pos{}}
 	for node := range ast.Preorder(file) {
 		if _, isStatement := node.(ast.Stmt); isStatement && !isNode[*ast.BlockStmt](node) && !f.begun[f.lineOf(node.Pos())].IsValid() {
 			f.begun[f.lineOf(node.Pos())] = node.Pos()
@@ -174,6 +173,15 @@ func (f *placingFinder) note(node ast.Node, around []ast.Node) {
 	case *ast.CallExpr:
 		f.noteCall(node, around)
 		f.noteSkippable(node, around)
+		f.noteValues(node.Args, around)
+	case *ast.Ident:
+		f.noteBound(node, around)
+	case *ast.AssignStmt:
+		f.noteValues(node.Rhs, around)
+	case *ast.ValueSpec:
+		f.noteValues(node.Values, around)
+	case *ast.ReturnStmt:
+		f.noteValues(node.Results, around)
 	}
 }
 
@@ -272,32 +280,6 @@ func mayLeave(statement ast.Stmt) (leaves bool) {
 		return !leaves && !isNode[*ast.FuncLit](node)
 	})
 	return leaves
-}
-
-func (f *placingFinder) noteCall(call *ast.CallExpr, around []ast.Node) {
-	callee := ast.Unparen(call.Fun)
-	switch instance := callee.(type) {
-	case *ast.IndexExpr:
-		callee = instance.X
-	case *ast.IndexListExpr:
-		callee = instance.X
-	}
-	name, _ := callee.(*ast.Ident)
-	if selector, ok := callee.(*ast.SelectorExpr); ok {
-		name = selector.Sel
-	} else if name == nil || name.Obj == nil && types.Universe.Lookup(name.Name) != nil {
-		return
-	}
-	if parent := around[len(around)-1]; isNode[*ast.GoStmt](parent) || isNode[*ast.DeferStmt](parent) {
-		return // the call is made by a wrapper
-	}
-	begins := 0
-	for _, outer := range around {
-		if isNode[*ast.FuncLit](outer) || isNode[*ast.FuncDecl](outer) {
-			begins = f.lineOf(outer.Pos())
-		}
-	}
-	f.Calls[name.Name] = append(f.Calls[name.Name], [2]int{f.lineOf(call.Lparen), begins})
 }
 
 // noteSkippable takes a call.

@@ -5,6 +5,7 @@ import (
 	"debug/dwarf"
 	"fmt"
 	"go/token"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -25,11 +26,15 @@ type callCheck struct {
 	Finder
 	module *symbols.Module
 	seen   map[dwarf.Offset]bool // by origin
+	// lost is the file of the use that mayHaveRun began with, while that follows its callers.
+	lost string
+	// followed has each caller with no code, by lost, its folder and its name.
+	followed map[[3]string]bool
 }
 
 // checkCalls fails if calls of a site's function may have vanished.
 func (f Finder) checkCalls(at Site) error {
-	return callCheck{f, at.Func.Unit.Module, map[dwarf.Offset]bool{}}.function(at.File, at.Func)
+	return callCheck{f, at.Func.Unit.Module, map[dwarf.Offset]bool{}, "", map[[3]string]bool{}}.function(at.File, at.Func)
 }
 
 // isInVanishingLiteral reports whether a site is in an inlined literal or loop body that makes no call,
@@ -43,7 +48,7 @@ func (f Finder) isInVanishingLiteral(at Site) bool {
 		}
 		from := instance.Inlined
 		calls, _ := f.Calls(from.File)
-		for _, namesakes := range calls {
+		for _, namesakes := range calls.Calls {
 			own := slices.IndexFunc(namesakes, func(call [2]int) bool { return call[0] == from.Line })
 			if own >= 0 && slices.ContainsFunc(namesakes, func(call [2]int) bool {
 				if call[1] != namesakes[own][1] {
@@ -64,22 +69,21 @@ func (f callCheck) function(file string, instance *symbols.Func) (err error) {
 	if f.seen[instance.Origin] || !instance.Unit.Optimised || !f.mayVanish(instance) {
 		return nil
 	}
-	f.seen[instance.Origin] = true
+	f.seen[instance.Origin], f.lost = true, ""
+	if IsLiteral(instance) {
+		return f.bound(file, instance.DeclLine())
+	}
 	if wrapper := f.emptiedWrapper(instance.Name); wrapper != "" {
 		return &inexactError{"has left no code for its call in " + wrapper}
 	}
 	base, inlined := symbols.BaseName(instance.Name), f.module.IsInlined(instance.Origin)
-	isMethod := symbols.ReceiverName(instance.Compiled().Name) != ""
-	for _, other := range f.Table.Files() {
-		near := path.Dir(other) == path.Dir(file)
-		if path.Ext(other) != ".go" || !near && (!token.IsExported(base) || !f.mayUse(other, file)) {
-			continue
-		}
+	isMethod, receiver := symbols.ReceiverName(instance.Compiled().Name) != "", strings.Trim(symbols.ReceiverName(instance.Name), "(*)")
+	for _, other := range f.possibleUsers(file, base) {
 		calls, known := f.Calls(other)
-		if !known && (inlined || isMethod) && (near || !f.Libraries.Contains(other)) && !generatedByTools.MatchString(other) {
-			return &inexactError{"only calculates, and its host lacks the source that would show whether all of its calls are still there"}
+		if !known && (inlined || isMethod) && f.needsSource(other, file) {
+			return errCallsUnknown
 		}
-		for _, call := range calls[base] {
+		for _, call := range calls.Calls[base] {
 			var callers []*symbols.Func
 			if !inlined {
 				callers = f.callersAt(other, call[0], instance.Name)
@@ -95,8 +99,66 @@ func (f callCheck) function(file string, instance *symbols.Func) (err error) {
 				return err
 			}
 		}
+		if err == nil {
+			err = f.values(other, file, receiver, base, calls)
+		}
+		if err != nil && inlined {
+			return err
+		}
 	}
 	return err
+}
+
+var errCallsUnknown = &inexactError{"only calculates, and its host lacks the source that would show whether all of its calls are still there"}
+
+// possibleUsers returns the files that may call a name that one declares.
+func (f callCheck) possibleUsers(file, name string) []string {
+	return slices.DeleteFunc(slices.Clone(f.Table.Files()), func(other string) bool {
+		return path.Ext(other) != ".go" || path.Dir(other) != path.Dir(file) && (!token.IsExported(name) || !f.mayUse(other, file))
+	})
+}
+
+// needsSource reports whether a check of a file's function cannot do without the calls of one of its possibleUsers.
+func (f callCheck) needsSource(user, file string) bool {
+	return (path.Dir(user) == path.Dir(file) || !f.Libraries.Contains(user)) && !generatedByTools.MatchString(user)
+}
+
+// mayHaveRun takes a use whose function has no code on any line. The binary does not show whether that is
+// never called or has vanished wherever it is, so its own uses are looked for.
+func (f callCheck) mayHaveRun(file string, line int, calls CallGraph) bool {
+	declared, first, ok := calls.declarationAround(line)
+	if !ok || declared == "" {
+		return !ok
+	}
+	receiver, name, isMethod := strings.Cut(declared, ".")
+	if !isMethod {
+		receiver, name = "", declared
+	}
+	if slices.ContainsFunc(f.Table.Funcs(), func(fn *symbols.Func) bool {
+		return strings.Contains(fn.Name, name) && symbols.BaseName(fn.Name) == name && fn.Unit.Module == f.module && !fn.Wrapper && fn.DeclLine() == first
+	}) {
+		return true
+	}
+	f.lost = cmp.Or(f.lost, file)
+	key := [3]string{f.lost, path.Dir(file), declared}
+	if f.followed[key] {
+		return false
+	}
+	f.followed[key] = true
+	if f.emptiedWrapper(name) != "" {
+		return true
+	}
+	for _, other := range f.possibleUsers(file, name) {
+		if !f.module.MayInline(f.lost, other) {
+			continue
+		}
+		calls, known := f.Calls(other)
+		if !known && f.needsSource(other, file) || f.values(other, file, receiver, name, calls) != nil ||
+			slices.ContainsFunc(calls.Calls[name], func(call [2]int) bool { return f.call(other, call, name, calls) != nil }) {
+			return true
+		}
+	}
+	return false
 }
 
 // callersAt returns the functions with code on a line that call one of some name.
@@ -135,16 +197,53 @@ func (b *Build) mayUse(user, file string) bool {
 }
 
 // call looks for a line's calls of a name, in each copy of the function that they are in.
-func (f callCheck) call(file string, call [2]int, callee string, calls map[string][][2]int) error {
-	line, begins := call[0], call[1]
-	var wanted callCount
-	for name, list := range calls {
-		for _, other := range list {
-			if other == call {
-				wanted.add(name == callee)
+func (f callCheck) call(file string, call [2]int, callee string, calls CallGraph) error {
+	wanted := calls.count(call, callee)
+	return f.use(file, call, calls, func(fn *Function, instance *symbols.Func) bool {
+		// A call through an interface has no name, and counts if no other is missing.
+		found, unnamed := fn.countCalls(instance, call[0], callee)
+		return found.named >= wanted.named || found.named+unnamed >= wanted.named && found.all >= wanted.all
+	})
+}
+
+// values looks for a user's uses as a value of a function that some file declares. Where the code neither
+// makes that value nor calls the function, the compiler has inlined its calls, and nothing says how many.
+func (f callCheck) values(user, file, receiver, name string, calls CallGraph) error {
+	for _, owner := range slices.Sorted(maps.Keys(calls.Values[name])) {
+		if owner != receiver && (receiver != "" || path.Dir(user) == path.Dir(file)) {
+			continue
+		}
+		for _, value := range calls.Values[name][owner] {
+			if err := f.use(user, value, calls, func(fn *Function, _ *symbols.Func) bool {
+				return slices.ContainsFunc(fn.Code, func(in machine.Instruction) bool {
+					made := f.Machine.FuncValue(&in)
+					return made != nil && symbols.BaseName(made.Name) == name || in.Callee != "" && symbols.BaseName(in.Callee) == name
+				})
+			}); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
+}
+
+// bound looks for the uses of the variable that a literal is declared with. The literal may have code, for that variable, which never runs.
+func (f callCheck) bound(file string, literal int) error {
+	calls, _ := f.Calls(file)
+	for _, use := range calls.Bound[literal] {
+		if err := f.use(file, use, calls, func(fn *Function, instance *symbols.Func) bool {
+			found, _ := fn.countCalls(instance, use[0], "")
+			return found.all >= max(calls.count(use, "").all, 1)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// use fails unless it is there in each copy of its function.
+func (f callCheck) use(file string, use [2]int, calls CallGraph, isThere func(*Function, *symbols.Func) bool) error {
+	line, begins := use[0], use[1]
 	vanished := &inexactError{fmt.Sprintf("has left no code for its call at %s:%d", path.Base(file), line)}
 	holders := f.functionsOn(f.module, file, line)
 	for on := cmp.Or(begins, line); on < line; on++ {
@@ -168,19 +267,18 @@ func (f callCheck) call(file string, call [2]int, callee string, calls map[strin
 	if begins == 0 && len(holders) == 0 { // the value of a global, which the compiler has worked out itself
 		return vanished
 	}
+	hasCode := begins == 0
 	for _, compiled := range holders {
 		fn := f.Function(compiled)
 		if fn == nil {
 			return errUndecoded
 		}
 		for _, instance := range append([]*symbols.Func{compiled}, compiled.Inlines()...) {
-			if begins == 0 && instance != compiled || begins != 0 && (instance.Wrapper || instance.DeclLine() != begins) {
+			if begins == 0 && instance != compiled || begins != 0 && (instance.Wrapper || instance.DeclLine() != begins || cmp.Or(instance.File(), file) != file) {
 				continue
 			}
-			isGone = false
-			// A call through an interface has no name, and counts if no other is missing.
-			found, unnamed := fn.countCalls(instance, line, callee)
-			if found.named < wanted.named && (found.named+unnamed < wanted.named || found.all < wanted.all) {
+			isGone, hasCode = false, true
+			if !isThere(fn, instance) {
 				return vanished
 			}
 			if err := f.function(file, instance); err != nil {
@@ -188,7 +286,7 @@ func (f callCheck) call(file string, call [2]int, callee string, calls map[strin
 			}
 		}
 	}
-	if isGone {
+	if isGone || !hasCode && f.mayHaveRun(file, line, calls) {
 		return vanished
 	}
 	return nil
@@ -206,7 +304,7 @@ func (t *callCount) add(named bool) {
 // mayVanish reports whether a function could be inlined with no trace.
 func (f callCheck) mayVanish(instance *symbols.Func) bool {
 	fn := f.Function(instance.Compiled())
-	if fn == nil || IsLoopBody(instance) || IsLiteral(instance) {
+	if fn == nil || IsLoopBody(instance) {
 		return false
 	}
 	c := fn.copyOf(instance, "", wholeCopy)

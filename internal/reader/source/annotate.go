@@ -55,7 +55,7 @@ func (c Compiled) Annotate(binary string) error {
 	if err != nil {
 		return err
 	}
-	a := &annotator{compiled: c, texts: map[string]string{}, cache: openAnnotationCache(), entries: map[string]packed{}}
+	a := &annotator{compiled: c, sources: sources, texts: map[string]string{}, cache: openAnnotationCache(), entries: map[string]packed{}}
 	for texts := range maps.Values(c) {
 		maps.Copy(a.texts, texts)
 	}
@@ -83,7 +83,8 @@ func (c Compiled) Annotate(binary string) error {
 // An annotator gathers the annotations of one program.
 type annotator struct {
 	compiled Compiled
-	texts    map[string]string // those of all its packages
+	sources  map[string]sourceFile // its files that have code
+	texts    map[string]string     // those of all its packages
 	cache    annotationCache
 
 	mu      sync.Mutex // guards entries

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/places"
 )
 
 // Annotations are what Annotate appended to an executable or a plugin. They are safe for concurrent use.
@@ -24,6 +25,14 @@ func (a Annotations) IsEmpty() bool { return a.archive == nil }
 func (a Annotations) Digest(file string) (found Digest, ok bool) {
 	ok = a.read(annotationName(file), &found)
 	return found, ok
+}
+
+// Calls returns those of a file, whether or not it has code.
+func (a Annotations) Calls(file string) (found places.CallGraph) {
+	if !a.read(annotationName(file), &found) {
+		a.read(callsEntry(file), &found)
+	}
+	return found
 }
 
 // PackageNames returns the name of each package by its path, if they were listed.

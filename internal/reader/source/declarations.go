@@ -20,6 +20,7 @@ import (
 
 	"lull.example/lull/internal/base/goparse"
 	"lull.example/lull/internal/reader/expr"
+	"lull.example/lull/internal/reader/places"
 )
 
 // packageList is the annotation that has the name of each package, by its path.
@@ -34,6 +35,15 @@ type listedPackage struct {
 	Module                *struct{ Path, Version string }
 
 	linkedAs string // the import path that the linker knows, which for a program is not main
+	folder   string // as the program names it
+}
+
+// trimmedFolder is what -trimpath makes of Dir.
+func (p listedPackage) trimmedFolder() string {
+	if p.Module == nil || p.Module.Version == "" {
+		return p.linkedAs
+	}
+	return p.Module.Path + "@" + p.Module.Version + strings.TrimPrefix(p.linkedAs, p.Module.Path)
 }
 
 // describePackages adds the annotations that say what a program's packages declare: their constants, aliases and getters.
@@ -88,6 +98,7 @@ func (a *annotator) describePackage(listed listedPackage) {
 	texts := make([]string, len(names))
 	for i, name := range names {
 		texts[i] = byName[name]
+		a.describeCalls(path.Join(listed.folder, name), texts[i])
 	}
 	entry, err := a.cache.get("package", texts, func() ([]byte, error) {
 		files := []expr.File{}
@@ -107,6 +118,24 @@ func (a *annotator) describePackage(listed listedPackage) {
 		return
 	}
 	a.add(packageEntry(listed.ImportPath), entry)
+}
+
+func callsEntry(file string) string { return path.Join("calls", file) }
+
+// describeCalls keeps those of a file that has no code, and so no digest. Its functions may have been inlined to nothing.
+func (a *annotator) describeCalls(name, text string) {
+	if _, hasCode := a.sources[name]; hasCode {
+		return
+	}
+	entry, _ := a.cache.get("calls", []string{text}, func() ([]byte, error) {
+		var calls places.CallGraph
+		files := token.NewFileSet()
+		if parsed, err := goparse.File(files, "", text, 0); err == nil { // describePackage warns of the others
+			calls = places.FindPlacings(files, parsed).CallGraph
+		}
+		return json.Marshal(calls)
+	})
+	a.add(callsEntry(name), entry)
 }
 
 // inFolder leaves alone the generated main of a test, whose name is whole.
@@ -157,6 +186,9 @@ func listPackages(info *buildinfo.BuildInfo, mainFiles []string) (map[string]lis
 		name, _, forTest := strings.Cut(listed.ImportPath, " ")
 		if listed.linkedAs = name; name == info.Path {
 			name = "main"
+		}
+		if listed.folder = filepath.ToSlash(listed.Dir); slices.Contains(info.Settings, debug.BuildSetting{Key: "-trimpath", Value: "true"}) {
+			listed.folder = listed.trimmedFolder()
 		}
 		if _, known := list[name]; !known || forTest {
 			listed.ImportPath = name

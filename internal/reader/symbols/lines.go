@@ -128,6 +128,11 @@ func (m *Module) RowsIn(file string) map[int][]Row {
 // HasFile reports whether any of the module was compiled from a file.
 func (m *Module) HasFile(file string) bool { return len(m.unitsWith(file)) > 0 }
 
+// MayInline reports whether some unit has seen both files. One has if it has inlined a function of either into the other, even to nothing.
+func (m *Module) MayInline(file, other string) bool {
+	return slices.ContainsFunc(m.unitsWith(file), func(unit *Unit) bool { return slices.Contains(unit.files(), other) })
+}
+
 func (m *Module) unitsWith(file string) []*Unit {
 	return m.unitsByFile.Get(file, func() (units []*Unit) {
 		for _, unit := range m.units {
