@@ -3,14 +3,10 @@
 package stepping
 
 import (
-	"context"
-	"errors"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"lull.example/lull/e2e/rig"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 // stopOrder stops a request that waits for more passes of a consumer than a reader could look at within a step's limit.
@@ -24,7 +20,7 @@ func stopOrder(t *testing.T, kind string) (walk, <-chan string) {
 }
 
 func TestUntilOutlastsConsumersOfNoRequest(t *testing.T) {
-	for _, kind := range []string{"bare", "background", "service", "interface", "custom", "request"} {
+	for _, kind := range []string{"bare", "background", "service", "interface", "custom", "request", "framed", "exchange", "holder", "boxed", "http"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			w, answer := stopOrder(t, kind)
@@ -33,17 +29,4 @@ func TestUntilOutlastsConsumersOfNoRequest(t *testing.T) {
 			w.finish(answer, "stored")
 		})
 	}
-}
-
-// The step would fail only after a minute. With the other kinds of context it takes about a second.
-func TestUntilOutlastsConsumersWithAFrameworksContext(t *testing.T) {
-	t.Parallel()
-	w, _ := stopOrder(t, "framed")
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	_, err := w.Run(ctx, "until", "front", w.place("store"))
-	if err != nil && ctx.Err() != nil {
-		err = errors.New("the step is still behind the consumer's passes after 8 s")
-	}
-	knownbug.Expect(t, "until-starved-by-custom-contexts", err)
 }

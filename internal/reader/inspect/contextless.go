@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"cmp"
+	"errors"
 	"go/types"
 	"slices"
 	"unsafe"
@@ -50,7 +51,7 @@ func (st *still) contextless(isOther requestTest) *cond.Expr {
 // plainVariable returns a condition that a variable has no context but one like that which it has now,
 // or else nil. The CFA of its frame lies some bytes above the stack pointer.
 func (st *still) plainVariable(s *scope, b *binding, above uint64, isOther requestTest) *cond.Expr {
-	if _, isGeneric := b.Declared.(*godwarf.ParametricType); isGeneric || !isInterfaceType(b.Type) {
+	if _, isGeneric := b.Declared.(*godwarf.ParametricType); isGeneric {
 		return nil
 	}
 	imagined := binding{Variable: b.Variable, frame: &frame{Frame: stack.Frame{CFA: stack.ImaginedSP + above}}}
@@ -63,18 +64,22 @@ func (st *still) plainVariable(s *scope, b *binding, above uint64, isOther reque
 		word = func(offset int64) (*cond.Expr, error) { return cond.Load(cond.Offset(pointer, offset), wordSize), nil }
 		table = cond.Load(pointer, wordSize)
 	}
-	if !isContext(b) {
-		sameType, inner := st.sameDynamicType(s.valueOf(b), table)
-		if inner.Type != nil && mayHoldRequest(inner.Type, maxPlainDepth) {
-			return nil
-		}
+	search := plainSearch{st, isOther}
+	if !isInterfaceType(b.Type) {
+		return search.pointer(s.valueOf(b), table, maxPlainParents)
+	}
+	sameType, inner := st.sameDynamicType(s.valueOf(b), table)
+	if inner.Type == nil || !isContext(b) && !mayHoldRequest(inner.Type, maxPlainDepth) {
 		return sameType
 	}
 	data, err := word(wordSize)
 	if err != nil {
 		return nil
 	}
-	return st.plainContext(s.valueOf(b), table, data, maxPlainParents, isOther)
+	if !isContext(b) {
+		return allOf(sameType, search.pointer(inner, data, maxPlainParents))
+	}
+	return search.context(s.valueOf(b), table, data, maxPlainParents)
 }
 
 const maxPlainDepth, maxPlainParents = 8, 16
@@ -113,10 +118,16 @@ func mayHoldRequest(typ types.Type, depth int) bool {
 	return false
 }
 
-// plainContext returns a condition that two words are a context of the same types as one, and of no request but some other.
-// It is nil unless each of those types begins with its parent and holds no further context, as the standard library's do.
-func (st *still) plainContext(v expr.Value, table, data *cond.Expr, parents int, isOther requestTest) *cond.Expr {
-	sameType, v := st.sameDynamicType(v, table)
+// A plainSearch goes where a contextSearch may. It writes a condition that a value is made of the same types as
+// the one that it is given, and leads to no request but some other. That is nil if it cannot be written.
+type plainSearch struct {
+	*still
+	isOther requestTest
+}
+
+// context takes the two words of one.
+func (s plainSearch) context(v expr.Value, table, data *cond.Expr, parents int) *cond.Expr {
+	sameType, v := s.sameDynamicType(v, table)
 	if v.Type == nil {
 		return sameType
 	}
@@ -128,24 +139,109 @@ func (st *still) plainContext(v expr.Value, table, data *cond.Expr, parents int,
 		if v, err = v.Deref(); err != nil {
 			return nil
 		}
+	} else if v.Size() == wordSize { // the data word may be the value itself
+		return nil
 	}
 	if hasCarrier(v.Type) {
-		const requestAt = 2*wordSize + int64(unsafe.Offsetof(abi.LullCarrier{}.Request))
-		return cond.And(sameType, isOther(cond.Load(cond.Offset(data, requestAt), wordSize)))
+		return cond.And(sameType, s.isOther(wordAt(data, requestAt)))
 	}
-	parent, ok := onlyParent(v)
-	if !ok || parents == 0 {
-		return nil
+	return allOf(sameType, let(data, func(data *cond.Expr) *cond.Expr {
+		if beginsWithContext(v.Type) {
+			return s.fields(v, data, parents)
+		}
+		return allOf(s.untyped(data, maxUntyped), s.fields(v, data, parents))
+	}))
+}
+
+const requestAt = 2*wordSize + int64(unsafe.Offsetof(abi.LullCarrier{}.Request))
+
+// maxUntyped is enough to go by an http.ResponseWriter and its request, to a word that is no address.
+const maxUntyped = 4
+
+// untyped is the walk of token.RequestIn, which takes the second word of any context for its parent.
+func (s plainSearch) untyped(node *cond.Expr, left int) *cond.Expr {
+	if left == 0 {
+		return cond.Not(node)
 	}
-	var plain *cond.Expr
-	inParent := cond.Let(data, func(data *cond.Expr) *cond.Expr {
-		plain = st.plainContext(parent, cond.Load(data, wordSize), cond.Load(cond.Offset(data, wordSize), wordSize), parents-1, isOther)
-		return cmp.Or(plain, cond.Const(0))
+	return cond.Let(node, func(node *cond.Expr) *cond.Expr {
+		request := wordAt(node, requestAt)
+		isCarrier := cond.Equal(cond.BitXor(wordAt(node, 2*wordSize), request), cond.Const(abi.LullSeal))
+		onward := cond.If(isCarrier, s.isOther(request), s.untyped(wordAt(node, wordSize), left-1))
+		return cond.Or(cond.Not(node), cond.Try(onward, cond.Const(1)))
 	})
-	if plain == nil {
+}
+
+// fields takes the address of a value, which need not be a struct.
+func (s plainSearch) fields(v expr.Value, addr *cond.Expr, parents int) *cond.Expr {
+	holder, isStruct := v.Type.Underlying().(*types.Struct)
+	if parents == 0 {
 		return nil
 	}
-	return cond.And(sameType, inParent)
+	var each []*cond.Expr
+	for i := 0; isStruct && i < holder.NumFields(); i++ {
+		if !mayLeadToContext(holder.Field(i)) {
+			continue
+		}
+		field := v.Field(i)
+		offset := int64(field.Addr - v.Addr)
+		switch field.Type.Underlying().(type) {
+		case *types.Interface:
+			each = append(each, s.context(field, wordAt(addr, offset), wordAt(addr, offset+wordSize), parents-1))
+		case *types.Pointer:
+			each = append(each, s.pointer(field, wordAt(addr, offset), parents-1))
+		default:
+			each = append(each, s.fields(field, cond.Offset(addr, offset), parents))
+		}
+		if each[len(each)-1] == nil {
+			return nil
+		}
+	}
+	return allOf(each...)
+}
+
+// pointer takes one to an HTTP request, or to what may hold one or a context.
+func (s plainSearch) pointer(v expr.Value, word *cond.Expr, parents int) *cond.Expr {
+	if _, isPointer := v.Type.Underlying().(*types.Pointer); !isPointer {
+		return nil
+	}
+	target, err := v.Deref()
+	if errors.Is(err, expr.ErrNilPointer) {
+		return cond.Not(word)
+	} else if err != nil {
+		return nil
+	}
+	return let(word, func(addr *cond.Expr) *cond.Expr { return s.fields(target, addr, parents) })
+}
+
+func wordAt(addr *cond.Expr, offset int64) *cond.Expr {
+	return cond.Load(cond.Offset(addr, offset), wordSize)
+}
+
+// let is cond.Let, and is nil if its body is.
+func let(x *cond.Expr, body func(*cond.Expr) *cond.Expr) *cond.Expr {
+	var inner *cond.Expr
+	bound := cond.Let(x, func(x *cond.Expr) *cond.Expr {
+		inner = body(x)
+		return cmp.Or(inner, cond.Const(0))
+	})
+	if inner == nil {
+		return nil
+	}
+	return bound
+}
+
+// allOf is nil if any of them is.
+func allOf(conditions ...*cond.Expr) *cond.Expr {
+	if slices.Contains(conditions, nil) {
+		return nil
+	} else if len(conditions) == 0 {
+		return cond.Const(1)
+	}
+	all := conditions[0]
+	for _, next := range conditions[1:] {
+		all = cond.And(all, next)
+	}
+	return all
 }
 
 // hasCarrier reports whether a context is the one that the hooks give a request.
@@ -154,16 +250,14 @@ func hasCarrier(typ types.Type) bool {
 	return ok && holder.NumFields() == 2 && types.TypeString(holder.Field(1).Type(), nil) == "runtime.LullCarrier"
 }
 
-// onlyParent returns the context with which a struct begins, if a contextSearch could find no other in it.
-func onlyParent(v expr.Value) (expr.Value, bool) {
-	holder, ok := v.Type.Underlying().(*types.Struct)
-	if !ok || holder.NumFields() == 0 || slices.ContainsFunc(slices.Collect(holder.Fields())[1:], mayLeadToContext) {
-		return expr.Value{}, false
+// beginsWithContext reports whether the second word of a struct is that of a context which fields looks into.
+func beginsWithContext(typ types.Type) bool {
+	holder, ok := typ.Underlying().(*types.Struct)
+	if !ok || holder.NumFields() == 0 {
+		return false
 	}
-	if types.TypeString(holder.Field(0).Type(), nil) == contextType {
-		return v.Field(0), true
-	}
-	return onlyParent(v.Field(0))
+	first := holder.Field(0)
+	return types.TypeString(first.Type(), nil) == contextType || first.Embedded() && beginsWithContext(first.Type())
 }
 
 // mayLeadToContext reports whether a contextSearch could find one through a field of a context.
