@@ -25,16 +25,24 @@ var generatedByTools = regexp.MustCompile(`(^|/)(_cgo_\w+|_testmain)\.go$`)
 type callCheck struct {
 	Finder
 	module *symbols.Module
-	seen   map[dwarf.Offset]bool // by origin
+	seen   map[seenFunction]bool
 	// lost is the file of the use that mayHaveRun began with, while that follows its callers.
 	lost string
 	// followed has each caller with no code, by lost, its folder and its name.
 	followed map[[3]string]bool
 }
 
+type seenFunction struct {
+	lost   string
+	origin dwarf.Offset
+}
+
+// mayHaveLost rules out a function that cannot have inlined the use which is being followed.
+func (f callCheck) mayHaveLost(fn *symbols.Func) bool { return f.lost == "" || fn.Unit.HasSeen(f.lost) }
+
 // checkCalls fails if calls of a site's function may have vanished.
 func (f Finder) checkCalls(at Site) error {
-	return callCheck{f, at.Func.Unit.Module, map[dwarf.Offset]bool{}, "", map[[3]string]bool{}}.function(at.File, at.Func)
+	return callCheck{f, at.Func.Unit.Module, map[seenFunction]bool{}, "", map[[3]string]bool{}}.function(at.File, at.Func)
 }
 
 // isInVanishingLiteral reports whether a site is in an inlined literal or loop body that makes no call,
@@ -66,10 +74,11 @@ func (f Finder) isInVanishingLiteral(at Site) bool {
 
 // function takes any copy of one.
 func (f callCheck) function(file string, instance *symbols.Func) (err error) {
-	if f.seen[instance.Origin] || !instance.Unit.Optimised || !f.mayVanish(instance) {
+	key := seenFunction{f.lost, instance.Origin}
+	if f.seen[key] || !instance.Unit.Optimised || !f.mayVanish(instance) {
 		return nil
 	}
-	f.seen[instance.Origin], f.lost = true, ""
+	f.seen[key] = true
 	if IsLiteral(instance) {
 		return f.bound(file, instance.DeclLine())
 	}
@@ -181,7 +190,7 @@ func (f callCheck) emptiedWrapper(method string) string {
 		if wrapped := plain.Replace(wrapper.Name); wrapped != plain.Replace(method) && f.Table.Func(wrapped) != nil {
 			continue
 		}
-		if len(wrapper.Inlines()) == 0 && !slices.ContainsFunc(f.Machine.Code(wrapper), func(in machine.Instruction) bool {
+		if f.mayHaveLost(wrapper) && len(wrapper.Inlines()) == 0 && !slices.ContainsFunc(f.Machine.Code(wrapper), func(in machine.Instruction) bool {
 			return lasts(&in) || in.Transfer.IsTail && in.Callee == "" || symbols.BaseName(in.Callee) == base
 		}) {
 			return symbols.DisplayName(wrapper.Name)
@@ -278,7 +287,7 @@ func (f callCheck) use(file string, use [2]int, calls CallGraph, isThere func(*F
 				continue
 			}
 			isGone, hasCode = false, true
-			if !isThere(fn, instance) {
+			if f.mayHaveLost(compiled) && !isThere(fn, instance) {
 				return vanished
 			}
 			if err := f.function(file, instance); err != nil {

@@ -128,7 +128,10 @@ func (m *Module) RowsIn(file string) map[int][]Row {
 // HasFile reports whether any of the module was compiled from a file.
 func (m *Module) HasFile(file string) bool { return len(m.unitsWith(file)) > 0 }
 
-// MayInline reports whether some unit has seen both files. One has if it has inlined a function of either into the other, even to nothing.
+// HasSeen reports whether the unit lists a file. It does if it has inlined a function from there, even to nothing.
+func (u *Unit) HasSeen(file string) bool { return slices.Contains(u.Module.unitsWith(file), u) }
+
+// MayInline reports whether some unit has seen both files.
 func (m *Module) MayInline(file, other string) bool {
 	return slices.ContainsFunc(m.unitsWith(file), func(unit *Unit) bool { return slices.Contains(unit.files(), other) })
 }
