@@ -15,11 +15,11 @@ In the default build, a line of a literal had no hits for 2 runs.
 **Fix.** A build keeps the name of each caller, the uses of functions as values and of such variables, and the calls of files with no code. The check follows the uses of a caller that has no code,
 until it finds one in code that runs, or none. If it finds one, or a use of a value or a literal has left nothing, the breakpoint moves or is refused.
 
-**Tried.** Taking every caller with no code for one that has vanished also refuses each small function that the program's own dead code calls.
+**Tried.** Taking every caller with no code for one that has vanished also refuses each small function that dead code calls. So did following callers through a library's dead code to any depth:
+uses are matched by name, and those led from `sort.IntSlice.Less` to nearly every package. Both refused 64 of the 966 lines that run in three standard packages.
 
-**Cost.** Of 966 lines that run in three standard packages, 64 are refused, against 58. Of 106 functions, 17 against 13. Uses are matched by name, so dead code with a common name can still cause a refusal.
-A program that an earlier `lull build` made lacks the names, so there each such caller causes one.
+**Cost.** Of those lines, 58 are refused, as before. A program that an earlier `lull build` made lacks the callers' names, so there each caller with no code causes a refusal.
 
-**Left.** If a function's value is both kept and inlined to nothing, from one use, that is not seen.
+**Left.** A caller with no code is not followed on through a library's function that has none either. And if one use both keeps a function's value and has it inlined to nothing, that is not seen.
 
 **Test.** `TestALineMissesNoHitToACallerThatHasVanished`, `TestACallerThatHasVanishedIsToldFromADeadOne` and `TestRareShapesMatchTheirRecord` in internal/reader/inspect.

@@ -26,7 +26,7 @@ type callCheck struct {
 	Finder
 	module *symbols.Module
 	seen   map[seenFunction]bool
-	// lost is the file of the use that mayHaveRun began with, while that follows its callers.
+	// lost is the file of the use that lostCaller began with, while that follows its callers.
 	lost string
 	// followed has each caller with no code, by lost, its folder and its name.
 	followed map[[3]string]bool
@@ -132,42 +132,54 @@ func (f callCheck) needsSource(user, file string) bool {
 	return (path.Dir(user) == path.Dir(file) || !f.Libraries.Contains(user)) && !generatedByTools.MatchString(user)
 }
 
-// mayHaveRun takes a use whose function has no code on any line. The binary does not show whether that is
-// never called or has vanished wherever it is, so its own uses are looked for.
-func (f callCheck) mayHaveRun(file string, line int, calls CallGraph) bool {
+// lostCaller takes a use whose function has no code on any line, and the error to give if that may have run. The binary
+// does not show whether it is never called or has vanished wherever it is, so its own uses are looked for.
+func (f callCheck) lostCaller(file string, line int, calls CallGraph, vanished error) error {
 	declared, first, ok := calls.declarationAround(line)
-	if !ok || declared == "" {
-		return !ok
+	if !ok {
+		return vanished
+	}
+	// Libraries have so much dead code that its names lead everywhere.
+	if declared == "" || f.lost != "" && f.Libraries.Contains(file) {
+		return nil
 	}
 	receiver, name, isMethod := strings.Cut(declared, ".")
 	if !isMethod {
 		receiver, name = "", declared
 	}
+	f.lost = cmp.Or(f.lost, file)
 	if slices.ContainsFunc(f.Table.Funcs(), func(fn *symbols.Func) bool {
 		return strings.Contains(fn.Name, name) && symbols.BaseName(fn.Name) == name && fn.Unit.Module == f.module && !fn.Wrapper && fn.DeclLine() == first
 	}) {
-		return true
+		return vanished
 	}
-	f.lost = cmp.Or(f.lost, file)
 	key := [3]string{f.lost, path.Dir(file), declared}
 	if f.followed[key] {
-		return false
+		return nil
 	}
 	f.followed[key] = true
 	if f.emptiedWrapper(name) != "" {
-		return true
+		return vanished
 	}
 	for _, other := range f.possibleUsers(file, name) {
 		if !f.module.MayInline(f.lost, other) {
 			continue
 		}
 		calls, known := f.Calls(other)
-		if !known && f.needsSource(other, file) || f.values(other, file, receiver, name, calls) != nil ||
-			slices.ContainsFunc(calls.Calls[name], func(call [2]int) bool { return f.call(other, call, name, calls) != nil }) {
-			return true
+		if !known && f.needsSource(other, file) {
+			return errCallsUnknown
+		}
+		err := f.values(other, file, receiver, name, calls)
+		for _, call := range calls.Calls[name] {
+			if err == nil {
+				err = f.call(other, call, name, calls)
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return false
+	return nil
 }
 
 // callersAt returns the functions with code on a line that call one of some name.
@@ -295,8 +307,10 @@ func (f callCheck) use(file string, use [2]int, calls CallGraph, isThere func(*F
 			}
 		}
 	}
-	if isGone || !hasCode && f.mayHaveRun(file, line, calls) {
+	if isGone {
 		return vanished
+	} else if !hasCode {
+		return f.lostCaller(file, line, calls, vanished)
 	}
 	return nil
 }
