@@ -41,7 +41,6 @@ func TestACallerThatHasVanishedIsToldFromADeadOne(t *testing.T) {
 		t.Run(build, func(t *testing.T) {
 			r := &trial{T: t, build: build, dir: t.TempDir()}
 			must.Succeed(t, os.CopyFS(r.dir, os.DirFS("testdata/vanished")))
-			must.Succeed(t, written("vanished").Write(r.dir))
 			r.compile()
 			for _, method := range []string{"Direct", "Nested", "InLiteral", "Generic", "Wrapped", "InFile", "InPackage", "ByValue", "Passed"} {
 				r.wantHitsOrRefusal("tally.Tally."+method, 2)
