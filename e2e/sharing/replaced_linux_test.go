@@ -3,6 +3,7 @@ package sharing
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -97,4 +98,32 @@ func TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced(t *test
 	c.passUntilHit(address)
 	c.rejoin(lost, "--label", "new")
 	knownbug.Expect(t, "returning-host-doubles-count", c.checkOneHit())
+}
+
+// To the coordinator, this is like the last test. But here a user has seen the first hit.
+func TestAForgottenHostBringsBackAHitThatAnOldDatabaseLacks(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	lost := c.Hosts[0]
+	c.shareWholeCount()
+	c.Coordinator.Crash()
+	file := home.Home(c.Coordinator.Home).CoordinatorDB()
+	old := rig.Must(os.ReadFile(file))
+	rig.Check(t, c.Coordinator.Restart())
+	c.storeHit(t)
+	wholeList[api.HitList](c, "hits")
+	shown := awaitHits(c.Admin, 1)[0].ID
+	c.Coordinator.Crash()
+	rig.Check(t, lost.LoseMemory())
+	rig.Check(t, os.WriteFile(file, old, 0o600))
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
+	c.Admin.Do("forget", lost.Name)
+	other := rig.Must(c.AddHost(t.Context())) // an earlier one might know that the count is past its hit
+	_, address := c.launch(other, "other", counterProgram())
+	c.passUntilHit(address)
+	c.rejoin(lost, "--label", "new")
+	if hits := wholeList[api.HitList](c, "hits").Hits; !slices.ContainsFunc(hits, func(hit api.Hit) bool { return hit.ID == shown }) {
+		t.Errorf("hit %s was shown, and the hits are now %+v", shown, hits)
+	}
 }

@@ -14,3 +14,6 @@ Dropping those was rejected: after an old disk they may be hits that were confir
 **Test.** TestAForgottenHostBringsBackNoHitThatWasReplaced in e2e/sharing.
 
 TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced is an expected failure. The coordinator cannot tell that case from one with an old disk, so it must either list a hit too many or risk dropping one that was shown.
+
+**Tried.** Closing the counters of every host that has left, heard or not, made that test pass. It then dropped a hit that had been shown, in 2 of 2 runs of TestAForgottenHostBringsBackAHitThatAnOldDatabaseLacks, and was undone.
+Only the agent could tell the two apart, by noting on its disk which hits it has offered. That needs a new protocol, and has not been built.
