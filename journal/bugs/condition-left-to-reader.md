@@ -11,6 +11,6 @@ so it was given no local at all. Nor was the host that copies for the reader, wh
 **Fix.** The walk that finds that memory now gives its addresses in the stub's language too. `cond.Avoid` checks each read of a condition on a local against them.
 A term that cannot read there is decided in the process. For any other, the process rules out each pass that is false and reads nothing in doubt. The host's copier needs no such check.
 
-**Cost.** On those lines, a comparison for each read and each base address in doubt. The true passes of such a term, and a condition that this makes too large, are still tested outside the process.
+**Cost.** On those lines, a comparison for each read and [each span in doubt](map-lookup-beside-stores.md). The true passes of such a term, and a condition that this makes too large, are still tested outside the process.
 
 **Test.** TestConditionsBesideADoubtedStoreKeepTheirHits, in internal/reader/inspect.

@@ -261,7 +261,7 @@ func (c *compiler) descriptorCode(typ types.Type) *cond.Expr {
 	if !described || at.Module != 0 || base == nil || IsShape(typ) {
 		return c.fail(ErrNotInStub)
 	}
-	return cond.Offset(cond.Load(c.global(addr+uint64(base.ByteOffset)), wordSize), int64(at.Offset))
+	return cond.Offset(cond.Internal(c.global(addr+uint64(base.ByteOffset)), wordSize), int64(at.Offset))
 }
 
 func typeWordCode(x operand) *cond.Expr {

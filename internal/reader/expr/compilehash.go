@@ -22,7 +22,7 @@ func (c *compiler) hashInProcess(m types.Type, key operand) hashCode {
 		c.fail(ErrNotInStub)
 		return func(seed *cond.Expr) *cond.Expr { return seed }
 	}
-	hasher, words := cond.Load(cond.Offset(c.descriptorCode(m), hasherAt), wordSize), c.packed(key, 0, size)
+	hasher, words := cond.Internal(cond.Offset(c.descriptorCode(m), hasherAt), wordSize), c.packed(key, 0, size)
 	return func(seed *cond.Expr) *cond.Expr { return cond.Hash(hasher, seed, words...) }
 }
 

@@ -74,9 +74,13 @@ func (c *compiler) lookup(m, key operand, use body) *cond.Expr {
 	c.mayFail = true
 	found := table.Lookup(m.word(0), hash(m.typ, key), func(addr *cond.Expr) *cond.Expr {
 		if layout.IndirectKey {
-			addr = cond.Load(addr, wordSize)
+			addr = cond.Internal(addr, wordSize)
 		}
-		return c.equal(key, inMemory(m.typ.Underlying().(*types.Map).Key(), addr), guess)
+		stored := inMemory(m.typ.Underlying().(*types.Map).Key(), addr)
+		stored.read = func(offset, size uint64) *cond.Expr {
+			return cond.Internal(cond.Offset(addr, int64(offset)), int(size))
+		}
+		return c.equal(key, stored, guess)
 	})
 	return cond.Let(found, func(slot *cond.Expr) *cond.Expr {
 		addr := slot

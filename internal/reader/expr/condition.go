@@ -31,7 +31,7 @@ type Condition struct {
 	Sure *cond.Expr
 }
 
-// maxAvoiding leaves room for what a host adds, such as the test of whose request it is. cond.Avoid multiplies a condition's size.
+// maxAvoiding leaves room for what a host adds, such as the test of whose request it is. cond.Avoid adds to a condition's size.
 const maxAvoiding = cond.MaxBytes * 3 / 4
 
 // Condition compiles as much of a condition as the stub can test. The scope has no Image.

@@ -40,6 +40,19 @@ func TestConditionsBesideADoubtedStoreKeepTheirHits(t *testing.T) {
 	})
 }
 
+func TestALookupBesideManyDoubtedStoresIsTestedInTheProcess(t *testing.T) {
+	t.Parallel()
+	const few, many = "p.b += 2", "p.a, p.b, p.c = i, 2, 3"
+	checkPasses(t, "default", []conditionCase{
+		{few, "byName[name]%3 == 1", passCounts{2, 2, 0}},
+		{few, "byName[name]%3 == 1 && byName[name] > 2998", passCounts{1, 1, 0}},
+		{many, "byName[name]%3 == 1", passCounts{2, 2, 0}},
+		{many, "byName[name] == 0 || r.a == 7", passCounts{2, 1, 1}},
+		{many, "byName[name]+r.a == 5995", passCounts{3, 1, 2}},
+		{many, "byName[name]+r.spaced[1] == 2998", passCounts{1, 1, 0}},
+	})
+}
+
 func TestAConditionDoesNotReadAGlobalWhoseStoreWasDropped(t *testing.T) {
 	t.Parallel()
 	var showed error

@@ -15,7 +15,24 @@ type Span struct {
 // What is private can be reached from no base but its own.
 func Avoid(e *Expr, spans, private []Span) *Expr {
 	a := avoider{areas: areasOf(spans), private: areasOf(private), done: map[*Expr]*Expr{}, free: e.names + 1}
-	return a.guarded(e)
+	checked := a.guarded(e)
+	const short = MaxBytes / 8
+	if checked == e || sizeOf(checked) <= short {
+		return checked
+	}
+	if looped := a.inRounds(e); sizeOf(looped) < sizeOf(checked) {
+		return looped
+	}
+	return checked
+}
+
+// sizeOf is past MaxBytes if e cannot be compiled.
+func sizeOf(e *Expr) int {
+	code, err := Compile(e, 0)
+	if err != nil {
+		return MaxBytes + 1
+	}
+	return len(code)
 }
 
 func areasOf(spans []Span) (areas []area) {
@@ -37,6 +54,7 @@ type avoider struct {
 	areas, private []area
 	done           map[*Expr]*Expr
 	free           uint64 // the first name that hides none
+	round          *round // if not nil, reads are checked against it alone
 }
 
 // split takes the constants off a sum.
@@ -56,6 +74,9 @@ func (a *avoider) guarded(e *Expr) *Expr {
 	if a.done[e] != nil {
 		return a.done[e]
 	}
+	if e.op == OpTry && a.round != nil { // it would hide one round's failure from the next
+		return a.guarded(e.in[0])
+	}
 	in := make([]*Expr, len(e.in))
 	for i := range in {
 		in[i] = a.guarded(e.in[i])
@@ -66,15 +87,15 @@ func (a *avoider) guarded(e *Expr) *Expr {
 	}
 	switch e.op {
 	case OpLoad:
-		result = a.load(result)
+		if !e.isInternal {
+			result = a.load(result)
+		}
 	case OpCompare, OpContains:
 		result = a.named(in, func(in []*Expr) *Expr {
 			read := node(e.op, e.arg, in...)
-			for _, area := range hulls(a.areas) {
-				for text := range slices.Chunk(in, 2) {
-					if text[0].op != OpText {
-						read = If(area.meets(text[0], text[1]), Fail(BadAddress), read)
-					}
+			for text := range slices.Chunk(in, 2) {
+				if text[0].op != OpText {
+					read = a.checked(read, a.areas, text[0], text[1])
 				}
 			}
 			return read
@@ -100,16 +121,28 @@ func (a *avoider) load(e *Expr) *Expr {
 		return e
 	}
 	return a.named([]*Expr{addr}, func(in []*Expr) *Expr {
-		read := Load(in[0], int(size))
-		for _, area := range hulls(unknown) {
-			meets := area.meets(in[0], Const(uint64(size)))
-			if area.fitsOne && area.end-area.start == size {
-				meets = And(meets, Not(Equal(in[0], Offset(area.base, area.start))))
-			}
-			read = If(meets, Fail(BadAddress), read)
-		}
-		return read
+		return a.checked(Load(in[0], int(size)), unknown, in[0], Const(uint64(size)))
 	})
+}
+
+// checked is a read, which fails if its bytes are in some areas.
+func (a *avoider) checked(read *Expr, areas []area, addr, size *Expr) *Expr {
+	mayFit := func(a area) bool { return read.op == OpLoad && a.fitsOne && uint64(a.end-a.start) == read.arg }
+	if r := a.round; r != nil {
+		meets := Less(Sub(r.last, addr), Add(r.reach, size), false)
+		if slices.ContainsFunc(a.areas, mayFit) {
+			meets = And(meets, Or(Sub(r.fit, size), Sub(Sub(r.last, addr), r.reach)))
+		}
+		return If(meets, Fail(BadAddress), read)
+	}
+	for _, area := range hulls(areas) {
+		meets := area.meets(addr, size)
+		if mayFit(area) {
+			meets = And(meets, Not(Equal(addr, Offset(area.base, area.start))))
+		}
+		read = If(meets, Fail(BadAddress), read)
+	}
+	return read
 }
 
 // named is Let for several values, which may use any name of the whole expression.

@@ -17,6 +17,8 @@ type Expr struct {
 	in   []*Expr
 	// names is the highest name that is bound inside. See bind.
 	names uint64
+	// isInternal is for Avoid, and is not stored.
+	isInternal bool
 }
 
 func node(op Op, arg uint64, in ...*Expr) *Expr {
@@ -83,6 +85,13 @@ func Offset(addr *Expr, offset int64) *Expr {
 // Load reads size bytes (1, 2, 4 or 8) and extends them with zeros. If the
 // address cannot be read, the condition fails with NilPointer or BadAddress.
 func Load(addr *Expr, size int) *Expr { return node(OpLoad, uint64(size), addr) }
+
+// Internal is Load for memory that no statement assigns, such as a map's tables or a type's descriptor. Avoid does not check it.
+func Internal(addr *Expr, size int) *Expr {
+	e := Load(addr, size)
+	e.isInternal = true
+	return e
+}
 
 // Extend widens the low size bytes of x to a word. Applied to the result of an
 // operation on extended words, it gives the arithmetic of a narrower integer.

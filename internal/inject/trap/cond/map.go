@@ -22,13 +22,13 @@ type Map struct {
 // hashOf gives the key's Hash, and equal says whether the key at an address is that one.
 func (t Map) Lookup(m *Expr, hashOf func(seed *Expr) *Expr, equal func(addr *Expr) *Expr) *Expr {
 	return Let(m, func(m *Expr) *Expr {
-		field := func(offset int64, size int) *Expr { return Load(Offset(m, offset), size) }
+		field := func(offset int64, size int) *Expr { return Internal(Offset(m, offset), size) }
 		found := Let(hashOf(field(goruntime.MapSeed, 8)), func(hash *Expr) *Expr {
 			index := If(field(goruntime.MapDepth, 1), Shr(hash, field(goruntime.MapShift, 1)), Const(0))
-			table := If(field(goruntime.MapDirectoryLength, 8), Load(Add(field(goruntime.MapDirectory, 8), Mul(index, Const(8))), 8), Const(0))
+			table := If(field(goruntime.MapDirectoryLength, 8), Internal(Add(field(goruntime.MapDirectory, 8), Mul(index, Const(8))), 8), Const(0))
 			return Let(table, func(table *Expr) *Expr { // a small map has one group, and no table
-				groups := If(table, Load(Offset(table, goruntime.TableGroups), 8), field(goruntime.MapDirectory, 8))
-				return Let(If(table, Load(Offset(table, goruntime.TableGroupMask), 8), Const(0)), func(mask *Expr) *Expr {
+				groups := If(table, Internal(Offset(table, goruntime.TableGroups), 8), field(goruntime.MapDirectory, 8))
+				return Let(If(table, Internal(Offset(table, goruntime.TableGroupMask), 8), Const(0)), func(mask *Expr) *Expr {
 					return t.probe(groups, mask, hash, equal)
 				})
 			})
@@ -44,7 +44,7 @@ func (t Map) probe(groups, mask, hash *Expr, equal func(*Expr) *Expr) *Expr {
 		number := BitAnd(Add(Shr(hash, Const(7)), Shr(Mul(i, Add(i, Const(1))), Const(1))), mask)
 		return Let(Add(groups, Mul(number, Const(t.GroupBytes))), func(group *Expr) *Expr {
 			return Let(t.search(group, BitAnd(hash, Const(0x7F)), equal), func(elem *Expr) *Expr {
-				return If(elem, elem, hasByte(Load(group, 8), Const(goruntime.EmptySlot))) // true is absent
+				return If(elem, elem, hasByte(Internal(group, 8), Const(goruntime.EmptySlot))) // true is absent
 			})
 		})
 	})
@@ -53,10 +53,10 @@ func (t Map) probe(groups, mask, hash *Expr, equal func(*Expr) *Expr) *Expr {
 
 func (t Map) search(group, control *Expr, equal func(*Expr) *Expr) *Expr {
 	return Let(control, func(control *Expr) *Expr {
-		slots := Mul(hasByte(Load(group, 8), control), Const(goruntime.GroupSlots))
+		slots := Mul(hasByte(Internal(group, 8), control), Const(goruntime.GroupSlots))
 		return Find(slots, func(slot *Expr) *Expr {
 			at := func(first, stride uint64) *Expr { return Add(Offset(group, int64(first)), Mul(slot, Const(stride))) }
-			matches := And(Equal(Load(Add(group, slot), 1), control), Let(at(t.KeyAt, t.KeyStride), equal))
+			matches := And(Equal(Internal(Add(group, slot), 1), control), Let(at(t.KeyAt, t.KeyStride), equal))
 			return If(matches, at(t.ElemAt, t.ElemStride), Const(0))
 		})
 	})
