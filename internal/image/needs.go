@@ -2,6 +2,7 @@ package image
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"lull.example/lull/internal/base/keyhash"
 	"lull.example/lull/internal/inject/trap/cond"
@@ -24,7 +25,7 @@ type Need struct {
 	Type uint32     `json:"type,omitempty"`
 }
 
-// StringHasher stands for a map's hasher in a Need, if its keys are strings.
+// StringHasher stands for a map's hasher in a Need, if its keys are strings. Given several, it hashes their sum.
 func StringHasher() *cond.Expr { return cond.Const(0) }
 
 // PlainHasher is StringHasher for keys that are compared as bytes.
@@ -65,15 +66,18 @@ func (n Needs) Find(machine cond.Machine) (found []Global) {
 				data = binary.LittleEndian.AppendUint64(data, word)
 			}
 			return hash(data[:min(size, uint64(len(data)))], seed), nil
-		case len(key) != 2 || key[1] > maxKey:
-			return 0, cond.TooLong
 		}
-		for i := range key[1] {
-			b, err := load(key[0]+i, 1)
-			if err != nil {
-				return 0, err
+		for text := range slices.Chunk(key, 2) {
+			if len(text) != 2 || text[1] > uint64(maxKey-len(data)) {
+				return 0, cond.TooLong
 			}
-			data = append(data, byte(b))
+			for i := range text[1] {
+				b, err := load(text[0]+i, 1)
+				if err != nil {
+					return 0, err
+				}
+				data = append(data, byte(b))
+			}
 		}
 		return hash(data, seed), nil
 	}

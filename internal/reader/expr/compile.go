@@ -62,6 +62,7 @@ type compiler struct {
 	parameters map[*node]operand
 	work       int
 	forCopy    bool // the code is for image.Needs, not for the stub
+	joins      bool // some key is a sum of strings
 	avoids     bool // the code is for cond.Avoid
 	viewsBytes bool // some string is a slice's bytes, which may be among those to avoid
 }
@@ -137,6 +138,9 @@ func (c *compiler) with(n *node, use body) *cond.Expr {
 		key := n.in[1]
 		if c.forCopy && key.kind == conversion && types.IsInterface(key.typ) && !types.IsInterface(key.in[0].typ) && types.Comparable(key.in[0].typ) && !isNil(key.in[0].typ) {
 			key = key.in[0] // see hashOnHost
+		}
+		if c.forCopy && isJoin(n.in[1]) {
+			return first(func(m operand) *cond.Expr { return c.lookupJoined(m, []*node{key}, nil, use) })
 		}
 		return c.both(n.in[0], key, func(x, i operand) *cond.Expr { return c.index(n, x, i, use) })
 	case slice:

@@ -164,8 +164,8 @@ func (c *compiler) equal(x, y operand, guess *cond.Expr) *cond.Expr {
 	case has(typ, types.IsFloat):
 		return cond.FloatEqual(c.scalar(x), c.scalar(y), int(size))
 	case has(typ, types.IsComplex):
-		half := c.half(typ)
-		return cond.And(c.equal(x.part(half, 0), y.part(half, 0), nil), c.equal(x.part(half, size/2), y.part(half, size/2), nil))
+		half := c.half(typ) // a reader reads both, so a copy must have both
+		return cond.BitAnd(c.equal(x.part(half, 0), y.part(half, 0), nil), c.equal(x.part(half, size/2), y.part(half, size/2), nil))
 	case size > wordSize && c.isPlain(typ) && x.addr != nil && y.addr != nil && x.addr() != nil && y.addr() != nil:
 		return cond.MemoryEqual(x.addr(), y.addr(), cond.Const(size))
 	}

@@ -1,8 +1,11 @@
 package expr
 
 import (
+	"go/token"
 	"go/types"
+	"slices"
 
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 )
 
@@ -60,6 +63,42 @@ func (c *compiler) slice(n *node, x operand, use body) *cond.Expr {
 
 // lookup finds a key by its hash.
 func (c *compiler) lookup(m, key operand, use body) *cond.Expr {
+	hash, guess := c.hashInProcess, (*cond.Expr)(nil)
+	if c.forCopy {
+		hash, guess = c.hashOnHost, yes // it can hash no interface that needs a guess
+	}
+	return c.find(m, hash(m.typ, key), func(stored operand) *cond.Expr { return c.equal(key, stored, guess) }, use)
+}
+
+func isJoin(n *node) bool {
+	return n.kind == operation && n.op == token.ADD && has(n.typ, types.IsString)
+}
+
+// lookupJoined is lookup on a host, for a key that is a sum of strings: those that are done, and then the rest.
+func (c *compiler) lookupJoined(m operand, rest []*node, done []cond.String, use body) *cond.Expr {
+	if len(rest) > 0 && isJoin(rest[0]) {
+		return c.lookupJoined(m, slices.Concat(rest[0].in, rest[1:]), done, use)
+	}
+	if len(rest) > 0 {
+		return c.with(rest[0], func(x operand) *cond.Expr { return c.lookupJoined(m, rest[1:], append(done, x.text()), use) })
+	}
+	c.joins = true
+	var words []*cond.Expr
+	for _, piece := range done {
+		words = append(words, piece.Data, piece.Len)
+	}
+	hash := func(seed *cond.Expr) *cond.Expr { return cond.Hash(image.StringHasher(), seed, words...) }
+	return c.find(m, hash, func(stored operand) *cond.Expr {
+		same, length := yes, no
+		for _, piece := range done {
+			same = cond.And(same, cond.MemoryEqual(cond.Add(stored.word(0), length), piece.Data, piece.Len))
+			length = cond.Add(length, piece.Len)
+		}
+		return cond.And(cond.Equal(stored.word(1), length), same)
+	}, use)
+}
+
+func (c *compiler) find(m operand, hash hashCode, isKey, use body) *cond.Expr {
 	layout, err := c.MapLayout(m.typ)
 	if err != nil {
 		return c.fail(ErrNotInStub)
@@ -67,12 +106,8 @@ func (c *compiler) lookup(m, key operand, use body) *cond.Expr {
 	table := cond.Map{
 		GroupBytes: layout.GroupSize, KeyAt: layout.Keys, KeyStride: layout.KeyStride, ElemAt: layout.Elems, ElemStride: layout.ElemStride,
 	}
-	hash, guess := c.hashInProcess, (*cond.Expr)(nil)
-	if c.forCopy {
-		hash, guess = c.hashOnHost, yes // it can hash no interface that needs a guess
-	}
 	c.mayFail = true
-	found := table.Lookup(m.word(0), hash(m.typ, key), func(addr *cond.Expr) *cond.Expr {
+	found := table.Lookup(m.word(0), hash, func(addr *cond.Expr) *cond.Expr {
 		if layout.IndirectKey {
 			addr = cond.Internal(addr, wordSize)
 		}
@@ -80,7 +115,7 @@ func (c *compiler) lookup(m, key operand, use body) *cond.Expr {
 		stored.read = func(offset, size uint64) *cond.Expr {
 			return cond.Internal(cond.Offset(addr, int64(offset)), int(size))
 		}
-		return c.equal(key, stored, guess)
+		return isKey(stored)
 	})
 	return cond.Let(found, func(slot *cond.Expr) *cond.Expr {
 		addr := slot

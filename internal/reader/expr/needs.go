@@ -22,8 +22,11 @@ func (s *Scope) Needs(sources ...string) image.Needs {
 		if seen[n] = true; n.kind == run || n.kind == dispatch || n.kind == let && n.name == "errors.Is" {
 			code = append(code, n)
 		}
-		if need, ok := s.Program.need(n); ok {
+		need, ok, isWhole := s.Program.need(n)
+		if ok {
 			needs.Values = append(needs.Values, need)
+		}
+		if ok && isWhole {
 			return
 		}
 		for _, in := range n.in {
@@ -107,10 +110,11 @@ func (p *Program) globalsOf(calls []*node) (list []*node) {
 	return list
 }
 
-// need says how to find a node that is in memory outside the frame.
-func (p *Program) need(n *node) (image.Need, bool) {
+// need says how to find a node that is in memory outside the frame. It is whole if finding it reads all that a reader will:
+// a reader joins strings even for a map that is empty.
+func (p *Program) need(n *node) (_ image.Need, ok, isWhole bool) {
 	if !slices.Contains([]kind{global, field, deref, index, assertion}, n.kind) || p.Size(n.typ) == 0 {
-		return image.Need{}, false
+		return image.Need{}, false, false
 	}
 	c := newCompiler(p)
 	c.forCopy = true
@@ -118,5 +122,5 @@ func (p *Program) need(n *node) (image.Need, bool) {
 	if at, described := p.descriptor(n.typ); described && at.Module == 0 {
 		need.Type = uint32(at.Offset)
 	}
-	return need, c.err == nil && need.Addr.IsEvaluable()
+	return need, c.err == nil && need.Addr.IsEvaluable(), !c.joins
 }

@@ -281,12 +281,17 @@ func TestNeedsCoverEntriesOfLargeMaps(t *testing.T) {
 	}
 	for i := range 100 { // some of which pass other keys with the same control byte
 		sources = append(sources, fmt.Sprintf("byText.m[byText.keys[%d]]", 1000+i), fmt.Sprintf("byPacked.m[byPacked.keys[%d]]", i))
+		sources = append(sources, fmt.Sprintf("byText.m[byText.keys[%d][:1] + byText.keys[%[1]d][1:]]", 1000+i))
+	}
+	for i := range 300 {
+		sources = append(sources, fmt.Sprintf("byComplex.m[byComplex.keys[%d]]", 2*i+1))
 	}
 	for _, name := range []string{"byPair", "byPadded", "byFloat", "byComplex", "byLarge", "byTriple"} {
 		sources = append(sources, name+".m["+name+".keys[0]]", name+".m["+name+".keys[1201]]")
 	}
-	// The host cannot work out the hashes of these, which is an open bug.
-	unhashed := []string{"byAny.m[byAny.keys[1202]]", `byText.m["kk" + "2"[:len(s)*0+1]]`}
+	// The host cannot work out the hash of this, which is an open bug.
+	unhashed := []string{"byAny.m[byAny.keys[1202]]"}
+	sources = append(sources, `byText.m["kk" + "2"[:len(s)*0+1]]`, `byText.m[s + "/" + s]`, `byText.m[byText.keys[2994][:1] + (s[:0] + byText.keys[2994][1:])]`)
 	sources = append(sources, `byPair.m[Pair{n, s}]`, "byError.m[byError.keys[1200]]", "byAny.m[n]", "byAny.m[2000]", "byAny.m[nil]", `byAny.m[Pair{1202, "b"}]`,
 		"byAny.m[float32(1208)]", "byAny.m[byAny.keys[1200]]", "byAny.m[byAny.keys[1201]]")
 	sources = append(sources, unhashed...)

@@ -62,6 +62,16 @@ func TestAConditionDoesNotReadAGlobalWhoseStoreWasDropped(t *testing.T) {
 	knownbug.Expect(t, "condition-reads-stale-global", showed)
 }
 
+func TestAConditionFindsASumOfStringsInALargeMap(t *testing.T) {
+	t.Parallel()
+	const spill = "sum += len(text(i))"
+	checkPasses(t, "default", []conditionCase{
+		{spill, `byName["key" + name[3:]] == i`, passCounts{6, 6, 0}},
+		{spill, `byName[name[:2] + "y-" + name[4:]] == i`, passCounts{6, 6, 0}},
+		{spill, `byName[name + "/" + name] == 0`, passCounts{6, 6, 0}},
+	})
+}
+
 func TestAConditionFindsAHugeKeyInALargeMap(t *testing.T) {
 	t.Parallel()
 	var showed error
