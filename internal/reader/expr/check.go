@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/interp"
 )
@@ -28,6 +29,8 @@ type Scope struct {
 	Frame Frame
 	// Doubted is the memory that may not be as the source has it. Only a reader can tell what to make of it.
 	Doubted []cond.Span
+	// Stale, if it is not nil, returns the part of that which may lack an assignment to a global. Even a term with no local does not read it.
+	Stale func(global string) []image.Range
 }
 
 // A Frame has a scope's local variables.

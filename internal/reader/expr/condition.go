@@ -84,6 +84,9 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 func (s *Scope) compile(e *Expr, wanted bool) (*compiler, *cond.Expr) {
 	c := newCompiler(s.Program)
 	c.avoids = len(s.Doubted) > 0 && len(e.Variables) > 0
+	if !c.avoids {
+		c.stale = s.Stale
+	}
 	code := c.test(e.root, wanted)
 	if c.avoids {
 		var private []cond.Span

@@ -151,7 +151,7 @@ func (c *checker) member(path, name, instance string) (meaning, error) {
 		return meaning{typ: types.Typ[types.UnsafePointer]}, nil
 	}
 	if typ, addr := build.Global(full); typ != nil {
-		return meaning{value: &node{kind: global, typ: c.Program.TypeOf(typ), addr: addr}}, nil
+		return meaning{value: &node{kind: global, typ: c.Program.TypeOf(typ), addr: addr, name: name}}, nil
 	}
 	if typ := build.Type(full); typ != nil {
 		return meaning{typ: c.Program.TypeOf(typ)}, nil

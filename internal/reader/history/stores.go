@@ -13,7 +13,9 @@ type Store [3]int
 func (s Store) NeedsLoopBody() bool { return s[2] != 0 }
 
 // Stores lists those of a file whose names the parser has resolved. The body of a range statement may be compiled as a function.
-func Stores(files *token.FileSet, file *ast.File) (all []Store) {
+// It lists them again by name, if their target may be a global or a part of one.
+func Stores(files *token.FileSet, file *ast.File) (all []Store, globals map[string][]Store) {
+	globals = map[string][]Store{}
 	lineOf := func(at token.Pos) int { return files.PositionFor(at, false).Line }
 	shared, ranged := sharedIn(file)
 	ast.PreorderStack(file, nil, func(node ast.Node, around []ast.Node) bool {
@@ -29,6 +31,11 @@ func Stores(files *token.FileSet, file *ast.File) (all []Store) {
 			if isRange || isFunction(owner) {
 				store[0] = lineOf(owner.Pos())
 				all = append(all, slices.Repeat([]Store{store}, len(targets))...)
+				for _, target := range targets {
+					for _, name := range globalsIn(target, file) {
+						globals[name] = append(globals[name], store)
+					}
+				}
 			}
 			if isFunction(owner) {
 				break
@@ -36,7 +43,25 @@ func Stores(files *token.FileSet, file *ast.File) (all []Store) {
 		}
 		return true
 	})
-	return all
+	return all, globals
+}
+
+// globalsIn returns the name at the root of a target, unless that is a local's, and the next, in case the first is a package's.
+func globalsIn(target ast.Expr, file *ast.File) []string {
+	switch target := ast.Unparen(target).(type) {
+	case *ast.Ident:
+		if target.Name != "_" && (target.Obj == nil || target.Obj == file.Scope.Lookup(target.Name)) {
+			return []string{target.Name}
+		}
+	case *ast.IndexExpr:
+		return globalsIn(target.X, file)
+	case *ast.SelectorExpr:
+		if root, ok := target.X.(*ast.Ident); ok && root.Obj == nil {
+			return []string{root.Name, target.Sel.Name}
+		}
+		return globalsIn(target.X, file)
+	}
+	return nil
 }
 
 func targetsOf(node ast.Node) []ast.Expr {

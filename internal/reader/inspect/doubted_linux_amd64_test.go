@@ -55,8 +55,22 @@ func TestALookupBesideManyDoubtedStoresIsTestedInTheProcess(t *testing.T) {
 
 func TestAConditionDoesNotReadAGlobalWhoseStoreWasDropped(t *testing.T) {
 	t.Parallel()
+	r := compileDoubted(t, "plain")
+	for _, c := range []conditionCase{
+		{"state = 2", "state == 1", passCounts{6, 0, 6}},
+		{"state = 2", "main.state != 1", passCounts{6, 0, 6}},
+		{"i *= 7", "corner.y == 2", passCounts{6, 0, 6}},
+		{"state = 2", "level == 3", passCounts{0, 1, 0}},
+		{"level = local.x + 1", "level == 3", passCounts{0, 1, 0}},
+	} {
+		equal(t, "the passes of "+c.statement+" if "+c.condition, r.countPasses(c.statement, c.condition), c.want)
+	}
+}
+
+func TestAConditionDoesNotReadThroughAGlobalWhereAStoreWasDropped(t *testing.T) {
+	t.Parallel()
 	var showed error
-	if got := compileDoubted(t, "plain").countPasses("state = 2", "state == 1"); got.met+got.noValue != 6 {
+	if got := compileDoubted(t, "plain").countPasses("p.x = 2", "current.x == 1"); got.met+got.noValue != 6 {
 		showed = fmt.Errorf("of 6 true passes, %d were hits and %d had no value", got.met, got.noValue)
 	}
 	knownbug.Expect(t, "condition-reads-stale-global", showed)

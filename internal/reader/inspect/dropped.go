@@ -5,6 +5,7 @@ import (
 	"go/types"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
@@ -93,6 +94,24 @@ func (s *scope) doubted(top stack.Frame) (spans []cond.Span) {
 		doubt: func(span cond.Span, _ error) { spans = append(spans, span) },
 	})
 	return spans
+}
+
+// stale returns the globals among that memory, if a line that assigns to one by its name is short of a store.
+// A doubt that is only a precaution does not count, since it would cost the hits of conditions that are right.
+func (s *scope) stale(pc uint64, global string) (stale []image.Range) {
+	stores := func(file string) []history.Store { return s.process.finder(s.tables).Digest(file).Globals[global] }
+	ahead, isShort := s.tables.variables.Overwriting(pc, stores)
+	for _, in := range ahead {
+		if isShort && in.Stores && in.Global != 0 {
+			stale = append(stale, image.Range{Addr: in.Global, Size: uint64(in.Size)})
+		}
+	}
+	for _, m := range s.tables.variables.Merged(pc, stores) {
+		if m.IsLikely && m.Stores && m.Global != 0 {
+			stale = append(stale, image.Range{Addr: m.Global, Size: uint64(m.Size)})
+		}
+	}
+	return stale
 }
 
 // privateSlots returns those of a variable that no store through a register can reach. An array's elements can be, with no pointer made.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/stack"
@@ -34,6 +35,7 @@ func (s *scope) typed() *expr.Scope {
 		s.checked.Frame = &frameNames{s, map[string]*expr.Variable{}}
 		if s.mem == nil {
 			s.checked.Doubted = s.doubted(f.Frame)
+			s.checked.Stale = func(global string) []image.Range { return s.stale(f.At, global) }
 		}
 	}
 	return s.checked

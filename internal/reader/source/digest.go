@@ -17,6 +17,8 @@ type Digest struct {
 	Variables history.File    `json:"variables"`
 	Names     *expr.File      `json:"names,omitempty"`
 	Stores    []history.Store `json:"stores,omitempty"`
+	// Globals has the Stores that name each global.
+	Globals map[string][]history.Store `json:"globals,omitempty"`
 	places.Placings
 	wording
 }
@@ -32,8 +34,9 @@ func DigestOf(source string) Digest {
 		return Digest{wording: wordingOf(source, nil, nil)}
 	}
 	marks, words := places.FindPlacings(files, file), wordingOf(source, files, file) // first, since history.Of changes the tree
-	names, stores := expr.LocalNames(files, file), history.Stores(files, file)
-	return Digest{history.Of(files, file), names, stores, marks, words}
+	names := expr.LocalNames(files, file)
+	stores, globals := history.Stores(files, file)
+	return Digest{history.Of(files, file), names, stores, globals, marks, words}
 }
 
 // lines is a range of source lines, with both its ends.
