@@ -150,13 +150,52 @@ func TestMineWithNoConditionTellsOfADroppedContextAndListsTheNextPass(t *testing
 	}
 }
 
-func TestMineListsOrTellsOfAPassInAPoolsWorker(t *testing.T) {
+func TestMineFiresInAPoolsWorker(t *testing.T) {
+	for name, kind := range map[string][]string{"log": {"--log", "{name}"}, "capture": {"--capture"}} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			ada := f.Invite("ada", api.RoleDebug)
+			set(ada, "main.leaf", append(kind, "--mine")...)
+			for i, path := range []string{"/pool/a", "/lazy/b", "/pool/c"} { // bob starts the lazy worker
+				stranger := path + "-stranger"
+				f.send(stranger, "Lull-Tag", "bob")
+				f.send(path, "Lull-Tag", "ada")
+				f.send(stranger)
+				rig.Until(t, "the pass is listed", func() bool { return len(rig.Ask[api.HitList](f.Admin, "hits").Hits) > i })
+			}
+			if f.expect("a b c"); f.accountedFor() != 3 {
+				t.Errorf("the breakpoint is %+v", f.breakpoints()[0])
+			}
+		})
+	}
+}
+
+func TestMineStopsInAPoolsWorker(t *testing.T) {
+	f := start(t)
+	set(f.Admin, "main.leaf", "--mine")
+	f.send("/pool/stranger", "Lull-Tag", "bob")
+	_, finish := f.stop("/pool/own", "Lull-Tag", "admin")
+	if name := f.Admin.Print("name"); name != `"own"` {
+		t.Errorf("it stopped for %s", name)
+	}
+	finish()
+}
+
+func TestMineListsOrTellsOfAWorkersPassWhoseContextIsInAField(t *testing.T) {
+	passInAWorker(t, "main.job.run", "/pool/a")
+}
+
+func TestMineListsOrTellsOfAWorkersPassWithADeepContext(t *testing.T) {
+	passInAWorker(t, "main.leaf", "/deep/pool/a")
+}
+
+func passInAWorker(t *testing.T, location, path string) {
 	f := start(t)
 	ada := f.Invite("ada", api.RoleDebug)
-	set(ada, "main.leaf", "--mine", "--log", "{name}")
-	f.send("/pool/a", "Lull-Tag", "ada")
-	f.send("/here/b", "Lull-Tag", "ada")
-	rig.Until(t, "the later pass is listed", func() bool { _, names := f.hits(); return strings.HasSuffix(names, "b") })
+	set(ada, location, "--mine", "--log", "passed")
+	f.send(path, "Lull-Tag", "ada")
+	f.send("/child/b", "Lull-Tag", "ada")
+	rig.Until(t, "the later pass is listed or told of", func() bool { return f.accountedFor() > 0 })
 	var err error
 	if f.accountedFor() < 2 {
 		err = errors.New("a worker's pass with the owner's context is neither listed nor counted")

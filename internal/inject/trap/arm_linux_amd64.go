@@ -111,7 +111,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 	if b.HoldsReply {
 		b.HoldsReply = p.locateHolds(exe)
 	}
-	filter, verdicts, err := b.filter(exe)
+	filter, err := b.filter(exe)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 			}
 			return f.refuse(place.PC, fmt.Sprintf("it has %d breakpoints already", n))
 		}
-		condition, err := p.compile(both(filter, place.Condition), verdicts, program.bias)
+		condition, err := p.compile(filter, place, program.bias)
 		if err != nil {
 			return err
 		}

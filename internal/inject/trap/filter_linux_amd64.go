@@ -12,42 +12,64 @@ import (
 	"lull.example/lull/internal/token/abi"
 )
 
-// filter returns the condition that stands for b's Owner, Trace and G, or nil, and the value of a pass that is a hit.
-// That may come in several forms, of which the later ones are smaller and prove less.
-func (b Breakpoint) filter(exe io.ReaderAt) (filter *cond.Expr, verdicts []*cond.Expr, _ error) {
+// A filter stands for a breakpoint's Owner, Trace and G.
+type filter struct {
+	test *cond.Expr // may be nil
+	// inWorker, if not nil, makes a test that also lets by a goroutine that runs no handler, if a context is of the Owner's request.
+	inWorker func(context *cond.Expr) *cond.Expr
+	// verdicts are forms of the value of a pass that is a hit. The later ones are smaller, and prove less.
+	verdicts []*cond.Expr
+}
+
+func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 	var marks Marks
 	if b.Whole {
 		marks = Met
 	}
+	var isG, isOwn *cond.Expr
 	if b.G != 0 {
-		filter = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
+		isG = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
 	}
 	if b.Owner == 0 && b.Trace.IsZero() {
-		return filter, []*cond.Expr{marked(marks)}, nil
+		return filter{test: isG, verdicts: []*cond.Expr{marked(marks)}}, nil
 	}
 	program, woven, err := locateRecords(exe)
 	if err != nil {
-		return nil, nil, fmt.Errorf("cannot tell whose a request is: %w", err)
+		return f, fmt.Errorf("cannot tell whose a request is: %w", err)
 	}
 	if b.Owner != 0 {
 		tag := cond.Load(cond.Offset(cond.Reg(cond.G), int64(woven.TagOffset)), 4)
-		filter = both(filter, cond.Equal(tag, cond.Const(uint64(b.Owner))))
+		isOwn = cond.Equal(tag, cond.Const(uint64(b.Owner)))
 	}
 	if !b.Trace.IsZero() {
-		filter = both(filter, hasTrace(servedBy(woven, cond.Reg(cond.G)), b.Trace))
+		isOwn = both(isOwn, hasTrace(servedBy(woven, cond.Reg(cond.G)), b.Trace))
+	}
+	f.test = both(isG, isOwn)
+	if b.Owner != 0 && b.Trace.IsZero() {
+		f.inWorker = func(context *cond.Expr) *cond.Expr {
+			tagged := cond.Let(requestIn(context), func(request *cond.Expr) *cond.Expr { return hasTag(request, b.Owner) })
+			hasOwn := cond.Try(tagged, cond.Const(0)) // what cannot be read is no request's context
+			return both(isG, cond.Or(isOwn, cond.And(cond.Not(runsHandler(woven)), hasOwn)))
+		}
 	}
 	searched := cond.If(mayBeDisputed(program, woven), marked(marks|Doubted), marked(marks|InHandler))
 	for _, inHandler := range []*cond.Expr{searched, marked(marks | Doubted)} {
-		verdicts = append(verdicts, cond.If(runsHandler(woven), inHandler, marked(marks)))
+		f.verdicts = append(f.verdicts, cond.If(runsHandler(woven), inHandler, marked(marks)))
 	}
-	return filter, verdicts, nil
+	return f, nil
 }
 
-// compile returns the code of a test with the first verdict that fits.
-func (p *Process) compile(test *cond.Expr, verdicts []*cond.Expr, bias uint64) (code []byte, err error) {
-	for _, verdict := range verdicts {
-		if code, err = cond.Compile(onlyIf(test, verdict), bias, p.pluginBiases()...); !errors.Is(err, cond.ErrTooComplex) {
-			break
+// compile returns the code for a place, with the first form of the filter that fits.
+func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err error) {
+	tests := []*cond.Expr{f.test}
+	if f.inWorker != nil && place.Context != nil {
+		tests = []*cond.Expr{f.inWorker(place.Context), f.test}
+	}
+	for _, verdict := range f.verdicts {
+		for _, test := range tests {
+			if code, err = cond.Compile(onlyIf(both(test, place.Condition), verdict), bias, p.pluginBiases()...); !errors.Is(err, cond.ErrTooComplex) {
+				return code, err
+			}
 		}
 	}
 	return code, err
@@ -82,6 +104,12 @@ func servedBy(woven token.Binary, g *cond.Expr) *cond.Expr {
 func isHandler(woven token.Binary, g *cond.Expr) *cond.Expr {
 	record := stateOf(woven, g, unsafe.Offsetof(abi.LullG{}.Record), 8)
 	return cond.And(record, cond.Load(cond.Offset(record, int64(unsafe.Offsetof(abi.LullRecord{}.Handler))), 1))
+}
+
+// hasTag tests a *abi.LullInbound, which may be nil.
+func hasTag(request *cond.Expr, tag token.Tag) *cond.Expr {
+	const at = unsafe.Offsetof(abi.LullInbound{}.Token) + unsafe.Offsetof(abi.LullToken{}.Tag)
+	return cond.And(request, cond.Equal(cond.Load(cond.Offset(request, int64(at)), 4), cond.Const(uint64(tag))))
 }
 
 // hasTrace tests a *abi.LullInbound, which may be nil.

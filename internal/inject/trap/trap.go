@@ -134,6 +134,8 @@ type Place struct {
 	PC uint64
 	// Condition, if not nil, must be true for a hit. See Process.Faults.
 	Condition *cond.Expr
+	// Context, if not nil, is the data word of a context.Context here. It may fail. By it, an Owner's work is found in a pool's worker.
+	Context *cond.Expr `json:",omitempty"`
 	// Optional places are left out if they are refused.
 	Optional bool
 }

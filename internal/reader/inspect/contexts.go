@@ -8,6 +8,7 @@ import (
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 
 	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/token"
 )
@@ -38,6 +39,24 @@ func (st *still) contexts(ofHandler bool) iter.Seq[uint64] {
 }
 
 const maxContextFrames = 64
+
+// contextCode returns the stub's code for the data word of a frame's innermost context, or nil.
+func (s *scope) contextCode() *cond.Expr {
+	for _, b := range slices.Backward(s.frames[0].bindings(isContext)) {
+		switch {
+		case !b.Found():
+		case b.Escaped || b.InClosure != 0:
+			if addr, err := b.stubAddr(); err == nil {
+				return cond.Load(cond.Offset(addr, wordSize), wordSize)
+			}
+		default:
+			if code, err := b.code(wordSize, wordSize); err == nil {
+				return code
+			}
+		}
+	}
+	return nil
+}
 
 // mayProve reports whether a variable is looked into for contexts.
 func mayProve(b *binding, ofHandler bool) bool {

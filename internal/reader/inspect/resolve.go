@@ -92,12 +92,14 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 	found := &Location{File: first.File, Line: first.Line, Function: symbols.DisplayName(first.Func.Name), Tests: map[uint64]string{}, Sure: map[uint64]*cond.Expr{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}, Functions: map[uint64]string{}}
 	found.Statement, found.Note = placed.Statement, placed.Note
 	for i, site := range sites {
+		place := trap.Place{PC: p.ToProcess(site.PC)}
 		const maxWarmed = 16
 		if i < maxWarmed {
-			p.scopeAt(s, site).bindings() // so that the first hit finds them located
+			scope := p.scopeAt(s, site)
+			scope.bindings() // so that the first hit finds them located
+			place.Context = scope.contextCode()
 		}
-		found.Depths[p.ToProcess(site.PC)] = site.Depth
-		place := trap.Place{PC: p.ToProcess(site.PC)}
+		found.Depths[place.PC] = site.Depth
 		if name := symbols.DisplayName(site.Func.Name); name != found.Function {
 			found.Functions[place.PC] = name
 		}
