@@ -17,7 +17,11 @@ to a reader, who can see that a caller holds the object, and any other counted a
   `r` only through the heap. As a stop, the condition was suspended. A plain build lost every such pass after its first collection.
 - A hit count with such a condition was left to the agent, since the stub would have numbered the passes that it gave up. 100,000 passes took 3.1 s against 0.21 s, and passes were skipped.
 
-So proofs after the fact are too seldom to be had. What is left to try is to have the runtime of a `lull build` keep such objects alive while a condition needs them.
+So proofs after the fact are too seldom to be had.
+
+A second attempt kept such objects alive: a hook in `scanframeworker` had the collector scan the program's own frames conservatively, as it does a preempted one. The test below then passed.
+But `TestKeptVariablesKeepNoGarbage` failed: three buffers of 32 MiB that a plain build frees were kept, so the service would notice. It was not landed.
+What is left to try is to do that only in a function with such a condition, while it is armed. That needs a table that the agent writes into the runtime, and would help neither a plain build nor a frame whose object was freed before the breakpoint was set.
 
 **Test.** `TestAConditionDoesNotReadAFreedObject` in internal/reader/inspect is expected to fail.
 
