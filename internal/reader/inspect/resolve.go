@@ -104,7 +104,7 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 			found.Functions[place.PC] = name
 		}
 		if condition != "" {
-			compiled, err := p.scopeAt(s, site).typed().Condition(condition)
+			compiled, err := p.conditionAt(s, site, condition)
 			if err != nil {
 				return nil, fmt.Errorf("condition: %w", err)
 			}

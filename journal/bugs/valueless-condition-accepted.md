@@ -1,0 +1,23 @@
+# A condition on a value that is optimised away at every pass was accepted
+
+Open in part.
+
+Found by a model tester of the clients.
+
+**How it shows.** In the body of `for a := range upTo(3)`, in a function that the build does not keep, `seen == 2` on a variable around the loop was armed. It had no hit, and each pass counted as
+`could not be evaluated: seen: optimised away`. So did `b.Bal == 53` just before an inlined call that assigns that field. The manual says that such a condition is refused.
+
+**Cause.** A condition was checked in the body's own frame alone. The variables around a range-over-func body were left to a reader, which finds their frame only at a hit.
+
+**Fix.** If the body is inlined in its function, all those frames are known from the address. The condition is then checked in them too (`conditionAt`, in internal/reader/inspect).
+
+**Cost.** A second check of the condition, when it is set on such a line.
+
+**Left.** Each pass is counted under its reason, and none is taken for false.
+
+- A body that is a function of its own. Which call its function is in is known only at a hit. Checking every call that the function makes was not built.
+- Memory that a later line is about to overwrite. Whether a pointer leads there is tested at each pass, since it may lead elsewhere on others. Nothing was built for it.
+
+**Test.** TestAConditionInAnInlinedRangeBodyIsRefusedOrHasItsValues, in internal/reader/inspect. TestAConditionInACalledRangeBodyIsRefusedOrHasItsValues is expected to fail.
+
+**To avoid it.** Use `lull build --debug-main`.
