@@ -46,6 +46,7 @@ func TestACallerThatHasVanishedIsToldFromADeadOne(t *testing.T) {
 				r.wantHitsOrRefusal("tally.Tally."+method, 2)
 			}
 			r.wantHitsOrRefusal("main.twice", 2)
+			r.wantHitsOrRefusal("main.cart.All", 1)
 			for _, exact := range []string{"tally.Tally.Dead", "main.thrice"} {
 				if !r.wantHitsOrRefusal(exact, 1) {
 					t.Error(exact, "is refused, though none of its calls has vanished")

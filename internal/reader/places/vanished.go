@@ -335,7 +335,7 @@ func (f callCheck) mayVanish(instance *symbols.Func) bool {
 		return false
 	}
 	// One that is inlined nowhere may have vanished everywhere, and be kept only as a value or for an interface.
-	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return in.IsCall }) &&
+	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return lasts(&in) }) &&
 		!slices.ContainsFunc(c.flow.Order, c.flow.StartsLoop)
 }
 
@@ -381,7 +381,10 @@ func (f *Function) countCalls(instance *symbols.Func, line int, callee string) (
 			within[inlined] = true
 		}
 	}
-	for i := range f.Code {
+	for i, at := range f.innermost {
+		if at.Line != line || at.Func != instance && !IsLoopBody(at.Func) { // an inlined call's own calls are not the line's
+			continue
+		}
 		if in := &f.Code[i]; (lasts(in) || in.Callee != "" && symbols.BaseName(in.Callee) == callee) && f.lineIn(instance, "", i) == line {
 			if found.add(symbols.BaseName(in.Callee) == callee); in.Callee == "" {
 				unnamed++
