@@ -24,6 +24,8 @@ type Function struct {
 	firstLine int
 	marks     func() []bool // by instruction: the compiler's, at the start of a statement
 
+	joined *statement // nil, unless it is a view in which that has one line
+
 	sites memo.Map[lineKey, []Site]
 	stops memo.Map[lineKey, []Stop]
 }
@@ -101,6 +103,9 @@ func (f *Function) checksStack(branch int) bool {
 
 // CallsAt returns the calls that are under way at an instruction, innermost first.
 func (f *Function) CallsAt(i int) []symbols.Call {
+	if f.joined != nil {
+		return f.joined.in.CallsAt(i)
+	}
 	calls := []symbols.Call{f.innermost[i]}
 	for call := f.innermost[i]; call.Func.Inlined != nil; calls = append(calls, call) {
 		call = callerOf(call.Func)
@@ -114,7 +119,7 @@ func callerOf(inlined *symbols.Func) symbols.Call {
 
 // siteWhere returns the site at an instruction of the innermost call that is wanted, if there is one.
 func (f *Function) siteWhere(i int, wanted func(symbols.Call) bool) (Site, bool) {
-	for depth, call := 0, f.innermost[i]; ; depth, call = depth+1, callerOf(call.Func) {
+	for depth, call := 0, f.innermost[i]; ; depth, call = depth+1, f.joined.onFirstLine(callerOf(call.Func)) {
 		if wanted(call) {
 			return Site{PC: f.Code[i].PC, Call: call, Depth: depth}, true
 		}

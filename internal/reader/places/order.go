@@ -15,7 +15,7 @@ import (
 func (f Finder) doubtOfOrder(fn *Function, at Site, calculates bool, line int) string {
 	calls, trap := f.Table.CallsAt(at.PC), fn.Code.Find(at.PC)
 	for depth := at.Depth; depth < len(calls); depth++ {
-		place := calls[depth]
+		place := fn.joined.onFirstLine(calls[depth])
 		if depth == at.Depth && line == wholeCopy || !IsWritten(place) {
 			continue
 		}

@@ -26,6 +26,8 @@ type Placings struct {
 	Exits [][3]int `json:"exits,omitempty"`
 	// Wrapped has the lines of each statement, or head of one, that takes several before any function literal begins.
 	Wrapped []Lines `json:"wrapped,omitempty"`
+	// Continued has the other lines of each statement that takes several, by its first: all that have its operands, and none of a body.
+	Continued map[int][]Lines `json:"continued,omitempty"`
 	// Runs are the lines of statements that follow one another, and so run equally often.
 	// Each line but the first is given by its distance from the one before.
 	Runs [][]int `json:"runs,omitempty"`
@@ -100,7 +102,7 @@ func (f *placingFinder) lineOf(at token.Pos) int {
 
 // FindPlacings reads those of a file.
 func FindPlacings(files *token.FileSet, file *ast.File) Placings {
-	f := &placingFinder{Placings{CallGraph: newCallGraph()}, files, map[int]token.Pos{}}
+	f := &placingFinder{Placings{Continued: map[int][]Lines{}, CallGraph: newCallGraph()}, files, map[int]token.Pos{}}
 	for node := range ast.Preorder(file) {
 		if _, isStatement := node.(ast.Stmt); isStatement && !isNode[*ast.BlockStmt](node) && !f.begun[f.lineOf(node.Pos())].IsValid() {
 			f.begun[f.lineOf(node.Pos())] = node.Pos()
@@ -136,6 +138,7 @@ func (f *placingFinder) noteWrapped(statement ast.Stmt) {
 func (f *placingFinder) note(node ast.Node, around []ast.Node) {
 	if statement, ok := node.(ast.Stmt); ok && !isNode[*ast.CaseClause](node) && !isNode[*ast.CommClause](node) && !isNode[*ast.LabeledStmt](node) {
 		f.noteWrapped(statement)
+		f.noteContinued(statement, around)
 	}
 	switch line := f.lineOf(node.Pos()); node := node.(type) {
 	case *ast.ForStmt:

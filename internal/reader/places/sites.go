@@ -106,6 +106,9 @@ func (f Finder) lineSites(module *symbols.Module, file string, line int) (sites 
 	if slices.Contains(source.Clauses, line) {
 		return nil, &inexactError{"is a case that is not tested in its turn"}
 	}
+	if others := source.Continued[line]; others != nil {
+		return f.statementSites(module, statement{file: file, first: line, others: others})
+	}
 	for _, compiled := range f.functionsOn(module, file, line) {
 		fn := f.Function(compiled)
 		if fn == nil {
