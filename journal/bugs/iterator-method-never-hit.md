@@ -7,7 +7,7 @@ Found by a model tester of the clients.
 **Cause.** Two faults in [the check for calls that have vanished](vanished-caller-takes-hits.md). It skipped a function with any call in its code, though the only one allocated the closure, which an inlined copy does without.
 And it took the iterator's call of `yield`, inlined on the same line, for the missing call made through an interface.
 
-**Fix.** The compiler's own calls do not count, nor do those that an inlined function makes. Such a breakpoint is refused, with the line of the call.
+**Fix.** The compiler's own calls do not count, but for a copy of memory, nor do those that an inlined function makes. Such a breakpoint is refused, with the line of the call.
 
 **Cost.** No more lines or functions are refused in three standard packages.
 

@@ -334,9 +334,9 @@ func (f callCheck) mayVanish(instance *symbols.Func) bool {
 	if f.alwaysCalls(fn, instance, c) {
 		return false
 	}
+	isKept := func(in machine.Instruction) bool { return lasts(&in) || in.Callee == "runtime.memmove" } // which leaves its stores, if not itself
 	// One that is inlined nowhere may have vanished everywhere, and be kept only as a value or for an interface.
-	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, func(in machine.Instruction) bool { return lasts(&in) }) &&
-		!slices.ContainsFunc(c.flow.Order, c.flow.StartsLoop)
+	return f.module.IsInlined(instance.Origin) || !slices.ContainsFunc(c.Code, isKept) && !slices.ContainsFunc(c.flow.Order, c.flow.StartsLoop)
 }
 
 // alwaysCalls reports whether each run of a line, or of a whole function, makes a call that the optimiser keeps. One copy's
