@@ -11,7 +11,8 @@ Found by generated programs from new seeds.
 - The name of an unused parameter or loop variable passed to a captured value, or to an argument of another size.
 - A function that uses none of its arguments does not save them when its stack grows.
 - A counter that a loop's body captures is copied in each turn, even if nothing is left of that body.
-- A sum that is folded into its use leaves its name to an operand.
+- A sum that is folded into its use leaves its name to an operand. So does a copy of one, so a copy with no code of its own is now given no value.
+- The search for a dropped store began at the line of the last move before paths join, which may be a later one.
 
 **Fix.** Each of these is now refused, but for the second, which is read from its own slot. A first try for the parameter, which looked for addresses beyond its struct, was a wrong guess and was taken out.
 

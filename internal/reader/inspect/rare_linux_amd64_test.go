@@ -39,6 +39,8 @@ func TestRareShapesMatchTheirRecord(t *testing.T) {
 		"a literal is gone with its call":             {7103, "plain"},
 		"the epilogue bears an inlined line":          {8116, "default"},
 		"a kept literal's calls are all gone":         {9304, "default"},
+		"a copy of a folded sum names its operand":    {10034, "plain"},
+		"a move before a join bears a later line":     {10043, "plain"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -27,12 +27,17 @@ func (f *Finder) Overwriting(pc uint64, stores func(file string) []history.Store
 	if !slices.ContainsFunc(ahead, func(in *machine.Instruction) bool { return in.Stores || in.To.Kind == machine.Slot }) {
 		return nil, false
 	}
-	_, before := fn.straightTo(goal)
+	behind, before := fn.straightTo(goal)
 	mayBeShort := false
 	for _, call := range f.table.CallsAt(pc) {
 		since := history.Lines{Last: call.Line - 1}
 		if instance := fn.instances[call.Func.Offset]; before >= 0 && instance != nil {
 			since.First = fn.lineAt(instance, before)
+			for _, in := range behind { // where paths join, the last move of one may bear any line
+				if line := fn.lineAt(instance, fn.code.Find(in.PC)); line != 0 && !fn.code[before].IsLandmark() {
+					since.First = min(since.First, line)
+				}
+			}
 		}
 		if fn.hasDropped(call.Func, call.File, since, stores) {
 			return ahead, true

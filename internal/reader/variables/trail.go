@@ -142,6 +142,9 @@ func (t *trail) valueOf(versions []history.Version, index int) datum {
 	if own, ok := t.own[index]; ok {
 		return own
 	}
+	if versions[index].Kind == history.Copied { // of a sum, perhaps, which has been folded into its uses and left the name to an operand
+		return datum{}
+	}
 	// A value that no assignment computes belongs to one that has none of its own.
 	return only(t.named, func(v datum) bool {
 		if v.kind == merged || t.isSelected(v) || v.kind == produced && slices.ContainsFunc(versions, func(a history.Version) bool { return a.IsAssignment() && a.Contain(t.lineAt(int(v.at))) }) {
