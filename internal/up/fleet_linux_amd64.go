@@ -128,11 +128,11 @@ func (s *supervisor) keepCoordinator(ctx context.Context, coordinator *child) {
 			return
 		}
 		time.Sleep(restartPeriod - time.Since(started))
-		s.sayf("the coordinator %s; starting it again", coordinator.outcome())
+		go s.sayf("the coordinator %s; starting it again", coordinator.outcome()) // the output may be blocked
 		if next, err := s.startCoordinator(ctx); err == nil {
 			coordinator = next
 		} else {
-			s.sayf("%v", err)
+			go s.sayf("%v", err)
 		}
 	}
 }
