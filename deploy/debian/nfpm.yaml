@@ -18,8 +18,13 @@ contents:
   - {src: completions/lull.zsh, dst: /usr/share/zsh/vendor-completions/_lull}
   - {src: completions/lull.fish, dst: /usr/share/fish/vendor_completions.d/lull.fish}
   - {src: LICENSE, dst: /usr/share/doc/lull/copyright}
+  - {src: LICENSE, dst: /usr/share/doc/lull/}
   - {src: THIRD-PARTY-LICENSES, dst: /usr/share/doc/lull/}
   - {src: "*.md", dst: /usr/share/doc/lull/}
   - {src: docs, dst: /usr/share/doc/lull/docs, type: tree}
+  - {src: journal, dst: /usr/share/doc/lull/journal, type: tree}
+  - {src: deploy, dst: /usr/share/doc/lull/deploy, type: tree}
+  - {src: verify/README.md, dst: /usr/share/doc/lull/verify/}
+  - {src: examples/fernhill/README.md, dst: /usr/share/doc/lull/examples/fernhill/}
   - {src: deploy/systemd/pricing.service, dst: /usr/share/doc/lull/examples/}
   - {src: deploy/kubernetes/lull.yaml, dst: /usr/share/doc/lull/examples/}

@@ -78,6 +78,7 @@ func TestPackages(t *testing.T) {
 		"share/fish/vendor_completions.d/lull.fish":   "complete -c lull",
 		"share/doc/lull/THIRD-PARTY-LICENSES":         "Permission is hereby granted",
 		"share/doc/lull/docs/installing.md":           "# Installing",
+		"share/doc/lull/journal/README.md":            "bugs/",
 	} {
 		if text, err := os.ReadFile(filepath.Join(dir, "root/usr", file)); !strings.Contains(string(text), want) {
 			t.Errorf("the .deb's %s lacks %q (error: %v)", file, want, err)
