@@ -11,7 +11,9 @@ Known from [recovery](../recovery.md). A host died after its hit was listed. The
 
 **Cost.** A host's leaving waits up to 3 s for that. A backup keeps stacks that the coordinator has evicted since, until all hits of that host are gone.
 
-**Left.** From a host's death until its backup is made, its hits have one copy.
+**Left.** From a host's death until its backup is made, its hits have one copy. Hosts that all leave together make none for each other, so that lasts until one joins.
+If the database is lost meanwhile, and only one of two returns, `hits` fails and names the other, or has its hits: it did so in 24 of 24 runs. After `lull forget` of that host, it succeeds without them.
 
 **Test.** TestHitsOfAHostThatLeftOutliveTheDatabase in e2e/sharing.
 TestHitsOfAHostThatHasJustDiedOutliveTheDatabase there does not wait for the backup, and is an expected failure. It showed the loss in 4 runs of 5.
+TestHitsOfHostsThatLeaveTogetherOutliveTheDatabase is another.
