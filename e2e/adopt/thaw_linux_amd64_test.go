@@ -72,6 +72,33 @@ func TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced(t *testing.T
 	w.awaitWork()
 }
 
+func TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsRestarted(t *testing.T) {
+	for name, signal := range map[string]unix.Signal{"in good order": unix.SIGTERM, "with its watchdog killed": unix.SIGKILL} {
+		t.Run(name, func(t *testing.T) {
+			w := pauseWorker(t)
+			before := w.jobs()
+			rig.Check(t, w.host.Signal(signal))
+			w.host.Wait()
+			rig.Check(t, w.host.Restart())
+			w.awaitAgent()
+			if more := w.jobs() - before; w.status().State == api.Paused {
+				if w.Admin.Do("continue"); more > 0 {
+					t.Errorf("it did %d jobs in the pause", more)
+				}
+			}
+			w.awaitWork()
+		})
+	}
+}
+
+func TestAServiceThatReadsNoClockGoesOnIfItsAgentStopsForGood(t *testing.T) {
+	w := pauseWorker(t)
+	rig.Check(t, w.host.Signal(unix.SIGTERM))
+	w.host.Wait()
+	w.awaitWork()
+	rig.Until(t, "the holder ends", func() bool { return !w.holder.Alive() })
+}
+
 func TestAServiceThatReadsNoClockGoesOnIfNoAgentComes(t *testing.T) {
 	w := pauseWorker(t)
 	rig.Halt(t, w.host.Pid) // or it would start the next

@@ -258,7 +258,7 @@ func (a *agent) signOff(cause error) {
 // How long an agent that is told to stop waits for services that may be ending with it.
 const (
 	dyingPatience = 200 * time.Millisecond
-	// FrozenPatience is for a pause, which would end with the agent. A frozen service ends only when it is killed.
+	// FrozenPatience is for a pause, which would end soon after the agent. A frozen service ends only when it is killed.
 	FrozenPatience = 5 * time.Second
 )
 
@@ -267,8 +267,12 @@ func (a *agent) close() {
 		_ = host.Close()
 	}
 	a.losses.Flush()
-	a.page.Unpin()
-	a.freezer.Close()
+	if a.pauses.Paused() { // the next agent may come in time for it
+		a.freezer.Leave()
+	} else {
+		a.page.Unpin()
+		a.freezer.Close()
+	}
 	a.session.Port.Close()
 	if a.counts.IsFlushed() { // or else the next agent reports them
 		a.dir.RemoveIfUnused()

@@ -1,6 +1,6 @@
 # A service that read no clock worked on in a pause while its agent was replaced
 
-Open, though only if the freezer ends too.
+Open, though only if the freezer is killed.
 
 Found by a model tester of what lull does inside a service. The agent was killed in a pause, and a worker wrote some hundred jobs before the next agent froze it. The status showed the same pause throughout.
 
@@ -9,11 +9,14 @@ Found by a model tester of what lull does inside a service. The agent was killed
 **Fix.** The tracer is a process of its own, `lull freezer`, which the agent calls over a socket. If the agent dies in a pause, it keeps the stops, and the next agent takes it over. It thaws them and ends when the clock goes on, or when
 the hold that the dead agent left runs out. Outside a pause it ends with its agent. If it dies, or leaves a call unanswered for 5 s, the agent restarts.
 
-**Tests.** `TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced` and the three beside it in `e2e/adopt`.
+An agent that was told to stop, or whose watchdog was killed, still thawed everything as it ended: the worker did 120 to 450 jobs. In a pause it now only hangs up on the freezer, as a killed one does.
+The systemd unit has `KillMode=process`, since by default systemd would wait for the freezer to end before it started the next agent. That setting has not been run under systemd.
+
+**Tests.** `TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsReplaced`, `TestAServiceThatReadsNoClockStaysPausedWhileItsAgentIsRestarted` and those beside them in `e2e/adopt`.
 
 **Cost.** One more process on each host, and a call over a socket for each freeze, thaw and reading of registers. In three runs of 40 stops at f42bcb4, against 8092e76, the median from a hit to the last stop was 0.7 to 0.9 ms (0.6 to 0.8), and to a full stack 30 to 31 ms (27 to 28), at worst 68 (39). Those include every other fix.
 
-**Left.** Such a thread still runs until the next agent freezes it if the freezer itself is killed, or if `lull agent` is stopped in good order and started again within the pause.
+**Left.** Such a thread still runs until the next agent freezes it if the freezer itself is killed.
 
 **Considered, and not built.**
 - A SIGSTOP that the kernel sends when the agent's pipe closes. If no agent follows, nothing ends it, and a shell would see its job stop.

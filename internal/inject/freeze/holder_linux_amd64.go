@@ -20,7 +20,7 @@ import (
 )
 
 // The kernel lets a thread go when its tracer dies. So an agent's stops are kept by a
-// process of their own, the holder, which keeps a pause for the next agent if this one is killed.
+// process of their own, the holder, which keeps a pause for the next agent if this one ends.
 
 // HolderCommand is the argument with which this program must call Hold, with the argument that follows.
 const HolderCommand = "freezer"

@@ -145,6 +145,9 @@ func (f *Freezer) Lost() <-chan struct{} { return f.holder.lost.Done() }
 // KeepPause says that all is frozen for a pause, which is to outlast the caller until ThawAll.
 func (f *Freezer) KeepPause() { _ = f.holder.call("KeepPause", nil) }
 
+// Leave is Close, but a pause lasts as it would if the caller were killed.
+func (f *Freezer) Leave() { _ = f.holder.client.Close() }
+
 // EndInheritedPause thaws what was frozen for the last agent, and not again for this one.
 func (f *Freezer) EndInheritedPause() {
 	if f.holder.inherited.Swap(false) {
