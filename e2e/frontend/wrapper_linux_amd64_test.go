@@ -3,6 +3,9 @@ package frontend
 import (
 	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +13,7 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/fleettest"
 )
 
 // startWrapper runs a script whose first run starts the shop at once. Any later one runs other commands, which may call shop.
@@ -57,17 +61,58 @@ func TestRestartOfAWrapperWaitsForItsProgramAndNotItsHelper(t *testing.T) {
 	knownbug.Expect(t, "restart-takes-helper-for-program", err)
 }
 
+// Root's supervisor could read any process, and kill it.
+func upWithout(u user, capabilities, fleetFile string) {
+	cmd := u.command("up", u.write("fleet.yaml", fleetFile), "--listen", "127.0.0.1:0")
+	if os.Geteuid() == 0 {
+		without := []string{"setpriv", "--bounding-set=" + capabilities, "--inh-caps=" + capabilities}
+		probe := exec.Command(without[0], append(without[1:], "true")...)
+		if out, err := probe.CombinedOutput(); err != nil {
+			u.T.Skipf("not allowed here: %v %s", err, out)
+		}
+		cmd.Path, cmd.Args = probe.Path, append(without, cmd.Args...)
+	}
+	guard := rig.Must(fleettest.Background(cmd, filepath.Join(u.dir, "up.log")))
+	u.T.Cleanup(func() { fleettest.Stop(guard) })
+}
+
+func TestRestartEndsADaemonThatIsNotDumpable(t *testing.T) {
+	t.Parallel()
+	u, daemon := newUser(t), rig.Program("go", "e2e/frontend/testdata/hidden")
+	upWithout(u, "-sys_ptrace", fmt.Sprintf(`services:
+  - {group: app, command: [sh, -c, 'setsid %[1]s app & setsid %[2]s run --group scaled -- %[1]s scaled &']}
+  - {group: other, command: [sh, -c, 'setsid %[1]s other &']}`, daemon, rig.Lull()))
+	rig.Until(t, "only the daemons are left", func() bool {
+		return strings.Count(u.read("ready"), "\n") == 3 && strings.Contains(u.read("up.log"), "app-1 exited")
+	})
+	u.Do("restart", "app")
+	equal(t, "what has ended", u.read("ended"), "app\n")
+}
+
+func TestRestartFailsIfItMayNotEndTheOldCopy(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	t.Parallel()
+	u := newUser(t)
+	upWithout(u, "-kill", fmt.Sprintf("services: [{group: app, command: [%q, app, nobody]}]", rig.Program("go", "e2e/frontend/testdata/hidden")))
+	rig.Until(t, "it runs", func() bool { return u.read("ready") != "" })
+	defer u.write("quit", "")
+	u.Refused("app-1 was not started again", "restart", "app")
+	equal(t, "what has started", u.read("ready"), "app\n")
+}
+
 func TestRestartEndsADaemonUnderANestedRun(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	u.write("worker", `trap "echo yes >> ended; exit" TERM; echo yes >> ready; while :; do sleep 0.1; done`)
-	u.up(fmt.Sprintf(`services: [{group: app, command: [sh, -c, 'setsid %s run --group app -- sh worker &']}]`, rig.Lull()))
-	rig.Until(t, "only the worker is left", func() bool { return u.read("ready") != "" && strings.Contains(u.read("up.log"), "app-1 exited") })
-	u.Do("restart", "app")
-	rig.Until(t, "the next worker is ready", func() bool { return strings.Count(u.read("ready"), "\n") == 2 })
-	var err error
-	if u.read("ended") == "" {
-		err = errors.New("the old copy runs beside the new one")
-	}
-	knownbug.Expect(t, "restart-spares-old-copy", err)
+	u.write("worker", `trap "echo $1 >> ended; exit" TERM; echo $1 >> ready; while :; do sleep 0.1; done`)
+	u.write("service", fmt.Sprintf(`setsid %[1]s run --group app -- sh worker $1 & setsid %[1]s run --group scaled -- sh worker scaled &`, rig.Lull()))
+	u.up(`services:
+  - {group: app, name: one, command: [sh, service, one]}
+  - {group: app, name: two, command: [sh, service, two]}`)
+	rig.Until(t, "only the workers are left", func() bool {
+		return strings.Count(u.read("ready"), "\n") == 4 && strings.Contains(u.read("up.log"), "one exited")
+	})
+	u.Do("restart", "one")
+	equal(t, "what has ended", u.read("ended"), "one\n")
 }

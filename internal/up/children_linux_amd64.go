@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lull.example/lull/internal/inject/launch"
 )
 
 const pollPeriod = 20 * time.Millisecond
@@ -24,6 +26,7 @@ type children struct {
 // A child is a process that was started here, in a process group of its own.
 type child struct {
 	pid    int
+	mark   launch.Mark // a service's
 	exited chan struct{}
 	status syscall.WaitStatus // set before exited is closed
 }
@@ -61,18 +64,19 @@ func (c *children) reap() {
 }
 
 // start runs lull itself with these arguments.
-func (c *children) start(args []string, attributes *syscall.ProcAttr) (*child, error) {
+func (c *children) start(args []string, mark launch.Mark, attributes *syscall.ProcAttr) (*child, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer mark.Wear()()
 	pid, err := syscall.ForkExec(ownProgram(self), append([]string{self}, args...), attributes)
 	if err != nil {
 		return nil, fmt.Errorf("start %s %s: %w", self, args[0], err)
 	}
-	c.running[pid] = &child{pid: pid, exited: make(chan struct{})}
+	c.running[pid] = &child{pid: pid, mark: mark, exited: make(chan struct{})}
 	return c.running[pid], nil
 }
 

@@ -1,6 +1,8 @@
 package up
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"syscall"
@@ -14,8 +16,8 @@ import (
 const grace = 5 * time.Second
 
 // endAll sends SIGTERM to each process group that find returns, and SIGKILL once they have had grace by the stopwatch.
-// It returns when they are gone, or have outlasted SIGKILL by as long again.
-func (c *children) endAll(watch *stopwatch, find func(first bool) (groups map[int]bool)) {
+// It reports whether they are gone, before they have outlasted SIGKILL by as long again.
+func (c *children) endAll(watch *stopwatch, find func(first bool) (groups map[int]bool)) bool {
 	asked := map[int]bool{}
 	for killed := (time.Time{}); killed.IsZero() || time.Since(killed) < grace; time.Sleep(pollPeriod) {
 		if killed.IsZero() && watch.elapsed() > grace {
@@ -33,9 +35,10 @@ func (c *children) endAll(watch *stopwatch, find func(first bool) (groups map[in
 		}
 		c.mu.Unlock()
 		if len(groups) == 0 {
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // endServices ends each child and orphan that is not spared, with all that it has started.
@@ -51,8 +54,8 @@ func (c *children) endDaemons(spared func(pid int) bool) {
 
 // endService ends one child's process group, and what it has left in others as a daemon does. Either may outlive the child.
 // What it starts in order to shut down is left to it.
-func (c *children) endService(watch *stopwatch, child *child, name string) {
-	c.endAll(watch, func(first bool) map[int]bool { return c.groupsOf(child, name, first) })
+func (c *children) endService(watch *stopwatch, child *child, name string) (ended bool) {
+	return c.endAll(watch, func(first bool) map[int]bool { return c.groupsOf(child, name, first) })
 }
 
 // groupsOf is groupsBelow for one service. It needs c.mu.
@@ -62,8 +65,15 @@ func (c *children) groupsOf(child *child, name string, deep bool) map[int]bool {
 			return true
 		}
 		_, descends := rootOf(pid, child, name)
-		return descends
+		return descends || isMarked(pid, child)
 	})
+}
+
+// isMarked reports whether a process came from a service though its record does not say so: it is
+// not dumpable, or a nested `lull run` started it in the same group. lull's own daemons have no record.
+func isMarked(pid int, child *child) bool {
+	_, err := new(family.Gate).FamilyOf(pid)
+	return (err == nil || errors.Is(err, fs.ErrPermission)) && child.mark.IsOn(pid)
 }
 
 // hasEnded reports whether a service has exited, and has left nothing.

@@ -43,7 +43,7 @@ func guard(ctx context.Context, h home.Home, children *children) error {
 		return err
 	}
 	defer unlock()
-	supervisor, err := children.start(os.Args[1:], &syscall.ProcAttr{
+	supervisor, err := children.start(os.Args[1:], 0, &syscall.ProcAttr{
 		Env:   append(os.Environ(), supervisorVariable+"=1"),
 		Files: []uintptr{0, 1, 2},
 		// Its own session keeps it clear of whatever kills this one's process group.

@@ -106,7 +106,9 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 		}
 		s.sayf("restarting %s", process.Name)
 		program := programOf(s.homeOf(process.Host), services[process.Name], process.Name)
-		s.children.endService(startStopwatch(s.homeOf(process.Host)), services[process.Name], process.Name)
+		if !s.children.endService(startStopwatch(s.homeOf(process.Host)), services[process.Name], process.Name) {
+			return restarted, fmt.Errorf("%s was not started again, since a process of it has outlasted SIGKILL; it may be another user's", process.Name)
+		}
 		started, err := s.startServices(ctx, []fleetfile.Process{process})
 		if err != nil {
 			return restarted, err

@@ -123,7 +123,7 @@ func (s *supervisor) startServices(ctx context.Context, processes []fleetfile.Pr
 		}
 		args = append(append(args, "--"), process.Command...)
 		env := append([]string{"PWD=" + process.Dir}, process.Env...)
-		service, err := s.spawn(s.homeOf(process.Host), args, env, process.Dir, out)
+		service, err := s.spawn(s.homeOf(process.Host), args, env, process.Dir, launch.NewMark(process.Group), out)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", process.Source, err)
 		}

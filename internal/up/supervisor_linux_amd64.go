@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/fleetfile"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/inject/launch"
 )
 
 type supervisor struct {
@@ -64,14 +65,14 @@ func (s *supervisor) sayf(format string, args ...any) {
 
 // spawn runs lull in a home, with its output going to a file that it closes.
 // If the supervisor is killed, the child gets SIGTERM, even if the guard has been killed too.
-func (s *supervisor) spawn(h home.Home, args, env []string, dir string, out *os.File) (*child, error) {
+func (s *supervisor) spawn(h home.Home, args, env []string, dir string, mark launch.Mark, out *os.File) (*child, error) {
 	defer out.Close()
 	nothing, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
 	}
 	defer nothing.Close()
-	return s.children.start(args, &syscall.ProcAttr{
+	return s.children.start(args, mark, &syscall.ProcAttr{
 		Dir:   dir,
 		Env:   environment(append(slices.Clip(env), home.Variable+"="+string(h))),
 		Files: []uintptr{nothing.Fd(), out.Fd(), out.Fd()},
@@ -97,7 +98,7 @@ func (s *supervisor) startDaemon(name string, h home.Home, args []string, env ..
 	if err != nil {
 		return nil, err
 	}
-	return s.spawn(h, args, env, "", out)
+	return s.spawn(h, args, env, "", 0, out)
 }
 
 func (s *supervisor) startAgent(h home.Home, host Host) (*child, error) {

@@ -1,7 +1,5 @@
 # `lull restart` starts a second copy beside one that a start script has left
 
-Open, for the daemons under "Left".
-
 Found by a model tester of the operator's tools.
 
 **How it showed.** The script had put its program in the background and ended. Nothing was signalled.
@@ -10,10 +8,12 @@ Found by a model tester of the operator's tools.
 
 **Fix.** It looks among its own descendants, for those in that group and those whose record says that they came from that launch. The second finds daemons in a session of their own.
 
-**Test.** `TestRestartEndsWhatAStartScriptLeft` in e2e/frontend.
+That missed a daemon that is not dumpable, whose record the supervisor may not read, and one under a nested `lull run`, which has a record of its own.
+So each launch also has a mark, in the soft `RLIMIT_LOCKS`: descendants inherit it, anyone may read it, and the kernel has ignored it since 2.4. A nested `lull run` of another group sheds it, so an autoscaler's services outlive its restart.
+And a process that outlasted SIGKILL, as another user's does, was passed over in silence. `restart` now fails, and starts no second copy.
 
-**Cost.** A restart also ends a service's workers in other groups, unless they were started by `lull run`.
+**Tests.** `TestRestartEndsWhatAStartScriptLeft`, `TestRestartEndsADaemonThatIsNotDumpable`, `TestRestartEndsADaemonUnderANestedRun` and `TestRestartFailsIfItMayNotEndTheOldCopy` in e2e/frontend.
 
-**Left.** A daemon in a process group of its own is spared if a nested `lull run` started it, or if the supervisor may not read its record because it is not dumpable.
-The first has the record of a service in its own right, as do those that an autoscaler starts, which a restart of the autoscaler must leave alone. So no rule ends only the one.
-`TestRestartEndsADaemonUnderANestedRun` in e2e/frontend is an expected failure.
+**Cost.** A restart also ends a service's workers in other process groups, unless `lull run` started them in another of the fleet's groups. In a fleet file's services, `ulimit -x` prints a number of 19 digits.
+
+**Left.** There is no mark if the hard limit on file locks is not unlimited, or if the service sets that limit itself. Only the record is then left to go by.

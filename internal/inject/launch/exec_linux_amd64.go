@@ -63,6 +63,7 @@ func awaitExec(socket string, request Request, argv []string, exit func(error)) 
 	if err := restoreInheritedState(); err != nil {
 		return fmt.Errorf("restore signal settings: %w", err)
 	}
+	dropMark(request.Group)
 	// Without Yama this fails, and is not needed.
 	_ = unix.Prctl(unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY, 0, 0, 0)
 	// A failed exec is the one way to undo Go's raising of the limit on open files.
