@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,7 +11,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -54,11 +52,14 @@ func TestRestartOfAWrapperWaitsForItsProgramAndNotItsHelper(t *testing.T) {
 	helper := fmt.Sprintf("rm -f said; %q never > said & until [ -s said ]; do sleep 0.1; done; ", rig.Program("go", "e2e/stock/testdata/alarmed"))
 	u := startWrapper(t, helper+"sleep 0.1; sh shop; true", helper+"sleep 4; sh shop; true")
 	u.Do("restart", "pricing")
-	var err error
-	if rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints[0].Armed == 0 {
-		err = errors.New("restart has returned, and the program has yet to start")
-	}
-	knownbug.Expect(t, "restart-takes-helper-for-program", err)
+	equal(t, "the members armed", rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints[0].Armed, 1)
+}
+
+func TestRestartOfAWrapperDoesNotWaitForAHelperThatItNoLongerNeeds(t *testing.T) {
+	helper := fmt.Sprintf("%q never > said & until [ -s said ]; do sleep 0.1; done; ", rig.Program("go", "e2e/stock/testdata/alarmed"))
+	u := startWrapper(t, helper+"exec sh shop", "exec sh shop")
+	u.Do("restart", "pricing")
+	equal(t, "the members armed", rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints[0].Armed, 1)
 }
 
 // Root's supervisor could read any process, and kill it.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -105,7 +106,7 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 			return restarted, fmt.Errorf("the fleet is stopped, so %s could not shut down; continue first", process.Name)
 		}
 		s.sayf("restarting %s", process.Name)
-		program := programOf(s.homeOf(process.Host), services[process.Name], process.Name)
+		programs := startedBy(s.homeOf(process.Host), services[process.Name], process.Name)
 		if !s.children.endService(startStopwatch(s.homeOf(process.Host)), services[process.Name], process.Name) {
 			return restarted, fmt.Errorf("%s was not started again, since a process of it has outlasted SIGKILL; it may be another user's", process.Name)
 		}
@@ -120,8 +121,8 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 		if !awaitRunning(ctx, s.homeOf(process.Host), service) {
 			return restarted, fmt.Errorf("%s was started again, but still waits for the fleet or for its breakpoints; its output may say why", process.Name)
 		}
-		if program != "" && !s.awaitProgram(ctx, process, service, program) {
-			return restarted, fmt.Errorf("%s was started again, but has yet to run %s; its output may say why", process.Name, program)
+		if missing := s.awaitPrograms(ctx, process, service, programs); len(missing) > 0 {
+			return restarted, fmt.Errorf("%s was started again, but has yet to run %s; its output may say why", process.Name, strings.Join(missing, ", "))
 		}
 		if service.gone() && service.status != 0 {
 			return restarted, fmt.Errorf("%s was started again, and %s", process.Name, service.outcome())

@@ -3,6 +3,7 @@ package up
 import (
 	"cmp"
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -22,48 +23,63 @@ const (
 	helperLife = 5 * time.Second
 )
 
-// programOf returns the file name of the oldest Go program that a service runs, or "". One that it started long after itself is some job's.
-func programOf(h home.Home, service *child, name string) string {
-	programs := programsOf(h, service, name)
-	if len(programs) == 0 {
-		return ""
+// startedBy returns the file names of the Go programs that a service runs. One that it started long after itself is some job's.
+func startedBy(h home.Home, service *child, name string) (files []string) {
+	for _, r := range programsOf(h, service, name) {
+		if root, _ := rootOf(r.ID.Pid, service, name); time.Duration(r.ID.Start-root.Start)*time.Second/ticksPerSecond <= startPatience {
+			files = append(files, filepath.Base(r.Executable))
+		}
 	}
-	oldest := slices.MinFunc(programs, func(a, b members.Record) int { return cmp.Compare(a.ID.Start, b.ID.Start) })
-	if root, _ := rootOf(oldest.ID.Pid, service, name); time.Duration(oldest.ID.Start-root.Start)*time.Second/ticksPerSecond > startPatience {
-		return ""
-	}
-	return filepath.Base(oldest.Executable)
+	return files
 }
 
-// programsOf lists the Go programs of a service that have been armed, and run.
+// programsOf lists the Go programs of a service that have been armed, and run. It leaves out those that another of them has started.
 func programsOf(h home.Home, service *child, name string) []members.Record {
 	dir, _, err := members.RunDirOf(h)
 	if err != nil {
 		return nil
 	}
 	records, _ := dir.Records() // one may go while they are read
-	return slices.DeleteFunc(records, func(r members.Record) bool {
+	programs := slices.DeleteFunc(records, func(r members.Record) bool {
 		if r.NotGo || !r.ID.Alive() {
 			return true
 		}
 		_, descends := rootOf(r.ID.Pid, service, name)
 		return !descends || launch.IsUnderWay(string(dir), r.ID.Pid)
 	})
+	return slices.DeleteFunc(slices.Clone(programs), func(r members.Record) bool { return isBelow(r.ID.Pid, programs) })
 }
 
-// awaitProgram reports whether a service runs its program, has failed or has ended, before patience ends.
-func (s *supervisor) awaitProgram(ctx context.Context, process fleetfile.Process, service *child, program string) bool {
-	h, seen := s.homeOf(process.Host), map[proc.ID]time.Time{}
-	for watch := startStopwatch(h); ctx.Err() == nil && watch.elapsed() < startPatience; time.Sleep(pollPeriod) {
-		for _, r := range programsOf(h, service, process.Name) {
-			seen[r.ID] = cmp.Or(seen[r.ID], time.Now())
-			if r.ID.Pid == service.pid || filepath.Base(r.Executable) == program || time.Since(seen[r.ID]) > helperLife {
-				return true
-			}
-		}
-		if service.gone() && service.status != 0 || s.children.hasEnded(service, process.Name) {
+func isBelow(pid int, programs []members.Record) bool {
+	for stat, err := proc.ReadStat(pid); err == nil && stat.Parent != os.Getpid(); stat, err = proc.ReadStat(stat.Parent) {
+		if slices.ContainsFunc(programs, func(r members.Record) bool { return r.ID.Pid == stat.Parent }) {
 			return true
 		}
 	}
 	return false
+}
+
+// awaitPrograms returns the files that a service has yet to run when patience ends, unless it has failed or ended, or a Go program has replaced it.
+func (s *supervisor) awaitPrograms(ctx context.Context, process fleetfile.Process, service *child, files []string) (missing []string) {
+	h, seen, counted := s.homeOf(process.Host), map[proc.ID]time.Time{}, map[proc.ID]bool{}
+	missing, renamed := slices.Clone(files), 0
+	for watch := startStopwatch(h); ctx.Err() == nil && watch.elapsed() < startPatience; time.Sleep(pollPeriod) {
+		for _, r := range programsOf(h, service, process.Name) {
+			seen[r.ID] = cmp.Or(seen[r.ID], time.Now())
+			switch i := slices.Index(missing, filepath.Base(r.Executable)); {
+			case r.ID.Pid == service.pid:
+				return nil
+			case counted[r.ID]:
+			case i >= 0:
+				counted[r.ID], missing = true, slices.Delete(missing, i, i+1)
+			case time.Since(seen[r.ID]) > helperLife:
+				counted[r.ID] = true
+				renamed++
+			}
+		}
+		if len(missing) <= renamed || service.gone() && service.status != 0 || s.children.hasEnded(service, process.Name) {
+			return nil
+		}
+	}
+	return missing
 }

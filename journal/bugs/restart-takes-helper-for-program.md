@@ -1,11 +1,14 @@
 # `restart` takes a wrapper's Go helper for its program
 
-Open. It is what [restart-waits-only-for-wrapper](restart-waits-only-for-wrapper.md) left.
+It is what [restart-waits-only-for-wrapper](restart-waits-only-for-wrapper.md) left.
 
-**How it shows.** A script starts a lasting Go helper, and later its program. `restart` returns once the helper runs, with no member armed.
+**How it showed.** A script started a lasting Go helper, and later its program. `restart` returned once the helper ran, with no member armed.
 
-**Cause.** The oldest Go program of the last launch is taken for the service's. Nothing says which one a script means.
+**Cause.** The oldest Go program of the last launch was taken for the service's. Nothing says which one a script means.
 
-**Why it stays.** Waiting for all that the old copy ran would fail any restart at which a job or an optional helper happened to run. That has not been built. A script that ends with `exec` is affected only if its helper has run for 5 s by then.
+**Fix.** `restart` waits for each Go program that the old copy began in its first 30 s and still ran, but for those that another of them started. One of a new name that has run for 5 s stands for one that is missing.
+A Go program that replaces the script still ends the wait at once.
 
-**Test.** `TestRestartOfAWrapperWaitsForItsProgramAndNotItsHelper` in e2e/frontend, as an expected failure.
+**Cost.** If the new script leaves out one of those programs, and does not end with `exec`, `restart` fails after 30 s and names it. The service is left running.
+
+**Tests.** `TestRestartOfAWrapperWaitsForItsProgramAndNotItsHelper` and the one after it in e2e/frontend.
