@@ -59,16 +59,49 @@ func TestAlarmOutlivesExecIntoGo(t *testing.T) {
 
 func TestAnInheritedAlarmStandsStillInAPause(t *testing.T) {
 	f := start(t)
-	resumed := filepath.Join(f.Dir, "resumed")
-	f.launch(0, "alarmed", find(t, "python3"), "-c", alarmThenExec, rig.Program(rig.Lull(), "e2e/stock/testdata/alarmed"), resumed)
-	f.awaitLines("alarmed", "^left", 1)
+	resumed, python := filepath.Join(f.Dir, "resumed"), find(t, "python3")
+	woven := rig.Program(rig.Lull(), "e2e/stock/testdata/alarmed")
+	commands := map[string][]string{
+		"woven":   {python, "-c", alarmThenExec, woven, resumed},
+		"relayed": {python, "-c", alarmThenExec, woven, "exec", resumed},
+		"plain":   {python, "-c", alarmThenExec, rig.Program("go", "e2e/stock/testdata/alarmed"), resumed},
+	}
+	for name, command := range commands {
+		f.launch(0, name, command...)
+		f.awaitLines(name, `^left 3\d\d\d `, 1)
+	}
 	f.pause()
 	rig.Check(t, os.WriteFile(resumed, nil, 0o600))
-	var err error
-	if gained := rig.Must(time.ParseDuration(f.awaitLines("alarmed", `^gained (\S+)\n`, 1)[0][1] + "ms")); gained > *pauseLength/2 {
-		err = fmt.Errorf("the alarm came %v closer in a pause of %v", gained, *pauseLength)
+	check := func(name string) error {
+		if gained := rig.Must(time.ParseDuration(f.awaitLines(name, `^gained (\S+)\n`, 1)[0][1] + "ms")); gained.Abs() > *pauseLength/2 {
+			return fmt.Errorf("%s: the alarm came %v closer in a pause of %v", name, gained, *pauseLength)
+		}
+		return nil
 	}
-	knownbug.Expect(t, "inherited-alarm-counts-real-time", err)
+	rig.Check(t, errors.Join(check("woven"), check("relayed")))
+	knownbug.Expect(t, "inherited-alarm-counts-real-time", check("plain"))
+}
+
+// The first timer starts a thread, while the runtime may be counting its threads to look for a deadlock.
+func TestAProgramSurvivesItsFirstTimer(t *testing.T) {
+	const script = `for i in $(seq 250); do "$0" set || echo "failed: run $i exited with $?"; done; echo "ran $i"`
+	f, program := start(t), rig.Program(rig.Lull(), "e2e/stock/testdata/alarmed")
+	names := []string{"a", "b", "c", "d"}
+	for _, name := range names {
+		f.launch(0, name, "sh", "-c", script, program)
+	}
+	for _, name := range names {
+		f.awaitLines(name, "^ran 250", 1)
+		if failures := f.lines(name, "^failed.*"); failures != nil {
+			t.Error(failures)
+		}
+	}
+}
+
+func TestAnInheritedAlarmRings(t *testing.T) {
+	f := start(t)
+	f.launch(0, "alarmed", find(t, "python3"), "-c", alarmThenExec, rig.Program(rig.Lull(), "e2e/stock/testdata/alarmed"), "ring")
+	f.awaitLines("alarmed", "^rang 2", 1)
 }
 
 func TestPythonWaits(t *testing.T) { start(t).waits(find(t, "python3"), scripts+"waits.py") }

@@ -1,11 +1,15 @@
 # An alarm that a Go program inherits counts real time
 
-Open. It is what [alarm-lost-at-exec](alarm-lost-at-exec.md) left.
+Open for plain builds. It is what [alarm-lost-at-exec](alarm-lost-at-exec.md) left.
 
 **How it shows.** A wrapper sets an alarm and execs a Go program. A pause of 8 s brings the alarm 8 s closer.
 
 **Cause.** The agent gives the alarm back to the kernel, which keeps it until the program sets it again.
 
-**Why it stays.** A plain build has no thread to count a timer. One from `lull build` starts such a thread when it sets a timer, and would have to ask for an alarm at every start, with a call that a seccomp filter may forbid. That has not been built.
+**Fix.** If there is an alarm at the exec stop, and no seccomp filter forbids `setitimer`, the agent writes its deadline into a program from `lull build`. That sets it anew as package `syscall` is initialised. A program with no alarm makes no call.
 
-**Test.** `TestAnInheritedAlarmStandsStillInAPause` in e2e/stock, as an expected failure.
+**Cost.** The agent reads the data section of a program that inherits an alarm once more.
+
+**Left.** A plain build has no thread to count a timer, and nothing of lull's runs in it when the kernel's fires.
+
+**Tests.** `TestAnInheritedAlarmStandsStillInAPause` and `TestAnInheritedAlarmRings` in e2e/stock. The first has the plain build as an expected failure.

@@ -2,6 +2,7 @@ package libcwait
 
 import (
 	"bytes"
+	"debug/elf"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"lull.example/lull/internal/inject/family"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/x86"
+	"lull.example/lull/internal/token"
 )
 
 // libraryName matches the files of glibc that make system calls. Before 2.34,
@@ -94,11 +96,36 @@ func returnAlarm(t *tracee.Tracee, page *clock.Page) error {
 	if errors.Is(err, tracee.ErrSandboxed) {
 		return nil
 	}
-	if err != nil || carrier.Value.Sec <= mostSeconds {
+	if err != nil || carrier.Value.Nano() == 0 {
 		return err
 	}
-	left := time.Duration(carrier.Interval.Nano() - page.Monotonic())
-	return t.SetAlarm(unix.MakeItimerval(0, max(left, time.Microsecond)))
+	now := time.Duration(page.Monotonic())
+	if carrier.Value.Sec <= mostSeconds { // the kernel has it already
+		return leaveAlarm(t, now+time.Duration(carrier.Value.Nano()), time.Duration(carrier.Interval.Nano()))
+	}
+	deadline := time.Duration(carrier.Interval.Nano())
+	if err := t.SetAlarm(unix.MakeItimerval(0, max(deadline-now, time.Microsecond))); err != nil {
+		return err
+	}
+	return leaveAlarm(t, deadline, 0)
+}
+
+// leaveAlarm lets a program from `lull build` take the alarm over. It would not ask the kernel by itself, since a seccomp filter may forbid that.
+func leaveAlarm(t *tracee.Tracee, deadline, interval time.Duration) error {
+	if filters := t.Sandbox(); filters.Forbidden.Has(unix.SYS_SETITIMER) {
+		return nil
+	}
+	file, err := t.OpenExecutable()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	program, err := elf.NewFile(file)
+	if err != nil {
+		return err
+	}
+	entry, _ := t.Auxv(tracee.AtEntry)
+	return token.LeaveAlarm(t, program, entry-program.Entry, deadline, interval)
 }
 
 // callFirst makes the process call a routine when it goes on.

@@ -3,6 +3,8 @@ package abi
 const (
 	// LullMagic marks the LullCore in a binary's data section.
 	LullMagic = "lull call record"
+	// LullAlarmMagic marks there the two words in which the agent leaves an inherited alarm: its deadline and its interval.
+	LullAlarmMagic = "lull alarm words"
 	// LullUnhooked marks there each line that names a transport which the hooks did not fit.
 	LullUnhooked = "lull has no hooks in "
 	// LullVersion changes whenever a layout in this file does.

@@ -27,6 +27,22 @@ var lullTimers struct {
 	kept    uint32 // the keeper has been started
 }
 
+// lullInherited is written by the agent, if an alarm has come through the exec. The pointer puts it in the data section.
+var lullInherited = struct {
+	magic              [16]byte
+	deadline, interval uint64
+	_                  *byte
+}{magic: [16]byte{'l', 'u', 'l', 'l', ' ', 'a', 'l', 'a', 'r', 'm', ' ', 'w', 'o', 'r', 'd', 's'}}
+
+// LullInheritedAlarm returns the nanoseconds until that alarm, or zero if there is none.
+func LullInheritedAlarm() (left, interval int64) {
+	deadline := int64(atomic.Load64(&lullInherited.deadline))
+	if deadline == 0 {
+		return 0, 0
+	}
+	return max(lullMicros, deadline-nanotime()), int64(atomic.Load64(&lullInherited.interval))
+}
+
 // A lullSetting is an itimerspec or an itimerval.
 type lullSetting struct{ interval, value lullTimespec }
 
@@ -46,15 +62,17 @@ func LullBeforeSyscall(trap uintptr) {
 
 func lullStartKeeper() {
 	if atomic.Cas(&lullTimers.kept, 0, 1) {
-		lock(&sched.lock)
-		sched.nmsys++
-		unlock(&sched.lock)
 		newm(lullKeepTimers, nil, -1)
 	}
 }
 
 func lullKeepTimers() {
 	const shortest = 100e3
+	// As sysmon does. A thread that was discounted before it existed would hide one that runs from checkdead.
+	lock(&sched.lock)
+	sched.nmsys++
+	checkdead()
+	unlock(&sched.lock)
 	for {
 		changes, sleep := atomic.Load(&lullTimers.changes), int64(-1)
 		lock(&lullTimers.lock)

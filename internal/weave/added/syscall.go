@@ -2,7 +2,19 @@
 
 package syscall
 
-import "runtime"
+import (
+	"runtime"
+	"unsafe"
+)
+
+// The kernel counts an inherited alarm in real time, until it is set again.
+func init() {
+	if left, interval := runtime.LullInheritedAlarm(); left != 0 {
+		const realAlarm = 0 // ITIMER_REAL
+		setting := [2]Timeval{NsecToTimeval(interval), NsecToTimeval(left)}
+		Syscall(SYS_SETITIMER, realAlarm, uintptr(unsafe.Pointer(&setting)), 0)
+	}
+}
 
 // All of this package's system calls, and those of x/sys/unix, go through RawSyscall6. Their
 // arguments may point into the stack, so nothing on the way may grow that.
