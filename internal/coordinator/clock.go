@@ -147,11 +147,17 @@ func (c *fleetClock) updateDemand(commands int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.commands += commands
-	wanted := c.commands > 0
+	c.WantStops((c.commands > 0 || c.anyCanStop()) && len(c.unjoined()) == 0)
+}
+
+// anyCanStop reports whether a breakpoint is meant to stop the fleet.
+func (c *fleetClock) anyCanStop() bool {
 	for _, intent := range c.orders.Get().Intents.ByID {
-		wanted = wanted || intent.CanStop()
+		if intent.CanStop() {
+			return true
+		}
 	}
-	c.WantStops(wanted && len(c.unjoined()) == 0)
+	return false
 }
 
 // wantStops keeps the horizon engaged until done is called.

@@ -38,7 +38,7 @@ func (c *statusService) getStatus(ctx context.Context, _ api.None) (api.Status, 
 		Jobs:      c.floor.Jobs(),
 	}
 	status.Hit = c.fresh.show(ctx, status.Hit)
-	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned)+len(c.clock.unjoined()) > 0 {
+	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned)+len(c.clock.unjoined()) > 0 || !clock.Engaged && c.clock.anyCanStop() {
 		status.Clock.StopsOff = c.clock.stopsOff(clock)
 	}
 	for id, member := range c.orders.Get().Roster.ByID {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -27,7 +28,8 @@ const joinPatience = 3 * time.Second
 // A Pool is the readers of one coordinator.
 type Pool struct {
 	*Library
-	changed notify.Signal
+	changed    notify.Signal
+	keepsChild atomic.Bool
 
 	mu      sync.Mutex
 	readers []*reader
@@ -104,9 +106,13 @@ var ErrNoReader = rpc.Errorf(rpc.Unavailable, "no reader is running, so nothing 
 // Call calls the reader of a build. If that dies, it calls the next.
 func Call[Request, Reply any](ctx context.Context, p *Pool, build target.BuildID, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
 	const attempts = 3 // a request that kills readers must not go on doing so
+	patience := joinPatience
+	if p.keepsChild.Load() { // a hung one is killed before the next starts
+		patience += (looksToReturn + 1) * lookPeriod
+	}
 	for range attempts {
 		var r *reader
-		patient, cancel := context.WithTimeout(ctx, joinPatience)
+		patient, cancel := context.WithTimeout(ctx, patience)
 		_ = p.changed.Until(patient, func() bool {
 			p.mu.Lock()
 			defer p.mu.Unlock()
