@@ -15,3 +15,7 @@ One of 1 s would do the same after a single lost SYN.
 **Tests.** `TestASilentPeerIsWatchedUntilItAnswers` in `internal/agent/peers`. `TestACommandOnACutOffHostMeetsItsTimeLimit` in `e2e/sharing` shows the first wait, as an expected failure.
 
 **Cost.** One call each 2 s to each silent peer.
+
+**Tried.** An agent that the coordinator had not answered for 250 ms called its peers in the background, to find the silent ones before a command did. A command that came 4 s after the cut then met its limit, in both runs.
+One that came at once still missed it, as the background call needs the same 2 s. It was not kept. Every host would call every other whenever the coordinator restarts. And a peer that had been
+silent for a moment would not be waited for by a start that now waits for it, which trades a late command for an unarmed worker.

@@ -23,3 +23,6 @@ The likely cause of the rest is that the kernel frees a queue only in whole pack
 **Left.** A buffer that the kernel tunes stays grown, and its clamp is lifted once it has drained, since that would cap its throughput for good. If it fills again, its sender waits for a sixteenth of 8 MiB to be read.
 
 **Tests.** `TestASenderKeepsPaceWithItsReaderAfterAPause` in `internal/inject/tcptimer`. `TestASenderKeepsPaceWhenAGrownBufferFillsAgain` is an expected failure.
+
+**Tried.** Once the buffer had drained, the guard set its size back and unlocked it, so that the kernel would tune it afresh. The expected failure still failed in five runs of six, and each run now resent two or three segments.
+By then the socket has offered a window of 4 to 5 MB, which TCP cannot take back, so the smaller buffer drops what the sender may send. And the fast drain has raised the kernel's measure of the reader, to as much as 370 KB, below which it never tunes a buffer up again.
