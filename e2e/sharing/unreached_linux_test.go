@@ -66,5 +66,20 @@ func TestUntilDoesNotLetItsRequestPassASilentCaller(t *testing.T) {
 	}
 }
 
+func TestUntilOutlastsTheRestartOfACallersAgent(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--times", "1")
+	reply := relayed(c.addresses[1], c.addresses[0])
+	c.Admin.Wait()
+	c.Admin.Do("stack")
+	rig.Check(t, syscall.Kill(rig.Must(c.Hosts[1].AgentPID(t.Context())), syscall.SIGKILL))
+	hit := rig.Ask[api.FleetState](c.Admin, "until", "counter", "main.go:"+strconv.Itoa(lineAfterRelay)).Hit
+	if hit.Host != c.Hosts[1].Name || hit.Line != lineAfterRelay {
+		t.Errorf("the step ended at %+v", hit)
+	}
+	c.Admin.Finish()
+	<-reply
+}
+
 // lineAfterRelay is where a counter copies its callee's reply.
 const lineAfterRelay = 41

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hosts"
@@ -21,6 +22,8 @@ const (
 	checkPeriod = 200 * time.Millisecond
 	// idleChecks find a request nowhere before it counts as ended. It may be between hosts, or in a pool's queue.
 	idleChecks = 5
+	// endPatience is how long after a failed call its session may take to end, if its agent has died.
+	endPatience = 500 * time.Millisecond
 )
 
 // courseOf checks a step, and settles its location, before anything moves.
@@ -58,6 +61,14 @@ func (c *pauseService) follow(s *floor.Step, from hostapi.Followed) {
 		involve(s, process.Link)
 		request.Course = s.Course
 		found, err := hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request)
+		if rpc.CodeOf(err) == rpc.Unavailable { // the pause outlasts an agent's restart, so the step should too
+			notify.Sleep(process.Link.Ctx, endPatience)
+			if next := c.hosts.Successor(s.Ctx, process.Link); next != nil {
+				process.Link = next
+				involve(s, next)
+				found, err = hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request)
+			}
+		}
 		if err != nil && rpc.CodeOf(err) != rpc.NotFound { // the request cannot go on in a process that is gone, but may in any other
 			c.floor.Tell(floor.FailStep{Step: s.Step, Why: "it cannot follow its request: " + err.Error(), Stop: true})
 		}

@@ -6,8 +6,9 @@ Found by a model tester of the core, who killed the caller's agent in a stop.
 
 **Cause.** The coordinator took every error from marking a request for "that process is gone".
 
-**Fix.** Any other error fails the step before the fleet runs, and names the host. The same holds for `step --remote`.
+**Fix.** A host whose agent is restarting is asked again once it is back. The first fix lacked that, and a second model tester found that a bystander's restart then cost the stop.
+Any other error fails the step before the fleet runs, and names the host. The same holds for `step --remote`.
 
-**Test.** `TestUntilDoesNotLetItsRequestPassASilentCaller` in e2e/sharing.
+**Tests.** `TestUntilOutlastsTheRestartOfACallersAgent` and `TestUntilDoesNotLetItsRequestPassASilentCaller` in e2e/sharing.
 
 **Cost.** Every host is asked for the callees of calls in flight, so a silent host fails such a step even if it has none of them.
