@@ -46,7 +46,7 @@ func openBackups(f *fleet, binaries *builds.Store, sources builds.Sources, count
 	b.ofNotes = &backup.Kind{Name: "notes", Items: b.notebook.items, Restore: b.notebook.restore, Replaces: true, Small: true}
 	b.ofBuilds = &backup.Kind{Name: "build", Items: b.buildItems, Restore: b.restoreBuild, MayDrop: f.hasEveryHit}
 	b.ofHits = &backup.Kind{Name: "hits", Items: b.hitItems, Restore: func(from *bufio.Reader) error { return f.hits.Restore(from) }, Replaces: true}
-	b.ofSnapshots = &backup.Kind{Name: "snapshot", Items: b.snapshotItems, Restore: b.restoreSnapshot, MayRestore: b.mayRestoreSnapshots, MayRescue: b.hasReadNotesAndBuilds}
+	b.ofSnapshots = &backup.Kind{Name: "snapshot", Items: b.snapshotItems, Restore: b.restoreSnapshot, MayRestore: b.mayRestoreSnapshots, MayRescue: b.hasReadNotesAndBuilds, Reseals: true}
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, any host will do
 	b.Keeper, err = backup.New(backup.Config{
 		Hosts: f.hosts, Identity: f.tickets.OwnFleet(), Key: f.tickets.issuer.Key("backups"), Boot: strings.TrimSpace(string(boot)),

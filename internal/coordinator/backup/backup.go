@@ -54,6 +54,8 @@ type Kind struct {
 	MayRescue func() bool
 	// Replaces says that an item takes the place of earlier ones, which stay until it has its backup.
 	Replaces bool
+	// Reseals says that another identity's backup of an item goes once this one's has taken its place. No other kind may need such an item.
+	Reseals bool
 	// Small items are copied even while the fleet is paused, and to hosts that are leaving if no other takes them.
 	Small bool
 }

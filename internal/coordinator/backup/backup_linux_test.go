@@ -153,3 +153,33 @@ func TestNoHostGetsALargeBackupInAPause(t *testing.T) {
 		t.Error("it was not copied afterwards")
 	}
 }
+
+func TestAnEarlierKeysBackupGoesOnlyOnceItIsNotNeeded(t *testing.T) {
+	host := newHost(t, "own")
+	first := start(t, []byte("item"), host)
+	first.round(t.Context(), first.kind)
+	withNewKey := func(item []byte) *testCoordinator {
+		c := start(t, item, host)
+		c.config.Identity, c.kind.Reseals, c.kind.Replaces = "cd", true, false
+		c.round(t.Context(), c.kind)
+		return c
+	}
+	if c := withNewKey(nil); len(c.Foreign(c.kind)) != 1 {
+		t.Fatalf("the coordinator lacks the item, and the host has %v", host.files())
+	}
+	host.full.Store(true)
+	c := withNewKey([]byte("item"))
+	clear(c.all()[0].rests)
+	if needless := c.needless(c.kind, must.Get(c.wanted(c.kind))); len(needless) > 0 || len(host.files()) != 1 {
+		t.Fatalf("a full host has %v, and is to drop %d", host.files(), len(needless))
+	}
+	host.full.Store(false)
+	if c.round(t.Context(), c.kind); len(host.files()) != 1 || c.HolderOf(c.kind, "item") == "" {
+		t.Errorf("with room again it has %v", host.files())
+	}
+	c.item = nil
+	c.round(t.Context(), c.kind)
+	if c = withNewKey(nil); len(c.Foreign(c.kind)) > 0 {
+		t.Errorf("an item that was removed passes for missing after a restart: the host has %v", host.files())
+	}
+}

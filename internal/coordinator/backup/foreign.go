@@ -34,6 +34,17 @@ func (k *Keeper) Foreign(kind *Kind) (hosts []string) {
 	return slices.Compact(hosts)
 }
 
+// resealed returns other identities' backups of the items that have one under this identity, or have been removed.
+// After a restart, the latter would pass for missing. It needs k.mu.
+func (k *Keeper) resealed(kind *Kind, items map[string]Item, kept map[string]bool) []placement {
+	return slices.DeleteFunc(k.foreign(), func(p placement) bool {
+		_, item, _ := strings.Cut(p.name, "-")
+		own := k.config.Identity + "-" + item
+		_, isWanted := items[own]
+		return !strings.HasPrefix(item, kind.Name) || k.isNews(own) || isWanted && !kept[own] || !p.mayCall(p.name)
+	})
+}
+
 // DropForeign removes every backup of another identity, as far as its host answers.
 func (k *Keeper) DropForeign(ctx context.Context) (err error) {
 	var all []placement

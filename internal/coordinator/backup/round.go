@@ -205,6 +205,9 @@ func (k *Keeper) needless(kind *Kind, items map[string]Item) (needless []placeme
 			}
 		}
 	}
+	if kind.Reseals {
+		needless = append(needless, k.resealed(kind, items, kept)...)
+	}
 	return needless
 }
 
