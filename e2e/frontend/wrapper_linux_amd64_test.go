@@ -62,6 +62,13 @@ func TestRestartOfAWrapperDoesNotWaitForAHelperThatItNoLongerNeeds(t *testing.T)
 	equal(t, "the members armed", rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints[0].Armed, 1)
 }
 
+func TestRestartOfAWrapperAllowsFewerCopiesOfAProgram(t *testing.T) {
+	worker := fmt.Sprintf("rm -f said; %q never > said & until [ -s said ]; do sleep 0.1; done; ", rig.Program("go", "e2e/stock/testdata/alarmed"))
+	u := startWrapper(t, worker+worker+"sh shop; true", worker+"sh shop; true")
+	u.Do("restart", "pricing")
+	equal(t, "the members armed", rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints[0].Armed, 1)
+}
+
 // Root's supervisor could read any process, and kill it.
 func upWithout(u user, capabilities, fleetFile string) {
 	cmd := u.command("up", u.write("fleet.yaml", fleetFile), "--listen", "127.0.0.1:0")

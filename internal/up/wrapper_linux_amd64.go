@@ -30,7 +30,8 @@ func startedBy(h home.Home, service *child, name string) (files []string) {
 			files = append(files, filepath.Base(r.Executable))
 		}
 	}
-	return files
+	slices.Sort(files)
+	return slices.Compact(files) // the next run may have fewer workers
 }
 
 // programsOf lists the Go programs of a service that have been armed, and run. It leaves out those that another of them has started.
@@ -72,7 +73,7 @@ func (s *supervisor) awaitPrograms(ctx context.Context, process fleetfile.Proces
 			case counted[r.ID]:
 			case i >= 0:
 				counted[r.ID], missing = true, slices.Delete(missing, i, i+1)
-			case time.Since(seen[r.ID]) > helperLife:
+			case time.Since(seen[r.ID]) > helperLife && !slices.Contains(files, filepath.Base(r.Executable)):
 				counted[r.ID] = true
 				renamed++
 			}

@@ -8,7 +8,8 @@ It is what [restart-waits-only-for-wrapper](restart-waits-only-for-wrapper.md) l
 
 **Fix.** `restart` waits for each Go program that the old copy began in its first 30 s and still ran, but for those that another of them started. One of a new name that has run for 5 s stands for one that is missing.
 A Go program that replaces the script still ends the wait at once.
+At first it waited for as many copies of each as before, and a model tester found that fewer workers then failed it. One copy is enough.
 
-**Cost.** If the new script leaves out one of those programs, and does not end with `exec`, `restart` fails after 30 s and names it. The service is left running.
+**Cost.** If the new script leaves out one of those programs, and does not end with `exec`, `restart` fails after 30 s and names it. The service is left running, and the group's later members are not restarted.
 
-**Tests.** `TestRestartOfAWrapperWaitsForItsProgramAndNotItsHelper` and the one after it in e2e/frontend.
+**Tests.** `TestRestartOfAWrapperWaitsForItsProgramAndNotItsHelper` and the two after it in e2e/frontend.
