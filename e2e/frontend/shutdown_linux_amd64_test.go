@@ -76,6 +76,22 @@ func TestUpEndsInOrderAtAnotherUsersBreakpoint(t *testing.T) {
 	equal(t, "what it saved", u.read("saved"), "yes\n")
 }
 
+func TestUpSparesAFreezerThatOutlivedItsAgent(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	up := u.up(`services: [{group: idle, command: [sleep, "1000"]}]`)
+	rig.Until(t, "the service joins", func() bool { return len(u.status().Processes) == 1 })
+	u.Do("pause")
+	old := u.status().Hosts[0].AgentPID
+	rig.Check(t, syscall.Kill(old, syscall.SIGKILL))
+	rig.Until(t, "another agent joins", func() bool { s := u.status(); return s.Hosts[0].AgentPID != old && len(s.Processes) == 1 })
+	rig.Check(t, up.Signal(syscall.SIGTERM))
+	up.Wait()
+	if log := u.read("up.log"); strings.Contains(log, "the process that freezes services has ended") {
+		t.Errorf("the freezer was taken for a service:\n%s", log)
+	}
+}
+
 func TestUpAsksAWorkerInAnotherGroupToEnd(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)

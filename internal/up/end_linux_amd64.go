@@ -5,11 +5,14 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/inject/family"
+	"lull.example/lull/internal/inject/freeze"
 )
 
 // grace is how long a process has between SIGTERM and SIGKILL.
@@ -45,6 +48,13 @@ func (c *children) endAll(watch *stopwatch, find func(first bool) (groups map[in
 // What a service starts in order to shut down is left to it.
 func (c *children) endServices(watch *stopwatch, spared func(pid int) bool) {
 	c.endAll(watch, func(first bool) map[int]bool { return groupsBelow(spared, first, anyProcess) })
+}
+
+// isFreezer reports whether an orphan is one that an earlier agent has left to the present one.
+func isFreezer(pid int) bool {
+	command, _ := proc.Read(pid, "cmdline") // it may have ended
+	args := strings.Split(string(command), "\x00")
+	return len(args) > 2 && args[1] == freeze.HolderCommand && strings.HasPrefix(args[2], members.SharedMemory)
 }
 
 // endDaemons ends each child and orphan that is not spared. A daemon ends its own children, in its own order.

@@ -143,7 +143,7 @@ func (s *supervisor) shutDown() {
 			s.sayf("the services have %v of the fleet's time to end, so a pause keeps this waiting", grace)
 		}).Stop()
 	}
-	s.children.endServices(startStopwatch(agentHomes(s.Home)...), isDaemon)
+	s.children.endServices(startStopwatch(agentHomes(s.Home)...), func(pid int) bool { return isDaemon(pid) || isFreezer(pid) })
 	cancel()
 	resuming.Wait()
 	if s.admin != nil {
