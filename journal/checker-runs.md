@@ -64,3 +64,25 @@ They had 752 faults, 57 old and 62 empty disks, 36,238 commands and 93,686 hits.
 
 The eight led to [late-capture-wrong-caller](bugs/late-capture-wrong-caller.md) and [lost-disk-takes-unsent-hits](bugs/lost-disk-takes-unsent-hits.md).
 Not explained, and only with 51 agents on three cores: two lost passes, counts that were 1 and 32 hits short after a power loss, three commands of about 30 s, and eight jumps of 50 to 97 ms.
+
+## The last check, at c739067
+
+Another model tester wrote a new checker. Its 61 runs of 95a7bc4 and 4394264, with 562 faults, led to seven bugs, such as [late-agent-says-returned](bugs/late-agent-says-returned.md) and [build-has-one-copy](bugs/build-has-one-copy.md). Two flags on counts in one of those runs, after both disks were lost, were not explained.
+
+It was run again after the last fix: 16 runs on four to eight cores each, of which three were controls, three had 51 agents, and four had Fernhill. They had 182 faults, 31 old and 13 empty disks, and 20,421 hits. Its losses of power drop no pages that were not synced.
+
+| Promise | Checks | Flags |
+|---|---|---|
+| No clock goes back | 359,132 | 0 |
+| Clocks are within 15 ms | 276,568 | 0 |
+| No jump over 5 ms across a pause | 4,810 | 0 |
+| Nothing runs in a stop | 175 | 0 |
+| A later member is armed from its start | 2,158 | 0 |
+| Frames are the request's, in order | 2,720 | 0 |
+| An acknowledged write reads back | 5,379 | 0 |
+| No election or abort | 324 | 24, all in the run that killed the leaders themselves |
+| A hit that was shown stays listed | 39,515 | 0 |
+| No pass is lost | 7,501 | 4, on a host that the command had named as not reached |
+| The same, for a condition that needs a reader | 1,489 | 27: 23 counted as skipped, 3 with both disks lost, and 1 with its agent's |
+
+Three snapshots went with the coordinator's disk before they had a backup. Counts had 9 flags: 3 with an agent's disk, 4 with both disks, 1 with a starved agent, and 1 on the host that was not reached, which also had 6 hits by an outdated breakpoint or with no pass matched.
