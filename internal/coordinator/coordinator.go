@@ -1,7 +1,6 @@
 // Package coordinator is the fleet's one meeting point. It keeps the breakpoints
 // and the hits, decides who holds the pause, joins the agents' parts of a stack,
-// and serves the API. Losing it only ends a pause: the agents keep a copy of
-// what matters, and give it back when it returns.
+// and serves the API. This package only wires the parts in its folders together.
 package coordinator
 
 import (
@@ -24,11 +23,15 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/recovery"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
@@ -58,31 +61,6 @@ type Config struct {
 	Saved bool
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
 	Reader []string
-}
-
-// A coordinator is its services, each of which answers a part of the API.
-type coordinator struct {
-	*fleet
-	roster      *roster.Roster
-	breakpoints *breakpointService
-	images      *imageService
-	reading     *readService
-	pauses      *pauseService
-	keeping     *snapshotService
-	sources     *sourceKeeper
-	copier      *auditCopier
-	admin       *adminService
-	status      *statusService
-	metrics     *metrics
-}
-
-func newCoordinator(f *fleet) *coordinator {
-	c := &coordinator{fleet: f, breakpoints: &breakpointService{fleet: f}, images: &imageService{fleet: f}, status: &statusService{fleet: f}}
-	c.reading = &readService{f, c.images}
-	c.keeping = &snapshotService{fleet: f}
-	c.pauses = &pauseService{f, c.breakpoints, c.reading}
-	c.admin = &adminService{fleet: f, pauses: c.pauses}
-	return c
 }
 
 // Run serves until ctx ends. If its file turns out to be damaged, it starts afresh on the same port.
@@ -129,31 +107,35 @@ func serve(ctx context.Context, config Config) (err error) {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
 	_, keyErr := os.Stat(config.Home.Identity())
-	c := newCoordinator(&fleet{ctx: ctx, began: time.Now(), db: db, audit: auditLog{db}, hosts: hosts.NewTable()})
-	c.hits = hits.New(db, c.awaitHosts)
-	lastAudited, err := store.Read(db, auditEntries.Last)
+	c := &coordinator{ctx: ctx, began: time.Now(), db: db, audit: &access.Audit{DB: db}, hosts: hosts.NewTable()}
+	c.hits = hits.New(db, func(ctx context.Context, patient bool) string { return c.backups.AwaitHosts(ctx, patient) })
+	lastAudited, err := store.Read(db, access.AuditEntries.Last)
 	if err != nil {
 		return err
 	}
-	c.audit.salvage()
-	binaries := builds.Open(config.Home.Builds())
-	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.post)
+	c.audit.Salvage()
+	binaries, sourceFiles := builds.Open(config.Home.Builds()), builds.Sources(config.Home.Sources())
+	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.Post)
 	for _, kept := range c.snapshots.List() {
 		kept.Private = kept.Private && !config.Saved
 	}
-	c.sources = &sourceKeeper{fleet: c.fleet, store: builds.Sources(config.Home.Sources())}
-	c.readers = readers.New(ctx, binaries, c.census)
+	c.readers = readers.New(ctx, binaries, func() readers.Census { return c.backups.Census() })
 	if err := c.open(config, port, keyErr == nil); err != nil {
 		return err
 	}
 	defer c.clock.Close()
-	defer c.breakpoints.counts.SaveAll()
-	if c.copier, err = newAuditCopier(c.fleet, lastAudited); err != nil {
+	defer c.counts.SaveAll()
+	backedUp := &recovery.Fleet{
+		DB: db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Recoveries: &c.recoveries,
+		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Reach: c.reach,
+	}
+	if c.backups, err = recovery.OpenBackups(backedUp, binaries, sourceFiles, c.counts); err != nil {
 		return err
 	}
-	if c.backups, err = openBackups(c.fleet, binaries, c.sources.store, c.breakpoints.counts); err != nil {
+	if c.copier, err = recovery.NewAuditCopier(c.backups, lastAudited); err != nil {
 		return err
 	}
+	c.wire(sourceFiles)
 	c.openRoster(config, port, keyErr == nil)
 
 	var background sync.WaitGroup
@@ -164,33 +146,33 @@ func serve(ctx context.Context, config Config) (err error) {
 	background.Go(func() { c.followClock(running) })
 	background.Go(func() { c.keepHouse(running, c.endWhatIsDue) })
 	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
-	background.Go(func() { c.keepHouse(running, c.copier.exchange) })
-	background.Go(func() { c.keepHouse(running, c.sources.look) })
-	for _, kind := range c.backups.kinds() {
+	background.Go(func() { c.keepHouse(running, c.copier.Exchange) })
+	background.Go(func() { c.keepHouse(running, c.sources.Look) })
+	for _, kind := range c.backups.Kinds() {
 		background.Go(func() { c.keepHouse(running, func(ctx context.Context) { c.backups.Run(ctx, kind) }) })
 	}
-	background.Go(func() { c.reading.briefReaders(running) })
+	background.Go(func() { c.briefReaders(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
 	}
 	context.AfterFunc(ctx, func() {
-		c.pauses.resumeForShutdown()
+		c.pauses.ResumeForShutdown()
 		stop()
 	})
 	slog.Info("coordinator listening", "address", c.address)
-	return rpc.Serve(running, port.Calls, c.tickets.issuer.Identity, c.routes())
+	return rpc.Serve(running, port.Calls, c.tickets.Issuer.Identity, c.routes())
 }
 
 func (c *coordinator) open(config Config, port endpoint.Endpoint, ranBefore bool) (err error) {
-	c.tickets = &tickets{recoveries: &c.recoveries, hosts: c.hosts}
-	if c.tickets.issuer, err = ticket.OpenIssuer(config.Home.Identity()); err != nil {
+	c.tickets = &access.Tickets{Recoveries: &c.recoveries, Hosts: c.hosts}
+	if c.tickets.Issuer, err = ticket.OpenIssuer(config.Home.Identity()); err != nil {
 		return err
 	}
-	if c.orders, err = intents.Open(c.db, c.tickets.OwnFleet(), c.tickets.tagKey()); err != nil {
+	if c.orders, err = intents.Open(c.db, c.tickets.OwnFleet(), c.tickets.TagKey()); err != nil {
 		return err
 	}
-	c.tickets.orders = c.orders
-	c.tickets.recallRevocations(ranBefore && c.orders.WasLost)
+	c.tickets.Orders = c.orders
+	c.tickets.RecallRevocations(ranBefore && c.orders.WasLost)
 	c.orders.Retry() // or the next start would take a new fleet's for a lost one
 	local, public := port.Address().String(), port.Address().String()
 	if port.Address().Addr().IsUnspecified() {
@@ -198,42 +180,43 @@ func (c *coordinator) open(config Config, port endpoint.Endpoint, ranBefore bool
 		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(endpoint.PublicHost(c.ctx), number)
 	}
 	c.address = cmp.Or(config.Advertise, public)
-	if err := config.Home.Login(c.tickets.issuer.Issue(local, ticket.Claim{User: api.User{Name: administrator, Role: api.RoleAdmin}})); err != nil {
+	if err := config.Home.Login(c.tickets.Issuer.Issue(local, ticket.Claim{User: api.User{Name: access.Administrator, Role: api.RoleAdmin}})); err != nil {
 		return err
 	}
 	if err := c.startClock(port, cmp.Or(config.TightestTimeout, defaultTightestTimeout)); err != nil {
 		return err
 	}
-	c.floor = floor.New(c.ctx, c.clock, c.pauses, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.post)
-	c.breakpoints.counts, c.metrics = c.breakpoints.openCounts(), newMetrics(c)
+	c.floor = floor.New(c.ctx, c.clock, crew{c}, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.Post)
+	c.reach = &reach.Service{Orders: c.orders, Hosts: c.hosts, Readers: c.readers}
+	c.counts = breakpoints.OpenCounts(c.db, c.orders, c.hosts)
 	return nil
 }
 
 func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefore bool) {
 	c.roster = roster.New(roster.Config{
 		Ctx: c.ctx, Address: c.address, Everywhere: port.Address().Addr().IsUnspecified(), RanBefore: ranBefore, UnreachableIsGone: config.UnreachableIsGone,
-		Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.breakpoints.counts, Recoveries: &c.recoveries, Clock: c.clock, Tickets: c.tickets,
+		Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts, Recoveries: &c.recoveries, Clock: c.clock, Tickets: c.tickets,
 		Caller: func(ctx context.Context) roster.Caller {
-			who := callerOf(ctx)
-			return roster.Caller{Claim: who.Claim, Session: who.session, From: who.from}
+			who := access.CallerOf(ctx)
+			return roster.Caller{Claim: who.Claim, Session: who.Session, From: who.From}
 		},
-		CheckName: func(name string) error { return checkName("host", name) },
-		Audit:     c.audit.post,
+		CheckName: func(name string) error { return access.CheckName("host", name) },
+		Audit:     c.audit.Post,
 		Leaving: func(ctx context.Context, link *hosts.Link) {
 			c.readers.Gather(ctx, link.Client)
-			c.backups.takeOver(ctx, link)
+			c.backups.TakeOver(ctx, link)
 		},
-		Owes:             c.backups.owes,
+		Owes:             c.backups.Owes,
 		ForgetEarlierKey: c.backups.DropForeign,
-		Revoked:          c.admin.cutOff,
-		HostsChanged:     func() { c.clock.updateDemand(0) },
+		Revoked:          c.admin.CutOff,
+		HostsChanged:     func() { c.clock.UpdateDemand(0) },
 		Recovered: func() { // their prompts and editors have yet to call this coordinator
 			for _, intent := range c.orders.Get().Intents.ByID {
-				c.sessions.touch(holderOf(intent))
+				c.pauses.Sessions.Touch(access.HolderOf(intent))
 			}
 		},
 	})
-	c.admin.roster = c.roster
+	c.admin.Roster = c.roster
 }
 
 func (c *coordinator) keepHouse(ctx context.Context, chores func(context.Context)) {
@@ -245,18 +228,25 @@ func (c *coordinator) keepHouse(ctx context.Context, chores func(context.Context
 
 // endWhatIsDue must not hang on the disk, since the fleet may be waiting for it.
 func (c *coordinator) endWhatIsDue(ctx context.Context) {
-	c.pauses.expireHolds(ctx)
-	c.pauses.expireSessions(ctx)
-	c.breakpoints.expireBreakpoints()
+	c.pauses.ExpireHolds(ctx)
+	c.pauses.ExpireSessions(ctx)
+	c.breakpoints.ExpireBreakpoints()
 }
 
 func (c *coordinator) tidyDisk(context.Context) {
-	c.breakpoints.clearFinished()
-	if len(c.backups.Unread(c.backups.ofHits)) == 0 { // or else hits that are on their way would be made up for
-		c.breakpoints.counts.FollowRoster()
+	c.breakpoints.ClearFinished()
+	if len(c.backups.Unread(c.backups.OfHits)) == 0 { // or else hits that are on their way would be made up for
+		c.counts.FollowRoster()
 	}
-	c.breakpoints.counts.SaveDue()
+	c.counts.SaveDue()
 	c.snapshots.Expire(time.Now())
-	c.backups.settleDoubts()
+	c.backups.SettleDoubts()
 	c.orders.Retry()
+}
+
+// briefReaders keeps the readers ready for the builds that the fleet runs.
+func (c *coordinator) briefReaders(ctx context.Context) {
+	for ; ctx.Err() == nil; notify.Sleep(ctx, housekeepingPeriod) {
+		c.readers.Brief()
+	}
 }

@@ -1,0 +1,107 @@
+// Package access decides who may call the coordinator, and records what they did: tickets, revocations and the audit log.
+package access
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/ticket"
+)
+
+// Administrator is the user that the coordinator's own home is logged in as.
+const Administrator = "admin"
+
+const maxSessionID = 64
+
+// A Caller is whoever makes the request that a handler serves.
+type Caller struct {
+	ticket.Claim
+	Session string
+	From    string // network address
+}
+
+type callerKey struct{}
+
+// WithCaller returns a context in which CallerOf gives who.
+func WithCaller(ctx context.Context, who Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, who)
+}
+
+// CallerOf returns the caller that a guard has admitted.
+func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
+
+// Needs returns a guard that admits tickets with a role.
+func (c *Tickets) Needs(role api.Role) rpc.Guard {
+	return func(r *http.Request) (context.Context, error) {
+		secret, session := rpc.Credentials(r)
+		claim, ok := c.Issuer.Verify(secret)
+		if !ok {
+			return nil, rpc.Errorf(rpc.Unauthenticated, "this fleet did not issue that ticket; ask its administrator for one (`lull invite`)")
+		}
+		if !claim.Role.Includes(role) {
+			return nil, Denied(claim.Role, role)
+		}
+		if len(session) > maxSessionID {
+			return nil, rpc.Errorf(rpc.Invalid, "a session id has at most %d bytes", maxSessionID)
+		}
+		ctx := WithCaller(r.Context(), Caller{claim, session, r.RemoteAddr})
+		// Until the agents have answered, even the list of revoked tickets may be out of date.
+		if role != api.RoleHost {
+			if err := c.Recoveries.Await(ctx); err != nil {
+				return nil, err
+			}
+			unvouched := c.refuseUnvouched(claim) // first, so that a host which ends the doubt has brought its revocations
+			return ctx, cmp.Or(c.CheckRevoked(ctx), unvouched)
+		}
+		return ctx, c.CheckRevoked(ctx)
+	}
+}
+
+func Denied(have, need api.Role) error {
+	switch {
+	case need == api.RoleHost:
+		return rpc.Errorf(rpc.Denied, "that is a user's ticket; an agent needs one from `lull invite --host`")
+	case have == api.RoleHost:
+		return rpc.Errorf(rpc.Denied, "that is a host's ticket; a user needs one from `lull invite --user NAME`")
+	}
+	return rpc.Errorf(rpc.Denied, "your ticket has the role %q, and this needs %q; ask an administrator for another", have, need)
+}
+
+func (c *Tickets) WhoAmI(ctx context.Context, _ api.None) (api.User, error) {
+	return CallerOf(ctx).User, nil
+}
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
+
+func CheckName(kind, name string) error {
+	if len(name) > 64 || !validName.MatchString(name) {
+		return rpc.Errorf(rpc.Invalid, "%.80q cannot be a %s's name: use up to 64 letters, digits and . _ @ -", name, kind)
+	}
+	return nil
+}
+
+// CheckHolder checks the name in a ticket, which for hosts is an optional label.
+func CheckHolder(owner api.User) error {
+	switch {
+	case owner.Role == api.RoleHost && owner.Name == "":
+		return nil
+	case owner.Role == api.RoleHost:
+		return CheckName("label", owner.Name)
+	case strings.EqualFold(owner.Name, Administrator):
+		return rpc.Errorf(rpc.Invalid, "%q is the coordinator's own user; choose another name", owner.Name)
+	}
+	return CheckName("user", owner.Name)
+}
+
+func (c Caller) Holder() floor.Holder { return floor.Holder{User: c.Name, Session: c.Session} }
+
+func HolderOf(intent hostapi.Intent) floor.Holder {
+	return floor.Holder{User: intent.Owner, Session: intent.Session}
+}

@@ -1,0 +1,139 @@
+package access
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/roster"
+	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/ticket"
+	"lull.example/lull/internal/token"
+)
+
+const RevokedNote = "its ticket was revoked"
+
+// Tickets decides who may call.
+type Tickets struct {
+	Issuer     *ticket.Issuer
+	Orders     *intents.Book
+	Recoveries *roster.Recoveries
+	Hosts      *hosts.Table
+	Readers    readerTickets
+}
+
+// revocationName is what a ticket's revocations are counted under. No name has a colon or a star.
+// Hosts' counts name the identity: a new one must admit its first hosts, whatever counts they bring.
+func (c *Tickets) revocationName(role api.Role, name string) string {
+	if role == api.RoleHost {
+		return "host:" + c.OwnFleet() + ":" + name
+	}
+	return name
+}
+
+// inAnyCase stands for a name however it is capitalised.
+func inAnyCase(name string) string { return "*" + strings.ToLower(name) }
+
+// Serial is that of someone's next ticket, and the lowest that works. Formats 1 and 2 counted for each spelling.
+func (c *Tickets) Serial(owner api.User, orders *intents.Orders) int {
+	return orders.Revocations[c.revocationName(owner.Role, owner.Name)] + orders.Revocations[c.revocationName(owner.Role, inAnyCase(owner.Name))]
+}
+
+// Revoke ends someone's tickets. The serial follows real time, so that a coordinator with an old disk
+// also ends those that were issued after revocations which it has lost.
+func (c *Tickets) Revoke(owner api.User, orders *hostapi.Orders) {
+	name := c.revocationName(owner.Role, inAnyCase(owner.Name))
+	orders.Revocations = maps.Clone(orders.Revocations)
+	orders.Revocations[name] = max(orders.Revocations[name]+1, int(time.Now().UnixMilli()), roster.UnsureBefore(*orders)+1)
+	orders.Revocations[c.revocationName(owner.Role, owner.Name)]++ // all that format 1 looks at, should the fleet go back to it
+}
+
+// NextSerial is that of a new ticket, which no revocation that was lost with a database can have ended.
+func (c *Tickets) NextSerial(owner api.User) int {
+	orders := c.Orders.Get()
+	return max(c.Serial(owner, orders), roster.UnsureBefore(orders.Orders))
+}
+
+// refuseUnvouched fails while the disk may be an old one, and none of the hosts that it knows has said what was revoked since.
+// After a lost database, an earlier ticket waits for all hosts.
+func (c *Tickets) refuseUnvouched(claim ticket.Claim) error {
+	if claim.Name == Administrator {
+		return nil
+	}
+	orders := c.Orders.Get()
+	isUnsure := claim.Serial < roster.UnsureBefore(orders.Orders)
+	if isUnsure && roster.LacksRoster(orders.Orders) {
+		return rpc.Errorf(rpc.Unavailable, "the coordinator has lost its database, and cannot tell which tickets still hold until its hosts call it; "+
+			"try again, or ask an administrator for a new ticket")
+	}
+	if !isUnsure && c.Recoveries.Vouched() {
+		return nil
+	}
+	if unheard := c.Recoveries.Unheard(orders, c.Hosts); len(unheard) > 0 {
+		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets still hold until a host calls it; "+
+			"try again, or run `lull forget` in the coordinator's home for those that are gone (it waits for %s)", hosts.NameSome(unheard))
+	}
+	return nil
+}
+
+// RefuseRevoked fails if the orders revoke a ticket.
+func (c *Tickets) RefuseRevoked(claim ticket.Claim, orders *intents.Orders) error {
+	if claim.Serial < c.Serial(claim.User, orders) {
+		return rpc.Errorf(rpc.Unauthenticated, "your ticket was revoked; ask an administrator for a new one")
+	}
+	return nil
+}
+
+// CheckRevoked is also called after a long wait, which a revocation may have overtaken.
+func (c *Tickets) CheckRevoked(ctx context.Context) error {
+	return c.RefuseRevoked(CallerOf(ctx).Claim, c.Orders.Get())
+}
+
+// RecallRevocations adds those in the key's file to a database that may be old or empty.
+func (c *Tickets) RecallRevocations(lostDatabase bool) {
+	c.Orders.Change(func(orders *hostapi.Orders) {
+		*orders = orders.Merge(hostapi.Orders{Revocations: c.Issuer.Revocations()})
+		if lostDatabase {
+			roster.NoteLoss(orders, time.Now())
+		}
+	})
+	c.StoreRevocations()
+}
+
+// StoreRevocations copies them to the key's file. A fleet can do without, since
+// the database and the agents have them too.
+func (c *Tickets) StoreRevocations() {
+	revocations := maps.Clone(c.Orders.Get().Revocations)
+	maps.DeleteFunc(revocations, roster.IsMark)
+	if err := c.Issuer.StoreRevocations(revocations); err != nil {
+		slog.Error("cannot store the revocations with the key", "error", err)
+	}
+}
+
+func (c *Tickets) TagKey() token.TagKey { return token.TagKeyFrom(c.Issuer.Key("tags")) }
+
+// ClockKey seals the clock's datagrams. Whoever has had it could stop the fleet,
+// so each revocation of hosts' tickets changes it.
+func (c *Tickets) ClockKey(orders *intents.Orders) pacer.Key {
+	var purpose strings.Builder
+	purpose.WriteString("clock datagrams")
+	for _, name := range slices.Sorted(maps.Keys(orders.Revocations)) {
+		if strings.HasPrefix(name, c.revocationName(api.RoleHost, "")) {
+			fmt.Fprintf(&purpose, " %s=%d", name, orders.Revocations[name])
+		}
+	}
+	return pacer.Key(c.Issuer.Key(purpose.String()))
+}
+
+// OwnFleet is the name of a fleet that began with this identity.
+func (c *Tickets) OwnFleet() string { return hex.EncodeToString(c.Issuer.Identity.Fingerprint[:8]) }

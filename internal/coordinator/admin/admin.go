@@ -1,0 +1,135 @@
+// Package admin serves an administrator's commands, and ends what a revoked ticket held.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/base/suggest"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/breakpoints"
+	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/pauses"
+	"lull.example/lull/internal/coordinator/roster"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/ticket"
+)
+
+// A Service invites and revokes.
+type Service struct {
+	Ctx         context.Context // ends at shutdown
+	Address     string          // the coordinator's
+	DB          *store.DB
+	Orders      *intents.Book
+	Hosts       *hosts.Table
+	Roster      *roster.Roster
+	Tickets     *access.Tickets
+	Audit       *access.Audit
+	Clock       *clock.Clock
+	Floor       *floor.Floor
+	Breakpoints *breakpoints.Service
+	Pauses      *pauses.Service
+}
+
+func (c *Service) Invite(ctx context.Context, request api.InviteRequest) (api.Invitation, error) {
+	if !slices.Contains([]api.Role{api.RoleHost, api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role) {
+		return api.Invitation{}, rpc.Errorf(rpc.Invalid, "there is no role %q; use look, debug or admin", request.Role)
+	}
+	if err := access.CheckHolder(request.User); err != nil {
+		return api.Invitation{}, err
+	}
+	claim := ticket.Claim{User: request.User, Serial: c.Tickets.NextSerial(request.User)}
+	address := c.Address
+	if request.Address != "" {
+		address = request.Address
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.ContainsAny(address, " /") {
+			return api.Invitation{}, rpc.Errorf(rpc.Invalid, "%q is not an address of the form HOST:PORT", address)
+		}
+	}
+	if err := c.noteUser(request.User); err != nil {
+		return api.Invitation{}, err
+	}
+	err := c.Audit.Write(access.CallerOf(ctx).Name, "invite", strings.TrimSpace(string(claim.Role)+" "+claim.Name))
+	return api.Invitation{Ticket: c.Tickets.Issuer.Issue(address, claim).String()}, err
+}
+
+// invitedUsers has each user's name, under its lower case.
+var invitedUsers = store.Table[string]("users")
+
+// noteUser refuses a name that only capitals tell from another's, since one revocation ends both.
+func (c *Service) noteUser(user api.User) (refusal error) {
+	if user.Role == api.RoleHost {
+		return nil
+	}
+	err := c.DB.Update(func(tx *store.Tx) {
+		if known, found := invitedUsers.Get(tx, strings.ToLower(user.Name)); !found {
+			invitedUsers.Put(tx, strings.ToLower(user.Name), user.Name)
+		} else if known != user.Name {
+			refusal = rpc.Errorf(rpc.Conflict, "there is already a user %q; invite them by that name, or choose another", known)
+		}
+	})
+	return cmp.Or(err, refusal)
+}
+
+// Revoke ends a user's tickets, breakpoints and holds, or the hosts' tickets that have a label.
+func (c *Service) Revoke(ctx context.Context, owner api.User) (api.Revocation, error) {
+	result := api.Revocation{Hosts: []string{}}
+	if err := access.CheckHolder(owner); err != nil {
+		return result, err
+	}
+	for _, link := range c.Hosts.Connected() {
+		if owner.Role == api.RoleHost && strings.EqualFold(link.Ticket.Name, owner.Name) {
+			result.Hosts = append(result.Hosts, link.Name)
+		}
+	}
+	slices.Sort(result.Hosts)
+	c.Roster.Change(func(orders *hostapi.Orders) { c.Tickets.Revoke(owner, orders) })
+	detail := owner.Name
+	var doubt error
+	if owner.Role == api.RoleHost {
+		detail = strings.TrimSpace("host tickets " + owner.Name)
+	} else {
+		// This also takes the breakpoints that do not name their ticket, and waits for the fleet to run.
+		c.Pauses.Evict(ctx, floor.Evict{Why: access.RevokedNote, Match: func(who floor.Holder) bool { return strings.EqualFold(who.User, owner.Name) }})
+		result.Warning, doubt = c.doubtName(owner.Name)
+	}
+	c.Hosts.AwaitApplied(ctx, c.Orders.Get().Version)
+	return result, cmp.Or(c.Audit.Write(access.CallerOf(ctx).Name, "revoke", detail), doubt)
+}
+
+// doubtName keeps a mistyped name from passing for the user who was meant. A
+// name that is not known may still have tickets, from before a disk was lost.
+func (c *Service) doubtName(name string) (warning string, err error) {
+	known, err := store.Read(c.DB, func(tx *store.Tx) (names []string) {
+		for folded := range invitedUsers.From(tx, "") {
+			names = append(names, folded)
+		}
+		return names
+	})
+	if err != nil || slices.Contains(known, strings.ToLower(name)) {
+		return "", err
+	}
+	if nearest, edits := suggest.Nearest(strings.ToLower(name), known); nearest != "" && breakpoints.LooksMistyped(name, nearest, edits) {
+		return "", rpc.Errorf(rpc.NotFound, "no invitation of %q is on record; did you mean %q? Only tickets named %[1]q have been ended", name, nearest)
+	}
+	return fmt.Sprintf("no invitation of %q is on record; `lull audit` shows who was invited", name), nil
+}
+
+func (c *Service) CatchUp(ctx context.Context, request api.CatchUpRequest) (api.None, error) {
+	c.Clock.CatchUp(request.On)
+	detail := "off"
+	if request.On {
+		detail = "on"
+	}
+	return api.None{}, c.Audit.Write(access.CallerOf(ctx).Name, "catch-up", detail)
+}

@@ -1,0 +1,69 @@
+package pauses
+
+import (
+	"context"
+	"errors"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/hostapi"
+)
+
+// Announce decides what becomes of a thread that is parked at a stopping breakpoint.
+func (c *Service) Announce(ctx context.Context, request hostapi.Announcement) (hostapi.Ruling, error) {
+	link, err := c.Reach.Calling(ctx)
+	if err != nil {
+		return hostapi.Ruling{}, err
+	}
+	intent := c.Orders.Get().Intents.ByID[request.Hit.Breakpoint]
+	ruling := hostapi.Ruling{Keeps: intent.Keeps()}
+	ruling.Pause, ruling.Note = c.stopFor(link.Name, intent, request)
+	return ruling, nil
+}
+
+// stopFor queues a hit in a pause, or says why it does not stop the fleet.
+func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.Announcement) (pause uint32, note string) {
+	hit := stacks.NewStoppedHit(request.Hit.Hit, request.At)
+	stands := func() error {
+		if !c.Orders.Stands(hit.Breakpoint) {
+			return errCleared
+		}
+		if c.Orders.Get().Intents.ByID[hit.Breakpoint].Disabled {
+			return errors.New("its breakpoint had been disabled")
+		}
+		return nil
+	}
+	queued := hit.ForFloor(access.HolderOf(intent))
+	queued.Copy, queued.Record, queued.Into = intent.Keeps(), intent.Record, intent.Into
+	pause, err := c.Floor.Announce(queued, stands, func() {
+		if queued.Copy {
+			return
+		}
+		c.Stacks.ExpectStack(host, request.Hit)
+		go c.Stacks.ReadAhead(hit, request.Origin)
+	})
+	switch {
+	case errors.Is(err, floor.ErrStopsOff):
+		return 0, "stops were off: " + c.Clock.StopsOff(c.Clock.Status())
+	case err != nil:
+		return 0, err.Error()
+	}
+	return pause, ""
+}
+
+// Unclaim ends a pause that a host began for hits that are not to be shown.
+func (c *Service) Unclaim(ctx context.Context, request hostapi.UnclaimRequest) (api.None, error) {
+	if _, err := c.Reach.Calling(ctx); err != nil {
+		return api.None{}, err
+	}
+	c.Floor.Tell(floor.Withdraw{Threads: request.Withdrawn})
+	if status := c.Clock.Status(); status.Paused {
+		c.Steps.WarnAgain(ctx)
+		c.Floor.Tell(floor.Unclaimed{Pause: status.Pause})
+	}
+	return api.None{}, nil
+}
+
+var errCleared = errors.New("its breakpoint was being cleared")

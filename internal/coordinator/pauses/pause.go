@@ -1,0 +1,169 @@
+// Package pauses brings users' commands and hosts' stops to the floor, and ends the holds of sessions that have gone.
+package pauses
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/breakpoints"
+	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/coordinator/steps"
+	"lull.example/lull/internal/hostapi"
+)
+
+// A Service is safe for concurrent use.
+type Service struct {
+	Ctx         context.Context // ends at shutdown
+	Orders      *intents.Book
+	Hosts       *hosts.Table
+	Tickets     *access.Tickets
+	Audit       *access.Audit
+	Clock       *clock.Clock
+	Floor       *floor.Floor
+	Reach       *reach.Service
+	Stacks      *stacks.Service
+	Breakpoints *breakpoints.Service
+	Steps       *steps.Service
+
+	Sessions Sessions
+}
+
+// withUnstopped adds to the notice of a pause the processes that run on through it.
+func (c *Service) withUnstopped(state api.FleetState) api.FleetState {
+	if state.State == api.Paused {
+		if running := c.Hosts.Residents(func(p api.Process) bool { return p.Unstopped }); len(running) > 0 {
+			state.Notice = strings.TrimPrefix(state.Notice+"; "+hosts.NameFirst(running)+": "+running[0].Warning, "; ")
+		}
+	}
+	return state
+}
+
+const (
+	// maxReason limits the text that everyone is shown with a hold.
+	maxReason = 200
+)
+
+func (c *Service) Watch(ctx context.Context, request api.WatchRequest) (api.FleetState, error) {
+	waiting, cancel := context.WithTimeout(ctx, api.WatchPeriod)
+	defer cancel()
+	state := c.awaitState(waiting, func(state api.FleetState) bool { return state.Version != request.After })
+	return state, c.Tickets.CheckRevoked(ctx)
+}
+
+func (c *Service) Wait(ctx context.Context, _ api.None) (api.FleetState, error) {
+	var state api.FleetState
+	for state.State != api.Paused && ctx.Err() == nil {
+		c.Floor.AwaitState(ctx, func(state api.FleetState) bool { return state.State == api.Paused })
+		state = c.Floor.AwaitStill(ctx)
+	}
+	return c.shown(state), cmp.Or(ctx.Err(), c.Tickets.CheckRevoked(ctx))
+}
+
+// awaitState returns the first state that is wanted, or the last one if ctx ends.
+func (c *Service) awaitState(ctx context.Context, wanted func(api.FleetState) bool) api.FleetState {
+	return c.shown(c.Floor.AwaitState(ctx, wanted))
+}
+
+// shown returns a state as a user is told it.
+func (c *Service) shown(state api.FleetState) api.FleetState {
+	state.Hit = c.Stacks.Fresh.Show(c.Ctx, state.Hit)
+	return c.withUnstopped(state)
+}
+
+func (c *Service) Pause(ctx context.Context, request api.PauseRequest) (api.FleetState, error) {
+	if request.For < 0 || request.For > hostapi.MaxHold {
+		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a hold lasts at most %v at a time; extend it with another `lull pause`", hostapi.MaxHold)
+	}
+	if len(request.Reason) > maxReason {
+		return api.FleetState{}, rpc.Errorf(rpc.Invalid, "a reason has at most %d bytes", maxReason)
+	}
+	defer c.Clock.NeedStops()()
+	if err := c.Clock.AwaitEngaged(ctx); err != nil {
+		return api.FleetState{}, err
+	}
+	hold := floor.Hold{Holder: access.CallerOf(ctx).Holder(), Reason: request.Reason, For: request.For}
+	granted, err := c.Floor.Ask(hold, func() error { return c.Tickets.CheckRevoked(ctx) })
+	if errors.Is(err, floor.ErrStopsOff) {
+		err = rpc.Errorf(rpc.Conflict, "the fleet cannot be stopped safely: %s", c.Clock.StopsOff(c.Clock.Status()))
+	}
+	if err != nil {
+		return api.FleetState{}, err
+	}
+	if !c.Floor.AwaitStop(ctx, granted.Pause) {
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped: %s", cmp.Or(c.Floor.State().Notice, "someone resumed it"))
+	}
+	return c.shown(c.Floor.AwaitStill(ctx)), ctx.Err()
+}
+
+func (c *Service) Resume(ctx context.Context, request api.ContinueRequest) (api.FleetState, error) {
+	who := access.CallerOf(ctx)
+	if request.Force && !who.Role.Includes(api.RoleAdmin) {
+		return api.FleetState{}, access.Denied(who.Role, api.RoleAdmin)
+	}
+	before := c.Floor.State()
+	if before.State == api.Running && !request.Force && !request.Keep {
+		return before, nil // a hit that comes meanwhile must not be skipped
+	}
+	stop := cmp.Or(request.Stop, before.Stop)
+	if !request.Force { // with no number, that ends whichever stop there is by then
+		request.Stop = stop
+	}
+	c.Stacks.Fresh.Await(ctx)
+	var kept *api.Hit
+	if request.Keep {
+		hit, err := c.keepStop(ctx, stop)
+		if kept = &hit; err != nil {
+			return api.FleetState{}, err
+		}
+	}
+	outcome, err := c.Floor.Ask(floor.Continue{User: who.User, ContinueRequest: request}, nil)
+	c.Clock.AwaitRunning(ctx, outcome.Resumed)
+	outcome.State.Kept, outcome.State.Hit = kept, c.Stacks.Fresh.Show(ctx, outcome.State.Hit)
+	return outcome.State, err
+}
+
+// keepStop leaves the stop as it is, so that one which cannot be kept is not lost.
+func (c *Service) keepStop(ctx context.Context, stop uint64) (api.Hit, error) {
+	who := access.CallerOf(ctx)
+	begun, err := c.Floor.Ask(floor.Keep{User: who.User, Session: who.Session, Stop: stop}, func() error { return c.Tickets.CheckRevoked(ctx) })
+	if err != nil {
+		return api.Hit{}, err
+	}
+	kept, err := begun.Job.Await(ctx)
+	if err != nil {
+		err = rpc.Errorf(rpc.Failed, "the stop could not be kept, so the fleet was not resumed: %v", err)
+	}
+	return kept, err
+}
+
+// ExpireHolds also clears the breakpoint of a hit that was left on show. Its
+// owner is away, and its next hit would stop the fleet for as long again.
+func (c *Service) ExpireHolds(ctx context.Context) {
+	now, state := time.Now(), c.Floor.State()
+	why := "its time ran out; `lull pause` extends a hold"
+	if hit := state.Hit; hit != nil && now.After(state.Holds[0].Expires) {
+		if removed, _ := c.Breakpoints.RemoveBreakpoints(func(id int, _ hostapi.Intent) bool { return id == hit.Breakpoint }); len(removed.ByID) > 0 {
+			why = fmt.Sprintf("its time ran out, so breakpoint %d was cleared; `lull pause` extends a hold", hit.Breakpoint)
+		}
+	}
+	c.Clock.AwaitRunning(ctx, c.Floor.Tell(floor.Expire{Before: now, Why: why}).Resumed)
+}
+
+// ResumeForShutdown spares the fleet the seconds that it would take to resume by itself.
+func (c *Service) ResumeForShutdown() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	c.Clock.AwaitRunning(ctx, c.Floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: "the coordinator was shut down"}).Resumed)
+}

@@ -1,0 +1,89 @@
+package stacks
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/token"
+)
+
+// A walk reads each caller of one request once.
+type walk[Part any] struct {
+	hosts *hosts.Table
+	// read asks for the caller that waits on a link, and says how the stack goes on above it.
+	read func(token.Link) (Part, hostapi.Origin)
+
+	reads sync.Map // of func() (Part, hostapi.Origin), by link
+}
+
+func (w *walk[Part]) partAt(link token.Link) (Part, hostapi.Origin) {
+	once, _ := w.reads.LoadOrStore(link, sync.OnceValues(func() (Part, hostapi.Origin) { return w.read(link) }))
+	return once.(func() (Part, hostapi.Origin))()
+}
+
+// scout runs up the links alone, and starts to read each caller that it finds. So
+// no read waits for another, at the price of a second call for each.
+func (w *walk[Part]) scout(ctx context.Context, from hostapi.Origin) {
+	stitch.Callers(ctx, from.Outline(), func(ctx context.Context, link token.Link) (api.Segment, error) {
+		go w.partAt(link)
+		origin, err := hosts.Ask(ctx, hostapi.Links, w.hosts.Find(uint64(link.Incarnation)), link)
+		return origin.Outline(), err
+	})
+}
+
+// callers returns the callers above a segment, innermost first.
+func (w *walk[Part]) callers(ctx context.Context, from hostapi.Origin) (list []Part) {
+	links := stitch.Callers(ctx, from.Outline(), func(_ context.Context, link token.Link) (api.Segment, error) {
+		_, origin := w.partAt(link)
+		return origin.Outline(), nil
+	})
+	for _, link := range links {
+		part, _ := w.partAt(link)
+		list = append(list, part)
+	}
+	return list
+}
+
+// readStack reads the stack that begins at a parked hit or a goroutine. It waits for the hosts
+// of that stack to stop, and for no others. The start's origin, if it is known, saves time.
+func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi.Origin, detail api.Detail) ([]api.Frame, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readAt := func(start hostapi.Start) (api.Segment, error) {
+		return ReadIn(ctx, c, readerapi.Segment, start.Incarnation, hostapi.SegmentRequest{Start: start, Detail: detail})
+	}
+	var failure atomic.Pointer[error] // of a snapshot's reader, which is no gap in the snapshot
+	w := &walk[api.Segment]{hosts: c.Hosts, read: func(link token.Link) (api.Segment, hostapi.Origin) {
+		segment, err := readAt(hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
+		if err != nil {
+			if segment, err = c.gapFor(ctx, link, err); err != nil {
+				failure.Store(&err)
+			}
+		}
+		return segment, hostapi.Origin{}
+	}}
+	if c.Kept == nil {
+		go w.scout(ctx, known)
+	}
+	first, err := readAt(start)
+	if err != nil {
+		return nil, err
+	}
+	if c.Kept == nil && first.Caller != known.Caller {
+		go w.scout(ctx, hostapi.Origin{Caller: first.Caller, Above: first.Above})
+	}
+	frames := stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {
+		segment, _ := w.partAt(link)
+		return segment, nil
+	})
+	if err := failure.Load(); err != nil {
+		return nil, *err
+	}
+	return frames, c.checkStill()
+}

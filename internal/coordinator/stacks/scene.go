@@ -1,0 +1,307 @@
+package stacks
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/stitch"
+	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
+)
+
+func (c *Service) needPause() error {
+	state := c.Floor.State()
+	if state.State == api.Paused {
+		return nil
+	}
+	const advice = "wait for a hit (`lull wait`), stop it (`lull pause`), or read an earlier hit with --hit"
+	if state.Notice != "" {
+		return rpc.Errorf(rpc.Conflict, "the fleet is running (%s); %s", state.Notice, advice)
+	}
+	return rpc.Errorf(rpc.Conflict, "the fleet is running; %s", advice)
+}
+
+// A Scene is some stopped processes: the paused fleet, or one moment of a snapshot.
+type Scene struct {
+	*Service
+	Kept   *snapshots.Kept // nil for the paused fleet
+	Moment *snapshot.Moment
+	// standstill is the floor's, from before anything in the paused fleet was looked up.
+	standstill uint64
+}
+
+func (c *Service) liveScene() Scene { return Scene{Service: c, standstill: c.Floor.Standstill()} }
+
+var errMovedOn = rpc.Errorf(rpc.Conflict, "the fleet went on, or took a step, while that was being read: ask again")
+
+// checkStill follows a read. An agent lends whichever pause it is in by then, and only the floor knows if that is still the scene's.
+func (s Scene) checkStill() error {
+	if s.Kept == nil && (s.standstill == 0 || s.standstill != s.Floor.Standstill()) {
+		return errMovedOn
+	}
+	return nil
+}
+
+// Stored returns the snapshot that has a hit or a step, or nil. It waits for one that is being stored.
+func (c *Service) Stored(ctx context.Context, hit string) (*snapshots.Kept, error) {
+	if job := c.Floor.JobOf(hit); job != nil {
+		if _, _ = job.Await(ctx); ctx.Err() != nil { // if it failed, the hit's note says why
+			return nil, ctx.Err()
+		}
+	}
+	if c.Snapshots.Find(hit) == nil && len(c.Backups.Unread(c.Backups.OfSnapshots)) > 0 {
+		c.Backups.AwaitSnapshots(ctx)
+	}
+	c.Backups.SettleDoubts()
+	return c.Snapshots.Find(hit), nil
+}
+
+// KeptAs is stored for a user who wants to read. To others, a stop that was kept unasked has only its recorded stack.
+func (c *Service) KeptAs(ctx context.Context, hit string) (*snapshots.Kept, error) {
+	if job := c.Floor.JobOf(hit); job != nil && job.Kind == api.JobRescue && job.User != access.CallerOf(ctx).Name {
+		return nil, nil
+	}
+	kept, err := c.Stored(ctx, hit)
+	if !MayRead(ctx, kept) {
+		return nil, err
+	}
+	return kept, err
+}
+
+func MayRead(ctx context.Context, kept *snapshots.Kept) bool {
+	return kept != nil && (!kept.Private || kept.Owner == access.CallerOf(ctx).Name)
+}
+
+func ErrPrivate(kept *snapshots.Kept) error {
+	return rpc.Errorf(rpc.Denied, "hit %s was kept unasked when %s's hold ended, so only they may read its snapshot", kept.ID(), kept.Owner)
+}
+
+// sceneOf returns the snapshot of a hit that has one and has gone on. For any other it is the paused fleet.
+func (c *Service) sceneOf(ctx context.Context, hit string) (Scene, error) {
+	live := c.liveScene()
+	if hit == "" || c.parked(hit) != nil {
+		return live, nil
+	}
+	kept, err := c.KeptAs(ctx, hit)
+	if kept == nil {
+		return live, err
+	}
+	if _, again := kept.Readers.LoadOrStore(access.CallerOf(ctx).Name, true); !again {
+		c.Audit.Post(access.CallerOf(ctx).Name, "read snapshot", "hit "+kept.ID())
+	}
+	return Scene{Service: c, Kept: kept, Moment: &kept.Moments[slices.IndexFunc(kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == hit })]}, nil
+}
+
+// wholeSceneOf is sceneOf for a request that needs whole processes, which a capture does not have.
+func (c *Service) wholeSceneOf(ctx context.Context, hit string) (Scene, error) {
+	s, err := c.sceneOf(ctx, hit)
+	if err == nil && s.Kept == nil && hit != "" && c.parked(hit) == nil {
+		err = c.NoSnapshot(hit)
+	}
+	return s, err
+}
+
+func (c *Service) NoSnapshot(hit string) error {
+	missing := c.Backups.MissingSnapshots() // first, so that it holds for what is read
+	kept := c.Snapshots.Find(hit)
+	if kept != nil && kept.Private {
+		return ErrPrivate(kept)
+	}
+	record, err := c.Hits.Recording(hit)
+	switch {
+	case err != nil:
+		return err
+	case kept != nil:
+		return rpc.Errorf(rpc.Unavailable, "the snapshot of hit %s has only just come; try again", hit)
+	case missing != "" && (record.Kind == api.HitSnapshot || record.Kind == api.HitStop): // a stop may have been kept
+		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot here: %s", hit, missing)
+	case record.Kind == api.HitSnapshot && record.Skipped:
+		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot: %s", hit, record.Note)
+	case record.Kind == api.HitSnapshot:
+		return rpc.Errorf(rpc.NotFound, "the snapshot of hit %s is gone: it expired, was discarded, made room for newer ones, or had no backup left when the coordinator lost its disk", hit)
+	}
+	return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot, so only its own stack can be read; take one with `break --snapshot` or `continue --keep`", hit)
+}
+
+func (s Scene) start() hostapi.Start {
+	return hostapi.Start{Incarnation: s.Moment.Incarnation, Hit: s.Moment.Thread.Hit.Seq}
+}
+
+func (s Scene) member(incarnation uint64) snapshot.Member {
+	if i := slices.IndexFunc(s.Moment.Members, func(m snapshot.Member) bool { return m.Process.Incarnation == incarnation }); i >= 0 {
+		return s.Moment.Members[i]
+	}
+	return snapshot.Member{Gap: api.GapNotKept}
+}
+
+func (s Scene) Find(incarnation uint64) api.Process {
+	if s.Kept == nil {
+		return s.Hosts.Find(incarnation).Process
+	}
+	return s.member(incarnation).Process
+}
+
+// pick returns the process with a name, or else the members of a group.
+func (s Scene) pick(name, group string) (picked []api.Process, err error) {
+	if s.Kept == nil {
+		residents := make([]hosts.Resident, 1)
+		if name != "" {
+			residents[0], err = s.Hosts.Only(name)
+		} else {
+			residents, err = s.Hosts.Members(group)
+		}
+		for _, resident := range residents {
+			picked = append(picked, resident.Process)
+		}
+		return picked, cmp.Or(err, s.needPause())
+	}
+	var names []string
+	for _, m := range s.Moment.Members {
+		if m.Gap == "" {
+			if names = append(names, m.Process.Name); m.Process.Name == name || name == "" && m.Process.Group == group {
+				picked = append(picked, m.Process)
+			}
+		}
+	}
+	switch {
+	case len(picked) == 0:
+		err = rpc.Errorf(rpc.NotFound, "%.80q is not in this snapshot, which has only its request's processes: %s", cmp.Or(name, group), strings.Join(names, ", "))
+	case len(picked) > 1 && name != "":
+		err = rpc.Errorf(rpc.Conflict, "%d processes in this snapshot are named %q; reach them with --frame", len(picked), name)
+	}
+	return picked, err
+}
+
+// gapFor returns the segment that stands for a caller which could not be read. It fails if a snapshot has the caller, but cannot be read now.
+func (s Scene) gapFor(ctx context.Context, link token.Link, err error) (api.Segment, error) {
+	incarnation := uint64(link.Incarnation)
+	if s.Kept == nil {
+		process := s.Hosts.Find(incarnation)
+		if rpc.CodeOf(err) == rpc.NotFound && process.Link != nil { // it may be the binary that was not found
+			_, word := hosts.Ask(ctx, hostapi.Links, process, link)
+			err = cmp.Or(word, rpc.Errorf(rpc.Failed, "%v", err))
+		}
+		gap := s.Reach.Missing(process, err)
+		if gap.Frames[0].Gap == api.GapNotRead && !errors.Is(err, context.Canceled) { // the gap has no room for the reason
+			slog.Warn("cannot read a caller", "process", process.Name, "error", err)
+		}
+		return gap, nil
+	}
+	switch member := s.member(incarnation); {
+	case member.Gap != "":
+		return stitch.Missing(member.Gap, member.Process.Name), nil
+	case rpc.CodeOf(err) != rpc.Failed:
+		return api.Segment{}, err
+	case member.Lacks != "":
+		return stitch.Missing(api.GapNotKept, member.Process.Name), nil
+	default:
+		return stitch.Missing(reach.Unreadable(member.Process), member.Process.Name), nil
+	}
+}
+
+// ReadIn asks a reader about a process of a scene.
+func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[readerapi.About[Request], Reply], incarnation uint64, request Request) (reply Reply, err error) {
+	if s.Kept == nil {
+		reply, err = reach.Read(ctx, s.Reach, method, s.Hosts.Find(incarnation), request)
+		return reply, cmp.Or(s.checkStill(), err)
+	}
+	member := s.member(incarnation)
+	if member.Gap != "" {
+		return reply, errNotKept
+	}
+	ctx, cancel := context.WithTimeout(ctx, reach.ReadTimeout)
+	defer cancel()
+	subject := readerapi.Subject{Process: member.Process, Kept: &readerapi.Kept{File: s.Kept.Name, Dump: member.Dump, Sources: s.Kept.Sources}}
+	if incarnation == s.Moment.Incarnation {
+		subject.Kept.Hit = &s.Moment.Thread
+	}
+	if twin := s.Reach.TwinOf(incarnation, member.Process.Build); twin != nil {
+		subject.Agent, subject.Kept.Twin = twin.Agent, twin.Incarnation
+	}
+	return readers.Call(ctx, s.Readers, target.BuildID(subject.Build), method, readerapi.About[Request]{Subject: subject, Request: request})
+}
+
+var errNotKept = rpc.Errorf(rpc.NotFound, "that process is not in this snapshot")
+
+// KeptStack reads the stack of a snapshot's hit. Every expression needs its frames, so those are remembered.
+func (s Scene) KeptStack(ctx context.Context, detail api.Detail) (frames []api.Frame, err error) {
+	if detail.Locals {
+		return s.readStack(ctx, s.start(), hostapi.Origin{}, detail)
+	}
+	return s.keptFrames.Get(s.Kept.Name+s.Moment.Hit.ID, func() ([]api.Frame, error) {
+		return s.readStack(s.Ctx, s.start(), hostapi.Origin{}, detail)
+	})
+}
+
+// LacksOf says what some processes lack, or all of them.
+func LacksOf(moment *snapshot.Moment, only ...api.Process) (lacks []string) {
+	for _, member := range moment.Members {
+		if member.Lacks != "" && (only == nil || slices.Contains(only, member.Process)) {
+			lacks = append(lacks, fmt.Sprintf("%s: %s", cmp.Or(member.Process.Name, "a caller"), member.Lacks))
+		}
+	}
+	return lacks
+}
+
+// A keptFleet finds a request's workers in a snapshot.
+type keptFleet struct {
+	Scene
+	detail api.Detail
+}
+
+func (f keptFleet) workers(ctx context.Context, incarnation uint64, activities []token.Activity, err error) ([]stitch.Worker, error) {
+	if err != nil || len(activities) == 0 {
+		return nil, err
+	}
+	return ReadIn(ctx, f.Scene, readerapi.Workers, incarnation, readerapi.WorkersRequest{Activities: activities, Detail: f.detail})
+}
+
+func (f keptFleet) Related(ctx context.Context, place api.Place) ([]stitch.Worker, error) {
+	activities, err := ReadIn(ctx, f.Scene, readerapi.Related, place.Incarnation, place)
+	return f.workers(ctx, place.Incarnation, activities, err)
+}
+
+func (f keptFleet) Serving(ctx context.Context, links []token.Link) (all []stitch.Worker, err error) {
+	type answer struct {
+		workers []stitch.Worker
+		err     error
+	}
+	if f.Moment.Unasked {
+		err = errNotKept
+	}
+	for _, a := range reach.Each(f.Moment.Members, func(m snapshot.Member) (a answer) {
+		if m.Gap == "" || m.Lacks != "" {
+			activities, err := ReadIn(ctx, f.Scene, readerapi.Serving, m.Process.Incarnation, links)
+			a.workers, a.err = f.workers(ctx, m.Process.Incarnation, activities, err)
+		}
+		return a
+	}) {
+		all, err = append(all, a.workers...), errors.Join(err, a.err)
+	}
+	return all, err
+}
+
+// renameGaps makes the gaps of a snapshot's tree say that a call's server was not kept, which may be for any reason.
+func renameGaps(call *api.Call, from ...api.Gap) {
+	if !call.OnPath && len(call.Frames) == 1 && slices.Contains(from, call.Frames[0].Gap) {
+		call.Frames[0].Gap = api.GapNotKept
+	}
+	for i := range call.Calls {
+		renameGaps(&call.Calls[i], from...)
+	}
+}

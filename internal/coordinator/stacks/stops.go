@@ -1,0 +1,115 @@
+package stacks
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/hostapi"
+)
+
+// A Stop is a hit whose thread is parked until its pause ends.
+type Stop struct {
+	api.Hit
+	At       hostapi.Start
+	seen     atomic.Bool   // someone has read its stack, which may be before the last host has stopped
+	Recorded chan struct{} // closed once its stack has been read for the first time
+	// frames is its stack with variables. It is nil, or empty, if that must be read again.
+	frames atomic.Pointer[[]api.Frame]
+}
+
+func NewStoppedHit(hit api.Hit, at hostapi.Start) *Stop {
+	return &Stop{Hit: hit, At: at, Recorded: make(chan struct{})}
+}
+
+func (s *Stop) describe() *api.Hit {
+	hit := s.Hit
+	return &hit
+}
+
+// ReadAhead reads a hit's stack as the fleet stops, so that it is ready when asked for.
+func (c *Service) ReadAhead(hit *Stop, origin hostapi.Origin) {
+	defer close(hit.Recorded)
+	if shown, _ := c.parkedHits(); shown != nil && shown != hit { // someone is waiting for that one
+		const headStart = 100 * time.Millisecond
+		select {
+		case <-shown.Recorded:
+		case <-time.After(headStart):
+		}
+	}
+	_, _ = c.readStop(c.Ctx, hit, origin) // whoever asks for it gets any error
+}
+
+// readStop reads a parked hit's stack, and keeps it until something changes.
+func (c *Service) readStop(ctx context.Context, hit *Stop, origin hostapi.Origin) ([]api.Frame, error) {
+	kept, in := hit.frames.Load(), c.liveScene()
+	if c.parked(hit.ID) != hit {
+		return nil, errMovedOn
+	}
+	frames, err := in.readStack(ctx, hit.At, origin, api.Detail{Locals: true})
+	if err == nil && !slices.ContainsFunc(frames, isUnreachable) {
+		hit.frames.CompareAndSwap(kept, &frames)
+	}
+	return frames, err
+}
+
+// liveFrames returns a parked hit's stack with its variables.
+func (c *Service) liveFrames(ctx context.Context, hit *Stop) ([]api.Frame, error) {
+	if kept := hit.frames.Load(); kept != nil && len(*kept) > 0 && c.allLive(*kept) {
+		return *kept, nil
+	}
+	return c.readStop(ctx, hit, hostapi.Origin{})
+}
+
+// ForgetStacks makes this pause's stacks be read again, even those that are being read now.
+func (c *Service) ForgetStacks() {
+	_, all := c.parkedHits()
+	for _, hit := range all {
+		hit.frames.Store(new([]api.Frame))
+	}
+}
+
+func isUnreachable(frame api.Frame) bool {
+	return frame.Gap == api.GapUnreachable || frame.Gap == api.GapUnknown
+}
+
+// parked returns the hit of this pause with that id, or nil.
+func (c *Service) parked(id string) *Stop {
+	_, all := c.parkedHits()
+	if i := slices.IndexFunc(all, func(hit *Stop) bool { return hit.ID == id }); i >= 0 {
+		return all[i]
+	}
+	return nil
+}
+
+// parkedHits returns the hit being shown, which may be nil, and all of this pause's hits.
+func (c *Service) parkedHits() (current *Stop, all []*Stop) {
+	shown, hits := c.Floor.Hits()
+	for _, hit := range hits {
+		if all = append(all, hit.Reading.(*Stop)); hit == shown {
+			current = all[len(all)-1]
+		}
+	}
+	return current, all
+}
+
+func (s *Stop) ForFloor(who floor.Holder) *floor.Hit {
+	return &floor.Hit{Hit: s.Hit, Holder: who, At: s.At, Reading: s}
+}
+
+// OnceStopped guards a call that needs the whole fleet stopped. Whoever has read a stack
+// may take that for granted before the last host has confirmed it, so their call waits.
+func (c *Service) OnceStopped(guard rpc.Guard) rpc.Guard {
+	return func(r *http.Request) (context.Context, error) {
+		ctx, err := guard(r)
+		if current, _ := c.parkedHits(); err == nil && current != nil && current.seen.Load() {
+			c.Floor.AwaitStop(ctx, c.Clock.Status().Pause)
+		}
+		return ctx, err
+	}
+}

@@ -1,0 +1,102 @@
+// Package status describes and examines the fleet: `lull status`, `lull doctor` and the metrics.
+package status
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
+)
+
+// A Service only reads the parts that it names.
+type Service struct {
+	Address string // the coordinator's
+	DB      *store.DB
+	Orders  *intents.Book
+	Hosts   *hosts.Table
+	Hits    *hits.Store
+	Readers *readers.Pool
+	Clock   *clock.Clock
+	Floor   *floor.Floor
+	Stacks  *stacks.Service
+
+	warned sync.Map // users who were told what will notice a pause
+}
+
+func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error) {
+	clock := c.Clock.Status()
+	status := api.Status{
+		FleetState: c.Floor.State(),
+		Address:    c.Address,
+		Disk:       c.DB.Problem(),
+		Clock: api.Clock{
+			Rate:       clock.Rate,
+			LagSeconds: clock.Lag.Seconds(),
+			Brake:      c.Clock.HostName(clock.Brake),
+			Engaged:    clock.Engaged,
+			Learning:   clock.Phase == pacer.Recovering,
+			CatchingUp: clock.CatchingUp,
+		},
+		Hosts:     []api.Host{},
+		Processes: []api.Process{},
+		Readers:   c.Readers.List(),
+		Jobs:      c.Floor.Jobs(),
+	}
+	status.Hit = c.Stacks.Fresh.Show(ctx, status.Hit)
+	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned)+len(c.Clock.Unjoined()) > 0 || !clock.Engaged && c.Clock.AnyCanStop() {
+		status.Clock.StopsOff = c.Clock.StopsOff(clock)
+	}
+	for id, member := range c.Orders.Get().Roster.ByID {
+		host := api.Host{Name: member.Name, Address: member.Address.String()}
+		host.Silent = !c.Hosts.IsConnected(id) || slices.Contains(clock.Silent, hostapi.ClockID(id))
+		if link := c.Hosts.Link(id); link != nil {
+			host.AgentPID = link.PID
+			host.Disk = link.Disk()
+		}
+		status.Hosts = append(status.Hosts, host)
+	}
+	slices.SortFunc(status.Hosts, func(a, b api.Host) int { return cmp.Compare(a.Name, b.Name) })
+	for _, process := range c.Hosts.Residents(func(api.Process) bool { return true }) {
+		status.Processes = append(status.Processes, process.Process)
+	}
+	return status, nil
+}
+
+func (c *Service) GetTimeline(context.Context, api.None) (api.Timeline, error) {
+	return c.timeline(), nil
+}
+
+// timeline lists the hosts that confirmed the latest pause, the quickest first.
+func (c *Service) timeline() api.Timeline {
+	timeline := api.Timeline{Hosts: []api.HostStop{}}
+	stops := slices.DeleteFunc(c.Clock.Stops(), func(stop pacer.HostStop) bool { return stop.Frozen.IsZero() })
+	if len(stops) == 0 {
+		return timeline
+	}
+	began := slices.MinFunc(stops, func(a, b pacer.HostStop) int { return a.At.Compare(b.At) }).At
+	earliest := slices.MinFunc(stops, func(a, b pacer.HostStop) int { return cmp.Compare(a.Clock, b.Clock) }).Clock
+	for _, stop := range stops {
+		timeline.Hosts = append(timeline.Hosts, api.HostStop{
+			Host:     c.Clock.HostName(stop.Host),
+			StopMS:   milliseconds(stop.Frozen.Sub(began)),
+			OffsetMS: milliseconds(time.Duration(stop.Clock - earliest)),
+		})
+	}
+	slices.SortFunc(timeline.Hosts, func(a, b api.HostStop) int { return cmp.Compare(a.StopMS, b.StopMS) })
+	return timeline
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -1,0 +1,167 @@
+package steps
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/breakpoints"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// checkPeriod is how often hosts are asked about a step that has not arrived.
+	checkPeriod = 200 * time.Millisecond
+	// idleChecks find a request nowhere before it counts as ended. It may be between hosts, or in a pool's queue.
+	idleChecks = 5
+	// endPatience is how long after a failed call its session may take to end, if its agent has died.
+	endPatience = 500 * time.Millisecond
+)
+
+// courseOf checks a step, and settles its location, before anything moves.
+func (c *Service) courseOf(ctx context.Context, request api.StepRequest) (hostapi.Course, error) {
+	course := hostapi.Course{Kind: request.Kind, Group: request.Group, Patience: cmp.Or(request.Wait, hostapi.StepPatience)}
+	switch until := request.Kind == api.StepUntil; {
+	case !course.Follows() && !slices.Contains([]api.StepKind{api.StepOver, api.StepInto, api.StepLibraries, api.StepOut}, request.Kind):
+		return course, rpc.Errorf(rpc.Invalid, "a step is remote, until, libraries, next, step or stepout")
+	case request.Wait < 0 || request.Wait > hostapi.StepLimit:
+		return course, rpc.Errorf(rpc.Invalid, "a step can wait for at most %v", hostapi.StepLimit)
+	case until && (strings.TrimSpace(request.Group) == "" || strings.TrimSpace(request.Location) == ""):
+		return course, rpc.Errorf(rpc.Invalid, "until needs a group and a location, such as `lull until pricing quote.go:42`")
+	case !until && request.Location != "", !course.Follows() && request.Group != "":
+		return course, rpc.Errorf(rpc.Invalid, "only until takes a location, and only that and step --remote take a group")
+	case request.Group != "" && request.Group != api.AnyGroup:
+		if _, err := c.Hosts.Members(request.Group); err != nil {
+			return course, err
+		}
+	}
+	if request.Kind != api.StepUntil {
+		return course, nil
+	}
+	intent := hostapi.Intent{BreakpointSpec: api.BreakpointSpec{Group: request.Group, Location: request.Location, InModule: request.InModule, OwnCopy: request.OwnCopy}}
+	if err := breakpoints.CheckSpec(intent.BreakpointSpec); err != nil {
+		return course, err
+	}
+	err := c.Breakpoints.Resolve(ctx, &intent)
+	course.Until = intent.Goal()
+	return course, err
+}
+
+// follow has a stopped request marked wherever it already is: in its callers, and in the callees of its calls in flight.
+func (c *Service) follow(s *floor.Step, from hostapi.Followed) {
+	ask := func(process hosts.Resident, request hostapi.FollowRequest) hostapi.Followed {
+		involve(s, process.Link)
+		request.Course = s.Course
+		found, err := hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request)
+		if rpc.CodeOf(err) == rpc.Unavailable { // the pause outlasts an agent's restart, so the step should too
+			notify.Sleep(process.Link.Ctx, endPatience)
+			if next := c.Hosts.Successor(s.Ctx, process.Link); next != nil {
+				process.Link = next
+				involve(s, next)
+				found, err = hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request)
+			}
+		}
+		if err != nil && rpc.CodeOf(err) != rpc.NotFound { // the request cannot go on in a process that is gone, but may in any other
+			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: "it cannot follow its request: " + err.Error(), Stop: true})
+		}
+		for _, incarnation := range found.Processes {
+			s.Marking.Store(incarnation, true)
+			c.depend(s, process.Link)
+		}
+		return found
+	}
+	calls, seen := from.Calls, map[token.Link]bool{}
+	for up, callee := from.Above, s.From.At.Incarnation; !up.IsZero() && !seen[up]; {
+		found := ask(c.Hosts.Find(uint64(up.Incarnation)), hostapi.FollowRequest{Up: up})
+		if found.Shared {
+			ask(c.Hosts.Find(callee), hostapi.FollowRequest{Shared: up})
+		}
+		seen[up], callee = true, uint64(up.Incarnation)
+		up, calls = found.Above, append(calls, found.Calls...)
+	}
+	for {
+		var down []token.Link
+		for _, call := range calls {
+			if !seen[call] {
+				seen[call], down = true, append(down, call)
+			}
+		}
+		if calls = nil; down == nil {
+			return
+		}
+		var all []hosts.Resident
+		links := map[*hosts.Link]bool{}
+		for _, process := range c.Hosts.Residents(func(p api.Process) bool { return !p.NotGo }) {
+			if !links[process.Link] {
+				links[process.Link], all = true, append(all, process)
+			}
+		}
+		for _, found := range reach.Each(all, func(host hosts.Resident) hostapi.Followed { return ask(host, hostapi.FollowRequest{Down: down}) }) {
+			calls = append(calls, found.Calls...)
+		}
+	}
+}
+
+// watchStep fails a step for which the fleet runs, once nothing is known to work for its request or it has waited long enough.
+func (c *Service) watchStep(s *floor.Step) {
+	for idle := 0; ; {
+		select {
+		case <-s.Ctx.Done():
+			return
+		case <-time.After(checkPeriod):
+		}
+		var why string
+		outlook := c.outlookOf(s)
+		if idle++; outlook.Busy || !s.Follows() {
+			idle = 0
+		}
+		switch {
+		case idle >= idleChecks:
+			why = "it lost its request on the way to " + destinationOf(s.Course) + ": either that request ended, or its work went on where a step " +
+				"cannot follow, as in a goroutine with no context or in another request's handler; a breakpoint would stop there"
+		case outlook.Stuck != "" && !outlook.Due:
+			why = fmt.Sprintf("after %v of fleet time, %s; --wait gives a step longer", s.Patience, outlook.Stuck)
+		default:
+			continue
+		}
+		c.Floor.Tell(floor.FailStep{Step: s.Step, Why: why, Stop: true})
+		return
+	}
+}
+
+func (c *Service) outlookOf(s *floor.Step) (all hostapi.StepOutlook) {
+	var links []*hosts.Link
+	for link, depends := range s.Hosts.Range {
+		if depends == true {
+			links = append(links, link.(*hosts.Link))
+		}
+	}
+	for _, one := range reach.Each(links, func(link *hosts.Link) hostapi.StepOutlook {
+		outlook, err := hosts.Ask(s.Ctx, hostapi.CheckStep, hosts.Resident{Link: link}, s.Course)
+		outlook.Busy = outlook.Busy || err != nil
+		return outlook
+	}) {
+		all = all.With(one)
+	}
+	return all
+}
+
+func destinationOf(course hostapi.Course) string {
+	switch {
+	case course.Kind == api.StepUntil:
+		return course.Until.Location + " in " + course.Group
+	case course.Group != "":
+		return "a handler in " + course.Group
+	}
+	return "a handler in another service"
+}

@@ -1,0 +1,240 @@
+// Package steps does all of a step that needs I/O. The floor decides what a step may do.
+package steps
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/breakpoints"
+	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/horizon/pacer"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/token"
+)
+
+const (
+	// warningPatience is how long a step waits for hosts to hear that the fleet
+	// will run for it. One that hears late may stop the fleet for a moment.
+	warningPatience = 5 * time.Millisecond
+	// strayPatience is the same once one has. The fleet is stopped then, so the wait costs it no time.
+	strayPatience = 200 * time.Millisecond
+	// maxProxies bounds the walk up through callers that have no code of their own.
+	maxProxies = 16
+)
+
+// A Service keeps no state: each step has its own, in a floor.Step.
+type Service struct {
+	Ctx         context.Context // ends at shutdown
+	Orders      *intents.Book
+	Hosts       *hosts.Table
+	Tickets     *access.Tickets
+	Clock       *clock.Clock
+	Floor       *floor.Floor
+	Reach       *reach.Service
+	Stacks      *stacks.Service
+	Breakpoints *breakpoints.Service
+}
+
+// Step moves the current hit's request to its next stop.
+func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetState, error) {
+	course, err := c.courseOf(ctx, request)
+	if err != nil {
+		return api.FleetState{}, err
+	}
+	who := access.CallerOf(ctx)
+	begin := floor.BeginStep{Holder: who.Holder(), Admin: who.Role.Includes(api.RoleAdmin), Course: course}
+	begun, err := c.Floor.Ask(begin, func() error { return c.Tickets.CheckRevoked(ctx) })
+	if err != nil {
+		return api.FleetState{}, err
+	}
+	ended := c.Floor.AwaitStep(ctx, begun.Step)
+	c.Stacks.ForgetStacks() // before the user can ask for one
+	switch {
+	case ended.Refusal != nil:
+		return api.FleetState{}, ended.Refusal
+	case ended.Failure != "":
+		c.Floor.AwaitStop(c.Ctx, c.Clock.Status().Pause)
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the step did not finish: %s", ended.Failure)
+	case !c.Floor.AwaitStop(ctx, ended.Pause):
+		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
+	}
+	return c.Floor.State(), nil
+}
+
+// Run carries out a step for the floor. It returns when the step has ended.
+func (c *Service) Run(s *floor.Step) {
+	defer c.Clock.NeedStops()()
+	defer c.endStep(s)
+	c.Stacks.Fresh.Await(s.Ctx)
+	process := c.Hosts.Find(s.From.At.Incarnation)
+	c.depend(s, process.Link)
+	s.Marking.Store(process.Incarnation, true)
+	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At, GivesWay: s.IsRecorded()} // or a record would take a stop's thread away, unseen
+	reply, err := hosts.Ask(s.Ctx, hostapi.BeginStep, process, begin)
+	switch {
+	case rpc.CodeOf(err) == rpc.Unavailable: // the thread may have moved all the same
+		c.Floor.Tell(floor.FailStep{Step: s.Step, Why: err.Error()})
+	case err != nil:
+		c.Floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
+	case reply.NeedsFleet:
+		c.follow(s, reply.Followed)
+		c.warnOfStep(s, warningPatience)
+		c.Stacks.Fresh.Await(s.Ctx)
+		c.Floor.Tell(floor.RunForStep{Step: s.Step})
+		c.watchStep(s)
+	}
+	<-s.Ctx.Done()
+}
+
+// warnOfStep tells the hosts that have stopping breakpoints to capture their hits.
+func (c *Service) warnOfStep(s *floor.Step, patience time.Duration) {
+	groups, links := map[string]bool{}, map[*hosts.Link]bool{}
+	for _, intent := range c.Orders.Get().Intents.ByID {
+		groups[intent.Group] = groups[intent.Group] || intent.Stops()
+	}
+	for _, process := range c.Hosts.Residents(func(p api.Process) bool { return groups[p.Group] || groups[api.AnyGroup] }) {
+		links[process.Link] = true
+	}
+	patient, told := context.WithTimeout(c.Ctx, patience)
+	var calls sync.WaitGroup
+	for link := range links {
+		involve(s, link)
+		calls.Go(func() { _, _ = hosts.Ask(c.Ctx, hostapi.RunForStep, hosts.Resident{Link: link}, s.StepID) })
+	}
+	go func() {
+		calls.Wait()
+		told()
+	}()
+	notify.Sleep(patient, patience)
+}
+
+// endStep clears a step's traps. A host that does not hear drops them at the step's limit.
+func (c *Service) endStep(s *floor.Step) {
+	c.Stacks.ForgetStacks() // the queued hits' process may have run
+	own, frozen := c.Hosts.Find(s.From.At.Incarnation).Link, sync.WaitGroup{}
+	for link := range s.Hosts.Range {
+		end := func() { _, _ = hosts.Ask(c.Ctx, hostapi.EndStep, hosts.Resident{Link: link.(*hosts.Link)}, s.StepID) }
+		if link == own { // which may be running its process alone
+			frozen.Go(end)
+		} else {
+			go end()
+		}
+	}
+	frozen.Wait()
+}
+
+// WarnAgain is for a pause that a host began in a step, since it had no breakpoint when the others were warned.
+// Each host forgets its warning as it stops, so they are all told once they have.
+func (c *Service) WarnAgain(ctx context.Context) {
+	s := c.Floor.Running()
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, strayPatience)
+	defer cancel()
+	_, _ = c.Clock.Until(ctx, func(status pacer.Status) bool { return !status.Paused || status.Confirmed })
+	c.warnOfStep(s, strayPatience)
+}
+
+// ReportStep rules on what an agent has seen of a step.
+func (c *Service) ReportStep(ctx context.Context, report hostapi.StepReport) (ruling hostapi.StepRuling, err error) {
+	link, err := c.Reach.Calling(ctx)
+	if err != nil {
+		return ruling, err
+	}
+	switch s := c.Floor.Stepping(); {
+	case report.Arrived != nil:
+		ruling.Pause = c.arrive(s, report.Step, *report.Arrived)
+	case s == nil:
+	case !report.Entered.Caller.IsZero():
+		if _, marking := s.Marking.Load(uint64(report.Entered.Caller.Incarnation)); marking && token.MarkOf(s.Step).IsIn(report.Entered) {
+			c.depend(s, link)
+			s.Marking.Store(report.In, true)
+			ruling.Course = s.Course
+		}
+	case report.Step != s.Step:
+	case report.Failed != "":
+		c.Floor.Tell(floor.FailStep{Step: s.Step, Why: report.Failed, Stop: true})
+	case c.returnToCaller(ctx, s, report.Leaving):
+		ruling.StepID = s.StepID
+	}
+	return ruling, nil
+}
+
+// arrive shows the end of a step, and returns its pause, or 0 if nobody waits for it.
+func (c *Service) arrive(s *floor.Step, id uint64, at hostapi.Announcement) uint32 {
+	if s != nil {
+		at.Hit.Breakpoint, at.Hit.Owner = s.From.Breakpoint, s.From.Owner
+	}
+	hit := stacks.NewStoppedHit(at.Hit.Hit, at.At)
+	close(hit.Recorded) // its stack is read when someone asks, and is not kept
+	return c.Floor.Tell(floor.Arrive{Step: id, Hit: hit.ForFloor(floor.Holder{})}).Pause
+}
+
+// involve notes a host that must hear of a step's end.
+func involve(s *floor.Step, link *hosts.Link) {
+	if link != nil {
+		s.Hosts.LoadOrStore(link, false) // it is true if the step depends on the host
+	}
+}
+
+// depend fails a step if an agent that has its traps goes away, since the next one knows nothing of them.
+func (c *Service) depend(s *floor.Step, link *hosts.Link) {
+	if link == nil {
+		return
+	}
+	if depends, _ := s.Hosts.Swap(link, true); depends == true {
+		return
+	}
+	go func() {
+		select {
+		case <-s.Ctx.Done():
+		case <-link.Ctx.Done():
+			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: "the agent of host " + link.Name + " was lost", Stop: true})
+		}
+	}()
+}
+
+// returnToCaller makes a step end where a call returns, and reports whether it could.
+func (c *Service) returnToCaller(ctx context.Context, s *floor.Step, link token.Link) bool {
+	for i := 0; i < maxProxies && !link.IsZero(); i++ {
+		caller := c.Hosts.Find(uint64(link.Incarnation))
+		involve(s, caller.Link)
+		plan, err := hosts.Ask(ctx, hostapi.AwaitReturn, caller, hostapi.ReturnRequest{StepID: s.StepID, Link: link})
+		if code := rpc.CodeOf(err); err != nil && code != rpc.NotFound && caller.Build != "" { // there may be a caller, so the step must not end elsewhere
+			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: "it cannot go on in the caller " + caller.Name + ": " + err.Error(), Stop: true})
+		}
+		if err != nil || plan.Armed {
+			if plan.Armed {
+				c.depend(s, caller.Link)
+			}
+			return err == nil
+		}
+		link = plan.Above
+	}
+	return false
+}
+
+// PlanLeg passes an agent's question on to the reader of its process.
+func (c *Service) PlanLeg(ctx context.Context, request hostapi.LegRequest) (hostapi.LegPlan, error) {
+	process, err := c.Reach.OwnProcess(ctx, request.Incarnation)
+	if err != nil {
+		return hostapi.LegPlan{}, err
+	}
+	plan, err := reach.Read(ctx, c.Reach, readerapi.PlanLeg, process, request)
+	if err == nil && request.Move == hostapi.FromHit { // the process runs once it has its plan
+		err = c.Floor.AwaitCopies(ctx)
+	}
+	return plan, err
+}

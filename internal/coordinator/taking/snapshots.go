@@ -1,0 +1,154 @@
+// Package taking takes snapshots of the paused fleet, and answers for their files.
+package taking
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/recovery"
+	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/readerapi"
+	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
+)
+
+const (
+	savedPartBytes = 4 << 20
+)
+
+func (c *Service) AwaitSnapshot(ctx context.Context, hit string) (hostapi.Taken, error) {
+	if _, err := c.Reach.Calling(ctx); err != nil {
+		return hostapi.Taken{}, err
+	}
+	failure := errors.New("the coordinator restarted")
+	if job := c.Floor.JobOf(hit); job != nil {
+		_, failure = job.Await(ctx)
+	}
+	if kept := c.Snapshots.Find(hit); kept != nil {
+		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note}, nil
+	}
+	if failure == nil { // it has been discarded since
+		return hostapi.Taken{Kept: true}, nil
+	}
+	return hostapi.Taken{Note: "no snapshot was kept: " + failure.Error()}, ctx.Err()
+}
+
+func (c *Service) GetBlock(_ context.Context, request readerapi.BlockRequest) ([]byte, error) {
+	return c.Snapshots.Read(request.File, request.Block)
+}
+
+func (c *Service) GetSnapshots(ctx context.Context, _ api.None) (list api.SnapshotList, _ error) {
+	c.Backups.AwaitSnapshots(ctx)
+	list.Incomplete = c.Backups.MissingSnapshots()
+	for _, kept := range c.Snapshots.Shown() {
+		about := c.Snapshots.Describe(kept)
+		about.Backup = c.Backups.BackupOf(kept)
+		list.Snapshots = append(list.Snapshots, about)
+	}
+	return list, nil
+}
+
+func (c *Service) GetSteps(ctx context.Context, request api.HitRequest) (list api.StepList, _ error) {
+	kept, err := c.Stacks.KeptAs(ctx, request.Hit)
+	if err != nil {
+		return list, err
+	}
+	if kept == nil {
+		if record, err := c.Hits.Recording(request.Hit); err == nil && record.Kind != api.HitSnapshot {
+			return api.StepList{Steps: []api.Hit{record.Hit}}, nil
+		}
+		return list, c.Stacks.NoSnapshot(request.Hit)
+	}
+	for _, moment := range kept.Moments {
+		list.Steps = append(list.Steps, moment.Hit)
+	}
+	return list, nil
+}
+
+// A Service keeps no state: each snapshot on its way has its own.
+type Service struct {
+	Ctx       context.Context // ends at shutdown
+	Hosts     *hosts.Table
+	Hits      *hits.Store
+	Snapshots *snapshots.Store
+	Readers   *readers.Pool
+	Backups   *recovery.Backups
+	Audit     *access.Audit
+	Clock     *clock.Clock
+	Floor     *floor.Floor
+	Reach     *reach.Service
+	Stacks    *stacks.Service
+}
+
+// own returns a snapshot that the caller may save or discard.
+func (c *Service) own(ctx context.Context, hit string) (*snapshots.Kept, error) {
+	kept, err := c.Stacks.Stored(ctx, hit)
+	switch who := access.CallerOf(ctx); {
+	case err != nil:
+		return nil, err
+	case kept == nil:
+		return nil, c.Stacks.NoSnapshot(hit)
+	case kept.Owner != who.Name && !who.Role.Includes(api.RoleAdmin):
+		return nil, rpc.Errorf(rpc.Denied, "that snapshot belongs to %s; ask them, or an administrator", kept.Owner)
+	}
+	return kept, nil
+}
+
+func (c *Service) Discard(ctx context.Context, request api.HitRequest) (api.Snapshot, error) {
+	kept, err := c.own(ctx, request.Hit)
+	if err != nil {
+		return api.Snapshot{}, err
+	}
+	c.Snapshots.Remove(kept, access.CallerOf(ctx).Name, "discard snapshot")
+	c.Backups.NoteRemovals(ctx)
+	return c.Snapshots.Describe(kept), nil
+}
+
+func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part api.SavedPart, _ error) {
+	kept, err := c.own(ctx, request.Hit)
+	if err != nil {
+		return part, err
+	}
+	who := access.CallerOf(ctx).Name
+	if !stacks.MayRead(ctx, kept) {
+		return part, stacks.ErrPrivate(kept)
+	}
+	if _, again := kept.Savers.Load(who); !again || request.Build == "" && request.Offset == 0 { // no byte leaves without a record
+		if err := c.Audit.Write(who, "save snapshot", "hit "+kept.ID()); err != nil {
+			return part, err
+		}
+		kept.Savers.Store(who, true)
+	}
+	if part.Snapshot = c.Snapshots.Describe(kept); request.Build == "" {
+		part.Data, err = c.Snapshots.Read(kept.Name, snapshot.Block{Offset: request.Offset, Size: savedPartBytes})
+		return part, err
+	}
+	if !slices.Contains(part.Snapshot.Builds, request.Build) {
+		return part, rpc.Errorf(rpc.NotFound, "the snapshot has no build %.80q", request.Build)
+	}
+	path, err := c.Readers.FindBuild(ctx, target.BuildID(request.Build))
+	if err != nil {
+		return part, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return part, err
+	}
+	defer file.Close()
+	part.Data, err = io.ReadAll(io.NewSectionReader(file, request.Offset, savedPartBytes))
+	return part, err
+}

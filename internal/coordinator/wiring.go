@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/admin"
+	"lull.example/lull/internal/coordinator/breakpoints"
+	"lull.example/lull/internal/coordinator/clock"
+	"lull.example/lull/internal/coordinator/counts"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/pauses"
+	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/recovery"
+	"lull.example/lull/internal/coordinator/roster"
+	"lull.example/lull/internal/coordinator/snapshots"
+	"lull.example/lull/internal/coordinator/sources"
+	"lull.example/lull/internal/coordinator/stacks"
+	"lull.example/lull/internal/coordinator/status"
+	"lull.example/lull/internal/coordinator/steps"
+	"lull.example/lull/internal/coordinator/taking"
+)
+
+// A coordinator is its parts, each of which guards its own state. A lock is held across a call to another part only in these orders:
+//
+//	the roster, orders, and then hosts or the disk
+//	floor or clock, and then the pacer
+//	floor, and then the disk's queue, which never waits
+type coordinator struct {
+	ctx     context.Context // ends at shutdown
+	began   time.Time
+	address string
+	db      *store.DB
+
+	orders     *intents.Book
+	hosts      *hosts.Table
+	roster     *roster.Roster
+	recoveries roster.Recoveries
+	hits       *hits.Store
+	counts     *counts.Counts
+	snapshots  *snapshots.Store
+	readers    *readers.Pool
+	reach      *reach.Service
+	tickets    *access.Tickets
+	audit      *access.Audit
+	clock      *clock.Clock
+	floor      *floor.Floor
+	backups    *recovery.Backups
+	copier     *recovery.AuditCopier
+
+	// Each of these answers a part of the API.
+	stacks      *stacks.Service
+	breakpoints *breakpoints.Service
+	pauses      *pauses.Service
+	steps       *steps.Service
+	taking      *taking.Service
+	sources     *sources.Service
+	admin       *admin.Service
+	status      *status.Service
+	metrics     *status.Metrics
+}
+
+// wire makes the services, and gives each the parts that it uses.
+func (c *coordinator) wire(sourceFiles builds.Sources) {
+	c.stacks = &stacks.Service{
+		Ctx: c.ctx, Address: c.address, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups,
+		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach,
+	}
+	c.breakpoints = &breakpoints.Service{
+		Ctx: c.ctx, Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts,
+		Recoveries: &c.recoveries, Backups: c.backups, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach,
+		Stacks: c.stacks,
+	}
+	c.steps = &steps.Service{
+		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Clock: c.clock, Floor: c.floor, Reach: c.reach,
+		Stacks: c.stacks, Breakpoints: c.breakpoints,
+	}
+	c.pauses = &pauses.Service{
+		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor,
+		Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps,
+	}
+	c.taking = &taking.Service{
+		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups, Audit: c.audit,
+		Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks,
+	}
+	c.sources = &sources.Service{
+		Store: sourceFiles, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups,
+		Reach: c.reach,
+	}
+	c.admin = &admin.Service{
+		Ctx: c.ctx, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Audit: c.audit,
+		Clock: c.clock, Floor: c.floor, Breakpoints: c.breakpoints, Pauses: c.pauses,
+	}
+	c.status = &status.Service{
+		Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
+		Floor: c.floor, Stacks: c.stacks,
+	}
+	c.metrics = status.NewMetrics(c.status)
+}
+
+// crew is the floor.Crew. The floor is made before the services that work for it.
+type crew struct{ c *coordinator }
+
+func (w crew) Step(s *floor.Step) { w.c.steps.Run(s) }
+
+func (w crew) Taker(job floor.JobBegun) floor.Taker { return w.c.taking.Taker(job) }
