@@ -19,7 +19,6 @@ import (
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
 	"lull.example/lull/internal/agent/outbox"
-	"lull.example/lull/internal/agent/pass"
 	"lull.example/lull/internal/agent/pause"
 	"lull.example/lull/internal/agent/peers"
 	"lull.example/lull/internal/agent/plans"
@@ -206,7 +205,7 @@ func (a *agent) openPasses() error {
 		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
 		Fleet:   func() string { return a.orders.Get().Fleet },
 		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog(losses.Unread, now) },
-		Report:  func(id int, p *pass.Pass) { a.hits.report(id, p) },
+		Report:  a.hits.report, Undecided: a.hits.undecided,
 	})
 	a.counts = counts.New(counts.Config{
 		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,

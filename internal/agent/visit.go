@@ -126,9 +126,11 @@ func (v *visit) run() {
 			v.record = v.finalRecord()
 			a.list(v)
 			return
-		case pass.Report:
+		case pass.ListUndecided:
+			v.Release()
 			a.report(int(v.Breakpoint), &v.state)
-			v.dismiss()
+			v.record = a.undecided(v.record, &v.state, v.part)
+			a.list(v)
 			return
 		case pass.Drop:
 			v.dismiss()
@@ -297,14 +299,6 @@ func (a *hitService) list(v *visit) {
 	record := v.record
 	v.asking.Skip()
 	v.listing.End(func() { a.outbox.Add(record, func() { t.AfterRelease(saved) }) })
-}
-
-// report tells a breakpoint's owner of a pass that may have been a hit.
-func (a *hitService) report(id int, p *pass.Pass) {
-	if p.Unread() != "" {
-		a.losses.Add(id)
-	}
-	a.losses.Fail(id, p.Problem())
 }
 
 func (a *host) readPasses(ctx context.Context, passes []hostapi.Pass) ([]hostapi.Reading, error) {

@@ -69,7 +69,8 @@ type Breakpoint struct {
 	Unarmed   []Unarmed `json:"unarmed,omitempty"`
 	Unreached []string  `json:"unreached,omitempty"` // hosts that are not known to have it
 	Hits      int       `json:"hits"`
-	Skipped   int       `json:"skipped,omitempty"` // hits that a limit left without a stack or a record
+	Skipped   int       `json:"skipped,omitempty"`   // hits that a limit left without a stack or a record
+	Undecided int       `json:"undecided,omitempty"` // passes that are listed as HitUndecided
 	Faults    []Fault   `json:"faults,omitempty"`
 	Warning   string    `json:"warning,omitempty"`
 	// Passes is the count that HitCondition tests, as it was up to a second ago.
@@ -120,6 +121,9 @@ const (
 	HitLog      HitKind = "log"
 	HitSnapshot HitKind = "snapshot"
 	HitStep     HitKind = "step" // the end of a step; not listed among the hits
+	// HitUndecided is a pass that could not be judged, so it may or may not have been a hit. Its Note says why.
+	// It takes no number in a hit count, and is listed only for a request that asks for it.
+	HitUndecided HitKind = "undecided"
 )
 
 // A Hit is one execution of a breakpoint's location.
@@ -167,6 +171,8 @@ type HitsRequest struct {
 	Breakpoint int `json:"breakpoint,omitempty"`
 	// Trace, if set, selects the hits of the request with that trace id.
 	Trace string `json:"trace,omitempty"`
+	// Undecided asks for the passes that could not be judged too.
+	Undecided bool `json:"undecided,omitempty"`
 	// Marks and Writes ask for those fields of the HitList.
 	Marks  bool `json:"marks,omitempty"`
 	Writes bool `json:"writes,omitempty"`

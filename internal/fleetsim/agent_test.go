@@ -275,7 +275,7 @@ func (a *agent) visit(t *thread, p *pass.Pass) {
 			p.Read(met == pass.Yes, "")
 			next()
 		})
-	case pass.List, pass.Drop, pass.Report:
+	case pass.List, pass.Drop, pass.ListUndecided:
 		a.release(t)
 		a.endPass(t, action, p.Outcome())
 	case pass.Done:

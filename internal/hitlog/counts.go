@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 )
 
@@ -63,10 +64,16 @@ type Tally struct {
 	Numbered int `json:"numbered,omitempty"` // the highest number that a pass was given
 	Hits     int `json:"hits"`
 	Skipped  int `json:"skipped"`
+	// Undecided passes are in none of the other counts.
+	Undecided int `json:"undecided,omitempty"`
 }
 
 // add counts a record once more, or once less.
 func (t *Tally) add(record *Record, times int) {
+	if record.Kind == api.HitUndecided {
+		t.Undecided += times
+		return
+	}
 	t.Passes += times
 	t.Numbered = max(t.Numbered, record.Pass)
 	if record.Verdict != Unmet {

@@ -21,6 +21,7 @@ type Filter struct {
 	Owner      string
 	Breakpoint int
 	Trace      string
+	Undecided  bool // also select the passes that could not be judged
 }
 
 func ownerTerm(owner string) string { return "o" + owner }
@@ -45,6 +46,9 @@ func (f Filter) walk(tx *store.Tx, from uint64, backward bool) iter.Seq2[uint64,
 	terms := f.terms()
 	pick := func(e entry) *api.Hit {
 		if e.Verdict == Unmet || slices.ContainsFunc(terms, func(term string) bool { return !slices.Contains(termsOf(&e.Hit), term) }) {
+			return nil
+		}
+		if e.Kind == api.HitUndecided && !f.Undecided {
 			return nil
 		}
 		return &e.Hit

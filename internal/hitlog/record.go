@@ -37,6 +37,13 @@ func (r Record) WithUnread(why string) Record {
 	return r
 }
 
+// AsUndecided returns the record of a pass that could not be judged, for a reason.
+func (r Record) AsUndecided(why string) Record {
+	undecided := Record{Hit: r.Hit, Stack: r.Stack, Builds: r.Builds, Revision: r.Revision}
+	undecided.Kind, undecided.Note, undecided.Message = api.HitUndecided, why, ""
+	return undecided
+}
+
 // An entry is the best reading of a hit. Its stack is stored apart.
 type entry struct {
 	Record
@@ -64,7 +71,7 @@ func (e *entry) beats(other *entry) bool { return slices.Compare(e.rank(), other
 
 func (e *entry) rank() []int {
 	return []int{
-		count(e.Verdict == Unmet), count(!e.Uncounted),
+		count(e.Verdict == Unmet), count(e.Kind != api.HitUndecided), count(!e.Uncounted),
 		count(e.StackBytes > 0), count(!e.Skipped), e.Revision, count(e.Kind == api.HitStop || e.Kind == api.HitSnapshot),
 	}
 }

@@ -39,6 +39,14 @@ func (l *Table) Fail(breakpoint int, reason string) {
 	l.chargeFault(breakpoint, api.Fault{Reason: reason, Passes: 1})
 }
 
+// CountCopy counts an undecided pass that has a copy, and returns how many this agent has had under the breakpoint's present condition.
+func (l *Table) CountCopy(breakpoint int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.copies[breakpoint]++
+	return l.copies[breakpoint]
+}
+
 func (l *Table) chargeFault(breakpoint int, fault api.Fault) {
 	l.counts.Faults[breakpoint] = api.AddFaults(l.counts.Faults[breakpoint], fault)
 	l.charge(breakpoint, 0)
@@ -56,6 +64,7 @@ func (l *Table) NewCondition(breakpoint int) {
 	defer l.mu.Unlock()
 	delete(l.counts.Faults, breakpoint)
 	delete(l.savedFaults, breakpoint)
+	delete(l.copies, breakpoint)
 	for _, byBreakpoint := range l.counts.ByStub { // the stubs count a new edition's from 0
 		delete(byBreakpoint, breakpoint)
 	}
@@ -68,5 +77,6 @@ func (l *Table) forgetFaults(gone func(breakpoint int) bool) {
 	for _, byBreakpoint := range l.counts.ByStub {
 		maps.DeleteFunc(byBreakpoint, func(id int, _ faultCounts) bool { return gone(id) })
 	}
+	maps.DeleteFunc(l.copies, func(id, _ int) bool { return gone(id) })
 	maps.DeleteFunc(l.savedFaults, func(id int, _ []api.Fault) bool { return gone(id) })
 }

@@ -33,6 +33,7 @@ type Table struct {
 
 	savedStamp  hostapi.SkipsStamp
 	savedFaults map[int][]api.Fault
+	copies      map[int]int // see CountCopy
 	comeAgain   map[int]int // the last agent's InRings
 }
 
@@ -54,7 +55,7 @@ type lossCounts struct {
 }
 
 func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error) {
-	l := &Table{dir: dir, tell: tell, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
+	l := &Table{dir: dir, tell: tell, copies: map[int]int{}, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
 	l.counts.Backlogs, l.counts.InRings = map[string]Backlog{}, map[int]int{}
 	l.counts.Stored = map[int]map[uint64]uint64{}

@@ -25,7 +25,7 @@ func (l *Table) NoteUnsent(through hitlog.Stamp, hits []hostapi.HitRecord) {
 	unsent := unsentHits{through, map[int]int{}, true}
 	for i := range hits {
 		// A counter replaces its lost hits, and the coordinator stores stops by itself.
-		if hit := &hits[i]; hit.Epoch == 0 && hit.Verdict != hitlog.Unmet && (hit.Kind == api.HitCapture || hit.Kind == api.HitLog) {
+		if hit := &hits[i]; hit.Epoch == 0 && hit.Verdict != hitlog.Unmet && (hit.Kind == api.HitCapture || hit.Kind == api.HitLog || hit.Kind == api.HitUndecided) {
 			unsent.Hits[hit.Breakpoint]++
 		}
 	}

@@ -22,6 +22,9 @@ func bytesOf(record *hostapi.HitRecord) int { return len(record.Stack) + len(rec
 
 // stripped leaves a stop as it is: its user waits for it, and there are few.
 func stripped(record hostapi.HitRecord, why string) hostapi.HitRecord {
+	if record.Kind == api.HitUndecided { // its note has its reason
+		record.Stack, record.Builds, record.Revision = nil, nil, 0
+	}
 	if bytesOf(&record) == 0 || record.Kind != api.HitCapture && record.Kind != api.HitLog {
 		return record
 	}

@@ -3,7 +3,7 @@
 //
 // A pass is a hit if it meets its condition, its request is one that the breakpoint is for, and its
 // number meets the hit count. Each of the three is true, false, or not known yet. Only an answer
-// makes one false. After an error the pass waits, or its owner is told of it.
+// makes one false. After an error the pass waits, or is listed as undecided.
 package pass
 
 import "cmp"
@@ -48,14 +48,14 @@ const (
 	List
 	// Drop ends a pass that is known to be no hit.
 	Drop
-	// Report ends a pass of which it will never be known, by telling the breakpoint's owner.
-	Report
+	// ListUndecided ends a pass that can never be judged. It is listed with its Problem, and takes no number.
+	ListUndecided
 	// Done is for a pass that has been handed on.
 	Done
 )
 
 func (a Action) String() string {
-	return [...]string{"trace", "count", "test", "stop", "capture", "ask", "list", "drop", "report", "done"}[a]
+	return [...]string{"trace", "count", "test", "stop", "capture", "ask", "list", "drop", "list-undecided", "done"}[a]
 }
 
 // An Arrival is what is known of a pass as it leaves its ring.
@@ -123,7 +123,7 @@ func (p *Pass) Next() Action {
 	case p.handed:
 		return Done
 	case p.noValue != "", p.unreadable != "" && !p.Qualifies():
-		return Report
+		return ListUndecided
 	case p.Qualifies() && !p.numbered:
 		return Count // only now, so that no number goes to a pass that does not count
 	case p.unreadable != "":
@@ -157,7 +157,7 @@ func (p *Pass) Refusal() string { return p.refusal }
 // Unread says why the pass could not be read, or is empty.
 func (p *Pass) Unread() string { return p.unreadable }
 
-// Problem says why a pass is reported: it could not be read, or its condition has no value.
+// Problem says why a pass is undecided: it could not be read, or its condition has no value.
 func (p *Pass) Problem() string { return cmp.Or(p.noValue, p.unreadable) }
 
 // Traced says whether the request is one that the breakpoint is for. It is Unknown if that rests on a guess at a context.

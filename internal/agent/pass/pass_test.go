@@ -120,7 +120,7 @@ func (w *world) judge(end Action, p *Pass) (wrong string) {
 	switch {
 	case end == Drop && w.isHit():
 		return "a hit was dropped"
-	case end == Report && (w.faults == 0 || p.Problem() == ""):
+	case end == ListUndecided && (w.faults == 0 || p.Problem() == ""):
 		return "it was given up for no reason"
 	case end == List && (!w.met || !w.own || !w.counted && p.Outcome() == Yes && !slices.Contains(w.story, "stored")):
 		return "a pass that is no hit was listed as one"
@@ -141,7 +141,7 @@ func TestStories(t *testing.T) {
 		"trace test count stop done":             {Arrival: Arrival{Holds: true, Untested: true, Selects: true, Counts: true}},
 		"count capture list":                     {Arrival: Arrival{Holds: true, Counts: true}, choices: []int{0, 1}},
 		"test capture ask stored ask count list": {Arrival: Arrival{Holds: true, Untested: true, Counts: true}, choices: []int{0, 1, 0, 0, 2}},
-		"report":                                 {Arrival: Arrival{Untested: true}, choices: []int{1}},
+		"list-undecided":                         {Arrival: Arrival{Untested: true}, choices: []int{1}},
 	} {
 		w.met, w.own, w.counted = true, true, true
 		if w.run(t); strings.Join(w.story, " ") != want {

@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 )
 
 const (
@@ -49,7 +50,9 @@ type Config struct {
 	List func(ctx context.Context, hits []hostapi.HitRecord, change func(*store.Tx)) error
 	// Listed follows each List that has succeeded.
 	Listed func()
-	// Report tells a breakpoint's owner of a pass that will never be read.
+	// Undecided returns the record under which a pass that can never be judged is listed.
+	Undecided func(record hostapi.HitRecord, p *pass.Pass, copied image.Part) hostapi.HitRecord
+	// Report counts such a pass under its reason, once it is listed.
 	Report func(breakpoint int, p *pass.Pass)
 	// Backlog says what waits on the disk, at first and after each change.
 	Backlog func(losses.Backlog)
@@ -271,7 +274,8 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 		case next == pass.Ask:
 			q.failing[e.index], wait = p, failurePause
 			continue
-		case next == pass.Report:
+		case next == pass.ListUndecided:
+			hits = append(hits, q.config.Undecided(e.Record, p, e.Pass.Part))
 			reports = append(reports, func() { q.config.Report(e.Record.Breakpoint, p) })
 		default: // the outbox numbers it, if it counts
 			hits = append(hits, e.Record.WithUnread(p.Unread()))

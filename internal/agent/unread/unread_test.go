@@ -17,6 +17,7 @@ import (
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
 )
 
 // A host has a reader that answers each test by its text, and notes what becomes of each pass.
@@ -69,10 +70,13 @@ func (h *host) agent(tests ...string) {
 	q := must.Get(Open(Config{
 		Listed: func() {}, Backlog: func(losses.Backlog) {},
 		DB: h.db, Read: h.read, Retry: time.Second, Fleet: func() string { return "" },
+		Undecided: func(record hostapi.HitRecord, p *pass.Pass, _ image.Part) hostapi.HitRecord {
+			return record.AsUndecided(p.Problem())
+		},
 		Report: func(_ int, p *pass.Pass) { h.note("reported " + p.Problem()) },
 		List: func(_ context.Context, hits []hostapi.HitRecord, change func(*store.Tx)) error {
 			for _, hit := range hits {
-				h.note("listed " + hit.ID)
+				h.note(strings.TrimSpace("listed "+string(hit.Kind)) + " " + hit.ID)
 			}
 			return h.db.Update(change)
 		},
@@ -106,7 +110,7 @@ func TestCopiesOutliveTheAgentAndKeepTheirOrder(t *testing.T) {
 }
 
 func TestAReadersFailureIsNoAnswer(t *testing.T) {
-	onHost(t, "read a, stored flaky, stored broken, listed flaky, reported no binary", func(h *host) {
+	onHost(t, "read a, stored flaky, stored broken, listed flaky, listed undecided broken, reported no binary", func(h *host) {
 		h.failures = 3
 		h.agent("flaky", "broken", "a")
 	})

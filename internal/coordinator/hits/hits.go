@@ -164,7 +164,7 @@ func (s *Store) List(ctx context.Context, request api.HitsRequest, owner string)
 }
 
 func (s *Store) page(ctx context.Context, request api.HitsRequest, owner string) (list api.HitList, err error) {
-	filter := hitlog.Filter{Owner: owner, Breakpoint: request.Breakpoint, Trace: request.Trace}
+	filter := hitlog.Filter{Owner: owner, Breakpoint: request.Breakpoint, Trace: request.Trace, Undecided: request.Undecided}
 	ctx, cancel := context.WithTimeout(ctx, api.WatchPeriod)
 	defer cancel()
 	s.db.Settle()

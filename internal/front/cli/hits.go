@@ -24,8 +24,11 @@ func hitsCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.Trace, "trace", "", "list only hits of the request with this W3C trace `id`")
 	cmd.Flags().IntVar(&request.Latest, "last", 0, "list only the last so many")
 	cmd.Flags().BoolVar(&request.Wait, "follow", false, "go on listing new hits; with --json, one object for each")
+	cmd.Flags().BoolVar(&request.Undecided, "undecided", false, "list the passes that could not be judged too, even with --json and --last or --follow")
 	return invoking(cmd, func(in *invocation) error {
 		debug.SetGCPercent(streamGCPercent)
+		// A script that takes the last hit, or each new one, must not be handed a pass that may be none.
+		request.Undecided = request.Undecided || !in.json || !request.Wait && request.Latest == 0
 		c, err := in.client()
 		switch {
 		case err != nil:
@@ -42,34 +45,55 @@ func hitsCommand() *cobra.Command {
 // listHits prints hits as they come. A list that fails part way ends with the reason, so that no script takes it for whole.
 func listHits(in *invocation, list func(visit func(api.Hit)) error) error {
 	out := bufio.NewWriterSize(in.cmd.OutOrStdout(), 64<<10)
+	if in.json {
+		err := listHitsAsJSON(out, list)
+		return cmp.Or(err, out.Flush())
+	}
 	printer, none := render.New(out, render.WantsColour(in.cmd.OutOrStdout())), true
-	var object bytes.Buffer
-	encoder := newEncoder(&object)
 	err := list(func(hit api.Hit) {
-		if !in.json {
-			printer.Hit(hit)
-		} else if object.Reset(); encoder.Encode(&hit) == nil { // a hit always encodes
-			before := ","
-			if none {
-				before = `{"hits":[`
-			}
-			_, _ = out.WriteString(before) // Flush has the error
-			_, _ = out.Write(bytes.TrimSpace(object.Bytes()))
-		}
+		printer.Hit(hit)
 		none = false
 	})
-	switch {
-	case err != nil && in.json && !none:
-		object.Reset()
-		_ = encoder.Encode(err.Error()) // a string always encodes
-		_, _ = out.WriteString(`],"incomplete":` + string(bytes.TrimSpace(object.Bytes())) + "}\n")
-	case err != nil:
-	case in.json && none:
-		_, _ = out.WriteString(`{"hits":[]}` + "\n")
-	case in.json:
-		_, _ = out.WriteString("]}\n")
-	case none:
+	if none && err == nil {
 		printer.Hits(nil)
 	}
 	return cmp.Or(err, out.Flush())
+}
+
+// listHitsAsJSON keeps undecided passes out of "hits", in a list of their own. Out's Flush has any error in writing.
+func listHitsAsJSON(out *bufio.Writer, list func(visit func(api.Hit)) error) error {
+	var object bytes.Buffer
+	encoder := newEncoder(&object)
+	write := func(before string, value any) {
+		object.Reset()
+		_ = encoder.Encode(value) // hits and strings always encode
+		_, _ = out.WriteString(before)
+		_, _ = out.Write(bytes.TrimSpace(object.Bytes()))
+	}
+	const opening = `{"hits":[`
+	before := opening
+	var undecided []api.Hit
+	err := list(func(hit api.Hit) {
+		if hit.Kind == api.HitUndecided {
+			undecided = append(undecided, hit)
+			return
+		}
+		write(before, &hit)
+		before = ","
+	})
+	if before == opening {
+		if err != nil && undecided == nil {
+			return err
+		}
+		_, _ = out.WriteString(opening)
+	}
+	_ = out.WriteByte(']')
+	if undecided != nil {
+		write(`,"undecided":`, undecided)
+	}
+	if err != nil {
+		write(`,"incomplete":`, err.Error())
+	}
+	_, _ = out.WriteString("}\n")
+	return err
 }

@@ -108,7 +108,7 @@ func (s *Session) follow(ctx context.Context, past api.HitList, hits, stops chan
 	}
 	// Only the first page can find the coordinator unavailable. Other failures
 	// also reach the user through State.
-	for rpc.CodeOf(shown.follow(ctx, s.Client, api.HitsRequest{After: past.Next, Mine: true, Wait: true}, visit)) == rpc.Unavailable && rest(ctx) {
+	for rpc.CodeOf(shown.follow(ctx, s.Client, api.HitsRequest{After: past.Next, Mine: true, Wait: true, Undecided: true}, visit)) == rpc.Unavailable && rest(ctx) {
 	}
 }
 

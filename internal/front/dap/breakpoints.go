@@ -238,8 +238,12 @@ func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
 		return
 	}
 	text := hit.Message
-	if hit.Kind == api.HitCapture {
+	switch hit.Kind {
+	case api.HitCapture:
 		text = fmt.Sprintf("captured; see `lull stack --hit %s`.", hit.ID)
+	case api.HitUndecided:
+		text = fmt.Sprintf("pass %s is undecided:", hit.ID)
+	default:
 	}
 	a.sayf("%s %s: %s", hit.Process, render.Position(hit.File, hit.Line), strings.TrimSpace(text+" "+hit.Note))
 }

@@ -151,7 +151,7 @@ func (p *prompt) awaitStop(ctx context.Context, forBreakpoints bool) error {
 			switch news := p.tell(hit); {
 			case news && hit.Kind == api.HitSnapshot && hit.Breakpoint != 0:
 				return p.hit(ctx, hit.ID)
-			case hit.Kind != api.HitLog && forBreakpoints && p.nothingCanStop(ctx):
+			case hit.Kind != api.HitLog && hit.Kind != api.HitUndecided && forBreakpoints && p.nothingCanStop(ctx):
 				return nil
 			}
 		case <-ctx.Done():
@@ -246,7 +246,7 @@ func (p *prompt) hits(ctx context.Context, args string) error {
 		return err
 	}
 	var hits []api.Hit
-	failure := client.Hits(ctx, p.rpc, api.HitsRequest{Latest: max(1, count)}, func(hit api.Hit) { hits = append(hits, hit) })
+	failure := client.Hits(ctx, p.rpc, api.HitsRequest{Latest: max(1, count), Undecided: true}, func(hit api.Hit) { hits = append(hits, hit) })
 	if failure == nil || len(hits) > 0 {
 		p.out.Hits(hits)
 	}

@@ -34,6 +34,9 @@ func (p *Printer) Breakpoints(breakpoints []api.Breakpoint) {
 		if b.Skipped > 0 {
 			hits += fmt.Sprintf(" (%d skipped)", b.Skipped)
 		}
+		if b.Undecided > 0 {
+			hits += fmt.Sprintf(" (%d undecided)", b.Undecided)
+		}
 		rows = append(rows, []string{strconv.Itoa(b.ID), group(b), location(b), members, hits, b.Owner, until(b.Expires), terms(b)})
 	}
 	p.Table([]string{"ID", "GROUP", "LOCATION", "ARMED", "HITS", "OWNER", "EXPIRES IN", ""}, rows)

@@ -5,7 +5,7 @@ interface Hold { owner: string; reason: string; expires: string }
 interface Hit {
   id: string; breakpoint: number; process: string; group: string; host: string;
   file: string; line: number; function: string; owner: string;
-  kind: "stop" | "capture" | "log" | "snapshot" | "step"; time: string; message?: string; note?: string; trace?: string;
+  kind: "stop" | "capture" | "log" | "snapshot" | "step" | "undecided"; time: string; message?: string; note?: string; trace?: string;
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
@@ -19,7 +19,7 @@ interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;
   condition?: string; capture?: boolean; snapshot?: boolean; record?: number; log?: string; mine?: boolean; trace?: string; disabled?: boolean;
-  armed: number; pending?: boolean; hits: number; skipped?: number; faults?: { reason: string; passes: number }[];
+  armed: number; pending?: boolean; hits: number; skipped?: number; undecided?: number; faults?: { reason: string; passes: number }[];
   hit_condition?: string; unarmed?: { process: string; reason: string }[]; warning?: string;
 }
 interface Variable {
@@ -41,7 +41,7 @@ interface Methods {
   watch: [{ after: number }, FleetState];
   timeline: [object, { hosts: HostStop[] | null }];
   breakpoints: [object, { breakpoints: Breakpoint[] }];
-  hits: [{ latest: number; mine: boolean }, { hits: Hit[] | null }];
+  hits: [{ latest: number; mine: boolean; undecided: boolean }, { hits: Hit[] | null }];
   stack: [{ hit: string }, { hit?: Hit; frames: Frame[]; live: boolean; running?: boolean; snapshot?: boolean; lacks?: string[] }];
   steps: [{ hit: string }, { steps: Hit[] }];
   tree: [{ hit: string }, Call];

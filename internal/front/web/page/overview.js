@@ -46,7 +46,7 @@ function hitsPanel(signal) {
   const isAimedAt = () => list.querySelector("table:hover, a:focus-visible") !== null;
   async function refresh(mustWait = () => false) {
     // The header says so if the coordinator does not answer.
-    await call("hits", { latest, mine: mine.checked }, signal).then(({ hits }) => {
+    await call("hits", { latest, mine: mine.checked, undecided: true }, signal).then(({ hits }) => {
       if (mustWait()) {
         fill(held, "held while you pick ");
       } else {
@@ -101,7 +101,7 @@ function breakpointTable(breakpoints) {
         b.mine && el("span", "aside", "its owner's requests only"),
         b.trace && el("span", "aside", `trace ${b.trace} only`)),
       b.disabled ? "disabled" : b.pending ? "pending" : String(b.armed),
-      b.skipped ? `${b.hits} (${b.skipped} skipped)` : String(b.hits),
+      `${b.hits}${b.skipped ? ` (${b.skipped} skipped)` : ""}${b.undecided ? ` (${b.undecided} undecided)` : ""}`,
       b.owner,
     ];
   }))];

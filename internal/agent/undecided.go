@@ -1,0 +1,30 @@
+package agent
+
+import (
+	"lull.example/lull/internal/agent/pass"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/image"
+)
+
+// undecidedCopies is how many of a breakpoint's undecided passes keep their copies on one host. Copies count
+// against their owner's quota, so a condition that fails at most passes would otherwise push out the stacks of its rare hits.
+const undecidedCopies = 1000
+
+// undecided returns the record of a pass that can never be judged, with the copy of its process if it has one.
+func (a *hitService) undecided(record hostapi.HitRecord, p *pass.Pass, copied image.Part) hostapi.HitRecord {
+	if record.Stack == nil && copied.Image != nil {
+		attach(&record, image.Stack{copied})
+	}
+	if record.Stack != nil && a.losses.CountCopy(record.Breakpoint) > undecidedCopies {
+		record.Stack, record.Builds, record.Revision = nil, nil, 0
+	}
+	return record.AsUndecided(p.Problem())
+}
+
+// report counts an undecided pass under its reason, for the summary in `lull breakpoints`.
+func (a *hitService) report(id int, p *pass.Pass) {
+	if p.Unread() != "" {
+		a.losses.Add(id)
+	}
+	a.losses.Fail(id, p.Problem())
+}
