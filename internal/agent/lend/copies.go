@@ -222,6 +222,9 @@ func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last
 	if p, err := m.Copier(); err == nil {
 		source.Goroutines = p.Goroutines
 	}
+	if m.Traps != nil {
+		m.Traps.EachKeptArea(func(addr, size uint64) { source.Assigned = append(source.Assigned, image.Range{Addr: addr, Size: size}) })
+	}
 	c, err := a.buffer.Copy(source, request.Record != "", last)
 	if err = errors.Join(err, reads.Wait()); c != nil {
 		c.Identity, c.Parked, c.Threads, c.Detours = m.Local.IdentityNow(), rest.Parked, rest.Threads, rest.Detours

@@ -27,7 +27,7 @@ type layout struct {
 	wanted []image.Range
 	// external is the part of that which lies in files or shared memory, and away is the part that is not in the page tables.
 	external, away []image.Range
-	// globals are the executable's variables.
+	// globals are the executable's variables, and the values that `set` has made.
 	globals []image.Range
 	// lacks says if some memory that the process may have written could not be listed.
 	lacks string
@@ -74,6 +74,8 @@ func readLayout(from Source, list lister) (layout, error) {
 			return layout{}, err
 		}
 	}
+	assigned := within(pagesOf(from.Assigned), l.mapped)
+	l.wanted, l.globals = append(l.wanted, assigned...), append(l.globals, assigned...)
 	l.addExternal(first(l.putAway, &l.fileRoom), true)
 	for _, ranges := range []*[]image.Range{&l.zero, &l.wanted, &l.external, &l.away} {
 		*ranges = image.Merge(*ranges)
