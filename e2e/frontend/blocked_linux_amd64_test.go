@@ -39,4 +39,5 @@ func TestUpRestartsAKilledCoordinatorWhileItsOutputIsBlocked(t *testing.T) {
 	old := u.pidOf("coordinator", 0)
 	u.kill("coordinator", 0)
 	rig.Until(t, "another coordinator answers", func() bool { return u.running()[old] == "" && answers() })
+	u.Do("restart", "loud")
 }

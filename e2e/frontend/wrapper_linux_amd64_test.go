@@ -69,6 +69,29 @@ func TestRestartOfAWrapperAllowsFewerCopiesOfAProgram(t *testing.T) {
 	equal(t, "the members armed", rig.Ask[api.BreakpointList](u.User, "breakpoints").Breakpoints[0].Armed, 1)
 }
 
+func TestRestartGoesOnWhenAWrapperDropsAProgram(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	program, helper := rig.Program("go", shopFolder), rig.Program("go", "e2e/stock/testdata/alarmed")
+	shop := fmt.Sprintf("%q pricing %q; true", program, u.dir)
+	u.write("old", fmt.Sprintf("%q never > /dev/null & %s", helper, shop))
+	u.write("service", ". ./old")
+	u.up("services: [{group: pricing, command: [sh, service], replicas: 2}]")
+	copiesOf := func(s api.Status, file string) int {
+		return len(slices.DeleteFunc(slices.Clone(s.Processes), func(p api.Process) bool { return p.Executable != file }))
+	}
+	rig.Until(t, "it listens", func() bool { return u.read("pricing.address") != "" })
+	rig.Must(u.Until(t.Context(), func(s api.Status) bool { return copiesOf(s, program) == 2 && copiesOf(s, helper) == 2 }))
+	u.write("service", shop)
+
+	restarted := rig.Ask[api.Restarted](u.User, "restart", "pricing")
+	equal(t, "the members restarted", len(restarted.Names), 2)
+	if len(restarted.Notes) != 2 || !strings.Contains(restarted.Notes[1], "has yet to run "+filepath.Base(helper)) {
+		t.Errorf("the notes are %q", restarted.Notes)
+	}
+	rig.Must(u.Until(t.Context(), func(s api.Status) bool { return copiesOf(s, program) == 2 && copiesOf(s, helper) == 0 }))
+}
+
 // Root's supervisor could read any process, and kill it.
 func upWithout(u user, capabilities, fleetFile string) {
 	cmd := u.command("up", u.write("fleet.yaml", fleetFile), "--listen", "127.0.0.1:0")

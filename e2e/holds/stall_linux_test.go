@@ -1,16 +1,13 @@
 package holds
 
 import (
-	"errors"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 // A pause outlasts a stall of this length. So should the steps of a record, which are under way nearly all the time.
@@ -34,7 +31,6 @@ func TestARecordOutlastsAnotherHostsStall(t *testing.T) {
 	}
 	for stalls := 0; goesOn(); stalls++ {
 		if stalls == 4 {
-			knownbug.Expect(t, "stall-refuses-step", nil)
 			return
 		}
 		var agent int
@@ -46,8 +42,5 @@ func TestARecordOutlastsAnotherHostsStall(t *testing.T) {
 		_ = syscall.Kill(agent, syscall.SIGCONT) // likewise
 	}
 	hit := awaitHit(b.Admin, func(hit api.Hit) bool { return !hit.Storing && hit.Note != "" })
-	if hit.Kept && !strings.Contains(hit.Note, "of 1000 steps were recorded") {
-		t.Errorf("the record does not say that it ended early: %+v", hit)
-	}
-	knownbug.Expect(t, "stall-refuses-step", errors.New(hit.Note))
+	t.Errorf("the record has ended: %s", hit.Note)
 }

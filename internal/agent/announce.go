@@ -27,6 +27,7 @@ const (
 // stop stops the fleet for a hit that holds the host's clock, and lists it. Otherwise it says why not.
 func (a *hitService) stop(p *visit) (refusal string) {
 	if a.steps.FleetRuns() {
+		p.record.LetGo = true
 		return hostapi.StepNote
 	}
 	if err := a.stopFor(p, pause.AnswerLimit); err != nil {
@@ -43,6 +44,7 @@ func (a *hitService) stop(p *visit) (refusal string) {
 	ruling, err := uplink.Insist(p.Context(), &a.uplink, hostapi.Announce, hostapi.Announcement{Hit: p.record, At: p.At(), Origin: originOf(traced.Chain)})
 	switch {
 	case err == nil && ruling.Pause == 0:
+		p.record.LetGo = ruling.LetGo
 		return ruling.Note
 	case err != nil || !a.pauses.Shown(p.At(), ruling.Pause):
 		a.outbox.Touch() // it may have heard
@@ -86,7 +88,7 @@ func (a *hitService) listSnapshot(p *visit) {
 	if done(); err != nil {
 		taken.Note = "the coordinator did not say whether its snapshot was kept"
 	}
-	p.record.Note, p.record.Skipped = taken.Note, !taken.Kept
+	p.record.Note, p.record.Skipped, p.record.LetGo = taken.Note, !taken.Kept, taken.LetGo
 	a.list(p)
 }
 

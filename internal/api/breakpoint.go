@@ -149,6 +149,8 @@ type Hit struct {
 	Storing bool `json:"storing,omitempty"`
 	// Note says why the hit did not stop the fleet, or has no stack, or what its snapshot lacks.
 	Note string `json:"note,omitempty"`
+	// LetGo says that a stop, snapshot or record gave way to other work on the fleet, as its Note says. It does not use up its breakpoint's Times.
+	LetGo bool `json:"let_go,omitempty"`
 	// Returned has the results of the function that a step has just left.
 	Returned []Variable `json:"returned,omitempty"`
 }

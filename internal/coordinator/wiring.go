@@ -83,7 +83,7 @@ func (c *coordinator) wire(sourceFiles builds.Sources) {
 		Stacks: c.stacks, Breakpoints: c.breakpoints,
 	}
 	c.pauses = &pauses.Service{
-		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor,
+		Ctx: c.ctx, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor,
 		Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps,
 	}
 	c.taking = &taking.Service{
@@ -109,5 +109,7 @@ func (c *coordinator) wire(sourceFiles builds.Sources) {
 type crew struct{ c *coordinator }
 
 func (w crew) Step(s *floor.Step) { w.c.steps.Run(s) }
+
+func (w crew) LetGo(e floor.LetGo) { w.c.pauses.LetGo(e) }
 
 func (w crew) Taker(job floor.JobBegun) floor.Taker { return w.c.taking.Taker(job) }

@@ -92,6 +92,10 @@ func (f *fleet) Apply(s sim.Step) {
 		h.callsCutUntil = max(h.callsCutUntil, f.Now()+s.For)
 	case loseCalls:
 		h.session.end()
+	case sim.Stall:
+		if h != nil {
+			h.stallsUntil = max(h.stallsUntil, f.Now()+s.For)
+		}
 	case stallReader:
 		f.readerStallsUntil = max(f.readerStallsUntil, f.Now()+s.For)
 	case sim.Crash, sim.Amnesia:

@@ -19,6 +19,7 @@ type host struct {
 	agent         *agent
 	session       *session
 	callsCutUntil time.Duration
+	stallsUntil   time.Duration
 
 	page      sim.PinnedPage // nil while it has no processes
 	processes [processesPerHost]process
@@ -126,6 +127,7 @@ func (h *host) run() {
 	if h.page = h.Page(h.id); h.page == nil {
 		return
 	}
+	h.guardHold()
 	_, held := h.page.Now()
 	for _, t := range h.ring {
 		t.parked = t.parked && (held || h.processes[t.pid].frozen || !t.held) // a stub waits only for as long as holds are allowed
@@ -135,6 +137,17 @@ func (h *host) run() {
 		if !h.processes[w.pid].frozen && (w.behind == nil || !w.behind.parked) && h.clock() >= w.wakesAt {
 			h.walkers = slices.DeleteFunc(h.walkers, func(other *walker) bool { return other == w })
 			h.trap(&thread{pid: w.pid, leg: w.leg})
+		}
+	}
+}
+
+// guardHold is the freezer, which thaws a process that is frozen outside a pause before the hold
+// runs out. It is left out while the agent runs, since that must do so itself.
+func (h *host) guardHold() {
+	const lead = 20 * time.Millisecond
+	if h.Now() < h.stallsUntil && !h.agent.pauses.Paused() && h.page.Real() >= h.page.Curve().HoldUntil-int64(lead) {
+		for pid := range h.processes {
+			h.setFrozen(pid, false)
 		}
 	}
 }

@@ -15,6 +15,9 @@ type Book struct {
 	// Owed is how many hits were lost with their hosts. The next passes take their places.
 	Owed uint64 `json:"owed,omitempty"`
 
+	// Returned is how many hits were let go, and so have become owed.
+	Returned uint64 `json:"returned,omitempty"`
+
 	known     uint64
 	recalling bool
 }

@@ -80,6 +80,16 @@ func (b *Book) owe(test Test, lost, all uint64) {
 	b.recalling = b.recalling || b.Owed > 0 && b.Shared() > 0
 }
 
+// Return gives later passes the places of the hits that have been let go so far. It may be repeated.
+func (b *Book) Return(letGo uint64) (changed bool) {
+	if letGo <= b.Returned {
+		return false
+	}
+	b.Owed, b.Returned = b.Owed+letGo-b.Returned, letGo
+	b.recalling = b.recalling || b.Shared() > 0
+	return true
+}
+
 // Most returns how many hits a test can have, if that is limited.
 func (t Test) Most() (hits uint64, isLimited bool) { return t.metThrough(t.to), t.to < forever }
 

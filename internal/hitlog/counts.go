@@ -64,6 +64,8 @@ type Tally struct {
 	Numbered int `json:"numbered,omitempty"` // the highest number that a pass was given
 	Hits     int `json:"hits"`
 	Skipped  int `json:"skipped"`
+	// LetGo is how many of the hits were.
+	LetGo int `json:"let_go,omitempty"`
 	// Undecided passes are in none of the other counts.
 	Undecided int `json:"undecided,omitempty"`
 }
@@ -78,6 +80,7 @@ func (t *Tally) add(record *Record, times int) {
 	t.Numbered = max(t.Numbered, record.Pass)
 	if record.Verdict != Unmet {
 		t.Hits += times
+		t.LetGo += times * count(record.LetGo)
 		t.Skipped += times * count(record.Skipped)
 	}
 }

@@ -137,6 +137,13 @@ func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool)
 	if known || origin != at {
 		next.Origin = origin
 	}
+	if known && best.MissedTurn { // the coordinator says that, while the agent improves the stack
+		next.MissedTurn, next.LetGo, next.Note = true, best.LetGo, best.Note
+	} else if known && next.MissedTurn {
+		c.tally(&best.Record, -1)
+		best.MissedTurn, best.LetGo, best.Note = true, next.LetGo, next.Note
+		c.tally(&best.Record, +1)
+	}
 	if isBest = !known || next.beats(&best); isBest {
 		if known {
 			c.tally(&best.Record, -1)

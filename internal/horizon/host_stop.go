@@ -2,8 +2,8 @@ package horizon
 
 import "math"
 
-// keepNotice is the least that a kept hold still lasts. It is the time in which the
-// watchdog kills a hung agent, which thaws the processes that the agent could not.
+// keepNotice is the least that a hold which is kept in a pause still lasts. A process may then run alone, and would
+// end the hold as it runs out. So this is the time in which the watchdog kills a hung agent, which thaws the others.
 const keepNotice = 1500 * millisecond
 
 type stopPhase uint8
@@ -100,7 +100,10 @@ func (h *Host) keepUntil() int64 {
 	if h.Synced() && !h.grant.MayStop {
 		return 0
 	}
-	return h.holdUntil - keepNotice
+	if h.stop.lasts() {
+		return h.holdUntil - keepNotice
+	}
+	return h.holdUntil - lapseLead // if the agent hangs, its freezer thaws the process by then
 }
 
 // thawAt returns the real time at which the host must thaw, unless a grant comes first.

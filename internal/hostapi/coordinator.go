@@ -130,6 +130,7 @@ type Announcement struct {
 
 // A Ruling answers an Announcement.
 type Ruling struct {
+	LetGo bool `json:"let_go,omitempty"` // as in api.Hit
 	// Pause is the number of the pause that shows the hit; the thread stays parked
 	// until that is over. Zero means capture it and let it go, and Note says why.
 	Pause uint32 `json:"pause,omitempty"`

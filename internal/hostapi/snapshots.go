@@ -59,6 +59,7 @@ type ChunksRequest struct {
 
 // Taken says whether a hit has a snapshot, and what that lacks or why it has none.
 type Taken struct {
-	Kept bool   `json:"kept"`
-	Note string `json:"note,omitempty"`
+	LetGo bool   `json:"let_go,omitempty"` // as in api.Hit
+	Kept  bool   `json:"kept"`
+	Note  string `json:"note,omitempty"`
 }

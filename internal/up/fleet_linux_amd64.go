@@ -128,11 +128,11 @@ func (s *supervisor) keepCoordinator(ctx context.Context, coordinator *child) {
 			return
 		}
 		time.Sleep(restartPeriod - time.Since(started))
-		go s.sayf("the coordinator %s; starting it again", coordinator.outcome()) // the output may be blocked
+		s.sayf("the coordinator %s; starting it again", coordinator.outcome())
 		if next, err := s.startCoordinator(ctx); err == nil {
 			coordinator = next
 		} else {
-			go s.sayf("%v", err)
+			s.sayf("%v", err)
 		}
 	}
 }

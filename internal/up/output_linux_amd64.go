@@ -18,12 +18,33 @@ const (
 	longestLine = 16 << 10
 	// drainTimeout bounds the wait for output that nobody reads.
 	drainTimeout = 2 * time.Second
+	// maxQueuedMessages is how many of the supervisor's own lines may wait for output that nobody reads.
+	maxQueuedMessages = 4096
 )
 
 // output merges what many processes write, line by line. It is safe for concurrent use.
 type output struct {
-	mu     sync.Mutex
-	copies sync.WaitGroup
+	mu       sync.Mutex
+	copies   sync.WaitGroup
+	messages chan func() // each writes one of the supervisor's lines
+}
+
+func newOutput() *output {
+	o := &output{messages: make(chan func(), maxQueuedMessages)}
+	go func() {
+		for write := range o.messages {
+			write()
+		}
+	}()
+	return o
+}
+
+// queuef is linef for a caller that must not wait. It drops the line if too many are waiting.
+func (o *output) queuef(w io.Writer, format string, args ...any) {
+	select {
+	case o.messages <- func() { o.linef(w, format, args...) }:
+	default:
+	}
 }
 
 func (o *output) linef(w io.Writer, format string, args ...any) {
@@ -58,10 +79,13 @@ func (o *output) pipe(w io.Writer, name string) (*os.File, error) {
 	return os.NewFile(uintptr(both), name), nil
 }
 
-// drain waits for the last lines of processes that have ended.
+// drain waits for the queued lines, and for the last lines of processes that have ended.
 func (o *output) drain() {
 	done := make(chan struct{})
 	go func() {
+		written := make(chan struct{})
+		o.messages <- func() { close(written) }
+		<-written
 		o.copies.Wait()
 		close(done)
 	}()

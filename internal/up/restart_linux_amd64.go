@@ -26,20 +26,20 @@ import (
 const restartSocket = "up.sock"
 
 type restartReply struct {
-	Restarted []string `json:"restarted"`
-	Error     string   `json:"error,omitempty"`
+	api.Restarted
+	Error string `json:"error,omitempty"`
 }
 
-// Restart has the supervisor of a home restart one service, or each member of a group in turn. It returns their names.
-func Restart(h home.Home, name string) ([]string, error) {
+// Restart has the supervisor of a home restart one service, or each member of a group in turn.
+func Restart(h home.Home, name string) (api.Restarted, error) {
 	conn, err := launch.Dial(h.Path(restartSocket))
 	if err != nil {
-		return nil, fmt.Errorf("no `lull up` or `lull agent --fleet` runs in %s; restart a service where it was started", h)
+		return api.Restarted{}, fmt.Errorf("no `lull up` or `lull agent --fleet` runs in %s; restart a service where it was started", h)
 	}
 	defer conn.Close()
 	var reply restartReply
 	if err := errors.Join(json.NewEncoder(conn).Encode(name), json.NewDecoder(conn).Decode(&reply)); err != nil {
-		return nil, fmt.Errorf("the fleet's supervisor did not answer: %w", err)
+		return api.Restarted{}, fmt.Errorf("the fleet's supervisor did not answer: %w", err)
 	}
 	if reply.Error != "" {
 		return reply.Restarted, errors.New(reply.Error)
@@ -93,8 +93,9 @@ func readRestart(conn *net.UnixConn) (name string, err error) {
 	return name, err
 }
 
-func (s *supervisor) restart(ctx context.Context, name string, processes []fleetfile.Process, services map[string]*child) (restarted []string, _ error) {
+func (s *supervisor) restart(ctx context.Context, name string, processes []fleetfile.Process, services map[string]*child) (restarted api.Restarted, _ error) {
 	var known []string
+	var dropped []string // programs that an earlier member has not run again, so later members do not wait for them
 	for _, process := range processes {
 		if known = append(known, process.Name, process.Group); process.Name != name && process.Group != name {
 			continue
@@ -121,16 +122,21 @@ func (s *supervisor) restart(ctx context.Context, name string, processes []fleet
 		if !awaitRunning(ctx, s.homeOf(process.Host), service) {
 			return restarted, fmt.Errorf("%s was started again, but still waits for the fleet or for its breakpoints; its output may say why", process.Name)
 		}
-		if missing := s.awaitPrograms(ctx, process, service, programs); len(missing) > 0 {
-			return restarted, fmt.Errorf("%s was started again, but has yet to run %s; its output may say why", process.Name, strings.Join(missing, ", "))
+		missing, err := s.awaitWrapper(ctx, process, service, programs, dropped)
+		if err != nil {
+			return restarted, err
+		}
+		if len(missing) > 0 {
+			dropped = append(dropped, missing...)
+			restarted.Notes = append(restarted.Notes, fmt.Sprintf("%s has yet to run %s, which it ran before", process.Name, strings.Join(missing, ", ")))
 		}
 		if service.gone() && service.status != 0 {
 			return restarted, fmt.Errorf("%s was started again, and %s", process.Name, service.outcome())
 		}
-		restarted = append(restarted, process.Name)
+		restarted.Names = append(restarted.Names, process.Name)
 	}
-	if len(restarted) == 0 {
-		return nil, fmt.Errorf("no service or group %.80q was started here%s", name, suggest.Hint(name, known))
+	if len(restarted.Names) == 0 {
+		return restarted, fmt.Errorf("no service or group %.80q was started here%s", name, suggest.Hint(name, known))
 	}
 	return restarted, nil
 }

@@ -22,7 +22,7 @@ import (
 type supervisor struct {
 	Config
 	children *children
-	output   output
+	output   *output
 	admin    *rpc.Client // nil until the coordinator answers, and for a lone host
 
 	mu          sync.Mutex
@@ -31,7 +31,7 @@ type supervisor struct {
 }
 
 func supervise(ctx context.Context, config Config, children *children) error {
-	s := &supervisor{Config: config, children: children}
+	s := &supervisor{Config: config, children: children, output: newOutput()}
 	// A reader of the output that goes away must not kill the supervisor.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	processes, err := s.load()
@@ -60,7 +60,7 @@ func supervise(ctx context.Context, config Config, children *children) error {
 }
 
 func (s *supervisor) sayf(format string, args ...any) {
-	s.output.linef(s.Stderr, "lull: "+format, args...)
+	s.output.queuef(s.Stderr, "lull: "+format, args...)
 }
 
 // spawn runs lull in a home, with its output going to a file that it closes.

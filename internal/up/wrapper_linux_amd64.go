@@ -3,9 +3,11 @@ package up
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -58,6 +60,25 @@ func isBelow(pid int, programs []members.Record) bool {
 		}
 	}
 	return false
+}
+
+// awaitWrapper waits for a restarted service to run its earlier programs, but not for the dropped ones, and returns
+// those that it has yet to run. A script may have left some out on purpose. One that runs no Go program at all has failed,
+// so the rest of its group must stay as it is.
+func (s *supervisor) awaitWrapper(ctx context.Context, process fleetfile.Process, service *child, earlier, dropped []string) (missing []string, _ error) {
+	awaited := slices.DeleteFunc(slices.Clone(earlier), func(file string) bool { return slices.Contains(dropped, file) })
+	missing = s.awaitPrograms(ctx, process, service, awaited)
+	running := programsOf(s.homeOf(process.Host), service, process.Name)
+	if len(missing) > 0 && len(running) == 0 {
+		return nil, fmt.Errorf("%s was started again, but has yet to run %s; its output may say why", process.Name, strings.Join(missing, ", "))
+	}
+	for _, file := range earlier {
+		isRunning := slices.ContainsFunc(running, func(r members.Record) bool { return filepath.Base(r.Executable) == file })
+		if !isRunning && slices.Contains(dropped, file) {
+			missing = append(missing, file)
+		}
+	}
+	return missing, nil
 }
 
 // awaitPrograms returns the files that a service has yet to run when patience ends, unless it has failed or ended, or a Go program has replaced it.

@@ -86,6 +86,7 @@ func (r *run) listings(f func(record.Time, []record.Hit)) (hits []record.Hit) {
 
 // A ledger compares one breakpoint's hits in one process with that process's own count.
 type ledger struct {
+	letGo    int     // of the hits
 	due      []*pass // each must have a hit
 	possible int     // each may have one
 	hits     int
@@ -133,6 +134,9 @@ func (r *run) ledgers() map[ledgerKey]*ledger {
 		if b := byID[hit.Breakpoint]; b != nil {
 			l := of(b, hit.Process)
 			l.hits++
+			if hit.LetGo {
+				l.letGo++
+			}
 			if ticket, err := strconv.ParseUint(hit.Message, 10, 64); err == nil {
 				l.tickets[ticket]++
 			}

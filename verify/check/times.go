@@ -8,10 +8,11 @@ import (
 
 // checkTimes wants a breakpoint with --times to have that many hits in the whole fleet, and then to be gone.
 func (r *run) checkTimes(f *finding) {
-	hits, due := map[int]int{}, map[int][]record.Time{}
+	hits, letGo, due := map[int]int{}, map[int]int{}, map[int][]record.Time{}
 	for key, l := range r.ledgers() {
 		id := key.breakpoint.id
-		hits[id] += l.hits
+		hits[id] += l.hits - l.letGo
+		letGo[id] += l.letGo
 		for _, p := range l.due {
 			due[id] = append(due[id], p.to)
 		}
@@ -23,6 +24,7 @@ func (r *run) checkTimes(f *finding) {
 		}
 		f.Checked++
 		passes, spent := slices.Sorted(slices.Values(due[b.id])), r.end
+		passes = passes[min(len(passes), letGo[b.id]):] // later passes take those places
 		if len(passes) >= b.Times {
 			spent = passes[b.Times-1]
 		}

@@ -174,6 +174,7 @@ type Hit struct {
 	Note       string `json:"note,omitempty"`
 	Kept       bool   `json:"kept,omitempty"`
 	Storing    bool   `json:"storing,omitempty"`
+	LetGo      bool   `json:"let_go,omitempty"` // it does not count toward --times
 }
 
 // Frame is a frame or a gap of `lull stack`.

@@ -75,15 +75,23 @@ func (c *Service) describeCount(breakpoint *api.Breakpoint) (err error) {
 	return err
 }
 
-// ClearFinished removes the breakpoints that have had all their hits. Those keep their turns to stop the fleet.
+// hasHadAllHits also has later passes take the places of hits that were let go.
+func (c *Service) hasHadAllHits(id int, intent hostapi.Intent) bool {
+	tally, err := c.Hits.TallyOf(id)
+	if err == nil && intent.HitCondition == "" && tally.LetGo > 0 {
+		tally.Hits -= tally.LetGo
+		err = c.Counts.Return(id, tally.LetGo)
+	}
+	return err == nil && tally.Hits >= intent.Times
+}
+
+// ClearFinished removes the breakpoints that have had all their hits.
 func (c *Service) ClearFinished() {
 	var finished []int
 	intents := c.Orders.Get().Intents.ByID
 	for id, intent := range intents {
-		if intent.Times == 0 {
-			continue
-		}
-		if tally, err := c.Hits.TallyOf(id); err == nil && tally.Hits >= intent.Times {
+		// A queued hit may yet be let go, and the second look sees one that has just been.
+		if intent.Times > 0 && c.hasHadAllHits(id, intent) && !c.Floor.Queues(id) && c.hasHadAllHits(id, intent) {
 			finished = append(finished, id)
 		}
 	}

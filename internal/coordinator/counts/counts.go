@@ -273,6 +273,21 @@ func (c *Counts) Report(ctx context.Context, host string, request hostapi.CountR
 	}
 }
 
+// Return is hitcount.Book's.
+func (c *Counts) Return(breakpoint, letGo int) error {
+	n, err := c.get(breakpoint)
+	if err != nil {
+		return err
+	}
+	var changed bool
+	n.locked(func() { changed = n.book.Return(uint64(letGo)) })
+	if changed {
+		n.changed.Broadcast()
+		c.db.Post(n.put(breakpoint), func(error) {}) // the database reports its own trouble
+	}
+	return nil
+}
+
 // Past answers hostapi.PastCount.
 func (c *Counts) Past(request hostapi.CountRequest) (past hitcount.Past, err error) {
 	n, err := c.get(request.Breakpoint)

@@ -200,6 +200,14 @@ type (
 	JobEnded struct {
 		Job uint64
 		Err error
+		// GaveWay says that it is a record which ended early for another user's stop.
+		GaveWay bool
+	}
+	// LetGo says that a queued hit's thread goes on without its turn.
+	LetGo struct {
+		Hit     *Hit
+		Why     string
+		ForStep bool // so it does not use up its breakpoint
 	}
 	// Granted names the pause that a hold, hit or arrival is in.
 	Granted struct {

@@ -122,6 +122,20 @@ func (f *Floor) Standstill() uint64 {
 	return f.machine.Standstill()
 }
 
+// Queues is the machine's.
+func (f *Floor) Queues(breakpoint int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Queues(breakpoint)
+}
+
+// Absent is the machine's.
+func (f *Floor) Absent(now time.Time) []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Absent(now)
+}
+
 // AwaitState returns the first state that is wanted, or the last one if ctx ends.
 func (f *Floor) AwaitState(ctx context.Context, wanted func(api.FleetState) bool) (state api.FleetState) {
 	_ = f.changed.Until(ctx, func() bool {

@@ -16,6 +16,11 @@ type claim struct {
 	session string // empty for one-shot commands
 	reason  string
 	expires time.Time
+	chosen  bool // its user has said how long it lasts
+}
+
+func (h hold) hasChosenLength() bool {
+	return slices.ContainsFunc(h.claims, func(c claim) bool { return c.chosen })
 }
 
 func (h hold) records() bool { return Holder{User: h.User}.records() }

@@ -44,6 +44,7 @@ type job struct {
 	moments int       // copied so far
 	record  *record   // nil once it takes no more steps
 	failure error     // why it has fewer moments than it should
+	gaveWay bool      // that was for another user's stop
 	storing bool
 }
 
@@ -225,7 +226,7 @@ func (m *Machine) endJob(j *job, err error) {
 		err = cmp.Or(j.failure, err)
 	}
 	m.jobs = slices.DeleteFunc(m.jobs, func(other *job) bool { return other == j })
-	m.emit(JobEnded{j.id, err})
+	m.emit(JobEnded{j.id, err, j.gaveWay})
 	outcome := "; its stop was kept, and reads with --hit " + j.hit.ID
 	if err != nil {
 		outcome = "; its stop could not be kept: " + err.Error()
@@ -254,7 +255,7 @@ func (m *Machine) expireJobs() {
 		case j.copies():
 			m.endCopy(j, errors.New("its processes were not copied in time"))
 		case m.now.Before(j.deadline):
-			m.endRecord(j, errNoTurn)
+			m.giveWay(j, errNoTurn)
 		default:
 			m.endRecord(j, fmt.Errorf("a record may take %v", jobLimit))
 		}

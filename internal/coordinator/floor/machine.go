@@ -157,8 +157,24 @@ func (m *Machine) holdOf(user string) int {
 	return slices.IndexFunc(m.holds, func(h hold) bool { return h.User == user })
 }
 
+// letGo empties the queue, and tells of each user's hit in it.
+func (m *Machine) letGo(why string, forStep bool) {
+	for _, hit := range m.queue {
+		if hit.isShown() {
+			m.emit(LetGo{hit, why, forStep})
+		}
+	}
+	m.dequeue(func(*Hit) bool { return true })
+}
+
+// Queues reports whether a hit of some breakpoint waits for its turn.
+func (m *Machine) Queues(breakpoint int) bool {
+	return slices.ContainsFunc(m.queue, func(hit *Hit) bool { return hit.Breakpoint == breakpoint })
+}
+
 func (m *Machine) clear() {
-	m.pause, m.stopped, m.holds, m.current, m.queue = 0, false, nil, nil, nil
+	m.letGo("the pause ended", false)
+	m.pause, m.stopped, m.holds, m.current = 0, false, nil, nil
 	m.moves++
 	for _, j := range m.jobs {
 		if j.copies() {
@@ -224,7 +240,7 @@ func (m *Machine) hold(e Hold) {
 			m.holds[i].claims = s.held.claims
 		}
 	}
-	m.holds[i] = m.holds[i].with(claim{e.Session, cmp.Or(e.Reason, reason), expires})
+	m.holds[i] = m.holds[i].with(claim{e.Session, cmp.Or(e.Reason, reason), expires, e.For != 0})
 	m.emit(Audit{e.User, "pause", e.Reason})
 }
 
@@ -297,7 +313,7 @@ func (m *Machine) show(hit *Hit, clients []claim) {
 	reason := fmt.Sprintf("breakpoint %d in %s", hit.Breakpoint, hit.Process)
 	for _, c := range clients {
 		granted := later(c.expires, h.expiryOf(c.session))
-		h = h.with(claim{c.session, reason, later(granted, m.now.Add(m.holdLimit))})
+		h = h.with(claim{c.session, reason, later(granted, m.now.Add(m.holdLimit)), false})
 	}
 	h.since = m.stop
 	m.holds = slices.Insert(m.holds, 0, h)
@@ -315,7 +331,7 @@ func (m *Machine) proceed(e Continue) {
 	switch {
 	case e.Stop > m.stop, e.Force && e.Stop != 0 && e.Stop != m.stop: // it is an earlier coordinator's stop, or has ended
 	case e.Force:
-		m.dequeue(func(*Hit) bool { return true })
+		m.letGo(everyones, false)
 		m.failStep(m.steps, everyones)
 		m.release(func(hold) bool { return true }, everyones)
 		m.emit(Audit{e.Name, "continue", everyones})
@@ -379,13 +395,24 @@ func (m *Machine) release(match func(hold) bool, notice string) bool {
 	return true
 }
 
-// expireHolds also skips the queued hits of a breakpoint whose hit was left on show, since that
-// is cleared, and those of a user who left a pause by hand, since they are away.
+// Absent returns the users who have left a hit, or a pause of the usual length, until its time ran out.
+// One who has chosen the length of a pause may have meant it to end so.
+func (m *Machine) Absent(now time.Time) (users []string) {
+	for i, h := range m.holds {
+		atHit := i == 0 && m.current != nil
+		if now.After(h.expires()) && !h.records() && (atHit || !h.hasChosenLength()) {
+			users = append(users, h.User)
+		}
+	}
+	return users
+}
+
+// expireHolds also skips their users' queued hits, each of which would hold the fleet for as long again.
 func (m *Machine) expireHolds(e Expire) {
 	expired := func(h hold) bool { return e.Before.After(h.expires()) }
-	for i, h := range m.holds {
-		if atHit := i == 0 && m.current != nil; expired(h) {
-			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User && (!atHit || hit.Breakpoint == m.current.Breakpoint) })
+	for _, h := range m.holds {
+		if expired(h) {
+			m.dequeue(func(hit *Hit) bool { return hit.Owner == h.User && hit.isShown() })
 		}
 	}
 	m.drop(expired, e.Why, copyLimit)

@@ -17,8 +17,9 @@ import (
 const (
 	// turnLimit is how long a record waits for others to be done with its pause.
 	turnLimit = 5 * time.Second
-	// recordedStepLimit is how long the fleet runs for one recorded step. Nobody is there to interrupt it, and stops are off meanwhile.
-	recordedStepLimit = 2 * time.Second
+	// recordedStepLimit bounds the time that the fleet runs for one recorded step, with the longest stall that it can
+	// outlast. The crew gives up sooner if there is no stall.
+	recordedStepLimit = 5 * time.Second
 
 	recorderPrefix = "the record of hit " // no user's name has a space
 )
@@ -60,7 +61,7 @@ func (m *Machine) advanceRecord(j *job) {
 	if m.current == nil || m.current.Holder != r.Holder {
 		stepping := m.step != nil && m.step.by == r.Holder
 		if !stepping && !slices.ContainsFunc(m.queue, func(hit *Hit) bool { return hit.Holder == r.Holder }) {
-			m.endRecord(j, errNoTurn)
+			m.giveWay(j, errNoTurn)
 		}
 		return
 	}
@@ -79,7 +80,7 @@ func (m *Machine) advanceRecord(j *job) {
 	case r.steps == j.hit.Record:
 		m.endRecord(j, nil)
 	case len(m.holds) > 1:
-		m.endRecord(j, errors.New(m.holds[1].User+" paused the fleet"))
+		m.giveWay(j, errors.New(m.holds[1].User+" paused the fleet"))
 	default:
 		course := hostapi.Course{Kind: api.StepOver, Patience: hostapi.StepPatience}
 		if r.steps++; j.hit.Into {
@@ -102,9 +103,16 @@ func (m *Machine) endRecord(j *job, why error) {
 	m.release(func(h hold) bool { return h.User == r.User }, m.notice)
 }
 
+// giveWay ends a record's steps for another user's stop.
+func (m *Machine) giveWay(j *job, why error) {
+	j.gaveWay = true
+	m.endRecord(j, why)
+}
+
 // stepFailed notes why a recorder's step did. The record ends once the event is over.
 func (m *Machine) stepFailed(by Holder, why string) {
 	if j := m.findJob(func(j *job) bool { return j.record != nil && j.record.Holder == by }); j != nil {
 		j.failure, j.record.steps = errors.New("the step did not finish: "+why), j.hit.Record
+		j.gaveWay = m.isHeld() || slices.ContainsFunc(m.queue, (*Hit).isShown)
 	}
 }

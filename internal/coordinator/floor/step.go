@@ -67,7 +67,7 @@ func (m *Machine) beginStep(e BeginStep) {
 	default:
 		m.emit(Audit{e.User, string(e.Course.Kind), "from hit " + m.current.ID})
 		if h := m.holds[0]; h.User == e.User && e.Session != "" && h.expiryOf(e.Session).IsZero() { // the stop is this client's too
-			m.holds[0] = h.with(claim{e.Session, h.reason(), h.expires()})
+			m.holds[0] = h.with(claim{e.Session, h.reason(), h.expires(), false})
 		}
 		m.startStep(e.Holder, e.Course, hostapi.StepLimit)
 	}
@@ -95,6 +95,7 @@ func (m *Machine) runForStep() {
 			s.limit, s.deadline = recordedStepLimit, m.now.Add(recordedStepLimit)
 		}
 		m.emit(Resume{m.pause, pacer.Step})
+		m.letGo("the fleet ran for a step of "+s.from.Owner+"'s", true)
 		m.clear()
 	}
 }

@@ -19,6 +19,8 @@ type Crew interface {
 	Step(*Step)
 	// Taker must not wait.
 	Taker(JobBegun) Taker
+	// LetGo must not wait.
+	LetGo(LetGo)
 }
 
 // A Taker does one job's work, one call at a time. Store comes last, and always.
@@ -115,7 +117,10 @@ func (f *Floor) work(effect Effect, outcome *Outcome) {
 				return nil
 			})
 		})
+	case LetGo:
+		f.crew.LetGo(e)
 	case JobEnded:
+		f.jobs[e.Job].kept.LetGo = e.GaveWay
 		f.endJob(f.jobs[e.Job], e.Err)
 	}
 }

@@ -19,12 +19,15 @@ func (c *Service) Announce(ctx context.Context, request hostapi.Announcement) (h
 	}
 	intent := c.Orders.Get().Intents.ByID[request.Hit.Breakpoint]
 	ruling := hostapi.Ruling{Keeps: intent.Keeps()}
-	ruling.Pause, ruling.Note = c.stopFor(link.Name, intent, request)
+	ruling.Pause, err = c.stopFor(link.Name, intent, request)
+	if err != nil {
+		ruling.Note, ruling.LetGo = err.Error(), errors.Is(err, floor.ErrStepping)
+	}
 	return ruling, nil
 }
 
 // stopFor queues a hit in a pause, or says why it does not stop the fleet.
-func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.Announcement) (pause uint32, note string) {
+func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.Announcement) (pause uint32, _ error) {
 	hit := stacks.NewStoppedHit(request.Hit.Hit, request.At)
 	stands := func() error {
 		if !c.Orders.Stands(hit.Breakpoint) {
@@ -44,13 +47,17 @@ func (c *Service) stopFor(host string, intent hostapi.Intent, request hostapi.An
 		c.Stacks.ExpectStack(host, request.Hit)
 		go c.Stacks.ReadAhead(hit, request.Origin)
 	})
-	switch {
-	case errors.Is(err, floor.ErrStopsOff):
-		return 0, "stops were off: " + c.Clock.StopsOff(c.Clock.Status())
-	case err != nil:
-		return 0, err.Error()
+	if errors.Is(err, floor.ErrStopsOff) {
+		return 0, errors.New("stops were off: " + c.Clock.StopsOff(c.Clock.Status()))
 	}
-	return pause, ""
+	return pause, err
+}
+
+// LetGo notes in the list of hits that a stop has had no turn. It does not wait.
+func (c *Service) LetGo(e floor.LetGo) {
+	hit := e.Hit.Hit
+	hit.LetGo, hit.Note = e.ForStep, "it was let go before its turn, because "+e.Why
+	c.Hits.KeepSoon(hit.Host, hostapi.HitRecord{Hit: hit, MissedTurn: true}, func(error) {}) // the database reports its own trouble
 }
 
 // Unclaim ends a pause that a host began for hits that are not to be shown.

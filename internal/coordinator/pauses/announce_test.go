@@ -1,6 +1,7 @@
 package pauses
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -32,8 +33,8 @@ func TestClearedBreakpointStopsNobody(t *testing.T) {
 		Orders: must.Get(intents.Open(storetest.Open(t), "fleet", [2]uint64{})),
 		Floor:  floor.New(t.Context(), new(instantClock), nil, time.Minute, func(_, _, _ string) {}),
 	}
-	pause, note := c.stopFor("h1", hostapi.Intent{}, hostapi.Announcement{Hit: hostapi.HitRecord{Hit: api.Hit{ID: "a1", Breakpoint: 7}}})
-	if state := c.Floor.State(); pause != 0 || note != errCleared.Error() || state.State != api.Running {
-		t.Errorf("got pause %d, %q and %+v", pause, note, state)
+	pause, err := c.stopFor("h1", hostapi.Intent{}, hostapi.Announcement{Hit: hostapi.HitRecord{Hit: api.Hit{ID: "a1", Breakpoint: 7}}})
+	if state := c.Floor.State(); pause != 0 || !errors.Is(err, errCleared) || state.State != api.Running {
+		t.Errorf("got pause %d, %v and %+v", pause, err, state)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/reach"
@@ -28,6 +30,7 @@ type Service struct {
 	Ctx         context.Context // ends at shutdown
 	Orders      *intents.Book
 	Hosts       *hosts.Table
+	Hits        *hits.Store
 	Tickets     *access.Tickets
 	Audit       *access.Audit
 	Clock       *clock.Clock
@@ -148,16 +151,22 @@ func (c *Service) keepStop(ctx context.Context, stop uint64) (api.Hit, error) {
 	return kept, err
 }
 
-// ExpireHolds also clears the breakpoint of a hit that was left on show. Its
-// owner is away, and its next hit would stop the fleet for as long again.
+// ExpireHolds also clears the stopping breakpoints of users who are away, since
+// the next hit of each would stop the fleet for as long again.
 func (c *Service) ExpireHolds(ctx context.Context) {
-	now, state := time.Now(), c.Floor.State()
-	why := "its time ran out; `lull pause` extends a hold"
-	if hit := state.Hit; hit != nil && now.After(state.Holds[0].Expires) {
-		if removed, _ := c.Breakpoints.RemoveBreakpoints(func(id int, _ hostapi.Intent) bool { return id == hit.Breakpoint }); len(removed.ByID) > 0 {
-			why = fmt.Sprintf("its time ran out, so breakpoint %d was cleared; `lull pause` extends a hold", hit.Breakpoint)
+	now, cleared := time.Now(), ""
+	if absent := c.Floor.Absent(now); len(absent) > 0 {
+		removed, _ := c.Breakpoints.RemoveBreakpoints(func(_ int, intent hostapi.Intent) bool {
+			return intent.Stops() && !intent.Keeps() && slices.Contains(absent, intent.Owner)
+		})
+		ids := strings.ReplaceAll(strings.Trim(fmt.Sprint(removed.IDs()), "[]"), " ", ", ")
+		if len(removed.ByID) == 1 {
+			cleared = ", so breakpoint " + ids + " was cleared"
+		} else if len(removed.ByID) > 1 {
+			cleared = ", so breakpoints " + ids + " were cleared"
 		}
 	}
+	why := "its time ran out" + cleared + "; `lull pause` extends a hold"
 	c.Clock.AwaitRunning(ctx, c.Floor.Tell(floor.Expire{Before: now, Why: why}).Resumed)
 }
 

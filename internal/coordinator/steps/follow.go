@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/floor"
@@ -24,6 +23,9 @@ const (
 	checkPeriod = 200 * time.Millisecond
 	// idleChecks find a request nowhere before it counts as ended. It may be between hosts, or in a pool's queue.
 	idleChecks = 5
+	// recordedChecks is how long the fleet runs for one recorded step, not counting the checks in which its clock stood
+	// still. Nobody is there to interrupt such a step, and stops are off meanwhile.
+	recordedChecks = 10
 	// endPatience is how long after a failed call its session may take to end, if its agent has died.
 	endPatience = 500 * time.Millisecond
 )
@@ -60,23 +62,14 @@ func (c *Service) courseOf(ctx context.Context, request api.StepRequest) (hostap
 // follow has a stopped request marked wherever it already is: in its callers, and in the callees of its calls in flight.
 func (c *Service) follow(s *floor.Step, from hostapi.Followed) {
 	ask := func(process hosts.Resident, request hostapi.FollowRequest) hostapi.Followed {
-		involve(s, process.Link)
 		request.Course = s.Course
-		found, err := hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request)
-		if rpc.CodeOf(err) == rpc.Unavailable { // the pause outlasts an agent's restart, so the step should too
-			notify.Sleep(process.Link.Ctx, endPatience)
-			if next := c.Hosts.Successor(s.Ctx, process.Link); next != nil {
-				process.Link = next
-				involve(s, next)
-				found, err = hosts.Ask(s.Ctx, hostapi.FollowCalls, process, request)
-			}
-		}
+		found, link, err := askAcrossRestart(c.Hosts, s, hostapi.FollowCalls, process, request)
 		if err != nil && rpc.CodeOf(err) != rpc.NotFound { // the request cannot go on in a process that is gone, but may in any other
 			c.Floor.Tell(floor.FailStep{Step: s.Step, Why: "it cannot follow its request: " + err.Error(), Stop: true})
 		}
 		for _, incarnation := range found.Processes {
 			s.Marking.Store(incarnation, true)
-			c.depend(s, process.Link)
+			c.depend(s, link)
 		}
 		return found
 	}
@@ -114,11 +107,16 @@ func (c *Service) follow(s *floor.Step, from hostapi.Followed) {
 
 // watchStep fails a step for which the fleet runs, once nothing is known to work for its request or it has waited long enough.
 func (c *Service) watchStep(s *floor.Step) {
-	for idle := 0; ; {
+	for idle, moving := 0, 0; ; {
+		began, lag := time.Now(), c.Clock.Status().Lag
 		select {
 		case <-s.Ctx.Done():
 			return
 		case <-time.After(checkPeriod):
+		}
+		const margin = time.Millisecond / 4 // less than a step's slowest clock runs in one period
+		if time.Since(began)-(c.Clock.Status().Lag-lag) > margin {
+			moving++
 		}
 		var why string
 		outlook := c.outlookOf(s)
@@ -126,6 +124,8 @@ func (c *Service) watchStep(s *floor.Step) {
 			idle = 0
 		}
 		switch {
+		case s.IsRecorded() && moving >= recordedChecks:
+			why = fmt.Sprintf("its goroutine was still waiting after %v", recordedChecks*checkPeriod)
 		case idle >= idleChecks:
 			why = "it lost its request on the way to " + destinationOf(s.Course) + ": either that request ended, or its work went on where a step " +
 				"cannot follow, as in a goroutine with no context or in another request's handler; a breakpoint would stop there"

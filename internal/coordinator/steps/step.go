@@ -78,12 +78,12 @@ func (c *Service) Run(s *floor.Step) {
 	defer c.endStep(s)
 	c.Stacks.Fresh.Await(s.Ctx)
 	process := c.Hosts.Find(s.From.At.Incarnation)
-	c.depend(s, process.Link)
 	s.Marking.Store(process.Incarnation, true)
 	begin := hostapi.BeginStepRequest{Course: s.Course, At: s.From.At, GivesWay: s.IsRecorded()} // or a record would take a stop's thread away, unseen
-	reply, err := hosts.Ask(s.Ctx, hostapi.BeginStep, process, begin)
+	reply, link, err := askAcrossRestart(c.Hosts, s, hostapi.BeginStep, process, begin)
+	c.depend(s, link)
 	switch {
-	case rpc.CodeOf(err) == rpc.Unavailable: // the thread may have moved all the same
+	case rpc.CodeOf(err) == rpc.Unavailable, err != nil && link != process.Link: // the thread may have moved all the same
 		c.Floor.Tell(floor.FailStep{Step: s.Step, Why: err.Error()})
 	case err != nil:
 		c.Floor.Tell(floor.CancelStep{Step: s.Step, Why: err})
@@ -95,6 +95,23 @@ func (c *Service) Run(s *floor.Step) {
 		c.watchStep(s)
 	}
 	<-s.Ctx.Done()
+}
+
+// askAcrossRestart asks a process's agent, and the next agent if that one has died: a pause outlasts an
+// agent's restart, so a step should too. It also returns the session that it asked last.
+func askAcrossRestart[Request, Reply any](table *hosts.Table, s *floor.Step, method rpc.Method[Request, Reply], process hosts.Resident, request Request) (Reply, *hosts.Link, error) {
+	involve(s, process.Link)
+	reply, err := hosts.Ask(s.Ctx, method, process, request)
+	if rpc.CodeOf(err) != rpc.Unavailable || s.Ctx.Err() != nil {
+		return reply, process.Link, err
+	}
+	notify.Sleep(process.Link.Ctx, endPatience)
+	if next := table.Successor(s.Ctx, process.Link); next != nil {
+		process.Link = next
+		involve(s, next)
+		reply, err = hosts.Ask(s.Ctx, method, process, request)
+	}
+	return reply, process.Link, err
 }
 
 // warnOfStep tells the hosts that have stopping breakpoints to capture their hits.

@@ -35,11 +35,12 @@ func (c *Service) AwaitSnapshot(ctx context.Context, hit string) (hostapi.Taken,
 		return hostapi.Taken{}, err
 	}
 	failure := errors.New("the coordinator restarted")
+	var outcome api.Hit
 	if job := c.Floor.JobOf(hit); job != nil {
-		_, failure = job.Await(ctx)
+		outcome, failure = job.Await(ctx)
 	}
 	if kept := c.Snapshots.Find(hit); kept != nil {
-		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note}, nil
+		return hostapi.Taken{Kept: true, Note: kept.Moments[0].Hit.Note, LetGo: outcome.LetGo}, nil
 	}
 	if failure == nil { // it has been discarded since
 		return hostapi.Taken{Kept: true}, nil

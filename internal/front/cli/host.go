@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/inject/launch"
@@ -80,17 +81,19 @@ func upCommand() *cobra.Command {
 }
 
 func restartCommand() *cobra.Command {
-	type outcome struct {
-		Restarted []string `json:"restarted"`
-	}
 	cmd := &cobra.Command{Use: "restart NAME | GROUP", Short: "Restart a service that `lull up` runs here, or a group's one by one", Args: takes(1, 1)}
-	return reporting(cmd, func(in *invocation) (o outcome, _ error) {
+	return reporting(cmd, func(in *invocation) (api.Restarted, error) {
 		h, err := home.Find()
-		if err == nil {
-			o.Restarted, err = runRestart(cmd, h, in.args[0])
+		if err != nil {
+			return api.Restarted{}, err
 		}
-		return o, err
-	}, func(in *invocation, o outcome) { in.out.Linef("Restarted %s.", strings.Join(o.Restarted, ", ")) })
+		return runRestart(cmd, h, in.args[0])
+	}, func(in *invocation, restarted api.Restarted) {
+		in.out.Linef("Restarted %s.", strings.Join(restarted.Names, ", "))
+		for _, note := range restarted.Notes {
+			in.out.Warnf("Note: %s.", note)
+		}
+	})
 }
 
 func coordinatorCommand() *cobra.Command {

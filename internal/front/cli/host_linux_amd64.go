@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lull.example/lull/internal/agent/watchdog"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
@@ -42,7 +43,7 @@ func runUp(cmd *cobra.Command, config up.Config) error {
 	return err
 }
 
-func runRestart(_ *cobra.Command, h home.Home, name string) ([]string, error) {
+func runRestart(_ *cobra.Command, h home.Home, name string) (api.Restarted, error) {
 	return up.Restart(h, name)
 }
 

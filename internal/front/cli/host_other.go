@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/up"
 )
@@ -18,8 +19,8 @@ func unsupported(cmd *cobra.Command) error {
 
 func runUp(cmd *cobra.Command, _ up.Config) error { return unsupported(cmd) }
 
-func runRestart(cmd *cobra.Command, _ home.Home, _ string) ([]string, error) {
-	return nil, unsupported(cmd)
+func runRestart(cmd *cobra.Command, _ home.Home, _ string) (api.Restarted, error) {
+	return api.Restarted{}, unsupported(cmd)
 }
 
 func runCoordinator(cmd *cobra.Command, _ home.Home, _ coordinatorOptions) error {

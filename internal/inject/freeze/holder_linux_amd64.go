@@ -9,7 +9,6 @@ import (
 	"net/rpc"
 	"os"
 	"os/signal"
-	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +41,8 @@ type holder struct {
 	paused    bool       // all was frozen for a pause, and it has not ended
 	inherited []int      // frozen for an earlier agent, and not yet for this one
 	agents    int        // how many have gone
+	guarding  bool       // guardHold is running
+	loose     []int      // frozen for the agent, and not for a pause
 }
 
 // Hold serves the agent at the other end of a socket, and then any that comes while its pause lasts.
@@ -202,7 +203,8 @@ func (s *service) Freeze(r Request, causes *map[int]string) error {
 	defer s.freezes.Delete(r.Serial)
 	defer f.giveUp()
 	h.mu.Lock()
-	h.inherited = slices.DeleteFunc(h.inherited, func(pid int) bool { return slices.Contains(r.PIDs, pid) })
+	h.inherited = without(h.inherited, r.PIDs)
+	h.guard(r.PIDs)
 	h.mu.Unlock()
 	if failed, ok := errors.AsType[*Error](h.freezer.Freeze(f.ctx, r.PIDs...)); ok {
 		for pid, cause := range failed.Causes {
@@ -220,11 +222,14 @@ func (s *service) GiveUp(r Request, _ *bool) error {
 func (s *service) KeepPause(Request, *bool) error {
 	s.holder.mu.Lock()
 	defer s.holder.mu.Unlock()
-	s.holder.paused = true
+	s.holder.paused, s.holder.loose = true, nil
 	return nil
 }
 
 func (s *service) Thaw(r Request, _ *bool) error {
+	s.holder.mu.Lock()
+	s.holder.loose = without(s.holder.loose, r.PIDs)
+	s.holder.mu.Unlock()
 	s.holder.freezer.Thaw(r.PIDs...)
 	return nil
 }
@@ -232,7 +237,8 @@ func (s *service) Thaw(r Request, _ *bool) error {
 func (s *service) ThawAll(r Request, _ *bool) error {
 	s.holder.mu.Lock()
 	defer s.holder.mu.Unlock()
-	s.holder.paused, s.holder.inherited = false, nil
+	s.holder.paused, s.holder.inherited, s.holder.loose = false, nil, nil
+	s.holder.guard(r.PIDs)
 	s.holder.freezer.ThawAll(r.PIDs...)
 	return nil
 }
