@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -117,6 +118,28 @@ func (u user) openEditor() *editor {
 		}
 	})
 	return e
+}
+
+func TestAnEditorMayNameFilesByURI(t *testing.T) {
+	s := startShop(t)
+	folder := filepath.Join(s.dir, "my shop")
+	rig.Check(t, os.CopyFS(folder, os.DirFS(filepath.Dir(shopSource))))
+	folderURI := "file://" + strings.ReplaceAll(folder, " ", "%20")
+	e := s.openEditor()
+	inOrder(t, request[*dap.ErrorResponse](e, "initialize", object{"pathFormat": "url"}).Message, "pathFormat", "uri")
+	request[*dap.InitializeResponse](e, "initialize", object{"adapterID": "go", "pathFormat": "uri"})
+	request[*dap.AttachResponse](e, "attach", object{"substitutePath": []object{{"from": folderURI, "to": filepath.Dir(shopSource)}}})
+	set := e.setBreakpoints(folderURI+"/shop.go", dap.SourceBreakpoint{Line: quoteLine})
+	if !set[0].Verified {
+		t.Fatalf("the breakpoint was refused: %s", set[0].Message)
+	}
+	request[*dap.ConfigurationDoneResponse](e, "configurationDone", nil)
+
+	price := s.order(5)
+	await[*dap.StoppedEvent](e)
+	equal(t, "the innermost frame's file", e.frames()[0].Source.Path, folderURI+"/shop.go")
+	request[*dap.DisconnectResponse](e, "disconnect", nil)
+	equal(t, "the price", price(), "36")
 }
 
 func TestAnEditorDebugsAcrossServices(t *testing.T) {

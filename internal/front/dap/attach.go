@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	protocol "github.com/google/go-dap"
 
@@ -28,11 +29,16 @@ type options struct {
 
 // editorTraits are the arguments of initialize, whose defaults are not zero.
 type editorTraits struct {
-	LinesStartAt1   *bool `json:"linesStartAt1"`
-	ColumnsStartAt1 *bool `json:"columnsStartAt1"`
+	LinesStartAt1   *bool      `json:"linesStartAt1"`
+	ColumnsStartAt1 *bool      `json:"columnsStartAt1"`
+	PathFormat      pathFormat `json:"pathFormat"`
 }
 
 func (a *adapter) initialize(_ context.Context, traits editorTraits) (any, error) {
+	if traits.PathFormat != "" && traits.PathFormat != plainPaths && traits.PathFormat != uriPaths {
+		return nil, fmt.Errorf("pathFormat is %q; lull knows %q and %q", traits.PathFormat, plainPaths, uriPaths)
+	}
+	a.pathFormat = traits.PathFormat
 	if traits.LinesStartAt1 != nil && !*traits.LinesStartAt1 {
 		a.firstLine = 0
 	}
@@ -78,6 +84,10 @@ func (a *adapter) attach(ctx context.Context, o options) (any, error) {
 	o.Group = cmp.Or(o.Group, api.AnyGroup)
 	if o.Hit = cmp.Or(o.Hit, client.DefaultHit()); o.Hit != "" {
 		a.waiting = []string{o.Hit}
+	}
+	o.Cwd = a.pathFormat.parse(o.Cwd)
+	for i, s := range o.SubstitutePath {
+		o.SubstitutePath[i].From = a.pathFormat.parse(s.From)
 	}
 	a.options, a.paths = o, paths{dir: cmp.Or(o.Cwd, "."), given: o.SubstitutePath}
 	a.sayf("Attached to the fleet at %s as %s.", c.Address(), a.session.User.Name)

@@ -28,7 +28,8 @@ type breakpoint struct {
 }
 
 func (a *adapter) setBreakpoints(ctx context.Context, arguments protocol.SetBreakpointsArguments) (any, error) {
-	path := arguments.Source.Path
+	path := a.pathFormat.parse(arguments.Source.Path)
+	arguments.Source.Path = path
 	file, reference := a.paths.fileOf(arguments.Source)
 	fetched := reference != 0
 	var specs []api.BreakpointSpec

@@ -42,6 +42,7 @@ type adapter struct {
 	firstLine   int // what the editor calls a file's first line
 	firstColumn int
 	paths       paths
+	pathFormat  pathFormat
 	configured  bool
 	done        bool
 

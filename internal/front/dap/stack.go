@@ -95,7 +95,7 @@ func (a *adapter) sourceOf(ctx context.Context, file api.SourceRequest) *protoco
 		source.Origin = render.Escape(cmp.Or(built.Notice, built.Unchecked))
 	}
 	if ok {
-		source.Path = local
+		source.Path = a.pathFormat.format(local)
 	} else {
 		source.SourceReference, source.Origin = a.paths.refer(file), "from the service's host"
 	}
