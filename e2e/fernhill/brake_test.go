@@ -70,7 +70,7 @@ func TestFirstBreakpointDoesNotSlowSmallHosts(t *testing.T) {
 		slowed = fmt.Errorf("with %.2f cores idle, the first breakpoint put the clock %v behind", idle, more)
 	}
 	if idle < coreToSpare {
-		knownbug.Expect(t, "first-breakpoint-brakes", slowed)
+		knownbug.ExpectSometimes(t, "first-breakpoint-brakes", slowed)
 	} else if slowed != nil {
 		t.Error(slowed)
 	}

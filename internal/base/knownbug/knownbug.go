@@ -4,15 +4,16 @@ package knownbug
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 )
 
-// reportVariable names a file to which each outcome is added, since `go test` hides the output of tests that pass. scripts/test prints it.
-const reportVariable = "LULL_KNOWN_BUGS"
+// ReportVariable names a file to which each outcome is added, since `go test` hides the output of tests that pass. scripts/test prints it.
+const ReportVariable = "LULL_KNOWN_BUGS"
 
 // Expect reports how a check of an open bug came out. The error says how the bug showed, and is nil if it did not.
-// Neither fails the test, since some bugs show only by chance.
+// Neither fails the test. `scripts/test strict` fails if the bug shows in none of its tests, though they are repeated.
 func Expect(t testing.TB, bug string, showed error) {
 	t.Helper()
 	line := fmt.Sprintf("UNEXPECTED PASS  %s (%s): if it is fixed, make this an ordinary test", bug, t.Name())
@@ -21,11 +22,39 @@ func Expect(t testing.TB, bug string, showed error) {
 		line = fmt.Sprintf("expected failure %s (%s): %s", bug, t.Name(), how)
 	}
 	t.Log(line)
-	if path := os.Getenv(reportVariable); path != "" {
+	if path := os.Getenv(ReportVariable); path != "" {
 		if err := appendLine(path, line); err != nil {
 			t.Error(err)
 		}
 	}
+}
+
+// ExpectSometimes is [Expect] for a bug that shows in under half of all runs, so that a run without it proves nothing.
+func ExpectSometimes(t testing.TB, bug string, showed error) {
+	t.Helper()
+	if showed != nil {
+		Expect(t, bug, showed)
+	}
+}
+
+var reportLine = regexp.MustCompile(`(?m)^(UNEXPECTED PASS |expected failure) (\S+) \((\S+)\): `)
+
+// Absent reads a report, and returns a test of each bug that was expected and has not shown in any.
+func Absent(report string) (tests map[string]string, err error) {
+	text, err := os.ReadFile(report)
+	tests = map[string]string{}
+	var showed []string
+	for _, line := range reportLine.FindAllStringSubmatch(string(text), -1) {
+		outcome, bug, test := line[1], line[2], line[3]
+		tests[bug] = test
+		if outcome == "expected failure" {
+			showed = append(showed, bug)
+		}
+	}
+	for _, bug := range showed {
+		delete(tests, bug)
+	}
+	return tests, err
 }
 
 func appendLine(path, line string) error {

@@ -12,7 +12,7 @@ import (
 
 func TestBothOutcomesAreReported(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "report")
-	t.Setenv(reportVariable, path)
+	t.Setenv(ReportVariable, path)
 	Expect(t, "open", errors.New("got 2\nand details"))
 	Expect(t, "mended", nil)
 	lines := strings.Split(string(must.Get(os.ReadFile(path))), "\n")
