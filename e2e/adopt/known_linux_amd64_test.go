@@ -55,8 +55,9 @@ func pauseDuring(t *testing.T, while time.Duration, calls ...string) error {
 	return nil
 }
 
-func TestAPauseCutsNoUnusualTransferShort(t *testing.T) {
-	knownbug.Expect(t, "pause-cuts-transfer-short", pauseDuring(t, 0, "writev", "splice", "recvmsg", "lowat"))
+// A pause may cut these short, as a signal may.
+func TestAnUnusualTransferCountsWhatItMovedBeforeAPause(t *testing.T) {
+	rig.Check(t, pauseDuring(t, 0, "writev", "splice", "recvmsg", "lowat"))
 }
 
 func TestAPauseDoesNotRestartASocketsTimeout(t *testing.T) {

@@ -107,11 +107,6 @@ func untilInLeader(t *testing.T) (output string, err error) {
 	return output, err
 }
 
-func TestUntilStopsInALeader(t *testing.T) {
-	_, err := untilInLeader(t)
-	knownbug.Expect(t, "until-misses-leader", err)
-}
-
 // Nothing proves whose work a leader does, so a step does not stop there.
 func TestUntilSaysThatItLostItsRequestToALeader(t *testing.T) {
 	output, err := untilInLeader(t)

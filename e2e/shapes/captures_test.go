@@ -18,7 +18,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
@@ -74,7 +73,7 @@ func awaitFailedCall(f rig.Fleet, count int) (c failedCall) {
 	return c
 }
 
-// explains returns what the capture lacks.
+// explains returns what the capture lacks. A value that is wrong, or absent with no label, fails the test.
 func (c failedCall) explains(u rig.User) (lacks error) {
 	for _, v := range []struct {
 		frame      int
@@ -93,12 +92,15 @@ func (c failedCall) explains(u rig.User) (lacks error) {
 			lacks = errors.Join(lacks, fmt.Errorf("the stack lacks the caller with %s", v.expr))
 		} else if got, err := u.Run(u.T.Context(), "print", v.expr, "--hit", c.ID, "--frame", strconv.Itoa(v.frame)); err != nil || !strings.Contains(got, v.want) {
 			lacks = errors.Join(lacks, fmt.Errorf("%s lacks %s\nit is %s", v.expr, v.want, got), err)
+			if !strings.Contains(fmt.Sprint(got, err), "not captured") && !strings.Contains(got, "unavailable") {
+				u.T.Errorf("%s lacks %s, and does not say so: %s (%v)", v.expr, v.want, got, err)
+			}
 		}
 	}
 	return lacks
 }
 
-func TestCaptureExplainsAFailedCallThoughItsAgentIsLate(t *testing.T) {
+func TestCaptureOfALateAgentLabelsWhatItLacks(t *testing.T) {
 	t.Parallel()
 	f, _, address, line := startCheckout(t)
 	f.Admin.Do("break", "till", line, "--capture")
@@ -110,7 +112,12 @@ func TestCaptureExplainsAFailedCallThoughItsAgentIsLate(t *testing.T) {
 	rig.Halt(t, agent)
 	failCall(t, address)
 	_ = syscall.Kill(agent, syscall.SIGCONT) // its watchdog may have replaced it
-	knownbug.Expect(t, "late-agent-cuts-capture", awaitFailedCall(f, 1).explains(f.Admin))
+	c := awaitFailedCall(f, 1)
+	t.Log(c.explains(f.Admin))
+	hasGap := slices.ContainsFunc(c.stack.Frames, func(f api.Frame) bool { return f.Gap != "" && f.Gap != api.GapUntraced })
+	if (c.door < 0 || c.proxy < 0) && !hasGap {
+		t.Errorf("callers are missing, with no gap that says why:\n%s", f.Admin.Do("stack", "--hit", c.ID))
+	}
 }
 
 // The program is optimised, and gone by the time that its capture is read.
@@ -119,7 +126,7 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 	f, members, address, line := startCheckout(t)
 	waitsOfTill, sent := f.WatchWaits("till"), 0
 
-	// The first request must do. Only if a daemon is shown to have come late for it is that an expected failure, and another is sent.
+	// The first request must do. Only if a daemon is shown to have come late for it is another sent, since a late daemon may cut a capture.
 	capture := func(flags ...string) (c failedCall) {
 		b := rig.Ask[api.Breakpoint](f.Admin, "break", append([]string{"till", line, "--capture"}, flags...)...)
 		defer f.Admin.Do("clear", "--all")
@@ -141,7 +148,7 @@ func TestCaptureAloneExplainsAFailedCall(t *testing.T) {
 			return false
 		})
 		if late != nil {
-			knownbug.Expect(t, "late-agent-cuts-capture", late)
+			t.Log("a daemon was late:", late)
 		}
 		if c.Breakpoint != b.ID || c.Note != "" || c.door < 0 || c.proxy < 0 || !c.stack.Running || c.stack.Live {
 			t.Fatalf("the capture is %+v, with the stack\n%s", c.Hit, f.Admin.Do("stack", "--hit", c.ID))

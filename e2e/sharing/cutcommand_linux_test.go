@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -9,16 +8,16 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
-func TestACommandOnACutOffHostMeetsItsTimeLimit(t *testing.T) {
+// The command waits 2 s for its silent peer. Its time limit leaves room for a loaded machine, and the cut outlasts it.
+func TestACommandOnACutOffHostStartsWithoutItsSilentPeer(t *testing.T) {
 	t.Parallel()
 	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 2, Proxies: true})}
 	_, address := c.launch(c.Hosts[0], "near", counterProgram())
 	far, start, outcome := c.Hosts[1], filepath.Join(c.Dir, "start"), filepath.Join(c.Dir, "outcome")
-	const script = `until [ -e "$2" ]; do sleep 0.1; done; timeout 1.5 "$0" "$1"; echo "exit $?." >"$3"`
+	const script = `until [ -e "$2" ]; do sleep 0.1; done; timeout 5 "$0" "$1"; echo "exit $?." >"$3"`
 	rig.Must(far.Launch("jobs", "jobs", "sh", "-c", script, rig.Program(rig.Lull(), "e2e/sharing/testdata/job"), address, start, outcome))
 	c.awaitStatus("the script is a member", func(s api.Status) bool { return len(s.Processes) >= 2 })
 	silent := []int{c.Hosts[0].Pid, rig.Must(c.Hosts[0].AgentPID(t.Context()))} // peers call each other past the proxies
@@ -33,9 +32,7 @@ func TestACommandOnACutOffHostMeetsItsTimeLimit(t *testing.T) {
 	rig.Until(t, "the command ends", func() bool { return fileHas(outcome, ".") })
 	signal(syscall.SIGCONT)
 	c.Network.Reset()
-	var err error
 	if !fileHas(outcome, "exit 0.") {
-		err = errors.New("it did not succeed within 1.5 s")
+		t.Error("it did not succeed within 5 s")
 	}
-	knownbug.Expect(t, "cut-host-stalls-command", err)
 }

@@ -2,7 +2,6 @@ package doctor
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"net"
@@ -18,7 +17,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/hostapi"
 )
@@ -107,6 +105,7 @@ func dieOnBorrowing(t *testing.T) {
 }
 
 // A socket that is not connected always has an event, until it leaves its epoll set by being closed.
+// The kernel holds each file for an instant as it is listed, so an event may come during a listing, but none may outlast it.
 func TestListingLeavesNoClosedSocketInAnEpollSet(t *testing.T) {
 	epoll := must.Get(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
 	defer func() { _ = unix.Close(epoll) }()
@@ -117,8 +116,8 @@ func TestListingLeavesNoClosedSocketInAnEpollSet(t *testing.T) {
 			must.Get(Sockets(map[int]string{os.Getpid(): "test"}, os.Getpid()))
 		}
 	}()
-	stale, sockets := 0, make([]int, 20)
-	for events := make([]unix.EpollEvent, len(sockets)); !listed.Load(); {
+	sockets := make([]int, 20)
+	for !listed.Load() {
 		for i := range sockets {
 			sockets[i] = must.Get(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
 			must.Succeed(t, unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, sockets[i], &unix.EpollEvent{}))
@@ -126,12 +125,9 @@ func TestListingLeavesNoClosedSocketInAnEpollSet(t *testing.T) {
 		for _, fd := range sockets {
 			must.Succeed(t, unix.Close(fd))
 		}
-		count, _ := unix.EpollWait(epoll, events, 0)
-		stale += max(count, 0)
 	}
-	var err error
-	if stale > 0 {
-		err = fmt.Errorf("there were %d events for closed sockets", stale)
-	}
-	knownbug.Expect(t, "closed-socket-still-polled", err)
+	must.Happen(t, "the closed sockets leave the epoll set", func() bool {
+		count, err := unix.EpollWait(epoll, make([]unix.EpollEvent, 1), 0)
+		return count == 0 && err == nil
+	})
 }

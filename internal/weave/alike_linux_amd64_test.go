@@ -10,7 +10,6 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -147,9 +146,16 @@ func main() {
 }
 `
 
-func TestOperandsAreReadInThePlainBuildsOrder(t *testing.T) {
+func TestAnOpenOrderGivesOneOfTheResultsThatGoAllows(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "build-changes-open-order", differences(t, map[string]string{"go.mod": "module operands\n\ngo 1.25\n", "main.go": openOrder}))
+	either := strings.Replace(openOrder, "println(v.(pair).a)", "println(v == pair{1, 2} || v == pair{9, 2})", 1)
+	expectAlike(t, map[string]string{"go.mod": "module operands\n\ngo 1.25\n", "main.go": either})
+}
+
+func TestACallInAStatementOfItsOwnSettlesTheOrder(t *testing.T) {
+	t.Parallel()
+	settled := strings.Replace(openOrder, "show(v, g())", "n := g()\n\tshow(v, n)", 1)
+	expectAlike(t, map[string]string{"go.mod": "module operands\n\ngo 1.25\n", "main.go": settled})
 }
 
 func TestTheExternalLinkersFlagsStay(t *testing.T) {

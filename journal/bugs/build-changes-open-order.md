@@ -1,6 +1,6 @@
 # `lull build` changes the result of an expression whose order Go leaves open
 
-Open.
+A [stated limit](../../docs/limits.md).
 
 Found by a model tester of the clients.
 
@@ -18,6 +18,9 @@ In a plain build the literal is inlined and dropped, so nothing does. `lull buil
 
 It also does nothing for `--debug-main`. Rewriting the statement to read `v` first would need to know whether a plain build inlines every such literal, which takes a second compile. That was not built.
 
-**Test.** TestOperandsAreReadInThePlainBuildsOrder, in internal/weave, is expected to fail.
+**Proof that it is no breach.** The specification's "Order of evaluation" orders only calls, receives and logical operations. Of `x := []int{a, f()}` it says that "evaluation order between a and f() is not specified".
+Nor does `go build` keep to one order: the test's program prints 1 from `go run`, and 9 from `go run -gcflags=-l` (Go 1.26.8). So there is no one plain result to keep.
+
+**Tests.** `TestAnOpenOrderGivesOneOfTheResultsThatGoAllows` and `TestACallInAStatementOfItsOwnSettlesTheOrder`, in internal/weave.
 
 **To avoid it.** Call the literal in a statement of its own. A plain build's result also changes once the literal is too large to inline.

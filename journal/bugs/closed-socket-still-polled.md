@@ -1,6 +1,6 @@
 # An event loop in C got events for sockets that it had closed
 
-Open, for a close in the instant in which the kernel lists that descriptor.
+Open for sockets that the agent borrows under a slow clock. For a listing, a [stated limit](../../docs/limits.md).
 
 Found by a model tester of services and tools: about a dozen in 67,000 closes while `lull doctor` ran in a loop, and one in 63 pauses.
 
@@ -13,8 +13,12 @@ scans in the tick after a resume, and to put limits back it borrows only the soc
 
 **Test.** `TestListingBorrowsNoSocketFromAProgramThatIsNotInGo` in `internal/doctor` lists a listener, a connected pair, and unconnected, UDP and Unix sockets, in a child that a seccomp filter kills if any thread borrows one. The guard's part has none.
 
-**Why some stay.** `TestListingLeavesNoClosedSocketInAnEpollSet` counts the events themselves, and failed once on a busy machine. The kernel holds each file for an instant as it lists `/proc/PID/fd`.
-A program with none of lull's code got 7 such events in 690,560 closes while it listed its descriptors, and none in 712,600 while it did not. Nothing else says which process has a socket, so that test is now an expected failure.
+**Why some stay.** `TestListingLeavesNoClosedSocketInAnEpollSet` used to count the events themselves, and failed once on a busy machine. The kernel holds each file for an instant as it lists `/proc/PID/fd`.
+A program with none of lull's code got 7 such events in 690,560 closes while it listed its descriptors, and none in 712,600 while it did not. Nothing else says which process has a socket.
+
+**Proof for the listing.** epoll(7) says that a descriptor leaves an interest list "only after all the file descriptors referring to the underlying open file description have been closed", and advises `EPOLL_CTL_DEL` first.
+Reading a link in `/proc/PID/fd` takes such a reference, whoever reads it, so `lsof` and `ss -p` do what `lull doctor` does. The test now wants that no event outlasts the listing.
+This does not cover the agent's borrowing, below. That holds the socket across several system calls, nobody has asked for it, and the agent could freeze the process meanwhile.
 
 **Cost.** That time, on hosts with a member that is not in Go.
 

@@ -1,6 +1,6 @@
 # On a host that is cut off, a Go command takes 2 s of its parent's clock
 
-Open for the first command. Fixed for the later ones.
+Fixed for later commands. For the first, a [stated limit](../../docs/limits.md).
 
 Found by a model tester of the fix for [supervised-start-unarmed](supervised-start-unarmed.md).
 
@@ -9,10 +9,12 @@ s, so a job that ran each minute paid each time.
 
 **Fix.** A silent peer is remembered until it answers or leaves the roster. The agent calls it in the background, so commands wait for it again as soon as it is back.
 
-**Why the first wait stays.** Only a wait tells a silent peer from a slow one, and with no coordinator the clock cannot be held. A wait of 20 ms, and then one of 500 ms, let a supervisor's worker start unarmed, which is worse.
+**Proof that the first wait must stay.** A peer may have a breakpoint that this host lacks, and a member must be armed before its first request. Until a peer answers, nothing tells one that is slow from one that is cut off.
+So the start either waits, or goes ahead unarmed though the answer was on its way. The wait cannot be erased: this host cannot ask the fleet to pause, and holding only its own clock for 2 s would break the 15 ms tolerance.
+Only the length is a choice (`peers.Timeout`). A wait of 20 ms, and then one of 500 ms, let a supervisor's worker start unarmed, which is worse.
 One of 1 s would do the same after a single lost SYN.
 
-**Tests.** `TestASilentPeerIsWatchedUntilItAnswers` in `internal/agent/peers`. `TestACommandOnACutOffHostMeetsItsTimeLimit` in `e2e/sharing` shows the first wait, as an expected failure.
+**Tests.** `TestASilentPeerIsWatchedUntilItAnswers` in `internal/agent/peers`. `TestACommandOnACutOffHostStartsWithoutItsSilentPeer` in `e2e/sharing` shows that the first wait ends.
 
 **Cost.** One call each 2 s to each silent peer.
 

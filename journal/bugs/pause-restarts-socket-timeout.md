@@ -13,3 +13,6 @@ and drifted by up to 15 ms in 20 s. A stop overwrites it, so it would have to be
 Nor can the rest be passed to the call: the timeout belongs to the socket, which other threads may be using.
 
 **Test.** `TestAPauseDoesNotRestartASocketsTimeout` in e2e/adopt, as an expected failure.
+
+**A proof that failed.** The claim was that the timeout is late and never early, so that it harms nothing. By reading, neither half holds. The kernel counts it in real time, and lull never changes it, so while the fleet's clock runs slowly it is early in fleet time.
+And each pause starts it afresh, so with snapshots more frequent than the timeout it never comes. A loop that sends its heartbeats when such a read times out would then send none.

@@ -26,3 +26,6 @@ The systemd unit has `KillMode=process`, since by default systemd would wait for
 An earlier attempt of this kind was dropped when `TestPowerLossMidPause` failed. On three cores that test fails with and without the fix, since a crowded host halves the clock's rate. With that halving taken out for a trial, it passed with both.
 
 `TestAServiceThatReadsNoClockStaysPausedThoughItsHolderIsKilled` in `e2e/adopt` kills the freezer, and is an expected failure. Only a tracer can hold such a thread, and any tracer can be killed.
+
+**A proof that failed.** The claim was that a freeze which outlives every lull process could not end within 10 s, so that this is a limit and no bug. But the kernel can end one. A C program that armed a POSIX timer for SIGCONT in 1 s, and then stopped itself
+with SIGSTOP, went on after 1.000 s with no other process's help (Linux 7.3). Nor has every lull process died here: the agent lives. A fix along those lines would have a cost, since a parent sees the stop, but it is not impossible.
