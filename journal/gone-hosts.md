@@ -60,7 +60,6 @@ None of this has run on separate machines.
 ## Still open
 
 - A service that starts between a host's last report and the first inquest, about 3 s, is unknown to the coordinator. That matters only if a second fault follows within that time.
-- What the coordinator knows of a host's ports is not stored, so a host that is lost across its restart needs `lull forget`.
 
 ## A refusal needs a control
 
@@ -74,3 +73,17 @@ sees nothing. Only a port that was found open counts later. A service that close
 
 The control did not help against a firewall that begins to reject later. A refusal no longer drops a host that had services, and the SYN probe is gone:
 [rejecting-host-dropped](bugs/rejecting-host-dropped.md). The second row of the evidence above now holds only for idle hosts.
+
+## The platform's word
+
+With one host destroyed every 25 s, stops were available 9% of the time. Witnesses can never show that a host with services is gone, and three things kept a dead host even under `--unreachable-is-gone`.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Silence proves nothing | A lease, with which a cut-off host ends its own services; or knowledge from outside | A lease would also end services when the coordinators fail. `--gone-check` asks the platform about one boot, so a machine that has restarted is not mistaken for the old one. |
+| Its address was given to its replacement, which answered every knock | Witnesses check the agent's TLS key; or the coordinator notices a second host at that address | The replacement's agent mostly has another port, and its services answer on the old ports, so a key proves too little. The coordinator tells the witnesses not to knock. That counts as "unreachable", not as "ended": a machine can lose its address and run on. |
+| It was destroyed while the coordinator was down, so it had no session to hold an inquest on | Store each host's ports; or store only its boot | Ports change with every start of a service, and each would be a write to the log. The roster has the boot, which the platform needs. Witnesses knock only at the agent's port, and take the host for one with services. |
+
+Two hosts can rightly share an IP address: containers on one kernel, and hosts behind a gateway. So the address counts as reused only with the same port, or with another boot id and no `--advertise`.
+
+A host is silent to the clock after 1.2 s, and a pause lapses after about 2.6 s. The platform is asked every 100 ms in between. Removing the host from the clock's set then needed no change to the protocol.

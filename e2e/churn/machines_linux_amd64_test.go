@@ -2,6 +2,7 @@ package churn
 
 import (
 	"context"
+	"crypto/rand"
 	"flag"
 	"fmt"
 	"os"
@@ -26,6 +27,7 @@ var quick = []string{
 	"TestIdleHostDestroyedInAPause", "TestHostsThatMayLiveAreKept/agent_killed",
 	"TestHostBesideTheCoordinatorCanBeReached", "TestHostThatBeginsToRefuseIsKept", "TestIdleHostThatEveryoneRefusesStartsNothing",
 	"TestHostWhoseLiveServiceRefusesIsKept", "TestFirstServiceAfterARebootHasTheFleetsClock", "TestMemberOnACutHostStartsArmed",
+	"TestAPauseOutlastsAHostThatThePlatformCallsGone", "TestAHostWhoseAddressIsReusedIsDropped", "TestAHostThatIsDestroyedInAnOutageIsDropped/gone-check",
 }
 
 func TestMain(m *testing.M) { rig.Main(m) }
@@ -33,8 +35,9 @@ func TestMain(m *testing.M) { rig.Main(m) }
 // A machine has its own network, pids and /dev/shm, so that no other can see into it.
 type machine struct {
 	fleettest.Client
-	name string
-	init *exec.Cmd
+	name   string
+	bootID string
+	init   *exec.Cmd
 }
 
 // A site is a coordinator whose machine is also the switch, and hosts h1 to h4. The first two run a ticker.
@@ -67,8 +70,7 @@ func newSite(t *testing.T, coordinatorArgs ...string) *site {
 	s.hub = s.boot("hub")
 	s.admin = rig.User{Client: s.hub.Client, T: t}
 	s.shell(s.hub, "ip link add switch type bridge && ip address add 10.9.0.100/24 dev switch && ip link set switch up")
-	s.start(s.hub, append([]string{"coordinator", "--listen", "10.9.0.100:7000"}, coordinatorArgs...)...)
-	s.until("there", func(api.Status) bool { return true })
+	s.startCoordinator(coordinatorArgs...)
 	for n := 1; n <= 4; n++ {
 		if s.victim = s.addHost(n); n <= 2 {
 			s.run(s.victim, ":8000")
@@ -78,8 +80,16 @@ func newSite(t *testing.T, coordinatorArgs ...string) *site {
 	return s
 }
 
+func (s *site) startCoordinator(args ...string) {
+	s.start(s.hub, append([]string{"coordinator", "--listen", "10.9.0.100:7000"}, args...)...)
+	s.until("there", func(api.Status) bool { return true })
+}
+
 func (s *site) boot(name string) *machine {
-	m := &machine{name: name, init: exec.Command("sh", "-c", "mount -t proc proc /proc && mount -t tmpfs shm /dev/shm && ip link set lo up && echo && read -r _")}
+	const start = `mount -t proc proc /proc && mount -t tmpfs shm /dev/shm && ip link set lo up &&
+		echo "$0" >/dev/shm/boot && mount --bind /dev/shm/boot /proc/sys/kernel/random/boot_id && echo && read -r _`
+	m := &machine{name: name, bootID: rand.Text()}
+	m.init = exec.Command("sh", "-c", start, m.bootID)
 	m.init.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNS}
 	rig.Must(m.init.StdinPipe()) // so that it ends with the test's process, and takes the rest along
 	ready := rig.Must(m.init.StdoutPipe())
@@ -122,8 +132,11 @@ func (s *site) addHost(n int) *machine {
 }
 
 // plugIn boots a host's machine, and starts nothing on it.
-func (s *site) plugIn(n int) *machine {
-	m := s.boot(fmt.Sprint("h", n))
+func (s *site) plugIn(n int) *machine { return s.plugInAs(fmt.Sprint("h", n), n) }
+
+// plugInAs is plugIn for a machine with any name, at the nth address.
+func (s *site) plugInAs(name string, n int) *machine {
+	m := s.boot(name)
 	plug := exec.Command("ip", "link", "add", m.name, "netns", fmt.Sprint(s.hub.init.Process.Pid), "type", "veth", "peer", "eth0", "netns", fmt.Sprint(m.init.Process.Pid))
 	rig.Check(s, plug.Run())
 	s.shell(s.hub, fmt.Sprintf("ip link set %s master switch up", m.name))

@@ -28,6 +28,7 @@ import (
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/inquest"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
@@ -57,6 +58,8 @@ type Config struct {
 	Snapshots       snapshots.Limits
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
 	UnreachableIsGone bool
+	// GoneCheck, if it is set, gives the platform's word on a silent host.
+	GoneCheck inquest.Check
 	// Saved says that its snapshot came in a file, which whoever has may read.
 	Saved bool
 	// Reader, if it is set, has the arguments with which this program runs a reader beside the coordinator.
@@ -200,6 +203,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefor
 			who := access.CallerOf(ctx)
 			return roster.Caller{Claim: who.Claim, Session: who.Session, From: who.From}
 		},
+		GoneCheck: config.GoneCheck,
 		CheckName: func(name string) error { return access.CheckName("host", name) },
 		Audit:     c.audit.Post,
 		Leaving: func(ctx context.Context, link *hosts.Link) {

@@ -10,7 +10,7 @@ import (
 )
 
 // Protocol changes whenever these calls or the clock's datagrams do.
-const Protocol = 6
+const Protocol = 7
 
 // MaxRequestBytes limits every request in either direction.
 const MaxRequestBytes = 64 << 20
@@ -45,10 +45,12 @@ type JoinRequest struct {
 	// Address is where the agent listens. If its host is empty, the coordinator
 	// uses the one that the call came from.
 	Address     string          `json:"address"`
+	Advertised  bool            `json:"advertised,omitempty"` // Address was given, and may be a gateway's
 	Fingerprint rpc.Fingerprint `json:"fingerprint"`
 	// Session names the session, and is the coordinator's secret for calling back.
 	Session   string    `json:"session"`
 	Site      Site      `json:"site"`
+	Boot      Boot      `json:"boot"`
 	Orders    Orders    `json:"orders"`
 	Inventory Inventory `json:"inventory"`
 	Backups   []string  `json:"backups,omitempty"` // that the host keeps

@@ -60,6 +60,13 @@ func (i Intent) Selector() (s token.Selector) {
 type Member struct {
 	Name    string         `json:"name"`
 	Address netip.AddrPort `json:"address"`
+	Boot    Boot           `json:"boot,omitzero"` // in which it last joined
+}
+
+// A Boot is one run of a machine, as the platform that runs it can look it up.
+type Boot struct {
+	Machine string `json:"machine,omitempty"` // from /etc/machine-id, if there is one
+	ID      string `json:"id"`
 }
 
 // Merge returns the orders that follow from two copies of one fleet's, however old either is.

@@ -29,6 +29,8 @@ type WitnessRequest struct {
 	Inode   uint64         `json:"inode"`
 	Agent   netip.AddrPort `json:"agent"`
 	Ports   []uint16       `json:"ports,omitempty"` // of its services, at the agent's address
+	// AddressReused says that another host has its address now, so whatever answers there is not the silent one.
+	AddressReused bool `json:"address_reused,omitempty"`
 	// Unheard is the time since the host's last report. If it has asked the witness's leave to start a service since, that report is out of date.
 	Unheard time.Duration `json:"unheard"`
 }

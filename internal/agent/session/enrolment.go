@@ -131,3 +131,10 @@ func (s *Session) IsCurrent() bool {
 	id, _ := s.Place()
 	return id != 0 && cmp.Or(s.Enrolment().Site, s.enrolment.site) == s.enrolment.site
 }
+
+// thisBoot leaves out what it cannot read. Many containers have no machine id.
+func thisBoot() hostapi.Boot {
+	machine, _ := os.ReadFile("/etc/machine-id")
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return hostapi.Boot{Machine: strings.TrimSpace(string(machine)), ID: strings.TrimSpace(string(boot))}
+}

@@ -171,6 +171,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		Protocol: hostapi.Protocol, Version: version.String(),
 		Name: name, AnyName: s.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
+		Boot: thisBoot(), Advertised: s.config.Advertise != "",
 		Site: s.enrolment.site, Orders: orders, Inventory: s.config.Host.Inventory(), Backups: s.Backups.ForNewSession(),
 	})
 	if err != nil {

@@ -72,6 +72,9 @@ func Testify(ctx context.Context, request hostapi.WitnessRequest, machine string
 			return hostapi.PageUnused, nil
 		}
 	}
+	if request.AddressReused {
+		return hostapi.NoneAnswers, nil
+	}
 	answers, err := knock(ctx, request.Agent) // first, so that services are left alone if it answers
 	if err != nil || answers[0] == accepted {
 		return hostapi.AgentAnswers, err

@@ -96,6 +96,9 @@ func (c *Service) tryBuilds(ctx context.Context, intent hostapi.Intent) []trial 
 			return trial{Plan: hostapi.Plan{Problem: t.process.Note, Lacks: true}, process: t.process}
 		}
 		const attempts = 3
+		if heard := slices.DeleteFunc(slices.Clone(members), func(m hosts.Resident) bool { return m.Link.IsSilent() }); len(heard) > 0 {
+			members = heard
+		}
 		for _, member := range members[:min(len(members), attempts)] {
 			var plans []hostapi.Plan
 			if plans, t.err = c.plan(ctx, member, intent.Goal()); t.err == nil {

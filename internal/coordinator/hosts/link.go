@@ -18,15 +18,16 @@ const lingerPatience = 15 * time.Second
 
 // A Link is one session with one agent. Its exported fields do not change once it is in a Table.
 type Link struct {
-	ID      int
-	Name    string
-	PID     int
-	Site    hostapi.Site
-	Ticket  ticket.Claim
-	Backups []string // that the host had as it joined
-	Client  *rpc.Client
-	Contact readerapi.Contact // for readers
-	Ctx     context.Context   // ends with the session
+	ID         int
+	Name       string
+	PID        int
+	Site       hostapi.Site
+	Advertised bool // as in its hostapi.JoinRequest
+	Ticket     ticket.Claim
+	Backups    []string // that the host had as it joined
+	Client     *rpc.Client
+	Contact    readerapi.Contact // for readers
+	Ctx        context.Context   // ends with the session
 
 	address   netip.AddrPort
 	session   string
@@ -36,6 +37,7 @@ type Link struct {
 	changed   notify.Signal
 	caughtUp  atomic.Bool               // the coordinator has every hit that the agent kept for it
 	lingering atomic.Bool               // the agent has made the call whose end ends the session
+	silent    atomic.Bool               // the clock does not hear its host
 	reported  atomic.Pointer[time.Time] // its inventory
 	ended     atomic.Pointer[time.Time]
 	disk      atomic.Value      // what is wrong with it, as a string
@@ -46,7 +48,7 @@ type Link struct {
 // NewLink begins a session, which ends with ctx at the latest.
 func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) *Link {
 	l := &Link{
-		PID: request.PID, Site: request.Site, Backups: request.Backups, address: address, session: request.Session,
+		PID: request.PID, Site: request.Site, Advertised: request.Advertised, Backups: request.Backups, address: address, session: request.Session,
 		Client:  rpc.NewClient(address.String(), request.Fingerprint, request.Session),
 		Contact: readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
 	}
@@ -111,3 +113,14 @@ func (l *Link) Doubt() string {
 
 // SetDoubt takes in the latest inquest's word on that.
 func (l *Link) SetDoubt(doubt string) { l.doubt.Store(doubt) }
+
+// SetSilent takes in the clock's word on the host. A nil link has no session to mark.
+func (l *Link) SetSilent(silent bool) {
+	if l != nil {
+		l.silent.Store(silent)
+		l.changed.Broadcast()
+	}
+}
+
+// IsSilent reports whether the clock does not hear the host, though its session may not have ended.
+func (l *Link) IsSilent() bool { return l.silent.Load() }

@@ -22,6 +22,9 @@ const rememberedExits = 100_000
 // deliveryTimeout is the longest that a command waits for one slow host.
 const deliveryTimeout = 20 * time.Second
 
+// silentDeliveryTimeout is that for hosts which the clock does not hear. One that has only lost datagrams answers much sooner.
+const silentDeliveryTimeout = time.Second
+
 // restartGrace is how long after a session's end the host's agent may be only restarting.
 const restartGrace = 2 * time.Second
 
@@ -244,12 +247,19 @@ func (t *Table) Behind(roster hostapi.Registry[hostapi.Member]) (names []string)
 // Lacking names the hosts of a roster that are not known to have a breakpoint as it is now.
 func (t *Table) Lacking(roster hostapi.Registry[hostapi.Member], id int, intent hostapi.Intent) (names []string) {
 	for host, member := range roster.ByID {
-		if link := t.Link(host); link == nil || !link.has(id, intent) {
+		if link := t.Link(host); link == nil || !link.has(id, intent) && !t.hasFromPeer(link, id, intent) {
 			names = append(names, member.Name)
 		}
 	}
 	slices.Sort(names)
 	return names
+}
+
+// hasFromPeer reports whether a host speaks of a breakpoint that has yet to be delivered to it, and that has only one version.
+func (t *Table) hasFromPeer(link *Link, id int, intent hostapi.Intent) bool {
+	_, delivered := link.intents.Load().ByID[id]
+	_, reported := t.InventoryOf(link).Arming[id]
+	return reported && !delivered && intent.Revision == 0
 }
 
 // Next returns a channel that is closed once a session has begun or a host has gone, if not sooner.
@@ -263,10 +273,14 @@ func (t *Table) Until(ctx context.Context, done func() bool) error { return t.ch
 func (t *Table) AwaitApplied(ctx context.Context, version uint64) {
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
+	brief, cancelBrief := context.WithTimeout(ctx, silentDeliveryTimeout)
+	defer cancelBrief()
 	for _, link := range t.Latest() {
 		for ; link != nil; link = t.Successor(ctx, link) {
-			_ = link.changed.Until(ctx, func() bool { return link.Ctx.Err() != nil || link.version.Load() >= version })
-			if link.version.Load() >= version || ctx.Err() != nil {
+			isSettled := func() bool { return link.Ctx.Err() != nil || link.version.Load() >= version }
+			_ = link.changed.Until(ctx, func() bool { return isSettled() || link.IsSilent() })
+			_ = link.changed.Until(brief, isSettled)
+			if link.version.Load() >= version || ctx.Err() != nil || !isSettled() {
 				break
 			}
 		}

@@ -30,6 +30,8 @@ type Inquest struct {
 	Inventory hostapi.Inventory // its last
 	// TrustSilence takes a host for gone that nobody can reach, though it had services.
 	TrustSilence bool
+	// AddressReused says that another host has its address now.
+	AddressReused bool
 
 	outlived bool // its agent was seen in the silence, so the inventory may be out of date
 }
@@ -43,7 +45,7 @@ func (q *Inquest) Hold(ctx context.Context, witnesses []Witness, hosts int) (gon
 	if len(witnesses) == 0 {
 		return false, "no other host can look for it"
 	}
-	request := hostapi.WitnessRequest{Machine: q.Machine, Page: vitals.Page, Inode: vitals.Inode, Agent: q.Address}
+	request := hostapi.WitnessRequest{Machine: q.Machine, Page: vitals.Page, Inode: vitals.Inode, Agent: q.Address, AddressReused: q.AddressReused}
 	if slices.ContainsFunc(q.Inventory.Processes, func(p api.Process) bool { return p.Severed }) {
 		request.Inode = 0 // they use an earlier page
 	}

@@ -16,58 +16,123 @@ import (
 )
 
 const (
-	// inquestPause comes before each inquest. The first gives a watchdog time to restart its agent.
+	// inquestPause comes before each inquest, and between questions to the platform. The first gives a watchdog time to restart its agent.
 	inquestPause   = 2 * time.Second
 	witnessTimeout = 6 * time.Second
 	rejoinPatience = time.Second
-	// watchPeriod is how often the clock is asked which hosts are silent.
-	watchPeriod = 250 * time.Millisecond
+	// watchPeriod is how often the clock is asked which hosts are silent, and the platform is asked about one that is about to end a pause.
+	watchPeriod = 100 * time.Millisecond
 )
 
-// dropGoneHosts holds inquests on each host for as long as it is silent.
+// A silence is one host's, since its latest session or the coordinator's start.
+type silence struct {
+	id     int
+	member hostapi.Member
+	link   *hosts.Link // nil if it has had no session with this coordinator
+}
+
+func (r *Roster) silences() map[silence]bool {
+	all, orders := map[silence]bool{}, r.config.Orders.Get()
+	for _, clockID := range r.config.Clock.Status().Silent {
+		id := orders.HostWith(clockID)
+		if member, found := orders.Roster.ByID[id]; found {
+			all[silence{id, member, r.config.Hosts.Link(id)}] = true
+		}
+	}
+	return all
+}
+
+// dropGoneHosts asks the platform and the other hosts about each host, for as long as it is silent.
 func (r *Roster) dropGoneHosts(ctx context.Context) {
-	var inquests sync.WaitGroup
-	defer inquests.Wait()
-	open := map[*hosts.Link]context.CancelFunc{}
+	var inquiries sync.WaitGroup
+	defer inquiries.Wait()
+	open := map[silence]context.CancelFunc{}
 	for ; ctx.Err() == nil; notify.Sleep(ctx, watchPeriod) {
-		silent := map[*hosts.Link]bool{}
-		for _, clockID := range r.config.Clock.Status().Silent {
-			link := r.config.Hosts.Link(r.config.Orders.Get().HostWith(clockID))
-			if link == nil {
-				continue
-			}
-			if silent[link] = true; open[link] == nil {
-				lasting, end := context.WithCancel(ctx)
-				open[link] = end
-				inquests.Go(func() { r.inquire(lasting, link) })
+		silences := r.silences()
+		for s, end := range open {
+			if !silences[s] {
+				end()
+				delete(open, s)
+				s.link.SetSilent(false)
 			}
 		}
-		for link, end := range open {
-			if !silent[link] {
-				end()
-				delete(open, link)
+		for s := range silences {
+			if open[s] == nil {
+				lasting, end := context.WithCancel(ctx)
+				open[s] = end
+				s.link.SetSilent(true)
+				inquiries.Go(func() { r.askPlatform(lasting, s) })
+				inquiries.Go(func() { r.askWitnesses(lasting, s) })
 			}
 		}
 	}
 }
 
-func (r *Roster) inquire(ctx context.Context, link *hosts.Link) {
-	q := inquest.Inquest{Machine: link.Site.Machine, TrustSilence: r.config.UnreachableIsGone}
-	defer link.SetDoubt("")
+// askPlatform takes the platform's word, even in a pause, which then goes on.
+func (r *Roster) askPlatform(ctx context.Context, s silence) {
+	if r.config.GoneCheck == nil || s.member.Boot.ID == "" { // an earlier release enrolled it
+		return
+	}
+	var lastAnswer string
+	for ctx.Err() == nil {
+		err := r.config.GoneCheck(ctx, s.member)
+		if err == nil && r.drop(s, "--gone-check says that its boot has ended", true) {
+			return
+		}
+		if err != nil && ctx.Err() == nil && err.Error() != lastAnswer {
+			lastAnswer = err.Error()
+			slog.Info("a host is silent, and --gone-check does not say that it has ended", "host", s.member.Name, "answer", err)
+		}
+		if r.config.Clock.Status().Paused {
+			notify.Sleep(ctx, watchPeriod)
+		} else {
+			notify.Sleep(ctx, inquestPause)
+		}
+	}
+}
+
+func (r *Roster) askWitnesses(ctx context.Context, s silence) {
+	q := inquest.Inquest{Address: s.member.Address, TrustSilence: r.config.UnreachableIsGone}
+	q.Inventory.Vitals = new(hostapi.Vitals) // of a host that may have any services
+	switch {
+	case s.link != nil:
+		q.Machine = s.link.Site.Machine
+		defer s.link.SetDoubt("")
+	case !q.TrustSilence:
+		return
+	}
 	for notify.Sleep(ctx, inquestPause); ctx.Err() == nil; notify.Sleep(ctx, inquestPause) {
-		roster := r.config.Orders.Get().Roster.ByID
-		q.Address, q.Inventory = roster[link.ID].Address, r.config.Hosts.InventoryOf(link)
-		gone, why := q.Hold(ctx, r.witnesses(link), len(roster))
-		if !gone {
-			link.SetDoubt(why)
-		} else if id := r.countThatNeeds(link.Name); id != 0 {
-			link.SetDoubt(fmt.Sprintf("it seems gone, but holds part of the hit count of breakpoint %d, and will leave once that is cleared", id))
-		} else if r.config.Owes(link.Name) {
-			link.SetDoubt("it seems gone, but " + owing)
-		} else if r.failsToRejoin(ctx, link, q.Inventory.Serial) && r.dropIfSilent(link, why) {
+		if s.link != nil {
+			q.Inventory = r.config.Hosts.InventoryOf(s.link)
+		}
+		answering := r.answering()
+		q.AddressReused = slices.ContainsFunc(answering, func(other *hosts.Link) bool { return r.hasAddressOf(other, s.member) })
+		gone, why := q.Hold(ctx, r.witnesses(answering, s), len(r.config.Orders.Get().Roster.ByID))
+		switch {
+		case s.link == nil:
+			if gone && r.drop(s, why, false) {
+				return
+			}
+		case !gone:
+			s.link.SetDoubt(why)
+		case r.countThatNeeds(s.link.Name) != 0:
+			s.link.SetDoubt(fmt.Sprintf("it seems gone, but holds part of the hit count of breakpoint %d, and will leave once that is cleared", r.countThatNeeds(s.link.Name)))
+		case r.config.Owes(s.link.Name):
+			s.link.SetDoubt("it seems gone, but " + owing)
+		case r.failsToRejoin(ctx, s.link, q.Inventory.Serial) && r.drop(s, why, false):
 			return
 		}
 	}
+}
+
+// hasAddressOf reports whether a host that answers has been given a silent one's address. Hosts that
+// share a kernel, or that advertise a gateway's ports, may have one IP address at the same time.
+func (r *Roster) hasAddressOf(link *hosts.Link, silent hostapi.Member) bool {
+	other, ip := r.config.Orders.Get().Roster.ByID[link.ID], silent.Address.Addr()
+	if other.Address.Addr() != ip || ip.IsLoopback() {
+		return false
+	}
+	return other.Address == silent.Address || !link.Advertised && silent.Boot.ID != "" && other.Boot.ID != silent.Boot.ID
 }
 
 // failsToRejoin ends a session, and reports whether its agent has said nothing since an inventory.
@@ -80,17 +145,21 @@ func (r *Roster) failsToRejoin(ctx context.Context, link *hosts.Link, serial uin
 	return ctx.Err() == nil && r.config.Hosts.Link(link.ID) == link && r.config.Hosts.InventoryOf(link).Serial == serial
 }
 
-// witnesses returns the hosts that answer, in a random order.
-func (r *Roster) witnesses(sought *hosts.Link) (witnesses []inquest.Witness) {
+// answering returns the sessions of the hosts that are not silent.
+func (r *Roster) answering() []*hosts.Link {
 	silent := r.config.Clock.Status().Silent
-	for _, link := range r.config.Hosts.Connected() {
-		if slices.Contains(silent, hostapi.ClockID(link.ID)) {
-			continue
-		}
+	return slices.DeleteFunc(r.config.Hosts.Connected(), func(link *hosts.Link) bool { return slices.Contains(silent, hostapi.ClockID(link.ID)) })
+}
+
+// witnesses returns some hosts as witnesses, in a random order.
+func (r *Roster) witnesses(links []*hosts.Link, sought silence) (witnesses []inquest.Witness) {
+	for _, link := range links {
 		ask := func(ctx context.Context, request hostapi.WitnessRequest) (hostapi.Testimony, error) {
 			ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 			defer cancel()
-			request.Unheard = sought.Unheard()
+			if sought.link != nil && (!request.AddressReused || !r.config.UnreachableIsGone) { // or else the witness would recall the other host's questions
+				request.Unheard = sought.link.Unheard()
+			}
 			return hostapi.Witness.Call(ctx, link.Client, request)
 		}
 		witnesses = append(witnesses, inquest.Witness{Name: link.Name, Machine: link.Site.Machine, Ask: ask})
@@ -110,18 +179,18 @@ func (r *Roster) countThatNeeds(host string) int {
 	return 0
 }
 
-// dropIfSilent removes a host, unless it has come back meanwhile. A pause that it missed must end first.
-func (r *Roster) dropIfSilent(link *hosts.Link, why string) bool {
+// drop removes a host, unless it has come back meanwhile. Unless it is certain to have ended, a pause that it missed must end first.
+func (r *Roster) drop(s silence, why string, hasEnded bool) bool {
 	r.naming.Lock()
 	defer r.naming.Unlock()
-	if clock := r.config.Clock.Status(); r.config.Hosts.Link(link.ID) != link || clock.Paused || !slices.Contains(clock.Silent, hostapi.ClockID(link.ID)) {
+	if !r.silences()[s] || !hasEnded && r.config.Clock.Status().Paused {
 		return false
 	}
-	slog.Info("a host is gone, and leaves the fleet", "host", link.Name, "evidence", why)
-	if !r.config.UnreachableIsGone { // which takes silence for proof
-		r.config.Hosts.NoteIdle(link)
+	slog.Info("a host is gone, and leaves the fleet", "host", s.member.Name, "evidence", why)
+	if s.link != nil && (hasEnded || !r.config.UnreachableIsGone) { // that option takes silence for proof
+		r.config.Hosts.NoteIdle(s.link)
 	}
-	r.removeHost(link.ID)
-	r.config.Audit("lull", "host gone", link.Name+": "+why)
+	r.removeHost(s.id)
+	r.config.Audit("lull", "host gone", s.member.Name+": "+why)
 	return true
 }

@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/inquest"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/horizon/pacer"
@@ -32,6 +33,8 @@ type Config struct {
 	RanBefore bool
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
 	UnreachableIsGone bool
+	// GoneCheck, if it is set, gives the platform's word on a silent host.
+	GoneCheck inquest.Check
 
 	Orders     *intents.Book
 	Hosts      *hosts.Table

@@ -34,6 +34,7 @@ func inHome(run func(cmd *cobra.Command, h home.Home, args []string) error) func
 type coordinatorOptions struct {
 	listen, advertise           string
 	noReader, unreachableIsGone bool
+	goneCheck                   string
 	tightestTimeout, holdLimit  time.Duration
 	snapshotDisk                client.ByteSize
 	snapshotLife                time.Duration
@@ -46,6 +47,7 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags.DurationVar(&o.tightestTimeout, "tightest-timeout", 0, "the shortest timeout in any service, which sets how far clocks may differ (default 100ms)")
 	flags.DurationVar(&o.holdLimit, "hold-limit", 0, "how long a pause lasts unless it is extended (default 15m)")
 	flags.BoolVar(&o.unreachableIsGone, "unreachable-is-gone", false, "drop a host that nobody can reach, even if it had services; one that was only cut off returns with its clock ahead")
+	flags.StringVar(&o.goneCheck, "gone-check", "", "run this `program` with a silent host's name, machine id and boot id; exit 0 says that this boot has ended")
 	flags.Var(&o.snapshotDisk, "snapshot-disk", "the most disk that all snapshots take; one user's take a quarter of that `size` (default 10GB)")
 	flags.DurationVar(&o.snapshotLife, "snapshot-life", 0, "how long a snapshot is kept (default 24h)")
 	return flags
@@ -71,7 +73,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tightest-timeout", "hold-limit", "snapshot-disk", "snapshot-life", "unreachable-is-gone")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tightest-timeout", "hold-limit", "snapshot-disk", "snapshot-life", "unreachable-is-gone", "gone-check")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}

@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/agent/watchdog"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator"
+	"lull.example/lull/internal/coordinator/inquest"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/hostapi"
@@ -50,6 +51,13 @@ func runRestart(_ *cobra.Command, h home.Home, name string) (api.Restarted, erro
 func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
 	config := coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit}
 	config.UnreachableIsGone = o.unreachableIsGone
+	if o.goneCheck != "" {
+		check, err := inquest.Program(o.goneCheck)
+		if err != nil {
+			return err
+		}
+		config.GoneCheck = check
+	}
 	config.Snapshots = snapshots.Limits{Bytes: int64(o.snapshotDisk), Life: o.snapshotLife}
 	if !o.noReader {
 		config.Reader = []string{"reader", "--child", "--listen=127.0.0.1:0"}

@@ -1,0 +1,102 @@
+package churn
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+)
+
+// A platform is a folder, with a file for each boot that has ended, and a list of the questions that it was asked.
+type platform string
+
+func newPlatform(t *testing.T) platform {
+	p := platform(t.TempDir())
+	rig.Check(t, os.WriteFile(p.file("check.sh"), []byte(`cd "$(dirname "$0")" && echo "$1 $3" >>asked && test -e "$3"`), 0o600))
+	return p
+}
+
+func (p platform) file(name string) string { return filepath.Join(string(p), name) }
+
+func (p platform) flag() string { return "--gone-check=sh " + p.file("check.sh") }
+
+func (p platform) destroyVictim(s *site) time.Time {
+	lost := s.destroyVictim()
+	rig.Check(s, os.WriteFile(p.file(s.victim.bootID), nil, 0o600))
+	return lost
+}
+
+func hasHost(status api.Status, name string) bool {
+	return slices.ContainsFunc(status.Hosts, func(host api.Host) bool { return host.Name == name })
+}
+
+func TestAPauseOutlastsAHostThatThePlatformCallsGone(t *testing.T) {
+	p := newPlatform(t)
+	s := newSite(t, p.flag())
+	s.run(s.victim, ":8000")
+	s.engage()
+	s.admin.Do("pause")
+	before := s.admin.Print("main.now", "--process", "ticker-h1")
+	p.destroyVictim(s)
+	s.until("rid of h4", func(status api.Status) bool { return !hasHost(status, "h4") })
+	time.Sleep(3 * time.Second) // the pause would have lapsed by now
+	if status := rig.Ask[api.Status](s.admin, "status"); status.State != api.Paused {
+		t.Fatalf("the pause has ended: %s", status.Notice)
+	}
+	if after := s.admin.Print("main.now", "--process", "ticker-h1"); after != before {
+		t.Errorf("a ticker ran on from %s to %s", before, after)
+	}
+	s.admin.Do("continue")
+	s.stopAtHit(3)
+}
+
+func TestAHostThatThePlatformStillRunsIsKept(t *testing.T) {
+	p := newPlatform(t)
+	s := newSite(t, p.flag())
+	s.run(s.victim, ":8000")
+	s.engage()
+	s.setCable(s.victim, false)
+	s.expectKept("may be only cut off")
+	if asked, _ := os.ReadFile(p.file("asked")); !strings.Contains(string(asked), "h4 "+s.victim.bootID) {
+		t.Errorf("the platform was asked about %q", asked)
+	}
+	s.expectDropped(p.destroyVictim(s), "--gone-check says")
+}
+
+func TestAHostWhoseAddressIsReusedIsDropped(t *testing.T) {
+	s := newSite(t, "--unreachable-is-gone")
+	s.run(s.victim, ":8000")
+	s.engage()
+	s.destroyVictim()
+	next := s.plugInAs("next", 4)
+	s.startAgent(next)
+	s.run(next, ":8000")
+	s.until("rid of h4", func(status api.Status) bool { return !hasHost(status, "h4") })
+	s.stopAtHit(4)
+}
+
+func TestAHostThatIsDestroyedInAnOutageIsDropped(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"gone-check", "unreachable-is-gone"} {
+		t.Run(way, func(t *testing.T) {
+			p, flag := newPlatform(t), "--unreachable-is-gone"
+			if way == "gone-check" {
+				flag = p.flag()
+			}
+			s := newSite(t, flag)
+			s.run(s.victim, ":8000")
+			s.signal(s.hub, "KILL", rig.Lull())
+			p.destroyVictim(s)
+			s.startCoordinator(flag)
+			s.until("rid of h4", func(status api.Status) bool { return !hasHost(status, "h4") })
+			s.admin.Do("hits")
+			s.engage()
+			s.stopAtHit(3)
+		})
+	}
+}
