@@ -64,6 +64,7 @@ func TestAnInheritedAlarmStandsStillInAPause(t *testing.T) {
 	commands := map[string][]string{
 		"woven":   {python, "-c", alarmThenExec, woven, resumed},
 		"relayed": {python, "-c", alarmThenExec, woven, "exec", resumed},
+		"missed":  {python, "-c", alarmThenExec, woven, "miss", resumed},
 		"plain":   {python, "-c", alarmThenExec, rig.Program("go", "e2e/stock/testdata/alarmed"), resumed},
 	}
 	for name, command := range commands {
@@ -78,7 +79,7 @@ func TestAnInheritedAlarmStandsStillInAPause(t *testing.T) {
 		}
 		return nil
 	}
-	rig.Check(t, errors.Join(check("woven"), check("relayed")))
+	rig.Check(t, errors.Join(check("woven"), check("relayed"), check("missed")))
 	knownbug.Expect(t, "inherited-alarm-counts-real-time", check("plain"))
 }
 

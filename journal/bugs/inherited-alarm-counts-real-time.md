@@ -8,6 +8,8 @@ Open for plain builds. It is what [alarm-lost-at-exec](alarm-lost-at-exec.md) le
 
 **Fix.** If there is an alarm at the exec stop, and no seccomp filter forbids `setitimer`, the agent writes its deadline into a program from `lull build`. That sets it anew as package `syscall` is initialised. A program with no alarm makes no call.
 
+Such a program lends its timers to the kernel for an exec of its own. It used to forget them then, so after a failed exec they counted real time. It now takes them back.
+
 **Cost.** The agent reads the data section of a program that inherits an alarm once more.
 
 **Left.** A plain build has no thread to count a timer, and nothing of lull's runs in it when the kernel's fires.

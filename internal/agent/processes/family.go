@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -29,6 +30,7 @@ const (
 	orphanNote     = "a fork that outlived its parent"
 	unrecordedNote = "the agent restarted and found no record of it, so it pauses but takes no breakpoints; restart it"
 	severedNote    = "its clock is out of the agent's reach, since the agent's files in " + members.SharedMemory + " were removed; restart it, and see that nothing removes them (RemoveIPC in logind.conf)"
+	escapedNote    = "on real time: its agent died while its exec waited for the program's file; restart it"
 	strayNote      = "on real time: it was started with no agent, is set-user-ID or 32-bit, has too strict a seccomp filter, or its exec has no hook; restart it with `lull run`"
 )
 
@@ -68,6 +70,21 @@ func (k *Keeper) listSevered() {
 			k.addUnlaunched(members.Record{Process: api.Process{Name: cmp.Or(f.Name, f.Group), Group: f.Group, Note: severedNote, Severed: true}, ID: id}, earlier)
 		}
 	}
+}
+
+// listEscaped turns stops off while a program runs whose exec outlasted the last agent, since it would notice a pause.
+func (k *Keeper) listEscaped(p launch.Process) {
+	strays := k.launcher.Gate.Strays(map[int]bool{p.ID.Pid: true}, map[int]bool{}, func(pid int) bool { return pid != p.ID.Pid })
+	if !slices.ContainsFunc(strays, func(stray family.Stray) bool { return stray.ID == p.ID }) {
+		return
+	}
+	record := members.Record{Process: api.Process{Name: cmp.Or(p.Name, p.Group), Group: p.Group, Note: escapedNote, Severed: true}, ID: p.ID}
+	earlier := k.config.Members.WithID(p.ID)
+	if earlier != nil {
+		record.Name = earlier.Name
+	}
+	slog.Warn("stops are off for a process that runs "+escapedNote, "process", record.Name, "pid", p.ID.Pid)
+	k.addUnlaunched(record, earlier)
 }
 
 // ListFork lists a fork that a pause could not stop.
@@ -212,7 +229,7 @@ func (k *Keeper) listStrays(strangers map[int]bool) {
 		if kin != nil {
 			record.Name, record.Group = kin.Name, kin.Group
 		}
-		if record.Group != "" && (earlier == nil || earlier.Note != strayNote) {
+		if record.Group != "" && (earlier == nil || earlier.Note != strayNote && !earlier.Severed) {
 			slog.Warn("a process runs "+strayNote, "process", record.Name, "pid", stray.ID.Pid)
 			k.addUnlaunched(record, earlier)
 		}

@@ -77,7 +77,7 @@ type Keeper struct {
 // Open takes over the last agent's processes.
 func Open(config Config) (k *Keeper, err error) {
 	k = &Keeper{config: config, probes: probe.NewSet(config.Ctx, string(config.Dir), config.Clock.IsPaused), strayHint: make(chan struct{}, 1)}
-	k.launcher = &launch.Server{Hooks: launchHooks{k}, Dir: string(config.Dir), Users: config.Users, Lost: k.suspectStrays, Sandboxed: k.noteSandbox}
+	k.launcher = &launch.Server{Hooks: launchHooks{k}, Dir: string(config.Dir), Users: config.Users, Lost: k.suspectStrays, Unfinished: k.listEscaped, Sandboxed: k.noteSandbox}
 	if err := k.launcher.StartStandby(); err != nil {
 		slog.Warn("if this agent dies during an exec and no other comes, that process will not start", "error", err)
 	}

@@ -23,9 +23,9 @@ const (
 	checkPeriod = 200 * time.Millisecond
 	// idleChecks find a request nowhere before it counts as ended. It may be between hosts, or in a pool's queue.
 	idleChecks = 5
-	// recordedChecks is how long the fleet runs for one recorded step, not counting the checks in which its clock stood
-	// still. Nobody is there to interrupt such a step, and stops are off meanwhile.
-	recordedChecks = 10
+	// recordedStepTime is how much fleet time one recorded step may take, so a stall does not use it up.
+	// Nobody is there to interrupt such a step, and stops are off meanwhile.
+	recordedStepTime = 1200 * time.Millisecond
 	// endPatience is how long after a failed call its session may take to end, if its agent has died.
 	endPatience = 500 * time.Millisecond
 )
@@ -107,16 +107,13 @@ func (c *Service) follow(s *floor.Step, from hostapi.Followed) {
 
 // watchStep fails a step for which the fleet runs, once nothing is known to work for its request or it has waited long enough.
 func (c *Service) watchStep(s *floor.Step) {
-	for idle, moving := 0, 0; ; {
-		began, lag := time.Now(), c.Clock.Status().Lag
+	fleetTime := func() time.Time { return time.Now().Add(-c.Clock.Status().Lag) }
+	began := fleetTime()
+	for idle := 0; ; {
 		select {
 		case <-s.Ctx.Done():
 			return
 		case <-time.After(checkPeriod):
-		}
-		const margin = time.Millisecond / 4 // less than a step's slowest clock runs in one period
-		if time.Since(began)-(c.Clock.Status().Lag-lag) > margin {
-			moving++
 		}
 		var why string
 		outlook := c.outlookOf(s)
@@ -124,8 +121,8 @@ func (c *Service) watchStep(s *floor.Step) {
 			idle = 0
 		}
 		switch {
-		case s.IsRecorded() && moving >= recordedChecks:
-			why = fmt.Sprintf("its goroutine was still waiting after %v", recordedChecks*checkPeriod)
+		case s.IsRecorded() && fleetTime().Sub(began) >= recordedStepTime:
+			why = fmt.Sprintf("its goroutine was still waiting after %v of fleet time", recordedStepTime)
 		case idle >= idleChecks:
 			why = "it lost its request on the way to " + destinationOf(s.Course) + ": either that request ended, or its work went on where a step " +
 				"cannot follow, as in a goroutine with no context or in another request's handler; a breakpoint would stop there"

@@ -99,6 +99,9 @@ func (s *Server) recover(ctx context.Context, r *record) {
 			if r.drop(); !isRoutine(err) {
 				s.lose(p.ID.Pid, err)
 			}
+			if err != nil && s.Unfinished != nil {
+				s.Unfinished(p)
+			}
 			return
 		}
 		time.Sleep(delay)

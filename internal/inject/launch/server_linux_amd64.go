@@ -71,6 +71,8 @@ type Server struct {
 	Gate *family.Gate
 	// Lost, if set, is called when an exec may not have been followed.
 	Lost func()
+	// Unfinished, if set, is called for a launch of the last agent's that could not be finished. Its program may run without stubs.
+	Unfinished func(Process)
 	// Sandboxed, if set, is called when a member or a fork installs a seccomp filter.
 	Sandboxed func(proc.ID, sandbox.State)
 

@@ -18,6 +18,7 @@ type lullTimer struct {
 	clock              int32
 	deadline, interval int64  // a deadline of zero is disarmed
 	unread             uint64 // the expirations that a timerfd has been given since it was last read
+	lent               bool   // the kernel counts it, for an exec that is under way
 }
 
 var lullTimers struct {
@@ -179,29 +180,76 @@ func lullAddTimer(setter uintptr, id, clock int32) *lullTimer {
 	return t
 }
 
-// handOver leaves a timer to the kernel, for whatever outlives this descriptor or this program.
+// handOver leaves a timer to the kernel, for whatever outlives this descriptor.
 func (t *lullTimer) handOver() {
 	if t == nil {
 		return
 	}
 	if t.deadline != 0 {
-		if t.setter == lullTimerfdSettime {
-			t.addTicks(0) // which leaves in unread what setting the timer is about to clear
-		}
-		if unread := t.unread; t.setInKernel(0, t.setting()) == 0 && unread != 0 {
-			t.unread = 0
-			t.addTicks(unread)
-		}
+		t.setKeepingTicks(t.setting())
 	}
 	*t = lullTimer{next: t.next}
+}
+
+// setKeepingTicks sets the kernel's timer, without losing the expirations that a timerfd has.
+func (t *lullTimer) setKeepingTicks(s lullSetting) {
+	if t.setter == lullTimerfdSettime {
+		t.addTicks(0) // which leaves in unread what setting the timer is about to clear
+	}
+	if unread := t.unread; t.setInKernel(0, s) == 0 && unread != 0 {
+		t.unread = 0
+		t.addTicks(unread)
+	}
+}
+
+// lullLendTimers leaves to the kernel the timers that outlive an exec.
+func lullLendTimers() {
+	for t := lullTimerAt(lullTimers.first); t != nil; t = lullTimerAt(t.next) {
+		if t.deadline != 0 && (t.setter == lullSetitimer || t.setter == lullTimerfdSettime) {
+			t.setKeepingTicks(t.setting())
+			t.deadline, t.lent = 0, true
+		}
+	}
+}
+
+// lullReclaimTimers takes them back after a failed exec, with the time that the kernel has left of each.
+func lullReclaimTimers() {
+	for t := lullTimerAt(lullTimers.first); t != nil; t = lullTimerAt(t.next) {
+		if !t.lent {
+			continue
+		}
+		var rest lullSetting
+		getter := uintptr(lullTimerfdGettime)
+		if t.setter == lullSetitimer {
+			getter = lullGetitimer
+		}
+		t.lent = false
+		lullCallKernel(getter, uintptr(t.id), uintptr(unsafe.Pointer(&rest)), 0, 0)
+		if left := rest.value.nanoseconds(t.unit()); left != 0 {
+			t.setKeepingTicks(lullSetting{})
+			t.deadline = lullNow(t.clock) + left
+		}
+	}
+	lullWakeKeeper()
+}
+
+func lullWakeKeeper() {
+	atomic.Xadd(&lullTimers.changes, 1)
+	futexwakeup(&lullTimers.changes, 1)
 }
 
 func (c *LullSyscall) onTimer() int {
 	lock(&lullTimers.lock)
 	result, done := c.onTimerLocked()
 	unlock(&lullTimers.lock)
-	if !done {
-		return c.run()
+	if done {
+		return result
+	}
+	result = c.run()
+	if c.Trap == lullExecve {
+		lock(&lullTimers.lock)
+		lullReclaimTimers()
+		unlock(&lullTimers.lock)
 	}
 	return result
 }
@@ -218,12 +266,7 @@ func (c *LullSyscall) onTimerLocked() (result int, done bool) {
 			*t = lullTimer{next: t.next}
 		}
 	case lullExecve:
-		lullFindTimer(lullSetitimer, realAlarm).handOver()
-		for t := lullTimerAt(lullTimers.first); t != nil; t = lullTimerAt(t.next) {
-			if t.setter == lullTimerfdSettime && t.deadline != 0 {
-				t.handOver()
-			}
-		}
+		lullLendTimers()
 	case lullTimerfdCreate, lullTimerCreate:
 		if result = c.run(); result >= 0 && lullIsFleetClock(id) && c.Trap == lullTimerCreate {
 			lullAddTimer(lullTimerSettime, *(*int32)(unsafe.Pointer(a[2])), id)
@@ -278,6 +321,7 @@ func (t *lullTimer) set(flags, given, old uintptr) (result int, done bool) {
 	if t == nil {
 		return 0, false
 	}
+	t.lent = false
 	var wanted lullSetting
 	if given >= minLegalPointer {
 		wanted = *(*lullSetting)(unsafe.Pointer(given))
@@ -296,7 +340,6 @@ func (t *lullTimer) set(flags, given, old uintptr) (result int, done bool) {
 	if t.deadline != 0 && flags&absolute == 0 {
 		t.deadline += lullNow(t.clock)
 	}
-	atomic.Xadd(&lullTimers.changes, 1)
-	futexwakeup(&lullTimers.changes, 1)
+	lullWakeKeeper()
 	return 0, true
 }
