@@ -3,7 +3,6 @@
 package finding
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -124,8 +123,11 @@ func TestMineTellsOfAPassThatDroppedItsContext(t *testing.T) {
 			f.send("/detached/stranger")
 			f.send("/detached/unmet", "Lull-Tag", "ada")
 			f.send("/detached/a", "Lull-Tag", "ada")
-			rig.Until(t, "the owner is told", func() bool { return f.accountedFor() > 0 })
-			if b := f.breakpoints()[0]; f.accountedFor() != 1 || b.Hits != 0 || !strings.Contains(b.Faults[0].Reason, "dropped its context") {
+			// The stranger's goroutine has no context either, so it might be a pool's worker with the owner's job.
+			rig.Until(t, "the owner is told of both", func() bool { return len(f.breakpoints()[0].Faults) == 2 })
+			b := f.breakpoints()[0]
+			told := fmt.Sprint(b.Faults)
+			if f.accountedFor() != 2 || b.Hits != 0 || !strings.Contains(told, "dropped its context") || !strings.Contains(told, api.NoKnownOwner) {
 				t.Errorf("the breakpoint is %+v", b)
 			}
 		})
@@ -190,10 +192,5 @@ func passInAWorker(t *testing.T, location, path string) {
 	set(ada, location, "--mine", "--log", "passed")
 	f.send(path, "Lull-Tag", "ada")
 	f.send("/child/b", "Lull-Tag", "ada")
-	rig.Until(t, "the later pass is listed or told of", func() bool { return f.accountedFor() > 0 })
-	var err error
-	if f.accountedFor() < 2 {
-		err = errors.New("a worker's pass with the owner's context is neither listed nor counted")
-	}
-	knownbug.Expect(t, "mine-misses-pool-worker", err)
+	rig.Until(t, "both passes are listed or told of", func() bool { return f.accountedFor() == 2 })
 }

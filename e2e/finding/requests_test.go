@@ -74,8 +74,8 @@ func (r tracedRun) check() {
 		}
 	}
 	r.expect("a b c d f g", "--breakpoint", r.all, "--trace", parent(wanted))
-	r.expect("a b c f g", "--breakpoint", r.one)
-	r.expect("a b c f g", "--breakpoint", r.one, "--trace", wanted, "--mine")
+	r.expect("a b c d f g", "--breakpoint", r.one)
+	r.expect("a b c d f g", "--breakpoint", r.one, "--trace", wanted, "--mine")
 	r.expect("", "--breakpoint", r.one, "--trace", other)
 }
 

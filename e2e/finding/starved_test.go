@@ -3,7 +3,6 @@
 package finding
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,7 +10,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/proc"
 )
 
@@ -27,21 +25,24 @@ func (f *fleet) whileAgentIsStopped(do func()) {
 	rig.Check(f.t, syscall.Kill(watchdog, syscall.SIGCONT))
 }
 
+// A process keeps this many copies for an agent that is away. A pass beyond them has no values.
+const keptCopies = 16
+
 func TestAQuietRunIsReadByAnAgentThatComesLate(t *testing.T) {
 	f := start(t)
 	set(f.Admin, "main.leaf", "--log", "{name}")
 	const passes = 40
 	f.whileAgentIsStopped(func() { f.sendEach(slices.Repeat([]string{"a"}, passes)...) })
-	var hits []api.Hit
-	rig.Until(t, "all are listed", func() bool {
-		hits = rig.Ask[api.HitList](f.Admin, "hits").Hits
-		return len(hits) >= passes
-	})
-	var err error
-	if unread := slices.DeleteFunc(hits, func(hit api.Hit) bool { return strings.Trim(hit.Message, `"`) == "a" }); len(unread) > 0 {
-		err = fmt.Errorf("%d of %d hits have no message", len(unread), passes)
+	hits := f.awaitListed(passes).Hits
+	unread := slices.DeleteFunc(slices.Clone(hits), func(hit api.Hit) bool { return strings.Trim(hit.Message, `"`) == "a" })
+	if len(hits) != passes || len(hits)-len(unread) < keptCopies {
+		t.Errorf("of %d passes, %d are hits, and %d of those have no message", passes, len(hits), len(unread))
 	}
-	knownbug.Expect(t, "starved-agent-leaves-hits-unread", err)
+	for _, hit := range unread {
+		if !strings.HasPrefix(hit.Note, "not read") {
+			t.Errorf("nothing says why this hit has no message: %+v", hit)
+		}
+	}
 }
 
 func TestAConditionIsTestedByAnAgentThatComesLate(t *testing.T) {
@@ -49,14 +50,13 @@ func TestAConditionIsTestedByAnAgentThatComesLate(t *testing.T) {
 	set(f.Admin, "main.leaf", "--capture", "--if", `name+"." == "a."`)
 	const passes = 40
 	f.whileAgentIsStopped(func() { f.sendEach(slices.Repeat([]string{"a"}, passes)...) })
-	var b api.Breakpoint
-	rig.Until(t, "each pass is a hit or is counted", func() bool {
-		b = rig.Ask[api.BreakpointList](f.Admin, "breakpoints").Breakpoints[0]
-		return b.Hits+b.Skipped >= passes
-	})
-	var err error
-	if b.Hits < passes {
-		err = fmt.Errorf("%d of %d passes are hits", b.Hits, passes)
+	list := f.awaitListed(passes)
+	if len(list.Hits) < keptCopies || len(list.Hits)+len(list.Undecided) != passes {
+		t.Errorf("of %d passes, %d are hits and %d undecided", passes, len(list.Hits), len(list.Undecided))
 	}
-	knownbug.Expect(t, "starved-agent-leaves-hits-unread", err)
+	for _, pass := range list.Undecided {
+		if pass.Note == "" {
+			t.Errorf("nothing says why this pass is undecided: %+v", pass)
+		}
+	}
 }

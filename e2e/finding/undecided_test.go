@@ -57,3 +57,23 @@ func TestAPassThatCannotBeJudgedIsListedAndTakesNoNumber(t *testing.T) {
 		t.Errorf("a script that asks for the last hit gets %+v", last)
 	}
 }
+
+func TestAPassOnWhichItsProcessFindsNoValueIsListed(t *testing.T) {
+	f := start(t)
+	set(f.Admin, "main.leaf", "--if", `name[3] == 'x'`)
+	f.sendEach("a", "false")
+	list := f.awaitListed(1)
+	if len(list.Hits) > 0 || !strings.Contains(list.Undecided[0].Note, "out of range") {
+		t.Errorf("the list is %+v", list)
+	}
+}
+
+func TestTraceFiresInAPoolsWorker(t *testing.T) {
+	f := start(t)
+	set(f.Admin, "main.leaf", "--trace", wanted, "--log", "{name}")
+	f.send("/pool/stranger", "Traceparent", parent(other))
+	f.send("/pool/own", "Traceparent", parent(wanted))
+	if list := f.awaitListed(1); len(list.Hits) != 1 || list.Hits[0].Message != "own" {
+		t.Errorf("the list is %+v", list)
+	}
+}

@@ -1,14 +1,12 @@
 package sharing
 
 import (
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
 )
@@ -75,8 +73,7 @@ func TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes(t *testing.T) {
 	member.Wait()
 	signal(t, syscall.SIGCONT, agent, watchdog)
 	got, err := c.Run(t.Context(), "print", "word", "--hit", awaitHits(c.Admin, 1)[0].ID)
-	if err == nil && !strings.Contains(got, `"last"`) {
-		err = fmt.Errorf("word is %s", got)
+	if err != nil || !strings.Contains(got, `"last"`) {
+		t.Errorf("word is %s: %v", got, err)
 	}
-	knownbug.Expect(t, "early-exit-takes-capture", err)
 }

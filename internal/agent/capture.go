@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
+	"lull.example/lull/internal/inject/trap"
 	"lull.example/lull/internal/token"
 )
 
@@ -55,6 +56,7 @@ func (a *hitService) capture(p *visit) {
 		p.uncaptured(tooMany)
 		return
 	}
+	longest := p.longestDelay()
 	depth, line := p.Member.Shown(p.Hit)
 	key := shotKey{member: p.Member, park: p.Park, size: p.intent.CaptureSize, depth: depth, line: line, logs: p.intent.Log != "", selector: p.intent.Selector()}
 	if p.state.NeedsVerdict() || len(p.needs.Values)+len(a.lacks.of(p)) > 0 {
@@ -71,7 +73,7 @@ func (a *hitService) capture(p *visit) {
 		a.shots.Delete(key)
 		close(s.done)
 	}
-	a.postpone(p, a.governor.Delayed(p.account(), min(p.age(), longestDelay)))
+	a.postpone(p, a.governor.Delayed(p.account(), min(p.age(), longest)))
 	p.record.Goroutine, p.record.Trace = s.goroutine, cmp.Or(p.record.Trace, s.trace)
 	if s.err != nil {
 		p.uncaptured(s.err.Error())
@@ -84,6 +86,18 @@ func (a *hitService) capture(p *visit) {
 	if s.reading != nil {
 		unread.Apply(&p.state, &p.record, p.question(p.part, p.state.NeedsVerdict()), *s.reading)
 	}
+}
+
+// longestDelay bounds how long a pass that is about to be copied delays its request. A thread that has left waited
+// one park limit at most, so what a late agent reads afterwards costs the request nothing more, unless its reply is delayed.
+func (p *visit) longestDelay() time.Duration {
+	switch {
+	case p.Member.Traps.IsParked(p.Hit), p.intent.Log == "" && p.test == "" && p.age() < longestDelay:
+		return longestDelay
+	case p.Outcome == trap.Copied:
+		return 0
+	}
+	return trap.DefaultParkLimit
 }
 
 // shoot keeps the thread parked only while its own process is copied. The callers

@@ -6,7 +6,7 @@ import (
 	"lull.example/lull/internal/agent/members"
 )
 
-// A pass on which a condition has no value is no hit. It is counted under its reason, for the owner.
+// A pass on which a condition has no value is counted under its reason, for the owner. So is one whose request is not found.
 
 // faultScan is how soon a stub's faults are noticed. They ring no bell.
 const faultScan = 200 * time.Millisecond
@@ -16,7 +16,7 @@ func (a *hitService) countFaults(m *members.Member, exited bool) (conditional bo
 	now := a.page.Real()
 	due := exited || now-m.Ring.FaultsSeen >= int64(faultScan/2)
 	for id, intent := range a.orders.Get().Intents.ByID {
-		if intent.Condition == "" || intent.Disabled || m.Traps == nil || !intent.Covers(m.Group) {
+		if intent.Condition == "" && !intent.Selects() || intent.Disabled || m.Traps == nil || !intent.Covers(m.Group) {
 			continue
 		}
 		if conditional = true; due {

@@ -56,7 +56,9 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 	if intent.Log != "" && hit.Outcome != trap.Held {
 		v.asking, v.listing = m.Asking.Take(), m.Listing.Take()
 	}
-	a.governor.Passed(v.account(), governor.Seat{PID: m.PID, Number: hit.Seat()}, v.age())
+	if hit.Marks&trap.Faulted == 0 {
+		a.governor.Passed(v.account(), governor.Seat{PID: m.PID, Number: hit.Seat(), TurnedAway: hit.Outcome == trap.Overloaded}, v.age())
+	}
 	plan := m.PlanOf(id, intent.Condition)
 	if plan != nil && !hit.Outcome.Parks() {
 		v.begin(plan) // quick, and so these stay in order

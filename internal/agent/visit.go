@@ -46,6 +46,11 @@ type visit struct {
 // begin sees a pass through. The plan is nil if the process has gone, and none was kept.
 func (v *visit) begin(plan *hostapi.Plan) {
 	v.record = v.hits.describe(v.Thread, v.intent, plan)
+	if v.Marks&trap.Faulted != 0 { // countFaults adds it to the sum for its reason
+		v.record = v.record.AsUndecided(v.Fault.Error())
+		v.hits.list(v)
+		return
+	}
 	v.test = v.intent.Condition // with no plan, there is no telling how much of it the process has tested
 	if plan != nil && !plan.AgentTests {
 		v.test = ""
@@ -62,7 +67,7 @@ func (v *visit) begin(plan *hostapi.Plan) {
 	}
 	v.state = pass.Arrive(pass.Arrival{
 		Holds: v.Outcome == trap.Held, Untested: v.test != "", Counts: v.intent.Counts(),
-		Selects: v.intent.Selects() && v.Marks&trap.Own == 0, Handles: v.Marks&trap.InHandler != 0,
+		Selects: v.intent.Selects() && v.Marks&trap.Own == 0, Handles: v.Marks&trap.InHandler != 0, Vouched: v.Marks&trap.InContext != 0,
 	})
 	if why := v.whyUnreadable(plan); why != "" {
 		v.state.Unreadable(why)
@@ -82,8 +87,6 @@ func (v *visit) whyUnreadable(plan *hostapi.Plan) string {
 		return tooMany
 	case v.Outcome == trap.Forked:
 		return "it was in a child that its process forked"
-	case v.Outcome == trap.Recorded:
-		return "it came before lull was upgraded"
 	case !v.Outcome.Parks():
 		return "its process was being delayed too much by other hits"
 	}

@@ -15,7 +15,11 @@ type Fault struct {
 const (
 	WaitedOnLostDisk    = "they waited on a disk that was lost"
 	WaitedOnLeavingHost = "they still waited on a host as it left"
+	NotRecorded         = "their process could not record them, as its ring was full or its seccomp filter forbade it"
 )
+
+// NoKnownOwner is the reason for passes that a breakpoint for some requests could not trace to any request.
+const NoKnownOwner = "their goroutine runs no handler, and no variable on that line has a request's context"
 
 // Limits on the faults of one breakpoint. A reason may have a service's values in it.
 const (

@@ -146,6 +146,9 @@ func (p *Local) CallRecords(memory io.ReaderAt) (*token.Process, error) {
 	return token.Open(memory, p.program.callRecords+p.Bias())
 }
 
+// CallRecordsAt returns the address, in the executable's file, from which CallRecords starts. It is 0 for a plain build.
+func (p *Local) CallRecordsAt() uint64 { return p.program.callRecords }
+
 // Moment returns a number that stays the same for as long as the process is frozen and unchanged.
 func (p *Local) Moment() (number uint64, frozen bool) {
 	since, err := p.freezer.Since(p.pid)

@@ -4,10 +4,10 @@ Found by reading the code. Two such breakpoints overflowed one process's ring, a
 
 **Cause.** The ring has 128 counts, and the stub picked one by the id's low bits.
 
-**Fix.** The stub searches from there for the breakpoint's own count or a free one, which it takes with one atomic write. The file's layout is as it was.
+**First fix.** The stub searched from there for the breakpoint's own count or a free one. Counts were never freed, so past 128 breakpoints they were shared again.
 
-**Cost.** One more locked instruction for each count that a lost hit looks at. A running service keeps its old stub until it restarts.
+**Fix.** Each breakpoint gets a count of its own in the process's file when it is first armed, and its triggers point to it. The table and the search are gone. Freeing counts in the table was weighed: it keeps a limit, and races with a thread that is about to add.
 
-**What is left.** Counts are never freed. Once 128 breakpoints, or conditions of one, have overflowed the same process, the next add to an earlier one's count.
+**Cost.** 32 bytes of the file for each breakpoint that a process has ever had. Steps share one count.
 
-**Test.** `TestEachBreakpointHasItsOwnCountOfLostHits` in internal/inject/trap.
+**Tests.** `TestEachBreakpointHasItsOwnCountOfLostHits` and `TestLostHitsAreCountedApartForHundredsOfBreakpoints` in internal/inject/trap.

@@ -1,6 +1,4 @@
-# A capture has no stack if its process ends before a late agent has copied it
-
-Open.
+# A capture had no stack if its process ended before a late agent had copied it
 
 Found when `TestALeavingHostLeavesItsBuilds` failed once, with its daemons stopped at random for up to 700 ms. The hit is listed, and says "the request went on before it was copied".
 
@@ -8,5 +6,10 @@ Found when `TestALeavingHostLeavesItsBuilds` failed once, with its daemons stopp
 
 **Tried.** Making the image without them. `print` then says that a string argument was not captured, so the stub's copy would have to hold more. That was undone.
 
-**Test.** `TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes` in e2e/sharing, as an expected failure. Four tests of where builds are kept ended their member at once, and so could
-meet this. They now wait until its hit is on the host's disk. A reviewer judged that an easing: only the expected failure still ends a member at once.
+**Fix.** The agent gives the stub a list of up to 16 pages of globals: the collector's counters, the header of the call records, the module's data and the hash seeds. A thread that copies itself copies those last,
+so the counters are no older than the objects. If the process has gone, the image is made from that copy and from the executable, which the agent keeps open. It never mixes the two sources: a process that ends half way is read again from the start.
+
+**What such an image lacks.** The allocator's records. A pointer that its function is done with is followed only if no collection has begun since, and is otherwise `not captured`.
+If the agent ends too, the copy goes with the two of them, and the hit says so.
+
+**Test.** `TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes` in e2e/sharing.

@@ -9,3 +9,6 @@ Each breakpoint now counts its hits while the agent is behind. One that has made
 `TestFloodLeavesRoomForAnotherBreakpoint` shows it.
 
 Cost: 512 KB more of `/dev/shm` at the worst, and a few instructions for each hit; not measured. If `/dev/shm` has no room past the reserved 12,288, the first to come still win.
+
+**Its copy.** The quiet hit still had no stack, since the flood had run up the debt and went on overwriting the 16 copies. Now a breakpoint's first four passes behind a flood are copied whatever the debt, and a flood
+copies only into free slots. `TestAFloodLeavesAQuietBreakpointItsCopy` shows it.

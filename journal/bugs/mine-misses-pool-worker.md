@@ -1,6 +1,6 @@
 # `--mine` is silent in a worker that its request did not start
 
-Open, for what is under "What is left". Known from the manual.
+Known from the manual.
 
 **How it showed.** A pool's worker ran the line with the owner's context. The pass was neither a hit nor counted.
 
@@ -14,7 +14,13 @@ the pass is copied and a reader judges it, like any that has no proof yet. Other
 **Tried.** Searching the worker's whole stack for such a context, which needs no variable. It listed the pass, but everyone else's passes took 20 to 40 µs in place of 1, and 330 to 640 µs with ten such breakpoints, on crowded cores.
 A stack also keeps the contexts of finished jobs, so only requests that were still being served could count, and a job that outlived its handler was still missed.
 
-**What is left.** A worker's pass is still missed in silence if the line's function has no such variable, as when the context is a field of the job, or if the context has over 256 parents or one that does not begin with its own.
-So it is with `--trace`, past a line's first 16 copies, and with a condition that leaves the stub no room.
+**The rest.** That left a silent miss if the line's function had no such variable, if the context had over 256 parents or an unusual one, and with `--trace`.
 
-**Test.** `TestMineFiresInAPoolsWorker` and `TestMineStopsInAPoolsWorker` in e2e/finding. `TestMineListsOrTellsOfAWorkersPassWhoseContextIsInAField` and `TestMineListsOrTellsOfAWorkersPassWithADeepContext` are expected failures.
+- `--trace` now follows the context as `--mine` does.
+- In a goroutine that runs no handler, a pass that meets the condition and leads to no request is counted: "N passes had no known owner". It needs no search of the stack. The count includes other people's
+  goroutines that have no context on that line, since nothing tells them from a worker that one request started and that runs another's job.
+- The stub follows more parents than a copy does. It marks a pass that it let by for its context, and if the copy then shows no such request, the pass is [undecided](../undecided.md), not dropped.
+
+Such goroutines now run the condition too, where before they left at the test of the tag.
+
+**Tests.** `TestMineFiresInAPoolsWorker`, `TestMineStopsInAPoolsWorker`, `TestTraceFiresInAPoolsWorker`, `TestMineListsOrTellsOfAWorkersPassWhoseContextIsInAField` and `TestMineListsOrTellsOfAWorkersPassWithADeepContext` in e2e/finding.

@@ -47,9 +47,15 @@ func (a *Armer) fetchRoots(ctx context.Context, m *members.Member) {
 	if m.Local == nil {
 		return
 	}
-	if p, err := m.Copier(); err == nil && !p.HasRoots() {
-		if roots, err := uplink.Call(ctx, a.config.Uplink, hostapi.GetRoots, m.Process); err == nil {
+	p, err := m.Copier()
+	if err != nil {
+		return
+	}
+	if !p.HasRoots() {
+		roots, err := uplink.Call(ctx, a.config.Uplink, hostapi.GetRoots, m.Process)
+		if err == nil {
 			p.SetRoots(roots)
 		}
 	}
+	p.PrepareOwnCopies()
 }

@@ -19,7 +19,11 @@ const (
 )
 
 // A Seat is where a pass's thread waited, one at a time. Its Number is 0 if the thread did not wait.
-type Seat struct{ PID, Number int }
+type Seat struct {
+	PID, Number int
+	// TurnedAway says that the thread would have waited, had the agent not been late. That shows no overlap with another pass.
+	TurnedAway bool
+}
 
 // A passage is how a breakpoint has been passed lately.
 type passage struct {
@@ -31,6 +35,10 @@ type passage struct {
 
 func (p *passage) pass(at Seat, now time.Time) {
 	cost := time.Second
+	if at.TurnedAway {
+		p.spend(cost, now)
+		return
+	}
 	if inTurn := at.Number != 0 && at == p.lastAt; !inTurn && now.Sub(p.last).Abs() <= max(p.lastDelay/2, time.Millisecond/2) {
 		cost *= overlapWeight
 	}

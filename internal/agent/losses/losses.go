@@ -121,6 +121,7 @@ func (l *Table) Overflowed(incarnation, total uint64, breakpoint int) {
 	}
 	if counted := l.counts.ByRing[incarnation][breakpoint]; total > counted {
 		l.counts.ByRing[incarnation][breakpoint] = total
+		l.chargeFault(breakpoint, api.Fault{Reason: api.NotRecorded, Passes: int(total - counted)})
 		l.charge(breakpoint, int(total-counted))
 	}
 }

@@ -164,8 +164,12 @@ func (m *Member) ShowStepEnd(hit trap.Hit, depth, line int) {
 	m.stepped = stepEnd{hit.Seq, depth, line}
 }
 
+// listedFaults is how many passes a member lists for each reason for which it cannot evaluate a condition, such as a nil pointer.
+// It only counts the rest, so that on a hot line they cost no more than a false condition.
+const listedFaults = 100
+
 func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan) trap.Breakpoint {
-	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places), Whole: !plan.AgentTests}
+	breakpoint := trap.Breakpoint{ID: uint32(id), Places: slices.Clone(plan.Places), Whole: !plan.AgentTests, ListedFaults: listedFaults}
 	for i := range breakpoint.Places {
 		breakpoint.Places[i].PC = m.Local.ToProcess(breakpoint.Places[i].PC)
 	}
@@ -197,7 +201,7 @@ func (m *Member) ArmStepEntry() {
 	if pc := m.Traps.StepEntry(); pc != 0 {
 		err = errors.Join(err, m.Traps.Arm(trap.Breakpoint{ID: EntryTrap, Places: []trap.Place{{PC: pc}}, Transient: true}))
 	}
-	if err != nil && !errors.Is(err, trap.ErrExited) && !m.Traps.Outdated() {
+	if err != nil && !errors.Is(err, trap.ErrExited) {
 		slog.Warn("steps will not enter this process", "process", m.Name, "error", err)
 	}
 }

@@ -64,6 +64,7 @@ type Arrival struct {
 	Untested bool // the process could not test all of its condition
 	Selects  bool // the breakpoint is only for some requests; the process has tested just the one that started the goroutine
 	Handles  bool // its goroutine runs that request's handler with no other's context, so the process's test can stand in for a copy
+	Vouched  bool // its process found a wanted request in a context, so a copy that shows none proves nothing
 	Counts   bool // the breakpoint has a hit count
 }
 
@@ -76,6 +77,7 @@ type Pass struct {
 
 	holds        bool
 	handles      bool
+	vouched      bool
 	traced       bool // a copy has been searched for its request
 	numbered     bool
 	captured     bool
@@ -94,7 +96,7 @@ func Arrive(a Arrival) Pass {
 		}
 		return Yes
 	}
-	return Pass{condition: unless(a.Untested), request: unless(a.Selects), count: unless(a.Counts), holds: a.Holds, handles: a.Handles, numbered: !a.Counts}
+	return Pass{condition: unless(a.Untested), request: unless(a.Selects), count: unless(a.Counts), holds: a.Holds, handles: a.Handles, vouched: a.Vouched, numbered: !a.Counts}
 }
 
 // Resume takes up a copy that has waited on a disk for its reader. One that is untested has no number yet.
@@ -162,7 +164,12 @@ func (p *Pass) Problem() string { return cmp.Or(p.noValue, p.unreadable) }
 
 // Traced says whether the request is one that the breakpoint is for. It is Unknown if that rests on a guess at a context.
 func (p *Pass) Traced(own Answer) {
-	if p.traced = true; p.request == Unknown {
+	p.traced = true
+	switch {
+	case p.request != Unknown:
+	case own == No && p.vouched:
+		p.Unreadable("its context is of a request that the breakpoint is for, but its copy does not show that")
+	default:
 		p.request = own
 	}
 }

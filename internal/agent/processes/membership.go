@@ -115,8 +115,6 @@ func (k *Keeper) adoptMembers() error {
 			if m.Traps, err = trap.Adopt(m.PID, k.config.Dir.TrapFile(m.Incarnation)); err != nil {
 				m.Note = "the restarted agent could not take it over: " + err.Error()
 				slog.Warn("cannot adopt a process's breakpoints", "process", m.Name, "error", err)
-			} else if m.Traps.Outdated() {
-				m.Note = trap.ErrOutdated.Error()
 			}
 		}
 		k.openReader(m)

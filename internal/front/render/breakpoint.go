@@ -92,8 +92,11 @@ func Fault(fault api.Fault) string {
 	if fault.Passes == 1 {
 		passes = "1 pass"
 	}
-	if fault.Reason == api.WaitedOnLostDisk || fault.Reason == api.WaitedOnLeavingHost {
+	switch fault.Reason {
+	case api.WaitedOnLostDisk, api.WaitedOnLeavingHost, api.NotRecorded:
 		return fmt.Sprintf("it gave up %s: %s", passes, fault.Reason)
+	case api.NoKnownOwner:
+		return fmt.Sprintf("%s had no known owner: %s", passes, fault.Reason)
 	}
 	return fmt.Sprintf("its condition could not be evaluated on %s: %s", passes, fault.Reason)
 }

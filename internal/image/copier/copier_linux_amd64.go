@@ -20,10 +20,11 @@ import (
 // A Process makes images of one run of one program. It is safe for concurrent use.
 type Process struct {
 	*program
-	learnt *learnt
-	pid    int
-	mem    *target.Local // stays with this run, even if the pid is reused
-	bias   uint64
+	learnt  *learnt
+	pid     int
+	mem     *target.Local // stays with this run, even if the pid is reused
+	bias    uint64
+	remains pages // nil but in the result of afterExit
 
 	arenaTable  atomic.Uint64
 	madeMethods sync.Map // see dynamicTypeOf
@@ -35,12 +36,14 @@ func Open(pid int, local *target.Local) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer exe.Close()
 	p, err := programs.OfFile(exe, readProgram)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, exe.Close())
 	}
 	process := &Process{program: p, learnt: p.share(), pid: pid, mem: local, bias: local.Identity().Entry - p.entry}
+	if !process.learnt.executable.CompareAndSwap(nil, exe) {
+		_ = exe.Close() // it was only read
+	}
 	_, _ = process.layoutOfG() // ahead of the first hit, which tries again
 	return process, nil
 }
@@ -164,7 +167,7 @@ func (p *Process) begin(from source, options Options, sharedPart int) (*copying,
 		c.roots = *roots
 	}
 	c.findHeap()
-	c.records, _ = p.mem.CallRecords(&overlay{&c.data, callBytes, c.callLimit.Reader(p.mem)})
+	c.records, _ = p.mem.CallRecords(&overlay{&c.data, callBytes, c.callLimit.Reader(p.now())})
 	return c, nil
 }
 
@@ -201,6 +204,9 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	own := func(page *[pageSize]byte, addr uint64) bool { return local.Traps.ReadCopy(hit, page, addr) }
 	lasts := func() bool { return own(new([pageSize]byte), thread.Registers.G()&^(pageSize-1)) }
 	m, err := p.copyThread(thread.Copied(), own, options, lasts)
+	if local.Exited() { // asked afterwards, since it may have ended half way
+		m, err = p.afterExit(own).copyThread(thread.Copied(), own, options, lasts)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -68,7 +68,7 @@ func (c *copying) addEvidence(frozen bool) bool {
 	if len(doubted) > 0 && !c.keepGlobals(c.roots.Collector...) {
 		return false
 	}
-	return c.keepGlobals(image.Range{Addr: c.phase, Size: 4}, image.Range{Addr: c.cycles, Size: 4})
+	return c.keepGlobals(c.countsOfCollector()...)
 }
 
 // needsRecords reports whether the allocator could vouch for more of a stack than its stamps do.
@@ -84,7 +84,7 @@ func (c *copying) needsRecords(s *stack, begun uint32) bool {
 
 // keepNow puts a range in the image as it is now, and returns it, or nil if it cannot be read.
 func (c *copying) keepNow(addr, size uint64) []byte {
-	if !c.data.refresh(image.Range{Addr: addr, Size: size}, c.mem) {
+	if !c.data.refresh(image.Range{Addr: addr, Size: size}, c.now()) {
 		return nil
 	}
 	return c.keep(addr, size)

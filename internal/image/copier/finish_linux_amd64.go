@@ -115,8 +115,7 @@ func (c *copying) addGlobal(global image.Global) {
 // assemble fills an image's memory with the ranges that were kept.
 func (c *copying) assemble(m *image.Image) error {
 	// These never change, so a thread's own copy can do without them.
-	c.keepGlobals(image.Range{Addr: c.module, Size: moduleBytes},
-		image.Range{Addr: c.seeds.UsesAES, Size: 1}, image.Range{Addr: c.seeds.Schedule, Size: 128}, image.Range{Addr: c.seeds.Fallback, Size: 32})
+	c.keepGlobals(c.fixedGlobals()...)
 	c.keepGlobals(c.roots.Globals...)
 	if !c.addEvidence(!m.Running) {
 		return ErrMoved

@@ -30,6 +30,10 @@ type source func(buf []byte, addrs []uint64, missing func(addr uint64))
 
 // readLive is the source for a running process.
 func (p *Process) readLive(buf []byte, addrs []uint64, missing func(uint64)) {
+	if p.remains != nil {
+		p.remains.read(buf, addrs, missing)
+		return
+	}
 	blockSize := len(buf) / len(addrs)
 	var ranges [maxRanges]unix.RemoteIovec
 	for len(addrs) > 0 {

@@ -5,6 +5,7 @@ import (
 	"debug/elf"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -21,10 +22,11 @@ import (
 // A program says where one build keeps the runtime's tables. Its addresses are the
 // file's: a process adds its load bias.
 type program struct {
-	entry    uint64
-	loaded   image.Range   // all of the executable
-	constant []image.Range // what a reader can take from the file
-	own      []string      // the paths of the modules that are the program's own
+	entry      uint64
+	loaded     image.Range      // all of the executable
+	constant   []image.Range    // what a reader can take from the file
+	unwritable []elf.ProgHeader // the segments that are not even relocated
+	own        []string         // the paths of the modules that are the program's own
 
 	text, functions, funcData uint64
 	types, typesEnd, module   uint64
@@ -42,6 +44,8 @@ type program struct {
 
 // learnt is what has been decoded from a build's tables. It lasts while a process runs the build.
 type learnt struct {
+	// executable can be read after its processes have ended. The collector closes it.
+	executable atomic.Pointer[os.File]
 	roots      atomic.Pointer[image.Roots]
 	frames     sync.Map // of *frameShape, by address
 	shapes     sync.Map // of *shape, by the address of the type
@@ -79,7 +83,11 @@ func readProgram(exe io.ReaderAt) (*program, error) {
 		if segment.Type == elf.PT_LOAD {
 			loads = append(loads, r)
 		}
-		if segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_W == 0 || segment.Type == elf.PT_GNU_RELRO {
+		isUnwritable := segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_W == 0
+		if isUnwritable {
+			p.unwritable = append(p.unwritable, segment.ProgHeader)
+		}
+		if isUnwritable || segment.Type == elf.PT_GNU_RELRO {
 			p.constant = append(p.constant, r)
 		}
 	}
@@ -141,12 +149,22 @@ func (p *program) findTables(file *elf.File) error {
 	return nil
 }
 
+// fixedGlobals never change once a program has started.
+func (p *program) fixedGlobals() []image.Range {
+	return []image.Range{{Addr: p.module, Size: moduleBytes}, {Addr: p.seeds.UsesAES, Size: 1}, {Addr: p.seeds.Schedule, Size: 128}, {Addr: p.seeds.Fallback, Size: 32}}
+}
+
+// countsOfCollector say how many collections have begun, and whether one is under way.
+func (p *program) countsOfCollector() []image.Range {
+	return []image.Range{{Addr: p.phase, Size: 4}, {Addr: p.cycles, Size: 4}}
+}
+
 // layoutOfG reads a process that has been relocated.
 func (p *Process) layoutOfG() (*goruntime.G, error) {
 	if g := p.goroutines.Load(); g != nil {
 		return g, nil
 	}
-	g, err := goruntime.ReadG(p.mem, p.gAllocator.Addr+p.bias, p.gAllocator.End()+p.bias, p.types+p.bias)
+	g, err := goruntime.ReadG(p.now(), p.gAllocator.Addr+p.bias, p.gAllocator.End()+p.bias, p.types+p.bias)
 	if err != nil {
 		return nil, err
 	}

@@ -201,7 +201,7 @@ func (c *copying) dynamicTypeOf(word uint64) (d dynamicType) {
 		return found.(dynamicType)
 	}
 	var head [2 * wordSize]byte
-	if _, err := c.limit.Reader(c.mem).ReadAt(head[:], int64(word)); err != nil {
+	if _, err := c.limit.Reader(c.now()).ReadAt(head[:], int64(word)); err != nil {
 		return d
 	}
 	if inter, typ := wordOf(head[:], 0), wordOf(head[:], goruntime.ItabType); c.isType(inter) && c.kindOf(inter) == reflect.Interface && c.isType(typ) {

@@ -85,8 +85,6 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 		return fmt.Errorf("breakpoint %d has a bad mode", b.ID)
 	case b.Edition >= Editions, b.ID >= EditedIDs && (b.Edition > 0 || b.ID < Editions*EditedIDs):
 		return fmt.Errorf("a breakpoint's number must be under %d", EditedIDs)
-	case p.header.outdated:
-		return ErrOutdated
 	case !p.alive():
 		return ErrExited
 	case p.isSandboxed():
@@ -112,6 +110,10 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 		b.HoldsReply = p.locateHolds(exe)
 	}
 	filter, err := b.filter(exe)
+	if err != nil {
+		return err
+	}
+	loss, err := p.lossOf(b)
 	if err != nil {
 		return err
 	}
@@ -143,12 +145,13 @@ func (p *Process) prepare(b Breakpoint, triggers map[*site]uint32) error {
 			return err
 		}
 		triggers[site] = at
-		p.describe(p.triggerAt(at), b)
+		p.describe(p.triggerAt(at), b, loss)
 	}
 	return nil
 }
 
-func (p *Process) describe(t *trigger, b Breakpoint) {
+func (p *Process) describe(t *trigger, b Breakpoint, loss uint32) {
+	t.loss, t.listedFaults = loss, b.ListedFaults
 	t.id, t.mode, t.holdsReply = joinEdition(b.ID, b.Edition), uint8(b.Mode), b.HoldsReply
 	if t.waits = 1; b.Patient {
 		t.waits = math.MaxUint8

@@ -1,16 +1,36 @@
 // Part of the stub. The agent has not come, so leave it a copy of the thread, at
-// R15. The oldest copy gives way. R14 is the part of the work that a fault skips:
+// R15. R14 is the part of the work that a fault skips:
 #define TAKING    0
 #define REGISTERS 1
 #define HOLDING   2
 #define COPYING   3
+#define GLOBALS   4
 
 #define COPY(from, to, bytes) MOVQ from, SI; LEAQ to, DI; MOVL $(bytes), CX; REP; MOVSB
 
-	MOVL  $1, AX
-	LOCK; XADDL AX, header_copiesMade(R12)
-	ANDL  $(const_copySlots-1), AX
-	IMULQ $threadCopy__size, AX
+	// Take the first free slot from the oldest on, as DX. With none free, the oldest may give way.
+	MOVL  $1, DX
+	LOCK; XADDL DX, header_copiesMade(R12)
+	MOVL  frame_parkName(BP), SI
+	MOVL  $const_copySlots, CX
+
+takeSlot:
+	ANDL  $(const_copySlots-1), DX
+	XORL  AX, AX
+	LOCK; CMPXCHGL SI, header_unread(R12)(DX*4)
+	JEQ   tookSlot
+	INCL  DX
+	DECL  CX
+	JNZ   takeSlot
+	CMPB  frame_keepsCopies(BP), $0
+	JNE   copied
+	ANDL  $(const_copySlots-1), DX
+	MOVL  SI, header_unread(R12)(DX*4)
+
+tookSlot:
+	LEAQ  header_unread(R12)(DX*4), AX
+	MOVQ  AX, frame_copySlot(BP)
+	IMUL3Q $threadCopy__size, DX, AX
 	MOVQ  header_scratch(R12), R15
 	LEAQ  scratch_copies(R15)(AX*1), R15
 	MOVB  $1, frame_copying(BP)
@@ -85,7 +105,7 @@ nextRange:
 
 nextObject:
 	CMPQ CX, frame_queued(BP)
-	JCC  publishCopy
+	JCC  copyGlobals
 	MOVQ frame_matches(BP)(CX*8), R8
 	LEAQ const_copyObjectBytes(R8), R9
 	LEAQ const_scanObjectBytes(R8), R10
@@ -109,8 +129,8 @@ findPage:
 	JMP  nextPage
 
 addPage:
-	CMPQ  DX, $const_copyPages
-	JEQ   publishCopy
+	CMPQ  DX, $const_copyObjectPages
+	JEQ   copyGlobals
 	IMUL3Q $const_pageBytes, DX, AX
 	COPY(R11, threadCopy_pages(R15)(AX*1), const_pageBytes)
 	MOVQ  R11, copyHead_addrs(R15)(DX*8)
@@ -149,7 +169,29 @@ findObject:
 	INCQ frame_queued(BP)
 	JMP  scan
 
+copyGlobals:
+	// These come last, since they have the collector's counters, which must be no older than the objects.
+	MOVL $GLOBALS, R14
+	MOVQ $0, frame_scanned(BP)
+
+nextGlobal:
+	MOVQ  frame_scanned(BP), CX
+	CMPQ  CX, $const_copyGlobalPages
+	JEQ   publishCopy
+	INCQ  frame_scanned(BP)
+	MOVQ  header_globalPages(R12)(CX*8), R11
+	TESTQ R11, R11
+	JZ    publishCopy
+	MOVQ  copyHead_count(R15), DX
+	IMUL3Q $const_pageBytes, DX, AX
+	COPY(R11, threadCopy_pages(R15)(AX*1), const_pageBytes)
+	MOVQ  R11, copyHead_addrs(R15)(DX*8)
+	INCQ  copyHead_count(R15)
+	JMP   nextGlobal
+
 copyFaulted:
+	CMPL R14, $GLOBALS
+	JEQ  nextGlobal
 	CMPL R14, $COPYING
 	JEQ  nextRange
 	CMPL R14, $HOLDING

@@ -25,14 +25,43 @@ func (p *Process) isCopyOf(hit Hit, at uintptr) bool {
 
 // copyOf reads the head of a hit's copy, and returns where that is.
 func (p *Process) copyOf(hit Hit, head *copyHead) (at uintptr, found bool) {
-	made := p.header.copiesMade.Load()
-	for age := range min(made, copySlots) {
-		at := uintptr((made-1-age)%copySlots) * unsafe.Sizeof(threadCopy{})
+	first := max(p.unreadSlot(hit), 0) // one that has been released may still be there
+	for i := range copySlots {
+		at := uintptr((first+i)%copySlots) * unsafe.Sizeof(threadCopy{})
 		if p.isCopyOf(hit, at) {
 			return at, p.readScratch(bytesOf(head), at)
 		}
 	}
 	return 0, false
+}
+
+// unreadSlot returns the slot that is kept for a hit's copy, or -1.
+func (p *Process) unreadSlot(hit Hit) int {
+	for i := range p.header.unread {
+		if hit.Park != 0 && p.header.unread[i].Load() == hit.Park {
+			return i
+		}
+	}
+	return -1
+}
+
+// freeCopy lets another thread take the slot of a hit's copy. It must follow the end of the hit's park.
+func (p *Process) freeCopy(hit Hit) {
+	if slot := p.unreadSlot(hit); slot >= 0 {
+		p.header.unread[slot].CompareAndSwap(hit.Park, 0)
+	}
+}
+
+// CopyGlobals makes each later copy of a thread include the pages at some addresses, so that the copy can
+// be read after the process has ended. They are copied last and in this order. Any past the 16th are left out.
+func (p *Process) CopyGlobals(pages []uint64) {
+	if !p.use() {
+		return
+	}
+	defer p.done()
+	for i, addr := range pages[:min(len(pages), copyGlobalPages)] {
+		p.header.globalPages[i].Store(addr)
+	}
 }
 
 func (p *Process) copiedThread(hit Hit) (Thread, error) {
@@ -47,7 +76,7 @@ func (p *Process) copiedThread(hit Hit) (Thread, error) {
 
 // ReadCopy reads the page at an address as it was at a hit, and reports whether
 // the thread's copy has that page. A copy has the g, the top of the stack, and
-// what is fewest pointers away from them. It lasts until 16 more have been made.
+// what is fewest pointers away from them. It lasts until its hit is released, or 16 others wait to be read.
 func (p *Process) ReadCopy(hit Hit, page *[pageBytes]byte, addr uint64) bool {
 	if !p.use() {
 		return false

@@ -14,9 +14,12 @@ import (
 
 // A filter stands for a breakpoint's Owner, Trace and G.
 type filter struct {
-	test *cond.Expr // may be nil
-	// inWorker, if not nil, makes a test that also lets by a goroutine that runs no handler, if a context is of the Owner's request.
-	inWorker func(context *cond.Expr) *cond.Expr
+	isG   *cond.Expr // may be nil
+	isOwn *cond.Expr // tests the request that started the goroutine; nil if the breakpoint is for every request
+	// marks, runsHandler and isWanted go with isOwn. IsWanted tests a *abi.LullInbound, which may be nil.
+	marks       Marks
+	runsHandler *cond.Expr
+	isWanted    func(request *cond.Expr) *cond.Expr
 	// verdicts are forms of the value of a pass that is a hit. The later ones are smaller, and prove less.
 	verdicts []*cond.Expr
 }
@@ -26,12 +29,11 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 	if b.Whole {
 		marks = Met
 	}
-	var isG, isOwn *cond.Expr
 	if b.G != 0 {
-		isG = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
+		f.isG = cond.Equal(cond.Reg(cond.G), cond.Const(b.G))
 	}
 	if b.Owner == 0 && b.Trace.IsZero() {
-		return filter{test: isG, verdicts: []*cond.Expr{marked(marks)}}, nil
+		return filter{isG: f.isG, verdicts: []*cond.Expr{marked(marks)}}, nil
 	}
 	program, woven, err := locateRecords(exe)
 	if err != nil {
@@ -39,18 +41,20 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 	}
 	if b.Owner != 0 {
 		tag := cond.Load(cond.Offset(cond.Reg(cond.G), int64(woven.TagOffset)), 4)
-		isOwn = cond.Equal(tag, cond.Const(uint64(b.Owner)))
+		f.isOwn = cond.Equal(tag, cond.Const(uint64(b.Owner)))
 	}
 	if !b.Trace.IsZero() {
-		isOwn = both(isOwn, hasTrace(servedBy(woven, cond.Reg(cond.G)), b.Trace))
+		f.isOwn = both(f.isOwn, hasTrace(servedBy(woven, cond.Reg(cond.G)), b.Trace))
 	}
-	f.test = both(isG, isOwn)
-	if b.Owner != 0 && b.Trace.IsZero() {
-		f.inWorker = func(context *cond.Expr) *cond.Expr {
-			tagged := cond.Let(requestIn(context), func(request *cond.Expr) *cond.Expr { return hasTag(request, b.Owner) })
-			hasOwn := cond.Try(tagged, cond.Const(0)) // what cannot be read is no request's context
-			return both(isG, cond.Or(isOwn, cond.And(cond.Not(runsHandler(woven)), hasOwn)))
+	f.marks, f.runsHandler = marks, runsHandler(woven)
+	f.isWanted = func(request *cond.Expr) (test *cond.Expr) {
+		if b.Owner != 0 {
+			test = hasTag(request, b.Owner)
 		}
+		if !b.Trace.IsZero() {
+			test = both(test, hasTrace(request, b.Trace))
+		}
+		return test
 	}
 	searched := cond.If(mayBeDisputed(program, woven), marked(marks|Doubted), marked(marks|InHandler))
 	for _, inHandler := range []*cond.Expr{searched, marked(marks | Doubted)} {
@@ -61,18 +65,39 @@ func (b Breakpoint) filter(exe io.ReaderAt) (f filter, _ error) {
 
 // compile returns the code for a place, with the first form of the filter that fits.
 func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err error) {
-	tests := []*cond.Expr{f.test}
-	if f.inWorker != nil && place.Context != nil {
-		tests = []*cond.Expr{f.inWorker(place.Context), f.test}
+	contexts := []*cond.Expr{nil}
+	if f.isOwn != nil && place.Context != nil {
+		contexts = []*cond.Expr{place.Context, nil}
 	}
 	for _, verdict := range f.verdicts {
-		for _, test := range tests {
-			if code, err = cond.Compile(onlyIf(both(test, place.Condition), verdict), bias, p.pluginBiases()...); !errors.Is(err, cond.ErrTooComplex) {
+		for _, context := range contexts {
+			code, err = cond.Compile(f.around(place.Condition, context, verdict), bias, p.pluginBiases()...)
+			if !errors.Is(err, cond.ErrTooComplex) {
 				return code, err
 			}
 		}
 	}
 	return code, err
+}
+
+// around returns the whole test of a pass. The condition and the context may be nil.
+//
+// A goroutine that runs no handler may be a pool's worker, with any request's job. The line's context says whose that is.
+// If it does not, a pass that meets the condition fails with cond.NoOwner, so that it is counted and not missed in silence.
+func (f filter) around(condition, context, verdict *cond.Expr) *cond.Expr {
+	if f.isOwn == nil {
+		return onlyIf(both(f.isG, condition), verdict)
+	}
+	mayBeWanted, inWorker := cond.Not(f.runsHandler), cond.Fail(cond.NoOwner)
+	if context != nil {
+		inContext := func(test func(request *cond.Expr) *cond.Expr, unreadable uint64) *cond.Expr {
+			return cond.Try(cond.Let(requestIn(context), test), cond.Const(unreadable))
+		}
+		isNoneOrWanted := func(request *cond.Expr) *cond.Expr { return cond.Or(cond.Not(request), f.isWanted(request)) }
+		mayBeWanted = cond.And(mayBeWanted, inContext(isNoneOrWanted, 1))
+		inWorker = cond.Require(inContext(f.isWanted, 0), cond.NoOwner, marked(f.marks|InContext))
+	}
+	return onlyIf(both(f.isG, both(cond.Or(f.isOwn, mayBeWanted), condition)), cond.If(f.isOwn, verdict, inWorker))
 }
 
 func marked(marks Marks) *cond.Expr { return cond.Const(uint64(marks)<<marksAt | 1) }

@@ -1,5 +1,7 @@
 package trap
 
+import "lull.example/lull/internal/inject/trap/cond"
+
 // Head returns the newest sequence number. There are new hits only if it is past
 // the last one seen, so this is all that a scan needs. It is a single load from
 // the process's file.
@@ -25,7 +27,7 @@ func (p *Process) Hits(after uint64) []Hit {
 	for seq := after + 1; seq <= head; seq++ {
 		e := p.entry(seq)
 		if e == nil {
-			if p.alive() && !p.header.outdated {
+			if p.alive() {
 				break
 			}
 			if e = p.entry(seq); e == nil {
@@ -34,6 +36,9 @@ func (p *Process) Hits(after uint64) []Hit {
 		}
 		pass := e.pass.Load()
 		hit := Hit{Seq: seq, Real: e.real, Outcome: Outcome(e.site & outcomeMask), Park: e.park, Pass: pass & numberMask, Marks: Marks(pass >> marksAt)}
+		if hit.Marks&Faulted != 0 {
+			hit.Fault, hit.Pass = cond.Fault(hit.Pass), 0
+		}
 		hit.Breakpoint, hit.Edition = splitEdition(e.id)
 		if s := inHeap[site](p.mapping, e.site&^outcomeMask); s != nil {
 			hit.PC = s.pc
@@ -76,30 +81,4 @@ func (p *Process) Ack(seq uint64) {
 	}
 	p.freePages(before, acked)
 	p.header.acked.Store(acked)
-}
-
-// Lost returns how many hits found no room in the ring. They had no number, and
-// did not park.
-func (p *Process) Lost() uint64 {
-	if !p.use() {
-		return 0
-	}
-	defer p.done()
-	return p.header.lost.Load()
-}
-
-// LostBy is Lost for each breakpoint. Once 128 have lost hits in a process, the next share their counts.
-func (p *Process) LostBy() map[uint32]uint64 {
-	if !p.use() {
-		return nil
-	}
-	defer p.done()
-	lost := map[uint32]uint64{}
-	for i := range p.header.lostBy {
-		if l := &p.header.lostBy[i]; l.count.Load() > 0 {
-			id, _ := splitEdition(l.id.Load())
-			lost[id] += uint64(l.count.Load())
-		}
-	}
-	return lost
 }

@@ -111,7 +111,7 @@ const (
 	restorerAt  = 48
 	goHandlerAt = 64 // the start of runtime.sigtramp, which the jump to the entry overwrites
 	detoursAt   = 128
-	guardAt     = 512 // an agent finds the mapping by it, also in a process of the last release
+	guardAt     = 512 // an agent finds the mapping by it
 	keptAt      = 1536
 	stubAt      = keptAt + keptBytes
 )

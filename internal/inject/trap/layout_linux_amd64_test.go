@@ -25,7 +25,7 @@ func describeLayout(w io.Writer, t reflect.Type) {
 
 // A running service keeps its stub, so an agent must be able to tell one that it does not understand.
 func TestMagicMovesWithTheLayout(t *testing.T) {
-	layouts := map[uint64]string{0x3470_6172_746c_6c6c: "ee53d42894924637"}
+	layouts := map[uint64]string{0x3570_6172_746c_6c6c: "ce31d5814a337b27"}
 	sum := sha256.New()
 	describeLayout(sum, reflect.TypeFor[struct {
 		sharedFile
@@ -37,7 +37,7 @@ func TestMagicMovesWithTheLayout(t *testing.T) {
 	}]())
 	fmt.Fprintln(sum, uint64(hashFactor), slotBytes, Forked, Record, opNext, opHash, opLet, opLoad)
 	if got := fmt.Sprintf("%x", sum.Sum(nil)[:8]); layouts[fileMagic] != got {
-		t.Errorf("the layout is now %s: give it a new fileMagic, and make convert read the last release's", got)
+		t.Errorf("the layout is now %s: give it a new fileMagic, and tell users in the changelog to clear their breakpoints before they upgrade", got)
 	}
 	if stub, guard := len(machineCode(stubStart())), len(machineCode(guardStart())); stubAt+stub > slotsAt || guardAt+guard > keptAt {
 		t.Errorf("the stub's %d bytes or the guard's %d do not fit", stub, guard)

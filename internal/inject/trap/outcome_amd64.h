@@ -68,8 +68,8 @@ flooding:
 	ADDQ   R15, AX
 	CMPQ   AX, $(const_largestWindow*match__size)
 	JCS    heavy
-	MOVL   trigger_id(R14), DI
-	LOSE(R12, DI, probeFlood, addFlood, countedFlood)
+	MOVL   trigger_loss(R14), DI
+	LOSE(R12, DI)
 	JMP    nextTrigger
 
 heavy:
@@ -90,20 +90,45 @@ chooseOutcome:
 	MOVL $const_Recorded, DI
 	CMPB trigger_mode(R14), $const_Record
 	JEQ  matched
+	TESTB $const_faultedMark, MATCH_MARKS
+	JNZ  matched
 	CMPB trigger_mode(R14), $const_Stop
 	JNE  noHold
 	CMPQ SI, frame_holdUntil(BP)
 	JGE  noHold
 	MOVL $const_Held, DI
 	MOVB $1, frame_holds(BP)
+	MOVB $0, frame_keepsCopies(BP)
 	JMP  parks
 
 noHold:
-	MOVL   $const_Overloaded, DI
-	IMUL3Q $const_copyDebtLimits, header_parkLimit(R12), AX
-	ADDQ   SI, AX
-	CMPQ   AX, header_debtEnd(R12)
-	JLT    matched
+	// A copy may push out an unread one if its breakpoint is quiet behind a flood, or if it is no flood and the debt is small.
+	MOVBLZX trigger_backlog(R14), AX
+	CMPL    AX, $const_lightBacklog
+	JHI     needsFreeSlot
+	DECL    AX
+	CMPL    AX, $const_quietBacklog
+	JCS     mayPushOut
+	IMUL3Q  $const_copyDebtLimits, header_parkLimit(R12), AX
+	ADDQ    SI, AX
+	CMPQ    AX, header_debtEnd(R12)
+	JGE     mayPushOut
+
+needsFreeSlot:
+	MOVL $const_copySlots, CX
+
+findFreeSlot:
+	CMPL (header_unread-4)(R12)(CX*4), $0
+	JEQ  mayCopy
+	DECL CX
+	JNZ  findFreeSlot
+	MOVL $const_Overloaded, DI
+	JMP  matched
+
+mayPushOut:
+	MOVB $0, frame_keepsCopies(BP)
+
+mayCopy:
 	MOVL   $const_RateLimited, DI
 	CMPQ   SI, trigger_postponed(R14)
 	JLT    matched
@@ -124,6 +149,7 @@ parks:
 matched:
 	MOVL trigger_id(R14), AX
 	MOVL AX, (frame_matches+match_id)(BP)(R15*1)
+	ORL  trigger_loss(R14), DI
 	MOVL DI, (frame_matches+match_outcome)(BP)(R15*1)
 	ADDL $match__size, R15
 	CMPL R15, $(const_MaxSharers*match__size)

@@ -92,6 +92,7 @@ func (p *Process) Release(hit Hit) bool {
 	defer p.releasing.Unlock()
 	slot := p.parkOf(hit)
 	if slot == nil {
+		p.freeCopy(hit)
 		return false
 	}
 	r := p.released[hit.Park%parkSlots]
@@ -105,6 +106,7 @@ func (p *Process) Release(hit Hit) bool {
 	if len(r.seqs) < int(slot.sharers.Load()) {
 		return slot.state.Load() == hit.Park
 	}
+	defer p.freeCopy(hit)
 	return slot.end(hit.Park)
 }
 
@@ -183,10 +185,11 @@ func (p *Process) Thread(hit Hit) (Thread, error) {
 	if errors.Is(err, ErrNotParked) {
 		t, err = p.copiedThread(hit)
 	}
-	if err == nil {
-		t.ID, err = p.hostThread(t.ID)
+	if err != nil {
+		return t, err
 	}
-	return t, err
+	t.ID, _ = p.hostThread(t.ID) // a copy outlasts its thread
+	return t, nil
 }
 
 func (p *Process) parkedThread(hit Hit) (Thread, error) {

@@ -43,7 +43,8 @@ type Process struct {
 	heap         allocator
 	trappedPage  map[uint64][]*site // each page's sites
 	plugins      []*codeReader
-	lastFunction *function // steps arm one function again and again
+	losses       map[uint32]uint32 // see lossOf
+	lastFunction *function         // steps arm one function again and again
 
 	releasing sync.Mutex
 	released  map[uint32]releases // by park slot
@@ -64,9 +65,6 @@ func newProcess(pid int, m *mapping) *Process {
 // Adopt takes over the file that an earlier agent made for a process, with its
 // breakpoints and hits. The process may have exited: its hits can still be read.
 func Adopt(pid int, path string) (*Process, error) {
-	if err := convert(pid, path); err != nil {
-		return nil, err
-	}
 	m, err := openFile(path)
 	if err != nil {
 		return nil, err
@@ -144,16 +142,6 @@ func (p *Process) OwnTrap() uint64 {
 	return p.header.ownTrap
 }
 
-// Outdated reports whether the last release of lull started the process. Adopt has
-// then taken out its traps. Its hits can be read, and Arm fails with ErrOutdated.
-func (p *Process) Outdated() bool {
-	if !p.use() {
-		return false
-	}
-	defer p.done()
-	return p.header.outdated
-}
-
 // Armed returns the IDs of the armed breakpoints, in order.
 func (p *Process) Armed() []uint32 {
 	p.arming.Lock()
@@ -225,7 +213,7 @@ func (p *Process) Unpatch(addr uint64, code []byte) {
 	defer p.arming.Unlock()
 	for page := addr / pageBytes; page <= (addr+uint64(len(code)))/pageBytes; page++ {
 		for _, s := range p.trappedPage[page] {
-			if s.pc-addr < uint64(len(code)) {
+			if s.pc-addr < uint64(len(code)) && code[s.pc-addr] == int3 {
 				code[s.pc-addr] = s.original[0]
 			}
 		}

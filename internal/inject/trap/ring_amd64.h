@@ -65,6 +65,7 @@ record:
 	MOVL match_id(R8), AX
 	MOVL AX, entry_id(DX)
 	MOVL match_outcome(R8), DI
+	ANDL $const_outcomeMask, DI
 	XORL AX, AX
 	MOVL $(1<<const_Held|1<<const_Parked|1<<const_Copied), CX
 	BTL  DI, CX

@@ -16,13 +16,22 @@ const nop = 0x90
 
 // siteFor returns the site that traps an address, which it makes if need be.
 func (p *Process) siteFor(program *codeReader, pc uint64) (s *site, err error) {
-	if s = p.siteAsked[pc]; s != nil { // a step asks for the same ones again and again
-		return s, nil
-	}
-	if s, err = p.findSite(program, pc); err == nil {
+	if s = p.siteAsked[pc]; s == nil { // a step asks for the same ones again and again
+		s, err = p.findSite(program, pc)
+		if err != nil {
+			return nil, err
+		}
 		p.siteAsked[pc] = s
 	}
-	return s, err
+	intact, err := p.isIntact(s)
+	if err != nil || intact {
+		return s, err
+	}
+	f, err := program.functionAt(pc)
+	if err != nil {
+		return nil, err
+	}
+	return nil, f.refuse(s.pc, changedReason)
 }
 
 func (p *Process) findSite(program *codeReader, pc uint64) (*site, error) {
@@ -49,6 +58,9 @@ func (p *Process) findSite(program *codeReader, pc uint64) (*site, error) {
 	if pc == p.header.ownTrap {
 		code = []byte{nop}
 	}
+	if pc != p.header.ownTrap && p.hasForeignTrap(pc, code) {
+		return nil, f.refuse(pc, "another tool, such as a uprobe, has a trap there")
+	}
 	slot, err := reloc.Relocate(code, pc, slotAt)
 	if err != nil {
 		return nil, f.refuse(pc, err.Error())
@@ -63,6 +75,7 @@ func (p *Process) findSite(program *codeReader, pc uint64) (*site, error) {
 	s := inHeap[site](p.mapping, at)
 	s.pc, s.slot = pc, slotAt
 	copy(s.original[:], code)
+	s.noteCodeBefore(f, program)
 	p.enter(p.index(p.header.index.Load()), s)
 	p.remember(s)
 	return s, nil
@@ -110,8 +123,13 @@ func (p *Process) growIndex() error {
 	return nil
 }
 
-// syncTrap leaves a trap at a site if it has triggers, and none if not.
+// syncTrap leaves a trap at a site if it has triggers, and none if not. It leaves code that the program has changed as it is.
+// If the program later puts back bytes that it saved, with a trap among them, the site is still there to handle that trap.
 func (p *Process) syncTrap(s *site) error {
+	intact, err := p.isIntact(s)
+	if err != nil || !intact {
+		return err
+	}
 	first := s.original[0]
 	if s.triggers.Load() != 0 {
 		first = int3

@@ -31,30 +31,13 @@
 #define UNHELD_WAITS 25
 
 #define IF_FORBIDDEN(call, label) TESTB $(1<<(call&7)), (call>>3)(CX); JNZ label
-// LOSE counts a lost hit of a breakpoint, in the first count from its id on that is its own or
-// free. With none, it takes the first. It destroys AX, CX, R10 and R11, and needs three new labels.
-#define LOSE(file, id, probe, add, counted) \
-	MOVL  id, R11                                     \
-	BTSQ  $32, R11                                    \
-	MOVL  $const_lossSlots, R10                       \
-	MOVL  id, CX                                      \
-	ANDL  $(const_lossSlots-1), CX                    \
-probe:                                                \
-	XORL  AX, AX                                      \
-	LOCK; CMPXCHGQ R11, header_lostBy(file)(CX*8)     \
-	JEQ   counted                                     \
-	CMPL  AX, id                                      \
-	JEQ   add                                         \
-	INCL  CX                                          \
-	ANDL  $(const_lossSlots-1), CX                    \
-	DECL  R10                                         \
-	JNZ   probe                                       \
-add:                                                  \
-	LOCK; INCL (header_lostBy+loss_count)(file)(CX*8) \
-counted:                                              \
-	LOCK; INCQ header_lost(file)
+
+// LOSE counts a lost hit in the loss at an offset in the file.
+#define LOSE(file, at) LOCK; INCQ loss_count(file)(at*1); LOCK; INCQ header_lost(file)
 
 #define CLOCK(entry) MOVQ entry(R12), AX; CALL AX
+
+#define MATCH_MARKS (frame_matches+match_pass+const_marksAt/8)(BP)(R15*1)
 
 #define CONTEXT_R14 (const_contextRegisters+6*8)
 #define CONTEXT_SP  (const_contextRegisters+15*8)
@@ -193,6 +176,8 @@ enter:
 	MOVB R15, frame_holds(BP)
 	MOVB R15, frame_waits(BP)
 	MOVB R15, frame_heavy(BP)
+	MOVB $1, frame_keepsCopies(BP)
+	MOVQ R15, frame_copySlot(BP)
 	MOVB R15, frame_holdsReply(BP)
 	MOVB R15, frame_copying(BP)
 
@@ -223,8 +208,18 @@ faulted:
 	JMP   overflow // the file system has no room for more of the ring
 
 noValue:
-	LOCK; INCQ trigger_faults(R14)(CX*8)
-	JMP nextTrigger
+	// Count the fault in CX, and list its first few passes.
+	MOVL    $1, AX
+	LOCK; XADDQ AX, trigger_faults(R14)(CX*8)
+	CMPQ    CX, $const_firstUnlistedFault
+	JCC     nextTrigger
+	MOVBLZX trigger_listedFaults(R14), DX
+	CMPQ    AX, DX
+	JCC     nextTrigger
+	MOVQ    CX, (frame_matches+match_pass)(BP)(R15*1)
+	MOVB    $const_faultedMark, MATCH_MARKS
+	XORL    R10, R10
+	JMP     hit
 
 #include "outcome_amd64.h"
 
@@ -357,8 +352,9 @@ copied:
 	JMP     unpark
 
 overflow:
-	MOVL (frame_matches-match__size+match_id)(BP)(R15*1), DI
-	LOSE(R12, DI, probeOverflow, addOverflow, countedOverflow)
+	MOVL (frame_matches-match__size+match_outcome)(BP)(R15*1), DI
+	ANDL $~const_outcomeMask, DI
+	LOSE(R12, DI)
 	SUBL $match__size, R15
 	JNZ  overflow
 	CMPL frame_parkName(BP), $0
@@ -368,6 +364,16 @@ unpark:
 	XORL  AX, AX
 	XCHGL AX, park_state(R13)
 	MOVL  $0, park_taken(R13)
+
+	// If the agent ended the park while the thread was being copied, it may have looked for the copy too soon to free its slot.
+	MOVQ  frame_copySlot(BP), SI
+	TESTQ SI, SI
+	JZ    resume
+	TESTL AX, AX
+	JNZ   resume
+	MOVL  frame_parkName(BP), AX
+	XORL  CX, CX
+	LOCK; CMPXCHGL CX, (SI)
 	JMP   resume
 
 ringAndResume:
@@ -394,15 +400,13 @@ resume:
 	RET
 
 sandboxed:
-	MOVQ AX, R9
 	MOVL site_triggers(R8)(AX*1), SI
 
 loseTrigger:
 	TESTL SI, SI
 	JZ    goOn
-	MOVL  trigger_id(R8)(SI*1), DI
-	LOSE(R8, DI, probeSandboxed, addSandboxed, countedSandboxed)
-	MOVQ  R9, AX
+	MOVL  trigger_loss(R8)(SI*1), DI
+	LOSE(R8, DI)
 	MOVL  trigger_next(R8)(SI*1), SI
 	JMP   loseTrigger
 

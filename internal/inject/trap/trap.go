@@ -32,7 +32,6 @@ var (
 var (
 	ErrExited    = errors.New("the process has exited")
 	ErrSandboxed = errors.New("its seccomp filter forbids a system call that a breakpoint needs; allow rt_sigprocmask, sigaltstack, getpid, gettid and futex")
-	ErrOutdated  = errors.New("an older lull started it; restart it to use breakpoints")
 	ErrNotParked = errors.New("the thread is no longer parked at the breakpoint")
 )
 
@@ -89,6 +88,8 @@ type Breakpoint struct {
 	Patient bool
 	// Whole says that the places' conditions leave nothing to be tested afterwards. Its hits are Met.
 	Whole bool
+	// ListedFaults is how many passes each place lists, as Faulted, for each cond.Fault under cond.FirstUnlisted.
+	ListedFaults uint8
 }
 
 // Marks are what is known of a hit. The ring keeps them, so they outlive the agent and the process.
@@ -106,6 +107,10 @@ const (
 	Settled
 	// Doubted is in place of InHandler, for a handler that may have such a context.
 	Doubted
+	// Faulted says that its condition had no value, so that it may be no hit. It is Recorded, and takes no number.
+	Faulted
+	// InContext says that its goroutine came from no such request, but that its Place's Context is of one.
+	InContext
 )
 
 // The stub knows a breakpoint by one word. A low ID leaves room in it for the edition.
@@ -187,6 +192,7 @@ type Hit struct {
 	// Pass is the number that the breakpoint's Counter gave it, or 0.
 	Pass  uint64
 	Marks Marks
+	Fault cond.Fault // if it is Faulted
 }
 
 // Registers is the state of a thread just before a breakpoint's instruction.
@@ -221,6 +227,6 @@ func (r *Registers) G() uint64 { return cmp.Or(r.Goroutine, r.General[14]) }
 
 // A Thread is a thread that is parked at a breakpoint.
 type Thread struct {
-	ID int // in the agent's PID namespace
+	ID int // in the agent's PID namespace; may be 0 if the thread has ended
 	Registers
 }

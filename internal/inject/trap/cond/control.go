@@ -1,7 +1,9 @@
 package cond
 
+import "lull.example/lull/internal/api"
+
 // A Fault is why a condition has no value. The stub counts the pass under its
-// fault, and makes no hit of it.
+// fault, and may list it as undecided.
 type Fault uint8
 
 // The faults.
@@ -14,10 +16,15 @@ const (
 	WrongType
 	MapInUse
 	TooLong
+	// NoOwner ends a pass that meets the rest of its condition, in a goroutine that may be working for any request.
+	NoOwner
 
 	// Faults is how many there are.
 	Faults = iota
 )
+
+// FirstUnlisted and the faults after it are only counted. Most such passes are other people's, or no hits.
+const FirstUnlisted = NoOwner
 
 func (f Fault) Error() string {
 	return [Faults]string{
@@ -29,6 +36,7 @@ func (f Fault) Error() string {
 		WrongType:     "an interface holds another type",
 		MapInUse:      "another goroutine was writing the map",
 		TooLong:       "it searched too much memory",
+		NoOwner:       api.NoKnownOwner,
 	}[f%Faults]
 }
 

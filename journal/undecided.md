@@ -1,0 +1,19 @@
+# A pass that cannot be judged is listed
+
+**Problem.** Several bugs ended the same way: lull could not tell whether a pass was a hit, and added one to a total. The owner saw "43 skipped", with no time, no id and no copy.
+In the checker's runs, 23 of 31 lost passes were of this kind ([checker-runs](checker-runs.md)).
+
+**Decision.** Such a pass is a record in the log of hits, of the kind `undecided`. It travels, is stored and is read like a hit, so there is no second store. It takes no number, and any decided reading of the same pass replaces it.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where in JSON? | A list of its own, and not in `--last` or `--follow` unless asked for | Among `hits`: every script that counts hits, or takes the last, would be wrong. |
+| Do `skipped` and `faults` go? | They stay, as sums | Scripts read them. |
+| Every copy? | A breakpoint's first 1,000 on a host | All: copies share their owner's quota, so a condition that fails at most passes would push out the stacks of its rare hits. |
+| Faults in the stub, such as a nil pointer | The first 100 of each reason in each process, with no copy; the rest are counted under the reason | All of them: a hot line would then cost a listing at each pass, and brake the fleet. With copies: they would spend the breakpoint's budget, and the true hit behind them would go unread. |
+
+These were reasoned, not measured against each other.
+
+**What is only counted.** Stub faults past those 100, [passes with no known owner](bugs/mine-misses-pool-worker.md), and passes for which a ring has no room. Each sum has its reason.
+
+**Tests.** `TestAPassThatCannotBeJudgedIsListedAndTakesNoNumber` and `TestAPassOnWhichItsProcessFindsNoValueIsListed` in e2e/finding; `TestTheFirstFaultsAreListedAndAllAreCounted` in internal/inject/trap.
