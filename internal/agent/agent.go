@@ -205,7 +205,7 @@ func (a *agent) openPasses() error {
 		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
 		Fleet:   func() string { return a.orders.Get().Fleet },
 		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog(losses.Unread, now) },
-		Report:  a.hits.report, Undecided: a.hits.undecided,
+		Report:  a.hits.report, Undecided: a.hits.undecided, Dropped: a.hits.dropped,
 	})
 	a.counts = counts.New(counts.Config{
 		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,

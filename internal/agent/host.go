@@ -80,6 +80,9 @@ func (a *host) describe(p *parked.Thread, intent hostapi.Intent, plan *hostapi.P
 	if plan != nil && m.Local != nil {
 		hit.Function = cmp.Or(plan.Functions[m.Local.ToFile(p.PC)], hit.Function)
 	}
+	if p.Marks&trap.Unsure != 0 {
+		hit.Warning = api.MayBeFreed
+	}
 	if intent.Log != "" {
 		hit.Kind = api.HitLog
 	}

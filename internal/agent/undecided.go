@@ -28,3 +28,10 @@ func (a *hitService) report(id int, p *pass.Pass) {
 	}
 	a.losses.Fail(id, p.Problem())
 }
+
+// dropped counts a pass whose condition a reader found false, if there is a doubt about the memory that it read.
+func (a *hitService) dropped(record *hostapi.HitRecord, p *pass.Pass) {
+	if p.FailsCondition() && record.Warning != "" {
+		a.losses.Fail(record.Breakpoint, record.Warning)
+	}
+}

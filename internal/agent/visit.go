@@ -136,6 +136,7 @@ func (v *visit) run() {
 			a.list(v)
 			return
 		case pass.Drop:
+			a.dropped(&v.record, &v.state)
 			v.dismiss()
 			return
 		case pass.Done:

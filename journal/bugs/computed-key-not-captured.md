@@ -1,7 +1,5 @@
 # A copy lacks the entry of a large map if its host cannot work out the key
 
-Open, but for sums of strings.
-
 Found by a model while it fixed [struct-key-condition-loses-hits](struct-key-condition-loses-hits.md).
 
 **How it shows.** A capture's or a logpoint's condition has `m[f(x)]` or `m[Key{a+b, n}]`, or its key is an interface variable that holds a float or a struct with a string. If the map is too large to copy and the key varies,
@@ -16,6 +14,8 @@ It costs one more value to find in each copy. An older agent goes on as it did.
 **Tried.** Hashing by pieces, which needs the key's type when the breakpoint is set. The rest needs the thread held until a reader answers, which a capture must not do.
 Refusing such conditions would also refuse those on small maps, which work.
 
-**Test.** One expression in `TestNeedsCoverEntriesOfLargeMaps`, in internal/reader/inspect, is expected to fail, as is `TestAConditionFindsAHugeKeyInALargeMap`.
+**The rest.** Those passes are listed as [undecided](../undecided.md), each with its copy, and `break` warns of a condition whose key the host cannot work out. What an interface holds is known only at a pass, so it has no warning.
+
+**Tests.** `TestAHugeKeyInALargeMapIsWarnedOfAndNeverTakenForAMiss`, and one expression in `TestNeedsCoverEntriesOfLargeMaps`, in internal/reader/inspect. Both were expected failures that asked for the entry. They now require the entry or `not captured`.
 
 **To avoid it.** Put the key in a variable of its own type, or use a stop.

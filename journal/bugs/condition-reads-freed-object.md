@@ -1,6 +1,4 @@
-# A condition can read an object that has been freed
-
-Open.
+# A condition read an object that had been freed, and did not say so
 
 Found by a model while it fixed [condition-reads-old-stack](condition-reads-old-stack.md).
 
@@ -23,6 +21,13 @@ A second attempt kept such objects alive: a hook in `scanframeworker` had the co
 But `TestKeptVariablesKeepNoGarbage` failed: three buffers of 32 MiB that a plain build frees were kept, so the service would notice. It was not landed.
 What is left to try is to do that only in a function with such a condition, while it is armed. That needs a table that the agent writes into the runtime, and would help neither a plain build nor a frame whose object was freed before the breakpoint was set.
 
-**Test.** `TestAConditionDoesNotReadAFreedObject` in internal/reader/inspect is expected to fail.
+**Fix: a label.** The verdict stands, so no hit is lost and hit counts stay in the process. When a breakpoint is set, the reader finds the condition's variables that have a pointer which the collector may have passed over.
+For those, the stub tests whether a collection has begun and ended since the variable's stamp; in a plain build, whether any has begun. If so, a hit gets a `warning`, and a miss is counted under the same reason.
+That covers the part that a reader tests too. The test is three loads, and conditions with no such pointer have none.
 
-**To avoid it.** Put the condition on a line before the pointer's last use, or test a value that is not behind it.
+The label errs towards doubt. It does not ask whether a caller still holds the object, nor whether the condition ended before it reached the pointer. Comparing with nil, `len` and `cap` are not labelled.
+A pointer into a stack that a plain build has grown is not labelled before that process's first collection.
+
+**Test.** `TestAConditionThatMayHaveReadAFreedObjectIsLabelled` in internal/reader/inspect.
+
+**To avoid the label.** Put the condition on a line before the pointer's last use, or test a value that is not behind it.

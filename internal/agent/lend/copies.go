@@ -223,7 +223,9 @@ func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last
 		source.Goroutines = p.Goroutines
 	}
 	if m.Traps != nil {
-		m.Traps.EachKeptArea(func(addr, size uint64) { source.Assigned = append(source.Assigned, image.Range{Addr: addr, Size: size}) })
+		m.Traps.EachKeptArea(func(addr, size uint64) {
+			source.Assigned = append(source.Assigned, image.Range{Addr: addr, Size: size})
+		})
 	}
 	c, err := a.buffer.Copy(source, request.Record != "", last)
 	if err = errors.Join(err, reads.Wait()); c != nil {

@@ -147,6 +147,9 @@ func (p *Pass) Next() Action {
 // Qualifies reports whether the pass is known to meet its condition, and to be for the right request.
 func (p *Pass) Qualifies() bool { return p.condition == Yes && p.request == Yes }
 
+// FailsCondition reports whether a reader found the condition false.
+func (p *Pass) FailsCondition() bool { return p.condition == No }
+
 // Holds reports whether the pass may yet stop the fleet.
 func (p *Pass) Holds() bool { return p.holds }
 

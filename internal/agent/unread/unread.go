@@ -54,6 +54,8 @@ type Config struct {
 	Undecided func(record hostapi.HitRecord, p *pass.Pass, copied image.Part) hostapi.HitRecord
 	// Report counts such a pass under its reason, once it is listed.
 	Report func(breakpoint int, p *pass.Pass)
+	// Dropped tells of a stored pass that is no hit.
+	Dropped func(*hostapi.HitRecord, *pass.Pass)
 	// Backlog says what waits on the disk, at first and after each change.
 	Backlog func(losses.Backlog)
 	// Retry is the time between attempts at the copies on the disk.
@@ -270,7 +272,9 @@ func (q *Queue) readStored(ctx context.Context) (wait time.Duration) {
 	for i, e := range batch {
 		p := q.resume(&e, readings[i])
 		switch next := p.Next(); {
-		case e.Fleet != q.config.Fleet(), next == pass.Drop:
+		case e.Fleet != q.config.Fleet():
+		case next == pass.Drop:
+			reports = append(reports, func() { q.config.Dropped(&e.Record, p) })
 		case next == pass.Ask:
 			q.failing[e.index], wait = p, failurePause
 			continue

@@ -68,7 +68,7 @@ func (w waiter) Stored(error)         { w.note("stored " + w.test) }
 // agent runs a queue for a minute.
 func (h *host) agent(tests ...string) {
 	q := must.Get(Open(Config{
-		Listed: func() {}, Backlog: func(losses.Backlog) {},
+		Listed: func() {}, Dropped: func(*hostapi.HitRecord, *pass.Pass) {}, Backlog: func(losses.Backlog) {},
 		DB: h.db, Read: h.read, Retry: time.Second, Fleet: func() string { return "" },
 		Undecided: func(record hostapi.HitRecord, p *pass.Pass, _ image.Part) hostapi.HitRecord {
 			return record.AsUndecided(p.Problem())

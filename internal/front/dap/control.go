@@ -83,6 +83,9 @@ func (s *stop) describe(armed []*breakpoint) protocol.StoppedEventBody {
 		if state.Queued > 0 {
 			body.Description = fmt.Sprintf("Paused on breakpoint; %s queued", render.Count(state.Queued, "more hit"))
 		}
+		if hit.Warning != "" {
+			body.Description = "Paused on breakpoint, but " + hit.Warning
+		}
 		if i := slices.IndexFunc(armed, func(b *breakpoint) bool { return b.fleetID == hit.Breakpoint }); i >= 0 {
 			body.HitBreakpointIds = []int{armed[i].view.Id}
 		}

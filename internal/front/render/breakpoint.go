@@ -95,6 +95,8 @@ func Fault(fault api.Fault) string {
 	switch fault.Reason {
 	case api.WaitedOnLostDisk, api.WaitedOnLeavingHost, api.NotRecorded:
 		return fmt.Sprintf("it gave up %s: %s", passes, fault.Reason)
+	case api.MayBeFreed:
+		return fmt.Sprintf("it ruled out %s, but %s", passes, fault.Reason)
 	case api.NoKnownOwner:
 		return fmt.Sprintf("%s had no known owner: %s", passes, fault.Reason)
 	}
@@ -159,7 +161,7 @@ func (p *Printer) Hit(h api.Hit) {
 	p.line(faint.of("%s  ", h.Time.Local().Format("15:04:05.000")), strong.of("%s", h.ID),
 		plain.of("  %-8s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", h.Process),
 		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), faint.of("%s", prefixed("  trace ", h.Trace, "")),
-		warning.of("%s", prefixed("  (", h.Note, ")")))
+		warning.of("%s", prefixed("  (", h.Note, ")")+prefixed("  (", h.Warning, ")")))
 }
 
 // Audit writes entries of the audit log.

@@ -32,6 +32,9 @@ func (p *Printer) State(s api.FleetState) {
 		if len(h.Returned) > 0 {
 			p.Linef("%s", Returned(h))
 		}
+		if h.Warning != "" {
+			p.Warnf("Note: %s.", h.Warning)
+		}
 		if h.Kind == api.HitStep && h.Note != "" {
 			p.Warnf("Note: %s.", h.Note)
 		}

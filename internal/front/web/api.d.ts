@@ -5,7 +5,7 @@ interface Hold { owner: string; reason: string; expires: string }
 interface Hit {
   id: string; breakpoint: number; process: string; group: string; host: string;
   file: string; line: number; function: string; owner: string;
-  kind: "stop" | "capture" | "log" | "snapshot" | "step" | "undecided"; time: string; message?: string; note?: string; trace?: string;
+  kind: "stop" | "capture" | "log" | "snapshot" | "step" | "undecided"; time: string; message?: string; note?: string; warning?: string; trace?: string;
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;

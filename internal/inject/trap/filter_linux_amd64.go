@@ -71,7 +71,7 @@ func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err 
 	}
 	for _, verdict := range f.verdicts {
 		for _, context := range contexts {
-			code, err = cond.Compile(f.around(place.Condition, context, verdict), bias, p.pluginBiases()...)
+			code, err = cond.Compile(f.around(place, context, verdict), bias, p.pluginBiases()...)
 			if !errors.Is(err, cond.ErrTooComplex) {
 				return code, err
 			}
@@ -80,13 +80,22 @@ func (p *Process) compile(f filter, place Place, bias uint64) (code []byte, err 
 	return code, err
 }
 
-// around returns the whole test of a pass. The condition and the context may be nil.
+// around returns the whole test of a pass. The context may be nil.
 //
 // A goroutine that runs no handler may be a pool's worker, with any request's job. The line's context says whose that is.
 // If it does not, a pass that meets the condition fails with cond.NoOwner, so that it is counted and not missed in silence.
-func (f filter) around(condition, context, verdict *cond.Expr) *cond.Expr {
+func (f filter) around(place Place, context, verdict *cond.Expr) *cond.Expr {
+	condition, label := place.Condition, func(verdict *cond.Expr) *cond.Expr { return verdict }
+	if place.MayBeFreed != nil {
+		if condition != nil {
+			condition = cond.Or(condition, cond.And(place.MayBeFreed, cond.Fail(cond.MayBeFreed)))
+		}
+		label = func(verdict *cond.Expr) *cond.Expr {
+			return cond.BitOr(verdict, cond.If(place.MayBeFreed, marked(Unsure), cond.Const(0)))
+		}
+	}
 	if f.isOwn == nil {
-		return onlyIf(both(f.isG, condition), verdict)
+		return onlyIf(both(f.isG, condition), label(verdict))
 	}
 	mayBeWanted, inWorker := cond.Not(f.runsHandler), cond.Fail(cond.NoOwner)
 	if context != nil {
@@ -97,7 +106,7 @@ func (f filter) around(condition, context, verdict *cond.Expr) *cond.Expr {
 		mayBeWanted = cond.And(mayBeWanted, inContext(isNoneOrWanted, 1))
 		inWorker = cond.Require(inContext(f.isWanted, 0), cond.NoOwner, marked(f.marks|InContext))
 	}
-	return onlyIf(both(f.isG, both(cond.Or(f.isOwn, mayBeWanted), condition)), cond.If(f.isOwn, verdict, inWorker))
+	return onlyIf(both(f.isG, both(cond.Or(f.isOwn, mayBeWanted), condition)), label(cond.If(f.isOwn, verdict, inWorker)))
 }
 
 func marked(marks Marks) *cond.Expr { return cond.Const(uint64(marks)<<marksAt | 1) }

@@ -111,6 +111,8 @@ const (
 	Faulted
 	// InContext says that its goroutine came from no such request, but that its Place's Context is of one.
 	InContext
+	// Unsure says that its Place's MayBeFreed was true.
+	Unsure
 )
 
 // The stub knows a breakpoint by one word. A low ID leaves room in it for the edition.
@@ -141,6 +143,8 @@ type Place struct {
 	Condition *cond.Expr
 	// Context, if not nil, is the data word of a context.Context here. It may fail. By it, an Owner's work is found in a pool's worker.
 	Context *cond.Expr `json:",omitempty"`
+	// MayBeFreed, if not nil, is true when the Condition may have read freed memory. A hit is then Unsure, and a miss is counted as cond.MayBeFreed.
+	MayBeFreed *cond.Expr `json:",omitempty"`
 	// Optional places are left out if they are refused.
 	Optional bool
 }

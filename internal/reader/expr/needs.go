@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"go/types"
 	"maps"
 	"slices"
 	"strings"
@@ -58,6 +59,33 @@ func (s *Scope) Needs(sources ...string) image.Needs {
 		needs.Seeds.UsesAES, needs.Seeds.Schedule, needs.Seeds.Fallback = linked(seeds.UsesAES), linked(seeds.Schedule), linked(seeds.Fallback)
 	}
 	return needs
+}
+
+// HasComputedKey reports whether an expression looks in one of the process's maps with a key that
+// a host cannot work out. A copy then has that entry only if it has the whole map.
+func (s *Scope) HasComputedKey(source string) bool {
+	e, err := s.Check(source)
+	if err != nil {
+		return false
+	}
+	seen := map[*node]bool{}
+	var has func(n *node) bool
+	has = func(n *node) bool {
+		if n == nil || seen[n] {
+			return false
+		}
+		seen[n] = true
+		if n.kind == index && is[*types.Map](n.in[0].typ.Underlying()) {
+			c := newCompiler(s.Program)
+			c.word(n.in[0]) // it fails for a map that a call makes, which the reader has whole
+			_, isFound, _ := s.Program.need(n)
+			if c.err == nil && !isFound && s.Program.Size(n.typ) > 0 {
+				return true
+			}
+		}
+		return slices.ContainsFunc(n.in, has)
+	}
+	return has(e.root)
 }
 
 // callsMethods has functions that call those of whatever they are given.

@@ -86,45 +86,16 @@ func TestAConditionFindsASumOfStringsInALargeMap(t *testing.T) {
 	})
 }
 
-func TestAConditionFindsAHugeKeyInALargeMap(t *testing.T) {
+// The host cannot hash this key, so its passes are undecided.
+func TestAHugeKeyInALargeMapIsWarnedOfAndNeverTakenForAMiss(t *testing.T) {
 	t.Parallel()
-	var showed error
-	if got := compileDoubted(t, "default").countPasses("use(1)", "byHuge[*h] == h.n"); got.noValue > 0 {
-		showed = fmt.Errorf("%d of %d passes were not captured", got.noValue, got.letBy)
-	} else {
-		equal(t, "hits", got.met, 6)
+	r := compileDoubted(t, "default")
+	got := r.countPasses("use(1)", "byHuge[*h] == h.n")
+	equal(t, "passes that are hits or have no value", got.met+got.noValue, 6)
+
+	x := r.start(t)
+	at := fmt.Sprint("main.go:", 1+slices.IndexFunc(strings.Split(written("doubted").Files["main.go"], "\n"), func(line string) bool { return strings.TrimSpace(line) == "use(1)" }))
+	for condition, warns := range map[string]bool{"byHuge[*h] == h.n": true, `byName[fmt.Sprint(h.n)] == 1`: true, `byName["k"+"ey"] == 1`: false, `fmt.Sprint(byName["key"]) == "1"`: false} {
+		equal(t, "a warning for "+condition, strings.Contains(must.Get(x.Resolve(at, condition)).Warning, "works out a key"), warns)
 	}
-	knownbug.Expect(t, "computed-key-not-captured", showed)
-}
-
-func checkPasses(t *testing.T, build string, cases []conditionCase) {
-	r := compileDoubted(t, build)
-	for _, c := range cases {
-		equal(t, "the passes of "+c.statement+" if "+c.condition, r.countPasses(c.statement, c.condition), c.want)
-	}
-}
-
-func compileDoubted(t *testing.T, build string) *trial {
-	r := &trial{T: t, build: build, dir: t.TempDir()}
-	must.Succeed(t, written("doubted").Write(r.dir))
-	r.compile()
-	return r
-}
-
-// countPasses runs the program of compileDoubted.
-func (r *trial) countPasses(statement, condition string) (got passCounts) {
-	x, lines := r.start(r.T), strings.Split(written("doubted").Files["main.go"], "\n")
-	line := 1 + slices.IndexFunc(lines, func(line string) bool { return strings.TrimSpace(line) == statement })
-	_, found := x.arm(trap.Stop, fmt.Sprint("main.go:", line), condition)
-	r.run(x, func(_ int, hit trap.Hit) {
-		if found.Tests[hit.PC] != "" {
-			got.letBy++
-		}
-		if met, err := x.copyHit(hit, copier.Options{Needs: found.Needs[hit.PC]}).process.Test(found, trap.Hit{}); err != nil {
-			got.noValue++
-		} else if met {
-			got.met++
-		}
-	})
-	return got
 }

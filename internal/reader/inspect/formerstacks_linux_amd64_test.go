@@ -1,15 +1,14 @@
 package inspect
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 )
 
 func TestAConditionFollowsASpentPointerIntoTheGrownStack(t *testing.T) {
@@ -39,18 +38,36 @@ func TestAConditionFollowsASpentPointerIntoTheGrownStack(t *testing.T) {
 	}
 }
 
-func TestAConditionDoesNotReadAFreedObject(t *testing.T) {
+func TestAConditionThatMayHaveReadAFreedObjectIsLabelled(t *testing.T) {
 	t.Parallel()
 	program := written("reused")
-	r := &trial{T: t, build: "default", dir: t.TempDir()}
-	must.Succeed(t, program.Write(r.dir))
-	r.compile()
-	x := r.start(t)
-	x.arm(trap.Record, fmt.Sprint("main.go:", 1+slices.Index(strings.Split(program.Files["main.go"], "\n"), "\tuse(1)")), "o.id != 1")
-	x.send()
-	var showed error
-	for _, ok := x.next(); ok; _, ok = x.next() {
-		showed = errors.New("o.id != 1 held for an order whose id was only ever 1")
+	at := func(statement string) string {
+		return fmt.Sprint("main.go:", 1+slices.Index(strings.Split(program.Files["main.go"], "\n"), "\t"+statement))
 	}
-	knownbug.Expect(t, "condition-reads-freed-object", showed)
+	for _, build := range []string{"default", "debug-main"} {
+		r := &trial{T: t, build: build, dir: t.TempDir()}
+		must.Succeed(t, program.Write(r.dir))
+		r.compile()
+		x := r.start(t)
+		cases := []struct {
+			statement, condition string
+			labels               uint64
+		}{
+			{"use(1)", "o.id != 1", 1}, {"use(1)", "o.id == 1", 1}, {"use(1)", "o != nil", 0},
+			{"use(o.id)", "o.id == 1", 0}, {"runtime.GC()", "o.id == 1", 0}, {"runtime.GC()", "o.id != 1", 0},
+		}
+		for _, c := range cases {
+			x.arm(trap.Record, at(c.statement), c.condition)
+		}
+		x.send()
+		labels := make([]uint64, len(cases))
+		for hit, ok := x.next(); ok; hit, ok = x.next() {
+			if hit.Marks&trap.Unsure != 0 {
+				labels[hit.Breakpoint-1]++
+			}
+		}
+		for i, c := range cases {
+			equal(t, fmt.Sprint(build, ": labels of ", c), labels[i]+x.traps.Faults(uint32(i + 1))[cond.MayBeFreed], c.labels)
+		}
+	}
 }

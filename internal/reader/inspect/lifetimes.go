@@ -24,6 +24,9 @@ var errStale = errors.New("no longer in use, so its memory may have been freed")
 
 var errUnjudged = fmt.Errorf("%w: its function is done with it, and the copy does not show whether its memory was freed", expr.ErrNotCaptured)
 
+// largestPooled is the size of stack that goes back to the heap as soon as it is left.
+const largestPooled = 32 << 10
+
 // lifetimes judges the pointers in the frames of one goroutine.
 type lifetimes struct {
 	heap
@@ -41,7 +44,7 @@ func (l *lifetimes) vouch(s *scope, b *binding, cells []machine.Cell, pointer ui
 	if !l.mayMove(pointer) || slices.ContainsFunc(cells, func(c machine.Cell) bool { return c.Kind == machine.Register }) {
 		return nil
 	}
-	if !l.onlyInUse && l.isUncollected(s, b, pointer) || slices.ContainsFunc(cells, func(c machine.Cell) bool { return l.isKept(s, b.frame, c) }) {
+	if !l.onlyInUse && l.isUncollected(s, b, pointer) || slices.ContainsFunc(cells, b.frame.keeps) {
 		return nil
 	}
 	if l.trace(s); slices.ContainsFunc(cells, func(c machine.Cell) bool { return l.inUse[b.frame.address(c)] }) {
@@ -66,7 +69,7 @@ func (l *lifetimes) mayMove(pointer uint64) bool {
 
 // isArgument reports whether a slot above a frame is one of its own arguments.
 func (l *lifetimes) isArgument(s *scope, f *frame, addr uint64) bool {
-	m, err := l.mapAt(s, f.At)
+	m, err := s.tables.stackMapAt(f.At)
 	return err != nil || slices.Contains(m.live, int(int64(addr-f.CFA))/wordSize)
 }
 
@@ -90,7 +93,6 @@ func (l *lifetimes) isUncollected(s *scope, b *binding, pointer uint64) bool {
 	if err != nil { // a plain build
 		begun, err = counter(im, "runtime.work", "cycles")
 		state, errState := l.stateOf(pointer)
-		const largestPooled = 32 << 10 // a stack of that size goes back to the heap as soon as it is left
 		return err == nil && begun == 0 && l.owner.Stack.Size() <= largestPooled &&
 			(l.owner.Stack.Contains(pointer) || errState == nil && state == fresh)
 	}
@@ -111,7 +113,7 @@ func (l *lifetimes) isUncollected(s *scope, b *binding, pointer uint64) bool {
 
 // cyclesSince returns how many of the collections that have begun did so in a variable's lifetime, at most.
 func cyclesSince(s *scope, b *binding, begun uint64) uint64 {
-	if stamp := b.frame.added(abi.LullStampName, max(b.Line, b.frame.bodyLine())); stamp != nil {
+	if stamp := b.stamp(); stamp != nil {
 		if before, err := s.place(stamp, types.Typ[types.Uint32]).Uint(); err == nil {
 			return uint64(uint32(begun - before))
 		}
@@ -142,6 +144,11 @@ func (l *lifetimes) followStack(s *scope, b *binding, pointer uint64) (moved uin
 		}
 	}
 	return moved, err == nil && fitting == 1
+}
+
+// stamp returns the variable that has the count of collections from before this one was set, or nil.
+func (b *binding) stamp() *binding {
+	return b.frame.added(abi.LullStampName, max(b.Line, b.frame.bodyLine()))
 }
 
 // bodyLine is the line of a function's own stamp, which serves its arguments too.
@@ -178,18 +185,17 @@ func stackMark(marks expr.Value, i int64) (uint64, error) {
 	return mark.Uint()
 }
 
-func (l *lifetimes) mapAt(s *scope, pc uint64) (*stackMap, error) {
-	return s.tables.stackMapAt(s.image(), pc, s.mem.ToProcess(pc))
-}
-
-// isKept reports whether the collector knew of a slot in every call since that was last written.
-func (l *lifetimes) isKept(s *scope, f *frame, c machine.Cell) bool {
-	code := s.tables.places.Machine.Code(f.Compiled)
+// keeps reports whether a cell is a register, or a slot that the collector knew of in every call since that was last written.
+func (f *frame) keeps(c machine.Cell) bool {
+	if c.Kind == machine.Register {
+		return true
+	}
+	code := f.tables.places.Machine.Code(f.Compiled)
 	if code == nil {
 		return false
 	}
 	keptIn := func(call int) bool {
-		m, err := l.mapAt(s, code[call].PC)
+		m, err := f.tables.stackMapAt(code[call].PC)
 		return err == nil && slices.Contains(m.live, int(c.At/wordSize))
 	}
 	goal := code.Find(f.At)
@@ -256,7 +262,7 @@ func (l *lifetimes) trace(s *scope) {
 		}
 		cfa := int64(f.CFA)
 		address := func(at functab.Slot) uint64 { return uint64(cfa + int64(at)*wordSize) }
-		if m, err := l.mapAt(s, f.At); err == nil && f.Regs == nil {
+		if m, err := s.tables.stackMapAt(f.At); err == nil && f.Regs == nil {
 			for _, object := range m.objects {
 				words := func(count int) variables.Span {
 					return variables.Span{Start: address(object.First), End: address(object.First + count)}

@@ -91,6 +91,7 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 	first := sites[0].Call
 	found := &Location{File: first.File, Line: first.Line, Function: symbols.DisplayName(first.Func.Name), Tests: map[uint64]string{}, Sure: map[uint64]*cond.Expr{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}, Functions: map[uint64]string{}}
 	found.Statement, found.Note = placed.Statement, placed.Note
+	hasComputedKey := false
 	for i, site := range sites {
 		place := trap.Place{PC: p.ToProcess(site.PC)}
 		const maxWarmed = 16
@@ -111,6 +112,7 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 			if place.Condition = compiled.Code; compiled.Rest != "" {
 				found.Tests[place.PC], found.AgentTests = compiled.Rest, true
 			}
+			place.MayBeFreed = p.scopeAt(s, site).mayBeFreedCode(condition)
 			if compiled.Sure != nil {
 				found.Sure[place.PC] = compiled.Sure
 			}
@@ -120,7 +122,9 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 			for _, part := range parts {
 				sources = append(sources, part.Source)
 			}
-			found.Needs[place.PC] = p.scopeAt(s, site).typed().Needs(sources...)
+			scope := p.scopeAt(s, site).typed()
+			found.Needs[place.PC] = scope.Needs(sources...)
+			hasComputedKey = hasComputedKey || scope.HasComputedKey(found.Tests[place.PC])
 		}
 		if found.Ahead = found.Ahead || site.Ahead; site.When != nil {
 			place.Condition = cond.And(site.When, cmp.Or(place.Condition, cond.Const(1)))
@@ -128,5 +132,11 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 		found.Places = append(found.Places, place)
 	}
 	found.Warning = found.Note
+	if hasComputedKey {
+		found.Warning = strings.TrimPrefix(found.Warning+"; "+computedKeyWarning, "; ")
+	}
 	return found, nil
 }
+
+const computedKeyWarning = "its condition works out a key, so unless it stops the fleet it needs a map that is small enough to copy whole; " +
+	"with a larger map its passes are listed as undecided, so put the key in a variable"

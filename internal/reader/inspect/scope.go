@@ -270,7 +270,7 @@ func (s *scope) freshest(f *frame, cells []machine.Cell) machine.Cell {
 	if len(cells) == 1 || s.lifetimes == nil {
 		return cells[0]
 	}
-	i := slices.IndexFunc(cells, func(c machine.Cell) bool { return c.Kind == machine.Register || s.lifetimes.isKept(s, f, c) })
+	i := slices.IndexFunc(cells, func(c machine.Cell) bool { return c.Kind == machine.Register || f.keeps(c) })
 	return cells[max(i, 0)]
 }
 

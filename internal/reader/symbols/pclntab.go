@@ -199,6 +199,17 @@ type GoFrame struct {
 	Outermost bool
 }
 
+// StackMapAt returns what the collector knows of a frame during the call that has an address.
+func (t *Table) StackMapAt(pc uint64) (live []functab.Slot, objects []functab.Object, found bool) {
+	defer runtime.KeepAlive(t)
+	for _, m := range t.Modules {
+		if record, ok := m.withFuncData().Find(pc); ok {
+			return record.LiveSlots(pc), record.Objects(), true
+		}
+	}
+	return nil, nil, false
+}
+
 // GoFrameAt reports false unless an address is in Go or in Go's assembly.
 func (t *Table) GoFrameAt(pc uint64) (GoFrame, bool) {
 	found := t.frames.Get(pc, func() *GoFrame {

@@ -68,6 +68,7 @@ const heading = (hit, live, running) => el("div", "heading",
     ` Breakpoint ${hit.breakpoint} of ${hit.owner}, at ${clockTime(hit.time)}. `,
     live ? "The request is stopped here." : "A recording: the request has moved on. ",
     running && "Other goroutines ran while it was copied, so shared objects may be of different moments. ",
+    hit.warning && el("span", "warning", hit.warning),
     hit.note && el("span", "warning", hit.note)));
 
 /** @param {Frame} frame */

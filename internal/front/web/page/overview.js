@@ -67,7 +67,8 @@ const hitRow = (hit) => [
   el("span", "",
     hit.kind === "log" ? position(hit) : el("a", { href: hitLink(hit) }, position(hit)), // a logpoint has no stack to open
     hit.message && el("code", "aside", hit.message),
-    hit.note && el("span", "aside warning", hit.note)),
+    hit.note && el("span", "aside warning", hit.note),
+    hit.warning && el("span", "aside warning", hit.warning)),
   hit.owner,
 ];
 

@@ -18,6 +18,8 @@ const (
 	TooLong
 	// NoOwner ends a pass that meets the rest of its condition, in a goroutine that may be working for any request.
 	NoOwner
+	// MayBeFreed ends a pass on which the condition was false, but may have read freed memory.
+	MayBeFreed
 
 	// Faults is how many there are.
 	Faults = iota
@@ -37,6 +39,7 @@ func (f Fault) Error() string {
 		MapInUse:      "another goroutine was writing the map",
 		TooLong:       "it searched too much memory",
 		NoOwner:       api.NoKnownOwner,
+		MayBeFreed:    api.MayBeFreed,
 	}[f%Faults]
 }
 
