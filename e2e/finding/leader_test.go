@@ -12,7 +12,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 // A process keeps 16 copies, so most of these passes have none.

@@ -3,7 +3,6 @@
 package finding
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 )
 
 const (
@@ -79,7 +77,6 @@ func (r tracedRun) check() {
 	r.expect("", "--breakpoint", r.one, "--trace", other)
 }
 
-// Only hits that were left unread after the agent had been late are an expected failure.
 func TestHitsOfAQuickRunHaveTheirRequestsTrace(t *testing.T) {
 	for _, kind := range tracedKinds {
 		t.Run(kind[0], func(t *testing.T) {
@@ -87,12 +84,6 @@ func TestHitsOfAQuickRunHaveTheirRequestsTrace(t *testing.T) {
 			r := f.beginTracedRun(kind)
 			r.sendAll(func() {})
 			f.Admin.Do("clear", "--all")
-			hits := rig.Ask[api.HitList](f.Admin, "hits").Hits
-			unread := slices.DeleteFunc(slices.Clone(hits), func(hit api.Hit) bool { return !strings.HasPrefix(hit.Note, "not read") })
-			if late := f.WatchWaits(group)().OwnCopies; late > 0 && len(unread) > 0 {
-				knownbug.Expect(t, "starved-agent-leaves-hits-unread", fmt.Errorf("the agent was late %d times, and %d of %d hits are unread: %s", late, len(unread), len(hits), unread[0].Note))
-				return
-			}
 			r.check()
 		})
 	}

@@ -99,3 +99,35 @@ func TestAHugeKeyInALargeMapIsWarnedOfAndNeverTakenForAMiss(t *testing.T) {
 		equal(t, "a warning for "+condition, strings.Contains(must.Get(x.Resolve(at, condition)).Warning, "works out a key"), warns)
 	}
 }
+
+func checkPasses(t *testing.T, build string, cases []conditionCase) {
+	r := compileDoubted(t, build)
+	for _, c := range cases {
+		equal(t, "the passes of "+c.statement+" if "+c.condition, r.countPasses(c.statement, c.condition), c.want)
+	}
+}
+
+func compileDoubted(t *testing.T, build string) *trial {
+	r := &trial{T: t, build: build, dir: t.TempDir()}
+	must.Succeed(t, written("doubted").Write(r.dir))
+	r.compile()
+	return r
+}
+
+// countPasses runs the program of compileDoubted.
+func (r *trial) countPasses(statement, condition string) (got passCounts) {
+	x, lines := r.start(r.T), strings.Split(written("doubted").Files["main.go"], "\n")
+	line := 1 + slices.IndexFunc(lines, func(line string) bool { return strings.TrimSpace(line) == statement })
+	_, found := x.arm(trap.Stop, fmt.Sprint("main.go:", line), condition)
+	r.run(x, func(_ int, hit trap.Hit) {
+		if found.Tests[hit.PC] != "" {
+			got.letBy++
+		}
+		if met, err := x.copyHit(hit, copier.Options{Needs: found.Needs[hit.PC]}).process.Test(found, trap.Hit{}); err != nil {
+			got.noValue++
+		} else if met {
+			got.met++
+		}
+	})
+	return got
+}
