@@ -38,7 +38,7 @@ func anchorOf(heading string) string {
 }
 
 func TestLinksResolve(t *testing.T) {
-	texts := pages(append(manual, "journal/*.md")...)
+	texts := pages(append(manual, "journal/*.md", "journal/bugs/*.md")...)
 	for page, text := range texts {
 		for _, link := range matches(`\]\(([\w./#-]+)\)`, text) {
 			file, anchor, _ := strings.Cut(link, "#")
@@ -57,8 +57,11 @@ func TestLinksResolve(t *testing.T) {
 
 func TestCommandsInTheManualExist(t *testing.T) {
 	for page, text := range pages(manual...) {
-		// A command is in backticks or on an indented line, and ends at a comment or at its program's arguments.
-		lines := matches("(?m)(?:`|^    )lull ([a-z][^`#\n]*)", text)
+		// A command is in backticks or in a block, and ends at a comment or at its program's arguments.
+		lines := matches("(?m)(?:`|^    |^ *\\$ )lull ([a-z][^`#\n]*)", text)
+		for _, block := range matches("(?ms)^```sh\n(.*?)^```", text) {
+			lines = append(lines, matches("(?m)^lull ([a-z][^#\n]*)", block)...)
+		}
 		if page == "docs/commands.md" {
 			tables, _, _ := strings.Cut(text, "## The prompt")
 			lines = append(lines, matches("(?m)^\\| `([a-z][^`]*)`", tables)...)
@@ -84,5 +87,21 @@ func TestFilesInTheArchitectureExist(t *testing.T) {
 		if len(must.Get(fs.Glob(repository, "internal/"+pattern))) == 0 {
 			t.Errorf("docs/architecture.md names %s, which is gone", pattern)
 		}
+	}
+}
+
+// Past runs belong in the journal.
+func TestTheManualNamesFewCommits(t *testing.T) {
+	const most = 4
+	namedIn := map[string]string{}
+	for page, text := range pages(manual...) {
+		for _, word := range matches(`\b([0-9a-f]{7})\b`, text) {
+			if page != "CHANGELOG.md" && strings.ContainsAny(word, "abcdef") && strings.ContainsAny(word, "0123456789") {
+				namedIn[word] = page
+			}
+		}
+	}
+	if len(namedIn) > most {
+		t.Errorf("the manual names over %d commits: %v", most, namedIn)
 	}
 }

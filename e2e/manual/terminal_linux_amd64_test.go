@@ -14,8 +14,8 @@ import (
 	"lull.example/lull/e2e/rig"
 )
 
-// lineTimeout is the longest wait for a line of output. It allows for a build with an empty cache.
-const lineTimeout = 10 * time.Minute
+// buildTimeout is the longest wait for output after a command that compiles, perhaps with an empty cache.
+const buildTimeout = 10 * time.Minute
 
 // A terminal is a shell that ends at its first failed command. What is typed goes to whatever the shell is running.
 type terminal struct {
@@ -23,7 +23,8 @@ type terminal struct {
 	keys    io.Writer
 	output  *os.File
 	lines   *bufio.Scanner
-	renames []string // pairs of a text in the manual's commands, and what this run has in its place
+	timeout time.Duration // for the next line
+	renames []string      // pairs of a text in the manual's commands, and what this run has in its place
 }
 
 func openTerminal(t *testing.T, dir string, env ...string) *terminal {
@@ -35,7 +36,7 @@ func openTerminal(t *testing.T, dir string, env ...string) *terminal {
 	keys := rig.Must(shell.StdinPipe())
 	rig.Check(t, shell.Start())
 	rig.Check(t, shellsEnd.Close())
-	term := &terminal{t: t, keys: keys, output: output, lines: bufio.NewScanner(output)}
+	term := &terminal{t: t, keys: keys, output: output, lines: bufio.NewScanner(output), timeout: rig.Patience}
 	term.enter(`trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT`)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -50,13 +51,17 @@ func openTerminal(t *testing.T, dir string, env ...string) *terminal {
 }
 
 func (term *terminal) enter(command string) {
+	if strings.Contains(command, "lull build") || strings.HasSuffix(command, "/tour") {
+		term.timeout = buildTimeout
+	}
 	_, err := fmt.Fprintln(term.keys, command)
 	rig.Check(term.t, err)
 }
 
 // await reads up to a line that is like the one that the manual shows, and returns it.
 func (term *terminal) await(shown string) string {
-	rig.Check(term.t, term.output.SetReadDeadline(time.Now().Add(lineTimeout)))
+	rig.Check(term.t, term.output.SetReadDeadline(time.Now().Add(term.timeout)))
+	term.timeout = rig.Patience
 	for term.lines.Scan() {
 		line := term.lines.Text()
 		_, _ = fmt.Fprintln(term.t.Output(), line)
