@@ -30,7 +30,19 @@ func startCounters(t *testing.T) counters {
 
 func countersOn(t testing.TB, hosts int, coordinatorArgs ...string) counters {
 	t.Helper()
-	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: hosts, CoordinatorArgs: coordinatorArgs})}
+	return countersIn(t, fleettest.Config{Hosts: hosts, CoordinatorArgs: coordinatorArgs})
+}
+
+// startThree is startCounters with three coordinators.
+func startThree(t *testing.T) counters {
+	t.Helper()
+	t.Parallel()
+	return countersIn(t, fleettest.Config{Hosts: 2, Coordinators: 3})
+}
+
+func countersIn(t testing.TB, config fleettest.Config) counters {
+	t.Helper()
+	c := counters{Fleet: rig.Start(t, config)}
 	for _, host := range c.Hosts {
 		_, address := c.launch(host, "counter-"+host.Name, counterProgram())
 		c.addresses = append(c.addresses, address)

@@ -50,13 +50,21 @@ const WatchPeriod = 3 * time.Second
 // Status describes the whole fleet.
 type Status struct {
 	FleetState
-	Address   string    `json:"address"` // the coordinator's; its web page is at https://ADDRESS/
-	Clock     Clock     `json:"clock"`
-	Hosts     []Host    `json:"hosts"`
-	Processes []Process `json:"processes"`
-	Disk      string    `json:"disk,omitempty"` // what is wrong with the coordinator's disk
-	Readers   []Reader  `json:"readers"`
-	Jobs      []Job     `json:"jobs,omitempty"`
+	Address      string        `json:"address"` // the coordinator's; its web page is at https://ADDRESS/
+	Coordinators []Coordinator `json:"coordinators"`
+	Clock        Clock         `json:"clock"`
+	Hosts        []Host        `json:"hosts"`
+	Processes    []Process     `json:"processes"`
+	Disk         string        `json:"disk,omitempty"` // what is wrong with the coordinator's disk
+	Readers      []Reader      `json:"readers"`
+	Jobs         []Job         `json:"jobs,omitempty"`
+}
+
+// A Coordinator is one of the fleet's one or three.
+type Coordinator struct {
+	Address string `json:"address"`
+	Leader  bool   `json:"leader"`
+	Ready   bool   `json:"ready"` // it has caught up, and votes
 }
 
 // A Job is work that lull does for a user, and that may hold the fleet or slow it. It ends with its user, or when it expires.

@@ -5,19 +5,21 @@ import "time"
 // A Role says what the holder of a ticket may do.
 type Role string
 
-// Each user role includes those before it. RoleHost is for agents alone.
+// Each user role includes those before it. RoleHost is for agents alone, and RoleCoordinator for coordinators.
 const (
 	RoleLook  Role = "look"
 	RoleDebug Role = "debug"
 	RoleAdmin Role = "admin"
 	RoleHost  Role = "host"
+
+	RoleCoordinator Role = "coordinator"
 )
 
 // Includes reports whether r may do what need may.
 func (r Role) Includes(need Role) bool {
 	switch r {
 	case RoleAdmin:
-		return need != RoleHost
+		return need != RoleHost && need != RoleCoordinator
 	case RoleDebug:
 		return need == RoleDebug || need == RoleLook
 	default:

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
@@ -17,7 +16,7 @@ var (
 	catchUpTable = store.Table[bool]("catch-up") // it lasts hours, so it must outlive a restart
 )
 
-func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Duration) error {
+func (c *coordinator) startClock(tightestTimeout time.Duration) error {
 	epoch, err := epochTable.Load(c.db, "epoch")
 	if err != nil {
 		return err
@@ -26,9 +25,13 @@ func (c *coordinator) startClock(port endpoint.Endpoint, tightestTimeout time.Du
 	if err != nil {
 		return err
 	}
+	datagrams, err := c.member.port.CopyDatagrams()
+	if err != nil {
+		return err
+	}
 	c.clock = &clock.Clock{Orders: c.orders, Hosts: c.hosts}
 	c.clock.Coordinator, err = pacer.StartCoordinator(pacer.CoordinatorConfig{
-		Conn:      port.Datagrams,
+		Conn:      datagrams,
 		Key:       c.tickets.ClockKey(c.orders.Get()),
 		Epoch:     epoch + 1,
 		Tolerance: min(tightestTimeout/100*clock.TolerancePercent, time.Second), // the most that the protocol allows

@@ -6,21 +6,12 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"net"
-	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"time"
 
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/notify"
-	"lull.example/lull/internal/base/proc"
-	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
@@ -33,10 +24,10 @@ import (
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/recovery"
+	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
-	"lull.example/lull/internal/ticket"
 )
 
 const (
@@ -52,6 +43,8 @@ type Config struct {
 	Home      home.Home
 	Listen    string // by default, where it listened last, or a port on loopback
 	Advertise string // where others reach it, if not at Listen
+	// Join is a ticket of the fleet that this coordinator belongs to. Without one, an empty home founds a fleet.
+	Join string
 	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
 	TightestTimeout time.Duration
 	HoldLimit       time.Duration // how long a hold lasts unless it is extended
@@ -66,51 +59,20 @@ type Config struct {
 	Reader []string
 }
 
-// Run serves until ctx ends. If its file turns out to be damaged, it starts afresh on the same port.
-func Run(ctx context.Context, config Config) error {
-	proc.CollectSeldom(32 << 20)
-	if err := config.Home.Create(); err != nil {
-		return err
-	}
-	for {
-		if err := serve(ctx, config); !errors.Is(err, store.ErrDamaged) || ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-func serve(ctx context.Context, config Config) (err error) {
-	db, err := store.Open(config.Home.CoordinatorDB(), hits.Migration)
-	if errors.Is(err, store.ErrInUse) {
-		return fmt.Errorf("a coordinator already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
-	}
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	ctx, end := context.WithCancel(ctx)
+// lead runs the coordinator for one term, or until shutdown. To all its parts, losing the lead is a restart.
+func (m *member) lead(shutdown context.Context, term *replica.Term) (err error) {
+	config, db := m.config, term.DB
+	ctx, end := context.WithCancel(shutdown)
 	defer end()
-	go func() {
-		_ = notify.Await(ctx, db.Damaged())
-		end()
-	}()
-	defer func() {
-		if db.IsDamaged() {
-			err = store.ErrDamaged
-		}
-	}()
-	port, err := listen(db, config.Listen, config.Home)
-	if err != nil {
-		return err
-	}
-	defer port.Close()
+	defer context.AfterFunc(term.Ctx, end)()
 
 	// The heap is small and stacks pass through it, so the collector would run for
 	// every few of them. This is never touched, and only spaces the collections out.
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
-	_, keyErr := os.Stat(config.Home.Identity())
-	c := &coordinator{ctx: ctx, began: time.Now(), db: db, audit: &access.Audit{DB: db}, hosts: hosts.NewTable()}
+	ranBefore := m.hasRun && term.IsAlone()
+	m.hasRun = true
+	c := &coordinator{ctx: ctx, member: m, term: term, address: m.address, began: time.Now(), db: db, audit: &access.Audit{DB: db}, hosts: hosts.NewTable()}
 	c.hits = hits.New(db, func(ctx context.Context, patient bool) string { return c.backups.AwaitHosts(ctx, patient) })
 	lastAudited, err := store.Read(db, access.AuditEntries.Last)
 	if err != nil {
@@ -123,7 +85,7 @@ func serve(ctx context.Context, config Config) (err error) {
 		kept.Private = kept.Private && !config.Saved
 	}
 	c.readers = readers.New(ctx, binaries, func() readers.Census { return c.backups.Census() })
-	if err := c.open(config, port, keyErr == nil); err != nil {
+	if err := c.open(config, ranBefore); err != nil {
 		return err
 	}
 	defer c.clock.Close()
@@ -139,7 +101,7 @@ func serve(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	c.wire(sourceFiles)
-	c.openRoster(config, port, keyErr == nil)
+	c.openRoster(config, m.port, ranBefore)
 
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -162,31 +124,20 @@ func serve(ctx context.Context, config Config) (err error) {
 		c.pauses.ResumeForShutdown()
 		stop()
 	})
-	slog.Info("coordinator listening", "address", c.address)
-	return rpc.Serve(running, port.Calls, c.tickets.Issuer.Identity, c.routes())
+	m.front.serve(running, term, c.routes())
+	return nil
 }
 
-func (c *coordinator) open(config Config, port endpoint.Endpoint, ranBefore bool) (err error) {
-	c.tickets = &access.Tickets{Recoveries: &c.recoveries, Hosts: c.hosts}
-	if c.tickets.Issuer, err = ticket.OpenIssuer(config.Home.Identity()); err != nil {
-		return err
-	}
+func (c *coordinator) open(config Config, ranBefore bool) (err error) {
+	c.tickets = &access.Tickets{Recoveries: &c.recoveries, Hosts: c.hosts, Issuer: c.member.issuer}
 	if c.orders, err = intents.Open(c.db, c.tickets.OwnFleet(), c.tickets.TagKey()); err != nil {
 		return err
 	}
+	c.orders.InGroup = !c.member.IsAlone()
 	c.tickets.Orders = c.orders
 	c.tickets.RecallRevocations(ranBefore && c.orders.WasLost)
 	c.orders.Retry() // or the next start would take a new fleet's for a lost one
-	local, public := port.Address().String(), port.Address().String()
-	if port.Address().Addr().IsUnspecified() {
-		number := strconv.Itoa(int(port.Address().Port()))
-		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(endpoint.PublicHost(c.ctx), number)
-	}
-	c.address = cmp.Or(config.Advertise, public)
-	if err := config.Home.Login(c.tickets.Issuer.Issue(local, ticket.Claim{User: api.User{Name: access.Administrator, Role: api.RoleAdmin}})); err != nil {
-		return err
-	}
-	if err := c.startClock(port, cmp.Or(config.TightestTimeout, defaultTightestTimeout)); err != nil {
+	if err := c.startClock(cmp.Or(config.TightestTimeout, defaultTightestTimeout)); err != nil {
 		return err
 	}
 	c.floor = floor.New(c.ctx, c.clock, crew{c}, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.Post)

@@ -7,7 +7,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
-	"lull.example/lull/internal/front/web"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 )
@@ -21,7 +20,6 @@ const maxRequestBytes = 64 << 10
 
 func (c *coordinator) routes() http.Handler {
 	mux := http.NewServeMux()
-	web.Register(mux)
 	const limit = maxRequestBytes
 
 	look := c.userWith(api.RoleLook)
@@ -47,10 +45,10 @@ func (c *coordinator) routes() http.Handler {
 	mux.Handle("GET /metrics", look.Protect(c.metrics.Handler()))
 
 	debug := c.userWith(api.RoleDebug)
-	api.Break.Handle(mux, limit, debug, c.breakpoints.SetBreakpoint)
-	api.Change.Handle(mux, limit, debug, c.breakpoints.Change)
-	api.Recount.Handle(mux, limit, debug, c.breakpoints.Recount)
-	api.Clear.Handle(mux, limit, debug, c.breakpoints.Clear)
+	api.Break.Handle(mux, limit, debug, confirmed(c, c.breakpoints.SetBreakpoint))
+	api.Change.Handle(mux, limit, debug, confirmed(c, c.breakpoints.Change))
+	api.Recount.Handle(mux, limit, debug, confirmed(c, c.breakpoints.Recount))
+	api.Clear.Handle(mux, limit, debug, confirmed(c, c.breakpoints.Clear))
 	api.GetSaved.Handle(mux, limit, debug, c.taking.GetSaved)
 	api.Discard.Handle(mux, limit, debug, c.taking.Discard)
 	api.Pause.Handle(mux, limit, debug, c.pauses.Pause)
@@ -61,7 +59,7 @@ func (c *coordinator) routes() http.Handler {
 	admin := c.userWith(api.RoleAdmin)
 	api.Invite.Handle(mux, limit, admin, c.admin.Invite)
 	api.Revoke.Handle(mux, limit, admin, c.admin.Revoke)
-	api.Forget.Handle(mux, limit, admin, c.roster.Forget)
+	api.Forget.Handle(mux, limit, admin, confirmed(c, c.admin.Forget))
 	api.CatchUp.Handle(mux, limit, admin, c.admin.CatchUp)
 	api.GetAudit.Handle(mux, limit, admin, c.copier.GetAudit)
 	readerapi.Join.Handle(mux, limit, c.tickets.AsReader(admin), c.joinReader)
@@ -74,7 +72,7 @@ func (c *coordinator) routes() http.Handler {
 	host := c.tickets.Needs(api.RoleHost)
 	hostapi.PlanLeg.Handle(mux, limit, host, c.steps.PlanLeg)
 	hostapi.GetPlans.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.GetPlans)
-	hostapi.Join.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Join)
+	hostapi.Join.Handle(mux, hostapi.MaxRequestBytes, c.whileLeading(host), c.roster.Join)
 	hostapi.Linger.Handle(mux, limit, host, c.roster.Linger)
 	hostapi.Leave.Handle(mux, limit, host, c.roster.Leave)
 	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Report)
@@ -93,9 +91,30 @@ func (c *coordinator) routes() http.Handler {
 	return mux
 }
 
+// confirmed makes a command wait for its entry in the audit log, if a group commits that. A lone coordinator goes on while its disk stalls.
+func confirmed[Request, Reply any](c *coordinator, handle func(context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
+	return func(ctx context.Context, request Request) (Reply, error) {
+		reply, err := handle(ctx, request)
+		if !c.member.IsAlone() {
+			c.db.Settle()
+		}
+		return reply, err
+	}
+}
+
+// whileLeading keeps a leader that has been cut off, and does not know it yet, from answering with an old state.
+func (c *coordinator) whileLeading(guard rpc.Guard) rpc.Guard {
+	return func(r *http.Request) (context.Context, error) {
+		if c.term.Verify() != nil {
+			return nil, errNotLeading
+		}
+		return guard(r)
+	}
+}
+
 // userWith guards a user's call, which also shows that their session is alive.
 func (c *coordinator) userWith(role api.Role) rpc.Guard {
-	guard := c.tickets.Needs(role)
+	guard := c.whileLeading(c.tickets.Needs(role))
 	return func(r *http.Request) (context.Context, error) {
 		ctx, err := guard(r)
 		if err == nil || ctx != nil && rpc.CodeOf(err) == rpc.Unavailable { // one that is told to wait is alive too

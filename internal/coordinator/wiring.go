@@ -19,6 +19,7 @@ import (
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/recovery"
+	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/coordinator/sources"
@@ -34,7 +35,9 @@ import (
 //	floor or clock, and then the pacer
 //	floor, and then the disk's queue, which never waits
 type coordinator struct {
-	ctx     context.Context // ends at shutdown
+	ctx     context.Context // ends with the term, or at shutdown
+	member  *member
+	term    *replica.Term
 	began   time.Time
 	address string
 	db      *store.DB
@@ -95,11 +98,11 @@ func (c *coordinator) wire(sourceFiles builds.Sources) {
 		Reach: c.reach,
 	}
 	c.admin = &admin.Service{
-		Ctx: c.ctx, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Audit: c.audit,
+		Ctx: c.ctx, Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Tickets: c.tickets, Audit: c.audit,
 		Clock: c.clock, Floor: c.floor, Breakpoints: c.breakpoints, Pauses: c.pauses,
 	}
 	c.status = &status.Service{
-		Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
+		Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
 		Floor: c.floor, Stacks: c.stacks,
 	}
 	c.metrics = status.NewMetrics(c.status)

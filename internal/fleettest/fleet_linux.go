@@ -20,11 +20,12 @@ const startTimeout = time.Minute
 
 // Config describes a fleet.
 type Config struct {
-	Lull       string // the binary
-	Dir        string // for the homes and logs; see TempDir
-	Hosts      int    // named h1, h2 and so on
-	FleetFile  string // optional: each agent runs its host's services
-	SpareHosts int    // further hosts, which get no fleet file
+	Lull         string // the binary
+	Dir          string // for the homes and logs; see TempDir
+	Hosts        int    // named h1, h2 and so on
+	FleetFile    string // optional: each agent runs its host's services
+	Coordinators int    // 1 by default
+	SpareHosts   int    // further hosts, which get no fleet file
 	// Proxies sends all traffic between daemons through Fleet.Network.
 	Proxies         bool
 	CoordinatorArgs []string
@@ -35,20 +36,23 @@ type Config struct {
 // Only one goroutine at a time may start and stop things.
 type Fleet struct {
 	Client
-	Coordinator *Daemon
-	Hosts       []*Host
-	Network     *Network // nil without Config.Proxies
+	Coordinator  *Daemon   // the founder
+	Coordinators []*Daemon // all of them
+	Hosts        []*Host
+	Network      *Network // nil without Config.Proxies
 
 	config  Config
 	members []*Process // see Host.Adopt
+	added   int        // coordinators
 }
 
 // A Daemon is the coordinator, or a host's `lull agent`. Its Client uses its home.
 type Daemon struct {
 	Client
 	*Process
-	Name string
-	args []string
+	Name    string
+	Address string // at which the others reach it
+	args    []string
 }
 
 // Start starts a fleet, and returns once every host has joined.
@@ -68,9 +72,15 @@ func Start(ctx context.Context, config Config) (_ *Fleet, err error) {
 	if f.Coordinator, err = f.startDaemon(CoordinatorName, append([]string{"coordinator"}, config.CoordinatorArgs...)); err != nil {
 		return nil, err
 	}
-	f.Client = f.Coordinator.Client
+	f.Client, f.Coordinators = f.Coordinator.Client, []*Daemon{f.Coordinator}
 	if _, err := f.Until(ctx, func(api.Status) bool { return true }); err != nil {
 		return nil, err
+	}
+	if config.Coordinators > 1 {
+		err = f.AddCoordinators(ctx, config.Coordinators-1)
+		if err != nil {
+			return nil, err
+		}
 	}
 	for range config.Hosts + config.SpareHosts {
 		if _, err := f.AddHost(ctx); err != nil {
@@ -117,7 +127,7 @@ func (f *Fleet) startDaemon(name string, args []string) (*Daemon, error) {
 	}
 	d := &Daemon{
 		Client: Client{Binary: f.config.Lull, Home: filepath.Join(f.config.Dir, name)},
-		Name:   name, args: append(args, "--listen", address.String()),
+		Name:   name, Address: address.String(), args: append(args, "--listen", address.String()),
 	}
 	if f.Network != nil {
 		f.Network.Add(name, address)
@@ -125,7 +135,7 @@ func (f *Fleet) startDaemon(name string, args []string) (*Daemon, error) {
 		if err != nil {
 			return nil, err
 		}
-		d.args = append(d.args, "--advertise", advertised)
+		d.Address, d.args = advertised, append(d.args, "--advertise", advertised)
 	}
 	if err := d.Restart(); err != nil {
 		return nil, err
@@ -186,7 +196,11 @@ func (f *Fleet) Close() {
 	// A paused service cannot act on SIGTERM. These fail if the coordinator is gone.
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	_ = f.Coordinator.Signal(syscall.SIGCONT)
+	var coordinators []*Process
+	for _, d := range f.Coordinators {
+		_ = d.Signal(syscall.SIGCONT)
+		coordinators = append(coordinators, d.Process)
+	}
 	if status, err := f.Status(ctx); err == nil {
 		_, _ = f.Run(ctx, "clear", "--all")
 		if status.State == api.Paused {
@@ -203,7 +217,7 @@ func (f *Fleet) Close() {
 	}
 	Stop(first...)
 	Stop(spares...) // the exits of many would keep the services from their cores, while their record still counts
-	Stop(f.Coordinator.Process)
+	Stop(coordinators...)
 	for _, h := range f.Hosts {
 		_ = h.PowerOff() // only what a fault left behind
 	}

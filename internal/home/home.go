@@ -52,11 +52,14 @@ func (h Home) Path(names ...string) string {
 	return filepath.Join(append([]string{string(h)}, names...)...)
 }
 
-// Identity is the coordinator's key: the one file that its agents cannot restore.
+// Identity is the coordinator's key, which every coordinator of a fleet has.
 func (h Home) Identity() string { return h.Path("identity.pem") }
 
 // CoordinatorDB holds breakpoints, hits and the audit log.
 func (h Home) CoordinatorDB() string { return h.Path("coordinator.db") }
+
+// CoordinatorLog holds the log that several coordinators keep alike. A lone one has none.
+func (h Home) CoordinatorLog() string { return h.Path("coordinator-log.db") }
 
 // AgentDB holds the agent's copy of the breakpoints, and its hits.
 func (h Home) AgentDB() string { return h.Path("agent.db") }
@@ -154,5 +157,5 @@ func (h Home) Client() (*rpc.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.Client(), nil
+	return h.ClientFor(t), nil
 }

@@ -90,6 +90,9 @@ func createKey(path string) ([]byte, error) {
 
 func encodeKey(der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}) }
 
+// KeyFile returns the contents of a file that has the key alone.
+func (i *Issuer) KeyFile() []byte { return encodeKey(i.root) }
+
 // Revocations returns the counts that are stored with the key.
 func (i *Issuer) Revocations() map[string]int { return maps.Clone(i.revocations) }
 

@@ -6,8 +6,10 @@ import (
 	"bytes"
 	"encoding/base64"
 	"errors"
+	"slices"
 	"strings"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 )
 
@@ -15,14 +17,16 @@ const prefix = "lull1_"
 
 // A Ticket says where a coordinator is, how to recognise it, and who calls.
 type Ticket struct {
-	Address     string
+	Address string
+	// Others has the addresses of the fleet's other coordinators, with commas between them.
+	Others      string
 	Coordinator rpc.Fingerprint
 	Secret      string
 }
 
 // String returns the ticket as one word.
 func (t Ticket) String() string {
-	data := append(t.Coordinator[:], t.Address+" "+t.Secret...)
+	data := append(t.Coordinator[:], strings.Join(t.Addresses(), ",")+" "+t.Secret...)
 	return prefix + base64.RawURLEncoding.EncodeToString(data)
 }
 
@@ -42,9 +46,30 @@ func Parse(text string) (Ticket, error) {
 	if address == "" || secret == "" || bytes.ContainsFunc(rest, unprintable) {
 		return Ticket{}, errMalformed
 	}
-	t.Address, t.Secret = address, secret
+	t.Address, t.Others, _ = strings.Cut(address, ",")
+	t.Secret = secret
+	if slices.Contains(t.Addresses(), "") || strings.HasSuffix(address, ",") {
+		return Ticket{}, errMalformed
+	}
 	return t, nil
 }
 
-// Client returns a client for the ticket's coordinator.
-func (t Ticket) Client() *rpc.Client { return rpc.NewClient(t.Address, t.Coordinator, t.Secret) }
+// Addresses returns those of all the coordinators that the ticket names.
+func (t Ticket) Addresses() []string {
+	if t.Others == "" {
+		return []string{t.Address}
+	}
+	return append([]string{t.Address}, strings.Split(t.Others, ",")...)
+}
+
+// Role returns the role that the ticket claims, which only its coordinator can check.
+func (t Ticket) Role() api.Role {
+	_, claim, _ := strings.Cut(t.Secret, ":")
+	role, _, _ := strings.Cut(claim, ":")
+	return api.Role(role)
+}
+
+// Client returns a client for the coordinator that leads the ticket's fleet.
+func (t Ticket) Client() *rpc.Client {
+	return rpc.NewGroupClient(t.Addresses(), nil, t.Coordinator, t.Secret, nil)
+}

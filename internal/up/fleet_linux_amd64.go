@@ -113,7 +113,7 @@ func (s *supervisor) startCoordinator(ctx context.Context) (*child, error) {
 	if err := ctx.Err(); err != nil { // the fleet is being ended
 		return nil, err
 	}
-	coordinator, err := s.startDaemon("coordinator", home.Home(s.Home.Path(coordinatorFolder)), append([]string{"coordinator"}, s.Coordinator...))
+	coordinator, err := s.startDaemon("coordinator", home.Home(s.Home.Path(coordinatorFolder)), append([]string{"coordinator"}, s.Coordinator...), TicketVariable+"=")
 	if err == nil {
 		s.coordinator = coordinator
 	}

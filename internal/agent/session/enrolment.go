@@ -34,7 +34,7 @@ type Enrolment struct {
 	Key         [32]byte        `json:"key"`
 	Port        uint16          `json:"port"`
 	Site        hostapi.Site    `json:"site,omitzero"`
-	// The coordinator's address in the ticket, and what that came to, so that a restart needs no name server.
+	// The coordinator's address in the ticket, and the IP address of the one that last led, so that a restart needs no name server.
 	Address string         `json:"address,omitempty"`
 	Reached netip.AddrPort `json:"reached,omitzero"`
 }
@@ -73,12 +73,16 @@ func (e *enrolmentCopy) edit(change func(*Enrolment)) {
 
 // findCoordinator looks up the ticket's address, unless it has been reached before.
 func (e *enrolmentCopy) findCoordinator(t ticket.Ticket) (err error) {
-	if e.current.Address != t.Address {
-		if e.current.Reached, err = endpoint.Resolve(t.Address); err != nil {
-			return fmt.Errorf("cannot find the coordinator that the ticket names: %w", err)
+	if e.current.Address == t.Address {
+		return nil
+	}
+	for _, address := range t.Addresses() {
+		e.current.Reached, err = endpoint.Resolve(address)
+		if err == nil {
+			return nil
 		}
 	}
-	return nil
+	return fmt.Errorf("cannot find the coordinator that the ticket names: %w", err)
 }
 
 // loadTicket returns the ticket that was given, or else the one that last worked.

@@ -102,7 +102,7 @@ func Open(config Config) (s *Session, err error) {
 // Run keeps a session with the coordinator. It gives up only if its very
 // first one is refused, since then nothing depends on this agent yet.
 func (s *Session) Run() error {
-	client := s.ticket.Client()
+	client := s.config.Home.ClientFor(s.ticket)
 	defer client.Close()
 	var lastProblem string
 	for s.config.Ctx.Err() == nil {
@@ -181,7 +181,8 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		Coordinator: s.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key,
 		Port: s.Port.Address().Port(), Site: s.enrolment.site, Address: s.ticket.Address, Reached: old.Reached,
 	}
-	if reached, err := endpoint.Resolve(s.ticket.Address); err == nil {
+	leader := client.Address()
+	if reached, err := endpoint.Resolve(leader); err == nil {
 		enrolled.Reached = reached
 	}
 	s.storeTicket()
@@ -190,7 +191,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		return err
 	}
 	s.config.Uplink.Joined(welcome.Name, secret)
-	slog.Info("joined the fleet", "host", welcome.Name, "coordinator", s.ticket.Address)
+	slog.Info("joined the fleet", "host", welcome.Name, "coordinator", leader)
 	return nil
 }
 

@@ -51,6 +51,20 @@ func listen(address *net.TCPAddr) (Endpoint, error) {
 // Address returns the address that is listened on.
 func (e Endpoint) Address() netip.AddrPort { return unmap(e.Calls.Addr().(*net.TCPAddr).AddrPort()) }
 
+// CopyDatagrams returns another handle on the UDP socket, which can be closed while the port stays open.
+func (e Endpoint) CopyDatagrams() (*net.UDPConn, error) {
+	file, err := e.Datagrams.File()
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	conn, err := net.FilePacketConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.UDPConn), nil
+}
+
 // Close closes both sockets.
 func (e Endpoint) Close() {
 	_ = e.Calls.Close() // whoever serves on either may have closed it already

@@ -20,6 +20,7 @@ var (
 // A Client calls one server. It is safe for concurrent use.
 type Client struct {
 	line            *line
+	group           *group // nil unless it is from NewGroupClient
 	secret, session string
 }
 
@@ -40,6 +41,13 @@ func NewClient(address string, server Fingerprint, secret string) *Client {
 	}}}
 }
 
+// NewTransport carries plain HTTPS requests to servers that hold the key with that fingerprint.
+func NewTransport(server Fingerprint) *http.Transport {
+	config := NewClient("", server, "").line.config
+	config.NextProtos = nil
+	return &http.Transport{TLSClientConfig: config, TLSHandshakeTimeout: leadTimeout, IdleConnTimeout: lonePeriod}
+}
+
 // NewSharedClient is NewClient for the identity that a server shares with others of its kind.
 func NewSharedClient(address string, shared Fingerprint, secret string) *Client {
 	client := NewClient(address, shared, secret)
@@ -47,25 +55,52 @@ func NewSharedClient(address string, shared Fingerprint, secret string) *Client 
 	return client
 }
 
-// Address returns the server's address.
-func (c *Client) Address() string { return c.line.address }
+// Address returns the server's address. In a group that is the leader's, once it has been found.
+func (c *Client) Address() string {
+	if c.group != nil {
+		if leader := c.group.current(); leader != nil {
+			return leader.address
+		}
+	}
+	return c.line.address
+}
 
 // InSession returns a client whose calls belong to the session with that id.
 func (c *Client) InSession(id string) *Client {
-	return &Client{line: c.line, secret: c.secret, session: id}
+	return &Client{line: c.line, group: c.group, secret: c.secret, session: id}
 }
 
 // Close closes the connection once no call is in flight. Later calls each make their own.
-func (c *Client) Close() { c.line.close() }
+func (c *Client) Close() {
+	c.line.close()
+	if c.group != nil {
+		c.group.shut()
+	}
+}
 
 func (c *Client) call(ctx context.Context, path string, request, reply any) error {
 	var message bytes.Buffer
 	if err := errors.Join(compact.write(&message, requestHead{Path: path, Secret: c.secret, Session: c.session}), compact.write(&message, request)); err != nil {
 		return err
 	}
-	answer, err := c.line.exchange(ctx, message.Bytes())
+	if c.group != nil {
+		return c.group.call(ctx, message.Bytes(), path, reply)
+	}
+	return c.line.call(ctx, message.Bytes(), path, reply)
+}
+
+// An unsentError is the failure of a call that has not reached its server.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
+
+func (l *line) call(ctx context.Context, message []byte, path string, reply any) error {
+	answer, err := l.exchange(ctx, message)
+	if errors.As(err, new(unsentError)) && ctx.Err() == nil {
+		return unsentError{l.unreachable(ctx, err)}
+	}
 	if err != nil {
-		return c.unreachable(ctx, err)
+		return l.unreachable(ctx, err)
 	}
 	var status int
 	body, err := decoding.UnmarshalFirst(answer, &status)
@@ -77,21 +112,21 @@ func (c *Client) call(ctx context.Context, path string, request, reply any) erro
 	}
 	failure := &Error{Code: Code(status)}
 	if compact.unmarshal(body, failure) != nil {
-		return Errorf(failure.Code, "%s answered %s with %q; do both run the same version of lull?", c.Address(), path, http.StatusText(status))
+		return Errorf(failure.Code, "%s answered %s with %q; do both run the same version of lull?", l.address, path, http.StatusText(status))
 	}
 	return failure
 }
 
-func (c *Client) unreachable(ctx context.Context, err error) error {
+func (l *line) unreachable(ctx context.Context, err error) error {
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case errors.Is(err, errOldServer):
-		return Errorf(Invalid, "the server at %s is an older version of lull, and speaks another protocol; upgrade it", c.Address())
+		return Errorf(Invalid, "the server at %s is an older version of lull, and speaks another protocol; upgrade it", l.address)
 	case errors.Is(err, errWrongKey):
-		return Errorf(Unauthenticated, "the server at %s is not the one that this ticket names; ask for a new ticket (`lull invite`)", c.Address())
+		return Errorf(Unauthenticated, "the server at %s is not the one that this ticket names; ask for a new ticket (`lull invite`)", l.address)
 	}
-	return Errorf(Unavailable, "no answer from %s: %v", c.Address(), err)
+	return Errorf(Unavailable, "no answer from %s: %v", l.address, err)
 }
 
 // Credentials returns the secret and the session that a request carries.

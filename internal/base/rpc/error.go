@@ -17,6 +17,7 @@ const (
 	NotFound        Code = http.StatusNotFound
 	Conflict        Code = http.StatusConflict // the fleet is not in the state that the call needs
 	TooLarge        Code = http.StatusRequestEntityTooLarge
+	Misdirected     Code = http.StatusMisdirectedRequest  // this server of a group does not lead, and has not begun the call
 	Failed          Code = http.StatusUnprocessableEntity // any error with no code of its own
 	Unavailable     Code = http.StatusServiceUnavailable  // worth trying again
 )

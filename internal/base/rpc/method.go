@@ -73,6 +73,12 @@ func respond(w http.ResponseWriter, format codec, reply any, err error) {
 	_ = format.write(w, reply) // fails only if the caller is gone
 }
 
+// Refuse answers a request with an error.
+func Refuse(w http.ResponseWriter, r *http.Request, err error) { respond(w, codecOf(r), nil, err) }
+
+// IsNative reports whether a request is from a Client, and not from a browser or another program.
+func IsNative(r *http.Request) bool { return codecOf(r).contentType == compact.contentType }
+
 // Protect puts the guard in front of a plain handler.
 func (g Guard) Protect(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -53,7 +53,7 @@ func (l *line) exchange(ctx context.Context, request []byte) ([]byte, error) {
 		return nil, ctx.Err()
 	}
 	if out.err != nil {
-		return nil, out.err
+		return nil, unsentError{out.err}
 	}
 	sent := make(chan struct{})
 	go func() { // a full connection must not keep the caller past its deadline

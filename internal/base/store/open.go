@@ -116,7 +116,7 @@ func roomFor(path string) int {
 }
 
 func openBolt(path string) (*DB, error) {
-	db := &DB{path: path, damaged: make(chan struct{})}
+	db := &DB{openFile: &openFile{path: path, damaged: make(chan struct{})}}
 	options := &bolt.Options{Timeout: lockPatience, FreelistType: bolt.FreelistMapType, InitialMmapSize: roomFor(path)}
 	options.OpenFile = func(name string, flag int, mode fs.FileMode) (_ *os.File, err error) {
 		db.file, err = os.OpenFile(name, flag, mode)

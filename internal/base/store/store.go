@@ -27,23 +27,29 @@ var (
 
 // A DB is an open file. It is safe for concurrent use.
 type DB struct {
+	*openFile
+	through func(change func(*Tx)) error // see Through
+	posted  atomic.Int64                 // writes that nobody waits for, until they are done
+
+	// Lock order: commit, then mu.
+	commit  sync.Mutex // held by the writer that commits for all who wait
+	mu      sync.Mutex
+	waiting []*write
+}
+
+// An openFile is what all handles on a file share.
+type openFile struct {
 	path       string
 	bolt       *bolt.DB
 	file       *os.File
 	asides     []string // damaged files that were beside it when it was opened
 	failed     atomic.Pointer[failure]
-	posted     atomic.Int64 // writes that nobody waits for, until they are done
 	version    atomic.Int64 // the last that was written
 	shedAt     atomic.Int64
 	scrubbing  sync.WaitGroup
 	closing    atomic.Bool
 	damaged    chan struct{}
 	condemning sync.Once
-
-	// Lock order: commit, then mu.
-	commit  sync.Mutex // held by the writer that commits for all who wait
-	mu      sync.Mutex
-	waiting []*write
 }
 
 type write struct {
@@ -119,20 +125,28 @@ func (db *DB) commitWaiting() {
 	if len(batch) == 0 {
 		return
 	}
-	err := db.transact(true, func(tx *Tx) {
+	err := db.store(func(tx *Tx) {
 		for _, w := range batch {
 			w.change(tx)
 		}
 	})
+	for _, w := range batch {
+		w.err = err
+	}
+}
+
+func (db *DB) store(change func(*Tx)) error {
+	if db.through != nil {
+		return db.through(change)
+	}
+	err := db.transact(true, change)
 	if err != nil && !db.IsDamaged() {
 		if err = fmt.Errorf("cannot write %s: %w", db.path, withoutPath(err)); db.Trouble() == nil {
 			slog.Error("the disk fails; going on without it", "error", err)
 		}
 		db.failed.Store(&failure{err, time.Now()})
 	}
-	for _, w := range batch {
-		w.err = err
-	}
+	return err
 }
 
 func withoutPath(err error) error {

@@ -64,8 +64,25 @@ func (c *Tickets) Needs(role api.Role) rpc.Guard {
 	}
 }
 
+// Coordinator is the claim of every coordinator's ticket. It cannot be revoked, since it yields the fleet's key.
+var Coordinator = ticket.Claim{User: api.User{Role: api.RoleCoordinator}}
+
+// CoordinatorsOnly returns a guard that admits only a coordinator's ticket.
+func CoordinatorsOnly(issuer *ticket.Issuer) rpc.Guard {
+	return func(r *http.Request) (context.Context, error) {
+		secret, _ := rpc.Credentials(r)
+		claim, ok := issuer.Verify(secret)
+		if !ok || claim != Coordinator {
+			return nil, rpc.Errorf(rpc.Denied, "a coordinator needs a ticket from `lull invite --coordinator`")
+		}
+		return r.Context(), nil
+	}
+}
+
 func Denied(have, need api.Role) error {
 	switch {
+	case have == api.RoleCoordinator:
+		return rpc.Errorf(rpc.Denied, "that is a coordinator's ticket, which is only for `lull coordinator --join`")
 	case need == api.RoleHost:
 		return rpc.Errorf(rpc.Denied, "that is a user's ticket; an agent needs one from `lull invite --host`")
 	case have == api.RoleHost:

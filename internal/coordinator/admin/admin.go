@@ -20,6 +20,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/pauses"
+	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
@@ -29,6 +30,7 @@ import (
 type Service struct {
 	Ctx         context.Context // ends at shutdown
 	Address     string          // the coordinator's
+	Term        *replica.Term
 	DB          *store.DB
 	Orders      *intents.Book
 	Hosts       *hosts.Table
@@ -42,25 +44,47 @@ type Service struct {
 }
 
 func (c *Service) Invite(ctx context.Context, request api.InviteRequest) (api.Invitation, error) {
+	if request.Role == api.RoleCoordinator {
+		return c.issue(ctx, request.Address, access.Coordinator)
+	}
 	if !slices.Contains([]api.Role{api.RoleHost, api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role) {
 		return api.Invitation{}, rpc.Errorf(rpc.Invalid, "there is no role %q; use look, debug or admin", request.Role)
 	}
 	if err := access.CheckHolder(request.User); err != nil {
 		return api.Invitation{}, err
 	}
-	claim := ticket.Claim{User: request.User, Serial: c.Tickets.NextSerial(request.User)}
-	address := c.Address
-	if request.Address != "" {
-		address = request.Address
-		if _, _, err := net.SplitHostPort(address); err != nil || strings.ContainsAny(address, " /") {
+	return c.issue(ctx, request.Address, ticket.Claim{User: request.User, Serial: c.Tickets.NextSerial(request.User)})
+}
+
+// issue makes a ticket that names every coordinator, or else the one address that its holder can reach.
+func (c *Service) issue(ctx context.Context, address string, claim ticket.Claim) (api.Invitation, error) {
+	var others []string
+	if address == "" {
+		others = slices.DeleteFunc(c.Term.Addresses(), func(other string) bool { return other == c.Address })
+	} else {
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.ContainsAny(address, " /,") {
 			return api.Invitation{}, rpc.Errorf(rpc.Invalid, "%q is not an address of the form HOST:PORT", address)
 		}
 	}
-	if err := c.noteUser(request.User); err != nil {
+	if err := c.noteUser(claim.User); err != nil {
 		return api.Invitation{}, err
 	}
 	err := c.Audit.Write(access.CallerOf(ctx).Name, "invite", strings.TrimSpace(string(claim.Role)+" "+claim.Name))
-	return api.Invitation{Ticket: c.Tickets.Issuer.Issue(address, claim).String()}, err
+	issued := c.Tickets.Issuer.Issue(cmp.Or(address, c.Address), claim)
+	issued.Others = strings.Join(others, ",")
+	return api.Invitation{Ticket: issued.String()}, err
+}
+
+// Forget drops a coordinator, given its address, or a host. No host's name has a colon.
+func (c *Service) Forget(ctx context.Context, request api.NameRequest) (api.None, error) {
+	if !strings.Contains(request.Name, ":") {
+		return c.Roster.Forget(ctx, request)
+	}
+	err := c.Term.Forget(ctx, request.Name)
+	if err != nil {
+		return api.None{}, err
+	}
+	return api.None{}, c.Audit.Write(access.CallerOf(ctx).Name, "forget", "coordinator "+request.Name)
 }
 
 // invitedUsers has each user's name, under its lower case.
@@ -68,7 +92,7 @@ var invitedUsers = store.Table[string]("users")
 
 // noteUser refuses a name that only capitals tell from another's, since one revocation ends both.
 func (c *Service) noteUser(user api.User) (refusal error) {
-	if user.Role == api.RoleHost {
+	if user.Role == api.RoleHost || user.Role == api.RoleCoordinator {
 		return nil
 	}
 	err := c.DB.Update(func(tx *store.Tx) {

@@ -29,6 +29,8 @@ type Book struct {
 	saved   atomic.Uint64 // the newest version on the disk
 	current atomic.Pointer[Orders]
 	Changed notify.Signal
+	// InGroup says that other coordinators may take over, so no change counts before it is committed. Set it before the first.
+	InGroup bool
 	// WasLost says that the disk had no orders of this fleet.
 	WasLost bool
 }
@@ -73,7 +75,13 @@ func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
 		return old.Version
 	}
 	b.stalled = b.stalled && b.isSaving()
-	if b.save(next); !b.stalled {
+	b.save(next)
+	if b.InGroup {
+		<-b.saving
+		if b.saved.Load() != next.Version { // the term is over, and its replies say so
+			return old.Version
+		}
+	} else if !b.stalled {
 		select {
 		case <-b.saving:
 		case <-time.After(savePatience):

@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,9 @@ func (p *Pool) Join(ctx context.Context, request readerapi.JoinRequest, from str
 		host, _, _ = net.SplitHostPort(from)
 		request.Address = net.JoinHostPort(host, port)
 	}
+	if isElsewhere(request.Address, from) {
+		return rpc.Errorf(rpc.Unavailable, "this reader listens on loopback, so it serves only while the coordinator on its own machine leads")
+	}
 	r := &reader{JoinRequest: request, client: request.Dial()}
 	defer r.client.Close()
 	r.ctx, r.leave = context.WithCancel(ctx)
@@ -66,6 +70,17 @@ func (p *Pool) Join(ctx context.Context, request readerapi.JoinRequest, from str
 	slog.Info("reader joined", "address", request.Address)
 	<-r.ctx.Done()
 	return nil
+}
+
+// isElsewhere reports whether a reader listens on the loopback of another machine.
+func isElsewhere(address, from string) bool {
+	listens, _ := netip.ParseAddrPort(address) // a name is not loopback
+	caller, _ := netip.ParseAddrPort(from)
+	own, _ := net.InterfaceAddrs() // with none, only loopback is known to be this machine
+	return listens.Addr().IsLoopback() && !caller.Addr().IsLoopback() && !slices.ContainsFunc(own, func(a net.Addr) bool {
+		prefix, _ := netip.ParsePrefix(a.String())
+		return prefix.Addr() == caller.Addr().Unmap()
+	})
 }
 
 func (p *Pool) edit(change func()) {

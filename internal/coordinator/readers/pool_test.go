@@ -32,3 +32,10 @@ func TestACallOutwaitsTheReplacementOfAHungChild(t *testing.T) {
 		})
 	}
 }
+
+func TestAReaderOnAnotherMachinesLoopbackIsNotUsed(t *testing.T) {
+	const remote = "192.0.2.1:1"
+	if !isElsewhere("127.0.0.1:2", remote) || isElsewhere("127.0.0.1:2", "127.0.0.1:1") || isElsewhere("192.0.2.1:2", remote) {
+		t.Error("it is told from the others wrongly")
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/readers"
+	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
@@ -24,6 +25,7 @@ import (
 // A Service only reads the parts that it names.
 type Service struct {
 	Address string // the coordinator's
+	Term    *replica.Term
 	DB      *store.DB
 	Orders  *intents.Book
 	Hosts   *hosts.Table
@@ -39,9 +41,10 @@ type Service struct {
 func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error) {
 	clock := c.Clock.Status()
 	status := api.Status{
-		FleetState: c.Floor.State(),
-		Address:    c.Address,
-		Disk:       c.DB.Problem(),
+		FleetState:   c.Floor.State(),
+		Address:      c.Address,
+		Coordinators: c.Term.Coordinators(ctx),
+		Disk:         c.DB.Problem(),
 		Clock: api.Clock{
 			Rate:       clock.Rate,
 			LagSeconds: clock.Lag.Seconds(),

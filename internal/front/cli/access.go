@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/ticket"
 )
@@ -19,19 +21,22 @@ func accessCommands() []*cobra.Command {
 
 func inviteCommand() *cobra.Command {
 	var request api.InviteRequest
-	cmd := &cobra.Command{Use: "invite --host | --user NAME", Short: "Print a ticket that lets a host or a user into the fleet"}
+	cmd := &cobra.Command{Use: "invite --host | --user NAME | --coordinator", Short: "Print a ticket that lets a host, a user or a coordinator into the fleet"}
 	host := cmd.Flags().Bool("host", false, "make a ticket for agents")
 	cmd.Flags().StringVar(&request.Name, "user", "", "make a ticket for the user with this `name`")
 	role := cmd.Flags().String("role", string(api.RoleDebug), "what the user may do: look, debug or admin")
 	cmd.Flags().StringVar(&request.Address, "address", "", "the `host:port` at which the ticket's holder reaches the coordinator")
 	label := cmd.Flags().String("label", "", "with --host, a `word` by which to revoke these tickets and no others")
-	cmd.MarkFlagsMutuallyExclusive("host", "role")
-	cmd.MarkFlagsMutuallyExclusive("user", "label")
+	coordinator := cmd.Flags().Bool("coordinator", false, "make a ticket for another coordinator; it yields the fleet's key, and cannot be revoked")
+	cmd.MarkFlagsMutuallyExclusive("coordinator", "host", "role")
+	cmd.MarkFlagsMutuallyExclusive("coordinator", "user", "label")
 	return asking(cmd, api.Invite, &request, func(in *invocation) error {
 		request.Role = api.Role(*role)
 		switch {
+		case *coordinator:
+			request.Role = api.RoleCoordinator
 		case *host == (request.Name != ""):
-			return usageError(cmd, "give either --host or --user")
+			return usageError(cmd, "give either --host or --user, or --coordinator")
 		case *host:
 			request.User = api.User{Role: api.RoleHost, Name: *label}
 		case !slices.Contains([]api.Role{api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role):
@@ -49,16 +54,20 @@ func loginCommand() *cobra.Command {
 		if err != nil {
 			return user, err
 		}
-		in.connection = t.Client()
+		h, err := home.Find()
+		if err != nil {
+			return user, err
+		}
+		var coordinators atomic.Pointer[[]string]
+		in.connection = rpc.NewGroupClient(t.Addresses(), h.Coordinators(t.Coordinator), t.Coordinator, t.Secret, func(all []string) { coordinators.Store(&all) })
 		if user, err = call(in, api.WhoAmI, api.None{}); err != nil {
 			return user, fmt.Errorf("not logged in: %w", err)
 		}
 		if user.Role == api.RoleHost {
 			return user, errors.New("that is a host's ticket, for `lull agent --join`; ask for one made by `lull invite --user NAME`")
 		}
-		h, err := home.Find()
-		if err != nil {
-			return user, err
+		if all := coordinators.Load(); all != nil {
+			h.RememberCoordinators(t.Coordinator, *all)
 		}
 		return user, h.Login(t)
 	}, func(in *invocation, user api.User) {
@@ -99,11 +108,13 @@ func revokeCommand() *cobra.Command {
 
 func forgetCommand() *cobra.Command {
 	var request api.NameRequest
-	return asking(&cobra.Command{Use: "forget HOST", Short: "Drop a silent host, so that the fleet can be stopped again", Args: takes(1, 1)}, api.Forget, &request,
+	return asking(&cobra.Command{Use: "forget HOST | ADDRESS", Short: "Drop a silent host, so that the fleet can be stopped again, or a coordinator that will not return", Args: takes(1, 1)}, api.Forget, &request,
 		func(in *invocation) error { request.Name = in.args[0]; return nil },
 		func(in *invocation, _ api.None) {
 			if request.Name == api.EarlierKey {
 				in.out.Linef("Deleted the backups of earlier keys.")
+			} else if strings.Contains(request.Name, ":") {
+				in.out.Linef("Forgot the coordinator at %s.", request.Name)
 			} else {
 				in.out.Linef("Forgot host %s.", request.Name)
 			}

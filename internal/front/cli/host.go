@@ -32,6 +32,7 @@ func inHome(run func(cmd *cobra.Command, h home.Home, args []string) error) func
 }
 
 type coordinatorOptions struct {
+	join                        string
 	listen, advertise           string
 	noReader, unreachableIsGone bool
 	goneCheck                   string
@@ -100,10 +101,17 @@ func restartCommand() *cobra.Command {
 
 func coordinatorCommand() *cobra.Command {
 	var options coordinatorOptions
-	cmd := &cobra.Command{Use: "coordinator", Short: "Run a coordinator alone; clients with its home administer the fleet", Args: takes(0, 0)}
+	cmd := &cobra.Command{Use: "coordinator", Short: "Run a coordinator; clients with its home administer the fleet", Args: takes(0, 0)}
 	cmd.Flags().AddFlagSet(options.flags())
 	cmd.Flags().BoolVar(&options.noReader, "no-reader", false, "start no reader, because \"lull reader\" runs apart")
-	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error { return runCoordinator(cmd, h, options) })
+	cmd.Flags().StringVar(&options.join, "join", "", "a `ticket` from \"lull invite --coordinator\", to be one of that fleet's three; give it at every start (default: $"+up.TicketVariable+")")
+	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
+		if options.join != "" {
+			return hideTicket(cmd, options.join)
+		}
+		options.join = os.Getenv(up.TicketVariable)
+		return runCoordinator(cmd, h, options)
+	})
 	return cmd
 }
 

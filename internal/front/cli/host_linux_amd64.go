@@ -50,7 +50,7 @@ func runRestart(_ *cobra.Command, h home.Home, name string) (api.Restarted, erro
 
 func runCoordinator(cmd *cobra.Command, h home.Home, o coordinatorOptions) error {
 	config := coordinator.Config{Home: h, Listen: o.listen, Advertise: o.advertise, TightestTimeout: o.tightestTimeout, HoldLimit: o.holdLimit}
-	config.UnreachableIsGone = o.unreachableIsGone
+	config.UnreachableIsGone, config.Join = o.unreachableIsGone, o.join
 	if o.goneCheck != "" {
 		check, err := inquest.Program(o.goneCheck)
 		if err != nil {

@@ -78,6 +78,7 @@ func (p *Printer) Status(s api.Status, all bool) {
 		}
 	}
 	p.Linef("Coordinator: https://%s/", s.Address)
+	p.coordinators(s)
 	p.Linef("%s on %s%s", Count(len(s.Processes), "process"), Count(len(hosts), "host"), prefixed(": ", some(hosts, 8), ""))
 	if len(silent) > 0 {
 		p.Warnf("Silent: %s", some(silent, 8))
@@ -94,6 +95,29 @@ func (p *Printer) Status(s api.Status, all bool) {
 		p.processes(s.Processes)
 	} else {
 		p.groups(s.Processes)
+	}
+}
+
+// coordinators says how safe the fleet's data is. A fleet of one host has no other machine to keep it on.
+func (p *Printer) coordinators(s api.Status) {
+	var ready, unready []string
+	for _, c := range s.Coordinators {
+		if !c.Ready {
+			unready = append(unready, c.Address)
+		} else if !c.Leader {
+			ready = append(ready, c.Address)
+		}
+	}
+	if len(ready) > 0 {
+		p.Linef("Standing by: %s", strings.Join(ready, ", "))
+	}
+	switch {
+	case len(unready) > 0:
+		p.Warnf("Not ready to take over: %s", strings.Join(unready, ", "))
+	case len(s.Coordinators) == 2:
+		p.Warnf("Two coordinators both have to run; add a third (`lull invite --coordinator`).")
+	case len(s.Coordinators) == 1 && len(s.Hosts) > 1:
+		p.line(faint.of("Its disk has the only copy of the fleet's data; `lull invite --coordinator` adds others."))
 	}
 }
 

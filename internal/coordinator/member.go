@@ -1,0 +1,165 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/endpoint"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/front/web"
+	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/ticket"
+)
+
+// A member is what a coordinator's process has whether it leads or not.
+type member struct {
+	*replica.Member
+	config  Config
+	port    endpoint.Endpoint
+	address string // where others reach it
+	issuer  *ticket.Issuer
+	front   front
+	hasRun  bool // the fleet is older than this term
+}
+
+// Run serves until ctx ends. If a file turns out to be damaged, it starts afresh on the same port.
+func Run(ctx context.Context, config Config) error {
+	proc.CollectSeldom(32 << 20)
+	join, err := joinTicket(config)
+	if err != nil {
+		return err
+	}
+	err = config.Home.Create()
+	if err != nil {
+		return err
+	}
+	for {
+		err := runMember(ctx, config, join)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, replica.ErrReopen) && !errors.Is(err, store.ErrDamaged) {
+			return err
+		}
+	}
+}
+
+func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
+	db, err := store.Open(config.Home.CoordinatorDB(), hits.Migration)
+	if errors.Is(err, store.ErrInUse) {
+		return fmt.Errorf("a coordinator already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
+	}
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	m := &member{config: config}
+	m.port, err = listen(db, config.Listen, config.Home)
+	if err != nil {
+		return err
+	}
+	defer m.port.Close()
+	err = m.open(ctx, db, join)
+	if err != nil {
+		return err
+	}
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	ctx, fail := context.WithCancel(ctx)
+	defer fail()
+	var serveErr error
+	background.Go(func() {
+		defer fail()
+		serveErr = rpc.Serve(serving, m.port.Calls, m.issuer.Identity, m.routes())
+	})
+	background.Go(func() { m.rememberCoordinators(serving) })
+	slog.Info("coordinator listening", "address", m.address)
+	err = m.Run(ctx, func(term *replica.Term) error { return m.lead(ctx, term) })
+	stopServing()
+	background.Wait()
+	return cmp.Or(err, serveErr)
+}
+
+// open finds the member's key and its place among the coordinators, and logs its home in.
+func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (err error) {
+	h := m.config.Home
+	local, public := m.port.Address().String(), m.port.Address().String()
+	if m.port.Address().Addr().IsUnspecified() {
+		number := strconv.Itoa(int(m.port.Address().Port()))
+		local, public = net.JoinHostPort("127.0.0.1", number), net.JoinHostPort(endpoint.PublicHost(ctx), number)
+	}
+	m.address = cmp.Or(m.config.Advertise, public)
+	_, err = os.Stat(h.Identity())
+	m.hasRun = err == nil || join != nil
+	var seeds []string
+	if join != nil {
+		seeds, err = m.obtainKey(ctx, *join)
+		if err != nil {
+			return err
+		}
+	} else if _, logErr := os.Stat(h.CoordinatorLog()); err != nil && logErr == nil {
+		return fmt.Errorf("%s is missing, and this is one of several coordinators; add --join with a ticket from `lull invite --coordinator`", h.Identity())
+	}
+	m.issuer, err = ticket.OpenIssuer(h.Identity())
+	if err != nil {
+		return err
+	}
+	if join != nil && join.Coordinator != m.issuer.Identity.Fingerprint {
+		return fmt.Errorf("%s is the home of another fleet's coordinator than the ticket's; set %s to an empty folder", h, home.Variable)
+	}
+	err = h.Login(m.issuer.Issue(local, ticket.Claim{User: api.User{Name: access.Administrator, Role: api.RoleAdmin}}))
+	if err != nil {
+		return err
+	}
+	peer := m.issuer.Issue("", access.Coordinator)
+	m.Member, err = replica.Open(replica.Config{
+		State: db, LogPath: h.CoordinatorLog(), Address: m.address, Seeds: seeds,
+		Dial:       func(address string) *rpc.Client { return rpc.NewClient(address, peer.Coordinator, peer.Secret) },
+		Guard:      access.CoordinatorsOnly(m.issuer),
+		Unanswered: m.hail,
+	})
+	m.front.member, m.front.toLeader = m.Member, rpc.NewTransport(peer.Coordinator)
+	return err
+}
+
+// routes has the calls that any member answers, and passes all others to the term's.
+func (m *member) routes() http.Handler {
+	mux := http.NewServeMux()
+	web.Register(mux)
+	m.Register(mux)
+	getKey.Handle(mux, maxRequestBytes, m.Guard, func(context.Context, api.None) ([]byte, error) { return m.issuer.KeyFile(), nil })
+	rpc.ServeLead(mux, &m.Changed, m.front.lead)
+	mux.Handle("POST /api/", &m.front)
+	mux.Handle("GET /metrics", &m.front)
+	return mux
+}
+
+// rememberCoordinators lets commands in this home find the leader while this member is down.
+func (m *member) rememberCoordinators(ctx context.Context) {
+	var last []string
+	_ = m.Applied.Until(ctx, func() bool {
+		if now := m.Addresses(); len(now) > 1 && !slices.Equal(now, last) {
+			m.config.Home.RememberCoordinators(m.issuer.Identity.Fingerprint, now)
+			last = now
+		}
+		return false
+	})
+}

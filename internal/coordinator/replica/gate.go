@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"lull.example/lull/internal/base/notify"
+)
+
+// A member cannot tell whether its disk is old. It may have voted, or stored entries that were then committed,
+// and have forgotten both. But whatever it did, it did with another member. So at each start it asks all
+// the others where they stand, and then
+//
+//   - takes the highest term, and casts no vote in it;
+//   - votes for no log, its own included, that is behind the highest answer.
+//
+// A member that starts while another is down therefore waits. journal/replicated-log.md has the argument.
+
+// A standing is what a member's disk says.
+type standing struct {
+	Term    uint64  `json:"term"`
+	Last    entryID `json:"last"`
+	Applied uint64  `json:"applied"`
+	// These have everyone in the last configuration that is known to be committed, and in any later one.
+	Members []string `json:"members"`
+	Voters  []string `json:"voters"`
+}
+
+// A verdict is what follows from the answers so far.
+type verdict struct {
+	term    uint64
+	floor   entryID
+	members []string // none, if nobody knows any
+	awaited []string
+}
+
+func (v verdict) passes() bool { return len(v.members) > 0 && len(v.awaited) == 0 }
+
+// judge decides from the standings that have been heard since the start, the member's own among them.
+func judge(self string, heard map[string]standing) (v verdict) {
+	var newest standing
+	for _, address := range slices.Sorted(maps.Keys(heard)) {
+		s := heard[address]
+		v.term = max(v.term, s.Term)
+		if newest.Last.isBefore(s.Last) || newest.Last == s.Last && newest.Applied < s.Applied {
+			newest = s
+		}
+	}
+	v.floor, v.members = newest.Last, newest.Members
+	if slices.Equal(newest.Voters, []string{self}) { // nothing has needed another's disk yet
+		return v
+	}
+	for _, address := range newest.Members {
+		if _, answered := heard[address]; !answered {
+			v.awaited = append(v.awaited, address)
+		}
+	}
+	return v
+}
+
+// passGate returns once this member is one of the group, and has heard all the others.
+func (m *Member) passGate() (verdict, error) {
+	own, err := m.log.Load().standing(m.state.position())
+	if err != nil {
+		return verdict{}, err
+	}
+	heard := map[string]standing{m.config.Address: own}
+	var said []string
+	for polls := 0; m.ctx.Err() == nil; polls++ {
+		v := judge(m.config.Address, heard)
+		isMember := slices.Contains(v.members, m.config.Address)
+		if v.passes() && isMember && polls > 0 {
+			m.setAwaited(nil)
+			return v, nil
+		}
+		m.setAwaited(v.awaited)
+		if polls > 1 && !slices.Equal(said, v.awaited) {
+			said = v.awaited
+			slog.Warn("waiting for the other coordinators, since this one cannot tell whether its disk is old", "addresses", said)
+		}
+		if polls > 1 {
+			notify.Sleep(m.ctx, pollPeriod)
+		}
+		for address, a := range m.poll(m.ctx, union(v.members, m.knownSeeds())) {
+			heard[address] = a.standing
+		}
+		if !isMember && len(heard) > 1 && polls > 0 {
+			err := m.askToJoin(v.members)
+			if err != nil {
+				return verdict{}, err
+			}
+		}
+	}
+	return verdict{}, context.Cause(m.ctx)
+}
+
+func (m *Member) setAwaited(addresses []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.awaited = addresses
+}
+
+func (m *Member) knownSeeds() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.seeds
+}
+
+// An answer is a member's to a poll.
+type answer struct {
+	standing
+	// Running says that it has passed the gate, and that its disk takes writes.
+	Running bool `json:"running"`
+}
+
+// poll returns the answers of the other members that give one in time.
+func (m *Member) poll(ctx context.Context, addresses []string) map[string]answer {
+	ctx, cancel := context.WithTimeout(ctx, 2*electionTimeout)
+	defer cancel()
+	answers := map[string]answer{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, address := range addresses {
+		if address == m.config.Address {
+			continue
+		}
+		calls.Go(func() {
+			a, err := askStanding.Call(ctx, m.client(address), m.config.Address)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				answers[address] = a
+			} else if m.config.Unanswered != nil {
+				m.config.Unanswered(address)
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+// answerPoll also tells a member with an empty disk whom to ask.
+func (m *Member) answerPoll(_ context.Context, from string) (answer, error) {
+	m.mu.Lock()
+	m.seeds = union(m.seeds, []string{from})
+	m.mu.Unlock()
+	log := m.log.Load()
+	if log == nil || log.lostMembers { // its indexes are not the group's
+		return answer{}, nil
+	}
+	s, err := log.standing(m.state.position())
+	return answer{s, m.raft.Load() != nil && !m.isSilent()}, err
+}

@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/hashicorp/raft"
+
+	"lull.example/lull/internal/base/store"
+)
+
+var (
+	logEntries = store.Log[[]byte]("raft-entries")
+	// logHeads has each entry's term, kind and size, which are read far more often than its data.
+	logHeads = store.Log[head]("raft-heads")
+	logSize  = store.Table[int]("raft-size")
+	votes    = store.Table[[]byte]("raft-votes")
+)
+
+// Raft's own keys in its stable store, which it does not export.
+const (
+	currentTermKey = "CurrentTerm"
+	voteTermKey    = "LastVoteTerm"
+	voteKey        = "LastVoteCand"
+)
+
+type head struct {
+	Term  uint64       `json:"term"`
+	Type  raft.LogType `json:"type"`
+	Bytes int          `json:"bytes"`
+}
+
+// A logStore is Raft's log and stable store, in a file of their own.
+//
+// Raft panics if it cannot read an entry or store its term. So such a failure stops the member, which
+// is silent and writes nothing from then on, and Raft is told that all is well until it has been shut down.
+type logStore struct {
+	member *Member
+	db     *store.DB
+	// lostMembers says that the log did not follow the state, which is too old to name the other members.
+	lostMembers bool
+}
+
+// openLog makes the member one of a group.
+func (m *Member) openLog() error {
+	if !m.IsAlone() {
+		return nil
+	}
+	db, err := store.Open(m.config.LogPath, store.Migration{})
+	if err != nil {
+		return err
+	}
+	log, at := &logStore{member: m, db: db}, m.state.position()
+	dropped, err := log.follow(at)
+	if err != nil {
+		return errors.Join(err, db.Close())
+	}
+	log.lostMembers = dropped && len(at.Members.Servers) == 1
+	m.log.Store(log)
+	return nil
+}
+
+// follow empties a log that does not lead on from a state.
+func (l *logStore) follow(at position) (dropped bool, err error) {
+	err = l.db.View(func(tx *store.Tx) {
+		applied, found := logHeads.Get(tx, at.Index)
+		first := firstIndex(tx)
+		dropped = first != 0 && first != at.Index+1 && (!found || applied.Term != at.Term)
+	})
+	if err != nil || !dropped {
+		return false, err
+	}
+	return true, l.member.write(l.db, func(tx *store.Tx) {
+		logEntries.Drop(tx)
+		logHeads.Drop(tx)
+		logSize.Drop(tx)
+	})
+}
+
+func firstIndex(tx *store.Tx) uint64 {
+	for index := range logHeads.After(tx, 0) {
+		return index
+	}
+	return 0
+}
+
+func (l *logStore) view(read func(*store.Tx)) error {
+	err := l.db.View(read)
+	if err != nil {
+		l.member.stop(err)
+	}
+	return err
+}
+
+func (l *logStore) FirstIndex() (first uint64, err error) {
+	err = l.view(func(tx *store.Tx) { first = firstIndex(tx) })
+	return first, err
+}
+
+func (l *logStore) LastIndex() (last uint64, err error) {
+	err = l.view(func(tx *store.Tx) { last = logHeads.Last(tx) })
+	return last, err
+}
+
+func (l *logStore) GetLog(index uint64, entry *raft.Log) error {
+	*entry = raft.Log{Index: index, Type: raft.LogNoop}
+	var missing error
+	_ = l.view(func(tx *store.Tx) { // see logStore
+		h, found := logHeads.Get(tx, index)
+		if !found {
+			missing = raft.ErrLogNotFound
+			return
+		}
+		entry.Data, _ = logEntries.Get(tx, index)
+		entry.Term, entry.Type = h.Term, h.Type
+	})
+	return missing
+}
+
+func (l *logStore) StoreLog(entry *raft.Log) error { return l.StoreLogs([]*raft.Log{entry}) }
+
+func (l *logStore) StoreLogs(entries []*raft.Log) error {
+	return l.member.write(l.db, func(tx *store.Tx) {
+		size := logSize.At(tx, "bytes")
+		for _, entry := range entries {
+			h := head{entry.Term, entry.Type, len(entry.Data) + entryOverhead}
+			logHeads.Put(tx, entry.Index, h)
+			logEntries.Put(tx, entry.Index, entry.Data)
+			size += h.Bytes
+		}
+		logSize.Put(tx, "bytes", size)
+	})
+}
+
+// entryOverhead is about what an entry takes on the disk beside its data.
+const entryOverhead = 128
+
+// DeleteRange removes the end of the log, which a leader has overruled, or its beginning, which has been applied.
+// Of the beginning it keeps what fits in Config.LogBytes.
+func (l *logStore) DeleteRange(from, through uint64) error {
+	return l.member.write(l.db, func(tx *store.Tx) {
+		size, keep := logSize.At(tx, "bytes"), cmp.Or(l.member.config.LogBytes, defaultLogBytes)
+		if through >= logHeads.Last(tx) {
+			keep = math.MinInt
+		}
+		var doomed []uint64
+		for index, h := range logHeads.After(tx, from-1) {
+			if index > through || size <= keep {
+				break
+			}
+			doomed, size = append(doomed, index), size-h.Bytes
+		}
+		for _, index := range doomed {
+			logHeads.Delete(tx, index)
+			logEntries.Delete(tx, index)
+		}
+		if len(doomed) > 0 {
+			logSize.Put(tx, "bytes", size)
+		}
+	})
+}
+
+func (l *logStore) Set(key, value []byte) error {
+	_ = l.member.write(l.db, func(tx *store.Tx) { votes.Put(tx, string(key), value) }) // see logStore
+	return nil
+}
+
+func (l *logStore) Get(key []byte) (value []byte, err error) {
+	err = l.view(func(tx *store.Tx) { value = votes.At(tx, string(key)) })
+	return value, err
+}
+
+func (l *logStore) SetUint64(key []byte, value uint64) error {
+	return l.Set(key, []byte(store.Key(value)))
+}
+
+func (l *logStore) GetUint64(key []byte) (value uint64, err error) {
+	err = l.view(func(tx *store.Tx) { value = numberAt(tx, string(key)) })
+	return value, err
+}
+
+func numberAt(tx *store.Tx, key string) uint64 {
+	value, found := votes.Get(tx, key)
+	if !found {
+		return 0
+	}
+	return store.Number(string(value))
+}
+
+// abstain takes up a term, and spends this member's vote in it on nobody.
+func (l *logStore) abstain(term uint64) {
+	_ = l.member.write(l.db, func(tx *store.Tx) { // see logStore
+		votes.Put(tx, currentTermKey, []byte(store.Key(term)))
+		votes.Put(tx, voteTermKey, []byte(store.Key(term)))
+		votes.Put(tx, voteKey, []byte("nobody"))
+	})
+}
+
+// standing reads what the gate asks of a member.
+func (l *logStore) standing(at position) (s standing, err error) {
+	s = standing{Last: at.entryID, Applied: at.Index, Members: addresses(at.Members), Voters: voters(at.Members)}
+	err = l.view(func(tx *store.Tx) {
+		s.Term = max(at.Term, numberAt(tx, currentTermKey))
+		for index, h := range logHeads.After(tx, at.Index) {
+			s.Last = entryID{h.Term, index}
+			if h.Type == raft.LogConfiguration {
+				data, _ := logEntries.Get(tx, index)
+				next := raft.DecodeConfiguration(data)
+				s.Members, s.Voters = union(s.Members, addresses(next)), union(s.Voters, voters(next))
+			}
+		}
+	})
+	return s, err
+}
+
+func union(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+// encode returns an entry's data.
+func (c command) encode() ([]byte, error) { return cbor.Marshal(c) }

@@ -1,0 +1,296 @@
+// Package replica keeps the coordinators' state files alike, with Raft.
+//
+// The member that leads gets a Term, whose DB is an ordinary store: a change runs once, on the leader, and
+// its writes become an entry of the log, which every member applies to its own file. That file is also Raft's
+// snapshot. A lone member has nobody to agree with, so it writes its file directly until a second one joins.
+//
+// Raft trusts each disk to remember. A member therefore passes a gate at every start: see gate.go.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/statefile"
+	"lull.example/lull/internal/base/store"
+)
+
+const (
+	// MaxMembers is the most for which the gate is sound.
+	MaxMembers = 3
+	// electionTimeout is how long a leader may be silent. An election begins within three times that.
+	electionTimeout = 500 * time.Millisecond
+	// pollPeriod is how often a leader, or a member at the gate, asks the others where they stand.
+	pollPeriod = electionTimeout / 5
+	// stallLimit is how long a write may take before its member falls silent, so that another can lead.
+	stallLimit = 4 * electionTimeout
+	// defaultLogBytes lets a member be away for a while, and still catch up without a copy of the whole file.
+	defaultLogBytes = 128 << 20
+)
+
+// ErrReopen, from Run, asks for the files to be opened again and for a new Member.
+var ErrReopen = errors.New("the coordinator must open its files again")
+
+// Config is what a Member needs.
+type Config struct {
+	State   *store.DB // the Member closes it
+	LogPath string
+	Address string // where the others reach it, which is also its name
+	// Seeds are other members' addresses, from a ticket. With none, an empty state founds a fleet.
+	Seeds []string
+	// Dial returns a client that another member's Guard admits.
+	Dial  func(address string) *rpc.Client
+	Guard rpc.Guard
+	// Unanswered, if set, is told of a member that has not answered.
+	Unanswered func(address string)
+	// LogBytes is how much of the log is kept once it has been applied. Zero is the default.
+	LogBytes int
+}
+
+// A Member is one coordinator's part in the group. It is safe for concurrent use.
+type Member struct {
+	// Guard admits only the other members.
+	Guard rpc.Guard
+	// Applied announces each change of the state.
+	Applied notify.Signal
+	// Changed announces a change of what Lead returns.
+	Changed notify.Signal
+
+	config Config
+	ctx    context.Context // ends when the member must stop, and has the cause
+	stop   context.CancelCauseFunc
+	state  *state
+	disk   diskWatch
+	raft   atomic.Pointer[running] // nil if alone, or at the gate
+	log    atomic.Pointer[logStore]
+	term   atomic.Pointer[Term]
+
+	mu      sync.Mutex // no other lock is taken under it
+	clients map[string]*rpc.Client
+	seeds   []string
+	awaited []string          // at the gate
+	answers map[string]answer // to the leader's last poll
+
+	incoming incoming
+}
+
+// running is Raft once the gate is passed.
+type running struct {
+	*raft.Raft
+	transport *transport
+}
+
+// Open reads what the disk says. The Member must then be Run.
+func Open(config Config) (*Member, error) {
+	m := &Member{Guard: config.Guard, config: config, clients: map[string]*rpc.Client{}, seeds: config.Seeds}
+	m.ctx, m.stop = context.WithCancelCause(context.Background())
+	m.state = &state{member: m, db: config.State}
+	err := m.state.load()
+	if err != nil {
+		return nil, errors.Join(err, config.State.Close())
+	}
+	_, err = os.Stat(config.LogPath)
+	at := m.state.position()
+	isJoining := at.Index == 0 && len(config.Seeds) > 0
+	if errors.Is(err, fs.ErrNotExist) && len(at.Members.Servers) <= 1 && !isJoining {
+		return m, nil
+	}
+	err = m.openLog()
+	if err != nil {
+		return nil, errors.Join(err, m.state.close())
+	}
+	return m, nil
+}
+
+// Run takes part in the group until ctx ends, and calls lead for each of this member's terms.
+// The call must return once its term has ended, or with an error, which ends Run.
+func (m *Member) Run(ctx context.Context, lead func(*Term) error) error {
+	defer m.close()
+	defer context.AfterFunc(ctx, func() { m.stopAfterTerm(ctx) })()
+	var err error
+	if m.IsAlone() {
+		err = m.leadAlone(ctx, lead)
+	}
+	if err == nil && ctx.Err() == nil && m.ctx.Err() == nil {
+		err = m.runInGroup(ctx, lead)
+	}
+	switch cause := context.Cause(m.ctx); {
+	case ctx.Err() != nil:
+		return nil
+	case errors.Is(cause, errSuperseded):
+		return m.setStateAside()
+	case m.state.file().IsDamaged() || errors.Is(cause, store.ErrDamaged):
+		return ErrReopen
+	default:
+		return cmp.Or(err, cause)
+	}
+}
+
+// stopAfterTerm lets a leader store its last changes at shutdown.
+func (m *Member) stopAfterTerm(ctx context.Context) {
+	_ = m.Changed.Until(m.ctx, func() bool { return m.term.Load() == nil })
+	m.stop(ctx.Err())
+}
+
+func (m *Member) close() {
+	m.stop(context.Canceled)
+	if r := m.raft.Load(); r != nil {
+		_ = r.Shutdown().Error() // it is always nil
+	}
+	m.incoming.discard()
+	if log := m.log.Load(); log != nil {
+		_ = log.db.Close() // it has no unwritten change
+	}
+	_ = m.state.close() // nor has this
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, client := range m.clients {
+		client.Close()
+	}
+}
+
+var errSuperseded = errors.New("this coordinator's disk is from before the others joined")
+
+// setStateAside is for a state that has gone its own way, and whose indexes say nothing about the group's log.
+func (m *Member) setStateAside() error {
+	path := m.state.file().Path()
+	aside := path + ".superseded-" + time.Now().UTC().Format("20060102T150405.000000")
+	slog.Error("setting the state aside, and taking the other coordinators'", "why", errSuperseded, "kept", aside)
+	err := m.openLog() // first, so that no later start takes the empty state for a new fleet's
+	if err == nil {
+		err = statefile.Rename(path, aside)
+	}
+	return cmp.Or(err, ErrReopen)
+}
+
+// IsAlone reports whether the member has never had company, and so keeps no log.
+func (m *Member) IsAlone() bool { return m.log.Load() == nil }
+
+func (m *Member) runInGroup(ctx context.Context, lead func(*Term) error) error {
+	if m.log.Load().lostMembers {
+		m.stop(errSuperseded)
+		return nil
+	}
+	passed, err := m.passGate()
+	if err != nil {
+		return err
+	}
+	r, err := m.startRaft(passed)
+	if err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-r.LeaderCh():
+		case <-time.After(pollPeriod): // a term may have ended while Raft kept the lead
+		case <-m.ctx.Done():
+			return nil
+		}
+		m.Changed.Broadcast() // another may lead by now
+		if r.State() != raft.Leader || m.isSilent() || ctx.Err() != nil {
+			continue
+		}
+		err := m.leadGroup(r, lead)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (m *Member) startRaft(passed verdict) (*running, error) {
+	log := m.log.Load()
+	log.abstain(passed.term)
+	config := raft.DefaultConfig()
+	config.LocalID = raft.ServerID(m.config.Address)
+	config.Logger = hclog.NewNullLogger() // it speaks of every missed heartbeat
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
+	config.MaxAppendEntries = 16 // each may have megabytes
+	config.ShutdownOnRemove = false
+	// The state file is always a snapshot, so taking one costs nothing. The logStore decides how much of the log to keep.
+	config.NoSnapshotRestoreOnStart = true
+	config.SnapshotInterval, config.SnapshotThreshold, config.TrailingLogs = electionTimeout, 1, 1
+	r := &running{transport: &transport{member: m, floor: passed.floor, calls: make(chan raft.RPC)}}
+	cached, err := raft.NewLogCache(config.MaxAppendEntries, log)
+	if err != nil {
+		return nil, err
+	}
+	r.Raft, err = raft.NewRaft(config, m.state, cached, log, snapshots{m}, r.transport)
+	if err != nil {
+		return nil, fmt.Errorf("cannot start the replicated log: %w", err)
+	}
+	m.raft.Store(r)
+	if slices.Equal(voters(m.configuration()), []string{m.config.Address}) { // it need not wait for a leader
+		_, _ = r.transport.deliver(m.ctx, &raft.TimeoutNowRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: config.ProtocolVersion}}, nil)
+	}
+	return r, nil
+}
+
+// View reads this member's own state, which on a follower may be a little behind.
+func (m *Member) View(read func(*store.Tx)) error { return m.state.file().View(read) }
+
+// Peers returns a client for each of the other members.
+func (m *Member) Peers() (peers []*rpc.Client) {
+	for _, address := range m.Addresses() {
+		if address != m.config.Address {
+			peers = append(peers, m.client(address))
+		}
+	}
+	return peers
+}
+
+// Addresses returns those of all members, as far as this one knows.
+func (m *Member) Addresses() []string {
+	if m.IsAlone() {
+		return []string{m.config.Address}
+	}
+	return addresses(m.configuration())
+}
+
+// Voters counts the members that have caught up once, and vote.
+func (m *Member) Voters() int { return max(1, len(voters(m.configuration()))) }
+
+func (m *Member) configuration() raft.Configuration {
+	if r := m.raft.Load(); r != nil {
+		return r.GetConfiguration().Configuration()
+	}
+	return m.state.position().Members
+}
+
+func addresses(configuration raft.Configuration) (all []string) {
+	for _, server := range configuration.Servers {
+		all = append(all, string(server.Address))
+	}
+	return all
+}
+
+func voters(configuration raft.Configuration) (all []string) {
+	for _, server := range configuration.Servers {
+		if server.Suffrage == raft.Voter {
+			all = append(all, string(server.Address))
+		}
+	}
+	return all
+}
+
+func (m *Member) client(address string) *rpc.Client {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.clients[address] == nil {
+		m.clients[address] = m.config.Dial(address)
+	}
+	return m.clients[address]
+}

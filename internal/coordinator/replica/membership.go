@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+)
+
+// joinLimit is how long a member that has never voted may be silent. The others' next starts would wait for it.
+const joinLimit = 10 * electionTimeout
+
+var errNotLeading = rpc.Errorf(rpc.Unavailable, "this coordinator does not lead")
+
+// askToJoin asks each member in turn, since only the leader can agree. It fails only if the leader refuses.
+func (m *Member) askToJoin(members []string) error {
+	if len(m.config.Seeds) == 0 && m.state.position().Index > 0 {
+		return rpc.Errorf(rpc.Invalid, "the fleet's coordinators are %s, and %s is not one; to add it, use --join with a ticket from `lull invite --coordinator`",
+			strings.Join(members, ", "), m.config.Address)
+	}
+	for _, address := range union(members, m.config.Seeds) {
+		ctx, cancel := context.WithTimeout(m.ctx, 2*electionTimeout)
+		_, err := admit.Call(ctx, m.client(address), m.config.Address)
+		cancel()
+		if err == nil || rpc.CodeOf(err) == rpc.Invalid {
+			return err
+		}
+	}
+	return nil
+}
+
+// admit adds a member, which has no vote until it has caught up.
+func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
+	t := m.term.Load()
+	if t == nil {
+		return api.None{}, errNotLeading
+	}
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	members := m.Addresses()
+	if slices.Contains(members, address) {
+		return api.None{}, nil
+	}
+	if len(members) >= MaxMembers {
+		return api.None{}, rpc.Errorf(rpc.Invalid, "the fleet has %d coordinators (%s), which is the limit; to replace one, first run `lull forget ADDRESS`",
+			MaxMembers, strings.Join(members, ", "))
+	}
+	if _, answered := m.poll(ctx, []string{address})[address]; !answered {
+		return api.None{}, rpc.Errorf(rpc.Invalid, "the leading coordinator cannot reach this one at %s; check --listen and --advertise", address)
+	}
+	if t.raft == nil {
+		slog.Info("a second coordinator is joining, so this one starts the replicated log", "address", address)
+		t.end()
+		return api.None{}, errNotLeading
+	}
+	slog.Info("a coordinator is joining", "address", address)
+	return api.None{}, t.await(func() error {
+		return t.raft.AddNonvoter(raft.ServerID(address), raft.ServerAddress(address), 0, 0).Error()
+	})
+}
+
+// watchMembers polls the others, and gives a vote to one that has caught up.
+func (t *Term) watchMembers() {
+	m := t.member
+	lastHeard := map[string]time.Time{}
+	m.setAnswers(nil)
+	for ; t.Ctx.Err() == nil; notify.Sleep(t.Ctx, pollPeriod) {
+		members, wanted := m.configuration(), m.state.position().Index
+		answers := m.poll(t.Ctx, addresses(members))
+		for _, server := range members.Servers {
+			address := string(server.Address)
+			a, answered := answers[address]
+			if answered || lastHeard[address].IsZero() {
+				lastHeard[address] = time.Now()
+			}
+			a.Running = a.Running && a.Last.Index >= wanted && a.Applied >= m.state.position().MembersIndex
+			answers[address] = a
+			switch {
+			case server.Suffrage == raft.Voter:
+			case a.Running:
+				slog.Info("a coordinator has caught up, and votes", "address", address)
+				_ = t.change(func() raft.Future { return t.raft.AddVoter(server.ID, server.Address, 0, 0) }) // it fails only with the term
+			case time.Since(lastHeard[address]) > joinLimit:
+				slog.Warn("a coordinator fell silent while it was joining, and is dropped", "address", address)
+				_ = t.change(func() raft.Future { return t.raft.RemoveServer(server.ID, 0, 0) })
+				delete(lastHeard, address)
+			}
+		}
+		m.setAnswers(answers)
+	}
+}
+
+func (m *Member) setAnswers(answers map[string]answer) {
+	m.mu.Lock()
+	m.answers = answers
+	m.mu.Unlock()
+	m.Changed.Broadcast()
+}
+
+func (t *Term) change(begin func() raft.Future) error {
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	return t.await(func() error { return begin().Error() })
+}
+
+// Addresses returns those of all members.
+func (t *Term) Addresses() []string { return t.member.Addresses() }
+
+// Coordinators describes the members. It asks again those that were ready, since one may have restarted a moment ago.
+func (t *Term) Coordinators(ctx context.Context) (all []api.Coordinator) {
+	m := t.member
+	voting := voters(m.state.position().Members)
+	m.mu.Lock()
+	voting = slices.DeleteFunc(voting, func(address string) bool { return !m.answers[address].Running })
+	m.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout/2)
+	defer cancel()
+	answers := m.poll(ctx, voting)
+	for _, address := range m.Addresses() {
+		leads := address == m.config.Address
+		all = append(all, api.Coordinator{Address: address, Leader: leads, Ready: leads || answers[address].Running})
+	}
+	return all
+}
+
+// Forget removes a member that will not return.
+func (t *Term) Forget(ctx context.Context, address string) error {
+	m := t.member
+	if !slices.Contains(m.Addresses(), address) {
+		return rpc.Errorf(rpc.NotFound, "no coordinator has the address %.80q; they are %s", address, strings.Join(m.Addresses(), ", "))
+	}
+	_, answered := m.poll(ctx, []string{address})[address]
+	if answered || address == m.config.Address {
+		return rpc.Errorf(rpc.Conflict, "the coordinator at %s still answers; stop it first", address)
+	}
+	return t.change(func() raft.Future { return t.raft.RemoveServer(raft.ServerID(address), 0, 0) })
+}

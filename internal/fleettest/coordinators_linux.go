@@ -1,0 +1,88 @@
+package fleettest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/home"
+)
+
+// AddCoordinators starts more, and returns once all are ready. From then on the fleet's Client
+// has a home of its own, so that any coordinator may lose its disk.
+func (f *Fleet) AddCoordinators(ctx context.Context, count int) error {
+	ticket, err := f.Run(ctx, "invite", "--coordinator")
+	if err != nil {
+		return err
+	}
+	join := []string{"--join", strings.TrimSpace(ticket)}
+	if f.added == 0 {
+		f.Coordinator.args = append(f.Coordinator.args, join...)
+		err = f.moveClient()
+	}
+	if err != nil {
+		return err
+	}
+	for range count {
+		f.added++
+		args := slices.Concat([]string{"coordinator"}, join, f.config.CoordinatorArgs)
+		d, err := f.startDaemon(fmt.Sprint(CoordinatorName, f.added+1), args)
+		if err != nil {
+			return err
+		}
+		f.Coordinators = append(f.Coordinators, d)
+	}
+	return f.AwaitCoordinators(ctx)
+}
+
+func (f *Fleet) moveClient() error {
+	login, err := home.Home(f.Coordinator.Home).Ticket()
+	if err != nil {
+		return err
+	}
+	f.Home = filepath.Join(f.config.Dir, "administrator")
+	return home.Home(f.Home).Login(login)
+}
+
+// AwaitCoordinators waits until the fleet has just those in Coordinators, and all are ready.
+func (f *Fleet) AwaitCoordinators(ctx context.Context) error {
+	_, err := f.Until(ctx, func(s api.Status) bool {
+		return len(s.Coordinators) == len(f.Coordinators) && !slices.ContainsFunc(s.Coordinators, func(c api.Coordinator) bool { return !c.Ready })
+	})
+	return err
+}
+
+// Leader returns the coordinator that leads, once one does.
+func (f *Fleet) Leader(ctx context.Context) (*Daemon, error) {
+	status, err := f.Until(ctx, func(api.Status) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(f.Coordinators, func(d *Daemon) bool { return d.Address == status.Address })
+	if i < 0 {
+		return nil, fmt.Errorf("the leader, %s, is none of the fleet's coordinators", status.Address)
+	}
+	return f.Coordinators[i], nil
+}
+
+// LoseDisk kills a coordinator and empties its home. Restart brings it back.
+func (d *Daemon) LoseDisk() error {
+	d.Crash()
+	return os.RemoveAll(d.Home)
+}
+
+// CopyDisk kills a coordinator and copies its home. The function kills it again, and puts the copy in the home's place.
+// Restart brings it back after either.
+func (d *Daemon) CopyDisk() (putBack func() error, err error) {
+	d.Crash()
+	copied, err := os.MkdirTemp(filepath.Dir(d.Home), "old-disk")
+	if err != nil {
+		return nil, err
+	}
+	return func() error { return errors.Join(d.LoseDisk(), os.Rename(copied, d.Home)) }, os.CopyFS(copied, os.DirFS(d.Home))
+}
