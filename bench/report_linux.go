@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -66,23 +65,14 @@ func judge(ctx context.Context, fernhill fleettest.Fernhill, s session, flags ..
 		toStack = append(toStack, millis(stop.Stacked.Sub(hit)))
 		toRunning = append(toRunning, millis(pause.LastResume.Sub(stop.Continued)))
 	}
-	f.HeldSkew, f.HeldSkewAtMost = spreadOf(skews), spreadOf(skewBounds)
-	f.HitToLastStop, f.HitToStack = spreadOf(toLastStop), spreadOf(toStack)
-	f.StackAlone, f.ToRunning = spreadOf(stackAlone), spreadOf(toRunning)
+	f.HeldSkew, f.HeldSkewAtMost = fleettest.SpreadOf(skews), fleettest.SpreadOf(skewBounds)
+	f.HitToLastStop, f.HitToStack = fleettest.SpreadOf(toLastStop), fleettest.SpreadOf(toStack)
+	f.StackAlone, f.ToRunning = fleettest.SpreadOf(stackAlone), fleettest.SpreadOf(toRunning)
 	f.Verdict.Pauses = nil
 	return f, nil
 }
 
 func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
-
-func spreadOf(values []float64) fleettest.Spread {
-	n := len(values)
-	if n == 0 {
-		return fleettest.Spread{}
-	}
-	values = slices.Sorted(slices.Values(values))
-	return fleettest.Spread{Count: n, Median: (values[(n-1)/2] + values[n/2]) / 2, P99: values[n*99/100], Max: values[n-1]}
-}
 
 func (r *report) print(out io.Writer) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)

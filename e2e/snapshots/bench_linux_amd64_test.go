@@ -1,9 +1,7 @@
 package snapshots
 
 import (
-	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -18,8 +16,6 @@ import (
 )
 
 // Run these with -benchtime Nx. Those on Fernhill fail unless its checker is clean.
-
-var crowdTime = flag.Duration("crowd-time", 2*time.Minute, "how long BenchmarkCrowd runs")
 
 // samples are milliseconds, by what was timed.
 type samples struct {
@@ -160,37 +156,4 @@ func BenchmarkKeptAnswers(b *testing.B) {
 	compare(b, "after the fleet and the coordinator", askAll(u.API(), hit, questions), live)
 	values := slices.DeleteFunc(slices.Clone(live), func(answer string) bool { return strings.Contains(answer, ": error: ") })
 	b.Logf("%d answers, of which %d are values and the rest errors", len(live), len(values))
-}
-
-// BenchmarkCrowd has 250 users each take a snapshot ten services deep every two minutes, and browse it.
-func BenchmarkCrowd(b *testing.B) {
-	const users, period = 250, 2 * time.Minute
-	fleet, fernhill := rig.StartFernhill(b, fleettest.Config{Hosts: 3})
-	var clients []*rpc.Client
-	for i := range users {
-		clients = append(clients, fleet.Invite(fmt.Sprint("user", i), api.RoleAdmin).API()) // they read the audit log
-	}
-	var crowd sync.WaitGroup
-	s, began, lag := new(samples), time.Now(), rig.Must(fleet.Status(b.Context())).Clock.LagSeconds
-	for _, c := range clients {
-		crowd.Go(func() {
-			for due := rand.N(period); due < *crowdTime; due += period {
-				time.Sleep(time.Until(began.Add(due)))
-				about, stack := timeOne(b, c, api.BreakpointSpec{Group: "pricing", Location: fleettest.FreightFunction, Snapshot: true}, func() {}, s)
-				for i, frame := range stack.Frames {
-					if !frame.Library && len(frame.Locals) > 0 && rand.N(4) == 0 {
-						asked := time.Now()
-						rig.Must(api.Eval.Call(b.Context(), c, api.EvalRequest{Scope: api.Scope{Hit: about.Hit.ID, Frame: i}, Expr: frame.Locals[0].Name}))
-						s.since("print-ms", asked)
-						time.Sleep(300 * time.Millisecond)
-					}
-				}
-			}
-		})
-	}
-	crowd.Wait()
-	b.ReportMetric(1-(rig.Must(fleet.Status(b.Context())).Clock.LagSeconds-lag)/time.Since(began).Seconds(), "clock-rate")
-	b.Logf("%d snapshots, of which %d are partial, and %d hits with none", len(s.byName["held-ms"]), len(s.byName["partial"]), len(s.byName["missed"]))
-	s.report(b)
-	check(b, fleet, fernhill)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -130,6 +131,16 @@ type Spread struct {
 	Median float64 `json:"median_ms"`
 	P99    float64 `json:"p99_ms"`
 	Max    float64 `json:"max_ms"`
+}
+
+// SpreadOf sums up some milliseconds.
+func SpreadOf(values []float64) Spread {
+	n := len(values)
+	if n == 0 {
+		return Spread{}
+	}
+	values = slices.Sorted(slices.Values(values))
+	return Spread{Count: n, Median: (values[(n-1)/2] + values[n/2]) / 2, P99: values[n*99/100], Max: values[n-1]}
 }
 
 // A Pause is a stretch in which none of Fernhill's processes ran.
