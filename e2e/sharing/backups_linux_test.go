@@ -52,6 +52,7 @@ func (c counters) takeSnapshot(word string) string {
 	<-c.send(0, word, "")
 	id := awaitHits(c.Admin, before+1)[before].ID
 	c.Admin.Print("word", "--hit", id)
+	rig.Until(c.T, "it is stored", func() bool { return !awaitHits(c.Admin, before+1)[before].Storing })
 	return id
 }
 

@@ -19,6 +19,7 @@ func TestANewSnapshotOutlivesTheCoordinatorsDisk(t *testing.T) {
 	<-c.send(0, "word", "")
 	id := awaitHits(c.Admin, 1)[0].ID
 	c.Admin.Print("word", "--hit", id)
+	rig.Until(t, "it is stored", func() bool { return !awaitHits(c.Admin, 1)[0].Storing })
 	c.Coordinator.Crash()
 	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Snapshots()))
 	rig.Check(t, c.Coordinator.Restart())

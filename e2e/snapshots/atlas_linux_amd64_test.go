@@ -75,16 +75,27 @@ func (a atlas) take(u rig.User, city int, args ...string) api.Hit {
 	if answer, want := a.ask(city)(), fmt.Sprint(3*city+3, "c", city); !strings.HasPrefix(answer, want) {
 		a.T.Fatalf("the answer is %q, want %q", answer, want)
 	}
-	return awaitHits(u, b.ID, 1)[0]
+	return awaitHits(u, b.ID)[0]
 }
 
-func awaitHits(u rig.User, breakpoint, count int) (hits []api.Hit) {
+func awaitHits(u rig.User, breakpoint int) (hits []api.Hit) {
 	u.T.Helper()
-	rig.Until(u.T, "the hits are listed", func() bool {
+	rig.Until(u.T, "a hit is listed", func() bool {
 		hits = rig.Ask[api.HitList](u, "hits", "--breakpoint", fmt.Sprint(breakpoint)).Hits
-		return len(hits) >= count
+		return len(hits) > 0
 	})
 	return hits
+}
+
+// awaitStored returns a hit once its snapshot is safe or has failed.
+func awaitStored(u rig.User, hit api.Hit) api.Hit {
+	u.T.Helper()
+	rig.Until(u.T, "its storing has ended", func() bool {
+		hits := awaitHits(u, hit.Breakpoint)
+		hit = hits[slices.IndexFunc(hits, func(h api.Hit) bool { return h.ID == hit.ID })]
+		return !hit.Storing
+	})
+	return hit
 }
 
 // killAll ends the services, and restarts the coordinator.

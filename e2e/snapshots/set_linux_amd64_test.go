@@ -40,7 +40,7 @@ func TestCopiesHaveTheValuesThatSetMade(t *testing.T) {
 	later := func(kind string) string {
 		b := rig.Ask[api.Breakpoint](u, "break", "router", route, kind, "--times", "1")
 		has(t, a.ask(7)(), "zed")
-		return awaitHits(u, b.ID, 1)[0].ID
+		return awaitHits(u, b.ID)[0].ID
 	}
 	equal(t, "a later snapshot", fmt.Sprint(read(later("--snapshot"), far...)), want)
 	equal(t, "a later capture", fmt.Sprint(read(later("--capture"))), `["zed" 42 "roadroad"]`)

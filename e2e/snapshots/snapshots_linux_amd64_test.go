@@ -160,7 +160,7 @@ func TestASnapshotResumesByItself(t *testing.T) {
 	hit := a.take(ann, 5, "router", route, "--snapshot")
 	equal(t, "the hit", fmt.Sprint(hit.Kind, hit.Kept, hit.Note), "snapshottrue")
 	equal(t, "the city", eve.Print("start.Name", "--hit", hit.ID), `"c5"`)
-	equal(t, "the other's city", bob.Print("start.Name", "--hit", awaitHits(bob, other.ID, 1)[0].ID), `"c5"`)
+	equal(t, "the other's city", bob.Print("start.Name", "--hit", awaitHits(bob, other.ID)[0].ID), `"c5"`)
 	has(t, a.ask(6)(), "21c6")
 	equal(t, "the count at the hit", ann.Print("main.served.v", "--hit", hit.ID), "1")
 	equal(t, "the breakpoints left", len(rig.Ask[api.BreakpointList](ann, "breakpoints").Breakpoints), 0)
@@ -264,7 +264,7 @@ func TestASnapshotThatCannotBeStoredSaysSo(t *testing.T) {
 	t.Parallel()
 	a := startAtlas(t, fleettest.Config{CoordinatorArgs: []string{"--snapshot-disk", "64KB"}}, 0)
 	u := a.Admin
-	hit := a.take(u, 1, "router", route, "--snapshot")
+	hit := awaitStored(u, a.take(u, 1, "router", route, "--snapshot"))
 	has(t, hit.Note, "no snapshot was kept", "quota")
 	for _, command := range []string{"stack", "steps", "goroutines"} {
 		u.Refused("quota", command, "--hit", hit.ID)
@@ -339,7 +339,7 @@ func TestAFaultCostsOnlyTheSnapshot(t *testing.T) {
 		rig.Until(t, "its pause has begun", func() bool { return strings.Count(u.Do("audit"), " pause ") > i })
 		kill(status)
 		has(t, answer(), fmt.Sprint(3*i+3, "c", i))
-		hits := awaitHits(u, b.ID, 1)
+		hits := awaitHits(u, b.ID)
 		if hit := hits[0]; len(hits) > 1 || !hit.Kept && hit.Note == "" {
 			t.Fatalf("after fault %d the hits are %+v", i, hits)
 		} else if hit.Kept {

@@ -10,6 +10,7 @@ import (
 	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
@@ -72,24 +73,37 @@ func (a *hitService) stopFor(p *visit, limit time.Duration) error {
 	return a.pauses.Stop(p.At(), limit, time.Now())
 }
 
-// listSnapshot lists a hit once its snapshot can be read, or says why it has none.
+// listSnapshot lists a hit once its snapshot can be read, or says why it has none. It lists the hit again once that is safe or lost.
 func (a *hitService) listSnapshot(p *visit) {
+	p.record.Kind = api.HitSnapshot
+	done := p.yieldWhileSlow("its snapshot")
+	record := a.withOutcome(p.record, hostapi.AwaitSnapshot)
+	done()
+	p.record = record
+	a.list(p)
+	if record.Storing {
+		go func(listed hostapi.HitRecord) {
+			_ = a.outbox.AddAndWait(a.ctx, a.withOutcome(listed, hostapi.AwaitStored)) // it fails only as the agent ends
+		}(p.record)
+	}
+}
+
+// withOutcome waits for what has come of a hit's snapshot.
+func (a *hitService) withOutcome(record hostapi.HitRecord, method rpc.Method[string, hostapi.Taken]) hostapi.HitRecord {
 	await := func() (hostapi.Taken, error) {
 		ctx, cancel := context.WithTimeout(a.ctx, snapshotPatience)
 		defer cancel()
-		return uplink.Insist(ctx, &a.uplink, hostapi.AwaitSnapshot, p.record.ID)
+		return uplink.Insist(ctx, &a.uplink, method, record.ID)
 	}
-	p.record.Kind = api.HitSnapshot
-	done := p.yieldWhileSlow("its snapshot")
 	taken, err := await()
 	for errors.Is(err, context.DeadlineExceeded) && a.uplink.Connected() { // the job is under way, and has its own deadline
 		taken, err = await()
 	}
-	if done(); err != nil {
+	if err != nil {
 		taken.Note = "the coordinator did not say whether its snapshot was kept"
 	}
-	p.record.Note, p.record.Skipped, p.record.LetGo = taken.Note, !taken.Kept, taken.LetGo
-	a.list(p)
+	record.Note, record.Skipped, record.Storing, record.LetGo = taken.Note, !taken.Kept, taken.Storing, taken.LetGo
+	return record
 }
 
 // recordStop gives a stop the images of its stack, so that it can be read after its pause.

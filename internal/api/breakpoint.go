@@ -144,9 +144,11 @@ type Hit struct {
 	Message    string    `json:"message,omitempty"` // a logpoint's
 	// Kept, in a list of hits, says that a snapshot of the hit can be read now.
 	Kept bool `json:"kept,omitempty"`
-	// Storing, likewise, says that its snapshot is not yet safe on a disk. A reading waits until it is.
+	// Storing, likewise, says that its snapshot is not yet safe on a disk. Unless it is Kept too, a reading waits until it is.
 	// Of a stop or its live stack, it says that the coordinator's disk does not have that yet.
 	Storing bool `json:"storing,omitempty"`
+	// Place, likewise, is its snapshot's in the queue of those that wait to be stored. The first is 1.
+	Place int `json:"place,omitempty"`
 	// Note says why the hit did not stop the fleet, or has no stack, or what its snapshot lacks.
 	Note string `json:"note,omitempty"`
 	// LetGo says that a stop, snapshot or record gave way to other work on the fleet, as its Note says. It does not use up its breakpoint's Times.

@@ -74,6 +74,7 @@ type Job struct {
 	Hit     string    `json:"hit"` // from which it began
 	Stage   JobStage  `json:"stage"`
 	Steps   int       `json:"steps,omitempty"` // recorded so far
+	Place   int       `json:"place,omitempty"` // in the queue of snapshots, from 1, while it waits for a host
 	Expires time.Time `json:"expires"`
 }
 

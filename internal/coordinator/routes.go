@@ -82,6 +82,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.AwaitRecall.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.AwaitRecall)
 	hostapi.Announce.Handle(mux, limit, host, c.pauses.Announce)
 	hostapi.AwaitSnapshot.Handle(mux, limit, host, c.taking.AwaitSnapshot)
+	hostapi.AwaitStored.Handle(mux, limit, host, c.taking.AwaitStored)
 	hostapi.Unclaim.Handle(mux, limit, host, c.pauses.Unclaim)
 	hostapi.ReportStep.Handle(mux, limit, host, c.steps.ReportStep)
 	hostapi.Callers.Handle(mux, hostapi.MaxRequestBytes, host, c.stacks.CopyCallers)

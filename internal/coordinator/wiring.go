@@ -8,6 +8,7 @@ import (
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/admin"
+	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/counts"
@@ -49,6 +50,7 @@ type coordinator struct {
 	hits       *hits.Store
 	counts     *counts.Counts
 	snapshots  *snapshots.Store
+	backlog    backlog.Backlog
 	readers    *readers.Pool
 	reach      *reach.Service
 	tickets    *access.Tickets
@@ -74,7 +76,7 @@ type coordinator struct {
 func (c *coordinator) wire(sourceFiles builds.Sources) {
 	c.stacks = &stacks.Service{
 		Ctx: c.ctx, Address: c.address, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups,
-		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach,
+		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach, Backlog: &c.backlog,
 	}
 	c.breakpoints = &breakpoints.Service{
 		Ctx: c.ctx, Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts,
@@ -91,7 +93,7 @@ func (c *coordinator) wire(sourceFiles builds.Sources) {
 	}
 	c.taking = &taking.Service{
 		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups, Audit: c.audit,
-		Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks,
+		Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks, Backlog: &c.backlog,
 	}
 	c.sources = &sources.Service{
 		Store: sourceFiles, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups,
@@ -103,7 +105,7 @@ func (c *coordinator) wire(sourceFiles builds.Sources) {
 	}
 	c.status = &status.Service{
 		Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
-		Floor: c.floor, Stacks: c.stacks,
+		Floor: c.floor, Stacks: c.stacks, Backlog: &c.backlog,
 	}
 	c.metrics = status.NewMetrics(c.status)
 }

@@ -61,6 +61,8 @@ type View struct {
 // ReadRequest asks for memory, and Follow bytes of what that points to.
 type ReadRequest struct {
 	Moment
+	// Copy, if it is set, names a snapshot's copy of that moment, which serves once the process has gone on.
+	Copy   string         `json:"copy,omitempty"`
 	Ranges []target.Range `json:"ranges"`
 	Follow int            `json:"follow,omitempty"`
 }

@@ -1,6 +1,8 @@
 package hostapi
 
 import (
+	"time"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/snapshot"
@@ -14,13 +16,23 @@ var (
 	Survey = rpc.NewMethod[Start, Surveyed]("agent/survey")
 	// Dump, from the coordinator, waits likewise and copies the process into its host's buffer.
 	Dump = rpc.NewMethod[DumpRequest, Dumped]("agent/dump")
-	// GetChunks, from a reader, reads a part of that copy.
+	// GetDump, from the coordinator or a reader, describes the copy with a name. The first call has the agent leave out its dead pages.
+	GetDump = rpc.NewMethod[string, snapshot.Dump]("agent/get-dump")
+	// LookAhead, from a reader, returns what the stack in that copy is likely to need. Read gives the rest.
+	LookAhead = rpc.NewMethod[string, View]("agent/look-ahead")
+	// GetChunks, from a reader, reads a part of that copy, to be stored.
 	GetChunks = rpc.NewMethod[ChunksRequest, []byte]("agent/chunks")
-	// DropDump, from the coordinator, frees the copy with a name. One that is not being fetched goes by itself.
-	DropDump = rpc.NewMethod[string, api.None]("agent/drop-dump")
+	// RenewDump and DropDump, from the coordinator, keep that copy for another DumpLife, and free it.
+	RenewDump = rpc.NewMethod[string, api.None]("agent/renew-dump")
+	DropDump  = rpc.NewMethod[string, api.None]("agent/drop-dump")
 	// AwaitSnapshot, from the agent of a hit, returns once its snapshot can be read or has failed.
 	AwaitSnapshot = rpc.NewMethod[string, Taken]("host/await-snapshot")
+	// AwaitStored returns once that is safe too.
+	AwaitStored = rpc.NewMethod[string, Taken]("host/await-stored")
 )
+
+// DumpLife is how long a host keeps a copy that nobody asks for.
+const DumpLife = 20 * time.Second
 
 // Surveyed answers a Survey.
 type Surveyed struct {
@@ -33,16 +45,30 @@ type DumpRequest struct {
 	Start
 	Goroutines []uint64 `json:"goroutines,omitempty"` // the addresses of more that work for it
 	Name       string   `json:"name"`
+	// Request is the same for the copies of one request at one moment, and Taker for all that one coordinator asks for.
+	Request string `json:"request"`
+	Taker   string `json:"taker"`
 	// Record is set for the steps of one, and Follows if the coordinator has the process's last dump for it.
 	Record   string `json:"record,omitempty"`
 	Follows  bool   `json:"follows,omitempty"`
 	HasBuild bool   `json:"has_build,omitempty"` // as in a CopyRequest
+	// Wait is how long the copy may wait for room in its host's buffer. After that, TakeAnyRoom lets it be partial.
+	Wait        time.Duration `json:"wait,omitempty"`
+	TakeAnyRoom bool          `json:"take_any_room,omitempty"`
+	// ReadSoon says that the copy may be read before it is stored.
+	ReadSoon bool `json:"read_soon,omitempty"`
 }
 
-// Dumped has no dump if the process has not run since the one that it follows.
+// Dumped answers a DumpRequest.
 type Dumped struct {
-	Dump *snapshot.Dump `json:"dump"`
-	Hit  *target.Thread `json:"hit,omitempty"` // the thread of the start's hit
+	// NoRoom says that there is no copy, because others fill the buffer.
+	NoRoom bool `json:"no_room,omitempty"`
+	// Unchanged says that there is none, because the process has not run since the dump that it follows.
+	Unchanged bool `json:"unchanged,omitempty"`
+
+	Build target.BuildID `json:"build,omitempty"`
+	Lacks string         `json:"lacks,omitempty"`
+	Hit   *target.Thread `json:"hit,omitempty"` // the thread of the start's hit
 	// Crowded says that the host has little room for more, until its copies are fetched.
 	Crowded bool `json:"crowded,omitempty"`
 }
@@ -62,4 +88,6 @@ type Taken struct {
 	LetGo bool   `json:"let_go,omitempty"` // as in api.Hit
 	Kept  bool   `json:"kept"`
 	Note  string `json:"note,omitempty"`
+	// Storing says that it is not safe yet, so the other fields may still change.
+	Storing bool `json:"storing,omitempty"`
 }

@@ -18,6 +18,7 @@ type remote struct {
 	ctx    context.Context
 	agent  *agent
 	view   hostapi.View
+	copy   string // the name of a snapshot's copy, if that is read in place of the process
 	memory *moment
 	frozen func() ([]target.Frozen, error)
 	misses int
@@ -119,7 +120,7 @@ func joined(ranges []target.Range) (runs []target.Range) {
 }
 
 func (p *remote) fetch(ranges []target.Range, follow int) error {
-	excerpt, err := ask(p, hostapi.Read, hostapi.ReadRequest{Moment: p.memory.Moment, Ranges: ranges, Follow: follow})
+	excerpt, err := ask(p, hostapi.Read, hostapi.ReadRequest{Moment: p.memory.Moment, Copy: p.copy, Ranges: ranges, Follow: follow})
 	p.memory.add(excerpt)
 	return err
 }

@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
@@ -62,11 +65,17 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 	kept := subject.Kept
 	bytes := &keptFile{ctx: ctx, coordinator: r.shelf.coordinator, name: kept.File}
 	file := snapshot.File{ReaderAt: bytes, Name: kept.File, Cache: &r.blocks}
-	if local, err := os.Open(filepath.Join(r.keptIn, filepath.Base(kept.File))); err == nil {
-		defer local.Close()
-		file.ReaderAt = local
+	var process *snapshot.Process
+	onHost := new(remote)
+	if kept.OnHost != nil {
+		process, onHost, err = r.openOnHost(ctx, subject.Incarnation, *kept.OnHost)
+	} else {
+		if local, err := os.Open(filepath.Join(r.keptIn, filepath.Base(kept.File))); err == nil {
+			defer local.Close()
+			file.ReaderAt = local
+		}
+		process, err = file.Open(kept.Dump)
 	}
-	process, err := file.Open(kept.Dump)
 	if err != nil {
 		return reply, err
 	}
@@ -84,11 +93,39 @@ func readingKept[Reply any](ctx context.Context, r *reader, subject readerapi.Su
 		return findSource(ctx, agent, kept.Twin, query)
 	}
 	process.Hit = kept.Hit
-	if reply, err = read(build.Open(process), hostapi.View{Hit: kept.Hit}); bytes.lost != nil {
-		err = bytes.lost
-	}
-	return reply, err
+	reply, err = read(build.Open(process), hostapi.View{Hit: kept.Hit})
+	return reply, cmp.Or(bytes.lost, onHost.lost, err)
 }
+
+// A hostCopy is what a reader remembers of a copy in a host's buffer.
+type hostCopy struct {
+	dump   snapshot.Dump
+	memory *moment
+}
+
+// openOnHost reads a copy that has not been stored yet, much as a frozen process is read.
+func (r *reader) openOnHost(ctx context.Context, incarnation uint64, at readerapi.HostCopy) (*snapshot.Process, *remote, error) {
+	agent, _ := r.agents.get(at.Agent)
+	known, err := snapshot.Cached(snapshot.File{Name: at.Name, Cache: &r.blocks}, snapshot.Block{}, func() (c hostCopy, size int, _ error) {
+		var view hostapi.View
+		var calls errgroup.Group
+		calls.Go(func() (err error) { c.dump, err = call(ctx, agent, hostapi.GetDump, at.Name); return err })
+		calls.Go(func() (err error) { view, err = call(ctx, agent, hostapi.LookAhead, at.Name); return err })
+		err := calls.Wait()
+		c.memory = newMoment(hostapi.Moment{Incarnation: incarnation})
+		c.memory.add(view.Memory)
+		return c, hostCopyBytes, err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	memory := &remote{ctx: ctx, agent: agent, copy: at.Name, memory: known.memory}
+	process, err := snapshot.OpenUnstored(known.dump, memory)
+	return process, memory, err
+}
+
+// hostCopyBytes is about what the readings of one such copy fetch before it is stored.
+const hostCopyBytes = 2 << 20
 
 // activities returns the handler of a walk of call records.
 func activities[Request any](r *reader, walk func(*token.Process, Request) ([]token.Activity, error)) func(context.Context, readerapi.About[Request]) ([]token.Activity, error) {

@@ -27,8 +27,16 @@ type Kept struct {
 	Dump    snapshot.Block `json:"dump"`
 	Sources snapshot.Block `json:"sources"`
 	Hit     *target.Thread `json:"hit,omitempty"`
+	// OnHost is set, in place of the file, while the copy is still in its host's buffer.
+	OnHost *HostCopy `json:"on_host,omitempty"`
 	// Twin, if it is not zero, runs the same build now, under the Subject's agent.
 	Twin uint64 `json:"twin,omitempty"`
+}
+
+// A HostCopy is a process's copy that has not been stored yet.
+type HostCopy struct {
+	Agent Contact `json:"agent"`
+	Name  string  `json:"name"`
 }
 
 // BlockRequest names a block of a snapshot's file.

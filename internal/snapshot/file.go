@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/weighed"
 	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/token"
 )
 
 // A Block is a place in a snapshot's file.
@@ -50,6 +51,8 @@ type Moment struct {
 	Incarnation uint64        `json:"incarnation"`
 	Thread      target.Thread `json:"thread"`
 	Members     []Member      `json:"members"`
+	// Callers has the links above the hit, so that they can all be read at once. Earlier releases did not write it.
+	Callers []token.Link `json:"callers,omitempty"`
 	// Unasked says that some host could not be asked whether it worked for the request.
 	Unasked bool `json:"unasked,omitempty"`
 }

@@ -38,7 +38,8 @@ type cacheKey struct {
 	kind  reflect.Type // a damaged file may name one block as two things
 }
 
-func cached[Value any](f File, at Block, load func() (Value, int, error)) (Value, error) {
+// Cached returns what load has made of a block, and keeps that with its size.
+func Cached[Value any](f File, at Block, load func() (Value, int, error)) (Value, error) {
 	c, key := f.Cache, cacheKey{f.Name, at, reflect.TypeFor[Value]()}
 	type sized struct {
 		value Value
@@ -76,7 +77,7 @@ func (f File) Source(at Block, build, name string) (text string, found bool, err
 	if at.Size == 0 {
 		return "", false, nil
 	}
-	sources, err := cached(f, at, func() (sources Sources, size int, err error) {
+	sources, err := Cached(f, at, func() (sources Sources, size int, err error) {
 		size, err = unpack(f, at, MaxBlock, &sources)
 		return sources, size, err
 	})
@@ -95,7 +96,7 @@ type indexed struct {
 const bestDumpRatio = 1024
 
 func (f File) dump(at Block) (*indexed, error) {
-	return cached(f, at, func() (*indexed, int, error) {
+	return Cached(f, at, func() (*indexed, int, error) {
 		d := &indexed{offsets: map[uint64]uint64{}}
 		weight, err := unpack(f, at, int(min(at.Size, MaxBlock/bestDumpRatio))*bestDumpRatio, &d.Dump)
 		if err != nil {
@@ -143,8 +144,9 @@ func Find(ranges []image.Range, addr uint64) (image.Range, bool) {
 
 // A Process is a Dump as a target.Process.
 type Process struct {
-	file File
-	dump *indexed
+	file     File
+	dump     *indexed
+	unstored Memory // in place of the file
 	// Hit is the thread of the moment's hit, if that is in this process.
 	Hit *target.Thread
 	// FindSource serves Source.
@@ -157,13 +159,28 @@ func (f File) Open(at Block) (*Process, error) {
 	return &Process{file: f, dump: d}, err
 }
 
+// A Memory reads a dump's copied pages by their addresses.
+type Memory interface {
+	io.ReaderAt
+	Prefetch([]target.Range)
+}
+
+// OpenUnstored returns the process of a dump that is in no file yet. It cannot be of a record's later step.
+func OpenUnstored(dump Dump, copied Memory) (*Process, error) {
+	d := &indexed{Dump: dump, copied: image.Merge(slices.Clone(dump.Copied))}
+	if len(d.Same) > 0 || !arePages(d.copied, d.Zero, d.Mapped) {
+		return nil, ErrDamaged
+	}
+	return &Process{dump: d, unstored: copied}, nil
+}
+
 var (
 	zeroPage   [PageSize]byte
 	errLeftOut = fmt.Errorf("%w %w", target.ErrNotCaptured, token.ErrLeftOut)
 )
 
-// rest returns the bytes from an address to the end of its page.
-func (p *Process) rest(addr uint64) (_ []byte, err error) {
+// readRun fills the start of buf, as far as its bytes lie together.
+func (p *Process) readRun(buf []byte, addr uint64) (_ int, err error) {
 	has := func(ranges []image.Range) bool {
 		_, found := Find(ranges, addr)
 		return found
@@ -171,46 +188,47 @@ func (p *Process) rest(addr uint64) (_ []byte, err error) {
 	d := p.dump
 	for steps := 0; has(d.Same); steps++ {
 		if steps == api.MaxRecord {
-			return nil, ErrDamaged
+			return 0, ErrDamaged
 		}
 		if d, err = p.file.dump(d.Base); err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
 	r, found := Find(d.copied, addr)
 	switch {
+	case found && p.unstored != nil:
+		return p.unstored.ReadAt(buf[:min(uint64(len(buf)), r.End()-addr)], int64(addr))
 	case found:
 	case has(d.Zero):
-		return zeroPage[addr%PageSize:], nil
+		return copy(buf, zeroPage[addr%PageSize:]), nil
 	case has(d.Mapped):
-		return nil, errLeftOut
+		return 0, errLeftOut
 	default:
-		return nil, target.Unmapped(addr)
+		return 0, target.Unmapped(addr)
 	}
 	offset := d.offsets[r.Addr] + addr - r.Addr
 	if offset/ChunkSize >= uint64(len(d.Chunks)) {
-		return nil, ErrDamaged
+		return 0, ErrDamaged
 	}
 	at := d.Chunks[offset/ChunkSize]
-	chunk, err := cached(p.file, at, func() ([]byte, int, error) {
+	chunk, err := Cached(p.file, at, func() ([]byte, int, error) {
 		data, err := expand(p.file, at, ChunkSize)
 		return data, cap(data), err
 	})
 	start := offset % ChunkSize
 	if end := start + PageSize - addr%PageSize; err == nil && end <= uint64(len(chunk)) {
-		return chunk[start:end], nil
+		return copy(buf, chunk[start:end]), nil
 	}
-	return nil, cmp.Or(err, ErrDamaged)
+	return 0, cmp.Or(err, ErrDamaged)
 }
 
 // ReadAt implements target.Process.
 func (p *Process) ReadAt(buf []byte, addr int64) (n int, _ error) {
 	for n < len(buf) {
-		page, err := p.rest(uint64(addr) + uint64(n))
-		if err != nil {
+		more, err := p.readRun(buf[n:], uint64(addr)+uint64(n))
+		if n += more; err != nil {
 			return n, err
 		}
-		n += copy(buf[n:], page)
 	}
 	return n, nil
 }
@@ -219,7 +237,11 @@ func (p *Process) ReadAt(buf []byte, addr int64) (n int, _ error) {
 func (p *Process) Identity() target.Identity { return p.dump.Identity }
 
 // Prefetch implements target.Process.
-func (*Process) Prefetch([]target.Range) {}
+func (p *Process) Prefetch(ranges []target.Range) {
+	if p.unstored != nil {
+		p.unstored.Prefetch(ranges)
+	}
+}
 
 // Parked implements target.Process.
 func (p *Process) Parked() []target.Thread { return p.dump.Parked }

@@ -101,6 +101,14 @@ func (g *Governor) Sending() {
 	g.flood.keepRoom(now)
 }
 
+// Excuse keeps some of the agent's CPU time out of its debt, because that goes to a snapshot. Copying is done while
+// the services are frozen, and sending has a pace of its own, so neither is a reason to slow the clock or refuse a capture.
+func (g *Governor) Excuse(cpu time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.excused += cpu
+}
+
 // strain reports whether the host has lately been full, and if so whether the agent takes too much of it.
 // A host that has no brake on, and has room now, was only full for a moment, perhaps of lull's own work.
 func (g *Governor) strain(braking bool) (full, overdrawn bool) {

@@ -62,6 +62,7 @@ type Governor struct {
 	crowded  bool
 	pid      int           // of the service that work was last done on
 	charged  time.Duration // of the agent's CPU time
+	excused  time.Duration // of what it is about to use, or has just used; see Excuse
 	paidAt   time.Time     // of the debt
 	recent   tally         // since the last period
 	meanCost time.Duration
@@ -178,7 +179,9 @@ func until(t, now time.Time) time.Duration {
 func (g *Governor) settle() (now time.Time) {
 	now, cpu, allowed := g.meter.Now(), g.meter.CPU(), cpuAllowed[g.crowded]
 	onlySending := len(g.accounts) == 0 && now.Before(g.flood.sendUntil)
-	if used := cpu - g.charged; g.flood.watching.Load() && !onlySending {
+	forgiven := min(cpu-g.charged, g.excused)
+	g.excused -= forgiven
+	if used := cpu - g.charged - forgiven; g.flood.watching.Load() && !onlySending {
 		g.paidAt, g.recent.cpu = owe(g.paidAt, now, used, allowed.share*g.cores, allowed.credit*5/4), g.recent.cpu+used
 		g.flood.paidAt = owe(g.flood.paidAt, now, used, fullShare*g.cores, 2*fullCredit)
 	}
@@ -233,7 +236,7 @@ func (g *Governor) review(fleetTime time.Duration) (load float64) {
 	if until(g.paidAt, now) > allowed.credit {
 		load = float64(g.recent.cpu) / float64(fleetTime) / (max(allowed.share, floodShare) * g.cores)
 	}
-	g.cores, g.crowded, g.recent = cores, crowded, tally{}
+	g.cores, g.crowded, g.recent, g.excused = cores, crowded, tally{}, g.excused/2
 	maps.DeleteFunc(g.accounts, func(_ Key, a *account) bool {
 		return now.Sub(a.asked) > 2*longestWait && now.After(a.cpuPaid) && now.After(a.paid)
 	})

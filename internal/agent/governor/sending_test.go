@@ -62,3 +62,16 @@ func TestTheReadingOfBuildsDoesNotTakeAHostsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotIsNoFloodAndHidesNone(t *testing.T) {
+	for excused, floods := range map[time.Duration]bool{period: false, period / 10: true} {
+		h := simulate(true)
+		h.NoteCores(true)
+		h.Passed(Key{Breakpoint: 1}, Seat{PID: 1}, 0)
+		h.Excuse(excused)
+		h.now, h.cpu = h.now.Add(period), h.cpu+period
+		if _, overdrawn := h.strain(false); overdrawn != floods {
+			t.Errorf("with %v of %v excused, it is overdrawn: %v", excused, period, overdrawn)
+		}
+	}
+}

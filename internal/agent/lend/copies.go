@@ -8,14 +8,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/orders"
-	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/proc"
-	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/image/copier"
@@ -27,14 +24,12 @@ import (
 )
 
 const (
-	// dumpLife is how long a copy stays after it was last asked for.
-	dumpLife = 20 * time.Second
-	// sentPerSecond keeps the sending of copies, for which the services do not wait, to about a third of a core.
-	sentPerSecond = 256 << 20
 	// WarmPatience is how long setting a breakpoint waits for the buffer to be touched.
 	WarmPatience = 300 * time.Millisecond
 	// rootsSize is what a partial copy takes by the types of the request's variables, before it goes by guesses.
 	rootsSize = 512 << 10
+	// aheadSize bounds what is picked out for the first reading of a copy's stack.
+	aheadSize = 256 << 10
 )
 
 // A Copies copies frozen members, and keeps the copies until they have been fetched.
@@ -44,24 +39,11 @@ type Copies struct {
 	orders   *orders.Copy
 	governor *governor.Governor
 	buffer   *dump.Buffer
-	pace     *rate.Limiter
+	leases   leases
+	sending  pace
 
-	mu     sync.Mutex // taken before the buffer's
-	leases map[string]*lease
-	shared map[hostapi.Moment]*sharedCopy
-	bases  map[baseKey]*base
-}
-
-// A sharedCopy serves all the hits of one pause that have the process in their requests.
-type sharedCopy struct {
-	get    func() (*dump.Copy, error)
-	at     hostapi.Moment
-	leases int
-}
-
-type lease struct {
-	*sharedCopy
-	expiry *time.Timer
+	mu    sync.Mutex
+	bases map[baseKey]*base
 }
 
 // A base is a process's last copy for a record.
@@ -81,8 +63,7 @@ type (
 func NewCopies(ctx context.Context, from Lender, memory int, current *orders.Copy, budget *governor.Governor) *Copies {
 	return &Copies{
 		Lender: from, ctx: ctx, orders: current, governor: budget,
-		buffer: dump.NewBuffer(memory), pace: rate.NewLimiter(sentPerSecond, hostapi.MaxChunks*snapshot.ChunkSize),
-		leases: map[string]*lease{}, shared: map[hostapi.Moment]*sharedCopy{}, bases: map[baseKey]*base{},
+		buffer: dump.NewBuffer(memory), bases: map[baseKey]*base{},
 	}
 }
 
@@ -169,6 +150,7 @@ func (a *Copies) Survey(ctx context.Context, start hostapi.Start) (hostapi.Surve
 }
 
 func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	a.leases.serve(request.Taker)
 	var hit *target.Thread
 	moment, err := members.Read(a.Members, request.Incarnation, func(m *members.Member) (uint64, error) {
 		moment, err := a.Pauses.AwaitFrozen(ctx, m)
@@ -190,24 +172,35 @@ func (a *Copies) Dump(ctx context.Context, request hostapi.DumpRequest) (hostapi
 	var last *dump.Copy
 	if b := a.baseOf(key); b != nil && request.Follows {
 		if last = b.Copy; b.moment == moment {
-			return hostapi.Dumped{Hit: hit}, nil
+			return hostapi.Dumped{Unchanged: true, Hit: hit}, nil
 		}
 	}
 	create := func() (*dump.Copy, error) {
 		return during(a.Members, at, func(m *members.Member) (*dump.Copy, error) { return a.copyMember(m, request, last) })
 	}
-	c, isOwn, err := a.lend(request.Name, at, request.Record == "", create)
-	if !isOwn && (err != nil || c.Lacks != "") { // a part was chosen for another request
-		c, _, err = a.lend(request.Name, at, false, create)
+	var ahead hostapi.View
+	var looking sync.WaitGroup
+	if request.ReadSoon {
+		looking.Go(func() { ahead, _ = a.Look(ctx, hostapi.LookRequest{Start: request.Start, Follow: aheadSize}) }) // it only saves round trips
 	}
+	c, isOwn, err := a.leases.lend(request.Name, at, request.Record == "", create)
+	if !isOwn && (err != nil || c.Lacks != "") { // it was made for another request, which chose its part and its wait
+		c, _, err = a.leases.lend(request.Name, at, err != nil, create)
+	}
+	looking.Wait()
 	if err != nil {
-		a.drop(request.Name)
+		a.leases.drop(request.Name)
+	}
+	if errors.Is(err, dump.ErrNoRoom) && !request.TakeAnyRoom {
+		return hostapi.Dumped{NoRoom: true}, nil
+	} else if err != nil {
 		return hostapi.Dumped{}, err
 	}
+	a.leases.setAhead(request.Name, ahead.Memory)
 	if request.Record != "" {
 		a.setBase(key, &base{Copy: c, moment: moment})
 	}
-	return hostapi.Dumped{Dump: &c.Dump, Hit: hit, Crowded: a.buffer.Crowded()}, nil
+	return hostapi.Dumped{Build: c.Identity.Build, Lacks: c.Lacks, Hit: hit, Crowded: a.buffer.Crowded()}, nil
 }
 
 func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last *dump.Copy) (*dump.Copy, error) {
@@ -220,16 +213,19 @@ func (a *Copies) copyMember(m *members.Member, request hostapi.DumpRequest, last
 	})
 	source := dump.Source{PID: m.PID, Memory: m.Local, Roots: func() []image.Range { return a.rootsOf(m, request) }}
 	if p, err := m.Copier(); err == nil {
-		source.Goroutines = p.Goroutines
+		source.Goroutines, source.Runtime = p.Goroutines, p.Tables()
 	}
 	if m.Traps != nil {
 		m.Traps.EachKeptArea(func(addr, size uint64) {
 			source.Assigned = append(source.Assigned, image.Range{Addr: addr, Size: size})
 		})
 	}
-	c, err := a.buffer.Copy(source, request.Record != "", last)
+	c, err := a.buffer.Copy(source, dump.Options{
+		Request: request.Request, Wait: request.Wait, TakeAnyRoom: request.TakeAnyRoom, ForSteps: request.Record != "", Base: last,
+	})
 	if err = errors.Join(err, reads.Wait()); c != nil {
 		c.Identity, c.Parked, c.Threads, c.Detours = m.Local.IdentityNow(), rest.Parked, rest.Threads, rest.Detours
+		a.governor.Excuse(time.Duration(c.Size()) * copyingCost)
 	}
 	return c, err
 }
@@ -267,53 +263,12 @@ func (a *Copies) rootsOf(m *members.Member, request hostapi.DumpRequest) (roots 
 	return slices.Concat(starts(goroutines), records, objects, starts(others))
 }
 
-// lend puts a copy under a name, and reports whether it was made for this call.
-func (a *Copies) lend(name string, at hostapi.Moment, share bool, create func() (*dump.Copy, error)) (c *dump.Copy, isOwn bool, err error) {
-	a.drop(name)
-	a.mu.Lock()
-	s := a.shared[at]
-	if isOwn = s == nil || !share; isOwn {
-		if s = (&sharedCopy{get: sync.OnceValues(create), at: at}); share {
-			a.shared[at] = s
-		}
-	}
-	s.leases++
-	a.leases[name] = &lease{s, time.AfterFunc(dumpLife, func() { a.drop(name) })}
-	a.mu.Unlock()
-	c, err = s.get()
-	return c, isOwn, err
-}
-
-func (a *Copies) drop(name string) {
-	a.mu.Lock()
-	l := a.leases[name]
-	if delete(a.leases, name); l != nil {
-		l.expiry.Stop()
-		if l.leases--; l.leases > 0 {
-			l = nil
-		} else if a.shared[l.at] == l.sharedCopy {
-			delete(a.shared, l.at)
-		}
-	}
-	a.mu.Unlock()
-	if l != nil {
-		if c, _ := l.get(); c != nil { // even if its moment was over
-			c.Close()
-		}
-	}
-}
-
-func (a *Copies) DropDump(_ context.Context, name string) (api.None, error) {
-	a.drop(name)
-	return api.None{}, nil
-}
-
 func (a *Copies) baseOf(key baseKey) *base {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	b := a.bases[key]
 	if b != nil {
-		b.expiry.Reset(dumpLife)
+		b.expiry.Reset(hostapi.DumpLife)
 	}
 	return b
 }
@@ -324,31 +279,9 @@ func (a *Copies) setBase(key baseKey, b *base) {
 	if old := a.bases[key]; old != nil {
 		old.expiry.Stop()
 	}
-	a.bases[key], b.expiry = b, time.AfterFunc(dumpLife, func() {
+	a.bases[key], b.expiry = b, time.AfterFunc(hostapi.DumpLife, func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		delete(a.bases, key)
 	})
-}
-
-func (a *Copies) GetChunks(ctx context.Context, request hostapi.ChunksRequest) ([]byte, error) {
-	a.governor.Busy() // so that the brake covers it on a full host
-	gone := rpc.Errorf(rpc.NotFound, "its host no longer has the copy")
-	a.mu.Lock()
-	l := a.leases[request.Name]
-	if l != nil {
-		l.expiry.Reset(dumpLife)
-	}
-	a.mu.Unlock()
-	if l == nil {
-		return nil, gone
-	}
-	c, err := l.get()
-	if err = errors.Join(err, a.pace.WaitN(ctx, request.Count*snapshot.ChunkSize)); err != nil {
-		return nil, err
-	}
-	if data, ok := c.Chunks(request.First, request.Count); ok {
-		return data, nil
-	}
-	return nil, gone
 }

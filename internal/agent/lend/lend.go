@@ -5,6 +5,7 @@ package lend
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"lull.example/lull/internal/agent/members"
@@ -55,15 +56,20 @@ func (a *Lender) Look(ctx context.Context, request hostapi.LookRequest) (hostapi
 
 func (a *Lender) Read(_ context.Context, request hostapi.ReadRequest) (target.Excerpt, error) {
 	return during(a.Members, request.Moment, func(m *members.Member) (target.Excerpt, error) {
-		memory := target.NewExcerpter(m.Local)
-		for _, r := range request.Ranges {
-			if err := memory.Add(r); err != nil && !errors.Is(err, target.ErrUnmapped) {
-				return target.Excerpt{}, err
-			}
-		}
-		memory.Follow(request.Ranges, min(request.Follow, members.MaxFollow))
-		return memory.Excerpt, nil
+		return excerpt(m.Local, request)
 	})
+}
+
+func excerpt(from io.ReaderAt, request hostapi.ReadRequest) (target.Excerpt, error) {
+	memory := target.NewExcerpter(from)
+	for _, r := range request.Ranges {
+		err := memory.Add(r)
+		if err != nil && !errors.Is(err, target.ErrUnmapped) && !errors.Is(err, target.ErrNotCaptured) {
+			return target.Excerpt{}, err
+		}
+	}
+	memory.Follow(request.Ranges, min(request.Follow, members.MaxFollow))
+	return memory.Excerpt, nil
 }
 
 // Set changes a member, if that is still as it was when the change was worked out.

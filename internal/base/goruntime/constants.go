@@ -5,8 +5,8 @@ import "strings"
 // The start of a g. What lies further on differs between releases: see G.
 const GStackLo, GStackHi, GStackGuard, GM, GSavedSP = 0, 8, 16, 48, 56
 
-// In an m: the g of its signal stack, and the bounds that this had if the thread came with a stack of its own.
-const MSignalG, MOwnSignalStack = 72, 80
+// In an m: the g of its system stack, that of its signal stack, and the bounds that this had if the thread came with a stack of its own.
+const MSystemG, MSignalG, MOwnSignalStack = 0, 72, 80
 
 // ArgumentRegisters are x86-64's, by their DWARF numbers, in the order in which Go passes the words of arguments.
 var ArgumentRegisters = []int{0, 3, 2, 5, 4, 8, 9, 10, 11}
@@ -26,7 +26,7 @@ const (
 
 	ArenaSpans = 0
 
-	SpanStart, SpanSurvivors, SpanClass, SpanState, SpanObjectSize, SpanLimit = 24, 64, 98, 99, 104, 112
+	SpanStart, SpanPages, SpanSurvivors, SpanClass, SpanState, SpanObjectSize, SpanLimit = 24, 32, 64, 98, 99, 104, 112
 
 	SpanInUse, SpanManual = 1, 2
 )
@@ -84,10 +84,10 @@ const size = ""
 // records has what the constants say, by type and field. A type that has been renamed has both names.
 var records = map[string]map[string]uint64{
 	"runtime.g":         {"stack.lo": GStackLo, "stack.hi": GStackHi, "stackguard0": GStackGuard, "m": GM, "sched.sp": GSavedSP},
-	"runtime.m":         {"gsignal": MSignalG, "goSigStack.stack.lo": MOwnSignalStack},
+	"runtime.m":         {"g0": MSystemG, "gsignal": MSignalG, "goSigStack.stack.lo": MOwnSignalStack},
 	"runtime.heapArena": {"spans": ArenaSpans},
 	"runtime.mspan": {
-		"startAddr": SpanStart, "allocBits": SpanSurvivors, "spanclass": SpanClass, "state": SpanState, "elemsize": SpanObjectSize, "limit": SpanLimit,
+		"startAddr": SpanStart, "npages": SpanPages, "allocBits": SpanSurvivors, "spanclass": SpanClass, "state": SpanState, "elemsize": SpanObjectSize, "limit": SpanLimit,
 	},
 	"runtime.pcHeader": {
 		"nfunc": HeaderCount, "funcnameOffset": HeaderNames, "pctabOffset": HeaderValues, "pclnOffset": HeaderFunctions,

@@ -32,6 +32,12 @@ type G struct {
 	SleepTimer, Waiting, Coroutine  uint64
 }
 
+// Tables says where one process has its table of arenas and its slice of all goroutines. A host can find these.
+type Tables struct {
+	Arenas, AllGs uint64
+	G             *G
+}
+
 // Heap says where the allocator and the collector keep their records.
 type Heap struct {
 	Arenas, SweepGen, Cycles uint64 // addresses

@@ -104,6 +104,8 @@ type (
 		Lacks string
 		Err   error
 	}
+	// Waiting says that a job's Copy waits for room on a host, where others are leaving. It then gets its time anew.
+	Waiting struct{ Job uint64 }
 	// Stored answers Store.
 	Stored struct {
 		Job uint64
@@ -186,6 +188,11 @@ type (
 	Copy struct {
 		Job   uint64
 		Hit   *Hit
+		Limit time.Duration
+	}
+	// Prolong gives a job's Copy a new limit, from now.
+	Prolong struct {
+		Job   uint64
 		Limit time.Duration
 	}
 	// Store ends any Copy of a job, and asks for its first moments to be stored and the rest dropped.

@@ -46,6 +46,8 @@ type job struct {
 	failure error     // why it has fewer moments than it should
 	gaveWay bool      // that was for another user's stop
 	storing bool
+
+	isParting bool // its user has vanished
 }
 
 func (j *job) copies() bool { return !j.copyBy.IsZero() }
@@ -86,7 +88,7 @@ func (m *Machine) findJob(match func(*job) bool) *job {
 
 func (m *Machine) beginJob(kind api.JobKind, user Holder, hit *Hit, limit time.Duration) *job {
 	m.lastJob++
-	j := &job{id: m.lastJob, kind: kind, user: user, hit: hit, deadline: m.now.Add(jobLimit)}
+	j := &job{id: m.lastJob, kind: kind, user: user, hit: hit, deadline: m.now.Add(jobLimit), isParting: limit == partingLimit}
 	m.jobs = append(m.jobs, j)
 	m.emit(JobBegun{j.id, kind, user.User, hit})
 	m.copy(j, hit, limit)
@@ -96,6 +98,15 @@ func (m *Machine) beginJob(kind api.JobKind, user Holder, hit *Hit, limit time.D
 func (m *Machine) copy(j *job, hit *Hit, limit time.Duration) {
 	j.last, j.pause, j.copyBy = hit, m.pause, m.now.Add(limit+copyGrace)
 	m.emit(Copy{j.id, hit, limit})
+}
+
+// prolongCopy does nothing for a user who has vanished, whose hold must end.
+func (m *Machine) prolongCopy(id uint64) {
+	j := m.findJob(func(j *job) bool { return j.id == id && j.copies() && !j.isParting })
+	if j != nil && m.now.Before(j.deadline) {
+		j.copyBy = m.now.Add(copyLimit + copyGrace)
+		m.emit(Prolong{j.id, copyLimit})
+	}
 }
 
 func (m *Machine) keep(e Keep) {
@@ -167,6 +178,7 @@ func (m *Machine) evictJobs(e Evict) {
 		switch why := errors.New(e.Why); {
 		case !e.Match(j.user):
 		case e.Vanished && j.copies():
+			j.isParting = true
 			j.copyBy = slices.MinFunc([]time.Time{j.copyBy, m.now.Add(partingLimit + copyGrace)}, time.Time.Compare)
 			if j.record != nil {
 				m.endRecord(j, why)

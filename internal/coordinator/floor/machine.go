@@ -122,6 +122,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.keep(e)
 	case Copied:
 		m.copied(e)
+	case Waiting:
+		m.prolongCopy(e.Job)
 	case Stored:
 		m.stored(e)
 	case Tick:

@@ -86,6 +86,8 @@ func (s *stage) do(command string) {
 		s.send(Keep{user, who.Session, s.stop})
 	case "copied":
 		s.send(Copied{Job: job})
+	case "waiting":
+		s.send(Waiting{job})
 	case "copied-in-part":
 		s.send(Copied{Job: job, Lacks: "a caller is missing"})
 	case "not-copied":

@@ -51,6 +51,7 @@ type Job struct {
 	taker Taker
 	// These are guarded by the floor until done is closed.
 	cancel context.CancelFunc // of the latest call of the taker
+	limit  *time.Timer        // which ends its latest Copy
 	idle   chan struct{}      // closed once that has returned
 	kept   api.Hit
 	err    error
@@ -101,11 +102,12 @@ func (f *Floor) work(effect Effect, outcome *Outcome) {
 	case Copy:
 		j := f.jobs[e.Job]
 		f.call(j, func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, e.Limit)
-			defer cancel()
 			lacks, err := j.taker.Copy(ctx, e.Hit)
 			f.Tell(Copied{e.Job, lacks, err})
 		})
+		j.limit = time.AfterFunc(e.Limit, j.cancel)
+	case Prolong:
+		f.jobs[e.Job].limit.Reset(e.Limit)
 	case Store:
 		j := f.jobs[e.Job]
 		f.call(j, func(ctx context.Context) {

@@ -58,18 +58,23 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 	readAt := func(start hostapi.Start) (api.Segment, error) {
 		return ReadIn(ctx, c, readerapi.Segment, start.Incarnation, hostapi.SegmentRequest{Start: start, Detail: detail})
 	}
-	var failure atomic.Pointer[error] // of a snapshot's reader, which is no gap in the snapshot
+	var failures sync.Map // by link, of a snapshot's reader, which is no gap in the snapshot
 	w := &walk[api.Segment]{hosts: c.Hosts, read: func(link token.Link) (api.Segment, hostapi.Origin) {
 		segment, err := readAt(hostapi.Start{Incarnation: uint64(link.Incarnation), Link: link})
 		if err != nil {
 			if segment, err = c.gapFor(ctx, link, err); err != nil {
-				failure.Store(&err)
+				failures.Store(link, err)
 			}
 		}
 		return segment, hostapi.Origin{}
 	}}
 	if c.Kept == nil {
 		go w.scout(ctx, known)
+	} else if start == c.start() {
+		const mostAtOnce = 64 // a saved file may list any number
+		for _, link := range c.Moment.Callers[:min(len(c.Moment.Callers), mostAtOnce)] {
+			go w.partAt(link)
+		}
 	}
 	first, err := readAt(start)
 	if err != nil {
@@ -78,8 +83,12 @@ func (c Scene) readStack(ctx context.Context, start hostapi.Start, known hostapi
 	if c.Kept == nil && first.Caller != known.Caller {
 		go w.scout(ctx, hostapi.Origin{Caller: first.Caller, Above: first.Above})
 	}
+	var failure atomic.Pointer[error] // of a caller that is on the stack
 	frames := stitch.Stack(ctx, first, func(_ context.Context, link token.Link) (api.Segment, error) {
 		segment, _ := w.partAt(link)
+		if err, failed := failures.Load(link); failed {
+			failure.Store(new(err.(error)))
+		}
 		return segment, nil
 	})
 	if err := failure.Load(); err != nil {

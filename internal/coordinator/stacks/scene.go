@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
@@ -41,6 +42,7 @@ type Scene struct {
 	*Service
 	Kept   *snapshots.Kept // nil for the paused fleet
 	Moment *snapshot.Moment
+	early  *backlog.Readable // if the snapshot is not stored yet
 	// standstill is the floor's, from before anything in the paused fleet was looked up.
 	standstill uint64
 }
@@ -97,14 +99,38 @@ func (c *Service) sceneOf(ctx context.Context, hit string) (Scene, error) {
 	if hit == "" || c.parked(hit) != nil {
 		return live, nil
 	}
+	if r := c.Backlog.Find(hit); r != nil {
+		c.noteReading(ctx, r.Draft, hit)
+		return Scene{Service: c, Kept: r.Draft, Moment: &r.Moment, early: r}, nil
+	}
 	kept, err := c.KeptAs(ctx, hit)
 	if kept == nil {
 		return live, err
 	}
-	if _, again := kept.Readers.LoadOrStore(access.CallerOf(ctx).Name, true); !again {
-		c.Audit.Post(access.CallerOf(ctx).Name, "read snapshot", "hit "+kept.ID())
-	}
+	c.noteReading(ctx, kept, kept.ID())
 	return Scene{Service: c, Kept: kept, Moment: &kept.Moments[slices.IndexFunc(kept.Moments, func(m snapshot.Moment) bool { return m.Hit.ID == hit })]}, nil
+}
+
+func (c *Service) noteReading(ctx context.Context, kept *snapshots.Kept, hit string) {
+	user := access.CallerOf(ctx).Name
+	if _, again := kept.Readers.LoadOrStore(user, true); !again {
+		c.Audit.Post(user, "read snapshot", "hit "+hit)
+	}
+}
+
+// noteOfEnded returns the note of a hit that was listed while its snapshot was being stored, now that it no longer is.
+func (c *Service) noteOfEnded(ctx context.Context, hit string) string {
+	if kept := c.Snapshots.Find(hit); kept != nil {
+		return kept.Moments[0].Hit.Note
+	}
+	job := c.Floor.JobOf(hit)
+	if job == nil {
+		return "its snapshot is not here, and may have been lost with its host or the coordinator before it was stored"
+	}
+	if _, err := job.Await(ctx); err != nil {
+		return "no snapshot was kept: " + err.Error()
+	}
+	return ""
 }
 
 // wholeSceneOf is sceneOf for a request that needs whole processes, which a capture does not have.
@@ -130,6 +156,8 @@ func (c *Service) NoSnapshot(hit string) error {
 		return rpc.Errorf(rpc.Unavailable, "the snapshot of hit %s has only just come; try again", hit)
 	case missing != "" && (record.Kind == api.HitSnapshot || record.Kind == api.HitStop): // a stop may have been kept
 		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot here: %s", hit, missing)
+	case record.Kind == api.HitSnapshot && record.Storing && c.noteOfEnded(c.Ctx, hit) != "":
+		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot: %s", hit, c.noteOfEnded(c.Ctx, hit))
 	case record.Kind == api.HitSnapshot && record.Skipped:
 		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot: %s", hit, record.Note)
 	case record.Kind == api.HitSnapshot:
@@ -226,14 +254,35 @@ func ReadIn[Request, Reply any](ctx context.Context, s Scene, method rpc.Method[
 	}
 	ctx, cancel := context.WithTimeout(ctx, reach.ReadTimeout)
 	defer cancel()
-	subject := readerapi.Subject{Process: member.Process, Kept: &readerapi.Kept{File: s.Kept.Name, Dump: member.Dump, Sources: s.Kept.Sources}}
-	if incarnation == s.Moment.Incarnation {
-		subject.Kept.Hit = &s.Moment.Thread
+	read := func(at readerapi.Kept) (Reply, error) {
+		subject := readerapi.Subject{Process: member.Process, Kept: &at}
+		if incarnation == s.Moment.Incarnation {
+			at.Hit = &s.Moment.Thread
+		}
+		if twin := s.Reach.TwinOf(incarnation, member.Process.Build); twin != nil {
+			subject.Agent, at.Twin = twin.Agent, twin.Incarnation
+		}
+		return readers.Call(ctx, s.Readers, target.BuildID(subject.Build), method, readerapi.About[Request]{Subject: subject, Request: request})
 	}
-	if twin := s.Reach.TwinOf(incarnation, member.Process.Build); twin != nil {
-		subject.Agent, subject.Kept.Twin = twin.Agent, twin.Incarnation
+	if s.early == nil {
+		return read(readerapi.Kept{File: s.Kept.Name, Dump: member.Dump, Sources: s.Kept.Sources})
 	}
-	return readers.Call(ctx, s.Readers, target.BuildID(subject.Build), method, readerapi.About[Request]{Subject: subject, Request: request})
+	at, err := s.early.Locate(incarnation)
+	if err == nil {
+		reply, err = read(at)
+	}
+	if err == nil {
+		return reply, nil
+	}
+	switch now, lost := s.early.Locate(incarnation); {
+	case lost != nil:
+		return reply, rpc.Errorf(rpc.NotFound, "the copy of %s could not be stored: %v", member.Process.Name, lost)
+	case at.OnHost != nil && now.OnHost == nil: // it left its host meanwhile
+		return read(now)
+	case rpc.CodeOf(err) == readerapi.HostSilent:
+		return reply, rpc.Errorf(rpc.Unavailable, "the copy of %s is still on host %s, which does not answer", member.Process.Name, member.Process.Host)
+	}
+	return reply, err
 }
 
 var errNotKept = rpc.Errorf(rpc.NotFound, "that process is not in this snapshot")
@@ -243,7 +292,7 @@ func (s Scene) KeptStack(ctx context.Context, detail api.Detail) (frames []api.F
 	if detail.Locals {
 		return s.readStack(ctx, s.start(), hostapi.Origin{}, detail)
 	}
-	return s.keptFrames.Get(s.Kept.Name+s.Moment.Hit.ID, func() ([]api.Frame, error) {
+	return s.keptFrames.Get(fmt.Sprint(s.Kept.Name, s.Moment.Hit.ID, s.early == nil), func() ([]api.Frame, error) {
 		return s.readStack(s.Ctx, s.start(), hostapi.Origin{}, detail)
 	})
 }

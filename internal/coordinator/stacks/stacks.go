@@ -12,6 +12,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
@@ -34,6 +35,7 @@ type Service struct {
 	Hosts     *hosts.Table
 	Hits      *hits.Store
 	Snapshots *snapshots.Store
+	Backlog   *backlog.Backlog
 	Readers   *readers.Pool
 	Backups   *recovery.Backups
 	Tickets   *access.Tickets
@@ -213,8 +215,14 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 	for _, job := range c.Floor.Jobs() {
 		storing[job.Hit] = job.Kind != api.JobStep
 	}
-	for i, hit := range list.Hits {
-		list.Hits[i].Kept, list.Hits[i].Storing = MayRead(ctx, c.Snapshots.Find(hit.ID)), storing[hit.ID]
+	places := c.Backlog.Places()
+	for i := range list.Hits {
+		hit := &list.Hits[i]
+		if hit.Storing && !storing[hit.ID] { // its host has not said how that ended
+			hit.Note = c.noteOfEnded(ctx, hit.ID)
+		}
+		hit.Kept = c.Backlog.Find(hit.ID) != nil || MayRead(ctx, c.Snapshots.Find(hit.ID))
+		hit.Storing, hit.Place = storing[hit.ID], places[hit.ID]
 	}
 	return list, cmp.Or(err, c.Tickets.CheckRevoked(ctx))
 }

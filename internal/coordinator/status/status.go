@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
@@ -34,6 +35,7 @@ type Service struct {
 	Clock   *clock.Clock
 	Floor   *floor.Floor
 	Stacks  *stacks.Service
+	Backlog *backlog.Backlog
 
 	warned sync.Map // users who were told what will notice a pause
 }
@@ -56,7 +58,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Hosts:     []api.Host{},
 		Processes: []api.Process{},
 		Readers:   c.Readers.List(),
-		Jobs:      c.Floor.Jobs(),
+		Jobs:      c.jobs(),
 	}
 	status.Hit = c.Stacks.Fresh.Show(ctx, status.Hit)
 	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned)+len(c.Clock.Unjoined()) > 0 || !clock.Engaged && c.Clock.AnyCanStop() {
@@ -103,3 +105,11 @@ func (c *Service) timeline() api.Timeline {
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+
+func (c *Service) jobs() []api.Job {
+	jobs, places := c.Floor.Jobs(), c.Backlog.Places()
+	for i, job := range jobs {
+		jobs[i].Place = places[job.Hit]
+	}
+	return jobs
+}

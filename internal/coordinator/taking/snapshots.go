@@ -3,14 +3,19 @@ package taking
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"os"
 	"slices"
+	"sync"
+	"time"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
@@ -28,9 +33,26 @@ import (
 
 const (
 	savedPartBytes = 4 << 20
+	// listingPatience is how long a list of snapshots waits for those that are being stored.
+	listingPatience = 5 * time.Second
 )
 
+// AwaitSnapshot answers the call of that name.
 func (c *Service) AwaitSnapshot(ctx context.Context, hit string) (hostapi.Taken, error) {
+	if _, err := c.Reach.Calling(ctx); err != nil {
+		return hostapi.Taken{}, err
+	}
+	if readable, found := c.copying.Load(hit); found {
+		_ = notify.Await(ctx, readable.(chan struct{})) // AwaitStored meets any error
+	}
+	if r := c.Backlog.Find(hit); r != nil {
+		return hostapi.Taken{Kept: true, Storing: true, Note: r.Moment.Hit.Note}, nil
+	}
+	return c.AwaitStored(ctx, hit)
+}
+
+// AwaitStored answers the call of that name.
+func (c *Service) AwaitStored(ctx context.Context, hit string) (hostapi.Taken, error) {
 	if _, err := c.Reach.Calling(ctx); err != nil {
 		return hostapi.Taken{}, err
 	}
@@ -53,6 +75,8 @@ func (c *Service) GetBlock(_ context.Context, request readerapi.BlockRequest) ([
 }
 
 func (c *Service) GetSnapshots(ctx context.Context, _ api.None) (list api.SnapshotList, _ error) {
+	storing := c.awaitReadable(ctx)
+	defer func() { list.Snapshots = c.addStoring(list.Snapshots, storing) }()
 	c.Backups.AwaitSnapshots(ctx)
 	list.Incomplete = c.Backups.MissingSnapshots()
 	for _, kept := range c.Snapshots.Shown() {
@@ -63,7 +87,40 @@ func (c *Service) GetSnapshots(ctx context.Context, _ api.None) (list api.Snapsh
 	return list, nil
 }
 
+// awaitReadable waits a while for the snapshots that can be read to be stored, and returns those that are not.
+func (c *Service) awaitReadable(ctx context.Context) (storing []*backlog.Readable) {
+	ctx, cancel := context.WithTimeout(ctx, listingPatience)
+	defer cancel()
+	for _, hit := range c.Backlog.Shown() {
+		if job := c.Floor.JobOf(hit); job != nil {
+			_, _ = job.Await(ctx) // one that has failed is not listed
+		}
+		if r := c.Backlog.Find(hit); r != nil {
+			storing = append(storing, r)
+		}
+	}
+	return storing
+}
+
+// addStoring adds to a list the snapshots that it does not have yet.
+func (c *Service) addStoring(list []api.Snapshot, storing []*backlog.Readable) []api.Snapshot {
+	places := c.Backlog.Places()
+	slices.SortFunc(storing, func(a, b *backlog.Readable) int { return a.Moment.Hit.Time.Compare(b.Moment.Hit.Time) })
+	for _, r := range storing {
+		manifest := snapshot.Manifest{Moments: []snapshot.Moment{r.Moment}}
+		about := api.Snapshot{Hit: r.Moment.Hit, Processes: manifest.Processes(), Builds: manifest.Builds()}
+		about.Hit.Place = places[about.Hit.ID]
+		if !slices.ContainsFunc(list, func(s api.Snapshot) bool { return s.Hit.ID == about.Hit.ID }) {
+			list = append(list, about)
+		}
+	}
+	return list
+}
+
 func (c *Service) GetSteps(ctx context.Context, request api.HitRequest) (list api.StepList, _ error) {
+	if r := c.Backlog.Find(request.Hit); r != nil {
+		return api.StepList{Steps: []api.Hit{r.Moment.Hit}}, nil
+	}
 	kept, err := c.Stacks.KeptAs(ctx, request.Hit)
 	if err != nil {
 		return list, err
@@ -80,7 +137,7 @@ func (c *Service) GetSteps(ctx context.Context, request api.HitRequest) (list ap
 	return list, nil
 }
 
-// A Service keeps no state: each snapshot on its way has its own.
+// A Service takes snapshots. Each one on its way has its own state.
 type Service struct {
 	Ctx       context.Context // ends at shutdown
 	Hosts     *hosts.Table
@@ -93,6 +150,17 @@ type Service struct {
 	Floor     *floor.Floor
 	Reach     *reach.Service
 	Stacks    *stacks.Service
+	Backlog   *backlog.Backlog
+
+	copying sync.Map // by hit, a channel that is closed once its snapshot can be read
+	naming  sync.Once
+	name    string
+}
+
+// takerName tells hosts that this is not the coordinator for which they may still keep copies.
+func (c *Service) takerName() string {
+	c.naming.Do(func() { c.name = rand.Text() })
+	return c.name
 }
 
 // own returns a snapshot that the caller may save or discard.

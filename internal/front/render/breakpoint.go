@@ -161,7 +161,15 @@ func (p *Printer) Hit(h api.Hit) {
 	p.line(faint.of("%s  ", h.Time.Local().Format("15:04:05.000")), strong.of("%s", h.ID),
 		plain.of("  %-8s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", h.Process),
 		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), faint.of("%s", prefixed("  trace ", h.Trace, "")),
-		warning.of("%s", prefixed("  (", h.Note, ")")+prefixed("  (", h.Warning, ")")))
+		warning.of("%s", prefixed("  (", h.Note, ")")+prefixed("  (", h.Warning, ")")), faint.of("%s", prefixed("  (", placeInQueue(h.Place), ")")))
+}
+
+// placeInQueue is empty for a snapshot that does not wait.
+func placeInQueue(place int) string {
+	if place == 0 {
+		return ""
+	}
+	return fmt.Sprintf("number %d in the queue of snapshots", place)
 }
 
 // Audit writes entries of the audit log.

@@ -127,6 +127,7 @@ func (p *Printer) jobs(jobs []api.Job) {
 		if j.Steps > 0 {
 			progress = ", with " + Count(j.Steps, "step") + " so far"
 		}
+		progress += prefixed("; it is ", placeInQueue(j.Place), "")
 		p.line(faint.of("A %s of %s's from hit %s is %s for up to %s%s.", j.Kind, j.Owner, j.Hit, j.Stage, until(j.Expires), progress))
 	}
 }

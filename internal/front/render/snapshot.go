@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -16,9 +17,13 @@ func (p *Printer) Snapshots(list []api.Snapshot) {
 	}
 	var rows [][]string
 	for _, s := range list {
+		size, expiry := fmt.Sprintf("%.1f MiB", float64(s.Bytes)/(1<<20)), until(s.Expires)
+		if s.Hit.Storing {
+			size, expiry = cmp.Or(placeInQueue(s.Hit.Place), "being stored"), ""
+		}
 		rows = append(rows, []string{
 			s.Hit.ID, s.Hit.Process, Position(s.Hit.File, s.Hit.Line), strconv.Itoa(len(s.Processes)), strconv.Itoa(s.Steps),
-			fmt.Sprintf("%.1f MiB", float64(s.Bytes)/(1<<20)), s.Hit.Owner, until(s.Expires),
+			size, s.Hit.Owner, expiry,
 		})
 	}
 	p.Table([]string{"HIT", "PROCESS", "LOCATION", "PROCESSES", "STEPS", "SIZE", "OWNER", "EXPIRES IN"}, rows)

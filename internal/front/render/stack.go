@@ -27,7 +27,9 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 	for _, lack := range stack.Lacks {
 		p.Warnf("Note: %s.", lack)
 	}
-	p.storing(stack.Hit, "this stack")
+	if !stack.Snapshot { // which is usually read before it is stored
+		p.storing(stack.Hit, "this stack")
+	}
 	if stack.Snapshot {
 		p.line(faint.of("A snapshot: it reads like a stop, and the fleet does not wait."))
 	} else if stack.Running {

@@ -3,6 +3,7 @@ package dump
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -21,9 +22,6 @@ const defaultBudget = 256 << 20
 // idleLife is how long the buffer stays in memory with no use in sight.
 const idleLife = time.Minute
 
-// roomPatience is how long a copy keeps the fleet waiting for room.
-const roomPatience = time.Second
-
 // checkPeriod is how often a buffer that is in use makes sure that its memory can still be spared.
 const checkPeriod = time.Second
 
@@ -33,18 +31,18 @@ type Buffer struct {
 	budget int
 	freed  notify.Signal
 
-	mu      sync.Mutex
-	memory  []byte // nil while it is idle
-	free    []int  // chunks, the lowest last
-	leaving int    // chunks of copies that are being fetched
-	warm    int    // bytes at its start that have been touched
-	idle    *time.Timer
-	checked time.Time // against the spare memory
+	mu        sync.Mutex
+	memory    []byte         // nil while it is idle
+	free      []int          // chunks, the lowest last
+	byRequest map[string]int // the chunks that are lent
+	warm      int            // bytes at its start that have been touched
+	idle      *time.Timer
+	checked   time.Time // against the spare memory
 }
 
 // NewBuffer returns a buffer of at most budget bytes. Zero is the default.
 func NewBuffer(budget int) *Buffer {
-	b := &Buffer{budget: cmp.Or(budget, defaultBudget)}
+	b := &Buffer{budget: cmp.Or(budget, defaultBudget), byRequest: map[string]int{}}
 	b.idle = time.AfterFunc(idleLife, b.drop)
 	return b
 }
@@ -116,23 +114,31 @@ func (b *Buffer) Crowded() bool {
 	return 3*len(b.free)*snapshot.ChunkSize < 2*len(b.memory)
 }
 
-// take lends room for a whole process, if that leaves some for partial ones. Otherwise it lends room for its
-// private memory and some more, or for a small part, or none.
-// It waits for copies that are being fetched if they are in the way, since the wait is erased and a part is for good.
-func (b *Buffer) take(whole, private int) (r *room, err error) {
-	const leastOfPart, mostOfPart, partsInReserve = 2 << 20 / snapshot.ChunkSize, 16 << 20 / snapshot.ChunkSize, 4
-	count, least := chunksOf(whole), chunksOf(private)
-	spare := func() int { return len(b.free) - len(b.memory)/snapshot.ChunkSize/8 }
-	patient, cancel := context.WithTimeout(context.Background(), roomPatience)
+// ErrNoRoom says that a copy must wait until others have left the buffer.
+var ErrNoRoom = errors.New("its host's memory for snapshots is full")
+
+// take lends room for a process of some size. One that is larger than the buffer gets all but an eighth of what its
+// request's other copies have left, or more if its private memory then fits. So the fleet does not wait for a request's own parts.
+func (b *Buffer) take(size, private int, options Options) (*room, error) {
+	const leastPart, partOfFree = 2 << 20 / snapshot.ChunkSize, 4
+	patient, cancel := context.WithTimeout(context.Background(), options.Wait)
 	defer cancel()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	var count int
 	for {
 		if err := b.open(); err != nil {
 			return nil, err
 		}
-		waitHelps := func(count int) bool { return count > spare() && count <= spare()+b.leaving }
-		if !waitHelps(count) && !waitHelps(least) || patient.Err() != nil {
+		total := len(b.memory) / snapshot.ChunkSize
+		left := total - b.byRequest[options.Request]
+		switch count = max(left-left/8, total/16, 1); {
+		case chunksOf(size) <= total:
+			count = chunksOf(size)
+		case chunksOf(private) <= total:
+			count = max(count, chunksOf(private))
+		}
+		if count <= len(b.free) || patient.Err() != nil {
 			break
 		}
 		freed := b.freed.Next()
@@ -140,16 +146,15 @@ func (b *Buffer) take(whole, private int) (r *room, err error) {
 		_ = notify.Await(patient, freed)
 		b.mu.Lock()
 	}
-	switch {
-	case count <= spare():
-	case least <= spare():
-		count = least + min(mostOfPart, (spare()-least)/partsInReserve)
-	default:
-		if count = min(count, mostOfPart, max(leastOfPart, len(b.free)/partsInReserve)); count > len(b.free) {
-			count = 0
-		}
+	isCramped := count > len(b.free)
+	if isCramped && options.TakeAnyRoom {
+		count = max(leastPart, len(b.free)/partOfFree)
 	}
-	r = &room{buffer: b, memory: b.memory, chunks: slices.Clone(b.free[len(b.free)-count:])}
+	if count > len(b.free) {
+		return nil, ErrNoRoom
+	}
+	r := &room{buffer: b, memory: b.memory, chunks: slices.Clone(b.free[len(b.free)-count:]), request: options.Request, isCramped: isCramped}
+	b.byRequest[r.request] += count
 	b.free = b.free[:len(b.free)-count]
 	slices.Reverse(r.chunks)
 	return r, nil
@@ -159,19 +164,12 @@ func chunksOf(size int) int { return (size + snapshot.ChunkSize - 1) / snapshot.
 
 // A room is some chunks of a buffer.
 type room struct {
-	buffer *Buffer
-	memory []byte
-	chunks []int
-	leaves bool // guarded by the buffer
-}
-
-// leave says that the room will soon be given back.
-func (r *room) leave() {
-	r.buffer.mu.Lock()
-	defer r.buffer.mu.Unlock()
-	if !r.leaves {
-		r.leaves, r.buffer.leaving = true, r.buffer.leaving+len(r.chunks)
-	}
+	buffer  *Buffer
+	memory  []byte
+	chunks  []int
+	request string
+	// isCramped says that it is smaller than it should be, because other copies were in the way.
+	isCramped bool
 }
 
 func (r *room) size() int { return len(r.chunks) * snapshot.ChunkSize }
@@ -191,8 +189,8 @@ func (r *room) shrink(size int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	defer b.freed.Broadcast()
-	if r.leaves {
-		b.leaving -= len(r.chunks) - kept
+	if b.byRequest[r.request] -= len(r.chunks) - kept; b.byRequest[r.request] == 0 {
+		delete(b.byRequest, r.request)
 	}
 	b.free, r.chunks = append(b.free, r.chunks[kept:]...), r.chunks[:kept]
 	slices.SortFunc(b.free, func(a, b int) int { return b - a })

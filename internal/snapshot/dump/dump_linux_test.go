@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 	"unsafe"
@@ -72,7 +73,7 @@ func TestEachStepReadsAsItWas(t *testing.T) {
 		if step == 3 { // as the scavenger does
 			must.Get(0, unix.Madvise(memory[:len(memory)/2], unix.MADV_DONTNEED))
 		}
-		last = must.Get(buffer.copyOf(self, layoutOf(self, addr, len(memory)), true, last))
+		last = must.Get(buffer.copyOf(self, layoutOf(self, addr, len(memory)), Options{ForSteps: true, Base: last}))
 		if step > 0 && len(last.Same) == 0 || last.Lacks != "" {
 			t.Fatalf("step %d shares nothing with the last, or lacks %q", step, last.Lacks)
 		}
@@ -92,21 +93,26 @@ func TestEachStepReadsAsItWas(t *testing.T) {
 	}
 }
 
-func TestACopyWaitsForOneThatIsBeingFetched(t *testing.T) {
+func TestACopyWaitsForRoomAndIsPartialOnlyIfToldTo(t *testing.T) {
 	memory, addr, self := area(t, 5<<20)
 	for i := range memory {
 		memory[i] = 7
 	}
 	buffer, l := NewBuffer(8<<20), layoutOf(self, addr, len(memory))
-	first := must.Get(buffer.copyOf(self, l, false, nil))
-	part := must.Get(buffer.copyOf(self, l, false, nil))
-	if part.Close(); first.Lacks != "" || part.Lacks == "" {
+	first := must.Get(buffer.copyOf(self, l, Options{}))
+	if _, err := buffer.copyOf(self, l, Options{Wait: time.Millisecond}); !errors.Is(err, ErrNoRoom) {
+		t.Fatalf("with no room, a copy gives %v", err)
+	}
+	part := must.Get(buffer.copyOf(self, l, Options{TakeAnyRoom: true}))
+	if part.Close(); first.Lacks != "" || !strings.Contains(part.Lacks, "could not leave") {
 		t.Fatalf("the first lacks %q, and the second %q", first.Lacks, part.Lacks)
 	}
-	first.Chunks(0, 1)
 	time.AfterFunc(10*time.Millisecond, first.Close)
-	if next := must.Get(buffer.copyOf(self, l, false, nil)); next.Lacks != "" {
+	if next := must.Get(buffer.copyOf(self, l, Options{Wait: time.Minute})); next.Lacks != "" {
 		t.Errorf("the next lacks %q", next.Lacks)
+	}
+	if _, err := first.ReadAt(make([]byte, 1), addr); !errors.Is(err, ErrClosed) {
+		t.Errorf("a copy whose room another has taken gives %v", err)
 	}
 }
 
@@ -117,8 +123,8 @@ func TestAPartFollowsPointersAndNeverLies(t *testing.T) {
 	}
 	const far = 9<<20 + 64
 	*(*int64)(unsafe.Pointer(&memory[0])) = addr + far
-	c := must.Get(NewBuffer(8<<20).copyOf(self, layoutOf(self, addr, len(memory)), false, nil))
-	if c.Lacks == "" || c.Size() > 2<<20 {
+	c := must.Get(NewBuffer(8<<20).copyOf(self, layoutOf(self, addr, len(memory)), Options{}))
+	if c.Lacks == "" || c.Size() != 7<<20 { // all but an eighth of the buffer
 		t.Fatalf("the copy has %d bytes, and lacks %q", c.Size(), c.Lacks)
 	}
 	var f file
@@ -141,15 +147,15 @@ func TestAPartHasEveryGoroutineOrSpendsNothingOnThem(t *testing.T) {
 		binary.LittleEndian.PutUint64(memory[i:], uint64(addr))
 	}
 	l := layoutOf(self, addr, len(memory))
-	l.globals = []image.Range{{Addr: uint64(addr), Size: 4 << 20}}
-	for count, fits := range map[uint64]bool{50: true, 100: false} {
+	l.globals = []image.Range{{Addr: uint64(addr), Size: 7 << 20}}
+	for count, fits := range map[uint64]bool{200: true, 250: false} {
 		records := []image.Range{{Addr: math.MaxUint64 - 15, Size: 576}}
 		for i := range count { // each across two pages
 			records = append(records, image.Range{Addr: uint64(addr) + 8<<20 + 3*i*snapshot.PageSize - 100, Size: 576})
 		}
 		self.Goroutines = func(uint64) []image.Range { return slices.Clone(records) }
 		var f file
-		p := f.open(f.store(must.Get(NewBuffer(8<<20).copyOf(self, l, false, nil)), snapshot.Block{}))
+		p := f.open(f.store(must.Get(NewBuffer(8<<20).copyOf(self, l, Options{})), snapshot.Block{}))
 		for _, r := range records[1:] {
 			if _, err := p.ReadAt(make([]byte, r.Size), int64(r.Addr)); (err == nil) != fits {
 				t.Fatalf("of %d goroutines, the one at %#x gives %v", count, r.Addr, err)
@@ -172,7 +178,7 @@ func TestLargeSharedMemoryDoesNotCostThePrivate(t *testing.T) {
 	l.wanted, l.external = within(l.wanted, both), within(l.external, both)
 
 	for room, isWhole := range map[int]bool{64 << 20: true, 16 << 20: false} {
-		c := must.Get(NewBuffer(room).copyOf(self, l, false, nil))
+		c := must.Get(NewBuffer(room).copyOf(self, l, Options{}))
 		var f file
 		p, got := f.open(f.store(c, snapshot.Block{})), make([]byte, len(shared))
 		if _, err := p.ReadAt(got[:len(private)], addr); err != nil || !bytes.Equal(got[:len(private)], private) {

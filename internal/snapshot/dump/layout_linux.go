@@ -29,6 +29,8 @@ type layout struct {
 	external, away []image.Range
 	// globals are the executable's variables, and the values that `set` has made.
 	globals []image.Range
+	// data has those too, and the variables of plugins and libraries.
+	data []image.Range
 	// lacks says if some memory that the process may have written could not be listed.
 	lacks string
 }
@@ -44,6 +46,7 @@ type listing struct {
 	programs   map[fileID]bool // the files that have code
 	media      func() map[string]medium
 
+	dataEnd  uint64 // of the last program's file, which its variables with no first value follow
 	fileRoom uint64
 	putAway  []image.Range // of files on a disk, which get what is left of fileRoom
 }
@@ -75,9 +78,9 @@ func readLayout(from Source, list lister) (layout, error) {
 		}
 	}
 	assigned := within(pagesOf(from.Assigned), l.mapped)
-	l.wanted, l.globals = append(l.wanted, assigned...), append(l.globals, assigned...)
+	l.wanted, l.globals, l.data = append(l.wanted, assigned...), append(l.globals, assigned...), append(l.data, assigned...)
 	l.addExternal(first(l.putAway, &l.fileRoom), true)
-	for _, ranges := range []*[]image.Range{&l.zero, &l.wanted, &l.external, &l.away} {
+	for _, ranges := range []*[]image.Range{&l.zero, &l.wanted, &l.external, &l.away, &l.data} {
 		*ranges = image.Merge(*ranges)
 	}
 	return l.layout, nil
@@ -92,6 +95,12 @@ func (l *listing) survey(m mapping) {
 	followsData := m.isAnonymous() && len(l.globals) == 1 && l.globals[0].End() == m.Addr
 	if m.writable && !m.shared && (l.isExecutable(m) || followsData) {
 		l.globals = append(l.globals, m.Range)
+	}
+	if m.writable && !m.shared && (l.programs[m.file] || m.isAnonymous() && l.dataEnd == m.Addr) {
+		l.data = append(l.data, m.Range)
+		if !m.isAnonymous() {
+			l.dataEnd = m.End()
+		}
 	}
 }
 

@@ -132,7 +132,7 @@ func TestRandomMappingsAgreeWithTheKernel(t *testing.T) {
 			var f file
 			kept, lacks := map[string]*snapshot.Process{}, map[string]string{}
 			keep := func(name string, list lister, room int) {
-				c, err := NewBuffer(room).copyOf(source, must.Get(readLayout(source, list)), seed%2 == 0, nil)
+				c, err := NewBuffer(room).copyOf(source, must.Get(readLayout(source, list)), Options{ForSteps: seed%2 == 0})
 				must.Succeed(t, err)
 				kept[name], lacks[name] = f.open(f.store(c, snapshot.Block{})), c.Lacks
 			}

@@ -3,7 +3,6 @@ package dump
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"lull.example/lull/internal/base/budget"
 	"lull.example/lull/internal/base/goruntime"
@@ -44,7 +43,7 @@ type searchedPage struct {
 	searched uint64 // a bit for each unit
 }
 
-// reach gives half of the room to the request, and the rest to globals and other goroutines.
+// reach gives half of the room to the request, and the rest to the globals.
 func reach(from Source, l layout, r *room) []image.Range {
 	s := &search{from: from, wanted: l.wanted, room: r, pages: map[uint64]*searchedPage{}, goroutines: map[uint64]bool{}}
 	pages := r.size() / snapshot.PageSize
@@ -52,27 +51,8 @@ func reach(from Source, l layout, r *room) []image.Range {
 	for _, p := range s.pages { // what they point to has left the queue
 		p.searched = 0
 	}
-	if from.Goroutines != nil {
-		s.takeGoroutines(uint64(r.size() / 4))
-	}
 	s.follow(l.globals, pages)
 	return s.copied
-}
-
-// takeGoroutines copies the record of every goroutine if they fit, so that a listing is whole.
-// A search could fill the room before it met one that has exited, to which little points.
-func (s *search) takeGoroutines(most uint64) {
-	records := slices.DeleteFunc(s.from.Goroutines(most), func(r image.Range) bool { return r.Addr >= endOfMemory })
-	pages := pagesOf(records)
-	if snapshot.SizeOf(pages) > most {
-		return
-	}
-	s.limit = budget.New(budget.ReadSteps*(1+most/snapshot.PageSize), 0)
-	for _, run := range pages {
-		for addr := run.Addr; addr < run.End(); addr += snapshot.PageSize {
-			s.page(addr)
-		}
-	}
 }
 
 // follow copies until the room has some number of pages. Many pointers lead to the same few, so that alone would not bound its work.

@@ -34,13 +34,13 @@ type reading struct {
 	unreadable []image.Range
 }
 
-// readPages fills a room, and returns the pages that it has. It leaves out those that the kernel does not show, such as a memfd_secret's.
-func readPages(from Source, pages, away []image.Range, r *room) ([]image.Range, error) {
+// readPages adds to the pages that a room had, and returns all that it has. It leaves out those that the kernel does not show, such as a memfd_secret's.
+func readPages(from Source, had, pages, away []image.Range, r *room) ([]image.Range, error) {
 	const batchBytes = 512 << 10 // so few pages that one call can take them
 	reader := &reading{from: from}
 	var reads errgroup.Group
 	reads.SetLimit(threads)
-	offset := 0
+	offset := int(snapshot.SizeOf(had))
 	start := func(ranges []image.Range, read func([]piece) error) {
 		var batch []piece
 		for i, part := range ranges {
@@ -62,7 +62,7 @@ func readPages(from Source, pages, away []image.Range, r *room) ([]image.Range, 
 	if err := reads.Wait(); err != nil {
 		return nil, fmt.Errorf("reading its memory: %w", err)
 	}
-	all, unreadable := slices.Concat(present, absent), image.Merge(reader.unreadable)
+	all, unreadable := slices.Concat(had, present, absent), image.Merge(reader.unreadable)
 	if len(unreadable) == 0 {
 		return all, nil
 	}

@@ -1,0 +1,130 @@
+package snapshots
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+)
+
+// startFarAtlas puts the router's host far away, so that each 3 MiB of a copy take a round trip to leave it.
+func startFarAtlas(t *testing.T, routerMegabytes int, delay time.Duration, agentArgs ...string) atlas {
+	a := startAtlas(t, fleettest.Config{Proxies: true, AgentArgs: agentArgs}, routerMegabytes)
+	awaitStored(a.Admin, a.take(a.Admin, 0, "router", route, "--snapshot")) // which sends the binary
+	a.Network.Set("h2", fleettest.Conditions{Delay: delay})
+	return a
+}
+
+// haltReader keeps copies on their hosts, since a reader packs them.
+func (a atlas) haltReader() (kill func()) {
+	pid := rig.Must(a.Status(a.T.Context())).Readers[0].PID
+	rig.Halt(a.T, pid)
+	return func() { _ = syscall.Kill(pid, syscall.SIGKILL) } // unless the coordinator has ended it
+}
+
+func TestASnapshotIsReadBeforeItIsStored(t *testing.T) {
+	t.Parallel()
+	a := startFarAtlas(t, 200, 80*time.Millisecond)
+	u := a.Admin
+	hit := a.take(u, 7, "router", route, "--snapshot")
+	equal(t, "whether it is kept and storing", hit.Kept && hit.Storing, true)
+	read := func() []string {
+		stack, err := api.GetStack.Call(t.Context(), u.API(), api.StackRequest{Hit: hit.ID, Detail: api.Detail{Locals: true}})
+		return []string{
+			answerOf(stack.Frames, err), u.Print("main.ballast[150][70000]", "--hit", hit.ID),
+			u.Print("main.role", "--hit", hit.ID, "--process", "ledger"), u.Do("tree", "--hit", hit.ID, "--json"),
+		}
+	}
+	early := read()
+	has(t, early[0], "main.router", "c7", "main.front")
+	equal(t, "a far value", early[1], "151")
+	equal(t, "whether it is still storing", awaitHits(u, hit.Breakpoint)[0].Storing, true)
+
+	a.Network.Heal()
+	hit = awaitStored(u, hit)
+	equal(t, "the stored hit", fmt.Sprint(hit.Kept, hit.Note), "true")
+	compare(t, "once it is stored", read(), early)
+}
+
+func TestASnapshotThatIsLostBeforeItIsStoredSaysSo(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "80MB"}}, 48)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot")
+	kill := a.haltReader()
+	a.ask(7)()
+	hit := awaitHits(u, b.ID)[0]
+	equal(t, "whether it is storing", hit.Storing, true)
+	a.Coordinator.Crash()
+	kill()
+	rig.Check(t, a.Coordinator.Restart())
+	rig.Must(a.Until(t.Context(), func(s api.Status) bool { return len(s.Processes) == 3 && len(s.Readers) > 0 }))
+	rig.Until(t, "its host has heard", func() bool {
+		list, _ := fleettest.Ask[api.HitList](t.Context(), u.Client, "hits", "--breakpoint", fmt.Sprint(hit.Breakpoint)) // it fails until each host has called
+		return len(list.Hits) == 1 && !list.Hits[0].Kept && !list.Hits[0].Storing && list.Hits[0].Note == "no snapshot was kept: the coordinator restarted"
+	})
+	u.Refused("the coordinator restarted", "stack", "--hit", hit.ID)
+	equal(t, "the next one's note, though the lost copy filled the buffer", awaitStored(u, a.take(u, 8, "router", route, "--snapshot")).Note, "")
+}
+
+// The router's host has room for one copy, which takes over a second to leave.
+func TestSnapshotsQueueAndNoneIsCutShort(t *testing.T) {
+	t.Parallel()
+	a := startFarAtlas(t, 48, 40*time.Millisecond, "--snapshot-memory", "80MB")
+	crowded, enough := context.WithCancel(t.Context())
+	defer enough()
+	var users []rig.User
+	for _, name := range []string{"ann", "bob", "eve"} {
+		users = append(users, a.Invite(name, api.RoleDebug))
+	}
+	asked := make([][]int, len(users)) // breakpoints, or 0 for one that was refused
+	var crowd sync.WaitGroup
+	for i, u := range users {
+		crowd.Go(func() {
+			for len(asked[i]) < 2 || crowded.Err() == nil {
+				b, _ := fleettest.Ask[api.Breakpoint](t.Context(), u.Client, "break", "router", route, "--snapshot", "--if", fmt.Sprintf("start.Miles[0] == %d", i+1))
+				asked[i] = append(asked[i], b.ID)
+				a.ask(i + 1)()
+			}
+		})
+	}
+	rig.Until(t, "a snapshot waits for room behind another", func() bool {
+		return slices.ContainsFunc(rig.Must(a.Status(t.Context())).Jobs, func(j api.Job) bool { return j.Stage == api.Copying && j.Place > 1 })
+	})
+	enough()
+	crowd.Wait()
+	a.Network.Heal()
+	for i, u := range users {
+		for _, breakpoint := range asked[i] {
+			hit := awaitStored(u, awaitHits(u, breakpoint)[0])
+			equal(t, "the hit", fmt.Sprintf("%v %v %v", hit.Kind, hit.Kept, hit.Note), "snapshot true ")
+			equal(t, "its city", u.Print("start.Name", "--hit", hit.ID), fmt.Sprintf(`"c%d"`, i+1))
+			equal(t, "a far value", u.Print("main.ballast[47][70000]", "--hit", hit.ID), "48")
+		}
+	}
+}
+
+func TestAStalledReaderDoesNotHoldTheFleet(t *testing.T) {
+	t.Parallel()
+	a := startAtlas(t, fleettest.Config{AgentArgs: []string{"--snapshot-memory", "80MB"}}, 48)
+	u := a.Admin
+	b := rig.Ask[api.Breakpoint](u, "break", "router", route, "--snapshot", "--times", "2")
+	kill := a.haltReader()
+	has(t, a.ask(1)(), "6c1")
+	has(t, a.ask(2)(), "9c2")
+	var hits []api.Hit
+	rig.Until(t, "both are listed", func() bool { hits = awaitHits(u, b.ID); return len(hits) == 2 })
+	kill()
+	equal(t, "the first one's note", hits[0].Note, "")
+	has(t, hits[1].Note, "router: only the", "could not leave its host")
+	for i, hit := range hits {
+		equal(t, "the city", u.Print("start.Name", "--hit", awaitStored(u, hit).ID), fmt.Sprintf(`"c%d"`, i+1))
+	}
+}

@@ -1,0 +1,67 @@
+package taking
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/backlog"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/hostapi"
+)
+
+// A request cannot wait at its breakpoint while the fleet runs, since its callers' timeouts would pass. So a copy that finds
+// its host's buffer full waits in the pause, which is erased, and in which no further hits come.
+const (
+	// roomPeriod is how often a copy that waits looks at its host's progress.
+	roomPeriod = 250 * time.Millisecond
+	// stallLimit is how long the fleet waits for a host whose copies do not move, as when the reader or the disk has stalled.
+	stallLimit = 3 * time.Second
+	// roomLimit is how long it waits for one whose copies do.
+	roomLimit = time.Minute
+)
+
+// ask has a process copied as it is in this pause.
+func (g *gathering) ask(ctx context.Context, process hosts.Resident, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	for {
+		reply, err := hosts.Ask(ctx, hostapi.Dump, process, request)
+		stepLetItRun := rpc.CodeOf(err) == rpc.Conflict && ctx.Err() == nil && g.Clock.Status().Paused
+		if !stepLetItRun {
+			return reply, err
+		}
+	}
+}
+
+// askWithRoom is ask, but takes its turn if the host's buffer is full. Only a fault makes it settle for a part.
+func (g *gathering) askWithRoom(ctx context.Context, host *backlog.Host, process hosts.Resident, request hostapi.DumpRequest) (hostapi.Dumped, error) {
+	reply, err := g.ask(ctx, process, request)
+	if err != nil || !reply.NoRoom {
+		return reply, err
+	}
+	began := time.Now()
+	isHopeless := func() bool { return host.StillFor(began) > stallLimit || time.Since(began) > roomLimit }
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer g.ticket.NoteWait()()
+	go func() {
+		for ; ctx.Err() == nil && !isHopeless(); notify.Sleep(ctx, roomPeriod) {
+			host.Hurry()
+			g.Floor.Tell(floor.Waiting{Job: g.job.Job})
+		}
+	}()
+	leave, err := host.Room.Enter(ctx, g.ticket)
+	if err != nil {
+		return reply, errors.New("its turn for room on its host did not come in time")
+	}
+	defer leave()
+	for err == nil && reply.NoRoom {
+		if request.Wait, request.TakeAnyRoom = roomPeriod, isHopeless(); request.TakeAnyRoom {
+			request.Wait = 0
+		}
+		reply, err = g.ask(ctx, process, request)
+	}
+	return reply, err
+}

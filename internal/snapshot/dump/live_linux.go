@@ -1,0 +1,194 @@
+package dump
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"lull.example/lull/internal/base/goruntime"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/snapshot"
+)
+
+// tracedBytes bounds the memory that is searched for pointers. A larger live heap takes longer to trace than to send.
+const tracedBytes = 32 << 20
+
+// A tracing finds the pages of a copy's heap on which something lives. It starts from the collector's roots, and takes
+// any word for a pointer that could be one. So it keeps all that the collector would, and whatever a dead variable points to.
+type tracing struct {
+	heap
+	spans     map[uint64]*span // by each copied page of the heap
+	byStart   map[uint64]*span
+	low, high uint64          // the bounds of those
+	live      map[uint64]bool // pages
+	queue     []image.Range   // to be searched
+	allowance int             // of bytes to search
+}
+
+// findDead returns the pages that no expression can reach without making up an address. The caller holds c.mu.
+func (c *Copy) findDead() (dead map[uint64]bool) {
+	if c.runtime.Arenas == 0 {
+		return nil
+	}
+	t := &tracing{
+		heap:  heap{arenas: c.runtime.Arenas, page: func(addr uint64) []byte { return c.pages[addr] }},
+		spans: make(map[uint64]*span, len(c.pages)), byStart: map[uint64]*span{}, live: map[uint64]bool{},
+		low: math.MaxUint64, allowance: tracedBytes,
+	}
+	copied := image.Merge(slices.Clone(c.Copied))
+	t.eachPart(copied, func(r image.Range, s *span) {
+		if s != nil {
+			t.low, t.high, t.byStart[s.Addr] = min(t.low, s.Addr), s.End(), s
+			eachPage(r, func(addr uint64) { t.spans[addr] = s })
+		}
+	})
+	if len(t.spans) == 0 || !t.addGoroutines(c.runtime) {
+		return nil
+	}
+	for _, thread := range c.Threads {
+		t.addRegisters(&thread.Registers)
+	}
+	for _, thread := range c.Parked {
+		t.addRegisters(&thread.Registers)
+	}
+	t.queue = append(t.queue, within(c.data, copied)...)
+	isTraced := t.search()
+	if t.isUnsure {
+		return nil
+	}
+	dead = map[uint64]bool{}
+	for addr, s := range t.spans {
+		if !t.live[addr] && (s.isFree() || isTraced) {
+			dead[addr] = true
+		}
+	}
+	return dead
+}
+
+func eachPage(r image.Range, do func(addr uint64)) {
+	for addr := r.Addr &^ (snapshot.PageSize - 1); addr < r.End(); addr += snapshot.PageSize {
+		do(addr)
+	}
+}
+
+// addGoroutines queues the used part of each stack. It reports false if it cannot find them all.
+func (t *tracing) addGoroutines(tables goruntime.Tables) bool {
+	const belowSP = 16 // for a saved frame pointer
+	layout := tables.G
+	all, count := t.word(tables.AllGs), t.word(tables.AllGs+8)
+	if count == 0 || count > uint64(len(t.spans))*snapshot.PageSize/layout.Size {
+		return false
+	}
+	stackOf := func(g uint64) (low, high uint64) { return t.word(g + layout.StackLo), t.word(g + layout.StackHi) }
+	for i := range count {
+		g := t.word(all + 8*i)
+		s := t.spans[g&^(snapshot.PageSize-1)]
+		if s == nil || !s.hasObjects() {
+			return false
+		}
+		low, high := stackOf(g)
+		status := uint32(t.word((g+layout.Status)&^7)>>((g+layout.Status)%8*8)) &^ goruntime.StatusScanBit
+		sp, thread := t.word(g+layout.SP), t.word(g+layout.M)
+		switch {
+		case status == goruntime.StatusCopyStack: // it has a second stack, which only its thread knows
+			return false
+		case thread != 0: // so its record does not say where it is, and the thread may be on one of its own stacks
+			t.addStack(low, high)
+			t.addStack(stackOf(t.word(thread + goruntime.MSystemG)))
+			t.addStack(stackOf(t.word(thread + goruntime.MSignalG)))
+		case status == goruntime.StatusDead:
+		case sp > low+belowSP && sp < high:
+			t.addStack(sp&^7-belowSP, high)
+		default:
+			t.addStack(low, high)
+		}
+	}
+	return true
+}
+
+func (t *tracing) addStack(low, high uint64) {
+	if low < high && high < endOfMemory {
+		t.keep(image.Range{Addr: low &^ 7, Size: high - low&^7}, true)
+	}
+}
+
+func (t *tracing) addRegisters(registers *trap.Registers) {
+	for _, word := range registers.General {
+		t.follow(word)
+	}
+	t.followAll(registers.Float[:])
+}
+
+// search empties the queue, and reports false if that would take too long.
+func (t *tracing) search() bool {
+	for len(t.queue) > 0 && t.allowance > 0 {
+		r := t.queue[len(t.queue)-1]
+		t.queue = t.queue[:len(t.queue)-1]
+		eachPage(r, func(addr uint64) {
+			page := t.page(addr)
+			if page != nil && t.allowance > 0 {
+				page = page[max(r.Addr, addr)-addr : min(r.End()-addr, snapshot.PageSize)]
+				t.allowance -= len(page)
+				t.followAll(page)
+			}
+		})
+	}
+	return t.allowance > 0
+}
+
+func (t *tracing) followAll(data []byte) {
+	for low, width := t.low, t.high-t.low; len(data) >= 8; data = data[8:] {
+		if word := binary.LittleEndian.Uint64(data); word-low < width {
+			t.follow(word)
+		}
+	}
+}
+
+// follow keeps what a word may point to.
+func (t *tracing) follow(addr uint64) {
+	// A weak pointer leads to a number that holds the address, in an object of at most this size.
+	const weakHandle = 16
+	page := addr &^ (snapshot.PageSize - 1)
+	s := t.spanOf(page)
+	if s == nil {
+		return
+	}
+	if !s.hasObjects() { // a stale pointer shows what the stop would have shown
+		t.live[page] = true
+		return
+	}
+	if s.reached == nil {
+		s.reached = make([]uint64, s.Size/s.objectSize/64+1)
+	}
+	i := (addr - s.Addr) / s.objectSize
+	if s.reached[i/64]>>(i%64)&1 == 0 {
+		s.reached[i/64] |= 1 << (i % 64)
+		start := s.Addr + i*s.objectSize
+		t.keep(image.Range{Addr: start, Size: min(s.objectSize, s.End()-start)}, s.hasPointers || s.objectSize <= weakHandle)
+	}
+}
+
+// spanOf also finds the span of a page that was never written, as at the start of a large object whose other pages were.
+func (t *tracing) spanOf(page uint64) *span {
+	s, known := t.spans[page]
+	if known {
+		return s
+	}
+	t.allowance -= 256 // about what the look-up takes
+	if s = t.spanAt(page); s == nil || s.isFree() {
+		return nil
+	}
+	return t.byStart[s.Addr] // nil if none of its pages was copied
+}
+
+func (t *tracing) keep(r image.Range, hasPointers bool) {
+	const costOfPage = 16 // in bytes searched
+	if t.allowance -= int(r.Size / snapshot.PageSize * costOfPage); t.allowance <= 0 {
+		return
+	}
+	eachPage(r, func(addr uint64) { t.live[addr] = true })
+	if hasPointers {
+		t.queue = append(t.queue, r)
+	}
+}
