@@ -166,7 +166,9 @@ func (r *result) print(out io.Writer, verdict fleettest.Verdict) {
 	spread("break until listed", func(a attempt) time.Duration { return a.listed })
 	spread("break until its stack is read", func(a attempt) time.Duration { return a.read })
 	spread("print", func(a attempt) time.Duration { return a.printing })
-	spread("the fleet was held", func(a attempt) time.Duration { return time.Duration(r.stored[a.hit].HeldMS * float64(time.Millisecond)) })
+	spread("the fleet was held", func(a attempt) time.Duration {
+		return time.Duration(r.stored[a.hit].HeldMS * float64(time.Millisecond))
+	})
 	took := r.ended.Sub(r.began).Seconds()
 	rate := 1 - r.lost/took
 	fmt.Fprintf(w, "clock rate\t%.2f over %.0f s, with %.0f requests a real second outside pauses\n", rate, took, verdict.RequestRate)

@@ -32,8 +32,6 @@ func (s *samples) add(name string, ms float64) {
 	s.byName[name] = append(s.byName[name], ms)
 }
 
-func (s *samples) since(name string, began time.Time) { s.add(name, time.Since(began).Seconds()*1000) }
-
 func (s *samples) report(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 	for name, list := range s.byName {
