@@ -16,7 +16,7 @@ const ReportVariable = "LULL_KNOWN_BUGS"
 // Neither fails the test. `scripts/test strict` fails if the bug shows in none of its tests, though they are repeated.
 func Expect(t testing.TB, bug string, showed error) {
 	t.Helper()
-	line := fmt.Sprintf("UNEXPECTED PASS  %s (%s): if it is fixed, make this an ordinary test", bug, t.Name())
+	line := fmt.Sprintf("did not show     %s (%s): chance, or a fix", bug, t.Name())
 	if showed != nil {
 		how, _, _ := strings.Cut(showed.Error(), "\n")
 		line = fmt.Sprintf("expected failure %s (%s): %s", bug, t.Name(), how)
@@ -37,7 +37,7 @@ func ExpectSometimes(t testing.TB, bug string, showed error) {
 	}
 }
 
-var reportLine = regexp.MustCompile(`(?m)^(UNEXPECTED PASS |expected failure) (\S+) \((\S+)\): `)
+var reportLine = regexp.MustCompile(`(?m)^(did not show|expected failure) +(\S+) \((\S+)\): `)
 
 // Absent reads a report, and returns a test of each bug that was expected and has not shown in any.
 func Absent(report string) (tests map[string]string, err error) {

@@ -16,7 +16,7 @@ func TestBothOutcomesAreReported(t *testing.T) {
 	Expect(t, "open", errors.New("got 2\nand details"))
 	Expect(t, "mended", nil)
 	lines := strings.Split(string(must.Get(os.ReadFile(path))), "\n")
-	if len(lines) != 3 || lines[0] != "expected failure open ("+t.Name()+"): got 2" || !strings.HasPrefix(lines[1], "UNEXPECTED PASS  mended") {
+	if len(lines) != 3 || lines[0] != "expected failure open ("+t.Name()+"): got 2" || !strings.HasPrefix(lines[1], "did not show     mended") {
 		t.Errorf("the report is %q", lines)
 	}
 }
