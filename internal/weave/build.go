@@ -113,6 +113,15 @@ func readGoEnv(ctx context.Context, chdir []string) (goEnv, error) {
 	return env, nil
 }
 
+// toolexecFlag makes the go command run its tools through an executable.
+func toolexecFlag(self string) string {
+	quote := `'`
+	if strings.Contains(self, quote) {
+		quote = `"`
+	}
+	return "-toolexec=" + quote + self + quote + " " + ToolexecCommand
+}
+
 // buildFlags checks the user's arguments and adds ours.
 func buildFlags(self string, env goEnv, args []string) ([]string, error) {
 	if release, _, _ := strings.Cut(env.GOVERSION, " "); version.IsValid(release) && version.Compare(version.Lang(release), oldestGo) < 0 {
@@ -128,11 +137,7 @@ func buildFlags(self string, env goEnv, args []string) ([]string, error) {
 	if given("compiler") && slices.ContainsFunc(all, func(arg string) bool { return strings.HasSuffix(arg, "gccgo") }) {
 		return nil, errors.New("lull build needs the standard compiler: take out -compiler")
 	}
-	quote := `'`
-	if strings.Contains(self, quote) {
-		quote = `"`
-	}
-	flags := []string{"-toolexec=" + quote + self + quote + " " + ToolexecCommand}
+	flags := []string{toolexecFlag(self)}
 	if given("debug-main") {
 		if given("gcflags") {
 			return nil, errors.New("--debug-main sets -gcflags, and yours would replace it: leave it out, and add -N -l to your -gcflags")

@@ -31,6 +31,8 @@ func Toolexec(args []string) error {
 	}
 	if tool := strings.TrimSuffix(filepath.Base(args[0]), ".exe"); tool == "link" {
 		return link(args)
+	} else if tool == "go" {
+		return runGo(args)
 	} else if tool != "compile" {
 		return runTool(args)
 	}

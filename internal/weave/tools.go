@@ -3,14 +3,9 @@ package weave
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 )
-
-// nextToolexec is the variable that holds another -toolexec, through which each tool then runs.
-const nextToolexec = "LULL_NEXT_TOOLEXEC"
 
 var word = regexp.MustCompile(`'([^']*)'|"([^"]*)"|(\S+)`)
 
@@ -20,11 +15,6 @@ func words(text string) (list []string) {
 		list = append(list, match[1]+match[2]+match[3])
 	}
 	return list
-}
-
-func toolCommand(args []string) *exec.Cmd {
-	args = slices.Concat(words(os.Getenv(nextToolexec)), args)
-	return exec.Command(args[0], args[1:]...)
 }
 
 func runTool(args []string) error {

@@ -47,3 +47,23 @@ func TestGoroutineStaysSmall(t *testing.T) {
 		}
 	}
 }
+
+// Orchestrion builds the packages that it brings in with a go command of its own, under itself alone.
+func TestASecondToolsOwnGoCommandCompilesWithTheHooks(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	const tool = `#!/bin/sh
+case "$*" in *" -p main "*) go list -C "${0%/*}" -export -toolexec="$0" -f '{{.Export}}' runtime >"$0.export" || exit ;; esac
+exec "$@"
+`
+	must.Succeed(t, os.CopyFS(dir, fstest.MapFS{
+		"go.mod":  {Data: []byte("module small\n")},
+		"main.go": {Data: []byte("package main\nfunc main() {}\n")},
+		"tool":    {Data: []byte(tool), Mode: 0o700},
+	}))
+	must.Succeed(t, Build(t.Context(), []string{"-C", dir, "-toolexec", dir + "/tool", "."}, Stdio{Err: os.Stderr}))
+	archive := strings.TrimSpace(string(must.Get(os.ReadFile(dir + "/tool.export"))))
+	if !strings.Contains(string(must.Get(os.ReadFile(archive))), "lullCycles") {
+		t.Error("the runtime that the tool's go command gave has no hooks")
+	}
+}

@@ -84,5 +84,6 @@ func editFile(p Package, costs *costs, file *ast.File) []Edit {
 	if len(e.edits) == 0 {
 		return nil
 	}
-	return append(e.edits, Edit{At: file.Name.End(), Text: `; import (lullRuntime "runtime"; lullUnsafe "unsafe")`})
+	// A tool that prints the file again would spread a group of imports over several lines, and Orchestrion then miscounts the rest.
+	return append(e.edits, Edit{At: file.Name.End(), Text: `; import lullRuntime "runtime"; import lullUnsafe "unsafe"`})
 }

@@ -3,6 +3,7 @@ package keep
 import (
 	"fmt"
 	"go/ast"
+	"go/format"
 	"go/parser"
 	"go/token"
 	"slices"
@@ -67,6 +68,20 @@ func TestOnlyAVariableThatNothingElseCanChangeIsCopied(t *testing.T) {
 		added, _, _ := editsOf(start + body + "\nUse(nil)\n}")
 		if strings.Contains(added[0], "_x := x") != isCopied || strings.Contains(added[0], ":= &x") == isCopied {
 			t.Errorf("to %q it added %q", body, added[0])
+		}
+	}
+}
+
+// Orchestrion prints a file again, and keeps its lines only if no declaration grows.
+func TestEachAddedImportPrintsOnOneLine(t *testing.T) {
+	added, _, _ := editsOf("func Use(int)\nfunc F(n int) {\nUse(n)\nUse(n)\n}")
+	imports := added[0][strings.Index(added[0], "; import"):]
+	positions := token.NewFileSet()
+	for _, decl := range must.Get(parser.ParseFile(positions, "", "package p"+imports, 0)).Decls {
+		var printed strings.Builder
+		must.Succeed(t, format.Node(&printed, positions, decl))
+		if strings.Contains(printed.String(), "\n") {
+			t.Errorf("it prints as %q", &printed)
 		}
 	}
 }
