@@ -17,6 +17,8 @@ type Unit struct {
 	Entry *dwarf.Entry
 	// End is the offset that follows its last entry.
 	End dwarf.Offset
+	// Version is that of its DWARF. One binary can have several.
+	Version int
 
 	sections Sections
 	data     *dwarf.Data
@@ -67,7 +69,8 @@ func (s Sections) Units(data *dwarf.Data) (units []*Unit, err error) {
 			continue
 		}
 		unit := &Unit{End: dwarf.Offset(c.at), sections: s, data: data}
-		tableAt := unitHeader(&header)
+		unit.Version = int(binary.LittleEndian.Uint16(header.next(2)))
+		tableAt := unitHeader(&header, unit.Version)
 		if isLarge || tableAt == nil { // a kind of unit that has no Go, such as a C compiler's type unit
 			continue
 		}
@@ -86,11 +89,11 @@ func (s Sections) Units(data *dwarf.Data) (units []*Unit, err error) {
 	return units, nil
 }
 
-// unitHeader reads what follows a unit's length, and returns the bytes that locate its
+// unitHeader reads what follows a unit's version, and returns the bytes that locate its
 // abbreviations. It returns nil unless the unit is an ordinary one, of a 64-bit program.
-func unitHeader(c *cursor) (tableAt []byte) {
+func unitHeader(c *cursor, version int) (tableAt []byte) {
 	const compileUnit, addressSize = 1, 8
-	switch binary.LittleEndian.Uint16(c.next(2)) {
+	switch version {
 	case 2, 3, 4:
 		if header := c.next(5); header[4] == addressSize {
 			return header[:4]

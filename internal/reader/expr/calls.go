@@ -331,6 +331,9 @@ func (c *checker) packageCall(e *ast.CallExpr, paths []string, name string) (*no
 		}
 		return integerNode(uintptrType, int64(c.Program.Size(x.typ))), nil
 	}
+	if paths[0] == "C" && cgoCopies[name] != nil {
+		return c.cgoCopy(e, name)
+	}
 	i := slices.IndexFunc(paths, func(path string) bool { return library[path+"."+name].params != nil })
 	if i < 0 {
 		return c.functionCall(e)

@@ -330,6 +330,8 @@ func (im *Image) call(n *node, in []Value) (Value, error) {
 		re, errReal := in[0].Float()
 		imaginary, errImaginary := in[1].Float()
 		return im.complex(n.typ, complex(re, imaginary)), firstError(errReal, errImaginary)
+	case "C.GoString", "C.GoStringN", "C.GoBytes":
+		return im.copyFromC(n.typ, in)
 	case "min", "max":
 		return im.extreme(n.name == "max", in)
 	}

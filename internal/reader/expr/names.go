@@ -150,6 +150,11 @@ func (c *checker) member(path, name, instance string) (meaning, error) {
 	if path == "unsafe" && name == "Pointer" {
 		return meaning{typ: types.Typ[types.UnsafePointer]}, nil
 	}
+	if path == "C" {
+		if found, err := c.cgoMember(name); err != nil || found.exists() {
+			return found, err
+		}
+	}
 	if typ, addr := build.Global(full); typ != nil {
 		return meaning{value: &node{kind: global, typ: c.Program.TypeOf(typ), addr: addr, name: name}}, nil
 	}

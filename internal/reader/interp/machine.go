@@ -42,6 +42,8 @@ type Process struct {
 	target.Identity
 	// Function names the function at an address.
 	Function func(pc uint64) string
+	// Bubble is the testing/synctest bubble of the goroutine that calls are made for, or zero. It has its own clock.
+	Bubble uint64
 }
 
 // A Machine makes calls on one copy of a process. Each sees what the earlier ones wrote. It is for one goroutine.
@@ -242,6 +244,9 @@ func (m *Machine) makeGoroutine() {
 		m.setWord(m.field(sched, "gobuf", "g"), each)
 		m.setWord(m.field(each, "g", "m"), thread)
 		m.store(m.field(each, "g", "atomicstatus"), 4, running)
+	}
+	if m.process.Bubble != 0 {
+		m.setWord(m.field(g, "g", "bubble"), m.process.Bubble)
 	}
 	m.setWord(m.field(thread, "m", "g0"), g0)
 	m.setWord(m.field(thread, "m", "curg"), g)

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sort"
+	"strings"
 )
 
 // A Row of the DWARF's line table is where some of a line's code begins.
@@ -42,7 +43,8 @@ func (u *Unit) readFiles() (names []string) {
 		if file == nil || file.Name == "?" {
 			names = append(names, "")
 		} else {
-			names = append(names, path.Clean(file.Name))
+			// Under -trimpath the C compiler is given this root, and Go none. A file with C in its preamble must have one name.
+			names = append(names, strings.TrimPrefix(path.Clean(file.Name), "/_/"))
 		}
 	}
 	return names

@@ -69,7 +69,7 @@ func loadModule(t *Table, index int, image Image) (m *Module, err error) {
 		return nil, err
 	}
 	m.debugBytes = debuginfo.Size(m.headers)
-	if m.sections, err = debuginfo.Inflate(image.Data, m.headers, "abbrev", "addr", "info", "line", "line_str", "loclists", "ranges", "rnglists", "str", "str_offsets"); err != nil {
+	if m.sections, err = debuginfo.Inflate(image.Data, m.headers, "abbrev", "addr", "info", "line", "line_str", "loc", "loclists", "ranges", "rnglists", "str", "str_offsets"); err != nil {
 		return nil, err
 	}
 	if m.data, err = m.sections.Data(); err != nil {
@@ -138,6 +138,3 @@ func (m *Module) Entry(offset dwarf.Offset) *dwarf.Entry {
 	}
 	return &dwarf.Entry{}
 }
-
-// LocationLists returns the section that variables' locations refer to. It is nil unless the DWARF is version 5.
-func (m *Module) LocationLists() []byte { return m.sections["loclists"] }

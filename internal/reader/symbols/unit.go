@@ -72,6 +72,14 @@ func newUnit(m *Module, raw *debuginfo.Unit) *Unit {
 // Those of generic code and the compiler's wrappers may be named after other packages.
 func (u *Unit) Funcs() []*Func { return u.index().compiled }
 
+// LocationLists returns the section that its variables' locations refer to, and whether that has the form of DWARF 5.
+func (u *Unit) LocationLists() (section []byte, isVersion5 bool) {
+	if u.raw.Version >= 5 {
+		return u.Module.sections["loclists"], true
+	}
+	return u.Module.sections["loc"], false
+}
+
 func (u *Unit) size() dwarf.Offset { return u.raw.End - u.raw.Entry.Offset }
 
 // qualify spells a name of C's as cgo does.

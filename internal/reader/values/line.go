@@ -244,6 +244,8 @@ func (l *line) pointer(v expr.Value, nest int, typed bool) error {
 		case addr == 0:
 			l.label(v, typed)
 			return l.say("nil", nil)
+		case expr.IsCString(v.Type) && nest > 0 && l.Verb == "":
+			return l.cString(v)
 		case (nest <= 0 || hops == maxHops || !l.follows(v, addr)) && (!expr.IsTemporary(addr) || len(l.path) > maxNest):
 			return l.say(fmt.Sprintf("(%s)(%#x)", l.short(v), addr), nil)
 		}
@@ -260,6 +262,19 @@ func (l *line) pointer(v expr.Value, nest int, typed bool) error {
 			return nil
 		}
 	}
+}
+
+// cString writes the start of the text that a *C.char leads to. It need not be a string, so the line says what it is.
+func (l *line) cString(v expr.Value) error {
+	text, isWhole, err := v.CString(ShortText)
+	if err != nil {
+		return err
+	}
+	l.add("(*C.char) ", strconv.Quote(string(text)))
+	if !isWhole {
+		l.add("...")
+	}
+	return nil
 }
 
 func (l *line) dynamic(v expr.Value, nest int, typed bool) error {

@@ -2,6 +2,8 @@ package variables
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
@@ -57,6 +59,25 @@ func readClaims(list []byte, entry uint64, place func(expression []byte) []Piece
 			return claims
 		}
 	}
+}
+
+// readOlderClaims is readClaims for DWARF 4, which Go writes under GOEXPERIMENT=nodwarf5.
+func readOlderClaims(list []byte, entry uint64, place func(expression []byte) []Piece) (claims []claim) {
+	const baseAddress, lengthSize = math.MaxUint64, 2
+	for in := bytes.NewBuffer(list); in.Len() >= 2*wordSize+lengthSize; {
+		start, end := binary.LittleEndian.Uint64(in.Next(wordSize)), binary.LittleEndian.Uint64(in.Next(wordSize))
+		if start == 0 && end == 0 {
+			break
+		}
+		if start == baseAddress { // always the function's entry
+			continue
+		}
+		expression := in.Next(int(binary.LittleEndian.Uint16(in.Next(lengthSize))))
+		if start < end {
+			claims = append(claims, claim{Span{entry + start, entry + end}, place(expression)})
+		}
+	}
+	return claims
 }
 
 // A shape is how a variable can be stored.

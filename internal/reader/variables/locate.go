@@ -33,8 +33,12 @@ func claimsOn(fn *symbols.Func, entry *godwarf.Tree, form shape) []claim {
 	case []byte:
 		return []claim{{Span{fn.Entry, fn.End}, form.place(location)}}
 	case int64:
-		lists := fn.Unit.Module.LocationLists()
-		return readClaims(lists[min(location, int64(len(lists))):], fn.Entry, form.place)
+		lists, isVersion5 := fn.Unit.LocationLists()
+		list := lists[min(location, int64(len(lists))):]
+		if isVersion5 {
+			return readClaims(list, fn.Entry, form.place)
+		}
+		return readOlderClaims(list, fn.Entry, form.place)
 	}
 	return nil
 }
