@@ -142,6 +142,8 @@ type Hit struct {
 	Kind       HitKind   `json:"kind"`
 	Time       time.Time `json:"time"`              // fleet time
 	Message    string    `json:"message,omitempty"` // a logpoint's
+	// Inferred says that some value in the message is: see Variable.
+	Inferred bool `json:"inferred,omitempty"`
 	// Kept, in a list of hits, says that a snapshot of the hit can be read now.
 	Kept bool `json:"kept,omitempty"`
 	// Storing, likewise, says that its snapshot is not yet safe on a disk. Unless it is Kept too, a reading waits until it is.

@@ -8,6 +8,8 @@ type Variable struct {
 	// Unavailable is set if the value cannot be read, and Value then says why.
 	Unavailable bool `json:"unavailable,omitempty"`
 	Argument    bool `json:"argument,omitempty"`
+	// Inferred is set if the value was worked out from optimised code that lull build did not keep. It is then rarely wrong.
+	Inferred bool `json:"inferred,omitempty"`
 	// Dynamic is the type of what an interface holds.
 	Dynamic string `json:"dynamic,omitempty"`
 	// Readable is set if Value is what the value says of itself, such as an error's message, and not its fields.

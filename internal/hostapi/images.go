@@ -82,6 +82,8 @@ type PassList struct {
 type Reading struct {
 	Met     bool   `json:"met,omitempty"`
 	Message string `json:"message,omitempty"`
+	// Inferred says that some value in the message is: see api.Variable.
+	Inferred bool `json:"inferred,omitempty"`
 	// Trace is the request's trace id, if the image has only a guess at that and the guess is right.
 	Trace string `json:"trace,omitempty"`
 	// Problem says why the condition has no value or, if Met, why there is no message.

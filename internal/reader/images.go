@@ -90,7 +90,9 @@ func imagePass(p *inspect.Process, m *image.Image, request readerapi.PassRequest
 		reading.Met, err = false, errUnproven
 	}
 	if err == nil && reading.Met && request.Log != "" {
-		reading.Message, err = p.Log(trap.Hit{}, request.Log)
+		var message inspect.Message
+		message, err = p.Log(trap.Hit{}, request.Log)
+		reading.Message, reading.Inferred = message.Text, message.Inferred
 	}
 	if err != nil {
 		reading.Problem = err.Error()

@@ -1,6 +1,4 @@
-# A condition on a global misses its hits where a store was dropped
-
-Open, for what is under "What is left".
+# A condition on a global missed its hits where a store was dropped
 
 Found by a model while it fixed [condition-left-to-reader](condition-left-to-reader.md).
 
@@ -17,9 +15,10 @@ and the pass is counted as `optimised away`. A binary from an older `lull build`
 and a term that may need a reader moves its hit count from the process to the agent, which skips passes of a hot line. It was taken out.
 Counting any line that is short of a store, whatever it assigns, gave up on 10 of those 510 lines.
 
-**What is left.** A term with no local still reads such memory as it is if the term or the store reaches it through a pointer, or an index that is not constant. So too if the term compares
-two whole globals of a struct or array type, or if only a part of one assignment was dropped.
+**The second fix.** The first covered only a global that the term and the store both name. A term with no local still read stale memory through a pointer or an index, or in comparing two structs.
+Now such a term is compiled with the same check of each address as one with a local, but only against the doubts of a line that is short of a store. So a loop's counters are still tested in the process.
+A pass that reads those bytes is undecided. Where the doubt is only a precaution, or the code is not kept, `break` says that the condition [is inferred](../marked-inference.md).
 
-**Test.** In internal/reader/inspect, TestAConditionDoesNotReadAGlobalWhoseStoreWasDropped shows the fix. TestAConditionDoesNotReadThroughAGlobalWhereAStoreWasDropped is expected to fail.
+A first form of this dropped the list of globals' names. `level == 3` then had no value after `local.x = i`, a line that needs no store, so the list stayed for stores to globals.
 
-**To avoid it.** Use `lull build --debug-main`, or a line that does not assign that memory.
+**Test.** In internal/reader/inspect, TestAConditionDoesNotReadAGlobalWhoseStoreWasDropped and TestAConditionDoesNotReadThroughAGlobalWhereAStoreWasDropped.

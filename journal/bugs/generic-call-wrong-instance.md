@@ -8,8 +8,9 @@ Found by a model tester of the clients.
 
 **Fix.** A constant's parameter must be settled by a typed argument or a written type, or else have the default type of its widest constant. So `Div(7.0, 2)` is no longer refused.
 
-**What is left.** The binary has no constraints. So `F[S any, N Number](s S, n N)`, called with a `[]float64` and a constant, cannot be told from `F[S ~[]E, E any]`, and is taken for that if such an instance exists. Since [generic-constant-refused](generic-constant-refused.md), that and the cost below hold only for programs that this `lull build` did not make.
+**The second fix.** The binary has no constraints. So `F[S any, N Number](s S, n N)`, called with a `[]float64` and a constant, could not be told from `F[S ~[]E, E any]`, and was taken for that.
+`lull build` [records the declaration](generic-constant-refused.md). Without it, another argument now settles a constant's type only in a function with one type parameter.
 
-**Test.** `TestConstantsChooseTheInstanceThatGoWould` in internal/reader/inspect.
+**Test.** `TestConstantsChooseTheInstanceThatGoWould` and `TestAConstantIsNotTakenForAnotherArgumentsElement` in internal/reader/inspect.
 
-**Cost.** Some calls must have their type arguments written, if two of those are the same type.
+**Cost.** In a plain build, a call with several type parameters may need its constants written with a type, as `int64(5)`. The refusal says so.

@@ -20,4 +20,4 @@ Found by generated programs from new seeds.
 
 **Cost.** Somewhat more is refused: [the figures](../../docs/variables.md#how-this-is-checked).
 
-**Left.** This is inference, so new shapes can be expected. Code that `lull build` keeps, and `--debug-main`, do not rest on it.
+**The end of it.** This is inference, so new shapes can be expected. No more rules are added: whatever rests on them [is marked, and cannot be set](../marked-inference.md).

@@ -330,7 +330,8 @@ func Apply(p *pass.Pass, record *hostapi.HitRecord, question hostapi.Pass, readi
 	default:
 		p.Read(reading.Met, reading.Problem)
 	}
-	if record.Message = reading.Message; record.Trace == "" {
+	record.Message, record.Inferred = reading.Message, reading.Inferred
+	if record.Trace == "" {
 		record.Trace = reading.Trace
 	}
 }

@@ -106,7 +106,13 @@ func printCommand() *cobra.Command {
 		case *api.GroupValues:
 			in.out.Variables(result.Values)
 		case *api.Variable:
-			in.out.Value(*result, request.Page)
+			// A script that reads the value gets nothing else.
+			bare := *result
+			bare.Inferred = false
+			in.out.Value(bare, request.Page)
+			if result.Inferred {
+				render.New(cmd.ErrOrStderr(), false).Warnf("(inferred from optimised code, so in rare cases it is wrong)")
+			}
 		}
 	})
 }

@@ -239,6 +239,9 @@ func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
 		return
 	}
 	text := hit.Message
+	if hit.Inferred {
+		text += render.InferredMark
+	}
 	switch hit.Kind {
 	case api.HitCapture:
 		text = fmt.Sprintf("captured; see `lull stack --hit %s`.", hit.ID)

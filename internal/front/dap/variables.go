@@ -130,7 +130,10 @@ func (a *adapter) children(ctx context.Context, c *container, page api.Page) ([]
 }
 
 func (a *adapter) view(scope api.Scope, v api.Variable) protocol.Variable {
-	view := protocol.Variable{Name: render.Escape(v.Name), Value: render.Escape(v.Value), Type: render.Escape(v.Type), EvaluateName: v.Expr}
+	view := protocol.Variable{Name: render.Escape(v.Name), Value: render.Escape(render.Marked(v)), Type: render.Escape(v.Type), EvaluateName: v.Expr}
+	if v.Inferred {
+		view.PresentationHint = &protocol.VariablePresentationHint{Attributes: []string{"readOnly"}}
+	}
 	if v.Nested {
 		view.VariablesReference = a.contain(container{scope: scope, value: &v})
 		if v.Indexed {
@@ -159,10 +162,13 @@ func (a *adapter) evaluate(ctx context.Context, arguments protocol.EvaluateArgum
 		return nil, err
 	}
 	v.Expr = cmp.Or(v.Expr, arguments.Expression)
-	view := a.view(scope, v)
-	if arguments.Context == "hover" {
-		view.Value = shorten(view.Value, longestHover)
+	switch arguments.Context {
+	case "hover":
+		v.Value = shorten(v.Value, longestHover)
+	case "clipboard": // it was shown with its mark, and is copied to be used
+		v.Inferred = false
 	}
+	view := a.view(scope, v)
 	return protocol.EvaluateResponseBody{Result: view.Value, Type: view.Type, VariablesReference: view.VariablesReference, IndexedVariables: view.IndexedVariables}, nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/front/render"
 )
 
 // maxGlobals is the most whose values `vars` reads.
@@ -112,7 +113,7 @@ func (p *prompt) showDisplays(ctx context.Context, first int) error {
 		if err != nil {
 			return err
 		}
-		p.out.Linef("%d: %s = %s", first+i, source, v.Value)
+		p.out.Linef("%d: %s = %s", first+i, source, render.Marked(v))
 	}
 	return nil
 }

@@ -160,7 +160,7 @@ func prefixed(before, text, after string) string {
 func (p *Printer) Hit(h api.Hit) {
 	p.line(faint.of("%s  ", h.Time.Local().Format("15:04:05.000")), strong.of("%s", h.ID),
 		plain.of("  %-8s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", h.Process),
-		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), faint.of("%s", prefixed("  trace ", h.Trace, "")),
+		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), inferred(h.Inferred), faint.of("%s", prefixed("  trace ", h.Trace, "")),
 		warning.of("%s", prefixed("  (", h.Note, ")")+prefixed("  (", h.Warning, ")")), faint.of("%s", prefixed("  (", placeInQueue(h.Place), ")")))
 }
 

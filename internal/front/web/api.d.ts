@@ -5,7 +5,7 @@ interface Hold { owner: string; reason: string; expires: string }
 interface Hit {
   id: string; breakpoint: number; process: string; group: string; host: string;
   file: string; line: number; function: string; owner: string;
-  kind: "stop" | "capture" | "log" | "snapshot" | "step" | "undecided"; time: string; message?: string; note?: string; warning?: string; trace?: string;
+  kind: "stop" | "capture" | "log" | "snapshot" | "step" | "undecided"; time: string; message?: string; inferred?: boolean; note?: string; warning?: string; trace?: string;
 }
 interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
@@ -23,7 +23,7 @@ interface Breakpoint {
   hit_condition?: string; unarmed?: { process: string; reason: string }[]; warning?: string;
 }
 interface Variable {
-  name: string; type: string; value: string; unavailable?: boolean; expr?: string;
+  name: string; type: string; value: string; unavailable?: boolean; inferred?: boolean; expr?: string;
   len?: number; indexed?: boolean; nested?: boolean; children?: Variable[];
 }
 interface Frame {

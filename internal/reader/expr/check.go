@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/interp"
 )
@@ -29,8 +28,10 @@ type Scope struct {
 	Frame Frame
 	// Doubted is the memory that may not be as the source has it. Only a reader can tell what to make of it.
 	Doubted []cond.Span
-	// Stale, if it is not nil, returns the part of that which may lack an assignment to a global. Even a term with no local does not read it.
-	Stale func(global string) []image.Range
+	// Stale is the part of that where a line is short of a store. Even a term with no local does not read it.
+	Stale []cond.Span
+	// Unsettled is the memory that is only inferred to be as the source has it.
+	Unsettled []cond.Span
 }
 
 // A Frame has a scope's local variables.
@@ -50,6 +51,8 @@ type Variable struct {
 	Line int // of its declaration
 	// Missing, if not nil, says why no part of it can be read here.
 	Missing error
+	// Inferred says that its place rests on assumptions about the optimiser.
+	Inferred bool
 	// Value is for a scope with an Image.
 	Value func() (Value, error)
 	// Code returns the stub's code for size bytes of it; higher bytes are rubbish. Addr is
@@ -97,6 +100,16 @@ func (s *Scope) CheckAs(source string, typ types.Type) (*Expr, error) {
 		e.operands = nil
 	}
 	return e, nil
+}
+
+// FirstInferred returns the name of a local that the expression uses and whose place is inferred, or "".
+func (e *Expr) FirstInferred() string {
+	for _, v := range e.Variables {
+		if v.Inferred {
+			return v.Name
+		}
+	}
+	return ""
 }
 
 // IsAssignable reports whether the expression names a variable, or a part of one. That

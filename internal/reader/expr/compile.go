@@ -4,10 +4,8 @@ import (
 	"go/constant"
 	"go/types"
 	"math"
-	"slices"
 
 	"lull.example/lull/internal/base/goruntime"
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 )
 
@@ -63,11 +61,10 @@ type compiler struct {
 	mayFail    bool
 	parameters map[*node]operand
 	work       int
-	stale      func(global string) []image.Range // see Scope.Stale
-	forCopy    bool                              // the code is for image.Needs, not for the stub
-	joins      bool                              // some key is a sum of strings
-	avoids     bool                              // the code is for cond.Avoid
-	viewsBytes bool                              // some string is a slice's bytes, which may be among those to avoid
+	forCopy    bool // the code is for image.Needs, not for the stub
+	joins      bool // some key is a sum of strings
+	avoids     bool // the code is for cond.Avoid
+	viewsBytes bool // some string is a slice's bytes, which may be among those to avoid
 }
 
 func newCompiler(p *Program) *compiler { return &compiler{Program: p, parameters: map[*node]operand{}} }
@@ -130,7 +127,7 @@ func (c *compiler) with(n *node, use body) *cond.Expr {
 	case local:
 		return use(c.local(n.variable))
 	case global:
-		return use(c.inGlobal(n))
+		return use(inMemory(n.typ, c.global(n.addr)))
 	case field:
 		return first(func(x operand) *cond.Expr {
 			return use(x.part(n.typ, c.Offsets(x.typ.Underlying().(*types.Struct))[n.index]))
@@ -195,22 +192,6 @@ func (c *compiler) global(addr uint64) *cond.Expr {
 		return cond.Global(linked)
 	}
 	return c.fail(ErrNotInStub)
-}
-
-// inGlobal leaves a read of stale bytes to a reader.
-func (c *compiler) inGlobal(n *node) operand {
-	x := inMemory(n.typ, c.global(n.addr))
-	if c.stale == nil {
-		return x
-	}
-	stale := c.stale(n.name)
-	return operand{n.typ, func(offset, size uint64) *cond.Expr {
-		at := n.addr + offset
-		if slices.ContainsFunc(stale, func(r image.Range) bool { return r.Addr < at+size && at < r.Addr+r.Size }) {
-			return c.fail(ErrNotInStub)
-		}
-		return x.read(offset, size)
-	}, x.addr}
 }
 
 func (c *compiler) literal(n *node) operand {

@@ -6,6 +6,7 @@ import (
 	"go/ast"
 	"go/token"
 	"go/types"
+	"slices"
 	"strings"
 
 	"lull.example/lull/internal/inject/trap/cond"
@@ -29,6 +30,8 @@ type Condition struct {
 	Rest string
 	// Sure, if it is not nil, is true only if Rest is. It spares a reader most comparisons of interfaces.
 	Sure *cond.Expr
+	// Inferred says that the result rests on assumptions about the optimiser.
+	Inferred bool
 }
 
 // maxAvoiding leaves room for what a host adds, such as the test of whose request it is. cond.Avoid adds to a condition's size.
@@ -76,28 +79,46 @@ func (s *Scope) Condition(source string) (compiled Condition, err error) {
 		}
 	}
 	compiled.Rest = strings.Join(rest, "&&")
-	compiled.Sure = s.sure(compiled.Rest)
+	compiled.Sure, compiled.Inferred = s.sure(compiled.Rest), s.isInferred(whole)
 	return compiled, nil
 }
 
 // compile is test, with a new compiler. A pass that would read what is doubted is taken to be as wanted.
 func (s *Scope) compile(e *Expr, wanted bool) (*compiler, *cond.Expr) {
 	c := newCompiler(s.Program)
-	c.avoids = len(s.Doubted) > 0 && len(e.Variables) > 0
-	if !c.avoids {
-		c.stale = s.Stale
+	avoided := s.Doubted
+	if len(e.Variables) == 0 { // a doubt that is only a precaution would cost the hits of conditions on a loop's counters
+		avoided = s.Stale
 	}
+	c.avoids = len(avoided) > 0
 	code := c.test(e.root, wanted)
-	if c.avoids {
-		var private []cond.Span
-		for _, v := range e.Variables {
-			private = append(private, v.Private...)
-		}
-		if checked := cond.Avoid(code, s.Doubted, private); checked != code {
-			code, c.undecided = cond.Try(checked, truthOf(wanted)), true
-		}
+	if checked := e.avoiding(code, avoided); checked != code {
+		code, c.undecided = cond.Try(checked, truthOf(wanted)), true
 	}
 	return c, code
+}
+
+// avoiding returns an expression's code itself, unless that may read from some spans.
+func (e *Expr) avoiding(code *cond.Expr, spans []cond.Span) *cond.Expr {
+	if len(spans) == 0 {
+		return code
+	}
+	var private []cond.Span
+	for _, v := range e.Variables {
+		private = append(private, v.Private...)
+	}
+	return cond.Avoid(code, spans, private)
+}
+
+// isInferred reports whether a condition uses an inferred local, or may read memory that is not known to be as the source has it.
+func (s *Scope) isInferred(e *Expr) bool {
+	unsure := s.Unsettled
+	if len(e.Variables) == 0 {
+		unsure = slices.Concat(unsure, s.Doubted)
+	}
+	c := newCompiler(s.Program)
+	code := c.test(e.root, true)
+	return e.FirstInferred() != "" || len(unsure) > 0 && (c.undecided || e.avoiding(code, unsure) != code)
 }
 
 // sure compiles a condition with all that the stub cannot decide taken against it.

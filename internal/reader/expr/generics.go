@@ -153,7 +153,11 @@ func (c *checker) genericCall(e *ast.CallExpr) (*node, error) {
 	case len(fitting) > 1:
 		return nil, fmt.Errorf("%s fits several instances: write its type arguments", c.text(e))
 	}
-	return nil, fmt.Errorf("%s: the binary has code for no instance that fits; it has at most %.300s", c.text(e), strings.Join(others, ", "))
+	advice := ""
+	if slices.ContainsFunc(e.Args, func(argument ast.Expr) bool { return c.untypedKindOf(argument) != nil }) {
+		advice = "; to choose one, give each constant its type, as in int64(5)"
+	}
+	return nil, fmt.Errorf("%s: the binary has code for no instance that fits; it has at most %.300s%s", c.text(e), strings.Join(others, ", "), advice)
 }
 
 // callOfInstance returns nil unless Go would infer that instance. Each type argument must be written, or be a part of one that is, or of an argument's type.
@@ -211,10 +215,9 @@ func (c *checker) constantsInfer(e *ast.CallExpr, f callee, wanted []types.Type,
 		}
 	}
 	for index, target := range targets {
-		// Only the declaration says which type parameter is which. With none, another argument's type counts only if just one has it.
-		others := slices.DeleteFunc(slices.Clone(wanted), func(typ types.Type) bool { return !types.Identical(typ, target) })
+		// Only the declaration says which type parameter is which. With none, another argument counts only if there is just one.
 		isWritten := !slices.ContainsFunc(wanted[written:], func(typ types.Type) bool { return types.Identical(typ, target) })
-		isKnown := len(others) == 1 && slices.ContainsFunc(known, func(whole types.Type) bool { return isPartOf(target, whole) })
+		isKnown := len(wanted) == 1 && slices.ContainsFunc(known, func(whole types.Type) bool { return isPartOf(target, whole) })
 		if declared != nil {
 			isKnown = declared.settles(paramOf[index], written, typed)
 		}

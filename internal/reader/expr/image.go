@@ -7,6 +7,7 @@ import (
 	"go/types"
 	"slices"
 
+	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/reader/interp"
 	"lull.example/lull/internal/target"
 )
@@ -62,6 +63,9 @@ func IsTemporary(addr uint64) bool { return addr>>48 == temporaryBase>>48 }
 // expressions over it.
 type Image struct {
 	*Program
+	// Goroutine is the address of the g that calls are made for, or zero.
+	Goroutine uint64
+
 	memory Memory
 	steps  int // that are left
 	depth  int // of callMethod
@@ -74,9 +78,12 @@ type Image struct {
 	temporaries [][]byte
 	spent       uint64
 	holes       []hole
-	corrections map[uint64]uint64     // words, by address
-	invented    map[uint64]types.Type // by descriptor, those that the DWARF lacks; see TypeAt and TypeAddr
-	modules     []module
+	unsettled   []image.Range // see Unsettle
+	// ReadUnsettled is set by each read of unsettled memory. The caller clears it.
+	ReadUnsettled bool
+	corrections   map[uint64]uint64     // words, by address
+	invented      map[uint64]types.Type // by descriptor, those that the DWARF lacks; see TypeAt and TypeAddr
+	modules       []module
 }
 
 // A hole is a range of addresses that holds nothing of use.
@@ -156,6 +163,11 @@ func (im *Image) HideUnlessOne(addr, size uint64, why error) {
 	im.holes = append(im.holes, hole{addr, addr + size, why, true})
 }
 
+// Unsettle notes a range that can be read, but is only inferred to be as the source has it.
+func (im *Image) Unsettle(addr, size uint64) {
+	im.unsettled = append(im.unsettled, image.Range{Addr: addr, Size: size})
+}
+
 // Correct makes every read of a word give another value.
 func (im *Image) Correct(addr, word uint64) {
 	if im.corrections == nil {
@@ -214,6 +226,9 @@ func (im *Image) readBelow(level int, buf []byte, addr uint64) error {
 	}
 	defer im.applyCorrections(buf, addr)
 	if !IsTemporary(addr) {
+		for _, r := range im.unsettled {
+			im.ReadUnsettled = im.ReadUnsettled || r.Addr < addr+uint64(len(buf)) && addr < r.Addr+r.Size
+		}
 		err := im.memory.Read(buf, addr)
 		if errors.Is(err, ErrNotCaptured) {
 			return &Missing{addr, uint64(len(buf)), err}

@@ -36,9 +36,22 @@ func (im *Image) machine() (*interp.Machine, error) {
 			return nil, err
 		}
 		name := func(pc uint64) string { return readable(im.build.FunctionAt(im.memory.ToSymbols(pc))) }
-		im.copies[level] = code.New(interp.Process{Memory: view{im.memory, im, level}, Identity: im.memory.Identity(), Function: name}, level)
+		bubble, err := im.bubble()
+		if err != nil {
+			return nil, err
+		}
+		im.copies[level] = code.New(interp.Process{Memory: view{im.memory, im, level}, Identity: im.memory.Identity(), Function: name, Bubble: bubble}, level)
 	}
 	return im.copies[level], nil
+}
+
+// bubble returns that of the Goroutine: see interp.Process.
+func (im *Image) bubble() (uint64, error) {
+	offset, err := im.offset("runtime.g", "bubble")
+	if im.Goroutine == 0 || err != nil { // a Go with no bubbles
+		return 0, nil
+	}
+	return im.Word(im.Goroutine + offset)
 }
 
 // forgetCalls starts an expression from the process's own memory.

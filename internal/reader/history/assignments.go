@@ -122,7 +122,6 @@ func (f *assignmentFinder) search(fn *functionSource, root ast.Node) {
 		if fn != nil {
 			spellOut(node)
 			f.note(fn, node, around)
-			f.noteChecks(node)
 			f.noteRead(fn, node, around)
 			f.notePath(node, around)
 		}
@@ -226,34 +225,6 @@ func (f *assignmentFinder) note(fn *functionSource, node ast.Node, around []ast.
 			fallthrough
 		default:
 			v.assignments = append(v.assignments, a)
-		}
-	}
-}
-
-// noteChecks marks the variables in a use that must be checked.
-func (f *assignmentFinder) noteChecks(node ast.Node) {
-	var base ast.Expr
-	var indexes []ast.Expr
-	switch node := node.(type) {
-	case *ast.IndexExpr:
-		base, indexes = node.X, []ast.Expr{node.Index}
-	case *ast.SliceExpr:
-		base, indexes = node.X, []ast.Expr{node.Low, node.High, node.Max}
-	case *ast.RangeStmt:
-		base = node.X
-	case *ast.TypeAssertExpr:
-		base = node.X
-	default:
-		return
-	}
-	if name, _ := partOf(base); name != nil && f.variables[name.Obj] != nil {
-		f.variables[name.Obj].Indexed = true
-	}
-	for _, index := range slices.DeleteFunc(indexes, func(e ast.Expr) bool { return e == nil }) {
-		for part := range ast.Preorder(index) {
-			if name, ok := part.(*ast.Ident); ok && f.variables[name.Obj] != nil {
-				f.variables[name.Obj].Index = true
-			}
 		}
 	}
 }

@@ -36,10 +36,6 @@ type Variable struct {
 	// Until is the last line of its scope, and Owner the first of its function.
 	Until int `json:"n,omitempty"`
 	Owner int `json:"w,omitempty"`
-	// Index says that it is used in an index or a bound, and Indexed that it is indexed,
-	// ranged over or asserted. The optimiser may check such a use once, and early.
-	Index   bool `json:"i,omitempty"`
-	Indexed bool `json:"x,omitempty"`
 	// Tested says that a call follows its declaration, in the same if, for or switch line.
 	Tested bool `json:"c,omitempty"`
 	// Reads are its uses, for which set must answer.

@@ -46,15 +46,15 @@ func (f *frame) bindings(wanted func(*binding) bool) (list []*binding) {
 	return list
 }
 
-// added returns the innermost variable of a name that is not in the source, and is declared by a line.
-func (f *frame) added(name string, line int) *binding {
+// added returns the last variable of a name that is not in the source, and is declared by a line. It may return nil.
+func (f *frame) added(name string, line int) (last *binding) {
 	all := f.variables()
-	for i := len(all) - 1; i >= 0; i-- {
-		if all[i].Name == name && all[i].Line <= line && all[i].Found() {
-			return &binding{Variable: &all[i], frame: f}
+	for i, v := range all {
+		if v.Name == name && v.Line <= line && v.Found() && (last == nil || v.Line >= last.Line) {
+			last = &binding{Variable: &all[i], frame: f}
 		}
 	}
-	return nil
+	return last
 }
 
 // why says why a variable that is not found has no value.
@@ -80,7 +80,7 @@ func (b *binding) code(offset, size int64) (*cond.Expr, error) {
 			return nil, expr.ErrNotInStub
 		}
 	}
-	return nil, missingValue(b.Name, errOptimised)
+	return nil, b.frame.missingValue(b.Name, errOptimised)
 }
 
 // inOneSlot returns the address of a variable that is whole in the frame, and nowhere else.

@@ -3,6 +3,7 @@ package inspect
 import (
 	"cmp"
 	"debug/dwarf"
+	"fmt"
 	"go/token"
 	"io"
 	"slices"
@@ -244,7 +245,7 @@ func (x *index) Captures(addr uint64) []expr.Capture {
 			}
 			capture := expr.Capture{Name: name, Type: typ, Offset: uint64(offset), Shared: how == variables.ByAddress}
 			if how == variables.UnknownCapturing {
-				capture.Err = missingValue(name, errOptimised)
+				capture.Err = fmt.Errorf("%s is %w", name, errOptimised)
 			}
 			list = append(list, capture)
 		}

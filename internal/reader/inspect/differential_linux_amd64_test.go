@@ -401,7 +401,7 @@ func (x *subject) spellIn(place api.Place, source string, prepare func(*scope)) 
 			}
 		}()
 		prepare(s)
-		v, err := s.value(source)
+		_, v, err := s.evaluate(source, nil)
 		if err == nil {
 			text = v.Image.ShortName(v.Type) + " = " + spellAll(v)
 		}
@@ -479,7 +479,7 @@ func FuzzExpression(f *testing.F) {
 		_, errCondition := x.Resolve("main.probe", source)
 		_, errValue := x.Eval(place, source, api.Page{})
 		errReads := x.inScope(place, func(s *scope) error {
-			_, err := s.value(source)
+			_, _, err := s.evaluate(source, nil)
 			return err
 		})
 		_, _ = expr.ParseMessage(source)

@@ -69,11 +69,11 @@ func TestAConditionDoesNotReadAGlobalWhoseStoreWasDropped(t *testing.T) {
 
 func TestAConditionDoesNotReadThroughAGlobalWhereAStoreWasDropped(t *testing.T) {
 	t.Parallel()
-	var showed error
-	if got := compileDoubted(t, "plain").countPasses("p.x = 2", "current.x == 1"); got.met+got.noValue != 6 {
-		showed = fmt.Errorf("of 6 true passes, %d were hits and %d had no value", got.met, got.noValue)
-	}
-	knownbug.Expect(t, "condition-reads-stale-global", showed)
+	checkPasses(t, "plain", []conditionCase{
+		{"p.x = 2", "current.x == 1", passCounts{6, 0, 6}},
+		{"p.x = 2", "*current == point{x: 1}", passCounts{6, 0, 6}},
+		{"p.x = 2", "current.y == 0", passCounts{6, 6, 0}},
+	})
 }
 
 func TestAConditionFindsASumOfStringsInALargeMap(t *testing.T) {

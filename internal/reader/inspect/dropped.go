@@ -5,7 +5,6 @@ import (
 	"go/types"
 
 	"lull.example/lull/internal/base/must"
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
@@ -55,10 +54,10 @@ type doubter struct {
 
 const userAddresses = 1 << 47
 
-// hideDoubted hides that memory from a reader.
+// hideDoubted hides that memory from a reader, and notes which memory is unsettled.
 func (s *scope) hideDoubted(top stack.Frame) {
 	value := func(constants *cond.Expr) uint64 { return must.Get(new(cond.Machine).Eval(constants)) }
-	s.findDoubts(top.At, doubter{
+	d := doubter{
 		cfa:      cond.Const(top.CFA),
 		outside:  [2]cond.Span{{Addr: cond.Const(0), Size: top.SP}, {Addr: cond.Const(top.CFA), Size: userAddresses - top.CFA}},
 		register: func(number int) *cond.Expr { return cond.Const(s.mem.ToProcess(top.Regs.General[number])) },
@@ -76,13 +75,16 @@ func (s *scope) hideDoubted(top stack.Frame) {
 				s.im.Hide(value(span.Addr), span.Size, why)
 			}
 		},
-	})
+	}
+	s.findDoubts(top.At, d)
+	d.doubt = func(span cond.Span, _ error) { s.im.Unsettle(value(span.Addr), span.Size) }
+	s.findUnsettled(top.At, d)
 }
 
-// doubted returns that memory for the stub.
-func (s *scope) doubted(top stack.Frame) (spans []cond.Span) {
+// spansOf returns, for the stub, the memory that a search finds.
+func (s *scope) spansOf(top stack.Frame, find func(pc uint64, d doubter)) (spans []cond.Span) {
 	cfa := cond.Frame(int64(top.CFA - stack.ImaginedSP))
-	s.findDoubts(top.At, doubter{
+	find(top.At, doubter{
 		cfa:      cfa,
 		outside:  [2]cond.Span{{Addr: cond.Frame(-userAddresses), Size: userAddresses}, {Addr: cfa, Size: userAddresses}},
 		register: func(number int) *cond.Expr { return cond.Reg(cond.Register(number)) },
@@ -94,24 +96,6 @@ func (s *scope) doubted(top stack.Frame) (spans []cond.Span) {
 		doubt: func(span cond.Span, _ error) { spans = append(spans, span) },
 	})
 	return spans
-}
-
-// stale returns the globals among that memory, if a line that assigns to one by its name is short of a store.
-// A doubt that is only a precaution does not count, since it would cost the hits of conditions that are right.
-func (s *scope) stale(pc uint64, global string) (stale []image.Range) {
-	stores := func(file string) []history.Store { return s.process.finder(s.tables).Digest(file).Globals[global] }
-	ahead, isShort := s.tables.variables.Overwriting(pc, stores)
-	for _, in := range ahead {
-		if isShort && in.Stores && in.Global != 0 {
-			stale = append(stale, image.Range{Addr: in.Global, Size: uint64(in.Size)})
-		}
-	}
-	for _, m := range s.tables.variables.Merged(pc, stores) {
-		if m.IsLikely && m.Stores && m.Global != 0 {
-			stale = append(stale, image.Range{Addr: m.Global, Size: uint64(m.Size)})
-		}
-	}
-	return stale
 }
 
 // privateSlots returns those of a variable that no store through a register can reach. An array's elements can be, with no pointer made.
@@ -131,6 +115,57 @@ func (s *scope) privateSlots(b *binding) (spans []cond.Span) {
 func (s *scope) findDoubts(pc uint64, d doubter) {
 	d.dropped(s.tables.variables.Overwriting(pc, s.storesIn))
 	d.merged(s.tables.variables.Merged(pc, s.storesIn))
+}
+
+// findStale is findDoubts with none that is only a precaution: some line is short of a store.
+// A store to a global counts only if that line names a global.
+func (s *scope) findStale(pc uint64, d doubter) {
+	ahead, merges := s.shortOfStores(pc, s.storesIn)
+	if ahead == nil && merges == nil {
+		return
+	}
+	if doubt := d.doubt; !s.isShortOfGlobal(pc) {
+		d.doubt = func(span cond.Span, why error) {
+			if !span.Addr.IsGlobal() {
+				doubt(span, why)
+			}
+		}
+	}
+	d.dropped(ahead, true)
+	d.merged(merges)
+}
+
+// shortOfStores returns the instructions around an address that may stand in for some stores which the code lacks.
+func (s *scope) shortOfStores(pc uint64, stores func(file string) []history.Store) (ahead []*machine.Instruction, merges []variables.Merge) {
+	if all, isShort := s.tables.variables.Overwriting(pc, stores); isShort {
+		ahead = all
+	}
+	for _, m := range s.tables.variables.Merged(pc, stores) {
+		if m.IsLikely {
+			merges = append(merges, m)
+		}
+	}
+	return ahead, merges
+}
+
+func (s *scope) isShortOfGlobal(pc uint64) bool {
+	finder := s.process.finder(s.tables)
+	for _, call := range s.tables.table.CallsAt(pc) {
+		for name := range finder.Digest(call.File).Globals {
+			ahead, merges := s.shortOfStores(pc, func(file string) []history.Store { return finder.Digest(file).Globals[name] })
+			if ahead != nil || merges != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findUnsettled finds the memory that only inference vouches for.
+func (s *scope) findUnsettled(pc uint64, d doubter) {
+	ahead, behind := s.tables.variables.Unsettled(pc)
+	d.dropped(ahead, true)
+	d.merged(behind)
 }
 
 func (d doubter) registers() map[machine.Cell]*cond.Expr {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"go/ast"
 	"go/token"
+	"go/types"
 	"slices"
 	"strings"
 
@@ -78,7 +79,8 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 			return api.Variable{Name: source, Value: values.Unavailable(b.why()), Unavailable: true, Expr: source}, nil
 		}
 	}
-	v, err := s.value(source)
+	s.image().ReadUnsettled = false
+	e, v, err := s.evaluate(source, nil)
 	if err != nil {
 		return api.Variable{}, err
 	}
@@ -91,7 +93,20 @@ func (s *scope) show(source string, limits values.Limits) (api.Variable, error) 
 	}
 	result := noteShape(describe(v, expr.Operand(source), limits))
 	result.Name = source
+	if e.FirstInferred() != "" || s.image().ReadUnsettled {
+		markInferred(&result)
+	}
 	return result, nil
+}
+
+// evaluate works out an expression, and converts it to a type unless that is nil.
+func (s *scope) evaluate(source string, typ types.Type) (*expr.Expr, expr.Value, error) {
+	e, err := s.typed().CheckAs(source, typ)
+	if err != nil {
+		return nil, expr.Value{}, err
+	}
+	v, err := e.Eval()
+	return e, v, s.explained(err)
 }
 
 // isAddressOf reports whether an expression asks where something is, and not what is there.
@@ -105,14 +120,14 @@ func isAddressOf(source string) bool {
 }
 
 // logText is a value in a logpoint's message, where a string that needs no escapes has no quotes.
-func (s *scope) logText(source string) string {
+func (s *scope) logText(source string) (_ string, inferred bool) {
 	v, err := s.show(source, values.Limits{Width: maxLine, Text: values.ShortText, Nest: 2})
 	if err != nil {
 		s.process.noteLack(err)
-		return values.Unavailable(err)
+		return values.Unavailable(err), false
 	}
 	if text, isString := strings.CutPrefix(v.Value, `"`); isString && len(text) > 1 && !strings.Contains(text, `\`) {
-		return strings.TrimSuffix(text, `"`)
+		return strings.TrimSuffix(text, `"`), v.Inferred
 	}
-	return v.Value
+	return v.Value, v.Inferred
 }

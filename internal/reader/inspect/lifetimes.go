@@ -148,7 +148,13 @@ func (l *lifetimes) followStack(s *scope, b *binding, pointer uint64) (moved uin
 
 // stamp returns the variable that has the count of collections from before this one was set, or nil.
 func (b *binding) stamp() *binding {
-	return b.frame.added(abi.LullStampName, max(b.Line, b.frame.bodyLine()))
+	declared := b.frame.bodyLine()
+	if b.Source != nil && !b.Argument {
+		declared = max(declared, b.Source.Ends)
+	} else if !b.Captured { // which may bear the line of its first use
+		declared = max(declared, b.Line)
+	}
+	return b.frame.added(abi.LullStampName, declared)
 }
 
 // bodyLine is the line of a function's own stamp, which serves its arguments too.

@@ -58,7 +58,11 @@ func (s *scope) locals(children int) []api.Variable {
 		}
 		described := api.Variable{Value: values.Unavailable(b.why()), Unavailable: true, Expr: source}
 		if b.Type != nil {
+			s.image().ReadUnsettled = false
 			described = noteShape(r.Describe(found[i], source, s.limitsFor(b, found[i].Type, children)))
+			if b.Inferred || s.image().ReadUnsettled {
+				markInferred(&described)
+			}
 		}
 		described.Name, described.Argument = name, b.Argument
 		list = append(list, described)

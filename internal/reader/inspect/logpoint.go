@@ -7,16 +7,23 @@ import (
 	"lull.example/lull/internal/reader/expr"
 )
 
+// A Message is a logpoint's, with its values.
+type Message struct {
+	Text string
+	// Inferred says that some value is: see api.Variable.
+	Inferred bool
+}
+
 // Log returns a logpoint's message at a parked hit. An expression that fails is
 // shown as its error.
-func (p *Process) Log(hit trap.Hit, message string) (string, error) {
+func (p *Process) Log(hit trap.Hit, message string) (logged Message, _ error) {
 	parts, err := expr.ParseMessage(message)
 	if err != nil {
-		return "", err
+		return logged, err
 	}
 	st, err := p.stillAtHit(hit)
 	if err != nil {
-		return "", err
+		return logged, err
 	}
 	var out strings.Builder
 	err = st.read(st.top, func() error {
@@ -24,10 +31,13 @@ func (p *Process) Log(hit trap.Hit, message string) (string, error) {
 		for _, part := range parts {
 			out.WriteString(part.Text)
 			if part.Source != "" {
-				out.WriteString(s.logText(part.Source))
+				text, inferred := s.logText(part.Source)
+				out.WriteString(text)
+				logged.Inferred = logged.Inferred || inferred
 			}
 		}
 		return nil
 	})
-	return out.String(), err
+	logged.Text = out.String()
+	return logged, err
 }

@@ -113,7 +113,7 @@ func TestTypesAreShownAsGoSpellsThem(t *testing.T) {
 		"shape.(data)": "map[string]struct { x uint8; Y uint8 }", "pairs.(data)": "main.pair[string,*example.test/names/yaml.v3.Node]", "[2]T{}": "[2]main.T",
 	} {
 		must.Succeed(t, x.inScope(top.Place, func(s *scope) error {
-			v, err := s.value(source)
+			_, v, err := s.evaluate(source, nil)
 			if err == nil {
 				equal(t, source, expr.TypeName(v.Type), want)
 			}

@@ -31,15 +31,18 @@ var (
 	oracleSets      = flag.Int("oracle.sets", 12, "the assignments that are tried in each build of a program")
 	oracleBuilds    = flag.String("oracle.builds", "default,debug-main,plain,sourceless", "the builds that are checked")
 	oraclePackages  = flag.String("oracle.packages", "encoding/csv", "the standard packages that are checked, or all")
-	oracleRefusals  = flag.Bool("oracle.refusals", false, "log each variable that is refused")
+	oracleRefusals  = flag.Bool("oracle.refusals", false, "log each variable that is refused or marked")
+	oracleMarked    = flag.Bool("oracle.marked", false, "only log a wrong answer that is marked as inferred, as new seeds will have some")
 )
 
-// A verdicts counts the answers to one kind of question.
-type verdicts struct{ right, wrong, refused int }
+// A verdicts counts the answers to one kind of question. Those that are marked as inferred are also among the right or the wrong.
+type verdicts struct{ right, wrong, refused, marked int }
 
-func (v verdicts) refusedShare() float64 {
-	return float64(v.refused) / float64(max(v.right+v.wrong+v.refused, 1))
+func (v verdicts) share(count int) float64 {
+	return float64(count) / float64(max(v.right+v.wrong+v.refused, 1))
 }
+
+func (v verdicts) refusedShare() float64 { return v.share(v.refused) }
 
 // A scoreboard has verdicts by build and question.
 type scoreboard struct {
@@ -51,7 +54,7 @@ func (s *scoreboard) add(key string, more verdicts) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	v := s.scores[key]
-	s.scores[key] = verdicts{v.right + more.right, v.wrong + more.wrong, v.refused + more.refused}
+	s.scores[key] = verdicts{v.right + more.right, v.wrong + more.wrong, v.refused + more.refused, v.marked + more.marked}
 }
 
 // newScoreboard logs it when the test ends, and fails if a question had more than its share of refusals.
@@ -60,7 +63,7 @@ func newScoreboard(t *testing.T, mostRefused map[string]float64) *scoreboard {
 	t.Cleanup(func() {
 		for _, key := range slices.Sorted(maps.Keys(s.scores)) {
 			v := s.scores[key]
-			t.Logf("%-36s %9d right %7d wrong %8d refused (%.1f%%)", key, v.right, v.wrong, v.refused, 100*v.refusedShare())
+			t.Logf("%-36s %9d right %7d wrong %8d refused (%.2f%%) %8d marked (%.2f%%)", key, v.right, v.wrong, v.refused, 100*v.refusedShare(), v.marked, 100*v.share(v.marked))
 			if limit, ok := mostRefused[key]; ok && v.refusedShare() > limit {
 				t.Errorf("%s: over %.0f%% were refused", key, 100*limit)
 			}
@@ -285,14 +288,14 @@ type finding struct {
 }
 
 func (r *trial) checkValues() {
-	x, hits, findings := r.start(r.T), map[int]int{}, map[int][]finding{}
+	x, hits, marks, findings := r.start(r.T), map[int]int{}, map[int]int{}, map[int][]finding{}
 	for site := range r.Sites {
 		if !r.isComparable(site) {
 			continue
 		}
 		found, ok := r.arm(x, site, "")
 		if ok {
-			hits[site] = 0
+			hits[site], marks[site] = 0, marksOf(found)
 		}
 		if found == nil {
 			r.board.add(r.build+": lines armed or moved", verdicts{refused: 1})
@@ -315,10 +318,10 @@ func (r *trial) checkValues() {
 	for _, site := range slices.Sorted(maps.Keys(hits)) {
 		if hits[site] != len(r.stepsOf[site]) { // then it is not known which step a hit was
 			text := fmt.Sprintf("%s: %d hits, want %d", r.Sites[site].Location(""), hits[site], len(r.stepsOf[site]))
-			r.report(r.T, finding{"lines with exact hits", text, verdicts{wrong: 1}})
+			r.report(r.T, finding{"lines with exact hits", text, verdicts{wrong: 1, marked: marks[site]}})
 			continue
 		}
-		r.board.add(r.build+": lines with exact hits", verdicts{right: 1})
+		r.board.add(r.build+": lines with exact hits", verdicts{right: 1, marked: marks[site]})
 		r.exact = append(r.exact, site)
 		for _, f := range findings[site] {
 			r.report(r.T, f)
@@ -331,10 +334,15 @@ func (r *trial) checkValues() {
 
 func (r *trial) report(t *testing.T, f finding) {
 	r.board.add(r.build+": "+f.question, f.verdicts)
-	if f.wrong > 0 {
+	switch {
+	case f.wrong > 0 && f.marked > 0 && *oracleMarked:
+		t.Log("MARKED, AND WRONG ", f.text)
+	case f.wrong > 0:
 		t.Error("WRONG ", f.text)
-	} else if f.refused > 0 && *oracleRefusals && f.text != "" {
+	case f.refused > 0 && *oracleRefusals && f.text != "":
 		t.Log("REFUSED ", f.text)
+	case f.marked > 0 && *oracleRefusals && f.text != "":
+		t.Log("MARKED ", f.text)
 	}
 }
 
@@ -382,16 +390,17 @@ func frameKind(index int) string {
 
 // compare checks print and locals in one frame. A variable is refused if any of its values is.
 func (r *trial) compare(x *subject, frame api.Frame, step recorded.Step, index int) (findings []finding) {
-	listed := map[string]string{}
-	flatten(must.Get(x.Locals(frame.Place)), listed)
+	listed, locals := map[string]string{}, must.Get(x.Locals(frame.Place))
+	flatten(locals, listed)
 	where := fmt.Sprintf("%s:%d in %s (%s of %s)", filepath.Base(frame.File), frame.Line, frame.Function, frameKind(index), r.Sites[step.Site].Location(""))
 	byVariable := map[string]finding{}
 	for _, want := range step.Frames[index].Values {
 		got, err := x.Eval(frame.Place, want.Expr, api.Page{})
 		inList, isListed := listed[want.Expr]
 		f, known := byVariable[want.Variable]
+		wasWrong := f.wrong > 0
 		switch {
-		case f.wrong > 0:
+		case wasWrong:
 		case isListed && !strings.HasSuffix(inList, "more") && !sameValue(inList, want.Text):
 			f.verdicts, f.text = verdicts{wrong: 1}, fmt.Sprintf("%s: locals has %s = %s, want %s", where, want.Expr, inList, want.Text)
 		case err != nil || got.Unavailable:
@@ -400,6 +409,13 @@ func (r *trial) compare(x *subject, frame api.Frame, step recorded.Step, index i
 			f.verdicts, f.text = verdicts{wrong: 1}, fmt.Sprintf("%s: %s is %s, want %s", where, want.Expr, got.Value, want.Text)
 		case !known:
 			f.right = 1
+		}
+		switch isListedPlain := isListed && !markedIn(locals, want.Expr); {
+		case wasWrong:
+		case f.wrong > 0 && got.Inferred && !isListedPlain:
+			f.marked = 1
+		case f.right > 0 && got.Inferred:
+			f.marked, f.text = 1, fmt.Sprintf("%s: %s", where, want.Expr)
 		}
 		f.question = "variables, " + frameKind(index)
 		if err != nil && strings.Contains(err.Error(), errNotInFrame.Error()) {
@@ -412,6 +428,14 @@ func (r *trial) compare(x *subject, frame api.Frame, step recorded.Step, index i
 	}
 	return findings
 }
+
+// markedIn reports whether a list has an expression's value as inferred.
+func markedIn(list []api.Variable, expr string) bool {
+	return slices.ContainsFunc(list, func(v api.Variable) bool { return v.Expr == expr && v.Inferred || markedIn(v.Children, expr) })
+}
+
+// marksOf is 1 if a breakpoint says that it rests on inference.
+func marksOf(found *Location) int { return strings.Count(found.Warning, "inferred") }
 
 // checkConditions puts one on each site whose every step has its values recorded, and counts the hits.
 func (r *trial) checkConditions() {
@@ -464,6 +488,9 @@ func (r *trial) checkConditions() {
 			f.verdicts = verdicts{refused: 1}
 		} else if hits[site] != e.hits {
 			f.verdicts = verdicts{wrong: 1}
+		}
+		if f.refused == 0 {
+			f.marked = marksOf(e.Location)
 		}
 		r.report(r.T, f)
 	}

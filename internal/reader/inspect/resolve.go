@@ -92,7 +92,9 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 	found := &Location{File: first.File, Line: first.Line, Function: symbols.DisplayName(first.Func.Name), Tests: map[uint64]string{}, Sure: map[uint64]*cond.Expr{}, Needs: map[uint64]image.Needs{}, Depths: map[uint64]int{}, Functions: map[uint64]string{}}
 	found.Statement, found.Note = placed.Statement, placed.Note
 	hasComputedKey := false
+	var inferred inferences
 	for i, site := range sites {
+		inferred.line = inferred.line || p.isLineInferred(s, site)
 		place := trap.Place{PC: p.ToProcess(site.PC)}
 		const maxWarmed = 16
 		if i < maxWarmed {
@@ -113,6 +115,7 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 				found.Tests[place.PC], found.AgentTests = compiled.Rest, true
 			}
 			place.MayBeFreed = p.scopeAt(s, site).mayBeFreedCode(condition)
+			inferred.condition = inferred.condition || compiled.Inferred
 			if compiled.Sure != nil {
 				found.Sure[place.PC] = compiled.Sure
 			}
@@ -131,7 +134,7 @@ func (p *Process) resolve(s *tables, location, condition, message string) (*Loca
 		}
 		found.Places = append(found.Places, place)
 	}
-	found.Warning = found.Note
+	found.Warning = strings.Trim(found.Note+"; "+inferred.warning(s.places.Unoptimise(first.Func)), "; ")
 	if hasComputedKey {
 		found.Warning = strings.TrimPrefix(found.Warning+"; "+computedKeyWarning, "; ")
 	}

@@ -77,7 +77,11 @@ func TestDoubtfulBreakpointsSaySo(t *testing.T) {
 				continue
 			}
 			must.Succeed(t, err)
-			warning := found.Warning
+			warning := found.Note
+			usesLocal := c.condition != "" && !strings.HasSuffix(c.condition, "limit == 7") && c.location != "main.values"
+			if isSaid := strings.Contains(found.Warning, "condition"); isSaid != (usesLocal && x.how == optimised) || !strings.HasPrefix(found.Warning, warning) {
+				t.Errorf("%s if %q: of inference, the warning is %q", c.location, c.condition, found.Warning)
+			}
 			if (warning != "") != slices.Contains(c.in, x.how) || warning != "" && !strings.Contains(warning, c.want) {
 				t.Errorf("%s if %q: the warning is %q", c.location, c.condition, warning)
 			}

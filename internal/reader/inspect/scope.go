@@ -26,13 +26,10 @@ var (
 	errNotInFrame  = errors.New("not used by this function literal, so its frame does not have it")
 )
 
-const debugMain = "build with `lull build --debug-main`"
-
-const unoptimiseHint = debugMain + " to keep every variable"
-
-func missingValue(name string, why error) error {
+// missingValue adds advice to the reason why a variable of the frame has no value.
+func (f *frame) missingValue(name string, why error) error {
 	if errors.Is(why, errOptimised) {
-		return fmt.Errorf("%s is %w here: %s", name, why, unoptimiseHint)
+		return fmt.Errorf("%s is %w here: %s to keep every variable", name, why, f.advice())
 	}
 	return fmt.Errorf("%s is %w", name, why)
 }
@@ -61,6 +58,9 @@ type scope struct {
 func (s *scope) image() *expr.Image {
 	if s.im == nil {
 		s.im = expr.NewImage(s.tables.programFor(s.process), s.mem)
+		if s.still != nil {
+			s.im.Goroutine = s.mem.ToProcess(s.still.at.G)
+		}
 		if s.still != nil && s.still.frames[0].Regs != nil {
 			s.hideDoubted(s.still.frames[0])
 		}

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -46,15 +47,6 @@ type setter struct {
 	change  target.Change
 }
 
-func (x *setter) operand(source string, typ types.Type) (*expr.Expr, expr.Value, error) {
-	e, err := x.typed().CheckAs(source, typ)
-	if err != nil {
-		return nil, expr.Value{}, err
-	}
-	v, err := e.Eval()
-	return e, v, explained(err)
-}
-
 func (x *setter) plan(value string) error {
 	ending, err := values.IsEndingMarking(x.image())
 	if err != nil {
@@ -63,7 +55,7 @@ func (x *setter) plan(value string) error {
 	if x.lifetimes != nil {
 		x.lifetimes.onlyInUse = ending
 	}
-	e, to, err := x.operand(x.name, nil)
+	e, to, err := x.evaluate(x.name, nil)
 	switch {
 	case err != nil:
 		return err
@@ -74,15 +66,18 @@ func (x *setter) plan(value string) error {
 	case x.mem.File.IsConstant(x.mem.ToSymbols(to.Addr)):
 		return fmt.Errorf("%s is a constant of the program", x.name)
 	case expr.IsShape(to.Type) && len(values.PointerWords(x.image().Program, to.Type, values.MaxNew)) > 0 && strings.TrimSpace(value) != "nil":
-		return missingValue("the type of "+x.name, errOptimised)
+		return x.missingValue("the type of "+x.name, errOptimised)
 	}
-	_, from, err := x.operand(value, to.Type)
+	source, from, err := x.evaluate(value, to.Type)
 	if err != nil {
 		return err
 	}
+	if name := cmp.Or(e.FirstInferred(), source.FirstInferred()); name != "" {
+		return fmt.Errorf("%s cannot be set here, since lull can only infer where the optimised code keeps %s: %s", x.name, name, x.frames[0].advice())
+	}
 	assignment, err := values.Assign(x, to, from)
 	if errors.Is(err, errOptimised) {
-		return missingValue(value, errOptimised)
+		return x.missingValue(value, errOptimised)
 	} else if err != nil {
 		return fmt.Errorf("cannot set %s to %s: %w", x.name, value, err)
 	}
@@ -93,6 +88,14 @@ func (x *setter) plan(value string) error {
 	}
 	x.change.Kept = assignment.Kept
 	return x.store(to, assignment.Value)
+}
+
+// missingValue also serves a scope with no frame, in which a global may be of generic code.
+func (x *setter) missingValue(name string, why error) error {
+	if len(x.frames) == 0 {
+		return fmt.Errorf("%s is %w", name, why)
+	}
+	return x.frames[0].missingValue(name, why)
 }
 
 // Region implements values.Space.
@@ -167,10 +170,10 @@ func (x *setter) store(to expr.Value, data target.Bytes) error {
 		}
 	}
 	if why := x.missingFrom(to); why != nil {
-		return missingValue(x.name, why)
+		return x.missingValue(x.name, why)
 	}
 	if own == nil && expr.IsTemporary(to.Addr) && to.Size() > 0 {
-		return fmt.Errorf("%s cannot be set here, since it is not known where the code keeps it: %s", x.name, unoptimiseHint)
+		return fmt.Errorf("%s cannot be set here, since it is not known where the code keeps it", x.name)
 	}
 	if err := x.checkStack(to.Addr, own != nil); err != nil {
 		return err

@@ -63,7 +63,7 @@ func (w *frameWriter) checkLoaded(memory variables.Span, was []byte) error {
 			return fmt.Errorf("%s cannot be set here, since the code may go on using a value that it has just stored: step past a call, and try again", w.name)
 		}
 	}
-	errLoaded := fmt.Errorf("%s cannot be set here, since the optimised code may go on using the value that it has just read: step past a call, and try again, or %s", w.name, debugMain)
+	errLoaded := fmt.Errorf("%s cannot be set here, since the optimised code may go on using the value that it has just read: step past a call, and try again, or %s", w.name, w.tables.places.Unoptimise(top.Compiled))
 	for _, load := range w.tables.variables.RecentLoads(top.At) {
 		if addr, ok := w.addressOf(load, top); ok && memory.Overlaps(variables.Span{Start: addr, End: addr + uint64(load.Size)}) || !ok && load.SetsFlags {
 			return errLoaded
@@ -122,7 +122,7 @@ func (w *frameWriter) finish() error {
 	}
 	if why, remedy := w.obstacle(), "step, and try again"; why != "" {
 		if w.own.frame.Compiled.Unit.Optimised || !w.own.IsPinned() {
-			remedy += ", or " + debugMain
+			remedy += ", or " + w.own.frame.advice()
 		}
 		return fmt.Errorf("%s cannot be set here, since %s: %s", w.name, why, remedy)
 	}

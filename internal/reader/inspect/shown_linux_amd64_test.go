@@ -221,7 +221,7 @@ func TestSetRefusesWhatOptimisedCodeReliesOn(t *testing.T) {
 	t.Parallel()
 	x := start(t, optimised)
 	place := x.frames(x.stopAt(mark("bound"), "bound", 5))[0].Place
-	for _, c := range [][3]string{{"i", "1000", "checked its bounds"}, {"cells", "nil", "cells"}, {"n", "0", "in the same place"}} {
+	for _, c := range [][3]string{{"i", "1000", "can only infer"}, {"cells", "nil", "cells"}, {"n", "0", "can only infer"}} {
 		_, err := x.Set(place, c[0], c[1])
 		wantError(t, err, c[2], "--debug-main")
 	}

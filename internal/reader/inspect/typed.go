@@ -8,7 +8,6 @@ import (
 
 	"github.com/go-delve/delve/pkg/dwarf/godwarf"
 
-	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/inject/trap/cond"
 	"lull.example/lull/internal/reader/expr"
 	"lull.example/lull/internal/reader/stack"
@@ -34,26 +33,18 @@ func (s *scope) typed() *expr.Scope {
 		}
 		s.checked.Frame = &frameNames{s, map[string]*expr.Variable{}}
 		if s.mem == nil {
-			s.checked.Doubted = s.doubted(f.Frame)
-			s.checked.Stale = func(global string) []image.Range { return s.stale(f.At, global) }
+			s.checked.Doubted = s.spansOf(f.Frame, s.findDoubts)
+			s.checked.Stale = s.spansOf(f.Frame, s.findStale)
+			s.checked.Unsettled = s.spansOf(f.Frame, s.findUnsettled)
 		}
 	}
 	return s.checked
 }
 
-func (s *scope) value(source string) (v expr.Value, err error) {
-	e, err := s.typed().Check(source)
-	if err != nil {
-		return v, err
-	}
-	v, err = e.Eval()
-	return v, explained(err)
-}
-
 // explained says what to do about a part of an expression that is optimised away.
-func explained(err error) error {
-	if failure, ok := errors.AsType[*expr.Failure](err); ok && errors.Is(err, errOptimised) {
-		return missingValue(failure.Part, errOptimised)
+func (s *scope) explained(err error) error {
+	if failure, ok := errors.AsType[*expr.Failure](err); ok && errors.Is(err, errOptimised) && len(s.frames) > 0 {
+		return s.frames[0].missingValue(failure.Part, errOptimised)
 	}
 	return err
 }
@@ -88,23 +79,23 @@ func (f *frameNames) find(name string) *expr.Variable {
 	at := f.local(name)
 	if f.loopParent != "" && (at == nil && f.aroundLoop(name) || at != nil && at.Captured && !at.Found()) {
 		if f.checked.File == nil && f.frames[0].Compiled.Unit.Optimised { // only the source would show where it is
-			return &expr.Variable{Name: name, Missing: missingValue(name, errOptimised)}
+			return &expr.Variable{Name: name, Missing: f.frames[0].missingValue(name, errOptimised)}
 		}
-		return &expr.Variable{Name: name}
+		return &expr.Variable{Name: name, Inferred: f.frames[0].Compiled.Unit.Optimised && !f.tables.variables.IsKept(f.frames[0].Func)}
 	}
 	if at == nil {
 		if why := f.absence(name); why != nil && !errors.Is(why, errNotAssigned) {
-			return &expr.Variable{Name: name, Missing: missingValue(name, why)}
+			return &expr.Variable{Name: name, Missing: f.frames[0].missingValue(name, why)}
 		}
 		return nil
 	}
-	v := &expr.Variable{Name: name, Line: at.Line, Addr: func() (*cond.Expr, error) { return f.followedAddr(at) }}
+	v := &expr.Variable{Name: name, Line: at.Line, Inferred: at.Inferred, Addr: func() (*cond.Expr, error) { return f.followedAddr(at) }}
 	v.Code = func(offset, size int64) (*cond.Expr, error) { return f.followedCode(at, offset, size) }
 	if !at.Found() {
-		v.Missing = missingValue(name, at.why())
+		v.Missing = f.frames[0].missingValue(name, at.why())
 	}
 	if at.Type != nil {
-		if len(f.checked.Doubted) > 0 {
+		if len(f.checked.Doubted)+len(f.checked.Unsettled) > 0 {
 			v.Private = f.privateSlots(at)
 		}
 		v.Type, v.Value = f.typeOf(at), func() (expr.Value, error) { return f.valueOf(at), nil }
@@ -115,7 +106,7 @@ func (f *frameNames) find(name string) *expr.Variable {
 // Unknown implements expr.Frame.
 func (f *frameNames) Unknown(name string) error {
 	if why := f.absence(name); why != nil {
-		return missingValue(name, why)
+		return f.frames[0].missingValue(name, why)
 	}
 	return nil
 }

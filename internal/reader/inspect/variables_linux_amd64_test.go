@@ -280,7 +280,26 @@ func TestSet(t *testing.T) {
 		wantError(t, err, "paused")
 		x.release(hit)
 		equal(t, "what the program saw", x.answer(), "50 9 néw-north true -1")
-	}, optimised, unoptimised, pie)
+	}, unoptimised, debugWoven)
+}
+
+func TestOptimisedCodeAllowsSettingOnlyGlobalsAndArgumentsOnEntry(t *testing.T) {
+	eachBuild(t, func(t *testing.T, x *subject) {
+		x.arm(trap.Stop, mark("double"), "")
+		hit := x.stopAt("main.change", "change", 5)
+		equal(t, "an argument", must.Get(x.Set(x.frames(hit)[0].Place, "n", "n + 5")).Value, "10")
+		x.release(hit)
+		hit, _ = x.next()
+		x.freeze()
+		caller := x.frames(hit)[1].Place
+		_, err := x.Set(caller, "order.ID", "9")
+		wantError(t, err, "can only infer where the optimised code keeps order")
+		for _, c := range [][3]string{{"current.ID", "9", "9"}, {"limit", "-1", "-1"}, {"current.SKU", `"néw-" + region`, `"néw-north"`}} {
+			equal(t, c[0], must.Get(x.Set(caller, c[0], c[1])).Value, c[2])
+		}
+		x.release(hit)
+		equal(t, "what the program saw", x.answer(), "30 9 néw-north false -1")
+	}, optimised, pie)
 }
 
 // Between lines, the code keeps copies of i and total in registers.
@@ -294,14 +313,14 @@ func TestSetReachesCopiesInRegisters(t *testing.T) {
 		}
 		x.release(hit)
 		equal(t, "what the program saw", x.answer(), "1007")
-	}, optimised, unoptimised)
+	}, unoptimised)
 }
 
 func TestLog(t *testing.T) {
 	t.Parallel()
 	x := start(t, optimised)
 	hit := x.stopAt(mark("values"), "values", 42)
-	equal(t, "message", must.Get(x.Log(hit, "{{id} {order.ID} to {order.To.City}: {nope.x}")),
+	equal(t, "message", must.Get(x.Log(hit, "{{id} {order.ID} to {order.To.City}: {nope.x}")).Text,
 		`{id} 42 to Oslo: (unavailable: there is no variable nope.x here; did you mean "name"?)`)
 }
 

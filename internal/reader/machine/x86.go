@@ -61,7 +61,6 @@ type Instruction struct {
 	IsFixed            bool   // it loads a number, or an address, that is the same each time
 	Fixed              int64
 	Lowers             bool // it takes a constant away from a register's value
-	Adds               bool // or subtracts, which it does the same way whatever is known of the values
 	Alternative        Cell // what a conditional move may copy
 	Exposes            Cell // the slot whose address it takes
 
@@ -157,7 +156,6 @@ func (p *Program) decode(fn *symbols.Func) (c Code) {
 			}
 			in.noteSource(insts[v.index], v.depth)
 			in.Lowers = lowers(insts[v.index])
-			in.Adds = slices.Contains([]x86asm.Op{x86asm.ADD, x86asm.SUB, x86asm.INC, x86asm.DEC, x86asm.LEA}, insts[v.index].Op)
 			in.noteReads(insts[v.index], v.depth)
 			for _, next := range in.Next {
 				work = append(work, visit{next, depth})

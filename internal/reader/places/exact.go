@@ -25,8 +25,29 @@ var (
 	errUndecoded = &inexactError{"is in a function whose instructions cannot all be decoded"}
 )
 
-// DebugMain is the advice for what the optimiser has taken away.
-const DebugMain = "build with `lull build --debug-main`"
+// Unoptimise says how to get back what the optimiser has taken from a function.
+func (b *Build) Unoptimise(fn *symbols.Func) string {
+	if b.Libraries.OwnsPackage(fn.Package()) {
+		return debugMain
+	}
+	return unoptimiseAll
+}
+
+const (
+	debugMain = "build with `lull build --debug-main`"
+	// A library stays optimised under --debug-main.
+	unoptimiseAll = "build with `lull build -gcflags='all=-N -l'`"
+)
+
+// IsAnchored reports whether a site needs no assumption about the optimiser. Either its line makes a call in every
+// run, or it is the entry of a function that cannot have been inlined with no trace.
+func (f Finder) IsAnchored(at Site) bool {
+	if at.When != nil {
+		return false
+	}
+	isEntry := at.Func.Inlined == nil && at.Line == at.Func.DeclLine() && !IsLoopBody(at.Func)
+	return at.isInEachCopy || isEntry && !callCheck{Finder: f, module: at.Func.Unit.Module}.mayVanish(at.Func)
+}
 
 // maxTried bounds the other lines that are tried in place of one.
 const maxTried = 12
@@ -50,8 +71,10 @@ func (f Finder) Line(file string, line int) (sites []Site, note string, err erro
 	case errors.Is(err, errNoCode), errors.Is(err, errUndecoded):
 	case f.Source(file).IsMissing && isCode(file) && !strings.Contains(err.Error(), "lacks the source"):
 		advice = ", and its host lacks the source that would show a line that runs as often: build with `lull build`"
+	case f.Libraries.Contains(file):
+		advice = ", so its hits could be missed or false: " + unoptimiseAll
 	default:
-		advice = ", so its hits could be missed or false: " + DebugMain
+		advice = ", so its hits could be missed or false: " + debugMain
 	}
 	if nearest := f.nearestExact(file, line); nearest != 0 {
 		advice += fmt.Sprintf("; did you mean %s:%d?", name, nearest)
@@ -165,11 +188,12 @@ func (f Finder) Entries(names []string) ([]Site, error) {
 		name = sites[0].Func.Name
 		return sites, f.checkCopies(sites)
 	})
+	advice := f.Unoptimise(f.Table.Func(names[0]))
 	switch {
 	case errors.Is(err, errNoCode):
-		return nil, fmt.Errorf("%s has no code of its own left: %s", strings.Join(names, " or "), DebugMain)
+		return nil, fmt.Errorf("%s has no code of its own left: %s", strings.Join(names, " or "), advice)
 	case err != nil:
-		return nil, fmt.Errorf("%s %w, so its hits could be missed or false: break where it is called, or %s", symbols.DisplayName(name), err, DebugMain)
+		return nil, fmt.Errorf("%s %w, so its hits could be missed or false: break where it is called, or %s", symbols.DisplayName(name), err, advice)
 	}
 	return sites, nil
 }

@@ -4,10 +4,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-delve/delve/pkg/dwarf/godwarf"
+
 	"lull.example/lull/internal/reader/history"
 	"lull.example/lull/internal/reader/machine"
 	"lull.example/lull/internal/reader/places"
 	"lull.example/lull/internal/reader/symbols"
+	"lull.example/lull/internal/token/abi"
 )
 
 // The optimiser drops a store if another to the same place follows with no call or branch between, and
@@ -21,9 +24,7 @@ func (f *Finder) Overwriting(pc uint64, stores func(file string) []history.Store
 		return nil, false
 	}
 	goal := fn.code.Find(pc)
-	for i := goal; i >= 0; i = fn.straightOn(i) {
-		ahead = append(ahead, &fn.code[i])
-	}
+	ahead = fn.straightFrom(goal)
 	if !slices.ContainsFunc(ahead, func(in *machine.Instruction) bool { return in.Stores || in.To.Kind == machine.Slot }) {
 		return nil, false
 	}
@@ -51,6 +52,23 @@ func (f *Finder) Overwriting(pc uint64, stores func(file string) []history.Store
 		return ahead, false
 	}
 	return nil, false
+}
+
+// Unsettled returns the instructions whose stores the optimiser was free to rearrange around an address: all up to the next call
+// or branch, and the last store before. Only inference says that this memory is as the source has it. In kept code there are none.
+func (f *Finder) Unsettled(pc uint64) (ahead []*machine.Instruction, behind []Merge) {
+	fn, calls := f.optimisedAt(pc), f.table.CallsAt(pc)
+	if fn == nil || len(calls) == 0 || fn.isKept(calls[0].Func) {
+		return nil, nil
+	}
+	goal := fn.code.Find(pc)
+	return fn.straightFrom(goal), slices.DeleteFunc(fn.lastStores(goal), func(m Merge) bool { return m.IsLost })
+}
+
+// IsKept reports whether lull build has kept the variables of a function, or of an inlined copy.
+func (f *Finder) IsKept(instance *symbols.Func) bool {
+	fn := f.function(instance.Compiled())
+	return fn != nil && fn.isKept(instance)
 }
 
 // IsPrivate reports whether a cell is an argument's slot of which the optimised code at an address makes no pointer.
@@ -102,7 +120,10 @@ func (f *function) isInLoop(i int) bool {
 
 func (f *function) isKept(instance *symbols.Func) bool {
 	tree := f.instances[instance.Offset]
-	return tree != nil && len(keepersIn(tree)) > 0
+	return tree != nil && slices.ContainsFunc(declarations(tree), func(entry *godwarf.Tree) bool {
+		name, _ := declaredAs(entry)
+		return abi.IsAdded(name)
+	})
 }
 
 // storesOn counts those of an instance's own line, and the calls in which the runtime makes one.
@@ -124,6 +145,14 @@ func (f *function) isNearExposed(c machine.Cell) bool {
 	return c.Kind == machine.Slot && slices.ContainsFunc(f.code[1:], func(in machine.Instruction) bool {
 		return in.Exposes.Kind == machine.Slot && in.Exposes.At <= c.At && c.At < in.Exposes.At+near
 	})
+}
+
+// straightFrom returns the instructions from one on, up to the next call or branch.
+func (f *function) straightFrom(first int) (ahead []*machine.Instruction) {
+	for i := first; i >= 0; i = f.straightOn(i) {
+		ahead = append(ahead, &f.code[i])
+	}
+	return ahead
 }
 
 // straightOn returns the instruction after one, or -1 at a call or a branch. It goes round the write barrier.

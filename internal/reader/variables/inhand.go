@@ -70,18 +70,10 @@ func (x *lister) slotsOf(a Assignment) (slots []frameBytes) {
 	return slots
 }
 
-// obstacleInSlot is for a variable that lull build has not pinned.
+// obstacleInSlot is for a variable of unoptimised code that lull build has not pinned.
 func (x *lister) obstacleInSlot(a Assignment) string {
-	v := a.Variable
-	if line := x.lineWithItsConstant(v); line != 0 {
+	if line := x.lineWithItsConstant(a.Variable); line != 0 {
 		return fmt.Sprintf("the compiler may have put its first value into line %d", line)
-	}
-	if x.InCall || !x.fn.isOptimised() || len(v.Pieces) != 1 || v.Pieces[0].Cells[0].Kind != machine.Slot {
-		return ""
-	}
-	whole := frameBytes{v.Pieces[0].Cells[0], v.Pieces[0].Size()}
-	if slices.ContainsFunc(x.fn.sinceLastCall(x.goal), func(in *machine.Instruction) bool { return whole.isLoadedBy(in) || touches(in, whole.Cell, whole.size) }) {
-		return "the optimised code may go on using the value that it has just had"
 	}
 	return ""
 }

@@ -47,17 +47,27 @@ func keyOf(v *Variable) abi.Variable {
 	return abi.Variable{Name: v.Name, Line: v.Line}
 }
 
-// addKept adds the captured variables that the DWARF leaves out, and the stamp of a function that is on one line.
-func (x *lister) addKept() {
-	_, first := declaredAs(x.instance)
-	for _, entry := range x.instance.Children {
-		if name, line := declaredAs(entry); name == abi.LullStampName && !x.has(name, line) {
-			if v, ok := x.variableOf(entry); ok {
+// addStamps adds the stamps that the DWARF does not show here. A stamp keeps its slot outside its block, and a
+// block's addresses leave out the calls that are inlined in it.
+func (x *lister) addStamps() {
+	for _, entry := range declarations(x.instance) {
+		name, line := declaredAs(entry)
+		isFunctions := slices.Contains(x.instance.Children, entry)
+		if name != abi.LullStampName || x.has(name, line) || line > x.Line && !isFunctions {
+			continue
+		}
+		if v, ok := x.variableOf(entry); ok {
+			if isFunctions {
 				v.Depth = 1
-				x.insert(v)
 			}
+			x.insert(v)
 		}
 	}
+}
+
+// addKept adds the captured variables that the DWARF leaves out.
+func (x *lister) addKept() {
+	_, first := declaredAs(x.instance)
 	for _, key := range slices.SortedFunc(maps.Keys(x.keepers), func(a, b abi.Variable) int { return strings.Compare(b.Name, a.Name) }) {
 		if key.Line == 0 && !abi.IsAdded(key.Name) && !slices.ContainsFunc(x.found, func(v Variable) bool { return v.Captured && v.Name == key.Name }) {
 			x.found = slices.Insert(x.found, 0, Variable{Name: key.Name, Line: first, Depth: 1, Captured: true})

@@ -54,6 +54,7 @@ func (x *lister) list() []Variable {
 		x.addDropped()
 		x.addKept()
 	}
+	x.addStamps()
 	x.hideOuter()
 	x.dropTwins()
 	for i := range x.found {
@@ -126,6 +127,7 @@ func (x *lister) find(v *Variable) {
 		return
 	}
 	v.Pieces = x.usable(x.fn.locate(q))
+	v.Inferred = x.fn.isOptimised() && v.Type.Size() > 0 && !x.fn.isEntering(q)
 	if v.Name == DictionaryName && x.goal >= 0 { // from Go 1.27, one that is never stored is given a slot all the same
 		v.Pieces = without(v.Pieces, func(c machine.Cell) bool {
 			return c.Kind == machine.Slot && !x.cameIn(v, c) && !x.isFilled(v, c, wordType)

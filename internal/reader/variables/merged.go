@@ -33,17 +33,7 @@ func (f *Finder) Merged(pc uint64, stores func(file string) []history.Store) (me
 		return nil
 	}
 	goal := fn.code.Find(pc)
-	behind, _ := fn.straightTo(goal)
-	for _, isStore := range []func(*machine.Instruction) bool{
-		func(in *machine.Instruction) bool { return in.Stores },
-		func(in *machine.Instruction) bool {
-			return fn.isNearExposed(in.To) || in.To.Kind == machine.Slot && isConstant(in)
-		},
-	} {
-		if i := slices.IndexFunc(behind, isStore); i >= 0 && behind[i].Width > 1 {
-			merges = append(merges, Merge{Access: accessOf(behind[i], behind[:i])})
-		}
-	}
+	merges = fn.lastStores(goal)
 	if merges == nil {
 		return nil
 	}
@@ -66,6 +56,22 @@ func (f *Finder) Merged(pc uint64, stores func(file string) []history.Store) (me
 	}
 	// What is left of a target would need the register that is lost.
 	return slices.DeleteFunc(merges, func(m Merge) bool { return !assigns || m.IsLost && !isLikely })
+}
+
+// lastStores returns the last stores of several bytes before an instruction: one outside the frame, and one in it.
+func (f *function) lastStores(goal int) (merges []Merge) {
+	behind, _ := f.straightTo(goal)
+	for _, isStore := range []func(*machine.Instruction) bool{
+		func(in *machine.Instruction) bool { return in.Stores },
+		func(in *machine.Instruction) bool {
+			return f.isNearExposed(in.To) || in.To.Kind == machine.Slot && isConstant(in)
+		},
+	} {
+		if i := slices.IndexFunc(behind, isStore); i >= 0 && behind[i].Width > 1 {
+			merges = append(merges, Merge{Access: accessOf(behind[i], behind[:i])})
+		}
+	}
+	return merges
 }
 
 func isConstant(in *machine.Instruction) bool { return in.IsFixed || in.From == zeroRegister }

@@ -37,7 +37,8 @@ func (x *lister) findOld(v *Variable, k keeper) bool {
 	if !ok || v.Argument && x.Line <= v.Line || !own.IsHome() && !x.isFilled(v, own, v.Declared) || !x.isStored(v, wholeIn(own, size)[0]) {
 		return false
 	}
-	if v.home, v.Pieces = inSlot, x.settled(v, own, size, false); isCopy {
+	v.home, v.Pieces, v.Inferred = inSlot, x.settled(v, own, size, false), true
+	if isCopy {
 		v.home, v.Pieces = copied, x.withEquals(v.Pieces, v, v.Declared)
 	}
 	return true

@@ -1,8 +1,9 @@
 // Package variables says which variables a frame has, and where each one is. It reads no process:
 // the answer depends only on the build and the address.
 //
-// It gives a place only with proof. That is a slot which lull build has kept (kept.go), the DWARF of
-// unoptimised code, or a value of the machine code that is tied to the assignment which the line sees (locate.go).
+// A place is known if it is a slot which lull build has kept (kept.go), is given by the DWARF of unoptimised code, or is where
+// an argument has just come in. Any other is inferred: a value of the machine code is tied to the assignment which
+// the line sees (locate.go). Such inference has no last bug, so add no rule to it. Have lull build keep the variable.
 package variables
 
 import (
@@ -42,6 +43,8 @@ type Variable struct {
 	// Pending says that its declaration may not be done.
 	Pending bool
 	Pieces  []Piece
+	// Inferred says that the Pieces rest on assumptions about the optimiser, and may be wrong.
+	Inferred bool
 	// InClosure, if not zero, is its offset in the closure of a function that has only just been entered.
 	InClosure int64
 	// Source is nil if that is not to be had.

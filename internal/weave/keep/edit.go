@@ -52,7 +52,7 @@ func (e *editor) function(f *function) {
 	for i := 0; i < len(f.returns) && !e.Optimised && f.hasDefer && len(f.variables) > 0; i++ {
 		e.insert(f.returns[i].Pos(), keepAlive(abi.LullStampName)+"; ")
 	}
-	if e.Optimised && e.interests[f] > hot {
+	if e.Optimised {
 		e.keepStores(f)
 	}
 	for _, v := range f.variables {
@@ -106,6 +106,9 @@ func (e *editor) variable(v *variable, how method) {
 	}
 	if loop := innermostLoop(v.declared); loop != nil && hasPointers(v.Type()) && e.callsIn(loopBody(loop)) {
 		e.stamp(mention{node: loop})
+	}
+	if e.needsOwnStamp(v) {
+		e.add(table, place, "{"+stampCode+"}")
 	}
 	var code, update string
 	barrier := v.Name()
@@ -220,8 +223,31 @@ func (e *editor) copy(v *variable, of abi.Variable) (name, code string) {
 }
 
 // stamp lets a reader tell whether a pointer that a function is done with still leads to its object.
-func (e *editor) stamp(block mention) {
-	e.add(e.first, block, abi.LullStampName+" := lullCycles; "+keepAlive(abi.LullStampName))
+func (e *editor) stamp(block mention) { e.add(e.first, block, stampCode) }
+
+var stampCode = abi.LullStampName + " := lullCycles; " + keepAlive(abi.LullStampName)
+
+// needsOwnStamp reports whether collections may have run between the last stamp and the end of a variable's declaration.
+// It notes the new stamp. A reader ties a stamp to the variables whose declarations end on its line or later.
+func (e *editor) needsOwnStamp(v *variable) bool {
+	statement, f := v.declared.node, v.owner
+	isSimple := is[*ast.AssignStmt](statement) || is[*ast.DeclStmt](statement)
+	if !isSimple || !canBeFollowed(v.declared) || !hasPointers(v.Type()) || e.interests[f] <= hot {
+		return false
+	}
+	lineOf := func(at token.Pos) int { return e.Positions.Position(at).Line }
+	line := lineOf(statement.End())
+	sharesLine := line == lineOf(f.body.Lbrace) || slices.ContainsFunc(f.variables, func(other *variable) bool {
+		earlier := other.declared.node
+		return earlier != statement && other.Pos() < v.Pos() && (lineOf(other.Pos()) == line || lineOf(earlier.End()) == line)
+	})
+	if sharesLine || !e.callsBetween(f.body, f.lastStamp, statement.End()) {
+		return false
+	}
+	if v.declared.parent() == f.body { // one in an inner block does not run on every way to what follows
+		f.lastStamp = statement.End()
+	}
+	return true
 }
 
 func (e *editor) add(table map[ast.Node][]string, m mention, code string) {

@@ -22,6 +22,8 @@ type function struct {
 	hasDefer, hasLabel bool
 	// unresolved says that the checker skipped some of it, so that not all uses of its variables are known.
 	unresolved bool
+	// lastStamp is the end of the last statement of its own block that the editor has followed with a stamp.
+	lastStamp token.Pos
 }
 
 // A variable is a local one, with all that the source does to it.

@@ -89,3 +89,6 @@ export async function repeat(signal, restMs, work) {
     await new Promise((resolve) => setTimeout(resolve, restMs));
   }
 }
+
+/** It follows a value that lull has worked out from optimised code. */
+export const inferredMark = () => el("span", { className: "warning", title: "Worked out from optimised code, so in rare cases it is wrong" }, " (inferred)");

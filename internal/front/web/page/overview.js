@@ -1,7 +1,7 @@
 // The fleet at a glance: its hits and breakpoints, beside its groups and hosts.
 
 import { call } from "./api.js";
-import { el, failure, fill, note, panel, redrawer, repeat, table } from "./dom.js";
+import { el, failure, fill, inferredMark, note, panel, redrawer, repeat, table } from "./dom.js";
 import { fleetPanels } from "./fleet.js";
 import { clockTime, hitLink, position } from "./text.js";
 import { timeline } from "./timeline.js";
@@ -67,6 +67,7 @@ const hitRow = (hit) => [
   el("span", "",
     hit.kind === "log" ? position(hit) : el("a", { href: hitLink(hit) }, position(hit)), // a logpoint has no stack to open
     hit.message && el("code", "aside", hit.message),
+    hit.inferred && inferredMark(),
     hit.note && el("span", "aside warning", hit.note),
     hit.warning && el("span", "aside warning", hit.warning)),
   hit.owner,

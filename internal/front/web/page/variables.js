@@ -1,7 +1,7 @@
 // A frame's variables. What is inside one is read when it is opened.
 
 import { call } from "./api.js";
-import { el, fill, loading, note } from "./dom.js";
+import { el, fill, inferredMark, loading, note } from "./dom.js";
 
 /** @param {Scope} scope */
 export function variables(scope) {
@@ -26,8 +26,11 @@ export function variables(scope) {
  * @returns {HTMLElement}
  */
 function item(scope, variable) {
-  const { name, type, value, unavailable, nested } = variable;
+  const { name, type, value, unavailable, inferred, nested } = variable;
   const line = [el("b", { title: type }, name), el("span", "faint", " = "), el("span", unavailable ? "faint" : "", value)];
+  if (inferred) {
+    line.push(inferredMark());
+  }
   if (!nested) {
     return el("div", "variable", ...line);
   }

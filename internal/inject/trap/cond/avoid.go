@@ -50,6 +50,12 @@ type area struct {
 	fitsOne    bool
 }
 
+// isInFrame reports false for a span that only begins at the frame, and takes in all the memory on one side of it.
+func (a area) isInFrame() bool {
+	const maxFrame = 1 << 30
+	return isSame(a.base, Reg(SP)) && a.end-a.start < maxFrame
+}
+
 type avoider struct {
 	areas, private []area
 	done           map[*Expr]*Expr
@@ -57,15 +63,21 @@ type avoider struct {
 	round          *round // if not nil, reads are checked against it alone
 }
 
-// split takes the constants off a sum.
+// split takes the constants off a sum. The globals of one module have the same base.
 func split(addr *Expr) (base *Expr, offset int64) {
 	for ; addr.op == OpAdd && addr.in[1].op == OpConst; addr = addr.in[0] {
 		offset += int64(addr.in[1].arg)
 	}
+	if addr.op == OpGlobal {
+		inModule := addr.arg % PluginStride
+		return Global(addr.arg - inModule), offset + int64(inModule)
+	}
 	return addr, offset
 }
 
-func isSame(x, y *Expr) bool { return x == y || x.op == OpReg && y.op == OpReg && x.arg == y.arg }
+func isSame(x, y *Expr) bool {
+	return x == y || x.op == y.op && x.arg == y.arg && (x.op == OpReg || x.op == OpGlobal)
+}
 
 func (a *avoider) guarded(e *Expr) *Expr {
 	if len(e.in) == 0 {
@@ -111,6 +123,9 @@ func (a *avoider) load(e *Expr) *Expr {
 	base, at := split(addr)
 	var unknown []area
 	for _, area := range a.areas {
+		if base.op == OpGlobal && area.isInFrame() {
+			continue
+		}
 		if !isSame(area.base, base) {
 			unknown = append(unknown, area)
 		} else if area.start < at+size && at < area.end && (!area.fitsOne || at != area.start || at+size != area.end) {

@@ -56,6 +56,9 @@ func Const(v uint64) *Expr { return node(OpConst, v) }
 // Global is an address in the program's file, moved to where a process has it.
 func Global(addr uint64) *Expr { return node(OpGlobal, addr) }
 
+// IsGlobal reports whether an address is one that Global has made.
+func (e *Expr) IsGlobal() bool { return e.op == OpGlobal }
+
 // PluginStride separates Go plugins in the addresses of a program's file: plugin n, from 1, lies at n times this.
 const PluginStride = 1 << 40
 

@@ -1,0 +1,44 @@
+package inspect
+
+import (
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/reader/places"
+)
+
+// In optimised code that lull build has not kept, values and lines are worked out by rules about the optimiser. New
+// programs go on finding cases that those rules get wrong. So whatever rests on them says so, and cannot be set.
+
+// markInferred marks a value and all of its parts that can be read.
+func markInferred(v *api.Variable) {
+	v.Inferred = !v.Unavailable
+	for i := range v.Children {
+		markInferred(&v.Children[i])
+	}
+}
+
+// isLineInferred reports whether only such rules say that a site is passed once in each run of its line.
+func (p *Process) isLineInferred(s *tables, at places.Site) bool {
+	if !at.Func.Unit.Optimised || p.finder(s).Sites().IsAnchored(at) {
+		return false
+	}
+	return at.When != nil || at.Func.Inlined != nil || !s.variables.IsKept(at.Func)
+}
+
+// inferences says which parts of a breakpoint are inferred.
+type inferences struct{ line, condition bool }
+
+// warning is empty if none is.
+func (i inferences) warning(advice string) string {
+	switch {
+	case i.line && i.condition:
+		return "its place and its condition are inferred from optimised code, so in rare cases a hit may be missed or false: " + advice
+	case i.line:
+		return "its place is inferred from optimised code, so in rare cases a hit may be missed or false: " + advice
+	case i.condition:
+		return "its condition reads values that are inferred from optimised code, so in rare cases a hit may be missed or false: " + advice
+	}
+	return ""
+}
+
+// advice says how to have the frame's code compiled with no optimisation.
+func (f *frame) advice() string { return f.tables.places.Unoptimise(f.Func) }

@@ -1,0 +1,44 @@
+# Marking what is inferred
+
+## The problem
+
+Outside the code that `lull build` keeps, a value or a line comes from rules about Go's optimiser. Each batch of generated programs found shapes that the rules got wrong,
+and each fix added a rule: see [rare-stores-lost](bugs/rare-stores-lost.md). Three of the last 420 programs still had a wrong answer, and it looked like any other.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More rules | No end. Each Go release has new shapes. |
+| Refuse all that is inferred | A plain build, and every library, would show only arguments on entry. About half of their variables are inferred, and all but a few in a million of those are right. |
+| Keep every function in `lull build` | Small functions would no longer be inlined. [Keeping every function with a call](kept-variables.md#what-is-kept) already cost up to 29% more instructions. |
+| **Mark it, and refuse to write on the strength of it** | Chosen. A wrong value that is marked misleads nobody for long. A wrong write corrupts the service. |
+
+## What counts as known
+
+| | Known | Inferred |
+|---|---|---|
+| A variable | Unoptimised code; a slot or copy that `lull build` has kept; an argument before its function's first statement | Any other in optimised code, and all of a build by the first releases, which did not keep stores |
+| Other memory | All, except | What the innermost frame, if it is not kept, has just stored or will store before its next call or branch. Only there can the optimiser drop or merge a store. |
+| A line | Unoptimised code; a kept function that is not inlined; a line that makes a call in every run; the entry of a function that cannot have vanished | Any other, and a breakpoint on the branch into a line |
+
+An expression is inferred if it uses such a variable or reads such memory. The reader notes the second as it reads, so `o.total` can be marked while `o.items` is not.
+
+"Known" in kept code still rests on reading the machine code, to tell whether a slot has been stored to yet. That needs no guess at which value is whose.
+
+The mark is a field, and not a part of the value's text, so scripts that read JSON or a logpoint's message go on working. `lull print` writes it to standard error for the same reason.
+
+## What was deleted
+
+`set` of a variable with no slot of its own had to prove that the optimiser had made no other use of its value. That took 200 lines, and three bugs were in them.
+
+| 476 assignments in eight generated programs, default build | Refused |
+|---|---|
+| With those rules, for variables that have a copy | 27.1% |
+| Without them | 28.8% |
+
+The rules that find values stayed, since in a plain build they are all that there is.
+
+## What `lull build` keeps besides
+
+A function that may return with no call now has barriers after its stores too. Before, its stores were taken as kept, and were not.
