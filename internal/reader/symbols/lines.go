@@ -42,9 +42,11 @@ func (u *Unit) readFiles() (names []string) {
 	for _, file := range table.Files() {
 		if file == nil || file.Name == "?" {
 			names = append(names, "")
-		} else {
+		} else if path.Ext(file.Name) == ".go" {
 			// Under -trimpath the C compiler is given this root, and Go none. A file with C in its preamble must have one name.
 			names = append(names, strings.TrimPrefix(path.Clean(file.Name), "/_/"))
+		} else {
+			names = append(names, path.Clean(file.Name))
 		}
 	}
 	return names
