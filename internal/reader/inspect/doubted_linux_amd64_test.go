@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/image/copier"
 	"lull.example/lull/internal/inject/trap"
