@@ -27,4 +27,3 @@ contents:
   - {src: verify/README.md, dst: /usr/share/doc/lull/verify/}
   - {src: examples/fernhill/README.md, dst: /usr/share/doc/lull/examples/fernhill/}
   - {src: deploy/systemd/pricing.service, dst: /usr/share/doc/lull/examples/}
-  - {src: deploy/kubernetes/lull.yaml, dst: /usr/share/doc/lull/examples/}

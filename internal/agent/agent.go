@@ -46,6 +46,7 @@ type Config struct {
 	Listen         string // by default a free port on the interface that leads to the coordinator
 	Advertise      string // where others reach it, if not at Listen
 	Users          []int  // who may start services, besides its own user and root
+	PodDir         string // if set, it serves pods through this folder, and nobody else
 	SnapshotMemory int    // the most that it lends to snapshots at a time
 	// Hold, if set, has the watchdog keep the files of a folder that has been removed.
 	Hold func(members.RunDir) `json:"-"`
@@ -181,7 +182,7 @@ func (a *agent) open() (err error) {
 		Members: &a.members, Parked: &a.parked, Pauses: a.pauses, Uplink: &a.uplink, Page: a.page, Plans: maker.Get, Describe: a.describeStep,
 	})
 	a.processes, err = processes.Open(processes.Config{
-		Ctx: a.ctx, Home: a.config.Home, Users: a.config.Users, Dir: a.dir, Members: &a.members, Clock: memberClock{a.host},
+		Ctx: a.ctx, Home: a.config.Home, Users: a.config.Users, PodDir: a.config.PodDir, Dir: a.dir, Members: &a.members, Clock: memberClock{a.host},
 		Page: a.page, Counters: a.counts.Counters(), Freezer: a.freezer, Orders: a.orders, Arming: a.arming,
 		Gate: admission.New(admitting, a.peers.Poll), Pauses: a.pauses, Uplink: &a.uplink, Session: a.session, Peers: a.peers,
 	})

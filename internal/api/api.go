@@ -45,9 +45,10 @@ var (
 
 // Methods that need RoleAdmin.
 var (
-	Invite   = rpc.NewMethod[InviteRequest, Invitation]("invite")
-	Revoke   = rpc.NewMethod[User, Revocation]("revoke")  // ends every ticket of a user, or hosts' tickets with a label
-	Forget   = rpc.NewMethod[NameRequest, None]("forget") // drops a silent host
-	CatchUp  = rpc.NewMethod[CatchUpRequest, None]("catch-up")
-	GetAudit = rpc.NewMethod[AuditRequest, AuditLog]("audit")
+	Invite        = rpc.NewMethod[InviteRequest, Invitation]("invite")
+	Revoke        = rpc.NewMethod[User, Revocation]("revoke")  // ends every ticket of a user, or hosts' tickets with a label
+	Forget        = rpc.NewMethod[NameRequest, None]("forget") // drops a silent host
+	CatchUp       = rpc.NewMethod[CatchUpRequest, None]("catch-up")
+	ReportOutside = rpc.NewMethod[OutsideReport, None]("report-outside")
+	GetAudit      = rpc.NewMethod[AuditRequest, AuditLog]("audit")
 )

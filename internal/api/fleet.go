@@ -58,6 +58,8 @@ type Status struct {
 	Disk         string        `json:"disk,omitempty"` // what is wrong with the coordinator's disk
 	Readers      []Reader      `json:"readers"`
 	Jobs         []Job         `json:"jobs,omitempty"`
+	// Outside is what the platform last said should be in the fleet, and is not.
+	Outside []Outsider `json:"outside,omitempty"`
 }
 
 // A Coordinator is one of the fleet's one or three.
@@ -65,6 +67,17 @@ type Coordinator struct {
 	Address string `json:"address"`
 	Leader  bool   `json:"leader"`
 	Ready   bool   `json:"ready"` // it has caught up, and votes
+}
+
+// An Outsider is a pod, a container or a node that runs on real time, and will notice a pause.
+type Outsider struct {
+	Name   string `json:"name"` // such as "pod shop/api-0" or "node n1"
+	Reason string `json:"reason"`
+}
+
+// OutsideReport replaces the list of outsiders. The platform repeats it every few seconds.
+type OutsideReport struct {
+	Outside []Outsider `json:"outside"`
 }
 
 // A Job is work that lull does for a user, and that may hold the fleet or slow it. It ends with its user, or when it expires.

@@ -60,6 +60,7 @@ func (c *coordinator) routes() http.Handler {
 	api.Invite.Handle(mux, limit, admin, c.admin.Invite)
 	api.Revoke.Handle(mux, limit, admin, c.admin.Revoke)
 	api.Forget.Handle(mux, limit, admin, confirmed(c, c.admin.Forget))
+	api.ReportOutside.Handle(mux, hostapi.MaxRequestBytes, admin, c.status.ReportOutside)
 	api.CatchUp.Handle(mux, limit, admin, c.admin.CatchUp)
 	api.GetAudit.Handle(mux, limit, admin, c.copier.GetAudit)
 	readerapi.Join.Handle(mux, limit, c.tickets.AsReader(admin), c.joinReader)

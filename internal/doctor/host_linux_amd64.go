@@ -46,7 +46,7 @@ func permissions(users []int) api.Finding {
 // rehearse does to a child, which is killed before it runs, what an agent does to
 // each service.
 func rehearse() error {
-	dir, err := os.MkdirTemp("", "lull-doctor")
+	dir, err := os.MkdirTemp("/dev/shm", "lull-doctor") // as an agent does; an image may have no /tmp
 	if err != nil {
 		return err
 	}

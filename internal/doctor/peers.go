@@ -64,7 +64,7 @@ func (n fleetNet) serves(network string, address netip.AddrPort) bool {
 }
 
 // Outside picks, from all the fleet's sockets, the connections whose other end is
-// not among them. A peer behind address translation counts as outside.
+// not among them. A peer whose source address is translated counts as outside.
 func Outside(sockets []hostapi.Socket) []Crossing {
 	n := mapNet(sockets)
 	var crossings []Crossing
@@ -73,7 +73,27 @@ func Outside(sockets []hostapi.Socket) []Crossing {
 			crossings = append(crossings, Crossing{s, n.serves(s.Network, s.Local)})
 		}
 	}
-	return crossings
+	return withoutForwarded(crossings)
+}
+
+// withoutForwarded drops the pairs of crossings that are the two ends of one connection whose destination was translated,
+// as by a Kubernetes Service or for a sidecar. The client then names another server, but the server still names the client.
+func withoutForwarded(crossings []Crossing) []Crossing {
+	clients, accepted := map[place]int{}, map[place]int{}
+	for _, c := range crossings {
+		if c.Inbound {
+			accepted[placeOf(c.Network, c.Remote)]++
+		} else {
+			clients[placeOf(c.Network, c.Local)]++
+		}
+	}
+	return slices.DeleteFunc(crossings, func(c Crossing) bool {
+		if c.Inbound {
+			return clients[placeOf(c.Network, c.Remote)] > 0
+		}
+		client := placeOf(c.Network, c.Local)
+		return accepted[client] >= clients[client] // one port may lead to several servers
+	})
 }
 
 // A Crossing is a connection between a member and something outside the fleet.

@@ -91,6 +91,9 @@ func (h Home) HostTicket() string { return h.Path("host-ticket") }
 // AgentSocket is where `lull run` finds the agent.
 func (h Home) AgentSocket() string { return h.Path("agent.sock") }
 
+// Cluster names the Kubernetes cluster through which the home's commands reach its fleet.
+func (h Home) Cluster() string { return h.Path("cluster") }
+
 // History holds the prompt's history.
 func (h Home) History() string { return h.Path("history") }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,8 @@ import (
 type Config struct {
 	Ctx     context.Context // ends at shutdown
 	Home    home.Home
-	Users   []int // who may start services, besides the agent's own user and root
+	Users   []int  // who may start services, besides the agent's own user and root
+	PodDir  string // if set, it serves pods through this folder, and nobody else
 	Dir     members.RunDir
 	Members *members.Table // only the Keeper adds and removes them
 	Clock   Clock
@@ -98,7 +100,7 @@ func Open(config Config) (k *Keeper, err error) {
 
 // Start serves launches, and watches the processes, as tasks of a group.
 func (k *Keeper) Start(tasks *errgroup.Group) error {
-	socket, err := launch.Listen(k.config.Home.AgentSocket())
+	socket, err := k.listen()
 	if err != nil {
 		return err
 	}
@@ -108,6 +110,13 @@ func (k *Keeper) Start(tasks *errgroup.Group) error {
 	tasks.Go(k.guardConnections)
 	tasks.Go(k.trackVitals)
 	return nil
+}
+
+func (k *Keeper) listen() (*net.UnixListener, error) {
+	if k.config.PodDir != "" {
+		return k.listenForPods()
+	}
+	return launch.Listen(k.config.Home.AgentSocket())
 }
 
 // Shut tells members that no agent is coming, so that their execs do not wait for one.

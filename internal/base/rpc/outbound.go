@@ -161,12 +161,10 @@ func (l *line) attend(ctx context.Context, out *outbound) {
 }
 
 func (l *line) dial(ctx context.Context) (*tls.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout, KeepAlive: -1}, Config: l.config}
-	dialed, err := dialer.DialContext(ctx, "tcp", l.address)
+	conn, err := dialTLS(ctx, l.address, l.config)
 	if err != nil {
 		return nil, err
 	}
-	conn := dialed.(*tls.Conn)
 	if conn.ConnectionState().NegotiatedProtocol != protocol {
 		return nil, errors.Join(errOldServer, conn.Close())
 	}

@@ -37,7 +37,8 @@ type Service struct {
 	Stacks  *stacks.Service
 	Backlog *backlog.Backlog
 
-	warned sync.Map // users who were told what will notice a pause
+	warned  sync.Map // users who were told what will notice a pause
+	outside outsiders
 }
 
 func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error) {
@@ -59,6 +60,8 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Processes: []api.Process{},
 		Readers:   c.Readers.List(),
 		Jobs:      c.jobs(),
+		Jobs:      c.Floor.Jobs(),
+		Outside:   c.outside.list(time.Now()),
 	}
 	status.Hit = c.Stacks.Fresh.Show(ctx, status.Hit)
 	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned)+len(c.Clock.Unjoined()) > 0 || !clock.Engaged && c.Clock.AnyCanStop() {

@@ -12,11 +12,12 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/kube/login"
 	"lull.example/lull/internal/ticket"
 )
 
 func accessCommands() []*cobra.Command {
-	return []*cobra.Command{inviteCommand(), loginCommand(), revokeCommand(), forgetCommand(), catchUpCommand(), auditCommand()}
+	return []*cobra.Command{inviteCommand(), loginCommand(), tunnelCommand(), revokeCommand(), forgetCommand(), catchUpCommand(), auditCommand()}
 }
 
 func inviteCommand() *cobra.Command {
@@ -48,9 +49,25 @@ func inviteCommand() *cobra.Command {
 }
 
 func loginCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "login TICKET", Short: "Make this home a user's client", Args: takes(1, 1)}
+	cmd := &cobra.Command{Use: "login TICKET | --kubernetes", Short: "Make this home a user's client", Args: takes(0, 1)}
+	kubernetes := cmd.Flags().Bool("kubernetes", false, "get a ticket from the cluster of kubectl's current context")
 	return reporting(cmd, func(in *invocation) (user api.User, err error) {
-		t, err := ticket.Parse(in.args[0])
+		if *kubernetes == (len(in.args) == 1) {
+			return user, usageError(cmd, "give either a ticket or --kubernetes")
+		}
+		h, err := home.Find()
+		if err != nil {
+			return user, err
+		}
+		var t ticket.Ticket
+		var cluster *login.Cluster
+		if *kubernetes {
+			t, cluster, err = login.AskForTicket(in.ctx)
+			rpc.Tunnel = cluster.Tunnel
+		} else {
+			t, err = ticket.Parse(in.args[0])
+			rpc.Tunnel = nil
+		}
 		if err != nil {
 			return user, err
 		}
@@ -69,7 +86,7 @@ func loginCommand() *cobra.Command {
 		if all := coordinators.Load(); all != nil {
 			h.RememberCoordinators(t.Coordinator, *all)
 		}
-		return user, h.Login(t)
+		return user, errors.Join(login.Remember(h, cluster), h.Login(t))
 	}, func(in *invocation, user api.User) {
 		in.out.Linef("Logged in to %s as %s, with the role %s.", in.connection.Address(), user.Name, user.Role)
 	})

@@ -11,10 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/base/version"
 	"lull.example/lull/internal/front/client"
 	"lull.example/lull/internal/front/render"
+	"lull.example/lull/internal/kube/login"
 )
 
 // Exit codes. `lull run` and `lull build` pass on those of their programs.
@@ -34,6 +36,7 @@ func (e exitError) Error() string { return fmt.Sprint(e.err) }
 
 // Main runs one command line and returns its exit code.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	rpc.Tunnel = login.HomeTunnel
 	root := rootCommand()
 	if len(args) > 1 && args[0] == "--json" { // it is the command's flag
 		args = slices.Concat(args[1:2], args[:1], args[2:])

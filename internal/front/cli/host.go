@@ -133,6 +133,7 @@ func readerCommand() *cobra.Command {
 
 type agentOptions struct {
 	join, name, listen, advertise string
+	podDir                        string
 	users                         []int
 	snapshotMemory                client.ByteSize
 }
@@ -146,6 +147,8 @@ func agentCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.advertise, "advertise", "", "the `host:port` at which others reach the agent, if that differs")
 	cmd.Flags().IntSliceVar(&options.users, "allow-user", nil, "let this `uid` use \"lull run\" too; the agent then needs root or CAP_SYS_PTRACE")
 	cmd.Flags().Var(&options.snapshotMemory, "snapshot-memory", "the most memory that this host lends to snapshots at a time; a process beyond that `size` is copied in part (default 256MB)")
+	cmd.Flags().StringVar(&options.podDir, "pod-dir", "", "serve a Kubernetes node's pods through this `folder`")
+	cmd.Flags().Lookup("pod-dir").Hidden = true
 	fleet := cmd.Flags().String("fleet", "", "also run this host's services from a fleet `file`")
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
@@ -182,14 +185,25 @@ func runCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.Group, "group", "", "the group that the service belongs to")
 	cmd.Flags().StringVar(&request.Name, "name", "", "the process's name (default: the group and a random suffix)")
 	cmd.Flags().StringArrayVar(&request.Probes, "probe", nil, "have the agent answer probes, also during a pause: `LISTEN=TARGET`, as in :9090=http://127.0.0.1:8080/healthz or :9091=tcp://127.0.0.1:5432")
-	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
+	socket := cmd.Flags().String("socket", "", "the agent's socket, in a pod, which has no home")
+	cmd.Flags().StringVar(&request.Permit, "permit", "", "what the node's plugin gave this container")
+	cmd.Flags().Lookup("socket").Hidden = true
+	cmd.Flags().Lookup("permit").Hidden = true
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if request.Group == "" {
 			return usageError(cmd, "name the service's group with --group")
 		}
-		launch.Exec(h.AgentSocket(), request, args, func(err error) {
+		if *socket == "" {
+			h, err := home.Find()
+			if err != nil {
+				return err
+			}
+			*socket = h.AgentSocket()
+		}
+		launch.Exec(*socket, request, args, func(err error) {
 			os.Exit(report(cmd.ErrOrStderr(), exitError{launch.ExitCode(err), err}))
 		})
 		return nil
-	})
+	}
 	return cmd
 }

@@ -100,7 +100,7 @@ func hideTicket(_ *cobra.Command, ticket string) error {
 
 func runAgent(cmd *cobra.Command, h home.Home, o agentOptions) error {
 	return untilSignal(cmd, func(ctx context.Context) error {
-		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Users: o.users, SnapshotMemory: int(o.snapshotMemory), Listen: o.listen, Advertise: o.advertise})
+		return watchdog.Run(ctx, watchdog.Config{Home: h, Join: o.join, Name: o.name, Users: o.users, PodDir: o.podDir, SnapshotMemory: int(o.snapshotMemory), Listen: o.listen, Advertise: o.advertise})
 	})
 }
 

@@ -87,6 +87,7 @@ func (p *Printer) Status(s api.Status, all bool) {
 		p.Warnf("No reader is running, so nothing can be read; see the coordinator's log, or start one with `lull reader`.")
 	}
 	p.disks(s)
+	p.outside(s.Outside, all)
 	if len(s.Processes) == 0 {
 		return
 	}
@@ -129,6 +130,21 @@ func (p *Printer) jobs(jobs []api.Job) {
 		}
 		progress += prefixed("; it is ", placeInQueue(j.Place), "")
 		p.line(faint.of("A %s of %s's from hit %s is %s for up to %s%s.", j.Kind, j.Owner, j.Hit, j.Stage, until(j.Expires), progress))
+	}
+}
+
+// outside names what should be in the fleet and is not, with one line for each reason.
+func (p *Printer) outside(outsiders []api.Outsider, all bool) {
+	names := map[string][]string{}
+	for _, o := range outsiders {
+		names[o.Reason] = append(names[o.Reason], o.Name)
+	}
+	most := listedProcesses
+	if all {
+		most = len(outsiders)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(names)) {
+		p.Warnf("Outside the fleet: %s: %s", some(names[reason], most), reason)
 	}
 }
 

@@ -14,7 +14,7 @@ interface FleetState {
 interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean }
 interface Host { name: string; address: string; silent?: boolean }
 interface Process { name: string; group: string; host: string; pid: number; note?: string; warning?: string }
-interface Status extends FleetState { clock: Clock; hosts: Host[] | null; processes: Process[] | null }
+interface Status extends FleetState { clock: Clock; outside?: { name: string; reason: string }[]; hosts: Host[] | null; processes: Process[] | null }
 interface HostStop { host: string; stop_ms: number; offset_ms: number }
 interface Breakpoint {
   id: number; group: string; location: string; file?: string; line?: number; owner: string;

@@ -109,6 +109,12 @@ func Read(path string) (fleet int64, err error) {
 	return fleet, err
 }
 
+// Peek is Read for a process that may not write to the page.
+func Peek(path string) (fleet int64, err error) {
+	err = visitAs(path, os.O_RDONLY, unix.MAP_PRIVATE, func(p *Page) { fleet, _ = p.Now() })
+	return fleet, err
+}
+
 // HeldUntil is Read for whether the clock is held, and when that hold runs out. A page that cannot be read holds nothing.
 func HeldUntil(path string) (until time.Time, isHeld bool) {
 	_ = visit(path, func(p *Page) {
@@ -119,11 +125,15 @@ func HeldUntil(path string) (until time.Time, isHeld bool) {
 }
 
 func visit(path string, read func(*Page)) error {
+	return visitAs(path, os.O_RDWR, unix.MAP_SHARED, read) // whoever first reads a held clock notes when
+}
+
+func visitAs(path string, access, sharing int, read func(*Page)) error {
 	identity, err := pageIdentity()
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0) // whoever first reads a held clock notes when
+	file, err := os.OpenFile(path, access, 0)
 	if err != nil {
 		return err
 	}
@@ -132,7 +142,7 @@ func visit(path string, read func(*Page)) error {
 	if _, err := file.ReadAt(make([]byte, 1), int64(pageSize-1)); err != nil { // mapping a short file would be a SIGBUS
 		return err
 	}
-	if p.mapping, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+	if p.mapping, err = unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, sharing); err != nil {
 		return err
 	}
 	if p.mem = (*shared)(unsafe.Pointer(&p.mapping[0])); p.mem.identity != identity {

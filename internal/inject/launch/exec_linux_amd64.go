@@ -69,7 +69,7 @@ func awaitExec(socket string, request Request, argv []string, exit func(error)) 
 	// A failed exec is the one way to undo Go's raising of the limit on open files.
 	_ = syscall.Exec("", nil, nil)
 	err = placeholder(path, argv, func(mask uint64) {
-		h := hello{protocolVersion, request, unix.Gettid(), absolute, mask}
+		h := hello{Version: protocolVersion, Request: request, Thread: unix.Gettid(), Executable: absolute, Mask: mask}
 		go func() { exit(askToBeTraced(socket, h)) }()
 	})
 	if errors.Is(err, unix.ENOENT) {

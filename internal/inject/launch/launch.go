@@ -18,6 +18,8 @@ type Request struct {
 	Name  string `json:"name,omitempty"`
 	// Probes are those that the agent answers for it, as probe.Parse reads them.
 	Probes []string `json:"probes,omitempty"`
+	// Permit is for the Server's Vet.
+	Permit string `json:"permit,omitempty"`
 }
 
 // Exit codes for a service that did not start, as in env(1).

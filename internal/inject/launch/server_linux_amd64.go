@@ -66,6 +66,8 @@ type Server struct {
 	// Users may start services, besides root and the agent's own user. A
 	// service can stop the whole fleet, so list only trusted ones.
 	Users []int
+	// Vet, if set, decides who may start a service, in place of Users.
+	Vet func(Request) error
 	// Gate, if set, keeps every descendant of a service in the fleet: the hooks
 	// but Admit are called again for each program that one of them execs.
 	Gate *family.Gate
@@ -148,9 +150,14 @@ func (s *Server) log() *slog.Logger { return cmp.Or(s.Log, slog.Default()) }
 
 func (s *Server) handle(ctx context.Context, conn *net.UnixConn) {
 	defer func() { _ = conn.Close() }()
-	r, err := s.readHello(conn)
+	var h hello
+	r, err := s.readHello(conn, &h)
 	if err == nil {
 		err = s.admit(ctx, conn, r.Process)
+	}
+	if err == nil && h.OnlyAsks {
+		_ = json.NewEncoder(conn).Encode(refusal{MayStart: true}) // it may have died
+		return
 	}
 	if err == nil {
 		err = s.start(ctx, r)
@@ -162,11 +169,10 @@ func (s *Server) handle(ctx context.Context, conn *net.UnixConn) {
 	_ = json.NewEncoder(conn).Encode(refusal{Error: err.Error()}) // it may have died
 }
 
-func (s *Server) readHello(conn *net.UnixConn) (*record, error) {
+func (s *Server) readHello(conn *net.UnixConn, h *hello) (*record, error) {
 	r := &record{}
 	p := &r.Process
-	var h hello
-	if err := json.NewDecoder(io.LimitReader(conn, maxHello)).Decode(&h); err != nil {
+	if err := json.NewDecoder(io.LimitReader(conn, maxHello)).Decode(h); err != nil {
 		return r, fmt.Errorf("the launch request is malformed or over %d bytes: %w", maxHello, err)
 	}
 	peer, err := peerOf(conn)
@@ -174,12 +180,20 @@ func (s *Server) readHello(conn *net.UnixConn) (*record, error) {
 		return r, err
 	}
 	switch uid := int(peer.Uid); {
-	case uid != 0 && uid != os.Geteuid() && !slices.Contains(s.Users, uid):
+	case s.Vet == nil && uid != 0 && uid != os.Geteuid() && !slices.Contains(s.Users, uid):
 		return r, fmt.Errorf("user %d may not start services through the agent of user %d; run as that user, or start the agent as root with --allow-user %d", uid, os.Geteuid(), uid)
 	case h.Version != protocolVersion:
 		return r, errors.New("this lull and the agent are different versions; use the agent's lull binary")
 	case peer.Pid == 0:
 		return r, errors.New("the agent cannot see this process; run the agent in the same PID namespace or an outer one (in Kubernetes, hostPID: true)")
+	case h.OnlyAsks:
+		return r, nil
+	}
+	if s.Vet != nil {
+		err = s.Vet(h.Request)
+	}
+	if err != nil {
+		return r, err
 	}
 	*p = Process{Request: h.Request, Executable: proc.Path(int(peer.Pid), "root") + h.Executable}
 	if p.ID, err = proc.Identify(int(peer.Pid)); err != nil {

@@ -24,12 +24,16 @@ type hello struct {
 	Thread     int     `json:"thread"`     // the one that waits to exec, in its own PID namespace
 	Executable string  `json:"executable"` // absolute, in its own mount namespace
 	Mask       uint64  `json:"mask"`       // the signals that the service is to have blocked
+	// OnlyAsks is set by AwaitTurn, which starts nothing.
+	OnlyAsks bool `json:"only_asks,omitempty"`
 }
 
 // A refusal is the only reply: success replaces the client with the service. One that only Waits is not the last.
 type refusal struct {
 	Error string `json:"error,omitempty"`
 	Waits string `json:"waits,omitempty"`
+	// MayStart is the last reply to a hello that OnlyAsks.
+	MayStart bool `json:"may_start,omitempty"`
 }
 
 // Listen opens the agent's socket, at a path of any length. It replaces one that

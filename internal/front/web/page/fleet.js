@@ -92,7 +92,8 @@ export function fleetPanels() {
         figure(allHosts.length.toLocaleString("en"), "hosts"),
         !clock.learning && figure(duration(clock.lag_seconds), clock.catching_up ? "behind real time, catching up" : "behind real time"),
         state === "running" && !clock.learning && figure(`${Number(clock.rate.toPrecision(3))}×`, "clock rate"),
-        clock.stops_off && el("p", "warning", `Stops are off: ${clock.stops_off}`));
+        clock.stops_off && el("p", "warning", `Stops are off: ${clock.stops_off}`),
+        status.outside && el("p", "warning", `Outside the fleet: ${status.outside.slice(0, 8).map(({ name }) => name).join(", ")}. \`lull status\` lists them all, and says why.`));
       groups.draw([...byGroup].map(([name, members]) => {
         const lost = members.filter((process) => silent.has(process.host)).length;
         return { name, processes: members.length, look: lost > 0 ? "lost" : state, remark: lost > 0 ? `${lost} on silent hosts` : "" };

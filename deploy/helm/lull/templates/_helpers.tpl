@@ -1,0 +1,44 @@
+{{/* The coordinators' names, with spaces between them. */}}
+{{- define "lull.coordinators" }}{{ slice (list "a" "b" "c") 0 (int .Values.coordinators) | join " " }}{{ end }}
+
+{{- define "lull.image" -}}
+image: {{ quote .Values.image }}
+imagePullPolicy: IfNotPresent
+{{- end }}
+
+{{/* Where a pod other than an agent's runs. */}}
+{{- define "lull.placement" -}}
+imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+nodeSelector: {{ merge (dict "kubernetes.io/os" "linux" "kubernetes.io/arch" "amd64") .Values.nodeSelector | toJson }}
+tolerations: {{ toJson .Values.tolerations }}
+{{- end }}
+
+{{/* An environment variable from the Secret that the first coordinator fills: (list VARIABLE KEY). */}}
+{{- define "lull.secret" -}}
+{name: {{ index . 0 }}, valueFrom: {secretKeyRef: {name: lull-tickets, key: {{ index . 1 }}}}}
+{{- end }}
+
+{{/* An environment variable from a field of the pod: (list VARIABLE FIELD). */}}
+{{- define "lull.field" -}}
+{name: {{ index . 0 }}, valueFrom: {fieldRef: {fieldPath: {{ index . 1 }}}}}
+{{- end }}
+
+{{/* A service account with rights in the cluster and in lull's namespace: (dict "name" "namespace" "cluster" "own"). */}}
+{{- define "lull.account" -}}
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: {{ .name }}}
+{{- range $kind, $rules := dict "ClusterRole" .cluster "Role" .own }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: {{ $kind }}
+metadata: {name: {{ $.name }}}
+rules: {{ $rules }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: {{ $kind }}Binding
+metadata: {name: {{ $.name }}}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: {{ $kind }}, name: {{ $.name }}}
+subjects: [{kind: ServiceAccount, name: {{ $.name }}, namespace: {{ quote $.namespace }}}]
+{{- end }}
+{{- end }}

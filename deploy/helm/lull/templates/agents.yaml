@@ -1,0 +1,46 @@
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: lull-agent}
+spec:
+  selector: {matchLabels: {lull.example/part: agent}}
+  template:
+    metadata:
+      labels: {lull.example/part: agent}
+    spec:
+      automountServiceAccountToken: false
+      imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+      priorityClassName: system-node-critical
+      nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: amd64}
+      tolerations: [{operator: Exists}]
+      hostPID: true # the agent traces every enrolled container
+      hostNetwork: true # the clock's datagrams take the shortest way, and a gate finds its node
+      dnsPolicy: ClusterFirstWithHostNet
+      volumes:
+        - {name: state, hostPath: {path: /var/lib/lull, type: DirectoryOrCreate}}
+        - {name: shared, hostPath: {path: /dev/shm}}
+        - {name: nri, hostPath: {path: /var/run/nri, type: DirectoryOrCreate}}
+      containers:
+        - name: agent
+          {{- include "lull.image" . | nindent 10 }}
+          command: [lull, agent, --name=$(NODE), "--listen=[$(NODE_IP)]:7412", --pod-dir=/dev/shm/lull-pods]
+          env:
+            - {name: LULL_HOME, value: /var/lib/lull/agent}
+            - {{ include "lull.secret" (list "LULL_JOIN" "host") }}
+            - {{ include "lull.secret" (list "LULL_POD_KEY" "pod-key") }}
+            - {{ include "lull.field" (list "NODE" "spec.nodeName") }}
+            - {{ include "lull.field" (list "NODE_IP" "status.hostIP") }}
+          resources: {requests: {cpu: 100m, memory: 64Mi}}
+          securityContext:
+            # To trace services; to read their seccomp filters; to keep their connections alive in a pause.
+            capabilities: {add: [SYS_PTRACE, SYS_ADMIN, NET_ADMIN]}
+            appArmorProfile: {type: Unconfined}
+          volumeMounts: [{name: state, mountPath: /var/lib/lull}, {name: shared, mountPath: /dev/shm}]
+        - name: node
+          {{- include "lull.image" . | nindent 10 }}
+          command: [lull-kube, node]
+          env:
+            - {{ include "lull.secret" (list "LULL_POD_KEY" "pod-key") }}
+          resources: {requests: {cpu: 10m, memory: 32Mi}}
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL], add: [KILL]}}
+          readinessProbe: {httpGet: {port: 7413, path: /ready}, periodSeconds: 2}
+          volumeMounts: [{name: state, mountPath: /var/lib/lull}, {name: shared, mountPath: /dev/shm}, {name: nri, mountPath: /var/run/nri}]

@@ -1,0 +1,99 @@
+{{- $namespace := .Release.Namespace }}
+{{- $tls := (lookup "v1" "Secret" $namespace "lull-webhook").data }}
+{{- if not $tls }}
+{{- $made := genSelfSignedCert "lull-webhook" nil (list (printf "lull-webhook.%s.svc" $namespace)) 36500 }}
+{{- $tls = dict "tls.crt" (b64enc $made.Cert) "tls.key" (b64enc $made.Key) }}
+{{- end }}
+{{- $certificate := get $tls "tls.crt" }}
+apiVersion: v1
+kind: Secret
+metadata: {name: lull-webhook}
+type: kubernetes.io/tls
+data: {{ toJson $tls }}
+---
+# The controller fills this.
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: lull-nodes}
+---
+{{ include "lull.account" (dict "name" "lull-control" "namespace" $namespace
+  "cluster" `
+  - {apiGroups: [""], resources: [nodes, namespaces], verbs: [get, list, watch]}
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch, delete]}
+  - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]}
+  - {apiGroups: [lull.example], resources: [tickets], verbs: [list, watch, delete]}
+  - {apiGroups: [lull.example], resources: [tickets/status], verbs: [update]}`
+  "own" `[{apiGroups: [""], resources: [configmaps], resourceNames: [lull-nodes], verbs: [get, update]}]`) }}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: lull-webhook}
+spec:
+  selector: {lull.example/part: control}
+  ports: [{port: 443, targetPort: 8443}]
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: lull-control}
+spec:
+  replicas: 3
+  selector: {matchLabels: {lull.example/part: control}}
+  template:
+    metadata:
+      labels: {lull.example/part: control}
+      annotations: {lull.example/certificate: {{ sha256sum $certificate | quote }}}
+    spec:
+      serviceAccountName: lull-control
+      {{- include "lull.placement" . | nindent 6 }}
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - {weight: 100, podAffinityTerm: {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {lull.example/part: control}}}}
+      volumes: [{name: tls, secret: {secretName: lull-webhook}}]
+      containers:
+        - name: control
+          {{- include "lull.image" . | nindent 10 }}
+          command: [lull-kube, control, {{ printf "--image=%s" .Values.image | quote }}, --longest-pause={{ .Values.longestPause }}]
+          env:
+            - {{ include "lull.field" (list "POD_NAMESPACE" "metadata.namespace") }}
+            - {{ include "lull.secret" (list "LULL_TICKET" "control") }}
+            - {{ include "lull.secret" (list "LULL_POD_KEY" "pod-key") }}
+          resources: {requests: {cpu: 20m, memory: 64Mi}}
+          securityContext: {runAsUser: 65532, readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          readinessProbe: {httpGet: {port: 8443, scheme: HTTPS, path: /ready}, periodSeconds: 2}
+          volumeMounts: [{name: tls, mountPath: /tls}]
+{{- $enrolled := printf `{matchLabels: {lull.example/enrol: "true"}, matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [%q]}]}` $namespace }}
+{{- $service := printf `namespace: %q, name: lull-webhook` $namespace }}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: MutatingWebhookConfiguration
+metadata: {name: lull}
+webhooks:
+  # The API server calls a webhook once, and may pick a replica whose node has just died. So each later entry tries again.
+  {{- range $try := until 5 }}
+  - name: pods-{{ $try }}.lull.example
+    admissionReviewVersions: [v1]
+    sideEffects: None
+    timeoutSeconds: 2
+    failurePolicy: {{ if and (eq $try 4) (eq $.Values.withoutWebhook "Refuse") }}Fail{{ else }}Ignore{{ end }}
+    rules: [{operations: [CREATE], apiGroups: [""], apiVersions: [v1], resources: [pods]}]
+    namespaceSelector: {{ $enrolled }}
+    objectSelector: {matchExpressions: [{key: lull.example/enrol, operator: NotIn, values: ["false"]}]}
+    clientConfig: {caBundle: {{ $certificate }}, service: { {{- $service }}, path: /pods}}
+    {{- if eq $try 0 }}
+    reinvocationPolicy: IfNeeded # for the sidecars that other webhooks add
+    {{- else }}
+    matchConditions: [{name: not-yet-enrolled, expression: "!has(object.metadata.annotations) || !('lull.example/proof' in object.metadata.annotations)"}]
+    {{- end }}
+  {{- end }}
+  # Evicting the leading coordinator would end the pause, so lull's own pods wait too.
+  {{- range $name, $selector := dict "evictions" $enrolled "own-evictions" (printf `{matchLabels: {kubernetes.io/metadata.name: %q}}` $namespace) }}
+  - name: {{ $name }}.lull.example
+    admissionReviewVersions: [v1]
+    sideEffects: None
+    timeoutSeconds: 2
+    failurePolicy: Ignore
+    rules: [{operations: [CREATE], apiGroups: [""], apiVersions: [v1], resources: [pods/eviction]}]
+    namespaceSelector: {{ $selector }}
+    clientConfig: {caBundle: {{ $certificate }}, service: { {{- $service }}, path: /evictions}}
+  {{- end }}

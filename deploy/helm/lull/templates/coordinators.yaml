@@ -1,0 +1,97 @@
+{{- $claims := .Values.storage.className }}
+{{- range (lookup "storage.k8s.io/v1" "StorageClass" "" "").items }}
+{{- $claims = or $claims (eq (dig "metadata" "annotations" "storageclass.kubernetes.io/is-default-class" "" .) "true") }}
+{{- end }}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace "lull-a" }}{{/* An upgrade leaves the homes where they are. */}}
+{{- $claims = .spec.volumeClaimTemplates }}
+{{- end }}
+# The first coordinator fills this.
+apiVersion: v1
+kind: Secret
+metadata: {name: lull-tickets}
+---
+{{ include "lull.account" (dict "name" "lull-coordinator" "namespace" .Release.Namespace
+  "cluster" (ternary `[]` `[{apiGroups: [""], resources: [nodes], verbs: [list, patch]}]` (not (not $claims)))
+  "own" `[{apiGroups: [""], resources: [secrets], resourceNames: [lull-tickets], verbs: [get, update]}]`) }}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: lull}
+spec:
+  clusterIP: None # the clock's datagrams should not pass through a proxy
+  publishNotReadyAddresses: true
+  selector: {lull.example/part: coordinator}
+  ports:
+    - {name: calls, port: 7411, protocol: TCP}
+    - {name: clock, port: 7411, protocol: UDP}
+{{- if gt (int .Values.coordinators) 1 }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: lull-coordinators}
+spec:
+  minAvailable: 2
+  selector: {matchLabels: {lull.example/part: coordinator}}
+{{- end }}
+{{- range $name := splitList " " (include "lull.coordinators" .) }}
+---
+# Each coordinator has a StatefulSet of its own, so that each can prefer the node that has its home.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: lull-{{ $name }}
+  labels: {lull.example/part: coordinator}
+spec:
+  serviceName: lull
+  podManagementPolicy: Parallel
+  selector: {matchLabels: {lull.example/coordinator: {{ $name }}}}
+  template:
+    metadata:
+      labels: {lull.example/part: coordinator, lull.example/coordinator: {{ $name }}}
+    spec:
+      serviceAccountName: lull-coordinator
+      {{- include "lull.placement" $ | nindent 6 }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {lull.example/part: coordinator}}}
+        nodeAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - {weight: 100, preference: {matchExpressions: [{key: lull.example/coordinator-{{ $name }}, operator: Exists}]}}
+      containers:
+        - name: coordinator
+          {{- include "lull.image" $ | nindent 10 }}
+          command:
+            - lull-kube
+            - coordinator
+            - --name={{ $name }}
+            - --founder={{ eq $name "a" }}
+            - --node={{ if not $claims }}$(NODE){{ end }}
+            - --
+            - lull
+            - coordinator
+            - --listen=:7411
+            - --advertise=lull-{{ $name }}-0.lull.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}:7411
+            {{- range $.Values.coordinatorOptions }}
+            - {{ quote . }}
+            {{- end }}
+          env:
+            - {{ include "lull.field" (list "POD_NAMESPACE" "metadata.namespace") }}
+            - {{ include "lull.field" (list "NODE" "spec.nodeName") }}
+          resources: {requests: {cpu: 100m, memory: 256Mi}}
+          readinessProbe: {tcpSocket: {port: 7411}, periodSeconds: 2}
+          volumeMounts: [{name: home, mountPath: /var/lib/lull}]
+  {{- if $claims }}
+  persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete}
+  volumeClaimTemplates:
+    - metadata: {name: home}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: {{ $.Values.storage.size }}}}
+        {{- with $.Values.storage.className }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+  {{- else }}
+      volumes: [{name: home, hostPath: {path: /var/lib/lull/coordinators, type: DirectoryOrCreate}}]
+  {{- end }}
+{{- end }}

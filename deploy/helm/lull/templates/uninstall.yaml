@@ -1,0 +1,28 @@
+{{ include "lull.account" (dict "name" "lull-uninstall" "namespace" .Release.Namespace
+  "cluster" `
+  - {apiGroups: [""], resources: [nodes], verbs: [list, patch]}
+  - {apiGroups: [admissionregistration.k8s.io], resources: [mutatingwebhookconfigurations], resourceNames: [lull], verbs: [delete]}`
+  "own" `
+  - {apiGroups: [""], resources: [pods], verbs: [list, create, deletecollection]}
+  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [lull-agent], verbs: [delete]}
+  - {apiGroups: [apps], resources: [statefulsets], verbs: [deletecollection]}`) }}
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: lull-uninstall
+  annotations: {helm.sh/hook: pre-delete, helm.sh/hook-delete-policy: "before-hook-creation,hook-succeeded"}
+spec:
+  template:
+    spec:
+      serviceAccountName: lull-uninstall
+      restartPolicy: OnFailure
+      {{- include "lull.placement" . | nindent 6 }}
+      containers:
+        - name: uninstall
+          {{- include "lull.image" . | nindent 10 }}
+          command: [lull-kube, uninstall, {{ quote .Values.image }}]
+          env:
+            - {{ include "lull.field" (list "POD_NAMESPACE" "metadata.namespace") }}
+            - {name: LULL_TICKET, valueFrom: {secretKeyRef: {name: lull-tickets, key: control, optional: true}}}
+          securityContext: {runAsUser: 65532, readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}

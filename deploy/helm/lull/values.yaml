@@ -1,0 +1,26 @@
+# The image that scripts/image writes.
+image: lull:dev
+imagePullSecrets: []
+
+# 3 outlast the loss of a node. 1 is for a cluster of fewer than three nodes.
+coordinators: 1
+# More options of `lull coordinator`, such as --tightest-timeout=200ms.
+coordinatorOptions: []
+storage:
+  # The class of the coordinators' volumes. With none, the cluster's default class is used, or else the nodes' own disks.
+  className: ""
+  # Snapshots take up to 10 GB, and hits, builds and the audit log up to 3 more.
+  size: 20Gi
+
+# Readers besides each coordinator's own.
+readers: 1
+
+# The longest pause that a deleted pod outlasts. It is added to each pod's grace period.
+longestPause: 20m
+# What becomes of a new pod while no webhook answers: Start, outside the fleet, or Refuse.
+withoutWebhook: Start
+
+clusterDomain: cluster.local
+# These place the coordinators, the readers and the controller. An agent runs on every node.
+nodeSelector: {}
+tolerations: []

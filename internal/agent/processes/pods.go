@@ -1,0 +1,42 @@
+package processes
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"lull.example/lull/internal/inject/launch"
+	"lull.example/lull/internal/kube"
+)
+
+// listenForPods opens the socket in a folder that pods may see, unlike the home. It also puts the clock's page there,
+// where pods' probes read it through a read-only mount.
+func (k *Keeper) listenForPods() (*net.UnixListener, error) {
+	key, err := kube.KeyFromEnvironment()
+	if err != nil {
+		return nil, err
+	}
+	k.launcher.Vet = func(request launch.Request) error { return vetPod(key, request) }
+
+	dir, page := k.config.PodDir, k.config.Dir.ClockPage()
+	fresh := filepath.Join(dir, kube.ClockFile+".new")
+	_ = os.Remove(fresh) // if it stays, Link says so
+	err = errors.Join(os.MkdirAll(dir, 0o755), os.Chmod(page, 0o644), os.Link(page, fresh), os.Rename(fresh, filepath.Join(dir, kube.ClockFile)))
+	if err != nil {
+		return nil, fmt.Errorf("show the clock to pods: %w", err)
+	}
+	return launch.Listen(filepath.Join(dir, kube.SocketFile))
+}
+
+// vetPod lets a container start only as the member that the node's plugin made it.
+func vetPod(key kube.Key, request launch.Request) error {
+	if len(request.Probes) > 0 { // the agent would listen and connect on the node's network
+		return errors.New("this agent serves pods, and answers no --probe; give the pod a probe of its own")
+	}
+	if !kube.Matches(request.Permit, key.Permit(request.Group, request.Name)) {
+		return errors.New("this agent starts only the containers that lull enrolled, under the group and name that it gave them")
+	}
+	return nil
+}

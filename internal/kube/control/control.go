@@ -1,0 +1,119 @@
+// Package control keeps a fleet and its Kubernetes cluster in step. It names the pods that are outside the fleet, drops
+// the hosts of deleted Nodes, counts grace periods in fleet time, and gives users tickets. It also serves the webhooks.
+//
+// Each task compares the present state of both sides, so it misses nothing while it is down, and replicas need no leader.
+package control
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/kubernetes"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/kube"
+	"lull.example/lull/internal/kube/webhook"
+)
+
+const (
+	period = time.Second
+	// roundTimeout bounds one round of a task.
+	roundTimeout = 20 * time.Second
+	// askTimeout bounds a question on which a webhook's answer waits.
+	askTimeout = time.Second
+)
+
+// Config is what the controller needs.
+type Config struct {
+	Cluster   kubernetes.Interface
+	Resources dynamic.Interface
+	Fleet     *rpc.Client // an administrator's
+	Namespace string      // lull's own
+	Enroller  webhook.Enroller
+	// The webhooks' address and certificate.
+	Listen, CertFile, KeyFile string
+}
+
+type controller struct {
+	Config
+	cache  *clusterCache
+	status atomic.Pointer[api.Status] // nil while no coordinator answers
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) (err error) {
+	c := &controller{Config: config}
+	c.cache, err = watchCluster(ctx, c.Cluster, c.Resources)
+	if err != nil {
+		return err
+	}
+	go repeat(ctx, "read the fleet's status", period, c.readStatus)
+	go repeat(ctx, "name what is outside the fleet", period, (&outsideTask{controller: c}).round)
+	go repeat(ctx, "drop deleted nodes", period/2, c.dropDeletedNodes)
+	go repeat(ctx, "end grace periods", period, (&graceTask{controller: c}).round)
+	go repeat(ctx, "issue tickets", period/4, c.issueTickets)
+	go repeat(ctx, "review tickets", reviewPeriod, c.reviewTickets)
+
+	server := &http.Server{Addr: c.Listen, Handler: webhook.Handler(c.Enroller, c.isEnrolled, c.isPaused), ReadHeaderTimeout: roundTimeout}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	err = server.ListenAndServeTLS(c.CertFile, c.KeyFile)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// repeat runs a task's rounds, and logs each new error once.
+func repeat(ctx context.Context, task string, period time.Duration, round func(context.Context) error) {
+	for told := ""; ctx.Err() == nil; notify.Sleep(ctx, period) {
+		bounded, cancel := context.WithTimeout(ctx, roundTimeout)
+		err := round(bounded)
+		cancel()
+		if err == nil {
+			told = ""
+		} else if err.Error() != told {
+			told = err.Error()
+			slog.Warn("cannot "+task, "error", err)
+		}
+	}
+}
+
+func (c *controller) readStatus(ctx context.Context) error {
+	status, err := api.GetStatus.Call(ctx, c.Fleet, api.None{})
+	if err != nil {
+		c.status.Store(nil)
+		return err
+	}
+	c.status.Store(&status)
+	return nil
+}
+
+// isPaused asks afresh. A fleet whose coordinators do not answer is not paused.
+func (c *controller) isPaused() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+	defer cancel()
+	status, err := api.GetStatus.Call(ctx, c.Fleet, api.None{})
+	return err == nil && isHeld(&status)
+}
+
+func isHeld(status *api.Status) bool {
+	return status.State == api.Paused || status.Stopping || len(status.Holds) > 0
+}
+
+// isEnrolled asks the API server if the cache says no, since a pod may follow its namespace's label at once.
+func (c *controller) isEnrolled(name string) bool {
+	if c.cache.isEnrolled(name) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+	defer cancel()
+	namespace, err := c.Cluster.CoreV1().Namespaces().Get(ctx, name, meta.GetOptions{})
+	return err == nil && namespace.Labels[kube.EnrolLabel] == "true"
+}

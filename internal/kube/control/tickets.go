@@ -1,0 +1,190 @@
+package control
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"strings"
+	"time"
+
+	authorization "k8s.io/api/authorization/v1"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/kube"
+)
+
+const (
+	// reviewPeriod is how often each user's right is checked again.
+	reviewPeriod = 5 * time.Second
+	// loginLife ends a login, since Kubernetes does not say when a user leaves a group.
+	loginLife = 7 * 24 * time.Hour
+	// refusalLife is how long a refusal waits to be read.
+	refusalLife = time.Minute
+)
+
+var ticketResource = schema.GroupVersionResource{Group: kube.APIGroup, Version: kube.APIVersion, Resource: kube.TicketResource}
+
+// A login is a Ticket object. It stays for as long as its ticket works, as the record of who has which role, and why.
+type login struct {
+	meta.TypeMeta   `json:",inline"`
+	meta.ObjectMeta `json:"metadata"`
+	Spec            kube.TicketSpec    `json:"spec"`
+	Status          *kube.TicketStatus `json:"status,omitempty"`
+}
+
+func (c *controller) logins() (logins []login) {
+	for _, object := range list[unstructured.Unstructured](c.cache.tickets) {
+		var l login
+		err := runtime.DefaultUnstructuredConverter.FromUnstructured(object.Object, &l)
+		if err == nil { // the schema admits no other
+			logins = append(logins, l)
+		}
+	}
+	return logins
+}
+
+func (c *controller) issueTickets(ctx context.Context) (err error) {
+	for _, l := range c.logins() {
+		if l.Status == nil {
+			err = errors.Join(err, c.answer(ctx, l))
+		}
+	}
+	return err
+}
+
+func (c *controller) answer(ctx context.Context, l login) (err error) {
+	l.Status, err = c.decide(ctx, l.Spec)
+	if err != nil {
+		return err
+	}
+	object, err := runtime.DefaultUnstructuredConverter.ToUnstructured(&l)
+	if err == nil {
+		_, err = c.Resources.Resource(ticketResource).UpdateStatus(ctx, &unstructured.Unstructured{Object: object}, meta.UpdateOptions{})
+	}
+	return unlessRaced(err)
+}
+
+// decide gives the highest role that RBAC allows.
+func (c *controller) decide(ctx context.Context, spec kube.TicketSpec) (*kube.TicketStatus, error) {
+	for _, role := range []api.Role{api.RoleAdmin, api.RoleDebug, api.RoleLook} {
+		allowed, err := c.allows(ctx, spec, role)
+		if err != nil {
+			return nil, err
+		}
+		if !allowed {
+			continue
+		}
+		invitation, err := api.Invite.Call(ctx, c.Fleet, api.InviteRequest{User: api.User{Name: userName(spec.User), Role: role}})
+		if err != nil && rpc.CodeOf(err) != rpc.Conflict {
+			return nil, err
+		}
+		var sealed []byte
+		if err == nil {
+			sealed, err = kube.SealTicket(spec.PublicKey, invitation.Ticket)
+		}
+		if err != nil {
+			return &kube.TicketStatus{Refusal: err.Error()}, nil
+		}
+		return &kube.TicketStatus{Role: role, Sealed: sealed}, nil
+	}
+	return &kube.TicketStatus{Refusal: fmt.Sprintf("%q has no role in lull; ask to be bound to the ClusterRole lull-look, lull-debug or lull-admin", spec.User)}, nil
+}
+
+// allows asks the API server about a verb that has the role's name.
+func (c *controller) allows(ctx context.Context, spec kube.TicketSpec, role api.Role) (bool, error) {
+	review, err := c.Cluster.AuthorizationV1().SubjectAccessReviews().Create(ctx, &authorization.SubjectAccessReview{Spec: authorization.SubjectAccessReviewSpec{
+		User: spec.User, Groups: spec.Groups,
+		ResourceAttributes: &authorization.ResourceAttributes{Group: kube.APIGroup, Resource: kube.TicketResource, Verb: string(role)},
+	}}, meta.CreateOptions{})
+	return err == nil && review.Status.Allowed, err
+}
+
+// reviewTickets revokes the users who have lost a right, and deletes the records that no longer matter.
+func (c *controller) reviewTickets(ctx context.Context) (err error) {
+	byUser := map[string][]login{}
+	for _, l := range c.logins() {
+		switch {
+		case l.Status != nil && l.Status.Role != "":
+			byUser[l.Spec.User] = append(byUser[l.Spec.User], l)
+		case time.Since(l.CreationTimestamp.Time) > refusalLife:
+			err = errors.Join(err, c.deleteLogins(ctx, l))
+		}
+	}
+	for user, logins := range byUser {
+		err = errors.Join(err, c.reviewUser(ctx, user, logins))
+	}
+	return err
+}
+
+func (c *controller) reviewUser(ctx context.Context, user string, logins []login) error {
+	newest, superseded := newestOfEachRole(logins)
+	for role, l := range newest {
+		allowed, err := c.allows(ctx, l.Spec, role)
+		if err != nil {
+			return err
+		}
+		if allowed && time.Since(l.CreationTimestamp.Time) < loginLife {
+			continue
+		}
+		// The records go second, so that a failure in between revokes again.
+		_, err = api.Revoke.Call(ctx, c.Fleet, api.User{Name: userName(user)})
+		if err != nil {
+			return err
+		}
+		slog.Info("revoked a user whose right or login has ended", "user", user, "role", role)
+		return c.deleteLogins(ctx, logins...)
+	}
+	return c.deleteLogins(ctx, superseded...)
+}
+
+// newestOfEachRole picks the logins that vouch for a user's tickets. A coordinator cannot end one ticket alone.
+func newestOfEachRole(logins []login) (newest map[api.Role]login, superseded []login) {
+	newest = map[api.Role]login{}
+	for _, l := range logins {
+		other, found := newest[l.Status.Role]
+		if !found || l.CreationTimestamp.After(other.CreationTimestamp.Time) || l.CreationTimestamp.Equal(&other.CreationTimestamp) && l.Name > other.Name {
+			newest[l.Status.Role] = l
+		}
+	}
+	for _, l := range logins {
+		if l.Name != newest[l.Status.Role].Name && time.Since(l.CreationTimestamp.Time) > refusalLife { // its maker has read it
+			superseded = append(superseded, l)
+		}
+	}
+	return newest, superseded
+}
+
+func (c *controller) deleteLogins(ctx context.Context, logins ...login) (err error) {
+	for _, l := range logins {
+		err = errors.Join(err, unlessRaced(c.Resources.Resource(ticketResource).Delete(ctx, l.Name, meta.DeleteOptions{})))
+	}
+	return err
+}
+
+var (
+	plainName = regexp.MustCompile(`^[a-z0-9][a-z0-9._@-]{0,63}$`)
+	// reservedName matches the coordinator's own user, lull's own pods' and those that userName makes up.
+	reservedName = regexp.MustCompile(`^admin$|^lull\.|-[0-9a-f]{12}$`)
+	otherLetters = regexp.MustCompile(`[^a-z0-9._@]+`)
+)
+
+// userName returns a Kubernetes user's name in the fleet. It is the same, if lull allows that. No two users share one.
+func userName(user string) string {
+	if plainName.MatchString(user) && !reservedName.MatchString(user) {
+		return user
+	}
+	readable := strings.TrimLeft(otherLetters.ReplaceAllString(strings.ToLower(user), "-"), "._@-")
+	if readable == "" {
+		readable = "user"
+	}
+	sum := sha256.Sum256([]byte(user))
+	return fmt.Sprintf("%.51s-%x", readable, sum[:6])
+}

@@ -1,0 +1,143 @@
+// Package install has the steps of an installation that a Helm chart cannot write down: founding the fleet, and leaving nothing behind.
+package install
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	core "k8s.io/api/core/v1"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/kubernetes"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/home"
+)
+
+const (
+	// ticketSecret is empty until the first coordinator has founded the fleet. Lull's other pods wait for its keys.
+	ticketSecret = "lull-tickets"
+	// homeLabel, with a coordinator's name, marks the node on which that coordinator last ran.
+	homeLabel = "lull.example/coordinator-"
+
+	retryPeriod = 250 * time.Millisecond
+)
+
+// A Cluster is where lull is installed.
+type Cluster struct {
+	Client    kubernetes.Interface
+	Namespace string // lull's own
+}
+
+// A Coordinator is one of the chart's coordinators.
+type Coordinator struct {
+	Name    string
+	Founder bool
+	Node    string   // if set, its home is on this node's disk, and it should return there
+	Dir     string   // for its home
+	Command []string // `lull coordinator`, with its options
+}
+
+// RunCoordinator runs a coordinator until ctx ends. Only while no fleet has been published does the founder start one.
+// So a founder that has lost its disk joins like the others.
+func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
+	var secret *core.Secret
+	err := retry(ctx, "read the fleet's tickets", func() (err error) {
+		secret, err = c.Client.CoreV1().Secrets(c.Namespace).Get(ctx, ticketSecret, meta.GetOptions{})
+		if err == nil && len(secret.Data) == 0 && !own.Founder {
+			return fmt.Errorf("the Secret %s is still empty", ticketSecret)
+		}
+		return err
+	})
+	if err == nil && own.Node != "" {
+		err = retry(ctx, "label the node", func() error { return c.moveLabel(ctx, homeLabel+own.Name, own.Node) })
+	}
+	if err != nil {
+		return err
+	}
+	// A disk may still have a home from an earlier installation.
+	h := home.Home(filepath.Join(own.Dir, fmt.Sprintf("coordinator-%s-%s", own.Name, secret.UID)))
+	command := exec.CommandContext(ctx, own.Command[0], own.Command[1:]...)
+	command.Env = append(os.Environ(), home.Variable+"="+string(h), "LULL_JOIN="+string(secret.Data["coordinator"]))
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	if len(secret.Data) == 0 {
+		go func() { _ = retry(ctx, "publish the fleet's tickets", func() error { return c.publish(ctx, h) }) }() // it fails only with ctx
+	}
+	return command.Run()
+}
+
+// publish fills the Secret, through the founder's own home.
+func (c Cluster) publish(ctx context.Context, h home.Home) error {
+	secrets := c.Client.CoreV1().Secrets(c.Namespace)
+	secret, err := secrets.Get(ctx, ticketSecret, meta.GetOptions{})
+	if err != nil || len(secret.Data) > 0 {
+		return err
+	}
+	fleet, err := h.Client()
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+	secret.StringData = map[string]string{"pod-key": rand.Text()}
+	for key, holder := range map[string]api.User{
+		"host":    {Role: api.RoleHost, Name: "kubernetes"},
+		"control": {Role: api.RoleAdmin, Name: "lull.control"},
+		"reader":  {Role: api.RoleAdmin, Name: "lull.reader"},
+	} {
+		invitation, err := api.Invite.Call(ctx, fleet, api.InviteRequest{User: holder})
+		if err != nil {
+			return err
+		}
+		secret.StringData[key] = invitation.Ticket
+	}
+	_, err = secrets.Update(ctx, secret, meta.UpdateOptions{})
+	return err
+}
+
+// moveLabel gives a label to one node, or to none for "", and takes it from the others.
+func (c Cluster) moveLabel(ctx context.Context, label, to string) error {
+	nodes := c.Client.CoreV1().Nodes()
+	set := func(node, value string) error {
+		_, err := nodes.Patch(ctx, node, types.MergePatchType, fmt.Appendf(nil, `{"metadata":{"labels":{%q:%s}}}`, label, value), meta.PatchOptions{})
+		return err
+	}
+	labelled, err := nodes.List(ctx, meta.ListOptions{LabelSelector: label})
+	if err != nil {
+		return err
+	}
+	for _, node := range labelled.Items {
+		if node.Name != to && err == nil {
+			err = set(node.Name, "null")
+		}
+	}
+	if to == "" || err != nil {
+		return err
+	}
+	return set(to, `"true"`)
+}
+
+// retry repeats a step until it succeeds or ctx ends, and logs each new error once.
+func retry(ctx context.Context, what string, step func() error) error {
+	for told := ""; ; notify.Sleep(ctx, retryPeriod) {
+		err := step()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("cannot %s: %w", what, err)
+		}
+		if err.Error() != told {
+			told = err.Error()
+			slog.Info("waiting to "+what, "reason", err)
+		}
+	}
+}

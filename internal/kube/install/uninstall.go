@@ -1,0 +1,144 @@
+package install
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	core "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/kube"
+)
+
+const (
+	// partLabel says which of lull's parts an object belongs to.
+	partLabel = "lull.example/part"
+	// stepTimeout bounds each step, since a part of lull or a node may be down for good.
+	stepTimeout = 45 * time.Second
+	// hostRoot is where a cleaning pod sees the node's folders.
+	hostRoot = "/host"
+)
+
+// Uninstall does what must come before Helm deletes the chart's objects. Enrolled pods run on.
+// A step that fails is logged, and does not keep lull installed.
+func (c Cluster) Uninstall(ctx context.Context, fleet *rpc.Client, image string) {
+	step := func(what string, do func(context.Context) error) {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		err := do(ctx)
+		if err != nil {
+			slog.Warn("cannot "+what, "error", err)
+		}
+	}
+	step("stop enrolling pods", func(ctx context.Context) error {
+		return c.Client.AdmissionregistrationV1().MutatingWebhookConfigurations().Delete(ctx, "lull", meta.DeleteOptions{})
+	})
+	if fleet != nil {
+		step("disarm the fleet", func(ctx context.Context) error { return disarm(ctx, fleet) })
+	}
+	// Agents go first, since one with no services waits for a coordinator to hear that it leaves.
+	step("stop the agents", func(ctx context.Context) error {
+		err := c.Client.AppsV1().DaemonSets(c.Namespace).Delete(ctx, "lull-agent", meta.DeleteOptions{})
+		return errors.Join(err, c.awaitPods(ctx, "agent"))
+	})
+	step("stop the coordinators", func(ctx context.Context) error {
+		err := c.Client.AppsV1().StatefulSets(c.Namespace).DeleteCollection(ctx, meta.DeleteOptions{}, meta.ListOptions{LabelSelector: partLabel + "=coordinator"})
+		return errors.Join(err, c.awaitPods(ctx, "coordinator"))
+	})
+	step("clean the nodes", func(ctx context.Context) error { return c.cleanNodes(ctx, image) })
+	step("delete the cleaning pods", func(ctx context.Context) error {
+		return c.Client.CoreV1().Pods(c.Namespace).DeleteCollection(ctx, *meta.NewDeleteOptions(0), meta.ListOptions{LabelSelector: partLabel + "=clean"})
+	})
+}
+
+// disarm clears the breakpoints and ends any pause. An agent that stops leaves its services armed.
+func disarm(ctx context.Context, fleet *rpc.Client) error {
+	all, err := api.GetBreakpoints.Call(ctx, fleet, api.None{})
+	if err != nil {
+		return err
+	}
+	for _, b := range all.Breakpoints {
+		_, clearErr := api.Clear.Call(ctx, fleet, api.ClearRequest{ID: b.ID})
+		err = errors.Join(err, clearErr)
+	}
+	status, statusErr := api.GetStatus.Call(ctx, fleet, api.None{})
+	if status.State == api.Paused {
+		_, statusErr = api.Continue.Call(ctx, fleet, api.ContinueRequest{Force: true})
+	}
+	return errors.Join(err, statusErr)
+}
+
+// awaitPods waits until all pods of a part have ended.
+func (c Cluster) awaitPods(ctx context.Context, part string) error {
+	return retry(ctx, "see the end of the "+part+" pods", func() error {
+		pods, err := c.Client.CoreV1().Pods(c.Namespace).List(ctx, meta.ListOptions{LabelSelector: partLabel + "=" + part})
+		if err != nil {
+			return err
+		}
+		for _, pod := range pods.Items {
+			if pod.Status.Phase != core.PodSucceeded {
+				return fmt.Errorf("%s is %s on %s", pod.Name, pod.Status.Phase, pod.Spec.NodeName)
+			}
+		}
+		return nil
+	})
+}
+
+// cleanNodes runs CleanNode on each node that may have had an agent, and takes the coordinators' labels away.
+func (c Cluster) cleanNodes(ctx context.Context, image string) error {
+	nodes, err := c.Client.CoreV1().Nodes().List(ctx, meta.ListOptions{LabelSelector: core.LabelArchStable + "=amd64," + core.LabelOSStable + "=linux"})
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes.Items {
+		for label := range node.Labels {
+			if strings.HasPrefix(label, homeLabel) {
+				err = errors.Join(err, c.moveLabel(ctx, label, ""))
+			}
+		}
+		isReady := func(c core.NodeCondition) bool { return c.Type == core.NodeReady && c.Status == core.ConditionTrue }
+		if !slices.ContainsFunc(node.Status.Conditions, isReady) {
+			err = errors.Join(err, fmt.Errorf("%s is not ready, and keeps %s", node.Name, kube.StateDir))
+			continue
+		}
+		_, createErr := c.Client.CoreV1().Pods(c.Namespace).Create(ctx, cleaningPod(node.Name, image), meta.CreateOptions{})
+		if !apierrors.IsAlreadyExists(createErr) {
+			err = errors.Join(err, createErr)
+		}
+	}
+	return errors.Join(err, c.awaitPods(ctx, "clean"))
+}
+
+func cleaningPod(node, image string) *core.Pod {
+	container := core.Container{Name: "clean", Image: image, ImagePullPolicy: core.PullIfNotPresent, Command: []string{"lull-kube", "clean-node"}}
+	spec := core.PodSpec{NodeName: node, RestartPolicy: core.RestartPolicyOnFailure, HostNetwork: true, Tolerations: []core.Toleration{{Operator: core.TolerationOpExists}}}
+	for name, dir := range map[string]string{"state": filepath.Dir(kube.StateDir), "shared": filepath.Dir(kube.SharedDir)} {
+		spec.Volumes = append(spec.Volumes, core.Volume{Name: name, VolumeSource: core.VolumeSource{HostPath: &core.HostPathVolumeSource{Path: dir}}})
+		container.VolumeMounts = append(container.VolumeMounts, core.VolumeMount{Name: name, MountPath: hostRoot + dir})
+	}
+	spec.Containers = []core.Container{container}
+	return &core.Pod{ObjectMeta: meta.ObjectMeta{GenerateName: "lull-clean-", Labels: map[string]string{partLabel: "clean"}}, Spec: spec}
+}
+
+// CleanNode removes lull's files from the node of a cleaning pod. Running containers keep what they have mapped.
+func CleanNode() error {
+	// Each agent's shared folder has a link to its home. Other homes' agents are none of the chart's.
+	links, err := filepath.Glob(hostRoot + filepath.Dir(kube.SharedDir) + "/lull-*/home")
+	for _, link := range links {
+		target, _ := os.Readlink(link) // or else it is no such link
+		if strings.HasPrefix(target, kube.StateDir+"/") {
+			err = errors.Join(err, os.RemoveAll(filepath.Dir(link)))
+		}
+	}
+	return errors.Join(err, os.RemoveAll(hostRoot+kube.SharedDir), os.RemoveAll(hostRoot+kube.StateDir))
+}

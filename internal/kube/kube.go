@@ -1,0 +1,84 @@
+// Package kube has the names on which lull's parts in a Kubernetes cluster agree. It imports no Kubernetes library.
+//
+// The webhook (kube/webhook) prepares each new pod of an enrolled namespace. The node's plugin (kube/node) then puts
+// `lull run` in front of the pod's containers. The controller (kube/control) names the pods that got away.
+package kube
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/mod/semver"
+)
+
+// Labels and annotations that users write.
+const (
+	// EnrolLabel is "true" on a namespace whose pods join the fleet, and "false" on a pod that stays out.
+	EnrolLabel = "lull.example/enrol"
+	// SkipAnnotation lists a pod's containers that stay out, with commas between them.
+	SkipAnnotation = "lull.example/skip"
+	// GroupAnnotation names a pod's group. The webhook sets it to the workload's name if it is missing.
+	GroupAnnotation = "lull.example/group"
+)
+
+// Annotations that the webhook writes.
+const (
+	// MainAnnotation names the container that has the pod's own name and group.
+	MainAnnotation = "lull.example/main-container"
+	// ProofAnnotation shows a node that the webhook enrolled the pod. See Key.Proof.
+	ProofAnnotation = "lull.example/proof"
+	// GraceAnnotation has the pod's own terminationGracePeriodSeconds, which the controller counts in fleet time.
+	GraceAnnotation = "lull.example/grace-seconds"
+)
+
+// What an enrolled pod has.
+const (
+	// GateContainer is the first init container. It copies the helper, and waits until the pod may start.
+	GateContainer = "lull-gate"
+	// HelperDir is a volume of the pod's own, so that its probes work whatever becomes of lull.
+	HelperDir = "/.lull-pod"
+	// Helper is the program cmd/lull-pod.
+	Helper = HelperDir + "/lull-pod"
+	// Launcher is the node's lull command.
+	Launcher = "/.lull/lull"
+	// AgentDir is where a container sees the node's SharedDir.
+	AgentDir = "/.lull/agent"
+)
+
+// What a node has.
+const (
+	// SharedDir holds all that pods see of the agent: SocketFile and ClockFile. It is on the file system of the clock's page.
+	SharedDir  = "/dev/shm/lull-pods"
+	SocketFile = "agent.sock"
+	ClockFile  = "clock"
+	// StateDir holds the agent's home, the launcher, and the homes of coordinators that have no volume.
+	StateDir = "/var/lib/lull"
+	// NodePort is where a gate asks whether its pod may start, and where the controller has a container ended.
+	NodePort = "7413"
+)
+
+const (
+	// AbsenceLimit is how long a new pod waits for a node on which lull does not answer. It then starts outside the fleet.
+	AbsenceLimit = 2 * time.Minute
+	// Linger is how long a pod that was deleted in a pause serves after it, for the requests that were on their way.
+	Linger = 2 * time.Second
+)
+
+// Member returns the group and the process name of a container in an enrolled pod.
+func Member(pod string, annotations map[string]string, container string) (group, name string) {
+	group = annotations[GroupAnnotation]
+	if container == annotations[MainAnnotation] {
+		return group, pod
+	}
+	return group + "-" + container, pod + "-" + container
+}
+
+// CheckRuntime refuses a container runtime that is known not to let a plugin change a container's arguments.
+func CheckRuntime(name, version string) error {
+	release := semver.MajorMinor("v" + strings.TrimPrefix(version, "v"))
+	if name == "containerd" && release != "" && semver.Compare(release, "v2.2") < 0 || name == "docker" {
+		return fmt.Errorf("its runtime is %s %s, and lull needs containerd 2.2 or later", name, version)
+	}
+	return nil
+}

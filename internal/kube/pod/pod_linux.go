@@ -1,0 +1,110 @@
+// Package pod is what runs inside an enrolled pod, beside its own programs. It imports no Kubernetes library.
+//
+// Kubelet counts a probe's timeout and a hook's delay in real time. So the webhook turns each into a run of this
+// program, with a timeout that no pause reaches, and the program counts the pod's own timeout in fleet time.
+// A probe that meets a pause gives no verdict until the pause is over. That needs no agent, only the clock's page.
+package pod
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	"lull.example/lull/internal/inject/clock"
+	"lull.example/lull/internal/kube"
+)
+
+// addressFile holds the pod's IP address, which only the gate is told.
+const addressFile = kube.HelperDir + "/address"
+
+var errUsage = errors.New("usage: lull-pod gate | probe SECONDS ACTION... | stop [sleep SECONDS | ACTION...]; lull's webhook writes these")
+
+// Run runs one command line.
+func Run(args []string) error {
+	if len(args) == 0 {
+		return errUsage
+	}
+	ctx := context.Background()
+	switch command, args := args[0], args[1:]; {
+	case command == "gate":
+		return gate(ctx)
+	case command == "probe" && len(args) > 1:
+		timeout, timeoutErr := parseSeconds(args[0])
+		act, err := podAction(args[1:])
+		if err != nil || timeoutErr != nil {
+			return errors.Join(err, timeoutErr)
+		}
+		return podClock().probe(ctx, timeout, act)
+	case command == "stop":
+		return stop(ctx, podClock(), args)
+	}
+	return errUsage
+}
+
+func parseSeconds(text string) (time.Duration, error) {
+	seconds, err := strconv.ParseUint(text, 10, 31)
+	return time.Duration(seconds) * time.Second, err
+}
+
+func podAction(args []string) (action, error) {
+	address, err := os.ReadFile(addressFile)
+	if err != nil {
+		return nil, err
+	}
+	return parseAction(string(address), args)
+}
+
+// podClock returns the fleet's clock, or the real one in a container that is outside the fleet.
+func podClock() fleetClock {
+	last, lastRead := time.Duration(0), time.Now()
+	return func() time.Duration {
+		fleet, err := clock.Peek(kube.AgentDir + "/" + kube.ClockFile)
+		if err != nil {
+			return last + time.Since(lastRead)
+		}
+		last, lastRead = time.Duration(fleet), time.Now()
+		return last
+	}
+}
+
+// stop is a preStop hook. It keeps SIGTERM back until a pause is over, and then runs the pod's own hook.
+func stop(ctx context.Context, now fleetClock, hook []string) error {
+	if now.awaitRunning(ctx) {
+		now.sleep(ctx, kube.Linger)
+	}
+	if len(hook) == 0 {
+		return nil
+	}
+	if len(hook) == 2 && hook[0] == "sleep" {
+		delay, err := parseSeconds(hook[1])
+		now.sleep(ctx, delay)
+		return err
+	}
+	act, err := podAction(hook)
+	if err != nil {
+		return err
+	}
+	return act(ctx)
+}
+
+// gate fills the pod's volume, and returns when the pod may start.
+func gate(ctx context.Context) error {
+	self, err := os.ReadFile("/proc/self/exe")
+	if err != nil {
+		return err
+	}
+	err = errors.Join(os.WriteFile(kube.Helper, self, 0o755), os.WriteFile(addressFile, []byte(os.Getenv("POD_IP")), 0o644))
+	if err != nil || runtime.GOARCH != "amd64" { // such a node has no agent
+		return err
+	}
+	err = awaitTurn(ctx, "http://"+net.JoinHostPort(os.Getenv("NODE_IP"), kube.NodePort), kube.AbsenceLimit)
+	if err != nil {
+		fmt.Printf("this pod starts outside the fleet, because lull has not answered on its node for %v: %v\n", kube.AbsenceLimit, err)
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package webhook
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	core "k8s.io/api/core/v1"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"lull.example/lull/internal/kube"
+)
+
+const (
+	helperVolume = "lull-pod"
+	// gateUser is any user but root, for a pod that names none.
+	gateUser = 65532
+)
+
+// An Enroller makes the changes to a pod that the node's plugin cannot.
+type Enroller struct {
+	Key   kube.Key
+	Image string // lull's own
+	// LongestPause is added to each pod's grace period, which kubelet counts in real time.
+	LongestPause time.Duration
+}
+
+// WhyNot returns why a pod of an enrolled namespace is left as it is, or "".
+func WhyNot(pod *core.Pod) string {
+	switch {
+	case pod.Labels[kube.EnrolLabel] == "false":
+		return "it has opted out, with the label " + kube.EnrolLabel + "=false"
+	case pod.Annotations[core.MirrorPodAnnotationKey] != "":
+		return "it is a static pod"
+	case pod.Spec.OS != nil && pod.Spec.OS.Name != core.Linux, pod.Spec.NodeSelector[core.LabelOSStable] == string(core.Windows):
+		return "it does not run on Linux"
+	case pod.Spec.RuntimeClassName != nil && pod.Labels[kube.EnrolLabel] != "true":
+		return "its runtime class " + *pod.Spec.RuntimeClassName + " may have a kernel of its own; if it uses the node's, label the pod " + kube.EnrolLabel + "=true"
+	}
+	return ""
+}
+
+// IsSkipped reports whether a pod's annotation leaves one of its containers out.
+func IsSkipped(pod *core.Pod, container string) bool {
+	return slices.Contains(strings.Fields(strings.ReplaceAll(pod.Annotations[kube.SkipAnnotation], ",", " ")), container)
+}
+
+// IsPrepared reports whether Enrol has changed a container.
+func IsPrepared(c core.Container) bool {
+	return slices.ContainsFunc(c.VolumeMounts, func(m core.VolumeMount) bool { return m.MountPath == kube.HelperDir })
+}
+
+// Enrol prepares a pod. A second call changes only the containers that other webhooks have added since the first.
+func (e Enroller) Enrol(namespace string, pod *core.Pod) {
+	if WhyNot(pod) != "" || len(pod.Spec.Containers) == 0 { // the API server refuses the latter
+		return
+	}
+	spec := &pod.Spec
+	annotate := func(name, value string) {
+		meta.SetMetaDataAnnotation(&pod.ObjectMeta, name, cmp.Or(pod.Annotations[name], value))
+	}
+	annotate(kube.GroupAnnotation, workloadOf(pod))
+	annotate(kube.MainAnnotation, cmp.Or(pod.Annotations["kubectl.kubernetes.io/default-container"], spec.Containers[0].Name))
+	pod.Annotations[kube.ProofAnnotation] = e.Key.Proof(namespace, pod.Annotations[kube.GroupAnnotation])
+
+	at := slices.IndexFunc(spec.InitContainers, func(c core.Container) bool { return c.Name == kube.GateContainer })
+	gate := e.gate(pod)
+	if at < 0 {
+		spec.Volumes = append(spec.Volumes, core.Volume{Name: helperVolume, VolumeSource: core.VolumeSource{EmptyDir: &core.EmptyDirVolumeSource{}}})
+		const evictable = "cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes" // or the volume would pin the pod's node
+		pod.Annotations[evictable] = strings.TrimPrefix(pod.Annotations[evictable]+","+helperVolume, ",")
+		e.lengthenGrace(pod)
+	} else { // another webhook may have put its container in front
+		gate = spec.InitContainers[at]
+		spec.InitContainers = slices.Delete(spec.InitContainers, at, at+1)
+	}
+	grace, _ := strconv.ParseInt(pod.Annotations[kube.GraceAnnotation], 10, 64) // lengthenGrace wrote it
+	for i := range spec.InitContainers {
+		c := &spec.InitContainers[i]
+		prepare(pod, c, grace, c.RestartPolicy != nil && *c.RestartPolicy == core.ContainerRestartPolicyAlways)
+	}
+	for i := range spec.Containers {
+		prepare(pod, &spec.Containers[i], grace, true)
+	}
+	spec.InitContainers = slices.Insert(spec.InitContainers, 0, gate)
+}
+
+func (e Enroller) lengthenGrace(pod *core.Pod) {
+	grace := int64(core.DefaultTerminationGracePeriodSeconds)
+	if pod.Spec.TerminationGracePeriodSeconds != nil {
+		grace = *pod.Spec.TerminationGracePeriodSeconds
+	}
+	pod.Annotations[kube.GraceAnnotation] = strconv.FormatInt(grace, 10)
+	if grace > 0 { // zero asks for no grace at all
+		pod.Spec.TerminationGracePeriodSeconds = new(grace + int64(e.LongestPause.Seconds()))
+	}
+}
+
+// gate returns an init container that passes the "restricted" level. It has the first container's resources,
+// which meets a quota's rules and changes neither the pod's size nor its quality of service.
+func (e Enroller) gate(pod *core.Pod) core.Container {
+	field := func(name, path string) core.EnvVar {
+		return core.EnvVar{Name: name, ValueFrom: &core.EnvVarSource{FieldRef: &core.ObjectFieldSelector{FieldPath: path}}}
+	}
+	usual := func(all core.ResourceList) core.ResourceList {
+		some := core.ResourceList{}
+		for _, name := range []core.ResourceName{core.ResourceCPU, core.ResourceMemory, core.ResourceEphemeralStorage} {
+			if amount, found := all[name]; found {
+				some[name] = amount
+			}
+		}
+		return some
+	}
+	user := int64(gateUser)
+	if own := pod.Spec.SecurityContext; own != nil && own.RunAsUser != nil && *own.RunAsUser != 0 {
+		user = *own.RunAsUser
+	}
+	first := pod.Spec.Containers[0].Resources
+	return core.Container{
+		Name: kube.GateContainer, Image: e.Image, ImagePullPolicy: core.PullIfNotPresent,
+		Command:      []string{"/bin/lull-pod", "gate"},
+		Env:          []core.EnvVar{field("POD_IP", "status.podIP"), field("NODE_IP", "status.hostIP")},
+		VolumeMounts: []core.VolumeMount{{Name: helperVolume, MountPath: kube.HelperDir}},
+		Resources:    core.ResourceRequirements{Limits: usual(first.Limits), Requests: usual(first.Requests)},
+		SecurityContext: &core.SecurityContext{
+			RunAsUser: &user, RunAsNonRoot: new(true), ReadOnlyRootFilesystem: new(true), AllowPrivilegeEscalation: new(false),
+			Capabilities:   &core.Capabilities{Drop: []core.Capability{"ALL"}},
+			SeccompProfile: &core.SeccompProfile{Type: core.SeccompProfileTypeRuntimeDefault},
+		},
+	}
+}
+
+// prepare gives a container the helper. Only one that lasts may have probes and hooks.
+func prepare(pod *core.Pod, c *core.Container, grace int64, lasts bool) {
+	if IsPrepared(*c) || IsSkipped(pod, c.Name) {
+		return
+	}
+	c.VolumeMounts = append(c.VolumeMounts, core.VolumeMount{Name: helperVolume, MountPath: kube.HelperDir, ReadOnly: true})
+	if lasts {
+		rewriteProbes(c, grace)
+		rewritePreStop(c)
+	}
+}
+
+// scheduledTime ends the name of a CronJob's Job. It counts minutes since 1970.
+var scheduledTime = regexp.MustCompile(`-\d{8}$`)
+
+// workloadOf names the Deployment, CronJob or other workload that made a pod, or else the pod.
+func workloadOf(pod *core.Pod) string {
+	owner := meta.GetControllerOf(pod)
+	switch {
+	case owner == nil:
+		return cmp.Or(pod.Name, strings.TrimRight(pod.GenerateName, "-"))
+	case owner.Kind == "ReplicaSet":
+		return strings.TrimSuffix(owner.Name, "-"+cmp.Or(pod.Labels["pod-template-hash"], pod.Labels["rollouts-pod-template-hash"]))
+	case owner.Kind == "Job":
+		return scheduledTime.ReplaceAllString(owner.Name, "")
+	}
+	return owner.Name
+}

@@ -1,0 +1,164 @@
+package webhook
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	patching "gopkg.in/evanphx/json-patch.v4"
+	admission "k8s.io/api/admission/v1"
+	core "k8s.io/api/core/v1"
+	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"sigs.k8s.io/yaml"
+
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/kube"
+)
+
+var enroller = Enroller{Key: "key", Image: "lull:dev", LongestPause: 10 * time.Minute}
+
+const samplePod = `
+metadata:
+  generateName: api-5d8f7c-
+  labels: {pod-template-hash: 5d8f7c}
+  annotations: {lull.example/skip: "logs, other"}
+  ownerReferences: [{kind: ReplicaSet, name: api-5d8f7c, controller: true}]
+spec:
+  terminationGracePeriodSeconds: 20
+  initContainers:
+    - {name: migrate, image: db, futureField: kept}
+  containers:
+    - name: web
+      image: api
+      ports: [{name: http, containerPort: 8080}]
+      resources: {limits: {memory: 1Gi, example.com/gpu: 1}}
+      livenessProbe: {httpGet: {port: http, path: "/$(X)", httpHeaders: [{name: Key, value: v}]}, timeoutSeconds: 3}
+      readinessProbe: {exec: {command: [check, $(X)]}}
+      lifecycle: {preStop: {sleep: {seconds: 4}}}
+    - {name: logs, image: logs, livenessProbe: {tcpSocket: {port: 1}}}
+`
+
+func post(path string, body []byte, paused bool) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	handler := Handler(enroller, func(namespace string) bool { return namespace == "shop" }, func() bool { return paused })
+	handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, path, bytes.NewReader(body)))
+	return recorder
+}
+
+func review(t *testing.T, path, namespace string, object []byte, paused bool) *admission.AdmissionResponse {
+	asked := admission.AdmissionReview{Request: &admission.AdmissionRequest{Namespace: namespace, Object: runtime.RawExtension{Raw: object}}}
+	var answer admission.AdmissionReview
+	must.Succeed(t, json.Unmarshal(post(path, must.Get(json.Marshal(asked)), paused).Body.Bytes(), &answer))
+	return answer.Response
+}
+
+// admit applies the webhook's patch, as the API server does.
+func admit(t *testing.T, namespace string, object []byte) (patched []byte, pod core.Pod) {
+	patched = object
+	if patch := review(t, "/pods", namespace, object, false).Patch; patch != nil {
+		patched = must.Get(must.Get(patching.DecodePatch(patch)).Apply(object))
+	}
+	must.Succeed(t, json.Unmarshal(patched, &pod))
+	return patched, pod
+}
+
+func sample() []byte { return must.Get(yaml.YAMLToJSON([]byte(samplePod))) }
+
+func TestAPodIsPrepared(t *testing.T) {
+	patched, pod := admit(t, "shop", sample())
+	web, logs, gate := pod.Spec.Containers[0], pod.Spec.Containers[1], pod.Spec.InitContainers[0]
+	var fields struct {
+		Spec struct{ InitContainers []map[string]any }
+	}
+	must.Succeed(t, json.Unmarshal(patched, &fields))
+	group, name := kube.Member("api-1", pod.Annotations, "migrate")
+	for what, pair := range map[string][2]any{
+		"group":            {pod.Annotations[kube.GroupAnnotation], "api"},
+		"proof":            {pod.Annotations[kube.ProofAnnotation], enroller.Key.Proof("shop", "api")},
+		"other member":     {group + " " + name, "api-migrate api-1-migrate"},
+		"gate":             {gate.Name, kube.GateContainer},
+		"gate's limits":    {len(gate.Resources.Limits), 1},
+		"unknown field":    {fields.Spec.InitContainers[1]["futureField"], "kept"},
+		"init's hook":      {pod.Spec.InitContainers[1].Lifecycle == nil, true},
+		"grace":            {*pod.Spec.TerminationGracePeriodSeconds, int64(620)},
+		"liveness's grace": {*web.LivenessProbe.TerminationGracePeriodSeconds, int64(20)},
+		"liveness":         {web.LivenessProbe.Exec.Command[1:], []string{"probe", "3", "http", "", "8080", "/$$(X)", "Key", "v"}},
+		"readiness":        {web.ReadinessProbe.Exec.Command[1:], []string{"probe", "1", "exec", "check", "$(X)"}},
+		"preStop":          {web.Lifecycle.PreStop.Exec.Command[1:], []string{"stop", "sleep", "4"}},
+		"skipped":          {IsPrepared(logs) || logs.LivenessProbe.Exec != nil, false},
+	} {
+		if !reflect.DeepEqual(pair[0], pair[1]) {
+			t.Errorf("%s: got %#v, want %#v", what, pair[0], pair[1])
+		}
+	}
+}
+
+func TestASecondCallPreparesOnlyWhatWasAdded(t *testing.T) {
+	patched, first := admit(t, "shop", sample())
+	if _, second := admit(t, "shop", patched); !reflect.DeepEqual(first, second) {
+		t.Errorf("a second call changed\n%v\nto\n%v", first, second)
+	}
+	first.Spec.InitContainers = slices.Insert(first.Spec.InitContainers, 0, core.Container{Name: "mesh-init"})
+	first.Spec.Containers = slices.Insert(first.Spec.Containers, 0, core.Container{Name: "mesh"})
+	_, pod := admit(t, "shop", must.Get(json.Marshal(first)))
+	inits := pod.Spec.InitContainers
+	if len(inits) != 3 || inits[0].Name != kube.GateContainer || !IsPrepared(inits[1]) || !IsPrepared(pod.Spec.Containers[0]) || pod.Annotations[kube.MainAnnotation] != "web" {
+		t.Errorf("with a sidecar, the pod became %v", pod)
+	}
+}
+
+func TestSomePodsAreLeftAlone(t *testing.T) {
+	for _, test := range []struct{ namespace, from, to string }{
+		{"other", "", ""},
+		{"shop", `"labels":{`, `"labels":{"lull.example/enrol":"false",`},
+		{"shop", `"spec":{`, `"spec":{"os":{"name":"windows"},`},
+		{"shop", `"spec":{`, `"spec":{"runtimeClassName":"gvisor",`},
+	} {
+		object := []byte(strings.Replace(string(sample()), test.from, test.to, 1))
+		if patched, _ := admit(t, test.namespace, object); !patching.Equal(patched, object) {
+			t.Errorf("%+v became %s", test, patched)
+		}
+	}
+}
+
+func TestGroupsAreNamedAfterWorkloads(t *testing.T) {
+	for owner, want := range map[[2]string]string{
+		{"ReplicaSet", "api-abc"}: "api", {"ReplicaSet", "bare"}: "bare", {"StatefulSet", "db-2"}: "db-2",
+		{"Job", "report-29123456"}: "report", {"Job", "once-2"}: "once-2",
+	} {
+		pod := core.Pod{ObjectMeta: meta.ObjectMeta{
+			Labels: map[string]string{"pod-template-hash": "abc"}, OwnerReferences: []meta.OwnerReference{{Kind: owner[0], Name: owner[1], Controller: new(true)}},
+		}}
+		if got := workloadOf(&pod); got != want {
+			t.Errorf("a pod of %v is in %q", owner, got)
+		}
+	}
+}
+
+func TestEvictionsWaitForAPause(t *testing.T) {
+	if !review(t, "/evictions", "shop", nil, false).Allowed {
+		t.Error("an eviction was refused with no pause")
+	}
+	if response := review(t, "/evictions", "shop", nil, true); response.Allowed || response.Result.Code != http.StatusTooManyRequests {
+		t.Errorf("in a pause the answer is %v", response)
+	}
+}
+
+func FuzzReview(f *testing.F) {
+	f.Add(sample())
+	f.Add([]byte(`{}`))
+	f.Add([]byte(`{"spec":{"initContainers":[{"name":"a"},{"name":"lull-gate"}],"containers":[{"livenessProbe":{}}]}}`))
+	f.Fuzz(func(t *testing.T, object []byte) {
+		body := slices.Concat([]byte(`{"request":{"namespace":"shop","object":`), object, []byte(`}}`))
+		if code := post("/pods", body, false).Code; code != http.StatusOK && code != http.StatusBadRequest {
+			t.Errorf("the status is %d", code)
+		}
+	})
+}
