@@ -149,8 +149,21 @@ func debugFernhill(c cluster) {
 	drained()
 	c.awaitRollouts("fernhill", "deployment/tariffs", "deployment/routing", "deployment/quotes", "deployment/gateway")
 	c.expectNoRestarts("fernhill")
+	c.expectRepayment()
 	verdict, err := c.try("", c.dir+"/fernhill/fernhill", "check", "--records", c.gatherRecords(), fmt.Sprint("--since=", since.UnixNano()))
 	c.Log(c.check(verdict, err))
+}
+
+// expectRepayment watches the lag of a long pause shrink. The checker's verdict covers that time too.
+func (c cluster) expectRepayment() {
+	c.Helper()
+	const repaid = 10 // seconds
+	first, began := c.status().Clock, time.Now()
+	c.await("some lag to be repaid", func() bool {
+		now := c.status().Clock
+		return now.Repaying && now.LagSeconds < first.LagSeconds-repaid
+	})
+	c.Logf("%d s of %.0f s of lag were repaid in %.1f s", repaid, first.LagSeconds, time.Since(began).Seconds())
 }
 
 // A churnRecord is what a user saw, about once a second.

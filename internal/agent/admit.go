@@ -48,7 +48,7 @@ func (a *admitHost) Clock() (now hostapi.Time, isFleets bool) {
 	fleet, held := a.page.Now()
 	changes := slices.ContainsFunc(curve.Segments, func(s clock.Segment) bool { return s.Real > real })
 	isFleets = a.hasClock() || slices.ContainsFunc(a.members.Living(), func(m *members.Member) bool { return !m.Severed })
-	return hostapi.Time{Fleet: fleet, Steady: isFleets && !held && !changes && curve.RateAt(real) == 1}, isFleets
+	return hostapi.Time{Fleet: fleet, Repaid: a.page.Repaid(), Steady: isFleets && !held && !changes && curve.RateAt(real) == 1}, isFleets
 }
 
 func (a *admitHost) Confirm(ctx context.Context) bool {
@@ -67,7 +67,7 @@ func (a *admitHost) Learn(intents hostapi.Registry[hostapi.Intent]) {
 	a.arming.Learn(a.orders.Get().Fleet, intents)
 }
 
-func (a *admitHost) SetClock(lead *int64) (set bool) {
+func (a *admitHost) SetClock(lead *int64, repaid int64) (set bool) {
 	a.members.Edit(func(list []*members.Member) []*members.Member { // which keeps both a member and the pacer from starting
 		if set = a.clock.Load() == nil && len(a.members.Living()) == 0; !set {
 			return list
@@ -77,7 +77,8 @@ func (a *admitHost) SetClock(lead *int64) (set bool) {
 		} else {
 			a.page.Set(time.Now().UnixNano())
 		}
-		a.clockSet.Store(true)
+		set = a.page.SetRepaid(repaid) == nil
+		a.clockSet.Store(set)
 		return list
 	})
 	return set

@@ -72,7 +72,7 @@ func (a *host) describe(p *parked.Thread, intent hostapi.Intent, plan *hostapi.P
 		File: intent.File, Line: intent.Line, Function: intent.Function,
 		Owner: intent.Owner,
 		Kind:  api.HitCapture,
-		Time:  time.Unix(0, fleet).UTC(),
+		Time:  time.Unix(0, fleet+a.page.Repaid()).UTC(),
 	}
 	if plan != nil {
 		hit.File, hit.Line, hit.Function = plan.File, plan.Line, plan.Function

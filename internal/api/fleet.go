@@ -78,6 +78,8 @@ type Outsider struct {
 // OutsideReport replaces the list of outsiders. The platform repeats it every few seconds.
 type OutsideReport struct {
 	Outside []Outsider `json:"outside"`
+	// Issuers are the known makers of certificates and tokens that run outside the fleet. Each Reason says what to do.
+	Issuers []Outsider `json:"issuers,omitempty"`
 }
 
 // A Job is work that lull does for a user, and that may hold the fleet or slow it. It ends with its user, or when it expires.
@@ -128,6 +130,9 @@ type Clock struct {
 	StopsOff   string  `json:"stops_off,omitempty"` // why they may not, and what to do
 	Learning   bool    `json:"learning,omitempty"`  // the coordinator has just started, and Rate and LagSeconds mean nothing yet
 	CatchingUp bool    `json:"catching_up,omitempty"`
+	Repaying   bool    `json:"repaying,omitempty"` // the wall clock gains on the others
+	// LagWarning is set while the lag may make certificates and tokens from outside look too new.
+	LagWarning string `json:"lag_warning,omitempty"`
 }
 
 // A Host is one agent.

@@ -29,6 +29,7 @@ func (c *Coordinator) receiveProbe(in *Message) {
 	} else if p.Life != m.probe.Life || p.Sent > m.probe.Sent {
 		arrived := p.Life != m.probe.Life
 		m.probe, m.met, c.everMet = *p, true, true
+		c.finishStep(p, now)
 		if c.phase == Recovering {
 			c.due = now
 		} else if arrived && c.phase == Free {
@@ -74,6 +75,7 @@ func (c *Coordinator) recover(now int64) bool {
 	if len(c.scratch) > 0 {
 		g.Fleet = now + median(c.scratch)
 	}
+	c.learnRepaid(now)
 	c.enter(Free, now)
 	return true
 }
@@ -100,6 +102,7 @@ func (c *Coordinator) followHosts(now int64) {
 	if len(c.scratch) > 0 {
 		c.grant.Fleet -= median(c.scratch)
 		c.grant.Rate, c.grant.Ceiling, c.changed = 0, 0, now
+		c.learnRepaid(now)
 	}
 }
 

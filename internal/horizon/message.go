@@ -34,6 +34,7 @@ type Message struct {
 // sent, which also orders the grants of a session.
 type Grant struct {
 	Plan
+	Repaid    int64 // how far the wall clock is ahead of fleet time; see repay.go
 	Tolerance int64
 	Period    int64  // until the next grant
 	Members   uint16 // hosts in the fleet
@@ -66,6 +67,7 @@ type Report struct {
 	Brake bool // it has work that its services must not feel, and wants the fleet's clock slowed
 	// Crowded means that it has next to no CPU time to spare.
 	Crowded bool
+	WallOff bool // it has not repaid what the grant has
 	Pause   uint32
 	Clock   int64
 	Gap     int64 // how far Clock is behind the reference
@@ -83,6 +85,7 @@ type Probe struct {
 	Busy    bool
 	Ramping bool  // the clock has yet to reach full rate for good
 	Ahead   int64 // fleet time less the real time of the message's session
+	Repaid  int64 // as in a Grant
 	WallOff int64 // how far its wall clock is from the coordinator's, at least
 }
 

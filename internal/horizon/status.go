@@ -38,10 +38,11 @@ type Status struct {
 	Lapsed    uint32 // the latest pause that ended by itself
 
 	Rate       float64
-	Lag        time.Duration // behind real time
+	Lag        time.Duration // of the wall clock, behind real time
 	Round      time.Duration // for a grant to be acknowledged by every host
 	Skew       time.Duration // between the held clocks of the latest confirmed pause
 	CatchingUp bool
+	Repaying   bool // the wall clock gains on fleet time
 
 	Brake     HostID // the host that keeps the rate under 1, if any
 	Silent    []HostID
@@ -56,7 +57,8 @@ func (c *Coordinator) Status() Status {
 		Phase: c.phase, Epoch: c.cfg.Epoch, Engaged: c.phase == Engaged || c.phase == Paused,
 		Paused: c.phase == Paused, Pause: c.grant.Pause, Confirmed: c.awaited == 0,
 		Ending: c.ending, Lapsed: c.lapsed, Skew: time.Duration(c.skew), CatchingUp: c.catchUp,
-		Rate: reference.rate, Lag: time.Duration(c.cfg.Wall() - reference.fleet),
+		Rate: reference.rate, Lag: time.Duration(c.lag(reference.fleet)),
+		Repaying: c.repayment.active && c.phase == Free && c.view.silent == 0,
 	}
 	if c.phase.lockstep() {
 		s.Round = time.Duration(c.pace.round)

@@ -43,6 +43,8 @@ type Word struct {
 // A Time is a reading of a host's clock.
 type Time struct {
 	Fleet int64 `json:"fleet"`
+	// Repaid is how far the wall clock is ahead of that.
+	Repaid int64 `json:"repaid,omitempty"`
 	// Steady says that it is the fleet's, and will run at full rate until a coordinator says otherwise.
 	Steady bool `json:"steady,omitempty"`
 }

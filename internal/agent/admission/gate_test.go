@@ -24,7 +24,7 @@ func (h *fakeHost) Confirm(context.Context) bool           { return h.joined }
 func (h *fakeHost) AwaitChange(ctx context.Context)        { <-ctx.Done() }
 func (h *fakeHost) Learn(hostapi.Registry[hostapi.Intent]) { h.learned++ }
 
-func (h *fakeHost) SetClock(lead *int64) bool {
+func (h *fakeHost) SetClock(lead *int64, _ int64) bool {
 	if h.clock = "wall"; lead != nil {
 		h.clock = "peers"
 	}

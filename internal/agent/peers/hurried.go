@@ -45,7 +45,7 @@ func (c *Circle) PollHurriedly(ctx context.Context) (poll Poll) {
 			awaited--
 		}
 		if r.err == nil {
-			poll.add(r.word, 0, false)
+			poll.add(r.word, nil)
 		}
 	}
 	return poll

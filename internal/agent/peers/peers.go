@@ -164,8 +164,9 @@ type Poll struct {
 	Current         bool // one of them hears the coordinator
 	Intents         []hostapi.Registry[hostapi.Intent]
 	// Lead is the fleet's time less this host's real time, if Timed.
-	Lead  int64
-	Timed bool
+	Lead   int64
+	Repaid int64 // as in hostapi.Time
+	Timed  bool
 }
 
 // Witnessed reports whether any inquest on this host will hear that it has asked. An inquest
@@ -201,14 +202,13 @@ func (c *Circle) Poll(ctx context.Context, first bool) (poll Poll) {
 			if err != nil {
 				return err
 			}
-			var lead int64
-			var timed bool
+			var clock *reading
 			if wantsTime && word.HasClock {
-				lead, timed = c.time(ctx, client)
+				clock = c.time(ctx, client)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if poll.add(word, lead, timed); word.Current && !first || first && poll.Witnessed() && (poll.Timed || hasClock) {
+			if poll.add(word, clock); word.Current && !first || first && poll.Witnessed() && (poll.Timed || hasClock) {
 				enough()
 			}
 			return nil
@@ -225,15 +225,18 @@ func (c *Circle) question() (hostapi.Question, []netip.AddrPort) {
 	return hostapi.Question{Fleet: orders.Fleet, ID: id, Address: orders.Roster.ByID[id].Address, Stamp: hostapi.Stamp(orders.Intents)}, Others(orders, id)
 }
 
-func (p *Poll) add(word hostapi.Word, lead int64, timed bool) {
+// A reading is a peer's clock, as in a Poll.
+type reading struct{ lead, repaid int64 }
+
+func (p *Poll) add(word hostapi.Word, clock *reading) {
 	p.Answers++
 	p.Current = p.Current || word.Current
 	p.Dropped, p.HasClock = p.Dropped || word.Dropped, p.HasClock || word.HasClock
 	if word.Intents != nil {
 		p.Intents = append(p.Intents, *word.Intents)
 	}
-	if timed {
-		p.Lead, p.Timed = lead, true
+	if clock != nil {
+		p.Lead, p.Repaid, p.Timed = clock.lead, clock.repaid, true
 	}
 }
 
@@ -249,17 +252,17 @@ func Others(orders *hostapi.Orders, own int) (addresses []netip.AddrPort) {
 }
 
 // time reads a peer's clock, by the quickest of a few round trips.
-func (c *Circle) time(ctx context.Context, peer *rpc.Client) (lead int64, ok bool) {
+func (c *Circle) time(ctx context.Context, peer *rpc.Client) (clock *reading) {
 	best := int64(2 * maxClockError)
 	for range timeSamples {
 		sent := c.host.Real()
 		theirs, err := hostapi.TellTime.Call(ctx, peer, struct{}{})
 		if err != nil || !theirs.Steady {
-			return 0, false
+			return nil
 		}
 		if trip := c.host.Real() - sent; trip <= best {
-			best, lead, ok = trip, theirs.Fleet-(sent+trip/2), true
+			best, clock = trip, &reading{theirs.Fleet - (sent + trip/2), theirs.Repaid}
 		}
 	}
-	return lead, ok
+	return clock
 }

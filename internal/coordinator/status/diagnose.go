@@ -45,6 +45,7 @@ func (c *Service) Diagnose(ctx context.Context, request api.DiagnoseRequest) (ap
 		return api.Diagnosis{Findings: slices.DeleteFunc(findings, func(f api.Finding) bool { return f.Level != api.Warning })}, nil
 	}
 	findings = append(findings, c.checkPaths(ctx)...)
+	findings = append(findings, c.checkLag()...)
 	slices.SortStableFunc(findings, func(a, b api.Finding) int { return cmp.Compare(a.Host, b.Host) })
 	return api.Diagnosis{Findings: findings}, nil
 }

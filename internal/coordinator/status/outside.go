@@ -14,16 +14,16 @@ const reportLife = 30 * time.Second
 
 // outsiders is the platform's last list of what should be in the fleet, and is not.
 type outsiders struct {
-	mu       sync.Mutex
-	last     []api.Outsider
-	reported time.Time // zero in a fleet with no platform
+	mu            sync.Mutex
+	last, issuers []api.Outsider
+	reported      time.Time // zero in a fleet with no platform
 }
 
 // ReportOutside answers api.ReportOutside.
 func (c *Service) ReportOutside(_ context.Context, report api.OutsideReport) (api.None, error) {
 	c.outside.mu.Lock()
 	defer c.outside.mu.Unlock()
-	c.outside.last, c.outside.reported = report.Outside, time.Now()
+	c.outside.last, c.outside.issuers, c.outside.reported = report.Outside, report.Issuers, time.Now()
 	return api.None{}, nil
 }
 

@@ -55,6 +55,8 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 			Engaged:    clock.Engaged,
 			Learning:   clock.Phase == pacer.Recovering,
 			CatchingUp: clock.CatchingUp,
+			Repaying:   clock.Repaying,
+			LagWarning: lagWarning(clock),
 		},
 		Hosts:     []api.Host{},
 		Processes: []api.Process{},

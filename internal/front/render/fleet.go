@@ -165,10 +165,13 @@ func (p *Printer) clock(c api.Clock) {
 	if c.Learning {
 		text = "Clock: not known yet"
 	}
-	if c.CatchingUp {
+	if c.CatchingUp || c.Repaying {
 		text += ", catching up"
 	}
 	p.Linef("%s", text)
+	if c.LagWarning != "" {
+		p.Warnf("Note: %s.", c.LagWarning)
+	}
 	if c.StopsOff != "" {
 		p.Warnf("Stops are off: %s", c.StopsOff)
 	}

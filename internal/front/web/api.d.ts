@@ -11,7 +11,7 @@ interface FleetState {
   version: number; state: "running" | "paused"; stop: number;
   hit: Hit | null; queued: number; sets?: number; holds?: Hold[]; notice?: string;
 }
-interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean }
+interface Clock { rate: number; lag_seconds: number; brake?: string; stops_off?: string; learning?: boolean; catching_up?: boolean; repaying?: boolean; lag_warning?: string }
 interface Host { name: string; address: string; silent?: boolean }
 interface Process { name: string; group: string; host: string; pid: number; note?: string; warning?: string }
 interface Status extends FleetState { clock: Clock; outside?: { name: string; reason: string }[]; hosts: Host[] | null; processes: Process[] | null }

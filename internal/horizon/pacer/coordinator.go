@@ -28,6 +28,7 @@ type CoordinatorConfig struct {
 	Epoch     uint64        // should be above the last Status.Epoch; it is raised if not
 	Tolerance time.Duration // zero means horizon.DefaultTolerance
 	Roster    Roster        // the hosts that are known from disk
+	KeepLag   bool
 	Log       *slog.Logger
 }
 
@@ -57,7 +58,7 @@ func StartCoordinator(cfg CoordinatorConfig) (*Coordinator, error) {
 	real := func() int64 { return int64(time.Since(origin)) }
 	c := &Coordinator{core: horizon.NewCoordinator(horizon.CoordinatorConfig{
 		Session: unique(), Epoch: cfg.Epoch, Tolerance: int64(tolerance),
-		Hosts: slices.Collect(maps.Keys(cfg.Roster)), Network: l, Real: real, Wall: wall,
+		Hosts: slices.Collect(maps.Keys(cfg.Roster)), Network: l, Real: real, Wall: wall, KeepLag: cfg.KeepLag,
 	})}
 	c.driver = driver{link: l, machine: c.core, real: real, settled: c.announce}
 	return c, c.start()

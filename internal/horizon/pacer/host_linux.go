@@ -203,6 +203,8 @@ func (p page) Mark() uint32 { return uint32(p.Page.Mark()) }
 
 func (p page) Update(plan clock.Planner) { p.check(p.Page.Update(plan)) }
 
+func (p page) SetRepaid(repaid int64) { p.check(p.Page.SetRepaid(repaid)) }
+
 func (p page) Release(mark uint32, plan clock.Planner) {
 	_, err := p.Page.Release(clock.Mark(mark), plan)
 	p.check(err)

@@ -16,6 +16,7 @@ type page struct {
 	pinned  bool
 	heldAt  int64
 	holds   uint32
+	repaid  int64
 	written time.Duration
 }
 
@@ -45,6 +46,16 @@ func (p *page) Set(fleet int64) {
 		p.w.judge.fail(Jump, fmt.Sprintf("host %d was stepped under its processes", p.id))
 	}
 	p.curve, p.held = clock.Curve{Segments: []clock.Segment{{Real: p.Real(), Fleet: fleet, Rate: 1}}}, false
+	p.repaid = 0
+}
+
+func (p *page) Repaid() int64 { return p.repaid }
+
+func (p *page) SetRepaid(repaid int64) {
+	if step := time.Duration(repaid - p.repaid); p.busy && (step < 0 || step > mostJump) {
+		p.w.judge.fail(Jump, fmt.Sprintf("the wall clock of host %d was stepped by %v", p.id, step))
+	}
+	p.repaid = repaid
 }
 
 func (p *page) Update(plan func(real, fleet int64) clock.Curve) {

@@ -28,7 +28,7 @@ const (
 // counts. It must not call the Page, except for Real.
 type Planner = func(real, fleet int64) Curve
 
-// Set steps the wall clock to fleet, at full rate and with no hold. The monotonic
+// Set steps the wall clock to fleet, at full rate, with no hold and nothing repaid. The monotonic
 // clocks start again from their real values. It is only for a host on which no
 // process uses the page.
 func (p *Page) Set(fleet int64) {
@@ -36,6 +36,7 @@ func (p *Page) Set(fleet int64) {
 	defer p.mu.Unlock()
 	control := nextGeneration(atomic.LoadUint64(&p.mem.control)) &^ held
 	s, real := p.slot(control), p.Real()
+	clear(s.offsets[:])
 	suspended := max(0, kernelTime(unix.CLOCK_BOOTTIME)-p.Real())
 	for _, id := range []int{unix.CLOCK_MONOTONIC, unix.CLOCK_MONOTONIC_RAW, unix.CLOCK_MONOTONIC_COARSE} {
 		s.offsets[id] = real - fleet
@@ -53,20 +54,20 @@ func (p *Page) Set(fleet int64) {
 // Update replaces the clock's future. A hold stays, until the new HoldUntil. A
 // curve that would step the clock is refused, and the old one stays.
 func (p *Page) Update(plan Planner) error {
-	_, err := p.publish(plan, nil)
+	_, err := p.publish(plan, nil, 0)
 	return err
 }
 
 // Release is an Update that also ends any hold. It changes nothing and returns
 // false if anyone has been granted a hold since the mark.
 func (p *Page) Release(mark Mark, plan Planner) (bool, error) {
-	return p.publish(plan, &mark)
+	return p.publish(plan, &mark, 0)
 }
 
 // publish starts a new curve from the clock's present value. The pending flag
 // keeps readers from passing that value meanwhile, which matters when the new
 // rate is lower. Readers that lose patience clear the flag, and we try again.
-func (p *Page) publish(plan Planner, release *Mark) (bool, error) {
+func (p *Page) publish(plan Planner, release *Mark, wallStep int64) (bool, error) {
 	defer p.written.Broadcast()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -85,7 +86,7 @@ func (p *Page) publish(plan Planner, release *Mark) (bool, error) {
 			return false, nil
 		}
 		real := p.Real()
-		next, wake, err := p.prepare(control, real, plan, release == nil)
+		next, wake, err := p.prepare(control, real, plan, release == nil, wallStep)
 		switch {
 		case err != nil:
 			return false, fmt.Errorf("update the clock: %w", err)
@@ -112,11 +113,14 @@ func (p *Page) publish(plan Planner, release *Mark) (bool, error) {
 
 // prepare fills the spare slot. It returns the control word that publishes it,
 // and whether some reader would then sleep too long.
-func (p *Page) prepare(control uint64, real int64, plan Planner, keepHold bool) (next uint64, wake bool, err error) {
+func (p *Page) prepare(control uint64, real int64, plan Planner, keepHold bool, wallStep int64) (next uint64, wake bool, err error) {
 	fleet, wasHeld := p.valueAt(control, real)
 	next = nextGeneration(control) &^ (held | pending)
 	old, spare := p.slot(control), p.slot(next)
 	spare.offsets, spare.heldAt = old.offsets, unrecorded(next)
+	for _, id := range wallClocks {
+		spare.offsets[id] += wallStep
+	}
 	if keepHold && wasHeld {
 		next |= held
 		spare.heldAt = real

@@ -85,7 +85,7 @@ func TestGraceIsCountedInFleetTime(t *testing.T) {
 	pass := func(seconds int, rate float64) (names string) {
 		for range seconds {
 			now, status.State, names = now.Add(time.Second), api.Running, ""
-			if status.Clock.LagSeconds += 1 - rate; rate == 0 {
+			if status.Clock.Rate = rate; rate == 0 {
 				status.State = api.Paused
 			}
 			for _, pod := range task.overdue([]*core.Pod{deleted, hurried, runningPod("living", "", nil)}, &status, now) {
@@ -130,5 +130,15 @@ func TestTheNewestLoginOfEachRoleVouches(t *testing.T) {
 	})
 	if got := fmt.Sprint(newest[api.RoleLook].Name, " ", newest[api.RoleAdmin].Name, " ", len(superseded), " ", superseded[0].Name); got != "new strong 1 old" {
 		t.Error(got)
+	}
+}
+
+func TestIssuersOutsideTheFleetAreFound(t *testing.T) {
+	istiod := func(p *core.Pod) { p.Labels = map[string]string{"app": "istiod"} }
+	outside := &core.Pod{ObjectMeta: meta.ObjectMeta{Namespace: "istio-system"}}
+	istiod(outside)
+	found := findIssuers([]*core.Pod{outside, outside, runningPod("enrolled", "", istiod), {}})
+	if len(found) != 1 || found[0].Name != "istiod in the namespace istio-system" {
+		t.Errorf("found %v", found)
 	}
 }

@@ -24,7 +24,6 @@ import (
 type graceTask struct {
 	*controller
 	lastRound time.Time
-	lastLag   float64 // in seconds
 	// spent is the fleet time since each deletion was first seen. A new replica starts afresh, which only lengthens a grace.
 	spent map[types.UID]time.Duration
 }
@@ -68,8 +67,7 @@ func (t *graceTask) endContainer(ctx context.Context, nodeIP, id string) error {
 func (t *graceTask) overdue(pods []*core.Pod, status *api.Status, now time.Time) (overdue []*core.Pod) {
 	elapsed := now.Sub(t.lastRound)
 	if status != nil && !status.Clock.Learning {
-		elapsed -= time.Duration((status.Clock.LagSeconds - t.lastLag) * float64(time.Second))
-		t.lastLag = status.Clock.LagSeconds
+		elapsed = time.Duration(float64(elapsed) * status.Clock.Rate)
 	}
 	held := status != nil && isHeld(status)
 	before := t.spent
@@ -81,7 +79,7 @@ func (t *graceTask) overdue(pods []*core.Pod, status *api.Status, now time.Time)
 		}
 		spent, known := before[pod.UID]
 		if known && !held {
-			spent += max(0, elapsed)
+			spent += elapsed
 		}
 		t.spent[pod.UID] = spent
 		if spent >= grace+kube.Linger && !held {

@@ -42,7 +42,7 @@ func (t *outsideTask) round(ctx context.Context) error {
 	if extra := len(outside) - maxOutsiders; extra > 0 {
 		outside = append(outside[:maxOutsiders], api.Outsider{Name: fmt.Sprint(extra, " more"), Reason: "the list is too long"})
 	}
-	_, err := api.ReportOutside.Call(ctx, t.Fleet, api.OutsideReport{Outside: outside})
+	_, err := api.ReportOutside.Call(ctx, t.Fleet, api.OutsideReport{Outside: outside, Issuers: findIssuers(list[core.Pod](t.cache.pods))})
 	return err
 }
 

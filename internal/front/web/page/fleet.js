@@ -90,8 +90,9 @@ export function fleetPanels() {
         figure(processes.length.toLocaleString("en"), "processes"),
         figure(byGroup.size.toLocaleString("en"), "groups"),
         figure(allHosts.length.toLocaleString("en"), "hosts"),
-        !clock.learning && figure(duration(clock.lag_seconds), clock.catching_up ? "behind real time, catching up" : "behind real time"),
+        !clock.learning && figure(duration(clock.lag_seconds), clock.catching_up || clock.repaying ? "behind real time, catching up" : "behind real time"),
         state === "running" && !clock.learning && figure(`${Number(clock.rate.toPrecision(3))}×`, "clock rate"),
+        clock.lag_warning && el("p", "warning", `Note: ${clock.lag_warning}.`),
         clock.stops_off && el("p", "warning", `Stops are off: ${clock.stops_off}`),
         status.outside && el("p", "warning", `Outside the fleet: ${status.outside.slice(0, 8).map(({ name }) => name).join(", ")}. \`lull status\` lists them all, and says why.`));
       groups.draw([...byGroup].map(([name, members]) => {

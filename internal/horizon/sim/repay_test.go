@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// lagging is a fleet that has had a pause of 35 s by its 40th second.
+func lagging(length time.Duration, steps ...Step) Script {
+	s := fleet(7, delayed(ms), length, append([]Step{{At: 5 * sec, Op: Pause}, {At: 40 * sec, Op: Resume}, {At: 40 * sec, Op: Disarm}}, steps...)...)
+	s.Repay = true
+	return s
+}
+
+func TestLagIsRepaidByTheWallClockAlone(t *testing.T) {
+	t.Parallel()
+	r := clean(t, lagging(190*sec)) // 140 s would be four times the lag, as an hour is of 15 minutes
+	atMost(t, "lag at the end", r.Status.Lag.Abs(), 4*ms)
+	atMost(t, "skew of wall clocks", r.WorstWallSkew, 15*ms)
+	atMost(t, "rate of fleet time", r.Rate(55, 150), 1.0001)
+	if r.Status.Repaying {
+		t.Error("it is still repaying")
+	}
+}
+
+func TestNothingIsRepaidWhileStopsAreWanted(t *testing.T) {
+	t.Parallel()
+	r := clean(t, lagging(70*sec, Step{At: 55 * sec, Op: Arm}))
+	if !r.Status.Engaged || r.Status.Lag < 30*sec || r.Status.Lag > 34*sec {
+		t.Errorf("after 15 s of repaying at most, the status is %+v", r.Status)
+	}
+}
+
+func TestRepayingOutlastsFaults(t *testing.T) {
+	for _, op := range []Op{Crash, Stall, Isolate, CutDown, CutUp, Amnesia} {
+		for _, host := range []int{0, 2} {
+			for _, at := range []time.Duration{52 * sec, 52*sec + 500*time.Microsecond} {
+				t.Run(fmt.Sprint(op, host, at), func(t *testing.T) {
+					t.Parallel()
+					script := lagging(80*sec, Step{At: at, Op: op, Host: host, For: 8 * sec})
+					script.Links[3] = Link{Down: ms, Up: ms, Loss: 0.05}
+					r := clean(t, script)
+					atMost(t, "skew of wall clocks", r.WorstWallSkew, 15*ms)
+					atMost(t, "lag at the end", r.Status.Lag, 31*sec)
+				})
+			}
+		}
+	}
+}

@@ -1,0 +1,40 @@
+# Kubernetes
+
+**The problem.** The old manifest put an agent in each pod. Every workload had to be rewritten, the pods failed the "restricted" level, a rollout in a pause killed the paused pods,
+and each lost pod turned stops off. [The manual](../docs/kubernetes.md) describes what replaced it.
+
+## Getting into a container
+
+A webhook cannot see an image's entry point, and "restricted" refuses a host path. A plugin of the runtime (NRI) has neither trouble, but a container that starts while it is away escapes unseen.
+So there are three parts: the webhook decides and adds a gate, the plugin edits the command, and the controller compares pods with members.
+
+- The plugin never calls the API server. The webhook signs its decision instead, so other namespaces' containers wait for nothing, and the node's pod has no token.
+- The gate waits, and does not fail. A gate that failed until the plugin was up would count as restarts, and would fail a pod with `restartPolicy: Never`.
+- Before containerd 2.2 a plugin cannot change arguments. A webhook would have to pull each image's configuration to learn its entry point, with each pod's credentials. That was not built, and such nodes are named.
+
+## Probes
+
+| Option | Trouble |
+|---|---|
+| nftables rules that turn kubelet's probes to a responder in a pause | Free while running. But a probe in flight fails, a responder that is being replaced answers nothing, HTTPS needs more, and a startup probe has no right answer: a pass ends it early, and a failure uses it up. |
+| Probes aimed at the node, by their `host` field | The "baseline" level forbids that field from 1.34 on. |
+| A sidecar that answers | It stays in memory, shows in every listing, and changes what an autoscaler measures. |
+| Each probe becomes an exec of a helper, which gives no answer until the clock moves | Chosen. It needs no state and no agent, and it is right for all three kinds. It costs a process for each probe. |
+
+The helper is copied into an `emptyDir`, not mounted from the node, so that probes outlast `helm uninstall`.
+
+## Grace periods
+
+Kubelet counts them in real time, so the webhook lengthens them. **A wrong guess:** deleting the pod again with a grace of 1 s was to end it on time. The API server took that, and kubelet 1.34 went on waiting
+for the 1,203 s that it had told the runtime. The node's plugin now kills the container, on the controller's signed word.
+
+## Tickets
+
+A webhook that hands out tickets cannot tell the API server from any pod, unless the cluster's operator gives the API server a client certificate. An aggregated API has the same need, and breaks discovery for everyone while it is down.
+So the request is an object. An admission policy ties it to its maker, the controller reads it from the API server, and the answer is sealed to the maker's key. The object stays, as the record against which RBAC is checked again.
+
+`lull login` runs kubectl, so the lull command links no Kubernetes library.
+
+## What is not met
+
+A member maps its node's clock for writing, so hostile code in an enrolled pod can move that clock. The curve would have to move to a read-only page, apart from the words that a trap writes, and a member could then still hold the clock.
