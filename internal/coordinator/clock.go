@@ -16,7 +16,7 @@ var (
 	catchUpTable = store.Table[bool]("catch-up") // it lasts hours, so it must outlive a restart
 )
 
-func (c *coordinator) startClock(tightestTimeout time.Duration) error {
+func (c *coordinator) startClock(tightestTimeout time.Duration, keepLag bool) error {
 	epoch, err := epochTable.Load(c.db, "epoch")
 	if err != nil {
 		return err
@@ -36,6 +36,7 @@ func (c *coordinator) startClock(tightestTimeout time.Duration) error {
 		Epoch:     epoch + 1,
 		Tolerance: min(tightestTimeout/100*clock.TolerancePercent, time.Second), // the most that the protocol allows
 		Roster:    c.orders.Get().Addresses(),
+		KeepLag:   keepLag,
 		Log:       slog.Default(),
 	})
 	if err == nil {

@@ -47,8 +47,11 @@ type Config struct {
 	Join string
 	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
 	TightestTimeout time.Duration
-	HoldLimit       time.Duration // how long a hold lasts unless it is extended
-	Snapshots       snapshots.Limits
+	// KeepLag leaves the wall clock behind. It spares programs that time out by that clock, and is off because lag then piles up
+	// until certificates look too new. Turn it on if such a program has no slack in its timeouts. See journal/repaying-lag.md.
+	KeepLag   bool
+	HoldLimit time.Duration // how long a hold lasts unless it is extended
+	Snapshots snapshots.Limits
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
 	UnreachableIsGone bool
 	// GoneCheck, if it is set, gives the platform's word on a silent host.
@@ -137,7 +140,7 @@ func (c *coordinator) open(config Config, ranBefore bool) (err error) {
 	c.tickets.Orders = c.orders
 	c.tickets.RecallRevocations(ranBefore && c.orders.WasLost)
 	c.orders.Retry() // or the next start would take a new fleet's for a lost one
-	if err := c.startClock(cmp.Or(config.TightestTimeout, defaultTightestTimeout)); err != nil {
+	if err := c.startClock(cmp.Or(config.TightestTimeout, defaultTightestTimeout), config.KeepLag); err != nil {
 		return err
 	}
 	c.floor = floor.New(c.ctx, c.clock, crew{c}, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.Post)

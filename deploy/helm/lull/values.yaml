@@ -2,8 +2,8 @@
 image: lull:dev
 imagePullSecrets: []
 
-# 3 outlast the loss of a node. 1 is for a cluster of fewer than three nodes.
-coordinators: 1
+# 3 outlast the loss of a node. 1 is for a cluster of fewer than three nodes. It cannot be changed after the installation.
+coordinators: 3
 # More options of `lull coordinator`, such as --tightest-timeout=200ms.
 coordinatorOptions: []
 storage:

@@ -19,7 +19,7 @@ func lagWarning(clock pacer.Status) string {
 	case clock.Repaying:
 		return harm + ", until the lag is repaid"
 	}
-	return harm + "; lag is repaid only while every host answers, and no breakpoint can stop the fleet"
+	return harm + "; lag is repaid only while every host answers, and no breakpoint can stop the fleet, and not under --keep-lag"
 }
 
 // checkLag is the part of `lull doctor` about the wall clock.

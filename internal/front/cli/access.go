@@ -71,10 +71,6 @@ func loginCommand() *cobra.Command {
 		if err != nil {
 			return user, err
 		}
-		h, err := home.Find()
-		if err != nil {
-			return user, err
-		}
 		var coordinators atomic.Pointer[[]string]
 		in.connection = rpc.NewGroupClient(t.Addresses(), h.Coordinators(t.Coordinator), t.Coordinator, t.Secret, func(all []string) { coordinators.Store(&all) })
 		if user, err = call(in, api.WhoAmI, api.None{}); err != nil {

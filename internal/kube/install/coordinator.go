@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/home"
+	"lull.example/lull/internal/ticket"
 )
 
 const (
@@ -39,11 +41,12 @@ type Cluster struct {
 
 // A Coordinator is one of the chart's coordinators.
 type Coordinator struct {
-	Name    string
-	Founder bool
-	Node    string   // if set, its home is on this node's disk, and it should return there
-	Dir     string   // for its home
-	Command []string // `lull coordinator`, with its options
+	Name      string
+	Founder   bool
+	Node      string   // if set, its home is on this node's disk, and it should return there
+	Dir       string   // for its home
+	Addresses []string // of all the coordinators
+	Command   []string // `lull coordinator`, with its options
 }
 
 // RunCoordinator runs a coordinator until ctx ends. Only while no fleet has been published does the founder start one.
@@ -70,13 +73,15 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	if len(secret.Data) == 0 {
-		go func() { _ = retry(ctx, "publish the fleet's tickets", func() error { return c.publish(ctx, h) }) }() // it fails only with ctx
+		go func() {
+			_ = retry(ctx, "publish the fleet's tickets", func() error { return c.publish(ctx, h, own.Addresses) })
+		}() // it fails only with ctx
 	}
 	return command.Run()
 }
 
-// publish fills the Secret, through the founder's own home.
-func (c Cluster) publish(ctx context.Context, h home.Home) error {
+// publish fills the Secret, through the founder's own home. Each ticket names all coordinators, though the others have yet to join.
+func (c Cluster) publish(ctx context.Context, h home.Home, addresses []string) error {
 	secrets := c.Client.CoreV1().Secrets(c.Namespace)
 	secret, err := secrets.Get(ctx, ticketSecret, meta.GetOptions{})
 	if err != nil || len(secret.Data) > 0 {
@@ -89,15 +94,21 @@ func (c Cluster) publish(ctx context.Context, h home.Home) error {
 	defer fleet.Close()
 	secret.StringData = map[string]string{"pod-key": rand.Text()}
 	for key, holder := range map[string]api.User{
-		"host":    {Role: api.RoleHost, Name: "kubernetes"},
-		"control": {Role: api.RoleAdmin, Name: "lull.control"},
-		"reader":  {Role: api.RoleAdmin, Name: "lull.reader"},
+		"coordinator": {Role: api.RoleCoordinator},
+		"host":        {Role: api.RoleHost, Name: "kubernetes"},
+		"control":     {Role: api.RoleAdmin, Name: "lull.control"},
+		"reader":      {Role: api.RoleAdmin, Name: "lull.reader"},
 	} {
 		invitation, err := api.Invite.Call(ctx, fleet, api.InviteRequest{User: holder})
 		if err != nil {
 			return err
 		}
-		secret.StringData[key] = invitation.Ticket
+		t, err := ticket.Parse(invitation.Ticket)
+		if err != nil {
+			return err
+		}
+		t.Address, t.Others, _ = strings.Cut(strings.Join(addresses, ","), ",")
+		secret.StringData[key] = t.String()
 	}
 	_, err = secrets.Update(ctx, secret, meta.UpdateOptions{})
 	return err

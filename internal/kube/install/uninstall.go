@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -75,7 +74,17 @@ func disarm(ctx context.Context, fleet *rpc.Client) error {
 	if status.State == api.Paused {
 		_, statusErr = api.Continue.Call(ctx, fleet, api.ContinueRequest{Force: true})
 	}
-	return errors.Join(err, statusErr)
+	if err != nil || statusErr != nil {
+		return errors.Join(err, statusErr)
+	}
+	// Agents that stopped under the horizon would leave the clock slow for some seconds.
+	return retry(ctx, "see the clock run freely", func() error {
+		status, err := api.GetStatus.Call(ctx, fleet, api.None{})
+		if err == nil && (status.Clock.Engaged || status.Clock.Rate < 1) {
+			return errors.New("the horizon has yet to be lifted")
+		}
+		return err
+	})
 }
 
 // awaitPods waits until all pods of a part have ended.
@@ -128,17 +137,4 @@ func cleaningPod(node, image string) *core.Pod {
 	}
 	spec.Containers = []core.Container{container}
 	return &core.Pod{ObjectMeta: meta.ObjectMeta{GenerateName: "lull-clean-", Labels: map[string]string{partLabel: "clean"}}, Spec: spec}
-}
-
-// CleanNode removes lull's files from the node of a cleaning pod. Running containers keep what they have mapped.
-func CleanNode() error {
-	// Each agent's shared folder has a link to its home. Other homes' agents are none of the chart's.
-	links, err := filepath.Glob(hostRoot + filepath.Dir(kube.SharedDir) + "/lull-*/home")
-	for _, link := range links {
-		target, _ := os.Readlink(link) // or else it is no such link
-		if strings.HasPrefix(target, kube.StateDir+"/") {
-			err = errors.Join(err, os.RemoveAll(filepath.Dir(link)))
-		}
-	}
-	return errors.Join(err, os.RemoveAll(hostRoot+kube.SharedDir), os.RemoveAll(hostRoot+kube.StateDir))
 }

@@ -59,12 +59,12 @@ func podAction(args []string) (action, error) {
 	return parseAction(string(address), args)
 }
 
-// podClock returns the fleet's clock, or the real one in a container that is outside the fleet.
+// podClock returns the fleet's clock. It goes on in real time once that cannot be read, as in a container that is outside the fleet.
 func podClock() fleetClock {
-	last, lastRead := time.Duration(0), time.Now()
+	last, lastRead, isLost := time.Duration(0), time.Now(), false
 	return func() time.Duration {
 		fleet, err := clock.Peek(kube.AgentDir + "/" + kube.ClockFile)
-		if err != nil {
+		if isLost = isLost || err != nil; isLost {
 			return last + time.Since(lastRead)
 		}
 		last, lastRead = time.Duration(fleet), time.Now()

@@ -1,6 +1,3 @@
-{{/* The coordinators' names, with spaces between them. */}}
-{{- define "lull.coordinators" }}{{ slice (list "a" "b" "c") 0 (int .Values.coordinators) | join " " }}{{ end }}
-
 {{- define "lull.image" -}}
 image: {{ quote .Values.image }}
 imagePullPolicy: IfNotPresent

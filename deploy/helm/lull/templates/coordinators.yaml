@@ -33,7 +33,11 @@ spec:
   minAvailable: 2
   selector: {matchLabels: {lull.example/part: coordinator}}
 {{- end }}
-{{- range $name := splitList " " (include "lull.coordinators" .) }}
+{{- $addresses := dict }}
+{{- range slice (list "a" "b" "c") 0 (int .Values.coordinators) }}
+{{- $_ := set $addresses . (printf "lull-%s-0.lull.%s.svc.%s:7411" . $.Release.Namespace $.Values.clusterDomain) }}
+{{- end }}
+{{- range $name, $address := $addresses }}
 ---
 # Each coordinator has a StatefulSet of its own, so that each can prefer the node that has its home.
 apiVersion: apps/v1
@@ -66,12 +70,13 @@ spec:
             - coordinator
             - --name={{ $name }}
             - --founder={{ eq $name "a" }}
+            - --addresses={{ values $addresses | sortAlpha | join "," }}
             - --node={{ if not $claims }}$(NODE){{ end }}
             - --
             - lull
             - coordinator
             - --listen=:7411
-            - --advertise=lull-{{ $name }}-0.lull.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}:7411
+            - --advertise={{ $address }}
             {{- range $.Values.coordinatorOptions }}
             - {{ quote . }}
             {{- end }}
