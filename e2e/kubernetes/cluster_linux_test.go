@@ -103,9 +103,9 @@ func onNetwork(args ...string) []string {
 	return slices.Concat([]string{"scripts/cluster", "run", "sh", "-c", `KUBECONFIG=${USER_KUBECONFIG:-$KUBECONFIG} exec "$@"`, "sh"}, args)
 }
 
-func (c cluster) inside(args ...string) string {
+func (c cluster) inside(args ...string) {
 	c.Helper()
-	return c.run(onNetwork(args...)...)
+	c.run(onNetwork(args...)...)
 }
 
 func (c cluster) tryKubectl(input string, args ...string) (string, error) {

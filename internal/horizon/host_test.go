@@ -14,6 +14,7 @@ type bench struct {
 	probe           Probe
 }
 
+func (b *bench) Repaid() int64                         { return 0 }
 func (b *bench) Real() int64                           { return b.now }
 func (b *bench) Now() (int64, bool)                    { return 0, false }
 func (b *bench) Set(int64)                             {}

@@ -62,7 +62,6 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Processes: []api.Process{},
 		Readers:   c.Readers.List(),
 		Jobs:      c.jobs(),
-		Jobs:      c.Floor.Jobs(),
 		Outside:   c.outside.list(time.Now()),
 	}
 	status.Hit = c.Stacks.Fresh.Show(ctx, status.Hit)
