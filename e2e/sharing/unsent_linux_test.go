@@ -1,17 +1,15 @@
 package sharing
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/home"
 )
 
-func TestHitsThatOnlyALostDiskHadAreOwnedUpTo(t *testing.T) {
+func TestHitsThatOnlyALostDiskHadAreListedFromTheRing(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	const sent, unsent = 2, 5
@@ -28,23 +26,29 @@ func TestHitsThatOnlyALostDiskHadAreOwnedUpTo(t *testing.T) {
 	rig.Check(t, c.Coordinator.Restart())
 	rig.Check(t, c.Hosts[0].Restart())
 	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
-	var b api.Breakpoint
-	var lost int
-	rig.Until(t, "each pass is a hit or is owned up to", func() bool {
-		b = c.breakpoints()[0]
-		for _, fault := range b.Faults {
-			if fault.Reason == api.WaitedOnLostDisk {
-				lost = fault.Passes
-			}
-		}
-		return b.Hits+lost >= sent+unsent
-	})
-	if b.Hits+lost != sent+unsent || b.Skipped < lost {
-		t.Fatalf("after %d passes the breakpoint is %+v", sent+unsent, b)
+	rig.Until(t, "each pass is a hit", func() bool { return c.breakpoints()[0].Hits >= sent+unsent })
+	c.Admin.Do("disable", "1") // which waits for all that the hosts have to say
+	if b := c.breakpoints()[0]; b.Hits != sent+unsent || b.Skipped > unsent || len(b.Faults) > 0 {
+		t.Errorf("after %d passes the breakpoint is %+v", sent+unsent, b)
 	}
-	var err error
-	if b.Hits < sent+unsent {
-		err = fmt.Errorf("%d passes left %d hits", sent+unsent, b.Hits)
+}
+
+// These passes are both on the disk and in the ring when the next agent starts.
+func TestUnsentPassesKeepTheirValuesThroughARestart(t *testing.T) {
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--if", `word+"." == "kept."`)
+	c.Coordinator.Crash()
+	for _, word := range []string{"kept", "dropped", "kept", "dropped", "kept"} {
+		<-c.send(0, word, "")
 	}
-	knownbug.Expect(t, "lost-disk-takes-unsent-hits", err)
+	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), `-5","breakpoint"`)
+	c.stopAgent(0)
+	rig.Check(t, c.Hosts[0].Restart())
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
+	awaitHits(c.Admin, 3)
+	c.Admin.Do("disable", "1")
+	if b := c.breakpoints()[0]; b.Hits != 3 || b.Skipped+b.Undecided > 0 || len(b.Faults) > 0 {
+		t.Errorf("the breakpoint is %+v", b)
+	}
 }

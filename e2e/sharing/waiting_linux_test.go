@@ -31,10 +31,15 @@ func TestPassesThatWaitedOnALostDiskAreOwnedUpTo(t *testing.T) {
 	rig.Check(t, c.Coordinator.Restart())
 	rig.Check(t, c.Hosts[0].Restart())
 	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
-	rig.Until(t, "the hit is listed, and the logpoint's owner is told", func() bool {
+	rig.Until(t, "the hit is listed, and the logpoint's passes are too", func() bool {
 		all := c.breakpoints()
-		return all[0].Hits == 1 && all[1].Skipped == passes && strings.Contains(c.Admin.Do("breakpoints"), "disk that was lost")
+		return all[0].Hits == 1 && all[1].Hits == passes
 	})
+	for _, hit := range rig.Ask[api.HitList](c.Admin, "hits", "--breakpoint", "2").Hits {
+		if hit.Message != "kept" && !strings.Contains(hit.Note, "lost its disk") {
+			t.Errorf("nothing says why this hit has no message: %+v", hit)
+		}
+	}
 	if b := c.breakpoints()[0]; len(b.Faults) > 0 || b.Skipped > 1 {
 		t.Errorf("the counted breakpoint is %+v", b)
 	}

@@ -202,6 +202,7 @@ func (a *agent) openPasses() error {
 	if err != nil {
 		return err
 	}
+	a.outbox.Watcher, a.hits.began = a.hits, a.page.Real()
 	a.hits.unread, err = unread.Open(unread.Config{
 		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
 		Fleet:   func() string { return a.orders.Get().Fleet },

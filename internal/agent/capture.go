@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ const (
 	// testPatience is how long a delayed reply waits to hear whether its callers are wanted.
 	testPatience = 10 * time.Millisecond
 )
+
+var errNoCopy = errors.New("its agent was away, or lost its disk, and its process had no copy of it left")
 
 // A shot is the copying of one thread. It serves all the breakpoints there that need the same.
 type shot struct {
@@ -114,6 +117,9 @@ func (a *hitService) shoot(p *visit, s *shot) {
 		options.Traced = callers.traced
 	}
 	m, err := p.Member.CopyHit(p.Hit, options)
+	if errors.Is(err, trap.ErrNotParked) {
+		err = errNoCopy
+	}
 	if s.err = err; err != nil {
 		return
 	}

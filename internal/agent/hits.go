@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/internal/agent/governor"
 	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/unread"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -16,12 +17,13 @@ import (
 type hitService struct {
 	*host
 
-	unread    *unread.Queue
-	shots     sync.Map     // of *shot, by shotKey, while each is taken
-	scanning  sync.Mutex   // one reader of the rings at a time
-	lastHits  atomic.Int64 // when a ring last had hits, in real time
-	lacks     lacks
-	uncounted uncounted
+	unread   *unread.Queue
+	shots    sync.Map     // of *shot, by shotKey, while each is taken
+	scanning sync.Mutex   // one reader of the rings at a time
+	lastHits atomic.Int64 // when a ring last had hits, in real time
+	lacks    lacks
+	retained retained
+	began    int64 // when this agent did, in real time
 }
 
 // dispatch starts on a hit. It must not wait, since all rings wait for it.
@@ -46,6 +48,10 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 	if !known || hit.Marks&trap.Settled != 0 {
 		m.Traps.Release(hit)
 		a.settle(m, hit)
+		return
+	}
+	if hit.Real < a.began && !m.Traps.IsParked(hit) && a.retainAgain(&parked.Thread{Member: m, Hit: hit}) {
+		m.Traps.Release(hit) // which frees its copy
 		return
 	}
 	a.outbox.Expect(id)

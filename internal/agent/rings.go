@@ -38,6 +38,7 @@ func (a *hitService) watchRings() error {
 func (a *hitService) scanRings() (conditional bool) {
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
+	a.freePlaces()
 	for _, m := range a.members.All() {
 		exited := m.Exited.Load() // read first: if so, the ring has its last hit
 		if m.Traps != nil && m.Traps.Head() > m.Ring.Taken {
@@ -50,7 +51,6 @@ func (a *hitService) scanRings() (conditional bool) {
 		if m.Traps != nil {
 			a.countOverflow(m)
 		}
-		a.settleCounted(m)
 		conditional = a.countFaults(m, exited) || conditional
 		if exited && m.Ring.IsSettled() {
 			a.processes.Retire(m)

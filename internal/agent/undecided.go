@@ -29,8 +29,9 @@ func (a *hitService) report(id int, p *pass.Pass) {
 	a.losses.Fail(id, p.Problem())
 }
 
-// dropped counts a pass whose condition a reader found false, if there is a doubt about the memory that it read.
+// dropped ends a pass that is no hit. It is counted if a reader found its condition false, but may have read freed memory.
 func (a *hitService) dropped(record *hostapi.HitRecord, p *pass.Pass) {
+	a.markSettled(record.ID)
 	if p.FailsCondition() && record.Warning != "" {
 		a.losses.Fail(record.Breakpoint, record.Warning)
 	}

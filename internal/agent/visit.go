@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lull.example/lull/internal/agent/governor"
+	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/agent/pass"
@@ -272,7 +273,13 @@ func (v *visit) Stored(err error) {
 		return
 	}
 	v.hits.binaries.KeepSoon(v.Member.Local) // the reader may come after the process has gone
-	v.dismiss()
+	if v.intent.Counts() {
+		v.dismiss()
+		return
+	}
+	a, id := v.hits, v.record.ID
+	a.retain(v.Thread, losses.Unread, func() bool { return a.unread.Has(id) })()
+	v.endUnlisted()
 }
 
 // finalRecord says what the hit lacks, and why it did not stop the fleet.
@@ -286,21 +293,28 @@ func (v *visit) finalRecord() hostapi.HitRecord {
 
 // dismiss frees a pass's thread and its place in the ring, with nothing listed.
 func (v *visit) dismiss() {
+	v.endUnlisted()
+	v.hits.settle(v.Member, v.Hit)
+}
+
+// endUnlisted is dismiss for a pass that keeps its place.
+func (v *visit) endUnlisted() {
 	v.Release()
 	v.asking.Skip()
 	v.listing.Skip()
 	v.hits.outbox.Cancel(int(v.Breakpoint))
-	v.hits.settle(v.Member, v.Hit)
 }
 
 // list logs a pass as a hit.
 func (a *hitService) list(v *visit) {
-	t := v.Thread // without the visit's copies
+	t, record := v.Thread, v.record // without the visit's copies
 	saved := func() { a.settle(t.Member, t.Hit) }
-	if waiting := (uncountedPass{t, v.record.Waits}); v.record.AwaitsVerdict() {
-		saved = func() { a.keepInRing(waiting) }
+	switch number := record.Waits; {
+	case record.AwaitsVerdict():
+		saved = a.retain(t, losses.Uncounted, func() bool { return a.counts.Awaits(int(t.Breakpoint), number) })
+	case isOnlyCopy(&record):
+		saved = a.retain(t, "", nil)
 	}
-	record := v.record
 	v.asking.Skip()
 	v.listing.End(func() { a.outbox.Add(record, func() { t.AfterRelease(saved) }) })
 }

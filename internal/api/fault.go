@@ -14,6 +14,7 @@ type Fault struct {
 // The reasons for which passes are given up, whatever their condition.
 const (
 	WaitedOnLostDisk    = "they waited on a disk that was lost"
+	AtMostOnLostDisk    = "at most that many waited on a disk that was lost, and some of them may be listed"
 	WaitedOnLeavingHost = "they still waited on a host as it left"
 	NotRecorded         = "their process could not record them, as its ring was full or its seccomp filter forbade it"
 )

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 )
 
@@ -67,6 +68,15 @@ func (l *Log) Reset(tx *store.Tx, run Run) {
 func Find(tx *store.Tx, id string) (Record, bool) {
 	e, found := entryAt(tx, indexes.At(tx, id))
 	return e.Record, found
+}
+
+// WriteOf returns the kind of a hit, and the write that first stored it. The kind is empty if the log lacks it.
+func WriteOf(tx *store.Tx, id string) (api.HitKind, Stamp) {
+	e, found := entries.Get(tx, indexes.At(tx, id))
+	if !found {
+		return "", Stamp{}
+	}
+	return e.Kind, e.Writes[0].Stamp
 }
 
 // entryAt returns an entry with its stack.

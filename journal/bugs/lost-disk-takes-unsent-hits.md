@@ -1,19 +1,20 @@
-# An agent's lost disk takes the hits that the coordinator has yet to get
-
-Open, but counted.
+# An agent's lost disk took the hits that the coordinator had yet to get
 
 Found by a model tester of the core. Of 30 captures, 20 came while the coordinator was down, and the agent then returned with an empty disk. `hits` listed 10, and nothing counted as skipped.
 
 **Cause.** A hit leaves its ring once it is on the agent's disk, and only passes that still waited there were charged to a lost one.
 
-**What is fixed.** Before captures and logpoints' hits leave their rings, the agent notes their number and their place in the log, in its run folder (`losses/unsent.go`).
-At the next exchange, those that neither disk has count as skipped, and `lull breakpoints` gives the reason. This costs one small write to shared memory for each write to the disk.
+**First attempt: count them.** The agent noted how many hits each write had, and those that neither disk had later counted as skipped. The hits were still gone. The count was also too high for a hit that was both stored
+and still in its ring. Keeping hits in their rings was put aside then, for fear that a ring would fill while the coordinator was away.
 
-**What is left.**
+**Fix.** A capture, a logpoint's hit, an undecided pass and a pass that waits for a reader keep their ring places until the coordinator has them (`agent/retained.go`). That fear is met by a bound: at 4,096 open places the oldest
+quarter is given up, and so are the rings of more than 32 processes that have ended. An agent with an empty disk takes the passes from the rings again, and lists each. Their values were on the disk, and each hit says so.
+An agent whose disk is whole looks each pass up first, so a restart repeats no work and makes no pass undecided.
 
-- The hits are still gone. Keeping them in their rings until the coordinator has them was weighed and not built: a ring would fill while the coordinator is away, and lose hits with no disk lost.
-- The count goes with a reboot, and with its breakpoint. It misses hits that the coordinator had, if both disks are lost at once.
-- The count can be too high: for a hit that was both stored and still in its ring as the agent ended, and if an old disk has a part of over 32 unsent writes of several breakpoints.
+Only a hit that gives up its place is now noted, so none is both counted and listed again. If a disk has a part of some noted writes, the sums cannot say whose hits are missing, and the reason says "at most".
+Ranges of ring numbers would make that exact too. They were not built: with two breakpoints that take turns, a range holds one hit, so the list has no bound.
 
-**Tests.** `TestHitsThatOnlyALostDiskHadAreOwnedUpTo` in e2e/sharing requires the count, and has the loss as an expected failure.
-`TestOnlyHitsThatNeitherDiskHasCountAsLost` in internal/agent/losses covers old disks and partial exchanges.
+**What no fix can do.** Past those bounds, or with a reboot as well, the only copy of the hit was on the lost disk.
+
+**Tests.** `TestHitsThatOnlyALostDiskHadAreListedFromTheRing` and `TestUnsentPassesKeepTheirValuesThroughARestart` in e2e/sharing.
+`TestOnlyHitsThatNeitherDiskHasCountAsLost` and `TestACountThatMayBeTooHighSaysSo` in internal/agent/losses.

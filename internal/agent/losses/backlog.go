@@ -15,12 +15,14 @@ type Backlog struct {
 // The queues, by what their passes lack.
 const Uncounted, Unread = "uncounted", "unread"
 
-// InRing says that a pass which waits to be counted has begun to keep its place in its ring, or ceased to.
-func (l *Table) InRing(breakpoint, sign int) {
+// InRing says that a pass which waits in a queue has begun to keep its place in its ring, or ceased to.
+func (l *Table) InRing(queue string, breakpoint, sign int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.counts.InRings[breakpoint] += sign; l.counts.InRings[breakpoint] == 0 {
-		delete(l.counts.InRings, breakpoint)
+	inRings := l.counts.InRings[queue]
+	inRings[breakpoint] += sign
+	if inRings[breakpoint] == 0 {
+		delete(inRings, breakpoint)
 	}
 	l.saveSoon()
 }
@@ -35,12 +37,9 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 	}
 	if now.Stored < was.Stored {
 		for breakpoint, waiting := range was.Waiting {
-			lost := min(waiting, int(was.Stored-now.Stored))
-			if queue == Uncounted {
-				lost -= l.comeAgain[breakpoint]
-			}
+			lost := min(waiting, int(was.Stored-now.Stored)) - l.comeAgain[queue][breakpoint]
 			if lost > 0 {
-				l.chargeLostDisk(breakpoint, lost)
+				l.chargeLost(breakpoint, lost, api.WaitedOnLostDisk)
 			}
 		}
 	}
@@ -66,8 +65,7 @@ func (l *Table) GiveUpWaiting() {
 	defer l.mu.Unlock()
 	for _, backlog := range l.counts.Backlogs {
 		for breakpoint, waiting := range backlog.Waiting {
-			l.chargeFault(breakpoint, api.Fault{Reason: api.WaitedOnLeavingHost, Passes: waiting})
-			l.charge(breakpoint, waiting)
+			l.chargeLost(breakpoint, waiting, api.WaitedOnLeavingHost)
 		}
 		clear(backlog.Waiting)
 	}

@@ -33,8 +33,8 @@ type Table struct {
 
 	savedStamp  hostapi.SkipsStamp
 	savedFaults map[int][]api.Fault
-	copies      map[int]int // see CountCopy
-	comeAgain   map[int]int // the last agent's InRings
+	copies      map[int]int            // see CountCopy
+	comeAgain   map[string]map[int]int // the last agent's InRings
 }
 
 type lossCounts struct {
@@ -48,8 +48,8 @@ type lossCounts struct {
 
 	Stored map[int]map[uint64]uint64 `json:"stored"` // hits, by breakpoint and counter
 
-	Backlogs map[string]Backlog `json:"backlogs"`
-	InRings  map[int]int        `json:"in_rings"` // those of the queue Uncounted that their rings have too
+	Backlogs map[string]Backlog     `json:"backlogs"`
+	InRings  map[string]map[int]int `json:"also_in_rings"` // by queue and breakpoint, the passes that their rings have too
 
 	Unsent []unsentHits `json:"unsent,omitempty"`
 }
@@ -57,12 +57,12 @@ type lossCounts struct {
 func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error) {
 	l := &Table{dir: dir, tell: tell, copies: map[int]int{}, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
-	l.counts.Backlogs, l.counts.InRings = map[string]Backlog{}, map[int]int{}
+	l.counts.Backlogs = map[string]Backlog{}
 	l.counts.Stored = map[int]map[uint64]uint64{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	l.comeAgain, l.counts.InRings = l.counts.InRings, map[int]int{}
+	l.comeAgain, l.counts.InRings = l.counts.InRings, map[string]map[int]int{Uncounted: {}, Unread: {}}
 	l.KeepOnly(orders)
 	l.saved, l.savedFaults = maps.Clone(l.counts.ByBreakpoint), maps.Clone(l.counts.Faults)
 	if l.savedStamp = l.counts.Stamp; l.savedStamp.Epoch == 0 {

@@ -6,42 +6,47 @@ import (
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/hitlog"
-	"lull.example/lull/internal/hostapi"
 )
 
 // maxUnsent bounds the list while the coordinator is away. Past it, a run's writes share an entry.
 const maxUnsent = 32
 
-// unsentHits are on the host's disk, up to some write, and perhaps on no other.
-type unsentHits struct {
-	Through hitlog.Stamp `json:"through"`
-	Hits    map[int]int  `json:"hits"` // by breakpoint
-
-	ours bool // this agent wrote them, so its disk has them
+// A Span is some writes to the host's log, of one run.
+type Span struct {
+	First uint64       `json:"first"`
+	Last  hitlog.Stamp `json:"through"`
 }
 
-// NoteUnsent records hits that are new on the disk, before they leave their rings.
-func (l *Table) NoteUnsent(through hitlog.Stamp, hits []hostapi.HitRecord) {
-	unsent := unsentHits{through, map[int]int{}, true}
-	for i := range hits {
-		// A counter replaces its lost hits, and the coordinator stores stops by itself.
-		if hit := &hits[i]; hit.Epoch == 0 && hit.Verdict != hitlog.Unmet && (hit.Kind == api.HitCapture || hit.Kind == api.HitLog || hit.Kind == api.HitUndecided) {
-			unsent.Hits[hit.Breakpoint]++
-		}
-	}
-	if len(unsent.Hits) == 0 {
+// An UnsentHit is on the host's disk, perhaps on no other, and is leaving its ring.
+type UnsentHit struct {
+	Breakpoint int
+	Write      Span
+}
+
+// unsentHits sums up those of one Span.
+type unsentHits struct {
+	Span
+	Hits map[int]int `json:"hits"` // by breakpoint
+
+	ours bool // this agent noted them, so its disk has them
+}
+
+// NoteUnsent records hits before they leave their rings.
+func (l *Table) NoteUnsent(hits []UnsentHit) {
+	if len(hits) == 0 {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if all := l.counts.Unsent; len(all) >= maxUnsent && all[len(all)-1].Through.Run == through.Run {
-		last := &all[len(all)-1]
-		last.Through.Number = max(last.Through.Number, through.Number)
-		for breakpoint, count := range unsent.Hits {
-			last.Hits[breakpoint] += count
+	for _, hit := range hits {
+		all := l.counts.Unsent
+		i := len(all) - 1
+		if i < 0 || all[i].Span != hit.Write && (len(all) < maxUnsent || all[i].Last.Run != hit.Write.Last.Run) {
+			l.counts.Unsent, i = append(all, unsentHits{hit.Write, map[int]int{}, true}), i+1
 		}
-	} else {
-		l.counts.Unsent = append(all, unsent)
+		sum := &l.counts.Unsent[i]
+		sum.First, sum.Last.Number = min(sum.First, hit.Write.First), max(sum.Last.Number, hit.Write.Last.Number)
+		sum.Hits[hit.Breakpoint]++
 	}
 	if members.WriteJSON(l.dir.LossesFile(), l.counts) != nil {
 		l.saveSoon() // which reports it
@@ -53,21 +58,30 @@ func (l *Table) SettleUnsent(here, there hitlog.Versions) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.counts.Unsent = slices.DeleteFunc(l.counts.Unsent, func(unsent unsentHits) bool {
-		run, last := unsent.Through.Run, unsent.Through.Number
+		run, last := unsent.Last.Run, unsent.Last.Number
 		if there[run] >= last {
 			return true
 		}
 		if unsent.ours || here[run] >= last {
 			return false
 		}
+		kept, all := max(here[run], there[run]), 0
+		for _, count := range unsent.Hits {
+			all += count
+		}
+		// If a disk has a part of the writes, the sums do not say whose hits those are, unless all are one breakpoint's.
+		reason := api.WaitedOnLostDisk
+		if kept >= unsent.First && (len(unsent.Hits) > 1 || uint64(all) != last-unsent.First+1) {
+			reason = api.AtMostOnLostDisk
+		}
 		for breakpoint, count := range unsent.Hits {
-			l.chargeLostDisk(breakpoint, min(count, int(last-max(here[run], there[run]))))
+			l.chargeLost(breakpoint, min(count, int(last-kept)), reason)
 		}
 		return true
 	})
 }
 
-func (l *Table) chargeLostDisk(breakpoint, lost int) {
-	l.chargeFault(breakpoint, api.Fault{Reason: api.WaitedOnLostDisk, Passes: lost})
+func (l *Table) chargeLost(breakpoint, lost int, reason string) {
+	l.chargeFault(breakpoint, api.Fault{Reason: reason, Passes: lost})
 	l.charge(breakpoint, lost)
 }

@@ -20,7 +20,7 @@ func TestOnlyHitsThatNeitherDiskHasCountAsLost(t *testing.T) {
 		must.Succeed(t, os.Chmod(string(dir), 0o700))
 		killed := must.Get(Open(dir, orders, func() {}))
 		for i := range uint64(writes) {
-			killed.NoteUnsent(hitlog.Stamp{Run: run, Number: i + 1}, []hostapi.HitRecord{{Hit: api.Hit{Breakpoint: 1, Kind: api.HitLog}}})
+			killed.NoteUnsent([]UnsentHit{{1, Span{i + 1, hitlog.Stamp{Run: run, Number: i + 1}}}})
 		}
 		if killed.SettleUnsent(nil, nil); killed.counts.ByBreakpoint[1] != 0 {
 			t.Fatal("hits that were stored during an exchange count as lost")
@@ -32,6 +32,25 @@ func TestOnlyHitsThatNeitherDiskHasCountAsLost(t *testing.T) {
 		}
 		if next.Flush(); next.At(1) != c.lost {
 			t.Errorf("with %+v, %d count as lost", c, next.At(1))
+		}
+	}
+}
+
+func TestACountThatMayBeTooHighSaysSo(t *testing.T) {
+	const run = 7
+	orders := hostapi.Orders{Fleet: "ours"}
+	orders.Intents = orders.Intents.With(1, hostapi.Intent{}).With(2, hostapi.Intent{})
+	for there, reason := range map[uint64]string{0: api.WaitedOnLostDisk, 1: api.AtMostOnLostDisk} {
+		dir := members.RunDir(t.TempDir())
+		must.Succeed(t, os.Chmod(string(dir), 0o700))
+		write := Span{1, hitlog.Stamp{Run: run, Number: 2}}
+		must.Get(Open(dir, orders, func() {})).NoteUnsent([]UnsentHit{{1, write}, {2, write}})
+		next := must.Get(Open(dir, orders, func() {}))
+		next.due = true // so that no timer writes after the folder has gone
+		next.SettleUnsent(nil, hitlog.Versions{run: there})
+		next.Flush()
+		if got := next.FaultsAt(1); len(got) != 1 || got[0] != (api.Fault{Reason: reason, Passes: 1}) {
+			t.Errorf("with %d of 2 writes delivered, the owner is told %+v", there, got)
 		}
 	}
 }

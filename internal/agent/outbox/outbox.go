@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/agent/losses"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
@@ -32,6 +33,8 @@ var (
 // The Outbox is the host's log of hits. They stay in it after the coordinator
 // has them, in case the coordinator loses its disk.
 type Outbox struct {
+	Watcher Watcher // may be nil; set it before the first write
+
 	db            *store.DB
 	log           hitlog.Log
 	losses        *losses.Table
@@ -47,6 +50,14 @@ type Outbox struct {
 	added, written uint64          // hits that have joined the queue, and that have reached a disk
 	version        uint64          // rises whenever the coordinator's log and this one may have come to differ
 	fleet          string          // whose hits the log is to have
+}
+
+// A Watcher follows hits from the host's disk to the coordinator's.
+type Watcher interface {
+	// Written says that new hits are in the host's log.
+	Written(losses.Span, []hostapi.HitRecord)
+	// Delivered says which writes the coordinator has.
+	Delivered(hitlog.Versions)
 }
 
 type queuedHit struct {
@@ -216,20 +227,34 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 // addHits is update for a change that returns the hits that it has added to the log.
 func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 	var added []hostapi.HitRecord
-	var last hitlog.Stamp
+	var write losses.Span
 	err := o.update(func(tx *store.Tx) {
+		write.First = o.log.LastWrite(tx, "").Number + 1
 		added = change(tx)
-		last = o.log.LastWrite(tx, "")
+		write.Last = o.log.LastWrite(tx, "")
 	})
 	if err == nil {
 		o.losses.NoteStored(added)
-		o.losses.NoteUnsent(last, added)
+	}
+	if err == nil && o.Watcher != nil {
+		o.Watcher.Written(write, added)
 	}
 	return err
 }
 
 // Compared takes what this log and the coordinator's had in one exchange.
-func (o *Outbox) Compared(here, there hitlog.Versions) { o.losses.SettleUnsent(here, there) }
+func (o *Outbox) Compared(here, there hitlog.Versions) {
+	o.losses.SettleUnsent(here, there)
+	if o.Watcher != nil {
+		o.Watcher.Delivered(there)
+	}
+}
+
+// WriteOf returns the kind of a hit, and the write that first stored it. The kind is empty if the log lacks it.
+func (o *Outbox) WriteOf(id string) (kind api.HitKind, write hitlog.Stamp) {
+	_ = o.db.View(func(tx *store.Tx) { kind, write = hitlog.WriteOf(tx, id) }) // a damaged file restarts the agent
+	return kind, write
+}
 
 // StoredBeforeLoss returns how many of a counter's hits have been in the log, if it now has fewer, and otherwise 0.
 func (o *Outbox) StoredBeforeLoss(breakpoint int, epoch uint64) uint64 {

@@ -88,6 +88,7 @@ type Queue struct {
 
 	mu       sync.Mutex
 	waiting  []entry
+	ids      map[string]bool // of the copies on the disk
 	numbered map[counter]int // copies on the disk
 }
 
@@ -99,7 +100,7 @@ type counter struct {
 
 // Open returns a queue that goes on with the copies in a database.
 func Open(config Config) (*Queue, error) {
-	q := &Queue{config: config, failing: map[uint64]*pass.Pass{}, numbered: map[counter]int{}}
+	q := &Queue{config: config, failing: map[uint64]*pass.Pass{}, numbered: map[counter]int{}, ids: map[string]bool{}}
 	q.backlog.Waiting = map[int]int{}
 	err := config.DB.View(func(tx *store.Tx) {
 		q.backlog.Stored = everStored.At(tx, "ever")
@@ -120,13 +121,24 @@ func (q *Queue) account(c Copy, sign int) {
 	if q.backlog.Waiting[c.Record.Breakpoint] += sign; q.backlog.Waiting[c.Record.Breakpoint] == 0 {
 		delete(q.backlog.Waiting, c.Record.Breakpoint)
 	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.ids[c.Record.ID] = true
+	if sign < 0 {
+		delete(q.ids, c.Record.ID)
+	}
 	if by := (counter{c.Record.Breakpoint, cmp.Or(c.Record.Epoch, c.Record.Waits.Epoch)}); by.epoch != 0 {
-		q.mu.Lock()
-		defer q.mu.Unlock()
 		if q.numbered[by] += sign; q.numbered[by] == 0 {
 			delete(q.numbered, by)
 		}
 	}
+}
+
+// Has reports whether a pass waits on the disk.
+func (q *Queue) Has(id string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.ids[id]
 }
 
 // HasPassesBesides reports whether some stored pass of a breakpoint has its number from another counter than one.

@@ -1,0 +1,176 @@
+package agent
+
+import (
+	"sync"
+
+	"lull.example/lull/internal/agent/losses"
+	"lull.example/lull/internal/agent/members"
+	"lull.example/lull/internal/agent/parked"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/inject/trap"
+)
+
+// A pass that is on the host's disk and on no other also keeps its place in the ring. An agent that
+// comes back with an empty disk takes it from there again, and lists it, though without its values.
+
+const (
+	// mostUnacknowledged is how much of a ring such passes may hold up, with all that came after them.
+	mostUnacknowledged = 4096
+	// mostExited is how many processes that have ended may keep their rings for that.
+	mostExited = 32
+)
+
+// retained has the passes that keep their places.
+type retained struct {
+	mu        sync.Mutex // taken before the locks of the counts, the unread queue and the losses
+	byID      map[string]*place
+	byMember  map[*members.Member][]*place // those that are stored, oldest first
+	delivered hitlog.Versions              // what the coordinator had at the last exchange
+}
+
+// A place is one such pass.
+type place struct {
+	*parked.Thread
+	id    string
+	queue string      // where it waits for a reader or a number, or empty
+	waits func() bool // whether it is still in that queue
+	write losses.Span // that took it to the host's log, if any has
+}
+
+// retain begins to follow a pass that is on its way to the disk, or to one of its queues. Call stored once it is there.
+func (a *hitService) retain(t *parked.Thread, queue string, waits func() bool) (stored func()) {
+	p := &place{Thread: t, id: hitID(t.Member, t.Hit), queue: queue, waits: waits}
+	return a.retainPlace(p)
+}
+
+func (a *hitService) retainPlace(p *place) (stored func()) {
+	r := &a.retained
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byID == nil {
+		r.byID, r.byMember = map[string]*place{}, map[*members.Member][]*place{}
+	}
+	r.byID[p.id] = p
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.byMember[p.Member] = append(r.byMember[p.Member], p)
+		if p.queue != "" {
+			a.losses.InRing(p.queue, int(p.Breakpoint), +1)
+		}
+	}
+}
+
+// retainAgain takes up a pass that an earlier agent stored, and reports false if this disk lacks it.
+func (a *hitService) retainAgain(t *parked.Thread) bool {
+	id := hitID(t.Member, t.Hit)
+	p := &place{Thread: t, id: id}
+	if a.unread.Has(id) {
+		p.queue, p.waits = losses.Unread, func() bool { return a.unread.Has(id) }
+	} else {
+		kind, write := a.outbox.WriteOf(id)
+		if !onlyHostStores(kind) {
+			return false
+		}
+		p.write = losses.Span{First: write.Number, Last: write}
+	}
+	a.retainPlace(p)()
+	return true
+}
+
+// markSettled keeps the next agent from taking up a retained pass that has turned out to be no hit, and so is on no disk.
+func (a *hitService) markSettled(id string) {
+	a.retained.mu.Lock()
+	defer a.retained.mu.Unlock()
+	if p := a.retained.byID[id]; p != nil {
+		p.Member.Traps.Mark(p.Hit, trap.Settled)
+	}
+}
+
+// onlyHostStores is false for stops and snapshots, which the coordinator stores as it hears of them.
+func onlyHostStores(kind api.HitKind) bool {
+	return kind == api.HitCapture || kind == api.HitLog || kind == api.HitUndecided
+}
+
+// isOnlyCopy reports whether the loss of the host's disk would take a listed pass for good. A counter replaces its lost hits.
+func isOnlyCopy(record *hostapi.HitRecord) bool {
+	return onlyHostStores(record.Kind) && record.Epoch == 0 && record.Verdict != hitlog.Unmet
+}
+
+// Written implements outbox.Watcher.
+func (a *hitService) Written(write losses.Span, hits []hostapi.HitRecord) {
+	r := &a.retained
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var outOfRing []losses.UnsentHit
+	for i := range hits {
+		switch p := r.byID[hits[i].ID]; {
+		case !isOnlyCopy(&hits[i]):
+		case p != nil:
+			p.write = write
+		default:
+			outOfRing = append(outOfRing, losses.UnsentHit{Breakpoint: hits[i].Breakpoint, Write: write})
+		}
+	}
+	a.losses.NoteUnsent(outOfRing)
+}
+
+// Delivered implements outbox.Watcher.
+func (a *hitService) Delivered(there hitlog.Versions) {
+	a.retained.mu.Lock()
+	a.retained.delivered = there
+	a.retained.mu.Unlock()
+	a.freePlaces()
+}
+
+// freePlaces settles the passes that the coordinator has or that are no hits, and others if their rings are needed.
+func (a *hitService) freePlaces() {
+	r := &a.retained
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	exited := 0
+	for m, places := range r.byMember {
+		if m.Exited.Load() {
+			exited++
+		}
+		giveUp := 0
+		switch open := m.Ring.Open(); {
+		case m.Exited.Load() && exited > mostExited:
+			giveUp = len(places)
+		case open >= mostUnacknowledged:
+			giveUp = open - mostUnacknowledged*3/4 // many at once, since each time costs a write
+		}
+		r.byMember[m] = a.free(places, giveUp)
+		if len(r.byMember[m]) == 0 {
+			delete(r.byMember, m)
+		}
+	}
+}
+
+// free settles the first of one ring's places, and goes on for as long as they are safe. It returns the rest. The caller has the lock.
+func (a *hitService) free(places []*place, atLeast int) []*place {
+	r := &a.retained
+	var unsent []losses.UnsentHit
+	freed := 0
+	for ; freed < len(places); freed++ {
+		p := places[freed]
+		isUnsent := r.delivered[p.write.Last.Run] < p.write.Last.Number
+		if freed >= atLeast && (isUnsent || p.queue != "" && p.waits()) {
+			break
+		}
+		if isUnsent {
+			unsent = append(unsent, losses.UnsentHit{Breakpoint: int(p.Breakpoint), Write: p.write})
+		}
+	}
+	a.losses.NoteUnsent(unsent)
+	for _, p := range places[:freed] {
+		if p.queue != "" {
+			a.losses.InRing(p.queue, int(p.Breakpoint), -1)
+		}
+		delete(r.byID, p.id)
+		a.settle(p.Member, p.Hit)
+	}
+	return places[freed:]
+}
