@@ -77,3 +77,18 @@ func TestTraceFiresInAPoolsWorker(t *testing.T) {
 		t.Errorf("the list is %+v", list)
 	}
 }
+
+func TestAConditionSeesThatAGRPCCallWasAbandoned(t *testing.T) {
+	f := start(t)
+	set(f.Admin, "main.leaf", "--log", "{ctx.Err()}", "--if", "ctx.Err() != nil")
+	const passes = 5
+	for i := range passes {
+		f.send("/grpc/answered")
+		f.send("/grpc/abandoned")
+		f.awaitListed(i + 1)
+	}
+	list := f.awaitListed(passes)
+	if len(list.Hits) != passes || !strings.Contains(list.Hits[0].Message, "canceled") {
+		t.Errorf("the list is %+v", list)
+	}
+}

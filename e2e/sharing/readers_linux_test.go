@@ -91,7 +91,7 @@ func TestANewBuildIsArmedWithTheCoordinatorAway(t *testing.T) {
 			if got := <-sendTo(address+"/", "first", ""); got != "first" {
 				t.Fatalf("the reply is %q", got)
 			}
-			c.stopOnceCaptured(member)
+			fleettest.Stop(member)
 			rig.Check(t, os.Remove(binary))
 
 			rig.Check(t, c.Coordinator.Restart())

@@ -92,12 +92,6 @@ func TestACallerThatEndsAtOnceCanBeRead(t *testing.T) {
 func (c counters) captureNewBuild() {
 	member, address := c.launch(c.Hosts[0], "newcomer", rig.Program("go", "e2e/sharing/testdata/counter", "-gcflags=-N -l"))
 	<-sendTo(address+"/", "first", "")
-	c.stopOnceCaptured(member)
-}
-
-// stopOnceCaptured ends a member of the first host, once that has stored its first hit.
-func (c counters) stopOnceCaptured(member *fleettest.Process) {
-	rig.Until(c.T, "the agent's disk has the hit", func() bool { return fileHas(home.Home(c.Hosts[0].Home).AgentDB(), `-1","breakpoint"`) })
 	fleettest.Stop(member)
 }
 

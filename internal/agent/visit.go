@@ -114,7 +114,9 @@ func (v *visit) run() {
 		case pass.Count:
 			v.count()
 		case pass.Test:
-			v.testInPause()
+			if !v.testInHold() {
+				v.testInPause()
+			}
 		case pass.Stop:
 			v.stop()
 		case pass.Capture:
@@ -188,6 +190,33 @@ var noWait = func() context.Context {
 	cancel()
 	return ctx
 }()
+
+// holdTestLimit is how long a thread holds just its own host's clock for a test. The fleet's tolerance covers that much.
+const holdTestLimit = 10 * time.Millisecond
+
+// testInHold has a reader evaluate a stop's condition while the rest of the fleet runs on, and reports whether that gave a clear answer.
+// Most passes are no hits, and a pause for each would cost everyone a resume, after which the clock is slow for a while.
+func (v *visit) testInHold() bool {
+	a := v.hits
+	m, err := v.Member.CopyHit(v.Hit, v.copyOptions())
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(v.Context(), holdTestLimit)
+	defer cancel()
+	v.part = a.partOf(v.Member, m)
+	question := v.question(v.part, true)
+	reading, err := a.readPass(ctx, question)
+	if err != nil {
+		return false
+	}
+	a.lacks.note(v, reading)
+	if reading.Problem != "" { // a frozen process gives a better copy
+		return false
+	}
+	unread.Apply(&v.state, &v.record, question, reading)
+	return true
+}
 
 // testInPause has a reader evaluate a stop's condition. The fleet stops meanwhile,
 // since the thread may hold a lock that other hosts are timing.

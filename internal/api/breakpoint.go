@@ -34,6 +34,8 @@ type BreakpointSpec struct {
 	Trace string `json:"trace,omitempty"`
 	// Disabled keeps it out of every process, until it is enabled.
 	Disabled bool `json:"disabled,omitempty"`
+	// Force arms even a member that may block SIGTRAP unseen, which a breakpoint would then kill.
+	Force bool `json:"force,omitempty"`
 	// NewGroup accepts a group that has never had a member even if its name looks like a typing error.
 	NewGroup bool `json:"new_group,omitempty"`
 	// For is how long the breakpoint lasts. Zero means the default.

@@ -156,6 +156,8 @@ type Process struct {
 	Build string `json:"build,omitempty"`
 	// NotGo marks a program that was never meant to be debugged, such as a wrapper script.
 	NotGo bool `json:"not_go,omitempty"`
+	// MayExec marks a stripped Go program that can replace itself with another, as a launcher does.
+	MayExec bool `json:"may_exec,omitempty"`
 	// Note says what lull cannot do in this process, such as "stripped".
 	Note string `json:"note,omitempty"`
 	// Warning says how the process may notice a pause, or miss one.

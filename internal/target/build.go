@@ -1,6 +1,8 @@
 package target
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"debug/buildinfo"
 	"debug/elf"
@@ -55,6 +57,25 @@ func CheckBuild(file io.ReaderAt) (*elf.File, *buildinfo.BuildInfo, error) {
 		return nil, nil, ErrStripped
 	}
 	return headers, info, nil
+}
+
+// IsStrippedLauncher reports whether a binary is a stripped Go program that has syscall.Exec, which the linker drops unless it is called.
+func IsStrippedLauncher(file io.ReaderAt) bool {
+	_, _, err := CheckBuild(file)
+	if !errors.Is(err, ErrStripped) {
+		return false
+	}
+	headers, err := elf.NewFile(file)
+	if err != nil {
+		return false
+	}
+	table := cmp.Or(headers.Section(".gopclntab"), headers.Section(".data.rel.ro.gopclntab"))
+	if table == nil {
+		return false
+	}
+	const mostNames = 16 << 20 // the table of functions begins with their names
+	names, err := io.ReadAll(io.LimitReader(table.Open(), mostNames))
+	return err == nil && bytes.Contains(names, []byte("\x00syscall.Exec\x00"))
 }
 
 // A BuildID names a binary by its content, so it is the same on every host.

@@ -12,4 +12,4 @@ so the counters are no older than the objects. If the process has gone, the imag
 **What such an image lacks.** The allocator's records. A pointer that its function is done with is followed only if no collection has begun since, and is otherwise `not captured`.
 If the agent ends too, the copy goes with the two of them, and the hit says so.
 
-**Test.** `TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes` in e2e/sharing.
+**Test.** `TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes` in e2e/sharing. Four tests of where builds are kept had been eased to wait for their hit. They end their member at once again.

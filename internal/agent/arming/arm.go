@@ -121,6 +121,8 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 			s.Problem, s.Unsettled = err.Error(), true
 		case plan.Problem != "":
 			s.Problem, s.Lacks = plan.Problem, plan.Lacks
+		case m.Unguarded != "" && !intent.Force:
+			s.Problem = m.Unguarded + unguardedNote
 		case a.suspensions.of(id, intent).suspended:
 			s.Problem = suspendedNote
 		default:
@@ -130,6 +132,8 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	}
 	return true
 }
+
+const unguardedNote = " has a system call that lull cannot guard. If it blocks SIGTRAP, a breakpoint kills the process; add --force if it does not"
 
 func (a *Armer) isSettled(id int, intent hostapi.Intent, s members.Site) bool {
 	same := s.Goal == intent.Goal() && s.Edition == a.config.Orders.Edition(id, intent.Condition)

@@ -23,6 +23,8 @@ type Record struct {
 	ID proc.ID `json:"id"`
 	// Began orders the programs that one process has run, of which only the last lives.
 	Began int64 `json:"began"`
+	// Unguarded is as for trap.Process. Such a member takes only breakpoints that are forced.
+	Unguarded string `json:"unguarded,omitempty"`
 }
 
 // A Member is one program in one process.

@@ -33,4 +33,5 @@ func (m *Member) GuardLibraries(t *tracee.Tracee) {
 	if err := m.Traps.GuardLibraries(t); err != nil && !errors.Is(err, tracee.ErrExited) {
 		slog.Warn("a breakpoint will end this process if its C code blocks or handles SIGTRAP", "process", m.Name, "error", err)
 	}
+	m.Unguarded = m.Traps.Unguarded()
 }

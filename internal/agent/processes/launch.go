@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/inject/launch"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -97,12 +98,23 @@ func (k launchHooks) Prepare(_ context.Context, p launch.Process, t *tracee.Trac
 	}
 	m.GuardLibraries(t)
 	k.openReader(m)
+	m.MayExec = m.Local == nil && !m.NotGo && isStrippedLauncher(t)
 	if err := k.addMember(m); err != nil {
 		return err
 	}
 	m.ListedIn = k.config.Uplink.InventorySerial()
 	k.config.Dir.Save(m.Record)
 	return nil
+}
+
+// isStrippedLauncher reports whether a program that cannot be read may yet replace itself with one that can.
+func isStrippedLauncher(t *tracee.Tracee) bool {
+	exe, err := t.OpenExecutable()
+	if err != nil {
+		return false
+	}
+	defer exe.Close()
+	return target.IsStrippedLauncher(exe)
 }
 
 // prepareGo puts in what only a Go program has.

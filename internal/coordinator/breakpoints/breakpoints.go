@@ -68,7 +68,7 @@ func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (a
 	if !c.Orders.Stands(id) { // it has had all its hits already, and the hosts no longer speak of it
 		breakpoint.Unarmed, breakpoint.Pending = nil, false
 	}
-	if err == nil && breakpoint.Armed == 0 && len(breakpoint.Unarmed) > 0 && c.Reach.KnowsAllProcesses() {
+	if err == nil && breakpoint.Armed == 0 && len(breakpoint.Unarmed) > 0 && !breakpoint.Pending && c.Reach.KnowsAllProcesses() {
 		c.RemoveBreakpoints(func(other int, _ hostapi.Intent) bool { return other == id })
 		err = rpc.Errorf(rpc.Invalid, "%s: %s", breakpoint.Unarmed[0].Process, breakpoint.Unarmed[0].Reason)
 	}
@@ -114,7 +114,7 @@ func (c *Service) addIntent(ctx context.Context, intent hostapi.Intent) (id int,
 	return id, version, err
 }
 
-func isGo(member hosts.Resident) bool { return !member.NotGo }
+func isGo(member hosts.Resident) bool { return !member.NotGo && !member.MayExec }
 
 // awaitProgram waits a little if no member of a group is a Go program, since a
 // wrapper script is a member before its program is.
@@ -126,6 +126,12 @@ func (c *Service) awaitProgram(ctx context.Context, group string) {
 			return
 		}
 	}
+}
+
+// awaitsLauncher reports whether a group's only Go programs are stripped ones that may yet exec the service.
+func (c *Service) awaitsLauncher(group string) bool {
+	members, _ := c.Hosts.Members(group) // a group with none has no launcher
+	return !slices.ContainsFunc(members, isGo) && slices.ContainsFunc(members, func(m hosts.Resident) bool { return m.MayExec })
 }
 
 func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error) {
@@ -142,6 +148,9 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 		breakpoint.Warning = fmt.Sprintf("no process has joined group %q yet%s", intent.Group, suggest.Hint(intent.Group, known))
 	} else if members, _ := c.Hosts.Members(intent.Group); breakpoint.Pending && len(members) > 0 && members[0].NotGo {
 		breakpoint.Warning = fmt.Sprintf("breakpoints need a Go program, and no member of %q has started one yet", intent.Group)
+	}
+	if !intent.Disabled && arming.Armed == 0 && c.awaitsLauncher(intent.Group) {
+		breakpoint.Pending = true
 	}
 	if status := c.Clock.Status(); intent.CanStop() && !status.Engaged {
 		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.Clock.StopsOff(status)

@@ -76,10 +76,10 @@ type trial struct {
 }
 
 // tryBuilds plans a breakpoint for each Go build that it covers. Any other program may be a
-// wrapper that has yet to start one, so it has no say.
+// wrapper or a launcher that has yet to start one, so it has no say.
 func (c *Service) tryBuilds(ctx context.Context, intent hostapi.Intent) []trial {
 	var builds [][]hosts.Resident
-	for _, member := range c.Hosts.Residents(func(p api.Process) bool { return intent.Covers(p.Group) && !p.NotGo }) {
+	for _, member := range c.Hosts.Residents(func(p api.Process) bool { return intent.Covers(p.Group) && !p.NotGo && !p.MayExec }) {
 		i := slices.IndexFunc(builds, func(members []hosts.Resident) bool {
 			return members[0].Build == member.Build && members[0].Note == member.Note
 		})

@@ -30,6 +30,7 @@ func BreakpointFlags(flags *pflag.FlagSet, spec *api.BreakpointSpec) {
 	flags.StringVar(&spec.Log, "log", spec.Log, "record only this `message`, with its {expressions} filled in")
 	flags.StringVar(&spec.HitCondition, "hit-count", "", "fire only when the fleet-wide count passes this `test`: 5, '>= 5', '% 5'")
 	flags.IntVar(&spec.Times, "times", spec.Times, "clear the breakpoint after `N` hits in the whole fleet")
+	flags.BoolVar(&spec.Force, "force", false, "arm even a member with a system call that lull cannot guard; if that call blocks SIGTRAP, a hit kills the member")
 	flags.BoolVar(&spec.NewGroup, "new-group", false, "accept a group with no members whose name looks like a typing error")
 	flags.DurationVar(&spec.For, "for", 0, "how long the breakpoint lasts (default 4h, and at most 168h)")
 }

@@ -32,7 +32,7 @@ const (
 	toGroups                // the word after it is their number less one
 	toDirectory             // of a map, or straight to its only group
 	toMethods               // the first word of an interface
-	toContext               // the same, of a context's parent
+	toContext               // the same, of a context's parent or of why it ended
 )
 
 type pointer struct {
@@ -57,6 +57,9 @@ func pointeeOf(s *shape) *pointee {
 }
 
 var oneByte = pointeeOf(&shape{size: 1})
+
+// channelHeader covers the runtime's record of a channel, which says whether that is closed and how much it holds.
+var channelHeader = pointeeOf(&shape{size: 112})
 
 func (c *copying) resolve(t *pointee) *shape {
 	s := t.shape.Load()
@@ -141,7 +144,10 @@ func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 		add(toElements, linked(goruntime.ElemType))
 	case reflect.Map:
 		add(toValue, mapOf(linked(goruntime.MapGroupType)))
-	case reflect.Func, reflect.Chan, reflect.UnsafePointer:
+	case reflect.Chan:
+		add(toValue, channelHeader)
+		add(toUnknown, nil) // for its buffer
+	case reflect.Func, reflect.UnsafePointer:
 		add(toUnknown, nil)
 	case reflect.Interface:
 		if offset == 0 && depth > 0 && c.nameOf(typ) == contextName {
@@ -161,13 +167,26 @@ func (c *copying) addPointers(s *shape, typ, offset uint64, depth int) {
 		case "impl.MessageState": // every protobuf message points to its descriptors
 			s.ofRequest = s.ofRequest || depth == 1
 		default:
-			fields := c.tables.word(typ + goruntime.StructFields)
+			fields, first := c.tables.word(typ+goruntime.StructFields), len(s.pointers)
 			for i := range min(c.tables.word(typ+goruntime.StructFieldCount), maxPointers) {
 				field := fields + i*goruntime.FieldSize
 				c.addPointers(s, c.tables.word(field+goruntime.FieldType), offset+c.tables.word(field+goruntime.FieldOffset), depth+1)
 			}
+			if c.nameOf(typ) == "context.cancelCtx" {
+				markAsOwn(s.pointers[first:])
+			}
 		}
 	default:
+	}
+}
+
+// markAsOwn is for the pointers of a context that can be cancelled. Its channel, its error and
+// its cause say why a request ended, so they are as much the request's own as its parent is.
+func markAsOwn(pointers []pointer) {
+	for i := range pointers {
+		if pointers[i].kind == toMethods {
+			pointers[i].kind = toContext
+		}
 	}
 }
 

@@ -254,3 +254,8 @@ func FunctionStarts(file *elf.File) (starts []uint64) {
 	slices.Sort(starts)
 	return starts
 }
+
+// FollowsConstant reports whether the call's function moves some constant anywhere before the call.
+func (c Call) FollowsConstant(value int64) bool {
+	return slices.ContainsFunc(c.block, func(inst instruction) bool { return inst.Op == x86asm.MOV && inst.Args[1] == x86asm.Imm(value) })
+}

@@ -17,7 +17,6 @@ import (
 	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/base/memo"
 	"lull.example/lull/internal/base/proc"
-	"lull.example/lull/internal/inject/callsite"
 	"lull.example/lull/internal/inject/tracee"
 	"lull.example/lull/internal/inject/x86"
 )
@@ -155,7 +154,7 @@ var (
 	// otherLibcName matches the rest of the C library, which calls no Go.
 	otherLibcName = regexp.MustCompile(`^(ld-|librt[.-])`)
 	libraries     memo.Cache[[]guarded]
-	libraryCalls  memo.Cache[[]callsite.Site]
+	libraryCalls  memo.Cache[ownCalls]
 )
 
 // GuardLibraries guards the libraries that are not part of the program's file, and keeps all
@@ -190,11 +189,14 @@ func (p *Process) guardLibrary(t *tracee.Tracee, m tracee.Mapping) error {
 	}
 	defer file.Close()
 	if !isLibc {
-		sites, err := libraryCalls.OfFile(file, readOwnCalls)
+		calls, err := libraryCalls.OfFile(file, readOwnCalls)
 		if err != nil {
 			return err
 		}
-		return p.guardOwnCalls(t, sites, m.Start)
+		if len(calls.unguarded) > 0 && p.unguarded == "" {
+			p.unguarded = path.Base(m.Path)
+		}
+		return p.guardOwnCalls(t, calls.sites, m.Start)
 	}
 	functions, err := libraries.OfFile(file, readLibrary)
 	if err != nil {

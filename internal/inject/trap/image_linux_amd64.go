@@ -28,6 +28,7 @@ type image struct {
 	syscall6               uint64    // through which Go code makes any system call
 	guarded                []guarded // in a static C library
 	ownCalls               []callsite.Site
+	unguarded              string   // see Process.Unguarded
 	pluginOpen, pluginInit uint64   // see PluginLoaded
 	beforeFork             []uint64 // the hooks that block signals for a fork
 	fipsStart, fipsEnd     uint64
@@ -118,7 +119,7 @@ func readImage(exe io.ReaderAt) (*image, error) {
 		return nil, ErrStripped
 	}
 	slices.SortFunc(img.functions, func(a, b symbol) int { return cmp.Compare(a.start, b.start) })
-	img.ownCalls, err = img.findOwnCalls(exe, goCode, func(s symbol) string {
+	img.ownCalls, img.unguarded, err = img.findOwnCalls(exe, goCode, func(s symbol) string {
 		name, _, _ := bytes.Cut(table.Names[s.name:], []byte{0})
 		return string(name)
 	})

@@ -20,10 +20,35 @@ import (
 
 var guardedCalls = []int64{setAction, setMask, setStack, advise}
 
-func mayBeGuarded(call callsite.Call) bool {
-	number, known := call.Number()
-	return !known || slices.Contains(guardedCalls, number)
+// ownCalls is what the search finds in one file.
+type ownCalls struct {
+	sites []callsite.Site
+	// unguarded has the addresses of instructions that may block SIGTRAP or take it over, and have no room for a jump.
+	unguarded []uint64
 }
+
+// search finds the calls in some code. One whose number is not known counts as unguarded only if suspectsUnknown.
+func search(text callsite.Text, suspectsUnknown bool) (found ownCalls) {
+	harmless := map[uint64]bool{}
+	found.sites, found.unguarded = text.Find(func(call callsite.Call) bool {
+		number, known := call.Number()
+		isSuspect := number == setAction || number == setMask
+		if !known { // a lock's loop keeps the number of futex in a register
+			isSuspect = suspectsUnknown && !call.FollowsConstant(unix.SYS_FUTEX)
+		}
+		harmless[call.Address] = !isSuspect
+		return !known || slices.Contains(guardedCalls, number)
+	})
+	found.unguarded = slices.DeleteFunc(found.unguarded, func(addr uint64) bool { return harmless[addr] })
+	return found
+}
+
+// callsNoGo has the prefixes of functions that block signals only around code of their own: the C library's, and the race detector's.
+var callsNoGo = []string{"__", "pthread_create", "_ZN11__sanitizer"}
+
+// Unguarded says where the process has an instruction with which it may block SIGTRAP unseen, so that a trap would kill it.
+// It is empty if there is none. Only the Process that Install returned knows, once GuardLibraries has been called.
+func (p *Process) Unguarded() string { return p.unguarded }
 
 // leftAlone has the prefixes of functions, besides those of the signalPath, whose instructions get no detour.
 var leftAlone = []string{
@@ -33,10 +58,10 @@ var leftAlone = []string{
 }
 
 // findOwnCalls searches a program. Go's own code is at some addresses, with any C that Go's linker has put there.
-func (img *image) findOwnCalls(exe io.ReaderAt, goCode span, nameOf func(symbol) string) ([]callsite.Site, error) {
+func (img *image) findOwnCalls(exe io.ReaderAt, goCode span, nameOf func(symbol) string) (sites []callsite.Site, unguarded string, _ error) {
 	code, err := img.code(exe, img.text.Addr, img.text.Size)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	text := callsite.Text{Address: img.text.Addr, Code: code, Starts: make([]uint64, len(img.functions)), Wary: true}
 	for i, f := range img.functions {
@@ -52,23 +77,31 @@ func (img *image) findOwnCalls(exe io.ReaderAt, goCode span, nameOf func(symbol)
 				slices.ContainsFunc(img.guarded, func(g guarded) bool { return g.addr == f.start })
 		})
 	}
-	sites, _ := text.Find(mayBeGuarded)
-	return sites, nil
+	// A C library that is linked in has dozens of calls whose numbers are not known, and no name that tells its functions from others.
+	found := search(text, len(img.guarded) == 0)
+	for _, addr := range found.unguarded {
+		for _, f := range img.find(addr) {
+			name := nameOf(f)
+			if !slices.ContainsFunc(callsNoGo, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+				return found.sites, strings.TrimSuffix(name, ".abi0"), nil
+			}
+		}
+	}
+	return found.sites, "", nil
 }
 
 // readOwnCalls searches a shared library.
-func readOwnCalls(r io.ReaderAt) ([]callsite.Site, error) {
+func readOwnCalls(r io.ReaderAt) (ownCalls, error) {
 	f, err := elf.NewFile(r)
 	if err != nil {
-		return nil, err
+		return ownCalls{}, err
 	}
 	section := f.Section(".text")
 	if section == nil || f.Section(".go.buildinfo") != nil {
-		return nil, nil
+		return ownCalls{}, nil
 	}
 	code, err := section.Data()
-	sites, _ := callsite.Text{Address: section.Addr, Code: code, Starts: callsite.FunctionStarts(f), Wary: true}.Find(mayBeGuarded)
-	return sites, err
+	return search(callsite.Text{Address: section.Addr, Code: code, Starts: callsite.FunctionStarts(f), Wary: true}, true), err
 }
 
 const divertedReason = "it leads to a system call that lull must guard; choose another line"

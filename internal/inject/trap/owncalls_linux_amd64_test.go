@@ -2,13 +2,11 @@ package trap
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -29,33 +27,27 @@ func TestAssemblyThatBlocksSignals(t *testing.T) {
 func TestAssemblyThatBlocksSignalsWithNoRoomForAJump(t *testing.T) {
 	t.Parallel()
 	x := must.Get(converse(t, exec.Command(goBuild(t, "build", "./testdata/assembly"))))
-	if got := x.ask("cramped"); got != "1" {
-		t.Fatalf("with no breakpoint it said %s", got)
+	if got := x.ask("cramped"); got != "1" || x.Unguarded() != "main.setMaskCramped" {
+		t.Errorf("it said %s, and %q is unguarded", got, x.Unguarded())
 	}
-	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
-	x.send("cramped")
-	_, err := x.out.ReadString('\n')
-	if err != nil {
-		err = fmt.Errorf("the process died at the breakpoint: %w", err)
-	}
-	knownbug.Expect(t, "own-syscall-blocks-trap", err)
 }
 
 func TestCThatBlocksSignalsInAFunctionWithAJumpTable(t *testing.T) {
 	t.Parallel()
 	x := startNative(t)
-	if got := x.ask("block-after-switch"); got != "1" {
-		t.Fatalf("with no breakpoint it said %s", got)
+	if got := x.ask("block-after-switch"); got != "1" || x.Unguarded() != "switchedCall" {
+		t.Errorf("it said %s, and %q is unguarded", got, x.Unguarded())
 	}
-	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Capture})
-	x.send("block-after-switch")
-	got, err := x.out.ReadString('\n')
-	if err != nil {
-		err = fmt.Errorf("the process died at the breakpoint: %w", err)
-	} else if hits := len(x.fresh()); got != "1\n" || hits != 1 {
-		t.Errorf("got %q and %d hits", got, hits)
+}
+
+func TestOrdinaryProgramsHaveNothingUnguarded(t *testing.T) {
+	t.Parallel()
+	needC(t)
+	for _, flags := range [][]string{nil, {"-race"}, {"-ldflags=-linkmode=external"}, {"-ldflags=-linkmode=external -extldflags=-static"}, {"-ldflags=-linkmode=external -extldflags '-Wl,--no-as-needed -lgomp'"}} {
+		if found := start(t, flags...).Unguarded(); found != "" {
+			t.Errorf("with %v, %s is unguarded", flags, found)
+		}
 	}
-	knownbug.Expect(t, "own-syscall-blocks-trap", err)
 }
 
 func TestALibraryThatBlocksSignalsWithItsOwnInstruction(t *testing.T) {

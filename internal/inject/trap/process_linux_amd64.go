@@ -27,6 +27,7 @@ import (
 // and none waits for it. After Close they act as if it had exited with no hits.
 type Process struct {
 	pid             int
+	unguarded       string      // see Unguarded
 	nestedNamespace func() bool // whether its thread IDs differ from ours
 
 	// life is held for reading by every use of the mapping and of memory.

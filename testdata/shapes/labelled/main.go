@@ -101,9 +101,16 @@ func listen() net.Listener {
 	return l
 }
 
+// abandoning tells a caller to give up on its call.
+var abandoning = make(chan struct{})
+
 func answer(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 	var in message
 	err := decode(&in)
+	if in.Value == "abandoned" {
+		abandoning <- struct{}{}
+		<-ctx.Done()
+	}
 	leaf(ctx, in.Value)
 	return &in, err
 }
@@ -150,6 +157,14 @@ func relay(to net.Addr) http.HandlerFunc {
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		ctx := metadata.NewOutgoingContext(r.Context(), metadata.MD(r.URL.Query()))
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if r.PathValue("name") == "abandoned" {
+			go func() {
+				<-abandoning
+				cancel()
+			}()
+		}
 		if err := conn.Invoke(ctx, "/l/Call", wrapperspb.String(r.PathValue("name")), new(message)); err != nil {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 		}
