@@ -70,7 +70,7 @@ func TestNoPassFallsBetweenTwoConditions(t *testing.T) {
 }
 
 func TestChangesOutliveTheCoordinatorsDisk(t *testing.T) {
-	f := start(t)
+	f := startWith(t, 3)
 	off, narrowed := set(f.Admin, "main.leaf", "--log", "off"), set(f.Admin, "main.leaf", "--log", "{name}")
 	file := filepath.Join(f.Coordinator.Home, "coordinator.db")
 	f.Coordinator.Crash()
@@ -84,6 +84,7 @@ func TestChangesOutliveTheCoordinatorsDisk(t *testing.T) {
 	f.Admin.Do("disable", off)
 	f.Admin.Do("condition", narrowed, `name == "b"`)
 	for _, disk := range [][]byte{old, nil} {
+		rig.Check(t, f.AwaitCoordinators(t.Context()))
 		f.Coordinator.Crash()
 		rig.Check(t, os.Remove(file))
 		if disk != nil {

@@ -27,10 +27,12 @@ type fleet struct {
 	address string
 }
 
-func start(t *testing.T) *fleet {
+func start(t *testing.T) *fleet { return startWith(t, 1) }
+
+func startWith(t *testing.T, coordinators int) *fleet {
 	t.Parallel()
 	program := rig.Program(rig.Lull(), "testdata/shapes/labelled")
-	f := &fleet{Fleet: rig.Start(t, fleettest.Config{Hosts: 1}), t: t}
+	f := &fleet{Fleet: rig.Start(t, fleettest.Config{Hosts: 1, Coordinators: coordinators}), t: t}
 	file := filepath.Join(f.Dir, "address")
 	rig.Must(f.Hosts[0].Launch(group, group, program, file))
 	rig.Until(t, "it listens", func() bool {

@@ -70,10 +70,10 @@ func TestOlderFormatsOpenWhole(t *testing.T) {
 		t.Run(format.name+"/agents", func(t *testing.T) {
 			old := unpack(t, format)
 			rig.Check(t, os.Remove(old.home("coordinator").CoordinatorDB()))
-			old.startCoordinator(soonAfter)
-			old.startAgents()
+			old.recoverFromAgents()
 			old.verdictsLost = format.name == "format1"
 			old.expectHits()
+			old.user("ada").Do("login", strings.TrimSpace(old.admin.Do("invite", "--user", "ada"))) // a recovery ends every user's tickets
 			old.expectUsers()
 		})
 	}
@@ -158,10 +158,33 @@ func (f oldFleet) startCoordinator(age time.Duration) {
 	rig.Must(f.admin.Until(f.t.Context(), func(api.Status) bool { return true }))
 }
 
+func (f oldFleet) recoverFromAgents() {
+	f.background("coordinator", f.commandAt(soonAfter, "coordinator", "coordinator", "--listen", f.address))
+	awaitRefusal := func(callers string) {
+		rig.Until(f.t, "the coordinator refuses", func() bool {
+			_, err := f.admin.Status(f.t.Context())
+			return err != nil && strings.Contains(err.Error(), "have called: "+callers)
+		})
+	}
+	awaitRefusal("none")
+	f.inviteAgents()
+	awaitRefusal("h1, h2")
+	f.admin.Do("recover")
+	f.awaitAgents()
+}
+
 func (f oldFleet) startAgents() {
+	f.inviteAgents()
+	f.awaitAgents()
+}
+
+func (f oldFleet) inviteAgents() {
 	for _, host := range []string{"h1", "h2"} {
 		f.start(host, "agent", "--join", strings.TrimSpace(f.admin.Do("invite", "--host")))
 	}
+}
+
+func (f oldFleet) awaitAgents() {
 	rig.Must(f.admin.Until(f.t.Context(), func(s api.Status) bool {
 		return len(s.Hosts) == 2 && s.Hosts[0].AgentPID != 0 && s.Hosts[1].AgentPID != 0
 	}))

@@ -1,7 +1,6 @@
 package sharing
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -94,42 +93,6 @@ func wholeList[List any](c counters, command string) (list List) {
 	return list
 }
 
-// awaitAllBut waits until the list of snapshots lacks only the word of one of the two hosts.
-func (c counters) awaitAllBut(absent, present *fleettest.Host) {
-	rig.Until(c.T, "only the other host is awaited", func() bool {
-		_, err := c.Run(c.T.Context(), "snapshots")
-		return err != nil && strings.Contains(err.Error(), "host "+absent.Name) && !strings.Contains(err.Error(), present.Name)
-	})
-}
-
-func TestASnapshotOutlivesTheCoordinatorsDisk(t *testing.T) {
-	c := startCounters(t)
-	const secret = "only-the-service-has-this"
-	id := c.takeSnapshot(secret)
-	want, holder, other := c.awaitBackup(id, "")
-	for _, file := range backupsOn(holder, "*") {
-		if data := rig.Must(os.ReadFile(file)); bytes.Contains(data, []byte("main.serve")) || bytes.Contains(data, []byte(".snapshot")) {
-			t.Errorf("the host can read %s", file)
-		}
-	}
-	for _, member := range rig.Ask[api.Status](c.Admin, "status").Processes { // so that only the backup has the binary
-		crashAgent(t, c.Host(member.Host))
-		rig.Check(t, syscall.Kill(member.PID, syscall.SIGKILL))
-		rig.Check(t, os.RemoveAll(home.Home(c.Host(member.Host).Home).AgentBuilds()))
-	}
-	c.loseDisk()
-	c.awaitProcesses(0)
-	c.Admin.Refused("has lost its database", "snapshots")
-	rig.Check(t, other.Restart())
-	c.awaitStatus("a host is back", func(s api.Status) bool { return len(s.Hosts) > 0 })
-	c.Admin.Refused("host "+holder.Name, "snapshots")
-	rig.Check(t, holder.Restart())
-	if got := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(got) != 1 || !got[0].Expires.Equal(want.Expires) {
-		t.Fatalf("the snapshots are %+v, and not %+v", got, want)
-	}
-	c.awaitPrint(id, secret)
-}
-
 func TestASnapshotsBackupMovesWhenItsHostLeaves(t *testing.T) {
 	c := startCounters(t)
 	id := c.takeSnapshot("word")
@@ -142,74 +105,6 @@ func TestASnapshotsBackupMovesWhenItsHostLeaves(t *testing.T) {
 	rig.Check(t, c.Coordinator.Restart())
 	c.awaitProcesses(1)
 	c.awaitPrint(id, "word")
-}
-
-func TestAHostThatLeavesGivesBackALostSnapshot(t *testing.T) {
-	c := startCounters(t)
-	id := c.takeSnapshot("word")
-	_, holder, other := c.awaitBackup(id, "")
-	c.killMembers(holder)
-	crashAgent(t, other)
-	c.loseDisk()
-	c.awaitAllBut(other, holder)
-	fleettest.Stop(holder.Process)
-	rig.Check(t, other.Restart())
-	if got := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(got) != 1 {
-		t.Fatalf("the snapshots are %+v", got)
-	}
-	c.awaitPrint(id, "word")
-}
-
-func TestADiscardedSnapshotDoesNotComeBack(t *testing.T) {
-	c := startCounters(t)
-	discarded := c.takeSnapshot("discarded")
-	_, holder, other := c.awaitBackup(discarded, "")
-	file := backupsOn(holder, "snapshot")[0]
-	kept := c.takeSnapshot("kept")
-	c.awaitBackup(kept, "")
-	crashAgent(t, holder)
-	c.Admin.Do("discard", "--hit", discarded)
-	rig.Until(t, "the other host knows", func() bool { return len(backupsOn(other, "notes")) > 0 })
-	crashAgent(t, other)
-	c.loseDisk()
-	rig.Check(t, holder.Restart())
-	c.awaitProcesses(1)
-	if listed, err := c.Run(t.Context(), "snapshots"); err == nil || strings.Contains(listed, discarded) {
-		t.Errorf("with the host away that knows better, the list is %q, %v", listed, err)
-	}
-	rig.Check(t, other.Restart())
-	if got := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(got) != 1 || got[0].Hit.ID != kept {
-		t.Errorf("the snapshots are %+v", got)
-	}
-	rig.Until(t, "its backup is gone", func() bool { return !slices.Contains(backupsOn(holder, "snapshot"), file) })
-}
-
-func TestHitsOfAHostThatLeftOutliveTheDatabase(t *testing.T) {
-	for _, way := range []string{"dies", "leaves"} {
-		t.Run(way, func(t *testing.T) {
-			c := startCounters(t)
-			c.Admin.Do("break", "counter", "main.serve", "--capture")
-			<-c.send(1, "leaves", "")
-			id := awaitHits(c.Admin, 1)[0].ID
-			if way == "dies" {
-				rig.Check(t, c.Hosts[1].LoseMemory())
-			} else {
-				c.killMembers(c.Hosts[1])
-				fleettest.Stop(c.Hosts[1].Process)
-			}
-			rig.Until(t, "the other host has its hits", func() bool { return len(backupsOn(c.Hosts[0], "hits")) > 0 })
-			<-c.send(0, "stays", "")
-			awaitHits(c.Admin, 2)
-
-			c.loseDisk()
-			c.awaitProcesses(1)
-			_, _ = c.Run(t.Context(), "forget", c.Hosts[1].Name) // it may be off the roster already
-			if hits := wholeList[api.HitList](c, "hits").Hits; len(hits) != 2 {
-				t.Fatalf("the hits are %+v", hits)
-			}
-			c.awaitPrint(id, "leaves")
-		})
-	}
 }
 
 func TestAHostThatLeavesAccountsForItsWaitingPasses(t *testing.T) {
@@ -230,7 +125,7 @@ func TestAHostThatLeavesAccountsForItsWaitingPasses(t *testing.T) {
 }
 
 func TestTheCountOfAHostThatLeftOutlivesTheDatabaseAndTheAgents(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "300")
 	passes := 0
 	send := func(member, count int) {

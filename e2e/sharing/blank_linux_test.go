@@ -37,7 +37,7 @@ func TestANewHostTakesNoEarlierHostsPlace(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
-			c := countersOn(t, 1)
+			c := threeOn(t, 1)
 			file := home.Home(c.Coordinator.Home).CoordinatorDB()
 			old := rig.Must(os.ReadFile(file))
 			rig.Must(c.AddHost(t.Context()))
@@ -78,7 +78,7 @@ func (c counters) awaitStops() {
 }
 
 func TestAHostWithAnEmptyDiskThatJoinsFirstIsListedOnce(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	kept, replaced := c.Hosts[0], c.Hosts[1]
 	awaitRoster(t, kept, 2)
 	crashAgent(t, kept)
@@ -114,13 +114,14 @@ func TestAStackOutlivesTheHostThatKeptItsBinary(t *testing.T) {
 		})
 	})
 	c.loseDisk()
+	c.recoverWith(host)
 	wholeList[api.HitList](c, "hits")
 	c.awaitPrint(id, "word")
 }
 
 func TestACountOutlivesItsLastHostAndThenTheDatabase(t *testing.T) {
 	t.Parallel()
-	c := countersOn(t, 1)
+	c := threeOn(t, 1)
 	host := c.Hosts[0]
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "3")
 	<-c.send(0, "first", "")

@@ -25,7 +25,7 @@ func fileHas(file, text string) bool {
 
 // Both backups are of one moment, so they agree with each other about a log that has gone on since.
 func TestOldDisksOfOneMomentCatchUp(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	host := c.Hosts[0]
 	agentFile, coordinatorFile := home.Home(host.Home).AgentDB(), home.Home(c.Coordinator.Home).CoordinatorDB()
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
@@ -145,7 +145,7 @@ func (c counters) expectStopFromAgent(id string) {
 	c.Coordinator.Crash()
 	rig.Check(t, os.Remove(home.Home(c.Coordinator.Home).CoordinatorDB()))
 	rig.Check(t, c.Coordinator.Restart())
-	rig.Must(c.Until(t.Context(), func(api.Status) bool { return true }))
+	c.recoverWith(c.Hosts[0])
 	awaitHits(c.Admin, 1)
 	if got := c.Admin.Print("word", "--hit", id); got != `"precious"` {
 		t.Errorf("the stop came back with %s", got)

@@ -37,7 +37,13 @@ func countersOn(t testing.TB, hosts int, coordinatorArgs ...string) counters {
 func startThree(t *testing.T) counters {
 	t.Helper()
 	t.Parallel()
-	return countersIn(t, fleettest.Config{Hosts: 2, Coordinators: 3})
+	return threeOn(t, 2)
+}
+
+// threeOn is countersOn with three coordinators, of which the founder leads at first.
+func threeOn(t testing.TB, hosts int) counters {
+	t.Helper()
+	return countersIn(t, fleettest.Config{Hosts: hosts, Coordinators: 3})
 }
 
 func countersIn(t testing.TB, config fleettest.Config) counters {

@@ -85,7 +85,7 @@ func (c *tallied) restartCoordinator(disk string, old []byte) {
 
 // The hosts take turns, so no order in which they restore is the order of their passes.
 func startTallied(t *testing.T) (c *tallied, oldDisk []byte) {
-	c = &tallied{counters: startCounters(t)}
+	c = &tallied{counters: startThree(t)}
 	c.arm()
 	oldDisk = rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).CoordinatorDB()))
 	for n := range 7 {

@@ -114,6 +114,7 @@ func TestDamageThatIsFoundLater(t *testing.T) {
 	file = home.Home(c.Coordinator.Home).CoordinatorDB()
 	rig.Check(t, os.Truncate(file, 8192))
 	_, _ = c.Run(t.Context(), "hits")
+	c.recoverWith(c.Hosts...)
 	c.awaitStatus("the coordinator names its file", func(s api.Status) bool { return strings.Contains(s.Disk, file+".damaged-") })
 	expectKept(file)
 	if hits := awaitHits(c.Admin, 2); len(hits) != 2 || c.Admin.Print("word", "--hit", id) != `"precious"` {

@@ -19,10 +19,16 @@ import (
 	"lull.example/lull/internal/ticket"
 )
 
-// rejoin starts a host's agent, which has ended, with a new ticket, and returns once that is accepted.
-func (c counters) rejoin(host *fleettest.Host, inviteFlags ...string) {
+// startWithTicket starts a host's agent, which has ended, with a new ticket, and returns that.
+func (c counters) startWithTicket(host *fleettest.Host, inviteFlags ...string) string {
 	ticket := rig.Ask[api.Invitation](c.Admin, "invite", append(inviteFlags, "--host")...).Ticket
 	host.Process = rig.Must(fleettest.Background(host.Command(context.Background(), "agent", "--join", ticket, "--name", host.Name), host.Home+".log"))
+	return ticket
+}
+
+// rejoin is startWithTicket, and returns once the ticket is accepted.
+func (c counters) rejoin(host *fleettest.Host, inviteFlags ...string) {
+	ticket := c.startWithTicket(host, inviteFlags...)
 	rig.Until(c.Admin.T, "the agent has its welcome", func() bool {
 		stored, _ := os.ReadFile(home.Home(host.Home).HostTicket())
 		return bytes.Contains(stored, []byte(ticket))
@@ -30,7 +36,7 @@ func (c counters) rejoin(host *fleettest.Host, inviteFlags ...string) {
 }
 
 func TestHostTicketsAreRevoked(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	kept, cut := c.Hosts[0], c.Hosts[1]
 	old := rig.Must(ticket.Parse(string(rig.Must(os.ReadFile(home.Home(cut.Home).HostTicket()))))).Client()
 	defer old.Close()
@@ -107,7 +113,7 @@ func joinAs(t *testing.T, host *fleettest.Host) (err error) {
 func TestRevokedTicketsDoNotGetIntoAnEmptyCoordinator(t *testing.T) {
 	for _, witness := range []string{"the key's file", "an agent"} {
 		t.Run(witness, func(t *testing.T) {
-			c := startCounters(t)
+			c := startThree(t)
 			kept, cut := c.Hosts[0], c.Hosts[1]
 			crashAgent(t, kept)
 			c.rejoin(kept, "--label", "new")

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -18,7 +17,7 @@ import (
 )
 
 // leaveOnHosts gives the hosts a breakpoint, its hit and a revocation, of which the key's file that it returns knows nothing.
-// The check is for a coordinator that should have got them back.
+// The check is for a coordinator that should refuse, and then get them back.
 func (c counters) leaveOnHosts() (keyFile []byte, check func()) {
 	ada := c.Invite("ada", api.RoleDebug)
 	keyFile = rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).Identity()))
@@ -27,7 +26,10 @@ func (c counters) leaveOnHosts() (keyFile []byte, check func()) {
 	<-c.send(0, "word", "")
 	awaitHits(c.Admin, 1)
 	return keyFile, func() {
-		c.awaitStatus("the host is back", func(s api.Status) bool { return len(s.Hosts) == 1 && s.Hosts[0].AgentPID != 0 })
+		c.recoverWith(c.Hosts[0])
+		for _, other := range c.Hosts[1:] {
+			_, _ = c.Run(c.T.Context(), "forget", other.Name) // it may be off the roster already
+		}
 		if got := c.logMessages(); len(got) != 1 {
 			c.T.Fatalf("the breakpoints are %q", got)
 		}
@@ -70,13 +72,6 @@ func TestAKeyThatIsRestoredAfterAHostHasJoinedAnewBringsTheFleetBack(t *testing.
 	c.Coordinator.Crash()
 	rig.Check(t, os.WriteFile(home.Home(c.Coordinator.Home).Identity(), keyFile, 0o600))
 	rig.Check(t, c.Coordinator.Restart())
-	c.awaitStatus("the other host is back", func(s api.Status) bool {
-		return slices.ContainsFunc(s.Hosts, func(h api.Host) bool { return h.Name == c.Hosts[0].Name && h.AgentPID != 0 })
-	})
-	if len(c.logMessages()) == 0 {
-		t.Fatal("the host has dropped its breakpoint")
-	}
-	_, _ = c.Run(t.Context(), "forget", idle.Name) // it may be off the roster already
 	check()
 }
 
@@ -142,8 +137,7 @@ func TestAnIdleHostWithANewTicketBringsBackAFleetWhoseKeyWasOnceReplaced(t *test
 	c.killMembers(host)
 	fleettest.Stop(host.Process)
 	c.loseDatabase(keyFile)
-	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
-	c.rejoin(host) // as under `lull up`
+	c.startWithTicket(host) // as under `lull up`
 	check()
 }
 
@@ -161,58 +155,13 @@ func TestAnIdleHostBringsBackAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
 	check()
 }
 
-func TestASnapshotOutlivesALostKeyThatIsFoundLater(t *testing.T) {
-	t.Parallel()
-	c := countersOn(t, 1)
-	host, h := c.Hosts[0], home.Home(c.Coordinator.Home)
-	id, keyFile := c.takeSnapshot("before"), rig.Must(os.ReadFile(h.Identity()))
-	rig.Until(t, "the host has the snapshot", func() bool {
-		return slices.ContainsFunc(wholeList[api.SnapshotList](c, "snapshots").Snapshots, func(s api.Snapshot) bool { return s.Backup != "" })
-	})
-	crashAgent(t, host)
-	c.startWithNewKey(c.Coordinator.Home)
-	c.rejoin(host)
-	c.awaitProcesses(1)
-	wholeList[api.HitList](c, "hits")
-	time.Sleep(time.Second) // some rounds, in which nothing should happen to the host's backups
-	c.Admin.Refused("sealed with an earlier key", "snapshots")
-
-	crashAgent(t, host)
-	c.Coordinator.Crash()
-	rig.Check(t, os.WriteFile(h.Identity(), keyFile, 0o600))
-	rig.Check(t, c.Coordinator.Restart())
-	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
-	c.rejoin(host)
-	c.awaitProcesses(1)
-	if list := wholeList[api.SnapshotList](c, "snapshots").Snapshots; len(list) != 1 {
-		t.Fatalf("the snapshots are %+v", list)
-	}
-	c.awaitPrint(id, "before")
-}
-
 // loseKey loses the coordinator's whole home, and gives the first host a new ticket.
 func (c counters) loseKey(t *testing.T) {
 	crashAgent(t, c.Hosts[0])
 	c.startWithNewKey(c.Coordinator.Home)
-	c.rejoin(c.Hosts[0])
+	c.startWithTicket(c.Hosts[0])
+	c.recoverWith(c.Hosts[0])
 	c.awaitProcesses(1)
-}
-
-func TestACountGoesOnAfterALostKey(t *testing.T) {
-	t.Parallel()
-	c := countersOn(t, 1)
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "3")
-	<-c.send(0, "first", "")
-	c.awaitPasses(1)
-	c.loseKey(t)
-	for _, word := range []string{"second", "third", "fourth"} {
-		<-c.send(0, word, "")
-	}
-	c.awaitPasses(4)
-	if hit := awaitHits(c.Admin, 1)[0]; hit.Message != "third" { // its message waits for the new coordinator's reader
-		t.Errorf("the hit is %+v", hit)
-	}
-	rig.Check(t, c.checkOneHit())
 }
 
 func TestHitsThatGoWithALostKeyAreMissed(t *testing.T) {
@@ -260,4 +209,21 @@ func TestForgettingALostKeyDeletesOnlyItsBackups(t *testing.T) {
 		t.Errorf("the snapshots are %+v", list)
 	}
 	c.Admin.Refused("no host has", "forget", "earlier-key")
+}
+
+func TestACountGoesOnAfterALostKey(t *testing.T) {
+	t.Parallel()
+	c := threeOn(t, 1)
+	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "3")
+	<-c.send(0, "first", "")
+	c.awaitPasses(1)
+	rig.Check(t, c.leader().LoseDisk())
+	for _, word := range []string{"second", "third", "fourth"} {
+		<-c.send(0, word, "")
+	}
+	c.awaitPasses(4)
+	if hit := awaitHits(c.Admin, 1)[0]; hit.Message != "third" { // its message waits for the new coordinator's reader
+		t.Errorf("the hit is %+v", hit)
+	}
+	rig.Check(t, c.checkOneHit())
 }

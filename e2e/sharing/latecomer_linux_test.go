@@ -36,7 +36,7 @@ func (c counters) restartWithoutDatabase() {
 }
 
 func TestAHitInALateHostsBackupIsNotMadeUpFor(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	late, early := c.Hosts[0], c.Hosts[1]
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "% 20")
 	c.makePasses(1, 20)
@@ -58,7 +58,7 @@ func TestAHitInALateHostsBackupIsNotMadeUpFor(t *testing.T) {
 }
 
 func TestPassesThatAreReportedLateAreCountedOnce(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	late := c.Hosts[0]
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "1000")
 	c.makePasses(0, 20)
@@ -93,7 +93,7 @@ func TestPassesThatAreReportedLateAreCountedOnce(t *testing.T) {
 }
 
 func TestAForgottenHostStaysAwayAfterALostDatabase(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	stays, forgotten := c.Hosts[0], c.Hosts[1]
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
 	awaitRoster(t, stays, 2)
@@ -109,5 +109,5 @@ func TestAForgottenHostStaysAwayAfterALostDatabase(t *testing.T) {
 	if names := c.awaitHost(stays.Name); slices.Contains(names, forgotten.Name) {
 		showed = fmt.Errorf("the hosts are %q again", names)
 	}
-	knownbug.Expect(t, "forgotten-host-comes-back", showed)
+	rig.Check(t, showed)
 }

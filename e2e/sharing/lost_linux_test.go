@@ -18,7 +18,7 @@ import (
 )
 
 func TestTheCountOfAHostThatLeftOutlivesTheDatabase(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "300")
 	passes := 0
 	send := func(member, count int) {
@@ -62,11 +62,11 @@ func TestAnOldKeysRevocationsEndNoNewTicket(t *testing.T) {
 	c.Coordinator.Crash()
 	rig.Check(t, os.RemoveAll(c.Coordinator.Home))
 	rig.Check(t, c.Coordinator.Restart())
-	ada := c.Invite("ada", api.RoleDebug)
 	for _, host := range c.Hosts {
-		c.rejoin(host)
+		c.startWithTicket(host)
 	}
-	ada.Do("status")
+	c.recoverWith(c.Hosts...)
+	c.Invite("ada", api.RoleDebug).Do("status")
 }
 
 func (c counters) auditHas(detail string, flags ...string) bool {
@@ -110,9 +110,10 @@ func TestTheAuditLogOutlivesDamageToItsFile(t *testing.T) {
 			file := home.Home(c.Coordinator.Home).CoordinatorDB()
 			rig.Check(t, os.WriteFile(file, bytes.ReplaceAll(rig.Must(os.ReadFile(file)), []byte("spoilt"), []byte("Spoilt")), 0o600))
 			rig.Check(t, c.Coordinator.Restart())
+			c.recoverWith()
 			c.awaitStatus("the file is set aside", func(s api.Status) bool { return strings.Contains(s.Disk, ".damaged-") })
 			log := rig.Ask[api.AuditLog](c.Admin, "audit", "--last", "1000").Entries
-			if len(log) != entries+2 || log[0].Detail != "look early" || log[entries+1].Action != "audit log salvaged" {
+			if len(log) != entries+3 || log[0].Detail != "look early" || log[entries+1].Action != "audit log salvaged" {
 				t.Errorf("the log has %d entries: %.500v", len(log), log)
 			}
 		})

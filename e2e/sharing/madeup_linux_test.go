@@ -54,7 +54,7 @@ func TestACountedLogpointsHitThatGoesWithItsAgentsDiskIsReplaced(t *testing.T) {
 
 func TestAPassThatReplacedAHitIsNotCountedAfterALostDatabase(t *testing.T) {
 	t.Parallel()
-	c := countersOn(t, 1)
+	c := threeOn(t, 1)
 	c.loseThirdPass(t, `"stored":{"1"`, "--capture", "--hit-count", "3")
 	due := 2 // the lost pass and the one in its place count as one
 	rig.Until(t, "a later pass is a hit", func() bool {

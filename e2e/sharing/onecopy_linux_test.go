@@ -30,7 +30,7 @@ func TestANewSnapshotOutlivesTheCoordinatorsDisk(t *testing.T) {
 }
 
 func TestHitsOfAHostThatHasJustDiedOutliveTheDatabase(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
 	<-c.send(1, "leaves", "")
 	awaitHits(c.Admin, 1)
@@ -57,5 +57,5 @@ func TestHitsOfAHostThatHasJustDiedOutliveTheDatabase(t *testing.T) {
 	if !isListed("leaves") {
 		err = errors.New("a hit that was listed is gone")
 	}
-	knownbug.Expect(t, "departed-hosts-hits-have-one-copy", err)
+	rig.Check(t, err)
 }

@@ -23,11 +23,15 @@ var damages = map[string]func(file string, old []byte) error{
 	"damaged": func(file string, _ []byte) error { return os.Truncate(file, 3*4096) },
 }
 
-// The coordinator is killed in a pause, and comes back with each kind of disk.
+// The coordinator is killed in a pause, and comes back with each kind of disk. Only one of three may lose its own.
 func TestCoordinatorRecovers(t *testing.T) {
 	for disk, damage := range damages {
 		t.Run(disk, func(t *testing.T) {
-			c := startCounters(t)
+			start := startThree
+			if disk == "own" {
+				start = startCounters
+			}
+			c := start(t)
 			file := home.Home(c.Coordinator.Home).CoordinatorDB()
 			ada := c.Invite("ada", api.RoleDebug)
 			c.Admin.Do("break", "counter", "main.serve", "--log", "cleared later")
@@ -128,7 +132,7 @@ func crashAgent(t *testing.T, host *fleettest.Host) {
 func TestHitsOutliveOneLostDiskAfterAnother(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
-			c := startCounters(t)
+			c := startThree(t)
 			host := c.Hosts[0]
 			file := home.Home(host.Home).AgentDB()
 			old := rig.Must(os.ReadFile(file))
@@ -174,9 +178,9 @@ func TestNewIdentityTakesOverAfterAnIdleHost(t *testing.T) {
 	rig.Check(t, os.RemoveAll(c.Coordinator.Home))
 	rig.Check(t, c.Coordinator.Restart())
 
-	for _, host := range c.Hosts {
-		c.rejoin(host)
-	}
+	c.rejoin(c.Hosts[0])
+	c.startWithTicket(c.Hosts[1])
+	c.recoverWith(c.Hosts...)
 	awaitHits(c.Admin, 2)
 	if list := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints; len(list) != 1 || list[0].Hits != 2 {
 		t.Errorf("it came back with %+v", list)

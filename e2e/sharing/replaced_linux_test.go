@@ -103,7 +103,7 @@ func TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced(t *test
 // To the coordinator, this is like the last test. But here a user has seen the first hit.
 func TestAForgottenHostBringsBackAHitThatAnOldDatabaseLacks(t *testing.T) {
 	t.Parallel()
-	c := countersOn(t, 1)
+	c := threeOn(t, 1)
 	lost := c.Hosts[0]
 	c.shareWholeCount()
 	c.Coordinator.Crash()

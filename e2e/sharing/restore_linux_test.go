@@ -54,7 +54,7 @@ func (c counters) logMessages() (messages []string) {
 func TestBreakpointsOfBeforeAndAfterALossBothStand(t *testing.T) {
 	for disk, withDatabase := range map[string]bool{"old": true, "empty": false} {
 		t.Run(disk, func(t *testing.T) {
-			c := startCounters(t)
+			c := startThree(t)
 			restore := c.backUp(withDatabase)
 			c.Admin.Do("break", "counter", "main.serve", "--log", "before")
 			c.Admin.Do("break", "counter", "main.serve", "--log", "cleared")
@@ -64,7 +64,7 @@ func TestBreakpointsOfBeforeAndAfterALossBothStand(t *testing.T) {
 				c.Admin.Do("break", "counter", "main.serve", "--log", message, "--new-group")
 			}
 			c.bringAgentsBack()
-			if id := rig.Ask[api.Breakpoint](c.Admin, "break", "counter", "main.serve", "--log", "later").ID; id != 3 {
+			if id := rig.Ask[api.Breakpoint](c.Admin, "break", "counter", "main.serve", "--log", "later").ID; id != 5 {
 				t.Errorf("once all hosts are back, the next id is %d", id)
 			}
 			want := []string{"before", "during 1", "during 2", "later"}
@@ -84,7 +84,7 @@ func TestBreakpointsOfBeforeAndAfterALossBothStand(t *testing.T) {
 }
 
 func TestRevokingAfterARestoreEndsEveryTicket(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	c.Invite("ada", api.RoleDebug)
 	restore := c.backUp(true)
 	c.Admin.Do("revoke", "ada")
@@ -96,20 +96,21 @@ func TestRevokingAfterARestoreEndsEveryTicket(t *testing.T) {
 	c.Invite("ada", api.RoleDebug).Do("status")
 }
 
-func TestARestoredCoordinatorAdmitsNoUserBeforeAHostHasCalled(t *testing.T) {
-	c := startCounters(t)
+func TestARestoredCoordinatorAdmitsNoRevokedUser(t *testing.T) {
+	c := startThree(t)
 	ada, bob := c.Invite("ada", api.RoleDebug), c.Invite("bob", api.RoleDebug)
 	restore := c.backUp(true)
 	c.Admin.Do("revoke", "ada")
 	restore()
-	ada.Refused("waits for h1, h2", "status")
+	ada.Refused("was revoked", "status")
+	bob.Do("status")
 	c.bringAgentsBack()
 	ada.Refused("was revoked", "status")
 	bob.Do("status")
 }
 
 func TestACoordinatorWithNoDatabaseAdmitsNoRevokedUser(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	ada, bob := c.Invite("ada", api.RoleDebug), c.Invite("bob", api.RoleDebug)
 	keyFile := rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).Identity()))
 	stale, aware := c.Hosts[0], c.Hosts[1]
@@ -118,13 +119,12 @@ func TestACoordinatorWithNoDatabaseAdmitsNoRevokedUser(t *testing.T) {
 	crashAgent(t, aware)
 	c.loseDatabase(keyFile)
 	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
-	ada.Refused("has lost its database", "status")
-	c.Admin.Refused("has lost its database", "hits")
+	ada.Refused("was revoked", "status")
 	c.Invite("cy", api.RoleDebug).Do("status")
 
 	rig.Check(t, stale.Restart())
 	c.awaitStatus("the host that missed the revocation is back", func(s api.Status) bool { return len(s.Processes) == 1 })
-	ada.Refused("waits for "+aware.Name, "status")
+	ada.Refused("was revoked", "status")
 	rig.Check(t, aware.Restart())
 	c.awaitStatus("both are back", func(s api.Status) bool { return len(s.Processes) == 2 })
 	ada.Refused("was revoked", "status")
@@ -132,22 +132,21 @@ func TestACoordinatorWithNoDatabaseAdmitsNoRevokedUser(t *testing.T) {
 }
 
 func TestANewHostDoesNotVouchForALostDatabase(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	ada := c.Invite("ada", api.RoleDebug)
 	restore := c.backUp(false)
 	c.Admin.Do("revoke", "ada")
 	restore()
 	newcomer := rig.Must(c.AddHost(t.Context()))
-	c.launch(newcomer, "new", counterProgram())
 	for _, loseAgain := range []bool{false, true} {
+		rig.Check(t, c.AwaitCoordinators(t.Context()))
 		c.Coordinator.Crash()
 		if loseAgain {
 			rig.Check(t, os.Remove(home.Home(c.Coordinator.Home).CoordinatorDB()))
 		}
 		rig.Check(t, c.Coordinator.Restart())
-		c.awaitStatus("the new host is back", func(s api.Status) bool { return len(s.Processes) == 1 })
-		ada.Refused("has lost its database", "status")
-		c.Admin.Refused("has lost its database", "hits")
+		c.awaitHost(newcomer.Name)
+		ada.Refused("was revoked", "status")
 	}
 }
 
@@ -160,23 +159,6 @@ func TestClearNamesAHostThatHasNotCalledSinceARestart(t *testing.T) {
 	c.awaitStatus("the other host is back", func(s api.Status) bool { return len(s.Processes) > 0 })
 	if output, err := c.Command(t.Context(), "clear", "1").CombinedOutput(); !strings.Contains(string(output), away.Name) {
 		t.Errorf("%s is still armed, and clear says only %q (%v)", away.Name, output, err)
-	}
-}
-
-func TestARevocationThatAnAgentBringsEndsBreakpoints(t *testing.T) {
-	c := startCounters(t)
-	ada := c.Invite("ada", api.RoleDebug)
-	restore := c.backUp(false)
-	c.Admin.Do("revoke", "ada")
-	again := rig.User{Client: fleettest.Client{Binary: c.Binary, Home: filepath.Join(c.Dir, "again")}, T: t}
-	again.Do("login", rig.Ask[api.Invitation](c.Admin, "invite", "--user", "ada").Ticket)
-	again.Do("break", "counter", "main.serve", "--log", "by her new ticket")
-	restore()
-	c.Admin.Do("forget", "earlier-hosts") // though they will return
-	ada.Do("break", "counter", "main.serve", "--log", "by her old ticket", "--new-group")
-	c.bringAgentsBack()
-	if got := c.logMessages(); !slices.Equal(got, []string{"by her new ticket"}) {
-		t.Errorf("the breakpoints are %q", got)
 	}
 }
 

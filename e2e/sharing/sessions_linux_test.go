@@ -15,7 +15,7 @@ import (
 )
 
 func TestABreakpointThatALateAgentBringsEndsWithItsPrompt(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	restore := c.backUp(false)
 	spec := api.BreakpointSpec{Group: "counter", Location: "main.serve", Log: "for nobody"}
 	rig.Must(api.Break.Call(t.Context(), c.Admin.API().InSession("gone"), spec))
@@ -41,7 +41,7 @@ func TestAPromptThatIsToldToWaitKeepsItsBreakpoints(t *testing.T) {
 }
 
 func TestAPromptShowsLateHitsAfterALostDatabase(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
 	crashAgent(t, c.Hosts[0])
 	<-c.send(0, "late", "")

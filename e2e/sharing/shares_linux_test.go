@@ -52,7 +52,7 @@ func TestLoneHostPicksTheVeryPass(t *testing.T) {
 }
 
 func TestSharesOutliveMembersAgentsAndTheCoordinator(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	doomed, address := c.launch(c.Hosts[1], "doomed", counterProgram())
 	c.addresses = append(c.addresses, address)
 	const round = 600

@@ -47,6 +47,7 @@ func TestAPlainBuildsSourceOutlivesTheCoordinatorsDisk(t *testing.T) {
 	rig.Check(t, os.RemoveAll(home.Home(host.Home).AgentBuilds()))
 	c.loseDisk()
 	rig.Check(t, host.Restart())
+	c.recoverWith(host)
 	wholeList[api.SnapshotList](c, "snapshots")
 	wholeList[api.HitList](c, "hits")
 	c.awaitStatus("a reader is back", func(s api.Status) bool { return len(s.Readers) > 0 })

@@ -114,7 +114,6 @@ func TestALeavingHostLeavesItsBuilds(t *testing.T) {
 
 func TestAnEmptyDatabasePrunesNoBuild(t *testing.T) {
 	c := startCounters(t)
-	restore := c.backUp(false)
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	c.captureNewBuild()
 	hit := awaitHits(c.Admin, 1)[0]
@@ -123,11 +122,16 @@ func TestAnEmptyDatabasePrunesNoBuild(t *testing.T) {
 	filler := filepath.Join(home.Home(c.Coordinator.Home).Builds(), strings.Repeat("f", len(rig.Ask[api.Status](c.Admin, "status").Processes[0].Build))+".00000000")
 	rig.Check(t, os.WriteFile(filler, nil, 0o600))
 	rig.Check(t, os.Truncate(filler, 1<<30+1))
-	restore()
 	for _, host := range c.Hosts {
+		crashAgent(t, host)
 		rig.Check(t, os.RemoveAll(home.Home(host.Home).AgentBuilds()))
 	}
-	c.bringAgentsBack()
+	c.loseDatabase(rig.Must(os.ReadFile(home.Home(c.Coordinator.Home).Identity())))
+	c.awaitRefusal()
+	for _, host := range c.Hosts {
+		rig.Check(t, host.Restart())
+	}
+	c.recoverWith(c.Hosts...)
 	rig.Until(t, "the builds are pruned", func() bool {
 		_, err := os.Stat(filler)
 		return err != nil
@@ -157,14 +161,18 @@ func TestHitsThatNoDiskTakesAreSaidToBeMissing(t *testing.T) {
 func TestHitsOfAHostThatIsBehindAreSaidToBeMissing(t *testing.T) {
 	c := startCounters(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
-	restore := c.backUp(true)
 	<-c.send(0, "word", "")
 	hit := awaitHits(c.Admin, 1)[0]
-	restore()
+	for _, host := range c.Hosts {
+		crashAgent(t, host)
+	}
+	<-c.send(0, "behind", "")
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
 	c.Admin.Refused("host h1, h2 has not yet given", "hits")
-	c.Admin.Refused("host h1, h2 has not yet given", "stack", "--hit", hit.ID)
+	c.Admin.Refused("host h1, h2 has not yet given", "stack", "--hit", strings.TrimSuffix(hit.ID, "1")+"2")
 	c.bringAgentsBack()
-	if hits := rig.Ask[api.HitList](c.Admin, "hits").Hits; len(hits) != 1 {
+	if hits := awaitHits(c.Admin, 2); len(hits) != 2 {
 		t.Errorf("the hits are %+v", hits)
 	}
 }

@@ -7,12 +7,11 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 )
 
 func TestHitsOfHostsThatLeaveTogetherOutliveTheDatabase(t *testing.T) {
-	c := startCounters(t)
+	c := startThree(t)
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
 	<-c.send(0, "first", "")
 	<-c.send(1, "second", "")
@@ -35,5 +34,5 @@ func TestHitsOfHostsThatLeaveTogetherOutliveTheDatabase(t *testing.T) {
 	if hits := wholeList[api.HitList](c, "hits").Hits; len(hits) < 2 {
 		showed = fmt.Errorf("%d of 2 hits are left", len(hits))
 	}
-	knownbug.Expect(t, "departed-hosts-hits-have-one-copy", showed)
+	rig.Check(t, showed)
 }

@@ -56,6 +56,7 @@ type Status struct {
 	Hosts        []Host        `json:"hosts"`
 	Processes    []Process     `json:"processes"`
 	Disk         string        `json:"disk,omitempty"` // what is wrong with the coordinator's disk
+	Gap          string        `json:"gap,omitempty"`  // what may be missing from the fleet's history, after a restore or a recovery
 	Readers      []Reader      `json:"readers"`
 	Jobs         []Job         `json:"jobs,omitempty"`
 	// Outside is what the platform last said should be in the fleet, and is not.

@@ -12,7 +12,6 @@ import (
 
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/notify"
-	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/breakpoints"
@@ -25,6 +24,7 @@ import (
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/recovery"
 	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/home"
@@ -45,6 +45,11 @@ type Config struct {
 	Advertise string // where others reach it, if not at Listen
 	// Join is a ticket of the fleet that this coordinator belongs to. Without one, an empty home founds a fleet.
 	Join string
+	// Restore is a backup to start from. Alone starts from the home's own state, without the other coordinators.
+	Restore string
+	Alone   bool
+	// Recover does what `lull recover` does, whenever the disk turns out to be old or empty.
+	Recover bool
 	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
 	TightestTimeout time.Duration
 	// KeepLag leaves the wall clock behind. It spares programs that time out by that clock, and is off because lag then piles up
@@ -62,33 +67,24 @@ type Config struct {
 	Reader []string
 }
 
-// lead runs the coordinator for one term, or until shutdown. To all its parts, losing the lead is a restart.
-func (m *member) lead(shutdown context.Context, term *replica.Term) (err error) {
+// lead runs the coordinator until ctx ends, with the term or at shutdown. To all its parts, losing the lead is a restart.
+func (m *member) lead(ctx context.Context, term *replica.Term, outdated func(why string)) (err error) {
 	config, db := m.config, term.DB
-	ctx, end := context.WithCancel(shutdown)
-	defer end()
-	defer context.AfterFunc(term.Ctx, end)()
 
 	// The heap is small and stacks pass through it, so the collector would run for
 	// every few of them. This is never touched, and only spaces the collections out.
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
-	ranBefore := m.hasRun && term.IsAlone()
-	m.hasRun = true
 	c := &coordinator{ctx: ctx, member: m, term: term, address: m.address, began: time.Now(), db: db, audit: &access.Audit{DB: db}, hosts: hosts.NewTable()}
 	c.hits = hits.New(db, func(ctx context.Context, patient bool) string { return c.backups.AwaitHosts(ctx, patient) })
-	lastAudited, err := store.Read(db, access.AuditEntries.Last)
-	if err != nil {
-		return err
-	}
-	c.audit.Salvage()
+	db.Post(restore.NoteAuditEnd, func(error) {}) // the disk reports its own trouble
 	binaries, sourceFiles := builds.Open(config.Home.Builds()), builds.Sources(config.Home.Sources())
 	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.Post)
 	for _, kept := range c.snapshots.List() {
 		kept.Private = kept.Private && !config.Saved
 	}
 	c.readers = readers.New(ctx, binaries, func() readers.Census { return c.backups.Census() })
-	if err := c.open(config, ranBefore); err != nil {
+	if err := c.open(config); err != nil {
 		return err
 	}
 	defer c.clock.Close()
@@ -100,11 +96,8 @@ func (m *member) lead(shutdown context.Context, term *replica.Term) (err error) 
 	if c.backups, err = recovery.OpenBackups(backedUp, binaries, sourceFiles, c.counts); err != nil {
 		return err
 	}
-	if c.copier, err = recovery.NewAuditCopier(c.backups, lastAudited); err != nil {
-		return err
-	}
 	c.wire(sourceFiles)
-	c.openRoster(config, m.port, ranBefore)
+	c.openRoster(config, m.port, outdated)
 
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -114,7 +107,7 @@ func (m *member) lead(shutdown context.Context, term *replica.Term) (err error) 
 	background.Go(func() { c.followClock(running) })
 	background.Go(func() { c.keepHouse(running, c.endWhatIsDue) })
 	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
-	background.Go(func() { c.keepHouse(running, c.copier.Exchange) })
+	background.Go(func() { c.keepHouse(running, c.importer.Import) })
 	background.Go(func() { c.keepHouse(running, c.sources.Look) })
 	for _, kind := range c.backups.Kinds() {
 		background.Go(func() { c.keepHouse(running, func(ctx context.Context) { c.backups.Run(ctx, kind) }) })
@@ -131,15 +124,15 @@ func (m *member) lead(shutdown context.Context, term *replica.Term) (err error) 
 	return nil
 }
 
-func (c *coordinator) open(config Config, ranBefore bool) (err error) {
+func (c *coordinator) open(config Config) (err error) {
 	c.tickets = &access.Tickets{Recoveries: &c.recoveries, Hosts: c.hosts, Issuer: c.member.issuer}
 	if c.orders, err = intents.Open(c.db, c.tickets.OwnFleet(), c.tickets.TagKey()); err != nil {
 		return err
 	}
 	c.orders.InGroup = !c.member.IsAlone()
 	c.tickets.Orders = c.orders
-	c.tickets.RecallRevocations(ranBefore && c.orders.WasLost)
-	c.orders.Retry() // or the next start would take a new fleet's for a lost one
+	c.tickets.RecallRevocations()
+	c.orders.Retry() // a new fleet's are not stored yet
 	if err := c.startClock(cmp.Or(config.TightestTimeout, defaultTightestTimeout), config.KeepLag); err != nil {
 		return err
 	}
@@ -149,10 +142,13 @@ func (c *coordinator) open(config Config, ranBefore bool) (err error) {
 	return nil
 }
 
-func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, ranBefore bool) {
+func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated func(why string)) {
+	unsure := c.member.mayBeOld && c.term.IsAlone()
+	c.member.mayBeOld = false
 	c.roster = roster.New(roster.Config{
-		Ctx: c.ctx, Address: c.address, Everywhere: port.Address().Addr().IsUnspecified(), RanBefore: ranBefore, UnreachableIsGone: config.UnreachableIsGone,
+		Ctx: c.ctx, Address: c.address, Everywhere: port.Address().Addr().IsUnspecified(), Unsure: unsure, UnreachableIsGone: config.UnreachableIsGone,
 		Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts, Recoveries: &c.recoveries, Clock: c.clock, Tickets: c.tickets,
+		DB: c.db, Mark: c.term.Mark, Committed: &c.member.Applied, IsAlone: c.term.IsAlone, Outdated: outdated,
 		Caller: func(ctx context.Context) roster.Caller {
 			who := access.CallerOf(ctx)
 			return roster.Caller{Claim: who.Claim, Session: who.Session, From: who.From}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/endpoint"
@@ -21,6 +22,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/front/web"
 	"lull.example/lull/internal/home"
 	"lull.example/lull/internal/ticket"
@@ -29,12 +31,13 @@ import (
 // A member is what a coordinator's process has whether it leads or not.
 type member struct {
 	*replica.Member
-	config  Config
-	port    endpoint.Endpoint
-	address string // where others reach it
-	issuer  *ticket.Issuer
-	front   front
-	hasRun  bool // the fleet is older than this term
+	config   Config
+	port     endpoint.Endpoint
+	address  string // where others reach it
+	issuer   *ticket.Issuer
+	front    front
+	mayBeOld bool                   // the disk, as far as the next term knows
+	outdated atomic.Pointer[string] // why the disk is old, from the term that has found that out
 }
 
 // Run serves until ctx ends. If a file turns out to be damaged, it starts afresh on the same port.
@@ -45,6 +48,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	err = config.Home.Create()
+	if err != nil {
+		return err
+	}
+	err = rewind(config)
 	if err != nil {
 		return err
 	}
@@ -59,11 +66,32 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
-	db, err := store.Open(config.Home.CoordinatorDB(), hits.Migration)
+func openState(h home.Home) (*store.DB, error) {
+	db, err := store.Open(h.CoordinatorDB(), hits.Migration)
 	if errors.Is(err, store.ErrInUse) {
-		return fmt.Errorf("a coordinator already runs in %s; stop it, or set %s to another folder", config.Home, home.Variable)
+		return nil, fmt.Errorf("a coordinator already runs in %s; stop it, or set %s to another folder", h, home.Variable)
 	}
+	return db, err
+}
+
+// rewind does what Config.Restore or Config.Alone asks for.
+func rewind(config Config) error {
+	if config.Restore == "" && !config.Alone {
+		return nil
+	}
+	db, err := openState(config.Home)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	if config.Alone {
+		return restore.Alone(config.Home, db)
+	}
+	return restore.FromBackup(config.Home, db, config.Restore, hits.Migration)
+}
+
+func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
+	db, err := openState(config.Home)
 	if err != nil {
 		return err
 	}
@@ -92,7 +120,7 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 	})
 	background.Go(func() { m.rememberCoordinators(serving) })
 	slog.Info("coordinator listening", "address", m.address)
-	err = m.Run(ctx, func(term *replica.Term) error { return m.lead(ctx, term) })
+	err = m.Run(ctx, func(term *replica.Term) error { return m.serveTerm(ctx, term) })
 	stopServing()
 	background.Wait()
 	return cmp.Or(err, serveErr)
@@ -108,15 +136,20 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 	}
 	m.address = cmp.Or(m.config.Advertise, public)
 	_, err = os.Stat(h.Identity())
-	m.hasRun = err == nil || join != nil
+	m.mayBeOld = err == nil
+	_, logErr := os.Stat(h.CoordinatorLog())
 	var seeds []string
-	if join != nil {
+	switch {
+	case join != nil:
 		seeds, err = m.obtainKey(ctx, *join)
-		if err != nil {
-			return err
-		}
-	} else if _, logErr := os.Stat(h.CoordinatorLog()); err != nil && logErr == nil {
-		return fmt.Errorf("%s is missing, and this is one of several coordinators; add --join with a ticket from `lull invite --coordinator`", h.Identity())
+	case err == nil:
+	case logErr == nil:
+		err = fmt.Errorf("%s is missing, and this is one of several coordinators; add --join with a ticket from `lull invite --coordinator`", h.Identity())
+	default:
+		err = restore.Found(db)
+	}
+	if err != nil {
+		return err
 	}
 	m.issuer, err = ticket.OpenIssuer(h.Identity())
 	if err != nil {

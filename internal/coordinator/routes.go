@@ -62,7 +62,11 @@ func (c *coordinator) routes() http.Handler {
 	api.Forget.Handle(mux, limit, admin, confirmed(c, c.admin.Forget))
 	api.ReportOutside.Handle(mux, hostapi.MaxRequestBytes, admin, c.status.ReportOutside)
 	api.CatchUp.Handle(mux, limit, admin, c.admin.CatchUp)
-	api.GetAudit.Handle(mux, limit, admin, c.copier.GetAudit)
+	api.GetAudit.Handle(mux, limit, admin, c.importer.GetAudit)
+	api.Backup.Handle(mux, limit, admin, c.saving.Read)
+	api.Recover.Handle(mux, limit, admin, func(context.Context, api.None) (api.Recovery, error) {
+		return api.Recovery{}, rpc.Errorf(rpc.Conflict, "there is nothing to recover: no host has shown that the coordinator's disk is old")
+	})
 	readerapi.Join.Handle(mux, limit, c.tickets.AsReader(admin), c.joinReader)
 	readerapi.GetAgenda.Handle(mux, limit, c.tickets.AsReader(admin), c.readers.GetAgenda)
 	readerapi.FindBuild.Handle(mux, limit, admin, c.readers.FindBuild)
@@ -74,6 +78,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.PlanLeg.Handle(mux, limit, host, c.steps.PlanLeg)
 	hostapi.GetPlans.Handle(mux, hostapi.MaxRequestBytes, host, c.breakpoints.GetPlans)
 	hostapi.Join.Handle(mux, hostapi.MaxRequestBytes, c.whileLeading(host), c.roster.Join)
+	hostapi.AwaitCommit.Handle(mux, limit, host, c.roster.AwaitCommit)
 	hostapi.Linger.Handle(mux, limit, host, c.roster.Linger)
 	hostapi.Leave.Handle(mux, limit, host, c.roster.Leave)
 	hostapi.Report.Handle(mux, hostapi.MaxRequestBytes, host, c.roster.Report)
@@ -110,7 +115,11 @@ func (c *coordinator) whileLeading(guard rpc.Guard) rpc.Guard {
 		if c.term.Verify() != nil {
 			return nil, errNotLeading
 		}
-		return guard(r)
+		ctx, err := guard(r)
+		if c.ctx.Err() != nil { // the term ended while the guard waited for the hosts
+			return nil, errNotLeading
+		}
+		return ctx, err
 	}
 }
 

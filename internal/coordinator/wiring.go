@@ -21,6 +21,7 @@ import (
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/recovery"
 	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/coordinator/sources"
@@ -58,7 +59,7 @@ type coordinator struct {
 	clock      *clock.Clock
 	floor      *floor.Floor
 	backups    *recovery.Backups
-	copier     *recovery.AuditCopier
+	importer   *restore.AuditImporter
 
 	// Each of these answers a part of the API.
 	stacks      *stacks.Service
@@ -70,6 +71,7 @@ type coordinator struct {
 	admin       *admin.Service
 	status      *status.Service
 	metrics     *status.Metrics
+	saving      *restore.Backups
 }
 
 // wire makes the services, and gives each the parts that it uses.
@@ -107,6 +109,8 @@ func (c *coordinator) wire(sourceFiles builds.Sources) {
 		Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
 		Floor: c.floor, Stacks: c.stacks, Backlog: &c.backlog,
 	}
+	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: func() bool { return c.member.Voters() == replica.MaxMembers }}
+	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit}
 	c.metrics = status.NewMetrics(c.status)
 }
 

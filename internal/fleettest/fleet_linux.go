@@ -144,11 +144,14 @@ func (f *Fleet) startDaemon(name string, args []string) (*Daemon, error) {
 }
 
 // Restart kills the daemon if it runs, and starts it again on the same port and home.
-func (d *Daemon) Restart() (err error) {
+func (d *Daemon) Restart() error { return d.RestartWith() }
+
+// RestartWith is Restart with more arguments, for this once.
+func (d *Daemon) RestartWith(more ...string) error {
 	if d.Process != nil {
 		d.Crash()
 	}
-	process, err := Background(d.Command(context.Background(), d.args...), d.Home+".log")
+	process, err := Background(d.Command(context.Background(), slices.Concat(d.args, more)...), d.Home+".log")
 	if err == nil {
 		d.Process = process
 	}

@@ -16,12 +16,13 @@ type knownCoordinators struct {
 	Addresses []string `json:"addresses"`
 }
 
-func (h Home) coordinatorsFile() string { return h.Path("coordinators") }
+// KnownCoordinators holds the addresses of the fleet's coordinators, if it has had several.
+func (h Home) KnownCoordinators() string { return h.Path("coordinators") }
 
 // Coordinators returns the addresses that the home remembers of a fleet. It remembers none of a lone coordinator.
 func (h Home) Coordinators(fleet rpc.Fingerprint) []string {
 	var known knownCoordinators
-	data, err := os.ReadFile(h.coordinatorsFile())
+	data, err := os.ReadFile(h.KnownCoordinators())
 	if err != nil || json.Unmarshal(data, &known) != nil || !slices.Equal(known.Fleet, fleet[:]) {
 		return nil
 	}
@@ -32,7 +33,7 @@ func (h Home) Coordinators(fleet rpc.Fingerprint) []string {
 func (h Home) RememberCoordinators(fleet rpc.Fingerprint, addresses []string) {
 	if !slices.Equal(h.Coordinators(fleet), addresses) {
 		data, _ := json.Marshal(knownCoordinators{fleet[:], addresses}) // it always encodes
-		_ = statefile.Write(h.coordinatorsFile(), data)
+		_ = statefile.Write(h.KnownCoordinators(), data)
 	}
 }
 

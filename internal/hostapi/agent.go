@@ -27,6 +27,8 @@ type ApplyRequest struct {
 	Intents     *Patch[Intent] `json:"intents,omitempty"`
 	Roster      *Patch[Member] `json:"roster,omitempty"`
 	Revocations map[string]int `json:"revocations,omitempty"`
+	Changed     int64          `json:"changed"`
+	Commit      Commit         `json:"commit"`
 	Key         [32]byte       `json:"key,omitzero"` // the clock's, if it may have changed
 }
 

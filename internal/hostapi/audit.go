@@ -5,9 +5,9 @@ import (
 	"lull.example/lull/internal/base/rpc"
 )
 
-// Calls from the coordinator to the agents that keep a copy of its audit log, which they cannot read.
+// Calls from the coordinator to the agents on which the fourth release kept a sealed copy of its audit log.
 var (
-	KeepAudit = rpc.NewMethod[AuditPage, api.None]("agent/keep-audit")
+	DropAudit = rpc.NewMethod[AuditPage, api.None]("agent/drop-audit")
 	// GiveAudit returns the entries after Last, as far as they fit in a page.
 	GiveAudit = rpc.NewMethod[AuditPage, AuditPage]("agent/give-audit")
 )
@@ -19,6 +19,5 @@ const AuditPageEntries, AuditPageBytes = 1000, 1 << 20
 type AuditPage struct {
 	Identity string            `json:"identity"`
 	Sealed   map[uint64][]byte `json:"sealed,omitempty"` // by index
-	// Last, in a reply, is the newest index that the agent has.
-	Last uint64 `json:"last,omitempty"`
+	Last     uint64            `json:"last,omitempty"`
 }

@@ -21,7 +21,9 @@ var (
 	Join = rpc.NewMethod[JoinRequest, Welcome]("host/join")
 	// Linger returns only when the session is over, so each side sees the other go.
 	Linger = rpc.NewMethod[api.None, api.None]("host/linger")
-	Leave  = rpc.NewMethod[api.None, api.None]("host/leave")
+	// AwaitCommit returns a lone coordinator's latest commit, once that is another than the given one.
+	AwaitCommit = rpc.NewMethod[Commit, Commit]("host/commit")
+	Leave       = rpc.NewMethod[api.None, api.None]("host/leave")
 	// Report returns once its hits are on the coordinator's disk, with the answer to
 	// them. That is nil if it had none, or if that disk has refused them.
 	Report = rpc.NewMethod[ReportRequest, *hitlog.Message]("host/report")
@@ -52,6 +54,7 @@ type JoinRequest struct {
 	Site      Site      `json:"site"`
 	Boot      Boot      `json:"boot"`
 	Orders    Orders    `json:"orders"`
+	Commit    Commit    `json:"commit,omitzero"` // the last from a coordinator with this key
 	Inventory Inventory `json:"inventory"`
 	Backups   []string  `json:"backups,omitempty"` // that the host keeps
 }

@@ -1,7 +1,6 @@
 package hostapi
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"net/netip"
@@ -13,8 +12,7 @@ import (
 	"lull.example/lull/internal/token"
 )
 
-// Orders are what the coordinator has decided. Every agent keeps a copy on
-// disk, and a coordinator that lost its own rebuilds them with Merge.
+// Orders are what the coordinator has decided. Every agent keeps a copy on disk.
 type Orders struct {
 	// Fleet tells these orders from another fleet's, whose ids mean something else.
 	Fleet string `json:"fleet"`
@@ -24,6 +22,17 @@ type Orders struct {
 	Roster  Registry[Member] `json:"roster"`
 	// Revocations has, for each user, the lowest serial that their tickets may have. It only rises.
 	Revocations map[string]int `json:"revocations,omitempty"`
+	// Changed rises with each change, and follows real time, in ms.
+	Changed int64 `json:"changed,omitempty"`
+	// Commit is the coordinator's latest when it sent them. In its own copy only the era counts.
+	Commit Commit `json:"commit,omitzero"`
+}
+
+// A Commit names a change of the coordinator's state. A coordinator that lacks one which a host has seen has an old disk.
+type Commit struct {
+	Era   int64  `json:"era,omitempty"` // when the state was last restored or recovered, in ms
+	Term  uint64 `json:"term"`
+	Count uint64 `json:"count"`
 }
 
 // An Intent is a breakpoint, as every present and future member must arm it.
@@ -69,18 +78,34 @@ type Boot struct {
 	ID      string `json:"id"`
 }
 
-// Merge returns the orders that follow from two copies of one fleet's, however old either is.
-// A breakpoint is as it was last changed. Where the roster differs in a host's address, o wins.
-func (o Orders) Merge(other Orders) Orders {
-	revocations := make(map[string]int)
-	maps.Copy(revocations, o.Revocations)
-	for user, count := range other.Revocations {
-		revocations[user] = max(revocations[user], count)
+// WithLimitsOf returns the orders with none of another copy's breakpoints or hosts, but such that they admit no
+// ticket that it has revoked, and give out no id that it has used. Another fleet's ids mean nothing.
+func (o Orders) WithLimitsOf(other Orders) Orders {
+	if other.Fleet != o.Fleet {
+		return o
 	}
-	return Orders{o.Fleet, cmp.Or(o.TagKey, other.TagKey), MergeIntents(o.Intents, other.Intents), o.Roster.merge(other.Roster), revocations}
+	o.Intents, o.Roster = o.Intents.withIDsOf(other.Intents), o.Roster.withIDsOf(other.Roster)
+	o.Commit.Era = max(o.Commit.Era, other.Commit.Era)
+	return o.WithRevocations(other.Revocations)
 }
 
-// MergeIntents is Merge for the breakpoints alone.
+// WithRevocations returns the orders with some more.
+func (o Orders) WithRevocations(more map[string]int) Orders {
+	revocations := make(map[string]int)
+	maps.Copy(revocations, o.Revocations)
+	for user, count := range more {
+		revocations[user] = max(revocations[user], count)
+	}
+	o.Revocations = revocations
+	return o
+}
+
+func (r Registry[V]) withIDsOf(other Registry[V]) Registry[V] {
+	r.LastID, r.Apart = max(r.LastID, other.LastID), joinSpans(r.Apart, other.Apart)
+	return r
+}
+
+// MergeIntents returns the later of two copies of one fleet's breakpoints. Each is as it was last changed.
 func MergeIntents(own, other Registry[Intent]) Registry[Intent] {
 	intents := own.merge(other)
 	for id, intent := range intents.ByID {

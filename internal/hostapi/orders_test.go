@@ -25,7 +25,8 @@ func TestMergeGivesTheLaterCopy(t *testing.T) {
 	}
 	for i, x := range history {
 		for j, y := range history {
-			got, want := x.Merge(y), history[max(i, j)]
+			got, want := x.WithRevocations(y.Revocations), history[max(i, j)]
+			got.Intents = MergeIntents(x.Intents, y.Intents)
 			if !got.Intents.Equal(want.Intents) || got.Revocations["ada"] != want.Revocations["ada"] {
 				t.Fatalf("merging moments %d and %d gave %v, want %v", i, j, got, want)
 			}
@@ -71,7 +72,7 @@ func TestAReservedHostIsApartFromThoseThatAreNotKnownYet(t *testing.T) {
 				t.Fatalf("the clock's %d is host %d, not %d", ClockID(id), blank.HostWith(ClockID(id)), id)
 			}
 		}
-		if merged := blank.Merge(earlier); len(merged.Addresses()) != 1003 {
+		if merged := (Orders{Roster: blank.Roster.merge(earlier.Roster)}); len(merged.Addresses()) != 1003 {
 			t.Fatalf("%d hosts have %d places", len(merged.Roster.ByID), len(merged.Addresses()))
 		}
 	}

@@ -100,7 +100,7 @@ func probe(ctx context.Context, h home.Home) (*rpc.Client, bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if _, err := api.WhoAmI.Call(ctx, c, api.None{}); err != nil {
+	if _, err := api.GetTimeline.Call(ctx, c, api.None{}); err != nil { // unlike WhoAmI, it fails until a lost disk is recovered
 		c.Close()
 		return nil, false
 	}
@@ -113,7 +113,7 @@ func (s *supervisor) startCoordinator(ctx context.Context) (*child, error) {
 	if err := ctx.Err(); err != nil { // the fleet is being ended
 		return nil, err
 	}
-	coordinator, err := s.startDaemon("coordinator", home.Home(s.Home.Path(coordinatorFolder)), append([]string{"coordinator"}, s.Coordinator...), TicketVariable+"=")
+	coordinator, err := s.startDaemon("coordinator", home.Home(s.Home.Path(coordinatorFolder)), append([]string{"coordinator", "--recover"}, s.Coordinator...), TicketVariable+"=")
 	if err == nil {
 		s.coordinator = coordinator
 	}

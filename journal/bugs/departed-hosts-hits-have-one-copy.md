@@ -1,6 +1,6 @@
 # A dead host's hits go with the coordinator's database, until they have a backup
 
-Open, though only until the backup is made.
+Fixed by the [replicated log](../replicated-log.md): with three coordinators, a hit is listed only once two have it. A lone one refuses a lost database, and `lull recover` says that hits may be missing.
 
 Known from [recovery](../recovery.md). A host died after its hit was listed. The database was then lost, and `lull hits` listed only the other host's.
 
@@ -15,5 +15,5 @@ Known from [recovery](../recovery.md). A host died after its hit was listed. The
 If the database is lost meanwhile, and only one of two returns, `hits` fails and names the other, or has its hits: it did so in 24 of 24 runs. After `lull forget` of that host, it succeeds without them.
 
 **Test.** TestHitsOfAHostThatLeftOutliveTheDatabase in e2e/sharing.
-TestHitsOfAHostThatHasJustDiedOutliveTheDatabase there does not wait for the backup, and is an expected failure. It showed the loss in 4 runs of 5.
+TestHitsOfAHostThatHasJustDiedOutliveTheDatabase there does not wait for the backup, and runs on three coordinators. It showed the loss in 4 runs of 5.
 TestHitsOfHostsThatLeaveTogetherOutliveTheDatabase is another.

@@ -1,6 +1,6 @@
 # A forgotten host comes back with a lost database
 
-Open. No fix has been built.
+Fixed by the [replicated log](../replicated-log.md): `lull forget` returns once two of three coordinators have the change. A lone one refuses a lost database.
 
 Found by a model tester of the latest fixes.
 
@@ -9,8 +9,4 @@ Stops are off and `lull hits` fails, and lull names the host.
 
 **Cause.** `Forget` in internal/coordinator/roster returns once the coordinator has the change. A change of the roster alone waits 2 ms for each host before it is delivered.
 
-**What to try.** Wait briefly for one connected host to apply that version. That leaves the case in which none is connected.
-
-**Test.** `TestAForgottenHostStaysAwayAfterALostDatabase` in e2e/sharing is an expected failure. It keeps the other agent away, so as not to depend on the milliseconds.
-
-**To avoid it.** Forget the host again.
+**Test.** `TestAForgottenHostStaysAwayAfterALostDatabase` in e2e/sharing runs on three coordinators. It keeps the other agent away, so as not to depend on the milliseconds.

@@ -1,6 +1,7 @@
 # A coordinator from a backup admits a ticket that only absent hosts know to be revoked
 
-Open. It is what [lost-database-admits-revoked](lost-database-admits-revoked.md) left. It needs an `identity.pem` from before the revocation, and a database as old or none. The ticket ends when a host that knows calls.
+Fixed for three coordinators by the [replicated log](../replicated-log.md): one with an old disk catches up before it votes or answers. For a lone one it is a limit, by the first two rows below, until a host that knows calls.
+The coordinator then answers nothing (TestALoneCoordinatorAdmitsNoUserBeforeAHostHasCalled). It needs an `identity.pem` and a database from before the revocation.
 
 | Who gets in | Why it stays |
 |---|---|
@@ -11,4 +12,4 @@ Open. It is what [lost-database-admits-revoked](lost-database-admits-revoked.md)
 **Tried.** Waiting for every known host after each restart closed the third row's test, and the other tests of revocations still passed. It was not kept: any restart with one host away would refuse every user and remote reader until
 an administrator forgets that host, and it was not run under the fault checks that expect answers then. It leaves the first two rows as they are.
 
-**Tests.** TestARestoredCoordinatorAdmitsNoRevokedHost and TestAHostThatMissedARevocationDoesNotVouchForAnOldDatabase in e2e/sharing, as expected failures.
+**Tests.** TestARestoredCoordinatorAdmitsNoRevokedHost and TestAHostThatMissedARevocationDoesNotVouchForAnOldDatabase in e2e/sharing, on three coordinators.

@@ -65,7 +65,7 @@ func (a *Armer) Apply(ctx context.Context, request hostapi.ApplyRequest) (*hosta
 	if request.Version > a.version { // a call that was given up on may arrive late
 		added := addedBy(request.Intents, before)
 		defer a.config.Host.Prepare(request, added)()
-		orders.Revocations = request.Revocations
+		orders.Revocations, orders.Changed, orders.Commit = request.Revocations, request.Changed, request.Commit
 		a.delivered, orders.Roster = a.delivered.Patched(request.Intents), orders.Roster.Patched(request.Roster)
 		if orders.Intents = a.delivered; a.learned {
 			orders.Intents = hostapi.MergeIntents(a.delivered, old.Intents)

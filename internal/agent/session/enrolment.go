@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"lull.example/lull/internal/base/endpoint"
 	"lull.example/lull/internal/base/rpc"
@@ -37,6 +39,8 @@ type Enrolment struct {
 	// The coordinator's address in the ticket, and the IP address of the one that last led, so that a restart needs no name server.
 	Address string         `json:"address,omitempty"`
 	Reached netip.AddrPort `json:"reached,omitzero"`
+	// Commit is a recent one of the coordinator's. Hits and counts are committed with no change of the orders.
+	Commit hostapi.Commit `json:"commit,omitzero"`
 }
 
 // An enrolmentCopy is the enrolment in use, which is on disk too unless that has failed.
@@ -109,6 +113,27 @@ func (s *Session) storeTicket() {
 	if stored, _ := loadTicket(Config{Home: s.config.Home}); stored != s.ticket {
 		if err := statefile.Write(s.config.Home.HostTicket(), []byte(s.ticket.String()+"\n")); err != nil {
 			slog.Error("cannot store the ticket, so the next `lull agent` needs --join", "error", err)
+		}
+	}
+}
+
+// commitSavePeriod keeps a busy coordinator from costing every host a write for each of its own.
+const commitSavePeriod = 10 * time.Second
+
+// followCommits remembers the coordinator's latest commit until the session ends.
+func (s *Session) followCommits(ctx context.Context, client *rpc.Client) {
+	latest := s.Enrolment().Commit
+	save := func() { s.enrolment.edit(func(e *Enrolment) { e.Commit = latest }) }
+	defer save()
+	for saved := time.Now(); ; {
+		commit, err := hostapi.AwaitCommit.Call(ctx, client, latest)
+		if err != nil {
+			return
+		}
+		latest = commit
+		if time.Since(saved) > commitSavePeriod {
+			saved = time.Now()
+			save()
 		}
 	}
 }

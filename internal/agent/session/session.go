@@ -144,6 +144,7 @@ func (s *Session) attend(client *rpc.Client) error {
 	ctx, end := context.WithCancelCause(s.config.Ctx)
 	defer end(nil)
 	serving.Go(func() { end(s.config.Host.Serve(ctx, client)) })
+	serving.Go(func() { s.followCommits(ctx, client) })
 	go func() {
 		_, err := hostapi.Linger.Call(ctx, client, api.None{})
 		end(cmp.Or(err, errors.New("the coordinator ended the session")))
@@ -165,21 +166,21 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 	defer func() { s.config.Uplink.SetJoining(s.config.Uplink.HostName(), "") }()
 	orders := *s.config.Orders.Get()
 	if old.Coordinator != s.ticket.Coordinator && old.Coordinator != (rpc.Fingerprint{}) {
-		orders.Revocations = nil // they are of another key's tickets, and would end this one's
+		old.Commit, orders.Revocations = hostapi.Commit{}, nil // they are of another key's tickets, and would end this one's
 	}
 	welcome, err := hostapi.Join.Call(s.config.Ctx, client, hostapi.JoinRequest{
 		Protocol: hostapi.Protocol, Version: version.String(),
 		Name: name, AnyName: s.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
 		Boot: thisBoot(), Advertised: s.config.Advertise != "",
-		Site: s.enrolment.site, Orders: orders, Inventory: s.config.Host.Inventory(), Backups: s.Backups.ForNewSession(),
+		Site: s.enrolment.site, Orders: orders, Commit: old.Commit, Inventory: s.config.Host.Inventory(), Backups: s.Backups.ForNewSession(),
 	})
 	if err != nil {
 		return err
 	}
 	enrolled := Enrolment{
 		Coordinator: s.ticket.Coordinator, ID: welcome.ID, Name: welcome.Name, Key: welcome.Key,
-		Port: s.Port.Address().Port(), Site: s.enrolment.site, Address: s.ticket.Address, Reached: old.Reached,
+		Port: s.Port.Address().Port(), Site: s.enrolment.site, Address: s.ticket.Address, Reached: old.Reached, Commit: welcome.Orders.Commit,
 	}
 	leader := client.Address()
 	if reached, err := endpoint.Resolve(leader); err == nil {

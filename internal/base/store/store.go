@@ -1,6 +1,6 @@
 // Package store is the daemons' disk: a bbolt file in which writes that arrive
 // together share one sync. Every value has a checksum, and a file that turns out
-// to be damaged is set aside, since other daemons have copies of what matters.
+// to be damaged is set aside.
 package store
 
 import (
@@ -171,7 +171,7 @@ func (db *DB) Problem() string {
 	}
 	for _, aside := range db.asides {
 		if _, err := os.Stat(aside); err == nil {
-			return fmt.Sprintf("%s was damaged, and other daemons restore what it has lost; it is kept as it was in %s, until you remove it", filepath.Base(db.path), aside)
+			return fmt.Sprintf("%s was damaged; it is kept as it was in %s, until you remove it", filepath.Base(db.path), aside)
 		}
 	}
 	return ""

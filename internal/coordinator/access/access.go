@@ -52,7 +52,7 @@ func (c *Tickets) Needs(role api.Role) rpc.Guard {
 			return nil, rpc.Errorf(rpc.Invalid, "a session id has at most %d bytes", maxSessionID)
 		}
 		ctx := WithCaller(r.Context(), Caller{claim, session, r.RemoteAddr})
-		// Until the agents have answered, even the list of revoked tickets may be out of date.
+		// Until the hosts have called, even the list of revoked tickets may be out of date.
 		if role != api.RoleHost {
 			if err := c.Recoveries.Await(ctx); err != nil {
 				return nil, err

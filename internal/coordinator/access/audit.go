@@ -24,7 +24,8 @@ type Audit struct{ DB *store.DB }
 // AuditEntries has each at its time in microseconds, so that copies from before and after a lost disk merge in order. Earlier releases counted from 1.
 var AuditEntries = store.Log[api.AuditEntry]("audit")
 
-func appendAudit(user, action, detail string) func(*store.Tx) {
+// AppendAudit returns the change that records an action.
+func AppendAudit(user, action, detail string) func(*store.Tx) {
 	entry := api.AuditEntry{Time: time.Now(), User: user, Action: action, Detail: detail}
 	return func(tx *store.Tx) {
 		AuditEntries.PutWithin(tx, max(AuditEntries.Last(tx)+1, uint64(entry.Time.UnixMicro())), entry, keptAuditBytes)
@@ -33,12 +34,12 @@ func appendAudit(user, action, detail string) func(*store.Tx) {
 
 // Write records an action, and returns when the record is on disk.
 func (c *Audit) Write(user, action, detail string) error {
-	return c.DB.Update(appendAudit(user, action, detail))
+	return c.DB.Update(AppendAudit(user, action, detail))
 }
 
 // Post records an action that must go ahead at once, however slow or full the disk is.
 func (c *Audit) Post(user, action, detail string) {
-	c.DB.Post(appendAudit(user, action, detail), func(err error) {
+	c.DB.Post(AppendAudit(user, action, detail), func(err error) {
 		if err != nil {
 			slog.Error("cannot write the audit log", "user", user, "action", action, "detail", detail, "error", err)
 		}

@@ -46,7 +46,30 @@ func inAnyCase(name string) string { return "*" + strings.ToLower(name) }
 
 // Serial is that of someone's next ticket, and the lowest that works. Formats 1 and 2 counted for each spelling.
 func (c *Tickets) Serial(owner api.User, orders *intents.Orders) int {
-	return orders.Revocations[c.revocationName(owner.Role, owner.Name)] + orders.Revocations[c.revocationName(owner.Role, inAnyCase(owner.Name))]
+	serial := orders.Revocations[c.revocationName(owner.Role, owner.Name)] + orders.Revocations[c.revocationName(owner.Role, inAnyCase(owner.Name))]
+	if owner.Role == api.RoleHost || owner.Name == Administrator {
+		return serial
+	}
+	return max(serial, orders.Revocations[allUsers])
+}
+
+// allUsers has the lowest serial that any user's ticket may have.
+const allUsers = ":users"
+
+// VoidUsers ends every user's tickets, and leaves them their breakpoints.
+func VoidUsers(orders *hostapi.Orders) {
+	highest := int(time.Now().UnixMilli())
+	for _, count := range orders.Revocations {
+		highest = max(highest, count)
+	}
+	// A serial is the sum of a time and a number of revocations.
+	const mostRevocations = 1_000_000
+	*orders = orders.WithRevocations(map[string]int{allUsers: highest + mostRevocations})
+	orders.Intents.ByID = maps.Clone(orders.Intents.ByID)
+	for id, intent := range orders.Intents.ByID {
+		intent.Ticket = 0
+		orders.Intents.ByID[id] = intent
+	}
 }
 
 // Revoke ends someone's tickets. The serial follows real time, so that a coordinator with an old disk
@@ -54,31 +77,16 @@ func (c *Tickets) Serial(owner api.User, orders *intents.Orders) int {
 func (c *Tickets) Revoke(owner api.User, orders *hostapi.Orders) {
 	name := c.revocationName(owner.Role, inAnyCase(owner.Name))
 	orders.Revocations = maps.Clone(orders.Revocations)
-	orders.Revocations[name] = max(orders.Revocations[name]+1, int(time.Now().UnixMilli()), roster.UnsureBefore(*orders)+1)
+	orders.Revocations[name] = max(orders.Revocations[name]+1, int(time.Now().UnixMilli()), orders.Revocations[allUsers]+1)
 	orders.Revocations[c.revocationName(owner.Role, owner.Name)]++ // all that format 1 looks at, should the fleet go back to it
 }
 
-// NextSerial is that of a new ticket, which no revocation that was lost with a database can have ended.
-func (c *Tickets) NextSerial(owner api.User) int {
-	orders := c.Orders.Get()
-	return max(c.Serial(owner, orders), roster.UnsureBefore(orders.Orders))
-}
-
-// refuseUnvouched fails while the disk may be an old one, and none of the hosts that it knows has said what was revoked since.
-// After a lost database, an earlier ticket waits for all hosts.
+// refuseUnvouched fails while the disk may be an old one, and none of the hosts that it knows has called to show whether it is.
 func (c *Tickets) refuseUnvouched(claim ticket.Claim) error {
-	if claim.Name == Administrator {
+	if claim.Name == Administrator || c.Recoveries.Vouched() {
 		return nil
 	}
 	orders := c.Orders.Get()
-	isUnsure := claim.Serial < roster.UnsureBefore(orders.Orders)
-	if isUnsure && roster.LacksRoster(orders.Orders) {
-		return rpc.Errorf(rpc.Unavailable, "the coordinator has lost its database, and cannot tell which tickets still hold until its hosts call it; "+
-			"try again, or ask an administrator for a new ticket")
-	}
-	if !isUnsure && c.Recoveries.Vouched() {
-		return nil
-	}
 	if unheard := c.Recoveries.Unheard(orders, c.Hosts); len(unheard) > 0 {
 		return rpc.Errorf(rpc.Unavailable, "the coordinator has restarted, and cannot tell which tickets still hold until a host calls it; "+
 			"try again, or run `lull forget` in the coordinator's home for those that are gone (it waits for %s)", hosts.NameSome(unheard))
@@ -100,22 +108,16 @@ func (c *Tickets) CheckRevoked(ctx context.Context) error {
 }
 
 // RecallRevocations adds those in the key's file to a database that may be old or empty.
-func (c *Tickets) RecallRevocations(lostDatabase bool) {
-	c.Orders.Change(func(orders *hostapi.Orders) {
-		*orders = orders.Merge(hostapi.Orders{Revocations: c.Issuer.Revocations()})
-		if lostDatabase {
-			roster.NoteLoss(orders, time.Now())
-		}
-	})
+func (c *Tickets) RecallRevocations() {
+	c.Orders.Change(func(orders *hostapi.Orders) { *orders = orders.WithRevocations(c.Issuer.Revocations()) })
 	c.StoreRevocations()
 }
 
 // StoreRevocations copies them to the key's file. A fleet can do without, since
 // the database and the agents have them too.
 func (c *Tickets) StoreRevocations() {
-	revocations := maps.Clone(c.Orders.Get().Revocations)
-	maps.DeleteFunc(revocations, roster.IsMark)
-	if err := c.Issuer.StoreRevocations(revocations); err != nil {
+	err := c.Issuer.StoreRevocations(c.Orders.Get().Revocations)
+	if err != nil {
 		slog.Error("cannot store the revocations with the key", "error", err)
 	}
 }

@@ -53,7 +53,7 @@ func (c *Service) Invite(ctx context.Context, request api.InviteRequest) (api.In
 	if err := access.CheckHolder(request.User); err != nil {
 		return api.Invitation{}, err
 	}
-	return c.issue(ctx, request.Address, ticket.Claim{User: request.User, Serial: c.Tickets.NextSerial(request.User)})
+	return c.issue(ctx, request.Address, ticket.Claim{User: request.User, Serial: c.Tickets.Serial(request.User, c.Tickets.Orders.Get())})
 }
 
 // issue makes a ticket that names every coordinator, or else the one address that its holder can reach.

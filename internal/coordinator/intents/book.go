@@ -17,6 +17,12 @@ import (
 
 var ordersTable = store.Table[hostapi.Orders]("orders")
 
+// Stored returns the orders in a state, which are zero if it has none.
+func Stored(tx *store.Tx) hostapi.Orders { return ordersTable.At(tx, "orders") }
+
+// Store replaces the orders in a state that no Book will change.
+func Store(tx *store.Tx, orders hostapi.Orders) { ordersTable.Put(tx, "orders", orders) }
+
 // savePatience is how long a change waits for the disk. A hold may not end until its breakpoint has been removed.
 const savePatience = time.Second
 
@@ -31,8 +37,6 @@ type Book struct {
 	Changed notify.Signal
 	// InGroup says that other coordinators may take over, so no change counts before it is committed. Set it before the first.
 	InGroup bool
-	// WasLost says that the disk had no orders of this fleet.
-	WasLost bool
 }
 
 // Orders are one version of them.
@@ -52,10 +56,11 @@ func Open(db *store.DB, fleet string, key token.TagKey) (*Book, error) {
 		// A start with no key has made up a fleet that nobody joined. The hosts would drop all that they have of the real one.
 		stored.Fleet, stored.TagKey = "", token.TagKey{}
 	}
-	if book.WasLost = stored.Fleet == ""; !book.WasLost {
+	if stored.Fleet != "" {
 		book.saved.Store(1)
 	}
-	book.current.Store(&Orders{Orders: hostapi.Orders{Fleet: cmp.Or(stored.Fleet, fleet), TagKey: cmp.Or(stored.TagKey, key)}.Merge(stored), Version: 1})
+	stored.Fleet, stored.TagKey = cmp.Or(stored.Fleet, fleet), cmp.Or(stored.TagKey, key)
+	book.current.Store(&Orders{Orders: stored.WithRevocations(nil), Version: 1})
 	return book, err
 }
 
@@ -63,7 +68,7 @@ func Open(db *store.DB, fleet string, key token.TagKey) (*Book, error) {
 func (b *Book) Get() *Orders { return b.current.Load() }
 
 // Change edits a copy of the orders, stores it, and returns its version. The edit must
-// replace any map that it changes. If the disk is full or stalls, the agents' copies have to do.
+// replace any map that it changes. If a lone coordinator's disk is full or stalls, the agents' copies have to do.
 func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
 	b.writing.Lock()
 	defer b.writing.Unlock()
@@ -74,6 +79,7 @@ func (b *Book) Change(edit func(*hostapi.Orders)) uint64 {
 	if Difference(old, next) == (Changes{}) && old.Fleet == next.Fleet {
 		return old.Version
 	}
+	next.Changed = max(next.Changed+1, time.Now().UnixMilli())
 	b.stalled = b.stalled && b.isSaving()
 	b.save(next)
 	if b.InGroup {

@@ -150,7 +150,7 @@ func (b *Backups) snapshotItems() (items []backup.Item, _ error) {
 // mayRestoreSnapshots waits for their binaries, and for every host, since any may know that one was discarded.
 func (b *Backups) mayRestoreSnapshots() bool {
 	orders := b.Fleet.Orders.Get()
-	return !roster.LacksRoster(orders.Orders) && len(b.Fleet.Recoveries.Unheard(orders, b.Fleet.Hosts)) == 0 && b.hasReadNotesAndBuilds()
+	return len(b.Fleet.Recoveries.Unheard(orders, b.Fleet.Hosts)) == 0 && b.hasReadNotesAndBuilds()
 }
 
 // restoreSnapshot hides one that cannot wait for every host, since its own is leaving.
@@ -178,9 +178,6 @@ func (b *Backups) AwaitSnapshots(ctx context.Context) {
 // MissingSnapshots says why some may be lacking. It ends the doubts once it no longer speaks for the hidden ones.
 func (b *Backups) MissingSnapshots() string {
 	orders := b.Fleet.Orders.Get()
-	if roster.LacksRoster(orders.Orders) {
-		return "snapshots" + lackRoster
-	}
 	awaited := b.Fleet.Recoveries.Unheard(orders, b.Fleet.Hosts)
 	if len(awaited) == 0 {
 		awaited = b.unread(b.OfNotes, b.OfSnapshots)

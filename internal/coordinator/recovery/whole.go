@@ -7,7 +7,6 @@ import (
 
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/readers"
-	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/target"
 )
 
@@ -28,9 +27,6 @@ const (
 	enrolPatience = 50 * time.Millisecond
 )
 
-const lackRoster = " may be missing, since the coordinator has lost its database and no host from before has called it; " +
-	"try again, or run `lull forget " + roster.EarlierHosts + "` if all are gone, which also admits the tickets that only they know to be revoked"
-
 // HasEveryHit reports whether no host can be holding back hits that are not brand new.
 func (b *Backups) HasEveryHit() bool {
 	return !b.Fleet.Recoveries.MayLack(b.Fleet.Orders.Get(), b.Fleet.Hosts) && b.Fleet.Reach.KnowsAllProcesses() && len(b.Fleet.Reach.HostsBehind()) == 0 && !b.Fleet.Hits.Refuses() &&
@@ -39,9 +35,6 @@ func (b *Backups) HasEveryHit() bool {
 
 // AwaitHosts says whose earlier hits may be missing. If it is patient, it first waits a little for them.
 func (b *Backups) AwaitHosts(ctx context.Context, patient bool) (missing string) {
-	if roster.LacksRoster(b.Fleet.Orders.Get().Orders) {
-		return "hits" + lackRoster
-	}
 	behind := b.Fleet.Reach.HostsBehind()
 	if len(behind) > 0 && patient {
 		patience := enrolPatience

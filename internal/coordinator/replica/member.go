@@ -78,6 +78,8 @@ type Member struct {
 	raft   atomic.Pointer[running] // nil if alone, or at the gate
 	log    atomic.Pointer[logStore]
 	term   atomic.Pointer[Term]
+	// hasCompany says that another has asked to join a lone member.
+	hasCompany atomic.Bool
 
 	mu      sync.Mutex // no other lock is taken under it
 	clients map[string]*rpc.Client
@@ -117,7 +119,7 @@ func Open(config Config) (*Member, error) {
 }
 
 // Run takes part in the group until ctx ends, and calls lead for each of this member's terms.
-// The call must return once its term has ended, or with an error, which ends Run.
+// The call must return once its term has ended, and may end it by returning. An error ends Run.
 func (m *Member) Run(ctx context.Context, lead func(*Term) error) error {
 	defer m.close()
 	defer context.AfterFunc(ctx, func() { m.stopAfterTerm(ctx) })()

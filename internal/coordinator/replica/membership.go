@@ -57,6 +57,7 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 	}
 	if t.raft == nil {
 		slog.Info("a second coordinator is joining, so this one starts the replicated log", "address", address)
+		m.hasCompany.Store(true)
 		t.end()
 		return api.None{}, errNotLeading
 	}

@@ -34,6 +34,8 @@ type Term struct {
 	id     uint64
 	count  atomic.Uint64 // of its commits
 
+	before Mark
+
 	changing sync.Mutex // held through a change of the members
 }
 
@@ -43,8 +45,10 @@ type Mark struct {
 	Count uint64 `json:"count"`
 }
 
-// commitCounts has how many commits each term has made.
-var commitCounts = store.Log[uint64]("term-commits")
+var (
+	commitCounts = store.Log[uint64]("term-commits") // how many commits each term has made
+	lastTerm     = store.Table[uint64]("last-term")  // that has made any
+)
 
 func (m *Member) newTerm(r *running) *Term {
 	t := &Term{member: m, raft: r, id: rand.Uint64()>>11 + 1} // JSON keeps 53 bits
@@ -56,6 +60,13 @@ func (m *Member) newTerm(r *running) *Term {
 // serve runs lead, and ends the term after it.
 func (t *Term) serve(lead func(*Term) error) error {
 	m := t.member
+	err := t.DB.View(func(tx *store.Tx) {
+		t.before.Term = lastTerm.At(tx, "id")
+		t.before.Count, _ = commitCounts.Get(tx, t.before.Term)
+	})
+	if err != nil {
+		return err
+	}
 	m.term.Store(t)
 	m.Changed.Broadcast()
 	defer m.Changed.Broadcast()
@@ -69,7 +80,7 @@ func (t *Term) serve(lead func(*Term) error) error {
 			m.Changed.Broadcast()
 		}
 	}()
-	err := lead(t)
+	err = lead(t)
 	t.DB.Settle()
 	if t.Ctx.Err() != nil {
 		return nil
@@ -79,11 +90,13 @@ func (t *Term) serve(lead func(*Term) error) error {
 
 // leadAlone returns at shutdown, or with a log, once another member has asked to join.
 func (m *Member) leadAlone(ctx context.Context, lead func(*Term) error) error {
-	err := m.newTerm(nil).serve(lead)
-	if err != nil || ctx.Err() != nil || m.ctx.Err() != nil {
-		return err
+	for !m.hasCompany.Load() {
+		err := m.newTerm(nil).serve(lead)
+		if err != nil || ctx.Err() != nil || m.ctx.Err() != nil {
+			return err
+		}
 	}
-	err = m.state.writeAlone(func(*store.Tx) {}) // Raft begins from this position
+	err := m.state.writeAlone(func(*store.Tx) {}) // Raft begins from this position
 	if err != nil {
 		return err
 	}
@@ -139,6 +152,9 @@ func (t *Term) commit(change func(*store.Tx)) error {
 	marked := func(tx *store.Tx) {
 		change(tx)
 		commitCounts.Put(tx, t.id, t.count.Load()+1)
+		if t.count.Load() == 0 {
+			lastTerm.Put(tx, "id", t.id)
+		}
 	}
 	var err error
 	if t.raft == nil {
@@ -148,6 +164,7 @@ func (t *Term) commit(change func(*store.Tx)) error {
 	}
 	if err == nil {
 		t.count.Add(1)
+		t.member.Applied.Broadcast() // for those who follow Mark
 	}
 	return err
 }
@@ -207,11 +224,11 @@ func (t *Term) Verify() error {
 // IsAlone reports whether the term's commits are on one disk only.
 func (t *Term) IsAlone() bool { return t.member.Voters() == 1 }
 
-// Mark names the term's last commit. It is zero before the first.
+// Mark names the last commit. Before the term's first, that is an earlier term's.
 func (t *Term) Mark() Mark {
 	count := t.count.Load()
 	if count == 0 {
-		return Mark{}
+		return t.before
 	}
 	return Mark{t.id, count}
 }

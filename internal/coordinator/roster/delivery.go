@@ -62,7 +62,7 @@ func (r *Roster) awaitOtherChange(ctx context.Context, since *intents.Orders, li
 
 func (r *Roster) applyRequest(have, orders *intents.Orders, whole bool) hostapi.ApplyRequest {
 	changed := intents.Difference(have, orders)
-	request := hostapi.ApplyRequest{Version: orders.Version, Revocations: orders.Revocations}
+	request := hostapi.ApplyRequest{Version: orders.Version, Revocations: orders.Revocations, Changed: orders.Changed, Commit: r.commit()}
 	if changed.Revocations {
 		request.Key = r.config.Tickets.ClockKey(orders)
 	}
@@ -77,7 +77,7 @@ func (r *Roster) applyRequest(have, orders *intents.Orders, whole bool) hostapi.
 
 // CatchUp gives an agent the breakpoints without waiting for their delivery, which may be blocked.
 func (r *Roster) CatchUp(ctx context.Context, stamp uint64) (newer *hostapi.Registry[hostapi.Intent], err error) {
-	orders := r.config.Orders.Get() // first, since a takeover ends the sessions before it changes them
+	orders := r.config.Orders.Get()
 	if _, err = r.calling(ctx); err != nil {
 		return nil, err
 	}

@@ -35,8 +35,7 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 	if err != nil {
 		return hostapi.Welcome{}, rpc.Errorf(rpc.Invalid, "cannot use the agent's address %q: %v", request.Address, err)
 	}
-	r.learnFrom(request, r.config.Caller(ctx).Claim)
-	if err := r.refuseDisplaced(request); err != nil {
+	if err := r.vet(request); err != nil {
 		return hostapi.Welcome{}, err
 	}
 	if err := r.awaitAdmission(ctx, request.Name); err != nil {
@@ -46,9 +45,8 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 	if err != nil {
 		return hostapi.Welcome{}, err
 	}
-	r.noteFound()
 	orders := r.config.Orders.Get()
-	if orders.Roster.ByID[link.ID].Name != link.Name { // a takeover came in between
+	if orders.Roster.ByID[link.ID].Name != link.Name { // it was dropped in between, or the change failed
 		link.End()
 		return hostapi.Welcome{}, rpc.Errorf(rpc.Conflict, "the roster has changed; join again")
 	}
@@ -59,7 +57,9 @@ func (r *Roster) Join(ctx context.Context, request hostapi.JoinRequest) (hostapi
 	go r.deliver(link, orders)
 	r.config.HostsChanged()
 	slog.Info("host joined", "host", link.Name, "address", address)
-	return hostapi.Welcome{ID: link.ID, Name: link.Name, Key: r.config.Tickets.ClockKey(orders), Orders: orders.Orders, Version: orders.Version}, nil
+	welcome := hostapi.Welcome{ID: link.ID, Name: link.Name, Key: r.config.Tickets.ClockKey(orders), Orders: orders.Orders, Version: orders.Version}
+	welcome.Orders.Commit = r.commit()
+	return welcome, nil
 }
 
 // checkVersion refuses an agent that speaks another protocol. Releases may differ, so that a rolling upgrade keeps stops on.

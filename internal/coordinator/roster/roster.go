@@ -11,13 +11,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/base/suggest"
 	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/inquest"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
@@ -29,13 +32,14 @@ type Config struct {
 	Ctx        context.Context // ends at shutdown
 	Address    string          // the coordinator's
 	Everywhere bool            // it listens on every interface
-	// RanBefore says that it has an identity from an earlier run, so hosts may know more than its disk.
-	RanBefore bool
+	// Unsure says that only the hosts can tell whether the disk is old.
+	Unsure bool
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
 	UnreachableIsGone bool
 	// GoneCheck, if it is set, gives the platform's word on a silent host.
 	GoneCheck inquest.Check
 
+	DB         *store.DB
 	Orders     *intents.Book
 	Hosts      *hosts.Table
 	Hits       *hits.Store
@@ -43,6 +47,13 @@ type Config struct {
 	Recoveries *Recoveries
 	Clock      Clock
 	Tickets    Tickets
+
+	// Mark names the latest commit, and Committed announces each.
+	Mark      func() replica.Mark
+	Committed *notify.Signal
+	IsAlone   func() bool
+	// Outdated ends the term, because a host has shown that the disk is old.
+	Outdated func(why string)
 
 	Caller    func(context.Context) Caller
 	CheckName func(host string) error
@@ -63,7 +74,6 @@ type Config struct {
 type Clock interface {
 	Join(pacer.HostID, netip.AddrPort)
 	Forget(pacer.HostID)
-	Relearn()
 	SetKey(pacer.Key)
 	Status() pacer.Status
 }
@@ -88,7 +98,7 @@ type Caller struct {
 type Roster struct {
 	config    Config
 	began     time.Time
-	graceEnds time.Time      // of recoveryGrace, if it started with a key and no host
+	graceEnds time.Time      // of the wait for hosts that an old roster may lack, if it has none
 	refusals  rate.Sometimes // logs hosts of another protocol or fleet
 
 	// Lock order: naming, enrolling, and then those of the orders, the hosts and the clock, one at a time.
@@ -100,19 +110,19 @@ type Roster struct {
 // New begins a recovery, which Run ends.
 func New(config Config) *Roster {
 	r := &Roster{config: config, began: time.Now(), refusals: rate.Sometimes{Interval: refusalLogPeriod}}
-	if config.RanBefore && len(config.Orders.Get().Roster.ByID) == 0 {
-		r.graceEnds = time.Now().Add(recoveryGrace)
+	if config.Unsure && len(config.Orders.Get().Roster.ByID) == 0 {
+		r.graceEnds = time.Now().Add(rejoinTime)
 	}
-	config.Recoveries.returning.Store(config.RanBefore)
-	config.Recoveries.begin()
+	config.Recoveries.unsure.Store(config.Unsure)
+	config.Recoveries.pending.Store(true)
 	return r
 }
 
-// Run lets the hosts bring the coordinator up to date, and drops those that are gone, until ctx ends.
+// Run waits for the hosts to come back, and drops those that are gone, until ctx ends.
 func (r *Roster) Run(ctx context.Context) {
 	var recovering sync.WaitGroup
 	defer recovering.Wait()
-	recovering.Go(func() { r.recover(ctx, r.config.RanBefore) })
+	recovering.Go(func() { r.recover(ctx) })
 	r.dropGoneHosts(ctx)
 }
 
@@ -147,16 +157,15 @@ func (r *Roster) change(edit func(*hostapi.Orders)) (before, after *intents.Orde
 		r.shutOutRevoked(after)
 		r.config.Tickets.StoreRevocations()
 	}
-	sameFleet := before.Fleet == after.Fleet
 	for id, member := range before.Roster.ByID {
-		if _, stays := after.Roster.ByID[id]; !stays || !sameFleet {
+		if _, stays := after.Roster.ByID[id]; !stays {
 			r.config.Clock.Forget(hostapi.ClockID(id))
 			r.config.Hosts.Remove(id)
 			r.config.Hits.Forget(member.Name)
 		}
 	}
 	for id, member := range after.Roster.ByID {
-		if before.Roster.ByID[id] != member || !sameFleet {
+		if before.Roster.ByID[id] != member {
 			r.config.Clock.Join(hostapi.ClockID(id), member.Address)
 		}
 	}
@@ -165,7 +174,6 @@ func (r *Roster) change(edit func(*hostapi.Orders)) (before, after *intents.Orde
 
 func (r *Roster) removeHost(id int) {
 	r.Change(func(orders *hostapi.Orders) { orders.Roster = orders.Roster.Without(id) })
-	r.noteFound()
 }
 
 // Linger answers hostapi.Linger.
@@ -201,10 +209,6 @@ func (r *Roster) Leave(ctx context.Context, _ api.None) (api.None, error) {
 func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None, error) {
 	roster := r.config.Orders.Get().Roster
 	id := hostID(roster, request.Name)
-	if id == 0 && request.Name == EarlierHosts && LacksRoster(r.config.Orders.Get().Orders) {
-		r.forgetEarlierHosts(ctx)
-		return api.None{}, nil
-	}
 	if id == 0 && request.Name == api.EarlierKey {
 		err := r.config.ForgetEarlierKey(ctx)
 		if rpc.CodeOf(err) != rpc.NotFound { // after any other error, some may have been removed

@@ -15,6 +15,7 @@ import (
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/ticket"
 	"lull.example/lull/internal/token"
@@ -27,7 +28,7 @@ func (noRevocations) RefuseRevoked(ticket.Claim, *intents.Orders) error { return
 func newRoster(t *testing.T) *Roster {
 	db := must.Get(store.Open(filepath.Join(t.TempDir(), "db"), store.Migration{}))
 	t.Cleanup(func() { _ = db.Close() })
-	return New(Config{Orders: must.Get(intents.Open(db, "fleet", token.TagKey{})), Hosts: hosts.NewTable(), Recoveries: new(Recoveries), Tickets: noRevocations{}})
+	return New(Config{Orders: must.Get(intents.Open(db, "fleet", token.TagKey{})), Hosts: hosts.NewTable(), Recoveries: new(Recoveries), Tickets: noRevocations{}, Mark: func() (none replica.Mark) { return none }})
 }
 
 func admitAll(r *http.Request) (context.Context, error) { return r.Context(), nil }

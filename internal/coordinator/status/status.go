@@ -18,6 +18,7 @@ import (
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/horizon/pacer"
 	"lull.example/lull/internal/hostapi"
@@ -64,6 +65,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Jobs:      c.jobs(),
 		Outside:   c.outside.list(time.Now()),
 	}
+	status.Gap, _ = store.Read(c.DB, restore.Gap) // the disk reports its own trouble
 	status.Hit = c.Stacks.Fresh.Show(ctx, status.Hit)
 	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned)+len(c.Clock.Unjoined()) > 0 || !clock.Engaged && c.Clock.AnyCanStop() {
 		status.Clock.StopsOff = c.Clock.StopsOff(clock)

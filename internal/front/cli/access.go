@@ -17,7 +17,7 @@ import (
 )
 
 func accessCommands() []*cobra.Command {
-	return []*cobra.Command{inviteCommand(), loginCommand(), tunnelCommand(), revokeCommand(), forgetCommand(), catchUpCommand(), auditCommand()}
+	return []*cobra.Command{inviteCommand(), loginCommand(), tunnelCommand(), revokeCommand(), forgetCommand(), catchUpCommand(), auditCommand(), backupCommand(), recoverCommand()}
 }
 
 func inviteCommand() *cobra.Command {

@@ -32,6 +32,8 @@ func inHome(run func(cmd *cobra.Command, h home.Home, args []string) error) func
 }
 
 type coordinatorOptions struct {
+	restore                     string
+	alone, recover              bool
 	join                        string
 	listen, advertise           string
 	noReader, unreachableIsGone bool
@@ -107,6 +109,11 @@ func coordinatorCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(options.flags())
 	cmd.Flags().BoolVar(&options.noReader, "no-reader", false, "start no reader, because \"lull reader\" runs apart")
 	cmd.Flags().StringVar(&options.join, "join", "", "a `ticket` from \"lull invite --coordinator\", to be one of that fleet's three; give it at every start (default: $"+up.TicketVariable+")")
+	cmd.Flags().StringVar(&options.restore, "restore", "", "start as a lone coordinator, from a `file` that \"lull backup\" made")
+	cmd.Flags().BoolVar(&options.alone, "alone", false, "go on as a lone coordinator from this one's disk, because the other two are lost for good")
+	cmd.Flags().BoolVar(&options.recover, "recover", false, "run \"lull recover\" whenever it is needed, as \"lull up\" has it")
+	cmd.Flags().Lookup("recover").Hidden = true
+	cmd.MarkFlagsMutuallyExclusive("join", "restore", "alone")
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, _ []string) error {
 		if options.join != "" {
 			return hideTicket(cmd, options.join)

@@ -118,7 +118,7 @@ func (p *Printer) coordinators(s api.Status) {
 	case len(s.Coordinators) == 2:
 		p.Warnf("Two coordinators both have to run; add a third (`lull invite --coordinator`).")
 	case len(s.Coordinators) == 1 && len(s.Hosts) > 1:
-		p.line(faint.of("Its disk has the only copy of the fleet's data; `lull invite --coordinator` adds others."))
+		p.line(faint.of("Its disk has the only copy of the fleet's data; `lull invite --coordinator` adds others, and `lull backup` saves it."))
 	}
 }
 
@@ -149,6 +149,9 @@ func (p *Printer) outside(outsiders []api.Outsider, all bool) {
 }
 
 func (p *Printer) disks(s api.Status) {
+	if s.Gap != "" {
+		p.line(faint.of("History: %s.", s.Gap))
+	}
 	if s.Disk != "" {
 		p.Warnf("The coordinator's disk: %s", s.Disk)
 	}

@@ -8,35 +8,20 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/store"
-	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 )
-
-// awaitAuditCopy adds an entry to the audit log, and returns once some host has begun to write it.
-func (c counters) awaitAuditCopy() {
-	c.Admin.Do("catch-up", "--stop")
-	index := store.Key(uint64(rig.Ask[api.AuditLog](c.Admin, "audit", "--last", "1").Entries[0].Time.UnixMicro()))
-	rig.Until(c.T, "a host has the entry", func() bool {
-		return slices.ContainsFunc(c.Hosts, func(host *fleettest.Host) bool {
-			return bytes.Contains(rig.Must(os.ReadFile(home.Home(host.Home).AgentDB())), []byte(index))
-		})
-	})
-}
 
 func TestTheAuditLogOutlivesTheCoordinatorsDisk(t *testing.T) {
 	for disk, withDatabase := range map[string]bool{"old": true, "empty": false} {
 		t.Run(disk, func(t *testing.T) {
-			c := startCounters(t)
+			c := startThree(t)
 			restore := c.backUp(withDatabase)
 			c.Invite("unreadable", api.RoleLook)
 			c.fillAudit(1500)
-			c.awaitAuditCopy()
 			want := rig.Ask[api.AuditLog](c.Admin, "audit", "--last", "5000").Entries
-			c.awaitAuditCopy() // so the write before is complete
 			restore()
 			c.Admin.Do("invite", "--user", "meanwhile")
-			rig.Check(t, c.Coordinator.Restart()) // before any host has been asked
+			rig.Check(t, c.Coordinator.Restart())
 			c.bringAgentsBack()
 			got := rig.Ask[api.AuditLog](c.Admin, "audit", "--last", "5000").Entries
 			if len(got) <= len(want) || !slices.Equal(got[:len(want)], want) || got[len(got)-1].Detail != "debug meanwhile" {

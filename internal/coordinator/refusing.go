@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/admin"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/coordinator/restore"
+	"lull.example/lull/internal/coordinator/roster"
+)
+
+// serveTerm runs the coordinator, or refuses in its place if the state is outdated. The member begins another term when it returns.
+func (m *member) serveTerm(shutdown context.Context, term *replica.Term) error {
+	ctx, end := context.WithCancel(shutdown)
+	defer end()
+	defer context.AfterFunc(term.Ctx, end)()
+	why, err := store.Read(term.DB, restore.Outdated)
+	if err != nil {
+		return err
+	}
+	if unstored := m.outdated.Swap(nil); unstored != nil {
+		why = cmp.Or(why, *unstored)
+	}
+	if why != "" {
+		return m.refuse(ctx, term, why)
+	}
+	return m.lead(ctx, term, func(why string) {
+		m.outdated.Store(&why)
+		end()
+	})
+}
+
+// refuse runs nothing that would act on the state, such as the clock or the pruning of files.
+func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (err error) {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	_ = restore.NoteOutdated(term.DB, why) // on a full disk, the hosts say so again after a restart
+	audit := &access.Audit{DB: term.DB}
+	term.DB.Post(restore.NoteAuditEnd, func(error) {}) // the disk reports its own trouble
+	audit.Salvage()
+	m.mayBeOld = true
+	tickets := &access.Tickets{Issuer: m.issuer, Recoveries: new(roster.Recoveries)}
+	tickets.Orders, err = intents.Open(term.DB, tickets.OwnFleet(), tickets.TagKey())
+	if err != nil {
+		return err
+	}
+	tickets.RecallRevocations()
+	inviter := &admin.Service{Address: m.address, Term: term, DB: term.DB, Tickets: tickets, Audit: audit}
+	refusal := &restore.Refusal{Why: why, DB: term.DB, Tickets: tickets, Invite: inviter.Invite, Done: end}
+	routes := refusal.Routes()
+	if m.config.Recover {
+		recovering, done := context.WithCancel(ctx)
+		go func() {
+			defer done()
+			_, err := refusal.Recover(recovering)
+			if err != nil {
+				slog.Error("cannot recover", "error", err)
+			}
+		}()
+	}
+	m.front.serve(ctx, term, routes)
+	return nil
+}

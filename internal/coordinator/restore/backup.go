@@ -1,0 +1,150 @@
+package restore
+
+import (
+	"archive/tar"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/home"
+)
+
+// A backup is a tar archive in zstd, whose checksum shows damage. It has these, by their names in a home: idFile, the key,
+// the database, and the folders. Its entries' time is that of the database.
+const idFile = "lull-backup-1"
+
+func folders(h home.Home) []string { return []string{h.Snapshots(), h.Builds(), h.Sources()} }
+
+const (
+	partBytes = 4 << 20
+	// readTimeout ends a backup whose client has gone.
+	readTimeout = time.Minute
+)
+
+// Backups makes them, while the coordinator goes on. It is safe for concurrent use.
+type Backups struct {
+	Ctx   context.Context // ends with the term
+	Home  home.Home
+	DB    *store.DB
+	Key   []byte // the contents of its file
+	Audit *access.Audit
+
+	open sync.Map // of *stream, by id
+}
+
+type stream struct {
+	*io.PipeReader
+	abandon *time.Timer
+}
+
+// Read answers api.Backup.
+func (b *Backups) Read(ctx context.Context, id string) (api.BackupPart, error) {
+	if id == "" {
+		err := b.Audit.Write(access.CallerOf(ctx).Name, "backup", "")
+		if err != nil {
+			return api.BackupPart{}, err
+		}
+		id = b.begin()
+	}
+	found, ok := b.open.Load(id)
+	if !ok {
+		return api.BackupPart{}, rpc.Errorf(rpc.Conflict, "the backup was cut short, by a change of leader or a long wait; run it again")
+	}
+	s := found.(*stream)
+	s.abandon.Reset(readTimeout)
+	data, err := io.ReadAll(io.LimitReader(s, partBytes))
+	return api.BackupPart{ID: id, Data: data, Last: len(data) < partBytes}, err
+}
+
+func (b *Backups) begin() (id string) {
+	id = rand.Text()
+	reader, writer := io.Pipe()
+	ctx, end := context.WithCancel(b.Ctx)
+	b.open.Store(id, &stream{reader, time.AfterFunc(readTimeout, end)})
+	context.AfterFunc(ctx, func() {
+		b.open.Delete(id)
+		_ = reader.Close() // it is always nil, as is the next
+	})
+	go func() { _ = writer.CloseWithError(b.write(writer, id)) }()
+	return id
+}
+
+func (b *Backups) write(to io.Writer, id string) error {
+	packed, err := zstd.NewWriter(to, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	a := archive{Writer: tar.NewWriter(packed), home: b.Home, at: time.Now()}
+	a.addBytes(b.Home.Path(idFile), []byte(id))
+	a.addBytes(b.Home.Identity(), b.Key)
+	// The files come after the database, so they have all that it names, but for any that has been discarded since.
+	err = b.DB.Export(func(_ *store.Tx, size int64, bytes io.WriterTo) { a.add(b.Home.CoordinatorDB(), size, bytes.WriteTo) })
+	for _, folder := range folders(b.Home) {
+		err = cmp.Or(err, a.err, filepath.WalkDir(folder, a.addFile))
+	}
+	if err = cmp.Or(err, a.err); err != nil {
+		return err
+	}
+	return cmp.Or(a.Close(), packed.Close())
+}
+
+// An archive keeps its first error, and does nothing after it.
+type archive struct {
+	*tar.Writer
+	home home.Home
+	at   time.Time
+	err  error
+}
+
+func (a *archive) add(path string, size int64, write func(io.Writer) (int64, error)) {
+	name, err := filepath.Rel(string(a.home), path)
+	if a.err = cmp.Or(a.err, err); a.err == nil {
+		a.err = a.WriteHeader(&tar.Header{Name: filepath.ToSlash(name), Size: size, Mode: 0o600, ModTime: a.at})
+	}
+	if a.err == nil {
+		_, a.err = write(a.Writer)
+	}
+}
+
+func (a *archive) addBytes(path string, data []byte) {
+	a.add(path, int64(len(data)), func(to io.Writer) (int64, error) {
+		n, err := to.Write(data)
+		return int64(n), err
+	})
+}
+
+func (a *archive) addFile(path string, entry fs.DirEntry, err error) error {
+	if err == nil && entry.Type().IsRegular() {
+		err = a.copyFile(path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, a.err)
+}
+
+func (a *archive) copyFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		a.add(path, info.Size(), func(to io.Writer) (int64, error) { return io.CopyN(to, file, info.Size()) })
+	}
+	return err
+}
