@@ -23,8 +23,11 @@ type Tie string
 
 // Ties.
 const (
-	// CalledBy leads to the handler of a request that a context proves.
+	// CalledBy is the heading of a goroutine that waits on the call. Its frames have no Tie.
 	CalledBy Tie = "called by"
+	// ForRequestOf leads to the handler of the request that the work is proven to be for.
+	// Its frames show where it is now, which may be far from where it handed that work over.
+	ForRequestOf Tie = "for the request of"
 	// StartedBy leads to the goroutine that ran a go statement or opened a stream.
 	// What it started may since have taken another request's work.
 	StartedBy Tie = "started by"

@@ -17,6 +17,8 @@ type Chain struct {
 	Goroutines []Goroutine
 	// Opener says that the first goroutine only started the call, and may be on other work now.
 	Opener bool
+	// Elsewhere says that the first goroutine is the request's handler, and has the call open but is not inside it.
+	Elsewhere bool `json:",omitzero"`
 	// Orphaned says that a goroutine which led from the handler, the last of
 	// Goroutines, to the one before it or to the call has ended or moved on.
 	Orphaned bool
@@ -147,6 +149,7 @@ func (p *Process) chainOfOpen(o open, opener record) (Chain, error) {
 		}
 		c, err := p.chainFrom(r, work)
 		c.Opener = o.relayed || !r.waitsOn(o.id) && !r.handler
+		c.Elsewhere = !r.waitsOn(o.id) && r.handler
 		return c, err
 	}
 	c, err := p.chain(nil, o.claim())

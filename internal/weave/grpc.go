@@ -40,6 +40,7 @@ func grpcTransportPlan(files fileSet) plan {
 			{in: "http2Client.createHeaderFields", at: before("make"), code: "hfLen++"},
 			{in: client, at: lastField, code: "lullText lullText"},
 			{in: "http2Client.NewStream", at: after("newStream"), code: "headerFields = lullAddToken(headerFields, &$lhs.lullText)"},
+			{in: "*", at: entry.beside("http2Client"), code: shelter}, // the function that connects
 			{in: "NewServerTransport", at: entry, code: shelter},
 			{in: "http2Server.HandleStreams", at: entry, code: shelter + "; " + decoder + ".LullSetTokensAside()"},
 			{in: "serverHandlerTransport.HandleStreams", at: entry, code: shelter},

@@ -33,7 +33,7 @@ func planFor(importPath string, files fileSet) (plan, bool) {
 	case "reflect":
 		return plan{added: []string{"reflect.go"}}, true
 	case "net":
-		return netPlan, true
+		return netPlan(), files.has("sock_linux.")
 	case "net/textproto":
 		return textprotoPlan, true
 	case "net/http":
@@ -78,7 +78,17 @@ var runtimePlan = plan{
 	},
 }
 
-var netPlan = plan{
-	added: []string{"net.go"},
-	hooks: []hook{{in: "netFD.accept", at: returns, code: "lullAccepted($first)"}},
+// netPlan notices a process that reads from a peer which no hook has seen it call, as a queue's consumer does.
+func netPlan() plan {
+	p := plan{
+		added: []string{"net.go"},
+		hooks: []hook{
+			{in: "netFD.connect", at: entry, code: shelter}, // so that syscallPlan sees only other libraries' connections
+			{in: "Resolver.exchange", at: entry, code: shelter},
+		},
+	}
+	for _, method := range []string{"Read", "readFrom", "readFromInet4", "readFromInet6", "readMsg", "readMsgInet4", "readMsgInet6"} {
+		p = p.with(hook{in: "netFD." + method, at: entry, code: "lullRead()"})
+	}
+	return p
 }

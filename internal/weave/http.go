@@ -86,6 +86,7 @@ func http2Hooks(prefix string) []hook {
 
 		{in: prefix + "clientStream", at: lastField, code: "lull lullCall"},
 		{in: prefix + "ClientConn", at: lastField, code: "lull lullWriter"},
+		{in: prefix + "ClientConn.readLoop", at: entry, code: shelter},
 		{in: prefix + "ClientConn.*", at: after(prefix + "clientStream"), code: "defer lullEnd($lhs.lull.open($lhs.ctx, false))"},
 		{in: prefix + "clientStream.encodeAndWriteHeaders", at: after("Lock"), code: "cc.lull.begin(&$recv.lull, $0.Header)"},
 		{in: prefix + "clientStream.encodeAndWriteHeaders", at: before("writeHeaders"), code: "cc.lull.end(cc.henc); hdrs = cc.hbuf.Bytes()"},

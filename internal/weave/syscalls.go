@@ -6,6 +6,7 @@ var syscallPlan = plan{
 	added: []string{"syscall.go"},
 	hooks: []hook{
 		{in: "RawSyscall6", at: entry, code: "if lullIsTimed($0) { return lullTimed($0, $1, $2, $3, $4, $5, $6) }"},
+		{in: "RawSyscall6", at: after("Errno"), code: "lullAfterSyscall($0, $lhs)"},
 		{in: "Syscall", at: entry, code: "lullBeforeSyscall($0)"},
 		{in: "Syscall6", at: entry, code: "lullBeforeSyscall($0)"},
 	},

@@ -54,7 +54,7 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 		}
 		if i > 0 && !render.SameHop(stack.Frames[i-1], f) {
 			label("%s %s (%s on %s)%s", cmp.Or(f.Tie, api.CalledBy), f.Process, f.Group, f.Host, render.Caveats(f))
-		} else if i > 0 && f.Tie == api.StartedBy && f.Place.Goroutine != stack.Frames[i-1].Place.Goroutine {
+		} else if i > 0 && f.Tie != "" && f.Place.Goroutine != stack.Frames[i-1].Place.Goroutine {
 			label("%s goroutine %d%s", f.Tie, f.Place.Goroutine, render.Caveats(f))
 		}
 		if f.Library && i > 0 && !a.options.ShowLibraryFrames {

@@ -105,13 +105,16 @@ func (p *Printer) boundary(frames []api.Frame, i int) {
 	}
 }
 
-// Caveats end the heading of frames that made their call through a proxy, or may be another request's.
+// Caveats end the heading of frames that made their call through a proxy, may be another request's, or may have moved on.
 func Caveats(f api.Frame) (text string) {
 	if f.Forwarded {
 		text = ", through a proxy"
 	}
 	if f.Unproven {
 		text += " (not proven to be this request)"
+	}
+	if f.Tie == api.ForRequestOf {
+		text += ", which is now at"
 	}
 	return text
 }

@@ -22,7 +22,7 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 			}
 		}
 	}
-	toHandler, toGap := api.CalledBy, api.Tie("")
+	toHandler, toGap := api.ForRequestOf, api.Tie("")
 	if chain.Unproven {
 		toHandler, toGap = api.StartedBy, api.StartedBy
 	}
@@ -34,6 +34,8 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 		add(toHandler, first...)
 	case chain.Opener:
 		add(api.StartedBy, first...)
+	case chain.Elsewhere:
+		add(api.ForRequestOf, first...)
 	default:
 		add("", first...)
 	}

@@ -22,8 +22,8 @@ type LullCore struct {
 	Incarnation uint64
 	// Traces is set once a request has come with a trace id.
 	Traces uint64
-	// Serves is set once the process has accepted a connection or a call. From
-	// then on, a goroutine with no known request may still be working for one.
+	// Serves is set once the process has accepted a connection or a call, or has read from a
+	// peer outside any call. From then on, a goroutine with no known request may still be working for one.
 	Serves uint64
 	// Step is the mark of the step that is under way here, or zero. No other mark means anything.
 	Step uint64

@@ -4,8 +4,9 @@ package net
 
 import "runtime"
 
-func lullAccepted(fd *netFD) {
-	if fd != nil {
-		runtime.LullAccepted()
-	}
-}
+// lullRead notes that bytes from a peer may be work, unless a library with hooks reads them.
+func lullRead() { runtime.LullMayGetWork() }
+
+func lullShelter() { runtime.LullShelter() }
+
+func lullUnshelter() { runtime.LullUnshelter() }

@@ -20,9 +20,20 @@ const (
 type LullKey struct{}
 
 // LullAccepted notes that work can now come from outside the process.
+//
+//go:nosplit
 func LullAccepted() {
-	if lullCore.Serves == 0 && LullActive() {
+	if lullCore.Serves == 0 && lullCore.Incarnation != 0 {
 		atomic.Store64(&lullCore.Serves, 1)
+	}
+}
+
+// LullMayGetWork is LullAccepted, unless this goroutine is inside a call that the hooks have seen.
+//
+//go:nosplit
+func LullMayGetWork() {
+	if lullCore.Serves == 0 && getg().lull.Sheltered == 0 {
+		LullAccepted()
 	}
 }
 

@@ -47,3 +47,16 @@ func lullKernel(c runtime.LullSyscall) int {
 //go:nosplit
 //go:norace
 func lullBeforeSyscall(trap uintptr) { runtime.LullBeforeSyscall(trap) }
+
+// lullAfterSyscall notices connections, also those of libraries that poll without package net.
+//
+//go:nosplit
+//go:norace
+func lullAfterSyscall(trap uintptr, err Errno) {
+	switch {
+	case err == 0 && (trap == SYS_ACCEPT || trap == SYS_ACCEPT4):
+		runtime.LullAccepted()
+	case trap == SYS_CONNECT:
+		runtime.LullMayGetWork()
+	}
+}

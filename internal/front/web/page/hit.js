@@ -89,7 +89,8 @@ function stackList(frames, select) {
       return;
     }
     if (!before || before.gap || before.hop !== frame.hop || before.process !== frame.process || before.tie !== frame.tie) {
-      const caveats = el("span", "faint", frame.forwarded && ", through a proxy", frame.unproven && " (not proven to be this request)");
+      const caveats = el("span", "faint", frame.forwarded && ", through a proxy", frame.unproven && " (not proven to be this request)",
+        frame.tie === "for the request of" && ", which is now at");
       list.append(el("p", "hop", before && el("span", "faint", `${frame.tie ?? "called by"} `), ...service(frame), caveats));
       fold = undefined;
     }
