@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -15,7 +16,7 @@ import (
 
 func freeURL() string { return "http://" + rig.Must(fleettest.FreeAddress()).String() }
 
-// etcd's own main package, with no edit, shows a stack from Put into a client.
+// etcd's own main package, with no edit, shows a stack from Put, and from the loop that applies it, into a client.
 func TestEtcd(t *testing.T) {
 	bin := t.TempDir()
 	rig.Check(t, fleettest.Build(t.Context(), rig.Lull(), "testdata/etcd", "-o", filepath.Join(bin, "etcd"), "go.etcd.io/etcd/server/v3"))
@@ -43,6 +44,17 @@ func TestEtcd(t *testing.T) {
 	save := slices.IndexFunc(frames, func(frame api.Frame) bool { return frame.Function == "main.save" })
 	if sent, received := f.Admin.Print("key", "--frame", strconv.Itoa(save)), f.Admin.Print("string(r.Key)"); sent != `"colour"` || received != sent {
 		t.Errorf("the key is %s in the client and %s in etcd", sent, received)
+	}
+
+	f.Admin.Do("break", "etcd", "txn.Put", "--times", "1")
+	f.Admin.Do("continue")
+	f.Admin.Wait()
+	frames = rig.Ask[api.Stack](f.Admin, "stack").Frames
+	proposer := slices.IndexFunc(frames, func(frame api.Frame) bool {
+		return frame.Hop == 1 && strings.HasSuffix(frame.Function, "(*kvServer).Put")
+	})
+	if proposer < 0 || frames[proposer].Tie != api.ProposedBy || frames[len(frames)-1].Function != "runtime.main" || frames[len(frames)-1].Unproven {
+		t.Errorf("the apply loop's stack does not reach the client: %+v", frames)
 	}
 	f.Admin.Finish()
 	if state := writer.Wait(); !state.Success() {

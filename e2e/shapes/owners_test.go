@@ -122,6 +122,9 @@ func (o *owners) checkCallers(p pass, frames []api.Frame) {
 		if f.Function == "main.door" && !f.Unproven {
 			caller = local(f, "id")
 		}
+		if f.Hop == 0 && f.Gap == "" && f.Place.G != frames[0].Place.G && (f.Tie == "" || f.Tie == api.CalledBy) {
+			o.t.Errorf("%s: another goroutine is shown as the call site, though it may have moved on:%s", o.ways[p.id], listFrames(frames))
+		}
 	}
 	if want := strconv.Itoa(p.id); caller != want && (provable || caller != "") {
 		o.t.Errorf("%s: in %s, request %d is proven to be called by %q:%s", o.ways[p.id], p.service, p.id, caller, listFrames(frames))

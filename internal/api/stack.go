@@ -16,6 +16,7 @@ const (
 	GapNotRead     Gap = "not-read"    // reading the caller failed
 	GapTooLate     Gap = "too-late"    // the caller was running, and was not reached before it went on
 	GapNotKept     Gap = "not-kept"    // the process is not in the snapshot
+	GapForeign     Gap = "foreign"     // one or more services without hooks passed the request's trace on
 )
 
 // A Tie says how a frame's goroutine is related to the frames before it.
@@ -31,6 +32,14 @@ const (
 	// StartedBy leads to the goroutine that ran a go statement or opened a stream.
 	// What it started may since have taken another request's work.
 	StartedBy Tie = "started by"
+	// SentBy leads to a goroutine that sent the message to a queue, and still waits for the queue's answer.
+	SentBy Tie = "sent by"
+	// SentEarlier leads to the frames that a goroutine had as it sent the message. They have no variables.
+	SentEarlier Tie = "sent earlier by"
+	// ProposedBy leads to the goroutine that proposed an entry of a replicated log, and waits until it is applied.
+	ProposedBy Tie = "proposed by"
+	// TracedFrom leads across a foreign gap, to a call of the same trace. That may be a sibling of the true caller.
+	TracedFrom Tie = "traced from"
 )
 
 // A Place is one frame of one goroutine. It is valid until the fleet next runs.
@@ -60,10 +69,12 @@ type Frame struct {
 	Locals    []Variable `json:"locals,omitzero"` // arguments first
 	// Tie is empty in a hop's first goroutine, if that waits on the call.
 	Tie Tie `json:"tie,omitempty"`
-	// Unproven says that the frame is reached only through StartedBy, and so may be another request's.
+	// Unproven says that the frame is reached only through a tie that is no proof, and so may be another request's.
 	Unproven bool `json:"unproven,omitempty"`
 	// Forwarded, in a hop's first frame, says that its call went through something without hooks, such as a proxy.
 	Forwarded bool `json:"forwarded,omitempty"`
+	// Address, in a foreign gap, is where the call below it came from.
+	Address string `json:"address,omitempty"`
 	// Hit is for a client to note whose stack the frame is from, since a snapshot has its own source.
 	Hit string `json:"-"`
 }
@@ -76,6 +87,11 @@ type Segment struct {
 	Above  token.Link `json:"above,omitzero"`  // the call that the caller serves
 	// Forwarded says that something without hooks lies between it and its caller.
 	Forwarded bool `json:"forwarded,omitempty"`
+	// Via and Relay say how the call that it serves came.
+	Via   token.Via   `json:"via,omitempty"`
+	Relay token.Relay `json:"relay,omitzero"`
+	// Span stands for the traceparent of the call that it waits on.
+	Span uint32 `json:"span,omitempty"`
 }
 
 // Detail says which frames get their variables.
@@ -118,6 +134,7 @@ type Call struct {
 	Title  int     `json:"title"`             // the index of the frame that best says what the call does
 	OnPath bool    `json:"on_path,omitempty"` // the stack that was asked about passes through it
 	// Tie is StartedBy if nothing proves that this call, and those below it, work for the one above.
+	// Any other says how the call came, if that was not directly.
 	Tie   Tie    `json:"tie,omitempty"`
 	Calls []Call `json:"calls,omitempty"`
 }

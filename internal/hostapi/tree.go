@@ -15,6 +15,15 @@ var (
 	Serving = rpc.NewMethod[[]token.Link, []Serves]("agent/serving")
 )
 
+// MarkedCalls, from the coordinator to an agent, lists the calls of one process that a step has followed.
+var MarkedCalls = rpc.NewMethod[MarkedRequest, []token.MarkedCall]("agent/marked-calls")
+
+// A MarkedRequest names a process and a step.
+type MarkedRequest struct {
+	Incarnation uint64 `json:"incarnation"`
+	Step        uint64 `json:"step"`
+}
+
 // Serves is one process's part in some calls.
 type Serves struct {
 	Incarnation uint64           `json:"incarnation"`

@@ -168,7 +168,7 @@ func (r *reader) workers(ctx context.Context, about readerapi.About[readerapi.Wo
 				frames = []api.Frame{{Gap: api.GapNotRead}}
 			}
 			label(frames, about.Subject.Process)
-			workers = append(workers, stitch.Worker{Frames: frames, Call: activity.Call, Serves: activity.Serves, Unproven: activity.Unproven})
+			workers = append(workers, stitch.Worker{Frames: frames, Call: activity.Call, Serves: activity.Serves, Unproven: activity.Unproven, Via: activity.Via})
 		}
 		return workers, nil
 	})

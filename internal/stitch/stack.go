@@ -27,16 +27,32 @@ func Missing(gap api.Gap, process string) api.Segment {
 // It ends at the root or with a gap. Above a segment that ends unproven, all are.
 func Stack(ctx context.Context, first api.Segment, fetch Fetch) []api.Frame {
 	var frames []api.Frame
-	forwarded := false
-	for hop, h := range climb(ctx, first, fetch) {
+	var below api.Segment
+	hop := 0
+	for _, h := range climb(ctx, first, fetch) {
 		unproven := len(frames) > 0 && frames[len(frames)-1].Unproven
+		tie, forwarded := tieOf(below.Via), below.Forwarded
+		if below.Via == token.ViaState && below.Relay.Span == h.segment.Span { // only proxies lie between
+			tie = ""
+		} else if below.Via == token.ViaState {
+			frames = append(frames, api.Frame{Gap: api.GapForeign, Address: below.Relay.Peer, Hop: hop, Unproven: unproven})
+			hop, unproven, forwarded = hop+1, true, false
+		}
 		for i, frame := range h.segment.Frames {
 			frame.Hop, frame.Unproven, frame.Forwarded = hop, frame.Unproven || unproven, forwarded && i == 0
+			if frame.Tie == "" && frame.Gap == "" {
+				frame.Tie = tie
+			}
 			frames = append(frames, frame)
 		}
-		forwarded = h.segment.Forwarded
+		below, hop = h.segment, hop+1
 	}
 	return frames
+}
+
+// tieOf returns how a caller is tied to a request that came some way.
+func tieOf(via token.Via) api.Tie {
+	return map[token.Via]api.Tie{token.ViaState: api.TracedFrom, token.ViaQueue: api.SentBy, token.ViaProposal: api.ProposedBy}[via]
 }
 
 // Callers returns the links of the callers that Stack would show. Of each segment

@@ -17,6 +17,8 @@ type Worker struct {
 	Serves token.Link  `json:"serves,omitzero"` // the call that it works for
 	// Unproven says that the request only started it.
 	Unproven bool `json:"unproven,omitempty"`
+	// Via is how Serves came.
+	Via token.Via `json:"via,omitempty"`
 
 	g uint64 // set in a hop of the stack, whose own goroutines lose their frames
 }
@@ -220,7 +222,7 @@ func (c callees) callee(link token.Link) []api.Call {
 			serving[i].Frames = nil
 		}
 	}
-	call := api.Call{Frames: first.Frames, Calls: c.branches(serving)}
+	call := api.Call{Frames: first.Frames, Tie: tieOf(first.Via), Calls: c.branches(serving)}
 	if first.Unproven {
 		call.Tie = api.StartedBy
 	}

@@ -15,6 +15,8 @@ type Chain struct {
 	// Goroutines starts with the goroutine asked about, and goes on through
 	// those that started it, up to the handler.
 	Goroutines []Goroutine
+	// Sent is set if a message's sender has moved on. It comes before Goroutines, which then has at most the handler.
+	Sent *Sent `json:",omitzero"`
 	// Opener says that the first goroutine only started the call, and may be on other work now.
 	Opener bool
 	// Elsewhere says that the first goroutine is the request's handler, and has the call open but is not inside it.
@@ -39,6 +41,9 @@ type Chain struct {
 	Trace TraceID `json:",omitzero"`
 	// Token is what the request came with. Only its Tag is set unless Origin is Remote.
 	Token Token
+	Relay Relay `json:",omitzero"`
+	// Span stands for the traceparent of the call that was resolved, and is zero if that has none.
+	Span uint32 `json:",omitzero"`
 	// Request is zero unless a handler is still serving the request.
 	Request Request
 	// Inbound is the request's address, or zero if there is none or its stream has gone on to other messages.
@@ -55,6 +60,9 @@ type Request struct {
 	ID      uint64
 	Handler Goroutine
 }
+
+// IsMessage reports whether the request is a message, which a goroutine handles only for a while.
+func (r Request) IsMessage() bool { return r.ID&abi.LullTaken != 0 }
 
 // A claim is the address of the request that some work is for, or zero.
 type claim struct {
@@ -81,13 +89,18 @@ func (p *Process) Trace(addr uint64, contexts ...uint64) (Chain, error) {
 // left it open. The link may come from the network. It fails with ErrReturned or ErrShared.
 func (p *Process) Resolve(link Link) (Chain, error) {
 	p = p.walk()
+	if link.isMessage() {
+		return p.resolveMessage(link)
+	}
 	opener, err := p.recordOf(link)
 	if err != nil {
 		return Chain{}, err
 	}
 	id := link.wire().Call
 	if opener.waitsOn(id) && !opener.call.sends {
-		return p.chainFrom(opener, p.claimOf(opener, nil))
+		c, err := p.chainFrom(opener, p.claimOf(opener, nil))
+		c.Span = opener.call.span
+		return c, err
 	}
 	calls, err := p.openCalls(opener)
 	if err != nil {
@@ -99,7 +112,9 @@ func (p *Process) Resolve(link Link) (Chain, error) {
 	case calls[i].shared:
 		return Chain{}, ErrShared
 	default:
-		return p.chainOfOpen(calls[i], opener)
+		c, err := p.chainOfOpen(calls[i], opener)
+		c.Span = calls[i].span
+		return c, err
 	}
 }
 
@@ -235,7 +250,7 @@ func (p *Process) chain(line []record, work claim) (Chain, error) {
 	if err != nil || !in.sealed {
 		return c, err
 	}
-	if c.Token, c.Trace = in.token, in.trace; !in.token.Caller.IsZero() {
+	if c.Token, c.Trace, c.Relay = in.token, in.trace, in.relay; !in.token.Caller.IsZero() {
 		c.Origin = Remote
 	}
 	handler, err := p.readRecord(in.handler)
@@ -289,7 +304,7 @@ func (p *Process) Starter(addr uint64) (uint64, error) {
 // same work. One that the request did not start counts only while it waits for its child.
 func starters(r record, request uint64, read func(addr uint64) (record, error)) ([]record, error) {
 	line := []record{r}
-	for seen := map[uint64]bool{r.Addr: true}; r.starter.g != 0 && !seen[r.starter.g]; {
+	for seen := map[uint64]bool{r.Addr: true}; !r.handler && r.starter.g != 0 && !seen[r.starter.g]; {
 		parent, err := read(r.starter.g)
 		if err != nil {
 			return nil, err

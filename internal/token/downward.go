@@ -12,6 +12,8 @@ type Activity struct {
 	Serves Link
 	// Unproven says that the request only started it.
 	Unproven bool
+	// Via is how Serves came.
+	Via Via `json:",omitzero"`
 }
 
 // Serving returns the goroutines that work for any of the inbound calls that
@@ -101,7 +103,7 @@ func (p *Process) activities(all []record, wanted func(r record, work claim, ser
 		if err != nil || !wanted(r, work, in.token.Caller) {
 			return err
 		}
-		activity := Activity{Goroutine: r.Goroutine, Call: p.link(call), Serves: in.token.Caller, Unproven: !work.proven}
+		activity := Activity{Goroutine: r.Goroutine, Call: p.link(call), Serves: in.token.Caller, Unproven: !work.proven, Via: in.token.Via}
 		if r.handler {
 			handlers = append(handlers, activity)
 		} else {

@@ -5,6 +5,7 @@ package token
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"unsafe"
@@ -172,3 +173,37 @@ func (p *Process) HasMark(g Goroutine, m Mark) bool {
 }
 
 func (r record) has(m Mark) bool { return Mark(r.mark).WithHeirs() == m.WithHeirs() }
+
+// A MarkedCall is one that carried a step's mark.
+type MarkedCall struct {
+	Link   Link
+	Server string
+	Ended  bool
+}
+
+// MarkedCalls returns the last few calls that carried a mark, oldest first. They outlast the step.
+func (p *Process) MarkedCalls(m Mark) (calls []MarkedCall, _ error) {
+	var c abi.LullCore
+	var entry abi.LullMarkedCall
+	if p.core.outdated {
+		return nil, nil
+	}
+	core, err := readBlock(p.mem, p.coreAddr, unsafe.Sizeof(c))
+	if err != nil {
+		return nil, err
+	}
+	ring, err := readBlock(p.mem, core.u64(unsafe.Offsetof(c.Marked)), unsafe.Sizeof(*c.Marked))
+	if err != nil {
+		return nil, err
+	}
+	for i := range uint64(abi.LullMaxMarked) {
+		b := ring[(core.u64(unsafe.Offsetof(c.Marks))+1+i)%abi.LullMaxMarked*uint64(unsafe.Sizeof(entry)):]
+		if Mark(b.u64(unsafe.Offsetof(entry.Step))) != m {
+			continue
+		}
+		link := p.link(b.u64(unsafe.Offsetof(entry.ID)))
+		_, err := p.Resolve(link)
+		calls = append(calls, MarkedCall{link, b.address(unsafe.Offsetof(entry.To)), errors.Is(err, ErrReturned)})
+	}
+	return calls, nil
+}

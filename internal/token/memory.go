@@ -1,9 +1,11 @@
 package token
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"strings"
 	"unsafe"
 
 	"lull.example/lull/internal/base/goruntime"
@@ -98,6 +100,7 @@ type moment struct {
 type call struct {
 	id, serving, open uint64
 	proven, sends     bool
+	span              uint32
 }
 
 func (p *Process) readRecord(addr uint64) (record, error) {
@@ -142,6 +145,7 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 			open:    inCall.u64(unsafe.Offsetof(s.Call.Open)),
 			proven:  inCall[unsafe.Offsetof(s.Call.Proven)] != 0,
 			sends:   inCall[unsafe.Offsetof(s.Call.Sends)] != 0,
+			span:    inCall.u32(unsafe.Offsetof(s.Call.Span)),
 		},
 	}, nil
 }
@@ -153,6 +157,7 @@ type inbound struct {
 	id, handler      uint64
 	followed         uint16
 	token            Token
+	relay            Relay
 }
 
 func (p *Process) readInbound(addr uint64) (inbound, error) {
@@ -188,16 +193,34 @@ func (p *Process) readInbound(addr uint64) (inbound, error) {
 			Forwarded: t[unsafe.Offsetof(in.Token.Forwarded)] != 0,
 		}),
 	}
-	if found.hijacked {
+	if found.token.Via = Via(abi.LullViaOf(found.id)); found.hijacked {
 		found.token = Token{Tag: found.token.Tag}
 	}
-	return found, nil
+	if found.sealed && found.token.Via == ViaState {
+		found.relay, err = p.readRelay(addr)
+	}
+	return found, err
+}
+
+func (p *Process) readRelay(request uint64) (Relay, error) {
+	var in abi.LullRelayedInbound
+	b, err := readBlock(p.mem, request, unsafe.Sizeof(in))
+	if err != nil {
+		return Relay{}, err
+	}
+	return Relay{Span: b.u32(unsafe.Offsetof(in.Span)), Peer: b.address(unsafe.Offsetof(in.Peer))}, nil
+}
+
+// address reads an abi.LullAddress, which may have come from the network.
+func (b block) address(offset uintptr) string {
+	text, _, _ := bytes.Cut(b[offset:][:len(abi.LullAddress{})], []byte{0})
+	return strings.ToValidUTF8(string(text), "")
 }
 
 // open is an abi.LullOpen.
 type open struct {
 	id, next, serving, goroutine uint64
-	turn                         uint32
+	turn, span                   uint32
 	proven, shared, relayed      bool
 }
 
@@ -213,6 +236,7 @@ func (p *Process) readOpen(addr uint64) (open, error) {
 		serving:   b.u64(unsafe.Offsetof(o.Serving)),
 		goroutine: b.u64(unsafe.Offsetof(o.Goroutine)),
 		turn:      b.u32(unsafe.Offsetof(o.Turn)),
+		span:      b.u32(unsafe.Offsetof(o.Span)),
 		proven:    b[unsafe.Offsetof(o.Proven)] != 0,
 		shared:    b.u32(unsafe.Offsetof(o.Shared)) != 0,
 		relayed:   b.u32(unsafe.Offsetof(o.Relayed)) != 0,

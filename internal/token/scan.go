@@ -155,6 +155,12 @@ func (p *Process) Footprint(call Link, goroutines []uint64, note func(addr, size
 	if opener, err := p.recordOf(call); err == nil {
 		goroutines = append([]uint64{opener.Addr}, goroutines...)
 	}
+	if call.isMessage() {
+		chain, _ := p.resolveMessage(call)
+		for _, g := range chain.Goroutines {
+			goroutines = append(goroutines, g.Addr)
+		}
+	}
 	seen := map[uint64]bool{0: true}
 	var handlers []uint64
 	addLine := func(g uint64) {

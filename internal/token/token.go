@@ -20,6 +20,8 @@ const (
 	// StepFunction does nothing. A server calls it on the handler's goroutine,
 	// just before the handler, for a call that carries a [Mark].
 	StepFunction = "runtime.lullStepIn"
+	// TookFunction does nothing. A function whose argument is a message calls it once it has become that message's handler.
+	TookFunction = "runtime.lullTook"
 	// PanicFunction does nothing. It is called with the value of a request's panic, as that is recovered.
 	PanicFunction = "runtime.lullHandlerPanic"
 )
@@ -99,6 +101,27 @@ type Token struct {
 	Step uint8 `json:"step,omitempty"`
 	// Forwarded says that it came through something without hooks, such as a proxy.
 	Forwarded bool `json:"forwarded,omitempty"`
+	Via       Via  `json:"via,omitempty"`
+}
+
+// A Via says how a request came.
+type Via abi.LullVia
+
+// Ways for a request to come.
+const (
+	ViaCall = Via(abi.LullViaCall)
+	// ViaState is in a tracestate that a proxy, or a service without hooks, passed on.
+	ViaState    = Via(abi.LullViaState)
+	ViaQueue    = Via(abi.LullViaQueue)
+	ViaProposal = Via(abi.LullViaProposal)
+	ViaChannel  = Via(abi.LullViaChannel)
+)
+
+// A Relay is the peer of a request that came ViaState.
+type Relay struct {
+	Peer string `json:"peer,omitempty"` // its address
+	// Span stands for the request's traceparent. Only proxies lie in between if the caller sent the same.
+	Span uint32 `json:"span,omitempty"`
 }
 
 func tokenOf(t abi.LullToken) Token {

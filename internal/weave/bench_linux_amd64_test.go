@@ -2,6 +2,8 @@ package weave
 
 import (
 	"bytes"
+	"flag"
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -15,23 +17,35 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/token"
 )
 
 // BenchmarkEcho compares the throughput of empty calls with the plain build's.
 // Each iteration runs the plain build, the woven one, and the plain one again as a
 // control. They take turns on one core, so that whatever else the machine does
 // slows all three alike. Run it with -benchtime=30x.
-func BenchmarkEcho(b *testing.B) {
+func BenchmarkEcho(b *testing.B) { compareBuilds(b, shapesModule, "./echo", "grpc", "http") }
+
+// BenchmarkLinks is the same for the other transports. With -wanted, every message gets a token, as while a breakpoint could use any.
+func BenchmarkLinks(b *testing.B) {
+	compareBuilds(b, "../../testdata/links", "./throughput",
+		"nats-publish", "nats-request", "franz", "kafkago", "sarama", "raft", "fasthttp", "traced-http", "pipeline", "pool")
+}
+
+var wanted = flag.Bool("wanted", false, "give every message a token in BenchmarkLinks")
+
+func compareBuilds(b *testing.B, module, program string, protocols ...string) {
 	// The control has a file of its own, since processes that share one also share the CPU's caches.
 	buildPlain := func() string {
-		path := filepath.Join(b.TempDir(), "echo")
-		if out, err := exec.Command("go", "build", "-C", shapesModule, "-o", path, "./echo").CombinedOutput(); err != nil {
+		path := filepath.Join(b.TempDir(), "plain")
+		if out, err := exec.Command("go", "build", "-C", module, "-o", path, program).CombinedOutput(); err != nil {
 			b.Fatalf("%v: %s", err, out)
 		}
 		return path
 	}
-	programs := []string{buildPlain(), woven(b, "echo"), buildPlain()}
-	for _, protocol := range []string{"grpc", "http"} {
+	programs := []string{buildPlain(), filepath.Join(b.TempDir(), "woven"), buildPlain()}
+	must.Succeed(b, Build(b.Context(), []string{"-C", module, "-o", programs[1], program}, Stdio{Err: os.Stderr}))
+	for _, protocol := range protocols {
 		b.Run(protocol, func(b *testing.B) {
 			pinToOneCore(b)
 			var base, change, control []float64
@@ -79,6 +93,7 @@ func startEcho(b *testing.B, program, protocol string, active bool) (rate func()
 	cmd.Stdout, cmd.Stderr = &out, os.Stderr
 	if active {
 		startActive(b, cmd)
+		setWanted(b, cmd)
 	} else {
 		must.Succeed(b, cmd.Start())
 	}
@@ -88,4 +103,16 @@ func startEcho(b *testing.B, program, protocol string, active bool) (rate func()
 		must.Succeed(b, err)
 		return rate
 	}
+}
+
+func setWanted(b *testing.B, cmd *exec.Cmd) {
+	if !*wanted {
+		return
+	}
+	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", cmd.Process.Pid), os.O_RDWR, 0)
+	must.Succeed(b, err)
+	defer mem.Close()
+	records, err := token.Open(mem, locate(b, cmd.Path).Core)
+	must.Succeed(b, err)
+	must.Succeed(b, records.SetWanted(mem, token.WantsAll))
 }

@@ -30,6 +30,8 @@ func planFor(importPath string, files fileSet) (plan, bool) {
 		return runtimePlan.with(keepHooks...).and(runtimeHandlers).withSyscalls(files), true
 	case "syscall":
 		return syscallPlan, files.has("syscall_linux_amd64.")
+	case "sync":
+		return plan{added: []string{"sync.go"}}, true
 	case "reflect":
 		return plan{added: []string{"reflect.go"}}, true
 	case "net":
@@ -48,6 +50,24 @@ func planFor(importPath string, files fileSet) (plan, bool) {
 		return grpcPlan.and(grpcHandlers), true
 	case "google.golang.org/grpc/internal/transport":
 		return grpcTransportPlan(files), true
+	case "github.com/valyala/fasthttp":
+		return fasthttpPlan, true
+	case "github.com/nats-io/nats.go":
+		return natsPlan, true
+	case "github.com/nats-io/nats.go/jetstream":
+		return jetStreamPlan, true
+	case "github.com/twmb/franz-go/pkg/kgo":
+		return franzPlan, true
+	case "github.com/segmentio/kafka-go":
+		return kafkaGoPlan, true
+	case "github.com/IBM/sarama":
+		return saramaPlan, true
+	case "github.com/hashicorp/raft":
+		return raftPlan, true
+	case "go.etcd.io/etcd/server/v3/etcdserver/apply":
+		return etcdApplyPlan, true
+	case "go.etcd.io/etcd/server/v3/etcdserver":
+		return etcdServerPlan, true
 	}
 	return plan{}, false
 }
@@ -63,7 +83,7 @@ func (p plan) with(more ...hook) plan {
 const shelter = "lullShelter(); defer lullUnshelter()"
 
 var runtimePlan = plan{
-	added: []string{"runtime_calls.go", "runtime_contexts.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_panics.go", "runtime_requests.go"},
+	added: []string{"runtime_calls.go", "runtime_contexts.go", "runtime_cycles.go", "runtime_goroutines.go", "runtime_messages.go", "runtime_panics.go", "runtime_requests.go"},
 	hooks: []hook{
 		{in: "g", at: afterField("goid"), code: "lull LullG"}, // these two are in lines of the cache that are hot anyway
 		{in: "g", at: afterField("bubble"), code: "lullCarried *LullCall"},

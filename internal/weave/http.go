@@ -11,7 +11,7 @@ var textprotoPlan = plan{
 	added:     []string{"textproto.go"},
 	hooks: []hook{
 		{in: "Reader", at: lastField, code: "lull lullAside"},
-		{in: "readMIMEHeader", at: after("readContinuedLineSlice"), code: "if $0.lull.takes($lhs) { continue }"},
+		{in: "readMIMEHeader", at: after("readContinuedLineSlice"), code: "if $0.lull.takes(&$lhs) { continue }"},
 	},
 }
 
@@ -55,7 +55,7 @@ var http1Plan = plan{
 		{in: "transportRequest", at: lastField, code: "lull lullCall; lullBody *bodyEOFSignal"},
 		{in: "persistConn", at: lastField, code: "lull lullConn"},
 		{in: "Transport.dialConn", at: before("NewReaderSize"), code: "pconn.lull.isSocket = lullIsSocket(pconn.conn)"},
-		{in: "persistConn.roundTrip", at: entry, code: "defer lullAnswered($0.lull.begin($0.Context()), $recv, $0, &$result)"},
+		{in: "persistConn.roundTrip", at: entry, code: "defer lullAnswered($0.lull.begin($0.Context()), $recv, $0, &$result); $0.lull.describe($0.Header, $0.URL.Host)"},
 		{in: "persistConn.readLoop", at: after("bodyEOFSignal"), code: "rc.treq.lullBody = $lhs"},
 		{in: "persistConn.writeLoop", at: before("write"), code: "$recv.lull.carry(wr.req)"},
 		{in: "Request.write", at: before("newTransferWriter"), code: "lullHeader := lullWriteToken($0, $recv.Header)"},
@@ -87,7 +87,7 @@ func http2Hooks(prefix string) []hook {
 		{in: prefix + "clientStream", at: lastField, code: "lull lullCall"},
 		{in: prefix + "ClientConn", at: lastField, code: "lull lullWriter"},
 		{in: prefix + "ClientConn.readLoop", at: entry, code: shelter},
-		{in: prefix + "ClientConn.*", at: after(prefix + "clientStream"), code: "defer lullEnd($lhs.lull.open($lhs.ctx, false))"},
+		{in: prefix + "ClientConn.*", at: after(prefix + "clientStream"), code: "defer lullEnd($lhs.lull.open($lhs.ctx, false)); $lhs.lull.describe($0.Header, $0.URL.Host)"},
 		{in: prefix + "clientStream.encodeAndWriteHeaders", at: after("Lock"), code: "cc.lull.begin(&$recv.lull, $0.Header)"},
 		{in: prefix + "clientStream.encodeAndWriteHeaders", at: before("writeHeaders"), code: "cc.lull.end(cc.henc); hdrs = cc.hbuf.Bytes()"},
 		{in: prefix + "ClientConn.writeHeader", at: entry, code: "if $recv.lull.replaces($0, $1) { return }"},
@@ -113,9 +113,14 @@ var hpackPlan = plan{
 		in: "Decoder.Close", at: entry, code: "$recv.lull.endBlock()",
 	}, {
 		in: "Encoder.WriteField", at: before("searchTable"),
-		code: fmt.Sprintf("if $0.Sensitive && len($0.Value) == %d && $0.Name == %q { return $recv.lullWrite($0) }", abi.LullTextLen, abi.LullField),
+		code: fmt.Sprintf("if $0.Sensitive && (len($0.Value) == %d && $0.Name == %q || $0.Name == %q && lullIsList($0.Value, %q, %d)) { return $recv.lullWrite($0) }",
+			abi.LullTextLen, abi.LullField, abi.LullStateField, abi.LullStateKey, abi.LullMemberLen),
 	}, {
 		in: "Decoder.parseHeaderFieldRepr", at: entry,
 		code: fmt.Sprintf("if $recv.lullIsNext(%[1]q, %[2]d) { return $recv.lullRead(%[1]q, %[2]d) }", abi.LullField, abi.LullTextLen),
+	}, {
+		in: "Decoder.parseHeaderFieldRepr", at: entry, code: fmt.Sprintf("$recv.lull.inOwnList = $recv.lullIsOwnList(%q)", abi.LullStateField),
+	}, {
+		in: "Decoder.callEmit", at: entry, code: fmt.Sprintf("if $recv.lull.inOwnList && $recv.lullTakeMember(&$0, %q) { return nil }", abi.LullStateKey),
 	}},
 }

@@ -180,7 +180,9 @@ func (p plan) addedSources(importPath string, sibling *source) ([]*source, error
 		errs = append(errs, add(recipe, "added/"+name))
 	}
 	if importPath == "runtime" {
-		errs = append(errs, add(abi.Source, "labels.go"), add(abi.Source, "layout.go"), add(abi.Source, "tags.go"), add(abi.Source, "wire.go"))
+		for _, name := range []string{"labels.go", "layout.go", "messages.go", "state.go", "tags.go", "wire.go"} {
+			errs = append(errs, add(abi.Source, name))
+		}
 	}
 	return added, errors.Join(errs...)
 }

@@ -96,6 +96,7 @@ func (a *Armer) armInTurn(m *members.Member) (changed bool) {
 	wanted := maps.Clone(a.config.Orders.Get().Intents.ByID)
 	maps.DeleteFunc(wanted, func(_ int, intent hostapi.Intent) bool { return intent.Disabled || !intent.Covers(m.Group) })
 	changed = m.DisarmAllBut(wanted)
+	a.markMessages(m)
 
 	var goals []hostapi.Goal
 	for id, intent := range wanted {

@@ -51,3 +51,14 @@ func (a *Lender) Links(_ context.Context, link token.Link) (hostapi.Origin, erro
 		return hostapi.Origin{Caller: chain.Token.Caller, Above: chain.Token.Above}, err
 	})
 }
+
+// MarkedCalls answers hostapi.MarkedCalls.
+func (a *Lender) MarkedCalls(_ context.Context, request hostapi.MarkedRequest) ([]token.MarkedCall, error) {
+	return members.Read(a.Members, request.Incarnation, func(m *members.Member) ([]token.MarkedCall, error) {
+		records, err := m.Local.CallRecords(m.Local)
+		if err != nil {
+			return nil, err
+		}
+		return records.MarkedCalls(token.MarkOf(request.Step))
+	})
+}

@@ -37,6 +37,7 @@ type Step struct {
 	Ctx     context.Context // ends with the step
 	Hosts   sync.Map        // for the crew: those that must hear of its end
 	Marking sync.Map        // for the crew: the incarnations of the processes whose calls it follows
+	Entered sync.Map        // for the crew: the token.Via of each of its calls that has reached a process with hooks, by link
 
 	cancel context.CancelFunc
 	ended  StepEnded

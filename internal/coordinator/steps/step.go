@@ -3,6 +3,7 @@ package steps
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -65,11 +66,19 @@ func (c *Service) Step(ctx context.Context, request api.StepRequest) (api.FleetS
 		return api.FleetState{}, ended.Refusal
 	case ended.Failure != "":
 		c.Floor.AwaitStop(c.Ctx, c.Clock.Status().Pause)
+		if note := c.passedOver(ctx, begun.Step); note != "" {
+			ended.Failure += "; " + note
+		}
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the step did not finish: %s", ended.Failure)
 	case !c.Floor.AwaitStop(ctx, ended.Pause):
 		return api.FleetState{}, rpc.Errorf(rpc.Conflict, "the fleet did not stay stopped after the step; see `lull status`")
 	}
-	return c.Floor.State(), nil
+	state := c.Floor.State()
+	if note := c.passedOver(ctx, begun.Step); note != "" && state.Hit != nil {
+		hit := *state.Hit
+		hit.Note, state.Hit = strings.TrimPrefix(hit.Note+"; "+note, "; "), &hit
+	}
+	return state, nil
 }
 
 // Run carries out a step for the floor. It returns when the step has ended.
@@ -178,6 +187,7 @@ func (c *Service) ReportStep(ctx context.Context, report hostapi.StepReport) (ru
 		if _, marking := s.Marking.Load(uint64(report.Entered.Caller.Incarnation)); marking && token.MarkOf(s.Step).IsIn(report.Entered) {
 			c.depend(s, link)
 			s.Marking.Store(report.In, true)
+			s.Entered.Store(report.Entered.Caller, report.Entered.Via)
 			ruling.Course = s.Course
 		}
 	case report.Step != s.Step:

@@ -110,7 +110,9 @@ func Caveats(f api.Frame) (text string) {
 	if f.Forwarded {
 		text = ", through a proxy"
 	}
-	if f.Unproven {
+	if f.Tie == api.TracedFrom {
+		text += " (not proven to be the direct caller)"
+	} else if f.Unproven {
 		text += " (not proven to be this request)"
 	}
 	if f.Tie == api.ForRequestOf {

@@ -95,6 +95,8 @@ func Gap(f api.Frame) string {
 		return "not kept: " + cmp.Or(f.Process, "the process at the other end") + " is not in this snapshot"
 	case api.GapUnserved:
 		return "unserved: the call or its reply is on its way, or its server is outside the fleet or not built with `lull build`"
+	case api.GapForeign:
+		return fmt.Sprintf("foreign: a service not built with `lull build` passed the trace on, and called from %s", cmp.Or(f.Address, "an unknown address"))
 	case api.GapUntraced:
 		return "untraced: a caller outside the fleet or not built with `lull build`, or work handed over with no context"
 	}

@@ -13,6 +13,8 @@ func (p *Printer) call(c api.Call, branch, indent string) {
 	spans := []span{faint.of("%s", branch)}
 	if c.Tie == api.StartedBy {
 		spans = append(spans, warning.of("(only started by the request above) "))
+	} else if c.Tie == api.TracedFrom {
+		spans = append(spans, warning.of("(by its trace, through something without hooks) "))
 	}
 	if c.Title < len(c.Frames) {
 		f := c.Frames[c.Title]

@@ -381,7 +381,9 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 	}
 	isWhole := func(stacks []*stack) bool {
 		needed := chain.Goroutines
-		if lastTry {
+		if chain.Sent != nil && lastTry {
+			needed = nil
+		} else if lastTry {
 			needed = needed[:1]
 		}
 		return !slices.ContainsFunc(needed, func(g token.Goroutine) bool {
@@ -394,7 +396,10 @@ func (p *Process) tryLink(link token.Link, options Options, lastTry bool) (*imag
 	if options.Traced != nil {
 		options.Traced(chain)
 	}
-	m := &image.Image{Chain: chain, Goroutine: int64(chain.Goroutines[0].ID)}
+	m := &image.Image{Chain: chain}
+	if len(chain.Goroutines) > 0 { // a message's sender may have left none
+		m.Goroutine = int64(chain.Goroutines[0].ID)
+	}
 	// The frames belong to this call only if it is in flight after they have been read.
 	return c.finish(m, options, true, func(stacks []*stack) error {
 		if !isWhole(stacks) {

@@ -28,7 +28,11 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 	}
 	gap := func(kind api.Gap) { add(toGap, api.Frame{Gap: kind}) }
 
+	others := chain.Goroutines[min(1, len(chain.Goroutines)):]
 	switch {
+	case chain.Sent != nil:
+		add(api.SentEarlier, first...)
+		others = chain.Goroutines
 	case chain.Orphaned && len(chain.Goroutines) == 1:
 		gap(api.GapReturned)
 		add(toHandler, first...)
@@ -39,10 +43,10 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 	default:
 		add("", first...)
 	}
-	if chain.Disputed && len(chain.Goroutines) == 1 { // the handler's callers follow, but the work may be another's
+	if chain.Disputed && len(others) == 0 { // the handler's callers follow, but the work may be another's
 		gap(api.GapUntraced)
 	}
-	for _, g := range chain.Goroutines[min(1, len(chain.Goroutines)):] {
+	for _, g := range others {
 		tie := api.StartedBy
 		if g == chain.Request.Handler {
 			if tie = toHandler; chain.Orphaned {
@@ -68,7 +72,10 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 	if chain.Origin == token.Untraced {
 		gap(api.GapUntraced)
 	}
-	return api.Segment{Frames: frames, Caller: chain.Token.Caller, Above: chain.Token.Above, Forwarded: chain.Token.Forwarded}, nil
+	return api.Segment{
+		Frames: frames, Caller: chain.Token.Caller, Above: chain.Token.Above,
+		Forwarded: chain.Token.Forwarded, Via: chain.Token.Via, Relay: chain.Relay, Span: chain.Span,
+	}, nil
 }
 
 // runsOwnCode reports whether any of the goroutines may be in the service's own code.

@@ -22,6 +22,8 @@ func (p *Process) AtCopy(m *image.Image, detail api.Detail) (api.Segment, error)
 	chain := m.Chain
 	if m.Thread != nil {
 		first, chain, err = p.atCopiedHit(m, detail)
+	} else if chain.Sent != nil {
+		first, err = p.sentFrames(chain.Sent)
 	} else if len(chain.Goroutines) > 0 {
 		first, err = framesOf(chain.Goroutines[0])
 	}

@@ -145,6 +145,9 @@ func (p *Process) inScope(place api.Place, f func(*scope) error) error {
 		mem := p.newMemory()
 		return guard(mem, func() error { return f(&scope{process: p, tables: s, mem: mem}) })
 	}
+	if place.Goroutine == sentGoroutine {
+		return errSentEarlier
+	}
 	if place.Depth < 0 || place.Depth >= MaxFrames {
 		return errNoFrame
 	}

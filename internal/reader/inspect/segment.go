@@ -63,7 +63,12 @@ func (p *Process) readCaller(link token.Link, detail api.Detail) (api.Segment, e
 	if err != nil {
 		return api.Segment{}, err
 	}
-	frames, err := p.Frames(chain.Goroutines[0], detail)
+	var frames []api.Frame
+	if chain.Sent != nil {
+		frames, err = p.sentFrames(chain.Sent)
+	} else {
+		frames, err = p.Frames(chain.Goroutines[0], detail)
+	}
 	if err != nil {
 		return api.Segment{}, err
 	}

@@ -96,7 +96,24 @@ func (f Finder) Find(pinned string) (Placement, error) {
 
 func (f Finder) placeFunction(names []string) (found Placement, err error) {
 	found.Sites, err = f.Sites().Entries(names)
+	for i, site := range found.Sites {
+		found.Sites[i] = f.afterTaking(site)
+	}
 	return found, err
+}
+
+// afterTaking moves the site at a function's start to where that has taken its message, if it is given one. Until then it works for no request.
+func (f Finder) afterTaking(site places.Site) places.Site {
+	took := f.Table.Func(token.TookFunction)
+	if took == nil || site.Func != f.Table.FuncAt(site.PC) {
+		return site
+	}
+	for _, call := range f.Machine.Outline(site.Func).Calls {
+		if call.Target == took.Entry {
+			return places.Site{PC: call.PC, Call: site.Call}
+		}
+	}
+	return site
 }
 
 // splitLocation takes the number off the end of a location, if it has one. A path of Windows has a colon of its own.

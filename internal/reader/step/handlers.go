@@ -31,7 +31,9 @@ func (p *Process) toHandler(name token.Goroutine) (*Leg, error) {
 		return l, nil
 	}
 	l.serving = chain.Inbound
-	if method := p.methodOf(chain); method.Code != 0 {
+	if chain.Request.IsMessage() {
+		l.searchConsumer(g)
+	} else if method := p.methodOf(chain); method.Code != 0 {
 		l.watchMethod(method)
 	} else {
 		l.searchHandler(g, method.IsGRPC)
@@ -132,6 +134,16 @@ func (l *Leg) searchHandler(g *Goroutine, isGRPC bool) {
 	}
 }
 
+// searchConsumer plans for a message to reach the program's own code. If that has taken the message itself, the step ends at its next line.
+func (l *Leg) searchConsumer(g *Goroutine) {
+	if depth := slices.IndexFunc(g.Frames, func(f stack.Frame) bool { return canTrap(f) && l.isOwn(f.Call) }); depth >= 0 {
+		l.scope = l.scopeOf(g, depth, false)
+	} else {
+		l.search = l.newSearch(false)
+	}
+	l.planFrames(g, false)
+}
+
 // cannotRoute reports whether a function is in a part of the standard library that has no way to a handler.
 func (b *Build) cannotRoute(fn *symbols.Func) bool {
 	file, _ := b.Table.LineAt(fn.Entry)
@@ -187,6 +199,9 @@ func (b *Build) shapeOf(fn *symbols.Func) shape {
 // isFrameworks reports whether a type is what a library gives its handlers: a record that holds the writer, or an interface that it calls a context.
 func (b *Build) isFrameworks(typ godwarf.Type) bool {
 	name := typ.Common().Name
+	if name == "*github.com/valyala/fasthttp.RequestCtx" || strings.Contains(name, "github.com/gofiber/fiber/") && strings.HasSuffix(name, ".Ctx") {
+		return true
+	}
 	if _, isInterface := godwarf.ResolveTypedef(typ).(*godwarf.InterfaceType); isInterface {
 		return strings.Contains(name, "/") && strings.HasSuffix(name, ".Context")
 	}

@@ -10,6 +10,9 @@ import (
 // collections had begun when it began. The count is in its low four bytes.
 const LullStampName = "lullCycle"
 
+// LullWorkPrefix begins the name of a variable that says which request a loop goes back to after a message.
+const LullWorkPrefix = "lullWork_"
+
 // A Keeping is one way in which lull build keeps a variable readable. Each adds a
 // variable to the function, whose name says which variable it serves.
 type Keeping string
@@ -39,7 +42,7 @@ type Variable struct {
 // IsAdded reports whether lull build added a variable.
 func IsAdded(name string) bool {
 	_, _, ok := Kept(name)
-	return ok || name == LullStampName
+	return ok || name == LullStampName || strings.HasPrefix(name, LullWorkPrefix)
 }
 
 // Name returns that of the variable which keeps another. The number makes it unique in its file.

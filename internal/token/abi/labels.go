@@ -11,6 +11,8 @@ const (
 type LullLabels struct {
 	Trace                LullTraceID
 	own, baggage, cookie uint32
+	// Parent is the traceparent that gave Trace, and Token is lull's member of the tracestate.
+	Parent, Token string
 }
 
 // Read takes one header, by its name in lower case.
@@ -23,7 +25,9 @@ func (l *LullLabels) Read(field, value string) {
 	case field == LullCookieField && l.cookie == 0:
 		l.cookie = lullTagIn(value, ';')
 	case field == LullTraceField && l.Trace == LullTraceID{}:
-		l.Trace = LullTraceIn(value)
+		l.Trace, l.Parent = LullTraceIn(value), value
+	case field == LullStateField && l.Token == "":
+		l.Token = LullStateToken(value)
 	}
 }
 

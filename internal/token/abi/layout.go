@@ -8,7 +8,7 @@ const (
 	// LullUnhooked marks there each line that names a transport which the hooks did not fit.
 	LullUnhooked = "lull has no hooks in "
 	// LullVersion changes whenever a layout in this file does.
-	LullVersion = 8
+	LullVersion = 9
 	// LullOldestVersion is that of the oldest snapshots. Since then fields have only been added, where there were zeros or at the end of LullCore.
 	LullOldestVersion = 7
 )
@@ -41,11 +41,31 @@ type LullCore struct {
 
 	// TagKey is written by the agent. While it is zero, calls carry no tag.
 	TagKey LullTagKey
+
+	// Marked has the last calls that carried a step's mark, and Marks counts all of them.
+	Marked *[LullMaxMarked]LullMarkedCall
+	Marks  uint64
+
+	// Wanted is written by the agent. It says which messages a breakpoint could use, besides tagged ones.
+	Wanted uint64
+	// Outbox is nil until a message has been given a token.
+	Outbox *LullOutbox
 }
+
+// A LullMarkedCall lets a step name the servers that it could not enter.
+type LullMarkedCall struct {
+	ID, Step uint64
+	To       LullAddress
+}
+
+// A LullAddress is the text of a network address, cut short or padded with zeros.
+type LullAddress [60]byte
 
 const (
 	// LullMaxAwaited bounds LullCore.Awaited.
 	LullMaxAwaited = 256
+	// LullMaxMarked bounds LullCore.Marked.
+	LullMaxMarked = 32
 	// LullHeirs, added to a goroutine's mark, passes that on to the goroutines that it starts.
 	LullHeirs = 1 << 63
 )
@@ -134,6 +154,8 @@ type LullCall struct {
 	Proven bool
 	// Sends is set if the caller can send more than one message.
 	Sends bool
+	// Span stands for the traceparent that the call carries, and is zero if it has none.
+	Span uint32
 }
 
 // LullOpen is a stream or a response body that has not ended.
@@ -152,6 +174,7 @@ type LullOpen struct {
 	// Relayed is 1 if nothing proves that each message was sent for Serving.
 	Relayed uint32
 	Proven  bool
+	Span    uint32
 }
 
 // LullInbound is a request that the process received. It holds no pointer, so a
@@ -176,8 +199,39 @@ type LullTracedInbound struct {
 	Trace   LullTraceID
 }
 
+// LullRelayedInbound is a request whose token came in a tracestate that its peer's hooks did not write.
+type LullRelayedInbound struct {
+	Traced LullTracedInbound
+	// Span is the caller's own if only proxies lie between. A service that traces begins another.
+	Span uint32
+	Peer LullAddress
+}
+
+// A LullVia says how a request came.
+type LullVia uint8
+
+// Ways for a request to come.
+const (
+	LullViaCall     LullVia = iota
+	LullViaState            // so it is part of a LullRelayedInbound
+	LullViaQueue            // in a message that nobody need wait for
+	LullViaProposal         // as an entry of this process's replicated log
+	LullViaChannel
+)
+
+// LullViaOf takes a request's ID.
+func LullViaOf(id uint64) LullVia { return LullVia(id >> lullViaShift & 7) }
+
+// Flags returns the part of an ID that LullViaOf reads.
+func (via LullVia) Flags() uint64 { return uint64(via) << lullViaShift }
+
 // Flags in a request's ID.
 const (
+	lullViaShift = 57
+	// LullFlags covers them all.
+	LullFlags = 1<<63 - 1<<lullViaShift
+	// LullTaken says that it stands for a message, which its goroutine works on for a while.
+	LullTaken = 1 << 60
 	// LullTraced says that it is part of a LullTracedInbound.
 	LullTraced = 1 << 62
 	// LullHijacked says that its handler has taken over the connection. Nothing says whose messages come on that.

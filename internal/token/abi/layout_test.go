@@ -17,11 +17,12 @@ var layouts = map[int]string{
 	6: "813434f6b727b54f",
 	7: "716a5099dddad206",
 	8: "ffe3f31d6ca0c1c0",
+	9: "f0afc63e76af765e",
 }
 
 func TestVersionMovesWithTheLayout(t *testing.T) {
 	var structures []string
-	for _, name := range []string{"layout.go", "wire.go"} {
+	for _, name := range []string{"layout.go", "messages.go", "wire.go"} {
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
 		if err != nil {
 			t.Fatal(err)

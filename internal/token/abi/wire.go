@@ -8,8 +8,8 @@ const (
 	LullTagHeader = "Lull-Tag"
 	LullTagField  = "lull-tag"
 
-	// LullTextLen is the length of every encoded token.
-	LullTextLen = 40
+	// LullTextLen is the length of a call's token. A message's is LullShortLen of those characters, and has no Above.
+	LullTextLen, LullShortLen = 40, 24
 
 	LullIncarnationBits = 48
 	LullRecordBits      = 24
@@ -46,11 +46,17 @@ func (t *LullToken) Encode(text *[LullTextLen]byte) {
 
 // Decode reads text from the network. It leaves t alone unless the text is a token.
 func (t *LullToken) Decode(text string) bool {
-	if len(text) != LullTextLen {
-		return false
-	}
+	return len(text) == LullTextLen && t.decode(text)
+}
+
+// DecodeShort is Decode for a message's token.
+func (t *LullToken) DecodeShort(text string) bool {
+	return len(text) == LullShortLen && t.decode(text)
+}
+
+func (t *LullToken) decode(text string) bool {
 	var words [LullTextLen / lullWordChars]uint64
-	for i := range words {
+	for i := range len(text) / lullWordChars {
 		from := text[i*lullWordChars:][:lullWordChars]
 		word, ok := lullUnspell(uint64(from[0])<<56 | uint64(from[1])<<48 | uint64(from[2])<<40 | uint64(from[3])<<32 |
 			uint64(from[4])<<24 | uint64(from[5])<<16 | uint64(from[6])<<8 | uint64(from[7]))

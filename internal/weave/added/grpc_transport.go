@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/peer"
 )
 
 type (
@@ -19,14 +20,34 @@ func lullAddToken(fields []hpack.HeaderField, text *lullText) []hpack.HeaderFiel
 	if call.ID == 0 {
 		return fields
 	}
+	var parent, server string
+	var state []string
+	for i := range fields {
+		switch f := &fields[i]; f.Name {
+		case ":authority":
+			server = f.Value
+		case runtime.LullTraceField:
+			parent = f.Value
+		case runtime.LullStateField:
+			state = append(state, f.Value)
+		}
+	}
+	runtime.LullDescribe(parent, server)
+	name, value, others, inState := runtime.LullField, runtime.LullText(&call, text), "", false
+	if runtime.LullCurrent().Span != 0 {
+		others, inState = runtime.LullOtherMembers(state)
+	}
+	if inState {
+		name, value = runtime.LullStateField, runtime.LullStateKey+value+others
+	}
 	for i := len(fields) - 1; i >= 0; i-- {
-		if f := &fields[i]; f.Name == runtime.LullField && lullIsToken(f.Value) {
+		if f := &fields[i]; f.Name == runtime.LullField && lullIsToken(f.Value) || inState && f.Name == name {
 			fields = append(fields[:i], fields[i+1:]...)
 		}
 	}
 	fields = append(fields, hpack.HeaderField{})
 	last := &fields[len(fields)-1]
-	last.Name, last.Value, last.Sensitive = runtime.LullField, runtime.LullText(&call, text), true
+	last.Name, last.Value, last.Sensitive = name, value, true
 	return fields
 }
 
@@ -46,7 +67,7 @@ func lullReadToken(decoder *hpack.Decoder, fields []hpack.HeaderField) *lullInbo
 				found = runtime.LullRead(&in.Token, f.Value)
 				in.Token.Forwarded = found
 			}
-		case runtime.LullTagField, runtime.LullBaggageField, runtime.LullCookieField, runtime.LullTraceField:
+		case runtime.LullTagField, runtime.LullBaggageField, runtime.LullCookieField, runtime.LullTraceField, runtime.LullStateField:
 			labels.Read(f.Name, f.Value)
 			labelled = true
 		}
@@ -68,6 +89,11 @@ func (s *lullServerStream) LullServe() bool {
 			in = runtime.LullNested(outer)
 		} else {
 			in = new(lullInbound)
+		}
+	}
+	if runtime.LullIsRelayed(in) {
+		if from, ok := peer.FromContext(s.ctx); ok && from.Addr != nil {
+			runtime.LullRelayedBy(in, from.Addr.String())
 		}
 	}
 	s.ctx = s.lull.serve(s.ctx, in)

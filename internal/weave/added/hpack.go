@@ -9,7 +9,7 @@ const lullNeverIndexed = 0x10
 // encodes it otherwise, so a server can tell its own peer's token from a forwarded one.
 func (e *Encoder) lullWrite(f HeaderField) error {
 	e.buf = append(append(e.buf, lullNeverIndexed, byte(len(f.Name))), f.Name...)
-	e.buf = append(append(e.buf, byte(len(f.Value))), f.Value...)
+	e.buf = append(appendVarInt(e.buf, 7, uint64(len(f.Value))), f.Value...)
 	_, err := e.w.Write(e.buf)
 	return err
 }
@@ -37,8 +37,34 @@ func (d *Decoder) lullRead(name string, size int) error {
 	return d.callEmit(HeaderField{Name: name, Value: string(rest[:size]), Sensitive: true})
 }
 
+// lullIsOwnList reports whether the next field has a name, and the form that lullWrite gives it.
+func (d *Decoder) lullIsOwnList(name string) bool {
+	const huffman = 0x80
+	b, n := d.buf, len(name)
+	return b[0] == lullNeverIndexed && len(b) >= 3+n && int(b[1]) == n && string(b[2:2+n]) == name && b[2+n]&huffman == 0
+}
+
+// lullTakeMember sets aside the token that begins such a list. It reports whether nothing is left to emit.
+func (d *Decoder) lullTakeMember(f *HeaderField, key string) bool {
+	end := len(key) + len(d.lullText)
+	if !d.lull.wanted || !lullIsList(f.Value, key, end) {
+		return false
+	}
+	copy(d.lullText[:], f.Value[len(key):])
+	if d.lull.inThisBlock = true; len(f.Value) == end {
+		return true
+	}
+	f.Value, f.Sensitive = f.Value[end+1:], false
+	return false
+}
+
+// lullIsList reports whether a list's first member has a key and a size.
+func lullIsList(list, key string, size int) bool {
+	return len(list) >= size && list[:len(key)] == key && (len(list) == size || list[size] == ',')
+}
+
 // lullAside tells which block of headers the decoder's lullText is from.
-type lullAside struct{ wanted, inThisBlock, inLastBlock bool }
+type lullAside struct{ wanted, inThisBlock, inLastBlock, inOwnList bool }
 
 func (a *lullAside) endBlock() { a.inLastBlock, a.inThisBlock = a.inThisBlock, false }
 

@@ -12,16 +12,14 @@ import (
 	"unsafe"
 )
 
-// lullPrefix has two spaces. A proxy that parses the header writes one, so a
-// server can tell its own peer's token from one that others have seen.
-const lullPrefix = runtime.LullHeader + ":  "
-
-func lullSetTokenAside(r *textproto.Reader) { r.LullSetAside(lullPrefix, runtime.LullTextLen) }
+func lullSetTokenAside(r *textproto.Reader) {
+	r.LullSetAside(lullPrefix, lullStatePrefix, runtime.LullTextLen)
+}
 
 func lullHear(r *textproto.Reader, header Header) {
 	text, named := r.LullAside()
 	labelled := r.LullLabelled()
-	if named && len(text) > 0 && lullSignsToken(header) { // by a proxy that kept the line as it was
+	if named && len(text) > 0 && lullSigns(header, runtime.LullField) { // by a proxy that kept the line as it was
 		header.Add(runtime.LullHeader, string(text))
 		text, labelled = nil, true
 	}
@@ -55,6 +53,7 @@ func lullLabelsIn(header Header) (labels runtime.LullLabels) {
 	read(runtime.LullBaggageField, header[runtime.LullBaggageHeader])
 	read(runtime.LullCookieField, header[runtime.LullCookieHeader])
 	read(runtime.LullTraceField, header[runtime.LullTraceHeader])
+	read(runtime.LullStateField, header[runtime.LullStateHeader])
 	return labels
 }
 
@@ -71,6 +70,9 @@ func LullServe(req *Request) bool {
 	in := runtime.LullHeard()
 	if in == nil || req.ProtoMajor != 1 {
 		in = lullReadHeader(in, req.Header)
+	}
+	if runtime.LullIsRelayed(in) {
+		runtime.LullRelayedBy(in, req.RemoteAddr)
 	}
 	req.ctx = new(lullContext).serve(req.Context(), in)
 	if in.Token.Step != 0 && strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
@@ -150,18 +152,31 @@ func lullWriteToken(w io.Writer, header Header) Header {
 		return header
 	}
 	if len(header) > 0 && lullHasToken(header) {
-		if lullSignsToken(header) {
+		if lullSigns(header, runtime.LullField) {
 			return header
 		}
 		header = header.Clone()
 		delete(header, runtime.LullHeader)
 		delete(header, runtime.LullField)
 	}
-	var text [runtime.LullTextLen]byte
-	line := append(buffered.AvailableBuffer(), lullPrefix...)
-	line = append(line, runtime.LullText(call, &text)...)
-	buffered.Write(append(line, "\r\n"...))
+	others, inState := lullState(call, header)
+	if inState {
+		header = lullWithoutState(header)
+	}
+	buffered.Write(lullAppendToken(buffered.AvailableBuffer(), call, others, inState))
 	return header
+}
+
+// lullWithoutState leaves the caller's own header as it is.
+func lullWithoutState(header Header) Header {
+	rest := header
+	for name := range header {
+		if lullIsState(name) {
+			rest = rest.Clone()
+			delete(rest, name)
+		}
+	}
+	return rest
 }
 
 // lullAnswered keeps the call open for as long as its response has a body.

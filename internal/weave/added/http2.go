@@ -9,23 +9,33 @@ import "runtime"
 func lullReply() { runtime.LullReply() }
 
 // lullWriter is the call whose headers a connection is writing, if it sends a token.
-type lullWriter struct{ call *runtime.LullCall }
+type lullWriter struct {
+	call    *runtime.LullCall
+	others  string // members of the tracestate
+	inState bool
+}
 
 func (w *lullWriter) begin(c *lullCall, header map[string][]string) {
-	if w.call = &c.call; c.call.ID == 0 || lullHasToken(header) && lullSignsToken(header) {
+	if w.call = &c.call; c.call.ID == 0 || lullHasToken(header) && lullSigns(header, runtime.LullField) {
 		w.call = nil
 	}
+	w.others, w.inState = lullState(&c.call, header)
 }
 
 func (w *lullWriter) replaces(name, value string) bool {
-	return w.call != nil && name == runtime.LullField && lullIsToken(value)
+	return w.call != nil && (name == runtime.LullField && lullIsToken(value) || w.inState && name == runtime.LullStateField)
 }
 
 func (w *lullWriter) end(encoder interface{ LullWriteToken(name, text string) }) {
-	if w.call != nil {
-		encoder.LullWriteToken(runtime.LullField, runtime.LullText(w.call, new([runtime.LullTextLen]byte)))
-		w.call = nil
+	if w.call == nil {
+		return
 	}
+	name, text := runtime.LullField, runtime.LullText(w.call, new([runtime.LullTextLen]byte))
+	if w.inState {
+		name, text = runtime.LullStateField, runtime.LullStateKey+text+w.others
+	}
+	encoder.LullWriteToken(name, text)
+	w.call = nil
 }
 
 // lullText is the token that a stream came with. Zeros are no token.

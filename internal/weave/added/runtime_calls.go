@@ -19,31 +19,57 @@ func LullBegin(in *LullInbound) (outer LullCall) {
 	gp.lull.Sheltered++
 	r := gp.lull.Record
 	outer = r.Call
-	if !LullActive() || r.Index >= 1<<LullRecordBits {
+	if !LullActive() || uint64(r.Index)<<LullSequenceBits >= LullMessageBit {
 		r.Call.ID = 0
 		return outer
 	}
-	proven := in != nil
-	if r.Handler || gp.lull.Acting {
+	in, proven := lullClaim(gp, in)
+	r.Sequence = r.Sequence%(1<<LullSequenceBits-1) + 1
+	id := uint64(r.Index)<<LullSequenceBits | uint64(r.Sequence)
+	c := &r.Call
+	c.ID, c.Serving, c.Open, c.Step, c.Proven, c.Sends, c.Span = id, in, nil, lullStepOf(gp, in, proven), proven, false, 0
+	return outer
+}
+
+// lullClaim returns the request for which gp calls or sends, given the one that its context names.
+func lullClaim(gp *g, named *LullInbound) (in *LullInbound, proven bool) {
+	r := gp.lull.Record
+	switch {
+	case r.Handler || gp.lull.Acting:
 		// A handler may do others' work, as the leader of a group commit does. Or it may only have kept a context.
-		in, proven = gp.lull.Serving, in == nil || in == gp.lull.Serving || !lullIsServed(in)
-	} else if in == nil {
-		in = gp.lull.Serving
-	} else if r.Named != in.ID {
+		return gp.lull.Serving, named == nil || named == gp.lull.Serving || !lullIsServed(named)
+	case named == nil:
+		return gp.lull.Serving, false
+	case r.Named != named.ID:
 		if r.Named != 0 {
 			r.Turn++
 		}
-		r.Named = in.ID
+		r.Named = named.ID
 	}
-	r.Sequence = r.Sequence%(1<<LullSequenceBits-1) + 1
-	id := uint64(r.Index)<<LullSequenceBits | uint64(r.Sequence)
-	var step uint8
+	return named, true
+}
+
+// lullStepOf returns what gp's call for a request carries of a step's mark, or zero.
+func lullStepOf(gp *g, in *LullInbound, proven bool) uint8 {
 	if mark := lullCore.Step; mark != 0 && lullIsMarked(gp, in, proven, mark) {
-		step = uint8(mark)
+		return uint8(mark)
 	}
-	c := &r.Call
-	c.ID, c.Serving, c.Open, c.Step, c.Proven, c.Sends = id, in, nil, step, proven, false
-	return outer
+	return 0
+}
+
+// LullDescribe notes the traceparent, if any, and the server of the call that this goroutine has begun.
+func LullDescribe(parent, server string) {
+	c := &getg().lull.Record.Call
+	if parent != "" {
+		if c.Span = LullSpanOf(parent); c.Open != nil {
+			c.Open.Span = c.Span
+		}
+	}
+	if c.Step != 0 {
+		entry := &lullMarked[atomic.Xadd64(&lullCore.Marks, 1)%LullMaxMarked]
+		*entry = LullMarkedCall{ID: c.ID, Step: lullCore.Step}
+		copy(entry.To[:], server)
+	}
 }
 
 // lullIsMarked reports whether a step follows gp's call for a request.
@@ -71,7 +97,7 @@ func LullKeepOpen(sends bool) {
 	}
 	o := lullFreeEntry(r)
 	o.Serving, o.Proven, o.Goroutine, o.Turn = r.Call.Serving, r.Call.Proven, gp.goid, r.Turn
-	o.Opener, o.Sender, o.Shared, o.Relayed = lullActor(gp), 0, 0, 0
+	o.Opener, o.Sender, o.Shared, o.Relayed, o.Span = lullActor(gp), 0, 0, 0, r.Call.Span
 	atomic.Store64(&o.ID, r.Call.ID)
 	r.Call.Open, r.Call.Sends = o, sends
 }
@@ -166,8 +192,9 @@ func LullText(call *LullCall, buf *[LullTextLen]byte) string {
 			t.Tag = lullCore.TagKey.Mask(tag, t.Caller)
 		}
 		// Other requests may come to use a stream, and only its sender would know.
-		if !call.Sends && call.Serving.ID&LullHijacked == 0 {
-			t.Above = call.Serving.Token.Caller
+		// Above stands for a plain call, so it names nothing that came another way.
+		if in := call.Serving; !call.Sends && in.ID&(LullFlags&^LullTraced) == 0 {
+			t.Above = in.Token.Caller
 		}
 	}
 	t.Encode(buf)

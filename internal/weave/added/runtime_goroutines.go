@@ -19,9 +19,13 @@ var lullCore = LullCore{
 	AllGs:        &allgptr,
 	AllGCount:    &allglen,
 	Awaited:      &lullAwaited,
+	Marked:       &lullMarked,
 }
 
-var lullAwaited [LullMaxAwaited]LullLink
+var (
+	lullAwaited [LullMaxAwaited]LullLink
+	lullMarked  [LullMaxMarked]LullMarkedCall
+)
 
 // LullActive reports whether the process runs under lull.
 func LullActive() bool { return lullCore.Incarnation != 0 }

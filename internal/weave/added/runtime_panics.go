@@ -20,6 +20,9 @@ type lullPanic struct {
 	reported    bool
 	leftHandler bool // so what recovers it is a server, or middleware that stands for one
 	acted       bool // that handler ran under LullAct
+	// leftMessage says that it has ended the work on a message. The goroutine had been serving before.
+	leftMessage bool
+	before      *LullInbound
 }
 
 // lullRecovered is called as recover returns a value. A panic is reported once, however often it is
@@ -37,6 +40,10 @@ func lullRecovered(value any) {
 	for earlier := p.link; earlier != nil; earlier = earlier.link { // which this one has passed on, or replaced
 		p.lull.reported = p.lull.reported || earlier.recovered && earlier.lull.reported
 		p.lull.acted, earlier.lull.acted = p.lull.acted || earlier.lull.acted, false
+		if earlier.lull.leftMessage && !p.lull.leftMessage {
+			p.lull.leftMessage, p.lull.before = true, earlier.lull.before
+		}
+		earlier.lull.leftMessage = false
 	}
 	if r.Passed = 0; !p.lull.reported && value != nil && value != LullAbort {
 		pc, sp, contained := sys.GetCallerPC(), sys.GetCallerSP(), false
@@ -46,6 +53,10 @@ func lullRecovered(value any) {
 		if p.lull.reported = !contained; p.lull.reported {
 			lullHandlerPanic(value)
 		}
+	}
+	if p.lull.leftMessage {
+		p.lull.leftMessage = false
+		lullReturnTo(gp, p.lull.before)
 	}
 	if p.lull.acted {
 		if lullIsServed(gp.lull.Serving) { // its goroutine may raise it again

@@ -72,19 +72,41 @@ func LullExpect(in *LullInbound) { getg().lull.Record.Heard = in }
 
 // LullLabel returns a request that is not yet served, with what its headers say of it.
 func LullLabel(in *LullInbound, labels *LullLabels) *LullInbound {
-	if in.Token.Tag = labels.Tag(in.Token.Tag); labels.Trace == (LullTraceID{}) {
+	isTraced := labels.Trace != LullTraceID{}
+	isRelayed := isTraced && in.Token.Caller.Call == 0 && LullRead(&in.Token, labels.Token)
+	if in.Token.Tag = labels.Tag(in.Token.Tag); !isTraced {
 		return in
 	}
 	if lullCore.Traces == 0 {
 		atomic.Store64(&lullCore.Traces, 1)
 	}
-	traced := new(LullTracedInbound)
-	traced.Request.ID, traced.Request.Token, traced.Trace = LullTraced, in.Token, labels.Trace
+	var traced *LullTracedInbound
+	if isRelayed {
+		traced = &(&LullRelayedInbound{Span: LullSpanOf(labels.Parent)}).Traced
+		traced.Request.ID, in.Token.Forwarded = LullViaState.Flags(), true
+	} else {
+		traced = new(LullTracedInbound)
+	}
+	traced.Request.ID |= LullTraced
+	traced.Request.Token, traced.Trace = in.Token, labels.Trace
 	return &traced.Request
+}
+
+// LullIsRelayed reports whether a request's token came in a tracestate that something else passed on.
+func LullIsRelayed(in *LullInbound) bool { return LullViaOf(in.ID) == LullViaState }
+
+// LullRelayedBy notes the peer of such a request.
+func LullRelayedBy(in *LullInbound, peer string) {
+	copy((*LullRelayedInbound)(unsafe.Pointer(in)).Peer[:], peer)
 }
 
 // LullNested returns a request for a server that runs inside outer's handler.
 func LullNested(outer *LullInbound) *LullInbound {
+	if LullIsRelayed(outer) {
+		nested := new(LullRelayedInbound)
+		*nested = *(*LullRelayedInbound)(unsafe.Pointer(outer))
+		return &nested.Traced.Request
+	}
 	var labels LullLabels
 	if outer.ID&LullTraced != 0 {
 		labels.Trace = (*LullTracedInbound)(unsafe.Pointer(outer)).Trace
@@ -105,13 +127,20 @@ func LullHeard() (in *LullInbound) {
 func LullServe(c *LullCarrier) {
 	LullAccepted()
 	gp, in := getg(), c.Request
-	r := gp.lull.Record
 	lullMoveOn(gp)
+	lullHandle(gp, in)
+	c.Seal, gp.lull.Sheltered = in.Seal, 0
+}
+
+// lullHandle makes gp, which has just begun a turn, the handler of in.
+func lullHandle(gp *g, in *LullInbound) {
+	r := gp.lull.Record
 	in.Seal = uintptr(unsafe.Pointer(in)) ^ LullSeal
-	in.ID = in.ID&LullTraced | (uint64(r.Index)+1)<<32 | uint64(r.Turn)
+	in.ID = in.ID&LullFlags | (uint64(r.Index)+1)<<32 | uint64(r.Turn)
 	in.Handler = uintptr(unsafe.Pointer(gp))
-	c.Seal = in.Seal
-	gp.lull.Serving, gp.lull.Tag, gp.lull.Sheltered = in, in.Token.Tag, 0
+	if gp.lull.Serving, gp.lull.Tag = in, in.Token.Tag; in.Token.Tag != 0 && !lullHasTags {
+		lullHasTags = true
+	}
 	r.Handler, r.Spawned, r.Messages = true, false, 0
 	for i := range lullCore.Awaiting {
 		if lullAwaited[i%LullMaxAwaited] == in.Token.Caller {
@@ -170,7 +199,7 @@ func lullTurnTo(gp *g, in *LullInbound) {
 // LullHijack notes that a request's handler has taken over the connection. Only a tag
 // that the client itself sent, and that is given here, holds for what comes on that.
 func LullHijack(in *LullInbound, tag uint32) {
-	in.ID, in.Token.Tag = in.ID&^LullTraced|LullHijacked, tag
+	in.ID, in.Token.Tag = in.ID&^LullFlags|LullHijacked, tag
 	if gp := getg(); gp.lull.Serving == in {
 		gp.lull.Tag = tag
 	}

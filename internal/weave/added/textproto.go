@@ -5,8 +5,9 @@ package textproto
 import "bytes"
 
 // LullSetAside makes the reader leave out of a header the line that has prefix and size bytes more.
-func (r *Reader) LullSetAside(prefix string, size int) {
-	r.lull = lullAside{prefix: prefix, size: len(prefix) + size, text: r.lull.text[:0]}
+// Of a line that has listPrefix, it leaves out that many bytes, which are the first member of a list.
+func (r *Reader) LullSetAside(prefix, listPrefix string, size int) {
+	r.lull = lullAside{prefix: prefix, listPrefix: listPrefix, size: size, text: r.lull.text[:0]}
 }
 
 // LullLabelled reports whether any other line may have a token, a tag or a trace id.
@@ -16,23 +17,40 @@ func (r *Reader) LullLabelled() bool { return r.lull.labelled }
 func (r *Reader) LullAside() (text []byte, named bool) { return r.lull.text, r.lull.named }
 
 type lullAside struct {
-	prefix          string
-	size            int
-	text            []byte
-	named, labelled bool
+	prefix, listPrefix string
+	size               int
+	text               []byte
+	named, labelled    bool
 }
 
-func (a *lullAside) takes(line []byte) bool {
-	if a.size == 0 {
+// takes reports whether nothing is left of a line.
+func (a *lullAside) takes(line *[]byte) bool {
+	switch whole := *line; {
+	case a.size == 0:
+	case len(whole) == len(a.prefix)+a.size && string(whole[:len(a.prefix)]) == a.prefix:
+		a.text = append(a.text[:0], whole[len(a.prefix):]...)
+		return true
+	case len(whole) >= len(a.listPrefix)+a.size && string(whole[:len(a.listPrefix)]) == a.listPrefix:
+		return a.takesMember(line)
+	default:
+		a.named = a.named || bytes.Contains(whole, []byte("ull"))
+		a.labelled = a.labelled || lullMayLabel(whole)
+	}
+	return false
+}
+
+func (a *lullAside) takesMember(line *[]byte) bool {
+	whole := *line
+	text, rest := whole[len(a.listPrefix):][:a.size], whole[len(a.listPrefix)+a.size:]
+	if len(rest) > 0 && rest[0] != ',' {
 		return false
 	}
-	if len(line) != a.size || string(line[:len(a.prefix)]) != a.prefix {
-		a.named = a.named || bytes.Contains(line, []byte("ull"))
-		a.labelled = a.labelled || lullMayLabel(line)
-		return false
+	if a.text = append(a.text[:0], text...); len(rest) == 0 {
+		return true
 	}
-	a.text = append(a.text[:0], line[len(a.prefix):]...)
-	return true
+	nameEnd := bytes.IndexByte(whole, ':') + 1
+	*line = append(whole[:nameEnd:nameEnd], rest[1:]...)
+	return false
 }
 
 // lullMayLabel goes by the first letter and the length of a name, which spares most requests any look-up.

@@ -47,7 +47,7 @@ import "unsafe"
 
 //go:linkname lullCycles runtime.lullCycles
 var lullCycles unsafe.Pointer
-`
+` + messageSupport
 
 // Edits returns those of each file, in the order in which those at one place must be made. An
 // edited file imports the runtime.
@@ -81,9 +81,9 @@ func editFile(p Package, costs *costs, file *ast.File) []Edit {
 			e.declaration(survey(decl, costs.Info, p.SharesLoopVariables[file]), file.Name.Name == "main")
 		}
 	}
-	if len(e.edits) == 0 {
-		return nil
+	if len(e.edits) > 0 {
+		// A tool that prints the file again would spread a group of imports over several lines, and Orchestrion then miscounts the rest.
+		e.edits = append(e.edits, Edit{At: file.Name.End(), Text: `; import lullRuntime "runtime"; import lullUnsafe "unsafe"`})
 	}
-	// A tool that prints the file again would spread a group of imports over several lines, and Orchestrion then miscounts the rest.
-	return append(e.edits, Edit{At: file.Name.End(), Text: `; import lullRuntime "runtime"; import lullUnsafe "unsafe"`})
+	return e.withMessages(file, e.edits)
 }

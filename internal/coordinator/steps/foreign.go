@@ -1,0 +1,39 @@
+package steps
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/hostapi"
+	"lull.example/lull/internal/token"
+)
+
+// passedOver names the servers without hooks that the request of a `step --remote` called on the way. It is empty if there were none.
+func (c *Service) passedOver(ctx context.Context, s *floor.Step) string {
+	if s.Kind != api.StepRemote {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, endPatience)
+	defer cancel()
+	var servers []string
+	for key := range s.Marking.Range {
+		incarnation := key.(uint64)
+		request := hostapi.MarkedRequest{Incarnation: incarnation, Step: s.Step}
+		calls, _ := hosts.Ask(ctx, hostapi.MarkedCalls, c.Hosts.Find(incarnation), request) // the step has its result all the same
+		for _, call := range calls {
+			via, entered := s.Entered.Load(call.Link)
+			if via == token.ViaState || !entered && call.Ended {
+				servers = append(servers, call.Server)
+			}
+		}
+	}
+	if len(servers) == 0 {
+		return ""
+	}
+	slices.Sort(servers)
+	return "the step passed over a call to " + strings.Join(slices.Compact(servers), " and ") + ", where no program built with `lull build` took it"
+}

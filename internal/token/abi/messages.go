@@ -1,0 +1,67 @@
+package abi
+
+// The sender of a message does not wait, so its call record is soon used again. It leaves
+// a note in its process's outbox, and the message's token names that note.
+
+// Bits of LullCore.Wanted.
+const (
+	LullWantsAll    = 1 << iota // some breakpoint shows the callers of any request
+	LullWantsTraced             // some breakpoint picks a trace id
+)
+
+const (
+	// LullMessageBit is set in the ID of a message, and in no call's. The index of the
+	// sender's stack follows, and then the message's number.
+	LullMessageBit = 1 << (LullRecordBits + LullSequenceBits - 1)
+	LullNumberBits = 35
+	LullMaxStacks  = LullMessageBit >> LullNumberBits
+	// LullMaxNotes is how many messages a process remembers the request of.
+	LullMaxNotes = 1 << 15
+	// LullStackDepth bounds a sender's stack.
+	LullStackDepth = 63
+)
+
+// A LullOutbox is what a process remembers of its messages.
+type LullOutbox struct {
+	Count uint64
+	// Notes is a ring, by the message's number.
+	Notes [LullMaxNotes]LullNote
+	// Stacks is a hash table of distinct stacks, so none is ever forgotten. The first stays empty, for those that do not fit.
+	Stacks [LullMaxStacks]LullStack
+}
+
+// A LullNote says for which request a message was sent.
+type LullNote struct {
+	// ID is the message's. It is written last.
+	ID      uint64
+	Serving *LullInbound
+	Sender  uintptr // its g
+	// Proven is as in a LullCall. Handles says that the sender was Serving's handler.
+	Proven, Handles bool
+}
+
+// A LullStack has return addresses, innermost first, and then zeros. The first is written last.
+type LullStack struct {
+	Hash    uint64
+	Returns [LullStackDepth]uintptr
+}
+
+// LullStackOf takes a message's ID.
+func LullStackOf(id uint64) uint64 { return id >> LullNumberBits % LullMaxStacks }
+
+// LullNearLimit reports whether more bytes could take a message past a size at which people set a
+// broker's limit, which no client is told. Those are the powers of 2, and 1, 2 and 5 times those of 10.
+func LullNearLimit(size, more int) bool {
+	crosses := func(limit int) bool { return size <= limit && limit < size+more }
+	for limit := 1 << 10; limit < size+more; limit *= 2 {
+		if crosses(limit) {
+			return true
+		}
+	}
+	for limit := 1000; limit < size+more; limit *= 10 {
+		if crosses(limit) || crosses(2*limit) || crosses(5*limit) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,148 @@
+//go:build ignore
+
+package fasthttp
+
+import (
+	"bufio"
+	"bytes"
+	"runtime"
+	"strings"
+)
+
+type lullInbound = runtime.LullInbound
+
+type lullHandler RequestHandler
+
+func (h lullHandler) serve(ctx *RequestCtx) {
+	if !runtime.LullActive() || runtime.LullIsHandler() {
+		h(ctx)
+		return
+	}
+	ctx.lull = lullReadHeader(&ctx.Request.Header)
+	if runtime.LullIsRelayed(ctx.lull) {
+		runtime.LullRelayedBy(ctx.lull, ctx.RemoteAddr().String())
+	}
+	runtime.LullServe(&runtime.LullCarrier{Request: ctx.lull})
+	defer lullServed(true)
+	runtime.LullStepIn()
+	h(ctx)
+}
+
+func lullIsKey(key interface{}) bool { return key == runtime.LullKey{} }
+
+// lullRequest is nil for a goroutine that the request did not start. The server uses a context again, for another request.
+func (ctx *RequestCtx) lullRequest() *lullInbound {
+	if in := (runtime.LullMessages{}).Work(); in == ctx.lull {
+		return in
+	}
+	return nil
+}
+
+// lullFieldOf returns the lower-case name of a header that the hooks read, or "".
+func lullFieldOf(name []byte) string {
+	for _, field := range [...]string{
+		runtime.LullField, runtime.LullTagField, runtime.LullBaggageField, runtime.LullCookieField, runtime.LullTraceField, runtime.LullStateField,
+	} {
+		if len(name) == len(field) && name[0]|0x20 == field[0] && strings.EqualFold(b2s(name), field) {
+			return field
+		}
+	}
+	return ""
+}
+
+// lullReadHeader takes out a token that the peer's own hooks wrote. One that came through a proxy stays.
+func lullReadHeader(h *RequestHeader) *lullInbound {
+	in, own := new(lullInbound), -1
+	var labels runtime.LullLabels
+	for i := range h.h {
+		switch line, field := &h.h[i], lullFieldOf(h.h[i].key); {
+		case field == "":
+		case field == runtime.LullField:
+			if own >= 0 || !runtime.LullDecode(&in.Token, line.value) {
+				break
+			}
+			if in.Token.Forwarded = !bytes.Contains(h.rawHeaders, []byte(lullPrefix)); !in.Token.Forwarded {
+				own = i
+			}
+		case field == runtime.LullStateField && own < 0 && bytes.Contains(h.rawHeaders, []byte(lullStatePrefix)):
+			if !runtime.LullRead(&in.Token, runtime.LullStateToken(b2s(line.value))) {
+				break
+			}
+			if _, others, found := bytes.Cut(line.value, []byte(",")); found {
+				line.value = append(line.value[:0], others...)
+			} else {
+				own = i
+			}
+		default:
+			labels.Read(field, b2s(line.value))
+		}
+	}
+	in = runtime.LullLabel(in, &labels)
+	if own >= 0 { // the entry goes behind the end, where its buffers are used again
+		entry, last := h.h[own], len(h.h)-1
+		copy(h.h[own:], h.h[own+1:])
+		h.h[last], h.h = entry, h.h[:last]
+	}
+	return in
+}
+
+// lullLabelled returns all the headers if one of them decides where a token goes, and otherwise nil.
+func lullLabelled(h *RequestHeader) (header map[string][]string) {
+	for i := range h.h {
+		if field := lullFieldOf(h.h[i].key); field == runtime.LullField || field == runtime.LullTraceField {
+			header = make(map[string][]string, len(h.h))
+			break
+		}
+	}
+	for i := 0; i < len(h.h) && header != nil; i++ {
+		name := strings.ToLower(string(h.h[i].key))
+		header[name] = append(header[name], string(h.h[i].value))
+	}
+	return header
+}
+
+// lullSend begins a call, whose header this goroutine will write. Its result is for lullSent.
+func lullSend(req *Request, server string) (outer runtime.LullCall) {
+	outer = runtime.LullBegin(nil)
+	if req != nil {
+		req.Header.lullCalls = true
+		(&lullCall{runtime.LullCurrent()}).describe(lullLabelled(&req.Header), server)
+	}
+	return outer
+}
+
+func lullSent(req *Request, outer runtime.LullCall) {
+	if lullEnd(outer); req != nil {
+		req.Header.lullCalls = false
+	}
+}
+
+// A lullWriter adds the token to a header that a client sends.
+type lullWriter struct {
+	*bufio.Writer
+	header *RequestHeader
+}
+
+func (w lullWriter) write(block []byte) (int, error) {
+	call := runtime.LullCurrent()
+	if !w.header.lullCalls || call.ID == 0 {
+		return w.Write(block)
+	}
+	header := lullLabelled(w.header)
+	hasToken := lullHasToken(header)
+	if hasToken && lullSigns(header, runtime.LullField) {
+		return w.Write(block)
+	}
+	others, inState := lullState(&call, header)
+	lines := block[:len(block)-len("\r\n")]
+	for (hasToken || inState) && len(lines) > 0 {
+		line := lines[:bytes.IndexByte(lines, '\n')+1]
+		name, _, _ := bytes.Cut(line, []byte(":"))
+		if field := lullFieldOf(name); !(hasToken && field == runtime.LullField || inState && field == runtime.LullStateField) {
+			w.Write(line) // the writer keeps any error, and the last write returns it
+		}
+		lines = lines[len(line):]
+	}
+	w.Write(lines)
+	return w.Write(append(lullAppendToken(w.AvailableBuffer(), &call, others, inState), "\r\n"...))
+}

@@ -1,0 +1,167 @@
+//go:build ignore
+
+package nats
+
+import (
+	"bytes"
+	"strings"
+	"sync"
+)
+
+const (
+	lullLine     = "\r\n" + sync.LullHeader + ": "
+	lullNoHeader = "NATS/1.0\r\n\r\n"
+)
+
+func lullResume(before *sync.LullInbound) { sync.Lull.Resume(before) }
+
+// LullTake makes this goroutine the message's handler.
+func (m *Msg) LullTake() {
+	if m != nil {
+		m.lull.Take()
+	}
+}
+
+// lullHandler is a subscription's callback.
+type lullHandler func(*Msg)
+
+func (h lullHandler) handle(m *Msg) {
+	defer lullResume(sync.Lull.Work())
+	m.LullTake()
+	h(m)
+}
+
+// lullIsWork is false for the subjects of replies, and for the server's own, which begin with a dollar.
+func (nc *Conn) lullIsWork(subject string) bool {
+	own := nc.Opts.InboxPrefix
+	return subject != "" && subject[0] != '$' && !strings.HasPrefix(subject, InboxPrefix) && (own == "" || !strings.HasPrefix(subject, own))
+}
+
+// lullRequest begins a wait for a reply.
+func (nc *Conn) lullRequest(ctx sync.LullContext, subject string) (outer sync.LullCall) {
+	var call sync.LullCall
+	if sync.Lull.MayMark() && nc != nil && nc.lullIsWork(subject) {
+		call = sync.Lull.Send(ctx)
+	}
+	return call.Await()
+}
+
+// lullRespond keeps a token off a reply, whatever its subject.
+func lullRespond() (outer sync.LullCall) {
+	sync.Lull.HoldReply()
+	return sync.LullCall{}.Await()
+}
+
+// lullMark returns a message's headers, with a token if one is wanted and fits. The connection is locked.
+func (nc *Conn) lullMark(subject, reply string, header, data []byte) []byte {
+	if !sync.Lull.MayMark() || !nc.info.Headers || !nc.lullIsWork(subject) {
+		return header
+	}
+	own := header
+	if len(own) == 0 {
+		own = []byte(lullNoHeader)
+	}
+	size := len(header) + len(data)
+	more := len(own) - len(header) + len(lullLine) + sync.LullShortLen
+	// A stream may have a lower limit than the server. It says so only if the message has a reply subject.
+	if int64(size+more) > nc.info.MaxPayload || reply == "" && !sync.Lull.Fits(size, more, size+more) {
+		return header
+	}
+	call, at := sync.Lull.Awaited(), bytes.Index(own, []byte("\r\n"))
+	if call.ID == 0 || at < 0 {
+		return header
+	}
+	if reply != "" {
+		nc.lull.add(subject, reply, header, data)
+	}
+	marked := append(append(make([]byte, 0, len(header)+more), own[:at]...), lullLine...)
+	return append(append(marked, call.Text()...), own[at:]...)
+}
+
+// lullUnanswered has copies of the marked messages that await a reply. Those that never get one are forgotten in the end.
+type lullUnanswered struct {
+	mu         sync.Mutex
+	young, old map[string]lullCopy // by reply subject
+	youngBytes int
+}
+
+type lullCopy struct {
+	subject      string
+	header, data []byte
+}
+
+func (u *lullUnanswered) add(subject, reply string, header, data []byte) {
+	const generationBytes, entryBytes = 16 << 20, 200
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.young == nil || u.youngBytes > generationBytes {
+		u.young, u.old, u.youngBytes = map[string]lullCopy{}, u.young, 0
+	}
+	u.young[reply] = lullCopy{subject, append([]byte(nil), header...), append([]byte(nil), data...)}
+	u.youngBytes += len(header) + len(data) + entryBytes
+}
+
+func (u *lullUnanswered) take(reply []byte) (sent lullCopy, found bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if sent, found = u.young[string(reply)]; found {
+		delete(u.young, string(reply))
+		u.youngBytes -= len(sent.header) + len(sent.data)
+	} else if sent, found = u.old[string(reply)]; found {
+		delete(u.old, string(reply))
+	}
+	return sent, found
+}
+
+// lullRepeats sends a message again, with no token, if this reply says that a stream found it too large.
+func (nc *Conn) lullRepeats(data []byte) bool {
+	if !sync.Lull.HasSent() {
+		return false
+	}
+	sent, found := nc.lull.take(nc.ps.ma.subject)
+	if !found || !bytes.HasPrefix(data, []byte(`{"error":`)) || !bytes.Contains(data, []byte(`"err_code":10054,`)) {
+		return false
+	}
+	defer sync.LullCall{}.Await().End()
+	return nc.lullPublish(sent.subject, string(nc.ps.ma.subject), sent.header, sent.data) == nil
+}
+
+func (nc *Conn) lullPublish(subject, reply string, header, data []byte) (err error) {
+	m := &Msg{Subject: subject, Reply: reply, Data: data}
+	if len(header) > 0 {
+		if m.Header, err = DecodeHeadersMsg(header); err != nil {
+			return err
+		}
+	}
+	return nc.PublishMsg(m)
+}
+
+// A lullArrival is a message whose headers are being read.
+type lullArrival struct{ sync.LullReceipt }
+
+func (a *lullArrival) decode(block []byte) (Header, error) {
+	if at := bytes.Index(block, []byte(lullLine)); at >= 0 {
+		rest := block[at+len(lullLine):]
+		if len(rest) > sync.LullShortLen && rest[sync.LullShortLen] == '\r' && a.Read(sync.LullField, rest[:sync.LullShortLen]) {
+			if rest = rest[sync.LullShortLen:]; at+len(rest) == len(lullNoHeader) {
+				return nil, nil
+			}
+			block = append(block[:at:at], rest...)
+		}
+	}
+	header, err := DecodeHeadersMsg(block)
+	for name, values := range header {
+		if name != sync.LullHeader && name != sync.LullField && len(values) > 0 {
+			a.Read(name, []byte(values[0]))
+		}
+	}
+	return header, err
+}
+
+// message is nil for a reply. A message from a stream has a reply subject of the server's.
+func (a *lullArrival) message(nc *Conn, m *Msg) *sync.LullMessage {
+	if !nc.lullIsWork(m.Subject) {
+		return nil
+	}
+	return a.Message(m.Reply != "" && m.Reply[0] != '$')
+}

@@ -1,0 +1,36 @@
+//go:build ignore
+
+package raft
+
+import "sync"
+
+// LullTake makes this goroutine the entry's handler.
+func (l *Log) LullTake() {
+	if l != nil {
+		l.lull.OrUnmarked().Take()
+	}
+}
+
+func (f *logFuture) lullPropose() { f.lullCall, f.log.lull = sync.Lull.Propose(nil) }
+
+func lullResume(before *sync.LullInbound) { sync.Lull.Resume(before) }
+
+// lullMachine calls a state machine, as the handler of the entry that it applies.
+type lullMachine struct{ FSM }
+
+func (m lullMachine) apply(l *Log) interface{} {
+	defer lullResume(sync.Lull.Work())
+	l.LullTake()
+	return m.Apply(l)
+}
+
+// lullBatches is the same for one that takes batches. A batch of several has no one request, though each of its entries has.
+type lullBatches struct{ BatchingFSM }
+
+func (m lullBatches) apply(logs []*Log) []interface{} {
+	defer lullResume(sync.Lull.Work())
+	if len(logs) == 1 {
+		logs[0].LullTake()
+	}
+	return m.ApplyBatch(logs)
+}

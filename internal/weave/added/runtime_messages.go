@@ -1,0 +1,290 @@
+//go:build ignore
+
+package runtime
+
+// The life of a message, which its sender need not wait for: in a queue, or in a replicated log.
+// A token on every message would cost too much, so only those get one that a breakpoint could use.
+
+import (
+	"internal/runtime/atomic"
+	"unsafe"
+)
+
+// LullMessages has the hooks for libraries of messages. Few of those import the runtime, so they reach this as sync.Lull.
+type LullMessages struct{}
+
+// A LullContext is a context.Context, or nil.
+type LullContext = interface{ Value(key any) any }
+
+var (
+	// lullHasTags is set once a request has come with a tag.
+	lullHasTags    bool
+	lullOutboxLock mutex
+)
+
+// MayMark is false if Send is sure to do nothing. It costs a few loads.
+func (LullMessages) MayMark() bool { return lullCore.Wanted|lullCore.Step != 0 || lullHasTags }
+
+// HasSent reports whether any message has had a token.
+func (LullMessages) HasSent() bool { return lullCore.Outbox != nil }
+
+// Send notes that this goroutine sends a message. The call's ID is zero if no breakpoint could use that.
+func (m LullMessages) Send(ctx LullContext) (call LullCall) {
+	gp := getg()
+	if !m.MayMark() || gp.lull.Sheltered != 0 {
+		return call
+	}
+	var named *LullInbound
+	if ctx != nil {
+		named, _ = ctx.Value(LullKey{}).(*LullInbound)
+	}
+	in, proven := lullClaim(gp, named)
+	step, wanted := lullStepOf(gp, in, proven), lullCore.Wanted
+	isPicked := proven && (in.Token.Tag != 0 || wanted&LullWantsTraced != 0 && in.ID&LullTraced != 0)
+	if step == 0 && wanted&LullWantsAll == 0 && !isPicked {
+		return call
+	}
+	box := lullOutbox()
+	number := atomic.Xadd64(&box.Count, 1) % (1 << LullNumberBits)
+	id := LullMessageBit | lullNoteStack(box)<<LullNumberBits | number
+	note := &box.Notes[number%LullMaxNotes]
+	atomic.Store64(&note.ID, 0)
+	note.Serving, note.Sender, note.Proven, note.Handles = in, uintptr(unsafe.Pointer(gp)), proven, gp.lull.Record.Handler
+	atomic.Store64(&note.ID, id)
+	return LullCall{ID: id, Serving: in, Step: step, Proven: proven}
+}
+
+func lullOutbox() *LullOutbox {
+	if atomic.Loadp(unsafe.Pointer(&lullCore.Outbox)) == nil {
+		box := new(LullOutbox)
+		lock(&lullOutboxLock)
+		if lullCore.Outbox == nil {
+			atomicstorep(unsafe.Pointer(&lullCore.Outbox), unsafe.Pointer(box))
+		}
+		unlock(&lullOutboxLock)
+	}
+	return lullCore.Outbox
+}
+
+// lullNoteStack returns the index of this goroutine's stack in the outbox, or zero if it cannot be kept.
+//
+//go:noinline
+func lullNoteStack(box *LullOutbox) uint64 {
+	const looks, odd = 32, 0x9e3779b97f4a7c15
+	if getg().m.hasCgoOnStack() { // C need not keep frame pointers
+		return 0
+	}
+	var returns [LullStackDepth]uintptr
+	depth, hash := fpTracebackPCs(unsafe.Pointer(getfp()), returns[:]), uint64(0)
+	for _, pc := range returns[:depth] {
+		hash = (hash ^ hash>>32 ^ uint64(pc)) * odd
+	}
+	hash |= 1
+	for i := range uint64(looks) {
+		index := (hash>>32+i)%(LullMaxStacks-1) + 1
+		stack := &box.Stacks[index]
+		if atomic.Load64(&stack.Hash) == 0 && atomic.Cas64(&stack.Hash, 0, hash) {
+			copy(stack.Returns[1:], returns[1:])
+			atomic.Storeuintptr(&stack.Returns[0], returns[0])
+		}
+		if atomic.Load64(&stack.Hash) == hash {
+			return index
+		}
+	}
+	return 0
+}
+
+// Awaited returns the message that this goroutine has begun to wait on, or else a new one.
+func (m LullMessages) Awaited() LullCall {
+	if call := &getg().lull.Record.Call; call.ID&LullMessageBit != 0 {
+		return *call
+	}
+	return m.Send(nil)
+}
+
+// Await begins a wait for the answer to a message, which need have no ID. Its result is for End.
+func (call LullCall) Await() (outer LullCall) { return LullResume(&call) }
+
+// End ends that wait.
+func (outer LullCall) End() { LullEnd(outer) }
+
+// Text returns the token of a message that has an ID.
+func (call LullCall) Text() []byte {
+	text := new([LullTextLen]byte)
+	LullText(&call, text)
+	return text[:LullShortLen:LullShortLen]
+}
+
+// Fits reports whether a token, with the protocol's framing, can be added to a message of some size.
+func (LullMessages) Fits(size, more, limit int) bool {
+	return size+more <= limit && !LullNearLimit(size, more)
+}
+
+// HoldReply delays the answer to this goroutine's message while the agent reads its senders.
+func (LullMessages) HoldReply() { LullHold(nil) }
+
+// A LullMessage is what a message came with. It never changes. A nil one is no work of its own, as a reply is not.
+type LullMessage LullTracedInbound
+
+// lullUnmarked is each message that came with nothing.
+var lullUnmarked LullMessage
+
+// Propose is Send for an entry of a replicated log. The message is nil if the call has no ID.
+func (m LullMessages) Propose(ctx LullContext) (LullCall, *LullMessage) {
+	call := m.Send(ctx)
+	return call, lullLocalMessage(&call, LullViaProposal)
+}
+
+// lullLocalMessage returns a message that stays in this process, or nil.
+func lullLocalMessage(call *LullCall, via LullVia) *LullMessage {
+	if call.ID == 0 {
+		return nil
+	}
+	m := new(LullMessage)
+	m.Request.ID, m.Request.Token.Caller, m.Request.Token.Step = via.Flags(), LullLink{lullCore.Incarnation, call.ID}, call.Step
+	if in := call.Serving; call.Proven {
+		if m.Request.Token.Tag = in.Token.Tag; in.ID&LullTraced != 0 {
+			m.Request.ID, m.Trace = m.Request.ID|LullTraced, (*LullTracedInbound)(unsafe.Pointer(in)).Trace
+		}
+	}
+	return m
+}
+
+// OrUnmarked is for an entry that may have been proposed elsewhere, or with no token.
+func (m *LullMessage) OrUnmarked() *LullMessage {
+	if m == nil {
+		return &lullUnmarked
+	}
+	return m
+}
+
+// A LullReceipt gathers the headers of a message that has come in.
+type LullReceipt struct {
+	token  LullToken
+	labels LullLabels
+	isRead bool
+}
+
+// Read takes one header, and reports whether it is a token, which the program must not see.
+func (r *LullReceipt) Read(name string, value []byte) (isToken bool) {
+	if !LullActive() {
+		return false
+	}
+	text := unsafe.String(unsafe.SliceData(value), len(value))
+	switch name {
+	case LullField, LullHeader:
+		if isToken = r.token.DecodeShort(text); !isToken {
+			return false
+		}
+		r.token.Tag = lullCore.TagKey.Mask(r.token.Tag, r.token.Caller)
+	case LullTagField, LullTagHeader:
+		r.labels.Read(LullTagField, text)
+	case LullBaggageField, LullBaggageHeader:
+		r.labels.Read(LullBaggageField, text)
+	case LullTraceField, LullTraceHeader:
+		if lullCore.Wanted != 0 { // or else nobody would see the id
+			r.labels.Read(LullTraceField, text)
+		}
+	default:
+		return false
+	}
+	r.isRead = true
+	return isToken
+}
+
+// Message returns what the headers said. A request is a message whose sender waits for the receiver's answer.
+func (r *LullReceipt) Message(isRequest bool) *LullMessage {
+	if !LullActive() {
+		return nil
+	}
+	if LullAccepted(); !r.isRead {
+		return &lullUnmarked
+	}
+	r.token.Tag = r.labels.Tag(r.token.Tag)
+	isTraced := r.labels.Trace != LullTraceID{}
+	if r.token == (LullToken{}) && !isTraced {
+		return &lullUnmarked
+	}
+	m := &LullMessage{Request: LullInbound{Token: r.token}, Trace: r.labels.Trace}
+	if !isRequest {
+		m.Request.ID = LullViaQueue.Flags()
+	}
+	if isTraced {
+		m.Request.ID |= LullTraced
+		atomic.Store64(&lullCore.Traces, 1)
+	}
+	return m
+}
+
+// Take makes this goroutine the message's handler, until it resumes the work that it had before.
+func (m *LullMessage) Take() {
+	if m != nil && (m != &lullUnmarked || getg().lull.Serving != nil) {
+		lullTake(m)
+	}
+}
+
+func lullTake(m *LullMessage) {
+	gp := getg()
+	r, before := gp.lull.Record, gp.lull.Serving
+	hadMessage := before != nil && before.ID&LullTaken != 0
+	switch {
+	case (r.Handler || gp.lull.Acting) && !hadMessage: // a server's handler stays with its own request
+	case m == &lullUnmarked:
+		if hadMessage {
+			lullTurnTo(gp, nil)
+			r.Handler = false
+		}
+	case hadMessage && r.Handler && before.Token.Caller.Call != 0 && before.Token.Caller == m.Request.Token.Caller:
+	default:
+		taken := new(LullTracedInbound)
+		*taken = LullTracedInbound(*m)
+		taken.Request.ID |= LullTaken
+		r.Turn++
+		lullHandle(gp, &taken.Request)
+		LullStepIn()
+	}
+}
+
+// Work returns what Resume needs.
+func (LullMessages) Work() *LullInbound { return lullWork() }
+
+// Resume ends the work on any message that was taken since Work.
+func (LullMessages) Resume(before *LullInbound) { lullResume(before) }
+
+// These are for the program's own code. See package keep.
+
+//go:linkname lullWork
+func lullWork() *LullInbound { return getg().lull.Serving }
+
+// lullTook marks the place for a breakpoint on a function that takes its message as it begins.
+//
+//go:linkname lullTook
+func lullTook() {}
+
+//go:linkname lullTakeAny
+func lullTakeAny(message any) {
+	if m, ok := message.(interface{ LullTake() }); ok {
+		m.LullTake()
+	}
+}
+
+//go:linkname lullResume
+func lullResume(before *LullInbound) {
+	gp := getg()
+	if gp.lull.Serving == before {
+		return
+	}
+	if p := gp._panic; p != nil && !p.goexit && !p.recovered && gp.lull.Serving != nil && !p.deferreturn {
+		// A stop on the panic should still find the message, so this ends only as that is recovered.
+		p.lull.leftMessage, p.lull.before = true, before
+		return
+	}
+	LullHold(nil)
+	lullReturnTo(gp, before)
+}
+
+func lullReturnTo(gp *g, before *LullInbound) {
+	r := gp.lull.Record
+	lullTurnTo(gp, before)
+	r.Handler, r.Spawned = before != nil && before.ID&LullTaken != 0 && before.Handler == uintptr(unsafe.Pointer(gp)), true
+}

@@ -1,0 +1,15 @@
+package weave
+
+// fasthttpPlan also covers fiber, which is built on it.
+var fasthttpPlan = plan{
+	transport: "fasthttp",
+	added:     []string{"client.go", "headers.go", "fasthttp.go"},
+	hooks: []hook{
+		{in: "RequestCtx", at: lastField, code: "lull *lullInbound"},
+		{in: "Server.*", at: insteadOf("s.Handler"), code: "lullHandler(s.Handler).serve"},
+		{in: "RequestCtx.Value", at: entry, code: "if lullIsKey($0) { return $recv.lullRequest() }"},
+		{in: "RequestHeader", at: lastField, code: "lullCalls bool"},
+		{in: "HostClient.doNonNilReqResp", at: entry, code: "defer lullSent($0, lullSend($0, $recv.Addr))"},
+		{in: "RequestHeader.Write", at: insteadOf("w.Write"), code: "lullWriter{w, h}.write"},
+	},
+}

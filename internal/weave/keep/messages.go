@@ -1,0 +1,229 @@
+package keep
+
+// A function works on the message that is its argument, and a turn of a loop on the message that it declares.
+// These edits tell the runtime so. A message is a value whose type has the method that lull's hooks gave it.
+
+import (
+	"fmt"
+	"go/ast"
+	"go/token"
+	"go/types"
+	"slices"
+
+	"lull.example/lull/internal/token/abi"
+)
+
+// messageSupport is the part of Support that these edits need.
+const messageSupport = `
+//go:linkname lullWork runtime.lullWork
+func lullWork() unsafe.Pointer
+
+//go:linkname lullResume runtime.lullResume
+func lullResume(before unsafe.Pointer)
+
+//go:linkname lullTook runtime.lullTook
+func lullTook()
+
+//go:linkname lullTakeAny runtime.lullTakeAny
+func lullTakeAny(message interface{})
+`
+
+// A messageEditor edits one file. Where edits of both kinds share a place, the early ones go first and the late ones last.
+type messageEditor struct {
+	*editor
+	early, late []Edit
+	scopes      int
+}
+
+// withMessages returns a file's edits, with those for its messages around them.
+func (e *editor) withMessages(file *ast.File, others []Edit) []Edit {
+	m := &messageEditor{editor: e}
+	ast.Inspect(file, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.FuncDecl:
+			if node.Body == nil || hasPragma(node) {
+				return false
+			}
+			m.function(node, node.Type, node.Body)
+		case *ast.FuncLit:
+			m.function(node, node.Type, node.Body)
+		case *ast.SendStmt:
+			m.send(node)
+		}
+		return true
+	})
+	return slices.Concat(m.early, others, m.late)
+}
+
+func (m *messageEditor) function(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
+	var arguments []ast.Expr
+	for _, field := range signature.Params.List {
+		for _, name := range field.Names {
+			arguments = append(arguments, name)
+		}
+	}
+	scopes, take := m.scopes, m.takeOf(arguments...)
+	at := len(m.early)
+	m.loopsIn(body, false)
+	if take != "" || m.scopes > scopes {
+		code := m.onLineOf(head, body.Lbrace+1, "defer lullResume(lullWork()); "+take+"; ")
+		m.early = slices.Insert(m.early, at, Edit{At: body.Lbrace + 1, Text: code})
+	}
+	if take != "" {
+		m.late = slices.Insert(m.late, 0, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "lullTook(); ")})
+	}
+}
+
+// takeOf returns the statement that takes the one message among some new variables, or "" unless there is just one.
+func (m *messageEditor) takeOf(variables ...ast.Expr) (code string) {
+	for _, variable := range variables {
+		name, _ := variable.(*ast.Ident)
+		v := m.Defs[name]
+		if v == nil || name.Name == "_" || !isKnown(v.Type()) {
+			continue
+		}
+		var take string
+		if hasOwnMethod(v.Type(), "LullTake") {
+			take = name.Name + ".LullTake()"
+		} else if types.TypeString(types.Unalias(v.Type()), nil) == "github.com/nats-io/nats.go/jetstream.Msg" { // an interface cannot gain a method
+			take = "lullTakeAny(" + name.Name + ")"
+		} else {
+			continue
+		}
+		if code != "" {
+			return ""
+		}
+		code = take
+	}
+	return code
+}
+
+// hasOwnMethod leaves out one that is promoted from a field, which a nil pointer does not have.
+func hasOwnMethod(typ types.Type, name string) bool {
+	method, path, _ := types.LookupFieldOrMethod(typ, true, nil, name)
+	return is[*types.Func](method) && len(path) == 1
+}
+
+// loopsIn finds the messages that one function's loops declare.
+func (m *messageEditor) loopsIn(root ast.Node, inLoop bool) {
+	ast.Inspect(root, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.FuncLit:
+			return false
+		case *ast.ForStmt:
+			m.loopsIn(node.Body, true)
+			return false
+		case *ast.RangeStmt:
+			m.scope(m.takeOf(node.Key, node.Value), node, node.Body.Lbrace+1, node.Body.List)
+			m.loopsIn(node.Body, true)
+			return false
+		case *ast.CommClause:
+			if received, ok := node.Comm.(*ast.AssignStmt); ok && inLoop {
+				m.scope(m.takeOf(received.Lhs...), nil, node.Colon+1, node.Body)
+			}
+		}
+		if inLoop {
+			m.declaredIn(statementsOf(node))
+		}
+		return true
+	})
+}
+
+func statementsOf(node ast.Node) []ast.Stmt {
+	switch node := node.(type) {
+	case *ast.BlockStmt:
+		return node.List
+	case *ast.CaseClause:
+		return node.Body
+	case *ast.CommClause:
+		return node.Body
+	}
+	return nil
+}
+
+// declaredIn handles a list of statements that declares one message. With two, nothing says which the rest is for.
+func (m *messageEditor) declaredIn(list []ast.Stmt) {
+	var variables []ast.Expr
+	var first int
+	for i, stmt := range slices.Backward(list) {
+		if declared, ok := stmt.(*ast.AssignStmt); ok && !isLiteral(declared.Rhs[0]) && m.takeOf(declared.Lhs...) != "" {
+			variables, first = append(variables, declared.Lhs...), i
+		}
+	}
+	if take := m.takeOf(variables...); take != "" {
+		m.scope(take, nil, list[first].End(), list[first+1:])
+	}
+}
+
+// isLiteral reports whether a value is made on the spot, as a message that is about to be sent is.
+func isLiteral(value ast.Expr) bool {
+	if address, ok := value.(*ast.UnaryExpr); ok && address.Op == token.AND {
+		value = address.X
+	}
+	return is[*ast.CompositeLit](value)
+}
+
+// scope runs take, unless that is empty, ahead of some statements. It resumes the earlier work on each way out of them
+// but a return or a panic, which the function's deferred call covers. The head is that of a range statement, or nil.
+func (m *messageEditor) scope(take string, head ast.Node, start token.Pos, list []ast.Stmt) {
+	if take == "" || len(list) == 0 {
+		return
+	}
+	m.scopes++
+	before := fmt.Sprint(abi.LullWorkPrefix, m.scopes)
+	resume, code := "lullResume("+before+")", fmt.Sprintf("; %[1]s := lullWork(); _ = %[1]s; %[2]s; ", before, take)
+	if head != nil {
+		code = m.onLineOf(head, start, code)
+	}
+	m.early = append(m.early, Edit{At: start, Text: code})
+	for _, exit := range exitsOf(list, m.Info) {
+		m.late = slices.Insert(m.late, 0, Edit{At: exit.Pos(), Text: resume + "; "})
+	}
+	if last := list[len(list)-1]; !is[*ast.BranchStmt](last) && !is[*ast.ReturnStmt](last) {
+		m.late = slices.Insert(m.late, 0, Edit{At: last.End(), Text: "; " + resume})
+	}
+}
+
+// exitsOf returns the branch statements that leave a list of statements.
+func exitsOf(list []ast.Stmt, info *types.Info) (exits []*ast.BranchStmt) {
+	for _, stmt := range list {
+		ast.PreorderStack(stmt, nil, func(node ast.Node, around []ast.Node) bool {
+			branch, ok := node.(*ast.BranchStmt)
+			if !ok {
+				return !is[*ast.FuncLit](node)
+			}
+			stays := slices.ContainsFunc(around, func(outer ast.Node) bool { return isTarget(outer, branch.Tok) })
+			if branch.Label != nil {
+				label := info.Uses[branch.Label]
+				stays = label != nil && list[0].Pos() <= label.Pos() && label.Pos() < list[len(list)-1].End()
+			}
+			if !stays {
+				exits = append(exits, branch)
+			}
+			return false
+		})
+	}
+	return exits
+}
+
+// isTarget reports whether a branch with no label, inside a statement, stays within that.
+func isTarget(stmt ast.Node, branch token.Token) bool {
+	switch stmt.(type) {
+	case *ast.ForStmt, *ast.RangeStmt:
+		return true
+	case *ast.SwitchStmt, *ast.TypeSwitchStmt, *ast.SelectStmt:
+		return branch != token.CONTINUE
+	}
+	return false
+}
+
+// send handles a library that takes its messages on a channel, where no hook of its own would run on the sender's goroutine.
+func (m *messageEditor) send(stmt *ast.SendStmt) {
+	channel, value := m.TypeOf(stmt.Chan), m.TypeOf(stmt.Value)
+	if !isKnown(channel) || !isKnown(value) || !hasOwnMethod(value, "LullSent") {
+		return
+	}
+	if to, ok := channel.Underlying().(*types.Chan); ok && to.Dir() == types.SendOnly && is[*types.Pointer](types.Unalias(value)) {
+		m.early = append(m.early, Edit{At: stmt.Value.Pos(), Text: "("}, Edit{At: stmt.Value.End(), Text: ").LullSent()"})
+	}
+}

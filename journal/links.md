@@ -1,0 +1,55 @@
+# Following a request through queues, replicated logs and other languages
+
+Stacks ended at NATS, Kafka, fasthttp, raft's apply loop and any service in another language, and `--mine` never fired beyond them.
+The rule was that no reach is bought with a false caller. Figures marked "prototype" come from throw-away programs on Go 1.26.
+
+## Other languages
+
+| Where the token goes | Node and Python with OpenTelemetry (prototype) | Why or why not |
+|---|---|---|
+| The `Lull` header | Lost | |
+| `baggage` | Kept | It outlives its trace, so old tokens would turn up in later requests. |
+| `tracestate` | Kept if there is a `traceparent` | **Chosen.** A duplicate or a 33rd member makes Python drop everyone's state, so lull replaces its own member and adds none to a full list. |
+| Both `Lull` and `tracestate` | Kept | 109 bytes, against the promise of 64. |
+
+Both headers would have told a proxy, which copies everything, from a service. A shorter token and an empty `Lull` header as a witness came to 65 bytes.
+So the caller's record keeps 32 bits of its `traceparent`, in what was padding, and the reader compares them with the callee's. A check on the wire would have
+needed no record, but it would have taken the last four characters that the promise leaves. The price is that a proxy which begins spans now shows as a `foreign` gap.
+
+Callers above that gap are unproven: a batching Node handler gave 49 of 50 concurrent calls a sibling's token (prototype).
+
+## Which messages get a token
+
+| Design (prototype, 128-byte messages) | NATS publish | NATS request | franz-go |
+|---|---|---|---|
+| A header on each | −48% | −10% | −26% |
+| The same, left unparsed | −23% | −3.6% | |
+| No header: the sender remembers offsets | | | −4% |
+
+Offsets carry no tag, so `--mine` could not cross. **A message is marked only if a breakpoint could use it.** NATS requests follow the same rule, though −3.6% was within the limit:
+a JetStream publish is a request too, and lull should not change stored messages while nobody debugs. Any group's breakpoint counts, since nothing says where a message leads.
+
+The sender's stack goes in a table of distinct stacks (35 to 70 ns in the prototype; `runtime.Callers` took 600 to 1,700), whose index is in the token, so it never expires.
+The request that the message was sent for goes in a ring, which does. The token has 24 characters, since 40 came to 65 bytes in NATS.
+
+## Which message a consumer works on
+
+| Rule | Fault |
+|---|---|
+| The last one that the goroutine received | False for any loop over a fetched batch, and for a ticker's work in the same `select`. |
+| The innermost message variable, found by a reader | Right in 12 of 12 stops (prototype). But the process does not know it, so `--mine`, tags on later calls, captures and steps would each need a reader. |
+| **The same rule, compiled into the program's own code** | A deferred call in each function that has a message. Libraries' loops are not covered. |
+
+With the third, a consumer is a handler like any other, and everything above the runtime works unchanged. A breakpoint on such a function first came before the
+function had taken its message, so `--mine` missed it after `go handle(m)`. It now goes at a marker just after.
+
+## Replicated logs
+
+Inheriting the last sender's request over raft's channels was false at about 75% of stops with eight clients (prototype). A reader that follows one library's reply
+channel was right at 799 of 800, but again only a reader would know. So a proposal is a message that stays in its process: raft's `Log` carries it, and etcd has a table by request id.
+
+## Size limits
+
+The prototype's header got messages at `max_payload` and at a stream's `MaxMsgSize` refused. Limits that the client knows are checked. A stream's is learnt only from its refusal,
+so an acknowledged publish is sent again unmarked. For the rest there is only a guess that limits are round numbers, which the manual states.
+Asking the broker would add traffic and need permissions that a producer may lack.

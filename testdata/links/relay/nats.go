@@ -1,0 +1,105 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+// tightLimit is the size limit of each service's stream "tight".
+const tightLimit = 333
+
+func startNATS(address string) {
+	conn := must(nats.Connect(address))
+	js := must(jetstream.New(conn))
+	must(conn.Subscribe(name+".request", onRequest))
+	published := make(chan *nats.Msg, 1000)
+	must(conn.ChanSubscribe(name+".publish", published))
+	go eachPublished(published)
+	consumer := func(way string, limit int32) jetstream.Consumer {
+		config := jetstream.StreamConfig{Name: name + "-" + way, Subjects: []string{name + "." + way}, Storage: jetstream.MemoryStorage, MaxMsgSize: limit}
+		stream := must(js.CreateOrUpdateStream(context.Background(), config))
+		return must(stream.CreateOrUpdateConsumer(context.Background(), jetstream.ConsumerConfig{Durable: "all"}))
+	}
+	must(consumer("stream", -1).Consume(onStored))
+	must(consumer("tight", tightLimit).Consume(onStored))
+	go eachFetched(consumer("fetch", -1))
+	check(conn.Flush())
+
+	ways["request"] = func(ctx context.Context, to, job string) error {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		_, err := conn.RequestWithContext(ctx, to+".request", []byte(job))
+		return err
+	}
+	ways["publish"] = func(_ context.Context, to, job string) error {
+		return conn.PublishMsg(&nats.Msg{Subject: to + ".publish", Data: []byte(job), Header: nats.Header{"Colour": {"teal"}}})
+	}
+	ways["largest"] = func(_ context.Context, to, job string) error {
+		return conn.Publish(to+".request", padded(job, int(conn.MaxPayload())))
+	}
+	ways["stream"] = func(ctx context.Context, to, job string) error {
+		_, err := js.Publish(ctx, to+".stream", []byte(job))
+		return err
+	}
+	ways["tight"] = func(ctx context.Context, to, job string) error {
+		_, err := js.Publish(ctx, to+".tight", padded(job, tightLimit))
+		return err
+	}
+	ways["fetch"] = func(_ context.Context, to, job string) error {
+		_, err := js.PublishAsync(to+".fetch", []byte(job))
+		return err
+	}
+}
+
+func padded(job string, size int) []byte { return []byte(job + strings.Repeat(" ", size-len(job))) }
+
+func onRequest(m *nats.Msg) {
+	seeNoToken(m.Header)
+	job := bytes.TrimSpace(m.Data)
+	work(job)
+	awaitEnd(string(job))
+	_ = m.Respond(nil) // its sender may want none
+}
+
+func eachPublished(messages chan *nats.Msg) {
+	for m := range messages {
+		if seeNoToken(m.Header); m.Header.Get("Colour") != "teal" {
+			panic("the program's own header is gone")
+		}
+		go onPublished(m)
+	}
+}
+
+func onPublished(m *nats.Msg) {
+	work(m.Data)
+}
+
+// onStored has every tenth request's message delivered again.
+func onStored(m jetstream.Msg) {
+	seeNoToken(m.Headers())
+	work(bytes.TrimSpace(m.Data()))
+	if bytes.Contains(m.Data(), []byte("0/")) && must(m.Metadata()).NumDelivered == 1 {
+		check(m.Nak())
+		return
+	}
+	check(m.Ack())
+}
+
+// eachFetched has a whole batch before it works on any message.
+func eachFetched(consumer jetstream.Consumer) {
+	for {
+		var batch []jetstream.Msg
+		for m := range must(consumer.Fetch(4, jetstream.FetchMaxWait(50*time.Millisecond))).Messages() {
+			batch = append(batch, m)
+		}
+		for _, m := range batch {
+			work(m.Data())
+			check(m.Ack())
+		}
+	}
+}
