@@ -74,11 +74,21 @@ func splitFlag(args []string, name string) (flag, rest []string) {
 	return nil, args
 }
 
+// splitLastFlag takes off all flags of that name, and returns the one that counts.
+func splitLastFlag(args []string, name string) (last, rest []string) {
+	flag, rest := splitFlag(args, name)
+	for flag != nil {
+		last = flag
+		flag, rest = splitFlag(rest, name)
+	}
+	return last, rest
+}
+
 // splitToolexec takes off the user's own -toolexec, and returns it unless it is lull's.
 func splitToolexec(env goEnv, args []string) (other string, rest []string) {
-	flag, rest := splitFlag(args, "toolexec")
+	flag, rest := splitLastFlag(args, "toolexec")
 	if flag == nil {
-		flag, _ = splitFlag(words(env.GOFLAGS), "toolexec")
+		flag, _ = splitLastFlag(words(env.GOFLAGS), "toolexec")
 	}
 	_, other, _ = strings.Cut(strings.Join(flag, "="), "=")
 	if command := words(other); len(command) == 2 && command[1] == ToolexecCommand && strings.HasPrefix(filepath.Base(command[0]), "lull") {

@@ -24,6 +24,8 @@ func writeWoven(command []string, sources []*source) (named, files []string, err
 			if barsLineDirectives(command, s.tree) {
 				text = text[len(lineDirective(s.path)):]
 				renames += file + "=>" + rewritePath(s.path, rewrites) + ";"
+			} else if os.Getenv(nextToolexec) != "" {
+				text = spread(text)
 			}
 			if err := os.WriteFile(file, text, 0o666); err != nil {
 				return nil, nil, err

@@ -48,12 +48,12 @@ func TestGoroutineStaysSmall(t *testing.T) {
 	}
 }
 
-// Orchestrion builds the packages that it brings in with a go command of its own, under itself alone.
+// Orchestrion builds the packages that it brings in with a go command of its own, under itself alone. It gives that flag twice.
 func TestASecondToolsOwnGoCommandCompilesWithTheHooks(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	const tool = `#!/bin/sh
-case "$*" in *" -p main "*) go list -C "${0%/*}" -export -toolexec="$0" -f '{{.Export}}' runtime >"$0.export" || exit ;; esac
+case "$*" in *" -p main "*) go list -C "${0%/*}" -toolexec="$0" -export -toolexec="$0" -f '{{.Export}}' runtime >"$0.export" || exit ;; esac
 exec "$@"
 `
 	must.Succeed(t, os.CopyFS(dir, fstest.MapFS{

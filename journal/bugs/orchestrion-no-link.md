@@ -11,6 +11,9 @@ The script is in the user's cache folder, since Orchestrion's job server outlast
 
 **Test.** TestASecondToolsOwnGoCommandCompilesWithTheHooks in internal/weave.
 
+A first try replaced only one `-toolexec`, and Orchestrion gives two.
+
 **Other options.** Running lull inside Orchestrion would give lull files that are not the source. Orchestrion takes `-toolexec` out of `GOFLAGS`, so that could not carry it.
 
-**Left.** The script needs a POSIX shell, so this does not work in a build on Windows.
+**Left.** The script needs a POSIX shell, so this does not work in a build on Windows. Orchestrion finds the build's flags by comparing its parents' commands with `go` on its `PATH`,
+so a go command that runs lull through `GOFLAGS` must be started by that name, and not by its full path.
