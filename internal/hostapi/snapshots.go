@@ -16,8 +16,10 @@ var (
 	Survey = rpc.NewMethod[Start, Surveyed]("agent/survey")
 	// Dump, from the coordinator, waits likewise and copies the process into its host's buffer.
 	Dump = rpc.NewMethod[DumpRequest, Dumped]("agent/dump")
-	// GetDump, from the coordinator or a reader, describes the copy with a name. The first call has the agent leave out its dead pages.
+	// GetDump, from a reader, describes the copy with a name. The first call has the agent leave out its dead pages.
 	GetDump = rpc.NewMethod[string, snapshot.Dump]("agent/get-dump")
+	// GetChunkList, from the coordinator, gives that with a sum for each chunk.
+	GetChunkList = rpc.NewMethod[string, ChunkList]("agent/chunk-list")
 	// LookAhead, from a reader, returns what the stack in that copy is likely to need. Read gives the rest.
 	LookAhead = rpc.NewMethod[string, View]("agent/look-ahead")
 	// GetChunks, from a reader, reads a part of that copy, to be stored.
@@ -73,14 +75,19 @@ type Dumped struct {
 	Crowded bool `json:"crowded,omitempty"`
 }
 
+// A ChunkList describes a copy that is to be stored.
+type ChunkList struct {
+	Dump snapshot.Dump  `json:"dump"`
+	Sums []snapshot.Sum `json:"sums"`
+}
+
 // MaxChunks is the most that one ChunksRequest asks for.
 const MaxChunks = 16
 
 // ChunksRequest names some chunks of a copy.
 type ChunksRequest struct {
-	Name  string `json:"name"`
-	First int    `json:"first"`
-	Count int    `json:"count"`
+	Name    string `json:"name"`
+	Numbers []int  `json:"numbers"` // in order
 }
 
 // Taken says whether a hit has a snapshot, and what that lacks or why it has none.

@@ -37,6 +37,9 @@ type Dump struct {
 	Base   Block   `json:"base"` // the process's Dump at an earlier step
 }
 
+// A Sum stands for the bytes of a chunk, while that is on its host. No file has it.
+type Sum [2]uint64
+
 // Size counts the bytes that were copied.
 func (d *Dump) Size() int { return int(SizeOf(d.Copied)) }
 

@@ -8,6 +8,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/snapshot"
 	"lull.example/lull/internal/snapshot/dump"
@@ -59,6 +60,14 @@ func (a *Copies) GetDump(_ context.Context, name string) (snapshot.Dump, error) 
 	return c.Finish(), nil
 }
 
+func (a *Copies) GetChunkList(_ context.Context, name string) (hostapi.ChunkList, error) {
+	c, _, err := a.leases.renew(name)
+	if err != nil {
+		return hostapi.ChunkList{}, err
+	}
+	return hostapi.ChunkList{Dump: c.Finish(), Sums: c.Sums()}, nil
+}
+
 func (a *Copies) LookAhead(_ context.Context, name string) (hostapi.View, error) {
 	_, ahead, err := a.leases.renew(name)
 	return hostapi.View{Memory: ahead}, err
@@ -85,10 +94,13 @@ func (a *Copies) GetChunks(ctx context.Context, request hostapi.ChunksRequest) (
 	if err != nil {
 		return nil, err
 	}
-	size := min(max(request.Count, 0), hostapi.MaxChunks) * snapshot.ChunkSize
+	if len(request.Numbers) > hostapi.MaxChunks {
+		return nil, rpc.Errorf(rpc.Invalid, "a copy is read %d chunks at a time at most", hostapi.MaxChunks)
+	}
+	size := len(request.Numbers) * snapshot.ChunkSize
 	a.awaitPace(ctx, size)
 	a.governor.Excuse(time.Duration(size) * sendingCost)
-	data, found := c.Chunks(request.First, size/snapshot.ChunkSize)
+	data, found := c.Chunks(request.Numbers...)
 	if !found {
 		return nil, errCopyGone
 	}

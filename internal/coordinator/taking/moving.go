@@ -1,8 +1,11 @@
 package taking
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,39 +74,95 @@ func (t *taking) dropDump(c *copied) {
 	_, _ = hosts.Ask(t.Ctx, hostapi.DropDump, c.Resident, c.name) // or else it expires
 }
 
-// fetch has a reader pack a copy's chunks, so that neither a host nor the coordinator spends CPU on that.
+// fetch writes a copy's chunks to the file.
 func (t *taking) fetch(host *backlog.Host, c *copied) error {
 	kept, err := t.draft()
 	if err != nil {
 		return err
 	}
-	if c.dump, err = hosts.Ask(t.ctx, hostapi.GetDump, c.Resident, c.name); err != nil {
+	list, err := hosts.Ask(t.ctx, hostapi.GetChunkList, c.Resident, c.name)
+	if err != nil {
 		return err
 	}
-	c.dump.Chunks = make([]snapshot.Block, c.dump.ChunkCount())
-	parts, ctx := errgroup.WithContext(t.ctx)
-	parts.SetLimit(partsAtOnce)
-	for first := 0; first < len(c.dump.Chunks); first += hostapi.MaxChunks {
-		parts.Go(func() error {
-			request := hostapi.ChunksRequest{Name: c.name, First: first, Count: min(hostapi.MaxChunks, len(c.dump.Chunks)-first)}
-			blocks, err := reach.Read(ctx, t.Reach, readerapi.Compress, c.Resident, request)
-			if err != nil {
-				return err
-			}
-			places, err := t.Snapshots.Append(kept, blocks...)
-			copy(c.dump.Chunks[first:], places)
-			host.Moved()
-			return err
-		})
+	if c.dump = list.Dump; len(list.Sums) != c.dump.ChunkCount() {
+		return errors.New("its host no longer has the copy")
 	}
-	err = parts.Wait()
+	c.dump.Chunks = make([]snapshot.Block, len(list.Sums))
+	checks := make([]uint32, len(list.Sums))
+	write := func(numbers []int, blocks [][]byte) error {
+		places, err := t.Snapshots.Append(kept, blocks...)
+		for i, place := range places {
+			c.dump.Chunks[numbers[i]], checks[numbers[i]] = place, checkOf(blocks[i])
+		}
+		host.Moved()
+		return err
+	}
+	changed, err := t.reuse(t.known.get(c.Incarnation), list.Sums, write)
+	if err == nil {
+		err = t.pack(c, changed, write)
+	}
 	if err == nil && len(c.dump.Same) == 0 { // it has no base, which would have to come first
 		err = t.writeDump(kept, c)
 	}
 	if err != nil {
 		t.Snapshots.Drop(kept, c.dump.Chunks)
+		return err
 	}
-	return err
+	if len(c.dump.Same) == 0 {
+		last := &lastCopy{kept.Name, make(map[snapshot.Sum]packedChunk, len(checks))}
+		for i, sum := range list.Sums {
+			last.chunks[sum] = packedChunk{c.dump.Chunks[i], checks[i]}
+		}
+		t.known.set(c.Incarnation, last)
+	}
+	return nil
+}
+
+// A chunkWriter adds some packed chunks to the file.
+type chunkWriter func(numbers []int, blocks [][]byte) error
+
+// reuse takes what it can from the process's last copy, and returns the numbers of the other chunks.
+func (t *taking) reuse(last *lastCopy, sums []snapshot.Sum, write chunkWriter) (changed []int, _ error) {
+	var numbers []int
+	var blocks [][]byte
+	for number, sum := range sums {
+		var block []byte
+		old, isKnown := last.chunks[sum]
+		if isKnown {
+			block, _ = t.Snapshots.Read(last.file, old.block) // that snapshot may have been removed
+		}
+		if len(block) > 0 && checkOf(block) == old.check {
+			numbers, blocks = append(numbers, number), append(blocks, block)
+		} else {
+			changed = append(changed, number)
+		}
+		if len(blocks) == hostapi.MaxChunks || number == len(sums)-1 && len(blocks) > 0 {
+			if err := cmp.Or(t.ctx.Err(), write(numbers, blocks)); err != nil {
+				return nil, err
+			}
+			numbers, blocks = nil, nil
+		}
+	}
+	return changed, nil
+}
+
+// pack has a reader fetch and compress some chunks, so that neither a host nor the coordinator spends CPU on that.
+func (t *taking) pack(c *copied, numbers []int, write chunkWriter) error {
+	parts, ctx := errgroup.WithContext(t.ctx)
+	parts.SetLimit(partsAtOnce)
+	for part := range slices.Chunk(numbers, hostapi.MaxChunks) {
+		parts.Go(func() error {
+			blocks, err := reach.Read(ctx, t.Reach, readerapi.Compress, c.Resident, hostapi.ChunksRequest{Name: c.name, Numbers: part})
+			switch {
+			case err != nil:
+				return err
+			case len(blocks) != len(part):
+				return fmt.Errorf("a reader gave %d of its chunks for %d", len(blocks), len(part))
+			}
+			return write(part, blocks)
+		})
+	}
+	return parts.Wait()
 }
 
 func (t *taking) writeDump(kept *snapshots.Kept, c *copied) error {

@@ -153,6 +153,7 @@ type Service struct {
 	Backlog   *backlog.Backlog
 
 	copying sync.Map // by hit, a channel that is closed once its snapshot can be read
+	known   knownChunks
 	naming  sync.Once
 	name    string
 }

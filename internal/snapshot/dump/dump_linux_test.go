@@ -31,8 +31,8 @@ func (f *file) add(block []byte) snapshot.Block {
 
 func (f *file) store(c *Copy, base snapshot.Block) snapshot.Block {
 	defer c.Close()
-	for i := range c.ChunkCount() {
-		chunk, _ := c.Chunks(i, 1)
+	for i := range c.Sums() {
+		chunk, _ := c.Chunks(i)
 		c.Dump.Chunks = append(c.Dump.Chunks, f.add(snapshot.Compress(chunk)))
 	}
 	c.Base = base
@@ -90,6 +90,28 @@ func TestEachStepReadsAsItWas(t *testing.T) {
 	}
 	if len(buffer.free)*snapshot.ChunkSize != len(buffer.memory) {
 		t.Error("some of the buffer was not given back")
+	}
+}
+
+func TestOnlyChunksThatWereWrittenGetNewSums(t *testing.T) {
+	memory, addr, self := area(t, 4<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(memory)
+	buffer := NewBuffer(16 << 20)
+	sums := func() []snapshot.Sum {
+		return must.Get(buffer.copyOf(self, layoutOf(self, addr, len(memory)), Options{})).Sums()
+	}
+	before := sums()
+	const atRoundAddress = snapshot.ChunkSize - 1
+	round := int((addr+atRoundAddress)&^atRoundAddress - addr)
+	must.Succeed(t, unix.Madvise(memory[round:][:snapshot.PageSize], unix.MADV_DONTNEED)) // which would shift all later pages
+	memory[round+1<<20]++
+	a, b := memory[round+2<<20:][:snapshot.PageSize], memory[round+2<<20+snapshot.PageSize:][:snapshot.PageSize]
+	swapped := slices.Clone(a)
+	copy(a, b)
+	copy(b, swapped)
+	fresh := slices.DeleteFunc(sums(), func(sum snapshot.Sum) bool { return slices.Contains(before, sum) })
+	if len(fresh) < 3 || len(fresh) > 4 { // the pages at odd addresses fill one or two
+		t.Errorf("%d of %d chunks have new sums", len(fresh), len(before))
 	}
 }
 
