@@ -62,7 +62,8 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 	if intent.Log != "" && hit.Outcome != trap.Held {
 		v.asking, v.listing = m.Asking.Take(), m.Listing.Take()
 	}
-	if hit.Marks&trap.Faulted == 0 {
+	isSnapshot := intent.Keeps() && hit.Outcome == trap.Held // whose work is done in its pause
+	if hit.Marks&trap.Faulted == 0 && !isSnapshot {
 		a.governor.Passed(v.account(), governor.Seat{PID: m.PID, Number: hit.Seat(), TurnedAway: hit.Outcome == trap.Overloaded}, v.age())
 	}
 	plan := m.PlanOf(id, intent.Condition)

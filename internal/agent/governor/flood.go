@@ -101,12 +101,15 @@ func (g *Governor) Sending() {
 	g.flood.keepRoom(now)
 }
 
-// Excuse keeps some of the agent's CPU time out of its debt, because that goes to a snapshot. Copying is done while
-// the services are frozen, and sending has a pace of its own, so neither is a reason to slow the clock or refuse a capture.
-func (g *Governor) Excuse(cpu time.Duration) {
+// Excuse notes work for a snapshot. Copying is done while the services are frozen, and sending has a pace of its own, so neither
+// is a reason to slow the clock or refuse a capture. As for a build, the agent's CPU time is then not charged unless other
+// hits are coming too. If they are, only the work's own cost is left out.
+func (g *Governor) Excuse(cost time.Duration) {
+	const aftermath = 500 * time.Millisecond // which covers the resume, and the clearing of the breakpoint
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.excused += cpu
+	g.excused += cost
+	g.flood.sendUntil = g.meter.Now().Add(aftermath)
 }
 
 // strain reports whether the host has lately been full, and if so whether the agent takes too much of it.

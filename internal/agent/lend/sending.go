@@ -19,8 +19,8 @@ import (
 const (
 	// These are bytes a second. They take about a third of a core, and a twelfth of one.
 	roomyPace, fullPace = 256 << 20, 64 << 20
-	// These bound the agent's CPU time for each byte.
-	copyingCost, sendingCost = 2 * time.Nanosecond, 3 * time.Nanosecond
+	// These bound the agent's CPU time for each byte. Copying includes the search for garbage, and the sums.
+	copyingCost, sendingCost = 3 * time.Nanosecond, 4 * time.Nanosecond
 )
 
 // A pace spaces out what is sent. Its zero value is ready.
