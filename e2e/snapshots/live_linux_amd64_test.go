@@ -2,6 +2,8 @@ package snapshots
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,4 +66,31 @@ func TestALargeProcessFillsItsBudgetWithSmallObjectsFirst(t *testing.T) {
 		at = fmt.Sprintf("(*main.link)(%s)", next)
 		equal(t, "a link", u.Print(at+".Value", "--hit", hit.ID), strconv.Itoa(99_999-200*hop))
 	}
+}
+
+// A snapshot takes the chunks that have not changed from its process's last one.
+func TestASnapshotOutlivesDamageToTheOneBeforeAndItsRemoval(t *testing.T) {
+	t.Parallel()
+	u, first := takeAttic(t, 8)
+	read := func(hit api.Hit) (values []string) {
+		for block := range 8 {
+			values = append(values, u.Print(fmt.Sprintf("[4][]byte{main.bulk[%d][0:8], main.bulk[%[1]d][300000:300008], main.bulk[%[1]d][600000:600008], main.bulk[%[1]d][900000:900008]}", block), "--hit", hit.ID))
+		}
+		return values
+	}
+	take := func() api.Hit {
+		return awaitStored(u, awaitHits(u, rig.Ask[api.Breakpoint](u, "break", "attic", "main.visit", "--snapshot").ID)[0])
+	}
+	want := read(first)
+	file := rig.Must(os.OpenFile(rig.Must(filepath.Glob(filepath.Join(u.Home, "snapshots", "*.snapshot")))[0], os.O_WRONLY, 0))
+	rig.Must(file.WriteAt(make([]byte, 3<<20), 3<<20))
+	rig.Check(t, file.Close())
+	second := take()
+	compare(t, "after damage to the first", read(second), want)
+	third := take()
+	u.Do("discard", "--hit", first.ID)
+	u.Do("discard", "--hit", second.ID)
+	compare(t, "once the earlier ones are gone", read(third), want)
+	u.Do("discard", "--hit", third.ID)
+	compare(t, "with none before it", read(take()), want)
 }
