@@ -108,7 +108,7 @@ func TestPipedContinueSelectsEachSnapshotInTurn(t *testing.T) {
 	inOrder(t, output(), "\n101\n", "\n102\n", "\n103\n")
 }
 
-// Both breakpoints are at one address, so one's last hit is listed, and it is cleared, while that hit waits its turn.
+// Both breakpoints are at one address, so one's last hit is listed while that hit waits its turn. Only the other is cleared by then.
 func TestPipedContinueWaitsForTheHitOfAFinishedBreakpoint(t *testing.T) {
 	d := startDepot(t, fleettest.Config{Hosts: 1})
 	users := []user{shop{d.user}.invite("ada", "debug"), shop{d.user}.invite("bob", "debug")}
@@ -121,11 +121,13 @@ func TestPipedContinueWaitsForTheHitOfAFinishedBreakpoint(t *testing.T) {
 	d.ship()
 	first := slices.Index([]string{"ada", "bob"}, d.Wait().Owner)
 	second := 1 - first
-	d.awaitBreakpoints(0)
+	rig.Until(t, "both hits are listed", func() bool { return len(rig.Ask[api.HitList](d.User, "hits").Hits) == 2 })
+	d.awaitBreakpoints(1)
 	fmt.Fprint(scripts[second], "continue\nprint id\n")
 	rig.Until(t, "it has found the other's stop", func() bool { return strings.Contains(users[second].read("prompt.log"), "Held by") })
 	users[first].Do("continue")
 	inOrder(t, outputs[second](), "// RESERVE", "\n101\n")
+	d.awaitBreakpoints(0)
 }
 
 // pipeToPrompt starts a prompt. Output ends its script, and returns what it printed.
