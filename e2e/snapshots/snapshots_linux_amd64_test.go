@@ -148,7 +148,7 @@ func TestASnapshotResumesByItself(t *testing.T) {
 	ann.Refused("either takes snapshots", "break", "router", route, "--snapshot", "--capture")
 	ann.Refused("--into is for", "break", "router", route, "--into")
 	ann.Refused("from 1 to 1000 steps", "break", "router", route, "--record", "1001")
-	eve.Refused(`needs "debug"`, "break", "router", route, "--snapshot")
+	eve.Refused(`needs "snapshot"`, "break", "router", route, "--snapshot")
 	waited, waiter := make(chan api.FleetState, 1), ann.API()
 	go func() {
 		if state, err := api.Wait.Call(t.Context(), waiter, api.None{}); err == nil {

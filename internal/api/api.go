@@ -29,7 +29,7 @@ var (
 	GetTimeline    = rpc.NewMethod[None, Timeline]("timeline")
 )
 
-// Methods that change the fleet. They need RoleDebug.
+// Methods that change the fleet. They need RoleSnapshot, and those that may hold it RoleDebug.
 var (
 	Break    = rpc.NewMethod[BreakpointSpec, Breakpoint]("break") // returns once every member is armed
 	Change   = rpc.NewMethod[ChangeRequest, Breakpoint]("change") // returns once every member has the change

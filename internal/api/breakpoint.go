@@ -48,6 +48,14 @@ func (s BreakpointSpec) Stops() bool { return !s.Capture && s.Log == "" }
 // Keeps reports whether a hit is kept as a snapshot, so that its stop waits for nobody.
 func (s BreakpointSpec) Keeps() bool { return s.Snapshot || s.Record > 0 }
 
+// Role returns the least that may set it. A record holds the fleet for all its steps, so it needs what a stop does.
+func (s BreakpointSpec) Role() Role {
+	if s.Record > 0 || s.Stops() && !s.Snapshot {
+		return RoleDebug
+	}
+	return RoleSnapshot
+}
+
 // CanStop reports whether it may stop the fleet as it is now.
 func (s BreakpointSpec) CanStop() bool { return s.Stops() && !s.Disabled }
 

@@ -7,13 +7,17 @@ type Role string
 
 // Each user role includes those before it. RoleHost is for agents alone, and RoleCoordinator for coordinators.
 const (
-	RoleLook  Role = "look"
-	RoleDebug Role = "debug"
-	RoleAdmin Role = "admin"
-	RoleHost  Role = "host"
+	RoleLook     Role = "look"
+	RoleSnapshot Role = "snapshot" // may capture, log and take snapshots, but not hold the fleet
+	RoleDebug    Role = "debug"
+	RoleAdmin    Role = "admin"
+	RoleHost     Role = "host"
 
 	RoleCoordinator Role = "coordinator"
 )
+
+// IsUsers reports whether a person can be invited with r.
+func (r Role) IsUsers() bool { return r.Includes(RoleLook) }
 
 // Includes reports whether r may do what need may.
 func (r Role) Includes(need Role) bool {
@@ -21,7 +25,9 @@ func (r Role) Includes(need Role) bool {
 	case RoleAdmin:
 		return need != RoleHost && need != RoleCoordinator
 	case RoleDebug:
-		return need == RoleDebug || need == RoleLook
+		return need == RoleDebug || RoleSnapshot.Includes(need)
+	case RoleSnapshot:
+		return need == RoleSnapshot || need == RoleLook
 	default:
 		return need == r
 	}

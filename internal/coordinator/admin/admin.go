@@ -47,8 +47,8 @@ func (c *Service) Invite(ctx context.Context, request api.InviteRequest) (api.In
 	if request.Role == api.RoleCoordinator {
 		return c.issue(ctx, request.Address, access.Coordinator)
 	}
-	if !slices.Contains([]api.Role{api.RoleHost, api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role) {
-		return api.Invitation{}, rpc.Errorf(rpc.Invalid, "there is no role %q; use look, debug or admin", request.Role)
+	if request.Role != api.RoleHost && !request.Role.IsUsers() {
+		return api.Invitation{}, rpc.Errorf(rpc.Invalid, "there is no role %q; use snapshot, look, debug or admin", request.Role)
 	}
 	if err := access.CheckHolder(request.User); err != nil {
 		return api.Invitation{}, err

@@ -35,8 +35,18 @@ const (
 	wrapperPatience = 2 * time.Second
 )
 
+func denied(have api.Role, spec api.BreakpointSpec) error {
+	if have == api.RoleSnapshot {
+		return rpc.Errorf(rpc.Denied, "your ticket has the role %q, and a breakpoint that holds the fleet needs %q; use --snapshot, --capture or --log", have, spec.Role())
+	}
+	return access.Denied(have, spec.Role())
+}
+
 func (c *Service) SetBreakpoint(ctx context.Context, spec api.BreakpointSpec) (api.Breakpoint, error) {
 	who := access.CallerOf(ctx)
+	if !who.Role.Includes(spec.Role()) {
+		return api.Breakpoint{}, denied(who.Role, spec)
+	}
 	if spec.Keeps() {
 		spec.Times = cmp.Or(spec.Times, 1)
 	}

@@ -17,7 +17,7 @@ import (
 // Change edits a breakpoint, which keeps its number, its count and its expiry. A change that is refused changes nothing.
 func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Breakpoint, error) {
 	who := access.CallerOf(ctx)
-	intent, err := c.ownIntent(ctx, request.ID)
+	intent, err := c.changeable(ctx, request.ID)
 	if err != nil {
 		return api.Breakpoint{}, err
 	}
@@ -60,7 +60,7 @@ func (c *Service) Change(ctx context.Context, request api.ChangeRequest) (api.Br
 // Recount replaces a breakpoint, since the hosts share out its count by its test. The new one
 // means the same statement, and lasts as long.
 func (c *Service) Recount(ctx context.Context, request api.RecountRequest) (api.Breakpoint, error) {
-	intent, err := c.ownIntent(ctx, request.ID)
+	intent, err := c.changeable(ctx, request.ID)
 	if err != nil {
 		return api.Breakpoint{}, err
 	}
@@ -87,6 +87,15 @@ func describeChange(request api.ChangeRequest) string {
 		words = append(words, "if", cmp.Or(*request.Condition, "true"))
 	}
 	return strings.Join(words, " ")
+}
+
+// changeable is ownIntent, unless the caller could not set such a breakpoint with the ticket that they have now.
+func (c *Service) changeable(ctx context.Context, id int) (hostapi.Intent, error) {
+	intent, err := c.ownIntent(ctx, id)
+	if role := access.CallerOf(ctx).Role; err == nil && !role.Includes(intent.Role()) {
+		err = denied(role, intent.BreakpointSpec)
+	}
+	return intent, err
 }
 
 // ownIntent returns a breakpoint that the caller may change or clear.

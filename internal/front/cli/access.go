@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -25,7 +24,7 @@ func inviteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "invite --host | --user NAME | --coordinator", Short: "Print a ticket that lets a host, a user or a coordinator into the fleet"}
 	host := cmd.Flags().Bool("host", false, "make a ticket for agents")
 	cmd.Flags().StringVar(&request.Name, "user", "", "make a ticket for the user with this `name`")
-	role := cmd.Flags().String("role", string(api.RoleDebug), "what the user may do: look, debug or admin")
+	role := cmd.Flags().String("role", string(api.RoleDebug), "what the user may do: look, snapshot, debug or admin")
 	cmd.Flags().StringVar(&request.Address, "address", "", "the `host:port` at which the ticket's holder reaches the coordinator")
 	label := cmd.Flags().String("label", "", "with --host, a `word` by which to revoke these tickets and no others")
 	coordinator := cmd.Flags().Bool("coordinator", false, "make a ticket for another coordinator; it yields the fleet's key, and cannot be revoked")
@@ -40,8 +39,8 @@ func inviteCommand() *cobra.Command {
 			return usageError(cmd, "give either --host or --user, or --coordinator")
 		case *host:
 			request.User = api.User{Role: api.RoleHost, Name: *label}
-		case !slices.Contains([]api.Role{api.RoleLook, api.RoleDebug, api.RoleAdmin}, request.Role):
-			return usageError(cmd, "there is no role %q; use look, debug or admin", *role)
+		case !request.Role.IsUsers():
+			return usageError(cmd, "there is no role %q; use snapshot, look, debug or admin", *role)
 		}
 		awaitFleet(in.ctx)
 		return nil

@@ -74,7 +74,7 @@ func (c *controller) answer(ctx context.Context, l login) (err error) {
 
 // decide gives the highest role that RBAC allows.
 func (c *controller) decide(ctx context.Context, spec kube.TicketSpec) (*kube.TicketStatus, error) {
-	for _, role := range []api.Role{api.RoleAdmin, api.RoleDebug, api.RoleLook} {
+	for _, role := range []api.Role{api.RoleAdmin, api.RoleDebug, api.RoleSnapshot, api.RoleLook} {
 		allowed, err := c.allows(ctx, spec, role)
 		if err != nil {
 			return nil, err
@@ -95,7 +95,7 @@ func (c *controller) decide(ctx context.Context, spec kube.TicketSpec) (*kube.Ti
 		}
 		return &kube.TicketStatus{Role: role, Sealed: sealed}, nil
 	}
-	return &kube.TicketStatus{Refusal: fmt.Sprintf("%q has no role in lull; ask to be bound to the ClusterRole lull-look, lull-debug or lull-admin", spec.User)}, nil
+	return &kube.TicketStatus{Refusal: fmt.Sprintf("%q has no role in lull; ask to be bound to the ClusterRole lull-look, lull-snapshot, lull-debug or lull-admin", spec.User)}, nil
 }
 
 // allows asks the API server about a verb that has the role's name.

@@ -138,7 +138,7 @@ func (c *Cluster) askForTicket(ctx context.Context) (string, error) {
 		err = c.kubectlJSON(ctx, text, &request, "create", "--validate=false", "--filename=-")
 	}
 	if err != nil {
-		return "", fmt.Errorf("%w; lull must be installed there, and you must be bound to the ClusterRole lull-look, lull-debug or lull-admin", err)
+		return "", fmt.Errorf("%w; lull must be installed there, and you must be bound to the ClusterRole lull-look, lull-snapshot, lull-debug or lull-admin", err)
 	}
 	for began := time.Now(); request.Status == nil; {
 		if time.Since(began) > answerTimeout {

@@ -51,7 +51,7 @@ apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
 metadata: {name: lull-tickets}
 spec: {policyName: lull-tickets, validationActions: [Deny]}
-{{- range $role, $verbs := dict "look" "look" "debug" "look, debug" "admin" "look, debug, admin" }}
+{{- range $role, $verbs := dict "look" "look" "snapshot" "look, snapshot" "debug" "look, snapshot, debug" "admin" "look, snapshot, debug, admin" }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
