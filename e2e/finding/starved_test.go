@@ -60,3 +60,21 @@ func TestAConditionIsTestedByAnAgentThatComesLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietCaptureIsListedWithItsStackAheadOfAFlood(t *testing.T) {
+	const flood = 30_000
+	f := start(t)
+	set(f.Admin, "main.drip", "--capture")
+	quiet := set(f.Admin, "main.leaf", "--capture")
+	f.whileAgentIsStopped(func() {
+		f.send("/flood/a")
+		f.sendEach("quiet")
+	})
+	rig.Until(t, "every pass is a hit", func() bool { b := f.breakpoints(); return b[0].Hits+b[1].Hits == flood+1 })
+	f.expect("quiet", "--breakpoint", quiet)
+	for _, hit := range rig.Ask[api.HitList](f.Admin, "hits", "--last", "1000").Hits {
+		if hit.Function == "main.leaf" {
+			t.Error("the quiet breakpoint's hit waited for the flood")
+		}
+	}
+}

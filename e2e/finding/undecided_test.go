@@ -3,8 +3,10 @@
 package finding
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -90,5 +92,23 @@ func TestAConditionSeesThatAGRPCCallWasAbandoned(t *testing.T) {
 	list := f.awaitListed(passes)
 	if len(list.Hits) != passes || !strings.Contains(list.Hits[0].Message, "canceled") {
 		t.Errorf("the list is %+v", list)
+	}
+}
+
+// A slow reader costs a pause, so this waits for a time at which the reader is prompt.
+func TestAFalseConditionThatAReaderTestsPausesNoFleet(t *testing.T) {
+	f := start(t)
+	set(f.Admin, "main.leaf", "--snapshot", "--if", `name+"." == "wanted."`)
+	client := f.Admin.API()
+	lastPause := func() string { return fmt.Sprint(rig.Must(api.GetTimeline.Call(t.Context(), client, api.None{}))) }
+	rig.Until(t, "some passes in a row are tested with no pause", func() bool {
+		before := lastPause()
+		f.sendEach("a", "b", "c")
+		time.Sleep(time.Second / 2) // so that passes stay too rare to suspend the breakpoint
+		return lastPause() == before
+	})
+	f.sendEach("wanted")
+	if hit := f.awaitListed(1).Hits[0]; hit.Kind != api.HitSnapshot {
+		t.Errorf("the hit is %+v", hit)
 	}
 }

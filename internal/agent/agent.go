@@ -203,6 +203,7 @@ func (a *agent) openPasses() error {
 		return err
 	}
 	a.outbox.Watcher, a.hits.began = a.hits, a.page.Real()
+	a.hits.ahead.send = a.session.KeepElsewhere
 	a.hits.unread, err = unread.Open(unread.Config{
 		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
 		Fleet:   func() string { return a.orders.Get().Fleet },

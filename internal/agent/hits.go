@@ -22,6 +22,7 @@ type hitService struct {
 	scanning sync.Mutex   // one reader of the rings at a time
 	lastHits atomic.Int64 // when a ring last had hits, in real time
 	lacks    lacks
+	ahead    ahead
 	retained retained
 	began    int64 // when this agent did, in real time
 }

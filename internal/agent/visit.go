@@ -344,6 +344,7 @@ func (a *hitService) list(v *visit) {
 	case isOnlyCopy(&record):
 		saved = a.retain(t, "", nil)
 	}
+	a.sendAheadOfFlood(record)
 	v.asking.Skip()
 	v.listing.End(func() { a.outbox.Add(record, func() { t.AfterRelease(saved) }) })
 }

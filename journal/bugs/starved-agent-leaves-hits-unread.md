@@ -15,6 +15,8 @@ threads then only copy themselves, and in a quick run those copies add to the de
 3. The governor refused copies that were already made. With the first two parts alone, one run read 3 of 40 passes. Passes that the stub had turned away counted as overlapping, at 12 times the weight, and each late copy
    was charged 50 ms of delay that its request never had. Now the first count once, and the second is charged what its thread waited.
 
+Afterwards, 40 bursts of 13 requests at a condition that needs a reader gave 520 hits and no undecided pass, in one run on four cores.
+
 **What no fix can do.** Past 16 unread copies, a pass has no values: bounded memory and a bounded wait cannot outlast an unbounded absence. It is still listed, as a hit with a note or as undecided.
 
 **Tests.** `TestAQuietRunIsReadByAnAgentThatComesLate` and `TestAConditionIsTestedByAnAgentThatComesLate` in e2e/finding. As expected failures they asked for the values of all 40 passes. They now require all 40 to be listed, 16 with values,

@@ -48,6 +48,8 @@ type Outbox struct {
 	standingIn     map[string]bool // the hits that have stand-ins, by id
 	expected       map[int]int     // hits that are on their way to a disk, by breakpoint
 	added, written uint64          // hits that have joined the queue, and that have reached a disk
+	lastWrite      hitlog.Stamp    // of this run
+	delivered      uint64          // how many of this run's writes the coordinator has
 	version        uint64          // rises whenever the coordinator's log and this one may have come to differ
 	fleet          string          // whose hits the log is to have
 }
@@ -236,6 +238,9 @@ func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 	if err == nil {
 		o.losses.NoteStored(added)
 	}
+	if err == nil {
+		o.locked(func() { o.lastWrite = write.Last })
+	}
 	if err == nil && o.Watcher != nil {
 		o.Watcher.Written(write, added)
 	}
@@ -245,9 +250,16 @@ func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 // Compared takes what this log and the coordinator's had in one exchange.
 func (o *Outbox) Compared(here, there hitlog.Versions) {
 	o.losses.SettleUnsent(here, there)
+	o.locked(func() { o.delivered = there[o.lastWrite.Run] })
 	if o.Watcher != nil {
 		o.Watcher.Delivered(there)
 	}
+}
+
+// Undelivered returns about how many hits are on their way to the coordinator.
+func (o *Outbox) Undelivered() (hits int) {
+	o.locked(func() { hits = len(o.queue) + int(o.lastWrite.Number-min(o.delivered, o.lastWrite.Number)) })
+	return hits
 }
 
 // WriteOf returns the kind of a hit, and the write that first stored it. The kind is empty if the log lacks it.

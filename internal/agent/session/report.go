@@ -96,7 +96,7 @@ func (r *reporter) report(ctx context.Context) (err error) {
 	return nil
 }
 
-// KeepElsewhere has the coordinator store hits that this host's disk cannot.
+// KeepElsewhere has the coordinator store hits that this host's disk cannot, or that must not wait their turn.
 func (s *Session) KeepElsewhere(records []hostapi.HitRecord) error {
 	_, err := uplink.Call(s.config.Ctx, s.config.Uplink, hostapi.Keep, hostapi.KeepRequest{Hits: records})
 	return err

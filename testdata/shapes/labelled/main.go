@@ -83,6 +83,7 @@ func main() {
 	mux.Handle("/deep/{way}/{name}", deepen(http.StripPrefix("/deep", mux)))
 	mux.Handle("/grpc/{name}", relay(rpc.Addr()))
 	mux.Handle("/nested/{name}", relay(plain.Addr()))
+	mux.HandleFunc("/flood/{name}", flood)
 	mux.HandleFunc("/panic/{name}", fail)
 	mux.Handle("/guarded/{name}", guard(http.HandlerFunc(fail), false))
 	mux.Handle("/limited/{name}", http.TimeoutHandler(http.HandlerFunc(fail), time.Hour, ""))
@@ -92,6 +93,15 @@ func main() {
 	web.Protocols.SetUnencryptedHTTP2(true)
 	log.Fatal(errors.Join(os.WriteFile(os.Args[1], []byte(plain.Addr().String()), 0o600), web.Serve(plain)))
 }
+
+func flood(http.ResponseWriter, *http.Request) {
+	for range 30_000 {
+		drip()
+	}
+}
+
+//go:noinline
+func drip() { reached.Add(1) }
 
 func listen() net.Listener {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
