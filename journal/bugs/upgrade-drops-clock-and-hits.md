@@ -11,3 +11,5 @@ Found by a model tester of the operator's tools.
 **Test.** `TestUpgradeStepsLoseNoPassOrPause` in e2e/release, which `scripts/upgrade` runs. It uses the signal that the changelog names, and showed both faults with SIGTERM.
 
 **Cost.** One more step. An old agent that is ended in any other way still does this.
+
+That test was deleted when the stub's file changed. Its steps were for services that stay armed through an upgrade, and those of earlier releases no longer do.

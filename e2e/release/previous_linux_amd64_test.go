@@ -1,0 +1,86 @@
+package release
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/fleettest"
+)
+
+var previous = flag.String("previous", "", "a binary of an earlier release, for the test of an upgrade")
+
+// This follows the changelog: clear the breakpoints, upgrade the daemons, and restart the services.
+func TestUpgradeStrandsNoHitOrTrap(t *testing.T) {
+	if *previous == "" {
+		t.Skip("it needs -previous")
+	}
+	t.Parallel()
+	old := newDesk(t, *previous)
+	next := old.with("v9.0.0")
+	shop := old.buildShop()
+	coordinator, ticket := old.startCoordinator()
+	watchdog := old.start("host", "agent", "--join", ticket)
+	startShop := func(d desk) (services []*fleettest.Process) {
+		for _, service := range []string{"pricing", "checkout"} {
+			_ = os.Remove(filepath.Join(old.dir, service+".address")) // there is none at first
+			services = append(services, d.start("host", "run", "--group", service, "--", shop, service, filepath.Clean(old.dir)))
+			old.addressOf(service)
+		}
+		return services
+	}
+	services := startShop(old)
+	order := func() {
+		response, err := http.Get("http://" + old.addressOf("checkout") + "/?quantity=6")
+		rig.Check(t, err)
+		defer response.Body.Close()
+		rig.Must(io.Copy(io.Discard, response.Body))
+	}
+	old.user("admin").Do("break", "pricing", "main.quote", "--capture")
+	old.user("admin").Do("break", "pricing", "main.quote", "--log", "passed", "--hit-count", "% 2")
+	for range 6 {
+		order()
+	}
+	awaitHits := func(u rig.User, count int) {
+		rig.Until(t, fmt.Sprint(count, " hits are listed"), func() bool { return len(rig.Ask[api.HitList](u, "hits").Hits) == count })
+	}
+	awaitHits(old.user("admin"), 6+3)
+	old.user("admin").Do("clear", "--all")
+	agent := rig.Must(proc.Identify(rig.Ask[api.Status](old.user("admin"), "status").Hosts[0].AgentPID))
+	rig.Check(t, syscall.Kill(watchdog.Pid, syscall.SIGKILL))
+	rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
+	fleettest.Stop(coordinator)
+
+	next.start("admin", "coordinator")
+	next.start("host", "agent")
+	admin := next.user("admin")
+	next.await("the services are told to restart", func(s api.Status) bool {
+		return len(s.Processes) == 2 && !slices.ContainsFunc(s.Processes, func(p api.Process) bool { return !strings.Contains(p.Note, "restart the service") })
+	})
+	awaitHits(admin, 6+3)
+	order()
+	admin.Do("pause")
+	admin.Do("continue")
+	order()
+	if slices.ContainsFunc(services, hasExited) {
+		t.Error("a service has exited")
+	}
+
+	for _, service := range services {
+		fleettest.Stop(service)
+	}
+	startShop(next)
+	admin.Do("break", "pricing", "main.quote", "--capture")
+	order()
+	awaitHits(admin, 6+3+1)
+}
