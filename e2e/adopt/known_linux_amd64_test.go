@@ -55,7 +55,11 @@ func pauseDuring(t *testing.T, while time.Duration, calls ...string) error {
 	return nil
 }
 
-// A pause may cut these short, as a signal may.
+func TestAPauseCutsNoUnusualTransferShort(t *testing.T) {
+	knownbug.Expect(t, "pause-cuts-transfer-short", pauseDuring(t, 0, "whole-writev", "whole-splice", "whole-recvmsg", "whole-lowat"))
+}
+
+// Though a pause cuts these short, their counts are true.
 func TestAnUnusualTransferCountsWhatItMovedBeforeAPause(t *testing.T) {
 	rig.Check(t, pauseDuring(t, 0, "writev", "splice", "recvmsg", "lowat"))
 }

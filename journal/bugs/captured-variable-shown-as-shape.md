@@ -1,5 +1,7 @@
 # What a literal in generic code had captured passed for an `unsafe.Pointer`
 
+Open for a local that has moved to the heap, or that a range-over-func body declares.
+
 Found by a model tester of the clients.
 
 **How it showed.** In a literal in a generic method, a captured `*order` was `unsafe.Pointer(0xc000…)`, in every build. Its address was right, but its fields could not be read, and nothing said why.
@@ -12,3 +14,6 @@ That is so where optimised code has dropped the dictionary, for a local that has
 **Cost.** None.
 
 **Test.** `TestWhatAGenericLiteralCapturesHasItsTrueType` in internal/reader/inspect.
+
+**A proof that failed.** The claim was that a lost type is [gone from the process](dropped-dictionary-shows-shape.md). But in an unoptimised build such a local shows as a shape beside an argument of the same type parameter,
+which has its true type. So the dictionary is there, and only the local's place in it is unknown. The source has that. `TestAGenericLocalOnTheHeapHasItsTrueType` is an expected failure.

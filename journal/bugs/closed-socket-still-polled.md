@@ -23,3 +23,4 @@ This does not cover the agent's borrowing, below. That holds the socket across s
 **Cost.** That time, on hosts with a member that is not in Go.
 
 **Left.** Sockets are still borrowed from running processes while the clock runs at under half its rate, and when a host is asked about a lost one. No option can be set without a descriptor.
+`TestASocketThatIsClosedWhileBorrowedLeavesItsEpollSet` in `internal/base/proc` closes one in the middle of the loan, and is an expected failure.

@@ -1,6 +1,6 @@
 # On a host that is cut off, a Go command takes 2 s of its parent's clock
 
-Fixed for later commands. For the first, a [stated limit](../../docs/limits.md).
+Fixed for later commands. For one that starts just after the cut, a [stated limit](../../docs/limits.md). Open for a first command that comes long after.
 
 Found by a model tester of the fix for [supervised-start-unarmed](supervised-start-unarmed.md).
 
@@ -9,12 +9,15 @@ s, so a job that ran each minute paid each time.
 
 **Fix.** A silent peer is remembered until it answers or leaves the roster. The agent calls it in the background, so commands wait for it again as soon as it is back.
 
-**Proof that the first wait must stay.** A peer may have a breakpoint that this host lacks, and a member must be armed before its first request. Until a peer answers, nothing tells one that is slow from one that is cut off.
+**Proof that a command just after the cut must wait.** A peer may have a breakpoint that this host lacks, and a member must be armed before its first request. Until a peer answers, nothing tells one that is slow from one that is cut off.
 So the start either waits, or goes ahead unarmed though the answer was on its way. The wait cannot be erased: this host cannot ask the fleet to pause, and holding only its own clock for 2 s would break the 15 ms tolerance.
 Only the length is a choice (`peers.Timeout`). A wait of 20 ms, and then one of 500 ms, let a supervisor's worker start unarmed, which is worse.
 One of 1 s would do the same after a single lost SYN.
 
+**What that does not prove.** Only a command's own question marks a peer as silent, so the first command waits even an hour after the cut. A host could ask its peers as soon as it loses the coordinator, and would then know within 2 s.
+
 **Tests.** `TestASilentPeerIsWatchedUntilItAnswers` in `internal/agent/peers`. `TestACommandOnACutOffHostStartsWithoutItsSilentPeer` in `e2e/sharing` shows that the first wait ends.
+`TestACommandLongAfterACutMeetsItsTimeLimit` is an expected failure.
 
 **Cost.** One call each 2 s to each silent peer.
 

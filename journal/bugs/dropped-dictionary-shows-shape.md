@@ -15,4 +15,4 @@ Asking the DWARF where the caller's dictionary is failed: in optimised code it o
 **Cost.** A few reads for each generic caller.
 
 **Proof of the limit.** Go compiles one body for all pointer type arguments, and only the dictionary says which one a call has. If no register, frame or caller's code still gives that dictionary,
-calls with `*order` and `*parcel` leave the same bytes, and a small heap object records no type. lull says so, and shows the address. The same holds for [captured variables](captured-variable-shown-as-shape.md).
+calls with `*order` and `*parcel` leave the same bytes, and a small heap object records no type. lull says so, and shows the address. This does not cover [variables whose dictionary is still there](captured-variable-shown-as-shape.md).

@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sending returns a call that may be short. It gives the difference between its count and what the peer got.
-func sending(number int, pair [2]int, send func() (int, error)) call {
+// sendingSome returns a call that may be short. It gives the difference between its count and what the peer got.
+func sendingSome(number int, pair [2]int, _ int, send func() (int, error)) call {
 	arrived := make(chan int, 1)
 	return call{number, 0, func() (int, error) {
 		count, err := send()
@@ -17,9 +17,9 @@ func sending(number int, pair [2]int, send func() (int, error)) call {
 	}, func() { arrived <- drain(pair[1]) }}
 }
 
-// receiving returns a call that may be short. The peer sends one byte at once, and one on release.
+// receivingSome returns a call that may be short. The peer sends one byte at once, and one on release.
 // The call gives its count plus what it left unread.
-func receiving(number int, pair [2]int, receive func() (int, error)) call {
+func receivingSome(number int, pair [2]int, receive func() (int, error)) call {
 	_, _ = unix.Write(pair[1], []byte{1})
 	return call{number, 2, func() (int, error) {
 		count, err := receive()
@@ -31,6 +31,18 @@ func receiving(number int, pair [2]int, receive func() (int, error)) call {
 		_, _ = unix.Write(pair[1], []byte{1})
 		_ = unix.Shutdown(pair[1], unix.SHUT_WR)
 	}}
+}
+
+// sendingAll returns a call that must send so many bytes.
+func sendingAll(number int, pair [2]int, size int, send func() (int, error)) call {
+	return call{number, size, send, func() { drain(pair[1]) }}
+}
+
+// receivingAll returns a call that must receive both of the peer's bytes.
+func receivingAll(number int, pair [2]int, receive func() (int, error)) call {
+	c := receivingSome(number, pair, receive)
+	c.make = receive
+	return c
 }
 
 func drain(socket int) int {
