@@ -159,6 +159,12 @@ var forgeries = map[string]map[string]forgery{
 	"times": {
 		"a hit too many": times(func(w *record.Watch) { w.Times-- }),
 		"a hit too few":  times(func(w *record.Watch) { w.Times++ }),
+		"logpoints' hits that are all said to be let go": lastHits(func(hits []record.Hit) []record.Hit {
+			for i := range hits {
+				hits[i].LetGo = hits[i].Kind == "log"
+			}
+			return hits
+		}),
 	},
 	"armed": {
 		"unarmed starters": lastHits(func(hits []record.Hit) []record.Hit {

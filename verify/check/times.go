@@ -23,6 +23,9 @@ func (r *run) checkTimes(f *finding) {
 			continue
 		}
 		f.Checked++
+		if letGo[b.id] > 0 && !r.mayGiveWay(b) {
+			f.violate(b.certain.from, "breakpoint %d has %d hits that were let go, with nothing to give way to", b.id, letGo[b.id])
+		}
 		passes, spent := slices.Sorted(slices.Values(due[b.id])), r.end
 		passes = passes[min(len(passes), letGo[b.id]):] // later passes take those places
 		if len(passes) >= b.Times {
@@ -47,4 +50,19 @@ func (r *run) checkTimes(f *finding) {
 			}
 		}
 	}
+}
+
+// mayGiveWay reports whether a breakpoint's hits may have been let go: it stops the fleet, and a step or a record was under way in its life.
+func (r *run) mayGiveWay(b *breakpoint) bool {
+	work := r.underWay(record.InStep)
+	for _, set := range r.answered("break") {
+		args := set.Command.Args
+		if set.Command.Reply.ID == b.id && (slices.Contains(args, "--log") || slices.Contains(args, "--capture")) {
+			return false
+		}
+		if slices.Contains(args, "--record") {
+			work = append(work, span{set.Command.Sent, r.recordEnd(set)})
+		}
+	}
+	return slices.ContainsFunc(work, func(s span) bool { return s.from <= b.possible.to.Add(slack) && b.possible.from <= s.to.Add(slack) })
 }
