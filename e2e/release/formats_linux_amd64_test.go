@@ -29,7 +29,7 @@ type fixture struct {
 	snapshots bool // it has one, and a saved file
 }
 
-var fixtures = []fixture{{"format1", 11, 11, false}, {"format2", 11, 11, false}, {"format3", 12, 12, true}}
+var fixtures = []fixture{{"format1", 11, 11, false}, {"format2", 11, 11, false}, {"format3", 12, 12, true}, {"release4", 12, 12, true}}
 
 // Breakpoints and snapshots expire, so the coordinator runs at a date that follows from the fixture's.
 const (
@@ -73,6 +73,9 @@ func TestOlderFormatsOpenWhole(t *testing.T) {
 			old.recoverFromAgents()
 			old.verdictsLost = format.name == "format1"
 			old.expectHits()
+			if format.name == "release4" { // its hosts have the audit log
+				old.expect(old.shown("audit.json"), "audit")
+			}
 			old.user("ada").Do("login", strings.TrimSpace(old.admin.Do("invite", "--user", "ada"))) // a recovery ends every user's tickets
 			old.expectUsers()
 		})

@@ -50,16 +50,18 @@ for command in hits breakpoints audit; do as coordinator $command --json >shown/
 for command in steps goroutines tree; do as ada $command --hit "$snapshot" --json >shown/$command.json; done
 for id in $(grep -ohE '[0-9a-f]{12}-[0-9]+' shown/{hits,steps}.json | sort -u); do
 	if as coordinator stack --hit "$id" --locals --json >stack.json 2>>log; then
-		mv stack.json "shown/$id.stack.json"
+		jq 'del(.address)' stack.json >"shown/$id.stack.json" # the coordinator's is not stored
 		as coordinator print --hit "$id" --json o >"shown/$id.print.json"
 	fi
 done
+kill $coordinator && wait $coordinator
+start coordinator coordinator --listen 127.0.0.1:0 # after a restart, a snapshot's expiry follows its file's time
+coordinator=$!
+sleep 3
+as coordinator snapshots --json | jq 'del(.snapshots[].backup)' >shown/snapshots.json
 kill $agents && wait $agents
 kill $coordinator && wait $coordinator
 kill $services
-start coordinator coordinator # after a restart, a snapshot's expiry follows its file's time
-as coordinator snapshots --json >shown/snapshots.json
-kill $! && wait $!
 truncate -s 0 coordinator/builds/* # the saved file has the same bytes, and the test puts them back
 tar --format=posix -czf "$archive" --owner=0 --group=0 shown coordinator/{coordinator.db,identity.pem,builds,snapshots} h?/agent.db {ada,eve}/login saved.lull
 rm -r "$work"
