@@ -220,6 +220,7 @@ func TestOneOfThreeGoesOnAlone(t *testing.T) {
 	awaitHits(ada, 2)
 	rig.Check(t, c.AddCoordinators(t.Context(), 2))
 	survivor.Crash()
+	rig.User{Client: survivor.Client, T: t}.Refused("leads this fleet", "coordinator", "--alone", "--listen", survivor.Address)
 	if hits := wholeList[api.HitList](c, "hits").Hits; len(hits) != 2 {
 		t.Errorf("the hits are %+v", hits)
 	}

@@ -51,7 +51,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	err = rewind(config)
+	err = rewind(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func openState(h home.Home) (*store.DB, error) {
 }
 
 // rewind does what Config.Restore or Config.Alone asks for.
-func rewind(config Config) error {
+func rewind(ctx context.Context, config Config) error {
 	if config.Restore == "" && !config.Alone {
 		return nil
 	}
@@ -85,9 +85,9 @@ func rewind(config Config) error {
 	}
 	defer db.Close()
 	if config.Alone {
-		return restore.Alone(config.Home, db)
+		return restore.Alone(ctx, config.Home, db)
 	}
-	return restore.FromBackup(config.Home, db, config.Restore, hits.Migration)
+	return restore.FromBackup(ctx, config.Home, db, config.Restore, hits.Migration)
 }
 
 func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {

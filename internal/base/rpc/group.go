@@ -107,7 +107,7 @@ func (g *group) call(ctx context.Context, message []byte, path string, reply any
 		if unsent && g.isLone() {
 			return err
 		}
-		if time.Now().After(deadline) {
+		if time.Now().After(deadline) && !g.isLone() {
 			return Errorf(Unavailable, "%v", err)
 		}
 		notify.Sleep(ctx, askPause)

@@ -58,10 +58,20 @@ func (w Writes) Apply(tx *Tx) {
 type recorder struct {
 	tables
 	writes Writes
+	bytes  int
+}
+
+// fullBytes ends a rehearsed batch of changes. However many wait, storing a batch must not take so long that its disk seems to have stalled.
+const fullBytes = 2 << 20
+
+func (tx *Tx) isFull() bool {
+	recorded, isRehearsal := tx.tables.(*recorder)
+	return isRehearsal && recorded.bytes > fullBytes
 }
 
 func (r *recorder) put(table, key string, value []byte) {
 	r.tables.put(table, key, value)
+	r.bytes += len(table) + len(key) + len(value)
 	r.writes = append(r.writes, Write{Kind: putKind, Table: []byte(table), Key: []byte(key), Value: value})
 }
 

@@ -122,16 +122,21 @@ func (db *DB) commitWaiting() {
 	batch := db.waiting
 	db.waiting = nil
 	db.mu.Unlock()
-	if len(batch) == 0 {
-		return
-	}
-	err := db.store(func(tx *Tx) {
-		for _, w := range batch {
-			w.change(tx)
+	for len(batch) > 0 {
+		taken := len(batch) // if the transaction does not even begin, all fail
+		err := db.store(func(tx *Tx) {
+			for i, w := range batch {
+				w.change(tx)
+				if tx.isFull() {
+					taken = i + 1
+					return
+				}
+			}
+		})
+		for _, w := range batch[:taken] {
+			w.err = err
 		}
-	})
-	for _, w := range batch {
-		w.err = err
+		batch = batch[taken:]
 	}
 }
 

@@ -28,7 +28,7 @@ var facts = store.Table[string]("facts")
 
 // A group is members in this process, on real files and sockets.
 type group struct {
-	t        *testing.T
+	t        testing.TB
 	identity rpc.Identity
 	logBytes int
 	nodes    []*node
@@ -48,6 +48,10 @@ type node struct {
 
 func newGroup(t *testing.T, size, logBytes int) *group {
 	t.Parallel()
+	return startGroup(t, size, logBytes)
+}
+
+func startGroup(t testing.TB, size, logBytes int) *group {
 	key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	g := &group{t: t, identity: must.Get(rpc.NewIdentity(key)), logBytes: logBytes}
 	for range size {

@@ -3,6 +3,7 @@ package restore
 import (
 	"archive/tar"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/statefile"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/intents"
@@ -24,7 +26,7 @@ import (
 
 // FromBackup makes a home that of a lone coordinator with a backup's contents. The caller has the home's present database open,
 // and must open it anew. What the home had is moved into a folder there. A home that has gone on from this backup stays as it is.
-func FromBackup(h home.Home, present *store.DB, path string, migration store.Migration) error {
+func FromBackup(ctx context.Context, h home.Home, present *store.DB, path string, migration store.Migration) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -50,6 +52,10 @@ func FromBackup(h home.Home, present *store.DB, path string, migration store.Mig
 		return nil
 	}
 
+	err = refuseSplit(ctx, h)
+	if err != nil {
+		return err
+	}
 	staged := home.Home(h.Path("restoring"))
 	defer os.RemoveAll(string(staged))
 	err = cmp.Or(os.RemoveAll(string(staged)), unpack(entries, staged))
@@ -155,11 +161,29 @@ func takePlace(staged, h home.Home) error {
 	return err
 }
 
+// refuseSplit keeps one of several coordinators from leading a fleet of its own while the others work.
+func refuseSplit(ctx context.Context, h home.Home) error {
+	client, err := h.Client()
+	if _, noLog := os.Stat(h.CoordinatorLog()); err != nil || noLog != nil {
+		return nil
+	}
+	defer client.Close()
+	_, err = api.WhoAmI.Call(ctx, client, api.None{})
+	if err == nil {
+		return fmt.Errorf("the coordinator at %s leads this fleet; start this one with --join, or first stop the others", client.Address())
+	}
+	return ctx.Err()
+}
+
 // Alone makes one of several coordinators a lone one, with what its own disk has. It does nothing to a lone one.
-func Alone(h home.Home, db *store.DB) error {
+func Alone(ctx context.Context, h home.Home, db *store.DB) error {
 	_, err := os.Stat(h.CoordinatorLog())
 	if err != nil {
 		return nil
+	}
+	err = refuseSplit(ctx, h)
+	if err != nil {
+		return err
 	}
 	err = goOnAlone(db, "alone", fmt.Sprintf("a coordinator went on without the others at %s, so whatever only they had is missing", timeText(time.Now())))
 	if err != nil {
