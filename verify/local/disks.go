@@ -41,7 +41,10 @@ func (r *run) backupOf(home string) string {
 
 // backUp copies each home while its daemon is stopped, as a snapshot of its disk would.
 func (r *run) backUp() error {
-	homes := map[string]int{r.fleet.Coordinator.Home: r.fleet.Coordinator.Pid}
+	homes := map[string]int{}
+	for _, coordinator := range r.fleet.Coordinators {
+		homes[coordinator.Home] = coordinator.Pid
+	}
 	for _, host := range r.fleet.Hosts {
 		pid, err := host.AgentPID(context.Background())
 		if err != nil {

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,10 +41,10 @@ type scene struct {
 }
 
 var faults = map[string]fault{
-	"kill-coordinator":           {record.Coordinator, func(s scene) error { return s.restartCoordinator(longOutage, keepDisk) }},
-	"old-coordinator":            {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.oldDisk) }},
-	"empty-coordinator":          {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, emptyDisk) }},
-	"new-coordinator":            {record.Coordinator, scene.replaceCoordinator},
+	"kill-coordinator":           {record.Coordinator, func(s scene) error { return s.restartCoordinator(longOutage) }},
+	"old-coordinator":            {record.Coordinator, func(s scene) error { return s.loseLeadersDisk(s.oldDisk) }},
+	"empty-coordinator":          {record.Coordinator, func(s scene) error { return s.loseLeadersDisk(emptyDisk) }},
+	"new-coordinator":            {record.Coordinator, func(s scene) error { return s.loseLeadersDisk(os.RemoveAll) }},
 	"stop-coordinator":           {record.Coordinator, func(s scene) error { return s.suspend(s.fleet.Coordinator.Pid, longOutage) }},
 	"cut-coordinator":            {record.Coordinator, func(s scene) error { return s.cut(fleettest.CoordinatorName, longOutage) }},
 	"kill-agents":                {record.Daemon, scene.killAgents},
@@ -53,7 +54,7 @@ var faults = map[string]fault{
 	"empty-agent":                {record.Daemon, func(s scene) error { return s.restartAgent(4*time.Second, emptyDisk) }},
 	"old-agent":                  {record.Daemon, func(s scene) error { return s.restartAgent(4*time.Second, s.oldDisk) }},
 	"revoke-host":                {record.Daemon, scene.revokeHost},
-	"damaged-coordinator":        {record.Coordinator, func(s scene) error { return s.restartCoordinator(time.Second, s.damagedDisk) }},
+	"damaged-coordinator":        {record.Coordinator, func(s scene) error { return s.loseLeadersDisk(s.damagedDisk) }},
 	"damaged-agent":              {record.Daemon, func(s scene) error { return s.restartAgent(4*time.Second, s.damagedDisk) }},
 	"full-coordinator-running":   {record.Daemon, func(s scene) error { return s.fillDisk(s.fleet.Coordinator.Pid) }},
 	"full-agent-running":         {record.Daemon, scene.fillAgentsDisk},
@@ -80,15 +81,15 @@ var faults = map[string]fault{
 	"old-store-host":             {record.PowerLoss, func(s scene) error { return s.powerCycle(s.oldDisk) }},
 }
 
-// losesSnapshots lists the faults that take the coordinator's disk.
-var losesSnapshots = []string{"old-coordinator", "empty-coordinator", "new-coordinator", "damaged-coordinator"}
+// needThree lists the faults that take a coordinator's disk. Only a fleet with three outlives those.
+var needThree = []string{"old-coordinator", "empty-coordinator", "new-coordinator", "damaged-coordinator"}
 
-// FaultNames lists the faults. The revocation comes first, so that it must outlive the lost disks. The
-// coordinator with a new identity comes last, since the other faults restart agents with their first tickets.
+// FaultNames lists the faults. The revocation comes first, so that it must outlive the lost disks. Those that need three
+// coordinators come last, since the others strike only the founder.
 func FaultNames() []string {
-	const first, last = "revoke-host", "new-coordinator"
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return name == first || name == last })
-	return slices.Concat([]string{first}, names, []string{last})
+	const first = "revoke-host"
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(faults)), func(name string) bool { return name == first || slices.Contains(needThree, name) })
+	return slices.Concat([]string{first}, names, needThree)
 }
 
 func checkFaults(names []string) error {
@@ -115,6 +116,12 @@ func (r *run) injectAll(ctx context.Context) error {
 			}
 		}
 		name, moment, err := parseFault(text)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(needThree, name) && len(r.fleet.Coordinators) == 1 {
+			err = r.growToThree(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -148,35 +155,35 @@ func (s scene) strike(name string, moment record.Moment) error {
 	err := faults[name].strike(s)
 	s.notes.Write(record.Event{At: began, Fault: &record.Fault{
 		Name: name, Effect: faults[name].effect, Hosts: []string{s.layout.Hosts[s.victim]}, For: record.Now().Sub(began),
-		Moment: moment, LosesSnapshots: slices.Contains(losesSnapshots, name),
+		Moment: moment,
 	}})
 	return err
 }
 
 func (s scene) host() *fleettest.Host { return s.fleet.Hosts[s.victim] }
 
-func (s scene) restartCoordinator(after time.Duration, change disk) error {
+func (s scene) restartCoordinator(after time.Duration) error {
 	c := s.fleet.Coordinator
 	c.Crash()
-	return errors.Join(fleettest.Sleep(s.ctx, after), change(c.Home), c.Restart())
+	return errors.Join(fleettest.Sleep(s.ctx, after), c.Restart())
 }
 
-// replaceCoordinator loses the whole home, and invites everyone again.
-func (s scene) replaceCoordinator() error {
-	if err := s.restartCoordinator(time.Second, os.RemoveAll); err != nil {
+// growToThree adds two coordinators, and has every user's home learn of them. It restarts the first, so it is noted as a fault.
+func (r *run) growToThree(ctx context.Context) error {
+	began := record.Now()
+	err := r.fleet.AddCoordinators(ctx, 2)
+	r.notes.Write(record.Event{At: began, Fault: &record.Fault{Name: "add-coordinators", Effect: record.Coordinator, For: record.Now().Sub(began)}})
+	r.admin = drive.NewAdmin(r.fleet.Client, r.notes)
+	return cmp.Or(err, r.logIn(ctx), r.backUp(), fleettest.Sleep(ctx, r.Calm))
+}
+
+func (s scene) loseLeadersDisk(change disk) error {
+	leader, err := s.fleet.Leader(s.ctx)
+	if err != nil {
 		return err
 	}
-	if _, err := s.fleet.Until(s.ctx, func(api.Status) bool { return true }); err != nil {
-		return err
-	}
-	for _, host := range slices.Backward(s.fleet.Hosts) { // the one without services first
-		_, err := s.inviteAgain(host)
-		if err := errors.Join(err, fleettest.Sleep(s.ctx, 200*time.Millisecond)); err != nil {
-			return err
-		}
-	}
-	s.revoked = "" // it names the old identity
-	return s.logIn(s.ctx)
+	leader.Crash()
+	return errors.Join(fleettest.Sleep(s.ctx, time.Second), change(leader.Home), leader.Restart(), s.fleet.AwaitCoordinators(s.ctx))
 }
 
 // revokeHost gives a host a ticket of its own and revokes that, which changes every host's key.
