@@ -26,6 +26,7 @@ type workload struct {
 	Name                                string
 	Replicas                            int
 	Env, Labels, Node, Probe, Readiness string
+	Command                             string
 	Sidecar                             bool
 }
 
@@ -95,6 +96,7 @@ func TestShop(t *testing.T) {
 	c.step("probes wait out a pause", probeInPause)
 	c.step("deletions, rollouts and drains wait out a pause", changeInPause)
 	c.step("a pod's own grace and probes still count", keepOwnLimits)
+	c.step("an upgrade keeps the fleet", upgrade)
 	c.step("RBAC decides the role", logIn)
 	c.step("a pod joins only as itself", guardSocket)
 	c.step("a deleted Node leaves the fleet", loseNode)
@@ -106,6 +108,7 @@ func TestShop(t *testing.T) {
 
 func enrolShop(c cluster) {
 	c.run(c.dir+"/lull", "build", "-o", c.dir+"/shop/", "./e2e/kubernetes/testdata/shop")
+	c.with("GOARCH=386").run("go", "build", "-trimpath", "-o", c.dir+"/shop/shop32", "./e2e/kubernetes/testdata/shop")
 	c.loadImage("shop", c.dir+"/shop", "/shop")
 	for _, namespace := range []string{"shop", "other"} {
 		c.kubectl("create", "namespace", namespace)
@@ -168,7 +171,12 @@ func nameOutsiders(c cluster) {
 	c.await("both outsiders to be named", func() bool {
 		return strings.Contains(c.whyOutside("shop/aloof"), "opted out") && strings.Contains(c.whyOutside("shop/early"), "before its namespace was enrolled")
 	})
-	c.remove("aloof", "early")
+	c.start("shop", workload{Name: "narrow", Command: "[/shop32]"})
+	c.await("the 32-bit program to be named", func() bool { return strings.Contains(c.whyOutside("shop/narrow"), "top of its log") })
+	if log := c.kubectl("logs", "--namespace=shop", "deployment/narrow"); !strings.Contains(log, "runs outside the fleet") {
+		c.Errorf("its log is %q", log)
+	}
+	c.remove("aloof", "early", "narrow")
 	c.await("nobody to be named", func() bool { return len(c.status().Outside) == 0 })
 }
 
@@ -236,6 +244,18 @@ func keepOwnLimits(c cluster) {
 	c.ask(pod, "/sicken")
 	c.await("the liveness probe to restart the pod", func() bool { return restarts(c.pods("shop", "app=stubborn")[0]) > 0 })
 	c.remove("stubborn") // which gives up long before the lengthened grace ends
+}
+
+func upgrade(c cluster) {
+	id := decode[api.Breakpoint](c, c.lull("break", "--json", "pricing", "main.listen", "--capture")).ID
+	c.inside("helm", "upgrade", "lull", "deploy/helm/lull", "--namespace=lull", "--set=coordinatorOptions={--hold-limit=14m},longestPause=30m", "--wait")
+	c.awaitRollouts("lull", "statefulset/lull-a", "statefulset/lull-b", "statefulset/lull-c", "deployment/lull-control")
+	c.await("three coordinators to be ready", func() bool {
+		s := c.status()
+		return stopsAreOn(s) && len(s.Coordinators) == 3 && !slices.ContainsFunc(s.Coordinators, func(c api.Coordinator) bool { return !c.Ready })
+	})
+	c.lull("clear", fmt.Sprint(id))
+	c.expectNoHarm()
 }
 
 func logIn(c cluster) {
@@ -328,7 +348,7 @@ func loseWebhook(c cluster) {
 
 func loseCoordinators(c cluster) {
 	coordinators := strings.Fields(c.kubectl("get", "--namespace=lull", "statefulsets", "--output=name"))
-	id := decode[api.Breakpoint](c, c.lull("break", "--json", "--new-group", "orphan", "main.listen", "--capture")).ID
+	id := decode[api.Breakpoint](c, c.lull("break", "--json", "*", "main.listen", "--capture")).ID
 	node := c.pods("shop", "app=load")[0].Spec.NodeName
 	c.pause()
 	c.scaleOwn("0", coordinators...)
@@ -337,6 +357,9 @@ func loseCoordinators(c cluster) {
 	c.expectNoHarm()
 	c.scaleOwn("1", coordinators...)
 	c.await("the new pod to be a member", func() bool { return c.isMember(pod.Name) && stopsAreOn(c.status()) })
+	c.await("the hit of its first lines", func() bool {
+		return slices.ContainsFunc(c.hits(id), func(h api.Hit) bool { return h.Process == pod.Name })
+	})
 	c.lull("clear", fmt.Sprint(id))
 	c.remove("orphan")
 }
@@ -351,10 +374,15 @@ func loseAgents(c cluster) {
 	c.expectOthersUntouched("no-agent")
 	c.expectNoHarm()
 	c.await("the waiting pod to be named", func() bool { return strings.Contains(c.whyOutside("shop/patient"), "waits to start") })
+	c.awaitRollouts("shop", "deployment/patient") // once its gate has given up
+	c.deploy("shop", workload{Name: "punctual", Probe: httpProbe})
 	place("null")
-	pod := c.start("shop", workload{Name: "patient", Probe: httpProbe})
-	c.await("the new pod to be a member", func() bool { return c.isMember(pod.Name) && stopsAreOn(c.status()) })
-	c.remove("patient")
+	pod := c.start("shop", workload{Name: "punctual", Probe: httpProbe})
+	c.await("the later pod to be a member, and the earlier one to be named", func() bool {
+		return c.isMember(pod.Name) && stopsAreOn(c.status()) && strings.Contains(c.whyOutside("shop/patient"), "while lull was away")
+	})
+	c.expectNoHarm()
+	c.remove("patient", "punctual")
 }
 
 func uninstall(c cluster) {

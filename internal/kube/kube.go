@@ -22,6 +22,9 @@ const (
 	GroupAnnotation = "lull.example/group"
 )
 
+// PartLabel is on lull's own pods, and says which part each is.
+const PartLabel = "lull.example/part"
+
 // Annotations that the webhook writes.
 const (
 	// MainAnnotation names the container that has the pod's own name and group.

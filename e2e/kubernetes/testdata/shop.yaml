@@ -29,6 +29,7 @@ spec:
         - name: shop
           image: shop
           imagePullPolicy: Never
+          command: {{ or .Command "null" }}
           env: [{{ .Env }}]
           ports: [{name: web, containerPort: 8080}]
           securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}

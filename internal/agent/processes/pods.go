@@ -24,6 +24,7 @@ func (k *Keeper) listenForPods() (*net.UnixListener, error) {
 	fresh := filepath.Join(dir, kube.ClockFile+".new")
 	_ = os.Remove(fresh) // if it stays, Link says so
 	err = errors.Join(os.MkdirAll(dir, 0o755), os.Chmod(page, 0o644), os.Link(page, fresh), os.Rename(fresh, filepath.Join(dir, kube.ClockFile)))
+	_ = os.Remove(fresh) // Rename leaves it if the last agent had the same page
 	if err != nil {
 		return nil, fmt.Errorf("show the clock to pods: %w", err)
 	}

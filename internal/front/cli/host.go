@@ -196,8 +196,10 @@ func runCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&request.Probes, "probe", nil, "have the agent answer probes, also during a pause: `LISTEN=TARGET`, as in :9090=http://127.0.0.1:8080/healthz or :9091=tcp://127.0.0.1:5432")
 	socket := cmd.Flags().String("socket", "", "the agent's socket, in a pod, which has no home")
 	cmd.Flags().StringVar(&request.Permit, "permit", "", "what the node's plugin gave this container")
-	cmd.Flags().Lookup("socket").Hidden = true
-	cmd.Flags().Lookup("permit").Hidden = true
+	orOutside := cmd.Flags().Bool("or-outside", false, "if the command cannot join the fleet, run it all the same")
+	for _, name := range []string{"socket", "permit", "or-outside"} {
+		cmd.Flags().Lookup(name).Hidden = true
+	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if request.Group == "" {
 			return usageError(cmd, "name the service's group with --group")
@@ -210,6 +212,9 @@ func runCommand() *cobra.Command {
 			*socket = h.AgentSocket()
 		}
 		launch.Exec(*socket, request, args, func(err error) {
+			if *orOutside {
+				err = launch.ExecOutside(args, err)
+			}
 			os.Exit(report(cmd.ErrOrStderr(), exitError{launch.ExitCode(err), err}))
 		})
 		return nil

@@ -1,5 +1,5 @@
-// Package control keeps a fleet and its Kubernetes cluster in step. It names the pods that are outside the fleet, drops
-// the hosts of deleted Nodes, counts grace periods in fleet time, and gives users tickets. It also serves the webhooks.
+// Package control keeps a fleet and its Kubernetes cluster in step. It names the pods that are outside the fleet, knows
+// which hosts' Nodes were deleted, counts grace periods in fleet time, and gives users tickets. It also serves the webhooks.
 //
 // Each task compares the present state of both sides, so it misses nothing while it is down, and replicas need no leader.
 package control
@@ -56,7 +56,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	go repeat(ctx, "read the fleet's status", period, c.readStatus)
 	go repeat(ctx, "name what is outside the fleet", period, (&outsideTask{controller: c}).round)
-	go repeat(ctx, "drop deleted nodes", period/2, c.dropDeletedNodes)
+	go repeat(ctx, "list the nodes", period, c.listNodes)
+	go repeat(ctx, "delete stranded pods", period, c.deleteStrandedPods)
 	go repeat(ctx, "end grace periods", period, (&graceTask{controller: c}).round)
 	go repeat(ctx, "issue tickets", period/4, c.issueTickets)
 	go repeat(ctx, "review tickets", reviewPeriod, c.reviewTickets)

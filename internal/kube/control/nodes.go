@@ -3,77 +3,86 @@ package control
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"fmt"
 	"maps"
 
 	core "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/kubernetes"
 
-	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/kube"
 )
 
 // nodeList is a ConfigMap with a key for each host that is or was a Node. A fleet may have other hosts too, such as a database's.
 const nodeList = "lull-nodes"
 
-// dropDeletedNodes takes the deletion of a Node as the platform's word that its machine is gone.
-// The coordinator still refuses to forget a host that answers.
-func (c *controller) dropDeletedNodes(ctx context.Context) error {
-	status := c.status.Load()
-	if status == nil {
-		return nil
+// CheckGone is the coordinators' --gone-check, which they ask only about a silent host. It succeeds if that host's Node has been deleted.
+func CheckGone(ctx context.Context, cluster kubernetes.Interface, namespace, host string) error {
+	_, err := cluster.CoreV1().Nodes().Get(ctx, host, meta.GetOptions{})
+	if err == nil {
+		return errors.New("its Node has not been deleted")
 	}
+	if !apierrors.IsNotFound(err) {
+		return err
+	}
+	known, err := cluster.CoreV1().ConfigMaps(namespace).Get(ctx, nodeList, meta.GetOptions{})
+	if err != nil {
+		return err
+	}
+	if _, wasNode := known.Data[host]; !wasNode {
+		return fmt.Errorf("%s was never a Node of this cluster", host)
+	}
+	return nil
+}
+
+// listNodes keeps the nodeList. A deleted Node stays in it until its host has left the fleet.
+func (c *controller) listNodes(ctx context.Context) error {
 	lists := c.Cluster.CoreV1().ConfigMaps(c.Namespace)
 	known, err := lists.Get(ctx, nodeList, meta.GetOptions{})
 	if err != nil {
 		return err
 	}
 	names := map[string]string{}
+	if status := c.status.Load(); status == nil {
+		maps.Copy(names, known.Data)
+	} else {
+		for _, host := range status.Hosts {
+			if _, wasNode := known.Data[host.Name]; wasNode {
+				names[host.Name] = ""
+			}
+		}
+	}
 	for name := range c.cache.nodesByName() {
 		names[name] = ""
 	}
-	for _, host := range status.Hosts {
-		_, isNode := names[host.Name]
-		_, wasNode := known.Data[host.Name]
-		if wasNode && !isNode {
-			names[host.Name] = ""
-			err = errors.Join(err, c.dropNode(ctx, host.Name))
-		}
-	}
-	if !maps.Equal(names, known.Data) {
-		known.Data = names
-		_, updateErr := lists.Update(ctx, known, meta.UpdateOptions{})
-		err = errors.Join(err, unlessRaced(updateErr))
-	}
-	return err
-}
-
-func (c *controller) dropNode(ctx context.Context, name string) error {
-	_, err := c.Cluster.CoreV1().Nodes().Get(ctx, name, meta.GetOptions{}) // the cache may be behind another replica's
-	if !apierrors.IsNotFound(err) {
-		return err
-	}
-	_, err = api.Forget.Call(ctx, c.Fleet, api.NameRequest{Name: name})
-	if rpc.CodeOf(err) == rpc.NotFound { // another replica was first
+	if maps.Equal(names, known.Data) {
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	slog.Info("dropped the host of a deleted node", "node", name)
-	// Kubernetes takes up to a minute to do this, and the API server meanwhile calls a webhook that is gone.
+	known.Data = names
+	_, err = lists.Update(ctx, known, meta.UpdateOptions{})
+	return unlessRaced(err)
+}
+
+// deleteStrandedPods deletes lull's own pods on deleted Nodes. Kubernetes takes up to a minute to do so. Meanwhile a
+// coordinator is not replaced, and the API server calls a webhook that is gone.
+func (c *controller) deleteStrandedPods(ctx context.Context) (err error) {
+	nodes := c.cache.nodesByName()
 	for _, pod := range list[core.Pod](c.cache.pods) {
-		if pod.Namespace == c.Namespace && pod.Spec.NodeName == name {
-			err = errors.Join(err, c.forceDelete(ctx, pod))
+		if !c.isOwn(pod) || pod.Spec.NodeName == "" || nodes[pod.Spec.NodeName] != nil {
+			continue
+		}
+		_, missing := c.Cluster.CoreV1().Nodes().Get(ctx, pod.Spec.NodeName, meta.GetOptions{}) // the cache may have yet to see a new one
+		if apierrors.IsNotFound(missing) {
+			options := meta.DeleteOptions{GracePeriodSeconds: new(int64(0)), Preconditions: meta.NewUIDPreconditions(string(pod.UID))}
+			err = errors.Join(err, unlessRaced(c.Cluster.CoreV1().Pods(pod.Namespace).Delete(ctx, pod.Name, options)))
 		}
 	}
 	return err
 }
 
-func (c *controller) forceDelete(ctx context.Context, pod *core.Pod) error {
-	options := meta.DeleteOptions{GracePeriodSeconds: new(int64(0)), Preconditions: meta.NewUIDPreconditions(string(pod.UID))}
-	return unlessRaced(c.Cluster.CoreV1().Pods(pod.Namespace).Delete(ctx, pod.Name, options))
+func (c *controller) isOwn(pod *core.Pod) bool {
+	return pod.Namespace == c.Namespace && pod.Labels[kube.PartLabel] != ""
 }
 
 // unlessRaced drops the error of a change that someone else has overtaken. The next round sees what is left to do.

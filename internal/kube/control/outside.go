@@ -34,7 +34,7 @@ func (t *outsideTask) round(ctx context.Context) error {
 		return nil
 	}
 	pods := slices.DeleteFunc(list[core.Pod](t.cache.pods), func(pod *core.Pod) bool {
-		return pod.Namespace == t.Namespace || !t.cache.isEnrolled(pod.Namespace)
+		return t.isOwn(pod) || !t.cache.isEnrolled(pod.Namespace)
 	})
 	sure, suspects := findOutsiders(status, t.cache.nodesByName(), pods)
 	outside := append(sure, t.confirm(suspects, time.Now(), isHeld(status))...)
@@ -106,7 +106,7 @@ func findOutsiders(status *api.Status, nodes map[string]*core.Node, pods []*core
 			case !served[node.Name]:
 				suspects = append(suspects, api.Outsider{Name: container, Reason: "its node's agent does not answer; see the pods of the DaemonSet lull-agent"})
 			default:
-				suspects = append(suspects, api.Outsider{Name: container, Reason: "it started while lull was away from its node, or the node's runtime has NRI turned off; delete the pod"})
+				suspects = append(suspects, api.Outsider{Name: container, Reason: "it started while lull was away from its node, the node's runtime has NRI turned off, or the top of its log says why lull could not start it"})
 			}
 		}
 	}

@@ -77,7 +77,11 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 			_ = retry(ctx, "publish the fleet's tickets", func() error { return c.publish(ctx, h, own.Addresses) })
 		}() // it fails only with ctx
 	}
-	return command.Run()
+	err = command.Run()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 // publish fills the Secret, through the founder's own home. Each ticket names all coordinators, though the others have yet to join.

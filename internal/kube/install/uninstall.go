@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// partLabel says which of lull's parts an object belongs to.
-	partLabel = "lull.example/part"
 	// stepTimeout bounds each step, since a part of lull or a node may be down for good.
 	stepTimeout = 45 * time.Second
 	// hostRoot is where a cleaning pod sees the node's folders.
@@ -51,12 +49,12 @@ func (c Cluster) Uninstall(ctx context.Context, fleet *rpc.Client, image string)
 		return errors.Join(err, c.awaitPods(ctx, "agent"))
 	})
 	step("stop the coordinators", func(ctx context.Context) error {
-		err := c.Client.AppsV1().StatefulSets(c.Namespace).DeleteCollection(ctx, meta.DeleteOptions{}, meta.ListOptions{LabelSelector: partLabel + "=coordinator"})
+		err := c.Client.AppsV1().StatefulSets(c.Namespace).DeleteCollection(ctx, meta.DeleteOptions{}, meta.ListOptions{LabelSelector: kube.PartLabel + "=coordinator"})
 		return errors.Join(err, c.awaitPods(ctx, "coordinator"))
 	})
 	step("clean the nodes", func(ctx context.Context) error { return c.cleanNodes(ctx, image) })
 	step("delete the cleaning pods", func(ctx context.Context) error {
-		return c.Client.CoreV1().Pods(c.Namespace).DeleteCollection(ctx, *meta.NewDeleteOptions(0), meta.ListOptions{LabelSelector: partLabel + "=clean"})
+		return c.Client.CoreV1().Pods(c.Namespace).DeleteCollection(ctx, *meta.NewDeleteOptions(0), meta.ListOptions{LabelSelector: kube.PartLabel + "=clean"})
 	})
 }
 
@@ -90,7 +88,7 @@ func disarm(ctx context.Context, fleet *rpc.Client) error {
 // awaitPods waits until all pods of a part have ended.
 func (c Cluster) awaitPods(ctx context.Context, part string) error {
 	return retry(ctx, "see the end of the "+part+" pods", func() error {
-		pods, err := c.Client.CoreV1().Pods(c.Namespace).List(ctx, meta.ListOptions{LabelSelector: partLabel + "=" + part})
+		pods, err := c.Client.CoreV1().Pods(c.Namespace).List(ctx, meta.ListOptions{LabelSelector: kube.PartLabel + "=" + part})
 		if err != nil {
 			return err
 		}
@@ -136,5 +134,5 @@ func cleaningPod(node, image string) *core.Pod {
 		container.VolumeMounts = append(container.VolumeMounts, core.VolumeMount{Name: name, MountPath: hostRoot + dir})
 	}
 	spec.Containers = []core.Container{container}
-	return &core.Pod{ObjectMeta: meta.ObjectMeta{GenerateName: "lull-clean-", Labels: map[string]string{partLabel: "clean"}}, Spec: spec}
+	return &core.Pod{ObjectMeta: meta.ObjectMeta{GenerateName: "lull-clean-", Labels: map[string]string{kube.PartLabel: "clean"}}, Spec: spec}
 }

@@ -138,7 +138,7 @@ func (n *Node) CreateContainer(_ context.Context, pod *nri.PodSandbox, c *nri.Co
 	change.AddMount(&nri.Mount{Type: "bind", Source: launcherCopy, Destination: kube.Launcher, Options: []string{"bind", "ro"}})
 	change.AddMount(&nri.Mount{Type: "bind", Source: kube.SharedDir, Destination: kube.AgentDir, Options: []string{"bind", "ro", "nosuid", "nodev"}})
 	change.SetArgs(slices.Concat([]string{
-		kube.Launcher, "run", "--group=" + group, "--name=" + name, "--permit=" + n.key.Permit(group, name), "--socket=" + kube.AgentDir + "/" + kube.SocketFile, "--",
+		kube.Launcher, "run", "--or-outside", "--group=" + group, "--name=" + name, "--permit=" + n.key.Permit(group, name), "--socket=" + kube.AgentDir + "/" + kube.SocketFile, "--",
 	}, c.Args))
 	return change, nil, nil
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -94,11 +95,7 @@ func stop(ctx context.Context, now fleetClock, hook []string) error {
 
 // gate fills the pod's volume, and returns when the pod may start.
 func gate(ctx context.Context) error {
-	self, err := os.ReadFile("/proc/self/exe")
-	if err != nil {
-		return err
-	}
-	err = errors.Join(os.WriteFile(kube.Helper, self, 0o755), os.WriteFile(addressFile, []byte(os.Getenv("POD_IP")), 0o644))
+	err := errors.Join(copySelf(kube.Helper), os.WriteFile(addressFile, []byte(os.Getenv("POD_IP")), 0o644))
 	if err != nil || runtime.GOARCH != "amd64" { // such a node has no agent
 		return err
 	}
@@ -107,4 +104,19 @@ func gate(ctx context.Context) error {
 		fmt.Printf("this pod starts outside the fleet, because lull has not answered on its node for %v: %v\n", kube.AbsenceLimit, err)
 	}
 	return nil
+}
+
+// copySelf takes little memory, since the gate has the pod's own limit.
+func copySelf(path string) error {
+	self, err := os.Open("/proc/self/exe")
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	copied, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o755)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(copied, self)
+	return errors.Join(err, copied.Close())
 }

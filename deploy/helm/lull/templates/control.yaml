@@ -19,11 +19,13 @@ metadata: {name: lull-nodes}
 {{ include "lull.account" (dict "name" "lull-control" "namespace" $namespace
   "cluster" `
   - {apiGroups: [""], resources: [nodes, namespaces], verbs: [get, list, watch]}
-  - {apiGroups: [""], resources: [pods], verbs: [list, watch, delete]}
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
   - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]}
   - {apiGroups: [lull.example], resources: [tickets], verbs: [list, watch, delete]}
   - {apiGroups: [lull.example], resources: [tickets/status], verbs: [update]}`
-  "own" `[{apiGroups: [""], resources: [configmaps], resourceNames: [lull-nodes], verbs: [get, update]}]`) }}
+  "own" `
+  - {apiGroups: [""], resources: [pods], verbs: [delete]}
+  - {apiGroups: [""], resources: [configmaps], resourceNames: [lull-nodes], verbs: [get, update]}`) }}
 ---
 apiVersion: v1
 kind: Service
@@ -62,7 +64,7 @@ spec:
           securityContext: {runAsUser: 65532, readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           readinessProbe: {httpGet: {port: 8443, scheme: HTTPS, path: /ready}, periodSeconds: 2}
           volumeMounts: [{name: tls, mountPath: /tls}]
-{{- $enrolled := printf `{matchLabels: {lull.example/enrol: "true"}, matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [%q]}]}` $namespace }}
+{{- $enrolled := `{matchLabels: {lull.example/enrol: "true"}}` }}
 {{- $service := printf `namespace: %q, name: lull-webhook` $namespace }}
 ---
 apiVersion: admissionregistration.k8s.io/v1
@@ -78,7 +80,7 @@ webhooks:
     failurePolicy: {{ if and (eq $try 4) (eq $.Values.withoutWebhook "Refuse") }}Fail{{ else }}Ignore{{ end }}
     rules: [{operations: [CREATE], apiGroups: [""], apiVersions: [v1], resources: [pods]}]
     namespaceSelector: {{ $enrolled }}
-    objectSelector: {matchExpressions: [{key: lull.example/enrol, operator: NotIn, values: ["false"]}]}
+    objectSelector: {matchExpressions: [{key: lull.example/enrol, operator: NotIn, values: ["false"]}, {key: lull.example/part, operator: DoesNotExist}]}
     clientConfig: {caBundle: {{ $certificate }}, service: { {{- $service }}, path: /pods}}
     {{- if eq $try 0 }}
     reinvocationPolicy: IfNeeded # for the sidecars that other webhooks add
@@ -96,4 +98,7 @@ webhooks:
     rules: [{operations: [CREATE], apiGroups: [""], apiVersions: [v1], resources: [pods/eviction]}]
     namespaceSelector: {{ $selector }}
     clientConfig: {caBundle: {{ $certificate }}, service: { {{- $service }}, path: /evictions}}
+    {{- if eq $name "own-evictions" }}
+    matchConditions: [{name: lulls-own, expression: "request.name.startsWith('lull-')"}]
+    {{- end }}
   {{- end }}

@@ -11,8 +11,10 @@ kind: Secret
 metadata: {name: lull-tickets}
 ---
 {{ include "lull.account" (dict "name" "lull-coordinator" "namespace" .Release.Namespace
-  "cluster" (ternary `[]` `[{apiGroups: [""], resources: [nodes], verbs: [list, patch]}]` (not (not $claims)))
-  "own" `[{apiGroups: [""], resources: [secrets], resourceNames: [lull-tickets], verbs: [get, update]}]`) }}
+  "cluster" (printf `[{apiGroups: [""], resources: [nodes], verbs: [get%s]}]` (ternary ", list, patch" "" (not $claims)))
+  "own" `
+  - {apiGroups: [""], resources: [secrets], resourceNames: [lull-tickets], verbs: [get, update]}
+  - {apiGroups: [""], resources: [configmaps], resourceNames: [lull-nodes], verbs: [get]}`) }}
 ---
 apiVersion: v1
 kind: Service
@@ -76,6 +78,7 @@ spec:
             - lull
             - coordinator
             - --listen=:7411
+            - --gone-check=lull-kube gone
             - --advertise={{ $address }}
             {{- range $.Values.coordinatorOptions }}
             - {{ quote . }}

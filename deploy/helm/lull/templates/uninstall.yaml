@@ -14,6 +14,8 @@ metadata:
   annotations: {helm.sh/hook: pre-delete, helm.sh/hook-delete-policy: "before-hook-creation,hook-succeeded"}
 spec:
   template:
+    metadata:
+      labels: {lull.example/part: uninstall}
     spec:
       serviceAccountName: lull-uninstall
       restartPolicy: OnFailure
