@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -41,12 +43,13 @@ type Cluster struct {
 
 // A Coordinator is one of the chart's coordinators.
 type Coordinator struct {
-	Name      string
-	Founder   bool
-	Node      string   // if set, its home is on this node's disk, and it should return there
-	Dir       string   // for its home
-	Addresses []string // of all the coordinators
-	Command   []string // `lull coordinator`, with its options
+	Name        string
+	Founder     bool
+	Node        string   // if set, its home is on this node's disk, and it should return there
+	Dir         string   // for its home
+	Address, IP string   // its own
+	Addresses   []string // of all the coordinators
+	Command     []string // `lull coordinator`, with its options
 }
 
 // RunCoordinator runs a coordinator until ctx ends. Only while no fleet has been published does the founder start one.
@@ -62,6 +65,9 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 	})
 	if err == nil && own.Node != "" {
 		err = retry(ctx, "label the node", func() error { return c.moveLabel(ctx, homeLabel+own.Name, own.Node) })
+	}
+	if err == nil { // or the leader could not call it back
+		err = retry(ctx, "find this pod by its name", func() error { return resolvesTo(ctx, own.Address, own.IP) })
 	}
 	if err != nil {
 		return err
@@ -80,6 +86,18 @@ func (c Cluster) RunCoordinator(ctx context.Context, own Coordinator) error {
 	err = command.Run()
 	if ctx.Err() != nil {
 		return nil
+	}
+	return err
+}
+
+func resolvesTo(ctx context.Context, address, ip string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	found, err := net.DefaultResolver.LookupHost(ctx, host)
+	if err == nil && !slices.Contains(found, ip) {
+		return fmt.Errorf("%s is still %v", host, found)
 	}
 	return err
 }

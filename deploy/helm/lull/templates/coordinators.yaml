@@ -72,6 +72,8 @@ spec:
             - coordinator
             - --name={{ $name }}
             - --founder={{ eq $name "a" }}
+            - --address={{ $address }}
+            - --ip=$(POD_IP)
             - --addresses={{ values $addresses | sortAlpha | join "," }}
             - --node={{ if not $claims }}$(NODE){{ end }}
             - --
@@ -86,6 +88,7 @@ spec:
           env:
             - {{ include "lull.field" (list "POD_NAMESPACE" "metadata.namespace") }}
             - {{ include "lull.field" (list "NODE" "spec.nodeName") }}
+            - {{ include "lull.field" (list "POD_IP" "status.podIP") }}
           resources: {requests: {cpu: 100m, memory: 256Mi}}
           readinessProbe: {tcpSocket: {port: 7411}, periodSeconds: 2}
           volumeMounts: [{name: home, mountPath: /var/lib/lull}]
