@@ -48,7 +48,7 @@ func TestFernhill(t *testing.T) {
 	c.kubectl(slices.Concat([]string{"label", "--overwrite"}, nodes[3:], []string{forServices})...)
 	c = install(t, "--set=nodeSelector."+forCoordinators)
 	c.step("it starts", startFernhill)
-	c.step("the main job, through a long pause", debugFernhill)
+	c.Run("the main job, through a long pause", func(t *testing.T) { debugFernhill(cluster{T: t, dir: c.dir, env: c.env}) }) // churn does not need its verdict
 	c.step("churn", churnFernhill)
 }
 
@@ -121,6 +121,7 @@ func (c cluster) gatherRecords() (dir string) {
 
 func debugFernhill(c cluster) {
 	since := time.Now()
+	defer c.logVerdict("before the breakpoint", since)
 	c.lull("break", "pricing", "pricing.go:20")
 	c.lull("wait", "--timeout", eventTimeout.String())
 	paused := time.Now()
@@ -154,14 +155,20 @@ func debugFernhill(c cluster) {
 	c.Log(c.check(verdict, err))
 }
 
+// logVerdict is the control. It shows what Fernhill notices of the machine alone.
+func (c cluster) logVerdict(when string, until time.Time) {
+	out, _ := c.try("", c.dir+"/fernhill/fernhill", "check", "--records", c.dir+"/records", fmt.Sprint("--until=", until.UnixNano())) // the text has the verdict
+	c.Logf("%s:\n%s", when, out)
+}
+
 // expectRepayment watches the lag of a long pause shrink. The checker's verdict covers that time too.
 func (c cluster) expectRepayment() {
 	c.Helper()
-	const repaid = 10 // seconds
+	const repaid = 1 // seconds
 	first, began := c.status().Clock, time.Now()
 	c.await("some lag to be repaid", func() bool {
 		now := c.status().Clock
-		return now.Repaying && now.LagSeconds < first.LagSeconds-repaid
+		return now.CatchingUp && now.LagSeconds < first.LagSeconds-repaid
 	})
 	c.Logf("%d s of %.0f s of lag were repaid in %.1f s", repaid, first.LagSeconds, time.Since(began).Seconds())
 }

@@ -16,7 +16,7 @@ var (
 	catchUpTable = store.Table[bool]("catch-up") // it lasts hours, so it must outlive a restart
 )
 
-func (c *coordinator) startClock(tightestTimeout time.Duration, keepLag bool) error {
+func (c *coordinator) startClock(tightestTimeout time.Duration, stepWallClock bool) error {
 	epoch, err := epochTable.Load(c.db, "epoch")
 	if err != nil {
 		return err
@@ -31,13 +31,13 @@ func (c *coordinator) startClock(tightestTimeout time.Duration, keepLag bool) er
 	}
 	c.clock = &clock.Clock{Orders: c.orders, Hosts: c.hosts}
 	c.clock.Coordinator, err = pacer.StartCoordinator(pacer.CoordinatorConfig{
-		Conn:      datagrams,
-		Key:       c.tickets.ClockKey(c.orders.Get()),
-		Epoch:     epoch + 1,
-		Tolerance: min(tightestTimeout/100*clock.TolerancePercent, time.Second), // the most that the protocol allows
-		Roster:    c.orders.Get().Addresses(),
-		KeepLag:   keepLag,
-		Log:       slog.Default(),
+		Conn:          datagrams,
+		Key:           c.tickets.ClockKey(c.orders.Get()),
+		Epoch:         epoch + 1,
+		Tolerance:     min(tightestTimeout/100*clock.TolerancePercent, time.Second), // the most that the protocol allows
+		Roster:        c.orders.Get().Addresses(),
+		StepWallClock: stepWallClock,
+		Log:           slog.Default(),
 	})
 	if err == nil {
 		c.clock.CatchUp(catchingUp)

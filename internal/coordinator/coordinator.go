@@ -52,11 +52,11 @@ type Config struct {
 	Recover bool
 	// TightestTimeout is the fleet's shortest election timeout, which sets how far clocks may differ.
 	TightestTimeout time.Duration
-	// KeepLag leaves the wall clock behind. It spares programs that time out by that clock, and is off because lag then piles up
-	// until certificates look too new. Turn it on if such a program has no slack in its timeouts. See journal/repaying-lag.md.
-	KeepLag   bool
-	HoldLimit time.Duration // how long a hold lasts unless it is extended
-	Snapshots snapshots.Limits
+	// StepWallClock repays 15 minutes of lag in under an hour, not six. It is off because a program that compares its wall clock with
+	// its monotonic one notices. Turn it on if certificates from outside matter more than that. See journal/repaying-lag.md.
+	StepWallClock bool
+	HoldLimit     time.Duration // how long a hold lasts unless it is extended
+	Snapshots     snapshots.Limits
 	// UnreachableIsGone drops a host that nobody can reach, even if it had services.
 	UnreachableIsGone bool
 	// GoneCheck, if it is set, gives the platform's word on a silent host.
@@ -133,7 +133,7 @@ func (c *coordinator) open(config Config) (err error) {
 	c.tickets.Orders = c.orders
 	c.tickets.RecallRevocations()
 	c.orders.Retry() // a new fleet's are not stored yet
-	if err := c.startClock(cmp.Or(config.TightestTimeout, defaultTightestTimeout), config.KeepLag); err != nil {
+	if err := c.startClock(cmp.Or(config.TightestTimeout, defaultTightestTimeout), config.StepWallClock); err != nil {
 		return err
 	}
 	c.floor = floor.New(c.ctx, c.clock, crew{c}, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.Post)

@@ -1,7 +1,18 @@
 package horizon
 
-// Each pause leaves fleet time further behind real time. A faster clock would repay that lag, but would shorten every
-// timeout by as much. So only the wall clock gains, in small steps: it is fleet time plus Grant.Repaid.
+// A Repayment is a way to repay the lag that pauses leave, which begins by itself at repayFrom.
+type Repayment uint8
+
+// The ways to repay.
+const (
+	OnRequest Repayment = iota // only by CatchUp
+	// ByRate is CatchUp. No program can notice it, and it takes 25 times as long as the lag.
+	ByRate
+	// ByWallSteps is over seven times as quick, and leaves the monotonic clocks alone. A program that compares its clocks notices it.
+	ByWallSteps
+)
+
+// With ByWallSteps, the wall clock is fleet time plus Grant.Repaid.
 // The coordinator takes a step only once every host has taken the last, so any mix of grants is within one step.
 const (
 	// repayStep is under the 5 ms by which a clock may jump, and a fifth of the default tolerance.
@@ -16,8 +27,9 @@ const (
 
 // A repayment is the coordinator's state between steps.
 type repayment struct {
-	active  bool
-	stepped int64 // when the last step was first granted
+	declined bool  // someone has stopped a catch-up since the last pause
+	active   bool  // of ByWallSteps
+	stepped  int64 // when the last step was first granted
 }
 
 // stepSize is smaller under a tight tolerance.
@@ -30,10 +42,14 @@ func (c *Coordinator) lag(fleet int64) int64 { return c.cfg.Wall() - fleet - c.g
 func (c *Coordinator) repay(now int64) {
 	g, step := &c.grant, stepSize(c.cfg.Tolerance)
 	lag := c.lag(g.Fleet)
+	if c.cfg.Repayment == ByRate && lag > repayFrom && !c.catchUp && !c.repayment.declined {
+		c.catchUp = true
+		c.version++
+	}
 	if c.catchUp { // it has been granted some more already
 		lag -= catchUpLead
 	}
-	if active := !c.cfg.KeepLag && lag >= step && (c.repayment.active || lag > repayFrom); active != c.repayment.active {
+	if active := c.cfg.Repayment == ByWallSteps && lag >= step && (c.repayment.active || lag > repayFrom); active != c.repayment.active {
 		c.repayment.active = active
 		c.version++
 	}

@@ -5,6 +5,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/doctor"
+	"lull.example/lull/internal/horizon"
 	"lull.example/lull/internal/horizon/pacer"
 )
 
@@ -18,8 +19,10 @@ func lagWarning(clock pacer.Status) string {
 		return ""
 	case clock.Repaying:
 		return harm + ", until the lag is repaid"
+	case clock.CatchingUp && clock.Phase == horizon.Free:
+		return harm + ", until the clock has caught up, which takes 25 times the lag; the coordinator's --step-wall-clock is quicker"
 	}
-	return harm + "; lag is repaid only while every host answers, and no breakpoint can stop the fleet, and not under --keep-lag"
+	return harm + "; lag is repaid only while every host answers, and no breakpoint can stop the fleet"
 }
 
 // checkLag is the part of `lull doctor` about the wall clock.

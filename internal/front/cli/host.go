@@ -38,7 +38,7 @@ type coordinatorOptions struct {
 	listen, advertise           string
 	noReader, unreachableIsGone bool
 	goneCheck                   string
-	keepLag                     bool
+	stepWallClock               bool
 	tightestTimeout, holdLimit  time.Duration
 	snapshotDisk                client.ByteSize
 	snapshotLife                time.Duration
@@ -49,7 +49,7 @@ func (o *coordinatorOptions) flags() *pflag.FlagSet {
 	flags.StringVar(&o.listen, "listen", "", "the coordinator's `host:port`, for TCP and UDP (default: on loopback)")
 	flags.StringVar(&o.advertise, "advertise", "", "the `host:port` at which others reach the coordinator, if that differs")
 	flags.DurationVar(&o.tightestTimeout, "tightest-timeout", 0, "the shortest timeout in any service, which sets how far clocks may differ (default 100ms)")
-	flags.BoolVar(&o.keepLag, "keep-lag", false, "never step the wall clock forward to repay pauses; for programs whose tight timeouts count that clock")
+	flags.BoolVar(&o.stepWallClock, "step-wall-clock", false, "repay the lag of pauses seven times as fast, by small steps of the wall clock, which a program can notice")
 	flags.DurationVar(&o.holdLimit, "hold-limit", 0, "how long a pause lasts unless it is extended (default 15m)")
 	flags.BoolVar(&o.unreachableIsGone, "unreachable-is-gone", false, "drop a host that nobody can reach, even if it had services; one that was only cut off returns with its clock ahead")
 	flags.StringVar(&o.goneCheck, "gone-check", "", "run this `program` with a silent host's name, machine id and boot id; exit 0 says that this boot has ended")
@@ -78,7 +78,7 @@ func upCommand() *cobra.Command {
 	cmd.Flags().AddFlagSet(new(coordinatorOptions).flags())
 	logs := logsFlag(cmd)
 	cmd.RunE = inHome(func(cmd *cobra.Command, h home.Home, args []string) error {
-		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tightest-timeout", "keep-lag", "hold-limit", "snapshot-disk", "snapshot-life", "unreachable-is-gone", "gone-check")}
+		config := up.Config{Home: h, Logs: *logs, Coordinator: passOn(cmd.Flags(), "listen", "advertise", "tightest-timeout", "step-wall-clock", "hold-limit", "snapshot-disk", "snapshot-life", "unreachable-is-gone", "gone-check")}
 		if len(args) > 0 {
 			config.Fleet = args[0]
 		}

@@ -23,13 +23,13 @@ const (
 
 // CoordinatorConfig is what StartCoordinator needs.
 type CoordinatorConfig struct {
-	Conn      *net.UDPConn // closed by Close
-	Key       Key
-	Epoch     uint64        // should be above the last Status.Epoch; it is raised if not
-	Tolerance time.Duration // zero means horizon.DefaultTolerance
-	Roster    Roster        // the hosts that are known from disk
-	KeepLag   bool
-	Log       *slog.Logger
+	Conn          *net.UDPConn // closed by Close
+	Key           Key
+	Epoch         uint64        // should be above the last Status.Epoch; it is raised if not
+	Tolerance     time.Duration // zero means horizon.DefaultTolerance
+	Roster        Roster        // the hosts that are known from disk
+	StepWallClock bool          // repay lag by horizon.ByWallSteps, and not by rate
+	Log           *slog.Logger
 }
 
 // A Coordinator paces a fleet's clock. Its methods are safe for concurrent use,
@@ -56,9 +56,13 @@ func StartCoordinator(cfg CoordinatorConfig) (*Coordinator, error) {
 	}
 	origin := time.Now().Add(-time.Hour)
 	real := func() int64 { return int64(time.Since(origin)) }
+	repayment := horizon.ByRate
+	if cfg.StepWallClock {
+		repayment = horizon.ByWallSteps
+	}
 	c := &Coordinator{core: horizon.NewCoordinator(horizon.CoordinatorConfig{
 		Session: unique(), Epoch: cfg.Epoch, Tolerance: int64(tolerance),
-		Hosts: slices.Collect(maps.Keys(cfg.Roster)), Network: l, Real: real, Wall: wall, KeepLag: cfg.KeepLag,
+		Hosts: slices.Collect(maps.Keys(cfg.Roster)), Network: l, Real: real, Wall: wall, Repayment: repayment,
 	})}
 	c.driver = driver{link: l, machine: c.core, real: real, settled: c.announce}
 	return c, c.start()

@@ -46,7 +46,7 @@ func (c *coordinator) start() {
 		}
 		w.after(w.upTo(300*time.Millisecond), h.connect)
 	}
-	cfg.KeepLag = !w.script.Repay
+	cfg.Repayment = w.script.Repayment
 	if c.forgot {
 		cfg.Epoch = 0
 	}

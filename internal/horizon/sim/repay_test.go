@@ -4,13 +4,26 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lull.example/lull/internal/horizon"
 )
 
 // lagging is a fleet that has had a pause of 35 s by its 40th second.
 func lagging(length time.Duration, steps ...Step) Script {
 	s := fleet(7, delayed(ms), length, append([]Step{{At: 5 * sec, Op: Pause}, {At: 40 * sec, Op: Resume}, {At: 40 * sec, Op: Disarm}}, steps...)...)
-	s.Repay = true
+	s.Repayment = horizon.ByWallSteps
 	return s
+}
+
+func TestALongPauseIsCaughtUpUnasked(t *testing.T) {
+	t.Parallel()
+	for resume, rate := range map[time.Duration]float64{20 * sec: 1, 40 * sec: 1.04} {
+		script := fleet(3, Link{}, 65*sec, Step{At: 5 * sec, Op: Pause}, Step{At: resume, Op: Resume}, Step{At: resume, Op: Disarm})
+		script.Links, script.Repayment = nil, horizon.ByRate
+		if got := clean(t, script).Rate(60, 64); got < rate-0.001 || got > rate+0.001 {
+			t.Errorf("after a pause until %v, the rate is %.3f", resume, got)
+		}
+	}
 }
 
 func TestLagIsRepaidByTheWallClockAlone(t *testing.T) {

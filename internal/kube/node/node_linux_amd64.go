@@ -31,6 +31,8 @@ const (
 	goneAfter = kube.AbsenceLimit / 4
 	// turnWait is how long a gate's question is held before it is told to ask again.
 	turnWait = 2 * time.Second
+	// releasePeriod spreads the starts of the pods that have waited, which would otherwise take the node's cores just as its services wake.
+	releasePeriod = 500 * time.Millisecond
 )
 
 // A Node is safe for concurrent use.
@@ -42,6 +44,7 @@ type Node struct {
 	runtimeSeen time.Time // when it last was, or when the node started
 	tooOld      error     // of the runtime
 	agentSeen   time.Time
+	released    time.Time // when a pod that had waited last started
 }
 
 // Run serves until ctx ends. launcher is the lull command that containers get.
@@ -168,6 +171,8 @@ func (n *Node) serveTurn(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	err := launch.AwaitTurn(ctx, agentSocket)
 	switch {
+	case err == nil && r.URL.Query().Has("waited") && !n.mayRelease(time.Now()):
+		http.Error(w, "other pods that have waited start first", http.StatusTooEarly)
 	case err == nil:
 		n.locked(func() { n.agentSeen = time.Now() })
 		http.Error(w, "this pod may join the fleet", http.StatusOK)
@@ -176,6 +181,16 @@ func (n *Node) serveTurn(w http.ResponseWriter, r *http.Request) {
 	default:
 		http.Error(w, "this node's agent does not answer", http.StatusServiceUnavailable)
 	}
+}
+
+func (n *Node) mayRelease(now time.Time) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if now.Sub(n.released) < releasePeriod {
+		return false
+	}
+	n.released = now
+	return true
 }
 
 // serveReady is the readiness probe of the agent's pod. A node that cannot be served must not hold up an installation.

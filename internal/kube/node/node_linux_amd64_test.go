@@ -59,6 +59,13 @@ func TestEndingAContainerNeedsItsWarrant(t *testing.T) {
 	}
 }
 
+func TestPodsThatWaitedStartOneByOne(t *testing.T) {
+	n, now := new(Node), time.Now()
+	if !n.mayRelease(now) || n.mayRelease(now.Add(releasePeriod/2)) || !n.mayRelease(now.Add(releasePeriod)) {
+		t.Error("the starts are not one period apart")
+	}
+}
+
 func TestPodsDoNotWaitForARuntimeThatCannotServe(t *testing.T) {
 	tooOld := kube.CheckRuntime("containerd", "1.7.0")
 	for n, want := range map[*Node]int{

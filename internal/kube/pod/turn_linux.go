@@ -21,15 +21,15 @@ const (
 // awaitTurn asks the node at url until the pod may start. It waits for as long as the node says to ask again, as it does
 // in a pause, and fails once lull has been absent from the node for limit.
 func awaitTurn(ctx context.Context, url string, limit time.Duration) error {
-	told := ""
+	told, query := "", ""
 	for lastSeen := time.Now(); ; notify.Sleep(ctx, turnRetry) {
-		status, why := askTurn(ctx, url)
+		status, why := askTurn(ctx, url+query)
 		switch {
 		case status == http.StatusOK:
 			fmt.Println(why)
 			return nil
 		case status == http.StatusTooEarly:
-			lastSeen = time.Now()
+			lastSeen, query = time.Now(), "?waited"
 		case time.Since(lastSeen) > limit:
 			return errors.New(why)
 		}
