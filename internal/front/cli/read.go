@@ -111,7 +111,7 @@ func printCommand() *cobra.Command {
 			bare.Inferred = false
 			in.out.Value(bare, request.Page)
 			if result.Inferred {
-				render.New(cmd.ErrOrStderr(), false).Warnf("(inferred from optimised code, so in rare cases it is wrong)")
+				render.New(cmd.ErrOrStderr(), false).Warnf("(unsure: this value is inferred from optimised code, and in rare cases is wrong)")
 			}
 		}
 	})

@@ -109,6 +109,8 @@ func withClosure(code machine.Code) (last int) {
 // findInClosure gives a captured variable its place there, if the function has only just been entered.
 func (x *lister) findInClosure(v *Variable, offset int64) {
 	isEntering := (x.Line == v.Line || x.Line == x.Compiled.DeclLine()) && x.At <= x.Compiled.PrologueEnd()
+	// A step ends a little further on, where optimised code may have yet to store the copy that lull build keeps.
+	isEntering = isEntering || x.fn.isOptimised() && x.Line == x.Compiled.DeclLine()
 	if !isEntering || x.InCall || x.Inlined() || x.goal < 0 || x.goal > withClosure(x.fn.code) {
 		return
 	}
