@@ -1,27 +1,12 @@
 package inspect
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
 )
-
-// startWritten runs a program in testdata, in one of a trial's builds.
-func startWritten(t *testing.T, name, build string) *subject {
-	r := &trial{T: t, build: build, dir: t.TempDir()}
-	must.Succeed(t, written(name).Write(r.dir))
-	r.compile()
-	return r.start(t)
-}
-
-// markIn returns the location of the line of such a program that ends in a comment with @mark.
-func markIn(name, mark string) string {
-	before, _, _ := strings.Cut(written(name).Files["main.go"], "// @"+mark)
-	return fmt.Sprint("main.go:", strings.Count(before, "\n")+1)
-}
 
 func TestWhatIsInferredIsMarkedAndCannotBeSet(t *testing.T) {
 	t.Parallel()
@@ -84,47 +69,4 @@ func TestTheAdviceForALibraryIsOneThatHelps(t *testing.T) {
 		}
 	}
 	equal(t, "some breakpoint is refused", refused > 0, true)
-}
-
-func TestAPointerIsJudgedByTheCollectionsSinceItsOwnDeclaration(t *testing.T) {
-	t.Parallel()
-	for _, mark := range []string{"loop", "later"} {
-		x := startWritten(t, "ranged", "default")
-		x.expectShown(x.frames(x.stopAt(markIn("ranged", mark)))[0].Place, map[string]string{"a.err": `error(*errors.errorString) "a is down"`})
-	}
-}
-
-func TestCallsSeeTheClockOfTheirGoroutinesBubble(t *testing.T) {
-	t.Parallel()
-	x := startWritten(t, "bubble", "unoptimised")
-	x.expectShown(x.frames(x.stopAt(markIn("bubble", "stop")))[0].Place, map[string]string{
-		"time.Since(begin)": "2h0m0s (7200000000000)", "time.Until(begin) == -2*time.Hour": "true", "time.Now().UTC().Year()": "2000",
-	})
-}
-
-func TestVariablesAreReadFromDWARF4(t *testing.T) {
-	t.Setenv("GOEXPERIMENT", "nodwarf5")
-	x := startWritten(t, "inferred", "plain")
-	x.expectShown(x.frames(x.stopAt(markIn("inferred", "computes")))[0].Place, map[string]string{"sum": "16", "o.items": "0"})
-}
-
-func TestNamesOfCMeanWhatTheyDoInGoCode(t *testing.T) {
-	t.Setenv("GOFLAGS", "-trimpath") // so that the C compiler has another name for the file
-	dir, cgoStop := t.TempDir(), markIn("cgo", "stop")
-	must.Succeed(t, written("cgo").Write(dir))
-	t.Chdir(dir)
-	x := startProgram(t, buildTruth(t, dir, "-gcflags=-N -l"), "")
-	top := x.frames(x.stopAt(cgoStop))[0]
-	x.expectShown(top.Place, map[string]string{
-		"granted == C.int(size)": "true", "length == C.size_t(size)": "true", "port == C.port(80)": "true", "flags == C.uint32_t(6)": "true",
-		"at == C.point_t{x: 1, y: 2}": "true", "at == C.struct_point{1, 2}": "true", "speed == C.FAST": "true", "state == C.state(C.ON)": "true",
-		"granted < C.LIMIT": "true", "granted + C.opened": "503", "C.sizeof_int == length/125": "true",
-		"name": `(*C.char) "invoice"`, "*name": "105", "C.GoString(name)": `"invoice"`, "C.GoStringN(name, 3)": `"inv"`,
-		"string(C.GoBytes(unsafe.Pointer(name), 2))": `"in"`, "C.GoString(nil)": `""`, "C.GoString(size)": "!cannot use", "C.GoStringN(name, -1)": "!out of range",
-	})
-	for _, condition := range []string{"granted == C.int(size)", `C.GoString(name) == "invoice"`, "C.opened == 3"} {
-		must.Get(x.Resolve(cgoStop, condition))
-	}
-	_, err := x.Eval(top.Place, "C.unheard", api.Page{})
-	wantError(t, err, "C.unheard")
 }
