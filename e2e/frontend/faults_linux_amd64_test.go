@@ -38,3 +38,17 @@ func TestOwnersHearWhyAConditionHasNoValue(t *testing.T) {
 	inOrder(t, s.Do("breakpoints"), "on 2 passes: integer divide by zero", "on 3 passes: string(rune(quantity))[1]")
 	p.press("exit\r")
 }
+
+func TestThePromptAndAnEditorShowAnUndecidedPass(t *testing.T) {
+	const condition = "100/(quantity-5) > 1000"
+	s := startShop(t)
+	p, e := s.openPrompt(), s.openEditor()
+	p.press(fmt.Sprintf("b pricing %s if %s\r", quoteLocation, condition), "armed in 1 process")
+	e.attach(object{})
+	e.setBreakpoints(shopSource, dap.SourceBreakpoint{Line: quoteLine, Condition: condition})
+	request[*dap.ConfigurationDoneResponse](e, "configurationDone", nil)
+	equal(t, "the price", s.order(5)(), "36")
+	p.shows("undecided  breakpoint 1", "(integer divide by zero)")
+	e.awaitLine("is undecided: integer divide by zero")
+	p.press("exit\r")
+}

@@ -63,8 +63,16 @@ func TestConditionalHitOutlivesItsProcessAndItsAgent(t *testing.T) {
 
 func TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes(t *testing.T) {
 	t.Parallel()
+	const folder = "e2e/sharing/testdata/counter"
+	t.Run("woven", func(t *testing.T) { captureAndEnd(t, counterProgram()) })
+	t.Run("plain", func(t *testing.T) { captureAndEnd(t, rig.Program("go", folder, "-gcflags=-N -l")) })
+	t.Run("plain pie", func(t *testing.T) { captureAndEnd(t, rig.Program("go", folder, "-gcflags=-N -l", "-buildmode=pie")) })
+}
+
+func captureAndEnd(t *testing.T, program string) {
+	t.Parallel()
 	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
-	member, address := c.launch(c.Hosts[0], "brief", counterProgram())
+	member, address := c.launch(c.Hosts[0], "brief", program)
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	watchdog, agent := c.Hosts[0].Pid, rig.Must(c.Hosts[0].AgentPID(t.Context()))
 	signal(t, syscall.SIGSTOP, watchdog, agent)
@@ -75,5 +83,8 @@ func TestCaptureOutlivesAProcessThatEndsBeforeItsAgentComes(t *testing.T) {
 	got, err := c.Run(t.Context(), "print", "word", "--hit", awaitHits(c.Admin, 1)[0].ID)
 	if err != nil || !strings.Contains(got, `"last"`) {
 		t.Errorf("word is %s: %v", got, err)
+	}
+	if stack := c.Admin.Do("stack", "--hit", awaitHits(c.Admin, 1)[0].ID); !strings.Contains(stack, "main.main.func1") {
+		t.Errorf("the stack is %s", stack)
 	}
 }

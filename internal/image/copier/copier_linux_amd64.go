@@ -205,6 +205,10 @@ func (p *Process) Hit(hit trap.Hit, options Options) (*image.Image, error) {
 	lasts := func() bool { return own(new([pageSize]byte), thread.Registers.G()&^(pageSize-1)) }
 	m, err := p.copyThread(thread.Copied(), own, options, lasts)
 	if local.Exited() { // asked afterwards, since it may have ended half way
+		// The walk has no allocator's records to go by, nor any types if the program was relocated, so the image gets every page.
+		for _, addr := range local.Traps.CopiedPages(hit) {
+			options.Also = append(slices.Clip(options.Also), image.Range{Addr: addr, Size: pageSize})
+		}
 		m, err = p.afterExit(own).copyThread(thread.Copied(), own, options, lasts)
 	}
 	if err != nil {

@@ -87,3 +87,16 @@ func (p *Process) ReadCopy(hit Hit, page *[pageBytes]byte, addr uint64) bool {
 	i := slices.Index(c.addrs[:min(c.count, copyPages)], addr)
 	return found && i >= 0 && p.readScratch(page[:], at+unsafe.Offsetof(threadCopy{}.pages)+uintptr(i)*pageBytes) && p.isCopyOf(hit, at)
 }
+
+// CopiedPages returns the addresses of the pages that ReadCopy has for a hit.
+func (p *Process) CopiedPages(hit Hit) []uint64 {
+	if !p.use() {
+		return nil
+	}
+	defer p.done()
+	var c copyHead
+	if _, found := p.copyOf(hit, &c); !found {
+		return nil
+	}
+	return c.addrs[:min(c.count, copyPages)]
+}
