@@ -83,6 +83,7 @@ With one host destroyed every 25 s, stops were available 9% of the time. Witness
 | Silence proves nothing | A lease, with which a cut-off host ends its own services; or knowledge from outside | A lease would also end services when the coordinators fail. `--gone-check` asks the platform about one boot, so a machine that has restarted is not mistaken for the old one. |
 | Its address was given to its replacement, which answered every knock | Witnesses check the agent's TLS key; or the coordinator notices a second host at that address | The replacement's agent mostly has another port, and its services answer on the old ports, so a key proves too little. The coordinator tells the witnesses not to knock. That counts as "unreachable", not as "ended": a machine can lose its address and run on. |
 | It was destroyed while the coordinator was down, so it had no session to hold an inquest on | Store each host's ports; or store only its boot | Ports change with every start of a service, and each would be a write to the log. The roster has the boot, which the platform needs. Witnesses knock only at the agent's port, and take the host for one with services. |
+| It held a share of a count | Wait for it; or close its counter | Its counter is closed, and the count says how many passes are unknown: [counts-in-the-log](counts-in-the-log.md). |
 
 Two hosts can rightly share an IP address: containers on one kernel, and hosts behind a gateway. So the address counts as reused only with the same port, or with another boot id and no `--advertise`.
 

@@ -183,15 +183,15 @@ func TestHostThatStartedAServiceUnheardIsKept(t *testing.T) {
 	s.expectKept("its agent's port still answers")
 }
 
-func TestHostWithPartOfACountIsKept(t *testing.T) {
+func TestACountGoesOnWithoutAHostThatHadPartOfIt(t *testing.T) {
 	s := newSite(t, "--unreachable-is-gone")
 	s.run(s.victim, ":8000")
 	s.admin.Do("break", "ticker", "main.tick", "--capture", "--hit-count", "1000000")
 	s.engage()
-	s.destroyVictim()
-	s.expectKept("hit count of breakpoint 1")
-	s.admin.Do("clear", "1")
-	s.expectDropped(time.Now(), "no other host can reach it")
+	s.expectDropped(s.destroyVictim(), "no other host can reach it")
+	if b := rig.Ask[api.BreakpointList](s.admin, "breakpoints").Breakpoints[0]; !strings.Contains(b.Warning, "passes on host h4 are unknown") {
+		t.Errorf("the breakpoint is %+v", b)
+	}
 }
 
 func TestIdleHostThatCanOnlyCallOutIsKept(t *testing.T) {

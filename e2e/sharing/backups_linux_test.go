@@ -2,7 +2,6 @@ package sharing
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,10 +22,6 @@ func (c counters) loseDisk() {
 		rig.Check(c.T, os.RemoveAll(path))
 	}
 	rig.Check(c.T, c.Coordinator.Restart())
-}
-
-func backupsOn(host *fleettest.Host, kind string) []string {
-	return rig.Must(filepath.Glob(filepath.Join(home.Home(host.Home).AgentBackups(), "*-"+kind+"-*")))
 }
 
 // killMembers ends a host's services, and waits until the coordinator knows.
@@ -55,20 +50,6 @@ func (c counters) takeSnapshot(word string) string {
 	return id
 }
 
-// awaitBackup returns a snapshot once some host but one has it, with that host and the other.
-func (c counters) awaitBackup(id, notOn string) (snapshot api.Snapshot, holder, other *fleettest.Host) {
-	rig.Until(c.T, "a host has the snapshot", func() bool {
-		return slices.ContainsFunc(rig.Ask[api.SnapshotList](c.Admin, "snapshots").Snapshots, func(s api.Snapshot) bool {
-			snapshot = s
-			return s.Hit.ID == id && s.Backup != "" && s.Backup != notOn
-		})
-	})
-	if snapshot.Backup == c.Hosts[0].Name {
-		return snapshot, c.Hosts[0], c.Hosts[1]
-	}
-	return snapshot, c.Hosts[1], c.Hosts[0]
-}
-
 // awaitPrint waits out only the answers that say that something is still on its way.
 func (c counters) awaitPrint(id, want string) {
 	rig.Until(c.T, "the hit is back", func() bool {
@@ -91,20 +72,6 @@ func wholeList[List any](c counters, command string) (list List) {
 		return err == nil
 	})
 	return list
-}
-
-func TestASnapshotsBackupMovesWhenItsHostLeaves(t *testing.T) {
-	c := startCounters(t)
-	id := c.takeSnapshot("word")
-	_, holder, _ := c.awaitBackup(id, "")
-	c.killMembers(holder)
-	fleettest.Stop(holder.Process)
-	c.awaitBackup(id, holder.Name)
-	c.Coordinator.Crash()
-	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Snapshots()))
-	rig.Check(t, c.Coordinator.Restart())
-	c.awaitProcesses(1)
-	c.awaitPrint(id, "word")
 }
 
 func TestAHostThatLeavesAccountsForItsWaitingPasses(t *testing.T) {

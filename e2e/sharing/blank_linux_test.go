@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -97,7 +98,7 @@ func TestAHostWithAnEmptyDiskThatJoinsFirstIsListedOnce(t *testing.T) {
 
 func TestAStackOutlivesTheHostThatKeptItsBinary(t *testing.T) {
 	t.Parallel()
-	c := countersOn(t, 1)
+	c := threeOn(t, 1)
 	host := c.Hosts[0]
 	c.Admin.Do("break", "counter", "main.serve", "--capture")
 	<-c.send(0, "word", "")
@@ -107,14 +108,8 @@ func TestAStackOutlivesTheHostThatKeptItsBinary(t *testing.T) {
 	rig.Check(t, host.LoseMemory())
 	rig.Check(t, os.RemoveAll(home.Home(host.Home).AgentBuilds()))
 	rig.Check(t, host.Restart())
-	rig.Until(t, "the binary has a second copy again", func() bool {
-		return len(backupsOn(host, "hits")) == 0 && slices.ContainsFunc(backupsOn(host, "build"), func(path string) bool {
-			info, err := os.Stat(path)
-			return err == nil && info.Size() >= rig.Must(os.Stat(counterProgram())).Size()
-		})
-	})
+	c.awaitOnFollowers("builds", 1)
 	c.loseDisk()
-	c.recoverWith(host)
 	wholeList[api.HitList](c, "hits")
 	c.awaitPrint(id, "word")
 }

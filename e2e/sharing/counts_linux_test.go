@@ -153,13 +153,13 @@ func TestNewPassesWaitForAHostThatHasOldOnes(t *testing.T) {
 	c.expectHits()
 }
 
-// The coordinator numbers the pass, and its host never reads the answer.
+// The host asks for the pass's number, and never reads the answer.
 func TestRebootSkipsNoNumber(t *testing.T) {
-	for disk, want := range map[string]string{"kept": "second", "lost": "third"} {
+	for _, disk := range []string{"kept", "lost"} {
 		t.Run(disk, func(t *testing.T) {
 			c := startCounters(t)
 			host, file := c.Hosts[0], home.Home(c.Hosts[0].Home).AgentDB()
-			c.Admin.Do("break", "counter", "main.serve", "--log", "{word}", "--hit-count", "2")
+			c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "2")
 			<-c.send(0, "first", "")
 			c.awaitPasses(1)
 			agent := rig.Must(host.AgentPID(t.Context()))
@@ -171,21 +171,22 @@ func TestRebootSkipsNoNumber(t *testing.T) {
 			rig.Halt(t, host.Pid)
 			rig.Halt(t, agent)
 			rig.Check(t, c.Coordinator.Signal(syscall.SIGCONT))
-			c.awaitPasses(2)
 			rig.Check(t, host.LoseMemory())
 			if disk == "lost" {
 				rig.Check(t, os.Remove(file))
 			}
 			rig.Check(t, host.Restart())
-			if disk == "lost" {
-				awaitOnDisk(t, home.Home(c.Coordinator.Home).CoordinatorDB(), `"owed":1`)
+			want := []string{`"second"`, `"third"`} // if the coordinator never had its record
+			if disk == "kept" {
+				want = want[:1]
+				awaitHits(c.Admin, 1)
 			}
 			<-c.send(1, "third", "")
 			awaitHits(c.Admin, 1)
 			<-c.send(1, "fourth", "")
 			c.Admin.Do("clear", "--all")
-			if hits := awaitHits(c.Admin, 1); len(hits) != 1 || strings.Trim(hits[0].Message, `"`) != want {
-				t.Errorf("the hits are %+v, want only the %s", hits, want)
+			if hits := awaitHits(c.Admin, 1); len(hits) != 1 || !slices.Contains(want, c.Admin.Print("word", "--hit", hits[0].ID)) {
+				t.Errorf("the hits are %+v, want only one of %s", hits, want)
 			}
 		})
 	}

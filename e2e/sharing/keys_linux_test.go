@@ -2,16 +2,12 @@ package sharing
 
 import (
 	"bytes"
-	"errors"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 )
@@ -153,62 +149,6 @@ func TestAnIdleHostBringsBackAFleetWhoseKeyWasOnceReplaced(t *testing.T) {
 	c.killMembers(host)
 	c.loseDatabase(keyFile)
 	check()
-}
-
-// loseKey loses the coordinator's whole home, and gives the first host a new ticket.
-func (c counters) loseKey(t *testing.T) {
-	crashAgent(t, c.Hosts[0])
-	c.startWithNewKey(c.Coordinator.Home)
-	c.startWithTicket(c.Hosts[0])
-	c.recoverWith(c.Hosts[0])
-	c.awaitProcesses(1)
-}
-
-func TestHitsThatGoWithALostKeyAreMissed(t *testing.T) {
-	c := startCounters(t)
-	stays, leaves := c.Hosts[0], c.Hosts[1]
-	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
-	<-c.send(1, "leaves", "")
-	awaitHits(c.Admin, 1)
-	c.killMembers(leaves)
-	fleettest.Stop(leaves.Process)
-	awaitRoster(t, stays, 1)
-	rig.Until(t, "the other host has the hit", func() bool { return len(backupsOn(stays, "hits")) > 0 })
-	c.loseKey(t)
-	var showed error
-	rig.Until(t, "the host has given what it can", func() bool {
-		_, err := c.Run(t.Context(), "hits")
-		if err == nil {
-			showed = errors.New("a hit has gone with the key, and the list does not say so")
-		}
-		return err == nil || !strings.Contains(err.Error(), "has not yet given")
-	})
-	knownbug.Expect(t, "lost-key-deletes-backups", showed)
-}
-
-func TestForgettingALostKeyDeletesOnlyItsBackups(t *testing.T) {
-	t.Parallel()
-	c := countersOn(t, 1)
-	host := c.Hosts[0]
-	c.takeSnapshot("lost")
-	rig.Until(t, "the host has the snapshot", func() bool { return len(backupsOn(host, "snapshot")) == 1 })
-	c.loseKey(t)
-	sealed := backupsOn(host, "snapshot")[0]
-	oldKey, _, _ := strings.Cut(filepath.Base(sealed), "-")
-	wholeList[api.HitList](c, "hits")
-	c.Admin.Do("clear", "--all") // its breakpoint may not have finished
-	c.takeSnapshot("kept")
-	rig.Until(t, "the host has the new snapshot", func() bool { return len(backupsOn(host, "snapshot")) == 2 })
-	c.Admin.Refused("sealed with an earlier key", "snapshots")
-	c.Admin.Do("forget", "earlier-key")
-	left := backupsOn(host, "*")
-	if len(backupsOn(host, "snapshot")) != 1 || slices.ContainsFunc(left, func(path string) bool { return strings.Contains(path, oldKey) }) {
-		t.Errorf("the host has %q", left)
-	}
-	if list := rig.Ask[api.SnapshotList](c.Admin, "snapshots").Snapshots; len(list) != 1 {
-		t.Errorf("the snapshots are %+v", list)
-	}
-	c.Admin.Refused("no host has", "forget", "earlier-key")
 }
 
 func TestACountGoesOnAfterALostKey(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/home"
 )
 
@@ -35,7 +34,7 @@ func (c counters) restartWithoutDatabase() {
 	c.awaitStatus("the coordinator answers", func(api.Status) bool { return true })
 }
 
-func TestAHitInALateHostsBackupIsNotMadeUpFor(t *testing.T) {
+func TestAHitIsNotMadeUpForWhenItsHostAndTheLeaderLoseTheirDisks(t *testing.T) {
 	c := startThree(t)
 	late, early := c.Hosts[0], c.Hosts[1]
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "% 20")
@@ -43,7 +42,6 @@ func TestAHitInALateHostsBackupIsNotMadeUpFor(t *testing.T) {
 	c.awaitPasses(20)
 	awaitHits(c.Admin, 1)
 	crashAgent(t, early)
-	rig.Until(t, "the other host has the hit", func() bool { return len(backupsOn(late, "hits")) > 0 })
 	crashAgent(t, late)
 	rig.Check(t, os.Remove(home.Home(early.Home).AgentDB()))
 	c.restartWithoutDatabase()
@@ -53,8 +51,8 @@ func TestAHitInALateHostsBackupIsNotMadeUpFor(t *testing.T) {
 	rig.Check(t, late.Restart())
 	c.awaitProcesses(2)
 	c.makePasses(0, 10)
-	c.awaitAtLeast(29) // a pass that takes a hit's place is not counted
-	knownbug.Expect(t, "hits-in-backup-made-up", c.checkOneHit())
+	c.awaitPasses(30)
+	rig.Check(t, c.checkOneHit())
 }
 
 func TestPassesThatAreReportedLateAreCountedOnce(t *testing.T) {
@@ -85,11 +83,9 @@ func TestPassesThatAreReportedLateAreCountedOnce(t *testing.T) {
 	passUntilOver(1, made)
 	c.rejoin(late, "--label", "new")
 	c.awaitProcesses(2)
-	var showed error
 	if passes := passUntilOver(0, made); passes > made {
-		showed = fmt.Errorf("the count is %d after %d passes", passes, made)
+		t.Errorf("the count is %d after %d passes", passes, made)
 	}
-	knownbug.Expect(t, "late-passes-counted-twice", showed)
 }
 
 func TestAForgottenHostStaysAwayAfterALostDatabase(t *testing.T) {

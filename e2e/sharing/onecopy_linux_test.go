@@ -9,25 +9,8 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/home"
 )
-
-func TestANewSnapshotOutlivesTheCoordinatorsDisk(t *testing.T) {
-	c := startCounters(t)
-	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
-	<-c.send(0, "word", "")
-	id := awaitHits(c.Admin, 1)[0].ID
-	c.Admin.Print("word", "--hit", id)
-	rig.Until(t, "it is stored", func() bool { return !awaitHits(c.Admin, 1)[0].Storing })
-	c.Coordinator.Crash()
-	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Snapshots()))
-	rig.Check(t, c.Coordinator.Restart())
-	c.awaitStatus("the hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
-	wholeList[api.SnapshotList](c, "snapshots")
-	_, err := c.Run(t.Context(), "print", "word", "--hit", id)
-	knownbug.Expect(t, "snapshot-has-one-copy", err)
-}
 
 func TestHitsOfAHostThatHasJustDiedOutliveTheDatabase(t *testing.T) {
 	c := startThree(t)

@@ -4,13 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
-	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/home"
 )
 
@@ -19,11 +18,11 @@ func TestPassesThatWaitedAreNumberedInOrder(t *testing.T) {
 }
 
 func TestManyPassesThatWaitedAreNumberedInOrder(t *testing.T) {
-	rig.Check(t, checkOrder(t, 0, hitcount.MaxQueued))
+	rig.Check(t, checkOrder(t, 0, 200))
 }
 
 func TestPassesFarBackInALongQueueAreNumberedInOrder(t *testing.T) {
-	knownbug.Expect(t, "waiting-passes-numbered-by-host", checkOrder(t, hitcount.MaxQueued, 0))
+	rig.Check(t, checkOrder(t, 200, 0))
 }
 
 // checkOrder has two hosts take turns while the coordinator is away. Each makes some more passes before and after.
@@ -58,9 +57,11 @@ func checkOrder(t *testing.T, before, more int) error {
 	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
 	if before > 0 {
 		hits := (2*before + passes) / period
-		due := want[hits*period-2*before-1]
-		if !slices.ContainsFunc(awaitHits(c.Admin, hits), func(hit api.Hit) bool { return hit.Message == due }) {
-			return fmt.Errorf("%s is not taken for number %d", due, hits*period)
+		due := hits*period - 2*before - 1 // of the passes; a flood may leave it with no message, so its id names it
+		host, id := c.Hosts[due%2].Name, fmt.Sprint("-", before+due/2+1)
+		listed := awaitHits(c.Admin, hits)
+		if !slices.ContainsFunc(listed, func(hit api.Hit) bool { return hit.Host == host && strings.HasSuffix(hit.ID, id) }) {
+			return fmt.Errorf("%s is not taken for number %d: the last hit is %+v", want[due], hits*period, listed[len(listed)-1])
 		}
 		return nil
 	}

@@ -9,15 +9,14 @@ import (
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/proc"
 	"lull.example/lull/internal/fleettest"
 	"lull.example/lull/internal/home"
 )
 
-// shareWholeCount sets a breakpoint whose next pass is its one hit. The only host with a member can tell that by itself.
-func (c counters) shareWholeCount() {
-	c.Admin.Do("break", "counter", "main.serve", "--capture", "--hit-count", "3")
+// countToTwo sets a breakpoint whose next pass is its one hit.
+func (c counters) countToTwo(flags ...string) {
+	c.Admin.Do(append([]string{"break", "counter", "main.serve", "--hit-count", "3"}, flags...)...)
 	for pass := 1; pass <= 2; pass++ { // the second report shows that the answer to the first has arrived
 		<-c.send(0, "early", "")
 		c.awaitPasses(pass)
@@ -28,7 +27,7 @@ func (c counters) shareWholeCount() {
 func (c counters) storeHit(t *testing.T) {
 	<-c.send(0, "due", "")
 	dir := members.RunDir(rig.Must(os.ReadFile(home.Home(c.Hosts[0].Home).LastRunDir())))
-	awaitOnDisk(t, dir.LossesFile(), `"stored":{"1"`)
+	awaitOnDisk(t, dir.LossesFile(), `"waiting":{"1":1}`)
 }
 
 func (c counters) passUntilHit(address string) {
@@ -46,21 +45,53 @@ func (c counters) checkOneHit() error {
 	return nil
 }
 
-func TestACountedHitThatGoesWithItsAgentsDiskIsReplaced(t *testing.T) {
+func TestAPassThatGoesWithItsAgentsDiskUsesUpNoHit(t *testing.T) {
+	for _, flags := range [][]string{{"--capture"}, {"--log", "{word}"}} {
+		t.Run(flags[0], func(t *testing.T) {
+			t.Parallel()
+			c := countersOn(t, 1)
+			host := c.Hosts[0]
+			c.countToTwo(flags...)
+			agent := rig.Must(proc.Identify(rig.Must(host.AgentPID(t.Context()))))
+			c.Coordinator.Crash()
+			c.storeHit(t)
+			host.Crash()
+			rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
+			rig.Check(t, os.Remove(home.Home(host.Home).AgentDB()))
+			rig.Check(t, c.Coordinator.Restart())
+			rig.Check(t, host.Restart())
+			c.awaitProcesses(1)
+			c.passUntilHit(c.addresses[0])
+			rig.Check(t, c.checkOneHit())
+		})
+	}
+}
+
+func TestALostPassIsNotCountedAfterALostDatabase(t *testing.T) {
 	t.Parallel()
-	c := countersOn(t, 1)
+	c := threeOn(t, 1)
 	host := c.Hosts[0]
-	c.shareWholeCount()
-	agent := rig.Must(proc.Identify(rig.Must(host.AgentPID(t.Context()))))
-	c.Coordinator.Crash()
+	c.countToTwo("--capture")
+	for _, d := range c.Coordinators {
+		d.Crash()
+	}
 	c.storeHit(t)
-	host.Crash()
-	rig.Until(t, "the agent follows its watchdog", func() bool { return !agent.Alive() })
+	rig.Check(t, host.LoseMemory())
 	rig.Check(t, os.Remove(home.Home(host.Home).AgentDB()))
-	rig.Check(t, c.Coordinator.Restart())
+	for _, d := range c.Coordinators {
+		rig.Check(t, d.Restart())
+	}
 	rig.Check(t, host.Restart())
-	c.awaitProcesses(1)
-	c.passUntilHit(c.addresses[0])
+	c.awaitStatus("the host is back", func(s api.Status) bool { return len(s.Hosts) == 1 && !s.Hosts[0].Silent })
+	_, address := c.launch(host, "again", counterProgram())
+	<-sendTo(address+"/", "third", "")
+	hit := awaitHits(c.Admin, 1)[0]
+	c.loseLeader()
+	<-sendTo(address+"/", "fourth", "")
+	c.awaitPasses(4)
+	if got := c.Admin.Print("word", "--hit", hit.ID); got != `"third"` {
+		t.Errorf("the hit is the pass %s", got)
+	}
 	rig.Check(t, c.checkOneHit())
 }
 
@@ -70,12 +101,11 @@ func TestAForgottenHostBringsBackNoHitThatWasReplaced(t *testing.T) {
 	lost, other := c.Hosts[0], rig.Must(c.AddHost(t.Context()))
 	fleettest.Stop(other.Process)
 	c.rejoin(other, "--label", "new")
-	c.shareWholeCount()
+	c.countToTwo("--capture")
 	c.Admin.Do("revoke", "--host") // it cuts the first off
 	c.storeHit(t)
 	rig.Check(t, lost.LoseMemory())
 	c.Admin.Do("forget", lost.Name)
-	awaitOnDisk(t, home.Home(c.Coordinator.Home).CoordinatorDB(), "closed-counters")
 	_, address := c.launch(other, "other", counterProgram())
 	c.passUntilHit(address)
 	c.rejoin(lost, "--label", "new")
@@ -87,7 +117,7 @@ func TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced(t *test
 	c := countersOn(t, 1)
 	lost, other := c.Hosts[0], rig.Must(c.AddHost(t.Context()))
 	c.awaitStatus("the other host has joined", func(s api.Status) bool { return len(s.Hosts) == 2 })
-	c.shareWholeCount()
+	c.countToTwo("--capture")
 	c.Coordinator.Crash()
 	c.storeHit(t)
 	rig.Check(t, lost.LoseMemory())
@@ -97,7 +127,7 @@ func TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced(t *test
 	_, address := c.launch(other, "other", counterProgram())
 	c.passUntilHit(address)
 	c.rejoin(lost, "--label", "new")
-	knownbug.Expect(t, "returning-host-doubles-count", c.checkOneHit())
+	rig.Check(t, c.checkOneHit())
 }
 
 // To the coordinator, this is like the last test. But here a user has seen the first hit.
@@ -105,12 +135,12 @@ func TestAForgottenHostBringsBackAHitThatAnOldDatabaseLacks(t *testing.T) {
 	t.Parallel()
 	c := threeOn(t, 1)
 	lost := c.Hosts[0]
-	c.shareWholeCount()
+	c.countToTwo("--capture")
 	c.Coordinator.Crash()
 	file := home.Home(c.Coordinator.Home).CoordinatorDB()
 	old := rig.Must(os.ReadFile(file))
 	rig.Check(t, c.Coordinator.Restart())
-	c.storeHit(t)
+	<-c.send(0, "due", "")
 	wholeList[api.HitList](c, "hits")
 	shown := awaitHits(c.Admin, 1)[0].ID
 	c.Coordinator.Crash()

@@ -11,7 +11,7 @@ import (
 
 func TestSkippedPassesOutliveTheirHost(t *testing.T) {
 	t.Parallel()
-	c := countersOn(t, 1)
+	c := threeOn(t, 1)
 	leaving := rig.Must(c.AddHost(t.Context()))
 	member, address := c.launch(leaving, "leaving", counterProgram())
 	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", `word+"." == "never."`) // only a reader can test it
@@ -35,7 +35,6 @@ func TestSkippedPassesOutliveTheirHost(t *testing.T) {
 	}
 	want := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0]
 	c.loseDisk()
-	c.recoverWith(c.Hosts[0])
 	c.awaitStatus("the other host is back", func(s api.Status) bool { return len(s.Processes) == 1 })
 	if got := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0]; got.Skipped != want.Skipped || len(got.Faults) == 0 || !slices.Equal(got.Faults, want.Faults) {
 		t.Errorf("after a lost disk it has %d skipped passes for %d, with the reasons %v for %v", got.Skipped, want.Skipped, got.Faults, want.Faults)

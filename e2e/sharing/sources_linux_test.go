@@ -32,26 +32,28 @@ func TestAPlainBuildsCaptureIsReadAfterItsProcessAndItsReader(t *testing.T) {
 
 func TestAPlainBuildsSourceOutlivesTheCoordinatorsDisk(t *testing.T) {
 	t.Parallel()
-	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1})}
+	c := counters{Fleet: rig.Start(t, fleettest.Config{Hosts: 1, Coordinators: 3})}
 	host := c.Hosts[0]
 	member, address := c.launch(host, "plain", rig.Program("go", "e2e/sharing/testdata/counter"))
 	c.Admin.Do("break", "counter", "main.relay", "--snapshot")
 	<-sendTo(address+"/"+address, "word", "")
 	id := awaitHits(c.Admin, 1)[0].ID
-	rig.Until(t, "the host has the snapshot, its binary and both parts of its source", func() bool {
-		return len(backupsOn(host, "snapshot")) == 1 && len(backupsOn(host, "build")) == 3
-	})
-	shown := c.Admin.Do("stack", "--locals", "--all", "--hit", id)
+	c.awaitOnFollowers("sources", 2)
+	rig.Until(t, "it is stored", func() bool { return !awaitHits(c.Admin, 1)[0].Storing })
+	stack := func() string { // but for its link, which names the leader
+		text, _, _ := strings.Cut(c.Admin.Do("stack", "--locals", "--all", "--hit", id), "https://")
+		return text
+	}
+	shown := stack()
 	crashAgent(t, host) // the next one does not know where the source was
 	fleettest.Stop(member)
 	rig.Check(t, os.RemoveAll(home.Home(host.Home).AgentBuilds()))
 	c.loseDisk()
 	rig.Check(t, host.Restart())
-	c.recoverWith(host)
 	wholeList[api.SnapshotList](c, "snapshots")
 	wholeList[api.HitList](c, "hits")
 	c.awaitStatus("a reader is back", func(s api.Status) bool { return len(s.Readers) > 0 })
-	if later := c.Admin.Do("stack", "--locals", "--all", "--hit", id); later != shown {
+	if later := stack(); later != shown {
 		t.Errorf("the snapshot was\n%s\nand is now\n%s", shown, later)
 	}
 }

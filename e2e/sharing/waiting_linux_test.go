@@ -71,7 +71,7 @@ func TestPassesThatWaitedForAReaderAreCountedOnce(t *testing.T) {
 	for range passes {
 		<-c.send(0, "word", "")
 	}
-	c.awaitPasses(passes)
+	c.awaitPasses(2) // the third is a hit, so it waits for its message
 	awaitOnDisk(t, home.Home(c.Hosts[0].Home).AgentDB(), `-6","breakpoint"`)
 	rig.Check(t, c.Hosts[0].LoseMemory())
 	_ = syscall.Kill(reader, syscall.SIGKILL) // unless the coordinator has ended it

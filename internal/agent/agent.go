@@ -212,7 +212,7 @@ func (a *agent) openPasses() error {
 	})
 	a.counts = counts.New(counts.Config{
 		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
-		Unread: a.hits.unread.HasPassesBesides, Parked: a.parked.HasAt, Now: a.page.Real, Lost: a.losses.Add, Busy: a.governor.Busy,
+		Unread: a.hits.unread.HasUncounted, Parked: a.parked.HasAt, Now: a.page.Real, Lost: a.losses.Add, Busy: a.governor.Busy,
 	})
 	return err
 }

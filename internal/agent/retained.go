@@ -94,9 +94,9 @@ func onlyHostStores(kind api.HitKind) bool {
 	return kind == api.HitCapture || kind == api.HitLog || kind == api.HitUndecided
 }
 
-// isOnlyCopy reports whether the loss of the host's disk would take a listed pass for good. A counter replaces its lost hits.
+// isOnlyCopy reports whether the loss of the host's disk would take a listed pass for good.
 func isOnlyCopy(record *hostapi.HitRecord) bool {
-	return onlyHostStores(record.Kind) && record.Epoch == 0 && record.Verdict != hitlog.Unmet
+	return onlyHostStores(record.Kind) && !record.WasStoredAsNumbered() && record.Verdict != hitlog.Unmet
 }
 
 // Written implements outbox.Watcher.

@@ -338,9 +338,9 @@ func (v *visit) endUnlisted() {
 func (a *hitService) list(v *visit) {
 	t, record := v.Thread, v.record // without the visit's copies
 	saved := func() { a.settle(t.Member, t.Hit) }
-	switch number := record.Waits; {
+	switch id, number := record.ID, record.Waits; {
 	case record.AwaitsVerdict():
-		saved = a.retain(t, losses.Uncounted, func() bool { return a.counts.Awaits(int(t.Breakpoint), number) })
+		saved = a.retain(t, losses.Uncounted, func() bool { return a.counts.Awaits(int(t.Breakpoint), id, number) })
 	case isOnlyCopy(&record):
 		saved = a.retain(t, "", nil)
 	}

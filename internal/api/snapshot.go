@@ -28,8 +28,6 @@ type Snapshot struct {
 	// HeldMS is the real time from the announcement of its hit until every host ran again. It is 0 for a kept stop.
 	HeldMS  float64   `json:"held_ms"`
 	Expires time.Time `json:"expires"`
-	// Backup names a host that has a second copy, with its binaries. Only a list has it.
-	Backup string `json:"backup,omitempty"`
 }
 
 // SnapshotList has everyone's snapshots, oldest first.

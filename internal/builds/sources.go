@@ -49,19 +49,8 @@ func (s Sources) Keep(id target.BuildID, part SourcePart, files []target.SourceQ
 	return s.put(id, part, func(to io.Writer) error { return pack(to, files, find) })
 }
 
-// Save writes a part's archive, for Restore.
-func (s Sources) Save(id target.BuildID, part SourcePart, to io.Writer) error {
-	archive, err := os.Open(s.path(id, part))
-	if err != nil {
-		return err
-	}
-	defer archive.Close()
-	_, err = io.Copy(to, archive)
-	return err
-}
-
-// Restore stores what Save wrote, unless the part is here.
-func (s Sources) Restore(id target.BuildID, part SourcePart, from io.Reader) error {
+// Import stores a part's archive, unless the part is here.
+func (s Sources) Import(id target.BuildID, part SourcePart, from io.Reader) error {
 	return s.put(id, part, func(to io.Writer) error { _, err := io.Copy(to, from); return err })
 }
 

@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/builds"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
@@ -22,7 +23,6 @@ import (
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
-	"lull.example/lull/internal/coordinator/recovery"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/roster"
@@ -76,27 +76,21 @@ func (m *member) lead(ctx context.Context, term *replica.Term, outdated func(why
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 
 	c := &coordinator{ctx: ctx, member: m, term: term, address: m.address, began: time.Now(), db: db, audit: &access.Audit{DB: db}, hosts: hosts.NewTable()}
-	c.hits = hits.New(db, func(ctx context.Context, patient bool) string { return c.backups.AwaitHosts(ctx, patient) })
+	c.hits = hits.New(db, func(ctx context.Context, patient bool) string { return c.recovery.AwaitHosts(ctx, patient) })
 	db.Post(restore.NoteAuditEnd, func(error) {}) // the disk reports its own trouble
-	binaries, sourceFiles := builds.Open(config.Home.Builds()), builds.Sources(config.Home.Sources())
-	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, binaries, c.audit.Post)
-	for _, kept := range c.snapshots.List() {
-		kept.Private = kept.Private && !config.Saved
+	err = c.openFiles(config)
+	if err != nil {
+		return err
 	}
-	c.readers = readers.New(ctx, binaries, func() readers.Census { return c.backups.Census() })
 	if err := c.open(config); err != nil {
 		return err
 	}
 	defer c.clock.Close()
-	defer c.counts.SaveAll()
-	backedUp := &recovery.Fleet{
-		DB: db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Recoveries: &c.recoveries,
-		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Reach: c.reach,
-	}
-	if c.backups, err = recovery.OpenBackups(backedUp, binaries, sourceFiles, c.counts); err != nil {
+	c.wire()
+	err = c.recovery.Open()
+	if err != nil {
 		return err
 	}
-	c.wire(sourceFiles)
 	c.openRoster(config, m.port, outdated)
 
 	var background sync.WaitGroup
@@ -109,9 +103,8 @@ func (m *member) lead(ctx context.Context, term *replica.Term, outdated func(why
 	background.Go(func() { c.keepHouse(running, c.tidyDisk) })
 	background.Go(func() { c.keepHouse(running, c.importer.Import) })
 	background.Go(func() { c.keepHouse(running, c.sources.Look) })
-	for _, kind := range c.backups.Kinds() {
-		background.Go(func() { c.keepHouse(running, func(ctx context.Context) { c.backups.Run(ctx, kind) }) })
-	}
+	background.Go(func() { c.keepHouse(running, c.recovery.Import) })
+	background.Go(func() { c.keepHouse(running, c.recovery.KeepBlobs) })
 	background.Go(func() { c.briefReaders(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
@@ -121,6 +114,23 @@ func (m *member) lead(ctx context.Context, term *replica.Term, outdated func(why
 		stop()
 	})
 	m.front.serve(running, term, c.routes())
+	return nil
+}
+
+// openFiles takes up the snapshots, the binaries and their source.
+func (c *coordinator) openFiles(config Config) (err error) {
+	c.blobs, err = c.member.mirror.Lead(c.ctx, c.db, func(name string) { c.audit.Post("lull", "file lost", name) })
+	if err != nil {
+		return err
+	}
+	c.binaries, c.sourceFiles = builds.Open(config.Home.Builds()), builds.Sources(config.Home.Sources())
+	removing := func(name string) error { return c.blobs.Remove(blobs.Snapshots + name) }
+	c.snapshots = snapshots.Open(config.Home.Snapshots(), config.Snapshots, c.binaries, removing, c.audit.Post)
+	for _, kept := range c.snapshots.List() {
+		kept.Private = kept.Private && !config.Saved
+	}
+	c.readers = readers.New(c.ctx, c.binaries, func() readers.Census { return c.recovery.Census() })
+	c.readers.Copies = c.blobs
 	return nil
 }
 
@@ -138,8 +148,9 @@ func (c *coordinator) open(config Config) (err error) {
 	}
 	c.floor = floor.New(c.ctx, c.clock, crew{c}, cmp.Or(config.HoldLimit, defaultHoldLimit), c.audit.Post)
 	c.reach = &reach.Service{Orders: c.orders, Hosts: c.hosts, Readers: c.readers}
-	c.counts = breakpoints.OpenCounts(c.db, c.orders, c.hosts)
-	return nil
+	c.counts = breakpoints.OpenCounts(c.db, c.hits, c.orders, c.hosts, c.member.IsAlone)
+	c.skips, err = breakpoints.OpenSkips(c.db, c.orders, c.hosts)
+	return err
 }
 
 func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated func(why string)) {
@@ -147,7 +158,7 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 	c.member.mayBeOld = false
 	c.roster = roster.New(roster.Config{
 		Ctx: c.ctx, Address: c.address, Everywhere: port.Address().Addr().IsUnspecified(), Unsure: unsure, UnreachableIsGone: config.UnreachableIsGone,
-		Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts, Recoveries: &c.recoveries, Clock: c.clock, Tickets: c.tickets,
+		Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Recoveries: &c.recoveries, Clock: c.clock, Tickets: c.tickets,
 		DB: c.db, Mark: c.term.Mark, Committed: &c.member.Applied, IsAlone: c.term.IsAlone, Outdated: outdated,
 		Caller: func(ctx context.Context) roster.Caller {
 			who := access.CallerOf(ctx)
@@ -158,10 +169,12 @@ func (c *coordinator) openRoster(config Config, port endpoint.Endpoint, outdated
 		Audit:     c.audit.Post,
 		Leaving: func(ctx context.Context, link *hosts.Link) {
 			c.readers.Gather(ctx, link.Client)
-			c.backups.TakeOver(ctx, link)
+			c.recovery.Leaving(ctx, link)
+			c.skips.Save()
+			c.db.Settle()
 		},
-		Owes:             c.backups.Owes,
-		ForgetEarlierKey: c.backups.DropForeign,
+		Owes:             c.recovery.Owes,
+		ForgetEarlierKey: c.recovery.DropForeign,
 		Revoked:          c.admin.CutOff,
 		HostsChanged:     func() { c.clock.UpdateDemand(0) },
 		Recovered: func() { // their prompts and editors have yet to call this coordinator
@@ -189,12 +202,9 @@ func (c *coordinator) endWhatIsDue(ctx context.Context) {
 
 func (c *coordinator) tidyDisk(context.Context) {
 	c.breakpoints.ClearFinished()
-	if len(c.backups.Unread(c.backups.OfHits)) == 0 { // or else hits that are on their way would be made up for
-		c.counts.FollowRoster()
-	}
-	c.counts.SaveDue()
+	c.breakpoints.FollowRoster()
 	c.snapshots.Expire(time.Now())
-	c.backups.SettleDoubts()
+	c.skips.Save()
 	c.orders.Retry()
 }
 

@@ -20,6 +20,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
@@ -36,6 +37,7 @@ type member struct {
 	address  string // where others reach it
 	issuer   *ticket.Issuer
 	front    front
+	mirror   *blobs.Mirror
 	mayBeOld bool                   // the disk, as far as the next term knows
 	outdated atomic.Pointer[string] // why the disk is old, from the term that has found that out
 }
@@ -107,6 +109,8 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 		return err
 	}
 
+	m.mirror = &blobs.Mirror{Home: string(config.Home), Member: m.Member, SnapshotLife: config.Snapshots.LifeOrDefault()}
+
 	var background sync.WaitGroup
 	defer background.Wait()
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -119,6 +123,7 @@ func runMember(ctx context.Context, config Config, join *ticket.Ticket) error {
 		serveErr = rpc.Serve(serving, m.port.Calls, m.issuer.Identity, m.routes())
 	})
 	background.Go(func() { m.rememberCoordinators(serving) })
+	background.Go(func() { m.mirror.Run(serving) })
 	slog.Info("coordinator listening", "address", m.address)
 	err = m.Run(ctx, func(term *replica.Term) error { return m.serveTerm(ctx, term) })
 	stopServing()
@@ -178,6 +183,7 @@ func (m *member) routes() http.Handler {
 	mux := http.NewServeMux()
 	web.Register(mux)
 	m.Register(mux)
+	m.mirror.Register(mux, m.Guard)
 	getKey.Handle(mux, maxRequestBytes, m.Guard, func(context.Context, api.None) ([]byte, error) { return m.issuer.KeyFile(), nil })
 	rpc.ServeLead(mux, &m.Changed, m.front.lead)
 	mux.Handle("POST /api/", &m.front)

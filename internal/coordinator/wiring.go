@@ -9,6 +9,7 @@ import (
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/admin"
 	"lull.example/lull/internal/coordinator/backlog"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/breakpoints"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/counts"
@@ -44,22 +45,26 @@ type coordinator struct {
 	address string
 	db      *store.DB
 
-	orders     *intents.Book
-	hosts      *hosts.Table
-	roster     *roster.Roster
-	recoveries roster.Recoveries
-	hits       *hits.Store
-	counts     *counts.Counts
-	snapshots  *snapshots.Store
-	backlog    backlog.Backlog
-	readers    *readers.Pool
-	reach      *reach.Service
-	tickets    *access.Tickets
-	audit      *access.Audit
-	clock      *clock.Clock
-	floor      *floor.Floor
-	backups    *recovery.Backups
-	importer   *restore.AuditImporter
+	orders      *intents.Book
+	hosts       *hosts.Table
+	roster      *roster.Roster
+	recoveries  roster.Recoveries
+	hits        *hits.Store
+	counts      *counts.Counts
+	skips       *breakpoints.Skips
+	blobs       *blobs.Store
+	binaries    *builds.Store
+	sourceFiles builds.Sources
+	snapshots   *snapshots.Store
+	backlog     backlog.Backlog
+	readers     *readers.Pool
+	reach       *reach.Service
+	tickets     *access.Tickets
+	audit       *access.Audit
+	clock       *clock.Clock
+	floor       *floor.Floor
+	recovery    *recovery.Service
+	importer    *restore.AuditImporter
 
 	// Each of these answers a part of the API.
 	stacks      *stacks.Service
@@ -75,14 +80,22 @@ type coordinator struct {
 }
 
 // wire makes the services, and gives each the parts that it uses.
-func (c *coordinator) wire(sourceFiles builds.Sources) {
+func (c *coordinator) wire() {
+	c.recovery = &recovery.Service{
+		DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Binaries: c.binaries, Sources: c.sourceFiles,
+		Blobs: c.blobs, Recoveries: &c.recoveries, Tickets: c.tickets, Audit: c.audit, Reach: c.reach, IsSafe: c.hasThree,
+		TakeSkips: func(skips breakpoints.SkipsByBoot) {
+			c.skips.Merge(skips)
+			c.skips.Save()
+		},
+	}
 	c.stacks = &stacks.Service{
-		Ctx: c.ctx, Address: c.address, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups,
+		Ctx: c.ctx, Address: c.address, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs,
 		Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach, Backlog: &c.backlog,
 	}
 	c.breakpoints = &breakpoints.Service{
 		Ctx: c.ctx, Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Counts: c.counts,
-		Recoveries: &c.recoveries, Backups: c.backups, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach,
+		Recoveries: &c.recoveries, Skips: c.skips, Tickets: c.tickets, Audit: c.audit, Clock: c.clock, Floor: c.floor, Reach: c.reach,
 		Stacks: c.stacks,
 	}
 	c.steps = &steps.Service{
@@ -94,11 +107,11 @@ func (c *coordinator) wire(sourceFiles builds.Sources) {
 		Reach: c.reach, Stacks: c.stacks, Breakpoints: c.breakpoints, Steps: c.steps,
 	}
 	c.taking = &taking.Service{
-		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups, Audit: c.audit,
+		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs, Audit: c.audit,
 		Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks, Backlog: &c.backlog,
 	}
 	c.sources = &sources.Service{
-		Store: sourceFiles, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Backups: c.backups,
+		Store: c.sourceFiles, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs,
 		Reach: c.reach,
 	}
 	c.admin = &admin.Service{
@@ -107,12 +120,16 @@ func (c *coordinator) wire(sourceFiles builds.Sources) {
 	}
 	c.status = &status.Service{
 		Term: c.term, Address: c.address, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Readers: c.readers, Clock: c.clock,
-		Floor: c.floor, Stacks: c.stacks, Backlog: &c.backlog,
+		Floor: c.floor, Blobs: c.blobs, Stacks: c.stacks, Backlog: &c.backlog,
 	}
-	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: func() bool { return c.member.Voters() == replica.MaxMembers }}
+	c.importer = &restore.AuditImporter{Audit: c.audit, Tickets: c.tickets, IsSafe: c.hasThree}
 	c.saving = &restore.Backups{Ctx: c.ctx, Home: c.member.config.Home, DB: c.db, Key: c.member.issuer.KeyFile(), Audit: c.audit}
+	c.saving.LacksFiles = func() bool { return c.blobs.Lacks("") }
 	c.metrics = status.NewMetrics(c.status)
 }
+
+// hasThree reports whether what is committed would outlive any one disk.
+func (c *coordinator) hasThree() bool { return c.member.Voters() == replica.MaxMembers }
 
 // crew is the floor.Crew. The floor is made before the services that work for it.
 type crew struct{ c *coordinator }

@@ -1,57 +1,58 @@
 package hitcount
 
-// leastFree is how near a change of verdict all shares are recalled. So the passes
-// round it are numbered in the order in which their hosts report them.
+import "slices"
+
+// leastFree is how near a change of verdict all shares are recalled. So the passes round it are numbered by their times.
 const leastFree = 32
 
-// A Book is the fleet's count of one breakpoint.
+// A Book is the fleet's count of one breakpoint. It must be stored before anything that it has decided is told to a host.
 //
-// Its invariant: the numbers that were given, and all shares on top of them, do
-// not go past a change of verdict. The exception is a host that is alone: its
-// share is the whole count, with the fleet's numbers, and it holds up all others.
+// A number that is a hit goes only to a pass whose record is at hand, to be stored with the Book. So a pass that
+// is lost never uses up a hit. Misses need no record, and neither do the hits of a count that has no end.
+//
+// Its invariant: the numbers that were given, and all shares on top of them, do not go past a change of verdict.
+// The exception is "% N" on a host that is alone. Its share is the whole count, and holds up all other hosts.
 type Book struct {
-	Total uint64            `json:"total"` // of the passes that were reported
-	Hosts map[uint64]*Entry `json:"hosts"` // by epoch
-	// Owed is how many hits were lost with their hosts. The next passes take their places.
-	Owed uint64 `json:"owed,omitempty"`
+	Total uint64            `json:"total"`           // of the passes that have been counted
+	Hosts map[uint64]*Entry `json:"hosts,omitempty"` // by epoch
+	// End, if it is set, is the fleet time from which no pass is counted, since some host had no room for them.
+	End int64 `json:"end,omitempty"`
+	// Unknown is the most passes that closed counters may have had in their shares. UnknownOn names their last few hosts.
+	Unknown   uint64   `json:"unknown,omitempty"`
+	UnknownOn []string `json:"unknown_on,omitempty"`
+	// WasBehind says that some counter has had answers which the Book does not know of.
+	WasBehind bool `json:"was_behind,omitempty"`
 
-	// Returned is how many hits were let go, and so have become owed.
-	Returned uint64 `json:"returned,omitempty"`
+	// Test and Kept are set by the Book's owner. Kept is how many hits have taken a place under --times.
+	Test Test `json:"-"`
+	Kept int  `json:"-"`
 
-	known     uint64
 	recalling bool
 }
 
 // An Entry is what a Book knows of one Counter.
 type Entry struct {
 	Host    string `json:"host"`
-	Through uint64 `json:"through"` // its passes up to this one are in the total
-	Limit   uint64 `json:"limit"`
-	Latest  Span   `json:"latest"` // is sent again if it did not arrive
+	Through uint64 `json:"through"` // its passes up to this one have been dealt with
+	Limit   uint64 `json:"limit"`   // and those up to this one are its share
 	Share   Span   `json:"share,omitzero"`
-	Hits    uint64 `json:"hits,omitempty"` // among the passes up to Through
-	Met     []Span `json:"met,omitempty"`  // the last spans that had any
-	// A counter is lost once its host has another, and settled once its hits have been accounted for.
-	Lost    bool `json:"lost,omitempty"`
-	Settled bool `json:"settled,omitempty"`
-	// Replaced is how many of its hits went with a disk, while it lived on.
-	Replaced uint64 `json:"replaced,omitempty"`
-	// Hearsay is how much of Through only other hosts have spoken for.
-	Hearsay uint64 `json:"hearsay,omitempty"`
-
-	decided uint64 // as the host has last said
+	Unheard []Span `json:"unheard,omitempty"` // answers that it has yet to show that it has
+	Met     []Span `json:"met,omitempty"`     // the last spans with hits whose records it had not sent
+	// Closed says that its host has left, or has another counter.
+	Closed bool `json:"lost,omitempty"`
+	// Ended says that it has come to the Book's End.
+	Ended bool `json:"ended,omitempty"`
+	// Latest is Unheard, as format 3 stored it.
+	Latest Span `json:"latest,omitzero"`
 }
 
-// keptMet bounds an Entry. A stored pass that is further behind is taken for unmet, and its hit is owed.
+// keptMet bounds an Entry.
 const keptMet = 8
 
-// use counts the hits of a span whose passes have happened.
-func (e *Entry) use(test Test, s Span) {
-	hits := s.hits(test)
-	if hits == 0 {
+func (e *Entry) noteMet(s Span) {
+	if s.First > s.Last || s.Number == 0 && !s.Met {
 		return
 	}
-	e.Hits += hits
 	if n := len(e.Met); n > 0 && e.Met[n-1].continuesIn(s) {
 		e.Met[n-1].Last = s.Last
 		return
@@ -59,63 +60,68 @@ func (e *Entry) use(test Test, s Span) {
 	e.Met = append(e.Met[max(0, len(e.Met)+1-keptMet):], s)
 }
 
-// A Grant answers a Report.
-type Grant struct {
-	Spans []Span `json:"spans"`
-	Total uint64 `json:"total"`
-	// Stalled is no answer. It says that the count has been waiting for some host, so no thread should wait for it.
-	Stalled bool `json:"stalled,omitempty"`
-	// Departed is set if the host's copy is out of date.
-	Departed Departed `json:"departed,omitempty"`
-	// Unconfirmed goes with Total.
-	Unconfirmed Unconfirmed `json:"unconfirmed,omitempty"`
+// give gives the counter's next passes a verdict.
+func (e *Entry) give(s Span) {
+	s.First, e.Through, e.Limit = e.Through+1, s.Last, s.Last
+	e.noteMet(s)
+	if n := len(e.Unheard); n > 0 && e.Unheard[n-1].continuesIn(s) {
+		e.Unheard[n-1].Last = s.Last
+		return
+	}
+	e.Unheard = append(e.Unheard, s)
 }
 
-// Note takes in a host's report, which must be its newest.
-func (b *Book) Note(test Test, host string, r Report) {
+// Note takes in a host's report, which must be its newest. It closes the host's other counters.
+func (b *Book) Note(host string, r Report) {
 	if b.Hosts == nil {
 		b.Hosts = map[uint64]*Entry{}
 	}
 	e := b.Hosts[r.Epoch]
 	if e == nil {
-		for _, earlier := range b.Hosts {
-			if earlier.Host == host {
-				earlier.lose()
-			}
-		}
 		e = &Entry{}
 		b.Hosts[r.Epoch] = e
 	}
-	b.Total, e.Through, e.Hearsay = b.Total-e.Hearsay, e.Through-e.Hearsay, 0
-	if r.Decided > e.Through {
-		e.use(test, e.Share.within(e.Through+1, r.Decided))
-		b.Total, e.Through = b.Total+r.Decided-e.Through, r.Decided
+	e.Host = host
+	b.WasBehind = b.WasBehind || !e.Closed && r.Limit > max(e.Limit, e.Share.Last)
+	if r.Decided > e.Through && !e.Closed && !e.Ended {
+		e.noteMet(e.Share.within(e.Through+1, r.Decided))
+		b.Total += r.Decided - e.Through
 	}
-	e.Host, e.Limit, e.Lost, e.Settled = host, max(r.Limit, e.Through), false, false
-	e.decided = r.Decided
-	b.Reached(r.Known)
+	e.Through = max(e.Through, r.Decided)
+	e.Limit = max(e.Through, r.Limit)
+	// The count has gone on without a closed counter's share, so that must come back before the counter takes part again.
+	e.Closed = e.Closed && e.Limit > e.Through
+	if e.Closed {
+		e.Limit = e.Through
+	}
+	if e.Latest.Last > 0 {
+		e.Unheard, e.Latest = []Span{e.Latest}, Span{}
+	}
+	e.Unheard = slices.DeleteFunc(e.Unheard, func(s Span) bool { return s.Last <= r.Limit })
+	if r.End != 0 && (b.End == 0 || r.End < b.End) {
+		b.End = r.End
+	}
+	b.recalling = b.recalling && b.shared() > 0
 }
 
-// Reached says that the count has come at least so far, whatever was lost since.
-func (b *Book) Reached(count uint64) { b.known = max(b.known, count) }
-
-// Count is the number of passes that are known of.
-func (b *Book) Count() uint64 { return max(b.Total, b.known) }
-
-// Cancel ends the shares of hosts that are gone. Passes that they never reported do not count.
-func (b *Book) Cancel(gone func(host string) bool) {
-	for _, e := range b.Hosts {
-		if gone(e.Host) {
-			e.Limit = e.Through
-		}
+// Close takes a counter out of the count. The passes that it has not reported are never counted.
+func (b *Book) Close(epoch uint64) {
+	const namedHosts = 5
+	e := b.Hosts[epoch]
+	// A share with one verdict and no end decides nothing, so its passes make no difference.
+	if !e.Closed && e.Limit > e.Through && (e.Limit < forever || e.Share.Number != 0) {
+		b.Unknown = min(forever, b.Unknown+e.Limit-e.Through)
+		b.UnknownOn = append(b.UnknownOn[max(0, len(b.UnknownOn)+1-namedHosts):], e.Host)
 	}
+	e.Closed, e.Limit = true, e.Through
+	b.recalling = b.recalling && b.shared() > 0
 }
 
-// Recalling reports whether shares are being called back.
-func (b *Book) Recalling() bool { return b.recalling }
+// IsUnbounded reports whether a number of passes has no known limit.
+func IsUnbounded(passes uint64) bool { return passes >= forever/2 }
 
-// Shared is the size of all shares.
-func (b *Book) Shared() (sum uint64) {
+// shared is the size of all shares.
+func (b *Book) shared() (sum uint64) {
 	for _, e := range b.Hosts {
 		sum = min(forever, sum+e.Limit-e.Through)
 	}
@@ -125,62 +131,151 @@ func (b *Book) Shared() (sum uint64) {
 // Recalled reports whether a counter must give back its share.
 func (b *Book) Recalled(epoch uint64) bool {
 	e := b.Hosts[epoch]
-	return b.recalling && e != nil && e.Limit > e.Through
+	return e == nil || e.Closed || b.recalling && e.Limit > e.Through
 }
 
-// Answer answers a report that was noted, and gives a share if sharers, the number of
-// hosts that may want one, is not zero. It returns false if recalled shares must come back first.
-//
-// The Book may be older than the hosts know, so every host must have been noted
-// since it was loaded. It must be saved before a Grant with spans is sent.
-func (b *Book) Answer(test Test, r Report, sharers int) (Grant, bool) {
-	b.Total = b.Count()
-	e := b.Hosts[r.Epoch]
-	if e.Through > r.Decided && e.Latest.First == r.Decided+1 {
-		return Grant{Spans: []Span{e.Latest}, Total: b.Total}, true
+// IsFull reports whether --times has no place left.
+func (b *Book) IsFull() bool { return b.Test.times > 0 && b.Kept >= b.Test.places() }
+
+// A run is the next numbers that have one verdict.
+type run struct {
+	met  bool
+	free uint64 // how many of them are in no share
+}
+
+func (b *Book) run() run {
+	if b.IsFull() {
+		return run{false, forever}
 	}
-	var g Grant
-	shared := b.Shared()
-	if b.Owed > 0 {
-		return b.makeUp(test, e, r), true
+	if b.Test.times > 0 && b.Total >= b.Test.to { // a hit has given back its place
+		return run{true, forever}
 	}
-	free := func() uint64 {
-		if end := test.runEnd(b.Total + 1); end < forever {
-			return end - min(end, b.Total+shared)
-		}
-		return forever
+	met, end := b.Test.Met(b.Total+1), b.Test.runEnd(b.Total+1)
+	if end >= forever {
+		return run{met, forever}
 	}
-	if r.Wanted > e.Through {
-		n := r.Wanted - e.Through
-		if shared > 0 {
-			n = min(n, free())
-		}
-		if n == 0 {
+	return run{met, end - min(end, b.Total+b.shared())}
+}
+
+// needsRecords reports whether a lost pass in a run would leave the breakpoint short of hits.
+func (b *Book) needsRecords(r run) bool { return r.met && (r.free < forever || b.Test.times > 0) }
+
+func (b *Book) count(e *Entry, passes uint64, met bool) {
+	b.Total += passes
+	e.give(Span{Last: e.Through + passes, Met: met})
+}
+
+// Skip numbers a counter's passes up to one without their records, as far as their order cannot matter.
+// Others is how many passes wait on other hosts.
+func (b *Book) Skip(epoch, through, others uint64) {
+	e, r := b.Hosts[epoch], b.run()
+	switch passes := through - min(through, e.Through); {
+	case passes == 0 || e.Closed:
+	case e.Ended:
+		e.give(Span{Last: through})
+	case b.End != 0 || b.needsRecords(r) || r.free == 0:
+	case others == 0 || passes+others <= r.free:
+		b.count(e, min(passes, r.free), r.met)
+	}
+}
+
+// A Pass is one that waits for its number, and whose record is at hand.
+type Pass struct {
+	Epoch, Place uint64 // in its counter
+	Time         int64
+	// Held says that its thread waits, so that its host must be able to look the verdict up again.
+	Held bool
+}
+
+// Number gives a pass the fleet's next number, and returns that if it is a hit. It returns false if shares must come back first.
+// The counter's earlier passes are taken for lost: they count as far as they are misses, and the rest are Void.
+func (b *Book) Number(p Pass) (hit uint64, ok bool) {
+	e := b.Hosts[p.Epoch]
+	if e.Ended = e.Ended || b.End != 0 && p.Time >= b.End; e.Ended {
+		e.give(Span{Last: p.Place})
+		return 0, true
+	}
+	for {
+		r, lost := b.run(), p.Place-1-e.Through
+		switch {
+		case r.free == 0:
 			b.recalling = true
-			return g, false
+			return 0, false
+		case lost > 0 && b.needsRecords(r):
+			b.Void(p.Epoch, p.Place-1)
+		case lost > 0:
+			b.count(e, min(lost, r.free), r.met)
+		case !r.met:
+			b.count(e, 1, false)
+			return 0, true
+		default:
+			b.Total, b.Kept = b.Total+1, b.Kept+1
+			s := Span{Last: p.Place} // its host learns of a hit by its id, which keeps the spans few
+			if p.Held {
+				s.Number = b.Total
+			}
+			e.give(s)
+			return b.Total, true
 		}
-		e.Latest = Span{First: e.Through + 1, Last: e.Through + n, Number: b.Total + 1}
-		e.Through, e.Limit, b.Total = e.Latest.Last, e.Latest.Last, b.Total+n
-		e.use(test, e.Latest)
-		g.Spans = append(g.Spans, e.Latest)
 	}
-	g.Total = b.Total
-	if sharers == 0 || e.Limit > e.Through {
-		b.recalling = b.recalling && shared > 0
-		return g, true
+}
+
+// Void leaves a counter's passes up to one out of the count.
+func (b *Book) Void(epoch, through uint64) { b.Hosts[epoch].give(Span{Last: through, Void: true}) }
+
+// Admit gives a place under --times to a hit that has its number already, if one is left.
+func (b *Book) Admit() bool {
+	if b.IsFull() {
+		return false
 	}
-	share := Span{First: e.Through + 1, Last: forever, Met: test.Met(b.Total + 1)}
-	switch b.recalling = shared > 0 && free() < forever && (b.recalling || free() < leastFree); {
+	b.Kept++
+	return true
+}
+
+// Share gives a share to a counter that has none and whose passes all have verdicts, if one is due.
+// Sharers is the number of hosts that may want one. Others is as for Skip.
+func (b *Book) Share(epoch uint64, sharers int, others uint64) (share Span, given bool) {
+	e, r, shared := b.Hosts[epoch], b.run(), b.shared()
+	if e.Closed || e.Limit > e.Through || b.End != 0 && !e.Ended {
+		return share, false
+	}
+	share = Span{First: e.Through + 1, Last: forever, Met: r.met && !e.Ended}
+	b.recalling = shared > 0 && r.free < forever && (b.recalling || r.free < leastFree)
+	switch isAlone := sharers == 1 && shared == 0 && others == 0; {
+	case e.Ended:
 	case b.recalling:
-		return g, true
-	case free() == forever:
-	case sharers == 1 && shared == 0:
+		return share, false
+	case isAlone && b.Test.period > 1 && !b.IsFull():
 		share.Number, share.Met = b.Total+1, false
-	case free() < leastFree:
-		return g, true
+	case b.needsRecords(r):
+		return share, false
+	case r.free == forever:
+	case isAlone:
+		share.Last = e.Through + r.free
+	case r.free < leastFree+2*others:
+		return share, false
 	default:
-		share.Last = e.Through + max(1, free()/uint64(2*sharers))
+		share.Last = e.Through + max(1, (r.free-others)/uint64(2*sharers))
 	}
-	e.Limit, e.Share, g.Spans = share.Last, share, append(g.Spans, share)
-	return g, true
+	e.Limit, e.Share = share.Last, share
+	return share, true
+}
+
+// A Past is what a closed counter had been told.
+type Past struct {
+	Through uint64 `json:"through"` // later passes were never counted
+	Met     []Span `json:"met,omitempty"`
+}
+
+// Verdict is Account.Verdict for a counter that went with its host's boot.
+func (p Past) Verdict(test Test, pass uint64) (Verdict, uint64) {
+	if pass > p.Through {
+		return Void, 0
+	}
+	for _, s := range p.Met {
+		if s.First <= pass && pass <= s.Last {
+			return s.verdict(test, pass)
+		}
+	}
+	return Unmet, 0
 }

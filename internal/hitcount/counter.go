@@ -12,9 +12,14 @@ type Span struct {
 	// Number is the fleet's number for First. If it is zero, all have the verdict Met.
 	Number uint64 `json:"number,omitempty"`
 	Met    bool   `json:"met,omitempty"`
+	// Void says that they were not counted.
+	Void bool `json:"void,omitempty"`
 }
 
 func (s Span) verdict(test Test, pass uint64) (Verdict, uint64) {
+	if s.Void {
+		return Void, 0
+	}
 	met, number := s.Met, uint64(0)
 	if s.Number != 0 {
 		number = s.Number + pass - s.First
@@ -33,17 +38,6 @@ func (s Span) within(first, last uint64) Span {
 	}
 	s.First, s.Last = max(s.First, first), min(s.Last, last)
 	return s
-}
-
-func (s Span) hits(test Test) uint64 {
-	switch {
-	case s.Last < s.First:
-	case s.Number != 0:
-		return test.metThrough(s.Number+s.Last-s.First) - test.metThrough(s.Number-1)
-	case s.Met:
-		return s.Last - s.First + 1
-	}
-	return 0
 }
 
 // continuesIn reports whether two spans could be one.
@@ -68,7 +62,7 @@ type Counter struct {
 	Version                       atomic.Uint64
 	First, Last, From, To, Period atomic.Uint64
 
-	known atomic.Uint64 // the highest count of the fleet that the host has heard of
+	_     atomic.Uint64 // running services have this layout
 	made  atomic.Uint64 // spans
 	spans [keptSpans]Span
 }
@@ -78,7 +72,6 @@ func (c *Counter) Reset(epoch uint64) {
 	c.Epoch.Store(0)
 	c.Version.Or(1)
 	c.Passes.Store(0)
-	c.known.Store(0)
 	c.spans[0] = Span{First: 1}
 	c.made.Store(1)
 	c.Epoch.Store(epoch)
@@ -97,6 +90,8 @@ const (
 	Unmet
 	// Forgotten is for a pass that was asked about too late.
 	Forgotten
+	// Void is for a pass that was taken for lost. It must take a new place in its counter.
+	Void
 )
 
 // An Account is the agent's side of a Counter. It is safe for concurrent use.
@@ -105,7 +100,6 @@ type Account struct {
 
 	mu      sync.Mutex
 	counter *Counter
-	wanted  uint64 // the last pass that was asked about
 }
 
 // Open takes up a counter, with any share that it has.
@@ -116,12 +110,10 @@ func Open(counter *Counter, test Test) *Account {
 }
 
 // Verdict returns a pass's verdict, and its number in the fleet if that is known.
-// If it is Undecided, the next Report asks for it.
 func (a *Account) Verdict(pass uint64) (Verdict, uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if pass > a.counter.span(0).Last {
-		a.wanted = max(a.wanted, pass)
 		return Undecided, 0
 	}
 	for age := range min(a.counter.made.Load(), keptSpans-1) {
@@ -136,25 +128,21 @@ func (a *Account) Verdict(pass uint64) (Verdict, uint64) {
 type Report struct {
 	Epoch uint64 `json:"epoch"`
 	// Passes up to Decided have happened and have verdicts. Those up to Limit have
-	// verdicts, and so are the host's share. Those up to Wanted need verdicts.
+	// verdicts, and so are the host's share. Those up to Wanted have happened.
 	Decided uint64 `json:"decided"`
 	Limit   uint64 `json:"limit"`
 	Wanted  uint64 `json:"wanted"`
-	// Known is a count that the fleet has reached.
-	Known uint64 `json:"known"`
+	// End, if it is set, is the fleet time of the first pass for which the host had no room.
+	End int64 `json:"end,omitempty"`
 }
 
-// Report describes the count. Only one Report at a time may await its Grant.
+// Report describes the count. Only one Report at a time may await its answer.
 func (a *Account) Report() Report {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c, s := a.counter, a.counter.span(0)
-	r := Report{Epoch: c.Epoch.Load(), Decided: min(c.Passes.Load(), s.Last), Limit: s.Last, Known: c.known.Load()}
-	r.Wanted = max(r.Decided, a.wanted)
-	if s.Number != 0 {
-		r.Known = max(r.Known, s.Number+r.Decided-s.First)
-	}
-	return r
+	passes := c.Passes.Load()
+	return Report{Epoch: c.Epoch.Load(), Decided: min(passes, s.Last), Limit: s.Last, Wanted: passes}
 }
 
 // GiveBack gives up what is left of the share.
@@ -167,25 +155,21 @@ func (a *Account) GiveBack() {
 }
 
 // Apply takes the answer to a Report.
-func (a *Account) Apply(g Grant) {
+func (a *Account) Apply(spans []Span) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c := a.counter
-	c.known.Store(max(c.known.Load(), g.Total))
-	for _, s := range g.Spans {
-		if s.Number != 0 && s.Last < forever && a.test.next(s.Number) > s.Number+s.Last-s.First {
-			s.Number = 0
-		}
+	for _, s := range spans {
 		switch last := c.span(0); {
 		case s.First != last.Last+1:
-		case s.Number == 0 && last.Number == 0 && s.Met == last.Met:
+		case last.continuesIn(s):
 			last.Last = s.Last
 		default:
 			c.spans[c.made.Load()%keptSpans] = s
 			c.made.Add(1)
 		}
 	}
-	if len(g.Spans) > 0 {
+	if len(spans) > 0 {
 		a.publish()
 	}
 }
@@ -195,7 +179,7 @@ func (a *Account) publish() {
 	c, s := a.counter, a.counter.span(0)
 	from, to, period := uint64(1), uint64(0), uint64(1)
 	switch next := a.test.next(s.Number); {
-	case s.Number == 0 && s.Met:
+	case s.Void, s.Number == 0 && s.Met:
 		to = forever
 	case s.Number != 0 && next != forever:
 		from, to, period = s.First+next-s.Number, s.First+a.test.to-s.Number, a.test.period

@@ -3,7 +3,7 @@
 //
 // A host numbers its own passes in a Counter, which its processes share. The
 // coordinator's Book turns those numbers into the fleet's. It also gives a host a
-// share: passes to come whose verdict is certain, in whatever order the hosts use
+// share: passes to come that are certain misses, in whatever order the hosts use
 // their shares. Before the verdict can change, it recalls them all.
 package hitcount
 
@@ -17,24 +17,21 @@ import (
 const forever = 1 << 62
 
 // A Test is the numbers that are met: from, and each period-th after it up to to, but for one.
-type Test struct{ from, to, period, except uint64 }
+// If times is not zero, only that many of them are hits.
+type Test struct {
+	from, to, period, except uint64
+	times                    int
+}
 
 var syntax = regexp.MustCompile(`^\s*(==|!=|<=|>=|<|>|%|=)?\s*([0-9]{1,18})\s*$`)
 
-// Parse reads a test of a count that starts at 1; "" is always met. If times is
-// not zero, only that many numbers are met.
+// Parse reads a test of a count that starts at 1; "" is always met.
 func Parse(text string, times int) (Test, error) {
 	t, err := parse(text)
 	if times < 0 {
 		return t, fmt.Errorf("a breakpoint cannot fire %d times; give a number from 1", times)
 	}
-	if err == nil && times > 0 && uint64(times) <= (forever-t.from)/t.period {
-		last := t.from + uint64(times-1)*t.period
-		if t.except != 0 && t.except <= last {
-			last++
-		}
-		t.to = min(t.to, last)
-	}
+	t.times = times
 	return t, err
 }
 
@@ -73,16 +70,12 @@ func parse(text string) (Test, error) {
 // Met reports whether the pass with a number is a hit.
 func (t Test) Met(n uint64) bool { return n != t.except && t.next(n) == n }
 
-// metThrough counts the numbers up to n that are met.
-func (t Test) metThrough(n uint64) uint64 {
-	if n = min(n, t.to); n < t.from {
-		return 0
+// places is how many hits there can be under --times.
+func (t Test) places() int {
+	if t.to < forever { // such a test has no period and no exception
+		return int(min(uint64(t.times), t.to+1-t.from))
 	}
-	met := (n-t.from)/t.period + 1
-	if t.except != 0 && t.except <= n {
-		met--
-	}
-	return met
+	return t.times
 }
 
 // next is the first number from n on that is met or the exception, or else forever.

@@ -1,8 +1,8 @@
 package hitlog
 
 import (
-	"slices"
 	"strconv"
+	"strings"
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
@@ -11,51 +11,38 @@ import (
 // Tallies has each breakpoint's Tally, at its id.
 var Tallies = store.Log[Tally]("tallies")
 
-// byCounter has, for each breakpoint, how many hits each counter has numbered.
-var byCounter = store.Logs[int]("hits-by-counter")
+// closedCounters has the fleet's count as each counter was closed that numbered its passes by itself.
+var closedCounters = store.Logs[*uint64]("counts-at-closing")
 
-// HitsOf counts the hits that one of a breakpoint's counters has numbered.
-func HitsOf(tx *store.Tx, breakpoint int, epoch uint64) int {
-	return byCounter.At(tx, strconv.Itoa(breakpoint), epoch)
+// CloseCounter says that a count goes on from a number, without a counter whose host has left.
+func CloseCounter(tx *store.Tx, breakpoint int, epoch, count uint64) {
+	closedCounters.Put(tx, strconv.Itoa(breakpoint), epoch, &count)
 }
 
-// closedCounters has, for each breakpoint and each counter whose host has left, the most hits that the breakpoint may have.
-var closedCounters = store.Logs[uint64]("closed-counters")
+// ReopenCounter says that the counter has come back, and has given up its share.
+func ReopenCounter(tx *store.Tx, breakpoint int, epoch uint64) {
+	closedCounters.Delete(tx, strconv.Itoa(breakpoint), epoch)
+}
 
-// CloseCounters says that later passes take the places of whatever hits of some counters are not in the log.
-func CloseCounters(tx *store.Tx, breakpoint int, epochs []uint64, most uint64) {
-	for _, epoch := range epochs {
-		closedCounters.Put(tx, strconv.Itoa(breakpoint), epoch, most)
+// markIfLate marks a new hit whose number has gone to another pass, since its counter was closed.
+func markIfLate(tx *store.Tx, record *Record) {
+	if record.Epoch == 0 {
+		return
+	}
+	if count := closedCounters.At(tx, strconv.Itoa(record.Breakpoint), record.Epoch); count != nil && uint64(record.Pass) > *count {
+		record.Uncounted, record.Pass = true, 0
+		record.Note = strings.TrimSuffix("not counted, since its host had left the fleet; "+record.Note, "; ")
 	}
 }
 
-// DropSurplus makes Unmet the new hits of closed counters for which their breakpoints have no place left. It returns the others.
-func (l *Log) DropSurplus(tx *store.Tx, host string, added []Record) []Record {
-	var surplus []Record
-	dropped := map[int]int{}
-	for i, record := range slices.Backward(added) {
-		if record.Epoch == 0 || record.Verdict != Met {
-			continue
-		}
-		most := closedCounters.At(tx, strconv.Itoa(record.Breakpoint), record.Epoch)
-		if most == 0 {
-			continue
-		}
-		if tally, _ := Tallies.Get(tx, uint64(record.Breakpoint)); uint64(tally.Hits-dropped[record.Breakpoint]) > most {
-			dropped[record.Breakpoint]++
-			surplus = append(surplus, Record{Hit: record.Hit, Judgement: Judgement{Verdict: Unmet}})
-			added = slices.Delete(added, i, i+1)
-		}
+// NumberOf reports whether a pass is listed as a hit, and returns its number if that is known.
+func NumberOf(tx *store.Tx, id string) (number uint64, isHit bool) {
+	index, found := indexes.Get(tx, id)
+	if !found {
+		return 0, false
 	}
-	if len(surplus) > 0 {
-		l.Add(tx, host, surplus...)
-	}
-	return added
-}
-
-type counter struct {
-	breakpoint int
-	epoch      uint64
+	e, _ := entries.Get(tx, index)
+	return uint64(e.Pass), e.Verdict != Unmet && e.Kind != api.HitUndecided
 }
 
 // A Tally counts what happened at one breakpoint, hits that have since been dropped included.
@@ -69,6 +56,9 @@ type Tally struct {
 	// Undecided passes are in none of the other counts.
 	Undecided int `json:"undecided,omitempty"`
 }
+
+// Kept is how many hits have a place under --times. One that was let go gives its place back.
+func (t Tally) Kept() int { return t.Hits - t.LetGo }
 
 // add counts a record once more, or once less.
 func (t *Tally) add(record *Record, times int) {
@@ -99,7 +89,7 @@ const (
 type Judgement struct {
 	Verdict Verdict `json:"verdict,omitempty"`
 	Pass    int     `json:"pass,omitempty"` // in the fleet-wide count; 0 in files of format 1, or if not known
-	// Epoch names the counter that numbered a hit.
+	// Epoch names the counter of a hit that the coordinator did not store as it was numbered.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Waits is set while there is no verdict.
 	Waits Place `json:"waits,omitzero"`
@@ -112,6 +102,9 @@ type Place struct {
 	Epoch uint64 `json:"epoch"`
 	Pass  uint64 `json:"pass"`
 }
+
+// WasStoredAsNumbered reports whether the coordinator has this hit, whatever becomes of its host.
+func (r *Record) WasStoredAsNumbered() bool { return r.Verdict == Met && r.Epoch == 0 }
 
 // AwaitsVerdict reports whether the record is a pass that is not yet known to be a hit.
 func (r *Record) AwaitsVerdict() bool {

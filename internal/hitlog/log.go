@@ -51,6 +51,21 @@ func (l *Log) Add(tx *store.Tx, host string, records ...Record) (added []Record)
 	return change.finish()
 }
 
+// A HostRecord is a record with the host that sent it.
+type HostRecord struct {
+	Host   string
+	Record Record
+}
+
+// AddAll is Add for readings of several hosts.
+func (l *Log) AddAll(tx *store.Tx, records []HostRecord) (added []Record) {
+	change := l.begin(tx)
+	for _, sent := range records {
+		change.add(sent.Host, l.Run, sent.Record)
+	}
+	return change.finish()
+}
+
 // LastWrite names this run's latest write for a host.
 func (l *Log) LastWrite(tx *store.Tx, host string) Stamp {
 	return Stamp{l.Run, versions.At(tx, host, uint64(l.Run))}
@@ -59,7 +74,7 @@ func (l *Log) LastWrite(tx *store.Tx, host string) Stamp {
 // Reset empties the log, and goes on as another run.
 func (l *Log) Reset(tx *store.Tx, run Run) {
 	l.Run = run
-	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, stacks, postings, writes, versions, usages, needs, Tallies, byCounter} {
+	for _, table := range []interface{ Drop(*store.Tx) }{entries, indexes, stacks, postings, writes, versions, usages, needs, Tallies} {
 		table.Drop(tx)
 	}
 }
@@ -102,7 +117,6 @@ type change struct {
 	tx      *store.Tx
 	last    uint64
 	tallies map[int]*Tally
-	counted map[counter]int   // to be added
 	usages  map[string]*usage // of all owners
 	touched map[string]bool
 	written map[string]Stamp // the last write of this run, by host
@@ -110,7 +124,7 @@ type change struct {
 }
 
 func (l *Log) begin(tx *store.Tx) *change {
-	c := &change{Limits: l.Limits, tx: tx, last: entries.Last(tx), tallies: map[int]*Tally{}, counted: map[counter]int{}, usages: map[string]*usage{}, touched: map[string]bool{}, written: map[string]Stamp{}}
+	c := &change{Limits: l.Limits, tx: tx, last: entries.Last(tx), tallies: map[int]*Tally{}, usages: map[string]*usage{}, touched: map[string]bool{}, written: map[string]Stamp{}}
 	for _, used := range usages.From(tx, "") {
 		c.usages[used.Owner] = &used
 	}
@@ -130,6 +144,7 @@ func (c *change) add(host string, run Run, record Record) {
 
 // put stores one write, with a reading that may have begun in another. It reports whether that is now the best.
 func (c *change) put(record Record, host string, at, origin Stamp) (isBest bool) {
+	markIfLate(c.tx, &record)
 	next := entry{Record: record, StackBytes: len(record.Stack)}
 	next.Stack = nil
 	index, known := indexes.Get(c.tx, record.ID)
@@ -178,9 +193,6 @@ func (c *change) tally(record *Record, times int) {
 		c.tallies[breakpoint] = &tally
 	}
 	c.tallies[breakpoint].add(record, times)
-	if record.Epoch != 0 {
-		c.counted[counter{breakpoint, record.Epoch}] += times
-	}
 }
 
 func (c *change) finish() []Record {
@@ -190,9 +202,6 @@ func (c *change) finish() []Record {
 	}
 	for breakpoint, tally := range c.tallies {
 		Tallies.Put(c.tx, uint64(breakpoint), *tally)
-	}
-	for of, more := range c.counted {
-		byCounter.Put(c.tx, strconv.Itoa(of.breakpoint), of.epoch, HitsOf(c.tx, of.breakpoint, of.epoch)+more)
 	}
 	for owner := range c.touched {
 		if used := c.usages[owner]; used.Hits > 0 {

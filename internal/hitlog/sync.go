@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"lull.example/lull/internal/base/store"
 )
@@ -122,22 +121,4 @@ func (l *Log) Take(tx *store.Tx, host string, message Message) (added []Record) 
 		}
 	}
 	return added
-}
-
-// VersionsByHost returns those of each host that matches, unless all its hits have been dropped.
-func VersionsByHost(tx *store.Tx, match func(host string) bool) map[string]Versions {
-	all, hasHits := map[string]Versions{}, map[string]bool{}
-	for key, last := range store.Table[uint64](versions).From(tx, "") {
-		host, _, _ := strings.Cut(key, "\x00")
-		if !match(host) {
-			continue
-		}
-		if all[host] == nil {
-			all[host] = Versions{}
-		}
-		run := Run(store.Number(key))
-		all[host][run], hasHits[host] = last, hasHits[host] || first(writes.After(tx, run.on(host), 0)) != 0
-	}
-	maps.DeleteFunc(all, func(host string, _ Versions) bool { return !hasHits[host] })
-	return all
 }

@@ -5,10 +5,8 @@ import (
 	"lull.example/lull/internal/base/rpc"
 )
 
-// Calls from the coordinator to the agents that keep its backups: files that never change, and that they cannot read.
+// Calls from the coordinator to the agents that still have backups of the fourth release: files that never change, and that they cannot read.
 var (
-	// PutBackup takes the parts in order. It returns from the last once the whole is on the disk.
-	PutBackup = rpc.NewMethod[BackupPart, api.None]("agent/put-backup")
 	// GetBackup returns the part at an offset, or fails with rpc.NotFound.
 	GetBackup  = rpc.NewMethod[BackupPart, []byte]("agent/get-backup")
 	DropBackup = rpc.NewMethod[BackupPart, api.None]("agent/drop-backup")
@@ -21,5 +19,4 @@ const BackupPartBytes = 512 << 10
 type BackupPart struct {
 	Name   string `json:"name"`
 	Offset int64  `json:"offset,omitempty"`
-	Data   []byte `json:"data,omitempty"`
 }

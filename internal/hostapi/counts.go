@@ -8,9 +8,9 @@ import (
 
 // The calls by which an agent takes part in a hit count.
 var (
-	// Count reports a host's count. It is answered once some of the passes that wait can be numbered.
-	Count = rpc.NewMethod[CountRequest, hitcount.Grant]("host/count")
-	// PastCount says what became of a counter that its host has lost. Of the Report, only Epoch is set.
+	// Count reports a host's count. It is answered once the passes in it have verdicts, and those that are hits are stored.
+	Count = rpc.NewMethod[CountRequest, CountReply]("host/count")
+	// PastCount closes a counter that its host has lost, and says what became of it. Of the Report, only Epoch is set.
 	PastCount = rpc.NewMethod[CountRequest, hitcount.Past]("host/past-count")
 	// AwaitRecall returns when the host must give back its share.
 	AwaitRecall = rpc.NewMethod[CountRequest, api.None]("host/await-recall")
@@ -25,19 +25,34 @@ type CountRequest struct {
 	Serial     int64           `json:"serial"`
 	Report     hitcount.Report `json:"report"`
 	WantsShare bool            `json:"wants_share"`
-	// Queue, unless it would be too long, has the times of the passes that the report asks for.
-	Queue hitcount.Queue `json:"queue,omitempty"`
-	// KnowsStall says that the last Grant was Stalled, so this request waits for its answer.
+	// Passes are the first that wait, in the host's order.
+	Passes []WaitingPass `json:"passes,omitempty"`
+	// KnowsStall says that the last reply was Stalled, so this request waits for its answer.
 	KnowsStall bool `json:"knows_stall,omitempty"`
-	// Listed is the highest number among the host's hits, which the coordinator's disk may have refused.
-	Listed uint64 `json:"listed,omitempty"`
-	// CaughtUp says that the coordinator has all the hits that are left of the host's earlier counters.
-	CaughtUp bool `json:"caught_up,omitempty"`
-	// Stored is set after a lost disk. The counter has had so many hits, and the coordinator has all that are left of them.
-	Stored uint64 `json:"stored,omitempty"`
-	// Departed is the host's copy, in the first request of a session. DepartedSum is its Sum, in each.
-	Departed    hitcount.Departed `json:"departed,omitempty"`
-	DepartedSum uint64            `json:"departed_sum,omitempty"`
-	// Unconfirmed, in the first request of a session, is what came with the last total.
-	Unconfirmed hitcount.Unconfirmed `json:"unconfirmed,omitempty"`
+}
+
+// A WaitingPass is offered for a number. Its record's Waits has its place in its counter.
+type WaitingPass struct {
+	Record HitRecord `json:"record"`
+	// Held says that its thread waits for the verdict, so the record is not yet as it will be listed.
+	Held bool `json:"held,omitempty"`
+	// Met says that it has met the hit count under a share, and lacks only its place under --times.
+	Met bool `json:"met,omitempty"`
+}
+
+// A CountReply answers a CountRequest.
+type CountReply struct {
+	Spans []hitcount.Span `json:"spans,omitempty"`
+	// Rulings has, by id, the passes whose verdicts do not follow from the spans.
+	Rulings map[string]CountRuling `json:"rulings,omitempty"`
+	// Unstored says that the coordinator's disk has refused these hits, so only their host has them.
+	Unstored bool `json:"unstored,omitempty"`
+	// Stalled says that the count has been waiting for some host or for the disk, so no thread should wait for it.
+	Stalled bool `json:"stalled,omitempty"`
+}
+
+// A CountRuling is the verdict of one pass.
+type CountRuling struct {
+	Met    bool   `json:"met"`
+	Number uint64 `json:"number,omitempty"`
 }

@@ -1,6 +1,10 @@
 # No pass replaces a counted logpoint's hit that is lost while it waits for a reader
 
-Open. No fix has been built.
+Fixed by [counts-in-the-log](../counts-in-the-log.md). A pass takes the number of a hit only in the write that stores it, so a lost pass uses up nothing, and nothing needs replacing.
+
+**Tests.** TestAPassThatGoesWithItsAgentsDiskUsesUpNoHit in e2e/sharing, and TestLostPassesUseUpNoHit in hitcount.
+
+The rest of this file describes the design before that.
 
 Found by a model tester of hit counts.
 
@@ -8,9 +12,3 @@ Found by a model tester of hit counts.
 The breakpoint ends with 190 hits and 10 skipped, and stays listed until it expires. A capture has 200.
 
 **Cause.** Only hits that reach the log are noted for replacement, by `NoteStored`. A pass that waits in agent/unread has used its number, but is noted only as a backlog.
-
-**What to try.** Note a pass that is a hit when it enters that queue, and not again when it reaches the log. `catchUp` must then wait for the queue's passes of the present counter too, or it would replace hits that are still to come.
-
-**Test.** `TestACountedLogpointsHitThatGoesWithItsAgentsDiskIsReplaced` in e2e/sharing is an expected failure.
-
-**To avoid it.** Set the breakpoint again, or use `--capture`.

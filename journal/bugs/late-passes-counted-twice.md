@@ -1,6 +1,10 @@
 # After a lost database, passes that are reported late are counted twice
 
-Open. No fix has been built.
+Fixed by [counts-in-the-log](../counts-in-the-log.md). Each counter's position is in the replicated log, and a closed counter's stays there. No pass enters the total without a name.
+
+**Tests.** TestPassesThatAreReportedLateAreCountedOnce in e2e/sharing.
+
+The rest of this file describes the design before that.
 
 Found by a model tester of the latest fixes.
 
@@ -9,9 +13,3 @@ Or a host has left with 20 passes, the coordinator loses its disk and runs under
 
 **Cause.** From reading the code, the rebuilt book in internal/hitcount lacks a counter, but gets its passes without a name through `Reached`, and they become part of the `Total`.
 When that counter is named later, `Note` or `Recall` adds them again.
-
-**What to try.** Keep in the book how much of the `Total` has no name, and take the passes of a counter from before the loss out of that first. Those of a new counter must still be added.
-
-**Test.** `TestPassesThatAreReportedLateAreCountedOnce` in e2e/sharing is an expected failure. It shows the forgotten host.
-
-**To avoid it.** Set the breakpoint again.

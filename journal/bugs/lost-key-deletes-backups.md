@@ -1,6 +1,10 @@
 # Snapshots, departed hosts' hits and the audit log go with a lost key
 
-Open, unless the key is found.
+Fixed by [blobs](../blobs.md). Each of three coordinators has the key and all the data, and nothing is sealed on hosts any more. A lone coordinator that loses its home is refused until `lull recover`, which says what may be missing. `lull snapshots` no longer fails for backups of another key, which it once did though nothing was missing.
+
+**Tests.** TestASnapshotOutlivesEveryCoordinatorsDisk, TestCapturesOfAHostThatLeftOutliveTheLeadersDisk and TestWhatOnlyHostsBackupsHaveIsImported in e2e/sharing.
+
+The rest of this file describes the design before that.
 
 Found by a model tester of the operator's tools. The coordinator's whole home was lost. `hits` and `snapshots` succeeded without those, and the new coordinator deleted the hosts' backups at once.
 
@@ -18,5 +22,3 @@ A count that had hits on a departed host does not make up for them, so its break
 
 **Tried.** The same notice for `lull hits` failed TestNewIdentityTakesOverAfterAnIdleHost. A host that had left came back with all its hits, and their old backup still made the list fail.
 A backup's name is a hash of its host and of how far that host's log had come, so a log that has grown since cannot be matched with it.
-
-**Tests.** In e2e/sharing: TestASnapshotOutlivesALostKeyThatIsFoundLater, TestForgettingALostKeyDeletesOnlyItsBackups and TestACountGoesOnAfterALostKey. TestHitsThatGoWithALostKeyAreMissed is an expected failure.

@@ -1,6 +1,10 @@
 # Passes that replaced lost hits are added to the count after a lost database
 
-Open. No fix has been built.
+Fixed by [counts-in-the-log](../counts-in-the-log.md). No pass is made up for, and the book is never rebuilt: it is in the replicated log.
+
+**Tests.** TestALostPassIsNotCountedAfterALostDatabase in e2e/sharing.
+
+The rest of this file describes the design before that.
 
 Found by a model tester of hit counts.
 
@@ -9,10 +13,3 @@ from 60 to 70 with no pass between. In 5 of 12 runs on crowded cores the breakpo
 
 **Cause.** `makeUp` in internal/hitcount advances a host's `Through` but not the `Total`, and only the book knows that. A rebuilt book sums each counter's `Decided`, which includes those passes.
 From reading the code, the host also reports its loss again, so the hits are mostly owed twice and the two errors cancel, depending on the order of the hosts' reports.
-
-**What to try.** Have each counter keep the sum of its passes that made up for others, and of its hits that were replaced, and report both. That changes the counter's shared memory and the protocol.
-Mending only the first would leave too many hits.
-
-**Test.** `TestAPassThatReplacedAHitIsNotCountedAfterALostDatabase` in e2e/sharing is an expected failure.
-
-**To avoid it.** Set the breakpoint again.

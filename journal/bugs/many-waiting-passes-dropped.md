@@ -1,6 +1,10 @@
 # Past a million waiting passes, the oldest were deleted in silence
 
-Open.
+Fixed by [counts-in-the-log](../counts-in-the-log.md). The host reports the time of the first pass that had no room. The count ends at that time, so its hits are a whole prefix, and `lull breakpoints` says so. A dead host no longer causes the wait, since a share does not keep it in the fleet.
+
+**Tests.** TestAPassThatHasNoRoomToWaitEndsItsCount in agent/outbox, and TestNoPassIsCountedFromTheEndOn in hitcount.
+
+The rest of this file describes the design before that.
 
 Found by a model tester of the core. With a host that had a share away, `% 10000` listed 100 of 120 hits, and nothing said so.
 

@@ -1,6 +1,10 @@
 # A forgotten host returned with hits that others had made up for
 
-Open, for the cases under "Left".
+Fixed by [counts-in-the-log](../counts-in-the-log.md). A host can no longer decide a hit of a limited count by itself, so the passes that it brings back are counted as new ones. The closing of its counter is committed. The hits that a lone host numbered under `% N` after that are listed as not counted.
+
+**Tests.** TestAForgottenHostBringsBackNoHitThatWasReplaced and TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced in e2e/sharing, and TestACountGoesOnWithoutTheShareOfAHostThatHasLeft in coordinator/counts.
+
+The rest of this file describes the design before that.
 
 Found by a model tester of the core. A host lost power with three hits that only its disk had, and was forgotten. Another's passes took their places. When it returned, `--times 3` listed 6.
 
@@ -10,8 +14,6 @@ Found by a model tester of the core. A host lost power with three hits that only
 
 **Left.** That needs proof that nobody has seen the hit, so the coordinator must have heard from the host since it started. Otherwise it is listed, as it is for a count with no end, such as `% 10`.
 Dropping those was rejected: after an old disk they may be hits that were confirmed.
-
-**Test.** TestAForgottenHostBringsBackNoHitThatWasReplaced in e2e/sharing.
 
 TestAHostThatIsForgottenAfterARestartBringsBackNoHitThatWasReplaced is an expected failure. The coordinator cannot tell that case from one with an old disk, so it must either list a hit too many or risk dropping one that was shown.
 

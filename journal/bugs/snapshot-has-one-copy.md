@@ -1,6 +1,10 @@
 # A snapshot goes with the coordinator's disk, until it has a backup
 
-Open, though only until the backup is made.
+Fixed by [blobs](../blobs.md). With three coordinators, a snapshot is `storing` until two have it and its binaries. A lone coordinator has one disk, which is a stated limit.
+
+**Tests.** TestASnapshotOutlivesEveryCoordinatorsDisk and TestASnapshotIsStoringUntilASecondCoordinatorHasIt in e2e/sharing.
+
+The rest of this file describes the design before that.
 
 Known from the manual, which said that `snapshots` was their only copy.
 
@@ -20,6 +24,3 @@ A backup never changes, and an agent names its own as it joins. The coordinator 
 **Cost.** One host's disk holds as much as the coordinator's `snapshots`, with the binaries. `snapshots` fails while a host has not called since the coordinator started.
 
 **Left.** A snapshot is shown before it has its backup; `backup` in `lull snapshots --json` says when it has. Waiting was rejected on paper: a kept stop's reader would wait for every later pause.
-
-**Test.** TestASnapshotOutlivesTheCoordinatorsDisk, TestASnapshotsBackupMovesWhenItsHostLeaves and TestADiscardedSnapshotDoesNotComeBack in e2e/sharing, TestOnlyALostSnapshotIsRestored, and the tests of `coordinator/backup`.
-TestANewSnapshotOutlivesTheCoordinatorsDisk in e2e/sharing does not wait for the backup, and is an expected failure. It showed the loss in 5 runs of 5.

@@ -1,6 +1,10 @@
 # Passes that waited to be counted are numbered a host at a time
 
-Open, but for the first 200 passes of a backlog after a restart of the coordinator.
+Fixed by [counts-in-the-log](../counts-in-the-log.md). Hosts send the waiting passes themselves, with their times, and the coordinator merges all backlogs by time. Passes within a share still count as earlier than waiting ones: a host that is cut off cannot both drop its misses and know the fleet's order.
+
+**Tests.** TestPassesFarBackInALongQueueAreNumberedInOrder in e2e/sharing, and TestBacklogsAreNumberedByTime in coordinator/counts.
+
+The rest of this file describes the design before that.
 
 Found by a model tester of the operator's tools. With the coordinator stopped and 30 requests sent to two hosts in turn, `--hit-count 15` captured the 24th or 25th, and `--times 15` left out the 7th. The number of hits was right.
 

@@ -1,10 +1,9 @@
-// Package backups keeps sealed files for the coordinator, in case that loses its disk.
+// Package backups serves the sealed files that the fourth release kept on hosts, until the coordinator has them dropped.
 package backups
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -26,20 +25,14 @@ var validName = regexp.MustCompile(`^[0-9a-f]{1,64}-[a-z]{1,16}-[0-9a-f]{1,64}$`
 type Folder struct {
 	dir string
 
-	mu     sync.Mutex // no file is read, written or synced under it
-	names  map[string]bool
-	drafts map[string]draft // between their parts
+	mu    sync.Mutex // no file is read, written or synced under it
+	names map[string]bool
 }
 
-type draft struct {
-	*statefile.Draft
-	size int64
-}
-
-// Open takes up the backups in a folder, which is made when it is needed.
+// Open takes up the backups in a folder, if there is one.
 func Open(dir string) *Folder {
 	statefile.Sweep(dir)
-	f := &Folder{dir: dir, names: map[string]bool{}, drafts: map[string]draft{}}
+	f := &Folder{dir: dir, names: map[string]bool{}}
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if validName.MatchString(entry.Name()) {
@@ -49,14 +42,10 @@ func Open(dir string) *Folder {
 	return f
 }
 
-// ForNewSession gives up the unfinished backups, and names the others.
-func (f *Folder) ForNewSession() []string {
+// Names names the backups.
+func (f *Folder) Names() []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, d := range f.drafts {
-		go d.Close()
-	}
-	clear(f.drafts)
 	return slices.Sorted(maps.Keys(f.names))
 }
 
@@ -65,67 +54,6 @@ func (f *Folder) path(part hostapi.BackupPart) (string, error) {
 		return "", rpc.Errorf(rpc.Invalid, "%.80q cannot be a backup's name", part.Name)
 	}
 	return filepath.Join(f.dir, part.Name), nil
-}
-
-// takeDraft returns the draft that ends at an offset, if there is one, and closes any other of its name.
-func (f *Folder) takeDraft(name string, offset int64) *statefile.Draft {
-	f.mu.Lock()
-	d := f.drafts[name]
-	delete(f.drafts, name)
-	f.mu.Unlock()
-	if d.Draft != nil && d.size != offset {
-		_ = d.Close() // nothing of it is wanted
-		return nil
-	}
-	return d.Draft
-}
-
-// Put answers hostapi.PutBackup.
-func (f *Folder) Put(_ context.Context, part hostapi.BackupPart) (none api.None, err error) {
-	path, err := f.path(part)
-	if err != nil {
-		return none, err
-	}
-	file := f.takeDraft(part.Name, part.Offset)
-	if file == nil && part.Offset != 0 {
-		return none, rpc.Errorf(rpc.Conflict, "the earlier parts of the backup are not here")
-	}
-	if file == nil {
-		if err := statefile.MakeFolder(f.dir); err != nil {
-			return none, err
-		}
-		if file, err = statefile.Begin(f.dir); err != nil {
-			return none, err
-		}
-	}
-	if err := f.append(file, part.Data); err != nil {
-		return none, errors.Join(err, file.Close())
-	}
-	if len(part.Data) == hostapi.BackupPartBytes {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.drafts[part.Name] = draft{file, part.Offset + hostapi.BackupPartBytes}
-		return none, nil
-	}
-	defer file.Close()
-	if err := file.Commit(path); err != nil && !errors.Is(err, fs.ErrExist) { // one name is one content
-		return none, err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.names[part.Name] = true
-	return none, nil
-}
-
-// append syncs each part, since one long sync would hold up the services' own.
-func (f *Folder) append(file *statefile.Draft, data []byte) error {
-	if err := statefile.CheckRoom(f.dir, int64(len(data)), "backups"); err != nil {
-		return fmt.Errorf("the host's %w", err)
-	}
-	if _, err := file.Write(data); err != nil {
-		return err
-	}
-	return file.Sync()
 }
 
 // Get answers hostapi.GetBackup.
@@ -155,7 +83,6 @@ func (f *Folder) Drop(_ context.Context, part hostapi.BackupPart) (none api.None
 	if err != nil {
 		return none, err
 	}
-	f.takeDraft(part.Name, -1)
 	if err := statefile.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return none, err
 	}

@@ -2,6 +2,7 @@ package counts
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -16,7 +17,6 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hitcount"
-	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -26,8 +26,7 @@ const (
 	reportPeriod = time.Second
 	// lingerTime is how long a cleared breakpoint's counter stays, for its last passes.
 	lingerTime = time.Minute
-	// A counter keeps only so many answers, and passes may take long to reach a disk and
-	// come back. So in a flood many passes share one, unless a thread waits for it.
+	// Each answer is a write of the coordinator's. So in a flood many passes share one, unless a thread waits for it.
 	answersPerSecond, answerBurst = 20, 200
 )
 
@@ -52,8 +51,8 @@ type Config struct {
 	Orders   Orders
 	Outbox   *outbox.Outbox
 	Uplink   *uplink.Link
-	// Unread is Outbox.HasPassesBesides for those that wait for a reader.
-	Unread func(breakpoint int, epoch uint64) bool
+	// Unread reports whether some of a breakpoint's passes wait on the disk for a reader, before they can be offered.
+	Unread func(breakpoint int) bool
 	// Parked reports whether a thread waits at a breakpoint. The next agent would ask for its verdict again.
 	Parked func(breakpoint int) bool
 	// Now is the host's real time, which outlives the agent.
@@ -81,21 +80,19 @@ type count struct {
 	account *hitcount.Account
 	table   *Table
 
-	wake        chan struct{}
-	cleared     atomic.Int64         // when, or 0 while the breakpoint stands
-	awaited     atomic.Int32         // threads that wait for a verdict
-	armed       atomic.Bool          // in some member, so that it is worth a share
-	settled     atomic.Bool          // it was cleared, and the coordinator knows its last state
-	caughtUp    atomic.Bool          // see catchUp
-	stored      atomic.Uint64        // as in hostapi.CountRequest, for this session
-	stalled     atomic.Bool          // the fleet's count waits for another host
-	departed    hitcount.Departed    // used by one session at a time
-	unconfirmed hitcount.Unconfirmed // likewise
+	wake      chan struct{}
+	cleared   atomic.Int64 // when, or 0 while the breakpoint stands
+	awaited   atomic.Int32 // threads that wait for a verdict
+	armed     atomic.Bool  // in some member, so that it is worth a share
+	settled   atomic.Bool  // it was cleared, and the coordinator knows its last state
+	stalled   atomic.Bool  // the fleet's count waits for another host
+	sawUnread time.Time    // when Config.Unread was last true; used by one session at a time
 
-	mu      sync.Mutex                // nothing of the agent's is taken under it
-	numbers [2]map[string]uint64      // of the latest passes, by id
+	mu      sync.Mutex // nothing of the agent's is taken under it
+	places  recent[placing, uint64]
+	rulings recent[string, ruling]    // by id
+	offers  map[string]offer          // by id
 	pasts   map[uint64]*hitcount.Past // by epoch; nil until the coordinator has answered
-	queue   hitcount.Queue            // of the first passes that wait
 }
 
 // New returns a table with no counts. See Follow.
@@ -121,7 +118,7 @@ func (t *Table) get(spec Spec) (*count, error) {
 	}
 	c := &count{
 		Spec: spec, Counter: counter, test: test, account: hitcount.Open(counter.Counter, test),
-		table: t, wake: make(chan struct{}, 1), pasts: map[uint64]*hitcount.Past{}, queue: hitcount.Queue{},
+		table: t, wake: make(chan struct{}, 1), pasts: map[uint64]*hitcount.Past{}, offers: map[string]offer{},
 	}
 	t.counts[spec.Breakpoint] = c
 	t.changed.Broadcast()
@@ -178,52 +175,10 @@ func (c *count) arm() {
 	}
 }
 
-// verdict returns a pass's verdict and its number in the fleet, and asks for them if they are not known.
-func (c *count) verdict(place hitlog.Place) (hitcount.Verdict, uint64) {
-	if place.Epoch != c.Epoch.Load() {
-		if past := c.pastOf(place.Epoch); past != nil && place.Pass <= past.Through {
-			return past.Verdict(c.test, place.Pass)
-		}
-		return hitcount.Undecided, 0
-	}
-	verdict, number := c.account.Verdict(place.Pass)
-	if verdict == hitcount.Undecided {
-		c.ask()
-	}
-	return verdict, number
-}
-
-// enqueue notes the time of a pass that waits.
-func (c *count) enqueue(record *hostapi.HitRecord) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if record.Waits.Epoch == c.Epoch.Load() && len(c.queue) < hitcount.MaxQueued {
-		c.queue[record.Waits.Pass] = record.Time.UnixNano()
-	}
-}
-
-// queueFor returns the times of the first passes that a report asks for.
-func (c *count) queueFor(r hitcount.Report) hitcount.Queue {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	maps.DeleteFunc(c.queue, func(pass uint64, _ int64) bool { return pass <= r.Decided })
-	return maps.Clone(c.queue)
-}
-
-// await waits until a pass has its verdict, unless that is known to be far off.
-func (c *count) await(ctx context.Context, pass uint64) {
-	c.awaited.Add(1)
-	defer c.awaited.Add(-1)
-	_ = c.table.changed.Until(ctx, func() bool {
-		verdict, _ := c.verdict(hitlog.Place{Epoch: c.Epoch.Load(), Pass: pass})
-		return verdict != hitcount.Undecided || c.stalled.Load()
-	})
-}
-
 // Serve speaks for every count in one session, and returns why it has ended. Each
 // has calls of its own, since the coordinator may have to put one off.
 func (t *Table) Serve(ctx context.Context, client *rpc.Client) error {
-	t.config.Uplink.AwaitOffered(ctx, t.config.Outbox.Newest()) // a count goes on from the hits that it has had
+	t.config.Uplink.AwaitOffered(ctx, t.config.Outbox.Newest()) // so that hits under a closed counter's share are marked as late
 	calls, ctx := errgroup.WithContext(ctx)
 	served := map[*count]context.CancelFunc{}
 	_ = t.changed.Until(ctx, func() bool {
@@ -252,22 +207,42 @@ func (t *Table) Serve(ctx context.Context, client *rpc.Client) error {
 }
 
 func (c *count) request() hostapi.CountRequest {
+	report := c.account.Report()
+	report.End = c.table.config.Outbox.FullSince(c.Breakpoint)
 	return hostapi.CountRequest{
 		Breakpoint: c.Breakpoint, HitCondition: c.HitCondition, Times: c.Times,
-		Listed: c.table.config.Outbox.Numbered(c.Breakpoint),
-		Serial: c.table.config.Now(), Report: c.account.Report(), CaughtUp: c.caughtUp.Load(), KnowsStall: c.stalled.Load(),
-		Stored: c.stored.Load(),
+		Serial: c.table.config.Now(), Report: report, KnowsStall: c.stalled.Load(),
 	}
 }
 
+// call sends a request, and takes in its answer.
+func (c *count) call(ctx context.Context, client *rpc.Client, request hostapi.CountRequest) error {
+	reply, err := hostapi.Count.Call(ctx, client, request)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	for id, said := range reply.Rulings { // first, since the spans call these hits misses
+		c.rulings.put(id, ruling{said, reply.Unstored})
+	}
+	c.mu.Unlock()
+	c.account.Apply(reply.Spans)
+	// An answer that leaves passes waiting for their records says nothing of a stall.
+	if r := request.Report; reply.Stalled || len(request.Passes) > 0 || c.account.Report().Limit >= r.Wanted {
+		c.stalled.Store(reply.Stalled)
+	}
+	c.table.changed.Broadcast()
+	if reply.Stalled {
+		return errStalled
+	}
+	return nil
+}
+
+var errStalled = errors.New("the count is stalled")
+
 func (c *count) serve(ctx context.Context, client *rpc.Client) error {
-	ticker := time.NewTicker(reportPeriod)
-	defer ticker.Stop()
 	var recalled chan error // while a recall is awaited
-	var sent hostapi.CountRequest
-	leavers := -1 // how many hosts had left the roster at the last call, if there has been one
-	c.stored.Store(0)
-	go c.catchUp(ctx)
+	var sent hitcount.Report
 	pace := rate.NewLimiter(answersPerSecond, answerBurst)
 	for asked := false; ; {
 		if err := c.askPasts(ctx, client); err != nil {
@@ -277,49 +252,39 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 		if cleared {
 			c.account.GiveBack()
 		}
-		request := c.request()
+		request, early := c.request(), false
 		r, first := request.Report, !asked && c.armed.Load()
-		request.WantsShare, asked = !cleared && (first || r.Wanted > r.Decided), asked || first
-		request.Queue = c.queueFor(r)
-		roster := c.table.config.Orders.Get().Roster
-		left := roster.LastID - len(roster.ByID)
-		if request.DepartedSum = c.departed.Sum(); leavers < 0 {
-			request.Departed, request.Unconfirmed = c.departed, c.unconfirmed
-		}
-		if left != leavers || r != sent.Report || request.CaughtUp != sent.CaughtUp || request.Stored != sent.Stored || request.WantsShare || r.Wanted > r.Decided {
-			grant, err := hostapi.Count.Call(ctx, client, request)
+		request.WantsShare = !cleared && (first || r.Wanted > r.Decided)
+		request.Passes, early = c.firstOffers(r)
+		if r != sent || first && !cleared || len(request.Passes) > 0 {
+			err := c.call(ctx, client, request)
+			if errors.Is(err, errStalled) {
+				continue
+			}
 			if err != nil {
 				return err
 			}
-			paced := r.Wanted > r.Decided && c.awaited.Load() == 0
-			if leavers = left; grant.Departed != nil {
-				c.departed = grant.Departed
-			}
-			if grant.Total > 0 {
-				c.unconfirmed = grant.Unconfirmed
-			}
-			request.Departed, request.Unconfirmed = nil, nil
-			c.account.Apply(grant)
-			c.stalled.Store(grant.Stalled)
-			if c.table.changed.Broadcast(); grant.Stalled {
-				continue
-			}
-			if sent = request; paced && !pace.Allow() {
+			sent, asked = r, asked || first
+			if r.Wanted > r.Decided && c.awaited.Load() == 0 && !pace.Allow() {
 				notify.Sleep(ctx, time.Second/answersPerSecond)
+			}
+			if len(request.Passes) > 0 || r.Wanted > r.Decided {
+				continue // other hosts' passes may wait to hear of the next
 			}
 		}
 		if cleared && !c.settled.Swap(true) {
 			c.table.changed.Broadcast()
 		}
-		if r = c.account.Report(); r.Wanted > r.Decided {
-			continue
-		}
-		if r.Limit > r.Decided && recalled == nil {
+		if r = c.account.Report(); r.Limit > r.Decided && recalled == nil {
 			recalled = make(chan error, 1)
 			go func(answer chan<- error) {
-				_, err := hostapi.AwaitRecall.Call(ctx, client, request)
+				_, err := hostapi.AwaitRecall.Call(ctx, client, hostapi.CountRequest{Breakpoint: c.Breakpoint, Report: r})
 				answer <- err
 			}(recalled)
+		}
+		period := reportPeriod
+		if early {
+			period = gapTime / 4
 		}
 		select {
 		case err := <-recalled:
@@ -327,9 +292,9 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 				return err
 			}
 			c.account.GiveBack()
-			recalled, sent = nil, hostapi.CountRequest{}
+			recalled, sent = nil, hitcount.Report{}
 		case <-c.wake:
-		case <-ticker.C:
+		case <-time.After(period):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

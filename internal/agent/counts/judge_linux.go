@@ -54,44 +54,125 @@ func (t *Table) Judge(ctx context.Context, intent hostapi.Intent, record *hostap
 		record.GiveUpVerdict()
 		return pass.Yes
 	}
-	record.Waits.Epoch, record.Waits.Pass = c.Epoch.Load(), c.numberOnce(record.ID, number)
-	if c.enqueue(record); ctx.Err() == nil {
-		c.await(ctx, record.Waits.Pass)
+	c.place(record, number)
+	answer := c.decide(record)
+	if answer != pass.Unknown || ctx.Err() != nil {
+		return answer
 	}
-	return t.decide(c, record)
+	c.awaited.Add(1)
+	defer c.awaited.Add(-1)
+	defer c.withdraw(record.ID) // or else the record that is still to be made would not be stored with its number
+	_ = t.changed.Until(ctx, func() bool {
+		answer = c.decide(record)
+		if answer == pass.Unknown && !c.stalled.Load() {
+			c.offerUndecided(*record, true)
+			return false
+		}
+		return true
+	})
+	return answer
+}
+
+// A placing is a pass as it was before it took a place in the counter.
+type placing struct {
+	id   string
+	from hitlog.Place
+}
+
+// place gives a pass its place in the counter. It is the same each time, since a failed write makes some passes come twice.
+func (c *count) place(record *hostapi.HitRecord, number func(*trap.Counter) uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := placing{record.ID, record.Waits}
+	place, found := c.places.get(key)
+	if !found {
+		place = number(c.Counter)
+	}
+	c.places.put(key, place)
+	record.Waits.Epoch, record.Waits.Pass = c.Epoch.Load(), place
+}
+
+func nextPlace(c *trap.Counter) uint64 { return c.Passes.Add(1) }
+
+// verdictAt returns the verdict of a place in this counter or an earlier one, and its number in the fleet if that is known.
+func (c *count) verdictAt(place hitlog.Place) (hitcount.Verdict, uint64) {
+	switch place.Epoch {
+	case 0:
+		return hitcount.Void, 0
+	case c.Epoch.Load():
+		return c.account.Verdict(place.Pass)
+	}
+	if past := c.pastOf(place.Epoch); past != nil {
+		return past.Verdict(c.test, place.Pass)
+	}
+	return hitcount.Undecided, 0
+}
+
+// A ruling is the coordinator's on one pass.
+type ruling struct {
+	hostapi.CountRuling
+	unstored bool
+}
+
+func (c *count) rulingOn(id string) (ruling, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.rulings.get(id)
 }
 
 // decide gives a record its verdict if there is one.
-func (t *Table) decide(c *count, record *hostapi.HitRecord) pass.Answer {
-	verdict, number := c.verdict(record.Waits)
-	switch verdict {
-	case hitcount.Undecided:
-		c.enqueue(record)
+func (c *count) decide(record *hostapi.HitRecord) pass.Answer {
+	verdict, number := c.verdictAt(record.Waits)
+	ruling, isRuled := c.rulingOn(record.ID) // second, since it comes before its span
+	switch {
+	case isRuled && ruling.Met:
+		record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(ruling.Number)}
+		if ruling.unstored {
+			record.Epoch = c.Epoch.Load()
+		}
+		return pass.Yes
+	case isRuled:
+		return pass.No
+	case verdict == hitcount.Void:
+		c.place(record, nextPlace)
+		return c.decide(record)
+	case verdict == hitcount.Undecided, verdict == hitcount.Met && c.Times > 0:
+		c.ask()
 		return pass.Unknown
-	case hitcount.Met:
+	case verdict == hitcount.Met:
 		record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number), Epoch: record.Waits.Epoch}
 		return pass.Yes
-	case hitcount.Forgotten:
-		t.config.Lost(record.Breakpoint)
+	case verdict == hitcount.Forgotten:
+		c.table.config.Lost(record.Breakpoint)
 	}
 	return pass.No
 }
 
-// Awaits reports whether a pass with a number still lacks its verdict.
-func (t *Table) Awaits(breakpoint int, place hitlog.Place) bool {
+// offerUndecided offers a pass that has no verdict, unless its counter's past has yet to be heard.
+func (c *count) offerUndecided(record hostapi.HitRecord, held bool) {
+	verdict, number := c.verdictAt(record.Waits)
+	if verdict == hitcount.Met || verdict == hitcount.Undecided && record.Waits.Epoch == c.Epoch.Load() {
+		record.Pass = int(number)
+		c.offer(hostapi.WaitingPass{Record: record, Held: held, Met: verdict == hitcount.Met})
+	}
+}
+
+// Awaits reports whether a pass with a place still lacks its verdict.
+func (t *Table) Awaits(breakpoint int, id string, place hitlog.Place) bool {
 	t.mu.Lock()
 	c := t.counts[breakpoint]
 	t.mu.Unlock()
 	if c == nil || c.Key != place.Key {
 		return false
 	}
-	verdict, _ := c.verdict(place)
-	return verdict == hitcount.Undecided
+	verdict, _ := c.verdictAt(place)
+	_, isRuled := c.rulingOn(id)
+	return !isRuled && (verdict == hitcount.Undecided || verdict == hitcount.Met && c.Times > 0)
 }
 
-// JudgeStored gives a pass in the outbox its verdict if there is one, and reports whether it may be a hit.
+// JudgeStored gives a pass in the outbox its verdict if there is one, or else offers it. It reports whether the pass may be a hit.
 func (t *Table) JudgeStored(record *hostapi.HitRecord) bool {
-	waits := &record.Waits
+	waits := record.Waits
 	if intent, known := t.config.Orders.Intent(record.Breakpoint); known && t.specOf(record.Breakpoint, intent).Key != waits.Key {
 		return false // its id has gone to another breakpoint
 	}
@@ -100,10 +181,11 @@ func (t *Table) JudgeStored(record *hostapi.HitRecord) bool {
 		record.GiveUpVerdict()
 		return true
 	}
-	if c.neverCounted(*waits) {
-		waits.Epoch, waits.Pass = c.Epoch.Load(), c.numberOnce(record.ID, func(c *trap.Counter) uint64 { return c.Passes.Add(1) })
+	answer := c.decide(record)
+	if answer == pass.Unknown {
+		c.offerUndecided(*record, false)
 	}
-	return t.decide(c, record) != pass.No
+	return answer != pass.No
 }
 
 // Run moves the passes that wait on disk as their verdicts come, until ctx ends.

@@ -46,8 +46,6 @@ type lossCounts struct {
 	Faults map[int][]api.Fault            `json:"faults"`
 	ByStub map[uint64]map[int]faultCounts `json:"by_stub"` // how many of each process's faults are counted
 
-	Stored map[int]map[uint64]uint64 `json:"stored"` // hits, by breakpoint and counter
-
 	Backlogs map[string]Backlog     `json:"backlogs"`
 	InRings  map[string]map[int]int `json:"also_in_rings"` // by queue and breakpoint, the passes that their rings have too
 
@@ -58,7 +56,6 @@ func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error
 	l := &Table{dir: dir, tell: tell, copies: map[int]int{}, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
 	l.counts.Backlogs = map[string]Backlog{}
-	l.counts.Stored = map[int]map[uint64]uint64{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -89,7 +86,6 @@ func (l *Table) KeepOnly(orders hostapi.Orders) {
 	}
 	maps.DeleteFunc(l.counts.ByBreakpoint, gone)
 	maps.DeleteFunc(l.saved, gone)
-	maps.DeleteFunc(l.counts.Stored, func(id int, _ map[uint64]uint64) bool { return gone(id, 0) })
 	for _, backlog := range l.counts.Backlogs {
 		maps.DeleteFunc(backlog.Waiting, gone)
 	}

@@ -188,6 +188,11 @@ func firstLoad(queue []queuedHit, judge func(*hostapi.HitRecord) bool) (hits []h
 			continue
 		}
 		if record.AwaitsVerdict() {
+			for _, later := range queue[taken+1:] { // so that they are offered together
+				if later.record.AwaitsVerdict() {
+					judge(&later.record)
+				}
+			}
 			break
 		}
 		hits = append(hits, load.Add(record))
@@ -236,7 +241,6 @@ func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 		write.Last = o.log.LastWrite(tx, "")
 	})
 	if err == nil {
-		o.losses.NoteStored(added)
 	}
 	if err == nil {
 		o.locked(func() { o.lastWrite = write.Last })
@@ -266,15 +270,6 @@ func (o *Outbox) Undelivered() (hits int) {
 func (o *Outbox) WriteOf(id string) (kind api.HitKind, write hitlog.Stamp) {
 	_ = o.db.View(func(tx *store.Tx) { kind, write = hitlog.WriteOf(tx, id) }) // a damaged file restarts the agent
 	return kind, write
-}
-
-// StoredBeforeLoss returns how many of a counter's hits have been in the log, if it now has fewer, and otherwise 0.
-func (o *Outbox) StoredBeforeLoss(breakpoint int, epoch uint64) uint64 {
-	ever := o.losses.Stored(breakpoint, epoch)
-	if now, err := store.Read(o.db, func(tx *store.Tx) int { return hitlog.HitsOf(tx, breakpoint, epoch) }); err != nil || uint64(now) >= ever {
-		return 0
-	}
-	return ever
 }
 
 // Newest returns the present version.

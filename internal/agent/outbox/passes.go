@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"strconv"
 
 	"lull.example/lull/internal/base/store"
@@ -27,6 +28,7 @@ func putPasses(tx *store.Tx, passes []hostapi.HitRecord) (refused []int) {
 		for _, pass := range passes {
 			if room.Waiting[pass.Breakpoint] >= KeptHits.Hits {
 				refused = append(refused, pass.Breakpoint)
+				room.FullSince[pass.Breakpoint] = cmp.Or(room.FullSince[pass.Breakpoint], pass.Time.UnixNano())
 				continue
 			}
 			passesOf(pass.Breakpoint).Append(tx, room.enter(pass))
@@ -41,7 +43,7 @@ func dropAllPasses(tx *store.Tx) {
 		passesOf(breakpoint).Drop(tx)
 	}
 	withPasses.Drop(tx)
-	editRoom(tx, func(room *waitingRoom) { room.Waiting, room.Bytes = nil, nil })
+	editRoom(tx, func(room *waitingRoom) { room.Waiting, room.Bytes, room.FullSince = nil, nil, nil })
 }
 
 func breakpointsWithPasses(tx *store.Tx) (breakpoints []int) {
@@ -107,26 +109,8 @@ func (o *Outbox) JudgeOldest(breakpoint int, judge func(*hostapi.HitRecord) bool
 	})
 }
 
-// HasPassesBesides reports whether some of a breakpoint's passes may still have a number from another counter than one.
-func (o *Outbox) HasPassesBesides(breakpoint int, epoch uint64) bool {
-	found, err := store.Read(o.db, func(tx *store.Tx) bool {
-		for _, pass := range passesOf(breakpoint).After(tx, 0) {
-			if pass.Waits.Epoch != epoch && pass.Waits.Epoch != 0 {
-				return true
-			}
-		}
-		return false
-	})
-	return found || err != nil
-}
-
-// Numbered returns the highest number among a breakpoint's hits here.
-func (o *Outbox) Numbered(breakpoint int) uint64 {
-	tally, _ := store.Read(o.db, func(tx *store.Tx) (tally hitlog.Tally) { // a damaged file restarts the agent
-		if logNames.At(tx, "fleet") == o.owner() {
-			tally, _ = hitlog.Tallies.Get(tx, uint64(breakpoint))
-		}
-		return tally
-	})
-	return uint64(tally.Numbered)
+// FullSince returns the fleet time of the first of a breakpoint's passes that had no room to wait, or 0.
+func (o *Outbox) FullSince(breakpoint int) int64 {
+	room, _ := waitingRooms.Load(o.db, "passes") // a damaged file restarts the agent
+	return room.FullSince[breakpoint]
 }

@@ -45,7 +45,8 @@ func firstWrite(queue []queuedHit) []queuedHit {
 // A waitingRoom sums up the passes that wait to be counted.
 type waitingRoom struct {
 	losses.Backlog
-	Bytes map[int]int `json:"bytes,omitempty"` // by breakpoint
+	Bytes     map[int]int   `json:"bytes,omitempty"`      // by breakpoint
+	FullSince map[int]int64 `json:"full_since,omitempty"` // see Outbox.FullSince
 }
 
 var waitingRooms = store.Table[waitingRoom]("waiting-room")
@@ -54,6 +55,9 @@ func editRoom(tx *store.Tx, edit func(*waitingRoom)) {
 	room := waitingRooms.At(tx, "passes")
 	if room.Waiting == nil || room.Bytes == nil {
 		room.Waiting, room.Bytes = map[int]int{}, map[int]int{}
+	}
+	if room.FullSince == nil {
+		room.FullSince = map[int]int64{}
 	}
 	edit(&room)
 	waitingRooms.Put(tx, "passes", room)
@@ -81,6 +85,7 @@ func (r *waitingRoom) leave(pass *hostapi.HitRecord) {
 	if r.Waiting[pass.Breakpoint] <= 0 {
 		delete(r.Waiting, pass.Breakpoint)
 		delete(r.Bytes, pass.Breakpoint)
+		delete(r.FullSince, pass.Breakpoint)
 	}
 }
 

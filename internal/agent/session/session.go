@@ -173,7 +173,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		Name: name, AnyName: s.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
 		Boot: thisBoot(), Advertised: s.config.Advertise != "",
-		Site: s.enrolment.site, Orders: orders, Commit: old.Commit, Inventory: s.config.Host.Inventory(), Backups: s.Backups.ForNewSession(),
+		Site: s.enrolment.site, Orders: orders, Commit: old.Commit, Inventory: s.config.Host.Inventory(), Backups: s.Backups.Names(),
 	})
 	if err != nil {
 		return err

@@ -86,21 +86,15 @@ type Queue struct {
 	lanes   lanes
 	failing map[uint64]*pass.Pass // by index, those on which a reader has failed
 
-	mu       sync.Mutex
-	waiting  []entry
-	ids      map[string]bool // of the copies on the disk
-	numbered map[counter]int // copies on the disk
-}
-
-// A counter is one that has numbered a pass.
-type counter struct {
-	breakpoint int
-	epoch      uint64
+	mu        sync.Mutex
+	waiting   []entry
+	ids       map[string]bool // of the copies on the disk
+	uncounted map[int]int     // copies on the disk that wait for their numbers too, by breakpoint
 }
 
 // Open returns a queue that goes on with the copies in a database.
 func Open(config Config) (*Queue, error) {
-	q := &Queue{config: config, failing: map[uint64]*pass.Pass{}, numbered: map[counter]int{}, ids: map[string]bool{}}
+	q := &Queue{config: config, failing: map[uint64]*pass.Pass{}, uncounted: map[int]int{}, ids: map[string]bool{}}
 	q.backlog.Waiting = map[int]int{}
 	err := config.DB.View(func(tx *store.Tx) {
 		q.backlog.Stored = everStored.At(tx, "ever")
@@ -127,9 +121,9 @@ func (q *Queue) account(c Copy, sign int) {
 	if sign < 0 {
 		delete(q.ids, c.Record.ID)
 	}
-	if by := (counter{c.Record.Breakpoint, cmp.Or(c.Record.Epoch, c.Record.Waits.Epoch)}); by.epoch != 0 {
-		if q.numbered[by] += sign; q.numbered[by] == 0 {
-			delete(q.numbered, by)
+	if by := c.Record.Breakpoint; c.Record.Waits.Epoch != 0 {
+		if q.uncounted[by] += sign; q.uncounted[by] == 0 {
+			delete(q.uncounted, by)
 		}
 	}
 }
@@ -141,16 +135,11 @@ func (q *Queue) Has(id string) bool {
 	return q.ids[id]
 }
 
-// HasPassesBesides reports whether some stored pass of a breakpoint has its number from another counter than one.
-func (q *Queue) HasPassesBesides(breakpoint int, epoch uint64) bool {
+// HasUncounted reports whether some stored pass of a breakpoint has a place in a counter, and no verdict.
+func (q *Queue) HasUncounted(breakpoint int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for by := range q.numbered {
-		if by.breakpoint == breakpoint && by.epoch != epoch {
-			return true
-		}
-	}
-	return false
+	return q.uncounted[breakpoint] > 0
 }
 
 // Add queues a copy.

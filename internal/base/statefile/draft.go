@@ -96,3 +96,6 @@ func Sweep(dir string) {
 		}
 	}
 }
+
+// IsDraft reports whether a file's name is that of a draft.
+func IsDraft(name string) bool { return strings.HasPrefix(name, unfinished) }

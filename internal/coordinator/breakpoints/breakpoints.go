@@ -23,7 +23,6 @@ import (
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/plans"
 	"lull.example/lull/internal/coordinator/reach"
-	"lull.example/lull/internal/coordinator/recovery"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/hostapi"
@@ -95,7 +94,7 @@ type Service struct {
 	Hits       *hits.Store
 	Counts     *counts.Counts
 	Recoveries *roster.Recoveries
-	Backups    *recovery.Backups
+	Skips      *Skips
 	Tickets    *access.Tickets
 	Audit      *access.Audit
 	Clock      *clock.Clock
@@ -153,7 +152,7 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 		Armed: arming.Armed, Unarmed: arming.Unarmed, Pending: !intent.Disabled && arming.Armed == 0 && len(arming.Unarmed) == 0,
 		Hits: counts.Hits, Skipped: counts.Skipped, Undecided: counts.Undecided,
 	}
-	c.Backups.Notebook.AddSkips(&breakpoint)
+	c.Skips.addTo(&breakpoint)
 	if known := c.Hosts.KnownGroups(); intent.Group != api.AnyGroup && !slices.Contains(known, intent.Group) {
 		breakpoint.Warning = fmt.Sprintf("no process has joined group %q yet%s", intent.Group, suggest.Hint(intent.Group, known))
 	} else if members, _ := c.Hosts.Members(intent.Group); breakpoint.Pending && len(members) > 0 && members[0].NotGo {
@@ -165,8 +164,11 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 	if status := c.Clock.Status(); intent.CanStop() && !status.Engaged {
 		breakpoint.Warning = "hits are captured, and do not stop the fleet: " + c.Clock.StopsOff(status)
 	}
+	var ofCount []string
 	if intent.Counts() {
-		err = cmp.Or(err, c.describeCount(&breakpoint))
+		var countErr error
+		ofCount, countErr = c.describeCount(&breakpoint)
+		err = cmp.Or(err, countErr)
 	}
 	if trouble := c.DB.Trouble(); trouble != nil {
 		breakpoint.Warning = "hits wait on their hosts, because the coordinator " + trouble.Error()
@@ -175,7 +177,7 @@ func (c *Service) describe(id int, intent hostapi.Intent) (api.Breakpoint, error
 	if _, stands := orders.Intents.ByID[id]; stands { // no host has one that has cleared itself
 		breakpoint.Unreached = c.Hosts.Lacking(orders.Roster, id, intent)
 	}
-	warnings := []string{breakpoint.Warning, arming.Warning, warnOfHosts(breakpoint.Unreached)}
+	warnings := append(ofCount, breakpoint.Warning, arming.Warning, warnOfHosts(breakpoint.Unreached))
 	if intent.Disabled {
 		warnings = append(warnings, c.warnOfStillArmed(id))
 	}
@@ -218,8 +220,7 @@ func (c *Service) describeAll(intents hostapi.Registry[hostapi.Intent]) (api.Bre
 	return list, nil
 }
 
-func (c *Service) GetBreakpoints(ctx context.Context, _ api.None) (api.BreakpointList, error) {
-	c.Backups.AwaitBriefly(ctx, c.Backups.OfNotes, c.Backups.OfHits)
+func (c *Service) GetBreakpoints(_ context.Context, _ api.None) (api.BreakpointList, error) {
 	c.ClearFinished()
 	return c.describeAll(c.Orders.Get().Intents)
 }

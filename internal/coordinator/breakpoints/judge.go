@@ -1,7 +1,6 @@
 package breakpoints
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +8,7 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/counts"
+	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hitcount"
@@ -16,9 +16,13 @@ import (
 )
 
 // OpenCounts takes up the counts on a disk.
-func OpenCounts(db *store.DB, orders *intents.Book, table *hosts.Table) *counts.Counts {
-	return counts.New(db, counts.Fleet{
-		Stands: orders.Stands,
+func OpenCounts(db *store.DB, listed *hits.Store, orders *intents.Book, table *hosts.Table, isAlone func() bool) *counts.Counts {
+	return counts.New(db, listed, counts.Fleet{
+		IsAlone: isAlone,
+		Intent: func(breakpoint int) (hostapi.Intent, bool) {
+			intent, stands := orders.Get().Intents.ByID[breakpoint]
+			return intent, stands
+		},
 		Hosts: func() (names []string) {
 			for _, host := range orders.Get().Roster.ByID {
 				names = append(names, host.Name)
@@ -35,21 +39,16 @@ func OpenCounts(db *store.DB, orders *intents.Book, table *hosts.Table) *counts.
 	})
 }
 
-func (c *Service) Count(ctx context.Context, request hostapi.CountRequest) (hitcount.Grant, error) {
+// Count answers hostapi.Count.
+func (c *Service) Count(ctx context.Context, request hostapi.CountRequest) (hostapi.CountReply, error) {
 	link, err := c.Reach.Calling(ctx)
-	if err == nil {
-		err = c.Recoveries.Await(ctx)
-	}
-	if err == nil { // the count goes on from the passes and hits of hosts that have left
-		err = cmp.Or(c.Backups.AwaitRead(ctx, c.Backups.OfNotes), c.Backups.AwaitReadable(ctx, c.Backups.OfHits))
-	}
 	if err != nil {
-		return hitcount.Grant{}, err
+		return hostapi.CountReply{}, err
 	}
-	request.Departed = request.Departed.Merge(c.Backups.Notebook.Departed(request.Breakpoint))
 	return c.Counts.Report(ctx, link.Name, request)
 }
 
+// PastCount answers hostapi.PastCount.
 func (c *Service) PastCount(ctx context.Context, request hostapi.CountRequest) (hitcount.Past, error) {
 	if _, err := c.Reach.Calling(ctx); err != nil {
 		return hitcount.Past{}, err
@@ -57,32 +56,34 @@ func (c *Service) PastCount(ctx context.Context, request hostapi.CountRequest) (
 	return c.Counts.Past(request)
 }
 
+// AwaitRecall answers hostapi.AwaitRecall.
 func (c *Service) AwaitRecall(ctx context.Context, request hostapi.CountRequest) (api.None, error) {
 	return api.None{}, c.Counts.AwaitRecall(ctx, request)
 }
 
-// describeCount adds a breakpoint's count, and warns if that waits for a host that is away.
-func (c *Service) describeCount(breakpoint *api.Breakpoint) (err error) {
-	var awaited []string
-	breakpoint.Passes, awaited, err = c.Counts.Describe(breakpoint.ID)
-	away := awaited
-	if !c.Counts.IsStalled(breakpoint.ID) { // a host that is there may be about to answer
-		away = slices.DeleteFunc(c.Reach.HostsBehind(), func(host string) bool { return !slices.Contains(awaited, host) })
+// describeCount adds a breakpoint's count, and returns warnings if that waits for a host that is away, or is not whole.
+func (c *Service) describeCount(breakpoint *api.Breakpoint) (warnings []string, _ error) {
+	status, err := c.Counts.Describe(breakpoint.ID)
+	breakpoint.Passes, warnings = status.Passes, slices.Clone(status.Notes)
+	away := status.Awaited
+	if !status.Stalled { // a host that is there may be about to answer
+		away = slices.DeleteFunc(c.Reach.HostsBehind(), func(host string) bool { return !slices.Contains(status.Awaited, host) })
 	}
 	if len(away) > 0 {
-		breakpoint.Warning = fmt.Sprintf("new passes wait to be counted until host %s is back; if it is gone, run `lull forget %[1]s`", slices.Min(away))
+		warnings = append(warnings, fmt.Sprintf("new passes wait to be counted until host %s is back; if it is gone, run `lull forget %[1]s`", slices.Min(away)))
 	}
-	return err
+	return warnings, err
 }
 
-// hasHadAllHits also has later passes take the places of hits that were let go.
 func (c *Service) hasHadAllHits(id int, intent hostapi.Intent) bool {
 	tally, err := c.Hits.TallyOf(id)
-	if err == nil && intent.HitCondition == "" && tally.LetGo > 0 {
-		tally.Hits -= tally.LetGo
-		err = c.Counts.Return(id, tally.LetGo)
-	}
-	return err == nil && tally.Hits >= intent.Times
+	return err == nil && tally.Kept() >= intent.Times
+}
+
+// FollowRoster closes the counters of hosts that have left. It is for one goroutine.
+func (c *Service) FollowRoster() {
+	intents := c.Orders.Get().Intents
+	c.Counts.FollowRoster(slices.DeleteFunc(intents.IDs(), func(id int) bool { return !intents.ByID[id].Counts() }))
 }
 
 // ClearFinished removes the breakpoints that have had all their hits.

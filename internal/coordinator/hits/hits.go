@@ -67,13 +67,18 @@ func (s *Store) write(change func(*store.Tx) []hitlog.Record) error {
 	return err
 }
 
+// Update stores the hits that a change returns, in one write with that change.
+func (s *Store) Update(change func(*store.Tx) []hitlog.HostRecord) error {
+	return s.write(func(tx *store.Tx) []hitlog.Record { return s.log.AddAll(tx, change(tx)) })
+}
+
 // Added counts the hits that have come since the start.
 func (s *Store) Added() uint64 { return s.added.Load() }
 
 // Exchange stores an agent's message, and answers it.
 func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, error) {
 	if len(message.Parts) > 0 {
-		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.DropSurplus(tx, host, s.log.Take(tx, host, message)) }); err != nil {
+		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Take(tx, host, message) }); err != nil {
 			s.refused.Store(source{host: host}, err)
 			return hitlog.Message{}, err
 		}

@@ -37,6 +37,8 @@ type Library struct {
 	store    *builds.Store
 	census   func() Census
 	fetching singleflight.Group
+	// Copies, if it is set before the first call, has the other coordinators' copies.
+	Copies Copies
 
 	mu      sync.Mutex
 	holders map[target.BuildID]holding
@@ -44,6 +46,14 @@ type Library struct {
 	stored  map[target.BuildID]bool      // at the last census
 	wanted  map[target.BuildID]time.Time // when a fetch for stored hits last began
 	synced  sync.Map                     // of target.BuildID
+}
+
+// Copies are those of the binaries on other coordinators.
+type Copies interface {
+	// FetchBuild puts a build in the store, if another coordinator has it.
+	FetchBuild(context.Context, target.BuildID)
+	// AwaitBuild returns once another coordinator has a build that is in the store.
+	AwaitBuild(context.Context, target.BuildID) error
 }
 
 type holding struct {
@@ -136,7 +146,7 @@ func (l *Library) Gather(ctx context.Context, leaving *rpc.Client) {
 	}
 }
 
-// Secure returns once a build is on the disk.
+// Secure returns once a build is on the disk, and on another coordinator's if there is one.
 func (l *Library) Secure(ctx context.Context, build target.BuildID) error {
 	if _, done := l.synced.Load(build); done && l.Has(string(build)) {
 		return nil
@@ -144,6 +154,9 @@ func (l *Library) Secure(ctx context.Context, build target.BuildID) error {
 	_, err := l.FindBuild(ctx, build)
 	if err == nil {
 		err = l.store.Sync(build)
+	}
+	if err == nil && l.Copies != nil {
+		err = l.Copies.AwaitBuild(ctx, build)
 	}
 	if err == nil {
 		l.synced.Store(build, true)
@@ -189,6 +202,9 @@ func (l *Library) FindBuild(ctx context.Context, build target.BuildID) (string, 
 }
 
 func (l *Library) fetch(build target.BuildID) (path string, err error) {
+	if l.Copies != nil {
+		l.Copies.FetchBuild(l.ctx, build)
+	}
 	file, err := l.store.Get(build)
 	if err != nil {
 		l.synced.Delete(build)

@@ -1,299 +1,330 @@
-// Package recovery keeps copies on the hosts of what only the coordinator has, and says what a coordinator may still lack.
 package recovery
 
 import (
 	"bufio"
-	"cmp"
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
+	"log/slog"
+	"maps"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
-	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
+	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/builds"
-	"lull.example/lull/internal/coordinator/access"
-	"lull.example/lull/internal/coordinator/backup"
-	"lull.example/lull/internal/coordinator/clock"
-	"lull.example/lull/internal/coordinator/counts"
-	"lull.example/lull/internal/coordinator/hits"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/hosts"
-	"lull.example/lull/internal/coordinator/intents"
-	"lull.example/lull/internal/coordinator/reach"
-	"lull.example/lull/internal/coordinator/roster"
-	"lull.example/lull/internal/coordinator/snapshots"
-	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/target"
 )
 
+// The fourth release gave its hosts sealed backups of what only the coordinator had. Some may be the only copies, so each is
+// imported once. It stays on its host until three coordinators have what was in it. Nothing writes such backups any more.
+
+// A backup's name is the identity that sealed it, its kind, and the hash of its item's key.
+type kind string
+
+// The kinds, in the order in which they must be read.
 const (
-	// backupPatience is how long a host that goes, or a command, waits for backups. They go on afterwards.
-	backupPatience = 3 * time.Second
-	// awayTime is how long after its session a host's hits get a backup. A restart of its agent takes less.
-	awayTime = time.Second
+	ofNotes     kind = "notes"
+	ofBuilds    kind = "build"
+	ofHits      kind = "hits"
+	ofSnapshots kind = "snapshot"
 )
 
-// A Fleet is the parts of the coordinator that have backups.
-type Fleet struct {
-	DB         *store.DB
-	Orders     *intents.Book
-	Hosts      *hosts.Table
-	Hits       *hits.Store
-	Snapshots  *snapshots.Store
-	Recoveries *roster.Recoveries
-	Tickets    *access.Tickets
-	Audit      *access.Audit
-	Clock      *clock.Clock
-	Reach      *reach.Service
+const (
+	partTimeout = 10 * time.Second
+	// importTimeout is how long a command, or a host that leaves, waits for backups. They are read on afterwards.
+	importTimeout = 3 * time.Second
+	// restTime is how long a host is left alone after a failure.
+	restTime = 2 * time.Second
+)
+
+var (
+	importedTable = store.Table[bool]("imported-backups")
+	notesTable    = store.Table[[]byte]("notes")
+)
+
+// notes are the small facts that the fourth release kept in its database, and in backups.
+type notes struct {
+	Removed map[string]time.Time           `json:"removed"` // snapshots
+	Skips   map[int]map[uint64]hosts.Skips `json:"skips"`
 }
 
-// Backups says what only the coordinator has: snapshots, the hits of hosts that are not here, the binaries and source of both, and the notes.
-type Backups struct {
-	*backup.Keeper
-	Fleet    *Fleet
-	binaries *builds.Store
-	sources  builds.Sources
-	Notebook *notebook
+// importer is the state of the import.
+type importer struct {
+	seal    cipher.AEAD
+	changed notify.Signal
 
-	OfNotes, OfBuilds, OfHits, OfSnapshots *backup.Kind
+	mu       sync.Mutex // nothing is taken under it
+	imported map[string]bool
+	holders  map[*hosts.Link]*holder
 }
 
-func OpenBackups(f *Fleet, binaries *builds.Store, sources builds.Sources, counts *counts.Counts) (b *Backups, err error) {
-	b = &Backups{Fleet: f, binaries: binaries, sources: sources}
-	b.Notebook = &notebook{Fleet: f, counts: counts, stayers: b.stayers}
-	b.OfNotes = &backup.Kind{Name: "notes", Items: b.Notebook.items, Restore: b.Notebook.restore, Replaces: true, Small: true}
-	b.OfBuilds = &backup.Kind{Name: "build", Items: b.buildItems, Restore: b.restoreBuild, MayDrop: b.HasEveryHit}
-	b.OfHits = &backup.Kind{Name: "hits", Items: b.hitItems, Restore: func(from *bufio.Reader) error { return f.Hits.Restore(from) }, Replaces: true}
-	b.OfSnapshots = &backup.Kind{Name: "snapshot", Items: b.snapshotItems, Restore: b.restoreSnapshot, MayRestore: b.mayRestoreSnapshots, MayRescue: b.hasReadNotesAndBuilds, Reseals: true}
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, any host will do
-	b.Keeper, err = backup.New(backup.Config{
-		Hosts: f.Hosts, Identity: f.Tickets.OwnFleet(), Key: f.Tickets.Issuer.Key("backups"), Boot: strings.TrimSpace(string(boot)),
-		Busy: func() bool {
-			status := f.Clock.Status()
-			return status.Paused || status.Engaged && !status.Confirmed
-		},
-	})
+// A holder is a host that has backups, in one session.
+type holder struct {
+	names     []string
+	failed    time.Time
+	isLeaving bool
+}
+
+// Open must be called before any other method.
+func (s *Service) Open() error {
+	block, err := aes.NewCipher(s.Tickets.Issuer.Key("backups"))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return b, b.Notebook.open()
-}
-
-func (b *Backups) Kinds() []*backup.Kind {
-	return []*backup.Kind{b.OfNotes, b.OfBuilds, b.OfHits, b.OfSnapshots}
-}
-
-// flush is for whatever must not be lost once its caller has returned.
-func (b *Backups) flush(ctx context.Context, kinds ...*backup.Kind) {
-	ctx, cancel := context.WithTimeout(ctx, backupPatience)
-	defer cancel()
-	b.Flush(ctx, kinds...)
-}
-
-// NoteRemovals returns once no backup can bring back the snapshots that have been removed.
-func (b *Backups) NoteRemovals(ctx context.Context) {
-	b.Notebook.look()
-	b.Fleet.DB.Settle()
-	b.flush(ctx, b.OfNotes)
-}
-
-// TakeOver moves to other hosts what would go with one.
-func (b *Backups) TakeOver(ctx context.Context, link *hosts.Link) {
-	b.Leaving(link)
-	b.Notebook.look()
-	if slices.Contains(b.Unread(b.OfSnapshots), link.Name) {
-		b.AwaitBriefly(ctx, b.OfNotes, b.OfBuilds) // or else the flush would pass over its snapshots
+	s.seal, err = cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
+		return err
 	}
-	b.flush(ctx, b.Kinds()...)
+	s.holders = map[*hosts.Link]*holder{}
+	var own []byte
+	err = s.DB.View(func(tx *store.Tx) {
+		s.imported, own = maps.Collect(importedTable.From(tx, "")), notesTable.At(tx, "notes")
+	})
+	if err == nil && own != nil && s.takeNotes(json.NewDecoder(strings.NewReader(string(own)))) == nil { // or else the next start tries again
+		s.DB.Post(notesTable.Drop, func(error) {})
+	}
+	return err
 }
 
-// Owes reports whether a host may have the only copy of a snapshot, of some hits or of their binaries.
-func (b *Backups) Owes(host string) bool {
-	return slices.Contains(b.unread(b.OfSnapshots, b.OfHits, b.OfBuilds), host)
+func (s *Service) prefixOf(k kind) string { return s.Tickets.OwnFleet() + "-" + string(k) + "-" }
+
+func (s *Service) nameOf(k kind, key string) string {
+	sum := sha256.Sum256([]byte(key))
+	return fmt.Sprintf("%s%x", s.prefixOf(k), sum[:16])
 }
 
-// stayers returns the names of the hosts that are in the fleet and not about to leave it, with their latest sessions, if any.
-func (b *Backups) stayers() map[string]*hosts.Link {
-	stayers := map[string]*hosts.Link{}
-	for id, member := range b.Fleet.Orders.Get().Roster.ByID {
-		if link := b.Fleet.Hosts.Link(id); !b.IsLeaving(link) {
-			stayers[member.Name] = link
+// A backup is one on a host.
+type backup struct {
+	link *hosts.Link
+	name string
+}
+
+// backups returns those that match. Its function is called with s.mu.
+func (s *Service) backups(match func(h *holder, name string) bool) (found []backup) {
+	links := slices.DeleteFunc(s.Hosts.Latest(), func(link *hosts.Link) bool { return len(link.Backups) == 0 })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.holders, func(link *hosts.Link, _ *holder) bool { return !slices.Contains(links, link) })
+	for _, link := range links {
+		if s.holders[link] == nil {
+			s.holders[link] = &holder{names: slices.Clone(link.Backups)}
 		}
-	}
-	return stayers
-}
-
-// absentLogs describes the hits of the hosts that may never bring them again.
-func (b *Backups) absentLogs() (map[string]hitlog.Versions, error) {
-	stayers := b.stayers()
-	return b.Fleet.Hits.Logs(func(host string) bool { return stayers[host] == nil || stayers[host].Away() > awayTime })
-}
-
-func (b *Backups) hitItems() (items []backup.Item, _ error) {
-	logs, err := b.absentLogs()
-	for host, versions := range logs {
-		items = append(items, backup.Item{Key: fmt.Sprintf("%q %v", host, versions), Write: func(to io.Writer) error { return b.Fleet.Hits.Save(host, to) }})
-	}
-	return items, err
-}
-
-func (b *Backups) snapshotItems() (items []backup.Item, _ error) {
-	for _, kept := range b.Fleet.Snapshots.List() {
-		items = append(items, backup.Item{Key: kept.Name, Write: func(to io.Writer) error { return b.Fleet.Snapshots.Save(kept, to) }})
-	}
-	return items, nil
-}
-
-// mayRestoreSnapshots waits for their binaries, and for every host, since any may know that one was discarded.
-func (b *Backups) mayRestoreSnapshots() bool {
-	orders := b.Fleet.Orders.Get()
-	return len(b.Fleet.Recoveries.Unheard(orders, b.Fleet.Hosts)) == 0 && b.hasReadNotesAndBuilds()
-}
-
-// restoreSnapshot hides one that cannot wait for every host, since its own is leaving.
-func (b *Backups) restoreSnapshot(from *bufio.Reader) error {
-	if b.mayRestoreSnapshots() {
-		return b.Fleet.Snapshots.Restore(from)
-	}
-	return b.Fleet.Snapshots.RestoreInDoubt(from)
-}
-
-// SettleDoubts shows the hidden snapshots, if no host can know that they were discarded.
-func (b *Backups) SettleDoubts() {
-	if b.Fleet.Snapshots.HasDoubts() {
-		b.MissingSnapshots()
-	}
-}
-
-func (b *Backups) hasReadNotesAndBuilds() bool { return len(b.unread(b.OfNotes, b.OfBuilds)) == 0 }
-
-// AwaitSnapshots waits a little for those that are on their way.
-func (b *Backups) AwaitSnapshots(ctx context.Context) {
-	b.AwaitBriefly(ctx, b.OfNotes, b.OfBuilds, b.OfSnapshots)
-}
-
-// MissingSnapshots says why some may be lacking. It ends the doubts once it no longer speaks for the hidden ones.
-func (b *Backups) MissingSnapshots() string {
-	orders := b.Fleet.Orders.Get()
-	awaited := b.Fleet.Recoveries.Unheard(orders, b.Fleet.Hosts)
-	if len(awaited) == 0 {
-		awaited = b.unread(b.OfNotes, b.OfSnapshots)
-	}
-	if len(awaited) > 0 {
-		return NotGiven("snapshots", awaited)
-	}
-	b.Fleet.Snapshots.EndDoubts()
-	return b.sealedSnapshots()
-}
-
-// sealedSnapshots says that some may have gone with a key. Until a fleet has changed its key, all foreign backups are another fleet's.
-func (b *Backups) sealedSnapshots() string {
-	if b.Fleet.Orders.Get().Fleet == b.Fleet.Tickets.OwnFleet() {
-		return ""
-	}
-	holders := b.Foreign(b.OfSnapshots)
-	if len(holders) == 0 {
-		return ""
-	}
-	return "snapshots may be missing, since host " + hosts.NameSome(holders) + " has some that are sealed with an earlier key; " +
-		"put that identity.pem back, or run `lull forget " + api.EarlierKey + "`, which deletes them"
-}
-
-func (b *Backups) unread(kinds ...*backup.Kind) (hosts []string) {
-	for _, kind := range kinds {
-		hosts = append(hosts, b.Unread(kind)...)
-	}
-	return hosts
-}
-
-func (b *Backups) AwaitBriefly(ctx context.Context, kinds ...*backup.Kind) {
-	ctx, cancel := context.WithTimeout(ctx, backupPatience)
-	defer cancel()
-	for _, kind := range kinds {
-		_ = b.AwaitReadable(ctx, kind) // the caller looks at what is left
-	}
-}
-
-// BackupOf names the host that has a snapshot's backup, once its binaries have theirs too.
-func (b *Backups) BackupOf(kept *snapshots.Kept) string {
-	if slices.ContainsFunc(kept.Builds(), func(build string) bool { return b.HolderOf(b.OfBuilds, build) == "" }) {
-		return ""
-	}
-	return b.HolderOf(b.OfSnapshots, kept.Name)
-}
-
-// buildsOnHosts returns those that some host which stays runs or keeps.
-func (b *Backups) buildsOnHosts() map[string]bool {
-	found := map[string]bool{}
-	for _, link := range b.stayers() {
-		if link == nil || link.Away() > awayTime {
-			continue
-		}
-		inventory := b.Fleet.Hosts.InventoryOf(link)
-		for _, build := range inventory.Kept {
-			found[string(build)] = true
-		}
-		for _, process := range inventory.Processes {
-			found[process.Build] = true
+		for _, name := range s.holders[link].names {
+			if match(s.holders[link], name) {
+				found = append(found, backup{link, name})
+			}
 		}
 	}
 	return found
 }
 
-func (b *Backups) buildItems() (items []backup.Item, _ error) {
-	logs, logsErr := b.absentLogs()
-	needed, err := b.Fleet.Hits.Builds()
-	if err = cmp.Or(logsErr, err); len(logs) == 0 && len(needed) > 0 {
-		elsewhere := b.buildsOnHosts()
-		needed = slices.DeleteFunc(needed, func(build string) bool { return elsewhere[build] })
+func (s *Service) edit(b backup, change func(*holder)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h := s.holders[b.link]; h != nil {
+		change(h)
 	}
-	needed = append(needed, b.Fleet.Snapshots.Needed()...)
-	if len(needed) == 0 {
-		return nil, err
-	}
-	stored := b.binaries.List()
-	slices.Sort(needed)
-	for _, build := range slices.Compact(needed) {
-		item, id := backup.Item{Key: build}, target.BuildID(build)
-		if slices.ContainsFunc(stored, func(kept builds.Kept) bool { return kept.ID == id }) {
-			item.Write = func(to io.Writer) error { return b.saveBuild(id, to) }
-		}
-		items = append(items, item)
-		for _, part := range builds.SourceParts {
-			items = append(items, b.sourceItem(id, part))
-		}
-	}
-	return items, err
 }
 
-// sourceItem goes with the binaries, so that it is back before any snapshot that is read with it.
-func (b *Backups) sourceItem(id target.BuildID, part builds.SourcePart) backup.Item {
-	item := backup.Item{Key: string(id) + string(part)}
-	if b.sources.Has(id, part) {
-		item.Write = func(to io.Writer) error {
-			if _, err := fmt.Fprintln(to, item.Key); err != nil {
-				return err
+// unread returns the backups of some kinds that have yet to be imported.
+func (s *Service) unread(kinds ...kind) (all []backup) {
+	for _, k := range kinds {
+		prefix := s.prefixOf(k)
+		all = append(all, s.backups(func(_ *holder, name string) bool { return strings.HasPrefix(name, prefix) && !s.imported[name] })...)
+	}
+	return all
+}
+
+var allKinds = []kind{ofNotes, ofBuilds, ofHits, ofSnapshots}
+
+func hostsOf(backups []backup) (names []string) {
+	for _, b := range backups {
+		names = append(names, b.link.Name)
+	}
+	return names
+}
+
+// mayRead reports whether a backup can be imported now. A snapshot waits for every host, since any may have the note that it was discarded.
+func (s *Service) mayRead(b backup) (may bool) {
+	var isLeaving bool
+	s.edit(b, func(h *holder) {
+		may, isLeaving = b.link.Ctx.Err() == nil && time.Since(h.failed) > restTime, h.isLeaving
+	})
+	if may && strings.HasPrefix(b.name, s.prefixOf(ofSnapshots)) {
+		return isLeaving || len(s.unheard())+len(s.unread(ofNotes)) == 0
+	}
+	return may
+}
+
+// awaitImport waits a little for the backups of some kinds, as far as they can be read now.
+func (s *Service) awaitImport(ctx context.Context, kinds ...kind) {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	_ = s.changed.Until(ctx, func() bool { return !slices.ContainsFunc(s.unread(kinds...), s.mayRead) }) // the caller looks at what is left
+}
+
+// Import reads the backups that are due, and drops those that are no longer needed. It is for one goroutine.
+func (s *Service) Import(ctx context.Context) {
+	if len(s.backups(func(*holder, string) bool { return true })) == 0 {
+		return
+	}
+	here := s.namesOfWhatIsHere()
+	for _, k := range allKinds {
+		for _, b := range s.unread(k) {
+			if !here[b.name] && !s.mayRead(b) {
+				continue
 			}
-			return b.sources.Save(id, part, to)
+			var err error
+			if !here[b.name] {
+				err = s.read(ctx, k, b)
+			}
+			if err == nil {
+				err = importedTable.Save(s.DB, b.name, true)
+			}
+			s.edit(b, func(h *holder) {
+				if s.imported[b.name] = err == nil; err != nil {
+					h.failed = time.Now()
+				}
+			})
+			if err != nil && ctx.Err() == nil {
+				slog.Warn("cannot import a host's backup; trying again", "host", b.link.Name, "backup", b.name, "error", err)
+			}
+			s.changed.Broadcast()
 		}
 	}
-	return item
+	s.dropNeedless(ctx)
 }
 
-func (b *Backups) saveBuild(id target.BuildID, to io.Writer) error {
-	file, err := b.binaries.Get(id)
-	if err != nil {
-		return err
+// namesOfWhatIsHere returns the names that the backups of this disk's snapshots and binaries would have.
+func (s *Service) namesOfWhatIsHere() map[string]bool {
+	here := map[string]bool{}
+	for _, kept := range s.Snapshots.List() {
+		here[s.nameOf(ofSnapshots, kept.Name)] = true
 	}
-	defer file.Close()
-	_, err = io.Copy(to, io.MultiReader(strings.NewReader(string(id)+"\n"), file))
+	for _, kept := range s.Binaries.List() {
+		here[s.nameOf(ofBuilds, string(kept.ID))] = true
+	}
+	return here
+}
+
+// dropNeedless drops the backups of snapshots that have gone, and all once three coordinators have everything.
+func (s *Service) dropNeedless(ctx context.Context) {
+	var isSafe bool
+	if s.IsSafe() && len(s.unread(allKinds...)) == 0 {
+		s.KeepBlobs(ctx)
+		files, _ := s.Blobs.Storing()
+		isSafe = files == 0
+	}
+	isWhole := !s.Blobs.Lacks(blobs.Snapshots)
+	s.Snapshots.TakeArrivals(s.Blobs.Arrivals())
+	here, prefix := s.namesOfWhatIsHere(), s.prefixOf(ofSnapshots)
+	for _, b := range s.backups(func(h *holder, name string) bool {
+		hasGone := isWhole && strings.HasPrefix(name, prefix) && !here[name]
+		return s.imported[name] && (isSafe || hasGone) && time.Since(h.failed) > restTime
+	}) {
+		_ = s.drop(ctx, b) // it is tried again
+	}
+}
+
+func call[Reply any](ctx context.Context, b backup, method rpc.Method[hostapi.BackupPart, Reply], offset int64) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, partTimeout)
+	defer cancel()
+	defer context.AfterFunc(b.link.Ctx, cancel)()
+	return method.Call(ctx, b.link.Client, hostapi.BackupPart{Name: b.name, Offset: offset})
+}
+
+func (s *Service) drop(ctx context.Context, b backup) error {
+	_, err := call(ctx, b, hostapi.DropBackup, 0)
+	s.edit(b, func(h *holder) {
+		if err == nil {
+			h.names = slices.DeleteFunc(h.names, func(name string) bool { return name == b.name })
+		} else {
+			h.failed = time.Now()
+		}
+	})
 	return err
 }
 
-func (b *Backups) restoreBuild(from *bufio.Reader) error {
+// DropForeign removes every backup that another key has sealed, as far as its host answers.
+func (s *Service) DropForeign(ctx context.Context) (err error) {
+	own := s.Tickets.OwnFleet() + "-"
+	all := s.backups(func(_ *holder, name string) bool { return !strings.HasPrefix(name, own) })
+	if len(all) == 0 {
+		return rpc.Errorf(rpc.NotFound, "no host has a backup that is sealed with an earlier key")
+	}
+	for _, b := range all {
+		if failure := s.drop(ctx, b); failure != nil {
+			return rpc.Errorf(rpc.Failed, "host %s still has backups of an earlier key: %v", b.link.Name, failure)
+		}
+	}
+	return nil
+}
+
+// Leaving gives a host that is about to go a last chance to have its backups read.
+func (s *Service) Leaving(ctx context.Context, link *hosts.Link) {
+	if s.Owes(link.Name) {
+		s.edit(backup{link: link}, func(h *holder) { h.isLeaving = true })
+		s.awaitImport(ctx, allKinds...)
+	}
+}
+
+// Owes reports whether a host has backups that may be the only copies.
+func (s *Service) Owes(host string) bool {
+	return slices.Contains(hostsOf(s.unread(allKinds...)), host)
+}
+
+// read takes a backup that is damaged, or has been removed, for read.
+func (s *Service) read(ctx context.Context, k kind, b backup) (err error) {
+	opened := &opener{seal: s.seal, name: b.name, get: func(offset int64) ([]byte, error) { return call(ctx, b, hostapi.GetBackup, offset) }}
+	switch from := bufio.NewReader(opened); k {
+	case ofNotes:
+		err = s.takeNotes(json.NewDecoder(from))
+	case ofBuilds:
+		err = s.takeBuild(from)
+	case ofHits:
+		err = s.Hits.Import(from)
+	case ofSnapshots:
+		err = s.Snapshots.Import(from, func(name string) bool { return s.Blobs.WasRemoved(blobs.Snapshots + name) })
+	}
+	if errors.Is(opened.err, errDamaged) || rpc.CodeOf(opened.err) == rpc.NotFound {
+		s.Audit.Post("lull", "backup lost", fmt.Sprintf("%s on host %s: %v", b.name, b.link.Name, opened.err))
+		return nil
+	}
+	return err
+}
+
+func (s *Service) takeNotes(from *json.Decoder) error {
+	var old notes
+	err := from.Decode(&old)
+	if err != nil {
+		return err
+	}
+	s.TakeSkips(old.Skips)
+	for _, kept := range s.Snapshots.List() {
+		if _, wasRemoved := old.Removed[kept.Name]; wasRemoved {
+			err = errors.Join(err, s.Snapshots.Remove(kept, kept.Owner, "snapshot removed again"))
+		}
+	}
+	for name := range old.Removed {
+		err = errors.Join(err, s.Blobs.Remove(blobs.Snapshots+name))
+	}
+	return err
+}
+
+// takeBuild reads a binary, or a part of its source.
+func (s *Service) takeBuild(from *bufio.Reader) error {
 	line, err := from.ReadString('\n')
 	if err != nil {
 		return err
@@ -301,15 +332,13 @@ func (b *Backups) restoreBuild(from *bufio.Reader) error {
 	key := strings.TrimSpace(line)
 	for _, part := range builds.SourceParts {
 		if build, isSource := strings.CutSuffix(key, string(part)); isSource {
-			return b.sources.Restore(target.BuildID(build), part, from)
+			return s.Sources.Import(target.BuildID(build), part, from)
 		}
 	}
 	id := target.BuildID(key)
-	if b.binaries.Sync(id) == nil {
-		return nil
-	}
-	if err := b.binaries.Put(id, func(file *os.File) error { _, err := from.WriteTo(file); return err }); err != nil {
+	err = s.Binaries.Put(id, func(file *os.File) error { _, err := from.WriteTo(file); return err })
+	if err != nil {
 		return err
 	}
-	return b.binaries.Sync(id)
+	return s.Binaries.Sync(id)
 }

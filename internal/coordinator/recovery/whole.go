@@ -1,3 +1,5 @@
+// Package recovery knows what a coordinator that has just begun to lead may still lack: hits that wait on hosts,
+// files that are on the other coordinators, and what hosts keep in backups of the fourth release.
 package recovery
 
 import (
@@ -5,19 +7,38 @@ import (
 	"slices"
 	"time"
 
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/blobs"
+	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
-	"lull.example/lull/internal/coordinator/readers"
-	"lull.example/lull/internal/target"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/roster"
+	"lull.example/lull/internal/coordinator/snapshots"
 )
 
-func (b *Backups) Census() readers.Census {
-	census := b.Fleet.Hosts.Census()
-	census.Whole = b.HasEveryHit()
-	census.Needed = func(build target.BuildID) bool {
-		needed, err := b.Fleet.Hits.Builds()
-		return err != nil || slices.Contains(needed, string(build)) || b.Fleet.Snapshots.Needs(string(build))
-	}
-	return census
+// A Service is safe for concurrent use.
+type Service struct {
+	DB         *store.DB
+	Orders     *intents.Book
+	Hosts      *hosts.Table
+	Hits       *hits.Store
+	Snapshots  *snapshots.Store
+	Binaries   *builds.Store
+	Sources    builds.Sources
+	Blobs      *blobs.Store
+	Recoveries *roster.Recoveries
+	Tickets    *access.Tickets
+	Audit      *access.Audit
+	Reach      *reach.Service
+	// IsSafe reports whether there are three coordinators.
+	IsSafe func() bool
+	// TakeSkips stores the skipped passes of hosts that have gone.
+	TakeSkips func(map[int]map[uint64]hosts.Skips)
+
+	importer
 }
 
 const (
@@ -28,38 +49,48 @@ const (
 )
 
 // HasEveryHit reports whether no host can be holding back hits that are not brand new.
-func (b *Backups) HasEveryHit() bool {
-	return !b.Fleet.Recoveries.MayLack(b.Fleet.Orders.Get(), b.Fleet.Hosts) && b.Fleet.Reach.KnowsAllProcesses() && len(b.Fleet.Reach.HostsBehind()) == 0 && !b.Fleet.Hits.Refuses() &&
-		len(b.unread(b.Kinds()...)) == 0
+func (s *Service) HasEveryHit() bool {
+	return !s.Recoveries.MayLack(s.Orders.Get(), s.Hosts) && s.Reach.KnowsAllProcesses() && len(s.Reach.HostsBehind()) == 0 && !s.Hits.Refuses() &&
+		len(s.unread(allKinds...)) == 0 && !s.Blobs.Lacks("")
 }
 
 // AwaitHosts says whose earlier hits may be missing. If it is patient, it first waits a little for them.
-func (b *Backups) AwaitHosts(ctx context.Context, patient bool) (missing string) {
-	behind := b.Fleet.Reach.HostsBehind()
+func (s *Service) AwaitHosts(ctx context.Context, patient bool) (missing string) {
+	behind := s.Reach.HostsBehind()
 	if len(behind) > 0 && patient {
 		patience := enrolPatience
-		if slices.ContainsFunc(b.Fleet.Hosts.Connected(), func(link *hosts.Link) bool { return slices.Contains(behind, link.Name) }) {
+		if slices.ContainsFunc(s.Hosts.Connected(), func(link *hosts.Link) bool { return slices.Contains(behind, link.Name) }) {
 			patience = catchUpPatience
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		_ = b.Fleet.Hosts.Until(ctx, func() bool { // those that have joined since owe nothing that was there before
-			still := b.Fleet.Reach.HostsBehind()
+		_ = s.Hosts.Until(ctx, func() bool { // those that have joined since owe nothing that was there before
+			still := s.Reach.HostsBehind()
 			behind = slices.DeleteFunc(behind, func(name string) bool { return !slices.Contains(still, name) })
 			return len(behind) == 0
 		})
 	}
 	if patient {
-		b.AwaitBriefly(ctx, b.OfBuilds, b.OfHits)
+		s.awaitImport(ctx, ofBuilds, ofHits)
 	}
-	return NotGiven("hits", append(behind, b.Unread(b.OfHits)...))
+	return notGiven("hits", append(behind, hostsOf(s.unread(ofHits))...))
 }
 
-// NotGiven says that a list waits for some hosts, if it does.
-func NotGiven(list string, awaited []string) string {
+// notGiven says that a list waits for some hosts, if it does.
+func notGiven(list string, awaited []string) string {
 	if len(awaited) == 0 {
 		return ""
 	}
 	slices.Sort(awaited)
 	return list + " may be missing, since host " + hosts.NameSome(slices.Compact(awaited)) + " has not yet given this coordinator all that it has; try again, or `lull forget` a host that is gone"
+}
+
+// unheard names the hosts that have had no session in this term.
+func (s *Service) unheard() (names []string) {
+	for id, member := range s.Orders.Get().Roster.ByID {
+		if s.Hosts.Link(id) == nil {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }

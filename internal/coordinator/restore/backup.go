@@ -41,6 +41,8 @@ type Backups struct {
 	DB    *store.DB
 	Key   []byte // the contents of its file
 	Audit *access.Audit
+	// LacksFiles reports whether this disk has yet to fetch some from the other coordinators.
+	LacksFiles func() bool
 
 	open sync.Map // of *stream, by id
 }
@@ -53,6 +55,9 @@ type stream struct {
 // Read answers api.Backup.
 func (b *Backups) Read(ctx context.Context, id string) (api.BackupPart, error) {
 	if id == "" {
+		if b.LacksFiles() {
+			return api.BackupPart{}, rpc.Errorf(rpc.Conflict, "the leader is still fetching snapshots or binaries from the other coordinators; try again once `lull status` calls it ready")
+		}
 		err := b.Audit.Write(access.CallerOf(ctx).Name, "backup", "")
 		if err != nil {
 			return api.BackupPart{}, err

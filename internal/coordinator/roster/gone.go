@@ -2,7 +2,6 @@ package roster
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -115,10 +114,6 @@ func (r *Roster) askWitnesses(ctx context.Context, s silence) {
 			}
 		case !gone:
 			s.link.SetDoubt(why)
-		case r.countThatNeeds(s.link.Name) != 0:
-			s.link.SetDoubt(fmt.Sprintf("it seems gone, but holds part of the hit count of breakpoint %d, and will leave once that is cleared", r.countThatNeeds(s.link.Name)))
-		case r.config.Owes(s.link.Name):
-			s.link.SetDoubt("it seems gone, but " + owing)
 		case r.failsToRejoin(ctx, s.link, q.Inventory.Serial) && r.drop(s, why, false):
 			return
 		}
@@ -166,17 +161,6 @@ func (r *Roster) witnesses(links []*hosts.Link, sought silence) (witnesses []inq
 	}
 	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
 	return witnesses
-}
-
-// countThatNeeds returns a breakpoint whose count would be wrong without the passes that a host has yet to report, or 0.
-func (r *Roster) countThatNeeds(host string) int {
-	intents := r.config.Orders.Get().Intents
-	for _, id := range intents.IDs() {
-		if intent := intents.ByID[id]; (intent.HitCondition != "" || intent.Times > 0) && r.config.Counts.Needs(id, host) {
-			return id
-		}
-	}
-	return 0
 }
 
 // drop removes a host, unless it has come back meanwhile. Unless it is certain to have ended, a pause that it missed must end first.

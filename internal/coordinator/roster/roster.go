@@ -15,7 +15,6 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/base/suggest"
-	"lull.example/lull/internal/coordinator/counts"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/inquest"
@@ -43,7 +42,6 @@ type Config struct {
 	Orders     *intents.Book
 	Hosts      *hosts.Table
 	Hits       *hits.Store
-	Counts     *counts.Counts
 	Recoveries *Recoveries
 	Clock      Clock
 	Tickets    Tickets

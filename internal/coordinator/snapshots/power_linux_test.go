@@ -34,7 +34,7 @@ func TestALossOfPowerKeepsWhatWasListed(t *testing.T) {
 	}
 	open := func(root string) (*Store, *builds.Store) {
 		binaries := builds.Open(filepath.Join(root, "home", "builds"))
-		return Open(filepath.Join(root, "home", "snapshots"), Limits{}, binaries, quietly), binaries
+		return Open(filepath.Join(root, "home", "snapshots"), Limits{}, binaries, tellNobody, quietly), binaries
 	}
 	s, binaries := open(mount(t, disk))
 	must.Succeed(t, os.WriteFile(source, []byte("package main\nfunc main() {}\n"), 0o600))

@@ -60,10 +60,10 @@ func (s *Store) fit() {
 	used := map[string]int64{}
 	for _, k := range slices.Backward(s.List()) {
 		if used[k.Owner] += k.size; used[k.Owner] > s.limits.Bytes/userShare {
-			s.Remove(k, k.Owner, "snapshot dropped for room")
+			_ = s.Remove(k, k.Owner, "snapshot dropped for room") // the next leader does it again
 		}
 	}
 	for old := s.inTheWay(new(Kept)); old != nil; old = s.inTheWay(new(Kept)) {
-		s.Remove(old, old.Owner, "snapshot dropped for room")
+		_ = s.Remove(old, old.Owner, "snapshot dropped for room") // the next leader does it again
 	}
 }

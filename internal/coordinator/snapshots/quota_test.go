@@ -12,7 +12,9 @@ import (
 
 func TestALoweredQuotaHoldsFromTheStart(t *testing.T) {
 	dir := t.TempDir()
-	open := func(bytes int64) *Store { return Open(dir, Limits{Bytes: bytes}, nil, func(_, _, _ string) {}) }
+	open := func(bytes int64) *Store {
+		return Open(dir, Limits{Bytes: bytes}, nil, tellNobody, func(_, _, _ string) {})
+	}
 	s := open(4_000_000)
 	for _, hit := range []string{"a1", "a2", "b1", "c1", "d1", "e1"} {
 		size := map[string]int{"a1": 60_000, "a2": 60_000, "b1": 98_000}[hit]

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -29,14 +28,17 @@ import (
 // Extension ends the name of a snapshot's file.
 const Extension = ".snapshot"
 
-// oldUnfinished ended the names of the drafts of earlier releases.
-const oldUnfinished = ".unfinished"
+// These ended the names of earlier releases' drafts, and of their marks on snapshots that may have been discarded.
+const oldUnfinished, oldDoubt = ".unfinished", ".doubted"
 
 // Limits say how much a store keeps, and for how long. Zero is the default.
 type Limits struct {
 	Bytes int64
 	Life  time.Duration
 }
+
+// LifeOrDefault returns how long a snapshot is kept.
+func (l Limits) LifeOrDefault() time.Duration { return cmp.Or(l.Life, defaultLife) }
 
 // Defaults, and the part of Limits.Bytes that one user may have.
 const (
@@ -55,13 +57,16 @@ type Store struct {
 	dir    string
 	limits Limits
 	builds Builds
-	audit  func(user, action, detail string)
+	// removing tells the other coordinators, before a file is deleted.
+	removing func(name string) error
+	arrivals uint64     // see TakeArrivals
+	taking   sync.Mutex // guards that, and is taken before mu
+	audit    func(user, action, detail string)
 
 	mu      sync.Mutex // no file is touched under it
 	byName  map[string]*Kept
 	byHit   map[string]*Kept     // those that are finished, by each moment's id
-	removed map[string]time.Time // by name, so that no backup brings them back
-	doubted map[string]bool      // by name; see RestoreInDoubt
+	removed map[string]time.Time // by name, while their files may still be there
 }
 
 // A Kept snapshot's Manifest does not change once it is finished.
@@ -80,19 +85,20 @@ type Kept struct {
 }
 
 // Open takes up the snapshots in a folder, which is made when it is needed.
-func Open(dir string, limits Limits, builds Builds, audit func(user, action, detail string)) *Store {
-	limits = Limits{cmp.Or(limits.Bytes, defaultBytes), cmp.Or(limits.Life, defaultLife)}
-	s := &Store{dir: dir, limits: limits, builds: builds, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, removed: map[string]time.Time{}, doubted: map[string]bool{}}
+func Open(dir string, limits Limits, builds Builds, removing func(name string) error, audit func(user, action, detail string)) *Store {
+	limits = Limits{cmp.Or(limits.Bytes, defaultBytes), limits.LifeOrDefault()}
+	s := &Store{dir: dir, limits: limits, builds: builds, removing: removing, audit: audit, byName: map[string]*Kept{}, byHit: map[string]*Kept{}, removed: map[string]time.Time{}}
 	statefile.Sweep(dir)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		switch path := filepath.Join(dir, entry.Name()); filepath.Ext(path) {
-		case oldUnfinished:
+		case oldUnfinished, oldDoubt:
 			_ = os.Remove(path) // the next start tries again
-		case doubtExtension:
-			s.doubted[strings.TrimSuffix(entry.Name(), doubtExtension)] = true
 		case Extension:
-			if err := s.load(path); err != nil {
+			if k, finished, err := load(path); err == nil {
+				s.byName[k.Name] = k
+				s.index(k, finished)
+			} else {
 				slog.Warn("cannot read a snapshot; it is removed once it has expired", "file", path, "error", err)
 				if info, err := entry.Info(); err == nil {
 					time.AfterFunc(time.Until(info.ModTime().Add(limits.Life)), func() { _ = os.Remove(path) })
@@ -104,24 +110,41 @@ func Open(dir string, limits Limits, builds Builds, audit func(user, action, det
 	return s
 }
 
-func (s *Store) load(path string) error {
+func load(path string) (k *Kept, finished time.Time, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, finished, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return nil, finished, err
 	}
 	manifest, err := snapshot.ReadManifest(file, info.Size())
 	if err != nil {
-		return err
+		return nil, finished, err
 	}
-	k := &Kept{Manifest: *manifest, Name: info.Name(), size: min(info.Size(), allocated(info)), end: info.Size(), needs: manifest.Builds()}
-	s.byName[k.Name] = k
-	s.index(k, info.ModTime())
-	return nil
+	k = &Kept{Manifest: *manifest, Name: info.Name(), size: min(info.Size(), allocated(info)), end: info.Size(), needs: manifest.Builds()}
+	return k, info.ModTime(), nil
+}
+
+// TakeArrivals takes up the files that have come from other coordinators, if their count has changed.
+func (s *Store) TakeArrivals(count uint64) {
+	s.taking.Lock()
+	defer s.taking.Unlock()
+	if count == s.arrivals {
+		return
+	}
+	s.arrivals = count
+	entries, _ := os.ReadDir(s.dir)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != Extension || !s.lacks(heading{Name: entry.Name(), Finished: time.Now()}) {
+			continue
+		}
+		if k, finished, err := load(filepath.Join(s.dir, entry.Name())); err == nil { // Open has told of any other
+			s.evict(s.admit(k, finished, &Kept{Manifest: snapshot.Manifest{Owner: k.Owner}}))
+		}
+	}
 }
 
 // index needs s.mu, once the store is open.
@@ -208,10 +231,11 @@ func (s *Store) Finish(k *Kept) error {
 	if err := syncs.Wait(); err != nil {
 		return fmt.Errorf("storing its binaries: %w", err)
 	}
-	if err := draft.Commit(s.path(k)); err != nil {
+	finished := time.Now().Truncate(time.Microsecond) // as its file has it, for a restart or another coordinator
+	if err := errors.Join(setTime(draft.File, finished), draft.Commit(s.path(k))); err != nil {
 		return err
 	}
-	evicted := s.admit(k, time.Now(), k)
+	evicted := s.admit(k, finished, k)
 	_ = draft.Close() // it has been synced
 	s.evict(evicted)
 	return nil
@@ -219,7 +243,7 @@ func (s *Store) Finish(k *Kept) error {
 
 func (s *Store) evict(evicted []*Kept) {
 	for _, old := range evicted {
-		s.erase(old, old.Owner, "snapshot dropped for room")
+		_ = s.erase(old, old.Owner, "snapshot dropped for room") // the next leader does it again
 	}
 }
 
@@ -245,7 +269,8 @@ func (s *Store) unlist(k *Kept) {
 }
 
 // Remove deletes a snapshot. If it was finished, the audit log says who did, or whose it was.
-func (s *Store) Remove(k *Kept, user, action string) {
+// It fails if the other coordinators may not have heard, and then deletes this disk's file all the same.
+func (s *Store) Remove(k *Kept, user, action string) error {
 	s.mu.Lock()
 	present, draft := s.byName[k.Name] == k, k.draft
 	if present {
@@ -257,24 +282,30 @@ func (s *Store) Remove(k *Kept, user, action string) {
 	case draft != nil:
 		_ = errors.Join(draft.Close(), os.Remove(s.path(k))) // it has that name only if its folder could not be synced
 	default:
-		s.erase(k, user, action)
+		return s.erase(k, user, action)
 	}
+	return nil
 }
 
-func (s *Store) erase(k *Kept, user, action string) {
+func (s *Store) erase(k *Kept, user, action string) error {
 	s.audit(user, action, "hit "+k.ID())
+	told := s.removing(k.Name)
 	if err := statefile.Remove(s.path(k)); err != nil {
 		slog.Warn("cannot remove a snapshot", "error", err)
 	}
+	return told
 }
 
 // Expire removes the snapshots whose time is up.
 func (s *Store) Expire(now time.Time) {
 	for _, k := range s.List() {
 		if now.Sub(k.finished) > s.limits.Life {
-			s.Remove(k, k.Owner, "snapshot expired")
+			_ = s.Remove(k, k.Owner, "snapshot expired") // the next leader does it again
 		}
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.removed, func(_ string, at time.Time) bool { return now.Sub(at) > time.Hour })
 }
 
 // List returns the finished snapshots, oldest first.
@@ -286,14 +317,11 @@ func (s *Store) List() []*Kept {
 	return list
 }
 
-// Find returns the snapshot that has a hit or a step, or nil if there is none or it is in doubt.
+// Find returns the snapshot that has a hit or a step, or nil.
 func (s *Store) Find(hit string) *Kept {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if k := s.byHit[hit]; k != nil && !s.doubted[k.Name] {
-		return k
-	}
-	return nil
+	return s.byHit[hit]
 }
 
 // Needs reports whether some snapshot needs a build.

@@ -38,7 +38,9 @@ func listed(s *Store) (hits []string) {
 
 func TestQuotas(t *testing.T) {
 	dir, audited := t.TempDir(), 0
-	open := func() *Store { return Open(dir, Limits{Bytes: 400_000}, nil, func(_, _, _ string) { audited++ }) }
+	open := func() *Store {
+		return Open(dir, Limits{Bytes: 400_000}, nil, tellNobody, func(_, _, _ string) { audited++ })
+	}
 	s := open()
 	for _, step := range []struct {
 		hit  string // its owner's initial, and a number
@@ -74,7 +76,7 @@ func TestQuotas(t *testing.T) {
 
 func TestADamagedFileCostsOnlyItself(t *testing.T) {
 	dir := t.TempDir()
-	s := Open(dir, Limits{}, nil, nil)
+	s := Open(dir, Limits{}, nil, tellNobody, nil)
 	for _, hit := range []string{"cut", "whole"} {
 		if err := put(s, "ada", hit, 100); err != nil {
 			t.Fatal(err)
@@ -83,7 +85,7 @@ func TestADamagedFileCostsOnlyItself(t *testing.T) {
 	if err := os.Truncate(filepath.Join(dir, s.Find("cut").Name), 120); err != nil {
 		t.Fatal(err)
 	}
-	if got := fmt.Sprint(listed(Open(dir, Limits{}, nil, nil))); got != "[whole]" {
+	if got := fmt.Sprint(listed(Open(dir, Limits{}, nil, tellNobody, nil))); got != "[whole]" {
 		t.Errorf("the store has %s", got)
 	}
 }
@@ -97,7 +99,7 @@ func TestTheDiskIsNotFilled(t *testing.T) {
 func quietly(_, _, _ string) {}
 
 func TestAKeepThatFailsCostsNoOther(t *testing.T) {
-	s := Open(t.TempDir(), Limits{Bytes: 4 << 20}, nil, quietly)
+	s := Open(t.TempDir(), Limits{Bytes: 4 << 20}, nil, tellNobody, quietly)
 	for _, hit := range []string{"a1", "a2", "a3"} {
 		must.Succeed(t, put(s, "a", hit, 200<<10))
 	}
@@ -122,7 +124,7 @@ func TestAKeepThatFailsCostsNoOther(t *testing.T) {
 	s.Drop(k, fill(k))
 	kept := must.Get(s.Append(k, []byte("kept")))[0]
 	must.Succeed(t, s.Finish(k))
-	s = Open(s.dir, s.limits, nil, quietly)
+	s = Open(s.dir, s.limits, nil, tellNobody, quietly)
 	must.Succeed(t, put(s, "a", "a5", 200<<10))
 	if got := fmt.Sprint(slices.Sorted(slices.Values(listed(s)))); got != "[a1 a2 a3 a4 a5]" || string(must.Get(s.Read(k.Name, kept))) != "kept" {
 		t.Fatalf("after a snapshot that lacks a process, the store has %s", got)
@@ -130,7 +132,7 @@ func TestAKeepThatFailsCostsNoOther(t *testing.T) {
 }
 
 func TestDraftsTakeAtMostAQuarterMore(t *testing.T) {
-	s, total := Open(t.TempDir(), Limits{Bytes: 400_000}, nil, quietly), 0
+	s, total := Open(t.TempDir(), Limits{Bytes: 400_000}, nil, tellNobody, quietly), 0
 	for i := range 20 {
 		k := must.Get(s.Begin(fmt.Sprint("user", i%10)))
 		defer s.Remove(k, "", "")
@@ -154,7 +156,7 @@ func TestASnapshotIsListedOnlyAfterItsBuildIsSafe(t *testing.T) {
 		s = Open(t.TempDir(), Limits{}, syncer(func(id target.BuildID) error {
 			synced = id == "b" && s.Needs("b") && s.Find("hit") == nil && len(must.Get(filepath.Glob(s.dir+"/*"+Extension))) == 0
 			return fault
-		}), quietly)
+		}), tellNobody, quietly)
 		k := must.Get(s.Begin("ada"))
 		k.Moments = []snapshot.Moment{{Hit: api.Hit{ID: "hit"}, Members: []snapshot.Member{{Process: api.Process{Build: "b"}}}}}
 		if err := s.Finish(k); !synced || !errors.Is(err, fault) || (s.Find("hit") != nil) != (fault == nil) {
@@ -162,3 +164,5 @@ func TestASnapshotIsListedOnlyAfterItsBuildIsSafe(t *testing.T) {
 		}
 	}
 }
+
+func tellNobody(string) error { return nil }

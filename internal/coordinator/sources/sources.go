@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/builds"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
@@ -41,7 +42,8 @@ type Service struct {
 	Hits      *hits.Store
 	Snapshots *snapshots.Store
 	Readers   *readers.Pool
-	Backups   *recovery.Backups
+	Recovery  *recovery.Service
+	Blobs     *blobs.Store
 	Reach     *reach.Service
 
 	begun  sync.Map // of the builds that are being kept, or have been
@@ -73,7 +75,7 @@ func (c *Service) Look(ctx context.Context) {
 		}
 		seen[process.Build] = true
 	}
-	if time.Since(c.pruned) > sourcesPrunePeriod && c.Backups.HasEveryHit() {
+	if time.Since(c.pruned) > sourcesPrunePeriod && c.Recovery.HasEveryHit() {
 		c.pruned = time.Now()
 		c.prune()
 	}
@@ -101,6 +103,7 @@ func (c *Service) begin(ctx context.Context, process hosts.Resident) {
 
 func (c *Service) keep(ctx context.Context, process hosts.Resident) error {
 	build := target.BuildID(process.Build)
+	c.Blobs.FetchBuild(ctx, build)
 	if c.Store.Has(build, builds.LibrarySource) {
 		return nil
 	}
@@ -125,7 +128,7 @@ func (c *Service) keep(ctx context.Context, process hosts.Resident) error {
 
 // prune lets a build's source go with its binary.
 func (c *Service) prune() {
-	census := c.Backups.Census()
+	census := c.Recovery.Census()
 	c.Store.Prune(func(build target.BuildID) bool {
 		if c.Readers.Has(string(build)) || census.Running[build] != nil || census.Needed(build) {
 			return true
@@ -136,6 +139,7 @@ func (c *Service) prune() {
 	})
 }
 
-func (c *Service) GetSource(_ context.Context, request readerapi.KeptSource) (string, error) {
+func (c *Service) GetSource(ctx context.Context, request readerapi.KeptSource) (string, error) {
+	c.Blobs.FetchBuild(ctx, request.Build)
 	return c.Store.Get(request.Build, request.File)
 }

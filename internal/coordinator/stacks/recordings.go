@@ -8,7 +8,6 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/reach"
-	"lull.example/lull/internal/coordinator/recovery"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/image"
 	"lull.example/lull/internal/readerapi"
@@ -45,10 +44,10 @@ func (c *Service) openRecording(ctx context.Context, id string, detail api.Detai
 		err = rpc.Errorf(rpc.NotFound, "hit %s has no stack: %s", id, cmp.Or(record.Note, reason))
 	}
 	if err == nil {
+		var missing string
 		if slices.ContainsFunc(stack, func(part image.Part) bool { return part.Image != nil && !c.Readers.Has(part.Build) }) {
-			c.Backups.AwaitBriefly(ctx, c.Backups.OfBuilds)
+			missing = c.Recovery.MissingBuilds(ctx) // first, so that it holds for what is read
 		}
-		missing := recovery.NotGiven("binaries", c.Backups.Unread(c.Backups.OfBuilds)) // first, so that it holds for what is read
 		err = r.read(ctx, stack, func(part image.Part) (api.Segment, error) {
 			segment, err := reach.ReadImage(ctx, c.Reach, readerapi.ImageSegment, part, detail)
 			if missing != "" && rpc.CodeOf(err) == rpc.NotFound { // it is no gap yet

@@ -66,10 +66,10 @@ func (c *Service) Stored(ctx context.Context, hit string) (*snapshots.Kept, erro
 			return nil, ctx.Err()
 		}
 	}
-	if c.Snapshots.Find(hit) == nil && len(c.Backups.Unread(c.Backups.OfSnapshots)) > 0 {
-		c.Backups.AwaitSnapshots(ctx)
+	if c.Snapshots.Find(hit) == nil && c.Recovery.MissingSnapshots() != "" {
+		c.Recovery.AwaitSnapshots(ctx)
+		c.Snapshots.TakeArrivals(c.Blobs.Arrivals())
 	}
-	c.Backups.SettleDoubts()
 	return c.Snapshots.Find(hit), nil
 }
 
@@ -143,7 +143,7 @@ func (c *Service) wholeSceneOf(ctx context.Context, hit string) (Scene, error) {
 }
 
 func (c *Service) NoSnapshot(hit string) error {
-	missing := c.Backups.MissingSnapshots() // first, so that it holds for what is read
+	missing := c.Recovery.MissingSnapshots() // first, so that it holds for what is read
 	kept := c.Snapshots.Find(hit)
 	if kept != nil && kept.Private {
 		return ErrPrivate(kept)
@@ -161,7 +161,7 @@ func (c *Service) NoSnapshot(hit string) error {
 	case record.Kind == api.HitSnapshot && record.Skipped:
 		return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot: %s", hit, record.Note)
 	case record.Kind == api.HitSnapshot:
-		return rpc.Errorf(rpc.NotFound, "the snapshot of hit %s is gone: it expired, was discarded, made room for newer ones, or had no backup left when the coordinator lost its disk", hit)
+		return rpc.Errorf(rpc.NotFound, "the snapshot of hit %s is gone: it expired, was discarded, made room for newer ones, or was lost with the only disk that had it", hit)
 	}
 	return rpc.Errorf(rpc.NotFound, "hit %s has no snapshot, so only its own stack can be read; take one with `break --snapshot` or `continue --keep`", hit)
 }

@@ -13,6 +13,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/backlog"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
@@ -37,7 +38,8 @@ type Service struct {
 	Snapshots *snapshots.Store
 	Backlog   *backlog.Backlog
 	Readers   *readers.Pool
-	Backups   *recovery.Backups
+	Recovery  *recovery.Service
+	Blobs     *blobs.Store
 	Tickets   *access.Tickets
 	Audit     *access.Audit
 	Clock     *clock.Clock
@@ -210,6 +212,10 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 	if request.Mine {
 		owner = access.CallerOf(ctx).Name
 	}
+	if c.Blobs.Lacks(blobs.Snapshots) { // or else their hits would be listed as not kept
+		c.Recovery.AwaitSnapshots(ctx)
+	}
+	c.Snapshots.TakeArrivals(c.Blobs.Arrivals())
 	list, err := c.Hits.List(ctx, request, owner)
 	storing := map[string]bool{} // first, so that a job which ends meanwhile is seen one way or the other
 	for _, job := range c.Floor.Jobs() {
@@ -221,8 +227,9 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 		if hit.Storing && !storing[hit.ID] { // its host has not said how that ended
 			hit.Note = c.noteOfEnded(ctx, hit.ID)
 		}
-		hit.Kept = c.Backlog.Find(hit.ID) != nil || MayRead(ctx, c.Snapshots.Find(hit.ID))
-		hit.Storing, hit.Place = storing[hit.ID], places[hit.ID]
+		kept := c.Snapshots.Find(hit.ID)
+		hit.Kept = c.Backlog.Find(hit.ID) != nil || MayRead(ctx, kept)
+		hit.Storing, hit.Place = storing[hit.ID] || kept != nil && !c.Blobs.HasStored(kept.Name, kept.Builds()), places[hit.ID]
 	}
 	return list, cmp.Or(err, c.Tickets.CheckRevoked(ctx))
 }

@@ -4,6 +4,7 @@ package status
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,11 +12,13 @@ import (
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/backlog"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/reach"
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/replica"
 	"lull.example/lull/internal/coordinator/restore"
@@ -32,6 +35,7 @@ type Service struct {
 	Orders  *intents.Book
 	Hosts   *hosts.Table
 	Hits    *hits.Store
+	Blobs   *blobs.Store
 	Readers *readers.Pool
 	Clock   *clock.Clock
 	Floor   *floor.Floor
@@ -47,7 +51,7 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 	status := api.Status{
 		FleetState:   c.Floor.State(),
 		Address:      c.Address,
-		Coordinators: c.Term.Coordinators(ctx),
+		Coordinators: c.coordinators(ctx),
 		Disk:         c.DB.Problem(),
 		Clock: api.Clock{
 			Rate:       clock.Rate,
@@ -66,6 +70,9 @@ func (c *Service) GetStatus(ctx context.Context, _ api.None) (api.Status, error)
 		Outside:   c.outside.list(time.Now()),
 	}
 	status.Gap, _ = store.Read(c.DB, restore.Gap) // the disk reports its own trouble
+	if files, problem := c.Blobs.Storing(); problem != nil && status.Disk == "" {
+		status.Disk = fmt.Sprintf("has the only copy of %d files, since no other takes them: %v", files, problem)
+	}
 	status.Hit = c.Stacks.Fresh.Show(ctx, status.Hit)
 	if status.Clock.Learning || len(clock.Silent)+len(clock.Unaligned)+len(c.Clock.Unjoined()) > 0 || !clock.Engaged && c.Clock.AnyCanStop() {
 		status.Clock.StopsOff = c.Clock.StopsOff(clock)
@@ -118,4 +125,16 @@ func (c *Service) jobs() []api.Job {
 		jobs[i].Place = places[job.Hit]
 	}
 	return jobs
+}
+
+// coordinators calls one ready only once it has the snapshots and binaries too, so that another may then be lost.
+func (c *Service) coordinators(ctx context.Context) []api.Coordinator {
+	const timeout = 250 * time.Millisecond
+	all := c.Term.Coordinators(ctx)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return reach.Each(all, func(one api.Coordinator) api.Coordinator {
+		one.Ready = one.Ready && c.Blobs.HasCaughtUp(ctx, one.Address)
+		return one
+	})
 }

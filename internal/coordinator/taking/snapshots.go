@@ -16,6 +16,7 @@ import (
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/access"
 	"lull.example/lull/internal/coordinator/backlog"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/hits"
@@ -77,11 +78,11 @@ func (c *Service) GetBlock(_ context.Context, request readerapi.BlockRequest) ([
 func (c *Service) GetSnapshots(ctx context.Context, _ api.None) (list api.SnapshotList, _ error) {
 	storing := c.awaitReadable(ctx)
 	defer func() { list.Snapshots = c.addStoring(list.Snapshots, storing) }()
-	c.Backups.AwaitSnapshots(ctx)
-	list.Incomplete = c.Backups.MissingSnapshots()
-	for _, kept := range c.Snapshots.Shown() {
+	c.Recovery.AwaitSnapshots(ctx)
+	list.Incomplete = c.Recovery.MissingSnapshots()
+	for _, kept := range c.Snapshots.List() {
 		about := c.Snapshots.Describe(kept)
-		about.Backup = c.Backups.BackupOf(kept)
+		about.Hit.Storing = !c.Blobs.HasStored(kept.Name, about.Builds)
 		list.Snapshots = append(list.Snapshots, about)
 	}
 	return list, nil
@@ -144,7 +145,8 @@ type Service struct {
 	Hits      *hits.Store
 	Snapshots *snapshots.Store
 	Readers   *readers.Pool
-	Backups   *recovery.Backups
+	Recovery  *recovery.Service
+	Blobs     *blobs.Store
 	Audit     *access.Audit
 	Clock     *clock.Clock
 	Floor     *floor.Floor
@@ -183,9 +185,7 @@ func (c *Service) Discard(ctx context.Context, request api.HitRequest) (api.Snap
 	if err != nil {
 		return api.Snapshot{}, err
 	}
-	c.Snapshots.Remove(kept, access.CallerOf(ctx).Name, "discard snapshot")
-	c.Backups.NoteRemovals(ctx)
-	return c.Snapshots.Describe(kept), nil
+	return c.Snapshots.Describe(kept), c.Snapshots.Remove(kept, access.CallerOf(ctx).Name, "discard snapshot")
 }
 
 func (c *Service) GetSaved(ctx context.Context, request api.SavedRequest) (part api.SavedPart, _ error) {

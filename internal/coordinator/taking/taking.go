@@ -12,12 +12,14 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/coordinator/backlog"
+	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/floor"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/readerapi"
 	"lull.example/lull/internal/snapshot"
+	"lull.example/lull/internal/target"
 	"lull.example/lull/internal/token"
 )
 
@@ -113,8 +115,12 @@ func (t *taking) Store(ctx context.Context, store floor.Store) (api.Hit, error) 
 	if err != nil {
 		return kept, err
 	}
+	err = t.awaitSecondDisk(ctx)
+	if err != nil {
+		return kept, err
+	}
 	if old != nil {
-		t.Snapshots.Remove(old, t.job.User, "snapshot replaced")
+		_ = t.Snapshots.Remove(old, t.job.User, "snapshot replaced") // a failure ends the term
 	}
 	if t.job.Hit.Kind == api.HitStep { // no log has it, and it is not a hit of its breakpoint
 		listed := kept
@@ -164,7 +170,7 @@ func (t *taking) finish(store floor.Store) (_ api.Hit, err error) {
 	}
 	defer func() {
 		if err != nil {
-			t.Snapshots.Remove(kept, "", "")
+			_ = t.Snapshots.Remove(kept, "", "") // only a finished one can fail
 		}
 	}()
 	place := func(c *copied) (snapshot.Block, error) { return t.place(kept, c) }
@@ -211,4 +217,23 @@ func joinNotes(note string, lacks ...string) string {
 		lacks = []string{fmt.Sprintf("%s; and %d more processes are not whole", lacks[0], len(lacks)-1)}
 	}
 	return strings.Trim(note+"; "+strings.Join(lacks, ""), "; ")
+}
+
+// secondDiskTimeout is how long a job waits for another coordinator to have its snapshot. That stays "storing" until one has.
+const secondDiskTimeout = 10 * time.Second
+
+// awaitSecondDisk fails only if the job has ended.
+func (t *taking) awaitSecondDisk(job context.Context) error {
+	kept, err := t.draft()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(job, secondDiskTimeout)
+	defer cancel()
+	t.Blobs.Add(blobs.Snapshots + kept.Name)
+	for _, build := range kept.Builds() {
+		_ = t.Blobs.AwaitBuild(ctx, target.BuildID(build))
+	}
+	_ = t.Blobs.Await(ctx, blobs.Snapshots+kept.Name)
+	return job.Err()
 }

@@ -52,7 +52,7 @@ func BenchmarkFalseCondition(b *testing.B) {
 func BenchmarkUnmetHitCount(b *testing.B) {
 	x := start(b)
 	test, counter := must.Get(hitcount.Parse("% 1000000000", 0)), must.Get(x.counters.Get(1))
-	hitcount.Open(counter.Counter, test).Apply(hitcount.Grant{Spans: []hitcount.Span{{First: 1, Last: 1 << 40, Number: 1}}})
+	hitcount.Open(counter.Counter, test).Apply([]hitcount.Span{{First: 1, Last: 1 << 40, Number: 1}})
 	x.arm(Breakpoint{Places: x.entry("main.work"), Counter: counter})
 	report(b, x.ask("time", b.N))
 }

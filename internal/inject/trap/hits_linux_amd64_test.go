@@ -140,13 +140,15 @@ func TestExtendedParkLastsTwoLimits(t *testing.T) {
 func TestUnmetPassesStayInTheProcess(t *testing.T) {
 	t.Parallel()
 	x := start(t)
-	test, counter := must.Get(hitcount.Parse("% 1000", 7)), must.Get(x.counters.Get(1))
-	account, book := hitcount.Open(counter.Counter, test), hitcount.Book{}
+	test, counter := must.Get(hitcount.Parse("% 1000", 0)), must.Get(x.counters.Get(1))
+	account, book := hitcount.Open(counter.Counter, test), hitcount.Book{Test: test}
 	x.arm(Breakpoint{Places: x.entry("main.work"), Mode: Record, Counter: counter})
 	x.ask("work", 1, 3)
-	book.Note(test, "", account.Report())
-	grant, _ := book.Answer(test, account.Report(), 1)
-	account.Apply(grant)
+	r := account.Report()
+	book.Note("", r)
+	book.Skip(r.Epoch, r.Wanted, 0)
+	share, _ := book.Share(r.Epoch, 1, 0)
+	account.Apply(append(book.Hosts[r.Epoch].Unheard, share))
 	x.ask("work", 4, 2500)
 	account.GiveBack()
 	x.ask("work", 1, 1)
@@ -154,7 +156,7 @@ func TestUnmetPassesStayInTheProcess(t *testing.T) {
 	for _, hit := range x.fresh() {
 		passes = append(passes, hit.Pass)
 	}
-	if slices.Sort(passes); !slices.Equal(passes, []uint64{1, 2, 3, 1000, 2000, 3000, 4000, 5000, 6000, 7000, 10_004}) {
+	if slices.Sort(passes); !slices.Equal(passes, []uint64{1, 2, 3, 1000, 2000, 3000, 4000, 5000, 6000, 7000, 8000, 9000, 10_000, 10_004}) {
 		t.Errorf("these passes left the process: %v", passes)
 	}
 }

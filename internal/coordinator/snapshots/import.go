@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"time"
 
@@ -25,37 +24,21 @@ type heading struct {
 	Size     int64     `json:"size"`
 }
 
-// Save writes a finished snapshot for Restore.
-func (s *Store) Save(k *Kept, to io.Writer) error {
-	file, err := os.Open(s.path(k))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := json.NewEncoder(to).Encode(heading{k.Name, k.finished, k.end}); err != nil {
-		return err
-	}
-	_, err = io.CopyN(to, file, k.end)
-	return err
-}
-
-// lacks reports whether a snapshot is neither here, nor removed, nor expired.
+// lacks reports whether a snapshot is neither here, nor just removed, nor expired.
 func (s *Store) lacks(h heading) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.byName[h.Name] == nil && s.removed[h.Name].IsZero() && time.Since(h.Finished) <= s.limits.Life
 }
 
-// Restore takes up a snapshot that has been lost. It expires when it would have. Calls must take turns.
-func (s *Store) Restore(from *bufio.Reader) error { return s.restore(from, false) }
-
-func (s *Store) restore(from *bufio.Reader, inDoubt bool) error {
+// Import takes up a snapshot from a backup of the fourth release, unless it was removed. It expires when it would have. Calls must take turns.
+func (s *Store) Import(from *bufio.Reader, wasRemoved func(name string) bool) error {
 	line, err := from.ReadBytes('\n')
 	var h heading
 	if err == nil {
 		err = json.Unmarshal(line, &h)
 	}
-	if err != nil || !s.lacks(h) {
+	if err != nil || !s.lacks(h) || wasRemoved(h.Name) {
 		return err
 	}
 	if err := statefile.MakeFolder(s.dir); err != nil {
@@ -78,16 +61,10 @@ func (s *Store) restore(from *bufio.Reader, inDoubt bool) error {
 	if err := os.Remove(s.path(k)); err != nil && !errors.Is(err, fs.ErrNotExist) { // it could not be read
 		return err
 	}
-	if inDoubt {
-		if err := s.doubt(k.Name); err != nil {
-			return err
-		}
-	}
 	if err := errors.Join(setTime(draft.File, h.Finished), draft.Commit(s.path(k))); err != nil {
 		return err
 	}
 	s.evict(s.admit(k, h.Finished, &Kept{Manifest: snapshot.Manifest{Owner: k.Owner}})) // it may itself be the oldest
-	s.Forget(nil)                                                                       // it may have been removed meanwhile
 	return nil
 }
 
@@ -111,25 +88,4 @@ func (s *Store) fill(draft *statefile.Draft, from io.Reader, size int64) (used i
 		used += int64(len(block))
 	}
 	return used, nil
-}
-
-// Removed says when each snapshot was removed whose backup may not have expired yet.
-func (s *Store) Removed() map[string]time.Time {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	maps.DeleteFunc(s.removed, func(_ string, at time.Time) bool { return time.Since(at) > max(s.limits.Life, defaultLife) })
-	return maps.Clone(s.removed)
-}
-
-// Forget takes in what Removed gave earlier, and removes those snapshots if an old disk still has them.
-func (s *Store) Forget(removed map[string]time.Time) {
-	s.mu.Lock()
-	maps.Copy(s.removed, removed)
-	s.mu.Unlock()
-	all := s.Removed()
-	for _, k := range s.List() {
-		if !all[k.Name].IsZero() {
-			s.Remove(k, k.Owner, "snapshot removed again")
-		}
-	}
 }

@@ -3,23 +3,26 @@ package snapshots
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"lull.example/lull/internal/base/must"
 )
 
-func TestOnlyALostSnapshotIsRestored(t *testing.T) {
-	open := func(dir string, limits Limits) *Store { return Open(dir, limits, nil, func(_, _, _ string) {}) }
+func TestOnlyALostSnapshotIsImported(t *testing.T) {
+	open := func(dir string, limits Limits) *Store { return Open(dir, limits, nil, tellNobody, quietly) }
 	first := open(t.TempDir(), Limits{})
 	must.Succeed(t, put(first, "ada", "old", 200_000))
 	kept := first.Find("old")
-	var saved bytes.Buffer
-	must.Succeed(t, first.Save(kept, &saved))
+	saved := slices.Concat(must.Get(json.Marshal(heading{kept.Name, kept.finished, kept.end})), []byte("\n"), must.Get(os.ReadFile(first.path(kept))))
+	var wasRemoved bool
 	expect := func(s *Store, want string) {
 		t.Helper()
-		must.Succeed(t, s.Restore(bufio.NewReader(bytes.NewReader(saved.Bytes()))))
+		must.Succeed(t, s.Import(bufio.NewReader(bytes.NewReader(saved)), func(string) bool { return wasRemoved }))
 		if got := fmt.Sprint(listed(s)); got != want {
 			t.Errorf("the store has %s, not %s", got, want)
 		}
@@ -27,8 +30,7 @@ func TestOnlyALostSnapshotIsRestored(t *testing.T) {
 
 	dir := t.TempDir()
 	expect(open(dir, Limits{}), "[old]")
-	oldDisk := open(dir, Limits{})
-	if got := oldDisk.Find("old"); got == nil || got.finished.Sub(kept.finished).Abs() > time.Second || got.end != kept.end {
+	if got := open(dir, Limits{}).Find("old"); got == nil || !got.finished.Equal(kept.finished) || got.end != kept.end {
 		t.Fatalf("after a restart it is %+v", got)
 	}
 	expect(open(t.TempDir(), Limits{Life: time.Nanosecond}), "[]")
@@ -37,8 +39,8 @@ func TestOnlyALostSnapshotIsRestored(t *testing.T) {
 	must.Succeed(t, put(crowded, "ada", "new", 99_000))
 	expect(crowded, "[new]")
 
-	first.Remove(kept, "ada", "discard snapshot")
+	must.Succeed(t, first.Remove(kept, "ada", "discard snapshot"))
 	expect(first, "[]")
-	oldDisk.Forget(first.Removed())
-	expect(oldDisk, "[]")
+	wasRemoved = true
+	expect(open(t.TempDir(), Limits{}), "[]")
 }

@@ -1,0 +1,162 @@
+package sharing
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"lull.example/lull/e2e/rig"
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/fleettest"
+	"lull.example/lull/internal/home"
+)
+
+// loseLeader empties the leader's disk, and returns once it has caught up again.
+func (c counters) loseLeader() {
+	leader := c.leader()
+	rig.Check(c.T, leader.LoseDisk())
+	c.leader()
+	rig.Check(c.T, leader.Restart())
+	rig.Check(c.T, c.AwaitCoordinators(c.T.Context()))
+}
+
+// stripHosts ends every service, and leaves no host a binary or the knowledge of where its source was.
+func (c counters) stripHosts() {
+	for _, host := range c.Hosts {
+		rig.Check(c.T, host.LoseMemory())
+		rig.Check(c.T, os.RemoveAll(home.Home(host.Home).AgentBuilds()))
+		rig.Check(c.T, host.Restart())
+	}
+}
+
+// awaitOnFollowers waits until each has so many files in a folder of its home.
+func (c counters) awaitOnFollowers(folder string, files int) {
+	for _, follower := range c.followers() {
+		rig.Until(c.T, "a follower has its "+folder, func() bool { return len(rig.Must(filepath.Glob(filepath.Join(follower.Home, folder, "*")))) >= files })
+	}
+}
+
+func snapshotsOn(d *fleettest.Daemon) []string {
+	return rig.Must(filepath.Glob(filepath.Join(home.Home(d.Home).Snapshots(), "*")))
+}
+
+func (c counters) snapshots() []api.Snapshot {
+	return wholeList[api.SnapshotList](c, "snapshots").Snapshots
+}
+
+// One follower is away, so the snapshot is on just two disks when the first is lost. Each of the others is then lost in turn.
+func TestASnapshotOutlivesEveryCoordinatorsDisk(t *testing.T) {
+	c := startThree(t)
+	leader, away := c.leader(), c.followers()[0]
+	away.Crash()
+	id := c.takeSnapshot("word")
+	want := c.snapshots()[0]
+	rig.Check(t, leader.LoseDisk())
+	c.stripHosts()
+	rig.Check(t, away.Restart())
+	rig.Check(t, leader.Restart())
+	for _, next := range c.Coordinators {
+		rig.Check(t, c.AwaitCoordinators(t.Context()))
+		if next != leader {
+			rig.Check(t, next.LoseDisk())
+			rig.Check(t, next.Restart())
+		}
+	}
+	if got := c.snapshots(); len(got) != 1 || !got[0].Expires.Equal(want.Expires) || got[0].Hit.Storing {
+		t.Fatalf("the snapshots are %+v, and not %+v", got, want)
+	}
+	c.awaitPrint(id, "word")
+}
+
+func TestASnapshotIsStoringUntilASecondCoordinatorHasIt(t *testing.T) {
+	c := startThree(t)
+	var blocked []string
+	for _, follower := range c.followers() { // a file is in the way of their folders
+		blocked = append(blocked, home.Home(follower.Home).Snapshots())
+		rig.Check(t, os.WriteFile(blocked[len(blocked)-1], nil, 0o600))
+	}
+	c.Admin.Do("break", "counter", "main.serve", "--snapshot")
+	<-c.send(0, "word", "")
+	id := awaitHits(c.Admin, 1)[0].ID
+	c.awaitStatus("the cause is named", func(s api.Status) bool { return strings.Contains(s.Disk, "only copy") })
+	if hit := awaitHits(c.Admin, 1)[0]; !hit.Storing || c.Admin.Print("word", "--hit", id) != `"word"` {
+		t.Errorf("with one copy, the hit is %+v", hit)
+	}
+	rig.Check(t, os.Remove(blocked[0]))
+	rig.Until(t, "it is stored", func() bool { return !awaitHits(c.Admin, 1)[0].Storing })
+	rig.Check(t, c.leader().LoseDisk())
+	rig.Check(t, os.Remove(blocked[1]))
+	c.snapshots()
+	c.awaitPrint(id, "word")
+}
+
+func TestADiscardedSnapshotDoesNotComeBack(t *testing.T) {
+	c := startThree(t)
+	discarded, kept := c.takeSnapshot("discarded"), c.takeSnapshot("kept")
+	old := c.followers()[0]
+	rig.Until(t, "the follower has both", func() bool { return len(snapshotsOn(old)) == 2 })
+	putBack := rig.Must(old.CopyDisk())
+	c.Admin.Do("discard", "--hit", discarded)
+	rig.Check(t, putBack())
+	rig.Check(t, old.Restart())
+	rig.Check(t, c.AwaitCoordinators(t.Context()))
+	c.loseLeader()
+	if got := c.snapshots(); len(got) != 1 || got[0].Hit.ID != kept {
+		t.Errorf("the snapshots are %+v", got)
+	}
+	rig.Until(t, "no disk has it", func() bool {
+		return !slices.ContainsFunc(c.Coordinators, func(d *fleettest.Daemon) bool { return len(snapshotsOn(d)) != 1 })
+	})
+}
+
+// The snapshot is older than the other coordinators, which are ready only once they have it.
+func TestAddedCoordinatorsGetTheFoundersSnapshots(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	id := c.takeSnapshot("alone")
+	c.stripHosts()
+	rig.Check(t, c.AddCoordinators(t.Context(), 2))
+	c.Admin.Client = c.Client
+	rig.Check(t, c.Coordinator.LoseDisk())
+	c.snapshots()
+	c.awaitPrint(id, "alone")
+}
+
+func TestCapturesOfAHostThatLeftOutliveTheLeadersDisk(t *testing.T) {
+	for _, way := range []string{"dies", "leaves"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			c := threeOn(t, 1)
+			host := c.Hosts[0]
+			c.Admin.Do("break", "counter", "main.serve", "--capture")
+			<-c.send(0, way, "")
+			id := awaitHits(c.Admin, 1)[0].ID
+			c.Admin.Print("word", "--hit", id)
+			if way == "dies" {
+				rig.Check(t, host.LoseMemory())
+			} else {
+				c.killMembers(host)
+				fleettest.Stop(host.Process)
+			}
+			c.awaitOnFollowers("builds", 1)
+			c.loseLeader()
+			c.awaitPrint(id, way)
+		})
+	}
+}
+
+func TestALoneCoordinatorSaysThatALostSnapshotIsGone(t *testing.T) {
+	t.Parallel()
+	c := countersOn(t, 1)
+	id := c.takeSnapshot("word")
+	rig.Check(t, c.Coordinator.Signal(syscall.SIGKILL))
+	c.Coordinator.Wait()
+	rig.Check(t, os.RemoveAll(home.Home(c.Coordinator.Home).Snapshots()))
+	rig.Check(t, c.Coordinator.Restart())
+	c.awaitProcesses(1)
+	c.snapshots()
+	c.Admin.Refused("lost with the only disk", "print", "word", "--hit", id)
+}

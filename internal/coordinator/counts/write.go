@@ -1,0 +1,367 @@
+package counts
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lull.example/lull/internal/base/store"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/hitcount"
+	"lull.example/lull/internal/hitlog"
+	"lull.example/lull/internal/hostapi"
+)
+
+// A write is one change of a count in the database. It serves all calls that wait.
+type write struct {
+	*count
+	tx      *store.Tx
+	calls   []*call
+	roster  []string
+	sharers int
+	// mayLetGo says that a hit can give back its place under --times.
+	mayLetGo bool
+
+	touched     map[uint64]bool // entries
+	promised    map[string]promise
+	listed      map[string]promise  // for the hits, in case they cannot be stored
+	hits        []hitlog.HostRecord // to be stored
+	answered    []*call
+	hasNumbered bool
+	// blockedBy says what some passes still wait for.
+	blockedBy block
+}
+
+type block uint8
+
+const (
+	nothing block = iota
+	aShare
+	aTurn
+)
+
+func (c *Counts) write(n *count, isNeeded func() bool) error {
+	return c.writeWith(n, isNeeded, func(*write) {})
+}
+
+// writeWith does first, and then all that is due. IsNeeded is asked once earlier writes are over, since they may have done it.
+func (c *Counts) writeWith(n *count, isNeeded func() bool, first func(*write)) error {
+	n.writing.Lock()
+	defer n.writing.Unlock()
+	if !isNeeded() {
+		return nil
+	}
+	w := &write{count: n, touched: map[uint64]bool{}, listed: map[string]promise{}}
+	var test hitcount.Test
+	n.locked(func() { w.calls, test = slices.Collect(maps.Values(n.calls)), n.test })
+	w.roster = c.fleet.Hosts() // after the calls, so that it has their hosts
+	intent, stands := c.fleet.Intent(n.breakpoint)
+	if w.mayLetGo = intent.Stops(); stands && slices.ContainsFunc(w.calls, func(c *call) bool { return c.WantsShare }) {
+		w.sharers = max(1, c.fleet.Sharers(n.breakpoint))
+	}
+	var hasRun bool
+	err := c.hits.Update(func(tx *store.Tx) []hitlog.HostRecord {
+		if w.tx = tx; n.book == nil {
+			n.load(tx)
+		}
+		n.book.Test, w.promised = test, n.unkeptPromises(tx)
+		tally, _ := hitlog.Tallies.Get(tx, uint64(n.breakpoint))
+		n.book.Kept = tally.Kept() + len(w.promised)
+		first(w)
+		w.run()
+		n.save(tx, w.touched, w.promised)
+		hasRun = true
+		return w.hits
+	})
+	switch {
+	case err == nil:
+		n.noteSaved()
+	case hasRun && c.fleet.IsAlone():
+		w.goOnUnsaved()
+		c.hasUnsaved.Store(true)
+	default:
+		n.book = nil
+		n.locked(func() {
+			for _, failed := range w.calls { // their hosts ask again
+				failed.reply = hostapi.CountReply{Stalled: true}
+				n.endCall(failed, nil)
+			}
+		})
+		return err
+	}
+	w.publish()
+	return nil
+}
+
+// goOnUnsaved keeps a count in memory, as a lone coordinator keeps its breakpoints, until its disk has room again. The hits wait on their hosts.
+func (w *write) goOnUnsaved() {
+	clear(w.saved)
+	w.unsaved = w.promised
+	for id, p := range w.listed {
+		p.Record.Stack, p.Record.Builds, p.Record.Message = nil, nil, ""
+		w.unsaved[id] = p
+	}
+	for _, c := range w.calls {
+		c.reply.Unstored = true
+	}
+}
+
+// entry returns a counter's, or nil if it has never reported.
+func (w *write) entry(epoch uint64) *hitcount.Entry {
+	if w.touched[epoch] = true; w.book.Hosts[epoch] == nil {
+		if closed := closedEntries.At(w.tx, w.name(), epoch); closed.Closed {
+			w.book.Hosts[epoch] = &closed
+		}
+	}
+	return w.book.Hosts[epoch]
+}
+
+// leavers returns the open counters whose hosts are not among some.
+func (n *count) leavers(roster []string) (epochs []uint64) {
+	present := setOf(roster)
+	for epoch, e := range n.book.Hosts {
+		if !present[e.Host] && !e.Closed {
+			epochs = append(epochs, epoch)
+		}
+	}
+	return epochs
+}
+
+func setOf(names []string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
+}
+
+// close takes a counter out of the count.
+func (w *write) close(epoch uint64) {
+	if e := w.book.Hosts[epoch]; !e.Closed && e.Limit > e.Through && e.Share.Number != 0 {
+		tally, _ := hitlog.Tallies.Get(w.tx, uint64(w.breakpoint))
+		w.book.Total = max(w.book.Total, uint64(tally.Numbered)) // its hits are sent sooner than its reports
+		hitlog.CloseCounter(w.tx, w.breakpoint, epoch, w.book.Total)
+	}
+	w.book.Close(epoch)
+}
+
+// keepPromises lists the hits that closed counters were promised, since their records may never come.
+func (w *write) keepPromises() {
+	for id, p := range w.promised {
+		if e := w.book.Hosts[p.Epoch]; e == nil || e.Closed {
+			w.hits = append(w.hits, hitlog.HostRecord{Host: p.Host, Record: p.Record.WithUnread("its host was lost just after the pass")})
+			promises.Delete(w.tx, w.promiseKey(id))
+			delete(w.promised, id)
+			w.listed[id] = p
+		}
+	}
+}
+
+func (w *write) run() {
+	for _, epoch := range w.leavers(w.roster) {
+		w.close(epoch)
+	}
+	present := setOf(w.roster)
+	w.calls = slices.DeleteFunc(w.calls, func(c *call) bool { return !present[c.host] }) // its session is about to end
+	for _, c := range w.calls {
+		if w.entry(c.Report.Epoch); !c.noted {
+			w.note(c)
+		}
+	}
+	w.keepPromises()
+	var blocked time.Time
+	w.locked(func() { blocked = w.shown.blocked })
+	if w.turns.forShare && time.Since(blocked) > lookPeriod {
+		w.turns.afterWait(w.calls)
+	}
+	w.turns.advance(w.book, present)
+	w.skip()
+	w.numberInTurn()
+	w.skip()
+	w.turns.forShare = w.blockedBy == aShare
+	isStalled := !w.hasNumbered && !blocked.IsZero() && time.Since(blocked) >= stallTime
+	for _, c := range w.calls {
+		if w.next(c) == nil || isStalled && !c.KnowsStall {
+			w.answer(c)
+		}
+	}
+}
+
+// note takes in a call's report, and rules on the passes that need no number.
+func (w *write) note(c *call) {
+	epoch := c.Report.Epoch
+	known := w.book.Hosts[epoch]
+	wasClosed := known != nil && known.Closed
+	for other, e := range w.book.Hosts {
+		if e.Host == c.host && other != epoch {
+			w.close(other)
+		}
+	}
+	w.book.Note(c.host, c.Report)
+	if wasClosed && !known.Closed {
+		hitlog.ReopenCounter(w.tx, w.breakpoint, epoch)
+	}
+	if c.Times == 0 { // or else they hold places; with a full disk, these would pile up
+		maps.DeleteFunc(w.promised, func(id string, p promise) bool {
+			return w.unsaved[id].Epoch == epoch && p.Place <= c.Report.Limit
+		})
+	}
+	w.turns.note(c.host, c.Report, w.roster)
+	c.noted, c.reply.Rulings = true, map[string]hostapi.CountRuling{}
+	c.Passes = slices.DeleteFunc(c.Passes, func(p hostapi.WaitingPass) bool {
+		number, isHit := w.numberOf(p.Record.ID)
+		switch {
+		case isHit: // the last answer was lost
+			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{Met: true, Number: number}
+		case p.Met && w.book.Admit():
+			w.list(c, p, uint64(p.Record.Pass))
+		case p.Met:
+			c.reply.Rulings[p.Record.ID] = hostapi.CountRuling{}
+		}
+		return p.Met
+	})
+}
+
+// numberOf returns the number of a pass that is a hit already.
+func (w *write) numberOf(id string) (number uint64, isHit bool) {
+	for _, unlisted := range []map[string]promise{w.promised, w.listed} {
+		if p, found := unlisted[id]; found {
+			return uint64(p.Record.Pass), true
+		}
+	}
+	return hitlog.NumberOf(w.tx, id)
+}
+
+func (w *write) list(c *call, p hostapi.WaitingPass, number uint64) {
+	record, place := p.Record, p.Record.Waits.Pass
+	record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number)}
+	c.reply.Rulings[record.ID] = hostapi.CountRuling{Met: true, Number: number}
+	promised := promise{c.host, c.Report.Epoch, place, record}
+	if p.Held {
+		w.promised[record.ID] = promised
+		promises.Put(w.tx, w.promiseKey(record.ID), promised)
+	} else {
+		w.listed[record.ID] = promised
+		w.hits = append(w.hits, hitlog.HostRecord{Host: c.host, Record: record})
+	}
+}
+
+// next returns the first of a call's passes that can still be numbered, or nil.
+func (w *write) next(c *call) *hostapi.WaitingPass {
+	e := w.book.Hosts[c.Report.Epoch]
+	for len(c.Passes) > 0 && c.Passes[0].Record.Waits.Pass <= e.Through {
+		c.Passes = c.Passes[1:]
+	}
+	if len(c.Passes) == 0 || e.Closed {
+		return nil
+	}
+	return &c.Passes[0]
+}
+
+func (w *write) skip() {
+	for _, c := range w.calls {
+		if epoch := c.Report.Epoch; c.Report.Wanted > w.book.Hosts[epoch].Through {
+			w.book.Skip(epoch, c.Report.Wanted, w.turns.waitingBesides(w.book, epoch))
+		}
+	}
+}
+
+// numberInTurn numbers the offered passes by their times, until they run out or must wait.
+func (w *write) numberInTurn() {
+	offering := slices.DeleteFunc(slices.Clone(w.calls), func(c *call) bool { return w.next(c) == nil })
+	if len(offering) > 0 && len(w.awaitedTurns()) > 0 {
+		w.blockedBy = aTurn
+	}
+	for len(offering) > 0 && w.blockedBy == nothing {
+		c := slices.MinFunc(offering, func(a, b *call) int { return a.Passes[0].Record.Time.Compare(b.Passes[0].Record.Time) })
+		p, epoch := c.Passes[0], c.Report.Epoch
+		if c.reply.Rulings[p.Record.ID].Met { // it has come twice, under two places
+			w.book.Void(epoch, p.Record.Waits.Pass)
+		} else if hit, ok := w.book.Number(hitcount.Pass{Epoch: epoch, Place: p.Record.Waits.Pass, Time: p.Record.Time.UnixNano(), Held: p.Held}); !ok {
+			w.blockedBy = aShare
+			return
+		} else if hit != 0 {
+			w.list(c, p, hit)
+		}
+		w.hasNumbered, w.turns.ends = true, time.Now().Add(turnTime)
+		if w.next(c) == nil {
+			offering = slices.DeleteFunc(offering, func(other *call) bool { return other == c })
+			if len(offering) > 0 && w.turns.awaits(w.book, epoch) {
+				w.blockedBy = aTurn
+			}
+		}
+	}
+}
+
+// awaitedTurns names the hosts that may have passes to offer from before those that are offered.
+func (w *write) awaitedTurns() []string {
+	names, offering := slices.Collect(maps.Keys(w.turns.unheard)), map[uint64]bool{}
+	for _, c := range w.calls {
+		offering[c.Report.Epoch] = len(c.Passes) > 0
+	}
+	for epoch := range w.turns.backlog {
+		if e := w.book.Hosts[epoch]; e != nil && !offering[epoch] && w.turns.awaits(w.book, epoch) {
+			names = append(names, e.Host)
+		}
+	}
+	return names
+}
+
+func (w *write) answer(c *call) {
+	epoch := c.Report.Epoch
+	e := w.book.Hosts[epoch]
+	c.reply.Spans, c.reply.Stalled = slices.Clone(e.Unheard), w.next(c) != nil
+	if c.WantsShare && w.sharers > 0 && e.Through >= c.Report.Wanted && (!w.book.IsFull() || !w.mayLetGo) {
+		if share, given := w.book.Share(epoch, w.sharers, w.turns.waitingBesides(w.book, epoch)); given {
+			c.reply.Spans = append(c.reply.Spans, share)
+		}
+	}
+	w.answered = append(w.answered, c)
+}
+
+// publish follows a write that has succeeded.
+func (w *write) publish() {
+	w.show()
+	w.locked(func() {
+		isRecalling := len(w.shown.Awaited) > 0
+		if w.hasNumbered || w.blockedBy == nothing && !isRecalling {
+			w.shown.blocked = time.Time{}
+		}
+		if w.blockedBy != nothing {
+			w.shown.blocked = cmp.Or(w.shown.blocked, time.Now())
+		}
+		w.shown.retry = time.Time{}
+		if w.blockedBy == aTurn {
+			w.shown.retry, w.shown.Awaited = w.turns.ends, w.awaitedTurns()
+		}
+		for _, c := range w.answered {
+			w.endCall(c, nil)
+		}
+	})
+	w.changed.Broadcast()
+}
+
+// show makes the book what others see.
+func (n *count) show() {
+	status, sharing := Status{Passes: int(n.book.Total)}, map[uint64]bool{}
+	for epoch, e := range n.book.Hosts {
+		if sharing[epoch] = !n.book.Recalled(epoch); !sharing[epoch] && !e.Closed {
+			status.Awaited = append(status.Awaited, e.Host)
+		}
+	}
+	if unknown := n.book.Unknown; hitcount.IsUnbounded(unknown) {
+		status.Notes = append(status.Notes, fmt.Sprintf("the last passes on host %s are unknown, and not counted", hosts.NameSome(n.book.UnknownOn)))
+	} else if unknown > 0 {
+		status.Notes = append(status.Notes, fmt.Sprintf("up to %d passes on host %s are unknown, and not counted", unknown, hosts.NameSome(n.book.UnknownOn)))
+	}
+	if n.book.WasBehind {
+		status.Notes = append(status.Notes, "the coordinator restarted before it could store this count, so a hit may have gone to the wrong pass")
+	}
+	if n.book.End != 0 {
+		status.Notes = append(status.Notes, fmt.Sprintf("it ended at %s, when a million passes were waiting on one host to be counted; "+
+			"the hits before then are all listed, and later passes are not counted, so set it again", time.Unix(0, n.book.End).UTC().Format(time.TimeOnly)))
+	}
+	n.locked(func() { n.shown.Status, n.shown.sharing = status, sharing })
+}
