@@ -3,6 +3,7 @@
 package finding
 
 import (
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"
@@ -24,5 +25,8 @@ func TestAHostThatLosesPowerTakesOnlyHitsThatNobodyHasSeen(t *testing.T) {
 	_, names := f.hits()
 	if names != "seen" {
 		t.Errorf("the hits are %q, want the one that had been listed", names)
+	}
+	if notes := rig.Ask[api.HitList](f.Admin, "hits").Notes; len(notes) != 1 || !strings.Contains(notes[0], "host "+host.Name+" was lost") {
+		t.Errorf("the list's notes are %q", notes)
 	}
 }

@@ -2,7 +2,6 @@ package sharing
 
 import (
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -62,7 +61,7 @@ func TestANewHostTakesNoEarlierHostsPlace(t *testing.T) {
 			if names := c.awaitHost(early.Name); !slices.Equal(names, []string{"h1", "h2", "h3"}) {
 				t.Fatalf("the hosts are %v", names)
 			}
-			c.Admin.Refused(late.Name, "hits")
+			c.expectSilent(late)
 			rig.Check(t, late.Restart())
 			c.awaitStops()
 		})

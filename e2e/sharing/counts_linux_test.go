@@ -125,34 +125,6 @@ func TestHitCountsOutliveOneLostDiskAfterAnother(t *testing.T) {
 	c.pass(1)
 }
 
-// The host that has the last pass is away for longer than the coordinator's recovery.
-func TestNewPassesWaitForAHostThatHasOldOnes(t *testing.T) {
-	c, _ := startTallied(t)
-	crashAgent(t, c.Hosts[0])
-	c.restartCoordinator("empty", nil)
-	<-c.begin(1)
-	if warning := rig.Ask[api.BreakpointList](c.Admin, "breakpoints").Breakpoints[0].Warning; !strings.Contains(warning, c.Hosts[0].Name) {
-		t.Errorf("the warning is %q", warning)
-	}
-
-	id := rig.Ask[api.Breakpoint](c.Admin, "break", "counter", "main.serve", "--log", "{word}", "--hit-count", "1").ID
-	if id <= 4 {
-		t.Errorf("the new breakpoint has the id %d", id)
-	}
-	<-c.begin(1)
-	c.want = append(c.want, fmt.Sprint(id, ":9"))
-	client := c.Admin.API()
-	rig.Until(t, "a new breakpoint counts meanwhile", func() bool {
-		list := rig.Must(api.GetHits.Call(t.Context(), client, api.HitsRequest{}))
-		return slices.ContainsFunc(list.Hits, func(hit api.Hit) bool { return hit.Breakpoint == id })
-	})
-	c.Admin.Refused("host "+c.Hosts[0].Name, "hits")
-
-	rig.Check(t, c.Hosts[0].Restart())
-	c.awaitStatus("the host is back", func(s api.Status) bool { return len(s.Processes) == 2 })
-	c.expectHits()
-}
-
 // The host asks for the pass's number, and never reads the answer.
 func TestRebootSkipsNoNumber(t *testing.T) {
 	for _, disk := range []string{"kept", "lost"} {
@@ -189,5 +161,20 @@ func TestRebootSkipsNoNumber(t *testing.T) {
 				t.Errorf("the hits are %+v, want only one of %s", hits, want)
 			}
 		})
+	}
+}
+
+// The host that has the last pass is away when the leader loses its disk.
+func TestACountGoesOnWhileAHostThatHasOldPassesIsAway(t *testing.T) {
+	c, _ := startTallied(t)
+	crashAgent(t, c.Hosts[0])
+	c.restartCoordinator("empty", nil)
+	c.expectSilent(c.Hosts[0])
+	c.pass(1)
+	c.pass(1)
+	rig.Check(t, c.Hosts[0].Restart())
+	c.awaitProcesses(2)
+	for n := range 3 {
+		c.pass(n % 2)
 	}
 }

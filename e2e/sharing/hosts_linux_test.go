@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -151,4 +152,17 @@ func TestAHostThatIsDrainedLeavesThePauseAlone(t *testing.T) {
 	if s := rig.Ask[api.Status](c.Admin, "status"); len(s.Hosts) != 1 || s.State != api.Paused || s.Stop != pause.Stop {
 		t.Errorf("got %+v", s)
 	}
+}
+
+// expectSilent checks that the list of hits names a host that is away.
+func (c counters) expectSilent(host *fleettest.Host) {
+	c.T.Helper()
+	rig.Until(c.T, "the list of hits works, and names the host", func() bool {
+		list, err := fleettest.Ask[api.HitList](c.T.Context(), c.Admin.Client, "hits")
+		isNamed := slices.ContainsFunc(list.Notes, func(note string) bool { return strings.Contains(note, host.Name+" is silent") })
+		if err == nil && !isNamed {
+			c.T.Fatalf("the list passes for whole, with the notes %q", list.Notes)
+		}
+		return isNamed
+	})
 }

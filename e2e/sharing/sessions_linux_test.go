@@ -54,7 +54,7 @@ func TestAPromptShowsLateHitsAfterALostDatabase(t *testing.T) {
 	rig.Check(t, c.Hosts[0].Restart())
 	rig.Until(t, "the late hit is there", func() bool {
 		list, _ := api.GetHits.Call(t.Context(), prompt.Client, api.HitsRequest{}) // the coordinator may still be starting
-		return len(list.Hits) == 1
+		return slices.ContainsFunc(list.Hits, func(hit api.Hit) bool { return hit.Host == c.Hosts[0].Name })
 	})
 	rig.Check(t, c.Hosts[1].Restart())
 	c.awaitStatus("the hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })

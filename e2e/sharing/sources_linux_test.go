@@ -3,6 +3,7 @@ package sharing
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lull.example/lull/e2e/rig"

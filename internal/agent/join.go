@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"lull.example/lull/internal/agent/session"
+	"lull.example/lull/internal/agent/vitals"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/hostapi"
 )
@@ -15,6 +16,8 @@ type sessionHost struct{ *agent }
 func (a sessionHost) HasMembers() bool { return len(a.members.All()) > 0 }
 
 func (a sessionHost) Inventory() hostapi.Inventory { return a.arming.Inventory() }
+
+func (a sessionHost) Memory() uint64 { return vitals.Inode(a.dir.ClockPage()) }
 
 func (a sessionHost) Welcomed(welcome hostapi.Welcome, old, now session.Enrolment) error {
 	newKey := a.orders.Get().TagKey != welcome.Orders.TagKey

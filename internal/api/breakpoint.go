@@ -208,6 +208,8 @@ type HitList struct {
 	Restarted bool `json:"restarted,omitempty"`
 	// Incomplete says why later hits are known to be missing.
 	Incomplete string `json:"incomplete,omitempty"`
+	// Notes name the hosts that may have hits which no coordinator has had: silent ones, and those that were lost.
+	Notes []string `json:"notes,omitempty"`
 	// Marks, on a last page, says how far each log has come. Writes, which a page that has Restarted always
 	// has, says where in them each of Hits is. A hit with any write up to some Marks came before those.
 	Marks  Marks   `json:"marks,omitempty"`

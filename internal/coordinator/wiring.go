@@ -82,7 +82,7 @@ type coordinator struct {
 // wire makes the services, and gives each the parts that it uses.
 func (c *coordinator) wire() {
 	c.recovery = &recovery.Service{
-		DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Binaries: c.binaries, Sources: c.sourceFiles,
+		Began: c.began, DB: c.db, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Binaries: c.binaries, Sources: c.sourceFiles,
 		Blobs: c.blobs, Recoveries: &c.recoveries, Tickets: c.tickets, Audit: c.audit, Reach: c.reach, IsSafe: c.hasThree,
 		TakeSkips: func(skips breakpoints.SkipsByBoot) {
 			c.skips.Merge(skips)

@@ -50,8 +50,10 @@ type JoinRequest struct {
 	Advertised  bool            `json:"advertised,omitempty"` // Address was given, and may be a gateway's
 	Fingerprint rpc.Fingerprint `json:"fingerprint"`
 	// Session names the session, and is the coordinator's secret for calling back.
-	Session   string    `json:"session"`
-	Site      Site      `json:"site"`
+	Session string `json:"session"`
+	Site    Site   `json:"site"`
+	// Memory tells the host's shared memory, which has its rings, from any earlier in that boot. It is 0 if unknown.
+	Memory    uint64    `json:"memory,omitempty"`
 	Boot      Boot      `json:"boot"`
 	Orders    Orders    `json:"orders"`
 	Commit    Commit    `json:"commit,omitzero"` // the last from a coordinator with this key

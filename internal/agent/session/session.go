@@ -54,6 +54,8 @@ type Config struct {
 type Host interface {
 	HasMembers() bool
 	Inventory() hostapi.Inventory
+	// Memory is as in hostapi.JoinRequest.
+	Memory() uint64
 	// Welcomed takes up the orders and the host's place, before the coordinator may call.
 	Welcomed(welcome hostapi.Welcome, old, now Enrolment) error
 	// Begin tells of a session, and end of its end.
@@ -172,7 +174,7 @@ func (s *Session) join(client *rpc.Client, secret string) error {
 		Protocol: hostapi.Protocol, Version: version.String(),
 		Name: name, AnyName: s.config.Name == "", Hostname: machine,
 		PID: os.Getpid(), Address: s.address(), Fingerprint: s.Identity.Fingerprint, Session: secret,
-		Boot: thisBoot(), Advertised: s.config.Advertise != "",
+		Boot: thisBoot(), Memory: s.config.Host.Memory(), Advertised: s.config.Advertise != "",
 		Site: s.enrolment.site, Orders: orders, Commit: old.Commit, Inventory: s.config.Host.Inventory(), Backups: s.Backups.Names(),
 	})
 	if err != nil {

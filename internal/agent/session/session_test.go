@@ -90,3 +90,5 @@ func TestAPlaceOutlivesItsAgentButIsOnlyForItsCoordinator(t *testing.T) {
 		t.Errorf("with another coordinator's ticket, it has the place %d", id)
 	}
 }
+
+func (fakeHost) Memory() uint64 { return 0 }

@@ -22,7 +22,8 @@ type Link struct {
 	Name       string
 	PID        int
 	Site       hostapi.Site
-	Advertised bool // as in its hostapi.JoinRequest
+	Memory     uint64 // as in its hostapi.JoinRequest
+	Advertised bool   // as in its hostapi.JoinRequest
 	Ticket     ticket.Claim
 	Backups    []string // that the host had as it joined
 	Client     *rpc.Client
@@ -48,7 +49,7 @@ type Link struct {
 // NewLink begins a session, which ends with ctx at the latest.
 func NewLink(ctx context.Context, request hostapi.JoinRequest, address netip.AddrPort) *Link {
 	l := &Link{
-		PID: request.PID, Site: request.Site, Advertised: request.Advertised, Backups: request.Backups, address: address, session: request.Session,
+		PID: request.PID, Site: request.Site, Memory: request.Memory, Advertised: request.Advertised, Backups: request.Backups, address: address, session: request.Session,
 		Client:  rpc.NewClient(address.String(), request.Fingerprint, request.Session),
 		Contact: readerapi.Contact{Address: address.String(), Fingerprint: request.Fingerprint, Secret: hostapi.ReadSecret(request.Session)},
 	}

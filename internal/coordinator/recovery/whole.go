@@ -4,6 +4,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,12 +16,14 @@ import (
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
 )
 
 // A Service is safe for concurrent use.
 type Service struct {
+	Began      time.Time // the term
 	DB         *store.DB
 	Orders     *intents.Book
 	Hosts      *hosts.Table
@@ -54,26 +57,78 @@ func (s *Service) HasEveryHit() bool {
 		len(s.unread(allKinds...)) == 0 && !s.Blobs.Lacks("")
 }
 
+// rejoinTime is how long after the start of a term a host that has not joined counts as silent.
+const rejoinTime = 3 * time.Second
+
+// isSilent reports whether a host has no session, or one that the clock does not hear.
+func (s *Service) isSilent(id int) bool {
+	link := s.Hosts.Link(id)
+	if link == nil {
+		return time.Since(s.Began) >= rejoinTime
+	}
+	return link.IsSilent()
+}
+
+func (s *Service) silentHosts() (names []string) {
+	for id, member := range s.Orders.Get().Roster.ByID {
+		if s.isSilent(id) {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// awaited names the hosts without whose hits a list fails. A silent host is only named in a note,
+// unless it may have the last copies of hits that were once listed.
+func (s *Service) awaited() []string {
+	behind := s.Reach.HostsBehind()
+	if len(behind) == 0 {
+		return nil
+	}
+	gap, err := store.Read(s.DB, restore.Gap)
+	if err != nil || gap != "" || !s.Recoveries.Vouched() && len(s.Recoveries.Unheard(s.Orders.Get(), s.Hosts)) > 0 {
+		return behind
+	}
+	silent := s.silentHosts()
+	return slices.DeleteFunc(behind, func(name string) bool { return slices.Contains(silent, name) })
+}
+
 // AwaitHosts says whose earlier hits may be missing. If it is patient, it first waits a little for them.
 func (s *Service) AwaitHosts(ctx context.Context, patient bool) (missing string) {
-	behind := s.Reach.HostsBehind()
+	behind := s.awaited()
 	if len(behind) > 0 && patient {
-		patience := enrolPatience
+		patience := max(enrolPatience, rejoinTime-time.Since(s.Began))
 		if slices.ContainsFunc(s.Hosts.Connected(), func(link *hosts.Link) bool { return slices.Contains(behind, link.Name) }) {
-			patience = catchUpPatience
+			patience = max(patience, catchUpPatience)
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		_ = s.Hosts.Until(ctx, func() bool { // those that have joined since owe nothing that was there before
-			still := s.Reach.HostsBehind()
+		hasAll := func() bool { // those that have joined since owe nothing that was there before
+			still := s.awaited()
 			behind = slices.DeleteFunc(behind, func(name string) bool { return !slices.Contains(still, name) })
 			return len(behind) == 0
-		})
+		}
+		if s.Hosts.Until(ctx, hasAll) != nil {
+			hasAll() // some may count as silent by now
+		}
 	}
 	if patient {
 		s.awaitImport(ctx, ofBuilds, ofHits)
 	}
 	return notGiven("hits", append(behind, hostsOf(s.unread(ofHits))...))
+}
+
+// NotesOnHits names the hosts that may have hits which no coordinator has had.
+func (s *Service) NotesOnHits() (notes []string) {
+	if silent := s.silentHosts(); len(silent) > 0 {
+		notes = append(notes, "host "+hosts.NameSome(silent)+" is silent, so its newest hits are not listed yet")
+	}
+	losses, _ := store.Read(s.DB, roster.RecentLosses) // the disk reports its own trouble
+	for _, loss := range losses {
+		notes = append(notes, fmt.Sprintf("host %s was lost by %s, with any hits that it had yet to send", loss.Host, loss.At.UTC().Format(time.DateTime+" MST")))
+	}
+	return notes
 }
 
 // notGiven says that a list waits for some hosts, if it does.

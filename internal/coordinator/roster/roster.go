@@ -224,6 +224,7 @@ func (r *Roster) Forget(ctx context.Context, request api.NameRequest) (api.None,
 	if link := r.config.Hosts.Link(id); link != nil && r.answers(ctx, link) {
 		return api.None{}, rpc.Errorf(rpc.Conflict, "host %s still answers, and would join again; stop its agent first", request.Name)
 	}
+	r.noteLoss(r.config.Hosts.Link(id))
 	r.removeHost(id)
 	r.config.Audit(r.config.Caller(ctx).Name, "forget", request.Name)
 	return api.None{}, nil

@@ -217,6 +217,9 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 	}
 	c.Snapshots.TakeArrivals(c.Blobs.Arrivals())
 	list, err := c.Hits.List(ctx, request, owner)
+	if !request.Wait {
+		list.Notes = c.Recovery.NotesOnHits()
+	}
 	storing := map[string]bool{} // first, so that a job which ends meanwhile is seen one way or the other
 	for _, job := range c.Floor.Jobs() {
 		storing[job.Hit] = job.Kind != api.JobStep

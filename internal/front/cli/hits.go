@@ -34,7 +34,7 @@ func hitsCommand() *cobra.Command {
 		case err != nil:
 			return err
 		case !request.Wait:
-			return listHits(in, func(visit func(api.Hit)) error { return client.Hits(in.ctx, c, request, visit) })
+			return listHits(in, func(visit func(api.Hit)) ([]string, error) { return client.ListHits(in.ctx, c, request, visit) })
 		case in.json:
 			return client.Hits(in.ctx, c, request, func(hit api.Hit) { _ = in.printJSON(&hit) }) // a closed pipe ends the process by its signal
 		}
@@ -43,25 +43,29 @@ func hitsCommand() *cobra.Command {
 }
 
 // listHits prints hits as they come. A list that fails part way ends with the reason, so that no script takes it for whole.
-func listHits(in *invocation, list func(visit func(api.Hit)) error) error {
+func listHits(in *invocation, list func(visit func(api.Hit)) (notes []string, _ error)) error {
 	out := bufio.NewWriterSize(in.cmd.OutOrStdout(), 64<<10)
 	if in.json {
 		err := listHitsAsJSON(out, list)
 		return cmp.Or(err, out.Flush())
 	}
 	printer, none := render.New(out, render.WantsColour(in.cmd.OutOrStdout())), true
-	err := list(func(hit api.Hit) {
+	notes, err := list(func(hit api.Hit) {
 		printer.Hit(hit)
 		none = false
 	})
 	if none && err == nil {
 		printer.Hits(nil)
 	}
-	return cmp.Or(err, out.Flush())
+	err = cmp.Or(err, out.Flush())
+	for _, note := range notes {
+		render.New(in.cmd.ErrOrStderr(), false).Warnf("Note: %s.", note)
+	}
+	return err
 }
 
 // listHitsAsJSON keeps undecided passes out of "hits", in a list of their own. Out's Flush has any error in writing.
-func listHitsAsJSON(out *bufio.Writer, list func(visit func(api.Hit)) error) error {
+func listHitsAsJSON(out *bufio.Writer, list func(visit func(api.Hit)) (notes []string, _ error)) error {
 	var object bytes.Buffer
 	encoder := newEncoder(&object)
 	write := func(before string, value any) {
@@ -73,7 +77,7 @@ func listHitsAsJSON(out *bufio.Writer, list func(visit func(api.Hit)) error) err
 	const opening = `{"hits":[`
 	before := opening
 	var undecided []api.Hit
-	err := list(func(hit api.Hit) {
+	notes, err := list(func(hit api.Hit) {
 		if hit.Kind == api.HitUndecided {
 			undecided = append(undecided, hit)
 			return
@@ -90,6 +94,9 @@ func listHitsAsJSON(out *bufio.Writer, list func(visit func(api.Hit)) error) err
 	_ = out.WriteByte(']')
 	if undecided != nil {
 		write(`,"undecided":`, undecided)
+	}
+	if notes != nil {
+		write(`,"notes":`, notes)
 	}
 	if err != nil {
 		write(`,"incomplete":`, err.Error())

@@ -15,10 +15,10 @@ func TestAListOfHitsThatFailsIsOneObjectThatSaysSo(t *testing.T) {
 	var out strings.Builder
 	in, failure := &invocation{cmd: new(cobra.Command), json: true}, errors.New(`host "a" has more`)
 	in.cmd.SetOut(&out)
-	err := listHits(in, func(visit func(api.Hit)) error {
+	err := listHits(in, func(visit func(api.Hit)) ([]string, error) {
 		visit(api.Hit{ID: "1"})
 		visit(api.Hit{ID: "2"})
-		return failure
+		return nil, failure
 	})
 	if !errors.Is(err, failure) {
 		t.Errorf("it fails with %v", err)

@@ -66,6 +66,12 @@ func Hits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit fun
 	if request.Wait {
 		return newSieve(rememberedHits).follow(ctx, c, request, visit)
 	}
+	_, err := ListHits(ctx, c, request, visit)
+	return err
+}
+
+// ListHits is Hits for those so far. It also returns the list's notes.
+func ListHits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit func(api.Hit)) (notes []string, _ error) {
 	left := cmp.Or(request.Latest, math.MaxInt)
 	page, err := api.GetHits.Call(ctx, c, request)
 	for err == nil {
@@ -81,14 +87,14 @@ func Hits(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit fun
 		fetching.Wait()
 		switch left -= len(hits); {
 		case page.Restarted:
-			return errors.New("the coordinator has restarted with its hits in another order; list them again")
+			return nil, errors.New("the coordinator has restarted with its hits in another order; list them again")
 		case !more && page.Incomplete != "":
-			return errors.New(page.Incomplete)
+			return nil, errors.New(page.Incomplete)
 		case !more:
-			return nil
+			return page.Notes, nil
 		}
 	}
-	return err
+	return nil, err
 }
 
 func (s *sieve) follow(ctx context.Context, c *rpc.Client, request api.HitsRequest, visit func(api.Hit)) error {
