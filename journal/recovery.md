@@ -1,5 +1,7 @@
 # One coordinator, and what happens when it loses its disk
 
+[The replicated log](replicated-log.md) has replaced this design.
+
 ## The problem
 
 Confirmed breakpoints, hits and revocations must survive a coordinator that comes back with an old disk or none. It must not

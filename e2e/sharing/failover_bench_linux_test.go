@@ -23,12 +23,12 @@ func BenchmarkStopsAfterAFailover(b *testing.B) {
 	for _, fault := range coordinatorFaults[:2] {
 		for _, armed := range []bool{false, true} {
 			b.Run(fmt.Sprint(fault.name, "/armed=", armed), func(b *testing.B) {
-				c := threeOn(b, 3)
-				if armed {
-					c.Admin.Do("break", "counter", "main.serve")
-				}
 				var times []time.Duration
 				for b.Loop() {
+					c := threeOn(b, 3) // a new one, since grants outlast a pause by 10 s
+					if armed {
+						c.Admin.Do("break", "counter", "main.serve")
+					}
 					c.awaitStatus("the clock is steady", func(s api.Status) bool {
 						return s.Clock.Engaged == armed && s.Clock.StopsOff == "" && s.Clock.Rate == 1
 					})
@@ -40,7 +40,7 @@ func BenchmarkStopsAfterAFailover(b *testing.B) {
 					times = append(times, time.Since(struck))
 					c.Admin.Do("continue")
 					rig.Check(b, mend())
-					rig.Check(b, c.AwaitCoordinators(b.Context()))
+					c.Close()
 				}
 				reportTimes(b, times)
 			})

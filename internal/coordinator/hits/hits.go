@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
@@ -26,6 +28,7 @@ type Store struct {
 	added   atomic.Uint64 // hits since the start
 	refused sync.Map      // of errors, by the source whose last hits could not be stored
 	behind  Behind
+	room    *semaphore.Weighted // in the disk's queue
 }
 
 // Behind says which hosts' earlier hits may be missing. If it is patient, it first waits a little for them.
@@ -39,7 +42,7 @@ type source struct {
 
 // New begins a run on a disk.
 func New(db *store.DB, behind Behind) *Store {
-	return &Store{db: db, behind: behind, log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
+	return &Store{db: db, behind: behind, room: semaphore.NewWeighted(queuedHits), log: hitlog.Log{Limits: limits, Run: hitlog.NewRun()}}
 }
 
 // signalFor announces new hits of one owner, or of anyone for "".
@@ -78,6 +81,7 @@ func (s *Store) Added() uint64 { return s.added.Load() }
 // Exchange stores an agent's message, and answers it.
 func (s *Store) Exchange(host string, message hitlog.Message) (hitlog.Message, error) {
 	if len(message.Parts) > 0 {
+		defer s.awaitRoom(message)()
 		if err := s.write(func(tx *store.Tx) []hitlog.Record { return s.log.Take(tx, host, message) }); err != nil {
 			s.refused.Store(source{host: host}, err)
 			return hitlog.Message{}, err
