@@ -33,7 +33,16 @@ for the 1,203 s that it had told the runtime. The node's plugin now kills the co
 A webhook that hands out tickets cannot tell the API server from any pod, unless the cluster's operator gives the API server a client certificate. An aggregated API has the same need, and breaks discovery for everyone while it is down.
 So the request is an object. An admission policy ties it to its maker, the controller reads it from the API server, and the answer is sealed to the maker's key. The object stays, as the record against which RBAC is checked again.
 
-`lull login` runs kubectl, so the lull command links no Kubernetes library.
+## Libraries
+
+`lull login` runs kubectl, so neither `lull` nor `lull-pod` links a Kubernetes library. They are in `lull-kube` (31.9 MB), which runs only in lull's own pods.
+With this work `lull` grew from 36.43 to 36.51 MB. `lull version` took 14.7 ms before and 14.3 ms after: the medians of 200 alternating runs on four busy cores.
+
+## What the tests found
+
+- `helm uninstall` at a breakpoint restarted six containers. The agents had stopped under the horizon, so the clocks were still slow when the cleaning pods took the page from the probes. It now waits for the full rate.
+- A coordinator exited once at the installation. The leader calls a newcomer back, and DNS did not have its name yet. It now waits until its name leads to its pod.
+- Fernhill's checker noticed [the steps of the wall clock](repaying-lag.md).
 
 ## What is not met
 

@@ -24,6 +24,13 @@ func TestThisHostPasses(t *testing.T) {
 	}
 }
 
+func TestAHostWithNoTemporaryFolderPasses(t *testing.T) {
+	t.Setenv("TMPDIR", "/no/such")
+	if f := permissions(nil); f.Level != api.Fine {
+		t.Fatal(f)
+	}
+}
+
 func TestBinary(t *testing.T) {
 	for path, want := range map[string]string{"/bin/sh": "not in Go", "doctor.go": "not a Linux executable", "/no/such": "no such file"} {
 		if f := Binary(path, "x"); !strings.Contains(f.Text, want) {
