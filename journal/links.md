@@ -48,6 +48,23 @@ function had taken its message, so `--mine` missed it after `go handle(m)`. It n
 Inheriting the last sender's request over raft's channels was false at about 75% of stops with eight clients (prototype). A reader that follows one library's reply
 channel was right at 799 of 800, but again only a reader would know. So a proposal is a message that stays in its process: raft's `Log` carries it, and etcd has a table by request id.
 
+## Channels
+
+The prototype's best general rule looked for the job among a handler's pointers. It missed jobs passed by value and closures, and took size for type.
+Marking each element cost a second buffer for each channel, which cannot be allocated under the channel's lock.
+**So a channel counts its values**, from a random start once a request has sent on it, and one table has the sender of each recent number. The program's own loop says when a job begins.
+
+The runtime ends a job as the worker turns to the same channel again. Code at the end of the loop's body would have been simpler, but it would give steps a new line to stop at in every program.
+Signals (`struct{}`, `bool`, or no variable), receives inside a job (free lists) and turns that append to a batch are left out, since each gave the prototype's naive rule false callers.
+
+## A sender's variables
+
+| Design | Why or why not |
+|---|---|
+| Copy the stack's bytes in the process | Strings and structs on the heap may be freed or changed by the time of the stop. |
+| Clone the goroutine as one that never runs | Every reader would work unchanged. But it needs the runtime's stack copying in four releases of Go, and pointers would show today's values as if they were old. Not built. |
+| **Trap, and have the agent take a capture** | Chosen. It shares the place at which steps enter, so the stub needed no change. It is rationed, since the sender may hold its connection's lock. |
+
 ## Size limits
 
 The prototype's header got messages at `max_payload` and at a stream's `MaxMsgSize` refused. Limits that the client knows are checked. A stream's is learnt only from its refusal,

@@ -202,8 +202,10 @@ func headingsFor(route string) (hops [][]string) {
 			hops = append(hops, []string{"traced from " + from}, []string{"foreign"})
 		case "raft", "raft-batch": // the proposer may have yet to begin its wait
 			hops, to = append(hops, []string{"proposed by " + from, "sent earlier by " + from}), from
-		case "pool", "pool-value", "pool-select":
+		case "pool", "pool-value", "pool-twice":
 			hops, to = append(hops, []string{"handed over by " + from}), from
+		case "pool-batch":
+			hops, to = append(hops, nil), from
 		case "stream": // the stream's answer may be on its way
 			hops = append(hops, []string{"sent earlier by " + from, "sent by " + from})
 		case "request": // its sender may have given up, or have had the answer before a capture came

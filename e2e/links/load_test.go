@@ -29,7 +29,7 @@ func checkUnderLoad(f *fleet) {
 	defer stop()
 	for client := range uint64(clients) {
 		sending.Go(func() {
-			all := append(routes(), slices.Repeat([]string{everyHop}, len(ways))...)
+			all := slices.Concat(routes(), poolRoutes, []string{"pool-batch:door"}, slices.Repeat([]string{everyHop}, len(ways)))
 			for random := rand.New(rand.NewPCG(*seed, client)); ctx.Err() == nil; {
 				ctx, cancel := context.WithTimeout(ctx, 3*time.Second) // its message may have gone with a process
 				_, request := f.request(ctx, all[random.IntN(len(all))])

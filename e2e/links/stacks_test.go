@@ -35,6 +35,9 @@ func routes() []string {
 	return list
 }
 
+// poolRoutes pass no tag on, and lead nowhere once a job is in a batch.
+var poolRoutes = []string{"pool:door", "pool-value:door", "pool-twice:door", "http:a,pool:a,grpc:b", "franz:a,pool-value:a,request:b", "pool-twice:door,raft:door"}
+
 // TestLinks shares one fleet, since its program takes long to build and to read.
 func TestLinks(t *testing.T) {
 	f := start(t)
@@ -42,8 +45,8 @@ func TestLinks(t *testing.T) {
 		name string
 		run  func(*fleet)
 	}{
-		{"stops", checkStops}, {"mine", checkMine}, {"captures", checkCaptures}, {"state", checkTraceState},
-		{"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps}, {"load", checkUnderLoad},
+		{"stops", checkStops}, {"senders", checkSenders}, {"mine", checkMine}, {"captures", checkCaptures}, {"state", checkTraceState},
+		{"pools", checkPools}, {"sizes", checkSizes}, {"chores", checkChores}, {"steps", checkSteps}, {"load", checkUnderLoad},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f.t, f.Admin.T = t, t
@@ -55,7 +58,7 @@ func TestLinks(t *testing.T) {
 
 func checkStops(f *fleet) {
 	f.Admin.Do("break", "relay", "main.leaf")
-	for _, route := range routes() {
+	for _, route := range append(routes(), poolRoutes...) {
 		var stored string
 		f.stopOn(route, func(_ int, hit *api.Hit) {
 			frames := f.stack("")
@@ -86,6 +89,30 @@ func checkText(f *fleet, frames []api.Frame) {
 	if tree := f.Admin.Do("tree"); !strings.Contains(tree, "← here") {
 		f.t.Errorf("the tree is:\n%s", tree)
 	}
+}
+
+// A tagged request's senders keep their variables, in a stop and in what is stored of it.
+func checkSenders(f *fleet) {
+	f.Admin.Do("break", "relay", "main.leaf", "--mine")
+	const route = "publish:a,franz:b"
+	var id int
+	var stored string
+	check := func(frames []api.Frame, flags ...string) {
+		var jobs []string
+		for i, frame := range frames {
+			if frame.Tie == api.SentEarlier && frame.Function == "main.forward" {
+				jobs = append(jobs, local(frame, "job"), f.Admin.Print("id", append(flags, "--frame", strconv.Itoa(i))...))
+			}
+		}
+		if want := fmt.Sprintf(`["%[1]d/franz:b" %[1]d "%[1]d/%[2]s" %[1]d]`, id, route); fmt.Sprint(jobs) != want {
+			f.t.Errorf("the senders have %v, want %s:%s", jobs, want, describe(frames))
+		}
+	}
+	f.stopOn(route, func(sent int, hit *api.Hit) {
+		id, stored = sent, hit.ID
+		check(f.stack(""))
+	}, "Lull-Tag", "admin")
+	check(f.stack(stored), "--hit", stored)
 }
 
 func checkMine(f *fleet) {
@@ -162,6 +189,27 @@ func checkTraceState(f *fleet) {
 			}, "Traceparent", "00-"+traceOf(7)+"-0000000000000001-01", "Tracestate", state)
 		}
 	}
+}
+
+// A channel leads to a request, but proves too little for --mine. A batch's work is for no one request.
+func checkPools(f *fleet) {
+	f.Admin.Do("break", "relay", "main.leaf", "--mine")
+	_, succeed := f.send("pool:door,http:a", "Lull-Tag", "admin")
+	succeed()
+	f.Admin.Finish()
+
+	f.Admin.Do("break", "relay", "main.leaf")
+	_, first := f.send("pool-batch:door")
+	_, second := f.send("pool-batch:door")
+	for range 2 {
+		f.Admin.Wait()
+		if frames := f.stack(""); !slices.Equal(headings(frames), []string{"untraced"}) {
+			f.t.Errorf("a batch has one request's callers:%s", describe(frames))
+		}
+		f.resume()
+	}
+	first()
+	second()
 }
 
 // Messages at a server's, a stream's and a producer's limit arrive, with no token.

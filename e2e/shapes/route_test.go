@@ -95,12 +95,22 @@ func (r requestRoute) trueFrames(variablesMayBeUnread bool) []trueFrame {
 			parent = add(depth, "await")
 		}
 		onStream := depth > 0 && slices.Contains([]string{"watch", "chat", "shared", "unread", "handed"}, r[depth-1].transport)
-		switch step.pattern {
+		// A channel leads to the sender of a job only if that works for a request, and the driver has none.
+		switch handsOver := depth > 0; step.pattern {
 		case "pooldrop":
-			parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, true
+			if !handsOver || onStream {
+				parent.gaps, parent.hidden = []api.Gap{api.GapUntraced}, !handsOver
+			}
 		case "lazypool", "condpool", "pollpool": // an earlier request may have started the worker
 			parent.gaps, parent.proof, parent.reused = []api.Gap{api.GapReturned}, unproven, true
-		case "spawn", "ownpool", "nested":
+			if handsOver && step.pattern == "lazypool" { // a worker's first job comes by no channel
+				parent.proof = either
+			}
+		case "ownpool":
+			if !handsOver {
+				parent.proof = unproven
+			}
+		case "spawn", "nested":
 			parent.proof = unproven
 		case "pool", "timer": // a stream's handler has a goroutine that may have handed the job over
 			if onStream || variablesMayBeUnread && step.transport == "here" {

@@ -23,6 +23,7 @@ type hitService struct {
 	lastHits atomic.Int64 // when a ring last had hits, in real time
 	lacks    lacks
 	ahead    ahead
+	senders  senderCopies
 	retained retained
 	began    int64 // when this agent did, in real time
 }
@@ -33,6 +34,12 @@ func (a *hitService) dispatch(m *members.Member, hit trap.Hit) {
 		loading := a.parked.Add(m, hit)
 		loading.AfterRelease(func() { a.settle(m, hit) })
 		a.arming.ArmPlugin(loading)
+		return
+	}
+	if hit.Breakpoint == members.SenderTrap {
+		sending := a.parked.Add(m, hit)
+		sending.AfterRelease(func() { a.settle(m, hit) })
+		go a.copySender(sending)
 		return
 	}
 	if members.IsStep(hit.Breakpoint) {

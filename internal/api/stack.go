@@ -17,6 +17,7 @@ const (
 	GapTooLate     Gap = "too-late"    // the caller was running, and was not reached before it went on
 	GapNotKept     Gap = "not-kept"    // the process is not in the snapshot
 	GapForeign     Gap = "foreign"     // one or more services without hooks passed the request's trace on
+	GapOutside     Gap = "outside"     // in a tree: the call's server is a database, which takes no caller context
 )
 
 // A Tie says how a frame's goroutine is related to the frames before it.
@@ -34,10 +35,12 @@ const (
 	StartedBy Tie = "started by"
 	// SentBy leads to a goroutine that sent the message to a queue, and still waits for the queue's answer.
 	SentBy Tie = "sent by"
-	// SentEarlier leads to the frames that a goroutine had as it sent the message. They have no variables.
+	// SentEarlier leads to the frames that a goroutine had as it sent the message. They have variables only if the request was tagged.
 	SentEarlier Tie = "sent earlier by"
 	// ProposedBy leads to the goroutine that proposed an entry of a replicated log, and waits until it is applied.
 	ProposedBy Tie = "proposed by"
+	// HandedOver leads to the goroutine that sent a worker its job on a channel, and is still on the same request. Its frames show where it is now.
+	HandedOver Tie = "handed over by"
 	// TracedFrom leads across a foreign gap, to a call of the same trace. That may be a sibling of the true caller.
 	TracedFrom Tie = "traced from"
 )
@@ -50,6 +53,8 @@ type Place struct {
 	Depth       int    `json:"depth"`
 	// Line, if not zero, is the one that the frame is on. It has no code, so its breakpoint is at the branch that leads there.
 	Line int `json:"line,omitempty"`
+	// Message, if not zero, is the one that the frame was sending. The frame is gone, and only a copy can have its variables.
+	Message uint64 `json:"message,omitempty,string"`
 }
 
 // A Frame is one function call, or a gap.
@@ -75,8 +80,17 @@ type Frame struct {
 	Forwarded bool `json:"forwarded,omitempty"`
 	// Address, in a foreign gap, is where the call below it came from.
 	Address string `json:"address,omitempty"`
+	// Awaits is set in a frame that reads from a database, and in the gap that stands for that.
+	Awaits *Outside `json:"awaits,omitempty"`
 	// Hit is for a client to note whose stack the frame is from, since a snapshot has its own source.
 	Hit string `json:"-"`
+}
+
+// An Outside is a database that a goroutine waits for. What could not be read is empty.
+type Outside struct {
+	Kind    string `json:"kind"` // such as PostgreSQL
+	Address string `json:"address,omitempty"`
+	Query   string `json:"query,omitempty"`
 }
 
 // A Segment is the part of a request's stack that lies in one process,

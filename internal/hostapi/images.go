@@ -22,6 +22,9 @@ var (
 // CopyCaller, from the coordinator, makes an image of the goroutines that wait on a call.
 var CopyCaller = rpc.NewMethod[CopyRequest, Copied]("agent/copy-caller")
 
+// SenderCopy, from the coordinator, returns the image that was made as a frame sent a message, if its host still has that.
+var SenderCopy = rpc.NewMethod[api.Place, image.Part]("agent/sender-copy")
+
 // A Purpose says which hit some images are for.
 type Purpose struct {
 	Breakpoint int `json:"breakpoint"`

@@ -56,8 +56,18 @@ func Tree(ctx context.Context, stack []api.Frame, fleet Fleet) api.Call {
 		}
 		root = callees.onPath(frames, sides[hop], below)
 	}
+	eachCall(&root, addDatabases)
 	pickTitles(&root)
 	return root
+}
+
+// addDatabases gives a call a gap below it for each database that its frames wait for.
+func addDatabases(call *api.Call) {
+	for _, f := range call.Frames {
+		if f.Awaits != nil && f.Gap == "" {
+			call.Calls = append(call.Calls, api.Call{Frames: []api.Frame{{Gap: api.GapOutside, Awaits: f.Awaits}}})
+		}
+	}
 }
 
 // onPath returns the node of one hop of the stack, given the node of the hop below, if there is one.

@@ -17,6 +17,10 @@ type Chain struct {
 	Goroutines []Goroutine
 	// Sent is set if a message's sender has moved on. It comes before Goroutines, which then has at most the handler.
 	Sent *Sent `json:",omitzero"`
+	// Workers counts the first Goroutines that each have a job from the next one, on a channel. Such a chain is Unproven,
+	// since a job may lead to others' work. FromHandler says that the last sender is proven to work for the request.
+	Workers     int  `json:",omitzero"`
+	FromHandler bool `json:",omitzero"`
 	// Opener says that the first goroutine only started the call, and may be on other work now.
 	Opener bool
 	// Elsewhere says that the first goroutine is the request's handler, and has the call open but is not inside it.
@@ -226,6 +230,39 @@ func RequestIn(mem io.ReaderAt, ctx uint64) uint64 {
 }
 
 func (p *Process) chainFrom(r record, work claim) (Chain, error) {
+	if r.job.g != 0 && !work.proven && !work.disputed {
+		if c, err := p.chainOfWorker(r); err != nil || c.Workers > 0 {
+			return c, err
+		}
+	}
+	return p.chainOfStarters(r, work)
+}
+
+// chainOfWorker leads through the senders of jobs to a request that is still being served. It is zero if one of them has moved on.
+func (p *Process) chainOfWorker(r record) (_ Chain, err error) {
+	const maxWorkers = 16
+	var workers []Goroutine
+	work := claim{}
+	for r.job.g != 0 && !work.proven && len(workers) < maxWorkers {
+		job := r.job
+		workers = append(workers, r.Goroutine)
+		if r, err = p.readRecord(job.g); err != nil {
+			return Chain{}, err
+		}
+		if !r.alive || r.turn != job.turn || slices.Contains(workers, r.Goroutine) {
+			return Chain{}, nil
+		}
+		work = p.claimOf(r, nil)
+	}
+	c, err := p.chainOfStarters(r, work)
+	if err != nil || c.Request.ID == 0 || c.Returned || c.Disputed || c.Request.ID&abi.LullHijacked != 0 {
+		return Chain{}, err
+	}
+	c.Goroutines, c.Workers, c.FromHandler, c.Unproven = append(workers, c.Goroutines...), len(workers), !c.Unproven, true
+	return c, nil
+}
+
+func (p *Process) chainOfStarters(r record, work claim) (Chain, error) {
 	line, err := starters(r, work.request, p.readRecord)
 	if err != nil {
 		return Chain{}, err

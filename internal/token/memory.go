@@ -46,6 +46,14 @@ type core struct {
 	allGs, allGCount                      uint64
 }
 
+// recordSize is less than that of an abi.LullRecord in an older lull's snapshot.
+func (c core) recordSize() uintptr {
+	if c.outdated {
+		return unsafe.Offsetof(abi.LullRecord{}.Got)
+	}
+	return unsafe.Sizeof(abi.LullRecord{})
+}
+
 func readCore(mem io.ReaderAt, addr uint64) (core, error) {
 	var c abi.LullCore
 	b, err := readBlock(mem, addr, unsafe.Sizeof(c))
@@ -87,6 +95,7 @@ type record struct {
 	serving, mark, open     uint64
 	turn, joins, messages   uint32
 	starter                 moment
+	job                     moment // who sent it that
 	call                    call
 }
 
@@ -112,9 +121,14 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 	inG := g[p.core.stateOffset:]
 	state, stateAddr := make(block, unsafe.Sizeof(s)), inG.u64(unsafe.Offsetof(abi.LullG{}.Record))
 	if stateAddr != 0 {
-		if state, err = readBlock(p.mem, stateAddr, unsafe.Sizeof(s)); err != nil {
-			return record{}, err
+		if _, err := p.mem.ReadAt(state[:p.core.recordSize()], int64(stateAddr)); err != nil {
+			return record{}, fmt.Errorf("read call records at %#x: %w", stateAddr, err)
 		}
+	}
+	var job moment
+	if inG[unsafe.Offsetof(abi.LullG{}.Jobs)]&abi.LullHasJob != 0 {
+		sender := state[unsafe.Offsetof(s.Job):]
+		job = moment{g: sender.u64(unsafe.Offsetof(s.Job.G)), turn: sender.u32(unsafe.Offsetof(s.Job.Turn))}
 	}
 	inCall, starter := state[unsafe.Offsetof(s.Call):], state[unsafe.Offsetof(s.Starter):]
 	if state[unsafe.Offsetof(s.Started)] == 0 {
@@ -134,6 +148,7 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 		turn:      state.u32(unsafe.Offsetof(s.Turn)),
 		joins:     state.u32(unsafe.Offsetof(s.Joins)),
 		messages:  uint32(state[unsafe.Offsetof(s.Messages)]),
+		job:       job,
 		starter: moment{
 			g:     starter.u64(unsafe.Offsetof(s.Starter.G)),
 			turn:  starter.u32(unsafe.Offsetof(s.Starter.Turn)),

@@ -18,6 +18,9 @@ const (
 	WantsTraced Wanted = abi.LullWantsTraced
 )
 
+// WantsOwner makes the sender of a message with a tag pass StepFunction, with the message's ID, so that it can be copied.
+func WantsOwner(tag Tag) Wanted { return Wanted(abi.LullWantsOwner(uint32(tag))) }
+
 // SetWanted takes effect with the next message.
 func (p *Process) SetWanted(mem io.WriterAt, wanted Wanted) error {
 	if p.core.outdated {
@@ -28,6 +31,7 @@ func (p *Process) SetWanted(mem io.WriterAt, wanted Wanted) error {
 
 // A Sent is where a goroutine was as it sent a message. It has moved on since.
 type Sent struct {
+	Message uint64 // its ID
 	// Returns has return addresses, innermost first. It is empty if the stack could not be kept.
 	Returns []uint64
 }
@@ -103,7 +107,7 @@ func (p *Process) readSent(outbox, id uint64) (*Sent, error) {
 	if err != nil {
 		return nil, err
 	}
-	sent := new(Sent)
+	sent := &Sent{Message: id}
 	for ; len(b) > 0 && b.u64(0) != 0; b = b[wordSize:] {
 		sent.Returns = append(sent.Returns, b.u64(0))
 	}

@@ -177,6 +177,7 @@ func (p *Process) Footprint(call Link, goroutines []uint64, note func(addr, size
 			for _, in := range requests {
 				handlers = append(handlers, in.handler)
 			}
+			handlers = append(handlers, r.job.g)
 			g = r.starter.g
 		}
 	}

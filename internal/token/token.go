@@ -114,7 +114,6 @@ const (
 	ViaState    = Via(abi.LullViaState)
 	ViaQueue    = Via(abi.LullViaQueue)
 	ViaProposal = Via(abi.LullViaProposal)
-	ViaChannel  = Via(abi.LullViaChannel)
 )
 
 // A Relay is the peer of a request that came ViaState.

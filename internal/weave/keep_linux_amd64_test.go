@@ -28,3 +28,18 @@ func TestKeptVariablesChangeNoResultLineOrAllocation(t *testing.T) {
 		t.Errorf("only %d variables are kept", kept)
 	}
 }
+
+func TestLoopsOverMessagesAndJobsAreEdited(t *testing.T) {
+	var warnings strings.Builder
+	program := filepath.Join(t.TempDir(), "turns")
+	must.Succeed(t, Build(t.Context(), []string{"-o", program, "testdata/turns/main.go"}, Stdio{Err: &warnings}))
+	if out, err := exec.Command(program).CombinedOutput(); err != nil || warnings.Len() > 0 {
+		t.Errorf("%v: %s%s", err, out, &warnings)
+	}
+	binary := must.Get(os.ReadFile(program))
+	for _, hook := range []string{"runtime.lullTook", "runtime.lullBeginJob"} { // the linker keeps only what is called
+		if !bytes.Contains(binary, []byte(hook)) {
+			t.Errorf("the program never calls %s", hook)
+		}
+	}
+}

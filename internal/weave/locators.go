@@ -116,6 +116,18 @@ func afterEach(assignment string) locator {
 	}}
 }
 
+// beforeEach is ahead of every increment or decrement that reads so, in any number of functions.
+func beforeEach(counting string) locator {
+	return locator{"the statement " + counting, func(decl ast.Node) (places []place) {
+		statements(decl, func(stmt ast.Stmt) {
+			if s, ok := stmt.(*ast.IncDecStmt); ok && types.ExprString(s.X)+s.Tok.String() == counting {
+				places = append(places, place{pos: stmt.Pos(), format: "%s; ", shared: true})
+			}
+		})
+		return places
+	}}
+}
+
 // insteadOf replaces what the one call of function calls.
 func insteadOf(function string) locator {
 	return locator{"exactly one call of " + function, func(decl ast.Node) (places []place) {

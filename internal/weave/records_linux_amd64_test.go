@@ -133,7 +133,7 @@ func wantReturned(t *testing.T, m *member, links ...token.Link) {
 	}
 }
 
-func TestOnlyAStarterTiesAWorkerToARequest(t *testing.T) {
+func TestOnlyAStarterOrAChannelTiesAWorkerToARequest(t *testing.T) {
 	for _, pool := range []string{"lazypool", "condpool", "pollpool"} {
 		dir := t.TempDir()
 		callee, middle := startCallee(t, dir), startMember(t, "serve", dir, "middle", true)
@@ -144,7 +144,8 @@ func TestOnlyAStarterTiesAWorkerToARequest(t *testing.T) {
 			chain := middle.resolve(t, sent.Caller)
 			reused = workers[chain.Goroutines[0]]
 			workers[chain.Goroutines[0]] = true
-			if !chain.Unproven || chain.Returned != reused || chain.IsFor(token.Selector{Owner: token.TagOf("ada")}) || sent.Tag != 0 || !sent.Above.IsZero() {
+			byChannel := reused && pool == "lazypool"
+			if !chain.Unproven || (chain.Workers == 1) != byChannel || chain.Returned != (reused && !byChannel) || chain.IsFor(token.Selector{Owner: token.TagOf("ada")}) || sent.Tag != 0 || !sent.Above.IsZero() {
 				t.Errorf("%s, worker reused %v: %+v after token %+v", pool, reused, chain, sent)
 			}
 			callee.answer()

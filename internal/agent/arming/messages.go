@@ -14,7 +14,11 @@ func (a *Armer) markMessages(m *members.Member) {
 	var wanted token.Wanted
 	for _, intent := range a.config.Orders.Get().Intents.ByID {
 		switch selector := intent.Selector(); {
-		case intent.Disabled, selector.Owner != 0: // a tagged request's messages always have one
+		case intent.Disabled:
+		case selector.Owner != 0: // a tagged request's messages always have one
+			if intent.Log == "" {
+				wanted |= token.WantsOwner(selector.Owner)
+			}
 		case !selector.Trace.IsZero():
 			wanted |= token.WantsTraced
 		case intent.Log == "":

@@ -7,8 +7,10 @@ import (
 	"maps"
 	"slices"
 
+	"lull.example/lull/internal/base/goruntime"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
+	"lull.example/lull/internal/inject/trap/cond"
 )
 
 // A Site is what came of a breakpoint in one member.
@@ -63,7 +65,7 @@ func (m *Member) DisarmAllBut(wanted map[int]hostapi.Intent) (changed bool) {
 		return changed
 	}
 	for _, id := range m.Traps.Armed() {
-		if _, keep := wanted[int(id)]; keep || IsStep(id) || id == OwnTrap || id == PluginTrap {
+		if _, keep := wanted[int(id)]; keep || IsStep(id) || id == OwnTrap || id == PluginTrap || id == SenderTrap {
 			continue
 		}
 		if err := m.Traps.Disarm(id); err != nil && !errors.Is(err, trap.ErrExited) {
@@ -185,6 +187,9 @@ func (m *Member) BreakpointOf(id int, intent hostapi.Intent, plan *hostapi.Plan)
 // PluginTrap is where a member has loaded a Go plugin. Nobody sets or clears it.
 const PluginTrap = EntryTrap - 1
 
+// SenderTrap is where a tagged request sends a message. Nobody sets or clears it either.
+const SenderTrap = EntryTrap - 2
+
 // ArmStepEntry lets a marked call stop in a member. No other call passes that
 // trap, so it stays for good, and a step need not arm every process that could
 // get its call. It also clears the steps of an earlier agent.
@@ -199,7 +204,10 @@ func (m *Member) ArmStepEntry() {
 		}
 	}
 	if pc := m.Traps.StepEntry(); pc != 0 {
-		err = errors.Join(err, m.Traps.Arm(trap.Breakpoint{ID: EntryTrap, Places: []trap.Place{{PC: pc}}, Transient: true}))
+		message := cond.Reg(cond.Register(goruntime.ArgumentRegisters[0]))
+		err = errors.Join(err,
+			m.Traps.Arm(trap.Breakpoint{ID: EntryTrap, Places: []trap.Place{{PC: pc, Condition: cond.Not(message)}}, Transient: true}),
+			m.Traps.Arm(trap.Breakpoint{ID: SenderTrap, Places: []trap.Place{{PC: pc, Condition: message}}, Mode: trap.Capture, Transient: true}))
 	}
 	if err != nil && !errors.Is(err, trap.ErrExited) {
 		slog.Warn("steps will not enter this process", "process", m.Name, "error", err)

@@ -61,6 +61,9 @@ func (c *Service) GetStack(ctx context.Context, request api.StackRequest) (api.S
 	found, err := c.stack(ctx, request)
 	stack := found.Stack
 	stack.Frames, stack.Address = slices.Clone(stack.Frames), c.Address
+	if request.Locals {
+		c.addSendersLocals(ctx, stack.Frames, request.Detail)
+	}
 	for i, frame := range stack.Frames {
 		switch {
 		case !request.Locals:

@@ -38,6 +38,9 @@ func (c *Service) GetLocals(ctx context.Context, request api.LocalsRequest) (api
 	if err != nil {
 		return api.VariableList{}, err
 	}
+	if frame.Place.Message != 0 {
+		return readSender(ctx, c, readerapi.ImageLocals, frame.Place, frame.Place)
+	}
 	if !stack.Live && !stack.Snapshot {
 		return stack.locals(ctx, c, frame)
 	}
@@ -49,6 +52,9 @@ func (c *Service) Eval(ctx context.Context, request api.EvalRequest) (api.Variab
 	if err != nil {
 		return api.Variable{}, err
 	}
+	if frame.Place.Message != 0 {
+		return readSender(ctx, c, readerapi.ImageEval, frame.Place, readerapi.EvalRequest{Place: frame.Place, Expr: request.Expr, Page: request.Page})
+	}
 	if !stack.Live && !stack.Snapshot {
 		return stack.eval(ctx, c, frame, request)
 	}
@@ -59,6 +65,9 @@ func (c *Service) Set(ctx context.Context, request api.SetRequest) (api.Variable
 	frame, stack, err := c.frameIn(ctx, request.Scope)
 	if err != nil {
 		return api.Variable{}, err
+	}
+	if frame.Place.Message != 0 {
+		return api.Variable{}, rpc.Errorf(rpc.Conflict, "that frame sent a message and has moved on, so nothing in it can be set")
 	}
 	if !stack.Live {
 		return api.Variable{}, rpc.Errorf(rpc.Conflict, "that hit is a recording; its request has moved on, so nothing in it can be set")

@@ -115,7 +115,7 @@ func Caveats(f api.Frame) (text string) {
 	} else if f.Unproven {
 		text += " (not proven to be this request)"
 	}
-	if f.Tie == api.ForRequestOf {
+	if f.Tie == api.ForRequestOf || f.Tie == api.HandedOver {
 		text += ", which is now at"
 	}
 	return text

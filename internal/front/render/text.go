@@ -95,12 +95,22 @@ func Gap(f api.Frame) string {
 		return "not kept: " + cmp.Or(f.Process, "the process at the other end") + " is not in this snapshot"
 	case api.GapUnserved:
 		return "unserved: the call or its reply is on its way, or its server is outside the fleet or not built with `lull build`"
+	case api.GapOutside:
+		return outside(*cmp.Or(f.Awaits, &api.Outside{Kind: "a database"}))
 	case api.GapForeign:
 		return fmt.Sprintf("foreign: a service not built with `lull build` passed the trace on, and called from %s", cmp.Or(f.Address, "an unknown address"))
 	case api.GapUntraced:
 		return "untraced: a caller outside the fleet or not built with `lull build`, or work handed over with no context"
 	}
 	return string(f.Gap)
+}
+
+func outside(server api.Outside) string {
+	text := "outside: " + server.Kind + prefixed(" at ", server.Address, "")
+	if server.Query != "" {
+		text += fmt.Sprintf(", with %q", server.Query)
+	}
+	return text
 }
 
 // until says how long it is until t.

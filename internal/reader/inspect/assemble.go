@@ -23,7 +23,7 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 		}
 	}
 	toHandler, toGap := api.ForRequestOf, api.Tie("")
-	if chain.Unproven {
+	if chain.Unproven && !chain.FromHandler {
 		toHandler, toGap = api.StartedBy, api.StartedBy
 	}
 	gap := func(kind api.Gap) { add(toGap, api.Frame{Gap: kind}) }
@@ -46,9 +46,11 @@ func (p *Process) assemble(first []api.Frame, chain token.Chain, framesOf func(t
 	if chain.Disputed && len(others) == 0 { // the handler's callers follow, but the work may be another's
 		gap(api.GapUntraced)
 	}
-	for _, g := range others {
+	for i, g := range others {
 		tie := api.StartedBy
-		if g == chain.Request.Handler {
+		if i < chain.Workers {
+			tie = api.HandedOver
+		} else if g == chain.Request.Handler {
 			if tie = toHandler; chain.Orphaned {
 				gap(api.GapReturned)
 			} else if runsOwnCode(chain.Between, framesOf) {

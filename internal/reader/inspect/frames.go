@@ -124,6 +124,7 @@ func (st *still) listFrames(detail api.Detail) []api.Frame {
 				frame.Locals = st.scope(depth).locals(stackChildren)
 			}
 		}
+		frame.Awaits = st.outside(depth)
 		frames = append(frames, frame)
 	}
 	return frames
@@ -141,12 +142,12 @@ func (p *Process) inScope(place api.Place, f func(*scope) error) error {
 	if err != nil {
 		return err
 	}
+	if place.Message != 0 {
+		return p.inSender(place, f)
+	}
 	if place.G == 0 && place.Goroutine == 0 {
 		mem := p.newMemory()
 		return guard(mem, func() error { return f(&scope{process: p, tables: s, mem: mem}) })
-	}
-	if place.Goroutine == sentGoroutine {
-		return errSentEarlier
 	}
 	if place.Depth < 0 || place.Depth >= MaxFrames {
 		return errNoFrame

@@ -83,6 +83,8 @@ type LullG struct {
 	Sheltered uint16
 	// Acting is set while it runs a handler for Serving, whose server called that on another goroutine.
 	Acting bool
+	// Jobs has LullGotJob and LullHasJob, so that most uses of a channel need not touch the record.
+	Jobs uint8
 	// Record is nil for a system stack.
 	Record *LullRecord
 }
@@ -125,7 +127,20 @@ type LullRecord struct {
 	Method    *LullMethod
 	// Passed stands for a panic that has been reported, and that has left a handler on a goroutine which this one started.
 	Passed uintptr
+
+	// Got is the number of the value that it last received from a channel, and GotFrom that channel.
+	Got     uint64
+	GotFrom uintptr
+	// Job is the goroutine that sent the value which this turn of a worker's loop is for, and JobFrom the channel.
+	Job     LullMoment
+	JobFrom uintptr
 }
+
+// Bits of LullG.Jobs. Each says that two fields of the record count.
+const (
+	LullGotJob = 1 << iota
+	LullHasJob
+)
 
 // LullMethod is what a gRPC server has registered for a method.
 type LullMethod struct {
@@ -216,7 +231,6 @@ const (
 	LullViaState            // so it is part of a LullRelayedInbound
 	LullViaQueue            // in a message that nobody need wait for
 	LullViaProposal         // as an entry of this process's replicated log
-	LullViaChannel
 )
 
 // LullViaOf takes a request's ID.

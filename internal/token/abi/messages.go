@@ -9,6 +9,9 @@ const (
 	LullWantsTraced             // some breakpoint picks a trace id
 )
 
+// LullWantsOwner is the bit that says that some breakpoint picks a tag. Tags share the bits.
+func LullWantsOwner(tag uint32) uint64 { return 1 << (2 + tag%62) }
+
 const (
 	// LullMessageBit is set in the ID of a message, and in no call's. The index of the
 	// sender's stack follows, and then the message's number.

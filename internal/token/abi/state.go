@@ -60,6 +60,8 @@ func LullSpanOf(parent string) uint32 {
 		return 0
 	}
 	span, _ := lullHex(parent[36:52])
-	const odd = 0x9e3779b97f4a7c15
-	return max(uint32(((trace[0]*odd+trace[1])*odd+span)*odd>>32), 1)
+	return max(uint32(((trace[0]*lullOdd+trace[1])*lullOdd+span)*lullOdd>>32), 1)
 }
+
+// lullOdd mixes the bits of a number that it multiplies.
+const lullOdd = 0x9e3779b97f4a7c15

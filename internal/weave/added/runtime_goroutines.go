@@ -57,7 +57,7 @@ func lullStart(child, parent *g) {
 // lullMoveOn ends a goroutine's tie to its request.
 func lullMoveOn(gp *g) {
 	r := gp.lull.Record
-	gp.lull.Serving, gp.lull.Tag, gp.lull.Acting = nil, 0, false
+	gp.lull.Serving, gp.lull.Tag, gp.lull.Acting, gp.lull.Jobs = nil, 0, false, 0
 	r.Handler, r.Started, r.Step = false, false, 0
 	r.Turn++
 }

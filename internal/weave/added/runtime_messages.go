@@ -29,7 +29,25 @@ func (LullMessages) MayMark() bool { return lullCore.Wanted|lullCore.Step != 0 |
 func (LullMessages) HasSent() bool { return lullCore.Outbox != nil }
 
 // Send notes that this goroutine sends a message. The call's ID is zero if no breakpoint could use that.
-func (m LullMessages) Send(ctx LullContext) (call LullCall) {
+func (m LullMessages) Send(ctx LullContext) LullCall {
+	call := m.note(ctx)
+	if call.Proven && call.Serving.Token.Tag != 0 && lullCore.Wanted&LullWantsOwner(call.Serving.Token.Tag) != 0 && lullMayCopy() {
+		lullStepIn(call.ID)
+	}
+	return call
+}
+
+// lullCopiesUntil is the time at which the copies so far would have been made, at the steady rate.
+var lullCopiesUntil atomic.Int64
+
+// lullMayCopy rations the copies of senders, each of which keeps its goroutine waiting.
+func lullMayCopy() bool {
+	const interval, burst = 200e6, 8 // nanoseconds, and copies
+	now, until := nanotime(), lullCopiesUntil.Load()
+	return until-now < burst*interval && lullCopiesUntil.CompareAndSwap(until, max(until, now)+interval)
+}
+
+func (m LullMessages) note(ctx LullContext) (call LullCall) {
 	gp := getg()
 	if !m.MayMark() || gp.lull.Sheltered != 0 {
 		return call
@@ -70,14 +88,14 @@ func lullOutbox() *LullOutbox {
 //
 //go:noinline
 func lullNoteStack(box *LullOutbox) uint64 {
-	const looks, odd = 32, 0x9e3779b97f4a7c15
+	const looks = 32
 	if getg().m.hasCgoOnStack() { // C need not keep frame pointers
 		return 0
 	}
 	var returns [LullStackDepth]uintptr
 	depth, hash := fpTracebackPCs(unsafe.Pointer(getfp()), returns[:]), uint64(0)
 	for _, pc := range returns[:depth] {
-		hash = (hash ^ hash>>32 ^ uint64(pc)) * odd
+		hash = (hash ^ hash>>32 ^ uint64(pc)) * lullOdd
 	}
 	hash |= 1
 	for i := range uint64(looks) {
@@ -131,17 +149,17 @@ var lullUnmarked LullMessage
 
 // Propose is Send for an entry of a replicated log. The message is nil if the call has no ID.
 func (m LullMessages) Propose(ctx LullContext) (LullCall, *LullMessage) {
-	call := m.Send(ctx)
-	return call, lullLocalMessage(&call, LullViaProposal)
+	call := m.note(ctx)
+	return call, lullProposal(&call)
 }
 
-// lullLocalMessage returns a message that stays in this process, or nil.
-func lullLocalMessage(call *LullCall, via LullVia) *LullMessage {
+// lullProposal returns a message that stays in this process, or nil.
+func lullProposal(call *LullCall) *LullMessage {
 	if call.ID == 0 {
 		return nil
 	}
 	m := new(LullMessage)
-	m.Request.ID, m.Request.Token.Caller, m.Request.Token.Step = via.Flags(), LullLink{lullCore.Incarnation, call.ID}, call.Step
+	m.Request.ID, m.Request.Token.Caller, m.Request.Token.Step = LullViaProposal.Flags(), LullLink{lullCore.Incarnation, call.ID}, call.Step
 	if in := call.Serving; call.Proven {
 		if m.Request.Token.Tag = in.Token.Tag; in.ID&LullTraced != 0 {
 			m.Request.ID, m.Trace = m.Request.ID|LullTraced, (*LullTracedInbound)(unsafe.Pointer(in)).Trace

@@ -220,14 +220,14 @@ func LullReadMessage() {
 // LullStepIn stops whoever is stepping into the call that this goroutine handles.
 func LullStepIn() {
 	if getg().lull.Serving.Token.Step != 0 {
-		lullStepIn()
+		lullStepIn(0)
 	}
 }
 
-// lullStepIn is a place for a breakpoint.
+// lullStepIn is a place for a breakpoint. With a message's ID it is one for another, which copies the sender.
 //
 //go:noinline
-func lullStepIn() {}
+func lullStepIn(message uint64) {}
 
 // LullServed is deferred with whether LullServe was called.
 func LullServed(served bool) {

@@ -47,7 +47,7 @@ import "unsafe"
 
 //go:linkname lullCycles runtime.lullCycles
 var lullCycles unsafe.Pointer
-` + messageSupport
+` + messageSupport + jobSupport
 
 // Edits returns those of each file, in the order in which those at one place must be made. An
 // edited file imports the runtime.

@@ -49,10 +49,14 @@ func (e *editor) withMessages(file *ast.File, others []Edit) []Edit {
 			m.function(node, node.Type, node.Body)
 		case *ast.SendStmt:
 			m.send(node)
+		case *ast.ForStmt, *ast.RangeStmt:
+			m.worker(node.(ast.Stmt))
 		}
 		return true
 	})
-	return slices.Concat(m.early, others, m.late)
+	all := slices.Concat(m.early, others, m.late)
+	slices.SortStableFunc(all, func(a, b Edit) int { return a.Skip - b.Skip }) // an insertion comes before a replacement at its place
+	return all
 }
 
 func (m *messageEditor) function(head ast.Node, signature *ast.FuncType, body *ast.BlockStmt) {
@@ -179,6 +183,7 @@ func (m *messageEditor) scope(take string, head ast.Node, start token.Pos, list 
 	for _, exit := range exitsOf(list, m.Info) {
 		m.late = slices.Insert(m.late, 0, Edit{At: exit.Pos(), Text: resume + "; "})
 	}
+	m.afterBatching(list, resume)
 	if last := list[len(list)-1]; !is[*ast.BranchStmt](last) && !is[*ast.ReturnStmt](last) {
 		m.late = slices.Insert(m.late, 0, Edit{At: last.End(), Text: "; " + resume})
 	}

@@ -95,7 +95,9 @@ func serveHTTP(w http.ResponseWriter, r *http.Request) {
 func urlOf(address, job string) string { return "http://" + address + "/?job=" + url.QueryEscape(job) }
 
 func viaHTTP(client *http.Client, server string) way {
-	return func(ctx context.Context, to, job string) error { return get(ctx, client, urlOf(addressOf(to, server), job)) }
+	return func(ctx context.Context, to, job string) error {
+		return get(ctx, client, urlOf(addressOf(to, server), job))
+	}
 }
 
 // viaOther asks a server without hooks to call the service.

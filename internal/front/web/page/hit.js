@@ -90,7 +90,7 @@ function stackList(frames, select) {
     }
     if (!before || before.gap || before.hop !== frame.hop || before.process !== frame.process || before.tie !== frame.tie) {
       const caveats = el("span", "faint", frame.forwarded && ", through a proxy", frame.unproven && " (not proven to be this request)",
-        frame.tie === "for the request of" && ", which is now at");
+        (frame.tie === "for the request of" || frame.tie === "handed over by") && ", which is now at");
       list.append(el("p", "hop", before && el("span", "faint", `${frame.tie ?? "called by"} `), ...service(frame), caveats));
       fold = undefined;
     }

@@ -29,7 +29,7 @@ export function duration(seconds) {
 export const clockTime = (time) => new Date(time).toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3 });
 
 /** @param {Frame} frame */
-export function gapText({ gap, process, address }) {
+export function gapText({ gap, process, address, awaits }) {
   const caller = process || "the caller";
   switch (gap) {
     case "crashed": return `crashed: ${caller} is gone, and its frames with it`;
@@ -40,6 +40,7 @@ export function gapText({ gap, process, address }) {
     case "not-kept": return `not kept: ${caller} is not in this snapshot`;
     case "unreachable": return `unreachable: the host of ${caller} did not answer`;
     case "unserved": return "unserved: the call or its reply is on its way, or its server is outside the fleet or not built with lull build";
+    case "outside": return `outside: ${awaits?.kind} at ${awaits?.address ?? "an unknown address"}${awaits?.query ? `, with ${JSON.stringify(awaits.query)}` : ""}`;
     case "foreign": return `foreign: a service not built with lull build passed the trace on, and called from ${address || "an unknown address"}`;
     default: return "untraced: a caller outside the fleet or not built with lull build, or work handed over with no context";
   }

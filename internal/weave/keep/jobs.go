@@ -1,0 +1,131 @@
+package keep
+
+// A turn of a worker's loop is for the job that it begins by receiving from a channel. These edits tell the runtime so.
+// That ends a job by itself as the worker turns to the same channel again, so no line gains code that had none.
+
+import (
+	"go/ast"
+	"go/token"
+	"go/types"
+	"slices"
+)
+
+// jobSupport is the part of Support that these edits need.
+const jobSupport = `
+//go:linkname lullBeginJob runtime.lullBeginJob
+func lullBeginJob()
+
+//go:linkname lullEndJob runtime.lullEndJob
+func lullEndJob()
+`
+
+// worker edits a loop if it is a worker's.
+func (m *messageEditor) worker(loop ast.Stmt) {
+	begins := len(m.early)
+	var body *ast.BlockStmt
+	switch loop := loop.(type) {
+	case *ast.RangeStmt:
+		if body = loop.Body; isKnown(m.TypeOf(loop.X)) && is[*types.Chan](m.TypeOf(loop.X).Underlying()) && m.isJob(loop.Key) {
+			m.early = append(m.early, Edit{At: body.Lbrace + 1, Text: m.onLineOf(loop, body.Lbrace+1, "lullBeginJob(); ")})
+		}
+	case *ast.ForStmt:
+		if body = loop.Body; len(body.List) > 0 {
+			m.beginJobs(body.List[0])
+		}
+	}
+	if len(m.early) == begins {
+		return
+	}
+	const end = "lullEndJob()"
+	for _, exit := range exitsOf([]ast.Stmt{body}, m.Info) {
+		if exit.Tok != token.CONTINUE || exit.Label != nil {
+			m.late = slices.Insert(m.late, 0, Edit{At: exit.Pos(), Text: end + "; "})
+		}
+	}
+	eachStatement(body, func(stmt ast.Stmt) {
+		if is[*ast.ReturnStmt](stmt) {
+			m.late = slices.Insert(m.late, 0, Edit{At: stmt.Pos(), Text: end + "; "})
+		}
+	})
+	m.afterBatching(body.List, end)
+}
+
+// beginJobs takes the first statement of a loop.
+func (m *messageEditor) beginJobs(first ast.Stmt) {
+	if m.receivesJob(first) {
+		m.early = append(m.early, Edit{At: first.End(), Text: "; lullBeginJob()"})
+	}
+	if choice, ok := first.(*ast.SelectStmt); ok {
+		for _, stmt := range choice.Body.List {
+			if clause := stmt.(*ast.CommClause); m.receivesJob(clause.Comm) {
+				m.early = append(m.early, Edit{At: clause.Colon + 1, Text: "lullBeginJob(); "})
+			}
+		}
+	}
+}
+
+func (m *messageEditor) receivesJob(stmt ast.Stmt) bool {
+	assignment, ok := stmt.(*ast.AssignStmt)
+	if !ok {
+		return false
+	}
+	receive, ok := ast.Unparen(assignment.Rhs[0]).(*ast.UnaryExpr)
+	return ok && receive.Op == token.ARROW && len(assignment.Rhs) == 1 && m.isJob(assignment.Lhs[0])
+}
+
+// isJob reports whether an expression declares a variable that can say what to do. A mere signal may stand for anyone's work.
+func (m *messageEditor) isJob(variable ast.Expr) bool {
+	name, _ := variable.(*ast.Ident)
+	v := m.Defs[name]
+	return v != nil && name.Name != "_" && isKnown(v.Type()) && sizeOf(v.Type()) > 1 && m.takeOf(name) == ""
+}
+
+// afterBatching puts code behind each statement of a turn that adds to a slice of an outer block of the
+// function. That may be a batch, so what follows may be for earlier turns too.
+func (m *messageEditor) afterBatching(turn []ast.Stmt, code string) {
+	eachStatement(&ast.BlockStmt{List: turn}, func(stmt ast.Stmt) {
+		edit := Edit{At: stmt.End(), Text: "; " + code}
+		if test, ok := stmt.(*ast.IfStmt); ok {
+			edit, stmt = Edit{At: test.Pos(), Text: code + "; "}, test.Init
+		}
+		assignment, ok := stmt.(*ast.AssignStmt)
+		if !ok || assignment.Tok != token.ASSIGN {
+			return
+		}
+		call, isCall := assignment.Rhs[0].(*ast.CallExpr)
+		if !isCall || types.ExprString(call.Fun) != "append" {
+			return
+		}
+		if v := m.Uses[rootOf(assignment.Lhs[0])]; v != nil && (v.Pos() < turn[0].Pos() || v.Pos() > stmt.Pos()) {
+			m.late = slices.Insert(m.late, 0, edit)
+		}
+	})
+}
+
+// rootOf returns x for x, x.field and x[key], or nil.
+func rootOf(place ast.Expr) *ast.Ident {
+	for {
+		switch e := place.(type) {
+		case *ast.SelectorExpr:
+			place = e.X
+		case *ast.IndexExpr:
+			place = e.X
+		default:
+			name, _ := place.(*ast.Ident)
+			return name
+		}
+	}
+}
+
+// eachStatement visits those that can be given a neighbour, outside function literals.
+func eachStatement(root ast.Node, visit func(ast.Stmt)) {
+	ast.Inspect(root, func(node ast.Node) bool {
+		if labelled, ok := node.(*ast.LabeledStmt); ok {
+			visit(labelled.Stmt)
+		}
+		for _, stmt := range statementsOf(node) {
+			visit(stmt)
+		}
+		return !is[*ast.FuncLit](node)
+	})
+}
