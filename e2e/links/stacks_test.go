@@ -199,17 +199,19 @@ func checkPools(f *fleet) {
 	f.Admin.Finish()
 
 	f.Admin.Do("break", "relay", "main.leaf")
-	_, first := f.send("pool-batch:door")
-	_, second := f.send("pool-batch:door")
-	for range 2 {
-		f.Admin.Wait()
-		if frames := f.stack(""); !slices.Equal(headings(frames), []string{"untraced"}) {
-			f.t.Errorf("a batch has one request's callers:%s", describe(frames))
+	for _, route := range []string{"pool-batch:door", "reassigned:a", "wrapped:a", "paired:a", "flushed:a"} {
+		_, first := f.send(route)
+		_, second := f.send(route)
+		for range 2 {
+			f.Admin.Wait()
+			if frames := f.stack(""); !slices.Equal(headings(frames), []string{"untraced"}) {
+				f.t.Errorf("%s: work among several requests has one's callers:%s", route, describe(frames))
+			}
+			f.resume()
 		}
-		f.resume()
+		first()
+		second()
 	}
-	first()
-	second()
 }
 
 // Messages at a server's, a stream's and a producer's limit arrive, with no token.

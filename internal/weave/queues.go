@@ -1,7 +1,7 @@
 package weave
 
 // Libraries of messages. Each plan puts a token on a message as it is sent, takes that off as it
-// comes in, and gives the message's type a method LullTake, which the program's own code calls.
+// comes in, and gives the message's type a method LullMessage, which the program's own code calls.
 
 // messageField holds what a message came with.
 const messageField = "lull *lullMessage"

@@ -4,11 +4,12 @@ package kgo
 
 import "sync"
 
-// LullTake makes this goroutine the record's handler.
-func (r *Record) LullTake() {
-	if r != nil {
-		r.lull.Take()
+// LullMessage returns what the record came with.
+func (r *Record) LullMessage() *sync.LullMessage {
+	if r == nil {
+		return nil
 	}
+	return r.lull
 }
 
 // lullMark adds a token if one is wanted and fits. The record is the client's until lullUnmark.

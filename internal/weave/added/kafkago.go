@@ -4,11 +4,12 @@ package kafka
 
 import "sync"
 
-// LullTake makes this goroutine the message's handler.
-func (m *Message) LullTake() {
-	if m != nil {
-		m.lull.Take()
+// LullMessage returns what the message came with.
+func (m *Message) LullMessage() *sync.LullMessage {
+	if m == nil {
+		return nil
 	}
+	return m.lull
 }
 
 // lullMark returns copies of the messages, each with a token if one is wanted and fits.

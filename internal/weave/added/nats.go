@@ -15,11 +15,12 @@ const (
 
 func lullResume(before *sync.LullInbound) { sync.Lull.Resume(before) }
 
-// LullTake makes this goroutine the message's handler.
-func (m *Msg) LullTake() {
-	if m != nil {
-		m.lull.Take()
+// LullMessage returns what the message came with.
+func (m *Msg) LullMessage() *sync.LullMessage {
+	if m == nil {
+		return nil
 	}
+	return m.lull
 }
 
 // lullHandler is a subscription's callback.
@@ -27,7 +28,7 @@ type lullHandler func(*Msg)
 
 func (h lullHandler) handle(m *Msg) {
 	defer lullResume(sync.Lull.Work())
-	m.LullTake()
+	m.LullMessage().Take()
 	h(m)
 }
 

@@ -2,9 +2,12 @@
 
 package jetstream
 
-// LullTake makes this goroutine the message's handler.
-func (m *jetStreamMsg) LullTake() {
-	if m != nil {
-		m.msg.LullTake()
+import "sync"
+
+// LullMessage returns what the message came with.
+func (m *jetStreamMsg) LullMessage() *sync.LullMessage {
+	if m == nil {
+		return nil
 	}
+	return m.msg.LullMessage()
 }

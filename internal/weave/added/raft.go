@@ -4,11 +4,12 @@ package raft
 
 import "sync"
 
-// LullTake makes this goroutine the entry's handler.
-func (l *Log) LullTake() {
-	if l != nil {
-		l.lull.OrUnmarked().Take()
+// LullMessage returns what the entry came with.
+func (l *Log) LullMessage() *sync.LullMessage {
+	if l == nil {
+		return nil
 	}
+	return l.lull.OrUnmarked()
 }
 
 func (f *logFuture) lullPropose() { f.lullCall, f.log.lull = sync.Lull.Propose(nil) }
@@ -20,7 +21,7 @@ type lullMachine struct{ FSM }
 
 func (m lullMachine) apply(l *Log) interface{} {
 	defer lullResume(sync.Lull.Work())
-	l.LullTake()
+	l.LullMessage().Take()
 	return m.Apply(l)
 }
 
@@ -30,7 +31,7 @@ type lullBatches struct{ BatchingFSM }
 func (m lullBatches) apply(logs []*Log) []interface{} {
 	defer lullResume(sync.Lull.Work())
 	if len(logs) == 1 {
-		logs[0].LullTake()
+		logs[0].LullMessage().Take()
 	}
 	return m.ApplyBatch(logs)
 }

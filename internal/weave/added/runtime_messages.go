@@ -241,6 +241,19 @@ func (m *LullMessage) Take() {
 	}
 }
 
+// Doubt ends this goroutine's work on any other message, since it has turned to this one too.
+func (m *LullMessage) Doubt() {
+	if in := getg().lull.Serving; m != nil && in != nil && !m.isAlike(in) {
+		lullDrop()
+	}
+}
+
+// isAlike reports whether a request has the message's sender and labels.
+func (m *LullMessage) isAlike(in *LullInbound) bool {
+	return in.ID&LullTaken != 0 && in.Token.Caller == m.Request.Token.Caller && in.Token.Tag == m.Request.Token.Tag &&
+		(*LullTracedInbound)(unsafe.Pointer(in)).Trace == m.Trace
+}
+
 func lullTake(m *LullMessage) {
 	gp := getg()
 	r, before := gp.lull.Record, gp.lull.Serving
@@ -252,7 +265,7 @@ func lullTake(m *LullMessage) {
 			lullTurnTo(gp, nil)
 			r.Handler = false
 		}
-	case hadMessage && r.Handler && before.Token.Caller.Call != 0 && before.Token.Caller == m.Request.Token.Caller:
+	case hadMessage && r.Handler && m.isAlike(before):
 	default:
 		taken := new(LullTracedInbound)
 		*taken = LullTracedInbound(*m)
@@ -280,11 +293,22 @@ func lullWork() *LullInbound { return getg().lull.Serving }
 func lullTook() {}
 
 //go:linkname lullTakeAny
-func lullTakeAny(message any) {
-	if m, ok := message.(interface{ LullTake() }); ok {
-		m.LullTake()
+func lullTakeAny(message any) { lullMessageIn(message).Take() }
+
+//go:linkname lullDoubtAny
+func lullDoubtAny(message any) { lullMessageIn(message).Doubt() }
+
+func lullMessageIn(message any) *LullMessage {
+	if m, ok := message.(interface{ LullMessage() *LullMessage }); ok {
+		return m.LullMessage()
 	}
+	return nil
 }
+
+// lullDrop ends the work on any message.
+//
+//go:linkname lullDrop
+func lullDrop() { lullUnmarked.Take() }
 
 //go:linkname lullResume
 func lullResume(before *LullInbound) {

@@ -4,11 +4,12 @@ package sarama
 
 import "sync"
 
-// LullTake makes this goroutine the message's handler.
-func (m *ConsumerMessage) LullTake() {
-	if m != nil {
-		m.lull.Take()
+// LullMessage returns what the message came with.
+func (m *ConsumerMessage) LullMessage() *sync.LullMessage {
+	if m == nil {
+		return nil
 	}
+	return m.lull
 }
 
 // LullSent is for a message that this goroutine is about to give to a producer.

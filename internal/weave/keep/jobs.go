@@ -77,7 +77,7 @@ func (m *messageEditor) receivesJob(stmt ast.Stmt) bool {
 func (m *messageEditor) isJob(variable ast.Expr) bool {
 	name, _ := variable.(*ast.Ident)
 	v := m.Defs[name]
-	return v != nil && name.Name != "_" && isKnown(v.Type()) && sizeOf(v.Type()) > 1 && m.takeOf(name) == ""
+	return v != nil && name.Name != "_" && isKnown(v.Type()) && sizeOf(v.Type()) > 1 && !isMessage(v.Type())
 }
 
 // afterBatching puts code behind each statement of a turn that adds to a slice of an outer block of the

@@ -26,6 +26,12 @@ func lullTook()
 
 //go:linkname lullTakeAny runtime.lullTakeAny
 func lullTakeAny(message interface{})
+
+//go:linkname lullDoubtAny runtime.lullDoubtAny
+func lullDoubtAny(message interface{})
+
+//go:linkname lullDrop runtime.lullDrop
+func lullDrop()
 `
 
 // A messageEditor edits one file. Where edits of both kinds share a place, the early ones go first and the late ones last.
@@ -33,11 +39,12 @@ type messageEditor struct {
 	*editor
 	early, late []Edit
 	scopes      int
+	taken       map[types.Object]bool // the variables whose messages are taken as they are declared
 }
 
 // withMessages returns a file's edits, with those for its messages around them.
 func (e *editor) withMessages(file *ast.File, others []Edit) []Edit {
-	m := &messageEditor{editor: e}
+	m := &messageEditor{editor: e, taken: map[types.Object]bool{}}
 	ast.Inspect(file, func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.FuncDecl:
@@ -68,8 +75,9 @@ func (m *messageEditor) function(head ast.Node, signature *ast.FuncType, body *a
 	}
 	scopes, take := m.scopes, m.takeOf(arguments...)
 	at := len(m.early)
+	m.noteTaken(take, arguments...)
 	m.loopsIn(body, false)
-	if take != "" || m.scopes > scopes {
+	if doubts := m.doubt(body); doubts || take != "" || m.scopes > scopes {
 		code := m.onLineOf(head, body.Lbrace+1, "defer lullResume(lullWork()); "+take+"; ")
 		m.early = slices.Insert(m.early, at, Edit{At: body.Lbrace + 1, Text: code})
 	}
@@ -83,29 +91,48 @@ func (m *messageEditor) takeOf(variables ...ast.Expr) (code string) {
 	for _, variable := range variables {
 		name, _ := variable.(*ast.Ident)
 		v := m.Defs[name]
-		if v == nil || name.Name == "_" || !isKnown(v.Type()) {
-			continue
-		}
-		var take string
-		if hasOwnMethod(v.Type(), "LullTake") {
-			take = name.Name + ".LullTake()"
-		} else if types.TypeString(types.Unalias(v.Type()), nil) == "github.com/nats-io/nats.go/jetstream.Msg" { // an interface cannot gain a method
-			take = "lullTakeAny(" + name.Name + ")"
-		} else {
+		if v == nil || name.Name == "_" || !isMessage(v.Type()) {
 			continue
 		}
 		if code != "" {
 			return ""
 		}
-		code = take
+		code = callOn(v, "Take")
 	}
 	return code
 }
 
+// isMessage knows JetStream's by name, since an interface cannot gain a method.
+func isMessage(typ types.Type) bool {
+	if !isKnown(typ) || is[*types.Tuple](typ) {
+		return false
+	}
+	if named, ok := types.Unalias(typ).(*types.Named); ok && types.IsInterface(named) {
+		return named.Obj().Name() == "Msg" && named.Obj().Pkg().Path() == "github.com/nats-io/nats.go/jetstream"
+	}
+	return hasOwnMethod(typ, "LullMessage")
+}
+
+// callOn returns a call of a method of the runtime's LullMessage, for the one that a variable has.
+func callOn(v types.Object, method string) string {
+	if types.IsInterface(v.Type()) {
+		return "lull" + method + "Any(" + v.Name() + ")"
+	}
+	return v.Name() + ".LullMessage()." + method + "()"
+}
+
 // hasOwnMethod leaves out one that is promoted from a field, which a nil pointer does not have.
 func hasOwnMethod(typ types.Type, name string) bool {
-	method, path, _ := types.LookupFieldOrMethod(typ, true, nil, name)
-	return is[*types.Func](method) && len(path) == 1
+	if pointer, ok := types.Unalias(typ).(*types.Pointer); ok {
+		typ = pointer.Elem()
+	}
+	named, ok := types.Unalias(typ).(*types.Named)
+	for i := 0; ok && i < named.NumMethods(); i++ {
+		if named.Origin().Method(i).Name() == name {
+			return true
+		}
+	}
+	return false
 }
 
 // loopsIn finds the messages that one function's loops declare.
@@ -118,12 +145,12 @@ func (m *messageEditor) loopsIn(root ast.Node, inLoop bool) {
 			m.loopsIn(node.Body, true)
 			return false
 		case *ast.RangeStmt:
-			m.scope(m.takeOf(node.Key, node.Value), node, node.Body.Lbrace+1, node.Body.List)
+			m.scope([]ast.Expr{node.Key, node.Value}, node, node.Body.Lbrace+1, node.Body.List)
 			m.loopsIn(node.Body, true)
 			return false
 		case *ast.CommClause:
 			if received, ok := node.Comm.(*ast.AssignStmt); ok && inLoop {
-				m.scope(m.takeOf(received.Lhs...), nil, node.Colon+1, node.Body)
+				m.scope(received.Lhs, nil, node.Colon+1, node.Body)
 			}
 		}
 		if inLoop {
@@ -154,8 +181,8 @@ func (m *messageEditor) declaredIn(list []ast.Stmt) {
 			variables, first = append(variables, declared.Lhs...), i
 		}
 	}
-	if take := m.takeOf(variables...); take != "" {
-		m.scope(take, nil, list[first].End(), list[first+1:])
+	if variables != nil {
+		m.scope(variables, nil, list[first].End(), list[first+1:])
 	}
 }
 
@@ -167,12 +194,22 @@ func isLiteral(value ast.Expr) bool {
 	return is[*ast.CompositeLit](value)
 }
 
-// scope runs take, unless that is empty, ahead of some statements. It resumes the earlier work on each way out of them
-// but a return or a panic, which the function's deferred call covers. The head is that of a range statement, or nil.
-func (m *messageEditor) scope(take string, head ast.Node, start token.Pos, list []ast.Stmt) {
+func (m *messageEditor) noteTaken(take string, variables ...ast.Expr) {
+	for _, variable := range variables {
+		if name, ok := variable.(*ast.Ident); ok && take != "" {
+			m.taken[m.Defs[name]] = true
+		}
+	}
+}
+
+// scope takes the one message among some new variables ahead of some statements. It resumes the earlier work on each
+// way out of them but a return or a panic, which the function's deferred call covers. The head is that of a range statement, or nil.
+func (m *messageEditor) scope(variables []ast.Expr, head ast.Node, start token.Pos, list []ast.Stmt) {
+	take := m.takeOf(variables...)
 	if take == "" || len(list) == 0 {
 		return
 	}
+	m.noteTaken(take, variables...)
 	m.scopes++
 	before := fmt.Sprint(abi.LullWorkPrefix, m.scopes)
 	resume, code := "lullResume("+before+")", fmt.Sprintf("; %[1]s := lullWork(); _ = %[1]s; %[2]s; ", before, take)

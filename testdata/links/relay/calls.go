@@ -36,12 +36,10 @@ func inject(ctx context.Context, set func(name, value string)) {
 	}
 }
 
-func listen(ways ...string) net.Listener {
+func serve(way string, on func(net.Listener) error) {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	for _, way := range ways {
-		card[way] = l.Addr().String()
-	}
-	return l
+	card[way] = l.Addr().String()
+	go func() { check(on(l)) }()
 }
 
 func startCalls() {
@@ -54,7 +52,7 @@ func startCalls() {
 	both.SetHTTP1(true)
 	both.SetUnencryptedHTTP2(true)
 	second.SetUnencryptedHTTP2(true)
-	go (&http.Server{Handler: mux, Protocols: &both}).Serve(listen("http"))
+	serve("http", (&http.Server{Handler: mux, Protocols: &both}).Serve)
 	ways["http"] = viaHTTP(http.DefaultClient, "http")
 	ways["h2"] = viaHTTP(&http.Client{Transport: &http.Transport{Protocols: &second}}, "http")
 	ways["node"], ways["proxy"] = viaOther("node"), viaOther("proxy")
@@ -63,13 +61,13 @@ func startCalls() {
 
 	server := grpc.NewServer()
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Relay", Methods: []grpc.MethodDesc{{MethodName: "Do", Handler: serveGRPC}}}, nil)
-	go server.Serve(listen("grpc"))
+	serve("grpc", server.Serve)
 	ways["grpc"] = viaGRPC
 
-	go fasthttp.Serve(listen("fast"), serveFast)
+	serve("fast", (&fasthttp.Server{Handler: serveFast}).Serve)
 	app := fiber.New(fiber.Config{DisableStartupMessage: true})
 	app.Get("/", serveFiber)
-	go app.Listener(listen("fiber"))
+	serve("fiber", app.Listener)
 	ways["fast"], ways["fiber"], ways["to-fast"] = viaFast("fast"), viaFast("fiber"), viaHTTP(http.DefaultClient, "fast")
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/IBM/sarama"
@@ -87,9 +88,9 @@ func eachConsumed(consumer sarama.PartitionConsumer) {
 	}
 }
 
-var chores int
+var chores atomic.Int64
 
 //go:noinline
 func chore() {
-	chores++
+	chores.Add(1)
 }

@@ -20,6 +20,15 @@ func startNATS(address string) {
 	published := make(chan *nats.Msg, 1000)
 	must(conn.ChanSubscribe(name+".publish", published))
 	go eachPublished(published)
+	for way, each := range map[string]func(chan *nats.Msg){"reassigned": eachReassigned, "wrapped": eachWrapped, "paired": eachPaired} {
+		messages := make(chan *nats.Msg, 1000)
+		must(conn.ChanSubscribe(name+"."+way, messages))
+		go each(messages)
+	}
+	must(conn.Subscribe(name+".flushed", new(batcher).add))
+	for _, way := range []string{"reassigned", "wrapped", "paired", "flushed"} {
+		ways[way] = func(_ context.Context, to, job string) error { return conn.Publish(to+"."+way, []byte(job)) }
+	}
 	consumer := func(way string, limit int32) jetstream.Consumer {
 		config := jetstream.StreamConfig{Name: name + "-" + way, Subjects: []string{name + "." + way}, Storage: jetstream.MemoryStorage, MaxMsgSize: limit}
 		stream := must(js.CreateOrUpdateStream(context.Background(), config))
@@ -102,4 +111,49 @@ func eachFetched(consumer jetstream.Consumer) {
 			check(m.Ack())
 		}
 	}
+}
+
+// These consumers each take two messages before they work on either.
+
+func eachReassigned(messages chan *nats.Msg) {
+	for {
+		m := <-messages
+		first := m.Data
+		m = next(messages)
+		work(m.Data)
+		work(first)
+	}
+}
+
+func next(messages chan *nats.Msg) *nats.Msg { return <-messages }
+
+func eachWrapped(messages chan *nats.Msg) {
+	for m := range messages {
+		second := struct{ m *nats.Msg }{next(messages)}
+		work(second.m.Data)
+		work(m.Data)
+	}
+}
+
+func eachPaired(messages chan *nats.Msg) {
+	for first := range messages {
+		second := <-messages
+		work(first.Data)
+		work(second.Data)
+	}
+}
+
+type batcher struct{ batch []*nats.Msg }
+
+func (b *batcher) add(m *nats.Msg) {
+	if b.batch = append(b.batch, m); len(b.batch) == 2 {
+		b.flush()
+	}
+}
+
+func (b *batcher) flush() {
+	for i := range b.batch {
+		work(b.batch[i].Data)
+	}
+	b.batch = nil
 }
