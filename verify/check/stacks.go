@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"lull.example/lull/verify/layout"
 	"lull.example/lull/verify/record"
 	"lull.example/lull/verify/tally"
 )
@@ -60,8 +61,16 @@ func (r *run) checkStacks(f *finding) {
 		if !follows(c.Reply.Frames, p.trail, false) {
 			f.violate(e.At, "hit %s shows %v; the request came by %v", c.About.ID, hops(c.Reply.Frames), p.trail)
 		}
-		complete := true
-		for _, frame := range c.Reply.Frames {
+		complete, frames := true, c.Reply.Frames
+		// A witness reads datagrams from its peers, so lull cannot know that a stroll began there. It must say so, and only at the end.
+		if last := len(frames) - 1; len(p.trail) == 1 && r.starts[p.trail[0]].Group == layout.Witness && last > 0 {
+			if frames[last].Gap != "untraced" {
+				f.violate(e.At, "hit %s shows %v as a root, though its process reads from peers", c.About.ID, hops(frames))
+			} else {
+				frames = frames[:last]
+			}
+		}
+		for _, frame := range frames {
 			if frame.Gap == "" {
 				continue
 			}
