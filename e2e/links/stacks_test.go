@@ -199,7 +199,7 @@ func checkPools(f *fleet) {
 	f.Admin.Finish()
 
 	f.Admin.Do("break", "relay", "main.leaf")
-	for _, route := range []string{"pool-batch:door", "reassigned:a", "wrapped:a", "paired:a", "flushed:a"} {
+	for _, route := range []string{"pool-batch:door", "reassigned:a", "wrapped:a", "paired:a", "flushed:a", "copied:a"} {
 		_, first := f.send(route)
 		_, second := f.send(route)
 		for range 2 {

@@ -11,9 +11,10 @@ func (p *Printer) Tree(root api.Call) { p.call(root, "", "") }
 
 func (p *Printer) call(c api.Call, branch, indent string) {
 	spans := []span{faint.of("%s", branch)}
-	if c.Tie == api.StartedBy {
+	switch c.Tie {
+	case api.StartedBy:
 		spans = append(spans, warning.of("(only started by the request above) "))
-	} else if c.Tie == api.TracedFrom {
+	case api.TracedFrom:
 		spans = append(spans, warning.of("(by its trace, through something without hooks) "))
 	}
 	if c.Title < len(c.Frames) {

@@ -88,18 +88,44 @@ func (m *messageEditor) afterBatching(turn []ast.Stmt, code string) {
 		if test, ok := stmt.(*ast.IfStmt); ok {
 			edit, stmt = Edit{At: test.Pos(), Text: code + "; "}, test.Init
 		}
-		assignment, ok := stmt.(*ast.AssignStmt)
-		if !ok || assignment.Tok != token.ASSIGN {
-			return
-		}
-		call, isCall := assignment.Rhs[0].(*ast.CallExpr)
-		if !isCall || types.ExprString(call.Fun) != "append" {
-			return
-		}
-		if v := m.Uses[rootOf(assignment.Lhs[0])]; v != nil && (v.Pos() < turn[0].Pos() || v.Pos() > stmt.Pos()) {
+		if v := m.Uses[rootOf(appendedTo(stmt))]; v != nil && (v.Pos() < turn[0].Pos() || v.Pos() > stmt.Pos()) {
 			m.late = slices.Insert(m.late, 0, edit)
 		}
 	})
+}
+
+// beforeFlushing ends a function's work on its message where it tests the length of a slice that it appends to. A state machine may append and go on.
+func (m *messageEditor) beforeFlushing(body *ast.BlockStmt) {
+	lengths := map[string]bool{}
+	eachStatement(body, func(stmt ast.Stmt) {
+		test, isTest := stmt.(*ast.IfStmt)
+		if isTest {
+			stmt = test.Init
+		}
+		if slice := appendedTo(stmt); slice != nil {
+			if v := m.Uses[rootOf(slice)]; v != nil && (v.Pos() < body.Pos() || v.Pos() > body.End()) {
+				lengths["len("+types.ExprString(slice)+")"] = true
+			}
+		}
+		if !isTest || len(lengths) == 0 {
+			return
+		}
+		for node := range ast.Preorder(test.Cond) {
+			if call, ok := node.(*ast.CallExpr); ok && lengths[types.ExprString(call)] {
+				m.late = append(m.late, Edit{At: test.Pos(), Text: "lullDrop(); "})
+			}
+		}
+	})
+}
+
+// appendedTo returns x for the statement x = append(...), and otherwise nil.
+func appendedTo(stmt ast.Stmt) ast.Expr {
+	if assignment, ok := stmt.(*ast.AssignStmt); ok && assignment.Tok == token.ASSIGN {
+		if call, ok := assignment.Rhs[0].(*ast.CallExpr); ok && types.ExprString(call.Fun) == "append" {
+			return assignment.Lhs[0]
+		}
+	}
+	return nil
 }
 
 // rootOf returns x for x, x.field and x[key], or nil.

@@ -82,6 +82,7 @@ func (m *messageEditor) function(head ast.Node, signature *ast.FuncType, body *a
 		m.early = slices.Insert(m.early, at, Edit{At: body.Lbrace + 1, Text: code})
 	}
 	if take != "" {
+		m.beforeFlushing(body)
 		m.late = slices.Insert(m.late, 0, Edit{At: body.Lbrace + 1, Text: m.onLineOf(head, body.Lbrace+1, "lullTook(); ")})
 	}
 }

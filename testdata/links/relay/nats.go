@@ -26,7 +26,8 @@ func startNATS(address string) {
 		go each(messages)
 	}
 	must(conn.Subscribe(name+".flushed", new(batcher).add))
-	for _, way := range []string{"reassigned", "wrapped", "paired", "flushed"} {
+	must(conn.Subscribe(name+".copied", addCopy))
+	for _, way := range []string{"reassigned", "wrapped", "paired", "flushed", "copied"} {
 		ways[way] = func(_ context.Context, to, job string) error { return conn.Publish(to+"."+way, []byte(job)) }
 	}
 	consumer := func(way string, limit int32) jetstream.Consumer {
@@ -156,4 +157,17 @@ func (b *batcher) flush() {
 		work(b.batch[i].Data)
 	}
 	b.batch = nil
+}
+
+var copies [][]byte
+
+func addCopy(m *nats.Msg) {
+	copies = append(copies, m.Data)
+	if len(copies) < 2 {
+		return
+	}
+	for _, job := range copies {
+		work(job)
+	}
+	copies = nil
 }
