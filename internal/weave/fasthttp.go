@@ -10,6 +10,6 @@ var fasthttpPlan = plan{
 		{in: "RequestCtx.Value", at: entry, code: "if lullIsKey($0) { return $recv.lullRequest() }"},
 		{in: "RequestHeader", at: lastField, code: "lullCalls bool"},
 		{in: "HostClient.doNonNilReqResp", at: entry, code: "defer lullSent($0, lullSend($0, $recv.Addr))"},
-		{in: "RequestHeader.Write", at: insteadOf("w.Write"), code: "lullWriter{w, h}.write"},
+		{in: "RequestHeader.Write", at: entry, code: "if $recv.lullCalls { return $recv.lullWrite($0) }"},
 	},
 }

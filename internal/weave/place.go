@@ -18,7 +18,7 @@ import (
 
 // A hook is one line of code, put in without moving any other line.
 type hook struct {
-	// in is a struct, a function, "Type.Method", "Type.*" for any method, or "*" for any function.
+	// in is a struct, a function, "Type.Method", "Type.*" for any method, "*.Method" for any type's, or "*" for any function.
 	in string
 	at locator
 	// code may use $recv, the parameters $0, $1..., the first named $result,
@@ -63,7 +63,7 @@ func (s *source) declarations(in string) (found []ast.Node) {
 			if decl.Recv != nil && len(decl.Recv.List) == 1 {
 				prefix = lastName(decl.Recv.List[0].Type) + "."
 			}
-			if in == prefix+decl.Name.Name || in == prefix+"*" {
+			if in == prefix+decl.Name.Name || in == prefix+"*" || in == "*."+decl.Name.Name {
 				found = append(found, decl)
 			}
 		}

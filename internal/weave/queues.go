@@ -33,7 +33,7 @@ var franzPlan = plan{
 		{in: "Record", at: lastField, code: messageField},
 		{in: "Client.produce", at: before("userSize"), code: "$1.lullMark($0, $recv)"},
 		{in: "Client.finishRecordPromise", at: after("userSize"), code: "$0.Record.lullUnmark()"},
-		{in: "ProcessFetchPartitionOpts.maybeKeepRecord", at: entry, code: "$1.lullReceive()"},
+		{in: "*.maybeKeepRecord", at: entry, code: "$1.lullReceive()"},
 	},
 }
 

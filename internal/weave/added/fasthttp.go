@@ -104,7 +104,7 @@ func lullLabelled(h *RequestHeader) (header map[string][]string) {
 // lullSend begins a call, whose header this goroutine will write. Its result is for lullSent.
 func lullSend(req *Request, server string) (outer runtime.LullCall) {
 	outer = runtime.LullBegin(nil)
-	if req != nil {
+	if req != nil && runtime.LullActive() {
 		req.Header.lullCalls = true
 		(&lullCall{runtime.LullCurrent()}).describe(lullLabelled(&req.Header), server)
 	}
@@ -117,21 +117,13 @@ func lullSent(req *Request, outer runtime.LullCall) {
 	}
 }
 
-// A lullWriter adds the token to a header that a client sends.
-type lullWriter struct {
-	*bufio.Writer
-	header *RequestHeader
-}
-
-func (w lullWriter) write(block []byte) (int, error) {
-	call := runtime.LullCurrent()
-	if !w.header.lullCalls || call.ID == 0 {
-		return w.Write(block)
-	}
-	header := lullLabelled(w.header)
+// lullWrite writes the header of a call that this goroutine is inside, with its token.
+func (h *RequestHeader) lullWrite(w *bufio.Writer) error {
+	call, block, header := runtime.LullCurrent(), h.Header(), lullLabelled(h)
 	hasToken := lullHasToken(header)
-	if hasToken && lullSigns(header, runtime.LullField) {
-		return w.Write(block)
+	if call.ID == 0 || hasToken && lullSigns(header, runtime.LullField) {
+		_, err := w.Write(block)
+		return err
 	}
 	others, inState := lullState(&call, header)
 	lines := block[:len(block)-len("\r\n")]
@@ -144,5 +136,6 @@ func (w lullWriter) write(block []byte) (int, error) {
 		lines = lines[len(line):]
 	}
 	w.Write(lines)
-	return w.Write(append(lullAppendToken(w.AvailableBuffer(), &call, others, inState), "\r\n"...))
+	_, err := w.Write(append(lullAppendToken(w.AvailableBuffer(), &call, others, inState), "\r\n"...))
+	return err
 }
