@@ -39,7 +39,7 @@ func (p *Process) waiters(g *Goroutine) []token.Goroutine {
 	}
 	chain, err := p.Request(g, false)
 	switch {
-	case err != nil, chain.Inbound == 0 && p.isCalledInLoop(g):
+	case err != nil, chain.Workers > 0, chain.Inbound == 0 && p.isCalledInLoop(g): // a job's sender does not wait for its worker to end
 		return nil
 	case len(chain.Goroutines) > 1:
 		return chain.Goroutines[1:]
