@@ -19,7 +19,7 @@ var raftPlan = plan{
 var etcdApplyPlan = plan{
 	transport: "etcd's log",
 	added:     []string{"etcd_apply.go"},
-	hooks:     []hook{{in: "uberApplier.Apply", at: entry, code: "defer lullResume(lullApply($0.GetID(), $0.GetHeader().GetID()))"}},
+	hooks:     []hook{{in: "uberApplier.Apply", at: entry, code: "if $0.Header != nil { defer lullResume(lullApply($0.ID, $0.Header.ID)) }"}},
 }
 
 var etcdServerPlan = plan{
