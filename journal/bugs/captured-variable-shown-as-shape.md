@@ -1,6 +1,6 @@
 # What a literal in generic code had captured passed for an `unsafe.Pointer`
 
-Open for a local that has moved to the heap, or that a range-over-func body declares.
+Open in plain builds, and in the optimised literals and range-over-func bodies of the default one.
 
 Found by a model tester of the clients.
 
@@ -16,4 +16,10 @@ That is so where optimised code has dropped the dictionary, for a local that has
 **Test.** `TestWhatAGenericLiteralCapturesHasItsTrueType` in internal/reader/inspect.
 
 **A proof that failed.** The claim was that a lost type is [gone from the process](dropped-dictionary-shows-shape.md). But in an unoptimised build such a local shows as a shape beside an argument of the same type parameter,
-which has its true type. So the dictionary is there, and only the local's place in it is unknown. The source has that. `TestAGenericLocalOnTheHeapHasItsTrueType` is an expected failure.
+which has its true type. So the dictionary is there, and only the local's place in it is unknown. The source has that.
+
+**The second fix.** `--debug-main` now declares a pointer to each variable of generic code that may move to the heap, as the default build did already. That pointer has its own place in the dictionary.
+`TestAGenericLocalOnTheHeapHasItsTrueType` shows it.
+
+**What is left.** An optimised literal drops its dictionary, and an inlined loop body has no places in one. `TestAGenericLocalOnTheHeapHasItsTrueTypeInTheDefaultBuild` is an expected failure.
+The build could keep that pointer in an `any`, whose first word is the type, so that no dictionary is needed. That has not been tried.

@@ -5,17 +5,35 @@ import (
 	"testing"
 
 	"lull.example/lull/internal/base/knownbug"
+	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/inject/trap"
 )
+
+// shapesInMovedGeneric returns an error if a variable of that program lacks its true type at one of its probes.
+func shapesInMovedGeneric(t *testing.T, build string) (showed error) {
+	x := startWritten(t, "movedgeneric", build)
+	x.arm(trap.Stop, "main.probe", "")
+	x.send()
+	for i, name := range []string{"moved", "moved", "inner", "inner"} {
+		hit, _ := x.next()
+		frame := x.frames(hit)[1]
+		if i == 0 {
+			equal(t, "the argument's type", x.eval(frame, "items").Type, "[]*main.order")
+		}
+		if got := x.eval(frame, name); got.Type != "*main.order" {
+			showed = fmt.Errorf("on line %d, %s is %s", frame.Line, name, got.Value)
+		}
+		x.release(hit)
+	}
+	return showed
+}
 
 func TestAGenericLocalOnTheHeapHasItsTrueType(t *testing.T) {
 	t.Parallel()
-	x := startWritten(t, "movedgeneric", "debug-main")
-	frame := x.frames(x.stopAt("main.probe"))[1]
-	equal(t, "the argument's type", x.eval(frame, "items").Type, "[]*main.order")
-	var showed error
-	moved := x.eval(frame, "moved")
-	if moved.Type != "*main.order" {
-		showed = fmt.Errorf("moved is %s", moved.Value)
-	}
-	knownbug.Expect(t, "captured-variable-shown-as-shape", showed)
+	must.Succeed(t, shapesInMovedGeneric(t, "debug-main"))
+}
+
+func TestAGenericLocalOnTheHeapHasItsTrueTypeInTheDefaultBuild(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "captured-variable-shown-as-shape", shapesInMovedGeneric(t, "default"))
 }

@@ -316,6 +316,20 @@ func TestSetReachesCopiesInRegisters(t *testing.T) {
 	}, unoptimised)
 }
 
+// The optimised code has total in a register, from the comparison before. Of its counter, lull has only a copy.
+func TestSetInKeptCodeRefusesWhatIsInRegisters(t *testing.T) {
+	t.Parallel()
+	x := start(t, woven)
+	hit := x.stopAt(mark("tally"), "tally", 1)
+	place := x.frames(hit)[0].Place
+	_, err := x.Set(place, "i", "7")
+	wantError(t, err, "only a copy", "--debug-main")
+	_, err = x.Set(place, "total", "1000")
+	wantError(t, err, "may have put its value into line")
+	x.release(hit)
+	equal(t, "what the program saw", x.answer(), "5")
+}
+
 func TestLog(t *testing.T) {
 	t.Parallel()
 	x := start(t, optimised)

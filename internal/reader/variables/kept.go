@@ -82,8 +82,11 @@ func (x *lister) findKept(v *Variable) bool {
 	case x.goal < 0:
 		return false
 	case !x.fn.isOptimised(): // where the DWARF is right
-		if ok && k.how == abi.Mark {
+		if ok && (k.how == abi.Mark || k.how == abi.Address && !v.Captured) {
 			v.home = pinned
+		}
+		if ok && k.how == abi.Address && v.Escaped { // in generic code, only the keeper says which type it has
+			v.Declared = cmp.Or(typeOf(x.Compiled, k.entry), v.Declared)
 		}
 		return false
 	case !ok && v.Name == abi.LullStampName:

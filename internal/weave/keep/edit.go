@@ -61,10 +61,12 @@ func (e *editor) function(f *function) {
 		}
 	}
 	// A loop's body sees the variables around it in their own frame.
-	for i := 0; i < len(f.captures) && e.Optimised && !f.isLoopBody(); i++ {
-		if v := f.captures[i]; v.isShared() || e.methodFor(v) == pinned {
+	for i := 0; i < len(f.captures) && !f.isLoopBody(); i++ {
+		switch v := f.captures[i]; {
+		case !e.Optimised && !v.mayLoseItsType():
+		case v.isShared() || e.methodFor(v) == pinned:
 			e.add(e.first, own, e.address(abi.Variable{Name: v.Name()}))
-		} else {
+		default:
 			_, code := e.copy(v, abi.Variable{Name: v.Name()})
 			e.add(e.first, own, code)
 		}
@@ -116,7 +118,7 @@ func (e *editor) variable(v *variable, how method) {
 	case how == copied:
 		barrier, code = e.copy(v, name)
 		update = barrier + " = " + v.Name()
-	case e.Optimised && e.needsAddress(v):
+	case e.Optimised && e.needsAddress(v), !e.Optimised && v.mayLoseItsType():
 		code = e.address(name)
 	default:
 		mark := e.newName(abi.Mark, name)
@@ -157,6 +159,16 @@ func (e *editor) needsAddress(v *variable) bool {
 		return v.isShared() || v.mayComeOnStack()
 	}
 	return v.isShared() || !hasPointers(v.Type())
+}
+
+// mayLoseItsType reports whether a variable of generic code may move to the heap. The DWARF then has only
+// its shape. A pointer to it that is declared in the source has the true type.
+func (v *variable) mayLoseItsType() bool {
+	outermost := v.owner
+	for outermost.outer != nil {
+		outermost = outermost.outer
+	}
+	return outermost.isGeneric && (v.isShared() || v.isCaptured())
 }
 
 // mayComeOnStack errs toward true. It counts a register for each part of the arguments up to this one, and one for a dictionary.

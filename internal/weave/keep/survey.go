@@ -20,6 +20,7 @@ type function struct {
 	arguments          []*types.Var // with those that have no name
 	returns            []*ast.ReturnStmt
 	hasDefer, hasLabel bool
+	isGeneric          bool // only of a declared one
 	// unresolved says that the checker skipped some of it, so that not all uses of its variables are known.
 	unresolved bool
 	// lastStamp is the end of the last statement of its own block that the editor has followed with a stamp.
@@ -85,6 +86,7 @@ func (s *surveyor) note(m mention) {
 		f := s.enter(m, node.Body)
 		s.declareSignature(f, node.Recv, node.Type)
 		if declared, ok := s.Defs[node.Name].(*types.Func); ok {
+			f.isGeneric = declared.Signature().TypeParams().Len()+declared.Signature().RecvTypeParams().Len() > 0
 			if f.arguments = slices.Collect(declared.Signature().Params().Variables()); declared.Signature().Recv() != nil {
 				f.arguments = append(f.arguments, declared.Signature().Recv())
 			}
