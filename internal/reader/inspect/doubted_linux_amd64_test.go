@@ -70,8 +70,8 @@ func TestAConditionDoesNotReadThroughAGlobalWhereAStoreWasDropped(t *testing.T) 
 	t.Parallel()
 	checkPasses(t, "plain", []conditionCase{
 		{"p.x = 2", "current.x == 1", passCounts{6, 0, 6}},
-		{"p.x = 2", "*current == point{x: 1}", passCounts{6, 0, 6}},
-		{"p.x = 2", "current.y == 0", passCounts{6, 6, 0}},
+		{"p.x = 2", "*current == point{x: 1, y: 7}", passCounts{6, 0, 6}},
+		{"p.x = 2", "current.y == 7", passCounts{6, 6, 0}},
 	})
 }
 
