@@ -38,6 +38,10 @@ var (
 // A verdicts counts the answers to one kind of question. Those that are marked as inferred are also among the right or the wrong.
 type verdicts struct{ right, wrong, refused, marked int }
 
+func (v verdicts) plus(more verdicts) verdicts {
+	return verdicts{v.right + more.right, v.wrong + more.wrong, v.refused + more.refused, v.marked + more.marked}
+}
+
 func (v verdicts) share(count int) float64 {
 	return float64(count) / float64(max(v.right+v.wrong+v.refused, 1))
 }
@@ -53,8 +57,7 @@ type scoreboard struct {
 func (s *scoreboard) add(key string, more verdicts) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v := s.scores[key]
-	s.scores[key] = verdicts{v.right + more.right, v.wrong + more.wrong, v.refused + more.refused, v.marked + more.marked}
+	s.scores[key] = s.scores[key].plus(more)
 }
 
 // newScoreboard logs it when the test ends, and fails if a question had more than its share of refusals.
@@ -91,6 +94,14 @@ func TestVariablesMatchTheProgramsOwnRecord(t *testing.T) {
 		"default: variables, top frame": 0.03, "default: variables, callers": 0.01, "default: conditions": 0.05, "default: set": 0.6,
 		"debug-main: variables, top frame": 0.01, "debug-main: variables, callers": 0.01, "debug-main: conditions": 0.03, "debug-main: set": 0.2,
 		"plain: variables, top frame": 0.7, "plain: variables, callers": 0.7,
+	})
+	t.Cleanup(func() {
+		const enoughPrograms, mostLacking = 100, 0.01 // one program can have several times its share
+		top, callers := board.scores["default: variables, top frame"], board.scores["default: variables, callers"]
+		all := top.plus(callers)
+		if share := all.share(all.refused + all.marked); *oraclePrograms >= enoughPrograms && share > mostLacking {
+			t.Errorf("in the default build, %.2f%% of the variables were refused or marked", 100*share)
+		}
 	})
 	for seed := *oracleSeed; seed < *oracleSeed+uint64(*oraclePrograms); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
