@@ -26,8 +26,8 @@ For those, the stub tests whether a collection has begun and ended since the var
 That covers the part that a reader tests too. The test is three loads, and conditions with no such pointer have none.
 
 The label errs towards doubt. It does not ask whether a caller still holds the object, nor whether the condition ended before it reached the pointer. Comparing with nil, `len` and `cap` are not labelled.
-A pointer into a stack that a plain build has grown is not labelled before that process's first collection.
+In a plain build, a pointer that leads to neither the present stack nor a span of objects is labelled too, since it may be into a stack that the goroutine has left. That misses an old stack that the heap has since given to objects, before the first collection.
 
-**Test.** `TestAConditionThatMayHaveReadAFreedObjectIsLabelled` in internal/reader/inspect.
+**Tests.** `TestAConditionThatMayHaveReadAFreedObjectIsLabelled` and `TestAConditionThatMayHaveReadAnOldStackIsLabelled` in internal/reader/inspect.
 
 **To avoid the label.** Put the condition on a line before the pointer's last use, or test a value that is not behind it.

@@ -62,20 +62,8 @@ func (s *scope) inPresentStack(pointer *cond.Expr) *cond.Expr {
 		return pointer
 	}
 	number := cond.Const
-	word := func(base *cond.Expr, offset uint64) *cond.Expr {
-		return cond.Load(cond.Offset(base, int64(offset)), wordSize)
-	}
-	entry := func(table, index *cond.Expr) *cond.Expr {
-		return word(cond.Add(table, cond.Mul(index, number(wordSize))), 0)
-	}
 	return cond.Let(pointer, func(p *cond.Expr) *cond.Expr {
-		top, bottom := word(g, layout.G.StackHi), word(g, layout.G.StackLo)
-		arena := entry(word(cond.Global(layout.Heap.Arenas), 0), cond.Shr(cond.Add(p, number(1<<goruntime.AddressBits)), number(goruntime.ArenaShift)))
-		page := cond.Shr(cond.BitAnd(p, number(1<<goruntime.ArenaShift-1)), number(goruntime.PageShift))
-		state := cond.Load(cond.Offset(entry(cond.Offset(arena, goruntime.ArenaSpans), page), goruntime.SpanState), 1)
-		// What is outside the heap has no record, so the loads fail.
-		isElsewhere := cond.Try(cond.Equal(state, number(goruntime.SpanInUse)), number(1))
-		isHere := cond.Less(cond.Sub(p, bottom), cond.Sub(top, bottom), false)
+		top := wordCode(g, layout.G.StackHi)
 		moved := cond.Find(number(abi.LullStackSizes), func(i *cond.Expr) *cond.Expr {
 			size := cond.Shl(number(abi.LullSmallestStack), i)
 			return cond.Let(cond.Load(cond.Add(cond.Offset(g, left), cond.Add(i, i)), 2), func(mark *cond.Expr) *cond.Expr {
@@ -85,8 +73,28 @@ func (s *scope) inPresentStack(pointer *cond.Expr) *cond.Expr {
 				return cond.If(cond.And(mark, cond.Less(fromBottom, size, false)), cond.Add(cond.Sub(top, size), fromBottom), number(0))
 			})
 		})
-		return cond.If(cond.Or(cond.Not(p), cond.Or(isHere, isElsewhere)), p, cond.Let(moved, func(moved *cond.Expr) *cond.Expr { return cond.If(moved, moved, p) }))
+		return cond.If(s.isInPlace(p), p, cond.Let(moved, func(moved *cond.Expr) *cond.Expr { return cond.If(moved, moved, p) }))
 	})
+}
+
+func wordCode(base *cond.Expr, offset uint64) *cond.Expr {
+	return cond.Load(cond.Offset(base, int64(offset)), wordSize)
+}
+
+// isInPlace is the stub's test of whether a pointer is nil, or leads into the present stack, to a span of objects, or outside the heap.
+func (s *scope) isInPlace(p *cond.Expr) *cond.Expr {
+	layout, g, number := s.tables.layout, cond.Reg(cond.G), cond.Const
+	entry := func(table, index *cond.Expr) *cond.Expr {
+		return wordCode(cond.Add(table, cond.Mul(index, number(wordSize))), 0)
+	}
+	top, bottom := wordCode(g, layout.G.StackHi), wordCode(g, layout.G.StackLo)
+	arena := entry(wordCode(cond.Global(layout.Heap.Arenas-s.tables.exe.Bias), 0), cond.Shr(cond.Add(p, number(1<<goruntime.AddressBits)), number(goruntime.ArenaShift)))
+	page := cond.Shr(cond.BitAnd(p, number(1<<goruntime.ArenaShift-1)), number(goruntime.PageShift))
+	state := cond.Load(cond.Offset(entry(cond.Offset(arena, goruntime.ArenaSpans), page), goruntime.SpanState), 1)
+	// What is outside the heap has no record, so the loads fail.
+	isElsewhere := cond.Try(cond.Equal(state, number(goruntime.SpanInUse)), number(1))
+	isHere := cond.Less(cond.Sub(p, bottom), cond.Sub(top, bottom), false)
+	return cond.Or(cond.Not(p), cond.Or(isHere, isElsewhere))
 }
 
 func (s *tables) offsetIn(structure, field string) (int64, bool) {

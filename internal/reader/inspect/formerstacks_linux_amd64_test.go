@@ -71,3 +71,21 @@ func TestAConditionThatMayHaveReadAFreedObjectIsLabelled(t *testing.T) {
 		}
 	}
 }
+
+// A plain build has no record of the stacks that a goroutine has left.
+func TestAConditionThatMayHaveReadAnOldStackIsLabelled(t *testing.T) {
+	t.Parallel()
+	program := written("grown")
+	r := &trial{T: t, build: "unoptimised", dir: t.TempDir()}
+	must.Succeed(t, program.Write(r.dir))
+	r.compile()
+	x := r.start(t)
+	x.arm(trap.Record, fmt.Sprint("main.go:", 1+slices.Index(strings.Split(program.Files["main.go"], "\n"), "\t\tuse(1)")), `l.status == "sent"`)
+	x.send()
+	var hits uint64
+	for _, ok := x.next(); ok; _, ok = x.next() {
+		hits++
+	}
+	faults := x.traps.Faults(1)
+	equal(t, "hits and misses that are labelled", hits+faults[cond.MayBeFreed]+faults[cond.BadAddress]+faults[cond.NilPointer], 4)
+}

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"go/ast"
 	"go/token"
 	"maps"
@@ -23,16 +24,23 @@ func (s *scope) mayBeFreedCode(condition string) (code *cond.Expr) {
 	}
 	for _, name := range followedNames(root) {
 		b := s.local(name)
-		if b == nil || b.Type == nil || !s.hasForgottenPointer(b) {
+		if b == nil || b.Type == nil {
 			continue
 		}
-		if code == nil {
-			code = s.collectedSince(b)
-		} else {
-			code = cond.Or(code, s.collectedSince(b))
+		offsets := s.forgottenPointers(b)
+		if len(offsets) > 0 {
+			code = either(code, either(s.collectedSince(b), s.leftInOldStack(b, offsets)))
 		}
 	}
 	return code
+}
+
+// either is x || y, where nil is false.
+func either(x, y *cond.Expr) *cond.Expr {
+	if x == nil || y == nil {
+		return cmp.Or(x, y)
+	}
+	return cond.Or(x, y)
 }
 
 // followedNames returns the names whose pointers an expression may follow. Comparing with nil, len and cap follow none.
@@ -62,8 +70,8 @@ func followedNames(root ast.Expr) []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// hasForgottenPointer reports whether a variable has a pointer that the collector may have passed over.
-func (s *scope) hasForgottenPointer(b *binding) bool {
+// forgottenPointers returns the offsets of a variable's pointers that the collector may have passed over.
+func (s *scope) forgottenPointers(b *binding) (offsets []uint64) {
 	pointers := []uint64{0}
 	if !b.Escaped && b.InClosure == 0 {
 		pointers = values.PointerWords(s.tables.programFor(s.process), s.typeOf(b), maxJudged)
@@ -75,11 +83,30 @@ func (s *scope) hasForgottenPointer(b *binding) bool {
 				return b.frame.keeps(c)
 			}
 			if piece.Contains(offset) && s.isSpent(b, int64(offset)) && !slices.ContainsFunc(piece.Cells, isKept) {
-				return true
+				offsets = append(offsets, offset)
 			}
 		}
 	}
-	return false
+	return offsets
+}
+
+// leftInOldStack is the stub's test of whether some of a variable's pointers lead into a stack that the goroutine has left.
+// It is nil if the build records those stacks, since inPresentStack then finds the object.
+func (s *scope) leftInOldStack(b *binding, offsets []uint64) (code *cond.Expr) {
+	const mostTested = 4
+	if _, isRecorded := s.tables.offsetIn("runtime.g", "lullLeft"); isRecorded {
+		return nil
+	}
+	if len(offsets) > mostTested {
+		return cond.Const(1)
+	}
+	for _, offset := range offsets {
+		pointer, err := b.code(int64(offset), wordSize)
+		if err == nil {
+			code = either(code, cond.Let(pointer, func(p *cond.Expr) *cond.Expr { return cond.Not(s.isInPlace(p)) }))
+		}
+	}
+	return code
 }
 
 // collectedSince is the stub's test of whether a collection has both begun and ended since a variable was set. With no stamp, any counts.
