@@ -271,3 +271,24 @@ func TestAuditEntriesThatOnlyAHostHasAreImported(t *testing.T) {
 	c.Admin.Client = c.Client
 	expectOnHost(0)
 }
+
+// The backup is taken from a leader that was not the founder, and all three machines are then lost.
+func TestABackupOfThreeIsRestoredOnOne(t *testing.T) {
+	c := startThree(t)
+	snapshot := c.takeSnapshot("saved")
+	wholeList[api.SnapshotList](c, "snapshots")
+	rig.Check(t, c.Coordinator.Restart())
+	rig.Check(t, c.AwaitCoordinators(t.Context()))
+	file := filepath.Join(c.Dir, "backup")
+	c.Admin.Do("backup", file)
+	for _, lost := range c.Coordinators {
+		rig.Check(t, lost.LoseDisk())
+	}
+	last := c.Coordinators[2]
+	last.Process = rig.Must(fleettest.Background(last.Command(t.Context(), "coordinator", "--restore", file, "--listen", last.Address), last.Home+".log"))
+	c.Coordinators = []*fleettest.Daemon{last}
+	c.awaitProcesses(2)
+	rig.Check(t, c.AddCoordinators(t.Context(), 2))
+	rig.Check(t, last.LoseDisk())
+	c.awaitPrint(snapshot, "saved")
+}
