@@ -151,7 +151,12 @@ func TestANewHostDoesNotVouchForALostDatabase(t *testing.T) {
 }
 
 func TestClearNamesAHostThatHasNotCalledSinceARestart(t *testing.T) {
-	c := startCounters(t)
+	t.Parallel()
+	t.Run("one", func(t *testing.T) { startCounters(t).checkClearNamesAnAbsentHost(t) })
+	t.Run("three", func(t *testing.T) { startThree(t).checkClearNamesAnAbsentHost(t) })
+}
+
+func (c counters) checkClearNamesAnAbsentHost(t *testing.T) {
 	c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
 	away := c.Hosts[1]
 	crashAgent(t, away)

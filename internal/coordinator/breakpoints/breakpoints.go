@@ -202,7 +202,7 @@ func (c *Service) warnOfStillArmed(id int) string {
 // warnOfUncleared also names the hosts whose members this coordinator has never seen.
 func (c *Service) warnOfUncleared(id int) string {
 	warning := c.warnOfStillArmed(id)
-	if unheard := c.Recoveries.Unheard(c.Orders.Get(), c.Hosts); len(unheard) > 0 {
+	if unheard := c.Clock.Unjoined(); len(unheard) > 0 {
 		warning = strings.TrimPrefix(warning+"; it may still be armed on host "+hosts.NameSome(unheard)+", until the agent there calls", "; ")
 	}
 	return warning
