@@ -195,7 +195,7 @@ func (f *fleet) disturb(t *rapid.T, worse func(*host)) {
 }
 
 func checkOften(t *testing.T, property func(*rapid.T)) {
-	for range 5 {
+	for range 10 {
 		rapid.Check(t, property)
 	}
 }
@@ -216,7 +216,9 @@ func TestLostPassesUseUpNoHit(t *testing.T) {
 	checkOften(t, func(t *rapid.T) {
 		test, want := drawTest(t)
 		f := newFleet(test, rapid.IntRange(2, 4).Draw(t, "hosts"))
-		var wasAlone bool // a lone host numbers "% N" by itself
+		var wasAlone bool  // a lone host numbers "% N" by itself
+		var wasClosed bool // such a counter's own hits are listed, and not counted
+		var lost int       // passes that had left their processes
 		f.disturb(t, func(h *host) {
 			for _, e := range f.book.Hosts {
 				wasAlone = wasAlone || e.Share.Number != 0
@@ -225,6 +227,8 @@ func TestLostPassesUseUpNoHit(t *testing.T) {
 			if epoch := h.counter.Epoch.Load(); loss != "disk" && loss != "some passes" && f.book.Hosts[epoch] != nil {
 				f.book.Close(epoch)
 			}
+			lost += len(h.waiting)
+			wasClosed = wasClosed || loss != "disk" && loss != "some passes"
 			switch loss {
 			case "some passes":
 				h.waiting = slices.DeleteFunc(h.waiting, func(p waiting) bool { return p.id%3 == 0 })
@@ -236,6 +240,7 @@ func TestLostPassesUseUpNoHit(t *testing.T) {
 			case "boot":
 				f.boot(h)
 			}
+			lost -= len(h.waiting)
 		})
 		f.finish(t)
 		if f.book.Total > f.total {
@@ -245,6 +250,9 @@ func TestLostPassesUseUpNoHit(t *testing.T) {
 		case test.times > 0 && len(f.listed) > test.times:
 			t.Fatalf("--times %d gave %d hits", test.times, len(f.listed))
 		case wasAlone, test.times == 0 && test.period == 1 && test.to == forever: // their hits are under shares, and may be lost
+			if len(f.listed) < due-lost || len(f.listed) > due && !wasClosed {
+				t.Fatalf("%d passes, of which %d were counted and %d lost, gave %d hits", f.total, f.book.Total, lost, len(f.listed))
+			}
 		case len(f.listed) != due:
 			t.Fatalf("%d passes gave %d hits, not %d", f.book.Total, len(f.listed), due)
 		}
