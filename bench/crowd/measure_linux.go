@@ -175,5 +175,6 @@ func (r *result) print(out io.Writer, verdict fleettest.Verdict) {
 	fmt.Fprintf(w, "CPU for a snapshot\t%.0f ms: agents %.0f, readers %.0f, coordinator %.0f\n",
 		1000*(r.cpu["agents"]+r.cpu["readers"]+r.cpu["coordinator"])/count, 1000*r.cpu["agents"]/count, 1000*r.cpu["readers"]/count, 1000*r.cpu["coordinator"]/count)
 	fmt.Fprintf(w, "disk for a snapshot\t%.1f MB\n", float64(bytes)/1e6/count)
-	fmt.Fprintf(w, "checker\tclean: %v; worst skew %.1f ms; largest jump %.1f ms %.300q\n", verdict.Clean, verdict.WorstSkew, verdict.Jumps.Max, verdict.Problems)
+	fmt.Fprintf(w, "checker\tclean: %v; worst skew %.1f ms; largest jump %.1f ms, and gap away from pauses %.1f ms %.300q\n",
+		verdict.Clean, verdict.WorstSkew, verdict.Jumps.Max, verdict.OtherGaps.Max, verdict.Problems)
 }
