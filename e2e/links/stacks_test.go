@@ -11,6 +11,7 @@ import (
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/knownbug"
 )
 
 // everyHop crosses HTTP, Node, gRPC, NATS, Kafka and raft.
@@ -224,6 +225,11 @@ func checkSizes(f *fleet) {
 			}
 		})
 	}
+	f.Admin.Finish()
+
+	f.Admin.Do("break", "relay", "main.leaf", "--capture")
+	_, request := f.request(f.t.Context(), "tight-unacknowledged:a")
+	knownbug.Expect(f.t, "token-passes-unknown-limit", do(request))
 }
 
 // What a consumer does between two messages is for neither, by whichever way it left the first.

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -60,6 +61,15 @@ func startNATS(address string) {
 		_, err := js.Publish(ctx, to+".tight", padded(job, tightLimit))
 		return err
 	}
+	ways["tight-unacknowledged"] = func(ctx context.Context, to, job string) error {
+		stream := must(js.Stream(ctx, to+"-tight"))
+		before := stream.CachedInfo().State.LastSeq
+		check(conn.Publish(to+".tight", padded(job, tightLimit)))
+		if after := must(js.Publish(ctx, to+".tight", nil)); after.Sequence != before+2 { // a stream takes messages in order
+			return errors.New("the stream dropped the message")
+		}
+		return nil
+	}
 	ways["fetch"] = func(_ context.Context, to, job string) error {
 		_, err := js.PublishAsync(to+".fetch", []byte(job))
 		return err
@@ -92,7 +102,9 @@ func onPublished(m *nats.Msg) {
 // onStored has every tenth request's message delivered again.
 func onStored(m jetstream.Msg) {
 	seeNoToken(m.Headers())
-	work(bytes.TrimSpace(m.Data()))
+	if len(m.Data()) > 0 {
+		work(bytes.TrimSpace(m.Data()))
+	}
 	if bytes.Contains(m.Data(), []byte("0/")) && must(m.Metadata()).NumDelivered == 1 {
 		check(m.Nak())
 		return
