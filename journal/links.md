@@ -70,3 +70,26 @@ Signals (`struct{}`, `bool`, or no variable), receives inside a job (free lists)
 The prototype's header got messages at `max_payload` and at a stream's `MaxMsgSize` refused. Limits that the client knows are checked. A stream's is learnt only from its refusal,
 so an acknowledged publish is sent again unmarked. For the rest there is only a guess that limits are round numbers, which the manual states.
 Asking the broker would add traffic and need permissions that a producer may lack.
+
+## What it costs
+
+`go test ./internal/weave -run XXX -bench Links -benchtime 12x`, on one core of a shared AMD EPYC, with both ends and the broker in one process.
+A tagged request has come before, and no breakpoint could use a message. The error is the 95% interval of the median.
+
+| Transport | Throughput against the plain build | Error |
+|---|---|---|
+| NATS publish | +3.3% | 1.8 |
+| NATS request | +0.4% | 2.5 |
+| franz-go | +1.0% | 2.1 |
+| kafka-go | +7.4% | 5.4 |
+| sarama | −0.3% | 3.3 |
+| raft | +2.5% | 1.3 |
+| fasthttp | −3.3% | 4.8 |
+| HTTP with a `traceparent` | −4.3% | 4.5 |
+| Four empty stages of channels (8 runs) | −2.1% | 0.6 |
+| A pool that answers each job (8 runs) | +2.0% | 1.2 |
+
+The gains are noise or code layout. The two HTTP figures are too noisy to prove the limit of 5%.
+
+The last two rows were first **−30% and −18%**. Tagged requests numbered channels too, and a channel that was numbered once stayed so. That bought nothing, since no tag follows a job.
+Now each hook tests one global word, and a channel stops numbering when no breakpoint wants it. The other rows were measured before that change.

@@ -229,7 +229,8 @@ func checkSizes(f *fleet) {
 
 	f.Admin.Do("break", "relay", "main.leaf", "--capture")
 	_, request := f.request(f.t.Context(), "tight-unacknowledged:a")
-	knownbug.Expect(f.t, "token-passes-unknown-limit", do(request))
+	t := f.t
+	knownbug.Expect(t, "token-passes-unknown-limit", do(request))
 }
 
 // What a consumer does between two messages is for neither, by whichever way it left the first.

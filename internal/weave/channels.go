@@ -6,7 +6,7 @@ var channelPlan = plan{
 	hooks: []hook{
 		{in: "hchan", at: afterField("recvx"), code: "lullLast uint64"},
 		{in: "*", at: beforeEach("c.qcount++"), code: "lullPut(c, getg())"},
-		{in: "*", at: beforeEach("c.qcount--"), code: "lullGet(c, getg(), c.qcount-1)"},
+		{in: "*", at: beforeEach("c.qcount--"), code: "lullGet(c)"},
 		{in: "send", at: entry, code: "lullPass($0, getg(), $1.g)"},
 		{in: "recv", at: entry, code: "lullPass($0, $1.g, getg())"},
 		{in: "chanrecv", at: entry, code: "lullAwaitJob($0)"},

@@ -137,6 +137,7 @@ func TestOnlyAStarterOrAChannelTiesAWorkerToARequest(t *testing.T) {
 	for _, pool := range []string{"lazypool", "condpool", "pollpool"} {
 		dir := t.TempDir()
 		callee, middle := startCallee(t, dir), startMember(t, "serve", dir, "middle", true)
+		must.Succeed(t, middle.SetWanted(middle.mem, token.WantsAll))
 		workers := map[token.Goroutine]bool{}
 		for reused := false; !reused; {
 			wait := middle.enter(t, http.Header{token.TagHeader: {"ada"}, token.Header: {someToken}}, pool+"/http1/callee")
