@@ -252,10 +252,11 @@ func (c *count) serve(ctx context.Context, client *rpc.Client) error {
 		if cleared {
 			c.account.GiveBack()
 		}
-		request, early := c.request(), false
+		request := c.request()
 		r, first := request.Report, !asked && c.armed.Load()
 		request.WantsShare = !cleared && (first || r.Wanted > r.Decided)
-		request.Passes, early = c.firstOffers(r)
+		passes, early := c.firstOffers(r)
+		request.Passes = passes
 		if r != sent || first && !cleared || len(request.Passes) > 0 {
 			err := c.call(ctx, client, request)
 			if errors.Is(err, errStalled) {

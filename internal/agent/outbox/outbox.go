@@ -241,8 +241,6 @@ func (o *Outbox) addHits(change func(*store.Tx) []hostapi.HitRecord) error {
 		write.Last = o.log.LastWrite(tx, "")
 	})
 	if err == nil {
-	}
-	if err == nil {
 		o.locked(func() { o.lastWrite = write.Last })
 	}
 	if err == nil && o.Watcher != nil {

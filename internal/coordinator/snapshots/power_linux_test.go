@@ -51,7 +51,7 @@ func TestALossOfPowerKeepsWhatWasListed(t *testing.T) {
 	k.Moments = []snapshot.Moment{{Hit: api.Hit{ID: "kept"}, Members: []snapshot.Member{{Process: api.Process{Build: string(build)}}}}}
 	block := must.Get(s.Append(k, []byte("memory")))[0]
 	must.Succeed(t, s.Finish(k))
-	s.Remove(s.Find("discarded"), "ada", "")
+	must.Succeed(t, s.Remove(s.Find("discarded"), "ada", ""))
 	must.Succeed(t, os.WriteFile(after, must.Get(os.ReadFile(disk)), 0o600))
 
 	s, binaries = open(mount(t, after))

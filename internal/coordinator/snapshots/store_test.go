@@ -24,7 +24,7 @@ func put(s *Store, owner, hit string, size int) error {
 		err = s.Finish(k)
 	}
 	if err != nil {
-		s.Remove(k, "", "")
+		_ = s.Remove(k, "", "") // a draft's never fails
 	}
 	return err
 }
@@ -114,7 +114,8 @@ func TestAKeepThatFailsCostsNoOther(t *testing.T) {
 	}
 	k := must.Get(s.Begin("a"))
 	fill(k)
-	if s.Remove(k, "", ""); fmt.Sprint(listed(s)) != "[a1 a2 a3]" {
+	must.Succeed(t, s.Remove(k, "", ""))
+	if fmt.Sprint(listed(s)) != "[a1 a2 a3]" {
 		t.Fatalf("after a snapshot that was too large, the store has %v", listed(s))
 	}
 
