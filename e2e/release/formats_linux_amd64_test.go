@@ -260,17 +260,9 @@ func (f oldFleet) expectStack(id string, expect expectation) {
 	expect(f.shown(id+".print.json"), "print", "--hit", id, "o")
 }
 
-// listSnapshots is for a fleet whose hosts are away. The command then prints the list, and fails for what they may have.
-func listSnapshots[List any](f oldFleet) (list List) {
-	f.admin.Refused("host h1, h2 has not yet given", "snapshots")
-	printed, _ := f.admin.Command(f.t.Context(), "snapshots", "--json").Output()
-	rig.Check(f.t, json.Unmarshal(printed, &list))
-	return list
-}
-
 func (f oldFleet) expectSnapshots() {
 	if f.snapshots {
-		f.compare("snapshots", f.shown("snapshots.json"), listSnapshots[any](f))
+		f.compare("snapshots", f.shown("snapshots.json"), rig.Ask[any](f.admin, "snapshots"))
 		f.expectSteps(f.expect)
 	}
 }
@@ -298,7 +290,7 @@ func (f oldFleet) expectExpiry() {
 			})
 		})
 	}
-	rig.Until(f.t, "the snapshots expire", func() bool { return len(listSnapshots[api.SnapshotList](f).Snapshots) == 0 })
+	rig.Until(f.t, "the snapshots expire", func() bool { return len(rig.Ask[api.SnapshotList](f.admin, "snapshots").Snapshots) == 0 })
 	if left := rig.Ask[api.BreakpointList](f.admin, "breakpoints").Breakpoints; len(left) > 0 {
 		f.t.Errorf("%d breakpoints still stand", len(left))
 	}
