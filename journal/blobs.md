@@ -21,7 +21,8 @@ Each host that left added a backup, which a round looked at four times a second:
 - A removal is an entry that stays for 30 days. Deleting whatever the catalog lacks was rejected: a coordinator with an empty database and sound files would first delete what may be the second copy.
 - A coordinator is `ready` only once it has had every file. Otherwise "one disk at a time" could still take the last copy.
 - A running build is copied before it has a hit, so that a stop's stack waits for no copy.
-- A capture is listed before its binary is on a second coordinator. Until then its host has the binary too.
+- A capture is listed before its binary is on a second coordinator. Until then its host has the binary too, and a host that leaves waits for the second copy.
+- Each coordinator checks every file's hash once after it starts, and fetches a damaged one again. Comparing only sizes let a leader call a snapshot gone that both others had.
 
 ## The old backups
 

@@ -44,6 +44,7 @@ type Mirror struct {
 	SnapshotLife time.Duration
 
 	fetching singleflight.Group
+	sound    sync.Map                        // the names of the files whose hash this process has checked
 	pushed   sync.Map                        // of time.Time, by name
 	term     atomic.Pointer[context.Context] // its latest as the leader, in which the files' owners delete them
 	arrivals atomic.Uint64                   // counts the blobs that it has fetched
@@ -94,7 +95,11 @@ func (m *Mirror) follow(ctx context.Context, all map[string]Blob) (failure error
 		m.deleteRemoved(all)
 	}
 	for name, blob := range all {
-		if !blob.isStored() || m.has(name, blob) {
+		if !blob.isStored() {
+			m.sound.Delete(name)
+			continue
+		}
+		if _, isSound := m.sound.Load(name); isSound && m.has(name, blob) {
 			continue
 		}
 		err := m.fetch(ctx, name, blob)

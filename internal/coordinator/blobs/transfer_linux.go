@@ -104,10 +104,13 @@ func (m *Mirror) fetch(ctx context.Context, name string, blob Blob) error {
 	}
 	done := m.fetching.DoChan(name, func() (any, error) {
 		own, err := describe(m.path(name))
-		if err == nil && bytes.Equal(own.SHA256, blob.SHA256) {
-			return nil, nil
+		if err != nil || !bytes.Equal(own.SHA256, blob.SHA256) {
+			err = m.fetchFromAny(context.WithoutCancel(ctx), name, blob)
 		}
-		return nil, m.fetchFromAny(context.WithoutCancel(ctx), name, blob)
+		if err == nil {
+			m.sound.Store(name, true)
+		}
+		return nil, err
 	})
 	select {
 	case result := <-done:

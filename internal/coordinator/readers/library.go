@@ -133,11 +133,11 @@ func (l *Library) fetchSoon(lacking []target.BuildID) {
 	}
 }
 
-// Gather fetches the builds that stored hits need and that would go with a host.
+// Gather secures the builds that stored hits need and that would go with a host.
 func (l *Library) Gather(ctx context.Context, leaving *rpc.Client) {
 	census := l.census()
-	for _, build := range l.lacking(census) {
-		if slices.Contains(census.Kept[build], leaving) {
+	for build, keepers := range census.Kept {
+		if slices.Contains(keepers, leaving) && census.Needed(build) {
 			l.Offer(build, leaving)
 			if err := l.Secure(ctx, build); err != nil {
 				slog.Warn("a host is leaving with a build that stored hits need", "build", build, "error", err)
