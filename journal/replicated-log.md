@@ -83,6 +83,9 @@ The founder's ticket names only the founder. With an empty home it has no key, s
 
 - **200 faults under load lost nothing.** 156 struck the leader and 44 a follower: 45 empty disks, 29 old ones, 38 that refused writes, 44 kills and 44 stops. Each of 70,817 requests had one hit, in the order in which
   it was first listed, and 469 breakpoints were set and cleared as confirmed. A follower's fault delayed a command by at most 80 ms.
+- **An outside checker ran 20 times on three coordinators,** in network namespaces, with two faults at once: 249 faults and 22,120 hits, at 1451fba. No hit was lost or doubled. It found one bug, which is fixed:
+  after a change of leader, `clear` did not name a host that had yet to join, and where the breakpoint therefore still fired. Its other flags on hits and counts were hits that are marked `let_go`, and passes on a host that the command had named as not reached.
+  Snapshots that were being taken when their leader was lost were listed with that reason and no stack. In two runs clocks differed by 15 ms or more, with two fleets and a test suite on four threads. That was not looked into.
 - **One hit at a time costs more than in the prototype:** 4.5 to 5.3 ms a commit with three members, and 0.9 to 1.2 ms with one. Three bbolt commits lie in a row, each with two syncs: the leader's log, a follower's, and the leader's state.
   All members shared one disk. The figure from a hit to its stack is with homes in memory (6.6 to 7.0 ms with one, and 7.6 to 9.1 ms with three), so on a real disk it misses its 2 ms.
   Answering once the log has an entry, and before the state has, would save one of the three commits, but reads would then need the entries that are not applied yet.
