@@ -71,6 +71,9 @@ type group struct {
 	learnt []string
 	lines  map[string]*line
 	leader *leader
+	// The last search that ran out of time. A command's next call fails with it, and does not wait as long again.
+	failure  error
+	failedAt time.Time
 }
 
 // A leader is a server that has said that it leads.
@@ -130,12 +133,21 @@ func (g *group) find(ctx context.Context, deadline time.Time) (*leader, error) {
 	if known := g.current(); known != nil {
 		return known, nil
 	}
-	found, err := g.search(ctx, deadline)
-	if err != nil {
-		return nil, err
+	g.mu.Lock()
+	failure, isRecent := g.failure, time.Since(g.failedAt) < 2*askPause
+	g.mu.Unlock()
+	if isRecent {
+		return nil, failure
 	}
+	found, err := g.search(ctx, deadline)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if err != nil {
+		if ctx.Err() == nil && !time.Now().Before(deadline) {
+			g.failure, g.failedAt = err, time.Now()
+		}
+		return nil, err
+	}
 	if g.leader == nil {
 		g.leader = found
 		found.ctx, found.giveUp = context.WithCancelCause(context.Background())
@@ -221,6 +233,9 @@ func (g *group) all() (lines []*line) {
 	}
 	return lines
 }
+
+// KnowsOthers reports whether the client knows of several servers, and so waits by itself for one of them to lead.
+func (c *Client) KnowsOthers() bool { return c.group != nil && !c.group.isLone() }
 
 func (g *group) isLone() bool { return len(g.all()) == 1 }
 

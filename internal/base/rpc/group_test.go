@@ -5,12 +5,14 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"errors"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/base/notify"
@@ -80,6 +82,10 @@ func TestAClientFollowsTheLead(t *testing.T) {
 	_, err := whoServes.Call(t.Context(), client, false)
 	if CodeOf(err) != Unavailable || !strings.Contains(err.Error(), g.addresses[1]+": it follows") {
 		t.Errorf("with no leader it got %v", err)
+	}
+	client.group.failedAt = time.Now().Add(time.Hour) // however slow this machine is, the next call follows at once
+	if _, again := whoServes.Call(t.Context(), client, false); !errors.Is(again, err) {
+		t.Errorf("the next call searched again, and got %v", again)
 	}
 }
 

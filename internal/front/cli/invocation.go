@@ -133,13 +133,25 @@ func awaitFleet(ctx context.Context) {
 	for ; ctx.Err() == nil; notify.Sleep(ctx, 20*time.Millisecond) {
 		c, err := connect() // anew, since a coordinator that starts rewrites the home's ticket
 		if err == nil {
-			_, err = api.WhoAmI.Call(ctx, c, api.None{})
+			err = probeFleet(ctx, c)
 			c.Close()
 		}
 		if rpc.CodeOf(err) != rpc.Unavailable {
 			return
 		}
 	}
+}
+
+// probeFleet gives several coordinators only time to refuse the connection, since the command itself waits for their leader.
+func probeFleet(ctx context.Context, c *rpc.Client) error {
+	limit := startPatience
+	if c.KnowsOthers() {
+		limit = 200 * time.Millisecond
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := api.WhoAmI.Call(ctx, c, api.None{})
+	return err
 }
 
 func (in *invocation) close() {
