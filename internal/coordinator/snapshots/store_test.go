@@ -136,7 +136,7 @@ func TestDraftsTakeAtMostAQuarterMore(t *testing.T) {
 	s, total := Open(t.TempDir(), Limits{Bytes: 400_000}, nil, tellNobody, quietly), 0
 	for i := range 20 {
 		k := must.Get(s.Begin(fmt.Sprint("user", i%10)))
-		defer s.Remove(k, "", "")
+		defer func() { must.Succeed(t, s.Remove(k, "", "")) }()
 		if _, err := s.Append(k, make([]byte, 50_000)); err == nil {
 			total += 50_000
 		}
