@@ -44,6 +44,21 @@ With this work `lull` grew from 36.43 to 36.51 MB. `lull version` took 14.7 ms b
 - A coordinator exited once at the installation. The leader calls a newcomer back, and DNS did not have its name yet. It now waits until its name leads to its pod.
 - Fernhill's checker noticed [the steps of the wall clock](repaying-lag.md).
 
+## Results
+
+Kubernetes 1.34.3 and containerd 2.2.10, with every node on the same four cores. Each ran once.
+
+| Run | Result |
+|---|---|
+| `TestShop`, four nodes | Each step has passed, but not all in one run. "Without the agents" failed once: two liveness probes of 1 s timed out while a second cluster started 26 pods on those cores. It passed when that cluster was paused. |
+| A deleted Node | Stops were on 2.1 s later. |
+| Fernhill's churn: 20 minutes, a node replaced each minute, ten rollouts, and the loss of a coordinator's node | Passed. Stops were available in 1,172 of 1,200 seconds. 530 captures came at most 5.0 s apart, from a line that runs every 4 s. All 159 members that joined and lasted 10 s were armed from their start. |
+| Fernhill's pause of 5 minutes, with 30 pods added, one deleted, a rollout and a drain | **The checker failed.** No pod restarted, and there was no election and no lost write, with a worst skew of 13.91 ms. But as some 45 pods started, processes waited up to 1.6 s for a core: 31 aborts, 142 deadline errors, 140 other failures, one expired lease, and a jump of 169 ms. |
+| The same additions, rollout and drain with no pause, still enrolled and with the churn's breakpoints | It failed alike: waits of up to 1.9 s, 14 aborts, 81 deadline errors and 312 other failures. |
+
+So the pause is not needed for those failures. Whether lull's gates, probes and launches are has not been tested: that takes a run with the namespace not enrolled, or more cores.
+Starting the waiting pods two a second on each node did not cure them.
+
 ## What is not met
 
 A member maps its node's clock for writing, so hostile code in an enrolled pod can move that clock. The curve would have to move to a read-only page, apart from the words that a trap writes, and a member could then still hold the clock.

@@ -13,7 +13,7 @@
 and a lost host, agent or coordinator just ends the steps. A new coordinator takes the median of what the hosts have repaid, and finishes a step that only some got.
 
 **Measured** with `go test ./internal/horizon/sim -run Repa -v`: seven hosts repay 35 s within 150 s, at a fleet rate of 1.0000. With a crash, stall, cut or empty disk in the middle, and 5% loss on one link,
-wall clocks differed by at most 4.6 ms. [The run on Kubernetes](kubernetes.md) has the rate with real processes.
+wall clocks differed by at most 4.6 ms.
 
 **A wrong guess: that no service would notice the steps.** They were the default until Fernhill ran through a pause of 45 s on Kubernetes. It repaid 10 s in 35.3 s, with no election and a worst skew of 13.25 ms.
 But its checker compares each process's wall clock with its monotonic one, and counted 338,520 steps. A smooth gain would fail that check too, after any gap of 4 ms between samples.
