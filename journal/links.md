@@ -93,3 +93,9 @@ The gains are noise or code layout. The two HTTP figures are too noisy to prove 
 
 The last two rows were first **−30% and −18%**. Tagged requests numbered channels too, and a channel that was numbered once stayed so. That bought nothing, since no tag follows a job.
 Now each hook tests one global word, and a channel stops numbering when no breakpoint wants it. The other rows were measured before that change.
+
+## Under load
+
+`go test ./e2e/links -run TestLinks/load -stacks 10000`, on two cores with 12 clients: none of 10,000 stacks had another request's frame, or a hop out of order.
+A sender was killed 100 times, and its Kafka consumers then read their topics again from the start. 7,292 stacks had every hop, and the rest had a gap.
+No real system but etcd has been tried, and there only one line of the apply loop.
