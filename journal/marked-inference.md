@@ -20,7 +20,7 @@ and each fix added a rule: see [rare-stores-lost](bugs/rare-stores-lost.md). Thr
 |---|---|---|
 | A variable | Unoptimised code; a slot or copy that `lull build` has kept; an argument before its function's first statement | Any other in optimised code, and all of a build by the first releases, which did not keep stores |
 | Other memory | All, except | What the innermost frame, if it is not kept, has just stored or will store before its next call or branch. Only there can the optimiser drop or merge a store. |
-| A line | Unoptimised code; a kept function that is not inlined; a line that makes a call in every run; the entry of a function that cannot have vanished | Any other, and a breakpoint on the branch into a line |
+| A line | Unoptimised code; a kept function that is not inlined; a line that makes a call in every run; the entry of a function that cannot have vanished | Any other, a line that is only a jump, and a breakpoint on the branch into a line |
 
 An expression is inferred if it uses such a variable or reads such memory. The reader notes the second as it reads, so `o.total` can be marked while `o.items` is not.
 
@@ -42,3 +42,10 @@ The rules that find values stayed, since in a plain build they are all that ther
 ## What `lull build` keeps besides
 
 A function that may return with no call now has barriers after its stores too. Before, its stores were taken as kept, and were not.
+
+## What new programs showed
+
+In 240 programs from seed 100120 on, one line of a kept function had no hits and no warning: seed 100309, where `case 0: v = v` left only a jump that nothing passes.
+The first form of the table took every line of a kept function as known. A line that is only a jump is now inferred. Nothing else was wrong.
+
+Before marks, 420 programs had no wrong value of 2,401,873 in the default build, and 4 of 886,512 in plain builds. Two of 250,985 lines had too few hits, and none of 18,044 steps was wrong.

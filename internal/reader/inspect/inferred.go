@@ -21,7 +21,15 @@ func (p *Process) isLineInferred(s *tables, at places.Site) bool {
 	if !at.Func.Unit.Optimised || p.finder(s).Sites().IsAnchored(at) {
 		return false
 	}
-	return at.When != nil || at.Func.Inlined != nil || !s.variables.IsKept(at.Func)
+	return at.When != nil || at.Func.Inlined != nil || !s.variables.IsKept(at.Func) || s.isOnlyAJump(at)
+}
+
+// isOnlyAJump reports whether a site's line has nothing there that lull build could keep. The optimiser may send some runs
+// around a jump, or all of them, so that nothing reaches it.
+func (s *tables) isOnlyAJump(at places.Site) bool {
+	code := s.places.Machine.Code(at.Func.Compiled())
+	i := code.Find(at.PC)
+	return i >= 0 && (!code[i].Reached || !code[i].IsCall && len(code[i].Next) == 1 && code[i].Next[0] != i+1)
 }
 
 // inferences says which parts of a breakpoint are inferred.

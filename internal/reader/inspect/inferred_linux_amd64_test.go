@@ -6,6 +6,7 @@ import (
 
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/truth"
 )
 
 func TestWhatIsInferredIsMarkedAndCannotBeSet(t *testing.T) {
@@ -69,4 +70,16 @@ func TestTheAdviceForALibraryIsOneThatHelps(t *testing.T) {
 		}
 	}
 	equal(t, "some breakpoint is refused", refused > 0, true)
+}
+
+// In this generated program, all that is left of a case is a jump that its runs do not pass.
+func TestALineThatIsOnlyAJumpIsInferred(t *testing.T) {
+	t.Parallel()
+	r := &trial{T: t, build: "default", dir: t.TempDir()}
+	must.Succeed(t, truth.Generate(100309, 4).Write(r.dir))
+	r.compile()
+	found, err := r.start(t).Resolve("main.go:291", "")
+	if err == nil && found.Warning == "" {
+		t.Error("the line takes a breakpoint, with no warning")
+	}
 }
