@@ -103,16 +103,23 @@ func (m *Machine) endRecord(j *job, why error) {
 	m.release(func(h hold) bool { return h.User == r.User }, m.notice)
 }
 
-// giveWay ends a record's steps for another user's stop.
+// giveWay ends a record's steps for another stop, which may be its own user's.
 func (m *Machine) giveWay(j *job, why error) {
-	j.gaveWay = true
+	j.gaveWay = m.isUsedByOtherThan(j.hit.Owner)
 	m.endRecord(j, why)
+}
+
+// isUsedByOtherThan reports whether some other user holds the fleet, steps, or has a hit in this pause.
+func (m *Machine) isUsedByOtherThan(user string) bool {
+	isOthers := func(hit *Hit) bool { return hit != nil && hit.Owner != user }
+	holds := slices.ContainsFunc(m.holds, func(h hold) bool { return !h.records() && h.User != user })
+	return holds || m.step != nil && isOthers(m.step.from) || isOthers(m.current) || slices.ContainsFunc(m.queue, isOthers)
 }
 
 // stepFailed notes why a recorder's step did. The record ends once the event is over.
 func (m *Machine) stepFailed(by Holder, why string) {
 	if j := m.findJob(func(j *job) bool { return j.record != nil && j.record.Holder == by }); j != nil {
 		j.failure, j.record.steps = errors.New("the step did not finish: "+why), j.hit.Record
-		j.gaveWay = m.isHeld() || slices.ContainsFunc(m.queue, (*Hit).isShown)
+		j.gaveWay = m.isUsedByOtherThan(j.hit.Owner)
 	}
 }
