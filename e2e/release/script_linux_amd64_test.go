@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
@@ -173,5 +174,32 @@ func TestBreakWaitsForAnAgentThatRestarts(t *testing.T) {
 			t.Fatalf("break returned before it was armed: %+v", breakpoint)
 		}
 		admin.Do("clear", "--all")
+	}
+}
+
+// The reader stalls, so the agent dies while its member is being asked about. If break is slower than the delay, the test only shows less.
+func TestBreakWaitsForAnAgentThatDiesAsItIsAsked(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, rig.Lull())
+	shop := d.buildShop()
+	_, ticket := d.startCoordinator()
+	d.start("host", "agent", "--join", ticket)
+	d.start("host", "run", "--group", "pricing", "--", shop, "pricing", d.dir)
+	d.addressOf("pricing")
+	admin := d.user("admin")
+	var status api.Status
+	rig.Until(t, "a reader has joined", func() bool {
+		status = rig.Ask[api.Status](admin, "status")
+		return len(status.Readers) > 0
+	})
+	agent, reader := status.Hosts[0].AgentPID, status.Readers[0].PID
+	rig.Halt(t, reader)
+	time.AfterFunc(300*time.Millisecond, func() {
+		_ = syscall.Kill(agent, syscall.SIGKILL) // these fail only if the test has ended
+		time.Sleep(100 * time.Millisecond)
+		_ = syscall.Kill(reader, syscall.SIGCONT)
+	})
+	if breakpoint := rig.Ask[api.Breakpoint](admin, "break", "pricing", "main.quote"); breakpoint.Armed != 1 {
+		t.Fatalf("break returned before it was armed: %+v", breakpoint)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/base/rpc"
 	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/reach"
@@ -99,15 +100,26 @@ func (c *Service) tryBuilds(ctx context.Context, intent hostapi.Intent) []trial 
 		if heard := slices.DeleteFunc(slices.Clone(members), func(m hosts.Resident) bool { return m.Link.IsSilent() }); len(heard) > 0 {
 			members = heard
 		}
-		for _, member := range members[:min(len(members), attempts)] {
+		members = members[:min(len(members), attempts)]
+		for _, member := range members {
 			var plans []hostapi.Plan
 			if plans, t.err = c.plan(ctx, member, intent.Goal()); t.err == nil {
 				t.Plan = plans[0]
 				break
 			}
 		}
+		if rpc.CodeOf(t.err) == rpc.Unavailable && haveAllDisconnected(ctx, members) {
+			t.err = hosts.Exited(members[0]) // they have no say, as if that had been known a moment sooner
+		}
 		return t
 	})
+}
+
+// haveAllDisconnected reports whether the agents of some members have died, as after a call to each has failed.
+func haveAllDisconnected(ctx context.Context, members []hosts.Resident) bool {
+	ctx, cancel := context.WithTimeout(ctx, hosts.EndPatience)
+	defer cancel()
+	return !slices.ContainsFunc(members, func(member hosts.Resident) bool { return notify.Await(ctx, member.Link.Ctx.Done()) != nil })
 }
 
 // Resolve settles where a breakpoint goes, and fails if it fits no member. With no member it changes nothing.

@@ -25,6 +25,9 @@ const deliveryTimeout = 20 * time.Second
 // silentDeliveryTimeout is that for hosts which the clock does not hear. One that has only lost datagrams answers much sooner.
 const silentDeliveryTimeout = time.Second
 
+// EndPatience is how long after a failed call its session may take to end, if its agent has died.
+const EndPatience = 500 * time.Millisecond
+
 // restartGrace is how long after a session's end the host's agent may be only restarting.
 const restartGrace = 2 * time.Second
 

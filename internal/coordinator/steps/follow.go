@@ -26,8 +26,6 @@ const (
 	// recordedStepTime is how much fleet time one recorded step may take, so a stall does not use it up.
 	// Nobody is there to interrupt such a step, and stops are off meanwhile.
 	recordedStepTime = 1200 * time.Millisecond
-	// endPatience is how long after a failed call its session may take to end, if its agent has died.
-	endPatience = 500 * time.Millisecond
 )
 
 // courseOf checks a step, and settles its location, before anything moves.

@@ -17,7 +17,7 @@ func (c *Service) passedOver(ctx context.Context, s *floor.Step) string {
 	if s.Kind != api.StepRemote {
 		return ""
 	}
-	ctx, cancel := context.WithTimeout(ctx, endPatience)
+	ctx, cancel := context.WithTimeout(ctx, hosts.EndPatience)
 	defer cancel()
 	var servers []string
 	for key := range s.Marking.Range {

@@ -114,7 +114,7 @@ func askAcrossRestart[Request, Reply any](table *hosts.Table, s *floor.Step, met
 	if rpc.CodeOf(err) != rpc.Unavailable || s.Ctx.Err() != nil {
 		return reply, process.Link, err
 	}
-	notify.Sleep(process.Link.Ctx, endPatience)
+	notify.Sleep(process.Link.Ctx, hosts.EndPatience)
 	if next := table.Successor(s.Ctx, process.Link); next != nil {
 		process.Link = next
 		involve(s, next)
