@@ -98,6 +98,12 @@ func (r *Reader) whereItLeft(g Goroutine) (*Position, error) {
 	return r.insideCall(g, g.PC, g.SP, g.BP), nil
 }
 
+// IsReadingClock reports whether a running goroutine's thread is in the vDSO, where it waits while the clock is held.
+func (r *Reader) IsReadingClock(g Goroutine) bool {
+	sp, _ := r.Memory.Word(g.M + r.Layout.M.VDSOSP) // zero if it has no thread
+	return sp != 0
+}
+
 // ErrSwitching says that a goroutine is between two stacks, and neither says where it is.
 var ErrSwitching = errors.New("the goroutine was caught while switching stacks")
 

@@ -163,15 +163,16 @@ func (l *Leg) judgeWaiter() hostapi.Progress {
 	return hostapi.Going
 }
 
-// isFinishing reports whether a goroutine has no frame of the program's own left, or has
-// been woken in one that will only return. The hit that says so may not have been seen yet.
+// isFinishing reports whether a goroutine has no frame of the program's own left, or waits for a thread or for the clock
+// in one that will only return. Waking another goroutine reads the clock. The hit that says so may not have been seen yet.
 func (p *Process) isFinishing(g *Goroutine) bool {
 	depth := slices.IndexFunc(g.Frames, func(f stack.Frame) bool { return p.isOwn(f.Call) })
 	if depth < 0 {
 		return true
 	}
 	code := p.Build.Machine.Code(g.Frames[depth].Compiled)
-	if g.Owner.Status != goruntime.StatusRunnable || code == nil || p.hasOwnFrame(g.Frames[depth+1:]) {
+	isHeldUp := g.Owner.Status == goruntime.StatusRunnable || g.Owner.Status == stack.Running && p.Stacks.IsReadingClock(g.Owner)
+	if !isHeldUp || code == nil || p.hasOwnFrame(g.Frames[depth+1:]) {
 		return false
 	}
 	for i, mayRun := range code.Reach([]int{code.Find(g.Frames[depth].PC)}, func(int) bool { return false }) {
