@@ -90,7 +90,11 @@ func isMarked(pid int, child *child) bool {
 func (c *children) hasEnded(child *child, name string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return child.gone() && len(c.groupsOf(child, name, false)) == 0
+	if !child.gone() || len(c.groupsOf(child, name, false)) > 0 {
+		return false
+	}
+	// A process that is in the middle of an exec has its mark, but no record yet.
+	return len(groupsBelow(func(int) bool { return false }, false, func(pid, _ int) bool { return child.mark.IsOn(pid) })) == 0
 }
 
 // rootOf returns the process that a service began as, if another process came from that.
