@@ -88,3 +88,5 @@ With one host destroyed every 25 s, stops were available 9% of the time. Witness
 Two hosts can rightly share an IP address: containers on one kernel, and hosts behind a gateway. So the address counts as reused only with the same port, or with another boot id and no `--advertise`.
 
 A host is silent to the clock after 1.2 s, and a pause lapses after about 2.6 s. The platform is asked every 100 ms in between. Removing the host from the clock's set then needed no change to the protocol.
+
+If no word has come shortly before the pause would lapse, the leader keeps the stop as a snapshot of the hosts that answer. Nothing does so when the leader itself is lost.

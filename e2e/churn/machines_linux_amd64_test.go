@@ -27,7 +27,7 @@ var quick = []string{
 	"TestIdleHostDestroyedInAPause", "TestHostsThatMayLiveAreKept/agent_killed",
 	"TestHostBesideTheCoordinatorCanBeReached", "TestHostThatBeginsToRefuseIsKept", "TestIdleHostThatEveryoneRefusesStartsNothing",
 	"TestHostWhoseLiveServiceRefusesIsKept", "TestFirstServiceAfterARebootHasTheFleetsClock", "TestMemberOnACutHostStartsArmed",
-	"TestAPauseOutlastsAHostThatThePlatformCallsGone", "TestAHostWhoseAddressIsReusedIsDropped", "TestAHostThatIsDestroyedInAnOutageIsDropped/gone-check",
+	"TestAStopThatALostHostEndsIsKept", "TestAPauseOutlastsAHostThatThePlatformCallsGone", "TestAHostWhoseAddressIsReusedIsDropped", "TestAHostThatIsDestroyedInAnOutageIsDropped/gone-check",
 }
 
 func TestMain(m *testing.M) { rig.Main(m) }

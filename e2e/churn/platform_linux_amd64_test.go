@@ -100,3 +100,21 @@ func TestAHostThatIsDestroyedInAnOutageIsDropped(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopThatALostHostEndsIsKept(t *testing.T) {
+	s := newSite(t)
+	s.run(s.victim, ":8000")
+	s.start(s.hosts[0], "run", "--group", "other", "--name", "other", "--", ticker())
+	s.until("joined by it", func(status api.Status) bool { return len(status.Processes) == 4 })
+	s.admin.Do("break", "other", "main.tick", "--times", "1")
+	s.admin.Wait()
+	hit, want := rig.Ask[api.Status](s.admin, "status").Hit.ID, s.admin.Print("main.now")
+	s.destroyVictim()
+	status := s.until("running", func(status api.Status) bool { return status.State == api.Running && len(status.Jobs) == 0 })
+	if !strings.Contains(status.Notice, "its stop was kept") {
+		t.Fatalf("the notice is %q", status.Notice)
+	}
+	if got := s.admin.Print("main.now", "--hit", hit, "--process", "other"); got != want {
+		t.Errorf("the snapshot has %s, and the stop had %s", got, want)
+	}
+}

@@ -22,6 +22,8 @@ const (
 	copyLimit = 4 * time.Second
 	// partingLimit is that for a user who has vanished, whose hold must end within 10 s.
 	partingLimit = 1250 * time.Millisecond
+	// lapseLimit is that in the last second of a pause that a silent host is about to end.
+	lapseLimit = 700 * time.Millisecond
 	// copyGrace is how long a copier has, past its limit, to hand in what it got.
 	copyGrace = 250 * time.Millisecond
 	// jobLimit is how long a record may step, and how long storing may take.
@@ -140,6 +142,23 @@ func (m *Machine) rescue(loses func(hold) bool, limit time.Duration) string {
 	return keepingNotice(m.current)
 }
 
+// A lapseRescue is the last rescue that a silent host has caused.
+type lapseRescue struct {
+	hit    *Hit
+	notice string // what to add to the pause's, if that does lapse
+}
+
+// rescueBeforeLapse keeps the stop that is shown while the other hosts still stand still.
+func (m *Machine) rescueBeforeLapse() {
+	if m.current == m.beforeLapse.hit || m.isBeingKept(m.current) {
+		return
+	}
+	if notice := m.rescue(func(hold) bool { return true }, lapseLimit); notice != "" {
+		m.beforeLapse = lapseRescue{m.current, notice}
+		m.version++
+	}
+}
+
 func keepingNotice(hit *Hit) string { return "; its stop is being kept, as hit " + hit.ID + "." }
 
 func (m *Machine) copied(e Copied) {
@@ -244,6 +263,7 @@ func (m *Machine) endJob(j *job, err error) {
 		outcome = "; its stop could not be kept: " + err.Error()
 	}
 	m.notice = strings.Replace(m.notice, keepingNotice(j.hit), outcome, 1)
+	m.beforeLapse.notice = strings.Replace(m.beforeLapse.notice, keepingNotice(j.hit), outcome, 1)
 	m.version++
 }
 

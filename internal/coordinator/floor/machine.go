@@ -51,6 +51,8 @@ type Machine struct {
 	withdrawn map[hostapi.Start]bool // recent threads whose announcements must be refused, should they come late
 	unclaimed uint32                 // the last pause that was seen with no hold
 
+	beforeLapse lapseRescue
+
 	// These last for one Step.
 	now     time.Time
 	effects []Effect
@@ -462,12 +464,18 @@ func (m *Machine) follow(e Clock) {
 			m.emit(Remind{unclaimedLimit, Unclaimed{e.Pause}})
 		}
 	case e.Lapsed >= m.pause:
+		notice := "the pause ended by itself: " + cmp.Or(e.StopsOff, "a host was silent for too long")
+		if m.current != nil && m.current == m.beforeLapse.hit {
+			notice += m.beforeLapse.notice
+		}
 		m.clear()
-		m.notice = "the pause ended by itself: " + cmp.Or(e.StopsOff, "a host was silent for too long")
+		m.notice = notice
 		m.emit(Audit{"", "resume", m.notice})
 	case !m.stopped && e.Paused && e.Pause == m.pause && e.Confirmed:
 		m.stopped = true
 		m.version++
+	case m.stopped && e.Ending && len(e.Silent) > 0:
+		m.rescueBeforeLapse()
 	}
 }
 

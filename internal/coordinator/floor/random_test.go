@@ -22,7 +22,7 @@ func randomCommands(seed uint64) (commands []string) {
 		"step U", "step U", "step U", "run", "run", "arrive step N", "arrive step N", "fail", "cancel", "clear U", "revoke U", "close U", "after 8m",
 		"snapshot U 3K", "copied U 3K", "copied U 3K", "record U 4K", "copied U 4K", "copied U 4K", "not-copied U 4K", "stored U 4K",
 		"keep U", "vanish U", "copied U N", "copied-in-part U N", "stored U N", "not-stored U N", "withdraw U N", "after 3s",
-		"clock slow", "clock off", "clock well", "clock well", "clock confirms", "clock lapses", "clock stops", "clock waits",
+		"clock slow", "clock off", "clock well", "clock well", "clock confirms", "clock lapses", "clock ends", "clock stops", "clock waits",
 	}
 	for range 60 {
 		user := []string{"ada", "ada", "ada/vim", "bob", "root"}[random.IntN(5)]

@@ -141,6 +141,10 @@ func (s *stage) changeClock(how string) {
 		s.clock.Confirmed = true
 	case "lapses":
 		s.clock.Paused, s.clock.Lapsed = false, s.clock.Pause
+	case "ends": // or rather says that it is about to
+		ending := s.clock
+		ending.Ending, ending.Silent = true, []pacer.HostID{2}
+		s.send(Clock{ending, ""})
 	case "stops": // by a host, before its hit is announced
 		if !s.clock.Paused {
 			s.clock = pacer.Status{Paused: true, Pause: s.clock.Pause + 1, Confirmed: true}

@@ -120,6 +120,9 @@ func (g *gathering) descend(ctx context.Context, calls []token.Link) {
 	unasked := !g.Reach.KnowsAllProcesses()
 	var below []token.Link
 	for _, parts := range reach.Each(g.Hosts.Connected(), func(host *hosts.Link) *[]hostapi.Serves {
+		if host.IsSilent() { // waiting for it would use up the time for the others' copies
+			return nil
+		}
 		if parts, err := hosts.Ask(ctx, hostapi.Serving, hosts.Resident{Link: host}, calls); err == nil {
 			return &parts
 		}
