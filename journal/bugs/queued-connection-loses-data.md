@@ -1,11 +1,15 @@
 # A pause loses the data of a closed sender whose connection has yet to be accepted
 
-Open.
-
 Found while fixing [closed-socket-reset](closed-socket-reset.md). With a guard that was not root, 127,973 of 409,600 bytes arrived, and then a reset. As root, all did.
 
 **Cause.** Neither end has a descriptor. Only a BPF iterator can grow the receiver's buffer, which takes root and Linux 5.15 with BTF, and stops at `net.core.rmem_max`. The sender gives up after its `TCP_USER_TIMEOUT`, or after some minutes.
 
-**Why it stays.** That fix found no other way to reach such a socket. A low `rmem_max`, an old kernel, and a set buffer before Linux 5.14 have no test.
+**Fix.** The pause ends first. The receiver's guard reports the peers of connections that are still full after it has done what it can. The coordinator asks each host whether one of them is a closed socket with data unsent.
+If so, it keeps the stop and resumes the fleet. This also covers data beyond 8 MiB, and a set buffer before Linux 5.14.
 
-**Test.** `TestAGuardThatIsNotRootSavesAQueuedConnection` in internal/inject/tcptimer, as an expected failure.
+**Rejected.** Ending the pause for any full connection needs no second call, but then each large upload from outside would end a hold. Waiting until the sender is about to give up
+would keep most holds for minutes, but the kernel does not tell a closed socket's `TCP_USER_TIMEOUT`.
+
+**Left.** A sender whose address is translated on the way is not recognised, like one outside the fleet.
+
+**Tests.** `TestAGuardThatIsNotRootSavesAQueuedConnection` in internal/inject/tcptimer, and `TestAPauseEndsBeforeAClosedSenderLosesData` in e2e/adopt.

@@ -136,6 +136,11 @@ type (
 		pacer.Status
 		StopsOff string
 	}
+	// Endangered ends a pause that would harm a service if it went on, and keeps its stop.
+	Endangered struct {
+		Pause uint32
+		Why   string
+	}
 	// Unclaimed ends a pause that a host began, if no hit has come of it.
 	Unclaimed struct{ Pause uint32 }
 	// Stopped must follow the effect Stop, before any other event. Pause is 0 if stops are off.

@@ -118,6 +118,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.expireHolds(e)
 	case Clock:
 		m.follow(e)
+	case Endangered:
+		m.endHarmfulPause(e)
 	case Unclaimed:
 		m.resumeUnclaimed(e.Pause)
 	case Keep:
@@ -434,6 +436,15 @@ func (m *Machine) drop(match func(hold) bool, why string, rescue time.Duration) 
 		}
 	}
 	m.release(match, "the hold ended: "+why)
+}
+
+func (m *Machine) endHarmfulPause(e Endangered) {
+	if e.Pause != m.pause {
+		return
+	}
+	m.letGo(e.Why, false)
+	m.failStep(m.steps, e.Why)
+	m.drop(func(hold) bool { return true }, e.Why, partingLimit)
 }
 
 func (m *Machine) evict(e Evict) {

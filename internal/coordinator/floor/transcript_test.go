@@ -120,6 +120,8 @@ func (s *stage) do(command string) {
 		s.send(Evict{Match: func(h Holder) bool { return h.User == who.User }, Why: "revoked"})
 	case "close":
 		s.send(Evict{Match: func(h Holder) bool { return h == who }, Why: "closed"})
+	case "endangered":
+		s.send(Endangered{s.clock.Pause, "data is at risk"})
 	case "vanish":
 		s.send(Evict{Match: func(h Holder) bool { return h == who }, Why: "vanished", Vanished: true})
 	case "after":

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net/netip"
 	"os"
 	"slices"
@@ -49,10 +50,14 @@ type Guard struct {
 	Members func() []proc.ID
 	// Path names a file that tells the next agent what to put back. It should not outlive a boot.
 	Path string
-	Log  *slog.Logger
+	// Cramped is told the peers of a paused member's connections that are full, and cannot be grown. It must not wait.
+	// If such a peer has closed, only the end of the pause saves its data.
+	Cramped func(member proc.ID, peers []netip.AddrPort)
+	Log     *slog.Logger
 
-	debts    map[string]debt // by key
-	stood    time.Duration   // for how long the clock has not moved
+	warned   map[netip.AddrPort]int64 // when Cramped was last told of each peer, in real time
+	debts    map[string]debt          // by key
+	stood    time.Duration            // for how long the clock has not moved
 	reported string
 }
 
@@ -146,6 +151,7 @@ func (g *Guard) relax() (err error) {
 	if changed {
 		err = errors.Join(err, g.save()) // a lost limit is better than a lost connection
 	}
+	cramped := map[proc.ID][]netip.AddrPort{}
 	for id := range pressed {
 		err = errors.Join(err, eachLimit(id, anySocket, func(s socket, l limit, key string, value int) {
 			d, owed := g.debts[key]
@@ -158,10 +164,19 @@ func (g *Guard) relax() (err error) {
 				announceRoom(s)
 			}
 		}))
+		_ = proc.EachSocket(id, func(s socket) { // eachLimit has reported the same failure
+			hadTwoScans := g.stood > scanGap // one to unlock its buffer, and one to grow it
+			if hadTwoScans && isFull(s, math.MaxInt32) && isDue(s, limits[receiveMark]) {
+				cramped[id] = append(cramped[id], s.Remote())
+			}
+		})
 	}
 	for _, q := range queues {
 		err = errors.Join(err, g.growQueued(q))
+		full, _ := q.fullConnections() // likewise
+		cramped[q.process] = slices.AppendSeq(cramped[q.process], maps.Values(full))
 	}
+	g.warnOfCramped(cramped)
 	return err
 }
 
@@ -179,8 +194,8 @@ func connectionsOf(processes []proc.ID) map[ends]bool {
 
 // growQueued makes room in the full connections that a listener has yet to accept.
 func (g *Guard) growQueued(q queue) error {
-	full, err := q.fullConnections()
-	full = slices.DeleteFunc(full, func(cookie uint64) bool {
+	peers, err := q.fullConnections()
+	full := slices.DeleteFunc(slices.Collect(maps.Keys(peers)), func(cookie uint64) bool {
 		_, grown := g.debts[key(cookie, queuedBuffer)]
 		return grown
 	})
@@ -243,7 +258,7 @@ func eachLimit(id proc.ID, wanted func(inode uint64) bool, visit func(s socket, 
 }
 
 func (g *Guard) load() error {
-	g.debts = map[string]debt{}
+	g.debts, g.warned = map[string]debt{}, map[netip.AddrPort]int64{}
 	data, err := os.ReadFile(g.Path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -38,7 +39,7 @@ func newHost(t testing.TB) *host {
 
 func (h *host) guard() *Guard {
 	self := must.Get(proc.Identify(os.Getpid()))
-	return &Guard{Clock: h.page, Members: func() []proc.ID { return []proc.ID{self} }, Path: h.path, Log: slog.Default()}
+	return &Guard{Clock: h.page, Members: func() []proc.ID { return []proc.ID{self} }, Cramped: func(proc.ID, []netip.AddrPort) {}, Path: h.path, Log: slog.Default()}
 }
 
 func (h *host) startGuard() (stop func()) { return h.start(h.guard()) }

@@ -54,6 +54,7 @@ const (
 	// receiveLock is SOCK_RCVBUF_LOCK.
 	receiveLock = 2
 
+	receiveMark  = "receive mark"
 	queuedBuffer = "queued buffer"
 )
 
@@ -89,7 +90,7 @@ var limits = map[string]limit{
 	// A socket that was closed with data unsent is reset after minutes of a closed window, and
 	// has no descriptor to borrow. So its peer makes room for the data. Raising this mark grows
 	// the buffer as the kernel's own tuning would; SO_RCVBUF would end that tuning, and has a low maximum.
-	"receive mark": {
+	receiveMark: {
 		pressing: func(s socket, _ int) bool { return isFull(s, math.MaxInt32) },
 		get:      option(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
 		set:      setOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT),

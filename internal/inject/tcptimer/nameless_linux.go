@@ -15,9 +15,10 @@ import (
 
 // A nameless socket has no descriptor: it has been closed, or has yet to be accepted.
 type nameless struct {
-	local      netip.AddrPort
-	cookie     uint64
-	used, size uint32 // of its receive buffer
+	local, remote netip.AddrPort
+	cookie        uint64
+	used, size    uint32 // of its receive buffer
+	unsent        uint32 // bytes that its peer has yet to acknowledge
 }
 
 // These are the structs of linux/inet_diag.h. Ports are big-endian.
@@ -37,8 +38,10 @@ type (
 	diagReply struct {
 		_ [4]uint8
 		diagID
-		_     [4]uint32
-		Inode uint32
+		_      [2]uint32
+		Unsent uint32
+		_      uint32
+		Inode  uint32
 	}
 )
 
@@ -54,18 +57,19 @@ func eachNameless(id proc.ID, family uint8, states uint32, port uint16, visit fu
 		return dumpSockets(request, func(reply diagReply, attributes []byte) {
 			if reply.Inode == 0 {
 				used, size := memoryIn(attributes)
-				visit(nameless{reply.local(family), reply.Cookie, used, size})
+				visit(nameless{reply.end(0, family), reply.end(1, family), reply.Cookie, used, size, reply.Unsent})
 			}
 		})
 	})
 }
 
-func (id diagID) local(family uint8) netip.AddrPort {
-	address := netip.AddrFrom16(id.Addresses[0]).Unmap()
+// end returns the socket's own address for 0, and its peer's for 1.
+func (id diagID) end(which int, family uint8) netip.AddrPort {
+	address := netip.AddrFrom16(id.Addresses[which]).Unmap()
 	if family == unix.AF_INET {
-		address = netip.AddrFrom4([4]byte(id.Addresses[0][:]))
+		address = netip.AddrFrom4([4]byte(id.Addresses[which][:]))
 	}
-	return netip.AddrPortFrom(address, binary.BigEndian.Uint16(id.Ports[0][:]))
+	return netip.AddrPortFrom(address, binary.BigEndian.Uint16(id.Ports[which][:]))
 }
 
 func memoryIn(attributes []byte) (used, size uint32) {

@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
+	"lull.example/lull/internal/base/proc"
 )
 
 // lostBytes says how much of a closed sender's data is missing, if any.
@@ -35,14 +36,19 @@ func TestAGuardThatIsNotRootSavesAQueuedConnection(t *testing.T) {
 		}
 		t.Cleanup(func() { must.Succeed(t, syscall.Seteuid(0)) })
 	}
-	h.startGuard()
+	guard := h.guard()
+	guard.Cramped = func(member proc.ID, peers []netip.AddrPort) { // as the coordinator does
+		if must.Get(HasClosedSender([]proc.ID{member}, peers)) {
+			h.setRate(1)
+		}
+	}
+	h.start(guard)
 	listener := must.Get(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer listener.Close()
 	sendAndClose(t, listener, 8*time.Second, func() {})
 	h.setRate(0)
-	awaitOutcome(t, listener)
-	h.setRate(1)
+	must.Happen(t, "the pause ends", func() bool { return h.page.Curve().RateAt(h.page.Real()) == 1 })
 	receiver := must.Get(listener.AcceptTCP())
 	defer receiver.Close()
-	knownbug.Expect(t, "queued-connection-loses-data", lostBytes(receiver))
+	must.Succeed(t, lostBytes(receiver))
 }
