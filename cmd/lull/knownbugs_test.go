@@ -12,7 +12,6 @@ import (
 // untestedBugs are the known issues that no test can show on demand.
 var untestedBugs = []string{
 	"breakpoint-delays-command",       // only a benchmark shows it
-	"capture-binary-has-one-copy",     // it takes two faults within the copying of a binary
 	"lost-snapshot-spends-breakpoint", // its test has yet to be written
 	"rare-stores-lost",                // what is left is the shapes that nobody has met
 }

@@ -160,3 +160,28 @@ func TestALoneCoordinatorSaysThatALostSnapshotIsGone(t *testing.T) {
 	c.snapshots()
 	c.Admin.Refused("lost with the only disk", "print", "word", "--hit", id)
 }
+
+func TestACaptureIsStoringUntilASecondCoordinatorHasItsBinary(t *testing.T) {
+	t.Parallel()
+	c := threeOn(t, 0)
+	var blocked []string
+	for _, follower := range c.followers() { // a file is in the way of their folders
+		blocked = append(blocked, home.Home(follower.Home).Builds())
+		rig.Check(t, os.WriteFile(blocked[len(blocked)-1], nil, 0o600))
+	}
+	host := rig.Must(c.AddHost(t.Context()))
+	_, address := c.launch(host, "counter", counterProgram())
+	c.awaitProcesses(1)
+	c.Admin.Do("break", "counter", "main.serve", "--capture")
+	<-sendTo(address+"/", "word", "")
+	hit := awaitHits(c.Admin, 1)[0]
+	if stack := rig.Ask[api.Stack](c.Admin, "stack", "--hit", hit.ID); !hit.Storing || !stack.Hit.Storing {
+		t.Errorf("with one copy of its binary, the hit is %+v, and its stack's is %+v", hit, stack.Hit)
+	}
+	rig.Check(t, os.Remove(blocked[0]))
+	rig.Until(t, "it is stored", func() bool { return !awaitHits(c.Admin, 1)[0].Storing })
+	rig.Check(t, c.leader().LoseDisk())
+	c.stripHosts()
+	rig.Check(t, os.Remove(blocked[1]))
+	c.awaitPrint(hit.ID, "word")
+}

@@ -53,20 +53,31 @@ func TestTheCountOfAHostThatLeftOutlivesTheDatabase(t *testing.T) {
 }
 
 func TestAnOldKeysRevocationsEndNoNewTicket(t *testing.T) {
-	c := startCounters(t)
-	c.Invite("ada", api.RoleDebug)
-	c.Admin.Do("revoke", "ada")
-	for _, host := range c.Hosts {
-		crashAgent(t, host)
+	for fleet, hadBreakpoint := range map[string]bool{"unused": false, "used": true} {
+		t.Run(fleet, func(t *testing.T) {
+			c := startCounters(t)
+			c.Invite("ada", api.RoleDebug)
+			c.Admin.Do("revoke", "ada")
+			if hadBreakpoint {
+				c.Admin.Do("break", "counter", "main.serve", "--log", "{word}")
+			}
+			for _, host := range c.Hosts {
+				crashAgent(t, host)
+			}
+			c.startWithNewKey(c.Coordinator.Home)
+			ada, bob := c.Invite("ada", api.RoleDebug), c.Invite("bob", api.RoleDebug)
+			c.Admin.Do("revoke", "bob")
+			for _, host := range c.Hosts {
+				c.startWithTicket(host)
+			}
+			if hadBreakpoint && !c.recoverWith(c.Hosts...).TicketsKept {
+				t.Error("the recovery has ended the new key's tickets")
+			}
+			c.awaitProcesses(2)
+			ada.Do("status")
+			bob.Refused("was revoked", "status")
+		})
 	}
-	c.Coordinator.Crash()
-	rig.Check(t, os.RemoveAll(c.Coordinator.Home))
-	rig.Check(t, c.Coordinator.Restart())
-	for _, host := range c.Hosts {
-		c.startWithTicket(host)
-	}
-	c.recoverWith(c.Hosts...)
-	c.Invite("ada", api.RoleDebug).Do("status")
 }
 
 func (c counters) auditHas(detail string, flags ...string) bool {

@@ -157,6 +157,7 @@ type Hit struct {
 	// Kept, in a list of hits, says that a snapshot of the hit can be read now.
 	Kept bool `json:"kept,omitempty"`
 	// Storing, likewise, says that its snapshot is not yet safe on a disk. Unless it is Kept too, a reading waits until it is.
+	// Of a recorded stack, it says that of some binary or source that reading it needs.
 	// Of a stop or its live stack, it says that the coordinator's disk does not have that yet.
 	Storing bool `json:"storing,omitempty"`
 	// Place, likewise, is its snapshot's in the queue of those that wait to be stored. The first is 1.

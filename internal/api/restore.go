@@ -24,4 +24,6 @@ type Recovery struct {
 	Ended       []int    `json:"ended"`   // breakpoints whose counts are lost
 	Unheard     []string `json:"unheard"` // hosts that have not called
 	Gap         string   `json:"gap"`     // what may be missing
+	// TicketsKept says that users' tickets still work, since their key is newer than the loss.
+	TicketsKept bool `json:"tickets_kept"`
 }

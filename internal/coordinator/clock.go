@@ -11,13 +11,10 @@ import (
 	"lull.example/lull/internal/horizon/pacer"
 )
 
-var (
-	epochTable   = store.Table[uint64]("epoch")
-	catchUpTable = store.Table[bool]("catch-up") // it lasts hours, so it must outlive a restart
-)
+var catchUpTable = store.Table[bool]("catch-up") // it lasts hours, so it must outlive a restart
 
 func (c *coordinator) startClock(tightestTimeout time.Duration, stepWallClock bool) error {
-	epoch, err := epochTable.Load(c.db, "epoch")
+	epoch, err := clock.Epochs.Load(c.db, clock.EpochKey)
 	if err != nil {
 		return err
 	}
@@ -60,7 +57,7 @@ func (c *coordinator) followClock(ctx context.Context) {
 		if status.Epoch != epoch || status.CatchingUp != catchingUp { // the epoch rises if the hosts know a later one
 			epoch, catchingUp = status.Epoch, status.CatchingUp
 			c.db.Post(func(tx *store.Tx) {
-				epochTable.Put(tx, "epoch", status.Epoch)
+				clock.Epochs.Put(tx, clock.EpochKey, status.Epoch)
 				catchUpTable.Put(tx, "on", status.CatchingUp)
 			}, func(error) {}) // the disk reports its own trouble
 		}

@@ -144,6 +144,7 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 	m.mayBeOld = err == nil
 	_, logErr := os.Stat(h.CoordinatorLog())
 	var seeds []string
+	var founds bool
 	switch {
 	case join != nil:
 		seeds, err = m.obtainKey(ctx, *join)
@@ -151,12 +152,15 @@ func (m *member) open(ctx context.Context, db *store.DB, join *ticket.Ticket) (e
 	case logErr == nil:
 		err = fmt.Errorf("%s is missing, and this is one of several coordinators; add --join with a ticket from `lull invite --coordinator`", h.Identity())
 	default:
-		err = restore.Found(db)
+		founds, err = true, restore.Found(db)
 	}
 	if err != nil {
 		return err
 	}
 	m.issuer, err = ticket.OpenIssuer(h.Identity())
+	if err == nil && founds {
+		err = restore.NoteFirstKey(db, access.KeyName(m.issuer))
+	}
 	if err != nil {
 		return err
 	}

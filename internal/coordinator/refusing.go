@@ -53,16 +53,17 @@ func (m *member) refuse(ctx context.Context, term *replica.Term, why string) (er
 	inviter := &admin.Service{Address: m.address, Term: term, DB: term.DB, Tickets: tickets, Audit: audit}
 	refusal := &restore.Refusal{Why: why, DB: term.DB, Tickets: tickets, Invite: inviter.Invite, Done: end}
 	routes := refusal.Routes()
-	if m.config.Recover {
-		recovering, done := context.WithCancel(ctx)
-		go func() {
-			defer done()
-			_, err := refusal.Recover(recovering)
-			if err != nil {
-				slog.Error("cannot recover", "error", err)
-			}
-		}()
-	}
+	recovering, done := context.WithCancel(ctx)
+	go func() {
+		defer done()
+		if !m.config.Recover && !refusal.NeedsNoChoice(recovering) {
+			return
+		}
+		_, err := refusal.Recover(recovering)
+		if err != nil {
+			slog.Error("cannot recover", "error", err)
+		}
+	}()
 	m.front.serve(ctx, term, routes)
 	return nil
 }

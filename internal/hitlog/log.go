@@ -111,6 +111,15 @@ func Builds(tx *store.Tx) (builds []string) {
 	return builds
 }
 
+// BuildsOf returns the builds that one hit's stored stack needs.
+func BuildsOf(tx *store.Tx, id string) []string {
+	e, _ := entries.Get(tx, indexes.At(tx, id))
+	if !e.hasStack() {
+		return nil
+	}
+	return e.Builds
+}
+
 // A change is some writes in one transaction, whose sums are stored once at its end.
 type change struct {
 	Limits

@@ -56,7 +56,7 @@ func (c *Tickets) Serial(owner api.User, orders *intents.Orders) int {
 // allUsers has the lowest serial that any user's ticket may have.
 const allUsers = ":users"
 
-// VoidUsers ends every user's tickets, and leaves them their breakpoints.
+// VoidUsers ends every user's tickets.
 func VoidUsers(orders *hostapi.Orders) {
 	highest := int(time.Now().UnixMilli())
 	for _, count := range orders.Revocations {
@@ -65,11 +65,11 @@ func VoidUsers(orders *hostapi.Orders) {
 	// A serial is the sum of a time and a number of revocations.
 	const mostRevocations = 1_000_000
 	*orders = orders.WithRevocations(map[string]int{allUsers: highest + mostRevocations})
-	orders.Intents.ByID = maps.Clone(orders.Intents.ByID)
-	for id, intent := range orders.Intents.ByID {
-		intent.Ticket = 0
-		orders.Intents.ByID[id] = intent
-	}
+}
+
+// IsByRevoked reports whether the orders revoke the ticket that set a breakpoint.
+func (c *Tickets) IsByRevoked(intent hostapi.Intent, orders *intents.Orders) bool {
+	return intent.Ticket != 0 && intent.Ticket <= c.Serial(api.User{Name: intent.Owner}, orders)
 }
 
 // Revoke ends someone's tickets. The serial follows real time, so that a coordinator with an old disk
@@ -138,4 +138,9 @@ func (c *Tickets) ClockKey(orders *intents.Orders) pacer.Key {
 }
 
 // OwnFleet is the name of a fleet that began with this identity.
-func (c *Tickets) OwnFleet() string { return hex.EncodeToString(c.Issuer.Identity.Fingerprint[:8]) }
+func (c *Tickets) OwnFleet() string { return KeyName(c.Issuer) }
+
+// KeyName tells one identity from another.
+func KeyName(issuer *ticket.Issuer) string {
+	return hex.EncodeToString(issuer.Identity.Fingerprint[:8])
+}

@@ -15,9 +15,7 @@ func (c *Service) CutOff(before, after *intents.Orders) {
 		c.renewSessions()
 	}
 	serial := func(user string, orders *intents.Orders) int { return c.Tickets.Serial(api.User{Name: user}, orders) }
-	c.Breakpoints.RemoveBreakpoints(func(_ int, intent hostapi.Intent) bool {
-		return intent.Ticket != 0 && intent.Ticket <= serial(intent.Owner, after)
-	})
+	c.Breakpoints.RemoveBreakpoints(func(_ int, intent hostapi.Intent) bool { return c.Tickets.IsByRevoked(intent, after) })
 	c.Floor.Tell(floor.Evict{Why: access.RevokedNote, Match: func(who floor.Holder) bool { return serial(who.User, after) > serial(who.User, before) }})
 }
 

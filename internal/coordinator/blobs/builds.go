@@ -2,6 +2,7 @@ package blobs
 
 import (
 	"context"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -29,17 +30,30 @@ func (s *Store) AwaitBuild(ctx context.Context, build target.BuildID) error {
 	return s.Await(ctx, slices.DeleteFunc(s.mirror.list(Builds), func(name string) bool { return BuildOf(name) != build })...)
 }
 
-// HasStored reports whether a snapshot's file and its binaries are all stored.
+// Unstored returns those of some builds whose binary is not stored, or some of whose source is only on this disk.
+func (s *Store) Unstored(builds []string) []string {
+	onDisk, isAlone := s.mirror.list(Builds, Sources), s.isAlone()
+	hasBinary, hasOneCopy := map[target.BuildID]bool{}, map[target.BuildID]bool{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range slices.AppendSeq(onDisk, maps.Keys(s.lacking)) {
+		switch {
+		case !isAlone && !s.entries[name].isStored():
+			hasOneCopy[BuildOf(name)] = true
+		case strings.HasPrefix(name, Builds):
+			hasBinary[BuildOf(name)] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(builds), func(build string) bool {
+		return hasBinary[target.BuildID(build)] && !hasOneCopy[target.BuildID(build)]
+	})
+}
+
+// HasStored reports whether a snapshot's file is stored, with those of its binaries that this disk has.
 func (s *Store) HasStored(snapshot string, builds []string) bool {
 	if s.isAlone() {
 		return true
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for name := range s.copying {
-		if strings.HasPrefix(name, Builds) && slices.Contains(builds, string(BuildOf(name))) {
-			return false
-		}
-	}
-	return s.entries[Snapshots+snapshot].isStored()
+	hasOneCopy := func(name string) bool { return slices.Contains(builds, string(BuildOf(name))) && !s.IsStored(name) }
+	return s.IsStored(Snapshots+snapshot) && !slices.ContainsFunc(s.mirror.list(Builds), hasOneCopy)
 }

@@ -10,6 +10,7 @@ import (
 
 	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/clock"
 	"lull.example/lull/internal/coordinator/intents"
 	"lull.example/lull/internal/hostapi"
 )
@@ -19,6 +20,7 @@ var facts = store.Table[string]("history")
 
 const (
 	foundedKey  = "founded"  // it was made together with the key
+	firstKey    = "key"      // the name of that key
 	outdatedKey = "outdated" // why it must not be answered from
 	gapKey      = "gap"      // what may be missing since the last new era
 	backupKey   = "backup"   // the id of the backup that it was last restored from
@@ -27,9 +29,13 @@ const (
 // Found marks a state as a new fleet's. It must come before the key is made, or a crash would leave a key with no state.
 func Found(db *store.DB) error { return facts.Save(db, foundedKey, "yes") }
 
+// NoteFirstKey names the key that was made after Found, so that one which is put in its place later can be told from it.
+func NoteFirstKey(db *store.DB, name string) error { return facts.Save(db, firstKey, name) }
+
 // Outdated says why a state must not be answered from, if there is a reason.
 func Outdated(tx *store.Tx) string {
-	if facts.At(tx, foundedKey) == "" && intents.Stored(tx).Fleet == "" {
+	// Earlier releases marked no state as founded, and stored no orders until some changed. Each did store its clock's epoch.
+	if facts.At(tx, foundedKey) == "" && intents.Stored(tx).Fleet == "" && clock.Epochs.At(tx, clock.EpochKey) == 0 {
 		return "it has the fleet's key, but its database is lost or was damaged"
 	}
 	return facts.At(tx, outdatedKey)

@@ -115,7 +115,11 @@ func (r *Refusal) Recover(ctx context.Context) (api.Recovery, error) {
 	err := r.DB.Update(func(tx *store.Tx) {
 		var orders hostapi.Orders
 		orders, result.From = r.newestOrders(tx)
-		access.VoidUsers(&orders)
+		orders.Intents = r.freeOfTickets(orders)
+		result.TicketsKept = r.isNewKeyFor(tx, orders.Fleet)
+		if !result.TicketsKept {
+			access.VoidUsers(&orders)
+		}
 		result.Gap = fmt.Sprintf("the coordinator's disk was lost before %s, so earlier hits, snapshots and entries of the audit log may be missing", timeText(time.Now()))
 		result.Ended = beginEra(tx, orders, "recover", result.Gap)
 		result.Breakpoints = len(orders.Intents.ByID) - len(result.Ended)
@@ -133,6 +137,43 @@ func (r *Refusal) Recover(ctx context.Context) (api.Recovery, error) {
 	r.recovered = true
 	context.AfterFunc(ctx, r.Done)
 	return result, nil
+}
+
+// freeOfTickets returns the breakpoints whose tickets are not revoked, changed so that they outlive those tickets.
+func (r *Refusal) freeOfTickets(orders hostapi.Orders) hostapi.Registry[hostapi.Intent] {
+	kept := orders.Intents
+	kept.ByID = map[int]hostapi.Intent{}
+	for id, intent := range orders.Intents.ByID {
+		if !r.Tickets.IsByRevoked(intent, &intents.Orders{Orders: orders}) {
+			intent.Ticket = 0
+			kept.ByID[id] = intent
+		}
+	}
+	return kept
+}
+
+// isNewKeyFor reports whether a fleet has never had this key, so that this state knows of all the key's revocations.
+func (r *Refusal) isNewKeyFor(tx *store.Tx, fleet string) bool {
+	key := r.Tickets.OwnFleet()
+	for _, o := range r.offers {
+		if o.Orders.Fleet == fleet && o.Commit != (hostapi.Commit{}) { // an agent names only the commits under its ticket's key
+			return false
+		}
+	}
+	return fleet != key && fleet != r.Tickets.Orders.Get().Fleet && facts.At(tx, firstKey) == key
+}
+
+// NeedsNoChoice waits for the hosts to call, and reports whether a recovery would cost nothing: it would end no ticket,
+// and their fleet has never had a breakpoint, and so no hit, count or snapshot.
+func (r *Refusal) NeedsNoChoice(ctx context.Context) bool {
+	notify.Sleep(ctx, time.Until(r.began.Add(gatherTime)))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	isFree, err := store.Read(r.DB, func(tx *store.Tx) bool {
+		orders, _ := r.newestOrders(tx)
+		return orders.Intents.IsBlank() && r.isNewKeyFor(tx, orders.Fleet)
+	})
+	return isFree && err == nil
 }
 
 // newestOrders returns those of one host, and its name, or else the coordinator's own. They allow no ticket or id that any copy rules out.
@@ -158,6 +199,10 @@ func (r *Refusal) newestOrders(tx *store.Tx) (orders hostapi.Orders, from string
 		newest := slices.MaxFunc(ahead, func(a, b offer) int { return slices.Compare(a.age(), b.age()) })
 		orders, from = newest.Orders, newest.Name
 		orders.TagKey = cmp.Or(orders.TagKey, own.TagKey) // format 1 had none
+		if fleet == own.Fleet {
+			// Until a host showed that the disk is old, its administrator could set, change and clear breakpoints.
+			orders.Intents = hostapi.MergeIntents(orders.Intents, own.Intents)
+		}
 	}
 	orders = orders.WithLimitsOf(own).WithRevocations(known.Revocations)
 	for _, o := range r.offers {

@@ -55,6 +55,7 @@ func (c *Service) openRecording(ctx context.Context, id string, detail api.Detai
 			}
 			return segment, err
 		})
+		r.Hit.Storing = r.Hit.Storing || len(c.Blobs.Unstored(stack.Builds())) > 0
 	}
 	return r, err
 }

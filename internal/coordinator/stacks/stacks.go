@@ -237,7 +237,7 @@ func (c *Service) GetHits(ctx context.Context, request api.HitsRequest) (api.Hit
 		hit.Kept = c.Backlog.Find(hit.ID) != nil || MayRead(ctx, kept)
 		hit.Storing, hit.Place = storing[hit.ID] || kept != nil && !c.Blobs.HasStored(kept.Name, kept.Builds()), places[hit.ID]
 	}
-	return list, cmp.Or(err, c.Tickets.CheckRevoked(ctx))
+	return list, cmp.Or(err, c.Hits.MarkStoring(list.Hits, c.Blobs.Unstored), c.Tickets.CheckRevoked(ctx))
 }
 
 // TidyTrace rewrites a user's trace id as hits have it.

@@ -55,6 +55,10 @@ func recoverCommand() *cobra.Command {
 		if len(r.Unheard) > 0 {
 			in.out.Linef("These hosts have not called, and any later breakpoints that they have are dropped: %s.", strings.Join(r.Unheard, ", "))
 		}
-		in.out.Linef("No user's ticket works any more, since a revocation may be missing; invite them again.")
+		if r.TicketsKept {
+			in.out.Linef("Only tickets from the new key work; invite those who have none.")
+		} else {
+			in.out.Linef("No user's ticket works any more, since a revocation may be missing; invite them again.")
+		}
 	})
 }
