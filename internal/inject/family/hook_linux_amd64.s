@@ -47,9 +47,11 @@
 #define CLOCK_MONOTONIC 1
 
 #define S_IFMT     0xF000
+#define S_IFIFO    0x1000
 #define S_IFREG    0x8000
 #define S_IXUGO    0x49
 #define STAT_BYTES 144
+#define STAT_INODE 8
 #define STAT_MODE  24
 
 #define CLONE_VM             0x100
@@ -305,6 +307,29 @@ tell:
 done:
 	RET
 
+// noteFailurePipe notes in the room at BX which pipe the child needs to report a failed exec. BP is still the frame of
+// syscall.forkAndExecInChild1, where that pipe is the third argument on the stack. It destroys AX, CX and R11.
+TEXT noteFailurePipe<>(SB), BARE, $0
+	PUSHQ DI; PUSHQ SI
+	MOVQ  $0, room_failurePipe(BX)
+	IF_FORBIDDEN(SYS_fstat, done)
+	MOVQ  32(BP), DI
+	LEAQ  room_arguments(BX), SI
+	MOVL  $SYS_fstat, AX
+	SYSCALL
+	TESTQ AX, AX
+	JNE   done
+	MOVL  STAT_MODE(SI), AX
+	ANDL  $S_IFMT, AX
+	CMPL  AX, $S_IFIFO
+	JNE   done
+	MOVQ  STAT_INODE(SI), AX
+	MOVQ  AX, room_failurePipe(BX)
+
+done:
+	POPQ SI; POPQ DI
+	RET
+
 // vfork stands in for the SYSCALL of Go's rawVforkSyscall, and returns to R13. The parent waits as in a
 // vfork, but only until the child has moved into a room. Both have one stack till then, so the parent leaves it alone.
 //	BX  the room    R12 Go's return address    R14 the goroutine    R15 the call's number, and then its result
@@ -364,6 +389,7 @@ list:
 	JNE  list
 
 fork:
+	CALL noteFailurePipe<>(SB)
 	MOVL $const_onParentsStack, room_child(BX)
 	LEAQ room_child(BX), R10
 	MOVQ R15, AX
@@ -448,11 +474,13 @@ done:
 	ADDQ $8, R8
 	RET
 
-// closeEarly closes the sockets and files that the exec is about to, or a port or a lock that the parent has given up would stay in use
-// while the child waits. An executable file may be the program, and a pipe is for a failure.
+// closeEarly closes the sockets, files and pipes that the exec is about to, or what the parent has closed would stay open while the child waits.
+// It keeps executable files, since one may be the program, and the failure pipe of the room at BX.
 // It ends at a long gap in the numbers. It destroys AX, BX, CX, DX, SI, DI, R8, R9 and R11.
 TEXT closeEarly<>(SB), BARE, $0
 	PUSHQ R10
+	PUSHQ R12
+	MOVQ  room_failurePipe(BX), R12
 	SUBQ  $STAT_BYTES, SP
 	PUSHQ $4 // the length of an option, and above it the option
 	IF_FORBIDDEN(SYS_getsockopt, done)
@@ -491,7 +519,13 @@ next:
 	MOVL STAT_MODE(SI), AX
 	ANDL $(S_IFMT|S_IXUGO), AX
 	CMPL AX, $S_IFREG
+	JEQ  close
+	CMPL AX, $S_IFIFO
 	JNE  found
+	TESTQ R12, R12
+	JEQ  found
+	CMPQ STAT_INODE(SI), R12
+	JEQ  found
 
 close:
 	MOVL $SYS_close, AX
@@ -501,6 +535,7 @@ close:
 done:
 	POPQ AX
 	ADDQ $STAT_BYTES, SP
+	POPQ R12
 	POPQ R10
 	RET
 

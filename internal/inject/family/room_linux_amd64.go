@@ -17,8 +17,10 @@ import (
 type room struct {
 	next   uint64
 	parent uint64 // the goroutine that is forking, or 0
-	child  uint32 // a futex, which the kernel clears when the child execs or exits
-	_      [pageSize - 20]byte
+	// failurePipe is the inode of the pipe on which the child reports a failed exec, or 0 if that is not known.
+	failurePipe uint64
+	child       uint32 // a futex, which the kernel clears when the child execs or exits
+	_           [pageSize - 28]byte
 	// frames is a copy of the child's, which go on growing into the space above this field.
 	frames [framesBytes]byte
 	// arguments has room for all that the kernel takes by default. A child with more stays where it is.

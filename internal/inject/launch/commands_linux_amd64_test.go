@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -68,7 +67,7 @@ func TestWaitingCommandKeepsNoPipeOpen(t *testing.T) {
 	if got := d.line(); got != "<nil>" {
 		t.Errorf("the command failed: %s", got)
 	}
-	knownbug.Expect(t, "command-keeps-closed-port", err)
+	must.Succeed(t, err)
 }
 
 func TestGoServiceRunsOnWhileItsCommandsWaitForTheAgent(t *testing.T) {
