@@ -8,11 +8,14 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lull.example/lull/e2e/rig"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/proc"
+	"lull.example/lull/internal/fleettest"
 )
 
 // lateReceiver accepts a connection once a file exists, and prints how much it read.
@@ -62,5 +65,54 @@ func TestAPauseEndsBeforeAClosedSenderLosesData(t *testing.T) {
 	awaitLine("read " + strconv.Itoa(sent) + " bytes")
 	if notice := rig.Ask[api.Status](r.Admin, "status").Notice; !strings.Contains(notice, "a sender has closed its connection to api1") {
 		t.Errorf("the notice is %q", notice)
+	}
+}
+
+// idleReceiver accepts a connection, and reads nothing. eagerSender writes to it for ever.
+const (
+	idleReceiver = `
+import socket, sys, time
+connection = socket.create_server((sys.argv[1], int(sys.argv[2]))).accept()[0]
+time.sleep(600)
+`
+	eagerSender = `
+import socket, sys, time
+while (connection := socket.socket()).connect_ex((sys.argv[1], int(sys.argv[2]))):
+    time.sleep(0.01)
+connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
+while True:
+    connection.sendall(bytes(1 << 20))
+`
+)
+
+func TestAPauseGrowsABufferOnlyOnceItsSenderHasClosed(t *testing.T) {
+	t.Parallel()
+	fleet := rig.Start(t, fleettest.Config{Hosts: 2})
+	address := netip.MustParseAddrPort(freeAddress())
+	var members []proc.ID
+	for i, program := range []string{idleReceiver, eagerSender} {
+		r := site{fleet, fleet.Hosts[i]}
+		r.start(nil, "--", "python3", "-c", program, address.Addr().String(), strconv.Itoa(int(address.Port())))
+		members = append(members, rig.Must(proc.Identify(r.process(func(p api.Process) bool { return p.Host == r.host.Name }).PID)))
+	}
+	connection := func(member proc.ID) (found unix.TCPInfo) {
+		rig.Check(t, proc.EachSocket(member, func(s proc.Socket) {
+			if s.Remote().IsValid() {
+				found = *s.TCPInfo
+			}
+		}))
+		return found
+	}
+	receiver, sender := members[0], members[1]
+	rig.Until(t, "the sender waits for room", func() bool { return connection(sender).Backoff > 0 })
+	fleet.Admin.Do("pause")
+	time.Sleep(3 * pauseLength) // the guard asks several times
+	if connection(sender).Notsent_bytes == 0 {
+		t.Fatal("the pause has made room for a sender that is open")
+	}
+	rig.Check(t, unix.Kill(sender.Pid, unix.SIGKILL))
+	rig.Until(t, "the receiver has all the data", func() bool { return connection(receiver).State == unix.BPF_TCP_CLOSE_WAIT })
+	if state := rig.Ask[api.Status](fleet.Admin, "status"); state.State != api.Paused {
+		t.Errorf("the pause has ended: %s", state.Notice)
 	}
 }

@@ -89,6 +89,7 @@ func (c *coordinator) routes() http.Handler {
 	hostapi.Announce.Handle(mux, limit, host, c.pauses.Announce)
 	hostapi.AwaitSnapshot.Handle(mux, limit, host, c.taking.AwaitSnapshot)
 	hostapi.AwaitStored.Handle(mux, limit, host, c.taking.AwaitStored)
+	hostapi.FindOpenPeers.Handle(mux, hostapi.MaxRequestBytes, host, c.pauses.FindOpenPeers)
 	hostapi.ReportCramped.Handle(mux, hostapi.MaxRequestBytes, host, c.pauses.ReportCramped)
 	hostapi.Unclaim.Handle(mux, limit, host, c.pauses.Unclaim)
 	hostapi.ReportStep.Handle(mux, limit, host, c.steps.ReportStep)

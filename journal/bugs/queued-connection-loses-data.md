@@ -10,6 +10,6 @@ If so, it keeps the stop and resumes the fleet. This also covers data beyond 8 M
 **Rejected.** Ending the pause for any full connection needs no second call, but then each large upload from outside would end a hold. Waiting until the sender is about to give up
 would keep most holds for minutes, but the kernel does not tell a closed socket's `TCP_USER_TIMEOUT`.
 
-**Left.** A sender whose address is translated on the way is not recognised, like one outside the fleet.
+**Left.** A sender whose own address is translated on the way is not recognised, like one outside the fleet. Once a connection has been accepted, both addresses must match.
 
 **Tests.** `TestAGuardThatIsNotRootSavesAQueuedConnection` in internal/inject/tcptimer, and `TestAPauseEndsBeforeAClosedSenderLosesData` in e2e/adopt.

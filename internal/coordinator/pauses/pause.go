@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lull.example/lull/internal/api"
@@ -41,6 +42,8 @@ type Service struct {
 	Steps       *steps.Service
 
 	Sessions Sessions
+
+	peerHosts sync.Map // by a host's id, the hosts that had the peers of its full connections
 }
 
 // withUnstopped adds to the notice of a pause the processes that run on through it.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"lull.example/lull/internal/base/must"
-	"lull.example/lull/internal/base/proc"
 )
 
 // lostBytes says how much of a closed sender's data is missing, if any.
@@ -36,18 +34,12 @@ func TestAGuardThatIsNotRootSavesAQueuedConnection(t *testing.T) {
 		}
 		t.Cleanup(func() { must.Succeed(t, syscall.Seteuid(0)) })
 	}
-	guard := h.guard()
-	guard.Cramped = func(member proc.ID, peers []netip.AddrPort) { // as the coordinator does
-		if must.Get(HasClosedSender([]proc.ID{member}, peers)) {
-			h.setRate(1)
-		}
-	}
-	h.start(guard)
+	h.startGuard()
 	listener := must.Get(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer listener.Close()
 	sendAndClose(t, listener, 8*time.Second, func() {})
 	h.setRate(0)
-	must.Happen(t, "the pause ends", func() bool { return h.page.Curve().RateAt(h.page.Real()) == 1 })
+	must.Happen(t, "the pause ends", h.ended.Load)
 	receiver := must.Get(listener.AcceptTCP())
 	defer receiver.Close()
 	must.Succeed(t, lostBytes(receiver))

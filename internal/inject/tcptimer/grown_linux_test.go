@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 )
 
@@ -62,11 +61,12 @@ func (s *pushedStream) received() uint64 { return info(s.fd).Bytes_received }
 
 // pause has a guard grow the full buffer, and returns the size that it had.
 func (s *pushedStream) pause() (g *Guard, size int64) {
-	g = newHost(s.t).guard()
+	h := newHost(s.t)
+	h.sendersAreOutside = true
+	g = h.guard()
 	must.Succeed(s.t, g.load())
 	s.fill()
 	size = int64(must.Get(unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)))
-	g.stood = longPause
 	for range 2 { // the first may only unlock it
 		must.Succeed(s.t, g.relax())
 	}
@@ -96,20 +96,23 @@ func TestASenderKeepsPaceWithItsReaderAfterAPause(t *testing.T) {
 	}
 }
 
-func TestASenderKeepsPaceWhenAGrownBufferFillsAgain(t *testing.T) {
-	s := newPushedStream(t, 0)
-	g, size := s.pause()
-	s.read(s.sent)
+func TestAMembersSenderKeepsPaceWhenItsReceiverFillsAgain(t *testing.T) {
+	s, g := newPushedStream(t, 0), newHost(t).guard()
+	must.Succeed(t, g.load())
+	s.fill()
+	size := must.Get(unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF))
+	g.stood = time.Hour
+	for range 2 {
+		must.Succeed(t, g.relax())
+	}
+	if now := must.Get(unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)); now != size {
+		t.Fatalf("the pause has grown the buffer from %d to %d bytes", size, now)
+	}
 	must.Succeed(t, g.restore(time.Hour))
 	s.fill()
 	before := s.received()
-	s.read(2 * size)
-	time.Sleep(2 * tick)
-	var err error
-	if s.received() == before {
-		err = errors.New("the reader has taken twice its old buffer, and the sender still waits")
-	}
-	knownbug.Expect(t, "pause-stalls-stream-later", err)
+	s.read(2 * int64(size))
+	must.Happen(t, "the sender has gone on", func() bool { return s.received() > before })
 }
 
 func TestASmallBufferStillTakesASegmentAfterAPause(t *testing.T) {

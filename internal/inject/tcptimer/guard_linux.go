@@ -8,11 +8,9 @@ import (
 	"log/slog"
 	"maps"
 	"math"
-	"net/netip"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,9 +28,6 @@ const (
 	// Scans are at least scanGap apart, and take at most one part in scanShare of a core.
 	scanGap   = 300 * time.Millisecond
 	scanShare = 10
-	// longPause is how long the clock must stand before buffers are grown, which cannot always be undone.
-	// Only a peer that is a member's open socket is waited for: any other may have closed, and be about to give up.
-	longPause = 5 * time.Second
 )
 
 // A Clock is a host's clock. A *clock.Page is one.
@@ -49,15 +44,14 @@ type Guard struct {
 	// Members lists the processes. Run calls it from its own goroutine.
 	Members func() []proc.ID
 	// Path names a file that tells the next agent what to put back. It should not outlive a boot.
-	Path string
-	// Cramped is told the peers of a paused member's connections that are full, and cannot be grown. It must not wait.
-	// If such a peer has closed, only the end of the pause saves its data.
-	Cramped func(member proc.ID, peers []netip.AddrPort)
-	Log     *slog.Logger
+	Path  string
+	Peers Peers
+	Log   *slog.Logger
 
-	warned   map[netip.AddrPort]int64 // when Cramped was last told of each peer, in real time
-	debts    map[string]debt          // by key
-	stood    time.Duration            // for how long the clock has not moved
+	open     recent          // full connections whose peers are members' open sockets
+	warned   recent          // those that Peers.Cramped has been told of
+	debts    map[string]debt // by key
+	stood    time.Duration   // for how long the clock has not moved
 	reported string
 }
 
@@ -99,6 +93,9 @@ func (g *Guard) Run(ctx context.Context) {
 		if wasSlow = slow; real < nextScan && !stopped {
 			continue
 		}
+		if stopped {
+			clear(g.open) // peers may have closed while the fleet ran
+		}
 		if slow && g.isSlowNow() {
 			g.report(g.relax())
 		} else if !slow && len(g.debts) > 0 {
@@ -125,71 +122,92 @@ func (g *Guard) sleepWhileFree(ctx context.Context) (slept bool) {
 	}
 }
 
-// relax changes a limit only once its value is in the file, so it needs two
-// passes over a process that has any to change.
-func (g *Guard) relax() (err error) {
-	changed, pressed, queues := false, map[proc.ID]bool{}, map[uint64]queue{}
-	members := g.Members()
-	guarded := sync.OnceValue(func() map[ends]bool { return connectionsOf(members) })
-	isDue := func(s socket, l limit) bool {
-		return !l.late || g.stood >= longPause || !guarded()[ends{s.Remote(), s.Local()}]
-	}
-	for _, id := range members {
+// A pressure is a limit that applies to a socket now.
+type pressure struct {
+	debt
+	key   string
+	limit limit
+	ends  proc.Ends
+}
+
+func endsOf(s socket) proc.Ends { return proc.Ends{Local: s.Local(), Remote: s.Remote()} }
+
+// survey finds the limits that press, and the listeners with connections waiting.
+func (g *Guard) survey() (pressures []pressure, queues map[uint64]queue, err error) {
+	queues = map[uint64]queue{}
+	full := map[proc.Ends]bool{}
+	for _, id := range g.Members() {
 		err = errors.Join(err, eachLimit(id, anySocket, func(s socket, l limit, key string, value int) {
 			if _, known := queues[s.Cookie]; !known && s.State == unix.BPF_TCP_LISTEN && s.Unacked > 0 {
 				queues[s.Cookie] = queueOf(id, s)
 			}
-			if value == l.relaxed || !l.pressing(s, value) || !isDue(s, l) {
+			if value == l.relaxed || !l.pressing(s, value) {
 				return
 			}
-			pressed[id] = true
-			if d, owed := g.debts[key]; !owed || !l.isRelaxed(value, d.Value) {
-				g.debts[key], changed = debt{id, value, s.Inode}, true
+			pressures = append(pressures, pressure{debt{id, value, s.Inode}, key, l, endsOf(s)})
+			if l.grows {
+				full[endsOf(s)] = true
 			}
 		}))
+	}
+	g.findOpenPeers(slices.Collect(maps.Keys(full)))
+	return slices.DeleteFunc(pressures, func(p pressure) bool { return p.limit.grows && g.open.has(p.ends) }), queues, err
+}
+
+// relax changes a limit only once its value is in the file, so it needs two
+// passes over a process that has any to change.
+func (g *Guard) relax() error {
+	pressures, queues, err := g.survey()
+	changed, pressed := false, map[proc.ID]bool{}
+	for _, p := range pressures {
+		pressed[p.Process] = true
+		if d, owed := g.debts[p.key]; !owed || !p.limit.isRelaxed(p.Value, d.Value) {
+			g.debts[p.key], changed = p.debt, true
+		}
 	}
 	if changed {
 		err = errors.Join(err, g.save()) // a lost limit is better than a lost connection
 	}
-	cramped := map[proc.ID][]netip.AddrPort{}
+	cramped := map[proc.ID][]proc.Ends{}
 	for id := range pressed {
-		err = errors.Join(err, eachLimit(id, anySocket, func(s socket, l limit, key string, value int) {
-			d, owed := g.debts[key]
-			if !owed || !isDue(s, l) {
-				return
-			}
-			_ = l.set(s, l.relaxed) // fails only for a socket that has just closed
-			if l.brief {
-				_ = l.set(s, min(value, d.Value)) // the service may have lowered it since the last pause
-				announceRoom(s)
-			}
-		}))
-		_ = proc.EachSocket(id, func(s socket) { // eachLimit has reported the same failure
-			hadTwoScans := g.stood > scanGap // one to unlock its buffer, and one to grow it
-			if hadTwoScans && isFull(s, math.MaxInt32) && isDue(s, limits[receiveMark]) {
-				cramped[id] = append(cramped[id], s.Remote())
-			}
-		})
+		err = errors.Join(err, eachLimit(id, anySocket, g.relaxOwed))
+		cramped[id] = g.stillFull(id)
 	}
 	for _, q := range queues {
 		err = errors.Join(err, g.growQueued(q))
-		full, _ := q.fullConnections() // likewise
-		cramped[q.process] = slices.AppendSeq(cramped[q.process], maps.Values(full))
+		peers, _ := q.fullConnections() // growQueued has reported the same failure
+		for _, peer := range peers {
+			// The peer is a client, so its address alone names the connection, whichever address it dialled.
+			cramped[q.process] = append(cramped[q.process], proc.Ends{Remote: peer})
+		}
 	}
 	g.warnOfCramped(cramped)
 	return err
 }
 
-// ends are a socket's own address and its peer's.
-type ends struct{ local, remote netip.AddrPort }
-
-// connectionsOf returns the sockets that some processes have open, and whose limits can therefore be relaxed.
-func connectionsOf(processes []proc.ID) map[ends]bool {
-	open := map[ends]bool{}
-	for _, id := range processes {
-		_ = proc.EachSocket(id, func(s socket) { open[ends{s.Local(), s.Remote()}] = true }) // relax reports the same failure
+func (g *Guard) relaxOwed(s socket, l limit, key string, value int) {
+	d, owed := g.debts[key]
+	if !owed || l.grows && g.open.has(endsOf(s)) {
+		return
 	}
-	return open
+	_ = l.set(s, l.relaxed) // fails only for a socket that has just closed
+	if l.brief {
+		_ = l.set(s, min(value, d.Value)) // the service may have lowered it since the last pause
+		announceRoom(s)
+	}
+}
+
+// stillFull returns a process's connections that growing has not helped.
+func (g *Guard) stillFull(id proc.ID) (full []proc.Ends) {
+	if g.stood <= scanGap { // one scan unlocks a buffer, and the next may be the one that grows it
+		return nil
+	}
+	_ = proc.EachSocket(id, func(s socket) { // relax has reported the same failure
+		if isFull(s, math.MaxInt32) && !g.open.has(endsOf(s)) {
+			full = append(full, endsOf(s))
+		}
+	})
+	return full
 }
 
 // growQueued makes room in the full connections that a listener has yet to accept.
@@ -258,7 +276,7 @@ func eachLimit(id proc.ID, wanted func(inode uint64) bool, visit func(s socket, 
 }
 
 func (g *Guard) load() error {
-	g.debts, g.warned = map[string]debt{}, map[netip.AddrPort]int64{}
+	g.debts, g.open, g.warned = map[string]debt{}, recent{}, recent{}
 	data, err := os.ReadFile(g.Path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil

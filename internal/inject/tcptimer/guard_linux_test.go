@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -25,21 +24,39 @@ const userTimeout = 2000 // ms
 
 // A host guards this process's own sockets, so the tests cannot run in parallel.
 type host struct {
-	t    testing.TB
-	page *clock.Page
-	path string
+	t     testing.TB
+	page  *clock.Page
+	path  string
+	ended atomic.Bool // the guard has ended a pause
+	// sendersAreOutside hides this process's senders from the guard.
+	sendersAreOutside bool
 }
 
 func newHost(t testing.TB) *host {
 	dir := t.TempDir()
-	h := &host{t, must.Get(clock.OpenPage(filepath.Join(dir, "clock"))), filepath.Join(dir, "tcp")}
+	h := &host{t: t, page: must.Get(clock.OpenPage(filepath.Join(dir, "clock"))), path: filepath.Join(dir, "tcp")}
 	t.Cleanup(func() { h.page.Close() })
 	return h
 }
 
 func (h *host) guard() *Guard {
 	self := must.Get(proc.Identify(os.Getpid()))
-	return &Guard{Clock: h.page, Members: func() []proc.ID { return []proc.ID{self} }, Cramped: func(proc.ID, []netip.AddrPort) {}, Path: h.path, Log: slog.Default()}
+	return &Guard{Clock: h.page, Members: func() []proc.ID { return []proc.ID{self} }, Peers: h, Path: h.path, Log: slog.Default()}
+}
+
+func (h *host) Open(full []proc.Ends) []proc.Ends {
+	if h.sendersAreOutside {
+		return nil
+	}
+	return OpenPeers([]proc.ID{self()}, full)
+}
+
+// Cramped ends the pause, as the coordinator does.
+func (h *host) Cramped(member proc.ID, full []proc.Ends) {
+	if must.Get(HasClosedPeer([]proc.ID{member}, full)) {
+		h.ended.Store(true)
+		h.setRate(1)
+	}
 }
 
 func (h *host) startGuard() (stop func()) { return h.start(h.guard()) }
@@ -121,19 +138,21 @@ func TestFullStreamOutlastsAPauseAndARestart(t *testing.T) {
 	must.Happen(t, "nothing is owed", func() bool { return string(must.Get(os.ReadFile(h.path))) == "{}" })
 }
 
-// The sender has shut down, not closed, only so that the test can watch it. The guard does nothing for it.
+// The sender closes in the pause, as in a step. Until then its data waits.
 func TestLastDataOfAStreamArrivesInALongPause(t *testing.T) {
 	h := newHost(t)
 	h.startGuard()
 	sender, receiver, sent := fullStream(t)
 	must.Succeed(t, unix.SetsockoptInt(sender, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0))
-	must.Succeed(t, unix.Shutdown(sender, unix.SHUT_WR))
 	h.setRate(0)
-	time.Sleep(longPause / 2)
+	time.Sleep(5 * askingGap / 2)
 	if info(sender).Notsent_bytes == 0 {
-		t.Fatal("the data arrived in a short pause, or needed no room")
+		t.Fatal("the data arrived while its sender was open, or needed no room")
 	}
-	must.Happen(t, "the peer has all the data", func() bool { return info(sender).State == unix.BPF_TCP_FIN_WAIT2 })
+	must.Succeed(t, unix.Dup2(newSocket(t, 0), sender)) // closes it, and leaves a descriptor for the cleanup
+	control(t, receiver.(*net.TCPConn), func(fd int) {
+		must.Happen(t, "the peer has all the data", func() bool { return info(fd).State == unix.BPF_TCP_CLOSE_WAIT })
+	})
 	raw := must.Get(receiver.(*net.TCPConn).SyscallConn())
 	must.Happen(t, "the mark is back", func() (back bool) {
 		must.Succeed(t, raw.Control(func(fd uintptr) { back = must.Get(unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)) == 1 }))

@@ -22,8 +22,8 @@ type limit struct {
 	relaxed int
 	// capped means that the kernel lowers relaxed to a maximum of its own.
 	capped bool
-	// late means that it is relaxed only in a long pause, or for a peer that may have closed.
-	late bool
+	// grows means that it makes a buffer larger, which cannot always be undone. So it is relaxed only for a peer that may have closed.
+	grows bool
 	// brief means that setting it does the work, so it is put back at once.
 	brief bool
 	// reversed means that the value is wanted back only while the socket is still pressed, and stays relaxed afterwards.
@@ -96,7 +96,7 @@ var limits = map[string]limit{
 		set:      setOption(unix.SOL_SOCKET, unix.SO_RCVLOWAT),
 		relaxed:  mostUnsent,
 		capped:   true,
-		late:     true,
+		grows:    true,
 		brief:    true,
 		grace:    func(int) time.Duration { return 0 },
 	},
@@ -106,7 +106,7 @@ var limits = map[string]limit{
 		get:      lockedSize,
 		set:      setLockedSize,
 		relaxed:  unlocked,
-		late:     true,
+		grows:    true,
 		// A buffer that shrinks below its data shuts the window until all that has been read.
 		grace: func(int) time.Duration { return math.MaxInt64 },
 	},
@@ -118,7 +118,7 @@ var limits = map[string]limit{
 		set:      setOption(unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP),
 		relaxed:  mostUnsent,
 		capped:   true,
-		late:     true,
+		grows:    true,
 		reversed: true,
 	},
 	// This one is only put back. See queue.
