@@ -5,7 +5,7 @@ var fasthttpPlan = plan{
 	transport: "fasthttp",
 	added:     []string{"client.go", "headers.go", "fasthttp.go"},
 	hooks: []hook{
-		{in: "RequestCtx", at: lastField, code: "lull *lullInbound"},
+		{in: "RequestCtx", at: lastField, code: "lull *lullInbound; lullAsked []byte"},
 		{in: "Server.*", at: insteadOf("s.Handler"), code: "lullHandler(s.Handler).serve"},
 		{in: "RequestCtx.Value", at: entry, code: "if lullIsKey($0) { return $recv.lullRequest() }"},
 		{in: "RequestHeader", at: lastField, code: "lullCalls bool"},

@@ -27,7 +27,7 @@ func (files fileSet) has(prefix string) bool {
 func planFor(importPath string, files fileSet) (plan, bool) {
 	switch importPath {
 	case "runtime":
-		return runtimePlan.with(keepHooks...).and(runtimeHandlers).and(channelPlan).withSyscalls(files), true
+		return runtimePlan.with(keepHooks...).and(runtimeHandlers).and(channelPlan).and(listingPlan).withSyscalls(files), true
 	case "syscall":
 		return syscallPlan, files.has("syscall_linux_amd64.")
 	case "sync":

@@ -134,6 +134,28 @@ type LullRecord struct {
 	// Job is the goroutine that sent the value which this turn of a worker's loop is for, and JobFrom the channel.
 	Job     LullMoment
 	JobFrom uintptr
+
+	// Asked is zero unless a server has called a handler on this goroutine.
+	Asked LullAsked
+	// Sample is the address of this g's LullSample, or zero.
+	Sample uintptr
+}
+
+// LullAsked says what a request asks for, and since when.
+type LullAsked struct {
+	// Since is on the process's monotonic clock. It is written last.
+	Since int64
+	// Verb is HTTP's method, and empty for gRPC.
+	Verb, Path string
+}
+
+// A LullSample is where a goroutine was when it was last preempted.
+type LullSample struct {
+	// Writes is odd while the rest is being written. Turn is the record's.
+	Writes, Turn uint32
+	At           int64
+	// Returns has return addresses, innermost first, and then zeros.
+	Returns [LullStackDepth]uintptr
 }
 
 // Bits of LullG.Jobs. Each says that two fields of the record count.

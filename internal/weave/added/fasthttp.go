@@ -24,6 +24,10 @@ func (h lullHandler) serve(ctx *RequestCtx) {
 	}
 	runtime.LullServe(&runtime.LullCarrier{Request: ctx.lull})
 	defer lullServed(true)
+	verb := ctx.Request.Header.Method() // both are copied, since a handler may rewrite its request in place
+	ctx.lullAsked = append(append(ctx.lullAsked[:0], verb...), ctx.Request.Header.RequestURI()...)
+	path, _, _ := strings.Cut(b2s(ctx.lullAsked[len(verb):]), "?")
+	runtime.LullName(b2s(ctx.lullAsked[:len(verb)]), path)
 	runtime.LullStepIn()
 	h(ctx)
 }

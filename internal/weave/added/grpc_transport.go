@@ -97,6 +97,7 @@ func (s *lullServerStream) LullServe() bool {
 		}
 	}
 	s.ctx = s.lull.serve(s.ctx, in)
+	runtime.LullName("", s.method)
 	return true
 }
 

@@ -75,6 +75,9 @@ func LullServe(req *Request) bool {
 		runtime.LullRelayedBy(in, req.RemoteAddr)
 	}
 	req.ctx = new(lullContext).serve(req.Context(), in)
+	if req.URL != nil {
+		runtime.LullName(req.Method, req.URL.Path)
+	}
 	if in.Token.Step != 0 && strings.HasPrefix(req.Header.get("Content-Type"), "application/grpc") {
 		runtime.LullDispatch(&runtime.LullNoMethod)
 	} else {

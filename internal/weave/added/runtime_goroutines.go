@@ -58,6 +58,9 @@ func lullStart(child, parent *g) {
 func lullMoveOn(gp *g) {
 	r := gp.lull.Record
 	gp.lull.Serving, gp.lull.Tag, gp.lull.Acting, gp.lull.Jobs = nil, 0, false, 0
+	if r.Handler {
+		r.Asked = LullAsked{}
+	}
 	r.Handler, r.Started, r.Step = false, false, 0
 	r.Turn++
 }

@@ -1,0 +1,58 @@
+package api
+
+// RequestsRequest picks among the requests in flight. The zero value picks all.
+type RequestsRequest struct {
+	OlderMS int64 `json:"older_ms,omitempty"`
+	// Group picks those that some process of that group is serving.
+	Group string `json:"group,omitempty"`
+	// Mine picks those that have the caller's tag.
+	Mine bool `json:"mine,omitempty"`
+}
+
+// A RequestList has requests in flight, the oldest first.
+type RequestList struct {
+	Requests []Request `json:"requests"`
+	// Cycles has the ids of each set of requests that are proven to wait for each other's locks. Each waits for the next.
+	Cycles [][]string `json:"cycles,omitempty"`
+	// Unlisted names the hosts and processes whose requests are missing, and says why.
+	Unlisted []Unlisted `json:"unlisted,omitempty"`
+}
+
+// A Request is one that has entered the fleet and has not been answered.
+type Request struct {
+	ID string `json:"id"`
+	// AgeMS is in the fleet's time, so a pause adds nothing.
+	AgeMS int64 `json:"age_ms"`
+	// Operation is the method and path that Entry, its first process, was asked for.
+	Operation string `json:"operation"`
+	Entry     string `json:"entry"`
+	// Tag is its owner's name, or a number if lull knows no such user.
+	Tag   string `json:"tag,omitempty"`
+	Trace string `json:"trace,omitempty"`
+	// Through has the groups from Entry down to Process.
+	Through []string `json:"through"`
+
+	// The rest is of its innermost goroutine, in its deepest service.
+	Process   string `json:"process"`
+	Group     string `json:"group"`
+	Host      string `json:"host"`
+	Goroutine int64  `json:"goroutine"`
+	// State is as in a Go traceback, such as "sync.Mutex.Lock" or "running".
+	State string `json:"state"`
+	// Function, File and Line are the innermost frame of the program's own code, or else a library's.
+	// They are empty if the goroutine moved too fast to be read.
+	Function string `json:"function"`
+	File     string `json:"file"`
+	Line     int    `json:"line"`
+	// Unproven says that the request only started this goroutine, or one on the way to it.
+	Unproven bool `json:"unproven,omitempty"`
+	// WaitsFor is the id of the request that is proven to hold the lock which it waits for.
+	WaitsFor string `json:"waits_for,omitempty"`
+}
+
+// Unlisted is a process, or with no Process a whole host.
+type Unlisted struct {
+	Host    string `json:"host"`
+	Process string `json:"process,omitempty"`
+	Why     string `json:"why"`
+}
