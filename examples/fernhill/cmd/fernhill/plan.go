@@ -16,6 +16,7 @@ func planCommand(flags *flag.FlagSet) func(context.Context) error {
 	flags.IntVar(&o.Size, "size", plan.MinSize, "processes in all; 600 is the full fleet, at 20,000 requests a second")
 	flags.IntVar(&o.Rate, "rate", 0, "front-door requests a second (default: follows from the size)")
 	flags.IntVar(&o.Workers, "saturate", 0, "replace the open loop with this many closed loops")
+	flags.BoolVar(&o.Symptoms, "symptoms", false, "add customers whose requests hang, fail or get a wrong price")
 	flags.StringVar(&o.Launcher, "launcher", "", "`words` before the commands of the autoscaler's members; {group} and {name} are filled in")
 	flags.StringVar(&o.Bin, "bin", "", "the `folder` of Fernhill's programs (default: this program's)")
 	flags.StringVar(&o.Data, "data", "", "the `folder` for the stores (default: data, beside the fleet file)")

@@ -21,6 +21,7 @@ const (
 	Load       = "load"
 	Autoscaler = "autoscaler"
 	Surveyor   = "surveyor"
+	Customers  = "customers"
 )
 
 // A Group is a set of interchangeable API or pricing processes.

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"fmt"
 	"path"
 	"strconv"
 	"time"
@@ -75,6 +76,18 @@ func Loads(ctx context.Context, etcd *clientv3.Client) (map[string][]int, error)
 		loads[group] = append(loads[group], rate)
 	}
 	return loads, nil
+}
+
+// FirstMember returns the address of one member of a group.
+func FirstMember(ctx context.Context, etcd *clientv3.Client, group string) (string, error) {
+	listing, err := etcd.Get(ctx, membersPrefix+group+"/", clientv3.WithFirstKey()...)
+	if err != nil {
+		return "", err
+	}
+	if len(listing.Kvs) == 0 {
+		return "", fmt.Errorf("%s has no members", group)
+	}
+	return string(listing.Kvs[0].Value), nil
 }
 
 // watchGroup calls changed with a group's addresses, by key, whenever they change.

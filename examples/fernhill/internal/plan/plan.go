@@ -39,6 +39,7 @@ type Options struct {
 	Rate               int    // front-door requests a second; 0 follows from Size
 	Workers            int    // if not 0, saturate with this many closed loops
 	Postgres           bool
+	Symptoms           bool // adds the customers, beyond Size
 }
 
 type planner struct {
@@ -76,6 +77,9 @@ func New(o Options) (Fleet, error) {
 			host := p.nextHost()
 			p.add(host, "service", catalog.Groups[i].Name, n, p.addresses.any(host), flag("groups", groups))
 		}
+	}
+	if o.Symptoms {
+		p.add(p.host(0), "customers", catalog.Customers, 0, "")
 	}
 	p.planAutoscaler(groups)
 	return p.fleet, p.addresses.err

@@ -35,3 +35,6 @@ func (s *Service) acceptFreight(ctx context.Context, order message.Order) (messa
 	}
 	return answer, nil
 }
+
+// sideBackends is backends for the routes that the load never takes.
+var sideBackends = map[string]string{"Amend": "orders", "Refund": "orders", "Insure": "quotes"}

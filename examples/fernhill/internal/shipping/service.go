@@ -29,22 +29,30 @@ func Register(server *mesh.Server, etcd *clientv3.Client, group string, n int) {
 	switch group {
 	case "gateway":
 		mesh.Handle(server, "Freight", s.acceptFreight)
-		for route, backend := range backends {
-			mesh.Handle(server, route, s.forwardTo(backend, route))
+		for _, routes := range []map[string]string{backends, sideBackends} {
+			for route, backend := range routes {
+				mesh.Handle(server, route, s.forwardTo(backend, route))
+			}
 		}
 	case "orders":
 		mesh.Handle(server, "Place", s.placeOrder)
 		mesh.Handle(server, "History", s.history)
+		mesh.Handle(server, "Amend", s.forwardTo("contracts", "Amend"))
+		mesh.Handle(server, "Refund", s.forwardTo("checkout", "Refund"))
 	case "checkout":
 		mesh.Handle(server, "Total", s.totalOrder)
+		mesh.Handle(server, "Refund", s.refund)
 	case "contracts":
 		mesh.Handle(server, "Apply", s.applyContract)
+		mesh.Handle(server, "Amend", (&amendments{weights: map[uint64]int{}}).amend)
+		mesh.Handle(server, "Credit", credit)
 	case "freight":
 		mesh.Handle(server, "Plan", s.planFreight)
 	case "routing":
 		mesh.Handle(server, "Route", s.chooseRoute)
 	case "carriers":
 		mesh.Handle(server, "Tender", s.tenderToCarrier)
+		mesh.Handle(server, "Risk", assessRisk)
 	case "customs":
 		mesh.Handle(server, "Clear", s.clearCustoms)
 	case "tariffs":
@@ -54,6 +62,7 @@ func Register(server *mesh.Server, etcd *clientv3.Client, group string, n int) {
 		mesh.Handle(server, "Freight", priceFreight)
 	case "quotes":
 		mesh.Handle(server, "Quote", s.quote)
+		mesh.Handle(server, "Insure", s.insure)
 	case "booking":
 		mesh.Handle(server, "Book", s.book)
 		mesh.Handle(server, "Stocktake", s.stocktake)
