@@ -24,6 +24,7 @@ var (
 	Eval           = rpc.NewMethod[EvalRequest, Variable]("eval")
 	EvalGroup      = rpc.NewMethod[EvalGroupRequest, GroupValues]("eval-group")
 	GetGoroutines  = rpc.NewMethod[GoroutinesRequest, GoroutineList]("goroutines")
+	GetRequests    = rpc.NewMethod[RequestsRequest, RequestList]("requests")
 	GetSource      = rpc.NewMethod[SourceRequest, Source]("source")
 	GetSymbols     = rpc.NewMethod[SymbolsRequest, SymbolList]("symbols")
 	GetTimeline    = rpc.NewMethod[None, Timeline]("timeline")

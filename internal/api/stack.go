@@ -1,6 +1,10 @@
 package api
 
-import "lull.example/lull/internal/token"
+import (
+	"strings"
+
+	"lull.example/lull/internal/token"
+)
 
 // A Gap says why a part of a stack is missing.
 type Gap string
@@ -84,6 +88,11 @@ type Frame struct {
 	Awaits *Outside `json:"awaits,omitempty"`
 	// Hit is for a client to note whose stack the frame is from, since a snapshot has its own source.
 	Hit string `json:"-"`
+}
+
+// IsInRuntime reports whether the frame is in Go's runtime, or in one of the standard library's internal packages.
+func (f Frame) IsInRuntime() bool {
+	return strings.HasPrefix(f.Function, "runtime.") || strings.HasPrefix(f.Function, "internal/")
 }
 
 // An Outside is a database that a goroutine waits for. What could not be read is empty.

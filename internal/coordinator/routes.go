@@ -35,6 +35,7 @@ func (c *coordinator) routes() http.Handler {
 	api.Eval.Handle(mux, limit, look, c.stacks.Eval)
 	api.EvalGroup.Handle(mux, limit, c.stacks.OnceStopped(look), c.stacks.EvalGroup)
 	api.GetGoroutines.Handle(mux, limit, c.stacks.OnceStopped(look), c.stacks.GetGoroutines)
+	api.GetRequests.Handle(mux, limit, look, c.requests.GetRequests)
 	api.GetSource.Handle(mux, limit, look, c.stacks.GetSource)
 	api.GetSnapshots.Handle(mux, limit, look, c.taking.GetSnapshots)
 	api.GetSteps.Handle(mux, limit, look, c.taking.GetSteps)
@@ -132,6 +133,7 @@ func (c *coordinator) userWith(role api.Role) rpc.Guard {
 		ctx, err := guard(r)
 		if err == nil || ctx != nil && rpc.CodeOf(err) == rpc.Unavailable { // one that is told to wait is alive too
 			c.pauses.Sessions.Touch(access.CallerOf(ctx).Holder())
+			c.requests.NoteUser(access.CallerOf(ctx).Name)
 		}
 		return ctx, err
 	}

@@ -22,6 +22,7 @@ import (
 	"lull.example/lull/internal/coordinator/readers"
 	"lull.example/lull/internal/coordinator/recovery"
 	"lull.example/lull/internal/coordinator/replica"
+	"lull.example/lull/internal/coordinator/requests"
 	"lull.example/lull/internal/coordinator/restore"
 	"lull.example/lull/internal/coordinator/roster"
 	"lull.example/lull/internal/coordinator/snapshots"
@@ -72,6 +73,7 @@ type coordinator struct {
 	pauses      *pauses.Service
 	steps       *steps.Service
 	taking      *taking.Service
+	requests    *requests.Service
 	sources     *sources.Service
 	admin       *admin.Service
 	status      *status.Service
@@ -110,6 +112,7 @@ func (c *coordinator) wire() {
 		Ctx: c.ctx, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs, Audit: c.audit,
 		Clock: c.clock, Floor: c.floor, Reach: c.reach, Stacks: c.stacks, Backlog: &c.backlog,
 	}
+	c.requests = &requests.Service{Orders: c.orders, Hosts: c.hosts, Reach: c.reach}
 	c.sources = &sources.Service{
 		Store: c.sourceFiles, Orders: c.orders, Hosts: c.hosts, Hits: c.hits, Snapshots: c.snapshots, Readers: c.readers, Recovery: c.recovery, Blobs: c.blobs,
 		Reach: c.reach,

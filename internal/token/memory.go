@@ -97,6 +97,8 @@ type record struct {
 	starter                 moment
 	job                     moment // who sent it that
 	call                    call
+	asked                   asked
+	sample                  uint64
 }
 
 // moment is an abi.LullMoment, or zero for none.
@@ -149,6 +151,8 @@ func (p *Process) readRecord(addr uint64) (record, error) {
 		joins:     state.u32(unsafe.Offsetof(s.Joins)),
 		messages:  uint32(state[unsafe.Offsetof(s.Messages)]),
 		job:       job,
+		asked:     state[unsafe.Offsetof(s.Asked):].asked(),
+		sample:    state.u64(unsafe.Offsetof(s.Sample)),
 		starter: moment{
 			g:     starter.u64(unsafe.Offsetof(s.Starter.G)),
 			turn:  starter.u32(unsafe.Offsetof(s.Starter.Turn)),

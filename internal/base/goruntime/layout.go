@@ -28,7 +28,7 @@ type G struct {
 	PC, SP, BP                      uint64
 	SyscallPC, SyscallSP, SyscallBP uint64
 	WaitReason, WaitSince           uint64
-	StartPC, Parent, Panic          uint64
+	StartPC, Parent, Panic, Defer   uint64
 	SleepTimer, Waiting, Coroutine  uint64
 }
 
@@ -90,7 +90,7 @@ func (l *lookup) goroutine(g Type) G {
 		Size: sizeOf(g), StackLo: at("stack.lo"), StackHi: at("stack.hi"), M: at("m"), Status: at("atomicstatus"), ID: at("goid"),
 		LockedM: at("lockedm"), PC: at("sched.pc"), SP: at("sched.sp"), BP: at("sched.bp"),
 		SyscallPC: at("syscallpc"), SyscallSP: at("syscallsp"), SyscallBP: at("syscallbp"),
-		WaitReason: at("waitreason"), WaitSince: at("waitsince"), StartPC: at("startpc"), Parent: at("parentGoid"), Panic: at("_panic"),
+		WaitReason: at("waitreason"), WaitSince: at("waitsince"), StartPC: at("startpc"), Parent: at("parentGoid"), Panic: at("_panic"), Defer: at("_defer"),
 		SleepTimer: at("timer"), Waiting: at("waiting"), Coroutine: at("coroarg"),
 	}
 }

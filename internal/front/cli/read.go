@@ -14,7 +14,7 @@ import (
 func readCommands() []*cobra.Command {
 	return []*cobra.Command{
 		statusCommand(), stackCommand(), treeCommand(), printCommand(), localsCommand(), setCommand(),
-		listCommand(), goroutinesCommand(), hitsCommand(),
+		listCommand(), goroutinesCommand(), requestsCommand(), hitsCommand(),
 	}
 }
 
@@ -165,6 +165,13 @@ func listCommand() *cobra.Command {
 		in.out.Frame(scope.Frame, l.Frame)
 		in.out.Source(l.Source, l.Line, l.Line, *radius)
 	})
+}
+
+func requestsCommand() *cobra.Command {
+	var request api.RequestsRequest
+	cmd := &cobra.Command{Use: "requests", Short: "List the requests in flight, and the line at which each waits", Example: "  lull requests --older 2s"}
+	all := client.RequestFlags(cmd.Flags(), &request)
+	return asking(cmd, api.GetRequests, &request, nil, func(in *invocation, list api.RequestList) { in.out.Requests(list, *all) })
 }
 
 func goroutinesCommand() *cobra.Command {

@@ -49,10 +49,8 @@ func goroutineTest(field, text string) func(api.GoroutineStack) bool {
 		}
 	}
 	return map[string]func(api.GoroutineStack) bool{
-		"curloc": first(func(api.Frame) bool { return true }),
-		"userloc": first(func(f api.Frame) bool {
-			return !strings.HasPrefix(f.Function, "runtime.") && !strings.HasPrefix(f.Function, "internal/")
-		}),
+		"curloc":  first(func(api.Frame) bool { return true }),
+		"userloc": first(func(f api.Frame) bool { return !f.IsInRuntime() }),
 		"anyloc":  func(s api.GoroutineStack) bool { return slices.ContainsFunc(s.Frames, has) },
 		"state":   func(s api.GoroutineStack) bool { return strings.Contains(s.State, text) },
 		"running": func(s api.GoroutineStack) bool { return s.State == "running" },

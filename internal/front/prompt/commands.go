@@ -97,6 +97,7 @@ func topics() []topic {
 		}},
 		{"The fleet", []command{
 			{names("status"), "[--all]", "Show the fleet's state, clock and processes", (*prompt).status, nothing, false},
+			{names("requests"), "[--older AGE] [--group GROUP] [--mine] [--all]", "List the requests in flight, and the line at which each waits", (*prompt).requests, nothing, false},
 			{names("hits"), "[COUNT]", "List the latest hits", (*prompt).hits, nothing, false},
 			{names("hit"), "[ID]", "Select a recorded hit; alone, go back to the current one", (*prompt).hit, hitIDs, false},
 			{names("help h"), "[COMMAND]", "Show this list, or how to use a command", (*prompt).help, commandNames, false},

@@ -180,6 +180,17 @@ func (p *prompt) process(ctx context.Context) (string, error) {
 	return frame.Process, nil
 }
 
+func (p *prompt) requests(ctx context.Context, args string) error {
+	var request api.RequestsRequest
+	flags := newFlags()
+	all := client.RequestFlags(flags, &request)
+	_, err := parse(flags, args, 0)
+	if err != nil {
+		return err
+	}
+	return show(ctx, p, api.GetRequests, request, func(list api.RequestList) { p.out.Requests(list, *all) })
+}
+
 func (p *prompt) goroutines(ctx context.Context, args string) error {
 	flags := newFlags()
 	all := flags.Bool("all", false, "")

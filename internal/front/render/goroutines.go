@@ -38,9 +38,7 @@ func (p *Printer) Goroutines(list api.GoroutineList, unfold bool) {
 // telling reports whether frame i helps to recognise a goroutine: it is the
 // service's own, or called by such a frame, or the first or last outside the runtime.
 func telling(frames []api.Frame, i int) bool {
-	outsideRuntime := func(f api.Frame) bool {
-		return !strings.HasPrefix(f.Function, "runtime.") && !strings.HasPrefix(f.Function, "internal/")
-	}
+	outsideRuntime := func(f api.Frame) bool { return !f.IsInRuntime() }
 	if !frames[i].Library || i == slices.IndexFunc(frames, outsideRuntime) {
 		return true
 	}

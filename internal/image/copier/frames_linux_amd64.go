@@ -10,6 +10,7 @@ type frameShape struct {
 	words    int    // below the return address
 	args     int
 	live     []slot // at the last call
+	defers   functab.Defers
 	own      bool
 	last     bool // it has no caller
 	injected bool // a signal made its caller call it, from any instruction
@@ -26,7 +27,7 @@ func (c *copying) frameAt(pc uint64, atCall bool) *frameShape {
 	if known, ok := c.learnt.frames.Load(key); ok {
 		return known.(*frameShape)
 	}
-	table := functab.Table{View: c.tables.view, Header: c.functions + c.bias, Text: c.text + c.bias, FuncData: c.funcData + c.bias}
+	table := c.functionTable()
 	f, found := table.Find(pc)
 	if !found {
 		return nil
@@ -37,11 +38,15 @@ func (c *copying) frameAt(pc uint64, atCall bool) *frameShape {
 	}
 	frame := &frameShape{
 		entry: f.Entry - c.bias, words: int(size / wordSize), args: f.ArgumentBytes() / wordSize,
-		live: f.LiveSlots(pc), own: c.owns(name), last: name == "runtime.goexit",
+		live: f.LiveSlots(pc), defers: f.Defers(), own: c.owns(name), last: name == "runtime.goexit",
 		injected: name == "runtime.sigpanic" || name == "runtime.asyncPreempt",
 	}
 	if c.mayLearn(wordSize * len(frame.live)) {
 		c.learnt.frames.Store(key, frame)
 	}
 	return frame
+}
+
+func (c *copying) functionTable() functab.Table {
+	return functab.Table{View: c.tables.view, Header: c.functions + c.bias, Text: c.text + c.bias, FuncData: c.funcData + c.bias}
 }

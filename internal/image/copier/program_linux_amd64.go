@@ -33,6 +33,7 @@ type program struct {
 	allGoroutines             uint64
 	phase, cycles             uint64 // of the collector; cycles is 0 in a plain build
 	seeds                     keyhash.Seeds
+	stateNames                goruntime.StateNames
 	heap, gAllocator          image.Range
 
 	goroutines atomic.Pointer[goruntime.G] // once a process has been read
@@ -123,6 +124,7 @@ func (p *program) findTables(file *elf.File) error {
 	const maps = "internal/runtime/maps." // since Go 1.27
 	all := append([]place{
 		{"runtime.lullCycles", &p.cycles},
+		{"runtime.gStatusStrings", &p.stateNames.Statuses}, {"runtime.waitReasonStrings", &p.stateNames.Reasons},
 		{"runtime.useAeshash", &p.seeds.UsesAES}, {"runtime.aeskeysched", &p.seeds.Schedule}, {"runtime.hashkey", &p.seeds.Fallback},
 		{maps + "MinAeshashSize", &p.seeds.UsesAES}, {maps + "UseAeshash", &p.seeds.UsesAES}, {maps + "aeskeysched", &p.seeds.Schedule}, {maps + "hashkey", &p.seeds.Fallback},
 	}, wanted...)

@@ -40,7 +40,10 @@ func (p *Process) Goroutines(most uint64) []image.Range {
 }
 
 func (c *copying) readGoroutine(m *memory, addr uint64) goroutine {
-	data := m.view(addr, c.g.Size)
+	return c.decodeGoroutine(m.view(addr, c.g.Size), addr)
+}
+
+func (c *copying) decodeGoroutine(data []byte, addr uint64) goroutine {
 	if uint64(len(data)) < c.g.Size {
 		return goroutine{}
 	}

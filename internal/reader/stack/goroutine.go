@@ -174,16 +174,6 @@ func (r *Reader) Find(id int64) (found Goroutine, err error) {
 
 // State returns the words that a Go traceback has for a goroutine.
 func (r *Reader) State(g Goroutine) string {
-	table, index := r.Layout.StatusNames, uint64(g.Status)
-	if (g.Status == Waiting || g.Status == Leaked) && g.WaitReason != 0 {
-		table, index = r.Layout.WaitNames, uint64(g.WaitReason)
-	}
-	const longest = 64
-	var header [2 * wordSize]byte
-	_, errHeader := r.Memory.ReadAt(header[:], int64(table+2*wordSize*index))
-	name := make([]byte, min(binary.LittleEndian.Uint64(header[wordSize:]), longest))
-	if _, err := r.Memory.ReadAt(name, int64(binary.LittleEndian.Uint64(header[:]))); err != nil || errHeader != nil {
-		return fmt.Sprint("status ", g.Status)
-	}
-	return string(name)
+	names := goruntime.StateNames{Statuses: r.Layout.StatusNames, Reasons: r.Layout.WaitNames}
+	return names.Read(r.Memory, uint64(g.Status), g.WaitReason)
 }

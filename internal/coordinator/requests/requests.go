@@ -1,0 +1,113 @@
+// Package requests lists the requests in flight across the fleet, with no pause.
+//
+// Each agent reads its running processes. This package joins their inbound calls by their links, follows each
+// request down to its innermost goroutine, and has a reader name that place.
+package requests
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/coordinator/access"
+	"lull.example/lull/internal/coordinator/hosts"
+	"lull.example/lull/internal/coordinator/intents"
+	"lull.example/lull/internal/coordinator/reach"
+	"lull.example/lull/internal/token"
+)
+
+// A Service is safe for concurrent use.
+type Service struct {
+	Orders *intents.Book
+	Hosts  *hosts.Table
+	Reach  *reach.Service
+
+	users sync.Map // of names, by token.Tag
+}
+
+// NoteUser lets lists show a user's tag by name. Services keep only a hash of it.
+func (c *Service) NoteUser(name string) { c.users.LoadOrStore(token.TagOf(name), name) }
+
+func (c *Service) nameOf(tag token.Tag) string {
+	if tag == 0 {
+		return ""
+	}
+	if name, isKnown := c.users.Load(tag); isKnown {
+		return name.(string)
+	}
+	return fmt.Sprintf("#%08x", uint32(tag))
+}
+
+// GetRequests answers api.GetRequests.
+func (c *Service) GetRequests(ctx context.Context, request api.RequestsRequest) (api.RequestList, error) {
+	isWanted, err := c.filter(ctx, request)
+	if err != nil {
+		return api.RequestList{}, err
+	}
+	found := c.survey(ctx)
+	slices.SortFunc(found.roots, func(a, b *hop) int { return cmp.Compare(b.age(), a.age()) })
+	paths := make([]path, len(found.roots))
+	for i, root := range found.roots {
+		paths[i] = root.descend()
+	}
+	list := api.RequestList{Requests: []api.Request{}, Unlisted: found.unlisted}
+	holders := holdersOf(paths, found.took)
+	var innermost []stage
+	for i, p := range paths {
+		if !isWanted(found.roots[i]) {
+			continue
+		}
+		described := c.describe(p)
+		if holders[i] != nobody {
+			described.WaitsFor = found.roots[holders[i]].ID.String()
+		}
+		list.Requests, innermost = append(list.Requests, described), append(innermost, p.innermost())
+	}
+	for _, cycle := range cyclesOf(holders) {
+		var ids []string
+		for _, i := range cycle {
+			ids = append(ids, found.roots[i].ID.String())
+		}
+		if slices.ContainsFunc(cycle, func(i int) bool { return isWanted(found.roots[i]) }) {
+			list.Cycles = append(list.Cycles, ids)
+		}
+	}
+	c.addPlaces(ctx, &list, innermost)
+	return list, ctx.Err()
+}
+
+func (c *Service) filter(ctx context.Context, request api.RequestsRequest) (func(root *hop) bool, error) {
+	if request.OlderMS < 0 {
+		return nil, rpc.Errorf(rpc.Invalid, "an age cannot be negative")
+	}
+	isAnyGroup := request.Group == "" || request.Group == api.AnyGroup
+	if !isAnyGroup {
+		_, err := c.Hosts.Members(request.Group)
+		if err != nil {
+			return nil, err
+		}
+	}
+	own := token.TagOf(access.CallerOf(ctx).Name)
+	return func(root *hop) bool {
+		return root.age().Milliseconds() >= request.OlderMS && (!request.Mine || root.Tag == own) &&
+			(isAnyGroup || root.find(func(h *hop) bool { return h.process.Group == request.Group }) != nil)
+	}, nil
+}
+
+func (c *Service) describe(p path) api.Request {
+	root, last := p[0], p.innermost()
+	request := api.Request{
+		ID: root.ID.String(), AgeMS: root.age().Milliseconds(), Operation: root.Operation, Entry: root.process.Name,
+		Tag: c.nameOf(root.Tag), Process: last.process.Name, Group: last.process.Group, Host: last.process.Host,
+		Goroutine: int64(last.worker.Goroutine.ID), State: last.worker.State,
+	}
+	for _, s := range p {
+		request.Through, request.Trace = append(request.Through, s.process.Group), cmp.Or(request.Trace, s.Trace.String())
+		request.Unproven = request.Unproven || s.worker.Unproven
+	}
+	return request
+}

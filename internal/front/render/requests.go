@@ -1,0 +1,93 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"lull.example/lull/internal/api"
+)
+
+// Requests merges the requests that came the same way to the same place. Each set is headed by its oldest.
+func (p *Printer) Requests(list api.RequestList, all bool) {
+	if len(list.Requests) == 0 {
+		p.Linef("No such requests are in flight.")
+	}
+	sets := groupBy(list.Requests, func(r api.Request) string {
+		return fmt.Sprint(r.Through, r.Function, r.File, r.Line, r.State, r.WaitsFor)
+	})
+	for _, set := range sets {
+		p.requestSet(set, all)
+	}
+	for _, cycle := range list.Cycles {
+		if len(cycle) == 1 {
+			p.Warnf("Deadlock: %s waits for a lock that it holds itself.", cycle[0])
+		} else {
+			p.Warnf("Deadlock: %s waits for %s, which waits for %s.", cycle[0], strings.Join(cycle[1:], ", which waits for "), cycle[0])
+		}
+	}
+	for _, set := range groupBy(list.Unlisted, func(u api.Unlisted) string { return u.Why }) {
+		var names []string
+		for _, u := range set {
+			names = append(names, cmp.Or(u.Process, "host "+u.Host))
+		}
+		p.Warnf("Not listed: %s: %s", some(names, 8), set[0].Why)
+	}
+}
+
+func (p *Printer) requestSet(set []api.Request, all bool) {
+	const usuallyShown = 3
+	first := set[0]
+	p.line(strong.of("%s, %s", Count(len(set), "request"), first.State), plain.of(": %s", strings.Join(first.Through, " > ")))
+	if first.Function != "" {
+		p.line(plain.of("    %s", Function(first.Function)), faint.of("  %s", Position(first.File, first.Line)))
+	}
+	if first.WaitsFor != "" {
+		p.Linef("    The lock is held by %s.", first.WaitsFor)
+	}
+	shown := set
+	if !all {
+		shown = set[:min(len(set), usuallyShown)]
+	}
+	var rows [][]string
+	for _, r := range shown {
+		row := []string{"    " + r.ID, age(r.AgeMS), r.Operation, "in " + r.Process}
+		if r.Tag != "" {
+			row = append(row, "tag "+r.Tag)
+		}
+		if r.Trace != "" {
+			row = append(row, "trace "+r.Trace)
+		}
+		rows = append(rows, row)
+	}
+	p.Table(nil, rows)
+	if rest := set[len(shown):]; len(rest) > 0 {
+		p.line(faint.of("    and %d more, from %s to %s old (--all lists them)", len(rest), age(rest[len(rest)-1].AgeMS), age(rest[0].AgeMS)))
+	}
+}
+
+// age keeps two or three digits.
+func age(milliseconds int64) string {
+	switch d := time.Duration(milliseconds) * time.Millisecond; {
+	case d < time.Second:
+		return fmt.Sprint(milliseconds, "ms")
+	case d < time.Minute:
+		return fmt.Sprintf("%.1fs", d.Seconds())
+	default:
+		return d.Truncate(time.Second).String()
+	}
+}
+
+// groupBy keeps the order of the items, and of each group's first.
+func groupBy[Item any](items []Item, keyOf func(Item) string) (groups [][]Item) {
+	index := map[string]int{}
+	for _, item := range items {
+		key := keyOf(item)
+		if _, isKnown := index[key]; !isKnown {
+			index[key], groups = len(groups), append(groups, nil)
+		}
+		groups[index[key]] = append(groups[index[key]], item)
+	}
+	return groups
+}

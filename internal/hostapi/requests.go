@@ -1,0 +1,41 @@
+package hostapi
+
+import (
+	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/rpc"
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/token"
+)
+
+// Calls from the coordinator to an agent, for the list of requests. They stop nothing.
+var (
+	// InFlight has an entry for each process that has anything to report.
+	InFlight = rpc.NewMethod[api.None, []Flights]("agent/in-flight")
+	// StillServed returns those of some requests whose handlers have not returned.
+	StillServed = rpc.NewMethod[[]token.RequestID, []token.RequestID]("agent/still-served")
+)
+
+// Flights is one process's part in the requests that are in flight.
+type Flights struct {
+	Incarnation uint64 `json:"incarnation"`
+	// Problem says why its requests are not listed.
+	Problem string `json:"problem,omitempty"`
+	// Now is on its monotonic clock.
+	Now      int64    `json:"now,omitempty"`
+	Requests []Flight `json:"requests,omitempty"`
+	// Others has the calls that it makes for no request.
+	Others []token.Link `json:"others,omitempty"`
+}
+
+// A Flight is one inbound call. Its first worker is the handler.
+type Flight struct {
+	token.Served
+	Workers []FlightWorker `json:"workers"`
+	Open    []token.Link   `json:"open,omitempty"` // as in a token.Work
+}
+
+// A FlightWorker is one of a request's goroutines, and where it is.
+type FlightWorker struct {
+	token.Worker
+	image.Sighting
+}

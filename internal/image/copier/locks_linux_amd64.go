@@ -1,0 +1,118 @@
+package copier
+
+// Go's locks do not record who holds them. But a goroutine that has deferred an Unlock has said so itself.
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"lull.example/lull/internal/image"
+	"lull.example/lull/internal/image/functab"
+)
+
+// Offsets in a runtime.sudog and in a runtime._defer. In a runtime that has others, no holder's lock equals a waiter's, so none is named.
+const (
+	waiterG, waiterSemaphore = 0, 24
+	deferClosure, deferNext  = 24, 32
+)
+
+// semaphores has where a lock keeps the semaphore on which a goroutine waits in each state.
+var semaphores = map[string]uint64{image.AwaitsMutex: 4, image.AwaitsReaders: 8, image.AwaitsWriter: 12}
+
+// An unlock says what a deferred function does with the one value that it has captured.
+type unlock uint8
+
+const (
+	noUnlock unlock = iota
+	writeUnlock
+	readUnlock
+)
+
+// An unlockCall is a function, and how many inlined calls lie around a call of it.
+type unlockCall struct {
+	callee  string
+	inlined int
+}
+
+// unlockCalls has what the compiler makes of a bare call of Unlock or RUnlock.
+var unlockCalls = map[unlockCall]unlock{
+	{"sync.(*Mutex).Unlock", 0}:              writeUnlock,
+	{"internal/sync.(*Mutex).Unlock", 1}:     writeUnlock,
+	{"internal/sync.(*Mutex).unlockSlow", 2}: writeUnlock,
+	{"sync.(*RWMutex).Unlock", 0}:            writeUnlock,
+	{"sync.(*RWMutex).RUnlock", 0}:           readUnlock,
+	{"sync.(*RWMutex).rUnlockSlow", 1}:       readUnlock,
+}
+
+// word gives zero where there is no memory.
+func (s *Spotter) word(addr uint64) uint64 {
+	var data []byte
+	if !s.read(&data, addr, wordSize) {
+		return 0
+	}
+	return wordOf(data, 0)
+}
+
+// addLocks takes the closures that are deferred in the goroutine's frames, and finds the rest in its list.
+func (s *Spotter) addLocks(seen *image.Sighting, g uint64, deferred []uint64) {
+	waiter := wordOf(s.g[0], s.c.g.Waiting)
+	if offset, waits := semaphores[seen.State]; waits && s.word(waiter+waiterG) == g {
+		seen.Wants = s.word(waiter+waiterSemaphore) - offset
+	}
+	if seen.State == "sync.Cond.Wait" { // which has given up a lock, and does not say which
+		return
+	}
+	for record := wordOf(s.g[0], s.c.g.Defer); record != 0 && len(deferred) < sightedFrames; record = s.word(record + deferNext) {
+		deferred = append(deferred, s.word(record+deferClosure))
+	}
+	var closure []byte
+	for _, addr := range deferred {
+		if !s.read(&closure, addr, 2*wordSize) {
+			continue
+		}
+		entry, lock := wordOf(closure, 0), wordOf(closure, wordSize)
+		kind, isKnown := s.unlocks[entry]
+		if !isKnown {
+			kind = s.unlockIn(entry)
+			s.unlocks[entry] = kind
+		}
+		switch {
+		case lock == seen.Wants: // it may have let go of the lock for a while
+		case kind == writeUnlock:
+			seen.Holds = append(seen.Holds, lock)
+		case kind == readUnlock:
+			seen.Shares = append(seen.Shares, lock)
+		}
+	}
+}
+
+// unlockIn looks at the function that the compiler has wrapped around a deferred call.
+func (s *Spotter) unlockIn(entry uint64) unlock {
+	const callOpcode, callSize, longestWrapper = 0xe8, 5, 256
+	table := s.c.functionTable()
+	wrapper, found := table.Find(entry)
+	var code []byte
+	if !found || !strings.Contains(wrapper.Name(), ".deferwrap") || !s.read(&code, entry, min(wrapper.End-entry, longestWrapper)) {
+		return noUnlock
+	}
+	for at := 0; at+callSize <= len(code); at++ {
+		if code[at] != callOpcode {
+			continue
+		}
+		pc := entry + uint64(at)
+		target := pc + callSize + uint64(int32(binary.LittleEndian.Uint32(code[at+1:])))
+		if kind := unlockCalls[unlockCall{nameAt(&table, target), wrapper.InlinedDepth(pc)}]; kind != noUnlock {
+			return kind
+		}
+	}
+	return noUnlock
+}
+
+// nameAt returns that of the function which begins at an address, or "".
+func nameAt(table *functab.Table, entry uint64) string {
+	f, found := table.Find(entry)
+	if !found || f.Entry != entry {
+		return ""
+	}
+	return f.Name()
+}
