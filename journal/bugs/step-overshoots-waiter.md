@@ -8,4 +8,4 @@
 
 **Fix.** A goroutine that waits for the clock, and whose own frame will only return, counts as finished, as one that waits for a thread already did. The waiter was then never let go in 964 rounds.
 
-**Left.** One of those rounds ended on the `go` statement's line, because the starter had yet to reach its wait.
+One of those rounds ended on the `go` statement's line, which was [another bug](step-ends-before-wait.md).

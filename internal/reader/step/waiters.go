@@ -17,6 +17,8 @@ type waiter struct {
 	*Leg
 	tookOver bool // the step's own goroutine has no further line
 	replans  int
+	// isOnItsWay says that it had yet to reach a wait when it was planned for, and mayNotJoin that it may never reach one for this goroutine.
+	isOnItsWay, mayNotJoin bool
 
 	// Set while it is kept at a hit that it has reached early.
 	hit      uint64
@@ -110,18 +112,36 @@ func (p *Process) waitOf(name token.Goroutine) string {
 func (l *Leg) planWaiter(candidates ...token.Goroutine) {
 	l.waiter = waiter{replans: l.waiter.replans}
 	for _, name := range candidates {
-		if g, err := l.find(name); err == nil {
-			if l.waiter.Leg = l.toOwnFrame(g); l.waiter.Leg != nil {
+		g, err := l.find(name)
+		if err != nil || !l.hasOwnFrame(g.Frames) {
+			continue
+		}
+		depth := l.ownDepth(g)
+		if l.waiter.replans == 0 && !l.hasReachedWait(g, depth) {
+			leg, willJoin := l.toNextWait(g, depth)
+			isInLibrarysWait := depthOf(g.Frames[:depth], blockers...) >= 0
+			if willJoin || !isInLibrarysWait {
+				l.waiter.Leg, l.waiter.isOnItsWay, l.waiter.mayNotJoin = leg, true, !willJoin
 				return
 			}
 		}
+		l.waiter.Leg = l.toOwnFrame(g)
+		return
 	}
+}
+
+// blockers are the functions in which a library's future, pool or pipe waits for another goroutine.
+var blockers = []string{"runtime.chanrecv", "runtime.chansend", "runtime.selectgo", "sync.(*Cond).Wait"}
+
+// ownDepth returns that of the innermost frame of the program's own, or -1.
+func (p *Process) ownDepth(g *Goroutine) int {
+	return slices.IndexFunc(g.Frames, func(f stack.Frame) bool { return p.isOwn(f.Call) })
 }
 
 // toOwnFrame plans for a goroutine to come back to its innermost frame of the program's own, or to go
 // on to its next line if it is running that. It returns nil if it has none.
 func (p *Process) toOwnFrame(g *Goroutine) *Leg {
-	depth := slices.IndexFunc(g.Frames, func(f stack.Frame) bool { return p.isOwn(f.Call) })
+	depth := p.ownDepth(g)
 	if depth < 0 {
 		return nil
 	}
@@ -166,7 +186,7 @@ func (l *Leg) judgeWaiter() hostapi.Progress {
 // isFinishing reports whether a goroutine has no frame of the program's own left, or waits for a thread or for the clock
 // in one that will only return. Waking another goroutine reads the clock. The hit that says so may not have been seen yet.
 func (p *Process) isFinishing(g *Goroutine) bool {
-	depth := slices.IndexFunc(g.Frames, func(f stack.Frame) bool { return p.isOwn(f.Call) })
+	depth := p.ownDepth(g)
 	if depth < 0 {
 		return true
 	}
@@ -186,11 +206,14 @@ func (p *Process) isFinishing(g *Goroutine) bool {
 // handOver leaves the rest of a step to the waiter, and reports whether it could. One that
 // is still parked when the goroutine has ended, and not on a WaitGroup, waits for something else.
 func (l *Leg) handOver(g *Goroutine) bool {
+	if l.waiter.isOnItsWay {
+		l.catchUpWithWaiter()
+	}
 	if l.waiter.Leg == nil {
 		return false
 	}
-	isEnding := l.deadEnd(g) == goroutineEnds
-	if wait := l.waitOf(l.waiter.goroutine); wait == "gone" || wait != "" && !isJoin(wait) && isEnding {
+	isEnding, wait := l.deadEnd(g) == goroutineEnds, l.waitOf(l.waiter.goroutine)
+	if wait == "gone" || isEnding && (wait != "" && !isJoin(wait) || l.waiter.mayNotJoin) {
 		return false
 	}
 	l.waiter.tookOver, l.plan.Mark = true, token.Goroutine{}
@@ -198,6 +221,16 @@ func (l *Leg) handOver(g *Goroutine) bool {
 		l.watchGoroutineEnd()
 	}
 	return true
+}
+
+// catchUpWithWaiter plans afresh for one that was on its way to a wait, unless it stands at the trap that follows one.
+func (l *Leg) catchUpWithWaiter() {
+	g, err := l.find(l.waiter.goroutine)
+	if err == nil && len(g.Frames) > 0 && len(l.waiter.at[g.Frames[0].PC]) > 0 {
+		l.waiter.isOnItsWay, l.waiter.mayNotJoin = false, false
+		return
+	}
+	l.planWaiter(l.waiter.goroutine)
 }
 
 // toCaller plans for a remote call to return to the program's own code. A caller that has
