@@ -26,6 +26,8 @@ An expression is inferred if it uses such a variable or reads such memory. The r
 
 "Known" in kept code still rests on reading the machine code, to tell whether a slot has been stored to yet. That needs no guess at which value is whose.
 
+A line is marked where a step ends and in a stack's first frame, by the same test as a breakpoint's. A caller is in a call, whose line the compiler states.
+
 The mark is a field, and not a part of the value's text, so scripts that read JSON or a logpoint's message go on working. `lull print` writes it to standard error for the same reason.
 
 ## What was deleted

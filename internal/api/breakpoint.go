@@ -154,6 +154,8 @@ type Hit struct {
 	Message    string    `json:"message,omitempty"` // a logpoint's
 	// Inferred says that some value in the message is: see Variable.
 	Inferred bool `json:"inferred,omitempty"`
+	// LineInferred says that the line on which a step has ended is: see Frame.
+	LineInferred bool `json:"line_inferred,omitempty"`
 	// Kept, in a list of hits, says that a snapshot of the hit can be read now.
 	Kept bool `json:"kept,omitempty"`
 	// Storing, likewise, says that its snapshot is not yet safe on a disk. Unless it is Kept too, a reading waits until it is.

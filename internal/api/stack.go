@@ -76,6 +76,8 @@ type Frame struct {
 	Hop       int        `json:"hop"` // network calls between this frame and the innermost one
 	Place     Place      `json:"place,omitzero"`
 	Locals    []Variable `json:"locals,omitzero"` // arguments first
+	// LineInferred says that Line was worked out from optimised code that lull build did not keep. It is then rarely wrong.
+	LineInferred bool `json:"line_inferred,omitempty"`
 	// Tie is empty in a hop's first goroutine, if that waits on the call.
 	Tie Tie `json:"tie,omitempty"`
 	// Unproven says that the frame is reached only through a tie that is no proof, and so may be another request's.

@@ -1,6 +1,6 @@
 # What a literal in generic code had captured passed for an `unsafe.Pointer`
 
-Open in plain builds, and in the optimised literals and range-over-func bodies of the default one.
+Fixed in all code that `lull build` keeps. Elsewhere lull shows the address and says that it lacks the type, which is a limit and no wrong answer.
 
 Found by a model tester of the clients.
 
@@ -21,5 +21,7 @@ which has its true type. So the dictionary is there, and only the local's place 
 **The second fix.** `--debug-main` now declares a pointer to each variable of generic code that may move to the heap, as the default build did already. That pointer has its own place in the dictionary.
 `TestAGenericLocalOnTheHeapHasItsTrueType` shows it.
 
-**What is left.** An optimised literal drops its dictionary, and an inlined loop body has no places in one. `TestAGenericLocalOnTheHeapHasItsTrueTypeInTheDefaultBuild` is an expected failure.
-The build could keep that pointer in an `any`, whose first word is the type, so that no dictionary is needed. That has not been tried.
+**The third fix.** An optimised literal drops its dictionary, and an inlined loop body has no places in one. So the default build puts a pointer to each such variable in an empty interface,
+whose first word is the type. That costs a load and two stores for each variable of a literal or loop body whose type names a type parameter. `TestAGenericLocalOnTheHeapHasItsTrueTypeInTheDefaultBuild` shows it.
+
+**The limit.** A plain build has no such word. Its dictionary may still be there, but the DWARF does not give the variable's place in it, and a guess could show a wrong type.

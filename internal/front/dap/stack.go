@@ -67,6 +67,9 @@ func (a *adapter) loadFrames(ctx context.Context) error {
 			Id: a.newID(), Name: render.Escape(fmt.Sprintf("%s [%s]", render.FrameName(f), f.Process)),
 			Source: sources[fileOf(f)], Line: a.toEditor(f.Line), Column: a.firstColumn,
 		}
+		if f.LineInferred {
+			frame.Name += render.LineInferredMark
+		}
 		if f.Library {
 			frame.PresentationHint = "subtle"
 		}

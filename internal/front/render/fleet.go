@@ -28,7 +28,7 @@ func (p *Printer) State(s api.FleetState) {
 			cause = "Stepped"
 		}
 		p.line(append([]span{marked.of("%s", cause), plain.of(": "), strong.of("%s", Function(h.Function)), plain.of(" at %s in ", Position(h.File, h.Line))},
-			where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host})...)...)
+			append(where(api.Frame{Process: h.Process, Group: h.Group, Host: h.Host}), lineInferred(h.LineInferred))...)...)
 		if len(h.Returned) > 0 {
 			p.Linef("%s", Returned(h))
 		}

@@ -62,7 +62,7 @@ func (p *Printer) Stack(stack api.Stack, options StackOptions) {
 			if f.Library {
 				look = plain
 			}
-			p.line(number(i, options.Selected), look.of("%-*s", column, FrameName(f)), faint.of("  %s", Position(f.File, f.Line)))
+			p.line(number(i, options.Selected), look.of("%-*s", column, FrameName(f)), faint.of("  %s", Position(f.File, f.Line)), lineInferred(f.LineInferred))
 			if options.Locals {
 				p.variables("         ", f.Locals)
 			}
@@ -149,5 +149,5 @@ func (p *Printer) Frame(i int, f api.Frame) {
 		p.line(plain.of("Frame %d: ", i), warning.of("%s", Gap(f)))
 		return
 	}
-	p.line(append([]span{plain.of("Frame %d: ", i), strong.of("%s", FrameName(f)), plain.of(" at %s in ", Position(f.File, f.Line))}, where(f)...)...)
+	p.line(append([]span{plain.of("Frame %d: ", i), strong.of("%s", FrameName(f)), plain.of(" at %s in ", Position(f.File, f.Line))}, append(where(f), lineInferred(f.LineInferred))...)...)
 }

@@ -47,6 +47,16 @@ func inferred(isInferred bool) span {
 	return plain.of("")
 }
 
+// LineInferredMark follows a frame, or the end of a step, whose line is inferred from optimised code.
+const LineInferredMark = "  (line inferred)"
+
+func lineInferred(isInferred bool) span {
+	if isInferred {
+		return warning.of(LineInferredMark)
+	}
+	return plain.of("")
+}
+
 func value(v api.Variable) span {
 	if v.Unavailable {
 		return faint.of("%s", v.Value)

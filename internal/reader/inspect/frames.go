@@ -120,6 +120,7 @@ func (st *still) listFrames(detail api.Detail) []api.Frame {
 			frame.Function = fmt.Sprintf("(code at %#x)", st.process.ToProcess(f.PC))
 		} else {
 			frame.Function, frame.Name = symbols.DisplayName(f.Func.Name), st.table.NameInSource(f.Func.Name)
+			frame.LineInferred = depth == st.top && st.isShownLineInferred(f, frame.Line)
 			if detail.Locals && (detail.Library || !frame.Library || st.at.AtHit && depth == st.top) {
 				frame.Locals = st.scope(depth).locals(stackChildren)
 			}

@@ -1,8 +1,12 @@
 package inspect
 
 import (
+	"slices"
+
 	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/reader/places"
+	"lull.example/lull/internal/reader/stack"
+	"lull.example/lull/internal/reader/symbols"
 )
 
 // In optimised code that lull build has not kept, values and lines are worked out by rules about the optimiser. New
@@ -22,6 +26,26 @@ func (p *Process) isLineInferred(s *tables, at places.Site) bool {
 		return false
 	}
 	return at.When != nil || at.Func.Inlined != nil || !s.variables.IsKept(at.Func) || s.isOnlyAJump(at)
+}
+
+// isShownLineInferred reports whether only such rules say that a goroutine's innermost frame is about to run a line.
+// The line of a call that is under way, or has just returned, is the compiler's own word.
+func (st *still) isShownLineInferred(f stack.Frame, line int) bool {
+	if !f.Func.Unit.Optimised || f.At != f.PC || f.System || !places.IsWritten(f.Call) {
+		return false
+	}
+	fn := st.places.Function(f.Compiled)
+	if fn == nil {
+		return true
+	}
+	i := fn.Code.Find(f.PC)
+	for _, stop := range st.process.finder(st.tables).Sites().StopsAt(fn, i, func(call symbols.Call) bool { return call.Func == f.Func }) {
+		if stop.Line == line {
+			return stop.Kind != places.Entry && st.process.isLineInferred(st.tables, stop.Site)
+		}
+	}
+	hasJustReturned := i > 0 && fn.Code[i-1].IsCall && slices.Contains(fn.CallsAt(i-1), symbols.Call{Func: f.Func, File: f.File, Line: line})
+	return !hasJustReturned && (f.Inlined() || !st.variables.IsKept(f.Func))
 }
 
 // isOnlyAJump reports whether a site's line has nothing there that lull build could keep. The optimiser may send some runs

@@ -28,6 +28,8 @@ func TestWhatIsInferredIsMarkedAndCannotBeSet(t *testing.T) {
 	hit := x.stopAt(computes)
 	frames := x.frames(hit)
 	top, caller := frames[0], frameOf(t, frames, "main.serve")
+	equal(t, "the optimised function's line", top.LineInferred, true)
+	equal(t, "its caller's line", caller.LineInferred, false)
 	equal(t, "a local of the optimised function", variable(top.Locals, "sum").Inferred, true)
 	equal(t, "its value", variable(top.Locals, "sum").Value, "16")
 	equal(t, "an expression that uses it", x.eval(top, "quiet + sum").Inferred, true)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"lull.example/lull/internal/base/knownbug"
 	"lull.example/lull/internal/base/must"
 	"lull.example/lull/internal/inject/trap"
 )
@@ -35,5 +34,5 @@ func TestAGenericLocalOnTheHeapHasItsTrueType(t *testing.T) {
 
 func TestAGenericLocalOnTheHeapHasItsTrueTypeInTheDefaultBuild(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "captured-variable-shown-as-shape", shapesInMovedGeneric(t, "default"))
+	must.Succeed(t, shapesInMovedGeneric(t, "default"))
 }

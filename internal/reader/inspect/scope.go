@@ -154,10 +154,13 @@ func (s *scope) absence(name string) (why error) {
 	return why
 }
 
-// typeOf looks the type of a variable of generic code up in the call's dictionary. If
+// typeOf takes the type of a variable of generic code from where lull build has kept it, or else from the call's dictionary. If
 // that is not to be had, it is only known what shape the type has.
 func (s *scope) typeOf(b *binding) types.Type {
 	shape := s.tables.programFor(s.process).TypeOf(b.Type)
+	if kept := s.keptTypeOf(b); kept != nil && s.hasShape(kept, shape) {
+		return kept
+	}
 	parameter, isWhole := b.Declared.(*godwarf.ParametricType)
 	if !isWhole {
 		parameter, _ = b.Type.(*godwarf.ParametricType)
@@ -176,6 +179,22 @@ func (s *scope) typeOf(b *binding) types.Type {
 		return shape
 	}
 	return typ
+}
+
+// keptTypeOf returns nil unless lull build has kept a variable's type.
+func (s *scope) keptTypeOf(b *binding) types.Type {
+	if b.PointerType == (machine.Cell{}) || s.mem == nil {
+		return nil
+	}
+	addr, err := s.image().Word(b.frame.address(b.PointerType))
+	if err != nil {
+		return nil
+	}
+	typ, _ := s.image().TypeAt(addr)
+	if pointer, isPointer := typ.(*types.Pointer); isPointer {
+		return pointer.Elem()
+	}
+	return nil
 }
 
 // typeIn takes the address of a dictionary, which may be zero.

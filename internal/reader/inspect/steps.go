@@ -60,7 +60,7 @@ func (st *still) forSteps() (*step.Process, error) {
 	}
 	return &step.Process{
 		Build: st.steps, Finder: p.finder(st.tables).Sites(), Stacks: st.stacks, Records: records,
-		Thread: p.target.Thread, ToProcess: p.ToProcess, Request: request, Results: st.returned,
+		Thread: p.target.Thread, ToProcess: p.ToProcess, Request: request, Results: st.returned, IsLineInferred: st.isShownLineInferred,
 		Dictionary:  func(g *step.Goroutine, depth int) uint64 { return stillOf(g).dictionaryAt(depth) },
 		Contextless: func(g *step.Goroutine, isOther requestTest) *cond.Expr { return stillOf(g).contextless(isOther) },
 	}, nil

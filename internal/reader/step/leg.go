@@ -146,7 +146,7 @@ func (l *Leg) describe(g *Goroutine) {
 	f := g.Frames[min(l.plan.Depth, len(g.Frames)-1)]
 	l.plan.At = api.Frame{File: f.File, Line: cmp.Or(l.plan.Line, f.Line), Place: api.Place{Goroutine: g.Owner.ID}}
 	if f.Func != nil {
-		l.plan.At.Function = symbols.DisplayName(f.Func.Name)
+		l.plan.At.Function, l.plan.At.LineInferred = symbols.DisplayName(f.Func.Name), l.deadEnd(g) == "" && l.IsLineInferred(f, l.plan.At.Line)
 	}
 	l.plan.Note = cmp.Or(l.deadEnd(g), l.plan.Note)
 }

@@ -55,6 +55,8 @@ type Process struct {
 	Thread func(trap.Hit) (target.Thread, error)
 	// ToProcess converts an address of the symbols.
 	ToProcess func(addr uint64) uint64
+	// IsLineInferred says so of a frame that is shown on a line: see api.Frame.
+	IsLineInferred func(f stack.Frame, line int) bool
 	// Results describes those of a call.
 	Results func(Return) []api.Variable
 	// Dictionary returns the address of the types of a goroutine's call at a depth, if that is generic and they are known, or else zero.

@@ -21,6 +21,7 @@ type keeper struct {
 	how   abi.Keeping
 	name  string
 	entry *godwarf.Tree
+	typed *godwarf.Tree // that of its abi.Type, or nil
 }
 
 // keepers are those of one function, by the variables that they keep.
@@ -30,10 +31,19 @@ func keepersIn(instance *godwarf.Tree) keepers {
 	all := keepers{}
 	for _, entry := range declarations(instance) {
 		name, _ := declaredAs(entry)
-		if how, v, ok := abi.Kept(name); ok {
-			all[v] = keeper{how, name, entry}
+		how, v, ok := abi.Kept(name)
+		if !ok {
+			continue
 		}
+		k := all[v]
+		if how == abi.Type {
+			k.typed = entry
+		} else {
+			k.how, k.name, k.entry = how, name, entry
+		}
+		all[v] = k
 	}
+	maps.DeleteFunc(all, func(_ abi.Variable, k keeper) bool { return k.entry == nil })
 	return all
 }
 
@@ -96,6 +106,12 @@ func (x *lister) findKept(v *Variable) bool {
 		return true
 	case !ok:
 		return false
+	}
+	if k.typed != nil {
+		own, isInSlot := x.fn.slotOf(k.typed, 2*wordSize)
+		if isInSlot && x.isFilled(v, own, wordType) && !x.fn.code[x.goal].HasLeftFrame {
+			v.PointerType = own
+		}
 	}
 	switch k.how {
 	case abi.Mark:

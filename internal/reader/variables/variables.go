@@ -45,6 +45,8 @@ type Variable struct {
 	Pieces  []Piece
 	// Inferred says that the Pieces rest on assumptions about the optimiser, and may be wrong.
 	Inferred bool
+	// PointerType, if it is not zero, is a slot that has the runtime's type of a pointer to it. Only generic code has one.
+	PointerType machine.Cell
 	// InClosure, if not zero, is its offset in the closure of a function that has only just been entered.
 	InClosure int64
 	// Source is nil if that is not to be had.

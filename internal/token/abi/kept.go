@@ -27,6 +27,9 @@ const (
 	// Copy is assigned whenever the variable is, which itself stays as the optimiser wants it.
 	// A copy with no pointers in it has an Address.
 	Copy Keeping = "lullCopy_"
+	// Type is an empty interface that points to a variable of generic code, or to its Copy, and so has its type. It stands beside one
+	// of the others, since the call's dictionary of types may be gone, or the variable's place in that unknown.
+	Type Keeping = "lullType_"
 
 	// Programs in stored hits and snapshots may have these, from releases that compiled twice.
 	oldSlot Keeping = "lullSlot_"
@@ -54,7 +57,7 @@ func (k Keeping) Name(v Variable, number int) string {
 func Kept(added string) (Keeping, Variable, bool) {
 	prefix, rest, _ := strings.Cut(added, "_")
 	switch k := Keeping(prefix + "_"); k {
-	case Mark, Address, Copy, oldSlot, oldCopy:
+	case Mark, Address, Copy, Type, oldSlot, oldCopy:
 		_, rest, _ = strings.Cut(rest, "_")
 		digits, name, _ := strings.Cut(rest, "_")
 		line, err := strconv.Atoi(digits)

@@ -65,7 +65,8 @@ func (e *editor) function(f *function) {
 		switch v := f.captures[i]; {
 		case !e.Optimised && !v.mayLoseItsType():
 		case v.isShared() || e.methodFor(v) == pinned:
-			e.add(e.first, own, e.address(abi.Variable{Name: v.Name()}))
+			name := abi.Variable{Name: v.Name()}
+			e.add(e.first, own, e.address(name)+e.keepType(v, name, v.Name()))
 		default:
 			_, code := e.copy(v, abi.Variable{Name: v.Name()})
 			e.add(e.first, own, code)
@@ -119,10 +120,10 @@ func (e *editor) variable(v *variable, how method) {
 		barrier, code = e.copy(v, name)
 		update = barrier + " = " + v.Name()
 	case e.Optimised && e.needsAddress(v), !e.Optimised && v.mayLoseItsType():
-		code = e.address(name)
+		code = e.address(name) + e.keepType(v, name, v.Name())
 	default:
 		mark := e.newName(abi.Mark, name)
-		code = "var " + mark + " struct{}; _ = " + mark + "; " + keepAlive(v.Name())
+		code = "var " + mark + " struct{}; _ = " + mark + "; " + keepAlive(v.Name()) + e.keepType(v, name, v.Name())
 	}
 	e.add(table, place, code)
 	for _, a := range v.assignments {
@@ -228,10 +229,22 @@ func (e *editor) address(v abi.Variable) string {
 
 func (e *editor) copy(v *variable, of abi.Variable) (name, code string) {
 	name = e.newName(abi.Copy, of)
-	if hasPointers(v.Type()) {
-		return name, name + " := " + v.Name() + "; " + keepAlive(name)
+	code = keepAlive(name)
+	if !hasPointers(v.Type()) {
+		code = e.address(abi.Variable{Name: name})
 	}
-	return name, name + " := " + v.Name() + "; " + e.address(abi.Variable{Name: name})
+	return name, name + " := " + v.Name() + "; " + code + e.keepType(v, of, name)
+}
+
+// keepType returns a statement to append, or "" if a variable needs none. Holder names the variable, or its copy.
+// An optimised literal drops its dictionary of types, and an inlined loop body has no places in one.
+func (e *editor) keepType(v *variable, of abi.Variable, holder string) string {
+	isInLiteral := v.owner.outer != nil || of.Line == 0
+	if !e.Optimised || !isInLiteral || !namesTypeParameter(v.Type()) {
+		return ""
+	}
+	name := e.newName(abi.Type, of)
+	return "; var " + name + " interface{} = &" + holder + "; " + keepAlive(name)
 }
 
 // stamp lets a reader tell whether a pointer that a function is done with still leads to its object.

@@ -40,6 +40,23 @@ func isOpen(typ types.Type) bool {
 	return !isKnown(typ) || is[*types.TypeParam](types.Unalias(typ))
 }
 
+// namesTypeParameter reports whether compiled code may know a type only by its shape.
+func namesTypeParameter(typ types.Type) bool {
+	switch typ := types.Unalias(typ).(type) {
+	case *types.TypeParam:
+		return true
+	case *types.Named:
+		return slices.ContainsFunc(slices.Collect(typ.TypeArgs().Types()), namesTypeParameter)
+	case *types.Struct:
+		return slices.ContainsFunc(slices.Collect(typ.Fields()), func(field *types.Var) bool { return namesTypeParameter(field.Type()) })
+	case *types.Map:
+		return namesTypeParameter(typ.Key()) || namesTypeParameter(typ.Elem())
+	case interface{ Elem() types.Type }:
+		return namesTypeParameter(typ.Elem())
+	}
+	return false
+}
+
 // sizeOf takes an open type for a word, which most type arguments are.
 func sizeOf(typ types.Type) int64 {
 	if isOpen(typ) {
