@@ -84,3 +84,26 @@ func TestPassesThatWaitedForAReaderAreCountedOnce(t *testing.T) {
 		t.Errorf("the hits are %+v", hits)
 	}
 }
+
+func TestCountedPassesThatWaitForAReaderOutliveTheirDisk(t *testing.T) {
+	const passes = 5
+	c := startCounters(t)
+	c.Admin.Do("break", "counter", "main.serve", "--capture", "--if", `word+"." == "kept."`, "--hit-count", "2")
+	c.Coordinator.Crash()
+	for range passes {
+		<-c.send(0, "kept", "")
+	}
+	disk := home.Home(c.Hosts[0].Home).AgentDB()
+	awaitOnDisk(t, disk, `-5","breakpoint"`)
+	c.stopAgent(0)
+	rig.Check(t, os.Remove(disk))
+	rig.Check(t, c.Coordinator.Restart())
+	rig.Check(t, c.Hosts[0].Restart())
+	c.awaitStatus("both hosts are back", func(s api.Status) bool { return len(s.Processes) == 2 })
+	rig.Until(t, "each pass is listed", func() bool { return c.breakpoints()[0].Undecided >= passes })
+	c.Admin.Do("disable", "1") // which waits for all that the hosts have to say
+	undecided := rig.Ask[struct{ Undecided []api.Hit }](c.Admin, "hits").Undecided
+	if len(undecided) != passes || slices.ContainsFunc(undecided, func(pass api.Hit) bool { return pass.Passes > 0 }) {
+		t.Errorf("the undecided passes are %+v", undecided)
+	}
+}

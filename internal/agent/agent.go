@@ -114,6 +114,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() error { return a.watchCores(working) })
 	tasks.Go(func() error { return a.governor.Run(working, a.fleetTime, a.brake) })
 	tasks.Go(a.hits.watchRings)
+	tasks.Go(func() error { return a.hits.watchRuns(working) })
 	tasks.Go(func() error { return watchFreezer(working, a.freezer) })
 	tasks.Go(a.keeping.KeepWarm)
 	tasks.Go(func() error { return a.counts.Run(working) })
@@ -141,7 +142,10 @@ func (a *agent) open() (err error) {
 	if a.orders, err = orders.Open(a.db, a.dir); err != nil {
 		return err
 	}
-	if a.losses, err = losses.Open(a.dir, *a.orders.Get(), func() { a.uplink.InventoryChanged() }); err != nil {
+	if a.page, err = clock.OpenPage(a.dir.ClockPage()); err != nil {
+		return err
+	}
+	if a.losses, err = losses.Open(a.dir, *a.orders.Get(), func() { a.uplink.InventoryChanged() }, a.fleetNow); err != nil {
 		return err
 	}
 	if a.outbox, err = outbox.Open(a.db, a.losses); err != nil {
@@ -158,9 +162,6 @@ func (a *agent) open() (err error) {
 	admitting := &admitHost{agent: a}
 	a.peers = peers.New(admitting)
 	a.session.Identity.Shared = a.peers.Identity
-	if a.page, err = clock.OpenPage(a.dir.ClockPage()); err != nil {
-		return err
-	}
 	if err := a.openPasses(); err != nil {
 		return err
 	}
@@ -205,14 +206,14 @@ func (a *agent) openPasses() error {
 	a.outbox.Watcher, a.hits.began = a.hits, a.page.Real()
 	a.hits.ahead.send = a.session.KeepElsewhere
 	a.hits.unread, err = unread.Open(unread.Config{
-		DB: a.db, Read: a.readPasses, List: a.outbox.Move, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
+		DB: a.db, Read: a.readPasses, List: a.hits.listRead, Listed: a.outbox.PassesChanged.Broadcast, Retry: uplink.RetryPause,
 		Fleet:   func() string { return a.orders.Get().Fleet },
 		Backlog: func(now losses.Backlog) { a.losses.NoteBacklog(losses.Unread, now) },
 		Report:  a.hits.report, Undecided: a.hits.undecided, Dropped: a.hits.dropped,
 	})
 	a.counts = counts.New(counts.Config{
 		Counters: counters, Orders: a.orders, Outbox: a.outbox, Uplink: &a.uplink,
-		Unread: a.hits.unread.HasUncounted, Parked: a.parked.HasAt, Now: a.page.Real, Lost: a.losses.Add, Busy: a.governor.Busy,
+		Unread: a.hits.unread.HasUncounted, Parked: a.parked.HasAt, Now: a.page.Real, Losses: a.losses, Busy: a.governor.Busy,
 	})
 	return err
 }

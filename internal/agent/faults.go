@@ -16,13 +16,27 @@ func (a *hitService) countFaults(m *members.Member, exited bool) (conditional bo
 	now := a.page.Real()
 	due := exited || now-m.Ring.FaultsSeen >= int64(faultScan/2)
 	for id, intent := range a.orders.Get().Intents.ByID {
-		if intent.Condition == "" && !intent.Selects() || intent.Disabled || m.Traps == nil || !intent.Covers(m.Group) {
+		if !a.orders.HasHadCondition(id) && !intent.Selects() || intent.Disabled || m.Traps == nil || !intent.Covers(m.Group) {
 			continue
 		}
 		if conditional = true; due {
 			m.Ring.FaultsSeen = now
 			a.losses.Faulted(m.Incarnation, id, m.Traps.FaultsOf(uint32(id), a.orders.Edition(id, intent.Condition)))
+			a.losses.Unlisted(sourceOf(m), id, m.Traps.UnlistedFaults(uint32(id)))
 		}
 	}
 	return conditional
+}
+
+// countLastFaults takes up some breakpoints' unlisted faults at once, even if they have been cleared or disabled since.
+func (a *hitService) countLastFaults(match func(breakpoint int) bool) {
+	a.scanning.Lock()
+	defer a.scanning.Unlock()
+	for _, id := range a.orders.KnownIDs() {
+		for _, m := range a.members.All() {
+			if m.Traps != nil && match(id) {
+				a.losses.Unlisted(sourceOf(m), id, m.Traps.UnlistedFaults(uint32(id)))
+			}
+		}
+	}
 }

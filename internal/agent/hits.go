@@ -17,15 +17,16 @@ import (
 type hitService struct {
 	*host
 
-	unread   *unread.Queue
-	shots    sync.Map     // of *shot, by shotKey, while each is taken
-	scanning sync.Mutex   // one reader of the rings at a time
-	lastHits atomic.Int64 // when a ring last had hits, in real time
-	lacks    lacks
-	ahead    ahead
-	senders  senderCopies
-	retained retained
-	began    int64 // when this agent did, in real time
+	unread      *unread.Queue
+	shots       sync.Map     // of *shot, by shotKey, while each is taken
+	scanning    sync.Mutex   // one reader of the rings at a time
+	listingRuns sync.Mutex   // so that no run is forgotten on its way to the outbox
+	lastHits    atomic.Int64 // when a ring last had hits, in real time
+	lacks       lacks
+	ahead       ahead
+	senders     senderCopies
+	retained    retained
+	began       int64 // when this agent did, in real time
 }
 
 // dispatch starts on a hit. It must not wait, since all rings wait for it.
@@ -94,6 +95,8 @@ func hitID(m *members.Member, hit trap.Hit) string {
 // flushHits waits until the coordinator has every hit so far of some breakpoints.
 func (a *hitService) flushHits(ctx context.Context, match func(breakpoint int) bool) {
 	a.scanRings()
+	a.countLastFaults(match)
+	a.listRuns(true)
 	a.outbox.AwaitExpected(ctx, match)
 	a.counts.AwaitJudged(ctx, match)
 	a.uplink.AwaitReported(ctx, 0, a.outbox.Newest())

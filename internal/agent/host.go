@@ -89,6 +89,12 @@ func (a *host) describe(p *parked.Thread, intent hostapi.Intent, plan *hostapi.P
 	return hostapi.HitRecord{Hit: hit}
 }
 
+// fleetNow is the time that the services see.
+func (a *host) fleetNow() time.Time {
+	now, _ := a.page.Now()
+	return time.Unix(0, now+a.page.Repaid()).UTC()
+}
+
 // describeStep is describe for the end of a step.
 func (a *host) describeStep(p *parked.Thread) hostapi.HitRecord {
 	record := a.describe(p, hostapi.Intent{}, nil)

@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"context"
 	"sync"
 
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/agent/parked"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/store"
 	"lull.example/lull/internal/hitlog"
 	"lull.example/lull/internal/hostapi"
 	"lull.example/lull/internal/inject/trap"
@@ -80,7 +82,7 @@ func (a *hitService) retainAgain(t *parked.Thread) bool {
 	return true
 }
 
-// markSettled keeps the next agent from taking up a retained pass that has turned out to be no hit, and so is on no disk.
+// markSettled keeps the next agent from taking up a retained pass that it would not find by its id on the disk.
 func (a *hitService) markSettled(id string) {
 	a.retained.mu.Lock()
 	defer a.retained.mu.Unlock()
@@ -89,14 +91,28 @@ func (a *hitService) markSettled(id string) {
 	}
 }
 
+// listRead moves passes from the reader's queue to the outbox. One that now waits for its number leaves its ring,
+// or the next agent would count it again. If the disk is lost before it has a number, it is listed in a run.
+func (a *hitService) listRead(ctx context.Context, records []hostapi.HitRecord, remove func(*store.Tx)) error {
+	if err := a.outbox.Move(ctx, records, remove); err != nil {
+		return err
+	}
+	for i := range records {
+		if records[i].AwaitsVerdict() {
+			a.markSettled(records[i].ID)
+		}
+	}
+	return nil
+}
+
 // onlyHostStores is false for stops and snapshots, which the coordinator stores as it hears of them.
 func onlyHostStores(kind api.HitKind) bool {
 	return kind == api.HitCapture || kind == api.HitLog || kind == api.HitUndecided
 }
 
-// isOnlyCopy reports whether the loss of the host's disk would take a listed pass for good.
+// isOnlyCopy reports whether the loss of the host's disk would take a listed pass for good. A run is also in the run folder.
 func isOnlyCopy(record *hostapi.HitRecord) bool {
-	return onlyHostStores(record.Kind) && !record.WasStoredAsNumbered() && record.Verdict != hitlog.Unmet
+	return record.Passes == 0 && onlyHostStores(record.Kind) && !record.WasStoredAsNumbered() && record.Verdict != hitlog.Unmet
 }
 
 // Written implements outbox.Watcher.

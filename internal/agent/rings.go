@@ -53,6 +53,7 @@ func (a *hitService) scanRings() (conditional bool) {
 		}
 		conditional = a.countFaults(m, exited) || conditional
 		if exited && m.Ring.IsSettled() {
+			a.losses.Flush() // the next agent could not count them from its file
 			a.processes.Retire(m)
 		}
 	}
@@ -71,7 +72,7 @@ func (a *hitService) hush(m *members.Member) {
 func (a *hitService) countOverflow(m *members.Member) {
 	if lost := m.Traps.Lost(); lost > m.Ring.Lost {
 		for id, count := range m.Traps.LostBy() {
-			a.losses.Overflowed(m.Incarnation, count, int(id))
+			a.losses.Overflowed(sourceOf(m), count, int(id))
 		}
 		m.Ring.Lost = lost
 	}

@@ -302,10 +302,6 @@ func (v *visit) Stored(err error) {
 		return
 	}
 	v.hits.binaries.KeepSoon(v.Member.Local) // the reader may come after the process has gone
-	if v.intent.Counts() {
-		v.dismiss()
-		return
-	}
 	a, id := v.hits, v.record.ID
 	a.retain(v.Thread, losses.Unread, func() bool { return a.unread.Has(id) })()
 	v.endUnlisted()

@@ -80,7 +80,7 @@ type Breakpoint struct {
 	Unreached []string  `json:"unreached,omitempty"` // hosts that are not known to have it
 	Hits      int       `json:"hits"`
 	Skipped   int       `json:"skipped,omitempty"`   // hits that a limit left without a stack or a record
-	Undecided int       `json:"undecided,omitempty"` // passes that are listed as HitUndecided
+	Undecided int       `json:"undecided,omitempty"` // passes that are listed as HitUndecided, alone or in runs
 	Faults    []Fault   `json:"faults,omitempty"`
 	Warning   string    `json:"warning,omitempty"`
 	// Passes is the count that HitCondition tests, as it was up to a second ago.
@@ -152,6 +152,9 @@ type Hit struct {
 	Kind       HitKind   `json:"kind"`
 	Time       time.Time `json:"time"`              // fleet time
 	Message    string    `json:"message,omitempty"` // a logpoint's
+	// Passes, if not zero, makes this undecided entry a run: it stands for so many passes, counted from Time to Until. It may yet grow.
+	Passes int       `json:"passes,omitempty"`
+	Until  time.Time `json:"until,omitzero"`
 	// Inferred says that some value in the message is: see Variable.
 	Inferred bool `json:"inferred,omitempty"`
 	// LineInferred says that the line on which a step has ended is: see Frame.

@@ -63,7 +63,7 @@ func (t Tally) Kept() int { return t.Hits - t.LetGo }
 // add counts a record once more, or once less.
 func (t *Tally) add(record *Record, times int) {
 	if record.Kind == api.HitUndecided {
-		t.Undecided += times
+		t.Undecided += times * max(1, record.Passes)
 		return
 	}
 	t.Passes += times

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -34,7 +35,7 @@ func newArmer(t *testing.T) *Armer {
 	copied, _ := orders.Open(db, dir)
 	return New(Config{
 		Ctx: t.Context(), Orders: copied, Members: new(members.Table), Uplink: new(uplink.Link), Host: idleHost{},
-		Counts: counts.New(counts.Config{Orders: copied}), Losses: must.Get(losses.Open(dir, hostapi.Orders{}, func() {})),
+		Counts: counts.New(counts.Config{Orders: copied}), Losses: must.Get(losses.Open(dir, hostapi.Orders{}, func() {}, time.Now)),
 		Plans: &plans.Maker{Book: plans.Open(t.TempDir())},
 	})
 }

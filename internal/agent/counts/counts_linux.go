@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/outbox"
 	"lull.example/lull/internal/agent/uplink"
 	"lull.example/lull/internal/base/notify"
@@ -57,8 +58,8 @@ type Config struct {
 	Parked func(breakpoint int) bool
 	// Now is the host's real time, which outlives the agent.
 	Now func() int64
-	// Lost tells a breakpoint's owner of a pass whose verdict was asked for too late.
-	Lost func(breakpoint int)
+	// Losses tells a breakpoint's owner of a pass whose verdict was asked for too late.
+	Losses *losses.Table
 	// Busy tells the governor of work.
 	Busy func()
 }

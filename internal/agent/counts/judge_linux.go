@@ -7,8 +7,10 @@ import (
 	"hash/fnv"
 	"slices"
 
+	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/outbox"
 	"lull.example/lull/internal/agent/pass"
+	"lull.example/lull/internal/api"
 	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/hitcount"
 	"lull.example/lull/internal/hitlog"
@@ -143,7 +145,7 @@ func (c *count) decide(record *hostapi.HitRecord) pass.Answer {
 		record.Judgement = hitlog.Judgement{Verdict: hitlog.Met, Pass: int(number), Epoch: record.Waits.Epoch}
 		return pass.Yes
 	case verdict == hitcount.Forgotten:
-		c.table.config.Lost(record.Breakpoint)
+		c.table.config.Losses.GiveUp(record.Breakpoint, losses.Source{Process: record.Process, Group: record.Group}, 1, api.CountedTooLate)
 	}
 	return pass.No
 }

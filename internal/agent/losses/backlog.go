@@ -39,7 +39,7 @@ func (l *Table) NoteBacklog(queue string, now Backlog) {
 		for breakpoint, waiting := range was.Waiting {
 			lost := min(waiting, int(was.Stored-now.Stored)) - l.comeAgain[queue][breakpoint]
 			if lost > 0 {
-				l.chargeLost(breakpoint, lost, api.WaitedOnLostDisk)
+				l.chargeLost(breakpoint, Source{}, lost, api.WaitedOnLostDisk)
 			}
 		}
 	}
@@ -65,7 +65,7 @@ func (l *Table) GiveUpWaiting() {
 	defer l.mu.Unlock()
 	for _, backlog := range l.counts.Backlogs {
 		for breakpoint, waiting := range backlog.Waiting {
-			l.chargeLost(breakpoint, waiting, api.WaitedOnLeavingHost)
+			l.chargeLost(breakpoint, Source{}, waiting, api.WaitedOnLeavingHost)
 		}
 		clear(backlog.Waiting)
 	}

@@ -8,7 +8,30 @@ import (
 	"lull.example/lull/internal/inject/trap/cond"
 )
 
-type faultCounts = [cond.Faults]uint64
+type (
+	faultCounts    = [cond.Faults]uint64
+	unlistedCounts = [cond.Faults]uint32
+)
+
+// Unlisted adds to the runs what is new in a stub's totals of the faults that it wrote no entries for.
+// A pass that may have read freed memory was still found to be no hit, so it is not undecided.
+func (l *Table) Unlisted(from Source, breakpoint int, totals unlistedCounts) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	counted := l.counts.InRuns[from.Incarnation][breakpoint]
+	if totals == counted || totals == (unlistedCounts{}) { // the second once the process's file is closed
+		return
+	}
+	for i, total := range totals {
+		if fault := cond.Fault(i); total != counted[i] && fault != cond.MayBeFreed {
+			l.addToRun(runKey{from, breakpoint, fault.Error()}, int(total-counted[i]))
+		}
+	}
+	if l.counts.InRuns[from.Incarnation] == nil {
+		l.counts.InRuns[from.Incarnation] = map[int]unlistedCounts{}
+	}
+	l.counts.InRuns[from.Incarnation][breakpoint] = totals
+}
 
 // Faulted charges a breakpoint with what is new in the totals of one process's stub.
 func (l *Table) Faulted(incarnation uint64, breakpoint int, totals faultCounts) {

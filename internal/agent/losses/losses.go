@@ -1,4 +1,5 @@
 // Package losses counts the passes that were not listed as hits, and why, so that none goes in silence.
+// Those that have no records of their own are gathered into runs, which the agent lists.
 package losses
 
 import (
@@ -13,6 +14,7 @@ import (
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
+	"lull.example/lull/internal/base/notify"
 	"lull.example/lull/internal/hostapi"
 )
 
@@ -22,8 +24,11 @@ const lossDelay = 100 * time.Millisecond
 // Table counts the passes that could not even be listed. A count is told only
 // once it is in the run folder, so that the next agent goes on from it.
 type Table struct {
-	dir  members.RunDir
-	tell func()
+	RunsChanged notify.Signal
+
+	dir       members.RunDir
+	tell      func()
+	fleetTime func() time.Time
 
 	mu     sync.Mutex
 	counts lossCounts
@@ -34,6 +39,7 @@ type Table struct {
 	savedStamp  hostapi.SkipsStamp
 	savedFaults map[int][]api.Fault
 	copies      map[int]int            // see CountCopy
+	openRuns    map[runKey]*Run        // the latest of each key
 	comeAgain   map[string]map[int]int // the last agent's InRings
 }
 
@@ -50,12 +56,17 @@ type lossCounts struct {
 	InRings  map[string]map[int]int `json:"also_in_rings"` // by queue and breakpoint, the passes that their rings have too
 
 	Unsent []unsentHits `json:"unsent,omitempty"`
+
+	Runs    []*Run                            `json:"runs,omitempty"`
+	LastRun uint64                            `json:"last_run,omitempty"`
+	InRuns  map[uint64]map[int]unlistedCounts `json:"in_runs"` // how many of each process's unlisted faults are in runs
 }
 
-func Open(dir members.RunDir, orders hostapi.Orders, tell func()) (*Table, error) {
-	l := &Table{dir: dir, tell: tell, copies: map[int]int{}, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
+// Open goes on from the last agent's counts. It calls tell when there are new ones to report.
+func Open(dir members.RunDir, orders hostapi.Orders, tell func(), fleetTime func() time.Time) (*Table, error) {
+	l := &Table{dir: dir, tell: tell, fleetTime: fleetTime, copies: map[int]int{}, counts: lossCounts{ByBreakpoint: map[int]int{}, ByRing: map[uint64]map[int]uint64{}}}
 	l.counts.Faults, l.counts.ByStub = map[int][]api.Fault{}, map[uint64]map[int]faultCounts{}
-	l.counts.Backlogs = map[string]Backlog{}
+	l.counts.Backlogs, l.counts.InRuns, l.openRuns = map[string]Backlog{}, map[uint64]map[int]unlistedCounts{}, map[runKey]*Run{}
 	if err := members.ReadJSON(dir.LossesFile(), &l.counts); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -93,6 +104,10 @@ func (l *Table) KeepOnly(orders hostapi.Orders) {
 		maps.DeleteFunc(unsent.Hits, gone)
 	}
 	l.forgetFaults(func(id int) bool { return gone(id, 0) })
+	if orders.Fleet != l.counts.Fleet { // a breakpoint that is only cleared still has its runs listed
+		l.counts.Runs = nil
+		clear(l.openRuns)
+	}
 	l.counts.Fleet = orders.Fleet
 }
 
@@ -109,16 +124,16 @@ func (l *Table) Add(breakpoint int) {
 }
 
 // Overflowed charges a breakpoint with what is new in the total that a process has lost of it.
-func (l *Table) Overflowed(incarnation, total uint64, breakpoint int) {
+func (l *Table) Overflowed(from Source, total uint64, breakpoint int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	incarnation := from.Incarnation
 	if l.counts.ByRing[incarnation] == nil {
 		l.counts.ByRing[incarnation] = map[int]uint64{}
 	}
 	if counted := l.counts.ByRing[incarnation][breakpoint]; total > counted {
 		l.counts.ByRing[incarnation][breakpoint] = total
-		l.chargeFault(breakpoint, api.Fault{Reason: api.NotRecorded, Passes: int(total - counted)})
-		l.charge(breakpoint, int(total-counted))
+		l.chargeLost(breakpoint, from, int(total-counted), api.NotRecorded)
 	}
 }
 
@@ -161,6 +176,7 @@ func (l *Table) write() (news bool) {
 	}
 	maps.DeleteFunc(l.counts.ByRing, func(incarnation uint64, _ map[int]uint64) bool { return ended(incarnation) })
 	maps.DeleteFunc(l.counts.ByStub, func(incarnation uint64, _ map[int]faultCounts) bool { return ended(incarnation) })
+	maps.DeleteFunc(l.counts.InRuns, func(incarnation uint64, _ map[int]unlistedCounts) bool { return ended(incarnation) })
 	if err := members.WriteJSON(l.dir.LossesFile(), l.counts); err != nil {
 		slog.Warn("cannot save the counts of skipped passes, so a restart would lower them", "error", err)
 	}

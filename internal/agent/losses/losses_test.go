@@ -3,6 +3,7 @@ package losses
 import (
 	"os"
 	"testing"
+	"time"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/base/must"
@@ -16,16 +17,16 @@ func TestNextAgentGoesOnFromTheLossesThatWereTold(t *testing.T) {
 	must.Succeed(t, os.WriteFile(dir.TrapFile(process), nil, 0o600))
 	orders := hostapi.Orders{Fleet: "ours"}
 	orders.Intents = orders.Intents.With(1, hostapi.Intent{}).With(2, hostapi.Intent{})
-	open := func() *Table { return must.Get(Open(dir, orders, func() { told <- true })) }
+	open := func() *Table { return must.Get(Open(dir, orders, func() { told <- true }, time.Now)) }
 
 	first := open()
 	first.Add(1)
-	first.Overflowed(process, 40, 2)
+	first.Overflowed(Source{Incarnation: process}, 40, 2)
 	for first.At(2) == 0 {
 		<-told
 	}
 	next := open()
-	next.Overflowed(process, 45, 2) // the ring's total includes the 40
+	next.Overflowed(Source{Incarnation: process}, 45, 2) // the ring's total includes the 40
 	for next.At(2) == 40 {
 		<-told
 	}

@@ -75,13 +75,14 @@ func (l *Table) SettleUnsent(here, there hitlog.Versions) {
 			reason = api.AtMostOnLostDisk
 		}
 		for breakpoint, count := range unsent.Hits {
-			l.chargeLost(breakpoint, min(count, int(last-kept)), reason)
+			l.chargeLost(breakpoint, Source{}, min(count, int(last-kept)), reason)
 		}
 		return true
 	})
 }
 
-func (l *Table) chargeLost(breakpoint, lost int, reason string) {
+func (l *Table) chargeLost(breakpoint int, from Source, lost int, reason string) {
+	l.addToRun(runKey{from, breakpoint, reason}, lost)
 	l.chargeFault(breakpoint, api.Fault{Reason: reason, Passes: lost})
 	l.charge(breakpoint, lost)
 }

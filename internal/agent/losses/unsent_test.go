@@ -3,6 +3,7 @@ package losses
 import (
 	"os"
 	"testing"
+	"time"
 
 	"lull.example/lull/internal/agent/members"
 	"lull.example/lull/internal/api"
@@ -18,14 +19,14 @@ func TestOnlyHitsThatNeitherDiskHasCountAsLost(t *testing.T) {
 	for _, c := range []struct{ here, there, lost int }{{writes, 0, 0}, {0, writes, 0}, {0, 0, writes}, {10, 4, writes - 10}, {4, writes - 5, 5}} {
 		dir := members.RunDir(t.TempDir())
 		must.Succeed(t, os.Chmod(string(dir), 0o700))
-		killed := must.Get(Open(dir, orders, func() {}))
+		killed := must.Get(Open(dir, orders, func() {}, time.Now))
 		for i := range uint64(writes) {
 			killed.NoteUnsent([]UnsentHit{{1, Span{i + 1, hitlog.Stamp{Run: run, Number: i + 1}}}})
 		}
 		if killed.SettleUnsent(nil, nil); killed.counts.ByBreakpoint[1] != 0 {
 			t.Fatal("hits that were stored during an exchange count as lost")
 		}
-		next := must.Get(Open(dir, orders, func() {}))
+		next := must.Get(Open(dir, orders, func() {}, time.Now))
 		next.due = true // so that no timer writes after the folder has gone
 		for range 2 {
 			next.SettleUnsent(hitlog.Versions{run: uint64(c.here)}, hitlog.Versions{run: uint64(c.there)})
@@ -44,8 +45,8 @@ func TestACountThatMayBeTooHighSaysSo(t *testing.T) {
 		dir := members.RunDir(t.TempDir())
 		must.Succeed(t, os.Chmod(string(dir), 0o700))
 		write := Span{1, hitlog.Stamp{Run: run, Number: 2}}
-		must.Get(Open(dir, orders, func() {})).NoteUnsent([]UnsentHit{{1, write}, {2, write}})
-		next := must.Get(Open(dir, orders, func() {}))
+		must.Get(Open(dir, orders, func() {}, time.Now)).NoteUnsent([]UnsentHit{{1, write}, {2, write}})
+		next := must.Get(Open(dir, orders, func() {}, time.Now))
 		next.due = true // so that no timer writes after the folder has gone
 		next.SettleUnsent(nil, hitlog.Versions{run: there})
 		next.Flush()

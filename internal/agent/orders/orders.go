@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"lull.example/lull/internal/agent/members"
@@ -105,6 +106,19 @@ func (k *knownOrders) intent(id int) (hostapi.Intent, bool) {
 
 // Intent returns a breakpoint, even one that has been cleared.
 func (o *Copy) Intent(id int) (hostapi.Intent, bool) { return o.current.Load().intent(id) }
+
+// KnownIDs returns the breakpoints that Intent finds.
+func (o *Copy) KnownIDs() []int {
+	known := o.current.Load()
+	return slices.AppendSeq(known.Intents.IDs(), maps.Keys(known.Cleared))
+}
+
+// HasHadCondition reports whether a breakpoint that stands has a condition, or had one before.
+func (o *Copy) HasHadCondition(id int) bool {
+	known := o.current.Load()
+	_, changed := known.Conditions[id]
+	return changed || known.Intents.ByID[id].Condition != ""
+}
 
 // IntentAt is Intent with the condition of some edition. An earlier one has no Revision.
 func (o *Copy) IntentAt(id int, edition uint8) (hostapi.Intent, bool) {

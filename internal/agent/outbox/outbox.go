@@ -224,8 +224,7 @@ func (o *Outbox) save(records []hostapi.HitRecord, also func(*store.Tx)) error {
 		return err
 	}
 	for _, breakpoint := range refused {
-		o.losses.Add(breakpoint)
-		o.losses.Fail(breakpoint, "a million passes were already waiting to be counted")
+		o.losses.GiveUp(breakpoint, losses.Source{}, 1, api.TooManyWaited)
 	}
 	o.noteBacklog()
 	return nil

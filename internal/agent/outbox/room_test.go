@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"lull.example/lull/internal/agent/losses"
 	"lull.example/lull/internal/agent/members"
@@ -20,7 +21,7 @@ import (
 func open(t *testing.T) *Outbox {
 	db := must.Get(store.Open(filepath.Join(t.TempDir(), "db"), store.Migration{}))
 	t.Cleanup(func() { _ = db.Close() })
-	lost := must.Get(losses.Open(members.RunDir(filepath.Join(t.TempDir(), "none")), hostapi.Orders{}, func() {}))
+	lost := must.Get(losses.Open(members.RunDir(filepath.Join(t.TempDir(), "none")), hostapi.Orders{}, func() {}, time.Now))
 	return must.Get(Open(db, lost))
 }
 

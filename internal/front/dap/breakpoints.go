@@ -249,5 +249,5 @@ func (a *adapter) reportHit(ctx context.Context, hit api.Hit) {
 		text = fmt.Sprintf("pass %s is undecided:", hit.ID)
 	default:
 	}
-	a.sayf("%s %s: %s", hit.Process, render.Position(hit.File, hit.Line), strings.TrimSpace(strings.TrimSpace(text+" "+hit.Note)+" "+hit.Warning))
+	a.sayf("%s %s: %s", hit.Process, render.Position(hit.File, hit.Line), strings.TrimSpace(strings.TrimSpace(text+" "+render.HitNote(hit))+" "+hit.Warning))
 }

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -93,7 +94,7 @@ func Fault(fault api.Fault) string {
 		passes = "1 pass"
 	}
 	switch fault.Reason {
-	case api.WaitedOnLostDisk, api.AtMostOnLostDisk, api.WaitedOnLeavingHost, api.NotRecorded:
+	case api.WaitedOnLostDisk, api.AtMostOnLostDisk, api.WaitedOnLeavingHost, api.NotRecorded, api.TooManyWaited, api.CountedTooLate:
 		return fmt.Sprintf("it gave up %s: %s", passes, fault.Reason)
 	case api.MayBeFreed:
 		return fmt.Sprintf("it ruled out %s, but %s", passes, fault.Reason)
@@ -159,9 +160,17 @@ func prefixed(before, text, after string) string {
 // Hit writes a hit on one line.
 func (p *Printer) Hit(h api.Hit) {
 	p.line(faint.of("%s  ", h.Time.Local().Format("15:04:05.000")), strong.of("%s", h.ID),
-		plain.of("  %-8s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", h.Process),
+		plain.of("  %-8s  breakpoint %d  ", h.Kind, h.Breakpoint), service.of("%s", cmp.Or(h.Process, "host "+h.Host)),
 		plain.of("  %s%s", Position(h.File, h.Line), prefixed("  ", h.Message, "")), inferred(h.Inferred), faint.of("%s", prefixed("  trace ", h.Trace, "")),
-		warning.of("%s", prefixed("  (", h.Note, ")")+prefixed("  (", h.Warning, ")")), faint.of("%s", prefixed("  (", placeInQueue(h.Place), ")")))
+		warning.of("%s", prefixed("  (", HitNote(h), ")")+prefixed("  (", h.Warning, ")")), faint.of("%s", prefixed("  (", placeInQueue(h.Place), ")")))
+}
+
+// HitNote returns a hit's note. For a run of undecided passes, it begins with how many they are.
+func HitNote(h api.Hit) string {
+	if h.Passes <= 1 {
+		return h.Note
+	}
+	return fmt.Sprintf("%d passes up to %s: %s", h.Passes, h.Until.Local().Format("15:04:05.000"), h.Note)
 }
 
 // placeInQueue is empty for a snapshot that does not wait.

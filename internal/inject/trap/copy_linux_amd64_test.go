@@ -63,4 +63,10 @@ func TestTheFirstFaultsAreListedAndAllAreCounted(t *testing.T) {
 	if counted := x.Faults(1)[cond.NilPointer]; len(hits) != listed || counted != passes || x.clockHeld() {
 		t.Errorf("%d passes are listed, and %d counted", len(hits), counted)
 	}
+	if err := x.Disarm(1); err != nil {
+		t.Fatal(err)
+	}
+	if rest := x.UnlistedFaults(1)[cond.NilPointer]; rest != passes-listed {
+		t.Errorf("once it is cleared, %d passes count as unlisted", rest)
+	}
 }

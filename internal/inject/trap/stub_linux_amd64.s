@@ -212,14 +212,20 @@ noValue:
 	MOVL    $1, AX
 	LOCK; XADDQ AX, trigger_faults(R14)(CX*8)
 	CMPQ    CX, $const_firstUnlistedFault
-	JCC     nextTrigger
+	JCC     unlisted
 	MOVBLZX trigger_listedFaults(R14), DX
 	CMPQ    AX, DX
-	JCC     nextTrigger
+	JCC     unlisted
 	MOVQ    CX, (frame_matches+match_pass)(BP)(R15*1)
 	MOVB    $const_faultedMark, MATCH_MARKS
 	XORL    R10, R10
 	JMP     hit
+
+unlisted:
+	MOVL trigger_loss(R14), DX
+	ADDQ R12, DX
+	LOCK; INCL loss_faults(DX)(CX*4)
+	JMP  nextTrigger
 
 #include "outcome_amd64.h"
 

@@ -25,7 +25,7 @@ const (
 	Faults = iota
 )
 
-// FirstUnlisted and the faults after it are only counted. Most such passes are other people's, or no hits.
+// FirstUnlisted and the faults after it get no entries in the ring, only counts. Most such passes are other people's, or no hits.
 const FirstUnlisted = NoOwner
 
 func (f Fault) Error() string {
