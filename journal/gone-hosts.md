@@ -89,4 +89,14 @@ Two hosts can rightly share an IP address: containers on one kernel, and hosts b
 
 A host is silent to the clock after 1.2 s, and a pause lapses after about 2.6 s. The platform is asked every 100 ms in between. Removing the host from the clock's set then needed no change to the protocol.
 
-If no word has come shortly before the pause would lapse, the leader keeps the stop as a snapshot of the hosts that answer. Nothing does so when the leader itself is lost.
+If no word has come shortly before the pause would lapse, the leader keeps the stop as a snapshot of the hosts that answer.
+
+### When the leader is lost
+
+| Way to keep its stop | Verdict |
+|---|---|
+| Copy every stop that lasts a few seconds, in case | Rejected. It would put every stopped process's memory on three disks, unasked. |
+| Each host copies its own processes as its pause runs out | Rejected. No host knows the whole request, and it would be a second way to take a snapshot. |
+| The leader stores which stop it shows, and the next one takes an ordinary snapshot | Chosen. It costs one small write for each stop, 50 ms after it is shown. It fails if the election and the copies take over 2.6 s, and the stop then has only its recorded stack. |
+
+The new leader's clock knows nothing of the old pause. The proof that all copies are of that pause is that the stop's thread is still parked after the last of them.

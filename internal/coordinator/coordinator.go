@@ -67,9 +67,11 @@ type Config struct {
 	Reader []string
 }
 
-// lead runs the coordinator until ctx ends, with the term or at shutdown. To all its parts, losing the lead is a restart.
-func (m *member) lead(ctx context.Context, term *replica.Term, outdated func(why string)) (err error) {
+// lead runs the coordinator until leading ends, with the term or at shutdown. To all its parts, losing the lead is a restart.
+func (m *member) lead(leading context.Context, term *replica.Term, outdated func(why string)) (err error) {
 	config, db := m.config, term.DB
+	ctx, end := context.WithCancel(term.Ctx)
+	defer end()
 
 	// The heap is small and stacks pass through it, so the collector would run for
 	// every few of them. This is never touched, and only spaces the collections out.
@@ -105,11 +107,16 @@ func (m *member) lead(ctx context.Context, term *replica.Term, outdated func(why
 	background.Go(func() { c.keepHouse(running, c.sources.Look) })
 	background.Go(func() { c.keepHouse(running, c.recovery.Import) })
 	background.Go(func() { c.keepHouse(running, c.recovery.KeepBlobs) })
+	background.Go(func() { c.pauses.GuardStops(ctx, db) })
 	background.Go(func() { c.briefReaders(running) })
 	if config.Reader != nil {
 		background.Go(func() { c.readers.KeepChild(running, config.Home, config.Reader) })
 	}
-	context.AfterFunc(ctx, func() {
+	context.AfterFunc(leading, func() {
+		if term.Ctx.Err() == nil && !term.IsAlone() { // the fleet goes on, and so do its users
+			c.pauses.KeepStopForShutdown(ctx)
+		}
+		end()
 		c.pauses.ResumeForShutdown()
 		stop()
 	})

@@ -34,6 +34,8 @@ type Hit struct {
 	Into   bool
 	// Reading is for whoever reads its stack. The floor only carries it.
 	Reading any
+	// IsStranded says that its pause is the last leader's, of which this one's clock knows nothing.
+	IsStranded bool
 }
 
 // An Event is one of the types below.
@@ -141,6 +143,8 @@ type (
 		Pause uint32
 		Why   string
 	}
+	// Stranded keeps the stop that the last leader showed, while its hosts still stand still.
+	Stranded struct{ Hit *Hit }
 	// Unclaimed ends a pause that a host began, if no hit has come of it.
 	Unclaimed struct{ Pause uint32 }
 	// Stopped must follow the effect Stop, before any other event. Pause is 0 if stops are off.

@@ -159,6 +159,13 @@ func (m *Machine) rescueBeforeLapse() {
 	}
 }
 
+func (m *Machine) rescueStranded(hit *Hit) {
+	hit.IsStranded = true
+	m.beginJob(api.JobRescue, hit.Holder, hit, copyLimit)
+	m.notice = "the pause ended, because its coordinator was lost" + keepingNotice(hit)
+	m.version++
+}
+
 func keepingNotice(hit *Hit) string { return "; its stop is being kept, as hit " + hit.ID + "." }
 
 func (m *Machine) copied(e Copied) {

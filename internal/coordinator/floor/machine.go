@@ -120,6 +120,8 @@ func (m *Machine) Step(event Event, now time.Time) []Effect {
 		m.follow(e)
 	case Endangered:
 		m.endHarmfulPause(e)
+	case Stranded:
+		m.rescueStranded(e.Hit)
 	case Unclaimed:
 		m.resumeUnclaimed(e.Pause)
 	case Keep:

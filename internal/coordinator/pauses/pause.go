@@ -177,5 +177,5 @@ func (c *Service) ExpireHolds(ctx context.Context) {
 func (c *Service) ResumeForShutdown() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	c.Clock.AwaitRunning(ctx, c.Floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: "the coordinator was shut down"}).Resumed)
+	c.Clock.AwaitRunning(ctx, c.Floor.Tell(floor.Evict{Match: func(floor.Holder) bool { return true }, Why: shutdownNote}).Resumed)
 }

@@ -14,6 +14,7 @@ import (
 	"lull.example/lull/internal/coordinator/backlog"
 	"lull.example/lull/internal/coordinator/blobs"
 	"lull.example/lull/internal/coordinator/floor"
+	"lull.example/lull/internal/coordinator/hosts"
 	"lull.example/lull/internal/coordinator/snapshots"
 	"lull.example/lull/internal/coordinator/stacks"
 	"lull.example/lull/internal/hostapi"
@@ -86,7 +87,12 @@ func (t *taking) Copy(ctx context.Context, at *floor.Hit) (lacks string, err err
 	if own := g.members[hit.At.Incarnation]; !own.isMade {
 		return "", own.failure
 	}
-	if !after.Paused || after.Pause != pause { // so the copies may be of different pauses
+	isSamePause := after.Paused && after.Pause == pause
+	if at.IsStranded { // its thread is parked only until that pause ends
+		_, err := hosts.Ask(ctx, hostapi.Survey, t.Hosts.Find(hit.At.Incarnation), hit.At)
+		isSamePause = err == nil
+	}
+	if !isSamePause { // so the copies may be of different pauses
 		return "", floor.ErrPauseEnded
 	}
 	t.moments = append(t.moments, g)
