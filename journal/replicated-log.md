@@ -52,7 +52,17 @@ In 100,000 histories it found nothing, through 333,997 old or empty disks, 403,8
 
 It is a model of the library and not the library. `replica_test.go` runs the prototype's case on the real one, with real files.
 
-The cost is that a member which restarts while another is down waits, even if its disk is sound. With one machine destroyed, a restart of either other stops the fleet's commands until a third starts, or a survivor is run with `--alone`.
+The cost is that a member which restarts while another is down waits, even if its disk is sound. With one machine destroyed, a restart of either other would stop the fleet's commands for good.
+
+| Way out | Verdict |
+|---|---|
+| Pass the gate after a time-out | Unsound: that is the prototype's lost write. |
+| Ask `--gone-check` about coordinators too | Most fleets have no such program, and the word is not needed: removing a member is safe even if it lives. |
+| Take the silent member's vote, and let the gate ask only voters | Unsound, by reasoning. The leader and the returned member alone can commit its new vote and more. If the leader's disk is then lost, the third still says that there are two voters. |
+| Remove it after 10 s, remember its address, and add it again when it answers | Chosen. These are the changes of members that the simulation covers. |
+
+Two members need both to commit, as they did beside a dead third. What is lost is this: a member that was cut off for over 10 s cannot stand in for another that fails before it has been added again.
+
 A sole voter need not wait for a member that has yet to vote, and the leader drops such a member after 5 s of silence. Otherwise a join that failed would have blocked the founder's next start.
 
 ## Fencing

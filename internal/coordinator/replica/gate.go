@@ -17,7 +17,8 @@ import (
 //   - takes the highest term, and casts no vote in it;
 //   - votes for no log, its own included, that is behind the highest answer.
 //
-// A member that starts while another is down therefore waits. journal/replicated-log.md has the argument.
+// A member that starts while another is down therefore waits, unless that one is absent (see absence.go).
+// journal/replicated-log.md has the argument.
 
 // A standing is what a member's disk says.
 type standing struct {
@@ -69,6 +70,7 @@ func (m *Member) passGate() (verdict, error) {
 	}
 	heard := map[string]standing{m.config.Address: own}
 	var said []string
+	var isAbsent bool // so the leader will add it unasked
 	for polls := 0; m.ctx.Err() == nil; polls++ {
 		v := judge(m.config.Address, heard)
 		isMember := slices.Contains(v.members, m.config.Address)
@@ -84,10 +86,14 @@ func (m *Member) passGate() (verdict, error) {
 		if polls > 1 {
 			notify.Sleep(m.ctx, pollPeriod)
 		}
-		for address, a := range m.poll(m.ctx, union(v.members, m.knownSeeds())) {
+		answers := m.poll(m.ctx, union(v.members, m.knownSeeds()))
+		isAbsent = isAbsent && len(answers) == 0
+		for address, a := range answers {
 			heard[address] = a.standing
+			isAbsent = isAbsent || a.Absent == m.config.Address
 		}
-		if !isMember && len(heard) > 1 && polls > 0 {
+		isMember = isMember || slices.Contains(judge(m.config.Address, heard).members, m.config.Address)
+		if !isMember && !isAbsent && len(heard) > 1 && polls > 0 {
 			err := m.askToJoin(v.members)
 			if err != nil {
 				return verdict{}, err
@@ -114,6 +120,8 @@ type answer struct {
 	standing
 	// Running says that it has passed the gate, and that its disk takes writes.
 	Running bool `json:"running"`
+	// Absent is the address of the absent member, if its state names one.
+	Absent string `json:"absent,omitempty"`
 }
 
 // poll returns the answers of the other members that give one in time.
@@ -152,5 +160,5 @@ func (m *Member) answerPoll(_ context.Context, from string) (answer, error) {
 		return answer{}, nil
 	}
 	s, err := log.standing(m.state.position())
-	return answer{s, m.raft.Load() != nil && !m.isSilent()}, err
+	return answer{s, m.raft.Load() != nil && !m.isSilent(), m.absent()}, err
 }

@@ -142,10 +142,14 @@ func (m *Member) Run(ctx context.Context, lead func(*Term) error) error {
 	}
 }
 
-// stopAfterTerm lets a leader store its last changes at shutdown.
+// stopAfterTerm lets a leader store its last changes at shutdown, and spares the others the wait for its silence.
 func (m *Member) stopAfterTerm(ctx context.Context) {
 	_ = m.Changed.Until(m.ctx, func() bool { return m.term.Load() == nil })
-	m.stop(ctx.Err())
+	defer m.stop(ctx.Err())
+	if r := m.raft.Load(); r != nil && r.State() == raft.Leader && m.Voters() == MaxMembers {
+		time.AfterFunc(electionTimeout, func() { m.stop(ctx.Err()) }) // Raft may be waiting for the disk
+		_ = r.LeadershipTransfer().Error()                            // or else they hold an election
+	}
 }
 
 func (m *Member) close() {
@@ -195,6 +199,7 @@ func (m *Member) runInGroup(ctx context.Context, lead func(*Term) error) error {
 	if err != nil {
 		return err
 	}
+	go m.pollWhileLeaderless()
 	for {
 		select {
 		case <-r.LeaderCh():
@@ -209,6 +214,15 @@ func (m *Member) runInGroup(ctx context.Context, lead func(*Term) error) error {
 		err := m.leadGroup(r, lead)
 		if err != nil {
 			return err
+		}
+	}
+}
+
+// pollWhileLeaderless does a leader's part in telling a member with an empty disk where the others are.
+func (m *Member) pollWhileLeaderless() {
+	for notify.Sleep(m.ctx, electionTimeout); m.ctx.Err() == nil; notify.Sleep(m.ctx, electionTimeout) {
+		if m.Leader() == "" {
+			m.poll(m.ctx, m.Addresses())
 		}
 	}
 }

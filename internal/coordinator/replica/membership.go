@@ -67,23 +67,32 @@ func (m *Member) admit(ctx context.Context, address string) (api.None, error) {
 	})
 }
 
-// watchMembers polls the others, and gives a vote to one that has caught up.
+// watchMembers polls the others. It gives a vote to one that has caught up, and takes it from one that stays silent.
 func (t *Term) watchMembers() {
 	m := t.member
 	lastHeard := map[string]time.Time{}
 	m.setAnswers(nil)
 	for ; t.Ctx.Err() == nil; notify.Sleep(t.Ctx, pollPeriod) {
 		members, wanted := m.configuration(), m.state.position().Index
-		answers := m.poll(t.Ctx, addresses(members))
+		answers := m.poll(t.Ctx, m.expected())
+		absent, isFull := m.absent(), len(voters(members)) == MaxMembers
+		if _, isBack := answers[absent]; isFull {
+			_ = t.endAbsence(absent) // it fails only with the term
+		} else if isBack {
+			_, _ = m.admit(t.Ctx, absent) // or else at the next poll
+		}
 		for _, server := range members.Servers {
 			address := string(server.Address)
 			a, answered := answers[address]
-			if answered || lastHeard[address].IsZero() {
+			if answered || address == m.config.Address || lastHeard[address].IsZero() {
 				lastHeard[address] = time.Now()
 			}
 			a.Running = a.Running && a.Last.Index >= wanted && a.Applied >= m.state.position().MembersIndex
 			answers[address] = a
 			switch {
+			case isFull && time.Since(lastHeard[address]) > absenceLimit:
+				_ = t.excuse(address) // it fails only with the term
+				delete(lastHeard, address)
 			case server.Suffrage == raft.Voter:
 			case a.Running:
 				slog.Info("a coordinator has caught up, and votes", "address", address)
@@ -111,8 +120,8 @@ func (t *Term) change(begin func() raft.Future) error {
 	return t.await(func() error { return begin().Error() })
 }
 
-// Addresses returns those of all members.
-func (t *Term) Addresses() []string { return t.member.Addresses() }
+// Addresses returns those of all members, even one that is absent.
+func (t *Term) Addresses() []string { return t.member.expected() }
 
 // Coordinators describes the members. It asks again those that were ready, since one may have restarted a moment ago.
 func (t *Term) Coordinators(ctx context.Context) (all []api.Coordinator) {
@@ -124,7 +133,7 @@ func (t *Term) Coordinators(ctx context.Context) (all []api.Coordinator) {
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout/2)
 	defer cancel()
 	answers := m.poll(ctx, voting)
-	for _, address := range m.Addresses() {
+	for _, address := range m.expected() {
 		leads := address == m.config.Address
 		all = append(all, api.Coordinator{Address: address, Leader: leads, Ready: leads || answers[address].Running})
 	}
@@ -134,12 +143,16 @@ func (t *Term) Coordinators(ctx context.Context) (all []api.Coordinator) {
 // Forget removes a member that will not return.
 func (t *Term) Forget(ctx context.Context, address string) error {
 	m := t.member
-	if !slices.Contains(m.Addresses(), address) {
-		return rpc.Errorf(rpc.NotFound, "no coordinator has the address %.80q; they are %s", address, strings.Join(m.Addresses(), ", "))
+	if !slices.Contains(m.expected(), address) {
+		return rpc.Errorf(rpc.NotFound, "no coordinator has the address %.80q; they are %s", address, strings.Join(m.expected(), ", "))
 	}
 	_, answered := m.poll(ctx, []string{address})[address]
 	if answered || address == m.config.Address {
 		return rpc.Errorf(rpc.Conflict, "the coordinator at %s still answers; stop it first", address)
 	}
-	return t.change(func() raft.Future { return t.raft.RemoveServer(raft.ServerID(address), 0, 0) })
+	err := t.change(func() raft.Future { return t.raft.RemoveServer(raft.ServerID(address), 0, 0) })
+	if err != nil {
+		return err
+	}
+	return t.endAbsence(address)
 }

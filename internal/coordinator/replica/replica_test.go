@@ -32,6 +32,8 @@ type group struct {
 	identity rpc.Identity
 	logBytes int
 	nodes    []*node
+
+	handovers atomic.Int32
 }
 
 // A node keeps its port while its member is down.
@@ -80,6 +82,9 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if _, callerIsCut := cutOff.Load(from); routes == nil || callerIsCut || n.cut.Load() {
 		rpc.Refuse(w, r, rpc.Errorf(rpc.Unavailable, "down"))
 		return
+	}
+	if strings.HasSuffix(r.URL.Path, "members/take-over") {
+		n.handovers.Add(1)
 	}
 	routes.ServeHTTP(w, r)
 }
@@ -390,4 +395,14 @@ func TestAllMembersRestartTogether(t *testing.T) {
 	}
 	g.confirm("after")
 	g.expectEverywhere("before", "after")
+}
+
+func TestALeaderHandsOverAtShutdown(t *testing.T) {
+	g := newGroup(t, 3, 0)
+	leader, _ := g.leader()
+	leader.stop()
+	if g.handovers.Load() != 1 {
+		t.Errorf("%d members were asked to take over", g.handovers.Load())
+	}
+	g.confirm("after")
 }

@@ -111,6 +111,7 @@ func alonePosition(last position, address string) position {
 func Detach(tx *store.Tx) {
 	at := positions.At(tx, positionKey)
 	at.Members = raft.Configuration{}
+	absences.Delete(tx, absentKey)
 	positions.Put(tx, positionKey, at)
 }
 

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -32,6 +31,7 @@ var (
 	appendEntries = rpc.NewMethod[*raft.AppendEntriesRequest, raft.AppendEntriesResponse]("members/append")
 	requestVote   = rpc.NewMethod[*raft.RequestVoteRequest, raft.RequestVoteResponse]("members/vote")
 	preVote       = rpc.NewMethod[*raft.RequestPreVoteRequest, raft.RequestPreVoteResponse]("members/pre-vote")
+	takeOver      = rpc.NewMethod[*raft.TimeoutNowRequest, raft.TimeoutNowResponse]("members/take-over")
 	sendPart      = rpc.NewMethod[part, raft.InstallSnapshotResponse]("members/state")
 )
 
@@ -43,6 +43,7 @@ func (m *Member) Register(mux *http.ServeMux) {
 	appendEntries.Handle(mux, maxCallBytes, m.Guard, m.takeEntries)
 	requestVote.Handle(mux, small, m.Guard, serve[*raft.RequestVoteRequest, raft.RequestVoteResponse](m))
 	preVote.Handle(mux, small, m.Guard, serve[*raft.RequestPreVoteRequest, raft.RequestPreVoteResponse](m))
+	takeOver.Handle(mux, small, m.Guard, serve[*raft.TimeoutNowRequest, raft.TimeoutNowResponse](m))
 	sendPart.Handle(mux, 2*partBytes, m.Guard, m.takePart)
 }
 
@@ -263,6 +264,6 @@ func (*transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft
 	return nil, raft.ErrPipelineReplicationNotSupported
 }
 
-func (*transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
-	return errors.ErrUnsupported
+func (t *transport) TimeoutNow(_ raft.ServerID, to raft.ServerAddress, request *raft.TimeoutNowRequest, reply *raft.TimeoutNowResponse) error {
+	return send(t, takeOver, to, electionTimeout, request, reply)
 }
